@@ -1,0 +1,122 @@
+// Package cluster defines the identifiers and records that all roles share. It performs no I/O.
+package cluster
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+)
+
+// Site is one of the two data centers.
+type Site uint8
+
+// The two sites.
+const (
+	SiteA Site = 0
+	SiteB Site = 1
+)
+
+// Peer returns the other site.
+func (s Site) Peer() Site { return s ^ 1 }
+
+func (s Site) String() string { return string(rune('a' + s)) }
+
+// MarshalText encodes the site as "a" or "b".
+func (s Site) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+// UnmarshalText accepts "a" or "b" in either case.
+func (s *Site) UnmarshalText(text []byte) error {
+	switch string(text) {
+	case "a", "A":
+		*s = SiteA
+	case "b", "B":
+		*s = SiteB
+	default:
+		return fmt.Errorf("site is %q, expected \"a\" or \"b\"", text)
+	}
+	return nil
+}
+
+// Key authenticates object IDs. Each directory generates one when its state is created.
+type Key struct {
+	Site   Site
+	Secret [32]byte
+}
+
+// Incarnation names one lifetime of a site's directory and the key that it generated:
+// the site in bit 27 and a 27-bit fingerprint of the secret below it.
+type Incarnation uint32
+
+const (
+	fingerprintBits = 27
+	counterBits     = 36
+)
+
+// Incarnation returns the name of the key.
+func (k Key) Incarnation() Incarnation {
+	digest := sha256.Sum256(k.Secret[:])
+	fingerprint := binary.BigEndian.Uint32(digest[:]) >> (32 - fingerprintBits)
+	return Incarnation(uint32(k.Site)<<fingerprintBits | fingerprint)
+}
+
+// Site returns the site of the directory.
+func (i Incarnation) Site() Site { return Site(i >> fingerprintBits & 1) }
+
+// VolumeID is the allocating directory's incarnation (28 bits) followed by a dense counter (36 bits).
+// It is never reissued, and it names the key that authenticates the volume's object IDs.
+type VolumeID uint64
+
+// NewVolumeID combines an incarnation and a counter below 2^36.
+func NewVolumeID(incarnation Incarnation, counter uint64) VolumeID {
+	return VolumeID(uint64(incarnation)<<counterBits | counter)
+}
+
+// Incarnation returns the incarnation that allocated the volume.
+func (v VolumeID) Incarnation() Incarnation { return Incarnation(v >> counterBits) }
+
+// Counter returns the volume's number within its incarnation.
+func (v VolumeID) Counter() uint64 { return uint64(v) & (1<<counterBits - 1) }
+
+func (v VolumeID) String() string { return formatID(v) }
+
+// Sequence is a needle's number within its volume, dense from zero. A count of needles has the same type.
+type Sequence uint32
+
+// NeedleKey identifies a needle in both sites and in every generation of its volume.
+type NeedleKey struct {
+	Volume   VolumeID
+	Sequence Sequence
+}
+
+func (k NeedleKey) String() string { return fmt.Sprintf("%s/%d", k.Volume, k.Sequence) }
+
+// Random identifiers, which are never reused. Zero means none.
+type (
+	// CopyID identifies one replica or fragment file.
+	CopyID uint64
+	// DiskID identifies a formatted disk. A wiped disk gets a new one.
+	DiskID uint64
+	// ProcessID identifies one run of a node process.
+	ProcessID uint64
+	// JobID identifies one attempt at a background job.
+	JobID uint64
+)
+
+func (c CopyID) String() string    { return formatID(c) }
+func (d DiskID) String() string    { return formatID(d) }
+func (p ProcessID) String() string { return formatID(p) }
+func (j JobID) String() string     { return formatID(j) }
+
+// NewRandomID returns a nonzero identifier from the system's random source.
+func NewRandomID[T ~uint64]() T {
+	var random [8]byte
+	for {
+		_, _ = rand.Read(random[:]) // documented never to fail
+		if id := binary.LittleEndian.Uint64(random[:]); id != 0 {
+			return T(id)
+		}
+	}
+}
+
+func formatID[T ~uint64](id T) string { return fmt.Sprintf("%016x", uint64(id)) }

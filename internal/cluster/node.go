@@ -1,0 +1,51 @@
+package cluster
+
+// Endpoint is the internal address of a process.
+type Endpoint struct {
+	Site    Site
+	Address string
+}
+
+// Health is the detector's verdict on a node or disk.
+type Health uint8
+
+// The detector's states.
+const (
+	// Healthy takes new volumes.
+	Healthy Health = iota
+	// Suspect takes no new volumes.
+	Suspect
+	// Down has its copies repaired elsewhere after a grace period.
+	Down
+	// Probation has recovered and waits for readmission.
+	Probation
+)
+
+func (h Health) String() string {
+	switch h {
+	case Healthy:
+		return "healthy"
+	case Suspect:
+		return "suspect"
+	case Down:
+		return "down"
+	case Probation:
+		return "probation"
+	}
+	return "unknown"
+}
+
+// Node is a node process as it registers with its directory.
+type Node struct {
+	// Name is unique within the site and stable across restarts.
+	Name     string
+	Process  ProcessID
+	Endpoint Endpoint
+	// URL is the gateway's public base URL. It is empty if the gateway role is off.
+	URL string
+	// Copies of a volume never share a Machine, and share a Rack only if there are too few racks.
+	Machine string
+	Rack    string
+	// Disks is empty if the store role is off.
+	Disks []DiskID
+}

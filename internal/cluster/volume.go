@@ -1,0 +1,84 @@
+package cluster
+
+// Redundancy within one site.
+const (
+	ReplicasPerSite = 2
+	DataFragments   = 4
+	ParityFragments = 2
+	StripeFragments = DataFragments + ParityFragments
+)
+
+// Volume is the immutable record of a volume's creation. Both directories hold it before its first append.
+type Volume struct {
+	ID VolumeID
+	// Salt is mixed into needle header checksums, so that uploaded bytes cannot pose as a header.
+	Salt uint32
+	// WriterNode and WriterProcess name the only gateway process that appends. It is in the ID's site.
+	WriterNode    string
+	WriterProcess ProcessID
+	// Originals are the four replicas that acknowledge appends, indexed by site.
+	Originals [2][ReplicasPerSite]Original
+	// CreatedUnix is a wall-clock time in seconds. It drives policy and display, never safety.
+	CreatedUnix int64
+}
+
+// Original is a replica that receives the writer's appends.
+type Original struct {
+	Copy CopyID
+	Disk DiskID
+	Node string
+	// Process is the only store process that may create the copy. While that process runs, its needle
+	// count is authoritative for sealing.
+	Process ProcessID
+}
+
+// Form is the kind of file that a copy is.
+type Form uint8
+
+// The forms of a copy.
+const (
+	Replica Form = iota
+	DataFragment
+	ParityFragment
+)
+
+// Stripe describes one 4+2 encoding of a sealed volume in one site.
+type Stripe struct {
+	// ID is the job that first built the stripe. Fragments with different IDs never decode together.
+	ID JobID
+	// Data fragment i holds the sequence numbers from Bounds[i] up to, and excluding, Bounds[i+1].
+	Bounds [DataFragments + 1]Sequence
+}
+
+// FindFragment returns the index of the data fragment whose range includes sequence.
+func (s Stripe) FindFragment(sequence Sequence) int {
+	fragment := 0
+	for fragment < DataFragments-1 && sequence >= s.Bounds[fragment+1] {
+		fragment++
+	}
+	return fragment
+}
+
+// CopyInfo is the immutable identity of a copy. Its file's superblock records it.
+type CopyInfo struct {
+	Volume VolumeID
+	Copy   CopyID
+	Salt   uint32
+	Form   Form
+	// Original is set if the writer's append stream created the file.
+	Original bool
+	// Generation is site-local. It is zero for originals and rises with each rewrite of the volume.
+	Generation uint32
+	// Fragment (0 to 3 for data, 4 and 5 for parity) and Stripe are zero for a replica.
+	Fragment uint8
+	Stripe   Stripe
+}
+
+// Route tells a gateway which disks of one site hold a volume. It is a hint and may be stale.
+type Route struct {
+	Volume VolumeID
+	// Disks lists the replicas, or, if Stripe is set, the six fragments in order (zero for a lost one).
+	// It is empty if the site stores nothing of the volume.
+	Disks  []DiskID
+	Stripe *Stripe
+}

@@ -1,0 +1,99 @@
+package needle
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+// ErrCorrupt is wrapped by every error that reports bytes which fail verification.
+var ErrCorrupt = errors.New("corrupt needle")
+
+// Kind says what a needle's content is.
+type Kind uint8
+
+// The kinds of needle.
+const (
+	// KindObject holds a whole object.
+	KindObject Kind = iota
+	// KindManifest lists the parts of a large object.
+	KindManifest
+	// KindPart holds one part. It has no object ID.
+	KindPart
+)
+
+// Header describes a record, and holds every field of the object's ID apart from the MAC.
+type Header struct {
+	Key       cluster.NeedleKey
+	Kind      Kind
+	MediaCode uint8
+	Layout    Layout
+	// ObjectSize and ObjectChecksum describe the content, or for a manifest the whole object.
+	ObjectSize      int64
+	ObjectChecksum  uint32
+	UploadUnixMilli int64
+}
+
+const (
+	magic          = "NDL"
+	formatVersion  = 1
+	headerSumStart = HeaderSize - SumSize
+)
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	endian     = binary.LittleEndian
+)
+
+// UpdateChecksum continues a CRC32C, which starts at zero.
+func UpdateChecksum(checksum uint32, data []byte) uint32 {
+	return crc32.Update(checksum, castagnoli, data)
+}
+
+func (h Header) encode(record []byte, salt uint32) {
+	copy(record, magic)
+	record[3], record[4], record[5] = formatVersion, byte(h.Kind), h.MediaCode
+	record[6], record[7] = byte(h.Layout.MediaTypeLength), 0
+	endian.PutUint64(record[8:], uint64(h.Key.Volume))
+	endian.PutUint32(record[16:], uint32(h.Key.Sequence))
+	endian.PutUint32(record[20:], uint32(h.Layout.ContentLength))
+	endian.PutUint64(record[24:], uint64(h.ObjectSize))
+	endian.PutUint32(record[32:], h.ObjectChecksum)
+	endian.PutUint64(record[36:], uint64(h.UploadUnixMilli))
+	endian.PutUint32(record[headerSumStart:], UpdateChecksum(salt, record[:headerSumStart]))
+}
+
+// errNoHeader is preallocated because a scan for the next record meets it at every aligned offset.
+var errNoHeader = fmt.Errorf("%w: no header magic", ErrCorrupt)
+
+// ParseHeader verifies and decodes the header at the start of record.
+func ParseHeader(record []byte, salt uint32) (Header, error) {
+	if len(record) < HeaderSize || string(record[:len(magic)]) != magic {
+		return Header{}, errNoHeader
+	}
+	if UpdateChecksum(salt, record[:headerSumStart]) != endian.Uint32(record[headerSumStart:]) {
+		return Header{}, fmt.Errorf("%w: header checksum mismatch", ErrCorrupt)
+	}
+	if record[3] != formatVersion {
+		return Header{}, fmt.Errorf("needle has format version %d, this build reads version %d", record[3], formatVersion)
+	}
+	header := Header{
+		Key: cluster.NeedleKey{
+			Volume:   cluster.VolumeID(endian.Uint64(record[8:])),
+			Sequence: cluster.Sequence(endian.Uint32(record[16:])),
+		},
+		Kind:            Kind(record[4]),
+		MediaCode:       record[5],
+		Layout:          Layout{ContentLength: int(endian.Uint32(record[20:])), MediaTypeLength: int(record[6])},
+		ObjectSize:      int64(endian.Uint64(record[24:])),
+		ObjectChecksum:  endian.Uint32(record[32:]),
+		UploadUnixMilli: int64(endian.Uint64(record[36:])),
+	}
+	if header.Kind > KindPart || header.Layout.ContentLength > MaxContentLength {
+		return Header{}, fmt.Errorf("%w: header has kind %d and content length %d", ErrCorrupt, header.Kind, header.Layout.ContentLength)
+	}
+	return header, nil
+}

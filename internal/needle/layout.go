@@ -1,0 +1,98 @@
+// Package needle defines the record that holds one object, one part of a large object, or one manifest.
+// A record has the same bytes on the wire and in every copy, whatever its offset.
+//
+//	header (48) | chunk 0 | sum (4) | ... | chunk n | sum (4) | [media type | sum (4)] | zero padding to 512
+//
+// The content is cut into chunks of 64 KiB; empty content has one empty chunk. A chunk's sum is the CRC32C of
+// the content from its start to the end of that chunk, XORed with a hash of the volume, sequence number and
+// chunk index. One pass therefore yields every sum and the content's checksum, a range is verified from the sum
+// that precedes it, and bytes from another needle or offset do not verify. A media type that has no code is
+// stored after the content, with its own CRC32C bound in the same way.
+//
+// The header, with little-endian integers:
+//
+//	offset size
+//	  0     3   magic "NDL"
+//	  3     1   format version (1)
+//	  4     1   kind
+//	  5     1   media-type code, or 0 if the type follows the content
+//	  6     1   length of the media type that follows the content
+//	  7     1   zero
+//	  8     8   volume ID
+//	 16     4   sequence number
+//	 20     4   content length
+//	 24     8   object size
+//	 32     4   object CRC32C
+//	 36     8   upload time, Unix milliseconds
+//	 44     4   CRC32C of bytes 0 to 43, continued from the volume's salt
+package needle
+
+// Sizes of the format.
+const (
+	HeaderSize = 48
+	ChunkSize  = 64 << 10
+	SumSize    = 4
+	// Alignment divides the length of every record.
+	Alignment = 512
+	// MaxContentLength is the size above which an object is split into parts.
+	MaxContentLength   = 16 << 20
+	MaxMediaTypeLength = 255
+
+	chunkStride = ChunkSize + SumSize
+)
+
+// Layout locates the fields of a record. An object ID contains all that it needs.
+type Layout struct {
+	ContentLength   int
+	MediaTypeLength int
+}
+
+// Span is a byte range of a record or of its content.
+type Span struct {
+	Offset int
+	Length int
+}
+
+// End returns the offset after the span.
+func (s Span) End() int { return s.Offset + s.Length }
+
+// CountChunks returns the number of chunks, which is at least one.
+func (l Layout) CountChunks() int { return max(1, (l.ContentLength+ChunkSize-1)/ChunkSize) }
+
+// GetUnpaddedLength returns the length of the record up to its padding.
+func (l Layout) GetUnpaddedLength() int { return l.LocateMediaType().End() }
+
+// GetRecordLength returns the length of the record with its padding.
+func (l Layout) GetRecordLength() int {
+	return (l.GetUnpaddedLength() + Alignment - 1) / Alignment * Alignment
+}
+
+// LocateChunk returns the span of a chunk in the record, without its sum.
+func (l Layout) LocateChunk(index int) Span {
+	return Span{Offset: HeaderSize + index*chunkStride, Length: min(ChunkSize, l.ContentLength-index*ChunkSize)}
+}
+
+// LocateMediaType returns the span of the media type and its sum, which is empty if the record has none.
+func (l Layout) LocateMediaType() Span {
+	span := Span{Offset: HeaderSize + l.ContentLength + l.CountChunks()*SumSize}
+	if l.MediaTypeLength > 0 {
+		span.Length = l.MediaTypeLength + SumSize
+	}
+	return span
+}
+
+// LocateContent returns the span of the record that must be read to verify a range of the content: the chunks
+// that overlap it, their sums, and the preceding sum.
+func (l Layout) LocateContent(content Span) Span {
+	first, last := l.findChunks(content)
+	start := l.LocateChunk(first).Offset
+	if first > 0 {
+		start -= SumSize
+	}
+	return Span{Offset: start, Length: l.LocateChunk(last).End() + SumSize - start}
+}
+
+func (l Layout) findChunks(content Span) (first, last int) {
+	first = min(content.Offset/ChunkSize, l.CountChunks()-1)
+	return first, max(first, (content.End()-1)/ChunkSize)
+}

@@ -1,0 +1,158 @@
+// Package objectid encodes and authenticates object IDs.
+//
+// An ID is the volume ID in 16 hexadecimal digits, "-", and 25 bytes in 40 characters of lowercase base32.
+// Integers are big-endian.
+//
+//	offset size
+//	  0     1   format version (1) in the high four bits; bit 1: manifest; bit 0: the needle stores the media type
+//	  1     4   sequence number
+//	  5     5   object size
+//	 10     4   CRC32C of the object
+//	 14     1   media-type code, or the length of the stored media type
+//	 15    10   HMAC-SHA256 of the volume ID and bytes 0 to 14, truncated, under the key that the volume ID names
+//
+// Each ID has exactly one spelling.
+package objectid
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base32"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"hash"
+	"sync"
+
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+const (
+	// Length is the number of characters in an ID.
+	Length = volumeLength + 1 + 40
+	// MaxSize is the largest object size that an ID can hold.
+	MaxSize = 1<<40 - 1
+
+	formatVersion       = 1
+	flagStoredMediaType = 1 << 0
+	flagManifest        = 1 << 1
+
+	volumeLength = 16
+	macSize      = 10
+	signedSize   = 8 + 15
+	binarySize   = signedSize + macSize
+)
+
+// ErrMalformed reports text that no version of the store has issued as an ID.
+var ErrMalformed = errors.New("malformed object ID")
+
+var encoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
+
+// ID is the identity of an object. Its fields are trustworthy only after Signer.Verify.
+type ID struct {
+	Needle cluster.NeedleKey
+	// IsManifest means that the needle lists the object's parts.
+	IsManifest bool
+	Size       int64
+	Checksum   uint32
+	// Exactly one of MediaCode and MediaTypeLength is nonzero.
+	MediaCode       uint8
+	MediaTypeLength uint8
+	MAC             [macSize]byte
+}
+
+func (id ID) encode() (encoded [binarySize]byte) {
+	binary.BigEndian.PutUint64(encoded[:], uint64(id.Needle.Volume))
+	rest := encoded[8:]
+	rest[0], rest[14] = formatVersion<<4, id.MediaCode
+	if id.MediaCode == 0 {
+		rest[0] |= flagStoredMediaType
+		rest[14] = id.MediaTypeLength
+	}
+	if id.IsManifest {
+		rest[0] |= flagManifest
+	}
+	binary.BigEndian.PutUint32(rest[1:], uint32(id.Needle.Sequence))
+	rest[5] = byte(id.Size >> 32)
+	binary.BigEndian.PutUint32(rest[6:], uint32(id.Size))
+	binary.BigEndian.PutUint32(rest[10:], id.Checksum)
+	copy(encoded[signedSize:], id.MAC[:])
+	return encoded
+}
+
+// AppendTo appends the ID's text to destination.
+func (id ID) AppendTo(destination []byte) []byte {
+	encoded := id.encode()
+	destination = append(hex.AppendEncode(destination, encoded[:8]), '-')
+	return encoding.AppendEncode(destination, encoded[8:])
+}
+
+func (id ID) String() string { return string(id.AppendTo(make([]byte, 0, Length))) }
+
+// Parse decodes an ID without verifying its MAC.
+func Parse[Text string | []byte](text Text) (ID, error) {
+	if len(text) != Length {
+		return ID{}, ErrMalformed
+	}
+	var spelling, canonical [Length]byte
+	var decoded [binarySize]byte
+	copy(spelling[:], text)
+	// A decoding error leaves bytes that fail the comparison with the canonical spelling below.
+	_, _ = hex.Decode(decoded[:8], spelling[:volumeLength])
+	rest := decoded[8:]
+	_, _ = encoding.Decode(rest, spelling[volumeLength+1:])
+	id := ID{
+		Needle: cluster.NeedleKey{
+			Volume:   cluster.VolumeID(binary.BigEndian.Uint64(decoded[:])),
+			Sequence: cluster.Sequence(binary.BigEndian.Uint32(rest[1:])),
+		},
+		IsManifest: rest[0]&flagManifest != 0,
+		Size:       int64(rest[5])<<32 | int64(binary.BigEndian.Uint32(rest[6:])),
+		Checksum:   binary.BigEndian.Uint32(rest[10:]),
+		MAC:        [macSize]byte(decoded[signedSize:]),
+	}
+	if rest[0]&flagStoredMediaType != 0 {
+		id.MediaTypeLength = rest[14]
+	} else {
+		id.MediaCode = rest[14]
+	}
+	id.AppendTo(canonical[:0])
+	if canonical != spelling {
+		return ID{}, ErrMalformed
+	}
+	return id, nil
+}
+
+// Signer computes the MACs of one key. It is safe for concurrent use.
+type Signer struct {
+	states sync.Pool
+}
+
+// macState keeps the scratch space beside the hash, so that a MAC allocates nothing.
+type macState struct {
+	hash    hash.Hash
+	encoded [binarySize]byte
+	digest  [sha256.Size]byte
+}
+
+// NewSigner returns the signer for the volumes of key's incarnation.
+func NewSigner(key cluster.Key) *Signer {
+	return &Signer{states: sync.Pool{New: func() any { return &macState{hash: hmac.New(sha256.New, key.Secret[:])} }}}
+}
+
+// Sign returns id with its MAC set.
+func (s *Signer) Sign(id ID) ID {
+	state := s.states.Get().(*macState)
+	state.encoded = id.encode()
+	state.hash.Reset()
+	state.hash.Write(state.encoded[:signedSize])
+	copy(id.MAC[:], state.hash.Sum(state.digest[:0]))
+	s.states.Put(state)
+	return id
+}
+
+// Verify reports whether the key issued id.
+func (s *Signer) Verify(id ID) bool {
+	expected := s.Sign(id).MAC
+	return hmac.Equal(expected[:], id.MAC[:])
+}

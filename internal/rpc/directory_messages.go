@@ -1,0 +1,252 @@
+package rpc
+
+import (
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+// Calls that a directory serves to nodes. Only the leader serves a method marked LeaderOnly; other members
+// answer CodeNotLeader. A directory that has not imported its peer's state answers CodeUnavailable to every
+// call that grants, allocates or proves an absence.
+var (
+	Heartbeat       = NewDirectoryMethod[HeartbeatRequest, HeartbeatResponse]("Heartbeat", AllowLocalNode|LeaderOnly)
+	ReportCopies    = NewDirectoryMethod[ReportCopiesRequest, Empty]("ReportCopies", AllowLocalNode|LeaderOnly)
+	AllocateVolume  = NewDirectoryMethod[AllocateVolumeRequest, AllocateVolumeResponse]("AllocateVolume", AllowLocalNode|LeaderOnly)
+	SealVolume      = NewDirectoryMethod[SealVolumeRequest, Empty]("SealVolume", AllowLocalNode|LeaderOnly)
+	DeleteNeedles   = NewDirectoryMethod[DeleteNeedlesRequest, Empty]("DeleteNeedles", AllowLocalNode|LeaderOnly)
+	FollowRoutes    = NewDirectoryMethod[FollowRoutesRequest, FollowRoutesResponse]("FollowRoutes", AllowLocalNode|LongPoll)
+	LookupNeedle    = NewDirectoryMethod[cluster.NeedleKey, LookupNeedleResponse]("LookupNeedle", AllowAll)
+	GetKeys         = NewDirectoryMethod[Empty, GetKeysResponse]("GetKeys", AllowNodes)
+	SampleNodes     = NewDirectoryMethod[SampleNodesRequest, SampleNodesResponse]("SampleNodes", AllowNodes)
+	RenewLease      = NewDirectoryMethod[RenewLeaseRequest, RenewLeaseResponse]("RenewLease", AllowNodes)
+	AwaitTombstones = NewDirectoryMethod[AwaitTombstonesRequest, AwaitTombstonesResponse]("AwaitTombstones", AllowNodes)
+)
+
+// Timing that nodes and directories share.
+const (
+	HeartbeatInterval = time.Second
+	// LeaseDuration counts from when the RenewLease request was sent.
+	LeaseDuration = 40 * time.Second
+	// MaxLongPoll bounds how long FollowRoutes and AwaitTombstones wait for a change.
+	MaxLongPoll = 20 * time.Second
+)
+
+// HeartbeatRequest registers a node and reports its condition. Its size is independent of the volume count.
+type HeartbeatRequest struct {
+	Node  cluster.Node
+	Disks []DiskReport
+	// Peers has this node's observations of other stores since its previous heartbeat.
+	Peers []PeerReport
+	// Removed acknowledges removal orders, including those for copies that did not exist.
+	Removed []RemovalOrder
+	Jobs    []JobProgress
+	Traffic TrafficReport
+}
+
+// DiskReport is the condition of one mounted disk.
+type DiskReport struct {
+	Disk          cluster.DiskID
+	Path          string
+	CapacityBytes int64
+	// FreeBytes excludes the store's reserve and the reservations of running jobs.
+	FreeBytes int64
+	// Failed is set once the disk takes no more writes because of I/O errors.
+	Failed bool
+	// SyncLatency is the median of recent write-and-sync times. An idle disk is probed.
+	SyncLatency time.Duration
+	// OldestPending is the age of the oldest unfinished foreground operation.
+	OldestPending time.Duration
+}
+
+// PeerReport summarizes one node's recent calls to a store, which may be in either site.
+type PeerReport struct {
+	Site cluster.Site
+	Node string
+	// SlowCount of the CallCount calls failed or were overdue while comparable calls to other stores were not.
+	CallCount uint32
+	SlowCount uint32
+}
+
+// TrafficReport is a gateway's traffic since its previous heartbeat, for status displays.
+type TrafficReport struct {
+	Interval                        time.Duration
+	Reads, Uploads, Deletes, Errors uint32
+	ReadP99, UploadP99              time.Duration
+}
+
+// HeartbeatResponse carries the directory's orders. A second live process under one node name gets CodeConflict.
+type HeartbeatResponse struct {
+	// InventoryNeeded lists the disks whose inventory from this process is not committed. They get no new copies.
+	InventoryNeeded []cluster.DiskID
+	// ClonedDisks lists the disks that another live node holds. They never count as this node's.
+	ClonedDisks []cluster.DiskID
+	// Remove is repeated until HeartbeatRequest.Removed acknowledges it.
+	Remove []RemovalOrder
+}
+
+// RemovalOrder is the only reason for which a store removes a finished copy.
+type RemovalOrder struct {
+	Disk   cluster.DiskID
+	Volume cluster.VolumeID
+	Copy   cluster.CopyID
+}
+
+// ReportCopiesRequest reports copies on one disk: all of them once per mount, and afterwards those that were
+// closed to appends or found damaged. The reply means that the consequences are committed.
+type ReportCopiesRequest struct {
+	Node    string
+	Process cluster.ProcessID
+	Disk    cluster.DiskID
+	// Inventory means that Copies is complete, so that every other copy assigned to the disk is lost.
+	Inventory bool
+	Copies    []CopyReport
+}
+
+// CopyReport is the state of one copy.
+type CopyReport struct {
+	Info cluster.CopyInfo
+	Disk cluster.DiskID
+	// End is one more than the last sequence number that the copy covers.
+	End       cluster.Sequence
+	SizeBytes int64
+	// DroppedCount is the number of deleted needles that the copy omits.
+	DroppedCount uint32
+	// Open is set while the copy takes appends.
+	Open bool
+	// Damaged is set if the store could not repair the copy in place.
+	Damaged bool
+}
+
+// AllocateVolumeRequest asks for a new volume on two machines of each site.
+type AllocateVolumeRequest struct {
+	WriterNode    string
+	WriterProcess cluster.ProcessID
+	// Spare marks a volume that mostly takes hedged appends. Any other prefers the writer's own store.
+	Spare bool
+	// Avoid lists node names by site, most important first. Trailing names are ignored if too few others remain.
+	Avoid [2][]string
+}
+
+// AllocateVolumeResponse is sent once both directories have committed the volume and its key.
+type AllocateVolumeResponse struct {
+	Volume cluster.Volume
+	Key    cluster.Key
+	// Endpoints parallels Volume.Originals.
+	Endpoints [2][cluster.ReplicasPerSite]cluster.Endpoint
+	// MaxBytes is the size at which the writer closes the volume.
+	MaxBytes int64
+}
+
+// SealVolumeRequest is the writer's final length: every original has synced NeedleCount needles.
+type SealVolumeRequest struct {
+	Volume      cluster.VolumeID
+	NeedleCount cluster.Sequence
+}
+
+// MaxDeleteBatch bounds DeleteNeedlesRequest.Needles.
+const MaxDeleteBatch = 1 << 17
+
+// DeleteNeedlesRequest commits tombstones as one record. It succeeds once both directories have committed them,
+// which takes a round trip over the link even for a repeat. A throttled request gets CodeOverloaded.
+type DeleteNeedlesRequest struct {
+	Needles []cluster.NeedleKey
+}
+
+// Cursor is a position in one directory's history. A cursor of another incarnation counts as zero.
+type Cursor struct {
+	Incarnation cluster.Incarnation
+	Version     uint64
+}
+
+// FollowRoutesRequest asks for the changes after Cursor, and waits up to Wait if there are none.
+type FollowRoutesRequest struct {
+	Cursor Cursor
+	Wait   time.Duration
+}
+
+// FollowRoutesResponse is one page with the latest value of each record that changed.
+type FollowRoutesResponse struct {
+	Cursor Cursor
+	// More is set if further changes are ready.
+	More   bool
+	Keys   []cluster.Key
+	Nodes  []NodeRecord
+	Routes []cluster.Route
+}
+
+// NodeRecord is a node as its directory sees it.
+type NodeRecord struct {
+	Node    cluster.Node
+	Health  cluster.Health
+	Removed bool
+}
+
+// LookupNeedleResponse is read from the member's applied state, so it needs no quorum: a tombstone is final,
+// and a route is a hint.
+type LookupNeedleResponse struct {
+	Deleted bool
+	// Route has no disks if the member does not know the volume.
+	Route cluster.Route
+	// Nodes are the holders of Route.Disks.
+	Nodes []NodeRecord
+}
+
+// GetKeysResponse comes from a linearizable read, so no ID was issued under a key that it lacks.
+type GetKeysResponse struct {
+	Keys []cluster.Key
+}
+
+// SampleNodesRequest asks for up to Count random healthy nodes, gateways first, on distinct machines if possible.
+type SampleNodesRequest struct {
+	Count int
+}
+
+// SampleNodesResponse gives a gateway its peers in the other site.
+type SampleNodesResponse struct {
+	Nodes []cluster.Node
+}
+
+// RenewLeaseRequest advances a store's session with one directory member of either site. A session is the
+// member's in-memory set of subscribed volumes. After any failure the store starts a new session and
+// subscribes again with its cursors.
+type RenewLeaseRequest struct {
+	// Session is chosen at random by the store. Step is 0 in the request that creates it and then counts up;
+	// an unknown session or an unexpected step gets CodeConflict.
+	Session     uint64
+	Step        uint64
+	Subscribe   []Subscription
+	Unsubscribe []cluster.VolumeID
+}
+
+// Subscription names a volume and the tombstones that the store has already applied.
+type Subscription struct {
+	Volume cluster.VolumeID
+	Cursor Cursor
+}
+
+// RenewLeaseResponse follows a linearizable read that began after the request arrived.
+type RenewLeaseResponse struct {
+	Updates []TombstoneUpdate
+	// Granted means that, with Updates applied, every subscribed volume has all tombstones committed before
+	// that read. Otherwise further updates are pending and the store renews again at once.
+	Granted bool
+}
+
+// TombstoneUpdate adds tombstones to a volume.
+type TombstoneUpdate struct {
+	Volume cluster.VolumeID
+	Cursor Cursor
+	// Bitmap is a set of sequence numbers in the portable Roaring format.
+	Bitmap []byte
+}
+
+// AwaitTombstonesRequest waits, for at most MaxLongPoll, until the session has updates to fetch.
+type AwaitTombstonesRequest struct {
+	Session uint64
+}
+
+// AwaitTombstonesResponse tells a change from a timeout.
+type AwaitTombstonesResponse struct {
+	Changed bool
+}

@@ -1,0 +1,70 @@
+package rpc
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Code classifies the failure of a call. The values are part of the wire format.
+type Code uint8
+
+// The codes. Only CodeDeleted says that an object does not exist.
+const (
+	CodeOK Code = iota
+	// CodeUnavailable covers transport failures and every error without a code of its own.
+	CodeUnavailable
+	CodeInvalid
+	CodeDenied
+	CodeOverloaded
+	CodeConflict
+	CodeNotLeader
+	// CodeLinkDown means that the other site did not answer. The outcome of the call is unknown.
+	CodeLinkDown
+	// CodeDeleted is evidence of a tombstone.
+	CodeDeleted
+	// CodeNotHeld means that the store has no copy with the needle, so the caller's route may be stale.
+	CodeNotHeld
+	CodeNoLease
+	CodeCorrupt
+	CodeNoSpace
+)
+
+// Error is a failure whose code survives the transport.
+type Error struct {
+	Code    Code
+	Message string
+}
+
+// Errors that the read path returns without allocating.
+var (
+	ErrDeleted   = &Error{Code: CodeDeleted, Message: "needle is deleted"}
+	ErrNotHeld   = &Error{Code: CodeNotHeld, Message: "store has no copy of the needle"}
+	ErrNoLease   = &Error{Code: CodeNoLease, Message: "store has no lease for the volume"}
+	ErrNotLeader = &Error{Code: CodeNotLeader, Message: "directory member is not the leader"}
+	// ErrWouldBlock is returned only within a process.
+	ErrWouldBlock = errors.New("read would block")
+)
+
+// Errorf returns an Error with a formatted message.
+func Errorf(code Code, format string, arguments ...any) error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Is matches any Error with the same code.
+func (e *Error) Is(target error) bool {
+	other, ok := target.(*Error)
+	return ok && other.Code == e.Code
+}
+
+// GetCode returns the code of err or of an error that it wraps.
+func GetCode(err error) Code {
+	if err == nil {
+		return CodeOK
+	}
+	if coded, ok := errors.AsType[*Error](err); ok {
+		return coded.Code
+	}
+	return CodeUnavailable
+}

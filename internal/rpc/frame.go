@@ -1,0 +1,92 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/mipic/haystore/internal/buffer"
+)
+
+// Limits of one frame.
+const (
+	MaxMessageBytes = 64 << 20
+	MaxPayloadBytes = 64 << 20
+
+	frameHeaderSize = 10
+)
+
+var decoding, _ = cbor.DecOptions{
+	MaxArrayElements: MaxMessageBytes,
+	MaxMapPairs:      MaxMessageBytes,
+	// Error texts and paths may hold arbitrary bytes.
+	UTF8: cbor.UTF8DecodeInvalid,
+}.DecMode()
+
+type frame struct {
+	code    Code
+	name    string
+	message []byte
+	payload buffer.Ref
+}
+
+// writeFrame does not release the payload.
+func writeFrame(stream *Stream, f frame) error {
+	if len(f.message) > MaxMessageBytes || len(f.payload.Bytes) > MaxPayloadBytes {
+		return newOversizeError(len(f.message), len(f.payload.Bytes))
+	}
+	header := make([]byte, 0, frameHeaderSize+len(f.name))
+	header = append(header, byte(f.code), byte(len(f.name)))
+	header = binary.LittleEndian.AppendUint32(header, uint32(len(f.message)))
+	header = binary.LittleEndian.AppendUint32(header, uint32(len(f.payload.Bytes)))
+	return stream.WriteBuffers(append(header, f.name...), f.message, f.payload.Bytes)
+}
+
+func readFrame(reader io.Reader) (frame, error) {
+	var header [frameHeaderSize]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return frame{}, err
+	}
+	nameLength := int(header[1])
+	messageLength := int(binary.LittleEndian.Uint32(header[2:]))
+	payloadLength := int(binary.LittleEndian.Uint32(header[6:]))
+	if messageLength > MaxMessageBytes || payloadLength > MaxPayloadBytes {
+		return frame{}, newOversizeError(messageLength, payloadLength)
+	}
+	body := make([]byte, nameLength+messageLength)
+	if _, err := io.ReadFull(reader, body); err != nil {
+		return frame{}, fmt.Errorf("read message: %w", err)
+	}
+	result := frame{code: Code(header[0]), name: string(body[:nameLength]), message: body[nameLength:]}
+	if payloadLength > 0 {
+		result.payload = buffer.Get(payloadLength)
+		if _, err := io.ReadFull(reader, result.payload.Bytes); err != nil {
+			result.payload.Release()
+			return frame{}, fmt.Errorf("read payload: %w", err)
+		}
+	}
+	return result, nil
+}
+
+func newOversizeError(messageLength, payloadLength int) error {
+	return Errorf(CodeInvalid, "frame has a message of %d bytes and a payload of %d bytes, limits are %d and %d",
+		messageLength, payloadLength, MaxMessageBytes, MaxPayloadBytes)
+}
+
+func encodeMessage[Message any](message Message) ([]byte, error) {
+	encoded, err := cbor.Marshal(message)
+	if err != nil {
+		return nil, Errorf(CodeInvalid, "encode %T: %v", message, err)
+	}
+	return encoded, nil
+}
+
+func decodeMessage[Message any](encoded []byte) (Message, error) {
+	var message Message
+	if err := decoding.Unmarshal(encoded, &message); err != nil {
+		return message, Errorf(CodeInvalid, "decode %T: %v", message, err)
+	}
+	return message, nil
+}

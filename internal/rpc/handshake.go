@@ -1,0 +1,135 @@
+package rpc
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/mipic/haystore/internal/identity"
+)
+
+// Options configure a process's clients and servers.
+type Options struct {
+	Credentials *identity.Credentials
+	// EncryptSiteData encrypts object bytes between nodes of one site too. It is off by default because each
+	// hop then costs an encryption and a decryption; turn it on where the site's network is not trusted.
+	// See journal/rpc-transport.md.
+	EncryptSiteData bool
+	// LinkProxy, if set, is the address of an HTTP CONNECT proxy for all connections to the other site.
+	LinkProxy string
+}
+
+// The ALPN names carry the wire format's version.
+const (
+	protocolEncrypted = "haystore/1"
+	protocolPlain     = "haystore-plain/1"
+
+	handshakeTimeout = 10 * time.Second
+)
+
+// keepAlive drops a connection to a dead machine after two minutes.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Minute, Interval: 15 * time.Second, Count: 4}
+
+func (o Options) dialStream(ctx context.Context, target poolKey) (*Stream, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	self := o.Credentials.Identity
+	address := target.endpoint.Address
+	useProxy := target.endpoint.Site != self.Site && o.LinkProxy != ""
+	if useProxy {
+		address = o.LinkProxy
+	}
+	dialer := net.Dialer{KeepAliveConfig: keepAlive}
+	socket, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	stopInterrupt := context.AfterFunc(ctx, func() { _ = socket.Close() })
+	var stream *Stream
+	if useProxy {
+		err = requestTunnel(socket, target.endpoint.Address)
+	}
+	if err == nil {
+		stream, err = o.handshakeAsClient(socket, target)
+	}
+	if !stopInterrupt() {
+		err = context.Cause(ctx)
+	}
+	if err != nil {
+		_ = socket.Close()
+		return nil, fmt.Errorf("handshake: %w", err)
+	}
+	return stream, nil
+}
+
+func requestTunnel(socket net.Conn, address string) error {
+	if _, err := fmt.Fprintf(socket, "CONNECT %s HTTP/1.1\r\nHost: %[1]s\r\n\r\n", address); err != nil {
+		return err
+	}
+	// The reader cannot consume tunnelled bytes, because a TLS server sends nothing before the client's hello.
+	response, err := http.ReadResponse(bufio.NewReader(socket), &http.Request{Method: http.MethodConnect}) //nolint:bodyclose // the body is the tunnel
+	if err != nil {
+		return fmt.Errorf("read link proxy's response: %w", err)
+	}
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("link proxy answered %q", response.Status)
+	}
+	return nil
+}
+
+func (o Options) handshakeAsClient(socket net.Conn, target poolKey) (*Stream, error) {
+	config := o.Credentials.NewTLSConfig()
+	config.ServerName = identity.Identity{
+		Cluster: o.Credentials.Identity.Cluster, Site: target.endpoint.Site, Role: target.role,
+	}.String()
+	config.NextProtos = []string{protocolEncrypted}
+	if target.allowPlain {
+		config.NextProtos = append(config.NextProtos, protocolPlain)
+	}
+	batcher := &batchingSocket{Conn: socket}
+	encrypted := tls.Client(batcher, config)
+	if err := encrypted.Handshake(); err != nil {
+		return nil, err
+	}
+	if encrypted.ConnectionState().NegotiatedProtocol != protocolPlain {
+		return newEncryptedStream(batcher, encrypted), nil
+	}
+	// Plaintext sent before the server's confirmation could end up in its TLS read buffer.
+	if _, err := io.ReadFull(encrypted, make([]byte, 1)); err != nil {
+		return nil, err
+	}
+	return newPlainStream(socket), nil
+}
+
+func (o Options) handshakeAsServer(socket net.Conn) (*Stream, identity.Identity, error) {
+	config := o.Credentials.NewTLSConfig()
+	config.NextProtos = []string{protocolPlain, protocolEncrypted}
+	if o.EncryptSiteData {
+		config.NextProtos = []string{protocolEncrypted}
+	}
+	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
+	defer func() { _ = socket.SetDeadline(time.Time{}) }()
+	batcher := &batchingSocket{Conn: socket}
+	encrypted := tls.Server(batcher, config)
+	if err := encrypted.Handshake(); err != nil {
+		return nil, identity.Identity{}, err
+	}
+	state := encrypted.ConnectionState()
+	caller, err := identity.ParseIdentity(state.PeerCertificates[0])
+	if err != nil {
+		return nil, caller, err
+	}
+	if state.NegotiatedProtocol != protocolPlain {
+		return newEncryptedStream(batcher, encrypted), caller, nil
+	}
+	if caller.Site != o.Credentials.Identity.Site {
+		return nil, caller, fmt.Errorf("%s requested plaintext across the link", caller)
+	}
+	_, err = encrypted.Write([]byte{0})
+	return newPlainStream(socket), caller, err
+}

@@ -1,0 +1,76 @@
+// Package rpc is the authenticated transport between processes, and the messages that they exchange.
+//
+// A connection carries one call at a time and is pooled between calls, so a large reply never delays a small
+// one. Every connection starts with a mutual TLS handshake. One that carries only BulkData between nodes of a
+// site continues in plaintext, unless Options.EncryptSiteData is set.
+//
+// A request or reply is one frame. Integers are little-endian.
+//
+//	code (1) | name length (1) | message length (4) | payload length (4) | method name | CBOR message | payload
+//
+// A reply has no name. If its code is not zero, its message is the text of the error.
+package rpc
+
+import (
+	"github.com/mipic/haystore/internal/identity"
+)
+
+// Flags say who may call a method and how calls travel.
+type Flags uint16
+
+// The flags of a method.
+const (
+	AllowLocalNode Flags = 1 << iota
+	AllowRemoteNode
+	AllowLocalDirectory
+	AllowRemoteDirectory
+	// BulkData marks calls that carry object bytes. Their handlers do not notice a disconnect.
+	BulkData
+	// LeaderOnly marks calls that only a directory's leader serves.
+	LeaderOnly
+	// LongPoll marks calls whose slowness is no reason to try another directory member.
+	LongPoll
+
+	AllowNodes       = AllowLocalNode | AllowRemoteNode
+	AllowDirectories = AllowLocalDirectory | AllowRemoteDirectory
+	AllowAll         = AllowNodes | AllowDirectories
+)
+
+// Empty is a message without fields.
+type Empty struct{}
+
+// Descriptor is the part of a method that does not depend on its message types.
+type Descriptor struct {
+	Name   string
+	Server identity.Role
+	Flags  Flags
+}
+
+// Method is a typed remote procedure.
+type Method[Request, Response any] struct {
+	Descriptor
+}
+
+// NewNodeMethod declares a method that nodes serve.
+func NewNodeMethod[Request, Response any](name string, flags Flags) Method[Request, Response] {
+	return Method[Request, Response]{Descriptor{Name: name, Server: identity.Node, Flags: flags}}
+}
+
+// NewDirectoryMethod declares a method that directory members serve.
+func NewDirectoryMethod[Request, Response any](name string, flags Flags) Method[Request, Response] {
+	return Method[Request, Response]{Descriptor{Name: name, Server: identity.Directory, Flags: flags}}
+}
+
+// IsAllowed reports whether server accepts the method from caller.
+func (d Descriptor) IsAllowed(server, caller identity.Identity) bool {
+	required := AllowNodes
+	if caller.Role == identity.Directory {
+		required = AllowDirectories
+	}
+	if caller.Site == server.Site {
+		required &= AllowLocalNode | AllowLocalDirectory
+	} else {
+		required &= AllowRemoteNode | AllowRemoteDirectory
+	}
+	return caller.Cluster == server.Cluster && d.Flags&required != 0
+}

@@ -1,0 +1,67 @@
+// Package rpctest runs real RPC servers and clients on loopback for tests.
+package rpctest
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// Cluster issues the credentials of one test cluster.
+type Cluster struct {
+	t         testing.TB
+	authority *identity.Authority
+}
+
+// NewCluster returns a cluster with a new ID and authority.
+func NewCluster(t testing.TB) *Cluster {
+	authority, err := identity.NewAuthority(identity.NewClusterID())
+	require.NoError(t, err)
+	return &Cluster{t: t, authority: authority}
+}
+
+// NewOptions returns default options with new credentials.
+func (c *Cluster) NewOptions(site cluster.Site, role identity.Role) rpc.Options {
+	credentials, err := c.authority.IssueCredentials(site, role)
+	require.NoError(c.t, err)
+	return rpc.Options{Credentials: credentials}
+}
+
+// NewClient returns a client that is closed when the test ends.
+func (c *Cluster) NewClient(site cluster.Site, role identity.Role) *rpc.Client {
+	client := rpc.NewClient(c.NewOptions(site, role))
+	c.t.Cleanup(client.Close)
+	return client
+}
+
+// StartServer serves the handlers that register adds, until stop is called or the test ends.
+func (c *Cluster) StartServer(site cluster.Site, role identity.Role, register func(*rpc.Server)) (endpoint cluster.Endpoint, stop func()) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(c.t, err)
+	return cluster.Endpoint{Site: site, Address: listener.Addr().String()}, c.ServeListener(listener, site, role, register)
+}
+
+// ServeListener is StartServer for a test that has to know the address first.
+func (c *Cluster) ServeListener(listener net.Listener, site cluster.Site, role identity.Role, register func(*rpc.Server)) (stop func()) {
+	server := rpc.NewServer(c.NewOptions(site, role), slog.New(slog.DiscardHandler))
+	register(server)
+	ctx, cancel := context.WithCancel(context.Background())
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		server.Serve(ctx, listener)
+	}()
+	stop = func() {
+		cancel()
+		<-stopped
+	}
+	c.t.Cleanup(stop)
+	return stop
+}

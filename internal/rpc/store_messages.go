@@ -1,0 +1,185 @@
+package rpc
+
+import (
+	"context"
+
+	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+// Calls that a node serves. A read returns its bytes as the reply's payload, and the caller verifies them.
+var (
+	// Ping is served by every node, whatever its roles.
+	Ping = NewNodeMethod[Empty, Empty]("Ping", AllowAll)
+	// ReadNeedle reads from any copy on the store, under a lease. CodeDeleted is evidence of a tombstone.
+	ReadNeedle = NewNodeMethod[ReadRequest, Empty]("ReadNeedle", AllowNodes|BulkData)
+	// DecodeNeedle asks a parity holder to reconstruct the range from the other fragments, under its lease.
+	DecodeNeedle = NewNodeMethod[DecodeRequest, Empty]("DecodeNeedle", AllowLocalNode|BulkData)
+	// ReadFromSite asks a gateway to read the range from the holders in its own site only.
+	ReadFromSite = NewNodeMethod[ReadRequest, Empty]("ReadFromSite", AllowNodes|BulkData)
+	// ReportBadNeedle asks a store to verify a needle that failed a reader's check, and to repair it.
+	ReportBadNeedle = NewNodeMethod[cluster.NeedleKey, Empty]("ReportBadNeedle", AllowNodes)
+	// FenceCopy ends appends to an original for good, and prevents its creation if it does not exist yet.
+	FenceCopy = NewNodeMethod[FenceRequest, FenceResponse]("FenceCopy", AllowDirectories)
+	// RunJob makes the store coordinate a job until it ends or the caller disconnects.
+	RunJob = NewNodeMethod[Job, JobResult]("RunJob", AllowLocalDirectory)
+	// ScrubDisks verifies every copy on the store at once, and replies when it has finished.
+	ScrubDisks = NewNodeMethod[Empty, ScrubResult]("ScrubDisks", AllowLocalDirectory)
+)
+
+// ReadRequest names a byte range of a needle's record, with offset 0 at its header. A Length of zero checks the
+// lease and the tombstone without reading the disk.
+type ReadRequest struct {
+	Needle cluster.NeedleKey
+	Offset int
+	Length int
+}
+
+// DecodeRequest is a degraded read.
+type DecodeRequest struct {
+	Read ReadRequest
+	// Holders lists the stores of the six fragments, with an empty address for one that is lost.
+	Holders [cluster.StripeFragments]cluster.Endpoint
+}
+
+// FenceRequest names one original.
+type FenceRequest struct {
+	Volume   cluster.VolumeID
+	Original cluster.Original
+}
+
+// Testimony is how far a fenced original's needle count can be trusted.
+type Testimony uint8
+
+// The kinds of testimony.
+const (
+	// NoTestimony means that the store has restarted and lacks the original file.
+	NoTestimony Testimony = iota
+	// Restarted means that the original file exists but may have been rolled back.
+	Restarted
+	// Authoritative means that Original.Process still runs, so the count covers every acknowledged needle.
+	Authoritative
+)
+
+// FenceResponse is an original's testimony. The store acknowledges no needle beyond NeedleCount afterwards.
+type FenceResponse struct {
+	Testimony   Testimony
+	NeedleCount cluster.Sequence
+}
+
+// JobKind selects what a job builds.
+type JobKind uint8
+
+// The kinds of job.
+const (
+	// BuildReplicas writes each target as a replica without the deleted needles. It serves replica repair,
+	// moves, compaction, and the recovery of a stripe with fewer than four fragments.
+	BuildReplicas JobKind = iota
+	// BuildStripe writes six targets as a new stripe without the deleted needles. It serves conversion and the
+	// compaction of a stripe.
+	BuildStripe
+	// RebuildFragments restores fragments of an existing stripe byte for byte. It serves repair and moves.
+	RebuildFragments
+)
+
+// JobPriority orders background work on a disk, most urgent first.
+type JobPriority uint8
+
+// The priorities of background work.
+const (
+	// PriorityCritical is a repair of data that has no redundancy left in its site.
+	PriorityCritical JobPriority = iota
+	PriorityRepair
+	PriorityRewrite
+	PriorityScrub
+)
+
+// Job is one attempt to build new copies. The directory commits its targets before it sends the job, and
+// orders their removal if the attempt fails.
+type Job struct {
+	ID       cluster.JobID
+	Kind     JobKind
+	Priority JobPriority
+	Volume   cluster.VolumeID
+	Salt     uint32
+	// NeedleCount is the final length, or the longest fenced original's length if there is none yet.
+	NeedleCount cluster.Sequence
+	Generation  uint32
+	// Tombstones is the set of needles to omit, in the portable Roaring format.
+	Tombstones []byte
+	// Sources lists the existing copies in order of preference, those of the other site last. The job must
+	// take each live needle from whichever source has it intact, or fail.
+	Sources []JobSource
+	Targets []JobTarget
+}
+
+// JobSource is an existing copy.
+type JobSource struct {
+	Endpoint cluster.Endpoint
+	Report   CopyReport
+}
+
+// JobTarget is a copy to build.
+type JobTarget struct {
+	Endpoint cluster.Endpoint
+	// Process is the only store process that may build the copy.
+	Process  cluster.ProcessID
+	Disk     cluster.DiskID
+	Copy     cluster.CopyID
+	Fragment uint8
+}
+
+// JobResult parallels Job.Targets. Each copy is durable, read back, verified and mounted.
+type JobResult struct {
+	Copies []CopyReport
+}
+
+// JobProgress is a running job as its coordinator reports it.
+type JobProgress struct {
+	ID         cluster.JobID
+	DoneBytes  int64
+	TotalBytes int64
+}
+
+// ScrubResult counts the work of one pass over a store's copies.
+type ScrubResult struct {
+	VerifiedBytes   int64
+	RepairedNeedles int
+	DamagedCopies   int
+}
+
+// OpenAppendRequest creates an original copy.
+type OpenAppendRequest struct {
+	Volume   cluster.VolumeID
+	Salt     uint32
+	Original cluster.Original
+}
+
+// AppendSink takes the records of one volume in sequence order, from one goroutine.
+type AppendSink interface {
+	// Append queues a whole padded record and takes over the reference. It never blocks: the writer bounds
+	// the unacknowledged bytes, and a sink whose queue exceeds MaxAppendBacklog fails.
+	Append(record buffer.Ref)
+	// Close ends the appends for good. It does not block and may be repeated.
+	Close()
+}
+
+// MaxAppendBacklog bounds the unacknowledged bytes of one volume.
+const MaxAppendBacklog = 128 << 20
+
+// AppendObserver receives the number of needles that a sink has verified and synced, or its terminal error.
+// Calls are serialized, never come from within Append or Close, and must not block for long.
+type AppendObserver func(durableCount cluster.Sequence, err error)
+
+// LocalStore is the store in the caller's own process, reached without a socket.
+type LocalStore interface {
+	// OpenAppend creates an original copy, at most once and only in the process that the request names.
+	OpenAppend(ctx context.Context, request OpenAppendRequest, observe AppendObserver) (AppendSink, error)
+	// ReadNeedle is the ReadNeedle call. It may block on the disk whatever ctx says.
+	ReadNeedle(ctx context.Context, request ReadRequest) (buffer.Ref, error)
+	// TryReadNeedle is ReadNeedle without blocking. It returns ErrWouldBlock if the range is not in memory,
+	// and ErrNotHeld if the store has no copy that covers the needle.
+	TryReadNeedle(request ReadRequest) (buffer.Ref, error)
+	// ReportBadNeedle is the ReportBadNeedle call. It does not block.
+	ReportBadNeedle(needle cluster.NeedleKey)
+}

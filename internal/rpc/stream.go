@@ -1,0 +1,117 @@
+package rpc
+
+import (
+	"bufio"
+	"crypto/tls"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/buffer"
+)
+
+// Stream is an authenticated connection. One goroutine may read while another writes.
+type Stream struct {
+	socket net.Conn
+	reader *bufio.Reader
+	// encrypted and batcher are nil on a plaintext stream.
+	encrypted *tls.Conn
+	batcher   *batchingSocket
+}
+
+// smallReadSize holds a frame's header and a typical message. Longer reads bypass the buffer.
+const smallReadSize = 512
+
+func newPlainStream(socket net.Conn) *Stream {
+	return &Stream{socket: socket, reader: bufio.NewReaderSize(socket, smallReadSize)}
+}
+
+func newEncryptedStream(batcher *batchingSocket, encrypted *tls.Conn) *Stream {
+	return &Stream{
+		socket: batcher.Conn, reader: bufio.NewReaderSize(encrypted, smallReadSize),
+		encrypted: encrypted, batcher: batcher,
+	}
+}
+
+func (s *Stream) Read(destination []byte) (int, error) { return s.reader.Read(destination) }
+
+func (s *Stream) Write(source []byte) (int, error) {
+	if err := s.WriteBuffers(source); err != nil {
+		return 0, err
+	}
+	return len(source), nil
+}
+
+// WriteBuffers writes the buffers in order with as few system calls as possible. It may modify the list.
+func (s *Stream) WriteBuffers(buffers ...[]byte) error {
+	if s.encrypted == nil {
+		_, err := (*net.Buffers)(&buffers).WriteTo(s.socket)
+		return err
+	}
+	s.batcher.beginBatch()
+	var err error
+	for index := 0; index < len(buffers) && err == nil; index++ {
+		_, err = s.encrypted.Write(buffers[index])
+	}
+	if flushErr := s.batcher.endBatch(); err == nil {
+		err = flushErr
+	}
+	return err
+}
+
+// SetDeadline bounds current and future reads and writes. The stream is unusable after a timeout.
+func (s *Stream) SetDeadline(deadline time.Time) error { return s.socket.SetDeadline(deadline) }
+
+// Close closes the socket without blocking, and interrupts reads and writes.
+func (s *Stream) Close() error { return s.socket.Close() }
+
+// batchSize is how many bytes of TLS records one system call writes.
+const batchSize = 256 << 10
+
+// batchingSocket lies below TLS, which would otherwise make one system call per 16 KiB record.
+type batchingSocket struct {
+	net.Conn
+	// mutex is needed because TLS also writes, in reply to key updates and errors, from the reading goroutine.
+	mutex   sync.Mutex
+	batch   buffer.Ref // empty outside a batch
+	pending int
+}
+
+func (b *batchingSocket) beginBatch() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.batch = buffer.Get(batchSize)
+}
+
+func (b *batchingSocket) endBatch() error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	err := b.flushLocked()
+	b.batch.Release()
+	b.batch = buffer.Ref{}
+	return err
+}
+
+func (b *batchingSocket) Write(record []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(record) > len(b.batch.Bytes)-b.pending {
+		if err := b.flushLocked(); err != nil {
+			return 0, err
+		}
+	}
+	if len(record) > len(b.batch.Bytes) {
+		return b.Conn.Write(record)
+	}
+	b.pending += copy(b.batch.Bytes[b.pending:], record)
+	return len(record), nil
+}
+
+func (b *batchingSocket) flushLocked() error {
+	if b.pending == 0 {
+		return nil
+	}
+	_, err := b.Conn.Write(b.batch.Bytes[:b.pending])
+	b.pending = 0
+	return err
+}
