@@ -1,0 +1,92 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mipic/haystore/internal/clusterfile"
+)
+
+// connectionFlags are the flags with which every client command finds a cluster.
+type connectionFlags struct {
+	urls, fallbackURLs []string
+	token              string
+	clusterPath, site  string
+}
+
+// register adds the flags to command and its subcommands.
+func (f *connectionFlags) register(command *cobra.Command) {
+	flags := command.PersistentFlags()
+	flags.StringSliceVar(&f.urls, "url", nil, "gateway `URLs` of the nearest site, comma-separated ($HAYSTORE_URL)")
+	flags.StringSliceVar(&f.fallbackURLs, "fallback-url", nil, "gateway `URLs` of the other site")
+	flags.StringVar(&f.token, "token", "", "bearer token ($HAYSTORE_TOKEN)")
+	flags.StringVar(&f.clusterPath, "cluster", "", "`path` of a cluster.json, instead of --url and --token ($HAYSTORE_CLUSTER)")
+	flags.StringVar(&f.site, "site", "", "with --cluster: the nearest site (default: the first)")
+}
+
+// loadCluster returns the cluster that the flags describe. The nearest site is first and has at least one node.
+// With --url, nodes have only a URL and a name (its host). An explicit token replaces both tokens.
+func (f *connectionFlags) loadCluster() (cluster *clusterfile.Cluster, err error) {
+	urls, clusterPath := f.urls, f.clusterPath
+	if len(urls) == 0 && clusterPath == "" {
+		urls = strings.FieldsFunc(os.Getenv("HAYSTORE_URL"), func(r rune) bool { return r == ',' })
+		clusterPath = os.Getenv("HAYSTORE_CLUSTER")
+	}
+	token := f.token
+	switch {
+	case len(urls) > 0 && clusterPath != "":
+		return nil, errors.New("set either --url or --cluster, not both")
+	case len(urls) > 0:
+		token = cmp.Or(token, os.Getenv("HAYSTORE_TOKEN"))
+		cluster, err = describeCluster(urls, f.fallbackURLs)
+	case clusterPath != "":
+		cluster, err = loadClusterFile(clusterPath, f.site)
+	default:
+		return nil, errors.New("no cluster given: set --url and --token, or --cluster DIR/cluster.json")
+	}
+	if err == nil && token != "" {
+		cluster.Token, cluster.AdminToken = token, token
+	}
+	return cluster, err
+}
+
+func loadClusterFile(path, nearestSite string) (*clusterfile.Cluster, error) {
+	cluster, err := clusterfile.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	index := slices.IndexFunc(cluster.Sites, func(site clusterfile.Site) bool {
+		return len(site.Nodes) > 0 && (nearestSite == "" || site.Name == nearestSite)
+	})
+	if index < 0 {
+		return nil, fmt.Errorf("cluster file %s has no nodes for --site %q", path, nearestSite)
+	}
+	cluster.Sites[0], cluster.Sites[index] = cluster.Sites[index], cluster.Sites[0]
+	return cluster, nil
+}
+
+func describeCluster(urlsBySite ...[]string) (*clusterfile.Cluster, error) {
+	cluster := &clusterfile.Cluster{}
+	for index, urls := range urlsBySite {
+		site := clusterfile.Site{Name: string(rune('a' + index))}
+		for _, text := range urls {
+			text = strings.TrimRight(strings.TrimSpace(text), "/")
+			parsed, err := url.Parse(text)
+			if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+				return nil, fmt.Errorf("gateway URL %q is not of the form http[s]://HOST[:PORT]", text)
+			}
+			site.Nodes = append(site.Nodes, clusterfile.Process{Name: parsed.Host, URL: text})
+		}
+		if len(site.Nodes) > 0 {
+			cluster.Sites = append(cluster.Sites, site)
+		}
+	}
+	return cluster, nil
+}
