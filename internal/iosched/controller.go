@@ -1,0 +1,96 @@
+package iosched
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// MaxRequestBytes is the size of a background request on an idle disk, where it makes seeks negligible.
+	MaxRequestBytes = 4 << 20
+	// minRequestBytes takes a hard disk a quarter of a seek, so a smaller request would be hardly any shorter.
+	minRequestBytes = 256 << 10
+	// minShare is the least that the controller offers of the time that foreground work leaves idle.
+	minShare = 0.05
+
+	stepInterval = 200 * time.Millisecond
+	// latencyMemory is the time constant with which read latencies are forgotten. A hard disk needs seconds
+	// to serve enough reads for a 99th percentile.
+	latencyMemory = 5 * time.Second
+	// idleRate is the number of foreground operations per second below which a disk counts as idle.
+	idleRate   = 2.0
+	rateMemory = time.Second
+)
+
+// observation is what happened on a disk between two steps of the controller.
+type observation struct {
+	elapsed         time.Duration
+	foregroundCount uint64
+	readLatencies   [bucketCount]uint32
+	// Background transfers, without syncs and other requests that have no size.
+	transferCount int
+	transferBytes int64
+	transferTime  time.Duration
+}
+
+// Pace is the controller's limit on background work.
+type Pace struct {
+	// IsIdle means that background work runs without pauses.
+	IsIdle bool
+	// Share is the fraction of time that background requests may take.
+	Share        float64
+	RequestBytes int
+}
+
+var idlePace = Pace{IsIdle: true, Share: 1, RequestBytes: MaxRequestBytes}
+
+// controller derives the pace from foreground latency.
+//
+// A background request starts only when no foreground operation is pending, so it delays a read by at most its
+// own duration, however long the foreground queue then grows. The controller therefore sizes requests to last as
+// long as the acceptable delay. If even the smallest request lasts longer, it makes requests rarer instead.
+type controller struct {
+	pace           Pace
+	foregroundRate float64
+	readLatencies  [bucketCount]float64
+}
+
+// advance returns the controller's state after an observation. It is a pure function.
+func (c controller) advance(config Config, observed observation) controller {
+	seconds := observed.elapsed.Seconds()
+	retained := math.Exp(-seconds / rateMemory.Seconds())
+	c.foregroundRate = retained*c.foregroundRate + (1-retained)*float64(observed.foregroundCount)/seconds
+	retained = math.Exp(-seconds / latencyMemory.Seconds())
+	for bucket, count := range observed.readLatencies {
+		c.readLatencies[bucket] = retained*c.readLatencies[bucket] + float64(count)
+	}
+	switch {
+	case c.foregroundRate < idleRate:
+		c.pace = idlePace
+	case c.pace.IsIdle:
+		c.pace = Pace{Share: min(minShare, config.MaxShare), RequestBytes: minRequestBytes}
+	case observed.transferCount > 0:
+		// The measured p99 includes the delay, so the quiet p99 is taken to be p99 / LatencyRatio.
+		delay := max(config.MinDelay.Get().Seconds(), c.estimateReadP99().Seconds()*(1-1/config.LatencyRatio))
+		headroom := delay * float64(observed.transferCount) / max(observed.transferTime.Seconds(), 1e-9)
+		meanBytes := float64(observed.transferBytes) / float64(observed.transferCount)
+		size := min(meanBytes*headroom, 2*float64(c.pace.RequestBytes), MaxRequestBytes)
+		c.pace.RequestBytes = max(int(size)/minRequestBytes, 1) * minRequestBytes
+		c.pace.Share = min(max(config.MaxShare*headroom, minShare), config.MaxShare)
+	}
+	return c
+}
+
+// estimateReadP99 returns zero if there were no reads.
+func (c *controller) estimateReadP99() time.Duration {
+	var total, above float64
+	for _, weight := range c.readLatencies {
+		total += weight
+	}
+	for bucket := bucketCount - 1; bucket > 0; bucket-- {
+		if above += c.readLatencies[bucket]; above > total/100 {
+			return getBucketFloor(bucket)
+		}
+	}
+	return 0
+}
