@@ -1,0 +1,196 @@
+package lease
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/mipic/haystore/internal/clock"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+const (
+	// A read waits up to maxFirstLeaseWait for a volume that was acquired within firstLeaseWindow. Older volumes
+	// without a lease fail at once, so that a directory outage does not make every read slow.
+	maxFirstLeaseWait = 500 * time.Millisecond
+	firstLeaseWindow  = 3 * time.Second
+	// watchBackoff follows a failed AwaitTombstones call.
+	watchBackoff = 500 * time.Millisecond
+)
+
+// Options are the dependencies of a Client.
+type Options struct {
+	Site cluster.Site
+	// Directory is in Site. PeerDirectory may be nil.
+	Directory, PeerDirectory *rpc.DirectoryClient
+	Logger                   *slog.Logger
+	Registerer               prometheus.Registerer
+}
+
+// Client keeps leases on the volumes that its users have acquired. It is safe for concurrent use.
+type Client struct {
+	directories [2]*rpc.DirectoryClient
+	logger      *slog.Logger
+	renewals    *prometheus.CounterVec
+	wakeup      chan struct{}
+
+	mutex   sync.Mutex
+	machine *machine
+	// granted is closed and replaced after each grant.
+	granted chan struct{}
+	// settledUntil is the expiry of the last grant that covered every volume.
+	settledUntil clock.Instant
+}
+
+// NewClient returns a client, which gets no lease before Run.
+func NewClient(options Options) *Client {
+	c := &Client{logger: options.Logger, wakeup: make(chan struct{}, 1), granted: make(chan struct{})}
+	c.directories[options.Site], c.directories[options.Site.Peer()] = options.Directory, options.PeerDirectory
+	var memberCounts [2]int
+	for site, directory := range c.directories {
+		if directory != nil {
+			memberCounts[site] = len(directory.Members)
+		}
+	}
+	random := rand.New(rand.NewPCG(cluster.NewRandomID[uint64](), cluster.NewRandomID[uint64]()))
+	c.machine = newMachine(options.Site, memberCounts, random)
+
+	factory := promauto.With(options.Registerer)
+	c.renewals = factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "haystore_store_lease_renewals_total", Help: "RenewLease calls by directory site and result.",
+	}, []string{"directory_site", "result"})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "haystore_store_lease_remaining_seconds", Help: "Time left on the last lease that covered every volume.",
+	}, func() float64 { return c.GetRemainingTime().Seconds() })
+	return c
+}
+
+// AcquireVolume subscribes to a volume until every acquisition has been passed to ReleaseVolume.
+func (c *Client) AcquireVolume(id cluster.VolumeID) *Volume {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	defer c.wakeRun()
+	return c.machine.acquireVolume(id, clock.Now())
+}
+
+// ReleaseVolume ends one acquisition. The volume stays safe to use, but may lose its lease.
+func (c *Client) ReleaseVolume(volume *Volume) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.machine.releaseVolume(volume)
+}
+
+// GetRemainingTime returns the time left on the last lease that covered all volumes acquired at that time.
+func (c *Client) GetRemainingTime() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return max(c.settledUntil.Sub(clock.Now()), 0)
+}
+
+// AwaitNeedle is volume.CheckNeedle at the current time, after a brief wait for a new volume's first lease.
+func (c *Client) AwaitNeedle(ctx context.Context, volume *Volume, sequence cluster.Sequence) error {
+	now := clock.Now()
+	if volume.expiry.Load() == nil && now.Sub(volume.acquiredAt) < firstLeaseWindow && !volume.IsDeleted(sequence) {
+		c.awaitFirstLease(ctx, volume)
+		now = clock.Now()
+	}
+	return volume.CheckNeedle(sequence, now)
+}
+
+func (c *Client) awaitFirstLease(ctx context.Context, volume *Volume) {
+	ctx, cancel := context.WithTimeout(ctx, maxFirstLeaseWait)
+	defer cancel()
+	for ctx.Err() == nil {
+		c.mutex.Lock()
+		granted := c.granted
+		c.mutex.Unlock()
+		if volume.expiry.Load() != nil {
+			return
+		}
+		select {
+		case <-granted:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (c *Client) wakeRun() {
+	select {
+	case c.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// Run renews the leases until ctx ends.
+func (c *Client) Run(ctx context.Context) {
+	watcher := watcher{client: c}
+	defer watcher.stopWatching()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for ctx.Err() == nil {
+		now := clock.Now()
+		c.mutex.Lock()
+		next, wakeAt := c.machine.beginCall(now)
+		current := c.machine.session
+		c.mutex.Unlock()
+		if next != nil {
+			c.performCall(ctx, next)
+			watcher.recordRenewal()
+			continue
+		}
+		watcher.watchSession(ctx, current)
+		timer.Reset(wakeAt.Sub(now))
+		select {
+		case <-timer.C:
+		case <-c.wakeup:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (c *Client) performCall(ctx context.Context, next *call) {
+	site := next.session.member.site
+	client, endpoint := c.findMember(next.session.member)
+	callCtx, cancel := context.WithTimeout(ctx, next.timeout)
+	response, err := rpc.RenewLease.Call(callCtx, client, endpoint, next.request)
+	cancel()
+
+	c.mutex.Lock()
+	previousSite := c.machine.failover.site
+	if err == nil {
+		err = c.machine.completeCall(next, response)
+	}
+	result := "pending"
+	switch {
+	case err != nil:
+		result = "failed"
+		c.machine.failCall(next, clock.Now())
+	case response.Granted:
+		result = "granted"
+		close(c.granted)
+		c.granted = make(chan struct{})
+		if c.machine.isSettled() {
+			c.settledUntil = clock.Instant(next.session.expiry.Load())
+		}
+	}
+	nextSite := c.machine.failover.site
+	c.mutex.Unlock()
+
+	c.renewals.WithLabelValues(site.String(), result).Inc()
+	if nextSite != previousSite {
+		c.logger.Warn("lease renewal changes directory", "directory_site", nextSite, "error", err)
+	} else if err != nil {
+		c.logger.Debug("lease renewal failed", "error", err)
+	}
+}
+
+func (c *Client) findMember(target member) (*rpc.Client, cluster.Endpoint) {
+	directory := c.directories[target.site]
+	return directory.Client, directory.Members[target.index]
+}

@@ -1,0 +1,90 @@
+package lease
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/mipic/haystore/internal/clock"
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+const (
+	// siteFailoverDelay outlasts a leader election, which must not send a whole site's stores over the link.
+	siteFailoverDelay = 4 * time.Second
+	// localProbeInterval is how often a store with a session in the other site tries its own directory.
+	localProbeInterval = 20 * time.Second
+
+	// With minCallTimeout, a silent site and two silent members of the other cost less than the time for which
+	// a lease outlasts its renewal. The timeout rises to maxCallTimeout only after both sites have failed.
+	minCallTimeout = 3 * time.Second
+	maxCallTimeout = 10 * time.Second
+
+	backoffStep = 40 * time.Millisecond
+	maxBackoff  = time.Second
+)
+
+// member identifies a directory member by its index in its site's list.
+type member struct {
+	site  cluster.Site
+	index int
+}
+
+// failover chooses the member for each new session.
+type failover struct {
+	random       *rand.Rand
+	localSite    cluster.Site
+	memberCounts [2]int
+	// nextIndexes rotates through each site's members.
+	nextIndexes [2]int
+	site        cluster.Site
+
+	// The remaining fields count from the last grant. The site fields also restart when site changes.
+	failureCount     int
+	siteChangeCount  int
+	siteFailureCount int
+	siteFailingSince clock.Instant
+}
+
+func newFailover(localSite cluster.Site, memberCounts [2]int, random *rand.Rand) failover {
+	f := failover{random: random, localSite: localSite, memberCounts: memberCounts, site: localSite}
+	for site, count := range memberCounts {
+		f.nextIndexes[site] = random.IntN(max(count, 1))
+	}
+	return f
+}
+
+func (f *failover) pickMember(site cluster.Site) member {
+	f.nextIndexes[site] = (f.nextIndexes[site] + 1) % f.memberCounts[site]
+	return member{site: site, index: f.nextIndexes[site]}
+}
+
+func (f *failover) getCallTimeout() time.Duration {
+	return min(minCallTimeout*time.Duration(1+f.siteChangeCount/2), maxCallTimeout)
+}
+
+func (f *failover) recordGrant(site cluster.Site) {
+	f.site, f.failureCount, f.siteChangeCount, f.siteFailureCount = site, 0, 0, 0
+}
+
+// recordFailure returns the delay before the next session. It changes the site once a majority of its members
+// have failed, because a directory that has a quorum has a live member in every majority.
+func (f *failover) recordFailure(sentAt, now clock.Instant) time.Duration {
+	if f.siteFailureCount == 0 {
+		f.siteFailingSince = sentAt
+	}
+	f.siteFailureCount++
+	if f.siteFailureCount > f.memberCounts[f.site]/2 && now.Sub(f.siteFailingSince) >= siteFailoverDelay {
+		f.siteFailureCount = 0
+		f.siteChangeCount++
+		if f.memberCounts[f.site.Peer()] > 0 {
+			f.site = f.site.Peer()
+		}
+	}
+	f.failureCount++
+	return f.addJitter(min(backoffStep*time.Duration(f.failureCount), maxBackoff))
+}
+
+// addJitter shortens delay by up to a quarter, so that stores which start together do not call together.
+func (f *failover) addJitter(delay time.Duration) time.Duration {
+	return delay - time.Duration(f.random.Int64N(int64(delay/4)))
+}

@@ -1,0 +1,228 @@
+package lease
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/mipic/haystore/internal/clock"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+const (
+	renewalInterval = rpc.LeaseDuration / 5
+	// minSignalInterval limits the renewals that a stream of deletes causes.
+	minSignalInterval = 200 * time.Millisecond
+	// maxPageSize bounds the subscriptions, and the cancellations, in one request.
+	maxPageSize = 4096
+)
+
+// machine is the store's side of the lease protocol. It performs no I/O, reads no clock and is not safe for
+// concurrent use. Its caller takes a call from beginCall, and reports its outcome before it takes the next.
+type machine struct {
+	failover failover
+	pageSize int
+	volumes  map[cluster.VolumeID]*Volume
+	// released lists volumes whose reference count fell to zero. They may have been acquired again since.
+	released []*Volume
+	// session is nil after a failure.
+	session *session
+
+	lastSentAt clock.Instant
+	// nextCallAt is when the session is renewed, or replaced if it is nil.
+	nextCallAt clock.Instant
+	// nextProbeAt applies while the session is in the other site.
+	nextProbeAt clock.Instant
+}
+
+// session mirrors one member's record of the subscribed volumes. A failed call ends it, because the member
+// may have advanced its cursors past updates that were lost.
+type session struct {
+	id       uint64
+	member   member
+	nextStep uint64
+	// unsent lists the volumes to subscribe, and ungranted those subscribed since the last grant.
+	unsent, ungranted []*Volume
+	// isCatchingUp is set if the last reply was not a grant.
+	isCatchingUp bool
+	// expiry is separately allocated because volumes refer to it after the session has ended.
+	expiry *atomic.Int64
+}
+
+// call is one RenewLease request.
+type call struct {
+	session *session
+	request rpc.RenewLeaseRequest
+	// sentAt is no later than the real time of sending.
+	sentAt  clock.Instant
+	timeout time.Duration
+}
+
+func newMachine(localSite cluster.Site, memberCounts [2]int, random *rand.Rand) *machine {
+	return &machine{
+		failover: newFailover(localSite, memberCounts, random),
+		pageSize: maxPageSize,
+		volumes:  map[cluster.VolumeID]*Volume{},
+	}
+}
+
+func (m *machine) acquireVolume(id cluster.VolumeID, now clock.Instant) *Volume {
+	volume := m.volumes[id]
+	if volume == nil {
+		volume = &Volume{id: id, acquiredAt: now}
+		m.volumes[id] = volume
+		if m.session != nil {
+			m.session.unsent = append(m.session.unsent, volume)
+		}
+	}
+	volume.referenceCount++
+	return volume
+}
+
+func (m *machine) releaseVolume(volume *Volume) {
+	if volume.referenceCount--; volume.referenceCount == 0 {
+		m.released = append(m.released, volume)
+	}
+}
+
+// signalChange brings the next renewal of the session forward, within the rate limit.
+func (m *machine) signalChange(signalled *session) {
+	if signalled == m.session {
+		m.nextCallAt = min(m.nextCallAt, m.lastSentAt.Add(minSignalInterval))
+	}
+}
+
+// beginCall returns the call to send now, or nil and the time at which to ask again.
+func (m *machine) beginCall(now clock.Instant) (*call, clock.Instant) {
+	current := m.session
+	hasBacklog := current != nil && (current.isCatchingUp || len(current.unsent) > 0)
+	switch {
+	case !hasBacklog && current != nil && current.member.site != m.failover.localSite && now >= m.nextProbeAt:
+		// The probe is an empty session, which replaces the current one only if it is granted.
+		m.nextProbeAt = now.Add(localProbeInterval)
+		return m.newCall(m.newSession(m.failover.localSite), now), 0
+	case !hasBacklog && now < m.nextCallAt:
+		return nil, m.nextCallAt
+	case current == nil:
+		m.adoptSession(m.newSession(m.failover.site))
+		m.nextProbeAt = now.Add(localProbeInterval)
+	}
+	m.lastSentAt = now
+	m.nextCallAt = now.Add(m.failover.addJitter(renewalInterval))
+	next := m.newCall(m.session, now)
+	next.request.Unsubscribe = m.dropReleasedVolumes()
+	if !m.session.isCatchingUp { // otherwise new subscriptions would postpone the grant for the earlier ones
+		next.request.Subscribe = m.takeSubscriptions()
+	}
+	return next, 0
+}
+
+func (m *machine) newSession(site cluster.Site) *session {
+	return &session{id: m.failover.random.Uint64(), member: m.failover.pickMember(site), expiry: new(atomic.Int64)}
+}
+
+// adoptSession queues every volume for subscription. Each keeps its previous lease until it gets a new one.
+func (m *machine) adoptSession(adopted *session) {
+	m.session = adopted
+	for _, id := range slices.Sorted(maps.Keys(m.volumes)) {
+		adopted.unsent = append(adopted.unsent, m.volumes[id])
+	}
+}
+
+func (m *machine) newCall(target *session, now clock.Instant) *call {
+	request := rpc.RenewLeaseRequest{Session: target.id, Step: target.nextStep}
+	target.nextStep++
+	return &call{session: target, request: request, sentAt: now, timeout: m.failover.getCallTimeout()}
+}
+
+// dropReleasedVolumes forgets one page of unreferenced volumes, and returns the subscriptions to cancel.
+func (m *machine) dropReleasedVolumes() (cancelled []cluster.VolumeID) {
+	for _, volume := range takePage(&m.released, m.pageSize) {
+		if volume.referenceCount > 0 || m.volumes[volume.id] != volume {
+			continue
+		}
+		delete(m.volumes, volume.id)
+		// A paused reader may still hold the volume. Later grants no longer attest its tombstones.
+		volume.expiry.Store(nil)
+		if volume.subscribedIn == m.session {
+			cancelled = append(cancelled, volume.id)
+		}
+	}
+	return cancelled
+}
+
+func (m *machine) takeSubscriptions() (subscriptions []rpc.Subscription) {
+	current := m.session
+	for _, volume := range takePage(&current.unsent, m.pageSize) {
+		if m.volumes[volume.id] != volume {
+			continue
+		}
+		volume.subscribedIn = current
+		current.ungranted = append(current.ungranted, volume)
+		subscriptions = append(subscriptions, rpc.Subscription{Volume: volume.id, Cursor: volume.cursors[current.member.site]})
+	}
+	return subscriptions
+}
+
+func takePage(queue *[]*Volume, pageSize int) []*Volume {
+	if len(*queue) <= pageSize {
+		page := *queue
+		*queue = nil
+		return page
+	}
+	page := (*queue)[:pageSize]
+	*queue = (*queue)[pageSize:]
+	return page
+}
+
+// completeCall applies a reply. If it returns an error, the caller reports that with failCall.
+func (m *machine) completeCall(completed *call, response rpc.RenewLeaseResponse) error {
+	current := completed.session
+	if current != m.session {
+		if !response.Granted {
+			return nil
+		}
+		m.adoptSession(current)
+	}
+	for _, update := range response.Updates {
+		volume := m.volumes[update.Volume]
+		if volume == nil || volume.subscribedIn != current {
+			continue // the update continues an earlier subscription, so its cursor may skip tombstones
+		}
+		if err := volume.tombstones.addEncoded(update.Bitmap); err != nil {
+			return fmt.Errorf("tombstones of volume %s: %w", update.Volume, err)
+		}
+		volume.cursors[current.member.site] = update.Cursor
+	}
+	current.isCatchingUp = !response.Granted
+	if !response.Granted {
+		return nil
+	}
+	current.expiry.Store(int64(completed.sentAt.Add(rpc.LeaseDuration)))
+	for _, volume := range current.ungranted {
+		if m.volumes[volume.id] == volume {
+			volume.expiry.Store(current.expiry)
+		}
+	}
+	current.ungranted = nil
+	m.failover.recordGrant(current.member.site)
+	return nil
+}
+
+// failCall ends the call's session.
+func (m *machine) failCall(failed *call, now clock.Instant) {
+	failed.session.unsent, failed.session.ungranted = nil, nil
+	if failed.session == m.session {
+		m.session = nil
+		m.nextCallAt = now.Add(m.failover.recordFailure(failed.sentAt, now))
+	}
+}
+
+// isSettled reports whether the session has been granted for every volume.
+func (m *machine) isSettled() bool {
+	return m.session != nil && m.session.expiry.Load() != 0 && len(m.session.unsent)+len(m.session.ungranted) == 0
+}

@@ -1,0 +1,42 @@
+package lease
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+func TestTombstoneSetMatchesMap(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var set tombstoneSet
+		expected := map[uint32]bool{}
+		for _, batch := range rapid.SliceOf(rapid.SliceOf(rapid.Uint32Range(0, 3*pageBits))).Draw(t, "batches") {
+			require.NoError(t, set.addEncoded(encodeBitmap(batch...)))
+			for _, sequence := range batch {
+				expected[sequence] = true
+			}
+		}
+		for sequence := range uint32(4 * pageBits) {
+			if set.contains(cluster.Sequence(sequence)) != expected[sequence] {
+				t.Fatalf("contains(%d) is %t", sequence, !expected[sequence])
+			}
+		}
+		require.False(t, set.contains(math.MaxUint32))
+	})
+}
+
+func FuzzAddEncoded(f *testing.F) {
+	f.Add(encodeBitmap(1, 2, 70000))
+	f.Add(encodeBitmap(1, 2, 70000)[:12])
+	f.Add(encodeBitmap(math.MaxUint32))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var set tombstoneSet
+		if set.addEncoded(encoded) != nil {
+			require.Nil(t, set.pages.Load())
+		}
+	})
+}

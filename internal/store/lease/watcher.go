@@ -1,0 +1,84 @@
+package lease
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// watcher keeps one AwaitTombstones call pending on the current session. It affects only how soon a delete is
+// visible, never safety. Its methods are called by Client.Run.
+type watcher struct {
+	client  *Client
+	session *session
+	renewed chan struct{}
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+}
+
+// watchSession moves the watch to current, which may be nil.
+func (w *watcher) watchSession(ctx context.Context, current *session) {
+	if current == w.session {
+		return
+	}
+	w.stopWatching()
+	if current == nil {
+		return
+	}
+	ctx, w.cancel = context.WithCancel(ctx)
+	w.session, w.renewed = current, make(chan struct{}, 1)
+	w.running.Go(func() { w.pollSession(ctx) })
+}
+
+func (w *watcher) stopWatching() {
+	if w.session != nil {
+		w.cancel()
+		w.running.Wait()
+		w.session = nil
+	}
+}
+
+func (w *watcher) recordRenewal() {
+	select {
+	case w.renewed <- struct{}{}:
+	default:
+	}
+}
+
+func (w *watcher) pollSession(ctx context.Context) {
+	client, endpoint := w.client.findMember(w.session.member)
+	for ctx.Err() == nil {
+		callCtx, cancel := context.WithTimeout(ctx, rpc.MaxLongPoll+minCallTimeout)
+		response, err := rpc.AwaitTombstones.Call(callCtx, client, endpoint, rpc.AwaitTombstonesRequest{Session: w.session.id})
+		cancel()
+		if err == nil && !response.Changed {
+			continue
+		}
+		// After an error too: the renewal finds out whether the member or the session is gone.
+		w.awaitRenewal(ctx)
+		if err != nil {
+			select {
+			case <-time.After(watchBackoff):
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// awaitRenewal requests a renewal and waits for one, before which the member would only repeat its signal.
+func (w *watcher) awaitRenewal(ctx context.Context) {
+	select {
+	case <-w.renewed:
+	default:
+	}
+	w.client.mutex.Lock()
+	w.client.machine.signalChange(w.session)
+	w.client.mutex.Unlock()
+	w.client.wakeRun()
+	select {
+	case <-w.renewed:
+	case <-ctx.Done():
+	}
+}
