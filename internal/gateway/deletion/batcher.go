@@ -1,0 +1,147 @@
+// Package deletion batches a gateway's tombstones into few directory calls.
+package deletion
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/remotesite"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+const (
+	// senderCount calls may be in flight, so that a delete rarely waits for an earlier round trip.
+	senderCount = 3
+	// commitTimeout outlasts the election of a directory leader.
+	commitTimeout = 5 * time.Second
+	// orphanDelay is how long orphans accumulate, and the delay before a retry.
+	orphanDelay = time.Second
+)
+
+var errQueueFull = &rpc.Error{Code: rpc.CodeOverloaded, Message: "too many deletes are waiting"}
+
+// batch is one DeleteNeedles call. err is valid once done is closed.
+type batch struct {
+	needles []cluster.NeedleKey
+	done    chan struct{}
+	err     error
+}
+
+// Batcher commits tombstones in both sites.
+type Batcher struct {
+	directory     *rpc.DirectoryClient
+	link          *remotesite.Monitor
+	logger        *slog.Logger
+	batchQueued   wakeup.Signal
+	orphansQueued wakeup.Signal
+
+	mutex   sync.Mutex
+	next    *batch // nil if nothing waits
+	orphans []cluster.NeedleKey
+}
+
+// NewBatcher returns a batcher that calls the gateway's own directory.
+func NewBatcher(directory *rpc.DirectoryClient, link *remotesite.Monitor, logger *slog.Logger) *Batcher {
+	return &Batcher{directory: directory, link: link, logger: logger, batchQueued: wakeup.NewSignal(), orphansQueued: wakeup.NewSignal()}
+}
+
+// DeleteNeedles returns nil once both directories have committed the tombstones, as one record. After an error
+// the outcome is unknown. rpc.CodeOverloaded means that deletes are throttled.
+func (b *Batcher) DeleteNeedles(ctx context.Context, needles ...cluster.NeedleKey) error {
+	if err := b.link.CheckLink(); err != nil {
+		return err
+	}
+	b.mutex.Lock()
+	if b.next == nil {
+		b.next = &batch{done: make(chan struct{})}
+	}
+	joined := b.next
+	hasRoom := len(joined.needles)+len(needles) <= rpc.MaxDeleteBatch
+	if hasRoom {
+		joined.needles = append(joined.needles, needles...)
+	}
+	b.mutex.Unlock()
+	if !hasRoom {
+		return errQueueFull
+	}
+	b.batchQueued.Notify()
+	select {
+	case <-joined.done:
+		return joined.err
+	case <-b.link.WatchLink():
+		return remotesite.ErrLinkDown
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// DiscardNeedles deletes, in the background, needles for which no ID was issued. If the queue is full or the
+// process dies they keep their space, and nothing else is lost.
+func (b *Batcher) DiscardNeedles(needles ...cluster.NeedleKey) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.orphans)+len(needles) > rpc.MaxDeleteBatch {
+		b.logger.Warn("orphan queue is full; needles keep their space", "needle_count", len(needles))
+		return
+	}
+	b.orphans = append(b.orphans, needles...)
+	b.orphansQueued.Notify()
+}
+
+// Run sends batches until ctx ends.
+func (b *Batcher) Run(ctx context.Context) {
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	for range senderCount {
+		senders.Go(func() {
+			for ctx.Err() == nil {
+				b.batchQueued.Wait(ctx, time.Hour)
+				b.sendNextBatch(ctx)
+			}
+		})
+	}
+	for ctx.Err() == nil {
+		b.orphansQueued.Wait(ctx, time.Hour)
+		wakeup.Sleep(ctx, orphanDelay)
+		b.sendOrphans(ctx)
+	}
+}
+
+func (b *Batcher) sendNextBatch(ctx context.Context) {
+	b.mutex.Lock()
+	sent := b.next
+	b.next = nil
+	b.mutex.Unlock()
+	if sent != nil {
+		sent.err = b.commitTombstones(ctx, sent.needles)
+		close(sent.done)
+	}
+}
+
+func (b *Batcher) sendOrphans(ctx context.Context) {
+	b.mutex.Lock()
+	orphans := slices.Clone(b.orphans)
+	b.mutex.Unlock()
+	if len(orphans) == 0 {
+		return
+	}
+	if b.link.IsLinkDown() || b.commitTombstones(ctx, orphans) != nil {
+		b.orphansQueued.Notify()
+		return
+	}
+	b.mutex.Lock()
+	b.orphans = slices.Delete(b.orphans, 0, len(orphans))
+	b.mutex.Unlock()
+}
+
+func (b *Batcher) commitTombstones(ctx context.Context, needles []cluster.NeedleKey) error {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	_, err := rpc.DeleteNeedles.CallDirectory(ctx, b.directory, rpc.DeleteNeedlesRequest{Needles: needles})
+	return err
+}

@@ -1,0 +1,230 @@
+package writer
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+// hedgeRetryInterval is how often an overdue upload that could not be hedged tries again.
+const hedgeRetryInterval = 20 * time.Millisecond
+
+// upload is one call of Append. The lane's mutex guards it.
+type upload struct {
+	draft    *needle.Draft
+	started  time.Time
+	changed  wakeup.Signal
+	attempts []*attempt
+	winner   *attempt
+	// isFinished is set when Append returns. No attempt can win afterwards.
+	isFinished bool
+}
+
+// attempt is a needle sent to one volume.
+type attempt struct {
+	upload   *upload
+	volume   *openVolume
+	sequence cluster.Sequence
+	length   int
+	sent     time.Time
+	// due is when the attempt becomes overdue.
+	due time.Time
+}
+
+// lane holds the open volumes of one size class.
+type lane struct {
+	*Writer
+	needsMaintenance wakeup.Signal
+
+	mutex sync.Mutex
+	// volumes is ordered by age.
+	volumes []*openVolume
+	// volumesChanged, if not nil, is closed when a volume may have become able to take an append.
+	volumesChanged chan struct{}
+	lastUsed       time.Time
+	hedging        hedgePolicy
+	// avoided holds, by site, the stores that recently failed or delayed an append, and when.
+	avoided           [2]map[string]time.Time
+	lastAllocationErr error
+}
+
+func newLane(w *Writer) *lane {
+	return &lane{Writer: w, needsMaintenance: wakeup.NewSignal(), hedging: newHedgePolicy(), avoided: [2]map[string]time.Time{{}, {}}}
+}
+
+// nextStep tells an upload what to wait for.
+type nextStep struct {
+	isWon          bool
+	delay          time.Duration
+	volumesChanged <-chan struct{}
+}
+
+// advanceUpload starts the upload's first attempt, a retry or a hedge, if one is due and a volume can take it.
+func (l *lane) advanceUpload(u *upload, now time.Time) (nextStep, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if u.winner != nil {
+		return nextStep{isWon: true}, nil
+	}
+	if now.Sub(l.lastUsed) > activePeriod {
+		l.needsMaintenance.Notify()
+	}
+	l.lastUsed = now
+
+	elapsed := now.Sub(u.started)
+	latest := u.findLatestLiveAttempt()
+	switch {
+	case elapsed >= appendTimeout:
+		return nextStep{}, errAppendTimeout
+	case latest != nil && now.Before(latest.due):
+		return nextStep{delay: latest.due.Sub(now)}, nil
+	case latest != nil:
+		if volume := l.chooseVolumeLocked(u, now, true); volume != nil && l.hedging.takeToken() {
+			l.metrics.hedges.Inc()
+			return nextStep{delay: l.startAttemptLocked(u, volume, now).due.Sub(now)}, nil
+		}
+		return nextStep{delay: hedgeRetryInterval}, nil
+	}
+	if volume := l.chooseVolumeLocked(u, now, false); volume != nil {
+		return nextStep{delay: l.startAttemptLocked(u, volume, now).due.Sub(now)}, nil
+	}
+	if elapsed >= volumeWaitTimeout || len(u.attempts) == maxAttempts {
+		return nextStep{}, errors.Join(errNoVolume, l.lastAllocationErr)
+	}
+	l.needsMaintenance.Notify()
+	if l.volumesChanged == nil {
+		l.volumesChanged = make(chan struct{})
+	}
+	return nextStep{delay: volumeWaitTimeout - elapsed, volumesChanged: l.volumesChanged}, nil
+}
+
+// findLatestLiveAttempt returns the newest attempt whose volume is still open, or nil.
+func (u *upload) findLatestLiveAttempt() *attempt {
+	for _, a := range slices.Backward(u.attempts) {
+		if !a.volume.isClosed {
+			return a
+		}
+	}
+	return nil
+}
+
+// chooseVolumeLocked returns the best volume that the upload has not tried, or nil. A hedge never goes to a
+// volume that is itself overdue.
+func (l *lane) chooseVolumeLocked(u *upload, now time.Time, isHedge bool) *openVolume {
+	if len(u.attempts) == maxAttempts {
+		return nil
+	}
+	limit := rankUnusable
+	if isHedge {
+		limit = rankOverdue
+	}
+	var best *openVolume
+	for _, volume := range l.volumes {
+		isTried := slices.ContainsFunc(u.attempts, func(a *attempt) bool { return a.volume == volume })
+		if rank := volume.getRank(now); rank < limit && !isTried {
+			best, limit = volume, rank
+		}
+	}
+	return best
+}
+
+func (l *lane) startAttemptLocked(u *upload, volume *openVolume, now time.Time) *attempt {
+	record := u.draft.Bind(cluster.NeedleKey{Volume: volume.ID, Sequence: volume.nextSequence}, volume.Salt)
+	defer record.Release()
+	a := &attempt{upload: u, volume: volume, sequence: volume.nextSequence, length: len(record.Bytes), sent: now}
+	a.due = now.Add(l.hedging.getDelay(a.length))
+	u.attempts = append(u.attempts, a)
+	wasNearlyFull := volume.isNearlyFull()
+	volume.appendRecord(a, record)
+	if volume.isNearlyFull() != wasNearlyFull {
+		l.needsMaintenance.Notify()
+	}
+	return a
+}
+
+// finishUpload returns the winner's receipt, if there is one, and the needles of all other attempts.
+func (l *lane) finishUpload(u *upload) (receipt Receipt, orphans []cluster.NeedleKey) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	u.isFinished = true
+	for _, a := range u.attempts {
+		key := cluster.NeedleKey{Volume: a.volume.ID, Sequence: a.sequence}
+		if a == u.winner {
+			receipt = Receipt{Needle: key, Key: a.volume.key, Signer: a.volume.signer}
+		} else {
+			orphans = append(orphans, key)
+		}
+	}
+	return receipt, orphans
+}
+
+// recordProgress is the observer of one replica.
+func (l *lane) recordProgress(volume *openVolume, at replicaIndex, durableCount cluster.Sequence, err error) {
+	if err == nil && at.site != l.options.Node.Endpoint.Site {
+		l.options.Link.RecordRoundTrip()
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if volume.isClosed {
+		return
+	}
+	now := time.Now()
+	if err != nil {
+		l.blameReplicaLocked(volume, at, now)
+		l.closeVolumeLocked(volume, closedFailed, "node", volume.getNode(at), "error", err)
+		return
+	}
+	volume.durableCounts[at.site][at.position] = durableCount
+	for a := volume.popDurableAttempt(); a != nil; a = volume.popDurableAttempt() {
+		l.completeAttemptLocked(a, now)
+		l.notifyWaitersLocked()
+	}
+	if volume.isFull() && len(volume.pending) == 0 {
+		l.closeVolumeLocked(volume, closedFull)
+	}
+}
+
+func (l *lane) completeAttemptLocked(a *attempt, now time.Time) {
+	u := a.upload
+	if u.winner != nil || u.isFinished {
+		return
+	}
+	u.winner = a
+	u.changed.Notify()
+	l.hedging.recordLatency(now.Sub(a.sent))
+	for site, originals := range a.volume.Originals {
+		for _, original := range originals {
+			l.options.Peers.RecordCall(cluster.Site(site), original.Node, false)
+		}
+	}
+	// Losing to a later attempt shows that a volume's stores are slow, rather than the link or this process.
+	for _, loser := range u.attempts[:slices.Index(u.attempts, a)] {
+		if !loser.volume.isClosed {
+			l.blameLaggardsLocked(loser.volume, loser.sequence, now)
+			loser.volume.addPenalty(now)
+		}
+	}
+}
+
+func (l *lane) blameLaggardsLocked(volume *openVolume, sequence cluster.Sequence, now time.Time) {
+	for _, at := range volume.listLaggards(sequence, l.options.Node.Endpoint.Site) {
+		l.blameReplicaLocked(volume, at, now)
+	}
+}
+
+func (l *lane) blameReplicaLocked(volume *openVolume, at replicaIndex, now time.Time) {
+	l.avoided[at.site][volume.getNode(at)] = now
+	l.options.Peers.RecordCall(at.site, volume.getNode(at), true)
+}
+
+func (l *lane) notifyWaitersLocked() {
+	if l.volumesChanged != nil {
+		close(l.volumesChanged)
+		l.volumesChanged = nil
+	}
+}

@@ -1,0 +1,186 @@
+package writer
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+const (
+	// A lane counts as active, and keeps a primary and a spare, for activePeriod after its last use.
+	activePeriod      = 10 * time.Second
+	activeInterval    = 100 * time.Millisecond
+	maxVolumesPerLane = 5
+	// stuckAfter is how long an append may be overdue, with the link up, before its volume is sealed.
+	stuckAfter = 5 * time.Second
+	// maxStrikes losses to a hedge seal a volume.
+	maxStrikes = 3
+	// avoidPeriod covers the time until the detector has its own verdict.
+	avoidPeriod = 30 * time.Second
+	// A failed allocation is repeated after a delay that doubles within these bounds.
+	minAllocationBackoff = 50 * time.Millisecond
+	maxAllocationBackoff = time.Second
+
+	maxQueuedSeals = 256
+	sealTimeout    = 10 * time.Second
+	// shutdownSealTimeout bounds the delay of a shutdown. The directory seals what the writer could not.
+	shutdownSealTimeout = 2 * time.Second
+)
+
+// closeReason is a metric label.
+type closeReason string
+
+const (
+	closedFull     closeReason = "full"
+	closedIdle     closeReason = "idle"
+	closedSlow     closeReason = "slow"
+	closedFailed   closeReason = "failed"
+	closedShutdown closeReason = "shutdown"
+)
+
+// runMaintenance closes volumes that are idle or slow, and opens those that the lane lacks.
+func (l *lane) runMaintenance(ctx context.Context) {
+	var lastOutage time.Time
+	backoff := minAllocationBackoff
+	for ctx.Err() == nil {
+		now := time.Now()
+		isLinkDown := l.options.Link.IsLinkDown()
+		if isLinkDown {
+			lastOutage = now
+		}
+		l.mutex.Lock()
+		l.closeExpiredVolumesLocked(now, now.Sub(lastOutage))
+		request, isNeeded := l.planAllocationLocked(now)
+		isActive := now.Sub(l.lastUsed) <= activePeriod
+		l.mutex.Unlock()
+
+		switch {
+		case !isActive:
+			l.needsMaintenance.Wait(ctx, min(activePeriod, l.options.Config.VolumeIdleTimeout.Get()))
+		case !isNeeded || isLinkDown:
+			l.needsMaintenance.Wait(ctx, activeInterval)
+		case l.addVolume(ctx, request):
+			backoff = minAllocationBackoff
+		default:
+			wakeup.Sleep(ctx, backoff)
+			backoff = min(2*backoff, maxAllocationBackoff)
+		}
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for len(l.volumes) > 0 {
+		l.closeVolumeLocked(l.volumes[0], closedShutdown)
+	}
+}
+
+// closeExpiredVolumesLocked does not hold an outage against a volume: it is suspended, and gets time to catch up.
+func (l *lane) closeExpiredVolumesLocked(now time.Time, linkUptime time.Duration) {
+	idleTimeout := l.options.Config.VolumeIdleTimeout.Get()
+	for _, volume := range slices.Clone(l.volumes) {
+		isRedundant := len(l.volumes) > 2 && now.Sub(volume.lastUsed) > idleTimeout
+		switch {
+		case min(volume.getOverdueTime(now), linkUptime) > stuckAfter:
+			l.blameLaggardsLocked(volume, volume.getAcknowledgedCount(), now)
+			l.closeVolumeLocked(volume, closedSlow)
+		case volume.strikeCount >= maxStrikes:
+			l.closeVolumeLocked(volume, closedSlow)
+		case len(volume.pending) == 0 && (isRedundant || now.Sub(l.lastUsed) > idleTimeout):
+			l.closeVolumeLocked(volume, closedIdle)
+		}
+	}
+}
+
+// planAllocationLocked returns the request for the volume that the lane lacks most.
+func (l *lane) planAllocationLocked(now time.Time) (request rpc.AllocateVolumeRequest, isNeeded bool) {
+	self := l.options.Node
+	request = rpc.AllocateVolumeRequest{WriterNode: self.Name, WriterProcess: self.Process}
+	for site, avoided := range l.avoided {
+		maps.DeleteFunc(avoided, func(_ string, since time.Time) bool { return now.Sub(since) > avoidPeriod })
+		request.Avoid[site] = slices.SortedFunc(maps.Keys(avoided), func(a, b string) int { return avoided[b].Compare(avoided[a]) })
+	}
+	var primary, spare *openVolume
+	for _, volume := range l.volumes {
+		switch {
+		case volume.getOverdueTime(now) > stalledAfter:
+			for _, at := range volume.listLaggards(volume.getAcknowledgedCount(), self.Endpoint.Site) {
+				request.Avoid[at.site] = append(request.Avoid[at.site], volume.getNode(at))
+			}
+		case volume.isNearlyFull():
+		case volume.isSpare:
+			spare = volume
+		default:
+			primary = volume
+		}
+	}
+	if primary != nil && spare != nil || len(l.volumes) >= maxVolumesPerLane {
+		return request, false
+	}
+	partner := spare
+	if primary != nil {
+		request.Spare, partner = true, primary
+		request.Avoid[self.Endpoint.Site] = append(request.Avoid[self.Endpoint.Site], self.Name)
+	}
+	if partner != nil {
+		for site, originals := range partner.Originals {
+			for _, original := range originals {
+				request.Avoid[site] = append(request.Avoid[site], original.Node)
+			}
+		}
+	}
+	return request, true
+}
+
+// closeVolumeLocked fails the pending attempts and seals the volume at its acknowledged count.
+func (l *lane) closeVolumeLocked(volume *openVolume, reason closeReason, details ...any) {
+	volume.isClosed = true
+	for _, sink := range volume.sinks {
+		sink.Close()
+	}
+	for _, a := range volume.pending {
+		a.upload.changed.Notify()
+	}
+	l.volumes = slices.DeleteFunc(l.volumes, func(other *openVolume) bool { return other == volume })
+	l.needsMaintenance.Notify()
+	l.metrics.openVolumes.Dec()
+	l.metrics.closedVolumes.WithLabelValues(string(reason)).Inc()
+	needleCount := volume.getAcknowledgedCount()
+	l.options.Logger.Info("closed volume", append([]any{"volume", volume.ID, "reason", reason, "needle_count", needleCount}, details...)...)
+	select {
+	case l.seals <- rpc.SealVolumeRequest{Volume: volume.ID, NeedleCount: needleCount}:
+	default: // the directory's seal recovery takes over
+	}
+}
+
+func (w *Writer) runSealer(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case request := <-w.seals:
+			w.sendSeal(ctx, request, sealTimeout)
+		}
+	}
+}
+
+// flushSeals sends the queued seals after the lanes have stopped.
+func (w *Writer) flushSeals() {
+	var calls sync.WaitGroup
+	for len(w.seals) > 0 {
+		request := <-w.seals
+		calls.Go(func() { w.sendSeal(context.Background(), request, shutdownSealTimeout) })
+	}
+	calls.Wait()
+}
+
+func (w *Writer) sendSeal(ctx context.Context, request rpc.SealVolumeRequest, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if _, err := rpc.SealVolume.CallDirectory(ctx, w.options.Directory, request); err != nil {
+		w.options.Logger.Warn("seal failed; the directory will recover the length", "volume", request.Volume, "error", err)
+	}
+}

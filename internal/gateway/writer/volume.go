@@ -1,0 +1,153 @@
+package writer
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+const (
+	// stalledAfter is how long an append may be overdue before its volume takes no more and is replaced.
+	stalledAfter = 500 * time.Millisecond
+	// A volume that loses to a hedge is avoided for basePenalty, doubled by each earlier loss within strikeMemory.
+	basePenalty  = time.Second
+	strikeMemory = 10 * time.Second
+	// maxPendingBytes leaves room below the sinks' limit for the record that crosses it.
+	maxPendingBytes = rpc.MaxAppendBacklog / 2
+)
+
+// replicaIndex indexes cluster.Volume.Originals.
+type replicaIndex struct {
+	site     cluster.Site
+	position int
+}
+
+// openVolume is the writer's state of a volume. The lane's mutex guards it.
+type openVolume struct {
+	cluster.Volume
+	key      cluster.Key
+	signer   *objectid.Signer
+	maxBytes int64
+	isSpare  bool
+	sinks    []rpc.AppendSink
+
+	nextSequence  cluster.Sequence
+	sizeBytes     int64
+	durableCounts [2][cluster.ReplicasPerSite]cluster.Sequence
+	// pending holds the attempts that some replica has not confirmed, in sequence order.
+	pending      []*attempt
+	pendingBytes int
+
+	lastUsed     time.Time
+	strikeCount  int
+	penaltyUntil time.Time
+	// isClosed is final. No attempt on the volume wins afterwards, so its sealed length covers every ID.
+	isClosed bool
+}
+
+// rank orders volumes for the next append, best first.
+type rank int
+
+const (
+	rankPrimary rank = iota
+	rankSpare
+	rankPenalized
+	rankOverdue
+	rankUnusable
+)
+
+func (v *openVolume) getRank(now time.Time) rank {
+	switch overdue := v.getOverdueTime(now); {
+	case v.isFull() || v.pendingBytes >= maxPendingBytes || overdue > stalledAfter:
+		return rankUnusable
+	case overdue > 0:
+		return rankOverdue
+	case now.Before(v.penaltyUntil):
+		return rankPenalized
+	case v.isSpare:
+		return rankSpare
+	}
+	return rankPrimary
+}
+
+// getOverdueTime returns how long the oldest pending append has been overdue, which is positive only if it is.
+func (v *openVolume) getOverdueTime(now time.Time) time.Duration {
+	if len(v.pending) == 0 {
+		return 0
+	}
+	return now.Sub(v.pending[0].due)
+}
+
+func (v *openVolume) isFull() bool {
+	return v.sizeBytes >= v.maxBytes || v.nextSequence == math.MaxUint32
+}
+
+// isNearlyFull tells when to open the successor.
+func (v *openVolume) isNearlyFull() bool {
+	return v.isFull() || v.maxBytes-v.sizeBytes < min(v.maxBytes/4, 1<<30)
+}
+
+func (v *openVolume) getNode(at replicaIndex) string { return v.Originals[at.site][at.position].Node }
+
+// getAcknowledgedCount returns the number of needles that all four replicas have confirmed.
+func (v *openVolume) getAcknowledgedCount() cluster.Sequence {
+	return v.nextSequence - cluster.Sequence(len(v.pending))
+}
+
+// listLaggards returns the replicas that are responsible for sequence being unconfirmed.
+func (v *openVolume) listLaggards(sequence cluster.Sequence, localSite cluster.Site) []replicaIndex {
+	var laggards []replicaIndex
+	for site, counts := range v.durableCounts {
+		for position, count := range counts {
+			if count > sequence {
+				continue
+			}
+			laggards = append(laggards, replicaIndex{cluster.Site(site), position})
+			if cluster.Site(site) != localSite {
+				break // the second remote replica receives its records from the first
+			}
+		}
+	}
+	return laggards
+}
+
+func (v *openVolume) appendRecord(a *attempt, record buffer.Ref) {
+	v.nextSequence++
+	v.sizeBytes += int64(a.length)
+	v.pending = append(v.pending, a)
+	v.pendingBytes += a.length
+	v.lastUsed = a.sent
+	for _, sink := range v.sinks {
+		sink.Append(record.Retain())
+	}
+}
+
+// popDurableAttempt removes and returns the oldest pending attempt if all four replicas have confirmed it.
+func (v *openVolume) popDurableAttempt() *attempt {
+	durableCount := min(slices.Min(v.durableCounts[0][:]), slices.Min(v.durableCounts[1][:]))
+	if len(v.pending) == 0 || v.pending[0].sequence >= durableCount {
+		return nil
+	}
+	a := v.pending[0]
+	v.pending[0] = nil
+	v.pending = v.pending[1:]
+	v.pendingBytes -= a.length
+	return a
+}
+
+// addPenalty counts a loss to a hedge. Losses during one penalty belong to the same incident.
+func (v *openVolume) addPenalty(now time.Time) {
+	if now.Before(v.penaltyUntil) {
+		return
+	}
+	if now.Sub(v.penaltyUntil) > strikeMemory {
+		v.strikeCount = 0
+	}
+	v.penaltyUntil = now.Add(basePenalty << v.strikeCount)
+	v.strikeCount++
+}

@@ -1,0 +1,151 @@
+// Package writer makes needles durable on two machines in each site.
+//
+// Images and clips have separate lanes. An active lane keeps two open volumes with no store in common: a primary,
+// which prefers this process's own store, and a spare. An append that is overdue on one volume is hedged to
+// the other, and the first to reach all four replicas wins. The loser's needle gets a tombstone.
+package writer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/deletion"
+	"github.com/mipic/haystore/internal/gateway/remotesite"
+	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/peerstats"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+const (
+	// maxImageBytes separates the lanes, so that a clip never queues ahead of an image.
+	maxImageBytes = 1 << 20
+	// volumeWaitTimeout outlasts the election of a directory leader.
+	volumeWaitTimeout = 5 * time.Second
+	appendTimeout     = 30 * time.Second
+	// maxAttempts bounds the hedges and retries of one needle.
+	maxAttempts = 4
+)
+
+// Config holds the writer's settings.
+type Config struct {
+	// VolumeIdleTimeout is how long a lane may be unused before its volumes are sealed.
+	VolumeIdleTimeout units.Duration `toml:"volume_idle_timeout"`
+}
+
+// DefaultConfig returns the production defaults.
+func DefaultConfig() Config { return Config{VolumeIdleTimeout: units.Duration(30 * time.Minute)} }
+
+// Validate checks the settings.
+func (c Config) Validate() error {
+	if c.VolumeIdleTimeout.Get() < time.Second {
+		return fmt.Errorf("volume_idle_timeout is %s, expected at least 1s", c.VolumeIdleTimeout)
+	}
+	return nil
+}
+
+// Options are the writer's settings and dependencies.
+type Options struct {
+	Config Config
+	Node   cluster.Node
+	// Store is nil if the process has no store.
+	Store      rpc.LocalStore
+	Directory  *rpc.DirectoryClient
+	Link       *remotesite.Monitor
+	Deletion   *deletion.Batcher
+	Peers      *peerstats.Recorder
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Writer is the only writer of the volumes that it allocates.
+type Writer struct {
+	options       Options
+	metrics       *metrics
+	images, clips *lane
+	seals         chan rpc.SealVolumeRequest
+}
+
+// Receipt proves that a needle is durable on four machines.
+type Receipt struct {
+	Needle cluster.NeedleKey
+	// Key authenticates the needle's ID, and Signer signs with it.
+	Key    cluster.Key
+	Signer *objectid.Signer
+}
+
+// New returns a writer, which opens volumes on first use while Run runs.
+func New(options Options) *Writer {
+	w := &Writer{options: options, metrics: newMetrics(options.Registerer), seals: make(chan rpc.SealVolumeRequest, maxQueuedSeals)}
+	w.images, w.clips = newLane(w), newLane(w)
+	return w
+}
+
+// Run opens and closes volumes until ctx ends, and then seals the open ones.
+func (w *Writer) Run(ctx context.Context) {
+	var loops sync.WaitGroup
+	loops.Go(func() { w.images.runMaintenance(ctx) })
+	loops.Go(func() { w.clips.runMaintenance(ctx) })
+	loops.Go(func() { w.runSealer(ctx) })
+	loops.Wait()
+	w.flushSeals()
+}
+
+var (
+	errNoVolume      = &rpc.Error{Code: rpc.CodeUnavailable, Message: "no volume can take the upload"}
+	errAppendTimeout = &rpc.Error{Code: rpc.CodeUnavailable, Message: "replicas did not confirm the upload in time"}
+)
+
+// Append returns once the needle is durable on all four replicas of one volume. Every error is retryable, and
+// means that no ID may be issued. The caller still owns draft.
+func (w *Writer) Append(ctx context.Context, draft *needle.Draft) (Receipt, error) {
+	if err := w.options.Link.CheckLink(); err != nil {
+		return Receipt{}, err
+	}
+	l := w.images
+	if draft.Header.Layout.ContentLength > maxImageBytes {
+		l = w.clips
+	}
+	u := &upload{draft: draft, started: time.Now(), changed: wakeup.NewSignal()}
+	err := w.waitForWinner(ctx, l, u)
+	receipt, orphans := l.finishUpload(u)
+	if len(orphans) > 0 {
+		w.options.Deletion.DiscardNeedles(orphans...)
+	}
+	if receipt.Signer != nil {
+		return receipt, nil
+	}
+	return Receipt{}, err
+}
+
+// waitForWinner returns nil once an attempt has won.
+func (w *Writer) waitForWinner(ctx context.Context, l *lane, u *upload) error {
+	linkDown := w.options.Link.WatchLink()
+	timer := time.NewTimer(appendTimeout)
+	defer timer.Stop()
+	for {
+		next, err := l.advanceUpload(u, time.Now())
+		if err != nil || next.isWon {
+			return err
+		}
+		timer.Reset(next.delay)
+		select {
+		case <-u.changed:
+		case <-next.volumesChanged:
+		case <-timer.C:
+		case <-linkDown:
+			return remotesite.ErrLinkDown
+		case <-ctx.Done():
+			return errors.Join(errAppendTimeout, context.Cause(ctx))
+		}
+	}
+}
