@@ -42,6 +42,18 @@ type HeartbeatRequest struct {
 	Removed []RemovalOrder
 	Jobs    []JobProgress
 	Traffic TrafficReport
+	// HotVolumes lists up to MaxHotVolumes of the store's most read replicas. It may be sent only every few
+	// seconds; the directory remembers an entry for a minute.
+	HotVolumes []VolumeReadRate
+}
+
+// MaxHotVolumes bounds HeartbeatRequest.HotVolumes.
+const MaxHotVolumes = 32
+
+// VolumeReadRate is the recent rate at which one store served a volume. A busy volume stays replicated.
+type VolumeReadRate struct {
+	Volume         cluster.VolumeID
+	ReadsPerSecond float32
 }
 
 // DiskReport is the condition of one mounted disk.
