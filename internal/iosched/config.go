@@ -22,7 +22,7 @@ type Config struct {
 
 // DefaultConfig returns the production settings.
 func DefaultConfig() Config {
-	return Config{Pacing: true, LatencyRatio: 1.2, MinDelay: units.Duration(500 * time.Microsecond), MaxShare: 0.25}
+	return Config{Pacing: true, LatencyRatio: 1.2, MinDelay: units.Duration(300 * time.Microsecond), MaxShare: 0.25}
 }
 
 // Validate reports the first setting that is out of range.

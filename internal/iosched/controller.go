@@ -12,6 +12,8 @@ const (
 	minRequestBytes = 256 << 10
 	// minShare is the least that the controller offers of the time that foreground work leaves idle.
 	minShare = 0.05
+	// usedSlack leaves part of the acceptable delay to the requests that a floor share forces into the queue.
+	usedSlack = 0.75
 
 	stepInterval = 200 * time.Millisecond
 	// latencyMemory is the time constant with which read latencies are forgotten. A hard disk needs seconds
@@ -71,7 +73,7 @@ func (c controller) advance(config Config, observed observation) controller {
 		c.pace = Pace{Share: min(minShare, config.MaxShare), RequestBytes: minRequestBytes}
 	case observed.transferCount > 0:
 		// The measured p99 includes the delay, so the quiet p99 is taken to be p99 / LatencyRatio.
-		delay := max(config.MinDelay.Get().Seconds(), c.estimateReadP99().Seconds()*(1-1/config.LatencyRatio))
+		delay := max(config.MinDelay.Get().Seconds(), usedSlack*c.estimateReadP99().Seconds()*(1-1/config.LatencyRatio))
 		headroom := delay * float64(observed.transferCount) / max(observed.transferTime.Seconds(), 1e-9)
 		meanBytes := float64(observed.transferBytes) / float64(observed.transferCount)
 		size := min(meanBytes*headroom, 2*float64(c.pace.RequestBytes), MaxRequestBytes)

@@ -26,7 +26,9 @@ var floorShares = [...]float64{
 
 const (
 	// idleDepth is the number of concurrent background requests on an idle disk. Otherwise it is one.
-	idleDepth = 4
+	idleDepth = 2
+	// onsetCount foreground operations on an idle disk trigger a step at once.
+	onsetCount = 4
 	// maxPause bounds the pause after one request, so that a disk that stalled once does not stall its jobs.
 	maxPause = 2 * time.Second
 	never    = time.Duration(math.MaxInt64)
@@ -232,7 +234,8 @@ func (s *Scheduler) setTimerLocked(now, deadline time.Duration) {
 
 // stepLocked advances the controller if a step is due.
 func (s *Scheduler) stepLocked(now time.Duration) {
-	if now-s.steppedAt < stepInterval {
+	isOnset := s.controller.pace.IsIdle && s.foreground.startedCount.Load() >= onsetCount
+	if elapsed := now - s.steppedAt; elapsed == 0 || elapsed < stepInterval && !isOnset {
 		return
 	}
 	s.observed.elapsed = now - s.steppedAt
