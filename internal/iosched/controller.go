@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// MaxRequestBytes is the size of a background request on an idle disk, where it makes seeks negligible.
-	MaxRequestBytes = 4 << 20
+	// MaxRequestBytes is the size of a background request on an idle disk, where a seek before each costs 14%.
+	MaxRequestBytes = 6 << 20
 	// minRequestBytes takes a hard disk a quarter of a seek, so a smaller request would be hardly any shorter.
 	minRequestBytes = 256 << 10
 	// minShare is the least that the controller offers of the time that foreground work leaves idle.
@@ -44,7 +44,11 @@ type Pace struct {
 	RequestBytes int
 }
 
-var idlePace = Pace{IsIdle: true, Share: 1, RequestBytes: MaxRequestBytes}
+var (
+	idlePace = Pace{IsIdle: true, Share: 1, RequestBytes: MaxRequestBytes}
+	// cautiousPace applies until the controller has measured a transfer beside foreground work.
+	cautiousPace = Pace{Share: minShare, RequestBytes: minRequestBytes}
+)
 
 // controller derives the pace from foreground latency.
 //
@@ -70,7 +74,7 @@ func (c controller) advance(config Config, observed observation) controller {
 	case c.foregroundRate < idleRate:
 		c.pace = idlePace
 	case c.pace.IsIdle:
-		c.pace = Pace{Share: min(minShare, config.MaxShare), RequestBytes: minRequestBytes}
+		c.pace = cautiousPace
 	case observed.transferCount > 0:
 		// The measured p99 includes the delay, so the quiet p99 is taken to be p99 / LatencyRatio.
 		delay := max(config.MinDelay.Get().Seconds(), usedSlack*c.estimateReadP99().Seconds()*(1-1/config.LatencyRatio))

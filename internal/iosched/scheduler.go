@@ -75,7 +75,7 @@ func (q *queue) getDeadline() time.Duration {
 
 // New returns the scheduler of one disk. config must be valid.
 func New(config Config) *Scheduler {
-	return &Scheduler{config: config, epoch: time.Now(), controller: controller{pace: idlePace}}
+	return &Scheduler{config: config, epoch: time.Now(), controller: controller{pace: cautiousPace}}
 }
 
 func (s *Scheduler) getTime() time.Duration { return time.Since(s.epoch) }
