@@ -1,0 +1,33 @@
+package auth
+
+import (
+	"encoding/json"
+	"net/http"
+)
+
+// RequireAdmin passes on only requests that carry an admin token.
+func (t *Tokens) RequireAdmin(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch t.GetLevel([]byte(r.Header.Get("Authorization"))) {
+		case LevelAdmin:
+			next.ServeHTTP(w, r)
+		case LevelWrite:
+			WriteError(w, http.StatusForbidden, "forbidden", "this endpoint needs an admin token")
+		case LevelNone:
+			w.Header().Set("WWW-Authenticate", "Bearer")
+			WriteError(w, http.StatusUnauthorized, "unauthorized", "bearer token is missing or unknown")
+		}
+	})
+}
+
+// WriteError sends the API's JSON error from a net/http handler.
+func WriteError(w http.ResponseWriter, status int, code, message string) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	if status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests {
+		w.Header().Set("Retry-After", "1")
+	}
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(map[string]string{"code": code, "message": message}) // the client may be gone
+}
