@@ -1,0 +1,81 @@
+package directory
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/mipic/haystore/internal/units"
+)
+
+// Config holds the settings of a directory member. The leader's values apply, so all members should agree.
+type Config struct {
+	// VolumeSize is the size at which a writer closes a volume.
+	VolumeSize units.Bytes `toml:"volume_size"`
+	// DeletesPerSecond throttles the needles that this site's gateways delete.
+	DeletesPerSecond int `toml:"deletes_per_second"`
+
+	// SealDelay is how long the directory waits for the writer's final length after an original was closed.
+	SealDelay units.Duration `toml:"seal_delay"`
+	// MaxOpenDuration is the age at which an open volume is sealed, in case its writer never learned of it.
+	MaxOpenDuration units.Duration `toml:"max_open_duration"`
+	// RepairDelay is how long a node or disk is down before its copies are rebuilt elsewhere.
+	RepairDelay units.Duration `toml:"repair_delay"`
+	// RemovalDelay is how long a replaced copy stays on disk, so that gateways learn the new route first.
+	RemovalDelay units.Duration `toml:"removal_delay"`
+
+	// ConvertAfter is the time from sealing to the conversion of a volume's replicas into a stripe.
+	ConvertAfter units.Duration `toml:"convert_after"`
+	// ConvertMaxReadRate is the number of reads per second on one replica above which a volume stays replicated.
+	ConvertMaxReadRate float64 `toml:"convert_max_read_rate"`
+	// ConvertMinSize is the size below which a volume stays replicated.
+	ConvertMinSize units.Bytes `toml:"convert_min_size"`
+	// CompactGarbageShare is the share of deleted needles at which a volume is rewritten without them.
+	CompactGarbageShare float64 `toml:"compact_garbage_share"`
+	// EraseDeadline bounds how long the bytes of a deleted needle stay on disk, given the capacity for the jobs.
+	EraseDeadline units.Duration `toml:"erase_deadline"`
+	// RebalanceTolerance is how far a disk's used share may lie from the site's mean before copies are moved.
+	// Zero turns rebalancing off.
+	RebalanceTolerance float64 `toml:"rebalance_tolerance"`
+
+	// JobsPerNode bounds the repairs, and separately the other jobs, that write to one node.
+	JobsPerNode int `toml:"jobs_per_node"`
+}
+
+// DefaultConfig returns the production settings.
+func DefaultConfig() Config {
+	return Config{
+		VolumeSize:          32 * units.GiB,
+		DeletesPerSecond:    25_000,
+		SealDelay:           units.Duration(5 * time.Second),
+		MaxOpenDuration:     units.Duration(24 * time.Hour),
+		RepairDelay:         units.Duration(5 * time.Minute),
+		RemovalDelay:        units.Duration(3 * time.Second),
+		ConvertAfter:        units.Duration(7 * 24 * time.Hour),
+		ConvertMaxReadRate:  20,
+		ConvertMinSize:      64 * units.MiB,
+		CompactGarbageShare: 0.2,
+		EraseDeadline:       units.Duration(30 * 24 * time.Hour),
+		RebalanceTolerance:  0.1,
+		JobsPerNode:         4,
+	}
+}
+
+// Validate names every setting that is out of range.
+func (c Config) Validate() error {
+	var problems []error
+	require := func(isValid bool, key string, value any, expected string) {
+		if !isValid {
+			problems = append(problems, fmt.Errorf("%s is %v, expected %s", key, value, expected))
+		}
+	}
+	require(c.VolumeSize >= 64*units.KiB && c.VolumeSize <= 1024*units.GiB, "volume_size", c.VolumeSize, "64KiB to 1TiB")
+	require(c.DeletesPerSecond > 0, "deletes_per_second", c.DeletesPerSecond, "at least 1")
+	require(c.MaxOpenDuration > 0, "max_open_duration", c.MaxOpenDuration, "a positive duration")
+	require(c.ConvertMaxReadRate >= 0, "convert_max_read_rate", c.ConvertMaxReadRate, "at least 0")
+	require(c.CompactGarbageShare > 0 && c.CompactGarbageShare <= 1, "compact_garbage_share", c.CompactGarbageShare, "above 0 and at most 1")
+	require(c.EraseDeadline > 0, "erase_deadline", c.EraseDeadline, "a positive duration")
+	require(c.RebalanceTolerance >= 0 && c.RebalanceTolerance < 1, "rebalance_tolerance", c.RebalanceTolerance, "at least 0 and below 1")
+	require(c.JobsPerNode > 0, "jobs_per_node", c.JobsPerNode, "at least 1")
+	return errors.Join(problems...)
+}

@@ -1,0 +1,145 @@
+// Package placement chooses the disks for new copies. It performs no I/O.
+package placement
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+const (
+	// A disk's share of new copies follows its free space, within these multiples of the mean share. The upper
+	// bound keeps an empty node in a full site from taking all uploads.
+	minWeight = 0.1
+	maxWeight = 2.0
+	// noiseScale is the randomness of a choice in open volumes. It spreads copies over equally loaded disks in
+	// proportion to their weights, and seldom overrides a difference of one volume.
+	noiseScale = 0.15
+)
+
+// Disk is a disk that may take new copies.
+type Disk struct {
+	ID                  cluster.DiskID
+	Node, Machine, Rack string
+	// FreeBytes is negative if the disk has not reported to this leader yet.
+	FreeBytes int64
+	// Load is the write load in open volumes.
+	Load float64
+	// Degraded marks a disk that responds but is not healthy. It is chosen only if no other disk will do.
+	Degraded bool
+}
+
+// Location is where a copy that stays is stored.
+type Location struct {
+	Machine, Rack string
+}
+
+// Request describes the copies to place.
+type Request struct {
+	Count int
+	// SizeBytes is the free space that each copy needs.
+	SizeBytes int64
+	// Existing lists the other copies of the volume in this site.
+	Existing []Location
+	// Avoid lists nodes to use only if necessary, the most important to avoid first.
+	Avoid []string
+	// Prefer lists, for each of the first copies, a node to use unless that breaks a rule above.
+	Prefer []string
+	// IsEligible, if set, filters the disks.
+	IsEligible func(*Disk) bool
+}
+
+// rank orders the disks for one copy. Lower is better, and earlier fields dominate.
+type rank struct {
+	degraded, avoidance, rackUse, notPreferred int
+	score                                      float64
+}
+
+func (r rank) isBetter(other rank) bool {
+	return cmp.Or(r.degraded-other.degraded, r.avoidance-other.avoidance, r.rackUse-other.rackUse,
+		r.notPreferred-other.notPreferred, cmp.Compare(r.score, other.score)) < 0
+}
+
+// ChooseDisks returns request.Count disks on machines that differ from each other and from request.Existing,
+// or nil if there are too few. It takes time linear in the number of disks.
+func ChooseDisks(disks []Disk, request Request, random *rand.Rand) []Disk {
+	meanFreeBytes := getMeanFreeBytes(disks)
+	used := slices.Clone(request.Existing)
+	var chosen []Disk
+	for len(chosen) < request.Count {
+		var best *Disk
+		var bestRank rank
+		for index := range disks {
+			disk := &disks[index]
+			if !request.accepts(disk, used) {
+				continue
+			}
+			diskRank := request.rankDisk(disk, len(chosen), used)
+			diskRank.score = drawScore(disk, meanFreeBytes, random)
+			if best == nil || diskRank.isBetter(bestRank) {
+				best, bestRank = disk, diskRank
+			}
+		}
+		if best == nil {
+			return nil
+		}
+		chosen = append(chosen, *best)
+		used = append(used, Location{Machine: best.Machine, Rack: best.Rack})
+	}
+	return chosen
+}
+
+func (r *Request) accepts(disk *Disk, used []Location) bool {
+	if disk.FreeBytes >= 0 && disk.FreeBytes < r.SizeBytes {
+		return false
+	}
+	for _, location := range used {
+		if location.Machine == disk.Machine {
+			return false
+		}
+	}
+	return r.IsEligible == nil || r.IsEligible(disk)
+}
+
+func (r *Request) rankDisk(disk *Disk, copyIndex int, used []Location) rank {
+	var result rank
+	if disk.Degraded {
+		result.degraded = 1
+	}
+	if index := slices.Index(r.Avoid, disk.Node); index >= 0 {
+		result.avoidance = len(r.Avoid) - index
+	}
+	for _, location := range used {
+		if disk.Rack != "" && location.Rack == disk.Rack {
+			result.rackUse++
+		}
+	}
+	if copyIndex >= len(r.Prefer) || r.Prefer[copyIndex] != disk.Node {
+		result.notPreferred = 1
+	}
+	return result
+}
+
+// drawScore is the disk's load per weight plus noise. The minimum of log(exponential/weight) over several disks
+// falls on each with a probability proportional to its weight.
+func drawScore(disk *Disk, meanFreeBytes float64, random *rand.Rand) float64 {
+	weight := 1.0
+	if disk.FreeBytes >= 0 && meanFreeBytes > 0 {
+		weight = min(max(float64(disk.FreeBytes)/meanFreeBytes, minWeight), maxWeight)
+	}
+	return disk.Load/weight + noiseScale*math.Log(random.ExpFloat64()/weight)
+}
+
+func getMeanFreeBytes(disks []Disk) float64 {
+	var total, count float64
+	for index := range disks {
+		if free := disks[index].FreeBytes; free >= 0 {
+			total += float64(free)
+			count++
+		}
+	}
+	return total / max(count, 1)
+}
