@@ -110,7 +110,7 @@ func TestIdleDiskRunsAtItsLimit(t *testing.T) {
 	for _, model := range []diskModel{hardDisk, solidState} {
 		result := simulate(t, DefaultConfig(), model, 0, rpc.PriorityRewrite)
 		t.Logf("%.1f%% of the sequential rate", 100*result.bytesPerSecond[rpc.PriorityRewrite]/model.bytesPerSecond)
-		require.InDelta(t, 1, result.diskShares[rpc.PriorityRewrite], 0.01)
+		require.InDelta(t, 1, result.diskShares[rpc.PriorityRewrite], 2*stepInterval.Seconds()/model.runTime.Seconds(), "only the first step and its last pause leave the disk idle")
 		require.GreaterOrEqual(t, result.bytesPerSecond[rpc.PriorityRewrite], 0.8*model.bytesPerSecond)
 	}
 }
