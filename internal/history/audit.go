@@ -1,0 +1,46 @@
+package history
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	auditConcurrency = 16
+	auditRetryDelay  = 200 * time.Millisecond
+)
+
+// RunAudit reads every acknowledged upload in events through a gateway of each site. It repeats a read until the
+// object is served, or is not found if its delete was acknowledged. Once retryCtx has ended it makes one attempt
+// per read. The verdict is left to Check.
+func (c *Client) RunAudit(retryCtx context.Context, events []Event, sites [][]string) {
+	objects, _ := indexObjects(events)
+	var reads errgroup.Group
+	reads.SetLimit(auditConcurrency)
+	for _, target := range objects {
+		for _, urls := range sites {
+			reads.Go(func() error {
+				c.auditObject(retryCtx, target, urls)
+				return nil
+			})
+		}
+	}
+	_ = reads.Wait() // no goroutine returns an error
+}
+
+func (c *Client) auditObject(retryCtx context.Context, target *object, urls []string) {
+	for {
+		read := c.sendRead(Event{Kind: Get, URL: urls[rand.IntN(len(urls))]}, target.upload)
+		isDeletePending := !target.deleteEnd.IsZero() && read.Reply.Status != http.StatusNotFound
+		read.IsAudit = retryCtx.Err() != nil || !read.Reply.isRetryable() && !isDeletePending
+		c.Recorder.Record(read)
+		if read.IsAudit {
+			return
+		}
+		time.Sleep(auditRetryDelay)
+	}
+}

@@ -1,0 +1,139 @@
+package history
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+)
+
+const (
+	maxMessageBytes = 1024
+	// requestTimeout is extended by a second for every minTransferRate bytes of the object.
+	requestTimeout  = 15 * time.Second
+	minTransferRate = 2 << 20
+)
+
+// Client sends single requests and records them.
+type Client struct {
+	Recorder  *Recorder
+	token     string
+	transport *http.Transport
+}
+
+// NewClient returns a client that uploads and deletes with token.
+func NewClient(recorder *Recorder, token string) *Client {
+	return &Client{recorder, token, &http.Transport{MaxIdleConnsPerHost: 16, IdleConnTimeout: 30 * time.Second, DisableCompression: true}}
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() { c.transport.CloseIdleConnections() }
+
+// IsAcknowledged reports whether an upload or a delete succeeded.
+func (e Event) IsAcknowledged() bool {
+	return e.Kind == Upload && e.ID != "" || e.Kind == Delete && e.Reply.Status == http.StatusNoContent
+}
+
+// UploadObject sends content to the gateway at url, with chunked encoding for one seed in three.
+func (c *Client) UploadObject(url string, content Content) Event {
+	event := Event{Kind: Upload, URL: url, Content: content}
+	c.sendRequest(&event, http.MethodPost, content.Size, func(request *http.Request) {
+		request.Header.Set("Content-Type", content.GetType())
+		if content.Size > 0 {
+			request.Body = io.NopCloser(content.NewReader(0, content.Size))
+		}
+		if content.Seed%3 != 0 {
+			request.ContentLength = content.Size
+		}
+	})
+	var body struct{ ID string }
+	if event.Reply.Status == http.StatusCreated && json.Unmarshal([]byte(event.Reply.Message), &body) == nil {
+		event.ID, event.Reply.Message = body.ID, ""
+		event.Reply.BodyBytes, event.Reply.Digest = content.Size, content.computeDigest(0, content.Size)
+	}
+	c.Recorder.Record(event)
+	return event
+}
+
+// GetObject reads the whole of an acknowledged upload.
+func (c *Client) GetObject(url string, upload Event) Event {
+	return c.ReadObject(Event{Kind: Get, URL: url}, upload)
+}
+
+// ReadObject reads an acknowledged upload as the Kind, URL, Range and IsConditional of event say.
+func (c *Client) ReadObject(event, upload Event) Event {
+	event = c.sendRead(event, upload)
+	c.Recorder.Record(event)
+	return event
+}
+
+func (c *Client) sendRead(event, upload Event) Event {
+	event.ID = upload.ID
+	c.sendRequest(&event, strings.ToUpper(string(event.Kind)), upload.Content.Size, func(request *http.Request) {
+		if event.Range.Length > 0 {
+			request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", event.Range.Offset, event.Range.Offset+event.Range.Length-1))
+		}
+		if event.IsConditional {
+			request.Header.Set("If-None-Match", upload.Reply.ETag)
+		}
+	})
+	return event
+}
+
+// DeleteObject records the request durably before it sends it, because even an unanswered delete may take effect.
+func (c *Client) DeleteObject(url string, upload Event) Event {
+	now := time.Now()
+	event := Event{Kind: Delete, URL: url, ID: upload.ID, Start: now, End: now}
+	c.Recorder.Record(event)
+	if c.Recorder.syncFile() == nil {
+		c.sendRequest(&event, http.MethodDelete, 0, func(*http.Request) {})
+		c.Recorder.Record(event)
+	}
+	return event
+}
+
+// sendRequest fills in the times and the reply of event.
+func (c *Client) sendRequest(event *Event, method string, objectBytes int64, prepare func(*http.Request)) {
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout+time.Duration(objectBytes/minTransferRate)*time.Second)
+	defer cancel()
+	event.Start = time.Now()
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(event.URL+"/v1/objects/"+event.ID, "/"), nil)
+	if err == nil {
+		if event.Kind == Upload || event.Kind == Delete {
+			request.Header.Set("Authorization", "Bearer "+c.token)
+		}
+		prepare(request)
+		event.Reply, err = c.receiveReply(request)
+	}
+	event.End = time.Now()
+	if err != nil {
+		event.Reply.TransportError = err.Error()
+	}
+}
+
+func (c *Client) receiveReply(request *http.Request) (Reply, error) {
+	response, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return Reply{}, err
+	}
+	defer response.Body.Close()
+	reply := Reply{
+		Status:        response.StatusCode,
+		ETag:          response.Header.Get("ETag"),
+		ContentType:   response.Header.Get("Content-Type"),
+		ContentRange:  response.Header.Get("Content-Range"),
+		ContentLength: response.ContentLength,
+		CacheControl:  response.Header.Get("Cache-Control"),
+		RetryAfter:    response.Header.Get("Retry-After"),
+	}
+	if reply.Status == http.StatusOK || reply.Status == http.StatusPartialContent {
+		reply.Digest, reply.BodyBytes, err = computeDigest(response.Body)
+		return reply, err
+	}
+	message, err := io.ReadAll(io.LimitReader(response.Body, maxMessageBytes))
+	reply.Message = strings.TrimSpace(string(message))
+	return reply, err
+}

@@ -1,0 +1,170 @@
+// Package history records what clients send and receive, and checks the record against the store's promises.
+//
+// It shares no code with the store or its Go client, and never retries behind the record's back. A history file
+// has one JSON event per line, so files of several machines can be read together in any order.
+package history
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+)
+
+// formatVersion is in every line of a history file.
+const formatVersion = 1
+
+// Kind is the type of an event.
+type Kind string
+
+// The kinds of event.
+const (
+	Upload Kind = "upload"
+	Get    Kind = "get"
+	Head   Kind = "head"
+	// Delete is recorded twice: without a reply before the request is sent, and again when it ends.
+	Delete Kind = "delete"
+	// Partition is an interval in which the sites could not complete a round trip.
+	Partition Kind = "partition"
+	// Availability is an interval in which no fault excuses a failed read.
+	Availability Kind = "availability"
+)
+
+// Event is a request with its reply, or an interval that the fault injector vouches for.
+type Event struct {
+	Kind  Kind      `json:"kind"`
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
+	// ExemptURLs lists the gateways that were dead, paused or slowed during an interval.
+	ExemptURLs []string `json:"exempt_urls,omitempty"`
+
+	URL string `json:"url,omitempty"`
+	ID  string `json:"id,omitempty"`
+	// Content is what an upload sent.
+	Content Content `json:"content,omitzero"`
+	// Range is what a read asked for, or zero for the whole object.
+	Range Range `json:"range,omitzero"`
+	// IsConditional marks a read with the upload's ETag in If-None-Match.
+	IsConditional bool `json:"conditional,omitempty"`
+	// IsAudit marks the last attempt of an audit, for which a retryable error is not enough.
+	IsAudit bool  `json:"audit,omitempty"`
+	Reply   Reply `json:"reply,omitzero"`
+}
+
+// Range is a nonempty range of an object's bytes.
+type Range struct {
+	Offset int64 `json:"offset"`
+	Length int64 `json:"length"`
+}
+
+// Reply is what a client received.
+type Reply struct {
+	// Status is zero if no response arrived.
+	Status int `json:"status,omitempty"`
+	// TransportError is set if the response or its body did not arrive in full.
+	TransportError string `json:"transport_error,omitempty"`
+	// Message is the body of an error response.
+	Message       string `json:"message,omitempty"`
+	ETag          string `json:"etag,omitempty"`
+	ContentType   string `json:"content_type,omitempty"`
+	ContentRange  string `json:"content_range,omitempty"`
+	ContentLength int64  `json:"content_length,omitempty"`
+	CacheControl  string `json:"cache_control,omitempty"`
+	RetryAfter    string `json:"retry_after,omitempty"`
+	// BodyBytes and Digest describe the body that a read received, or that an acknowledged upload sent.
+	BodyBytes int64  `json:"body_bytes,omitempty"`
+	Digest    uint64 `json:"digest,omitempty"`
+}
+
+func (e Event) String() string {
+	return fmt.Sprintf("%s %s at %s, started %s, took %s: status %d %s%s", e.Kind, e.ID, e.URL,
+		e.Start.Format("15:04:05.000"), e.End.Sub(e.Start).Round(time.Millisecond), e.Reply.Status, e.Reply.Message, e.Reply.TransportError)
+}
+
+type versionedEvent struct {
+	Version int `json:"version"`
+	Event
+}
+
+// Recorder collects events. It is safe for concurrent use, and its zero value keeps them in memory only.
+type Recorder struct {
+	// File, if set, receives each event at once.
+	File *os.File
+
+	mutex  sync.Mutex
+	events []Event
+	err    error
+}
+
+// Record appends an event. GetEvents reports a failure to write it.
+func (r *Recorder) Record(event Event) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.events = append(r.events, event)
+	if r.File != nil && r.err == nil {
+		r.err = json.NewEncoder(r.File).Encode(versionedEvent{formatVersion, event})
+	}
+}
+
+// syncFile makes the events so far survive a power loss.
+func (r *Recorder) syncFile() error {
+	r.mutex.Lock()
+	err := r.err
+	r.mutex.Unlock()
+	if r.File == nil || err != nil {
+		return err
+	}
+	return r.File.Sync()
+}
+
+// GetEvents returns the events so far.
+func (r *Recorder) GetEvents() ([]Event, error) {
+	if err := r.syncFile(); err != nil {
+		return nil, fmt.Errorf("write history: %w", err)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Clip(r.events), nil
+}
+
+// LoadFiles merges history files. It ignores a last line without a newline, which a crash of the recorder leaves.
+func LoadFiles(paths ...string) ([]Event, error) {
+	var events []Event
+	for _, path := range paths {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, fmt.Errorf("read history: %w", err)
+		}
+		events, err = appendEvents(events, bufio.NewReader(file))
+		if err = errors.Join(err, file.Close()); err != nil {
+			return nil, fmt.Errorf("read history %s: %w", path, err)
+		}
+	}
+	slices.SortStableFunc(events, func(left, right Event) int { return left.Start.Compare(right.Start) })
+	return events, nil
+}
+
+func appendEvents(events []Event, reader *bufio.Reader) ([]Event, error) {
+	for lineNumber := 1; ; lineNumber++ {
+		line, err := reader.ReadBytes('\n')
+		if errors.Is(err, io.EOF) {
+			return events, nil
+		}
+		var decoded versionedEvent
+		if err == nil {
+			err = json.Unmarshal(line, &decoded)
+		}
+		if err == nil && decoded.Version != formatVersion {
+			err = fmt.Errorf("format version is %d, expected %d", decoded.Version, formatVersion)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", lineNumber, err)
+		}
+		events = append(events, decoded.Event)
+	}
+}

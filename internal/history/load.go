@@ -1,0 +1,154 @@
+package history
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+const (
+	// maxPendingPerGateway keeps a paused gateway from absorbing the load that is meant for the others.
+	maxPendingPerGateway = 32
+	recentObjectCount    = 64
+)
+
+// Load is a random mix of uploads, reads and deletes, sent at a fixed rate whatever the replies are.
+type Load struct {
+	// Sites lists the gateway URLs of each site. There is at least one site, and none is empty.
+	Sites [][]string
+	// Seed decides the requests' order and content. Each machine needs its own.
+	Seed uint64
+	// RequestsPerSecond does not count the read from the next site that follows each acknowledgement.
+	RequestsPerSecond int
+	// MaxLiveBytes bounds the objects that are not deleted. Beyond it, deletes take the place of uploads.
+	MaxLiveBytes int64
+}
+
+// loadRun is the state of one RunLoad call.
+type loadRun struct {
+	Load
+	client *Client
+	random *rand.Rand
+
+	mutex         sync.Mutex
+	pendingCounts map[string]int
+	// deleted holds the uploads for which a delete was sent, and live the others.
+	live, deleted []Event
+	liveBytes     int64
+}
+
+// RunLoad sends requests until ctx ends, and then waits for their replies.
+func (c *Client) RunLoad(ctx context.Context, load Load) {
+	run := &loadRun{Load: load, client: c, random: rand.New(rand.NewPCG(load.Seed, 0)), pendingCounts: map[string]int{}}
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	ticker := time.NewTicker(time.Second / time.Duration(load.RequestsPerSecond))
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			run.startRequest(&requests)
+		}
+	}
+}
+
+func (r *loadRun) startRequest(requests *sync.WaitGroup) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	site := r.random.IntN(len(r.Sites))
+	url := pickElement(r.random, r.Sites[site])
+	if r.pendingCounts[url] >= maxPendingPerGateway {
+		return
+	}
+	send := r.planRequest(url, pickElement(r.random, r.Sites[(site+1)%len(r.Sites)]))
+	r.pendingCounts[url]++
+	requests.Go(func() {
+		send()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.pendingCounts[url]--
+	})
+}
+
+// planRequest expects the mutex to be held, and returns a function that expects it not to be.
+func (r *loadRun) planRequest(url, otherSiteURL string) (send func()) {
+	percentile := r.random.IntN(100)
+	switch {
+	case len(r.live) == 0 || percentile < 25 && r.liveBytes < r.MaxLiveBytes:
+		content := Content{Seed: r.random.Uint64(), Size: pickSize(r.random)}
+		return func() { r.uploadAndRead(url, otherSiteURL, content) }
+	case percentile < 33:
+		index := r.pickLiveIndex()
+		upload := r.live[index]
+		r.live[index], r.live = r.live[len(r.live)-1], r.live[:len(r.live)-1]
+		r.liveBytes -= upload.Content.Size
+		r.deleted = append(r.deleted, upload)
+		return func() { r.client.DeleteObject(url, upload) }
+	case percentile < 35 && len(r.deleted) > 0:
+		upload := pickElement(r.random, r.deleted)
+		return func() { r.client.DeleteObject(url, upload) }
+	case percentile < 50 && len(r.deleted) > 0:
+		return r.planRead(url, pickElement(r.random, r.deleted))
+	default:
+		return r.planRead(url, r.live[r.pickLiveIndex()])
+	}
+}
+
+func (r *loadRun) uploadAndRead(url, otherSiteURL string, content Content) {
+	upload := r.client.UploadObject(url, content)
+	if !upload.IsAcknowledged() {
+		return
+	}
+	r.mutex.Lock()
+	r.live = append(r.live, upload)
+	r.liveBytes += content.Size
+	isResponsive := r.pendingCounts[otherSiteURL] < maxPendingPerGateway
+	r.mutex.Unlock()
+	if isResponsive {
+		r.client.GetObject(otherSiteURL, upload)
+	}
+}
+
+func (r *loadRun) planRead(url string, upload Event) (send func()) {
+	read := Event{Kind: Get, URL: url}
+	switch percentile, size := r.random.IntN(100), upload.Content.Size; {
+	case percentile < 5:
+		read.Kind = Head
+	case percentile < 10:
+		read.IsConditional = true
+	case percentile < 35 && size > 0:
+		read.Range.Offset = r.random.Int64N(size)
+		read.Range.Length = 1 + r.random.Int64N(size-read.Range.Offset)
+	}
+	return func() { r.client.ReadObject(read, upload) }
+}
+
+// pickLiveIndex takes one of the latest objects half of the time.
+func (r *loadRun) pickLiveIndex() int {
+	if r.random.IntN(2) == 0 {
+		return len(r.live) - 1 - r.random.IntN(min(len(r.live), recentObjectCount))
+	}
+	return r.random.IntN(len(r.live))
+}
+
+// pickSize covers each code path of the store, with far less data than real traffic has.
+func pickSize(random *rand.Rand) int64 {
+	switch permille := random.IntN(1000); {
+	case permille < 10:
+		return 0
+	case permille < 11:
+		return 16<<20 + random.Int64N(2<<20) // several parts
+	case permille < 21:
+		return 1<<20 + random.Int64N(2<<20)
+	default:
+		return int64(math.Exp2(6 + 12*random.Float64()))
+	}
+}
+
+func pickElement[T any](random *rand.Rand, elements []T) T {
+	return elements[random.IntN(len(elements))]
+}
