@@ -1,0 +1,33 @@
+package auth
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestGetLevel(t *testing.T) {
+	tokens := NewTokens([]string{"write-token"}, []string{"admin-token"})
+	for header, expected := range map[string]Level{
+		"Bearer write-token": LevelWrite, "bearer  admin-token": LevelAdmin,
+		"": LevelNone, "Bearer": LevelNone, "Bearer ": LevelNone, "Basic write-token": LevelNone,
+		"write-token": LevelNone, "Bearer WRITE-TOKEN": LevelNone,
+	} {
+		require.Equal(t, expected, tokens.GetLevel([]byte(header)), "header %q", header)
+	}
+	tokens.Replace([]string{"new-token"}, nil)
+	require.Equal(t, LevelNone, tokens.GetLevel([]byte("Bearer write-token")))
+}
+
+func TestParseTokenFile(t *testing.T) {
+	first, second := GenerateToken(), GenerateToken()
+	tokens, err := ParseTokenFile([]byte("\ufeff# rotated\r\n" + first + " \r\n\r\n" + second))
+	require.NoError(t, err)
+	require.Equal(t, []string{first, second}, tokens)
+
+	_, err = ParseTokenFile([]byte(first + "\nhunter2\n"))
+	require.ErrorContains(t, err, "line 2")
+	require.NotContains(t, err.Error(), "hunter2")
+	_, err = ParseTokenFile([]byte("# none\n"))
+	require.ErrorContains(t, err, "no token")
+}
