@@ -1,0 +1,129 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/index"
+	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/vfs"
+)
+
+// PatchNeedle verifies a padded record from another copy and durably writes it over the needle. It changes no
+// other needle's bytes, so a crash or a concurrent read sees nothing worse than the damage. Consecutive bad
+// needles must be patched in ascending order.
+func (c *Copy) PatchNeedle(sequence cluster.Sequence, record []byte) error {
+	if err := c.verifyRecord(sequence, record); err != nil {
+		return err
+	}
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	current := c.contents.Load()
+	extent, err := current.locateRecord(sequence)
+	if err != nil && !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	patched := *current
+	if excess := int64(len(record)) - extent.Length; excess != 0 {
+		if patched.index, err = current.growBadNeedle(sequence, excess); err != nil {
+			return err
+		}
+	}
+	if err := c.overwrite(extent.Offset, record); err != nil || !current.isBad(sequence) {
+		return err
+	}
+	patched.badNeedles = slices.DeleteFunc(slices.Clone(current.badNeedles), func(bad cluster.Sequence) bool { return bad == sequence })
+	c.contents.Store(&patched)
+	return c.writeIndexFile(&patched)
+}
+
+// growBadNeedle returns an index in which a needle of unknown length has taken excess bytes from the last
+// needle of its gap (see scanner.commitPending). No good needle moves.
+func (c *contents) growBadNeedle(sequence cluster.Sequence, excess int64) (*index.Index, error) {
+	donor := sequence
+	for candidate, extent := range c.index.IterateFrom(sequence) {
+		if !c.isBad(candidate) || extent.Length > needle.Alignment {
+			if c.isBad(candidate) && extent.Length > excess {
+				donor = candidate
+			}
+			break
+		}
+	}
+	if donor == sequence || excess < 0 {
+		return nil, fmt.Errorf("%w: record of needle %d differs from its extent by %d bytes", ErrCannotPatch, sequence, excess)
+	}
+	builder := index.NewBuilder(c.index.GetFirst())
+	for other, extent := range c.index.IterateFrom(0) {
+		switch other {
+		case sequence:
+			extent.Length += excess
+		case donor:
+			extent.Length -= excess
+		}
+		if err := builder.Append(extent.Length); err != nil {
+			return nil, err
+		}
+	}
+	return builder.Finish(), nil
+}
+
+// PatchRange verifies decoded bytes and durably writes them over a range of the record area. The range must be
+// whole blocks of a parity fragment, or whole records of any other copy.
+func (c *Copy) PatchRange(offset int64, data []byte) error {
+	areaBytes := c.GetState().AreaBytes
+	if offset < 0 || offset > areaBytes-int64(len(data)) {
+		return fmt.Errorf("%w: %d bytes at offset %d of a record area of %d", ErrOutOfRange, len(data), offset, areaBytes)
+	}
+	if !c.super.isParity() {
+		return c.patchRecords(offset, data)
+	}
+	if end := offset + int64(len(data)); offset%ParityBlockSize != 0 || (end%ParityBlockSize != 0 && end != areaBytes) {
+		return fmt.Errorf("%w: %d bytes at offset %d are not whole blocks of %d", ErrOutOfRange, len(data), offset, ParityBlockSize)
+	}
+	if err := c.checkParity(offset, data); err != nil {
+		// Either the decoded bytes or the stored checksum is wrong, and nothing here can tell which.
+		return fmt.Errorf("%w: %w", ErrCannotPatch, err)
+	}
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	return c.overwrite(offset, data)
+}
+
+func (c *Copy) patchRecords(offset int64, data []byte) error {
+	for len(data) > 0 {
+		header, err := needle.ParseHeader(data, c.super.info.Salt)
+		if err != nil {
+			return err
+		}
+		length := header.Layout.GetRecordLength()
+		if extent, _ := c.GetIndex().Locate(header.Key.Sequence); extent.Offset != offset || length > len(data) {
+			return fmt.Errorf("%w: record of %s is cut short or not at offset %d", ErrCannotPatch, header.Key, offset)
+		}
+		if err := c.PatchNeedle(header.Key.Sequence, data[:length]); err != nil {
+			return err
+		}
+		offset, data = offset+int64(length), data[length:]
+	}
+	return nil
+}
+
+// overwrite durably writes into the record area. The caller holds writeMutex.
+func (c *Copy) overwrite(offset int64, data []byte) error {
+	return c.rewriteDataFile(func(file vfs.File) error {
+		if err := file.WriteAt(areaOffset+offset, data); err != nil {
+			return err
+		}
+		return file.Sync()
+	})
+}
+
+// rewriteDataFile calls write with a writable descriptor. The caller holds writeMutex.
+func (c *Copy) rewriteDataFile(write func(vfs.File) error) error {
+	file, err := c.openDataFile(vfs.ReadWrite)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(file), file.Close())
+}

@@ -1,0 +1,170 @@
+package volume
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"syscall"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/index"
+	"github.com/mipic/haystore/internal/vfs"
+)
+
+// verifyReadBytes is the length of Verify's reads: about one seek's worth of transfer on a hard disk.
+const verifyReadBytes = 1 << 20
+
+// Report is the result of Verify.
+type Report struct {
+	// BadNeedles is ascending. PatchNeedle repairs each.
+	BadNeedles []cluster.Sequence
+	// BadRanges lists the bad blocks of a parity fragment, ascending. PatchRange repairs each.
+	BadRanges []index.Extent
+	// MetadataErr describes a damaged superblock or index file. Verify has rewritten it unless the disk is read-only.
+	MetadataErr   error
+	VerifiedBytes int64
+}
+
+// HasBadData reports whether the copy needs patches.
+func (r Report) HasBadData() bool { return len(r.BadNeedles) > 0 || len(r.BadRanges) > 0 }
+
+// Verify reads the whole copy from the disk, past the page cache, and checks every checksum. Unreadable sectors
+// count as bad data. An error that wraps ErrCorrupt means damage that no patch can repair.
+func (c *Copy) Verify(ctx context.Context, pace Pacer) (Report, error) {
+	var report Report
+	var err error
+	if report.MetadataErr, err = c.verifyMetadata(); err == nil {
+		err = c.verifyData(ctx, pace, &report)
+	}
+	return report, err
+}
+
+func (c *Copy) verifyData(ctx context.Context, pace Pacer, report *Report) error {
+	if c.super.isParity() {
+		return c.verifyParity(ctx, pace, report)
+	}
+	return c.verifyNeedles(ctx, pace, report)
+}
+
+// isDamage tells lost bytes from a failure to look at them, such as a lack of descriptors.
+func isDamage(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO) }
+
+func (c *Copy) verifyNeedles(ctx context.Context, pace Pacer, report *Report) error {
+	state := c.GetState()
+	for first := state.First; first < state.End; {
+		run, length, err := c.planRun(first, state.End, verifyReadBytes)
+		if err == nil {
+			err = pace.wait(ctx, length)
+		}
+		if err != nil {
+			return err
+		}
+		var readErr error
+		if length > 0 {
+			if run.Data, readErr = c.readUncached(areaOffset+run.offset, length); readErr != nil && !isDamage(readErr) {
+				return readErr
+			}
+		}
+		for ; first < run.End; first++ {
+			_, err := run.contents.locateRecord(first)
+			if err == nil && readErr == nil {
+				_, err = run.GetRecord(first)
+			}
+			if !errors.Is(err, ErrDropped) && (err != nil || readErr != nil) {
+				report.BadNeedles = append(report.BadNeedles, first)
+			}
+		}
+		run.Data.Release()
+		report.VerifiedBytes += int64(length)
+	}
+	return nil
+}
+
+func (c *Copy) verifyParity(ctx context.Context, pace Pacer, report *Report) error {
+	if _, err := c.readStripeIndexes(); err != nil {
+		return err
+	}
+	checksums, err := c.readBlockChecksums(0, c.super.areaBytes)
+	if err != nil {
+		return err
+	}
+	defer checksums.Release()
+	for offset := int64(0); offset < c.super.areaBytes; offset += verifyReadBytes {
+		length := min(verifyReadBytes, c.super.areaBytes-offset)
+		if err := pace.wait(ctx, int(length)); err != nil {
+			return err
+		}
+		switch blocks, err := c.readUncached(areaOffset+offset, int(length)); {
+		case err == nil:
+			report.BadRanges = append(report.BadRanges, findBadBlocks(offset, blocks.Bytes, checksums.Bytes[offset/ParityBlockSize*checksumSize:])...)
+			blocks.Release()
+		case isDamage(err):
+			report.BadRanges = append(report.BadRanges, index.Extent{Offset: offset, Length: length})
+		default:
+			return err
+		}
+		report.VerifiedBytes += length
+	}
+	return nil
+}
+
+// verifyMetadata compares the superblock and the index file with the state in memory, and rewrites what differs.
+func (c *Copy) verifyMetadata() (damage, err error) {
+	superblockDamage, err := c.verifySuperblock()
+	if err != nil {
+		return superblockDamage, err
+	}
+	indexDamage, err := c.verifyIndexFile()
+	return errors.Join(superblockDamage, indexDamage), err
+}
+
+func (c *Copy) verifySuperblock() (damage, err error) {
+	stored, damage := c.readSuperblock()
+	switch {
+	case damage != nil && !isDamage(damage):
+		return nil, damage
+	case damage == nil && stored != c.super:
+		damage = fmt.Errorf("%w: superblock differs from the one in the index file", ErrCorrupt)
+	}
+	if damage == nil || c.disk.options.ReadOnly {
+		return damage, nil
+	}
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	return damage, c.rewriteDataFile(c.writeSuperblock)
+}
+
+func (c *Copy) verifyIndexFile() (damage, err error) {
+	// An open original replaces its checkpoint soon, and its appends must not wait for this check.
+	if c.contents.Load().isOpen {
+		return nil, nil
+	}
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if c.isClosed.Load() {
+		return nil, ErrClosed
+	}
+	stored, damage := vfs.ReadFile(c.disk.fileSystem, c.disk.getPath(c.getName(), IndexSuffix))
+	if damage != nil && !isDamage(damage) && !errors.Is(damage, fs.ErrNotExist) {
+		return nil, damage
+	}
+	if c.disk.options.ReadOnly {
+		// Recovery has not saved its result, so a checkpoint, or none, is what a sound original may have.
+		if damage == nil {
+			_, _, damage = parseIndexFile(stored)
+		} else if c.super.info.Original && errors.Is(damage, fs.ErrNotExist) {
+			damage = nil
+		}
+		return damage, nil
+	}
+	current := c.contents.Load()
+	if damage == nil && !bytes.Equal(stored, encodeIndexFile(c.super, current)) {
+		damage = fmt.Errorf("%w: index file differs from the index in memory", ErrCorrupt)
+	}
+	if damage == nil {
+		return nil, nil
+	}
+	return damage, c.writeIndexFile(current)
+}
