@@ -5,6 +5,7 @@ import (
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/needle"
 )
 
 // Calls that a node serves. A read returns its bytes as the reply's payload, and the caller verifies them.
@@ -16,7 +17,7 @@ var (
 	// DecodeNeedle asks a parity holder to reconstruct the range from the other fragments, under its lease.
 	DecodeNeedle = NewNodeMethod[DecodeRequest, Empty]("DecodeNeedle", AllowLocalNode|BulkData)
 	// ReadFromSite asks a gateway to read the range from the holders in its own site only.
-	ReadFromSite = NewNodeMethod[ReadRequest, Empty]("ReadFromSite", AllowNodes|BulkData)
+	ReadFromSite = NewNodeMethod[SiteReadRequest, Empty]("ReadFromSite", AllowNodes|BulkData)
 	// ReportBadNeedle asks a store to verify a needle that failed a reader's check, and to repair it.
 	ReportBadNeedle = NewNodeMethod[cluster.NeedleKey, Empty]("ReportBadNeedle", AllowNodes)
 	// FenceCopy ends appends to an original for good, and prevents its creation if it does not exist yet.
@@ -33,6 +34,20 @@ type ReadRequest struct {
 	Needle cluster.NeedleKey
 	Offset int
 	Length int
+}
+
+// SiteReadRequest names fields of a needle rather than a byte range, so that the serving gateway can verify them
+// and fail over between its holders. The reply is the shortest range of the record that verifies those fields.
+type SiteReadRequest struct {
+	Needle cluster.NeedleKey
+	Layout needle.Layout
+	// Checksum is the CRC32C of the whole content, if HasChecksum is set.
+	Checksum    uint32
+	HasChecksum bool
+	// Content is read if WithContent is set. Without either flag, only the lease and the tombstone are checked.
+	Content       needle.Span
+	WithContent   bool
+	WithMediaType bool
 }
 
 // DecodeRequest is a degraded read.
