@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"time"
+
+	"github.com/mipic/haystore/internal/gateway/reader"
+	"github.com/mipic/haystore/internal/gateway/writer"
+	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/units"
+)
+
+// minMemoryBudget lets one transfer of a large object proceed.
+const minMemoryBudget = 64 * units.MiB
+
+// Config holds the gateway's settings.
+type Config struct {
+	MaxObjectSize units.Bytes `toml:"max_object_size"`
+	// UploadMemory and ReadMemory bound the object bytes that requests in progress hold. Further requests get 503.
+	UploadMemory units.Bytes `toml:"upload_memory"`
+	ReadMemory   units.Bytes `toml:"read_memory"`
+	// MaxAge is the max-age of successful reads. Above 15s, an HTTP cache can serve an object for more than 60 s
+	// after its delete.
+	MaxAge units.Duration `toml:"max_age"`
+
+	// MaxConnections bounds the open client connections. Further ones wait in the kernel's accept queue.
+	MaxConnections int            `toml:"max_connections"`
+	HeaderTimeout  units.Duration `toml:"header_timeout"`
+	IdleTimeout    units.Duration `toml:"idle_timeout"`
+	// A body's transfer is ended once it has fallen StallTimeout behind MinTransferRate, in bytes per second.
+	StallTimeout    units.Duration `toml:"stall_timeout"`
+	MinTransferRate units.Bytes    `toml:"min_transfer_rate"`
+	// ShutdownTimeout is how long requests in progress may take after a shutdown has begun.
+	ShutdownTimeout units.Duration `toml:"shutdown_timeout"`
+
+	// RequireSignedURLs refuses reads that have neither a signature nor a token.
+	RequireSignedURLs bool `toml:"require_signed_urls"`
+	// TLSCertificateFile and TLSKeyFile are PEM files that turn on HTTPS. Changes take effect without a restart.
+	TLSCertificateFile string `toml:"tls_certificate_file"`
+	TLSKeyFile         string `toml:"tls_key_file"`
+	// CORSOrigins lists the origins, such as "https://app.example", whose scripts may call the API. "*" allows all.
+	CORSOrigins []string `toml:"cors_origins"`
+
+	Reader reader.Config `toml:"reader"`
+	Writer writer.Config `toml:"writer"`
+}
+
+// DefaultConfig returns the production defaults.
+func DefaultConfig() Config {
+	return Config{
+		MaxObjectSize:   4 * units.GiB,
+		UploadMemory:    512 * units.MiB,
+		ReadMemory:      512 * units.MiB,
+		MaxAge:          units.Duration(10 * time.Second),
+		MaxConnections:  32768,
+		HeaderTimeout:   units.Duration(10 * time.Second),
+		IdleTimeout:     units.Duration(2 * time.Minute),
+		StallTimeout:    units.Duration(20 * time.Second),
+		MinTransferRate: 4 * units.KiB,
+		ShutdownTimeout: units.Duration(5 * time.Second),
+		Reader:          reader.DefaultConfig(),
+		Writer:          writer.DefaultConfig(),
+	}
+}
+
+// UsesTLS reports whether the gateway serves HTTPS.
+func (c Config) UsesTLS() bool { return c.TLSCertificateFile != "" }
+
+// Validate checks the settings.
+func (c Config) Validate() error {
+	var errs []error
+	require := func(isValid bool, key string, value any, expected string) {
+		if !isValid {
+			errs = append(errs, fmt.Errorf("%s is %v, expected %s", key, value, expected))
+		}
+	}
+	require(c.MaxObjectSize > 0 && c.MaxObjectSize <= objectid.MaxSize, "max_object_size", c.MaxObjectSize, "more than 0 and less than 1TiB")
+	require(c.UploadMemory >= minMemoryBudget, "upload_memory", c.UploadMemory, "at least "+minMemoryBudget.String())
+	require(c.ReadMemory >= minMemoryBudget, "read_memory", c.ReadMemory, "at least "+minMemoryBudget.String())
+	require(c.MaxConnections > 0, "max_connections", c.MaxConnections, "at least 1")
+	require(c.HeaderTimeout > 0, "header_timeout", c.HeaderTimeout, "more than 0")
+	require(c.IdleTimeout > 0, "idle_timeout", c.IdleTimeout, "more than 0")
+	require(c.StallTimeout > 0, "stall_timeout", c.StallTimeout, "more than 0")
+	require(c.MinTransferRate > 0, "min_transfer_rate", c.MinTransferRate, "more than 0")
+	if c.UsesTLS() != (c.TLSKeyFile != "") {
+		errs = append(errs, errors.New("tls_certificate_file and tls_key_file must be set together"))
+	}
+	for _, origin := range c.CORSOrigins {
+		parsed, err := url.Parse(origin)
+		isOrigin := err == nil && parsed.Host != "" && origin == parsed.Scheme+"://"+parsed.Host
+		require(isOrigin || origin == "*", "an entry of cors_origins", fmt.Sprintf("%q", origin), `"*" or SCHEME://HOST[:PORT]`)
+	}
+	if err := c.Reader.Validate(); err != nil {
+		errs = append(errs, fmt.Errorf("reader.%w", err))
+	}
+	if err := c.Writer.Validate(); err != nil {
+		errs = append(errs, fmt.Errorf("writer.%w", err))
+	}
+	return errors.Join(errs...)
+}

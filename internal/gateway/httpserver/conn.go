@@ -1,0 +1,120 @@
+package httpserver
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+const (
+	// checkInterval is how often a blocked body read asks whether it should go on.
+	checkInterval = 200 * time.Millisecond
+	// lingerTimeout is how long input is discarded after a refusal.
+	lingerTimeout = 2 * time.Second
+)
+
+// Conn is a client's connection. Apart from Close, only the goroutine that serves it may use it.
+type Conn struct {
+	// Conn is socket, or the TLS connection above it.
+	net.Conn
+	socket   net.Conn
+	listener *listener
+
+	// readDeadline is the deadline that fasthttp asked for. armedDeadline is the socket's, which may be earlier:
+	// moving a timer twice per request costs more than an occasional early timeout.
+	readDeadline, armedDeadline time.Time
+	// checkUpload is set while a request body is read, under uploadAllowance instead of readDeadline.
+	checkUpload     func() error
+	uploadAllowance allowance
+	hasUnreadInput  atomic.Bool
+
+	output
+}
+
+func newConn(socket net.Conn, owner *listener) *Conn {
+	conn := &Conn{Conn: socket, socket: socket, listener: owner}
+	if owner.options.TLS != nil {
+		conn.Conn = tls.Server(socket, owner.options.TLS)
+	}
+	conn.initializeOutput()
+	return conn
+}
+
+// GetConn returns the connection of a request that Serve received.
+func GetConn(request *fasthttp.RequestCtx) *Conn { return request.Conn().(*Conn) }
+
+// SetReadDeadline is called by fasthttp before each request, and so ends the state of the previous one.
+func (c *Conn) SetReadDeadline(deadline time.Time) error {
+	c.readDeadline, c.checkUpload = deadline, nil
+	if c.hasUnreadInput.Load() {
+		c.hasUnreadInput.Store(false)
+	}
+	return nil
+}
+
+// BeginUpload puts the rest of the request under the server's Pace. Reads fail with the error of check, which is
+// called before each read and every 200 ms during one.
+func (c *Conn) BeginUpload(check func() error) {
+	c.checkUpload, c.uploadAllowance = check, c.listener.options.Pace.newAllowance()
+}
+
+func (c *Conn) Read(destination []byte) (int, error) {
+	if c.checkUpload == nil {
+		return c.readUntil(destination, c.readDeadline)
+	}
+	for {
+		if err := c.checkUpload(); err != nil {
+			return 0, err
+		}
+		start := time.Now()
+		count, err := c.readUntil(destination, start.Add(min(c.uploadAllowance.remaining, checkInterval)))
+		isAllowed := c.uploadAllowance.recordTransfer(count, time.Since(start))
+		if count > 0 || !isAllowed || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return count, err
+		}
+	}
+}
+
+func (c *Conn) readUntil(destination []byte, deadline time.Time) (int, error) {
+	needsArming := c.armedDeadline.IsZero() || c.armedDeadline.After(deadline)
+	for {
+		if needsArming {
+			c.armedDeadline = deadline
+			_ = c.socket.SetReadDeadline(deadline) // on a closed socket the read fails too
+		}
+		count, err := c.Conn.Read(destination)
+		if err == nil || count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || c.armedDeadline.Equal(deadline) {
+			return count, err
+		}
+		needsArming = true
+	}
+}
+
+// ExpectUnreadInput says that the client may still be sending the current request. If the connection is closed
+// after the response, input is discarded for a while first. Otherwise the kernel would answer it with a reset,
+// and the client could lose the response.
+func (c *Conn) ExpectUnreadInput() { c.hasUnreadInput.Store(true) }
+
+// Close closes the socket, without TLS's closing alert: it could block, and every response has a length.
+func (c *Conn) Close() error {
+	defer c.listener.removeConn(c)
+	if tcp, isTCP := c.socket.(*net.TCPConn); isTCP && c.hasUnreadInput.Swap(false) && tcp.CloseWrite() == nil {
+		_ = tcp.SetReadDeadline(time.Now().Add(lingerTimeout))
+		_, _ = io.Copy(io.Discard, tcp)
+	}
+	return c.socket.Close()
+}
+
+// abort resets the connection, which also drops what the kernel has not sent yet.
+func (c *Conn) abort() {
+	if tcp, isTCP := c.socket.(*net.TCPConn); isTCP {
+		_ = tcp.SetLinger(0)
+	}
+	_ = c.socket.Close()
+}

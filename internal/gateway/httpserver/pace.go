@@ -1,0 +1,25 @@
+package httpserver
+
+import "time"
+
+// Pace is the slowest transfer of a body that the server accepts, in either direction.
+type Pace struct {
+	// StallTimeout is how far a transfer may fall behind MinBytesPerSecond, and so the longest pause.
+	StallTimeout      time.Duration
+	MinBytesPerSecond int64
+}
+
+// allowance is the time for which one transfer may still wait for its client.
+type allowance struct {
+	pace      Pace
+	remaining time.Duration
+}
+
+func (p Pace) newAllowance() allowance { return allowance{pace: p, remaining: p.StallTimeout} }
+
+// recordTransfer accounts for byteCount bytes that took elapsed, and reports whether the transfer may go on.
+func (a *allowance) recordTransfer(byteCount int, elapsed time.Duration) bool {
+	earned := time.Duration(byteCount) * time.Second / time.Duration(a.pace.MinBytesPerSecond)
+	a.remaining = min(a.remaining-elapsed+earned, a.pace.StallTimeout)
+	return a.remaining > 0
+}

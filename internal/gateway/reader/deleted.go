@@ -1,0 +1,46 @@
+package reader
+
+import (
+	"sync"
+
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+const (
+	deletedShardCount = 64
+	// deletedGenerationSize makes the set remember at least the last 30,000 or so needles.
+	deletedGenerationSize = 512
+)
+
+// deletedSet holds needles that are known to have a tombstone. It covers the time until the holders have applied
+// it, and keeps reads of a deleted viral object away from them. The zero value is empty.
+type deletedSet [deletedShardCount]struct {
+	mutex             sync.Mutex
+	current, previous map[cluster.NeedleKey]struct{}
+	_                 [40]byte // fills the cache line
+}
+
+func hashNeedle(needle cluster.NeedleKey) uint64 {
+	const multiplier = 0x9e3779b97f4a7c15
+	hash := (uint64(needle.Volume)*multiplier + uint64(needle.Sequence)) * multiplier
+	return hash ^ hash>>32
+}
+
+func (d *deletedSet) addNeedle(needle cluster.NeedleKey) {
+	shard := &d[hashNeedle(needle)%deletedShardCount]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if shard.current == nil || len(shard.current) >= deletedGenerationSize {
+		shard.current, shard.previous = map[cluster.NeedleKey]struct{}{}, shard.current
+	}
+	shard.current[needle] = struct{}{}
+}
+
+func (d *deletedSet) hasNeedle(needle cluster.NeedleKey) bool {
+	shard := &d[hashNeedle(needle)%deletedShardCount]
+	shard.mutex.Lock()
+	_, isCurrent := shard.current[needle]
+	_, isPrevious := shard.previous[needle]
+	shard.mutex.Unlock()
+	return isCurrent || isPrevious
+}

@@ -1,0 +1,142 @@
+package reader
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/routes"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// remoteAttempts bounds the peers in the other site that one read calls. Each of them tries all holders there.
+const remoteAttempts = 2
+
+// sourceKind is a way to get a needle or evidence of its tombstone.
+type sourceKind uint8
+
+const (
+	kindLocal sourceKind = iota
+	kindHolder
+	kindDecoder
+	kindRemote
+	kindDirectory
+	kindPeerDirectory
+)
+
+var kindNames = [kindDirectory]string{"local", "holder", "decode", "remote"}
+
+func (k sourceKind) isDirect() bool    { return k <= kindHolder }
+func (k sourceKind) isDegraded() bool  { return k == kindDecoder || k == kindRemote }
+func (k sourceKind) isDirectory() bool { return k >= kindDirectory }
+
+// source is one step of a read's plan.
+type source struct {
+	kind sourceKind
+	// node is nil for a directory.
+	node *cluster.Node
+	rating
+	// rank orders the plan before cost does.
+	rank int
+}
+
+// The ranks. Degraded sources alternate between the two paths, so that each backs the other up.
+const (
+	rankLocal = iota
+	rankDirect
+	rankLookup
+	rankDegraded
+	rankImpaired   = rankDegraded + 2*max(remoteAttempts, cluster.ParityFragments)
+	rankTombstones = 2 * rankImpaired
+)
+
+// getAddress returns the source's name in steering.
+func (s source) getAddress() string {
+	if s.kind == kindLocal {
+		return ""
+	}
+	return s.node.Endpoint.Address
+}
+
+func compareSources(left, right source) int {
+	return cmp.Or(cmp.Compare(left.rank, right.rank), cmp.Compare(left.cost, right.cost))
+}
+
+// scope limits the sources of a read.
+type scope struct {
+	// withLocal is set if the local store has the needle on its disk.
+	withLocal bool
+	// withRemote is clear while serving the other site.
+	withRemote bool
+}
+
+// planSources returns the sources of a needle, best first.
+func (r *Reader) planSources(location routes.Location, allowed scope, now time.Time) []source {
+	plan := make([]source, 0, 8)
+	add := func(kind sourceKind, node *cluster.Node, health cluster.Health) {
+		added := source{kind: kind, node: node, rank: rankDirect}
+		added.rating = r.steering.rateSource(added.getAddress(), now)
+		if added.isImpaired = added.isImpaired || health == cluster.Down; added.isImpaired {
+			added.rank += rankImpaired
+		} else if kind == kindLocal && !added.isSlow {
+			added.rank = rankLocal
+		}
+		plan = append(plan, added)
+	}
+	if allowed.withLocal {
+		add(kindLocal, &r.options.Node, cluster.Healthy)
+	}
+	for _, holder := range location.Holders {
+		if holder.Node.Name != r.options.Node.Name {
+			add(kindHolder, &holder.Node, holder.Health)
+		}
+	}
+	lookup := source{kind: kindDirectory, rank: rankTombstones}
+	// A stripe without a holder has lost that fragment, which the directory cannot change.
+	if len(plan) == 0 && (location.Stripe == nil || len(location.Holders) > 0) {
+		lookup.rank = rankLookup
+	}
+
+	start := len(plan)
+	for _, holder := range location.Fragments[cluster.DataFragments:] {
+		if holder != nil {
+			add(kindDecoder, &holder.Node, holder.Health)
+		}
+	}
+	rankDegradedPath(plan[start:], r.options.Config.DegradedRead == DegradedDecode)
+	if allowed.withRemote && !r.options.Link.IsLinkDown() {
+		start = len(plan)
+		peers := r.options.Link.ListPeers()
+		for index := range peers {
+			add(kindRemote, &peers[index], cluster.Healthy)
+		}
+		rankDegradedPath(plan[start:], r.options.Config.DegradedRead == DegradedRemote)
+		plan = append(plan[:min(len(plan), start+remoteAttempts)], source{kind: kindPeerDirectory, rank: rankTombstones + 1})
+	}
+	plan = append(plan, lookup)
+	slices.SortStableFunc(plan, compareSources)
+	return plan
+}
+
+func rankDegradedPath(path []source, isPreferred bool) {
+	slices.SortStableFunc(path, compareSources)
+	for index := range path {
+		path[index].rank += rankDegraded - rankDirect + 2*index
+		if !isPreferred {
+			path[index].rank++
+		}
+	}
+}
+
+func listFragmentHolders(location routes.Location) (holders [cluster.StripeFragments]cluster.Endpoint) {
+	for index, holder := range location.Fragments {
+		if holder != nil {
+			holders[index] = holder.Node.Endpoint
+		}
+	}
+	return holders
+}
+
+// isAnswer reports whether err came from a source that works, as opposed to a failed transport or disk.
+func isAnswer(err error) bool { return rpc.GetCode(err) != rpc.CodeUnavailable }

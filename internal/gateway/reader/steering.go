@@ -1,0 +1,170 @@
+package reader
+
+import (
+	"maps"
+	"math"
+	"sync"
+	"time"
+)
+
+const (
+	// latencyHalfLife sets how soon a source that was slow is tried again.
+	latencyHalfLife = time.Second
+	// failureHoldDown is how long a source stays behind the others after a failed call.
+	failureHoldDown = time.Second
+	// transferTimePerByte, a hard disk's, makes calls of different sizes comparable.
+	transferTimePerByte = 10 * time.Nanosecond
+	// maxHedgeDelay leaves time for two hedges within an image read's 250 ms.
+	maxHedgeDelay = 80 * time.Millisecond
+	hedgeBurst    = 256
+	// minImpairedLatency keeps scheduling noise from sending reads down the costlier degraded paths.
+	minImpairedLatency = 100 * time.Millisecond
+
+	// A source with minQueueLength calls outstanding gets no more while its latency exceeds maxQueueDelay.
+	// A longer queue would add no throughput, and under overload its calls would all time out.
+	minQueueLength = 16
+	maxQueueDelay  = 250 * time.Millisecond
+	maxQueueLength = 512
+)
+
+// sourceLoad is what this gateway has observed of one source.
+type sourceLoad struct {
+	outstanding int
+	// progressAt is when a call last ended, or when the only outstanding one should have.
+	progressAt time.Time
+	// peakLatency jumps to any higher sample, and decays from sampledAt.
+	peakLatency time.Duration
+	sampledAt   time.Time
+	failedAt    time.Time
+}
+
+func (l *sourceLoad) getLatency(now time.Time) time.Duration {
+	return time.Duration(float64(l.peakLatency) * math.Exp2(-float64(now.Sub(l.sampledAt))/float64(latencyHalfLife)))
+}
+
+// getStall returns how long the source has owed an answer. It reveals a paused process before any call ends.
+func (l *sourceLoad) getStall(now time.Time) time.Duration {
+	if l.outstanding == 0 {
+		return 0
+	}
+	return max(now.Sub(l.progressAt), 0)
+}
+
+// rating is a source's standing at one moment.
+type rating struct {
+	// latency is what a call is expected to take, and cost adds the wait behind the outstanding ones.
+	latency, cost time.Duration
+	// isSlow means that a call would probably be hedged. isImpaired means that even a degraded read is better.
+	isSlow, isImpaired bool
+}
+
+// steering rates sources, and times and budgets hedges. Sources are named by address, and "" is the local store.
+type steering struct {
+	config Config
+
+	mutex sync.Mutex
+	loads map[string]*sourceLoad
+	// typicalLatency tracks the 95th percentile of the direct reads that won. A source is slow only relative to
+	// it, so that general overload does not move reads to the degraded paths.
+	typicalLatency time.Duration
+	// hedgeCredit is in hundredths of a hedge.
+	hedgeCredit int
+}
+
+func newSteering(config Config) *steering {
+	return &steering{
+		config: config, loads: map[string]*sourceLoad{},
+		typicalLatency: config.MinHedgeDelay.Get() / 2, hedgeCredit: 100 * hedgeBurst,
+	}
+}
+
+func getTransferTime(byteCount int) time.Duration {
+	return time.Duration(byteCount) * transferTimePerByte
+}
+
+func (s *steering) rateSource(address string, now time.Time) rating {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	load := s.loads[address]
+	if load == nil {
+		return rating{}
+	}
+	stall := load.getStall(now)
+	latency := max(load.getLatency(now), stall)
+	limit := max(4*s.typicalLatency, 2*s.config.MinHedgeDelay.Get())
+	return rating{
+		latency: latency, cost: latency * time.Duration(load.outstanding+1), isSlow: latency > limit,
+		isImpaired: stall > limit || latency > max(limit, minImpairedLatency) || now.Sub(load.failedAt) < failureHoldDown,
+	}
+}
+
+// beginCall reports whether the source has room for a call, which endCall must then follow.
+func (s *steering) beginCall(address string, byteCount int, now time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	load := s.loads[address]
+	if load == nil {
+		load = &sourceLoad{}
+		s.loads[address] = load
+	}
+	if load.outstanding >= maxQueueLength ||
+		load.outstanding >= minQueueLength && max(load.getLatency(now), load.getStall(now)) > maxQueueDelay {
+		return false
+	}
+	if load.outstanding == 0 {
+		load.progressAt = now.Add(getTransferTime(byteCount))
+	}
+	load.outstanding++
+	return true
+}
+
+// endCall takes the call's latency without its transfer time.
+func (s *steering) endCall(address string, latency time.Duration, hasFailed bool, now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	load := s.loads[address]
+	load.outstanding--
+	// A fast answer lowers the peak a little, so that a busy source soon recovers from one outlier.
+	load.peakLatency = max(latency, load.getLatency(now)*15/16)
+	load.progressAt, load.sampledAt = now, now
+	if hasFailed {
+		load.failedAt = now
+	}
+}
+
+// recordWin takes the latency of a direct read that answered its request.
+func (s *steering) recordWin(latency time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// Steps in the ratio 19 to 1 balance where a twentieth of the samples lies above.
+	if latency > s.typicalLatency {
+		s.typicalLatency += s.typicalLatency * 19 / 200
+	} else {
+		s.typicalLatency = max(s.typicalLatency-s.typicalLatency/200, time.Millisecond)
+	}
+}
+
+// beginRead earns a read's share of a hedge, and returns the delay after which a direct call is hedged.
+func (s *steering) beginRead() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.hedgeCredit = min(s.hedgeCredit+s.config.HedgePercent, 100*hedgeBurst)
+	return max(min(2*s.typicalLatency, maxHedgeDelay), s.config.MinHedgeDelay.Get())
+}
+
+func (s *steering) takeHedge() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.hedgeCredit < 100 {
+		return false
+	}
+	s.hedgeCredit -= 100
+	return true
+}
+
+// removeIdle forgets the sources that have had no call since cutoff.
+func (s *steering) removeIdle(cutoff time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.loads, func(_ string, load *sourceLoad) bool { return load.outstanding == 0 && load.sampledAt.Before(cutoff) })
+}

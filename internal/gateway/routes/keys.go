@@ -1,0 +1,135 @@
+package routes
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// keyTimeout applies to each of the two directories.
+const keyTimeout = 700 * time.Millisecond
+
+// ErrUnknownKey is evidence that no ID was ever issued under a key.
+var ErrUnknownKey = errors.New("no directory has generated the key")
+
+// Key is a MAC key, ready for use.
+type Key struct {
+	Signer *objectid.Signer
+	// URLSecret signs read URLs. It is derived from the key, so that every gateway of both sites has it.
+	URLSecret [sha256.Size]byte
+
+	source      cluster.Key
+	incarnation cluster.Incarnation
+}
+
+// keyFetch is one GetKeys call. err is valid once done is closed.
+type keyFetch struct {
+	done chan struct{}
+	err  error
+}
+
+// keyring only grows.
+type keyring struct {
+	// keys is replaced under mutex, never modified.
+	keys atomic.Pointer[[]*Key]
+
+	mutex sync.Mutex
+	// nextFetch has not been sent yet. A call in flight proves nothing to a request that arrived after it.
+	nextFetch  *keyFetch
+	isFetching bool
+}
+
+func (k *keyring) listKeys() []*Key {
+	if keys := k.keys.Load(); keys != nil {
+		return *keys
+	}
+	return nil
+}
+
+func (k *keyring) findKey(incarnation cluster.Incarnation) *Key {
+	for _, key := range k.listKeys() {
+		if key.incarnation == incarnation {
+			return key
+		}
+	}
+	return nil
+}
+
+func (k *keyring) addKeys(sources []cluster.Key) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for _, source := range sources {
+		key := &Key{Signer: objectid.NewSigner(source), source: source, incarnation: source.Incarnation()}
+		if k.findKey(key.incarnation) == nil {
+			derivation := hmac.New(sha256.New, source.Secret[:])
+			derivation.Write([]byte("haystore signed URL secret, version 1"))
+			derivation.Sum(key.URLSecret[:0])
+			k.keys.Store(new(append(slices.Clone(k.listKeys()), key)))
+		}
+	}
+}
+
+// FindKey returns the key of a volume's IDs, or ErrUnknownKey. Any other error proves nothing.
+func (m *Map) FindKey(volume cluster.VolumeID) (*Key, error) {
+	if key := m.keyring.findKey(volume.Incarnation()); key != nil {
+		return key, nil
+	}
+	fetch := m.joinKeyFetch()
+	<-fetch.done
+	if key := m.keyring.findKey(volume.Incarnation()); key != nil {
+		return key, nil
+	}
+	if fetch.err != nil {
+		return nil, fmt.Errorf("fetch keys: %w", fetch.err)
+	}
+	return nil, ErrUnknownKey
+}
+
+func (m *Map) joinKeyFetch() *keyFetch {
+	ring := &m.keyring
+	ring.mutex.Lock()
+	defer ring.mutex.Unlock()
+	if ring.nextFetch == nil {
+		ring.nextFetch = &keyFetch{done: make(chan struct{})}
+	}
+	if !ring.isFetching {
+		ring.isFetching = true
+		go m.runKeyFetches()
+	}
+	return ring.nextFetch
+}
+
+func (m *Map) runKeyFetches() {
+	ring := &m.keyring
+	for {
+		ring.mutex.Lock()
+		fetch := ring.nextFetch
+		ring.nextFetch, ring.isFetching = nil, fetch != nil
+		ring.mutex.Unlock()
+		if fetch == nil {
+			return
+		}
+		if fetch.err = m.fetchKeys(m.options.Directory); fetch.err != nil {
+			fetch.err = m.fetchKeys(m.options.PeerDirectory)
+		}
+		close(fetch.done)
+	}
+}
+
+func (m *Map) fetchKeys(directory *rpc.DirectoryClient) error {
+	ctx, cancel := context.WithTimeout(context.Background(), keyTimeout)
+	defer cancel()
+	response, err := rpc.GetKeys.CallDirectory(ctx, directory, rpc.Empty{})
+	m.keyring.addKeys(response.Keys)
+	return err
+}

@@ -1,0 +1,29 @@
+package routes
+
+import (
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// Location says where one needle probably is in this site. Its records are read-only.
+type Location struct {
+	// Holders have the needle's bytes: the replicas, or one data fragment. It is empty if none is known.
+	Holders []*rpc.NodeRecord
+	// Stripe is set for an erasure-coded volume, and Fragments then has each fragment's holder or nil.
+	Stripe    *cluster.Stripe
+	Fragments [cluster.StripeFragments]*rpc.NodeRecord
+}
+
+func (t *table) locateNeedle(route cluster.Route, sequence cluster.Sequence) Location {
+	location := Location{Stripe: route.Stripe}
+	for index, disk := range route.Disks[:min(len(route.Disks), cluster.StripeFragments)] {
+		owner := t.diskOwners[disk]
+		if route.Stripe != nil {
+			location.Fragments[index] = owner
+		}
+		if owner != nil && (route.Stripe == nil || index == route.Stripe.FindFragment(sequence)) {
+			location.Holders = append(location.Holders, owner)
+		}
+	}
+	return location
+}

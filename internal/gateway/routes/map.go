@@ -1,0 +1,214 @@
+// Package routes keeps a gateway's copy of its site's volume map, nodes and MAC keys, so that reads need no
+// directory, even after a restart.
+//
+// The file is a log of the directory's pages of changes, rewritten once most of it is superseded. It is a cache:
+// whatever is missing, damaged or of an unknown version is fetched again. Integers are little-endian.
+//
+//	file:  "haystore routes 1 " | the gateway's identity | "\n" | frame ...
+//	frame: body length (4) | CRC32C of the body (4) | body
+//	body:  CBOR rpc.FollowRoutesResponse without routes | route ...
+//	route: volume ID (8) | disk count, plus 0x80 for a stripe (1) | a stripe's five bounds (4 each) | disk IDs (8 each)
+package routes
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+const (
+	// followInterval batches changes, so that a member answers each gateway at most this often.
+	followInterval = 20 * time.Millisecond
+	// followTimeout is how long after the requested wait a member counts as stalled.
+	followTimeout = 5 * time.Second
+	retryInterval = 500 * time.Millisecond
+	// saveRetryInterval spaces the attempts to rewrite the file on a failing disk.
+	saveRetryInterval = 30 * time.Second
+	lookupTimeout     = time.Second
+	// applyBatch bounds how many routes are applied while readers wait.
+	applyBatch = 1024
+)
+
+// Options are a Map's dependencies.
+type Options struct {
+	FS            vfs.FS
+	DataDirectory string
+	Directory     *rpc.DirectoryClient
+	PeerDirectory *rpc.DirectoryClient
+	Logger        *slog.Logger
+}
+
+// Map follows the directory. It is safe for concurrent use.
+type Map struct {
+	options Options
+	keyring keyring
+	lookups singleflight.Group
+
+	// Only Run's goroutine modifies table, so it reads it without the mutex.
+	mutex sync.RWMutex
+	table *table
+
+	// The fields below belong to Run's goroutine.
+	cursor       rpc.Cursor
+	file         *logFile
+	savedKeys    int
+	saveFailedAt time.Time
+}
+
+// Open returns a map with whatever the file holds.
+func Open(options Options) *Map {
+	owner := options.Directory.Client.GetIdentity().String()
+	m := &Map{options: options, table: newTable(), file: newLogFile(options.FS, options.DataDirectory, owner)}
+	if err := m.file.loadPages(m.applyPage); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		options.Logger.Warn("fetching the rest of the volume map again", "error", err)
+	}
+	m.savedKeys = len(m.keyring.listKeys())
+	return m
+}
+
+// IsReady reports whether the map has ever heard from the directory.
+func (m *Map) IsReady() bool { return len(m.keyring.listKeys()) > 0 }
+
+// CountRoutes returns the number of volumes that have a route.
+func (m *Map) CountRoutes() int {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.table.routeCount
+}
+
+// LocateNeedle answers from memory.
+func (m *Map) LocateNeedle(needle cluster.NeedleKey) Location {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.table.locateNeedle(m.table.getRoute(needle.Volume), needle.Sequence)
+}
+
+// LookupNeedle asks the site's directory, and returns rpc.ErrDeleted if it has a tombstone. Concurrent calls for
+// one needle share a request. The answer is not stored, because it may be older than what Run has applied.
+func (m *Map) LookupNeedle(needle cluster.NeedleKey) (Location, error) {
+	return m.lookupAt(m.options.Directory, needle)
+}
+
+// CheckPeerTombstone returns rpc.ErrDeleted if the other site's directory has a tombstone.
+func (m *Map) CheckPeerTombstone(needle cluster.NeedleKey) error {
+	_, err := m.lookupAt(m.options.PeerDirectory, needle)
+	return err
+}
+
+func (m *Map) lookupAt(directory *rpc.DirectoryClient, needle cluster.NeedleKey) (Location, error) {
+	location, err, _ := m.lookups.Do(directory.Members[0].Site.String()+needle.String(), func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
+		defer cancel()
+		response, err := rpc.LookupNeedle.CallDirectory(ctx, directory, needle)
+		if response.Deleted {
+			err = rpc.ErrDeleted
+		}
+		holders := newTable()
+		for _, record := range response.Nodes {
+			holders.setNode(record)
+		}
+		return holders.locateNeedle(response.Route, needle.Sequence), err
+	})
+	return location.(Location), err
+}
+
+// Run follows the directory until ctx ends.
+func (m *Map) Run(ctx context.Context) {
+	defer m.file.closeFile()
+	// After a start or a failure the first poll does not wait, so that a stalled member is left sooner.
+	for wait := time.Duration(0); ctx.Err() == nil; {
+		callCtx, cancel := context.WithTimeout(ctx, wait+followTimeout)
+		page, err := rpc.FollowRoutes.CallDirectory(callCtx, m.options.Directory, rpc.FollowRoutesRequest{Cursor: m.cursor, Wait: wait})
+		cancel()
+		if err != nil {
+			m.options.Logger.Debug("cannot follow the volume map", "error", err)
+			wait = 0
+			wakeup.Sleep(ctx, retryInterval)
+			continue
+		}
+		m.applyPage(page)
+		m.savePage(page)
+		if wait = rpc.MaxLongPoll; !page.More {
+			wakeup.Sleep(ctx, followInterval)
+		}
+	}
+}
+
+func (m *Map) applyPage(page rpc.FollowRoutesResponse) {
+	m.mutex.Lock()
+	for _, record := range page.Nodes {
+		m.table.setNode(record)
+	}
+	m.mutex.Unlock()
+	for batch := range slices.Chunk(page.Routes, applyBatch) {
+		m.mutex.Lock()
+		for _, route := range batch {
+			m.table.setRoute(route)
+		}
+		m.mutex.Unlock()
+	}
+	m.keyring.addKeys(page.Keys)
+	m.cursor = page.Cursor
+}
+
+// savePage records a page that has been applied. A failure costs only a longer fetch after a restart.
+func (m *Map) savePage(page rpc.FollowRoutesResponse) {
+	keyCount := len(m.keyring.listKeys())
+	hasNewKeys := keyCount > m.savedKeys
+	// Encoded sizes of a replicated route, of what a stripe adds, and roughly of a node.
+	liveBytes := 25*m.table.routeCount + 52*len(m.table.wide) + 400*len(m.table.nodes)
+	var err error
+	switch {
+	case m.file.needsRewrite(int64(liveBytes)):
+		if time.Since(m.saveFailedAt) < saveRetryInterval {
+			return
+		}
+		err = m.file.rewriteFile(m.emitSnapshot)
+	case hasNewKeys || len(page.Nodes)+len(page.Routes) > 0:
+		if page.Keys = nil; hasNewKeys {
+			page.Keys = m.listKeySources()
+		}
+		err = m.file.appendPage(page, hasNewKeys)
+	}
+	if err != nil {
+		m.saveFailedAt = time.Now()
+		m.options.Logger.Warn("cannot save the volume map", "error", err)
+		return
+	}
+	m.savedKeys = keyCount
+}
+
+func (m *Map) listKeySources() (sources []cluster.Key) {
+	for _, key := range m.keyring.listKeys() {
+		sources = append(sources, key.source)
+	}
+	return sources
+}
+
+// emitSnapshot puts the cursor last, so that a damaged snapshot is fetched again from the start.
+func (m *Map) emitSnapshot(emit func(rpc.FollowRoutesResponse) error) error {
+	head := rpc.FollowRoutesResponse{Keys: m.listKeySources()}
+	for _, name := range slices.Sorted(maps.Keys(m.table.nodes)) {
+		head.Nodes = append(head.Nodes, *m.table.nodes[name])
+	}
+	if err := emit(head); err != nil {
+		return err
+	}
+	err := m.table.visitPages(func(routes []cluster.Route) error { return emit(rpc.FollowRoutesResponse{Routes: routes}) })
+	if err != nil {
+		return err
+	}
+	return emit(rpc.FollowRoutesResponse{Cursor: m.cursor})
+}

@@ -1,0 +1,164 @@
+package routes
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// pageBits makes a page 8 KiB. Volume counters are dense, so pages are full.
+const pageBits = 10
+
+// diskIndex is a position in table.diskIDs. Zero means no disk.
+type diskIndex uint32
+
+// wideMarker in an entry's first element makes its second an index into table.wide.
+const wideMarker diskIndex = math.MaxUint32
+
+// entry is the route of a volume with up to two replicas.
+type entry [cluster.ReplicasPerSite]diskIndex
+
+// wideEntry is the route of a stripe, or of more than two replicas.
+type wideEntry struct {
+	disks    [cluster.StripeFragments]diskIndex
+	bounds   [cluster.DataFragments + 1]cluster.Sequence
+	isStripe bool
+}
+
+// table is the site's volume map. It takes 8 bytes per replicated volume and 56 per stripe, in memory that the
+// garbage collector does not scan. It is not safe for concurrent use.
+type table struct {
+	pages      map[cluster.VolumeID]*[1 << pageBits]entry // by volume ID >> pageBits
+	wide       []wideEntry
+	freeWide   []diskIndex
+	routeCount int
+
+	diskIDs     []cluster.DiskID
+	diskIndexes map[cluster.DiskID]diskIndex
+	// Records are replaced, never modified, so that callers can keep them.
+	nodes      map[string]*rpc.NodeRecord
+	diskOwners map[cluster.DiskID]*rpc.NodeRecord
+}
+
+func newTable() *table {
+	return &table{
+		pages:   map[cluster.VolumeID]*[1 << pageBits]entry{},
+		diskIDs: []cluster.DiskID{0}, diskIndexes: map[cluster.DiskID]diskIndex{0: 0},
+		nodes: map[string]*rpc.NodeRecord{}, diskOwners: map[cluster.DiskID]*rpc.NodeRecord{},
+	}
+}
+
+func (t *table) setNode(record rpc.NodeRecord) {
+	if previous := t.nodes[record.Node.Name]; previous != nil {
+		for _, disk := range previous.Node.Disks {
+			if t.diskOwners[disk] == previous {
+				delete(t.diskOwners, disk)
+			}
+		}
+		delete(t.nodes, record.Node.Name)
+	}
+	if record.Removed {
+		return
+	}
+	t.nodes[record.Node.Name] = &record
+	for _, disk := range record.Node.Disks {
+		// A node that is down keeps listing a disk that has since been moved to another node.
+		if t.diskOwners[disk] == nil || record.Health != cluster.Down {
+			t.diskOwners[disk] = &record
+		}
+	}
+}
+
+func (t *table) internDisk(disk cluster.DiskID) diskIndex {
+	index, isKnown := t.diskIndexes[disk]
+	if !isKnown {
+		index = diskIndex(len(t.diskIDs))
+		t.diskIDs, t.diskIndexes[disk] = append(t.diskIDs, disk), index
+	}
+	return index
+}
+
+func (t *table) setRoute(route cluster.Route) {
+	page := t.pages[route.Volume>>pageBits]
+	if page == nil {
+		page = new([1 << pageBits]entry)
+		t.pages[route.Volume>>pageBits] = page
+	}
+	slot := &page[route.Volume%(1<<pageBits)]
+	if *slot != (entry{}) {
+		t.routeCount--
+	}
+	if slot[0] == wideMarker {
+		t.freeWide = append(t.freeWide, slot[1])
+	}
+	var wide wideEntry
+	for index, disk := range route.Disks[:min(len(route.Disks), len(wide.disks))] {
+		wide.disks[index] = t.internDisk(disk)
+	}
+	if route.Stripe != nil {
+		wide.isStripe, wide.bounds = true, route.Stripe.Bounds
+	}
+	if wide.isStripe || len(route.Disks) > len(slot) {
+		*slot = entry{wideMarker, t.addWide(wide)}
+	} else {
+		*slot = entry(wide.disks[:])
+	}
+	if *slot != (entry{}) {
+		t.routeCount++
+	}
+}
+
+func (t *table) addWide(wide wideEntry) diskIndex {
+	last := len(t.freeWide) - 1
+	if last < 0 {
+		t.wide = append(t.wide, wide)
+		return diskIndex(len(t.wide) - 1)
+	}
+	index := t.freeWide[last]
+	t.freeWide, t.wide[index] = t.freeWide[:last], wide
+	return index
+}
+
+// getRoute returns a route without disks for an unknown volume. Stripe IDs are not kept.
+func (t *table) getRoute(volume cluster.VolumeID) cluster.Route {
+	route := cluster.Route{Volume: volume}
+	page := t.pages[volume>>pageBits]
+	if page == nil {
+		return route
+	}
+	slot := &page[volume%(1<<pageBits)]
+	disks := slot[:]
+	if slot[0] == wideMarker {
+		wide := &t.wide[slot[1]]
+		disks = wide.disks[:]
+		if wide.isStripe {
+			route.Stripe = &cluster.Stripe{Bounds: wide.bounds}
+		}
+	}
+	for _, disk := range disks {
+		if disk != 0 || route.Stripe != nil {
+			route.Disks = append(slices.Grow(route.Disks, len(disks)-len(route.Disks)), t.diskIDs[disk])
+		}
+	}
+	return route
+}
+
+// visitPages calls visit with the routes of each page, in order, until it fails.
+func (t *table) visitPages(visit func([]cluster.Route) error) error {
+	var routes []cluster.Route
+	for _, page := range slices.Sorted(maps.Keys(t.pages)) {
+		routes = routes[:0]
+		for offset := range cluster.VolumeID(1 << pageBits) {
+			if route := t.getRoute(page<<pageBits | offset); len(route.Disks) > 0 {
+				routes = append(routes, route)
+			}
+		}
+		if err := visit(routes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
