@@ -12,15 +12,13 @@ import (
 	"github.com/mipic/haystore/internal/vfs"
 )
 
-// builderWriteBytes is the length of a builder's writes. It is a multiple of ParityBlockSize.
-const builderWriteBytes = 1 << 20
-
 // Builder writes a job's output under a partial name, past the page cache. It is for one goroutine.
 //
 // Fill it either with AppendRecord and AppendDropped, or with Write and SetIndexes. The first error is sticky and
 // fails Commit, so a needle cannot be skipped by accident. Always call Abort, which does nothing after Commit.
 type Builder struct {
 	target *Copy
+	pace   boundPacer
 	// file is nil after Commit or Abort.
 	file       vfs.File
 	err        error
@@ -39,7 +37,8 @@ type Builder struct {
 
 // NewBuilder starts a copy, and reserves reserveBytes of disk space for its record area or fails with ENOSPC.
 // The area may end up shorter or longer. It fails with fs.ErrExist if the copy exists or is being built.
-func (d *Disk) NewBuilder(info cluster.CopyInfo, reserveBytes int64) (*Builder, error) {
+// ctx and pace govern all of the builder's writes and its verification.
+func (d *Disk) NewBuilder(ctx context.Context, info cluster.CopyInfo, reserveBytes int64, pace Pacer) (*Builder, error) {
 	if info.Original || reserveBytes < 0 || reserveBytes > maxFileBytes {
 		return nil, fmt.Errorf("cannot build copy %s with original %t and a reservation of %d bytes", info.Copy, info.Original, reserveBytes)
 	}
@@ -47,7 +46,10 @@ func (d *Disk) NewBuilder(info cluster.CopyInfo, reserveBytes int64) (*Builder, 
 	if err != nil {
 		return nil, err
 	}
-	b := &Builder{target: target, file: file, pending: buffer.Get(builderWriteBytes), appended: index.NewBuilder(target.super.getFirst())}
+	b := &Builder{
+		target: target, pace: pace.bindContext(ctx), file: file,
+		pending: buffer.Get(backgroundTransferBytes), appended: index.NewBuilder(target.super.getFirst()),
+	}
 	if err := file.Allocate(0, areaOffset+roundUp(reserveBytes, vfs.DirectAlignment)); err != nil {
 		return nil, errors.Join(err, b.Abort())
 	}
@@ -100,7 +102,7 @@ func (b *Builder) writeBuffered(data []byte, isChecksummed bool) error {
 	for len(data) > 0 {
 		count := copy(b.pending.Bytes[b.pendingBytes:], data)
 		data, b.pendingBytes = data[count:], b.pendingBytes+count
-		if b.pendingBytes < builderWriteBytes {
+		if b.pendingBytes < backgroundTransferBytes {
 			break
 		}
 		if isChecksummed {
@@ -124,14 +126,16 @@ func (b *Builder) checksumPending() {
 func (b *Builder) flushPending() error {
 	padded := b.pending.Bytes[:roundUp(int64(b.pendingBytes), vfs.DirectAlignment)]
 	clear(padded[b.pendingBytes:])
-	err := b.file.WriteAt(areaOffset+b.flushedBytes, padded)
+	err := b.pace(len(padded), func(start, end int) error {
+		return b.file.WriteAt(areaOffset+b.flushedBytes+int64(start), padded[start:end])
+	})
 	b.flushedBytes, b.pendingBytes = b.flushedBytes+int64(b.pendingBytes), 0
 	return err
 }
 
 // Finish completes and syncs the partial file, reads it back from the disk and verifies it. The copy does not exist
 // yet, but ReadRangeUncached works. Commit calls Finish if the caller has not.
-func (b *Builder) Finish(ctx context.Context, pace Pacer) error {
+func (b *Builder) Finish() error {
 	if b.isFinished {
 		return b.err
 	}
@@ -139,7 +143,7 @@ func (b *Builder) Finish(ctx context.Context, pace Pacer) error {
 		if err := b.completeFile(); err != nil {
 			return err
 		}
-		return b.verifyFile(ctx, pace)
+		return b.verifyFile()
 	})
 	b.isFinished = true
 	return err
@@ -202,12 +206,12 @@ func checkIndexes(super superblock, indexes []*index.Index) error {
 	return nil
 }
 
-func (b *Builder) verifyFile(ctx context.Context, pace Pacer) error {
+func (b *Builder) verifyFile() error {
 	if _, err := b.target.readSuperblock(); err != nil {
 		return err
 	}
 	var report Report
-	if err := b.target.verifyData(ctx, pace, &report); err != nil {
+	if err := b.target.verifyData(b.pace, &report); err != nil {
 		return err
 	}
 	if report.HasBadData() {
@@ -218,16 +222,16 @@ func (b *Builder) verifyFile(ctx context.Context, pace Pacer) error {
 }
 
 // ReadRangeUncached is Copy.ReadRangeUncached between Finish and Commit, for a trial decoding.
-func (b *Builder) ReadRangeUncached(offset int64, length int) (buffer.Ref, error) {
+func (b *Builder) ReadRangeUncached(ctx context.Context, offset int64, length int, pace Pacer) (buffer.Ref, error) {
 	if !b.isFinished || b.err != nil {
 		return buffer.Ref{}, errors.Join(errors.New("builder is not between Finish and Commit"), b.err)
 	}
-	return b.target.ReadRangeUncached(offset, length)
+	return b.target.ReadRangeUncached(ctx, offset, length, pace)
 }
 
 // Commit finishes the copy and makes it exist, in one durable rename. After an error no file remains.
-func (b *Builder) Commit(ctx context.Context, pace Pacer) (*Copy, error) {
-	err := b.Finish(ctx, pace)
+func (b *Builder) Commit() (*Copy, error) {
+	err := b.Finish()
 	if err == nil {
 		err = b.target.writeIndexFile(b.target.contents.Load())
 	}

@@ -40,7 +40,7 @@ func (c *Copy) readStripeIndexes() (indexes StripeIndexes, _ error) {
 		return indexes, fmt.Errorf("copy %s is not a parity fragment", c.getName())
 	}
 	tableBytes := c.super.getChecksumTableBytes()
-	stored, err := c.readUncached(areaOffset+c.super.areaBytes+tableBytes, int(c.super.trailerBytes-tableBytes))
+	stored, err := c.readUncached(areaOffset+c.super.areaBytes+tableBytes, int(c.super.trailerBytes-tableBytes), transferUnpaced)
 	if err != nil {
 		return indexes, err
 	}
@@ -68,7 +68,8 @@ func appendStripeIndexes(trailer []byte, indexes []*index.Index) []byte {
 
 // readBlockChecksums returns the part of the checksum table for the blocks that start within a block-aligned range.
 func (c *Copy) readBlockChecksums(offset, length int64) (buffer.Ref, error) {
-	return c.readUncached(areaOffset+c.super.areaBytes+offset/ParityBlockSize*checksumSize, int(roundUp(length, ParityBlockSize)/ParityBlockSize*checksumSize))
+	firstBlock, blockCount := offset/ParityBlockSize, roundUp(length, ParityBlockSize)/ParityBlockSize
+	return c.readUncached(areaOffset+c.super.areaBytes+firstBlock*checksumSize, int(blockCount*checksumSize), transferUnpaced)
 }
 
 // findBadBlocks returns the extents of the blocks of data, which starts at offset, that differ from their checksums.
@@ -95,10 +96,10 @@ func (c *Copy) checkParity(offset int64, data []byte) error {
 	return nil
 }
 
-func (c *Copy) readVerifiedParity(offset int64, length int) (buffer.Ref, error) {
+func (c *Copy) readVerifiedParity(offset int64, length int, pace boundPacer) (buffer.Ref, error) {
 	start := offset / ParityBlockSize * ParityBlockSize
 	end := min(roundUp(offset+int64(length), ParityBlockSize), c.super.areaBytes)
-	blocks, err := c.readUncached(areaOffset+start, int(end-start))
+	blocks, err := c.readUncached(areaOffset+start, int(end-start), pace)
 	if err != nil {
 		return buffer.Ref{}, err
 	}

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -88,7 +89,7 @@ func (c *Copy) ReadRange(offset int64, length int) (buffer.Ref, error) {
 
 // ReadRangeUncached is ReadRange for background work: it bypasses the page cache. It also verifies the block
 // checksums of a parity fragment.
-func (c *Copy) ReadRangeUncached(offset int64, length int) (buffer.Ref, error) {
+func (c *Copy) ReadRangeUncached(ctx context.Context, offset int64, length int, pace Pacer) (buffer.Ref, error) {
 	storedLength, err := c.clampRange(offset, length)
 	if err != nil {
 		return buffer.Ref{}, err
@@ -97,9 +98,9 @@ func (c *Copy) ReadRangeUncached(offset int64, length int) (buffer.Ref, error) {
 	switch {
 	case storedLength == 0:
 	case c.super.isParity():
-		stored, err = c.readVerifiedParity(offset, storedLength)
+		stored, err = c.readVerifiedParity(offset, storedLength, pace.bindContext(ctx))
 	default:
-		stored, err = c.readUncached(areaOffset+offset, storedLength)
+		stored, err = c.readUncached(areaOffset+offset, storedLength, pace.bindContext(ctx))
 	}
 	if err != nil || storedLength == length {
 		return stored, err
@@ -129,12 +130,12 @@ type Run struct {
 	offset   int64
 }
 
-// ReadRun reads whole records in one disk read that bypasses the page cache. The run starts at first and ends at or
+// ReadRun reads whole records past the page cache. The run starts at first and ends at or
 // before end. It has at least one needle, and otherwise at most maxBytes.
-func (c *Copy) ReadRun(first, end cluster.Sequence, maxBytes int) (Run, error) {
+func (c *Copy) ReadRun(ctx context.Context, first, end cluster.Sequence, maxBytes int, pace Pacer) (Run, error) {
 	run, length, err := c.planRun(first, end, maxBytes)
 	if err == nil && length > 0 {
-		run.Data, err = c.readUncached(areaOffset+run.offset, length)
+		run.Data, err = c.readUncached(areaOffset+run.offset, length, pace.bindContext(ctx))
 	}
 	return run, err
 }
@@ -194,17 +195,20 @@ func (c *Copy) readCached(destination []byte, fileOffset int64) error {
 
 // readUncached reads any range of the data file with direct I/O. Such reads are large and few, so they do not
 // keep a descriptor.
-func (c *Copy) readUncached(fileOffset int64, length int) (buffer.Ref, error) {
+func (c *Copy) readUncached(fileOffset int64, length int, pace boundPacer) (buffer.Ref, error) {
 	file, err := c.openDataFile(vfs.Direct)
 	if err != nil {
 		return buffer.Ref{}, err
 	}
 	defer file.Close()
-	start := int(fileOffset % vfs.DirectAlignment)
-	alignedOffset := fileOffset - int64(start)
-	data := buffer.Get(int(roundUp(int64(start+length), vfs.DirectAlignment)))
-	count, err := file.ReadAt(data.Bytes, alignedOffset)
-	return releaseOnError(data.Slice(start, start+length), c.checkRead(alignedOffset+int64(count), count >= start+length, err))
+	skipped := int(fileOffset % vfs.DirectAlignment)
+	data := buffer.Get(int(roundUp(int64(skipped+length), vfs.DirectAlignment)))
+	err = pace(len(data.Bytes), func(start, end int) error {
+		offset := fileOffset + int64(start-skipped)
+		count, err := file.ReadAt(data.Bytes[start:end], offset)
+		return c.checkRead(offset+int64(count), start+count >= skipped+length, err)
+	})
+	return releaseOnError(data.Slice(skipped, skipped+length), err)
 }
 
 // checkRead turns the end of the file into ErrCorrupt, or into success if the read got all that it needed.

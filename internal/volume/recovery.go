@@ -60,7 +60,7 @@ func (c *Copy) load(name Name) error {
 }
 
 func (c *Copy) readSuperblock() (superblock, error) {
-	block, err := c.readUncached(0, superblockSize)
+	block, err := c.readUncached(0, superblockSize, transferUnpaced)
 	if err != nil {
 		return superblock{}, err
 	}

@@ -156,7 +156,7 @@ func (s *scanner) read(offset, length int64) (_ []byte, err error) {
 	if offset+length > s.windowOffset+int64(len(s.window.Bytes)) {
 		s.window.Release()
 		s.windowOffset = offset
-		if s.window, err = s.source.readUncached(areaOffset+offset, int(min(length+scanReadBytes, s.limit-offset))); err != nil {
+		if s.window, err = s.source.readUncached(areaOffset+offset, int(min(length+scanReadBytes, s.limit-offset)), transferUnpaced); err != nil {
 			return nil, err
 		}
 	}

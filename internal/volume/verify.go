@@ -13,9 +13,6 @@ import (
 	"github.com/mipic/haystore/internal/vfs"
 )
 
-// verifyReadBytes is the length of Verify's reads: about one seek's worth of transfer on a hard disk.
-const verifyReadBytes = 1 << 20
-
 // Report is the result of Verify.
 type Report struct {
 	// BadNeedles is ascending. PatchNeedle repairs each.
@@ -36,34 +33,31 @@ func (c *Copy) Verify(ctx context.Context, pace Pacer) (Report, error) {
 	var report Report
 	var err error
 	if report.MetadataErr, err = c.verifyMetadata(); err == nil {
-		err = c.verifyData(ctx, pace, &report)
+		err = c.verifyData(pace.bindContext(ctx), &report)
 	}
 	return report, err
 }
 
-func (c *Copy) verifyData(ctx context.Context, pace Pacer, report *Report) error {
+func (c *Copy) verifyData(pace boundPacer, report *Report) error {
 	if c.super.isParity() {
-		return c.verifyParity(ctx, pace, report)
+		return c.verifyParity(pace, report)
 	}
-	return c.verifyNeedles(ctx, pace, report)
+	return c.verifyNeedles(pace, report)
 }
 
 // isDamage tells lost bytes from a failure to look at them, such as a lack of descriptors.
 func isDamage(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO) }
 
-func (c *Copy) verifyNeedles(ctx context.Context, pace Pacer, report *Report) error {
+func (c *Copy) verifyNeedles(pace boundPacer, report *Report) error {
 	state := c.GetState()
 	for first := state.First; first < state.End; {
-		run, length, err := c.planRun(first, state.End, verifyReadBytes)
-		if err == nil {
-			err = pace.wait(ctx, length)
-		}
+		run, length, err := c.planRun(first, state.End, backgroundTransferBytes)
 		if err != nil {
 			return err
 		}
 		var readErr error
 		if length > 0 {
-			if run.Data, readErr = c.readUncached(areaOffset+run.offset, length); readErr != nil && !isDamage(readErr) {
+			if run.Data, readErr = c.readUncached(areaOffset+run.offset, length, pace); readErr != nil && !isDamage(readErr) {
 				return readErr
 			}
 		}
@@ -82,7 +76,7 @@ func (c *Copy) verifyNeedles(ctx context.Context, pace Pacer, report *Report) er
 	return nil
 }
 
-func (c *Copy) verifyParity(ctx context.Context, pace Pacer, report *Report) error {
+func (c *Copy) verifyParity(pace boundPacer, report *Report) error {
 	if _, err := c.readStripeIndexes(); err != nil {
 		return err
 	}
@@ -91,12 +85,9 @@ func (c *Copy) verifyParity(ctx context.Context, pace Pacer, report *Report) err
 		return err
 	}
 	defer checksums.Release()
-	for offset := int64(0); offset < c.super.areaBytes; offset += verifyReadBytes {
-		length := min(verifyReadBytes, c.super.areaBytes-offset)
-		if err := pace.wait(ctx, int(length)); err != nil {
-			return err
-		}
-		switch blocks, err := c.readUncached(areaOffset+offset, int(length)); {
+	for offset := int64(0); offset < c.super.areaBytes; offset += backgroundTransferBytes {
+		length := min(backgroundTransferBytes, c.super.areaBytes-offset)
+		switch blocks, err := c.readUncached(areaOffset+offset, int(length), pace); {
 		case err == nil:
 			report.BadRanges = append(report.BadRanges, findBadBlocks(offset, blocks.Bytes, checksums.Bytes[offset/ParityBlockSize*checksumSize:])...)
 			blocks.Release()

@@ -41,14 +41,31 @@ var (
 	ErrCannotPatch = errors.New("copy cannot be repaired in place")
 )
 
-// Pacer is called before each background read of byteCount bytes, and delays or cancels it. Nil means no delay.
-type Pacer func(ctx context.Context, byteCount int) error
+// backgroundTransferBytes is the most that Verify and a Builder offer their Pacer at once. On a hard disk, a seek
+// before so long a transfer costs about an eighth of its time. It is a multiple of ParityBlockSize.
+const backgroundTransferBytes = 6 << 20
 
-func (p Pacer) wait(ctx context.Context, byteCount int) error {
-	if err := ctx.Err(); err != nil || p == nil {
-		return err
+// Pacer schedules a background read or write of length bytes. It calls transfer for consecutive ranges that start
+// at multiples of vfs.DirectAlignment, and returns the first error. Nil transfers everything at once.
+type Pacer func(ctx context.Context, length int, transfer func(start, end int) error) error
+
+// boundPacer is a Pacer together with its context.
+type boundPacer func(length int, transfer func(start, end int) error) error
+
+func transferUnpaced(length int, transfer func(start, end int) error) error {
+	return transfer(0, length)
+}
+
+func (p Pacer) bindContext(ctx context.Context) boundPacer {
+	return func(length int, transfer func(start, end int) error) error {
+		if err := ctx.Err(); err != nil || length == 0 {
+			return err
+		}
+		if p == nil {
+			return transferUnpaced(length, transfer)
+		}
+		return p(ctx, length, transfer)
 	}
-	return p(ctx, byteCount)
 }
 
 func roundUp(value, multiple int64) int64 { return (value + multiple - 1) / multiple * multiple }
