@@ -53,6 +53,8 @@ type SiteReadRequest struct {
 // DecodeRequest is a degraded read.
 type DecodeRequest struct {
 	Read ReadRequest
+	// Layout lets the parity holder verify the range, and decode from other fragments on a mismatch. It is optional.
+	Layout *needle.Layout
 	// Holders lists the stores of the six fragments, with an empty address for one that is lost.
 	Holders [cluster.StripeFragments]cluster.Endpoint
 }
