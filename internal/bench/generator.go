@@ -1,0 +1,190 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// preloadMemoryLimit bounds the bytes in flight outside a measurement, so that the target sheds none of them.
+	preloadMemoryLimit = 64 << 20
+	// minDispatchSleep batches arrivals at high rates. The delay counts as latency.
+	minDispatchSleep = 100 * time.Microsecond
+	maxDispatchSleep = 50 * time.Millisecond
+)
+
+// Generator sends load to one target and remembers the objects that it uploaded. Its methods are called one at a time.
+type Generator struct {
+	config   Config
+	target   Target
+	router   *router
+	workload *workload
+	meters   []CPUMeter
+	random   *rand.Rand
+
+	stopHealthChecks context.CancelFunc
+	healthChecks     sync.WaitGroup
+}
+
+// NewGenerator uploads the initial objects and returns a generator, which the caller must close.
+// Results report the CPU time of meters.
+func NewGenerator(ctx context.Context, config Config, target Target, meters []CPUMeter) (*Generator, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	router, err := newRouter(config, target)
+	if err != nil {
+		return nil, err
+	}
+	g := &Generator{
+		config: config, target: target, router: router, meters: meters,
+		workload: &workload{config: config}, random: rand.New(rand.NewPCG(config.Seed, 0)),
+	}
+	ctx, g.stopHealthChecks = context.WithCancel(ctx)
+	if config.HealthInterval > 0 {
+		for _, gateway := range router.gateways {
+			g.healthChecks.Go(func() { router.checkHealth(ctx, gateway, target.GetHealthPath()) })
+		}
+	}
+	if err := g.preloadObjects(ctx); err != nil {
+		g.Close()
+		return nil, fmt.Errorf("preload: %w", err)
+	}
+	return g, nil
+}
+
+// Close stops the health checks and closes the connections.
+func (g *Generator) Close() {
+	g.stopHealthChecks()
+	g.healthChecks.Wait()
+	g.router.closeConnections()
+}
+
+// runInParallel calls execute for each index below count, and stops at the first error.
+func (g *Generator) runInParallel(ctx context.Context, count int, execute func(index int) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(max(1, min(g.config.Concurrency, preloadMemoryLimit/max(1, int(g.config.ObjectSize)))))
+	for index := 0; index < count && groupContext.Err() == nil; index++ {
+		group.Go(func() error { return execute(index) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// preloadObjects adds objects in the order drawn, so that a seed gives every target the same size at each rank.
+func (g *Generator) preloadObjects(ctx context.Context) error {
+	sizes := make([]int64, g.config.PreloadCount)
+	for index := range sizes {
+		sizes[index] = g.workload.drawUpload(g.random).length
+	}
+	objects := make([]*object, len(sizes))
+	err := g.runInParallel(ctx, len(sizes), func(index int) (err error) {
+		if objects[index], err = g.uploadObject(sizes[index]); err == nil {
+			g.router.loadLocations(objects[index].Reference)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for _, uploaded := range objects {
+		g.workload.addObject(uploaded)
+	}
+	return nil
+}
+
+// ReadBack reads and verifies every remembered object, and returns their count. It stops at the first failure.
+func (g *Generator) ReadBack(ctx context.Context) (int, error) {
+	objects := slices.Concat(g.workload.images.objects, g.workload.clips.objects)
+	return len(objects), g.runInParallel(ctx, len(objects), func(index int) error {
+		read := operation{class: ImageRead, object: objects[index], length: objects[index].payload.Size}
+		if read.object.payload.isClip() {
+			read.class = ClipRead
+		}
+		return g.executeOperation(read).err
+	})
+}
+
+// Run sends load for the warmup and the duration, and waits for the last answers. With a positive rate, in requests
+// per second, the loop is open: arrivals are Poisson, and latency counts from the intended start. With 0 it is closed.
+// Wrong answers are reported in the result, not as an error.
+func (g *Generator) Run(ctx context.Context, rate float64) (*Result, error) {
+	if err := checkRange("rate", rate, 0, 1e7); err != nil {
+		return nil, err
+	}
+	recorder := newRecorder(g.config, rate, time.Now().Add(g.config.Warmup))
+	var usage CPUUsage
+	var tasks sync.WaitGroup
+	tasks.Go(func() { usage = measureCPU(ctx, g.meters, recorder.start, recorder.end) })
+	if rate > 0 {
+		g.runOpenLoop(ctx, rate, recorder, &tasks)
+	} else {
+		g.runClosedLoop(ctx, recorder, &tasks)
+	}
+	tasks.Wait()
+	result := recorder.result
+	result.CPU = usage
+	if ctx.Err() != nil {
+		return nil, errors.Join(ctx.Err(), result.CheckAnswers())
+	}
+	return result, nil
+}
+
+func (g *Generator) runClosedLoop(ctx context.Context, recorder *recorder, tasks *sync.WaitGroup) {
+	for range g.config.Concurrency {
+		random := rand.New(rand.NewPCG(g.random.Uint64(), 0))
+		tasks.Go(func() {
+			for start := time.Now(); start.Before(recorder.end) && ctx.Err() == nil; start = time.Now() {
+				op := g.workload.drawOperation(random)
+				recorder.recordOutcome(op.class, start, 0, g.executeOperation(op))
+			}
+		})
+	}
+}
+
+func (g *Generator) runOpenLoop(ctx context.Context, rate float64, recorder *recorder, tasks *sync.WaitGroup) {
+	var inFlightCount atomic.Int64
+	arrivals := rand.New(rand.NewPCG(g.random.Uint64(), 0))
+	for arrival := time.Now(); ; {
+		arrival = arrival.Add(time.Duration(arrivals.ExpFloat64() / rate * float64(time.Second)))
+		if arrival.After(recorder.end) || !sleepPrecisely(ctx, arrival) {
+			return
+		}
+		op, start := g.workload.drawOperation(g.random), arrival
+		if inFlightCount.Load() >= int64(g.config.MaxInFlight) {
+			recorder.recordOutcome(op.class, start, 0, outcome{err: errInFlightLimit})
+			continue
+		}
+		inFlightCount.Add(1)
+		tasks.Go(func() {
+			defer inFlightCount.Add(-1)
+			lag := time.Since(start)
+			recorder.recordOutcome(op.class, start, lag, g.executeOperation(op))
+		})
+	}
+}
+
+// sleepPrecisely waits until deadline and reports whether ctx is still live. It sleeps in the kernel, because an idle
+// Go runtime rounds timers up to a millisecond, which would count as the target's latency.
+func sleepPrecisely(ctx context.Context, deadline time.Time) bool {
+	for ctx.Err() == nil {
+		remaining := time.Until(deadline)
+		if remaining <= 0 {
+			return true
+		}
+		interval := unix.NsecToTimespec(int64(min(max(remaining, minDispatchSleep), maxDispatchSleep)))
+		_ = unix.Nanosleep(&interval, nil) // the loop resumes an interrupted sleep
+	}
+	return false
+}

@@ -1,0 +1,48 @@
+package bench
+
+import (
+	"math"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+)
+
+// maxLatency is the largest value that a Histogram distinguishes.
+const maxLatency = time.Hour
+
+// Histogram counts latencies in microseconds, to three digits. Its text is HdrHistogram's compressed encoding.
+type Histogram struct {
+	counts *hdrhistogram.Histogram
+}
+
+func newHistogram() Histogram {
+	return Histogram{hdrhistogram.New(1, maxLatency.Microseconds(), 3)}
+}
+
+func (h Histogram) recordLatency(latency time.Duration) {
+	_ = h.counts.RecordValue(min(max(latency, 0), maxLatency).Microseconds()) // fails only out of range
+}
+
+// getQuantile returns a quantile in milliseconds, after adding missCount infinite latencies.
+func (h Histogram) getQuantile(quantile float64, missCount int64) float64 {
+	count := h.counts.TotalCount()
+	rank := math.Ceil(quantile * float64(count+missCount))
+	switch {
+	case rank == 0:
+		return 0
+	case rank > float64(count):
+		return math.Inf(1)
+	}
+	return float64(h.counts.ValueAtPercentile(100*rank/float64(count))) / 1000
+}
+
+// MarshalText encodes the histogram.
+func (h Histogram) MarshalText() ([]byte, error) {
+	return h.counts.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
+}
+
+// UnmarshalText decodes the output of MarshalText.
+func (h *Histogram) UnmarshalText(text []byte) (err error) {
+	h.counts, err = hdrhistogram.Decode(text)
+	return err
+}

@@ -1,0 +1,118 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+// deleteVisibilityLimit is how long after its acknowledged delete an object may still be served.
+const deleteVisibilityLimit = 60 * time.Second
+
+// outcome is what one operation achieved.
+type outcome struct {
+	err       error
+	byteCount int64
+	// isUnrouted marks a read that did not take the configured route.
+	isUnrouted bool
+}
+
+func (g *Generator) executeOperation(op operation) outcome {
+	switch op.class {
+	case ImageUpload, ClipUpload:
+		uploaded, err := g.uploadObject(op.length)
+		if err == nil {
+			g.workload.addObject(uploaded)
+		}
+		return outcome{err: err, byteCount: op.length}
+	case Delete:
+		return outcome{err: g.deleteObject(op.object)}
+	}
+	server, isRouted, err := g.router.pickForRead(op.object.Reference)
+	if err != nil {
+		return outcome{err: err}
+	}
+	byteCount, err := readObject(server, op)
+	if err != nil {
+		err = fmt.Errorf("%s of %s%s: %w", op.class, server.URL, op.object.Path, err)
+	}
+	return outcome{err: err, byteCount: byteCount, isUnrouted: !isRouted}
+}
+
+func (g *Generator) uploadObject(size int64) (*object, error) {
+	payload := newPayload(size)
+	reference, err := g.target.Upload(g.router, payload)
+	if err != nil {
+		return nil, err
+	}
+	return &object{Reference: reference, payload: payload}, nil
+}
+
+func (g *Generator) deleteObject(victim *object) error {
+	victim.isDeleteStarted.Store(true)
+	err := g.target.Delete(g.router, victim.Reference)
+	if err == nil {
+		victim.deleteTime.CompareAndSwap(nil, new(time.Now()))
+	} else if errors.Is(err, StatusError(http.StatusNotFound)) {
+		return fmt.Errorf("%w: status 404 for the delete of %s, which was issued", ErrWrongAnswer, victim.Path)
+	}
+	return err
+}
+
+// readObject sends a read, verifies the answer and returns the number of object bytes received.
+func readObject(server *Server, op operation) (int64, error) {
+	request := Request{Method: http.MethodGet, Path: op.object.Path}
+	body := verifier{payload: op.object.payload, offset: op.offset, end: op.offset + op.length}
+	expectedStatus := http.StatusOK
+	switch op.class {
+	case Head:
+		request.Method, body.end = http.MethodHead, 0
+	case RangeRead:
+		request.Header = fmt.Sprintf("Range: bytes=%d-%d\r\n", body.offset, body.end-1)
+		expectedStatus = http.StatusPartialContent
+	}
+	deleteTime := op.object.deleteTime.Load()
+	mustBeAbsent := deleteTime != nil && time.Since(*deleteTime) > deleteVisibilityLimit
+
+	var status int
+	err := server.send(request, func(header *fasthttp.ResponseHeader) (io.Writer, error) {
+		if status = header.StatusCode(); status != expectedStatus {
+			return io.Discard, nil
+		}
+		return &body, checkHeader(header, op)
+	})
+	switch {
+	case status == expectedStatus && mustBeAbsent:
+		err = fmt.Errorf("%w: served %v after its delete", ErrWrongAnswer, time.Since(*deleteTime).Round(time.Second))
+	case status == expectedStatus && err == nil && body.offset != body.end:
+		err = fmt.Errorf("%w: complete body ends at offset %d, expected %d", ErrWrongAnswer, body.offset, body.end)
+	case status == expectedStatus, status == 0:
+	case status == http.StatusNotFound && op.object.isDeleteStarted.Load():
+	case status == http.StatusNotFound, status == http.StatusRequestedRangeNotSatisfiable, status/100 == 2:
+		err = fmt.Errorf("%w: status %d, expected %d", ErrWrongAnswer, status, expectedStatus)
+	default:
+		err = StatusError(status)
+	}
+	return body.offset - op.offset, err
+}
+
+func checkHeader(header *fasthttp.ResponseHeader, op operation) error {
+	payload := op.object.payload
+	if length := int64(header.ContentLength()); length != op.length {
+		return fmt.Errorf("%w: Content-Length is %d, expected %d", ErrWrongAnswer, length, op.length)
+	}
+	if contentType := header.ContentType(); string(contentType) != payload.ContentType {
+		return fmt.Errorf("%w: Content-Type is %q, expected %q", ErrWrongAnswer, contentType, payload.ContentType)
+	}
+	if op.class == RangeRead {
+		expected := fmt.Sprintf("bytes %d-%d/%d", op.offset, op.offset+op.length-1, payload.Size)
+		if actual := header.Peek("Content-Range"); string(actual) != expected {
+			return fmt.Errorf("%w: Content-Range is %q, expected %q", ErrWrongAnswer, actual, expected)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+package bench
+
+import (
+	"math"
+	"math/rand/v2"
+)
+
+const (
+	meanImageSize = 150_000
+	meanClipSize  = 4_000_000
+	// Sizes are clamped, so that the size alone tells an image from a clip. That moves each mean by under 1%.
+	maxImageSize = 1 << 20
+	maxClipSize  = 64 << 20
+	imageSigma   = 0.7
+	clipSigma    = 0.6
+
+	maxRangeLength = 1 << 20
+	// deletedReadShare of the picks that land on a deleted object read it, to check that it stays deleted.
+	deletedReadShare = 1.0 / 32
+	maxPickCount     = 64
+)
+
+// Class is a kind of request with its own statistics.
+type Class string
+
+// The classes.
+const (
+	ImageRead   Class = "image_read"
+	ClipRead    Class = "clip_read"
+	RangeRead   Class = "range_read"
+	Head        Class = "head"
+	DeletedRead Class = "deleted_read"
+	ImageUpload Class = "image_upload"
+	ClipUpload  Class = "clip_upload"
+	Delete      Class = "delete"
+)
+
+var classes = []Class{ImageRead, ClipRead, RangeRead, Head, DeletedRead, ImageUpload, ClipUpload, Delete}
+
+// operation is one request to send. An upload has no object, and its size is length.
+type operation struct {
+	class          Class
+	object         *object
+	offset, length int64
+}
+
+// workload draws operations. Images and clips have separate catalogs, so that the share of clips in reads does not
+// depend on whether the hottest object happens to be one.
+type workload struct {
+	config        Config
+	images, clips catalog
+}
+
+func (w *workload) addObject(added *object) {
+	if added.payload.isClip() {
+		w.clips.addObject(added)
+	} else {
+		w.images.addObject(added)
+	}
+}
+
+func (w *workload) drawOperation(random *rand.Rand) operation {
+	switch w.config.Mode {
+	case ModeUpload:
+		return w.drawUpload(random)
+	case ModeMix:
+		switch draw := random.Float64() * (1 + w.config.DeletesPerUpload + w.config.ReadsPerUpload); {
+		case draw < 1:
+			return w.drawUpload(random)
+		case draw < 1+w.config.DeletesPerUpload:
+			return w.drawDelete(random)
+		}
+	}
+	return w.drawRead(random)
+}
+
+func (w *workload) drawUpload(random *rand.Rand) operation {
+	size := int64(w.config.ObjectSize)
+	switch {
+	case size > 0:
+	case random.Float64() < w.config.ClipFraction:
+		size = min(max(drawLogNormal(random, meanClipSize, clipSigma), maxImageSize+1), maxClipSize)
+	default:
+		size = min(max(drawLogNormal(random, meanImageSize, imageSigma), 1), maxImageSize)
+	}
+	if size > maxImageSize {
+		return operation{class: ClipUpload, length: size}
+	}
+	return operation{class: ImageUpload, length: size}
+}
+
+func drawLogNormal(random *rand.Rand, mean, sigma float64) int64 {
+	return int64(mean * math.Exp(sigma*random.NormFloat64()-sigma*sigma/2))
+}
+
+// drawDelete spares the viral object. Picking a deleted object repeats the delete, which must succeed too.
+func (w *workload) drawDelete(random *rand.Rand) operation {
+	victim := w.pickObject(random, KeysUniform)
+	if w.config.Keys == KeysViral && victim == w.pickObject(random, KeysViral) {
+		return w.drawRead(random)
+	}
+	return operation{class: Delete, object: victim}
+}
+
+func (w *workload) drawRead(random *rand.Rand) operation {
+	picked := w.pickObject(random, w.config.Keys)
+	size := picked.payload.Size
+	read := operation{class: ImageRead, object: picked, length: size}
+	switch isClip := picked.payload.isClip(); {
+	case picked.isDeleteStarted.Load():
+		read.class = DeletedRead
+	case w.config.Mode == ModeHead:
+		read.class = Head
+	case w.config.Mode == ModeRange, w.config.Mode == ModeMix && isClip && random.Float64() < w.config.RangeFraction:
+		read.class, read.offset = RangeRead, random.Int64N(size)
+		read.length = min(1+random.Int64N(maxRangeLength), size-read.offset)
+	case isClip:
+		read.class = ClipRead
+	}
+	return read
+}
+
+// pickObject returns an object that is usually live. The preload guarantees that there is one.
+func (w *workload) pickObject(random *rand.Rand, keys Keys) (picked *object) {
+	preferred, other := &w.images, &w.clips
+	if keys != KeysViral && random.Float64() < w.config.ClipFraction {
+		preferred, other = other, preferred
+	}
+	for range maxPickCount {
+		if picked = preferred.pickObject(random, keys); picked == nil {
+			picked = other.pickObject(random, keys)
+		}
+		if !picked.isDeleteStarted.Load() || random.Float64() < deletedReadShare {
+			break
+		}
+	}
+	return picked
+}
