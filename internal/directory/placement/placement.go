@@ -64,7 +64,7 @@ func (r rank) isBetter(other rank) bool {
 }
 
 // ChooseDisks returns request.Count disks on machines that differ from each other and from request.Existing,
-// or nil if there are too few. It takes time linear in the number of disks.
+// or fewer if there are not enough. It takes time linear in the number of disks.
 func ChooseDisks(disks []Disk, request Request, random *rand.Rand) []Disk {
 	meanFreeBytes := getMeanFreeBytes(disks)
 	used := slices.Clone(request.Existing)
@@ -84,7 +84,7 @@ func ChooseDisks(disks []Disk, request Request, random *rand.Rand) []Disk {
 			}
 		}
 		if best == nil {
-			return nil
+			break
 		}
 		chosen = append(chosen, *best)
 		used = append(used, Location{Machine: best.Machine, Rack: best.Rack})

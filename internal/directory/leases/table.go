@@ -1,0 +1,176 @@
+// Package leases serves the sessions through which stores follow tombstones and renew their leases.
+//
+// A session is a set of volumes, and for some of them a version after which the store lacks tombstones. A renewal
+// passes a read barrier, marks what the commits up to then have changed, and sends all that is marked.
+package leases
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+const (
+	// maxSessions leaves room for every store of both sites, and for the sessions that they have abandoned.
+	maxSessions    = 1 << 14
+	sessionTimeout = rpc.LeaseDuration + rpc.MaxLongPoll
+	expiryInterval = 10 * time.Second
+	// minPushInterval batches a busy session's updates.
+	minPushInterval = 200 * time.Millisecond
+
+	// Limits of one response.
+	maxPageBytes   = 2 << 20
+	maxPageVolumes = 1 << 13
+)
+
+// Source is the member's replica of the directory.
+type Source interface {
+	AwaitImportedBarrier(ctx context.Context) (state.Meta, error)
+	View(read func(state.View) error) error
+}
+
+// Table holds one member's sessions. It has to observe the commits of its Source.
+type Table struct {
+	source Source
+	signal wakeup.Signal
+
+	// inbox has its own mutex, so that the Raft goroutine never waits for a large subscription.
+	inbox struct {
+		sync.Mutex
+		changes    []state.Changes
+		isRestored bool
+	}
+
+	mutex       sync.Mutex
+	sessions    map[uint64]*session
+	subscribers map[cluster.VolumeID][]*session
+}
+
+// session is guarded by Table.mutex.
+type session struct {
+	id        uint64
+	nextStep  uint64
+	renewedAt time.Time
+	volumes   map[cluster.VolumeID]struct{}
+	// pending holds the volumes for which the store may lack tombstones, with the cursor that it has reached.
+	pending map[cluster.VolumeID]rpc.Cursor
+	// signal is notified when pending grows or the session ends.
+	signal wakeup.Signal
+}
+
+// NewTable returns a table without sessions.
+func NewTable(source Source) *Table {
+	return &Table{
+		source: source, signal: wakeup.NewSignal(),
+		sessions: map[uint64]*session{}, subscribers: map[cluster.VolumeID][]*session{},
+	}
+}
+
+// HandleChanges queues new tombstones for the sessions.
+func (t *Table) HandleChanges(changes state.Changes) {
+	if len(changes.Tombstoned) > 0 {
+		t.inbox.Lock()
+		t.inbox.changes = append(t.inbox.changes, changes)
+		t.inbox.Unlock()
+		t.signal.Notify()
+	}
+}
+
+// HandleRestore ends all sessions, because they have missed changes.
+func (t *Table) HandleRestore() {
+	t.inbox.Lock()
+	t.inbox.isRestored = true
+	t.inbox.Unlock()
+	t.signal.Notify()
+}
+
+// Run wakes the sessions that have updates and ends idle ones, until ctx ends.
+func (t *Table) Run(ctx context.Context) {
+	for expiredAt := time.Now(); ctx.Err() == nil; t.signal.Wait(ctx, expiryInterval) {
+		t.mutex.Lock()
+		t.drainInbox()
+		if now := time.Now(); now.Sub(expiredAt) >= expiryInterval {
+			t.expireSessions(now)
+			expiredAt = now
+		}
+		t.mutex.Unlock()
+	}
+}
+
+// CountSessions returns the numbers of sessions and of volumes that have a subscriber.
+func (t *Table) CountSessions() (sessionCount, volumeCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.sessions), len(t.subscribers)
+}
+
+// The methods below expect t.mutex to be held.
+
+func (t *Table) drainInbox() {
+	t.inbox.Lock()
+	queued, isRestored := t.inbox.changes, t.inbox.isRestored
+	t.inbox.changes, t.inbox.isRestored = nil, false
+	t.inbox.Unlock()
+
+	if isRestored {
+		for _, current := range t.sessions {
+			t.endSession(current)
+		}
+	}
+	for _, changes := range queued {
+		cursor := rpc.Cursor{Incarnation: changes.Meta.Incarnation, Version: changes.PreviousVersion}
+		for _, volume := range changes.Tombstoned {
+			for _, subscriber := range t.subscribers[volume] {
+				if _, isPending := subscriber.pending[volume]; !isPending {
+					subscriber.pending[volume] = cursor
+					subscriber.signal.Notify()
+				}
+			}
+		}
+	}
+}
+
+func (t *Table) expireSessions(now time.Time) {
+	for _, current := range t.sessions {
+		if now.Sub(current.renewedAt) > sessionTimeout {
+			t.endSession(current)
+		}
+	}
+}
+
+func (t *Table) endSession(ended *session) {
+	if t.sessions[ended.id] != ended {
+		return
+	}
+	for volume := range ended.volumes {
+		t.unsubscribeVolume(ended, volume)
+	}
+	delete(t.sessions, ended.id)
+	ended.signal.Notify()
+}
+
+func (t *Table) subscribeVolume(subscriber *session, subscription rpc.Subscription) {
+	volume := subscription.Volume
+	if _, exists := subscriber.volumes[volume]; !exists {
+		subscriber.volumes[volume] = struct{}{}
+		t.subscribers[volume] = append(t.subscribers[volume], subscriber)
+	}
+	subscriber.pending[volume] = subscription.Cursor
+}
+
+func (t *Table) unsubscribeVolume(subscriber *session, volume cluster.VolumeID) {
+	delete(subscriber.volumes, volume)
+	delete(subscriber.pending, volume)
+	remaining := slices.DeleteFunc(t.subscribers[volume], func(other *session) bool { return other == subscriber })
+	if len(remaining) == 0 {
+		delete(t.subscribers, volume)
+	} else {
+		t.subscribers[volume] = remaining
+	}
+}

@@ -1,0 +1,194 @@
+// Package replicated runs the directory's state machine on a Raft group. It mirrors the small records (meta,
+// nodes and disks) in memory, and tells observers what each commit changed.
+package replicated
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/consensus"
+	"github.com/mipic/haystore/internal/directory/state"
+)
+
+// Observer follows the applied state. Its methods run on the Raft goroutine, so they must not block.
+type Observer interface {
+	// HandleChanges is called once views include the changes, and before any read barrier that covers them returns.
+	HandleChanges(changes state.Changes)
+	// HandleRestore is called when a snapshot has replaced the state, so that changes were skipped.
+	HandleRestore()
+}
+
+// Topology is the mirrored part of the state.
+type Topology struct {
+	Meta  state.Meta
+	Nodes map[string]state.Node
+	Disks map[cluster.DiskID]state.Disk
+}
+
+// FindOwner returns the node that has a disk.
+func (t *Topology) FindOwner(id cluster.DiskID) (state.Node, bool) {
+	disk, exists := t.Disks[id]
+	if !exists || disk.Detached {
+		return state.Node{}, false
+	}
+	node, exists := t.Nodes[disk.Node]
+	return node, exists
+}
+
+// State is one member's replica of the directory.
+type State struct {
+	Group *consensus.Group
+
+	mutex     sync.RWMutex
+	topology  Topology
+	observers []Observer
+}
+
+// Open loads the member. It sets options.StateMachine itself.
+func Open(options consensus.Options) (*State, error) {
+	s := &State{}
+	options.StateMachine = &machine{state: s}
+	var err error
+	if s.Group, err = consensus.Open(options); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// AddObserver subscribes observer until remove is called.
+func (s *State) AddObserver(observer Observer) (remove func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.observers = append(slices.Clip(s.observers), observer)
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.observers = slices.DeleteFunc(slices.Clone(s.observers), func(other Observer) bool { return other == observer })
+	}
+}
+
+// Propose commits a command. It returns a rejection as an error.
+func (s *State) Propose(ctx context.Context, command state.Command) (state.Result, error) {
+	entry, err := state.EncodeCommand(command, time.Now())
+	if err != nil {
+		return state.Result{}, err
+	}
+	applied, err := s.Group.Propose(ctx, entry)
+	if err != nil {
+		return state.Result{}, fmt.Errorf("commit %T: %w", command, err)
+	}
+	result := applied.(state.Result)
+	return result, result.Rejection
+}
+
+// View calls read with a snapshot of the applied state.
+func (s *State) View(read func(state.View) error) error {
+	return s.Group.View(func(reader pebble.Reader) error { return read(state.View{Reader: reader}) })
+}
+
+// GetVolume returns nil for an unknown volume.
+func (s *State) GetVolume(id cluster.VolumeID) (volume *state.Volume, err error) {
+	err = s.View(func(view state.View) error {
+		volume, err = view.GetVolume(id)
+		return err
+	})
+	return volume, err
+}
+
+// ReadTopology calls read with the mirror. read delays commits, so it must be brief and call no method of s.
+func (s *State) ReadTopology(read func(*Topology)) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	read(&s.topology)
+}
+
+// GetMeta returns the applied Meta.
+func (s *State) GetMeta() state.Meta {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.topology.Meta
+}
+
+// AwaitImportedBarrier is a linearizable read of Meta that fails until the other site's state is imported.
+func (s *State) AwaitImportedBarrier(ctx context.Context) (state.Meta, error) {
+	if err := s.Group.AwaitReadBarrier(ctx); err != nil {
+		return state.Meta{}, fmt.Errorf("read barrier: %w", err)
+	}
+	meta := s.GetMeta()
+	if !meta.IsImported() {
+		return state.Meta{}, state.ErrNotImported
+	}
+	return meta, nil
+}
+
+// machine implements consensus.StateMachine.
+type machine struct {
+	state *State
+	// uncommitted holds the changes of the commands that views do not include yet.
+	uncommitted []state.Changes
+}
+
+func (m *machine) Apply(batch *pebble.Batch, _ uint64, entry []byte) (any, error) {
+	result, changes, err := state.ApplyCommand(batch, entry)
+	m.uncommitted = append(m.uncommitted, changes)
+	return result, err
+}
+
+func (m *machine) HandleCommit(uint64) {
+	s := m.state
+	s.mutex.Lock()
+	for _, changes := range m.uncommitted {
+		s.topology.mergeChanges(changes)
+	}
+	observers := s.observers
+	s.mutex.Unlock()
+	for _, changes := range m.uncommitted {
+		for _, observer := range observers {
+			observer.HandleChanges(changes)
+		}
+	}
+	m.uncommitted = nil
+}
+
+func (m *machine) Restore(reader pebble.Reader, _ uint64) (err error) {
+	view := state.View{Reader: reader}
+	var all state.Changes
+	if all.Meta, err = view.GetMeta(); err != nil {
+		return err
+	}
+	if all.Nodes, err = view.ListNodes(); err != nil {
+		return err
+	}
+	if all.Disks, err = view.ListDisks(); err != nil {
+		return err
+	}
+	topology := Topology{Nodes: map[string]state.Node{}, Disks: map[cluster.DiskID]state.Disk{}}
+	topology.mergeChanges(all)
+
+	s := m.state
+	s.mutex.Lock()
+	s.topology = topology
+	observers := s.observers
+	s.mutex.Unlock()
+	for _, observer := range observers {
+		observer.HandleRestore()
+	}
+	m.uncommitted = nil
+	return nil
+}
+
+func (t *Topology) mergeChanges(changes state.Changes) {
+	t.Meta = changes.Meta
+	for _, node := range changes.Nodes {
+		t.Nodes[node.Node.Name] = node
+	}
+	for _, disk := range changes.Disks {
+		t.Disks[disk.ID] = disk
+	}
+}

@@ -1,0 +1,103 @@
+package sitesync
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// LinkTimeout is how long the other site may confirm nothing before the link counts as down.
+const LinkTimeout = 1500 * time.Millisecond
+
+// Status is the state of the pushes to the other site.
+type Status struct {
+	// ConfirmedEnd is the outbox sequence number below which the other site has committed everything.
+	ConfirmedEnd uint64
+	ProgressAt   time.Time
+	// RoundTrip is the duration of the last push. It is zero before the first and after a failure.
+	RoundTrip time.Duration
+	// Problem explains why nothing is being confirmed.
+	Problem string
+}
+
+// IsUp reports whether the other site has confirmed a push recently.
+func (s Status) IsUp() bool { return time.Since(s.ProgressAt) < LinkTimeout }
+
+// Link lets requests wait for the other site's confirmation.
+type Link struct {
+	mutex  sync.Mutex
+	status Status
+	// progress is closed and replaced by each confirmation.
+	progress chan struct{}
+}
+
+func newLink(confirmedEnd uint64) *Link {
+	return &Link{status: Status{ConfirmedEnd: confirmedEnd, ProgressAt: time.Now()}, progress: make(chan struct{})}
+}
+
+// GetStatus returns the current state.
+func (l *Link) GetStatus() Status {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.status
+}
+
+// CheckLink returns CodeLinkDown if a confirmation is not to be expected.
+func (l *Link) CheckLink() error { return l.GetStatus().checkLink() }
+
+func (s Status) checkLink() error {
+	if s.IsUp() {
+		return nil
+	}
+	silence := time.Since(s.ProgressAt).Round(time.Millisecond)
+	return rpc.Errorf(rpc.CodeLinkDown, "the other site's directory has confirmed nothing for %s: %s", silence, s.Problem)
+}
+
+// AwaitConfirmation returns once the other site has committed the outbox entries below end, or the link is down.
+func (l *Link) AwaitConfirmation(ctx context.Context, end uint64) error {
+	for {
+		l.mutex.Lock()
+		status, progress := l.status, l.progress
+		l.mutex.Unlock()
+		if status.ConfirmedEnd >= end {
+			return nil
+		}
+		if err := status.checkLink(); err != nil {
+			return err
+		}
+		select {
+		case <-progress:
+		case <-time.After(LinkTimeout - time.Since(status.ProgressAt)):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// recordProgress reports whether this is the first confirmation since the start or a failure.
+func (l *Link) recordProgress(end uint64, roundTrip time.Duration) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	isFirst := l.status.RoundTrip == 0
+	l.status = Status{ConfirmedEnd: end, ProgressAt: time.Now(), RoundTrip: roundTrip}
+	close(l.progress)
+	l.progress = make(chan struct{})
+	return isFirst
+}
+
+// recordFailure reports whether this is the first failure since the start or a confirmation.
+func (l *Link) recordFailure(err error) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	isFirst := l.status.Problem == ""
+	l.status.RoundTrip, l.status.Problem = 0, err.Error()
+	return isFirst
+}
+
+func (l *Link) recordScan() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.status.Problem = "it is importing this site's state"
+}

@@ -1,0 +1,208 @@
+package sitesync
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+const (
+	probeInterval = 300 * time.Millisecond
+	retryDelay    = 100 * time.Millisecond
+	trimInterval  = time.Second
+	// A push may take baseTimeout plus the time for its size at minBytesPerSecond.
+	baseTimeout       = 2 * time.Second
+	minBytesPerSecond = 256 << 10
+
+	maxPushesInFlight = 8
+	// maxPushBytes bounds how long one import occupies the receiver's Raft goroutine. One outbox entry may exceed it.
+	maxPushBytes = 128 << 10
+	maxPageBytes = 1 << 20
+)
+
+// Sender pushes facts to the other site during one term of leadership.
+type Sender struct {
+	*Link
+	local  *replicated.State
+	peer   *rpc.DirectoryClient
+	logger *slog.Logger
+	signal wakeup.Signal
+}
+
+// NewSender returns a sender, which assumes that the link is up until it has had time to tell.
+func NewSender(local *replicated.State, peer *rpc.DirectoryClient, logger *slog.Logger) *Sender {
+	return &Sender{Link: newLink(local.GetMeta().OutboxStart), local: local, peer: peer, logger: logger, signal: wakeup.NewSignal()}
+}
+
+// HandleChanges wakes the sender for new outbox entries.
+func (s *Sender) HandleChanges(state.Changes) { s.signal.Notify() }
+
+// HandleRestore does nothing, because a leader installs no snapshot.
+func (s *Sender) HandleRestore() {}
+
+// Run pushes until ctx ends.
+func (s *Sender) Run(ctx context.Context) {
+	defer s.local.AddObserver(s)()
+	for {
+		err := s.runSession(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		if s.recordFailure(err) {
+			s.logger.Warn("sync with the other site is interrupted", "error", err)
+		}
+		wakeup.Sleep(ctx, retryDelay)
+	}
+}
+
+// runSession serves one incarnation of the peer until the first failure.
+func (s *Sender) runSession(ctx context.Context) error {
+	response, err := s.pushFacts(ctx, rpc.Facts{}, nil)
+	if err != nil {
+		return err
+	}
+	if _, err := ImportFacts(ctx, s.local, rpc.PushFactsRequest{Sender: response.Receiver}); err != nil {
+		return fmt.Errorf("accept the other site's directory: %w", err)
+	}
+	peer := response.Receiver.Incarnation
+	if !response.Imported.Complete {
+		if err := s.sendScan(ctx, peer, response.Imported); err != nil {
+			return fmt.Errorf("send full scan: %w", err)
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	pushes := make(chan *push, maxPushesInFlight-1)
+	group.Go(func() error { return s.startPushes(ctx, group, peer, pushes) })
+	group.Go(func() error { return s.confirmPushes(ctx, pushes) })
+	group.Go(func() error { return s.trimOutbox(ctx, peer) })
+	return group.Wait()
+}
+
+func (s *Sender) pushFacts(ctx context.Context, facts rpc.Facts, page *rpc.ScanPage) (rpc.PushFactsResponse, error) {
+	const approximateVolumeBytes, approximateSetBytes = 400, 16
+	byteCount := approximateVolumeBytes * len(facts.Volumes)
+	for _, set := range facts.Tombstones {
+		byteCount += approximateSetBytes + len(set.Bitmap)
+	}
+	ctx, cancel := context.WithTimeout(ctx, baseTimeout+time.Duration(byteCount)*time.Second/minBytesPerSecond)
+	defer cancel()
+	request := rpc.PushFactsRequest{Sender: s.local.GetMeta().GetIdentity(), Facts: facts, Page: page}
+	return rpc.PushFacts.CallDirectory(ctx, s.peer, request)
+}
+
+// pushFactsTo is pushFacts for a request that only one incarnation can confirm.
+func (s *Sender) pushFactsTo(ctx context.Context, peer cluster.Incarnation, facts rpc.Facts, page *rpc.ScanPage) (rpc.ScanPosition, error) {
+	response, err := s.pushFacts(ctx, facts, page)
+	if err == nil && response.Receiver.Incarnation != peer {
+		err = fmt.Errorf("the other site's directory is %#x, expected %#x", response.Receiver.Incarnation, peer)
+	}
+	return response.Imported, err
+}
+
+// sendScan continues from the position that the peer has committed.
+func (s *Sender) sendScan(ctx context.Context, peer cluster.Incarnation, position rpc.ScanPosition) error {
+	// A deposed leader may lack facts that the peer's predecessor confirmed.
+	if err := s.local.Group.AwaitReadBarrier(ctx); err != nil {
+		return err
+	}
+	s.logger.Info("sending all facts to the other site's directory", "peer_incarnation", peer)
+	s.recordScan()
+	for !position.Complete {
+		page := rpc.ScanPage{Receiver: peer, Start: position}
+		var facts rpc.Facts
+		err := s.local.View(func(view state.View) (err error) {
+			facts, page.End, err = view.ReadScanPage(position, maxPageBytes)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if position, err = s.pushFactsTo(ctx, peer, facts, &page); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// push is a request for the outbox entries below end. done is closed once it has succeeded.
+type push struct {
+	end       uint64
+	roundTrip time.Duration
+	done      chan struct{}
+}
+
+// startPushes sends new outbox entries at once, and a probe when there are none. Entries that arrive while the
+// pipeline is full share a request.
+func (s *Sender) startPushes(ctx context.Context, group *errgroup.Group, peer cluster.Incarnation, pushes chan<- *push) error {
+	next := s.GetStatus().ConfirmedEnd
+	for sentAt := (time.Time{}); ctx.Err() == nil; {
+		var facts rpc.Facts
+		if s.local.GetMeta().OutboxEnd > next {
+			err := s.local.View(func(view state.View) (err error) {
+				facts, next, err = view.ReadOutbox(next, maxPushBytes)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+		} else if delay := probeInterval - time.Since(sentAt); delay > 0 {
+			s.signal.Wait(ctx, delay)
+			continue
+		}
+		sentAt = time.Now()
+		started, startedAt := &push{end: next, done: make(chan struct{})}, sentAt
+		group.Go(func() error {
+			_, err := s.pushFactsTo(ctx, peer, facts, nil)
+			if err == nil {
+				started.roundTrip = time.Since(startedAt)
+				close(started.done)
+			}
+			return err
+		})
+		select {
+		case pushes <- started:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// confirmPushes advances the confirmed position in the order of sending.
+func (s *Sender) confirmPushes(ctx context.Context, pushes <-chan *push) error {
+	for {
+		var oldest *push
+		select {
+		case oldest = <-pushes:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		select {
+		case <-oldest.done:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if s.recordProgress(oldest.end, oldest.roundTrip) {
+			s.logger.Info("in sync with the other site", "round_trip", oldest.roundTrip)
+		}
+	}
+}
+
+func (s *Sender) trimOutbox(ctx context.Context, peer cluster.Incarnation) error {
+	for ; ctx.Err() == nil; wakeup.Sleep(ctx, trimInterval) {
+		if end := s.GetStatus().ConfirmedEnd; end > s.local.GetMeta().OutboxStart {
+			if _, err := s.local.Propose(ctx, state.TrimOutbox{Peer: peer, End: end}); err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}

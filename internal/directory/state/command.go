@@ -1,0 +1,116 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// Command is one change of the state.
+type Command interface {
+	// applyTo returns an error only to reject the command, and then has written nothing.
+	applyTo(t *transaction) error
+}
+
+// Result goes to the proposer of a command.
+type Result struct {
+	// Rejection is an *rpc.Error if the command changed nothing because a precondition failed.
+	Rejection error
+	// OutboxEnd is Meta.OutboxEnd after the command. Its facts are confirmed once all earlier entries are.
+	OutboxEnd uint64
+	// Volume is the ID that CreateVolume issued.
+	Volume cluster.VolumeID
+}
+
+// envelope is a command in the Raft log, after one byte with FormatVersion.
+type envelope struct {
+	_        struct{} `cbor:",toarray"`
+	Kind     string
+	TimeUnix int64
+	Body     cbor.RawMessage
+}
+
+// commandDecoders maps the name of each command's type, which is part of the format, to its decoder.
+var commandDecoders = map[string]func([]byte) (Command, error){}
+
+func registerCommand[C Command]() {
+	commandDecoders[getKind(*new(C))] = func(body []byte) (Command, error) { return decodeValue[C](body) }
+}
+
+func init() {
+	registerCommand[Initialize]()
+	registerCommand[RegisterNode]()
+	registerCommand[SetHealth]()
+	registerCommand[SetDraining]()
+	registerCommand[RemoveNode]()
+	registerCommand[ReportCopies]()
+	registerCommand[AcknowledgeRemovals]()
+	registerCommand[CreateVolume]()
+	registerCommand[SealVolume]()
+	registerCommand[DeleteNeedles]()
+	registerCommand[ImportFacts]()
+	registerCommand[TrimOutbox]()
+	registerCommand[StartJob]()
+	registerCommand[CommitJob]()
+	registerCommand[AbortJob]()
+	registerCommand[TrimVolume]()
+}
+
+func getKind(command Command) string { return fmt.Sprintf("%T", command)[len("state."):] }
+
+// EncodeCommand returns the log entry for a command. now drives policy and display, never safety.
+func EncodeCommand(command Command, now time.Time) ([]byte, error) {
+	body, err := cbor.Marshal(command)
+	if err != nil {
+		return nil, fmt.Errorf("encode %T: %w", command, err)
+	}
+	encoded, err := cbor.Marshal(envelope{Kind: getKind(command), TimeUnix: now.Unix(), Body: body})
+	return append([]byte{FormatVersion}, encoded...), err
+}
+
+func decodeCommand(entry []byte) (command Command, timeUnix int64, err error) {
+	if len(entry) == 0 || entry[0] != FormatVersion {
+		return nil, 0, fmt.Errorf("command starts with %.1x, expected format version %d", entry, FormatVersion)
+	}
+	wrapped, err := decodeValue[envelope](entry[1:])
+	if err != nil {
+		return nil, 0, err
+	}
+	decode, exists := commandDecoders[wrapped.Kind]
+	if !exists {
+		return nil, 0, fmt.Errorf("command has the unknown kind %q", wrapped.Kind)
+	}
+	command, err = decode(wrapped.Body)
+	return command, wrapped.TimeUnix, err
+}
+
+// ApplyCommand executes a log entry on an indexed batch. After an error the batch must not be committed.
+func ApplyCommand(batch *pebble.Batch, entry []byte) (Result, Changes, error) {
+	command, timeUnix, decodeErr := decodeCommand(entry)
+	view := View{Reader: batch}
+	meta, metaErr := view.GetMeta()
+	if err := errors.Join(decodeErr, metaErr); err != nil {
+		return Result{}, Changes{}, err
+	}
+	t := transaction{view: view, batch: batch, nowUnix: timeUnix, meta: meta, disks: map[cluster.DiskID]*Disk{}}
+	if rejection := command.applyTo(&t); rejection != nil {
+		return Result{Rejection: rejection}, Changes{Meta: meta, PreviousVersion: meta.Version}, t.err
+	}
+	t.flushRecords()
+	t.result.OutboxEnd = t.meta.OutboxEnd
+	t.changes.Meta, t.changes.PreviousVersion = t.meta, meta.Version
+	return t.result, t.changes, t.err
+}
+
+// ErrNotImported refuses what needs every acknowledged fact.
+var ErrNotImported = rpc.Errorf(rpc.CodeUnavailable, "directory has not imported the other site's state yet")
+
+func newConflict(format string, arguments ...any) error {
+	return rpc.Errorf(rpc.CodeConflict, format, arguments...)
+}

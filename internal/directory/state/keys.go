@@ -1,0 +1,81 @@
+// Package state is the directory's replicated state machine. It keeps everything in Pebble, and holds nothing
+// in memory between commands.
+//
+// A key is one prefix byte followed by big-endian integers or a name. Structured values are CBOR.
+//
+//	m                     Meta, including the format version
+//	n name                Node
+//	d disk                Disk
+//	v volume              Volume
+//	a volume              empty: the volume is unsealed, has a job, or lacks its nominal copies
+//	c disk volume copy    end (4) | size (8) | flags (1): the copies by disk
+//	f version             FeedEntry: the latest route of a volume or record of a node
+//	t volume version      Roaring bitmap: tombstones
+//	o sequence            rpc.Facts that the other site has not confirmed
+//	r disk volume copy    version (8): a removal order that is not acknowledged
+//	x copy                empty: the copy is retired
+package state
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+// FormatVersion is the version of the keys, values and commands.
+const FormatVersion = 1
+
+const (
+	prefixMeta      = 'm'
+	prefixNode      = 'n'
+	prefixDisk      = 'd'
+	prefixVolume    = 'v'
+	prefixAttention = 'a'
+	prefixCopy      = 'c'
+	prefixFeed      = 'f'
+	prefixTombstone = 't'
+	prefixOutbox    = 'o'
+	prefixRemoval   = 'r'
+	prefixRetired   = 'x'
+)
+
+// decoding lifts the default limit on array lengths, which a large batch of tombstones exceeds.
+var decoding, _ = cbor.DecOptions{MaxArrayElements: 1 << 24, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+
+func makeKey(prefix byte, parts ...uint64) []byte {
+	key := append(make([]byte, 0, 1+8*len(parts)), prefix)
+	for _, part := range parts {
+		key = binary.BigEndian.AppendUint64(key, part)
+	}
+	return key
+}
+
+func makeNodeKey(name string) []byte { return append([]byte{prefixNode}, name...) }
+
+func makeCopyKey(prefix byte, disk cluster.DiskID, volume cluster.VolumeID, id cluster.CopyID) []byte {
+	return makeKey(prefix, uint64(disk), uint64(volume), uint64(id))
+}
+
+// getKeyPart returns the integer at index in a key from makeKey.
+func getKeyPart(key []byte, index int) uint64 { return binary.BigEndian.Uint64(key[1+8*index:]) }
+
+// getUpperBound returns the least key above all keys that start with prefix.
+func getUpperBound(prefix []byte) []byte {
+	bound := append([]byte(nil), prefix...)
+	for bound[len(bound)-1] == 0xff {
+		bound = bound[:len(bound)-1]
+	}
+	bound[len(bound)-1]++
+	return bound
+}
+
+func decodeValue[Value any](encoded []byte) (Value, error) {
+	var value Value
+	if err := decoding.Unmarshal(encoded, &value); err != nil {
+		return value, fmt.Errorf("decode %T: %w", value, err)
+	}
+	return value, nil
+}

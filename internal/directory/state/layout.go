@@ -1,0 +1,115 @@
+package state
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+// Class is a volume's stage of life in one site. The values index Meta.VolumeCounts.
+type Class uint8
+
+// The classes.
+const (
+	Unsealed Class = iota
+	Replicated
+	Striped
+	Empty
+	ClassCount
+)
+
+func (c Class) String() string { return [...]string{"unsealed", "replicated", "striped", "empty"}[c] }
+
+// GetClass returns the volume's class.
+func (v *Volume) GetClass() Class {
+	switch {
+	case !v.Sealed:
+		return Unsealed
+	case v.Empty:
+		return Empty
+	case v.FindStripe() != nil:
+		return Striped
+	}
+	return Replicated
+}
+
+// IsComplete reports whether a copy is not known to lack a needle that it should hold.
+func (v *Volume) IsComplete(stored Copy) bool {
+	return !stored.Damaged && (stored.Stripe != nil || stored.Open || !v.Sealed || stored.End >= v.FinalLength)
+}
+
+// FindStripe returns the stripe that serves the volume, or nil if replicas do. A job retires what it replaces,
+// so there is a choice only after copies were adopted from an inventory. A layout that can supply every needle
+// wins, and then the later generation.
+func (v *Volume) FindStripe() *cluster.Stripe {
+	var best *Copy
+	bestIsComplete := false
+	for index := range v.Copies {
+		candidate := &v.Copies[index]
+		isComplete := v.IsComplete(*candidate)
+		if candidate.Stripe != nil {
+			isComplete = v.countFragments(candidate.Stripe.ID) >= cluster.DataFragments
+		}
+		if best == nil || isComplete && !bestIsComplete || isComplete == bestIsComplete && candidate.Generation > best.Generation {
+			best, bestIsComplete = candidate, isComplete
+		}
+	}
+	if best == nil {
+		return nil
+	}
+	return best.Stripe
+}
+
+// countFragments returns the number of distinct undamaged fragments of a stripe.
+func (v *Volume) countFragments(stripe cluster.JobID) int {
+	var present uint
+	for _, stored := range v.Copies {
+		if stored.Stripe != nil && stored.Stripe.ID == stripe && !stored.Damaged {
+			present |= 1 << stored.Fragment
+		}
+	}
+	return bits.OnesCount(present)
+}
+
+// IsInLayout reports whether a copy belongs to stripe or, if that is nil, is a replica.
+func (c Copy) IsInLayout(stripe *cluster.Stripe) bool {
+	if stripe == nil || c.Stripe == nil {
+		return stripe == nil && c.Stripe == nil
+	}
+	return c.Stripe.ID == stripe.ID
+}
+
+// GetRoute returns the volume's route. Complete copies take precedence, but the others still hold most needles.
+func (v *Volume) GetRoute() cluster.Route {
+	route := cluster.Route{Volume: v.Volume.ID, Stripe: v.FindStripe()}
+	if route.Stripe != nil {
+		route.Disks = make([]cluster.DiskID, cluster.StripeFragments)
+	}
+	for _, isComplete := range []bool{true, false} {
+		for _, stored := range v.Copies {
+			switch {
+			case !stored.IsInLayout(route.Stripe) || v.IsComplete(stored) != isComplete:
+			case route.Stripe == nil && !slices.Contains(route.Disks, stored.Disk):
+				route.Disks = append(route.Disks, stored.Disk)
+			case route.Stripe != nil && route.Disks[stored.Fragment] == 0:
+				route.Disks[stored.Fragment] = stored.Disk
+			}
+		}
+	}
+	return route
+}
+
+// needsAttention reports whether the record alone shows that the leader has work to do or to watch.
+func (v *Volume) needsAttention() bool {
+	if !v.Sealed || v.Job != nil || slices.ContainsFunc(v.Copies, func(c Copy) bool { return c.Open || !v.IsComplete(c) }) {
+		return true
+	}
+	if v.Empty {
+		return len(v.Copies) > 0
+	}
+	if stripe := v.FindStripe(); stripe != nil {
+		return len(v.Copies) != cluster.StripeFragments || v.countFragments(stripe.ID) != cluster.StripeFragments
+	}
+	return len(v.Copies) != cluster.ReplicasPerSite || v.Copies[0].Stripe != nil || v.Copies[1].Stripe != nil
+}

@@ -1,0 +1,132 @@
+package state
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// RegisterNode records a node's process, address and disks. It takes each disk from its previous owner, so the
+// leader leaves out those that another live node holds.
+type RegisterNode struct {
+	Node cluster.Node
+}
+
+func (c RegisterNode) applyTo(t *transaction) error {
+	node := t.getNode(c.Node.Name)
+	if node == nil {
+		node = &Node{}
+	}
+	// A node that loses a disk and gains an unknown one in the same step has had that disk wiped or replaced.
+	hasNewDisk := slices.ContainsFunc(c.Node.Disks, func(id cluster.DiskID) bool { return t.getDisk(id) == nil })
+	for _, id := range node.Node.Disks {
+		if !slices.Contains(c.Node.Disks, id) {
+			t.detachDisk(id, hasNewDisk)
+		}
+	}
+	for _, id := range c.Node.Disks {
+		t.attachDisk(id, c.Node.Name)
+	}
+	if node.Node.Process != c.Node.Process {
+		node.PreviousProcess = node.Node.Process
+	}
+	if node.Removed {
+		node.Removed, node.Health = false, cluster.Healthy
+	}
+	node.Node = c.Node
+	t.putNode(node)
+	return nil
+}
+
+func (t *transaction) detachDisk(id cluster.DiskID, isAbandoned bool) {
+	disk := t.editDisk(id)
+	disk.Detached, disk.Abandoned, disk.InventoryProcess = true, isAbandoned, 0
+}
+
+func (t *transaction) attachDisk(id cluster.DiskID, name string) {
+	disk := t.editDisk(id)
+	if !disk.Detached && disk.Node != name {
+		if owner := t.getNode(disk.Node); owner != nil {
+			owner.Node.Disks = slices.DeleteFunc(owner.Node.Disks, func(owned cluster.DiskID) bool { return owned == id })
+			t.putNode(owner)
+		}
+		disk.InventoryProcess = 0
+	}
+	disk.Node, disk.Detached, disk.Abandoned = name, false, false
+}
+
+// SetHealth records the detector's verdicts.
+type SetHealth struct {
+	Nodes map[string]cluster.Health
+	Disks map[cluster.DiskID]cluster.Health
+}
+
+func (c SetHealth) applyTo(t *transaction) error {
+	for _, name := range slices.Sorted(maps.Keys(c.Nodes)) {
+		if node := t.getNode(name); node != nil && node.Health != c.Nodes[name] {
+			node.Health = c.Nodes[name]
+			t.putNode(node)
+		}
+	}
+	for id, health := range c.Disks {
+		if t.getDisk(id) != nil {
+			t.editDisk(id).Health = health
+		}
+	}
+	return nil
+}
+
+// SetDraining starts or stops moving a node's copies away.
+type SetDraining struct {
+	Node     string
+	Draining bool
+}
+
+func (c SetDraining) applyTo(t *transaction) error {
+	node, err := t.requireNode(c.Node)
+	if err != nil {
+		return err
+	}
+	node.Draining = c.Draining
+	t.putNode(node)
+	return nil
+}
+
+// RemoveNode removes a node that is drained or down. Its remaining copies are rebuilt elsewhere without delay.
+type RemoveNode struct {
+	Node string
+}
+
+func (c RemoveNode) applyTo(t *transaction) error {
+	if node := t.getNode(c.Node); node != nil && node.Removed {
+		return nil
+	}
+	node, err := t.requireNode(c.Node)
+	if err != nil {
+		return err
+	}
+	var copyCount int64
+	for _, id := range node.Node.Disks {
+		if disk := t.getDisk(id); disk != nil {
+			copyCount += disk.CopyCount
+		}
+	}
+	if copyCount > 0 && node.Health != cluster.Down {
+		return newConflict("node %q is %s and holds %d copies: drain it first", c.Node, node.Health, copyCount)
+	}
+	for _, id := range node.Node.Disks {
+		t.detachDisk(id, true)
+	}
+	node.Removed, node.Draining, node.Node.Disks = true, false, nil
+	t.putNode(node)
+	return nil
+}
+
+func (t *transaction) requireNode(name string) (*Node, error) {
+	if node := t.getNode(name); node != nil && !node.Removed {
+		return node, nil
+	}
+	return nil, rpc.Errorf(rpc.CodeInvalid, "site %s has no node %q", t.meta.Incarnation.Site(), name)
+}

@@ -1,0 +1,181 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// Meta is the directory's singleton record.
+type Meta struct {
+	Format uint32
+	// Incarnation is zero until the first leader has generated the directory's key.
+	Incarnation cluster.Incarnation
+	Keys        []cluster.Key
+	// Peer is the other site's current directory. Every other key of that site belongs to a replaced one.
+	Peer cluster.Incarnation
+	// Imported is the progress of the full scan of the other site.
+	Imported rpc.ScanPosition
+	// RebuiltUnix is when the directory completed a scan that contained volumes, or zero.
+	RebuiltUnix int64
+	// Version rises with every change that a cursor can follow. KeysVersion and FeedVersion are its values at the
+	// last change of the keys and of anything in the route feed.
+	Version, KeysVersion, FeedVersion uint64
+	// VolumeCounter is the counter of the next volume ID.
+	VolumeCounter uint64
+	// The outbox holds the sequence numbers from OutboxStart up to, and excluding, OutboxEnd.
+	OutboxStart, OutboxEnd uint64
+	// VolumeCounts is indexed by Class.
+	VolumeCounts [ClassCount]int64
+}
+
+// IsImported reports whether the directory holds every fact that either site has acknowledged.
+func (m Meta) IsImported() bool { return m.Imported.Complete }
+
+// FindKey returns the key of an incarnation.
+func (m Meta) FindKey(incarnation cluster.Incarnation) (cluster.Key, bool) {
+	index := slices.IndexFunc(m.Keys, func(key cluster.Key) bool { return key.Incarnation() == incarnation })
+	if index < 0 {
+		return cluster.Key{}, false
+	}
+	return m.Keys[index], true
+}
+
+// GetIdentity returns what the directory tells the other site about itself.
+func (m Meta) GetIdentity() rpc.PeerIdentity {
+	return rpc.PeerIdentity{Incarnation: m.Incarnation, Keys: m.Keys}
+}
+
+// Node is a registered node. Its Disks are those that it owns, which excludes clones of another node's.
+type Node struct {
+	rpc.NodeRecord
+	// PreviousProcess is the process that Node.Process replaced.
+	PreviousProcess cluster.ProcessID
+	// Draining nodes take no new copies, and their copies are moved away.
+	Draining    bool
+	FeedVersion uint64
+}
+
+// Weights of an open original in Disk.OpenWeight.
+const (
+	SpareWeight  = 1
+	ActiveWeight = 4
+)
+
+// Disk is a disk that a node has registered at some time.
+type Disk struct {
+	ID cluster.DiskID
+	// Node is the current or last owner. Detached is set once that node no longer has the disk.
+	Node     string
+	Detached bool
+	// Abandoned is set for a detached disk that is not expected back, because it was replaced or its node removed.
+	Abandoned bool
+	// InventoryProcess is the store process whose inventory of the disk is committed.
+	InventoryProcess cluster.ProcessID
+	Health           cluster.Health
+	// The totals cover the copies in volume records.
+	CopyCount, StoredBytes, OpenWeight int64
+}
+
+// Volume is what a site knows about a volume and stores of it.
+type Volume struct {
+	rpc.VolumeFact
+	// Revision rises with each change. Decisions that are made outside the state machine name it.
+	Revision   uint64
+	SealedUnix int64 `cbor:",omitempty"`
+	// Generation is the highest that any copy has had.
+	Generation uint32 `cbor:",omitempty"`
+	// Copies lists the copies that exist as far as the directory knows, including those on nodes that are down.
+	Copies []Copy `cbor:",omitempty"`
+	// Empty is set once every needle is deleted, so that the volume needs no copies.
+	Empty bool `cbor:",omitempty"`
+	Job   *Job `cbor:",omitempty"`
+	// GarbageSinceUnix is when a copy was first seen to hold a deleted needle, or zero.
+	GarbageSinceUnix int64 `cbor:",omitempty"`
+	FeedVersion      uint64
+}
+
+// Copy is a replica or fragment. Its fields are those of rpc.CopyReport.
+type Copy struct {
+	ID           cluster.CopyID
+	Disk         cluster.DiskID
+	Original     bool             `cbor:",omitempty"`
+	Generation   uint32           `cbor:",omitempty"`
+	Fragment     uint8            `cbor:",omitempty"`
+	Stripe       *cluster.Stripe  `cbor:",omitempty"`
+	End          cluster.Sequence `cbor:",omitempty"`
+	SizeBytes    int64            `cbor:",omitempty"`
+	DroppedCount uint32           `cbor:",omitempty"`
+	// Open means that the original was not reported closed, so that its length is unknown.
+	Open    bool `cbor:",omitempty"`
+	Damaged bool `cbor:",omitempty"`
+}
+
+// Job is the committed intent to build copies.
+type Job struct {
+	ID          cluster.JobID
+	Kind        rpc.JobKind
+	Generation  uint32
+	NeedleCount cluster.Sequence
+	Targets     []rpc.JobTarget
+	// Replaces lists the copies that are retired when the job commits.
+	Replaces []cluster.CopyID
+	// Compacts is set if no copy that remains holds a needle that was deleted before the job started.
+	Compacts    bool
+	StartedUnix int64
+}
+
+// FeedEntry has one of its fields set.
+type FeedEntry struct {
+	Node  *rpc.NodeRecord `cbor:",omitempty"`
+	Route *cluster.Route  `cbor:",omitempty"`
+}
+
+// CopyKey identifies a copy on a given disk.
+type CopyKey struct {
+	Volume cluster.VolumeID
+	Copy   cluster.CopyID
+}
+
+func newCopy(report rpc.CopyReport) Copy {
+	info := report.Info
+	result := Copy{
+		ID: info.Copy, Disk: report.Disk, Original: info.Original, Generation: info.Generation,
+		DroppedCount: report.DroppedCount, Open: report.Open, Damaged: report.Damaged,
+	}
+	if !report.Open {
+		result.End, result.SizeBytes = report.End, report.SizeBytes
+	}
+	if info.Form != cluster.Replica {
+		result.Fragment, result.Stripe = info.Fragment, &info.Stripe
+	}
+	return result
+}
+
+// GetReport converts one of the volume's copies to its wire form.
+func (v *Volume) GetReport(stored Copy) rpc.CopyReport {
+	info := cluster.CopyInfo{
+		Volume: v.Volume.ID, Copy: stored.ID, Salt: v.Volume.Salt, Original: stored.Original, Generation: stored.Generation,
+	}
+	if stored.Stripe != nil {
+		info.Form, info.Fragment, info.Stripe = cluster.DataFragment, stored.Fragment, *stored.Stripe
+		if stored.Fragment >= cluster.DataFragments {
+			info.Form = cluster.ParityFragment
+		}
+	}
+	return rpc.CopyReport{
+		Info: info, Disk: stored.Disk, End: stored.End, SizeBytes: stored.SizeBytes,
+		DroppedCount: stored.DroppedCount, Open: stored.Open, Damaged: stored.Damaged,
+	}
+}
+
+// FindCopy returns the copy with the given ID, or nil.
+func (v *Volume) FindCopy(id cluster.CopyID) *Copy {
+	for index := range v.Copies {
+		if v.Copies[index].ID == id {
+			return &v.Copies[index]
+		}
+	}
+	return nil
+}

@@ -1,0 +1,155 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// Initialize sets the directory's key, and with it the incarnation. Only the first one has an effect.
+type Initialize struct {
+	Key cluster.Key
+}
+
+func (c Initialize) applyTo(t *transaction) error {
+	if t.meta.Incarnation == 0 {
+		t.meta.Incarnation = c.Key.Incarnation()
+		t.addKeys([]cluster.Key{c.Key})
+	}
+	return nil
+}
+
+func (t *transaction) addKeys(keys []cluster.Key) {
+	for _, key := range keys {
+		if !slices.Contains(t.meta.Keys, key) {
+			t.meta.Keys = append(t.meta.Keys, key)
+			t.meta.KeysVersion = t.advanceVersion()
+			t.meta.FeedVersion = t.meta.KeysVersion
+		}
+	}
+}
+
+// CheckPeer refuses a directory that has been replaced, or whose keys collide with the known ones. It reports
+// whether importing the identity would change the state.
+func (m Meta) CheckPeer(peer rpc.PeerIdentity) (isNews bool, err error) {
+	if m.Incarnation == 0 {
+		return false, rpc.Errorf(rpc.CodeUnavailable, "directory has not generated its key yet")
+	}
+	if _, hasKey := (Meta{Keys: peer.Keys}).FindKey(peer.Incarnation); !hasKey || peer.Incarnation.Site() == m.Incarnation.Site() {
+		return false, rpc.Errorf(rpc.CodeInvalid, "incarnation %#x has no key or is not of the other site", peer.Incarnation)
+	}
+	for _, key := range peer.Keys {
+		known, exists := m.FindKey(key.Incarnation())
+		if exists && known != key {
+			return false, newConflict("two keys have the fingerprint %#x: bootstrap the newer directory again", key.Incarnation())
+		}
+		isNews = isNews || !exists
+	}
+	if _, isKnown := m.FindKey(peer.Incarnation); isKnown && peer.Incarnation != m.Peer {
+		return false, newConflict("directory %#x has been replaced by %#x", peer.Incarnation, m.Peer)
+	}
+	return isNews, nil
+}
+
+// ImportFacts merges facts from the other site. They never enter the outbox, so nothing is echoed.
+type ImportFacts rpc.PushFactsRequest
+
+func (c ImportFacts) applyTo(t *transaction) error {
+	if _, err := t.meta.CheckPeer(c.Sender); err != nil {
+		return err
+	}
+	t.addKeys(c.Sender.Keys)
+	if t.meta.Peer != c.Sender.Incarnation {
+		t.meta.Peer = c.Sender.Incarnation
+		if !t.meta.IsImported() {
+			t.meta.Imported = rpc.ScanPosition{}
+		}
+	}
+	if c.Page != nil && (c.Page.Receiver != t.meta.Incarnation || c.Page.Start != t.meta.Imported || t.meta.IsImported()) {
+		return nil // a repeat, or a page for a predecessor; the response tells the sender where to continue
+	}
+	for _, fact := range c.Facts.Volumes {
+		t.mergeVolumeFact(fact)
+	}
+	for _, set := range c.Facts.Tombstones {
+		t.addTombstones(set)
+	}
+	if c.Page != nil {
+		t.meta.Imported = c.Page.End
+		if t.meta.IsImported() && t.meta.VolumeCounts != [ClassCount]int64{} {
+			t.meta.RebuiltUnix = t.nowUnix
+		}
+	}
+	return nil
+}
+
+func (t *transaction) appendOutbox(facts rpc.Facts) {
+	t.setRecord(makeKey(prefixOutbox, t.meta.OutboxEnd), facts)
+	t.meta.OutboxEnd++
+}
+
+// TrimOutbox drops the entries below End, which Peer has confirmed.
+type TrimOutbox struct {
+	Peer cluster.Incarnation
+	End  uint64
+}
+
+func (c TrimOutbox) applyTo(t *transaction) error {
+	if c.Peer != t.meta.Peer {
+		return newConflict("directory %#x has been replaced by %#x", c.Peer, t.meta.Peer)
+	}
+	for ; t.meta.OutboxStart < min(c.End, t.meta.OutboxEnd); t.meta.OutboxStart++ {
+		t.deleteKey(makeKey(prefixOutbox, t.meta.OutboxStart))
+	}
+	return nil
+}
+
+// ReadOutbox merges whole entries from start on until they reach maxBytes, and returns the next sequence number.
+func (v View) ReadOutbox(start uint64, maxBytes int) (merged rpc.Facts, end uint64, err error) {
+	end = start
+	err = v.scanKeys(makeKey(prefixOutbox), makeKey(prefixOutbox, start), func(key, value []byte) (bool, error) {
+		facts, err := decodeValue[rpc.Facts](value)
+		merged.Volumes = append(merged.Volumes, facts.Volumes...)
+		merged.Tombstones = append(merged.Tombstones, facts.Tombstones...)
+		end = getKeyPart(key, 0) + 1
+		maxBytes -= len(value)
+		return maxBytes > 0, err
+	})
+	return merged, end, err
+}
+
+// ReadScanPage returns about maxBytes of all facts from start on, and the position after them.
+func (v View) ReadScanPage(start rpc.ScanPosition, maxBytes int) (facts rpc.Facts, end rpc.ScanPosition, err error) {
+	if start.InTombstones {
+		return v.readTombstonePage(start.NextVolume, maxBytes)
+	}
+	end = rpc.ScanPosition{InTombstones: true}
+	err = v.scanKeys(makeKey(prefixVolume), makeKey(prefixVolume, uint64(start.NextVolume)), func(key, value []byte) (bool, error) {
+		if maxBytes <= 0 {
+			end = rpc.ScanPosition{NextVolume: cluster.VolumeID(getKeyPart(key, 0))}
+			return false, nil
+		}
+		fact, err := decodeValue[rpc.VolumeFact](value)
+		facts.Volumes = append(facts.Volumes, fact)
+		maxBytes -= len(value)
+		return true, err
+	})
+	return facts, end, err
+}
+
+func (v View) readTombstonePage(start cluster.VolumeID, maxBytes int) (facts rpc.Facts, end rpc.ScanPosition, err error) {
+	end = rpc.ScanPosition{Complete: true}
+	err = v.scanKeys(makeKey(prefixTombstone), makeKey(prefixTombstone, uint64(start)), func(key, value []byte) (bool, error) {
+		volume := cluster.VolumeID(getKeyPart(key, 0))
+		// A page ends between volumes, because a fold may move tombstones among the entries of one.
+		if maxBytes <= 0 && volume != facts.Tombstones[len(facts.Tombstones)-1].Volume {
+			end = rpc.ScanPosition{InTombstones: true, NextVolume: volume}
+			return false, nil
+		}
+		facts.Tombstones = append(facts.Tombstones, rpc.TombstoneSet{Volume: volume, Bitmap: slices.Clone(value)})
+		maxBytes -= len(key) + len(value)
+		return true, nil
+	})
+	return facts, end, err
+}

@@ -1,0 +1,122 @@
+package state
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// A volume's tombstones are the union of its entries. A delete adds one small entry without reading anything.
+// One in 2^foldBits of them first folds the earlier entries into one; see journal/directory-tombstones.md.
+const foldBits = 6
+
+// DeleteNeedles adds tombstones as one record and sends them to the other site, even if they exist.
+type DeleteNeedles struct {
+	Tombstones []rpc.TombstoneSet
+}
+
+// NewDeleteNeedles groups needles by volume.
+func NewDeleteNeedles(needles []cluster.NeedleKey) DeleteNeedles {
+	sequences := map[cluster.VolumeID][]uint32{}
+	for _, key := range needles {
+		sequences[key.Volume] = append(sequences[key.Volume], uint32(key.Sequence))
+	}
+	var command DeleteNeedles
+	for _, volume := range slices.Sorted(maps.Keys(sequences)) {
+		bitmap := EncodeBitmap(roaring.BitmapOf(sequences[volume]...))
+		command.Tombstones = append(command.Tombstones, rpc.TombstoneSet{Volume: volume, Bitmap: bitmap})
+	}
+	return command
+}
+
+func (c DeleteNeedles) applyTo(t *transaction) error {
+	if !t.meta.IsImported() {
+		return ErrNotImported
+	}
+	for _, set := range c.Tombstones {
+		t.addTombstones(set)
+	}
+	t.appendOutbox(rpc.Facts{Tombstones: c.Tombstones})
+	return nil
+}
+
+func (t *transaction) addTombstones(set rpc.TombstoneSet) {
+	version := t.advanceVersion()
+	if mixBits(version)>>(64-foldBits) == 0 {
+		t.foldTombstones(set.Volume)
+	}
+	t.setValue(makeKey(prefixTombstone, uint64(set.Volume), version), set.Bitmap)
+	t.changes.Tombstoned = append(t.changes.Tombstoned, set.Volume)
+}
+
+// mixBits is the finalizer of SplitMix64. It keeps a periodic workload from sparing one volume every fold.
+func mixBits(value uint64) uint64 {
+	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
+	return (value ^ value>>27) * 0x94d049bb133111eb
+}
+
+// foldTombstones replaces a volume's entries by their union, under the version of the last. A subscriber that
+// is current has a cursor at or above that version, so the fold sends it nothing.
+func (t *transaction) foldTombstones(volume cluster.VolumeID) {
+	var keys [][]byte
+	union := roaring.New()
+	prefix := makeKey(prefixTombstone, uint64(volume))
+	t.recordError(t.view.scanKeys(prefix, prefix, func(key, value []byte) (bool, error) {
+		keys = append(keys, slices.Clone(key))
+		return true, mergeBitmap(union, value)
+	}))
+	if len(keys) < 2 {
+		return
+	}
+	for _, key := range keys[:len(keys)-1] {
+		t.deleteKey(key)
+	}
+	t.setValue(keys[len(keys)-1], EncodeBitmap(union))
+}
+
+// GetTombstones returns at least the volume's tombstones that were committed after a version.
+func (v View) GetTombstones(volume cluster.VolumeID, afterVersion uint64) (*roaring.Bitmap, error) {
+	union := roaring.New()
+	start := makeKey(prefixTombstone, uint64(volume), afterVersion+1)
+	err := v.scanKeys(makeKey(prefixTombstone, uint64(volume)), start, func(_, value []byte) (bool, error) {
+		return true, mergeBitmap(union, value)
+	})
+	return union, err
+}
+
+// EncodeBitmap returns the portable Roaring format.
+func EncodeBitmap(bitmap *roaring.Bitmap) []byte {
+	bitmap.RunOptimize()
+	encoded, _ := bitmap.ToBytes() // writes to memory
+	return encoded
+}
+
+func mergeBitmap(union *roaring.Bitmap, encoded []byte) error {
+	bitmap := roaring.New()
+	if err := bitmap.UnmarshalBinary(encoded); err != nil {
+		return fmt.Errorf("decode tombstones: %w", err)
+	}
+	union.Or(bitmap)
+	return nil
+}
+
+// ValidateTombstones checks bitmaps from the network, because a committed one that is malformed would stop
+// every member at its next fold.
+func ValidateTombstones(sets []rpc.TombstoneSet) error {
+	for _, set := range sets {
+		bitmap := roaring.New()
+		err := bitmap.UnmarshalBinary(set.Bitmap)
+		if err == nil {
+			err = bitmap.Validate()
+		}
+		if err != nil {
+			return rpc.Errorf(rpc.CodeInvalid, "tombstones of volume %s: %v", set.Volume, err)
+		}
+	}
+	return nil
+}

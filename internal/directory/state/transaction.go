@@ -1,0 +1,215 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+// Changes tells the member's in-memory structures what a command wrote.
+type Changes struct {
+	Meta Meta
+	// PreviousVersion is Meta.Version before the command.
+	PreviousVersion uint64
+	Nodes           []Node
+	Disks           []Disk
+	Volumes         []cluster.VolumeID
+	// Tombstoned lists the volumes that got tombstones, and RemovalDisks the disks that got removal orders.
+	Tombstoned   []cluster.VolumeID
+	RemovalDisks []cluster.DiskID
+}
+
+// transaction executes one command. The first storage error is kept in err, and stops the member.
+// A command has to decide on a rejection before its first write.
+type transaction struct {
+	view    View
+	batch   *pebble.Batch
+	nowUnix int64
+	meta    Meta
+	// disks holds the disks that the command changed. Many of its volumes may update the totals of one disk.
+	disks   map[cluster.DiskID]*Disk
+	changes Changes
+	result  Result
+	err     error
+}
+
+func (t *transaction) recordError(err error) {
+	if t.err == nil {
+		t.err = err
+	}
+}
+
+func (t *transaction) setValue(key, value []byte) { t.recordError(t.batch.Set(key, value, nil)) }
+
+func (t *transaction) deleteKey(key []byte) { t.recordError(t.batch.Delete(key, nil)) }
+
+func (t *transaction) setRecord(key []byte, record any) {
+	encoded, err := cbor.Marshal(record)
+	t.recordError(err)
+	t.setValue(key, encoded)
+}
+
+func (t *transaction) advanceVersion() uint64 {
+	t.meta.Version++
+	return t.meta.Version
+}
+
+func (t *transaction) flushRecords() {
+	for _, id := range slices.Sorted(maps.Keys(t.disks)) {
+		t.setRecord(makeKey(prefixDisk, uint64(id)), t.disks[id])
+		t.changes.Disks = append(t.changes.Disks, *t.disks[id])
+	}
+	t.setRecord(makeKey(prefixMeta), t.meta)
+}
+
+// replaceFeedEntry keeps only the latest entry of a record in the feed, and returns its version.
+func (t *transaction) replaceFeedEntry(previousVersion uint64, entry FeedEntry) uint64 {
+	if previousVersion != 0 {
+		t.deleteKey(makeKey(prefixFeed, previousVersion))
+	}
+	t.meta.FeedVersion = t.advanceVersion()
+	t.setRecord(makeKey(prefixFeed, t.meta.FeedVersion), entry)
+	return t.meta.FeedVersion
+}
+
+func (t *transaction) getNode(name string) *Node {
+	node, err := getRecord[Node](t.view, makeNodeKey(name))
+	t.recordError(err)
+	return node
+}
+
+func (t *transaction) putNode(node *Node) {
+	node.FeedVersion = t.replaceFeedEntry(node.FeedVersion, FeedEntry{Node: &node.NodeRecord})
+	t.setRecord(makeNodeKey(node.Node.Name), node)
+	t.changes.Nodes = append(t.changes.Nodes, *node)
+}
+
+func (t *transaction) getDisk(id cluster.DiskID) *Disk {
+	if disk := t.disks[id]; disk != nil {
+		return disk
+	}
+	disk, err := getRecord[Disk](t.view, makeKey(prefixDisk, uint64(id)))
+	t.recordError(err)
+	return disk
+}
+
+// editDisk returns a record that is written when the command ends. It creates a missing one.
+func (t *transaction) editDisk(id cluster.DiskID) *Disk {
+	disk := t.getDisk(id)
+	if disk == nil {
+		disk = &Disk{ID: id, Detached: true}
+	}
+	t.disks[id] = disk
+	return disk
+}
+
+// isDiskCurrent reports whether process still runs the disk and has reported its inventory. A copy enters a
+// record unreported only under this condition, so a later inventory is sure to correct the record.
+func (t *transaction) isDiskCurrent(id cluster.DiskID, process cluster.ProcessID) bool {
+	disk := t.getDisk(id)
+	if disk == nil || disk.Detached || disk.InventoryProcess != process {
+		return false
+	}
+	node := t.getNode(disk.Node)
+	return node != nil && node.Node.Process == process
+}
+
+func (t *transaction) getVolume(id cluster.VolumeID) *Volume {
+	volume, err := t.view.GetVolume(id)
+	t.recordError(err)
+	return volume
+}
+
+// updateVolume applies edit to a copy of volume and, if that changes anything, writes it.
+func (t *transaction) updateVolume(volume *Volume, edit func(*Volume)) {
+	updated := *volume
+	updated.Copies = slices.Clone(volume.Copies)
+	edit(&updated)
+	if !reflect.DeepEqual(volume, &updated) {
+		t.putVolume(volume, &updated)
+	}
+}
+
+// putVolume writes a volume and maintains every index and total. previous is nil for a new volume.
+func (t *transaction) putVolume(previous, volume *Volume) {
+	id := volume.Volume.ID
+	if previous != nil {
+		t.meta.VolumeCounts[previous.GetClass()]--
+		t.addDiskTotals(previous, -1)
+		for _, stored := range previous.Copies {
+			if current := volume.FindCopy(stored.ID); current == nil || current.Disk != stored.Disk {
+				t.deleteKey(makeCopyKey(prefixCopy, stored.Disk, id, stored.ID))
+			}
+		}
+	}
+	t.meta.VolumeCounts[volume.GetClass()]++
+	t.addDiskTotals(volume, 1)
+	for _, stored := range volume.Copies {
+		t.setValue(makeCopyKey(prefixCopy, stored.Disk, id, stored.ID), stored.getSummary().encodeValue())
+	}
+	if volume.needsAttention() {
+		t.setValue(makeKey(prefixAttention, uint64(id)), nil)
+	} else if previous != nil && previous.needsAttention() {
+		t.deleteKey(makeKey(prefixAttention, uint64(id)))
+	}
+	if route := volume.GetRoute(); previous == nil || !reflect.DeepEqual(route, previous.GetRoute()) {
+		volume.FeedVersion = t.replaceFeedEntry(volume.FeedVersion, FeedEntry{Route: &route})
+	}
+	volume.Revision++
+	t.setRecord(makeKey(prefixVolume, uint64(id)), volume)
+	t.changes.Volumes = append(t.changes.Volumes, id)
+}
+
+func (t *transaction) addDiskTotals(volume *Volume, sign int64) {
+	for _, stored := range volume.Copies {
+		disk := t.editDisk(stored.Disk)
+		disk.CopyCount += sign
+		disk.StoredBytes += sign * stored.SizeBytes
+		if stored.Open && !volume.Sealed {
+			disk.OpenWeight += sign * GetOpenWeight(volume.Spare)
+		}
+	}
+}
+
+// GetOpenWeight returns what an open original adds to Disk.OpenWeight.
+func GetOpenWeight(isSpare bool) int64 {
+	if isSpare {
+		return SpareWeight
+	}
+	return ActiveWeight
+}
+
+// orderRemoval retires a copy's ID for good, so that the copy is also removed if a rolled-back disk reports it.
+func (t *transaction) orderRemoval(disk cluster.DiskID, volume cluster.VolumeID, id cluster.CopyID) {
+	t.setValue(makeKey(prefixRetired, uint64(id)), nil)
+	t.setValue(makeCopyKey(prefixRemoval, disk, volume, id), binary.BigEndian.AppendUint64(nil, t.advanceVersion()))
+	t.changes.RemovalDisks = append(t.changes.RemovalDisks, disk)
+}
+
+func (t *transaction) isRetired(id cluster.CopyID) bool {
+	_, closer, err := t.batch.Get(makeKey(prefixRetired, uint64(id)))
+	if err == nil {
+		t.recordError(closer.Close())
+	} else if !errors.Is(err, pebble.ErrNotFound) {
+		t.recordError(err)
+	}
+	return err == nil
+}
+
+// retireCopies removes copies from a record and orders their removal. An original stays until the length is final.
+func (t *transaction) retireCopies(volume *Volume, ids []cluster.CopyID) {
+	volume.Copies = slices.DeleteFunc(volume.Copies, func(stored Copy) bool {
+		if !slices.Contains(ids, stored.ID) || stored.Original && !volume.Sealed {
+			return false
+		}
+		t.orderRemoval(stored.Disk, volume.Volume.ID, stored.ID)
+		return true
+	})
+}

@@ -1,0 +1,219 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// View reads the state. Its results are consistent with each other if Reader is a snapshot.
+type View struct {
+	Reader pebble.Reader
+}
+
+// getRecord returns nil if the key does not exist.
+func getRecord[Record any](view View, key []byte) (*Record, error) {
+	encoded, closer, err := view.Reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read key %x: %w", key, err)
+	}
+	defer closer.Close()
+	record, err := decodeValue[Record](encoded)
+	return &record, err
+}
+
+// scanKeys visits the keys that start with prefix, from start on, until visit returns false or an error.
+// The slices that it passes are valid only during the call.
+func (v View) scanKeys(prefix, start []byte, visit func(key, value []byte) (bool, error)) error {
+	iterator, err := v.Reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: getUpperBound(prefix)})
+	if err != nil {
+		return fmt.Errorf("scan from key %x: %w", start, err)
+	}
+	for proceed := iterator.First(); proceed && err == nil; proceed = proceed && iterator.Next() {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err == nil {
+			proceed, err = visit(iterator.Key(), value)
+		}
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+// scanRecords is scanKeys for CBOR values.
+func scanRecords[Record any](view View, start []byte, visit func(key []byte, record Record) bool) error {
+	return view.scanKeys(start[:1], start, func(key, value []byte) (bool, error) {
+		record, err := decodeValue[Record](value)
+		return err == nil && visit(key, record), err
+	})
+}
+
+func listRecords[Record any](view View, prefix byte) (records []Record, err error) {
+	err = scanRecords(view, makeKey(prefix), func(_ []byte, record Record) bool {
+		records = append(records, record)
+		return true
+	})
+	return records, err
+}
+
+// GetMeta refuses a state of another format version.
+func (v View) GetMeta() (Meta, error) {
+	meta, err := getRecord[Meta](v, makeKey(prefixMeta))
+	switch {
+	case err != nil:
+		return Meta{}, err
+	case meta == nil:
+		return Meta{Format: FormatVersion}, nil
+	case meta.Format != FormatVersion:
+		return Meta{}, fmt.Errorf("directory state has format version %d, expected %d", meta.Format, FormatVersion)
+	}
+	return *meta, nil
+}
+
+// GetVolume returns nil for an unknown volume.
+func (v View) GetVolume(id cluster.VolumeID) (*Volume, error) {
+	return getRecord[Volume](v, makeKey(prefixVolume, uint64(id)))
+}
+
+// ListNodes returns all nodes, including removed ones.
+func (v View) ListNodes() ([]Node, error) { return listRecords[Node](v, prefixNode) }
+
+// ListDisks returns all disks, including detached ones.
+func (v View) ListDisks() ([]Disk, error) { return listRecords[Disk](v, prefixDisk) }
+
+// ScanVolumes visits the volumes from start on, until visit returns false.
+func (v View) ScanVolumes(start cluster.VolumeID, visit func(*Volume) bool) error {
+	return scanRecords(v, makeKey(prefixVolume, uint64(start)), func(_ []byte, volume Volume) bool { return visit(&volume) })
+}
+
+// ListVolumeIDs returns up to limit volumes from start on.
+func (v View) ListVolumeIDs(start cluster.VolumeID, limit int) ([]cluster.VolumeID, error) {
+	return v.listIndex(prefixVolume, start, limit)
+}
+
+// ListAttentionIDs is ListVolumeIDs for the volumes that are unsealed, have a job, or lack their nominal copies.
+func (v View) ListAttentionIDs(start cluster.VolumeID, limit int) ([]cluster.VolumeID, error) {
+	return v.listIndex(prefixAttention, start, limit)
+}
+
+func (v View) listIndex(prefix byte, start cluster.VolumeID, limit int) (ids []cluster.VolumeID, err error) {
+	err = v.scanKeys(makeKey(prefix), makeKey(prefix, uint64(start)), func(key, _ []byte) (bool, error) {
+		ids = append(ids, cluster.VolumeID(getKeyPart(key, 0)))
+		return len(ids) < limit, nil
+	})
+	return ids, err
+}
+
+// CopySummary is the part of a copy that changes, as the index by disk holds it.
+type CopySummary struct {
+	End           cluster.Sequence
+	SizeBytes     int64
+	Open, Damaged bool
+}
+
+const (
+	flagOpen = 1 << iota
+	flagDamaged
+)
+
+func (c Copy) getSummary() CopySummary {
+	return CopySummary{End: c.End, SizeBytes: c.SizeBytes, Open: c.Open, Damaged: c.Damaged}
+}
+
+func (s CopySummary) encodeValue() []byte {
+	value := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, uint32(s.End)), uint64(s.SizeBytes))
+	var flags byte
+	if s.Open {
+		flags |= flagOpen
+	}
+	if s.Damaged {
+		flags |= flagDamaged
+	}
+	return append(value, flags)
+}
+
+// ScanDiskCopies visits a disk's copies of the volumes from start on, until visit returns false.
+func (v View) ScanDiskCopies(disk cluster.DiskID, start cluster.VolumeID, visit func(CopyKey, CopySummary) bool) error {
+	prefix := makeKey(prefixCopy, uint64(disk))
+	return v.scanKeys(prefix, makeKey(prefixCopy, uint64(disk), uint64(start)), func(key, value []byte) (bool, error) {
+		return visit(parseCopyKey(key), CopySummary{
+			End:       cluster.Sequence(binary.BigEndian.Uint32(value)),
+			SizeBytes: int64(binary.BigEndian.Uint64(value[4:])),
+			Open:      value[12]&flagOpen != 0,
+			Damaged:   value[12]&flagDamaged != 0,
+		}), nil
+	})
+}
+
+func parseCopyKey(key []byte) CopyKey {
+	return CopyKey{Volume: cluster.VolumeID(getKeyPart(key, 1)), Copy: cluster.CopyID(getKeyPart(key, 2))}
+}
+
+// DiffInventory compares a disk's complete inventory with its committed copies. It returns the reports that
+// would change something, and the committed copies that the disk lacks.
+func (v View) DiffInventory(disk cluster.DiskID, inventory []rpc.CopyReport) (changed []rpc.CopyReport, lost []CopyKey, err error) {
+	committed := make(map[CopyKey]CopySummary, len(inventory))
+	err = v.ScanDiskCopies(disk, 0, func(key CopyKey, summary CopySummary) bool {
+		committed[key] = summary
+		return true
+	})
+	for _, report := range inventory {
+		key := CopyKey{Volume: report.Info.Volume, Copy: report.Info.Copy}
+		if summary, exists := committed[key]; !exists || summary != newCopy(report).getSummary() {
+			changed = append(changed, report)
+		}
+		delete(committed, key)
+	}
+	for key := range committed {
+		lost = append(lost, key)
+	}
+	return changed, lost, err
+}
+
+// ListRemovalOrders returns up to limit of a disk's orders that were committed at or before maxVersion, and
+// whether the disk has any order at all.
+func (v View) ListRemovalOrders(disk cluster.DiskID, maxVersion uint64, limit int) (orders []rpc.RemovalOrder, hasAny bool, err error) {
+	prefix := makeKey(prefixRemoval, uint64(disk))
+	err = v.scanKeys(prefix, prefix, func(key, value []byte) (bool, error) {
+		hasAny = true
+		if binary.BigEndian.Uint64(value) <= maxVersion {
+			target := parseCopyKey(key)
+			orders = append(orders, rpc.RemovalOrder{Disk: disk, Volume: target.Volume, Copy: target.Copy})
+		}
+		return len(orders) < limit, nil
+	})
+	return orders, hasAny, err
+}
+
+// ReadFeed returns up to limit entries with versions above after and at most until, as a page of the route feed.
+func (v View) ReadFeed(after, until uint64, limit int) (rpc.FollowRoutesResponse, error) {
+	meta, err := v.GetMeta()
+	if err != nil {
+		return rpc.FollowRoutesResponse{}, err
+	}
+	page := rpc.FollowRoutesResponse{Cursor: rpc.Cursor{Incarnation: meta.Incarnation, Version: max(after, until)}}
+	if after < meta.KeysVersion {
+		page.Keys = meta.Keys
+	}
+	err = scanRecords(v, makeKey(prefixFeed, after+1), func(key []byte, entry FeedEntry) bool {
+		switch version := getKeyPart(key, 0); {
+		case version > until:
+			return false
+		case len(page.Nodes)+len(page.Routes) == limit:
+			page.Cursor.Version, page.More = version-1, true
+			return false
+		case entry.Node != nil:
+			page.Nodes = append(page.Nodes, *entry.Node)
+		case entry.Route != nil:
+			page.Routes = append(page.Routes, *entry.Route)
+		}
+		return true
+	})
+	return page, err
+}

@@ -1,0 +1,97 @@
+package rpc
+
+import (
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+// Calls between the directories of the two sites.
+var (
+	// PushFacts succeeds once the receiver has committed the request. An empty one probes the link.
+	PushFacts = NewDirectoryMethod[PushFactsRequest, PushFactsResponse]("PushFacts", AllowRemoteDirectory|LeaderOnly)
+	// PlaceOriginals chooses the receiver's pair of originals for a new volume and commits nothing.
+	PlaceOriginals = NewDirectoryMethod[PlaceOriginalsRequest, PlaceOriginalsResponse]("PlaceOriginals", AllowRemoteDirectory|LeaderOnly)
+	// DescribeVolume is read from the member's applied state, so its answer may be stale.
+	DescribeVolume = NewDirectoryMethod[cluster.Volume, DescribeVolumeResponse]("DescribeVolume", AllowRemoteDirectory)
+	// ForwardPeerReports passes on what the caller's nodes have observed of the receiver's stores.
+	ForwardPeerReports = NewDirectoryMethod[ForwardPeerReportsRequest, Empty]("ForwardPeerReports", AllowRemoteDirectory|LeaderOnly)
+)
+
+// Facts only grow, so they can be imported in any order and any number of times.
+type Facts struct {
+	Volumes    []VolumeFact   `cbor:",omitempty"`
+	Tombstones []TombstoneSet `cbor:",omitempty"`
+}
+
+// VolumeFact says that a volume exists and, if Sealed is set, that it has at most FinalLength needles.
+type VolumeFact struct {
+	Volume      cluster.Volume
+	Spare       bool
+	Sealed      bool
+	FinalLength cluster.Sequence
+}
+
+// TombstoneSet is a set of deleted needles of one volume, in the portable Roaring format.
+type TombstoneSet struct {
+	_      struct{} `cbor:",toarray"`
+	Volume cluster.VolumeID
+	Bitmap []byte
+}
+
+// ScanPosition is a position in a full scan, which covers all volumes and then all tombstones.
+type ScanPosition struct {
+	InTombstones bool
+	NextVolume   cluster.VolumeID
+	Complete     bool
+}
+
+// ScanPage says which part of a full scan a request carries.
+type ScanPage struct {
+	// Receiver is the directory for which the scan began. Any other ignores the page.
+	Receiver   cluster.Incarnation
+	Start, End ScanPosition
+}
+
+// PeerIdentity introduces a directory to the other site.
+type PeerIdentity struct {
+	Incarnation cluster.Incarnation
+	// Keys are all keys that the directory knows, including its own.
+	Keys []cluster.Key
+}
+
+// PushFactsRequest is imported atomically. A sender that the receiver knows to be replaced gets CodeConflict.
+type PushFactsRequest struct {
+	Sender PeerIdentity
+	Facts  Facts
+	Page   *ScanPage
+}
+
+// PushFactsResponse tells the sender which directory committed the request.
+type PushFactsResponse struct {
+	Receiver PeerIdentity
+	// Imported is how far the receiver has imported a full scan of the other site.
+	Imported ScanPosition
+}
+
+// PlaceOriginalsRequest is the receiver's part of an AllocateVolumeRequest.
+type PlaceOriginalsRequest struct {
+	Spare bool
+	Avoid []string
+}
+
+// PlaceOriginalsResponse names two disks on distinct machines.
+type PlaceOriginalsResponse struct {
+	Originals [cluster.ReplicasPerSite]cluster.Original
+	Endpoints [cluster.ReplicasPerSite]cluster.Endpoint
+}
+
+// DescribeVolumeResponse locates a volume's copies in the receiver's site.
+type DescribeVolumeResponse struct {
+	// Originals has the current holder of each original's disk, with an empty address if there is none.
+	Originals [cluster.ReplicasPerSite]cluster.Endpoint
+	Sources   []JobSource
+}
+
+// ForwardPeerReportsRequest holds the reports since the previous request, by the name of the reporting node.
+type ForwardPeerReportsRequest struct {
+	Reports map[string][]PeerReport
+}
