@@ -13,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
 )
 
 const (
@@ -38,19 +39,19 @@ type Client struct {
 	directories [2]*rpc.DirectoryClient
 	logger      *slog.Logger
 	renewals    *prometheus.CounterVec
-	wakeup      chan struct{}
+	wakeup      wakeup.Signal
 
 	mutex   sync.Mutex
 	machine *machine
 	// granted is closed and replaced after each grant.
 	granted chan struct{}
-	// settledUntil is the expiry of the last grant that covered every volume.
-	settledUntil clock.Instant
+	// expiry is that of the last grant.
+	expiry clock.Instant
 }
 
 // NewClient returns a client, which gets no lease before Run.
 func NewClient(options Options) *Client {
-	c := &Client{logger: options.Logger, wakeup: make(chan struct{}, 1), granted: make(chan struct{})}
+	c := &Client{logger: options.Logger, wakeup: wakeup.NewSignal(), granted: make(chan struct{})}
 	c.directories[options.Site], c.directories[options.Site.Peer()] = options.Directory, options.PeerDirectory
 	var memberCounts [2]int
 	for site, directory := range c.directories {
@@ -66,7 +67,7 @@ func NewClient(options Options) *Client {
 		Name: "haystore_store_lease_renewals_total", Help: "RenewLease calls by directory site and result.",
 	}, []string{"directory_site", "result"})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "haystore_store_lease_remaining_seconds", Help: "Time left on the last lease that covered every volume.",
+		Name: "haystore_store_lease_remaining_seconds", Help: "Time left on the last granted lease.",
 	}, func() float64 { return c.GetRemainingTime().Seconds() })
 	return c
 }
@@ -75,7 +76,7 @@ func NewClient(options Options) *Client {
 func (c *Client) AcquireVolume(id cluster.VolumeID) *Volume {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	defer c.wakeRun()
+	defer c.wakeup.Notify()
 	return c.machine.acquireVolume(id, clock.Now())
 }
 
@@ -86,11 +87,18 @@ func (c *Client) ReleaseVolume(volume *Volume) {
 	c.machine.releaseVolume(volume)
 }
 
-// GetRemainingTime returns the time left on the last lease that covered all volumes acquired at that time.
+// IsSettled reports whether the current session has been granted for every acquired volume.
+func (c *Client) IsSettled() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.machine.isSettled()
+}
+
+// GetRemainingTime returns the time left on the last granted lease.
 func (c *Client) GetRemainingTime() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return max(c.settledUntil.Sub(clock.Now()), 0)
+	return max(c.expiry.Sub(clock.Now()), 0)
 }
 
 // AwaitNeedle is volume.CheckNeedle at the current time, after a brief wait for a new volume's first lease.
@@ -120,19 +128,10 @@ func (c *Client) awaitFirstLease(ctx context.Context, volume *Volume) {
 	}
 }
 
-func (c *Client) wakeRun() {
-	select {
-	case c.wakeup <- struct{}{}:
-	default:
-	}
-}
-
 // Run renews the leases until ctx ends.
 func (c *Client) Run(ctx context.Context) {
-	watcher := watcher{client: c}
+	watcher := watcher{client: c, renewed: wakeup.NewSignal()}
 	defer watcher.stopWatching()
-	timer := time.NewTimer(0)
-	defer timer.Stop()
 	for ctx.Err() == nil {
 		now := clock.Now()
 		c.mutex.Lock()
@@ -141,16 +140,11 @@ func (c *Client) Run(ctx context.Context) {
 		c.mutex.Unlock()
 		if next != nil {
 			c.performCall(ctx, next)
-			watcher.recordRenewal()
+			watcher.renewed.Notify()
 			continue
 		}
 		watcher.watchSession(ctx, current)
-		timer.Reset(wakeAt.Sub(now))
-		select {
-		case <-timer.C:
-		case <-c.wakeup:
-		case <-ctx.Done():
-		}
+		c.wakeup.Wait(ctx, wakeAt.Sub(now))
 	}
 }
 
@@ -175,9 +169,7 @@ func (c *Client) performCall(ctx context.Context, next *call) {
 		result = "granted"
 		close(c.granted)
 		c.granted = make(chan struct{})
-		if c.machine.isSettled() {
-			c.settledUntil = clock.Instant(next.session.expiry.Load())
-		}
+		c.expiry = clock.Instant(next.session.expiry.Load())
 	}
 	nextSite := c.machine.failover.site
 	c.mutex.Unlock()

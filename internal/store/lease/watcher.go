@@ -3,9 +3,9 @@ package lease
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
 )
 
 // watcher keeps one AwaitTombstones call pending on the current session. It affects only how soon a delete is
@@ -13,7 +13,7 @@ import (
 type watcher struct {
 	client  *Client
 	session *session
-	renewed chan struct{}
+	renewed wakeup.Signal
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 }
@@ -28,7 +28,7 @@ func (w *watcher) watchSession(ctx context.Context, current *session) {
 		return
 	}
 	ctx, w.cancel = context.WithCancel(ctx)
-	w.session, w.renewed = current, make(chan struct{}, 1)
+	w.session = current
 	w.running.Go(func() { w.pollSession(ctx) })
 }
 
@@ -37,13 +37,6 @@ func (w *watcher) stopWatching() {
 		w.cancel()
 		w.running.Wait()
 		w.session = nil
-	}
-}
-
-func (w *watcher) recordRenewal() {
-	select {
-	case w.renewed <- struct{}{}:
-	default:
 	}
 }
 
@@ -59,10 +52,7 @@ func (w *watcher) pollSession(ctx context.Context) {
 		// After an error too: the renewal finds out whether the member or the session is gone.
 		w.awaitRenewal(ctx)
 		if err != nil {
-			select {
-			case <-time.After(watchBackoff):
-			case <-ctx.Done():
-			}
+			wakeup.Sleep(ctx, watchBackoff)
 		}
 	}
 }
@@ -76,9 +66,6 @@ func (w *watcher) awaitRenewal(ctx context.Context) {
 	w.client.mutex.Lock()
 	w.client.machine.signalChange(w.session)
 	w.client.mutex.Unlock()
-	w.client.wakeRun()
-	select {
-	case <-w.renewed:
-	case <-ctx.Done():
-	}
+	w.client.wakeup.Notify()
+	w.renewed.Wait(ctx, renewalInterval)
 }

@@ -1,0 +1,238 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/volume"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+// maxBatchBytes ends a group commit, so that the first record of a backlog does not wait for all the others.
+const maxBatchBytes = 8 << 20
+
+// errSinkClosed is the only cause that is not passed to the observer, whose owner has closed the sink.
+var errSinkClosed = errors.New("append sink is closed")
+
+// appender is the rpc.AppendSink of one original. Its goroutine creates the copy, and then writes and syncs
+// whatever has been queued during the previous sync.
+type appender struct {
+	disk    *Disk
+	info    cluster.CopyInfo
+	observe rpc.AppendObserver
+	wakeup  wakeup.Signal
+
+	// mutex is never held during I/O or a call of observe.
+	mutex sync.Mutex
+	queue []buffer.Ref
+	// backlogBytes covers queue and the batch being written.
+	backlogBytes int
+	// acknowledgedCount bounds every count passed to observe. It does not change once cause is set.
+	acknowledgedCount cluster.Sequence
+	cause             error
+}
+
+// OpenAppend implements rpc.LocalStore. It returns when ctx ends even if the disk is hung.
+func (s *Store) OpenAppend(ctx context.Context, request rpc.OpenAppendRequest, observe rpc.AppendObserver) (rpc.AppendSink, error) {
+	original := request.Original
+	if original.Process != s.node.Process {
+		return nil, rpc.Errorf(rpc.CodeConflict, "copy %s belongs to process %s, this is process %s", original.Copy, original.Process, s.node.Process)
+	}
+	info := cluster.CopyInfo{Volume: request.Volume, Copy: original.Copy, Salt: request.Salt, Form: cluster.Replica, Original: true}
+	disk, err := s.findWritableDisk(ctx, original.Disk, info)
+	if err != nil {
+		return nil, err
+	}
+	if !disk.openVolumes.tryAcquire(1) {
+		return nil, rpc.Errorf(rpc.CodeOverloaded, "disk %s has reached max_open_volumes (%d)", disk.Path, disk.openVolumes.limit)
+	}
+	a := &appender{disk: disk, info: info, observe: observe, wakeup: wakeup.NewSignal()}
+	if err := s.claims.beginClaim(original.Copy, a); err != nil {
+		disk.openVolumes.releaseAmount(1)
+		return nil, err
+	}
+	created := make(chan error, 1)
+	go func() {
+		a.serveCopy(created)
+		disk.openVolumes.releaseAmount(1)
+		s.claims.endClaim(original.Copy, a.stopWrites(errSinkClosed))
+	}()
+	select {
+	case err = <-created:
+	case <-ctx.Done():
+		a.Close()
+		err = context.Cause(ctx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("create copy %s of volume %s: %w", original.Copy, request.Volume, err)
+	}
+	return a, nil
+}
+
+// Append implements rpc.AppendSink.
+func (a *appender) Append(record buffer.Ref) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	length := len(record.Bytes)
+	if a.cause == nil && (a.backlogBytes+length > rpc.MaxAppendBacklog || !a.disk.pendingAppendBytes.tryAcquire(length)) {
+		a.stopLocked(rpc.Errorf(rpc.CodeOverloaded, "copy has %d unsynced bytes and disk %s has %d", a.backlogBytes, a.disk.Path, a.disk.pendingAppendBytes.used.Load()))
+	}
+	if a.cause != nil {
+		record.Release()
+		return
+	}
+	a.backlogBytes += length
+	a.queue = append(a.queue, record)
+	a.wakeup.Notify()
+}
+
+// Close implements rpc.AppendSink. Records that have not been acknowledged may be discarded.
+func (a *appender) Close() { a.stopWrites(errSinkClosed) }
+
+func (a *appender) stopWrites(cause error) cluster.Sequence {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.stopLocked(cause)
+	return a.acknowledgedCount
+}
+
+// stopLocked frees the queue at once, because the goroutine may be waiting for a hung disk.
+func (a *appender) stopLocked(cause error) {
+	if a.cause == nil {
+		a.cause = cause
+		a.releaseLocked(a.queue)
+		a.queue = nil
+		a.wakeup.Notify()
+	}
+}
+
+func (a *appender) releaseLocked(records []buffer.Ref) {
+	for _, record := range records {
+		a.backlogBytes -= len(record.Bytes)
+		a.disk.pendingAppendBytes.releaseAmount(len(record.Bytes))
+		record.Release()
+	}
+	clear(records)
+}
+
+// serveCopy creates the copy, appends until the first failure, and closes the copy for good.
+func (a *appender) serveCopy(created chan<- error) {
+	held, err := a.createCopy()
+	if err != nil {
+		created <- addErrorCode(err)
+		return
+	}
+	a.mutex.Lock()
+	cause := a.cause
+	a.mutex.Unlock()
+	created <- cause
+	if cause == nil {
+		if cause = a.commitBatches(held); !errors.Is(cause, errSinkClosed) {
+			a.disk.logger.Info("copy takes no more appends", "volume", a.info.Volume, "error", cause)
+			a.observe(a.stopWrites(cause), cause)
+		}
+	}
+	if err := a.disk.trackWrite(held.EndAppends); err != nil {
+		a.disk.logger.Warn("cannot write the final index; the next start scans the tail", "volume", a.info.Volume, "error", err)
+	}
+	a.disk.reporter.queueChange(held)
+}
+
+func (a *appender) createCopy() (*Copy, error) {
+	if err := a.disk.takeSpace(needle.Alignment, false); err != nil {
+		return nil, err
+	}
+	var created *volume.Copy
+	err := a.disk.trackWrite(func() (err error) {
+		created, err = a.disk.files.CreateOriginal(a.info)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return a.disk.mountCopy(created), nil
+}
+
+// commitBatches returns the reason for which the appends ended.
+func (a *appender) commitBatches(held *Copy) error {
+	var batch []buffer.Ref
+	for durableCount := cluster.Sequence(0); ; {
+		var err error
+		if batch, err = a.awaitBatch(batch[:0]); err != nil {
+			return err
+		}
+		durableCount, err = a.finishBatch(batch, a.writeBatch(held, durableCount, batch))
+		if err != nil {
+			return err
+		}
+		a.observe(durableCount, nil)
+	}
+}
+
+// awaitBatch moves at least one record from the queue to batch.
+func (a *appender) awaitBatch(batch []buffer.Ref) ([]buffer.Ref, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for len(a.queue) == 0 && a.cause == nil {
+		a.mutex.Unlock()
+		<-a.wakeup
+		a.mutex.Lock()
+	}
+	for byteCount := 0; len(batch) < len(a.queue) && byteCount < maxBatchBytes; {
+		record := a.queue[len(batch)]
+		batch, byteCount = append(batch, record), byteCount+len(record.Bytes)
+	}
+	a.queue = slices.Delete(a.queue, 0, len(batch))
+	return batch, a.cause
+}
+
+// writeBatch verifies the records, whose sequence numbers must count up from first, and makes them durable.
+func (a *appender) writeBatch(held *Copy, first cluster.Sequence, batch []buffer.Ref) error {
+	byteCount := 0
+	for index, record := range batch {
+		key := cluster.NeedleKey{Volume: a.info.Volume, Sequence: first + cluster.Sequence(index)}
+		header, err := needle.VerifyRecord(record.Bytes, key, a.info.Salt)
+		if err != nil {
+			return err
+		}
+		if expected := header.Layout.GetRecordLength(); len(record.Bytes) != expected {
+			return fmt.Errorf("%w: %s has %d bytes, expected %d", needle.ErrCorrupt, key, len(record.Bytes), expected)
+		}
+		byteCount += len(record.Bytes)
+	}
+	disk := a.disk
+	if err := disk.checkWritable(); err != nil {
+		return err
+	}
+	if err := disk.takeSpace(int64(byteCount), false); err != nil {
+		return err
+	}
+	defer disk.Scheduler.BeginWrite().End()
+	if err := disk.measureSync(func() error { return held.Append(batch) }); err != nil {
+		return err
+	}
+	disk.store.metrics.appends.Add(float64(len(batch)))
+	disk.store.metrics.appendBytes.Add(float64(byteCount))
+	return nil
+}
+
+// finishBatch acknowledges a written batch, unless the copy was fenced or closed in the meantime.
+func (a *appender) finishBatch(batch []buffer.Ref, writeErr error) (cluster.Sequence, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if writeErr != nil {
+		a.stopLocked(addErrorCode(writeErr))
+	}
+	if a.cause == nil {
+		a.acknowledgedCount += cluster.Sequence(len(batch))
+	}
+	a.releaseLocked(batch)
+	return a.acknowledgedCount, a.cause
+}

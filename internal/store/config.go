@@ -1,0 +1,63 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/mipic/haystore/internal/iosched"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/units"
+)
+
+// maxReadLength exceeds the length of the largest record.
+const maxReadLength = 32 << 20
+
+// Config holds a store's settings. Each applies to every disk separately.
+type Config struct {
+	// ReserveFraction of a disk, but at most MaxReserve, is kept free of appends and of incoming copies, so that
+	// a full disk can still compact its volumes. The reserve should exceed the size of a volume.
+	ReserveFraction float64     `toml:"reserve_fraction"`
+	MaxReserve      units.Bytes `toml:"max_reserve"`
+	// MaxPendingReads and MaxPendingReadBytes bound the reads that wait for the disk, each of which occupies a
+	// thread. Further reads are refused as overloaded.
+	MaxPendingReads     int         `toml:"max_pending_reads"`
+	MaxPendingReadBytes units.Bytes `toml:"max_pending_read_bytes"`
+	// MaxOpenVolumes bounds the copies that take appends, and MaxPendingAppendBytes their unsynced records.
+	MaxOpenVolumes        int            `toml:"max_open_volumes"`
+	MaxPendingAppendBytes units.Bytes    `toml:"max_pending_append_bytes"`
+	Background            iosched.Config `toml:"background"`
+}
+
+// DefaultConfig returns the production settings.
+func DefaultConfig() Config {
+	return Config{
+		ReserveFraction: 0.01, MaxReserve: 64 * units.GiB,
+		MaxPendingReads: 256, MaxPendingReadBytes: 256 * units.MiB,
+		MaxOpenVolumes: 1024, MaxPendingAppendBytes: units.GiB,
+		Background: iosched.DefaultConfig(),
+	}
+}
+
+// Validate reports every setting that is out of range.
+func (c Config) Validate() error {
+	var errs []error
+	if !(c.ReserveFraction >= 0 && c.ReserveFraction < 1) {
+		errs = append(errs, fmt.Errorf("reserve_fraction is %v, expected at least 0 and less than 1", c.ReserveFraction))
+	}
+	if err := c.Background.Validate(); err != nil {
+		errs = append(errs, fmt.Errorf("background.%w", err))
+	}
+	return errors.Join(append(errs,
+		checkMinimum("max_pending_reads", c.MaxPendingReads, 1),
+		checkMinimum("max_pending_read_bytes", c.MaxPendingReadBytes, maxReadLength),
+		checkMinimum("max_open_volumes", c.MaxOpenVolumes, 1),
+		checkMinimum("max_pending_append_bytes", c.MaxPendingAppendBytes, rpc.MaxAppendBacklog),
+	)...)
+}
+
+func checkMinimum[T int | units.Bytes](key string, value, minimum T) error {
+	if value < minimum {
+		return fmt.Errorf("%s is %v, expected at least %v", key, value, minimum)
+	}
+	return nil
+}

@@ -1,0 +1,64 @@
+package store
+
+import (
+	"sync/atomic"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/volume"
+)
+
+// Copy is a mounted replica or fragment. It needs no release and stays safe to use after a removal order, from
+// when its I/O fails with volume.ErrClosed. Only the store appends to it, closes it and removes it.
+type Copy struct {
+	*volume.Copy
+	Disk      *Disk
+	isDamaged atomic.Bool
+}
+
+func (c *Copy) getName() volume.Name {
+	info := c.GetInfo()
+	return volume.Name{Volume: info.Volume, Copy: info.Copy}
+}
+
+// GetReport returns the copy's current state.
+func (c *Copy) GetReport() rpc.CopyReport {
+	state := c.GetState()
+	return rpc.CopyReport{
+		Info: c.GetInfo(), Disk: c.Disk.ID, End: state.End, SizeBytes: state.SizeBytes,
+		DroppedCount: state.DroppedCount, Open: state.IsOpen, Damaged: c.IsDamaged(),
+	}
+}
+
+// IsDamaged reports whether MarkDamaged was called.
+func (c *Copy) IsDamaged() bool { return c.isDamaged.Load() }
+
+// MarkDamaged asks the directory to replace a copy that cannot be repaired in place. Until then the copy is
+// still read, after the store's other copies of the volume.
+func (c *Copy) MarkDamaged(cause error) {
+	if c.isDamaged.Swap(true) {
+		return
+	}
+	name := c.getName()
+	c.Disk.logger.Error("copy is damaged", "volume", name.Volume, "copy", name.Copy, "error", cause)
+	c.Disk.store.catalog.demoteCopy(c)
+	c.Disk.reporter.queueChange(c)
+}
+
+// ListCopies returns the store's copies of a volume in the order in which reads try them. The list is read-only.
+func (s *Store) ListCopies(id cluster.VolumeID) []*Copy {
+	if held := s.catalog.findVolume(id); held != nil {
+		return *held.copies.Load()
+	}
+	return nil
+}
+
+// FindCopy returns nil if the copy is not mounted.
+func (s *Store) FindCopy(volumeID cluster.VolumeID, copyID cluster.CopyID) *Copy {
+	for _, held := range s.ListCopies(volumeID) {
+		if held.GetInfo().Copy == copyID {
+			return held
+		}
+	}
+	return nil
+}

@@ -1,0 +1,222 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/mipic/haystore/internal/clock"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/iosched"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/volume"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+// Disk is one locked data directory. Each disk has its own goroutines and limits, so a hung one delays no other.
+type Disk struct {
+	ID        cluster.DiskID
+	Path      string
+	FS        vfs.FS
+	Scheduler *iosched.Scheduler
+
+	store  *Store
+	logger *slog.Logger
+	lock   io.Closer
+	files  *volume.Disk
+	// mounted is closed once every copy that the disk held at start is in copies or unreadable.
+	mounted chan struct{}
+	// isClone is set while the directory attributes the disk's ID to another node.
+	isClone atomic.Bool
+
+	health        diskHealth
+	space         diskSpace
+	monitorWakeup wakeup.Signal
+	reporter      reporter
+	remover       remover
+
+	pendingReads, pendingReadBytes, openVolumes, pendingAppendBytes quota
+
+	// mutex is never held during I/O.
+	mutex  sync.Mutex
+	copies map[volume.Name]*Copy
+	// unreadable has the copies whose files exist but did not open.
+	unreadable map[volume.Name]struct{}
+}
+
+func (s *Store) openDisk(fileSystem vfs.FS, path string) (*Disk, error) {
+	id, lock, err := lockDisk(fileSystem, path, s.directory.Client.GetIdentity())
+	if err != nil {
+		return nil, err
+	}
+	logger := s.logger.With("disk", path)
+	d := &Disk{
+		ID: id, Path: path, FS: fileSystem, Scheduler: iosched.New(s.config.Background),
+		store: s, logger: logger, lock: lock,
+		files:   volume.NewDisk(fileSystem, filepath.Join(path, volumesDirectoryName), volume.Options{Logger: logger}),
+		mounted: make(chan struct{}), monitorWakeup: wakeup.NewSignal(),
+		copies: map[volume.Name]*Copy{}, unreadable: map[volume.Name]struct{}{},
+	}
+	d.reporter = reporter{disk: d, wakeup: wakeup.NewSignal(), changed: map[*Copy]struct{}{}}
+	d.remover = remover{disk: d, wakeup: wakeup.NewSignal()}
+	d.pendingReads.limit, d.pendingReadBytes.limit = int64(s.config.MaxPendingReads), int64(s.config.MaxPendingReadBytes)
+	d.openVolumes.limit, d.pendingAppendBytes.limit = int64(s.config.MaxOpenVolumes), int64(s.config.MaxPendingAppendBytes)
+	d.refreshSpace()
+	return d, nil
+}
+
+func (d *Disk) runLoops(ctx context.Context) {
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	loops.Go(func() { d.monitorDisk(ctx) })
+	if d.mountCopies(ctx) != nil {
+		return
+	}
+	loops.Go(func() { d.reporter.sendReports(ctx) })
+	loops.Go(func() { d.remover.executeOrders(ctx) })
+	d.queueRecoveredGaps(ctx)
+}
+
+func (d *Disk) closeFiles() error {
+	var errs []error
+	for _, held := range d.ListCopies() {
+		errs = append(errs, held.Close())
+	}
+	return errors.Join(append(errs, d.lock.Close())...)
+}
+
+// AwaitMount returns once the store has opened every copy on the disk.
+func (d *Disk) AwaitMount(ctx context.Context) error {
+	select {
+	case <-d.mounted:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("disk %s is not mounted yet: %w", d.Path, context.Cause(ctx))
+	}
+}
+
+func (d *Disk) isMounted() bool {
+	select {
+	case <-d.mounted:
+		return true
+	default:
+		return false
+	}
+}
+
+// ListCopies returns the mounted copies in no particular order.
+func (d *Disk) ListCopies() []*Copy {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.Collect(maps.Values(d.copies))
+}
+
+func (d *Disk) findCopy(name volume.Name) *Copy {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.copies[name]
+}
+
+// checkWritable returns the reason, other than space, for which the disk takes no writes.
+func (d *Disk) checkWritable() error {
+	switch {
+	case d.isClone.Load():
+		return rpc.Errorf(rpc.CodeConflict, "disk %s has ID %s, which another node holds", d.Path, d.ID)
+	case d.health.isFailed(clock.Now()):
+		return rpc.Errorf(rpc.CodeUnavailable, "disk %s has failed", d.Path)
+	}
+	return nil
+}
+
+// trackWrite runs a foreground write and records its error.
+func (d *Disk) trackWrite(write func() error) error {
+	defer d.Scheduler.BeginWrite().End()
+	err := d.trackPending(write)
+	d.recordWriteError(err)
+	return err
+}
+
+// measureSync runs a write that ends with one sync, and records its latency or its error.
+func (d *Disk) measureSync(write func() error) error {
+	startedAt := clock.Now()
+	err := d.trackPending(write)
+	if err != nil {
+		d.recordWriteError(err)
+		return err
+	}
+	now := clock.Now()
+	d.health.recordSync(now.Sub(startedAt), now)
+	d.store.metrics.syncSeconds.Observe(now.Sub(startedAt).Seconds())
+	return nil
+}
+
+// trackPending makes the age of operation visible in heartbeats while it runs.
+func (d *Disk) trackPending(operation func() error) error {
+	defer d.health.endOperation(d.health.beginOperation(clock.Now()))
+	return operation()
+}
+
+// RecordError takes any error of an operation on the disk. If it is an I/O error, the disk is probed at once,
+// and fails if the probes do.
+func (d *Disk) RecordError(err error) {
+	if isDiskFault(err) {
+		d.store.metrics.diskErrors.Inc()
+		if d.health.requestProbe() {
+			d.monitorWakeup.Notify()
+		}
+	}
+}
+
+func (d *Disk) recordWriteError(err error) {
+	d.RecordError(err)
+	if isOutOfSpace(err) {
+		d.space.availableBytes.Store(0) // until the next refresh
+	} else if isDiskFault(err) && d.health.recordWriteError(clock.Now()) {
+		d.logger.Error("disk has failed and takes no more writes", "error", err)
+	}
+}
+
+func isOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// isResourceShortage recognizes the errors that say nothing about the disk or its files.
+func isResourceShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
+func isDiskFault(err error) bool {
+	_, isFileError := errors.AsType[*fs.PathError](err)
+	return isFileError && !isOutOfSpace(err) && !isResourceShortage(err) && !errors.Is(err, fs.ErrClosed)
+}
+
+// addErrorCode gives an error of the storage engine the code that callers act on.
+func addErrorCode(err error) error {
+	switch {
+	case isOutOfSpace(err):
+		return rpc.Errorf(rpc.CodeNoSpace, "%v", err)
+	case errors.Is(err, volume.ErrCorrupt):
+		return rpc.Errorf(rpc.CodeCorrupt, "%v", err)
+	}
+	return err
+}
+
+// getReport performs no I/O.
+func (d *Disk) getReport() rpc.DiskReport {
+	now := clock.Now()
+	return rpc.DiskReport{
+		Disk: d.ID, Path: d.Path,
+		CapacityBytes: d.space.capacityBytes.Load(), FreeBytes: max(d.space.getFreeBytes(), 0),
+		Failed: d.health.isFailed(now), SyncLatency: d.health.getSyncLatency(), OldestPending: d.health.getOldestPending(now),
+	}
+}

@@ -1,0 +1,48 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"github.com/mipic/haystore/internal/clock"
+	"github.com/mipic/haystore/internal/vfs"
+)
+
+// spaceRefreshInterval bounds how long a change that another program makes to the free space goes unnoticed.
+const spaceRefreshInterval = 5 * time.Second
+
+// monitorDisk keeps the disk's free space and sync latency current, so that heartbeats need no I/O.
+func (d *Disk) monitorDisk(ctx context.Context) {
+	var lastProbeAt clock.Instant
+	for ctx.Err() == nil {
+		d.refreshSpace()
+		if lastProbeAt == 0 || clock.Now() >= d.health.getNextProbeTime(lastProbeAt) {
+			_ = d.measureSync(d.writeProbe) // it records the error
+			lastProbeAt = clock.Now()
+		}
+		d.monitorWakeup.Wait(ctx, min(spaceRefreshInterval, d.health.getNextProbeTime(lastProbeAt).Sub(clock.Now())))
+	}
+}
+
+// writeProbe writes and syncs one block. It resolves the path each time, so that it fails if the disk has been
+// unmounted or wiped under the running process.
+func (d *Disk) writeProbe() error {
+	if _, err := d.FS.GetSize(filepath.Join(d.Path, identityFileName)); err != nil {
+		return err
+	}
+	path := filepath.Join(d.Path, probeFileName)
+	file, err := d.FS.Open(path, vfs.ReadWrite)
+	if errors.Is(err, fs.ErrNotExist) {
+		file, err = d.FS.Open(path, vfs.Create)
+	}
+	if err != nil {
+		return err
+	}
+	if err = file.WriteAt(0, make([]byte, vfs.DirectAlignment)); err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}

@@ -1,0 +1,44 @@
+package store
+
+import (
+	"context"
+
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/volume"
+)
+
+var errFenced = rpc.Errorf(rpc.CodeConflict, "copy is fenced")
+
+// fenceCopy serves rpc.FenceCopy.
+func (s *Store) fenceCopy(ctx context.Context, request rpc.FenceRequest) (rpc.FenceResponse, error) {
+	disk := s.FindDisk(request.Original.Disk)
+	if disk == nil {
+		return rpc.FenceResponse{Testimony: rpc.NoTestimony}, nil
+	}
+	name := volume.Name{Volume: request.Volume, Copy: request.Original.Copy}
+	if request.Original.Process == s.node.Process {
+		return disk.fenceOwnCopy(name), nil
+	}
+	// Only the named process creates the copy or appends to it, so there is nothing to stop here.
+	if err := disk.AwaitMount(ctx); err != nil {
+		return rpc.FenceResponse{}, err
+	}
+	held := disk.findCopy(name)
+	if held == nil || !held.GetInfo().Original || held.IsDamaged() || disk.isClone.Load() {
+		return rpc.FenceResponse{Testimony: rpc.NoTestimony}, nil
+	}
+	return rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: held.GetState().IntactEnd}, nil
+}
+
+// fenceOwnCopy testifies from memory: the count is what this process has acknowledged, not what the file holds.
+// It is therefore exact whatever happened to the disk, and needs no wait for a sync or a creation in progress,
+// whose result is never acknowledged.
+func (d *Disk) fenceOwnCopy(name volume.Name) rpc.FenceResponse {
+	needleCount, _ := d.store.claims.revokeClaim(name.Copy, errFenced)
+	if held := d.findCopy(name); needleCount > 0 && (held == nil || held.IsDamaged()) {
+		// The count is still true, but its last needles may have reached no other replica. A final length that
+		// included them could never be repaired to, so the other originals decide.
+		return rpc.FenceResponse{Testimony: rpc.NoTestimony}
+	}
+	return rpc.FenceResponse{Testimony: rpc.Authoritative, NeedleCount: needleCount}
+}

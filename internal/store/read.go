@@ -1,0 +1,162 @@
+package store
+
+import (
+	"context"
+	"errors"
+
+	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/clock"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/volume"
+)
+
+// errDiskOverloaded is preallocated, so that refusing a read is cheap.
+var errDiskOverloaded = rpc.Errorf(rpc.CodeOverloaded, "disk has reached max_pending_reads or max_pending_read_bytes")
+
+// TryReadNeedle implements rpc.LocalStore. A successful call neither allocates nor waits for another reader.
+func (s *Store) TryReadNeedle(request rpc.ReadRequest) (buffer.Ref, error) {
+	held, err := s.findReadableVolume(request)
+	if err != nil {
+		return buffer.Ref{}, err
+	}
+	data, err := held.readCopies(request, (*Copy).readCached)
+	if err == nil {
+		data, err = s.finishRead(held, request, data)
+	}
+	if err == rpc.ErrNoLease { //nolint:errorlint // never wrapped
+		err = rpc.ErrWouldBlock // ReadNeedle may wait for the first lease
+	}
+	return data, err
+}
+
+// ReadNeedle implements rpc.LocalStore.
+func (s *Store) ReadNeedle(ctx context.Context, request rpc.ReadRequest) (buffer.Ref, error) {
+	held, err := s.findReadableVolume(request)
+	if err != nil {
+		return buffer.Ref{}, err
+	}
+	if err := s.leases.AwaitNeedle(ctx, held.lease, request.Needle.Sequence); err != nil {
+		return buffer.Ref{}, s.metrics.countRefusal(err)
+	}
+	data, err := held.readCopies(request, (*Copy).readCached)
+	if err == rpc.ErrWouldBlock { //nolint:errorlint // never wrapped
+		data, err = held.readCopies(request, (*Copy).readFromDisk)
+	}
+	if err == nil {
+		data, err = s.finishRead(held, request, data)
+	}
+	return data, s.metrics.countRefusal(err)
+}
+
+func (s *Store) findReadableVolume(request rpc.ReadRequest) (*heldVolume, error) {
+	if request.Offset < 0 || request.Length < 0 || request.Offset > maxReadLength || request.Length > maxReadLength {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "read has offset %d and length %d, expected 0 to %d", request.Offset, request.Length, maxReadLength)
+	}
+	held := s.catalog.findVolume(request.Needle.Volume)
+	switch {
+	case held == nil:
+		return nil, rpc.ErrNotHeld
+	case held.lease.IsDeleted(request.Needle.Sequence):
+		return nil, rpc.ErrDeleted
+	}
+	return held, nil
+}
+
+// readCopies reads from the first copy that has the needle, and from the next only after a failure.
+func (v *heldVolume) readCopies(request rpc.ReadRequest, read func(*Copy, rpc.ReadRequest) (buffer.Ref, error)) (buffer.Ref, error) {
+	if request.Length == 0 {
+		return buffer.Ref{}, nil
+	}
+	var failure error = rpc.ErrNotHeld
+	for _, held := range *v.copies.Load() {
+		data, err := read(held, request)
+		switch {
+		case err == nil:
+			return data, nil
+		case errors.Is(err, volume.ErrWouldBlock):
+			return buffer.Ref{}, rpc.ErrWouldBlock
+		case errors.Is(err, volume.ErrNotCovered), errors.Is(err, volume.ErrDropped), errors.Is(err, volume.ErrClosed):
+			// Only a tombstone is evidence of a delete; a copy that omits the needle is not.
+		case errors.Is(err, errDiskOverloaded), isResourceShortage(err):
+			failure = errDiskOverloaded
+		case errors.Is(err, volume.ErrOutOfRange):
+			failure = rpc.Errorf(rpc.CodeInvalid, "%v", err)
+		default:
+			held.Disk.RecordError(err)
+			held.Disk.store.ReportBadNeedle(request.Needle)
+			failure = addErrorCode(err)
+		}
+	}
+	return buffer.Ref{}, failure
+}
+
+// finishRead checks the lease and the tombstone after the read, during which the disk or the whole process may
+// have stalled for longer than a lease.
+func (s *Store) finishRead(held *heldVolume, request rpc.ReadRequest, data buffer.Ref) (buffer.Ref, error) {
+	if err := held.lease.CheckNeedle(request.Needle.Sequence, clock.Now()); err != nil {
+		data.Release()
+		return buffer.Ref{}, err
+	}
+	if request.Length > 0 {
+		s.metrics.reads.Inc()
+		s.metrics.readBytes.Add(float64(request.Length))
+		s.readRates.countRead(held)
+	}
+	return data, nil
+}
+
+func (c *Copy) readCached(request rpc.ReadRequest) (buffer.Ref, error) {
+	data, err := c.TryReadNeedle(request.Needle.Sequence, request.Offset, request.Length)
+	if err == nil {
+		c.Disk.store.metrics.diskReads.Inc()
+		c.Disk.Scheduler.CountCachedRead()
+	}
+	return data, err
+}
+
+func (c *Copy) readFromDisk(request rpc.ReadRequest) (buffer.Ref, error) {
+	if state := c.GetState(); request.Needle.Sequence < state.First || request.Needle.Sequence >= state.End {
+		return buffer.Ref{}, volume.ErrNotCovered
+	}
+	return c.Disk.trackRead(request.Length, func() (buffer.Ref, error) {
+		c.Disk.store.metrics.diskReads.Inc()
+		c.Disk.store.metrics.cacheMisses.Inc()
+		return c.ReadNeedle(request.Needle.Sequence, request.Offset, request.Length)
+	})
+}
+
+// ReadForeground is ReadRange for a client's degraded read, within the disk's limits. It checks no lease.
+func (c *Copy) ReadForeground(offset int64, length int) (buffer.Ref, error) {
+	data, err := c.Disk.trackRead(length, func() (buffer.Ref, error) { return c.ReadRange(offset, length) })
+	c.Disk.RecordError(err)
+	return data, addErrorCode(err)
+}
+
+// trackRead runs a foreground read that may wait for the disk, or refuses it if too many are waiting.
+func (d *Disk) trackRead(length int, read func() (buffer.Ref, error)) (buffer.Ref, error) {
+	if !d.pendingReads.tryAcquire(1) {
+		return buffer.Ref{}, errDiskOverloaded
+	}
+	defer d.pendingReads.releaseAmount(1)
+	if !d.pendingReadBytes.tryAcquire(length) {
+		return buffer.Ref{}, errDiskOverloaded
+	}
+	defer d.pendingReadBytes.releaseAmount(length)
+	defer d.health.endOperation(d.health.beginOperation(clock.Now()))
+	defer d.Scheduler.BeginRead().End()
+	return read()
+}
+
+// CheckLease returns nil if the needle may be served now, and otherwise rpc.ErrDeleted, rpc.ErrNoLease or
+// rpc.ErrNotHeld. Any copy of the volume suffices, a parity fragment included. Call it after the last read.
+func (s *Store) CheckLease(ctx context.Context, key cluster.NeedleKey) error {
+	_, err := s.ReadNeedle(ctx, rpc.ReadRequest{Needle: key})
+	return err
+}
+
+// IsDeleted reports whether the store has a tombstone for the needle. A false result proves nothing.
+func (s *Store) IsDeleted(key cluster.NeedleKey) bool {
+	held := s.catalog.findVolume(key.Volume)
+	return held != nil && held.lease.IsDeleted(key.Sequence)
+}

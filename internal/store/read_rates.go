@@ -1,0 +1,52 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/clock"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+const readRateInterval = 10 * time.Second
+
+// readRates finds the most read volumes, at a cost that depends only on the volumes that are read.
+type readRates struct {
+	mutex sync.Mutex
+	// active lists the volumes whose readCount is not zero.
+	active []*heldVolume
+	since  clock.Instant
+}
+
+// countRead locks only for a volume's first read of an interval.
+func (r *readRates) countRead(held *heldVolume) {
+	if held.readCount.Add(1) == 1 {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.active = append(r.active, held)
+	}
+}
+
+// takeHotVolumes returns the most read replicas once per readRateInterval, and otherwise nil.
+func (r *readRates) takeHotVolumes(now clock.Instant) (rates []rpc.VolumeReadRate) {
+	r.mutex.Lock()
+	active, interval := r.active, now.Sub(r.since)
+	if interval < readRateInterval {
+		r.mutex.Unlock()
+		return nil
+	}
+	r.active, r.since = nil, now
+	r.mutex.Unlock()
+
+	for _, held := range active {
+		rate := float32(held.readCount.Swap(0)) / float32(interval.Seconds())
+		if slices.ContainsFunc(*held.copies.Load(), func(c *Copy) bool { return c.GetInfo().Form == cluster.Replica }) {
+			rates = append(rates, rpc.VolumeReadRate{Volume: held.id, ReadsPerSecond: rate})
+		}
+	}
+	slices.SortFunc(rates, func(a, b rpc.VolumeReadRate) int { return cmp.Compare(b.ReadsPerSecond, a.ReadsPerSecond) })
+	return rates[:min(len(rates), rpc.MaxHotVolumes)]
+}

@@ -1,0 +1,126 @@
+package store
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+const (
+	reportTimeout = 10 * time.Second
+	reportBackoff = 500 * time.Millisecond
+)
+
+// reporter sends one disk's ReportCopies calls, one at a time, until each is committed. Every attempt carries
+// the current state of its copies. Nothing is persisted: a restarted store sends an inventory instead.
+type reporter struct {
+	disk   *Disk
+	wakeup wakeup.Signal
+
+	mutex          sync.Mutex
+	changed        map[*Copy]struct{}
+	needsInventory bool
+	// isRequestStale is set if an inventory was committed after the current heartbeat was filled, so that the
+	// reply may ask for the one that was just sent.
+	isRequestStale bool
+}
+
+func (r *reporter) queueChange(changed *Copy) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.changed[changed] = struct{}{}
+	r.wakeup.Notify()
+}
+
+func (r *reporter) beginHeartbeat() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isRequestStale = false
+}
+
+// setInventoryNeeded applies the reply to the current heartbeat.
+func (r *reporter) setInventoryNeeded(isNeeded bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.needsInventory = isNeeded && !r.isRequestStale; r.needsInventory {
+		r.wakeup.Notify()
+	}
+}
+
+func (r *reporter) sendReports(ctx context.Context) {
+	for wasFailing := false; ctx.Err() == nil; {
+		r.mutex.Lock()
+		changed, isInventory := r.changed, r.needsInventory
+		r.changed = map[*Copy]struct{}{}
+		r.mutex.Unlock()
+		if len(changed) == 0 && !isInventory {
+			awaitSignal(ctx, r.wakeup)
+			continue
+		}
+		err := r.sendReport(ctx, changed, isInventory)
+		if err != nil && !wasFailing && ctx.Err() == nil {
+			r.disk.logger.Warn("cannot report copies to the directory", "error", err)
+		}
+		r.mutex.Lock()
+		if wasFailing = err != nil; wasFailing {
+			maps.Copy(r.changed, changed)
+		} else if isInventory {
+			r.needsInventory, r.isRequestStale = false, true
+		}
+		r.mutex.Unlock()
+		if wasFailing {
+			wakeup.Sleep(ctx, reportBackoff+rand.N(reportBackoff))
+		}
+	}
+}
+
+func (r *reporter) sendReport(ctx context.Context, changed map[*Copy]struct{}, isInventory bool) error {
+	disk, node := r.disk, r.disk.store.node
+	if disk.isClone.Load() {
+		return nil // the directory asks for an inventory if the disk ever becomes this node's
+	}
+	request := rpc.ReportCopiesRequest{Node: node.Name, Process: node.Process, Disk: disk.ID, Inventory: isInventory}
+	if isInventory {
+		request.Copies = disk.listInventory()
+	} else {
+		for held := range changed {
+			if disk.findCopy(held.getName()) == held {
+				request.Copies = append(request.Copies, held.GetReport())
+			}
+		}
+		if len(request.Copies) == 0 {
+			return nil
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	_, err := rpc.ReportCopies.CallDirectory(ctx, disk.store.directory, request)
+	return err
+}
+
+// listInventory reports an unreadable copy as damaged, with only the identifiers from its file name.
+func (d *Disk) listInventory() []rpc.CopyReport {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	reports := make([]rpc.CopyReport, 0, len(d.copies)+len(d.unreadable))
+	for _, held := range d.copies {
+		reports = append(reports, held.GetReport())
+	}
+	for name := range d.unreadable {
+		reports = append(reports, rpc.CopyReport{Info: cluster.CopyInfo{Volume: name.Volume, Copy: name.Copy}, Disk: d.ID, Damaged: true})
+	}
+	return reports
+}
+
+func awaitSignal(ctx context.Context, signal wakeup.Signal) {
+	select {
+	case <-signal:
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,238 @@
+// Package store is the store role: it keeps copies of volumes on a node's disks, appends to the originals among
+// them, and serves reads under leases.
+//
+// A disk is a directory:
+//
+//	identity.json  format version, cluster, site and disk ID; written once
+//	lock           locked by the one process that uses the disk
+//	probe          overwritten to measure an idle disk
+//	volumes/       the copies (package volume)
+//
+// Everything else is in memory. A restarted store appends to no existing copy, fetches its tombstones again
+// (package lease) and reports its inventory. It never decides that a needle does not exist or that a copy is
+// unneeded: only a tombstone says the first, and only a removal order the second.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/clock"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/store/lease"
+	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/volume"
+)
+
+// hungDiskTimeout is how long one operation on a disk may delay the start of the store.
+const hungDiskTimeout = 20 * time.Second
+
+// Options are the settings and dependencies of a Store.
+type Options struct {
+	Config    Config
+	FS        vfs.FS
+	DiskPaths []string
+	// Node describes this process, without its Disks.
+	Node cluster.Node
+	// Directory's credentials determine the cluster and site. PeerDirectory only grants leases, and may be nil.
+	Directory, PeerDirectory *rpc.DirectoryClient
+	Logger                   *slog.Logger
+	Registerer               prometheus.Registerer
+}
+
+// Store is safe for concurrent use.
+type Store struct {
+	config    Config
+	node      cluster.Node
+	directory *rpc.DirectoryClient
+	logger    *slog.Logger
+	metrics   metrics
+	// disks does not change after Open.
+	disks []*Disk
+
+	leases     *lease.Client
+	catalog    catalog
+	claims     claimTable
+	badNeedles badNeedleQueue
+	readRates  readRates
+	// hasStarted is set once the copies that the disks held at start have been mounted and leased.
+	hasStarted atomic.Bool
+}
+
+var _ rpc.LocalStore = (*Store)(nil)
+
+// Open locks the disks and formats the empty ones. It logs and omits a disk that it cannot use, and fails only
+// if none remains. Run mounts the copies.
+func Open(options Options) (*Store, error) {
+	if err := options.Config.Validate(); err != nil {
+		return nil, err
+	}
+	leases := lease.NewClient(lease.Options{
+		Site: options.Directory.Client.GetIdentity().Site, Directory: options.Directory, PeerDirectory: options.PeerDirectory,
+		Logger: options.Logger, Registerer: options.Registerer,
+	})
+	s := &Store{
+		config: options.Config, node: options.Node, directory: options.Directory, logger: options.Logger,
+		metrics: newMetrics(options.Registerer), leases: leases,
+		catalog:    catalog{leases: leases},
+		claims:     claimTable{claims: map[cluster.CopyID]claim{}},
+		badNeedles: badNeedleQueue{keys: make(chan cluster.NeedleKey, maxBadNeedles)},
+	}
+	s.readRates.since = clock.Now()
+	refusals := s.openDisks(options.FS, options.DiskPaths)
+	if len(s.disks) == 0 {
+		return nil, errors.Join(append([]error{fmt.Errorf("none of the %d disks is usable", len(options.DiskPaths))}, refusals...)...)
+	}
+	for _, refusal := range refusals {
+		s.logger.Error("disk refused", "error", refusal)
+	}
+	promauto.With(options.Registerer).NewGauge(prometheus.GaugeOpts{
+		Name: "haystore_store_refused_disks", Help: "Configured disks that the store could not use at start.",
+	}).Set(float64(len(refusals)))
+	s.node.Disks = nil
+	for _, disk := range s.disks {
+		s.node.Disks = append(s.node.Disks, disk.ID)
+		registerDiskGauges(options.Registerer, disk)
+	}
+	return s, nil
+}
+
+// openDisks opens the disks in parallel, and fills s.disks in the order of paths.
+func (s *Store) openDisks(fileSystem vfs.FS, paths []string) (refusals []error) {
+	disks, errs := make([]*Disk, len(paths)), make([]error, len(paths))
+	var opening sync.WaitGroup
+	for index, path := range paths {
+		opening.Go(func() { disks[index], errs[index] = s.openDiskWithTimeout(fileSystem, path) })
+	}
+	opening.Wait()
+	for index, disk := range disks {
+		err := errs[index]
+		if err == nil {
+			if first := s.FindDisk(disk.ID); first != nil {
+				err = errors.Join(fmt.Errorf("it is a clone of %s: both have ID %s", first.Path, disk.ID), disk.closeFiles())
+			}
+		}
+		if err != nil {
+			refusals = append(refusals, fmt.Errorf("disk %s: %w", paths[index], err))
+		} else {
+			s.disks = append(s.disks, disk)
+		}
+	}
+	return refusals
+}
+
+func (s *Store) openDiskWithTimeout(fileSystem vfs.FS, path string) (*Disk, error) {
+	type outcome struct {
+		disk *Disk
+		err  error
+	}
+	outcomes, abandoned := make(chan outcome), make(chan struct{})
+	go func() {
+		disk, err := s.openDisk(fileSystem, path)
+		select {
+		case outcomes <- outcome{disk, err}:
+		case <-abandoned:
+			if err == nil {
+				_ = disk.closeFiles() // the disk has already been reported as refused
+			}
+		}
+	}()
+	select {
+	case result := <-outcomes:
+		return result.disk, result.err
+	case <-time.After(hungDiskTimeout):
+		close(abandoned)
+		return nil, fmt.Errorf("no response within %s", hungDiskTimeout)
+	}
+}
+
+// RegisterHandlers makes server serve ReadNeedle, ReportBadNeedle and FenceCopy.
+func (s *Store) RegisterHandlers(server *rpc.Server) {
+	rpc.HandlePayload(server, rpc.ReadNeedle, func(ctx context.Context, request rpc.ReadRequest) (rpc.Empty, buffer.Ref, error) {
+		data, err := s.ReadNeedle(ctx, request)
+		return rpc.Empty{}, data, err
+	})
+	rpc.Handle(server, rpc.ReportBadNeedle, func(_ context.Context, key cluster.NeedleKey) (rpc.Empty, error) {
+		s.ReportBadNeedle(key)
+		return rpc.Empty{}, nil
+	})
+	rpc.Handle(server, rpc.FenceCopy, s.fenceCopy)
+}
+
+// Run mounts the disks, and then renews leases, sends reports and executes removals until ctx ends.
+func (s *Store) Run(ctx context.Context) {
+	var loops sync.WaitGroup
+	for _, disk := range s.disks {
+		loops.Go(func() { disk.runLoops(ctx) })
+	}
+	s.leases.Run(ctx)
+	loops.Wait()
+}
+
+// Close ends all appends, writes their final indexes and unlocks the disks. Run must have returned, and every
+// Build must be committed or aborted.
+func (s *Store) Close() error {
+	s.claims.closeClaims()
+	var errs []error
+	for _, disk := range s.disks {
+		errs = append(errs, disk.closeFiles())
+	}
+	return errors.Join(errs...)
+}
+
+// IsReady reports whether the store has mounted its working disks and holds a lease on their volumes.
+func (s *Store) IsReady() bool {
+	if !s.hasStarted.Load() {
+		for _, disk := range s.disks {
+			if report := disk.getReport(); !disk.isMounted() && !report.Failed && report.OldestPending < hungDiskTimeout {
+				return false
+			}
+		}
+		if !s.leases.IsSettled() {
+			return false
+		}
+		s.hasStarted.Store(true)
+	}
+	return s.leases.GetRemainingTime() > 0
+}
+
+// GetNode returns this process's description, with its disks. The result is read-only.
+func (s *Store) GetNode() cluster.Node { return s.node }
+
+// ListDisks returns the disks that Open accepted. The list is read-only.
+func (s *Store) ListDisks() []*Disk { return s.disks }
+
+// FindDisk returns nil if the store has no such disk.
+func (s *Store) FindDisk(id cluster.DiskID) *Disk {
+	for _, disk := range s.disks {
+		if disk.ID == id {
+			return disk
+		}
+	}
+	return nil
+}
+
+// findWritableDisk returns the disk on which a new copy is to be created, after its mount.
+func (s *Store) findWritableDisk(ctx context.Context, id cluster.DiskID, info cluster.CopyInfo) (*Disk, error) {
+	disk := s.FindDisk(id)
+	if disk == nil {
+		return nil, rpc.Errorf(rpc.CodeConflict, "node %s has no disk %s", s.node.Name, id)
+	}
+	if err := disk.AwaitMount(ctx); err != nil {
+		return nil, err
+	}
+	if disk.findCopy(volume.Name{Volume: info.Volume, Copy: info.Copy}) != nil {
+		return nil, rpc.Errorf(rpc.CodeConflict, "copy %s of volume %s exists", info.Copy, info.Volume)
+	}
+	return disk, disk.checkWritable()
+}
