@@ -1,16 +1,25 @@
-// Package consensus replicates a Pebble-backed state machine with Raft.
 package consensus
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
 )
+
+var errStopped = rpc.Errorf(rpc.CodeUnavailable, "directory member has stopped")
 
 // MaxCommandBytes bounds one proposal.
 const MaxCommandBytes = 8 << 20
@@ -37,6 +46,13 @@ type Member struct {
 	Address string
 }
 
+func (m Member) validate() error {
+	if m.Name == "" || m.Address == "" {
+		return rpc.Errorf(rpc.CodeInvalid, "member has name %q and address %q, expected both", m.Name, m.Address)
+	}
+	return nil
+}
+
 // Options are the arguments of Open.
 type Options struct {
 	Config        Config
@@ -53,76 +69,215 @@ type Options struct {
 	Registerer prometheus.Registerer
 }
 
-// Status is one member's view of the group.
-type Status struct {
-	// Leader is a member's name, or empty if none is known.
-	Leader string
-	// IsLeader is set while the context from AwaitLeadership is live.
-	IsLeader bool
-	// Recovering is set until enough other members have reported to this one after its start.
-	Recovering   bool
-	Term         uint64
-	AppliedIndex uint64
-	Members      []MemberStatus
+// Group is this process's member of a Raft group. Its methods are safe for concurrent use.
+type Group struct {
+	config          Config
+	logger          *slog.Logger
+	metrics         metrics
+	storage         *pebbleStorage
+	transport       transport
+	snapshotLimiter *rate.Limiter
+
+	// lifetime ends when Run returns or Close is called.
+	lifetime context.Context
+	stop     context.CancelFunc
+	workers  sync.WaitGroup
+	// stagingMutex is held while a snapshot is received.
+	stagingMutex sync.Mutex
+	// viewMutex is held for reading by each View, so that Close can wait for them.
+	viewMutex sync.RWMutex
+	isClosed  bool
+
+	// Inputs of Run's goroutine.
+	tasks         chan func() error
+	proposals     chan queuedProposal
+	readRequested wakeup.Signal
+	// nextRead, if set, is closed by a read round that has not started yet.
+	nextRead atomic.Pointer[chan struct{}]
+
+	// Outputs of Run's goroutine.
+	status     atomic.Pointer[Status]
+	leadership atomic.Pointer[leadership]
+
+	// Owned by Run's goroutine.
+	core       *core
+	isStopping bool
+	// transfers cancels the outgoing snapshot of each ID.
+	transfers map[uint64]context.CancelFunc
 }
-
-// MemberStatus describes one member. A name appears twice while a new disk replaces the old one.
-type MemberStatus struct {
-	Member
-	ID    uint64
-	Voter bool
-	// Live is set if the member was heard from within three election timeouts.
-	Live         bool
-	AppliedIndex uint64
-}
-
-// ErrAlreadyInitialized is returned by Bootstrap for a data directory that holds a member.
-var ErrAlreadyInitialized = errors.New("data directory already holds a member")
-
-// Bootstrap creates the member called name of a new group. It is run once for each of members, with the same
-// names in any order, before the first Open.
-func Bootstrap(dataDirectory, name string, members []Member) error { return errors.ErrUnsupported }
-
-// Group is this process's member of a Raft group.
-type Group struct{}
 
 // Open loads a member. With an empty data directory the member joins the group at Seeds; it never creates one.
-func Open(options Options) (*Group, error) { return nil, errors.ErrUnsupported }
+func Open(options Options) (*Group, error) {
+	if err := errors.Join(options.Config.Validate(), options.Self.validate()); err != nil {
+		return nil, err
+	}
+	storage, err := openStorage(vfs.Default, options.DataDirectory, options.Config, options.Logger)
+	if err != nil {
+		return nil, err
+	}
+	storage.machine = options.StateMachine
+	g := &Group{
+		config:  options.Config,
+		logger:  options.Logger,
+		storage: storage,
+		transport: transport{
+			client: options.Client, logger: options.Logger, queues: map[string]*sendQueue{},
+			callTimeout: max(2*options.Config.ElectionTimeout.Get(), time.Second),
+		},
+		snapshotLimiter: rate.NewLimiter(rate.Limit(options.Config.SnapshotRate), 4*streamBufferBytes),
+		tasks:           make(chan func() error, maxQueuedTasks),
+		proposals:       make(chan queuedProposal, maxQueuedProposals),
+		readRequested:   wakeup.NewSignal(),
+		transfers:       map[uint64]context.CancelFunc{},
+	}
+	g.lifetime, g.stop = context.WithCancel(context.Background())
+	g.status.Store(&Status{Recovering: true})
+	g.leadership.Store(newLeadership(0))
+	if err := g.startCore(options); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", options.DataDirectory, err), g.Close())
+	}
+	g.metrics = newMetrics(options.Registerer, g.GetStatus)
+	g.publishState()
+	return g, nil
+}
 
-// RegisterHandlers adds the methods that members call on each other.
-func (g *Group) RegisterHandlers(server *rpc.Server) {}
+func (g *Group) startCore(options Options) error {
+	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	identity, owner := &g.storage.identity, options.Client.GetIdentity().String()
+	switch {
+	case identity.ID == 0:
+		g.logger.Info("data directory is empty; waiting to join an existing group", "seeds", options.Seeds)
+		if err := g.storage.initialize(options.Self.Name, newRandomID(random), appliedState{}); err != nil {
+			return err
+		}
+	case identity.Owner != "" && identity.Owner != owner:
+		return fmt.Errorf("%w: its data directory belongs to %s, expected %s", ErrRefused, identity.Owner, owner)
+	case identity.Name != options.Self.Name:
+		return fmt.Errorf("%w: its data directory belongs to member %q, expected %q", ErrRefused, identity.Name, options.Self.Name)
+	}
+	identity.Owner = owner // saved with the first stamp
+	state, err := g.storage.loadState()
+	if err != nil {
+		return err
+	}
+	if err := g.storage.restoreMachine(state.applied.Entry.Index); err != nil {
+		return err
+	}
+	g.core, err = newCore(coreOptions{
+		self: options.Self, seeds: options.Seeds, maxLogBytes: int(options.Config.LogSize),
+		storage: g.storage, network: g, random: random, logger: g.logger,
+	}, state)
+	return err
+}
 
-// Run takes part in the group until ctx ends, then transfers leadership and returns nil.
-func (g *Group) Run(ctx context.Context) error { return errors.ErrUnsupported }
-
-// Close releases the storage. Run must have returned.
-func (g *Group) Close() error { return errors.ErrUnsupported }
+// Close releases the storage, after the calls to View that are in progress. Run must have returned.
+func (g *Group) Close() error {
+	g.stop()
+	g.workers.Wait()
+	g.stagingMutex.Lock()
+	defer g.stagingMutex.Unlock()
+	g.viewMutex.Lock()
+	defer g.viewMutex.Unlock()
+	if g.isClosed {
+		return nil
+	}
+	g.isClosed = true
+	return g.storage.db.Close()
+}
 
 // Propose commits a non-empty command and returns the result of its Apply. After rpc.CodeNotLeader,
 // rpc.CodeOverloaded or rpc.CodeInvalid the command is not applied; after any other error it may be. A command
-// whose ctx derives from AwaitLeadership's commits in that term or not at all.
+// whose ctx derives from AwaitLeadership's commits in that term or not at all. The caller must not modify command.
 func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
-	return nil, errors.ErrUnsupported
+	if len(command) == 0 || len(command) > MaxCommandBytes {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "command has %d bytes, expected 1 to %d", len(command), MaxCommandBytes)
+	}
+	start, reply := time.Now(), make(outcomeChannel, 1)
+	select {
+	case g.proposals <- queuedProposal{ctx, proposal{command, reply.sendOutcome}}:
+	default:
+		return nil, errOverloaded
+	}
+	result, err := g.awaitOutcome(ctx, reply)
+	if err == nil {
+		g.metrics.proposalSeconds.Observe(time.Since(start).Seconds())
+	}
+	return result, err
 }
 
 // AwaitReadBarrier returns once this member has applied every command that was committed before the call.
-// It works on any member, and concurrent calls share one round trip.
-func (g *Group) AwaitReadBarrier(ctx context.Context) error { return errors.ErrUnsupported }
+// It works on any member, and concurrent calls share one round trip. Without a quorum it waits until ctx ends.
+func (g *Group) AwaitReadBarrier(ctx context.Context) error {
+	round := g.nextRead.Load()
+	for ; round == nil; round = g.nextRead.Load() {
+		if created := make(chan struct{}); g.nextRead.CompareAndSwap(nil, &created) {
+			round = &created
+			break
+		}
+	}
+	g.readRequested.Notify()
+	return g.awaitClose(ctx, *round)
+}
 
-// View calls read with a consistent snapshot of the applied state. It blocks no writes.
-func (g *Group) View(read func(pebble.Reader) error) error { return errors.ErrUnsupported }
+// View calls read with a consistent snapshot of the applied state. It blocks no writes. The reader also holds this
+// package's keys, so iterators need bounds.
+func (g *Group) View(read func(pebble.Reader) error) error {
+	if !g.viewMutex.TryRLock() { // unlike RLock, it cannot deadlock with Close if calls are nested
+		return errStopped
+	}
+	defer g.viewMutex.RUnlock()
+	if g.isClosed {
+		return errStopped
+	}
+	return g.storage.viewState(read)
+}
 
 // AwaitLeadership waits until this member leads and has applied all commands of earlier terms. The returned
 // context ends with the term, or with ctx.
 func (g *Group) AwaitLeadership(ctx context.Context) (context.Context, error) {
-	return nil, errors.ErrUnsupported
+	for ctx.Err() == nil {
+		current := g.leadership.Load()
+		if termContext, isLeader := current.deriveContext(ctx); isLeader {
+			return termContext, nil
+		}
+		if err := g.awaitClose(ctx, current.ended); err != nil {
+			return nil, err
+		}
+	}
+	return nil, context.Cause(ctx)
 }
 
-// GetStatus returns this member's view of the group without blocking.
-func (g *Group) GetStatus() Status { return Status{} }
+// GetStatus returns this member's view of the group without blocking. The caller must not modify it.
+func (g *Group) GetStatus() Status { return *g.status.Load() }
 
-// AddMember admits a new name, on the leader. The member votes once it has started and caught up.
-func (g *Group) AddMember(ctx context.Context, member Member) error { return errors.ErrUnsupported }
+// AddMember admits a name, on the leader. The member votes once it has started and caught up.
+// It succeeds without effect if the name is present.
+func (g *Group) AddMember(ctx context.Context, member Member) error {
+	if err := member.validate(); err != nil {
+		return err
+	}
+	return g.changeMembership(ctx, func(complete completion) { g.core.addMember(member, complete) })
+}
 
-// RemoveMember removes a name, on the leader.
-func (g *Group) RemoveMember(ctx context.Context, name string) error { return errors.ErrUnsupported }
+// RemoveMember removes a name, on the leader, unless that would leave no live quorum. It succeeds without effect
+// if the name is absent. Asked to remove itself, the leader transfers leadership and returns rpc.ErrNotLeader.
+func (g *Group) RemoveMember(ctx context.Context, name string) error {
+	return g.changeMembership(ctx, func(complete completion) { g.core.removeMember(name, complete) })
+}
+
+func (g *Group) changeMembership(ctx context.Context, request func(completion)) error {
+	for {
+		reply := make(outcomeChannel, 1)
+		err := g.submitTask(ctx, func() error {
+			request(reply.sendOutcome)
+			return nil
+		})
+		if err == nil {
+			_, err = g.awaitOutcome(ctx, reply)
+		}
+		if !errors.Is(err, errRepeatRequest) {
+			return err
+		}
+		wakeup.Sleep(ctx, g.getTickInterval())
+	}
+}

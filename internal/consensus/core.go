@@ -1,0 +1,221 @@
+package consensus
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Protocol intervals, in ticks.
+const (
+	electionTicks  = 10
+	heartbeatTicks = 2
+	// reportTicks is the interval of the reports that all members exchange.
+	reportTicks = electionTicks
+	// liveTicks is how long a silent member counts as live.
+	liveTicks = 3 * electionTicks
+)
+
+// Bounds on Raft's buffers.
+const (
+	maxAppendBytes      = 1 << 20
+	maxInflightAppends  = 128
+	maxInflightBytes    = 16 << 20
+	maxUncommittedBytes = 64 << 20
+)
+
+// appliedState is stored atomically with the application's state.
+type appliedState struct {
+	Entry      entryID
+	Membership membership
+}
+
+type hardState struct{ Term, Vote, Commit uint64 }
+
+// durableState is what a core starts from.
+type durableState struct {
+	id      uint64
+	stamps  stampVector
+	hard    hardState
+	applied appliedState
+	// entries follow truncated without a gap.
+	truncated entryID
+	entries   []*raftpb.Entry
+}
+
+// storage persists a core. A crash may lose a suffix of the writes that followed the last synced one.
+type storage interface {
+	// saveIdentity is synced.
+	saveIdentity(id uint64, stamps stampVector) error
+	// saveLog replaces the log from the first of entries on.
+	saveLog(hard hardState, entries []*raftpb.Entry, sync bool) error
+	truncateLog(through entryID) error
+	// applyCommands returns one result per command.
+	applyCommands(commands []*raftpb.Entry, applied appliedState, sync bool) ([]any, error)
+	// installSnapshot replaces the log and the application's state with the staged snapshot. It is synced.
+	installSnapshot(hard hardState, applied appliedState) error
+}
+
+// network carries a core's envelopes. Its methods do not block.
+type network interface {
+	sendEnvelope(address string, outgoing *envelope)
+	// sendSnapshot transfers the applied state, as it is during the call, and then delivers outgoing.
+	// The outcome goes to core.finishSnapshot.
+	sendSnapshot(address string, outgoing *envelope)
+}
+
+type coreOptions struct {
+	self        Member
+	seeds       []string
+	maxLogBytes int
+	storage     storage
+	network     network
+	random      *rand.Rand
+	logger      *slog.Logger
+}
+
+// core is the protocol of one member. It has no goroutine, clock or randomness but those that it is given.
+// Its driver calls flush after a batch of inputs, and stops at the first error.
+type core struct {
+	coreOptions
+	id  uint64
+	now int // in ticks
+
+	hard    hardState
+	applied appliedState
+	log     *memoryLog
+	stamps  stampVector
+	peers   []*peer
+
+	// node is nil during recovery, so that nothing can be acknowledged.
+	node     *raft.RawNode
+	recovery recovery
+	election electionTimer
+
+	// leaderTerm is nonzero while this member leads and has applied an entry of its term.
+	leaderTerm uint64
+	// proposals are in the log of leaderTerm, oldest first, and not yet applied.
+	proposals []completion
+	// isReconfiguring is set while one of proposals is a membershipChange.
+	isReconfiguring bool
+	read            *readRound
+}
+
+func newCore(options coreOptions, state durableState) (*core, error) {
+	c := &core{coreOptions: options, id: state.id, hard: state.hard, applied: state.applied, stamps: state.stamps}
+	var err error
+	if c.log, err = newMemoryLog(c, state.truncated, state.entries); err != nil {
+		return nil, err
+	}
+	return c, c.startRecovery()
+}
+
+// advanceTime processes one tick.
+func (c *core) advanceTime() error {
+	c.now++
+	c.expirePeers()
+	if c.node == nil {
+		c.broadcastReport()
+		return c.advanceRecovery()
+	}
+	if c.isRaftLeader() {
+		c.node.Tick()
+	} else {
+		c.advanceElection()
+	}
+	if err := c.flush(); err != nil || c.node == nil {
+		return err
+	}
+	c.retryRead()
+	c.reconcileMembership()
+	if c.now%reportTicks != 0 {
+		return nil
+	}
+	c.broadcastReport()
+	c.relaxFloor()
+	return c.truncateLog()
+}
+
+// receiveEnvelope processes one envelope. If it has a MsgSnap, the snapshot must be staged until flush returns.
+func (c *core) receiveEnvelope(incoming *envelope) error {
+	if !c.admitEnvelope(incoming) {
+		return nil
+	}
+	if incoming.Report != nil && incoming.Report.Membership.isRemoved(c.id) {
+		return c.handleRemoval(incoming.Report.Membership)
+	}
+	if err := c.mergeStamps(incoming.Stamps); err != nil {
+		return err
+	}
+	if incoming.Query {
+		if err := c.flush(); err != nil { // a report covers all that was acknowledged
+			return err
+		}
+		c.sendReport(incoming.Sender.Address, false)
+	}
+	if incoming.Stamps[incoming.From] != c.stamps[incoming.From] {
+		return nil // from an earlier start of the sender
+	}
+	sender := c.recordPeer(incoming)
+	if sender == nil || incoming.Stamps[c.id] != c.stamps[c.id] {
+		return nil // for an earlier start of this member
+	}
+	switch {
+	case incoming.Report != nil:
+		sender.report = incoming.Report
+		if c.node == nil {
+			return c.advanceRecovery()
+		}
+	case incoming.Raft != nil && c.node != nil:
+		c.stepRaft(incoming.From, incoming.Raft.message)
+	}
+	return nil
+}
+
+func (c *core) stepRaft(from uint64, message *raftpb.Message) {
+	if message.GetFrom() != from || message.GetTo() != c.id || c.violatesFloor(message) {
+		return
+	}
+	_ = c.node.Step(message) // fails only for a response from a non-member
+	switch message.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		if c.node.BasicStatus().Lead == from {
+			c.postponeElection()
+		}
+	}
+}
+
+func (c *core) startRaft() error {
+	var err error
+	c.node, err = raft.NewRawNode(&raft.Config{
+		ID:                        c.id,
+		ElectionTick:              electionTicks,
+		HeartbeatTick:             heartbeatTicks,
+		Storage:                   c.log,
+		Applied:                   c.applied.Entry.Index,
+		MaxSizePerMsg:             maxAppendBytes,
+		MaxInflightMsgs:           maxInflightAppends,
+		MaxInflightBytes:          maxInflightBytes,
+		MaxUncommittedEntriesSize: maxUncommittedBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    libraryLogger{c.logger},
+	})
+	if err != nil {
+		return fmt.Errorf("start raft: %w", err)
+	}
+	c.election = electionTimer{campaignAt: c.now + 1 + c.random.IntN(retryTicks)}
+	return nil
+}
+
+func (c *core) isRaftLeader() bool {
+	return c.node != nil && c.node.BasicStatus().RaftState == raft.StateLeader
+}
+
+// newRandomID returns an ID that is neither one of Bootstrap's nor reserved by Raft.
+func newRandomID(random *rand.Rand) uint64 { return 1<<62 | random.Uint64()>>2 }

@@ -1,0 +1,13 @@
+// Package consensus replicates a Pebble-backed state machine with Raft.
+//
+// A Group is one process's member. It runs a core, which is the whole protocol as a deterministic function of
+// ticks, envelopes and requests, over Pebble storage and RPC. The simulation tests run the same core over fakes.
+//
+// Raft assumes that a member never forgets what it acknowledged. A disk that is restored from a backup, or that
+// drops synced writes, breaks the assumption, and the member cannot tell. The core therefore treats every start
+// as a possible loss (recovery.go). The group stays correct as long as only one member at a time lacks entries
+// that it acknowledged.
+//
+// An empty disk has no past to forget: it takes a new ID, joins as a learner and replaces the old ID of its name
+// (reconfiguration.go).
+package consensus

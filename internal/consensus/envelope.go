@@ -1,0 +1,64 @@
+package consensus
+
+import (
+	"cmp"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// envelope is the unit of communication between members. It may be lost, delayed or duplicated.
+// Exactly one of Raft, Report and Refusal is set.
+type envelope struct {
+	Group  groupID
+	From   uint64
+	Sender Member
+	// Stamps is the sender's stampVector when it produced the content.
+	Stamps stampVector
+
+	Raft   *raftMessage `cbor:",omitempty"`
+	Report *report      `cbor:",omitempty"`
+	// Query asks for a Report in reply.
+	Query bool `cbor:",omitempty"`
+	// Refusal says why the sender ignores the recipient.
+	Refusal string `cbor:",omitempty"`
+}
+
+// raftMessage travels in CBOR as a byte string in Raft's own encoding.
+type raftMessage struct{ message *raftpb.Message }
+
+func (m *raftMessage) MarshalBinary() ([]byte, error) { return proto.Marshal(m.message) }
+
+func (m *raftMessage) UnmarshalBinary(encoded []byte) error {
+	m.message = &raftpb.Message{}
+	return proto.Unmarshal(encoded, m.message)
+}
+
+// report describes the durable state of a member.
+type report struct {
+	Term         uint64
+	LastEntry    entryID
+	AppliedIndex uint64
+	Membership   membership
+	// Pending lists the memberships that are in the log and not yet applied.
+	Pending    []membership
+	Recovering bool
+}
+
+// entryID identifies a log entry. The log with the greater last entry is the newer one.
+type entryID struct{ Term, Index uint64 }
+
+func compareEntries(a, b entryID) int {
+	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
+}
+
+// stamp identifies one start of a member. Nonce makes it unique. Epoch orders the starts that finish recovery,
+// because the member raises it above whatever its reporters remember.
+type stamp struct{ Epoch, Nonce uint64 }
+
+func compareStamps(a, b stamp) int {
+	return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Nonce, b.Nonce))
+}
+
+// stampVector holds the latest known stamp of each ID. Envelopes share it, so it is copied on write.
+type stampVector map[uint64]stamp

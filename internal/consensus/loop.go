@@ -1,0 +1,185 @@
+package consensus
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	maxQueuedTasks     = 64
+	maxQueuedProposals = 4096
+	// maxBatchBytes is the size beyond which no more proposals join one write.
+	maxBatchBytes = 4 << 20
+	// handoverTicks bounds how long a leader that is stopping waits for its successor.
+	handoverTicks = 3
+)
+
+// Run takes part in the group until ctx ends, then transfers leadership and returns nil. The transfer is most
+// reliable if the RPC server outlives Run. Run returns ErrRefused, ErrRemoved or a storage error early.
+func (g *Group) Run(ctx context.Context) error {
+	defer g.stop()
+	defer g.publishStop()
+	if err := g.runLoop(ctx, func() bool { return false }); err != nil {
+		return err
+	}
+	g.isStopping = true
+	if !g.core.transferLeadership() {
+		return nil
+	}
+	handover, cancel := context.WithTimeout(g.lifetime, handoverTicks*g.getTickInterval())
+	defer cancel()
+	// The member's vote may be needed, so it stays until it has heard from the successor.
+	return g.runLoop(handover, func() bool {
+		leader := g.GetStatus().Leader
+		return leader != "" && leader != g.core.self.Name
+	})
+}
+
+func (g *Group) getTickInterval() time.Duration {
+	return g.config.ElectionTimeout.Get() / electionTicks
+}
+
+// runLoop drives the core. All inputs that are waiting share one flush, and so one sync.
+func (g *Group) runLoop(ctx context.Context, isFinished func() bool) error {
+	// The random phase keeps members that start together from campaigning together.
+	timer := time.NewTimer(rand.N(g.getTickInterval()))
+	defer timer.Stop()
+	for {
+		if err := g.core.flush(); err != nil {
+			return err
+		}
+		g.publishState()
+		if g.startRead() {
+			continue
+		}
+		if isFinished() {
+			return nil
+		}
+		var err error
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-timer.C:
+			timer.Reset(g.getTickInterval())
+			err = g.core.advanceTime()
+		case task := <-g.tasks:
+			err = task()
+		case first := <-g.proposals:
+			g.proposeBatch(first)
+		case <-g.readRequested:
+		}
+		for count := len(g.tasks); count > 0 && err == nil; count-- {
+			err = (<-g.tasks)()
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// submitTask queues task for Run's goroutine. An error from the task stops the member.
+func (g *Group) submitTask(ctx context.Context, task func() error) error {
+	select {
+	case g.tasks <- task:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-g.lifetime.Done():
+		return errStopped
+	}
+}
+
+type queuedProposal struct {
+	ctx context.Context
+	proposal
+}
+
+// proposeBatch proposes next and those that wait behind it.
+func (g *Group) proposeBatch(next queuedProposal) {
+	var batch []proposal
+	for byteCount, remaining := 0, len(g.proposals); ; remaining-- {
+		// This goroutine cancels a term's contexts, so none is live in a later term.
+		if next.ctx.Err() == nil {
+			batch = append(batch, next.proposal)
+			byteCount += len(next.command)
+		}
+		if remaining == 0 || byteCount >= maxBatchBytes {
+			break
+		}
+		next = <-g.proposals
+	}
+	if len(batch) > 0 {
+		g.core.proposeCommands(batch)
+	}
+}
+
+// startRead reports whether it started a round for the waiting read barriers.
+func (g *Group) startRead() bool {
+	if g.core.read != nil || g.nextRead.Load() == nil {
+		return false
+	}
+	round := g.nextRead.Swap(nil)
+	g.core.startRead(func() { close(*round) })
+	return true
+}
+
+func (g *Group) publishState() {
+	status := g.core.getStatus()
+	term := g.core.leaderTerm
+	if g.isStopping {
+		status.IsLeader, term = false, 0
+	}
+	g.status.Store(&status)
+	g.setLeaderTerm(term)
+	if len(g.transfers) > 0 && !g.core.isRaftLeader() {
+		for _, cancel := range g.transfers {
+			cancel()
+		}
+	}
+}
+
+func (g *Group) publishStop() {
+	status := g.GetStatus()
+	status.IsLeader, status.Leader = false, ""
+	g.status.Store(&status)
+	g.setLeaderTerm(0)
+}
+
+func (g *Group) setLeaderTerm(term uint64) {
+	if g.leadership.Load().term != term {
+		g.leadership.Swap(newLeadership(term)).end()
+	}
+}
+
+type outcome struct {
+	result any
+	err    error
+}
+
+// outcomeChannel has room for one outcome.
+type outcomeChannel chan outcome
+
+func (c outcomeChannel) sendOutcome(result any, err error) { c <- outcome{result, err} }
+
+func (g *Group) awaitOutcome(ctx context.Context, reply outcomeChannel) (any, error) {
+	select {
+	case received := <-reply:
+		return received.result, received.err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	case <-g.lifetime.Done():
+		return nil, errStopped
+	}
+}
+
+func (g *Group) awaitClose(ctx context.Context, channel <-chan struct{}) error {
+	select {
+	case <-channel:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-g.lifetime.Done():
+		return errStopped
+	}
+}

@@ -1,0 +1,254 @@
+package consensus
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A member that starts may have forgotten entries and votes. Two rules make that harmless.
+//
+// The floor. The member stays out of Raft until it has reports from enough voters to include one other member of
+// every quorum that it was ever part of. It adopts their highest term, abstains in it, and supports no log that is
+// older than their newest, its own included.
+//
+// Stamps. A quorum may still be forming: a leader holds the member's old acknowledgement, and completes the
+// quorum with a reporter that acknowledges after it has reported. So each start has a stamp, which reporters
+// store and all envelopes carry. Whoever learns of a new stamp discards what the member acknowledged before,
+// and only then reads the envelope. These are the crash vectors of Michael et al., "Recovering Shared Objects
+// Without Stable Storage" (2017).
+
+const (
+	// stragglerTicks is how long recovery waits for all voters once enough have reported. The extra reports
+	// cover several members that lost entries at once, as long as one that kept them is reachable.
+	stragglerTicks = 3
+	// phantomID belongs to no member.
+	phantomID = 1 << 61
+)
+
+type recovery struct {
+	// sufficientAt is when enough reports were first present, or zero.
+	sufficientAt int
+	// floor is zero once the member's own log has reached it.
+	floor    entryID
+	refusals refusalLog
+}
+
+// startRecovery leaves Raft and takes a new stamp.
+func (c *core) startRecovery() error {
+	c.node, c.recovery = nil, recovery{}
+	c.updateLeadership()
+	for _, known := range c.peers {
+		known.report = nil
+	}
+	stamps := stampVector{}
+	maps.Copy(stamps, c.stamps)
+	stamps[c.id] = stamp{Epoch: stamps[c.id].Epoch + 1, Nonce: c.random.Uint64()}
+	if err := c.saveStamps(stamps); err != nil {
+		return err
+	}
+	c.broadcastReport()
+	return c.advanceRecovery()
+}
+
+func (c *core) saveStamps(stamps stampVector) error {
+	c.stamps = stamps
+	if err := c.storage.saveIdentity(c.id, stamps); err != nil {
+		return fmt.Errorf("save identity: %w", err)
+	}
+	return nil
+}
+
+// advanceRecovery enters Raft if the reports allow it.
+func (c *core) advanceRecovery() error {
+	survey := c.surveyReports()
+	if !survey.isSufficient {
+		return c.checkRefusals()
+	}
+	if c.recovery.sufficientAt == 0 {
+		c.recovery.sufficientAt = c.now + 1
+	}
+	if !survey.isComplete && c.now < c.recovery.sufficientAt+stragglerTicks {
+		return nil
+	}
+	if survey.term > c.hard.Term || survey.term == c.hard.Term && c.hard.Vote == raft.None {
+		c.hard.Term, c.hard.Vote = survey.term, phantomID
+		if err := c.storage.saveLog(c.hard, nil, true); err != nil {
+			return fmt.Errorf("save term: %w", err)
+		}
+	}
+	c.recovery.floor = survey.newestEntry
+	c.logger.Info("recovered", "term", c.hard.Term, "last_index", c.log.getLastEntry().Index,
+		"reported_index", survey.newestEntry.Index)
+	if err := c.startRaft(); err != nil {
+		return err
+	}
+	c.broadcastReport()
+	return nil
+}
+
+// reportSurvey summarizes the reports of live voters.
+type reportSurvey struct {
+	isSufficient, isComplete bool
+	term                     uint64
+	newestEntry              entryID
+	// lowestFloor is the newestEntry of the sufficient subset of the reports that has the oldest logs.
+	lowestFloor entryID
+}
+
+func (c *core) surveyReports() reportSurvey {
+	survey := reportSurvey{isSufficient: true, isComplete: true}
+	for _, candidate := range c.listPossibleMemberships() {
+		var lastEntries []entryID
+		voters := candidate.getConfState().GetVoters()
+		otherCount := 0
+		for _, id := range voters {
+			if id == c.id {
+				continue
+			}
+			otherCount++
+			if known := c.findPeer(id); known != nil && known.report != nil {
+				lastEntries = append(lastEntries, known.report.LastEntry)
+				survey.term = max(survey.term, known.report.Term)
+			}
+		}
+		// Three of five, two of three. The members that are left out, this one included, are no quorum.
+		required := min(len(voters)-getQuorumSize(len(voters))+1, otherCount)
+		if len(voters) == 0 || len(lastEntries) < required {
+			return reportSurvey{}
+		}
+		survey.isComplete = survey.isComplete && len(lastEntries) == otherCount
+		if required > 0 {
+			slices.SortFunc(lastEntries, compareEntries)
+			survey.newestEntry = getNewerEntry(survey.newestEntry, lastEntries[len(lastEntries)-1])
+			survey.lowestFloor = getNewerEntry(survey.lowestFloor, lastEntries[required-1])
+		}
+	}
+	return survey
+}
+
+func getNewerEntry(a, b entryID) entryID {
+	if compareEntries(a, b) < 0 {
+		return b
+	}
+	return a
+}
+
+// listPossibleMemberships returns the newest membership that is known to be applied, followed by the later ones
+// in anybody's log. A leader that has not reported may be using any of them.
+func (c *core) listPossibleMemberships() []membership {
+	newest, pending := c.applied.Membership, c.listPendingMemberships()
+	for _, known := range c.peers {
+		if known.report != nil {
+			pending = append(pending, known.report.Pending...)
+			if known.report.Membership.Version > newest.Version {
+				newest = known.report.Membership
+			}
+		}
+	}
+	pending = slices.DeleteFunc(pending, func(other membership) bool { return other.Version <= newest.Version })
+	return append([]membership{newest}, pending...)
+}
+
+func (c *core) listPendingMemberships() []membership {
+	var pending []membership
+	for _, entry := range c.log.listEntries(c.applied.Entry.Index+1, c.log.getLastEntry().Index) {
+		if entry.GetType() != raftpb.EntryConfChange {
+			continue
+		}
+		if _, next, err := decodeChange(entry); err == nil { // otherwise applyEntries reports the error
+			pending = append(pending, next)
+		}
+	}
+	return pending
+}
+
+func (c *core) isBelowFloor() bool {
+	if compareEntries(c.log.getLastEntry(), c.recovery.floor) >= 0 {
+		c.recovery.floor = entryID{} // from here on Raft's own election restriction covers it
+	}
+	return c.recovery.floor != entryID{}
+}
+
+// violatesFloor reports whether Raft could react to message by supporting a log that is older than the floor.
+func (c *core) violatesFloor(message *raftpb.Message) bool {
+	switch message.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		candidate := entryID{Term: message.GetLogTerm(), Index: message.GetIndex()}
+		return c.isBelowFloor() && compareEntries(candidate, c.recovery.floor) < 0
+	case raftpb.MsgTimeoutNow:
+		return c.isBelowFloor()
+	}
+	return false
+}
+
+// relaxFloor repeats the survey when no leader has emerged. The floor may be an uncommitted entry whose only
+// holder has died since it reported, and any sufficient set of reports gives a safe floor.
+func (c *core) relaxFloor() {
+	if !c.isBelowFloor() || c.now < max(c.recovery.sufficientAt, c.election.forgetAt)+liveTicks {
+		return
+	}
+	if survey := c.surveyReports(); survey.isSufficient && compareEntries(survey.lowestFloor, c.recovery.floor) < 0 {
+		c.recovery.floor = survey.lowestFloor
+	}
+}
+
+// mergeStamps learns of the starts in incoming.
+func (c *core) mergeStamps(incoming stampVector) error {
+	var restarted []uint64
+	for id, other := range incoming {
+		if compareStamps(other, c.stamps[id]) > 0 {
+			restarted = append(restarted, id)
+		}
+	}
+	if len(restarted) == 0 {
+		return nil
+	}
+	slices.Sort(restarted)
+	// Messages that Raft has already produced must leave with the stamps under which it produced them.
+	if err := c.flush(); err != nil {
+		return err
+	}
+	stamps := maps.Clone(c.stamps)
+	for _, id := range restarted {
+		stamps[id] = incoming[id]
+	}
+	if slices.Contains(restarted, c.id) {
+		// The disk is older than its last use, or a copy of it has run elsewhere.
+		c.stamps = stamps
+		return c.startRecovery()
+	}
+	if err := c.saveStamps(stamps); err != nil {
+		return err
+	}
+	for _, id := range restarted {
+		c.discardAcknowledgements(id)
+	}
+	return nil
+}
+
+// discardAcknowledgements makes Raft forget the vote and the log position of id.
+func (c *core) discardAcknowledgements(id uint64) {
+	record, isMember := c.applied.Membership.findByID(id)
+	if c.node == nil || !isMember {
+		return
+	}
+	switch c.node.BasicStatus().RaftState {
+	case raft.StateCandidate:
+		_ = c.node.Campaign() // starts over with a pre-vote, and cannot fail
+	case raft.StateLeader:
+		// Raft resets a member's progress only when it is added. The phantom voter keeps the quorum from
+		// shrinking in between, which could commit an entry too early.
+		for _, change := range []membershipChange{
+			{kind: raftpb.ConfChangeAddNode, id: phantomID},
+			{kind: raftpb.ConfChangeRemoveNode, id: id},
+			{kind: record.getAdditionType(), id: id},
+			{kind: raftpb.ConfChangeRemoveNode, id: phantomID},
+		} {
+			c.node.ApplyConfChange(&raftpb.ConfChange{Type: &change.kind, NodeId: &change.id})
+		}
+	}
+}

@@ -1,0 +1,248 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/fxamacker/cbor/v2"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// One Pebble database, in DATA_DIRECTORY/state, holds the log and the application's state. Its single write-ahead
+// log orders their writes, so only log appends need a sync, and one ingestion installs a snapshot atomically.
+//
+// Keys that start with a zero byte belong to this package. Values are CBOR, except for Raft's entries.
+const (
+	keyApplied   = "\x00applied"   // appliedState
+	keyHardState = "\x00hardstate" // hardState
+	keyIdentity  = "\x00identity"  // identityRecord; absent until the directory holds a member
+	keyLogStart  = "\x00log/"      // followed by a big-endian index: raftpb.Entry
+	keyLogEnd    = "\x00log0"
+	keyTruncated = "\x00truncated" // entryID
+	keyVersion   = "\x00version"   // storageVersion
+
+	keyApplicationStart = "\x01"
+	keyApplicationEnd   = "\xff"
+
+	storageVersion = 1
+)
+
+// identityRecord says whose disk this is.
+type identityRecord struct {
+	// Owner is the cluster and site, as in the member's certificate. The first Open sets it.
+	Owner  string
+	Name   string
+	ID     uint64
+	Stamps stampVector
+}
+
+// pebbleStorage implements storage.
+type pebbleStorage struct {
+	db               *pebble.DB
+	options          *pebble.Options
+	stagingDirectory string
+	machine          StateMachine
+
+	identity  identityRecord
+	lastIndex uint64
+	// staged lists the tables of the snapshot that the core is being offered.
+	staged []string
+}
+
+func openStorage(fs vfs.FS, dataDirectory string, config Config, logger *slog.Logger) (*pebbleStorage, error) {
+	options := &pebble.Options{
+		FS:                 fs,
+		Logger:             libraryLogger{logger},
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		CacheSize:          int64(config.CacheSize),
+		MemTableSize:       16 << 20,
+		// A write stall would delay heartbeats, so bursts may queue more than Pebble's defaults allow.
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       100,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels inherit it
+	// Ingest then returns only once the manifest is synced and all earlier writes to the same keys are flushed.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.EnsureDefaults()
+	db, err := pebble.Open(fs.PathJoin(dataDirectory, "state"), options)
+	if err != nil {
+		return nil, fmt.Errorf("open database in %s: %w", dataDirectory, err)
+	}
+	s := &pebbleStorage{db: db, options: options, stagingDirectory: fs.PathJoin(dataDirectory, "snapshot")}
+	if err := s.loadIdentity(); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", dataDirectory, err), db.Close())
+	}
+	return s, nil
+}
+
+func (s *pebbleStorage) loadIdentity() error {
+	version := storageVersion
+	if err := s.readRecord(keyVersion, &version); err != nil {
+		return err
+	}
+	if version != storageVersion {
+		return fmt.Errorf("storage version is %d, expected %d", version, storageVersion)
+	}
+	if err := s.readRecord(keyIdentity, &s.identity); err != nil {
+		return err
+	}
+	return s.options.FS.RemoveAll(s.stagingDirectory)
+}
+
+// readRecord leaves record unchanged if key is absent.
+func (s *pebbleStorage) readRecord(key string, record any) error {
+	value, closer, err := s.db.Get([]byte(key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	}
+	if err == nil {
+		err = errors.Join(cbor.Unmarshal(value, record), closer.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("read %q: %w", key, err)
+	}
+	return nil
+}
+
+// setRecord cannot fail: an unindexed batch returns no errors, and an indexed one only beyond 4 GiB.
+func setRecord(batch *pebble.Batch, key string, record any) {
+	_ = batch.Set([]byte(key), encodeRecord(record), nil)
+}
+
+func commitBatch(batch *pebble.Batch, sync bool) error {
+	return errors.Join(batch.Commit(&pebble.WriteOptions{Sync: sync}), batch.Close())
+}
+
+func encodeLogKey(index uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(keyLogStart), index)
+}
+
+// initialize creates a member whose log is empty and follows applied.
+func (s *pebbleStorage) initialize(name string, id uint64, applied appliedState) error {
+	s.identity = identityRecord{Name: name, ID: id}
+	batch := s.db.NewBatch()
+	setRecord(batch, keyVersion, storageVersion)
+	setRecord(batch, keyIdentity, s.identity)
+	setRecord(batch, keyApplied, applied)
+	setRecord(batch, keyTruncated, applied.Entry)
+	setRecord(batch, keyHardState, hardState{Term: applied.Entry.Term, Commit: applied.Entry.Index})
+	return commitBatch(batch, true)
+}
+
+func (s *pebbleStorage) loadState() (durableState, error) {
+	state := durableState{id: s.identity.ID, stamps: s.identity.Stamps}
+	err := errors.Join(s.readRecord(keyHardState, &state.hard), s.readRecord(keyApplied, &state.applied),
+		s.readRecord(keyTruncated, &state.truncated))
+	if err != nil {
+		return state, err
+	}
+	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte(keyLogStart), UpperBound: []byte(keyLogEnd)})
+	if err != nil {
+		return state, err
+	}
+	s.lastIndex = state.truncated.Index
+	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
+		entry := &raftpb.Entry{}
+		s.lastIndex++
+		if err = proto.Unmarshal(iterator.Value(), entry); err == nil && entry.GetIndex() != s.lastIndex {
+			err = fmt.Errorf("entry has index %d, expected %d", entry.GetIndex(), s.lastIndex)
+		}
+		state.entries = append(state.entries, entry)
+	}
+	if err = errors.Join(err, iterator.Close()); err != nil {
+		return state, fmt.Errorf("read log: %w", err)
+	}
+	if applied := state.applied.Entry.Index; state.truncated.Index > applied || applied > state.hard.Commit || state.hard.Commit > s.lastIndex {
+		return state, fmt.Errorf("truncated, applied, committed and last indexes are %d, %d, %d and %d, expected ascending order",
+			state.truncated.Index, applied, state.hard.Commit, s.lastIndex)
+	}
+	return state, nil
+}
+
+func (s *pebbleStorage) saveIdentity(id uint64, stamps stampVector) error {
+	s.identity.ID, s.identity.Stamps = id, stamps
+	return s.db.Set([]byte(keyIdentity), encodeRecord(s.identity), pebble.Sync)
+}
+
+func (s *pebbleStorage) saveLog(hard hardState, entries []*raftpb.Entry, sync bool) error {
+	batch := s.db.NewBatch()
+	setRecord(batch, keyHardState, hard)
+	if len(entries) > 0 {
+		if first := entries[0].GetIndex(); first <= s.lastIndex {
+			_ = batch.DeleteRange(encodeLogKey(first), []byte(keyLogEnd), nil)
+		}
+		s.lastIndex = entries[len(entries)-1].GetIndex()
+	}
+	for _, entry := range entries {
+		encoded, err := proto.Marshal(entry)
+		if err != nil {
+			return errors.Join(err, batch.Close())
+		}
+		_ = batch.Set(encodeLogKey(entry.GetIndex()), encoded, nil)
+	}
+	return commitBatch(batch, sync)
+}
+
+func (s *pebbleStorage) truncateLog(through entryID) error {
+	batch := s.db.NewBatch()
+	setRecord(batch, keyTruncated, through)
+	_ = batch.DeleteRange([]byte(keyLogStart), encodeLogKey(through.Index+1), nil)
+	return commitBatch(batch, false)
+}
+
+func (s *pebbleStorage) applyCommands(commands []*raftpb.Entry, applied appliedState, sync bool) ([]any, error) {
+	batch := s.db.NewIndexedBatch()
+	results := make([]any, len(commands))
+	for position, command := range commands {
+		var err error
+		if results[position], err = s.machine.Apply(batch, command.GetIndex(), command.GetData()); err != nil {
+			return nil, errors.Join(fmt.Errorf("command %d: %w", command.GetIndex(), err), batch.Close())
+		}
+	}
+	if err := checkApplicationKeys(batch); err != nil {
+		return nil, errors.Join(err, batch.Close())
+	}
+	setRecord(batch, keyApplied, applied)
+	if err := commitBatch(batch, sync); err != nil {
+		return nil, err
+	}
+	s.machine.HandleCommit(applied.Entry.Index)
+	return results, nil
+}
+
+// checkApplicationKeys catches a write that would damage the log, or that snapshots would silently omit.
+func checkApplicationKeys(batch *pebble.Batch) error {
+	for reader := batch.Reader(); ; {
+		_, key, _, hasRecord, err := reader.Next()
+		if !hasRecord {
+			return err
+		}
+		if !isApplicationKey(key) {
+			return fmt.Errorf("state machine wrote key %q, expected a first byte in 0x01 to 0xfe", key)
+		}
+	}
+}
+
+func isApplicationKey(key []byte) bool {
+	return string(key) >= keyApplicationStart && string(key) < keyApplicationEnd
+}
+
+func (s *pebbleStorage) viewState(read func(pebble.Reader) error) error {
+	snapshot := s.db.NewSnapshot()
+	defer snapshot.Close()
+	return read(snapshot)
+}
+
+func (s *pebbleStorage) restoreMachine(index uint64) error {
+	if err := s.viewState(func(reader pebble.Reader) error { return s.machine.Restore(reader, index) }); err != nil {
+		return fmt.Errorf("restore state machine at index %d: %w", index, err)
+	}
+	return nil
+}

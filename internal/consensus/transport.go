@@ -1,0 +1,116 @@
+package consensus
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// The names of the methods carry the protocol's version.
+var (
+	deliverMethod  = rpc.NewDirectoryMethod[[]*envelope, rpc.Empty]("Consensus1.Deliver", rpc.AllowLocalDirectory)
+	snapshotMethod = rpc.NewDirectoryMethod[*envelope, rpc.Empty]("Consensus1.Snapshot", rpc.AllowLocalDirectory)
+)
+
+// Bounds on the envelopes that wait for one address. Raft repeats whatever is dropped.
+const (
+	maxQueuedEnvelopes = 1024
+	maxQueuedBytes     = 2 * maxInflightBytes
+)
+
+// transport sends envelopes in order, with one call per address in progress. Whatever accumulates during a call
+// forms the next one.
+type transport struct {
+	client      *rpc.Client
+	callTimeout time.Duration
+	logger      *slog.Logger
+
+	mutex sync.Mutex
+	// queues has an element for each address whose sender goroutine is running.
+	queues map[string]*sendQueue
+}
+
+type sendQueue struct {
+	envelopes []*envelope
+	byteCount int
+}
+
+func (t *transport) getEndpoint(address string) cluster.Endpoint {
+	return cluster.Endpoint{Site: t.client.GetIdentity().Site, Address: address}
+}
+
+// enqueueEnvelope reports whether the caller has to start drainQueue.
+func (t *transport) enqueueEnvelope(address string, outgoing *envelope) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	queue, isDraining := t.queues[address]
+	if !isDraining {
+		queue = &sendQueue{}
+		t.queues[address] = queue
+	}
+	if len(queue.envelopes) < maxQueuedEnvelopes && queue.byteCount < maxQueuedBytes {
+		queue.envelopes = append(queue.envelopes, outgoing)
+		if outgoing.Raft != nil {
+			for _, entry := range outgoing.Raft.message.GetEntries() {
+				queue.byteCount += getEntryBytes(entry)
+			}
+		}
+	}
+	return !isDraining
+}
+
+func (t *transport) drainQueue(ctx context.Context, address string) {
+	for batch := t.takeBatch(address); len(batch) > 0; batch = t.takeBatch(address) {
+		callContext, cancel := context.WithTimeout(ctx, t.callTimeout)
+		if _, err := deliverMethod.Call(callContext, t.client, t.getEndpoint(address), batch); err != nil {
+			t.logger.Debug("delivery failed", "error", err)
+		}
+		cancel()
+	}
+}
+
+// takeBatch empties a queue, or removes it if it is empty.
+func (t *transport) takeBatch(address string) []*envelope {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	queue := t.queues[address]
+	batch := queue.envelopes
+	*queue = sendQueue{}
+	if len(batch) == 0 {
+		delete(t.queues, address)
+	}
+	return batch
+}
+
+// sendEnvelope implements network.
+func (g *Group) sendEnvelope(address string, outgoing *envelope) {
+	if g.transport.enqueueEnvelope(address, outgoing) {
+		g.workers.Go(func() { g.transport.drainQueue(g.lifetime, address) })
+	}
+}
+
+// RegisterHandlers adds the methods that members call on each other.
+func (g *Group) RegisterHandlers(server *rpc.Server) {
+	rpc.Handle(server, deliverMethod, g.acceptEnvelopes)
+	rpc.HandleStream(server, snapshotMethod, g.acceptSnapshot)
+}
+
+func (g *Group) acceptEnvelopes(ctx context.Context, batch []*envelope) (rpc.Empty, error) {
+	for _, incoming := range batch {
+		if incoming == nil || isSnapshot(incoming) {
+			return rpc.Empty{}, rpc.Errorf(rpc.CodeInvalid, "envelope is null or has a snapshot without data")
+		}
+	}
+	return rpc.Empty{}, g.submitTask(ctx, func() error {
+		for _, incoming := range batch {
+			if err := g.core.receiveEnvelope(incoming); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
