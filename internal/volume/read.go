@@ -131,30 +131,32 @@ type Run struct {
 }
 
 // ReadRun reads whole records past the page cache. The run starts at first and ends at or
-// before end. It has at least one needle, and otherwise at most maxBytes.
+// before end. It has at least one needle, and otherwise at most maxBytes. A needle in ListBadNeedles is a run of
+// its own, without data.
 func (c *Copy) ReadRun(ctx context.Context, first, end cluster.Sequence, maxBytes int, pace Pacer) (Run, error) {
-	run, length, err := c.planRun(first, end, maxBytes)
-	if err == nil && length > 0 {
-		run.Data, err = c.readUncached(areaOffset+run.offset, length, pace.bindContext(ctx))
-	}
-	return run, err
+	return c.readRun(first, end, maxBytes, pace.bindContext(ctx))
 }
 
-func (c *Copy) planRun(first, end cluster.Sequence, maxBytes int) (_ Run, length int, _ error) {
+// readRun is ReadRun. After a failed read the run still has its First and End.
+func (c *Copy) readRun(first, end cluster.Sequence, maxBytes int, pace boundPacer) (_ Run, err error) {
 	contents := c.contents.Load()
 	start, isCovered := contents.index.Locate(first)
 	if !isCovered || end <= first {
-		return Run{}, 0, ErrNotCovered
+		return Run{}, ErrNotCovered
 	}
-	end = min(end, max(contents.index.FindSequence(start.Offset+int64(min(maxBytes, MaxReadBytes))), first+1))
-	// A bad needle is a run of its own, without data: its extent may be huge, unreadable or past the end of the file.
-	if position, isBad := slices.BinarySearch(contents.badNeedles, first); isBad {
-		return Run{First: first, End: first + 1, source: c, contents: contents}, 0, nil
-	} else if position < len(contents.badNeedles) {
-		end = min(end, contents.badNeedles[position])
+	run := Run{First: first, End: first + 1, source: c, contents: contents, offset: start.Offset}
+	nextBad, isBad := slices.BinarySearch(contents.badNeedles, first)
+	if isBad {
+		return run, nil
 	}
-	last, _ := contents.index.Locate(end - 1)
-	return Run{First: first, End: end, source: c, contents: contents, offset: start.Offset}, int(last.End() - start.Offset), nil
+	if nextBad < len(contents.badNeedles) {
+		end = min(end, contents.badNeedles[nextBad])
+	}
+	run.End = min(end, max(run.End, contents.index.FindSequence(start.Offset+int64(min(maxBytes, MaxReadBytes)))))
+	if last, _ := contents.index.Locate(run.End - 1); last.End() > start.Offset {
+		run.Data, err = c.readUncached(areaOffset+start.Offset, int(last.End()-start.Offset), pace)
+	}
+	return run, err
 }
 
 // GetRecord verifies and returns one padded record, which aliases Data. It fails with ErrDropped or ErrCorrupt

@@ -42,36 +42,37 @@ func (c *Copy) verifyData(pace boundPacer, report *Report) error {
 	if c.super.isParity() {
 		return c.verifyParity(pace, report)
 	}
-	return c.verifyNeedles(pace, report)
+	state := c.GetState()
+	return c.verifyNeedles(state.First, state.End, backgroundTransferBytes, pace, report)
 }
 
 // isDamage tells lost bytes from a failure to look at them, such as a lack of descriptors.
 func isDamage(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO) }
 
-func (c *Copy) verifyNeedles(pace boundPacer, report *Report) error {
-	state := c.GetState()
-	for first := state.First; first < state.End; {
-		run, length, err := c.planRun(first, state.End, backgroundTransferBytes)
-		if err != nil {
+// verifyNeedles checks the needles from first up to, and excluding, end, in runs of at most maxBytes.
+func (c *Copy) verifyNeedles(first, end cluster.Sequence, maxBytes int, pace boundPacer, report *Report) error {
+	for first < end {
+		run, err := c.readRun(first, end, maxBytes, pace)
+		switch {
+		case err == nil:
+			for sequence := first; sequence < run.End; sequence++ {
+				if _, err := run.GetRecord(sequence); err != nil && !errors.Is(err, ErrDropped) {
+					report.BadNeedles = append(report.BadNeedles, sequence)
+				}
+			}
+			report.VerifiedBytes += int64(len(run.Data.Bytes))
+			run.Data.Release()
+		case !isDamage(err):
 			return err
-		}
-		var readErr error
-		if length > 0 {
-			if run.Data, readErr = c.readUncached(areaOffset+run.offset, length, pace); readErr != nil && !isDamage(readErr) {
-				return readErr
+		case run.End == first+1:
+			report.BadNeedles = append(report.BadNeedles, first)
+		default:
+			// One unreadable sector fails a whole run, so its needles are read one by one.
+			if err := c.verifyNeedles(first, run.End, 0, pace, report); err != nil {
+				return err
 			}
 		}
-		for ; first < run.End; first++ {
-			_, err := run.contents.locateRecord(first)
-			if err == nil && readErr == nil {
-				_, err = run.GetRecord(first)
-			}
-			if !errors.Is(err, ErrDropped) && (err != nil || readErr != nil) {
-				report.BadNeedles = append(report.BadNeedles, first)
-			}
-		}
-		run.Data.Release()
-		report.VerifiedBytes += int64(length)
+		first = run.End
 	}
 	return nil
 }
