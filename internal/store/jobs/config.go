@@ -1,0 +1,56 @@
+package jobs
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/mipic/haystore/internal/units"
+)
+
+// Config holds the settings of a store's background work and degraded reads.
+type Config struct {
+	// MaxJobs bounds the repairs, and separately the rewrites, that a store coordinates at once. Further jobs wait.
+	MaxJobs int `toml:"max_jobs"`
+	// SourceTimeout is how long a source may take to answer one read before a job turns to other copies.
+	SourceTimeout units.Duration `toml:"source_timeout"`
+	// StallTimeout ends a job that makes no progress, and a build whose coordinator does not answer.
+	StallTimeout units.Duration `toml:"stall_timeout"`
+	// ScrubPeriod is the time in which every copy is verified once. Zero turns continuous scrubbing off.
+	ScrubPeriod units.Duration `toml:"scrub_period"`
+	// RepairTimeout is how long a bad needle's other copies may be unreachable before its copy counts as damaged.
+	RepairTimeout units.Duration `toml:"repair_timeout"`
+	// DecodeMemory bounds the buffers of concurrent degraded reads. Further reads are refused as overloaded.
+	DecodeMemory units.Bytes `toml:"decode_memory"`
+	// DecodeHedgeDelay is the least time that a degraded read waits for a fragment before it reads the spare one.
+	DecodeHedgeDelay units.Duration `toml:"decode_hedge_delay"`
+}
+
+// DefaultConfig returns the production settings.
+func DefaultConfig() Config {
+	return Config{
+		MaxJobs:          4,
+		SourceTimeout:    units.Duration(15 * time.Second),
+		StallTimeout:     units.Duration(time.Minute),
+		ScrubPeriod:      units.Duration(14 * 24 * time.Hour),
+		RepairTimeout:    units.Duration(2 * time.Minute),
+		DecodeMemory:     256 * units.MiB,
+		DecodeHedgeDelay: units.Duration(10 * time.Millisecond),
+	}
+}
+
+// Validate reports the first setting that is out of range.
+func (c Config) Validate() error {
+	switch {
+	case c.MaxJobs < 1:
+		return fmt.Errorf("max_jobs is %d, expected at least 1", c.MaxJobs)
+	case c.SourceTimeout <= 0:
+		return fmt.Errorf("source_timeout is %v, expected a positive duration", c.SourceTimeout)
+	case c.StallTimeout <= c.SourceTimeout:
+		return fmt.Errorf("stall_timeout is %v, expected more than source_timeout (%v)", c.StallTimeout, c.SourceTimeout)
+	case c.RepairTimeout <= 0:
+		return fmt.Errorf("repair_timeout is %v, expected a positive duration", c.RepairTimeout)
+	case c.DecodeMemory < minDecodeMemory:
+		return fmt.Errorf("decode_memory is %v, expected at least %v, which the largest needle takes", c.DecodeMemory, minDecodeMemory)
+	}
+	return nil
+}

@@ -1,0 +1,192 @@
+package jobs
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/index"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/store/jobs/source"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+// runningJob is a job that this store coordinates. Runner.mutex guards outputs.
+type runningJob struct {
+	ended <-chan struct{}
+	// outputs parallels the job's targets. It is empty until the job is planned.
+	outputs []*output
+}
+
+func sumProgress(outputs []*output) (doneBytes, totalBytes int64) {
+	for _, destination := range outputs {
+		doneBytes += destination.doneBytes.Load() / 2
+		totalBytes += destination.areaBytes
+	}
+	return min(doneBytes, totalBytes), totalBytes
+}
+
+// runJob serves rpc.RunJob.
+func (r *Runner) runJob(ctx context.Context, job rpc.Job) (rpc.JobResult, error) {
+	if err := validateJob(job, r.endpoint.Site); err != nil {
+		return rpc.JobResult{}, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	running := &runningJob{ended: ctx.Done()}
+	if err := r.addJob(job.ID, running); err != nil {
+		return rpc.JobResult{}, err
+	}
+	defer r.removeJob(job.ID)
+	// A repair does not queue behind rewrites, which may take hours under load.
+	slots := r.jobSlots
+	if job.Priority <= rpc.PriorityRepair {
+		slots = r.repairSlots
+	}
+	if err := slots.Acquire(ctx, 1); err != nil {
+		return rpc.JobResult{}, err
+	}
+	defer slots.Release(1)
+
+	start := time.Now()
+	copies, err := r.executeJob(ctx, job, running)
+	r.metrics.countJob(job.Kind, err)
+	logger := r.logger.With("job", job.ID, "kind", kindLabels[job.Kind], "volume", job.Volume, "duration", time.Since(start))
+	if err != nil {
+		logger.Warn("job failed", "error", err)
+		return rpc.JobResult{}, err
+	}
+	logger.Info("job finished")
+	return rpc.JobResult{Copies: copies}, nil
+}
+
+func (r *Runner) addJob(id cluster.JobID, running *runningJob) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.jobs[id] != nil {
+		return rpc.Errorf(rpc.CodeConflict, "job %s is already running", id)
+	}
+	r.jobs[id] = running
+	r.metrics.runningJobs.Inc()
+	return nil
+}
+
+func (r *Runner) removeJob(id cluster.JobID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.jobs, id)
+	r.metrics.runningJobs.Dec()
+}
+
+func (r *Runner) executeJob(ctx context.Context, job rpc.Job, running *runningJob) ([]rpc.CopyReport, error) {
+	var holders []cluster.Endpoint
+	for _, existing := range job.Sources {
+		holders = append(holders, existing.Endpoint)
+	}
+	sources := r.newSourceSet(source.Options{
+		Volume: job.Volume, Salt: job.Salt, Priority: job.Priority, Holders: holders, ReportBadNeedle: r.reportBadNeedle,
+	})
+	planned, err := makePlan(ctx, job, sources)
+	if err != nil {
+		return nil, fmt.Errorf("plan: %w", err)
+	}
+	outputs := make([]*output, len(job.Targets))
+	for position, target := range job.Targets {
+		info := planned.getInfo(target)
+		outputs[position] = &output{info: info, areaBytes: getAreaBytes(planned.getIndexes(info)), pieces: make(chan piece, outputDepth)}
+	}
+	r.mutex.Lock()
+	running.outputs = outputs
+	r.mutex.Unlock()
+
+	copies, err := r.buildTargets(ctx, planned, sources, outputs)
+	if err == nil && job.Kind == rpc.BuildStripe {
+		err = r.decodeSamples(ctx, planned)
+	}
+	return copies, err
+}
+
+// buildTargets runs the producer and every target until all have finished, or one fails and cancels the others.
+func (r *Runner) buildTargets(ctx context.Context, planned *plan, sources *source.Set, outputs []*output) ([]rpc.CopyReport, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go r.cancelWhenStalled(ctx, cancel, outputs)
+
+	job := planned.job
+	copies := make([]rpc.CopyReport, len(outputs))
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return produceOutputs(ctx, planned, sources, outputs) })
+	for position, target := range job.Targets {
+		request := buildRequest{
+			Job: job.ID, Priority: job.Priority, Coordinator: r.endpoint,
+			Process: target.Process, Disk: target.Disk, Info: outputs[position].info,
+		}
+		for _, kept := range planned.getIndexes(request.Info) {
+			request.Indexes = append(request.Indexes, kept.AppendTo(nil))
+		}
+		// A target in this process is called through its socket too, so that its hung disk cannot hang the job.
+		group.Go(func() (err error) {
+			copies[position], err = buildCopy.Call(ctx, r.client, target.Endpoint, request)
+			return err
+		})
+	}
+	return copies, group.Wait()
+}
+
+// cancelWhenStalled watches the sum of the targets' progress. One stalled target soon stops all the others.
+func (r *Runner) cancelWhenStalled(ctx context.Context, cancel context.CancelCauseFunc, outputs []*output) {
+	timeout := r.config.StallTimeout.Get()
+	lastBytes, changedAt := int64(0), time.Now()
+	for ctx.Err() == nil {
+		wakeup.Sleep(ctx, r.getReportInterval())
+		if doneBytes, totalBytes := sumProgress(outputs); doneBytes != lastBytes {
+			lastBytes, changedAt = doneBytes, time.Now()
+		} else if time.Since(changedAt) > timeout {
+			cancel(fmt.Errorf("no progress for %v at %d of %d bytes", timeout, doneBytes, totalBytes))
+		}
+	}
+}
+
+// decodeSamples is the trial decode of a new stripe. Each target has already read its whole file back, so what
+// remains to prove is that the files fit together. It decodes the first and last bytes of each data fragment from
+// two other data fragments and both parity fragments, and verifies the needles there.
+func (r *Runner) decodeSamples(ctx context.Context, planned *plan) error {
+	job := planned.job
+	group, ctx := errgroup.WithContext(ctx)
+	for fragment, kept := range planned.indexes {
+		options := source.Options{Volume: job.Volume, Salt: job.Salt, Priority: job.Priority}
+		var inputs []cluster.CopyID
+		for _, target := range job.Targets {
+			if number := int(target.Fragment); number != fragment && number != (fragment+1)%cluster.DataFragments {
+				options.Holders, inputs = append(options.Holders, target.Endpoint), append(inputs, target.Copy)
+			}
+		}
+		options.IsUsable = func(info cluster.CopyInfo) bool { return slices.Contains(inputs, info.Copy) }
+		sources := r.newSourceSet(options)
+		group.Go(func() error {
+			if err := readEdgeNeedles(ctx, sources, kept); err != nil {
+				return fmt.Errorf("trial decode of fragment %d: %w", fragment, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func readEdgeNeedles(ctx context.Context, sources *source.Set, kept *index.Index) error {
+	if kept.GetAreaBytes() == 0 {
+		return nil
+	}
+	for _, sequence := range slices.Compact([]cluster.Sequence{kept.FindSequence(0), kept.FindSequence(kept.GetAreaBytes() - 1)}) {
+		record, err := sources.ReadRecord(ctx, sequence)
+		if err != nil {
+			return err
+		}
+		record.Release()
+	}
+	return nil
+}

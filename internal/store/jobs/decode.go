@@ -1,0 +1,252 @@
+package jobs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/erasure"
+	"github.com/mipic/haystore/internal/index"
+	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/store"
+	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/volume"
+)
+
+const (
+	decodeTimeout = 5 * time.Second
+	// A degraded read holds at most five ranges and its output, and counts as at least minDecodeBytes of each, so
+	// that the memory budget also bounds the number of reads.
+	decodeBufferCount = cluster.StripeFragments
+	minDecodeBytes    = 32 << 10
+	minDecodeMemory   = decodeBufferCount * 17 * units.MiB
+	// maxBlamedNeedles bounds the reports that one corrupt range causes.
+	maxBlamedNeedles = 8
+)
+
+var errDecodeOverloaded = rpc.Errorf(rpc.CodeOverloaded, "degraded reads have reached decode_memory")
+
+// degradedRead is one DecodeNeedle call on one of this store's parity fragments.
+type degradedRead struct {
+	*Runner
+	request rpc.DecodeRequest
+	parity  *store.Copy
+	indexes volume.StripeIndexes
+	// The range to decode is extent of the data fragment lost.
+	lost   int
+	extent index.Extent
+}
+
+// serveDecode serves rpc.DecodeNeedle.
+func (r *Runner) serveDecode(ctx context.Context, request rpc.DecodeRequest) (_ rpc.Empty, data buffer.Ref, err error) {
+	start := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, decodeTimeout)
+	defer cancel()
+	key := request.Read.Needle
+	if err = r.store.CheckLease(ctx, key); err == nil && request.Read.Length != 0 {
+		if data, err = r.decodeFromAnyStripe(ctx, request); err == nil {
+			// The lease may have expired, or the needle been deleted, during the reads.
+			err = r.store.CheckLease(ctx, key)
+		}
+	}
+	r.metrics.decodes.WithLabelValues(getOutcomeLabel(err)).Inc()
+	if err != nil {
+		data.Release()
+		return rpc.Empty{}, buffer.Ref{}, err
+	}
+	r.metrics.decodeSeconds.Observe(time.Since(start).Seconds())
+	return rpc.Empty{}, data, nil
+}
+
+// decodeFromAnyStripe tries each parity fragment of the volume: during a rewrite the store may hold two stripes'.
+func (r *Runner) decodeFromAnyStripe(ctx context.Context, request rpc.DecodeRequest) (data buffer.Ref, err error) {
+	err = rpc.ErrNotHeld
+	for _, held := range r.store.ListCopies(request.Read.Needle.Volume) {
+		if held.GetInfo().Form != cluster.ParityFragment {
+			continue
+		}
+		read := degradedRead{Runner: r, request: request, parity: held}
+		if err = read.locateRange(); err == nil {
+			if data, err = read.decodeRange(ctx); err == nil {
+				break
+			}
+		}
+	}
+	return data, err
+}
+
+func (d *degradedRead) locateRange() (err error) {
+	read := d.request.Read
+	if d.indexes, err = d.parity.LoadStripeIndexes(); err != nil {
+		if isDamage(err) {
+			d.store.ReportBadNeedle(read.Needle)
+		}
+		return classifyReadError(d.parity, err)
+	}
+	d.lost = d.parity.GetInfo().Stripe.FindFragment(read.Needle.Sequence)
+	record, _ := d.indexes[d.lost].Locate(read.Needle.Sequence)
+	if record.Length == 0 {
+		return rpc.ErrNotHeld // only a tombstone is evidence of a delete
+	}
+	if read.Offset < 0 || read.Length < 0 || int64(read.Offset) > record.Length-int64(read.Length) {
+		return rpc.Errorf(rpc.CodeInvalid, "read has offset %d and length %d in a record of %d bytes", read.Offset, read.Length, record.Length)
+	}
+	d.extent = index.Extent{Offset: record.Offset + int64(read.Offset), Length: int64(read.Length)}
+	return nil
+}
+
+func (d *degradedRead) decodeRange(ctx context.Context) (buffer.Ref, error) {
+	memoryBytes := decodeBufferCount * max(d.extent.Length, minDecodeBytes)
+	if !d.decodeMemory.TryAcquire(memoryBytes) {
+		return buffer.Ref{}, errDecodeOverloaded
+	}
+	defer d.decodeMemory.Release(memoryBytes)
+	gathered := newGathering(d.rankFragments(), func(fragment int) (buffer.Ref, error) { return d.readRange(ctx, fragment) })
+	defer d.endGathering(gathered)
+
+	output := buffer.Get(int(d.extent.Length))
+	err := gathered.awaitRanges(ctx, cluster.DataFragments, d.config.DecodeHedgeDelay.Get())
+	if err == nil {
+		if err = d.decodeVerified(gathered, output.Bytes); errors.Is(err, needle.ErrCorrupt) {
+			// With a fifth range, some choice of four excludes a single corrupt one.
+			if gathered.awaitRanges(ctx, cluster.DataFragments+1, 0) == nil {
+				err = d.decodeVerified(gathered, output.Bytes)
+			}
+		}
+	}
+	if err == nil {
+		return output, nil
+	}
+	output.Release()
+	if errors.Is(err, needle.ErrCorrupt) {
+		return buffer.Ref{}, rpc.Errorf(rpc.CodeCorrupt, "decode: %v", err)
+	}
+	// The code of one fragment's error does not describe the needle.
+	return buffer.Ref{}, rpc.Errorf(rpc.CodeUnavailable, "decode %s: %v", d.request.Read.Needle, err)
+}
+
+// rankFragments lists the fragments that can be read: this one, then data before the other parity, slow ones last.
+func (d *degradedRead) rankFragments() []int {
+	own, now := int(d.parity.GetInfo().Fragment), time.Now()
+	ranked, slow := []int{own}, []int(nil)
+	for fragment, holder := range d.request.Holders {
+		switch {
+		case fragment == own || fragment == d.lost:
+		case d.isPastEnd(fragment) || holder.Address != "" && !d.slowHolders.isSlow(holder, now):
+			ranked = append(ranked, fragment)
+		case holder.Address != "":
+			slow = append(slow, fragment)
+		}
+	}
+	return append(ranked, slow...)
+}
+
+// isPastEnd reports whether the range lies wholly in a data fragment's zero extension.
+func (d *degradedRead) isPastEnd(fragment int) bool {
+	return fragment < cluster.DataFragments && d.extent.Offset >= d.indexes[fragment].GetAreaBytes()
+}
+
+func (d *degradedRead) readRange(ctx context.Context, fragment int) (data buffer.Ref, err error) {
+	info, length := d.parity.GetInfo(), int(d.extent.Length)
+	if d.isPastEnd(fragment) {
+		data = buffer.Get(length)
+		clear(data.Bytes)
+		return data, nil
+	}
+	d.metrics.decodeBytes.Add(float64(length))
+	if fragment == int(info.Fragment) {
+		return d.parity.ReadForeground(d.extent.Offset, length)
+	}
+	request := fragmentRequest{Volume: info.Volume, Stripe: info.Stripe.ID, Fragment: fragment, Offset: d.extent.Offset, Length: length}
+	_, data, err = readFragment.CallPayload(ctx, d.client, d.request.Holders[fragment], request)
+	return data, err
+}
+
+// decodeVerified decodes from each choice of four of the gathered ranges until the result verifies.
+func (d *degradedRead) decodeVerified(gathered *gathering, output []byte) (err error) {
+	for attempt, combination := range erasure.ListCombinations(gathered.arrived) {
+		if err = cmp.Or(erasure.Decode(gathered.selectRanges(combination), d.lost, output), d.verifyRange(output)); err != nil {
+			continue
+		}
+		for _, fragment := range gathered.arrived {
+			if attempt > 0 && !slices.Contains(combination[:], fragment) {
+				d.blameFragment(fragment)
+			}
+		}
+		return nil
+	}
+	return err
+}
+
+// verifyRange checks the chunks and the media type that data covers. The gateway does so again at the last hop.
+func (d *degradedRead) verifyRange(data []byte) error {
+	layout, read := d.request.Layout, d.request.Read
+	if layout == nil || layout.ContentLength < 0 || layout.ContentLength > needle.MaxContentLength || layout.MediaTypeLength < 0 {
+		return nil
+	}
+	covers := func(span needle.Span) bool { return span.Offset >= read.Offset && span.End() <= read.Offset+len(data) }
+	for chunk := range layout.CountChunks() {
+		content := needle.Span{Offset: chunk * needle.ChunkSize, Length: layout.LocateChunk(chunk).Length}
+		if span := layout.LocateContent(content); covers(span) {
+			if _, _, err := layout.VerifyContent(read.Needle, content, data[span.Offset-read.Offset:], nil); err != nil {
+				return err
+			}
+		}
+	}
+	if span := layout.LocateMediaType(); covers(span) {
+		_, err := layout.VerifyMediaType(read.Needle, data[span.Offset-read.Offset:])
+		return err
+	}
+	return nil
+}
+
+// blameFragment asks the holder of a fragment that spoiled the decoding to check the range.
+func (d *degradedRead) blameFragment(fragment int) {
+	holder, key := d.request.Holders[fragment], d.request.Read.Needle
+	if fragment == int(d.parity.GetInfo().Fragment) {
+		holder = d.endpoint
+	}
+	if fragment >= cluster.DataFragments {
+		d.reportBadNeedle(holder, key)
+		return
+	}
+	reportCount := 0
+	for sequence, record := range d.indexes[fragment].IterateFrom(d.indexes[fragment].FindSequence(d.extent.Offset)) {
+		if record.Offset >= d.extent.End() || reportCount == maxBlamedNeedles {
+			return
+		}
+		if record.Length > 0 {
+			d.reportBadNeedle(holder, cluster.NeedleKey{Volume: key.Volume, Sequence: sequence})
+			reportCount++
+		}
+	}
+}
+
+// endGathering releases the ranges. The garbage collector takes those that are still to arrive.
+func (d *degradedRead) endGathering(gathered *gathering) {
+	gathered.pieces.release()
+	slow := gathered.failed
+	if gathered.isHedged {
+		d.metrics.decodeHedges.Inc()
+		slow = append(slow, gathered.pending...)
+	}
+	for _, fragment := range slow {
+		d.slowHolders.addHolder(d.request.Holders[fragment], time.Now())
+	}
+}
+
+// serveFragment needs no lease: the parity holder that calls it answers under its own.
+func (r *Runner) serveFragment(_ context.Context, request fragmentRequest) (rpc.Empty, buffer.Ref, error) {
+	for _, held := range r.store.ListCopies(request.Volume) {
+		if info := held.GetInfo(); info.Form != cluster.Replica && info.Stripe.ID == request.Stripe && int(info.Fragment) == request.Fragment {
+			data, err := held.ReadForeground(request.Offset, request.Length)
+			return rpc.Empty{}, data, err
+		}
+	}
+	return rpc.Empty{}, buffer.Ref{}, rpc.ErrNotHeld
+}

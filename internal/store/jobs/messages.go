@@ -1,0 +1,56 @@
+package jobs
+
+import (
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// Calls between the stores of a site. Those that read sources are in package source.
+var (
+	// buildCopy makes a target build one copy from the coordinator's output. A disconnect aborts the build.
+	buildCopy = rpc.NewNodeMethod[buildRequest, rpc.CopyReport]("BuildCopy", rpc.AllowLocalNode)
+	// pullOutput waits for the next window of a target's record area and returns it as the payload.
+	pullOutput = rpc.NewNodeMethod[pullRequest, pullResponse]("PullOutput", rpc.AllowLocalNode|rpc.BulkData)
+	// reportBuild tells the coordinator how far a target is, and tells the target that the job still runs.
+	reportBuild = rpc.NewNodeMethod[buildProgress, rpc.Empty]("ReportBuild", rpc.AllowLocalNode|rpc.BulkData)
+	// readFragment is the foreground read of a degraded read. It returns unverified bytes as the payload.
+	readFragment = rpc.NewNodeMethod[fragmentRequest, rpc.Empty]("ReadFragment", rpc.AllowLocalNode|rpc.BulkData)
+)
+
+type buildRequest struct {
+	Job         cluster.JobID
+	Priority    rpc.JobPriority
+	Coordinator cluster.Endpoint
+	Process     cluster.ProcessID
+	Disk        cluster.DiskID
+	Info        cluster.CopyInfo
+	// Indexes holds the copy's encoded index, or for parity those of the four data fragments.
+	Indexes [][]byte
+}
+
+type pullRequest struct {
+	Job    cluster.JobID
+	Copy   cluster.CopyID
+	Offset int64
+}
+
+type pullResponse struct {
+	// Checksum is the CRC32C of a parity window. Records are verified by their own checksums when read back.
+	Checksum uint32
+}
+
+type buildProgress struct {
+	Job  cluster.JobID
+	Copy cluster.CopyID
+	// DoneBytes counts the bytes written and the bytes read back.
+	DoneBytes int64
+}
+
+// fragmentRequest names a range of a fragment's record area. Bytes past the end of the area read as zeros.
+type fragmentRequest struct {
+	Volume   cluster.VolumeID
+	Stripe   cluster.JobID
+	Fragment int
+	Offset   int64
+	Length   int
+}

@@ -1,0 +1,89 @@
+package jobs
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/iosched"
+	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// outputDepth windows wait for a target, which is as much as it writes at once.
+const outputDepth = iosched.MaxRequestBytes / windowBytes
+
+// output is the coordinator's end of one target.
+type output struct {
+	info      cluster.CopyInfo
+	areaBytes int64
+	pieces    chan piece
+	// doneBytes is the target's last report. It ends at twice areaBytes.
+	doneBytes atomic.Int64
+}
+
+// piece is a range of an output's record area.
+type piece struct {
+	offset int64
+	data   buffer.Ref
+}
+
+// send queues the part of data that lies within the output's area, and blocks while the target is behind.
+func (o *output) send(ctx context.Context, offset int64, data buffer.Ref) error {
+	if offset >= o.areaBytes {
+		return nil
+	}
+	data = data.Retain().Slice(0, int(min(int64(len(data.Bytes)), o.areaBytes-offset)))
+	select {
+	case o.pieces <- piece{offset, data}:
+		return nil
+	case <-ctx.Done():
+		data.Release()
+		return context.Cause(ctx)
+	}
+}
+
+// findOutput returns a running job's output and a channel that closes when the job ends.
+func (r *Runner) findOutput(job cluster.JobID, copyID cluster.CopyID) (*output, <-chan struct{}, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if running := r.jobs[job]; running != nil {
+		for _, candidate := range running.outputs {
+			if candidate.info.Copy == copyID {
+				return candidate, running.ended, nil
+			}
+		}
+	}
+	return nil, nil, rpc.Errorf(rpc.CodeConflict, "job %s is not building copy %s", job, copyID)
+}
+
+func (r *Runner) servePull(ctx context.Context, request pullRequest) (response pullResponse, _ buffer.Ref, _ error) {
+	from, ended, err := r.findOutput(request.Job, request.Copy)
+	if err != nil {
+		return response, buffer.Ref{}, err
+	}
+	select {
+	case next := <-from.pieces:
+		if next.offset != request.Offset {
+			next.data.Release()
+			return response, buffer.Ref{}, rpc.Errorf(rpc.CodeConflict, "copy %s pulled offset %d, expected %d", request.Copy, request.Offset, next.offset)
+		}
+		if from.info.Form == cluster.ParityFragment {
+			response.Checksum = needle.UpdateChecksum(0, next.data.Bytes)
+		}
+		return response, next.data, nil
+	case <-ended:
+		return response, buffer.Ref{}, rpc.Errorf(rpc.CodeConflict, "job %s has ended", request.Job)
+	case <-ctx.Done():
+		return response, buffer.Ref{}, context.Cause(ctx)
+	}
+}
+
+func (r *Runner) serveBuildReport(_ context.Context, report buildProgress) (rpc.Empty, error) {
+	from, _, err := r.findOutput(report.Job, report.Copy)
+	if err == nil {
+		from.doneBytes.Store(report.DoneBytes)
+	}
+	return rpc.Empty{}, err
+}

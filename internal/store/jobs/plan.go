@@ -1,0 +1,145 @@
+package jobs
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/erasure"
+	"github.com/mipic/haystore/internal/index"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/store/jobs/source"
+)
+
+// plan fixes the offset of every record before any is read. Targets can therefore reserve their exact size, and
+// check what they wrote against an index that did not come from the same bytes.
+type plan struct {
+	job rpc.Job
+	// stripe and generation go into every target's superblock. stripe is zero for replicas.
+	stripe     cluster.Stripe
+	generation uint32
+	// indexes describes the data fragments that the job needs; the others are nil. Replicas use the first.
+	indexes [cluster.DataFragments]*index.Index
+}
+
+func (p *plan) getInfo(target rpc.JobTarget) cluster.CopyInfo {
+	info := cluster.CopyInfo{Volume: p.job.Volume, Copy: target.Copy, Salt: p.job.Salt, Generation: p.generation}
+	if p.job.Kind != rpc.BuildReplicas {
+		info.Form, info.Fragment, info.Stripe = cluster.DataFragment, target.Fragment, p.stripe
+		if target.Fragment >= cluster.DataFragments {
+			info.Form = cluster.ParityFragment
+		}
+	}
+	return info
+}
+
+// getIndexes returns the indexes that a copy keeps.
+func (p *plan) getIndexes(info cluster.CopyInfo) []*index.Index {
+	if info.Form == cluster.ParityFragment {
+		return p.indexes[:]
+	}
+	return p.indexes[info.Fragment:][:1]
+}
+
+// getAreaBytes returns the length of the record area of a copy that keeps indexes.
+func getAreaBytes(indexes []*index.Index) (areaBytes int64) {
+	for _, kept := range indexes {
+		areaBytes = max(areaBytes, kept.GetAreaBytes())
+	}
+	return areaBytes
+}
+
+func validateJob(job rpc.Job, site cluster.Site) error {
+	if job.Kind > rpc.RebuildFragments || len(job.Targets) == 0 || len(job.Targets) > cluster.StripeFragments ||
+		job.Kind == rpc.BuildStripe && len(job.Targets) != cluster.StripeFragments {
+		return rpc.Errorf(rpc.CodeInvalid, "job %s has kind %d and %d targets", job.ID, job.Kind, len(job.Targets))
+	}
+	for position, target := range job.Targets {
+		isRepeated := slices.ContainsFunc(job.Targets[:position], func(other rpc.JobTarget) bool {
+			return other.Copy == target.Copy || job.Kind != rpc.BuildReplicas && other.Fragment == target.Fragment
+		})
+		if isRepeated || target.Copy == 0 || target.Fragment >= cluster.StripeFragments || target.Endpoint.Site != site {
+			return rpc.Errorf(rpc.CodeInvalid, "job %s has an invalid or repeated target: copy %s, fragment %d, site %s",
+				job.ID, target.Copy, target.Fragment, target.Endpoint.Site)
+		}
+	}
+	return nil
+}
+
+func makePlan(ctx context.Context, job rpc.Job, sources *source.Set) (*plan, error) {
+	if job.Kind == rpc.RebuildFragments {
+		return planRebuild(ctx, job, sources)
+	}
+	lengths, err := listLiveLengths(ctx, job, sources)
+	if err != nil {
+		return nil, err
+	}
+	planned := &plan{job: job, generation: job.Generation}
+	bounds := []cluster.Sequence{0, job.NeedleCount}
+	if job.Kind == rpc.BuildStripe {
+		planned.stripe = cluster.Stripe{ID: job.ID, Bounds: erasure.PlanBounds(lengths)}
+		bounds = planned.stripe.Bounds[:]
+	}
+	for fragment := range len(bounds) - 1 {
+		builder := index.NewBuilder(bounds[fragment])
+		for _, length := range lengths[bounds[fragment]:bounds[fragment+1]] {
+			if err := builder.Append(int64(length)); err != nil {
+				return nil, fmt.Errorf("plan fragment %d: %w", fragment, err)
+			}
+		}
+		planned.indexes[fragment] = builder.Finish()
+	}
+	return planned, nil
+}
+
+// listLiveLengths returns the record length of each needle, or zero if the job's tombstones include it.
+func listLiveLengths(ctx context.Context, job rpc.Job, sources *source.Set) ([]uint32, error) {
+	tombstones := roaring.New()
+	if len(job.Tombstones) > 0 {
+		err := tombstones.UnmarshalBinary(job.Tombstones)
+		if err == nil {
+			err = tombstones.Validate()
+		}
+		if err != nil {
+			return nil, rpc.Errorf(rpc.CodeInvalid, "job %s has invalid tombstones: %v", job.ID, err)
+		}
+	}
+	var lengths []uint32
+	for sequence := range job.NeedleCount {
+		var length int64
+		if !tombstones.Contains(uint32(sequence)) {
+			var err error
+			if length, err = sources.FindLength(ctx, sequence); err != nil {
+				return nil, err
+			}
+		}
+		lengths = append(lengths, uint32(length))
+	}
+	return lengths, nil
+}
+
+// planRebuild ignores tombstones: parity covers a deleted needle until the whole stripe is rewritten.
+func planRebuild(ctx context.Context, job rpc.Job, sources *source.Set) (*plan, error) {
+	position := slices.IndexFunc(job.Sources, func(candidate rpc.JobSource) bool {
+		return candidate.Endpoint.Site == job.Targets[0].Endpoint.Site && candidate.Report.Info.Form != cluster.Replica
+	})
+	if position < 0 {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "job %s has no fragment in its site among %d sources", job.ID, len(job.Sources))
+	}
+	survivor := job.Sources[position].Report.Info
+	planned := &plan{job: job, stripe: survivor.Stripe, generation: survivor.Generation}
+	for fragment := range planned.indexes {
+		if slices.ContainsFunc(job.Targets, func(target rpc.JobTarget) bool {
+			return int(target.Fragment) == fragment || target.Fragment >= cluster.DataFragments
+		}) {
+			var err error
+			if planned.indexes[fragment], err = sources.LoadStripeIndex(ctx, planned.stripe, fragment); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return planned, nil
+}

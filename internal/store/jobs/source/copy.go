@@ -1,0 +1,91 @@
+package source
+
+import (
+	"context"
+	"slices"
+
+	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/index"
+	"github.com/mipic/haystore/internal/iosched"
+	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// extentTable is an index without the entries that its holder does not vouch for.
+type extentTable struct {
+	index *index.Index
+	// badNeedles is sorted.
+	badNeedles []cluster.Sequence
+}
+
+// locateNeedle returns an extent of length zero if the needle is outside the index, dropped or bad.
+func (t extentTable) locateNeedle(sequence cluster.Sequence) index.Extent {
+	if _, isBad := slices.BinarySearch(t.badNeedles, sequence); isBad {
+		return index.Extent{}
+	}
+	extent, _ := t.index.Locate(sequence)
+	return extent
+}
+
+// heldCopy is one file at a holder.
+type heldCopy struct {
+	holder *holder
+	report rpc.CopyReport
+	// tables is indexed by data fragment. A replica uses the first.
+	tables [cluster.DataFragments]lazy[extentTable]
+}
+
+func (c *heldCopy) loadTable(ctx context.Context, fragment int) (extentTable, error) {
+	return c.tables[fragment].get(func() (extentTable, error) {
+		options := c.holder.options
+		request := IndexRequest{Volume: options.Volume, Copy: c.report.Info.Copy, Fragment: fragment}
+		response, payload, err := callHolder(ctx, c.holder, options.Timeout, ReadIndex, options.Local.ReadIndex, request)
+		if err != nil {
+			return extentTable{}, err
+		}
+		defer payload.Release()
+		parsed, err := index.Parse(slices.Clone(payload.Bytes))
+		if err != nil {
+			return extentTable{}, rpc.Errorf(rpc.CodeCorrupt, "index of copy %s: %v", request.Copy, err)
+		}
+		return extentTable{index: parsed, badNeedles: slices.Sorted(slices.Values(response.BadNeedles))}, nil
+	})
+}
+
+// readRange returns length bytes of the record area, in as many calls as the holder's pace requires.
+func (c *heldCopy) readRange(ctx context.Context, offset int64, length int) (buffer.Ref, error) {
+	var whole buffer.Ref
+	for filled := 0; filled < length; {
+		piece, err := c.readPrefix(ctx, offset+int64(filled), min(length-filled, iosched.MaxRequestBytes))
+		if err != nil {
+			whole.Release()
+			return buffer.Ref{}, err
+		}
+		if len(piece.Bytes) == length {
+			return piece, nil
+		}
+		if filled == 0 {
+			whole = buffer.Get(length)
+		}
+		filled += copy(whole.Bytes[filled:], piece.Bytes)
+		piece.Release()
+	}
+	return whole, nil
+}
+
+func (c *heldCopy) readPrefix(ctx context.Context, offset int64, length int) (buffer.Ref, error) {
+	options, info := c.holder.options, c.report.Info
+	request := RangeRequest{Volume: info.Volume, Copy: info.Copy, Offset: offset, Length: length, Priority: options.Priority}
+	response, piece, err := callHolder(ctx, c.holder, options.Timeout, ReadCopy, options.Local.ReadCopy, request)
+	if err != nil {
+		return buffer.Ref{}, err
+	}
+	options.CountBytes(c.holder.distance, len(piece.Bytes))
+	if len(piece.Bytes) == 0 || len(piece.Bytes) > length ||
+		info.Form == cluster.ParityFragment && needle.UpdateChecksum(0, piece.Bytes) != response.Checksum {
+		piece.Release()
+		return buffer.Ref{}, rpc.Errorf(rpc.CodeCorrupt, "%d bytes at offset %d of copy %s were damaged in transit", length, offset, info.Copy)
+	}
+	return piece, nil
+}

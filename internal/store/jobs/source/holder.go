@@ -1,0 +1,141 @@
+package source
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// Calls with which a store reads another store's copies in the background. They need no lease, because their
+// bytes go into copies, which answer only under a lease of their own.
+var (
+	// ListCopies returns the store's copies of a volume.
+	ListCopies = rpc.NewNodeMethod[cluster.VolumeID, []rpc.CopyReport]("ListCopies", rpc.AllowNodes|rpc.BulkData)
+	// ReadIndex returns an encoded index as its payload.
+	ReadIndex = rpc.NewNodeMethod[IndexRequest, IndexResponse]("ReadIndex", rpc.AllowNodes|rpc.BulkData)
+	// ReadCopy returns a range of a record area as its payload, or a nonempty prefix of it if the disk's scheduler
+	// would make the caller wait long for the whole. Parity is verified, and the caller verifies records.
+	ReadCopy = rpc.NewNodeMethod[RangeRequest, RangeResponse]("ReadCopy", rpc.AllowNodes|rpc.BulkData)
+)
+
+// IndexRequest names the index of a replica or data fragment, or one of the four that a parity fragment keeps.
+type IndexRequest struct {
+	Volume cluster.VolumeID
+	Copy   cluster.CopyID
+	// Fragment selects among the indexes of a parity fragment.
+	Fragment int
+}
+
+// IndexResponse accompanies an index.
+type IndexResponse struct {
+	// BadNeedles lists the needles that are known to be corrupt. Their extents may be guesses.
+	BadNeedles []cluster.Sequence
+}
+
+// RangeRequest names a range of a copy's record area. Bytes past the end of the area read as zeros.
+type RangeRequest struct {
+	Volume   cluster.VolumeID
+	Copy     cluster.CopyID
+	Offset   int64
+	Length   int
+	Priority rpc.JobPriority
+}
+
+// RangeResponse accompanies a range.
+type RangeResponse struct {
+	// Checksum is the CRC32C of parity, which the caller has no other means to verify.
+	Checksum uint32
+}
+
+// LocalStore serves the same calls within the process.
+type LocalStore interface {
+	ListCopies(context.Context, cluster.VolumeID) ([]rpc.CopyReport, buffer.Ref, error)
+	ReadIndex(context.Context, IndexRequest) (IndexResponse, buffer.Ref, error)
+	ReadCopy(context.Context, RangeRequest) (RangeResponse, buffer.Ref, error)
+}
+
+// Distance orders holders by the cost of reading from them.
+type Distance int
+
+// The distances.
+const (
+	SameStore Distance = iota
+	SameSite
+	OtherSite
+)
+
+func (d Distance) String() string { return [...]string{"same_store", "same_site", "other_site"}[d] }
+
+// holder is a store that may have copies of the volume.
+type holder struct {
+	options  *Options
+	endpoint cluster.Endpoint
+	distance Distance
+	// failure is the error of the last call, if the holder did not answer it. Further calls fail at once, so that
+	// a stalled holder costs one timeout.
+	failure atomic.Pointer[error]
+	copies  lazy[[]rpc.CopyReport]
+}
+
+func (h *holder) listCopies(ctx context.Context) ([]rpc.CopyReport, error) {
+	return h.copies.get(func() ([]rpc.CopyReport, error) {
+		// This call does not wait for the disk.
+		copies, _, err := callHolder(ctx, h, h.options.Timeout/5, ListCopies, h.options.Local.ListCopies, h.options.Volume)
+		return copies, err
+	})
+}
+
+func callHolder[Request, Response any](
+	ctx context.Context, h *holder, timeout time.Duration, method rpc.Method[Request, Response],
+	callLocal func(context.Context, Request) (Response, buffer.Ref, error), request Request,
+) (response Response, payload buffer.Ref, err error) {
+	if failure := h.failure.Load(); failure != nil {
+		return response, payload, *failure
+	}
+	callCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if h.distance == SameStore {
+		response, payload, err = callDetached(callCtx, callLocal, request)
+	} else {
+		response, payload, err = method.CallPayload(callCtx, h.options.Client, h.endpoint, request)
+	}
+	if ctx.Err() == nil && isTransient(err) {
+		failure := fmt.Errorf("store %s does not answer: %w", h.endpoint.Address, err)
+		h.failure.Store(&failure)
+	}
+	return response, payload, err
+}
+
+// callDetached returns when ctx ends even if call is blocked on a hung disk.
+func callDetached[Request, Response any](
+	ctx context.Context, call func(context.Context, Request) (Response, buffer.Ref, error), request Request,
+) (Response, buffer.Ref, error) {
+	type outcome struct {
+		response Response
+		payload  buffer.Ref
+		err      error
+	}
+	done := make(chan outcome, 1)
+	go func() {
+		response, payload, err := call(ctx, request)
+		done <- outcome{response, payload, err}
+	}()
+	select {
+	case result := <-done:
+		return result.response, result.payload, result.err
+	case <-ctx.Done():
+		var none Response
+		return none, buffer.Ref{}, context.Cause(ctx) // the garbage collector takes a late payload
+	}
+}
+
+// isTransient tells a failure to get an answer from the answer that a copy is corrupt or gone.
+func isTransient(err error) bool {
+	code := rpc.GetCode(err)
+	return code != rpc.CodeOK && code != rpc.CodeCorrupt && code != rpc.CodeNotHeld
+}

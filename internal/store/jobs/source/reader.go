@@ -1,0 +1,97 @@
+package source
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/erasure"
+)
+
+// reader is one way to obtain the record area of a replica or data fragment: from the file itself, or by decoding
+// one choice of four other fragments. Its bytes are unverified.
+type reader struct {
+	// The area covers the sequence numbers from first up to, and excluding, end.
+	first, end cluster.Sequence
+	fragment   int
+	// inputs has one copy, or the four to decode from. The last one has the area's index.
+	inputs []*heldCopy
+}
+
+func newDirectReader(held *heldCopy) reader {
+	info := held.report.Info
+	return reader{
+		first: info.Stripe.Bounds[info.Fragment], end: held.report.End, fragment: int(info.Fragment), inputs: []*heldCopy{held},
+	}
+}
+
+// listDecodingReaders returns every way to decode each data fragment of one stripe. fragments has nil for those
+// that are unavailable.
+func listDecodingReaders(stripe cluster.Stripe, fragments [cluster.StripeFragments]*heldCopy) []reader {
+	var readers []reader
+	for target := range cluster.DataFragments {
+		var available []int
+		for fragment, held := range fragments {
+			if held != nil && fragment != target {
+				available = append(available, fragment)
+			}
+		}
+		// Only three other data fragments exist, so each combination ends with a parity fragment.
+		for _, combination := range erasure.ListCombinations(available) {
+			decoder := reader{first: stripe.Bounds[target], end: stripe.Bounds[target+1], fragment: target}
+			for _, fragment := range combination {
+				decoder.inputs = append(decoder.inputs, fragments[fragment])
+			}
+			readers = append(readers, decoder)
+		}
+	}
+	return readers
+}
+
+func (r reader) isDirect() bool { return len(r.inputs) == 1 }
+
+func (r reader) loadTable(ctx context.Context) (extentTable, error) {
+	return r.inputs[len(r.inputs)-1].loadTable(ctx, r.fragment)
+}
+
+func (r reader) readRange(ctx context.Context, offset int64, length int) (buffer.Ref, error) {
+	if r.isDirect() {
+		return r.inputs[0].readRange(ctx, offset, length)
+	}
+	for _, input := range r.inputs {
+		if failure := input.holder.failure.Load(); failure != nil {
+			return buffer.Ref{}, *failure
+		}
+	}
+	var (
+		ranges erasure.Ranges
+		pieces [cluster.DataFragments]buffer.Ref
+		reads  errgroup.Group
+	)
+	for position, input := range r.inputs {
+		reads.Go(func() (err error) {
+			pieces[position], err = input.readRange(ctx, offset, length)
+			ranges[input.report.Info.Fragment] = pieces[position].Bytes
+			return err
+		})
+	}
+	err := reads.Wait()
+	defer releaseAll(pieces[:])
+	if err != nil {
+		return buffer.Ref{}, err
+	}
+	decoded := buffer.Get(length)
+	if err := erasure.Decode(ranges, r.fragment, decoded.Bytes); err != nil {
+		decoded.Release()
+		return buffer.Ref{}, err
+	}
+	return decoded, nil
+}
+
+func releaseAll(references []buffer.Ref) {
+	for _, reference := range references {
+		reference.Release()
+	}
+}

@@ -1,0 +1,147 @@
+package source
+
+import (
+	"context"
+	"slices"
+
+	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/index"
+	"github.com/mipic/haystore/internal/iosched"
+	"github.com/mipic/haystore/internal/needle"
+)
+
+const (
+	// maxGapBytes is the longest run of unneeded bytes that is cheaper to read than to seek over on a hard disk.
+	maxGapBytes = 1 << 20
+	// gapBudget bounds the unneeded bytes that one batch reads from one copy, and thereby its memory.
+	gapBudget = iosched.MaxRequestBytes
+)
+
+// slot is a needle to read. Its record is empty until a verified one of the expected length has been found.
+type slot struct {
+	sequence cluster.Sequence
+	length   int64
+	record   buffer.Ref
+}
+
+func isUnfilled(s slot) bool { return s.record.Bytes == nil }
+
+func releaseSlots(slots []slot) {
+	for _, filled := range slots {
+		filled.record.Release()
+	}
+}
+
+// FindLength returns the length of a needle's padded record. It reads only indexes, each of them once.
+func (s *Set) FindLength(ctx context.Context, sequence cluster.Sequence) (int64, error) {
+	for attempt := range 2 {
+		if attempt > 0 {
+			s.forgetFailures()
+		}
+		for candidate := range s.iterateReaders(ctx, sequence, sequence) {
+			if table, err := candidate.loadTable(ctx); err == nil {
+				if length := table.locateNeedle(sequence).Length; length > 0 {
+					return length, nil
+				}
+			}
+		}
+	}
+	return 0, s.newMissingError(ctx, "needle "+s.getKey(sequence).String())
+}
+
+// ReadRecord returns the verified, padded record of one needle.
+func (s *Set) ReadRecord(ctx context.Context, sequence cluster.Sequence) (buffer.Ref, error) {
+	length, err := s.FindLength(ctx, sequence)
+	if err != nil {
+		return buffer.Ref{}, err
+	}
+	slots := []slot{{sequence: sequence, length: length}}
+	err = s.fillSlots(ctx, slots)
+	return slots[0].record, err
+}
+
+func (s *Set) getKey(sequence cluster.Sequence) cluster.NeedleKey {
+	return cluster.NeedleKey{Volume: s.options.Volume, Sequence: sequence}
+}
+
+// fillSlots fills every slot, or releases them all and returns an error. slots is in ascending order.
+func (s *Set) fillSlots(ctx context.Context, slots []slot) error {
+	if s.tryReaders(ctx, slots) {
+		return nil
+	}
+	// One bad sector fails a whole read, and a holder may have been silent only briefly. So each remaining
+	// needle is read by itself, from every holder again.
+	s.forgetFailures()
+	for position := range slots {
+		if isUnfilled(slots[position]) && !s.tryReaders(ctx, slots[position:position+1]) {
+			releaseSlots(slots)
+			return s.newMissingError(ctx, "needle "+s.getKey(slots[position].sequence).String())
+		}
+	}
+	return nil
+}
+
+// tryReaders reports whether it could fill every slot.
+func (s *Set) tryReaders(ctx context.Context, slots []slot) bool {
+	for candidate := range s.iterateReaders(ctx, slots[0].sequence, slots[len(slots)-1].sequence) {
+		if s.fillFromReader(ctx, candidate, slots); !slices.ContainsFunc(slots, isUnfilled) {
+			return true
+		}
+	}
+	return false
+}
+
+// fillFromReader fills the slots that one reader has intact, reading neighbouring records together.
+func (s *Set) fillFromReader(ctx context.Context, from reader, slots []slot) {
+	var (
+		span     index.Extent
+		members  []spanMember
+		gapBytes int64
+	)
+	table, err := from.loadTable(ctx)
+	if err != nil {
+		return
+	}
+	for position := range slots {
+		extent := table.locateNeedle(slots[position].sequence)
+		if !isUnfilled(slots[position]) || extent.Length != slots[position].length {
+			continue
+		}
+		if gap := extent.Offset - span.End(); len(members) > 0 && gap <= min(maxGapBytes, gapBudget-gapBytes) {
+			gapBytes += gap
+		} else {
+			s.fillFromSpan(ctx, from, span, members)
+			span.Offset, members = extent.Offset, members[:0]
+		}
+		span.Length = extent.End() - span.Offset
+		members = append(members, spanMember{slot: &slots[position], start: int(extent.Offset - span.Offset)})
+	}
+	s.fillFromSpan(ctx, from, span, members)
+}
+
+// spanMember is a slot whose record begins at start within a span.
+type spanMember struct {
+	*slot
+	start int
+}
+
+func (s *Set) fillFromSpan(ctx context.Context, from reader, span index.Extent, members []spanMember) {
+	if len(members) == 0 {
+		return
+	}
+	data, err := from.readRange(ctx, span.Offset, int(span.Length))
+	if err != nil {
+		return
+	}
+	defer data.Release()
+	for _, member := range members {
+		key, record := s.getKey(member.sequence), data.Slice(member.start, member.start+int(member.length))
+		header, err := needle.VerifyRecord(record.Bytes, key, s.options.Salt)
+		if err == nil && header.Layout.GetRecordLength() == len(record.Bytes) {
+			member.record = record.Retain()
+		} else if from.isDirect() && s.options.ReportBadNeedle != nil {
+			s.options.ReportBadNeedle(from.inputs[0].holder.endpoint, key)
+		}
+	}
+}

@@ -1,0 +1,181 @@
+// Package source reads verified needles of one volume from whichever copies have them intact.
+//
+// Any copy may be short, corrupt, stalled or gone, may have dropped needles, and may be a fragment of any stripe.
+// Each needle is sought in this order, and a holder is not contacted until the nearer ones have failed:
+//
+//  1. a replica or data fragment in this store,
+//  2. one elsewhere in the site,
+//  3. each choice of four fragments of a stripe in the site,
+//  4. the same in the other site.
+//
+// A needle that cannot be obtained is an error, never an omission. The error has rpc.CodeCorrupt if every holder
+// answered, and otherwise a later attempt may succeed.
+package source
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// Options configures a Set.
+type Options struct {
+	Volume   cluster.VolumeID
+	Salt     uint32
+	Priority rpc.JobPriority
+	// Holders lists the stores that may have copies, in order of preference within each distance.
+	Holders []cluster.Endpoint
+	// IsUsable filters the copies that the holders list. It may be nil.
+	IsUsable func(cluster.CopyInfo) bool
+	// Timeout bounds one call to a holder.
+	Timeout time.Duration
+
+	Client        *rpc.Client
+	Local         LocalStore
+	LocalEndpoint cluster.Endpoint
+	// CountBytes observes every read.
+	CountBytes func(Distance, int)
+	// ReportBadNeedle observes records that fail verification. It may be nil, and must not block.
+	ReportBadNeedle func(holder cluster.Endpoint, key cluster.NeedleKey)
+}
+
+// Set is the copies of one volume, as one job sees them. It is safe for concurrent use.
+type Set struct {
+	options Options
+	holders []*holder
+	// tiers is indexed by Distance.
+	tiers [OtherSite + 1]lazy[tier]
+}
+
+// tier is what the holders at one distance offer.
+type tier struct {
+	copies  []*heldCopy
+	readers []reader
+}
+
+// NewSet returns a set without contacting any holder.
+func NewSet(options Options) *Set {
+	set := &Set{options: options}
+	for position, endpoint := range options.Holders {
+		if slices.Contains(options.Holders[:position], endpoint) {
+			continue
+		}
+		distance := SameSite
+		if endpoint == options.LocalEndpoint {
+			distance = SameStore
+		} else if endpoint.Site != options.LocalEndpoint.Site {
+			distance = OtherSite
+		}
+		set.holders = append(set.holders, &holder{options: &set.options, endpoint: endpoint, distance: distance})
+	}
+	return set
+}
+
+// loadTier asks the holders at one distance for their copies. Those that do not answer are left out until
+// forgetFailures.
+func (s *Set) loadTier(ctx context.Context, distance Distance) tier {
+	loaded, _ := s.tiers[distance].get(func() (tier, error) {
+		listings := make([][]rpc.CopyReport, len(s.holders))
+		var calls sync.WaitGroup
+		for position, candidate := range s.holders {
+			if candidate.distance == distance {
+				calls.Go(func() { listings[position], _ = candidate.listCopies(ctx) })
+			}
+		}
+		calls.Wait()
+		var found tier
+		for position, listing := range listings {
+			for _, report := range listing {
+				if s.isUsable(report.Info) {
+					found.copies = append(found.copies, &heldCopy{holder: s.holders[position], report: report})
+				}
+			}
+		}
+		stripeCopies := found.copies
+		if distance == SameSite {
+			stripeCopies = slices.Concat(s.loadTier(ctx, SameStore).copies, found.copies)
+		}
+		found.readers = listReaders(found.copies, stripeCopies)
+		return found, ctx.Err()
+	})
+	return loaded
+}
+
+func (s *Set) isUsable(info cluster.CopyInfo) bool {
+	isWellFormed := info.Fragment < cluster.StripeFragments && (info.Form == cluster.ParityFragment) == (info.Fragment >= cluster.DataFragments)
+	return isWellFormed && (s.options.IsUsable == nil || s.options.IsUsable(info))
+}
+
+// listReaders returns the direct readers of copies, followed by the decoding readers of stripeCopies.
+func listReaders(copies, stripeCopies []*heldCopy) []reader {
+	var readers []reader
+	for _, held := range copies {
+		if held.report.Info.Form != cluster.ParityFragment {
+			readers = append(readers, newDirectReader(held))
+		}
+	}
+	stripes := map[cluster.Stripe][cluster.StripeFragments]*heldCopy{}
+	for _, held := range stripeCopies {
+		if info := held.report.Info; info.Form != cluster.Replica {
+			fragments := stripes[info.Stripe]
+			if other := fragments[info.Fragment]; other == nil || other.report.Damaged {
+				fragments[info.Fragment] = held
+			}
+			stripes[info.Stripe] = fragments
+		}
+	}
+	for stripe, fragments := range stripes {
+		readers = append(readers, listDecodingReaders(stripe, fragments)...)
+	}
+	return readers
+}
+
+// iterateReaders yields, in order of preference, the readers that cover any sequence number from first to last.
+func (s *Set) iterateReaders(ctx context.Context, first, last cluster.Sequence) iter.Seq[reader] {
+	return func(yield func(reader) bool) {
+		for distance := range OtherSite + 1 {
+			for _, candidate := range s.loadTier(ctx, distance).readers {
+				if candidate.first <= last && first < candidate.end && !yield(candidate) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// findFailure returns the error of a holder that did not answer, or nil.
+func (s *Set) findFailure() error {
+	for _, candidate := range s.holders {
+		if failure := candidate.failure.Load(); failure != nil {
+			return *failure
+		}
+	}
+	return nil
+}
+
+// forgetFailures gives the holders that did not answer another chance.
+func (s *Set) forgetFailures() {
+	for _, candidate := range s.holders {
+		if candidate.failure.Swap(nil) != nil {
+			for distance := candidate.distance; distance <= OtherSite; distance++ {
+				s.tiers[distance].reset()
+			}
+		}
+	}
+}
+
+// newMissingError explains why no copy supplied what is named.
+func (s *Set) newMissingError(ctx context.Context, what string) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if failure := s.findFailure(); failure != nil {
+		return rpc.Errorf(rpc.CodeUnavailable, "no reachable copy has %s intact: %v", what, failure)
+	}
+	return rpc.Errorf(rpc.CodeCorrupt, "no copy on %d stores has %s intact", len(s.holders), what)
+}

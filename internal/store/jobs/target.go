@@ -1,0 +1,118 @@
+package jobs
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/index"
+	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+// serveBuild builds one copy. The store admits a copy ID once per process, and the request names the process, so
+// a repeated or late request builds nothing.
+func (r *Runner) serveBuild(ctx context.Context, request buildRequest) (rpc.CopyReport, error) {
+	disk := r.store.FindDisk(request.Disk)
+	if process := r.store.GetNode().Process; request.Process != process || disk == nil {
+		return rpc.CopyReport{}, rpc.Errorf(rpc.CodeConflict, "copy %s is for disk %s of process %s, but this is process %s",
+			request.Info.Copy, request.Disk, request.Process, process)
+	}
+	indexes := make([]*index.Index, len(request.Indexes))
+	for position, encoded := range request.Indexes {
+		var err error
+		if indexes[position], err = index.Parse(encoded); err != nil {
+			return rpc.CopyReport{}, rpc.Errorf(rpc.CodeInvalid, "index %d of copy %s: %v", position, request.Info.Copy, err)
+		}
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var doneBytes atomic.Int64
+	go func() { cancel(r.reportProgress(ctx, request, &doneBytes)) }()
+
+	areaBytes := getAreaBytes(indexes)
+	pacer := newPacer(disk, request.Priority, func(byteCount int) { doneBytes.Add(int64(byteCount)) })
+	build, err := r.store.BeginBuild(ctx, request.Disk, request.Info, areaBytes, pacer)
+	if err != nil {
+		return rpc.CopyReport{}, err
+	}
+	defer build.Abort()
+	build.SetIndexes(indexes...)
+	if err := r.receiveArea(ctx, request, areaBytes, build); err != nil {
+		disk.RecordError(err)
+		return rpc.CopyReport{}, err
+	}
+	built, err := build.Commit()
+	if err != nil {
+		return rpc.CopyReport{}, err
+	}
+	return built.GetReport(), nil
+}
+
+// receiveArea pulls the record area into destination. It goes on pulling while a write waits for the disk.
+func (r *Runner) receiveArea(ctx context.Context, request buildRequest, areaBytes int64, destination io.Writer) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	received := make(chan buffer.Ref, outputDepth)
+	go func() {
+		defer close(received)
+		for offset := int64(0); offset < areaBytes && ctx.Err() == nil; {
+			data, err := r.pullPiece(ctx, request, offset)
+			if err != nil {
+				cancel(err)
+				return
+			}
+			offset += int64(len(data.Bytes))
+			received <- data
+		}
+	}()
+	for data := range received {
+		if ctx.Err() == nil {
+			count, err := destination.Write(data.Bytes)
+			r.metrics.writtenBytes.Add(float64(count))
+			if err != nil {
+				cancel(err)
+			}
+		}
+		data.Release()
+	}
+	return context.Cause(ctx)
+}
+
+func (r *Runner) pullPiece(ctx context.Context, build buildRequest, offset int64) (data buffer.Ref, err error) {
+	request := pullRequest{Job: build.Job, Copy: build.Info.Copy, Offset: offset}
+	var response pullResponse
+	if build.Coordinator == r.endpoint {
+		response, data, err = r.servePull(ctx, request)
+	} else {
+		response, data, err = pullOutput.CallPayload(ctx, r.client, build.Coordinator, request)
+	}
+	if err == nil && (len(data.Bytes) == 0 || build.Info.Form == cluster.ParityFragment && needle.UpdateChecksum(0, data.Bytes) != response.Checksum) {
+		data.Release()
+		return buffer.Ref{}, fmt.Errorf("%d bytes at offset %d of copy %s were damaged in transit", len(data.Bytes), offset, request.Copy)
+	}
+	return data, err
+}
+
+func (r *Runner) getReportInterval() time.Duration {
+	return min(rpc.HeartbeatInterval, r.config.StallTimeout.Get()/10)
+}
+
+// reportProgress returns when ctx ends, the job has ended, or the coordinator has been silent for too long. A
+// paused coordinator keeps its connections open, so a disconnect alone would not free the reserved space.
+func (r *Runner) reportProgress(ctx context.Context, request buildRequest, doneBytes *atomic.Int64) error {
+	for {
+		wakeup.Sleep(ctx, r.getReportInterval())
+		callCtx, cancel := context.WithTimeout(ctx, r.config.StallTimeout.Get())
+		_, err := reportBuild.Call(callCtx, r.client, request.Coordinator, buildProgress{Job: request.Job, Copy: request.Info.Copy, DoneBytes: doneBytes.Load()})
+		cancel()
+		if err != nil {
+			return fmt.Errorf("coordinator of job %s is gone: %w", request.Job, err)
+		}
+	}
+}
