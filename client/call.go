@@ -1,0 +1,111 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+const (
+	initialBackoff = 10 * time.Millisecond
+	maxBackoff     = 2 * time.Second
+	// maxRetryAfter is the longest wait within a call. A longer Retry-After ends it.
+	maxRetryAfter = time.Minute
+)
+
+// call chooses gateways and paces attempts for one Put, Get, Head or Delete. It is used by one goroutine.
+type call struct {
+	client   *Client
+	holders  []string // in the nearest site
+	usedURLs []string
+	// notBefore is when each site may be tried again, as its Retry-After demands.
+	notBefore    [siteCount]time.Time
+	failureCount int
+}
+
+func (c *Client) newCall(holders []string) *call { return &call{client: c, holders: holders} }
+
+// pickGateway prefers the nearest site for two requests and then alternates, so that a dark site with many gateways
+// does not use up the attempts. It takes the other site if only that one is healthy, or may be tried sooner.
+func (c *call) pickGateway() gateway {
+	gateways := c.client.gateways
+	if len(gateways.urls[fallbackSite]) == 0 {
+		picked, _ := gateways.pickInSite(nearestSite, c.holders, c.usedURLs)
+		return c.markUsed(picked)
+	}
+	preferred, isPreferredHealthy := gateways.pickInSite(nearestSite, c.holders, c.usedURLs)
+	other, isOtherHealthy := gateways.pickInSite(fallbackSite, nil, c.usedURLs)
+	if count := len(c.usedURLs); count > 0 && count%2 == 0 {
+		preferred, isPreferredHealthy, other, isOtherHealthy = other, isOtherHealthy, preferred, isPreferredHealthy
+	}
+	if isOtherHealthy && (!isPreferredHealthy || c.getDelay(other) < c.getDelay(preferred)) {
+		return c.markUsed(other)
+	}
+	return c.markUsed(preferred)
+}
+
+func (c *call) markUsed(picked gateway) gateway {
+	c.usedURLs = append(c.usedURLs, picked.url)
+	return picked
+}
+
+// getDelay returns what remains of the Retry-After from the gateway's site.
+func (c *call) getDelay(gateway gateway) time.Duration {
+	return max(0, time.Until(c.notBefore[gateway.site]))
+}
+
+// recordOutcome notes what a request revealed about its gateway, and returns err.
+func (c *call) recordOutcome(gateway gateway, err error) error {
+	status, isStatus := errors.AsType[*StatusError](err)
+	switch {
+	case err == nil:
+		c.client.gateways.recordSuccess(gateway.url)
+	case isStatus && status.RetryAfter > 0:
+		c.notBefore[gateway.site] = time.Now().Add(status.RetryAfter)
+	case isRetryable(err) && !errors.Is(err, context.Canceled):
+		c.client.gateways.recordFailure(gateway.url)
+	}
+	return err
+}
+
+// retry calls attempt until it succeeds, fails for good or has used up the attempts.
+func (c *call) retry(ctx context.Context, attempt func(gateway) error) error {
+	return c.retryAfterFailure(ctx, nil, attempt)
+}
+
+// retryAfterFailure is retry for a call whose previous attempt ended with err, if that is not nil.
+func (c *call) retryAfterFailure(ctx context.Context, err error, attempt func(gateway) error) error {
+	for {
+		gateway := c.pickGateway()
+		if err != nil {
+			if err := c.waitForRetry(ctx, gateway, err); err != nil {
+				return err
+			}
+		}
+		if err = attempt(gateway); err == nil {
+			return nil
+		}
+	}
+}
+
+// waitForRetry waits until gateway may be tried, or returns the error that ends the call.
+func (c *call) waitForRetry(ctx context.Context, gateway gateway, lastError error) error {
+	if !isRetryable(lastError) {
+		return lastError
+	}
+	backoff := min(initialBackoff<<min(c.failureCount, 16), maxBackoff)
+	delay := c.getDelay(gateway) + backoff/2 + rand.N(backoff/2)
+	if c.failureCount++; c.failureCount < c.client.options.MaxAttempts && delay <= maxRetryAfter {
+		if wakeup.Sleep(ctx, delay); ctx.Err() == nil {
+			return nil
+		}
+	}
+	if ctx.Err() != nil {
+		return fmt.Errorf("%w; last attempt: %w", ctx.Err(), lastError)
+	}
+	return fmt.Errorf("%w after %d attempts: %w", ErrUnavailable, c.failureCount, lastError)
+}

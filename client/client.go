@@ -1,0 +1,159 @@
+// Package client is the Go client for haystore.
+//
+// Reads go straight to a server that holds the object, are hedged when it is slow, resume when a download breaks,
+// and fail over to the other site. Uploads and whole-object reads are checked against the checksum in the object's ID,
+// so corruption anywhere between the two applications is detected.
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/mipic/haystore/internal/locations"
+)
+
+const (
+	objectsPath      = "/v1/objects"
+	maxReplySize     = 64 << 10
+	locationLifetime = 30 * time.Second
+	lookupTimeout    = time.Second
+)
+
+// Options configures a Client. Only URLs is required.
+type Options struct {
+	// URLs are gateways of the nearest site, or a load balancer in front of them.
+	URLs []string
+	// FallbackURLs are gateways of the other site.
+	FallbackURLs []string
+	// Token authorizes uploads and deletes.
+	Token string
+	// MaxAttempts bounds the attempts of one call, and the resumptions of a download that makes no progress.
+	// The default is 8.
+	MaxAttempts int
+	// StallTimeout ends an attempt during which the server neither takes nor sends a byte. The default is 10 s.
+	// To bound a whole call, use its context.
+	StallTimeout time.Duration
+	// DisableDirectReads sends reads to URLs only. Set it if the application cannot reach the individual nodes.
+	DisableDirectReads bool
+	// DisableHedging never has two reads in flight for one call.
+	DisableHedging bool
+	// Transport replaces the default, for example to trust a private certificate authority.
+	Transport http.RoundTripper
+}
+
+// Info describes an object.
+type Info struct {
+	ID          ID
+	Size        int64
+	ContentType string
+	ETag        string
+}
+
+// Client calls one cluster. It is safe for concurrent use, and learns from its calls, so share one.
+type Client struct {
+	options   Options
+	http      *http.Client
+	gateways  *gatewaySet
+	locations *locations.Cache
+	hedges    hedgePolicy
+}
+
+// New returns a client. It does not contact the cluster.
+func New(options Options) (*Client, error) {
+	if len(options.URLs) == 0 {
+		return nil, errors.New("client option URLs is empty")
+	}
+	if options.MaxAttempts < 0 || options.StallTimeout < 0 {
+		return nil, fmt.Errorf("client options MaxAttempts (%d) and StallTimeout (%v) must not be negative",
+			options.MaxAttempts, options.StallTimeout)
+	}
+	options.MaxAttempts = cmp.Or(options.MaxAttempts, 8)
+	options.StallTimeout = cmp.Or(options.StallTimeout, 10*time.Second)
+	if options.Transport == nil {
+		options.Transport = newTransport()
+	}
+	c := &Client{options: options, http: &http.Client{Transport: options.Transport}, gateways: &gatewaySet{}}
+	for site, urls := range [siteCount][]string{options.URLs, options.FallbackURLs} {
+		for _, text := range urls {
+			if parsed, err := url.Parse(text); err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+				return nil, fmt.Errorf("gateway URL %q is not of the form http[s]://HOST[:PORT]", text)
+			}
+			c.gateways.urls[site] = append(c.gateways.urls[site], strings.TrimRight(text, "/"))
+		}
+	}
+	c.locations = locations.NewCache(locationLifetime, c.lookUpLocations)
+	return c, nil
+}
+
+func newTransport() *http.Transport {
+	return &http.Transport{
+		Proxy:                 http.ProxyFromEnvironment,
+		DialContext:           (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+		MaxIdleConns:          1024,
+		MaxIdleConnsPerHost:   256,
+		IdleConnTimeout:       30 * time.Second,
+		ExpectContinueTimeout: time.Second,
+		DisableCompression:    true,
+	}
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// Delete removes an object from both sites. Repeating it succeeds. After an error other than ErrNotFound the object
+// may or may not be deleted.
+func (c *Client) Delete(ctx context.Context, id ID) error {
+	if _, err := id.decode(); err != nil {
+		return err
+	}
+	call := c.newCall(nil)
+	return call.retry(ctx, func(gateway gateway) error {
+		response, err := c.sendRequest(ctx, gateway, request{method: http.MethodDelete, path: id.getPath()})
+		if err == nil {
+			response.Body.Close()
+		}
+		return call.recordOutcome(gateway, err)
+	})
+}
+
+func (c *Client) lookUpLocations(id string) (locations.Response, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
+	defer cancel()
+	gateway, _ := c.gateways.pickInSite(nearestSite, nil, nil)
+	var response locations.Response
+	if err := c.fetchJSON(ctx, gateway, request{method: http.MethodGet, path: ID(id).getPath() + "/locations"}, &response); err != nil {
+		return response, err
+	}
+	// A hint must not move the token or the ID from HTTPS to plain HTTP.
+	for _, holder := range response.URLs {
+		if strings.HasPrefix(gateway.url, "https:") && !strings.HasPrefix(holder, "https:") {
+			return locations.Response{}, nil
+		}
+	}
+	return response, nil
+}
+
+func (c *Client) fetchJSON(ctx context.Context, gateway gateway, request request, reply any) error {
+	response, err := c.sendRequest(ctx, gateway, request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxReplySize))
+	if err == nil {
+		err = json.Unmarshal(body, reply)
+	}
+	if err != nil {
+		return fmt.Errorf("read reply of %s: %w", gateway.url, err)
+	}
+	return nil
+}

@@ -1,0 +1,86 @@
+package client
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+// Test for these errors with errors.Is.
+var (
+	// ErrNotFound means that the object was deleted or its ID was never issued. It is final.
+	ErrNotFound = errors.New("object not found")
+	// ErrUnavailable means that every attempt failed. The call may succeed later.
+	ErrUnavailable = errors.New("cluster unavailable")
+	// ErrUnauthorized means that the token is missing or does not permit the call.
+	ErrUnauthorized = errors.New("unauthorized")
+	// ErrTooLarge means that the upload exceeds the cluster's size limit.
+	ErrTooLarge = errors.New("object too large")
+	// ErrChecksum means that bytes changed on the way. Discard what was read.
+	ErrChecksum = errors.New("checksum mismatch")
+	// ErrInvalidID means that the text is not an object ID.
+	ErrInvalidID = errors.New("invalid object ID")
+	// ErrInvalidRange means that the range starts outside the object, or is empty.
+	ErrInvalidRange = errors.New("invalid range")
+)
+
+var errorsByStatus = map[int]error{
+	http.StatusNotFound:                     ErrNotFound,
+	http.StatusUnauthorized:                 ErrUnauthorized,
+	http.StatusForbidden:                    ErrUnauthorized,
+	http.StatusRequestEntityTooLarge:        ErrTooLarge,
+	http.StatusRequestedRangeNotSatisfiable: ErrInvalidRange,
+}
+
+// StatusError is an error response from a gateway. Get it with errors.As.
+type StatusError struct {
+	GatewayURL string
+	StatusCode int
+	// Code and Message come from the response body, and may be empty.
+	Code, Message string
+	// RetryAfter is how long the gateway asked the client to wait, or 0.
+	RetryAfter time.Duration
+}
+
+func (e *StatusError) Error() string {
+	text := fmt.Sprintf("%s answered %d %s", e.GatewayURL, e.StatusCode, http.StatusText(e.StatusCode))
+	if e.Message != "" {
+		text += ": " + e.Message
+	}
+	return text
+}
+
+// Unwrap returns the package's error for the status, or nil.
+func (e *StatusError) Unwrap() error { return errorsByStatus[e.StatusCode] }
+
+func readStatusError(gatewayURL string, response *http.Response) *StatusError {
+	var body struct{ Code, Message string }
+	encoded, _ := io.ReadAll(io.LimitReader(response.Body, maxReplySize))
+	_ = json.Unmarshal(encoded, &body) // a proxy's error page is not JSON, and the status is enough
+	err := &StatusError{GatewayURL: gatewayURL, StatusCode: response.StatusCode, Code: body.Code, Message: body.Message}
+	retryAfter := response.Header.Get("Retry-After")
+	if seconds, parseError := strconv.ParseUint(retryAfter, 10, 32); parseError == nil {
+		err.RetryAfter = time.Duration(seconds) * time.Second
+	} else if instant, parseError := http.ParseTime(retryAfter); parseError == nil {
+		err.RetryAfter = max(0, time.Until(instant))
+	}
+	return err
+}
+
+// finalError marks a failure that another attempt cannot fix.
+type finalError struct{ error }
+
+func (e finalError) Unwrap() error { return e.error }
+
+func isRetryable(err error) bool {
+	if _, isFinal := errors.AsType[finalError](err); isFinal {
+		return false
+	}
+	status, isStatus := errors.AsType[*StatusError](err)
+	return !isStatus || status.StatusCode >= http.StatusInternalServerError ||
+		status.StatusCode == http.StatusTooManyRequests || status.StatusCode == http.StatusRequestTimeout
+}

@@ -1,0 +1,70 @@
+package client
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	nearestSite = iota
+	fallbackSite
+	siteCount
+)
+
+const (
+	minAvoidance = time.Second
+	maxAvoidance = 16 * time.Second
+)
+
+type gateway struct {
+	url  string
+	site int
+}
+
+// gatewaySet holds the configured gateways, and which gateways or holders have failed lately.
+type gatewaySet struct {
+	urls [siteCount][]string
+	// failures maps a URL to its failure, until it answers again.
+	failures sync.Map
+}
+
+type failure struct {
+	avoidUntil time.Time
+	avoidance  time.Duration
+}
+
+func (s *gatewaySet) getFailure(url string) failure {
+	value, _ := s.failures.Load(url)
+	found, _ := value.(failure)
+	return found
+}
+
+// recordFailure avoids url for a time that doubles with each failure after the previous time has passed.
+func (s *gatewaySet) recordFailure(url string) {
+	if previous, now := s.getFailure(url), time.Now(); now.After(previous.avoidUntil) {
+		avoidance := min(max(2*previous.avoidance, minAvoidance), maxAvoidance)
+		s.failures.Store(url, failure{now.Add(avoidance), avoidance})
+	}
+}
+
+func (s *gatewaySet) recordSuccess(url string) { s.failures.Delete(url) }
+
+// pickInSite returns a random holder or else a random gateway, among those neither used nor avoided.
+// If there is none, isHealthy is false and the pick is an avoided gateway or, as the last choice, a used one.
+func (s *gatewaySet) pickInSite(site int, holders, usedURLs []string) (picked gateway, isHealthy bool) {
+	now, configured := time.Now(), s.urls[site]
+	picked = gateway{configured[rand.IntN(len(configured))], site}
+	for _, urls := range [][]string{holders, configured} {
+		first := rand.IntN(max(len(urls), 1))
+		for offset := range urls {
+			if url := urls[(first+offset)%len(urls)]; !slices.Contains(usedURLs, url) {
+				if picked.url = url; now.After(s.getFailure(url).avoidUntil) {
+					return picked, true
+				}
+			}
+		}
+	}
+	return picked, false
+}

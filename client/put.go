@@ -1,0 +1,173 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"unicode"
+)
+
+// maxBufferedSize is how much of a stream Put keeps in memory in order to retry.
+const maxBufferedSize = 8 << 20
+
+// Put uploads the rest of body, and returns once it is durable in both sites and its ID has the checksum of the bytes
+// that were read. An empty contentType means application/octet-stream.
+//
+// A body that implements io.ReaderAt and io.Seeker, such as a file, is streamed and can always be retried. Any other
+// body can be retried until more than 8 MiB of it have been read. If an acknowledgement is lost, the retry leaves a
+// second object whose ID nobody knows.
+func (c *Client) Put(ctx context.Context, body io.Reader, contentType string) (Info, error) {
+	if strings.ContainsFunc(contentType, unicode.IsControl) {
+		return Info{}, fmt.Errorf("content type %q contains a control character", contentType)
+	}
+	source, err := newUploadSource(body)
+	if err != nil {
+		return Info{}, fmt.Errorf("read upload body: %w", err)
+	}
+	info := Info{ContentType: cmp.Or(contentType, "application/octet-stream")}
+	call := c.newCall(nil)
+	err = call.retry(ctx, func(gateway gateway) error {
+		content := source.openAttempt()
+		err := call.recordOutcome(gateway, c.sendUpload(ctx, gateway, content, &info))
+		if isReplayable := content.detachStream(); err != nil && !isReplayable && isRetryable(err) {
+			return finalError{fmt.Errorf("%w, and the stream cannot be replayed: %w", ErrUnavailable, err)}
+		}
+		return err
+	})
+	if err != nil {
+		return Info{}, err
+	}
+	return info, nil
+}
+
+// sendUpload makes one attempt, and fills in info.
+func (c *Client) sendUpload(ctx context.Context, gateway gateway, content *uploadAttempt, info *Info) error {
+	upload := request{method: http.MethodPost, path: objectsPath, contentType: info.ContentType, body: content, size: content.source.getSize()}
+	var reply struct {
+		ID   ID
+		ETag string
+	}
+	err := c.fetchJSON(ctx, gateway, upload, &reply)
+	size, checksum, readError := content.getProgress()
+	switch {
+	case readError != nil:
+		return finalError{fmt.Errorf("read upload body: %w", readError)}
+	case err != nil:
+		return err
+	case upload.size >= 0:
+		size = upload.size // so that the acknowledgement of a prefix fails the check
+	case !content.isComplete.Load():
+		size = -1
+	}
+	if err := reply.ID.checkContent(size, checksum); err != nil {
+		// The object is corrupt, and its ID will not reach the caller, so nobody else can delete it.
+		return fmt.Errorf("upload to %s: %w", gateway.url, errors.Join(err, c.Delete(ctx, reply.ID)))
+	}
+	info.ID, info.Size, info.ETag = reply.ID, size, reply.ETag
+	return nil
+}
+
+// uploadSource is a body split into a part that can be read again and an optional stream that cannot.
+type uploadSource struct {
+	replayable *io.SectionReader
+	stream     io.Reader
+}
+
+func newUploadSource(body io.Reader) (uploadSource, error) {
+	if file, ok := body.(interface {
+		io.ReaderAt
+		io.Seeker
+	}); ok {
+		// Pipes and terminals are files too, but fail here. Files in /proc report a size of 0.
+		if start, err := file.Seek(0, io.SeekCurrent); err == nil {
+			if end, err := file.Seek(0, io.SeekEnd); err == nil && end > start {
+				return uploadSource{replayable: io.NewSectionReader(file, start, end-start)}, nil
+			}
+		}
+	}
+	prefix, err := io.ReadAll(io.LimitReader(body, maxBufferedSize))
+	source := uploadSource{replayable: io.NewSectionReader(bytes.NewReader(prefix), 0, int64(len(prefix)))}
+	if len(prefix) == maxBufferedSize {
+		source.stream = body
+	}
+	return source, err
+}
+
+// getSize returns -1 if the size is unknown.
+func (s uploadSource) getSize() int64 {
+	if s.stream != nil {
+		return -1
+	}
+	return s.replayable.Size()
+}
+
+func (s uploadSource) openAttempt() *uploadAttempt {
+	return &uploadAttempt{source: s, checksum: newChecksum()}
+}
+
+// The states of an attempt's access to the stream.
+const (
+	streamUntouched int32 = iota
+	streamStarted
+	streamDetached
+)
+
+// uploadAttempt reads the source once. The transport may still be reading after the attempt has failed, so every
+// field that Read changes is synchronized.
+type uploadAttempt struct {
+	source      uploadSource
+	streamState atomic.Int32
+	isComplete  atomic.Bool
+
+	mutex    sync.Mutex
+	offset   int64
+	checksum hash.Hash32
+	err      error // of the source
+}
+
+func (a *uploadAttempt) Read(buffer []byte) (count int, err error) {
+	switch replayable := a.source.replayable; {
+	case a.offset < replayable.Size():
+		buffer = buffer[:min(int64(len(buffer)), replayable.Size()-a.offset)]
+		if count, err = replayable.ReadAt(buffer, a.offset); count == len(buffer) {
+			err = nil
+		} else if err == io.EOF {
+			err = fmt.Errorf("size shrank from %d bytes: %w", replayable.Size(), io.ErrUnexpectedEOF)
+		}
+	case a.source.stream == nil:
+		return 0, io.EOF
+	case a.streamState.CompareAndSwap(streamUntouched, streamStarted), a.streamState.Load() == streamStarted:
+		count, err = a.source.stream.Read(buffer)
+	default:
+		return 0, io.ErrClosedPipe
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.offset += int64(count)
+	a.checksum.Write(buffer[:count])
+	if err == io.EOF {
+		a.isComplete.Store(true)
+	} else if err != nil {
+		a.err = err
+	}
+	return count, err
+}
+
+// detachStream keeps this attempt from starting on the stream, and reports whether it was in time.
+func (a *uploadAttempt) detachStream() bool {
+	return a.streamState.CompareAndSwap(streamUntouched, streamDetached)
+}
+
+func (a *uploadAttempt) getProgress() (size int64, checksum uint32, err error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.offset, a.checksum.Sum32(), a.err
+}

@@ -1,0 +1,104 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// expectContinueSize is the upload size from which the gateway is asked for permission first. That costs a round
+// trip, and keeps a refusal from being lost in the reset of a half-written connection.
+const expectContinueSize = 1 << 20
+
+var errStalled = errors.New("no progress within StallTimeout")
+
+// request is one attempt's HTTP request.
+type request struct {
+	method, path string
+	byteRange    string
+	contentType  string
+	body         io.Reader
+	size         int64 // of body; -1 if unknown
+}
+
+// sendRequest returns a 2xx response or an error. The stall timer runs only while the client waits for the gateway,
+// so a slow source or consumer of bytes does not end the request.
+func (c *Client) sendRequest(ctx context.Context, gateway gateway, r request) (*http.Response, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := stallTimer{time.AfterFunc(c.options.StallTimeout, func() { cancel(errStalled) }), c.options.StallTimeout}
+	defer timer.Stop()
+	httpRequest, err := http.NewRequestWithContext(ctx, r.method, gateway.url+r.path, nil)
+	if err != nil {
+		cancel(nil)
+		return nil, err
+	}
+	for name, value := range map[string]string{"Range": r.byteRange, "Content-Type": r.contentType} {
+		if value != "" {
+			httpRequest.Header.Set(name, value)
+		}
+	}
+	if c.options.Token != "" {
+		httpRequest.Header.Set("Authorization", "Bearer "+c.options.Token)
+	}
+	if r.size != 0 {
+		httpRequest.Body, httpRequest.ContentLength = io.NopCloser(requestBody{r.body, timer}), r.size
+		if r.size < 0 || r.size >= expectContinueSize {
+			httpRequest.Header.Set("Expect", "100-continue")
+		}
+	}
+	response, err := c.http.Do(httpRequest)
+	if err != nil {
+		cancel(nil)
+		if urlError, ok := errors.AsType[*url.Error](err); ok {
+			err = urlError.Err // the URL holds the ID, which is a secret and should stay out of logs
+		}
+		return nil, fmt.Errorf("%s %s: %w", r.method, gateway.url, err)
+	}
+	response.Body = &responseBody{response.Body, timer, cancel}
+	if response.StatusCode/100 != 2 {
+		defer response.Body.Close()
+		return nil, readStatusError(gateway.url, response)
+	}
+	return response, nil
+}
+
+type stallTimer struct {
+	*time.Timer
+	timeout time.Duration
+}
+
+func (t stallTimer) restart() { t.Reset(t.timeout) }
+
+// requestBody runs the timer between reads, while the transport writes.
+type requestBody struct {
+	source io.Reader
+	timer  stallTimer
+}
+
+func (b requestBody) Read(buffer []byte) (int, error) {
+	b.timer.Stop()
+	defer b.timer.restart()
+	return b.source.Read(buffer)
+}
+
+// responseBody runs the timer during reads.
+type responseBody struct {
+	source io.ReadCloser
+	timer  stallTimer
+	cancel context.CancelCauseFunc
+}
+
+func (b *responseBody) Read(buffer []byte) (int, error) {
+	b.timer.restart()
+	defer b.timer.Stop()
+	return b.source.Read(buffer)
+}
+
+func (b *responseBody) Close() error {
+	defer b.cancel(nil)
+	return b.source.Close()
+}
