@@ -29,6 +29,9 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
+		newPutCommand(),
+		newGetCommand(),
+		newDeleteCommand(),
 		newBenchCommand(),
 		newHistoryCommand(),
 	)

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mipic/haystore/client"
+	"github.com/mipic/haystore/internal/transfer"
+)
+
+type putOptions struct {
+	transferFlags
+	manifestPath, contentType string
+}
+
+func newPutCommand() *cobra.Command {
+	var options putOptions
+	command := &cobra.Command{
+		Use:   "put FILE|DIRECTORY... | -",
+		Short: "Upload files, directory trees or standard input",
+		Long: "Upload files, directory trees or standard input. For one file, put prints its ID; for more, a manifest\n" +
+			"with the columns path and id. With --manifest, running the command again uploads only what is missing or changed.",
+		Example: `  haystore put cat.jpg
+  haystore put photos --manifest photos.csv
+  convert cat.png jpg:- | haystore put - --content-type image/jpeg`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: options.runPut,
+	}
+	options.register(command)
+	command.Flags().StringVarP(&options.manifestPath, "manifest", "m", "", "append to this manifest `file`, and resume from it")
+	command.Flags().StringVarP(&options.contentType, "content-type", "t", "", "media `type` (default: from each file's extension)")
+	return command
+}
+
+func (o *putOptions) runPut(command *cobra.Command, paths []string) error {
+	ctx := command.Context()
+	batch, err := o.createBatch(command)
+	if err != nil {
+		return err
+	}
+	printID := func(id client.ID, err error) error {
+		if err == nil {
+			_, err = fmt.Fprintln(command.OutOrStdout(), id)
+		}
+		return err
+	}
+	isSingle := len(paths) == 1 && o.manifestPath == ""
+	if slices.Contains(paths, "-") {
+		if !isSingle {
+			return errors.New(`"-" (standard input) cannot be combined with other paths or --manifest`)
+		}
+		info, err := batch.Client.Put(ctx, command.InOrStdin(), o.contentType)
+		return printID(info.ID, err)
+	}
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		if err != nil {
+			return err
+		}
+		if isSingle && info.Mode().IsRegular() {
+			return printID(batch.PutFile(ctx, path, info.Size(), o.contentType))
+		}
+	}
+
+	var manifest *transfer.Manifest
+	if o.manifestPath != "" {
+		manifest, err = transfer.OpenManifest(o.manifestPath)
+	} else {
+		manifest, err = transfer.NewManifest(command.OutOrStdout())
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(batch.PutFiles(ctx, paths, o.contentType, manifest), manifest.Close())
+}

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+
+	"github.com/mipic/haystore/client"
+	"github.com/mipic/haystore/internal/transfer"
+)
+
+// transferFlags are shared by put, get and delete.
+type transferFlags struct {
+	connection  connectionFlags
+	parallelism int
+}
+
+func (f *transferFlags) register(command *cobra.Command) {
+	f.connection.register(command)
+	command.Flags().IntVarP(&f.parallelism, "parallel", "p", 256, "most objects in flight")
+}
+
+func (f *transferFlags) createBatch(command *cobra.Command) (transfer.Batch, error) {
+	if f.parallelism < 1 {
+		return transfer.Batch{}, fmt.Errorf("--parallel is %d, expected at least 1", f.parallelism)
+	}
+	cluster, err := f.connection.loadCluster()
+	if err != nil {
+		return transfer.Batch{}, err
+	}
+	options := client.Options{URLs: cluster.Sites[0].GetNodeURLs(), Token: cluster.Token}
+	for _, site := range cluster.Sites[1:] {
+		options.FallbackURLs = append(options.FallbackURLs, site.GetNodeURLs()...)
+	}
+	store, err := client.New(options)
+	messages := command.ErrOrStderr()
+	return transfer.Batch{Client: store, Parallelism: f.parallelism, Messages: messages, ShowsProgress: isTerminal(messages)}, err
+}
+
+func isTerminal(output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	if !isFile {
+		return false
+	}
+	_, err := unix.IoctlGetTermios(int(file.Fd()), unix.TCGETS)
+	return err == nil
+}
+
+// readEntries resolves arguments that are IDs, object URLs, files with lists, or "-" for a list on standard input.
+// It reads all of them before anything is acted on.
+func readEntries(command *cobra.Command, arguments []string) (entries []transfer.Entry, err error) {
+	for _, argument := range arguments {
+		listed, err := readArgument(command, argument)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, listed...)
+	}
+	return entries, nil
+}
+
+func readArgument(command *cobra.Command, argument string) ([]transfer.Entry, error) {
+	if id, err := client.ParseID(argument); err == nil {
+		return []transfer.Entry{{ID: id}}, nil
+	}
+	name, input := "standard input", command.InOrStdin()
+	if argument != "-" {
+		file, err := os.Open(argument)
+		if err != nil {
+			return nil, fmt.Errorf("argument is neither an object ID nor a readable list: %w", err)
+		}
+		defer file.Close()
+		name, input = argument, file
+	}
+	entries, err := transfer.ReadList(input)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return entries, nil
+}

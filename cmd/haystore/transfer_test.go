@@ -1,0 +1,216 @@
+package main
+
+import (
+	"bytes"
+	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/bench"
+	"github.com/mipic/haystore/internal/fakegateway"
+)
+
+// clientFixture runs client commands in an empty working directory against an in-memory gateway.
+type clientFixture struct {
+	*fakegateway.Cluster
+	t *testing.T
+}
+
+func startClientFixture(t *testing.T) clientFixture {
+	cluster := fakegateway.Start(t, 1)
+	t.Chdir(t.TempDir())
+	t.Setenv("HAYSTORE_CLUSTER", "")
+	t.Setenv("HAYSTORE_URL", cluster.Gateways[0].URL)
+	t.Setenv("HAYSTORE_TOKEN", fakegateway.Token)
+	return clientFixture{cluster, t}
+}
+
+func (f clientFixture) runCommand(input string, arguments ...string) (output, messages string, err error) {
+	var stdout, stderr bytes.Buffer
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetIn(strings.NewReader(input))
+	root.SetOut(&stdout)
+	root.SetErr(&stderr)
+	err = root.ExecuteContext(f.t.Context())
+	return stdout.String(), stderr.String(), err
+}
+
+func (f clientFixture) requireSuccess(input string, arguments ...string) string {
+	output, messages, err := f.runCommand(input, arguments...)
+	require.NoError(f.t, err, messages)
+	return strings.TrimSpace(output)
+}
+
+func (f clientFixture) requireCounts(expectedUploadCount, expectedLiveCount int) {
+	uploadCount, liveCount := f.CountObjects()
+	require.Equal(f.t, []int{expectedUploadCount, expectedLiveCount}, []int{uploadCount, liveCount})
+}
+
+func (f clientFixture) writeTree(root string, files map[string]string) {
+	for name, content := range files {
+		require.NoError(f.t, os.MkdirAll(filepath.Dir(filepath.Join(root, name)), 0o755))
+		require.NoError(f.t, os.WriteFile(filepath.Join(root, name), []byte(content), 0o644))
+	}
+}
+
+func (f clientFixture) readTree(root string) map[string]string {
+	files := map[string]string{}
+	require.NoError(f.t, fs.WalkDir(os.DirFS(root), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			var content []byte
+			content, err = os.ReadFile(filepath.Join(root, name))
+			files[name] = string(content)
+		}
+		return err
+	}))
+	return files
+}
+
+func TestSingleObjectRoundTrip(t *testing.T) {
+	f := startClientFixture(t)
+	f.writeTree(".", map[string]string{"clip.MOV": "clip", "copy": "old"})
+	id := f.requireSuccess("", "put", "clip.MOV")
+	url := f.Gateways[0].URL + "/v1/objects/" + id
+	response, err := http.Head(url)
+	require.NoError(t, err)
+	response.Body.Close()
+	require.Equal(t, "video/quicktime", response.Header.Get("Content-Type"))
+	f.requireSuccess("", "get", url+".mov", "-o", "copy")
+	require.Equal(t, map[string]string{"clip.MOV": "clip", "copy": "clip"}, f.readTree("."))
+	require.Equal(t, "piped", f.requireSuccess("", "get", f.requireSuccess("piped", "put", "-")))
+
+	f.requireSuccess("", "delete", id)
+	_, _, err = f.runCommand("", "get", id)
+	require.ErrorContains(t, err, "404")
+}
+
+func TestTreeRoundTripKeepsUnusualNames(t *testing.T) {
+	f := startClientFixture(t)
+	files := map[string]string{fakegateway.FormatID(9, nil) + ".jpg": "named like an ID", "empty": ""}
+	for _, name := range []string{"a/b/c.jpg", "a,b;c", `"quoted"`, " padded ", "#1", "=1+1", "é猫", "id", strings.Repeat("n", 255)} {
+		files[name] = "content of " + name
+	}
+	f.writeTree("tree", files)
+	require.NoError(t, os.Symlink("empty", "tree/link"))
+	t.Chdir("tree")
+	f.requireSuccess("", "put", ".", "--manifest", "manifest.csv")
+	f.requireSuccess("", "get", "manifest.csv", "-d", "../restored")
+	require.Equal(t, files, f.readTree("../restored"))
+
+	f.requireSuccess("", "put", ".", "--manifest", "manifest.csv")
+	f.requireSuccess("", "delete", "manifest.csv", "--dry-run")
+	f.requireCounts(len(files), len(files))
+	f.requireSuccess("", "delete", "manifest.csv")
+	f.requireCounts(len(files), 0)
+}
+
+func TestPutResumesAndUploadsOnlyWhatIsMissing(t *testing.T) {
+	f := startClientFixture(t)
+	files := map[string]string{}
+	for index := range 10 {
+		files[strconv.Itoa(index)] = "first"
+	}
+	f.writeTree("tree", files)
+	put := []string{"put", "tree", "-m", "manifest.csv", "-p", "1"}
+	var requestCount atomic.Int64
+	f.SetInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		if requestCount.Add(1) > 4 {
+			r.Header.Del("Authorization")
+		}
+		next.ServeHTTP(w, r)
+	})
+	_, _, err := f.runCommand("", put...)
+	require.ErrorContains(t, err, "401")
+	require.EqualValues(t, 5, requestCount.Load(), "a rejected token ends the batch")
+
+	f.SetInterceptor(nil)
+	f.writeTree(".", map[string]string{"manifest.csv": f.readTree(".")["manifest.csv"] + "tree/4,00000000"})
+	f.requireSuccess("", put...)
+	f.requireCounts(10, 10)
+
+	files["3"] = "other"
+	f.writeTree("tree", files)
+	f.requireSuccess("", "delete", fakegateway.FormatID(0, []byte("first")))
+	f.requireSuccess("", put...)
+	f.requireCounts(12, 11)
+	f.requireSuccess("", "get", "manifest.csv", "-d", "restored")
+	require.Equal(t, files, f.readTree("restored/tree"))
+	f.requireSuccess("", "delete", "manifest.csv")
+	f.requireCounts(12, 0)
+}
+
+func TestPutRefusesUnsafeArguments(t *testing.T) {
+	f := startClientFixture(t)
+	f.writeTree(".", map[string]string{"a/x": "1", "b/x": "2", "notes.txt": "not a manifest"})
+	_, _, err := f.runCommand("", "put", "a", "-m", "notes.txt")
+	require.ErrorContains(t, err, "cannot append")
+	t.Chdir("a")
+	_, _, err = f.runCommand("", "put", "x", "../b/x")
+	require.ErrorContains(t, err, "would both be")
+	f.requireCounts(0, 0)
+}
+
+func TestGetStaysInItsOutputDirectory(t *testing.T) {
+	f := startClientFixture(t)
+	id := f.requireSuccess("new", "put", "-")
+	original := map[string]string{"outside/file": "old", "output/existing": "old"}
+	f.writeTree(".", original)
+	require.NoError(t, os.Symlink("../outside", "output/directory-link"))
+	require.NoError(t, os.Symlink("../outside/file", "output/file-link"))
+	absolute, err := filepath.Abs("outside/file")
+	require.NoError(t, err)
+	for _, name := range []string{"../outside/file", "a/../../outside/new", absolute, "directory-link/file", "directory-link/a/b", "."} {
+		_, _, err := f.runCommand(name+","+id, "get", "-", "-d", "output", "--overwrite")
+		require.Error(t, err, name)
+	}
+	_, _, err = f.runCommand("existing,"+id, "get", "-", "-d", "output")
+	require.ErrorContains(t, err, "--overwrite")
+	require.Equal(t, original, f.readTree("."))
+
+	f.requireSuccess("existing,"+id+"\nfile-link,"+id, "get", "-", "-d", "output", "--overwrite")
+	require.Equal(t, map[string]string{"outside/file": "old", "output/existing": "new", "output/file-link": "new"}, f.readTree("."))
+}
+
+func TestGetLeavesNoPartialFile(t *testing.T) {
+	f := startClientFixture(t)
+	id := f.requireSuccess(strings.Repeat("x", 1<<20), "put", "-")
+	f.writeTree(".", map[string]string{"existing": "old"})
+	f.SetInterceptor(fakegateway.AlterResponse(func(r *httptest.ResponseRecorder) { r.Body.Bytes()[0] ^= 1 }))
+	for _, name := range []string{"new", "existing"} {
+		_, _, err := f.runCommand("", "get", id, "-o", name)
+		require.ErrorContains(t, err, "checksum mismatch")
+	}
+	require.Equal(t, map[string]string{"existing": "old"}, f.readTree("."))
+}
+
+func TestDeleteReportsEachFailure(t *testing.T) {
+	f := startClientFixture(t)
+	id, unissued := f.requireSuccess("content", "put", "-"), fakegateway.FormatID(7, nil)
+	_, _, err := f.runCommand(id+"\n"+id[:50]+"\n", "delete", "-")
+	require.ErrorContains(t, err, "line 2")
+	f.requireCounts(1, 1)
+	_, messages, err := f.runCommand("", "delete", unissued, id)
+	require.ErrorContains(t, err, "1 of 2")
+	require.Contains(t, messages, unissued)
+	f.requireCounts(1, 0)
+}
+
+func TestBenchFailsOnAWrongAnswer(t *testing.T) {
+	f := startClientFixture(t)
+	arguments := []string{"bench", "--preload", "10", "--warmup", "0", "--duration", "300ms", "--rate", "200", "-o", "result.json"}
+	require.Contains(t, f.requireSuccess("", append(arguments, "--read-back")...), "wrong answers  0")
+	f.SetInterceptor(fakegateway.AlterResponse(func(r *httptest.ResponseRecorder) { r.Body.Bytes()[0] ^= 1 }))
+	_, _, err := f.runCommand("", arguments...)
+	require.ErrorIs(t, err, bench.ErrWrongAnswer)
+	_, _, err = f.runCommand("", "bench", "merge", "result.json")
+	require.ErrorIs(t, err, bench.ErrWrongAnswer)
+}

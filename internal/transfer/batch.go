@@ -1,0 +1,160 @@
+// Package transfer uploads, downloads and deletes many files in parallel, for the put, get and delete commands.
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/mipic/haystore/client"
+)
+
+const (
+	// Small files need hundreds of requests in flight to cover the link's round trip, but as many large files would
+	// only be shed. A task counts with its size, up to maxTaskWeight, against maxWeightInFlight.
+	maxWeightInFlight = 128 << 20
+	maxTaskWeight     = 16 << 20
+	// interruptGrace lets uploads in flight finish after an interrupt, so that their IDs reach the manifest.
+	interruptGrace = 2 * time.Second
+	// maxUnavailableCount failures in a row, each after all its retries, end a batch.
+	maxUnavailableCount = 8
+)
+
+var (
+	// errUpToDate is a task's result when it had nothing to do.
+	errUpToDate      = errors.New("up to date")
+	errManifestWrite = errors.New("write manifest row")
+)
+
+// Batch holds what all transfers need.
+type Batch struct {
+	Client      *client.Client
+	Parallelism int
+	// Messages gets each failure, and a summary if there is more than one task.
+	Messages      io.Writer
+	ShowsProgress bool
+}
+
+// task is the transfer of one object. It reports the bytes that it moves to addBytes.
+type task struct {
+	name    string
+	size    int64
+	execute func(ctx context.Context, addBytes func(int)) error
+}
+
+// batchState counts the outcomes of tasks.
+type batchState struct {
+	mutex                                 sync.Mutex
+	doneCount, upToDateCount, failedCount int
+	doneBytes                             int64
+	unavailableCount                      int
+}
+
+// runTasks continues after the failure of a task, unless every other task would fail the same way.
+func (b Batch) runTasks(ctx context.Context, pastTenseVerb string, tasks []task) error {
+	start, progress := time.Now(), b.startProgress(tasks)
+	taskContext, cancelTasks := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelTasks()
+	group, launchContext := errgroup.WithContext(ctx)
+	group.SetLimit(b.Parallelism)
+	context.AfterFunc(launchContext, func() { time.AfterFunc(interruptGrace, cancelTasks) })
+
+	var state batchState
+	weights := semaphore.NewWeighted(maxWeightInFlight)
+	for _, task := range tasks {
+		weight := min(task.size, maxTaskWeight)
+		if weights.Acquire(launchContext, weight) != nil {
+			break
+		}
+		group.Go(func() error {
+			defer weights.Release(weight)
+			if launchContext.Err() != nil {
+				return nil
+			}
+			addBytes, finishTask := progress.startTask(task.size)
+			err := task.execute(taskContext, addBytes)
+			finishTask()
+			if err != nil {
+				err = fmt.Errorf("%s: %w", task.name, err)
+			}
+			isFailure, fatal := state.recordOutcome(task, err)
+			if isFailure && len(tasks) == 1 {
+				return err
+			}
+			if isFailure && fatal == nil && launchContext.Err() == nil || errors.Is(err, errManifestWrite) {
+				progress.printMessage(err)
+			}
+			return fatal
+		})
+	}
+	fatal := group.Wait()
+	progress.stop()
+
+	if len(tasks) != 1 {
+		fmt.Fprintf(b.Messages, "%s %d of %d objects in %v%s\n",
+			pastTenseVerb, state.doneCount, len(tasks), time.Since(start).Round(time.Millisecond), state.formatDetails())
+	}
+	if missingCount := len(tasks) - state.doneCount - state.upToDateCount; missingCount > 0 {
+		return cmp.Or(context.Cause(ctx), fatal, fmt.Errorf("%d of %d objects were not %s", missingCount, len(tasks), pastTenseVerb))
+	}
+	return nil
+}
+
+// recordOutcome returns err as fatal if the batch should end.
+func (s *batchState) recordOutcome(task task, err error) (isFailure bool, fatal error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case err == nil:
+		s.doneCount++
+		s.doneBytes += task.size
+		s.unavailableCount = 0
+		return false, nil
+	case errors.Is(err, errUpToDate):
+		s.upToDateCount++
+		return false, nil
+	case errors.Is(err, client.ErrUnavailable):
+		s.unavailableCount++
+	}
+	s.failedCount++
+	if s.unavailableCount >= maxUnavailableCount || errors.Is(err, client.ErrUnauthorized) || errors.Is(err, errManifestWrite) {
+		return true, err
+	}
+	return true, nil
+}
+
+func (s *batchState) formatDetails() (details string) {
+	if s.doneBytes > 0 {
+		details += ", " + humanize.Bytes(uint64(s.doneBytes))
+	}
+	if s.upToDateCount > 0 {
+		details += fmt.Sprintf("; %d up to date", s.upToDateCount)
+	}
+	if s.failedCount > 0 {
+		details += fmt.Sprintf("; %d failed", s.failedCount)
+	}
+	return details
+}
+
+// DeleteObjects deletes the object of every entry.
+func (b Batch) DeleteObjects(ctx context.Context, entries []Entry) error {
+	var tasks []task
+	isListed := map[client.ID]bool{}
+	for _, entry := range entries {
+		if !isListed[entry.ID] {
+			isListed[entry.ID] = true
+			tasks = append(tasks, task{name: string(entry.ID), execute: func(ctx context.Context, _ func(int)) error {
+				return b.Client.Delete(ctx, entry.ID)
+			}})
+		}
+	}
+	return b.runTasks(ctx, "deleted", tasks)
+}

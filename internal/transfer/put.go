@@ -1,0 +1,153 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"mime"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"github.com/mipic/haystore/client"
+)
+
+// mediaTypes covers formats that Go's table may lack, so that they do not depend on /etc/mime.types.
+var mediaTypes = map[string]string{
+	".heic": "image/heic", ".heif": "image/heif", ".jxl": "image/jxl",
+	".mp4": "video/mp4", ".m4v": "video/mp4", ".mov": "video/quicktime", ".webm": "video/webm", ".mkv": "video/x-matroska",
+}
+
+// getContentType returns the media type for a file name's extension, or "".
+func getContentType(name string) string {
+	extension := strings.ToLower(path.Ext(name))
+	return cmp.Or(mediaTypes[extension], mime.TypeByExtension(extension))
+}
+
+// sourceFile is a file to upload.
+type sourceFile struct {
+	localPath, manifestPath string
+	size                    int64
+}
+
+// PutFiles uploads files and directory trees, and records each in manifest. It skips a file if the manifest has an
+// object with the same bytes that still exists. An empty contentType is derived from each file's extension.
+func (b Batch) PutFiles(ctx context.Context, paths []string, contentType string, manifest *Manifest) error {
+	var manifestInfo fs.FileInfo
+	if manifest.file != nil {
+		manifestInfo, _ = manifest.file.Stat() // OpenManifest has seen this succeed
+	}
+	var tasks []task
+	localPaths := map[string]string{}
+	addFile := func(file sourceFile) error {
+		if other, exists := localPaths[file.manifestPath]; exists && other != file.localPath {
+			return fmt.Errorf("%s and %s would both be %q in the manifest", other, file.localPath, file.manifestPath)
+		} else if !exists {
+			localPaths[file.manifestPath] = file.localPath
+			tasks = append(tasks, task{file.localPath, file.size, func(ctx context.Context, addBytes func(int)) error {
+				return b.putFile(ctx, file, contentType, manifest, addBytes)
+			}})
+		}
+		return ctx.Err()
+	}
+	for _, root := range paths {
+		if err := b.walkTree(root, manifestInfo, addFile); err != nil {
+			return err
+		}
+	}
+	return b.runTasks(ctx, "uploaded", tasks)
+}
+
+// walkTree visits the regular files under root, except excluded. It follows root if that is a symbolic link, but no
+// link below it. Manifest paths start with root if it is below the working directory, and otherwise with its last element.
+func (b Batch) walkTree(root string, excluded fs.FileInfo, visit func(sourceFile) error) error {
+	prefix := filepath.Clean(root)
+	if !filepath.IsLocal(prefix) {
+		absolute, err := filepath.Abs(root)
+		if err != nil {
+			return err
+		}
+		prefix = strings.TrimPrefix(filepath.Base(absolute), "/")
+	}
+	resolved, err := filepath.EvalSymlinks(root)
+	if err != nil {
+		return err
+	}
+	return filepath.WalkDir(resolved, func(localPath string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		info, err := entry.Info()
+		switch {
+		case err != nil || os.SameFile(info, excluded):
+			return err
+		case info.Mode().IsRegular():
+			relative, err := filepath.Rel(resolved, localPath)
+			return cmp.Or(err, visit(sourceFile{localPath, path.Join(prefix, relative), info.Size()}))
+		case localPath == resolved:
+			return fmt.Errorf("%s is not a regular file or a directory; to upload a stream, pipe it to \"put -\"", root)
+		}
+		_, err = fmt.Fprintf(b.Messages, "%s: skipped, not a regular file\n", localPath)
+		return err
+	})
+}
+
+// PutFile uploads one regular file.
+func (b Batch) PutFile(ctx context.Context, localPath string, size int64, contentType string) (id client.ID, err error) {
+	err = b.runTasks(ctx, "uploaded", []task{{localPath, size, func(ctx context.Context, addBytes func(int)) (err error) {
+		id, err = b.uploadFile(ctx, localPath, cmp.Or(contentType, getContentType(localPath)), addBytes)
+		return err
+	}}})
+	return id, err
+}
+
+func (b Batch) putFile(ctx context.Context, file sourceFile, contentType string, manifest *Manifest, addBytes func(int)) error {
+	if err := checkManifestPath(file.manifestPath); err != nil {
+		return err
+	}
+	if id, exists := manifest.previous[file.manifestPath]; exists && hasContent(os.Open, file.localPath, id) {
+		if _, err := b.Client.Head(ctx, id); !errors.Is(err, client.ErrNotFound) {
+			return cmp.Or(err, errUpToDate)
+		}
+	}
+	id, err := b.uploadFile(ctx, file.localPath, cmp.Or(contentType, getContentType(file.manifestPath)), addBytes)
+	if err != nil {
+		return err
+	}
+	return manifest.addEntry(Entry{file.manifestPath, id})
+}
+
+func (b Batch) uploadFile(ctx context.Context, localPath, contentType string, addBytes func(int)) (client.ID, error) {
+	file, err := os.Open(localPath)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	info, err := b.Client.Put(ctx, countingFile{file, addBytes}, contentType)
+	return info.ID, err
+}
+
+// hasContent reports whether the named regular file has the size and checksum that id records.
+func hasContent(open func(string) (*os.File, error), name string, id client.ID) bool {
+	file, err := open(name)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	return err == nil && info.Size() == id.GetSize() && id.Verify(file) == nil
+}
+
+type countingFile struct {
+	*os.File
+	addBytes func(int)
+}
+
+func (f countingFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(buffer, offset)
+	f.addBytes(count)
+	return count, err
+}
