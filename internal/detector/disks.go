@@ -1,0 +1,108 @@
+package detector
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+const (
+	// slowFactor is how many times the baseline a slow disk takes.
+	slowFactor = 3
+	// baselineDecayTime lets the medians of lightly used disks catch up once an overload has ended.
+	baselineDecayTime = 5 * time.Second
+	// stalledAfter and hungAfter bound the age of a pending operation. A stalled disk is slow, a hung one lost.
+	stalledAfter = 2 * time.Second
+	hungAfter    = 30 * time.Second
+)
+
+type diskState struct {
+	healthTracker
+	id   cluster.DiskID
+	node *nodeState
+	// isMounted is set if the node's latest heartbeat had report.
+	isMounted bool
+	report    rpc.DiskReport
+	// slowSince and firstSlowLatency describe the first of an unbroken series of slow reports.
+	slowSince        time.Time
+	firstSlowLatency time.Duration
+	fault            fault
+}
+
+// measureBaseline finds the latency that all but a few nodes achieve on all their healthy disks. Overload reaches
+// the disks' medians one by one, so the baseline lies near the top of the site and includes pending operations.
+func (d *Detector) measureBaseline(now time.Time, elapsed time.Duration) {
+	latencies := make([]time.Duration, 0, len(d.nodes))
+	for _, node := range d.nodes {
+		worst := time.Duration(-1)
+		for _, disk := range node.disks {
+			if disk.isMounted && disk.Health == cluster.Healthy {
+				worst = max(worst, disk.report.SyncLatency, disk.report.OldestPending)
+			}
+		}
+		if worst >= 0 && node.isHeard && !node.isSilent(now) {
+			latencies = append(latencies, worst)
+		}
+	}
+	decayed := time.Duration(float64(d.baseline) * getDecayFactor(elapsed, baselineDecayTime))
+	d.baseline = max(decayed, getWorstWithoutOutliers(latencies))
+}
+
+// getWorstWithoutOutliers omits the top tenth of values, but at least two of five or more, and one of two or more.
+func getWorstWithoutOutliers(values []time.Duration) time.Duration {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	outlierCount := max(len(values)/10, min(2, (len(values)+1)/3))
+	return values[len(values)-1-outlierCount]
+}
+
+// observeReport has the disk's fault follow its latest report.
+func (s *diskState) observeReport(report rpc.DiskReport, baseline, slowSync time.Duration, now time.Time) {
+	s.isMounted, s.report = true, report
+	switch {
+	case report.SyncLatency < max(slowSync, slowFactor*baseline):
+		s.slowSince = time.Time{}
+	case s.slowSince.IsZero():
+		s.slowSince, s.firstSlowLatency = now, report.SyncLatency
+	}
+	switch {
+	case report.Failed:
+		s.fault = fault{faultLost, fmt.Sprintf("disk %s fails with I/O errors", report.Path)}
+	case report.OldestPending >= max(stalledAfter, slowFactor*baseline):
+		s.fault = fault{faultSlow, fmt.Sprintf("disk %s has had an operation pending for %s", report.Path, roundDuration(report.OldestPending))}
+		if report.OldestPending >= hungAfter {
+			s.fault.kind = faultLost
+		}
+	case s.isPersistentlySlow(now):
+		s.fault = fault{faultSlow, fmt.Sprintf("disk %s syncs in %s, most disks of the site within %s",
+			report.Path, roundDuration(report.SyncLatency), roundDuration(baseline))}
+	default:
+		s.fault = fault{}
+	}
+}
+
+// isPersistentlySlow needs two heartbeats. It needs three if they repeat one value, which may be a single sample
+// of an idle disk.
+func (s *diskState) isPersistentlySlow(now time.Time) bool {
+	required := rpc.HeartbeatInterval * 4 / 5
+	if s.report.SyncLatency == s.firstSlowLatency {
+		required += rpc.HeartbeatInterval
+	}
+	return !s.slowSince.IsZero() && now.Sub(s.slowSince) >= required
+}
+
+func (s *diskState) getFault() fault {
+	if !s.isMounted {
+		return fault{faultLost, "the node no longer reports this disk"}
+	}
+	return s.fault
+}
+
+func roundDuration(duration time.Duration) time.Duration {
+	return duration.Round(100 * time.Microsecond)
+}
