@@ -120,10 +120,11 @@ func (r *Reader) readInScope(ctx context.Context, query Query, allowed scope, re
 	}
 	// The page cache already does the cache's job for a needle on a local disk that works.
 	if allowed.withRemote && r.cache.capacity > 0 && (!allowed.withLocal || r.steering.rateSource("", time.Now()).isImpaired) {
-		if isHandled, err := r.cache.readNeedle(ctx, query, result); isHandled {
-			if err == nil {
-				r.metrics.cacheReads.Inc()
-			}
+		switch isHandled, err := r.cache.readNeedle(ctx, query, result); {
+		case isHandled && err == nil:
+			r.metrics.cacheReads.Inc()
+			return nil
+		case isHandled && !allowed.withLocal: // the cache's sources exclude the local disk
 			return err
 		}
 	}

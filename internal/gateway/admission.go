@@ -1,0 +1,86 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/units"
+)
+
+// maxImageBytes separates images from clips and parts, which give way to them.
+const maxImageBytes = 1 << 20
+
+var (
+	errMemoryExhausted = &rpc.Error{Code: rpc.CodeOverloaded, Message: "memory budget is exhausted"}
+	errAppendsBacklog  = &rpc.Error{Code: rpc.CodeOverloaded, Message: "appends are queueing"}
+)
+
+// memoryBudget bounds the object bytes that requests hold. Nothing waits for it: a queue would only add latency
+// to a backlog that outlives its cause.
+type memoryBudget struct {
+	capacity int64
+	used     atomic.Int64
+}
+
+func newMemoryBudget(name string, capacity units.Bytes, registerer prometheus.Registerer) *memoryBudget {
+	budget := &memoryBudget{capacity: int64(capacity)}
+	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "haystore_gateway_reserved_bytes", Help: "Object bytes that requests in progress hold.",
+		ConstLabels: prometheus.Labels{"budget": name},
+	}, func() float64 { return float64(budget.used.Load()) })
+	return budget
+}
+
+// getLimit keeps a quarter for images, so that slow transfers of large objects cannot shut them out.
+func (b *memoryBudget) getLimit(size int) int64 {
+	if size > maxImageBytes {
+		return b.capacity / 4 * 3
+	}
+	return b.capacity
+}
+
+func (b *memoryBudget) hasRoom(size int) bool { return b.used.Load()+int64(size) <= b.getLimit(size) }
+
+func (b *memoryBudget) tryReserve(size int) bool {
+	if b.used.Add(int64(size)) > b.getLimit(size) {
+		b.release(size)
+		return false
+	}
+	return true
+}
+
+func (b *memoryBudget) release(size int) { b.used.Add(-int64(size)) }
+
+const (
+	// maxAppendDelay is well above a healthy append, hedge included.
+	maxAppendDelay = 500 * time.Millisecond
+	// minAppendBytes keeps the disks and the link busy while uploads are being refused.
+	minAppendBytes = 16 << 20
+)
+
+// appendQueue refuses uploads while those before them are queueing. The memory budget alone would let the queue
+// grow to many seconds on slow disks, by when its clients have timed out.
+type appendQueue struct {
+	pendingBytes atomic.Int64
+	// isSlow describes the image append that ended last, at endedAt.
+	isSlow  atomic.Bool
+	endedAt atomic.Int64
+}
+
+func (q *appendQueue) isCongested(now stopwatch) bool {
+	return q.isSlow.Load() && q.pendingBytes.Load() > minAppendBytes && now.getTimeSince(stopwatch(q.endedAt.Load())) < maxAppendDelay
+}
+
+func (q *appendQueue) beginAppend(size int) { q.pendingBytes.Add(int64(size)) }
+
+func (q *appendQueue) endAppend(size int, start, now stopwatch) {
+	q.pendingBytes.Add(-int64(size))
+	if size <= maxImageBytes {
+		q.isSlow.Store(now.getTimeSince(start) > maxAppendDelay)
+		q.endedAt.Store(int64(now))
+	}
+}

@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/mipic/haystore/internal/gateway/remotesite"
+)
+
+// requestBody reads a request's body, up to a limit. It returns io.EOF only after a complete body, and every
+// other error is ready for respondError.
+type requestBody struct {
+	stream io.Reader // nil if the request has no body
+	// declaredSize is negative for a chunked body.
+	declaredSize, size, limit int64
+	// observer, if set, receives the bytes too.
+	observer io.Writer
+}
+
+func newRequestBody(request *fasthttp.RequestCtx, limit int64) *requestBody {
+	body := &requestBody{stream: request.RequestBodyStream(), limit: limit}
+	if body.declaredSize = int64(request.Request.Header.ContentLength()); body.declaredSize < -1 {
+		body.declaredSize = 0 // neither Content-Length nor Transfer-Encoding
+	}
+	return body
+}
+
+func (b *requestBody) checkLimit() error {
+	if max(b.declaredSize, b.size) > b.limit {
+		return &apiError{fasthttp.StatusRequestEntityTooLarge, "too_large", fmt.Sprintf("the body exceeds the limit of %d bytes", b.limit)}
+	}
+	return nil
+}
+
+func (b *requestBody) Read(destination []byte) (int, error) {
+	if b.stream == nil {
+		return 0, io.EOF
+	}
+	count, err := b.stream.Read(destination)
+	b.size += int64(count)
+	if err := b.checkLimit(); err != nil {
+		return 0, err
+	}
+	if b.observer != nil {
+		_, _ = b.observer.Write(destination[:count]) // hashes never fail
+	}
+	// fasthttp wraps io.EOF in some framing errors, and returns it bare for a body that is short of its length.
+	if err == nil || err == io.EOF && b.size >= b.declaredSize { //nolint:errorlint // see above
+		return count, err
+	}
+	// These two come from the check that was passed to BeginUpload.
+	if errors.Is(err, remotesite.ErrLinkDown) || errors.Is(err, errPartFailed) {
+		return count, err
+	}
+	return count, classifyInputError(err)
+}

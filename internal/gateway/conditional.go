@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"math"
+	"strconv"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/mipic/haystore/internal/objectid"
+)
+
+// appendETag appends the object's strong entity tag: its CRC32C and size in hexadecimal.
+func appendETag(destination []byte, id objectid.ID) []byte {
+	var checksum [4]byte
+	binary.BigEndian.PutUint32(checksum[:], id.Checksum)
+	destination = append(hex.AppendEncode(append(destination, '"'), checksum[:]), '-')
+	return append(strconv.AppendInt(destination, id.Size, 16), '"')
+}
+
+// byteRange is the half-open range of an object from start to end.
+type byteRange struct{ start, end int64 }
+
+// evaluateConditions returns the status of a read (200, 206, 304, 412 or 416) and the bytes to send, in the order
+// of RFC 9110, section 13.2.2. Objects have no modification date, so conditions on one are ignored.
+func evaluateConditions(header *fasthttp.RequestHeader, etag []byte, size int64) (status int, selected byteRange) {
+	if lists := header.PeekAll(fasthttp.HeaderIfMatch); len(lists) > 0 && !matchETag(lists, etag, false) {
+		return fasthttp.StatusPreconditionFailed, byteRange{}
+	}
+	if matchETag(header.PeekAll(fasthttp.HeaderIfNoneMatch), etag, true) {
+		return fasthttp.StatusNotModified, byteRange{}
+	}
+	if ranges := header.Peek(fasthttp.HeaderRange); len(ranges) > 0 && header.IsGet() {
+		if validator := header.Peek(fasthttp.HeaderIfRange); len(validator) == 0 || bytes.Equal(validator, etag) {
+			return selectRange(ranges, size)
+		}
+	}
+	return fasthttp.StatusOK, byteRange{end: size}
+}
+
+// matchETag reports whether one of the lists names etag, which contains no comma.
+func matchETag(lists [][]byte, etag []byte, allowWeak bool) bool {
+	for _, list := range lists {
+		if string(list) == "*" {
+			return true
+		}
+		for member := range bytes.SplitSeq(list, []byte(",")) {
+			if member = trimWhitespace(member); allowWeak {
+				member = bytes.TrimPrefix(member, []byte("W/"))
+			}
+			if bytes.Equal(member, etag) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func trimWhitespace(text []byte) []byte { return bytes.Trim(text, " \t") }
+
+// selectRange applies a Range header. It answers several satisfiable ranges with the whole object, as RFC 9110
+// allows, because each would cost a disk read.
+func selectRange(ranges []byte, size int64) (status int, selected byteRange) {
+	unit, members, _ := bytes.Cut(ranges, []byte("="))
+	if !bytes.EqualFold(unit, []byte("bytes")) {
+		return fasthttp.StatusOK, byteRange{end: size}
+	}
+	satisfiableCount := 0
+	for member := range bytes.SplitSeq(members, []byte(",")) {
+		if member = trimWhitespace(member); len(member) == 0 {
+			continue
+		}
+		firstText, lastText, hasHyphen := bytes.Cut(member, []byte("-"))
+		first, hasFirst := parsePosition(firstText)
+		last, hasLast := parsePosition(lastText)
+		switch {
+		case len(firstText) == 0 && hasLast:
+			if last > 0 {
+				selected = byteRange{max(size-last, 0), size}
+				satisfiableCount++
+			}
+		case hasFirst && hasHyphen && (len(lastText) == 0 || hasLast && last >= first):
+			if first < size {
+				if selected = (byteRange{first, size}); hasLast {
+					selected.end = min(last, size-1) + 1
+				}
+				satisfiableCount++
+			}
+		default:
+			return fasthttp.StatusRequestedRangeNotSatisfiable, byteRange{}
+		}
+	}
+	switch {
+	case satisfiableCount == 0:
+		return fasthttp.StatusRequestedRangeNotSatisfiable, byteRange{}
+	case satisfiableCount > 1 || size == 0: // Content-Range cannot express the suffix of an empty object
+		return fasthttp.StatusOK, byteRange{end: size}
+	}
+	return fasthttp.StatusPartialContent, selected
+}
+
+// parsePosition parses one or more digits, and saturates instead of overflowing.
+func parsePosition(digits []byte) (position int64, isValid bool) {
+	for _, digit := range digits {
+		if digit < '0' || digit > '9' {
+			return 0, false
+		}
+		position = min(position, math.MaxInt64/10-1)*10 + int64(digit-'0')
+	}
+	return position, len(digits) > 0
+}
+
+// appendContentRange appends the value of Content-Range. An empty range gives the form for 416.
+func appendContentRange(destination []byte, selected byteRange, size int64) []byte {
+	destination = append(destination, "bytes "...)
+	if selected.end == 0 {
+		destination = append(destination, '*')
+	} else {
+		destination = append(strconv.AppendInt(destination, selected.start, 10), '-')
+		destination = strconv.AppendInt(destination, selected.end-1, 10)
+	}
+	return strconv.AppendInt(append(destination, '/'), size, 10)
+}

@@ -1,0 +1,158 @@
+// Package gateway serves the public HTTP API, which docs/api.md describes. It deals with HTTP and with objects;
+// its subpackages deal with needles.
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/valyala/fasthttp"
+	"github.com/valyala/fasthttp/fasthttpadaptor"
+	"golang.org/x/time/rate"
+
+	"github.com/mipic/haystore/internal/auth"
+	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/deletion"
+	"github.com/mipic/haystore/internal/gateway/httpserver"
+	"github.com/mipic/haystore/internal/gateway/reader"
+	"github.com/mipic/haystore/internal/gateway/remotesite"
+	"github.com/mipic/haystore/internal/gateway/routes"
+	"github.com/mipic/haystore/internal/gateway/writer"
+	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/peerstats"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/vfs"
+)
+
+// Options are the gateway's settings and dependencies.
+type Options struct {
+	Config Config
+	FS     vfs.FS
+	// DataDirectory holds the gateway's copy of the volume map.
+	DataDirectory string
+	Node          cluster.Node
+	// Store and IsStoreReady are nil if the process has no store.
+	Store        rpc.LocalStore
+	IsStoreReady func() bool
+
+	Client        *rpc.Client
+	Directory     *rpc.DirectoryClient
+	PeerDirectory *rpc.DirectoryClient
+	Peers         *peerstats.Recorder
+	Tokens        *auth.Tokens
+	// Fallback serves every path that the gateway does not own.
+	Fallback   http.Handler
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// needleWriter is the part of writer.Writer that the gateway uses.
+type needleWriter interface {
+	Append(ctx context.Context, draft *needle.Draft) (writer.Receipt, error)
+	Run(ctx context.Context)
+}
+
+// Gateway is one process's HTTP API.
+type Gateway struct {
+	options Options
+	server  httpserver.Options
+
+	routes   *routes.Map
+	link     *remotesite.Monitor
+	reader   *reader.Reader
+	writer   needleWriter
+	deletion *deletion.Batcher
+
+	readBudget, uploadBudget *memoryBudget
+	appendQueue              appendQueue
+	traffic                  *traffic
+	fallback                 fasthttp.RequestHandler
+	cacheControl             []byte
+	logLimiter               *rate.Limiter
+}
+
+// New returns a gateway, which serves from the volume map on its disk until Run has reached the directory.
+func New(options Options) (*Gateway, error) {
+	config := options.Config
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	g := &Gateway{
+		options:      options,
+		readBudget:   newMemoryBudget("read", config.ReadMemory, options.Registerer),
+		uploadBudget: newMemoryBudget("upload", config.UploadMemory, options.Registerer),
+		traffic:      newTraffic(options.Registerer),
+		fallback:     fasthttpadaptor.NewFastHTTPHandler(options.Fallback),
+		cacheControl: formatCacheControl(config.MaxAge.Get()),
+		logLimiter:   rate.NewLimiter(failureLogsPerSecond, failureLogBurst),
+	}
+	g.server = httpserver.Options{
+		Handle: g.handleRequest, Admit: g.admitBody, HandleMalformed: g.handleMalformed,
+		MaxConnections: config.MaxConnections, HeaderTimeout: config.HeaderTimeout.Get(), IdleTimeout: config.IdleTimeout.Get(),
+		ShutdownTimeout: config.ShutdownTimeout.Get(), Logger: options.Logger,
+		Pace: httpserver.Pace{StallTimeout: config.StallTimeout.Get(), MinBytesPerSecond: int64(config.MinTransferRate)},
+	}
+	if config.UsesTLS() {
+		var err error
+		if g.server.TLS, err = httpserver.NewTLSConfig(config.TLSCertificateFile, config.TLSKeyFile, options.Logger); err != nil {
+			return nil, err
+		}
+	}
+	g.routes = routes.Open(routes.Options{
+		FS: options.FS, DataDirectory: options.DataDirectory,
+		Directory: options.Directory, PeerDirectory: options.PeerDirectory, Logger: options.Logger,
+	})
+	g.link = remotesite.NewMonitor(options.PeerDirectory, options.Logger)
+	g.deletion = deletion.NewBatcher(options.Directory, g.link, options.Logger)
+	g.reader = reader.New(reader.Options{
+		Config: config.Reader, Node: options.Node, Store: options.Store, Client: options.Client, Routes: g.routes,
+		Link: g.link, Peers: options.Peers, Logger: options.Logger, Registerer: options.Registerer,
+	})
+	g.writer = writer.New(writer.Options{
+		Config: config.Writer, Node: options.Node, Store: options.Store, Directory: options.Directory, Link: g.link,
+		Deletion: g.deletion, Peers: options.Peers, Logger: options.Logger, Registerer: options.Registerer,
+	})
+	g.registerGauges()
+	return g, nil
+}
+
+// RegisterHandlers adds the call with which the other site reads from this one.
+func (g *Gateway) RegisterHandlers(server *rpc.Server) {
+	rpc.HandlePayload(server, rpc.ReadFromSite, func(ctx context.Context, request rpc.SiteReadRequest) (rpc.Empty, buffer.Ref, error) {
+		query := reader.Query(request)
+		if err := query.Validate(); err != nil {
+			return rpc.Empty{}, buffer.Ref{}, err
+		}
+		size := query.LocateRecord().Length
+		if !g.readBudget.tryReserve(size) {
+			return rpc.Empty{}, buffer.Ref{}, errMemoryExhausted
+		}
+		defer g.readBudget.release(size)
+		record, err := g.reader.ReadForPeer(ctx, query)
+		return rpc.Empty{}, record, err
+	})
+}
+
+// Run runs the background loops until ctx ends. Requests need them, so it should end after Serve has returned.
+func (g *Gateway) Run(ctx context.Context) {
+	var loops sync.WaitGroup
+	for _, run := range []func(context.Context){g.routes.Run, g.link.Run, g.reader.Run, g.writer.Run, g.deletion.Run} {
+		loops.Go(func() { run(ctx) })
+	}
+	loops.Wait()
+}
+
+// Serve answers HTTP requests until ctx ends, and then gives those in progress Config.ShutdownTimeout to finish.
+func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
+	return httpserver.Serve(ctx, listener, g.server)
+}
+
+// FillHeartbeat adds the traffic since the previous call.
+func (g *Gateway) FillHeartbeat(request *rpc.HeartbeatRequest) {
+	request.Traffic = g.traffic.drainReport()
+}

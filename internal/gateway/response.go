@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/mipic/haystore/internal/gateway/httpserver"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// Failures beyond this rate are counted but not logged, so that an outage cannot fill the disk.
+const (
+	failureLogsPerSecond = 5
+	failureLogBurst      = 50
+)
+
+// apiError is a failure as the client sees it.
+type apiError struct {
+	status  int
+	code    string
+	message string
+}
+
+func (e *apiError) Error() string { return e.message }
+
+var (
+	errUnauthorized        = &apiError{fasthttp.StatusUnauthorized, "unauthorized", "bearer token is missing or unknown"}
+	errNotFound            = &apiError{fasthttp.StatusNotFound, "not_found", "the object is deleted, or its ID was never issued"}
+	errMethodNotAllowed    = &apiError{fasthttp.StatusMethodNotAllowed, "method_not_allowed", "the path does not support the method"}
+	errRequestTimeout      = &apiError{fasthttp.StatusRequestTimeout, "request_timeout", "the request arrived too slowly"}
+	errPreconditionFailed  = &apiError{fasthttp.StatusPreconditionFailed, "precondition_failed", "If-Match does not name the object's ETag"}
+	errRangeNotSatisfiable = &apiError{fasthttp.StatusRequestedRangeNotSatisfiable, "range_not_satisfiable", "Range is malformed or lies outside the object"}
+	errThrottled           = &apiError{fasthttp.StatusTooManyRequests, "throttled", "too many deletes are in progress"}
+	errHeadersTooLarge     = &apiError{fasthttp.StatusRequestHeaderFieldsTooLarge, "headers_too_large", fmt.Sprintf("request line and headers exceed %d bytes", httpserver.MaxHeaderBytes)}
+	errOverloaded          = &apiError{fasthttp.StatusServiceUnavailable, "overloaded", "the gateway has too many requests in progress"}
+	errLinkDown            = &apiError{fasthttp.StatusServiceUnavailable, "link_down", "the other site is unreachable, so changes cannot be made durable"}
+	errUnavailable         = &apiError{fasthttp.StatusServiceUnavailable, "unavailable", "the machines that the request needs did not answer"}
+)
+
+func newBadRequest(code, format string, arguments ...any) error {
+	return &apiError{fasthttp.StatusBadRequest, code, fmt.Sprintf(format, arguments...)}
+}
+
+// classifyInputError explains a failure to read or parse a request. It never quotes the request.
+func classifyInputError(cause error) error {
+	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](cause); isTooLarge {
+		return errHeadersTooLarge
+	}
+	if netErr, isNetErr := errors.AsType[net.Error](cause); isNetErr && netErr.Timeout() {
+		return errRequestTimeout
+	}
+	return newBadRequest("malformed_request", "the request is malformed or truncated")
+}
+
+// classifyError makes every internal failure retryable, unless it is evidence of a tombstone.
+func classifyError(op operation, err error) *apiError {
+	if classified, isClassified := errors.AsType[*apiError](err); isClassified {
+		return classified
+	}
+	switch code := rpc.GetCode(err); {
+	case code == rpc.CodeDeleted && op != operationUpload:
+		return errNotFound
+	case code == rpc.CodeLinkDown:
+		return errLinkDown
+	case code == rpc.CodeOverloaded && op == operationDelete:
+		return errThrottled
+	case code == rpc.CodeOverloaded:
+		return errOverloaded
+	}
+	return errUnavailable
+}
+
+func (g *Gateway) respondError(request *fasthttp.RequestCtx, op operation, err error) {
+	classified := classifyError(op, err)
+	requestID := fmt.Sprintf("%016x", rand.Uint64())
+	header := &request.Response.Header
+	header.Set("X-Request-Id", requestID)
+	level := slog.LevelDebug
+	switch classified.status {
+	case fasthttp.StatusUnauthorized:
+		header.Set(fasthttp.HeaderWWWAuthenticate, "Bearer")
+	case fasthttp.StatusTooManyRequests, fasthttp.StatusServiceUnavailable:
+		header.Set(fasthttp.HeaderRetryAfter, "1")
+		if classified.code != "not_ready" {
+			level = slog.LevelWarn
+		}
+	}
+	if logger := g.options.Logger; logger.Enabled(request, level) && g.logLimiter.Allow() {
+		logger.Log(request, level, "request failed", "request_id", requestID, "operation", operationNames[op], "status", classified.status, "error", err)
+	}
+	if request.Request.Header.ContentLength() != 0 {
+		httpserver.GetConn(request).ExpectUnreadInput()
+	}
+	respondJSON(request, classified.status, struct {
+		Code      string `json:"code"`
+		Message   string `json:"message"`
+		RequestID string `json:"request_id"`
+	}{classified.code, classified.message, requestID})
+}
+
+// jsonBody is an httpserver.Body of one piece.
+type jsonBody [1][]byte
+
+func (b *jsonBody) ReadPieces() ([][]byte, error) { return b[:], nil }
+func (*jsonBody) Close()                          {}
+
+func respondJSON(request *fasthttp.RequestCtx, status int, value any) {
+	var encoded bytes.Buffer
+	encoder := json.NewEncoder(&encoded)
+	encoder.SetEscapeHTML(false) // so that a signed URL can be copied from the output
+	_ = encoder.Encode(value)    // the API's types hold only strings and integers
+	header := &request.Response.Header
+	header.SetStatusCode(status)
+	header.SetContentType("application/json")
+	header.Set(fasthttp.HeaderCacheControl, "no-store")
+	header.Set(fasthttp.HeaderXContentTypeOptions, "nosniff")
+	httpserver.SetBody(request, &jsonBody{encoded.Bytes()}, int64(encoded.Len()))
+}

@@ -1,0 +1,180 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"strings"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/mipic/haystore/internal/auth"
+	"github.com/mipic/haystore/internal/gateway/httpserver"
+	"github.com/mipic/haystore/internal/gateway/routes"
+	"github.com/mipic/haystore/internal/objectid"
+)
+
+const (
+	objectsPath = "/v1/objects"
+	// maxFallbackBody bounds the requests for Options.Fallback, which are read into memory.
+	maxFallbackBody = 64 << 10
+)
+
+// endpoint is one method on one path.
+type endpoint struct {
+	method string
+	// path is as in docs/openapi.yaml.
+	path       string
+	operation  operation
+	needsToken bool
+	// serve receives the text in place of {id}. It sets a response or returns an error, never both.
+	serve func(g *Gateway, request *fasthttp.RequestCtx, idText []byte) error
+}
+
+// endpoints is searched in order, so the busiest comes first.
+var endpoints = []endpoint{
+	{fasthttp.MethodGet, objectsPath + "/{id}", operationRead, false, (*Gateway).serveDownload},
+	{fasthttp.MethodHead, objectsPath + "/{id}", operationRead, false, (*Gateway).serveDownload},
+	{fasthttp.MethodPost, objectsPath, operationUpload, true, (*Gateway).serveUpload},
+	{fasthttp.MethodDelete, objectsPath + "/{id}", operationDelete, true, (*Gateway).serveDelete},
+	{fasthttp.MethodGet, objectsPath + "/{id}/locations", operationOther, false, (*Gateway).serveLocations},
+	{fasthttp.MethodPost, objectsPath + "/{id}/signed-url", operationOther, true, (*Gateway).serveSignedURL},
+	{fasthttp.MethodGet, "/healthz", operationOther, false, (*Gateway).serveHealth},
+	{fasthttp.MethodHead, "/healthz", operationOther, false, (*Gateway).serveHealth},
+	{fasthttp.MethodGet, "/readyz", operationOther, false, (*Gateway).serveReadiness},
+	{fasthttp.MethodHead, "/readyz", operationOther, false, (*Gateway).serveReadiness},
+}
+
+// matchPath returns the part of path that stands for {id}, without a file extension.
+func (e *endpoint) matchPath(path []byte) (idText []byte, isMatch bool) {
+	prefix, suffix, hasID := strings.Cut(e.path, "{id}")
+	if !hasID || len(path) < len(prefix)+len(suffix) {
+		return nil, string(path) == e.path
+	}
+	idText = path[len(prefix) : len(path)-len(suffix)]
+	isMatch = string(path[:len(prefix)]) == prefix && string(path[len(path)-len(suffix):]) == suffix && bytes.IndexByte(idText, '/') < 0
+	idText, _, _ = bytes.Cut(idText, []byte("."))
+	return idText, isMatch
+}
+
+// otherEndpoint takes the requests that match none of endpoints.
+var otherEndpoint = endpoint{operation: operationOther, serve: (*Gateway).serveOther}
+
+func findEndpoint(request *fasthttp.RequestCtx) (found *endpoint, idText []byte) {
+	method, path := request.Method(), request.Path()
+	for index := range endpoints {
+		if found = &endpoints[index]; found.method == string(method) {
+			if idText, isMatch := found.matchPath(path); isMatch {
+				return found, idText
+			}
+		}
+	}
+	return &otherEndpoint, nil
+}
+
+func (g *Gateway) handleRequest(request *fasthttp.RequestCtx) {
+	start := readStopwatch()
+	found, idText := findEndpoint(request)
+	err := g.checkToken(request, found)
+	if err == nil {
+		err = found.serve(g, request, idText)
+	}
+	g.finishRequest(request, found.operation, start, err)
+}
+
+// admitBody refuses a request with "Expect: 100-continue" before its body is sent, if it can tell.
+func (g *Gateway) admitBody(request *fasthttp.RequestCtx) bool {
+	start := readStopwatch()
+	found, _ := findEndpoint(request)
+	err := g.checkToken(request, found)
+	if err == nil && found.operation == operationUpload {
+		_, err = g.prepareUpload(request)
+	}
+	if err != nil {
+		g.finishRequest(request, found.operation, start, err)
+	}
+	return err == nil
+}
+
+func (g *Gateway) handleMalformed(request *fasthttp.RequestCtx, cause error) {
+	httpserver.GetConn(request).ExpectUnreadInput()
+	g.finishRequest(request, operationOther, readStopwatch(), classifyInputError(cause))
+}
+
+func (g *Gateway) finishRequest(request *fasthttp.RequestCtx, op operation, start stopwatch, err error) {
+	if err != nil {
+		g.respondError(request, op, err)
+	}
+	g.addCORSHeaders(request)
+	g.traffic.recordRequest(request, op, start)
+}
+
+func (g *Gateway) checkToken(request *fasthttp.RequestCtx, found *endpoint) error {
+	if found.needsToken && !g.hasToken(request) {
+		return errUnauthorized
+	}
+	return nil
+}
+
+func (g *Gateway) hasToken(request *fasthttp.RequestCtx) bool {
+	return g.options.Tokens.GetLevel(request.Request.Header.Peek(fasthttp.HeaderAuthorization)) >= auth.LevelWrite
+}
+
+// verifyID returns errNotFound only with evidence that the ID was never issued.
+func (g *Gateway) verifyID(idText []byte) (objectid.ID, *routes.Key, error) {
+	id, err := objectid.Parse(idText)
+	if err != nil {
+		return id, nil, errNotFound
+	}
+	key, err := g.routes.FindKey(id.Needle.Volume)
+	if errors.Is(err, routes.ErrUnknownKey) || err == nil && !key.Signer.Verify(id) {
+		return id, nil, errNotFound
+	}
+	return id, key, err
+}
+
+func (g *Gateway) serveOther(request *fasthttp.RequestCtx, _ []byte) error {
+	var methods []string
+	for index := range endpoints {
+		if _, isMatch := endpoints[index].matchPath(request.Path()); isMatch {
+			methods = append(methods, endpoints[index].method)
+		}
+	}
+	if len(methods) == 0 {
+		return g.serveFallback(request)
+	}
+	allowed := strings.Join(append(methods, fasthttp.MethodOptions), ", ")
+	request.Response.Header.Set(fasthttp.HeaderAllow, allowed)
+	if !request.IsOptions() {
+		return errMethodNotAllowed
+	}
+	g.servePreflight(request, allowed)
+	return nil
+}
+
+func (g *Gateway) serveFallback(request *fasthttp.RequestCtx) error {
+	if request.RequestBodyStream() != nil {
+		body, err := io.ReadAll(newRequestBody(request, maxFallbackBody))
+		if err != nil {
+			return err
+		}
+		request.Request.SetBody(body)
+	}
+	g.fallback(request)
+	return nil
+}
+
+func (g *Gateway) serveHealth(request *fasthttp.RequestCtx, _ []byte) error {
+	respondJSON(request, fasthttp.StatusOK, map[string]string{"status": "ok"})
+	return nil
+}
+
+func (g *Gateway) serveReadiness(request *fasthttp.RequestCtx, _ []byte) error {
+	switch {
+	case !g.routes.IsReady():
+		return &apiError{fasthttp.StatusServiceUnavailable, "not_ready", "the gateway has not reached its directory yet"}
+	case g.options.IsStoreReady != nil && !g.options.IsStoreReady():
+		return &apiError{fasthttp.StatusServiceUnavailable, "not_ready", "the store is loading its volumes or has no lease"}
+	}
+	return g.serveHealth(request, nil)
+}

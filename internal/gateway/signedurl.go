@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/mipic/haystore/internal/gateway/routes"
+	"github.com/mipic/haystore/internal/objectid"
+)
+
+const (
+	defaultURLLifetime = 5 * time.Minute
+	maxURLLifetime     = 7 * 24 * time.Hour
+	signatureSize      = 16
+)
+
+var (
+	errSignatureRequired = &apiError{fasthttp.StatusUnauthorized, "unauthorized", "reads need a signed URL or a bearer token"}
+	errBadSignature      = &apiError{fasthttp.StatusForbidden, "invalid_signature", "the URL's signature does not match"}
+	errExpiredSignature  = &apiError{fasthttp.StatusForbidden, "expired_signature", "the signed URL has expired"}
+)
+
+func formatCacheControl(maxAge time.Duration) []byte {
+	return strconv.AppendInt([]byte("max-age="), int64(maxAge/time.Second), 10)
+}
+
+// computeSignature covers the texts as they appear in the URL. IDs have a fixed length.
+func computeSignature(key *routes.Key, idText, expiresText []byte) []byte {
+	mac := hmac.New(sha256.New, key.URLSecret[:])
+	mac.Write(idText)
+	mac.Write(expiresText)
+	return base64.RawURLEncoding.AppendEncode(nil, mac.Sum(nil)[:signatureSize])
+}
+
+// authorizeRead verifies the ID and any signature, and returns the Cache-Control of a successful response.
+func (g *Gateway) authorizeRead(request *fasthttp.RequestCtx, idText []byte) (_ objectid.ID, cacheControl []byte, _ error) {
+	query := request.QueryArgs()
+	isSigned := query.Has("signature")
+	if g.options.Config.RequireSignedURLs && !isSigned && !g.hasToken(request) {
+		return objectid.ID{}, nil, errSignatureRequired
+	}
+	id, key, err := g.verifyID(idText)
+	switch {
+	case err != nil:
+		return id, nil, err
+	case !isSigned && g.options.Config.RequireSignedURLs:
+		return id, append([]byte("private, "), g.cacheControl...), nil
+	case !isSigned:
+		return id, g.cacheControl, nil
+	}
+	expiresText := query.Peek("expires")
+	if !hmac.Equal(query.Peek("signature"), computeSignature(key, idText, expiresText)) {
+		return id, nil, errBadSignature
+	}
+	expires, _ := parsePosition(expiresText) // serveSignedURL wrote it
+	remaining := time.Until(time.Unix(expires, 0))
+	if remaining <= 0 {
+		return id, nil, errExpiredSignature
+	}
+	return id, formatCacheControl(min(g.options.Config.MaxAge.Get(), remaining)), nil
+}
+
+func (g *Gateway) serveSignedURL(request *fasthttp.RequestCtx, idText []byte) error {
+	_, key, err := g.verifyID(idText)
+	if err != nil {
+		return err
+	}
+	lifetime := int64(defaultURLLifetime / time.Second)
+	if query := request.QueryArgs(); query.Has("ttl") {
+		const limit = int64(maxURLLifetime / time.Second)
+		if lifetime, _ = parsePosition(query.Peek("ttl")); lifetime < 1 || lifetime > limit {
+			return newBadRequest("invalid_ttl", "ttl must be a number of seconds from 1 to %d", limit)
+		}
+	}
+	expires := time.Now().Unix() + lifetime
+	signature := computeSignature(key, idText, strconv.AppendInt(nil, expires, 10))
+	respondJSON(request, fasthttp.StatusOK, struct {
+		URL     string `json:"url"`
+		Expires int64  `json:"expires"`
+	}{fmt.Sprintf("%s/%s?expires=%d&signature=%s", objectsPath, idText, expires, signature), expires})
+	return nil
+}
