@@ -1,0 +1,201 @@
+// Package node assembles the roles into the two kinds of process: a node and a directory member.
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/mipic/haystore/internal/directory"
+	"github.com/mipic/haystore/internal/gateway"
+	"github.com/mipic/haystore/internal/store"
+	"github.com/mipic/haystore/internal/store/jobs"
+)
+
+const httpTimeout = time.Minute
+
+// ProcessConfig holds the settings of every process. The certificate determines the cluster and the site.
+type ProcessConfig struct {
+	// Name is unique within the site. It defaults to the host name.
+	Name          string `toml:"name"`
+	DataDirectory string `toml:"data_dir" config:"path"`
+	HTTPListen    string `toml:"http_listen"`
+	RPCListen     string `toml:"rpc_listen"`
+	// RPCAddress is where both sites reach this process. It defaults to RPCListen, with the host name in
+	// place of a wildcard address.
+	RPCAddress string `toml:"rpc_address"`
+	// DirectoryMembers and PeerDirectoryMembers are the RPC addresses of this site's and the other site's directory.
+	DirectoryMembers     []string `toml:"directory_members"`
+	PeerDirectoryMembers []string `toml:"peer_directory_members"`
+	// LinkProxy is an optional HTTP CONNECT proxy for connections to the other site.
+	LinkProxy string         `toml:"link_proxy"`
+	Security  SecurityConfig `toml:"security"`
+}
+
+// SecurityConfig names the files that hold the secrets. A running process follows changes to them.
+type SecurityConfig struct {
+	AuthorityFile   string `toml:"authority_file" config:"path"`
+	CertificateFile string `toml:"certificate_file" config:"path"`
+	KeyFile         string `toml:"key_file" config:"path"`
+	TokenFile       string `toml:"token_file" config:"path"`
+	AdminTokenFile  string `toml:"admin_token_file" config:"path"`
+	// EncryptSiteData sets rpc.Options.EncryptSiteData.
+	EncryptSiteData bool `toml:"encrypt_site_data"`
+	// AllowPlainHTTP permits a gateway without HTTPS on an address other than loopback, where its tokens
+	// cross the network in the clear.
+	AllowPlainHTTP bool `toml:"allow_plain_http"`
+}
+
+// Config holds the settings of a node.
+type Config struct {
+	ProcessConfig
+	// URL is the gateway's public base URL. It defaults to HTTPListen, with the host name in place of a wildcard.
+	URL string `toml:"url"`
+	// Machine defaults to the host name. Copies of a volume never share one.
+	Machine string `toml:"machine"`
+	Rack    string `toml:"rack"`
+	// Disks lists one directory on each disk. It defaults to "disk" in DataDirectory.
+	Disks         []string       `toml:"disks" config:"path"`
+	EnableGateway bool           `toml:"enable_gateway"`
+	EnableStore   bool           `toml:"enable_store"`
+	Gateway       gateway.Config `toml:"gateway"`
+	Store         store.Config   `toml:"store"`
+	Jobs          jobs.Config    `toml:"jobs"`
+}
+
+// DirectoryConfig holds the settings of a directory member, whose RPCAddress is one of DirectoryMembers.
+type DirectoryConfig struct {
+	ProcessConfig
+	Directory directory.Config `toml:"directory"`
+}
+
+// DefaultConfig returns a node's defaults.
+func DefaultConfig() Config {
+	return Config{
+		ProcessConfig: ProcessConfig{Name: getHostName(), HTTPListen: "127.0.0.1:9000", RPCListen: ":9001"},
+		Machine:       getHostName(), EnableGateway: true, EnableStore: true,
+		Gateway: gateway.DefaultConfig(), Store: store.DefaultConfig(), Jobs: jobs.DefaultConfig(),
+	}
+}
+
+// DefaultDirectoryConfig returns a directory member's defaults.
+func DefaultDirectoryConfig() DirectoryConfig {
+	return DirectoryConfig{
+		ProcessConfig: ProcessConfig{Name: getHostName(), HTTPListen: "127.0.0.1:9100", RPCListen: ":9101"},
+		Directory:     directory.DefaultConfig(),
+	}
+}
+
+// getHostName returns "" on failure, which Validate reports as a missing name.
+func getHostName() string {
+	name, _ := os.Hostname()
+	return name
+}
+
+// Validate checks the settings.
+func (c Config) Validate() error {
+	errs := []error{
+		c.validateCommon(), validateLabel("machine", c.Machine), validateLabel("rack", cmp.Or(c.Rack, "none")),
+		nameSection("gateway", c.Gateway.Validate()), nameSection("store", c.Store.Validate()), nameSection("jobs", c.Jobs.Validate()),
+	}
+	if !c.EnableGateway && !c.EnableStore {
+		errs = append(errs, errors.New("enable_gateway and enable_store are both false"))
+	}
+	return errors.Join(errs...)
+}
+
+// Validate checks the settings.
+func (c DirectoryConfig) Validate() error {
+	errs := []error{c.validateCommon(), nameSection("directory", c.Directory.Validate())}
+	if address := c.getRPCAddress(); !slices.Contains(c.DirectoryMembers, address) {
+		errs = append(errs, fmt.Errorf("rpc_address %q is not one of directory_members %q", address, c.DirectoryMembers))
+	}
+	return errors.Join(errs...)
+}
+
+// setting is a key and its value, for error messages.
+type setting struct{ key, path string }
+
+func (c SecurityConfig) listFiles() []setting {
+	return []setting{
+		{"security.authority_file", c.AuthorityFile}, {"security.certificate_file", c.CertificateFile}, {"security.key_file", c.KeyFile},
+		{"security.token_file", c.TokenFile}, {"security.admin_token_file", c.AdminTokenFile},
+	}
+}
+
+func (c ProcessConfig) validateCommon() error {
+	errs := []error{
+		validateLabel("name", c.Name),
+		validateAddresses("http_listen", c.HTTPListen), validateAddresses("rpc_listen", c.RPCListen),
+		validateAddresses("directory_members", c.DirectoryMembers...),
+		validateAddresses("peer_directory_members", c.PeerDirectoryMembers...),
+	}
+	if c.RPCAddress != "" {
+		errs = append(errs, validateAddresses("rpc_address", c.RPCAddress))
+	}
+	if c.LinkProxy != "" {
+		errs = append(errs, validateAddresses("link_proxy", c.LinkProxy))
+	}
+	for _, required := range append(c.Security.listFiles(), setting{"data_dir", c.DataDirectory}) {
+		if required.path == "" {
+			errs = append(errs, fmt.Errorf("%s is not set", required.key))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+var labelPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
+
+func validateLabel(key, value string) error {
+	if !labelPattern.MatchString(value) {
+		return fmt.Errorf("%s is %q, expected letters, digits, \".\", \"_\" and \"-\"", key, value)
+	}
+	return nil
+}
+
+func validateAddresses(key string, addresses ...string) error {
+	if len(addresses) == 0 {
+		return fmt.Errorf("%s is not set", key)
+	}
+	for index, address := range addresses {
+		if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
+			return fmt.Errorf("%s has %q, expected HOST:PORT", key, address)
+		}
+		if slices.Contains(addresses[:index], address) {
+			return fmt.Errorf("%s has %q twice", key, address)
+		}
+	}
+	return nil
+}
+
+func nameSection(section string, err error) error {
+	if err != nil {
+		return fmt.Errorf("[%s] %w", section, err)
+	}
+	return nil
+}
+
+func (c ProcessConfig) getRPCAddress() string {
+	return cmp.Or(c.RPCAddress, replaceWildcardHost(c.RPCListen))
+}
+
+func (c Config) getDiskPaths() []string {
+	if len(c.Disks) == 0 {
+		return []string{filepath.Join(c.DataDirectory, "disk")}
+	}
+	return c.Disks
+}
+
+func replaceWildcardHost(listenAddress string) string {
+	host, port, _ := net.SplitHostPort(listenAddress)
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = getHostName()
+	}
+	return net.JoinHostPort(host, port)
+}

@@ -1,0 +1,49 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/mipic/haystore/internal/directory"
+	"github.com/mipic/haystore/internal/identity"
+)
+
+// BootstrapDirectory prepares an empty data directory as a founding member of a new directory.
+func BootstrapDirectory(config DirectoryConfig) error {
+	return withDirectoryProcess(config, slog.New(slog.DiscardHandler), func(_ *process, options directory.Options) error {
+		return directory.Bootstrap(options)
+	})
+}
+
+// RunDirectory runs a directory member until ctx ends or its storage fails.
+func RunDirectory(ctx context.Context, config DirectoryConfig, logger *slog.Logger) error {
+	return withDirectoryProcess(config, logger, func(p *process, options directory.Options) error {
+		member, err := directory.Open(options)
+		if err != nil {
+			return fmt.Errorf("open directory: %w", err)
+		}
+		member.RegisterHandlers(p.server)
+		serveHTTP := func(ctx context.Context) error { return p.serveOperatorHTTP(ctx, p.newOperatorMux(member.IsReady)) }
+		p.logger.Info("directory member started", "site", p.endpoint.Site, "http", p.httpListener.Addr(), "rpc", p.endpoint.Address)
+		// The member stops first, because a leader needs the RPC server to hand over its leadership.
+		err = runStages(ctx, stage{member.Run}, append(p.listCommonTasks(), serveHTTP))
+		return errors.Join(err, member.Close())
+	})
+}
+
+func withDirectoryProcess(config DirectoryConfig, logger *slog.Logger, use func(*process, directory.Options) error) error {
+	if err := config.Validate(); err != nil {
+		return err
+	}
+	p, err := openProcess(config.ProcessConfig, identity.Directory, logger)
+	if err != nil {
+		return err
+	}
+	defer p.close()
+	return use(p, directory.Options{
+		Config: config.Directory, DataDirectory: config.DataDirectory, Name: config.Name, Endpoint: p.endpoint,
+		Members: config.DirectoryMembers, Client: p.client, PeerDirectory: p.peerDirectory, Logger: p.logger, Registerer: p.registry,
+	})
+}

@@ -1,0 +1,5 @@
+package node
+
+import "github.com/mipic/haystore/internal/vfs"
+
+func newFileSystem(Config) vfs.FS { return vfs.OS{} }

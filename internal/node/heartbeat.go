@@ -1,0 +1,77 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+const (
+	heartbeatTimeout = 2 * time.Second
+	// registrationInterval speeds up the first heartbeats, because the node gets no volumes before them.
+	registrationInterval = 200 * time.Millisecond
+	// conflictTimeout is how long another process may hold this node's name before this one gives up.
+	conflictTimeout = 30 * time.Second
+)
+
+// heartbeater reports a node's roles to the directory and passes the orders back.
+type heartbeater struct {
+	node      cluster.Node
+	directory *rpc.DirectoryClient
+	logger    *slog.Logger
+	reporters []func(*rpc.HeartbeatRequest)
+	// handleResponse is nil in a node without a store.
+	handleResponse func(rpc.HeartbeatRequest, rpc.HeartbeatResponse)
+}
+
+// run returns nil when ctx ends, or an error if the directory keeps refusing a node that it never accepted.
+func (h *heartbeater) run(ctx context.Context) error {
+	var conflictSince time.Time
+	isRegistered, wasFailing := false, false
+	for ctx.Err() == nil {
+		started := time.Now()
+		err := h.sendHeartbeat(ctx)
+		switch {
+		case rpc.GetCode(err) != rpc.CodeConflict || isRegistered:
+			conflictSince = time.Time{}
+		case conflictSince.IsZero():
+			conflictSince = started
+		case started.Sub(conflictSince) > conflictTimeout:
+			return fmt.Errorf("directory refuses this node: %w", err)
+		}
+		if err != nil && !wasFailing && ctx.Err() == nil {
+			h.logger.Warn("heartbeat failed", "error", err)
+		} else if err == nil && wasFailing {
+			h.logger.Info("heartbeat succeeded")
+		}
+		wasFailing = err != nil
+		interval := rpc.HeartbeatInterval
+		if !isRegistered {
+			interval = registrationInterval
+			isRegistered = err == nil
+		}
+		// Jitter spreads out the nodes that started together.
+		wakeup.Sleep(ctx, interval-rand.N(interval/10)-time.Since(started))
+	}
+	return nil
+}
+
+func (h *heartbeater) sendHeartbeat(ctx context.Context) error {
+	request := rpc.HeartbeatRequest{Node: h.node}
+	for _, fillReport := range h.reporters {
+		fillReport(&request)
+	}
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	response, err := rpc.Heartbeat.CallDirectory(ctx, h.directory, request)
+	if err == nil && h.handleResponse != nil {
+		h.handleResponse(request, response)
+	}
+	return err
+}

@@ -1,0 +1,138 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway"
+	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/peerstats"
+	"github.com/mipic/haystore/internal/replication"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/store"
+	"github.com/mipic/haystore/internal/store/jobs"
+	"github.com/mipic/haystore/internal/vfs"
+)
+
+// node is a process with a gateway, a store or both.
+type node struct {
+	*process
+	config      Config
+	fileSystem  vfs.FS
+	heartbeater heartbeater
+	// store and gateway are nil if their role is off.
+	store   *store.Store
+	jobs    *jobs.Runner
+	gateway *gateway.Gateway
+}
+
+// Run runs a node until ctx ends, and then shuts it down gracefully.
+func Run(ctx context.Context, config Config, logger *slog.Logger) error {
+	if err := config.Validate(); err != nil {
+		return err
+	}
+	p, err := openProcess(config.ProcessConfig, identity.Node, logger)
+	if err != nil {
+		return err
+	}
+	defer p.close()
+	n := &node{process: p, config: config, fileSystem: newFileSystem(config)}
+	n.heartbeater = heartbeater{directory: p.directory, logger: p.logger, node: cluster.Node{
+		Name: config.Name, Process: cluster.NewRandomID[cluster.ProcessID](), Endpoint: p.endpoint, Machine: config.Machine, Rack: config.Rack,
+	}}
+	rpc.Handle(p.server, rpc.Ping, func(context.Context, rpc.Empty) (rpc.Empty, error) { return rpc.Empty{}, nil })
+	if config.EnableGateway {
+		if n.heartbeater.node.URL, err = n.getPublicURL(); err != nil {
+			return err
+		}
+	}
+	if config.EnableStore {
+		if err := n.openStore(); err != nil {
+			return err
+		}
+		defer n.store.Close()
+	}
+	operatorMux := p.newOperatorMux(n.isStoreReady)
+	if config.EnableGateway {
+		if err := n.openGateway(operatorMux); err != nil {
+			return err
+		}
+	}
+	p.logger.Info("node started", "site", p.endpoint.Site, "http", p.httpListener.Addr(), "rpc", p.endpoint.Address)
+	return runStages(ctx, n.listStages(operatorMux)...)
+}
+
+// getPublicURL also refuses to expose tokens in the clear unless the settings ask for it.
+func (n *node) getPublicURL() (string, error) {
+	scheme := "https://"
+	if !n.config.Gateway.UsesTLS() {
+		scheme = "http://"
+		if !n.httpListener.Addr().(*net.TCPAddr).IP.IsLoopback() && !n.config.Security.AllowPlainHTTP {
+			return "", fmt.Errorf("http_listen %q is not a loopback address: set gateway.tls_certificate_file, or security.allow_plain_http = true", n.config.HTTPListen)
+		}
+	}
+	return cmp.Or(n.config.URL, scheme+replaceWildcardHost(n.config.HTTPListen)), nil
+}
+
+func (n *node) isStoreReady() bool { return n.store == nil || n.store.IsReady() }
+
+func (n *node) openStore() (err error) {
+	n.store, err = store.Open(store.Options{
+		Config: n.config.Store, FS: n.fileSystem, DiskPaths: n.config.getDiskPaths(), Node: n.heartbeater.node,
+		Directory: n.directory, PeerDirectory: n.peerDirectory, Logger: n.logger, Registerer: n.registry,
+	})
+	if err != nil {
+		return fmt.Errorf("open store: %w", err)
+	}
+	n.jobs = jobs.New(jobs.Options{
+		Config: n.config.Jobs, Store: n.store, Client: n.client,
+		Directory: n.directory, PeerDirectory: n.peerDirectory, Logger: n.logger, Registerer: n.registry,
+	})
+	n.store.RegisterHandlers(n.server)
+	n.jobs.RegisterHandlers(n.server)
+	replication.RegisterHandlers(n.server, n.store, n.client, n.logger)
+	n.heartbeater.reporters = append(n.heartbeater.reporters, n.store.FillHeartbeat, n.jobs.FillHeartbeat)
+	n.heartbeater.handleResponse = n.store.HandleHeartbeat
+	return nil
+}
+
+func (n *node) openGateway(fallback http.Handler) (err error) {
+	peers := &peerstats.Recorder{}
+	options := gateway.Options{
+		Config: n.config.Gateway, FS: n.fileSystem, DataDirectory: filepath.Join(n.config.DataDirectory, "gateway"), Node: n.heartbeater.node,
+		Client: n.client, Directory: n.directory, PeerDirectory: n.peerDirectory, Peers: peers, Tokens: n.secrets.tokens,
+		Fallback: fallback, IsStoreReady: n.isStoreReady, Logger: n.logger, Registerer: n.registry,
+	}
+	if n.store != nil {
+		options.Store = n.store
+	}
+	if n.gateway, err = gateway.New(options); err != nil {
+		return fmt.Errorf("open gateway: %w", err)
+	}
+	n.gateway.RegisterHandlers(n.server)
+	n.heartbeater.reporters = append(n.heartbeater.reporters, n.gateway.FillHeartbeat, func(request *rpc.HeartbeatRequest) {
+		request.Peers = peers.DrainReports()
+	})
+	return nil
+}
+
+// listStages orders the shutdown: finish the clients' requests, seal the open volumes, stop serving peers, and
+// stop the store last.
+func (n *node) listStages(operatorHandler http.Handler) []stage {
+	serveHTTP := stage{func(ctx context.Context) error { return n.serveOperatorHTTP(ctx, operatorHandler) }}
+	var runGateway, runStore stage
+	if n.gateway != nil {
+		serveHTTP = stage{func(ctx context.Context) error { return n.gateway.Serve(ctx, n.httpListener) }}
+		runGateway = stage{adaptLoop(n.gateway.Run)}
+	}
+	if n.store != nil {
+		runStore = stage{adaptLoop(n.store.Run), adaptLoop(n.jobs.Run)}
+	}
+	return []stage{serveHTTP, runGateway, append(n.listCommonTasks(), n.heartbeater.run), runStore}
+}

@@ -1,0 +1,112 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"os"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/mipic/haystore/internal/auth"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// process holds what a node and a directory member have in common.
+type process struct {
+	logger        *slog.Logger
+	secrets       *secrets
+	registry      *prometheus.Registry
+	endpoint      cluster.Endpoint
+	client        *rpc.Client
+	server        *rpc.Server
+	directory     *rpc.DirectoryClient
+	peerDirectory *rpc.DirectoryClient
+	rpcListener   net.Listener
+	httpListener  net.Listener
+}
+
+// openProcess loads the secrets and binds the ports, so that a wrong setting fails before any data is touched.
+func openProcess(config ProcessConfig, role identity.Role, logger *slog.Logger) (*process, error) {
+	secrets, err := loadSecrets(config.Security, role)
+	if err != nil {
+		return nil, err
+	}
+	site := secrets.credentials.Identity.Site
+	options := rpc.Options{Credentials: secrets.credentials, EncryptSiteData: config.Security.EncryptSiteData, LinkProxy: config.LinkProxy}
+	client := rpc.NewClient(options)
+	p := &process{
+		logger:        logger.With("name", config.Name),
+		secrets:       secrets,
+		registry:      prometheus.NewRegistry(),
+		endpoint:      cluster.Endpoint{Site: site, Address: config.getRPCAddress()},
+		client:        client,
+		server:        rpc.NewServer(options, logger),
+		directory:     rpc.NewDirectoryClient(client, site, config.DirectoryMembers),
+		peerDirectory: rpc.NewDirectoryClient(client, site.Peer(), config.PeerDirectoryMembers),
+	}
+	p.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	if p.rpcListener, err = net.Listen("tcp", config.RPCListen); err != nil {
+		return nil, fmt.Errorf("rpc_listen: %w", err)
+	}
+	if p.httpListener, err = net.Listen("tcp", config.HTTPListen); err != nil {
+		return nil, errors.Join(fmt.Errorf("http_listen: %w", err), p.rpcListener.Close())
+	}
+	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
+		p.close()
+		return nil, fmt.Errorf("data_dir: %w", err)
+	}
+	return p, nil
+}
+
+func (p *process) close() {
+	p.client.Close()
+	_ = p.rpcListener.Close()
+	_ = p.httpListener.Close()
+}
+
+// newOperatorMux serves the endpoints that every process has.
+func (p *process) newOperatorMux(isReady func() bool) *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
+		auth.WriteError(w, http.StatusNotFound, "not_found", "no such endpoint")
+	})
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if !isReady() {
+			auth.WriteError(w, http.StatusServiceUnavailable, "unavailable", "process is not ready")
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	})
+	mux.Handle("GET /metrics", promhttp.HandlerFor(p.registry, promhttp.HandlerOpts{DisableCompression: true}))
+	for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
+		mux.Handle("GET /debug/pprof/"+path, p.secrets.tokens.RequireAdmin(handler))
+	}
+	return mux
+}
+
+// serveOperatorHTTP serves handler until ctx ends, in a process without a gateway.
+func (p *process) serveOperatorHTTP(ctx context.Context, handler http.Handler) error {
+	server := &http.Server{Handler: handler, ReadTimeout: httpTimeout, IdleTimeout: httpTimeout}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(p.httpListener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+func (p *process) listCommonTasks() stage {
+	return stage{
+		adaptLoop(func(ctx context.Context) { p.server.Serve(ctx, p.rpcListener) }),
+		adaptLoop(func(ctx context.Context) { p.secrets.runReloader(ctx, p.logger) }),
+	}
+}
