@@ -32,6 +32,10 @@ func newRootCommand() *cobra.Command {
 		newPutCommand(),
 		newGetCommand(),
 		newDeleteCommand(),
+		newDevCommand(),
+		newInitCommand(),
+		newNodeCommand(),
+		newDirectoryCommand(),
 		newBenchCommand(),
 		newHistoryCommand(),
 	)

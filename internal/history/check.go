@@ -77,16 +77,19 @@ func getEarlier(current, candidate time.Time) time.Time {
 	return current
 }
 
-// ListLiveUploads returns the acknowledged uploads for which no delete was ever sent.
-func ListLiveUploads(events []Event) []Event {
+// SplitUploads returns the acknowledged uploads for which no delete was ever sent, and the others.
+func SplitUploads(events []Event) (live, deleted []Event) {
 	objects, _ := indexObjects(events)
-	var uploads []Event
 	for _, event := range events {
-		if event.Kind == Upload && event.IsAcknowledged() && objects[event.ID].deleteStart.IsZero() {
-			uploads = append(uploads, event)
+		switch {
+		case event.Kind != Upload || !event.IsAcknowledged():
+		case objects[event.ID].deleteStart.IsZero():
+			live = append(live, event)
+		default:
+			deleted = append(deleted, event)
 		}
 	}
-	return uploads
+	return live, deleted
 }
 
 type checker struct {

@@ -127,9 +127,13 @@ func (r *Recorder) GetEvents() ([]Event, error) {
 	if err := r.syncFile(); err != nil {
 		return nil, fmt.Errorf("write history: %w", err)
 	}
+	return r.getSnapshot(), nil
+}
+
+func (r *Recorder) getSnapshot() []Event {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return slices.Clip(r.events), nil
+	return slices.Clip(r.events)
 }
 
 // LoadFiles merges history files. It ignores a last line without a newline, which a crash of the recorder leaves.

@@ -39,9 +39,11 @@ type loadRun struct {
 	liveBytes     int64
 }
 
-// RunLoad sends requests until ctx ends, and then waits for their replies.
+// RunLoad sends requests until ctx ends, and then waits for their replies. It also reads and deletes the objects
+// in the client's earlier events.
 func (c *Client) RunLoad(ctx context.Context, load Load) {
 	run := &loadRun{Load: load, client: c, random: rand.New(rand.NewPCG(load.Seed, 0)), pendingCounts: map[string]int{}}
+	run.adoptObjects(c.Recorder.getSnapshot())
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	ticker := time.NewTicker(time.Second / time.Duration(load.RequestsPerSecond))
@@ -53,6 +55,13 @@ func (c *Client) RunLoad(ctx context.Context, load Load) {
 		case <-ticker.C:
 			run.startRequest(&requests)
 		}
+	}
+}
+
+func (r *loadRun) adoptObjects(events []Event) {
+	r.live, r.deleted = SplitUploads(events)
+	for _, upload := range r.live {
+		r.liveBytes += upload.Content.Size
 	}
 }
 

@@ -20,6 +20,14 @@ type Conditions struct {
 	CutFrom [2]bool `json:"cut_from"`
 }
 
+// Validate refuses negative values.
+func (c Conditions) Validate() error {
+	if c.RoundTrip < 0 || c.Jitter < 0 || c.Bandwidth < 0 {
+		return fmt.Errorf("round trip is %s, jitter %s and bandwidth %s, expected no negative value", c.RoundTrip, c.Jitter, c.Bandwidth)
+	}
+	return nil
+}
+
 // Status is the link's conditions and counters.
 type Status struct {
 	Conditions Conditions `json:"conditions"`

@@ -1,0 +1,310 @@
+// Package devcluster runs a two-site cluster on one machine, with every node, every directory member and the
+// link as a child process.
+package devcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/clusterfile"
+	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/units"
+)
+
+// The values of a new cluster for options that are zero.
+const (
+	DefaultNodesPerSite = 8
+	DefaultBasePort     = 9000
+)
+
+// Options describe a cluster. A resumed cluster keeps its NodesPerSite, BasePort and RackCount where they are zero.
+type Options struct {
+	Directory string
+	// Executable is the haystore binary.
+	Executable string
+	// NodesPerSite never shrinks a resumed cluster.
+	NodesPerSite int
+	BasePort     int
+	// RackCount spreads each site's nodes over that many rack labels.
+	RackCount  int
+	RoundTrip  time.Duration
+	VolumeSize units.Bytes
+	// Assignments have the form KEY=VALUE, and apply to each process that has the setting.
+	Assignments []string
+	// GetEnvironment, if set, returns further variables for a process.
+	GetEnvironment func(name string) []string
+	// OnFailure is told of each process that ends without having been stopped through the Cluster.
+	OnFailure func(name string, err error)
+}
+
+// Cluster is a running local cluster. Its methods are safe for concurrent use.
+type Cluster struct {
+	// Control calls the cluster's link and supervisor.
+	Control *Control
+	// Greeting is the object with which Start confirmed that site a accepts uploads.
+	Greeting Greeting
+
+	options           Options
+	assignments       map[identity.Role][]string
+	lock              io.Closer
+	isNew             bool
+	token, adminToken string
+	controlServer     *http.Server
+
+	mutex  sync.Mutex
+	layout layout
+	// children holds the latest run of each process.
+	children map[string]*child
+	// isPublished is set once cluster.json exists.
+	isPublished bool
+	isStopped   bool
+}
+
+// Start creates or resumes a cluster, and returns once both sites accept uploads. ctx covers only the start.
+func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
+	if options.NodesPerSite != 0 && options.NodesPerSite < cluster.ReplicasPerSite {
+		return nil, fmt.Errorf("--nodes-per-site is %d, expected at least %d", options.NodesPerSite, cluster.ReplicasPerSite)
+	}
+	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
+		return nil, err
+	}
+	c := &Cluster{options: options, children: map[string]*child{}}
+	if c.assignments, err = splitAssignments(options.Assignments); err != nil {
+		return nil, err
+	}
+	if err := c.launchProcesses(ctx); err != nil {
+		c.stopProcesses(syscall.SIGKILL)
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Cluster) launchProcesses(ctx context.Context) error {
+	if err := c.prepareDirectory(); err != nil {
+		return err
+	}
+	c.Control = newControl(c.layout, c.adminToken)
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if err := c.StartProcess(LinkName); err != nil {
+		return err
+	}
+	if err := c.WaitUntilReady(ctx, LinkName); err != nil {
+		return err
+	}
+	var names []string
+	for _, role := range []identity.Role{identity.Directory, identity.Node} {
+		for _, process := range slices.Concat(c.layout.listProcesses(cluster.SiteA, role), c.layout.listProcesses(cluster.SiteB, role)) {
+			names = append(names, process.getName())
+			if err := c.StartProcess(process.getName()); err != nil {
+				return err
+			}
+		}
+	}
+	if err := c.waitUntilWritable(ctx, names); err != nil {
+		return err
+	}
+	if err := c.serveControl(); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isPublished = true
+	return c.publishDescription()
+}
+
+func (c *Cluster) getPath(name string) string { return filepath.Join(c.options.Directory, name) }
+
+// GetLogPath returns the file that holds the output of all runs of a process.
+func (c *Cluster) GetLogPath(name string) string {
+	return filepath.Join(c.getPath(logDirectoryName), name+".log")
+}
+
+// findProcess expects the mutex to be held.
+func (c *Cluster) findProcess(name string) (processLayout, error) {
+	index := slices.IndexFunc(c.layout.Processes, func(process processLayout) bool { return process.getName() == name })
+	if index < 0 {
+		return processLayout{}, fmt.Errorf("cluster has no process %q; names are like a-node-0, b-directory-4 and %s", name, LinkName)
+	}
+	return c.layout.Processes[index], nil
+}
+
+// GetRPCAddress returns the internal address of a node or a directory member.
+func (c *Cluster) GetRPCAddress(name string) (string, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	process, err := c.findProcess(name)
+	return c.layout.getAddress(process.RPCPort), err
+}
+
+// StartProcess starts a process that is not running, and does not wait until it is ready.
+func (c *Cluster) StartProcess(name string) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isStopped {
+		return errors.New("cluster is stopped")
+	}
+	if previous := c.children[name]; previous != nil && !previous.hasExited() {
+		return fmt.Errorf("%s is running", name)
+	}
+	arguments := []string{"dev", LinkCommand, "--dir", c.options.Directory, "--rtt", c.options.RoundTrip.String()}
+	if name != LinkName {
+		process, err := c.findProcess(name)
+		if err != nil {
+			return err
+		}
+		arguments = []string{string(process.Role), "--config", c.GetConfigPath(name)}
+	}
+	command := exec.Command(c.options.Executable, arguments...)
+	command.Env = c.buildEnvironment(name)
+	started, err := startChild(command, c.GetLogPath(name), func(failed *child) { c.options.OnFailure(name, failed.describeExit(name)) })
+	if err != nil {
+		return fmt.Errorf("start %s: %w", name, err)
+	}
+	c.children[name] = started
+	return c.publishDescription()
+}
+
+func (c *Cluster) getChild(name string) *child {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.children[name]
+}
+
+// IsRunning reports whether a process has been started and has not ended.
+func (c *Cluster) IsRunning(name string) bool {
+	latest := c.getChild(name)
+	return latest != nil && !latest.hasExited()
+}
+
+// StopProcess ends a process with signal, if it is running, and waits for its exit.
+func (c *Cluster) StopProcess(name string, signal syscall.Signal) {
+	if running := c.getChild(name); running != nil {
+		running.stop(signal)
+	}
+}
+
+// SignalProcess sends a signal, such as SIGSTOP, to a running process.
+func (c *Cluster) SignalProcess(name string, signal syscall.Signal) error {
+	running := c.getChild(name)
+	if running == nil {
+		return fmt.Errorf("cluster has no process %q", name)
+	}
+	return running.command.Process.Signal(signal)
+}
+
+// AddNodes starts count new nodes in each site, and returns their names.
+func (c *Cluster) AddNodes(ctx context.Context, count int) ([]string, error) {
+	added, err := c.extendLayout(count)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.Control.reloadLinkTargets(ctx); err != nil {
+		return nil, err
+	}
+	var names []string
+	for _, process := range added {
+		names = append(names, process.getName())
+		if err := c.StartProcess(process.getName()); err != nil {
+			return nil, err
+		}
+	}
+	return names, nil
+}
+
+func (c *Cluster) extendLayout(count int) ([]processLayout, error) {
+	if count < 1 || count > 10_000 {
+		return nil, fmt.Errorf("node count is %d, expected 1 to 10000", count)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	extended := c.layout
+	extended.addProcesses(identity.Node, count)
+	added := extended.Processes[len(c.layout.Processes):]
+	if err := extended.checkPorts(c.layout.PortCount); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(c.writeSettings(added), extended.save(c.options.Directory)); err != nil {
+		return nil, err
+	}
+	c.layout = extended
+	return added, nil
+}
+
+// GetDescription returns the content of cluster.json.
+func (c *Cluster) GetDescription() *clusterfile.Cluster {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.buildDescription()
+}
+
+// buildDescription expects the mutex to be held.
+func (c *Cluster) buildDescription() *clusterfile.Cluster {
+	description := &clusterfile.Cluster{
+		Token: c.token, AdminToken: c.adminToken, Link: clusterfile.Link{PID: c.children[LinkName].command.Process.Pid},
+		Sites: []clusterfile.Site{{Name: cluster.SiteA.String()}, {Name: cluster.SiteB.String()}},
+	}
+	for _, process := range c.layout.Processes {
+		name, site := process.getName(), &description.Sites[process.Site]
+		if c.children[name] == nil {
+			continue // AddNodes is about to start it
+		}
+		list := &site.Nodes
+		if process.Role == identity.Directory {
+			list = &site.Directory
+		}
+		*list = append(*list, clusterfile.Process{
+			Name: name, URL: c.layout.getURL(process.HTTPPort), PID: c.children[name].command.Process.Pid, DataDirectory: c.getPath(name),
+		})
+	}
+	return description
+}
+
+// publishDescription expects the mutex to be held.
+func (c *Cluster) publishDescription() error {
+	if !c.isPublished {
+		return nil
+	}
+	return c.buildDescription().Save(c.getPath(clusterfile.Name))
+}
+
+// Stop shuts all processes down gracefully and releases the directory.
+func (c *Cluster) Stop() { c.stopProcesses(syscall.SIGTERM) }
+
+// Kill is Stop with SIGKILL.
+func (c *Cluster) Kill() { c.stopProcesses(syscall.SIGKILL) }
+
+func (c *Cluster) stopProcesses(signal syscall.Signal) {
+	c.mutex.Lock()
+	c.isStopped = true
+	processes, children := c.layout.Processes, maps.Clone(c.children)
+	c.mutex.Unlock()
+	if c.controlServer != nil {
+		_ = c.controlServer.Close()
+	}
+	// Nodes stop first, because they seal their volumes through the directories and the link.
+	for _, role := range []identity.Role{identity.Node, identity.Directory} {
+		var stops sync.WaitGroup
+		for _, process := range processes {
+			if running := children[process.getName()]; running != nil && process.Role == role {
+				stops.Go(func() { running.stop(signal) })
+			}
+		}
+		stops.Wait()
+	}
+	c.StopProcess(LinkName, signal)
+	if c.lock != nil {
+		_ = c.lock.Close()
+	}
+}

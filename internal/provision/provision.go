@@ -1,0 +1,161 @@
+// Package provision creates a cluster's secrets and example settings.
+//
+// Its output has the authority and one bundle per site and role. A bundle is all that a machine needs:
+//
+//	authority/authority.crt, authority.key
+//	site-a/node/authority.crt, node.crt, node.key, tokens, admin-tokens, node.toml, haystore-node.service
+//	site-a/directory/..., site-b/node/..., site-b/directory/...
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/mipic/haystore/internal/auth"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/node"
+	"github.com/mipic/haystore/internal/vfs"
+)
+
+const (
+	authorityCertificatePath = "authority/authority.crt"
+	authorityKeyPath         = "authority/authority.key"
+)
+
+// fileSet maps paths, relative to the output directory, to contents.
+type fileSet map[string][]byte
+
+// bundle names the files for the processes of one role in one site.
+type bundle struct {
+	Site cluster.Site
+	Role identity.Role
+}
+
+var bundles = []bundle{
+	{cluster.SiteA, identity.Node}, {cluster.SiteA, identity.Directory},
+	{cluster.SiteB, identity.Node}, {cluster.SiteB, identity.Directory},
+}
+
+func (b bundle) getDirectory() string { return filepath.Join("site-"+b.Site.String(), string(b.Role)) }
+
+func (b bundle) getSecretPaths(directory string) node.SecurityConfig {
+	return node.SecurityConfig{
+		AuthorityFile:   filepath.Join(directory, "authority.crt"),
+		CertificateFile: filepath.Join(directory, string(b.Role)+".crt"),
+		KeyFile:         filepath.Join(directory, string(b.Role)+".key"),
+		TokenFile:       filepath.Join(directory, "tokens"),
+		AdminTokenFile:  filepath.Join(directory, "admin-tokens"),
+	}
+}
+
+// GetSecurityConfig returns the settings that use a bundle in the output of CreateCluster.
+func GetSecurityConfig(outputDirectory string, site cluster.Site, role identity.Role) node.SecurityConfig {
+	target := bundle{site, role}
+	return target.getSecretPaths(filepath.Join(outputDirectory, target.getDirectory()))
+}
+
+// CreateCluster writes the files of a new cluster and returns its ID. members has the RPC addresses of each
+// site's directory members; a site without any gets placeholders.
+func CreateCluster(outputDirectory string, members [2][]string) (clusterID string, err error) {
+	for site := range members {
+		if members[site], err = checkMembers(cluster.Site(site), members[site]); err != nil {
+			return "", err
+		}
+	}
+	authority, err := identity.NewAuthority(identity.NewClusterID())
+	if err != nil {
+		return "", err
+	}
+	files, err := issueCertificates(authority)
+	if err != nil {
+		return "", err
+	}
+	files[authorityCertificatePath], files[authorityKeyPath] = authority.Certificate, authority.PrivateKey
+	token, adminToken := auth.GenerateToken(), auth.GenerateToken()
+	for _, target := range bundles {
+		paths := target.getSecretPaths(target.getDirectory())
+		files[paths.AuthorityFile] = authority.Certificate
+		files[paths.TokenFile], files[paths.AdminTokenFile] = []byte(token+"\n"), []byte(adminToken+"\n")
+		if err := files.addExamples(target, authority.GetClusterID(), members); err != nil {
+			return "", err
+		}
+	}
+	return authority.GetClusterID(), files.writeAll(outputDirectory)
+}
+
+// checkMembers returns addresses, or placeholders if there are none.
+func checkMembers(site cluster.Site, addresses []string) ([]string, error) {
+	if len(addresses) == 0 {
+		for index := range 5 {
+			addresses = append(addresses, fmt.Sprintf("%s-directory-%d.example:9101", site, index))
+		}
+	}
+	for index, address := range addresses {
+		if host, port, err := net.SplitHostPort(address); err != nil || host == "" || port == "" {
+			return nil, fmt.Errorf("directory address %q of site %s is not of the form HOST:PORT", address, site)
+		}
+		if slices.Contains(addresses[:index], address) {
+			return nil, fmt.Errorf("site %s lists directory address %q twice", site, address)
+		}
+	}
+	return addresses, nil
+}
+
+// RenewCertificates writes a new certificate and key for each bundle, signed by the authority in
+// clusterDirectory, which is the output of CreateCluster.
+func RenewCertificates(clusterDirectory, outputDirectory string) error {
+	certificate, certificateErr := os.ReadFile(filepath.Join(clusterDirectory, authorityCertificatePath))
+	key, keyErr := os.ReadFile(filepath.Join(clusterDirectory, authorityKeyPath))
+	if err := errors.Join(certificateErr, keyErr); err != nil {
+		return fmt.Errorf("read certificate authority: %w", err)
+	}
+	authority, err := identity.ParseAuthority(identity.KeyPair{Certificate: certificate, PrivateKey: key})
+	if err != nil {
+		return err
+	}
+	files, err := issueCertificates(authority)
+	if err != nil {
+		return err
+	}
+	return files.writeAll(outputDirectory)
+}
+
+func issueCertificates(authority *identity.Authority) (fileSet, error) {
+	files := fileSet{}
+	for _, target := range bundles {
+		pair, err := authority.IssueKeyPair(target.Site, target.Role)
+		if err != nil {
+			return nil, err
+		}
+		paths := target.getSecretPaths(target.getDirectory())
+		files[paths.CertificateFile], files[paths.KeyFile] = pair.Certificate, pair.PrivateKey
+	}
+	return files, nil
+}
+
+// writeAll durably creates the files, for their owner only. It writes nothing if one of them exists.
+func (f fileSet) writeAll(outputDirectory string) error {
+	names := slices.Sorted(maps.Keys(f))
+	for _, name := range names {
+		path := filepath.Join(outputDirectory, name)
+		if _, err := os.Lstat(path); err == nil {
+			return fmt.Errorf("%s exists, and is never overwritten; choose another directory", path)
+		}
+	}
+	for _, name := range names {
+		path := filepath.Join(outputDirectory, name)
+		if err := vfs.CreateDirectories(vfs.OS{}, filepath.Dir(path)); err != nil {
+			return err
+		}
+		if err := vfs.WriteFileAtomically(vfs.OS{}, path, f[name]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
