@@ -16,7 +16,8 @@ const (
 	recoveryPeriod    = 10 * time.Minute
 
 	// The reported sync latency covers the last syncSampleCount samples within syncWindow of the newest.
-	syncSampleCount = 32
+	// More samples would delay the detection of a disk that has become slow, and so completes few syncs.
+	syncSampleCount = 5
 	syncWindow      = 3 * time.Second
 
 	// An idle disk is probed rarely. One that looks slow or has errors is probed often, because it gets no new

@@ -116,8 +116,9 @@ func (c *Copy) readCached(request rpc.ReadRequest) (buffer.Ref, error) {
 }
 
 func (c *Copy) readFromDisk(request rpc.ReadRequest) (buffer.Ref, error) {
-	if state := c.GetState(); request.Needle.Sequence < state.First || request.Needle.Sequence >= state.End {
-		return buffer.Ref{}, volume.ErrNotCovered
+	// An empty read finds out from the index alone whether the copy has the needle.
+	if _, err := c.TryReadNeedle(request.Needle.Sequence, request.Offset, 0); err != nil {
+		return buffer.Ref{}, err
 	}
 	return c.Disk.trackRead(request.Length, func() (buffer.Ref, error) {
 		c.Disk.store.metrics.diskReads.Inc()

@@ -1,0 +1,26 @@
+//go:build !race
+
+package store
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The race detector makes sync.Pool drop buffers, so this file is not built with it.
+func TestReadsDoNotAllocate(t *testing.T) {
+	f := newFixtureOnDisk(t)
+	f.startStore()
+	f.createOriginal(1<<40, 3)
+	require.NoError(t, f.readNeedle(1<<40, 2))
+	request, held := newReadRequest(1<<40, 2), f.ListCopies(1 << 40)[0]
+	require.Zero(t, testing.AllocsPerRun(1000, func() {
+		data, _ := f.TryReadNeedle(request)
+		data.Release()
+		data, _ = f.ReadNeedle(t.Context(), request)
+		data.Release()
+		data, _ = held.readFromDisk(request)
+		data.Release()
+	}))
+}

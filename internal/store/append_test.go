@@ -1,0 +1,158 @@
+package store
+
+import (
+	"context"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/volume"
+)
+
+func TestAppendsAreAcknowledgedAfterOneSharedSync(t *testing.T) {
+	f := startFixture(t)
+	o := f.createOriginal(1, 0)
+	stalled := f.stallOperations(vfs.OpSync, volume.DataSuffix)
+	o.sendRecords(1)
+	f.waitUntilBlocked(stalled, 1)
+	o.sendRecords(20)
+	require.Zero(t, o.getDurableCount())
+
+	stalled.resume()
+	require.NoError(t, o.awaitOutcome())
+	require.EqualValues(t, 2, stalled.blockedCount.Load(), "syncs")
+	report := o.closeAndAwaitReport()
+	require.EqualValues(t, 21, report.End)
+	require.False(t, report.Open)
+}
+
+// The power fails before each file operation in turn, while appends are pipelined.
+func TestAcknowledgedNeedlesSurvivePowerLossAtEveryOperation(t *testing.T) {
+	type crash struct {
+		memory            *vfs.Memory
+		acknowledgedCount cluster.Sequence
+	}
+	f := startFixture(t)
+	f.waitUntilReady()
+	o := f.assignOriginal(1)
+	crashes := make(chan crash, 1000)
+	var seed atomic.Uint64
+	memory := f.memory
+	f.setHook(func(vfs.Operation) error {
+		acknowledgedCount := o.getDurableCount()
+		crashes <- crash{memory.CloneAfterPowerLoss(seed.Add(1), float64(seed.Load()%3)/2), acknowledgedCount}
+		return nil
+	})
+	require.NoError(t, o.openSink(t.Context()))
+	for range 4 {
+		o.sendRecords(2)
+		require.NoError(t, o.awaitOutcome())
+	}
+	o.closeAndAwaitReport()
+	f.hook.Store(nil)
+	f.stop()
+
+	require.Greater(t, len(crashes), 15)
+	for len(crashes) > 0 {
+		crashed := <-crashes
+		f.restartOn(crashed.memory)
+		testimony := o.fenceCopy()
+		require.NotEqual(t, rpc.Authoritative, testimony.Testimony)
+		require.GreaterOrEqual(t, testimony.NeedleCount, crashed.acknowledgedCount)
+		for sequence := range testimony.NeedleCount {
+			require.NoError(t, f.readNeedle(1, sequence))
+		}
+	}
+}
+
+func TestOriginalIsCreatedOnceAndOnlyInTheNamedProcess(t *testing.T) {
+	f := startFixture(t)
+	o, unopened := f.createOriginal(1, 2), f.assignOriginal(2)
+	repeated := &original{fixture: f, request: o.request}
+	require.Equal(t, rpc.CodeConflict, rpc.GetCode(repeated.openSink(t.Context())))
+	o.sendRecords(1)
+	require.NoError(t, o.awaitOutcome(), "the repeated request must not disturb the first")
+
+	f.removeCopy(o.getRemovalOrder())
+	require.Equal(t, rpc.CodeConflict, rpc.GetCode(repeated.openSink(t.Context())))
+
+	f.restartAfterPowerLoss()
+	require.Equal(t, rpc.CodeConflict, rpc.GetCode(unopened.openSink(t.Context())))
+	require.Empty(t, f.listFiles("/disk/volumes"))
+}
+
+func TestInvalidRecordClosesTheCopy(t *testing.T) {
+	next := cluster.NeedleKey{Volume: 1, Sequence: 2}
+	flipped := buildRecord(next)
+	flipped[70_000] ^= 1
+	for name, record := range map[string][]byte{
+		"flipped bit":       flipped,
+		"skipped sequence":  buildRecord(cluster.NeedleKey{Volume: 1, Sequence: 3}),
+		"repeated sequence": buildRecord(cluster.NeedleKey{Volume: 1, Sequence: 1}),
+		"other volume":      buildRecord(cluster.NeedleKey{Volume: 2, Sequence: 2}),
+		"truncated":         buildRecord(next)[:512],
+		"trailing bytes":    append(buildRecord(next), make([]byte, 512)...),
+		"empty":             nil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			o := f.createOriginal(1, 2)
+			o.sendBytes(record)
+			require.Equal(t, rpc.CodeCorrupt, rpc.GetCode(o.awaitOutcome()))
+			require.EqualValues(t, 2, f.awaitReport(o.request.Original.Copy).End)
+			require.False(t, f.getDiskReport().Failed)
+		})
+	}
+}
+
+func TestFailedSyncIsNeverRetried(t *testing.T) {
+	f := startFixture(t)
+	o := f.createOriginal(1, 2)
+	f.failOperations(vfs.OpSync, volume.DataSuffix)
+	o.sendRecords(1)
+	require.ErrorIs(t, o.awaitOutcome(), syscall.EIO)
+
+	f.hook.Store(nil)
+	o.sendRecords(1)
+	report := f.awaitReport(o.request.Original.Copy)
+	require.EqualValues(t, 2, report.End)
+	require.False(t, report.Open)
+	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Authoritative, NeedleCount: 2}, o.fenceCopy())
+	require.NoError(t, f.readNeedle(1, 1))
+	require.ErrorIs(t, f.readNeedle(1, 2), rpc.ErrNotHeld)
+	f.createOriginal(2, 1) // one error does not fail the disk
+}
+
+func TestHungDiskBoundsAppendMemoryAndOpenVolumes(t *testing.T) {
+	f := newFixture(t, "/disk")
+	f.options.Config.MaxOpenVolumes = 2
+	f.startStore()
+	o := f.createOriginal(1, 0)
+	stalled := f.stallOperations(vfs.OpSync, volume.DataSuffix)
+	o.sendRecords(1)
+	f.waitUntilBlocked(stalled, 1)
+	batchBytes := f.disks[0].pendingAppendBytes.used.Load()
+	record := make([]byte, 1<<20)
+	for range rpc.MaxAppendBacklog / len(record) {
+		o.sendBytes(record)
+	}
+	require.Equal(t, batchBytes, f.disks[0].pendingAppendBytes.used.Load(), "the queue is freed before the disk returns")
+
+	ctx, cancel := context.WithCancel(t.Context())
+	abandoned := make(chan error)
+	go func() { abandoned <- f.assignOriginal(2).openSink(ctx) }()
+	f.waitUntilBlocked(stalled, 2)
+	cancel()
+	require.ErrorIs(t, <-abandoned, context.Canceled)
+	require.Equal(t, rpc.CodeOverloaded, rpc.GetCode(f.assignOriginal(3).openSink(t.Context())))
+
+	stalled.resume()
+	require.Equal(t, rpc.CodeOverloaded, rpc.GetCode(o.awaitOutcome()))
+	f.waitUntil("the quotas are released", func() bool { return f.disks[0].openVolumes.used.Load() == 0 })
+	require.Zero(t, f.disks[0].pendingAppendBytes.used.Load())
+}

@@ -1,0 +1,139 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/volume"
+)
+
+func TestFenceAnswersDuringAHungSyncAndTheBatchIsNeverAcknowledged(t *testing.T) {
+	f := startFixture(t)
+	o := f.createOriginal(1, 3)
+	stalled := f.stallOperations(vfs.OpSync, volume.DataSuffix)
+	o.sendRecords(2)
+	f.waitUntilBlocked(stalled, 1)
+
+	endpoint, _ := f.cluster.StartServer(cluster.SiteA, identity.Node, f.RegisterHandlers)
+	remoteDirectory := f.cluster.NewClient(cluster.SiteB, identity.Directory)
+	testimony, err := rpc.FenceCopy.Call(t.Context(), remoteDirectory, endpoint, rpc.FenceRequest{Volume: 1, Original: o.request.Original})
+	require.NoError(t, err)
+	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Authoritative, NeedleCount: 3}, testimony)
+
+	stalled.resume()
+	require.Equal(t, rpc.CodeConflict, rpc.GetCode(o.awaitOutcome()))
+	require.False(t, f.awaitReport(o.request.Original.Copy).Open)
+	require.EqualValues(t, 3, o.getDurableCount())
+	require.Equal(t, testimony, o.fenceCopy())
+}
+
+func TestFenceCoversEveryAcknowledgementUnderLoad(t *testing.T) {
+	f := startFixture(t)
+	for id := range cluster.VolumeID(50) {
+		o := f.createOriginal(id, 0)
+		fenced := make(chan rpc.FenceResponse)
+		o.sendRecords(int(id % 7))
+		go func() { fenced <- o.fenceCopy() }()
+		o.sendRecords(5)
+		testimony := <-fenced
+		o.sendRecords(1)
+		require.Error(t, o.awaitOutcome())
+		require.Equal(t, rpc.FenceResponse{Testimony: rpc.Authoritative, NeedleCount: o.getDurableCount()}, testimony)
+		require.GreaterOrEqual(t, f.awaitReport(o.request.Original.Copy).End, testimony.NeedleCount)
+	}
+}
+
+func TestFencePreventsCreation(t *testing.T) {
+	f := startFixture(t)
+	o := f.assignOriginal(1)
+	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Authoritative}, o.fenceCopy())
+	require.Equal(t, rpc.CodeConflict, rpc.GetCode(o.openSink(t.Context())))
+	require.Empty(t, f.listFiles("/disk/volumes"))
+}
+
+func TestFenceDuringCreationFailsTheOpen(t *testing.T) {
+	f := startFixture(t)
+	o := f.assignOriginal(1)
+	stalled := f.stallOperations(vfs.OpSync, volume.DataSuffix)
+	opened := make(chan error)
+	go func() { opened <- o.openSink(t.Context()) }()
+	f.waitUntilBlocked(stalled, 1)
+	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Authoritative}, o.fenceCopy())
+
+	stalled.resume()
+	require.Equal(t, rpc.CodeConflict, rpc.GetCode(<-opened))
+	require.False(t, f.awaitReport(o.request.Original.Copy).Open)
+}
+
+func TestRemovedOrDamagedOriginalGivesNoTestimony(t *testing.T) {
+	f := startFixture(t)
+	removed, damaged := f.createOriginal(1, 3), f.createOriginal(2, 3)
+	f.removeCopy(removed.getRemovalOrder())
+	f.FindCopy(2, damaged.request.Original.Copy).MarkDamaged(errors.New("test"))
+	require.Equal(t, rpc.FenceResponse{Testimony: rpc.NoTestimony}, removed.fenceCopy())
+	require.Equal(t, rpc.FenceResponse{Testimony: rpc.NoTestimony}, damaged.fenceCopy())
+}
+
+func TestRestartedStoreIsNeverAuthoritative(t *testing.T) {
+	f := startFixture(t)
+	o := f.createOriginal(1, 2)
+	rolledBack := f.memory.CloneAfterPowerLoss(1, 0)
+	o.sendRecords(3)
+	require.NoError(t, o.awaitOutcome())
+	newer := f.createOriginal(2, 1)
+
+	f.restartAfterPowerLoss()
+	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: 5}, o.fenceCopy())
+
+	f.restartOn(rolledBack)
+	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: 2}, o.fenceCopy())
+	require.Equal(t, rpc.FenceResponse{Testimony: rpc.NoTestimony}, newer.fenceCopy())
+	require.ErrorIs(t, f.readNeedle(1, 4), rpc.ErrNotHeld)
+
+	f.restartOn(vfs.NewMemory())
+	require.Equal(t, rpc.FenceResponse{Testimony: rpc.NoTestimony}, o.fenceCopy())
+	require.ErrorIs(t, f.readNeedle(1, 0), rpc.ErrNotHeld)
+}
+
+func TestFileTruncatedUnderTheProcessDoesNotShortenTestimony(t *testing.T) {
+	f := startFixture(t)
+	o := f.createOriginal(1, 3)
+	file, err := f.memory.Open(o.getPath(volume.DataSuffix), vfs.ReadWrite)
+	require.NoError(t, err)
+	require.NoError(t, file.Truncate(4096))
+	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Authoritative, NeedleCount: 3}, o.fenceCopy())
+}
+
+func TestRepairCopyNeverTestifies(t *testing.T) {
+	f := startFixture(t)
+	build, order := f.beginReplica(f.disks[0], 1, 3, 0)
+	_, err := build.Commit()
+	require.NoError(t, err)
+	o := f.assignOriginal(1)
+	o.request.Original.Copy = order.Copy
+	f.restartAfterPowerLoss()
+	require.Equal(t, rpc.FenceResponse{Testimony: rpc.NoTestimony}, o.fenceCopy())
+}
+
+func TestFenceWaitsForTheMount(t *testing.T) {
+	f := startFixture(t)
+	o := f.createOriginal(1, 3)
+	f.stop()
+	stalled := f.stallOperations(vfs.OpRead, volume.IndexSuffix)
+	f.startStore()
+	f.waitUntilBlocked(stalled, 1)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := f.fenceCopy(ctx, rpc.FenceRequest{Volume: 1, Original: o.request.Original})
+	require.ErrorContains(t, err, "not mounted yet")
+	stalled.resume()
+	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: 3}, o.fenceCopy())
+}

@@ -1,0 +1,339 @@
+package store
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/needle/needletest"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/rpc/rpctest"
+	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/volume"
+)
+
+const (
+	testSalt    = 0x5a17
+	testTimeout = 30 * time.Second
+)
+
+// fixture is a store in site A with a fake directory in each site.
+type fixture struct {
+	*Store
+	t           testing.TB
+	cluster     *rpctest.Cluster
+	directories [2]*fakeDirectory
+	options     Options
+	// memory is below the hook.
+	memory   *vfs.Memory
+	hook     atomic.Pointer[vfs.Hook]
+	registry *prometheus.Registry
+	stop     func()
+}
+
+// newFixture returns a fixture whose store is not started.
+func newFixture(t testing.TB, diskPaths ...string) *fixture {
+	f := &fixture{t: t, cluster: rpctest.NewCluster(t), memory: vfs.NewMemory()}
+	client := f.cluster.NewClient(cluster.SiteA, identity.Node)
+	var clients [2]*rpc.DirectoryClient
+	for _, site := range []cluster.Site{cluster.SiteA, cluster.SiteB} {
+		f.directories[site] = newFakeDirectory()
+		endpoint, _ := f.cluster.StartServer(site, identity.Directory, f.directories[site].registerHandlers)
+		clients[site] = rpc.NewDirectoryClient(client, site, []string{endpoint.Address})
+	}
+	f.options = Options{
+		Config: DefaultConfig(), DiskPaths: diskPaths, Directory: clients[cluster.SiteA], PeerDirectory: clients[cluster.SiteB],
+		Logger: slog.New(slog.DiscardHandler),
+	}
+	return f
+}
+
+func startFixture(t testing.TB) *fixture {
+	f := newFixture(t, "/disk")
+	f.startStore()
+	return f
+}
+
+// openStore opens a store as a new process would, on options.FS if that is set and otherwise on memory.
+func (f *fixture) openStore() (*Store, error) {
+	options := f.options
+	if options.FS == nil {
+		options.FS = vfs.WithHook(f.memory, func(operation vfs.Operation) error {
+			if hook := f.hook.Load(); hook != nil {
+				return (*hook)(operation)
+			}
+			return nil
+		})
+	}
+	f.registry = prometheus.NewRegistry()
+	options.Registerer = f.registry
+	options.Node = cluster.Node{Name: "node", Process: cluster.NewRandomID[cluster.ProcessID]()}
+	return Open(options)
+}
+
+func (f *fixture) startStore() {
+	opened, err := f.openStore()
+	require.NoError(f.t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { opened.Run(ctx) })
+	f.Store, f.stop = opened, sync.OnceFunc(func() {
+		cancel()
+		running.Wait()
+		_ = opened.Close() // fails on a disk with injected errors
+	})
+	f.t.Cleanup(f.stop)
+}
+
+// restartAfterPowerLoss starts a new process on the synced state of the disks.
+func (f *fixture) restartAfterPowerLoss() { f.restartOn(f.memory.CloneAfterPowerLoss(1, 0)) }
+
+func (f *fixture) restartOn(memory *vfs.Memory) {
+	f.stop()
+	f.memory = memory
+	f.startStore()
+}
+
+func (f *fixture) waitUntil(description string, condition func() bool) {
+	f.t.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(2 * time.Millisecond) {
+		require.True(f.t, time.Now().Before(deadline), "timeout waiting until %s", description)
+	}
+}
+
+func (f *fixture) waitUntilReady() { f.waitUntil("the store is ready", f.IsReady) }
+
+func (f *fixture) setHook(hook vfs.Hook) { f.hook.Store(&hook) }
+
+// failOperations makes operations of one kind fail with EIO, on paths that contain pathPart.
+func (f *fixture) failOperations(kind vfs.OperationKind, pathPart string) {
+	f.setHook(func(operation vfs.Operation) error {
+		if operation.Kind == kind && strings.Contains(operation.Path, pathPart) {
+			return syscall.EIO
+		}
+		return nil
+	})
+}
+
+// stall blocks operations until resume is called or the test ends.
+type stall struct {
+	blockedCount atomic.Int32
+	resume       func()
+}
+
+// stallOperations blocks operations of one kind, on paths that contain pathPart. It also empties the page cache.
+func (f *fixture) stallOperations(kind vfs.OperationKind, pathPart string) *stall {
+	resumed := make(chan struct{})
+	s := &stall{resume: sync.OnceFunc(func() { close(resumed) })}
+	f.setHook(func(operation vfs.Operation) error {
+		if operation.Kind == vfs.OpTryRead {
+			return vfs.ErrWouldBlock
+		}
+		if operation.Kind == kind && strings.Contains(operation.Path, pathPart) {
+			s.blockedCount.Add(1)
+			select {
+			case <-resumed:
+			case <-f.t.Context().Done():
+			}
+		}
+		return nil
+	})
+	return s
+}
+
+func (f *fixture) waitUntilBlocked(s *stall, count int) {
+	f.waitUntil("the operations block", func() bool { return int(s.blockedCount.Load()) >= count })
+}
+
+// exchangeHeartbeat returns the request to which response was the reply.
+func (f *fixture) exchangeHeartbeat(response rpc.HeartbeatResponse) rpc.HeartbeatRequest {
+	var request rpc.HeartbeatRequest
+	f.FillHeartbeat(&request)
+	f.HandleHeartbeat(request, response)
+	return request
+}
+
+func (f *fixture) getDiskReport() rpc.DiskReport {
+	return f.exchangeHeartbeat(rpc.HeartbeatResponse{}).Disks[0]
+}
+
+// removeCopy repeats the order, as the directory does, until it is acknowledged.
+func (f *fixture) removeCopy(order rpc.RemovalOrder) {
+	f.waitUntil("the removal is acknowledged", func() bool {
+		return len(f.exchangeHeartbeat(rpc.HeartbeatResponse{Remove: []rpc.RemovalOrder{order}}).Removed) > 0
+	})
+}
+
+func (f *fixture) awaitReport(id cluster.CopyID) rpc.CopyReport {
+	f.waitUntil("the copy is reported", func() bool { return f.directories[0].findLastReport(id) != nil })
+	return *f.directories[0].findLastReport(id)
+}
+
+// fetchInventory asks for the first disk's inventory.
+func (f *fixture) fetchInventory() (inventory []rpc.CopyReport) {
+	f.exchangeHeartbeat(rpc.HeartbeatResponse{InventoryNeeded: f.node.Disks[:1]})
+	f.waitUntil("the inventory arrives", func() bool {
+		for _, request := range f.directories[0].listReports() {
+			if request.Inventory && request.Process == f.node.Process {
+				inventory = request.Copies
+				return true
+			}
+		}
+		return false
+	})
+	return inventory
+}
+
+func (f *fixture) getCounter(name string) float64 {
+	families, err := f.registry.Gather()
+	require.NoError(f.t, err)
+	for _, family := range families {
+		if family.GetName() == name {
+			return family.GetMetric()[0].GetCounter().GetValue()
+		}
+	}
+	require.FailNow(f.t, "no such counter", name)
+	return 0
+}
+
+func (f *fixture) listFiles(path string) []string {
+	names, err := f.memory.ListDirectory(path)
+	require.NoError(f.t, err)
+	return names
+}
+
+// buildRecord returns a record of about 1 to 200 KB that depends only on key.
+func buildRecord(key cluster.NeedleKey) []byte {
+	seed := uint64(key.Volume)<<32 | uint64(key.Sequence)
+	return needletest.BuildRecord(key, testSalt, needletest.GenerateContent(seed, 1000+int(key.Sequence%3)*100_000))
+}
+
+func newReadRequest(id cluster.VolumeID, sequence cluster.Sequence) rpc.ReadRequest {
+	key := cluster.NeedleKey{Volume: id, Sequence: sequence}
+	return rpc.ReadRequest{Needle: key, Length: len(buildRecord(key))}
+}
+
+// readNeedle reads a whole record, and checks its bytes if it returns nil. It repeats a read that has no lease.
+func (f *fixture) readNeedle(id cluster.VolumeID, sequence cluster.Sequence) (err error) {
+	f.waitUntil("the volume is leased", func() bool {
+		err = f.readNeedleOnce(id, sequence)
+		return rpc.GetCode(err) != rpc.CodeNoLease
+	})
+	return err
+}
+
+func (f *fixture) readNeedleOnce(id cluster.VolumeID, sequence cluster.Sequence) error {
+	request := newReadRequest(id, sequence)
+	data, err := f.ReadNeedle(f.t.Context(), request)
+	if err == nil {
+		require.Equal(f.t, buildRecord(request.Needle), data.Bytes)
+		data.Release()
+	}
+	return err
+}
+
+// original is the writer's side of one copy.
+type original struct {
+	rpc.AppendSink
+	fixture   *fixture
+	request   rpc.OpenAppendRequest
+	sentCount cluster.Sequence
+
+	durableCount atomic.Uint32
+	failure      atomic.Pointer[error]
+}
+
+// assignOriginal does what the directory does: it names a copy on the first disk, in the current process.
+func (f *fixture) assignOriginal(id cluster.VolumeID) *original {
+	assigned := cluster.Original{Copy: cluster.NewRandomID[cluster.CopyID](), Disk: f.disks[0].ID, Process: f.node.Process}
+	return &original{fixture: f, request: rpc.OpenAppendRequest{Volume: id, Salt: testSalt, Original: assigned}}
+}
+
+// createOriginal returns an open copy with needleCount durable needles.
+func (f *fixture) createOriginal(id cluster.VolumeID, needleCount int) *original {
+	o := f.assignOriginal(id)
+	require.NoError(f.t, o.openSink(f.t.Context()))
+	o.sendRecords(needleCount)
+	require.NoError(f.t, o.awaitOutcome())
+	return o
+}
+
+func (o *original) openSink(ctx context.Context) (err error) {
+	o.AppendSink, err = o.fixture.OpenAppend(ctx, o.request, func(durableCount cluster.Sequence, err error) {
+		if err != nil {
+			o.failure.Store(&err)
+		} else {
+			o.durableCount.Store(uint32(durableCount))
+		}
+	})
+	return err
+}
+
+func (o *original) sendRecords(count int) {
+	for range count {
+		o.sendBytes(buildRecord(cluster.NeedleKey{Volume: o.request.Volume, Sequence: o.sentCount}))
+	}
+}
+
+func (o *original) sendBytes(record []byte) {
+	o.Append(buffer.Ref{Bytes: record})
+	o.sentCount++
+}
+
+// awaitOutcome waits until every sent record is acknowledged or the sink has failed.
+func (o *original) awaitOutcome() error {
+	o.fixture.waitUntil("the appends end", func() bool { return o.failure.Load() != nil || o.getDurableCount() == o.sentCount })
+	if failure := o.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+func (o *original) getDurableCount() cluster.Sequence { return cluster.Sequence(o.durableCount.Load()) }
+
+// closeAndAwaitReport returns the report of the closed copy.
+func (o *original) closeAndAwaitReport() rpc.CopyReport {
+	o.Close()
+	return o.fixture.awaitReport(o.request.Original.Copy)
+}
+
+func (o *original) fenceCopy() rpc.FenceResponse {
+	response, err := o.fixture.fenceCopy(o.fixture.t.Context(), rpc.FenceRequest{Volume: o.request.Volume, Original: o.request.Original})
+	require.NoError(o.fixture.t, err)
+	return response
+}
+
+func (o *original) getRemovalOrder() rpc.RemovalOrder {
+	return rpc.RemovalOrder{Disk: o.request.Original.Disk, Volume: o.request.Volume, Copy: o.request.Original.Copy}
+}
+
+func (o *original) getPath(suffix string) string {
+	return "/disk/volumes/" + volume.Name{Volume: o.request.Volume, Copy: o.request.Original.Copy}.String() + suffix
+}
+
+// beginReplica starts a replica on disk with the needles below needleCount, except the dropped one.
+func (f *fixture) beginReplica(disk *Disk, id cluster.VolumeID, needleCount, dropped cluster.Sequence) (*Build, rpc.RemovalOrder) {
+	info := cluster.CopyInfo{Volume: id, Copy: cluster.NewRandomID[cluster.CopyID](), Salt: testSalt, Generation: 1}
+	build, err := f.BeginBuild(f.t.Context(), disk.ID, info, 1<<20, nil)
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { _ = build.Abort() })
+	for sequence := range needleCount {
+		if sequence == dropped {
+			require.NoError(f.t, build.AppendDropped())
+		} else {
+			require.NoError(f.t, build.AppendRecord(buildRecord(cluster.NeedleKey{Volume: id, Sequence: sequence})))
+		}
+	}
+	return build, rpc.RemovalOrder{Disk: disk.ID, Volume: id, Copy: info.Copy}
+}

@@ -1,0 +1,203 @@
+package store
+
+import (
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/volume"
+)
+
+func TestEachReadIsOneDiskRead(t *testing.T) {
+	f := startFixture(t)
+	f.createOriginal(1, 6)
+	require.NoError(t, f.readNeedle(1, 0))
+	endpoint, _ := f.cluster.StartServer(cluster.SiteA, identity.Node, f.RegisterHandlers)
+	client := f.cluster.NewClient(cluster.SiteA, identity.Node)
+
+	for _, isCached := range []bool{false, true} {
+		var readCount, byteCount atomic.Int64
+		f.setHook(func(operation vfs.Operation) error {
+			if operation.Kind == vfs.OpTryRead && !isCached {
+				return vfs.ErrWouldBlock
+			}
+			if operation.Kind == vfs.OpTryRead || operation.Kind == vfs.OpRead {
+				readCount.Add(1)
+				byteCount.Add(operation.Length)
+			}
+			return nil
+		})
+		whole := newReadRequest(1, 5)
+		for _, request := range []rpc.ReadRequest{whole, {Needle: whole.Needle, Offset: 65_584, Length: 65_544}, {Needle: whole.Needle}} {
+			_, data, err := rpc.ReadNeedle.CallPayload(t.Context(), client, endpoint, request)
+			require.NoError(t, err)
+			require.Equal(t, string(buildRecord(request.Needle)[request.Offset:][:request.Length]), string(data.Bytes))
+			require.EqualValues(t, min(request.Length, 1), readCount.Swap(0))
+			require.EqualValues(t, request.Length, byteCount.Swap(0))
+		}
+	}
+	require.EqualValues(t, 5, f.getCounter("haystore_store_reads_total"))
+	require.EqualValues(t, 5, f.getCounter("haystore_store_disk_reads_total"))
+}
+
+func TestReadErrorsAreNeverEvidenceOfADelete(t *testing.T) {
+	f := startFixture(t)
+	build, _ := f.beginReplica(f.disks[0], 1, 3, 1)
+	_, err := build.Commit()
+	require.NoError(t, err)
+	require.ErrorIs(t, f.readNeedle(1, 1), rpc.ErrNotHeld, "dropped without a tombstone")
+	require.ErrorIs(t, f.readNeedle(1, 3), rpc.ErrNotHeld, "beyond the end")
+	require.ErrorIs(t, f.readNeedle(2, 0), rpc.ErrNotHeld, "unknown volume")
+	for _, span := range [][2]int{{-1, 1}, {0, -1}, {0, 1 << 40}, {1 << 62, 1}, {0, 1 << 20}} {
+		_, err := f.ReadNeedle(t.Context(), rpc.ReadRequest{Needle: cluster.NeedleKey{Volume: 1}, Offset: span[0], Length: span[1]})
+		require.Equal(t, rpc.CodeInvalid, rpc.GetCode(err), "span %v", span)
+	}
+}
+
+func TestStoreThatMissedADeleteServesNothingUntilItHasCaughtUp(t *testing.T) {
+	f := startFixture(t)
+	f.createOriginal(1, 2)
+	require.NoError(t, f.readNeedle(1, 0))
+	f.stop()
+	for _, directory := range f.directories {
+		directory.deleteNeedles(1, 0)
+		directory.setDown(true)
+	}
+	f.startStore()
+	require.NoError(t, f.disks[0].AwaitMount(t.Context()))
+	require.ErrorIs(t, f.readNeedleOnce(1, 0), rpc.ErrNoLease)
+	require.ErrorIs(t, f.CheckLease(t.Context(), cluster.NeedleKey{Volume: 1}), rpc.ErrNoLease)
+	_, err := f.TryReadNeedle(newReadRequest(1, 0))
+	require.ErrorIs(t, err, rpc.ErrWouldBlock)
+	require.False(t, f.IsReady())
+
+	f.directories[cluster.SiteB].setDown(false)
+	require.ErrorIs(t, f.readNeedle(1, 0), rpc.ErrDeleted)
+	require.NoError(t, f.readNeedle(1, 1))
+	f.waitUntilReady()
+}
+
+func TestDeleteDuringADiskReadWins(t *testing.T) {
+	f := startFixture(t)
+	f.createOriginal(1, 1)
+	require.NoError(t, f.readNeedle(1, 0))
+	stalled := f.stallOperations(vfs.OpRead, volume.DataSuffix)
+	outcome := make(chan error)
+	go func() { outcome <- f.readNeedleOnce(1, 0) }()
+	f.waitUntilBlocked(stalled, 1)
+
+	f.directories[cluster.SiteA].deleteNeedles(1, 0)
+	f.waitUntil("the tombstone is pushed", func() bool { return f.IsDeleted(cluster.NeedleKey{Volume: 1}) })
+	stalled.resume()
+	require.ErrorIs(t, <-outcome, rpc.ErrDeleted)
+
+	f.directories[cluster.SiteA].setDown(true)
+	_, err := f.TryReadNeedle(newReadRequest(1, 0))
+	require.ErrorIs(t, err, rpc.ErrDeleted)
+}
+
+func TestHungDiskShedsReadsAndBlocksNothingElse(t *testing.T) {
+	f := newFixture(t, "/disk", "/other")
+	f.options.Config.MaxPendingReads = 4
+	f.startStore()
+	f.createOriginal(1, 1)
+	build, _ := f.beginReplica(f.disks[1], 2, 2, 1)
+	_, err := build.Commit()
+	require.NoError(t, err)
+	require.NoError(t, f.readNeedle(2, 0))
+
+	stalled := f.stallOperations(vfs.OpRead, "/disk/")
+	outcomes := make(chan error)
+	for range 4 {
+		go func() { outcomes <- f.readNeedleOnce(1, 0) }()
+	}
+	f.waitUntilBlocked(stalled, 4)
+	require.Equal(t, rpc.CodeOverloaded, rpc.GetCode(f.readNeedle(1, 0)))
+	_, err = f.TryReadNeedle(newReadRequest(1, 0))
+	require.ErrorIs(t, err, rpc.ErrWouldBlock)
+	require.NoError(t, f.readNeedle(2, 0))
+	require.Positive(t, f.getDiskReport().OldestPending)
+
+	stalled.resume()
+	for range 4 {
+		require.NoError(t, <-outcomes)
+	}
+	require.NoError(t, f.readNeedle(1, 0))
+	f.waitUntil("nothing is pending", func() bool { return f.getDiskReport().OldestPending == 0 })
+}
+
+func TestFailedReadUsesAnotherCopyAndQueuesOneRepair(t *testing.T) {
+	f := newFixture(t, "/disk", "/other")
+	f.startStore()
+	f.createOriginal(1, 2)
+	build, _ := f.beginReplica(f.disks[1], 1, 2, 1)
+	_, err := build.Commit()
+	require.NoError(t, err)
+	require.NoError(t, f.readNeedle(1, 1), "only the older copy has it")
+
+	f.evictAndFailReads("/other/")
+	require.NoError(t, f.readNeedle(1, 0))
+	f.evictAndFailReads("/")
+	require.Equal(t, rpc.CodeUnavailable, rpc.GetCode(f.readNeedle(1, 0)))
+
+	key, err := f.TakeBadNeedle(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, cluster.NeedleKey{Volume: 1}, key)
+	require.Empty(t, f.badNeedles.keys)
+}
+
+func (f *fixture) evictAndFailReads(pathPrefix string) {
+	f.setHook(func(operation vfs.Operation) error {
+		if operation.Kind == vfs.OpTryRead {
+			return vfs.ErrWouldBlock
+		}
+		if operation.Kind == vfs.OpRead && strings.HasPrefix(operation.Path, pathPrefix) {
+			return syscall.EIO
+		}
+		return nil
+	})
+}
+
+func TestReadsSucceedThroughoutACompactionSwitch(t *testing.T) {
+	f := startFixture(t)
+	replaced := f.createOriginal(1, 2).getRemovalOrder()
+	require.NoError(t, f.readNeedle(1, 0))
+	var isDone atomic.Bool
+	outcome := make(chan error, 1)
+	go func() {
+		var err error
+		for err == nil && !isDone.Load() {
+			err = f.readNeedleOnce(1, 0)
+		}
+		outcome <- err
+	}()
+	for range 20 {
+		build, order := f.beginReplica(f.disks[0], 1, 2, 1)
+		_, err := build.Commit()
+		require.NoError(t, err)
+		f.removeCopy(replaced)
+		replaced = order
+	}
+	isDone.Store(true)
+	require.NoError(t, <-outcome)
+}
+
+func TestHotVolumesAreRankedByReadRate(t *testing.T) {
+	f := startFixture(t)
+	for id := range cluster.VolumeID(3) {
+		f.createOriginal(id, 1)
+		for range 10 * id {
+			require.NoError(t, f.readNeedle(id, 0))
+		}
+	}
+	end := f.readRates.since.Add(readRateInterval)
+	require.Equal(t, []rpc.VolumeReadRate{{Volume: 2, ReadsPerSecond: 2}, {Volume: 1, ReadsPerSecond: 1}}, f.readRates.takeHotVolumes(end))
+	require.Empty(t, f.readRates.takeHotVolumes(end.Add(readRateInterval)))
+}
