@@ -41,7 +41,7 @@ func appendSettings(settings []Setting, prefix string, table reflect.Value) []Se
 }
 
 func isText(field reflect.Value) bool {
-	_, implements := field.Addr().Interface().(encoding.TextUnmarshaler)
+	_, implements := reflect.TypeAssert[encoding.TextUnmarshaler](field.Addr())
 	return implements
 }
 
@@ -57,7 +57,7 @@ func (s Setting) GetFlag() string { return strings.ReplaceAll(s.Key, "_", "-") }
 func (s Setting) FormatTOML() string { return formatTOML(s.field) }
 
 func formatTOML(field reflect.Value) string {
-	if marshaler, implements := field.Interface().(encoding.TextMarshaler); implements {
+	if marshaler, implements := reflect.TypeAssert[encoding.TextMarshaler](field); implements {
 		text, _ := marshaler.MarshalText() // the settings' types format every value
 		return strconv.Quote(string(text))
 	}

@@ -8,12 +8,14 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/config"
 	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/node"
 	"github.com/mipic/haystore/internal/provision"
+	"github.com/mipic/haystore/internal/units"
 )
 
 // splitAssignments sorts KEY=VALUE assignments by the roles that have the key, and checks their values.
@@ -66,8 +68,22 @@ func (c *Cluster) buildNodeConfig(process processLayout) (node.Config, error) {
 	if c.layout.RackCount > 0 {
 		settings.Rack = fmt.Sprintf("%s-rack-%d", process.Site, process.Index%c.layout.RackCount)
 	}
+	var system syscall.Sysinfo_t
+	if err := syscall.Sysinfo(&system); err != nil {
+		return settings, fmt.Errorf("read memory size: %w", err)
+	}
+	limitMemory(&settings, units.Bytes(system.Totalram)*units.Bytes(system.Unit)/units.Bytes(len(c.layout.Processes)))
 	err := config.Load(&settings, config.Sources{Assignments: c.assignments[identity.Node]})
 	return settings, err
+}
+
+// limitMemory lowers the defaults, which assume a whole machine, to fit a node's share of this one.
+func limitMemory(settings *node.Config, share units.Bytes) {
+	const minTransferBudget = 64 * units.MiB
+	gateway := &settings.Gateway
+	gateway.Reader.CacheSize = min(gateway.Reader.CacheSize, share/8/units.MiB*units.MiB)
+	transferBudget := max(share/2/units.MiB*units.MiB, minTransferBudget)
+	gateway.UploadMemory, gateway.ReadMemory = min(gateway.UploadMemory, transferBudget), min(gateway.ReadMemory, transferBudget)
 }
 
 func (c *Cluster) buildDirectoryConfig(process processLayout) (node.DirectoryConfig, error) {
