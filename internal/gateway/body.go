@@ -7,12 +7,13 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/mipic/haystore/internal/gateway/remotesite"
+	"github.com/mipic/haystore/internal/gateway/httpserver"
 )
 
 // requestBody reads a request's body, up to a limit. It returns io.EOF only after a complete body, and every
 // other error is ready for respondError.
 type requestBody struct {
+	conn   *httpserver.Conn
 	stream io.Reader // nil if the request has no body
 	// declaredSize is negative for a chunked body.
 	declaredSize, size, limit int64
@@ -21,7 +22,7 @@ type requestBody struct {
 }
 
 func newRequestBody(request *fasthttp.RequestCtx, limit int64) *requestBody {
-	body := &requestBody{stream: request.RequestBodyStream(), limit: limit}
+	body := &requestBody{conn: httpserver.GetConn(request), stream: request.RequestBodyStream(), limit: limit}
 	if body.declaredSize = int64(request.Request.Header.ContentLength()); body.declaredSize < -1 {
 		body.declaredSize = 0 // neither Content-Length nor Transfer-Encoding
 	}
@@ -51,9 +52,12 @@ func (b *requestBody) Read(destination []byte) (int, error) {
 	if err == nil || err == io.EOF && b.size >= b.declaredSize { //nolint:errorlint // see above
 		return count, err
 	}
-	// These two come from the check that was passed to BeginUpload.
-	if errors.Is(err, remotesite.ErrLinkDown) || errors.Is(err, errPartFailed) {
-		return count, err
+	switch cause := b.conn.GetUploadError(); {
+	case cause == nil:
+		return count, classifyInputError(err)
+	case errors.Is(cause, httpserver.ErrTooSlow):
+		return count, errRequestTimeout
+	default:
+		return count, cause
 	}
-	return count, classifyInputError(err)
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/mipic/haystore/internal/gateway/httpserver"
 	"github.com/mipic/haystore/internal/gateway/manifest"
 	"github.com/mipic/haystore/internal/gateway/writer"
 	"github.com/mipic/haystore/internal/needle"
@@ -99,7 +98,7 @@ func (g *Gateway) serveUpload(request *fasthttp.RequestCtx, _ []byte) error {
 }
 
 func (u *upload) storeObject() (objectid.ID, error) {
-	httpserver.GetConn(u.request).BeginUpload(u.gateway.link.CheckLink)
+	u.body.conn.BeginUpload(u.gateway.link.CheckLink)
 	if len(u.digests) > 0 {
 		u.body.observer = u.digests
 	}

@@ -8,7 +8,6 @@ import (
 	"io"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/gateway/httpserver"
 	"github.com/mipic/haystore/internal/gateway/manifest"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/objectid"
@@ -18,7 +17,7 @@ import (
 const maxPartsInMemory = 3
 
 // errPartFailed interrupts the reading of a body. partWriter.failure has the cause.
-var errPartFailed = &apiError{errUnavailable.status, errUnavailable.code, "a part could not be stored"}
+var errPartFailed = errors.New("a part could not be stored")
 
 // appendedPart is the outcome of one part's append.
 type appendedPart struct {
@@ -52,7 +51,7 @@ func (u *upload) storeParts(first *needle.Draft) (id objectid.ID, err error) {
 			u.gateway.deletion.DiscardNeedles(w.stored...)
 		}
 	}()
-	httpserver.GetConn(u.request).BeginUpload(func() error {
+	u.body.conn.BeginUpload(func() error {
 		if err := u.gateway.link.CheckLink(); err != nil || w.ctx.Err() == nil {
 			return err
 		}

@@ -32,6 +32,7 @@ type Conn struct {
 	// checkUpload is set while a request body is read, under uploadAllowance instead of readDeadline.
 	checkUpload     func() error
 	uploadAllowance allowance
+	uploadErr       error
 	hasUnreadInput  atomic.Bool
 
 	output
@@ -51,7 +52,7 @@ func GetConn(request *fasthttp.RequestCtx) *Conn { return request.Conn().(*Conn)
 
 // SetReadDeadline is called by fasthttp before each request, and so ends the state of the previous one.
 func (c *Conn) SetReadDeadline(deadline time.Time) error {
-	c.readDeadline, c.checkUpload = deadline, nil
+	c.readDeadline, c.checkUpload, c.uploadErr = deadline, nil, nil
 	if c.hasUnreadInput.Load() {
 		c.hasUnreadInput.Store(false)
 	}
@@ -68,18 +69,25 @@ func (c *Conn) Read(destination []byte) (int, error) {
 	if c.checkUpload == nil {
 		return c.readUntil(destination, c.readDeadline)
 	}
-	for {
-		if err := c.checkUpload(); err != nil {
-			return 0, err
+	for c.uploadErr == nil {
+		if c.uploadErr = c.checkUpload(); c.uploadErr != nil {
+			break
 		}
 		start := time.Now()
 		count, err := c.readUntil(destination, start.Add(min(c.uploadAllowance.remaining, checkInterval)))
-		isAllowed := c.uploadAllowance.recordTransfer(count, time.Since(start))
-		if count > 0 || !isAllowed || !errors.Is(err, os.ErrDeadlineExceeded) {
+		if !c.uploadAllowance.recordTransfer(count, time.Since(start)) {
+			c.uploadErr = ErrTooSlow
+		}
+		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return count, err
 		}
 	}
+	return 0, c.uploadErr
 }
+
+// GetUploadError returns why the server ended an upload: ErrTooSlow, or the error of BeginUpload's check.
+// fasthttp's body stream does not always pass it on.
+func (c *Conn) GetUploadError() error { return c.uploadErr }
 
 func (c *Conn) readUntil(destination []byte, deadline time.Time) (int, error) {
 	needsArming := c.armedDeadline.IsZero() || c.armedDeadline.After(deadline)

@@ -153,7 +153,7 @@ func (c *Conn) sendWithDeadlines(downloadAllowance *allowance) error {
 			return err
 		}
 		if !downloadAllowance.recordTransfer(count, time.Since(start)) {
-			return os.ErrDeadlineExceeded
+			return ErrTooSlow
 		}
 	}
 	return nil

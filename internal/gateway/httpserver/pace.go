@@ -1,6 +1,12 @@
 package httpserver
 
-import "time"
+import (
+	"errors"
+	"time"
+)
+
+// ErrTooSlow ends a transfer that has fallen behind the Pace.
+var ErrTooSlow = errors.New("client is too slow")
 
 // Pace is the slowest transfer of a body that the server accepts, in either direction.
 type Pace struct {

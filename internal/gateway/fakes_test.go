@@ -1,0 +1,234 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/writer"
+	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// gate blocks its callers while it is closed, like a paused process. The zero value is open.
+type gate struct {
+	mutex  sync.Mutex
+	opened chan struct{}
+}
+
+func (g *gate) setClosed(isClosed bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if isClosed && g.opened == nil {
+		g.opened = make(chan struct{})
+	} else if !isClosed && g.opened != nil {
+		close(g.opened)
+		g.opened = nil
+	}
+}
+
+func (g *gate) waitUntilOpen(ctx context.Context) error {
+	g.mutex.Lock()
+	opened := g.opened
+	g.mutex.Unlock()
+	if opened == nil {
+		return nil
+	}
+	select {
+	case <-opened:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// needleSet is a set that is safe for concurrent use.
+type needleSet struct{ sync.Map }
+
+func (s *needleSet) addNeedle(key cluster.NeedleKey) { s.Store(key, true) }
+
+func (s *needleSet) hasNeedle(key cluster.NeedleKey) bool {
+	_, isPresent := s.Load(key)
+	return isPresent
+}
+
+// countedOwner counts the references that a fake store has lent.
+type countedOwner struct{ atomic.Int64 }
+
+func (o *countedOwner) Retain()  { o.Add(1) }
+func (o *countedOwner) Release() { o.Add(-1) }
+
+// fakeStore holds records in memory, and serves them as a holder, a decoder and a local store.
+type fakeStore struct {
+	rpc.LocalStore // OpenAppend is never called
+	node           cluster.Node
+	stop           func()
+	pause          gate
+
+	records            sync.Map // of cluster.NeedleKey to []byte
+	tombstones, badSet needleSet
+	// isCold makes TryReadNeedle miss. failure, if set, is the answer to every read.
+	isCold  atomic.Bool
+	failure atomic.Pointer[rpc.Error]
+
+	callCount, diskReadCount, decodeCount atomic.Int64
+	lentReferences                        countedOwner
+}
+
+func (s *fakeStore) ReadNeedle(ctx context.Context, request rpc.ReadRequest) (buffer.Ref, error) {
+	s.callCount.Add(1)
+	if err := s.pause.waitUntilOpen(ctx); err != nil {
+		return buffer.Ref{}, err
+	}
+	return s.readRecord(request, false)
+}
+
+func (s *fakeStore) TryReadNeedle(request rpc.ReadRequest) (buffer.Ref, error) {
+	return s.readRecord(request, s.isCold.Load())
+}
+
+func (s *fakeStore) readRecord(request rpc.ReadRequest, wouldBlock bool) (buffer.Ref, error) {
+	record, isHeld := s.records.Load(request.Needle)
+	switch failure := s.failure.Load(); {
+	case failure != nil:
+		return buffer.Ref{}, failure
+	case !isHeld:
+		return buffer.Ref{}, rpc.ErrNotHeld
+	case s.tombstones.hasNeedle(request.Needle):
+		return buffer.Ref{}, rpc.ErrDeleted
+	case request.Length == 0:
+		return buffer.Ref{}, nil
+	case wouldBlock:
+		return buffer.Ref{}, rpc.ErrWouldBlock
+	}
+	s.diskReadCount.Add(1)
+	return buffer.Ref{Bytes: record.([]byte)[request.Offset:][:request.Length], Owner: &s.lentReferences}.Retain(), nil
+}
+
+func (s *fakeStore) ReportBadNeedle(key cluster.NeedleKey) { s.badSet.addNeedle(key) }
+
+// flipByte damages the store's copy at an offset in the record.
+func (s *fakeStore) flipByte(key cluster.NeedleKey, offset int) {
+	record, _ := s.records.Load(key)
+	damaged := bytes.Clone(record.([]byte))
+	damaged[offset] ^= 1
+	s.records.Store(key, damaged)
+}
+
+// registerHandlers serves DecodeNeedle from decodable, which stands for the other fragments.
+func (s *fakeStore) registerHandlers(server *rpc.Server, decodable *fakeStore) {
+	rpc.Handle(server, rpc.Ping, func(ctx context.Context, _ rpc.Empty) (rpc.Empty, error) {
+		return rpc.Empty{}, s.pause.waitUntilOpen(ctx)
+	})
+	rpc.HandlePayload(server, rpc.ReadNeedle, func(ctx context.Context, request rpc.ReadRequest) (rpc.Empty, buffer.Ref, error) {
+		record, err := s.ReadNeedle(ctx, request)
+		return rpc.Empty{}, record, err
+	})
+	rpc.HandlePayload(server, rpc.DecodeNeedle, func(ctx context.Context, request rpc.DecodeRequest) (rpc.Empty, buffer.Ref, error) {
+		s.decodeCount.Add(1)
+		record, err := decodable.ReadNeedle(ctx, request.Read)
+		return rpc.Empty{}, record, err
+	})
+	rpc.Handle(server, rpc.ReportBadNeedle, func(_ context.Context, key cluster.NeedleKey) (rpc.Empty, error) {
+		s.ReportBadNeedle(key)
+		return rpc.Empty{}, nil
+	})
+}
+
+// fakeDirectory is one site's directory, with one volume.
+type fakeDirectory struct {
+	stop  func()
+	nodes []rpc.NodeRecord
+	// gateway is what the other site samples.
+	gateway    cluster.Node
+	tombstones needleSet
+
+	mutex sync.Mutex
+	keys  []cluster.Key
+	// followed is what FollowRoutes sends, once. current is what LookupNeedle answers.
+	followed, current cluster.Route
+	deleteBatches     [][]cluster.NeedleKey
+	deleteFailure     error
+	lookupCount       int
+}
+
+func (d *fakeDirectory) withLock(run func()) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	run()
+}
+
+func (d *fakeDirectory) registerHandlers(server *rpc.Server, deleteEverywhere func(cluster.NeedleKey)) {
+	rpc.Handle(server, rpc.FollowRoutes, func(ctx context.Context, request rpc.FollowRoutesRequest) (page rpc.FollowRoutesResponse, err error) {
+		if request.Cursor.Version > 0 {
+			<-ctx.Done()
+			return page, ctx.Err()
+		}
+		d.withLock(func() {
+			page = rpc.FollowRoutesResponse{Cursor: rpc.Cursor{Version: 1}, Keys: d.keys, Nodes: d.nodes, Routes: []cluster.Route{d.followed}}
+		})
+		return page, nil
+	})
+	rpc.Handle(server, rpc.LookupNeedle, func(_ context.Context, key cluster.NeedleKey) (response rpc.LookupNeedleResponse, _ error) {
+		d.withLock(func() {
+			d.lookupCount++
+			response = rpc.LookupNeedleResponse{Deleted: d.tombstones.hasNeedle(key), Route: d.current, Nodes: d.nodes}
+		})
+		return response, nil
+	})
+	rpc.Handle(server, rpc.GetKeys, func(context.Context, rpc.Empty) (response rpc.GetKeysResponse, _ error) {
+		d.withLock(func() { response.Keys = d.keys })
+		return response, nil
+	})
+	rpc.Handle(server, rpc.SampleNodes, func(context.Context, rpc.SampleNodesRequest) (rpc.SampleNodesResponse, error) {
+		return rpc.SampleNodesResponse{Nodes: []cluster.Node{d.gateway}}, nil
+	})
+	rpc.Handle(server, rpc.DeleteNeedles, func(_ context.Context, request rpc.DeleteNeedlesRequest) (_ rpc.Empty, err error) {
+		d.withLock(func() {
+			if err = d.deleteFailure; err == nil {
+				d.deleteBatches = append(d.deleteBatches, request.Needles)
+				for _, key := range request.Needles {
+					deleteEverywhere(key)
+				}
+			}
+		})
+		return rpc.Empty{}, err
+	})
+}
+
+// fakeWriter appends to one volume whose replicas are stores.
+type fakeWriter struct {
+	key    cluster.Key
+	volume cluster.VolumeID
+	stores []*fakeStore
+	pause  gate
+	// failingAppend is the number, from 1, of the append that fails.
+	appendCount, failingAppend atomic.Int64
+}
+
+func (*fakeWriter) Run(context.Context) {}
+
+func (w *fakeWriter) Append(ctx context.Context, draft *needle.Draft) (writer.Receipt, error) {
+	count := w.appendCount.Add(1)
+	if err := w.pause.waitUntilOpen(ctx); err != nil {
+		return writer.Receipt{}, err
+	}
+	if count == w.failingAppend.Load() {
+		return writer.Receipt{}, rpc.Errorf(rpc.CodeNoSpace, "injected failure")
+	}
+	key := cluster.NeedleKey{Volume: w.volume, Sequence: cluster.Sequence(count - 1)}
+	bound := draft.Bind(key, 0)
+	defer bound.Release()
+	if _, err := needle.VerifyRecord(bound.Bytes, key, 0); err != nil {
+		return writer.Receipt{}, err
+	}
+	record := bytes.Clone(bound.Bytes)
+	for _, store := range w.stores {
+		store.records.Store(key, record)
+	}
+	return writer.Receipt{Needle: key, Key: w.key, Signer: objectid.NewSigner(w.key)}, nil
+}

@@ -1,0 +1,155 @@
+package httpserver
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"io"
+	"log/slog"
+	"math/big"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/valyala/fasthttp"
+
+	"github.com/mipic/haystore/internal/needle/needletest"
+)
+
+var discardLogger = slog.New(slog.DiscardHandler)
+
+// content exceeds the socket's buffers, and has more pieces than one writev takes.
+var content = needletest.GenerateContent(1, 12<<20)
+
+type contentBody struct{}
+
+func (contentBody) ReadPieces() ([][]byte, error) {
+	return slices.Collect(slices.Chunk(content, 5000)), nil
+}
+func (contentBody) Close() {}
+
+// startServer serves content, and returns its address.
+func startServer(t *testing.T, configure func(*Options)) string {
+	options := Options{
+		Handle:          func(request *fasthttp.RequestCtx) { SetBody(request, contentBody{}, int64(len(content))) },
+		HandleMalformed: func(*fasthttp.RequestCtx, error) {},
+		MaxConnections:  10, HeaderTimeout: time.Minute, IdleTimeout: time.Minute,
+		Pace: Pace{StallTimeout: time.Minute, MinBytesPerSecond: 1}, Logger: discardLogger,
+	}
+	configure(&options)
+	socketListener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	served := make(chan error)
+	go func() { served <- Serve(t.Context(), socketListener, options) }()
+	t.Cleanup(func() { require.NoError(t, <-served) })
+	return socketListener.Addr().String()
+}
+
+func fetchContent(ctx context.Context, transport *http.Transport, url string) (isIntact bool, err error) {
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return false, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	return bytes.Equal(content, body), err
+}
+
+// writeCertificate replaces the files with a new certificate, and returns a transport that trusts only that one.
+func writeCertificate(t *testing.T, certificateFile, keyFile string) *http.Transport {
+	public, private, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{{127, 0, 0, 1}}}
+	certificate, err := x509.CreateCertificate(nil, template, template, public, private)
+	require.NoError(t, err)
+	key, err := x509.MarshalPKCS8PrivateKey(private)
+	require.NoError(t, err)
+	encoded := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})
+	require.NoError(t, os.WriteFile(certificateFile, encoded, 0o600))
+	require.NoError(t, os.WriteFile(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(encoded)
+	return &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}
+}
+
+func TestHTTPSFollowsTheCertificateFiles(t *testing.T) {
+	t.Parallel()
+	certificateFile, keyFile := filepath.Join(t.TempDir(), "certificate.pem"), filepath.Join(t.TempDir(), "key.pem")
+	_, err := NewTLSConfig(certificateFile, keyFile, discardLogger)
+	require.ErrorContains(t, err, certificateFile)
+
+	transport := writeCertificate(t, certificateFile, keyFile)
+	config, err := NewTLSConfig(certificateFile, keyFile, discardLogger)
+	require.NoError(t, err)
+	url := "https://" + startServer(t, func(options *Options) { options.TLS = config })
+	require.NoError(t, os.WriteFile(keyFile, []byte("half written"), 0o600))
+	for range 3 {
+		isIntact, err := fetchContent(t.Context(), transport, url)
+		require.NoError(t, err)
+		require.True(t, isIntact)
+		time.Sleep(reloadInterval)
+	}
+
+	transport = writeCertificate(t, certificateFile, keyFile)
+	require.Eventually(t, func() bool {
+		isIntact, _ := fetchContent(t.Context(), transport, url)
+		return isIntact
+	}, 30*time.Second, 100*time.Millisecond)
+}
+
+func TestConnectionBeyondTheLimitWaitsForAnIdleOneToTimeOut(t *testing.T) {
+	t.Parallel()
+	url := "http://" + startServer(t, func(options *Options) { options.MaxConnections, options.IdleTimeout = 1, 300*time.Millisecond })
+	start := time.Now()
+	for range 2 {
+		isIntact, err := fetchContent(t.Context(), &http.Transport{}, url)
+		require.NoError(t, err)
+		require.True(t, isIntact)
+	}
+	require.GreaterOrEqual(t, time.Since(start), 300*time.Millisecond)
+}
+
+// The socket's deadline stays at the header timeout until it fires, which must not end an idle connection.
+func TestIdleConnectionOutlivesTheHeaderTimeout(t *testing.T) {
+	t.Parallel()
+	address := startServer(t, func(options *Options) {
+		options.HeaderTimeout = time.Second
+		options.Handle = func(request *fasthttp.RequestCtx) { request.SetStatusCode(http.StatusNoContent) }
+	})
+	conn, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	defer conn.Close()
+	for range 2 {
+		_, err = io.WriteString(conn, "GET / HTTP/1.1\r\nHost: test\r\n\r\n")
+		require.NoError(t, err)
+		received := make([]byte, 1000)
+		_, err = conn.Read(received)
+		require.NoError(t, err)
+		require.Contains(t, string(received), "HTTP/1.1 204")
+		time.Sleep(1200 * time.Millisecond)
+	}
+}
+
+func TestAllowance(t *testing.T) {
+	pace := Pace{StallTimeout: 10 * time.Second, MinBytesPerSecond: 1000}
+	countSeconds := func(initialBytes, bytesPerSecond int) (seconds int) {
+		remaining := pace.newAllowance()
+		remaining.recordTransfer(initialBytes, 0)
+		for seconds = 1; seconds < 1000 && remaining.recordTransfer(bytesPerSecond, time.Second); {
+			seconds++
+		}
+		return seconds
+	}
+	require.Equal(t, 1000, countSeconds(0, 1000))
+	require.Equal(t, 20, countSeconds(0, 500))
+	require.Equal(t, 10, countSeconds(1<<30, 0), "a fast start earns no longer stall")
+}

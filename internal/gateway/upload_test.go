@@ -1,0 +1,287 @@
+package gateway
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"crypto/sha512"
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/manifest"
+	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/needle/needletest"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/units"
+)
+
+// newChunkedBody hides the length of content from net/http.
+func newChunkedBody(content []byte) io.Reader { return io.MultiReader(bytes.NewReader(content)) }
+
+func TestSizesAroundBufferAndPartBoundaries(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, heldLocally)
+	for _, size := range []int{0, 1, firstChunkedCapacity, firstChunkedCapacity + 1, manifest.PartSize, manifest.PartSize + 1, 2 * manifest.PartSize} {
+		content := needletest.GenerateContent(1, size)
+		for _, body := range []io.Reader{newChunkedBody(content), bytes.NewReader(content)} {
+			stored := f.parseCreated(f.sendWithToken(http.MethodPost, objectsPath, body, "Content-Type", "a/b"), content)
+			require.Equal(t, size > manifest.PartSize, stored.id.IsManifest)
+			f.requireContent(stored)
+		}
+	}
+}
+
+// Failure kind 29.
+func TestExpectContinueKeepsTheConnectionUsable(t *testing.T) {
+	f := newFixture(t, heldLocally)
+	client := f.dialGateway()
+	for _, content := range []string{"", "hello", ""} {
+		client.beginUpload(fmt.Sprintf("Expect: 100-continue\r\nContent-Length: %d", len(content)))
+		require.Equal(t, http.StatusContinue, client.readResponse().status)
+		f.requireContent(f.parseCreated(client.sendText("%s", content).readResponse(), []byte(content)))
+	}
+	f.requireContent(f.parseCreated(client.beginUpload("Accept: */*").readResponse(), []byte{}))
+}
+
+func TestRefusalComesBeforeContinue(t *testing.T) {
+	f := newFixture(t, heldLocally)
+	f.dialGateway().beginUpload("Expect: 100-continue\r\nContent-Length: 4294967297").readResponse().requireError(t, http.StatusRequestEntityTooLarge, "too_large")
+	f.dialGateway().sendText("POST /v1/objects HTTP/1.1\r\nHost: test\r\nExpect: 100-continue\r\nContent-Length: 5\r\n\r\n").
+		readResponse().requireError(t, http.StatusUnauthorized, "unauthorized")
+}
+
+func TestRefusedBodyIsNotParsedAsARequest(t *testing.T) {
+	f := newFixture(t, heldLocally)
+	const body = "GET /v1/objects/x HTTP/1.1\r\nHost: test\r\n\r\n"
+	client := f.dialGateway().sendText("POST /v1/objects HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+	client.readResponse().requireError(t, http.StatusUnauthorized, "unauthorized")
+	require.Equal(t, http.StatusOK, client.sendText("GET /healthz HTTP/1.1\r\nHost: test\r\n\r\n").readResponse().status)
+}
+
+func TestClientThatWritesBeforeReadingSeesTheRefusal(t *testing.T) {
+	f := newFixture(t, fixtureOptions{configure: func(config *Config) { config.MaxObjectSize = 1000 }})
+	const size = 16 << 20
+	client := f.dialGateway().beginUpload(fmt.Sprint("Content-Length: ", size))
+	_, err := client.Write(make([]byte, size))
+	require.NoError(t, err)
+	client.readResponse().requireError(t, http.StatusRequestEntityTooLarge, "too_large")
+	require.NoError(t, client.Close())
+}
+
+// Failure kind 27.
+func TestBadInputStoresNothing(t *testing.T) {
+	f := newFixture(t, fixtureOptions{configure: func(config *Config) { config.MaxObjectSize = 10 }})
+	const chunked = "Transfer-Encoding: chunked"
+	for _, test := range []struct {
+		lines, body string
+		status      int
+		code        string
+	}{
+		{"Content-Length: 10", "", 400, "malformed_request"},
+		{"Content-Length: 10", "123456789", 400, "malformed_request"},
+		{"Content-Length: -1", "", 400, "malformed_request"},
+		{"Content-Length: 1\r\nContent-Length: 2", "12", 400, "malformed_request"},
+		{"Content-Length: 11", "12345678901", 413, "too_large"},
+		{chunked, "", 400, "malformed_request"},
+		{chunked, "3\r\nabc", 400, "malformed_request"},
+		{chunked, "3\r\nabc\r\n", 400, "malformed_request"},
+		{chunked, "3\r\nabc\r\n0", 400, "malformed_request"},
+		{chunked, "3\r\nabc\r\n0\r\n", 400, "malformed_request"},
+		{chunked, "3\r\nabcd\r\n0\r\n\r\n", 400, "malformed_request"},
+		{chunked, "zz\r\n", 400, "malformed_request"},
+		{chunked, "6\r\n123456\r\n5\r\n12345\r\n0\r\n\r\n", 413, "too_large"},
+		{"Content-Length: 1\r\nContent-Type: " + strings.Repeat("t", 256), "1", 400, "invalid_content_type"},
+		{"Content-Length: 1\r\nContent-Type: a/\x00b", "1", 400, "malformed_request"},
+		{"Content-Length: 1\r\nContent-Type: a/\rb", "1", 400, "malformed_request"},
+		{"Content-Length: 1\r\nX-Padding: " + strings.Repeat("p", 9000), "1", 431, "headers_too_large"},
+	} {
+		client := f.dialGateway().beginUpload(test.lines).sendText("%s", test.body)
+		require.NoError(t, client.CloseWrite())
+		t.Logf("%.60q with body %q", test.lines, test.body)
+		client.readResponse().requireError(t, test.status, test.code)
+	}
+	require.Zero(t, f.fakeWriter.appendCount.Load())
+	f.uploadObject(10)
+}
+
+func TestContentDigest(t *testing.T) {
+	f := newFixture(t, heldLocally)
+	content := []byte("hello")
+	format := func(algorithm string, value []byte) string {
+		return algorithm + "=:" + base64.StdEncoding.EncodeToString(value) + ":"
+	}
+	sum256, sum512 := sha256.Sum256(content), sha512.Sum512(content)
+	correct, wrong := format("sha-256", sum256[:]), format("sha-256", make([]byte, 32))
+	for field, code := range map[string]string{
+		correct: "", format("sha-512", sum512[:]): "", "unixsum=:AAAA:, " + correct + ";note=1": "",
+		format("crc32c", binary.BigEndian.AppendUint32(nil, needle.UpdateChecksum(0, content))): "",
+		wrong: "digest_mismatch", correct + ",crc32c=:AAAAAA==:": "digest_mismatch",
+		"sha-256=:AAAA:": "invalid_digest", "sha-256=abc": "invalid_digest", "unixsum=:AAAA:": "invalid_digest",
+	} {
+		appendCount := f.fakeWriter.appendCount.Load()
+		inHeader := f.sendWithToken(http.MethodPost, objectsPath, bytes.NewReader(content), "Content-Digest", field)
+		inTrailer := f.dialGateway().beginUpload("Transfer-Encoding: chunked\r\nTrailer: Content-Digest").
+			sendText("5\r\nhello\r\n0\r\nContent-Digest: %s\r\n\r\n", field).readResponse()
+		for _, received := range []response{inHeader, inTrailer} {
+			if code == "" {
+				f.requireContent(f.parseCreated(received, content))
+			} else {
+				received.requireError(t, http.StatusBadRequest, code)
+				require.Equal(t, appendCount, f.fakeWriter.appendCount.Load())
+			}
+		}
+	}
+}
+
+func TestFailedLargeUploadDiscardsItsParts(t *testing.T) {
+	t.Parallel()
+	content := make([]byte, 2*manifest.PartSize+1)
+	for name, test := range map[string]struct {
+		failingAppend int64
+		headers       []string
+		status        int
+	}{
+		"part fails":     {failingAppend: 2, status: 503},
+		"manifest fails": {failingAppend: 4, status: 503},
+		"wrong digest":   {headers: []string{"Content-Digest", "crc32c=:AAAAAA==:"}, status: 400},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, heldLocally)
+			f.fakeWriter.failingAppend.Store(test.failingAppend)
+			require.Equal(t, test.status, f.sendWithToken(http.MethodPost, objectsPath, bytes.NewReader(content), test.headers...).status)
+			var parts []cluster.NeedleKey
+			for key := range f.stores[0].records.Range {
+				parts = append(parts, key.(cluster.NeedleKey))
+			}
+			require.NotEmpty(t, parts)
+			waitUntil(t, "every stored part has a tombstone", func() bool {
+				return !slices.ContainsFunc(parts, func(key cluster.NeedleKey) bool { return !f.directories[0].tombstones.hasNeedle(key) })
+			})
+		})
+	}
+}
+
+// Failure kind 26.
+func TestUploadMemoryIsBounded(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{holders: []int{0}, configure: func(config *Config) { config.UploadMemory = 64 * units.MiB }})
+	holder := f.dialGateway().beginUpload("Content-Length: 16000000").sendText("x")
+	other := f.dialGateway().beginUpload("Content-Length: 16000000").sendText("x")
+	waitUntil(t, "both uploads are admitted", func() bool { return f.uploadBudget.used.Load() > 32_000_000 })
+
+	// The budget has room for one part, which this upload has to reuse.
+	f.requireContent(f.uploadObject(3*manifest.PartSize + 1))
+
+	third := f.dialGateway().beginUpload("Content-Length: 16000000").sendText("x")
+	waitUntil(t, "the third upload is admitted", func() bool { return f.uploadBudget.used.Load() > 48_000_000 })
+	clip := make([]byte, 8<<20)
+	for _, body := range []io.Reader{bytes.NewReader(clip), newChunkedBody(clip)} {
+		f.sendWithToken(http.MethodPost, objectsPath, body).requireError(t, http.StatusServiceUnavailable, "overloaded")
+	}
+	f.requireContent(f.uploadObject(150_000))
+
+	for _, client := range []*rawClient{holder, other, third} {
+		require.NoError(t, client.Close())
+	}
+	waitUntil(t, "the budget is free again", func() bool { return f.uploadBudget.used.Load() == 0 })
+	f.uploadObject(len(clip))
+}
+
+// Failure kind 26.
+func TestSlowClientsTimeOut(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{configure: func(config *Config) {
+		config.StallTimeout, config.HeaderTimeout = units.Duration(500*time.Millisecond), units.Duration(500*time.Millisecond)
+	}})
+	inHeaders := f.dialGateway().sendText("POST /v1/objects HTTP/1.1\r\nHost: te")
+	beforeBody := f.dialGateway().beginUpload("Content-Length: 100")
+	inBody := f.dialGateway().beginUpload("Content-Length: 100").sendText("12345")
+	betweenChunks := f.dialGateway().beginUpload("Transfer-Encoding: chunked").sendText("1\r\na\r\n")
+	trickling := f.dialGateway().beginUpload("Content-Length: 100000")
+	go func() {
+		for _, err := trickling.Write([]byte{0}); err == nil; _, err = trickling.Write([]byte{0}) {
+			time.Sleep(20 * time.Millisecond)
+		}
+	}()
+	for index, client := range []*rawClient{inHeaders, beforeBody, inBody, betweenChunks, trickling} {
+		t.Log("client", index)
+		client.readResponse().requireError(t, http.StatusRequestTimeout, "request_timeout")
+	}
+	require.Zero(t, f.fakeWriter.appendCount.Load())
+}
+
+// Promise P4.
+func TestLinkOutageRefusesChangesAndKeepsReads(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{})
+	stored := f.uploadObject(1000)
+	inProgress := f.dialGateway().beginUpload("Content-Length: 1000").sendText("12345")
+	betweenChunks := f.dialGateway().beginUpload("Transfer-Encoding: chunked").sendText("1\r\na")
+	f.remoteStore.pause.setClosed(true)
+	inProgress.readResponse().requireError(t, http.StatusServiceUnavailable, "link_down")
+	betweenChunks.readResponse().requireError(t, http.StatusServiceUnavailable, "link_down")
+
+	f.sendWithToken(http.MethodPost, objectsPath, bytes.NewReader(make([]byte, 8<<20))).requireError(t, http.StatusServiceUnavailable, "link_down")
+	f.sendWithToken(http.MethodDelete, stored.path, nil).requireError(t, http.StatusServiceUnavailable, "link_down")
+	f.requireContent(stored)
+	require.EqualValues(t, 1, f.fakeWriter.appendCount.Load())
+
+	f.remoteStore.pause.setClosed(false)
+	waitUntil(t, "the link is up", func() bool { return !f.link.IsLinkDown() })
+	f.uploadObject(1000)
+}
+
+func TestDelete(t *testing.T) {
+	f := newFixture(t, heldLocally)
+	stored := f.uploadObject(1000)
+	directory := f.directories[0]
+	directory.withLock(func() { directory.deleteFailure = rpc.Errorf(rpc.CodeOverloaded, "throttled") })
+	f.sendWithToken(http.MethodDelete, stored.path, nil).requireError(t, http.StatusTooManyRequests, "throttled")
+	f.requireContent(stored)
+
+	directory.withLock(func() { directory.deleteFailure = nil })
+	for range 2 {
+		require.Equal(t, http.StatusNoContent, f.sendWithToken(http.MethodDelete, stored.path, nil).status)
+		f.getObject(stored).requireError(t, http.StatusNotFound, "not_found") // although no store has the tombstone yet
+	}
+	directory.withLock(func() { require.Len(t, directory.deleteBatches, 2, "a repeat is committed too") })
+}
+
+func TestShutdownFinishesRequestsInProgress(t *testing.T) {
+	f := newFixture(t, fixtureOptions{configure: func(config *Config) { config.ShutdownTimeout = units.Duration(2 * time.Second) }})
+	f.fakeWriter.pause.setClosed(true)
+	finishing := f.dialGateway().beginUpload("Content-Length: 2").sendText("12")
+	f.dialGateway().beginUpload("Content-Length: 2").sendText("1") // never completes
+	waitUntil(t, "both uploads have begun", func() bool {
+		return f.fakeWriter.appendCount.Load() == 1 && f.uploadBudget.used.Load() > 2*uploadOverhead
+	})
+	time.AfterFunc(100*time.Millisecond, func() { f.fakeWriter.pause.setClosed(false) })
+	f.stopGateway()
+	f.parseCreated(finishing.readResponse(), []byte("12"))
+}
+
+func TestAppendQueueRefusesOnlyAStandingQueue(t *testing.T) {
+	at := func(milliseconds time.Duration) stopwatch { return stopwatch(milliseconds * time.Millisecond) }
+	var queue appendQueue
+	finish := func(size int, start, end stopwatch) {
+		queue.beginAppend(size)
+		queue.endAppend(size, start, end)
+	}
+	finish(1000, at(0), at(900))
+	require.False(t, queue.isCongested(at(901)), "little is pending")
+	queue.beginAppend(2 * minAppendBytes)
+	require.True(t, queue.isCongested(at(901)))
+	require.False(t, queue.isCongested(at(2000)), "the evidence is old")
+	finish(1000, at(880), at(910))
+	finish(manifest.PartSize, at(0), at(911))
+	require.False(t, queue.isCongested(at(912)), "a part may take long")
+}
