@@ -5,11 +5,17 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/mipic/haystore/internal/consensus"
+	"github.com/mipic/haystore/internal/detector"
 	"github.com/mipic/haystore/internal/units"
 )
 
 // Config holds the settings of a directory member. The leader's values apply, so all members should agree.
 type Config struct {
+	// MemberNames lists the members' names in the order of their addresses. If it is empty, each member is named
+	// by its address, which then cannot change.
+	MemberNames []string `toml:"member_names"`
+
 	// VolumeSize is the size at which a writer closes a volume.
 	VolumeSize units.Bytes `toml:"volume_size"`
 	// DeletesPerSecond throttles the needles that this site's gateways delete.
@@ -19,8 +25,6 @@ type Config struct {
 	SealDelay units.Duration `toml:"seal_delay"`
 	// MaxOpenDuration is the age at which an open volume is sealed, in case its writer never learned of it.
 	MaxOpenDuration units.Duration `toml:"max_open_duration"`
-	// RepairDelay is how long a node or disk is down before its copies are rebuilt elsewhere.
-	RepairDelay units.Duration `toml:"repair_delay"`
 	// RemovalDelay is how long a replaced copy stays on disk, so that gateways learn the new route first.
 	RemovalDelay units.Duration `toml:"removal_delay"`
 
@@ -40,6 +44,9 @@ type Config struct {
 
 	// JobsPerNode bounds the repairs, and separately the other jobs, that write to one node.
 	JobsPerNode int `toml:"jobs_per_node"`
+
+	Consensus consensus.Config `toml:"consensus"`
+	Detector  detector.Config  `toml:"detector"`
 }
 
 // DefaultConfig returns the production settings.
@@ -49,7 +56,6 @@ func DefaultConfig() Config {
 		DeletesPerSecond:    25_000,
 		SealDelay:           units.Duration(5 * time.Second),
 		MaxOpenDuration:     units.Duration(24 * time.Hour),
-		RepairDelay:         units.Duration(5 * time.Minute),
 		RemovalDelay:        units.Duration(3 * time.Second),
 		ConvertAfter:        units.Duration(7 * 24 * time.Hour),
 		ConvertMaxReadRate:  20,
@@ -58,6 +64,8 @@ func DefaultConfig() Config {
 		EraseDeadline:       units.Duration(30 * 24 * time.Hour),
 		RebalanceTolerance:  0.1,
 		JobsPerNode:         4,
+		Consensus:           consensus.DefaultConfig(),
+		Detector:            detector.DefaultConfig(),
 	}
 }
 
@@ -77,5 +85,11 @@ func (c Config) Validate() error {
 	require(c.EraseDeadline > 0, "erase_deadline", c.EraseDeadline, "a positive duration")
 	require(c.RebalanceTolerance >= 0 && c.RebalanceTolerance < 1, "rebalance_tolerance", c.RebalanceTolerance, "at least 0 and below 1")
 	require(c.JobsPerNode > 0, "jobs_per_node", c.JobsPerNode, "at least 1")
+	if err := c.Consensus.Validate(); err != nil {
+		problems = append(problems, fmt.Errorf("consensus.%w", err))
+	}
+	if err := c.Detector.Validate(); err != nil {
+		problems = append(problems, fmt.Errorf("detector.%w", err))
+	}
 	return errors.Join(problems...)
 }

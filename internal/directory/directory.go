@@ -1,14 +1,27 @@
-// Package directory is one member of a site's directory.
+// Package directory is one member of a site's directory, which records where each volume's copies are and which
+// needles are deleted. This package wires the parts together and serves the calls; docs/directory.md explains them.
+//
+//	state                         the Pebble state machine
+//	placement, sealing, planner   pure decisions
+//	replicated                    the state machine on a Raft group
+//	leases                        tombstone sessions, on every member
+//	sitesync, fleet, scheduler    the leader's work during one term
 package directory
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/consensus"
+	"github.com/mipic/haystore/internal/directory/leases"
+	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -16,35 +29,131 @@ import (
 type Options struct {
 	Config        Config
 	DataDirectory string
-	// Name identifies the member in logs and status displays.
+	// Name is one of Config.MemberNames, if those are set.
 	Name string
-	// Endpoint is this member's internal address, which is one of Members.
+	// Endpoint is this member's internal address.
 	Endpoint cluster.Endpoint
 	// Members lists the internal addresses of all members in this site.
 	Members       []string
 	Client        *rpc.Client
 	PeerDirectory *rpc.DirectoryClient
 	Logger        *slog.Logger
-	Registerer    prometheus.Registerer
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
+}
+
+func (o Options) getMemberName() string {
+	if len(o.Config.MemberNames) == 0 {
+		return o.Endpoint.Address
+	}
+	return o.Name
 }
 
 // Directory is a running member.
-type Directory struct{}
+type Directory struct {
+	options Options
+	state   *replicated.State
+	leases  *leases.Table
+	feed    *routeFeed
+	metrics *metrics
+	// leader is set while this member leads.
+	leader atomic.Pointer[leader]
+}
 
-// Bootstrap prepares options.DataDirectory as a founding member of a new directory.
-func Bootstrap(options Options) error { return errors.ErrUnsupported }
+// Bootstrap prepares options.DataDirectory as a founding member of a new directory. It is run once for each member.
+func Bootstrap(options Options) error {
+	names := options.Config.MemberNames
+	if len(names) == 0 {
+		names = options.Members
+	}
+	if len(names) != len(options.Members) || !slices.Contains(names, options.getMemberName()) {
+		return fmt.Errorf("the members are named %q, expected one name for each of %q, including %q", names, options.Members, options.getMemberName())
+	}
+	members := make([]consensus.Member, len(names))
+	for index, name := range names {
+		members[index] = consensus.Member{Name: name, Address: options.Members[index]}
+	}
+	return consensus.Bootstrap(options.DataDirectory, options.getMemberName(), members)
+}
 
-// Open loads a member. With an empty data directory it joins the existing group.
-func Open(options Options) (*Directory, error) { return nil, errors.ErrUnsupported }
+// Open loads a member. With an empty data directory it joins the existing group, and never creates one.
+func Open(options Options) (*Directory, error) {
+	if err := options.Config.Validate(); err != nil {
+		return nil, err
+	}
+	local, err := replicated.Open(consensus.Options{
+		Config: options.Config.Consensus, DataDirectory: options.DataDirectory,
+		Self: consensus.Member{Name: options.getMemberName(), Address: options.Endpoint.Address}, Seeds: options.Members,
+		Client: options.Client, Logger: options.Logger, Registerer: options.Registerer,
+	})
+	if err != nil {
+		return nil, err
+	}
+	d := &Directory{options: options, state: local, leases: leases.NewTable(local), feed: newRouteFeed(local)}
+	d.metrics = newMetrics(d)
+	local.AddObserver(d.leases)
+	local.AddObserver(d.feed)
+	return d, nil
+}
 
 // RegisterHandlers adds the member's methods to server.
-func (d *Directory) RegisterHandlers(server *rpc.Server) {}
+func (d *Directory) RegisterHandlers(server *rpc.Server) {
+	d.state.Group.RegisterHandlers(server)
+	rpc.Handle(server, rpc.RenewLease, d.leases.RenewLease)
+	rpc.Handle(server, rpc.AwaitTombstones, d.leases.AwaitTombstones)
+	rpc.Handle(server, rpc.FollowRoutes, d.feed.followRoutes)
+	rpc.Handle(server, rpc.LookupNeedle, d.lookupNeedle)
+	rpc.Handle(server, rpc.GetKeys, d.getKeys)
+	rpc.Handle(server, rpc.SampleNodes, d.sampleNodes)
+	rpc.Handle(server, rpc.DescribeVolume, d.describeVolume)
+	rpc.Handle(server, rpc.GetMemberStatus, d.getMemberStatus)
 
-// Run serves until ctx ends or the member's storage fails.
-func (d *Directory) Run(ctx context.Context) error { return errors.ErrUnsupported }
+	handleAsLeader(d, server, rpc.Heartbeat, (*leader).HandleHeartbeat)
+	handleAsLeader(d, server, rpc.ReportCopies, (*leader).HandleCopyReport)
+	handleAsLeader(d, server, rpc.ForwardPeerReports, (*leader).HandlePeerReports)
+	handleAsLeader(d, server, rpc.AllocateVolume, (*leader).allocateVolume)
+	handleAsLeader(d, server, rpc.PlaceOriginals, (*leader).placeOriginals)
+	handleAsLeader(d, server, rpc.SealVolume, (*leader).sealVolume)
+	handleAsLeader(d, server, rpc.DeleteNeedles, (*leader).deleteNeedles)
+	handleAsLeader(d, server, rpc.PushFacts, (*leader).importFacts)
+
+	handleAsLeader(d, server, rpc.GetSiteStatus, (*leader).getSiteStatus)
+	handleAsLeader(d, server, rpc.StartOperation, (*leader).StartOperation)
+	handleAsLeader(d, server, rpc.GetOperation, (*leader).GetOperation)
+	handleAsLeader(d, server, rpc.DrainNode, (*leader).drainNode)
+	handleAsLeader(d, server, rpc.RemoveNode, (*leader).removeNode)
+	handleAsLeader(d, server, rpc.CheckRestart, (*leader).checkRestart)
+	handleAsLeader(d, server, rpc.AuditVolumes, (*leader).auditVolumes)
+	handleAsLeader(d, server, rpc.ListVolumes, (*leader).listVolumes)
+	handleAsLeader(d, server, rpc.AddDirectoryMember, (*leader).addMember)
+	handleAsLeader(d, server, rpc.RemoveDirectoryMember, (*leader).removeMember)
+}
+
+// Run serves until ctx ends, the member is removed or its storage fails. The RPC server has to outlive it, so that
+// a leader can hand over.
+func (d *Directory) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	defer cancel()
+	loops.Go(func() { d.leases.Run(ctx) })
+	loops.Go(func() { d.feed.publishBatches(ctx) })
+	loops.Go(func() {
+		for ctx.Err() == nil {
+			term, err := d.state.Group.AwaitLeadership(ctx)
+			if err != nil {
+				return
+			}
+			d.leadTerm(term)
+		}
+	})
+	return d.state.Group.Run(ctx)
+}
 
 // IsReady reports whether the member knows a leader and has imported the other site's state.
-func (d *Directory) IsReady() bool { return false }
+func (d *Directory) IsReady() bool {
+	return d.state.Group.GetStatus().Leader != "" && d.state.GetMeta().IsImported()
+}
 
 // Close releases the data directory. Run must have returned.
-func (d *Directory) Close() error { return nil }
+func (d *Directory) Close() error { return d.state.Group.Close() }

@@ -14,6 +14,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
 )
 
 // Observer follows the applied state. Its methods run on the Raft goroutine, so they must not block.
@@ -39,6 +40,34 @@ func (t *Topology) FindOwner(id cluster.DiskID) (state.Node, bool) {
 	}
 	node, exists := t.Nodes[disk.Node]
 	return node, exists
+}
+
+// DescribeVolume locates this site's originals and the copies of volume, which may be nil. The sources that are
+// most likely to supply every needle come first.
+func (t *Topology) DescribeVolume(originals [cluster.ReplicasPerSite]cluster.Original, volume *state.Volume) (response rpc.DescribeVolumeResponse) {
+	for index, original := range originals {
+		owner, _ := t.FindOwner(original.Disk)
+		response.Originals[index] = owner.Node.Endpoint
+	}
+	if volume == nil {
+		return response
+	}
+	var fallbacks []rpc.JobSource
+	stripe := volume.FindStripe()
+	for _, stored := range volume.Copies {
+		owner, exists := t.FindOwner(stored.Disk)
+		if !exists {
+			continue
+		}
+		source := rpc.JobSource{Endpoint: owner.Node.Endpoint, Report: volume.GetReport(stored)}
+		if stored.IsInLayout(stripe) && volume.IsComplete(stored) && owner.Health != cluster.Down && t.Disks[stored.Disk].Health != cluster.Down {
+			response.Sources = append(response.Sources, source)
+		} else {
+			fallbacks = append(fallbacks, source)
+		}
+	}
+	response.Sources = append(response.Sources, fallbacks...)
+	return response
 }
 
 // State is one member's replica of the directory.

@@ -151,6 +151,17 @@ func (v View) ScanDiskCopies(disk cluster.DiskID, start cluster.VolumeID, visit 
 	})
 }
 
+// ListDiskVolumeIDs is ListVolumeIDs for the volumes that have a copy on a disk.
+func (v View) ListDiskVolumeIDs(disk cluster.DiskID, start cluster.VolumeID, limit int) (ids []cluster.VolumeID, err error) {
+	err = v.ScanDiskCopies(disk, start, func(key CopyKey, _ CopySummary) bool {
+		if len(ids) == 0 || ids[len(ids)-1] != key.Volume {
+			ids = append(ids, key.Volume)
+		}
+		return len(ids) < limit
+	})
+	return ids, err
+}
+
 func parseCopyKey(key []byte) CopyKey {
 	return CopyKey{Volume: cluster.VolumeID(getKeyPart(key, 1)), Copy: cluster.CopyID(getKeyPart(key, 2))}
 }

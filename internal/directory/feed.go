@@ -1,0 +1,109 @@
+package directory
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+const (
+	// publishInterval is the least time between two batches of the route feed.
+	publishInterval = 100 * time.Millisecond
+	maxFeedPage     = 8192
+)
+
+// routeFeed serves FollowRoutes. It releases changes in batches, so that the followers who keep up share one
+// cursor, and one read of the state serves them all.
+type routeFeed struct {
+	state  *replicated.State
+	signal wakeup.Signal
+
+	mutex  sync.Mutex
+	latest *feedBatch
+}
+
+// feedBatch holds the changes with versions above start and at most end.
+type feedBatch struct {
+	start, end uint64
+	readPage   func() (rpc.FollowRoutesResponse, error)
+	// superseded is closed when the next batch is published.
+	superseded chan struct{}
+}
+
+func newRouteFeed(local *replicated.State) *routeFeed {
+	feed := &routeFeed{state: local, signal: wakeup.NewSignal()}
+	feed.latest = feed.newBatch(0, 0)
+	return feed
+}
+
+func (f *routeFeed) HandleChanges(changes state.Changes) {
+	if changes.Meta.FeedVersion > changes.PreviousVersion {
+		f.signal.Notify()
+	}
+}
+
+func (f *routeFeed) HandleRestore() { f.signal.Notify() }
+
+func (f *routeFeed) newBatch(start, end uint64) *feedBatch {
+	return &feedBatch{
+		start: start, end: end, superseded: make(chan struct{}),
+		readPage: sync.OnceValues(func() (rpc.FollowRoutesResponse, error) { return f.readPage(start, end) }),
+	}
+}
+
+func (f *routeFeed) readPage(after, until uint64) (page rpc.FollowRoutesResponse, err error) {
+	err = f.state.View(func(view state.View) error {
+		page, err = view.ReadFeed(after, until, maxFeedPage)
+		return err
+	})
+	return page, err
+}
+
+func (f *routeFeed) publishBatches(ctx context.Context) {
+	for ; ctx.Err() == nil; f.signal.Wait(ctx, time.Hour) {
+		f.mutex.Lock()
+		if previous, version := f.latest, f.state.GetMeta().FeedVersion; version > previous.end {
+			f.latest = f.newBatch(previous.end, version)
+			close(previous.superseded)
+		}
+		f.mutex.Unlock()
+		wakeup.Sleep(ctx, publishInterval)
+	}
+}
+
+func (f *routeFeed) followRoutes(ctx context.Context, request rpc.FollowRoutesRequest) (rpc.FollowRoutesResponse, error) {
+	meta := f.state.GetMeta()
+	if !meta.IsImported() {
+		return rpc.FollowRoutesResponse{}, state.ErrNotImported
+	}
+	cursor := request.Cursor
+	if cursor.Incarnation != meta.Incarnation {
+		cursor = rpc.Cursor{Incarnation: meta.Incarnation}
+	}
+	if request.Wait <= 0 || cursor.Version == 0 {
+		return f.readPage(cursor.Version, meta.FeedVersion)
+	}
+	ctx, cancel := context.WithTimeout(ctx, min(request.Wait, rpc.MaxLongPoll))
+	defer cancel()
+	for {
+		f.mutex.Lock()
+		batch := f.latest
+		f.mutex.Unlock()
+		switch {
+		case cursor.Version == batch.start && batch.start < batch.end:
+			return batch.readPage()
+		case cursor.Version < batch.end:
+			return f.readPage(cursor.Version, batch.end)
+		}
+		select {
+		case <-batch.superseded:
+		case <-ctx.Done():
+			return rpc.FollowRoutesResponse{Cursor: cursor}, nil
+		}
+	}
+}

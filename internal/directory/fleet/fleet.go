@@ -1,0 +1,219 @@
+// Package fleet is the leader's view of its site's nodes and disks: the committed records, joined with the
+// heartbeats and the detector's verdicts of one term.
+package fleet
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/detector"
+	"github.com/mipic/haystore/internal/directory/placement"
+	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+const (
+	// responseTimeout is the silence after which a node gets no new copies, whatever the detector says.
+	responseTimeout = 3 * rpc.HeartbeatInterval
+	// readRateLifetime is how long a report of a busy volume counts.
+	readRateLifetime = time.Minute
+)
+
+// Options are the settings and dependencies of a Fleet.
+type Options struct {
+	Site         cluster.Site
+	Detector     detector.Config
+	VolumeBytes  int64
+	RemovalDelay time.Duration
+	State        *replicated.State
+	Peer         *rpc.DirectoryClient
+	Logger       *slog.Logger
+}
+
+// Fleet is safe for concurrent use.
+type Fleet struct {
+	options   Options
+	startedAt time.Time
+	removals  *removals
+
+	// mutex is acquired before the topology's.
+	mutex       sync.Mutex
+	detector    *detector.Detector
+	heartbeats  map[string]heartbeat
+	diskReports map[cluster.DiskID]rpc.DiskReport
+	readRates   map[cluster.VolumeID]readRate
+	// peerReports holds reports about the other site's stores until they are forwarded.
+	peerReports  map[string][]rpc.PeerReport
+	machineCount int
+	candidates   candidates
+	random       *rand.Rand
+}
+
+// heartbeat is what the leader keeps of a node's latest heartbeat.
+type heartbeat struct {
+	receivedAt time.Time
+	traffic    rpc.TrafficReport
+	jobs       []rpc.JobProgress
+}
+
+type readRate struct {
+	readsPerSecond float64
+	receivedAt     time.Time
+}
+
+// New returns the view for a term that begins now. Every node gets a fresh grace period.
+func New(options Options) *Fleet {
+	now := time.Now()
+	f := &Fleet{
+		options: options, startedAt: now, removals: newRemovals(options.State, options.RemovalDelay),
+		detector:    detector.New(options.Detector, options.Site, now),
+		heartbeats:  map[string]heartbeat{},
+		diskReports: map[cluster.DiskID]rpc.DiskReport{},
+		readRates:   map[cluster.VolumeID]readRate{},
+		peerReports: map[string][]rpc.PeerReport{},
+		random:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	}
+	options.State.ReadTopology(func(topology *replicated.Topology) {
+		for name, node := range topology.Nodes {
+			if !node.Removed {
+				f.detector.RestoreNode(name, node.Health, now)
+			}
+		}
+		for id, disk := range topology.Disks {
+			if isWatched(disk) && !topology.Nodes[disk.Node].Removed {
+				f.detector.RestoreDisk(disk.Node, id, disk.Health, now)
+			}
+		}
+		f.machineCount = f.countMachines(topology, now)
+	})
+	return f
+}
+
+// isWatched reports whether the detector has to judge a disk.
+func isWatched(disk state.Disk) bool { return !disk.Detached || !disk.Abandoned && disk.CopyCount > 0 }
+
+// Run judges the nodes and forwards peer reports until ctx ends. It tells listener what has changed.
+func (f *Fleet) Run(ctx context.Context, listener Listener) {
+	defer f.options.State.AddObserver(f.removals)()
+	f.removals.markAllDisks()
+	var loops sync.WaitGroup
+	loops.Go(func() { f.forwardPeerReports(ctx) })
+	loops.Go(func() { f.watchHealth(ctx, listener) })
+	loops.Wait()
+}
+
+// readSite calls read with both locks held.
+func (f *Fleet) readSite(read func(topology *replicated.Topology, now time.Time)) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.options.State.ReadTopology(func(topology *replicated.Topology) { read(topology, time.Now()) })
+}
+
+// getSilence counts from the start of the term for a node that has not reported since.
+func (f *Fleet) getSilence(name string, now time.Time) time.Duration {
+	if latest, exists := f.heartbeats[name]; exists {
+		return now.Sub(latest.receivedAt)
+	}
+	return now.Sub(f.startedAt)
+}
+
+// Disk is the condition of a disk and the process that runs it.
+type Disk struct {
+	planner.Disk
+	// Endpoint and Process are zero if no node has the disk.
+	Endpoint cluster.Endpoint
+	Process  cluster.ProcessID
+	// isWritable is set if the disk may take new copies, and isHealthy if it should.
+	isWritable, isHealthy bool
+}
+
+func (f *Fleet) describeDisk(topology *replicated.Topology, id cluster.DiskID, now time.Time) Disk {
+	record, exists := topology.Disks[id]
+	node := topology.Nodes[record.Node]
+	nodeVerdict, _ := f.detector.GetNodeVerdict(record.Node)
+	diskVerdict, isJudged := f.detector.GetDiskVerdict(id)
+	disk := Disk{Disk: planner.Disk{
+		Location: placement.Location{Machine: node.Node.Machine, Rack: node.Node.Rack}, Node: record.Node, Draining: node.Draining,
+	}}
+	switch {
+	case !exists || record.Detached && (record.Abandoned || !isJudged) || nodeVerdict.RepairDue || diskVerdict.RepairDue:
+		disk.Availability = planner.Lost
+	case record.Detached || nodeVerdict.Health == cluster.Down || diskVerdict.Health == cluster.Down:
+		disk.Availability = planner.Unreachable
+	}
+	if !exists || record.Detached {
+		return disk
+	}
+	disk.Endpoint, disk.Process = node.Node.Endpoint, node.Node.Process
+	disk.IsSettled = disk.Availability == planner.Available && record.InventoryProcess == disk.Process &&
+		f.getSilence(record.Node, now) < responseTimeout
+	disk.isWritable = disk.IsSettled && !disk.Draining && !f.diskReports[id].Failed
+	disk.isHealthy = nodeVerdict.Health == cluster.Healthy && diskVerdict.Health == cluster.Healthy
+	return disk
+}
+
+// GetDisk returns a disk's condition. An unknown disk is lost.
+func (f *Fleet) GetDisk(id cluster.DiskID) (disk Disk) {
+	f.readSite(func(topology *replicated.Topology, now time.Time) { disk = f.describeDisk(topology, id, now) })
+	return disk
+}
+
+// NewPlannerInput returns an input with the volume and all that the fleet knows about it.
+func (f *Fleet) NewPlannerInput(volume *state.Volume) planner.Input {
+	input := planner.Input{Volume: volume, Disks: make(map[cluster.DiskID]planner.Disk, len(volume.Copies))}
+	f.readSite(func(topology *replicated.Topology, now time.Time) {
+		for _, stored := range volume.Copies {
+			input.Disks[stored.Disk] = f.describeDisk(topology, stored.Disk, now).Disk
+		}
+		input.Now, input.MachineCount, input.ReadRate = now, f.machineCount, f.readRates[volume.Volume.ID].readsPerSecond
+	})
+	return input
+}
+
+// IsWriterGone reports whether a volume's writer was in this site and is replaced, down or removed.
+func (f *Fleet) IsWriterGone(volume cluster.Volume) (isGone bool) {
+	f.readSite(func(topology *replicated.Topology, _ time.Time) {
+		node, exists := topology.Nodes[volume.WriterNode]
+		isGone = volume.ID.Incarnation().Site() == f.options.Site && exists && f.getLiveProcess(node) != volume.WriterProcess
+	})
+	return isGone
+}
+
+// getLiveProcess returns zero for a node that is down or removed.
+func (f *Fleet) getLiveProcess(node state.Node) cluster.ProcessID {
+	if verdict, _ := f.detector.GetNodeVerdict(node.Node.Name); node.Removed || verdict.Health == cluster.Down {
+		return 0
+	}
+	return node.Node.Process
+}
+
+// countMachines counts the machines that have a disk which is neither lost nor draining.
+func (f *Fleet) countMachines(topology *replicated.Topology, now time.Time) int {
+	machines := map[string]bool{}
+	for _, node := range topology.Nodes {
+		for _, id := range node.Node.Disks {
+			if !machines[node.Node.Machine] && !node.Draining && f.describeDisk(topology, id, now).Availability != planner.Lost {
+				machines[node.Node.Machine] = true
+			}
+		}
+	}
+	return len(machines)
+}
+
+// GetJobProgress returns what a coordinator last reported about a job.
+func (f *Fleet) GetJobProgress(coordinator string, id cluster.JobID) rpc.JobProgress {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, progress := range f.heartbeats[coordinator].jobs {
+		if progress.ID == id {
+			return progress
+		}
+	}
+	return rpc.JobProgress{ID: id}
+}

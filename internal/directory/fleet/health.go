@@ -1,0 +1,163 @@
+package fleet
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/detector"
+	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+const (
+	maxForwardedReportsPerNode = 256
+	forwardInterval            = rpc.HeartbeatInterval / 2
+	// forwardTimeout drops reports that are too old to describe the present.
+	forwardTimeout = 2 * time.Second
+)
+
+// Listener is told which volumes may need another decision.
+type Listener interface {
+	// HandleDiskChange follows a change of a disk's availability, machine or draining.
+	HandleDiskChange(disk cluster.DiskID)
+	// HandleProcessChange follows the restart, failure or removal of a node.
+	HandleProcessChange(node string)
+	// HandleSiteGrowth follows the arrival of the machine that makes conversion possible.
+	HandleSiteGrowth()
+}
+
+// survey is what the listener has been told.
+type survey struct {
+	disks        map[cluster.DiskID]planner.Disk
+	processes    map[string]cluster.ProcessID
+	machineCount int
+}
+
+// watchHealth runs the detector, commits its verdicts so that gateways and the next leader learn them, and
+// announces changes.
+func (f *Fleet) watchHealth(ctx context.Context, listener Listener) {
+	var previous survey
+	for ; ctx.Err() == nil; wakeup.Sleep(ctx, detector.EvaluationInterval) {
+		var changes []detector.Change
+		var current survey
+		var command state.SetHealth
+		f.readSite(func(topology *replicated.Topology, now time.Time) {
+			f.forgetRemoved(topology, now)
+			changes = f.detector.Evaluate(now)
+			command = f.listUncommittedVerdicts(topology)
+			f.machineCount = f.countMachines(topology, now)
+			current = f.takeSurvey(topology, now)
+		})
+		f.removals.advanceTime(time.Now())
+		for _, change := range changes {
+			f.options.Logger.Info("health changed", "node", change.Node, "disk", change.Disk, "health", change.Health,
+				"repair_due", change.RepairDue, "evidence", change.Evidence)
+		}
+		current.announceChanges(previous, listener)
+		previous = current
+		if len(command.Nodes)+len(command.Disks) > 0 {
+			if _, err := f.options.State.Propose(ctx, command); err != nil && ctx.Err() == nil {
+				f.options.Logger.Warn("health verdicts were not committed", "error", err)
+			}
+		}
+	}
+}
+
+func (f *Fleet) forgetRemoved(topology *replicated.Topology, now time.Time) {
+	// A recent heartbeat may be registering the node or disk again.
+	for name, node := range topology.Nodes {
+		if node.Removed && f.getSilence(name, now) >= responseTimeout {
+			f.detector.RemoveNode(name)
+		}
+	}
+	for id, disk := range topology.Disks {
+		if !isWatched(disk) {
+			f.detector.RemoveDisk(id)
+			delete(f.diskReports, id)
+		}
+	}
+	maps.DeleteFunc(f.readRates, func(_ cluster.VolumeID, rate readRate) bool { return now.Sub(rate.receivedAt) > readRateLifetime })
+}
+
+func (f *Fleet) listUncommittedVerdicts(topology *replicated.Topology) state.SetHealth {
+	command := state.SetHealth{Nodes: map[string]cluster.Health{}, Disks: map[cluster.DiskID]cluster.Health{}}
+	for name, node := range topology.Nodes {
+		if verdict, isJudged := f.detector.GetNodeVerdict(name); isJudged && !node.Removed && verdict.Health != node.Health {
+			command.Nodes[name] = verdict.Health
+		}
+	}
+	for id, disk := range topology.Disks {
+		if verdict, isJudged := f.detector.GetDiskVerdict(id); isJudged && verdict.Health != disk.Health {
+			command.Disks[id] = verdict.Health
+		}
+	}
+	return command
+}
+
+func (f *Fleet) takeSurvey(topology *replicated.Topology, now time.Time) survey {
+	current := survey{
+		disks:        make(map[cluster.DiskID]planner.Disk, len(topology.Disks)),
+		processes:    make(map[string]cluster.ProcessID, len(topology.Nodes)),
+		machineCount: f.machineCount,
+	}
+	for id := range topology.Disks {
+		disk := f.describeDisk(topology, id, now).Disk
+		disk.IsSettled = false // a restart is no reason to read all of a disk's volumes
+		current.disks[id] = disk
+	}
+	for name, node := range topology.Nodes {
+		current.processes[name] = f.getLiveProcess(node)
+	}
+	return current
+}
+
+func (s survey) announceChanges(previous survey, listener Listener) {
+	for id, disk := range s.disks {
+		known, isKnown := previous.disks[id]
+		if isKnown && known != disk || !isKnown && (disk.Availability != planner.Available || disk.Draining) {
+			listener.HandleDiskChange(id)
+		}
+	}
+	for name, process := range s.processes {
+		if known, isKnown := previous.processes[name]; !isKnown || known != process {
+			listener.HandleProcessChange(name)
+		}
+	}
+	if previous.disks != nil && previous.machineCount < planner.MinStripeMachines && s.machineCount >= planner.MinStripeMachines {
+		listener.HandleSiteGrowth()
+	}
+}
+
+func (f *Fleet) forwardPeerReports(ctx context.Context) {
+	for ; ctx.Err() == nil; wakeup.Sleep(ctx, forwardInterval) {
+		f.mutex.Lock()
+		reports := f.peerReports
+		f.peerReports = map[string][]rpc.PeerReport{}
+		f.mutex.Unlock()
+		if len(reports) == 0 {
+			continue
+		}
+		callCtx, cancel := context.WithTimeout(ctx, forwardTimeout)
+		_, err := rpc.ForwardPeerReports.CallDirectory(callCtx, f.options.Peer, rpc.ForwardPeerReportsRequest{Reports: reports})
+		cancel()
+		if err != nil {
+			f.options.Logger.Debug("peer reports were not forwarded", "error", err)
+		}
+	}
+}
+
+// HandlePeerReports serves rpc.ForwardPeerReports.
+func (f *Fleet) HandlePeerReports(_ context.Context, request rpc.ForwardPeerReportsRequest) (rpc.Empty, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	now := time.Now()
+	for reporter, reports := range request.Reports {
+		f.detector.ObservePeerReports(f.options.Site.Peer(), reporter, reports, now)
+	}
+	return rpc.Empty{}, nil
+}

@@ -1,0 +1,167 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/placement"
+	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+const (
+	// maxRequiredBytes is the free space that a new original needs. A disk that fills up only ends the volume early.
+	maxRequiredBytes = 1 << 30
+	// candidateLifetimePerDisk bounds the share of time spent listing candidates: 18,000 disks are listed at most
+	// every 180 ms, and a small site's for nearly every choice.
+	candidateLifetimePerDisk = 10 * time.Microsecond
+	// reservationLifetime covers the time from the choice of a disk to the commit of its volume.
+	reservationLifetime = 500 * time.Millisecond
+)
+
+// candidates caches the disks that may take new copies.
+type candidates struct {
+	disks    []placement.Disk
+	listedAt time.Time
+	// reservations holds recent choices, oldest first, so that a burst of allocations spreads out.
+	reservations []reservation
+}
+
+type reservation struct {
+	disk     cluster.DiskID
+	weight   int64
+	chosenAt time.Time
+}
+
+func (f *Fleet) listCandidates(topology *replicated.Topology, now time.Time) []placement.Disk {
+	cache := &f.candidates
+	if now.Sub(cache.listedAt) < time.Duration(len(cache.disks))*candidateLifetimePerDisk {
+		return cache.disks
+	}
+	cache.reservations = slices.DeleteFunc(cache.reservations, func(r reservation) bool { return now.Sub(r.chosenAt) > reservationLifetime })
+	reserved := map[cluster.DiskID]int64{}
+	for _, recent := range cache.reservations {
+		reserved[recent.disk] += recent.weight
+	}
+	getLoad := func(id cluster.DiskID) float64 {
+		return float64(topology.Disks[id].OpenWeight+reserved[id]) / state.ActiveWeight
+	}
+	cache.disks, cache.listedAt = cache.disks[:0], now
+	for _, node := range topology.Nodes {
+		var meanLoad float64
+		for _, id := range node.Node.Disks {
+			meanLoad += getLoad(id) / float64(len(node.Node.Disks))
+		}
+		for _, id := range node.Node.Disks {
+			disk := f.describeDisk(topology, id, now)
+			if !disk.isWritable {
+				continue
+			}
+			freeBytes := int64(-1)
+			if report, exists := f.diskReports[id]; exists {
+				freeBytes = max(report.FreeBytes, 0)
+			}
+			// An open volume loads both the disk and what the node's disks share.
+			cache.disks = append(cache.disks, placement.Disk{
+				ID: id, Node: disk.Node, Machine: disk.Machine, Rack: disk.Rack,
+				FreeBytes: freeBytes, Load: (getLoad(id) + meanLoad) / 2, Degraded: !disk.isHealthy,
+			})
+		}
+	}
+	return cache.disks
+}
+
+// Target is a disk that was chosen for a new copy.
+type Target struct {
+	ID cluster.DiskID
+	Disk
+}
+
+func (f *Fleet) chooseTargets(topology *replicated.Topology, request placement.Request, now time.Time) (targets []Target) {
+	for _, chosen := range placement.ChooseDisks(f.listCandidates(topology, now), request, f.random) {
+		disk := f.describeDisk(topology, chosen.ID, now)
+		if !disk.isWritable || disk.Machine != chosen.Machine {
+			f.candidates.listedAt = time.Time{}
+			return f.chooseTargets(topology, request, now) // the cache was stale; a fresh list cannot be
+		}
+		targets = append(targets, Target{ID: chosen.ID, Disk: disk})
+	}
+	return targets
+}
+
+// ChooseTargets returns up to request.Count disks for a job. request.IsEligible must not call the fleet.
+func (f *Fleet) ChooseTargets(request placement.Request) (targets []Target) {
+	f.readSite(func(topology *replicated.Topology, now time.Time) { targets = f.chooseTargets(topology, request, now) })
+	return targets
+}
+
+// PlaceOriginals chooses this site's pair for a new volume. preferredNode may be empty.
+func (f *Fleet) PlaceOriginals(request rpc.PlaceOriginalsRequest, preferredNode string) (response rpc.PlaceOriginalsResponse, err error) {
+	f.readSite(func(topology *replicated.Topology, now time.Time) {
+		var targets []Target
+		if targets, err = f.chooseOriginals(topology, request.Avoid, preferredNode, now); err != nil {
+			return
+		}
+		for index, target := range targets {
+			response.Endpoints[index] = target.Endpoint
+			response.Originals[index] = cluster.Original{
+				Copy: cluster.NewRandomID[cluster.CopyID](), Disk: target.ID, Node: target.Node, Process: target.Process,
+			}
+			f.reserveDisk(target.ID, state.GetOpenWeight(request.Spare), now)
+		}
+	})
+	return response, err
+}
+
+// CheckUploads returns why the site cannot place a new volume without excludedNode, which may be empty.
+func (f *Fleet) CheckUploads(excludedNode string) (err error) {
+	f.readSite(func(topology *replicated.Topology, now time.Time) {
+		var targets []Target
+		targets, err = f.chooseOriginals(topology, []string{excludedNode}, "", now)
+		if slices.ContainsFunc(targets, func(target Target) bool { return target.Node == excludedNode }) {
+			err = rpc.Errorf(rpc.CodeNoSpace, "site %s has too few healthy stores for uploads without node %q", f.options.Site, excludedNode)
+		}
+	})
+	return err
+}
+
+func (f *Fleet) chooseOriginals(topology *replicated.Topology, avoid []string, preferredNode string, now time.Time) ([]Target, error) {
+	if !topology.Meta.IsImported() {
+		return nil, state.ErrNotImported
+	}
+	request := placement.Request{
+		Count: cluster.ReplicasPerSite, SizeBytes: min(f.options.VolumeBytes, maxRequiredBytes), Avoid: avoid, Prefer: []string{preferredNode},
+	}
+	targets := f.chooseTargets(topology, request, now)
+	if len(targets) < request.Count {
+		return nil, rpc.Errorf(rpc.CodeNoSpace, "site %s has %d machines with a responding store and %d free bytes, expected at least %d",
+			f.options.Site, len(targets), request.SizeBytes, request.Count)
+	}
+	return targets, nil
+}
+
+func (f *Fleet) reserveDisk(id cluster.DiskID, weight int64, now time.Time) {
+	cache := &f.candidates
+	cache.reservations = append(cache.reservations, reservation{disk: id, weight: weight, chosenAt: now})
+	for index := range cache.disks {
+		if cache.disks[index].ID == id {
+			cache.disks[index].Load += float64(weight) / state.ActiveWeight
+		}
+	}
+}
+
+// ListDiskUsage returns the disks that take part in rebalancing.
+func (f *Fleet) ListDiskUsage() map[cluster.DiskID]planner.DiskUsage {
+	usage := map[cluster.DiskID]planner.DiskUsage{}
+	f.readSite(func(topology *replicated.Topology, now time.Time) {
+		for _, disk := range f.listCandidates(topology, now) {
+			if capacityBytes := f.diskReports[disk.ID].CapacityBytes; capacityBytes > 0 && !disk.Degraded {
+				usage[disk.ID] = planner.DiskUsage{StoredBytes: topology.Disks[disk.ID].StoredBytes, CapacityBytes: capacityBytes}
+			}
+		}
+	})
+	return usage
+}

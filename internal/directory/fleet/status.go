@@ -1,0 +1,75 @@
+package fleet
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/detector"
+	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// FillStatus sets the fields of status that concern nodes.
+func (f *Fleet) FillStatus(request rpc.SiteStatusRequest, status *rpc.SiteStatus) {
+	f.readSite(func(topology *replicated.Topology, now time.Time) {
+		status.MassFailure = f.detector.IsMassFailure()
+		disksByNode := map[string][]state.Disk{}
+		for _, disk := range topology.Disks {
+			if !disk.Detached || disk.CopyCount > 0 {
+				disksByNode[disk.Node] = append(disksByNode[disk.Node], disk)
+			}
+		}
+		for _, name := range slices.Sorted(maps.Keys(topology.Nodes)) {
+			if node := topology.Nodes[name]; !node.Removed && (request.Node == "" || request.Node == name) {
+				status.Nodes = append(status.Nodes, f.describeNode(node, disksByNode[name], request.OmitHealthyDisks, now))
+			}
+		}
+	})
+}
+
+func (f *Fleet) describeNode(node state.Node, disks []state.Disk, omitHealthyDisks bool, now time.Time) rpc.NodeStatus {
+	name := node.Node.Name
+	verdict, _ := f.detector.GetNodeVerdict(name)
+	status := rpc.NodeStatus{
+		Node: node.Node, Verdict: convertVerdict(verdict, now), Draining: node.Draining,
+		HeartbeatAge: f.getSilence(name, now), Traffic: f.heartbeats[name].traffic,
+	}
+	for _, disk := range disks {
+		report := f.diskReports[disk.ID]
+		verdict, _ := f.detector.GetDiskVerdict(disk.ID)
+		if disk.Abandoned {
+			verdict = detector.Verdict{Health: cluster.Down, RepairDue: true, Evidence: "the disk was replaced"}
+		}
+		usage := rpc.Usage{CopyCount: disk.CopyCount, StoredBytes: disk.StoredBytes}
+		if !disk.Detached {
+			usage.CapacityBytes, usage.FreeBytes = report.CapacityBytes, report.FreeBytes
+		}
+		status.CopyCount += usage.CopyCount
+		status.StoredBytes += usage.StoredBytes
+		status.CapacityBytes += usage.CapacityBytes
+		status.FreeBytes += usage.FreeBytes
+		isInventoried := disk.InventoryProcess == node.Node.Process
+		if !omitHealthyDisks || verdict.Health != cluster.Healthy || !isInventoried {
+			status.Disks = append(status.Disks, rpc.DiskStatus{
+				Disk: disk.ID, Path: report.Path, Verdict: convertVerdict(verdict, now), Usage: usage,
+				Missing: disk.Detached, Inventoried: isInventoried, SyncLatency: report.SyncLatency,
+			})
+		}
+	}
+	slices.SortFunc(status.Disks, func(left, right rpc.DiskStatus) int {
+		return cmp.Or(cmp.Compare(left.Path, right.Path), cmp.Compare(left.Disk, right.Disk))
+	})
+	return status
+}
+
+func convertVerdict(verdict detector.Verdict, now time.Time) rpc.Verdict {
+	converted := rpc.Verdict{Health: verdict.Health, Evidence: verdict.Evidence, RepairDue: verdict.RepairDue}
+	if !verdict.Since.IsZero() {
+		converted.HealthAge = now.Sub(verdict.Since)
+	}
+	return converted
+}

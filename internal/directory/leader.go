@@ -1,0 +1,111 @@
+package directory
+
+import (
+	"context"
+	"crypto/rand"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/fleet"
+	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/scheduler"
+	"github.com/mipic/haystore/internal/directory/sitesync"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+const (
+	initializeRetryDelay = 100 * time.Millisecond
+	// maxAdoptionDelay is ample for all running stores to report to a rebuilt directory.
+	maxAdoptionDelay = time.Minute
+)
+
+// leader holds all that lasts for one term of leadership. None of it is needed for safety after the term.
+type leader struct {
+	*Directory
+	*fleet.Fleet
+	*scheduler.Scheduler
+	term           context.Context
+	sender         *sitesync.Sender
+	deleteLimiter  *rate.Limiter
+	pendingDeletes *semaphore.Weighted
+}
+
+func (d *Directory) leadTerm(term context.Context) {
+	d.initializeState(term)
+	if term.Err() != nil {
+		return
+	}
+	l := d.newLeader(term)
+	d.leader.Store(l)
+	defer d.leader.Store(nil)
+	var loops sync.WaitGroup
+	loops.Go(func() { l.sender.Run(term) })
+	loops.Go(func() { l.Fleet.Run(term, l.GetListener()) })
+	loops.Go(l.Scheduler.Run)
+	loops.Wait()
+}
+
+// initializeState lets the first leader generate the key. Incarnation zero stands for none.
+func (d *Directory) initializeState(term context.Context) {
+	for term.Err() == nil && d.state.GetMeta().Incarnation == 0 {
+		key := cluster.Key{Site: d.options.Endpoint.Site}
+		_, _ = rand.Read(key.Secret[:]) // documented never to fail
+		if key.Incarnation() == 0 {
+			continue
+		}
+		if _, err := d.state.Propose(term, state.Initialize{Key: key}); err != nil {
+			wakeup.Sleep(term, initializeRetryDelay)
+		}
+	}
+}
+
+func (d *Directory) newLeader(term context.Context) *leader {
+	options, config := d.options, d.options.Config
+	l := &leader{
+		Directory: d, term: term,
+		sender:         sitesync.NewSender(d.state, options.PeerDirectory, options.Logger),
+		deleteLimiter:  rate.NewLimiter(rate.Limit(config.DeletesPerSecond), rpc.MaxDeleteBatch),
+		pendingDeletes: semaphore.NewWeighted(maxPendingDeletes),
+		Fleet: fleet.New(fleet.Options{
+			Site: options.Endpoint.Site, Detector: config.Detector, VolumeBytes: int64(config.VolumeSize), RemovalDelay: config.RemovalDelay.Get(),
+			State: d.state, Peer: options.PeerDirectory, Logger: options.Logger,
+		}),
+	}
+	l.Scheduler = scheduler.New(term, scheduler.Options{
+		Site: options.Endpoint.Site,
+		Policy: planner.Policy{
+			ConvertAfter: config.ConvertAfter.Get(), ConvertMaxReadRate: config.ConvertMaxReadRate, ConvertMinBytes: int64(config.ConvertMinSize),
+			CompactGarbageShare: config.CompactGarbageShare, EraseDeadline: config.EraseDeadline.Get(),
+		},
+		SealDelay: config.SealDelay.Get(), MaxOpenDuration: config.MaxOpenDuration.Get(),
+		RebalanceTolerance: config.RebalanceTolerance, JobsPerNode: config.JobsPerNode,
+		AdoptionDelay: min(config.Detector.RepairGrace.Get(), maxAdoptionDelay),
+		State:         d.state, Fleet: l.Fleet, Client: options.Client, Peer: options.PeerDirectory, Logger: options.Logger,
+		IsLinkUp:     func() bool { return l.sender.GetStatus().IsUp() },
+		FinishedJobs: d.metrics.finishedJobs, Recoveries: d.metrics.recoveries,
+	})
+	return l
+}
+
+// handleAsLeader registers a handler whose context ends with the call or the term. What it proposes therefore
+// commits in the term whose soft state it used, or not at all.
+func handleAsLeader[Request, Response any](d *Directory, server *rpc.Server, method rpc.Method[Request, Response],
+	handle func(*leader, context.Context, Request) (Response, error),
+) {
+	rpc.Handle(server, method, func(call context.Context, request Request) (response Response, err error) {
+		l := d.leader.Load()
+		if l == nil || l.term.Err() != nil {
+			return response, rpc.ErrNotLeader
+		}
+		ctx, cancel := context.WithCancel(l.term)
+		defer cancel()
+		defer context.AfterFunc(call, cancel)()
+		return handle(l, ctx, request)
+	})
+}

@@ -1,0 +1,103 @@
+package directory
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// The handlers in this file run on every member.
+
+func (d *Directory) lookupNeedle(_ context.Context, key cluster.NeedleKey) (response rpc.LookupNeedleResponse, err error) {
+	if !d.state.GetMeta().IsImported() {
+		return response, state.ErrNotImported
+	}
+	response.Route.Volume = key.Volume
+	err = d.state.View(func(view state.View) error {
+		tombstones, err := view.GetTombstones(key.Volume, 0)
+		if err != nil {
+			return err
+		}
+		response.Deleted = tombstones.Contains(uint32(key.Sequence))
+		volume, err := view.GetVolume(key.Volume)
+		if volume != nil {
+			response.Route = volume.GetRoute()
+		}
+		return err
+	})
+	d.state.ReadTopology(func(topology *replicated.Topology) {
+		for _, id := range response.Route.Disks {
+			if owner, exists := topology.FindOwner(id); exists {
+				response.Nodes = append(response.Nodes, owner.NodeRecord)
+			}
+		}
+	})
+	return response, err
+}
+
+func (d *Directory) getKeys(ctx context.Context, _ rpc.Empty) (rpc.GetKeysResponse, error) {
+	meta, err := d.state.AwaitImportedBarrier(ctx)
+	return rpc.GetKeysResponse{Keys: meta.Keys}, err
+}
+
+func (d *Directory) sampleNodes(_ context.Context, request rpc.SampleNodesRequest) (rpc.SampleNodesResponse, error) {
+	type candidate struct {
+		node cluster.Node
+		rank int
+	}
+	const rankRepeatedMachine, rankNoGateway, rankUnhealthy = 1, 2, 4
+	var candidates []candidate
+	d.state.ReadTopology(func(topology *replicated.Topology) {
+		for _, node := range topology.Nodes {
+			if node.Removed || node.Health == cluster.Down {
+				continue
+			}
+			next := candidate{node: node.Node}
+			if node.Health != cluster.Healthy {
+				next.rank = rankUnhealthy
+			}
+			if node.Node.URL == "" {
+				next.rank += rankNoGateway
+			}
+			candidates = append(candidates, next)
+		}
+	})
+	compareRanks := func(left, right candidate) int { return cmp.Compare(left.rank, right.rank) }
+	rand.Shuffle(len(candidates), func(left, right int) { candidates[left], candidates[right] = candidates[right], candidates[left] })
+	slices.SortStableFunc(candidates, compareRanks)
+	machines := map[string]bool{}
+	for index := range candidates {
+		if machines[candidates[index].node.Machine] {
+			candidates[index].rank += rankRepeatedMachine
+		}
+		machines[candidates[index].node.Machine] = true
+	}
+	slices.SortStableFunc(candidates, compareRanks)
+
+	var response rpc.SampleNodesResponse
+	for _, chosen := range candidates {
+		// A node that is not healthy is better than none, but no better.
+		if len(response.Nodes) >= request.Count || chosen.rank >= rankUnhealthy && candidates[0].rank < rankUnhealthy {
+			break
+		}
+		response.Nodes = append(response.Nodes, chosen.node)
+	}
+	return response, nil
+}
+
+func (d *Directory) describeVolume(_ context.Context, created cluster.Volume) (response rpc.DescribeVolumeResponse, err error) {
+	volume, err := d.state.GetVolume(created.ID)
+	if err != nil {
+		return response, err
+	}
+	d.state.ReadTopology(func(topology *replicated.Topology) {
+		response = topology.DescribeVolume(created.Originals[d.options.Endpoint.Site], volume)
+	})
+	return response, nil
+}

@@ -1,0 +1,104 @@
+package directory
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+const metricPrefix = "haystore_directory_"
+
+// metrics holds the counters, which outlast terms.
+type metrics struct {
+	deletedNeedles           prometheus.Counter
+	finishedJobs, recoveries *prometheus.CounterVec
+}
+
+func newMetrics(d *Directory) *metrics {
+	if d.options.Registerer != nil {
+		d.options.Registerer.MustRegister(statusCollector{d})
+	}
+	factory := promauto.With(d.options.Registerer)
+	return &metrics{
+		deletedNeedles: factory.NewCounter(prometheus.CounterOpts{
+			Name: metricPrefix + "deleted_needles_total", Help: "Tombstones that this member committed for its site's gateways.",
+		}),
+		finishedJobs: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: metricPrefix + "jobs_total", Help: "Finished jobs by purpose and result.",
+		}, []string{"purpose", "result"}),
+		recoveries: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: metricPrefix + "seal_recoveries_total", Help: "Attempts at seal recovery by result.",
+		}, []string{"result"}),
+	}
+}
+
+// statusCollector derives gauges from the status at each scrape. Only the leader reports those of the site.
+type statusCollector struct {
+	directory *Directory
+}
+
+// Describe declares nothing, because the set of gauges depends on leadership.
+func (statusCollector) Describe(chan<- *prometheus.Desc) {}
+
+// gaugeSink sends a gauge with at most one label, given as its name and value.
+type gaugeSink chan<- prometheus.Metric
+
+func (s gaugeSink) sendGauge(name, help string, value float64, label ...string) {
+	labelCount := len(label) / 2
+	description := prometheus.NewDesc(metricPrefix+name, help, label[:labelCount], nil)
+	s <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, label[labelCount:]...)
+}
+
+func (s gaugeSink) sendFlag(name, help string, isSet bool) {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	s.sendGauge(name, help, value)
+}
+
+func (c statusCollector) Collect(collected chan<- prometheus.Metric) {
+	sink, d := gaugeSink(collected), c.directory
+	meta := d.state.GetMeta()
+	sessionCount, volumeCount := d.leases.CountSessions()
+	sink.sendFlag("imported", "Whether the directory has imported the other site's state.", meta.IsImported())
+	sink.sendGauge("lease_sessions", "Lease sessions on this member.", float64(sessionCount))
+	sink.sendGauge("leased_volumes", "Volumes with a subscriber on this member.", float64(volumeCount))
+	if l := d.leader.Load(); l != nil {
+		for class, count := range meta.VolumeCounts {
+			sink.sendGauge("volumes", "Volumes by stage.", float64(count), "stage", state.Class(class).String())
+		}
+		sink.sendSiteGauges(l.describeSite(rpc.SiteStatusRequest{OmitHealthyDisks: true}))
+	}
+}
+
+func (s gaugeSink) sendSiteGauges(status rpc.SiteStatus) {
+	s.sendFlag("link_up", "Whether the other site's directory confirms pushes.", status.Link.Up)
+	s.sendFlag("accepts_uploads", "Whether this site can take its part in a new volume.", status.UploadProblem == "")
+	s.sendFlag("mass_failure", "Whether repair is paused because too many nodes are failing.", status.MassFailure)
+	s.sendGauge("link_round_trip_seconds", "Duration of the last push.", status.Link.RoundTrip.Seconds())
+	s.sendGauge("unconfirmed_records", "Records that the other site has not confirmed.", float64(status.Link.UnconfirmedCount))
+	volumes := status.Volumes
+	for redundancy, count := range map[string]int64{"degraded": volumes.Degraded, "at_risk": volumes.AtRisk, "unreadable": volumes.Unreadable} {
+		s.sendGauge("short_volumes", "Volumes that are short of copies in this site.", float64(count), "redundancy", redundancy)
+	}
+	for purpose, count := range status.Jobs.RunningCounts {
+		s.sendGauge("running_jobs", "Running jobs by purpose.", float64(count), "purpose", purpose)
+		s.sendGauge("waiting_jobs", "Jobs that wait for capacity or a retry.", float64(status.Jobs.BacklogCounts[purpose]), "purpose", purpose)
+	}
+	nodeCounts := map[cluster.Health]int{cluster.Healthy: 0, cluster.Suspect: 0, cluster.Down: 0, cluster.Probation: 0}
+	var total rpc.Usage
+	for _, node := range status.Nodes {
+		nodeCounts[node.Health]++
+		total.StoredBytes += node.StoredBytes
+		total.FreeBytes += node.FreeBytes
+	}
+	for health, count := range nodeCounts {
+		s.sendGauge("nodes", "Nodes by health.", float64(count), "health", health.String())
+	}
+	s.sendGauge("stored_bytes", "Size of all closed copies in this site.", float64(total.StoredBytes))
+	s.sendGauge("free_bytes", "Free space on all disks in this site.", float64(total.FreeBytes))
+}

@@ -1,0 +1,202 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// planRepair restores the nominal number of copies. It returns nil for an unsealed volume of unknown length.
+func (l *layout) planRepair() *Job {
+	urgency := Urgency(min(max(l.countCopies(isAvailable)-l.requiredCount+1, 0), int(UrgencyDegraded)))
+	if l.stripe == nil {
+		job := l.newJob(rpc.BuildReplicas, Repair, urgency, l.kept)
+		if job.NeedleCount == 0 {
+			return nil
+		}
+		job.Targets, job.MinTargetCount = make([]Target, l.nominalCount-len(l.kept)), 1
+		job.Targets[len(job.Targets)-1].Replaces = listIDs(l.surplus)
+		return job
+	}
+	if !l.canRebuildFragments() {
+		return l.planRewrite(rpc.BuildReplicas, Repair, urgency)
+	}
+	job := l.newJob(rpc.RebuildFragments, Repair, urgency, l.kept)
+	for fragment := range uint8(cluster.StripeFragments) {
+		if slices.ContainsFunc(l.kept, func(stored state.Copy) bool { return stored.Fragment == fragment }) {
+			continue
+		}
+		target := Target{Fragment: fragment}
+		for _, stored := range l.surplus {
+			if stored.IsInLayout(l.stripe) && stored.Fragment == fragment {
+				target.Replaces = append(target.Replaces, stored.ID)
+			}
+		}
+		job.Targets = append(job.Targets, target)
+	}
+	job.MinTargetCount = 1
+	return job
+}
+
+func (l *layout) canRebuildFragments() bool {
+	return !l.CannotRebuild && l.MachineCount >= cluster.StripeFragments &&
+		l.countCopies(func(Disk) bool { return true }) >= cluster.DataFragments
+}
+
+// planMaintenance decides for a sealed volume that has its nominal copies.
+func (l *layout) planMaintenance(decision *Decision) {
+	volume := l.Volume
+	garbageShare := l.getGarbageShare()
+	decision.IsCompact = garbageShare == 0 && len(l.surplus) == 0
+	trim := state.TrimVolume{Volume: volume.Volume.ID, Revision: volume.Revision}
+	if garbageShare > 0 {
+		if trim.GarbageSinceUnix = volume.GarbageSinceUnix; trim.GarbageSinceUnix == 0 {
+			trim.GarbageSinceUnix = l.Now.Unix()
+		}
+	}
+	if l.isSettled() {
+		trim.Retire = listIDs(l.surplus)
+	}
+	if len(trim.Retire) > 0 || trim.GarbageSinceUnix != volume.GarbageSinceUnix {
+		decision.Trim = &trim
+		return
+	}
+	if decision.Shortfall != nil {
+		return // the volume is examined again when the disk returns or is lost
+	}
+	job, recheckAt := l.chooseMaintenanceJob(garbageShare)
+	if !l.isSettled() && (job != nil || len(l.surplus) > 0) {
+		job, recheckAt = nil, l.Now.Add(recheckDelay)
+	}
+	decision.Job, decision.RecheckAt = job, recheckAt
+}
+
+// chooseMaintenanceJob returns the most urgent job that is due, or else when the next may be.
+func (l *layout) chooseMaintenanceJob(garbageShare float64) (*Job, time.Time) {
+	// A tenth of the erase deadline is left for the job to get its turn and run.
+	var eraseAt time.Time
+	if garbageShare > 0 {
+		eraseAt = time.Unix(l.Volume.GarbageSinceUnix, 0).Add(l.Policy.EraseDeadline - l.Policy.EraseDeadline/10)
+	}
+	convertAt := l.getConversionTime()
+	isDue := func(at time.Time) bool { return !at.IsZero() && !l.Now.Before(at) }
+	draining := l.filterKept(func(stored state.Copy) bool { return l.Disks[stored.Disk].Draining })
+	moving := l.filterKept(func(stored state.Copy) bool { return stored.Disk == l.MoveFrom })
+	switch {
+	case l.ForceConvert && isDue(convertAt):
+		return l.planRewrite(rpc.BuildStripe, Convert, UrgencyRequested), time.Time{}
+	case garbageShare > 0 && (l.ForceCompact || isDue(eraseAt)):
+		return l.planCompaction(UrgencyRequested), time.Time{}
+	case len(draining) > 0:
+		return l.planMove(draining, Drain, UrgencyRequested), time.Time{}
+	case isDue(convertAt):
+		return l.planRewrite(rpc.BuildStripe, Convert, UrgencyRoutine), time.Time{}
+	case garbageShare >= l.Policy.CompactGarbageShare:
+		return l.planCompaction(UrgencyRoutine), time.Time{}
+	case len(moving) > 0:
+		return l.planMove(moving, Rebalance, UrgencyRebalance), time.Time{}
+	}
+	return nil, GetEarliest(eraseAt, convertAt)
+}
+
+// GetEarliest returns the earlier of two times, of which a zero one means never.
+func GetEarliest(left, right time.Time) time.Time {
+	if left.IsZero() || !right.IsZero() && right.Before(left) {
+		return right
+	}
+	return left
+}
+
+// getConversionTime returns when to convert the volume or to consider it again, or zero for never.
+func (l *layout) getConversionTime() time.Time {
+	switch {
+	case l.stripe != nil || l.MachineCount < MinStripeMachines:
+		return time.Time{}
+	case l.ForceConvert:
+		return l.Now
+	case l.getSizeBytes() < l.Policy.ConvertMinBytes:
+		return time.Time{}
+	}
+	dueAt := time.Unix(l.Volume.SealedUnix, 0).Add(l.Policy.ConvertAfter)
+	if !l.Now.Before(dueAt) && l.ReadRate > l.Policy.ConvertMaxReadRate {
+		return l.Now.Add(hotRecheckDelay)
+	}
+	return dueAt
+}
+
+func (l *layout) filterKept(include func(state.Copy) bool) []state.Copy {
+	return slices.DeleteFunc(slices.Clone(l.kept), func(stored state.Copy) bool { return !include(stored) })
+}
+
+func (l *layout) planCompaction(urgency Urgency) *Job {
+	if l.stripe != nil && l.MachineCount >= cluster.StripeFragments {
+		return l.planRewrite(rpc.BuildStripe, Compact, urgency)
+	}
+	return l.planRewrite(rpc.BuildReplicas, Compact, urgency)
+}
+
+// planRewrite replaces all copies by a new generation. It prefers the present holders, which read locally.
+func (l *layout) planRewrite(kind rpc.JobKind, purpose Purpose, urgency Urgency) *Job {
+	job := l.newJob(kind, purpose, urgency, nil)
+	job.Targets = make([]Target, cluster.ReplicasPerSite)
+	if kind == rpc.BuildStripe {
+		job.Targets = make([]Target, cluster.StripeFragments)
+		for fragment := range job.Targets {
+			job.Targets[fragment].Fragment = uint8(fragment)
+		}
+	}
+	job.Targets[len(job.Targets)-1].Replaces = listIDs(l.Volume.Copies)
+	job.MinTargetCount, job.Compacts = len(job.Targets), true
+	for _, stored := range slices.SortedStableFunc(slices.Values(l.kept), func(left, right state.Copy) int {
+		return int(left.Fragment) - int(right.Fragment)
+	}) {
+		job.Placement.Prefer = append(job.Placement.Prefer, l.Disks[stored.Disk].Node)
+	}
+	return job
+}
+
+// planMove rebuilds some of the kept copies on other disks. It moves all or none, because a target may take the
+// machine of any copy that leaves.
+func (l *layout) planMove(leaving []state.Copy, purpose Purpose, urgency Urgency) *Job {
+	kind := rpc.BuildReplicas
+	if l.stripe != nil {
+		if !l.canRebuildFragments() {
+			return l.planRewrite(rpc.BuildReplicas, purpose, urgency)
+		}
+		kind = rpc.RebuildFragments
+	}
+	job := l.newJob(kind, purpose, urgency, l.filterKept(func(stored state.Copy) bool { return !slices.Contains(leaving, stored) }))
+	for _, stored := range leaving {
+		job.Targets = append(job.Targets, Target{Fragment: stored.Fragment, Replaces: []cluster.CopyID{stored.ID}})
+	}
+	job.MinTargetCount = len(job.Targets)
+	return job
+}
+
+// newJob returns a job without targets, which will avoid the machines of the staying copies.
+func (l *layout) newJob(kind rpc.JobKind, purpose Purpose, urgency Urgency, staying []state.Copy) *Job {
+	volume := l.Volume
+	job := &Job{Kind: kind, Purpose: purpose, Urgency: urgency, Generation: volume.Generation + 1, NeedleCount: volume.FinalLength}
+	if !volume.Sealed {
+		job.NeedleCount = l.FencedLength
+		for _, stored := range volume.Copies {
+			if l.FencedLength > 0 && l.isUsable(stored) && isAvailable(l.Disks[stored.Disk]) {
+				job.NeedleCount = max(job.NeedleCount, stored.End)
+			}
+		}
+	}
+	job.Placement.SizeBytes = l.getSizeBytes()
+	if kind != rpc.BuildReplicas {
+		job.Placement.SizeBytes /= cluster.DataFragments
+	}
+	if kind == rpc.RebuildFragments {
+		job.Generation, job.NeedleCount = l.kept[0].Generation, l.stripe.Bounds[cluster.DataFragments]
+	}
+	for _, stored := range staying {
+		job.Placement.Existing = append(job.Placement.Existing, l.Disks[stored.Disk].Location)
+	}
+	return job
+}

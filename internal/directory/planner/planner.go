@@ -1,0 +1,191 @@
+// Package planner decides what background work a volume needs in its site. It performs no I/O.
+package planner
+
+import (
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/placement"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+const (
+	// MinStripeMachines leaves one machine on which a lost fragment can be rebuilt.
+	MinStripeMachines = cluster.StripeFragments + 1
+	// recheckDelay applies to work that waits for a condition whose change is not announced.
+	recheckDelay = 2 * time.Second
+	// hotRecheckDelay applies to a conversion that waits for the read rate to fall.
+	hotRecheckDelay = time.Minute
+)
+
+// Policy holds the thresholds. They are explained in the directory's Config.
+type Policy struct {
+	ConvertAfter        time.Duration
+	ConvertMaxReadRate  float64
+	ConvertMinBytes     int64
+	CompactGarbageShare float64
+	EraseDeadline       time.Duration
+}
+
+// Availability says whether a disk's copies can be counted on.
+type Availability uint8
+
+// The availabilities, best first.
+const (
+	Available Availability = iota
+	// Unreachable disks are expected back, so their copies are not rebuilt yet.
+	Unreachable
+	Lost
+)
+
+// Disk is the condition of a disk that holds a copy.
+type Disk struct {
+	placement.Location
+	Node         string
+	Availability Availability
+	Draining     bool
+	// IsSettled is set if the disk responds now and its running process has reported its inventory.
+	IsSettled bool
+}
+
+// Input is everything that a decision depends on.
+type Input struct {
+	Policy     Policy
+	Now        time.Time
+	Volume     *state.Volume
+	Tombstones *roaring.Bitmap
+	Disks      map[cluster.DiskID]Disk
+	// MachineCount counts the site's machines that are neither lost nor draining.
+	MachineCount int
+	ReadRate     float64
+	// FencedLength is the longest original that the last seal recovery found, or zero.
+	FencedLength cluster.Sequence
+	// CannotRebuild is set once RebuildFragments has found too few intact bytes.
+	CannotRebuild bool
+	// RepairsHeldUntil lets a rebuilt directory adopt the copies that exist before it builds new ones.
+	RepairsHeldUntil time.Time
+	// ForceConvert and ForceCompact override the thresholds. MoveFrom asks to move the copy on that disk.
+	ForceConvert, ForceCompact bool
+	MoveFrom                   cluster.DiskID
+}
+
+// Decision has at most one of Trim and Job.
+type Decision struct {
+	Trim *state.TrimVolume
+	Job  *Job
+	// Shortfall is set if the volume has fewer readable copies than it should.
+	Shortfall *rpc.Shortfall
+	// IsCompact is set if the volume is sealed and none of its copies holds a deleted needle.
+	IsCompact bool
+	// RecheckAt is when time alone may change the decision, or zero.
+	RecheckAt time.Time
+}
+
+// Urgency orders jobs, most urgent first.
+type Urgency uint8
+
+// The urgencies. The first three are repairs.
+const (
+	UrgencyUnreadable Urgency = iota
+	UrgencyAtRisk
+	UrgencyDegraded
+	// UrgencyRequested is work with a deadline or a waiting administrator.
+	UrgencyRequested
+	UrgencyRoutine
+	UrgencyRebalance
+	UrgencyCount
+)
+
+// GetPriority returns the priority of the job's disk I/O.
+func (u Urgency) GetPriority() rpc.JobPriority {
+	switch u {
+	case UrgencyUnreadable, UrgencyAtRisk:
+		return rpc.PriorityCritical
+	case UrgencyDegraded:
+		return rpc.PriorityRepair
+	}
+	return rpc.PriorityRewrite
+}
+
+// Purpose labels a job for operators.
+type Purpose string
+
+// The purposes.
+const (
+	Repair    Purpose = "repair"
+	Drain     Purpose = "drain"
+	Convert   Purpose = "convert"
+	Compact   Purpose = "compact"
+	Rebalance Purpose = "rebalance"
+)
+
+// Purposes lists all purposes.
+var Purposes = []Purpose{Repair, Drain, Convert, Compact, Rebalance}
+
+// Job is a job whose targets have no disks yet.
+type Job struct {
+	Kind        rpc.JobKind
+	Purpose     Purpose
+	Urgency     Urgency
+	Generation  uint32
+	NeedleCount cluster.Sequence
+	// Any prefix of Targets with at least MinTargetCount elements is a valid job.
+	Targets        []Target
+	MinTargetCount int
+	// Compacts is set if the job leaves no copy with deleted needles.
+	Compacts bool
+	// Placement lacks Count and IsEligible, which depend on the running jobs.
+	Placement placement.Request
+}
+
+// Target is one copy to build.
+type Target struct {
+	Fragment uint8
+	// Replaces lists the copies that this one, together with the earlier targets, makes redundant.
+	Replaces []cluster.CopyID
+}
+
+// Decide returns the next step for a volume that has no job.
+func Decide(input Input) Decision {
+	volume := input.Volume
+	if volume.Sealed && (volume.Empty || countBelow(input.Tombstones, volume.FinalLength) == uint64(volume.FinalLength)) {
+		if volume.Empty && len(volume.Copies) == 0 {
+			return Decision{IsCompact: true}
+		}
+		return Decision{Trim: &state.TrimVolume{
+			Volume: volume.Volume.ID, Revision: volume.Revision, Retire: listIDs(volume.Copies), Empty: true,
+		}}
+	}
+	layout := newLayout(&input)
+	decision := Decision{Shortfall: layout.describeShortfall()}
+	if len(layout.kept) < layout.nominalCount {
+		if input.Now.Before(input.RepairsHeldUntil) {
+			decision.RecheckAt = input.RepairsHeldUntil
+		} else {
+			decision.Job = layout.planRepair()
+		}
+		return decision
+	}
+	if volume.Sealed {
+		layout.planMaintenance(&decision)
+	}
+	return decision
+}
+
+// countBelow returns the number of tombstones with sequence numbers below end.
+func countBelow(tombstones *roaring.Bitmap, end cluster.Sequence) uint64 {
+	if end == 0 {
+		return 0
+	}
+	return tombstones.Rank(uint32(end - 1))
+}
+
+func listIDs(copies []state.Copy) (ids []cluster.CopyID) {
+	for _, stored := range copies {
+		ids = append(ids, stored.ID)
+	}
+	return ids
+}

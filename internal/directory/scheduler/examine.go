@@ -1,0 +1,160 @@
+package scheduler
+
+import (
+	"container/heap"
+	"math/rand/v2"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+const (
+	minBackoff = 500 * time.Millisecond
+	maxBackoff = 5 * time.Minute
+)
+
+// assessment is a volume's record with the planner's decision on it.
+type assessment struct {
+	planner.Input
+	planner.Decision
+}
+
+// examineVolume replaces whatever was scheduled for a volume by what it needs now.
+func (s *Scheduler) examineVolume(view state.View, id cluster.VolumeID) error {
+	e := s.getEntry(id)
+	if e.isBusy {
+		return nil
+	}
+	assessed, err := s.assessVolume(view, e)
+	if err != nil {
+		return err
+	}
+	s.cancelSchedule(e)
+	if assessed == nil {
+		s.failOperations(e, "does not exist")
+		delete(s.entries, id)
+		return nil
+	}
+	s.recordAssessment(assessed)
+	s.settleOperations(e, assessed)
+	nextAt := s.startWork(e, assessed)
+	switch {
+	case e.isBusy:
+	case len(e.operations) > 0:
+		s.scheduleEntry(e, planner.GetEarliest(nextAt, assessed.Now.Add(operationRecheckDelay)))
+	case !nextAt.IsZero() && nextAt.Sub(assessed.Now) < timerHorizon:
+		s.scheduleEntry(e, nextAt)
+	case e.queued == nil:
+		delete(s.entries, id)
+	}
+	return nil
+}
+
+func (s *Scheduler) cancelSchedule(e *entry) {
+	if e.heapIndex >= 0 {
+		heap.Remove(&s.timers, e.heapIndex)
+	}
+	s.jobs.clearWaiting(e)
+}
+
+// assessVolume returns nil for an unknown volume.
+func (s *Scheduler) assessVolume(view state.View, e *entry) (*assessment, error) {
+	volume, err := view.GetVolume(e.volume)
+	if volume == nil || err != nil {
+		return nil, err
+	}
+	input := s.options.Fleet.NewPlannerInput(volume)
+	if input.Tombstones, err = view.GetTombstones(e.volume, 0); err != nil {
+		return nil, err
+	}
+	input.Policy, input.FencedLength, input.CannotRebuild, input.MoveFrom = s.options.Policy, e.fencedLength, e.cannotRebuild, e.moveFrom
+	input.ForceConvert, input.ForceCompact = e.hasOperation(rpc.OperationConvert), e.hasOperation(rpc.OperationCompact)
+	// A time in the future would come from a wrong clock.
+	if rebuiltAt := time.Unix(s.options.State.GetMeta().RebuiltUnix, 0); !rebuiltAt.After(input.Now) {
+		input.RepairsHeldUntil = rebuiltAt.Add(s.options.AdoptionDelay)
+	}
+	return &assessment{Input: input, Decision: planner.Decide(input)}, nil
+}
+
+func (s *Scheduler) recordAssessment(assessed *assessment) {
+	created := assessed.Volume.Volume
+	if assessed.Shortfall != nil {
+		s.shortfalls[created.ID] = *assessed.Shortfall
+	} else {
+		delete(s.shortfalls, created.ID)
+	}
+	if created.ID.Incarnation().Site() != s.options.Site {
+		return
+	}
+	if assessed.Volume.Sealed {
+		delete(s.writers[created.WriterNode], created.ID)
+		return
+	}
+	if s.writers[created.WriterNode] == nil {
+		s.writers[created.WriterNode] = map[cluster.VolumeID]struct{}{}
+	}
+	s.writers[created.WriterNode][created.ID] = struct{}{}
+}
+
+// startWork starts an action or queues a job. It returns when to examine the volume again, or zero.
+func (s *Scheduler) startWork(e *entry, assessed *assessment) time.Time {
+	volume, now := assessed.Volume, assessed.Now
+	if assessed.Job == nil || assessed.Job.Purpose != planner.Rebalance {
+		s.rebalancer.endMove(e)
+	}
+	nextAt := assessed.RecheckAt
+	// Removing all copies makes their lengths irrelevant.
+	if assessed.Trim == nil || !assessed.Trim.Empty {
+		recoverAt := s.scheduleRecovery(e, assessed)
+		if !recoverAt.IsZero() && !now.Before(recoverAt) {
+			s.startRecovery(e, volume)
+			return time.Time{}
+		}
+		nextAt = planner.GetEarliest(nextAt, recoverAt)
+	}
+	switch {
+	case volume.Job == nil && assessed.Trim == nil && assessed.Job == nil:
+		e.failureCount, e.lastFailure = 0, ""
+	case now.Before(e.retryAt):
+		if assessed.Job != nil {
+			s.jobs.markWaiting(e, assessed.Job)
+		}
+		return planner.GetEarliest(nextAt, e.retryAt)
+	case volume.Job != nil:
+		s.startCommand(e, state.AbortJob{Volume: e.volume, Job: volume.Job.ID}) // it has no driver in this term
+	case assessed.Trim != nil:
+		s.startCommand(e, *assessed.Trim)
+	default:
+		s.jobs.enqueueJob(e, assessed.Job)
+	}
+	return nextAt
+}
+
+func (s *Scheduler) startCommand(e *entry, command state.Command) {
+	s.actionCount++
+	s.startAction(e, func() func() {
+		_, err := s.options.State.Propose(s.term, command)
+		return func() {
+			s.actionCount--
+			// A conflict only means that the volume changed after the decision.
+			if err != nil && rpc.GetCode(err) != rpc.CodeConflict {
+				e.recordFailure(err)
+			}
+		}
+	})
+}
+
+func (e *entry) recordFailure(err error) {
+	e.retryAt = time.Now().Add(getBackoff(e.failureCount, maxBackoff))
+	e.failureCount++
+	e.lastFailure = err.Error()
+}
+
+// getBackoff doubles with each earlier attempt, and is shortened at random by up to a quarter.
+func getBackoff(attemptCount int, limit time.Duration) time.Duration {
+	backoff := min(minBackoff<<min(attemptCount, 16), limit)
+	return backoff - rand.N(backoff/4)
+}

@@ -1,0 +1,118 @@
+package scheduler
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/fleet"
+	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+const (
+	jobWatchInterval = time.Second
+	// jobStallTimeout ends a job that reports no progress although its stores are up.
+	jobStallTimeout = 10 * time.Minute
+)
+
+var errStaleDecision = errors.New("the volume changed after the decision")
+
+// runningJob is not changed once its action has started.
+type runningJob struct {
+	record    state.Job
+	volume    cluster.VolumeID
+	purpose   planner.Purpose
+	targets   []fleet.Target
+	startedAt time.Time
+	// movedFrom and movedBytes describe a job that rebalances.
+	movedFrom  cluster.DiskID
+	movedBytes int64
+}
+
+func newRunningJob(assessed *assessment, targets []fleet.Target) *runningJob {
+	plan := assessed.Job
+	record := state.Job{
+		ID: cluster.NewRandomID[cluster.JobID](), Kind: plan.Kind, Generation: plan.Generation, NeedleCount: plan.NeedleCount, Compacts: plan.Compacts,
+	}
+	for index, target := range targets {
+		record.Replaces = append(record.Replaces, plan.Targets[index].Replaces...)
+		record.Targets = append(record.Targets, rpc.JobTarget{
+			Endpoint: target.Endpoint, Process: target.Process, Disk: target.ID,
+			Copy: cluster.NewRandomID[cluster.CopyID](), Fragment: plan.Targets[index].Fragment,
+		})
+	}
+	return &runningJob{record: record, volume: assessed.Volume.Volume.ID, purpose: plan.Purpose, targets: targets, startedAt: time.Now()}
+}
+
+func (j *runningJob) listNodes() (names []string) {
+	for _, target := range j.targets {
+		names = append(names, target.Node)
+	}
+	return names
+}
+
+// runJob commits the intent, has the first target coordinate the job, and commits its result or its abortion.
+func (s *Scheduler) runJob(job *runningJob, assessed *assessment) error {
+	local := s.options.State
+	_, err := local.Propose(s.term, state.StartJob{Volume: job.volume, Revision: assessed.Volume.Revision, Job: job.record})
+	if rpc.GetCode(err) == rpc.CodeConflict {
+		return errStaleDecision
+	}
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(s.term)
+	s.actions.Go(func() { cancel(s.watchJob(ctx, job)) })
+	result, err := rpc.RunJob.Call(ctx, s.options.Client, job.targets[0].Endpoint, s.buildRequest(job, assessed))
+	cancel(nil)
+	if err == nil {
+		_, err = local.Propose(s.term, state.CommitJob{Volume: job.volume, Job: job.record.ID, Copies: result.Copies})
+	}
+	if err != nil {
+		// If this fails too, the next examination finds the job without a driver.
+		_, _ = local.Propose(s.term, state.AbortJob{Volume: job.volume, Job: job.record.ID})
+	}
+	return err
+}
+
+func (s *Scheduler) buildRequest(job *runningJob, assessed *assessment) rpc.Job {
+	volume, record := assessed.Volume, job.record
+	sources := s.describeLocally(volume.Volume, volume).Sources
+	// The coordinator's own copy costs no network transfer.
+	if index := slices.IndexFunc(sources, func(source rpc.JobSource) bool {
+		return source.Endpoint == job.targets[0].Endpoint && source.Report.Info.Form == cluster.Replica && !source.Report.Damaged
+	}); index > 0 && volume.FindStripe() == nil {
+		sources[0], sources[index] = sources[index], sources[0]
+	}
+	return rpc.Job{
+		ID: record.ID, Kind: record.Kind, Priority: assessed.Job.Urgency.GetPriority(),
+		Volume: job.volume, Salt: volume.Volume.Salt, NeedleCount: record.NeedleCount, Generation: record.Generation,
+		Tombstones: state.EncodeBitmap(assessed.Tombstones), Targets: record.Targets,
+		Sources: append(sources, s.describeRemotely(volume.Volume).Sources...),
+	}
+}
+
+// watchJob returns once the job cannot commit any more or has stalled, or ctx ends. A paused store would
+// otherwise hold the volume and the slots for ever.
+func (s *Scheduler) watchJob(ctx context.Context, job *runningJob) error {
+	doneBytes, progressAt := int64(0), time.Now()
+	for ; ctx.Err() == nil; wakeup.Sleep(ctx, jobWatchInterval) {
+		for _, target := range job.targets {
+			if disk := s.options.Fleet.GetDisk(target.ID); disk.Availability != planner.Available || disk.Process != target.Process {
+				return fmt.Errorf("disk %s of node %s is down or its store has restarted", target.ID, target.Node)
+			}
+		}
+		if progress := s.options.Fleet.GetJobProgress(job.targets[0].Node, job.record.ID); progress.DoneBytes != doneBytes {
+			doneBytes, progressAt = progress.DoneBytes, time.Now()
+		} else if time.Since(progressAt) > jobStallTimeout {
+			return fmt.Errorf("node %s has reported no progress for %s", job.targets[0].Node, jobStallTimeout)
+		}
+	}
+	return nil
+}

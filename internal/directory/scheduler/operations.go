@@ -1,0 +1,284 @@
+package scheduler
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+const (
+	maxOperations          = 64
+	maxPendingPerOperation = 2048
+	maxProblems            = 10
+	maxScrubbingStores     = 64
+	operationRecheckDelay  = 2 * time.Second
+	operationRetention     = 10 * time.Minute
+	// An operation gives up on a volume after maxJobFailures in a row, or after blockedTimeout without a prospect.
+	maxJobFailures = 3
+	blockedTimeout = 30 * time.Second
+)
+
+// operation is an administrator's request in progress.
+type operation struct {
+	progress     rpc.Operation
+	pendingCount int
+	isEnumerated bool
+	// endedAt and endVersion are set once no volume is pending. It is finished when the replaced copies are gone.
+	endedAt    time.Time
+	endVersion uint64
+}
+
+func (o *operation) recordProblem(counter *int, subject any, problem string) {
+	*counter++
+	if len(o.progress.Problems) < maxProblems {
+		o.progress.Problems = append(o.progress.Problems, fmt.Sprintf("%v: %s", subject, problem))
+	}
+}
+
+// StartOperation serves rpc.StartOperation.
+func (s *Scheduler) StartOperation(ctx context.Context, request rpc.StartOperationRequest) (rpc.Operation, error) {
+	if !s.options.State.GetMeta().IsImported() {
+		return rpc.Operation{}, state.ErrNotImported
+	}
+	if !slices.Contains([]rpc.OperationKind{rpc.OperationSeal, rpc.OperationConvert, rpc.OperationCompact, rpc.OperationScrub}, request.Kind) {
+		return rpc.Operation{}, rpc.Errorf(rpc.CodeInvalid, "operation kind is %q, expected seal, convert, compact or scrub", request.Kind)
+	}
+	var volume *state.Volume
+	if request.Volume != nil {
+		var err error
+		if volume, err = s.options.State.GetVolume(*request.Volume); err != nil {
+			return rpc.Operation{}, err
+		} else if volume == nil {
+			return rpc.Operation{}, rpc.Errorf(rpc.CodeInvalid, "volume %s does not exist", *request.Volume)
+		}
+	}
+	if err := s.addOperation(request, volume); err != nil {
+		return rpc.Operation{}, err
+	}
+	return s.GetOperation(ctx, request.ID)
+}
+
+func (s *Scheduler) addOperation(request rpc.StartOperationRequest, volume *state.Volume) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.operations[request.ID] != nil {
+		return nil
+	}
+	runningCount := 0
+	for _, other := range s.operations {
+		if other.endedAt.IsZero() {
+			runningCount++
+		}
+	}
+	if runningCount >= maxOperations {
+		return rpc.Errorf(rpc.CodeOverloaded, "%d operations are running", runningCount)
+	}
+	added := &operation{progress: rpc.Operation{ID: request.ID, Kind: request.Kind}}
+	s.operations[request.ID] = added
+	switch {
+	case request.Kind == rpc.OperationScrub:
+		s.startScrub(added, volume)
+	case volume != nil:
+		s.attachOperation(added, volume.Volume.ID)
+		added.isEnumerated = true
+	case request.Kind == rpc.OperationSeal:
+		s.scans.queue = append(s.scans.queue, &scan{list: state.View.ListAttentionIDs, operation: added})
+	default:
+		s.scans.queue = append(s.scans.queue, &scan{list: state.View.ListVolumeIDs, operation: added})
+	}
+	s.inbox.signal.Notify()
+	return nil
+}
+
+// GetOperation serves rpc.GetOperation.
+func (s *Scheduler) GetOperation(_ context.Context, id rpc.OperationID) (rpc.Operation, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	found := s.operations[id]
+	if found == nil {
+		return rpc.Operation{}, rpc.Errorf(rpc.CodeConflict, "this leader has no operation %016x", uint64(id))
+	}
+	if !found.endedAt.IsZero() && !found.progress.Finished {
+		isRemoving := false
+		if kind := found.progress.Kind; kind == rpc.OperationConvert || kind == rpc.OperationCompact {
+			var err error
+			if isRemoving, err = s.options.Fleet.HasPendingRemovals(found.endVersion); err != nil {
+				return rpc.Operation{}, err
+			}
+		}
+		found.progress.Finished = !isRemoving || time.Since(found.endedAt) > blockedTimeout
+	}
+	progress := found.progress
+	progress.Problems = slices.Clone(progress.Problems)
+	return progress, nil
+}
+
+func (s *Scheduler) expireOperations(now time.Time) {
+	maps.DeleteFunc(s.operations, func(_ rpc.OperationID, o *operation) bool {
+		if o.endedAt.IsZero() && o.isEnumerated && o.pendingCount == 0 {
+			o.endedAt, o.endVersion = now, s.options.State.GetMeta().Version
+		}
+		return !o.endedAt.IsZero() && now.Sub(o.endedAt) > operationRetention
+	})
+}
+
+func (s *Scheduler) attachOperation(o *operation, id cluster.VolumeID) {
+	e := s.getEntry(id)
+	e.operations = append(e.operations, o)
+	e.failureCount, e.retryAt, e.recoveryCount = 0, time.Time{}, 0
+	o.pendingCount++
+	o.progress.TotalCount++
+	s.scheduleEntry(e, time.Now())
+}
+
+func (e *entry) hasOperation(kind rpc.OperationKind) bool {
+	return slices.ContainsFunc(e.operations, func(o *operation) bool { return o.progress.Kind == kind })
+}
+
+// detachOperations ends the operations for which record, which has to count the outcome, returns true.
+func (e *entry) detachOperations(record func(*operation) bool) {
+	e.operations = slices.DeleteFunc(e.operations, func(o *operation) bool {
+		isEnded := record(o)
+		if isEnded {
+			o.pendingCount--
+		}
+		return isEnded
+	})
+}
+
+func (s *Scheduler) failOperations(e *entry, problem string) {
+	e.detachOperations(func(o *operation) bool {
+		o.recordProblem(&o.progress.FailedCount, "volume "+e.volume.String(), problem)
+		return true
+	})
+}
+
+// settleOperations ends the operations for which the volume is as requested, or cannot become so.
+func (s *Scheduler) settleOperations(e *entry, assessed *assessment) {
+	e.detachOperations(func(o *operation) bool {
+		isDone, obstacle := judgeOperation(o.progress.Kind, assessed)
+		if isDone {
+			o.progress.DoneCount++
+		} else if obstacle != "" {
+			o.recordProblem(&o.progress.SkippedCount, "volume "+e.volume.String(), obstacle)
+		}
+		return isDone || obstacle != ""
+	})
+	switch {
+	case len(e.operations) == 0 || assessed.Job != nil && len(s.jobs.running) > 0:
+		e.blockedAt = time.Time{}
+	case e.blockedAt.IsZero():
+		e.blockedAt = assessed.Now
+	case assessed.Now.Sub(e.blockedAt) > blockedTimeout:
+		s.failOperations(e, explainBlockage(assessed))
+	}
+}
+
+func judgeOperation(kind rpc.OperationKind, assessed *assessment) (isDone bool, obstacle string) {
+	class := assessed.Volume.GetClass()
+	switch {
+	case kind == rpc.OperationSeal:
+		return class != state.Unsealed, ""
+	case class == state.Unsealed:
+		return false, "is not sealed"
+	case assessed.Trim != nil:
+		return false, ""
+	case kind == rpc.OperationCompact:
+		return assessed.IsCompact, ""
+	case class == state.Replicated && assessed.MachineCount < planner.MinStripeMachines:
+		return false, fmt.Sprintf("the site has %d machines, and conversion needs %d", assessed.MachineCount, planner.MinStripeMachines)
+	}
+	return class != state.Replicated, ""
+}
+
+func explainBlockage(assessed *assessment) string {
+	switch {
+	case !assessed.Volume.Sealed:
+		return "too few of its originals can testify"
+	case assessed.Shortfall != nil:
+		return assessed.Shortfall.Reason
+	case assessed.Job != nil:
+		return "too few healthy machines have room for it"
+	}
+	return "one of its stores does not respond"
+}
+
+// creditOperations lets a compaction end although deletes go on, and gives up after repeated failures.
+func (s *Scheduler) creditOperations(e *entry, served []*operation, job *runningJob, err error) {
+	e.blockedAt = time.Time{}
+	if e.failureCount >= maxJobFailures {
+		s.failOperations(e, e.lastFailure)
+	}
+	e.detachOperations(func(o *operation) bool {
+		isDone := err == nil && job.record.Compacts && o.progress.Kind == rpc.OperationCompact && slices.Contains(served, o)
+		if isDone {
+			o.progress.DoneCount++
+		}
+		return isDone
+	})
+}
+
+// startScrub has all stores verify their copies or, if volume is set, those that hold it.
+func (s *Scheduler) startScrub(o *operation, volume *state.Volume) {
+	var stores []cluster.Node
+	s.options.State.ReadTopology(func(topology *replicated.Topology) {
+		for _, node := range topology.Nodes {
+			holdsCopy := func(stored state.Copy) bool { return slices.Contains(node.Node.Disks, stored.Disk) }
+			if len(node.Node.Disks) > 0 && (volume == nil || slices.ContainsFunc(volume.Copies, holdsCopy)) {
+				stores = append(stores, node.Node)
+			}
+		}
+	})
+	o.progress.TotalCount, o.pendingCount, o.isEnumerated = len(stores), len(stores), true
+	go func() {
+		var scrubs errgroup.Group
+		scrubs.SetLimit(maxScrubbingStores)
+		for _, store := range stores {
+			scrubs.Go(func() error {
+				result, err := s.scrubStore(store)
+				s.recordScrub(o, store.Name, result, err)
+				return nil
+			})
+		}
+	}()
+}
+
+// scrubStore has no timeout, because a full store takes hours, but gives up on one that is down.
+func (s *Scheduler) scrubStore(store cluster.Node) (rpc.ScrubResult, error) {
+	ctx, cancel := context.WithCancelCause(s.term)
+	defer cancel(nil)
+	go func() {
+		isAvailable := func(id cluster.DiskID) bool { return s.options.Fleet.GetDisk(id).Availability == planner.Available }
+		for ctx.Err() == nil && slices.ContainsFunc(store.Disks, isAvailable) {
+			wakeup.Sleep(ctx, jobWatchInterval)
+		}
+		cancel(fmt.Errorf("node %s is down", store.Name))
+	}()
+	return rpc.ScrubDisks.Call(ctx, s.options.Client, store.Endpoint, rpc.Empty{})
+}
+
+func (s *Scheduler) recordScrub(o *operation, node string, result rpc.ScrubResult, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	defer s.inbox.signal.Notify()
+	o.pendingCount--
+	if err != nil {
+		o.recordProblem(&o.progress.FailedCount, "node "+node, err.Error())
+		return
+	}
+	o.progress.DoneCount++
+	o.progress.Scrub.VerifiedBytes += result.VerifiedBytes
+	o.progress.Scrub.RepairedNeedles += result.RepairedNeedles
+	o.progress.Scrub.DamagedCopies += result.DamagedCopies
+}

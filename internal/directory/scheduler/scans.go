@@ -1,0 +1,129 @@
+package scheduler
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/state"
+)
+
+const (
+	// The sweep examines sweepBatch volumes a second, so it covers 10 million in under six hours.
+	sweepBatch    = 500
+	sweepInterval = time.Hour
+	// timerHorizon is how far ahead a timer is kept. The sweep finds the volume again before a later one is due,
+	// or, in the largest sites, a few hours after.
+	timerHorizon = 2 * sweepInterval
+)
+
+// scan examines a set of volumes over several rounds.
+type scan struct {
+	list func(view state.View, start cluster.VolumeID, limit int) ([]cluster.VolumeID, error)
+	next cluster.VolumeID
+	// disk is set for the scan of a disk, and operation for one that enumerates an operation's volumes.
+	disk      cluster.DiskID
+	operation *operation
+}
+
+func (s *scan) isRunnable() bool {
+	return s.operation == nil || s.operation.pendingCount < maxPendingPerOperation
+}
+
+// sweep examines all volumes in turn. It catches up with what an earlier leader knew only in memory.
+type sweep struct {
+	next    cluster.VolumeID
+	stepAt  time.Time
+	startAt time.Time
+	// isPartial is set if the present pass did not begin at the first volume.
+	isPartial bool
+}
+
+type scans struct {
+	queue []*scan
+	sweep sweep
+}
+
+func (s *scans) hasRunnable() bool { return slices.ContainsFunc(s.queue, (*scan).isRunnable) }
+
+// isSurveying reports whether volumes that may be short of copies remain to be examined.
+func (s *scans) isSurveying() bool {
+	return slices.ContainsFunc(s.queue, func(queued *scan) bool { return queued.operation == nil })
+}
+
+func (s *scans) addDiskScan(disk cluster.DiskID) {
+	s.queue = slices.DeleteFunc(s.queue, func(queued *scan) bool { return queued.disk == disk })
+	s.queue = append(s.queue, &scan{disk: disk, list: func(view state.View, start cluster.VolumeID, limit int) ([]cluster.VolumeID, error) {
+		return view.ListDiskVolumeIDs(disk, start, limit)
+	}})
+}
+
+func (s *Scheduler) startScans() {
+	s.scans.queue = append(s.scans.queue, &scan{list: state.View.ListAttentionIDs})
+	// A random start keeps frequent elections from starving the same volumes.
+	if meta := s.options.State.GetMeta(); meta.VolumeCounter > sweepBatch {
+		start := cluster.NewVolumeID(meta.Keys[rand.N(len(meta.Keys))].Incarnation(), rand.N(meta.VolumeCounter))
+		s.scans.sweep = sweep{next: start, isPartial: true}
+	}
+}
+
+// advanceScans gives the runnable scans turns until the round's budget is spent.
+func (s *Scheduler) advanceScans(view state.View, now time.Time) error {
+	for budget := maxExamined; budget > 0 && s.actionCount < maxActions; {
+		index := slices.IndexFunc(s.scans.queue, (*scan).isRunnable)
+		if index < 0 {
+			break
+		}
+		current := s.scans.queue[index]
+		ids, err := current.list(view, current.next, budget)
+		if err != nil {
+			return err
+		}
+		for _, id := range ids {
+			if current.operation != nil {
+				s.attachOperation(current.operation, id)
+			} else if err := s.examineVolume(view, id); err != nil {
+				return err
+			}
+			current.next = id + 1
+		}
+		s.scans.queue = slices.Delete(s.scans.queue, index, index+1)
+		if len(ids) == budget {
+			s.scans.queue = append(s.scans.queue, current)
+		} else if current.operation != nil {
+			current.operation.isEnumerated = true
+		}
+		budget -= max(len(ids), 1)
+	}
+	return s.advanceSweep(view, now)
+}
+
+func (s *Scheduler) advanceSweep(view state.View, now time.Time) error {
+	pass := &s.scans.sweep
+	if now.Before(pass.stepAt) || s.actionCount >= maxActions {
+		return nil
+	}
+	if pass.next == 0 {
+		pass.startAt = now
+	}
+	ids, err := view.ListVolumeIDs(pass.next, sweepBatch)
+	if err != nil {
+		return err
+	}
+	for _, id := range ids {
+		if err := s.examineVolume(view, id); err != nil {
+			return err
+		}
+		pass.next = id + 1
+	}
+	switch {
+	case len(ids) == sweepBatch:
+		pass.stepAt = now.Add(time.Second)
+	case pass.isPartial:
+		*pass = sweep{}
+	default:
+		*pass = sweep{stepAt: pass.startAt.Add(sweepInterval)}
+	}
+	return nil
+}

@@ -1,0 +1,238 @@
+// Package scheduler is the leader's control loop. It asks the sealing and planner packages about the volumes that
+// may need work, and carries out their decisions.
+//
+// A volume is examined when its record, its tombstones, one of its disks or its writer changes, when a timer from
+// its last decision expires, and by a slow sweep. Only volumes with work ahead have an entry in memory.
+package scheduler
+
+import (
+	"container/heap"
+	"container/list"
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/fleet"
+	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+const (
+	// Rounds are at least minRoundInterval apart, so that events are handled in batches.
+	minRoundInterval = 10 * time.Millisecond
+	maxRoundInterval = time.Second
+	// maxExamined bounds the due volumes, and separately the scanned ones, in one round.
+	maxExamined = 500
+	// maxActions bounds the concurrent actions other than jobs, which have limits per node.
+	maxActions = 256
+)
+
+// Options are the settings and dependencies of a Scheduler. The directory's Config explains the settings.
+type Options struct {
+	Site               cluster.Site
+	Policy             planner.Policy
+	SealDelay          time.Duration
+	MaxOpenDuration    time.Duration
+	RebalanceTolerance float64
+	JobsPerNode        int
+	// AdoptionDelay is how long a rebuilt directory waits for inventories before it repairs.
+	AdoptionDelay time.Duration
+
+	State  *replicated.State
+	Fleet  *fleet.Fleet
+	Client *rpc.Client
+	Peer   *rpc.DirectoryClient
+	// IsLinkUp spares calls that would only time out.
+	IsLinkUp func() bool
+	Logger   *slog.Logger
+	// FinishedJobs has the labels purpose and result, and Recoveries the label result.
+	FinishedJobs, Recoveries *prometheus.CounterVec
+}
+
+// Scheduler lasts for one term of leadership.
+type Scheduler struct {
+	options Options
+	inbox   *inbox
+	// term is the context of every goroutine in actions.
+	term    context.Context
+	actions sync.WaitGroup
+
+	// mutex is held during a round, which waits for no commit and no other process.
+	mutex   sync.Mutex
+	entries map[cluster.VolumeID]*entry
+	timers  timerHeap
+	scans   scans
+	// writers holds the unsealed volumes of this site's gateways, by node.
+	writers     map[string]map[cluster.VolumeID]struct{}
+	shortfalls  map[cluster.VolumeID]rpc.Shortfall
+	actionCount int
+	jobs        jobTable
+	rebalancer  rebalancer
+	operations  map[rpc.OperationID]*operation
+}
+
+// entry is a volume with work ahead.
+type entry struct {
+	volume cluster.VolumeID
+	// dueAt is the time of the next examination. heapIndex is -1 if there is none.
+	dueAt     time.Time
+	heapIndex int
+	// isBusy is set while an action runs, after which the volume is examined again.
+	isBusy bool
+
+	// purpose is set while a job waits for capacity, at queued in the backlog of urgency, or for retryAt.
+	purpose planner.Purpose
+	urgency planner.Urgency
+	queued  *list.Element
+
+	// failureCount counts the consecutive failures of jobs and trims.
+	failureCount  int
+	lastFailure   string
+	retryAt       time.Time
+	cannotRebuild bool
+
+	// recoverAt is when to run seal recovery, or zero if none is needed.
+	recoverAt     time.Time
+	recoveryCount int
+	fencedLength  cluster.Sequence
+
+	moveFrom   cluster.DiskID
+	operations []*operation
+	// blockedAt is since when the operations have had nothing to wait for that is sure to happen.
+	blockedAt time.Time
+}
+
+// New returns a scheduler for the term whose context is given.
+func New(term context.Context, options Options) *Scheduler {
+	return &Scheduler{
+		options: options, inbox: newInbox(), term: term,
+		entries:    map[cluster.VolumeID]*entry{},
+		writers:    map[string]map[cluster.VolumeID]struct{}{},
+		shortfalls: map[cluster.VolumeID]rpc.Shortfall{},
+		jobs:       newJobTable(),
+		rebalancer: rebalancer{cursors: map[cluster.DiskID]cluster.VolumeID{}, moves: map[cluster.DiskID]*entry{}},
+		operations: map[rpc.OperationID]*operation{},
+	}
+}
+
+// GetListener returns what the fleet has to notify.
+func (s *Scheduler) GetListener() fleet.Listener { return s.inbox }
+
+// Run works until the term ends. Its jobs end with it, and the next leader aborts them.
+func (s *Scheduler) Run() {
+	defer s.actions.Wait()
+	defer s.options.State.AddObserver(s.inbox)()
+	s.mutex.Lock()
+	s.startScans()
+	s.mutex.Unlock()
+	for s.term.Err() == nil {
+		delay := maxRoundInterval
+		if s.options.State.GetMeta().IsImported() {
+			s.mutex.Lock()
+			err := s.options.State.View(s.runRound)
+			if err == nil {
+				delay = s.getRoundDelay()
+			} else {
+				s.options.Logger.Error("control loop cannot read the state", "error", err)
+			}
+			s.mutex.Unlock()
+		}
+		wakeup.Sleep(s.term, minRoundInterval)
+		s.inbox.signal.Wait(s.term, delay-minRoundInterval)
+	}
+}
+
+func (s *Scheduler) runRound(view state.View) error {
+	now := time.Now()
+	s.drainInbox(now)
+	for count := 0; count < maxExamined && len(s.timers) > 0 && !s.timers[0].dueAt.After(now) && s.actionCount < maxActions; count++ {
+		if err := s.examineVolume(view, s.timers[0].volume); err != nil {
+			return err
+		}
+	}
+	if err := s.advanceScans(view, now); err != nil {
+		return err
+	}
+	if err := s.proposeMoves(view, now); err != nil {
+		return err
+	}
+	s.expireOperations(now)
+	return s.dispatchJobs(view, now)
+}
+
+func (s *Scheduler) getRoundDelay() time.Duration {
+	switch {
+	case s.scans.hasRunnable():
+		return 0
+	case len(s.timers) > 0:
+		return min(time.Until(s.timers[0].dueAt), maxRoundInterval)
+	}
+	return maxRoundInterval
+}
+
+func (s *Scheduler) getEntry(id cluster.VolumeID) *entry {
+	if s.entries[id] == nil {
+		s.entries[id] = &entry{volume: id, heapIndex: -1}
+	}
+	return s.entries[id]
+}
+
+// scheduleEntry makes sure that the volume is examined at dueAt or earlier.
+func (s *Scheduler) scheduleEntry(e *entry, dueAt time.Time) {
+	switch {
+	case e.isBusy:
+	case e.heapIndex < 0:
+		e.dueAt = dueAt
+		heap.Push(&s.timers, e)
+	case dueAt.Before(e.dueAt):
+		e.dueAt = dueAt
+		heap.Fix(&s.timers, e.heapIndex)
+	}
+}
+
+// startAction runs act without the lock, and then the function that it returns with the lock.
+func (s *Scheduler) startAction(e *entry, act func() (finish func())) {
+	e.isBusy = true
+	s.actions.Go(func() {
+		finish := act()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		e.isBusy = false
+		finish()
+		s.scheduleEntry(e, time.Now())
+		s.inbox.signal.Notify()
+	})
+}
+
+// timerHeap implements heap.Interface, earliest first.
+type timerHeap []*entry
+
+func (h timerHeap) Len() int { return len(h) }
+
+func (h timerHeap) Less(left, right int) bool { return h[left].dueAt.Before(h[right].dueAt) }
+
+func (h timerHeap) Swap(left, right int) {
+	h[left], h[right] = h[right], h[left]
+	h[left].heapIndex, h[right].heapIndex = left, right
+}
+
+func (h *timerHeap) Push(element any) {
+	pushed := element.(*entry)
+	pushed.heapIndex = len(*h)
+	*h = append(*h, pushed)
+}
+
+func (h *timerHeap) Pop() any {
+	last := len(*h) - 1
+	popped := (*h)[last]
+	(*h)[last], popped.heapIndex = nil, -1
+	*h = (*h)[:last]
+	return popped
+}
