@@ -100,7 +100,7 @@ func BenchmarkColdStart(b *testing.B) {
 			require.NoError(b, os.Remove(filepath.Join(directory, volume.Name{Volume: id, Copy: 1}.String()+volume.IndexSuffix)))
 		}
 		evictFiles(b, directory)
-		// The stopped stores stay reachable through the cleanup functions, so they count in neither difference.
+		f.Store, f.registry = nil, nil // frees the previous store before the baseline is taken
 		heapBefore, residentBefore := measureMemory(b)
 		startedAt := time.Now()
 		f.startStore()
