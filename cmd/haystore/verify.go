@@ -1,0 +1,110 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/mipic/haystore/internal/volume"
+)
+
+func newVerifyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "verify PATH...",
+		Short: "Check every checksum in volume files, offline",
+		Long: `Read replicas and fragments from the disk, and check their superblocks, indexes, needles and parity blocks.
+A PATH is a volume file (.vol or .idx), or a directory that is searched recursively.
+
+It needs no running cluster and changes no file. It exits with status 1 if any copy is damaged. It is not paced: on
+a node that serves traffic use "haystore admin scrub", which also repairs.`,
+		Example: "  haystore verify /data/disk0 /data/disk1",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			paths, err := findVolumeFiles(arguments)
+			if err != nil {
+				return err
+			}
+			ctx, output := command.Context(), command.OutOrStdout()
+			var damagedCount int
+			var totalBytes int64
+			for _, path := range paths {
+				verifiedBytes, err := verifyCopy(ctx, path)
+				totalBytes += verifiedBytes
+				switch {
+				case ctx.Err() != nil:
+					return ctx.Err()
+				case err != nil:
+					damagedCount++
+					fmt.Fprintf(output, "DAMAGED %s\n  %s\n", path, strings.ReplaceAll(err.Error(), "\n", "\n  "))
+				default:
+					fmt.Fprintf(output, "ok      %s\n", path)
+				}
+			}
+			fmt.Fprintf(output, "read %s in %d copies\n", humanize.IBytes(uint64(totalBytes)), len(paths))
+			if damagedCount > 0 {
+				return fmt.Errorf("%d of %d copies are damaged", damagedCount, len(paths))
+			}
+			return nil
+		},
+	}
+}
+
+// findVolumeFiles returns one path for each copy in roots. Finding none is an error, so that a mistyped path or an
+// unmounted disk does not pass as intact.
+func findVolumeFiles(roots []string) (paths []string, _ error) {
+	isListed := map[string]bool{}
+	for _, root := range roots {
+		isFound := false
+		// The trailing separator makes the walk follow a root that is a symbolic link to a directory.
+		if filepath.Ext(root) != volume.DataSuffix && filepath.Ext(root) != volume.IndexSuffix {
+			root = filepath.Clean(root) + string(filepath.Separator)
+		}
+		err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+			if entry != nil && entry.Name() == "lost+found" {
+				return fs.SkipDir
+			} else if err != nil {
+				return err
+			}
+			name, suffix, isValid := volume.ParseFileName(entry.Name())
+			if isValid && (suffix == volume.DataSuffix || (suffix == volume.IndexSuffix && path == root)) {
+				isFound = true
+				if path = filepath.Join(filepath.Dir(path), name.String()+volume.DataSuffix); !isListed[path] {
+					paths, isListed[path] = append(paths, path), true
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		if !isFound {
+			return nil, fmt.Errorf("found no volume files at %s", root)
+		}
+	}
+	return paths, nil
+}
+
+// verifyCopy returns the number of bytes read, and an error with one line for each kind of damage.
+func verifyCopy(ctx context.Context, path string) (int64, error) {
+	const maxListedCount = 20
+	c, err := openCopyOffline(path)
+	if err != nil {
+		return 0, err
+	}
+	defer c.Close()
+	report, err := c.Verify(ctx, nil)
+	err = errors.Join(err, report.MetadataErr)
+	if count := len(report.BadNeedles); count > 0 {
+		err = errors.Join(err, fmt.Errorf("bad needles (%d in all): %v", count, report.BadNeedles[:min(count, maxListedCount)]))
+	}
+	if count := len(report.BadRanges); count > 0 {
+		err = errors.Join(err, fmt.Errorf("bad parity ranges (%d in all): %+v", count, report.BadRanges[:min(count, maxListedCount)]))
+	}
+	return report.VerifiedBytes, err
+}
