@@ -10,7 +10,7 @@ import (
 )
 
 // ErrCorrupt is wrapped by every error that reports bytes which fail verification.
-var ErrCorrupt = errors.New("corrupt needle")
+var ErrCorrupt = errors.New("corrupt data")
 
 // Kind says what a needle's content is.
 type Kind uint8

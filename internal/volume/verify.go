@@ -145,7 +145,7 @@ func (c *Copy) verifyIndexFile() (damage, err error) {
 	if c.disk.options.ReadOnly {
 		// Recovery has not saved its result, so a checkpoint, or none, is what a sound original may have.
 		if damage == nil {
-			_, _, damage = parseIndexFile(stored)
+			_, _, damage = c.disk.readIndexFile(c.getName())
 		} else if c.super.info.Original && errors.Is(damage, fs.ErrNotExist) {
 			damage = nil
 		}

@@ -1,0 +1,67 @@
+package buffer
+
+import (
+	"bytes"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestSizeClassesAreOrderedAndWasteAtMostAFifth(t *testing.T) {
+	previousClass, previousCapacity := findSizeClass(0)
+	for size := 1; size <= 1<<30; size += Alignment {
+		class, capacity := findSizeClass(size)
+		lastClass, _ := findSizeClass(size + Alignment - 1)
+		isSameClass := class == previousClass && capacity == previousCapacity
+		isNextClass := class == previousClass+1 && size == previousCapacity+1
+		if class != lastClass || capacity < size || capacity-size > max(capacity/5, Alignment) || (!isSameClass && !isNextClass) {
+			t.Fatalf("size %d has class %d and capacity %d, after class %d and capacity %d", size, class, capacity, previousClass, previousCapacity)
+		}
+		previousClass, previousCapacity = class, capacity
+	}
+}
+
+func TestBuffersAreAligned(t *testing.T) {
+	for size := 0; size < 1<<20; size += 3000 {
+		data := Get(size)
+		require.Len(t, data.Bytes, size)
+		require.Zero(t, findMisalignment(data.Bytes))
+		data.Release()
+	}
+}
+
+func TestBufferIsNotReusedWhileReferenced(t *testing.T) {
+	var workers sync.WaitGroup
+	for worker := range byte(8) {
+		workers.Go(func() {
+			expected := bytes.Repeat([]byte{worker}, 5000)
+			for range 500 {
+				first := Get(len(expected))
+				copy(first.Bytes, expected)
+				retained := first.Slice(10, 20).Retain()
+				first.Release()
+				other := Get(len(expected))
+				clear(other.Bytes)
+				assert.Equal(t, expected[10:20], retained.Bytes)
+				other.Release()
+				retained.Release()
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func TestExcessReleasePanics(t *testing.T) {
+	data := Get(7 << 20) // no other test uses this size class
+	data.Release()
+	require.Panics(t, data.Release)
+}
+
+func TestRefWithoutOwnerNeedsNoCounting(t *testing.T) {
+	require.NotPanics(t, func() {
+		Ref{}.Retain().Release()
+		Ref{Bytes: []byte("a")}.Release()
+	})
+}
