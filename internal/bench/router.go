@@ -73,6 +73,11 @@ func (r *router) GetServer(url string) (*Server, error) {
 
 func (r *router) PickGateway() (*Server, error) { return pickServer(r.gateways, nil) }
 
+func (r *router) PickHolder(object Reference) (*Server, error) {
+	server, _, err := r.pickForRead(object)
+	return server, err
+}
+
 // pickServer returns a uniformly random server that is neither avoided nor in skippedURLs.
 func pickServer(servers []*Server, skippedURLs []string) (*Server, error) {
 	isEligible := func(server *Server) bool {

@@ -27,6 +27,8 @@ type Target interface {
 type Servers interface {
 	// PickGateway returns a random healthy server of any site.
 	PickGateway() (*Server, error)
+	// PickHolder returns the server that a read of object would go to.
+	PickHolder(object Reference) (*Server, error)
 	GetServer(url string) (*Server, error)
 }
 

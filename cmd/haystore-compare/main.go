@@ -1,0 +1,186 @@
+// Command haystore-compare runs haystore and tuned SeaweedFS alternately on the same cores, under the same verified
+// load, with nginx and fio as limits. It prints medians and ranges as a Markdown table.
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mipic/haystore/internal/units"
+)
+
+type options struct {
+	haystorePath, baselinePath string
+	haystoreArguments          []string
+	peerEnvironment            []string
+	systemNames, scenarioNames []string
+	repeatCount                int
+	warmup, duration           time.Duration
+	rate                       float64
+	readSetSize                units.Bytes
+	nodesPerSite, basePort     int
+	linkRoundTrip              time.Duration
+	serverCoreCount            int
+	generatorCoreCount         int
+	firstCore                  int
+	directory                  string
+
+	cores    coreAssignment
+	progress io.Writer
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := newCommand().ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "haystore-compare:", err)
+		os.Exit(1)
+	}
+}
+
+func newCommand() *cobra.Command {
+	o := options{readSetSize: 256 * units.MiB}
+	command := &cobra.Command{
+		Use:   "haystore-compare",
+		Short: "Compare haystore with SeaweedFS, nginx and fio, which must be on PATH",
+		Args:  cobra.NoArgs,
+		RunE:  o.runComparison,
+
+		SilenceUsage: true, SilenceErrors: true,
+	}
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&o.haystorePath, "haystore", "", "haystore `binary` (default: built from the current module)")
+	flags.StringVar(&o.baselinePath, "baseline", "", "an older haystore `binary` to run as well")
+	flags.StringArrayVar(&o.haystoreArguments, "haystore-arg", nil, "extra `argument` for \"haystore dev\", such as --set=KEY=VALUE; not for the baseline")
+	flags.StringSliceVar(&o.peerEnvironment, "seaweedfs-env", defaultPeerEnvironment, "environment of the SeaweedFS servers")
+	flags.StringSliceVar(&o.systemNames, "systems", []string{"haystore", peerName, "nginx", "fio"}, "systems to run")
+	flags.StringSliceVar(&o.scenarioNames, "scenarios", getScenarioNames(), "scenarios to run")
+	flags.IntVar(&o.repeatCount, "repeats", 3, "runs of each system in each scenario")
+	flags.DurationVar(&o.warmup, "warmup", 2*time.Second, "unmeasured load before each run")
+	flags.DurationVar(&o.duration, "duration", 10*time.Second, "measured time of each run")
+	flags.Float64Var(&o.rate, "rate", 2000, "requests per second of equal-rate, and of the first step of main")
+	flags.Var(&o.readSetSize, "read-set", "bytes that the read scenarios upload and then read")
+	flags.IntVar(&o.nodesPerSite, "nodes-per-site", 4, "haystore nodes per site; SeaweedFS gets as many volume servers in all")
+	flags.DurationVar(&o.linkRoundTrip, "rtt", 20*time.Millisecond, "round trip of haystore's link; SeaweedFS crosses none")
+	flags.IntVar(&o.serverCoreCount, "server-cores", 0, "cores for the servers (default: half, at most 8)")
+	flags.IntVar(&o.generatorCoreCount, "generator-cores", 0, "cores for the generator and the link emulator (default: the rest)")
+	flags.IntVar(&o.firstCore, "first-core", 0, "number of available cores to skip")
+	flags.IntVar(&o.basePort, "base-port", 14000, "first of 1,000 loopback ports")
+	flags.StringVar(&o.directory, "dir", os.TempDir(), "`directory` for the servers' data, which is removed after each run")
+	return command
+}
+
+func (o *options) runComparison(command *cobra.Command, _ []string) (err error) {
+	ctx := command.Context()
+	if o.repeatCount < 1 || o.nodesPerSite < 3 || o.rate <= 0 {
+		return fmt.Errorf("--repeats is %d, --nodes-per-site %d and --rate %v; expected at least 1, at least 3 and above 0",
+			o.repeatCount, o.nodesPerSite, o.rate)
+	}
+	o.progress = command.ErrOrStderr()
+	selected, err := selectScenarios(o.scenarioNames)
+	if err != nil {
+		return err
+	}
+	if o.directory, err = os.MkdirTemp(o.directory, "haystore-compare-"); err != nil {
+		return err
+	}
+	defer os.RemoveAll(o.directory)
+	systems, err := o.selectSystems(ctx)
+	if err != nil {
+		return err
+	}
+	if o.cores, err = pinGenerator(o.firstCore, o.serverCoreCount, o.generatorCoreCount); err != nil {
+		return err
+	}
+	var results table
+	defer func() { // print what was measured, also after a failure
+		results.writeMarkdown(command.OutOrStdout())
+		o.writeConditions(command.OutOrStdout())
+	}()
+	for _, scenario := range selected {
+		if err := o.runScenario(ctx, scenario, systems, &results); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runScenario alternates the systems, and rotates which goes first, so that drift hits all alike.
+func (o *options) runScenario(ctx context.Context, scenario scenario, systems []system, results *table) error {
+	for repeat := range o.repeatCount {
+		for index := range systems {
+			system := systems[(index+repeat)%len(systems)]
+			figures, err := system.measure(ctx, scenario, uint64(repeat+1))
+			if err != nil {
+				return fmt.Errorf("%s on %s: %w", scenario.name, system.name, err)
+			}
+			for _, figure := range figures {
+				results.addValue(scenario.name, system.name, figure)
+			}
+			if len(figures) > 0 {
+				fmt.Fprintf(o.progress, "%s %d/%d %s: %v\n", scenario.name, repeat+1, o.repeatCount, system.name, figures)
+			}
+		}
+	}
+	return nil
+}
+
+// system is something to measure. measure returns no figures for a scenario that does not apply.
+type system struct {
+	name    string
+	measure func(ctx context.Context, scenario scenario, seed uint64) ([]figure, error)
+}
+
+func (o *options) selectSystems(ctx context.Context) (systems []system, err error) {
+	programs := []string{"taskset"}
+	for _, name := range o.systemNames {
+		switch name {
+		case "haystore":
+			if o.haystorePath == "" {
+				if o.haystorePath, err = buildHaystore(ctx, o.directory); err != nil {
+					return nil, err
+				}
+			}
+			systems = append(systems, o.newStoreSystem(name, o.newHaystoreStarter(o.haystorePath, o.haystoreArguments)))
+			programs = append(programs, o.haystorePath)
+		case peerName:
+			systems, programs = append(systems, o.newStoreSystem(name, o.startSeaweedFS)), append(programs, "weed")
+		case "nginx":
+			systems, programs = append(systems, system{name, o.measureNginx}), append(programs, name)
+		case "fio":
+			systems, programs = append(systems, system{name, o.measureFio}), append(programs, name)
+		default:
+			return nil, fmt.Errorf("--systems has %q, expected haystore, %s, nginx or fio", name, peerName)
+		}
+	}
+	if o.baselinePath != "" {
+		systems = append(systems, o.newStoreSystem("baseline", o.newHaystoreStarter(o.baselinePath, nil)))
+		programs = append(programs, o.baselinePath)
+	}
+	for _, program := range programs {
+		if _, err := exec.LookPath(program); err != nil {
+			return nil, fmt.Errorf("%w; install it, or leave its system out of --systems", err)
+		}
+	}
+	return systems, nil
+}
+
+func (o *options) writeConditions(output io.Writer) {
+	fmt.Fprintf(output, `
+Median (lowest-highest) of %d runs of %v, each on a new cluster. Ratios above 1 favour haystore.
+Servers: %d per system on cores %s; CPU time includes directory members and the master. Generator: cores %s.
+haystore crosses an emulated %v link (the emulator runs on the generator's cores) and syncs four copies.
+SeaweedFS crosses no link, has the same latency limits, and syncs one of its four copies.
+nginx serves static files and verifies nothing. fio appends and syncs 152 KiB; its rate is divided by four copies.
+`, o.repeatCount, o.duration, 2*o.nodesPerSite, formatCores(o.cores.server), formatCores(o.cores.generator), o.linkRoundTrip)
+}

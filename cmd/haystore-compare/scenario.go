@@ -1,0 +1,139 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/mipic/haystore/internal/bench"
+	"github.com/mipic/haystore/internal/units"
+)
+
+const maxReadObjectCount = 10_000
+
+// scenario is a workload. The mix runs open-loop, and the others closed-loop with 64 connections.
+type scenario struct {
+	name       string
+	mode       bench.Mode
+	objectSize units.Bytes
+	route      bench.Route
+	isSearch   bool
+}
+
+var scenarios = []scenario{
+	{name: "main", mode: bench.ModeMix, route: bench.RouteDirect, isSearch: true},
+	{name: "equal-rate", mode: bench.ModeMix, route: bench.RouteDirect},
+	{name: "read-4KB", mode: bench.ModeRead, route: bench.RouteDirect, objectSize: 4_000},
+	{name: "read-150KB", mode: bench.ModeRead, route: bench.RouteDirect, objectSize: 150_000},
+	{name: "read-4MB", mode: bench.ModeRead, route: bench.RouteDirect, objectSize: 4_000_000},
+	{name: "non-holder-150KB", mode: bench.ModeRead, route: bench.RouteNonHolder, objectSize: 150_000},
+	{name: "upload-150KB", mode: bench.ModeUpload, route: bench.RouteDirect, objectSize: 150_000},
+}
+
+func getScenarioNames() (names []string) {
+	for _, scenario := range scenarios {
+		names = append(names, scenario.name)
+	}
+	return names
+}
+
+func selectScenarios(names []string) (selected []scenario, err error) {
+	for _, name := range names {
+		index := slices.Index(getScenarioNames(), name)
+		if index < 0 {
+			return nil, fmt.Errorf("--scenarios has %q, expected one of %q", name, getScenarioNames())
+		}
+		selected = append(selected, scenarios[index])
+	}
+	return selected, nil
+}
+
+func (o *options) buildConfig(scenario scenario, seed uint64) bench.Config {
+	config := bench.DefaultConfig()
+	config.Mode, config.Route, config.ObjectSize = scenario.mode, scenario.route, scenario.objectSize
+	config.Seed, config.Warmup, config.Duration = seed, o.warmup, o.duration
+	if scenario.mode == bench.ModeRead {
+		config.PreloadCount = int(min(max(o.readSetSize/scenario.objectSize, 1), maxReadObjectCount))
+	}
+	if scenario.route == bench.RouteNonHolder {
+		config.Keys = bench.KeysUniform // skew would measure the gateway's cache and not the hop
+	}
+	if scenario.mode == bench.ModeUpload {
+		config.Concurrency = 256 // at 64, a 20 ms link would cap the rate at 3,200/s
+	}
+	return config
+}
+
+// starter starts a system's processes in a deployment, and returns once it takes uploads.
+type starter func(context.Context, *deployment, scenario) (bench.Target, error)
+
+func (o *options) newStoreSystem(name string, start starter) system {
+	return system{name, func(ctx context.Context, scenario scenario, seed uint64) ([]figure, error) {
+		return o.measureStore(ctx, scenario, seed, start)
+	}}
+}
+
+func (o *options) measureStore(ctx context.Context, scenario scenario, seed uint64, start starter) ([]figure, error) {
+	runAtRate := func(rate float64) (*bench.Result, error) { return o.runOnNewCluster(ctx, scenario, seed, start, rate) }
+	if scenario.isSearch {
+		result, err := bench.SearchRate(o.rate, o.linkRoundTrip, o.progress, runAtRate)
+		goodput := figure{name: "requests/s per server", isHigherBetter: true}
+		if err == nil {
+			goodput.value = result.ComputeSummary().Goodput / float64(2*o.nodesPerSite)
+		} else if !errors.Is(err, bench.ErrNoRate) {
+			return nil, err
+		}
+		return []figure{goodput}, nil
+	}
+	rate := 0.0
+	if scenario.mode == bench.ModeMix {
+		rate = o.rate
+	}
+	result, err := runAtRate(rate)
+	if err != nil {
+		return nil, err
+	}
+	summary := result.ComputeSummary()
+	misses := figure{name: "misses", value: float64(summary.MissCount)}
+	if scenario.mode == bench.ModeMix {
+		return []figure{
+			{"requests per CPU second", summary.RequestsPerCPUSecond, true},
+			{"image read p99 ms", float64(summary.Classes[bench.ImageRead].P99), false},
+			{"image upload p99 ms", float64(summary.Classes[bench.ImageUpload].P99), false},
+			misses,
+		}, nil
+	}
+	return []figure{
+		{"server µs/request", summary.ServerMicrosecondsPerRequest, false},
+		{throughputName, summary.Goodput, true},
+		{"generator µs/request", summary.GeneratorMicrosecondsPerRequest, false},
+		misses,
+	}, nil
+}
+
+// runOnNewCluster gives every run an empty cluster, so that no run inherits a backlog and the disk does not fill.
+func (o *options) runOnNewCluster(ctx context.Context, scenario scenario, seed uint64, start starter, rate float64) (*bench.Result, error) {
+	deployment, err := o.newDeployment()
+	if err != nil {
+		return nil, err
+	}
+	defer deployment.stop()
+	target, err := start(ctx, deployment, scenario)
+	if err != nil {
+		return nil, deployment.appendLog(err)
+	}
+	generator, err := bench.NewGenerator(ctx, o.buildConfig(scenario, seed), target, deployment.meters)
+	if err != nil {
+		return nil, deployment.appendLog(err)
+	}
+	defer generator.Close()
+	result, err := generator.Run(ctx, rate)
+	if err != nil {
+		return nil, err
+	}
+	if ended := result.CPU.UnmeasuredProcesses; len(ended) > 0 {
+		return nil, deployment.appendLog(fmt.Errorf("processes %q ended during the run", ended))
+	}
+	return result, result.CheckAnswers()
+}

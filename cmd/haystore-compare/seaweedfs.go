@@ -1,0 +1,186 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/mipic/haystore/internal/bench"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/locations"
+)
+
+const (
+	peerName = "seaweedfs"
+	// rackCount racks with replication 030 give four copies. SeaweedFS's data-center codes cannot express 2+2.
+	rackCount      = 4
+	replication    = "030"
+	assignCount    = 16
+	grpcPortOffset = 500
+)
+
+// defaultPeerEnvironment trades memory for fewer collections; see journal/benchmark-method.md.
+var defaultPeerEnvironment = []string{"GOGC=off", "GOMEMLIMIT=256MiB", "GOMAXPROCS=2"}
+
+func (o *options) startSeaweedFS(ctx context.Context, d *deployment, _ scenario) (bench.Target, error) {
+	startWeed := func(role, directoryFlag string, port int, arguments ...string) (url string, err error) {
+		directory, err := os.MkdirTemp(d.directory, role)
+		if err != nil {
+			return "", err
+		}
+		pid, err := d.startProcess(syscall.SIGKILL, o.peerEnvironment, append([]string{
+			"weed", "-logtostderr", role, directoryFlag, directory, "-ip=127.0.0.1", "-ip.bind=127.0.0.1",
+			fmt.Sprint("-port=", port), fmt.Sprint("-port.grpc=", port+grpcPortOffset),
+		}, arguments...)...)
+		d.meters = append(d.meters, bench.NewProcessMeter(fmt.Sprint(role, "-", port), pid))
+		return fmt.Sprint("http://127.0.0.1:", port), err
+	}
+
+	masterURL, err := startWeed("master", "-mdir", o.basePort, "-telemetry=false", "-peers=none", "-defaultReplication="+replication)
+	if err != nil {
+		return nil, err
+	}
+	target := &seaweedTarget{masterURL: masterURL, assignments: make(chan assignment, 64)}
+	for index := range 2 * o.nodesPerSite {
+		url, err := startWeed("volume", "-dir", o.basePort+1+index,
+			fmt.Sprintf("-master=127.0.0.1:%d.%d", o.basePort, o.basePort+grpcPortOffset), fmt.Sprint("-rack=", index%rackCount),
+			"-max=100", "-index=memory", "-hasSlowRead=false", "-readBufferSizeMB=1")
+		if err != nil {
+			return nil, err
+		}
+		target.volumeURLs = append(target.volumeURLs, url)
+	}
+	if err := d.waitUntilReady(ctx, func() error { return target.checkTopology(ctx) }); err != nil {
+		return nil, err
+	}
+	// Volumes are created up front, several for each server, so that load is even and no upload waits for one.
+	_, err = fetchURL(ctx, fmt.Sprintf("%s/vol/grow?count=%d", masterURL, 4*len(target.volumeURLs)))
+	return target, err
+}
+
+func fetchURL(ctx context.Context, url string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Close = true
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("GET %s: status %d: %s", url, response.StatusCode, body)
+	}
+	return body, err
+}
+
+// seaweedTarget talks to volume servers directly, with no filer, and takes file IDs from the master in batches.
+type seaweedTarget struct {
+	masterURL  string
+	volumeURLs []string
+	// assignments holds the batches that have unused file IDs.
+	assignments chan assignment
+}
+
+type assignment struct {
+	FileID    string `json:"fid"`
+	Address   string `json:"url"`
+	Count     int    `json:"count"`
+	usedCount int
+}
+
+func (t *seaweedTarget) checkTopology(ctx context.Context) error {
+	body, err := fetchURL(ctx, t.masterURL+"/dir/status")
+	if err != nil {
+		return err
+	}
+	for _, url := range t.volumeURLs {
+		if !strings.Contains(string(body), strconv.Quote(strings.TrimPrefix(url, "http://"))) {
+			return fmt.Errorf("volume server %s has not joined", url)
+		}
+	}
+	return nil
+}
+
+func (t *seaweedTarget) GetSites() [][]string { return [][]string{t.volumeURLs} }
+
+func (t *seaweedTarget) GetHealthPath() string { return "/healthz" }
+
+func callServer(servers bench.Servers, url string, request bench.Request, reply any) error {
+	server, err := servers.GetServer(url)
+	if err != nil {
+		return err
+	}
+	return server.Call(request, reply)
+}
+
+func (t *seaweedTarget) takeFileID(servers bench.Servers) (fileID, url string, err error) {
+	var batch assignment
+	select {
+	case batch = <-t.assignments:
+	default:
+		request := bench.Request{Method: http.MethodGet, Path: "/dir/assign?count=" + strconv.Itoa(assignCount)}
+		if err := callServer(servers, t.masterURL, request, &batch); err != nil {
+			return "", "", fmt.Errorf("assign: %w", err)
+		}
+	}
+	fileID = batch.FileID
+	if batch.usedCount > 0 {
+		fileID += "_" + strconv.Itoa(batch.usedCount)
+	}
+	if batch.usedCount++; batch.usedCount < batch.Count {
+		select {
+		case t.assignments <- batch:
+		default:
+		}
+	}
+	return fileID, "http://" + batch.Address, nil
+}
+
+func (t *seaweedTarget) Upload(servers bench.Servers, payload bench.Payload) (bench.Reference, error) {
+	fileID, url, err := t.takeFileID(servers)
+	if err != nil {
+		return bench.Reference{}, err
+	}
+	object := bench.Reference{Path: "/" + fileID}
+	volume, err := strconv.ParseUint(getVolume(object.Path), 10, 32)
+	if err != nil {
+		return object, fmt.Errorf("parse file ID %q: %w", fileID, err)
+	}
+	object.Key.Volume = cluster.VolumeID(volume)
+	return object, callServer(servers, url, bench.Request{Method: http.MethodPut, Path: object.Path + "?fsync=true", Payload: &payload}, nil)
+}
+
+func getVolume(path string) string {
+	volume, _, _ := strings.Cut(path[1:], ",")
+	return volume
+}
+
+func (t *seaweedTarget) Delete(servers bench.Servers, object bench.Reference) error {
+	holder, err := servers.PickHolder(object)
+	if err != nil {
+		return err
+	}
+	err = holder.Call(bench.Request{Method: http.MethodDelete, Path: object.Path}, nil)
+	if errors.Is(err, bench.StatusError(http.StatusNotFound)) {
+		return nil // its answer to a repeated delete
+	}
+	return err
+}
+
+func (t *seaweedTarget) Locate(servers bench.Servers, _ *bench.Server, path string) (response locations.Response, err error) {
+	var reply struct{ Locations []struct{ URL string } }
+	err = callServer(servers, t.masterURL, bench.Request{Method: http.MethodGet, Path: "/dir/lookup?volumeId=" + getVolume(path)}, &reply)
+	for _, location := range reply.Locations {
+		response.URLs = append(response.URLs, "http://"+location.URL)
+	}
+	return response, err
+}
