@@ -18,11 +18,13 @@ func FormatChanges(target, defaults any) string {
 	return document.String()
 }
 
-// FormatDefaults returns the TOML tables whose names start with table, with each setting commented out.
-func FormatDefaults(defaults any, table string) string {
+// FormatTables returns the TOML tables of target whose names start with table. Settings that equal those in
+// defaults are commented out.
+func FormatTables(target, defaults any, table string) string {
+	defaultSettings := ListSettings(defaults)
 	var names []string
 	lines := map[string]string{}
-	for _, setting := range ListSettings(defaults) {
+	for index, setting := range ListSettings(target) {
 		if !strings.HasPrefix(setting.Key, table+".") {
 			continue
 		}
@@ -31,7 +33,10 @@ func FormatDefaults(defaults any, table string) string {
 		if lines[name] == "" {
 			names = append(names, name)
 		}
-		lines[name] += fmt.Sprintf("# %s = %s\n", key, setting.FormatTOML())
+		if setting.FormatTOML() == defaultSettings[index].FormatTOML() {
+			lines[name] += "# "
+		}
+		lines[name] += fmt.Sprintf("%s = %s\n", key, setting.FormatTOML())
 	}
 	var document strings.Builder
 	for _, name := range names {

@@ -89,6 +89,9 @@ func limitMemory(settings *node.Config, share units.Bytes) {
 func (c *Cluster) buildDirectoryConfig(process processLayout) (node.DirectoryConfig, error) {
 	settings := node.DefaultDirectoryConfig()
 	settings.ProcessConfig, settings.Directory.VolumeSize = c.buildProcessConfig(process), c.options.VolumeSize
+	for _, member := range c.layout.listProcesses(process.Site, identity.Directory) {
+		settings.Directory.MemberNames = append(settings.Directory.MemberNames, member.getName())
+	}
 	err := config.Load(&settings, config.Sources{Assignments: c.assignments[identity.Directory]})
 	return settings, err
 }

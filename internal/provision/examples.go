@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
 	"strings"
 	"text/template"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/config"
 	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/node"
@@ -20,20 +22,23 @@ var templateFiles embed.FS
 // addExamples adds a bundle's TOML file and systemd unit.
 func (f fileSet) addExamples(target bundle, clusterID string, members [2][]string) error {
 	templates, err := template.New("").
-		Funcs(template.FuncMap{"formatDefaults": config.FormatDefaults, "formatList": formatList}).
+		Funcs(template.FuncMap{"formatTables": config.FormatTables, "formatList": formatList}).
 		ParseFS(templateFiles, "templates/*")
 	if err != nil {
 		return err
 	}
-	var defaults any = new(node.DefaultConfig())
+	var settings, defaults any = new(node.DefaultConfig()), new(node.DefaultConfig())
+	exampleName := fmt.Sprintf("%s-node-0", target.Site)
 	if target.Role == identity.Directory {
-		defaults = new(node.DefaultDirectoryConfig())
+		member := node.DefaultDirectoryConfig()
+		member.Directory.MemberNames = nameMembers(target.Site, members[target.Site])
+		settings, defaults, exampleName = &member, new(node.DefaultDirectoryConfig()), member.Directory.MemberNames[0]
 	}
 	_, memberPort, _ := net.SplitHostPort(members[target.Site][0]) // checkMembers has parsed it
 	values := map[string]any{
 		"Site": target.Site, "Role": target.Role, "ClusterID": clusterID, "Files": target.getSecretPaths(""),
 		"Members": members[target.Site], "PeerMembers": members[target.Site.Peer()], "MemberPort": memberPort,
-		"Defaults": defaults,
+		"Settings": settings, "Defaults": defaults, "ExampleName": exampleName,
 	}
 	for fileName, templateName := range map[string]string{
 		fmt.Sprintf("%s.toml", target.Role):             fmt.Sprintf("%s.toml.tmpl", target.Role),
@@ -46,6 +51,19 @@ func (f fileSet) addExamples(target bundle, clusterID string, members [2][]strin
 		f[filepath.Join(target.getDirectory(), fileName)] = content.Bytes()
 	}
 	return nil
+}
+
+// nameMembers prefers the hosts of addresses, because a process's name defaults to its host name.
+func nameMembers(site cluster.Site, addresses []string) []string {
+	var names []string
+	for index, address := range addresses {
+		name, _, _ := net.SplitHostPort(address)
+		if net.ParseIP(name) != nil || slices.Contains(names, name) {
+			name = fmt.Sprintf("%s-directory-%d", site, index)
+		}
+		names = append(names, name)
+	}
+	return names
 }
 
 func formatList(elements []string) string {

@@ -38,10 +38,12 @@ func TestExamplesLoadAsWrittenAndUncommented(t *testing.T) {
 		require.Equal(t, members, nodeSettings.DirectoryMembers)
 		require.Equal(t, GetSecurityConfig(output, cluster.SiteB, identity.Node), nodeSettings.Security)
 		require.NoError(t, config.Load(&memberSettings, config.Sources{
-			File: filepath.Join(output, "site-b/directory/directory.toml"), Assignments: []string{"rpc_address=b1:7000"},
+			File: filepath.Join(output, "site-b/directory/directory.toml"), Assignments: []string{"rpc_address=b1:7000", "name=b1"},
 		}))
 		require.Equal(t, ":7000", memberSettings.RPCListen)
-		require.Equal(t, node.DefaultDirectoryConfig().Directory, memberSettings.Directory)
+		expected := node.DefaultDirectoryConfig().Directory
+		expected.MemberNames = []string{"b0", "b1", "b2"}
+		require.Equal(t, expected, memberSettings.Directory)
 	}
 }
 
