@@ -49,7 +49,7 @@ func (b *requestBody) Read(destination []byte) (int, error) {
 		_, _ = b.observer.Write(destination[:count]) // hashes never fail
 	}
 	// fasthttp wraps io.EOF in some framing errors, and returns it bare for a body that is short of its length.
-	if err == nil || err == io.EOF && b.size >= b.declaredSize { //nolint:errorlint // see above
+	if err == nil || err == io.EOF && b.size >= b.declaredSize {
 		return count, err
 	}
 	switch cause := b.conn.GetUploadError(); {

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -223,6 +224,7 @@ func (r response) requireError(t testing.TB, status int, code string) {
 	t.Helper()
 	require.Equal(t, status, r.status, "body: %.200s", r.body)
 	require.Equal(t, code, r.getField(t, "code"))
+	require.True(t, strings.Contains(loadManual(), fmt.Sprintf("| %d | `%s` |", status, code)), "api.md lacks error %s", code)
 	require.Equal(t, r.header.Get("X-Request-Id"), r.getField(t, "request_id"))
 	require.Equal(t, "application/json", r.header.Get("Content-Type"))
 	require.Equal(t, "no-store", r.header.Get("Cache-Control"))
@@ -244,6 +246,7 @@ func (f *fixture) trySend(method, path string, body io.Reader, headers ...string
 	}
 	defer received.Body.Close()
 	content, err := io.ReadAll(received.Body)
+	checkDocumented(f.t, request, response{received.StatusCode, received.Header, content})
 	return response{received.StatusCode, received.Header, content}, err
 }
 

@@ -131,7 +131,7 @@ func rankDegradedPath(path []source, isPreferred bool) {
 
 func listFragmentHolders(location routes.Location) (holders [cluster.StripeFragments]cluster.Endpoint) {
 	for index, holder := range location.Fragments {
-		if holder != nil {
+		if holder != nil && holder.Health != cluster.Down {
 			holders[index] = holder.Node.Endpoint
 		}
 	}

@@ -168,7 +168,7 @@ func (c *race) callSource(s source, location routes.Location) (record buffer.Ref
 	case kindHolder:
 		_, record, err = rpc.ReadNeedle.CallPayload(ctx, options.Client, s.node.Endpoint, c.request)
 	case kindDecoder:
-		request := rpc.DecodeRequest{Read: c.request, Holders: listFragmentHolders(location)}
+		request := rpc.DecodeRequest{Read: c.request, Layout: &c.query.Layout, Holders: listFragmentHolders(location)}
 		_, record, err = rpc.DecodeNeedle.CallPayload(ctx, options.Client, s.node.Endpoint, request)
 	default:
 		_, record, err = rpc.ReadFromSite.CallPayload(ctx, options.Client, s.node.Endpoint, rpc.SiteReadRequest(c.query))

@@ -1,0 +1,187 @@
+openapi: 3.1.0
+info:
+  title: haystore
+  version: "1"
+  description: The object API that every gateway of either site serves. api.md explains the rules.
+paths:
+  /v1/objects:
+    post:
+      operationId: uploadObject
+      summary: Store an object on two machines in each site
+      security: [token: []]
+      parameters:
+        - {name: Content-Digest, in: header, description: "sha-256, sha-512 or crc32c (RFC 9530)", schema: {type: string}}
+      requestBody:
+        content:
+          "*/*": {}
+      responses:
+        "201":
+          description: The object is durable.
+          headers:
+            Location: {required: true, schema: {type: string}}
+            ETag: {required: true, schema: {type: string}}
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, size, etag]
+                properties:
+                  id: {type: string, maxLength: 64}
+                  size: {type: integer, format: int64}
+                  etag: {type: string}
+        "400": &error
+          description: The request is refused, and repeating it does not help.
+          headers:
+            X-Request-Id: {required: true, schema: {type: string}}
+          content: &errorContent
+            application/json:
+              schema:
+                type: object
+                required: [code, message, request_id]
+                properties:
+                  code: {type: string}
+                  message: {type: string}
+                  request_id: {type: string}
+        "401": *error
+        "408": {description: The body arrived too slowly., content: *errorContent}
+        "413": *error
+        "503": &retryable
+          description: The request may be repeated.
+          headers:
+            Retry-After: {required: true, schema: {type: integer}}
+            X-Request-Id: {required: true, schema: {type: string}}
+          content: *errorContent
+  /v1/objects/{id}:
+    parameters: &id
+      - {name: id, in: path, required: true, description: A file extension after the ID is ignored., schema: {type: string}}
+    get:
+      operationId: getObject
+      summary: Read an object or a range of it
+      security: &readSecurity [{}, token: []]
+      parameters:
+        - {name: Range, in: header, schema: {type: string}}
+        - {name: If-Range, in: header, schema: {type: string}}
+        - &ifMatch {name: If-Match, in: header, schema: {type: string}}
+        - &ifNoneMatch {name: If-None-Match, in: header, schema: {type: string}}
+        - &expires {name: expires, in: query, description: Part of a signed URL., schema: {type: integer, format: int64}}
+        - &signature {name: signature, in: query, description: Part of a signed URL., schema: {type: string}}
+      responses:
+        "200":
+          description: The object, with the Content-Type of its upload.
+          headers: &objectHeaders
+            ETag: {required: true, schema: {type: string}}
+            Cache-Control: {required: true, schema: {type: string}}
+          content:
+            "*/*": {}
+        "206":
+          description: One range of the object.
+          headers:
+            ETag: {required: true, schema: {type: string}}
+            Cache-Control: {required: true, schema: {type: string}}
+            Content-Range: {required: true, schema: {type: string}}
+          content:
+            "*/*": {}
+        "304": &notModified {description: If-None-Match names the object., headers: *objectHeaders}
+        "401": *error
+        "403": *error
+        "404": *error
+        "412": *error
+        "416":
+          description: The range is malformed or lies outside the object.
+          headers:
+            Content-Range: {required: true, schema: {type: string}}
+          content: *errorContent
+        "503": *retryable
+    head:
+      operationId: headObject
+      summary: Read an object's headers
+      security: *readSecurity
+      parameters: [*ifMatch, *ifNoneMatch, *expires, *signature]
+      responses:
+        "200": {description: The object exists., headers: *objectHeaders}
+        "304": *notModified
+        "401": {description: A signature or token is required.}
+        "403": {description: The signature is wrong or has expired.}
+        "404": {description: "The object is deleted, or the ID was never issued."}
+        "412": {description: If-Match does not name the object.}
+        "503": {description: The request may be repeated.}
+    delete:
+      operationId: deleteObject
+      summary: Delete an object in both sites
+      security: [token: []]
+      responses:
+        "204": {description: "Both sites have committed the delete, now or earlier."}
+        "401": *error
+        "404": *error
+        "429": *retryable
+        "503": *retryable
+  /v1/objects/{id}/locations:
+    parameters: *id
+    get:
+      operationId: getLocations
+      summary: List the gateways in this site that hold the object's bytes
+      security: *readSecurity
+      parameters: [*expires, *signature]
+      responses:
+        "200":
+          description: Hints, which hold for the ID's volume, or for a range of its sequence numbers.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [urls]
+                properties:
+                  urls: {type: array, items: {type: string}}
+                  sequence_start: {type: integer}
+                  sequence_end: {type: integer}
+        "401": *error
+        "403": *error
+        "404": *error
+        "503": *retryable
+  /v1/objects/{id}/signed-url:
+    parameters: *id
+    post:
+      operationId: signURL
+      summary: Issue a read URL that expires
+      security: [token: []]
+      parameters:
+        - {name: ttl, in: query, description: Lifetime in seconds., schema: {type: integer, minimum: 1, maximum: 604800, default: 300}}
+      responses:
+        "200":
+          description: A path and query that every gateway accepts until the Unix time in expires.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [url, expires]
+                properties:
+                  url: {type: string}
+                  expires: {type: integer, format: int64}
+        "400": *error
+        "401": *error
+        "404": *error
+        "503": *retryable
+  /healthz:
+    get: &health
+      summary: Check that the process is alive
+      responses:
+        "200": {description: The process is alive.}
+    head: *health
+  /readyz:
+    get: &readiness
+      summary: Check that the process can serve reads
+      responses:
+        "200": {description: The process is ready.}
+        "503": {description: "It has not reached its directory yet, or its store is not ready."}
+    head: *readiness
+  /metrics:
+    get:
+      summary: Read the process's metrics
+      responses:
+        "200":
+          description: Prometheus text format.
+          content:
+            text/plain: {}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
