@@ -77,6 +77,10 @@ func (r *Reader) planSources(location routes.Location, allowed scope, now time.T
 	add := func(kind sourceKind, node *cluster.Node, health cluster.Health) {
 		added := source{kind: kind, node: node, rank: rankDirect}
 		added.rating = r.steering.rateSource(added.getAddress(), now)
+		if health == cluster.Suspect {
+			// In a large site a gateway rarely has observations of its own.
+			added.cost += minImpairedLatency
+		}
 		if added.isImpaired = added.isImpaired || health == cluster.Down; added.isImpaired {
 			added.rank += rankImpaired
 		} else if kind == kindLocal && !added.isSlow {
