@@ -71,7 +71,11 @@ func (c copyServer) ReadCopy(ctx context.Context, request source.RangeRequest) (
 	ctx, cancel := context.WithTimeout(ctx, maxTurnTimeout)
 	defer cancel()
 	err = held.Disk.Scheduler.Run(ctx, request.Priority, func(maxBytes int) (_ int, err error) {
-		data, err = held.ReadRangeUncached(ctx, request.Offset, min(request.Length, maxBytes), nil)
+		length := min(request.Length, maxBytes)
+		data, err = held.ReadRangeUncached(ctx, request.Offset, length, nil)
+		if request.IsDecodeInput && errors.Is(err, volume.ErrCorrupt) {
+			data, err = held.ReadRange(request.Offset, length)
+		}
 		return len(data.Bytes), err
 	})
 	if held.GetInfo().Form == cluster.ParityFragment {

@@ -54,10 +54,13 @@ func (c *heldCopy) loadTable(ctx context.Context, fragment int) (extentTable, er
 }
 
 // readRange returns length bytes of the record area, in as many calls as the holder's pace requires.
-func (c *heldCopy) readRange(ctx context.Context, offset int64, length int) (buffer.Ref, error) {
+func (c *heldCopy) readRange(ctx context.Context, offset int64, length int, isDecodeInput bool) (buffer.Ref, error) {
+	info := c.report.Info
+	request := RangeRequest{Volume: info.Volume, Copy: info.Copy, Priority: c.holder.options.Priority, IsDecodeInput: isDecodeInput}
 	var whole buffer.Ref
 	for filled := 0; filled < length; {
-		piece, err := c.readPrefix(ctx, offset+int64(filled), min(length-filled, iosched.MaxRequestBytes))
+		request.Offset, request.Length = offset+int64(filled), min(length-filled, iosched.MaxRequestBytes)
+		piece, err := c.readPrefix(ctx, request)
 		if err != nil {
 			whole.Release()
 			return buffer.Ref{}, err
@@ -74,18 +77,17 @@ func (c *heldCopy) readRange(ctx context.Context, offset int64, length int) (buf
 	return whole, nil
 }
 
-func (c *heldCopy) readPrefix(ctx context.Context, offset int64, length int) (buffer.Ref, error) {
+func (c *heldCopy) readPrefix(ctx context.Context, request RangeRequest) (buffer.Ref, error) {
 	options, info := c.holder.options, c.report.Info
-	request := RangeRequest{Volume: info.Volume, Copy: info.Copy, Offset: offset, Length: length, Priority: options.Priority}
 	response, piece, err := callHolder(ctx, c.holder, options.Timeout, ReadCopy, options.Local.ReadCopy, request)
 	if err != nil {
 		return buffer.Ref{}, err
 	}
 	options.CountBytes(c.holder.distance, len(piece.Bytes))
-	if len(piece.Bytes) == 0 || len(piece.Bytes) > length ||
+	if len(piece.Bytes) == 0 || len(piece.Bytes) > request.Length ||
 		info.Form == cluster.ParityFragment && needle.UpdateChecksum(0, piece.Bytes) != response.Checksum {
 		piece.Release()
-		return buffer.Ref{}, rpc.Errorf(rpc.CodeCorrupt, "%d bytes at offset %d of copy %s were damaged in transit", length, offset, info.Copy)
+		return buffer.Ref{}, rpc.Errorf(rpc.CodeCorrupt, "%d bytes at offset %d of copy %s were damaged in transit", request.Length, request.Offset, info.Copy)
 	}
 	return piece, nil
 }

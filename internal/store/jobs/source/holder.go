@@ -44,6 +44,9 @@ type RangeRequest struct {
 	Offset   int64
 	Length   int
 	Priority rpc.JobPriority
+	// IsDecodeInput accepts parity that fails its block checksum. The decoded needles are verified instead, so
+	// that a bad byte costs only the needle at its offset.
+	IsDecodeInput bool
 }
 
 // RangeResponse accompanies a range.

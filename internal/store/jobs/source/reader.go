@@ -58,7 +58,7 @@ func (r reader) loadTable(ctx context.Context) (extentTable, error) {
 
 func (r reader) readRange(ctx context.Context, offset int64, length int) (buffer.Ref, error) {
 	if r.isDirect() {
-		return r.inputs[0].readRange(ctx, offset, length)
+		return r.inputs[0].readRange(ctx, offset, length, false)
 	}
 	for _, input := range r.inputs {
 		if failure := input.holder.failure.Load(); failure != nil {
@@ -72,7 +72,7 @@ func (r reader) readRange(ctx context.Context, offset int64, length int) (buffer
 	)
 	for position, input := range r.inputs {
 		reads.Go(func() (err error) {
-			pieces[position], err = input.readRange(ctx, offset, length)
+			pieces[position], err = input.readRange(ctx, offset, length, true)
 			ranges[input.report.Info.Fragment] = pieces[position].Bytes
 			return err
 		})

@@ -42,7 +42,7 @@ func (s *Set) LoadStripeIndex(ctx context.Context, stripe cluster.Stripe, fragme
 func (s *Set) ReadParity(ctx context.Context, stripe cluster.Stripe, fragment int, extent index.Extent) (buffer.Ref, error) {
 	for held := range s.iterateFragments(ctx, stripe) {
 		if int(held.report.Info.Fragment) == fragment {
-			if data, err := held.readRange(ctx, extent.Offset, int(extent.Length)); err == nil {
+			if data, err := held.readRange(ctx, extent.Offset, int(extent.Length), false); err == nil {
 				return data, nil
 			}
 		}

@@ -1,0 +1,308 @@
+package jobs
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/rpc/rpctest"
+	"github.com/mipic/haystore/internal/store"
+	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/volume"
+)
+
+const (
+	testVolume      cluster.VolumeID = 0x1234
+	testSalt                         = 0xfeed
+	diskPath                         = "/disk"
+	volumesPath                      = "/disk/volumes"
+	waitTimeout                      = 30 * time.Second
+	superblockBytes                  = 4096
+)
+
+// testCluster is real stores on simulated disks, which hold one volume, and a fake directory for each site.
+type testCluster struct {
+	t           *testing.T
+	rpc         *rpctest.Cluster
+	config      Config
+	directories [2]cluster.Endpoint
+	// caller acts as site A's directory, and gateway as one of its nodes.
+	caller, gateway *rpc.Client
+	// records is the volume as it was written.
+	records [][]byte
+
+	mutex      sync.Mutex
+	nodes      []*testNode
+	tombstones *roaring.Bitmap
+	version    uint64
+	changed    chan struct{}
+	isLeasing  bool
+}
+
+func newTestCluster(t *testing.T) *testCluster {
+	t.Parallel()
+	c := &testCluster{t: t, rpc: rpctest.NewCluster(t), config: DefaultConfig(), tombstones: roaring.New(), changed: make(chan struct{}), isLeasing: true}
+	c.config.DecodeHedgeDelay = units.Duration(time.Hour)
+	c.caller, c.gateway = c.rpc.NewClient(cluster.SiteA, identity.Directory), c.rpc.NewClient(cluster.SiteA, identity.Node)
+	for site := range c.directories {
+		c.directories[site], _ = c.rpc.StartServer(cluster.Site(site), identity.Directory, func(server *rpc.Server) {
+			c.registerDirectory(server, cluster.Site(site))
+		})
+	}
+	return c
+}
+
+func (c *testCluster) registerDirectory(server *rpc.Server, site cluster.Site) {
+	sentVersions := map[uint64]uint64{}
+	rpc.Handle(server, rpc.ReportCopies, func(context.Context, rpc.ReportCopiesRequest) (rpc.Empty, error) { return rpc.Empty{}, nil })
+	rpc.Handle(server, rpc.RenewLease, func(_ context.Context, request rpc.RenewLeaseRequest) (rpc.RenewLeaseResponse, error) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if !c.isLeasing {
+			return rpc.RenewLeaseResponse{}, rpc.Errorf(rpc.CodeUnavailable, "no quorum")
+		}
+		sentVersions[request.Session] = c.version
+		bitmap, err := c.tombstones.ToBytes()
+		update := rpc.TombstoneUpdate{Volume: testVolume, Cursor: rpc.Cursor{Incarnation: 1, Version: c.version}, Bitmap: bitmap}
+		return rpc.RenewLeaseResponse{Granted: true, Updates: []rpc.TombstoneUpdate{update}}, err
+	})
+	rpc.Handle(server, rpc.AwaitTombstones, func(ctx context.Context, request rpc.AwaitTombstonesRequest) (rpc.AwaitTombstonesResponse, error) {
+		c.mutex.Lock()
+		isCurrent, changed := sentVersions[request.Session] == c.version, c.changed
+		c.mutex.Unlock()
+		if isCurrent {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+		}
+		return rpc.AwaitTombstonesResponse{Changed: true}, nil
+	})
+	rpc.Handle(server, rpc.LookupNeedle, func(context.Context, cluster.NeedleKey) (response rpc.LookupNeedleResponse, _ error) {
+		for _, holder := range c.listHolders() {
+			if holder.endpoint.Site == site {
+				response.Nodes = append(response.Nodes, rpc.NodeRecord{Node: holder.store.GetNode()})
+			}
+		}
+		return response, nil
+	})
+}
+
+// deleteNeedles returns once every running holder has the tombstones.
+func (c *testCluster) deleteNeedles(sequences ...uint32) {
+	c.mutex.Lock()
+	c.tombstones.AddMany(sequences)
+	c.version++
+	close(c.changed)
+	c.changed = make(chan struct{})
+	c.mutex.Unlock()
+	for _, holder := range c.listHolders() {
+		waitUntil(c.t, func() bool { return holder.isStopped.Load() || holder.store.IsDeleted(getKey(int(sequences[0]))) })
+	}
+}
+
+// listHolders includes the stopped ones, as a directory does until it has replaced their copies.
+func (c *testCluster) listHolders() []*testNode {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *testNode) bool { return len(n.store.ListCopies(testVolume)) == 0 })
+}
+
+type testNode struct {
+	t         *testing.T
+	memory    *vfs.Memory
+	hook      atomic.Pointer[vfs.Hook]
+	endpoint  cluster.Endpoint
+	store     *store.Store
+	runner    *Runner
+	stop      func()
+	isStopped atomic.Bool
+}
+
+func (c *testCluster) addNodes(site cluster.Site, count int) (nodes []*testNode) {
+	for range count {
+		nodes = append(nodes, c.startNode(site, vfs.NewMemory()))
+	}
+	return nodes
+}
+
+func (c *testCluster) startNode(site cluster.Site, memory *vfs.Memory) *testNode {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(c.t, err)
+	n := &testNode{t: c.t, memory: memory, endpoint: cluster.Endpoint{Site: site, Address: listener.Addr().String()}}
+	client, logger := c.rpc.NewClient(site, identity.Node), slog.New(slog.DiscardHandler)
+	directory := rpc.NewDirectoryClient(client, site, []string{c.directories[site].Address})
+	peerDirectory := rpc.NewDirectoryClient(client, site.Peer(), []string{c.directories[site.Peer()].Address})
+	require.NoError(c.t, vfs.CreateDirectories(memory, diskPath))
+	n.store, err = store.Open(store.Options{
+		Config: store.DefaultConfig(), FS: vfs.WithHook(memory, n.runHook), DiskPaths: []string{diskPath},
+		Node:      cluster.Node{Name: n.endpoint.Address, Process: cluster.NewRandomID[cluster.ProcessID](), Endpoint: n.endpoint},
+		Directory: directory, PeerDirectory: peerDirectory, Logger: logger, Registerer: prometheus.NewRegistry(),
+	})
+	require.NoError(c.t, err)
+	n.runner = New(Options{
+		Config: c.config, Store: n.store, Client: client, Directory: directory, PeerDirectory: peerDirectory,
+		Logger: logger, Registerer: prometheus.NewRegistry(),
+	})
+	stopServer := c.rpc.ServeListener(listener, site, identity.Node, func(server *rpc.Server) {
+		n.store.RegisterHandlers(server)
+		n.runner.RegisterHandlers(server)
+	})
+	ctx, cancel := context.WithCancel(context.Background())
+	var loops sync.WaitGroup
+	loops.Go(func() { n.store.Run(ctx) })
+	loops.Go(func() { n.runner.Run(ctx) })
+	n.stop = sync.OnceFunc(func() {
+		n.isStopped.Store(true)
+		cancel()
+		stopServer()
+		loops.Wait()
+		_ = n.store.Close() // a test may have broken the disk
+	})
+	c.t.Cleanup(n.stop)
+	require.NoError(c.t, n.getDisk().AwaitMount(c.t.Context()))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.nodes = append(c.nodes, n)
+	return n
+}
+
+// restartNode replaces a node by a new process on the same disk.
+func (c *testCluster) restartNode(old *testNode) *testNode {
+	c.destroyNode(old)
+	return c.startNode(old.endpoint.Site, old.memory)
+}
+
+// destroyNode stops a node and makes the directory forget it.
+func (c *testCluster) destroyNode(lost *testNode) {
+	lost.stop()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.nodes = slices.DeleteFunc(c.nodes, func(n *testNode) bool { return n == lost })
+}
+
+// newPausedEndpoint returns an address that accepts connections and never answers.
+func (c *testCluster) newPausedEndpoint() cluster.Endpoint {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = listener.Close() })
+	return cluster.Endpoint{Address: listener.Addr().String()}
+}
+
+// setHook applies hook to the operations on the node's copies. Nil removes it.
+func (n *testNode) setHook(hook vfs.Hook) { n.hook.Store(&hook) }
+
+func (n *testNode) runHook(operation vfs.Operation) error {
+	if hook := n.hook.Load(); hook != nil && *hook != nil && (operation.Path == volumesPath || filepath.Dir(operation.Path) == volumesPath) {
+		return (*hook)(operation)
+	}
+	return nil
+}
+
+// hangDisk blocks the operations of one kind until resume is called or the test ends. hung closes at the first.
+func (n *testNode) hangDisk(kind vfs.OperationKind) (hung <-chan struct{}, resume func()) {
+	reached, resumed := make(chan struct{}), make(chan struct{})
+	markReached := sync.OnceFunc(func() { close(reached) })
+	n.setHook(func(operation vfs.Operation) error {
+		if operation.Kind == kind {
+			markReached()
+			<-resumed
+		}
+		return nil
+	})
+	resume = sync.OnceFunc(func() { close(resumed) })
+	n.t.Cleanup(resume)
+	return reached, resume
+}
+
+func (n *testNode) getDisk() *store.Disk { return n.store.ListDisks()[0] }
+
+// getCopy returns the node's only copy.
+func (n *testNode) getCopy() *store.Copy {
+	copies := n.store.ListCopies(testVolume)
+	require.Len(n.t, copies, 1)
+	return copies[0]
+}
+
+func (n *testNode) listFiles() []string {
+	names, err := n.memory.ListDirectory(volumesPath)
+	require.NoError(n.t, err)
+	return names
+}
+
+func (n *testNode) getPath(suffix string) string {
+	return filepath.Join(volumesPath, volume.Name{Volume: testVolume, Copy: n.getCopy().GetInfo().Copy}.String()+suffix)
+}
+
+// readArea returns the record area of the node's only copy, as it is on the disk.
+func (n *testNode) readArea() []byte {
+	contents, err := vfs.ReadFile(n.memory, n.getPath(volume.DataSuffix))
+	require.NoError(n.t, err)
+	return contents[superblockBytes:][:n.getCopy().GetState().AreaBytes]
+}
+
+func (n *testNode) flipFileByte(path string, offset int64) {
+	file, err := n.memory.Open(path, vfs.ReadWrite)
+	require.NoError(n.t, err)
+	defer file.Close()
+	var value [1]byte
+	_, err = file.ReadAt(value[:], offset)
+	require.NoError(n.t, err)
+	require.NoError(n.t, file.WriteAt(offset, []byte{^value[0]}))
+	require.NoError(n.t, file.Sync())
+}
+
+func (n *testNode) flipAreaByte(offset int64) {
+	n.flipFileByte(n.getPath(volume.DataSuffix), superblockBytes+offset)
+}
+
+// corruptNeedle flips the first byte of a needle's content, and returns its offset in the record area.
+func (n *testNode) corruptNeedle(sequence int) int64 {
+	extent, _ := n.getCopy().GetIndex().Locate(cluster.Sequence(sequence))
+	require.Positive(n.t, extent.Length)
+	n.flipAreaByte(extent.Offset + 48)
+	return extent.Offset + 48
+}
+
+// removeCopy orders a removal as the directory does: repeatedly, until it is acknowledged.
+func (n *testNode) removeCopy(id cluster.CopyID) {
+	order := rpc.RemovalOrder{Disk: n.getDisk().ID, Volume: testVolume, Copy: id}
+	waitUntil(n.t, func() bool {
+		var request rpc.HeartbeatRequest
+		n.store.FillHeartbeat(&request)
+		n.store.HandleHeartbeat(request, rpc.HeartbeatResponse{Remove: []rpc.RemovalOrder{order}})
+		return slices.Contains(request.Removed, order)
+	})
+}
+
+func getKey(sequence int) cluster.NeedleKey {
+	return cluster.NeedleKey{Volume: testVolume, Sequence: cluster.Sequence(sequence)}
+}
+
+func readCounter(t *testing.T, counter prometheus.Counter) int {
+	var metric dto.Metric
+	require.NoError(t, counter.Write(&metric))
+	return int(metric.GetCounter().GetValue())
+}
+
+func waitUntil(t *testing.T, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(time.Millisecond) {
+		require.False(t, time.Now().After(deadline), "condition is still false after %v", waitTimeout)
+	}
+}

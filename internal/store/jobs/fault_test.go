@@ -1,0 +1,310 @@
+package jobs
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/index"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/store/jobs/source"
+	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/vfs"
+)
+
+// scenario prepares the sources of one kind of job, and returns its targets in order of fragment.
+type scenario struct {
+	name    string
+	kind    rpc.JobKind
+	prepare func(c *testCluster) (targets []*testNode)
+}
+
+var scenarios = []scenario{
+	{"compaction", rpc.BuildReplicas, func(c *testCluster) []*testNode {
+		return []*testNode{c.addReplica(siteA), c.addReplica(siteA)}
+	}},
+	{"conversion", rpc.BuildStripe, func(c *testCluster) []*testNode {
+		return append(c.addNodes(siteA, 5), c.addReplica(siteA))
+	}},
+	{"rebuild", rpc.RebuildFragments, func(c *testCluster) []*testNode {
+		holders := c.addStripe(siteA)
+		c.destroyNode(holders[1])
+		c.destroyNode(holders[4])
+		spares := c.addNodes(siteA, 2)
+		return []*testNode{nil, spares[0], nil, nil, spares[1]}
+	}},
+}
+
+// retireTargets does what the directory does after an attempt that it does not commit.
+func (c *testCluster) retireTargets(job rpc.Job, targets []*testNode) {
+	for position, target := range slices.DeleteFunc(slices.Clone(targets), func(n *testNode) bool { return n == nil }) {
+		target.removeCopy(job.Targets[position].Copy)
+	}
+}
+
+func (c *testCluster) snapshotFiles() map[*testNode][]string {
+	files := map[*testNode][]string{}
+	for _, n := range c.nodes {
+		files[n] = n.listFiles()
+	}
+	return files
+}
+
+// Failure kinds 4, 6 and 9: whichever file operation of a job fails, on whichever store, the job either fails or
+// builds correct copies, no partial file stays, and the sources are untouched.
+func TestErrorAtEveryStepLeavesSourcesAndNoDebris(t *testing.T) {
+	for _, tested := range scenarios {
+		for _, injected := range []syscall.Errno{syscall.EIO, syscall.ENOSPC} {
+			t.Run(fmt.Sprintf("%s/%v", tested.name, injected), func(t *testing.T) {
+				c := newTestCluster(t)
+				c.generateRecords(24, 10_000)
+				targets := tested.prepare(c)
+				before, failureCount := c.snapshotFiles(), 0
+				for _, victim := range c.nodes {
+					for step, wasReached := 1, true; wasReached; step++ {
+						var countdown atomic.Int32
+						countdown.Store(int32(step))
+						victim.setHook(func(vfs.Operation) error {
+							if countdown.Add(-1) == 0 {
+								return injected
+							}
+							return nil
+						})
+						job := c.newJob(tested.kind, targets...)
+						if c.runJob(job) != nil {
+							failureCount++
+						}
+						victim.setHook(nil)
+						wasReached = countdown.Load() <= 0
+						for _, n := range c.nodes {
+							waitUntil(t, func() bool { return !slices.ContainsFunc(n.listFiles(), isPartial) })
+							for _, held := range n.store.ListCopies(testVolume) {
+								c.requireNeedles(held)
+							}
+						}
+						c.retireTargets(job, targets)
+						require.Equal(t, before, c.snapshotFiles(), "step %d", step)
+					}
+				}
+				t.Logf("%d attempts failed", failureCount)
+				require.Greater(t, failureCount, 10)
+			})
+		}
+	}
+}
+
+// Failure kinds 5 and 9: after a power loss at any step, a target has its sources, and the whole new copy or
+// nothing of it. Once the job has returned, it has the new copy.
+func TestPowerLossAtEveryStepLeavesWholeCopiesOnly(t *testing.T) {
+	for _, tested := range scenarios {
+		t.Run(tested.name, func(t *testing.T) {
+			c := newTestCluster(t)
+			c.generateRecords(24, 10_000)
+			targets := tested.prepare(c)
+			type crash struct {
+				disk      *vfs.Memory
+				minCopies int
+			}
+			var (
+				mutex   sync.Mutex
+				crashes []crash
+			)
+			victims := slices.DeleteFunc(slices.Clone(targets), func(n *testNode) bool { return n == nil })
+			for _, victim := range victims {
+				sourceCount := len(victim.store.ListCopies(testVolume))
+				victim.setHook(func(operation vfs.Operation) error {
+					mutex.Lock()
+					defer mutex.Unlock()
+					for _, survival := range []float64{0, 0.5, 1} {
+						if operation.Kind != vfs.OpRead && operation.Kind != vfs.OpOpen {
+							crashes = append(crashes, crash{victim.memory.CloneAfterPowerLoss(uint64(len(crashes)), survival), sourceCount})
+						}
+					}
+					return nil
+				})
+			}
+			require.NoError(t, c.runJob(c.newJob(tested.kind, targets...)))
+			for _, victim := range victims {
+				victim.setHook(nil)
+				crashes = append(crashes, crash{victim.memory.CloneAfterPowerLoss(0, 0), len(victim.store.ListCopies(testVolume))})
+			}
+			t.Logf("%d crash states", len(crashes))
+			for _, state := range crashes {
+				restarted := c.startNode(siteA, state.disk)
+				copies := restarted.store.ListCopies(testVolume)
+				require.GreaterOrEqual(t, len(copies), state.minCopies)
+				for _, held := range copies {
+					c.requireNeedles(held)
+				}
+				require.Len(t, restarted.listFiles(), 2*len(copies))
+				c.destroyNode(restarted)
+			}
+		})
+	}
+}
+
+// Failure kind 4: space is reserved before any byte is written.
+func TestFullDiskFailsTheJobBeforeItWrites(t *testing.T) {
+	c := newTestCluster(t)
+	c.generateRecords(40, 100_000)
+	replica, holders := c.addReplica(siteA), c.addNodes(siteA, 6)
+	holders[3].memory.SetCapacity(300_000)
+	holders[3].setHook(func(operation vfs.Operation) error {
+		if operation.Kind == vfs.OpWrite {
+			t.Error("the full disk was written")
+		}
+		return nil
+	})
+	require.Equal(t, rpc.CodeNoSpace, rpc.GetCode(c.runJob(c.newJob(rpc.BuildStripe, holders...))))
+	require.Empty(t, holders[3].listFiles())
+	c.requireNeedles(replica.getCopy())
+}
+
+// startBlockedConversion returns once the job's targets have reserved their space and wait for the source.
+func (c *testCluster) startBlockedConversion(ctx context.Context) (holders []*testNode, result <-chan error) {
+	c.generateRecords(24, 10_000)
+	replica, holders := c.addReplica(siteA), c.addNodes(siteA, 6)
+	replica.hangDisk(vfs.OpRead)
+	job, done := c.newJob(rpc.BuildStripe, holders...), make(chan error, 1)
+	go func() {
+		_, err := rpc.RunJob.Call(ctx, c.caller, holders[0].endpoint, job)
+		done <- err
+	}()
+	for _, holder := range holders {
+		waitUntil(c.t, func() bool { return slices.ContainsFunc(holder.listFiles(), isPartial) })
+	}
+	var heartbeat rpc.HeartbeatRequest
+	holders[0].runner.FillHeartbeat(&heartbeat)
+	require.Len(c.t, heartbeat.Jobs, 1)
+	require.Equal(c.t, job.ID, heartbeat.Jobs[0].ID)
+	require.Greater(c.t, int(heartbeat.Jobs[0].TotalBytes), c.sumRecordBytes())
+	return holders, done
+}
+
+// Failure kind 9.
+func TestInterruptedJobRemovesItsPartialOutput(t *testing.T) {
+	for name, interrupt := range map[string]func(holders []*testNode, cancel func()){
+		"caller disconnects": func(_ []*testNode, cancel func()) { cancel() },
+		"coordinator stops":  func(holders []*testNode, _ func()) { holders[0].stop() },
+		"target stops":       func(holders []*testNode, _ func()) { holders[4].stop() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			holders, result := c.startBlockedConversion(ctx)
+			interrupt(holders, cancel)
+			require.Error(t, <-result)
+			for _, holder := range holders {
+				waitUntil(t, func() bool { return len(holder.listFiles()) == 0 })
+			}
+		})
+	}
+}
+
+func TestHungTargetEndsTheJob(t *testing.T) {
+	c := newTestCluster(t)
+	c.config.StallTimeout = units.Duration(2 * time.Second)
+	c.generateRecords(24, 10_000)
+	c.addReplica(siteA)
+	target := c.addNodes(siteA, 1)[0]
+	_, resume := target.hangDisk(vfs.OpWrite)
+	require.ErrorContains(t, c.runJob(c.newJob(rpc.BuildReplicas, target)), "no progress")
+	resume()
+	waitUntil(t, func() bool { return len(target.listFiles()) == 0 })
+}
+
+func TestTargetAbandonsAPausedCoordinator(t *testing.T) {
+	c := newTestCluster(t)
+	c.config.StallTimeout = units.Duration(200 * time.Millisecond)
+	target, planned := c.addNodes(siteA, 1)[0], index.NewBuilder(0)
+	require.NoError(t, planned.Append(1024))
+	_, err := buildCopy.Call(t.Context(), c.gateway, target.endpoint, buildRequest{
+		Job: 1, Coordinator: c.newPausedEndpoint(), Process: target.store.GetNode().Process, Disk: target.getDisk().ID,
+		Info: cluster.CopyInfo{Volume: testVolume, Copy: 2}, Indexes: [][]byte{planned.Finish().AppendTo(nil)},
+	})
+	require.ErrorContains(t, err, "is gone")
+	require.Empty(t, target.listFiles())
+}
+
+// Failure kind 6: fragments that are each intact, but do not fit together, fail the trial decode.
+func TestTrialDecodeDetectsMismatchedFragments(t *testing.T) {
+	c := newTestCluster(t)
+	c.generateRecords(24, 10_000)
+	c.addReplica(siteA)
+	holders := c.addNodes(siteA, 6)
+	job := c.newJob(rpc.BuildStripe, holders...)
+	require.NoError(t, c.runJob(job))
+	runner := holders[0].runner
+	sources := runner.newSourceSet(source.Options{Volume: testVolume, Salt: testSalt, Holders: []cluster.Endpoint{job.Sources[0].Endpoint}})
+	planned, err := makePlan(t.Context(), job, sources)
+	require.NoError(t, err)
+	require.NoError(t, runner.decodeSamples(t.Context(), planned))
+
+	for _, fragment := range []int{4, 5} {
+		original, info := holders[fragment].getCopy(), holders[fragment].getCopy().GetInfo()
+		info.Copy = cluster.NewRandomID[cluster.CopyID]()
+		build, err := holders[fragment].store.BeginBuild(t.Context(), original.Disk.ID, info, 0, nil)
+		require.NoError(t, err)
+		build.SetIndexes(planned.indexes[:]...)
+		_, err = build.Write(make([]byte, original.GetState().AreaBytes))
+		require.NoError(t, err)
+		_, err = build.Commit()
+		require.NoError(t, err)
+		job.Targets[fragment].Copy = info.Copy
+		require.ErrorContains(t, runner.decodeSamples(t.Context(), planned), "trial decode")
+		job.Targets[fragment].Copy = original.GetInfo().Copy
+	}
+}
+
+// Failure kind 8: no lock on the read path is held across a job's I/O.
+func TestReadsProceedWhileAJobIsBlockedOnTheirDisk(t *testing.T) {
+	for _, kind := range []vfs.OperationKind{vfs.OpAllocate, vfs.OpWrite, vfs.OpSync, vfs.OpRename, vfs.OpSyncDirectory} {
+		t.Run(string(kind), func(t *testing.T) {
+			c := newTestCluster(t)
+			c.generateRecords(24, 10_000)
+			replica := c.addReplica(siteA)
+			hung, resume := replica.hangDisk(kind)
+			job, result := c.newJob(rpc.BuildReplicas, replica), make(chan error)
+			go func() { result <- c.runJob(job) }()
+			<-hung
+			for sequence, record := range c.records {
+				data, err := replica.store.ReadNeedle(t.Context(), rpc.ReadRequest{Needle: getKey(sequence), Length: len(record)})
+				require.NoError(t, err)
+				require.Equal(t, record, data.Bytes)
+			}
+			resume()
+			require.NoError(t, <-result)
+		})
+	}
+}
+
+// Failure kind 8: beside foreground work, both the source and the target get small requests.
+func TestJobIsPacedOnBothDisks(t *testing.T) {
+	c := newTestCluster(t)
+	c.generateRecords(12, 200_000)
+	replica, target := c.addReplica(siteA), c.addNodes(siteA, 1)[0]
+	for _, n := range []*testNode{replica, target} {
+		for range 1_000_000 {
+			n.getDisk().Scheduler.CountCachedRead()
+		}
+		n.setHook(func(operation vfs.Operation) error {
+			if operation.Kind == vfs.OpRead || operation.Kind == vfs.OpWrite {
+				time.Sleep(time.Millisecond)
+				if operation.Length > 300_000 {
+					t.Errorf("%s of %d bytes beside foreground work", operation.Kind, operation.Length)
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, c.runJob(c.newJob(rpc.BuildReplicas, target)))
+}

@@ -1,0 +1,201 @@
+package jobs
+
+import (
+	"bytes"
+	"encoding/hex"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/store/jobs/source"
+	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/volume"
+)
+
+func (c *testCluster) requireScrub(n *testNode, repairedCount, damagedCount int) {
+	c.t.Helper()
+	result, err := rpc.ScrubDisks.Call(c.t.Context(), c.caller, n.endpoint, rpc.Empty{})
+	require.NoError(c.t, err)
+	require.Equal(c.t, [2]int{repairedCount, damagedCount}, [2]int{result.RepairedNeedles, result.DamagedCopies}, "repaired needles and damaged copies")
+}
+
+// Failure kind 13.
+func TestScrubRepairsAReplicaDurablyFromTheNearestCopy(t *testing.T) {
+	c := newTestCluster(t)
+	c.generateRecords(30, 20_000)
+	corrupt, peer := c.addReplica(siteA), c.addReplica(siteA)
+	c.addReplica(siteB)
+	c.requireScrub(corrupt, 0, 0)
+	corrupt.corruptNeedle(3)
+	corrupt.corruptNeedle(29)
+	peer.corruptNeedle(29)
+	c.requireScrub(corrupt, 2, 0)
+	require.Equal(t, len(c.records[29]), corrupt.countSourceBytes(source.OtherSite))
+	c.requireNeedles(c.startNode(siteA, corrupt.memory.CloneAfterPowerLoss(0, 0)).getCopy())
+}
+
+func TestScrubRepairsEveryFragmentAndItsMetadata(t *testing.T) {
+	c := newTestCluster(t)
+	c.generateRecords(40, 50_000)
+	holders := c.addStripe(siteA)
+	c.deleteNeedles(0)
+	for _, holder := range holders {
+		expected := holder.readArea()
+		holder.flipAreaByte(100) // in fragment 0, a deleted needle that parity still covers
+		holder.flipAreaByte(int64(len(expected)) - 1)
+		holder.flipFileByte(holder.getPath(volume.DataSuffix), 20)
+		holder.flipFileByte(holder.getPath(volume.IndexSuffix), 30)
+		c.requireScrub(holder, 2, 0)
+		require.True(t, bytes.Equal(expected, holder.readArea()))
+		report, err := holder.getCopy().Verify(t.Context(), nil)
+		require.NoError(t, err)
+		require.NoError(t, report.MetadataErr)
+	}
+}
+
+func TestReportedNeedleIsVerifiedBeforeItIsRepaired(t *testing.T) {
+	c := newTestCluster(t)
+	c.generateRecords(30, 20_000)
+	corrupt := c.addReplica(siteA)
+	c.addReplica(siteA)
+	corrupt.corruptNeedle(7)
+	for _, sequence := range []int{6, 1000, 7} {
+		_, err := rpc.ReportBadNeedle.Call(t.Context(), c.gateway, corrupt.endpoint, getKey(sequence))
+		require.NoError(t, err)
+	}
+	waitUntil(t, func() bool { return bytes.Equal(slices.Concat(c.records...), corrupt.readArea()) })
+	require.Equal(t, len(c.records[7]), corrupt.countSourceBytes(source.SameSite))
+}
+
+// loseHeaders zeroes a run of needles and removes the index, so that recovery cannot tell where each of them began.
+func (c *testCluster) loseHeaders(n *testNode, first, end int) *testNode {
+	dataPath, indexPath := n.getPath(volume.DataSuffix), n.getPath(volume.IndexSuffix)
+	c.destroyNode(n)
+	file, err := n.memory.Open(dataPath, vfs.ReadWrite)
+	require.NoError(c.t, err)
+	offset := superblockBytes + len(slices.Concat(c.records[:first]...))
+	require.NoError(c.t, file.WriteAt(int64(offset), make([]byte, len(slices.Concat(c.records[first:end]...)))))
+	require.NoError(c.t, file.Close())
+	require.NoError(c.t, n.memory.Remove(indexPath))
+	return c.restartNode(n)
+}
+
+// Failure kind 12.
+func TestGapFoundByRecoveryIsRefilledFromAPeer(t *testing.T) {
+	c := newTestCluster(t)
+	c.generateRecords(30, 20_000)
+	c.addReplica(siteB)
+	recovered := c.loseHeaders(c.addReplica(siteA), 10, 14)
+	waitUntil(t, func() bool { return recovered.getCopy().GetState().BadCount == 0 })
+	c.requireNeedles(recovered.getCopy())
+	require.False(t, recovered.getCopy().IsDamaged())
+}
+
+func TestJobIgnoresTheGuessedLengthsOfAGap(t *testing.T) {
+	c := newTestCluster(t)
+	c.generateRecords(30, 20_000)
+	recovered := c.loseHeaders(c.addReplica(siteA), 10, 14)
+	waitUntil(t, recovered.getCopy().IsDamaged)
+	c.addReplica(siteB)
+	job := c.newJob(rpc.BuildReplicas, recovered)
+	require.NoError(t, c.runJob(job))
+	c.requireNeedles(recovered.store.FindCopy(testVolume, job.Targets[0].Copy))
+}
+
+func TestCopyIsDamagedOnlyIfANeededNeedleCannotBeRepaired(t *testing.T) {
+	c := newTestCluster(t)
+	c.generateRecords(30, 20_000)
+	first, second := c.addReplica(siteA), c.addReplica(siteA)
+	c.deleteNeedles(4)
+	first.corruptNeedle(4)
+	second.corruptNeedle(4)
+	c.requireScrub(first, 0, 0)
+
+	first.corruptNeedle(5)
+	second.corruptNeedle(5)
+	first.corruptNeedle(6)
+	c.requireScrub(first, 1, 1)
+}
+
+func TestFailedPatchMarksTheCopyDamaged(t *testing.T) {
+	c := newTestCluster(t)
+	c.generateRecords(30, 20_000)
+	corrupt := c.addReplica(siteA)
+	c.addReplica(siteA)
+	corrupt.corruptNeedle(4)
+	corrupt.setHook(func(operation vfs.Operation) error {
+		if operation.Kind == vfs.OpSync {
+			return syscall.EIO
+		}
+		return nil
+	})
+	c.requireScrub(corrupt, 0, 1)
+}
+
+func TestRepairRetriesUntilItsTimeout(t *testing.T) {
+	c := newTestCluster(t)
+	c.generateRecords(30, 20_000)
+	c.config.RepairTimeout = units.Duration(10 * time.Second)
+	corrupt, peer := c.addReplica(siteA), c.addReplica(siteA)
+	var readCount atomic.Int32
+	peer.setHook(func(operation vfs.Operation) error {
+		if operation.Kind == vfs.OpRead && readCount.Add(1) <= 6 {
+			return syscall.ENOMEM
+		}
+		return nil
+	})
+	corrupt.corruptNeedle(4)
+	c.requireScrub(corrupt, 1, 0)
+
+	c.config.RepairTimeout = units.Duration(50 * time.Millisecond)
+	corrupt = c.restartNode(corrupt)
+	peer.stop()
+	corrupt.corruptNeedle(4)
+	c.requireScrub(corrupt, 0, 1)
+}
+
+func TestContinuousScrubRepairsColdDataAndKeepsItsCursor(t *testing.T) {
+	c := newTestCluster(t)
+	c.generateRecords(30, 20_000)
+	c.addReplica(siteA)
+	c.config.ScrubPeriod = units.Duration(100 * time.Millisecond)
+	corrupt := c.addReplica(siteA)
+	corrupt.corruptNeedle(4)
+	waitUntil(t, func() bool { return readCounter(t, corrupt.runner.metrics.scrubPasses) >= 2 })
+	waitUntil(t, func() bool { return bytes.Equal(slices.Concat(c.records...), corrupt.readArea()) })
+
+	c.config.ScrubPeriod = DefaultConfig().ScrubPeriod
+	restarted := c.restartNode(corrupt)
+	cursor := restarted.runner.loadScrubCursor(restarted.getDisk(), diskPath+"/"+scrubCursorFile)
+	require.Equal(t, restarted.getCopy().GetInfo().Copy, cursor.copy)
+	require.Greater(t, cursor.computeDelay(time.Now(), c.config.ScrubPeriod.Get(), cursor.sizeBytes), 13*24*time.Hour)
+}
+
+func TestScrubDelayIsTheCopysShareOfThePeriod(t *testing.T) {
+	start := time.Unix(1_800_000_000, 0)
+	cursor := scrubCursor{sizeBytes: 10, startedAt: start}
+	require.Equal(t, 9*time.Hour, cursor.computeDelay(start.Add(time.Hour), 100*time.Hour, 100))
+	require.Equal(t, 100*time.Hour, cursor.computeDelay(start, 100*time.Hour, 0))
+	require.Zero(t, cursor.computeDelay(start.Add(-time.Hour), 100*time.Hour, 100))
+	require.Zero(t, scrubCursor{}.computeDelay(start, 100*time.Hour, 100))
+}
+
+func TestScrubCursorFormatIsPinned(t *testing.T) {
+	encoded := scrubCursor{copy: 0x1122, sizeBytes: 0x3344, startedAt: time.UnixMilli(0x5566)}.encode()
+	require.Equal(t, "485343012211000000000000443300000000000066550000000000001797d971", hex.EncodeToString(encoded))
+}
+
+func FuzzParseScrubCursor(f *testing.F) {
+	f.Add(scrubCursor{copy: 1, sizeBytes: 2, startedAt: time.UnixMilli(3)}.encode())
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if cursor, err := parseScrubCursor(encoded); err == nil {
+			require.Equal(t, encoded, cursor.encode())
+		}
+	})
+}

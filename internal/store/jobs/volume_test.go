@@ -1,0 +1,145 @@
+package jobs
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/needle/needletest"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/store"
+	"github.com/mipic/haystore/internal/store/jobs/source"
+	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/volume"
+)
+
+// generateRecords adds needles with up to maxContent bytes to the volume. Every sixteenth is empty.
+func (c *testCluster) generateRecords(count, maxContent int) {
+	random := rand.New(rand.NewPCG(uint64(count), uint64(maxContent)))
+	for range count {
+		if len(c.records)%16 == 15 {
+			c.addRecord(0)
+		} else {
+			c.addRecord(1 + random.IntN(maxContent))
+		}
+	}
+}
+
+func (c *testCluster) addRecord(contentLength int) {
+	sequence := len(c.records)
+	c.records = append(c.records, needletest.BuildRecord(getKey(sequence), testSalt, needletest.GenerateContent(uint64(sequence), contentLength)))
+}
+
+// addOriginal starts a node with an original that has the first count needles.
+func (c *testCluster) addOriginal(site cluster.Site, count int) *testNode {
+	n := c.addNodes(site, 1)[0]
+	original := cluster.Original{Copy: cluster.NewRandomID[cluster.CopyID](), Disk: n.getDisk().ID, Process: n.store.GetNode().Process}
+	sink, err := n.store.OpenAppend(c.t.Context(), rpc.OpenAppendRequest{Volume: testVolume, Salt: testSalt, Original: original}, func(cluster.Sequence, error) {})
+	require.NoError(c.t, err)
+	for _, record := range c.records[:count] {
+		sink.Append(buffer.Ref{Bytes: record})
+	}
+	waitUntil(c.t, func() bool { return int(n.getCopy().GetState().End) == count })
+	sink.Close()
+	waitUntil(c.t, func() bool {
+		return !n.getCopy().GetState().IsOpen && len(n.listFiles()) == 2 && !slices.ContainsFunc(n.listFiles(), isPartial)
+	})
+	return n
+}
+
+func (c *testCluster) addReplica(site cluster.Site) *testNode {
+	return c.addOriginal(site, len(c.records))
+}
+
+// addStripe converts the volume, and returns the only holders that remain in the site, in order of fragment.
+func (c *testCluster) addStripe(site cluster.Site) []*testNode {
+	replica, holders := c.addReplica(site), c.addNodes(site, cluster.StripeFragments)
+	require.NoError(c.t, c.runJob(c.newJob(rpc.BuildStripe, holders...)))
+	c.destroyNode(replica)
+	return holders
+}
+
+// newJob lists every copy as a source. Target i is fragment i.
+func (c *testCluster) newJob(kind rpc.JobKind, targets ...*testNode) rpc.Job {
+	job := rpc.Job{
+		ID: cluster.NewRandomID[cluster.JobID](), Kind: kind, Priority: rpc.PriorityRewrite,
+		Volume: testVolume, Salt: testSalt, NeedleCount: cluster.Sequence(len(c.records)),
+	}
+	for _, holder := range c.listHolders() {
+		for _, held := range holder.store.ListCopies(testVolume) {
+			job.Sources = append(job.Sources, rpc.JobSource{Endpoint: holder.endpoint, Report: held.GetReport()})
+			job.Generation = max(job.Generation, held.GetInfo().Generation+1)
+		}
+	}
+	for fragment, target := range targets {
+		if target != nil {
+			job.Targets = append(job.Targets, rpc.JobTarget{
+				Endpoint: target.endpoint, Process: target.store.GetNode().Process, Disk: target.getDisk().ID,
+				Copy: cluster.NewRandomID[cluster.CopyID](), Fragment: uint8(fragment),
+			})
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var err error
+	job.Tombstones, err = c.tombstones.ToBytes()
+	require.NoError(c.t, err)
+	return job
+}
+
+func (c *testCluster) runJob(job rpc.Job) error {
+	coordinator := job.Targets[0].Endpoint
+	caller := c.caller
+	if coordinator.Site != cluster.SiteA {
+		caller = c.rpc.NewClient(coordinator.Site, caller.GetIdentity().Role)
+	}
+	result, err := rpc.RunJob.Call(c.t.Context(), caller, coordinator, job)
+	for position, report := range result.Copies {
+		if report.Info.Copy != job.Targets[position].Copy || report.Disk != job.Targets[position].Disk {
+			c.t.Errorf("result %d is %+v, expected target %+v", position, report, job.Targets[position])
+		}
+	}
+	return err
+}
+
+// requireNeedles checks that held has exactly the needles of its range, apart from the dropped ones.
+func (c *testCluster) requireNeedles(held *store.Copy, dropped ...int) {
+	c.t.Helper()
+	state := held.GetState()
+	if held.GetInfo().Form == cluster.Replica {
+		require.Len(c.t, c.records, int(state.End))
+	}
+	for sequence := state.First; sequence < state.End && held.GetInfo().Form != cluster.ParityFragment; sequence++ {
+		data, err := held.ReadNeedle(sequence, 0, len(c.records[sequence]))
+		if slices.Contains(dropped, int(sequence)) {
+			require.ErrorIs(c.t, err, volume.ErrDropped)
+			continue
+		}
+		require.NoError(c.t, err)
+		require.True(c.t, bytes.Equal(c.records[sequence], data.Bytes), "needle %d differs", sequence)
+		data.Release()
+	}
+	report, err := held.Verify(c.t.Context(), nil)
+	require.NoError(c.t, err)
+	require.False(c.t, report.HasBadData())
+}
+
+func (n *testNode) countSourceBytes(distance source.Distance) int {
+	return readCounter(n.t, n.runner.metrics.sourceBytes.WithLabelValues(distance.String()))
+}
+
+func (c *testCluster) sumRecordBytes(dropped ...int) (total int) {
+	for sequence, record := range c.records {
+		if !slices.Contains(dropped, sequence) {
+			total += len(record)
+		}
+	}
+	return total
+}
+
+func isPartial(fileName string) bool { return strings.HasSuffix(fileName, vfs.PartialSuffix) }
