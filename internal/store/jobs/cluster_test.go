@@ -271,12 +271,11 @@ func (n *testNode) flipAreaByte(offset int64) {
 	n.flipFileByte(n.getPath(volume.DataSuffix), superblockBytes+offset)
 }
 
-// corruptNeedle flips the first byte of a needle's content, and returns its offset in the record area.
-func (n *testNode) corruptNeedle(sequence int) int64 {
+// corruptNeedle flips the first byte of a needle's content.
+func (n *testNode) corruptNeedle(sequence int) {
 	extent, _ := n.getCopy().GetIndex().Locate(cluster.Sequence(sequence))
 	require.Positive(n.t, extent.Length)
 	n.flipAreaByte(extent.Offset + 48)
-	return extent.Offset + 48
 }
 
 // removeCopy orders a removal as the directory does: repeatedly, until it is acknowledged.

@@ -102,9 +102,10 @@ func TestDecodeHedgesASlowHolderOnce(t *testing.T) {
 			holders := c.addStripe(siteA)
 			require.NoError(t, c.decodeNeedle(holders[4], []*testNode{nil, holders[1], holders[2], holders[3], holders[4], nil}, 0))
 			holders[slow].hangDisk(vfs.OpRead)
+			start := time.Now()
 			require.NoError(t, c.decodeNeedle(holders[4], holders, 0))
 			require.Equal(t, 1, readCounter(t, holders[4].runner.metrics.decodeHedges))
-			require.Contains(t, holders[4].runner.slowHolders.expiries, holders[slow].endpoint)
+			require.True(t, holders[4].runner.slowHolders.isSlow(holders[slow].endpoint, start))
 		})
 	}
 }

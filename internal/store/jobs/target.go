@@ -41,7 +41,7 @@ func (r *Runner) serveBuild(ctx context.Context, request buildRequest) (rpc.Copy
 	if err != nil {
 		return rpc.CopyReport{}, err
 	}
-	defer build.Abort()
+	defer func() { _ = build.Abort() }() // the next mount removes a file that this cannot
 	build.SetIndexes(indexes...)
 	if err := r.receiveArea(ctx, request, areaBytes, build); err != nil {
 		disk.RecordError(err)
