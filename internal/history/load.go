@@ -12,6 +12,8 @@ const (
 	// maxPendingPerGateway keeps a paused gateway from absorbing the load that is meant for the others.
 	maxPendingPerGateway = 32
 	recentObjectCount    = 64
+	// minLiveCount leaves objects to read while uploads are refused.
+	minLiveCount = 32
 )
 
 // Load is a random mix of uploads, reads and deletes, sent at a fixed rate whatever the replies are.
@@ -90,7 +92,7 @@ func (r *loadRun) planRequest(url, otherSiteURL string) (send func()) {
 	case len(r.live) == 0 || percentile < 25 && r.liveBytes < r.MaxLiveBytes:
 		content := Content{Seed: r.random.Uint64(), Size: pickSize(r.random)}
 		return func() { r.uploadAndRead(url, otherSiteURL, content) }
-	case percentile < 33:
+	case percentile < 33 && (len(r.live) > minLiveCount || r.liveBytes >= r.MaxLiveBytes):
 		index := r.pickLiveIndex()
 		upload := r.live[index]
 		r.live[index], r.live = r.live[len(r.live)-1], r.live[:len(r.live)-1]

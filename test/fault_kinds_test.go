@@ -1,0 +1,339 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/clusterfile"
+	"github.com/mipic/haystore/internal/devcluster/link"
+	"github.com/mipic/haystore/internal/history"
+	"github.com/mipic/haystore/internal/volume"
+	"github.com/mipic/haystore/test/faults"
+)
+
+// injectFunc starts a fault and returns the function that ends it, or nil if the failure model or another fault of
+// the round rules it out.
+type injectFunc func(*faultInjector) (repair func())
+
+// victimFunc is an injectFunc for one given process.
+type victimFunc func(*faultInjector, clusterfile.Process) (repair func())
+
+type faultKind struct {
+	name   string
+	inject injectFunc
+}
+
+var faultKinds = []faultKind{
+	{"kill-node", applyToNode(killProcess)},
+	{"kill-members", applyToMembers(killProcess)},
+	{"power-loss", applyToNode(losePower)},
+	{"pause-node", applyToNode(pauseProcess)},
+	{"pause-members", applyToMembers(pauseProcess)},
+	{"slow-node", applyToNode(slowProcess)},
+	{"slow-members", applyToMembers(slowProcess)},
+	{"slow-disk", applyToNode(slowDisk)},
+	{"disk-full", applyToNode(fillDisk)},
+	{"io-errors", applyToNode(failDisk)},
+	{"interrupt-job", applyToNode(interruptJob)},
+	{"node-clock-jump", applyToNode(stepClocks)},
+	{"member-clock-jump", applyToMembers(stepClocks)},
+	{"isolate-node", applyToNode(isolateProcess)},
+	{"isolate-members", applyToMembers(isolateProcess)},
+	{"cut-from-directory", applyToNode(cutFromDirectory)},
+	{"cut-link", func(f *faultInjector) func() { return cutLink(f, [2]bool{true, true}) }},
+	{"cut-link-one-way", func(f *faultInjector) func() {
+		isFromA := f.random.IntN(2) == 0
+		return cutLink(f, [2]bool{isFromA, !isFromA})
+	}},
+	{"slow-link", slowLink},
+	{"site-loss", loseSite},
+	{"wipe-store", damageStore(wipeData)},
+	{"wipe-member", damageMember(wipeData)},
+	{"rollback-store", damageStore(rollBackData)},
+	{"rollback-member", damageMember(rollBackData)},
+	{"clone-store", damageStore(cloneStore)},
+	{"bit-flips", damageStore(flipBits)},
+}
+
+func applyToVictims(f *faultInjector, inject victimFunc, count int, candidates []clusterfile.Process) func() {
+	var repairs []func()
+	for _, victim := range f.takeVictims(count, candidates) {
+		if repair := inject(f, victim); repair != nil {
+			repairs = append(repairs, repair)
+		}
+	}
+	if repairs == nil {
+		return nil
+	}
+	return func() {
+		for _, repair := range repairs {
+			repair()
+		}
+	}
+}
+
+func applyToNode(inject victimFunc) injectFunc {
+	return func(f *faultInjector) func() { return applyToVictims(f, inject, 1, f.listNodes()) }
+}
+
+// applyToMembers takes one to three members of a site, so that it often hits the leader and sometimes the majority.
+func applyToMembers(inject victimFunc) injectFunc {
+	return func(f *faultInjector) func() {
+		return applyToVictims(f, inject, 1+f.random.IntN(3), f.sites[f.random.IntN(2)].Directory)
+	}
+}
+
+func damageStore(inject victimFunc) injectFunc {
+	return func(f *faultInjector) func() {
+		if f.damagedStoreCount == maxDamagedStores {
+			return nil
+		}
+		f.damagedStoreCount++
+		return applyToVictims(f, inject, 1, f.listNodes())
+	}
+}
+
+func damageMember(inject victimFunc) injectFunc {
+	return func(f *faultInjector) func() {
+		site := f.random.IntN(2)
+		if f.damagedMemberCounts[site] == maxDamagedMembersPerSite {
+			return nil
+		}
+		f.damagedMemberCounts[site]++
+		return applyToVictims(f, inject, 1, f.sites[site].Directory)
+	}
+}
+
+func killProcess(f *faultInjector, victim clusterfile.Process) func() {
+	f.killProcesses(victim)
+	return func() { f.startProcesses(victim) }
+}
+
+func losePower(f *faultInjector, victim clusterfile.Process) func() {
+	f.cutPower(victim)
+	return func() { f.startProcesses(victim) }
+}
+
+func pauseProcess(f *faultInjector, victim clusterfile.Process) func() {
+	require.NoError(f.t, f.SignalProcess(victim.Name, syscall.SIGSTOP))
+	return func() { require.NoError(f.t, f.SignalProcess(victim.Name, syscall.SIGCONT)) }
+}
+
+// slowProcess lets the victim run for a tenth of the time.
+func slowProcess(f *faultInjector, victim clusterfile.Process) func() {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	var throttle sync.WaitGroup
+	throttle.Go(func() {
+		for ctx.Err() == nil {
+			// A failure means that the process has ended, which the cluster reports by itself.
+			_ = f.SignalProcess(victim.Name, syscall.SIGSTOP)
+			time.Sleep(180 * time.Millisecond)
+			_ = f.SignalProcess(victim.Name, syscall.SIGCONT)
+			time.Sleep(20 * time.Millisecond)
+		}
+	})
+	return func() { cancel(); throttle.Wait() }
+}
+
+func slowDisk(f *faultInjector, victim clusterfile.Process) func() {
+	f.updatePlan(victim, func(plan *faults.Plan) { plan.DiskDelay = f.pickDuration(50*time.Millisecond, time.Second) })
+	return func() { f.updatePlan(victim, func(plan *faults.Plan) { plan.DiskDelay = 0 }) }
+}
+
+func fillDisk(f *faultInjector, victim clusterfile.Process) func() {
+	f.updatePlan(victim, func(plan *faults.Plan) { plan.IsDiskFull = true })
+	return func() { f.updatePlan(victim, func(plan *faults.Plan) { plan.IsDiskFull = false }) }
+}
+
+// failDisk ends with a restart, because a store does not trust a failed disk again until it mounts it anew.
+func failDisk(f *faultInjector, victim clusterfile.Process) func() {
+	f.mayExit.Store(victim.Name, true) // a node that is still starting may find no usable disk
+	f.updatePlan(victim, func(plan *faults.Plan) { plan.DiskErrorRate = []float64{0.05, 0.5, 1}[f.random.IntN(3)] })
+	return func() {
+		f.killProcesses(victim)
+		f.updatePlan(victim, func(plan *faults.Plan) { plan.DiskErrorRate = 0 })
+		f.startProcesses(victim)
+	}
+}
+
+// interruptJob hits the victim at a random disk operation of the next copies that it builds.
+func interruptJob(f *faultInjector, victim clusterfile.Process) func() {
+	action := []faults.TrapAction{faults.TrapPowerLoss, faults.TrapPause, faults.TrapDiskFull}[f.random.IntN(3)]
+	f.mayExit.Store(victim.Name, true)
+	f.updatePlan(victim, func(plan *faults.Plan) { plan.Trap, plan.TrapStep = action, 1+f.random.Int64N(12) })
+	return func() {
+		f.updatePlan(victim, func(plan *faults.Plan) { plan.Trap = "" })
+		if action == faults.TrapPowerLoss {
+			f.killProcesses(victim)
+			f.startProcesses(victim)
+			return
+		}
+		time.Sleep(4 * faults.PollInterval) // the trap may spring until the process has read its plan
+		require.NoError(f.t, f.SignalProcess(victim.Name, syscall.SIGCONT))
+		f.mayExit.Delete(victim.Name)
+	}
+}
+
+// stepClocks moves the wall clock by up to 40 days and back, and the lease clock ahead as a suspension does.
+func stepClocks(f *faultInjector, victim clusterfile.Process) func() {
+	const maxOffset = 40 * 24 * time.Hour
+	f.updatePlan(victim, func(plan *faults.Plan) {
+		plan.WallClockOffset = f.pickDuration(-maxOffset, maxOffset)
+		plan.SuspendedTime += f.pickDuration(0, 2*time.Minute)
+	})
+	return func() { f.updatePlan(victim, func(plan *faults.Plan) { plan.WallClockOffset = 0 }) }
+}
+
+// isolateProcess drops what the victim sends, what it receives, or both.
+func isolateProcess(f *faultInjector, victim clusterfile.Process) func() {
+	const dropSent, dropReceived = 1, 2
+	directions := 1 + f.random.IntN(3)
+	for _, peer := range f.listProcesses() {
+		if peer != victim && directions&dropSent != 0 {
+			f.blockTraffic(victim, peer)
+		}
+		if peer != victim && directions&dropReceived != 0 {
+			f.blockTraffic(peer, victim)
+		}
+	}
+	return f.unblockTraffic
+}
+
+func (f *faultInjector) findSite(node clusterfile.Process) clusterfile.Site {
+	return f.sites[slices.IndexFunc(f.sites, func(site clusterfile.Site) bool { return slices.Contains(site.Nodes, node) })]
+}
+
+func cutFromDirectory(f *faultInjector, victim clusterfile.Process) func() {
+	f.separateProcess(victim, f.findSite(victim).Directory...)
+	return f.unblockTraffic
+}
+
+// takeLink reports whether the link was free.
+func (f *faultInjector) takeLink() bool {
+	wasTaken := f.isLinkTaken
+	f.isLinkTaken = true
+	return !wasTaken
+}
+
+func cutLink(f *faultInjector, cutFrom [2]bool) func() {
+	if !f.takeLink() {
+		return nil
+	}
+	f.setLinkCut(cutFrom)
+	endPartition := f.beginInterval(history.Partition)
+	return func() {
+		endPartition(f.victims...)
+		f.setLinkCut([2]bool{})
+	}
+}
+
+func slowLink(f *faultInjector) func() {
+	if !f.takeLink() {
+		return nil
+	}
+	var original link.Conditions
+	f.updateLink(func(conditions *link.Conditions) {
+		original = *conditions
+		*conditions = link.Conditions{RoundTrip: f.pickDuration(80*time.Millisecond, time.Second), Jitter: 100 * time.Millisecond, Bandwidth: 20e6}
+	})
+	return func() { f.updateLink(func(conditions *link.Conditions) { *conditions = original }) }
+}
+
+// loseSite darkens a site, and cuts the power of all its machines.
+func loseSite(f *faultInjector) func() {
+	site := cluster.Site(f.random.IntN(2))
+	processes := f.listSiteProcesses(site)
+	if f.isLinkTaken || f.takeVictims(len(processes), processes) == nil {
+		return nil
+	}
+	healLink := cutLink(f, [2]bool{true, true})
+	f.cutPower(f.sites[site].Nodes...)
+	f.killProcesses(processes...)
+	return func() {
+		healLink()
+		f.startProcesses(processes...)
+	}
+}
+
+func wipeData(f *faultInjector, victim clusterfile.Process) func() {
+	f.killProcesses(victim)
+	require.NoError(f.t, os.RemoveAll(victim.DataDirectory))
+	return func() { f.startProcesses(victim) }
+}
+
+// copyData takes the kind of copy that a disk snapshot would.
+func (f *faultInjector) copyData(source clusterfile.Process, destination string) {
+	defer pauseProcess(f, source)()
+	waitUntil(f.t, "the data of "+source.Name+" is copied", func() error {
+		// A system call that was in progress at the pause may still remove a file.
+		return errors.Join(os.RemoveAll(destination), os.MkdirAll(source.DataDirectory, 0o700), exec.Command("cp", "-a", source.DataDirectory, destination).Run())
+	})
+}
+
+// rollBackData returns the victim's disk, at the end of the round, to its state at the start.
+func rollBackData(f *faultInjector, victim clusterfile.Process) func() {
+	snapshot := victim.DataDirectory + ".snapshot"
+	f.copyData(victim, snapshot)
+	return func() {
+		start := wipeData(f, victim)
+		require.NoError(f.t, os.Rename(snapshot, victim.DataDirectory))
+		start()
+	}
+}
+
+// cloneStore runs the victim on a copy of another node's disk, and then gives it an empty one.
+func cloneStore(f *faultInjector, victim clusterfile.Process) func() {
+	sources := f.takeVictims(1, f.findSite(victim).Nodes)
+	if sources == nil {
+		return nil
+	}
+	f.killProcesses(victim)
+	f.copyData(sources[0], victim.DataDirectory)
+	f.mayExit.Store(victim.Name, true) // refusing the clone is correct
+	require.NoError(f.t, f.StartProcess(victim.Name))
+	return func() { wipeData(f, victim)() }
+}
+
+// flipBits corrupts about a third of the victim's data and index files while it runs.
+func flipBits(f *faultInjector, victim clusterfile.Process) func() {
+	random := rand.New(rand.NewPCG(f.random.Uint64(), 0)) // the number of files must not affect later faults
+	paths, _ := listFiles(victim)                         // a store that is still starting has none
+	for _, path := range paths {
+		if (strings.HasSuffix(path, volume.DataSuffix) || strings.HasSuffix(path, volume.IndexSuffix)) && random.IntN(3) == 0 {
+			if err := flipBit(path, random); !errors.Is(err, fs.ErrNotExist) {
+				require.NoError(f.t, err)
+			}
+		}
+	}
+	return func() {}
+}
+
+func flipBit(path string, random *rand.Rand) error {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil || info.Size() == 0 {
+		return err
+	}
+	offset, value := random.Int64N(info.Size()), make([]byte, 1)
+	if _, err := file.ReadAt(value, offset); err != nil {
+		return err
+	}
+	_, err = file.WriteAt([]byte{value[0] ^ 1<<random.IntN(8)}, offset)
+	return err
+}

@@ -1,0 +1,76 @@
+package faults
+
+import (
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/volume"
+)
+
+// TrapAction is what happens at a chosen step of the creation of a copy.
+type TrapAction string
+
+// The actions of a trap.
+const (
+	TrapPowerLoss TrapAction = "power loss"
+	TrapPause     TrapAction = "pause"
+	// TrapDiskFull lasts until the plan changes.
+	TrapDiskFull TrapAction = "disk full"
+)
+
+// trapStepCount counts the operations on unfinished copies since the trap was set.
+var trapStepCount atomic.Int64
+
+// NewFileSystem returns the operating system's file system with the plan's faults.
+func NewFileSystem() vfs.FS { return vfs.WithHook(volatileFS{vfs.OS{}}, injectDiskFault) }
+
+func injectDiskFault(operation vfs.Operation) error {
+	plan := getPlan()
+	if plan.Trap != "" && isUnfinishedCopy(operation.Path) && trapStepCount.Add(1) == plan.TrapStep {
+		springTrap(plan.Trap)
+	}
+	isTransfer := slices.Contains([]vfs.OperationKind{vfs.OpRead, vfs.OpWrite, vfs.OpSync, vfs.OpSyncDirectory}, operation.Kind)
+	needsSpace := slices.Contains([]vfs.OperationKind{vfs.OpCreate, vfs.OpCreateDirectory, vfs.OpWrite, vfs.OpAllocate}, operation.Kind)
+	if isTransfer {
+		time.Sleep(plan.DiskDelay)
+	}
+	switch {
+	case operation.Kind == vfs.OpTryRead && (plan.DiskDelay > 0 || plan.DiskErrorRate > 0):
+		return vfs.ErrWouldBlock
+	case isTransfer && rand.Float64() < plan.DiskErrorRate:
+		return syscall.EIO
+	case needsSpace && isDiskFull(plan):
+		return syscall.ENOSPC
+	default:
+		return nil
+	}
+}
+
+// isUnfinishedCopy excludes a file that was opened under its partial name and has since been renamed.
+func isUnfinishedCopy(path string) bool {
+	if !strings.HasSuffix(path, volume.DataSuffix+vfs.PartialSuffix) {
+		return false
+	}
+	_, err := os.Stat(strings.TrimSuffix(path, vfs.PartialSuffix))
+	return err != nil
+}
+
+func isDiskFull(plan *Plan) bool {
+	return plan.IsDiskFull || plan.Trap == TrapDiskFull && trapStepCount.Load() >= plan.TrapStep
+}
+
+func springTrap(action TrapAction) {
+	_, _ = os.Stderr.WriteString("faults: trap sprung: " + string(action) + "\n")
+	switch action {
+	case TrapPowerLoss:
+		unsyncedWrites.losePower()
+	case TrapPause:
+		_ = syscall.Kill(os.Getpid(), syscall.SIGSTOP)
+	}
+}

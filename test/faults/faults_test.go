@@ -1,0 +1,38 @@
+package faults
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/vfs"
+)
+
+func TestWallClockShiftLeavesMonotonicReading(t *testing.T) {
+	now := time.Now()
+	for _, offset := range []time.Duration{48 * time.Hour, -48 * time.Hour} {
+		shifted := shiftWallClock(now, offset)
+		require.Equal(t, int64(offset), shifted.UnixNano()-now.UnixNano())
+		require.Zero(t, shifted.Sub(now))
+	}
+}
+
+func TestPowerLossUndoesOnlyUnsyncedWrites(t *testing.T) {
+	fileSystem, oldPath := NewFileSystem(), filepath.Join(t.TempDir(), "old")
+	file, err := fileSystem.Open(oldPath, vfs.Create)
+	require.NoError(t, err)
+	require.NoError(t, file.WriteAt(0, []byte("synced")))
+	require.NoError(t, file.Sync())
+	require.NoError(t, file.WriteAt(3, []byte("over"), []byte("written")))
+	require.NoError(t, fileSystem.Rename(oldPath, oldPath+"-renamed"))
+	require.NoError(t, file.WriteAt(14, []byte("appended")))
+	require.NoError(t, file.Close())
+
+	require.NoError(t, unsyncedWrites.files[oldPath+"-renamed"].undoWrites())
+	content, err := os.ReadFile(oldPath + "-renamed")
+	require.NoError(t, err)
+	require.Equal(t, "synced", string(content))
+}

@@ -1,0 +1,178 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/clusterfile"
+	"github.com/mipic/haystore/internal/history"
+	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/volume"
+)
+
+// copyFile is a copy's data file on a node's disk.
+type copyFile struct {
+	node, directory string
+	name            volume.Name
+}
+
+// siteVolume is one site's share of a volume.
+type siteVolume struct {
+	site   string
+	volume cluster.VolumeID
+}
+
+// listFiles returns the paths of the files in a process's data directory.
+func listFiles(process clusterfile.Process) (paths []string, err error) {
+	err = filepath.WalkDir(process.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			paths = append(paths, path)
+		}
+		return err
+	})
+	return paths, err
+}
+
+// listCopies also returns the files that belong to no finished copy.
+func (c *testCluster) listCopies() (copies map[siteVolume][]copyFile, debris []string, err error) {
+	copies = map[siteVolume][]copyFile{}
+	for _, site := range c.sites {
+		for _, node := range site.Nodes {
+			paths, err := listFiles(node)
+			if err != nil {
+				return nil, nil, err
+			}
+			for _, path := range paths {
+				name, suffix, isCopy := volume.ParseFileName(filepath.Base(path))
+				if !isCopy {
+					continue
+				}
+				if suffix == volume.DataSuffix {
+					key := siteVolume{site.Name, name.Volume}
+					copies[key] = append(copies[key], copyFile{node.Name, filepath.Dir(path), name})
+				} else if _, err := os.Stat(strings.TrimSuffix(path, suffix) + volume.DataSuffix); err != nil || suffix != volume.IndexSuffix {
+					debris = append(debris, path)
+				}
+			}
+		}
+	}
+	return copies, debris, nil
+}
+
+// waitUntilRedundant reads the disks, behind the stores' backs, until each site holds every live object in two
+// intact replicas or one intact stripe on distinct machines, with no surplus copy and no debris. It returns the
+// number of stripes.
+func (c *testCluster) waitUntilRedundant() (stripeCount int) {
+	c.t.Helper()
+	liveNeedles := map[cluster.VolumeID][]cluster.Sequence{}
+	live, _ := history.SplitUploads(c.getEvents())
+	for _, upload := range live {
+		id, err := objectid.Parse(upload.ID)
+		require.NoError(c.t, err)
+		liveNeedles[id.Needle.Volume] = append(liveNeedles[id.Needle.Volume], id.Needle.Sequence)
+	}
+	// verified spares a later pass the sets of copies that have not changed.
+	verified := map[string]bool{}
+	waitUntil(c.t, "the disks hold full redundancy and no debris", func() error {
+		copies, debris, err := c.listCopies()
+		if err != nil {
+			return err
+		}
+		for id := range liveNeedles {
+			for _, site := range c.sites {
+				if key := (siteVolume{site.Name, id}); copies[key] == nil {
+					return fmt.Errorf("site %s has no copy of volume %s", site.Name, id)
+				}
+			}
+		}
+		var failures []error
+		stripeCount = 0
+		for key, files := range copies {
+			if fingerprint := fmt.Sprint(files); !verified[fingerprint] {
+				if err := verifyCopies(c.t.Context(), files, liveNeedles[key.volume]); err != nil {
+					failures = append(failures, fmt.Errorf("volume %s in site %s: %w", key.volume, key.site, err))
+					continue
+				}
+				verified[fingerprint] = true
+			}
+			if len(files) == cluster.StripeFragments {
+				stripeCount++
+			}
+		}
+		if len(debris) > 0 {
+			failures = append(failures, fmt.Errorf("debris: %v", debris))
+		}
+		return errors.Join(failures[:min(len(failures), 10)]...)
+	})
+	return stripeCount
+}
+
+// verifyCopies checks one site's copies of a volume.
+func verifyCopies(ctx context.Context, files []copyFile, liveNeedles []cluster.Sequence) error {
+	var infos []cluster.CopyInfo
+	var nodes []string
+	for _, file := range files {
+		info, err := verifyCopy(ctx, file, liveNeedles)
+		if err != nil {
+			return fmt.Errorf("copy %s on %s: %w", file.name.Copy, file.node, err)
+		}
+		if slices.Contains(nodes, file.node) {
+			return fmt.Errorf("%s holds two copies", file.node)
+		}
+		infos, nodes = append(infos, info), append(nodes, file.node)
+	}
+	expectedCount := cluster.StripeFragments
+	if infos[0].Form == cluster.Replica {
+		expectedCount = cluster.ReplicasPerSite
+	}
+	// A volume without live objects needs no redundancy.
+	if len(infos) > expectedCount || len(infos) < expectedCount && len(liveNeedles) > 0 {
+		return fmt.Errorf("copies are on %v, expected %d", nodes, expectedCount)
+	}
+	for index, info := range infos {
+		isRepeated := slices.ContainsFunc(infos[:index], func(other cluster.CopyInfo) bool { return other.Fragment == info.Fragment })
+		if info.Stripe != infos[0].Stripe || info.Form != cluster.Replica && isRepeated {
+			return fmt.Errorf("copies on %v are neither replicas nor the fragments of one stripe", nodes)
+		}
+	}
+	return nil
+}
+
+// verifyCopy checks that a copy holds, intact, each of the live needles that its form requires.
+func verifyCopy(ctx context.Context, file copyFile, liveNeedles []cluster.Sequence) (cluster.CopyInfo, error) {
+	opened, err := volume.NewDisk(vfs.OS{}, file.directory, volume.Options{ReadOnly: true}).Open(file.name)
+	if err != nil {
+		return cluster.CopyInfo{}, err
+	}
+	defer opened.Close()
+	info := opened.GetInfo()
+	report, err := opened.Verify(ctx, nil)
+	if err != nil {
+		return info, err
+	}
+	if len(report.BadRanges) > 0 {
+		return info, fmt.Errorf("%d parity blocks are bad", len(report.BadRanges))
+	}
+	for _, sequence := range liveNeedles {
+		if info.Form != cluster.Replica && info.Stripe.FindFragment(sequence) != int(info.Fragment) {
+			continue
+		}
+		if _, err := opened.ReadNeedle(sequence, 0, 0); err != nil {
+			return info, fmt.Errorf("needle %d: %w", sequence, err)
+		}
+		if slices.Contains(report.BadNeedles, sequence) {
+			return info, fmt.Errorf("needle %d is corrupt", sequence)
+		}
+	}
+	return info, nil
+}

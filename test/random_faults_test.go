@@ -1,0 +1,150 @@
+package test
+
+import (
+	"flag"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/clusterfile"
+	"github.com/mipic/haystore/internal/units"
+)
+
+var (
+	seedFlag         = flag.Uint64("seed", 1, "seed of the load and of the random faults")
+	durationFlag     = flag.Duration("faults.duration", time.Minute, "total time during which random faults are injected")
+	rateFlag         = flag.Int("faults.rate", 150, "requests per second during random faults")
+	nodesPerSiteFlag = flag.Int("faults.nodes-per-site", 8, "size of the cluster for random faults")
+	kindsFlag        = flag.String("faults.kinds", "", "comma-separated kinds of random fault (default: all)")
+)
+
+// The failure model: any number of processes may fail at once, but between two states of full redundancy only
+// this many may lose or corrupt data.
+const (
+	maxDamagedStores         = 2
+	maxDamagedMembersPerSite = 1
+)
+
+const (
+	epochDuration     = 20 * time.Second
+	maxFaultsPerRound = 3
+)
+
+// faultInjector is the state of a random run. A run consists of epochs, each of which ends in full redundancy.
+// An epoch consists of rounds, in which a few faults overlap.
+type faultInjector struct {
+	*testCluster
+	random *rand.Rand
+	// pendingKinds is a shuffled list, so that every kind occurs before any is repeated.
+	pendingKinds []faultKind
+
+	// The damage of the current epoch.
+	damagedStoreCount   int
+	damagedMemberCounts [2]int
+
+	// victims are the processes that the current round's faults have taken, and isLinkTaken says so of the link.
+	victims     []clusterfile.Process
+	isLinkTaken bool
+}
+
+// TestRandomFaults can run for as long as you like:
+//
+//	go test ./test -run TestRandomFaults -timeout 0 -v -seed 7 -faults.duration 1h
+func TestRandomFaults(t *testing.T) {
+	c := startCluster(t, clusterOptions{build: faultsBuild, nodesPerSite: *nodesPerSiteFlag, volumeSize: units.MiB, settings: eagerJobs})
+	injector := &faultInjector{testCluster: c, random: rand.New(rand.NewPCG(*seedFlag, 1))}
+	stripeCount := 0
+	for remaining := *durationFlag; remaining > 0 && !t.Failed(); remaining -= epochDuration {
+		stopLoad := c.startLoad(*rateFlag)
+		c.waitUntilUploaded(100)
+		injector.runEpoch(min(remaining, epochDuration))
+		c.waitUntilRecovered()
+		stopLoad()
+		c.requireNoViolations()
+		stripeCount = c.waitUntilRedundant()
+		c.logf("converged with %d stripes", stripeCount)
+	}
+	c.auditObjects(convergenceTimeout)
+	c.requireNoViolations()
+	require.Positive(t, stripeCount, "conversion did not run")
+}
+
+// runEpoch counts only the time that the seed dictates, so that a slow machine sees the same faults.
+func (f *faultInjector) runEpoch(duration time.Duration) {
+	f.damagedStoreCount, f.damagedMemberCounts = 0, [2]int{}
+	for duration > 0 {
+		faultDuration, quietDuration := f.pickDuration(time.Second, 4*time.Second), f.pickDuration(0, 3*time.Second)
+		f.runRound(faultDuration)
+		time.Sleep(quietDuration)
+		duration -= faultDuration + quietDuration
+	}
+}
+
+func (f *faultInjector) runRound(duration time.Duration) {
+	f.victims, f.isLinkTaken = nil, false
+	var repairs []func()
+	for range 1 + f.random.IntN(maxFaultsPerRound) {
+		if repair := f.injectNextFault(); repair != nil {
+			repairs = append(repairs, repair)
+		}
+	}
+	time.Sleep(duration)
+	for _, repair := range slices.Backward(repairs) {
+		repair()
+	}
+	f.logf("healed")
+}
+
+// injectNextFault injects the first pending kind that is possible now, if there is one.
+func (f *faultInjector) injectNextFault() (repair func()) {
+	for index := 0; ; index++ {
+		if index == len(f.pendingKinds) {
+			if index > 2*len(faultKinds) {
+				f.pendingKinds = nil
+				return nil
+			}
+			f.pendingKinds = append(f.pendingKinds, f.shuffleKinds()...)
+		}
+		kind, earlierCount := f.pendingKinds[index], len(f.victims)
+		if repair = kind.inject(f); repair != nil {
+			f.pendingKinds = slices.Delete(f.pendingKinds, index, index+1)
+			f.logf("injected %s: %v", kind.name, listNames(f.victims[earlierCount:]))
+			return repair
+		}
+	}
+}
+
+func (f *faultInjector) shuffleKinds() []faultKind {
+	kinds := slices.DeleteFunc(slices.Clone(faultKinds), func(kind faultKind) bool {
+		return *kindsFlag != "" && !slices.Contains(strings.Split(*kindsFlag, ","), kind.name)
+	})
+	require.NotEmpty(f.t, kinds, "-faults.kinds names no kind")
+	f.random.Shuffle(len(kinds), func(left, right int) { kinds[left], kinds[right] = kinds[right], kinds[left] })
+	return kinds
+}
+
+func (f *faultInjector) pickDuration(minimum, maximum time.Duration) time.Duration {
+	return minimum + time.Duration(f.random.Int64N(int64(maximum-minimum)))
+}
+
+// takeVictims takes count random candidates that no other fault of the round has, or else none.
+func (f *faultInjector) takeVictims(count int, candidates []clusterfile.Process) []clusterfile.Process {
+	free := slices.DeleteFunc(slices.Clone(candidates), func(process clusterfile.Process) bool { return slices.Contains(f.victims, process) })
+	if len(free) < count {
+		return nil
+	}
+	f.random.Shuffle(len(free), func(left, right int) { free[left], free[right] = free[right], free[left] })
+	f.victims = append(f.victims, free[:count]...)
+	return free[:count]
+}
+
+func listNames(processes []clusterfile.Process) (names []string) {
+	for _, process := range processes {
+		names = append(names, process.Name)
+	}
+	return names
+}
