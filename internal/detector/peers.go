@@ -20,7 +20,8 @@ const (
 
 	// One bad path produces one accuser.
 	minAccusers = 2
-	// minSlowCalls keeps a few unlucky calls at light load from counting.
+	// minSlowCalls keeps a few unlucky calls at light load from counting. Each percent of slow calls to the other
+	// stores adds one.
 	minSlowCalls = 10
 	// maxNormalPerAccuser lets a minority of the reporters suffice: reads of cached data stay fast when writes are slow.
 	maxNormalPerAccuser = 3
@@ -126,22 +127,30 @@ func (n *nodeState) updateAccusation(reporter reporterID, report rpc.PeerReport,
 
 // judgeAccusations returns faultAccused if several machines find the node slow while the other stores are not.
 func (n *nodeState) judgeAccusations(all siteRates, now time.Time) fault {
+	if len(n.accusations) == 0 {
+		return fault{}
+	}
+	var backgroundShares [2]float64
+	for site, own := range n.rates {
+		othersSlow, othersNormal := all[site].slow-own.slow, all[site].normal-own.normal
+		backgroundShares[site] = othersSlow / max(othersSlow+othersNormal, 1)
+	}
 	n.accusations = slices.DeleteFunc(n.accusations, func(known accusation) bool {
-		return now.Sub(known.lastAt) > accusationLifetime
+		return now.Sub(known.lastAt) > accusationLifetime || backgroundShares[known.reporter.site] > maxBackgroundShare
 	})
 	var accusers []string
 	var slowCallCount int64
+	var backgroundShare float64
 	for _, known := range n.accusations {
-		site := known.reporter.site
-		othersSlow, othersNormal := all[site].slow-n.rates[site].slow, all[site].normal-n.rates[site].normal
-		if known.reportCount >= minAccusationReports && known.lastAt.Sub(known.firstAt) >= minAccusationTime &&
-			othersSlow <= maxBackgroundShare*(othersSlow+othersNormal) {
+		if known.reportCount >= minAccusationReports && known.lastAt.Sub(known.firstAt) >= minAccusationTime {
 			accusers = append(accusers, known.reporter.machine)
 			slowCallCount += known.slowCallCount
+			backgroundShare = max(backgroundShare, backgroundShares[known.reporter.site])
 		}
 	}
 	normalCount := n.rates[cluster.SiteA].normal + n.rates[cluster.SiteB].normal
-	if len(accusers) < minAccusers || slowCallCount < minSlowCalls || normalCount > float64(maxNormalPerAccuser*len(accusers)) {
+	if len(accusers) < minAccusers || slowCallCount < minSlowCalls+int64(100*backgroundShare) ||
+		normalCount > float64(maxNormalPerAccuser*len(accusers)) {
 		return fault{}
 	}
 	return fault{faultAccused, fmt.Sprintf("%d peers, among them %s, report %d slow or failed calls while other stores answer them",

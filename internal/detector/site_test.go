@@ -12,9 +12,11 @@ import (
 
 const (
 	simulationStep = 50 * time.Millisecond
-	// The stores' rule for SyncLatency.
-	syncSampleCount = 5
-	syncWindow      = 3 * time.Second
+	// The stores' rules for SyncLatency, and for probing a disk that looks slow.
+	syncSampleCount   = 5
+	syncWindow        = 3 * time.Second
+	slowProbeLatency  = 50 * time.Millisecond
+	slowProbeInterval = time.Second
 	// hedgeDelay is the latency beyond which a caller counts a call as slow.
 	hedgeDelay = 100 * time.Millisecond
 )
@@ -153,7 +155,8 @@ func (s *simulatedSite) advanceNode(node *simulatedNode) {
 
 // advanceDisk runs one sync at a time. A pause of the process lengthens the sync that it interrupts.
 func (s *simulatedSite) advanceDisk(disk *simulatedDisk, pause time.Duration) {
-	if s.elapsed < disk.busyUntil || pause == 0 && !s.drawEvent(2*s.callsPerSecond) {
+	isProbeDue := s.elapsed >= disk.busyUntil+slowProbeInterval && disk.getReport(s.elapsed).SyncLatency > slowProbeLatency
+	if s.elapsed < disk.busyUntil || pause == 0 && !isProbeDue && !s.drawEvent(2*s.callsPerSecond) {
 		return
 	}
 	latency := time.Duration(s.random.ExpFloat64()*float64(10*time.Millisecond)) + disk.delay + pause +
