@@ -16,7 +16,8 @@ const (
 	// reportTicks is the interval of the reports that all members exchange.
 	reportTicks = electionTicks
 	// liveTicks is how long a silent member counts as live.
-	liveTicks = 3 * electionTicks
+	liveTicks    = 3 * electionTicks
+	warningTicks = 10 * electionTicks
 )
 
 // Bounds on Raft's buffers.
@@ -117,6 +118,9 @@ func newCore(options coreOptions, state durableState) (*core, error) {
 func (c *core) advanceTime() error {
 	c.now++
 	c.expirePeers()
+	if c.now%warningTicks == 0 {
+		c.warnIfExcluded()
+	}
 	if c.node == nil {
 		c.broadcastReport()
 		return c.advanceRecovery()
@@ -183,7 +187,7 @@ func (c *core) stepRaft(from uint64, message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if c.node.BasicStatus().Lead == from {
-			c.postponeElection()
+			c.postponeElection(electionTicks)
 		}
 	}
 }

@@ -9,6 +9,8 @@ import (
 const (
 	// campaignJitterTicks spreads the campaigns that follow a leader's failure.
 	campaignJitterTicks = 5
+	// votingTicks is how long an election may take, and so what a split vote costs.
+	votingTicks = electionTicks / 2
 	// retryTicks scales the delay between pre-votes while there is no leader. A pre-vote disturbs nobody.
 	retryTicks = 3
 )
@@ -21,8 +23,8 @@ type electionTimer struct {
 	campaignAt int
 }
 
-func (c *core) postponeElection() {
-	forgetAt := c.now + electionTicks
+func (c *core) postponeElection(ticks int) {
+	forgetAt := c.now + ticks
 	c.election = electionTimer{forgetAt: forgetAt, campaignAt: forgetAt + 1 + c.random.IntN(campaignJitterTicks)}
 }
 
@@ -30,7 +32,7 @@ func (c *core) postponeElection() {
 func (c *core) observeOutgoing(message *raftpb.Message) {
 	switch kind := message.GetType(); {
 	case kind == raftpb.MsgVote, kind == raftpb.MsgVoteResp && !message.GetReject():
-		c.postponeElection()
+		c.postponeElection(votingTicks)
 	case kind == raftpb.MsgPreVoteResp && !message.GetReject():
 		c.election.campaignAt = max(c.election.campaignAt, c.now+2)
 	}

@@ -337,8 +337,8 @@ func TestDiskOfEarlierGroupIsRefused(t *testing.T) {
 	g := startGroup(t, 3)
 	formGroup := func(value string) {
 		g.writeValue("key", value)
-		for _, member := range g.Members { // the entry after the first of a term sets the group's nonce
-			require.Eventually(t, func() bool { return member.Group.GetStatus().AppliedIndex >= 4 }, consensustest.Timeout, time.Millisecond)
+		for _, member := range g.Members {
+			require.Eventually(t, func() bool { return member.Group.GetStatus().GroupID != 0 }, consensustest.Timeout, time.Millisecond)
 		}
 	}
 	formGroup("earlier")

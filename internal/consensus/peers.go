@@ -142,16 +142,31 @@ func (r *refusalLog) countRefusers(now int) int {
 
 // checkRefusals stops a recovering member that more processes refuse than accept.
 func (c *core) checkRefusals() error {
-	refusals, reporterCount := &c.recovery.refusals, 0
-	for _, known := range c.peers {
-		if known.report != nil {
-			reporterCount++
-		}
-	}
-	if refusals.countRefusers(c.now) > reporterCount && c.now-refusals.firstAt >= refusalTicks {
+	refusals := &c.recovery.refusals
+	if refusals.countRefusers(c.now) > len(c.listReporters()) && c.now-refusals.firstAt >= refusalTicks {
 		return fmt.Errorf("%w: %s", ErrRefused, refusals.reason)
 	}
 	return nil
+}
+
+func (c *core) listReporters() []string {
+	var names []string
+	for _, known := range c.peers {
+		if known.report != nil {
+			names = append(names, known.Name)
+		}
+	}
+	return names
+}
+
+// warnIfExcluded tells the operator what a member that takes no part in the group is waiting for.
+func (c *core) warnIfExcluded() {
+	if c.node == nil {
+		c.logger.Warn("waiting for reports from more members; a restarted member needs 3 of the other 4, or 2 of 2",
+			"reporters", c.listReporters(), "seeds", c.seeds, "has_state", c.applied.Entry.Index != 0)
+	} else if !c.listPossibleMemberships()[0].hasName(c.self.Name) {
+		c.logger.Warn("waiting for an administrator to add this name to the group", "name", c.self.Name)
+	}
 }
 
 func (c *core) newEnvelope() *envelope {

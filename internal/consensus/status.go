@@ -7,6 +7,8 @@ import (
 
 // Status is one member's view of the group.
 type Status struct {
+	// GroupID is chosen at random by the group's first leader. It is zero until then.
+	GroupID uint64
 	// Leader is a member's name, or empty if none is known.
 	Leader string
 	// IsLeader is set while the context from AwaitLeadership is live.
@@ -31,7 +33,7 @@ type MemberStatus struct {
 func (c *core) getStatus() Status {
 	status := Status{
 		IsLeader: c.leaderTerm != 0, Recovering: c.node == nil, Term: c.hard.Term, AppliedIndex: c.applied.Entry.Index,
-		Members: make([]MemberStatus, 0, len(c.applied.Membership.Members)),
+		GroupID: c.applied.Membership.Group.Nonce, Members: make([]MemberStatus, 0, len(c.applied.Membership.Members)),
 	}
 	for _, record := range c.applied.Membership.Members {
 		member := MemberStatus{Member: record.Member, ID: record.ID, Voter: record.Voter}

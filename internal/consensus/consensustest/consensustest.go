@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"os"
 	"testing"
@@ -93,9 +94,10 @@ func (c *Cluster[Machine]) AwaitLeader() *Member[Machine] {
 	return leader
 }
 
-// ChangeAddress gives a stopped member an unused port.
+// ChangeAddress gives a stopped member a new address. It has its own loopback IP address, so that no other test
+// takes the port while the member is stopped.
 func (m *Member[Machine]) ChangeAddress() {
-	m.Address = "127.0.0.1:0"
+	m.Address = fmt.Sprintf("127.1.%d.%d:0", rand.IntN(256), 1+rand.IntN(254))
 	m.bindListener()
 }
 

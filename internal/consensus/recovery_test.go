@@ -1,0 +1,176 @@
+package consensus
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+type processList = []*simulatedProcess
+
+// startSettledGroup returns an idle group of five, with its leader first.
+func startSettledGroup(t *testing.T, seed uint64) (*simulation, processList) {
+	s := newSimulation(seed, 5)
+	s.runTicks(3 * electionTicks)
+	leader := s.findLeader()
+	require.NotNil(t, leader)
+	followers := slices.DeleteFunc(slices.Clone(s.processes), func(process *simulatedProcess) bool { return process == leader })
+	return s, append(processList{leader}, followers...)
+}
+
+func (p *simulatedProcess) restartFrom(disk simulatedDisk) {
+	p.crash()
+	p.replaceDisk(disk)
+	p.start()
+}
+
+// runElection gives the members that can reach each other the time to elect a leader and commit a command.
+func (s *simulation) runElection() {
+	for range 10 * electionTicks {
+		if leader := s.findLeader(); leader != nil {
+			leader.proposeCommand()
+		}
+		s.runTicks(1)
+	}
+}
+
+// An entry commits on the leader, a and b. Then a forgets it, and forms a quorum with the two that never had it.
+func TestFloorProtectsCommittedEntry(t *testing.T) {
+	runScenario := func(tamper func(*envelope, uint64)) error {
+		s, members := startSettledGroup(t, 1)
+		s.tamper = tamper
+		leader, a, b, lagging := members[0], members[1], members[2], members[3:]
+		backup := a.disk
+		s.setLinks(linkDropping, processList{leader}, lagging)
+		isAcknowledged := leader.proposeCommand()
+		s.runTicks(2)
+		require.True(t, *isAcknowledged)
+
+		leader.crash()
+		a.restartFrom(backup)
+		s.runTicks(2 * stragglerTicks)
+		require.NotNil(t, a.core.node)
+		b.crash()
+		s.runElection()
+		return s.violation
+	}
+	require.NoError(t, runScenario(nil))
+	require.ErrorContains(t, runScenario(disableFloor), "committed entry lost")
+}
+
+// The leader holds a's acknowledgement when a forgets the entry. No reporter has it yet, so the floor misses it.
+// Then b acknowledges too, which looks like a quorum.
+func TestStampsProtectFormingQuorum(t *testing.T) {
+	runScenario := func(tamper func(*envelope, uint64)) error {
+		s, members := startSettledGroup(t, 1)
+		leader, a, b := members[0], members[1], members[2]
+		s.tamper = tamper
+		backup := a.disk
+		s.setLinks(linkDropping, processList{leader}, members[3:])
+		s.setLinks(linkHolding, processList{leader}, processList{b})
+		leader.proposeCommand()
+		s.runTicks(1)
+
+		leader.isPaused = true
+		s.setLinks(linkDropping, processList{leader}, processList{a})
+		a.restartFrom(backup)
+		require.Positive(t, s.runUntil(electionTicks, func() bool { return a.core.node != nil }))
+		leader.isPaused = false
+		s.setLinks(linkUp, processList{leader}, processList{b})
+		s.runTicks(1)
+
+		leader.crash()
+		b.crash()
+		s.runElection()
+		return s.violation
+	}
+	require.NoError(t, runScenario(nil))
+	require.ErrorContains(t, runScenario(func(sent *envelope, recipient uint64) {
+		sent.Stamps = maps.Clone(sent.Stamps)
+		maps.DeleteFunc(sent.Stamps, func(id uint64, _ stamp) bool { return id != sent.From && id != recipient })
+	}), "committed entry lost")
+}
+
+func TestRestartedMemberNeedsThreeReports(t *testing.T) {
+	s, members := startSettledGroup(t, 1)
+	restarted := members[1]
+	s.setLinks(linkDropping, processList{restarted}, members[3:])
+	s.tamper = func(sent *envelope, _ uint64) {
+		require.False(t, sent.Raft != nil && sent.From == restarted.disk.id, "sent %v", sent.Raft)
+	}
+	s.packets = nil
+	restarted.restartFrom(restarted.disk)
+	s.runElection()
+	require.True(t, restarted.core.getStatus().Recovering)
+
+	s.tamper = nil
+	s.setLinks(linkUp, processList{restarted}, members[4:])
+	s.runTicks(electionTicks)
+	require.Equal(t, members[0].disk.applied.Entry, restarted.disk.applied.Entry)
+}
+
+func TestFloorOfDeadMemberDoesNotBlockElection(t *testing.T) {
+	s, members := startSettledGroup(t, 1)
+	leader := members[0]
+	s.setLinks(linkDropping, members[:1], members[1:])
+	leader.proposeCommand()
+	s.runTicks(1)
+	for _, member := range members {
+		member.crash()
+	}
+	s.packets = nil
+	clear(s.links)
+	for _, member := range members {
+		member.start()
+	}
+	s.tamper = func(sent *envelope, _ uint64) { sent.Raft = nil }
+	s.runTicks(2)
+	for _, member := range members[1:] {
+		require.True(t, member.core.isBelowFloor())
+	}
+	s.tamper = nil
+	leader.crash()
+	require.Positive(t, s.runUntil(2*liveTicks, func() bool { return s.findLeader() != nil }))
+}
+
+func TestElectionTimes(t *testing.T) {
+	var bootstrap, failover []int
+	for seed := range uint64(300) {
+		s := newSimulation(seed, 5)
+		hasLeader := func() bool { return s.findLeader() != nil }
+		bootstrap = append(bootstrap, s.runUntil(100, hasLeader))
+		s.runTicks(5 + s.random.IntN(heartbeatTicks))
+		s.findLeader().crash()
+		failover = append(failover, s.runUntil(100, hasLeader))
+	}
+	slices.Sort(bootstrap)
+	slices.Sort(failover)
+	t.Logf("ticks at p50, p99 and maximum: bootstrap %d, %d, %d; failover %d, %d, %d",
+		bootstrap[150], bootstrap[297], bootstrap[299], failover[150], failover[297], failover[299])
+	require.Positive(t, min(bootstrap[0], failover[0]))
+	require.LessOrEqual(t, bootstrap[150], 5)
+	require.LessOrEqual(t, failover[150], 15)
+	require.LessOrEqual(t, failover[299], 30)
+}
+
+func TestLogIsKeptForLiveMemberThatLags(t *testing.T) {
+	s, members := startSettledGroup(t, 1)
+	leader, lagging := members[0], members[1]
+	s.tamper = func(sent *envelope, recipient uint64) {
+		if recipient == lagging.disk.id {
+			sent.Raft = nil
+		}
+	}
+	proposeCommands := func(count int) {
+		for range count {
+			leader.proposeCommand()
+		}
+		s.runTicks(2 * reportTicks)
+	}
+	proposeCommands(30)
+	require.LessOrEqual(t, leader.disk.truncated.Index, lagging.disk.applied.Entry.Index)
+	proposeCommands(60)
+	require.LessOrEqual(t, leader.core.log.appliedBytes, leader.core.maxLogBytes)
+}
