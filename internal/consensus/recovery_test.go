@@ -11,8 +11,8 @@ import (
 type processList = []*simulatedProcess
 
 // startSettledGroup returns an idle group of five, with its leader first.
-func startSettledGroup(t *testing.T, seed uint64) (*simulation, processList) {
-	s := newSimulation(seed, 5)
+func startSettledGroup(t *testing.T) (*simulation, processList) {
+	s := newSimulation(1, 5)
 	s.runTicks(3 * electionTicks)
 	leader := s.findLeader()
 	require.NotNil(t, leader)
@@ -39,7 +39,7 @@ func (s *simulation) runElection() {
 // An entry commits on the leader, a and b. Then a forgets it, and forms a quorum with the two that never had it.
 func TestFloorProtectsCommittedEntry(t *testing.T) {
 	runScenario := func(tamper func(*envelope, uint64)) error {
-		s, members := startSettledGroup(t, 1)
+		s, members := startSettledGroup(t)
 		s.tamper = tamper
 		leader, a, b, lagging := members[0], members[1], members[2], members[3:]
 		backup := a.disk
@@ -64,7 +64,7 @@ func TestFloorProtectsCommittedEntry(t *testing.T) {
 // Then b acknowledges too, which looks like a quorum.
 func TestStampsProtectFormingQuorum(t *testing.T) {
 	runScenario := func(tamper func(*envelope, uint64)) error {
-		s, members := startSettledGroup(t, 1)
+		s, members := startSettledGroup(t)
 		leader, a, b := members[0], members[1], members[2]
 		s.tamper = tamper
 		backup := a.disk
@@ -94,7 +94,7 @@ func TestStampsProtectFormingQuorum(t *testing.T) {
 }
 
 func TestRestartedMemberNeedsThreeReports(t *testing.T) {
-	s, members := startSettledGroup(t, 1)
+	s, members := startSettledGroup(t)
 	restarted := members[1]
 	s.setLinks(linkDropping, processList{restarted}, members[3:])
 	s.tamper = func(sent *envelope, _ uint64) {
@@ -112,7 +112,7 @@ func TestRestartedMemberNeedsThreeReports(t *testing.T) {
 }
 
 func TestFloorOfDeadMemberDoesNotBlockElection(t *testing.T) {
-	s, members := startSettledGroup(t, 1)
+	s, members := startSettledGroup(t)
 	leader := members[0]
 	s.setLinks(linkDropping, members[:1], members[1:])
 	leader.proposeCommand()
@@ -156,7 +156,7 @@ func TestElectionTimes(t *testing.T) {
 }
 
 func TestLogIsKeptForLiveMemberThatLags(t *testing.T) {
-	s, members := startSettledGroup(t, 1)
+	s, members := startSettledGroup(t)
 	leader, lagging := members[0], members[1]
 	s.tamper = func(sent *envelope, recipient uint64) {
 		if recipient == lagging.disk.id {

@@ -200,10 +200,23 @@ func (s *schedule) damageDisk(target *simulatedProcess) {
 	}
 }
 
-// areOthersSettled reports whether the other members need no report from target.
+// areOthersSettled reports whether the other members will never need target's old ID again. One that is below
+// its floor may need target's log, and one whose stamp is outranked anywhere has to recover again.
 func (s *schedule) areOthersSettled(target *simulatedProcess) bool {
+	var vectors []stampVector
+	for _, process := range s.processes {
+		vectors = append(vectors, process.disk.stamps)
+	}
+	for _, inFlight := range s.packets {
+		vectors = append(vectors, inFlight.envelope.Stamps)
+	}
+	for _, backup := range s.backups[target] {
+		vectors = append(vectors, backup.stamps)
+	}
 	return !slices.ContainsFunc(s.members, func(other *simulatedProcess) bool {
-		return other != target && (other.core == nil || other.core.node == nil || other.writesUntilCrash > 0)
+		c := other.core
+		return other != target && (c == nil || c.node == nil || c.isBelowFloor() || other.writesUntilCrash > 0 ||
+			slices.ContainsFunc(vectors, func(known stampVector) bool { return compareStamps(known[c.id], c.stamps[c.id]) > 0 }))
 	})
 }
 
