@@ -19,7 +19,7 @@ site's directory fetches only what changed.
 
 **A paged bitset instead of Roaring in memory.** Roaring cannot be read while it is updated, so it would need a lock on
 the read path or a copy per update, and at 25% deleted its containers are plain bitmaps anyway. Pages of 4,096 atomic
-bits are updated in place. With 25% deleted they take 0.13 bytes per needle, per-volume records included
+bits are updated in place. With 25% deleted they take 0.137 bytes per needle, per-volume records included
 (`TestTombstonesCostAboutOneBitPerNeedle`). Roaring in memory was not built or measured.
 
 **Failover tries a majority, not every member.** Five silent members at 3 s each, then two silent ones in the other
@@ -44,6 +44,11 @@ directories, small pages, and volumes that come and go. It found no violation. E
 
 The directory in the simulation is a model, and steps are atomic. It does not cover the real directory's sessions or
 the order of the atomic loads in `CheckNeedle`.
+
+One manual run on `haystore dev` (2 x 8 nodes) agreed with it. With all five members of site A's directory paused for
+50 s, 957 of 957 reads there succeeded and no store refused one for lack of a lease; the stores were back on their own
+directory within 26 s of its return. A holder that was paused across a delete for 50 s, and resumed while no directory
+answered, refused its own copy. Eight deletes were visible in the other site after at most 0.17 s.
 
 ## Cost of a read
 

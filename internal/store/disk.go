@@ -155,8 +155,12 @@ func (d *Disk) measureSync(write func() error) error {
 		return err
 	}
 	now := clock.Now()
-	d.health.recordSync(now.Sub(startedAt), now)
-	d.store.metrics.syncSeconds.Observe(now.Sub(startedAt).Seconds())
+	latency := now.Sub(startedAt)
+	d.health.recordSync(latency, now)
+	d.store.metrics.syncSeconds.Observe(latency.Seconds())
+	if latency > suspectSyncLatency {
+		d.monitorWakeup.Notify() // if the disk now goes idle, a probe must soon confirm or replace this sample
+	}
 	return nil
 }
 

@@ -175,9 +175,12 @@ func (c *Client) performCall(ctx context.Context, next *call) {
 	c.mutex.Unlock()
 
 	c.renewals.WithLabelValues(site.String(), result).Inc()
-	if nextSite != previousSite {
-		c.logger.Warn("lease renewal changes directory", "directory_site", nextSite, "error", err)
-	} else if err != nil {
+	switch {
+	case nextSite != previousSite && err == nil:
+		c.logger.Info("lease renewal returned to this site's directory")
+	case nextSite != previousSite:
+		c.logger.Warn("lease renewal fails over", "directory_site", nextSite, "error", err)
+	case err != nil:
 		c.logger.Debug("lease renewal failed", "error", err)
 	}
 }
