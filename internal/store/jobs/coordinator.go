@@ -3,13 +3,11 @@ package jobs
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/index"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store/jobs/source"
 	"github.com/mipic/haystore/internal/wakeup"
@@ -151,42 +149,3 @@ func (r *Runner) cancelWhenStalled(ctx context.Context, cancel context.CancelCau
 	}
 }
 
-// decodeSamples is the trial decode of a new stripe. Each target has already read its whole file back, so what
-// remains to prove is that the files fit together. It decodes the first and last bytes of each data fragment from
-// two other data fragments and both parity fragments, and verifies the needles there.
-func (r *Runner) decodeSamples(ctx context.Context, planned *plan) error {
-	job := planned.job
-	group, ctx := errgroup.WithContext(ctx)
-	for fragment, kept := range planned.indexes {
-		options := source.Options{Volume: job.Volume, Salt: job.Salt, Priority: job.Priority}
-		var inputs []cluster.CopyID
-		for _, target := range job.Targets {
-			if number := int(target.Fragment); number != fragment && number != (fragment+1)%cluster.DataFragments {
-				options.Holders, inputs = append(options.Holders, target.Endpoint), append(inputs, target.Copy)
-			}
-		}
-		options.IsUsable = func(info cluster.CopyInfo) bool { return slices.Contains(inputs, info.Copy) }
-		sources := r.newSourceSet(options)
-		group.Go(func() error {
-			if err := readEdgeNeedles(ctx, sources, kept); err != nil {
-				return fmt.Errorf("trial decode of fragment %d: %w", fragment, err)
-			}
-			return nil
-		})
-	}
-	return group.Wait()
-}
-
-func readEdgeNeedles(ctx context.Context, sources *source.Set, kept *index.Index) error {
-	if kept.GetAreaBytes() == 0 {
-		return nil
-	}
-	for _, sequence := range slices.Compact([]cluster.Sequence{kept.FindSequence(0), kept.FindSequence(kept.GetAreaBytes() - 1)}) {
-		record, err := sources.ReadRecord(ctx, sequence)
-		if err != nil {
-			return err
-		}
-		record.Release()
-	}
-	return nil
-}

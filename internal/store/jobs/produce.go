@@ -101,7 +101,7 @@ func produceOutputs(ctx context.Context, planned *plan, sources *source.Set, out
 func copyParity(ctx context.Context, sources *source.Set, destination *output) (offset int64) {
 	for offset < destination.areaBytes {
 		extent := index.Extent{Offset: offset, Length: min(outputDepth*windowBytes, destination.areaBytes-offset)}
-		data, err := sources.ReadParity(ctx, destination.info.Stripe, int(destination.info.Fragment), extent)
+		data, err := sources.ReadFragment(ctx, destination.info.Stripe, int(destination.info.Fragment), extent)
 		if err == nil {
 			err = destination.send(ctx, offset, data)
 		}

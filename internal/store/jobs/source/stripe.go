@@ -38,8 +38,8 @@ func (s *Set) LoadStripeIndex(ctx context.Context, stripe cluster.Stripe, fragme
 	return nil, s.newMissingError(ctx, fmt.Sprintf("the index of fragment %d of stripe %s", fragment, stripe.ID))
 }
 
-// ReadParity returns a verified range of an existing parity fragment.
-func (s *Set) ReadParity(ctx context.Context, stripe cluster.Stripe, fragment int, extent index.Extent) (buffer.Ref, error) {
+// ReadFragment returns a range of an existing fragment, which is verified only if it is parity.
+func (s *Set) ReadFragment(ctx context.Context, stripe cluster.Stripe, fragment int, extent index.Extent) (buffer.Ref, error) {
 	for held := range s.iterateFragments(ctx, stripe) {
 		if int(held.report.Info.Fragment) == fragment {
 			if data, err := held.readRange(ctx, extent.Offset, int(extent.Length), false); err == nil {

@@ -1,0 +1,70 @@
+package jobs
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/erasure"
+	"github.com/mipic/haystore/internal/index"
+	"github.com/mipic/haystore/internal/store/jobs/source"
+)
+
+const sampleBytes = 32 << 10
+
+// decodeSamples is the trial decode of a new stripe. Each target has already read its whole file back and verified
+// it, so what remains to prove is that the files fit together. The samples are the start of the stripe and the end
+// of each data fragment, where its zero extension begins.
+func (r *Runner) decodeSamples(ctx context.Context, planned *plan) error {
+	job := planned.job
+	options := source.Options{Volume: job.Volume, Salt: job.Salt, Priority: job.Priority}
+	var built []cluster.CopyID
+	for _, target := range job.Targets {
+		options.Holders, built = append(options.Holders, target.Endpoint), append(built, target.Copy)
+	}
+	options.IsUsable = func(info cluster.CopyInfo) bool { return slices.Contains(built, info.Copy) }
+	sources := r.newSourceSet(options)
+
+	offsets := []int64{0}
+	for _, kept := range planned.indexes {
+		offsets = append(offsets, max(kept.GetAreaBytes()-sampleBytes/2, 0))
+	}
+	slices.Sort(offsets)
+	for _, offset := range slices.Compact(offsets) {
+		if err := decodeSample(ctx, sources, planned.stripe, index.Extent{Offset: offset, Length: sampleBytes}); err != nil {
+			return fmt.Errorf("trial decode at offset %d: %w", offset, err)
+		}
+	}
+	return nil
+}
+
+// decodeSample decodes a range of each data fragment from two others and both parities, as they are on the disks.
+func decodeSample(ctx context.Context, sources *source.Set, stripe cluster.Stripe, extent index.Extent) error {
+	var (
+		pieces window
+		stored erasure.Ranges
+		reads  errgroup.Group
+	)
+	for fragment := range pieces {
+		reads.Go(func() (err error) {
+			pieces[fragment], err = sources.ReadFragment(ctx, stripe, fragment, extent)
+			stored[fragment] = pieces[fragment].Bytes
+			return err
+		})
+	}
+	err := reads.Wait()
+	defer pieces.release()
+	decoded := make([]byte, extent.Length)
+	for fragment := 0; fragment < cluster.DataFragments && err == nil; fragment++ {
+		inputs := stored
+		inputs[fragment], inputs[(fragment+1)%cluster.DataFragments] = nil, nil
+		if err = erasure.Decode(inputs, fragment, decoded); err == nil && !bytes.Equal(decoded, stored[fragment]) {
+			err = fmt.Errorf("fragment %d differs from its decoding", fragment)
+		}
+	}
+	return err
+}
