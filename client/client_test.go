@@ -65,11 +65,11 @@ func requireContent(t *testing.T, store *client.Client, id client.ID, expected [
 	require.True(t, bytes.Equal(expected, actual), "content differs")
 }
 
-// interceptFirst applies fault to the first count requests.
-func interceptFirst(count int64, fault fakegateway.Interceptor) fakegateway.Interceptor {
+// interceptFirst applies fault to the first request.
+func interceptFirst(fault fakegateway.Interceptor) fakegateway.Interceptor {
 	var requestCount atomic.Int64
 	return func(w http.ResponseWriter, r *http.Request, next http.Handler) {
-		if requestCount.Add(1) <= count {
+		if requestCount.Add(1) == 1 {
 			fault(w, r, next)
 		} else {
 			next.ServeHTTP(w, r)
@@ -171,7 +171,7 @@ func TestCorruptDownloadWithholdsItsLastBytes(t *testing.T) {
 
 func TestCorruptUploadIsDeletedAndRepeated(t *testing.T) {
 	store, cluster := startClient(t, 1, 0, client.Options{})
-	cluster.SetInterceptor(interceptFirst(1, func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+	cluster.SetInterceptor(interceptFirst(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
 		body, _ := io.ReadAll(r.Body)
 		r.Body = io.NopCloser(bytes.NewReader(bytes.ToUpper(body)))
 		next.ServeHTTP(w, r)
@@ -195,7 +195,7 @@ func TestStreamIsRetriedOnlyWhileReplayable(t *testing.T) {
 		"consumed stream": {makeStream(large), abortRequest, client.ErrUnavailable},
 		"failing stream":  {io.MultiReader(makeStream(large), iotest.ErrReader(iotest.ErrTimeout)), refuseRequest("0"), iotest.ErrTimeout},
 	} {
-		cluster.SetInterceptor(interceptFirst(1, test.fault))
+		cluster.SetInterceptor(interceptFirst(test.fault))
 		_, err := store.Put(t.Context(), test.body, "")
 		require.ErrorIs(t, err, test.expected, name)
 	}
@@ -205,7 +205,7 @@ func TestStreamIsRetriedOnlyWhileReplayable(t *testing.T) {
 
 func TestRetryAfterIsHonoured(t *testing.T) {
 	store, cluster := startClient(t, 2, 0, client.Options{})
-	cluster.SetInterceptor(interceptFirst(1, refuseRequest("1")))
+	cluster.SetInterceptor(interceptFirst(refuseRequest("1")))
 	start := time.Now()
 	id := putContent(t, store, []byte("content"))
 	require.GreaterOrEqual(t, time.Since(start), time.Second)
@@ -269,7 +269,7 @@ func TestStallTimeoutCountsOnlyTheServer(t *testing.T) {
 	info, err := store.Put(t.Context(), slowSource, "")
 	require.NoError(t, err)
 
-	cluster.SetInterceptor(interceptFirst(1, stallRequest))
+	cluster.SetInterceptor(interceptFirst(stallRequest))
 	reader, err := store.Get(t.Context(), info.ID)
 	require.NoError(t, err)
 	time.Sleep(timeout * 3 / 2)

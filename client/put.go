@@ -139,7 +139,7 @@ func (a *uploadAttempt) Read(buffer []byte) (count int, err error) {
 		buffer = buffer[:min(int64(len(buffer)), replayable.Size()-a.offset)]
 		if count, err = replayable.ReadAt(buffer, a.offset); count == len(buffer) {
 			err = nil
-		} else if err == io.EOF {
+		} else if errors.Is(err, io.EOF) {
 			err = fmt.Errorf("size shrank from %d bytes: %w", replayable.Size(), io.ErrUnexpectedEOF)
 		}
 	case a.source.stream == nil:
@@ -153,7 +153,7 @@ func (a *uploadAttempt) Read(buffer []byte) (count int, err error) {
 	defer a.mutex.Unlock()
 	a.offset += int64(count)
 	a.checksum.Write(buffer[:count])
-	if err == io.EOF {
+	if err == io.EOF { //nolint:errorlint // a wrapped EOF is a failure, not the end
 		a.isComplete.Store(true)
 	} else if err != nil {
 		a.err = err

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"hash/crc32"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -116,9 +117,7 @@ func AlterResponse(alter func(response *httptest.ResponseRecorder)) Interceptor 
 		if r.Pattern == readPattern {
 			alter(response)
 		}
-		for name, values := range response.Header() {
-			w.Header()[name] = values
-		}
+		maps.Copy(w.Header(), response.Header())
 		w.WriteHeader(response.Code)
 		_, _ = w.Write(response.Body.Bytes())
 	}
