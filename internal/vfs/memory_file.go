@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"errors"
 	"io"
 	"io/fs"
 	"syscall"
@@ -58,7 +59,7 @@ func (f *memoryFile) ReadAt(destination []byte, offset int64) (count int, err er
 
 func (f *memoryFile) TryReadAt(destination []byte, offset int64) error {
 	_, err := f.ReadAt(destination, offset)
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		return ErrWouldBlock
 	}
 	return err

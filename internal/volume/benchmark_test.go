@@ -97,8 +97,8 @@ func BenchmarkRebuildByScan(b *testing.B) {
 	b.Run("plain read", func(b *testing.B) {
 		b.SetBytes(state.AreaBytes)
 		for b.Loop() {
-			for offset := int64(0); offset < state.AreaBytes; offset += scanReadBytes {
-				data, err := c.ReadRangeUncached(b.Context(), offset, scanReadBytes, nil)
+			for offset := int64(0); offset < state.AreaBytes; offset += backgroundTransferBytes {
+				data, err := c.ReadRangeUncached(b.Context(), offset, backgroundTransferBytes, nil)
 				require.NoError(b, err)
 				data.Release()
 			}

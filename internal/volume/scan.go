@@ -11,9 +11,6 @@ import (
 	"github.com/mipic/haystore/internal/needle"
 )
 
-// scanReadBytes is how far a scan reads ahead.
-const scanReadBytes = 2 << 20
-
 // scanner rebuilds an index from the self-describing records.
 type scanner struct {
 	source *Copy
@@ -156,7 +153,7 @@ func (s *scanner) read(offset, length int64) (_ []byte, err error) {
 	if offset+length > s.windowOffset+int64(len(s.window.Bytes)) {
 		s.window.Release()
 		s.windowOffset = offset
-		if s.window, err = s.source.readUncached(areaOffset+offset, int(min(length+scanReadBytes, s.limit-offset)), transferUnpaced); err != nil {
+		if s.window, err = s.source.readUncached(areaOffset+offset, int(min(length+backgroundTransferBytes, s.limit-offset)), transferUnpaced); err != nil {
 			return nil, err
 		}
 	}

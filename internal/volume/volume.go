@@ -41,7 +41,7 @@ var (
 	ErrCannotPatch = errors.New("copy cannot be repaired in place")
 )
 
-// backgroundTransferBytes is the most that Verify and a Builder offer their Pacer at once. On a hard disk, a seek
+// backgroundTransferBytes is how much a scan, Verify or a Builder transfers at once. On a hard disk, a seek
 // before so long a transfer costs about an eighth of its time. It is a multiple of ParityBlockSize.
 const backgroundTransferBytes = 6 << 20
 
