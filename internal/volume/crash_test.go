@@ -327,3 +327,20 @@ func TestRandomAppendsSurviveRandomPowerLoss(t *testing.T) {
 		requireRecords(t, recovered, records[:recovered.GetState().End], recovered.ListBadNeedles()...)
 	})
 }
+
+// A process can be killed between a rename and the directory's sync. The next one reports the copy as stored.
+func TestMountMakesListedCopiesDurable(t *testing.T) {
+	records := buildCompactedRecords()
+	memory := vfs.NewMemory()
+	isKilled := false
+	_, err := buildCopy(t, NewDisk(vfs.WithHook(memory, func(operation vfs.Operation) error {
+		if isKilled {
+			return syscall.ESRCH
+		}
+		isKilled = operation.Kind == vfs.OpRename && operation.Path == getFilePath(replicaInfo, DataSuffix+vfs.PartialSuffix)
+		return nil
+	}), testDirectory, Options{}), replicaInfo, records)
+	require.ErrorIs(t, err, syscall.ESRCH)
+	mountCopy(t, memory, replicaInfo)
+	requireRecords(t, mountCopy(t, memory.CloneAfterPowerLoss(0, 0), replicaInfo), records)
+}
