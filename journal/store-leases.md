@@ -31,7 +31,7 @@ an empty local session every 20 s and keeps the remote one unless that is grante
 ## Evidence
 
 `simulation_test.go` runs the real state machine against two model directories: 3,000 seeds of five simulated minutes
-(2.3 s) with lost replies, repeated requests, pauses of up to two leases, member restarts, silent sites, rebuilt
+(about 3 s) with lost replies, repeated requests, pauses of up to two leases, member restarts, silent sites, rebuilt
 directories, small pages, and volumes that come and go. It found no violation. Each seeded bug fails within five seeds:
 
 | seeded bug | first seed | needle served after its delete |
@@ -40,7 +40,7 @@ directories, small pages, and volumes that come and go. It found no violation. E
 | a partial reply counts as a grant | 0 | 43 s |
 | a grant covers subscriptions that were not sent | 0 | 49 s |
 | a cursor is reused in another incarnation | 3 | 88 s |
-| a released volume keeps its lease | 1 | 169 s |
+| a released volume keeps its lease | 1 | 98 s |
 
 The directory in the simulation is a model, and steps are atomic. It does not cover the real directory's sessions or
 the order of the atomic loads in `CheckNeedle`.

@@ -1,3 +1,6 @@
+// The simulation has one goroutine, so the race detector would only make it 20 times slower.
+//go:build !race
+
 package lease
 
 import (
@@ -9,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/clock"
@@ -82,13 +84,13 @@ func (s *modelSite) renewLease(index int, request rpc.RenewLeaseRequest, updateL
 	return response, nil
 }
 
-func encodeBitmap(sequences ...uint32) []byte {
-	encoded, _ := roaring.BitmapOf(sequences...).ToBytes()
-	return encoded
-}
-
 // seededBug alters a reply, or the machine's record of it, just before the machine applies it.
 type seededBug func(s *simulation, completed *call, response *rpc.RenewLeaseResponse)
+
+type acknowledgedDelete struct {
+	key cluster.NeedleKey
+	at  clock.Instant
+}
 
 // simulation runs the real machine against model directories on a simulated clock.
 type simulation struct {
@@ -102,17 +104,18 @@ type simulation struct {
 
 	acquired []*Volume
 	// handles also has the released volumes, which a paused reader may still use.
-	handles        map[*Volume]bool
-	nextSequence   cluster.Sequence
-	unforwarded    []cluster.NeedleKey
-	acknowledgedAt map[cluster.NeedleKey]clock.Instant
-	violation      error
+	handles      []*Volume
+	nextSequence cluster.Sequence
+	unforwarded  []cluster.NeedleKey
+	// acknowledged is in order of time.
+	acknowledged [simulatedVolumeCount][]acknowledgedDelete
+	violation    error
 }
 
 func newSimulation(seed uint64, bug seededBug) *simulation {
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := &simulation{
-		random: random, now: 1, bug: bug, handles: map[*Volume]bool{}, acknowledgedAt: map[cluster.NeedleKey]clock.Instant{},
+		random: random, now: 1, bug: bug,
 		machine: newMachine(cluster.SiteA, [2]int{simulatedMemberCount, simulatedMemberCount}, random),
 	}
 	s.machine.pageSize = 1 + random.IntN(4)
@@ -137,7 +140,9 @@ func (s *simulation) rebuildSite(site *modelSite) {
 func (s *simulation) acquireVolume(id cluster.VolumeID) {
 	volume := s.machine.acquireVolume(id, s.now)
 	s.acquired = append(s.acquired, volume)
-	s.handles[volume] = true
+	if !slices.Contains(s.handles, volume) {
+		s.handles = append(s.handles, volume)
+	}
 }
 
 // forwardTombstone commits a tombstone wherever it is missing, which acknowledges the delete.
@@ -149,7 +154,7 @@ func (s *simulation) forwardTombstone(index int) {
 			s.sites[site].log = append(s.sites[site].log, key)
 		}
 	}
-	s.acknowledgedAt[key] = s.now
+	s.acknowledged[key.Volume] = append(s.acknowledged[key.Volume], acknowledgedDelete{key, s.now})
 }
 
 func (s *simulation) applyRandomEvent() {
@@ -196,19 +201,13 @@ func (s *simulation) advanceTime(duration time.Duration) {
 }
 
 func (s *simulation) checkSafety() {
-	for volume := range s.handles {
+	for _, volume := range s.handles {
 		if volume.IsDeleted(s.nextSequence) {
 			s.violation = fmt.Errorf("volume %s has a tombstone for a live needle", volume.id)
 		}
-		if !volume.isLeased(s.now) {
-			continue
-		}
-		for _, key := range s.sites[0].log {
-			if key.Volume != volume.id || volume.CheckNeedle(key.Sequence, s.now) != nil {
-				continue
-			}
-			if at, isAcknowledged := s.acknowledgedAt[key]; isAcknowledged && s.now.Sub(at) > rpc.LeaseDuration {
-				s.violation = fmt.Errorf("%w: %s is served %s after its delete", errStaleRead, key, s.now.Sub(at))
+		for _, deleted := range s.acknowledged[volume.id] {
+			if age := s.now.Sub(deleted.at); age > rpc.LeaseDuration && volume.CheckNeedle(deleted.key.Sequence, s.now) == nil {
+				s.violation = fmt.Errorf("%w: %s is served %s after its delete", errStaleRead, deleted.key, age)
 			}
 		}
 	}
@@ -320,7 +319,7 @@ func TestSimulationDetectsSeededBugs(t *testing.T) {
 			}
 		},
 		"released volume keeps its lease": func(s *simulation, completed *call, _ *rpc.RenewLeaseResponse) {
-			for volume := range s.handles {
+			for _, volume := range s.handles {
 				if volume.subscribedIn == completed.session && s.machine.volumes[volume.id] != volume {
 					volume.expiry.Store(completed.session.expiry)
 				}

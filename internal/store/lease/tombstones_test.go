@@ -4,11 +4,17 @@ import (
 	"math"
 	"testing"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/mipic/haystore/internal/cluster"
 )
+
+func encodeBitmap(sequences ...uint32) []byte {
+	encoded, _ := roaring.BitmapOf(sequences...).ToBytes()
+	return encoded
+}
 
 func TestTombstoneSetMatchesMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
