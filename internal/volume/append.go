@@ -35,11 +35,14 @@ func (d *Disk) CreateOriginal(info cluster.CopyInfo) (*Copy, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = c.writeSuperblock(file); err == nil {
+	if err = errors.Join(c.writeSuperblock(file), file.Close()); err == nil {
 		err = c.publish()
 	}
+	if err == nil {
+		file, err = c.openDataFile(vfs.ReadWrite) // reopened so that errors name the final path
+	}
 	if err != nil {
-		return nil, errors.Join(err, file.Close(), c.discard())
+		return nil, errors.Join(err, c.discard())
 	}
 	c.appender = &appender{file: file, index: index.NewBuilder(0)}
 	c.contents.Store(&contents{index: c.appender.index.TakeSnapshot(), isOpen: true})

@@ -247,7 +247,7 @@ func TestErrorAtEveryOperationOfRecovery(t *testing.T) {
 
 func TestFailedSyncIsNeverRetried(t *testing.T) {
 	records := buildMixedRecords()
-	memory, dataPath := vfs.NewMemory(), getFilePath(originalInfo, DataSuffix+vfs.PartialSuffix)
+	memory, dataPath := vfs.NewMemory(), getFilePath(originalInfo, DataSuffix)
 	isFailing, failedSyncCount := false, 0
 	c := createOriginal(t, NewDisk(vfs.WithHook(memory, func(operation vfs.Operation) error {
 		if isFailing && operation.Kind == vfs.OpSync && operation.Path == dataPath {
