@@ -14,6 +14,8 @@ const (
 	minShare = 0.05
 	// usedSlack leaves part of the acceptable delay to the requests that a floor share forces into the queue.
 	usedSlack = 0.75
+	// appendDelay is acceptable to an append, which also waits for a round trip between the sites.
+	appendDelay = 4 * time.Millisecond
 
 	stepInterval = 200 * time.Millisecond
 	// latencyMemory is the time constant with which read latencies are forgotten. A hard disk needs seconds
@@ -58,7 +60,10 @@ var (
 type controller struct {
 	pace           Pace
 	foregroundRate float64
-	readLatencies  [bucketCount]float64
+	// operationWeight counts all foreground operations, and readLatencies the reads that reached the disk.
+	// Both decay with latencyMemory.
+	operationWeight float64
+	readLatencies   [bucketCount]float64
 }
 
 // advance returns the controller's state after an observation. It is a pure function.
@@ -67,6 +72,7 @@ func (c controller) advance(config Config, observed observation) controller {
 	retained := math.Exp(-seconds / rateMemory.Seconds())
 	c.foregroundRate = retained*c.foregroundRate + (1-retained)*float64(observed.foregroundCount)/seconds
 	retained = math.Exp(-seconds / latencyMemory.Seconds())
+	c.operationWeight = retained*c.operationWeight + float64(observed.foregroundCount)
 	for bucket, count := range observed.readLatencies {
 		c.readLatencies[bucket] = retained*c.readLatencies[bucket] + float64(count)
 	}
@@ -76,9 +82,7 @@ func (c controller) advance(config Config, observed observation) controller {
 	case c.pace.IsIdle:
 		c.pace = cautiousPace
 	case observed.transferCount > 0:
-		// The measured p99 includes the delay, so the quiet p99 is taken to be p99 / LatencyRatio.
-		delay := max(config.MinDelay.Get().Seconds(), usedSlack*c.estimateReadP99().Seconds()*(1-1/config.LatencyRatio))
-		headroom := delay * float64(observed.transferCount) / max(observed.transferTime.Seconds(), 1e-9)
+		headroom := c.computeAcceptableDelay(config).Seconds() * float64(observed.transferCount) / max(observed.transferTime.Seconds(), 1e-9)
 		meanBytes := float64(observed.transferBytes) / float64(observed.transferCount)
 		size := min(meanBytes*headroom, 2*float64(c.pace.RequestBytes), MaxRequestBytes)
 		c.pace.RequestBytes = max(int(size)/minRequestBytes, 1) * minRequestBytes
@@ -87,16 +91,20 @@ func (c controller) advance(config Config, observed observation) controller {
 	return c
 }
 
-// estimateReadP99 returns zero if there were no reads.
-func (c *controller) estimateReadP99() time.Duration {
-	var total, above float64
+func (c *controller) computeAcceptableDelay(config Config) time.Duration {
+	var readWeight float64
 	for _, weight := range c.readLatencies {
-		total += weight
+		readWeight += weight
 	}
-	for bucket := bucketCount - 1; bucket > 0; bucket-- {
-		if above += c.readLatencies[bucket]; above > total/100 {
-			return getBucketFloor(bucket)
-		}
+	if readWeight <= c.operationWeight/100 {
+		// Too few reads reach the disk for any delay there to show in their p99.
+		return max(config.MinDelay.Get(), appendDelay)
 	}
-	return 0
+	bucket := bucketCount - 1
+	for above := c.readLatencies[bucket]; bucket > 0 && above <= readWeight/100; above += c.readLatencies[bucket] {
+		bucket--
+	}
+	// The measured p99 includes the delay, so the quiet p99 is taken to be p99 / LatencyRatio.
+	slack := float64(getBucketFloor(bucket)) * (1 - 1/config.LatencyRatio)
+	return max(config.MinDelay.Get(), time.Duration(usedSlack*slack))
 }

@@ -148,4 +148,3 @@ func (r *Runner) cancelWhenStalled(ctx context.Context, cancel context.CancelCau
 		}
 	}
 }
-

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/store"
 )
 
 var kindLabels = [...]string{
@@ -24,8 +25,14 @@ type metrics struct {
 	decodeSeconds                            prometheus.Histogram
 }
 
-func newMetrics(registerer prometheus.Registerer) *metrics {
+func newMetrics(registerer prometheus.Registerer, disks []*store.Disk) *metrics {
 	factory := promauto.With(registerer)
+	for _, disk := range disks {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "haystore_background_share", Help: "Fraction of a disk's time that background work may take.",
+			ConstLabels: prometheus.Labels{"disk": disk.Path},
+		}, func() float64 { return disk.Scheduler.GetPace().Share })
+	}
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}

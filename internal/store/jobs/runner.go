@@ -71,7 +71,8 @@ func New(options Options) *Runner {
 	config := options.Config
 	r := &Runner{
 		config: config, store: options.Store, endpoint: options.Store.GetNode().Endpoint, client: options.Client,
-		directories: []*rpc.DirectoryClient{options.Directory}, logger: options.Logger, metrics: newMetrics(options.Registerer),
+		directories: []*rpc.DirectoryClient{options.Directory}, logger: options.Logger,
+		metrics:  newMetrics(options.Registerer, options.Store.ListDisks()),
 		jobSlots: semaphore.NewWeighted(int64(config.MaxJobs)), repairSlots: semaphore.NewWeighted(int64(config.MaxJobs)),
 		reportSlots: semaphore.NewWeighted(maxPendingReports), scrubSlot: semaphore.NewWeighted(1),
 		decodeMemory: semaphore.NewWeighted(int64(config.DecodeMemory)),
