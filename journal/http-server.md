@@ -37,7 +37,7 @@ stream supplies the pieces. `TestPipelinedResponsesKeepTheirOrder` pins this.
 | behaviour | consequence |
 |---|---|
 | A body short of its `Content-Length` ends with a plain `io.EOF`. | The gateway counts bytes. Otherwise it would acknowledge a truncated upload. |
-| With streaming, `MaxRequestBodySize` is no limit, only how much (up to 8 KiB) is read before the handler runs. | It is 1. The gateway enforces the limit. |
+| With streaming, `MaxRequestBodySize` is no limit, only how much (up to 8 KiB) is read before the handler runs. | It is 1, and the gateway enforces the limit. I took waiting for one byte to be harmless. A process-level test showed that it is not: a client that sent only the headers of an oversized upload got 408 after 10 s instead of 413. Zero selects the default, so every request with a length is now given an `Expect` header, whose handler runs earlier, and the unrequested `100` is dropped. |
 | Multipart forms are parsed into temporary files before the handler runs. | Turned off. |
 | The chunk parser does not always wrap the connection's error. | Found by a test: a link outage between chunks gave 400, not 503. The connection now records why it ended an upload. |
 | `100 Continue` is sent before the handler runs, unless `ExpectHandler` refuses. | The checks that need no body run there too. |

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
 	"io"
 
@@ -52,12 +51,5 @@ func (b *requestBody) Read(destination []byte) (int, error) {
 	if err == nil || err == io.EOF && b.size >= b.declaredSize {
 		return count, err
 	}
-	switch cause := b.conn.GetUploadError(); {
-	case cause == nil:
-		return count, classifyInputError(err)
-	case errors.Is(cause, httpserver.ErrTooSlow):
-		return count, errRequestTimeout
-	default:
-		return count, cause
-	}
+	return count, classifyInputError(b.conn, err)
 }

@@ -49,7 +49,12 @@ func newBadRequest(code, format string, arguments ...any) error {
 }
 
 // classifyInputError explains a failure to read or parse a request. It never quotes the request.
-func classifyInputError(cause error) error {
+func classifyInputError(conn *httpserver.Conn, cause error) error {
+	if err := conn.GetUploadError(); errors.Is(err, httpserver.ErrTooSlow) {
+		return errRequestTimeout
+	} else if err != nil {
+		return err
+	}
 	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](cause); isTooLarge {
 		return errHeadersTooLarge
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway/httpserver"
 	"github.com/mipic/haystore/internal/gateway/routes"
 	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/rpc"
 )
 
 const (
@@ -82,13 +83,17 @@ func (g *Gateway) handleRequest(request *fasthttp.RequestCtx) {
 	g.finishRequest(request, found.operation, start, err)
 }
 
-// admitBody refuses a request with "Expect: 100-continue" before its body is sent, if it can tell.
-func (g *Gateway) admitBody(request *fasthttp.RequestCtx) bool {
+// admitBody refuses a request before its body arrives, if its headers are reason enough.
+func (g *Gateway) admitBody(request *fasthttp.RequestCtx, isClientWaiting bool) bool {
 	start := readStopwatch()
 	found, _ := findEndpoint(request)
 	err := g.checkToken(request, found)
 	if err == nil && found.operation == operationUpload {
-		_, err = g.prepareUpload(request)
+		httpserver.GetConn(request).BeginUpload(g.link.CheckLink)
+		// Load is shed later if the body is on its way, because skipping a short one costs less than reconnecting.
+		if _, err = g.prepareUpload(request); !isClientWaiting && rpc.GetCode(err) == rpc.CodeOverloaded {
+			err = nil
+		}
 	}
 	if err != nil {
 		g.finishRequest(request, found.operation, start, err)
@@ -97,8 +102,13 @@ func (g *Gateway) admitBody(request *fasthttp.RequestCtx) bool {
 }
 
 func (g *Gateway) handleMalformed(request *fasthttp.RequestCtx, cause error) {
-	httpserver.GetConn(request).ExpectUnreadInput()
-	g.finishRequest(request, operationOther, readStopwatch(), classifyInputError(cause))
+	conn := httpserver.GetConn(request)
+	conn.ExpectUnreadInput()
+	op := operationOther
+	if conn.GetUploadError() != nil {
+		op = operationUpload
+	}
+	g.finishRequest(request, op, readStopwatch(), classifyInputError(conn, cause))
 }
 
 func (g *Gateway) finishRequest(request *fasthttp.RequestCtx, op operation, start stopwatch, err error) {

@@ -52,11 +52,13 @@ func TestExpectContinueKeepsTheConnectionUsable(t *testing.T) {
 	f.requireContent(f.parseCreated(client.beginUpload("Accept: */*").readResponse(), []byte{}))
 }
 
-func TestRefusalComesBeforeContinue(t *testing.T) {
+func TestRefusalWaitsForNoBody(t *testing.T) {
 	f := newFixture(t, heldLocally)
-	f.dialGateway().beginUpload("Expect: 100-continue\r\nContent-Length: 4294967297").readResponse().requireError(t, http.StatusRequestEntityTooLarge, "too_large")
-	f.dialGateway().sendText("POST /v1/objects HTTP/1.1\r\nHost: test\r\nExpect: 100-continue\r\nContent-Length: 5\r\n\r\n").
-		readResponse().requireError(t, http.StatusUnauthorized, "unauthorized")
+	for _, expectation := range []string{"", "Expect: 100-continue\r\n"} {
+		f.dialGateway().beginUpload(expectation+"Content-Length: 4294967297").readResponse().requireError(t, http.StatusRequestEntityTooLarge, "too_large")
+		f.dialGateway().sendText("POST /v1/objects HTTP/1.1\r\nHost: test\r\n%sContent-Length: 5\r\n\r\n", expectation).
+			readResponse().requireError(t, http.StatusUnauthorized, "unauthorized")
+	}
 }
 
 func TestRefusedBodyIsNotParsedAsARequest(t *testing.T) {
@@ -64,7 +66,15 @@ func TestRefusedBodyIsNotParsedAsARequest(t *testing.T) {
 	const body = "GET /v1/objects/x HTTP/1.1\r\nHost: test\r\n\r\n"
 	client := f.dialGateway().sendText("POST /v1/objects HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
 	client.readResponse().requireError(t, http.StatusUnauthorized, "unauthorized")
-	require.Equal(t, http.StatusOK, client.sendText("GET /healthz HTTP/1.1\r\nHost: test\r\n\r\n").readResponse().status)
+	_, err := client.reader.ReadByte()
+	require.ErrorIs(t, err, io.EOF)
+
+	// Shedding load keeps the connection.
+	f.uploadBudget.used.Add(f.uploadBudget.capacity)
+	client = f.dialGateway().beginUpload(fmt.Sprint("Content-Length: ", len(body))).sendText(body)
+	client.readResponse().requireError(t, http.StatusServiceUnavailable, "overloaded")
+	f.uploadBudget.used.Add(-f.uploadBudget.capacity)
+	f.parseCreated(client.beginUpload("Content-Length: 2").sendText("12").readResponse(), []byte("12"))
 }
 
 func TestClientThatWritesBeforeReadingSeesTheRefusal(t *testing.T) {
@@ -226,7 +236,9 @@ func TestLinkOutageRefusesChangesAndKeepsReads(t *testing.T) {
 	stored := f.uploadObject(1000)
 	inProgress := f.dialGateway().beginUpload("Content-Length: 1000").sendText("12345")
 	betweenChunks := f.dialGateway().beginUpload("Transfer-Encoding: chunked").sendText("1\r\na")
+	beforeBody := f.dialGateway().beginUpload("Content-Length: 1000")
 	f.remoteStore.pause.setClosed(true)
+	beforeBody.readResponse().requireError(t, http.StatusServiceUnavailable, "link_down")
 	inProgress.readResponse().requireError(t, http.StatusServiceUnavailable, "link_down")
 	betweenChunks.readResponse().requireError(t, http.StatusServiceUnavailable, "link_down")
 

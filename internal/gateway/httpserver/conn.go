@@ -30,10 +30,11 @@ type Conn struct {
 	// moving a timer twice per request costs more than an occasional early timeout.
 	readDeadline, armedDeadline time.Time
 	// checkUpload is set while a request body is read, under uploadAllowance instead of readDeadline.
-	checkUpload     func() error
-	uploadAllowance allowance
-	uploadErr       error
-	hasUnreadInput  atomic.Bool
+	checkUpload      func() error
+	uploadAllowance  allowance
+	uploadErr        error
+	hasUnreadInput   atomic.Bool
+	mustDropContinue bool
 
 	output
 }

@@ -69,6 +69,10 @@ func SetBody(request *fasthttp.RequestCtx, body Body, length int64) {
 
 // Write takes what fasthttp sends by itself.
 func (c *Conn) Write(source []byte) (int, error) {
+	if c.mustDropContinue && string(source) == continueResponse {
+		c.mustDropContinue = false
+		return len(source), nil
+	}
 	c.header = append(c.header, source...)
 	if c.body != nil {
 		return len(source), nil

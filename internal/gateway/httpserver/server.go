@@ -26,8 +26,9 @@ const (
 type Options struct {
 	// Handle answers a request, whose body is a stream.
 	Handle fasthttp.RequestHandler
-	// Admit runs before "100 Continue" is sent. If it returns false it has set the response, and Handle is skipped.
-	Admit func(*fasthttp.RequestCtx) bool
+	// Admit runs before the server waits for a body. isClientWaiting means that the client sends it only after
+	// "100 Continue". If Admit returns false it has set the response, after which the connection is closed.
+	Admit func(request *fasthttp.RequestCtx, isClientWaiting bool) bool
 	// HandleMalformed answers a request that could not be parsed or did not arrive in time.
 	HandleMalformed func(*fasthttp.RequestCtx, error)
 
@@ -44,15 +45,11 @@ type Options struct {
 // Serve answers requests until ctx ends. It closes socketListener, and returns after the last handler.
 func Serve(ctx context.Context, socketListener net.Listener, options Options) error {
 	server := &fasthttp.Server{
-		Handler: options.Handle,
-		ExpectHandler: func(request *fasthttp.RequestCtx) int {
-			if options.Admit(request) {
-				return fasthttp.StatusContinue
-			}
-			return request.Response.StatusCode()
-		},
-		ErrorHandler: options.HandleMalformed,
-		Logger:       debugLogger{options.Logger},
+		Handler:        options.Handle,
+		HeaderReceived: addExpectation,
+		ExpectHandler:  options.handleExpectation,
+		ErrorHandler:   options.HandleMalformed,
+		Logger:         debugLogger{options.Logger},
 		// The listener enforces the limit. A worker is counted for a moment longer than its connection.
 		Concurrency:    2 * options.MaxConnections,
 		ReadTimeout:    options.HeaderTimeout,

@@ -1,0 +1,34 @@
+package httpserver
+
+import "github.com/valyala/fasthttp"
+
+// fasthttp waits for the first byte of a body with a length before it calls the handler, unless the request has
+// "Expect: 100-continue". A client that sends only its headers would not be refused until it timed out. So such
+// requests are all given that header, and the "100 Continue" that they did not ask for is dropped.
+
+const continueResponse = "HTTP/1.1 100 Continue\r\n\r\n"
+
+// addedExpectation marks a request whose Expect header is the server's. No client can send this field name.
+var addedExpectation = []byte(":added-expectation")
+
+func addExpectation(header *fasthttp.RequestHeader) fasthttp.RequestConfig {
+	if header.ContentLength() > 0 && header.IsHTTP11() && len(header.Peek(fasthttp.HeaderExpect)) == 0 {
+		header.Set(fasthttp.HeaderExpect, "100-continue")
+		header.SetCanonical(addedExpectation, addedExpectation)
+	}
+	return fasthttp.RequestConfig{}
+}
+
+func (o *Options) handleExpectation(request *fasthttp.RequestCtx) (status int) {
+	header := &request.Request.Header
+	isAdded := len(header.PeekBytes(addedExpectation)) > 0
+	if isAdded {
+		header.Del(fasthttp.HeaderExpect)
+		header.DelBytes(addedExpectation)
+	}
+	if !o.Admit(request, !isAdded) {
+		return request.Response.StatusCode()
+	}
+	GetConn(request).mustDropContinue = isAdded
+	return fasthttp.StatusContinue
+}
