@@ -78,6 +78,9 @@ func (f *faultInjector) runEpoch(duration time.Duration) {
 	f.damagedStoreCount, f.damagedMemberCounts = 0, [2]int{}
 	for duration > 0 {
 		faultDuration, quietDuration := f.pickDuration(time.Second, 4*time.Second), f.pickDuration(0, 3*time.Second)
+		if f.random.IntN(6) == 0 {
+			faultDuration += 8 * time.Second // long enough for the repair of an absent store to race its return
+		}
 		f.runRound(faultDuration)
 		time.Sleep(quietDuration)
 		duration -= faultDuration + quietDuration
