@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/socket"
 )
 
 // Options configure a process's clients and servers.
@@ -45,34 +46,34 @@ func (o Options) dialStream(ctx context.Context, target poolKey) (*Stream, error
 		address = o.LinkProxy
 	}
 	dialer := net.Dialer{KeepAliveConfig: keepAlive}
-	socket, err := dialer.DialContext(ctx, "tcp", address)
+	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	stopInterrupt := context.AfterFunc(ctx, func() { _ = socket.Close() })
+	stopInterrupt := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	var stream *Stream
 	if useProxy {
-		err = requestTunnel(socket, target.endpoint.Address)
+		err = requestTunnel(conn, target.endpoint.Address)
 	}
 	if err == nil {
-		stream, err = o.handshakeAsClient(socket, target)
+		stream, err = o.handshakeAsClient(conn, target)
 	}
 	if !stopInterrupt() {
 		err = context.Cause(ctx)
 	}
 	if err != nil {
-		_ = socket.Close()
+		_ = conn.Close()
 		return nil, fmt.Errorf("handshake: %w", err)
 	}
 	return stream, nil
 }
 
-func requestTunnel(socket net.Conn, address string) error {
-	if _, err := fmt.Fprintf(socket, "CONNECT %s HTTP/1.1\r\nHost: %[1]s\r\n\r\n", address); err != nil {
+func requestTunnel(conn net.Conn, address string) error {
+	if _, err := fmt.Fprintf(conn, "CONNECT %s HTTP/1.1\r\nHost: %[1]s\r\n\r\n", address); err != nil {
 		return err
 	}
 	// The reader cannot consume tunnelled bytes, because a TLS server sends nothing before the client's hello.
-	response, err := http.ReadResponse(bufio.NewReader(socket), &http.Request{Method: http.MethodConnect}) //nolint:bodyclose // the body is the tunnel
+	response, err := http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: http.MethodConnect}) //nolint:bodyclose // the body is the tunnel
 	if err != nil {
 		return fmt.Errorf("read link proxy's response: %w", err)
 	}
@@ -82,7 +83,7 @@ func requestTunnel(socket net.Conn, address string) error {
 	return nil
 }
 
-func (o Options) handshakeAsClient(socket net.Conn, target poolKey) (*Stream, error) {
+func (o Options) handshakeAsClient(conn net.Conn, target poolKey) (*Stream, error) {
 	config := o.Credentials.NewTLSConfig()
 	config.ServerName = identity.Identity{
 		Cluster: o.Credentials.Identity.Cluster, Site: target.endpoint.Site, Role: target.role,
@@ -91,7 +92,7 @@ func (o Options) handshakeAsClient(socket net.Conn, target poolKey) (*Stream, er
 	if target.allowPlain {
 		config.NextProtos = append(config.NextProtos, protocolPlain)
 	}
-	batcher := &batchingSocket{Conn: socket}
+	batcher := &batchingSocket{Conn: socket.Wrap(conn)}
 	encrypted := tls.Client(batcher, config)
 	if err := encrypted.Handshake(); err != nil {
 		return nil, err
@@ -103,18 +104,18 @@ func (o Options) handshakeAsClient(socket net.Conn, target poolKey) (*Stream, er
 	if _, err := io.ReadFull(encrypted, make([]byte, 1)); err != nil {
 		return nil, err
 	}
-	return newPlainStream(socket), nil
+	return newPlainStream(batcher.Conn), nil
 }
 
-func (o Options) handshakeAsServer(socket net.Conn) (*Stream, identity.Identity, error) {
+func (o Options) handshakeAsServer(conn net.Conn) (*Stream, identity.Identity, error) {
 	config := o.Credentials.NewTLSConfig()
 	config.NextProtos = []string{protocolPlain, protocolEncrypted}
 	if o.EncryptSiteData {
 		config.NextProtos = []string{protocolEncrypted}
 	}
-	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout))
-	defer func() { _ = socket.SetDeadline(time.Time{}) }()
-	batcher := &batchingSocket{Conn: socket}
+	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout))
+	defer func() { _ = conn.SetDeadline(time.Time{}) }()
+	batcher := &batchingSocket{Conn: socket.Wrap(conn)}
 	encrypted := tls.Server(batcher, config)
 	if err := encrypted.Handshake(); err != nil {
 		return nil, identity.Identity{}, err
@@ -131,5 +132,5 @@ func (o Options) handshakeAsServer(socket net.Conn) (*Stream, identity.Identity,
 		return nil, caller, fmt.Errorf("%s requested plaintext across the link", caller)
 	}
 	_, err = encrypted.Write([]byte{0})
-	return newPlainStream(socket), caller, err
+	return newPlainStream(batcher.Conn), caller, err
 }

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -102,29 +101,24 @@ func TestNodeCannotPoseAsDirectory(t *testing.T) {
 	require.ErrorContains(t, err, "certificate is valid for node.a.")
 }
 
-// recordingListener keeps the bytes that its connections receive.
-type recordingListener struct {
-	net.Listener
-	mutex    sync.Mutex
-	received strings.Builder
-}
-
-type recordingSocket struct {
-	net.Conn
-	listener *recordingListener
-}
-
-func (l *recordingListener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
-	return recordingSocket{socket, l}, err
-}
-
-func (s recordingSocket) Read(destination []byte) (int, error) {
-	count, err := s.Conn.Read(destination)
-	s.listener.mutex.Lock()
-	defer s.listener.mutex.Unlock()
-	s.listener.received.Write(destination[:count])
-	return count, err
+// recordFirstConnection proxies one connection to address, and returns what the client sent once it has closed.
+func recordFirstConnection(t *testing.T, address string) (proxyAddress string, sent <-chan string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	recorded := make(chan string, 1)
+	go func() {
+		defer listener.Close()
+		defer server.Close()
+		var received strings.Builder
+		if client, err := listener.Accept(); assert.NoError(t, err) {
+			go func() { _, _ = io.Copy(client, server) }()
+			_, _ = io.Copy(io.MultiWriter(&received, server), client)
+		}
+		recorded <- received.String()
+	}()
+	return listener.Addr().String(), recorded
 }
 
 func TestOnlyBulkDataWithinASiteIsPlaintext(t *testing.T) {
@@ -141,21 +135,20 @@ func TestOnlyBulkDataWithinASiteIsPlaintext(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			testCluster := rpctest.NewCluster(t)
-			socket, err := net.Listen("tcp", "127.0.0.1:0")
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
 			require.NoError(t, err)
-			listener := &recordingListener{Listener: socket}
 			options := testCluster.NewOptions(cluster.SiteA, identity.Node)
 			options.EncryptSiteData = test.encryptSiteData
 			server := rpc.NewServer(options, slog.New(slog.DiscardHandler))
 			registerEcho(server)
 			go server.Serve(t.Context(), listener)
 
+			proxyAddress, sent := recordFirstConnection(t, listener.Addr().String())
 			client := testCluster.NewClient(test.callerSite, identity.Node)
-			_, err = test.method.Call(t.Context(), client, cluster.Endpoint{Address: socket.Addr().String()}, "secret marker")
+			_, err = test.method.Call(t.Context(), client, cluster.Endpoint{Address: proxyAddress}, "secret marker")
 			require.NoError(t, err)
-			listener.mutex.Lock()
-			defer listener.mutex.Unlock()
-			require.Equal(t, test.isPlaintext, strings.Contains(listener.received.String(), "secret marker"))
+			client.Close()
+			require.Equal(t, test.isPlaintext, strings.Contains(<-sent, "secret marker"))
 		})
 	}
 }

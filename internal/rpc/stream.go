@@ -3,16 +3,16 @@ package rpc
 import (
 	"bufio"
 	"crypto/tls"
-	"net"
 	"sync"
 	"time"
 
 	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/socket"
 )
 
 // Stream is an authenticated connection. One goroutine may read while another writes.
 type Stream struct {
-	socket net.Conn
+	socket *socket.Conn
 	reader *bufio.Reader
 	// encrypted and batcher are nil on a plaintext stream.
 	encrypted *tls.Conn
@@ -22,8 +22,8 @@ type Stream struct {
 // smallReadSize holds a frame's header and a typical message. Longer reads bypass the buffer.
 const smallReadSize = 512
 
-func newPlainStream(socket net.Conn) *Stream {
-	return &Stream{socket: socket, reader: bufio.NewReaderSize(socket, smallReadSize)}
+func newPlainStream(conn *socket.Conn) *Stream {
+	return &Stream{socket: conn, reader: bufio.NewReaderSize(conn, smallReadSize)}
 }
 
 func newEncryptedStream(batcher *batchingSocket, encrypted *tls.Conn) *Stream {
@@ -42,10 +42,10 @@ func (s *Stream) Write(source []byte) (int, error) {
 	return len(source), nil
 }
 
-// WriteBuffers writes the buffers in order with as few system calls as possible. It may modify the list.
+// WriteBuffers writes the buffers in order with as few system calls as possible.
 func (s *Stream) WriteBuffers(buffers ...[]byte) error {
 	if s.encrypted == nil {
-		_, err := (*net.Buffers)(&buffers).WriteTo(s.socket)
+		_, err := s.socket.WritePieces(buffers)
 		return err
 	}
 	s.batcher.beginBatch()
@@ -70,7 +70,7 @@ const batchSize = 256 << 10
 
 // batchingSocket lies below TLS, which would otherwise make one system call per 16 KiB record.
 type batchingSocket struct {
-	net.Conn
+	*socket.Conn
 	// mutex is needed because TLS also writes, in reply to key updates and errors, from the reading goroutine.
 	mutex   sync.Mutex
 	batch   buffer.Ref // empty outside a batch

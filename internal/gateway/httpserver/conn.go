@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/mipic/haystore/internal/socket"
 )
 
 const (
@@ -23,7 +25,7 @@ const (
 type Conn struct {
 	// Conn is socket, or the TLS connection above it.
 	net.Conn
-	socket   net.Conn
+	socket   *socket.Conn
 	listener *listener
 
 	// readDeadline is the deadline that fasthttp asked for. armedDeadline is the socket's, which may be earlier:
@@ -39,14 +41,15 @@ type Conn struct {
 	output
 }
 
-func newConn(socket net.Conn, owner *listener) *Conn {
-	conn := &Conn{Conn: socket, socket: socket, listener: owner}
-	if owner.options.TLS != nil {
-		conn.Conn = tls.Server(socket, owner.options.TLS)
+func newConn(accepted net.Conn, owner *listener) *Conn {
+	conn := &Conn{socket: socket.Wrap(accepted), listener: owner}
+	if conn.Conn = conn.socket; conn.usesTLS() {
+		conn.Conn = tls.Server(conn.socket, owner.options.TLS)
 	}
-	conn.initializeOutput()
 	return conn
 }
+
+func (c *Conn) usesTLS() bool { return c.listener.options.TLS != nil }
 
 // GetConn returns the connection of a request that Serve received.
 func GetConn(request *fasthttp.RequestCtx) *Conn { return request.Conn().(*Conn) }
@@ -113,7 +116,7 @@ func (c *Conn) ExpectUnreadInput() { c.hasUnreadInput.Store(true) }
 // Close closes the socket, without TLS's closing alert: it could block, and every response has a length.
 func (c *Conn) Close() error {
 	defer c.listener.removeConn(c)
-	if tcp, isTCP := c.socket.(*net.TCPConn); isTCP && c.hasUnreadInput.Swap(false) && tcp.CloseWrite() == nil {
+	if tcp, isTCP := c.socket.Conn.(*net.TCPConn); isTCP && c.hasUnreadInput.Swap(false) && tcp.CloseWrite() == nil {
 		_ = tcp.SetReadDeadline(time.Now().Add(lingerTimeout))
 		_, _ = io.Copy(io.Discard, tcp)
 	}
@@ -122,7 +125,7 @@ func (c *Conn) Close() error {
 
 // abort resets the connection, which also drops what the kernel has not sent yet.
 func (c *Conn) abort() {
-	if tcp, isTCP := c.socket.(*net.TCPConn); isTCP {
+	if tcp, isTCP := c.socket.Conn.(*net.TCPConn); isTCP {
 		_ = tcp.SetLinger(0)
 	}
 	_ = c.socket.Close()

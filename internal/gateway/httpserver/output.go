@@ -3,22 +3,14 @@ package httpserver
 import (
 	"errors"
 	"io"
-	"net"
 	"os"
-	"syscall"
 	"time"
-	"unsafe"
 
 	"github.com/valyala/fasthttp"
-	"golang.org/x/sys/unix"
 )
 
-const (
-	// maxVectorLength is Linux's IOV_MAX.
-	maxVectorLength = 1024
-	// tlsRecordSize bounds one TLS write, which cannot be resumed after a timeout.
-	tlsRecordSize = 16 << 10
-)
+// tlsRecordSize bounds one TLS write, which cannot be resumed after a timeout.
+const tlsRecordSize = 16 << 10
 
 // Body produces a response body.
 type Body interface {
@@ -37,27 +29,8 @@ type output struct {
 	bodyLength int64
 
 	// The fields below are reused so that a response allocates nothing.
-	pending     [][]byte
-	unsent      net.Buffers
-	vector      []unix.Iovec
-	raw         syscall.RawConn // nil under TLS
-	writeVector func(descriptor uintptr) bool
-	writtenSize int
-}
-
-func (c *Conn) initializeOutput() {
-	if tcp, isTCP := c.Conn.(*net.TCPConn); isTCP {
-		c.raw, _ = tcp.SyscallConn() // fails only for a nil connection
-	}
-	// The socket never blocks, so the call bypasses the scheduler, which would otherwise hand this thread's
-	// processor to another thread during any write that takes longer than 20 µs.
-	c.writeVector = func(descriptor uintptr) bool {
-		count, _, errno := unix.RawSyscall(unix.SYS_WRITEV, descriptor, uintptr(unsafe.Pointer(&c.vector[0])), uintptr(len(c.vector)))
-		if errno == 0 {
-			c.writtenSize = int(count)
-		}
-		return true
-	}
+	pending [][]byte
+	unsent  [][]byte
 }
 
 // SetBody makes body, of length bytes, the body of the response to request. It may be called once per request.
@@ -97,8 +70,9 @@ func (c *Conn) sendPieces(pieces [][]byte, downloadAllowance *allowance) (length
 		}
 	}
 	c.unsent = c.pending
-	if c.raw != nil && len(c.unsent) > 0 {
-		c.trySend()
+	if !c.usesTLS() {
+		count, _ := c.socket.TryWritePieces(c.unsent) // sendWithDeadlines meets any error again
+		c.discardSent(count)
 	}
 	if len(c.unsent) > 0 {
 		if err = c.sendWithDeadlines(downloadAllowance); err != nil {
@@ -111,19 +85,6 @@ func (c *Conn) sendPieces(pieces [][]byte, downloadAllowance *allowance) (length
 		c.header = nil
 	}
 	return length, err
-}
-
-// trySend sends as much as the socket takes at once. Errors are left for sendWithDeadlines to find.
-func (c *Conn) trySend() {
-	c.vector, c.writtenSize = c.vector[:0], 0
-	for _, piece := range c.unsent[:min(len(c.unsent), maxVectorLength)] {
-		entry := unix.Iovec{Base: &piece[0]}
-		entry.SetLen(len(piece))
-		c.vector = append(c.vector, entry)
-	}
-	_ = c.raw.Write(c.writeVector)
-	clear(c.vector)
-	c.discardSent(c.writtenSize)
 }
 
 func (c *Conn) discardSent(count int) {
@@ -142,18 +103,16 @@ func (c *Conn) sendWithDeadlines(downloadAllowance *allowance) error {
 		start := time.Now()
 		var count int
 		var err error
-		if c.raw != nil {
+		if !c.usesTLS() {
 			// Short deadlines credit progress when it happens, not at the end of the allowance.
 			_ = c.socket.SetWriteDeadline(start.Add(min(downloadAllowance.remaining, time.Second)))
-			var written int64
-			written, err = c.unsent.WriteTo(c.socket)
-			count = int(written)
+			count, err = c.socket.WritePieces(c.unsent)
 		} else {
 			_ = c.socket.SetWriteDeadline(start.Add(downloadAllowance.remaining))
 			count, err = c.Conn.Write(c.unsent[0][:min(len(c.unsent[0]), tlsRecordSize)])
-			c.discardSent(count)
 		}
-		if err != nil && (c.raw == nil || !errors.Is(err, os.ErrDeadlineExceeded)) {
+		c.discardSent(count)
+		if err != nil && (c.usesTLS() || !errors.Is(err, os.ErrDeadlineExceeded)) {
 			return err
 		}
 		if !downloadAllowance.recordTransfer(count, time.Since(start)) {
