@@ -43,6 +43,23 @@ func (r Ref) Release() {
 // Slice narrows the reference to Bytes[start:end] without changing the count.
 func (r Ref) Slice(start, end int) Ref { return Ref{Bytes: r.Bytes[start:end], Owner: r.Owner} }
 
+// RetainAll adds a reference to each of refs, and returns refs.
+func RetainAll(refs []Ref) []Ref {
+	for _, ref := range refs {
+		ref.Retain()
+	}
+	return refs
+}
+
+// ReleaseAll drops a reference to each of refs, and returns the list emptied for reuse.
+func ReleaseAll(refs []Ref) []Ref {
+	for _, ref := range refs {
+		ref.Release()
+	}
+	clear(refs)
+	return refs[:0]
+}
+
 // block is a pooled allocation of one size class.
 type block struct {
 	memory     []byte

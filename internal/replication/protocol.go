@@ -1,8 +1,8 @@
 // Package replication carries a volume's appends to its replicas.
 //
-// A stream belongs to one volume and is never resumed. The sender writes padded needle records back to back.
-// The receiver appends them to its own copy and, if the stream crossed the link, relays them to the site's
-// second replica. It answers with progress frames, in little-endian:
+// A stream belongs to one volume and is never resumed. The sender writes batches: a count of one byte, and that
+// many padded needle records. The receiver appends each batch to its own copy and, if the stream crossed the link,
+// relays it to the site's second replica. It answers with progress frames, in little-endian:
 //
 //	own durable count (4) | relay's durable count (4) | fault (1)
 package replication
@@ -31,6 +31,12 @@ var openAppend = rpc.NewNodeMethod[openRequest, rpc.Empty]("OpenAppend", rpc.All
 const (
 	receiverIndex = 0
 	relayIndex    = 1
+)
+
+// A batch ends at either limit, so that the first record of a backlog does not wait for all the others.
+const (
+	maxBatchRecords = 255
+	maxBatchBytes   = 4 << 20
 )
 
 const progressSize = 9

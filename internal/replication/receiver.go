@@ -108,18 +108,40 @@ func (r *receiver) receiveRecords(stream *rpc.Stream) {
 	defer r.setStream(nil)
 	defer stream.Close() // unblocks an observer that holds the mutex
 	header := make([]byte, needle.HeaderSize)
+	var batch []buffer.Ref
 	for {
-		record, err := readRecord(stream, header, r.salt)
-		if err != nil {
+		var err error
+		if batch, err = readBatch(stream, batch[:0], header, r.salt); err != nil {
+			buffer.ReleaseAll(batch)
 			r.logger.Debug("append stream ended", "error", err)
 			return
 		}
-		// Each store verifies the record for itself.
+		// Each store verifies the records for itself.
 		if relay := r.sinks[relayIndex]; relay != nil {
-			relay.Append(record.Retain())
+			relay.Append(buffer.RetainAll(batch)...)
 		}
-		r.sinks[receiverIndex].Append(record)
+		r.sinks[receiverIndex].Append(batch...)
+		clear(batch)
 	}
+}
+
+// readBatch appends the records that it has read to batch, also if it fails. header is scratch space.
+func readBatch(reader io.Reader, batch []buffer.Ref, header []byte, salt uint32) ([]buffer.Ref, error) {
+	if _, err := io.ReadFull(reader, header[:1]); err != nil {
+		return batch, err
+	}
+	byteCount := 0
+	for range header[0] {
+		if byteCount >= maxBatchBytes {
+			return batch, fmt.Errorf("batch continues after %d bytes, the limit is %d", byteCount, maxBatchBytes)
+		}
+		record, err := readRecord(reader, header, salt)
+		if err != nil {
+			return batch, err
+		}
+		batch, byteCount = append(batch, record), byteCount+len(record.Bytes)
+	}
+	return batch, nil
 }
 
 func readRecord(reader io.Reader, header []byte, salt uint32) (buffer.Ref, error) {

@@ -50,19 +50,18 @@ func OpenStream(ctx context.Context, client *rpc.Client, receiver Replica, relay
 	return s, nil
 }
 
-func (s *sender) Append(record buffer.Ref) {
+func (s *sender) Append(records ...buffer.Ref) {
+	defer s.queued.Notify()
 	s.mutex.Lock()
-	s.unsentBytes += len(record.Bytes)
-	isAccepted := !s.isClosed && s.unsentBytes <= rpc.MaxAppendBacklog
-	if isAccepted {
-		s.queue = append(s.queue, record)
+	defer s.mutex.Unlock()
+	s.queue = append(s.queue, records...)
+	for _, record := range records {
+		s.unsentBytes += len(record.Bytes)
 	}
-	s.mutex.Unlock()
-	if !isAccepted {
-		record.Release()
-		s.Close()
+	if s.isClosed || s.unsentBytes > rpc.MaxAppendBacklog {
+		s.isClosed, s.queue = true, buffer.ReleaseAll(s.queue)
+		_ = s.stream.Close()
 	}
-	s.queued.Notify()
 }
 
 func (s *sender) Close() {
@@ -74,31 +73,42 @@ func (s *sender) Close() {
 }
 
 func (s *sender) sendRecords() {
-	var batch []buffer.Ref
-	var vectors [][]byte
-	sentBytes := 0
+	var records []buffer.Ref
+	var pieces [][]byte
 	for isClosed := false; !isClosed; {
 		<-s.queued
 		s.mutex.Lock()
-		batch, s.queue = s.queue, batch[:0]
-		s.unsentBytes -= sentBytes
+		records, s.queue = s.queue, records
+		sentBytes := s.unsentBytes
 		isClosed = s.isClosed
 		s.mutex.Unlock()
 
-		vectors, sentBytes = vectors[:0], 0
-		for _, record := range batch {
-			vectors = append(vectors, record.Bytes)
-			sentBytes += len(record.Bytes)
-		}
-		if len(vectors) > 0 && s.stream.WriteBuffers(vectors...) != nil {
+		pieces = appendBatches(pieces[:0], records)
+		if len(pieces) > 0 && s.stream.WriteBuffers(pieces...) != nil {
 			s.Close()
 		}
-		for _, record := range batch {
-			record.Release()
-		}
-		clear(batch)
-		clear(vectors)
+		clear(pieces)
+		records = buffer.ReleaseAll(records)
+		s.mutex.Lock()
+		s.unsentBytes -= sentBytes
+		s.mutex.Unlock()
 	}
+}
+
+// appendBatches appends the wire form of records to pieces.
+func appendBatches(pieces [][]byte, records []buffer.Ref) [][]byte {
+	var count []byte
+	byteCount := 0
+	for _, record := range records {
+		if count == nil || count[0] == maxBatchRecords || byteCount >= maxBatchBytes {
+			count, byteCount = []byte{0}, 0
+			pieces = append(pieces, count)
+		}
+		count[0]++
+		byteCount += len(record.Bytes)
+		pieces = append(pieces, record.Bytes)
+	}
+	return pieces
 }
 
 func (s *sender) receiveProgress(observers []rpc.AppendObserver) {

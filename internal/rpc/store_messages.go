@@ -174,9 +174,9 @@ type OpenAppendRequest struct {
 
 // AppendSink takes the records of one volume in sequence order, from one goroutine.
 type AppendSink interface {
-	// Append queues a whole padded record and takes over the reference. It never blocks: the writer bounds
-	// the unacknowledged bytes, and a sink whose queue exceeds MaxAppendBacklog fails.
-	Append(record buffer.Ref)
+	// Append queues whole padded records, which share a sync, and takes over their references. It never blocks:
+	// the writer bounds the unacknowledged bytes, and a sink whose queue exceeds MaxAppendBacklog fails.
+	Append(records ...buffer.Ref)
 	// Close ends the appends for good. It does not block and may be repeated.
 	Close()
 }

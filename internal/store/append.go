@@ -77,9 +77,16 @@ func (s *Store) OpenAppend(ctx context.Context, request rpc.OpenAppendRequest, o
 }
 
 // Append implements rpc.AppendSink.
-func (a *appender) Append(record buffer.Ref) {
+func (a *appender) Append(records ...buffer.Ref) {
+	defer a.wakeup.Notify()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	for _, record := range records {
+		a.queueLocked(record)
+	}
+}
+
+func (a *appender) queueLocked(record buffer.Ref) {
 	length := len(record.Bytes)
 	if a.cause == nil && (a.backlogBytes+length > rpc.MaxAppendBacklog || !a.disk.pendingAppendBytes.tryAcquire(length)) {
 		a.stopLocked(rpc.Errorf(rpc.CodeOverloaded, "copy has %d unsynced bytes and disk %s has %d", a.backlogBytes, a.disk.Path, a.disk.pendingAppendBytes.used.Load()))
@@ -90,7 +97,6 @@ func (a *appender) Append(record buffer.Ref) {
 	}
 	a.backlogBytes += length
 	a.queue = append(a.queue, record)
-	a.wakeup.Notify()
 }
 
 // Close implements rpc.AppendSink. Records that have not been acknowledged may be discarded.

@@ -159,8 +159,13 @@ type fakeSink struct {
 	close   func()
 }
 
-func (s fakeSink) Append(record buffer.Ref) { s.records <- record }
-func (s fakeSink) Close()                   { s.close() }
+func (s fakeSink) Append(records ...buffer.Ref) {
+	for _, record := range records {
+		s.records <- record
+	}
+}
+
+func (s fakeSink) Close() { s.close() }
 
 func (s fakeStore) OpenAppend(_ context.Context, request rpc.OpenAppendRequest, observe rpc.AppendObserver) (rpc.AppendSink, error) {
 	sink := fakeSink{records: make(chan buffer.Ref, 1<<12), closed: make(chan struct{})}

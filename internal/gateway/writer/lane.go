@@ -39,6 +39,7 @@ type attempt struct {
 // lane holds the open volumes of one size class.
 type lane struct {
 	*Writer
+	batchInterval    time.Duration
 	needsMaintenance wakeup.Signal
 
 	mutex sync.Mutex
@@ -53,8 +54,11 @@ type lane struct {
 	lastAllocationErr error
 }
 
-func newLane(w *Writer) *lane {
-	return &lane{Writer: w, needsMaintenance: wakeup.NewSignal(), hedging: newHedgePolicy(), avoided: [2]map[string]time.Time{{}, {}}}
+func newLane(w *Writer, batchInterval time.Duration) *lane {
+	return &lane{
+		Writer: w, batchInterval: batchInterval, needsMaintenance: wakeup.NewSignal(),
+		hedging: newHedgePolicy(), avoided: [2]map[string]time.Time{{}, {}},
+	}
 }
 
 // nextStep tells an upload what to wait for.
@@ -135,16 +139,34 @@ func (l *lane) chooseVolumeLocked(u *upload, now time.Time, isHedge bool) *openV
 
 func (l *lane) startAttemptLocked(u *upload, volume *openVolume, now time.Time) *attempt {
 	record := u.draft.Bind(cluster.NeedleKey{Volume: volume.ID, Sequence: volume.nextSequence}, volume.Salt)
-	defer record.Release()
 	a := &attempt{upload: u, volume: volume, sequence: volume.nextSequence, length: len(record.Bytes), sent: now}
-	a.due = now.Add(l.hedging.getDelay(a.length))
+	a.due = now.Add(l.batchInterval + l.hedging.getDelay(a.length))
 	u.attempts = append(u.attempts, a)
 	wasNearlyFull := volume.isNearlyFull()
 	volume.appendRecord(a, record)
+	l.scheduleBatchLocked(volume, len(u.attempts) > 1, now)
 	if volume.isNearlyFull() != wasNearlyFull {
 		l.needsMaintenance.Notify()
 	}
 	return a
+}
+
+// scheduleBatchLocked sends the volume's unsent records now, or one batch interval after the previous batch.
+// An append to a quiet volume therefore never waits, and a busy volume costs its stores few syncs.
+func (l *lane) scheduleBatchLocked(volume *openVolume, isUrgent bool, now time.Time) {
+	delay := l.batchInterval - now.Sub(volume.lastBatchSent)
+	switch {
+	case delay <= 0 || isUrgent:
+		volume.sendBatch(now)
+	case volume.batchTimer == nil:
+		volume.batchTimer = time.AfterFunc(delay, func() {
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			volume.sendBatch(time.Now())
+		})
+	case len(volume.unsent) == 1:
+		volume.batchTimer.Reset(delay)
+	}
 }
 
 // finishUpload returns the winner's receipt, if there is one, and the needles of all other attempts.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -137,7 +138,7 @@ func (l *lane) planAllocationLocked(now time.Time) (request rpc.AllocateVolumeRe
 
 // closeVolumeLocked fails the pending attempts and seals the volume at its acknowledged count.
 func (l *lane) closeVolumeLocked(volume *openVolume, reason closeReason, details ...any) {
-	volume.isClosed = true
+	volume.isClosed, volume.unsent = true, buffer.ReleaseAll(volume.unsent)
 	for _, sink := range volume.sinks {
 		sink.Close()
 	}

@@ -42,6 +42,10 @@ type openVolume struct {
 	// pending holds the attempts that some replica has not confirmed, in sequence order.
 	pending      []*attempt
 	pendingBytes int
+	// unsent holds the records of the last pending attempts, until batchTimer sends them together.
+	unsent        []buffer.Ref
+	lastBatchSent time.Time
+	batchTimer    *time.Timer
 
 	lastUsed     time.Time
 	strikeCount  int
@@ -122,9 +126,17 @@ func (v *openVolume) appendRecord(a *attempt, record buffer.Ref) {
 	v.pending = append(v.pending, a)
 	v.pendingBytes += a.length
 	v.lastUsed = a.sent
-	for _, sink := range v.sinks {
-		sink.Append(record.Retain())
+	v.unsent = append(v.unsent, record)
+}
+
+func (v *openVolume) sendBatch(now time.Time) {
+	if len(v.unsent) == 0 {
+		return
 	}
+	for _, sink := range v.sinks {
+		sink.Append(buffer.RetainAll(v.unsent)...)
+	}
+	v.unsent, v.lastBatchSent = buffer.ReleaseAll(v.unsent), now
 }
 
 // popDurableAttempt removes and returns the oldest pending attempt if all four replicas have confirmed it.

@@ -40,15 +40,23 @@ const (
 type Config struct {
 	// VolumeIdleTimeout is how long a lane may be unused before its volumes are sealed.
 	VolumeIdleTimeout units.Duration `toml:"volume_idle_timeout"`
+	// BatchInterval is the least time between two batches of images to one volume. It bounds the syncs that a
+	// volume causes, and delays an upload by up to as much while the volume is busy.
+	BatchInterval units.Duration `toml:"batch_interval"`
 }
 
 // DefaultConfig returns the production defaults.
-func DefaultConfig() Config { return Config{VolumeIdleTimeout: units.Duration(30 * time.Minute)} }
+func DefaultConfig() Config {
+	return Config{VolumeIdleTimeout: units.Duration(30 * time.Minute), BatchInterval: units.Duration(15 * time.Millisecond)}
+}
 
 // Validate checks the settings.
 func (c Config) Validate() error {
 	if c.VolumeIdleTimeout.Get() < time.Second {
 		return fmt.Errorf("volume_idle_timeout is %s, expected at least 1s", c.VolumeIdleTimeout)
+	}
+	if c.BatchInterval.Get() > time.Second {
+		return fmt.Errorf("batch_interval is %s, expected at most 1s", c.BatchInterval)
 	}
 	return nil
 }
@@ -86,7 +94,7 @@ type Receipt struct {
 // New returns a writer, which opens volumes on first use while Run runs.
 func New(options Options) *Writer {
 	w := &Writer{options: options, metrics: newMetrics(options.Registerer), seals: make(chan rpc.SealVolumeRequest, maxQueuedSeals)}
-	w.images, w.clips = newLane(w), newLane(w)
+	w.images, w.clips = newLane(w, options.Config.BatchInterval.Get()), newLane(w, 0)
 	return w
 }
 
