@@ -83,7 +83,7 @@ func (l *leader) drainNode(ctx context.Context, request rpc.DrainNodeRequest) (r
 }
 
 func (l *leader) removeNode(ctx context.Context, request rpc.NameRequest) (rpc.Empty, error) {
-	_, err := l.state.Propose(ctx, state.RemoveNode{Node: request.Name})
+	_, err := l.state.Propose(ctx, state.RemoveNode{Node: request.Name, IsSilent: l.IsSilent(request.Name)})
 	return rpc.Empty{}, err
 }
 

@@ -103,6 +103,9 @@ func (f *routeFeed) followRoutes(ctx context.Context, request rpc.FollowRoutesRe
 		select {
 		case <-batch.superseded:
 		case <-ctx.Done():
+			if f.state.Group.GetStatus().Leader == "" {
+				return rpc.FollowRoutesResponse{}, rpc.Errorf(rpc.CodeUnavailable, "this member knows no leader, so another may have later routes")
+			}
 			return rpc.FollowRoutesResponse{Cursor: cursor}, nil
 		}
 	}

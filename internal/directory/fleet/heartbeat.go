@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// diskTakeoverDelay is how long a disk's owner has to be silent before another node may claim the disk.
-	diskTakeoverDelay = 10 * time.Second
+	// takeoverDelay is how long a node has to be silent before another may claim its disks, or it may be removed.
+	takeoverDelay = 10 * time.Second
 	// maxReportsPerCommand bounds how long one part of an inventory occupies the Raft goroutine.
 	maxReportsPerCommand = 256
 )
@@ -72,11 +72,18 @@ func (f *Fleet) checkName(topology *replicated.Topology, node cluster.Node, now 
 	return rpc.Errorf(rpc.CodeConflict, "node name %q is in use by process %s at %s", node.Name, known.Node.Process, known.Node.Endpoint.Address)
 }
 
+// IsSilent reports whether a node has sent no heartbeat for so long that it may be removed.
+func (f *Fleet) IsSilent(name string) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.getSilence(name, time.Now()) >= takeoverDelay
+}
+
 // separateClonedDisks divides a node's disks into its own and those that another live node has.
 func (f *Fleet) separateClonedDisks(topology *replicated.Topology, node cluster.Node, now time.Time) (owned, cloned []cluster.DiskID) {
 	for _, id := range node.Disks {
 		owner, hasOwner := topology.FindOwner(id)
-		if hasOwner && owner.Node.Name != node.Name && f.getSilence(owner.Node.Name, now) < diskTakeoverDelay {
+		if hasOwner && owner.Node.Name != node.Name && f.getSilence(owner.Node.Name, now) < takeoverDelay {
 			cloned = append(cloned, id)
 		} else if !slices.Contains(owned, id) {
 			owned = append(owned, id)

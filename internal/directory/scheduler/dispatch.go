@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"container/list"
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -165,8 +166,14 @@ func (s *Scheduler) startJob(e *entry, assessed *assessment, targets []fleet.Tar
 	}
 	// Operations that arrive later may concern deletes that this job does not know.
 	servedOperations := slices.Clone(e.operations)
+	ctx, cancel := context.WithCancelCause(s.term)
+	if job.purpose != planner.Repair {
+		e.preemptJob = cancel
+	}
+	s.actions.Go(func() { cancel(s.watchJob(ctx, job)) })
 	s.startAction(e, func() func() {
-		err := s.runJob(job, assessed)
+		err := s.runJob(ctx, job, assessed)
+		cancel(nil)
 		return func() {
 			delete(s.jobs.running, job.record.ID)
 			for _, occupied := range slots {
@@ -186,12 +193,13 @@ func (s *Scheduler) recordJobResult(e *entry, job *runningJob, err error) {
 	logger := s.options.Logger.With("job", job.record.ID, "volume", e.volume, "purpose", job.purpose, "targets", job.listNodes())
 	switch {
 	case err == nil:
-		e.failureCount, e.lastFailure, e.cannotRebuild = 0, "", false
+		e.clearFailures()
+		e.cannotRebuild = false
 		s.jobs.completedCount++
 		s.options.FinishedJobs.WithLabelValues(string(job.purpose), "completed").Inc()
 		logger.Info("job completed", "duration", time.Since(job.startedAt).Round(time.Millisecond))
 	case s.term.Err() == nil && !errors.Is(err, errStaleDecision):
-		e.recordFailure(err)
+		e.recordFailure(err, job.purpose == planner.Repair)
 		e.cannotRebuild = e.cannotRebuild || job.record.Kind == rpc.RebuildFragments && rpc.GetCode(err) == rpc.CodeCorrupt
 		s.jobs.failedCount++
 		s.jobs.lastFailure = string(job.purpose) + " of volume " + e.volume.String() + ": " + err.Error()

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	minBackoff = 500 * time.Millisecond
-	maxBackoff = 5 * time.Minute
+	minBackoff       = 500 * time.Millisecond
+	maxBackoff       = 5 * time.Minute
+	maxRepairBackoff = 30 * time.Second
 )
 
 // assessment is a volume's record with the planner's decision on it.
@@ -22,12 +23,11 @@ type assessment struct {
 	planner.Decision
 }
 
+func (a *assessment) isRepairDue() bool { return a.Job != nil && a.Job.Purpose == planner.Repair }
+
 // examineVolume replaces whatever was scheduled for a volume by what it needs now.
 func (s *Scheduler) examineVolume(view state.View, id cluster.VolumeID) error {
 	e := s.getEntry(id)
-	if e.isBusy {
-		return nil
-	}
 	assessed, err := s.assessVolume(view, e)
 	if err != nil {
 		return err
@@ -39,6 +39,12 @@ func (s *Scheduler) examineVolume(view state.View, id cluster.VolumeID) error {
 		return nil
 	}
 	s.recordAssessment(assessed)
+	if e.isBusy {
+		if e.preemptJob != nil && assessed.isRepairDue() {
+			e.preemptJob(errStaleDecision)
+		}
+		return nil
+	}
 	s.settleOperations(e, assessed)
 	nextAt := s.startWork(e, assessed)
 	switch {
@@ -117,8 +123,8 @@ func (s *Scheduler) startWork(e *entry, assessed *assessment) time.Time {
 	}
 	switch {
 	case volume.Job == nil && assessed.Trim == nil && assessed.Job == nil:
-		e.failureCount, e.lastFailure = 0, ""
-	case now.Before(e.retryAt):
+		e.clearFailures()
+	case now.Before(e.retryAt) && (e.hasRepairFailed || volume.Job != nil || !assessed.isRepairDue()):
 		if assessed.Job != nil {
 			s.jobs.markWaiting(e, assessed.Job)
 		}
@@ -141,16 +147,24 @@ func (s *Scheduler) startCommand(e *entry, command state.Command) {
 			s.actionCount--
 			// A conflict only means that the volume changed after the decision.
 			if err != nil && rpc.GetCode(err) != rpc.CodeConflict {
-				e.recordFailure(err)
+				e.recordFailure(err, false)
 			}
 		}
 	})
 }
 
-func (e *entry) recordFailure(err error) {
-	e.retryAt = time.Now().Add(getBackoff(e.failureCount, maxBackoff))
+func (e *entry) recordFailure(err error, isRepair bool) {
+	limit := maxBackoff
+	if isRepair {
+		limit = maxRepairBackoff
+	}
+	e.retryAt = time.Now().Add(getBackoff(e.failureCount, limit))
 	e.failureCount++
-	e.lastFailure = err.Error()
+	e.lastFailure, e.hasRepairFailed = err.Error(), isRepair
+}
+
+func (e *entry) clearFailures() {
+	e.failureCount, e.lastFailure, e.retryAt, e.hasRepairFailed = 0, "", time.Time{}, false
 }
 
 // getBackoff doubles with each earlier attempt, and is shortened at random by up to a quarter.

@@ -57,8 +57,9 @@ func (j *runningJob) listNodes() (names []string) {
 	return names
 }
 
-// runJob commits the intent, has the first target coordinate the job, and commits its result or its abortion.
-func (s *Scheduler) runJob(job *runningJob, assessed *assessment) error {
+// runJob commits the intent, has the first target coordinate the job, and commits its result or aborts it.
+// ctx covers only the coordinator's work.
+func (s *Scheduler) runJob(ctx context.Context, job *runningJob, assessed *assessment) error {
 	local := s.options.State
 	_, err := local.Propose(s.term, state.StartJob{Volume: job.volume, Revision: assessed.Volume.Revision, Job: job.record})
 	if rpc.GetCode(err) == rpc.CodeConflict {
@@ -67,10 +68,7 @@ func (s *Scheduler) runJob(job *runningJob, assessed *assessment) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancelCause(s.term)
-	s.actions.Go(func() { cancel(s.watchJob(ctx, job)) })
 	result, err := rpc.RunJob.Call(ctx, s.options.Client, job.targets[0].Endpoint, s.buildRequest(job, assessed))
-	cancel(nil)
 	if err == nil {
 		_, err = local.Propose(s.term, state.CommitJob{Volume: job.volume, Job: job.record.ID, Copies: result.Copies})
 	}

@@ -136,7 +136,8 @@ func (s *Scheduler) expireOperations(now time.Time) {
 func (s *Scheduler) attachOperation(o *operation, id cluster.VolumeID) {
 	e := s.getEntry(id)
 	e.operations = append(e.operations, o)
-	e.failureCount, e.retryAt, e.recoveryCount = 0, time.Time{}, 0
+	e.clearFailures()
+	e.recoveryCount = 0
 	o.pendingCount++
 	o.progress.TotalCount++
 	s.scheduleEntry(e, time.Now())

@@ -28,7 +28,7 @@ func (s *Scheduler) scheduleRecovery(e *entry, assessed *assessment) time.Time {
 		IsReachable:     func(id cluster.DiskID) bool { return assessed.Disks[id].Availability == planner.Available },
 		IsDraining:      func(id cluster.DiskID) bool { return assessed.Disks[id].Draining },
 		IsOverdue:       !now.Before(deadline) || e.hasOperation(rpc.OperationSeal),
-		HasRepairFailed: e.failureCount > 0,
+		HasRepairFailed: e.hasRepairFailed,
 	})
 	switch {
 	case need == sealing.NotNeeded:

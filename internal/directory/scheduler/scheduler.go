@@ -86,6 +86,8 @@ type entry struct {
 	heapIndex int
 	// isBusy is set while an action runs, after which the volume is examined again.
 	isBusy bool
+	// preemptJob is set while a job other than a repair runs.
+	preemptJob context.CancelCauseFunc
 
 	// purpose is set while a job waits for capacity, at queued in the backlog of urgency, or for retryAt.
 	purpose planner.Purpose
@@ -93,10 +95,11 @@ type entry struct {
 	queued  *list.Element
 
 	// failureCount counts the consecutive failures of jobs and trims.
-	failureCount  int
-	lastFailure   string
-	retryAt       time.Time
-	cannotRebuild bool
+	failureCount    int
+	lastFailure     string
+	retryAt         time.Time
+	hasRepairFailed bool
+	cannotRebuild   bool
 
 	// recoverAt is when to run seal recovery, or zero if none is needed.
 	recoverAt     time.Time
@@ -187,7 +190,6 @@ func (s *Scheduler) getEntry(id cluster.VolumeID) *entry {
 // scheduleEntry makes sure that the volume is examined at dueAt or earlier.
 func (s *Scheduler) scheduleEntry(e *entry, dueAt time.Time) {
 	switch {
-	case e.isBusy:
 	case e.heapIndex < 0:
 		e.dueAt = dueAt
 		heap.Push(&s.timers, e)
@@ -204,7 +206,7 @@ func (s *Scheduler) startAction(e *entry, act func() (finish func())) {
 		finish := act()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		e.isBusy = false
+		e.isBusy, e.preemptJob = false, nil
 		finish()
 		s.scheduleEntry(e, time.Now())
 		s.inbox.signal.Notify()

@@ -94,9 +94,11 @@ func (c SetDraining) applyTo(t *transaction) error {
 	return nil
 }
 
-// RemoveNode removes a node that is drained or down. Its remaining copies are rebuilt elsewhere without delay.
+// RemoveNode removes a node that is drained or dead. Its remaining copies are rebuilt elsewhere without delay.
 type RemoveNode struct {
 	Node string
+	// IsSilent stands in for the verdict Down, which a mass failure suspends.
+	IsSilent bool
 }
 
 func (c RemoveNode) applyTo(t *transaction) error {
@@ -113,7 +115,7 @@ func (c RemoveNode) applyTo(t *transaction) error {
 			copyCount += disk.CopyCount
 		}
 	}
-	if copyCount > 0 && node.Health != cluster.Down {
+	if copyCount > 0 && node.Health != cluster.Down && !c.IsSilent {
 		return newConflict("node %q is %s and holds %d copies: drain it first", c.Node, node.Health, copyCount)
 	}
 	for _, id := range node.Node.Disks {

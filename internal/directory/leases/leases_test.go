@@ -1,0 +1,170 @@
+package leases
+
+import (
+	"context"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/directory/state/statetest"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// fakeSource lets a test commit at the points where a renewal releases its locks.
+type fakeSource struct {
+	machine    *statetest.Machine
+	interleave func()
+}
+
+func (s *fakeSource) AwaitImportedBarrier(context.Context) (state.Meta, error) {
+	s.interleave()
+	return s.machine.GetMeta()
+}
+
+func (s *fakeSource) View(read func(state.View) error) error {
+	s.interleave()
+	defer s.interleave()
+	return read(s.machine.View)
+}
+
+func newTable(t *testing.T) (*Table, *fakeSource) {
+	source := &fakeSource{interleave: func() {}}
+	source.machine, _ = statetest.NewPair(t)
+	table := NewTable(source)
+	source.machine.Observe = table.HandleChanges
+	return table, source
+}
+
+// subscriber is a store's side of a session.
+type subscriber struct {
+	request    rpc.RenewLeaseRequest
+	cursors    map[cluster.VolumeID]rpc.Cursor
+	tombstones map[cluster.VolumeID]*roaring.Bitmap
+}
+
+func newSubscriber(volumeCount int) *subscriber {
+	s := &subscriber{cursors: map[cluster.VolumeID]rpc.Cursor{}, tombstones: map[cluster.VolumeID]*roaring.Bitmap{}}
+	for volume := range cluster.VolumeID(volumeCount) {
+		s.tombstones[volume] = roaring.New()
+	}
+	s.startSession()
+	return s
+}
+
+func (s *subscriber) startSession() {
+	s.request = rpc.RenewLeaseRequest{Session: cluster.NewRandomID[uint64]()}
+	for volume := range s.tombstones {
+		s.request.Subscribe = append(s.request.Subscribe, rpc.Subscription{Volume: volume, Cursor: s.cursors[volume]})
+	}
+}
+
+func (s *subscriber) renewLease(t *testing.T, table *Table) (rpc.RenewLeaseResponse, error) {
+	response, err := table.RenewLease(t.Context(), s.request)
+	s.request = rpc.RenewLeaseRequest{Session: s.request.Session, Step: s.request.Step + 1}
+	for _, update := range response.Updates {
+		bitmap := roaring.New()
+		require.NoError(t, bitmap.UnmarshalBinary(update.Bitmap))
+		s.tombstones[update.Volume].Or(bitmap)
+		s.cursors[update.Volume] = update.Cursor
+	}
+	return response, err
+}
+
+// Catalog kinds 1 and 3.
+func TestGrantCoversEveryEarlierTombstone(t *testing.T) {
+	const volumeCount = 4
+	table, source := newTable(t)
+	random := rand.New(rand.NewPCG(1, 1))
+	var deleted []cluster.NeedleKey
+	source.interleave = func() {
+		switch draw := random.IntN(100); {
+		case draw < 40:
+			key := cluster.NeedleKey{Volume: cluster.VolumeID(random.IntN(volumeCount)), Sequence: cluster.Sequence(len(deleted))}
+			source.machine.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{key}))
+			deleted = append(deleted, key)
+		case draw == 40: // a snapshot brings a tombstone without a notification
+			key := cluster.NeedleKey{Sequence: cluster.Sequence(len(deleted))}
+			source.machine.Observe = nil
+			source.machine.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{key}))
+			source.machine.Observe, deleted = table.HandleChanges, append(deleted, key)
+			table.HandleRestore()
+		}
+	}
+	stores := []*subscriber{newSubscriber(volumeCount), newSubscriber(volumeCount), newSubscriber(volumeCount)}
+	grantCount := 0
+	for range 2000 {
+		store, required := stores[random.IntN(len(stores))], deleted
+		if random.IntN(20) == 0 { // the response is lost, and the transport repeats the request
+			_, _ = table.RenewLease(t.Context(), store.request)
+		}
+		if _, err := store.renewLease(t, table); err != nil {
+			require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
+			store.startSession()
+			continue
+		}
+		grantCount++
+		for _, key := range required {
+			if !store.tombstones[key.Volume].Contains(uint32(key.Sequence)) {
+				require.FailNow(t, "a lease was granted without a tombstone", "needle %s", key)
+			}
+		}
+	}
+	require.Greater(t, grantCount, 1000)
+}
+
+func TestLargeSubscriptionIsPagedAndForeignCursorsCountAsZero(t *testing.T) {
+	const volumeCount = maxPageVolumes + 10
+	table, source := newTable(t)
+	store := newSubscriber(volumeCount)
+	var needles []cluster.NeedleKey
+	for volume := range cluster.VolumeID(volumeCount) {
+		needles = append(needles, cluster.NeedleKey{Volume: volume})
+		store.cursors[volume] = rpc.Cursor{Incarnation: 1, Version: volumeCount}
+	}
+	source.machine.MustApply(state.NewDeleteNeedles(needles))
+	store.startSession()
+	for _, expectedCount := range []int{maxPageVolumes, 10, 0} {
+		response, err := store.renewLease(t, table)
+		require.NoError(t, err)
+		require.Len(t, response.Updates, expectedCount)
+		require.Equal(t, expectedCount < maxPageVolumes, response.Granted)
+	}
+}
+
+func TestAwaitWakesOnlyForSubscribedVolumesAndSessionsExpire(t *testing.T) {
+	table, source := newTable(t)
+	go table.Run(t.Context())
+	store := newSubscriber(2)
+	_, err := store.renewLease(t, table)
+	require.NoError(t, err)
+	store.request.Unsubscribe = []cluster.VolumeID{1}
+	_, err = store.renewLease(t, table)
+	require.NoError(t, err)
+	awaitChange := func(timeout time.Duration) (bool, error) {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		response, err := table.AwaitTombstones(ctx, rpc.AwaitTombstonesRequest{Session: store.request.Session})
+		return response.Changed, err
+	}
+	for volume, timeout := range []time.Duration{1: 50 * time.Millisecond, 0: time.Minute} {
+		source.machine.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{{Volume: cluster.VolumeID(volume)}}))
+		isChanged, err := awaitChange(timeout)
+		require.NoError(t, err)
+		require.Equal(t, volume == 0, isChanged)
+		_, err = store.renewLease(t, table)
+		require.NoError(t, err)
+	}
+
+	table.mutex.Lock()
+	table.expireSessions(time.Now().Add(sessionTimeout + time.Second))
+	table.mutex.Unlock()
+	_, err = awaitChange(time.Minute)
+	require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
+	sessionCount, volumeCount := table.CountSessions()
+	require.Zero(t, sessionCount+volumeCount)
+}

@@ -1,0 +1,116 @@
+package placement
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+func newRandom() *rand.Rand { return rand.New(rand.NewPCG(1, 2)) }
+
+// newDisks returns one disk on each of count machines.
+func newDisks(count int) []Disk {
+	disks := make([]Disk, count)
+	for index := range disks {
+		name := fmt.Sprint(index)
+		disks[index] = Disk{ID: cluster.DiskID(index), Node: name, Machine: name, FreeBytes: 1000}
+	}
+	return disks
+}
+
+// Catalog kind 24.
+func TestCopiesNeverShareAMachineAndSpreadOverRacks(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		rackCount := rapid.IntRange(1, 8).Draw(t, "rackCount")
+		disks := newDisks(rapid.IntRange(0, 30).Draw(t, "diskCount"))
+		machines, racks := map[string]bool{}, map[string]bool{}
+		for index := range disks {
+			machine := rapid.IntRange(0, 9).Draw(t, "machine")
+			disk := &disks[index]
+			disk.Machine, disk.Rack = fmt.Sprint(machine), fmt.Sprint(machine%rackCount)
+			disk.FreeBytes, disk.Load = rapid.Int64Range(-1, 300).Draw(t, "freeBytes"), rapid.Float64Range(0, 9).Draw(t, "load")
+			if (disk.FreeBytes < 0 || disk.FreeBytes >= 100) && machine != 0 {
+				machines[disk.Machine], racks[disk.Rack] = true, true
+			}
+		}
+		request := Request{Count: rapid.IntRange(1, 6).Draw(t, "count"), SizeBytes: 100, Existing: []Location{{Machine: "0"}}, Prefer: []string{"3"}}
+		chosen := ChooseDisks(disks, request, newRandom())
+		require.Len(t, chosen, min(request.Count, len(machines)))
+		usedRacks := map[string]bool{}
+		for _, disk := range chosen {
+			require.True(t, machines[disk.Machine], "machine %s is used twice or has no room", disk.Machine)
+			delete(machines, disk.Machine)
+			usedRacks[disk.Rack] = true
+		}
+		require.Len(t, usedRacks, min(len(chosen), len(racks)))
+	})
+}
+
+func TestPreferencesYieldInOrder(t *testing.T) {
+	chooseNodes := func(disks []Disk, request Request) (nodes []string) {
+		request.Count = 2
+		for _, disk := range ChooseDisks(disks, request, newRandom()) {
+			nodes = append(nodes, disk.Node)
+		}
+		return nodes
+	}
+	disks := newDisks(3)
+	disks[2].Load = 50
+	require.Equal(t, "2", chooseNodes(disks, Request{Prefer: []string{"2"}})[0])
+	require.ElementsMatch(t, []string{"0", "2"}, chooseNodes(disks, Request{Prefer: []string{"1"}, Avoid: []string{"1"}}))
+	require.ElementsMatch(t, []string{"1", "2"}, chooseNodes(disks, Request{Avoid: []string{"0", "1", "2"}}))
+	disks[0].Degraded = true
+	require.ElementsMatch(t, []string{"1", "2"}, chooseNodes(disks, Request{Avoid: []string{"1"}}))
+	require.ElementsMatch(t, []string{"0", "1"}, chooseNodes(disks[:2], Request{Avoid: []string{"0", "1"}}))
+}
+
+// countChoices places volumes, of which the last openCount stay open, and counts the copies on each disk.
+func countChoices(disks []Disk, volumeCount, openCount int) map[cluster.DiskID]int {
+	random, counts := newRandom(), map[cluster.DiskID]int{}
+	var open []Disk
+	for range volumeCount {
+		for _, disk := range ChooseDisks(disks, Request{Count: 2}, random) {
+			counts[disk.ID]++
+			disks[disk.ID].Load++
+			open = append(open, disk)
+		}
+		for ; len(open) > 2*openCount; open = open[1:] {
+			disks[open[0].ID].Load--
+		}
+	}
+	return counts
+}
+
+// Catalog kind 25.
+func TestOpenVolumesSpreadEvenly(t *testing.T) {
+	counts := slices.Collect(maps.Values(countChoices(newDisks(50), 100, 100)))
+	require.Len(t, counts, 50)
+	require.LessOrEqual(t, slices.Max(counts)-slices.Min(counts), 2)
+}
+
+// Catalog kind 25.
+func TestEmptyDiskFillsFasterWithoutBecomingAHotSpot(t *testing.T) {
+	for _, openCount := range []int{0, 10, 100} {
+		disks := newDisks(20)
+		disks[0].FreeBytes = 10_000
+		const volumeCount = 4000
+		ratio := float64(countChoices(disks, volumeCount, openCount)[0]) / (2 * volumeCount / 20)
+		t.Logf("with %d open volumes the empty disk takes %.2f times the mean", openCount, ratio)
+		require.Greater(t, ratio, 1.1)
+		require.Less(t, ratio, 3.0)
+	}
+}
+
+func BenchmarkChooseDisks(b *testing.B) {
+	disks, random := newDisks(18_000), newRandom()
+	for b.Loop() {
+		ChooseDisks(disks, Request{Count: 2}, random)
+	}
+}

@@ -1,0 +1,193 @@
+package sealing
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+const (
+	scheduleCount = 20_000
+	originalCount = 2 * cluster.ReplicasPerSite
+	// maxRollbacks is the failure model: the longest of three survives two rolled-back disks.
+	maxRollbacks = minRestartedCount - 1
+)
+
+type decideFunc func(Testimonies) (cluster.Sequence, bool)
+
+type simulatedOriginal struct {
+	// reportedCount is how much of syncedCount has reached the writer. Acknowledgements may arrive after a fence.
+	syncedCount, reportedCount, confirmedCount cluster.Sequence
+	isClosed, hasRestarted, isLost             bool
+}
+
+func (o *simulatedOriginal) fenceCopy() rpc.FenceResponse {
+	o.isClosed = true
+	switch {
+	case o.isLost:
+		return rpc.FenceResponse{}
+	case o.hasRestarted:
+		return rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: o.syncedCount}
+	}
+	return rpc.FenceResponse{Testimony: rpc.Authoritative, NeedleCount: o.syncedCount}
+}
+
+// simulation is one volume with a writer, four originals and two directories that recover independently.
+type simulation struct {
+	random            *rand.Rand
+	decide            decideFunc
+	originals         [originalCount]simulatedOriginal
+	sentCount         cluster.Sequence
+	acknowledgedCount cluster.Sequence
+	isWriterClosed    bool
+	rollbackCount     int
+	recoveries        [2]Testimonies
+	finalLengths      []cluster.Sequence
+}
+
+func (s *simulation) takeStep() {
+	index := s.random.IntN(originalCount)
+	original, recovery := &s.originals[index], &s.recoveries[s.random.IntN(2)]
+	switch draw := s.random.IntN(200); {
+	case draw < 30:
+		s.sentCount++
+	case draw < 100 && !original.isClosed:
+		original.syncedCount += s.drawUpTo(s.sentCount - original.syncedCount)
+		original.confirmedCount = original.syncedCount
+	case draw < 100:
+	case draw < 170:
+		original.reportedCount = original.confirmedCount
+		if !s.isWriterClosed {
+			s.acknowledgedCount = min(s.originals[0].reportedCount, s.originals[1].reportedCount, s.originals[2].reportedCount, s.originals[3].reportedCount)
+		}
+	case s.sentCount < 5: // faults begin once there is something to lose
+	case draw < 178:
+		s.restartOriginal(original)
+	case draw < 194:
+		recovery[index/2][index%2] = original.fenceCopy()
+	case draw < 199:
+		s.finishRecovery(recovery)
+	case !s.isWriterClosed:
+		s.isWriterClosed, s.finalLengths = true, append(s.finalLengths, s.acknowledgedCount)
+	}
+}
+
+func (s *simulation) drawUpTo(limit cluster.Sequence) cluster.Sequence {
+	return cluster.Sequence(s.random.IntN(int(limit) + 1))
+}
+
+func (s *simulation) restartOriginal(original *simulatedOriginal) {
+	original.isClosed, original.hasRestarted = true, true
+	switch draw := s.random.IntN(6); {
+	case draw == 0:
+		original.isLost = true
+	case draw <= 2 && s.rollbackCount < maxRollbacks:
+		s.rollbackCount++
+		original.syncedCount = s.drawUpTo(original.syncedCount)
+	}
+}
+
+func (s *simulation) finishRecovery(recovery *Testimonies) (isFinal bool) {
+	length, isFinal := s.decide(*recovery)
+	if isFinal {
+		s.finalLengths = append(s.finalLengths, length)
+	}
+	*recovery = Testimonies{}
+	return isFinal
+}
+
+// runSchedule reports whether every final length covers every needle that was ever acknowledged, and whether a last
+// recovery that reaches all originals succeeds if at most one is lost.
+func runSchedule(seed uint64, decide decideFunc) (isSafe, isLive bool) {
+	s := simulation{random: rand.New(rand.NewPCG(seed, 0)), decide: decide}
+	for range 50 + s.random.IntN(300) {
+		s.takeStep()
+	}
+	lostCount := 0
+	for index := range s.originals {
+		s.recoveries[0][index/2][index%2] = s.originals[index].fenceCopy()
+		if s.originals[index].isLost {
+			lostCount++
+		}
+	}
+	isLive = s.finishRecovery(&s.recoveries[0]) || lostCount > 1
+	for _, length := range s.finalLengths {
+		if length < s.acknowledgedCount {
+			return false, isLive
+		}
+	}
+	return true, isLive
+}
+
+// Catalog kind 10.
+func TestSealingLosesNoAcknowledgedNeedle(t *testing.T) {
+	for seed := range uint64(scheduleCount) {
+		isSafe, isLive := runSchedule(seed, Testimonies.DecideFinalLength)
+		require.True(t, isSafe, "seed %d sealed short", seed)
+		require.True(t, isLive, "seed %d did not seal", seed)
+	}
+}
+
+func TestSimulationCatchesSealShortBugs(t *testing.T) {
+	rewriteTestimony := func(from, to rpc.Testimony) decideFunc {
+		return func(testimonies Testimonies) (cluster.Sequence, bool) {
+			for index := range originalCount {
+				if response := &testimonies[index/2][index%2]; response.Testimony == from {
+					response.Testimony = to
+				}
+			}
+			return testimonies.DecideFinalLength()
+		}
+	}
+	for name, decide := range map[string]decideFunc{
+		"a restarted original is trusted":  rewriteTestimony(rpc.Restarted, rpc.Authoritative),
+		"a missing file testifies to zero": rewriteTestimony(rpc.NoTestimony, rpc.Restarted),
+		"two restarted originals suffice": func(testimonies Testimonies) (cluster.Sequence, bool) {
+			if testimonies[0][0].Testimony == rpc.Restarted && testimonies[0][1].Testimony == rpc.Restarted {
+				return testimonies.GetLongestCount(), true
+			}
+			return testimonies.DecideFinalLength()
+		},
+	} {
+		failureCount := 0
+		for seed := range uint64(scheduleCount) {
+			if isSafe, _ := runSchedule(seed, decide); !isSafe {
+				failureCount++
+			}
+		}
+		t.Logf("%s: %d of %d schedules seal short", name, failureCount, scheduleCount)
+		require.Positive(t, failureCount, name)
+	}
+}
+
+func TestAssessVolume(t *testing.T) {
+	const downDisk, drainingDisk = 8, 9
+	open, closed := state.Copy{Disk: 1, Open: true}, state.Copy{Disk: 2, End: 4}
+	for name, test := range map[string]struct {
+		finalLength cluster.Sequence
+		copies      []state.Copy
+		situation   Situation
+		expected    Need
+	}{
+		"healthy, or the link is down": {copies: []state.Copy{open, open}, expected: NotNeeded},
+		"writer is gone":               {copies: []state.Copy{open, open}, situation: Situation{IsWriterGone: true}, expected: NeededNow},
+		"overdue":                      {copies: []state.Copy{open, open}, situation: Situation{IsOverdue: true}, expected: NeededNow},
+		"original is closed":           {copies: []state.Copy{open, closed}, expected: NeededUnlessResolved},
+		"original is lost":             {copies: []state.Copy{open}, expected: NeededUnlessResolved},
+		"original is down":             {copies: []state.Copy{open, {Disk: downDisk, Open: true}}, expected: NeededUnlessResolved},
+		"original is draining":         {copies: []state.Copy{open, {Disk: drainingDisk, Open: true}}, expected: NeededUnlessResolved},
+		"sealed":                       {finalLength: 4, copies: []state.Copy{closed, closed}, situation: Situation{IsOverdue: true}, expected: NotNeeded},
+		"sealed, original unreported":  {finalLength: 4, copies: []state.Copy{open, closed}, expected: NeededUnlessResolved},
+		"final length is out of reach": {finalLength: 5, copies: []state.Copy{closed}, situation: Situation{HasRepairFailed: true}, expected: NeededUnlessResolved},
+	} {
+		volume := &state.Volume{VolumeFact: rpc.VolumeFact{Sealed: test.finalLength > 0, FinalLength: test.finalLength}, Copies: test.copies}
+		test.situation.IsReachable = func(disk cluster.DiskID) bool { return disk != downDisk }
+		test.situation.IsDraining = func(disk cluster.DiskID) bool { return disk == drainingDisk }
+		require.Equal(t, test.expected, AssessVolume(volume, test.situation), name)
+	}
+}

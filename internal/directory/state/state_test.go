@@ -1,0 +1,260 @@
+package state_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/directory/state/statetest"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// fixture is two sites. Store i of a site has the name of that index, process i and disk i.
+type fixture struct {
+	*testing.T
+	siteA, siteB *statetest.Machine
+	copyCount    cluster.CopyID
+}
+
+var storeNames = []string{"", "one", "two", "three"}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{T: t}
+	f.siteA, f.siteB = statetest.NewPair(t)
+	for index := 1; index < len(storeNames); index++ {
+		f.siteA.AddStore(storeNames[index], cluster.ProcessID(index), cluster.DiskID(index))
+		f.siteB.AddStore(storeNames[index], cluster.ProcessID(index), cluster.DiskID(index))
+	}
+	return f
+}
+
+// createVolume places a volume on stores one and two of each site.
+func (f *fixture) createVolume() cluster.VolumeID {
+	volume := cluster.Volume{Salt: 7}
+	for site := range volume.Originals {
+		for index := range volume.Originals[site] {
+			f.copyCount++
+			volume.Originals[site][index] = cluster.Original{Copy: f.copyCount, Disk: cluster.DiskID(index + 1), Process: cluster.ProcessID(index + 1)}
+		}
+	}
+	return f.siteA.MustApply(state.CreateVolume{Volume: volume}).Volume
+}
+
+func (f *fixture) closeOriginals(id cluster.VolumeID, end cluster.Sequence) (reports []rpc.CopyReport) {
+	volume := f.siteA.MustGetVolume(id)
+	for _, stored := range volume.Copies {
+		report := volume.GetReport(stored)
+		report.Open, report.End, report.SizeBytes = false, end, 1000
+		f.siteA.MustApply(state.ReportCopies{Process: cluster.ProcessID(stored.Disk), Disk: stored.Disk, Copies: []rpc.CopyReport{report}})
+		reports = append(reports, report)
+	}
+	return reports
+}
+
+// startMove starts a job that replaces the copy on store one by one on store three, and returns its commit.
+func (f *fixture) startMove(id cluster.VolumeID) state.CommitJob {
+	volume := f.siteA.MustGetVolume(id)
+	f.copyCount++
+	job := state.Job{
+		ID: cluster.JobID(f.copyCount), Generation: 1, NeedleCount: 10,
+		Targets: []rpc.JobTarget{{Process: 3, Disk: 3, Copy: f.copyCount}}, Replaces: []cluster.CopyID{volume.Copies[0].ID},
+	}
+	f.siteA.MustApply(state.StartJob{Volume: id, Revision: volume.Revision, Job: job})
+	info := cluster.CopyInfo{Volume: id, Copy: f.copyCount, Salt: 7, Generation: 1}
+	return state.CommitJob{Volume: id, Job: job.ID, Copies: []rpc.CopyReport{{Info: info, Disk: 3, End: 10, SizeBytes: 900}}}
+}
+
+func (f *fixture) restartStore(index int, process cluster.ProcessID, inventory ...rpc.CopyReport) {
+	disk := cluster.DiskID(index)
+	f.siteA.MustApply(state.RegisterNode{Node: cluster.Node{Name: storeNames[index], Process: process, Disks: []cluster.DiskID{disk}}})
+	changed, lost, err := f.siteA.DiffInventory(disk, inventory)
+	require.NoError(f, err)
+	f.siteA.MustApply(state.ReportCopies{Process: process, Disk: disk, Copies: changed, Lost: lost, CompletesInventory: true})
+}
+
+func (f *fixture) listOrders(disk cluster.DiskID) []rpc.RemovalOrder {
+	orders, _, err := f.siteA.ListRemovalOrders(disk, f.siteA.MustGetMeta().Version, 100)
+	require.NoError(f, err)
+	return orders
+}
+
+func (f *fixture) getRouteDisks(id cluster.VolumeID) []cluster.DiskID {
+	return f.siteA.MustGetVolume(id).GetRoute().Disks
+}
+
+func newSeal(id cluster.VolumeID, length cluster.Sequence) state.SealVolume {
+	return state.SealVolume{Volume: id, FinalLength: &length}
+}
+
+func requireRejection(t *testing.T, expected rpc.Code, result state.Result) {
+	t.Helper()
+	require.Equal(t, expected, rpc.GetCode(result.Rejection), "rejection is %v", result.Rejection)
+}
+
+func TestFinalLengthsMergeByMinimumWithoutEcho(t *testing.T) {
+	f := newFixture(t)
+	id := f.createVolume()
+	f.siteA.SendOutbox(f.siteB)
+	f.siteA.MustApply(newSeal(id, 12))
+	f.siteB.MustApply(newSeal(id, 10))
+	f.siteA.SendOutbox(f.siteB)
+	f.siteB.SendOutbox(f.siteA)
+	for _, site := range []*statetest.Machine{f.siteA, f.siteB} {
+		site.MustApply(newSeal(id, 11))
+		require.EqualValues(t, 10, site.MustGetVolume(id).FinalLength)
+		require.Equal(t, site.MustGetMeta().OutboxStart, site.MustGetMeta().OutboxEnd)
+	}
+}
+
+func TestJobRetiresCopiesOnlyWhenItCommits(t *testing.T) {
+	f := newFixture(t)
+	id := f.createVolume()
+	originals := f.closeOriginals(id, 10)
+	f.siteA.MustApply(newSeal(id, 10))
+	commit := f.startMove(id)
+	require.Empty(t, f.listOrders(1))
+
+	short := state.CommitJob{Volume: id, Job: commit.Job, Copies: []rpc.CopyReport{commit.Copies[0]}}
+	short.Copies[0].End = 9
+	requireRejection(t, rpc.CodeConflict, f.siteA.Apply(short))
+	requireRejection(t, rpc.CodeConflict, f.siteA.Apply(state.CommitJob{Volume: id, Job: commit.Job}))
+	f.siteA.MustApply(commit)
+	f.siteA.MustApply(state.AbortJob{Volume: id, Job: commit.Job}) // follows a commit whose outcome was unknown
+	require.Equal(t, []cluster.DiskID{2, 3}, f.getRouteDisks(id))
+	require.Empty(t, f.listOrders(3))
+	orders := f.listOrders(1)
+	require.Equal(t, []rpc.RemovalOrder{{Disk: 1, Volume: id, Copy: originals[0].Info.Copy}}, orders)
+
+	f.siteA.MustApply(state.AcknowledgeRemovals{Orders: orders})
+	require.Empty(t, f.listOrders(1))
+	f.restartStore(1, 11, originals[0]) // the disk was rolled back
+	require.Equal(t, orders, f.listOrders(1))
+	require.Equal(t, []cluster.DiskID{2, 3}, f.getRouteDisks(id))
+}
+
+func TestJobCannotCommitAfterItsTargetRestarts(t *testing.T) {
+	f := newFixture(t)
+	id := f.createVolume()
+	f.siteA.MustApply(newSeal(id, 10))
+	commit := f.startMove(id)
+	f.restartStore(3, 13, commit.Copies[0])
+	requireRejection(t, rpc.CodeConflict, f.siteA.Apply(commit))
+	f.siteA.MustApply(state.AbortJob{Volume: id, Job: commit.Job})
+	require.Equal(t, []cluster.DiskID{1, 2}, f.getRouteDisks(id))
+	require.Len(t, f.listOrders(3), 1)
+	require.Empty(t, f.listOrders(1))
+}
+
+func TestOriginalsStayUntilTheLengthIsFinal(t *testing.T) {
+	f := newFixture(t)
+	id := f.createVolume()
+	f.siteA.MustApply(f.startMove(id))
+	require.Equal(t, []cluster.DiskID{1, 2, 3}, f.getRouteDisks(id))
+	require.Empty(t, f.listOrders(1))
+}
+
+func TestStaleDecisionIsRejected(t *testing.T) {
+	f := newFixture(t)
+	id := f.createVolume()
+	f.siteA.MustApply(newSeal(id, 10))
+	volume := f.siteA.MustGetVolume(id)
+	f.restartStore(2, 12)
+	trim := state.TrimVolume{Volume: id, Revision: volume.Revision, Retire: []cluster.CopyID{volume.Copies[0].ID}}
+	requireRejection(t, rpc.CodeConflict, f.siteA.Apply(trim))
+	requireRejection(t, rpc.CodeConflict, f.siteA.Apply(state.StartJob{Volume: id, Revision: volume.Revision}))
+}
+
+func TestInventoryLosesAndAdoptsCopiesButRemovesNone(t *testing.T) {
+	f := newFixture(t)
+	id := f.createVolume()
+	reports := f.closeOriginals(id, 10)
+	changed, lost, err := f.siteA.DiffInventory(1, reports[:1])
+	require.NoError(t, err)
+	require.Empty(t, changed)
+	require.Empty(t, lost)
+
+	foreign := rpc.CopyReport{Info: cluster.CopyInfo{Volume: 999, Copy: 999}, Disk: 1}
+	f.restartStore(1, 11, foreign)
+	require.Equal(t, []cluster.DiskID{2}, f.getRouteDisks(id))
+	f.restartStore(1, 21, foreign, reports[0])
+	require.Equal(t, []cluster.DiskID{2, 1}, f.getRouteDisks(id))
+	require.Empty(t, f.listOrders(1))
+	requireRejection(t, rpc.CodeConflict, f.siteA.Apply(state.ReportCopies{Process: 11, Disk: 1, CompletesInventory: true}))
+}
+
+func TestRepeatedInventoryLosesNoNewCopy(t *testing.T) {
+	f := newFixture(t)
+	id := f.createVolume()
+	f.restartStore(1, 1)
+	require.Equal(t, []cluster.DiskID{1, 2}, f.getRouteDisks(id))
+}
+
+func TestOriginalOfReplacedProcessIsNotRecorded(t *testing.T) {
+	f := newFixture(t)
+	f.restartStore(1, 11)
+	require.Equal(t, []cluster.DiskID{2}, f.getRouteDisks(f.createVolume()))
+}
+
+func TestDiskMovesAndDisappears(t *testing.T) {
+	f := newFixture(t)
+	f.createVolume()
+	f.siteA.MustApply(state.RegisterNode{Node: cluster.Node{Name: "three", Process: 13, Disks: []cluster.DiskID{1}}})
+	f.siteA.MustApply(state.RegisterNode{Node: cluster.Node{Name: "two", Process: 12, Disks: []cluster.DiskID{4}}})
+	disks, err := f.siteA.ListDisks()
+	require.NoError(t, err)
+	require.Equal(t, []state.Disk{
+		{ID: 1, Node: "three", CopyCount: 1, OpenWeight: state.ActiveWeight},
+		{ID: 2, Node: "two", Detached: true, Abandoned: true, CopyCount: 1, OpenWeight: state.ActiveWeight},
+		{ID: 3, Node: "three", Detached: true},
+		{ID: 4, Node: "two"},
+	}, disks)
+	requireRejection(t, rpc.CodeConflict, f.siteA.Apply(state.RemoveNode{Node: "three"}))
+	f.siteA.MustApply(state.RemoveNode{Node: "one"})
+}
+
+func TestIndexesAndTotalsFollowVolumes(t *testing.T) {
+	f := newFixture(t)
+	open, moved := f.createVolume(), f.createVolume()
+	f.closeOriginals(moved, 10)
+	f.siteA.MustApply(newSeal(moved, 10))
+	f.siteA.MustApply(f.startMove(moved))
+
+	attention, err := f.siteA.ListAttentionIDs(0, 10)
+	require.NoError(t, err)
+	require.Equal(t, []cluster.VolumeID{open}, attention)
+	onFirstDisk, err := f.siteA.ListDiskVolumeIDs(1, 0, 10)
+	require.NoError(t, err)
+	require.Equal(t, []cluster.VolumeID{open}, onFirstDisk)
+	disks, err := f.siteA.ListDisks()
+	require.NoError(t, err)
+	require.Equal(t, []int64{0, 1000, 900}, []int64{disks[0].StoredBytes, disks[1].StoredBytes, disks[2].StoredBytes})
+	require.Equal(t, [state.ClassCount]int64{state.Unsealed: 1, state.Replicated: 1}, f.siteA.MustGetMeta().VolumeCounts)
+}
+
+func TestFeedPagesHoldTheLatestVersionOnce(t *testing.T) {
+	f := newFixture(t)
+	first := f.createVolume()
+	for range 6 {
+		f.createVolume()
+	}
+	f.siteA.MustApply(newSeal(first, 10))
+	f.siteA.MustApply(f.startMove(first))
+	until := f.siteA.MustGetMeta().FeedVersion
+	var all rpc.FollowRoutesResponse
+	for all.More = true; all.More; {
+		page, err := f.siteA.ReadFeed(all.Cursor.Version, until, 3)
+		require.NoError(t, err)
+		page.Keys, page.Nodes, page.Routes = append(all.Keys, page.Keys...), append(all.Nodes, page.Nodes...), append(all.Routes, page.Routes...)
+		all = page
+	}
+	require.Len(t, all.Keys, 2)
+	require.Len(t, all.Nodes, 3)
+	require.Len(t, all.Routes, 7)
+	require.Equal(t, cluster.Route{Volume: first, Disks: []cluster.DiskID{2, 3}}, all.Routes[6])
+
+	f.siteA.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{{Volume: first}}))
+	f.closeOriginals(first+1, 10)
+	require.Equal(t, until, f.siteA.MustGetMeta().FeedVersion, "neither a delete nor a closed original changes a route")
+}

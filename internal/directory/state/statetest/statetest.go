@@ -1,0 +1,159 @@
+// Package statetest runs the directory's state machine without Raft, for tests.
+package statetest
+
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// T is the part of testing.TB that rapid.T also has.
+type T interface {
+	require.TestingT
+	Helper()
+	Cleanup(func())
+}
+
+// Machine is the state of one directory in memory. View always sees the latest command.
+type Machine struct {
+	state.View
+	// Now is the time of the next commands.
+	Now time.Time
+	// Observe, if set, gets the changes of each command.
+	Observe func(state.Changes)
+
+	t        T
+	database *pebble.DB
+}
+
+type silentLogger struct{ pebble.Logger }
+
+func (silentLogger) Infof(string, ...any) {}
+
+// NewMachine returns a directory whose key is derived from seed, and which has imported nothing.
+func NewMachine(t T, site cluster.Site, seed byte) *Machine {
+	database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: silentLogger{pebble.DefaultLogger}})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, database.Close()) })
+	m := &Machine{View: state.View{Reader: database}, Now: time.Unix(1_800_000_000, 0), t: t, database: database}
+	m.MustApply(state.Initialize{Key: cluster.Key{Site: site, Secret: [32]byte{seed}}})
+	return m
+}
+
+// NewPair returns the directories of both sites, which have imported each other.
+func NewPair(t T) (siteA, siteB *Machine) {
+	siteA, siteB = NewMachine(t, cluster.SiteA, 1), NewMachine(t, cluster.SiteB, 2)
+	siteA.SendScan(siteB, 1<<20)
+	siteB.SendScan(siteA, 1<<20)
+	return siteA, siteB
+}
+
+// Apply executes a command, which may be rejected.
+func (m *Machine) Apply(command state.Command) state.Result {
+	m.t.Helper()
+	entry, err := state.EncodeCommand(command, m.Now)
+	require.NoError(m.t, err)
+	batch := m.database.NewIndexedBatch()
+	defer batch.Close()
+	result, changes, err := state.ApplyCommand(batch, entry)
+	require.NoError(m.t, err)
+	require.True(m.t, result.Rejection == nil || batch.Empty(), "a rejected command wrote to the state")
+	require.NoError(m.t, batch.Commit(pebble.NoSync))
+	if m.Observe != nil {
+		m.Observe(changes)
+	}
+	return result
+}
+
+// MustApply executes a command that has to be accepted.
+func (m *Machine) MustApply(command state.Command) state.Result {
+	m.t.Helper()
+	result := m.Apply(command)
+	require.NoError(m.t, result.Rejection)
+	return result
+}
+
+// MustGetMeta returns the Meta.
+func (m *Machine) MustGetMeta() state.Meta {
+	meta, err := m.GetMeta()
+	require.NoError(m.t, err)
+	return meta
+}
+
+// MustGetVolume returns a volume that has to exist.
+func (m *Machine) MustGetVolume(id cluster.VolumeID) *state.Volume {
+	volume, err := m.GetVolume(id)
+	require.NoError(m.t, err)
+	require.NotNil(m.t, volume)
+	return volume
+}
+
+// AddStore registers a node with one disk, on a machine of its own, and commits an empty inventory.
+func (m *Machine) AddStore(name string, process cluster.ProcessID, disk cluster.DiskID) {
+	m.MustApply(state.RegisterNode{Node: cluster.Node{Name: name, Process: process, Machine: name, Disks: []cluster.DiskID{disk}}})
+	m.MustApply(state.ReportCopies{Process: process, Disk: disk, CompletesInventory: true})
+}
+
+// SendScanPage sends the next page of a full scan, and reports whether the receiver has imported everything.
+func (m *Machine) SendScanPage(receiver *Machine, maxBytes int) bool {
+	meta := receiver.MustGetMeta()
+	page := rpc.ScanPage{Receiver: meta.Incarnation, Start: meta.Imported}
+	facts, end, err := m.ReadScanPage(page.Start, maxBytes)
+	require.NoError(m.t, err)
+	page.End = end
+	receiver.MustApply(state.ImportFacts{Sender: m.MustGetMeta().GetIdentity(), Facts: facts, Page: &page})
+	return receiver.MustGetMeta().IsImported()
+}
+
+// SendScan sends all remaining pages.
+func (m *Machine) SendScan(receiver *Machine, maxBytes int) {
+	m.MustApply(state.ImportFacts{Sender: receiver.MustGetMeta().GetIdentity()})
+	for isImported := false; !isImported; {
+		isImported = m.SendScanPage(receiver, maxBytes)
+	}
+}
+
+// SendOutbox sends and trims the whole outbox.
+func (m *Machine) SendOutbox(receiver *Machine) {
+	meta := m.MustGetMeta()
+	facts, end, err := m.ReadOutbox(meta.OutboxStart, 1<<30)
+	require.NoError(m.t, err)
+	receiver.MustApply(state.ImportFacts{Sender: meta.GetIdentity(), Facts: facts})
+	m.MustApply(state.TrimOutbox{Peer: receiver.MustGetMeta().Incarnation, End: end})
+}
+
+// NewJobOutput returns the copies that a job builds. countDropped counts the tombstones in a range.
+func NewJobOutput(job rpc.Job, countDropped func(start, end cluster.Sequence) uint32) (copies []rpc.CopyReport) {
+	const needleBytes = 1 << 20
+	stripe := cluster.Stripe{ID: job.ID}
+	for index := range stripe.Bounds {
+		stripe.Bounds[index] = job.NeedleCount * cluster.Sequence(index) / cluster.DataFragments
+	}
+	if job.Kind == rpc.RebuildFragments {
+		stripe = job.Sources[0].Report.Info.Stripe
+	}
+	for _, target := range job.Targets {
+		info := cluster.CopyInfo{Volume: job.Volume, Copy: target.Copy, Salt: job.Salt, Generation: job.Generation}
+		start, end := cluster.Sequence(0), job.NeedleCount
+		sizeBytes := int64(uint32(end)-countDropped(start, end)) * needleBytes
+		if job.Kind != rpc.BuildReplicas {
+			info.Form, info.Fragment, info.Stripe = cluster.ParityFragment, target.Fragment, stripe
+			sizeBytes /= cluster.DataFragments
+			if target.Fragment < cluster.DataFragments {
+				info.Form, start, end = cluster.DataFragment, stripe.Bounds[target.Fragment], stripe.Bounds[target.Fragment+1]
+			}
+		}
+		report := rpc.CopyReport{Info: info, Disk: target.Disk, End: end, SizeBytes: sizeBytes}
+		if job.Kind != rpc.RebuildFragments {
+			report.DroppedCount = countDropped(start, end)
+		}
+		copies = append(copies, report)
+	}
+	return copies
+}
