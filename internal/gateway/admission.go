@@ -57,9 +57,9 @@ func (b *memoryBudget) release(size int) { b.used.Add(-int64(size)) }
 
 const (
 	// maxAppendDelay is well above a healthy append, hedge included.
-	maxAppendDelay = 500 * time.Millisecond
+	maxAppendDelay = time.Second
 	// minAppendBytes keeps the disks and the link busy while uploads are being refused.
-	minAppendBytes = 16 << 20
+	minAppendBytes = 32 << 20
 )
 
 // appendQueue refuses uploads while those before them are queueing. The memory budget alone would let the queue
