@@ -24,7 +24,9 @@ const (
 	// that the memory budget also bounds the number of reads.
 	decodeBufferCount = cluster.StripeFragments
 	minDecodeBytes    = 32 << 10
-	minDecodeMemory   = decodeBufferCount * 17 * units.MiB
+	// maxDecodeBytes exceeds the length of the largest record.
+	maxDecodeBytes  = needle.MaxContentLength + needle.ChunkSize
+	minDecodeMemory = units.Bytes(decodeBufferCount * maxDecodeBytes)
 	// maxBlamedNeedles bounds the reports that one corrupt range causes.
 	maxBlamedNeedles = 8
 )
@@ -65,6 +67,11 @@ func (r *Runner) serveDecode(ctx context.Context, request rpc.DecodeRequest) (_ 
 
 // decodeFromAnyStripe tries each parity fragment of the volume: during a rewrite the store may hold two stripes'.
 func (r *Runner) decodeFromAnyStripe(ctx context.Context, request rpc.DecodeRequest) (data buffer.Ref, err error) {
+	memoryBytes := decodeBufferCount * min(max(int64(request.Read.Length), minDecodeBytes), maxDecodeBytes)
+	if !r.decodeMemory.TryAcquire(memoryBytes) {
+		return data, errDecodeOverloaded
+	}
+	defer r.decodeMemory.Release(memoryBytes)
 	err = rpc.ErrNotHeld
 	for _, held := range r.store.ListCopies(request.Read.Needle.Volume) {
 		if held.GetInfo().Form != cluster.ParityFragment {
@@ -101,11 +108,6 @@ func (d *degradedRead) locateRange() (err error) {
 }
 
 func (d *degradedRead) decodeRange(ctx context.Context) (buffer.Ref, error) {
-	memoryBytes := decodeBufferCount * max(d.extent.Length, minDecodeBytes)
-	if !d.decodeMemory.TryAcquire(memoryBytes) {
-		return buffer.Ref{}, errDecodeOverloaded
-	}
-	defer d.decodeMemory.Release(memoryBytes)
 	gathered := newGathering(d.rankFragments(), func(fragment int) (buffer.Ref, error) { return d.readRange(ctx, fragment) })
 	defer d.endGathering(gathered)
 
