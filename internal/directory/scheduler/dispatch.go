@@ -195,6 +195,9 @@ func (s *Scheduler) recordJobResult(e *entry, job *runningJob, err error) {
 	case err == nil:
 		e.clearFailures()
 		e.cannotRebuild = false
+		if job.purpose == planner.Rebalance {
+			s.rebalancer.scheduleFollowUp()
+		}
 		s.jobs.completedCount++
 		s.options.FinishedJobs.WithLabelValues(string(job.purpose), "completed").Inc()
 		logger.Info("job completed", "duration", time.Since(job.startedAt).Round(time.Millisecond))

@@ -9,7 +9,9 @@ import (
 )
 
 const (
-	rebalanceInterval = time.Second
+	// The balance is computed every rebalanceInterval, and followUpDelay after a move has completed.
+	rebalanceInterval = 2 * time.Second
+	followUpDelay     = 100 * time.Millisecond
 	// maxProposedMoves bounds the moves that one look at the balance adds.
 	maxProposedMoves = 64
 )
@@ -34,6 +36,10 @@ func (r *rebalancer) endMove(e *entry) {
 	e.moveFrom = 0
 }
 
+func (r *rebalancer) scheduleFollowUp() {
+	r.nextAt = planner.GetEarliest(r.nextAt, time.Now().Add(followUpDelay))
+}
+
 func (s *Scheduler) proposeMoves(view state.View, now time.Time) error {
 	r := &s.rebalancer
 	if s.options.RebalanceTolerance == 0 || now.Before(r.nextAt) {
@@ -52,11 +58,13 @@ func (s *Scheduler) proposeMoves(view state.View, now time.Time) error {
 			continue
 		}
 		ids, err := view.ListDiskVolumeIDs(disk, r.cursors[disk], 1)
+		if err == nil && len(ids) == 0 {
+			ids, err = view.ListDiskVolumeIDs(disk, 0, 1)
+		}
 		if err != nil {
 			return err
 		}
 		if len(ids) == 0 {
-			delete(r.cursors, disk)
 			continue
 		}
 		r.cursors[disk] = ids[0] + 1

@@ -171,13 +171,14 @@ func (s *Scheduler) runRound(view state.View) error {
 }
 
 func (s *Scheduler) getRoundDelay() time.Duration {
-	switch {
-	case s.scans.hasRunnable():
+	if s.scans.hasRunnable() {
 		return 0
-	case len(s.timers) > 0:
-		return min(time.Until(s.timers[0].dueAt), maxRoundInterval)
 	}
-	return maxRoundInterval
+	nextAt := planner.GetEarliest(time.Now().Add(maxRoundInterval), s.rebalancer.nextAt)
+	if len(s.timers) > 0 {
+		nextAt = planner.GetEarliest(nextAt, s.timers[0].dueAt)
+	}
+	return time.Until(nextAt)
 }
 
 func (s *Scheduler) getEntry(id cluster.VolumeID) *entry {

@@ -1,0 +1,263 @@
+package directory_test
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/units"
+)
+
+func (s *testSite) interceptJobs(intercept func(context.Context) error) {
+	for _, node := range s.nodes {
+		node.editLocked(func() { node.interceptJob = intercept })
+	}
+}
+
+// Catalog kind 10.
+func TestVolumeOfARestartedWriterIsSealedAndShortCopiesAreRepaired(t *testing.T) {
+	t.Parallel()
+	siteA, siteB := startCluster(t, newTestConfig(), 1, 2)
+	writer := siteA.nodes[0]
+	written, neverCreated := writer.openVolume(7, 9, 8, 9).ID, writer.openVolume().ID
+	writer.stop()
+	writer.startProcess()
+	for _, site := range []*testSite{siteA, siteB} {
+		require.EqualValues(t, 8, site.awaitVolume(written, "replicated").FinalLength, "the least authoritative count")
+		site.awaitVolume(neverCreated, "empty")
+	}
+}
+
+func TestLoneSiteSealsOrElseOnlyReReplicates(t *testing.T) {
+	t.Parallel()
+	siteA, siteB := startCluster(t, newTestConfig(), 1, 3)
+	volume := siteA.nodes[0].openVolume(6, 6, 6, 5)
+	siteA.isCut.Store(true)
+	siteB.awaitStatus("the link is down", func(status rpc.SiteStatus) bool { return !status.Link.Up })
+	restarted, wiped := siteB.findNode(volume.Originals[1][0].Node), siteB.findNode(volume.Originals[1][1].Node)
+	restarted.stop()
+	wiped.stop()
+	wiped.replaceDisk()
+	restarted.startProcess()
+	wiped.startProcess()
+	waitUntil(t, "the unsealed volume has two replicas again", func() bool {
+		return len(siteB.listFiles(volume.ID)) == 2 && len(mustCall(siteB, rpc.AuditVolumes, rpc.PageRequest{}).Volumes) == 0
+	})
+	require.False(t, siteB.getVolume(volume.ID).Sealed, "one restarted original and a repair copy prove nothing")
+
+	siteA.nodes[0].stop()
+	siteA.nodes[0].startProcess()
+	require.EqualValues(t, 6, siteA.awaitVolume(volume.ID, "replicated").FinalLength)
+	siteA.isCut.Store(false)
+	siteB.awaitVolume(volume.ID, "replicated")
+}
+
+func TestFinalLengthThatNoCopyReachesIsLowered(t *testing.T) {
+	t.Parallel()
+	siteA, siteB := startCluster(t, newTestConfig(), 1, 2)
+	id := siteA.nodes[0].openVolume(5, 5, 5, 5).ID
+	mustCall(siteA, rpc.SealVolume, rpc.SealVolumeRequest{Volume: id, NeedleCount: 6})
+	require.EqualValues(t, 5, siteA.awaitVolume(id, "replicated").FinalLength)
+	siteB.awaitVolume(id, "replicated")
+}
+
+// Catalog kinds 1 and 18.
+func TestDeadNodeIsRepairedAndCleanedWhenItReturns(t *testing.T) {
+	t.Parallel()
+	site, _ := startCluster(t, newTestConfig(), 1, 4)
+	dead := site.nodes[0]
+	var ids []cluster.VolumeID
+	for range 10 {
+		ids = append(ids, dead.writeVolume().ID)
+	}
+	for _, id := range ids {
+		site.awaitVolume(id, "replicated")
+	}
+	var backup map[cluster.CopyID]rpc.CopyReport
+	dead.stop()
+	dead.editLocked(func() { backup = maps.Clone(site.disks[dead.disk]) })
+	for _, id := range ids {
+		site.awaitVolume(id, "replicated")
+	}
+	require.Equal(t, cluster.Down, site.getStatus().Nodes[0].Health)
+	for range 2 { // the second time, the disk is rolled back after its orders were acknowledged
+		dead.editLocked(func() { site.disks[dead.disk] = maps.Clone(backup) })
+		dead.startProcess()
+		waitUntil(t, "the retired copies are removed", func() bool { return dead.newHeartbeat().Disks[0].FreeBytes == fakeCapacityBytes })
+		time.Sleep(3 * fakeHeartbeatInterval)
+		dead.stop()
+	}
+}
+
+// Catalog kind 18.
+func TestBriefAbsenceIsAuditedButNotRepaired(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig()
+	config.Detector.RepairGrace = units.Duration(time.Hour)
+	site, _ := startCluster(t, config, 1, 4)
+	absent := site.nodes[0]
+	first, second := absent.writeVolume(), absent.writeVolume()
+	before := site.awaitVolume(first.ID, "replicated")
+	site.awaitVolume(second.ID, "replicated")
+	partner := rpc.NameRequest{Name: first.Originals[0][1].Node}
+	require.True(t, mustCall(site, rpc.CheckRestart, partner).Safe)
+
+	absent.stop()
+	site.awaitStatus("both volumes are at risk", func(status rpc.SiteStatus) bool { return status.Volumes.AtRisk == 2 })
+	page := mustCall(site, rpc.AuditVolumes, rpc.PageRequest{Limit: 1})
+	require.Contains(t, page.Volumes[0].Reason, "on node a-0 is unreachable")
+	require.Equal(t, rpc.PageEnd{Next: second.ID, More: true}, page.PageEnd)
+	require.False(t, mustCall(site, rpc.CheckRestart, partner).Safe)
+	for _, original := range site.nodes[1].openVolume().Originals[0] {
+		require.NotEqual(t, "a-0", original.Node)
+	}
+	families, err := site.findLeader().registry.Gather()
+	require.NoError(t, err)
+	require.NotEmpty(t, families)
+
+	absent.startProcess()
+	site.awaitStatus("no volume is at risk", func(status rpc.SiteStatus) bool { return status.Volumes.AtRisk == 0 })
+	require.Equal(t, before.Copies, site.awaitVolume(first.ID, "replicated").Copies)
+}
+
+// Catalog kinds 6 and 9.
+func TestFailedAndOrphanedJobsKeepTheSourcesAndLeaveNoDebris(t *testing.T) {
+	t.Parallel()
+	site, _ := startCluster(t, newTestConfig(), 3, 7)
+	id := site.nodes[0].writeVolume().ID
+	before := site.awaitVolume(id, "replicated")
+	site.interceptJobs(func(context.Context) error { return errors.New("fragment 5 failed verification") })
+	operation := site.runOperation(rpc.OperationConvert)
+	require.Equal(t, 1, operation.FailedCount)
+	require.Contains(t, operation.Problems[0], "fragment 5")
+	require.Equal(t, before.Copies, site.awaitVolume(id, "replicated").Copies)
+
+	var isRunning atomic.Bool
+	site.interceptJobs(func(ctx context.Context) error {
+		isRunning.Store(true)
+		<-ctx.Done()
+		return nil
+	})
+	request := rpc.StartOperationRequest{ID: 1, Kind: rpc.OperationConvert, Volume: &id}
+	mustCall(site, rpc.StartOperation, request)
+	waitUntil(t, "the job runs", isRunning.Load)
+	site.findLeader().stop()
+	require.Equal(t, before.Copies, site.awaitVolume(id, "replicated").Copies)
+	_, err := callSite(site, rpc.GetOperation, request.ID)
+	require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
+}
+
+func TestRepairPreemptsAStalledRewrite(t *testing.T) {
+	t.Parallel()
+	site, _ := startCluster(t, newTestConfig(), 1, 3)
+	volume := site.nodes[0].writeVolume()
+	site.awaitVolume(volume.ID, "replicated")
+	var jobCount atomic.Int32
+	site.interceptJobs(func(ctx context.Context) error {
+		if jobCount.Add(1) == 1 {
+			<-ctx.Done()
+		}
+		return nil
+	})
+	site.deleteRange(volume.ID, 0, 50)
+	waitUntil(t, "the compaction runs", func() bool { return jobCount.Load() == 1 })
+	site.nodes[0].editLocked(func() {
+		site.nodes[0].editFile(volume.Originals[0][0].Copy, func(file *rpc.CopyReport) { file.Damaged = true })
+	})
+	site.awaitVolume(volume.ID, "replicated")
+}
+
+func TestOperationsTakeVolumesThroughTheirStages(t *testing.T) {
+	t.Parallel()
+	siteA, siteB := startCluster(t, newTestConfig(), 1, 7)
+	id := siteA.nodes[0].openVolume(100, 100, 100, 100).ID
+	require.Equal(t, 1, siteA.runOperation(rpc.OperationConvert).SkippedCount)
+	require.Equal(t, 1, siteB.runOperation(rpc.OperationSeal).DoneCount)
+	siteA.runOperation(rpc.OperationSeal)
+	require.Equal(t, 1, siteA.runOperation(rpc.OperationConvert).DoneCount)
+	require.Len(t, siteA.listFiles(id), cluster.StripeFragments, "an operation finishes only after the replicas are removed")
+
+	siteB.deleteRange(id, 0, 1)
+	require.Equal(t, 1, siteA.runOperation(rpc.OperationCompact).DoneCount)
+	fragments := siteA.awaitVolume(id, "striped").Copies
+	require.EqualValues(t, 1, fragments[0].DroppedCount)
+	require.EqualValues(t, 7, siteA.runOperation(rpc.OperationScrub).Scrub.VerifiedBytes)
+
+	for _, lostCount := range []int{2, 3} {
+		fragments = siteA.awaitVolume(id, "striped").Copies
+		siteA.stopDirectory() // the losses are simultaneous
+		for _, fragment := range fragments[:lostCount] {
+			holder := siteA.findNode(fragment.Node)
+			holder.stop()
+			holder.replaceDisk()
+			holder.startProcess()
+		}
+		siteA.startMember(siteA.members[0])
+	}
+	siteA.awaitVolume(id, "replicated")
+	siteB.deleteRange(id, 0, 100)
+	siteA.awaitVolume(id, "empty")
+	siteB.awaitVolume(id, "empty")
+}
+
+func TestThresholdsDriveConversionAndErasure(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig()
+	config.ConvertAfter, config.EraseDeadline = units.Duration(2*time.Second), units.Duration(2*time.Second)
+	site, _ := startCluster(t, config, 1, 7)
+	writer := site.nodes[0]
+	hot := cluster.NewVolumeID(site.getStatus().Directory.Incarnation, 0)
+	writer.editLocked(func() { writer.hotVolumes = []rpc.VolumeReadRate{{Volume: hot, ReadsPerSecond: 1000}} })
+	require.Equal(t, hot, writer.writeVolume().ID)
+	cold := writer.writeVolume().ID
+	site.awaitVolume(cold, "striped")
+	site.deleteRange(cold, 0, 1)
+	waitUntil(t, "the deleted needle is erased", func() bool { return site.getVolume(cold).Copies[0].DroppedCount == 1 })
+	require.Equal(t, "replicated", site.getVolume(hot).Stage)
+}
+
+func TestDrainedNodeCanBeRemoved(t *testing.T) {
+	t.Parallel()
+	site, _ := startCluster(t, newTestConfig(), 1, 3)
+	ids := []cluster.VolumeID{site.nodes[0].writeVolume().ID, site.nodes[0].openVolume(3, 3, 3, 3).ID}
+	_, err := callSite(site, rpc.RemoveNode, rpc.NameRequest{Name: "a-0"})
+	require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
+	_, err = callSite(site, rpc.DrainNode, rpc.DrainNodeRequest{Name: "unknown"})
+	require.Equal(t, rpc.CodeInvalid, rpc.GetCode(err))
+	mustCall(site, rpc.DrainNode, rpc.DrainNodeRequest{Name: "a-0", Draining: true})
+	site.awaitStatus("the node is empty", func(status rpc.SiteStatus) bool { return status.Nodes[0].CopyCount == 0 })
+	for _, id := range ids {
+		site.awaitVolume(id, "replicated")
+	}
+	mustCall(site, rpc.RemoveNode, rpc.NameRequest{Name: "a-0"})
+	require.Len(t, site.getStatus().Nodes, 2)
+	_, err = callSite(site, rpc.Heartbeat, site.nodes[0].newHeartbeat())
+	require.ErrorContains(t, err, "was removed")
+}
+
+// Catalog kind 25.
+func TestNewNodeIsFilledByRebalancing(t *testing.T) {
+	t.Parallel()
+	site, _ := startCluster(t, newTestConfig(), 1, 3)
+	const volumeCount = 36
+	for index := range volumeCount {
+		site.nodes[index%3].writeVolume()
+	}
+	site.addNode()
+	site.awaitStatus("every disk is near the mean", func(status rpc.SiteStatus) bool {
+		const meanCount = volumeCount * cluster.ReplicasPerSite / 4
+		for _, node := range status.Nodes {
+			if node.CopyCount < meanCount-2 || node.CopyCount > meanCount+2 {
+				return false
+			}
+		}
+		return len(status.Nodes) == 4
+	})
+}

@@ -1,0 +1,216 @@
+package directory_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/rpc/rpctest"
+)
+
+// leaseTombstones returns a volume's tombstones as a new session gets them from a member of s.
+func (s *testSite) leaseTombstones(client *rpc.Client, subscription rpc.Subscription) (sequences []uint32, cursor rpc.Cursor) {
+	var response rpc.RenewLeaseResponse
+	waitUntil(s.t, "a lease is granted", func() bool {
+		request := rpc.RenewLeaseRequest{Session: cluster.NewRandomID[uint64](), Subscribe: []rpc.Subscription{subscription}}
+		response, _ = rpc.RenewLease.Call(context.Background(), client, s.client.Members[len(s.members)-1], request)
+		return response.Granted
+	})
+	for _, update := range response.Updates {
+		bitmap := roaring.New()
+		require.NoError(s.t, bitmap.UnmarshalBinary(update.Bitmap))
+		sequences, cursor = bitmap.ToArray(), update.Cursor
+	}
+	return sequences, cursor
+}
+
+// Catalog kind 3.
+func TestAllocationsAndDeletesAreInBothSitesWhenAcknowledged(t *testing.T) {
+	t.Parallel()
+	siteA, siteB := startCluster(t, newTestConfig(), 3, 2)
+	feed := mustCall(siteB, rpc.FollowRoutes, rpc.FollowRoutesRequest{})
+	require.Len(t, feed.Keys, 2)
+	require.Equal(t, feed.Keys, mustCall(siteB, rpc.GetKeys, rpc.Empty{}).Keys)
+
+	volume := siteA.nodes[1].openVolume()
+	require.Equal(t, "a-1", volume.Originals[cluster.SiteA][0].Node, "the writer's own store comes first")
+	require.Equal(t, volume, siteB.getVolume(volume.ID).Volume)
+	for len(feed.Routes) == 0 {
+		feed = mustCall(siteB, rpc.FollowRoutes, rpc.FollowRoutesRequest{Cursor: feed.Cursor, Wait: time.Second})
+	}
+	require.ElementsMatch(t, []cluster.DiskID{siteB.nodes[0].disk, siteB.nodes[1].disk}, feed.Routes[0].Disks)
+
+	siteA.deleteRange(volume.ID, 3, 5)
+	sequences, cursor := siteB.leaseTombstones(siteA.client.Client, rpc.Subscription{Volume: volume.ID})
+	require.Equal(t, []uint32{3, 4}, sequences)
+	siteB.deleteRange(volume.ID, 7, 8)
+	sequences, _ = siteB.leaseTombstones(siteB.client.Client, rpc.Subscription{Volume: volume.ID, Cursor: cursor})
+	require.Equal(t, []uint32{7}, sequences)
+	sequences, _ = siteA.leaseTombstones(siteB.client.Client, rpc.Subscription{Volume: volume.ID, Cursor: cursor})
+	require.Equal(t, []uint32{3, 4, 7}, sequences)
+
+	lookup := mustCall(siteA, rpc.LookupNeedle, cluster.NeedleKey{Volume: volume.ID, Sequence: 5})
+	require.False(t, lookup.Deleted)
+	require.Len(t, mustCall(siteA, rpc.SampleNodes, rpc.SampleNodesRequest{Count: 5}).Nodes, 2)
+}
+
+// Catalog kinds 3 and 18.
+func TestLinkOutageRefusesWritesAndSealsNothing(t *testing.T) {
+	t.Parallel()
+	siteA, siteB := startCluster(t, newTestConfig(), 1, 2)
+	volume := siteA.nodes[0].openVolume(5, 5, 5, 5)
+	deleteNeedle := func(sequence cluster.Sequence) rpc.Code {
+		_, err := callSite(siteA, rpc.DeleteNeedles, rpc.DeleteNeedlesRequest{Needles: []cluster.NeedleKey{{Volume: volume.ID, Sequence: sequence}}})
+		return rpc.GetCode(err)
+	}
+	siteA.deleteRange(volume.ID, 0, 1)
+	siteA.isCut.Store(true)
+	require.Equal(t, rpc.CodeLinkDown, deleteNeedle(1))
+	require.Equal(t, rpc.CodeLinkDown, deleteNeedle(0), "a repeat needs a confirmation too")
+	require.Equal(t, rpc.CodeLinkDown, deleteNeedle(2))
+	_, err := callSite(siteA, rpc.AllocateVolume, rpc.AllocateVolumeRequest{})
+	require.Equal(t, rpc.CodeLinkDown, rpc.GetCode(err))
+	require.NotEmpty(t, siteA.getStatus().UploadProblem)
+	committed, _ := siteA.leaseTombstones(siteA.client.Client, rpc.Subscription{Volume: volume.ID})
+	require.NotContains(t, committed, uint32(2), "nothing is committed while the link is known to be down")
+
+	siteA.isCut.Store(false)
+	siteA.awaitStatus("the outbox is confirmed", func(status rpc.SiteStatus) bool { return status.Link.Up && status.Link.UnconfirmedCount == 0 })
+	forwarded, _ := siteB.leaseTombstones(siteB.client.Client, rpc.Subscription{Volume: volume.ID})
+	require.Equal(t, committed, forwarded)
+	require.False(t, siteA.getVolume(volume.ID).Sealed)
+	require.False(t, siteB.getVolume(volume.ID).Sealed)
+}
+
+func TestDeletesAreValidatedAndThrottled(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig()
+	config.DeletesPerSecond = 1
+	site, _ := startCluster(t, config, 1, 0)
+	for _, test := range []struct {
+		count    int
+		expected rpc.Code
+	}{{0, rpc.CodeInvalid}, {rpc.MaxDeleteBatch + 1, rpc.CodeInvalid}, {rpc.MaxDeleteBatch / 2, rpc.CodeOK}, {rpc.MaxDeleteBatch, rpc.CodeOverloaded}} {
+		_, err := callSite(site, rpc.DeleteNeedles, rpc.DeleteNeedlesRequest{Needles: make([]cluster.NeedleKey, test.count)})
+		require.Equal(t, test.expected, rpc.GetCode(err), "%d needles: %v", test.count, err)
+	}
+	_, err := callSite(site, rpc.AllocateVolume, rpc.AllocateVolumeRequest{})
+	require.Equal(t, rpc.CodeNoSpace, rpc.GetCode(err))
+}
+
+// Catalog kind 21.
+func TestLeaderChangesAndRestartsReissueNoID(t *testing.T) {
+	t.Parallel()
+	site, _ := startCluster(t, newTestConfig(), 3, 2)
+	ids := map[cluster.VolumeID]bool{site.nodes[0].openVolume().ID: true}
+	leader := site.findLeader()
+	require.True(t, mustCall(site, rpc.CheckRestart, rpc.NameRequest{Name: leader.options.Name}).Safe)
+	leader.stop()
+	ids[site.nodes[0].openVolume().ID] = true
+	waitUntil(t, "a second restart is unsafe", func() bool {
+		return !mustCall(site, rpc.CheckRestart, rpc.NameRequest{Name: site.findLeader().options.Name}).Safe
+	})
+	site.stopDirectory()
+	for _, member := range site.members {
+		site.startMember(member)
+	}
+	ids[site.nodes[0].openVolume().ID] = true
+	require.Len(t, ids, 3)
+}
+
+// Catalog kind 22.
+func TestDuplicateNamesAndClonedDisksAreRefused(t *testing.T) {
+	t.Parallel()
+	site, _ := startCluster(t, newTestConfig(), 1, 2)
+	clone := site.nodes[0].newHeartbeat()
+	clone.Node.Process, clone.Node.Endpoint.Address = 1, "127.0.0.1:0"
+	_, err := callSite(site, rpc.Heartbeat, clone)
+	require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
+
+	clone.Node.Name, clone.Node.Machine = "clone", "clone"
+	response := mustCall(site, rpc.Heartbeat, clone)
+	require.Equal(t, clone.Node.Disks, response.ClonedDisks)
+	require.Empty(t, response.InventoryNeeded)
+	_, err = callSite(site, rpc.ReportCopies, rpc.ReportCopiesRequest{Node: "clone", Process: 1, Disk: clone.Node.Disks[0], Inventory: true})
+	require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
+
+	moved := site.nodes[0]
+	moved.stop()
+	moved.editLocked(func() { moved.node.Endpoint.Address = "127.0.0.1:0" })
+	moved.startProcess()
+	site.awaitStatus("the node has its new address", func(status rpc.SiteStatus) bool {
+		return status.Nodes[0].Node.Endpoint == moved.node.Endpoint && status.Nodes[0].Disks[0].Inventoried
+	})
+}
+
+// Catalog kind 23.
+func TestNodesOfAnotherClusterOrSiteAreRefused(t *testing.T) {
+	t.Parallel()
+	siteA, siteB := startCluster(t, newTestConfig(), 1, 0)
+	request := rpc.HeartbeatRequest{Node: cluster.Node{Name: "foreign", Process: 1, Machine: "foreign"}}
+	for _, client := range []*rpc.Client{rpctest.NewCluster(t).NewClient(cluster.SiteA, identity.Node), siteB.client.Client} {
+		_, err := rpc.Heartbeat.Call(t.Context(), client, siteA.client.Members[0], request)
+		require.Error(t, err)
+	}
+	require.Empty(t, siteA.getStatus().Nodes)
+}
+
+// Catalog kinds 1 and 21.
+func TestRebuiltDirectoryWaitsForItsPeerAndAdoptsCopies(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig()
+	config.Detector.RepairGrace *= 60
+	siteA, siteB := startCluster(t, config, 1, 7)
+	striped := siteA.nodes[0].writeVolume().ID
+	siteA.runOperation(rpc.OperationConvert)
+	replicated := siteA.nodes[0].writeVolume().ID
+	siteA.deleteRange(replicated, 0, 2)
+	before := []rpc.VolumeStatus{siteA.awaitVolume(striped, "striped"), siteA.awaitVolume(replicated, "replicated")}
+	_, cursor := siteA.leaseTombstones(siteA.client.Client, rpc.Subscription{Volume: replicated})
+
+	siteA.stopDirectory()
+	siteA.isCut.Store(true)
+	siteA.bootstrapDirectory()
+	require.False(t, siteA.getStatus().Directory.Imported)
+	member, client := siteA.client.Members[0], siteA.client.Client
+	_, keysErr := rpc.GetKeys.Call(t.Context(), client, member, rpc.Empty{})
+	_, leaseErr := rpc.RenewLease.Call(t.Context(), client, member, rpc.RenewLeaseRequest{Session: 1})
+	_, allocateErr := rpc.AllocateVolume.Call(t.Context(), client, member, rpc.AllocateVolumeRequest{})
+	_, lookupErr := rpc.LookupNeedle.Call(t.Context(), client, member, cluster.NeedleKey{})
+	for _, err := range []error{keysErr, leaseErr, allocateErr, lookupErr} {
+		require.ErrorContains(t, err, "has not imported")
+	}
+
+	siteA.isCut.Store(false)
+	sequences, _ := siteA.leaseTombstones(client, rpc.Subscription{Volume: replicated, Cursor: cursor})
+	require.Equal(t, []uint32{0, 1}, sequences)
+	for _, volume := range before {
+		require.ElementsMatch(t, volume.Copies, siteA.awaitVolume(volume.Volume.ID, volume.Stage).Copies)
+	}
+	require.NotEqual(t, striped.Incarnation(), siteA.nodes[0].openVolume().ID.Incarnation())
+	require.Len(t, mustCall(siteB, rpc.GetKeys, rpc.Empty{}).Keys, 3)
+}
+
+func TestRebuiltSiteRefillsItselfFromTheOther(t *testing.T) {
+	t.Parallel()
+	siteA, siteB := startCluster(t, newTestConfig(), 1, 2)
+	id := siteA.nodes[0].writeVolume().ID
+	siteA.deleteRange(id, 0, 2)
+	siteB.awaitVolume(id, "replicated")
+	siteA.stopDirectory()
+	for _, node := range siteA.nodes {
+		node.stop()
+		node.replaceDisk()
+		node.startProcess()
+	}
+	siteA.bootstrapDirectory()
+	for _, stored := range siteA.awaitVolume(id, "replicated").Copies {
+		require.EqualValues(t, 2, stored.DroppedCount)
+	}
+}

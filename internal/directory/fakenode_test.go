@@ -1,0 +1,249 @@
+package directory_test
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/assert"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/state/statetest"
+	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+const (
+	fakeHeartbeatInterval = 100 * time.Millisecond
+	fakeCapacityBytes     = 10 << 30
+	needleBytes           = 1 << 20
+)
+
+// fakeNode speaks a store's part of the protocol. Its one disk is a map in testCluster.disks.
+type fakeNode struct {
+	*testSite
+	disk cluster.DiskID
+	stop func()
+
+	// The remaining fields are guarded by testCluster.mutex.
+	node      cluster.Node
+	isRunning bool
+	// unreported holds closed and damaged copies.
+	unreported []rpc.CopyReport
+	hotVolumes []rpc.VolumeReadRate
+	// interceptJob, if set, runs after a job has built its copies and decides its outcome.
+	interceptJob func(context.Context) error
+}
+
+func (s *testSite) addNode() *fakeNode {
+	name := fmt.Sprintf("%s-%d", s.site, len(s.nodes))
+	n := &fakeNode{testSite: s, node: cluster.Node{Name: name, Machine: name, Endpoint: cluster.Endpoint{Site: s.site, Address: "127.0.0.1:0"}}}
+	n.replaceDisk()
+	n.startProcess()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.nodes = append(s.nodes, n)
+	return n
+}
+
+func (s *testSite) findNode(name string) *fakeNode {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.nodes[slices.IndexFunc(s.nodes, func(n *fakeNode) bool { return n.node.Name == name })]
+}
+
+// listFiles returns a volume's copies on the site's running nodes.
+func (s *testSite) listFiles(volume cluster.VolumeID) map[cluster.CopyID]rpc.CopyReport {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	files := map[cluster.CopyID]rpc.CopyReport{}
+	for _, n := range s.nodes {
+		for id, file := range s.disks[n.disk] {
+			if n.isRunning && file.Info.Volume == volume {
+				files[id] = file
+			}
+		}
+	}
+	return files
+}
+
+func (n *fakeNode) editLocked(edit func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	edit()
+}
+
+func (n *fakeNode) replaceDisk() {
+	n.editLocked(func() {
+		n.disk = cluster.NewRandomID[cluster.DiskID]()
+		n.disks[n.disk] = map[cluster.CopyID]rpc.CopyReport{}
+	})
+}
+
+func (n *fakeNode) startProcess() {
+	listener := listenOnLoopback(n.t, n.node.Endpoint.Address)
+	n.editLocked(func() {
+		n.node.Process, n.node.Disks = cluster.NewRandomID[cluster.ProcessID](), []cluster.DiskID{n.disk}
+		n.node.Endpoint.Address, n.isRunning, n.unreported = listener.Addr().String(), true, nil
+		for id, file := range n.disks[n.disk] {
+			file.Open = false
+			n.disks[n.disk][id] = file
+		}
+	})
+	stopServer := n.network.ServeListener(listener, n.site, identity.Node, func(server *rpc.Server) {
+		rpc.Handle(server, rpc.FenceCopy, n.fenceCopy)
+		rpc.Handle(server, rpc.RunJob, n.runJob)
+		rpc.Handle(server, rpc.ScrubDisks, func(context.Context, rpc.Empty) (rpc.ScrubResult, error) {
+			return rpc.ScrubResult{VerifiedBytes: 1}, nil
+		})
+	})
+	ctx, cancel := context.WithCancel(context.Background())
+	var loop sync.WaitGroup
+	loop.Go(func() {
+		for removed := []rpc.RemovalOrder(nil); ctx.Err() == nil; wakeup.Sleep(ctx, fakeHeartbeatInterval) {
+			removed = n.sendHeartbeat(ctx, removed)
+		}
+	})
+	n.stop = func() {
+		cancel()
+		loop.Wait()
+		stopServer()
+		n.editLocked(func() { n.isRunning = false })
+	}
+	n.t.Cleanup(n.stop)
+}
+
+func (n *fakeNode) newHeartbeat() (request rpc.HeartbeatRequest) {
+	n.editLocked(func() {
+		report := rpc.DiskReport{Disk: n.disk, CapacityBytes: fakeCapacityBytes, FreeBytes: fakeCapacityBytes}
+		for _, file := range n.disks[n.disk] {
+			report.FreeBytes -= file.SizeBytes
+		}
+		request = rpc.HeartbeatRequest{Node: n.node, Disks: []rpc.DiskReport{report}, HotVolumes: n.hotVolumes}
+	})
+	return request
+}
+
+// sendHeartbeat returns the removal orders that the next one acknowledges.
+func (n *fakeNode) sendHeartbeat(ctx context.Context, removed []rpc.RemovalOrder) []rpc.RemovalOrder {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	request := n.newHeartbeat()
+	request.Removed = removed
+	response, err := rpc.Heartbeat.CallDirectory(ctx, n.client, request)
+	if err != nil {
+		return removed
+	}
+	report := rpc.ReportCopiesRequest{Node: request.Node.Name, Process: request.Node.Process, Disk: n.disk, Inventory: len(response.InventoryNeeded) > 0}
+	var eventCount int
+	n.editLocked(func() {
+		for _, order := range response.Remove {
+			delete(n.disks[n.disk], order.Copy)
+		}
+		if report.Copies, eventCount = n.unreported, len(n.unreported); report.Inventory {
+			report.Copies = slices.Collect(maps.Values(n.disks[n.disk]))
+		}
+	})
+	if report.Inventory || eventCount > 0 {
+		if _, err := rpc.ReportCopies.CallDirectory(ctx, n.client, report); err == nil {
+			n.editLocked(func() { n.unreported = n.unreported[eventCount:] })
+		}
+	}
+	return response.Remove
+}
+
+// editFile changes and reports a copy. The caller holds the mutex.
+func (n *fakeNode) editFile(id cluster.CopyID, edit func(*rpc.CopyReport)) (file rpc.CopyReport, exists bool) {
+	if file, exists = n.disks[n.disk][id]; exists {
+		edit(&file)
+		n.disks[n.disk][id], n.unreported = file, append(n.unreported, file)
+	}
+	return file, exists
+}
+
+func closeFile(file *rpc.CopyReport) { file.Open = false }
+
+func (n *fakeNode) fenceCopy(_ context.Context, request rpc.FenceRequest) (response rpc.FenceResponse, _ error) {
+	n.editLocked(func() {
+		file, exists := n.editFile(request.Original.Copy, closeFile)
+		if response.NeedleCount = file.End; request.Original.Process == n.node.Process {
+			response.Testimony = rpc.Authoritative
+		} else if exists {
+			response.Testimony = rpc.Restarted
+		}
+	})
+	return response, nil
+}
+
+// canSupply reports whether the sources on running nodes hold every needle. The caller holds the mutex.
+func (c *testCluster) canSupply(job rpc.Job) bool {
+	fragmentCounts := map[cluster.JobID]int{}
+	for _, source := range job.Sources {
+		file, exists := c.disks[source.Report.Disk][source.Report.Info.Copy]
+		isHolder := func(n *fakeNode) bool { return n.isRunning && n.node.Endpoint == source.Endpoint }
+		if !exists || file.Damaged || !slices.ContainsFunc(c.sites[source.Endpoint.Site].nodes, isHolder) {
+			continue
+		}
+		fragmentCounts[file.Info.Stripe.ID]++
+		if file.Info.Form == cluster.Replica && file.End >= job.NeedleCount || file.Info.Form != cluster.Replica && fragmentCounts[file.Info.Stripe.ID] >= cluster.DataFragments {
+			return true
+		}
+	}
+	return false
+}
+
+func (n *fakeNode) runJob(ctx context.Context, job rpc.Job) (result rpc.JobResult, err error) {
+	tombstones := roaring.New()
+	assert.NoError(n.t, tombstones.UnmarshalBinary(job.Tombstones))
+	var intercept func(context.Context) error
+	n.editLocked(func() {
+		if intercept = n.interceptJob; !n.canSupply(job) {
+			err = rpc.Errorf(rpc.CodeCorrupt, "no source has all %d needles", job.NeedleCount)
+			return
+		}
+		result.Copies = statetest.NewJobOutput(job, func(start, end cluster.Sequence) uint32 {
+			return uint32(tombstones.CardinalityInRange(uint64(start), uint64(end)))
+		})
+		for _, file := range result.Copies {
+			n.disks[file.Disk][file.Info.Copy] = file
+		}
+	})
+	if err == nil && intercept != nil {
+		err = intercept(ctx)
+	}
+	return result, err
+}
+
+// openVolume allocates a volume for the node as its writer, and gives the originals the needle counts in order.
+func (n *fakeNode) openVolume(needleCounts ...cluster.Sequence) cluster.Volume {
+	node := n.newHeartbeat().Node
+	volume := mustCall(n.testSite, rpc.AllocateVolume, rpc.AllocateVolumeRequest{WriterNode: node.Name, WriterProcess: node.Process}).Volume
+	n.editLocked(func() {
+		for index, count := range needleCounts {
+			original := volume.Originals[index/2][index%2]
+			n.disks[original.Disk][original.Copy] = rpc.CopyReport{
+				Info: cluster.CopyInfo{Volume: volume.ID, Copy: original.Copy, Salt: volume.Salt, Original: true},
+				Disk: original.Disk, End: count, SizeBytes: int64(count) * needleBytes, Open: true,
+			}
+		}
+	})
+	return volume
+}
+
+// writeVolume fills a volume with 100 needles and closes it as a writer does.
+func (n *fakeNode) writeVolume() cluster.Volume {
+	volume := n.openVolume(100, 100, 100, 100)
+	mustCall(n.testSite, rpc.SealVolume, rpc.SealVolumeRequest{Volume: volume.ID, NeedleCount: 100})
+	for site, originals := range volume.Originals {
+		for _, original := range originals {
+			holder := n.sites[site].findNode(original.Node)
+			holder.editLocked(func() { holder.editFile(original.Copy, closeFile) })
+		}
+	}
+	return volume
+}

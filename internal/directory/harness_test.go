@@ -1,0 +1,277 @@
+package directory_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/consensus/consensustest"
+	"github.com/mipic/haystore/internal/directory"
+	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/rpc/rpctest"
+	"github.com/mipic/haystore/internal/units"
+)
+
+const waitTimeout = 60 * time.Second
+
+// testCluster is two real directories and their fake nodes. Calls between the directories pass through relays.
+type testCluster struct {
+	t       testing.TB
+	network *rpctest.Cluster
+	config  directory.Config
+	sites   [2]*testSite
+	isCut   atomic.Bool
+
+	// mutex guards the fake nodes' disks, because jobs and appends touch several.
+	mutex sync.Mutex
+	disks map[cluster.DiskID]map[cluster.CopyID]rpc.CopyReport
+}
+
+type testSite struct {
+	*testCluster
+	site    cluster.Site
+	members []*testMember
+	nodes   []*fakeNode
+	// relayAddresses reach the members from the other site.
+	addresses, relayAddresses []string
+	client                    *rpc.DirectoryClient
+}
+
+type testMember struct {
+	options  directory.Options
+	registry *prometheus.Registry
+	listener net.Listener
+	stop     func()
+}
+
+func newTestConfig() directory.Config {
+	config := directory.DefaultConfig()
+	config.Consensus = consensustest.NewConfig()
+	config.SealDelay, config.RemovalDelay = units.Duration(500*time.Millisecond), 0
+	config.Detector.DownAfter, config.Detector.RepairGrace = units.Duration(time.Second), units.Duration(time.Second)
+	config.Detector.MassFailurePercent = 100
+	return config
+}
+
+func listenOnLoopback(t testing.TB, address string) (listener net.Listener) {
+	waitUntil(t, "address "+address+" is free", func() bool {
+		var err error
+		listener, err = net.Listen("tcp", address)
+		return err == nil
+	})
+	return listener
+}
+
+func waitUntil(t testing.TB, description string, isTrue func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !isTrue(); time.Sleep(20 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "timed out waiting until %s", description)
+	}
+}
+
+// startCluster returns once both sites accept uploads, if they have nodes.
+func startCluster(t testing.TB, config directory.Config, memberCount, nodeCount int) (siteA, siteB *testSite) {
+	c := &testCluster{t: t, network: rpctest.NewCluster(t), config: config, disks: map[cluster.DiskID]map[cluster.CopyID]rpc.CopyReport{}}
+	for site := range cluster.Site(2) {
+		s := &testSite{testCluster: c, site: site}
+		for range memberCount {
+			member := &testMember{listener: listenOnLoopback(t, "127.0.0.1:0")}
+			address := member.listener.Addr().String()
+			s.members, s.addresses, s.relayAddresses = append(s.members, member), append(s.addresses, address), append(s.relayAddresses, c.startRelay(address))
+		}
+		s.client = rpc.NewDirectoryClient(c.network.NewClient(site, identity.Node), site, s.addresses)
+		c.sites[site] = s
+	}
+	for _, s := range c.sites {
+		s.bootstrapDirectory()
+		for range nodeCount {
+			s.addNode()
+		}
+	}
+	for _, s := range c.sites {
+		s.awaitStatus("the site is ready", func(status rpc.SiteStatus) bool {
+			inventoriedCount := 0
+			for _, node := range status.Nodes {
+				if node.Disks[0].Inventoried {
+					inventoriedCount++
+				}
+			}
+			return status.Link.Up && status.Directory.Imported && inventoriedCount == nodeCount
+		})
+	}
+	return c.sites[0], c.sites[1]
+}
+
+// startRelay forwards connections to target. One that carries bytes while the link is cut stays silent for good.
+func (c *testCluster) startRelay(target string) string {
+	listener := listenOnLoopback(c.t, "127.0.0.1:0")
+	c.t.Cleanup(func() { _ = listener.Close() })
+	forwardBytes := func(to, from net.Conn) {
+		defer to.Close()
+		chunk := make([]byte, 32<<10)
+		for {
+			count, err := from.Read(chunk)
+			if c.isCut.Load() {
+				_, _ = io.Copy(io.Discard, from)
+				return
+			}
+			if _, writeErr := to.Write(chunk[:count]); err != nil || writeErr != nil {
+				return
+			}
+		}
+	}
+	go func() {
+		for {
+			caller, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			if callee, err := net.Dial("tcp", target); err != nil {
+				_ = caller.Close()
+			} else {
+				go forwardBytes(callee, caller)
+				go forwardBytes(caller, callee)
+			}
+		}
+	}()
+	return listener.Addr().String()
+}
+
+// bootstrapDirectory starts a new incarnation with empty disks.
+func (s *testSite) bootstrapDirectory() {
+	config := s.config
+	for index := range s.members {
+		config.MemberNames = append(config.MemberNames, fmt.Sprint("member-", index))
+	}
+	for index, member := range s.members {
+		member.options = directory.Options{
+			Config: config, DataDirectory: s.t.TempDir(), Name: config.MemberNames[index],
+			Endpoint: cluster.Endpoint{Site: s.site, Address: s.addresses[index]}, Members: s.addresses, Logger: slog.New(slog.DiscardHandler),
+		}
+		require.NoError(s.t, directory.Bootstrap(member.options))
+		s.startMember(member)
+	}
+}
+
+func (s *testSite) startMember(member *testMember) {
+	member.registry = prometheus.NewRegistry()
+	options := member.options
+	options.Client, options.Registerer = s.network.NewClient(s.site, identity.Directory), member.registry
+	options.PeerDirectory = rpc.NewDirectoryClient(options.Client, s.site.Peer(), s.sites[s.site.Peer()].relayAddresses)
+	running, err := directory.Open(options)
+	require.NoError(s.t, err)
+	if member.listener == nil {
+		member.listener = listenOnLoopback(s.t, options.Endpoint.Address)
+	}
+	stopServer := s.network.ServeListener(member.listener, s.site, identity.Directory, running.RegisterHandlers)
+	ctx, cancel := context.WithCancel(context.Background())
+	exited := make(chan error, 1)
+	go func() { exited <- running.Run(ctx) }()
+	member.listener = nil
+	member.stop = sync.OnceFunc(func() {
+		cancel()
+		assert.NoError(s.t, <-exited)
+		stopServer()
+		assert.NoError(s.t, running.Close())
+	})
+	s.t.Cleanup(member.stop)
+}
+
+func (s *testSite) stopDirectory() {
+	for _, member := range s.members {
+		member.stop()
+	}
+}
+
+func (s *testSite) findLeader() *testMember {
+	name := s.getStatus().Directory.Name
+	for _, member := range s.members {
+		if member.options.Name == name {
+			return member
+		}
+	}
+	return nil
+}
+
+func callSite[Request, Response any](s *testSite, method rpc.Method[Request, Response], request Request) (Response, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
+	defer cancel()
+	return method.CallDirectory(ctx, s.client, request)
+}
+
+// mustCall retries what an election or a busy machine may refuse.
+func mustCall[Request, Response any](s *testSite, method rpc.Method[Request, Response], request Request) (response Response) {
+	s.t.Helper()
+	var err error
+	waitUntil(s.t, method.Name+" is not refused", func() bool {
+		response, err = callSite(s, method, request)
+		return rpc.GetCode(err) != rpc.CodeLinkDown && rpc.GetCode(err) != rpc.CodeNoSpace
+	})
+	require.NoError(s.t, err)
+	return response
+}
+
+func (s *testSite) getStatus() rpc.SiteStatus {
+	return mustCall(s, rpc.GetSiteStatus, rpc.SiteStatusRequest{})
+}
+
+func (s *testSite) awaitStatus(description string, isExpected func(rpc.SiteStatus) bool) {
+	s.t.Helper()
+	waitUntil(s.t, description, func() bool { return isExpected(s.getStatus()) })
+}
+
+func (s *testSite) getVolume(id cluster.VolumeID) rpc.VolumeStatus {
+	request := rpc.ListVolumesRequest{PageRequest: rpc.PageRequest{Start: id, Limit: 1}}
+	volumes := mustCall(s, rpc.ListVolumes, request).Volumes
+	require.Len(s.t, volumes, 1)
+	require.Equal(s.t, id, volumes[0].Volume.ID)
+	return volumes[0]
+}
+
+// awaitVolume waits for a stage with its nominal copies, all complete and on distinct running nodes, and for the
+// removal of every other file of the volume in the site.
+func (s *testSite) awaitVolume(id cluster.VolumeID, stage string) (volume rpc.VolumeStatus) {
+	s.t.Helper()
+	nominalCount := map[string]int{"replicated": cluster.ReplicasPerSite, "striped": cluster.StripeFragments}[stage]
+	waitUntil(s.t, fmt.Sprintf("volume %s is %s in site %s", id, stage, s.site), func() bool {
+		volume = s.getVolume(id)
+		files, machines := s.listFiles(id), map[string]bool{}
+		for _, stored := range volume.Copies {
+			file, exists := files[stored.Info.Copy]
+			if exists && !stored.Open && !file.Damaged && (stage == "striped" || file.End >= volume.FinalLength) {
+				machines[stored.Machine] = true
+			}
+		}
+		return volume.Stage == stage && len(machines) == nominalCount && len(files) == nominalCount && len(volume.Copies) == nominalCount
+	})
+	return volume
+}
+
+func (s *testSite) runOperation(kind rpc.OperationKind) (operation rpc.Operation) {
+	request := rpc.StartOperationRequest{ID: cluster.NewRandomID[rpc.OperationID](), Kind: kind}
+	waitUntil(s.t, string(kind)+" is finished", func() bool {
+		operation = mustCall(s, rpc.StartOperation, request)
+		return operation.Finished
+	})
+	return operation
+}
+
+func (s *testSite) deleteRange(volume cluster.VolumeID, start, end cluster.Sequence) {
+	var request rpc.DeleteNeedlesRequest
+	for sequence := start; sequence < end; sequence++ {
+		request.Needles = append(request.Needles, cluster.NeedleKey{Volume: volume, Sequence: sequence})
+	}
+	mustCall(s, rpc.DeleteNeedles, request)
+}
