@@ -36,11 +36,11 @@ func (id ID) GetSize() int64 {
 	return decoded.Size
 }
 
-// Verify reads content to its end, and returns ErrChecksum unless it has the size and CRC32C that the ID records.
+// Verify returns ErrChecksum unless content has the size and CRC32C that the ID records.
 // It does not contact the cluster.
 func (id ID) Verify(content io.Reader) error {
 	checksum := newChecksum()
-	size, err := io.Copy(checksum, content)
+	size, err := io.Copy(checksum, io.LimitReader(content, id.GetSize()+1)) // the limit also sizes the buffer
 	if err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ func newDeleteCommand() *cobra.Command {
 			return batch.DeleteObjects(command.Context(), entries)
 		},
 	}
-	flags.register(command)
+	flags.register(command, defaultWriteParallelism)
 	command.Flags().BoolVarP(&isDryRun, "dry-run", "n", false, "print the IDs and paths, and delete nothing")
 	return command
 }

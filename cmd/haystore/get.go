@@ -29,7 +29,7 @@ func newGetCommand() *cobra.Command {
 		Args: cobra.MinimumNArgs(1),
 		RunE: options.runGet,
 	}
-	options.register(command)
+	options.register(command, defaultReadParallelism)
 	flags := command.Flags()
 	flags.StringVarP(&options.outputPath, "output", "o", "", "write the single object to this `file`, or \"-\" for standard output")
 	flags.StringVarP(&options.outputDirectory, "output-directory", "d", "", "write files below this `directory` (default: the current one)")

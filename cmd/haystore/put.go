@@ -30,7 +30,7 @@ func newPutCommand() *cobra.Command {
 		Args: cobra.MinimumNArgs(1),
 		RunE: options.runPut,
 	}
-	options.register(command)
+	options.register(command, defaultWriteParallelism)
 	command.Flags().StringVarP(&options.manifestPath, "manifest", "m", "", "append to this manifest `file`, and resume from it")
 	command.Flags().StringVarP(&options.contentType, "content-type", "t", "", "media `type` (default: from each file's extension)")
 	return command

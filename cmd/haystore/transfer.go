@@ -12,15 +12,21 @@ import (
 	"github.com/mipic/haystore/internal/transfer"
 )
 
+// Uploads and deletes wait for the other site, so they need more requests in flight than reads do.
+const (
+	defaultWriteParallelism = 1024
+	defaultReadParallelism  = 64
+)
+
 // transferFlags are shared by put, get and delete.
 type transferFlags struct {
 	connection  connectionFlags
 	parallelism int
 }
 
-func (f *transferFlags) register(command *cobra.Command) {
+func (f *transferFlags) register(command *cobra.Command, defaultParallelism int) {
 	f.connection.register(command)
-	command.Flags().IntVarP(&f.parallelism, "parallel", "p", 256, "most objects in flight")
+	command.Flags().IntVarP(&f.parallelism, "parallel", "p", defaultParallelism, "most objects in flight")
 }
 
 func (f *transferFlags) createBatch(command *cobra.Command) (transfer.Batch, error) {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,16 +12,10 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 )
 
-const (
-	// preloadMemoryLimit bounds the bytes in flight outside a measurement, so that the target sheds none of them.
-	preloadMemoryLimit = 64 << 20
-	// minDispatchSleep batches arrivals at high rates. The delay counts as latency.
-	minDispatchSleep = 100 * time.Microsecond
-	maxDispatchSleep = 50 * time.Millisecond
-)
+// preloadMemoryLimit bounds the bytes in flight outside a measurement, so that the target sheds none of them.
+const preloadMemoryLimit = 64 << 20
 
 // Generator sends load to one target and remembers the objects that it uploaded. Its methods are called one at a time.
 type Generator struct {
@@ -127,16 +122,17 @@ func (g *Generator) Run(ctx context.Context, rate float64) (*Result, error) {
 	var usage CPUUsage
 	var tasks sync.WaitGroup
 	tasks.Go(func() { usage = measureCPU(ctx, g.meters, recorder.start, recorder.end) })
+	var err error
 	if rate > 0 {
-		g.runOpenLoop(ctx, rate, recorder, &tasks)
+		err = g.runOpenLoop(ctx, rate, recorder, &tasks)
 	} else {
 		g.runClosedLoop(ctx, recorder, &tasks)
 	}
 	tasks.Wait()
 	result := recorder.result
 	result.CPU = usage
-	if ctx.Err() != nil {
-		return nil, errors.Join(ctx.Err(), result.CheckAnswers())
+	if err := cmp.Or(err, ctx.Err()); err != nil {
+		return nil, errors.Join(err, result.CheckAnswers())
 	}
 	return result, nil
 }
@@ -153,13 +149,21 @@ func (g *Generator) runClosedLoop(ctx context.Context, recorder *recorder, tasks
 	}
 }
 
-func (g *Generator) runOpenLoop(ctx context.Context, rate float64, recorder *recorder, tasks *sync.WaitGroup) {
+func (g *Generator) runOpenLoop(ctx context.Context, rate float64, recorder *recorder, tasks *sync.WaitGroup) error {
+	timer, err := newPreciseTimer()
+	if err != nil {
+		return err
+	}
+	defer timer.Close()
 	var inFlightCount atomic.Int64
 	arrivals := rand.New(rand.NewPCG(g.random.Uint64(), 0))
 	for arrival := time.Now(); ; {
 		arrival = arrival.Add(time.Duration(arrivals.ExpFloat64() / rate * float64(time.Second)))
-		if arrival.After(recorder.end) || !sleepPrecisely(ctx, arrival) {
-			return
+		if arrival.After(recorder.end) {
+			return nil
+		}
+		if err := timer.sleepUntil(ctx, arrival); err != nil {
+			return err
 		}
 		op, start := g.workload.drawOperation(g.random), arrival
 		if inFlightCount.Load() >= int64(g.config.MaxInFlight) {
@@ -173,18 +177,4 @@ func (g *Generator) runOpenLoop(ctx context.Context, rate float64, recorder *rec
 			recorder.recordOutcome(op.class, start, lag, g.executeOperation(op))
 		})
 	}
-}
-
-// sleepPrecisely waits until deadline and reports whether ctx is still live. It sleeps in the kernel, because an idle
-// Go runtime rounds timers up to a millisecond, which would count as the target's latency.
-func sleepPrecisely(ctx context.Context, deadline time.Time) bool {
-	for ctx.Err() == nil {
-		remaining := time.Until(deadline)
-		if remaining <= 0 {
-			return true
-		}
-		interval := unix.NsecToTimespec(int64(min(max(remaining, minDispatchSleep), maxDispatchSleep)))
-		_ = unix.Nanosleep(&interval, nil) // the loop resumes an interrupted sleep
-	}
-	return false
 }

@@ -37,7 +37,7 @@ func (b Batch) startProgress(tasks []task) *progress {
 		total, position = int64(len(tasks)), &p.taskCount
 	}
 	p.bar = progressbar.NewOptions64(total, progressbar.OptionSetWriter(b.Messages), progressbar.OptionSetWidth(20),
-		progressbar.OptionShowBytes(position == &p.byteCount), progressbar.OptionClearOnFinish())
+		progressbar.OptionShowBytes(position == &p.byteCount), progressbar.OptionSetRenderBlankState(true), progressbar.OptionClearOnFinish())
 	p.drawing.Go(func() {
 		for {
 			select {
