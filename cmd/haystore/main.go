@@ -38,6 +38,8 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(),
 		newNodeCommand(),
 		newDirectoryCommand(),
+		newStatusCommand(),
+		newAdminCommand(),
 		newBenchCommand(),
 		newHistoryCommand(),
 	)

@@ -152,6 +152,9 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	return httpserver.Serve(ctx, listener, g.server)
 }
 
+// CheckLink starts or prolongs the probes of the other site, and returns the error with which uploads are refused.
+func (g *Gateway) CheckLink() error { return g.link.CheckLink() }
+
 // FillHeartbeat adds the traffic since the previous call.
 func (g *Gateway) FillHeartbeat(request *rpc.HeartbeatRequest) {
 	request.Traffic = g.traffic.drainReport()

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"path/filepath"
 
+	"github.com/mipic/haystore/internal/admin"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway"
 	"github.com/mipic/haystore/internal/identity"
@@ -59,11 +60,14 @@ func Run(ctx context.Context, config Config, logger *slog.Logger) error {
 		defer n.store.Close()
 	}
 	operatorMux := p.newOperatorMux(n.isStoreReady)
+	adminOptions := admin.Options{NodeName: config.Name, Directory: p.directory, PeerDirectory: p.peerDirectory, Tokens: p.secrets.tokens, Logger: p.logger}
 	if config.EnableGateway {
 		if err := n.openGateway(operatorMux); err != nil {
 			return err
 		}
+		adminOptions.CheckLink = n.gateway.CheckLink
 	}
+	admin.RegisterHandlers(operatorMux, adminOptions)
 	p.logger.Info("node started", "site", p.endpoint.Site, "http", p.httpListener.Addr(), "rpc", p.endpoint.Address)
 	return runStages(ctx, n.listStages(operatorMux)...)
 }

@@ -1,0 +1,121 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mipic/haystore/internal/admin"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// adminFlags are the flags that all admin commands share.
+type adminFlags struct {
+	connection connectionFlags
+	onlySite   string
+}
+
+// adminSession is one run of an admin command.
+type adminSession struct {
+	client *admin.Client
+	// sites has both sites, unless --only-site names one.
+	sites []cluster.Site
+	// output takes results, and progress takes what a script would ignore.
+	output, progress io.Writer
+}
+
+func newAdminCommand() *cobra.Command {
+	flags := &adminFlags{}
+	command := &cobra.Command{
+		Use:   "admin",
+		Short: "Seal, convert, compact, scrub, drain, audit and list",
+		Long:  "Operate a cluster with the admin token. docs/operations.md has the runbooks.",
+		// Without these, a mistyped subcommand would print the help and succeed.
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	flags.connection.register(command)
+	command.PersistentFlags().StringVar(&flags.onlySite, "only-site", "", "act in this `site` (a or b) only, and look for names there")
+	command.AddCommand(
+		newOperationCommand(flags, rpc.OperationSeal, "Close open volumes to appends"),
+		newOperationCommand(flags, rpc.OperationConvert, "Convert sealed volumes from replicas to 4+2 stripes"),
+		newOperationCommand(flags, rpc.OperationCompact, "Rewrite sealed volumes without their deleted objects"),
+		newOperationCommand(flags, rpc.OperationScrub, "Verify the stores that hold the volumes, and repair what is damaged"),
+		newAuditCommand(flags),
+		newShowNodeCommand(flags), newDrainCommand(flags), newUndrainCommand(flags), newRemoveNodeCommand(flags),
+		newSafeToRestartCommand(flags), newAddMemberCommand(flags), newRemoveMemberCommand(flags),
+	)
+	return command
+}
+
+// bindSession makes command open a session and call run.
+func (f *adminFlags) bindSession(command *cobra.Command, run func(ctx context.Context, session *adminSession, arguments []string) error) *cobra.Command {
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		description, err := f.connection.loadCluster()
+		if err != nil {
+			return err
+		}
+		session := &adminSession{
+			client: admin.NewClient(description), sites: []cluster.Site{cluster.SiteA, cluster.SiteB},
+			output: command.OutOrStdout(), progress: command.ErrOrStderr(),
+		}
+		if f.onlySite != "" {
+			session.sites = session.sites[:1]
+			if err := session.sites[0].UnmarshalText([]byte(f.onlySite)); err != nil {
+				return fmt.Errorf("--only-site: %w", err)
+			}
+		}
+		return run(command.Context(), session, arguments)
+	}
+	return command
+}
+
+// runInSites calls run for all sites at once, so that a dark site does not delay the other.
+func (s *adminSession) runInSites(run func(cluster.Site) error) error {
+	var failures [2]error
+	var running sync.WaitGroup
+	for _, site := range s.sites {
+		running.Go(func() {
+			if err := run(site); err != nil {
+				failures[site] = fmt.Errorf("site %s: %w", site, err)
+			}
+		})
+	}
+	running.Wait()
+	return errors.Join(failures[:]...)
+}
+
+// findSite returns the site that has a node or directory member of the name.
+func (s *adminSession) findSite(ctx context.Context, name string) (cluster.Site, error) {
+	if len(s.sites) == 1 {
+		return s.sites[0], nil
+	}
+	status, err := s.client.GetStatus(ctx)
+	if err != nil {
+		return 0, err
+	}
+	var matches []cluster.Site
+	for index, site := range status.Sites {
+		// Names are unique only within a site, so the one that does not answer may have the intended process.
+		if site.Error != "" {
+			return 0, fmt.Errorf("site %s: %s; set --only-site to say where %q is", site.Name, site.Error, name)
+		}
+		if slices.ContainsFunc(site.Nodes, func(node admin.Node) bool { return node.Name == name }) ||
+			slices.ContainsFunc(site.Directory.Members, func(member admin.Member) bool { return member.Name == name }) {
+			matches = append(matches, cluster.Site(index))
+		}
+	}
+	switch len(matches) {
+	case 0:
+		return 0, fmt.Errorf("neither site has a node or directory member named %q", name)
+	case 1:
+		return matches[0], nil
+	}
+	return 0, fmt.Errorf("both sites have a process named %q; set --only-site", name)
+}

@@ -1,0 +1,183 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mipic/haystore/internal/admin"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+const (
+	// progressInterval is the least time between two lines of progress.
+	progressInterval = 2 * time.Second
+	// maxPrintedSkips keeps the open volumes, which every conversion skips, from filling the screen.
+	maxPrintedSkips = 2
+)
+
+func newOperationCommand(flags *adminFlags, kind rpc.OperationKind, summary string) *cobra.Command {
+	var selectsAll, waits bool
+	command := &cobra.Command{
+		Use:   string(kind) + " {--all | VOLUME}",
+		Short: summary,
+		Long: summary + `, in both sites, whatever the thresholds say.
+
+VOLUME is 16 hexadecimal digits or the ID of an object in the volume. With --wait, the exit code is 1 if anything failed.
+Volumes that do not qualify are reported as skipped, which is not a failure.`,
+		Args: func(_ *cobra.Command, arguments []string) error {
+			if selectsAll && len(arguments) == 0 || !selectsAll && len(arguments) == 1 && arguments[0] != "" {
+				return nil
+			}
+			return errors.New("expected either --all or one volume")
+		},
+	}
+	command.Flags().BoolVar(&selectsAll, "all", false, "select every volume")
+	command.Flags().BoolVar(&waits, "wait", false, "show the progress, and return when the work has ended")
+	return flags.bindSession(command, func(ctx context.Context, session *adminSession, arguments []string) error {
+		request := admin.OperationRequest{Kind: kind}
+		if !selectsAll {
+			request.Volume = arguments[0]
+		}
+		var printing sync.Mutex
+		return session.runInSites(func(site cluster.Site) error {
+			var latest admin.Operation
+			printedAt := time.Now()
+			err := session.client.RunOperation(ctx, site, request, func(progress admin.Operation) bool {
+				printing.Lock()
+				defer printing.Unlock()
+				switch latest = progress; {
+				case progress.Finished:
+					fmt.Fprintf(session.output, "site %s: %s finished: %s\n", site, kind, describeOperation(kind, progress))
+					if progress.Failed == 0 {
+						progress.Problems = progress.Problems[:min(len(progress.Problems), maxPrintedSkips)]
+					}
+					for _, problem := range progress.Problems {
+						fmt.Fprintf(session.output, "  %s\n", problem)
+					}
+				case !waits:
+					fmt.Fprintf(session.output, "site %s: %s started\n", site, kind)
+				case time.Since(printedAt) >= progressInterval:
+					printedAt = time.Now()
+					fmt.Fprintf(session.progress, "site %s: %s: %s\n", site, kind, describeOperation(kind, progress))
+				}
+				return progress.Finished || !waits
+			})
+			if err == nil && latest.Failed > 0 {
+				err = fmt.Errorf("%s failed for %d of %d", kind, latest.Failed, latest.Total)
+			}
+			return err
+		})
+	})
+}
+
+func describeOperation(kind rpc.OperationKind, progress admin.Operation) string {
+	text := fmt.Sprintf("%d of %d volumes done", progress.Done, progress.Total)
+	if kind == rpc.OperationScrub {
+		text = fmt.Sprintf("%d of %d stores done, %s verified, %d needles repaired, %d copies to be rebuilt",
+			progress.Done, progress.Total, admin.FormatBytes(progress.VerifiedBytes), progress.RepairedNeedles, progress.DamagedCopies)
+	}
+	if progress.Skipped+progress.Failed > 0 {
+		text += fmt.Sprintf(", %d skipped, %d failed", progress.Skipped, progress.Failed)
+	}
+	return text
+}
+
+func newAuditCommand(flags *adminFlags) *cobra.Command {
+	var printsJSON, waits bool
+	command := &cobra.Command{
+		Use:   "audit",
+		Short: "List the volumes that lack copies, and why",
+		Long:  "List the volumes that lack copies, and why. The exit code is 0 only if the sites have counted all their volumes and none lacks a copy.",
+		Args:  cobra.NoArgs,
+	}
+	command.Flags().BoolVar(&printsJSON, "json", false, "print a JSON array")
+	command.Flags().BoolVar(&waits, "wait", false, "show the progress of the repairs, and return when no volume lacks a copy")
+	return flags.bindSession(command, func(ctx context.Context, session *adminSession, _ []string) error {
+		// The survey is checked before the list is read: in the other order, an empty list could precede its end.
+		surveyErr := session.waitForCondition(ctx, waits, func() (string, error) { return session.describeSurvey(ctx, waits) })
+		if _, isUnmet := errors.AsType[unmetConditionError](surveyErr); surveyErr != nil && !isUnmet {
+			return surveyErr
+		}
+		var bySite [2][]admin.Shortfall
+		err := session.runInSites(func(site cluster.Site) (err error) {
+			bySite[site], err = session.client.ListShortfalls(ctx, site)
+			return err
+		})
+		shortfalls := slices.Concat(bySite[:]...)
+		if err = errors.Join(surveyErr, err); len(shortfalls) > 0 {
+			err = errors.Join(fmt.Errorf("%d volumes lack copies", len(shortfalls)), err)
+		}
+		switch {
+		case printsJSON:
+			return errors.Join(err, writeIndentedJSON(session.output, append([]admin.Shortfall{}, shortfalls...)))
+		case len(shortfalls) > 0:
+			return errors.Join(err, printShortfalls(admin.NewTable(session.output), shortfalls))
+		case err == nil:
+			fmt.Fprintln(session.output, "Every volume has all its copies.")
+		}
+		return err
+	})
+}
+
+// describeSurvey returns "" if the sites have counted their copies and, if needsAllCopies is set, miss none.
+func (s *adminSession) describeSurvey(ctx context.Context, needsAllCopies bool) (string, error) {
+	status, err := s.client.GetStatus(ctx)
+	if err != nil {
+		return "", err
+	}
+	for _, name := range s.sites {
+		site := status.Sites[name]
+		switch shortCount := site.Volumes.Degraded + site.Volumes.AtRisk + site.Volumes.Unreadable; {
+		case site.Error != "":
+			return fmt.Sprintf("site %s: %s", name, site.Error), nil
+		case !site.Directory.Imported:
+			return fmt.Sprintf("site %s is importing the other site's state", name), nil
+		case site.Volumes.Surveying:
+			return fmt.Sprintf("site %s is still counting its copies", name), nil
+		case needsAllCopies && shortCount > 0:
+			return fmt.Sprintf("site %s has %d volumes that lack copies", name, shortCount), nil
+		}
+	}
+	return "", nil
+}
+
+func printShortfalls(table admin.Table, shortfalls []admin.Shortfall) error {
+	table.AddRow("SITE", "VOLUME", "COPIES", "REQUIRED", "REASON", "REPAIR")
+	for _, s := range shortfalls {
+		table.AddRow(s.Site, s.Volume, fmt.Sprintf("%d of %d", s.Readable, s.Nominal), fmt.Sprint(s.Required), s.Reason, s.Repair)
+	}
+	return table.Flush()
+}
+
+// unmetConditionError is the obstacle that a command without --wait found.
+type unmetConditionError string
+
+func (e unmetConditionError) Error() string { return string(e) }
+
+// waitForCondition polls findObstacle until it returns "". Unless waits is set, the first obstacle is an error.
+func (s *adminSession) waitForCondition(ctx context.Context, waits bool, findObstacle func() (string, error)) error {
+	if !waits {
+		obstacle, err := findObstacle()
+		if err == nil && obstacle != "" {
+			err = unmetConditionError(obstacle)
+		}
+		return err
+	}
+	var printed string
+	var printedAt time.Time
+	return admin.PollUntil(ctx, func() (bool, error) {
+		obstacle, err := findObstacle()
+		if obstacle != "" && obstacle != printed && time.Since(printedAt) >= progressInterval {
+			printed, printedAt = obstacle, time.Now()
+			fmt.Fprintln(s.progress, "waiting:", obstacle)
+		}
+		return obstacle == "", err
+	})
+}

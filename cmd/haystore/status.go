@@ -1,0 +1,48 @@
+package main
+
+import (
+	"encoding/json"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mipic/haystore/internal/admin"
+)
+
+func newStatusCommand() *cobra.Command {
+	var (
+		connection connectionFlags
+		printsJSON bool
+	)
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show the health of the sites, link, nodes, volumes and jobs",
+		Long: `Show the health of the sites, link, nodes, volumes and jobs. It needs the admin token.
+
+The exit code is 0 whenever a node answered, whatever it reported.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			description, err := connection.loadCluster()
+			if err != nil {
+				return err
+			}
+			status, err := admin.NewClient(description).GetStatus(command.Context())
+			if err != nil {
+				return err
+			}
+			if printsJSON {
+				return writeIndentedJSON(command.OutOrStdout(), status)
+			}
+			return status.WriteText(command.OutOrStdout())
+		},
+	}
+	connection.register(command)
+	command.Flags().BoolVar(&printsJSON, "json", false, "print everything, as JSON")
+	return command
+}
+
+func writeIndentedJSON(output io.Writer, value any) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}

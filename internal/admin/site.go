@@ -1,0 +1,175 @@
+package admin
+
+import (
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// This file has the endpoints that pass one call to one site's directory.
+
+// OperationRequest starts an operation on one volume or, if Volume is empty, on all.
+type OperationRequest struct {
+	Kind   rpc.OperationKind `json:"kind"`
+	Volume string            `json:"volume,omitempty"`
+}
+
+// Operation is the progress of an operation in one site. A scrub counts stores, and the others count volumes.
+type Operation struct {
+	Total    int      `json:"total"`
+	Done     int      `json:"done"`
+	Skipped  int      `json:"skipped"`
+	Failed   int      `json:"failed"`
+	Finished bool     `json:"finished"`
+	Problems []string `json:"problems,omitempty"`
+
+	VerifiedBytes   int64 `json:"verified_bytes,omitempty"`
+	RepairedNeedles int   `json:"repaired_needles,omitempty"`
+	DamagedCopies   int   `json:"damaged_copies,omitempty"`
+}
+
+// RestartCheck says whether a site keeps its reads, uploads and quorum without one process.
+type RestartCheck struct {
+	Safe    bool     `json:"safe"`
+	Reasons []string `json:"reasons,omitempty"`
+}
+
+// AuditPage lists volumes that lack copies in one site. Next is empty on the last page.
+type AuditPage struct {
+	Volumes []Shortfall `json:"volumes"`
+	Next    string      `json:"next,omitempty"`
+}
+
+// Shortfall is a volume with Readable of its Nominal copies, of which reading every needle takes Required.
+type Shortfall struct {
+	Site     string `json:"site"`
+	Volume   string `json:"volume"`
+	Readable int    `json:"readable"`
+	Required int    `json:"required"`
+	Nominal  int    `json:"nominal"`
+	Reason   string `json:"reason"`
+	Repair   string `json:"repair,omitempty"`
+}
+
+type memberRequest struct {
+	Address string `json:"address"`
+}
+
+// parseVolume accepts the 16 hexadecimal digits of logs and file names, or the ID of an object in the volume.
+func parseVolume(text string) (cluster.VolumeID, error) {
+	if number, err := strconv.ParseUint(text, 16, 64); err == nil && len(text) == 16 {
+		return cluster.VolumeID(number), nil
+	}
+	idText, _, _ := strings.Cut(text, ".")
+	id, err := objectid.Parse([]byte(idText))
+	if err != nil {
+		return 0, rpc.Errorf(rpc.CodeInvalid, "volume is %q, expected 16 hexadecimal digits or an object ID", text)
+	}
+	return id.Needle.Volume, nil
+}
+
+func parseOperationID(r *http.Request) (rpc.OperationID, error) {
+	id, err := strconv.ParseUint(r.PathValue("id"), 16, 64)
+	if err != nil {
+		return 0, rpc.Errorf(rpc.CodeInvalid, "operation ID is %q, expected up to 16 hexadecimal digits", r.PathValue("id"))
+	}
+	return rpc.OperationID(id), nil
+}
+
+func startOperation(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
+	body, err := decodeBody[OperationRequest](r)
+	if err != nil {
+		return nil, err
+	}
+	request := rpc.StartOperationRequest{Kind: body.Kind}
+	if request.ID, err = parseOperationID(r); err != nil {
+		return nil, err
+	}
+	if body.Volume != "" {
+		volume, err := parseVolume(body.Volume)
+		if err != nil {
+			return nil, err
+		}
+		request.Volume = &volume
+	}
+	progress, err := rpc.StartOperation.CallDirectory(r.Context(), directory, request)
+	return convertOperation(progress), err
+}
+
+func getOperation(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
+	id, err := parseOperationID(r)
+	if err != nil {
+		return nil, err
+	}
+	progress, err := rpc.GetOperation.CallDirectory(r.Context(), directory, id)
+	return convertOperation(progress), err
+}
+
+func convertOperation(o rpc.Operation) Operation {
+	return Operation{
+		Total: o.TotalCount, Done: o.DoneCount, Skipped: o.SkippedCount, Failed: o.FailedCount, Finished: o.Finished, Problems: o.Problems,
+		VerifiedBytes: o.Scrub.VerifiedBytes, RepairedNeedles: o.Scrub.RepairedNeedles, DamagedCopies: o.Scrub.DamagedCopies,
+	}
+}
+
+func auditVolumes(r *http.Request, directory *rpc.DirectoryClient) (_ any, err error) {
+	var request rpc.PageRequest
+	if cursor := r.URL.Query().Get("cursor"); cursor != "" {
+		if request.Start, err = parseVolume(cursor); err != nil {
+			return nil, err
+		}
+	}
+	response, err := rpc.AuditVolumes.CallDirectory(r.Context(), directory, request)
+	page := AuditPage{Volumes: []Shortfall{}}
+	for _, volume := range response.Volumes {
+		page.Volumes = append(page.Volumes, Shortfall{
+			Site: directory.Members[0].Site.String(), Volume: volume.Volume.String(), Reason: volume.Reason, Repair: volume.Repair,
+			Readable: volume.ReadableCount, Required: volume.RequiredCount, Nominal: volume.NominalCount,
+		})
+	}
+	if response.More {
+		page.Next = response.Next.String()
+	}
+	return page, err
+}
+
+func checkRestart(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
+	response, err := rpc.CheckRestart.CallDirectory(r.Context(), directory, rpc.NameRequest{Name: r.PathValue("name")})
+	return RestartCheck(response), err
+}
+
+func getNode(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
+	site, err := rpc.GetSiteStatus.CallDirectory(r.Context(), directory, rpc.SiteStatusRequest{Node: r.PathValue("name")})
+	if err != nil {
+		return nil, err
+	}
+	return convertNode(site.Nodes[0]), nil
+}
+
+func setDraining(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
+	return rpc.DrainNode.CallDirectory(r.Context(), directory, rpc.DrainNodeRequest{Name: r.PathValue("name"), Draining: r.Method == http.MethodPut})
+}
+
+func removeNode(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
+	return rpc.RemoveNode.CallDirectory(r.Context(), directory, rpc.NameRequest{Name: r.PathValue("name")})
+}
+
+func addMember(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
+	body, err := decodeBody[memberRequest](r)
+	if err != nil {
+		return nil, err
+	}
+	if _, port, err := net.SplitHostPort(body.Address); err != nil || port == "" {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "address is %q, expected HOST:PORT", body.Address)
+	}
+	return rpc.AddDirectoryMember.CallDirectory(r.Context(), directory, rpc.AddDirectoryMemberRequest{Name: r.PathValue("name"), Address: body.Address})
+}
+
+func removeMember(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
+	return rpc.RemoveDirectoryMember.CallDirectory(r.Context(), directory, rpc.NameRequest{Name: r.PathValue("name")})
+}

@@ -1,0 +1,234 @@
+package admin
+
+import (
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// Status is the state of both sites. Its JSON form is a public interface.
+type Status struct {
+	Summary Summary `json:"summary"`
+	// ReportedBy is the node that answered.
+	ReportedBy string `json:"reported_by"`
+	// GatewayLinkDown is set if a reporting gateway gets no answer from the other site, and so refuses uploads.
+	GatewayLinkDown bool    `json:"gateway_link_down"`
+	Sites           [2]Site `json:"sites"`
+}
+
+// Site is a site as its directory's leader sees it.
+type Site struct {
+	Name string `json:"name"`
+	// Error says why no leader answered. If it is set, only Name and Directory are valid.
+	Error     string    `json:"error,omitempty"`
+	Directory Directory `json:"directory"`
+	Link      Link      `json:"link"`
+	// UploadProblem says why the site cannot take its part in a new volume.
+	UploadProblem string `json:"upload_problem,omitempty"`
+	// MassFailure is set while so many nodes are failing that their repair is paused.
+	MassFailure bool    `json:"mass_failure"`
+	Volumes     Volumes `json:"volumes"`
+	Jobs        Jobs    `json:"jobs"`
+	// Traffic has the sums of the gateways' rates, and the medians of their latencies.
+	Traffic Traffic `json:"traffic"`
+	Usage
+	Nodes []Node `json:"nodes"`
+}
+
+// Directory is a site's Raft group.
+type Directory struct {
+	Leader string `json:"leader"`
+	Term   uint64 `json:"term"`
+	// Imported is false until a new directory has the other site's state.
+	Imported bool     `json:"imported"`
+	Members  []Member `json:"members"`
+}
+
+// Member is a directory member. One that has never answered is named by its address.
+type Member struct {
+	Name    string      `json:"name"`
+	Address string      `json:"address"`
+	State   MemberState `json:"state"`
+}
+
+// MemberState is a member's part in its group.
+type MemberState string
+
+// The states of a member.
+const (
+	MemberLeader      MemberState = "leader"
+	MemberFollower    MemberState = "follower"
+	MemberLearner     MemberState = "learner"
+	MemberRecovering  MemberState = "recovering"
+	MemberUnreachable MemberState = "unreachable"
+)
+
+// Link is the state of one directory's pushes to the other.
+type Link struct {
+	Up                 bool    `json:"up"`
+	RoundTripSeconds   float64 `json:"round_trip_seconds"`
+	SilenceSeconds     float64 `json:"silence_seconds"`
+	UnconfirmedRecords uint64  `json:"unconfirmed_records"`
+	Problem            string  `json:"problem,omitempty"`
+}
+
+// Volumes is rpc.VolumeCounts.
+type Volumes struct {
+	Unsealed   int64 `json:"unsealed"`
+	Replicated int64 `json:"replicated"`
+	Striped    int64 `json:"striped"`
+	Empty      int64 `json:"empty"`
+	Degraded   int64 `json:"degraded"`
+	AtRisk     int64 `json:"at_risk"`
+	Unreadable int64 `json:"unreadable"`
+	Surveying  bool  `json:"surveying"`
+}
+
+// Jobs is rpc.JobSummary.
+type Jobs struct {
+	Running     map[string]int `json:"running"`
+	Backlog     map[string]int `json:"backlog"`
+	Completed   int64          `json:"completed"`
+	Failed      int64          `json:"failed"`
+	LastFailure string         `json:"last_failure,omitempty"`
+	Oldest      []Job          `json:"oldest"`
+}
+
+// Job is a running job.
+type Job struct {
+	Purpose    string   `json:"purpose"`
+	Volume     string   `json:"volume"`
+	Targets    []string `json:"targets"`
+	AgeSeconds float64  `json:"age_seconds"`
+	DoneBytes  int64    `json:"done_bytes"`
+	TotalBytes int64    `json:"total_bytes"`
+}
+
+// Traffic covers the interval before a gateway's latest heartbeat.
+type Traffic struct {
+	ReadsPerSecond   float64 `json:"reads_per_second"`
+	UploadsPerSecond float64 `json:"uploads_per_second"`
+	DeletesPerSecond float64 `json:"deletes_per_second"`
+	ErrorsPerSecond  float64 `json:"errors_per_second"`
+	ReadP99Seconds   float64 `json:"read_p99_seconds"`
+	UploadP99Seconds float64 `json:"upload_p99_seconds"`
+}
+
+// Usage is rpc.Usage.
+type Usage struct {
+	CopyCount     int64 `json:"copy_count"`
+	StoredBytes   int64 `json:"stored_bytes"`
+	CapacityBytes int64 `json:"capacity_bytes"`
+	FreeBytes     int64 `json:"free_bytes"`
+}
+
+// Verdict is the detector's judgement of a node or disk.
+type Verdict struct {
+	Health           string  `json:"health"`
+	Evidence         string  `json:"evidence,omitempty"`
+	HealthAgeSeconds float64 `json:"health_age_seconds"`
+	RepairDue        bool    `json:"repair_due"`
+}
+
+// IsHealthy reports whether the node or disk takes new volumes.
+func (v Verdict) IsHealthy() bool { return v.Health == cluster.Healthy.String() }
+
+// Node is a node and its latest heartbeat.
+type Node struct {
+	Name    string `json:"name"`
+	Machine string `json:"machine"`
+	Rack    string `json:"rack,omitempty"`
+	URL     string `json:"url,omitempty"`
+	Verdict
+	Draining            bool    `json:"draining"`
+	HeartbeatAgeSeconds float64 `json:"heartbeat_age_seconds"`
+	Traffic             Traffic `json:"traffic"`
+	Usage
+	// Disks omits the healthy ones in a Status.
+	Disks []Disk `json:"disks,omitempty"`
+}
+
+// Disk is a disk of a node. A missing one is no longer mounted, and is listed until its copies are repaired.
+type Disk struct {
+	ID   string `json:"id"`
+	Path string `json:"path"`
+	Verdict
+	Usage
+	Missing            bool    `json:"missing"`
+	Inventoried        bool    `json:"inventoried"`
+	SyncLatencySeconds float64 `json:"sync_latency_seconds"`
+}
+
+func convertSite(site rpc.SiteStatus) Site {
+	link, jobs := site.Link, site.Jobs
+	converted := Site{
+		Directory: convertDirectory(site.Directory), UploadProblem: site.UploadProblem, MassFailure: site.MassFailure,
+		Link: Link{
+			Up: link.Up, RoundTripSeconds: link.RoundTrip.Seconds(), SilenceSeconds: link.Silence.Seconds(),
+			UnconfirmedRecords: link.UnconfirmedCount, Problem: link.Problem,
+		},
+		Volumes: Volumes(site.Volumes),
+		Jobs: Jobs{
+			Running: jobs.RunningCounts, Backlog: jobs.BacklogCounts, Oldest: []Job{},
+			Completed: jobs.CompletedCount, Failed: jobs.FailedCount, LastFailure: jobs.LastFailure,
+		},
+		Nodes: []Node{},
+	}
+	for _, job := range jobs.Running {
+		converted.Jobs.Oldest = append(converted.Jobs.Oldest, Job{
+			Purpose: job.Purpose, Volume: job.Volume.String(), Targets: job.Targets,
+			AgeSeconds: job.Age.Seconds(), DoneBytes: job.DoneBytes, TotalBytes: job.TotalBytes,
+		})
+	}
+	for _, node := range site.Nodes {
+		converted.Nodes = append(converted.Nodes, convertNode(node))
+	}
+	converted.Traffic, converted.Usage = sumNodes(converted.Nodes)
+	return converted
+}
+
+func convertDirectory(leader rpc.MemberStatus) Directory {
+	directory := Directory{Leader: leader.Leader, Term: leader.Term, Imported: leader.Imported}
+	for _, member := range leader.Members {
+		state := MemberFollower
+		switch {
+		case member.Name == leader.Leader:
+			state = MemberLeader
+		case !member.Live:
+			state = MemberUnreachable
+		case !member.Voter:
+			state = MemberLearner
+		}
+		directory.Members = append(directory.Members, Member{Name: member.Name, Address: member.Address, State: state})
+	}
+	return directory
+}
+
+func convertNode(node rpc.NodeStatus) Node {
+	converted := Node{
+		Name: node.Node.Name, Machine: node.Node.Machine, Rack: node.Node.Rack, URL: node.Node.URL, Verdict: convertVerdict(node.Verdict),
+		Draining: node.Draining, HeartbeatAgeSeconds: node.HeartbeatAge.Seconds(), Usage: Usage(node.Usage),
+	}
+	// A silent node's last report no longer describes the present.
+	const maxReportAge = 3 * rpc.HeartbeatInterval
+	if report := node.Traffic; report.Interval > 0 && node.HeartbeatAge < maxReportAge {
+		getRate := func(count uint32) float64 { return float64(count) * float64(time.Second) / float64(report.Interval) }
+		converted.Traffic = Traffic{
+			ReadsPerSecond: getRate(report.Reads), UploadsPerSecond: getRate(report.Uploads),
+			DeletesPerSecond: getRate(report.Deletes), ErrorsPerSecond: getRate(report.Errors),
+			ReadP99Seconds: report.ReadP99.Seconds(), UploadP99Seconds: report.UploadP99.Seconds(),
+		}
+	}
+	for _, disk := range node.Disks {
+		converted.Disks = append(converted.Disks, Disk{
+			ID: disk.Disk.String(), Path: disk.Path, Verdict: convertVerdict(disk.Verdict), Usage: Usage(disk.Usage),
+			Missing: disk.Missing, Inventoried: disk.Inventoried, SyncLatencySeconds: disk.SyncLatency.Seconds(),
+		})
+	}
+	return converted
+}
+
+func convertVerdict(verdict rpc.Verdict) Verdict {
+	return Verdict{Health: verdict.Health.String(), Evidence: verdict.Evidence, HealthAgeSeconds: verdict.HealthAge.Seconds(), RepairDue: verdict.RepairDue}
+}

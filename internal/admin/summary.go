@@ -1,0 +1,179 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+// Summary answers an operator's first questions. The command and the page both show it as it is.
+type Summary struct {
+	// Uploads is "accepted", "limited" (to the volumes that are already open) or "refused".
+	Uploads Finding `json:"uploads"`
+	// Data is "safe", "degraded", "at risk", "unreadable" or "unknown".
+	Data Finding `json:"data"`
+	// Link is "up", "down" or "unknown".
+	Link Finding `json:"link"`
+	// Processes is "healthy" or "sick".
+	Processes Finding `json:"processes"`
+	// Sick lists the nodes, disks and directory members that are not healthy, worst first.
+	Sick []SickPart `json:"sick"`
+}
+
+// Severity is how urgently a finding needs an operator.
+type Severity string
+
+// The severities.
+const (
+	SeverityOK       Severity = "ok"
+	SeverityWarning  Severity = "warning"
+	SeverityCritical Severity = "critical"
+)
+
+// Finding is the answer to one question.
+type Finding struct {
+	State    string   `json:"state"`
+	Severity Severity `json:"severity"`
+	Detail   string   `json:"detail"`
+}
+
+// SickPart is a node, one of its disks (if Disk is set), or a directory member.
+type SickPart struct {
+	Site string `json:"site"`
+	Name string `json:"name"`
+	Disk string `json:"disk,omitempty"`
+	Verdict
+}
+
+func summarizeStatus(status Status) Summary {
+	summary := Summary{Uploads: judgeUploads(status), Data: judgeData(status.Sites), Link: judgeLink(status), Sick: listSickParts(status.Sites)}
+	summary.Processes = judgeProcesses(status.Sites, summary.Sick)
+	return summary
+}
+
+// joinProblems lists the nonempty results of describe, each with its site.
+func joinProblems(sites [2]Site, describe func(Site) string) string {
+	var problems []string
+	for _, site := range sites {
+		if problem := describe(site); problem != "" {
+			problems = append(problems, fmt.Sprintf("site %s: %s", site.Name, problem))
+		}
+	}
+	return strings.Join(problems, "; ")
+}
+
+func getSiteError(site Site) string { return site.Error }
+
+func judgeUploads(status Status) Finding {
+	if status.GatewayLinkDown {
+		return Finding{"refused", SeverityCritical, "the sites cannot reach each other; deletes are refused too, and reads go on"}
+	}
+	// A site without a leader is also the cause of the other site's problem.
+	problem := cmp.Or(joinProblems(status.Sites, getSiteError), joinProblems(status.Sites, func(site Site) string { return site.UploadProblem }))
+	if problem != "" {
+		return Finding{"limited", SeverityCritical, "no new volumes can be opened: " + problem}
+	}
+	return Finding{"accepted", SeverityOK, "in both sites"}
+}
+
+func judgeData(sites [2]Site) Finding {
+	describeCount := func(getCount func(Volumes) int64, condition string) string {
+		return joinProblems(sites, func(site Site) string {
+			if count := getCount(site.Volumes); count > 0 {
+				return english.Plural(int(count), "volume", "") + " " + condition
+			}
+			return ""
+		})
+	}
+	unknown := joinProblems(sites, func(site Site) string {
+		switch {
+		case site.Error != "":
+			return "its copies cannot be counted"
+		case !site.Directory.Imported:
+			return "importing the other site's state"
+		case site.Volumes.Surveying:
+			return "still counting copies"
+		}
+		return ""
+	})
+	findings := slices.DeleteFunc([]Finding{
+		{"unreadable", SeverityCritical, describeCount(func(v Volumes) int64 { return v.Unreadable }, "with too few copies to read there")},
+		{"at risk", SeverityCritical, describeCount(func(v Volumes) int64 { return v.AtRisk }, "with no spare copy there")},
+		{"degraded", SeverityWarning, describeCount(func(v Volumes) int64 { return v.Degraded }, "short of a fragment")},
+		{"unknown", SeverityWarning, unknown},
+	}, func(finding Finding) bool { return finding.Detail == "" })
+	if len(findings) == 0 {
+		return Finding{"safe", SeverityOK, "every volume has all its copies in both sites"}
+	}
+	worst := findings[0]
+	for _, other := range findings[1:] {
+		worst.Detail += "; " + other.Detail
+	}
+	return worst
+}
+
+func judgeLink(status Status) Finding {
+	silence := joinProblems(status.Sites, func(site Site) string {
+		if site.Error != "" || site.Link.Up {
+			return ""
+		}
+		return fmt.Sprintf("no confirmation for %s, %d records wait", FormatSeconds(site.Link.SilenceSeconds), site.Link.UnconfirmedRecords)
+	})
+	siteErrors := joinProblems(status.Sites, getSiteError)
+	switch {
+	case status.GatewayLinkDown || silence != "" && siteErrors == "":
+		return Finding{"down", SeverityCritical, cmp.Or(silence, "the gateway's probes get no answer")}
+	case siteErrors != "":
+		return Finding{"unknown", SeverityWarning, siteErrors}
+	}
+	return Finding{"up", SeverityOK, "round trip " + FormatSeconds(min(status.Sites[0].Link.RoundTripSeconds, status.Sites[1].Link.RoundTripSeconds))}
+}
+
+func listSickParts(sites [2]Site) []SickPart {
+	parts := []SickPart{}
+	for _, site := range sites {
+		for _, member := range site.Directory.Members {
+			if member.State != MemberLeader && member.State != MemberFollower {
+				parts = append(parts, SickPart{Site: site.Name, Name: member.Name, Verdict: Verdict{Health: string(member.State), Evidence: "directory member at " + member.Address}})
+			}
+		}
+		for _, node := range site.Nodes {
+			if !node.IsHealthy() {
+				parts = append(parts, SickPart{Site: site.Name, Name: node.Name, Verdict: node.Verdict})
+				continue
+			}
+			for _, disk := range node.Disks {
+				if !disk.IsHealthy() {
+					parts = append(parts, SickPart{Site: site.Name, Name: node.Name, Disk: cmp.Or(disk.Path, disk.ID), Verdict: disk.Verdict})
+				}
+			}
+		}
+	}
+	worstFirst := []string{string(MemberUnreachable), cluster.Down.String(), cluster.Suspect.String(), string(MemberRecovering), string(MemberLearner), cluster.Probation.String()}
+	slices.SortStableFunc(parts, func(left, right SickPart) int {
+		return cmp.Compare(slices.Index(worstFirst, left.Health), slices.Index(worstFirst, right.Health))
+	})
+	return parts
+}
+
+func judgeProcesses(sites [2]Site, sick []SickPart) Finding {
+	massFailure := joinProblems(sites, func(site Site) string {
+		if site.MassFailure {
+			return "mass failure, so repair is paused"
+		}
+		return ""
+	})
+	if problem := cmp.Or(joinProblems(sites, getSiteError), massFailure); problem != "" {
+		return Finding{"sick", SeverityCritical, problem}
+	}
+	if len(sick) > 0 {
+		return Finding{"sick", SeverityWarning, english.Plural(len(sick), "node, disk or member is", "nodes, disks or members are") + " not healthy"}
+	}
+	return Finding{"healthy", SeverityOK, fmt.Sprintf("%d nodes and %d directory members",
+		len(sites[0].Nodes)+len(sites[1].Nodes), len(sites[0].Directory.Members)+len(sites[1].Directory.Members))}
+}

@@ -1,0 +1,198 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+
+	"github.com/dustin/go-humanize"
+)
+
+// The text of a status fits one screen, however large the cluster is.
+const (
+	maxPrintedSickParts = 15
+	maxPrintedJobs      = 3
+)
+
+// Table aligns columns for a terminal.
+type Table struct{ writer *tabwriter.Writer }
+
+// NewTable returns a table that writes to output when it is flushed.
+func NewTable(output io.Writer) Table { return Table{tabwriter.NewWriter(output, 0, 0, 3, ' ', 0)} }
+
+// AddRow adds a row. A row without cells ends the alignment of the rows before it.
+func (t Table) AddRow(cells ...string) {
+	for index, cell := range cells {
+		// Paths and error messages come from other machines, and must not control the terminal.
+		cells[index] = strings.Map(func(r rune) rune {
+			if unicode.IsControl(r) {
+				return ' '
+			}
+			return r
+		}, cell)
+	}
+	fmt.Fprintln(t.writer, strings.Join(cells, "\t"))
+}
+
+// Flush writes the rows.
+func (t Table) Flush() error { return t.writer.Flush() }
+
+// FormatSeconds rounds a duration to the precision that a reader needs.
+func FormatSeconds(seconds float64) string {
+	duration := time.Duration(seconds * float64(time.Second))
+	switch {
+	case duration < 10*time.Millisecond:
+		return fmt.Sprintf("%.1fms", seconds*1000)
+	case duration < time.Second:
+		return duration.Round(time.Millisecond).String()
+	}
+	return duration.Round(time.Second).String()
+}
+
+// FormatBytes uses binary units.
+func FormatBytes(count int64) string { return humanize.IBytes(uint64(max(count, 0))) }
+
+// WriteText prints the status for a terminal.
+func (s Status) WriteText(output io.Writer) error {
+	table := NewTable(output)
+	for _, row := range []struct {
+		label   string
+		finding Finding
+	}{{"Uploads", s.Summary.Uploads}, {"Data", s.Summary.Data}, {"Link", s.Summary.Link}, {"Processes", s.Summary.Processes}} {
+		state := row.finding.State
+		if row.finding.Severity != SeverityOK {
+			state = strings.ToUpper(state)
+		}
+		table.AddRow(row.label, state, row.finding.Detail)
+	}
+	table.AddRow()
+	table.AddRow("", "site a", "site b")
+	table.AddRow("directory", describeDirectory(s.Sites[0].Directory), describeDirectory(s.Sites[1].Directory))
+	for _, row := range siteRows {
+		cells := []string{row.label, "?", "?"}
+		for index, site := range s.Sites {
+			if site.Error == "" {
+				cells[1+index] = row.describe(site)
+			}
+		}
+		table.AddRow(cells...)
+	}
+	addSickParts(table, s.Summary.Sick)
+	addJobs(table, s.Sites)
+	return table.Flush()
+}
+
+var siteRows = []struct {
+	label    string
+	describe func(Site) string
+}{
+	{"nodes", func(s Site) string {
+		counts := map[string]int{}
+		for _, node := range s.Nodes {
+			counts[node.Health]++
+			if node.Draining {
+				counts["draining"]++
+			}
+		}
+		return formatCounts(counts)
+	}},
+	{"space", func(s Site) string {
+		return FormatBytes(s.StoredBytes) + " stored, " + FormatBytes(s.FreeBytes) + " free"
+	}},
+	{"volumes", func(s Site) string {
+		return fmt.Sprintf("%d open, %d replicated, %d striped", s.Volumes.Unsealed, s.Volumes.Replicated, s.Volumes.Striped)
+	}},
+	{"reads", func(s Site) string { return formatTraffic(s.Traffic.ReadsPerSecond, s.Traffic.ReadP99Seconds) }},
+	{"uploads", func(s Site) string { return formatTraffic(s.Traffic.UploadsPerSecond, s.Traffic.UploadP99Seconds) }},
+	{"errors", func(s Site) string { return formatTraffic(s.Traffic.ErrorsPerSecond, 0) }},
+	{"jobs", func(s Site) string { return formatCounts(s.Jobs.Running) }},
+	{"backlog", func(s Site) string { return formatCounts(s.Jobs.Backlog) }},
+}
+
+func describeDirectory(directory Directory) string {
+	leader := "no leader"
+	if directory.Leader != "" {
+		leader = "leader " + directory.Leader
+	}
+	return fmt.Sprintf("%d of %d up, %s", countReachable(directory.Members), len(directory.Members), leader)
+}
+
+func formatCounts(counts map[string]int) string {
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		if counts[name] > 0 {
+			parts = append(parts, fmt.Sprintf("%d %s", counts[name], name))
+		}
+	}
+	return cmp.Or(strings.Join(parts, ", "), "none")
+}
+
+func formatTraffic(perSecond, p99Seconds float64) string {
+	text := humanize.Comma(int64(perSecond+0.5)) + "/s"
+	if p99Seconds > 0 {
+		text += ", p99 " + FormatSeconds(p99Seconds)
+	}
+	return text
+}
+
+func addSickParts(table Table, parts []SickPart) {
+	if len(parts) == 0 {
+		return
+	}
+	table.AddRow()
+	table.AddRow("SITE", "SICK", "STATE", "FOR", "EVIDENCE")
+	for _, part := range parts[:min(len(parts), maxPrintedSickParts)] {
+		table.AddRow(part.Site, strings.TrimSpace(part.Name+" "+part.Disk), part.Health, part.formatAge(), part.Evidence)
+	}
+	if omitted := len(parts) - maxPrintedSickParts; omitted > 0 {
+		table.AddRow(fmt.Sprintf("and %d more, which --json lists", omitted))
+	}
+}
+
+func (v Verdict) formatAge() string {
+	if v.HealthAgeSeconds == 0 {
+		return "-"
+	}
+	return FormatSeconds(v.HealthAgeSeconds)
+}
+
+func addJobs(table Table, sites [2]Site) {
+	if len(sites[0].Jobs.Oldest)+len(sites[1].Jobs.Oldest) > 0 {
+		table.AddRow()
+		table.AddRow("SITE", "OLDEST JOBS", "VOLUME", "FOR", "PROGRESS")
+	}
+	for _, site := range sites {
+		for _, job := range site.Jobs.Oldest[:min(len(site.Jobs.Oldest), maxPrintedJobs)] {
+			table.AddRow(site.Name, job.Purpose, job.Volume, FormatSeconds(job.AgeSeconds), FormatBytes(job.DoneBytes)+" of "+FormatBytes(job.TotalBytes))
+		}
+	}
+	for _, site := range sites {
+		if jobs := site.Jobs; jobs.LastFailure != "" {
+			table.AddRow()
+			table.AddRow(fmt.Sprintf("Site %s: %d of %d jobs failed under this leader, the last with: %s", site.Name, jobs.Failed, jobs.Failed+jobs.Completed, jobs.LastFailure))
+		}
+	}
+}
+
+// WriteText prints the node and its disks for a terminal.
+func (n Node) WriteText(output io.Writer) error {
+	table := NewTable(output)
+	table.AddRow("node", n.Name)
+	table.AddRow("machine", strings.TrimSpace(n.Machine+" "+n.Rack))
+	table.AddRow("state", strings.TrimSpace(n.Health+" "+n.Evidence))
+	table.AddRow("draining", fmt.Sprint(n.Draining))
+	table.AddRow("heartbeat", FormatSeconds(n.HeartbeatAgeSeconds)+" ago")
+	table.AddRow()
+	table.AddRow("DISK", "PATH", "STATE", "COPIES", "STORED", "FREE", "SYNC", "EVIDENCE")
+	for _, disk := range n.Disks {
+		table.AddRow(disk.ID, disk.Path, disk.Health, fmt.Sprint(disk.CopyCount), FormatBytes(disk.StoredBytes), FormatBytes(disk.FreeBytes),
+			FormatSeconds(disk.SyncLatencySeconds), disk.Evidence)
+	}
+	return table.Flush()
+}

@@ -1,0 +1,139 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// probeStagger is how long a node may be silent before the next one is probed too.
+	probeStagger = 100 * time.Millisecond
+	probeTimeout = 2 * time.Second
+	// requestSlack is added to an endpoint's own timeout.
+	requestSlack = 3 * time.Second
+)
+
+// Error is a response other than 200.
+type Error struct {
+	Status  int
+	Message string `json:"message"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// IsTransient reports whether a request that failed with err may succeed later.
+func IsTransient(err error) bool {
+	response, isResponse := errors.AsType[*Error](err)
+	return err != nil && (!isResponse || response.Status >= http.StatusInternalServerError || response.Status == http.StatusTooManyRequests)
+}
+
+// nodeGroup is the nodes of one site.
+type nodeGroup struct {
+	urls []string
+	// preferred indexes the node that answered last.
+	preferred atomic.Int32
+}
+
+// request is a call of an endpoint whose handler takes at most timeout.
+type request struct {
+	method, path string
+	timeout      time.Duration
+	body         any
+}
+
+// findLiveNode probes the nodes, each probeStagger after the previous one or as soon as that has failed, and
+// returns the index of the first that answers. The request itself is sent once, because it may be costly.
+func (c *Client) findLiveNode(ctx context.Context, group *nodeGroup) (int, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, probeTimeout, fmt.Errorf("timeout after %s", probeTimeout))
+	defer cancel()
+	type outcome struct {
+		index int
+		err   error
+	}
+	outcomes := make(chan outcome, len(group.urls))
+	first := int(group.preferred.Load())
+	for startedCount, failedCount := 0, 0; ; {
+		if startedCount < len(group.urls) && ctx.Err() == nil {
+			index := (first + startedCount) % len(group.urls)
+			startedCount++
+			go func() { outcomes <- outcome{index, c.probeNode(ctx, group.urls[index])} }()
+		}
+		select {
+		case <-time.After(probeStagger):
+		case result := <-outcomes:
+			if result.err == nil {
+				return result.index, nil
+			}
+			if failedCount++; failedCount == startedCount && (startedCount == len(group.urls) || ctx.Err() != nil) {
+				return 0, fmt.Errorf("no answer from %d of %d nodes: %w", failedCount, len(group.urls), result.err)
+			}
+		}
+	}
+}
+
+func (c *Client) probeNode(ctx context.Context, url string) error {
+	probe, err := http.NewRequestWithContext(ctx, http.MethodHead, url+"/healthz", nil)
+	if err != nil {
+		return err
+	}
+	response, err := c.http.Do(probe)
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
+}
+
+// sendToGroup sends r to one live node of group, and decodes the response into result.
+func (c *Client) sendToGroup(ctx context.Context, group *nodeGroup, r request, result any) error {
+	index, err := c.findLiveNode(ctx, group)
+	if err != nil {
+		return err
+	}
+	err = c.sendToNode(ctx, group.urls[index], r, result)
+	if IsTransient(err) {
+		index++ // this node may be the one that is cut off
+	}
+	group.preferred.Store(int32(index))
+	return err
+}
+
+func (c *Client) sendToNode(ctx context.Context, url string, r request, result any) error {
+	ctx, cancel := context.WithTimeout(ctx, r.timeout+requestSlack)
+	defer cancel()
+	var body io.Reader
+	if r.body != nil {
+		encoded, err := json.Marshal(r.body)
+		if err != nil {
+			return err
+		}
+		body = bytes.NewReader(encoded)
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, r.method, url+apiPath+r.path, body)
+	if err != nil {
+		return err
+	}
+	httpRequest.Header.Set("Authorization", "Bearer "+c.token)
+	response, err := c.http.Do(httpRequest)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		failure := &Error{Status: response.StatusCode}
+		_ = json.NewDecoder(response.Body).Decode(failure) // a proxy's response need not be JSON
+		failure.Message = cmp.Or(failure.Message, url+" answered "+response.Status)
+		return failure
+	}
+	if err := json.NewDecoder(response.Body).Decode(result); err != nil {
+		return fmt.Errorf("read response of %s: %w", url, err)
+	}
+	return nil
+}
