@@ -32,7 +32,7 @@ type build struct {
 // faultHooks connect the binary to package faults.
 var faultHooks = []mutation{
 	{"internal/node/filesystem.go", "return vfs.OS{}", "return faults.NewFileSystem()"},
-	{"internal/rpc/handshake.go", "stopInterrupt := context.AfterFunc(", "socket = faults.WrapSocket(socket, target.endpoint.Address); stopInterrupt := context.AfterFunc("},
+	{"internal/rpc/handshake.go", "dialer.DialContext(", "faults.WrapDial(dialer.DialContext, target.endpoint.Address)("},
 	{"internal/clock/clock.go", "return Instant(now.Nano())", "return Instant(now.Nano()).Add(faults.GetSuspendedTime())"},
 	{"internal/directory/", "time.Now()", "faults.GetTime()"},
 	{"internal/gateway/", "time.Now()", "faults.GetTime()"},

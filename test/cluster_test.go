@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -127,6 +128,16 @@ func (c *testCluster) startProcesses(processes ...clusterfile.Process) {
 			require.NoError(c.t, c.StartProcess(process.Name))
 		}
 	}
+}
+
+// copyData takes the kind of copy that a disk snapshot would.
+func (c *testCluster) copyData(source clusterfile.Process, destination string) {
+	require.NoError(c.t, c.SignalProcess(source.Name, syscall.SIGSTOP))
+	waitUntil(c.t, "the data of "+source.Name+" is copied", func() error {
+		// A system call that was in progress at the pause may still remove a file.
+		return errors.Join(os.RemoveAll(destination), os.MkdirAll(source.DataDirectory, 0o700), exec.Command("cp", "-a", source.DataDirectory, destination).Run())
+	})
+	require.NoError(c.t, c.SignalProcess(source.Name, syscall.SIGCONT))
 }
 
 func (c *testCluster) getPlanPath(name string) string {

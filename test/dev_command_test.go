@@ -160,6 +160,7 @@ func TestDevControlsAndResumes(t *testing.T) {
 	require.NoError(t, command.Process.Kill())
 	session.waitUntilAllExited(description)
 
+	session.basePort = reservePorts(t) // every process returns at a new address
 	session.startDev()
 	require.Len(t, session.loadDescription().Sites[1].Nodes, 3)
 	session.requireSuccess("history", "audit", "--cluster", directory, "--output", audit, load)

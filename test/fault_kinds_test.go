@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -271,15 +270,6 @@ func wipeData(f *faultInjector, victim clusterfile.Process) func() {
 	f.killProcesses(victim)
 	require.NoError(f.t, os.RemoveAll(victim.DataDirectory))
 	return func() { f.startProcesses(victim) }
-}
-
-// copyData takes the kind of copy that a disk snapshot would.
-func (f *faultInjector) copyData(source clusterfile.Process, destination string) {
-	defer pauseProcess(f, source)()
-	waitUntil(f.t, "the data of "+source.Name+" is copied", func() error {
-		// A system call that was in progress at the pause may still remove a file.
-		return errors.Join(os.RemoveAll(destination), os.MkdirAll(source.DataDirectory, 0o700), exec.Command("cp", "-a", source.DataDirectory, destination).Run())
-	})
 }
 
 // rollBackData returns the victim's disk, at the end of the round, to its state at the start.

@@ -1,16 +1,28 @@
 package faults
 
 import (
+	"context"
 	"net"
 	"os"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
-// WrapSocket subjects a connection to the process at address to the plan. A blocked direction stalls silently.
-func WrapSocket(socket net.Conn, address string) net.Conn {
-	return &faultySocket{Conn: socket, address: address}
+// DialFunc has the signature of net.Dialer.DialContext.
+type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+// WrapDial subjects the connections to the process at peerAddress, which may lead through a proxy, to the plan.
+// A blocked direction stalls silently.
+func WrapDial(dial DialFunc, peerAddress string) DialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return &faultySocket{Conn: connection, address: peerAddress}, nil
+	}
 }
 
 type faultySocket struct {
@@ -71,4 +83,29 @@ func (s *faultySocket) Close() error {
 		_ = s.Conn.Close()
 	}()
 	return s.Conn.SetDeadline(time.Unix(1, 0))
+}
+
+// SyscallConn keeps the faults in the path of callers that make their own system calls.
+func (s *faultySocket) SyscallConn() (syscall.RawConn, error) {
+	raw, err := s.Conn.(syscall.Conn).SyscallConn()
+	return faultyRawSocket{raw, s}, err
+}
+
+type faultyRawSocket struct {
+	syscall.RawConn
+	socket *faultySocket
+}
+
+func (r faultyRawSocket) Read(read func(descriptor uintptr) bool) error {
+	if err := r.RawConn.Read(read); err != nil {
+		return err
+	}
+	return r.socket.waitUntilUnblocked(r.socket.isReceiveBlocked)
+}
+
+func (r faultyRawSocket) Write(write func(descriptor uintptr) bool) error {
+	if err := r.socket.waitUntilUnblocked(r.socket.isSendBlocked); err != nil {
+		return err
+	}
+	return r.RawConn.Write(write)
 }
