@@ -72,7 +72,11 @@ type Cluster struct {
 }
 
 // Start creates or resumes a cluster, and returns once both sites accept uploads. ctx covers only the start.
-func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
+func Start(ctx context.Context, options Options) (*Cluster, error) {
+	return startCluster(options, func(c *Cluster) error { return c.launchProcesses(ctx) })
+}
+
+func startCluster(options Options, launch func(*Cluster) error) (_ *Cluster, err error) {
 	if options.NodesPerSite != 0 && options.NodesPerSite < cluster.ReplicasPerSite {
 		return nil, fmt.Errorf("--nodes-per-site is %d, expected at least %d", options.NodesPerSite, cluster.ReplicasPerSite)
 	}
@@ -83,34 +87,42 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	if c.assignments, err = splitAssignments(options.Assignments); err != nil {
 		return nil, err
 	}
-	if err := c.launchProcesses(ctx); err != nil {
+	if err = c.prepareDirectory(); err == nil {
+		c.Control = newControl(c.layout, c.adminToken)
+		err = launch(c)
+	}
+	if err != nil {
 		c.stopProcesses(syscall.SIGKILL)
 		return nil, err
 	}
 	return c, nil
 }
 
-func (c *Cluster) launchProcesses(ctx context.Context) error {
-	if err := c.prepareDirectory(); err != nil {
-		return err
-	}
-	c.Control = newControl(c.layout, c.adminToken)
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
+// launchRoles starts the link and then the processes of each role, and returns the names of the latter.
+func (c *Cluster) launchRoles(ctx context.Context, roles ...identity.Role) (names []string, err error) {
 	if err := c.StartProcess(LinkName); err != nil {
-		return err
+		return nil, err
 	}
 	if err := c.WaitUntilReady(ctx, LinkName); err != nil {
-		return err
+		return nil, err
 	}
-	var names []string
-	for _, role := range []identity.Role{identity.Directory, identity.Node} {
+	for _, role := range roles {
 		for _, process := range slices.Concat(c.layout.listProcesses(cluster.SiteA, role), c.layout.listProcesses(cluster.SiteB, role)) {
 			names = append(names, process.getName())
 			if err := c.StartProcess(process.getName()); err != nil {
-				return err
+				return nil, err
 			}
 		}
+	}
+	return names, nil
+}
+
+func (c *Cluster) launchProcesses(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	names, err := c.launchRoles(ctx, identity.Directory, identity.Node)
+	if err != nil {
+		return err
 	}
 	if err := c.waitUntilWritable(ctx, names); err != nil {
 		return err

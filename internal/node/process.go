@@ -41,7 +41,7 @@ func openProcess(config ProcessConfig, role identity.Role, logger *slog.Logger) 
 		return nil, err
 	}
 	site := secrets.credentials.Identity.Site
-	options := rpc.Options{Credentials: secrets.credentials, EncryptSiteData: config.Security.EncryptSiteData, LinkProxy: config.LinkProxy}
+	options := config.newRPCOptions(secrets)
 	client := rpc.NewClient(options)
 	p := &process{
 		logger:        logger.With("name", config.Name),
@@ -65,6 +65,19 @@ func openProcess(config ProcessConfig, role identity.Role, logger *slog.Logger) 
 		return nil, fmt.Errorf("data_dir: %w", err)
 	}
 	return p, nil
+}
+
+func (c ProcessConfig) newRPCOptions(loaded *secrets) rpc.Options {
+	return rpc.Options{Credentials: loaded.credentials, EncryptSiteData: c.Security.EncryptSiteData, LinkProxy: c.LinkProxy}
+}
+
+// LoadRPCOptions returns the options with which a tool calls as a node that has these settings.
+func (c ProcessConfig) LoadRPCOptions() (rpc.Options, error) {
+	loaded, err := loadSecrets(c.Security, identity.Node)
+	if err != nil {
+		return rpc.Options{}, err
+	}
+	return c.newRPCOptions(loaded), nil
 }
 
 func (p *process) close() {

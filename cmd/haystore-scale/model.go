@@ -1,0 +1,201 @@
+package main
+
+import (
+	"fmt"
+	"math/bits"
+	"math/rand/v2"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/state"
+)
+
+const (
+	// A full volume is a 32 GiB stripe. A small one was sealed early by a restart, and stays replicated.
+	fullNeedleCount  = 100_000
+	smallNeedleCount = 64
+	meanNeedleBytes  = 342_000
+	diskBytes        = 64 << 40
+	nodesPerRack     = 20
+	// preloadedProcess is the process of every node before the first start.
+	preloadedProcess = 1
+)
+
+// Independent streams of hashValues.
+const (
+	streamPlacement = iota
+	streamCopy
+	streamDisk
+	streamTombstones
+	streamVolume
+)
+
+var keys = []cluster.Key{{Site: cluster.SiteA, Secret: [32]byte{1}}, {Site: cluster.SiteB, Secret: [32]byte{2}}}
+
+// model derives every record from its index, so that the preloaded state and the simulated stores agree without
+// sharing data. Site a has allocated all volumes.
+type model struct {
+	NodeCount, DisksPerNode int
+	// One in FullInterval of the volumes is full.
+	VolumeCount, FullInterval int
+	CreatedUnix               int64
+	// NodeAddress is the RPC address of every simulated node. Nothing listens on it.
+	NodeAddress string
+}
+
+// copyRef names one copy of a volume in a site.
+type copyRef struct {
+	volumeIndex uint32
+	copyIndex   uint8
+}
+
+var firstVolumeID = cluster.NewVolumeID(keys[cluster.SiteA].Incarnation(), 0)
+
+func getVolumeID(index int) cluster.VolumeID { return firstVolumeID + cluster.VolumeID(index) }
+
+// hashValues chains the finalizer of SplitMix64.
+func hashValues(values ...int) (hash uint64) {
+	for _, value := range values {
+		hash += uint64(value) + 0x9e3779b97f4a7c15
+		hash = (hash ^ hash>>30) * 0xbf58476d1ce4e5b9
+		hash = (hash ^ hash>>27) * 0x94d049bb133111eb
+		hash ^= hash >> 31
+	}
+	return hash
+}
+
+func (m model) isFull(volumeIndex int) bool { return volumeIndex%m.FullInterval == 0 }
+
+func (m model) countFullVolumes() int { return (m.VolumeCount + m.FullInterval - 1) / m.FullInterval }
+
+func (m model) countObjects() int {
+	return m.countFullVolumes()*(fullNeedleCount-smallNeedleCount) + m.VolumeCount*smallNeedleCount
+}
+
+func (m model) getShape(volumeIndex int) (needleCount cluster.Sequence, copyCount int) {
+	if m.isFull(volumeIndex) {
+		return fullNeedleCount, cluster.StripeFragments
+	}
+	return smallNeedleCount, cluster.ReplicasPerSite
+}
+
+// getVersion returns the version of the preloaded state. Routes come first, and then nodes and tombstones.
+func (m model) getVersion() uint64 { return uint64(m.VolumeCount + m.NodeCount + 1) }
+
+// drawNeedle returns a uniformly random object.
+func (m model) drawNeedle() cluster.NeedleKey {
+	volumeIndex := rand.N(m.VolumeCount)
+	if rand.N(m.countObjects()) >= m.VolumeCount*smallNeedleCount {
+		volumeIndex -= volumeIndex % m.FullInterval
+	}
+	needleCount, _ := m.getShape(volumeIndex)
+	return cluster.NeedleKey{Volume: getVolumeID(volumeIndex), Sequence: rand.N(needleCount)}
+}
+
+// getDiskID ascends with diskIndex, as the tables require.
+func getDiskID(site cluster.Site, diskIndex int) cluster.DiskID {
+	return cluster.DiskID(uint64(diskIndex+1)<<44 | hashValues(streamDisk, int(site), diskIndex)>>20)
+}
+
+func (m model) buildNode(site cluster.Site, nodeIndex int, process cluster.ProcessID) cluster.Node {
+	name := fmt.Sprintf("%s-simulated-%06d", site, nodeIndex)
+	node := cluster.Node{
+		Name: name, Process: process, Endpoint: cluster.Endpoint{Site: site, Address: m.NodeAddress}, URL: "http://" + m.NodeAddress,
+		Machine: name, Rack: fmt.Sprint("rack-", nodeIndex%max(m.NodeCount/nodesPerRack, 1)),
+	}
+	for offset := range m.DisksPerNode {
+		node.Disks = append(node.Disks, getDiskID(site, nodeIndex*m.DisksPerNode+offset))
+	}
+	return node
+}
+
+// placeCopy returns a disk index. The copies of a volume are on distinct nodes.
+func (m model) placeCopy(site cluster.Site, volumeIndex, copyIndex int) int {
+	hash := hashValues(streamPlacement, int(site), volumeIndex)
+	stride := 1 + int(hash>>40)%(m.NodeCount/cluster.StripeFragments)
+	nodeIndex := (int(uint32(hash)) + copyIndex*stride) % m.NodeCount
+	return nodeIndex*m.DisksPerNode + int(hash>>32+uint64(copyIndex))%m.DisksPerNode
+}
+
+// listDiskCopies returns the copies on each disk from firstDisk up to endDisk, in the order of their volumes.
+func (m model) listDiskCopies(site cluster.Site, firstDisk, endDisk int) [][]copyRef {
+	copies := make([][]copyRef, endDisk-firstDisk)
+	for volumeIndex := range m.VolumeCount {
+		_, copyCount := m.getShape(volumeIndex)
+		for copyIndex := range copyCount {
+			if disk := m.placeCopy(site, volumeIndex, copyIndex); disk >= firstDisk && disk < endDisk {
+				copies[disk-firstDisk] = append(copies[disk-firstDisk], copyRef{uint32(volumeIndex), uint8(copyIndex)})
+			}
+		}
+	}
+	return copies
+}
+
+// buildCopy omits DroppedCount, which needs the volume's tombstones.
+func (m model) buildCopy(site cluster.Site, ref copyRef) state.Copy {
+	volumeIndex, copyIndex := int(ref.volumeIndex), int(ref.copyIndex)
+	stored := state.Copy{
+		ID:   cluster.CopyID(hashValues(streamCopy, int(site), volumeIndex, copyIndex)),
+		Disk: getDiskID(site, m.placeCopy(site, volumeIndex, copyIndex)), Generation: 1,
+		End: smallNeedleCount, SizeBytes: smallNeedleCount * meanNeedleBytes,
+	}
+	if m.isFull(volumeIndex) {
+		const quarter = fullNeedleCount / cluster.DataFragments
+		stored.Stripe = &cluster.Stripe{ID: cluster.JobID(hashValues(streamVolume, volumeIndex))}
+		for index := range stored.Stripe.Bounds {
+			stored.Stripe.Bounds[index] = cluster.Sequence(index * quarter)
+		}
+		stored.Fragment, stored.SizeBytes = ref.copyIndex, quarter*meanNeedleBytes
+		stored.End = stored.Stripe.Bounds[min(copyIndex+1, cluster.DataFragments)]
+	}
+	return stored
+}
+
+// buildVolume returns a sealed volume without copies.
+func (m model) buildVolume(volumeIndex int) *state.Volume {
+	volume := &state.Volume{Revision: 1, SealedUnix: m.CreatedUnix, Generation: 1, FeedVersion: uint64(volumeIndex + 1)}
+	volume.Sealed = true
+	volume.FinalLength, _ = m.getShape(volumeIndex)
+	volume.Volume = cluster.Volume{ID: getVolumeID(volumeIndex), Salt: uint32(hashValues(streamVolume, volumeIndex)), CreatedUnix: m.CreatedUnix}
+	return volume
+}
+
+// buildStoredVolume returns a site's record of a volume whose deleted needles have been compacted away.
+func (m model) buildStoredVolume(site cluster.Site, volumeIndex int, nodes *[2][]cluster.Node) *state.Volume {
+	volume := m.buildVolume(volumeIndex)
+	for originalSite := range volume.Volume.Originals {
+		for index := range cluster.ReplicasPerSite {
+			hash := hashValues(streamVolume, volumeIndex, originalSite, index)
+			holder := nodes[originalSite][hash%uint64(m.NodeCount)]
+			volume.Volume.Originals[originalSite][index] = cluster.Original{
+				Copy: cluster.CopyID(hash), Disk: holder.Disks[0], Node: holder.Name, Process: cluster.ProcessID(bits.Reverse64(hash)),
+			}
+		}
+	}
+	writer := volume.Volume.Originals[cluster.SiteA][0]
+	volume.Volume.WriterNode, volume.Volume.WriterProcess = writer.Node, writer.Process
+	tombstones := m.buildTombstones(volumeIndex)
+	_, copyCount := m.getShape(volumeIndex)
+	for copyIndex := range copyCount {
+		stored := m.buildCopy(site, copyRef{uint32(volumeIndex), uint8(copyIndex)})
+		var start cluster.Sequence
+		if stored.Stripe != nil && copyIndex < cluster.DataFragments {
+			start = stored.Stripe.Bounds[copyIndex]
+		}
+		stored.DroppedCount = uint32(tombstones.CardinalityInRange(uint64(start), uint64(stored.End)))
+		volume.Copies = append(volume.Copies, stored)
+	}
+	return volume
+}
+
+// buildTombstones deletes each needle with probability 1/4.
+func (m model) buildTombstones(volumeIndex int) *roaring.Bitmap {
+	needleCount, _ := m.getShape(volumeIndex)
+	random := rand.NewPCG(streamTombstones, hashValues(volumeIndex))
+	words := make([]uint64, needleCount/64)
+	for index := range words {
+		words[index] = random.Uint64() & random.Uint64() //nolint:staticcheck // the two calls differ
+	}
+	return roaring.FromDense(words, false)
+}

@@ -1,0 +1,158 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/deletion"
+	"github.com/mipic/haystore/internal/gateway/remotesite"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+// These equal the settings of a real node.
+const (
+	heartbeatTimeout = 2 * time.Second
+	reportTimeout    = 10 * time.Second
+	callTimeout      = 5 * time.Second
+	followInterval   = 20 * time.Millisecond
+	retryInterval    = 500 * time.Millisecond
+	// reportedPeerCount is the number of write partners in a busy gateway's heartbeat.
+	reportedPeerCount = 8
+)
+
+// simulatedNode makes a store's and a gateway's calls to the directory, on its own connections. It stores nothing.
+type simulatedNode struct {
+	model     model
+	node      cluster.Node
+	copies    [][]copyRef // by disk
+	directory *rpc.DirectoryClient
+	deletes   *deletion.Batcher
+	recorder  *recorder
+
+	// leaseStart is when the last request that was granted for all volumes was sent. It is nil before the first.
+	leaseStart    atomic.Pointer[time.Time]
+	isInventoried atomic.Bool
+	inventories   chan cluster.DiskID
+}
+
+func (n *simulatedNode) run(ctx context.Context) {
+	defer n.directory.Client.Close()
+	var loops sync.WaitGroup
+	for _, loop := range []func(context.Context){n.sendHeartbeats, n.sendInventories, n.followRoutes, n.renewLeases, n.deletes.Run} {
+		loops.Go(func() { loop(ctx) })
+	}
+	loops.Wait()
+}
+
+func newSimulatedNode(m model, node cluster.Node, copies [][]copyRef, directory *rpc.DirectoryClient, recorder *recorder) *simulatedNode {
+	logger := slog.New(slog.DiscardHandler)
+	return &simulatedNode{
+		model: m, node: node, copies: copies, directory: directory, recorder: recorder,
+		// A monitor that does not run reports that the link is up.
+		deletes:     deletion.NewBatcher(directory, remotesite.NewMonitor(nil, logger), logger),
+		inventories: make(chan cluster.DiskID, len(copies)),
+	}
+}
+
+// callDirectory records a call under its method's name.
+func callDirectory[Request, Response any](ctx context.Context, n *simulatedNode, method rpc.Method[Request, Response],
+	timeout time.Duration, request Request,
+) (Response, error) {
+	startedAt := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	response, err := method.CallDirectory(ctx, n.directory, request)
+	n.recorder.recordCall(method.Name, startedAt, err)
+	return response, err
+}
+
+func (n *simulatedNode) sendHeartbeats(ctx context.Context) {
+	request := rpc.HeartbeatRequest{Node: n.node}
+	for _, disk := range n.node.Disks {
+		request.Disks = append(request.Disks, rpc.DiskReport{
+			Disk: disk, Path: "/srv/haystore/disk", CapacityBytes: diskBytes, FreeBytes: diskBytes / 2, SyncLatency: 10 * time.Millisecond,
+		})
+	}
+	for index := range reportedPeerCount {
+		site := cluster.Site(index % 2)
+		name := n.model.buildNode(site, rand.N(n.model.NodeCount), 0).Name
+		request.Peers = append(request.Peers, rpc.PeerReport{Site: site, Node: name, CallCount: 10})
+	}
+	isQueued := map[cluster.DiskID]bool{}
+	for ctx.Err() == nil {
+		startedAt := time.Now()
+		if response, err := callDirectory(ctx, n, rpc.Heartbeat, heartbeatTimeout, request); err == nil {
+			request.Removed = response.Remove
+			n.isInventoried.Store(len(response.InventoryNeeded) == 0)
+			for _, disk := range response.InventoryNeeded {
+				if !isQueued[disk] {
+					isQueued[disk] = true
+					n.inventories <- disk
+				}
+			}
+		}
+		wakeup.Sleep(ctx, rpc.HeartbeatInterval-rand.N(rpc.HeartbeatInterval/10)-time.Since(startedAt))
+	}
+}
+
+func (n *simulatedNode) sendInventories(ctx context.Context) {
+	for {
+		select {
+		case disk := <-n.inventories:
+			n.sendInventory(ctx, disk)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (n *simulatedNode) sendInventory(ctx context.Context, disk cluster.DiskID) {
+	request := rpc.ReportCopiesRequest{Node: n.node.Name, Process: n.node.Process, Disk: disk, Inventory: true}
+	for index, id := range n.node.Disks {
+		if id != disk {
+			continue
+		}
+		for _, ref := range n.copies[index] {
+			request.Copies = append(request.Copies, n.model.buildVolume(int(ref.volumeIndex)).GetReport(n.model.buildCopy(n.node.Endpoint.Site, ref)))
+		}
+	}
+	for ctx.Err() == nil {
+		if _, err := callDirectory(ctx, n, rpc.ReportCopies, reportTimeout, request); err == nil {
+			return
+		}
+		wakeup.Sleep(ctx, retryInterval+rand.N(retryInterval))
+	}
+}
+
+// followRoutes starts at the preloaded version, as a gateway does whose file holds the volume map.
+func (n *simulatedNode) followRoutes(ctx context.Context) {
+	request := rpc.FollowRoutesRequest{Cursor: rpc.Cursor{Incarnation: keys[n.node.Endpoint.Site].Incarnation(), Version: n.model.getVersion()}}
+	for ctx.Err() == nil {
+		page, err := callDirectory(ctx, n, rpc.FollowRoutes, request.Wait+callTimeout, request)
+		if err != nil {
+			request.Wait = 0
+			wakeup.Sleep(ctx, retryInterval)
+			continue
+		}
+		request.Cursor, request.Wait = page.Cursor, rpc.MaxLongPoll
+		wakeup.Sleep(ctx, followInterval)
+	}
+}
+
+func (n *simulatedNode) deleteObject(ctx context.Context, intendedAt time.Time) {
+	n.recorder.recordCall(deleteCall, intendedAt, n.deletes.DeleteNeedles(ctx, n.model.drawNeedle()))
+}
+
+// cycleVolume opens a volume and seals it empty, after which the directory retires its copies.
+func (n *simulatedNode) cycleVolume(ctx context.Context, _ time.Time) {
+	request := rpc.AllocateVolumeRequest{WriterNode: n.node.Name, WriterProcess: n.node.Process}
+	if allocated, err := callDirectory(ctx, n, rpc.AllocateVolume, callTimeout, request); err == nil {
+		_, _ = callDirectory(ctx, n, rpc.SealVolume, callTimeout, rpc.SealVolumeRequest{Volume: allocated.Volume.ID}) // recorded
+	}
+}

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/consensus"
+	"github.com/mipic/haystore/internal/devcluster"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// These give tables of about the size that Pebble's last level has.
+const (
+	volumesPerTable = 100_000
+	disksPerTable   = 1000
+)
+
+// tableWriter writes one site's tables in parallel.
+type tableWriter struct {
+	preloader *consensus.Preloader
+	paths     []string
+	err       error
+}
+
+// writeRecords calls write for each index below count, with perTable indexes in each table.
+func (t *tableWriter) writeRecords(count, perTable int, write func(writer state.BulkWriter, index int) error) {
+	paths := make([]string, (count+perTable-1)/perTable)
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for table := range paths {
+		group.Go(func() (err error) {
+			name := fmt.Sprintf("%d.sst", len(t.paths)+table)
+			paths[table], err = t.preloader.WriteTable(name, func(set func(key, value []byte) error) (err error) {
+				for index := table * perTable; index < min(count, (table+1)*perTable) && err == nil; index++ {
+					err = write(set, index)
+				}
+				return err
+			})
+			return err
+		})
+	}
+	t.err = errors.Join(t.err, group.Wait())
+	t.paths = append(t.paths, paths...)
+}
+
+// preloadState gives all members the model's state. The members of a site share its tables through hard links,
+// and both sites share those of the tombstones.
+func preloadState(m model, target *devcluster.Cluster) (err error) {
+	var preloaders [2][]*consensus.Preloader
+	defer func() {
+		for _, preloader := range slices.Concat(preloaders[:]...) {
+			err = errors.Join(err, preloader.Close())
+		}
+	}()
+	var nodes [2][]cluster.Node
+	for _, site := range devcluster.Sites {
+		for _, name := range target.ListMembers(site) {
+			preloader, err := consensus.OpenPreloader(target.GetDataDirectory(name))
+			if err != nil {
+				return err
+			}
+			preloaders[site] = append(preloaders[site], preloader)
+		}
+		for index := range m.NodeCount {
+			nodes[site] = append(nodes[site], m.buildNode(site, index, preloadedProcess))
+		}
+	}
+	tombstones := tableWriter{preloader: preloaders[cluster.SiteA][1]}
+	tombstones.writeRecords(m.VolumeCount, volumesPerTable, func(writer state.BulkWriter, index int) error {
+		return writer.WriteTombstones(getVolumeID(index), m.getVersion(), state.EncodeBitmap(m.buildTombstones(index)))
+	})
+	for _, site := range devcluster.Sites {
+		tables := tableWriter{preloader: preloaders[site][0]}
+		tables.writeVolumes(m, site, &nodes)
+		tables.writeTopology(m, site, nodes[site])
+		if err := errors.Join(tombstones.err, tables.err); err != nil {
+			return err
+		}
+		for _, preloader := range preloaders[site] {
+			if err := preloader.IngestTables(slices.Concat(tables.paths, tombstones.paths)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (t *tableWriter) writeVolumes(m model, site cluster.Site, nodes *[2][]cluster.Node) {
+	t.writeRecords(m.VolumeCount, volumesPerTable, func(writer state.BulkWriter, index int) error {
+		return writer.WriteVolume(m.buildStoredVolume(site, index, nodes))
+	})
+	t.writeRecords(m.VolumeCount, 10*volumesPerTable, func(writer state.BulkWriter, index int) error {
+		route := cluster.Route{Volume: getVolumeID(index)}
+		_, copyCount := m.getShape(index)
+		for copyIndex := range copyCount {
+			stored := m.buildCopy(site, copyRef{uint32(index), uint8(copyIndex)})
+			route.Disks, route.Stripe = append(route.Disks, stored.Disk), stored.Stripe
+		}
+		return writer.WriteFeedEntry(uint64(index+1), state.FeedEntry{Route: &route})
+	})
+}
+
+func (t *tableWriter) writeTopology(m model, site cluster.Site, nodes []cluster.Node) {
+	copies := m.listDiskCopies(site, 0, m.NodeCount*m.DisksPerNode)
+	disks := make([]state.Disk, len(copies))
+	t.writeRecords(len(disks), disksPerTable, func(writer state.BulkWriter, index int) (err error) {
+		disks[index] = state.Disk{ID: getDiskID(site, index), Node: nodes[index/m.DisksPerNode].Name, InventoryProcess: preloadedProcess}
+		for _, ref := range copies[index] {
+			stored := m.buildCopy(site, ref)
+			disks[index].CopyCount++
+			disks[index].StoredBytes += stored.SizeBytes
+			err = errors.Join(err, writer.WriteDiskCopy(getVolumeID(int(ref.volumeIndex)), stored))
+		}
+		return err
+	})
+	t.writeRecords(len(disks), len(disks), func(writer state.BulkWriter, index int) error { return writer.WriteDisk(disks[index]) })
+
+	getFeedVersion := func(index int) uint64 { return uint64(m.VolumeCount + 1 + index) }
+	t.writeRecords(len(nodes), len(nodes), func(writer state.BulkWriter, index int) error {
+		return writer.WriteFeedEntry(getFeedVersion(index), state.FeedEntry{Node: &rpc.NodeRecord{Node: nodes[index]}})
+	})
+	t.writeRecords(len(nodes), len(nodes), func(writer state.BulkWriter, index int) error {
+		return writer.WriteNode(state.Node{NodeRecord: rpc.NodeRecord{Node: nodes[index]}, FeedVersion: getFeedVersion(index)})
+	})
+
+	meta := state.Meta{
+		Format: state.FormatVersion, Incarnation: keys[site].Incarnation(), Keys: keys, Peer: keys[site.Peer()].Incarnation(),
+		Imported: rpc.ScanPosition{Complete: true}, Version: m.getVersion(), KeysVersion: 1, FeedVersion: m.getVersion(),
+	}
+	if site == cluster.SiteA {
+		meta.VolumeCounter = uint64(m.VolumeCount)
+	}
+	meta.VolumeCounts[state.Striped] = int64(m.countFullVolumes())
+	meta.VolumeCounts[state.Replicated] = int64(m.VolumeCount - m.countFullVolumes())
+	t.writeRecords(1, 1, func(writer state.BulkWriter, _ int) error { return writer.WriteMeta(meta) })
+}
