@@ -32,7 +32,8 @@ const (
 // scaleSite drives one directory with the traffic of a full site: heartbeats, route followers and lease sessions.
 type scaleSite struct {
 	*testSite
-	readyCount atomic.Int32
+	leaderAddress string
+	readyCount    atomic.Int32
 
 	latencyMutex   sync.Mutex
 	leaseLatencies []time.Duration
@@ -40,7 +41,10 @@ type scaleSite struct {
 
 func (s *scaleSite) runNode(ctx context.Context, loops *sync.WaitGroup, index int) {
 	client := rpc.NewDirectoryClient(s.network.NewClient(s.site, identity.Node), s.site, s.addresses)
-	loops.Go(func() { s.sendHeartbeats(ctx, client, index) })
+	// Searching for the leader would leave more idle connections than one process has descriptors for both ends of.
+	loops.Go(func() {
+		s.sendHeartbeats(ctx, rpc.NewDirectoryClient(client.Client, s.site, []string{s.leaderAddress}), index)
+	})
 	loops.Go(func() { s.renewLeases(ctx, client, index) })
 	loops.Go(func() {
 		for request := (rpc.FollowRoutesRequest{Wait: rpc.MaxLongPoll}); ctx.Err() == nil; {
@@ -127,7 +131,7 @@ func getProcessCPUSeconds(b *testing.B) float64 {
 // Run it with -benchtime 1x.
 func BenchmarkFullSite(b *testing.B) {
 	siteA, _ := startCluster(b, directory.DefaultConfig(), 5, 0)
-	s := &scaleSite{testSite: siteA}
+	s := &scaleSite{testSite: siteA, leaderAddress: siteA.findLeader().options.Endpoint.Address}
 	ctx, cancel := context.WithCancel(b.Context())
 	var loops sync.WaitGroup
 	defer loops.Wait()

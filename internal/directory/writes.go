@@ -11,8 +11,13 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 )
 
-// maxPendingDeletes bounds the delete requests that are committed or committing, and not confirmed.
-const maxPendingDeletes = 4096
+const (
+	// maxPendingDeletes bounds the delete requests that are committed or committing, and not confirmed.
+	maxPendingDeletes = 4096
+	// maxDeleteVolumes keeps one record from occupying the Raft goroutine for as long as an election timeout.
+	// The request cannot be split, because a manifest and its parts have to stay in one record.
+	maxDeleteVolumes = 1 << 14
+)
 
 func (l *leader) allocateVolume(ctx context.Context, request rpc.AllocateVolumeRequest) (response rpc.AllocateVolumeResponse, err error) {
 	if err := l.checkWritable(); err != nil {
@@ -95,7 +100,11 @@ func (l *leader) deleteNeedles(ctx context.Context, request rpc.DeleteNeedlesReq
 	if !l.deleteLimiter.AllowN(time.Now(), count) {
 		return rpc.Empty{}, rpc.Errorf(rpc.CodeOverloaded, "deletes exceed %d needles per second", l.options.Config.DeletesPerSecond)
 	}
-	result, err := l.state.Propose(ctx, state.NewDeleteNeedles(request.Needles))
+	command := state.NewDeleteNeedles(request.Needles)
+	if volumeCount := len(command.Tombstones); volumeCount > maxDeleteVolumes {
+		return rpc.Empty{}, rpc.Errorf(rpc.CodeOverloaded, "request has needles of %d volumes, limit is %d", volumeCount, maxDeleteVolumes)
+	}
+	result, err := l.state.Propose(ctx, command)
 	if err != nil {
 		return rpc.Empty{}, err
 	}

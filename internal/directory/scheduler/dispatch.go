@@ -143,7 +143,8 @@ func (s *Scheduler) placeJob(e *entry, assessed *assessment) ([]fleet.Target, []
 		if job.Purpose == planner.Rebalance && !s.rebalancer.balance.IsUsefulMove(e.moveFrom, disk.ID, request.SizeBytes) {
 			return false
 		}
-		return (isRepair || !disk.Degraded) && s.jobs.slotCounts[slot{node: disk.Node, isRepair: isRepair}] < s.options.JobsPerNode
+		canWait := job.Urgency > planner.UrgencyRequested
+		return (!canWait || !disk.Degraded) && s.jobs.slotCounts[slot{node: disk.Node, isRepair: isRepair}] < s.options.JobsPerNode
 	}
 	targets := s.options.Fleet.ChooseTargets(request)
 	if len(targets) < job.MinTargetCount {

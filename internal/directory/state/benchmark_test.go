@@ -1,0 +1,68 @@
+package state_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// diskMachine is an imported directory of site A on a real disk.
+type diskMachine struct {
+	b        *testing.B
+	database *pebble.DB
+	peer     rpc.PeerIdentity
+	// writtenBytes is the size of all batches.
+	writtenBytes int
+}
+
+func newDiskMachine(b *testing.B) *diskMachine {
+	database, err := pebble.Open(b.TempDir(), &pebble.Options{MemTableSize: 64 << 20, CacheSize: 512 << 20})
+	require.NoError(b, err)
+	b.Cleanup(func() { require.NoError(b, database.Close()) })
+	key, peerKey := cluster.Key{}, cluster.Key{Site: cluster.SiteB}
+	m := &diskMachine{b: b, database: database, peer: rpc.PeerIdentity{Incarnation: peerKey.Incarnation(), Keys: []cluster.Key{peerKey}}}
+	m.applyCommand(state.Initialize{Key: key})
+	m.applyCommand(state.ImportFacts{Sender: m.peer, Page: &rpc.ScanPage{Receiver: key.Incarnation(), End: rpc.ScanPosition{Complete: true}}})
+	return m
+}
+
+func (m *diskMachine) applyCommand(command state.Command) {
+	entry, err := state.EncodeCommand(command, time.Now())
+	require.NoError(m.b, err)
+	batch := m.database.NewIndexedBatch()
+	defer batch.Close()
+	result, _, err := state.ApplyCommand(batch, entry)
+	require.NoError(m.b, err)
+	require.NoError(m.b, result.Rejection)
+	m.writtenBytes += batch.Len()
+	require.NoError(m.b, batch.Commit(pebble.NoSync))
+}
+
+// BenchmarkDelete deletes random needles of full volumes, in which a quarter of 200,000 needles is deleted already.
+func BenchmarkDelete(b *testing.B) {
+	const volumeCount, needleCount, batchSize = 1000, 200_000, 100
+	m, random := newDiskMachine(b), rand.New(rand.NewPCG(1, 1))
+	deleteRandomNeedles := func(count int, drawVolume func() cluster.VolumeID) {
+		needles := make([]cluster.NeedleKey, count)
+		for index := range needles {
+			needles[index] = cluster.NeedleKey{Volume: drawVolume(), Sequence: cluster.Sequence(random.IntN(needleCount))}
+		}
+		m.applyCommand(state.NewDeleteNeedles(needles))
+	}
+	for volume := range cluster.VolumeID(volumeCount) {
+		deleteRandomNeedles(needleCount/4, func() cluster.VolumeID { return volume })
+	}
+	m.writtenBytes = 0
+	for b.Loop() {
+		deleteRandomNeedles(batchSize, func() cluster.VolumeID { return cluster.VolumeID(random.IntN(volumeCount)) })
+	}
+	b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(b.N*batchSize), "µs/needle")
+	b.ReportMetric(float64(m.writtenBytes)/float64(b.N*batchSize), "written-B/needle")
+}
