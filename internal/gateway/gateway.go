@@ -70,6 +70,7 @@ type Gateway struct {
 
 	readBudget, uploadBudget *memoryBudget
 	appendQueue              appendQueue
+	cpuGate                  *cpuGate
 	traffic                  *traffic
 	fallback                 fasthttp.RequestHandler
 	cacheControl             []byte
@@ -86,6 +87,7 @@ func New(options Options) (*Gateway, error) {
 		options:      options,
 		readBudget:   newMemoryBudget("read", config.ReadMemory, options.Registerer),
 		uploadBudget: newMemoryBudget("upload", config.UploadMemory, options.Registerer),
+		cpuGate:      newCPUGate(),
 		traffic:      newTraffic(options.Registerer),
 		fallback:     fasthttpadaptor.NewFastHTTPHandler(options.Fallback),
 		cacheControl: formatCacheControl(config.MaxAge.Get()),
