@@ -70,7 +70,6 @@ type Gateway struct {
 
 	readBudget, uploadBudget *memoryBudget
 	appendQueue              appendQueue
-	cpuGate                  *cpuGate
 	traffic                  *traffic
 	fallback                 fasthttp.RequestHandler
 	cacheControl             []byte
@@ -87,7 +86,6 @@ func New(options Options) (*Gateway, error) {
 		options:      options,
 		readBudget:   newMemoryBudget("read", config.ReadMemory, options.Registerer),
 		uploadBudget: newMemoryBudget("upload", config.UploadMemory, options.Registerer),
-		cpuGate:      newCPUGate(),
 		traffic:      newTraffic(options.Registerer),
 		fallback:     fasthttpadaptor.NewFastHTTPHandler(options.Fallback),
 		cacheControl: formatCacheControl(config.MaxAge.Get()),

@@ -77,9 +77,6 @@ func (g *Gateway) handleRequest(request *fasthttp.RequestCtx) {
 	start := readStopwatch()
 	found, idText := findEndpoint(request)
 	err := g.checkToken(request, found)
-	if err == nil && found.operation != operationOther {
-		err = g.cpuGate.waitForTurn(start)
-	}
 	if err == nil {
 		err = found.serve(g, request, idText)
 	}
