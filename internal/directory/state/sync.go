@@ -59,6 +59,9 @@ func (c ImportFacts) applyTo(t *transaction) error {
 	if _, err := t.meta.CheckPeer(c.Sender); err != nil {
 		return err
 	}
+	if err := t.checkVolumeIDs(c.Facts.Volumes); err != nil {
+		return err
+	}
 	t.addKeys(c.Sender.Keys)
 	if t.meta.Peer != c.Sender.Incarnation {
 		t.meta.Peer = c.Sender.Incarnation
@@ -79,6 +82,18 @@ func (c ImportFacts) applyTo(t *transaction) error {
 		t.meta.Imported = c.Page.End
 		if t.meta.IsImported() && t.meta.VolumeCounts != [ClassCount]int64{} {
 			t.meta.RebuiltUnix = t.nowUnix
+		}
+	}
+	return nil
+}
+
+// checkVolumeIDs refuses an ID that a rolled-back directory has issued again. Unconfirmed, the new volume gets no
+// needles, and its final length cannot cut the earlier one short.
+func (t *transaction) checkVolumeIDs(facts []rpc.VolumeFact) error {
+	for _, fact := range facts {
+		if known := t.getVolume(fact.Volume.ID); known != nil && known.Volume != fact.Volume {
+			id := fact.Volume.ID
+			return newConflict("volume %s was issued twice: the directory of site %s was rolled back and has to be rebuilt", id, id.Incarnation().Site())
 		}
 	}
 	return nil

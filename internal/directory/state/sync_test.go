@@ -117,3 +117,20 @@ func TestOutboxNeverSplitsARecord(t *testing.T) {
 	require.Len(t, facts.Tombstones, 3)
 	require.EqualValues(t, 1, end)
 }
+
+// Catalog kind 21, for a directory that is restored from a backup as a whole.
+func TestReissuedVolumeIDIsRefused(t *testing.T) {
+	f := newFixture(t)
+	id := f.createVolume()
+	f.siteA.MustApply(newSeal(id, 100))
+	f.siteA.SendOutbox(f.siteB)
+
+	rolledBack, _ := statetest.NewPair(t)
+	require.Equal(t, id, rolledBack.MustApply(state.CreateVolume{Volume: cluster.Volume{Salt: 8}}).Volume)
+	rolledBack.MustApply(newSeal(id, 0))
+	facts, _, err := rolledBack.ReadOutbox(0, 1<<20)
+	require.NoError(t, err)
+	result := f.siteB.Apply(state.ImportFacts{Sender: rolledBack.MustGetMeta().GetIdentity(), Facts: facts})
+	require.EqualValues(t, 100, f.siteB.MustGetVolume(id).FinalLength)
+	requireRejection(t, rpc.CodeConflict, result)
+}
