@@ -63,7 +63,7 @@ type Input struct {
 	ReadRate     float64
 	// FencedLength is the longest original that the last seal recovery found, or zero.
 	FencedLength cluster.Sequence
-	// CannotRebuild is set once RebuildFragments has found too few intact bytes.
+	// CannotRebuild is set once RebuildFragments has found too few intact bytes, or keeps failing.
 	CannotRebuild bool
 	// RepairsHeldUntil lets a rebuilt directory adopt the copies that exist before it builds new ones.
 	RepairsHeldUntil time.Time

@@ -18,6 +18,9 @@ import (
 const (
 	// maxRefusals is how many jobs of one urgency in a row may find no capacity before a round gives up on it.
 	maxRefusals = 32
+	// maxRebuildFailures in a row make a stripe be rewritten, which needs no deleted needle. A rebuild that lacks
+	// one cannot report rpc.CodeCorrupt while the holder of a lost fragment is silent.
+	maxRebuildFailures = 5
 	// dispatchInterval is how often the backlog is tried although no job has ended.
 	dispatchInterval = 500 * time.Millisecond
 )
@@ -204,7 +207,9 @@ func (s *Scheduler) recordJobResult(e *entry, job *runningJob, err error) {
 		logger.Info("job completed", "duration", time.Since(job.startedAt).Round(time.Millisecond))
 	case s.term.Err() == nil && !errors.Is(err, errStaleDecision):
 		e.recordFailure(err, job.purpose == planner.Repair)
-		e.cannotRebuild = e.cannotRebuild || job.record.Kind == rpc.RebuildFragments && rpc.GetCode(err) == rpc.CodeCorrupt
+		if job.record.Kind == rpc.RebuildFragments && (rpc.GetCode(err) == rpc.CodeCorrupt || e.failureCount >= maxRebuildFailures) {
+			e.cannotRebuild = true
+		}
 		s.jobs.failedCount++
 		s.jobs.lastFailure = string(job.purpose) + " of volume " + e.volume.String() + ": " + err.Error()
 		s.options.FinishedJobs.WithLabelValues(string(job.purpose), "failed").Inc()

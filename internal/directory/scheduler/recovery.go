@@ -47,12 +47,12 @@ func (s *Scheduler) scheduleRecovery(e *entry, assessed *assessment) time.Time {
 func (s *Scheduler) startRecovery(e *entry, volume *state.Volume) {
 	s.actionCount++
 	s.startAction(e, func() func() {
-		testimonies := s.fenceOriginals(volume.Volume)
-		result := s.commitTestimonies(volume, testimonies)
+		testimonies, sources := s.fenceOriginals(volume)
+		result := s.commitTestimonies(volume, testimonies, sources)
 		s.options.Recoveries.WithLabelValues(result).Inc()
 		return func() {
 			s.actionCount--
-			e.fencedLength = max(e.fencedLength, testimonies.GetLongestCount())
+			e.fencedLength = max(e.fencedLength, testimonies.GetRepairLength(sources))
 			e.recoverAt = time.Now().Add(getBackoff(e.recoveryCount, maxRecoveryBackoff))
 			e.recoveryCount++
 		}
@@ -60,9 +60,11 @@ func (s *Scheduler) startRecovery(e *entry, volume *state.Volume) {
 }
 
 // fenceOriginals asks all originals that it can locate. A dark site delays it, but does not stop it.
-func (s *Scheduler) fenceOriginals(volume cluster.Volume) (testimonies sealing.Testimonies) {
+func (s *Scheduler) fenceOriginals(record *state.Volume) (testimonies sealing.Testimonies, sources sealing.Sources) {
+	volume := record.Volume
 	var fences sync.WaitGroup
 	fenceSite := func(site cluster.Site, description rpc.DescribeVolumeResponse) {
+		sources[site] = description.Sources
 		for index, endpoint := range description.Originals {
 			if endpoint.Address == "" {
 				continue
@@ -77,10 +79,10 @@ func (s *Scheduler) fenceOriginals(volume cluster.Volume) (testimonies sealing.T
 			})
 		}
 	}
-	fenceSite(s.options.Site, s.describeLocally(volume, nil))
+	fenceSite(s.options.Site, s.describeLocally(volume, record))
 	fenceSite(s.options.Site.Peer(), s.describeRemotely(volume))
 	fences.Wait()
-	return testimonies
+	return testimonies, sources
 }
 
 func (s *Scheduler) describeLocally(created cluster.Volume, volume *state.Volume) (description rpc.DescribeVolumeResponse) {
@@ -105,10 +107,10 @@ func (s *Scheduler) describeRemotely(volume cluster.Volume) rpc.DescribeVolumeRe
 }
 
 // commitTestimonies returns the result label of the recovery.
-func (s *Scheduler) commitTestimonies(volume *state.Volume, testimonies sealing.Testimonies) string {
+func (s *Scheduler) commitTestimonies(volume *state.Volume, testimonies sealing.Testimonies, sources sealing.Sources) string {
 	command := state.SealVolume{Volume: volume.Volume.ID}
 	length, isFinal := testimonies.DecideFinalLength()
-	if isFinal {
+	if isFinal = isFinal && (!volume.Sealed || testimonies.MayShorten(volume.FinalLength, sources)); isFinal {
 		command.FinalLength = &length
 	}
 	for index, response := range testimonies[s.options.Site] {

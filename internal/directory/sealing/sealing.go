@@ -5,6 +5,7 @@
 package sealing
 
 import (
+	"slices"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -37,18 +38,48 @@ func (t Testimonies) DecideFinalLength() (length cluster.Sequence, isFinal bool)
 		return length, true
 	}
 	if restartedCount >= minRestartedCount {
-		return t.GetLongestCount(), true
+		return t.getLongestCount(), true
 	}
 	return 0, false
 }
 
-// GetLongestCount returns the length to which a volume without a final length is re-replicated.
-func (t Testimonies) GetLongestCount() (longest cluster.Sequence) {
+func (t Testimonies) getLongestCount() (longest cluster.Sequence) {
 	for _, site := range t {
 		for _, response := range site {
 			if response.Testimony != rpc.NoTestimony {
 				longest = max(longest, response.NeedleCount)
 			}
+		}
+	}
+	return longest
+}
+
+// Sources lists the copies that each site's directory records, those most likely to be readable first.
+type Sources [2][]rpc.JobSource
+
+// MayShorten reports whether the testimonies may lower a final length. Originals that have restarted may all have
+// been rolled back, so they do not override a copy that is recorded with every needle and is merely unreachable.
+func (t Testimonies) MayShorten(finalLength cluster.Sequence, sources Sources) bool {
+	isAuthoritative := func(response rpc.FenceResponse) bool { return response.Testimony == rpc.Authoritative }
+	mayBeComplete := func(source rpc.JobSource) bool {
+		report := source.Report
+		return !report.Damaged && (report.Open || report.Info.Form != cluster.Replica || report.End >= finalLength)
+	}
+	return slices.ContainsFunc(slices.Concat(t[0][:], t[1][:]), isAuthoritative) ||
+		!slices.ContainsFunc(slices.Concat(sources[0], sources[1]), mayBeComplete)
+}
+
+// GetRepairLength returns the length to which a volume without a final length is re-replicated. Once no original
+// testifies, the copies of earlier repairs give it.
+func (t Testimonies) GetRepairLength(sources Sources) cluster.Sequence {
+	longest := t.getLongestCount()
+	if longest > 0 {
+		return longest
+	}
+	isRepairCopy := func(source rpc.JobSource) bool { return !source.Report.Info.Original && !source.Report.Damaged }
+	for _, site := range sources {
+		if index := slices.IndexFunc(site, isRepairCopy); index >= 0 {
+			longest = max(longest, site[index].Report.End)
 		}
 	}
 	return longest

@@ -149,7 +149,7 @@ func TestSimulationCatchesSealShortBugs(t *testing.T) {
 		"a missing file testifies to zero": rewriteTestimony(rpc.NoTestimony, rpc.Restarted),
 		"two restarted originals suffice": func(testimonies Testimonies) (cluster.Sequence, bool) {
 			if testimonies[0][0].Testimony == rpc.Restarted && testimonies[0][1].Testimony == rpc.Restarted {
-				return testimonies.GetLongestCount(), true
+				return testimonies.GetRepairLength(Sources{}), true
 			}
 			return testimonies.DecideFinalLength()
 		},
