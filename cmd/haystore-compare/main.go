@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -122,7 +123,7 @@ func (o *options) runScenario(ctx context.Context, scenario scenario, systems []
 			system := systems[(index+repeat)%len(systems)]
 			figures, err := system.measure(ctx, scenario, uint64(repeat+1))
 			if err != nil {
-				return fmt.Errorf("%s on %s: %w", scenario.name, system.name, err)
+				return fmt.Errorf("%s on %s: %w", scenario.name, system.name, cmp.Or(context.Cause(ctx), err))
 			}
 			for _, figure := range figures {
 				results.addValue(scenario.name, system.name, figure)
