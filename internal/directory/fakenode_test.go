@@ -40,7 +40,7 @@ type fakeNode struct {
 	interceptJob func(context.Context) error
 }
 
-func (s *testSite) addNode() *fakeNode {
+func (s *testSite) addNode() {
 	name := fmt.Sprintf("%s-%d", s.site, len(s.nodes))
 	n := &fakeNode{testSite: s, node: cluster.Node{Name: name, Machine: name, Endpoint: cluster.Endpoint{Site: s.site, Address: "127.0.0.1:0"}}}
 	n.replaceDisk()
@@ -48,7 +48,6 @@ func (s *testSite) addNode() *fakeNode {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.nodes = append(s.nodes, n)
-	return n
 }
 
 func (s *testSite) findNode(name string) *fakeNode {

@@ -62,9 +62,9 @@ func (l *leader) placePair(ctx context.Context, site cluster.Site, request rpc.A
 	part := rpc.PlaceOriginalsRequest{Spare: request.Spare, Avoid: request.Avoid[site]}
 	if site == l.options.Endpoint.Site {
 		if request.Spare {
-			return l.Fleet.PlaceOriginals(part, "")
+			return l.PlaceOriginals(part, "")
 		}
-		return l.Fleet.PlaceOriginals(part, request.WriterNode)
+		return l.PlaceOriginals(part, request.WriterNode)
 	}
 	ctx, cancel := context.WithTimeout(ctx, sitesync.LinkTimeout)
 	defer cancel()
@@ -76,7 +76,7 @@ func (l *leader) placePair(ctx context.Context, site cluster.Site, request rpc.A
 }
 
 func (l *leader) placeOriginals(_ context.Context, request rpc.PlaceOriginalsRequest) (rpc.PlaceOriginalsResponse, error) {
-	return l.Fleet.PlaceOriginals(request, "")
+	return l.PlaceOriginals(request, "")
 }
 
 // sealVolume needs no confirmation: the other site learns the length through the outbox, or recovers a longer one.

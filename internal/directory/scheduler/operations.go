@@ -25,7 +25,7 @@ const (
 	operationRecheckDelay  = 2 * time.Second
 	operationRetention     = 10 * time.Minute
 	// An operation gives up on a volume after maxJobFailures in a row, or after blockedTimeout without a prospect.
-	maxJobFailures = 3
+	maxJobFailures = 5
 	blockedTimeout = 30 * time.Second
 )
 

@@ -26,7 +26,7 @@ const (
 	maxPushesInFlight = 8
 	// maxPushBytes bounds how long one import occupies the receiver's Raft goroutine. One outbox entry may exceed it.
 	maxPushBytes = 128 << 10
-	maxPageBytes = 1 << 20
+	maxPageBytes = 512 << 10
 )
 
 // Sender pushes facts to the other site during one term of leadership.

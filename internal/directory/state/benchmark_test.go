@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -65,4 +66,37 @@ func BenchmarkDelete(b *testing.B) {
 	}
 	b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(b.N*batchSize), "µs/needle")
 	b.ReportMetric(float64(m.writtenBytes)/float64(b.N*batchSize), "written-B/needle")
+}
+
+// BenchmarkImportVolumes imports batches of 1,000 sealed volumes, each with two copies among 1,500 stores.
+func BenchmarkImportVolumes(b *testing.B) {
+	const storeCount, batchSize = 1500, 1000
+	m, random := newDiskMachine(b), rand.New(rand.NewPCG(1, 1))
+	stores := make([]cluster.Original, storeCount)
+	for index := range stores {
+		store := cluster.Original{Node: fmt.Sprint("node-", index), Disk: cluster.DiskID(random.Uint64()), Process: cluster.ProcessID(random.Uint64())}
+		m.applyCommand(state.RegisterNode{Node: cluster.Node{Name: store.Node, Process: store.Process, Disks: []cluster.DiskID{store.Disk}}})
+		m.applyCommand(state.ReportCopies{Process: store.Process, Disk: store.Disk, CompletesInventory: true})
+		stores[index] = store
+	}
+	var counter uint64
+	for b.Loop() {
+		facts := make([]rpc.VolumeFact, batchSize)
+		for index := range facts {
+			counter++
+			volume := cluster.Volume{ID: cluster.NewVolumeID(m.peer.Incarnation, counter), Salt: random.Uint32()}
+			for slot := range 2 * cluster.ReplicasPerSite {
+				original := stores[random.IntN(storeCount)]
+				original.Copy = cluster.CopyID(random.Uint64())
+				volume.Originals[slot/2][slot%2] = original
+			}
+			facts[index] = rpc.VolumeFact{Volume: volume, Sealed: true, FinalLength: cluster.Sequence(random.IntN(200_000))}
+		}
+		m.applyCommand(state.ImportFacts{Sender: m.peer, Facts: rpc.Facts{Volumes: facts}})
+	}
+	require.NoError(b, m.database.Flush())
+	diskBytes, err := m.database.EstimateDiskUsage([]byte{0x01}, []byte{0xff})
+	require.NoError(b, err)
+	b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(counter), "µs/volume")
+	b.ReportMetric(float64(diskBytes)/float64(counter), "disk-B/volume")
 }

@@ -3,6 +3,8 @@ package state
 import (
 	"errors"
 	"fmt"
+	"reflect"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -36,33 +38,14 @@ type envelope struct {
 	Body     cbor.RawMessage
 }
 
-// commandDecoders maps the name of each command's type, which is part of the format, to its decoder.
-var commandDecoders = map[string]func([]byte) (Command, error){}
-
-func registerCommand[C Command]() {
-	commandDecoders[getKind(*new(C))] = func(body []byte) (Command, error) { return decodeValue[C](body) }
+// commandPrototypes has one value of each command. The names of their types are part of the format.
+var commandPrototypes = []Command{
+	Initialize{}, ImportFacts{}, TrimOutbox{}, DeleteNeedles{},
+	RegisterNode{}, SetHealth{}, SetDraining{}, RemoveNode{}, ReportCopies{}, AcknowledgeRemovals{},
+	CreateVolume{}, SealVolume{}, TrimVolume{}, StartJob{}, CommitJob{}, AbortJob{},
 }
 
-func init() {
-	registerCommand[Initialize]()
-	registerCommand[RegisterNode]()
-	registerCommand[SetHealth]()
-	registerCommand[SetDraining]()
-	registerCommand[RemoveNode]()
-	registerCommand[ReportCopies]()
-	registerCommand[AcknowledgeRemovals]()
-	registerCommand[CreateVolume]()
-	registerCommand[SealVolume]()
-	registerCommand[DeleteNeedles]()
-	registerCommand[ImportFacts]()
-	registerCommand[TrimOutbox]()
-	registerCommand[StartJob]()
-	registerCommand[CommitJob]()
-	registerCommand[AbortJob]()
-	registerCommand[TrimVolume]()
-}
-
-func getKind(command Command) string { return fmt.Sprintf("%T", command)[len("state."):] }
+func getKind(command Command) string { return reflect.TypeOf(command).Name() }
 
 // EncodeCommand returns the log entry for a command. now drives policy and display, never safety.
 func EncodeCommand(command Command, now time.Time) ([]byte, error) {
@@ -82,12 +65,15 @@ func decodeCommand(entry []byte) (command Command, timeUnix int64, err error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	decode, exists := commandDecoders[wrapped.Kind]
-	if !exists {
+	index := slices.IndexFunc(commandPrototypes, func(prototype Command) bool { return getKind(prototype) == wrapped.Kind })
+	if index < 0 {
 		return nil, 0, fmt.Errorf("command has the unknown kind %q", wrapped.Kind)
 	}
-	command, err = decode(wrapped.Body)
-	return command, wrapped.TimeUnix, err
+	decoded := reflect.New(reflect.TypeOf(commandPrototypes[index]))
+	if err := decoding.Unmarshal(wrapped.Body, decoded.Interface()); err != nil {
+		return nil, 0, fmt.Errorf("decode command %s: %w", wrapped.Kind, err)
+	}
+	return decoded.Elem().Interface().(Command), wrapped.TimeUnix, nil
 }
 
 // ApplyCommand executes a log entry on an indexed batch. After an error the batch must not be committed.

@@ -42,11 +42,11 @@ func (f *fixture) createVolume() cluster.VolumeID {
 	return f.siteA.MustApply(state.CreateVolume{Volume: volume}).Volume
 }
 
-func (f *fixture) closeOriginals(id cluster.VolumeID, end cluster.Sequence) (reports []rpc.CopyReport) {
+func (f *fixture) closeOriginals(id cluster.VolumeID) (reports []rpc.CopyReport) {
 	volume := f.siteA.MustGetVolume(id)
 	for _, stored := range volume.Copies {
 		report := volume.GetReport(stored)
-		report.Open, report.End, report.SizeBytes = false, end, 1000
+		report.Open, report.End, report.SizeBytes = false, 10, 1000
 		f.siteA.MustApply(state.ReportCopies{Process: cluster.ProcessID(stored.Disk), Disk: stored.Disk, Copies: []rpc.CopyReport{report}})
 		reports = append(reports, report)
 	}
@@ -88,9 +88,9 @@ func newSeal(id cluster.VolumeID, length cluster.Sequence) state.SealVolume {
 	return state.SealVolume{Volume: id, FinalLength: &length}
 }
 
-func requireRejection(t *testing.T, expected rpc.Code, result state.Result) {
+func requireConflict(t *testing.T, result state.Result) {
 	t.Helper()
-	require.Equal(t, expected, rpc.GetCode(result.Rejection), "rejection is %v", result.Rejection)
+	require.Equal(t, rpc.CodeConflict, rpc.GetCode(result.Rejection), "rejection is %v", result.Rejection)
 }
 
 func TestFinalLengthsMergeByMinimumWithoutEcho(t *testing.T) {
@@ -111,15 +111,15 @@ func TestFinalLengthsMergeByMinimumWithoutEcho(t *testing.T) {
 func TestJobRetiresCopiesOnlyWhenItCommits(t *testing.T) {
 	f := newFixture(t)
 	id := f.createVolume()
-	originals := f.closeOriginals(id, 10)
+	originals := f.closeOriginals(id)
 	f.siteA.MustApply(newSeal(id, 10))
 	commit := f.startMove(id)
 	require.Empty(t, f.listOrders(1))
 
 	short := state.CommitJob{Volume: id, Job: commit.Job, Copies: []rpc.CopyReport{commit.Copies[0]}}
 	short.Copies[0].End = 9
-	requireRejection(t, rpc.CodeConflict, f.siteA.Apply(short))
-	requireRejection(t, rpc.CodeConflict, f.siteA.Apply(state.CommitJob{Volume: id, Job: commit.Job}))
+	requireConflict(t, f.siteA.Apply(short))
+	requireConflict(t, f.siteA.Apply(state.CommitJob{Volume: id, Job: commit.Job}))
 	f.siteA.MustApply(commit)
 	f.siteA.MustApply(state.AbortJob{Volume: id, Job: commit.Job}) // follows a commit whose outcome was unknown
 	require.Equal(t, []cluster.DiskID{2, 3}, f.getRouteDisks(id))
@@ -140,7 +140,7 @@ func TestJobCannotCommitAfterItsTargetRestarts(t *testing.T) {
 	f.siteA.MustApply(newSeal(id, 10))
 	commit := f.startMove(id)
 	f.restartStore(3, 13, commit.Copies[0])
-	requireRejection(t, rpc.CodeConflict, f.siteA.Apply(commit))
+	requireConflict(t, f.siteA.Apply(commit))
 	f.siteA.MustApply(state.AbortJob{Volume: id, Job: commit.Job})
 	require.Equal(t, []cluster.DiskID{1, 2}, f.getRouteDisks(id))
 	require.Len(t, f.listOrders(3), 1)
@@ -162,14 +162,14 @@ func TestStaleDecisionIsRejected(t *testing.T) {
 	volume := f.siteA.MustGetVolume(id)
 	f.restartStore(2, 12)
 	trim := state.TrimVolume{Volume: id, Revision: volume.Revision, Retire: []cluster.CopyID{volume.Copies[0].ID}}
-	requireRejection(t, rpc.CodeConflict, f.siteA.Apply(trim))
-	requireRejection(t, rpc.CodeConflict, f.siteA.Apply(state.StartJob{Volume: id, Revision: volume.Revision}))
+	requireConflict(t, f.siteA.Apply(trim))
+	requireConflict(t, f.siteA.Apply(state.StartJob{Volume: id, Revision: volume.Revision}))
 }
 
 func TestInventoryLosesAndAdoptsCopiesButRemovesNone(t *testing.T) {
 	f := newFixture(t)
 	id := f.createVolume()
-	reports := f.closeOriginals(id, 10)
+	reports := f.closeOriginals(id)
 	changed, lost, err := f.siteA.DiffInventory(1, reports[:1])
 	require.NoError(t, err)
 	require.Empty(t, changed)
@@ -181,7 +181,7 @@ func TestInventoryLosesAndAdoptsCopiesButRemovesNone(t *testing.T) {
 	f.restartStore(1, 21, foreign, reports[0])
 	require.Equal(t, []cluster.DiskID{2, 1}, f.getRouteDisks(id))
 	require.Empty(t, f.listOrders(1))
-	requireRejection(t, rpc.CodeConflict, f.siteA.Apply(state.ReportCopies{Process: 11, Disk: 1, CompletesInventory: true}))
+	requireConflict(t, f.siteA.Apply(state.ReportCopies{Process: 11, Disk: 1, CompletesInventory: true}))
 }
 
 func TestRepeatedInventoryLosesNoNewCopy(t *testing.T) {
@@ -210,14 +210,14 @@ func TestDiskMovesAndDisappears(t *testing.T) {
 		{ID: 3, Node: "three", Detached: true},
 		{ID: 4, Node: "two"},
 	}, disks)
-	requireRejection(t, rpc.CodeConflict, f.siteA.Apply(state.RemoveNode{Node: "three"}))
+	requireConflict(t, f.siteA.Apply(state.RemoveNode{Node: "three"}))
 	f.siteA.MustApply(state.RemoveNode{Node: "one"})
 }
 
 func TestIndexesAndTotalsFollowVolumes(t *testing.T) {
 	f := newFixture(t)
 	open, moved := f.createVolume(), f.createVolume()
-	f.closeOriginals(moved, 10)
+	f.closeOriginals(moved)
 	f.siteA.MustApply(newSeal(moved, 10))
 	f.siteA.MustApply(f.startMove(moved))
 
@@ -255,6 +255,6 @@ func TestFeedPagesHoldTheLatestVersionOnce(t *testing.T) {
 	require.Equal(t, cluster.Route{Volume: first, Disks: []cluster.DiskID{2, 3}}, all.Routes[6])
 
 	f.siteA.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{{Volume: first}}))
-	f.closeOriginals(first+1, 10)
+	f.closeOriginals(first + 1)
 	require.Equal(t, until, f.siteA.MustGetMeta().FeedVersion, "neither a delete nor a closed original changes a route")
 }

@@ -61,8 +61,8 @@ func TestRebuiltDirectoryImportsEverythingAndReissuesNoID(t *testing.T) {
 
 	replaced, rebuilt := f.siteA, statetest.NewMachine(t, cluster.SiteA, 3)
 	f.siteB.MustApply(state.ImportFacts{Sender: rebuilt.MustGetMeta().GetIdentity()})
-	requireRejection(t, rpc.CodeConflict, f.siteB.Apply(state.ImportFacts{Sender: replaced.MustGetMeta().GetIdentity()}))
-	requireRejection(t, rpc.CodeConflict, f.siteB.Apply(state.TrimOutbox{Peer: replaced.MustGetMeta().Incarnation}))
+	requireConflict(t, f.siteB.Apply(state.ImportFacts{Sender: replaced.MustGetMeta().GetIdentity()}))
+	requireConflict(t, f.siteB.Apply(state.TrimOutbox{Peer: replaced.MustGetMeta().Incarnation}))
 	// Deletes during the scan force folds both ahead of and behind its position.
 	for sequence := cluster.Sequence(100); !f.siteB.SendScanPage(rebuilt, 1); sequence++ {
 		for _, id := range ids {
