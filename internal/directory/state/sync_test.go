@@ -132,5 +132,5 @@ func TestReissuedVolumeIDIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	result := f.siteB.Apply(state.ImportFacts{Sender: rolledBack.MustGetMeta().GetIdentity(), Facts: facts})
 	require.EqualValues(t, 100, f.siteB.MustGetVolume(id).FinalLength)
-	requireRejection(t, rpc.CodeConflict, result)
+	requireConflict(t, result)
 }
