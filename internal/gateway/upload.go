@@ -9,6 +9,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/mipic/haystore/internal/gateway/httpserver"
 	"github.com/mipic/haystore/internal/gateway/manifest"
 	"github.com/mipic/haystore/internal/gateway/writer"
 	"github.com/mipic/haystore/internal/needle"
@@ -74,15 +75,13 @@ func (g *Gateway) prepareUpload(request *fasthttp.RequestCtx) (u *upload, err er
 func (g *Gateway) serveUpload(request *fasthttp.RequestCtx, _ []byte) error {
 	u, err := g.prepareUpload(request)
 	if err != nil {
+		httpserver.RefuseBody(request, 0)
 		return err
 	}
 	defer func() { g.uploadBudget.release(u.reservedBytes) }()
 	id, err := u.storeObject()
 	if err != nil {
-		// Skipping the rest of a short body keeps the connection usable. Otherwise its position is unknown.
-		if u.body.size > 0 && u.body.size != u.body.declaredSize {
-			request.SetConnectionClose()
-		}
+		httpserver.RefuseBody(request, u.body.size)
 		return err
 	}
 	idText, etag := id.String(), appendETag(nil, id)

@@ -32,3 +32,17 @@ func (o *Options) handleExpectation(request *fasthttp.RequestCtx) (status int) {
 	GetConn(request).mustDropContinue = isAdded
 	return fasthttp.StatusContinue
 }
+
+// maxSkippedBytes is how much of an unread body fasthttp discards to keep the connection. It closes the connection
+// for a longer one, but does not say so in a response whose body is a stream.
+const maxSkippedBytes = 256 << 10
+
+// RefuseBody announces the end of the connection, unless the request's body, of which readBytes were read, is
+// complete or can be skipped. After a partial read its position is unknown.
+func RefuseBody(request *fasthttp.RequestCtx, readBytes int64) {
+	const chunked = -1
+	length := int64(request.Request.Header.ContentLength())
+	if readBytes != length && (readBytes > 0 || length == chunked || length > maxSkippedBytes) {
+		request.SetConnectionClose()
+	}
+}
