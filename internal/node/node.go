@@ -35,6 +35,11 @@ type node struct {
 
 // Run runs a node until ctx ends, and then shuts it down gracefully.
 func Run(ctx context.Context, config Config, logger *slog.Logger) error {
+	timeout := config.Gateway.ShutdownTimeout.Get() + shutdownTimeout
+	return runWithShutdownTimeout(ctx, timeout, func() error { return runNode(ctx, config, logger) })
+}
+
+func runNode(ctx context.Context, config Config, logger *slog.Logger) error {
 	if err := config.Validate(); err != nil {
 		return err
 	}

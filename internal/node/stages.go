@@ -3,8 +3,14 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
+	"time"
 )
+
+// shutdownTimeout bounds a node's shutdown after its last request. Every acknowledged needle is durable by then, so
+// giving up only makes the next start scan the tails of the open volumes.
+const shutdownTimeout = 20 * time.Second
 
 // task runs until its context ends or it fails.
 type task func(context.Context) error
@@ -50,4 +56,22 @@ func runStages(ctx context.Context, stages ...stage) error {
 		stop()
 	}
 	return failures
+}
+
+// runWithShutdownTimeout abandons run if it has not returned within timeout after the end of ctx. A system call on a
+// hung disk cannot be cancelled.
+func runWithShutdownTimeout(ctx context.Context, timeout time.Duration, run func() error) error {
+	outcome := make(chan error, 1)
+	go func() { outcome <- run() }()
+	select {
+	case err := <-outcome:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-outcome:
+		return err
+	case <-time.After(timeout):
+		return fmt.Errorf("shutdown did not finish within %s; a disk may be hung", timeout)
+	}
 }
