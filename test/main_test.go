@@ -2,6 +2,7 @@
 package test
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -22,16 +23,18 @@ const convergenceTimeout = 2 * time.Minute
 var buildDirectory string
 
 func TestMain(m *testing.M) {
-	var err error
+	// One cluster per core would starve the processes, and the promises have time limits. Fewer than three would
+	// leave a small machine idle while tests wait for leases to expire. The command line overrides this.
+	err := flag.Set("test.parallel", fmt.Sprint(max(runtime.NumCPU()/4, 3)))
+	if err != nil {
+		panic(err)
+	}
 	if buildDirectory, err = os.MkdirTemp("", "haystore-build-"); err != nil {
 		panic(err)
 	}
 	defer os.RemoveAll(buildDirectory)
 	m.Run()
 }
-
-// clusterSlots limits the clusters that run at once, so that the time limits in the promises stay meaningful.
-var clusterSlots = make(chan struct{}, max(runtime.NumCPU()/4, 2))
 
 // reserveMachine runs the test in parallel with others, and returns a directory and a range of free ports for
 // one cluster. The directory is kept if the test fails.
@@ -40,8 +43,6 @@ func reserveMachine(t *testing.T) (directory string, basePort int) {
 		t.Skip("starts a cluster")
 	}
 	t.Parallel()
-	clusterSlots <- struct{}{}
-	t.Cleanup(func() { <-clusterSlots })
 	directory, err := os.MkdirTemp("", "haystore-test-") //nolint:usetesting // t.TempDir would not outlive a failure
 	require.NoError(t, err)
 	t.Cleanup(func() {

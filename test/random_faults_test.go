@@ -3,6 +3,7 @@ package test
 import (
 	"flag"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -16,7 +17,7 @@ import (
 
 var (
 	seedFlag         = flag.Uint64("seed", 1, "seed of the load and of the random faults")
-	durationFlag     = flag.Duration("faults.duration", time.Minute, "total time during which random faults are injected")
+	durationFlag     = flag.Duration("faults.duration", getDefaultFaultDuration(), "total time during which random faults are injected")
 	rateFlag         = flag.Int("faults.rate", 150, "requests per second during random faults")
 	nodesPerSiteFlag = flag.Int("faults.nodes-per-site", 8, "size of the cluster for random faults")
 	kindsFlag        = flag.String("faults.kinds", "", "comma-separated kinds of random fault (default: all)")
@@ -33,6 +34,14 @@ const (
 	epochDuration     = 20 * time.Second
 	maxFaultsPerRound = 3
 )
+
+// getDefaultFaultDuration keeps the package within the default timeout of "go test" on a small machine.
+func getDefaultFaultDuration() time.Duration {
+	if runtime.NumCPU() < 8 {
+		return 2 * epochDuration
+	}
+	return 3 * epochDuration
+}
 
 // faultInjector is the state of a random run. A run consists of epochs, each of which ends in full redundancy.
 // An epoch consists of rounds, in which a few faults overlap.
