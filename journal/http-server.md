@@ -46,3 +46,19 @@ stream supplies the pieces. `TestPipelinedResponsesKeepTheirOrder` pins this.
 | Any accept error but a timeout ends `Serve`, EMFILE included. Its connection limit answers without `Retry-After`. | The listener retries, and stops accepting at the limit. |
 | `Shutdown` never closes an active connection. | The listener resets them after `shutdown_timeout`. |
 | Log messages can quote the request line. | Only their format strings are logged. |
+
+## The whole read path
+
+One object read directly from its holder in `haystore dev`, against nginx in the same run and on the same 4 cores
+(`wrk -t4 -c64 -d2s`, three interleaved rounds, load average above 100):
+
+| | 4 KB | 150 KB |
+|---|---|---|
+| nginx | 18.5, 19.6, 19.3 µs | 49.0, 52.1, 54.5 µs |
+| haystore at 44b2002 | 28.6, 32.7, 30.3 µs | 84.0, 84.8, 85.6 µs |
+| ratio of medians | 1.57 | 1.63 |
+
+That misses 1.4. In an earlier 4 KB profile, system calls took 60% of the time, 41% in the write alone. The store's
+read took 12%, verifying the ID 5% (3% in parsing it, which has the path's only allocation), and setting headers 3%.
+At 150 KB the probe above was within 1.1x of nginx, so most of the gap is presumably the copy out of the page cache
+and the checksum.

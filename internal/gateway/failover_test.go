@@ -101,6 +101,20 @@ func TestReadsSteerAroundAPausedStore(t *testing.T) {
 	}
 }
 
+// A disk that keeps answering shows no long stall, so only its latency gives it away.
+func TestReadsSteerAroundASlowLocalDisk(t *testing.T) {
+	f := newFixture(t, fixtureOptions{holders: []int{0, 1}, configure: enableHedges})
+	slow := f.stores[0]
+	slow.isCold.Store(true)
+	slow.delay.Store(int64(200 * time.Millisecond))
+	const readCount = 200
+	for range readCount {
+		f.requireContent(f.uploadObject(5000))
+		time.Sleep(3 * time.Millisecond)
+	}
+	require.Less(t, slow.callCount.Load(), int64(readCount/4))
+}
+
 func TestDegradedPathsBackEachOtherUp(t *testing.T) {
 	for _, preferred := range []string{reader.DegradedRemote, reader.DegradedDecode} {
 		t.Run(preferred, func(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
@@ -74,6 +75,8 @@ type fakeStore struct {
 	// isCold makes TryReadNeedle miss. failure, if set, is the answer to every read.
 	isCold  atomic.Bool
 	failure atomic.Pointer[rpc.Error]
+	// delay is the time.Duration that ReadNeedle takes.
+	delay atomic.Int64
 
 	callCount, diskReadCount, decodeCount atomic.Int64
 	lentReferences                        countedOwner
@@ -81,6 +84,7 @@ type fakeStore struct {
 
 func (s *fakeStore) ReadNeedle(ctx context.Context, request rpc.ReadRequest) (buffer.Ref, error) {
 	s.callCount.Add(1)
+	time.Sleep(time.Duration(s.delay.Load()))
 	if err := s.pause.waitUntilOpen(ctx); err != nil {
 		return buffer.Ref{}, err
 	}
