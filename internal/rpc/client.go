@@ -10,22 +10,31 @@ import (
 )
 
 // Client calls other processes. It dials on demand and closes idle connections. A call has no timeout but that
-// of its context. Cancelling a call closes its connection, and a new one costs a TLS handshake.
+// of its context. Cancelling a call closes its connection, and a new one costs a TLS handshake; fanin.go has the
+// exception.
 type Client struct {
 	options Options
 	pool    pool
+	// lifetime ends the calls that have outlasted their callers.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 }
 
 // NewClient returns a client, which one process shares among its roles.
 func NewClient(options Options) *Client {
-	return &Client{options: options, pool: pool{peers: map[poolKey]*peerPool{}}}
+	client := &Client{options: options, pool: pool{peers: map[poolKey]*peerPool{}}}
+	client.lifetime, client.endLifetime = context.WithCancel(context.Background())
+	return client
 }
 
 // GetIdentity returns the identity under which the client calls.
 func (c *Client) GetIdentity() identity.Identity { return c.options.Credentials.Identity }
 
 // Close closes the idle connections and refuses new calls.
-func (c *Client) Close() { c.pool.close() }
+func (c *Client) Close() {
+	c.pool.close()
+	c.endLifetime()
+}
 
 // Call sends a request and waits for the reply. The server may execute the request twice.
 func (m Method[Request, Response]) Call(ctx context.Context, client *Client, endpoint cluster.Endpoint, request Request) (Response, error) {
@@ -65,15 +74,22 @@ func (m Method[Request, Response]) send(ctx context.Context, client *Client, end
 		role:       m.Server,
 		allowPlain: m.Flags&BulkData != 0 && !client.options.EncryptSiteData && endpoint.Site == client.GetIdentity().Site,
 	}
-	reply, stream, err := client.exchangeFrames(ctx, key, frame{name: m.Name, message: message}, detach)
+	var reply frame
+	var stream *Stream
+	if call := (frame{name: m.Name, message: message}); !detach && m.Server == identity.Directory && client.GetIdentity().Role == identity.Node {
+		reply, err = client.exchangeFramesDetached(ctx, key, call)
+	} else {
+		reply, stream, err = client.exchangeFrames(ctx, ctx, key, call, detach)
+	}
 	if err != nil {
 		return frame{}, nil, fmt.Errorf("%s at %s: %w", m.Name, endpoint.Address, err)
 	}
 	return reply, stream, nil
 }
 
-// exchangeFrames performs one call. If detach is set and the call succeeds, it returns the connection.
-func (c *Client) exchangeFrames(ctx context.Context, key poolKey, request frame, detach bool) (frame, *Stream, error) {
+// exchangeFrames performs one call. ctx has to be live for the request to be sent, and connectionCtx interrupts the
+// connection. If detach is set and the call succeeds, it returns the connection.
+func (c *Client) exchangeFrames(ctx, connectionCtx context.Context, key poolKey, request frame, detach bool) (frame, *Stream, error) {
 	if ctx.Err() != nil {
 		return frame{}, nil, context.Cause(ctx)
 	}
@@ -86,15 +102,17 @@ func (c *Client) exchangeFrames(ctx context.Context, key poolKey, request frame,
 
 	var reply frame
 	if stream != nil {
-		if reply, err = performRoundTrip(ctx, stream, request); err != nil && ctx.Err() == nil {
+		if reply, err = performRoundTrip(connectionCtx, stream, request); err != nil && ctx.Err() == nil {
 			// The peer probably restarted while the connection was idle.
 			c.pool.dropIdle(key)
 			stream = nil
 		}
 	}
 	if stream == nil {
-		if stream, err = c.options.dialStream(ctx, key); err == nil {
-			reply, err = performRoundTrip(ctx, stream, request)
+		if stream, err = c.options.dialStream(connectionCtx, key); err == nil && ctx.Err() != nil {
+			reusable, err = stream, context.Cause(ctx)
+		} else if err == nil {
+			reply, err = performRoundTrip(connectionCtx, stream, request)
 		}
 	}
 	switch {

@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/socket"
 )
@@ -107,7 +109,7 @@ func (o Options) handshakeAsClient(conn net.Conn, target poolKey) (*Stream, erro
 	return newPlainStream(batcher.Conn), nil
 }
 
-func (o Options) handshakeAsServer(conn net.Conn) (*Stream, identity.Identity, error) {
+func (o Options) handshakeAsServer(conn net.Conn, slots *semaphore.Weighted) (*Stream, identity.Identity, error) {
 	config := o.Credentials.NewTLSConfig()
 	config.NextProtos = []string{protocolPlain, protocolEncrypted}
 	if o.EncryptSiteData {
@@ -116,8 +118,11 @@ func (o Options) handshakeAsServer(conn net.Conn) (*Stream, identity.Identity, e
 	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout))
 	defer func() { _ = conn.SetDeadline(time.Time{}) }()
 	batcher := &batchingSocket{Conn: socket.Wrap(conn)}
-	encrypted := tls.Server(batcher, config)
-	if err := encrypted.Handshake(); err != nil {
+	gate := &gatedConn{Conn: batcher, slots: slots}
+	encrypted := tls.Server(gate, config)
+	err := encrypted.Handshake()
+	gate.removeGate()
+	if err != nil {
 		return nil, identity.Identity{}, err
 	}
 	state := encrypted.ConnectionState()

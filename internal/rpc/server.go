@@ -5,8 +5,11 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/identity"
@@ -23,6 +26,8 @@ type Server struct {
 	options  Options
 	logger   *slog.Logger
 	handlers map[string]handler
+	// handshakeSlots leaves at least half of the cores to established connections.
+	handshakeSlots *semaphore.Weighted
 }
 
 type handler struct {
@@ -34,7 +39,8 @@ type handler struct {
 
 // NewServer returns a server without handlers.
 func NewServer(options Options, logger *slog.Logger) *Server {
-	return &Server{options: options, logger: logger, handlers: map[string]handler{}}
+	slots := semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1)))
+	return &Server{options: options, logger: logger, handlers: map[string]handler{}, handshakeSlots: slots}
 }
 
 // ListMethods returns the registered methods in no particular order.
@@ -140,7 +146,7 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn) {
 	if tcp, ok := socket.(*net.TCPConn); ok {
 		_ = tcp.SetKeepAliveConfig(keepAlive)
 	}
-	stream, caller, err := s.options.handshakeAsServer(socket)
+	stream, caller, err := s.options.handshakeAsServer(socket, s.handshakeSlots)
 	if err != nil {
 		s.logger.Debug("handshake failed", "peer", socket.RemoteAddr(), "error", err)
 		return
