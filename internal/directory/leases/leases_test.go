@@ -8,6 +8,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/state"
@@ -115,6 +116,37 @@ func TestGrantCoversEveryEarlierTombstone(t *testing.T) {
 		}
 	}
 	require.Greater(t, grantCount, 1000)
+}
+
+func TestUpdatesBeyondTheMemoryLimitAreReadFromTheState(t *testing.T) {
+	table, source := newTable(t)
+	store := newSubscriber(1)
+	var deletedCount cluster.Sequence
+	for _, updateCount := range []int{0, maxRecentUpdates, 2*maxRecentUpdates + 5} {
+		for range updateCount {
+			source.machine.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{{Sequence: deletedCount}}))
+			deletedCount++
+		}
+		response, err := store.renewLease(t, table)
+		require.NoError(t, err)
+		require.True(t, response.Granted)
+		require.EqualValues(t, deletedCount, store.tombstones[0].GetCardinality())
+	}
+}
+
+func TestRenewalWithoutAReadSlotKeepsItsSession(t *testing.T) {
+	table, source := newTable(t)
+	store := newSubscriber(1)
+	source.machine.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{{}}))
+	slots := table.readSlots
+	table.readSlots = semaphore.NewWeighted(0)
+	for _, expectedGranted := range []bool{false, true} {
+		response, err := store.renewLease(t, table)
+		require.NoError(t, err)
+		require.Equal(t, expectedGranted, response.Granted)
+		require.Equal(t, expectedGranted, store.tombstones[0].Contains(0))
+		table.readSlots = slots
+	}
 }
 
 func TestLargeSubscriptionIsPagedAndForeignCursorsCountAsZero(t *testing.T) {

@@ -3,6 +3,7 @@ package leases
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -20,16 +21,23 @@ func (t *Table) RenewLease(ctx context.Context, request rpc.RenewLeaseRequest) (
 	if _, err := t.source.AwaitImportedBarrier(ctx); err != nil {
 		return rpc.RenewLeaseResponse{}, err
 	}
-	current, pending, err := t.beginStep(request)
+	current, updates, pending, err := t.beginStep(request)
 	if err != nil {
 		return rpc.RenewLeaseResponse{}, err
 	}
-	// The view is taken after the subscriptions exist, so each tombstone is in it or marks the session again.
-	var updates []rpc.TombstoneUpdate
-	err = t.source.View(func(view state.View) (err error) {
-		updates, err = readUpdates(view, pending)
-		return err
-	})
+	if len(pending) == 0 {
+		return rpc.RenewLeaseResponse{Updates: updates, Granted: true}, nil
+	}
+	slotCtx, cancel := context.WithTimeout(ctx, readSlotTimeout)
+	defer cancel()
+	if t.readSlots.Acquire(slotCtx, 1) == nil {
+		// The view is taken after the subscriptions exist, so each tombstone is in it or marks the session again.
+		err = t.source.View(func(view state.View) (err error) {
+			updates, err = readUpdates(view, pending)
+			return err
+		})
+		t.readSlots.Release(1)
+	}
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -42,18 +50,18 @@ func (t *Table) RenewLease(ctx context.Context, request rpc.RenewLeaseRequest) (
 	return rpc.RenewLeaseResponse{Updates: updates, Granted: len(pending) == 0}, nil
 }
 
-// beginStep applies a request's subscriptions and takes over the session's pending volumes. Each step runs at most
-// once: the response to a repeat would lack what the first execution took.
-func (t *Table) beginStep(request rpc.RenewLeaseRequest) (*session, map[cluster.VolumeID]rpc.Cursor, error) {
+// beginStep applies a request's subscriptions and takes over either the session's recent updates or, if there are
+// any, its pending volumes. Each step runs at most once: the response to a repeat would lack what the first execution took.
+func (t *Table) beginStep(request rpc.RenewLeaseRequest) (*session, []rpc.TombstoneUpdate, map[cluster.VolumeID]rpc.Cursor, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.drainInbox()
 	current := t.sessions[request.Session]
 	switch {
 	case current == nil && request.Step != 0:
-		return nil, nil, newUnknownSessionError(request.Session)
+		return nil, nil, nil, newUnknownSessionError(request.Session)
 	case current == nil && len(t.sessions) >= maxSessions:
-		return nil, nil, rpc.Errorf(rpc.CodeOverloaded, "this member has %d lease sessions", len(t.sessions))
+		return nil, nil, nil, rpc.Errorf(rpc.CodeOverloaded, "this member has %d lease sessions", len(t.sessions))
 	case current == nil:
 		current = &session{
 			id: request.Session, signal: wakeup.NewSignal(),
@@ -61,7 +69,7 @@ func (t *Table) beginStep(request rpc.RenewLeaseRequest) (*session, map[cluster.
 		}
 		t.sessions[current.id] = current
 	case request.Step != current.nextStep:
-		return nil, nil, rpc.Errorf(rpc.CodeConflict, "lease request has step %d, expected %d", request.Step, current.nextStep)
+		return nil, nil, nil, rpc.Errorf(rpc.CodeConflict, "lease request has step %d, expected %d", request.Step, current.nextStep)
 	}
 	current.nextStep, current.renewedAt = request.Step+1, time.Now()
 	for _, volume := range request.Unsubscribe {
@@ -70,9 +78,18 @@ func (t *Table) beginStep(request rpc.RenewLeaseRequest) (*session, map[cluster.
 	for _, subscription := range request.Subscribe {
 		t.subscribeVolume(current, subscription)
 	}
+	if len(current.pending) == 0 {
+		recent := slices.DeleteFunc(current.recent, func(update rpc.TombstoneUpdate) bool {
+			return slices.Contains(request.Unsubscribe, update.Volume)
+		})
+		current.recent = nil
+		return current, recent, nil, nil
+	}
+	// The cursor of a recent update would skip the tombstones that are pending for its volume.
+	current.markRecentPending()
 	pending := current.pending
 	current.pending = map[cluster.VolumeID]rpc.Cursor{}
-	return current, pending, nil
+	return current, nil, pending, nil
 }
 
 // readUpdates returns one page of updates, and deletes the volumes that it covers from pending.
@@ -81,22 +98,27 @@ func readUpdates(view state.View, pending map[cluster.VolumeID]rpc.Cursor) ([]rp
 	if err != nil {
 		return nil, err
 	}
+	reader, err := view.OpenTombstones()
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
 	var updates []rpc.TombstoneUpdate
-	var volumeCount, byteCount int
-	for volume, cursor := range pending {
-		if volumeCount++; volumeCount > maxPageVolumes || byteCount > maxPageBytes {
+	var byteCount int
+	for index, volume := range slices.Sorted(maps.Keys(pending)) {
+		if index == maxPageVolumes || byteCount > maxPageBytes {
 			break
 		}
+		cursor := pending[volume]
 		if cursor.Incarnation != meta.Incarnation || cursor.Version > meta.Version {
 			cursor.Version = 0
 		}
-		tombstones, err := view.GetTombstones(volume, cursor.Version)
+		bitmap, err := reader.ReadEncoded(volume, cursor.Version)
 		if err != nil {
 			return nil, err
 		}
 		delete(pending, volume)
-		if !tombstones.IsEmpty() {
-			bitmap := state.EncodeBitmap(tombstones)
+		if bitmap != nil {
 			byteCount += len(bitmap)
 			reached := rpc.Cursor{Incarnation: meta.Incarnation, Version: meta.Version}
 			updates = append(updates, rpc.TombstoneUpdate{Volume: volume, Cursor: reached, Bitmap: bitmap})
@@ -116,10 +138,11 @@ func (t *Table) AwaitTombstones(ctx context.Context, request rpc.AwaitTombstones
 			t.mutex.Unlock()
 			return rpc.AwaitTombstonesResponse{}, newUnknownSessionError(request.Session)
 		}
-		hasUpdates, renewedAt := len(current.pending) > 0, current.renewedAt
+		hasUpdates, renewedAt := len(current.pending)+len(current.recent) > 0, current.renewedAt
+		pushInterval := min(max(time.Duration(len(t.sessions))*pushIntervalPerSession, minPushInterval), maxPushInterval)
 		t.mutex.Unlock()
 		if hasUpdates {
-			wakeup.Sleep(ctx, minPushInterval-time.Since(renewedAt))
+			wakeup.Sleep(ctx, pushInterval-time.Since(renewedAt))
 			return rpc.AwaitTombstonesResponse{Changed: true}, nil
 		}
 		current.signal.Wait(ctx, rpc.MaxLongPoll)

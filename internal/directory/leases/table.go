@@ -1,14 +1,18 @@
 // Package leases serves the sessions through which stores follow tombstones and renew their leases.
 //
 // A session is a set of volumes, and for some of them a version after which the store lacks tombstones. A renewal
-// passes a read barrier, marks what the commits up to then have changed, and sends all that is marked.
+// passes a read barrier, marks what the commits up to then have changed, and sends all that is marked. A session
+// that is current gets new tombstones from memory instead, so that a delete causes no read of the state.
 package leases
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/state"
@@ -21,8 +25,16 @@ const (
 	maxSessions    = 1 << 14
 	sessionTimeout = rpc.LeaseDuration + rpc.MaxLongPoll
 	expiryInterval = 10 * time.Second
-	// minPushInterval batches a busy session's updates.
-	minPushInterval = 200 * time.Millisecond
+	// The least time between two updates of a session grows with the member's sessions, which bounds its calls.
+	pushIntervalPerSession = 2 * time.Millisecond
+	minPushInterval        = 200 * time.Millisecond
+	maxPushInterval        = time.Second
+	// maxRecentUpdates bounds the updates that a session holds in memory, and maxRecentBitmapBytes each of them.
+	maxRecentUpdates     = 1024
+	maxRecentBitmapBytes = 1024
+	// readSlotTimeout is how long a renewal waits for its turn to read the state. It is well below the store's
+	// timeout, after which the store would begin again in a new session.
+	readSlotTimeout = time.Second
 
 	// Limits of one response.
 	maxPageBytes   = 2 << 20
@@ -39,6 +51,8 @@ type Source interface {
 type Table struct {
 	source Source
 	signal wakeup.Signal
+	// readSlots leaves half of the cores to Raft and to the renewals of current sessions.
+	readSlots *semaphore.Weighted
 
 	// inbox has its own mutex, so that the Raft goroutine never waits for a large subscription.
 	inbox struct {
@@ -60,21 +74,43 @@ type session struct {
 	volumes   map[cluster.VolumeID]struct{}
 	// pending holds the volumes for which the store may lack tombstones, with the cursor that it has reached.
 	pending map[cluster.VolumeID]rpc.Cursor
-	// signal is notified when pending grows or the session ends.
+	// recent holds the subscribed volumes' tombstones since the last step, oldest first.
+	recent []rpc.TombstoneUpdate
+	// signal is notified when pending or recent grows, or the session ends.
 	signal wakeup.Signal
+}
+
+func (s *session) addUpdate(update rpc.TombstoneUpdate) {
+	if s.recent = append(s.recent, update); len(s.recent) == 1 {
+		s.signal.Notify()
+	}
+	if len(s.recent) > maxRecentUpdates || len(update.Bitmap) > maxRecentBitmapBytes {
+		s.markRecentPending()
+	}
+}
+
+// markRecentPending replaces the updates in memory by reads of the state. An existing mark has an earlier cursor.
+func (s *session) markRecentPending() {
+	for _, update := range s.recent {
+		_, isSubscribed := s.volumes[update.Volume]
+		if _, isPending := s.pending[update.Volume]; isSubscribed && !isPending {
+			s.pending[update.Volume] = update.Cursor
+		}
+	}
+	s.recent = nil
 }
 
 // NewTable returns a table without sessions.
 func NewTable(source Source) *Table {
 	return &Table{
-		source: source, signal: wakeup.NewSignal(),
+		source: source, signal: wakeup.NewSignal(), readSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
 		sessions: map[uint64]*session{}, subscribers: map[cluster.VolumeID][]*session{},
 	}
 }
 
 // HandleChanges queues new tombstones for the sessions.
 func (t *Table) HandleChanges(changes state.Changes) {
-	if len(changes.Tombstoned) > 0 {
+	if len(changes.Tombstones) > 0 {
 		t.inbox.Lock()
 		t.inbox.changes = append(t.inbox.changes, changes)
 		t.inbox.Unlock()
@@ -124,13 +160,11 @@ func (t *Table) drainInbox() {
 		}
 	}
 	for _, changes := range queued {
-		cursor := rpc.Cursor{Incarnation: changes.Meta.Incarnation, Version: changes.PreviousVersion}
-		for _, volume := range changes.Tombstoned {
-			for _, subscriber := range t.subscribers[volume] {
-				if _, isPending := subscriber.pending[volume]; !isPending {
-					subscriber.pending[volume] = cursor
-					subscriber.signal.Notify()
-				}
+		for _, set := range changes.Tombstones {
+			// A command may have several sets of one volume, so only the previous version is certain to be complete.
+			cursor := rpc.Cursor{Incarnation: changes.Meta.Incarnation, Version: changes.PreviousVersion}
+			for _, subscriber := range t.subscribers[set.Volume] {
+				subscriber.addUpdate(rpc.TombstoneUpdate{Volume: set.Volume, Cursor: cursor, Bitmap: set.Bitmap})
 			}
 		}
 	}

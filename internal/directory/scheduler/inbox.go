@@ -53,9 +53,9 @@ func (i *inbox) HandleChanges(changes state.Changes) {
 	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	for _, id := range changes.Tombstoned {
+	for _, set := range changes.Tombstones {
 		if len(i.tombstoned) < maxTombstonedQueued {
-			i.tombstoned[id] = struct{}{}
+			i.tombstoned[set.Volume] = struct{}{}
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
@@ -51,7 +52,7 @@ func (t *transaction) addTombstones(set rpc.TombstoneSet) {
 		t.foldTombstones(set.Volume)
 	}
 	t.setValue(makeKey(prefixTombstone, uint64(set.Volume), version), set.Bitmap)
-	t.changes.Tombstoned = append(t.changes.Tombstoned, set.Volume)
+	t.changes.Tombstones = append(t.changes.Tombstones, set)
 }
 
 // mixBits is the finalizer of SplitMix64. It keeps a periodic workload from sparing one volume every fold.
@@ -88,6 +89,44 @@ func (v View) GetTombstones(volume cluster.VolumeID, afterVersion uint64) (*roar
 	})
 	return union, err
 }
+
+// TombstoneReader reads the tombstones of many volumes with one iterator. It is fastest in ascending order.
+type TombstoneReader struct {
+	iterator *pebble.Iterator
+}
+
+// OpenTombstones returns a reader, which the caller must close.
+func (v View) OpenTombstones() (TombstoneReader, error) {
+	prefix := makeKey(prefixTombstone)
+	iterator, err := v.Reader.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: getUpperBound(prefix)})
+	return TombstoneReader{iterator}, err
+}
+
+// ReadEncoded is GetTombstones in the format of EncodeBitmap. It returns nil if there are none.
+func (r TombstoneReader) ReadEncoded(volume cluster.VolumeID, afterVersion uint64) ([]byte, error) {
+	var entries [][]byte
+	// The bounds keep a seek from loading the next volume's entry, which may be large.
+	r.iterator.SetBounds(makeKey(prefixTombstone, uint64(volume), afterVersion+1), getUpperBound(makeKey(prefixTombstone, uint64(volume))))
+	for r.iterator.First(); r.iterator.Valid(); r.iterator.Next() {
+		entries = append(entries, slices.Clone(r.iterator.Value()))
+	}
+	if err := r.iterator.Error(); err != nil || len(entries) == 0 {
+		return nil, err
+	}
+	if len(entries) == 1 {
+		return entries[0], nil
+	}
+	union := roaring.New()
+	for _, entry := range entries {
+		if err := mergeBitmap(union, entry); err != nil {
+			return nil, err
+		}
+	}
+	return EncodeBitmap(union), nil
+}
+
+// Close releases the iterator.
+func (r TombstoneReader) Close() error { return r.iterator.Close() }
 
 // EncodeBitmap returns the portable Roaring format.
 func EncodeBitmap(bitmap *roaring.Bitmap) []byte {

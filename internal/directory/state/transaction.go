@@ -11,6 +11,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
 )
 
 // Changes tells the member's in-memory structures what a command wrote.
@@ -21,8 +22,8 @@ type Changes struct {
 	Nodes           []Node
 	Disks           []Disk
 	Volumes         []cluster.VolumeID
-	// Tombstoned lists the volumes that got tombstones, and RemovalDisks the disks that got removal orders.
-	Tombstoned   []cluster.VolumeID
+	// Tombstones lists the added tombstones, and RemovalDisks the disks that got removal orders.
+	Tombstones   []rpc.TombstoneSet
 	RemovalDisks []cluster.DiskID
 }
 
