@@ -12,9 +12,12 @@ import (
 )
 
 const (
-	// publishInterval is the least time between two batches of the route feed.
-	publishInterval = 100 * time.Millisecond
-	maxFeedPage     = 8192
+	// Every gateway fetches every batch, so the least time between two grows with the site. Until a gateway has a
+	// new volume's route it calls LookupNeedle.
+	publishIntervalPerNode = time.Millisecond
+	minPublishInterval     = 100 * time.Millisecond
+	maxPublishInterval     = time.Second
+	maxFeedPage            = 8192
 )
 
 // routeFeed serves FollowRoutes. It releases changes in batches, so that the followers who keep up share one
@@ -72,7 +75,9 @@ func (f *routeFeed) publishBatches(ctx context.Context) {
 			close(previous.superseded)
 		}
 		f.mutex.Unlock()
-		wakeup.Sleep(ctx, publishInterval)
+		var nodeCount int
+		f.state.ReadTopology(func(topology *replicated.Topology) { nodeCount = len(topology.Nodes) })
+		wakeup.Sleep(ctx, min(max(time.Duration(nodeCount)*publishIntervalPerNode, minPublishInterval), maxPublishInterval))
 	}
 }
 

@@ -6,9 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
-
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/fleet"
 	"github.com/mipic/haystore/internal/directory/planner"
@@ -30,10 +27,9 @@ type leader struct {
 	*Directory
 	*fleet.Fleet
 	*scheduler.Scheduler
-	term           context.Context
-	sender         *sitesync.Sender
-	deleteLimiter  *rate.Limiter
-	pendingDeletes *semaphore.Weighted
+	term    context.Context
+	sender  *sitesync.Sender
+	deletes *deleteQueue
 }
 
 func (d *Directory) leadTerm(term context.Context) {
@@ -48,6 +44,7 @@ func (d *Directory) leadTerm(term context.Context) {
 	loops.Go(func() { l.sender.Run(term) })
 	loops.Go(func() { l.Fleet.Run(term, l.GetListener()) })
 	loops.Go(l.Scheduler.Run)
+	loops.Go(l.commitDeletes)
 	loops.Wait()
 }
 
@@ -69,9 +66,8 @@ func (d *Directory) newLeader(term context.Context) *leader {
 	options, config := d.options, d.options.Config
 	l := &leader{
 		Directory: d, term: term,
-		sender:         sitesync.NewSender(d.state, options.PeerDirectory, options.Logger),
-		deleteLimiter:  rate.NewLimiter(rate.Limit(config.DeletesPerSecond), rpc.MaxDeleteBatch),
-		pendingDeletes: semaphore.NewWeighted(maxPendingDeletes),
+		sender:  sitesync.NewSender(d.state, options.PeerDirectory, options.Logger),
+		deletes: newDeleteQueue(config.DeletesPerSecond),
 		Fleet: fleet.New(fleet.Options{
 			Site: options.Endpoint.Site, Detector: config.Detector, VolumeBytes: int64(config.VolumeSize), RemovalDelay: config.RemovalDelay.Get(),
 			State: d.state, Peer: options.PeerDirectory, Logger: options.Logger,

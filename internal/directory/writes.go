@@ -11,14 +11,6 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 )
 
-const (
-	// maxPendingDeletes bounds the delete requests that are committed or committing, and not confirmed.
-	maxPendingDeletes = 4096
-	// maxDeleteVolumes keeps one record from occupying the Raft goroutine for as long as an election timeout.
-	// The request cannot be split, because a manifest and its parts have to stay in one record.
-	maxDeleteVolumes = 1 << 14
-)
-
 func (l *leader) allocateVolume(ctx context.Context, request rpc.AllocateVolumeRequest) (response rpc.AllocateVolumeResponse, err error) {
 	if err := l.checkWritable(); err != nil {
 		return response, err
@@ -83,33 +75,6 @@ func (l *leader) placeOriginals(_ context.Context, request rpc.PlaceOriginalsReq
 func (l *leader) sealVolume(ctx context.Context, request rpc.SealVolumeRequest) (rpc.Empty, error) {
 	_, err := l.state.Propose(ctx, state.SealVolume{Volume: request.Volume, FinalLength: &request.NeedleCount})
 	return rpc.Empty{}, err
-}
-
-func (l *leader) deleteNeedles(ctx context.Context, request rpc.DeleteNeedlesRequest) (rpc.Empty, error) {
-	count := len(request.Needles)
-	if count == 0 || count > rpc.MaxDeleteBatch {
-		return rpc.Empty{}, rpc.Errorf(rpc.CodeInvalid, "request has %d needles, expected 1 to %d", count, rpc.MaxDeleteBatch)
-	}
-	if err := l.checkWritable(); err != nil {
-		return rpc.Empty{}, err
-	}
-	if !l.pendingDeletes.TryAcquire(1) {
-		return rpc.Empty{}, rpc.Errorf(rpc.CodeOverloaded, "%d delete requests are pending", maxPendingDeletes)
-	}
-	defer l.pendingDeletes.Release(1)
-	if !l.deleteLimiter.AllowN(time.Now(), count) {
-		return rpc.Empty{}, rpc.Errorf(rpc.CodeOverloaded, "deletes exceed %d needles per second", l.options.Config.DeletesPerSecond)
-	}
-	command := state.NewDeleteNeedles(request.Needles)
-	if volumeCount := len(command.Tombstones); volumeCount > maxDeleteVolumes {
-		return rpc.Empty{}, rpc.Errorf(rpc.CodeOverloaded, "request has needles of %d volumes, limit is %d", volumeCount, maxDeleteVolumes)
-	}
-	result, err := l.state.Propose(ctx, command)
-	if err != nil {
-		return rpc.Empty{}, err
-	}
-	l.metrics.deletedNeedles.Add(float64(count))
-	return rpc.Empty{}, l.sender.AwaitConfirmation(ctx, result.OutboxEnd)
 }
 
 func (l *leader) importFacts(ctx context.Context, request rpc.PushFactsRequest) (rpc.PushFactsResponse, error) {

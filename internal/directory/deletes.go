@@ -1,0 +1,132 @@
+package directory
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+const (
+	// maxDeleteVolumes keeps one record from occupying the Raft goroutine for as long as an election timeout.
+	// A request cannot be split, because a manifest and its parts have to stay in one record.
+	maxDeleteVolumes = 1 << 14
+	// maxMergedNeedles is the size up to which requests share a record.
+	maxMergedNeedles = 2048
+	// maxQueuedRecords bounds the records that wait for their commit.
+	maxQueuedRecords = 64
+	// A record with n requests is followed by a delay of n times this, up to maxMergeDelay. A lone delete is then
+	// committed at once, and a stream of them in few records.
+	mergeDelayPerRequest = 500 * time.Microsecond
+	maxMergeDelay        = 10 * time.Millisecond
+)
+
+// deleteQueue merges the requests that arrive during one commit into the next. Each gateway of a large site sees
+// too few deletes to batch them, and a record costs several times as much as a tombstone.
+type deleteQueue struct {
+	limiter *rate.Limiter
+	signal  wakeup.Signal
+
+	mutex   sync.Mutex
+	records []*deleteRecord
+}
+
+// deleteRecord is one DeleteNeedles command. err is valid once done is closed.
+type deleteRecord struct {
+	needles      []cluster.NeedleKey
+	requestCount int
+	done         chan struct{}
+	err          error
+}
+
+func newDeleteQueue(needlesPerSecond int) *deleteQueue {
+	return &deleteQueue{limiter: rate.NewLimiter(rate.Limit(needlesPerSecond), rpc.MaxDeleteBatch), signal: wakeup.NewSignal()}
+}
+
+func (q *deleteQueue) addRequest(needles []cluster.NeedleKey) (*deleteRecord, error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.records) == maxQueuedRecords {
+		return nil, rpc.Errorf(rpc.CodeOverloaded, "%d records of deletes wait for their commit", maxQueuedRecords)
+	}
+	if !q.limiter.AllowN(time.Now(), len(needles)) {
+		return nil, rpc.Errorf(rpc.CodeOverloaded, "deletes exceed %.0f needles per second", q.limiter.Limit())
+	}
+	if last := len(q.records) - 1; last < 0 || len(q.records[last].needles)+len(needles) > maxMergedNeedles {
+		q.records = append(q.records, &deleteRecord{done: make(chan struct{})})
+		q.signal.Notify()
+	}
+	record := q.records[len(q.records)-1]
+	record.needles = append(record.needles, needles...)
+	record.requestCount++
+	return record, nil
+}
+
+// takeRecord returns nil if the queue is empty.
+func (q *deleteQueue) takeRecord() (record *deleteRecord) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.records) > 0 {
+		record, q.records[0], q.records = q.records[0], nil, q.records[1:]
+	}
+	return record
+}
+
+func (l *leader) deleteNeedles(ctx context.Context, request rpc.DeleteNeedlesRequest) (rpc.Empty, error) {
+	if count := len(request.Needles); count == 0 || count > rpc.MaxDeleteBatch {
+		return rpc.Empty{}, rpc.Errorf(rpc.CodeInvalid, "request has %d needles, expected 1 to %d", count, rpc.MaxDeleteBatch)
+	}
+	if err := l.checkWritable(); err != nil {
+		return rpc.Empty{}, err
+	}
+	record, err := l.deletes.addRequest(request.Needles)
+	if err != nil {
+		return rpc.Empty{}, err
+	}
+	select {
+	case <-record.done:
+		return rpc.Empty{}, record.err
+	case <-ctx.Done():
+		return rpc.Empty{}, context.Cause(ctx)
+	}
+}
+
+// commitDeletes commits one record at a time until the term ends. Their confirmations overlap.
+func (l *leader) commitDeletes() {
+	var confirmations sync.WaitGroup
+	defer confirmations.Wait()
+	for l.term.Err() == nil {
+		record := l.deletes.takeRecord()
+		if record == nil {
+			l.deletes.signal.Wait(l.term, time.Hour)
+			continue
+		}
+		nextAt := time.Now().Add(min(time.Duration(record.requestCount-1)*mergeDelayPerRequest, maxMergeDelay))
+		outboxEnd, err := l.commitTombstones(record.needles)
+		confirmations.Go(func() {
+			if record.err = err; err == nil {
+				record.err = l.sender.AwaitConfirmation(l.term, outboxEnd)
+			}
+			close(record.done)
+		})
+		wakeup.Sleep(l.term, time.Until(nextAt))
+	}
+}
+
+func (l *leader) commitTombstones(needles []cluster.NeedleKey) (outboxEnd uint64, err error) {
+	command := state.NewDeleteNeedles(needles)
+	if volumeCount := len(command.Tombstones); volumeCount > maxDeleteVolumes {
+		return 0, rpc.Errorf(rpc.CodeOverloaded, "request has needles of %d volumes, limit is %d", volumeCount, maxDeleteVolumes)
+	}
+	result, err := l.state.Propose(l.term, command)
+	if err == nil {
+		l.metrics.deletedNeedles.Add(float64(len(needles)))
+	}
+	return result.OutboxEnd, err
+}
