@@ -65,6 +65,7 @@ func (n *simulatedNode) runSession(ctx context.Context, member cluster.Endpoint,
 		if err != nil {
 			return
 		}
+		n.recorder.addRecords(len(response.Updates))
 		for _, update := range response.Updates {
 			index, _ := slices.BinarySearch(held.volumeIndexes, uint32(update.Volume.Counter()))
 			held.versions[index] = update.Cursor.Version

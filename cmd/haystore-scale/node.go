@@ -123,7 +123,11 @@ func (n *simulatedNode) sendInventory(ctx context.Context, disk cluster.DiskID) 
 		}
 	}
 	for ctx.Err() == nil {
-		if _, err := callDirectory(ctx, n, rpc.ReportCopies, reportTimeout, request); err == nil {
+		startedAt := time.Now()
+		callCtx, cancel := context.WithTimeout(ctx, reportTimeout)
+		err := rpc.SendCopyReport(callCtx, n.directory, request)
+		cancel()
+		if n.recorder.recordCall(rpc.ReportCopies.Name, startedAt, err); err == nil {
 			return
 		}
 		wakeup.Sleep(ctx, retryInterval+rand.N(retryInterval))
@@ -140,6 +144,7 @@ func (n *simulatedNode) followRoutes(ctx context.Context) {
 			wakeup.Sleep(ctx, retryInterval)
 			continue
 		}
+		n.recorder.addRecords(len(page.Routes) + len(page.Nodes))
 		request.Cursor, request.Wait = page.Cursor, rpc.MaxLongPoll
 		wakeup.Sleep(ctx, followInterval)
 	}

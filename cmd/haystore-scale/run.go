@@ -97,8 +97,8 @@ func (r *run) getLeaderStatus(ctx context.Context) (rpc.MemberStatus, error) {
 
 // usage is what a process has consumed.
 type usage struct {
-	cpuSeconds                            float64
-	residentBytes, ioBytes, openFileCount int
+	cpuSeconds                   float64
+	residentBytes, openFileCount int
 }
 
 // readUsage returns zero for a process that has ended.
@@ -108,9 +108,8 @@ func readUsage(pid int) usage {
 		return usage{}
 	}
 	stat, _ := process.Stat()
-	io, _ := process.IO()
 	openFileCount, _ := process.FileDescriptorsLen()
-	return usage{stat.CPUTime(), stat.ResidentMemory(), int(io.RChar + io.WChar), openFileCount}
+	return usage{stat.CPUTime(), stat.ResidentMemory(), openFileCount}
 }
 
 func (r *run) readUsages() map[int]usage {
@@ -173,11 +172,9 @@ func (r *run) printUsage(leader string, seconds float64, before, after map[int]u
 		}
 		fmt.Println()
 	}
-	var cores, ioBytes float64
+	var cores float64
 	for _, worker := range r.workers {
-		pid := worker.command.Process.Pid
-		cores += getCores(pid)
-		ioBytes += float64(after[pid].ioBytes - before[pid].ioBytes)
+		cores += getCores(worker.command.Process.Pid)
 	}
 	load := &procfs.LoadAvg{}
 	if fileSystem, err := procfs.NewDefaultFS(); err == nil {
@@ -185,7 +182,8 @@ func (r *run) printUsage(leader string, seconds float64, before, after map[int]u
 			load = measured
 		}
 	}
-	fmt.Printf("%.1f KB/s per node; the simulation used %.1f cores; load average %.0f\n", ioBytes/seconds/float64(2*r.options.model.NodeCount)/1e3, cores, load.Load1)
+	fmt.Printf("%.1f records/s per node; the simulation used %.1f cores; load average %.0f\n",
+		float64(r.observed.RecordCount)/seconds/float64(2*r.options.model.NodeCount), cores, load.Load1)
 }
 
 func (r *run) stopProcesses() {

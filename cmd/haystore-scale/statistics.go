@@ -15,6 +15,8 @@ const deleteCall = "delete"
 // Statistics is what simulated nodes observed during an interval.
 type Statistics struct {
 	Calls map[string]*CallStatistics
+	// RecordCount counts the routes, nodes and tombstone updates that the nodes received.
+	RecordCount int
 	// MaxLeaseAge is the greatest age of a lease, and LateLeaseCount counts those that expired.
 	MaxLeaseAge    time.Duration
 	LateLeaseCount int
@@ -51,6 +53,7 @@ func (s *Statistics) mergeStatistics(other Statistics) {
 		}
 	}
 	s.MaxLeaseAge = max(s.MaxLeaseAge, other.MaxLeaseAge)
+	s.RecordCount += other.RecordCount
 	s.LateLeaseCount += other.LateLeaseCount
 	s.LeasedCount += other.LeasedCount
 	s.InventoriedCount += other.InventoriedCount
@@ -85,6 +88,12 @@ func (r *recorder) recordCall(name string, startedAt time.Time, err error) {
 	default:
 		call.FailedCount++
 	}
+}
+
+func (r *recorder) addRecords(count int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.current.RecordCount += count
 }
 
 // recordLeaseAge ignores a nil startedAt.

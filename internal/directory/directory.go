@@ -109,6 +109,7 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, rpc.GetMemberStatus, d.getMemberStatus)
 
 	handleAsLeader(d, server, rpc.Heartbeat, (*leader).HandleHeartbeat)
+	handleAsLeader(d, server, rpc.DigestInventory, (*leader).DigestInventory)
 	handleAsLeader(d, server, rpc.ReportCopies, (*leader).HandleCopyReport)
 	handleAsLeader(d, server, rpc.ForwardPeerReports, (*leader).HandlePeerReports)
 	handleAsLeader(d, server, rpc.AllocateVolume, (*leader).allocateVolume)

@@ -112,6 +112,8 @@ type ReportCopiesRequest struct {
 	Disk    cluster.DiskID
 	// Inventory means that Copies is complete, so that every other copy assigned to the disk is lost.
 	Inventory bool
+	// Unchanged lists the buckets that an inventory omits because they equal the answer of DigestInventory.
+	Unchanged BucketSet
 	Copies    []CopyReport
 }
 

@@ -87,6 +87,8 @@ func (r *reporter) sendReport(ctx context.Context, changed map[*Copy]struct{}, i
 	}
 	request := rpc.ReportCopiesRequest{Node: node.Name, Process: node.Process, Disk: disk.ID, Inventory: isInventory}
 	if isInventory {
+		disk.store.inventoryMutex.Lock()
+		defer disk.store.inventoryMutex.Unlock()
 		request.Copies = disk.listInventory()
 	} else {
 		for held := range changed {
@@ -100,8 +102,7 @@ func (r *reporter) sendReport(ctx context.Context, changed map[*Copy]struct{}, i
 	}
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	_, err := rpc.ReportCopies.CallDirectory(ctx, disk.store.directory, request)
-	return err
+	return rpc.SendCopyReport(ctx, disk.store.directory, request)
 }
 
 // listInventory reports an unreadable copy as damaged, with only the identifiers from its file name.

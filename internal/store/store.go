@@ -59,6 +59,8 @@ type Store struct {
 	metrics   metrics
 	// disks does not change after Open.
 	disks []*Disk
+	// inventoryMutex lets the disks' inventories share one connection to the leader, which serves every store.
+	inventoryMutex sync.Mutex
 
 	leases     *lease.Client
 	catalog    catalog

@@ -69,7 +69,7 @@ func (f *fixture) startMove(id cluster.VolumeID) state.CommitJob {
 func (f *fixture) restartStore(index int, process cluster.ProcessID, inventory ...rpc.CopyReport) {
 	disk := cluster.DiskID(index)
 	f.siteA.MustApply(state.RegisterNode{Node: cluster.Node{Name: storeNames[index], Process: process, Disks: []cluster.DiskID{disk}}})
-	changed, lost, err := f.siteA.DiffInventory(disk, inventory)
+	changed, lost, err := f.siteA.DiffInventory(disk, inventory, 0)
 	require.NoError(f, err)
 	f.siteA.MustApply(state.ReportCopies{Process: process, Disk: disk, Copies: changed, Lost: lost, CompletesInventory: true})
 }
@@ -170,7 +170,7 @@ func TestInventoryLosesAndAdoptsCopiesButRemovesNone(t *testing.T) {
 	f := newFixture(t)
 	id := f.createVolume()
 	reports := f.closeOriginals(id)
-	changed, lost, err := f.siteA.DiffInventory(1, reports[:1])
+	changed, lost, err := f.siteA.DiffInventory(1, reports[:1], 0)
 	require.NoError(t, err)
 	require.Empty(t, changed)
 	require.Empty(t, lost)

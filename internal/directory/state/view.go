@@ -166,12 +166,14 @@ func parseCopyKey(key []byte) CopyKey {
 	return CopyKey{Volume: cluster.VolumeID(getKeyPart(key, 1)), Copy: cluster.CopyID(getKeyPart(key, 2))}
 }
 
-// DiffInventory compares a disk's complete inventory with its committed copies. It returns the reports that
-// would change something, and the committed copies that the disk lacks.
-func (v View) DiffInventory(disk cluster.DiskID, inventory []rpc.CopyReport) (changed []rpc.CopyReport, lost []CopyKey, err error) {
+// DiffInventory compares a disk's inventory with its committed copies outside the omitted buckets. It returns the
+// reports that would change something, and the committed copies that the disk lacks.
+func (v View) DiffInventory(disk cluster.DiskID, inventory []rpc.CopyReport, omitted rpc.BucketSet) (changed []rpc.CopyReport, lost []CopyKey, err error) {
 	committed := make(map[CopyKey]CopySummary, len(inventory))
 	err = v.ScanDiskCopies(disk, 0, func(key CopyKey, summary CopySummary) bool {
-		committed[key] = summary
+		if !omitted.ContainsCopy(key.Copy) {
+			committed[key] = summary
+		}
 		return true
 	})
 	for _, report := range inventory {
