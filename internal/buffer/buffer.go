@@ -2,13 +2,6 @@
 // socket, a disk and a cache at once.
 package buffer
 
-import (
-	"math/bits"
-	"sync"
-	"sync/atomic"
-	"unsafe"
-)
-
 // Alignment is the memory alignment of a new buffer, which suits direct I/O.
 const Alignment = 4096
 
@@ -58,59 +51,4 @@ func ReleaseAll(refs []Ref) []Ref {
 	}
 	clear(refs)
 	return refs[:0]
-}
-
-// block is a pooled allocation of one size class.
-type block struct {
-	memory     []byte
-	class      int
-	references atomic.Int32
-}
-
-func (b *block) Retain() { b.references.Add(1) }
-
-func (b *block) Release() {
-	switch references := b.references.Add(-1); {
-	case references == 0:
-		pools[b.class].Put(b)
-	case references < 0:
-		panic("buffer: Release without a matching Get or Retain")
-	}
-}
-
-// classesPerDoubling bounds the unused part of a block to a fifth.
-const classesPerDoubling = 4
-
-var pools [classesPerDoubling * 32]sync.Pool
-
-// Get returns an aligned buffer of size bytes with arbitrary contents. Its capacity is that of its size class.
-func Get(size int) Ref {
-	class, capacity := findSizeClass(size)
-	pooled, _ := pools[class].Get().(*block)
-	if pooled == nil {
-		pooled = &block{memory: allocateAligned(capacity), class: class}
-	}
-	pooled.references.Store(1)
-	return Ref{Bytes: pooled.memory[:size], Owner: pooled}
-}
-
-func findSizeClass(size int) (class, capacity int) {
-	lastPage := max(size-1, 0) / Alignment
-	shift := max(bits.Len(uint(lastPage))-bits.Len(classesPerDoubling), 0)
-	step := lastPage >> shift
-	return shift*classesPerDoubling + step, (step + 1) << shift * Alignment
-}
-
-func allocateAligned(capacity int) []byte {
-	memory := make([]byte, capacity)
-	if findMisalignment(memory) == 0 {
-		return memory
-	}
-	memory = make([]byte, capacity+Alignment)
-	start := (Alignment - findMisalignment(memory)) % Alignment
-	return memory[start : start+capacity : start+capacity]
-}
-
-func findMisalignment(memory []byte) int {
-	return int(uintptr(unsafe.Pointer(unsafe.SliceData(memory))) % Alignment)
 }
