@@ -75,7 +75,7 @@ func (l *lane) advanceUpload(u *upload, now time.Time) (nextStep, error) {
 	if u.winner != nil {
 		return nextStep{isWon: true}, nil
 	}
-	if now.Sub(l.lastUsed) > activePeriod {
+	if now.Sub(l.lastUsed) > l.getActivePeriod() {
 		l.needsMaintenance.Notify()
 	}
 	l.lastUsed = now

@@ -13,8 +13,7 @@ import (
 )
 
 const (
-	// A lane counts as active, and keeps a primary and a spare, for activePeriod after its last use.
-	activePeriod      = 10 * time.Second
+	maxActivePeriod   = 10 * time.Second
 	activeInterval    = 100 * time.Millisecond
 	maxVolumesPerLane = 5
 	// stuckAfter is how long an append may be overdue, with the link up, before its volume is sealed.
@@ -44,6 +43,11 @@ const (
 	closedShutdown closeReason = "shutdown"
 )
 
+// getActivePeriod returns how long after its last use a lane keeps a primary and a spare.
+func (l *lane) getActivePeriod() time.Duration {
+	return min(maxActivePeriod, l.options.Config.VolumeIdleTimeout.Get())
+}
+
 // runMaintenance closes volumes that are idle or slow, and opens those that the lane lacks.
 func (l *lane) runMaintenance(ctx context.Context) {
 	var lastOutage time.Time
@@ -57,12 +61,12 @@ func (l *lane) runMaintenance(ctx context.Context) {
 		l.mutex.Lock()
 		l.closeExpiredVolumesLocked(now, now.Sub(lastOutage))
 		request, isNeeded := l.planAllocationLocked(now)
-		isActive := now.Sub(l.lastUsed) <= activePeriod
+		isActive := now.Sub(l.lastUsed) <= l.getActivePeriod()
 		l.mutex.Unlock()
 
 		switch {
 		case !isActive:
-			l.needsMaintenance.Wait(ctx, min(activePeriod, l.options.Config.VolumeIdleTimeout.Get()))
+			l.needsMaintenance.Wait(ctx, l.getActivePeriod())
 		case !isNeeded || isLinkDown:
 			l.needsMaintenance.Wait(ctx, activeInterval)
 		case l.addVolume(ctx, request):
