@@ -143,5 +143,5 @@ func (n *node) listStages(operatorHandler http.Handler) []stage {
 	if n.store != nil {
 		runStore = stage{adaptLoop(n.store.Run), adaptLoop(n.jobs.Run)}
 	}
-	return []stage{serveHTTP, runGateway, append(n.listCommonTasks(), n.heartbeater.run), runStore}
+	return []stage{serveHTTP, runGateway, append(n.listCommonTasks(), n.heartbeater.run, adaptLoop(runGCTuner)), runStore}
 }
