@@ -24,8 +24,10 @@ const (
 	AllowRemoteNode
 	AllowLocalDirectory
 	AllowRemoteDirectory
-	// BulkData marks calls that carry object bytes. Their handlers do not notice a disconnect.
+	// BulkData marks calls that carry object bytes. It implies Brief.
 	BulkData
+	// Brief marks calls whose handlers need not notice a disconnect, which saves a goroutine hand-off.
+	Brief
 	// LeaderOnly marks calls that only a directory's leader serves.
 	LeaderOnly
 	// LongPoll marks calls whose slowness is no reason to try another directory member.

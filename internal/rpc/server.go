@@ -7,6 +7,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -16,7 +17,6 @@ import (
 )
 
 const (
-	maxConnections = 1 << 16
 	// replyTimeout bounds how long a stalled caller can hold a reply's memory.
 	replyTimeout = 30 * time.Second
 )
@@ -52,7 +52,7 @@ func (s *Server) ListMethods() []Descriptor {
 	return methods
 }
 
-// Handle registers a handler. Unless the method is BulkData, its context ends when the caller disconnects.
+// Handle registers a handler. Unless the method is Brief, its context ends when the caller disconnects.
 func Handle[Request, Response any](server *Server, method Method[Request, Response], handle func(context.Context, Request) (Response, error)) {
 	HandlePayload(server, method, func(ctx context.Context, request Request) (Response, buffer.Ref, error) {
 		response, err := handle(ctx, request)
@@ -112,12 +112,20 @@ func writeReply(stream *Stream, reply frame) bool {
 	return err == nil
 }
 
+// getConnectionLimit leaves a quarter of the process's descriptors to files and to outgoing connections.
+func getConnectionLimit() uint64 {
+	const maxConnections = 1 << 16
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // fails only for an unknown resource
+	return min(limit.Cur/4*3, maxConnections)
+}
+
 // Serve accepts connections until ctx ends. It then closes them and the listener, and waits for the handlers.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	var connections sync.WaitGroup
 	defer connections.Wait()
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
-	slots := make(chan struct{}, maxConnections)
+	slots := make(chan struct{}, getConnectionLimit())
 	for {
 		slots <- struct{}{}
 		socket, err := listener.Accept()
@@ -162,7 +170,7 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn) {
 		switch {
 		case err != nil:
 			reusable = writeError(stream, err)
-		case registered.isStream || registered.Flags&BulkData != 0:
+		case registered.isStream || registered.Flags&(BulkData|Brief) != 0:
 			reusable = registered.serve(ctx, stream, request.message)
 		default:
 			// This goroutine goes on to read, so that a disconnect cancels the handler.

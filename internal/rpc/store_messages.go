@@ -11,7 +11,7 @@ import (
 // Calls that a node serves. A read returns its bytes as the reply's payload, and the caller verifies them.
 var (
 	// Ping is served by every node, whatever its roles.
-	Ping = NewNodeMethod[Empty, Empty]("Ping", AllowAll)
+	Ping = NewNodeMethod[Empty, Empty]("Ping", AllowAll|Brief)
 	// ReadNeedle reads from any copy on the store, under a lease. CodeDeleted is evidence of a tombstone.
 	ReadNeedle = NewNodeMethod[ReadRequest, Empty]("ReadNeedle", AllowNodes|BulkData)
 	// DecodeNeedle asks a parity holder to reconstruct the range from the other fragments, under its lease.
