@@ -12,8 +12,11 @@ import (
 // maxReadLength exceeds the length of the largest record.
 const maxReadLength = 32 << 20
 
-// Config holds a store's settings. Each applies to every disk separately.
+// Config holds a store's settings. Each but CacheSize applies to every disk separately.
 type Config struct {
+	// CacheSize bounds the memory for recent and popular needles. Appends then bypass the page cache.
+	// Zero leaves all caching to the kernel.
+	CacheSize units.Bytes `toml:"cache_size"`
 	// ReserveFraction of a disk, but at most MaxReserve, is kept free of appends and of incoming copies, so that
 	// a full disk can still compact its volumes. The reserve should exceed the size of a volume.
 	ReserveFraction float64     `toml:"reserve_fraction"`

@@ -3,10 +3,12 @@ package store
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/volume"
 )
@@ -20,7 +22,7 @@ func (s *Store) TryReadNeedle(request rpc.ReadRequest) (buffer.Ref, error) {
 	if err != nil {
 		return buffer.Ref{}, err
 	}
-	data, err := held.readCopies(request, (*Copy).readCached)
+	data, err := s.readFromMemory(held, request)
 	if err == nil {
 		data, err = s.finishRead(held, request, data)
 	}
@@ -39,7 +41,7 @@ func (s *Store) ReadNeedle(ctx context.Context, request rpc.ReadRequest) (buffer
 	if err := s.leases.AwaitNeedle(ctx, held.lease, request.Needle.Sequence); err != nil {
 		return buffer.Ref{}, s.metrics.countRefusal(err)
 	}
-	data, err := held.readCopies(request, (*Copy).readCached)
+	data, err := s.readFromMemory(held, request)
 	if err == rpc.ErrWouldBlock { //nolint:errorlint // never wrapped
 		data, err = held.readCopies(request, (*Copy).readFromDisk)
 	}
@@ -61,6 +63,17 @@ func (s *Store) findReadableVolume(request rpc.ReadRequest) (*heldVolume, error)
 		return nil, rpc.ErrDeleted
 	}
 	return held, nil
+}
+
+// readFromMemory reads from the record cache or the page cache.
+func (s *Store) readFromMemory(held *heldVolume, request rpc.ReadRequest) (buffer.Ref, error) {
+	if record, isCached := s.cache.findRecord(request.Needle); isCached {
+		if request.Offset+request.Length <= len(record.Bytes) {
+			return record.Slice(request.Offset, request.Offset+request.Length), nil
+		}
+		record.Release()
+	}
+	return held.readCopies(request, (*Copy).readCached)
 }
 
 // readCopies reads from the first copy that has the needle, and from the next only after a failure.
@@ -106,8 +119,32 @@ func (s *Store) finishRead(held *heldVolume, request rpc.ReadRequest, data buffe
 	return data, nil
 }
 
+// promotionPeriod is the mean number of page-cache hits after which a record moves to the record cache. Sampling
+// keeps needles that are rarely read from displacing the others.
+const promotionPeriod = 4
+
+// tryReadAndPromote is TryReadNeedle that sometimes reads a whole record, if that is little more, and caches it.
+func (c *Copy) tryReadAndPromote(request rpc.ReadRequest) (buffer.Ref, error) {
+	cache, sequence := &c.Disk.store.cache, request.Needle.Sequence
+	if rand.N(promotionPeriod) == 0 {
+		extent, _ := c.GetIndex().Locate(sequence)
+		length, end := int(extent.Length), request.Offset+request.Length
+		if end <= length && length-request.Length <= 2*needle.Alignment && cache.hasRoomFor(length) {
+			record, err := c.TryReadNeedle(sequence, 0, length)
+			if err != nil {
+				return record, err
+			}
+			if _, err := needle.VerifyRecord(record.Bytes, request.Needle, c.GetInfo().Salt); err == nil {
+				cache.addRecord(request.Needle, record)
+			}
+			return record.Slice(request.Offset, end), nil
+		}
+	}
+	return c.TryReadNeedle(sequence, request.Offset, request.Length)
+}
+
 func (c *Copy) readCached(request rpc.ReadRequest) (buffer.Ref, error) {
-	data, err := c.TryReadNeedle(request.Needle.Sequence, request.Offset, request.Length)
+	data, err := c.tryReadAndPromote(request)
 	if err == nil {
 		c.Disk.store.metrics.diskReads.Inc()
 		c.Disk.Scheduler.CountCachedRead()

@@ -64,6 +64,7 @@ type Store struct {
 
 	leases     *lease.Client
 	catalog    catalog
+	cache      recordCache
 	claims     claimTable
 	badNeedles badNeedleQueue
 	readRates  readRates
@@ -87,6 +88,7 @@ func Open(options Options) (*Store, error) {
 		config: options.Config, node: options.Node, directory: options.Directory, logger: options.Logger,
 		metrics: newMetrics(options.Registerer), leases: leases,
 		catalog:    catalog{leases: leases},
+		cache:      recordCache{capacity: int64(options.Config.CacheSize), entries: map[cluster.NeedleKey]*recordEntry{}},
 		claims:     claimTable{claims: map[cluster.CopyID]claim{}},
 		badNeedles: badNeedleQueue{keys: make(chan cluster.NeedleKey, maxBadNeedles)},
 	}

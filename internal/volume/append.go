@@ -16,6 +16,8 @@ import (
 type appender struct {
 	file  vfs.File
 	index *index.Builder
+	// partialBlock repeats the bytes after the last multiple of vfs.DirectAlignment, for direct appends.
+	partialBlock []byte
 	// failure is the first failed append. The file is never written or synced again after it: the kernel marks
 	// pages clean when their writeback fails, so a later sync would succeed without making them durable.
 	failure error
@@ -31,7 +33,11 @@ func (d *Disk) CreateOriginal(info cluster.CopyInfo) (*Copy, error) {
 	if !info.Original {
 		return nil, fmt.Errorf("copy %s is not an original, so it needs a Builder", info.Copy)
 	}
-	c, file, err := d.createPartialFile(info, 0)
+	var flags vfs.OpenFlags
+	if d.options.DirectAppends {
+		flags = vfs.Direct
+	}
+	c, file, err := d.createPartialFile(info, flags)
 	if err != nil {
 		return nil, err
 	}
@@ -39,7 +45,7 @@ func (d *Disk) CreateOriginal(info cluster.CopyInfo) (*Copy, error) {
 		err = c.publish()
 	}
 	if err == nil {
-		file, err = c.openDataFile(vfs.ReadWrite) // reopened so that errors name the final path
+		file, err = c.openDataFile(vfs.ReadWrite | flags) // reopened so that errors name the final path
 	}
 	if err != nil {
 		return nil, errors.Join(err, c.discard())
@@ -94,10 +100,32 @@ func (c *Copy) writeRecords(records []buffer.Ref) error {
 		}
 		pieces[number] = record.Bytes
 	}
+	if c.disk.options.DirectAppends {
+		blocks := a.assembleBlocks(pieces)
+		defer blocks.Release()
+		offset, pieces = offset-offset%vfs.DirectAlignment, [][]byte{blocks.Bytes}
+	}
 	if err := a.file.WriteAt(offset, pieces...); err != nil {
 		return err
 	}
 	return a.file.Sync()
+}
+
+// assembleBlocks returns the whole blocks that append pieces: the file's last partial block again, as the page
+// cache would write it, then the pieces, then zeros.
+func (a *appender) assembleBlocks(pieces [][]byte) buffer.Ref {
+	length := len(a.partialBlock)
+	for _, piece := range pieces {
+		length += len(piece)
+	}
+	blocks := buffer.Get(int(roundUp(int64(length), vfs.DirectAlignment)))
+	filled := copy(blocks.Bytes, a.partialBlock)
+	for _, piece := range pieces {
+		filled += copy(blocks.Bytes[filled:], piece)
+	}
+	clear(blocks.Bytes[length:])
+	a.partialBlock = append(a.partialBlock[:0], blocks.Bytes[length-length%vfs.DirectAlignment:length]...)
+	return blocks
 }
 
 // indexRecord adds a record to builder, if its header names the next needle and gives the record's length.

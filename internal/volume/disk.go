@@ -61,6 +61,8 @@ type Options struct {
 	CheckpointBytes int64
 	// MaxOpenFiles bounds the descriptors kept for reads. The default is 1024.
 	MaxOpenFiles int
+	// DirectAppends keeps appended records out of the page cache, for a caller that caches them itself.
+	DirectAppends bool
 	// ReadOnly makes Open and Verify leave every file as it is, for offline tools.
 	ReadOnly bool
 }
