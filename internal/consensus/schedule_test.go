@@ -41,6 +41,9 @@ type schedule struct {
 	isReplaced bool // the damaged member's ID is gone
 	clone      *simulatedProcess
 	lossCount  int
+	// mayStall is set once a group of three has lost an ID that another member may still need a report from.
+	// Such a group has to stop rather than guess. isStalled is set if it did.
+	mayStall, isStalled bool
 }
 
 // runSchedule returns the first violation of safety, or a failure to converge after the faults end.
@@ -66,9 +69,16 @@ func runSchedule(seed uint64, configure func(*simulation)) (s *schedule, err err
 		s.runTicks(1)
 	}
 	if s.violation == nil && !s.healAndConverge() && s.violation == nil {
-		return s, fmt.Errorf("no convergence: %s", s.describeProcesses())
+		if s.isStalled = s.mayStall && slices.ContainsFunc(s.members, isRecoveringVoter); !s.isStalled {
+			return s, fmt.Errorf("no convergence: %s", s.describeProcesses())
+		}
 	}
 	return s, s.violation
+}
+
+func isRecoveringVoter(member *simulatedProcess) bool {
+	c := member.core
+	return c != nil && c.applied.Membership.isVoter(c.id) && (c.node == nil || c.isBelowFloor())
 }
 
 func (s *schedule) runClients() {
@@ -179,9 +189,10 @@ func (s *schedule) damageDisk(target *simulatedProcess) {
 	}
 	choice := s.random.IntN(8)
 	isReplacement := choice == 0 || old.id != target.disk.id
-	if isReplacement && (s.extra != nil || len(s.members) == 3 && !s.areOthersSettled(target)) {
+	if isReplacement && s.extra != nil {
 		return
 	}
+	s.mayStall = s.mayStall || isReplacement && len(s.members) == 3 && !s.areOthersSettled(target)
 	s.damaged, s.isReplaced = target, isReplacement
 	s.lossCount++
 	s.markLostIndex()
@@ -303,7 +314,7 @@ func runSchedules(first uint64, count int, configure func(*simulation), record f
 }
 
 func TestRandomFaultSchedules(t *testing.T) {
-	var failureCount, acknowledged, reads, snapshots, terms, losses int
+	var failureCount, acknowledged, reads, snapshots, terms, losses, stallCount int
 	runSchedules(*firstSeed, *scheduleCount, func(s *simulation) {
 		if *scheduleCount == 1 {
 			s.logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug}))
@@ -315,8 +326,12 @@ func TestRandomFaultSchedules(t *testing.T) {
 		}
 		acknowledged, reads, snapshots = acknowledged+s.acknowledgedCount, reads+s.readCount, snapshots+s.snapshotCount
 		terms, losses = terms+len(s.leaders), losses+s.lossCount
+		if s.isStalled {
+			stallCount++
+		}
 		return failureCount < 5
 	})
+	t.Logf("%d groups of three stopped for lack of a lost member's report", stallCount)
 	t.Logf("%d commands, %d reads, %d snapshots, %d terms with a leader, %d damaged disks", acknowledged, reads, snapshots, terms, losses)
 	if *scheduleCount >= 100 {
 		require.Positive(t, min(acknowledged, reads, snapshots, terms, losses), "the schedules must exercise every path")
