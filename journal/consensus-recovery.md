@@ -50,8 +50,8 @@ duplicates, rollbacks, wipes, clones, moves and membership changes, and must the
 - The first 2,000 schedules passed. A longer run found five that did not converge in about 30,000, and no safety
   violation. All five were groups of three in which one member was wiped while another was still below its floor or
   had to recover again. That member needs both others, and it cannot tell the wiped member's uncommitted entry from
-  a committed one, so stopping is right. The schedule's failure model was too wide and now excludes the case.
-  Groups of five do not have the problem.
+  a committed one, so stopping is right. The case was excluded at first, and is now checked for safety only
+  ([review](assumption-audit.md)). Groups of five do not have the problem with one lost disk.
 - After that, 100,000 schedules (seeds 10,000 onwards) passed, with 3.7 million commands, 3.2 million reads, 202,000
   snapshots and 390,000 damaged disks.
 
