@@ -33,7 +33,7 @@ Fault kinds come from a shuffled list and not from independent draws, so that a 
 
 ## Results
 
-On a shared 32-core VM whose load average was between 30 and 330, with 2 x 8 nodes and 150 requests/s unless noted:
+On a shared 32-core VM whose load average was mostly above 70 and reached 330, with 2 x 8 nodes and 150 requests/s unless noted:
 
 | seed | fault time | faults injected | acknowledged uploads | violations |
 |---|---|---|---|---|
