@@ -76,7 +76,7 @@ func (m Method[Request, Response]) send(ctx context.Context, client *Client, end
 	}
 	var reply frame
 	var stream *Stream
-	if call := (frame{name: m.Name, message: message}); !detach && m.Server == identity.Directory && client.GetIdentity().Role == identity.Node {
+	if call := (frame{name: m.Name, message: message}); !detach && client.isFanIn(key) {
 		reply, err = client.exchangeFramesDetached(ctx, key, call)
 	} else {
 		reply, stream, err = client.exchangeFrames(ctx, ctx, key, call, detach)
@@ -98,10 +98,20 @@ func (c *Client) exchangeFrames(ctx, connectionCtx context.Context, key poolKey,
 		return frame{}, nil, err
 	}
 	var reusable *Stream
-	defer func() { c.pool.endCall(key, reusable) }()
+	var turn *dialTurn
+	defer func() {
+		c.pool.endCall(key, reusable)
+		turn.limitTurn(0)
+	}()
+	if stream == nil && c.isFanIn(key) {
+		if turn, stream, err = c.pool.awaitDialTurn(ctx, key); err != nil {
+			return frame{}, nil, err
+		}
+	}
 
 	var reply frame
 	if stream != nil {
+		turn.limitTurn(firstReplyTimeout)
 		if reply, err = performRoundTrip(connectionCtx, stream, request); err != nil && ctx.Err() == nil {
 			// The peer probably restarted while the connection was idle.
 			c.pool.dropIdle(key)
@@ -112,6 +122,7 @@ func (c *Client) exchangeFrames(ctx, connectionCtx context.Context, key poolKey,
 		if stream, err = c.options.dialStream(connectionCtx, key); err == nil && ctx.Err() != nil {
 			reusable, err = stream, context.Cause(ctx)
 		} else if err == nil {
+			turn.limitTurn(firstReplyTimeout)
 			reply, err = performRoundTrip(connectionCtx, stream, request)
 		}
 	}

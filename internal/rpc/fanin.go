@@ -3,16 +3,65 @@ package rpc
 import (
 	"context"
 	"net"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/mipic/haystore/internal/identity"
 )
 
 // Thousands of nodes call a few directory members. If each timeout closed a connection, a slow member would get
 // more handshakes, which cost far more than calls, and so stay slow. See journal/handshake-storm.md.
 
-// drainTimeout is how long a call that its caller has abandoned may take to leave a reusable connection.
-const drainTimeout = 10 * time.Second
+const (
+	// drainTimeout is how long a call that its caller has abandoned may take to leave a reusable connection.
+	drainTimeout = 10 * time.Second
+	// A dial keeps a node's other calls to the member from dialing until its own call ends, but for no longer than
+	// maxDialTurn, or than firstReplyTimeout after the handshake. A member that is not the leader answers at once,
+	// so a search for the leader needs one connection to each member.
+	maxDialTurn       = 2 * time.Second
+	firstReplyTimeout = 100 * time.Millisecond
+)
+
+// isFanIn reports whether a call goes from a node to a directory member.
+func (c *Client) isFanIn(key poolKey) bool {
+	return key.role == identity.Directory && c.GetIdentity().Role == identity.Node
+}
+
+// dialTurn is the right to dial a peer.
+type dialTurn struct {
+	// release may be called repeatedly.
+	release func()
+	timer   *time.Timer
+}
+
+// awaitDialTurn is called during a call. It returns a turn, and a connection if one has become idle meanwhile.
+func (p *pool) awaitDialTurn(ctx context.Context, key poolKey) (*dialTurn, *Stream, error) {
+	p.mutex.Lock()
+	peer := p.peers[key]
+	if peer.dialing == nil {
+		peer.dialing = make(chan struct{}, 1)
+	}
+	p.mutex.Unlock()
+	select {
+	case peer.dialing <- struct{}{}:
+	case <-ctx.Done():
+		return nil, nil, context.Cause(ctx)
+	}
+	turn := &dialTurn{release: sync.OnceFunc(func() { <-peer.dialing })}
+	turn.timer = time.AfterFunc(maxDialTurn, turn.release)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return turn, p.takeIdleLocked(peer), nil
+}
+
+// limitTurn accepts a nil turn.
+func (t *dialTurn) limitTurn(remaining time.Duration) {
+	if t != nil {
+		t.timer.Reset(remaining)
+	}
+}
 
 // exchangeFramesDetached is exchangeFrames for a node's call to a directory member. The end of ctx returns control
 // and cancels a request that has not been sent, but interrupts neither a handshake nor the wait for a reply.
@@ -45,6 +94,7 @@ func (c *Client) exchangeFramesDetached(ctx context.Context, key poolKey, reques
 // Waiting handshakes are then not runnable, so they do not delay the calls on established connections.
 type gatedConn struct {
 	net.Conn
+	// slots is nil while the connection is not gated.
 	slots  *semaphore.Weighted
 	isHeld bool
 }
@@ -53,7 +103,7 @@ func (g *gatedConn) Read(destination []byte) (int, error) {
 	g.releaseSlot()
 	count, err := g.Conn.Read(destination)
 	if g.slots != nil && err == nil {
-		g.isHeld = g.slots.Acquire(context.Background(), 1) == nil
+		g.acquireSlot()
 	}
 	return count, err
 }
@@ -65,6 +115,8 @@ func (g *gatedConn) Write(source []byte) (int, error) {
 	}
 	return g.Conn.Write(source)
 }
+
+func (g *gatedConn) acquireSlot() { g.isHeld = g.slots.Acquire(context.Background(), 1) == nil }
 
 func (g *gatedConn) releaseSlot() {
 	if g.isHeld {

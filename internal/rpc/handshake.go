@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -31,6 +32,9 @@ type Options struct {
 const (
 	protocolEncrypted = "haystore/1"
 	protocolPlain     = "haystore-plain/1"
+	// protocolUrgent is never negotiated. It lets a directory member's handshake pass those of the nodes, which
+	// all dial while an election is needed. It is not authenticated, and grants nothing else.
+	protocolUrgent = "haystore-urgent"
 
 	handshakeTimeout = 10 * time.Second
 )
@@ -94,6 +98,9 @@ func (o Options) handshakeAsClient(conn net.Conn, target poolKey) (*Stream, erro
 	if target.allowPlain {
 		config.NextProtos = append(config.NextProtos, protocolPlain)
 	}
+	if o.Credentials.Identity.Role == identity.Directory {
+		config.NextProtos = append(config.NextProtos, protocolUrgent)
+	}
 	batcher := &batchingSocket{Conn: socket.Wrap(conn)}
 	encrypted := tls.Client(batcher, config)
 	if err := encrypted.Handshake(); err != nil {
@@ -118,7 +125,14 @@ func (o Options) handshakeAsServer(conn net.Conn, slots *semaphore.Weighted) (*S
 	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout))
 	defer func() { _ = conn.SetDeadline(time.Time{}) }()
 	batcher := &batchingSocket{Conn: socket.Wrap(conn)}
-	gate := &gatedConn{Conn: batcher, slots: slots}
+	gate := &gatedConn{Conn: batcher}
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if !slices.Contains(hello.SupportedProtos, protocolUrgent) {
+			gate.slots = slots
+			gate.acquireSlot()
+		}
+		return nil, nil //nolint:nilnil // keeps the configuration
+	}
 	encrypted := tls.Server(gate, config)
 	err := encrypted.Handshake()
 	gate.removeGate()

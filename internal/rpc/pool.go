@@ -33,6 +33,8 @@ type idleStream struct {
 type peerPool struct {
 	idle      []idleStream // oldest first
 	callCount int
+	// dialing holds one element during a dialTurn.
+	dialing chan struct{}
 }
 
 // pool holds idle connections and counts the calls in progress.
@@ -63,14 +65,18 @@ func (p *pool) beginCall(key poolKey) (*Stream, error) {
 		return nil, Errorf(CodeOverloaded, "%d calls are in progress", peer.callCount)
 	}
 	peer.callCount++
+	return p.takeIdleLocked(peer), nil
+}
+
+func (p *pool) takeIdleLocked(peer *peerPool) *Stream {
 	last := len(peer.idle) - 1
 	if last < 0 {
-		return nil, nil
+		return nil
 	}
 	stream := peer.idle[last].stream
 	peer.idle = slices.Delete(peer.idle, last, last+1)
 	p.idleCount--
-	return stream, nil
+	return stream
 }
 
 // endCall keeps reusable, which may be nil, for a later call.

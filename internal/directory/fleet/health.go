@@ -17,6 +17,8 @@ import (
 const (
 	maxForwardedReportsPerNode = 256
 	forwardInterval            = rpc.HeartbeatInterval / 2
+	// surveyIntervalPerDisk spaces the passes over all disks, which delay heartbeats, while no verdict changes.
+	surveyIntervalPerDisk = 100 * time.Microsecond
 	// forwardTimeout drops reports that are too old to describe the present.
 	forwardTimeout = 2 * time.Second
 )
@@ -42,13 +44,20 @@ type survey struct {
 // announces changes.
 func (f *Fleet) watchHealth(ctx context.Context, listener Listener) {
 	var previous survey
+	var surveyAt time.Time
 	for ; ctx.Err() == nil; wakeup.Sleep(ctx, detector.EvaluationInterval) {
 		var changes []detector.Change
 		var current survey
+		var isSurveyed bool
 		var command state.SetHealth
 		f.readSite(func(topology *replicated.Topology, now time.Time) {
+			if changes = f.detector.Evaluate(now); len(changes) > 0 {
+				f.candidates.listedAt = time.Time{}
+			} else if now.Before(surveyAt) {
+				return
+			}
+			isSurveyed, surveyAt = true, now.Add(time.Duration(len(topology.Disks))*surveyIntervalPerDisk)
 			f.forgetRemoved(topology, now)
-			changes = f.detector.Evaluate(now)
 			command = f.listUncommittedVerdicts(topology)
 			f.machineCount = f.countMachines(topology, now)
 			current = f.takeSurvey(topology, now)
@@ -58,8 +67,10 @@ func (f *Fleet) watchHealth(ctx context.Context, listener Listener) {
 			f.options.Logger.Info("health changed", "node", change.Node, "disk", change.Disk, "health", change.Health,
 				"repair_due", change.RepairDue, "evidence", change.Evidence)
 		}
-		current.announceChanges(previous, listener)
-		previous = current
+		if isSurveyed {
+			current.announceChanges(previous, listener)
+			previous = current
+		}
 		if len(command.Nodes)+len(command.Disks) > 0 {
 			if _, err := f.options.State.Propose(ctx, command); err != nil && ctx.Err() == nil {
 				f.options.Logger.Warn("health verdicts were not committed", "error", err)

@@ -16,8 +16,8 @@ const (
 	// maxRequiredBytes is the free space that a new original needs. A disk that fills up only ends the volume early.
 	maxRequiredBytes = 1 << 30
 	// candidateLifetimePerDisk bounds the share of time spent listing candidates: 18,000 disks are listed at most
-	// every 180 ms, and a small site's for nearly every choice.
-	candidateLifetimePerDisk = 10 * time.Microsecond
+	// every 1.8 s, and a small site's for nearly every choice. A new verdict ends the lifetime.
+	candidateLifetimePerDisk = 100 * time.Microsecond
 	// reservationLifetime covers the time from the choice of a disk to the commit of its volume.
 	reservationLifetime = 500 * time.Millisecond
 )

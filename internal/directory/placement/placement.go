@@ -18,6 +18,8 @@ const (
 	// noiseScale is the randomness of a choice in open volumes. It spreads copies over equally loaded disks in
 	// proportion to their weights, and seldom overrides a difference of one volume.
 	noiseScale = 0.15
+	// sampleSize is the number of disks that compete for a copy in a large site.
+	sampleSize = 256
 )
 
 // Disk is a disk that may take new copies.
@@ -63,25 +65,19 @@ func (r rank) isBetter(other rank) bool {
 		r.notPreferred-other.notPreferred, cmp.Compare(r.score, other.score)) < 0
 }
 
+func (r rank) breaksRule() bool { return r.degraded+r.avoidance+r.rackUse > 0 }
+
 // ChooseDisks returns request.Count disks on machines that differ from each other and from request.Existing,
-// or fewer if there are not enough. It takes time linear in the number of disks.
+// or fewer if there are not enough.
 func ChooseDisks(disks []Disk, request Request, random *rand.Rand) []Disk {
-	meanFreeBytes := getMeanFreeBytes(disks)
+	sample := sampleDisks(disks, request.Prefer, random)
+	meanFreeBytes := getMeanFreeBytes(sample)
 	used := slices.Clone(request.Existing)
 	var chosen []Disk
 	for len(chosen) < request.Count {
-		var best *Disk
-		var bestRank rank
-		for index := range disks {
-			disk := &disks[index]
-			if !request.accepts(disk, used) {
-				continue
-			}
-			diskRank := request.rankDisk(disk, len(chosen), used)
-			diskRank.score = drawScore(disk, meanFreeBytes, random)
-			if best == nil || diskRank.isBetter(bestRank) {
-				best, bestRank = disk, diskRank
-			}
+		best, bestRank := request.findBest(sample, len(chosen), used, meanFreeBytes, random)
+		if len(sample) != len(disks) && (best == nil || bestRank.breaksRule()) {
+			best, _ = request.findBest(disks, len(chosen), used, meanFreeBytes, random)
 		}
 		if best == nil {
 			break
@@ -90,6 +86,38 @@ func ChooseDisks(disks []Disk, request Request, random *rand.Rand) []Disk {
 		used = append(used, Location{Machine: best.Machine, Rack: best.Rack})
 	}
 	return chosen
+}
+
+// sampleDisks returns all disks of a small site, and otherwise random ones and those of the preferred nodes.
+func sampleDisks(disks []Disk, preferred []string, random *rand.Rand) []Disk {
+	if len(disks) <= 4*sampleSize {
+		return disks
+	}
+	sample := make([]Disk, sampleSize)
+	for index := range sample {
+		sample[index] = disks[random.IntN(len(disks))]
+	}
+	for index := range disks {
+		if slices.Contains(preferred, disks[index].Node) {
+			sample = append(sample, disks[index])
+		}
+	}
+	return sample
+}
+
+func (r *Request) findBest(disks []Disk, copyIndex int, used []Location, meanFreeBytes float64, random *rand.Rand) (best *Disk, bestRank rank) {
+	for index := range disks {
+		disk := &disks[index]
+		if !r.accepts(disk, used) {
+			continue
+		}
+		diskRank := r.rankDisk(disk, copyIndex, used)
+		diskRank.score = drawScore(disk, meanFreeBytes, random)
+		if best == nil || diskRank.isBetter(bestRank) {
+			best, bestRank = disk, diskRank
+		}
+	}
+	return best, bestRank
 }
 
 func (r *Request) accepts(disk *Disk, used []Location) bool {

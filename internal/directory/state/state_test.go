@@ -175,6 +175,10 @@ func TestInventoryLosesAndAdoptsCopiesButRemovesNone(t *testing.T) {
 	require.Empty(t, changed)
 	require.Empty(t, lost)
 
+	_, lost, err = f.siteA.DiffInventory(1, nil, ^rpc.BucketSet(0))
+	require.NoError(t, err)
+	require.Empty(t, lost, "copies in omitted buckets")
+
 	foreign := rpc.CopyReport{Info: cluster.CopyInfo{Volume: 999, Copy: 999}, Disk: 1}
 	f.restartStore(1, 11, foreign)
 	require.Equal(t, []cluster.DiskID{2}, f.getRouteDisks(id))
