@@ -16,7 +16,7 @@ import (
 const (
 	renewalInterval = rpc.LeaseDuration / 5
 	// minSignalInterval limits the renewals that a stream of deletes causes.
-	minSignalInterval = 600 * time.Millisecond
+	minSignalInterval = 200 * time.Millisecond
 	// maxPageSize bounds the subscriptions, and the cancellations, in one request.
 	maxPageSize = 4096
 )
