@@ -16,6 +16,7 @@ import (
 const (
 	renewalInterval      = rpc.LeaseDuration / 5
 	leaseTimeout         = 3 * time.Second
+	catchUpTimeout       = 10 * time.Second
 	subscriptionPageSize = 4096
 	sessionBackoff       = 200 * time.Millisecond
 )
@@ -58,7 +59,11 @@ func (n *simulatedNode) runSession(ctx context.Context, member cluster.Endpoint,
 			})
 		}
 		sentAt := time.Now()
-		callCtx, cancelCall := context.WithTimeout(ctx, leaseTimeout)
+		timeout := leaseTimeout
+		if request.Step > 0 && (!isGranted || len(request.Subscribe) > 0) {
+			timeout = catchUpTimeout
+		}
+		callCtx, cancelCall := context.WithTimeout(ctx, timeout)
 		response, err := rpc.RenewLease.Call(callCtx, n.directory.Client, member, request)
 		cancelCall()
 		n.recorder.recordCall(rpc.RenewLease.Name, sentAt, err)

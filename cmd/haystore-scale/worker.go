@@ -136,6 +136,8 @@ type workerProcess struct {
 func startWorker(shard Shard) (*workerProcess, error) {
 	command := exec.Command("/proc/self/exe", workerCommand)
 	command.Stderr = os.Stderr
+	// The simulation shares the machine with the members, so it trades memory for CPU time.
+	command.Env = append(os.Environ(), "GOMAXPROCS=4", "GOGC=400")
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
 	if err := errors.Join(inputErr, outputErr); err != nil {

@@ -235,6 +235,7 @@ type RenewLeaseRequest struct {
 
 // Subscription names a volume and the tombstones that the store has already applied.
 type Subscription struct {
+	_      struct{} `cbor:",toarray"`
 	Volume cluster.VolumeID
 	Cursor Cursor
 }
@@ -249,6 +250,7 @@ type RenewLeaseResponse struct {
 
 // TombstoneUpdate adds tombstones to a volume.
 type TombstoneUpdate struct {
+	_      struct{} `cbor:",toarray"`
 	Volume cluster.VolumeID
 	Cursor Cursor
 	// Bitmap is a set of sequence numbers in the portable Roaring format.
