@@ -10,8 +10,8 @@ import (
 // Each concerns the called site only. An unknown node, member or volume gets CodeInvalid.
 var (
 	// GetMemberStatus needs no quorum, so it also explains a directory without a leader.
-	GetMemberStatus = NewDirectoryMethod[Empty, MemberStatus]("GetMemberStatus", AllowNodes)
-	GetSiteStatus   = NewDirectoryMethod[SiteStatusRequest, SiteStatus]("GetSiteStatus", AllowNodes|LeaderOnly)
+	GetMemberStatus = NewDirectoryMethod[Empty, MemberStatus]("GetMemberStatus", AllowAll)
+	GetSiteStatus   = NewDirectoryMethod[SiteStatusRequest, SiteStatus]("GetSiteStatus", AllowAll|LeaderOnly)
 	// StartOperation is idempotent for an ID. An operation lives in the leader's memory: after a change of leader
 	// GetOperation answers CodeConflict, and the caller starts it again, which repeats no finished work.
 	StartOperation = NewDirectoryMethod[StartOperationRequest, Operation]("StartOperation", AllowNodes|LeaderOnly)
@@ -23,7 +23,7 @@ var (
 	RemoveNode   = NewDirectoryMethod[NameRequest, Empty]("RemoveNode", AllowNodes|LeaderOnly)
 	CheckRestart = NewDirectoryMethod[NameRequest, CheckRestartResponse]("CheckRestart", AllowNodes|LeaderOnly)
 	AuditVolumes = NewDirectoryMethod[PageRequest, AuditVolumesResponse]("AuditVolumes", AllowNodes|LeaderOnly)
-	ListVolumes  = NewDirectoryMethod[ListVolumesRequest, ListVolumesResponse]("ListVolumes", AllowNodes|LeaderOnly)
+	ListVolumes  = NewDirectoryMethod[ListVolumesRequest, ListVolumesResponse]("ListVolumes", AllowAll|LeaderOnly)
 	// AddDirectoryMember admits a new name. A member that keeps its name needs no call, even with an empty disk.
 	AddDirectoryMember    = NewDirectoryMethod[AddDirectoryMemberRequest, Empty]("AddDirectoryMember", AllowNodes|LeaderOnly)
 	RemoveDirectoryMember = NewDirectoryMethod[NameRequest, Empty]("RemoveDirectoryMember", AllowNodes|LeaderOnly)

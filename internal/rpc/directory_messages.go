@@ -17,7 +17,7 @@ var (
 	DeleteNeedles   = NewDirectoryMethod[DeleteNeedlesRequest, Empty]("DeleteNeedles", AllowLocalNode|LeaderOnly)
 	FollowRoutes    = NewDirectoryMethod[FollowRoutesRequest, FollowRoutesResponse]("FollowRoutes", AllowLocalNode|LongPoll)
 	LookupNeedle    = NewDirectoryMethod[cluster.NeedleKey, LookupNeedleResponse]("LookupNeedle", AllowAll)
-	GetKeys         = NewDirectoryMethod[Empty, GetKeysResponse]("GetKeys", AllowNodes)
+	GetKeys         = NewDirectoryMethod[Empty, GetKeysResponse]("GetKeys", AllowAll)
 	SampleNodes     = NewDirectoryMethod[SampleNodesRequest, SampleNodesResponse]("SampleNodes", AllowNodes)
 	RenewLease      = NewDirectoryMethod[RenewLeaseRequest, RenewLeaseResponse]("RenewLease", AllowNodes)
 	AwaitTombstones = NewDirectoryMethod[AwaitTombstonesRequest, AwaitTombstonesResponse]("AwaitTombstones", AllowNodes)

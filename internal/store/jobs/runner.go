@@ -84,12 +84,13 @@ func New(options Options) *Runner {
 	return r
 }
 
-// RegisterHandlers makes server serve RunJob, DecodeNeedle, ScrubDisks and the calls between stores.
+// RegisterHandlers makes server serve RunJob, DecodeNeedle, ReadHeaders, ScrubDisks and the calls between stores.
 func (r *Runner) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, rpc.RunJob, r.runJob)
 	rpc.Handle(server, buildCopy, r.serveBuild)
 	rpc.Handle(server, reportBuild, r.serveBuildReport)
 	rpc.HandlePayload(server, pullOutput, r.servePull)
+	rpc.Handle(server, rpc.ReadHeaders, r.readHeaders)
 	rpc.Handle(server, rpc.ScrubDisks, r.scrubDisks)
 	rpc.HandlePayload(server, rpc.DecodeNeedle, r.serveDecode)
 	rpc.HandlePayload(server, readFragment, r.serveFragment)

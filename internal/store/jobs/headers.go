@@ -1,0 +1,46 @@
+package jobs
+
+import (
+	"context"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/store/jobs/source"
+)
+
+// headerPageDuration ends a page early, so that a busy disk shortens pages rather than makes calls time out.
+const headerPageDuration = 2 * time.Second
+
+// readHeaders serves rpc.ReadHeaders. Each header costs one small read, which waits for its turn on the disk.
+func (r *Runner) readHeaders(ctx context.Context, request rpc.ReadHeadersRequest) (response rpc.ReadHeadersResponse, err error) {
+	tombstones := roaring.New()
+	if err := tombstones.UnmarshalBinary(request.Tombstones); err != nil || tombstones.Validate() != nil {
+		return response, rpc.Errorf(rpc.CodeInvalid, "tombstones of %d bytes are not a valid bitmap", len(request.Tombstones))
+	}
+	volume := request.Volume.Volume
+	sources := r.newSourceSet(source.Options{Volume: volume.ID, Salt: volume.Salt, Priority: rpc.PriorityRewrite, Holders: request.Holders})
+	end := request.Volume.FinalLength
+	if !request.Volume.Sealed {
+		if end, err = sources.FindEnd(ctx); err != nil {
+			return response, err
+		}
+	}
+	start := time.Now()
+	for sequence := request.Start; sequence < end; sequence++ {
+		if tombstones.Contains(uint32(sequence)) {
+			continue
+		}
+		if count := len(response.Headers); count > 0 && (count >= request.Limit || time.Since(start) > headerPageDuration) {
+			response.Next, response.More = sequence, true
+			break
+		}
+		header, err := sources.ReadHeader(ctx, sequence)
+		if err != nil {
+			return response, err
+		}
+		response.Headers = append(response.Headers, header)
+	}
+	return response, nil
+}
