@@ -61,6 +61,6 @@ func newInitCommand() *cobra.Command {
 	}
 	renew.Flags().StringVar(&outputDirectory, "output", "", "`directory` for the new files")
 	_ = renew.MarkFlagRequired("output")
-	command.AddCommand(renew)
+	command.AddCommand(renew, newAuthorityCommand(&directory))
 	return command
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/mipic/haystore/internal/directory"
 	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/rpc"
 )
 
 // BootstrapDirectory prepares an empty data directory as a founding member of a new directory.
@@ -46,4 +47,17 @@ func withDirectoryProcess(config DirectoryConfig, logger *slog.Logger, use func(
 		Config: config.Directory, DataDirectory: config.DataDirectory, Name: config.Name, Endpoint: p.endpoint,
 		Members: config.DirectoryMembers, Client: p.client, PeerDirectory: p.peerDirectory, Logger: p.logger, Registerer: p.registry,
 	})
+}
+
+// CallAsDirectory passes use the clients of a directory member's own and peer directory. It binds no port and
+// opens no data, so it works beside the running member.
+func CallAsDirectory(config DirectoryConfig, use func(own, peer *rpc.DirectoryClient) error) error {
+	secrets, err := loadSecrets(config.Security, identity.Directory)
+	if err != nil {
+		return err
+	}
+	client := rpc.NewClient(rpc.Options{Credentials: secrets.credentials, LinkProxy: config.LinkProxy})
+	defer client.Close()
+	site := secrets.credentials.Identity.Site
+	return use(rpc.NewDirectoryClient(client, site, config.DirectoryMembers), rpc.NewDirectoryClient(client, site.Peer(), config.PeerDirectoryMembers))
 }

@@ -54,6 +54,12 @@ func openProcess(config ProcessConfig, role identity.Role, logger *slog.Logger) 
 		peerDirectory: rpc.NewDirectoryClient(client, site.Peer(), config.PeerDirectoryMembers),
 	}
 	p.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	p.registry.MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "haystore_certificate_expiry_timestamp_seconds", Help: "When the internal certificate in use expires."},
+		func() float64 {
+			return float64(secrets.credentials.NewTLSConfig().Certificates[0].Leaf.NotAfter.Unix())
+		},
+	))
 	if p.rpcListener, err = net.Listen("tcp", config.RPCListen); err != nil {
 		return nil, fmt.Errorf("rpc_listen: %w", err)
 	}
@@ -118,6 +124,7 @@ func (p *process) serveOperatorHTTP(ctx context.Context, handler http.Handler) e
 }
 
 func (p *process) listCommonTasks() stage {
+	p.logger.Debug("serving internal calls", "methods", p.server.ListMethods())
 	return stage{
 		adaptLoop(func(ctx context.Context) { p.server.Serve(ctx, p.rpcListener) }),
 		adaptLoop(func(ctx context.Context) { p.secrets.runReloader(ctx, p.logger) }),

@@ -110,12 +110,7 @@ func checkMembers(site cluster.Site, addresses []string) ([]string, error) {
 // RenewCertificates writes a new certificate and key for each bundle, signed by the authority in
 // clusterDirectory, which is the output of CreateCluster.
 func RenewCertificates(clusterDirectory, outputDirectory string) error {
-	certificate, certificateErr := os.ReadFile(filepath.Join(clusterDirectory, authorityCertificatePath))
-	key, keyErr := os.ReadFile(filepath.Join(clusterDirectory, authorityKeyPath))
-	if err := errors.Join(certificateErr, keyErr); err != nil {
-		return fmt.Errorf("read certificate authority: %w", err)
-	}
-	authority, err := identity.ParseAuthority(identity.KeyPair{Certificate: certificate, PrivateKey: key})
+	authority, err := loadAuthority(clusterDirectory)
 	if err != nil {
 		return err
 	}
@@ -124,6 +119,15 @@ func RenewCertificates(clusterDirectory, outputDirectory string) error {
 		return err
 	}
 	return files.writeAll(outputDirectory)
+}
+
+func loadAuthority(clusterDirectory string) (*identity.Authority, error) {
+	certificate, certificateErr := os.ReadFile(filepath.Join(clusterDirectory, authorityCertificatePath))
+	key, keyErr := os.ReadFile(filepath.Join(clusterDirectory, authorityKeyPath))
+	if err := errors.Join(certificateErr, keyErr); err != nil {
+		return nil, fmt.Errorf("read certificate authority: %w", err)
+	}
+	return identity.ParseAuthority(identity.KeyPair{Certificate: certificate, PrivateKey: key})
 }
 
 func issueCertificates(authority *identity.Authority) (fileSet, error) {

@@ -1,0 +1,128 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mipic/haystore/internal/backup"
+	"github.com/mipic/haystore/internal/node"
+	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/transfer"
+	"github.com/mipic/haystore/internal/vfs"
+)
+
+func newBackupCommand() *cobra.Command {
+	settings := node.DefaultDirectoryConfig()
+	command := &cobra.Command{
+		Use:   "backup --output FILE",
+		Short: "Save the keys, volumes and tombstones of a running directory",
+		Long:  "Save the keys, volumes and tombstones of a running directory. Whoever reads the file can forge object IDs.",
+	}
+	path := command.Flags().String("output", "", "`path` of the backup, which is replaced atomically")
+	_ = command.MarkFlagRequired("output")
+	return bindSettings(command, &settings, func(ctx context.Context, _ *slog.Logger) error {
+		return node.CallAsDirectory(settings, func(own, peer *rpc.DirectoryClient) error {
+			var totals backup.Totals
+			err := writeSecretFile(*path, func(output io.Writer) (err error) {
+				totals, err = backup.Save(ctx, own, peer, output)
+				return err
+			})
+			if err == nil {
+				fmt.Fprintf(command.OutOrStdout(), "Saved %d keys and %d volumes in %s.\n", totals.KeyCount, totals.VolumeCount, *path)
+			}
+			return err
+		})
+	})
+}
+
+// writeSecretFile durably replaces the file at path by one that only its owner can read, if write succeeds.
+func writeSecretFile(path string, write func(io.Writer) error) error {
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*")
+	if err != nil {
+		return err
+	}
+	if err = errors.Join(write(file), file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return vfs.OS{}.SyncDirectory(filepath.Dir(path))
+}
+
+func newRestoreCommand() *cobra.Command {
+	settings := node.DefaultDirectoryConfig()
+	command := &cobra.Command{
+		Use:   "restore --input FILE --deleted FILE",
+		Short: "Restore a backup into the other site's new directory, after both directories were lost",
+		Long: `Restore a backup after both directories were lost. Follow the runbook in docs/operations.md.
+
+The command stands in for this site's directory, which must be stopped: it gives the other site's newly bootstrapped
+directory the backup, and the volumes and tombstones that the stores hold. Do not restart the nodes before it has ended.
+
+A backup lacks later deletes, and a store forgets them when it restarts. --deleted must therefore list every object that
+was deleted since the backup started. An empty file asserts that there is none.`,
+	}
+	flags := command.Flags()
+	path := flags.String("input", "", "`path` of the backup")
+	deletedPath := flags.String("deleted", "", "`path` of a list of the IDs deleted since the backup, in any form that \"haystore delete\" takes")
+	added := flags.StringSlice("add-store", nil, "`SITE=HOST:PORT`, the rpc_address of a store that was added or moved after the backup")
+	skipped := flags.StringSlice("skip-store", nil, "`name` of a store that is gone for good or has moved")
+	_, _ = command.MarkFlagRequired("input"), command.MarkFlagRequired("deleted")
+	return bindSettings(command, &settings, func(ctx context.Context, _ *slog.Logger) error {
+		file, err := os.Open(*path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		options := backup.RestoreOptions{File: file, SkippedStores: *skipped}
+		if options.Deleted, err = readObjectIDs(*deletedPath); err != nil {
+			return fmt.Errorf("--deleted: %w", err)
+		}
+		for _, text := range *added {
+			siteName, address, _ := strings.Cut(text, "=")
+			store := backup.Store{Name: address}
+			if store.Endpoint.Address = address; store.Endpoint.Site.UnmarshalText([]byte(siteName)) != nil || address == "" {
+				return fmt.Errorf("--add-store is %q, expected a=HOST:PORT or b=HOST:PORT", text)
+			}
+			options.AddedStores = append(options.AddedStores, store)
+		}
+		return node.CallAsDirectory(settings, func(own, peer *rpc.DirectoryClient) error {
+			options.Lost, options.Target = own, peer
+			totals, err := backup.Restore(ctx, options)
+			if site := own.Client.GetIdentity().Site; err == nil {
+				fmt.Fprintf(command.OutOrStdout(), "Restored %d keys and %d volumes into site %s. Now bootstrap and start the directory of site %s.\n",
+					totals.KeyCount, totals.VolumeCount, site.Peer(), site)
+			}
+			return err
+		})
+	})
+}
+
+func readObjectIDs(path string) ([]objectid.ID, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	entries, err := transfer.ReadList(file)
+	if err != nil {
+		return nil, err
+	}
+	ids := make([]objectid.ID, len(entries))
+	for index, entry := range entries {
+		if ids[index], err = objectid.Parse(string(entry.ID)); err != nil {
+			return nil, err
+		}
+	}
+	return ids, nil
+}

@@ -1,0 +1,78 @@
+// Package backup saves the part of the directories that the stores cannot supply (keys, volumes and tombstones),
+// and restores it after both directories are lost. docs/operations.md has the runbook.
+//
+// A backup is a gzip stream, whose checksum and length reveal damage and truncation, of JSON values: one Header,
+// then any number of rpc.Facts. Placement is not in it, because the stores report their copies.
+package backup
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+const formatVersion = 1
+
+// Header describes a backup.
+type Header struct {
+	Version int
+	Cluster string
+	// StartedAt precedes every acknowledged volume and tombstone that the backup lacks.
+	StartedAt time.Time
+	Keys      []cluster.Key
+	// Stores lists the stores of both sites.
+	Stores []Store
+}
+
+// Store is a node that has disks.
+type Store struct {
+	Name     string
+	Endpoint cluster.Endpoint
+}
+
+// writeFile writes header, and then the pages that produce passes to its argument.
+func writeFile(output io.Writer, header Header, produce func(writePage func(rpc.Facts) error) error) error {
+	compressor := gzip.NewWriter(output)
+	encoder := json.NewEncoder(compressor)
+	header.Version = formatVersion
+	if err := encoder.Encode(header); err != nil {
+		return err
+	}
+	// After a failure the stream gets no end, so that it cannot pass for a complete backup.
+	if err := produce(func(facts rpc.Facts) error { return encoder.Encode(facts) }); err != nil {
+		return err
+	}
+	return compressor.Close()
+}
+
+// readFile passes each page to handle. The pages are verified only once it has returned nil.
+func readFile(input io.Reader, handle func(rpc.Facts) error) (header Header, err error) {
+	decompressor, err := gzip.NewReader(input)
+	if err != nil {
+		return header, fmt.Errorf("file is not a backup: %w", err)
+	}
+	decoder := json.NewDecoder(decompressor)
+	if err := decoder.Decode(&header); err != nil {
+		return header, fmt.Errorf("backup is damaged: %w", err)
+	}
+	if header.Version != formatVersion {
+		return header, fmt.Errorf("backup has format version %d, this build reads version %d", header.Version, formatVersion)
+	}
+	for {
+		var facts rpc.Facts
+		if err := decoder.Decode(&facts); errors.Is(err, io.EOF) {
+			return header, nil
+		} else if err != nil {
+			return header, fmt.Errorf("backup is damaged: %w", err)
+		}
+		if err := handle(facts); err != nil {
+			return header, err
+		}
+	}
+}

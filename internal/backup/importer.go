@@ -1,0 +1,71 @@
+package backup
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// importer plays the other site's directory, and sends a new directory the full scan without which that serves
+// nothing. An interrupted import therefore has no effect, and the next one starts from the beginning.
+type importer struct {
+	target *rpc.DirectoryClient
+	sender rpc.PeerIdentity
+
+	mutex sync.Mutex
+	// page is the last one that was imported.
+	page rpc.ScanPage
+}
+
+// newImporter takes an incarnation of its own, which makes every one in keys count as replaced.
+func newImporter(ctx context.Context, target *rpc.DirectoryClient, keys []cluster.Key) (*importer, error) {
+	status, err := callDirectory(ctx, rpc.GetSiteStatus, target, rpc.SiteStatusRequest{OmitHealthyDisks: true})
+	if err != nil {
+		return nil, err
+	}
+	if status.Directory.Imported {
+		return nil, fmt.Errorf("the directory of site %s is in service, and a restore needs a new one that has not met the other site", status.Directory.Site)
+	}
+	key := cluster.Key{Site: status.Directory.Site.Peer()}
+	for isSet := false; !isSet; isSet = key.Incarnation() != 0 {
+		_, _ = rand.Read(key.Secret[:]) // documented never to fail
+	}
+	return &importer{
+		target: target, sender: rpc.PeerIdentity{Incarnation: key.Incarnation(), Keys: append(keys, key)},
+		page: rpc.ScanPage{Receiver: status.Directory.Incarnation},
+	}, nil
+}
+
+// pushFacts is safe for concurrent use.
+func (i *importer) pushFacts(ctx context.Context, facts rpc.Facts) error {
+	if len(facts.Volumes)+len(facts.Tombstones) == 0 {
+		return nil
+	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	// The receiver only compares positions, so a page number serves as one.
+	return i.pushPage(ctx, facts, rpc.ScanPosition{NextVolume: i.page.End.NextVolume + 1})
+}
+
+// finishImport puts the directory into service.
+func (i *importer) finishImport(ctx context.Context) error {
+	return i.pushPage(ctx, rpc.Facts{}, rpc.ScanPosition{Complete: true})
+}
+
+func (i *importer) pushPage(ctx context.Context, facts rpc.Facts, end rpc.ScanPosition) error {
+	page := rpc.ScanPage{Receiver: i.page.Receiver, Start: i.page.End, End: end}
+	response, err := callDirectory(ctx, rpc.PushFacts, i.target, rpc.PushFactsRequest{Sender: i.sender, Facts: facts, Page: &page})
+	if err != nil {
+		return err
+	}
+	if response.Imported != end || response.Receiver.Incarnation != page.Receiver {
+		return errors.New("another directory or restore has interfered with the import")
+	}
+	i.page = page
+	return nil
+}

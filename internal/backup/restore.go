@@ -1,0 +1,200 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+const (
+	maxConcurrentSurveys = 32
+	recordsPerPush       = 1000
+	memberTimeout        = 2 * time.Second
+)
+
+// RestoreOptions describe a restore.
+type RestoreOptions struct {
+	// Lost is a directory that is not running, and whose credentials the restore uses. Target is the other site's,
+	// newly bootstrapped.
+	Lost, Target *rpc.DirectoryClient
+	// File is read twice, so that it is verified before it is used.
+	File io.ReadSeeker
+	// Deleted lists the objects that were deleted after the backup started.
+	Deleted []objectid.ID
+	// AddedStores have joined since the backup. SkippedStores has the names of those that are gone for good.
+	AddedStores   []Store
+	SkippedStores []string
+}
+
+// restore is one run of Restore.
+type restore struct {
+	RestoreOptions
+	header   Header
+	importer *importer
+
+	mutex sync.Mutex
+	// surveyed has each volume that a store holds, without its tombstones.
+	surveyed map[cluster.VolumeID]rpc.SurveyedVolume
+}
+
+// Restore imports the union of the backup, the volumes and tombstones that the stores hold, and options.Deleted.
+func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err error) {
+	r := &restore{RestoreOptions: options, surveyed: map[cluster.VolumeID]rpc.SurveyedVolume{}}
+	if r.header, err = readFile(r.File, func(rpc.Facts) error { return nil }); err != nil {
+		return totals, err
+	}
+	if own := r.Lost.Client.GetIdentity().Cluster; r.header.Cluster != own {
+		return totals, fmt.Errorf("backup is of cluster %s, expected %s", r.header.Cluster, own)
+	}
+	if err := errors.Join(r.checkDeletedIDs(), r.checkDirectoryLost(ctx)); err != nil {
+		return totals, err
+	}
+	// This check precedes the survey, which seals every open volume.
+	if r.importer, err = newImporter(ctx, r.Target, slices.Clone(r.header.Keys)); err != nil {
+		return totals, err
+	}
+	if err := r.surveyStores(ctx); err != nil {
+		return totals, err
+	}
+	if totals.VolumeCount, err = r.importVolumes(ctx); err != nil {
+		return totals, err
+	}
+	for batch := range slices.Chunk(r.Deleted, recordsPerPush) {
+		var needles []cluster.NeedleKey
+		for _, id := range batch {
+			needles = append(needles, id.Needle)
+		}
+		if err := r.importer.pushFacts(ctx, rpc.Facts{Tombstones: state.NewDeleteNeedles(needles).Tombstones}); err != nil {
+			return totals, err
+		}
+	}
+	totals.KeyCount = len(r.header.Keys)
+	return totals, r.importer.finishImport(ctx)
+}
+
+// checkDeletedIDs keeps a mistyped ID from deleting another object.
+func (r *restore) checkDeletedIDs() error {
+	signers := map[cluster.Incarnation]*objectid.Signer{}
+	for _, key := range r.header.Keys {
+		signers[key.Incarnation()] = objectid.NewSigner(key)
+	}
+	for _, id := range r.Deleted {
+		if signer := signers[id.Needle.Volume.Incarnation()]; signer == nil || !signer.Verify(id) {
+			return fmt.Errorf("deleted ID %s was not issued under any key in the backup", id)
+		}
+	}
+	return nil
+}
+
+// checkDirectoryLost refuses to replace a directory that has newer facts than any backup, and to race with a new
+// one, whose empty state the target would import.
+func (r *restore) checkDirectoryLost(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
+	defer cancel()
+	if member, err := rpc.GetMemberStatus.CallDirectory(ctx, r.Lost, rpc.Empty{}); err == nil {
+		return fmt.Errorf("directory member %s of site %s is running, and a restore needs all of that site's stopped", member.Name, member.Site)
+	}
+	return nil
+}
+
+func (r *restore) surveyStores(ctx context.Context) error {
+	stores := slices.DeleteFunc(slices.Concat(r.header.Stores, r.AddedStores), func(store Store) bool { return slices.Contains(r.SkippedStores, store.Name) })
+	failures := make([]error, len(stores))
+	var surveys errgroup.Group
+	surveys.SetLimit(maxConcurrentSurveys)
+	for index, store := range stores {
+		surveys.Go(func() error {
+			if err := r.surveyStore(ctx, store); err != nil {
+				failures[index] = fmt.Errorf("store %s of site %s: %w", store.Name, store.Endpoint.Site, err)
+			}
+			return nil
+		})
+	}
+	_ = surveys.Wait() // the operator needs every failure, not only the first
+	return errors.Join(failures...)
+}
+
+func (r *restore) surveyStore(ctx context.Context, store Store) error {
+	for end := (rpc.PageEnd{More: true}); end.More; {
+		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
+		page, err := rpc.SurveyStore.Call(callCtx, r.Lost.Client, store.Endpoint, rpc.PageRequest{Start: end.Next})
+		cancel()
+		if err != nil {
+			return err
+		}
+		var facts rpc.Facts
+		r.mutex.Lock()
+		for _, volume := range page.Volumes {
+			if volume.Tombstones != nil {
+				facts.Tombstones = append(facts.Tombstones, rpc.TombstoneSet{Volume: volume.ID, Bitmap: volume.Tombstones})
+			}
+			if known := r.surveyed[volume.ID]; !known.IsIntact || volume.NeedleCount > known.NeedleCount {
+				volume.Tombstones = nil
+				r.surveyed[volume.ID] = volume
+			}
+		}
+		r.mutex.Unlock()
+		if err := r.importer.pushFacts(ctx, facts); err != nil {
+			return err
+		}
+		end = page.PageEnd
+	}
+	return nil
+}
+
+// importVolumes imports the backup, and then the volumes that were created after it.
+func (r *restore) importVolumes(ctx context.Context) (volumeCount int, err error) {
+	if _, err := r.File.Seek(0, io.SeekStart); err != nil {
+		return 0, err
+	}
+	_, err = readFile(r.File, func(facts rpc.Facts) error {
+		for index, fact := range facts.Volumes {
+			facts.Volumes[index] = r.sealVolume(fact)
+			delete(r.surveyed, fact.Volume.ID)
+		}
+		volumeCount += len(facts.Volumes)
+		return r.importer.pushFacts(ctx, facts)
+	})
+	if err != nil {
+		return 0, err
+	}
+	for ids := range slices.Chunk(slices.Sorted(maps.Keys(r.surveyed)), recordsPerPush) {
+		var facts rpc.Facts
+		for _, id := range ids {
+			if _, hasKey := (state.Meta{Keys: r.header.Keys}).FindKey(id.Incarnation()); !hasKey {
+				return 0, fmt.Errorf("volume %s is of a directory that was bootstrapped after this backup, which lacks its key: use a newer backup", id)
+			}
+			if found := r.surveyed[id]; found.IsIntact {
+				facts.Volumes = append(facts.Volumes, r.sealVolume(rpc.VolumeFact{Volume: cluster.Volume{ID: id, Salt: found.Salt}}))
+			}
+		}
+		if err := r.importer.pushFacts(ctx, facts); err != nil {
+			return 0, err
+		}
+		volumeCount += len(facts.Volumes)
+	}
+	return volumeCount, nil
+}
+
+// sealVolume gives a volume without a final length that of its longest copy, because its originals, which seal
+// recovery would ask, may have been replaced since the backup. All copies are fenced, so none grows any more.
+func (r *restore) sealVolume(fact rpc.VolumeFact) rpc.VolumeFact {
+	found, hasCopy := r.surveyed[fact.Volume.ID]
+	isEmpty := !hasCopy && len(r.SkippedStores) == 0
+	if !fact.Sealed && (found.IsIntact || isEmpty) {
+		fact.Sealed, fact.FinalLength = true, found.NeedleCount
+	}
+	return fact
+}

@@ -1,0 +1,71 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// callTimeout covers an election, and a page over a slow link.
+const callTimeout = 20 * time.Second
+
+// Totals counts what was saved or restored.
+type Totals struct {
+	KeyCount, VolumeCount int
+}
+
+func callDirectory[Request, Response any](ctx context.Context, method rpc.Method[Request, Response], directory *rpc.DirectoryClient, request Request) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	response, err := method.CallDirectory(ctx, directory, request)
+	if err != nil {
+		err = fmt.Errorf("directory of site %s: %w", directory.Members[0].Site, err)
+	}
+	return response, err
+}
+
+// Save writes a backup of a running directory. It needs no snapshot, because facts only grow. peer supplies only
+// the addresses of its stores.
+func Save(ctx context.Context, own, peer *rpc.DirectoryClient, output io.Writer) (totals Totals, err error) {
+	header := Header{Cluster: own.Client.GetIdentity().Cluster, StartedAt: time.Now().UTC()}
+	keys, err := callDirectory(ctx, rpc.GetKeys, own, rpc.Empty{})
+	if err != nil {
+		return totals, err
+	}
+	header.Keys, totals.KeyCount = keys.Keys, len(keys.Keys)
+	for _, directory := range []*rpc.DirectoryClient{own, peer} {
+		site, err := callDirectory(ctx, rpc.GetSiteStatus, directory, rpc.SiteStatusRequest{OmitHealthyDisks: true})
+		if err != nil {
+			return totals, err
+		}
+		for _, status := range site.Nodes {
+			if node := status.Node; len(node.Disks) > 0 {
+				header.Stores = append(header.Stores, Store{Name: node.Name, Endpoint: node.Endpoint})
+			}
+		}
+	}
+	err = writeFile(output, header, func(writePage func(rpc.Facts) error) error {
+		for end := (rpc.PageEnd{More: true}); end.More; {
+			page, err := callDirectory(ctx, rpc.ListVolumes, own, rpc.ListVolumesRequest{PageRequest: rpc.PageRequest{Start: end.Next}, IncludeTombstones: true})
+			if err != nil {
+				return err
+			}
+			var facts rpc.Facts
+			for _, volume := range page.Volumes {
+				facts.Volumes = append(facts.Volumes, volume.VolumeFact)
+				if volume.DeletedCount > 0 {
+					facts.Tombstones = append(facts.Tombstones, rpc.TombstoneSet{Volume: volume.Volume.ID, Bitmap: volume.Tombstones})
+				}
+			}
+			if err := writePage(facts); err != nil {
+				return err
+			}
+			end, totals.VolumeCount = page.PageEnd, totals.VolumeCount+len(page.Volumes)
+		}
+		return nil
+	})
+	return totals, err
+}
