@@ -47,6 +47,7 @@ type endpoint struct {
 
 var endpoints = []endpoint{
 	{"GET " + apiPath + "/status", statusTimeout, (*server).serveStatus},
+	{"GET " + apiPath + "/objects", listTimeout, (*server).serveObjects},
 	{"PUT " + sitePath + "/operations/{id}", callTimeout, bindSite(startOperation)},
 	{"GET " + sitePath + "/operations/{id}", callTimeout, bindSite(getOperation)},
 	{"GET " + sitePath + "/audit", callTimeout, bindSite(auditVolumes)},
@@ -63,6 +64,7 @@ var endpoints = []endpoint{
 func RegisterHandlers(mux *http.ServeMux, options Options) {
 	client := options.Directory.Client
 	s := &server{Options: options, client: client, site: client.GetIdentity().Site}
+	registerPage(mux)
 	for _, e := range endpoints {
 		mux.Handle(e.pattern, options.Tokens.RequireAdmin(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			s.serveEndpoint(e, w, r)

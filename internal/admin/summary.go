@@ -172,8 +172,21 @@ func judgeProcesses(sites [2]Site, sick []SickPart) Finding {
 		return Finding{"sick", SeverityCritical, problem}
 	}
 	if len(sick) > 0 {
-		return Finding{"sick", SeverityWarning, english.Plural(len(sick), "node, disk or member is", "nodes, disks or members are") + " not healthy"}
+		return Finding{"sick", SeverityWarning, describeSickParts(sick)}
 	}
 	return Finding{"healthy", SeverityOK, fmt.Sprintf("%d nodes and %d directory members",
 		len(sites[0].Nodes)+len(sites[1].Nodes), len(sites[0].Directory.Members)+len(sites[1].Directory.Members))}
 }
+
+func describeSickParts(sick []SickPart) string {
+	if len(sick) == 1 {
+		return fmt.Sprintf("%s is %s", sick[0].formatName(), sick[0].Health)
+	}
+	counts := map[string]int{}
+	for _, part := range sick {
+		counts[part.Health]++
+	}
+	return formatCounts(counts)
+}
+
+func (p SickPart) formatName() string { return strings.TrimSpace(p.Name + " " + p.Disk) }

@@ -103,7 +103,7 @@ var siteRows = []struct {
 		return formatCounts(counts)
 	}},
 	{"space", func(s Site) string {
-		return FormatBytes(s.StoredBytes) + " stored, " + FormatBytes(s.FreeBytes) + " free"
+		return FormatBytes(s.StoredBytes) + " sealed, " + FormatBytes(s.FreeBytes) + " free"
 	}},
 	{"volumes", func(s Site) string {
 		return fmt.Sprintf("%d open, %d replicated, %d striped", s.Volumes.Unsealed, s.Volumes.Replicated, s.Volumes.Striped)
@@ -148,7 +148,7 @@ func addSickParts(table Table, parts []SickPart) {
 	table.AddRow()
 	table.AddRow("SITE", "SICK", "STATE", "FOR", "EVIDENCE")
 	for _, part := range parts[:min(len(parts), maxPrintedSickParts)] {
-		table.AddRow(part.Site, strings.TrimSpace(part.Name+" "+part.Disk), part.Health, part.formatAge(), part.Evidence)
+		table.AddRow(part.Site, part.formatName(), part.Health, part.formatAge(), part.Evidence)
 	}
 	if omitted := len(parts) - maxPrintedSickParts; omitted > 0 {
 		table.AddRow(fmt.Sprintf("and %d more, which --json lists", omitted))

@@ -1,0 +1,130 @@
+# Prometheus alert rules. They expect /metrics of every node and directory member to be scraped in the job
+# "haystore", with a target label "site". Only a directory's leader exports the haystore_directory_* gauges about
+# its site. "critical" means that clients are affected or that data is close to loss; "warning" can wait for the day.
+groups:
+  - name: haystore-service
+    rules:
+      - alert: HaystoreLinkDown
+        expr: max by (site) (haystore_directory_link_up) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Site {{ $labels.site }} gets no answer from the other site's directory.
+          description: Deletes and new volumes are refused, and reads go on. Do not bootstrap a directory that is merely unreachable.
+      - alert: HaystoreUploadsRefused
+        expr: max by (site) (haystore_directory_accepts_uploads) == 0 or avg by (site) (haystore_gateway_link_down) > 0.5
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Site {{ $labels.site }} refuses uploads or cannot open volumes.
+          description: The first line of "haystore status" gives the cause.
+      - alert: HaystoreRequestsFailing
+        expr: >-
+          sum by (site, operation) (rate(haystore_gateway_requests_total{operation!="other", status="503"}[5m]))
+          / sum by (site, operation) (rate(haystore_gateway_requests_total{operation!="other"}[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of {{ $labels.operation }} requests in site {{ $labels.site }} get 503."
+      - alert: HaystoreReadsSlow
+        expr: histogram_quantile(0.99, sum by (site, le) (rate(haystore_gateway_request_duration_seconds_bucket{operation="read"}[5m]))) > 0.25
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Read p99 in site {{ $labels.site }} is {{ $value | humanizeDuration }}.
+
+  - name: haystore-data
+    rules:
+      - alert: HaystoreVolumesUnreadable
+        expr: max by (site) (haystore_directory_short_volumes{redundancy="unreadable"}) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} volumes of site {{ $labels.site }} can be read only from the other site."
+          description: Run "haystore admin audit". Restart nothing in the other site, and wipe no disk.
+      - alert: HaystoreVolumesAtRisk
+        expr: max by (site) (haystore_directory_short_volumes{redundancy="at_risk"}) > 0
+        for: 1h
+        labels: {severity: critical}
+        annotations:
+          summary: Volumes of site {{ $labels.site }} have had no spare copy there for an hour.
+          description: The last column of "haystore admin audit" says what holds up their repair.
+      - alert: HaystoreVolumesDegraded
+        expr: max by (site) (haystore_directory_short_volumes{redundancy="degraded"}) > 0
+        for: 12h
+        labels: {severity: warning}
+        annotations:
+          summary: Stripes of site {{ $labels.site }} have lacked a fragment for 12 hours.
+      - alert: HaystoreMassFailure
+        expr: max by (site) (haystore_directory_mass_failure) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: So many nodes of site {{ $labels.site }} are failing that repair is paused.
+          description: Look for a shared cause, such as power or a switch, before removing any node.
+      - alert: HaystoreCorruptionFound
+        expr: increase(haystore_damaged_copies_total[1h]) > 0 or increase(haystore_gateway_checksum_failures_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} met bytes that fail their checksum."
+          description: They were not served, and repair is automatic. Repeats point to a bad disk, memory module or network card.
+      - alert: HaystoreScrubStalled
+        expr: increase(haystore_scrub_bytes_total[1d]) == 0 and on (instance) sum by (instance) (haystore_store_disk_copies) > 100
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has verified nothing for a day."
+      - alert: HaystoreBacklogGrowing
+        expr: >-
+          max by (site, purpose) (haystore_directory_waiting_jobs) > 100
+          and max by (site, purpose) (haystore_directory_waiting_jobs) >= max by (site, purpose) (haystore_directory_waiting_jobs offset 6h)
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: The {{ $labels.purpose }} backlog of site {{ $labels.site }} is not shrinking.
+
+  - name: haystore-machines
+    rules:
+      - alert: HaystoreDirectoryWithoutLeader
+        expr: max by (site) (haystore_consensus_is_leader) == 0 or (count by (site) (up{job="haystore"}) unless count by (site) (haystore_consensus_is_leader))
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The directory of site {{ $labels.site }} has no leader.
+          description: Bring its members back with their disks. Never run "haystore directory bootstrap" for one of them.
+      - alert: HaystoreDirectoryMemberMissing
+        expr: max by (site) (haystore_consensus_live_voters) < 5
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The directory of site {{ $labels.site }} has {{ $value }} of 5 voters.
+      - alert: HaystoreNodesSick
+        expr: max by (site, health) (haystore_directory_nodes{health!="healthy"}) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes of site {{ $labels.site }} are {{ $labels.health }}."
+          description: '"haystore status" shows the evidence.'
+      - alert: HaystoreDiskFailed
+        expr: haystore_store_disk_writable == 0 or haystore_store_refused_disks > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use a disk {{ $labels.disk }}."
+      - alert: HaystoreStoreWithoutLease
+        expr: haystore_store_lease_remaining_seconds <= 0 and on (instance) sum by (instance) (haystore_store_disk_copies) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reaches neither directory, and serves no reads."
+      - alert: HaystoreSiteFilling
+        expr: sum by (site) (haystore_store_disk_free_bytes) / sum by (site) (haystore_store_disk_capacity_bytes) < 0.15
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Site {{ $labels.site }} has {{ $value | humanizePercentage }} of its space free, which repairs need too.
+      - alert: HaystoreCertificateExpiring
+        expr: min by (site) (haystore_certificate_expiry_timestamp_seconds) - time() < 60 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: An internal certificate of site {{ $labels.site }} expires in {{ $value | humanizeDuration }}.

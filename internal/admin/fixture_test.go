@@ -1,0 +1,82 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/mipic/haystore/internal/auth"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/clusterfile"
+	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/rpc/rpctest"
+)
+
+const (
+	writeToken = "write-token-0123456789"
+	adminToken = "admin-token-0123456789"
+	// hostileText stands for a path or an error message that tries to control a browser or a terminal.
+	hostileText = "<img id=injected src=x onerror=alert(1)>\x1b[2J"
+)
+
+// startNode serves the API in site a, over one fake directory member per site.
+func startNode(t *testing.T, register func(cluster.Site, *rpc.Server)) (url string) {
+	testCluster := rpctest.NewCluster(t)
+	client := testCluster.NewClient(cluster.SiteA, identity.Node)
+	startDirectory := func(site cluster.Site) *rpc.DirectoryClient {
+		endpoint, _ := testCluster.StartServer(site, identity.Directory, func(server *rpc.Server) { register(site, server) })
+		return rpc.NewDirectoryClient(client, site, []string{endpoint.Address})
+	}
+	mux := http.NewServeMux()
+	RegisterHandlers(mux, Options{
+		NodeName: "a-node-0", Directory: startDirectory(cluster.SiteA), PeerDirectory: startDirectory(cluster.SiteB),
+		Tokens: auth.NewTokens([]string{writeToken}, []string{adminToken}), Logger: slog.New(slog.DiscardHandler),
+	})
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func newTestClient(urls ...string) *Client {
+	site := clusterfile.Site{Name: "a"}
+	for _, url := range urls {
+		site.Nodes = append(site.Nodes, clusterfile.Process{URL: url})
+	}
+	return NewClient(&clusterfile.Cluster{AdminToken: adminToken, Sites: []clusterfile.Site{site}})
+}
+
+// serveLargeSite describes a site of 500 nodes. In site b, a rack of 40 is down and one disk is slow.
+func serveLargeSite(site cluster.Site, server *rpc.Server) {
+	status := rpc.SiteStatus{
+		Directory: rpc.MemberStatus{Leader: "member-0", Imported: true},
+		Link:      rpc.LinkStatus{Up: true, RoundTrip: 21 * time.Millisecond},
+		Volumes:   rpc.VolumeCounts{Unsealed: 900, Replicated: 20_000, Striped: 110_000},
+	}
+	for index := range 5 {
+		status.Directory.Members = append(status.Directory.Members, rpc.DirectoryMember{Name: fmt.Sprint("member-", index), Voter: true, Live: true})
+	}
+	for index := range 500 {
+		status.Nodes = append(status.Nodes, rpc.NodeStatus{
+			Node: cluster.Node{Name: fmt.Sprintf("%s-node-%d", site, index)}, Draining: index == 7, Usage: rpc.Usage{StoredBytes: 14 << 40, FreeBytes: 6 << 40},
+			Traffic: rpc.TrafficReport{Interval: time.Second, Reads: uint32(100 + index*37%250), Uploads: 17, ReadP99: 12 * time.Millisecond},
+		})
+	}
+	if site == cluster.SiteB {
+		for index := 200; index < 240; index++ {
+			node := &status.Nodes[index]
+			node.Verdict, node.HeartbeatAge = rpc.Verdict{Health: cluster.Down, Evidence: "no heartbeat", HealthAge: time.Minute}, time.Minute
+		}
+		status.Nodes[3].Disks = []rpc.DiskStatus{{Path: hostileText, Verdict: rpc.Verdict{Health: cluster.Suspect, Evidence: hostileText}}}
+		status.Volumes.Degraded = 31_000
+		status.Jobs = rpc.JobSummary{
+			RunningCounts: map[string]int{"repair": 1}, BacklogCounts: map[string]int{"repair": 30_999}, LastFailure: hostileText, FailedCount: 1,
+			Running: []rpc.JobStatus{{Volume: 1, Purpose: "repair", Age: time.Minute, DoneBytes: 3 << 30, TotalBytes: 8 << 30}},
+		}
+	}
+	rpc.Handle(server, rpc.GetSiteStatus, func(context.Context, rpc.SiteStatusRequest) (rpc.SiteStatus, error) { return status, nil })
+}

@@ -1,0 +1,289 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+const (
+	maxPageObjects = 1000
+	// A page ends after pageDuration, however few objects it has.
+	pageDuration   = 3 * time.Second
+	listTimeout    = 30 * time.Second
+	pingTimeout    = time.Second
+	volumesPerCall = 16
+	// clockSlack is how far the clocks of gateways and directories may disagree before a time filter skips a
+	// volume that has matching objects.
+	clockSlack = time.Hour
+)
+
+// ObjectFilter selects objects by their upload time, from Since up to, and excluding, Before. Zero is no bound.
+type ObjectFilter struct {
+	Since, Before time.Time
+}
+
+// Object is a live object.
+type Object struct {
+	ID         string    `json:"id"`
+	Size       int64     `json:"size"`
+	UploadedAt time.Time `json:"uploaded_at"`
+}
+
+// ObjectPage lists objects in the order of their volumes. Next is empty on the last page; any page may be empty.
+type ObjectPage struct {
+	Objects []Object `json:"objects"`
+	Next    string   `json:"next,omitempty"`
+}
+
+// lister builds one page. The directory supplies the volumes and their tombstones, and the stores the headers,
+// which hold every field of an ID but its MAC.
+type lister struct {
+	*server
+	ObjectFilter
+	limit   int
+	signers map[cluster.Incarnation]*objectid.Signer
+	// isLive remembers which holders answered, so that a dead one delays a page only once.
+	isLive  map[cluster.Endpoint]bool
+	objects []Object
+}
+
+func (s *server) serveObjects(r *http.Request) (any, error) {
+	l := &lister{server: s, limit: maxPageObjects, isLive: map[cluster.Endpoint]bool{}, objects: []Object{}}
+	position, err := l.parseQuery(r.URL.Query())
+	if err != nil {
+		return nil, err
+	}
+	next, err := l.fillPage(r.Context(), position)
+	if err != nil {
+		// The code of a store's error says nothing about this request.
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "%v", err)
+	}
+	page := ObjectPage{Objects: l.objects}
+	if next != nil {
+		page.Next = fmt.Sprintf("%s.%d", next.Volume, next.Sequence)
+	}
+	return page, nil
+}
+
+func (l *lister) parseQuery(query url.Values) (position cluster.NeedleKey, err error) {
+	for key := range query {
+		value, expected := query.Get(key), "a time in RFC 3339"
+		switch key {
+		case "since":
+			l.Since, err = time.Parse(time.RFC3339, value)
+		case "before":
+			l.Before, err = time.Parse(time.RFC3339, value)
+		case "limit":
+			expected = fmt.Sprint("1 to ", maxPageObjects)
+			if l.limit, err = strconv.Atoi(value); l.limit < 1 || l.limit > maxPageObjects {
+				err = strconv.ErrRange
+			}
+		case "cursor":
+			expected = `the "next" of a page`
+			volumeText, sequenceText, _ := strings.Cut(value, ".")
+			volume, volumeErr := parseVolume(volumeText)
+			sequence, sequenceErr := strconv.ParseUint(sequenceText, 10, 32)
+			position, err = cluster.NeedleKey{Volume: volume, Sequence: cluster.Sequence(sequence)}, errors.Join(volumeErr, sequenceErr)
+		default:
+			return position, rpc.Errorf(rpc.CodeInvalid, "parameter %q is unknown, expected since, before, limit or cursor", key)
+		}
+		if err != nil {
+			return position, rpc.Errorf(rpc.CodeInvalid, "%s is %q, expected %s", key, value, expected)
+		}
+	}
+	return position, nil
+}
+
+// fillPage returns where the next page starts, or nil after the last volume. Each page makes some progress.
+func (l *lister) fillPage(ctx context.Context, position cluster.NeedleKey) (*cluster.NeedleKey, error) {
+	for start := time.Now(); ; {
+		page, err := l.listVolumes(ctx, position.Volume)
+		if err != nil {
+			return nil, err
+		}
+		for volumes := page.Volumes; len(volumes) > 0; {
+			if id := volumes[0].Volume.ID; id != position.Volume {
+				position = cluster.NeedleKey{Volume: id}
+			}
+			next, hasMore, err := l.addObjects(ctx, volumes[0], position.Sequence)
+			if err != nil {
+				return nil, fmt.Errorf("volume %s: %w", position.Volume, err)
+			}
+			if position.Sequence = next; !hasMore {
+				position, volumes = cluster.NeedleKey{Volume: position.Volume + 1}, volumes[1:]
+			}
+			if isLast := len(volumes) == 0 && !page.More; !isLast && (len(l.objects) >= l.limit || time.Since(start) > pageDuration) {
+				return &position, nil
+			}
+		}
+		if !page.More {
+			return nil, nil
+		}
+	}
+}
+
+// listVolumes also loads the keys, afterwards, so that it has the key of every volume that it returns.
+func (l *lister) listVolumes(ctx context.Context, start cluster.VolumeID) (rpc.ListVolumesResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	request := rpc.ListVolumesRequest{PageRequest: rpc.PageRequest{Start: start, Limit: volumesPerCall}, IncludeTombstones: true}
+	page, err := rpc.ListVolumes.CallDirectory(ctx, l.Directory, request)
+	if err != nil {
+		return page, err
+	}
+	response, err := rpc.GetKeys.CallDirectory(ctx, l.Directory, rpc.Empty{})
+	l.signers = map[cluster.Incarnation]*objectid.Signer{}
+	for _, key := range response.Keys {
+		l.signers[key.Incarnation()] = objectid.NewSigner(key)
+	}
+	return page, err
+}
+
+// addObjects adds some of the volume's objects from start on.
+func (l *lister) addObjects(ctx context.Context, volume rpc.VolumeStatus, start cluster.Sequence) (next cluster.Sequence, hasMore bool, err error) {
+	signer := l.signers[volume.Volume.ID.Incarnation()]
+	if signer == nil {
+		return 0, false, nil // no ID of this volume is valid
+	}
+	if start == 0 {
+		if mayMatch, err := l.mayMatchVolume(ctx, volume); !mayMatch {
+			return 0, false, err
+		}
+	}
+	response, err := l.readHeaders(ctx, volume, start, l.limit-len(l.objects))
+	for _, header := range response.Headers {
+		uploadedAt := time.UnixMilli(header.UploadUnixMilli).UTC()
+		if header.Kind == needle.KindPart || uploadedAt.Before(l.Since) || !l.Before.IsZero() && !uploadedAt.Before(l.Before) {
+			continue
+		}
+		id := signer.Sign(objectid.ID{
+			Needle: header.Key, IsManifest: header.Kind == needle.KindManifest, Size: header.ObjectSize, Checksum: header.ObjectChecksum,
+			MediaCode: header.MediaCode, MediaTypeLength: uint8(header.Layout.MediaTypeLength),
+		})
+		l.objects = append(l.objects, Object{ID: id.String(), Size: id.Size, UploadedAt: uploadedAt})
+	}
+	return response.Next, response.More, err
+}
+
+// mayMatchVolume rules a volume out by its creation time and its last live needle, at the cost of at most one read.
+func (l *lister) mayMatchVolume(ctx context.Context, volume rpc.VolumeStatus) (bool, error) {
+	createdAt := time.Unix(volume.Volume.CreatedUnix, 0)
+	if !l.Before.IsZero() && createdAt.After(l.Before.Add(clockSlack)) {
+		return false, nil
+	}
+	if !volume.Sealed {
+		return true, nil
+	}
+	tombstones := roaring.New()
+	if err := tombstones.UnmarshalBinary(volume.Tombstones); err != nil {
+		return false, fmt.Errorf("decode tombstones: %w", err)
+	}
+	live := roaring.New()
+	live.AddRange(0, uint64(volume.FinalLength))
+	if live.AndNot(tombstones); live.IsEmpty() || !createdAt.Before(l.Since) {
+		return !live.IsEmpty(), nil
+	}
+	last, err := l.readHeaders(ctx, volume, cluster.Sequence(live.Maximum()), 1)
+	return err == nil && !time.UnixMilli(last.Headers[0].UploadUnixMilli).Before(l.Since.Add(-clockSlack)), err
+}
+
+// readHeaders asks this site's holders, and the other site's if they cannot supply every header.
+func (l *lister) readHeaders(ctx context.Context, volume rpc.VolumeStatus, start cluster.Sequence, limit int) (rpc.ReadHeadersResponse, error) {
+	request := rpc.ReadHeadersRequest{Volume: volume.VolumeFact, Tombstones: volume.Tombstones, Start: start, Limit: limit}
+	var holders []cluster.Endpoint
+	for _, stored := range volume.Copies {
+		holders = append(holders, stored.Endpoint)
+	}
+	response, localErr := l.callHolders(ctx, holders, request)
+	if localErr == nil {
+		return response, nil
+	}
+	lookupCtx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	remote, err := rpc.LookupNeedle.CallDirectory(lookupCtx, l.PeerDirectory, cluster.NeedleKey{Volume: volume.Volume.ID, Sequence: start})
+	if err == nil {
+		holders = nil
+		for _, record := range remote.Nodes {
+			holders = append(holders, record.Node.Endpoint)
+		}
+		response, err = l.callHolders(ctx, holders, request)
+	}
+	// An acknowledgement needs all four originals, so a volume that neither site has created is empty.
+	isEmpty := errors.Is(localErr, rpc.ErrNotHeld) && errors.Is(err, rpc.ErrNotHeld)
+	if err != nil && !isEmpty {
+		return response, fmt.Errorf("this site: %w; the other site: %w", localErr, err)
+	}
+	return response, nil
+}
+
+// callHolders has one of the holders that answer read from all of them.
+func (l *lister) callHolders(ctx context.Context, holders []cluster.Endpoint, request rpc.ReadHeadersRequest) (rpc.ReadHeadersResponse, error) {
+	if request.Holders = l.selectLiveHolders(ctx, holders); len(request.Holders) == 0 {
+		return rpc.ReadHeadersResponse{}, fmt.Errorf("none of %d holders answers", len(holders))
+	}
+	ctx, cancel := context.WithTimeout(ctx, listTimeout/3)
+	defer cancel()
+	return rpc.ReadHeaders.Call(ctx, l.client, request.Holders[0], request)
+}
+
+func (l *lister) selectLiveHolders(ctx context.Context, holders []cluster.Endpoint) []cluster.Endpoint {
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	answers := make([]bool, len(holders))
+	var pings sync.WaitGroup
+	for index, holder := range holders {
+		var isKnown bool
+		if answers[index], isKnown = l.isLive[holder]; !isKnown && holder.Address != "" {
+			pings.Go(func() {
+				_, err := rpc.Ping.Call(ctx, l.client, holder, rpc.Empty{})
+				answers[index] = err == nil
+			})
+		}
+	}
+	pings.Wait()
+	for index, holder := range holders {
+		l.isLive[holder] = answers[index]
+	}
+	return slices.DeleteFunc(slices.Clone(holders), func(holder cluster.Endpoint) bool { return !l.isLive[holder] })
+}
+
+// ListObjects passes each page from cursor on to handle, and retries transient errors.
+func (c *Client) ListObjects(ctx context.Context, filter ObjectFilter, cursor string, handle func(ObjectPage) error) error {
+	query := url.Values{}
+	for key, bound := range map[string]time.Time{"since": filter.Since, "before": filter.Before} {
+		if !bound.IsZero() {
+			query.Set(key, bound.Format(time.RFC3339Nano))
+		}
+	}
+	for {
+		if cursor != "" {
+			query.Set("cursor", cursor)
+		}
+		var page ObjectPage
+		err := PollUntil(ctx, func() (_ bool, err error) {
+			page, err = send[ObjectPage](ctx, c, c.groups, request{method: http.MethodGet, path: "/objects?" + query.Encode(), timeout: listTimeout})
+			return true, err
+		})
+		if err != nil {
+			return err
+		}
+		if err, cursor = handle(page), page.Next; err != nil || cursor == "" {
+			return err
+		}
+	}
+}

@@ -1,0 +1,44 @@
+package admin
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestSummary(t *testing.T) {
+	for expected, change := range map[string]func(*Status){
+		"accepted safe up healthy":       func(*Status) {},
+		"accepted unknown up healthy":    func(s *Status) { s.Sites[0].Volumes.Surveying = true },
+		"accepted degraded up healthy":   func(s *Status) { s.Sites[1].Volumes = Volumes{Degraded: 1, Surveying: true} },
+		"accepted at risk up healthy":    func(s *Status) { s.Sites[0].Volumes.Degraded, s.Sites[1].Volumes.AtRisk = 9, 1 },
+		"accepted unreadable up healthy": func(s *Status) { s.Sites[0].Volumes = Volumes{AtRisk: 9, Unreadable: 1} },
+		"accepted safe up sick":          func(s *Status) { s.Sites[0].Directory.Members = []Member{{State: MemberUnreachable}} },
+		"limited safe up healthy":        func(s *Status) { s.Sites[1].UploadProblem = "no space" },
+		"limited unknown up healthy":     func(s *Status) { s.Sites[1].Directory.Imported, s.Sites[1].UploadProblem = false, "not imported" },
+		"limited unknown unknown sick":   func(s *Status) { s.Sites[0].Link.Up, s.Sites[1] = false, Site{Error: "no leader"} },
+		"refused unknown down sick":      func(s *Status) { s.GatewayLinkDown, s.Sites[1] = true, Site{Error: "no answer"} },
+	} {
+		site := Site{Directory: Directory{Imported: true}, Link: Link{Up: true}}
+		status := Status{Sites: [2]Site{site, site}}
+		change(&status)
+		summary := summarizeStatus(status)
+		assert.Equal(t, expected, strings.Join([]string{summary.Uploads.State, summary.Data.State, summary.Link.State, summary.Processes.State}, " "))
+	}
+}
+
+func TestTextOfThousandNodesFitsOneScreen(t *testing.T) {
+	status, err := newTestClient(startNode(t, serveLargeSite)).GetStatus(t.Context())
+	require.NoError(t, err)
+	var text strings.Builder
+	require.NoError(t, status.WriteText(&text))
+	t.Log("\n" + text.String())
+	require.LessOrEqual(t, strings.Count(text.String(), "\n"), 40)
+	require.NotContains(t, text.String(), "\x1b")
+	for _, expected := range []string{"DEGRADED", "40 down", "30999 repair", "b-node-200", "no heartbeat", "and 26 more"} {
+		require.Contains(t, text.String(), expected)
+	}
+	require.EqualValues(t, 460*17, status.Sites[1].Traffic.UploadsPerSecond, "the last reports of silent nodes do not count")
+}
