@@ -1,0 +1,125 @@
+package test
+
+import (
+	"bytes"
+	"crypto/tls"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+func (c *testCluster) loadAuthority() *identity.Authority {
+	authority, err := identity.ParseAuthority(identity.KeyPair{
+		Certificate: readFileContent(c.t, c.getFilePath("secrets/authority/authority.crt")),
+		PrivateKey:  readFileContent(c.t, c.getFilePath("secrets/authority/authority.key")),
+	})
+	require.NoError(c.t, err)
+	return authority
+}
+
+func (c *testCluster) issueCertificate(authority *identity.Authority, site cluster.Site, role identity.Role) tls.Certificate {
+	pair, err := authority.IssueKeyPair(site, role)
+	require.NoError(c.t, err)
+	certificate, err := tls.X509KeyPair(pair.Certificate, pair.PrivateKey)
+	require.NoError(c.t, err)
+	return certificate
+}
+
+// newClientTLSConfig accepts any server and always presents certificate, so that a refusal is the server's.
+func newClientTLSConfig(certificate *tls.Certificate) *tls.Config {
+	return &tls.Config{
+		InsecureSkipVerify: true, NextProtos: []string{"haystore/1"},
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate, nil },
+	}
+}
+
+// sendRawCall returns the code of the reply, or an error if the server closes the connection without one. The
+// request is the CBOR value true, which no method takes: a call that is let in fails with CodeInvalid, unexecuted.
+func sendRawCall(t *testing.T, address string, config *tls.Config, method string) (rpc.Code, error) {
+	connection, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	defer connection.Close()
+	require.NoError(t, connection.SetDeadline(time.Now().Add(convergenceTimeout)))
+	if config != nil {
+		connection = tls.Client(connection, config)
+	}
+	const headerSize, cborTrue = 10, 0xf5
+	request := binary.LittleEndian.AppendUint64([]byte{0, byte(len(method))}, 1)
+	if _, err := connection.Write(append(append(request, method...), cborTrue)); err != nil {
+		return 0, err
+	}
+	reply := make([]byte, headerSize)
+	_, err = io.ReadFull(connection, reply)
+	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+	return rpc.Code(reply[0]), err
+}
+
+// listServedMethods restarts a process with a debug log, in which it lists the methods that it has registered.
+func (c *testCluster) listServedMethods(role identity.Role, name string) []rpc.Descriptor {
+	c.StopProcess(name, syscall.SIGTERM)
+	logPath := c.getFilePath(name + ".json")
+	c.getShell().startServer(logPath, string(role), "--config", c.GetConfigPath(name), "--log-json", "--log-level", "debug")
+	var record struct{ Methods []rpc.Descriptor }
+	waitUntil(c.t, name+" has listed its methods", func() error {
+		for line := range bytes.Lines(readFileContent(c.t, logPath)) {
+			if json.Unmarshal(line, &record) == nil && len(record.Methods) > 0 {
+				return nil
+			}
+		}
+		return errors.New("the log has no list")
+	})
+	return record.Methods
+}
+
+func TestEveryInternalMethodChecksItsCaller(t *testing.T) {
+	c := startCluster(t, clusterOptions{nodesPerSite: 2})
+	authority := c.loadAuthority()
+	callers := map[rpc.Flags]tls.Certificate{
+		rpc.AllowLocalNode:       c.issueCertificate(authority, cluster.SiteA, identity.Node),
+		rpc.AllowRemoteNode:      c.issueCertificate(authority, cluster.SiteB, identity.Node),
+		rpc.AllowLocalDirectory:  c.issueCertificate(authority, cluster.SiteA, identity.Directory),
+		rpc.AllowRemoteDirectory: c.issueCertificate(authority, cluster.SiteB, identity.Directory),
+	}
+	strangers := map[string]*tls.Config{"no TLS": nil, "no certificate": newClientTLSConfig(&tls.Certificate{})}
+	for label, clusterID := range map[string]string{"foreign cluster": identity.NewClusterID(), "foreign authority": authority.GetClusterID()} {
+		foreign, err := identity.NewAuthority(clusterID)
+		require.NoError(t, err)
+		for _, role := range []identity.Role{identity.Node, identity.Directory} {
+			strangers[label+" "+string(role)] = newClientTLSConfig(new(c.issueCertificate(foreign, cluster.SiteA, role)))
+		}
+	}
+	for role, name := range map[identity.Role]string{identity.Node: "a-node-0", identity.Directory: "a-directory-0"} {
+		address, err := c.GetRPCAddress(name)
+		require.NoError(t, err)
+		methods := c.listServedMethods(role, name)
+		t.Logf("%s serves %d methods", name, len(methods))
+		for _, method := range methods {
+			for label, config := range strangers {
+				code, err := sendRawCall(t, address, config, method.Name)
+				assert.Error(t, err, "%s answered %s with code %d", method.Name, label, code)
+			}
+			for flag, certificate := range callers {
+				expected := rpc.CodeDenied
+				if method.Flags&flag != 0 {
+					expected = rpc.CodeInvalid
+				}
+				code, err := sendRawCall(t, address, newClientTLSConfig(&certificate), method.Name)
+				require.NoError(t, err, method.Name)
+				assert.Equal(t, expected, code, "%s called by %s", method.Name, certificate.Leaf.Subject.CommonName)
+			}
+		}
+	}
+}
