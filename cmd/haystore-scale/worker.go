@@ -57,7 +57,7 @@ func (w *Worker) LoadShard(shard Shard, _ *bool) (err error) {
 }
 
 // StartNodes starts all nodes at once, as new processes that know no tombstone.
-func (w *Worker) StartNodes(_ bool, _ *bool) error {
+func (w *Worker) StartNodes(_ bool, _ *bool) error { //nolint:unparam // net/rpc requires the result
 	m, site := w.shard.Model, w.shard.Site
 	for index := range w.shard.EndNode - w.shard.FirstNode {
 		directory := rpc.NewDirectoryClient(rpc.NewClient(w.options), site, w.shard.Config.DirectoryMembers)
@@ -70,7 +70,7 @@ func (w *Worker) StartNodes(_ bool, _ *bool) error {
 }
 
 // SetLoad replaces the load.
-func (w *Worker) SetLoad(load Load, _ *bool) error {
+func (w *Worker) SetLoad(load Load, _ *bool) error { //nolint:unparam // net/rpc requires the result
 	w.stopLoads()
 	var ctx context.Context
 	ctx, w.stopLoads = context.WithCancel(context.Background())
@@ -94,7 +94,7 @@ func (w *Worker) dispatchCalls(ctx context.Context, rate float64, call func(*sim
 }
 
 // TakeStatistics returns the observations since its previous call.
-func (w *Worker) TakeStatistics(_ bool, statistics *Statistics) error {
+func (w *Worker) TakeStatistics(_ bool, statistics *Statistics) error { //nolint:unparam // net/rpc requires the result
 	var leasedCount, inventoriedCount int
 	for _, simulated := range w.nodes {
 		leaseStart := simulated.leaseStart.Load()

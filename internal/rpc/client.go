@@ -119,7 +119,7 @@ func (c *Client) exchangeFrames(ctx, connectionCtx context.Context, key poolKey,
 		}
 	}
 	if stream == nil {
-		if stream, err = c.options.dialStream(connectionCtx, key); err == nil && ctx.Err() != nil {
+		if stream, err = c.options.dialStream(ctx, connectionCtx, key); err == nil && ctx.Err() != nil {
 			reusable, err = stream, context.Cause(ctx)
 		} else if err == nil {
 			turn.limitTurn(firstReplyTimeout)

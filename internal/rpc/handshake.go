@@ -42,9 +42,13 @@ const (
 // keepAlive drops a connection to a dead machine after two minutes.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Minute, Interval: 15 * time.Second, Count: 4}
 
-func (o Options) dialStream(ctx context.Context, target poolKey) (*Stream, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+// dialStream connects within ctx, and performs the handshake within handshakeCtx.
+func (o Options) dialStream(ctx, handshakeCtx context.Context, target poolKey) (*Stream, error) {
+	deadline := time.Now().Add(handshakeTimeout)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
+	handshakeCtx, cancelHandshake := context.WithDeadline(handshakeCtx, deadline)
+	defer cancelHandshake()
 	self := o.Credentials.Identity
 	address := target.endpoint.Address
 	useProxy := target.endpoint.Site != self.Site && o.LinkProxy != ""
@@ -56,22 +60,31 @@ func (o Options) dialStream(ctx context.Context, target poolKey) (*Stream, error
 	if err != nil {
 		return nil, err
 	}
-	stopInterrupt := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	var stream *Stream
 	if useProxy {
-		err = requestTunnel(conn, target.endpoint.Address)
+		err = runInterruptibly(ctx, conn, func() error { return requestTunnel(conn, target.endpoint.Address) })
 	}
 	if err == nil {
-		stream, err = o.handshakeAsClient(conn, target)
-	}
-	if !stopInterrupt() {
-		err = context.Cause(ctx)
+		err = runInterruptibly(handshakeCtx, conn, func() (err error) {
+			stream, err = o.handshakeAsClient(conn, target)
+			return err
+		})
 	}
 	if err != nil {
 		_ = conn.Close()
 		return nil, fmt.Errorf("handshake: %w", err)
 	}
 	return stream, nil
+}
+
+// runInterruptibly closes conn if ctx ends during step.
+func runInterruptibly(ctx context.Context, conn net.Conn, step func() error) error {
+	stopInterrupt := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	err := step()
+	if !stopInterrupt() {
+		return context.Cause(ctx)
+	}
+	return err
 }
 
 func requestTunnel(conn net.Conn, address string) error {

@@ -114,3 +114,18 @@ func BenchmarkChooseDisks(b *testing.B) {
 		ChooseDisks(disks, Request{Count: 2}, random)
 	}
 }
+
+func TestSampleOfALargeSiteKeepsTheRules(t *testing.T) {
+	const diskCount = 20 * sampleSize
+	disks, random := newDisks(diskCount), newRandom()
+	for index := range disks {
+		disks[index].Rack = "large"
+	}
+	disks[7].Rack = "small"
+	for range 20 {
+		chosen := ChooseDisks(disks, Request{Count: 2, Prefer: []string{"3"}}, random)
+		require.Equal(t, []string{"3", "7"}, []string{chosen[0].Node, chosen[1].Node}, "the preferred node, and the only one in another rack")
+		chosen = ChooseDisks(disks, Request{Count: 1, IsEligible: func(disk *Disk) bool { return disk.ID == 9 }}, random)
+		require.Equal(t, disks[9:10], chosen)
+	}
+}

@@ -1,0 +1,28 @@
+package directory
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+func TestDeleteQueueMergesRequestsButNeverSplitsOne(t *testing.T) {
+	queue := newDeleteQueue(1)
+	for _, needleCount := range []int{1, 2, 2 * maxMergedNeedles, 3, maxMergedNeedles - 3, 1} {
+		_, err := queue.addRequest(make([]cluster.NeedleKey, needleCount))
+		require.NoError(t, err)
+	}
+	for _, expectedCount := range []int{3, 2 * maxMergedNeedles, maxMergedNeedles, 1} {
+		require.Len(t, queue.takeRecord().needles, expectedCount)
+	}
+	require.Nil(t, queue.takeRecord())
+
+	var err error
+	for count := 0; count <= maxQueuedRecords && err == nil; count++ {
+		_, err = queue.addRequest(make([]cluster.NeedleKey, maxMergedNeedles/2+1))
+	}
+	require.Equal(t, rpc.CodeOverloaded, rpc.GetCode(err))
+}
