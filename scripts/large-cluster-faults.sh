@@ -26,7 +26,7 @@ run_phase() {
 	(sleep 6 && "$@") &
 	local fault=$!
 	"$haystore" bench --cluster "$entry" --rate "$rate" --duration "${seconds}s" --start-at "$start" --preload 100 \
-		--clip-fraction 0.01 --no-server-cpu ${excluded:+--exclude "$(paste -sd, <<<"$excluded")"}
+		--route any --clip-fraction 0.01 --no-server-cpu ${excluded:+--exclude "$(paste -sd, <<<"$excluded")"}
 	wait "$fault"
 }
 
