@@ -3,6 +3,7 @@ package clock
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,7 +15,8 @@ type Instant int64
 // Now reads the clock. It costs a system call, because Go's own monotonic clock stops during suspension.
 func Now() Instant {
 	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // fails only for an unknown clock ID
+	// unix.ClockGettime would wake the runtime's monitor thread; see journal/wake-ups.md.
+	unix.RawSyscallNoError(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0)
 	return Instant(now.Nano())
 }
 
