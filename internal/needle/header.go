@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 
 	"github.com/mipic/haystore/internal/cluster"
 )
@@ -43,15 +42,7 @@ const (
 	headerSumStart = HeaderSize - SumSize
 )
 
-var (
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-	endian     = binary.LittleEndian
-)
-
-// UpdateChecksum continues a CRC32C, which starts at zero.
-func UpdateChecksum(checksum uint32, data []byte) uint32 {
-	return crc32.Update(checksum, castagnoli, data)
-}
+var endian = binary.LittleEndian
 
 func (h Header) encode(record []byte, salt uint32) {
 	copy(record, magic)
