@@ -3,6 +3,7 @@ package directory
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -25,6 +26,10 @@ const (
 	// committed at once, and a stream of them in few records.
 	mergeDelayPerRequest = 500 * time.Microsecond
 	maxMergeDelay        = 10 * time.Millisecond
+	// While requests overlap, a record with fewer than minEagerNeedles waits until sparseInterval after the previous
+	// one. That bounds the commits that a trickle of deletes causes. See journal/delete-spacing.md.
+	minEagerNeedles = 64
+	sparseInterval  = 200 * time.Millisecond
 )
 
 // deleteQueue merges the requests that arrive during one commit into the next. Each gateway of a large site sees
@@ -35,12 +40,16 @@ type deleteQueue struct {
 
 	mutex   sync.Mutex
 	records []*deleteRecord
+	// waitingCount requests have no answer yet.
+	waitingCount atomic.Int32
 }
 
 // deleteRecord is one DeleteNeedles command. err is valid once done is closed.
 type deleteRecord struct {
 	needles      []cluster.NeedleKey
 	requestCount int
+	// hasOverlap is set if a request arrived while another was waiting, which one sequential client never causes.
+	hasOverlap bool
 	done         chan struct{}
 	err          error
 }
@@ -60,22 +69,32 @@ func (q *deleteQueue) addRequest(needles []cluster.NeedleKey) (*deleteRecord, er
 	}
 	if last := len(q.records) - 1; last < 0 || len(q.records[last].needles)+len(needles) > maxMergedNeedles {
 		q.records = append(q.records, &deleteRecord{done: make(chan struct{})})
-		q.signal.Notify()
 	}
 	record := q.records[len(q.records)-1]
 	record.needles = append(record.needles, needles...)
 	record.requestCount++
+	record.hasOverlap = q.waitingCount.Add(1) > 1 || record.hasOverlap
+	if record.requestCount == 1 || len(record.needles) >= minEagerNeedles {
+		q.signal.Notify()
+	}
 	return record, nil
 }
 
-// takeRecord returns nil if the queue is empty.
-func (q *deleteQueue) takeRecord() (record *deleteRecord) {
+// takeRecord returns the record to commit now, or else how long to wait for a signal. elapsed is the time since the
+// previous record.
+func (q *deleteQueue) takeRecord(elapsed time.Duration) (_ *deleteRecord, delay time.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.records) > 0 {
-		record, q.records[0], q.records = q.records[0], nil, q.records[1:]
+	if len(q.records) == 0 {
+		return nil, time.Hour
 	}
-	return record
+	record := q.records[0]
+	isSparse := record.hasOverlap && len(q.records) == 1 && len(record.needles) < minEagerNeedles
+	if isSparse && elapsed < sparseInterval {
+		return nil, sparseInterval - elapsed
+	}
+	q.records[0], q.records = nil, q.records[1:]
+	return record, 0
 }
 
 func (l *leader) deleteNeedles(ctx context.Context, request rpc.DeleteNeedlesRequest) (rpc.Empty, error) {
@@ -89,6 +108,7 @@ func (l *leader) deleteNeedles(ctx context.Context, request rpc.DeleteNeedlesReq
 	if err != nil {
 		return rpc.Empty{}, err
 	}
+	defer l.deletes.waitingCount.Add(-1)
 	select {
 	case <-record.done:
 		return rpc.Empty{}, record.err
@@ -101,13 +121,14 @@ func (l *leader) deleteNeedles(ctx context.Context, request rpc.DeleteNeedlesReq
 func (l *leader) commitDeletes() {
 	var confirmations sync.WaitGroup
 	defer confirmations.Wait()
-	for l.term.Err() == nil {
-		record := l.deletes.takeRecord()
+	for takenAt := (time.Time{}); l.term.Err() == nil; {
+		record, delay := l.deletes.takeRecord(time.Since(takenAt))
 		if record == nil {
-			l.deletes.signal.Wait(l.term, time.Hour)
+			l.deletes.signal.Wait(l.term, delay)
 			continue
 		}
-		nextAt := time.Now().Add(min(time.Duration(record.requestCount-1)*mergeDelayPerRequest, maxMergeDelay))
+		takenAt = time.Now()
+		nextAt := takenAt.Add(min(time.Duration(record.requestCount-1)*mergeDelayPerRequest, maxMergeDelay))
 		outboxEnd, err := l.commitTombstones(record.needles)
 		confirmations.Go(func() {
 			if record.err = err; err == nil {

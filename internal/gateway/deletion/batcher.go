@@ -17,6 +17,8 @@ import (
 const (
 	// senderCount calls may be in flight, so that a delete rarely waits for an earlier round trip.
 	senderCount = 3
+	// callInterval separates two calls, so that the first deletes of a burst do not occupy every sender.
+	callInterval = 5 * time.Millisecond
 	// commitTimeout outlasts the election of a directory leader.
 	commitTimeout = 5 * time.Second
 	// orphanDelay is how long orphans accumulate, and the delay before a retry.
@@ -97,14 +99,7 @@ func (b *Batcher) DiscardNeedles(needles ...cluster.NeedleKey) {
 func (b *Batcher) Run(ctx context.Context) {
 	var senders sync.WaitGroup
 	defer senders.Wait()
-	for range senderCount {
-		senders.Go(func() {
-			for ctx.Err() == nil {
-				b.batchQueued.Wait(ctx, time.Hour)
-				b.sendNextBatch(ctx)
-			}
-		})
-	}
+	senders.Go(func() { b.sendBatches(ctx) })
 	for ctx.Err() == nil {
 		b.orphansQueued.Wait(ctx, time.Hour)
 		wakeup.Sleep(ctx, orphanDelay)
@@ -112,14 +107,23 @@ func (b *Batcher) Run(ctx context.Context) {
 	}
 }
 
-func (b *Batcher) sendNextBatch(ctx context.Context) {
-	b.mutex.Lock()
-	sent := b.next
-	b.next = nil
-	b.mutex.Unlock()
-	if sent != nil {
-		sent.err = b.commitTombstones(ctx, sent.needles)
-		close(sent.done)
+func (b *Batcher) sendBatches(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for slots := make(chan struct{}, senderCount); ctx.Err() == nil; wakeup.Sleep(ctx, callInterval) {
+		slots <- struct{}{}
+		b.batchQueued.Wait(ctx, time.Hour)
+		b.mutex.Lock()
+		sent := b.next
+		b.next = nil
+		b.mutex.Unlock()
+		calls.Go(func() {
+			if sent != nil {
+				sent.err = b.commitTombstones(ctx, sent.needles)
+				close(sent.done)
+			}
+			<-slots
+		})
 	}
 }
 
