@@ -26,6 +26,9 @@ type deployment struct {
 	cores     []int
 	log       *os.File
 	meters    []bench.CPUMeter
+	// degrade, if set, starts a fault after the preload. The servers at excludedURLs get no requests.
+	degrade      func() (undo func())
+	excludedURLs []string
 
 	// running ends when a process exits or the deployment is stopped.
 	running   context.Context

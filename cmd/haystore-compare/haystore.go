@@ -6,10 +6,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"syscall"
+	"time"
 
 	"github.com/mipic/haystore/internal/bench"
 	"github.com/mipic/haystore/internal/clusterfile"
+	"github.com/mipic/haystore/internal/wakeup"
 )
 
 func buildHaystore(ctx context.Context, directory string) (string, error) {
@@ -22,7 +25,7 @@ func buildHaystore(ctx context.Context, directory string) (string, error) {
 }
 
 func (o *options) newHaystoreStarter(binary string, extraArguments []string) starter {
-	return func(ctx context.Context, d *deployment, _ scenario) (bench.Target, error) {
+	return func(ctx context.Context, d *deployment, scenario scenario) (bench.Target, error) {
 		directory := filepath.Join(d.directory, "cluster")
 		arguments := append([]string{
 			binary, "dev", "--dir", directory, "--nodes-per-site", strconv.Itoa(o.nodesPerSite),
@@ -40,6 +43,35 @@ func (o *options) newHaystoreStarter(binary string, extraArguments []string) sta
 			return nil, err
 		}
 		d.meters = bench.NewClusterMeters(cluster)
+		if scenario.isDegraded {
+			victim := cluster.Sites[0].Nodes[o.nodesPerSite-1]
+			d.excludedURLs = []string{victim.URL}
+			d.degrade = func() func() { return degradeCluster(d, binary, directory, victim.PID) }
+		}
 		return bench.NewHaystoreTarget(cluster.Sites, cluster.Token), pinProcess(cluster.Link.PID, o.cores.generator)
+	}
+}
+
+// degradeCluster seals the preloaded volumes, pauses a node, and keeps the stores compacting and scrubbing.
+func degradeCluster(d *deployment, binary, directory string, victimPID int) (undo func()) {
+	ctx, cancel := context.WithCancel(d.running)
+	runAdmin := func(arguments ...string) {
+		command := exec.CommandContext(ctx, binary, append([]string{"admin", "--cluster", directory}, arguments...)...)
+		command.Stdout, command.Stderr = d.log, d.log
+		_ = command.Run() // work that needs the paused node fails
+	}
+	runAdmin("seal", "--all", "--wait")
+	_ = syscall.Kill(victimPID, syscall.SIGSTOP)
+	var requests sync.WaitGroup
+	requests.Go(func() {
+		for ; ctx.Err() == nil; wakeup.Sleep(ctx, 2*time.Second) {
+			runAdmin("compact", "--all")
+			runAdmin("scrub", "--all")
+		}
+	})
+	return func() {
+		cancel()
+		requests.Wait()
+		_ = syscall.Kill(victimPID, syscall.SIGCONT)
 	}
 }

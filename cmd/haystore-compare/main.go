@@ -23,7 +23,7 @@ type options struct {
 	haystoreArguments          []string
 	peerEnvironment            []string
 	systemNames, scenarioNames []string
-	repeatCount                int
+	repeatCount, preloadCount  int
 	warmup, duration           time.Duration
 	rate                       float64
 	readSetSize                units.Bytes
@@ -70,6 +70,7 @@ func newCommand() *cobra.Command {
 	flags.DurationVar(&o.warmup, "warmup", 2*time.Second, "unmeasured load before each run")
 	flags.DurationVar(&o.duration, "duration", 10*time.Second, "measured time of each run")
 	flags.Float64Var(&o.rate, "rate", 2000, "requests per second of equal-rate, and of the first step of main")
+	flags.IntVar(&o.preloadCount, "preload", 1000, "objects, of 340 KB on average, to upload before the mix")
 	flags.Var(&o.readSetSize, "read-set", "bytes that the read scenarios upload and then read")
 	flags.IntVar(&o.nodesPerSite, "nodes-per-site", 4, "haystore nodes per site; SeaweedFS gets as many volume servers in all")
 	flags.DurationVar(&o.linkRoundTrip, "rtt", 20*time.Millisecond, "round trip of haystore's link; SeaweedFS crosses none")

@@ -19,10 +19,13 @@ type scenario struct {
 	objectSize units.Bytes
 	route      bench.Route
 	isSearch   bool
+	// isDegraded pauses one node and runs background work. Only haystore takes part.
+	isDegraded bool
 }
 
 var scenarios = []scenario{
 	{name: "main", mode: bench.ModeMix, route: bench.RouteDirect, isSearch: true},
+	{name: "main-degraded", mode: bench.ModeMix, route: bench.RouteDirect, isSearch: true, isDegraded: true},
 	{name: "equal-rate", mode: bench.ModeMix, route: bench.RouteDirect},
 	{name: "read-4KB", mode: bench.ModeRead, route: bench.RouteDirect, objectSize: 4_000},
 	{name: "read-150KB", mode: bench.ModeRead, route: bench.RouteDirect, objectSize: 150_000},
@@ -53,6 +56,7 @@ func (o *options) buildConfig(scenario scenario, seed uint64) bench.Config {
 	config := bench.DefaultConfig()
 	config.Mode, config.Route, config.ObjectSize = scenario.mode, scenario.route, scenario.objectSize
 	config.Seed, config.Warmup, config.Duration = seed, o.warmup, o.duration
+	config.PreloadCount = o.preloadCount
 	if scenario.mode == bench.ModeRead {
 		config.PreloadCount = int(min(max(o.readSetSize/scenario.objectSize, 1), maxReadObjectCount))
 	}
@@ -70,6 +74,9 @@ type starter func(context.Context, *deployment, scenario) (bench.Target, error)
 
 func (o *options) newStoreSystem(name string, start starter) system {
 	return system{name, func(ctx context.Context, scenario scenario, seed uint64) ([]figure, error) {
+		if scenario.isDegraded && name == peerName {
+			return nil, nil // it refuses the uploads and deletes of a volume with a paused replica
+		}
 		return o.measureStore(ctx, scenario, seed, start)
 	}}
 }
@@ -123,11 +130,16 @@ func (o *options) runOnNewCluster(ctx context.Context, scenario scenario, seed u
 	if err != nil {
 		return nil, deployment.appendLog(err)
 	}
-	generator, err := bench.NewGenerator(ctx, o.buildConfig(scenario, seed), target, deployment.meters)
+	config := o.buildConfig(scenario, seed)
+	config.ExcludedURLs = deployment.excludedURLs
+	generator, err := bench.NewGenerator(ctx, config, target, deployment.meters)
 	if err != nil {
 		return nil, deployment.appendLog(err)
 	}
 	defer generator.Close()
+	if deployment.degrade != nil {
+		defer deployment.degrade()()
+	}
 	result, err := generator.Run(ctx, rate)
 	if err != nil {
 		return nil, err
