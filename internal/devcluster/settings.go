@@ -8,11 +8,11 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/config"
 	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/machine"
 	"github.com/mipic/haystore/internal/node"
 	"github.com/mipic/haystore/internal/provision"
 	"github.com/mipic/haystore/internal/units"
@@ -68,11 +68,10 @@ func (c *Cluster) buildNodeConfig(process processLayout) (node.Config, error) {
 	if c.layout.RackCount > 0 {
 		settings.Rack = fmt.Sprintf("%s-rack-%d", process.Site, process.Index%c.layout.RackCount)
 	}
-	var system syscall.Sysinfo_t
-	if err := syscall.Sysinfo(&system); err != nil {
-		return settings, fmt.Errorf("read memory size: %w", err)
-	}
-	limitMemory(&settings, units.Bytes(system.Totalram)*units.Bytes(system.Unit)/units.Bytes(len(c.layout.Processes)))
+	memoryLimit := machine.GetMemoryLimit()
+	limitMemory(&settings, memoryLimit/units.Bytes(len(c.layout.Processes)))
+	nodeCount := 2 * len(c.layout.listProcesses(process.Site, identity.Node))
+	settings.Store.CacheSize = settings.Store.LimitCacheSize(memoryLimit / units.Bytes(nodeCount))
 	err := config.Load(&settings, config.Sources{Assignments: c.assignments[identity.Node]})
 	return settings, err
 }

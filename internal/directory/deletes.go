@@ -50,8 +50,8 @@ type deleteRecord struct {
 	requestCount int
 	// hasOverlap is set if a request arrived while another was waiting, which one sequential client never causes.
 	hasOverlap bool
-	done         chan struct{}
-	err          error
+	done       chan struct{}
+	err        error
 }
 
 func newDeleteQueue(needlesPerSecond int) *deleteQueue {

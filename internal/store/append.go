@@ -221,11 +221,8 @@ func (a *appender) writeBatch(held *Copy, first cluster.Sequence, batch []buffer
 		return err
 	}
 	defer disk.Scheduler.BeginWrite().End()
-	if err := disk.measureSync(func() error { return held.Append(batch) }); err != nil {
+	if err := disk.measureSync(func() error { return held.appendAndCache(first, batch) }); err != nil {
 		return err
-	}
-	for index, record := range batch {
-		disk.store.cache.addRecord(cluster.NeedleKey{Volume: a.info.Volume, Sequence: first + cluster.Sequence(index)}, record)
 	}
 	disk.store.metrics.appends.Add(float64(len(batch)))
 	disk.store.metrics.appendBytes.Add(float64(byteCount))

@@ -42,6 +42,9 @@ func (q *badNeedleQueue) awaitPush(ctx context.Context, key cluster.NeedleKey) {
 // ReportBadNeedle implements rpc.LocalStore.
 func (s *Store) ReportBadNeedle(key cluster.NeedleKey) {
 	if s.catalog.findVolume(key.Volume) != nil {
+		if s.cache != nil {
+			s.cache.RemoveRecord(key)
+		}
 		s.metrics.badNeedles.Inc()
 		s.badNeedles.tryPush(key)
 	}

@@ -14,8 +14,8 @@ const maxReadLength = 32 << 20
 
 // Config holds a store's settings. Each but CacheSize applies to every disk separately.
 type Config struct {
-	// CacheSize bounds the memory for recent and popular needles. Appends then bypass the page cache.
-	// Zero leaves all caching to the kernel.
+	// CacheSize bounds the record cache, as does a third of the process's memory limit. Appends then bypass the page
+	// cache. A size below 64 MiB leaves all caching to the kernel.
 	CacheSize units.Bytes `toml:"cache_size"`
 	// ReserveFraction of a disk, but at most MaxReserve, is kept free of appends and of incoming copies, so that
 	// a full disk can still compact its volumes. The reserve should exceed the size of a volume.
@@ -34,6 +34,7 @@ type Config struct {
 // DefaultConfig returns the production settings.
 func DefaultConfig() Config {
 	return Config{
+		CacheSize:       64 * units.GiB,
 		ReserveFraction: 0.01, MaxReserve: 64 * units.GiB,
 		MaxPendingReads: 256, MaxPendingReadBytes: 256 * units.MiB,
 		MaxOpenVolumes: 1024, MaxPendingAppendBytes: units.GiB,

@@ -63,7 +63,7 @@ func (s *Store) openDisk(fileSystem vfs.FS, path string) (*Disk, error) {
 	d := &Disk{
 		ID: id, Path: path, FS: fileSystem, Scheduler: iosched.New(s.config.Background),
 		store: s, logger: logger, lock: lock,
-		files:   volume.NewDisk(fileSystem, filepath.Join(path, volumesDirectoryName), volume.Options{Logger: logger, DirectAppends: s.config.CacheSize > 0}),
+		files:   volume.NewDisk(fileSystem, filepath.Join(path, volumesDirectoryName), volume.Options{Logger: logger, DirectAppends: s.cache != nil}),
 		mounted: make(chan struct{}), monitorWakeup: wakeup.NewSignal(),
 		copies: map[volume.Name]*Copy{}, unreadable: map[volume.Name]struct{}{},
 	}

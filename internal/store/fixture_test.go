@@ -56,6 +56,7 @@ func newFixture(t testing.TB, diskPaths ...string) *fixture {
 		Config: DefaultConfig(), DiskPaths: diskPaths, Directory: clients[cluster.SiteA], PeerDirectory: clients[cluster.SiteB],
 		Logger: slog.New(slog.DiscardHandler),
 	}
+	f.options.Config.CacheSize = 0 // so that reads meet the injected faults
 	return f
 }
 

@@ -3,12 +3,10 @@ package store
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/volume"
 )
@@ -65,17 +63,6 @@ func (s *Store) findReadableVolume(request rpc.ReadRequest) (*heldVolume, error)
 	return held, nil
 }
 
-// readFromMemory reads from the record cache or the page cache.
-func (s *Store) readFromMemory(held *heldVolume, request rpc.ReadRequest) (buffer.Ref, error) {
-	if record, isCached := s.cache.findRecord(request.Needle); isCached {
-		if request.Offset+request.Length <= len(record.Bytes) {
-			return record.Slice(request.Offset, request.Offset+request.Length), nil
-		}
-		record.Release()
-	}
-	return held.readCopies(request, (*Copy).readCached)
-}
-
 // readCopies reads from the first copy that has the needle, and from the next only after a failure.
 func (v *heldVolume) readCopies(request rpc.ReadRequest, read func(*Copy, rpc.ReadRequest) (buffer.Ref, error)) (buffer.Ref, error) {
 	if request.Length == 0 {
@@ -117,30 +104,6 @@ func (s *Store) finishRead(held *heldVolume, request rpc.ReadRequest, data buffe
 		s.readRates.countRead(held)
 	}
 	return data, nil
-}
-
-// promotionPeriod is the mean number of page-cache hits after which a record moves to the record cache. Sampling
-// keeps needles that are rarely read from displacing the others.
-const promotionPeriod = 4
-
-// tryReadAndPromote is TryReadNeedle that sometimes reads a whole record, if that is little more, and caches it.
-func (c *Copy) tryReadAndPromote(request rpc.ReadRequest) (buffer.Ref, error) {
-	cache, sequence := &c.Disk.store.cache, request.Needle.Sequence
-	if rand.N(promotionPeriod) == 0 {
-		extent, _ := c.GetIndex().Locate(sequence)
-		length, end := int(extent.Length), request.Offset+request.Length
-		if end <= length && length-request.Length <= 2*needle.Alignment && cache.hasRoomFor(length) {
-			record, err := c.TryReadNeedle(sequence, 0, length)
-			if err != nil {
-				return record, err
-			}
-			if _, err := needle.VerifyRecord(record.Bytes, request.Needle, c.GetInfo().Salt); err == nil {
-				cache.addRecord(request.Needle, record)
-			}
-			return record.Slice(request.Offset, end), nil
-		}
-	}
-	return c.TryReadNeedle(sequence, request.Offset, request.Length)
 }
 
 func (c *Copy) readCached(request rpc.ReadRequest) (buffer.Ref, error) {

@@ -28,8 +28,10 @@ import (
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/machine"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store/lease"
+	"github.com/mipic/haystore/internal/store/recordcache"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
 )
@@ -64,7 +66,7 @@ type Store struct {
 
 	leases     *lease.Client
 	catalog    catalog
-	cache      recordCache
+	cache      *recordcache.Cache // nil if it is off
 	claims     claimTable
 	badNeedles badNeedleQueue
 	readRates  readRates
@@ -80,6 +82,10 @@ func Open(options Options) (*Store, error) {
 	if err := options.Config.Validate(); err != nil {
 		return nil, err
 	}
+	cache, err := openCache(options.Config.LimitCacheSize(machine.GetMemoryLimit()))
+	if err != nil {
+		return nil, err
+	}
 	leases := lease.NewClient(lease.Options{
 		Site: options.Directory.Client.GetIdentity().Site, Directory: options.Directory, PeerDirectory: options.PeerDirectory,
 		Logger: options.Logger, Registerer: options.Registerer,
@@ -88,7 +94,7 @@ func Open(options Options) (*Store, error) {
 		config: options.Config, node: options.Node, directory: options.Directory, logger: options.Logger,
 		metrics: newMetrics(options.Registerer), leases: leases,
 		catalog:    catalog{leases: leases},
-		cache:      recordCache{capacity: int64(options.Config.CacheSize), entries: map[cluster.NeedleKey]*recordEntry{}},
+		cache:      cache,
 		claims:     claimTable{claims: map[cluster.CopyID]claim{}},
 		badNeedles: badNeedleQueue{keys: make(chan cluster.NeedleKey, maxBadNeedles)},
 	}

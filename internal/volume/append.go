@@ -70,62 +70,66 @@ func (c *Copy) writeSuperblock(file vfs.File) error {
 // copy's sequence numbers, and they become readable once they are durable. The caller keeps its references.
 // After any error the copy takes no more appends.
 func (c *Copy) Append(records []buffer.Ref) error {
+	written, err := c.AppendThrough(records, buffer.Get)
+	written.Release()
+	return err
+}
+
+// AppendThrough is Append for a caller that caches records. With DirectAppends it copies them into memory from
+// getBuffer, and returns that copy of them, which the caller must release.
+func (c *Copy) AppendThrough(records []buffer.Ref, getBuffer func(size int) buffer.Ref) (written buffer.Ref, _ error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	a := c.appender
 	if a == nil {
-		return ErrAppendsEnded
+		return written, ErrAppendsEnded
 	}
 	if a.failure != nil {
-		return fmt.Errorf("%w: %w", ErrAppendsEnded, a.failure)
+		return written, fmt.Errorf("%w: %w", ErrAppendsEnded, a.failure)
 	}
-	if a.failure = c.writeRecords(records); a.failure != nil {
-		return a.failure
+	if written, a.failure = c.writeRecords(records, getBuffer); a.failure != nil {
+		return written, a.failure
 	}
 	appended := &contents{index: a.index.TakeSnapshot(), intactEnd: a.index.GetEnd(), isOpen: true}
 	c.contents.Store(appended)
 	if a.index.GetAreaBytes()-a.checkpointedBytes >= c.disk.options.CheckpointBytes {
 		c.startCheckpoint(appended)
 	}
-	return nil
+	return written, nil
 }
 
-func (c *Copy) writeRecords(records []buffer.Ref) error {
+func (c *Copy) writeRecords(records []buffer.Ref, getBuffer func(int) buffer.Ref) (written buffer.Ref, _ error) {
 	a := c.appender
 	offset := areaOffset + a.index.GetAreaBytes()
-	pieces := make([][]byte, len(records))
+	pieces, length := make([][]byte, len(records)), 0
 	for number, record := range records {
 		if err := c.indexRecord(a.index, record.Bytes); err != nil {
-			return err
+			return written, err
 		}
-		pieces[number] = record.Bytes
+		pieces[number], length = record.Bytes, length+len(record.Bytes)
 	}
 	if c.disk.options.DirectAppends {
-		blocks := a.assembleBlocks(pieces)
-		defer blocks.Release()
-		offset, pieces = offset-offset%vfs.DirectAlignment, [][]byte{blocks.Bytes}
+		start := len(a.partialBlock)
+		blocks := getBuffer(int(roundUp(int64(start+length), vfs.DirectAlignment)))
+		a.assembleBlocks(blocks.Bytes, pieces)
+		offset, pieces, written = offset-int64(start), [][]byte{blocks.Bytes}, blocks.Slice(start, start+length)
 	}
-	if err := a.file.WriteAt(offset, pieces...); err != nil {
-		return err
+	err := a.file.WriteAt(offset, pieces...)
+	if err == nil {
+		err = a.file.Sync()
 	}
-	return a.file.Sync()
+	return releaseOnError(written, err)
 }
 
-// assembleBlocks returns the whole blocks that append pieces: the file's last partial block again, as the page
+// assembleBlocks fills the whole blocks that append pieces: the file's last partial block again, as the page
 // cache would write it, then the pieces, then zeros.
-func (a *appender) assembleBlocks(pieces [][]byte) buffer.Ref {
-	length := len(a.partialBlock)
+func (a *appender) assembleBlocks(blocks []byte, pieces [][]byte) {
+	length := copy(blocks, a.partialBlock)
 	for _, piece := range pieces {
-		length += len(piece)
+		length += copy(blocks[length:], piece)
 	}
-	blocks := buffer.Get(int(roundUp(int64(length), vfs.DirectAlignment)))
-	filled := copy(blocks.Bytes, a.partialBlock)
-	for _, piece := range pieces {
-		filled += copy(blocks.Bytes[filled:], piece)
-	}
-	clear(blocks.Bytes[length:])
-	a.partialBlock = append(a.partialBlock[:0], blocks.Bytes[length-length%vfs.DirectAlignment:length]...)
-	return blocks
+	clear(blocks[length:])
+	a.partialBlock = append(a.partialBlock[:0], blocks[length-length%vfs.DirectAlignment:length]...)
 }
 
 // indexRecord adds a record to builder, if its header names the next needle and gives the record's length.

@@ -27,9 +27,10 @@ type promises struct {
 
 // scenario drives one copy through its life, stopping at the first error, and checks what a mount then finds.
 type scenario struct {
-	info  cluster.CopyInfo
-	run   func(t *testing.T, disk *Disk, promised *promises) (*Copy, error)
-	check func(t *testing.T, c *Copy, promised promises)
+	info             cluster.CopyInfo
+	hasDirectAppends bool
+	run              func(t *testing.T, disk *Disk, promised *promises) (*Copy, error)
+	check            func(t *testing.T, c *Copy, promised promises)
 }
 
 func listScenarios() map[string]scenario {
@@ -38,7 +39,7 @@ func listScenarios() map[string]scenario {
 	checkCompacted := func(end int) func(*testing.T, *Copy, promises) {
 		return func(t *testing.T, c *Copy, _ promises) { requireRecords(t, c, compacted[:end]) }
 	}
-	return map[string]scenario{
+	scenarios := map[string]scenario{
 		"original": {
 			info: originalInfo,
 			run: func(_ *testing.T, disk *Disk, promised *promises) (*Copy, error) {
@@ -89,10 +90,14 @@ func listScenarios() map[string]scenario {
 			},
 		},
 	}
+	direct := scenarios["original"]
+	direct.hasDirectAppends = true
+	scenarios["original with direct appends"] = direct
+	return scenarios
 }
 
 func (s scenario) runAndRemove(t *testing.T, fileSystem vfs.FS, promised *promises) {
-	c, err := s.run(t, NewDisk(fileSystem, testDirectory, Options{CheckpointBytes: 60_000}), promised)
+	c, err := s.run(t, NewDisk(fileSystem, testDirectory, Options{CheckpointBytes: 60_000, DirectAppends: s.hasDirectAppends}), promised)
 	if err == nil {
 		promised.isCreated, promised.isRemoveStarted = true, true
 		promised.isRemoved = c.Remove() == nil

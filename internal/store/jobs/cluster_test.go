@@ -149,8 +149,10 @@ func (c *testCluster) startNode(site cluster.Site, memory *vfs.Memory) *testNode
 	directory := rpc.NewDirectoryClient(client, site, []string{c.directories[site].Address})
 	peerDirectory := rpc.NewDirectoryClient(client, site.Peer(), []string{c.directories[site.Peer()].Address})
 	require.NoError(c.t, vfs.CreateDirectories(memory, diskPath))
+	storeConfig := store.DefaultConfig()
+	storeConfig.CacheSize = 0 // so that reads meet the injected faults
 	n.store, err = store.Open(store.Options{
-		Config: store.DefaultConfig(), FS: vfs.WithHook(memory, n.runHook), DiskPaths: []string{diskPath},
+		Config: storeConfig, FS: vfs.WithHook(memory, n.runHook), DiskPaths: []string{diskPath},
 		Node:      cluster.Node{Name: n.endpoint.Address, Process: cluster.NewRandomID[cluster.ProcessID](), Endpoint: n.endpoint},
 		Directory: directory, PeerDirectory: peerDirectory, Logger: logger, Registerer: prometheus.NewRegistry(),
 	})

@@ -1,0 +1,94 @@
+package store
+
+import (
+	"math/rand/v2"
+
+	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/store/recordcache"
+	"github.com/mipic/haystore/internal/units"
+)
+
+const (
+	// minCacheSize holds a few clips. With less, most first reads would wait for the disk.
+	minCacheSize = 64 * units.MiB
+	// promotionPeriod is the mean number of page-cache hits after which a record enters the record cache. Sampling
+	// keeps needles that are rarely read from displacing the others.
+	promotionPeriod = 8
+)
+
+// LimitCacheSize returns CacheSize for a process that may use memoryLimit bytes. The rest is left to the indexes,
+// transfers and the page cache.
+func (c Config) LimitCacheSize(memoryLimit units.Bytes) units.Bytes {
+	if size := min(c.CacheSize, memoryLimit/3/units.MiB*units.MiB); size >= minCacheSize {
+		return size
+	}
+	return 0
+}
+
+// openCache returns nil if size is zero.
+func openCache(size units.Bytes) (cache *recordcache.Cache, err error) {
+	if size > 0 {
+		cache, err = recordcache.New(int(size))
+	}
+	return cache, err
+}
+
+// readFromMemory reads from the record cache or the page cache.
+func (s *Store) readFromMemory(held *heldVolume, request rpc.ReadRequest) (buffer.Ref, error) {
+	if s.cache != nil && request.Length > 0 {
+		record := s.cache.FindRecord(request.Needle)
+		if end := request.Offset + request.Length; end <= len(record.Bytes) {
+			return record.Slice(request.Offset, end), nil
+		}
+		record.Release()
+	}
+	return held.readCopies(request, (*Copy).readCached)
+}
+
+// tryReadAndPromote is TryReadNeedle that sometimes reads a whole record, if that is little more, and caches it.
+func (c *Copy) tryReadAndPromote(request rpc.ReadRequest) (buffer.Ref, error) {
+	cache, sequence := c.Disk.store.cache, request.Needle.Sequence
+	if cache == nil || rand.N(promotionPeriod) != 0 {
+		return c.TryReadNeedle(sequence, request.Offset, request.Length)
+	}
+	extent, _ := c.GetIndex().Locate(sequence)
+	length, end := int(extent.Length), request.Offset+request.Length
+	if end > length || length-request.Length > 2*needle.Alignment {
+		return c.TryReadNeedle(sequence, request.Offset, request.Length)
+	}
+	record, err := c.TryReadNeedle(sequence, 0, length)
+	if err != nil {
+		return record, err
+	}
+	if _, err := needle.VerifyRecord(record.Bytes, request.Needle, c.GetInfo().Salt); err == nil {
+		cached := cache.GetBuffer(length)
+		copy(cached.Bytes, record.Bytes)
+		cache.AddRecord(request.Needle, cached)
+		cached.Release()
+	}
+	return record.Slice(request.Offset, end), nil
+}
+
+// appendAndCache appends verified records, whose sequence numbers count up from first, and caches them once they
+// are durable.
+func (c *Copy) appendAndCache(first cluster.Sequence, records []buffer.Ref) error {
+	cache := c.Disk.store.cache
+	if cache == nil {
+		return c.Append(records)
+	}
+	written, err := c.AppendThrough(records, cache.GetBuffer)
+	defer written.Release()
+	if err != nil {
+		return err
+	}
+	key, offset := cluster.NeedleKey{Volume: c.GetInfo().Volume, Sequence: first}, 0
+	for _, record := range records {
+		cache.AddRecord(key, written.Slice(offset, offset+len(record.Bytes)))
+		key.Sequence++
+		offset += len(record.Bytes)
+	}
+	return nil
+}
