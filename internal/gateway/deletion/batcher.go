@@ -23,6 +23,8 @@ const (
 	commitTimeout = 5 * time.Second
 	// orphanDelay is how long orphans accumulate, and the delay before a retry.
 	orphanDelay = time.Second
+	// flushTimeout bounds the delay of a shutdown.
+	flushTimeout = 2 * time.Second
 )
 
 var errQueueFull = &rpc.Error{Code: rpc.CodeOverloaded, Message: "too many deletes are waiting"}
@@ -95,7 +97,7 @@ func (b *Batcher) DiscardNeedles(needles ...cluster.NeedleKey) {
 	b.orphansQueued.Notify()
 }
 
-// Run sends batches until ctx ends.
+// Run sends batches until ctx ends, and then the remaining orphans.
 func (b *Batcher) Run(ctx context.Context) {
 	var senders sync.WaitGroup
 	defer senders.Wait()
@@ -105,6 +107,9 @@ func (b *Batcher) Run(ctx context.Context) {
 		wakeup.Sleep(ctx, orphanDelay)
 		b.sendOrphans(ctx)
 	}
+	flushCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), flushTimeout)
+	defer cancel()
+	b.sendOrphans(flushCtx)
 }
 
 func (b *Batcher) sendBatches(ctx context.Context) {
