@@ -110,6 +110,7 @@ func TestListingHasExactlyTheLiveObjects(t *testing.T) {
 	require.Subset(t, paged, older)
 	require.Len(t, paged, strings.Count(shell.runCommand("admin", "list", "--json", "--before", boundary), "\n"))
 
+	c.requireExactListing("stripes and an open volume")
 	// Restarted gateways open no more volumes, so that every volume with an object becomes a stripe.
 	for _, node := range c.listNodes() {
 		c.restartProcess(node)

@@ -108,7 +108,12 @@ func judgeData(sites [2]Site) Finding {
 		{"unknown", SeverityWarning, unknown},
 	}, func(finding Finding) bool { return finding.Detail == "" })
 	if len(findings) == 0 {
-		return Finding{"safe", SeverityOK, "every volume has all its copies in both sites"}
+		detail := "every volume has all its copies in both sites"
+		isSuspect := func(node Node) bool { return node.Health == cluster.Suspect.String() && node.CopyCount > 0 }
+		if slices.ContainsFunc(slices.Concat(sites[0].Nodes, sites[1].Nodes), isSuspect) {
+			detail = "no copy is missing, but some are on suspect nodes"
+		}
+		return Finding{"safe", SeverityOK, detail}
 	}
 	worst := findings[0]
 	for _, other := range findings[1:] {

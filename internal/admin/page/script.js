@@ -5,6 +5,7 @@ const timeoutMilliseconds = 6000;
 const historyLength = 60;
 const maxTableRows = 50;
 const tokenKey = "haystore-admin-token";
+const nameOrder = new Intl.Collator("en", { numeric: true });
 
 const [freshness, login, loginError, main] = ["freshness", "login", "login-error", "status"].map((id) => document.getElementById(id));
 // The latest Traffic records of each site, oldest first.
@@ -66,11 +67,11 @@ function drawTraffic(history) {
     drawFigure("Deletes", "deletes_per_second"), drawFigure("Errors", "errors_per_second"));
 }
 
-// A healthy node is darker the more requests it serves. One with a sick disk looks suspect.
+// A healthy node has a stronger colour the more requests it serves. One with a sick disk looks suspect.
 function drawNodes(nodes) {
   const getRate = (node) => node.traffic.reads_per_second + node.traffic.uploads_per_second;
   const peakRate = Math.max(...nodes.map(getRate), 1);
-  const grid = createElement("div", "nodes", ...nodes.map((node) => {
+  const grid = createElement("div", "nodes", ...nodes.toSorted((left, right) => nameOrder.compare(left.name, right.name)).map((node) => {
     const sickDisks = (node.disks ?? []).filter((disk) => disk.health !== "healthy");
     const health = node.health === "healthy" && sickDisks.length > 0 ? "suspect" : node.health;
     const cell = createElement("div", `node ${node.draining && health === "healthy" ? "draining" : health}`);
@@ -82,7 +83,7 @@ function drawNodes(nodes) {
     ].filter(Boolean).join("\n");
     return cell;
   }));
-  grid.style.setProperty("--cell", `${Math.max(9, Math.min(30, Math.floor(270 / Math.sqrt(nodes.length))))}px`);
+  grid.style.setProperty("--cell", `${Math.max(9, Math.min(28, Math.floor(270 / Math.sqrt(nodes.length))))}px`);
   return grid;
 }
 
