@@ -93,12 +93,12 @@ func TestEveryInternalMethodChecksItsCaller(t *testing.T) {
 		rpc.AllowLocalDirectory:  c.issueCertificate(authority, cluster.SiteA, identity.Directory),
 		rpc.AllowRemoteDirectory: c.issueCertificate(authority, cluster.SiteB, identity.Directory),
 	}
-	strangers := map[string]*tls.Config{"no TLS": nil, "no certificate": newClientTLSConfig(&tls.Certificate{})}
+	untrustedCallers := map[string]*tls.Config{"no TLS": nil, "no certificate": newClientTLSConfig(&tls.Certificate{})}
 	for label, clusterID := range map[string]string{"foreign cluster": identity.NewClusterID(), "foreign authority": authority.GetClusterID()} {
 		foreign, err := identity.NewAuthority(clusterID)
 		require.NoError(t, err)
 		for _, role := range []identity.Role{identity.Node, identity.Directory} {
-			strangers[label+" "+string(role)] = newClientTLSConfig(new(c.issueCertificate(foreign, cluster.SiteA, role)))
+			untrustedCallers[label+" "+string(role)] = newClientTLSConfig(new(c.issueCertificate(foreign, cluster.SiteA, role)))
 		}
 	}
 	for role, name := range map[identity.Role]string{identity.Node: "a-node-0", identity.Directory: "a-directory-0"} {
@@ -107,7 +107,7 @@ func TestEveryInternalMethodChecksItsCaller(t *testing.T) {
 		methods := c.listServedMethods(role, name)
 		t.Logf("%s serves %d methods", name, len(methods))
 		for _, method := range methods {
-			for label, config := range strangers {
+			for label, config := range untrustedCallers {
 				code, err := sendRawCall(t, address, config, method.Name)
 				assert.Error(t, err, "%s answered %s with code %d", method.Name, label, code)
 			}

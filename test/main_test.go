@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"syscall"
 	"testing"
 	"time"
 
@@ -60,6 +61,9 @@ func reserveMachine(t *testing.T) (directory string, basePort int) {
 func reservePorts(t *testing.T) int {
 	const firstPort, blockSize, blockCount = 24000, 100, 80
 	require.Less(t, devcluster.CountPorts(16), blockSize)
+	// A child that is forked meanwhile would keep the closed listeners bound until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	for _, block := range rand.Perm(blockCount) {
 		basePort := firstPort + block*blockSize
 		var listeners []net.Listener

@@ -7,6 +7,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -30,9 +32,12 @@ func (c *testCluster) getShell() operatorShell {
 	return operatorShell{c.t, []string{"HAYSTORE_CLUSTER=" + c.directory}}
 }
 
+// isSetting finds the variables of the developer's shell that would change a command.
+func isSetting(variable string) bool { return strings.HasPrefix(variable, "HAYSTORE_") }
+
 func (s operatorShell) newCommand(arguments ...string) *exec.Cmd {
 	command := exec.Command(releaseBuild.getExecutable(s.t), arguments...)
-	command.Env = append(os.Environ(), s.environment...)
+	command.Env = append(slices.DeleteFunc(os.Environ(), isSetting), s.environment...)
 	return command
 }
 
@@ -72,8 +77,8 @@ func (s operatorShell) startServer(logPath string, arguments ...string) {
 	log, err := os.Create(logPath)
 	require.NoError(s.t, err)
 	defer log.Close()
-	command := s.newCommand(arguments...)
-	command.Env, command.Stdout, command.Stderr = os.Environ(), log, log
+	command := operatorShell{t: s.t}.newCommand(arguments...)
+	command.Stdout, command.Stderr = log, log
 	require.NoError(s.t, command.Start())
 	s.t.Cleanup(func() { _ = command.Process.Kill(); _ = command.Wait() })
 }

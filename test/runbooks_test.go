@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -75,9 +76,9 @@ func TestRunbookDeploy(t *testing.T) {
 
 func TestRunbookAddAndRemoveNodes(t *testing.T) {
 	c := startCluster(t, clusterOptions{nodesPerSite: 2})
-	shell, leaving := c.getShell(), c.sites[0].Nodes[1]
+	shell, removedNode := c.getShell(), c.sites[0].Nodes[1]
 	c.populateCluster(12)
-	shell.requireRefusal("not safe to restart", "admin", "safe-to-restart", leaving.Name)
+	shell.requireRefusal("not safe to restart", "admin", "safe-to-restart", removedNode.Name)
 
 	added, err := c.AddNodes(t.Context(), 1)
 	require.NoError(t, err)
@@ -87,14 +88,14 @@ func TestRunbookAddAndRemoveNodes(t *testing.T) {
 	})
 	require.Contains(t, shell.runCommand("admin", "node", added[0]), "healthy")
 
-	shell.requireRefusal("drain it first", "admin", "remove-node", leaving.Name)
-	shell.runCommand("admin", "drain", leaving.Name)
-	shell.runCommand("admin", "undrain", leaving.Name)
+	shell.requireRefusal("drain it first", "admin", "remove-node", removedNode.Name)
+	shell.runCommand("admin", "drain", removedNode.Name)
+	shell.runCommand("admin", "undrain", removedNode.Name)
 	shell.waitForStatus("the drain has ended", func(status admin.Status) bool { return !status.Sites[0].Nodes[1].Draining })
-	shell.runCommand("admin", "drain", leaving.Name, "--wait")
-	c.StopProcess(leaving.Name, syscall.SIGTERM)
-	shell.runCommand("admin", "remove-node", leaving.Name)
-	c.destroyProcesses(leaving)
+	shell.runCommand("admin", "drain", removedNode.Name, "--wait")
+	c.StopProcess(removedNode.Name, syscall.SIGTERM)
+	shell.runCommand("admin", "remove-node", removedNode.Name)
+	c.destroyProcesses(removedNode)
 	c.sites[0].Nodes = slices.Delete(c.sites[0].Nodes, 1, 2)
 
 	require.Len(t, shell.waitUntilHealthy().Sites[0].Nodes, 2)
@@ -227,14 +228,14 @@ func TestRunbookRestoreBackup(t *testing.T) {
 	backupPath, deletedPath, configPath := c.getFilePath("backup.gz"), c.getFilePath("deleted.txt"), c.GetConfigPath("b-directory-0")
 	restore := []string{"directory", "restore", "--config", configPath, "--input", backupPath, "--deleted", deletedPath}
 	c.populateCluster(12)
-	forgotten, remembered := c.uploadObject(url, 1000), c.uploadObject(url, 1000)
+	knownToApplication, knownToStores := c.uploadObject(url, 1000), c.uploadObject(url, 1000)
 	shell.runCommand("directory", "backup", "--config", configPath, "--output", backupPath)
 	require.NoError(t, os.WriteFile(deletedPath, nil, 0o600))
 	shell.requireRefusal("is running", restore...)
 
 	// After the backup, its open volumes become stripes, and new volumes take uploads and deletes.
 	shell.convertAll()
-	c.deleteObject(url, remembered)
+	c.deleteObject(url, knownToStores)
 	c.populateCluster(12)
 	_, deleted := history.SplitUploads(c.getEvents())
 	for _, upload := range deleted {
@@ -248,15 +249,15 @@ func TestRunbookRestoreBackup(t *testing.T) {
 		}
 	}
 	// No store hears of this delete, so only the application's list has it.
-	require.NoError(t, os.WriteFile(deletedPath, []byte(forgotten.ID+"\n"), 0o600))
-	c.client.Recorder.Record(newDeleteEvent(forgotten))
+	require.NoError(t, os.WriteFile(deletedPath, []byte(knownToApplication.ID+"\n"), 0o600))
+	c.client.Recorder.Record(newDeleteEvent(knownToApplication))
 	c.destroyProcesses(slices.Concat(c.sites[0].Directory, c.sites[1].Directory)...)
 
 	c.bootstrapDirectory(cluster.SiteA)
-	absent := c.sites[0].Nodes[6]
-	c.killProcesses(absent)
-	shell.requireRefusal("store "+absent.Name, restore...)
-	c.startProcesses(absent)
+	stoppedNode := c.sites[0].Nodes[6]
+	c.killProcesses(stoppedNode)
+	shell.requireRefusal("store "+stoppedNode.Name, restore...)
+	c.startProcesses(stoppedNode)
 	waitUntil(t, "the restore succeeds", func() error {
 		_, err := shell.tryCommand(restore...)
 		return err
@@ -275,4 +276,13 @@ func TestRunbookRestoreBackup(t *testing.T) {
 // newDeleteEvent stands for a delete that the directories acknowledged in their last moment.
 func newDeleteEvent(upload history.Event) history.Event {
 	return history.Event{Kind: history.Delete, ID: upload.ID, Start: time.Now(), End: time.Now(), Reply: history.Reply{Status: http.StatusNoContent}}
+}
+
+func TestEveryRunbookNamesItsTest(t *testing.T) {
+	sources := string(readFileContent(t, "runbooks_test.go")) + string(readFileContent(t, "rotation_test.go"))
+	for _, section := range strings.Split(string(readFileContent(t, "../docs/operations.md")), "\n## ")[1:] {
+		title, _, _ := strings.Cut(section, "\n")
+		match := regexp.MustCompile("Test: `(\\w+)`").FindStringSubmatch(section)
+		require.True(t, match != nil && strings.Contains(sources, "func "+match[1]+"("), "section %q names no existing test", title)
+	}
 }

@@ -20,8 +20,8 @@ import (
 const (
 	writeToken = "write-token-0123456789"
 	adminToken = "admin-token-0123456789"
-	// hostileText stands for a path or an error message that tries to control a browser or a terminal.
-	hostileText = "<img id=injected src=x onerror=alert(1)>\x1b[2J"
+	// injectedText stands for a path or an error message that tries to control a browser or a terminal.
+	injectedText = "<img id=injected src=x onerror=alert(1)>\x1b[2J"
 )
 
 // startNode serves the API in site a, over one fake directory member per site.
@@ -71,10 +71,10 @@ func serveLargeSite(site cluster.Site, server *rpc.Server) {
 			node := &status.Nodes[index]
 			node.Verdict, node.HeartbeatAge = rpc.Verdict{Health: cluster.Down, Evidence: "no heartbeat", HealthAge: time.Minute}, time.Minute
 		}
-		status.Nodes[3].Disks = []rpc.DiskStatus{{Path: hostileText, Verdict: rpc.Verdict{Health: cluster.Suspect, Evidence: hostileText}}}
+		status.Nodes[3].Disks = []rpc.DiskStatus{{Path: injectedText, Verdict: rpc.Verdict{Health: cluster.Suspect, Evidence: injectedText}}}
 		status.Volumes.Degraded = 31_000
 		status.Jobs = rpc.JobSummary{
-			RunningCounts: map[string]int{"repair": 1}, BacklogCounts: map[string]int{"repair": 30_999}, LastFailure: hostileText, FailedCount: 1,
+			RunningCounts: map[string]int{"repair": 1}, BacklogCounts: map[string]int{"repair": 30_999}, LastFailure: injectedText, FailedCount: 1,
 			Running: []rpc.JobStatus{{Volume: 1, Purpose: "repair", Age: time.Minute, DoneBytes: 3 << 30, TotalBytes: 8 << 30}},
 		}
 	}

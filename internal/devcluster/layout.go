@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"syscall"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/identity"
@@ -106,6 +107,9 @@ func (l *layout) checkPorts(firstPort int) error {
 	if l.BasePort < 1 || lastPort > 65535 {
 		return fmt.Errorf("cluster needs ports %d to %d, expected 1 to 65535; choose another --base-port", l.BasePort, lastPort)
 	}
+	// A child that is forked meanwhile would keep the closed listeners bound until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	for port := firstPort; port < l.PortCount; port++ {
 		listener, err := net.Listen("tcp", l.getAddress(port))
 		if err != nil {
