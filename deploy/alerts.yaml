@@ -98,7 +98,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The directory of site {{ $labels.site }} has {{ $value }} of 5 voters.
-      - alert: HaystoreNodesSick
+      - alert: HaystoreNodesUnhealthy
         expr: max by (site, health) (haystore_directory_nodes{health!="healthy"}) > 0
         for: 30m
         labels: {severity: warning}

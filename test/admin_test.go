@@ -134,8 +134,8 @@ func TestStatusExplainsFailures(t *testing.T) {
 	// The first URL accepts connections and never answers.
 	require.NoError(t, c.SignalProcess(paused.Name, syscall.SIGSTOP))
 	oneSite := operatorShell{t, []string{"HAYSTORE_URL=" + strings.Join(listURLs(c.sites[0].Nodes), ","), "HAYSTORE_TOKEN=" + c.GetDescription().AdminToken}}
-	oneSite.waitForStatus("the paused node is sick", func(status admin.Status) bool {
-		return status.Summary.Data.State == "at risk" && len(status.Summary.Sick) == 1 && status.Summary.Sick[0].Name == paused.Name
+	oneSite.waitForStatus("the paused node is unhealthy", func(status admin.Status) bool {
+		return status.Summary.Data.State == "at risk" && len(status.Summary.Unhealthy) == 1 && status.Summary.Unhealthy[0].Name == paused.Name
 	})
 	require.Regexp(t, paused.Name+` +(suspect|down) .*heartbeat`, oneSite.runCommand("status"))
 	require.NoError(t, c.SignalProcess(paused.Name, syscall.SIGCONT))

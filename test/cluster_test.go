@@ -50,7 +50,7 @@ type testCluster struct {
 }
 
 func startCluster(t *testing.T, options clusterOptions) *testCluster {
-	directory, basePort := reserveMachine(t)
+	directory, basePort := reserveDirectoryAndPorts(t)
 	c := &testCluster{t: t, directory: directory, plans: map[string]faults.Plan{}}
 	var err error
 	c.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{

@@ -28,7 +28,7 @@ type devSession struct {
 }
 
 func newDevSession(t *testing.T) devSession {
-	directory, basePort := reserveMachine(t)
+	directory, basePort := reserveDirectoryAndPorts(t)
 	return devSession{t, releaseBuild.getExecutable(t), directory, basePort}
 }
 

@@ -26,8 +26,8 @@ import (
 // the round rules it out.
 type injectFunc func(*faultInjector) (repair func())
 
-// victimFunc is an injectFunc for one given process.
-type victimFunc func(*faultInjector, clusterfile.Process) (repair func())
+// targetFunc is an injectFunc for one given process.
+type targetFunc func(*faultInjector, clusterfile.Process) (repair func())
 
 type faultKind struct {
 	name   string
@@ -66,10 +66,10 @@ var faultKinds = []faultKind{
 	{"bit-flips", damageStore(flipBits)},
 }
 
-func applyToVictims(f *faultInjector, inject victimFunc, count int, candidates []clusterfile.Process) func() {
+func applyToTargets(f *faultInjector, inject targetFunc, count int, candidates []clusterfile.Process) func() {
 	var repairs []func()
-	for _, victim := range f.takeVictims(count, candidates) {
-		if repair := inject(f, victim); repair != nil {
+	for _, target := range f.takeTargets(count, candidates) {
+		if repair := inject(f, target); repair != nil {
 			repairs = append(repairs, repair)
 		}
 	}
@@ -83,128 +83,128 @@ func applyToVictims(f *faultInjector, inject victimFunc, count int, candidates [
 	}
 }
 
-func applyToNode(inject victimFunc) injectFunc {
-	return func(f *faultInjector) func() { return applyToVictims(f, inject, 1, f.listNodes()) }
+func applyToNode(inject targetFunc) injectFunc {
+	return func(f *faultInjector) func() { return applyToTargets(f, inject, 1, f.listNodes()) }
 }
 
 // applyToMembers takes one to three members of a site, so that it often hits the leader and sometimes the majority.
-func applyToMembers(inject victimFunc) injectFunc {
+func applyToMembers(inject targetFunc) injectFunc {
 	return func(f *faultInjector) func() {
-		return applyToVictims(f, inject, 1+f.random.IntN(3), f.sites[f.random.IntN(2)].Directory)
+		return applyToTargets(f, inject, 1+f.random.IntN(3), f.sites[f.random.IntN(2)].Directory)
 	}
 }
 
-func damageStore(inject victimFunc) injectFunc {
+func damageStore(inject targetFunc) injectFunc {
 	return func(f *faultInjector) func() {
 		if f.damagedStoreCount == maxDamagedStores {
 			return nil
 		}
 		f.damagedStoreCount++
-		return applyToVictims(f, inject, 1, f.listNodes())
+		return applyToTargets(f, inject, 1, f.listNodes())
 	}
 }
 
-func damageMember(inject victimFunc) injectFunc {
+func damageMember(inject targetFunc) injectFunc {
 	return func(f *faultInjector) func() {
 		site := f.random.IntN(2)
 		if f.damagedMemberCounts[site] == maxDamagedMembersPerSite {
 			return nil
 		}
 		f.damagedMemberCounts[site]++
-		return applyToVictims(f, inject, 1, f.sites[site].Directory)
+		return applyToTargets(f, inject, 1, f.sites[site].Directory)
 	}
 }
 
-func killProcess(f *faultInjector, victim clusterfile.Process) func() {
-	f.killProcesses(victim)
-	return func() { f.startProcesses(victim) }
+func killProcess(f *faultInjector, target clusterfile.Process) func() {
+	f.killProcesses(target)
+	return func() { f.startProcesses(target) }
 }
 
-func losePower(f *faultInjector, victim clusterfile.Process) func() {
-	f.cutPower(victim)
-	return func() { f.startProcesses(victim) }
+func losePower(f *faultInjector, target clusterfile.Process) func() {
+	f.cutPower(target)
+	return func() { f.startProcesses(target) }
 }
 
-func pauseProcess(f *faultInjector, victim clusterfile.Process) func() {
-	require.NoError(f.t, f.SignalProcess(victim.Name, syscall.SIGSTOP))
-	return func() { require.NoError(f.t, f.SignalProcess(victim.Name, syscall.SIGCONT)) }
+func pauseProcess(f *faultInjector, target clusterfile.Process) func() {
+	require.NoError(f.t, f.SignalProcess(target.Name, syscall.SIGSTOP))
+	return func() { require.NoError(f.t, f.SignalProcess(target.Name, syscall.SIGCONT)) }
 }
 
-// slowProcess lets the victim run for a tenth of the time.
-func slowProcess(f *faultInjector, victim clusterfile.Process) func() {
+// slowProcess lets the target run for a tenth of the time.
+func slowProcess(f *faultInjector, target clusterfile.Process) func() {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	var throttle sync.WaitGroup
 	throttle.Go(func() {
 		for ctx.Err() == nil {
 			// A failure means that the process has ended, which the cluster reports by itself.
-			_ = f.SignalProcess(victim.Name, syscall.SIGSTOP)
+			_ = f.SignalProcess(target.Name, syscall.SIGSTOP)
 			time.Sleep(180 * time.Millisecond)
-			_ = f.SignalProcess(victim.Name, syscall.SIGCONT)
+			_ = f.SignalProcess(target.Name, syscall.SIGCONT)
 			time.Sleep(20 * time.Millisecond)
 		}
 	})
 	return func() { cancel(); throttle.Wait() }
 }
 
-func slowDisk(f *faultInjector, victim clusterfile.Process) func() {
-	f.updatePlan(victim, func(plan *faults.Plan) { plan.DiskDelay = f.pickDuration(50*time.Millisecond, time.Second) })
-	return func() { f.updatePlan(victim, func(plan *faults.Plan) { plan.DiskDelay = 0 }) }
+func slowDisk(f *faultInjector, target clusterfile.Process) func() {
+	f.updatePlan(target, func(plan *faults.Plan) { plan.DiskDelay = f.pickDuration(50*time.Millisecond, time.Second) })
+	return func() { f.updatePlan(target, func(plan *faults.Plan) { plan.DiskDelay = 0 }) }
 }
 
-func fillDisk(f *faultInjector, victim clusterfile.Process) func() {
-	f.updatePlan(victim, func(plan *faults.Plan) { plan.IsDiskFull = true })
-	return func() { f.updatePlan(victim, func(plan *faults.Plan) { plan.IsDiskFull = false }) }
+func fillDisk(f *faultInjector, target clusterfile.Process) func() {
+	f.updatePlan(target, func(plan *faults.Plan) { plan.IsDiskFull = true })
+	return func() { f.updatePlan(target, func(plan *faults.Plan) { plan.IsDiskFull = false }) }
 }
 
 // failDisk ends with a restart, because a store does not trust a failed disk again until it mounts it anew.
-func failDisk(f *faultInjector, victim clusterfile.Process) func() {
-	f.mayExit.Store(victim.Name, true) // a node that is still starting may find no usable disk
-	f.updatePlan(victim, func(plan *faults.Plan) { plan.DiskErrorRate = []float64{0.05, 0.5, 1}[f.random.IntN(3)] })
+func failDisk(f *faultInjector, target clusterfile.Process) func() {
+	f.mayExit.Store(target.Name, true) // a node that is still starting may find no usable disk
+	f.updatePlan(target, func(plan *faults.Plan) { plan.DiskErrorRate = []float64{0.05, 0.5, 1}[f.random.IntN(3)] })
 	return func() {
-		f.killProcesses(victim)
-		f.updatePlan(victim, func(plan *faults.Plan) { plan.DiskErrorRate = 0 })
-		f.startProcesses(victim)
+		f.killProcesses(target)
+		f.updatePlan(target, func(plan *faults.Plan) { plan.DiskErrorRate = 0 })
+		f.startProcesses(target)
 	}
 }
 
-// interruptJob hits the victim at a random disk operation of the next copies that it builds.
-func interruptJob(f *faultInjector, victim clusterfile.Process) func() {
+// interruptJob hits the target at a random disk operation of the next copies that it builds.
+func interruptJob(f *faultInjector, target clusterfile.Process) func() {
 	action := []faults.TrapAction{faults.TrapPowerLoss, faults.TrapPause, faults.TrapDiskFull}[f.random.IntN(3)]
-	f.mayExit.Store(victim.Name, true)
-	f.updatePlan(victim, func(plan *faults.Plan) { plan.Trap, plan.TrapStep = action, 1+f.random.Int64N(12) })
+	f.mayExit.Store(target.Name, true)
+	f.updatePlan(target, func(plan *faults.Plan) { plan.Trap, plan.TrapStep = action, 1+f.random.Int64N(12) })
 	return func() {
-		f.updatePlan(victim, func(plan *faults.Plan) { plan.Trap = "" })
+		f.updatePlan(target, func(plan *faults.Plan) { plan.Trap = "" })
 		if action == faults.TrapPowerLoss {
-			f.killProcesses(victim)
-			f.startProcesses(victim)
+			f.killProcesses(target)
+			f.startProcesses(target)
 			return
 		}
-		time.Sleep(4 * faults.PollInterval) // the trap may spring until the process has read its plan
-		require.NoError(f.t, f.SignalProcess(victim.Name, syscall.SIGCONT))
-		f.mayExit.Delete(victim.Name)
+		time.Sleep(4 * faults.PollInterval) // the trap may trigger until the process has read its plan
+		require.NoError(f.t, f.SignalProcess(target.Name, syscall.SIGCONT))
+		f.mayExit.Delete(target.Name)
 	}
 }
 
 // stepClocks moves the wall clock by up to 40 days and back, and the lease clock ahead as a suspension does.
-func stepClocks(f *faultInjector, victim clusterfile.Process) func() {
+func stepClocks(f *faultInjector, target clusterfile.Process) func() {
 	const maxOffset = 40 * 24 * time.Hour
-	f.updatePlan(victim, func(plan *faults.Plan) {
+	f.updatePlan(target, func(plan *faults.Plan) {
 		plan.WallClockOffset = f.pickDuration(-maxOffset, maxOffset)
 		plan.SuspendedTime += f.pickDuration(0, 2*time.Minute)
 	})
-	return func() { f.updatePlan(victim, func(plan *faults.Plan) { plan.WallClockOffset = 0 }) }
+	return func() { f.updatePlan(target, func(plan *faults.Plan) { plan.WallClockOffset = 0 }) }
 }
 
-// isolateProcess drops what the victim sends, what it receives, or both.
-func isolateProcess(f *faultInjector, victim clusterfile.Process) func() {
+// isolateProcess drops what the target sends, what it receives, or both.
+func isolateProcess(f *faultInjector, target clusterfile.Process) func() {
 	const dropSent, dropReceived = 1, 2
 	directions := 1 + f.random.IntN(3)
 	for _, peer := range f.listProcesses() {
-		if peer != victim && directions&dropSent != 0 {
-			f.blockTraffic(victim, peer)
+		if peer != target && directions&dropSent != 0 {
+			f.blockTraffic(target, peer)
 		}
-		if peer != victim && directions&dropReceived != 0 {
-			f.blockTraffic(peer, victim)
+		if peer != target && directions&dropReceived != 0 {
+			f.blockTraffic(peer, target)
 		}
 	}
 	return f.unblockTraffic
@@ -214,8 +214,8 @@ func (f *faultInjector) findSite(node clusterfile.Process) clusterfile.Site {
 	return f.sites[slices.IndexFunc(f.sites, func(site clusterfile.Site) bool { return slices.Contains(site.Nodes, node) })]
 }
 
-func cutFromDirectory(f *faultInjector, victim clusterfile.Process) func() {
-	f.separateProcess(victim, f.findSite(victim).Directory...)
+func cutFromDirectory(f *faultInjector, target clusterfile.Process) func() {
+	f.separateProcess(target, f.findSite(target).Directory...)
 	return f.unblockTraffic
 }
 
@@ -233,7 +233,7 @@ func cutLink(f *faultInjector, cutFrom [2]bool) func() {
 	f.setLinkCut(cutFrom)
 	endPartition := f.beginInterval(history.Partition)
 	return func() {
-		endPartition(f.victims...)
+		endPartition(f.targets...)
 		f.setLinkCut([2]bool{})
 	}
 }
@@ -254,7 +254,7 @@ func slowLink(f *faultInjector) func() {
 func loseSite(f *faultInjector) func() {
 	site := cluster.Site(f.random.IntN(2))
 	processes := f.listSiteProcesses(site)
-	if f.isLinkTaken || f.takeVictims(len(processes), processes) == nil {
+	if f.isLinkTaken || f.takeTargets(len(processes), processes) == nil {
 		return nil
 	}
 	healLink := cutLink(f, [2]bool{true, true})
@@ -266,40 +266,40 @@ func loseSite(f *faultInjector) func() {
 	}
 }
 
-func wipeData(f *faultInjector, victim clusterfile.Process) func() {
-	f.killProcesses(victim)
-	require.NoError(f.t, os.RemoveAll(victim.DataDirectory))
-	return func() { f.startProcesses(victim) }
+func wipeData(f *faultInjector, target clusterfile.Process) func() {
+	f.killProcesses(target)
+	require.NoError(f.t, os.RemoveAll(target.DataDirectory))
+	return func() { f.startProcesses(target) }
 }
 
-// rollBackData returns the victim's disk, at the end of the round, to its state at the start.
-func rollBackData(f *faultInjector, victim clusterfile.Process) func() {
-	snapshot := victim.DataDirectory + ".snapshot"
-	f.copyData(victim, snapshot)
+// rollBackData returns the target's disk, at the end of the round, to its state at the start.
+func rollBackData(f *faultInjector, target clusterfile.Process) func() {
+	snapshot := target.DataDirectory + ".snapshot"
+	f.copyData(target, snapshot)
 	return func() {
-		start := wipeData(f, victim)
-		require.NoError(f.t, os.Rename(snapshot, victim.DataDirectory))
+		start := wipeData(f, target)
+		require.NoError(f.t, os.Rename(snapshot, target.DataDirectory))
 		start()
 	}
 }
 
-// cloneStore runs the victim on a copy of another node's disk, and then gives it an empty one.
-func cloneStore(f *faultInjector, victim clusterfile.Process) func() {
-	sources := f.takeVictims(1, f.findSite(victim).Nodes)
+// cloneStore runs the target on a copy of another node's disk, and then gives it an empty one.
+func cloneStore(f *faultInjector, target clusterfile.Process) func() {
+	sources := f.takeTargets(1, f.findSite(target).Nodes)
 	if sources == nil {
 		return nil
 	}
-	f.killProcesses(victim)
-	f.copyData(sources[0], victim.DataDirectory)
-	f.mayExit.Store(victim.Name, true) // refusing the clone is correct
-	require.NoError(f.t, f.StartProcess(victim.Name))
-	return func() { wipeData(f, victim)() }
+	f.killProcesses(target)
+	f.copyData(sources[0], target.DataDirectory)
+	f.mayExit.Store(target.Name, true) // refusing the clone is correct
+	require.NoError(f.t, f.StartProcess(target.Name))
+	return func() { wipeData(f, target)() }
 }
 
-// flipBits corrupts about a third of the victim's data and index files while it runs.
-func flipBits(f *faultInjector, victim clusterfile.Process) func() {
+// flipBits corrupts about a third of the target's data and index files while it runs.
+func flipBits(f *faultInjector, target clusterfile.Process) func() {
 	random := rand.New(rand.NewPCG(f.random.Uint64(), 0)) // the number of files must not affect later faults
-	paths, _ := listFiles(victim)                         // a store that is still starting has none
+	paths, _ := listFiles(target)                         // a store that is still starting has none
 	for _, path := range paths {
 		if (strings.HasSuffix(path, volume.DataSuffix) || strings.HasSuffix(path, volume.IndexSuffix)) && random.IntN(3) == 0 {
 			if err := flipBit(path, random); !errors.Is(err, fs.ErrNotExist) {

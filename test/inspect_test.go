@@ -44,7 +44,7 @@ func listFiles(process clusterfile.Process) (paths []string, err error) {
 }
 
 // listCopies also returns the files that belong to no finished copy.
-func (c *testCluster) listCopies() (copies map[siteVolume][]copyFile, debris []string, err error) {
+func (c *testCluster) listCopies() (copies map[siteVolume][]copyFile, partialFiles []string, err error) {
 	copies = map[siteVolume][]copyFile{}
 	for _, site := range c.sites {
 		for _, node := range site.Nodes {
@@ -61,16 +61,16 @@ func (c *testCluster) listCopies() (copies map[siteVolume][]copyFile, debris []s
 					key := siteVolume{site.Name, name.Volume}
 					copies[key] = append(copies[key], copyFile{node.Name, filepath.Dir(path), name})
 				} else if _, err := os.Stat(strings.TrimSuffix(path, suffix) + volume.DataSuffix); err != nil || suffix != volume.IndexSuffix {
-					debris = append(debris, path)
+					partialFiles = append(partialFiles, path)
 				}
 			}
 		}
 	}
-	return copies, debris, nil
+	return copies, partialFiles, nil
 }
 
 // waitUntilRedundant reads the disks, behind the stores' backs, until each site holds every live object in two
-// intact replicas or one intact stripe on distinct machines, with no surplus copy and no debris. It returns the
+// intact replicas or one intact stripe on distinct machines, with no surplus copy and no partial file. It returns the
 // number of stripes.
 func (c *testCluster) waitUntilRedundant() (stripeCount int) {
 	c.t.Helper()
@@ -83,8 +83,8 @@ func (c *testCluster) waitUntilRedundant() (stripeCount int) {
 	}
 	// verified spares a later pass the sets of copies that have not changed.
 	verified := map[string]bool{}
-	waitUntil(c.t, "the disks hold full redundancy and no debris", func() error {
-		copies, debris, err := c.listCopies()
+	waitUntil(c.t, "the disks hold full redundancy and no partial file", func() error {
+		copies, partialFiles, err := c.listCopies()
 		if err != nil {
 			return err
 		}
@@ -109,8 +109,8 @@ func (c *testCluster) waitUntilRedundant() (stripeCount int) {
 				stripeCount++
 			}
 		}
-		if len(debris) > 0 {
-			failures = append(failures, fmt.Errorf("debris: %v", debris))
+		if len(partialFiles) > 0 {
+			failures = append(failures, fmt.Errorf("partial files: %v", partialFiles))
 		}
 		return errors.Join(failures[:min(len(failures), 10)]...)
 	})

@@ -37,9 +37,9 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// reserveMachine runs the test in parallel with others, and returns a directory and a range of free ports for
+// reserveDirectoryAndPorts runs the test in parallel with others, and returns a directory and a range of free ports for
 // one cluster. The directory is kept if the test fails.
-func reserveMachine(t *testing.T) (directory string, basePort int) {
+func reserveDirectoryAndPorts(t *testing.T) (directory string, basePort int) {
 	if testing.Short() {
 		t.Skip("starts a cluster")
 	}

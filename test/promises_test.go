@@ -122,7 +122,7 @@ func TestLossOfSiteAndOneMachineLosesNothing(t *testing.T) {
 			c := startCluster(t, clusterOptions{settings: []string{noCache}})
 			stopLoad := c.startLoad(scenarioRate)
 			c.waitUntilUploaded(100)
-			survivor := c.sites[lostSite.Peer()]
+			survivor := c.sites[lostSite.GetPeer()]
 			lost := append(c.listSiteProcesses(lostSite), survivor.Nodes[0], survivor.Directory[0])
 			c.killProcesses(lost...)
 			for _, process := range lost {
@@ -277,10 +277,10 @@ func TestStripesSurviveDarkSiteAndTwoHolders(t *testing.T) {
 	c.killProcesses(c.listSiteProcesses(cluster.SiteB)...)
 	nodes := c.sites[0].Nodes
 	for first := 0; first < len(nodes); first += 2 {
-		victims := []clusterfile.Process{nodes[first], nodes[(first+1)%len(nodes)]}
-		c.killProcesses(victims...)
+		targets := []clusterfile.Process{nodes[first], nodes[(first+1)%len(nodes)]}
+		c.killProcesses(targets...)
 		c.auditObjects(convergenceTimeout)
-		c.startProcesses(victims...)
+		c.startProcesses(targets...)
 	}
 	c.requireNoViolations()
 }

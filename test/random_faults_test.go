@@ -55,8 +55,8 @@ type faultInjector struct {
 	damagedStoreCount   int
 	damagedMemberCounts [2]int
 
-	// victims are the processes that the current round's faults have taken, and isLinkTaken says so of the link.
-	victims     []clusterfile.Process
+	// targets are the processes that the current round's faults have taken, and isLinkTaken says so of the link.
+	targets     []clusterfile.Process
 	isLinkTaken bool
 }
 
@@ -97,7 +97,7 @@ func (f *faultInjector) runEpoch(duration time.Duration) {
 }
 
 func (f *faultInjector) runRound(duration time.Duration) {
-	f.victims, f.isLinkTaken = nil, false
+	f.targets, f.isLinkTaken = nil, false
 	var repairs []func()
 	for range 1 + f.random.IntN(maxFaultsPerRound) {
 		if repair := f.injectNextFault(); repair != nil {
@@ -121,10 +121,10 @@ func (f *faultInjector) injectNextFault() (repair func()) {
 			}
 			f.pendingKinds = append(f.pendingKinds, f.shuffleKinds()...)
 		}
-		kind, earlierCount := f.pendingKinds[index], len(f.victims)
+		kind, earlierCount := f.pendingKinds[index], len(f.targets)
 		if repair = kind.inject(f); repair != nil {
 			f.pendingKinds = slices.Delete(f.pendingKinds, index, index+1)
-			f.logf("injected %s: %v", kind.name, listNames(f.victims[earlierCount:]))
+			f.logf("injected %s: %v", kind.name, listNames(f.targets[earlierCount:]))
 			return repair
 		}
 	}
@@ -143,14 +143,14 @@ func (f *faultInjector) pickDuration(minimum, maximum time.Duration) time.Durati
 	return minimum + time.Duration(f.random.Int64N(int64(maximum-minimum)))
 }
 
-// takeVictims takes count random candidates that no other fault of the round has, or else none.
-func (f *faultInjector) takeVictims(count int, candidates []clusterfile.Process) []clusterfile.Process {
-	free := slices.DeleteFunc(slices.Clone(candidates), func(process clusterfile.Process) bool { return slices.Contains(f.victims, process) })
+// takeTargets takes count random candidates that no other fault of the round has, or else none.
+func (f *faultInjector) takeTargets(count int, candidates []clusterfile.Process) []clusterfile.Process {
+	free := slices.DeleteFunc(slices.Clone(candidates), func(process clusterfile.Process) bool { return slices.Contains(f.targets, process) })
 	if len(free) < count {
 		return nil
 	}
 	f.random.Shuffle(len(free), func(left, right int) { free[left], free[right] = free[right], free[left] })
-	f.victims = append(f.victims, free[:count]...)
+	f.targets = append(f.targets, free[:count]...)
 	return free[:count]
 }
 

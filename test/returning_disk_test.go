@@ -18,10 +18,10 @@ func TestOldOrEmptyDisksLoseNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, clusterOptions{settings: slices.Concat(eagerJobs, []string{noCache, "gateway.writer.volume_idle_timeout=1h"})})
 			writerURL := c.sites[0].Nodes[0].URL
-			victims := slices.Concat(c.sites[0].Nodes, []clusterfile.Process{c.sites[0].Directory[0], c.sites[1].Directory[0]})
+			targets := slices.Concat(c.sites[0].Nodes, []clusterfile.Process{c.sites[0].Directory[0], c.sites[1].Directory[0]})
 			deleted := c.uploadObject(writerURL, 50_000)
-			for _, victim := range victims {
-				c.copyData(victim, victim.DataDirectory+".snapshot")
+			for _, target := range targets {
+				c.copyData(target, target.DataDirectory+".snapshot")
 			}
 			for range 20 {
 				c.uploadObject(writerURL, 50_000)
@@ -29,10 +29,10 @@ func TestOldOrEmptyDisksLoseNothing(t *testing.T) {
 			c.deleteObject(writerURL, deleted)
 
 			c.killProcesses(c.listProcesses()...)
-			for _, victim := range victims {
-				require.NoError(t, os.RemoveAll(victim.DataDirectory))
+			for _, target := range targets {
+				require.NoError(t, os.RemoveAll(target.DataDirectory))
 				if !isWiped {
-					require.NoError(t, os.Rename(victim.DataDirectory+".snapshot", victim.DataDirectory))
+					require.NoError(t, os.Rename(target.DataDirectory+".snapshot", target.DataDirectory))
 				}
 			}
 			// At first only the damaged site runs, and must not take its short replicas for the whole volume.

@@ -26,7 +26,7 @@ import (
 // Each test in this file follows the section of docs/operations.md that names it.
 
 func TestRunbookDeploy(t *testing.T) {
-	directory, port := reserveMachine(t)
+	directory, port := reserveDirectoryAndPorts(t)
 	shell := operatorShell{t: t}
 	takeAddress := func() string { port++; return fmt.Sprint("127.0.0.1:", port) }
 	members := map[string][]string{}
@@ -110,7 +110,7 @@ func TestRunbookReplaceDisk(t *testing.T) {
 	c.populateCluster(12)
 	shell.runCommand("admin", "safe-to-restart", node.Name, "--wait")
 	c.StopProcess(node.Name, syscall.SIGTERM)
-	waitUntil(t, "the audit blames the stopped node", func() error {
+	waitUntil(t, "the audit reports the stopped node", func() error {
 		if output, err := shell.tryCommand("admin", "audit"); err == nil || !strings.Contains(output, node.Name) {
 			return fmt.Errorf("audit printed %q", output)
 		}
@@ -129,7 +129,7 @@ func TestRunbookReplaceDirectoryMember(t *testing.T) {
 	c.populateCluster(6)
 
 	c.destroyProcesses(members[0])
-	shell.waitForStatus("the member is missed", func(status admin.Status) bool { return len(status.Summary.Sick) == 1 })
+	shell.waitForStatus("the member is missed", func(status admin.Status) bool { return len(status.Summary.Unhealthy) == 1 })
 	c.startProcesses(members[0])
 	shell.waitUntilHealthy()
 
@@ -147,7 +147,7 @@ func TestRunbookReplaceDirectoryMember(t *testing.T) {
 	// The quorum now needs both replacements.
 	c.killProcesses(members[2], members[3])
 	c.populateCluster(6)
-	shell.waitForStatus("both members are missed", func(status admin.Status) bool { return len(status.Summary.Sick) == 2 })
+	shell.waitForStatus("both members are missed", func(status admin.Status) bool { return len(status.Summary.Unhealthy) == 2 })
 	shell.requireRefusal("not safe to restart", "admin", "safe-to-restart", members[4].Name)
 	c.verifyAllObjects()
 }

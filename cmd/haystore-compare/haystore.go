@@ -44,16 +44,16 @@ func (o *options) newHaystoreStarter(binary string, extraArguments []string) sta
 		}
 		d.meters = bench.NewClusterMeters(cluster)
 		if scenario.isDegraded {
-			victim := cluster.Sites[0].Nodes[o.nodesPerSite-1]
-			d.excludedURLs = []string{victim.URL}
-			d.degrade = func() func() { return degradeCluster(d, binary, directory, victim.PID) }
+			target := cluster.Sites[0].Nodes[o.nodesPerSite-1]
+			d.excludedURLs = []string{target.URL}
+			d.degrade = func() func() { return degradeCluster(d, binary, directory, target.PID) }
 		}
 		return bench.NewHaystoreTarget(cluster.Sites, cluster.Token), pinProcess(cluster.Link.PID, o.cores.generator)
 	}
 }
 
 // degradeCluster seals the preloaded volumes, pauses a node, and keeps the stores compacting and scrubbing.
-func degradeCluster(d *deployment, binary, directory string, victimPID int) (undo func()) {
+func degradeCluster(d *deployment, binary, directory string, targetPID int) (undo func()) {
 	ctx, cancel := context.WithCancel(d.running)
 	runAdmin := func(arguments ...string) {
 		command := exec.CommandContext(ctx, binary, append([]string{"admin", "--cluster", directory}, arguments...)...)
@@ -61,7 +61,7 @@ func degradeCluster(d *deployment, binary, directory string, victimPID int) (und
 		_ = command.Run() // work that needs the paused node fails
 	}
 	runAdmin("seal", "--all", "--wait")
-	_ = syscall.Kill(victimPID, syscall.SIGSTOP)
+	_ = syscall.Kill(targetPID, syscall.SIGSTOP)
 	var requests sync.WaitGroup
 	requests.Go(func() {
 		for ; ctx.Err() == nil; wakeup.Sleep(ctx, 2*time.Second) {
@@ -72,6 +72,6 @@ func degradeCluster(d *deployment, binary, directory string, victimPID int) (und
 	return func() {
 		cancel()
 		requests.Wait()
-		_ = syscall.Kill(victimPID, syscall.SIGCONT)
+		_ = syscall.Kill(targetPID, syscall.SIGCONT)
 	}
 }

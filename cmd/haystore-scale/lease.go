@@ -50,7 +50,7 @@ func (n *simulatedNode) runSession(ctx context.Context, member cluster.Endpoint,
 	request := rpc.RenewLeaseRequest{Session: rand.Uint64()}
 	session := request.Session
 	startWatcher := sync.OnceFunc(func() { watcher.Go(func() { n.awaitTombstones(ctx, member, session, changed, renewed) }) })
-	incarnation := keys[member.Site].Incarnation()
+	incarnation := keys[member.Site].GetIncarnation()
 	for sentCount, isGranted := 0, true; ; request.Step++ {
 		request.Subscribe = nil
 		for ; isGranted && sentCount < len(held.versions) && len(request.Subscribe) < subscriptionPageSize; sentCount++ {
@@ -72,7 +72,7 @@ func (n *simulatedNode) runSession(ctx context.Context, member cluster.Endpoint,
 		}
 		n.recorder.addRecords(len(response.Updates))
 		for _, update := range response.Updates {
-			index, _ := slices.BinarySearch(held.volumeIndexes, uint32(update.Volume.Counter()))
+			index, _ := slices.BinarySearch(held.volumeIndexes, uint32(update.Volume.GetCounter()))
 			held.versions[index] = update.Cursor.Version
 		}
 		if isGranted = response.Granted; !isGranted || sentCount < len(held.versions) {

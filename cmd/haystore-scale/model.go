@@ -50,7 +50,7 @@ type copyRef struct {
 	copyIndex   uint8
 }
 
-var firstVolumeID = cluster.NewVolumeID(keys[cluster.SiteA].Incarnation(), 0)
+var firstVolumeID = cluster.NewVolumeID(keys[cluster.SiteA].GetIncarnation(), 0)
 
 func getVolumeID(index int) cluster.VolumeID { return firstVolumeID + cluster.VolumeID(index) }
 

@@ -136,7 +136,7 @@ func (n *simulatedNode) sendInventory(ctx context.Context, disk cluster.DiskID) 
 
 // followRoutes starts at the preloaded version, as a gateway does whose file holds the volume map.
 func (n *simulatedNode) followRoutes(ctx context.Context) {
-	request := rpc.FollowRoutesRequest{Cursor: rpc.Cursor{Incarnation: keys[n.node.Endpoint.Site].Incarnation(), Version: n.model.getVersion()}}
+	request := rpc.FollowRoutesRequest{Cursor: rpc.Cursor{Incarnation: keys[n.node.Endpoint.Site].GetIncarnation(), Version: n.model.getVersion()}}
 	for ctx.Err() == nil {
 		page, err := callDirectory(ctx, n, rpc.FollowRoutes, request.Wait+callTimeout, request)
 		if err != nil {

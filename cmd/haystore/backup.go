@@ -101,7 +101,7 @@ was deleted since the backup started. An empty file asserts that there is none.`
 			totals, err := backup.Restore(ctx, options)
 			if site := own.Client.GetIdentity().Site; err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "Restored %d keys and %d volumes into site %s. Now bootstrap and start the directory of site %s.\n",
-					totals.KeyCount, totals.VolumeCount, site.Peer(), site)
+					totals.KeyCount, totals.VolumeCount, site.GetPeer(), site)
 			}
 			return err
 		})

@@ -52,7 +52,7 @@ func (f *linkFlags) newCutCommand() *cobra.Command {
 				if err := site.UnmarshalText([]byte(from)); err != nil {
 					return fmt.Errorf("--from: %w", err)
 				}
-				cutFrom[site.Peer()] = false
+				cutFrom[site.GetPeer()] = false
 			}
 			return f.updateLink(command, func(conditions *link.Conditions) { conditions.CutFrom = cutFrom })
 		},
@@ -109,7 +109,7 @@ func (f *linkFlags) updateLink(command *cobra.Command, change func(*link.Conditi
 		if conditions.CutFrom[site] {
 			state = "cut"
 		}
-		fmt.Fprintf(output, "%s -> %s: %s, %s delivered\n", site, site.Peer(), state, humanize.IBytes(uint64(status.BytesFrom[site])))
+		fmt.Fprintf(output, "%s -> %s: %s, %s delivered\n", site, site.GetPeer(), state, humanize.IBytes(uint64(status.BytesFrom[site])))
 	}
 	return nil
 }

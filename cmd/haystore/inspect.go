@@ -61,7 +61,7 @@ func openCopyOffline(path string) (*volume.Copy, error) {
 
 func describeID(output io.Writer, id objectid.ID) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "volume\t%s (allocated in site %s)\n", id.Needle.Volume, id.Needle.Volume.Incarnation().Site())
+	fmt.Fprintf(table, "volume\t%s (allocated in site %s)\n", id.Needle.Volume, id.Needle.Volume.GetIncarnation().GetSite())
 	fmt.Fprintf(table, "sequence\t%d\n", id.Needle.Sequence)
 	fmt.Fprintf(table, "size\t%s\n", describeByteCount(id.Size))
 	fmt.Fprintf(table, "crc32c\t%08x\n", id.Checksum)

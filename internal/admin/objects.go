@@ -149,14 +149,14 @@ func (l *lister) listVolumes(ctx context.Context, start cluster.VolumeID) (rpc.L
 	response, err := rpc.GetKeys.CallDirectory(ctx, l.Directory, rpc.Empty{})
 	l.signers = map[cluster.Incarnation]*objectid.Signer{}
 	for _, key := range response.Keys {
-		l.signers[key.Incarnation()] = objectid.NewSigner(key)
+		l.signers[key.GetIncarnation()] = objectid.NewSigner(key)
 	}
 	return page, err
 }
 
 // addObjects adds some of the volume's objects from start on.
 func (l *lister) addObjects(ctx context.Context, volume rpc.VolumeStatus, start cluster.Sequence) (next cluster.Sequence, hasMore bool, err error) {
-	signer := l.signers[volume.Volume.ID.Incarnation()]
+	signer := l.signers[volume.Volume.ID.GetIncarnation()]
 	if signer == nil {
 		return 0, false, nil // no ID of this volume is valid
 	}

@@ -10,16 +10,16 @@ import (
 
 func TestSummary(t *testing.T) {
 	for expected, change := range map[string]func(*Status){
-		"accepted safe up healthy":       func(*Status) {},
-		"accepted unknown up healthy":    func(s *Status) { s.Sites[0].Volumes.Surveying = true },
-		"accepted degraded up healthy":   func(s *Status) { s.Sites[1].Volumes = Volumes{Degraded: 1, Surveying: true} },
-		"accepted at risk up healthy":    func(s *Status) { s.Sites[0].Volumes.Degraded, s.Sites[1].Volumes.AtRisk = 9, 1 },
-		"accepted unreadable up healthy": func(s *Status) { s.Sites[0].Volumes = Volumes{AtRisk: 9, Unreadable: 1} },
-		"accepted safe up sick":          func(s *Status) { s.Sites[0].Directory.Members = []Member{{State: MemberUnreachable}} },
-		"limited safe up healthy":        func(s *Status) { s.Sites[1].UploadProblem = "no space" },
-		"limited unknown up healthy":     func(s *Status) { s.Sites[1].Directory.Imported, s.Sites[1].UploadProblem = false, "not imported" },
-		"limited unknown unknown sick":   func(s *Status) { s.Sites[0].Link.Up, s.Sites[1] = false, Site{Error: "no leader"} },
-		"refused unknown down sick":      func(s *Status) { s.GatewayLinkDown, s.Sites[1] = true, Site{Error: "no answer"} },
+		"accepted safe up healthy":          func(*Status) {},
+		"accepted unknown up healthy":       func(s *Status) { s.Sites[0].Volumes.Surveying = true },
+		"accepted degraded up healthy":      func(s *Status) { s.Sites[1].Volumes = Volumes{Degraded: 1, Surveying: true} },
+		"accepted at risk up healthy":       func(s *Status) { s.Sites[0].Volumes.Degraded, s.Sites[1].Volumes.AtRisk = 9, 1 },
+		"accepted unreadable up healthy":    func(s *Status) { s.Sites[0].Volumes = Volumes{AtRisk: 9, Unreadable: 1} },
+		"accepted safe up unhealthy":        func(s *Status) { s.Sites[0].Directory.Members = []Member{{State: MemberUnreachable}} },
+		"limited safe up healthy":           func(s *Status) { s.Sites[1].UploadProblem = "no space" },
+		"limited unknown up healthy":        func(s *Status) { s.Sites[1].Directory.Imported, s.Sites[1].UploadProblem = false, "not imported" },
+		"limited unknown unknown unhealthy": func(s *Status) { s.Sites[0].Link.Up, s.Sites[1] = false, Site{Error: "no leader"} },
+		"refused unknown down unhealthy":    func(s *Status) { s.GatewayLinkDown, s.Sites[1] = true, Site{Error: "no answer"} },
 	} {
 		site := Site{Directory: Directory{Imported: true}, Link: Link{Up: true}}
 		status := Status{Sites: [2]Site{site, site}}

@@ -19,10 +19,10 @@ type Summary struct {
 	Data Finding `json:"data"`
 	// Link is "up", "down" or "unknown".
 	Link Finding `json:"link"`
-	// Processes is "healthy" or "sick".
+	// Processes is "healthy" or "unhealthy".
 	Processes Finding `json:"processes"`
-	// Sick lists the nodes, disks and directory members that are not healthy, worst first.
-	Sick []SickPart `json:"sick"`
+	// Unhealthy lists the nodes, disks and directory members that are not healthy, worst first.
+	Unhealthy []UnhealthyPart `json:"unhealthy"`
 }
 
 // Severity is how urgently a finding needs an operator.
@@ -42,8 +42,8 @@ type Finding struct {
 	Detail   string   `json:"detail"`
 }
 
-// SickPart is a node, one of its disks (if Disk is set), or a directory member.
-type SickPart struct {
+// UnhealthyPart is a node, one of its disks (if Disk is set), or a directory member.
+type UnhealthyPart struct {
 	Site string `json:"site"`
 	Name string `json:"name"`
 	Disk string `json:"disk,omitempty"`
@@ -51,8 +51,8 @@ type SickPart struct {
 }
 
 func summarizeStatus(status Status) Summary {
-	summary := Summary{Uploads: judgeUploads(status), Data: judgeData(status.Sites), Link: judgeLink(status), Sick: listSickParts(status.Sites)}
-	summary.Processes = judgeProcesses(status.Sites, summary.Sick)
+	summary := Summary{Uploads: evaluateUploads(status), Data: evaluateData(status.Sites), Link: evaluateLink(status), Unhealthy: listUnhealthyParts(status.Sites)}
+	summary.Processes = evaluateProcesses(status.Sites, summary.Unhealthy)
 	return summary
 }
 
@@ -69,7 +69,7 @@ func joinProblems(sites [2]Site, describe func(Site) string) string {
 
 func getSiteError(site Site) string { return site.Error }
 
-func judgeUploads(status Status) Finding {
+func evaluateUploads(status Status) Finding {
 	if status.GatewayLinkDown {
 		return Finding{"refused", SeverityCritical, "the sites cannot reach each other; deletes are refused too, and reads go on"}
 	}
@@ -81,7 +81,7 @@ func judgeUploads(status Status) Finding {
 	return Finding{"accepted", SeverityOK, "in both sites"}
 }
 
-func judgeData(sites [2]Site) Finding {
+func evaluateData(sites [2]Site) Finding {
 	describeCount := func(getCount func(Volumes) int64, condition string) string {
 		return joinProblems(sites, func(site Site) string {
 			if count := getCount(site.Volumes); count > 0 {
@@ -122,7 +122,7 @@ func judgeData(sites [2]Site) Finding {
 	return worst
 }
 
-func judgeLink(status Status) Finding {
+func evaluateLink(status Status) Finding {
 	silence := joinProblems(status.Sites, func(site Site) string {
 		if site.Error != "" || site.Link.Up {
 			return ""
@@ -139,34 +139,34 @@ func judgeLink(status Status) Finding {
 	return Finding{"up", SeverityOK, "round trip " + FormatSeconds(min(status.Sites[0].Link.RoundTripSeconds, status.Sites[1].Link.RoundTripSeconds))}
 }
 
-func listSickParts(sites [2]Site) []SickPart {
-	parts := []SickPart{}
+func listUnhealthyParts(sites [2]Site) []UnhealthyPart {
+	parts := []UnhealthyPart{}
 	for _, site := range sites {
 		for _, member := range site.Directory.Members {
 			if member.State != MemberLeader && member.State != MemberFollower {
-				parts = append(parts, SickPart{Site: site.Name, Name: member.Name, Verdict: Verdict{Health: string(member.State), Evidence: "directory member at " + member.Address}})
+				parts = append(parts, UnhealthyPart{Site: site.Name, Name: member.Name, Verdict: Verdict{Health: string(member.State), Evidence: "directory member at " + member.Address}})
 			}
 		}
 		for _, node := range site.Nodes {
 			if !node.IsHealthy() {
-				parts = append(parts, SickPart{Site: site.Name, Name: node.Name, Verdict: node.Verdict})
+				parts = append(parts, UnhealthyPart{Site: site.Name, Name: node.Name, Verdict: node.Verdict})
 				continue
 			}
 			for _, disk := range node.Disks {
 				if !disk.IsHealthy() {
-					parts = append(parts, SickPart{Site: site.Name, Name: node.Name, Disk: cmp.Or(disk.Path, disk.ID), Verdict: disk.Verdict})
+					parts = append(parts, UnhealthyPart{Site: site.Name, Name: node.Name, Disk: cmp.Or(disk.Path, disk.ID), Verdict: disk.Verdict})
 				}
 			}
 		}
 	}
 	worstFirst := []string{string(MemberUnreachable), cluster.Down.String(), cluster.Suspect.String(), string(MemberRecovering), string(MemberLearner), cluster.Probation.String()}
-	slices.SortStableFunc(parts, func(left, right SickPart) int {
+	slices.SortStableFunc(parts, func(left, right UnhealthyPart) int {
 		return cmp.Compare(slices.Index(worstFirst, left.Health), slices.Index(worstFirst, right.Health))
 	})
 	return parts
 }
 
-func judgeProcesses(sites [2]Site, sick []SickPart) Finding {
+func evaluateProcesses(sites [2]Site, unhealthy []UnhealthyPart) Finding {
 	massFailure := joinProblems(sites, func(site Site) string {
 		if site.MassFailure {
 			return "mass failure, so repair is paused"
@@ -174,24 +174,24 @@ func judgeProcesses(sites [2]Site, sick []SickPart) Finding {
 		return ""
 	})
 	if problem := cmp.Or(joinProblems(sites, getSiteError), massFailure); problem != "" {
-		return Finding{"sick", SeverityCritical, problem}
+		return Finding{"unhealthy", SeverityCritical, problem}
 	}
-	if len(sick) > 0 {
-		return Finding{"sick", SeverityWarning, describeSickParts(sick)}
+	if len(unhealthy) > 0 {
+		return Finding{"unhealthy", SeverityWarning, describeUnhealthyParts(unhealthy)}
 	}
 	return Finding{"healthy", SeverityOK, fmt.Sprintf("%d nodes and %d directory members",
 		len(sites[0].Nodes)+len(sites[1].Nodes), len(sites[0].Directory.Members)+len(sites[1].Directory.Members))}
 }
 
-func describeSickParts(sick []SickPart) string {
-	if len(sick) == 1 {
-		return fmt.Sprintf("%s is %s", sick[0].formatName(), sick[0].Health)
+func describeUnhealthyParts(unhealthy []UnhealthyPart) string {
+	if len(unhealthy) == 1 {
+		return fmt.Sprintf("%s is %s", unhealthy[0].formatName(), unhealthy[0].Health)
 	}
 	counts := map[string]int{}
-	for _, part := range sick {
+	for _, part := range unhealthy {
 		counts[part.Health]++
 	}
 	return formatCounts(counts)
 }
 
-func (p SickPart) formatName() string { return strings.TrimSpace(p.Name + " " + p.Disk) }
+func (p UnhealthyPart) formatName() string { return strings.TrimSpace(p.Name + " " + p.Disk) }

@@ -16,8 +16,8 @@ import (
 
 // The text of a status fits one screen, however large the cluster is.
 const (
-	maxPrintedSickParts = 15
-	maxPrintedJobs      = 3
+	maxPrintedUnhealthyParts = 15
+	maxPrintedJobs           = 3
 )
 
 // Table aligns columns for a terminal.
@@ -83,7 +83,7 @@ func (s Status) WriteText(output io.Writer) error {
 		}
 		table.AddRow(cells...)
 	}
-	addSickParts(table, s.Summary.Sick)
+	addUnhealthyParts(table, s.Summary.Unhealthy)
 	addJobs(table, s.Sites)
 	return table.Flush()
 }
@@ -141,16 +141,16 @@ func formatTraffic(perSecond, p99Seconds float64) string {
 	return text
 }
 
-func addSickParts(table Table, parts []SickPart) {
+func addUnhealthyParts(table Table, parts []UnhealthyPart) {
 	if len(parts) == 0 {
 		return
 	}
 	table.AddRow()
-	table.AddRow("SITE", "SICK", "STATE", "FOR", "EVIDENCE")
-	for _, part := range parts[:min(len(parts), maxPrintedSickParts)] {
+	table.AddRow("SITE", "UNHEALTHY", "STATE", "FOR", "EVIDENCE")
+	for _, part := range parts[:min(len(parts), maxPrintedUnhealthyParts)] {
 		table.AddRow(part.Site, part.formatName(), part.Health, part.formatAge(), part.Evidence)
 	}
-	if omitted := len(parts) - maxPrintedSickParts; omitted > 0 {
+	if omitted := len(parts) - maxPrintedUnhealthyParts; omitted > 0 {
 		table.AddRow(fmt.Sprintf("and %d more, which --json lists", omitted))
 	}
 }

@@ -31,12 +31,12 @@ func newImporter(ctx context.Context, target *rpc.DirectoryClient, keys []cluste
 	if status.Directory.Imported {
 		return nil, fmt.Errorf("the directory of site %s is in service, and a restore needs a new one that has not met the other site", status.Directory.Site)
 	}
-	key := cluster.Key{Site: status.Directory.Site.Peer()}
-	for isSet := false; !isSet; isSet = key.Incarnation() != 0 {
+	key := cluster.Key{Site: status.Directory.Site.GetPeer()}
+	for isSet := false; !isSet; isSet = key.GetIncarnation() != 0 {
 		_, _ = rand.Read(key.Secret[:]) // documented never to fail
 	}
 	return &importer{
-		target: target, sender: rpc.PeerIdentity{Incarnation: key.Incarnation(), Keys: append(keys, key)},
+		target: target, sender: rpc.PeerIdentity{Incarnation: key.GetIncarnation(), Keys: append(keys, key)},
 		page: rpc.ScanPage{Receiver: status.Directory.Incarnation},
 	}, nil
 }

@@ -88,10 +88,10 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 func (r *restore) checkDeletedIDs() error {
 	signers := map[cluster.Incarnation]*objectid.Signer{}
 	for _, key := range r.header.Keys {
-		signers[key.Incarnation()] = objectid.NewSigner(key)
+		signers[key.GetIncarnation()] = objectid.NewSigner(key)
 	}
 	for _, id := range r.Deleted {
-		if signer := signers[id.Needle.Volume.Incarnation()]; signer == nil || !signer.Verify(id) {
+		if signer := signers[id.Needle.Volume.GetIncarnation()]; signer == nil || !signer.Verify(id) {
 			return fmt.Errorf("deleted ID %s was not issued under any key in the backup", id)
 		}
 	}
@@ -173,7 +173,7 @@ func (r *restore) importVolumes(ctx context.Context) (volumeCount int, err error
 	for ids := range slices.Chunk(slices.Sorted(maps.Keys(r.surveyed)), recordsPerPush) {
 		var facts rpc.Facts
 		for _, id := range ids {
-			if _, hasKey := (state.Meta{Keys: r.header.Keys}).FindKey(id.Incarnation()); !hasKey {
+			if _, hasKey := (state.Meta{Keys: r.header.Keys}).FindKey(id.GetIncarnation()); !hasKey {
 				return 0, fmt.Errorf("volume %s is of a directory that was bootstrapped after this backup, which lacks its key: use a newer backup", id)
 			}
 			if found := r.surveyed[id]; found.IsIntact {

@@ -100,18 +100,18 @@ func TestReadsDistinguishWrongAnswersFromErrors(t *testing.T) {
 
 func TestDeletedObjectMayBeServedOnlyWithinTheLimit(t *testing.T) {
 	generator := startGenerator(t, fakegateway.Start(t, 1), setSmallReads)
-	victim := generator.workload.images.objects[0]
-	read := operation{class: DeletedRead, object: victim, length: victim.payload.Size}
-	victim.isDeleteStarted.Store(true)
-	victim.deleteTime.Store(new(time.Now()))
+	deleted := generator.workload.images.objects[0]
+	read := operation{class: DeletedRead, object: deleted, length: deleted.payload.Size}
+	deleted.isDeleteStarted.Store(true)
+	deleted.deleteTime.Store(new(time.Now()))
 	require.NoError(t, generator.executeOperation(read).err)
-	victim.deleteTime.Store(new(time.Now().Add(-deleteVisibilityLimit - time.Second)))
+	deleted.deleteTime.Store(new(time.Now().Add(-deleteVisibilityLimit - time.Second)))
 	require.ErrorIs(t, generator.executeOperation(read).err, ErrWrongAnswer)
-	require.NoError(t, generator.deleteObject(victim))
+	require.NoError(t, generator.deleteObject(deleted))
 	require.NoError(t, generator.executeOperation(read).err)
 
-	victim.Path = "/v1/objects/forgotten"
-	require.ErrorIs(t, generator.deleteObject(victim), ErrWrongAnswer)
+	deleted.Path = "/v1/objects/forgotten"
+	require.ErrorIs(t, generator.deleteObject(deleted), ErrWrongAnswer)
 }
 
 func TestOpenLoopKeepsItsScheduleDuringAStall(t *testing.T) {

@@ -52,13 +52,13 @@ func (g *Generator) uploadObject(size int64) (*object, error) {
 	return &object{Reference: reference, payload: payload}, nil
 }
 
-func (g *Generator) deleteObject(victim *object) error {
-	victim.isDeleteStarted.Store(true)
-	err := g.target.Delete(g.router, victim.Reference)
+func (g *Generator) deleteObject(deleted *object) error {
+	deleted.isDeleteStarted.Store(true)
+	err := g.target.Delete(g.router, deleted.Reference)
 	if err == nil {
-		victim.deleteTime.CompareAndSwap(nil, new(time.Now()))
+		deleted.deleteTime.CompareAndSwap(nil, new(time.Now()))
 	} else if errors.Is(err, StatusError(http.StatusNotFound)) {
-		return fmt.Errorf("%w: status 404 for the delete of %s, which was issued", ErrWrongAnswer, victim.Path)
+		return fmt.Errorf("%w: status 404 for the delete of %s, which was issued", ErrWrongAnswer, deleted.Path)
 	}
 	return err
 }

@@ -95,11 +95,11 @@ func drawLogNormal(random *rand.Rand, mean, sigma float64) int64 {
 
 // drawDelete spares the viral object. Picking a deleted object repeats the delete, which must succeed too.
 func (w *workload) drawDelete(random *rand.Rand) operation {
-	victim := w.pickObject(random, KeysUniform)
-	if w.config.Keys == KeysViral && victim == w.pickObject(random, KeysViral) {
+	deleted := w.pickObject(random, KeysUniform)
+	if w.config.Keys == KeysViral && deleted == w.pickObject(random, KeysViral) {
 		return w.drawRead(random)
 	}
-	return operation{class: Delete, object: victim}
+	return operation{class: Delete, object: deleted}
 }
 
 func (w *workload) drawRead(random *rand.Rand) operation {

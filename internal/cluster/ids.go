@@ -17,8 +17,8 @@ const (
 	SiteB Site = 1
 )
 
-// Peer returns the other site.
-func (s Site) Peer() Site { return s ^ 1 }
+// GetPeer returns the other site.
+func (s Site) GetPeer() Site { return s ^ 1 }
 
 func (s Site) String() string { return string(rune('a' + s)) }
 
@@ -53,15 +53,15 @@ const (
 	counterBits     = 36
 )
 
-// Incarnation returns the name of the key.
-func (k Key) Incarnation() Incarnation {
+// GetIncarnation returns the name of the key.
+func (k Key) GetIncarnation() Incarnation {
 	digest := sha256.Sum256(k.Secret[:])
 	fingerprint := binary.BigEndian.Uint32(digest[:]) >> (32 - fingerprintBits)
 	return Incarnation(uint32(k.Site)<<fingerprintBits | fingerprint)
 }
 
-// Site returns the site of the directory.
-func (i Incarnation) Site() Site { return Site(i >> fingerprintBits & 1) }
+// GetSite returns the site of the directory.
+func (i Incarnation) GetSite() Site { return Site(i >> fingerprintBits & 1) }
 
 // VolumeID is the allocating directory's incarnation (28 bits) followed by a dense counter (36 bits).
 // It is never reissued, and it names the key that authenticates the volume's object IDs.
@@ -72,11 +72,11 @@ func NewVolumeID(incarnation Incarnation, counter uint64) VolumeID {
 	return VolumeID(uint64(incarnation)<<counterBits | counter)
 }
 
-// Incarnation returns the incarnation that allocated the volume.
-func (v VolumeID) Incarnation() Incarnation { return Incarnation(v >> counterBits) }
+// GetIncarnation returns the incarnation that allocated the volume.
+func (v VolumeID) GetIncarnation() Incarnation { return Incarnation(v >> counterBits) }
 
-// Counter returns the volume's number within its incarnation.
-func (v VolumeID) Counter() uint64 { return uint64(v) & (1<<counterBits - 1) }
+// GetCounter returns the volume's number within its incarnation.
+func (v VolumeID) GetCounter() uint64 { return uint64(v) & (1<<counterBits - 1) }
 
 func (v VolumeID) String() string { return formatID(v) }
 

@@ -1,4 +1,4 @@
-// Package detector judges the health of one site's nodes and disks. It is a pure state machine of reports and
+// Package detector evaluates the health of one site's nodes and disks. It is a pure state machine of reports and
 // time: it performs no I/O and is not safe for concurrent use.
 //
 // Three kinds of evidence make a fault: missing heartbeats (this file), a disk's own measurements relative to the
@@ -159,7 +159,7 @@ func (d *Detector) ObserveHeartbeat(heartbeat rpc.HeartbeatRequest, now time.Tim
 
 // ObservePeerReports records the reports of one node of the other site. Those on its own site are ignored.
 func (d *Detector) ObservePeerReports(site cluster.Site, reporter string, reports []rpc.PeerReport, now time.Time) {
-	if site == d.site.Peer() {
+	if site == d.site.GetPeer() {
 		d.observeReports(reporterID{site: site, machine: reporter}, reports, now)
 	}
 }
@@ -241,7 +241,7 @@ func (n *nodeState) findFault(rates siteRates, now time.Time) fault {
 	}
 	switch faultyCount {
 	case 0:
-		return n.judgeAccusations(rates, now)
+		return n.evaluateAccusations(rates, now)
 	case mountedCount:
 		// The disks' own verdicts decide on repair.
 		return fault{faultSlow, "every disk is faulty: " + evidence}

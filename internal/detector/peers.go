@@ -125,8 +125,8 @@ func (n *nodeState) updateAccusation(reporter reporterID, report rpc.PeerReport,
 	}
 }
 
-// judgeAccusations returns faultAccused if several machines find the node slow while the other stores are not.
-func (n *nodeState) judgeAccusations(all siteRates, now time.Time) fault {
+// evaluateAccusations returns faultAccused if several machines find the node slow while the other stores are not.
+func (n *nodeState) evaluateAccusations(all siteRates, now time.Time) fault {
 	if len(n.accusations) == 0 {
 		return fault{}
 	}

@@ -111,7 +111,7 @@ func (c *Cluster) waitUntilWritable(ctx context.Context, names []string) error {
 	var greetings [2]Greeting
 	var exchanges errgroup.Group
 	for _, site := range Sites {
-		greetings[site] = Greeting{Text: fmt.Sprintf("hello from site %s\n", site), UploadNode: gateways[site], ReadNode: gateways[site.Peer()]}
+		greetings[site] = Greeting{Text: fmt.Sprintf("hello from site %s\n", site), UploadNode: gateways[site], ReadNode: gateways[site.GetPeer()]}
 		exchanges.Go(func() error { return c.exchangeGreeting(ctx, &greetings[site]) })
 	}
 	err := exchanges.Wait()

@@ -56,7 +56,7 @@ func (c *Cluster) buildProcessConfig(process processLayout) node.ProcessConfig {
 		HTTPListen:           c.layout.getAddress(process.HTTPPort),
 		RPCListen:            c.layout.getAddress(process.RPCPort),
 		DirectoryMembers:     c.listMemberAddresses(process.Site),
-		PeerDirectoryMembers: c.listMemberAddresses(process.Site.Peer()),
+		PeerDirectoryMembers: c.listMemberAddresses(process.Site.GetPeer()),
 		LinkProxy:            c.layout.getAddress(c.layout.LinkProxyPorts[process.Site]),
 		Security:             provision.GetSecurityConfig(c.getPath(secretsDirectoryName), process.Site, process.Role),
 	}

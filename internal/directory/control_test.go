@@ -128,7 +128,7 @@ func TestBriefAbsenceIsAuditedButNotRepaired(t *testing.T) {
 }
 
 // Catalog kinds 6 and 9.
-func TestFailedAndOrphanedJobsKeepTheSourcesAndLeaveNoDebris(t *testing.T) {
+func TestFailedAndOrphanedJobsKeepTheSourcesAndLeaveNoPartialFiles(t *testing.T) {
 	t.Parallel()
 	site, _ := startCluster(t, newTestConfig(), 3, 7)
 	id := site.nodes[0].writeVolume().ID

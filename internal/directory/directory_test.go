@@ -193,7 +193,7 @@ func TestRebuiltDirectoryWaitsForItsPeerAndAdoptsCopies(t *testing.T) {
 	for _, volume := range before {
 		require.ElementsMatch(t, volume.Copies, siteA.awaitVolume(volume.Volume.ID, volume.Stage).Copies)
 	}
-	require.NotEqual(t, striped.Incarnation(), siteA.nodes[0].openVolume().ID.Incarnation())
+	require.NotEqual(t, striped.GetIncarnation(), siteA.nodes[0].openVolume().ID.GetIncarnation())
 	require.Len(t, mustCall(siteB, rpc.GetKeys, rpc.Empty{}).Keys, 3)
 }
 

@@ -169,7 +169,7 @@ func (s *testSite) startMember(member *testMember) {
 	member.registry = prometheus.NewRegistry()
 	options := member.options
 	options.Client, options.Registerer = s.network.NewClient(s.site, identity.Directory), member.registry
-	options.PeerDirectory = rpc.NewDirectoryClient(options.Client, s.site.Peer(), s.sites[s.site.Peer()].relayAddresses)
+	options.PeerDirectory = rpc.NewDirectoryClient(options.Client, s.site.GetPeer(), s.sites[s.site.GetPeer()].relayAddresses)
 	running, err := directory.Open(options)
 	require.NoError(s.t, err)
 	if member.listener == nil {

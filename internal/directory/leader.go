@@ -53,7 +53,7 @@ func (d *Directory) initializeState(term context.Context) {
 	for term.Err() == nil && d.state.GetMeta().Incarnation == 0 {
 		key := cluster.Key{Site: d.options.Endpoint.Site}
 		_, _ = rand.Read(key.Secret[:]) // documented never to fail
-		if key.Incarnation() == 0 {
+		if key.GetIncarnation() == 0 {
 			continue
 		}
 		if _, err := d.state.Propose(term, state.Initialize{Key: key}); err != nil {

@@ -19,7 +19,7 @@ func (l *leader) allocateVolume(ctx context.Context, request rpc.AllocateVolumeR
 		Salt: rand.Uint32(), WriterNode: request.WriterNode, WriterProcess: request.WriterProcess, CreatedUnix: time.Now().Unix(),
 	}
 	site := l.options.Endpoint.Site
-	for _, placing := range []cluster.Site{site, site.Peer()} {
+	for _, placing := range []cluster.Site{site, site.GetPeer()} {
 		pair, err := l.placePair(ctx, placing, request)
 		if err != nil {
 			return response, err
@@ -38,7 +38,7 @@ func (l *leader) allocateVolume(ctx context.Context, request rpc.AllocateVolumeR
 		return response, err
 	}
 	response.Volume, response.MaxBytes = volume, int64(l.options.Config.VolumeSize)
-	response.Key, _ = l.state.GetMeta().FindKey(volume.ID.Incarnation())
+	response.Key, _ = l.state.GetMeta().FindKey(volume.ID.GetIncarnation())
 	return response, nil
 }
 

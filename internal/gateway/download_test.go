@@ -112,7 +112,7 @@ func TestNotFoundNeedsEvidence(t *testing.T) {
 	forged.Needle.Sequence++
 	newKey := cluster.Key{Secret: [32]byte{2}}
 	underNewKey := stored.id
-	underNewKey.Needle.Volume = cluster.NewVolumeID(newKey.Incarnation(), 1)
+	underNewKey.Needle.Volume = cluster.NewVolumeID(newKey.GetIncarnation(), 1)
 	underNewKey = objectid.NewSigner(newKey).Sign(underNewKey)
 	for _, text := range []string{"", "x", stored.id.String()[1:], strings.ToUpper(stored.id.String()), forged.String(), underNewKey.String()} {
 		f.sendRequest(http.MethodGet, objectsPath+"/"+text, nil).requireError(t, http.StatusNotFound, "not_found")

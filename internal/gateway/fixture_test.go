@@ -99,7 +99,7 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 	t.Cleanup(f.checkNoLeaks)
 	network := rpctest.NewCluster(t)
 	key := cluster.Key{Secret: [32]byte{1}}
-	f.fakeWriter = &fakeWriter{key: key, volume: cluster.NewVolumeID(key.Incarnation(), 7), stores: []*fakeStore{f.remoteStore, f.decodable}}
+	f.fakeWriter = &fakeWriter{key: key, volume: cluster.NewVolumeID(key.GetIncarnation(), 7), stores: []*fakeStore{f.remoteStore, f.decodable}}
 	route := cluster.Route{Volume: f.fakeWriter.volume}
 	switch {
 	case options.isStriped:
@@ -140,7 +140,7 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 		fallback.HandleFunc("/echo", func(w http.ResponseWriter, r *http.Request) { _, _ = io.Copy(w, r.Body) })
 		return Options{
 			Config: config, FS: vfs.NewMemory(), DataDirectory: "/gateway", Node: store.node, Store: store, Client: client,
-			Directory: rpc.NewDirectoryClient(client, site, addresses[site]), PeerDirectory: rpc.NewDirectoryClient(client, site.Peer(), addresses[site.Peer()]),
+			Directory: rpc.NewDirectoryClient(client, site, addresses[site]), PeerDirectory: rpc.NewDirectoryClient(client, site.GetPeer(), addresses[site.GetPeer()]),
 			Peers: &peerstats.Recorder{}, Tokens: auth.NewTokens([]string{writeToken}, []string{adminToken}), Fallback: fallback,
 			Logger: slog.New(slog.NewTextHandler(&f.logs, &slog.HandlerOptions{Level: slog.LevelDebug})), Registerer: registry,
 		}

@@ -76,15 +76,6 @@ func (a *Authority) IssueKeyPair(site cluster.Site, role Role) (KeyPair, error) 
 	}, &a.parsed)
 }
 
-// IssueCredentials is IssueKeyPair for a process that does not read its credentials from files.
-func (a *Authority) IssueCredentials(site cluster.Site, role Role) (*Credentials, error) {
-	pair, err := a.IssueKeyPair(site, role)
-	if err != nil {
-		return nil, err
-	}
-	return NewCredentials(a.Certificate, pair)
-}
-
 // generateKeyPair signs template with issuer, or with the new key if issuer is nil.
 func generateKeyPair(template *x509.Certificate, issuer *tls.Certificate) (KeyPair, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)

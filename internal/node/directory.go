@@ -59,5 +59,5 @@ func CallAsDirectory(config DirectoryConfig, use func(own, peer *rpc.DirectoryCl
 	client := rpc.NewClient(rpc.Options{Credentials: secrets.credentials, LinkProxy: config.LinkProxy})
 	defer client.Close()
 	site := secrets.credentials.Identity.Site
-	return use(rpc.NewDirectoryClient(client, site, config.DirectoryMembers), rpc.NewDirectoryClient(client, site.Peer(), config.PeerDirectoryMembers))
+	return use(rpc.NewDirectoryClient(client, site, config.DirectoryMembers), rpc.NewDirectoryClient(client, site.GetPeer(), config.PeerDirectoryMembers))
 }

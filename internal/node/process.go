@@ -51,7 +51,7 @@ func openProcess(config ProcessConfig, role identity.Role, logger *slog.Logger) 
 		client:        client,
 		server:        rpc.NewServer(options, logger),
 		directory:     rpc.NewDirectoryClient(client, site, config.DirectoryMembers),
-		peerDirectory: rpc.NewDirectoryClient(client, site.Peer(), config.PeerDirectoryMembers),
+		peerDirectory: rpc.NewDirectoryClient(client, site.GetPeer(), config.PeerDirectoryMembers),
 	}
 	p.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	p.registry.MustRegister(prometheus.NewGaugeFunc(

@@ -37,7 +37,7 @@ func (f fileSet) addExamples(target bundle, clusterID string, members [2][]strin
 	_, memberPort, _ := net.SplitHostPort(members[target.Site][0]) // checkMembers has parsed it
 	values := map[string]any{
 		"Site": target.Site, "Role": target.Role, "ClusterID": clusterID, "Files": target.getSecretPaths(""),
-		"Members": members[target.Site], "PeerMembers": members[target.Site.Peer()], "MemberPort": memberPort,
+		"Members": members[target.Site], "PeerMembers": members[target.Site.GetPeer()], "MemberPort": memberPort,
 		"Settings": settings, "Defaults": defaults, "ExampleName": exampleName,
 	}
 	for fileName, templateName := range map[string]string{

@@ -139,7 +139,7 @@ func (c *Copy) indexRecord(builder *index.Builder, record []byte) error {
 		return err
 	}
 	if expected := c.getKey(builder.GetEnd()); header.Key != expected || header.Layout.GetRecordLength() != len(record) {
-		return fmt.Errorf("%w: got %d of the %d bytes of %s, expected %s", ErrCorrupt, len(record), header.Layout.GetRecordLength(), header.Key, expected)
+		return fmt.Errorf("%w: received %d of the %d bytes of %s, expected %s", ErrCorrupt, len(record), header.Layout.GetRecordLength(), header.Key, expected)
 	}
 	return builder.Append(int64(len(record)))
 }

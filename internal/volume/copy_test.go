@@ -181,7 +181,7 @@ func TestVerifyFindsDamageAndPatchesRepairIt(t *testing.T) {
 	requireIntact(t, mountCopy(t, memory.CloneAfterPowerLoss(0, 0), replicaInfo))
 }
 
-func TestVerifyBlamesOnlyUnreadableNeedles(t *testing.T) {
+func TestVerifyReportsOnlyUnreadableNeedles(t *testing.T) {
 	records := buildCompactedRecords()
 	badSector, readErr := areaOffset+getRecordOffset(records, 8)+50_000, syscall.EIO
 	c := mountCopy(t, vfs.WithHook(createClosedCopy(t, replicaInfo, records), func(operation vfs.Operation) error {

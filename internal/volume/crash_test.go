@@ -104,7 +104,7 @@ func (s scenario) runAndRemove(t *testing.T, fileSystem vfs.FS, promised *promis
 	}
 }
 
-// checkMount mounts what a crash has left. It then checks that the result is durable and leaves no debris.
+// checkMount mounts what a crash has left. It then checks that the result is durable and leaves no partial file.
 func (s scenario) checkMount(t *testing.T, survivor *vfs.Memory, promised promises) {
 	disk := NewDisk(survivor, testDirectory, Options{})
 	require.NoError(t, disk.RemovePartialFiles())
@@ -161,7 +161,7 @@ func checkImages(t *testing.T, images []crashImage, check func(crashImage)) {
 	}
 }
 
-// Acknowledged needles survive (catalog kind 11), data and index switch in one step (5), and no debris stays (9).
+// Acknowledged needles survive (catalog kind 11), data and index switch in one step (5), and no partial file stays (9).
 func TestPowerLossAtEveryOperation(t *testing.T) {
 	for name, s := range listScenarios() {
 		t.Run(name, func(t *testing.T) {

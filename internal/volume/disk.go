@@ -127,7 +127,7 @@ func (d *Disk) RemovePartialFiles() error {
 
 // Remove durably removes the files of a copy that is not open. Missing files are no error.
 func (d *Disk) Remove(name Name) error {
-	// The data file goes first: an index file alone is debris, but a data file alone would be mounted by a scan.
+	// The data file goes first: an index file alone is removed at the next mount, but a data file alone would be mounted by a scan.
 	for _, suffix := range []string{DataSuffix, IndexSuffix} {
 		if err := vfs.RemoveIfExists(d.fileSystem, d.getPath(name, suffix)); err != nil {
 			return err

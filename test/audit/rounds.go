@@ -87,14 +87,14 @@ func (in *injector) runCutRound(ctx context.Context, random *rand.Rand) {
 }
 
 // stopSiteAndMachine kills a site and one node of the other, and calls whileStopped with the surviving gateways.
-func (in *injector) stopSiteAndMachine(random *rand.Rand, siteIndex int, whileStopped func(victims []process, gateways []string)) {
+func (in *injector) stopSiteAndMachine(random *rand.Rand, siteIndex int, whileStopped func(targets []process, gateways []string)) {
 	survivors := shuffleElements(random, in.cluster.Sites[1-siteIndex].Nodes)
-	victims := append(in.cluster.Sites[siteIndex].listProcesses(), survivors[0])
+	targets := append(in.cluster.Sites[siteIndex].listProcesses(), survivors[0])
 	log.Printf("stopping site %s and %s", in.cluster.Sites[siteIndex].Name, survivors[0].Name)
-	in.stopProcesses(random, victims, syscall.SIGKILL, func() {
+	in.stopProcesses(random, targets, syscall.SIGKILL, func() {
 		defer in.recorder.openWindow(windowCut, "")()
 		defer in.recorder.openWindow(windowAvailable, "")()
-		whileStopped(victims, listURLs(survivors[1:]))
+		whileStopped(targets, listURLs(survivors[1:]))
 	})
 }
 
@@ -108,8 +108,8 @@ func (in *injector) runDarkSiteRound(ctx context.Context, random *rand.Rand) {
 // runSiteWipeRound is P1 at its limit: all stores of a site and one store of the other lose their disks.
 func (in *injector) runSiteWipeRound(ctx context.Context, random *rand.Rand) {
 	in.recordFault("wipe a site's stores and a machine", "")
-	in.stopSiteAndMachine(random, random.IntN(2), func(victims []process, _ []string) {
-		for _, p := range victims {
+	in.stopSiteAndMachine(random, random.IntN(2), func(targets []process, _ []string) {
+		for _, p := range targets {
 			if p.isNode() {
 				in.wipeDisk(p)
 			}
@@ -168,8 +168,8 @@ func (in *injector) runMixedRound(ctx context.Context, random *rand.Rand) {
 
 // interruptProcesses pauses, kills or gracefully restarts up to maxCount of candidates.
 func (in *injector) interruptProcesses(ctx context.Context, random *rand.Rand, role string, candidates []process, maxCount int) {
-	victims, outage := shuffleElements(random, candidates)[:1+random.IntN(maxCount)], pickOutage(random)
-	detail := fmt.Sprint(listNames(victims), " ", outage)
+	targets, outage := shuffleElements(random, candidates)[:1+random.IntN(maxCount)], pickOutage(random)
+	detail := fmt.Sprint(listNames(targets), " ", outage)
 	switch random.IntN(5) {
 	case 0, 1:
 		name := "pause " + role
@@ -177,13 +177,13 @@ func (in *injector) interruptProcesses(ctx context.Context, random *rand.Rand, r
 			name += " beyond a lease"
 		}
 		in.recordFault(name, detail)
-		in.pauseProcesses(ctx, random, victims, outage)
+		in.pauseProcesses(ctx, random, targets, outage)
 	case 2, 3:
 		in.recordFault("kill "+role, detail)
-		in.stopProcesses(random, victims, syscall.SIGKILL, func() { sleepContext(ctx, outage) })
+		in.stopProcesses(random, targets, syscall.SIGKILL, func() { sleepContext(ctx, outage) })
 	default:
 		in.recordFault("terminate "+role, detail)
-		in.stopProcesses(random, victims, syscall.SIGTERM, func() { sleepContext(ctx, outage) })
+		in.stopProcesses(random, targets, syscall.SIGTERM, func() { sleepContext(ctx, outage) })
 	}
 }
 

@@ -33,7 +33,7 @@ func NewFileSystem() vfs.FS { return vfs.WithHook(volatileFS{vfs.OS{}}, injectDi
 func injectDiskFault(operation vfs.Operation) error {
 	plan := getPlan()
 	if plan.Trap != "" && isUnfinishedCopy(operation.Path) && trapStepCount.Add(1) == plan.TrapStep {
-		springTrap(plan.Trap)
+		triggerTrap(plan.Trap)
 	}
 	isTransfer := slices.Contains([]vfs.OperationKind{vfs.OpRead, vfs.OpWrite, vfs.OpSync, vfs.OpSyncDirectory}, operation.Kind)
 	needsSpace := slices.Contains([]vfs.OperationKind{vfs.OpCreate, vfs.OpCreateDirectory, vfs.OpWrite, vfs.OpAllocate}, operation.Kind)
@@ -65,8 +65,8 @@ func isDiskFull(plan *Plan) bool {
 	return plan.IsDiskFull || plan.Trap == TrapDiskFull && trapStepCount.Load() >= plan.TrapStep
 }
 
-func springTrap(action TrapAction) {
-	_, _ = os.Stderr.WriteString("faults: trap sprung: " + string(action) + "\n")
+func triggerTrap(action TrapAction) {
+	_, _ = os.Stderr.WriteString("faults: trap triggered: " + string(action) + "\n")
 	switch action {
 	case TrapPowerLoss:
 		unsyncedWrites.losePower()

@@ -67,18 +67,18 @@ function drawTraffic(history) {
     drawFigure("Deletes", "deletes_per_second"), drawFigure("Errors", "errors_per_second"));
 }
 
-// A healthy node has a stronger colour the more requests it serves. One with a sick disk looks suspect.
+// A healthy node has a stronger colour the more requests it serves. One with an unhealthy disk looks suspect.
 function drawNodes(nodes) {
   const getRate = (node) => node.traffic.reads_per_second + node.traffic.uploads_per_second;
   const peakRate = Math.max(...nodes.map(getRate), 1);
   const grid = createElement("div", "nodes", ...nodes.toSorted((left, right) => nameOrder.compare(left.name, right.name)).map((node) => {
-    const sickDisks = (node.disks ?? []).filter((disk) => disk.health !== "healthy");
-    const health = node.health === "healthy" && sickDisks.length > 0 ? "suspect" : node.health;
+    const unhealthyDisks = (node.disks ?? []).filter((disk) => disk.health !== "healthy");
+    const health = node.health === "healthy" && unhealthyDisks.length > 0 ? "suspect" : node.health;
     const cell = createElement("div", `node ${node.draining && health === "healthy" ? "draining" : health}`);
     cell.style.setProperty("--load", getRate(node) / peakRate);
     cell.title = [
       `${node.name}: ${node.health}${node.draining ? ", draining" : ""}`, node.health !== "healthy" && node.evidence,
-      ...sickDisks.map((disk) => `${disk.path || disk.id}: ${disk.health}`),
+      ...unhealthyDisks.map((disk) => `${disk.path || disk.id}: ${disk.health}`),
       `${formatCount(getRate(node))} requests/s, ${formatCount(node.copy_count)} copies, ${formatBytes(node.free_bytes)} free`,
     ].filter(Boolean).join("\n");
     return cell;
@@ -124,7 +124,7 @@ function drawTable(title, columns, rows) {
 
 function drawStatus({ summary, sites }) {
   sites.forEach((site, index) => { trafficHistory[index] = [...trafficHistory[index], site.traffic].slice(-historyLength); });
-  const sickRows = summary.sick.map((part) => [
+  const unhealthyRows = summary.unhealthy.map((part) => [
     part.site, `${part.name} ${part.disk ?? ""}`, createElement("span", `badge ${part.health}`, part.health),
     part.health_age_seconds && formatSeconds(part.health_age_seconds), part.evidence,
   ]);
@@ -136,7 +136,7 @@ function drawStatus({ summary, sites }) {
     createElement("section", "findings", drawFinding("Uploads", summary.uploads), drawFinding("Data", summary.data),
       drawFinding("Link", summary.link), drawFinding("Processes", summary.processes)),
     createElement("div", "sites", ...sites.map(drawSite)),
-    drawTable("Sick nodes, disks and members", ["Site", "Name", "State", "For", "Evidence"], sickRows),
+    drawTable("Unhealthy nodes, disks and members", ["Site", "Name", "State", "For", "Evidence"], unhealthyRows),
     drawTable("Oldest jobs", ["Site", "Purpose", "Volume", "For", "Progress"], jobRows));
 }
 

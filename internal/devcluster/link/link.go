@@ -88,9 +88,9 @@ func (l *Link) serveTunnel(ctx context.Context, client *net.TCPConn, source clus
 	ctx, closeSockets := context.WithCancel(ctx)
 	defer closeSockets()
 	context.AfterFunc(ctx, func() { _ = client.Close() })
-	outbound, inbound := &l.directions[source], &l.directions[source.Peer()]
+	outbound, inbound := &l.directions[source], &l.directions[source.GetPeer()]
 
-	target, err := l.readTarget(client, source.Peer())
+	target, err := l.readTarget(client, source.GetPeer())
 	if err != nil {
 		_, _ = fmt.Fprintf(client, "HTTP/1.1 403 Forbidden\r\nConnection: close\r\n\r\n%v\n", err)
 		return

@@ -95,10 +95,10 @@ func New(options Options) *Fleet {
 	return f
 }
 
-// isWatched reports whether the detector has to judge a disk.
+// isWatched reports whether the detector has to evaluate a disk.
 func isWatched(disk state.Disk) bool { return !disk.Detached || !disk.Abandoned && disk.CopyCount > 0 }
 
-// Run judges the nodes and forwards peer reports until ctx ends. It tells listener what has changed.
+// Run evaluates the nodes and forwards peer reports until ctx ends. It tells listener what has changed.
 func (f *Fleet) Run(ctx context.Context, listener Listener) {
 	defer f.options.State.AddObserver(f.removals)()
 	f.removals.markAllDisks()
@@ -137,12 +137,12 @@ func (f *Fleet) describeDisk(topology *replicated.Topology, id cluster.DiskID, n
 	record, exists := topology.Disks[id]
 	node := topology.Nodes[record.Node]
 	nodeVerdict, _ := f.detector.GetNodeVerdict(record.Node)
-	diskVerdict, isJudged := f.detector.GetDiskVerdict(id)
+	diskVerdict, hasVerdict := f.detector.GetDiskVerdict(id)
 	disk := Disk{Disk: planner.Disk{
 		Location: placement.Location{Machine: node.Node.Machine, Rack: node.Node.Rack}, Node: record.Node, Draining: node.Draining,
 	}}
 	switch {
-	case !exists || record.Detached && (record.Abandoned || !isJudged) || nodeVerdict.RepairDue || diskVerdict.RepairDue:
+	case !exists || record.Detached && (record.Abandoned || !hasVerdict) || nodeVerdict.RepairDue || diskVerdict.RepairDue:
 		disk.Availability = planner.Lost
 	case record.Detached || nodeVerdict.Health == cluster.Down || diskVerdict.Health == cluster.Down:
 		disk.Availability = planner.Unreachable
@@ -180,7 +180,7 @@ func (f *Fleet) NewPlannerInput(volume *state.Volume) planner.Input {
 func (f *Fleet) IsWriterGone(volume cluster.Volume) (isGone bool) {
 	f.readSite(func(topology *replicated.Topology, _ time.Time) {
 		node, exists := topology.Nodes[volume.WriterNode]
-		isGone = volume.ID.Incarnation().Site() == f.options.Site && exists && f.getLiveProcess(node) != volume.WriterProcess
+		isGone = volume.ID.GetIncarnation().GetSite() == f.options.Site && exists && f.getLiveProcess(node) != volume.WriterProcess
 	})
 	return isGone
 }

@@ -98,12 +98,12 @@ func (f *Fleet) forgetRemoved(topology *replicated.Topology, now time.Time) {
 func (f *Fleet) listUncommittedVerdicts(topology *replicated.Topology) state.SetHealth {
 	command := state.SetHealth{Nodes: map[string]cluster.Health{}, Disks: map[cluster.DiskID]cluster.Health{}}
 	for name, node := range topology.Nodes {
-		if verdict, isJudged := f.detector.GetNodeVerdict(name); isJudged && !node.Removed && verdict.Health != node.Health {
+		if verdict, hasVerdict := f.detector.GetNodeVerdict(name); hasVerdict && !node.Removed && verdict.Health != node.Health {
 			command.Nodes[name] = verdict.Health
 		}
 	}
 	for id, disk := range topology.Disks {
-		if verdict, isJudged := f.detector.GetDiskVerdict(id); isJudged && verdict.Health != disk.Health {
+		if verdict, hasVerdict := f.detector.GetDiskVerdict(id); hasVerdict && verdict.Health != disk.Health {
 			command.Disks[id] = verdict.Health
 		}
 	}
@@ -168,7 +168,7 @@ func (f *Fleet) HandlePeerReports(_ context.Context, request rpc.ForwardPeerRepo
 	defer f.mutex.Unlock()
 	now := time.Now()
 	for reporter, reports := range request.Reports {
-		f.detector.ObservePeerReports(f.options.Site.Peer(), reporter, reports, now)
+		f.detector.ObservePeerReports(f.options.Site.GetPeer(), reporter, reports, now)
 	}
 	return rpc.Empty{}, nil
 }

@@ -65,7 +65,7 @@ func (r rank) isBetter(other rank) bool {
 		r.notPreferred-other.notPreferred, cmp.Compare(r.score, other.score)) < 0
 }
 
-func (r rank) breaksRule() bool { return r.degraded+r.avoidance+r.rackUse > 0 }
+func (r rank) violatesPreference() bool { return r.degraded+r.avoidance+r.rackUse > 0 }
 
 // ChooseDisks returns request.Count disks on machines that differ from each other and from request.Existing,
 // or fewer if there are not enough.
@@ -76,7 +76,7 @@ func ChooseDisks(disks []Disk, request Request, random *rand.Rand) []Disk {
 	var chosen []Disk
 	for len(chosen) < request.Count {
 		best, bestRank := request.findBest(sample, len(chosen), used, meanFreeBytes, random)
-		if len(sample) != len(disks) && (best == nil || bestRank.breaksRule()) {
+		if len(sample) != len(disks) && (best == nil || bestRank.violatesPreference()) {
 			best, _ = request.findBest(disks, len(chosen), used, meanFreeBytes, random)
 		}
 		if best == nil {

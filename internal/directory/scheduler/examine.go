@@ -92,7 +92,7 @@ func (s *Scheduler) recordAssessment(assessed *assessment) {
 	} else {
 		delete(s.shortfalls, created.ID)
 	}
-	if created.ID.Incarnation().Site() != s.options.Site {
+	if created.ID.GetIncarnation().GetSite() != s.options.Site {
 		return
 	}
 	if assessed.Volume.Sealed {

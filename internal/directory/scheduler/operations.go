@@ -168,7 +168,7 @@ func (s *Scheduler) failOperations(e *entry, problem string) {
 // settleOperations ends the operations for which the volume is as requested, or cannot become so.
 func (s *Scheduler) settleOperations(e *entry, assessed *assessment) {
 	e.detachOperations(func(o *operation) bool {
-		isDone, obstacle := judgeOperation(o.progress.Kind, assessed)
+		isDone, obstacle := evaluateOperation(o.progress.Kind, assessed)
 		if isDone {
 			o.progress.DoneCount++
 		} else if obstacle != "" {
@@ -186,7 +186,7 @@ func (s *Scheduler) settleOperations(e *entry, assessed *assessment) {
 	}
 }
 
-func judgeOperation(kind rpc.OperationKind, assessed *assessment) (isDone bool, obstacle string) {
+func evaluateOperation(kind rpc.OperationKind, assessed *assessment) (isDone bool, obstacle string) {
 	class := assessed.Volume.GetClass()
 	switch {
 	case kind == rpc.OperationSeal:

@@ -80,7 +80,7 @@ func (s *Scheduler) fenceOriginals(record *state.Volume) (testimonies sealing.Te
 		}
 	}
 	fenceSite(s.options.Site, s.describeLocally(volume, record))
-	fenceSite(s.options.Site.Peer(), s.describeRemotely(volume))
+	fenceSite(s.options.Site.GetPeer(), s.describeRemotely(volume))
 	fences.Wait()
 	return testimonies, sources
 }

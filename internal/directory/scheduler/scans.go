@@ -63,7 +63,7 @@ func (s *Scheduler) startScans() {
 	s.scans.queue = append(s.scans.queue, &scan{list: state.View.ListAttentionIDs})
 	// A random start keeps frequent elections from starving the same volumes.
 	if meta := s.options.State.GetMeta(); meta.VolumeCounter > sweepBatch {
-		start := cluster.NewVolumeID(meta.Keys[rand.N(len(meta.Keys))].Incarnation(), rand.N(meta.VolumeCounter))
+		start := cluster.NewVolumeID(meta.Keys[rand.N(len(meta.Keys))].GetIncarnation(), rand.N(meta.VolumeCounter))
 		s.scans.sweep = sweep{next: start, isPartial: true}
 	}
 }

@@ -28,9 +28,9 @@ func newDiskMachine(b *testing.B) *diskMachine {
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, database.Close()) })
 	key, peerKey := cluster.Key{}, cluster.Key{Site: cluster.SiteB}
-	m := &diskMachine{b: b, database: database, peer: rpc.PeerIdentity{Incarnation: peerKey.Incarnation(), Keys: []cluster.Key{peerKey}}}
+	m := &diskMachine{b: b, database: database, peer: rpc.PeerIdentity{Incarnation: peerKey.GetIncarnation(), Keys: []cluster.Key{peerKey}}}
 	m.applyCommand(state.Initialize{Key: key})
-	m.applyCommand(state.ImportFacts{Sender: m.peer, Page: &rpc.ScanPage{Receiver: key.Incarnation(), End: rpc.ScanPosition{Complete: true}}})
+	m.applyCommand(state.ImportFacts{Sender: m.peer, Page: &rpc.ScanPage{Receiver: key.GetIncarnation(), End: rpc.ScanPosition{Complete: true}}})
 	return m
 }
 

@@ -130,5 +130,5 @@ func (t *transaction) requireNode(name string) (*Node, error) {
 	if node := t.getNode(name); node != nil && !node.Removed {
 		return node, nil
 	}
-	return nil, rpc.Errorf(rpc.CodeInvalid, "site %s has no node %q", t.meta.Incarnation.Site(), name)
+	return nil, rpc.Errorf(rpc.CodeInvalid, "site %s has no node %q", t.meta.Incarnation.GetSite(), name)
 }

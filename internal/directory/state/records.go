@@ -35,7 +35,7 @@ func (m Meta) IsImported() bool { return m.Imported.Complete }
 
 // FindKey returns the key of an incarnation.
 func (m Meta) FindKey(incarnation cluster.Incarnation) (cluster.Key, bool) {
-	index := slices.IndexFunc(m.Keys, func(key cluster.Key) bool { return key.Incarnation() == incarnation })
+	index := slices.IndexFunc(m.Keys, func(key cluster.Key) bool { return key.GetIncarnation() == incarnation })
 	if index < 0 {
 		return cluster.Key{}, false
 	}

@@ -14,7 +14,7 @@ type Initialize struct {
 
 func (c Initialize) applyTo(t *transaction) error {
 	if t.meta.Incarnation == 0 {
-		t.meta.Incarnation = c.Key.Incarnation()
+		t.meta.Incarnation = c.Key.GetIncarnation()
 		t.addKeys([]cluster.Key{c.Key})
 	}
 	return nil
@@ -36,13 +36,13 @@ func (m Meta) CheckPeer(peer rpc.PeerIdentity) (isNews bool, err error) {
 	if m.Incarnation == 0 {
 		return false, rpc.Errorf(rpc.CodeUnavailable, "directory has not generated its key yet")
 	}
-	if _, hasKey := (Meta{Keys: peer.Keys}).FindKey(peer.Incarnation); !hasKey || peer.Incarnation.Site() == m.Incarnation.Site() {
+	if _, hasKey := (Meta{Keys: peer.Keys}).FindKey(peer.Incarnation); !hasKey || peer.Incarnation.GetSite() == m.Incarnation.GetSite() {
 		return false, rpc.Errorf(rpc.CodeInvalid, "incarnation %#x has no key or is not of the other site", peer.Incarnation)
 	}
 	for _, key := range peer.Keys {
-		known, exists := m.FindKey(key.Incarnation())
+		known, exists := m.FindKey(key.GetIncarnation())
 		if exists && known != key {
-			return false, newConflict("two keys have the fingerprint %#x: bootstrap the newer directory again", key.Incarnation())
+			return false, newConflict("two keys have the fingerprint %#x: bootstrap the newer directory again", key.GetIncarnation())
 		}
 		isNews = isNews || !exists
 	}
@@ -93,7 +93,7 @@ func (t *transaction) checkVolumeIDs(facts []rpc.VolumeFact) error {
 	for _, fact := range facts {
 		if known := t.getVolume(fact.Volume.ID); known != nil && known.Volume != fact.Volume {
 			id := fact.Volume.ID
-			return newConflict("volume %s was issued twice: the directory of site %s was rolled back and has to be rebuilt", id, id.Incarnation().Site())
+			return newConflict("volume %s was issued twice: the directory of site %s was rolled back and has to be rebuilt", id, id.GetIncarnation().GetSite())
 		}
 	}
 	return nil

@@ -97,14 +97,14 @@ func TestFingerprintCollisionIsRefused(t *testing.T) {
 	key := cluster.Key{Site: cluster.SiteB}
 	for counter := 0; ; counter++ {
 		key.Secret = [32]byte{byte(counter), byte(counter >> 8), byte(counter >> 16)}
-		if _, exists := seen[key.Incarnation()]; exists {
+		if _, exists := seen[key.GetIncarnation()]; exists {
 			break
 		}
-		seen[key.Incarnation()] = key
+		seen[key.GetIncarnation()] = key
 	}
 	machine := statetest.NewMachine(t, cluster.SiteA, 1)
-	machine.MustApply(state.ImportFacts{Sender: rpc.PeerIdentity{Incarnation: key.Incarnation(), Keys: []cluster.Key{seen[key.Incarnation()]}}})
-	result := machine.Apply(state.ImportFacts{Sender: rpc.PeerIdentity{Incarnation: key.Incarnation(), Keys: []cluster.Key{key}}})
+	machine.MustApply(state.ImportFacts{Sender: rpc.PeerIdentity{Incarnation: key.GetIncarnation(), Keys: []cluster.Key{seen[key.GetIncarnation()]}}})
+	result := machine.Apply(state.ImportFacts{Sender: rpc.PeerIdentity{Incarnation: key.GetIncarnation(), Keys: []cluster.Key{key}}})
 	require.ErrorContains(t, result.Rejection, "fingerprint")
 }
 

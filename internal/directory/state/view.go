@@ -87,11 +87,6 @@ func (v View) ListNodes() ([]Node, error) { return listRecords[Node](v, prefixNo
 // ListDisks returns all disks, including detached ones.
 func (v View) ListDisks() ([]Disk, error) { return listRecords[Disk](v, prefixDisk) }
 
-// ScanVolumes visits the volumes from start on, until visit returns false.
-func (v View) ScanVolumes(start cluster.VolumeID, visit func(*Volume) bool) error {
-	return scanRecords(v, makeKey(prefixVolume, uint64(start)), func(_ []byte, volume Volume) bool { return visit(&volume) })
-}
-
 // ListVolumeIDs returns up to limit volumes from start on.
 func (v View) ListVolumeIDs(start cluster.VolumeID, limit int) ([]cluster.VolumeID, error) {
 	return v.listIndex(prefixVolume, start, limit)

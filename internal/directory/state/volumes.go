@@ -38,7 +38,7 @@ func (t *transaction) mergeVolumeFact(fact rpc.VolumeFact) {
 	if fact.Sealed {
 		volume.SealedUnix = t.nowUnix
 	}
-	for _, original := range fact.Volume.Originals[t.meta.Incarnation.Site()] {
+	for _, original := range fact.Volume.Originals[t.meta.Incarnation.GetSite()] {
 		// No other process creates the original. One that predates this directory is adopted from an inventory.
 		if t.isDiskCurrent(original.Disk, original.Process) {
 			volume.Copies = append(volume.Copies, Copy{ID: original.Copy, Disk: original.Disk, Original: true, Open: true})

@@ -69,7 +69,7 @@ func (k *keyring) addKeys(sources []cluster.Key) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	for _, source := range sources {
-		key := &Key{Signer: objectid.NewSigner(source), source: source, incarnation: source.Incarnation()}
+		key := &Key{Signer: objectid.NewSigner(source), source: source, incarnation: source.GetIncarnation()}
 		if k.findKey(key.incarnation) == nil {
 			derivation := hmac.New(sha256.New, source.Secret[:])
 			derivation.Write([]byte("haystore signed URL secret, version 1"))
@@ -81,12 +81,12 @@ func (k *keyring) addKeys(sources []cluster.Key) {
 
 // FindKey returns the key of a volume's IDs, or ErrUnknownKey. Any other error proves nothing.
 func (m *Map) FindKey(volume cluster.VolumeID) (*Key, error) {
-	if key := m.keyring.findKey(volume.Incarnation()); key != nil {
+	if key := m.keyring.findKey(volume.GetIncarnation()); key != nil {
 		return key, nil
 	}
 	fetch := m.joinKeyFetch()
 	<-fetch.done
-	if key := m.keyring.findKey(volume.Incarnation()); key != nil {
+	if key := m.keyring.findKey(volume.GetIncarnation()); key != nil {
 		return key, nil
 	}
 	if fetch.err != nil {

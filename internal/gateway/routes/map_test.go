@@ -207,9 +207,9 @@ func TestUnknownKeyNeedsAFetchThatBeganAfterTheRequest(t *testing.T) {
 	m.joinKeyFetch()
 	<-firstCall
 	time.AfterFunc(50*time.Millisecond, func() { close(resume) })
-	_, err := m.FindKey(cluster.NewVolumeID(testKey.Incarnation(), 1))
+	_, err := m.FindKey(cluster.NewVolumeID(testKey.GetIncarnation(), 1))
 	require.NoError(t, err)
-	_, err = m.FindKey(cluster.NewVolumeID(testKey.Incarnation()+1, 1))
+	_, err = m.FindKey(cluster.NewVolumeID(testKey.GetIncarnation()+1, 1))
 	require.ErrorIs(t, err, ErrUnknownKey)
 }
 

@@ -197,7 +197,7 @@ func (l *lane) recordProgress(volume *openVolume, at replicaIndex, durableCount 
 	}
 	now := time.Now()
 	if err != nil {
-		l.blameReplicaLocked(volume, at, now)
+		l.reportReplicaLocked(volume, at, now)
 		l.closeVolumeLocked(volume, closedFailed, "node", volume.getNode(at), "error", err)
 		return
 	}
@@ -227,19 +227,19 @@ func (l *lane) completeAttemptLocked(a *attempt, now time.Time) {
 	// Losing to a later attempt shows that a volume's stores are slow, rather than the link or this process.
 	for _, loser := range u.attempts[:slices.Index(u.attempts, a)] {
 		if !loser.volume.isClosed {
-			l.blameLaggardsLocked(loser.volume, loser.sequence, now)
+			l.reportSlowestReplicasLocked(loser.volume, loser.sequence, now)
 			loser.volume.addPenalty(now)
 		}
 	}
 }
 
-func (l *lane) blameLaggardsLocked(volume *openVolume, sequence cluster.Sequence, now time.Time) {
-	for _, at := range volume.listLaggards(sequence, l.options.Node.Endpoint.Site) {
-		l.blameReplicaLocked(volume, at, now)
+func (l *lane) reportSlowestReplicasLocked(volume *openVolume, sequence cluster.Sequence, now time.Time) {
+	for _, at := range volume.listSlowestReplicas(sequence, l.options.Node.Endpoint.Site) {
+		l.reportReplicaLocked(volume, at, now)
 	}
 }
 
-func (l *lane) blameReplicaLocked(volume *openVolume, at replicaIndex, now time.Time) {
+func (l *lane) reportReplicaLocked(volume *openVolume, at replicaIndex, now time.Time) {
 	l.avoided[at.site][volume.getNode(at)] = now
 	l.options.Peers.RecordCall(at.site, volume.getNode(at), true)
 }

@@ -90,7 +90,7 @@ func (l *lane) closeExpiredVolumesLocked(now time.Time, linkUptime time.Duration
 		isRedundant := len(l.volumes) > 2 && now.Sub(volume.lastUsed) > idleTimeout
 		switch {
 		case min(volume.getOverdueTime(now), linkUptime) > stuckAfter:
-			l.blameLaggardsLocked(volume, volume.getAcknowledgedCount(), now)
+			l.reportSlowestReplicasLocked(volume, volume.getAcknowledgedCount(), now)
 			l.closeVolumeLocked(volume, closedSlow)
 		case volume.strikeCount >= maxStrikes:
 			l.closeVolumeLocked(volume, closedSlow)
@@ -112,7 +112,7 @@ func (l *lane) planAllocationLocked(now time.Time) (request rpc.AllocateVolumeRe
 	for _, volume := range l.volumes {
 		switch {
 		case volume.getOverdueTime(now) > stalledAfter:
-			for _, at := range volume.listLaggards(volume.getAcknowledgedCount(), self.Endpoint.Site) {
+			for _, at := range volume.listSlowestReplicas(volume.getAcknowledgedCount(), self.Endpoint.Site) {
 				request.Avoid[at.site] = append(request.Avoid[at.site], volume.getNode(at))
 			}
 		case volume.isNearlyFull():

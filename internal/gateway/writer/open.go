@@ -75,7 +75,7 @@ func (l *lane) openReplicas(ctx context.Context, volume *openVolume, endpoints [
 		}
 	}
 	local := l.options.Node.Endpoint.Site
-	chains := [][]replicaIndex{{{local, 0}}, {{local, 1}}, {{local.Peer(), 0}, {local.Peer(), 1}}}
+	chains := [][]replicaIndex{{{local, 0}}, {{local, 1}}, {{local.GetPeer(), 0}, {local.GetPeer(), 1}}}
 	errs := make([]error, len(chains))
 	var openings sync.WaitGroup
 	for index, chain := range chains {

@@ -103,21 +103,21 @@ func (v *openVolume) getAcknowledgedCount() cluster.Sequence {
 	return v.nextSequence - cluster.Sequence(len(v.pending))
 }
 
-// listLaggards returns the replicas that are responsible for sequence being unconfirmed.
-func (v *openVolume) listLaggards(sequence cluster.Sequence, localSite cluster.Site) []replicaIndex {
-	var laggards []replicaIndex
+// listSlowestReplicas returns the replicas that are responsible for sequence being unconfirmed.
+func (v *openVolume) listSlowestReplicas(sequence cluster.Sequence, localSite cluster.Site) []replicaIndex {
+	var slowest []replicaIndex
 	for site, counts := range v.durableCounts {
 		for position, count := range counts {
 			if count > sequence {
 				continue
 			}
-			laggards = append(laggards, replicaIndex{cluster.Site(site), position})
+			slowest = append(slowest, replicaIndex{cluster.Site(site), position})
 			if cluster.Site(site) != localSite {
 				break // the second remote replica receives its records from the first
 			}
 		}
 	}
-	return laggards
+	return slowest
 }
 
 func (v *openVolume) appendRecord(a *attempt, record buffer.Ref) {

@@ -49,13 +49,13 @@ func TestSealsCoverEveryAcknowledgedNeedleWhileStoresDie(t *testing.T) {
 	f := startFixture(t, writer.DefaultConfig(), 1<<20)
 	const clientCount, appendCount = 8, 100
 	keys := make([]cluster.NeedleKey, clientCount*appendCount)
-	victims := map[int]string{20: "a1", 50: "b0", 80: "b2"}
+	targets := map[int]string{20: "a1", 50: "b0", 80: "b2"}
 	var clients sync.WaitGroup
 	for client := range clientCount {
 		clients.Go(func() {
 			for index := range appendCount {
-				if victim, exists := victims[index]; exists && client == 0 {
-					f.stopNodes[victim]()
+				if target, exists := targets[index]; exists && client == 0 {
+					f.stopNodes[target]()
 				}
 				keys[client*appendCount+index] = f.appendDurably(index * 300)
 			}
@@ -83,18 +83,18 @@ func TestSealsCoverEveryAcknowledgedNeedleWhileStoresDie(t *testing.T) {
 }
 
 func TestAppendIsHedgedAroundAStalledStore(t *testing.T) {
-	for _, victim := range []string{"a0", "a1", "b0", "b1"} {
-		t.Run(victim, func(t *testing.T) {
+	for _, target := range []string{"a0", "a1", "b0", "b1"} {
+		t.Run(target, func(t *testing.T) {
 			t.Parallel()
 			f := startFixture(t, writer.DefaultConfig(), largeVolume)
 			first := f.appendDurably(1000)
-			f.stallStores(victim)
+			f.stallStores(target)
 			require.NotEqual(t, first.Volume, f.appendDurably(1000).Volume)
 
 			loser := cluster.NeedleKey{Volume: first.Volume, Sequence: first.Sequence + 1}
 			f.waitUntil("the losing needle has a tombstone", func() bool { return f.tombstones[loser] })
 			require.True(t, slices.ContainsFunc(f.peers.DrainReports(), func(report rpc.PeerReport) bool {
-				return report.Node == victim && report.SlowCount > 0
+				return report.Node == target && report.SlowCount > 0
 			}))
 			f.waitUntil("the stuck volume is sealed before the loser", func() bool { return f.seals[first.Volume] == loser.Sequence })
 		})

@@ -29,7 +29,9 @@ func NewCluster(t testing.TB) *Cluster {
 
 // NewOptions returns default options with new credentials.
 func (c *Cluster) NewOptions(site cluster.Site, role identity.Role) rpc.Options {
-	credentials, err := c.authority.IssueCredentials(site, role)
+	pair, err := c.authority.IssueKeyPair(site, role)
+	require.NoError(c.t, err)
+	credentials, err := identity.NewCredentials(c.authority.Certificate, pair)
 	require.NoError(c.t, err)
 	return rpc.Options{Credentials: credentials}
 }

@@ -147,7 +147,7 @@ func (c *testCluster) startNode(site cluster.Site, memory *vfs.Memory) *testNode
 	n := &testNode{t: c.t, memory: memory, endpoint: cluster.Endpoint{Site: site, Address: listener.Addr().String()}}
 	client, logger := c.rpc.NewClient(site, identity.Node), slog.New(slog.DiscardHandler)
 	directory := rpc.NewDirectoryClient(client, site, []string{c.directories[site].Address})
-	peerDirectory := rpc.NewDirectoryClient(client, site.Peer(), []string{c.directories[site.Peer()].Address})
+	peerDirectory := rpc.NewDirectoryClient(client, site.GetPeer(), []string{c.directories[site.GetPeer()].Address})
 	require.NoError(c.t, vfs.CreateDirectories(memory, diskPath))
 	storeConfig := store.DefaultConfig()
 	storeConfig.CacheSize = 0 // so that reads meet the injected faults

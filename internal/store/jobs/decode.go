@@ -27,8 +27,8 @@ const (
 	// maxDecodeBytes exceeds the length of the largest record.
 	maxDecodeBytes  = needle.MaxContentLength + needle.ChunkSize
 	minDecodeMemory = units.Bytes(decodeBufferCount * maxDecodeBytes)
-	// maxBlamedNeedles bounds the reports that one corrupt range causes.
-	maxBlamedNeedles = 8
+	// maxReportedNeedles bounds the reports that one corrupt range causes.
+	maxReportedNeedles = 8
 )
 
 var errDecodeOverloaded = rpc.Errorf(rpc.CodeOverloaded, "degraded reads have reached decode_memory")
@@ -177,7 +177,7 @@ func (d *degradedRead) decodeVerified(gathered *gathering, output []byte) (err e
 		}
 		for _, fragment := range gathered.arrived {
 			if attempt > 0 && !slices.Contains(combination[:], fragment) {
-				d.blameFragment(fragment)
+				d.reportBadFragment(fragment)
 			}
 		}
 		return nil
@@ -207,8 +207,8 @@ func (d *degradedRead) verifyRange(data []byte) error {
 	return nil
 }
 
-// blameFragment asks the holder of a fragment that spoiled the decoding to check the range.
-func (d *degradedRead) blameFragment(fragment int) {
+// reportBadFragment asks the holder of a fragment that spoiled the decoding to check the range.
+func (d *degradedRead) reportBadFragment(fragment int) {
 	holder, key := d.request.Holders[fragment], d.request.Read.Needle
 	if fragment == int(d.parity.GetInfo().Fragment) {
 		holder = d.endpoint
@@ -219,7 +219,7 @@ func (d *degradedRead) blameFragment(fragment int) {
 	}
 	reportCount := 0
 	for sequence, record := range d.indexes[fragment].IterateFrom(d.indexes[fragment].FindSequence(d.extent.Offset)) {
-		if record.Offset >= d.extent.End() || reportCount == maxBlamedNeedles {
+		if record.Offset >= d.extent.End() || reportCount == maxReportedNeedles {
 			return
 		}
 		if record.Length > 0 {

@@ -60,7 +60,7 @@ func (c *testCluster) snapshotFiles() map[*testNode][]string {
 
 // Failure kinds 4, 6 and 9: whichever file operation of a job fails, on whichever store, the job either fails or
 // builds correct copies, no partial file stays, and the sources are untouched.
-func TestErrorAtEveryStepLeavesSourcesAndNoDebris(t *testing.T) {
+func TestErrorAtEveryStepLeavesSourcesAndNoPartialFiles(t *testing.T) {
 	for _, tested := range scenarios {
 		for _, injected := range []syscall.Errno{syscall.EIO, syscall.ENOSPC} {
 			t.Run(fmt.Sprintf("%s/%v", tested.name, injected), func(t *testing.T) {
@@ -68,11 +68,11 @@ func TestErrorAtEveryStepLeavesSourcesAndNoDebris(t *testing.T) {
 				c.generateRecords(24, 10_000)
 				targets := tested.prepare(c)
 				before, failureCount := c.snapshotFiles(), 0
-				for _, victim := range c.nodes {
+				for _, faulty := range c.nodes {
 					for step, wasReached := 1, true; wasReached; step++ {
 						var countdown atomic.Int32
 						countdown.Store(int32(step))
-						victim.setHook(func(vfs.Operation) error {
+						faulty.setHook(func(vfs.Operation) error {
 							if countdown.Add(-1) == 0 {
 								return injected
 							}
@@ -82,7 +82,7 @@ func TestErrorAtEveryStepLeavesSourcesAndNoDebris(t *testing.T) {
 						if c.runJob(job) != nil {
 							failureCount++
 						}
-						victim.setHook(nil)
+						faulty.setHook(nil)
 						wasReached = countdown.Load() <= 0
 						for _, n := range c.nodes {
 							waitUntil(t, func() bool { return !slices.ContainsFunc(n.listFiles(), isPartial) })
@@ -117,24 +117,24 @@ func TestPowerLossAtEveryStepLeavesWholeCopiesOnly(t *testing.T) {
 				mutex   sync.Mutex
 				crashes []crash
 			)
-			victims := slices.DeleteFunc(slices.Clone(targets), func(n *testNode) bool { return n == nil })
-			for _, victim := range victims {
-				sourceCount := len(victim.store.ListCopies(testVolume))
-				victim.setHook(func(operation vfs.Operation) error {
+			faultyNodes := slices.DeleteFunc(slices.Clone(targets), func(n *testNode) bool { return n == nil })
+			for _, faulty := range faultyNodes {
+				sourceCount := len(faulty.store.ListCopies(testVolume))
+				faulty.setHook(func(operation vfs.Operation) error {
 					mutex.Lock()
 					defer mutex.Unlock()
 					for _, survival := range []float64{0, 0.5, 1} {
 						if operation.Kind != vfs.OpRead && operation.Kind != vfs.OpOpen {
-							crashes = append(crashes, crash{victim.memory.CloneAfterPowerLoss(uint64(len(crashes)), survival), sourceCount})
+							crashes = append(crashes, crash{faulty.memory.CloneAfterPowerLoss(uint64(len(crashes)), survival), sourceCount})
 						}
 					}
 					return nil
 				})
 			}
 			require.NoError(t, c.runJob(c.newJob(tested.kind, targets...)))
-			for _, victim := range victims {
-				victim.setHook(nil)
-				crashes = append(crashes, crash{victim.memory.CloneAfterPowerLoss(0, 0), len(victim.store.ListCopies(testVolume))})
+			for _, faulty := range faultyNodes {
+				faulty.setHook(nil)
+				crashes = append(crashes, crash{faulty.memory.CloneAfterPowerLoss(0, 0), len(faulty.store.ListCopies(testVolume))})
 			}
 			t.Logf("%d crash states", len(crashes))
 			for _, state := range crashes {

@@ -52,7 +52,7 @@ type Client struct {
 // NewClient returns a client, which gets no lease before Run.
 func NewClient(options Options) *Client {
 	c := &Client{logger: options.Logger, wakeup: wakeup.NewSignal(), granted: make(chan struct{})}
-	c.directories[options.Site], c.directories[options.Site.Peer()] = options.Directory, options.PeerDirectory
+	c.directories[options.Site], c.directories[options.Site.GetPeer()] = options.Directory, options.PeerDirectory
 	var memberCounts [2]int
 	for site, directory := range c.directories {
 		if directory != nil {

@@ -76,8 +76,8 @@ func (f *failover) recordFailure(sentAt, now clock.Instant) time.Duration {
 	if f.siteFailureCount > f.memberCounts[f.site]/2 && now.Sub(f.siteFailingSince) >= siteFailoverDelay {
 		f.siteFailureCount = 0
 		f.siteChangeCount++
-		if f.memberCounts[f.site.Peer()] > 0 {
-			f.site = f.site.Peer()
+		if f.memberCounts[f.site.GetPeer()] > 0 {
+			f.site = f.site.GetPeer()
 		}
 	}
 	f.failureCount++
