@@ -113,6 +113,7 @@ paths:
         "204": {description: "Both sites have committed the delete, now or earlier."}
         "401": *error
         "404": *error
+        "412": *error
         "429": *retryable
         "503": *retryable
   /v1/objects/{id}/locations:

@@ -35,7 +35,7 @@ var (
 	errNotFound            = &apiError{fasthttp.StatusNotFound, "not_found", "the object is deleted, or its ID was never issued"}
 	errMethodNotAllowed    = &apiError{fasthttp.StatusMethodNotAllowed, "method_not_allowed", "the path does not support the method"}
 	errRequestTimeout      = &apiError{fasthttp.StatusRequestTimeout, "request_timeout", "the request arrived too slowly"}
-	errPreconditionFailed  = &apiError{fasthttp.StatusPreconditionFailed, "precondition_failed", "If-Match does not name the object's ETag"}
+	errPreconditionFailed  = &apiError{fasthttp.StatusPreconditionFailed, "precondition_failed", "the object's ETag does not satisfy If-Match or If-None-Match"}
 	errRangeNotSatisfiable = &apiError{fasthttp.StatusRequestedRangeNotSatisfiable, "range_not_satisfiable", "Range is malformed or lies outside the object"}
 	errThrottled           = &apiError{fasthttp.StatusTooManyRequests, "throttled", "too many deletes are in progress"}
 	errHeadersTooLarge     = &apiError{fasthttp.StatusRequestHeaderFieldsTooLarge, "headers_too_large", fmt.Sprintf("request line and headers exceed %d bytes", httpserver.MaxHeaderBytes)}
