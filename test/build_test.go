@@ -70,6 +70,7 @@ func compileBinary(mutations []mutation) (string, error) {
 	}
 	executable := filepath.Join(outputDirectory, "haystore")
 	command := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-overlay", overlayPath, "-o", executable, "../cmd/haystore")
+	command.Env = append(os.Environ(), "CGO_ENABLED=0") // as released; with cgo, Pebble uses C for memory and zstd
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}

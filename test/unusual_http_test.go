@@ -1,0 +1,78 @@
+package test
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// checkUnusualHTTP sends valid requests that common clients do not, all on one connection: first as one pipelined
+// write, and then byte by byte.
+func checkUnusualHTTP(t *testing.T, c *testCluster) {
+	const content = "0123456789"
+	a := c.getApplication()
+	path := a.uploadContent(t, `multipart/form-data; boundary="a b"`, []byte(content))
+	formatRequest := func(method, target, headerLines, body string) string {
+		return fmt.Sprintf("%s %s HTTP/1.1\r\nhost: test\r\nauthorization: bearer %s\r\n%s\r\n%s", method, target, a.token, headerLines, body)
+	}
+	exchanges := []struct {
+		request  string
+		status   int
+		bodyPart string
+	}{
+		{"GET " + path + " HTTP/1.0\r\nConnection: keep-alive\r\n\r\n", 200, content},
+		{formatRequest("HEAD", path, "Range: bytes=1-2\r\n", ""), 200, ""},
+		{formatRequest("HEAD", "/v1/objects/never-issued", "", ""), 404, ""},
+		{formatRequest("GET", "http://test"+path+".tar.gz?w=1&x=%zz", "", ""), 200, content},
+		{"\r\n" + formatRequest("GET", strings.Replace(path, "-", "%2D", 1), "", ""), 200, content},
+		{formatRequest("GET", path, "Content-Length: 3\r\n", "abc"), 200, content},
+		{formatRequest("GET", path, "Range: bytes=0-1,4-5\r\n", ""), 200, content},
+		{formatRequest("GET", path, "Range: BYTES=40-50, 7-99999999999999999999\r\n", ""), 206, "789"},
+		{formatRequest("GET", path, "If-None-Match: \"other\"\r\nIf-None-Match: W/\"280c069e-a\"\r\n", ""), 304, ""},
+		{formatRequest("POST", "/v1/objects?source=test", "", ""), 201, `"size":0`},
+		{formatRequest("POST", "/v1/objects", "Expect: 100-Continue\r\nContent-Length: 10\r\n", content), 201, "280c069e-a"},
+		{formatRequest("POST", "/v1/objects", "Transfer-Encoding: Chunked\r\n", "5;a=b\r\n01234\r\n0005\r\n56789\r\n0\r\nX-Trailer: 1\r\n\r\n"), 201, "280c069e-a"},
+		{formatRequest("DELETE", path, "If-Match: \"other\"\r\n", ""), 412, "precondition_failed"},
+		{formatRequest("DELETE", path, "If-None-Match: *\r\n", ""), 412, "precondition_failed"},
+		{formatRequest("PUT", path, "Content-Length: 3\r\n", "abc"), 405, "method_not_allowed"},
+		{"GET " + path + " HTTP/1.0\r\n\r\n", 200, content},
+	}
+	var requests strings.Builder
+	for _, exchange := range exchanges {
+		requests.WriteString(exchange.request)
+	}
+	for _, writeSize := range []int{requests.Len(), 1} {
+		connection := c.openConnection(c.sites[0].Nodes[0])
+		defer connection.Close()
+		for remaining := requests.String(); remaining != ""; remaining = remaining[writeSize:] {
+			_, err := io.WriteString(connection, remaining[:writeSize])
+			require.NoError(t, err)
+		}
+		reader := bufio.NewReader(connection)
+		for _, exchange := range exchanges {
+			status, body := readFinalResponse(t, reader, strings.Fields(exchange.request)[0])
+			require.Equal(t, exchange.status, status, "%q: %s", exchange.request, body)
+			require.Contains(t, body, exchange.bodyPart, exchange.request)
+		}
+		_, err := reader.ReadByte()
+		require.ErrorIs(t, err, io.EOF, "HTTP/1.0 without keep-alive ends the connection")
+	}
+}
+
+// readFinalResponse skips 100 Continue.
+func readFinalResponse(t *testing.T, reader *bufio.Reader, method string) (status int, body string) {
+	response, err := http.ReadResponse(reader, &http.Request{Method: method})
+	require.NoError(t, err)
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusContinue {
+		return readFinalResponse(t, reader, method)
+	}
+	content, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return response.StatusCode, string(content)
+}
