@@ -13,7 +13,7 @@ import (
 // The installed binary must not need the source tree, so it is built from a copy that is removed before it runs.
 // CGO_ENABLED=0 is part of the documented command: where a C compiler exists, package net and Pebble link libc.
 func TestInstalledBinaryIsStaticAndRunsTheMainJob(t *testing.T) {
-	directory, basePort := reserveMachine(t)
+	directory, basePort := reserveDirectoryAndPorts(t)
 	source, binaryDirectory := filepath.Join(directory, "clone"), t.TempDir()
 	require.NoError(t, os.Mkdir(source, 0o700))
 	runProgram(t, "cp", "-r", "../go.mod", "../go.sum", "../cmd", "../client", "../internal", source)
