@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
 	"net/url"
 	"os"
 	"sync"
@@ -41,6 +42,9 @@ func checkChromium(t *testing.T, a application) {
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(applicationPage) })
 	mux.HandleFunc("GET /control", func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(formatDocument(htmlTemplate, "control")) })
 	mux.HandleFunc("GET /beacon/{name}", func(_ http.ResponseWriter, r *http.Request) { beacons.Store(r.PathValue("name"), true) })
+	gatewayURL, err := url.Parse(a.remoteURL)
+	require.NoError(t, err)
+	mux.Handle("GET /v1/", httputil.NewSingleHostReverseProxy(gatewayURL)) // lets the page inspect the built-in player
 	mux.HandleFunc("POST /result", func(_ http.ResponseWriter, r *http.Request) {
 		result, _ := io.ReadAll(r.Body)
 		results <- string(result)
@@ -56,6 +60,7 @@ func checkChromium(t *testing.T, a application) {
 			a.remoteURL + a.uploadContent(t, "text/html", formatDocument(htmlTemplate, "html")),
 			a.remoteURL + a.uploadContent(t, "image/svg+xml", formatDocument(svgTemplate, "svg")),
 			a.remoteURL + a.uploadContent(t, "image/jpeg", formatDocument(htmlTemplate, "mislabelled")) + ".html",
+			a.remoteURL + a.uploadContent(t, "video/mp4, text/html", formatDocument(htmlTemplate, "list")),
 			"/control",
 		},
 	}
@@ -71,7 +76,7 @@ func checkChromium(t *testing.T, a application) {
 	select {
 	case result := <-results:
 		require.JSONEq(t, `{
-			"imageSize": [64, 48], "videoSeconds": 40, "colors": ["blue", "red"],
+			"imageSize": [64, 48], "videoSeconds": 40, "playerSeconds": 40, "colors": ["blue", "red"],
 			"range": "206 bytes 0-4/11 hello", "deleteStatus": 204, "statusAfterDelete": 404
 		}`, result)
 	case <-time.After(convergenceTimeout):
@@ -81,5 +86,5 @@ func checkChromium(t *testing.T, a application) {
 	for name := range beacons.Range {
 		names = append(names, name.(string))
 	}
-	require.ElementsMatch(t, []string{"control-rendered", "control-script", "html-rendered", "svg-rendered"}, names)
+	require.ElementsMatch(t, []string{"control-rendered", "control-script", "html-rendered", "svg-rendered", "list-rendered"}, names)
 }

@@ -72,6 +72,7 @@ func (g *Gateway) serveDownload(request *fasthttp.RequestCtx, idText []byte) err
 	for _, field := range fixedObjectFields {
 		header.SetCanonical(field.name, field.value)
 	}
+	header.SetCanonical(securityPolicyName, selectSecurityPolicy(header.ContentType()))
 	if status == fasthttp.StatusPartialContent {
 		header.SetBytesV(fasthttp.HeaderContentRange, appendContentRange(d.scratch[:0], selected, id.Size))
 	}
@@ -83,15 +84,28 @@ func (g *Gateway) serveDownload(request *fasthttp.RequestCtx, idText []byte) err
 }
 
 var (
-	etagName         = []byte("ETag")
-	cacheControlName = []byte(fasthttp.HeaderCacheControl)
-	// fixedObjectFields keep stored HTML or SVG from running as a page of the gateway's origin.
+	etagName           = []byte("ETag")
+	cacheControlName   = []byte(fasthttp.HeaderCacheControl)
+	securityPolicyName = []byte(fasthttp.HeaderContentSecurityPolicy)
+	documentPolicy     = []byte("sandbox")
+	playerPolicy       = []byte("sandbox allow-same-origin")
+
 	fixedObjectFields = []struct{ name, value []byte }{
 		{[]byte(fasthttp.HeaderAcceptRanges), []byte("bytes")},
 		{[]byte(fasthttp.HeaderXContentTypeOptions), []byte("nosniff")},
-		{[]byte(fasthttp.HeaderContentSecurityPolicy), []byte("sandbox")},
 	}
 )
+
+// selectSecurityPolicy keeps stored HTML or SVG from running as a page of the gateway's origin. Neither policy allows
+// scripts. Audio and video keep their origin, because Chromium's player cannot load a clip that is opened in a tab
+// without one. A list of types or a "+xml" suffix could make a browser render a document instead.
+func selectSecurityPolicy(mediaType []byte) []byte {
+	isPlayable := bytes.HasPrefix(mediaType, []byte("video/")) || bytes.HasPrefix(mediaType, []byte("audio/"))
+	if isPlayable && !bytes.ContainsAny(mediaType, ",+") {
+		return playerPolicy
+	}
+	return documentPolicy
+}
 
 func setValidators(header *fasthttp.ResponseHeader, status int, etag, cacheControl []byte) {
 	header.SetStatusCode(status)
