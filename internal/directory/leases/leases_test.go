@@ -136,7 +136,7 @@ func TestUpdatesBeyondTheMemoryLimitAreReadFromTheState(t *testing.T) {
 
 func TestRenewalWithoutAReadSlotKeepsItsSession(t *testing.T) {
 	table, source := newTable(t)
-	store := newSubscriber(1)
+	store := newSubscriber(maxUnqueuedVolumes + 1)
 	source.machine.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{{}}))
 	slots := table.readSlots
 	table.readSlots = semaphore.NewWeighted(0)

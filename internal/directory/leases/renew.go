@@ -21,23 +21,75 @@ func (t *Table) RenewLease(ctx context.Context, request rpc.RenewLeaseRequest) (
 	if _, err := t.source.AwaitImportedBarrier(ctx); err != nil {
 		return rpc.RenewLeaseResponse{}, err
 	}
-	current, updates, pending, err := t.beginStep(request)
+	current, recent, unreadCount, err := t.beginStep(request)
+	if err != nil || unreadCount == 0 {
+		return rpc.RenewLeaseResponse{Updates: recent, Granted: err == nil}, err
+	}
+	if unreadCount > maxUnqueuedVolumes {
+		slotCtx, cancel := context.WithTimeout(ctx, readSlotTimeout)
+		defer cancel()
+		if t.readSlots.Acquire(slotCtx, 1) != nil {
+			return rpc.RenewLeaseResponse{}, nil //nolint:nilerr // the store keeps its session and calls again
+		}
+		defer t.readSlots.Release(1)
+	}
+	return t.sendPending(current)
+}
+
+// beginStep queues a request's subscriptions, and returns the number of volumes for which the state has to be read.
+// If there is none, it takes over the session's recent updates. Each step runs at most once: the response to a repeat
+// would lack what the first execution took.
+func (t *Table) beginStep(request rpc.RenewLeaseRequest) (_ *session, recent []rpc.TombstoneUpdate, unreadCount int, _ error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.drainInbox()
+	current := t.sessions[request.Session]
+	switch {
+	case current == nil && request.Step != 0:
+		return nil, nil, 0, newUnknownSessionError(request.Session)
+	case current == nil && len(t.sessions) >= maxSessions:
+		return nil, nil, 0, rpc.Errorf(rpc.CodeOverloaded, "this member has %d lease sessions", len(t.sessions))
+	case current == nil:
+		current = t.startSession(request.Session)
+	case request.Step != current.nextStep:
+		return nil, nil, 0, rpc.Errorf(rpc.CodeConflict, "lease request has step %d, expected %d", request.Step, current.nextStep)
+	}
+	current.nextStep, current.renewedAt = request.Step+1, time.Now()
+	t.unsubscribeVolumes(current, request.Unsubscribe)
+	current.queued = append(current.queued, request.Subscribe...)
+	if unreadCount = len(current.queued) + len(current.pending); unreadCount == 0 {
+		recent, current.recent = current.recent, nil
+	}
+	return current, recent, unreadCount, nil
+}
+
+// takePending applies the queued subscriptions and takes over all that the session lacks.
+func (t *Table) takePending(current *session) (map[cluster.VolumeID]rpc.Cursor, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.drainInbox(); t.sessions[current.id] != current {
+		return nil, newUnknownSessionError(current.id)
+	}
+	t.subscribeQueued(current)
+	// The cursor of a recent update would skip the tombstones that are pending for its volume.
+	current.markRecentPending()
+	pending := current.pending
+	current.pending = map[cluster.VolumeID]rpc.Cursor{}
+	return pending, nil
+}
+
+// sendPending answers with one page from the state.
+func (t *Table) sendPending(current *session) (rpc.RenewLeaseResponse, error) {
+	pending, err := t.takePending(current)
 	if err != nil {
 		return rpc.RenewLeaseResponse{}, err
 	}
-	if len(pending) == 0 {
-		return rpc.RenewLeaseResponse{Updates: updates, Granted: true}, nil
-	}
-	slotCtx, cancel := context.WithTimeout(ctx, readSlotTimeout)
-	defer cancel()
-	if t.readSlots.Acquire(slotCtx, 1) == nil {
-		// The view is taken after the subscriptions exist, so each tombstone is in it or marks the session again.
-		err = t.source.View(func(view state.View) (err error) {
-			updates, err = readUpdates(view, pending)
-			return err
-		})
-		t.readSlots.Release(1)
-	}
+	// The view is taken after the subscriptions exist, so each tombstone is in it or reaches the session later.
+	var updates []rpc.TombstoneUpdate
+	err = t.source.View(func(view state.View) (err error) {
+		updates, err = readUpdates(view, pending)
+		return err
+	})
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -48,48 +100,6 @@ func (t *Table) RenewLease(ctx context.Context, request rpc.RenewLeaseRequest) (
 	// What did not fit has an earlier cursor than any mark that was made in the meantime.
 	maps.Copy(current.pending, pending)
 	return rpc.RenewLeaseResponse{Updates: updates, Granted: len(pending) == 0}, nil
-}
-
-// beginStep applies a request's subscriptions and takes over either the session's recent updates or, if there are
-// any, its pending volumes. Each step runs at most once: the response to a repeat would lack what the first execution took.
-func (t *Table) beginStep(request rpc.RenewLeaseRequest) (*session, []rpc.TombstoneUpdate, map[cluster.VolumeID]rpc.Cursor, error) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.drainInbox()
-	current := t.sessions[request.Session]
-	switch {
-	case current == nil && request.Step != 0:
-		return nil, nil, nil, newUnknownSessionError(request.Session)
-	case current == nil && len(t.sessions) >= maxSessions:
-		return nil, nil, nil, rpc.Errorf(rpc.CodeOverloaded, "this member has %d lease sessions", len(t.sessions))
-	case current == nil:
-		current = &session{
-			id: request.Session, signal: wakeup.NewSignal(),
-			volumes: map[cluster.VolumeID]struct{}{}, pending: map[cluster.VolumeID]rpc.Cursor{},
-		}
-		t.sessions[current.id] = current
-	case request.Step != current.nextStep:
-		return nil, nil, nil, rpc.Errorf(rpc.CodeConflict, "lease request has step %d, expected %d", request.Step, current.nextStep)
-	}
-	current.nextStep, current.renewedAt = request.Step+1, time.Now()
-	for _, volume := range request.Unsubscribe {
-		t.unsubscribeVolume(current, volume)
-	}
-	for _, subscription := range request.Subscribe {
-		t.subscribeVolume(current, subscription)
-	}
-	if len(current.pending) == 0 {
-		recent := slices.DeleteFunc(current.recent, func(update rpc.TombstoneUpdate) bool {
-			return slices.Contains(request.Unsubscribe, update.Volume)
-		})
-		current.recent = nil
-		return current, recent, nil, nil
-	}
-	// The cursor of a recent update would skip the tombstones that are pending for its volume.
-	current.markRecentPending()
-	pending := current.pending
-	current.pending = map[cluster.VolumeID]rpc.Cursor{}
-	return current, nil, pending, nil
 }
 
 // readUpdates returns one page of updates, and deletes the volumes that it covers from pending.
@@ -138,7 +148,7 @@ func (t *Table) AwaitTombstones(ctx context.Context, request rpc.AwaitTombstones
 			t.mutex.Unlock()
 			return rpc.AwaitTombstonesResponse{}, newUnknownSessionError(request.Session)
 		}
-		hasUpdates, renewedAt := len(current.pending)+len(current.recent) > 0, current.renewedAt
+		hasUpdates, renewedAt := len(current.queued)+len(current.pending)+len(current.recent) > 0, current.renewedAt
 		pushInterval := min(max(time.Duration(len(t.sessions))*pushIntervalPerSession, minPushInterval), maxPushInterval)
 		t.mutex.Unlock()
 		if hasUpdates {

@@ -35,6 +35,8 @@ const (
 	// readSlotTimeout is how long a renewal waits for its turn to read the state. It is well below the store's
 	// timeout, after which the store would begin again in a new session.
 	readSlotTimeout = time.Second
+	// maxUnqueuedVolumes lets a store that is current add a few volumes without waiting for a slot.
+	maxUnqueuedVolumes = 16
 
 	// Limits of one response.
 	maxPageBytes   = 2 << 20
@@ -63,7 +65,9 @@ type Table struct {
 
 	mutex       sync.Mutex
 	sessions    map[uint64]*session
-	subscribers map[cluster.VolumeID][]*session
+	subscribers subscriberIndex
+	// slots holds each session at its slot, and nil elsewhere.
+	slots []*session
 }
 
 // session is guarded by Table.mutex.
@@ -71,7 +75,10 @@ type session struct {
 	id        uint64
 	nextStep  uint64
 	renewedAt time.Time
-	volumes   map[cluster.VolumeID]struct{}
+	slot      uint32
+	volumes   []cluster.VolumeID
+	// queued holds the subscriptions that wait for a read slot, so that an abandoned request costs little.
+	queued []rpc.Subscription
 	// pending holds the volumes for which the store may lack tombstones, with the cursor that it has reached.
 	pending map[cluster.VolumeID]rpc.Cursor
 	// recent holds the subscribed volumes' tombstones since the last step, oldest first.
@@ -92,8 +99,7 @@ func (s *session) addUpdate(update rpc.TombstoneUpdate) {
 // markRecentPending replaces the updates in memory by reads of the state. An existing mark has an earlier cursor.
 func (s *session) markRecentPending() {
 	for _, update := range s.recent {
-		_, isSubscribed := s.volumes[update.Volume]
-		if _, isPending := s.pending[update.Volume]; isSubscribed && !isPending {
+		if _, isPending := s.pending[update.Volume]; !isPending {
 			s.pending[update.Volume] = update.Cursor
 		}
 	}
@@ -104,7 +110,7 @@ func (s *session) markRecentPending() {
 func NewTable(source Source) *Table {
 	return &Table{
 		source: source, signal: wakeup.NewSignal(), readSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
-		sessions: map[uint64]*session{}, subscribers: map[cluster.VolumeID][]*session{},
+		sessions: map[uint64]*session{}, subscribers: newSubscriberIndex(),
 	}
 }
 
@@ -143,7 +149,7 @@ func (t *Table) Run(ctx context.Context) {
 func (t *Table) CountSessions() (sessionCount, volumeCount int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return len(t.sessions), len(t.subscribers)
+	return len(t.sessions), t.subscribers.volumeCount
 }
 
 // The methods below expect t.mutex to be held.
@@ -163,8 +169,8 @@ func (t *Table) drainInbox() {
 		for _, set := range changes.Tombstones {
 			// A command may have several sets of one volume, so only the previous version is certain to be complete.
 			cursor := rpc.Cursor{Incarnation: changes.Meta.Incarnation, Version: changes.PreviousVersion}
-			for _, subscriber := range t.subscribers[set.Volume] {
-				subscriber.addUpdate(rpc.TombstoneUpdate{Volume: set.Volume, Cursor: cursor, Bitmap: set.Bitmap})
+			for slot := range t.subscribers.listSlots(set.Volume) {
+				t.slots[slot].addUpdate(rpc.TombstoneUpdate{Volume: set.Volume, Cursor: cursor, Bitmap: set.Bitmap})
 			}
 		}
 	}
@@ -182,29 +188,45 @@ func (t *Table) endSession(ended *session) {
 	if t.sessions[ended.id] != ended {
 		return
 	}
-	for volume := range ended.volumes {
-		t.unsubscribeVolume(ended, volume)
+	for _, volume := range ended.volumes {
+		t.subscribers.removeSubscriber(volume, ended.slot)
 	}
 	delete(t.sessions, ended.id)
+	t.slots[ended.slot] = nil
 	ended.signal.Notify()
 }
 
-func (t *Table) subscribeVolume(subscriber *session, subscription rpc.Subscription) {
-	volume := subscription.Volume
-	if _, exists := subscriber.volumes[volume]; !exists {
-		subscriber.volumes[volume] = struct{}{}
-		t.subscribers[volume] = append(t.subscribers[volume], subscriber)
+func (t *Table) startSession(id uint64) *session {
+	slot := slices.Index(t.slots, nil)
+	if slot < 0 {
+		slot, t.slots = len(t.slots), append(t.slots, nil)
 	}
-	subscriber.pending[volume] = subscription.Cursor
+	started := &session{id: id, slot: uint32(slot), signal: wakeup.NewSignal(), pending: map[cluster.VolumeID]rpc.Cursor{}}
+	t.sessions[id], t.slots[slot] = started, started
+	return started
 }
 
-func (t *Table) unsubscribeVolume(subscriber *session, volume cluster.VolumeID) {
-	delete(subscriber.volumes, volume)
-	delete(subscriber.pending, volume)
-	remaining := slices.DeleteFunc(t.subscribers[volume], func(other *session) bool { return other == subscriber })
-	if len(remaining) == 0 {
-		delete(t.subscribers, volume)
-	} else {
-		t.subscribers[volume] = remaining
+func (t *Table) subscribeQueued(subscriber *session) {
+	for _, subscription := range subscriber.queued {
+		if t.subscribers.addSubscriber(subscription.Volume, subscriber.slot) {
+			subscriber.volumes = append(subscriber.volumes, subscription.Volume)
+		}
+		subscriber.pending[subscription.Volume] = subscription.Cursor
 	}
+	subscriber.queued = nil
+}
+
+func (t *Table) unsubscribeVolumes(subscriber *session, volumes []cluster.VolumeID) {
+	if len(volumes) == 0 {
+		return
+	}
+	isDropped := make(map[cluster.VolumeID]bool, len(volumes))
+	for _, volume := range volumes {
+		isDropped[volume] = true
+		t.subscribers.removeSubscriber(volume, subscriber.slot)
+		delete(subscriber.pending, volume)
+	}
+	subscriber.volumes = slices.DeleteFunc(subscriber.volumes, func(volume cluster.VolumeID) bool { return isDropped[volume] })
+	subscriber.queued = slices.DeleteFunc(subscriber.queued, func(queued rpc.Subscription) bool { return isDropped[queued.Volume] })
+	subscriber.recent = slices.DeleteFunc(subscriber.recent, func(update rpc.TombstoneUpdate) bool { return isDropped[update.Volume] })
 }
