@@ -18,6 +18,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/mipic/haystore/internal/hedge"
 	"github.com/mipic/haystore/internal/locations"
 )
 
@@ -82,6 +83,7 @@ func New(options Options) (*Client, error) {
 		options.Transport = newTransport()
 	}
 	c := &Client{options: options, http: &http.Client{Transport: options.Transport}, gateways: &gatewaySet{}}
+	c.hedges.budget = hedge.Budget{Percent: hedgePercent, Burst: hedgeBurst}
 	for site, urls := range [siteCount][]string{options.URLs, options.FallbackURLs} {
 		for _, text := range urls {
 			if parsed, err := url.Parse(text); err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/mipic/haystore/client"
 	"github.com/mipic/haystore/internal/fakegateway"
+	"github.com/mipic/haystore/internal/waittest"
 )
 
 // startClient returns a client whose nearest site has nearestCount gateways, and whose other site has fallbackCount.
@@ -281,13 +282,13 @@ func TestStallTimeoutCountsOnlyTheServer(t *testing.T) {
 func TestReadsGoToTheHolder(t *testing.T) {
 	store, cluster := startClient(t, 4, 0, client.Options{DisableHedging: true})
 	id := putContent(t, store, []byte("content"))
-	require.Eventually(t, func() bool {
+	waittest.WaitUntil(t, "the first gateway gets every read again", func() bool {
 		before := cluster.Gateways[0].ReadCount.Load()
 		for range 20 {
 			_, _ = store.Head(t.Context(), id)
 		}
 		return cluster.Gateways[0].ReadCount.Load() == before+20
-	}, time.Minute, time.Millisecond)
+	})
 }
 
 func TestCallsFailOverToTheOtherSite(t *testing.T) {

@@ -5,54 +5,48 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/mipic/haystore/internal/hedge"
 )
 
 const (
 	initialHedgeDelay = 50 * time.Millisecond
 	minHedgeDelay     = 10 * time.Millisecond
 	maxHedgeCount     = 2
-	// Hedges add at most hedgeShare to the reads, after a burst of hedgeBurst.
-	hedgeShare = 0.05
-	hedgeBurst = 20
+	// Hedges add at most hedgePercent to the reads, after a burst of hedgeBurst.
+	hedgePercent  = 5
+	hedgeBurst    = 20
+	latencyWindow = 16
 )
 
 // hedgePolicy decides when a read is overdue, and whether a second request is affordable.
 type hedgePolicy struct {
 	mutex sync.Mutex
-	// latency and deviation smooth the time to a response header, as TCP does for its retransmission timeout.
-	latency, deviation time.Duration
-	// debt counts the hedges that reads have not yet paid for.
-	debt float64
+	// latency is the time to a response header.
+	latency hedge.Estimator
+	budget  hedge.Budget
 }
 
 func (p *hedgePolicy) getDelay() time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.latency == 0 {
+	if p.latency.SampleCount == 0 {
 		return initialHedgeDelay
 	}
-	return max(p.latency+4*p.deviation, 2*p.latency, minHedgeDelay)
+	return max(p.latency.Mean+4*p.latency.Deviation, 2*p.latency.Mean, minHedgeDelay)
 }
 
 func (p *hedgePolicy) recordRead(latency time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.latency == 0 {
-		p.latency = latency
-	}
-	p.deviation += ((latency - p.latency).Abs() - p.deviation) / 16
-	p.latency += (latency - p.latency) / 16
-	p.debt = max(0, p.debt-hedgeShare)
+	p.latency.RecordLatency(latency, latencyWindow)
+	p.budget.RecordRequest()
 }
 
-func (p *hedgePolicy) allowHedge() bool {
+func (p *hedgePolicy) takeHedge() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.debt+1 > hedgeBurst {
-		return false
-	}
-	p.debt++
-	return true
+	return p.budget.TakeHedge()
 }
 
 // readAttempt is one request of a hedged read.
@@ -99,7 +93,7 @@ func (c *call) sendHedged(ctx context.Context, first gateway, send func(context.
 		select {
 		case <-overdue:
 			delay *= 2
-			if policy.allowHedge() {
+			if policy.takeHedge() {
 				hedgeCount++
 				if gateway := c.pickGateway(); c.getDelay(gateway) == 0 {
 					startAttempt(gateway)

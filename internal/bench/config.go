@@ -7,11 +7,10 @@ package bench
 
 import (
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/validation"
 )
 
 // Mode selects the kinds of request.
@@ -90,34 +89,20 @@ func DefaultConfig() Config {
 // Validate reports every setting that is out of range.
 func (c Config) Validate() error {
 	return errors.Join(
-		checkChoice("mode", c.Mode, ModeMix, ModeRead, ModeRange, ModeHead, ModeUpload),
-		checkChoice("keys", c.Keys, KeysSkewed, KeysUniform, KeysViral),
-		checkChoice("route", c.Route, RouteDirect, RouteAny, RouteNonHolder),
-		checkRange("size", c.ObjectSize, 0, 4*units.GiB),
-		checkRange("clip-fraction", c.ClipFraction, 0, 1),
-		checkRange("range-fraction", c.RangeFraction, 0, 1),
-		checkRange("reads-per-upload", c.ReadsPerUpload, 0, 1e6),
-		checkRange("deletes-per-upload", c.DeletesPerUpload, 0, 0.9),
-		checkRange("preload", c.PreloadCount, 1, catalogCapacity),
-		checkRange("concurrency", c.Concurrency, 1, 1<<16),
-		checkRange("max-in-flight", c.MaxInFlight, 1, 1<<20),
-		checkRange("warmup", c.Warmup, 0, time.Hour),
-		checkRange("duration", c.Duration, time.Millisecond, 30*24*time.Hour),
-		checkRange("timeout", c.Timeout, time.Millisecond, maxLatency),
-		checkRange("health-interval", c.HealthInterval, 0, time.Hour),
+		validation.CheckChoice("mode", c.Mode, ModeMix, ModeRead, ModeRange, ModeHead, ModeUpload),
+		validation.CheckChoice("keys", c.Keys, KeysSkewed, KeysUniform, KeysViral),
+		validation.CheckChoice("route", c.Route, RouteDirect, RouteAny, RouteNonHolder),
+		validation.CheckRange("size", c.ObjectSize, 0, 4*units.GiB),
+		validation.CheckRange("clip-fraction", c.ClipFraction, 0, 1),
+		validation.CheckRange("range-fraction", c.RangeFraction, 0, 1),
+		validation.CheckRange("reads-per-upload", c.ReadsPerUpload, 0, 1e6),
+		validation.CheckRange("deletes-per-upload", c.DeletesPerUpload, 0, 0.9),
+		validation.CheckRange("preload", c.PreloadCount, 1, catalogCapacity),
+		validation.CheckRange("concurrency", c.Concurrency, 1, 1<<16),
+		validation.CheckRange("max-in-flight", c.MaxInFlight, 1, 1<<20),
+		validation.CheckRange("warmup", c.Warmup, 0, time.Hour),
+		validation.CheckRange("duration", c.Duration, time.Millisecond, 30*24*time.Hour),
+		validation.CheckRange("timeout", c.Timeout, time.Millisecond, maxLatency),
+		validation.CheckRange("health-interval", c.HealthInterval, 0, time.Hour),
 	)
-}
-
-func checkChoice[T ~string](name string, value T, choices ...T) error {
-	if !slices.Contains(choices, value) {
-		return fmt.Errorf("%s is %q, expected one of %q", name, value, choices)
-	}
-	return nil
-}
-
-func checkRange[T ~int | ~int64 | ~float64](name string, value, minimum, maximum T) error {
-	if value >= minimum && value <= maximum {
-		return nil
-	}
-	return fmt.Errorf("%s is %v, expected %v to %v", name, value, minimum, maximum)
 }

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/mipic/haystore/internal/validation"
 )
 
 // preloadMemoryLimit bounds the bytes in flight outside a measurement, so that the target sheds none of them.
@@ -115,7 +117,7 @@ func (g *Generator) ReadBack(ctx context.Context) (int, error) {
 // per second, the loop is open: arrivals are Poisson, and latency counts from the intended start. With 0 it is closed.
 // Wrong answers are reported in the result, not as an error.
 func (g *Generator) Run(ctx context.Context, rate float64) (*Result, error) {
-	if err := checkRange("rate", rate, 0, 1e7); err != nil {
+	if err := validation.CheckRange("rate", rate, 0, 1e7); err != nil {
 		return nil, err
 	}
 	recorder := newRecorder(g.config, rate, time.Now().Add(g.config.Warmup))
@@ -150,11 +152,6 @@ func (g *Generator) runClosedLoop(ctx context.Context, recorder *recorder, tasks
 }
 
 func (g *Generator) runOpenLoop(ctx context.Context, rate float64, recorder *recorder, tasks *sync.WaitGroup) error {
-	timer, err := newPreciseTimer()
-	if err != nil {
-		return err
-	}
-	defer timer.Close()
 	var inFlightCount atomic.Int64
 	arrivals := rand.New(rand.NewPCG(g.random.Uint64(), 0))
 	for arrival := time.Now(); ; {
@@ -162,7 +159,7 @@ func (g *Generator) runOpenLoop(ctx context.Context, rate float64, recorder *rec
 		if arrival.After(recorder.end) {
 			return nil
 		}
-		if err := timer.sleepUntil(ctx, arrival); err != nil {
+		if err := waitForArrival(ctx, arrival); err != nil {
 			return err
 		}
 		op, start := g.workload.drawOperation(g.random), arrival

@@ -14,6 +14,7 @@ import (
 
 	"github.com/mipic/haystore/internal/clusterfile"
 	"github.com/mipic/haystore/internal/fakegateway"
+	"github.com/mipic/haystore/internal/waittest"
 )
 
 func startGenerator(t *testing.T, cluster *fakegateway.Cluster, configure func(*Config)) *Generator {
@@ -165,10 +166,10 @@ func TestHealthChecksAvoidAndReadmitAGateway(t *testing.T) {
 	})
 	isAvoided := generator.router.gateways[0].isAvoided.Load
 	cluster.Gateways[0].SetInterceptor(func(_ http.ResponseWriter, r *http.Request, _ http.Handler) { <-r.Context().Done() })
-	require.Eventually(t, isAvoided, time.Minute, 10*time.Millisecond)
+	waittest.WaitUntil(t, "the server is avoided", isAvoided)
 	require.Empty(t, runGenerator(t, generator, 100).Errors)
 	cluster.Gateways[0].SetInterceptor(nil)
-	require.Eventually(t, func() bool { return !isAvoided() }, time.Minute, 10*time.Millisecond)
+	waittest.WaitUntil(t, "the server is used again", func() bool { return !isAvoided() })
 }
 
 func TestMetricsMeterReadsChunkedExposition(t *testing.T) {

@@ -1,10 +1,11 @@
 package consensus
 
 import (
-	"fmt"
+	"errors"
 	"time"
 
 	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/validation"
 )
 
 // Config holds a member's settings.
@@ -31,17 +32,12 @@ func DefaultConfig() Config {
 	}
 }
 
-// Validate reports the first unusable setting.
+// Validate reports every setting that is out of range.
 func (c Config) Validate() error {
-	switch {
-	case c.ElectionTimeout.Get() < 50*time.Millisecond:
-		return fmt.Errorf("election_timeout is %s, expected at least 50ms", c.ElectionTimeout)
-	case c.LogSize < units.KiB:
-		return fmt.Errorf("log_size is %s, expected at least 1KiB", c.LogSize)
-	case c.SnapshotRate < 64*units.KiB:
-		return fmt.Errorf("snapshot_rate is %s, expected at least 64KiB", c.SnapshotRate)
-	case c.CacheSize < units.MiB:
-		return fmt.Errorf("cache_size is %s, expected at least 1MiB", c.CacheSize)
-	}
-	return nil
+	return errors.Join(
+		validation.CheckMinimum("election_timeout", c.ElectionTimeout.Get(), 50*time.Millisecond),
+		validation.CheckMinimum("log_size", c.LogSize, units.KiB),
+		validation.CheckMinimum("snapshot_rate", c.SnapshotRate, 64*units.KiB),
+		validation.CheckMinimum("cache_size", c.CacheSize, units.MiB),
+	)
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/rpc/rpctest"
 	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/waittest"
 )
 
 // mapMachine executes "KEY=VALUE", where an empty value deletes, and returns the command's index.
@@ -338,7 +339,7 @@ func TestDiskOfEarlierGroupIsRefused(t *testing.T) {
 	formGroup := func(value string) {
 		g.writeValue("key", value)
 		for _, member := range g.Members {
-			require.Eventually(t, func() bool { return member.Group.GetStatus().GroupID != 0 }, consensustest.Timeout, time.Millisecond)
+			waittest.WaitUntil(t, "the group has an ID", func() bool { return member.Group.GetStatus().GroupID != 0 })
 		}
 	}
 	formGroup("earlier")

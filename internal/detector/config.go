@@ -1,10 +1,11 @@
 package detector
 
 import (
-	"fmt"
+	"errors"
 	"time"
 
 	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/validation"
 )
 
 // Config holds the detector's settings.
@@ -30,15 +31,12 @@ func DefaultConfig() Config {
 	}
 }
 
-// Validate reports the first unusable setting.
+// Validate reports every setting that is out of range.
 func (c Config) Validate() error {
-	switch {
-	case c.DownAfter < 0 || c.RepairGrace < 0:
-		return fmt.Errorf("down_after is %s and repair_grace is %s, expected neither to be negative", c.DownAfter, c.RepairGrace)
-	case c.SlowSync <= 0:
-		return fmt.Errorf("slow_sync is %s, expected a positive duration", c.SlowSync)
-	case c.MassFailurePercent < 1 || c.MassFailurePercent > 100:
-		return fmt.Errorf("mass_failure_percent is %d, expected 1 to 100", c.MassFailurePercent)
-	}
-	return nil
+	return errors.Join(
+		validation.CheckMinimum("down_after", c.DownAfter, 0),
+		validation.CheckMinimum("repair_grace", c.RepairGrace, 0),
+		validation.CheckPositive("slow_sync", c.SlowSync),
+		validation.CheckRange("mass_failure_percent", c.MassFailurePercent, 1, 100),
+	)
 }

@@ -2,12 +2,12 @@ package directory
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/detector"
 	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/validation"
 )
 
 // Config holds the settings of a directory member. The leader's values apply, so all members should agree.
@@ -69,27 +69,18 @@ func DefaultConfig() Config {
 	}
 }
 
-// Validate names every setting that is out of range.
+// Validate reports every setting that is out of range.
 func (c Config) Validate() error {
-	var problems []error
-	require := func(isValid bool, key string, value any, expected string) {
-		if !isValid {
-			problems = append(problems, fmt.Errorf("%s is %v, expected %s", key, value, expected))
-		}
-	}
-	require(c.VolumeSize >= 64*units.KiB && c.VolumeSize <= 1024*units.GiB, "volume_size", c.VolumeSize, "64KiB to 1TiB")
-	require(c.DeletesPerSecond > 0, "deletes_per_second", c.DeletesPerSecond, "at least 1")
-	require(c.MaxOpenDuration > 0, "max_open_duration", c.MaxOpenDuration, "a positive duration")
-	require(c.ConvertMaxReadRate >= 0, "convert_max_read_rate", c.ConvertMaxReadRate, "at least 0")
-	require(c.CompactGarbageShare > 0 && c.CompactGarbageShare <= 1, "compact_garbage_share", c.CompactGarbageShare, "above 0 and at most 1")
-	require(c.EraseDeadline > 0, "erase_deadline", c.EraseDeadline, "a positive duration")
-	require(c.RebalanceTolerance >= 0 && c.RebalanceTolerance < 1, "rebalance_tolerance", c.RebalanceTolerance, "at least 0 and below 1")
-	require(c.JobsPerNode > 0, "jobs_per_node", c.JobsPerNode, "at least 1")
-	if err := c.Consensus.Validate(); err != nil {
-		problems = append(problems, fmt.Errorf("consensus.%w", err))
-	}
-	if err := c.Detector.Validate(); err != nil {
-		problems = append(problems, fmt.Errorf("detector.%w", err))
-	}
-	return errors.Join(problems...)
+	return errors.Join(
+		validation.CheckRange("volume_size", c.VolumeSize, 64*units.KiB, 1024*units.GiB),
+		validation.CheckMinimum("deletes_per_second", c.DeletesPerSecond, 1),
+		validation.CheckPositive("max_open_duration", c.MaxOpenDuration),
+		validation.CheckMinimum("convert_max_read_rate", c.ConvertMaxReadRate, 0),
+		validation.Check(c.CompactGarbageShare > 0 && c.CompactGarbageShare <= 1, "compact_garbage_share", c.CompactGarbageShare, "more than 0 and at most 1"),
+		validation.CheckPositive("erase_deadline", c.EraseDeadline),
+		validation.Check(c.RebalanceTolerance >= 0 && c.RebalanceTolerance < 1, "rebalance_tolerance", c.RebalanceTolerance, "at least 0 and less than 1"),
+		validation.CheckMinimum("jobs_per_node", c.JobsPerNode, 1),
+		validation.AddSection("consensus", c.Consensus.Validate()),
+		validation.AddSection("detector", c.Detector.Validate()),
+	)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/waittest"
 )
 
 func (s *testSite) interceptJobs(intercept func(context.Context) error) {
@@ -47,7 +48,7 @@ func TestLoneSiteSealsOrElseOnlyReReplicates(t *testing.T) {
 	wiped.replaceDisk()
 	restarted.startProcess()
 	wiped.startProcess()
-	waitUntil(t, "the unsealed volume has two replicas again", func() bool {
+	waittest.WaitUntil(t, "the unsealed volume has two replicas again", func() bool {
 		return len(siteB.listFiles(volume.ID)) == 2 && len(mustCall(siteB, rpc.AuditVolumes, rpc.PageRequest{}).Volumes) == 0
 	})
 	require.False(t, siteB.getVolume(volume.ID).Sealed, "one restarted original and a repair copy prove nothing")
@@ -90,7 +91,7 @@ func TestDeadNodeIsRepairedAndCleanedWhenItReturns(t *testing.T) {
 	for range 2 { // the second time, the disk is rolled back after its orders were acknowledged
 		dead.editLocked(func() { site.disks[dead.disk] = maps.Clone(backup) })
 		dead.startProcess()
-		waitUntil(t, "the retired copies are removed", func() bool { return dead.newHeartbeat().Disks[0].FreeBytes == fakeCapacityBytes })
+		waittest.WaitUntil(t, "the retired copies are removed", func() bool { return dead.newHeartbeat().Disks[0].FreeBytes == fakeCapacityBytes })
 		time.Sleep(3 * fakeHeartbeatInterval)
 		dead.stop()
 	}
@@ -147,7 +148,7 @@ func TestFailedAndOrphanedJobsKeepTheSourcesAndLeaveNoPartialFiles(t *testing.T)
 	})
 	request := rpc.StartOperationRequest{ID: 1, Kind: rpc.OperationConvert, Volume: &id}
 	mustCall(site, rpc.StartOperation, request)
-	waitUntil(t, "the job runs", isRunning.Load)
+	waittest.WaitUntil(t, "the job runs", isRunning.Load)
 	site.findLeader().stop()
 	require.Equal(t, before.Copies, site.awaitVolume(id, "replicated").Copies)
 	_, err := callSite(site, rpc.GetOperation, request.ID)
@@ -167,7 +168,7 @@ func TestRepairPreemptsAStalledRewrite(t *testing.T) {
 		return nil
 	})
 	site.deleteRange(volume.ID, 0, 50)
-	waitUntil(t, "the compaction runs", func() bool { return jobCount.Load() == 1 })
+	waittest.WaitUntil(t, "the compaction runs", func() bool { return jobCount.Load() == 1 })
 	site.nodes[0].editLocked(func() {
 		site.nodes[0].editFile(volume.Originals[0][0].Copy, func(file *rpc.CopyReport) { file.Damaged = true })
 	})
@@ -219,7 +220,7 @@ func TestThresholdsDriveConversionAndErasure(t *testing.T) {
 	cold := writer.writeVolume().ID
 	site.awaitVolume(cold, "striped")
 	site.deleteRange(cold, 0, 1)
-	waitUntil(t, "the deleted needle is erased", func() bool { return site.getVolume(cold).Copies[0].DroppedCount == 1 })
+	waittest.WaitUntil(t, "the deleted needle is erased", func() bool { return site.getVolume(cold).Copies[0].DroppedCount == 1 })
 	require.Equal(t, "replicated", site.getVolume(hot).Stage)
 }
 

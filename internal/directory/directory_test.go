@@ -12,12 +12,13 @@ import (
 	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/rpc/rpctest"
+	"github.com/mipic/haystore/internal/waittest"
 )
 
 // leaseTombstones returns a volume's tombstones as a new session gets them from a member of s.
 func (s *testSite) leaseTombstones(client *rpc.Client, subscription rpc.Subscription) (sequences []uint32, cursor rpc.Cursor) {
 	var response rpc.RenewLeaseResponse
-	waitUntil(s.t, "a lease is granted", func() bool {
+	waittest.WaitUntil(s.t, "a lease is granted", func() bool {
 		request := rpc.RenewLeaseRequest{Session: cluster.NewRandomID[uint64](), Subscribe: []rpc.Subscription{subscription}}
 		response, _ = rpc.RenewLease.Call(context.Background(), client, s.client.Members[len(s.members)-1], request)
 		return response.Granted
@@ -113,7 +114,7 @@ func TestLeaderChangesAndRestartsReissueNoID(t *testing.T) {
 	require.True(t, mustCall(site, rpc.CheckRestart, rpc.NameRequest{Name: leader.options.Name}).Safe)
 	leader.stop()
 	ids[site.nodes[0].openVolume().ID] = true
-	waitUntil(t, "a second restart is unsafe", func() bool {
+	waittest.WaitUntil(t, "a second restart is unsafe", func() bool {
 		return !mustCall(site, rpc.CheckRestart, rpc.NameRequest{Name: site.findLeader().options.Name}).Safe
 	})
 	site.stopDirectory()

@@ -22,6 +22,7 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/rpc/rpctest"
 	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/waittest"
 )
 
 const waitTimeout = 60 * time.Second
@@ -66,19 +67,12 @@ func newTestConfig() directory.Config {
 }
 
 func listenOnLoopback(t testing.TB, address string) (listener net.Listener) {
-	waitUntil(t, "address "+address+" is free", func() bool {
+	waittest.WaitUntil(t, "address "+address+" is free", func() bool {
 		var err error
 		listener, err = net.Listen("tcp", address)
 		return err == nil
 	})
 	return listener
-}
-
-func waitUntil(t testing.TB, description string, isTrue func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !isTrue(); time.Sleep(20 * time.Millisecond) {
-		require.True(t, time.Now().Before(deadline), "timed out waiting until %s", description)
-	}
 }
 
 // startCluster returns once both sites accept uploads, if they have nodes.
@@ -215,7 +209,7 @@ func callSite[Request, Response any](s *testSite, method rpc.Method[Request, Res
 func mustCall[Request, Response any](s *testSite, method rpc.Method[Request, Response], request Request) (response Response) {
 	s.t.Helper()
 	var err error
-	waitUntil(s.t, method.Name+" is not refused", func() bool {
+	waittest.WaitUntil(s.t, method.Name+" is not refused", func() bool {
 		response, err = callSite(s, method, request)
 		return rpc.GetCode(err) != rpc.CodeLinkDown && rpc.GetCode(err) != rpc.CodeNoSpace
 	})
@@ -229,7 +223,7 @@ func (s *testSite) getStatus() rpc.SiteStatus {
 
 func (s *testSite) awaitStatus(description string, isExpected func(rpc.SiteStatus) bool) {
 	s.t.Helper()
-	waitUntil(s.t, description, func() bool { return isExpected(s.getStatus()) })
+	waittest.WaitUntil(s.t, description, func() bool { return isExpected(s.getStatus()) })
 }
 
 func (s *testSite) getVolume(id cluster.VolumeID) rpc.VolumeStatus {
@@ -245,7 +239,7 @@ func (s *testSite) getVolume(id cluster.VolumeID) rpc.VolumeStatus {
 func (s *testSite) awaitVolume(id cluster.VolumeID, stage string) (volume rpc.VolumeStatus) {
 	s.t.Helper()
 	nominalCount := map[string]int{"replicated": cluster.ReplicasPerSite, "striped": cluster.StripeFragments}[stage]
-	waitUntil(s.t, fmt.Sprintf("volume %s is %s in site %s", id, stage, s.site), func() bool {
+	waittest.WaitUntil(s.t, fmt.Sprintf("volume %s is %s in site %s", id, stage, s.site), func() bool {
 		volume = s.getVolume(id)
 		files, machines := s.listFiles(id), map[string]bool{}
 		for _, stored := range volume.Copies {
@@ -261,7 +255,7 @@ func (s *testSite) awaitVolume(id cluster.VolumeID, stage string) (volume rpc.Vo
 
 func (s *testSite) runOperation(kind rpc.OperationKind) (operation rpc.Operation) {
 	request := rpc.StartOperationRequest{ID: cluster.NewRandomID[rpc.OperationID](), Kind: kind}
-	waitUntil(s.t, string(kind)+" is finished", func() bool {
+	waittest.WaitUntil(s.t, string(kind)+" is finished", func() bool {
 		operation = mustCall(s, rpc.StartOperation, request)
 		return operation.Finished
 	})

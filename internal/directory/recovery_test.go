@@ -9,6 +9,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/waittest"
 )
 
 func (c *testCluster) listHolders(volume cluster.Volume) (holders []*fakeNode) {
@@ -60,7 +61,7 @@ func TestUnsealedVolumeIsRepairedAfterItsLastOriginalIsLost(t *testing.T) {
 		holder.startProcess()
 	}
 	awaitTwoReplicas := func(site *testSite) {
-		waitUntil(t, "the unsealed volume has two replicas in site "+site.site.String(), func() bool {
+		waittest.WaitUntil(t, "the unsealed volume has two replicas in site "+site.site.String(), func() bool {
 			files, copies := site.listFiles(volume.ID), site.getVolume(volume.ID).Copies
 			return len(files) == 2 && len(slices.DeleteFunc(copies, func(stored rpc.CopyStatus) bool { return files[stored.Info.Copy].End != 6 })) == 2
 		})

@@ -17,6 +17,7 @@ import (
 	"github.com/mipic/haystore/internal/directory"
 	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/waittest"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
@@ -140,7 +141,7 @@ func BenchmarkFullSite(b *testing.B) {
 	for index := range scaleNodeCount {
 		s.runNode(ctx, &loops, index)
 	}
-	waitUntil(b, "all nodes are registered and leased", func() bool { return s.readyCount.Load() == 2*scaleNodeCount })
+	waittest.WaitUntil(b, "all nodes are registered and leased", func() bool { return s.readyCount.Load() == 2*scaleNodeCount })
 	fmt.Printf("%d nodes were ready after %s\n", scaleNodeCount, time.Since(startedAt).Round(100*time.Millisecond))
 
 	for _, rate := range []int{0, 20_000, 100_000} {

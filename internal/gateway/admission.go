@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/mipic/haystore/internal/quota"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/units"
 )
@@ -19,41 +20,29 @@ var (
 	errAppendsBacklog  = &rpc.Error{Code: rpc.CodeOverloaded, Message: "appends are queueing"}
 )
 
-// memoryBudget bounds the object bytes that requests hold. Nothing waits for it: a queue would only add latency
-// to a backlog that outlives its cause.
-type memoryBudget struct {
-	capacity int64
-	used     atomic.Int64
-}
+// memoryBudget bounds the object bytes that requests hold.
+type memoryBudget struct{ quota.Quota }
 
 func newMemoryBudget(name string, capacity units.Bytes, registerer prometheus.Registerer) *memoryBudget {
-	budget := &memoryBudget{capacity: int64(capacity)}
+	budget := &memoryBudget{quota.Quota{Limit: int64(capacity)}}
 	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "haystore_gateway_reserved_bytes", Help: "Object bytes that requests in progress hold.",
 		ConstLabels: prometheus.Labels{"budget": name},
-	}, func() float64 { return float64(budget.used.Load()) })
+	}, func() float64 { return float64(budget.GetUsed()) })
 	return budget
 }
 
 // getLimit keeps a quarter for images, so that slow transfers of large objects cannot shut them out.
 func (b *memoryBudget) getLimit(size int) int64 {
 	if size > maxImageBytes {
-		return b.capacity / 4 * 3
+		return b.Limit / 4 * 3
 	}
-	return b.capacity
+	return b.Limit
 }
 
-func (b *memoryBudget) hasRoom(size int) bool { return b.used.Load()+int64(size) <= b.getLimit(size) }
+func (b *memoryBudget) hasRoom(size int) bool { return b.GetUsed()+int64(size) <= b.getLimit(size) }
 
-func (b *memoryBudget) tryReserve(size int) bool {
-	if b.used.Add(int64(size)) > b.getLimit(size) {
-		b.release(size)
-		return false
-	}
-	return true
-}
-
-func (b *memoryBudget) release(size int) { b.used.Add(-int64(size)) }
+func (b *memoryBudget) tryReserve(size int) bool { return b.TryAcquireWithin(size, b.getLimit(size)) }
 
 const (
 	// maxAppendDelay is well above a healthy append, hedge included.

@@ -2,14 +2,15 @@ package gateway
 
 import (
 	"errors"
-	"fmt"
 	"net/url"
+	"strconv"
 	"time"
 
 	"github.com/mipic/haystore/internal/gateway/reader"
 	"github.com/mipic/haystore/internal/gateway/writer"
 	"github.com/mipic/haystore/internal/objectid"
 	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/validation"
 )
 
 // minMemoryBudget lets one transfer of a large object proceed.
@@ -68,35 +69,27 @@ func DefaultConfig() Config {
 // UsesTLS reports whether the gateway serves HTTPS.
 func (c Config) UsesTLS() bool { return c.TLSCertificateFile != "" }
 
-// Validate checks the settings.
+// Validate reports every setting that is out of range.
 func (c Config) Validate() error {
-	var errs []error
-	require := func(isValid bool, key string, value any, expected string) {
-		if !isValid {
-			errs = append(errs, fmt.Errorf("%s is %v, expected %s", key, value, expected))
-		}
+	errs := []error{
+		validation.Check(c.MaxObjectSize > 0 && c.MaxObjectSize <= objectid.MaxSize, "max_object_size", c.MaxObjectSize, "more than 0 and less than 1TiB"),
+		validation.CheckMinimum("upload_memory", c.UploadMemory, minMemoryBudget),
+		validation.CheckMinimum("read_memory", c.ReadMemory, minMemoryBudget),
+		validation.CheckMinimum("max_connections", c.MaxConnections, 1),
+		validation.CheckPositive("header_timeout", c.HeaderTimeout),
+		validation.CheckPositive("idle_timeout", c.IdleTimeout),
+		validation.CheckPositive("stall_timeout", c.StallTimeout),
+		validation.CheckPositive("min_transfer_rate", c.MinTransferRate),
+		validation.AddSection("reader", c.Reader.Validate()),
+		validation.AddSection("writer", c.Writer.Validate()),
 	}
-	require(c.MaxObjectSize > 0 && c.MaxObjectSize <= objectid.MaxSize, "max_object_size", c.MaxObjectSize, "more than 0 and less than 1TiB")
-	require(c.UploadMemory >= minMemoryBudget, "upload_memory", c.UploadMemory, "at least "+minMemoryBudget.String())
-	require(c.ReadMemory >= minMemoryBudget, "read_memory", c.ReadMemory, "at least "+minMemoryBudget.String())
-	require(c.MaxConnections > 0, "max_connections", c.MaxConnections, "at least 1")
-	require(c.HeaderTimeout > 0, "header_timeout", c.HeaderTimeout, "more than 0")
-	require(c.IdleTimeout > 0, "idle_timeout", c.IdleTimeout, "more than 0")
-	require(c.StallTimeout > 0, "stall_timeout", c.StallTimeout, "more than 0")
-	require(c.MinTransferRate > 0, "min_transfer_rate", c.MinTransferRate, "more than 0")
 	if c.UsesTLS() != (c.TLSKeyFile != "") {
 		errs = append(errs, errors.New("tls_certificate_file and tls_key_file must be set together"))
 	}
 	for _, origin := range c.CORSOrigins {
 		parsed, err := url.Parse(origin)
 		isOrigin := err == nil && parsed.Host != "" && origin == parsed.Scheme+"://"+parsed.Host
-		require(isOrigin || origin == "*", "an entry of cors_origins", fmt.Sprintf("%q", origin), `"*" or SCHEME://HOST[:PORT]`)
-	}
-	if err := c.Reader.Validate(); err != nil {
-		errs = append(errs, fmt.Errorf("reader.%w", err))
-	}
-	if err := c.Writer.Validate(); err != nil {
-		errs = append(errs, fmt.Errorf("writer.%w", err))
+		errs = append(errs, validation.Check(isOrigin || origin == "*", "cors_origins entry", strconv.Quote(origin), `"*" or SCHEME://HOST[:PORT]`))
 	}
 	return errors.Join(errs...)
 }

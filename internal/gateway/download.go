@@ -185,7 +185,7 @@ func (d *download) Close() {
 		d.parts.close()
 	}
 	d.result.Release()
-	d.gateway.readBudget.release(d.reservedBytes)
+	d.gateway.readBudget.Release(d.reservedBytes)
 	d.gateway, d.reservedBytes, d.parts = nil, 0, nil
 	downloads.Put(d)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/objectid"
 	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/waittest"
 )
 
 var heldLocally = fixtureOptions{holders: []int{0, 1}}
@@ -220,7 +221,7 @@ func TestStalledDownloadsAreBoundedAndTimeOut(t *testing.T) {
 	f.getObject(clip).requireError(t, http.StatusServiceUnavailable, "overloaded")
 	f.requireContent(image)
 
-	waitUntil(t, "the stalled downloads are ended", func() bool { return f.readBudget.used.Load() == 0 })
+	waittest.WaitUntil(t, "the stalled downloads are ended", func() bool { return f.readBudget.GetUsed() == 0 })
 	_, err := io.Copy(io.Discard, stalled[0])
 	require.Error(t, err)
 	f.requireContent(clip)

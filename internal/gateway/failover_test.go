@@ -17,6 +17,7 @@ import (
 	"github.com/mipic/haystore/internal/needle/needletest"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/waittest"
 )
 
 func enableHedges(config *Config) {
@@ -33,7 +34,7 @@ func TestDamagedBytesAreNeverServed(t *testing.T) {
 		store.flipByte(key, 100_000)
 		f.requireContent(stored)
 		f.requireRange(stored, 70_000, 70_010)
-		waitUntil(t, "the store is told of its bad needle", func() bool { return store.badSet.hasNeedle(key) })
+		waittest.WaitUntil(t, "the store is told of its bad needle", func() bool { return store.badSet.hasNeedle(key) })
 	}
 	f.remoteStore.flipByte(key, 100_000)
 	f.getObject(stored).requireError(t, http.StatusServiceUnavailable, "unavailable")
@@ -196,7 +197,7 @@ func TestViralObjectLeavesItsSourcesIdle(t *testing.T) {
 		require.Less(t, f.stores[1].diskReadCount.Load()+f.remoteStore.diskReadCount.Load(), int64(20))
 
 		f.pushTombstone(stored.id.Needle)
-		waitUntil(t, "revalidation finds the tombstone", func() bool { return f.getObject(stored).status == http.StatusNotFound })
+		waittest.WaitUntil(t, "revalidation finds the tombstone", func() bool { return f.getObject(stored).status == http.StatusNotFound })
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"strings"
@@ -29,6 +30,7 @@ import (
 	"github.com/mipic/haystore/internal/rpc/rpctest"
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/waittest"
 )
 
 const (
@@ -87,10 +89,8 @@ func listenOnLoopback(t testing.TB) net.Listener {
 	return listener
 }
 
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	require.Eventually(t, condition, testTimeout, 2*time.Millisecond, description)
-}
+// fillBudget adds the whole limit to whatever earlier requests still hold.
+func fillBudget(budget *memoryBudget) { budget.TryAcquireWithin(int(budget.Limit), math.MaxInt64) }
 
 func newFixture(t testing.TB, options fixtureOptions) *fixture {
 	f := &fixture{t: t, decodable: &fakeStore{}, remoteStore: &fakeStore{}}
@@ -156,7 +156,7 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 		options.configure(&localOptions.Config)
 	}
 	f.startGateway(localOptions)
-	waitUntil(t, "the gateway knows its site and a remote peer", func() bool { return f.routes.IsReady() && len(f.link.ListPeers()) > 0 })
+	waittest.WaitUntil(t, "the gateway knows its site and a remote peer", func() bool { return f.routes.IsReady() && len(f.link.ListPeers()) > 0 })
 	return f
 }
 
@@ -182,12 +182,12 @@ func (f *fixture) startGateway(options Options) {
 
 // checkNoLeaks runs after every test.
 func (f *fixture) checkNoLeaks() {
-	require.Zero(f.t, f.readBudget.used.Load(), "read budget")
-	require.Zero(f.t, f.uploadBudget.used.Load(), "upload budget")
+	require.Zero(f.t, f.readBudget.GetUsed(), "read budget")
+	require.Zero(f.t, f.uploadBudget.GetUsed(), "upload budget")
 	require.Zero(f.t, f.appendQueue.pendingBytes.Load(), "pending appends")
 	f.stores[0].pause.setClosed(false)
 	for _, store := range append(f.stores[:], f.remoteStore, f.decodable) {
-		waitUntil(f.t, "every buffer is released", func() bool { return store.lentReferences.Load() == 0 })
+		waittest.WaitUntil(f.t, "every buffer is released", func() bool { return store.lentReferences.Load() == 0 })
 	}
 }
 

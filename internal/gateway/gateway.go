@@ -132,7 +132,7 @@ func (g *Gateway) RegisterHandlers(server *rpc.Server) {
 		if !g.readBudget.tryReserve(size) {
 			return rpc.Empty{}, buffer.Ref{}, errMemoryExhausted
 		}
-		defer g.readBudget.release(size)
+		defer g.readBudget.Release(size)
 		record, err := g.reader.ReadForPeer(ctx, query)
 		return rpc.Empty{}, record, err
 	})

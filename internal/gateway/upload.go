@@ -78,7 +78,7 @@ func (g *Gateway) serveUpload(request *fasthttp.RequestCtx, _ []byte) error {
 		httpserver.RefuseBody(request, 0)
 		return err
 	}
-	defer func() { g.uploadBudget.release(u.reservedBytes) }()
+	defer func() { g.uploadBudget.Release(u.reservedBytes) }()
 	id, err := u.storeObject()
 	if err != nil {
 		httpserver.RefuseBody(request, u.body.size)

@@ -22,6 +22,7 @@ import (
 	"github.com/mipic/haystore/internal/needle/needletest"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/waittest"
 )
 
 // newChunkedBody hides the length of content from net/http.
@@ -70,10 +71,10 @@ func TestRefusedBodyIsNotParsedAsARequest(t *testing.T) {
 	require.ErrorIs(t, err, io.EOF)
 
 	// Shedding load keeps the connection.
-	f.uploadBudget.used.Add(f.uploadBudget.capacity)
+	fillBudget(f.uploadBudget)
 	client = f.dialGateway().beginUpload(fmt.Sprint("Content-Length: ", len(body))).sendText(body)
 	client.readResponse().requireError(t, http.StatusServiceUnavailable, "overloaded")
-	f.uploadBudget.used.Add(-f.uploadBudget.capacity)
+	f.uploadBudget.Release(int(f.uploadBudget.Limit))
 	f.parseCreated(client.beginUpload("Content-Length: 2").sendText("12").readResponse(), []byte("12"))
 }
 
@@ -173,7 +174,7 @@ func TestFailedLargeUploadDiscardsItsParts(t *testing.T) {
 				parts = append(parts, key.(cluster.NeedleKey))
 			}
 			require.NotEmpty(t, parts)
-			waitUntil(t, "every stored part has a tombstone", func() bool {
+			waittest.WaitUntil(t, "every stored part has a tombstone", func() bool {
 				return !slices.ContainsFunc(parts, func(key cluster.NeedleKey) bool { return !f.directories[0].tombstones.hasNeedle(key) })
 			})
 		})
@@ -186,13 +187,13 @@ func TestUploadMemoryIsBounded(t *testing.T) {
 	f := newFixture(t, fixtureOptions{holders: []int{0}, configure: func(config *Config) { config.UploadMemory = 64 * units.MiB }})
 	holder := f.dialGateway().beginUpload("Content-Length: 16000000").sendText("x")
 	other := f.dialGateway().beginUpload("Content-Length: 16000000").sendText("x")
-	waitUntil(t, "both uploads are admitted", func() bool { return f.uploadBudget.used.Load() > 32_000_000 })
+	waittest.WaitUntil(t, "both uploads are admitted", func() bool { return f.uploadBudget.GetUsed() > 32_000_000 })
 
 	// The budget has room for one part, which this upload has to reuse.
 	f.requireContent(f.uploadObject(3*manifest.PartSize + 1))
 
 	third := f.dialGateway().beginUpload("Content-Length: 16000000").sendText("x")
-	waitUntil(t, "the third upload is admitted", func() bool { return f.uploadBudget.used.Load() > 48_000_000 })
+	waittest.WaitUntil(t, "the third upload is admitted", func() bool { return f.uploadBudget.GetUsed() > 48_000_000 })
 	clip := make([]byte, 8<<20)
 	for _, body := range []io.Reader{bytes.NewReader(clip), newChunkedBody(clip)} {
 		f.sendWithToken(http.MethodPost, objectsPath, body).requireError(t, http.StatusServiceUnavailable, "overloaded")
@@ -202,7 +203,7 @@ func TestUploadMemoryIsBounded(t *testing.T) {
 	for _, client := range []*rawClient{holder, other, third} {
 		require.NoError(t, client.Close())
 	}
-	waitUntil(t, "the budget is free again", func() bool { return f.uploadBudget.used.Load() == 0 })
+	waittest.WaitUntil(t, "the budget is free again", func() bool { return f.uploadBudget.GetUsed() == 0 })
 	f.uploadObject(len(clip))
 }
 
@@ -248,7 +249,7 @@ func TestLinkOutageRefusesChangesAndKeepsReads(t *testing.T) {
 	require.EqualValues(t, 1, f.fakeWriter.appendCount.Load())
 
 	f.remoteStore.pause.setClosed(false)
-	waitUntil(t, "the link is up", func() bool { return !f.link.IsLinkDown() })
+	waittest.WaitUntil(t, "the link is up", func() bool { return !f.link.IsLinkDown() })
 	f.uploadObject(1000)
 }
 
@@ -273,8 +274,8 @@ func TestShutdownFinishesRequestsInProgress(t *testing.T) {
 	f.fakeWriter.pause.setClosed(true)
 	finishing := f.dialGateway().beginUpload("Content-Length: 2").sendText("12")
 	f.dialGateway().beginUpload("Content-Length: 2").sendText("1") // never completes
-	waitUntil(t, "both uploads have begun", func() bool {
-		return f.fakeWriter.appendCount.Load() == 1 && f.uploadBudget.used.Load() > 2*uploadOverhead
+	waittest.WaitUntil(t, "both uploads have begun", func() bool {
+		return f.fakeWriter.appendCount.Load() == 1 && f.uploadBudget.GetUsed() > 2*uploadOverhead
 	})
 	time.AfterFunc(100*time.Millisecond, func() { f.fakeWriter.pause.setClosed(false) })
 	f.stopGateway()

@@ -1,10 +1,11 @@
 package iosched
 
 import (
-	"fmt"
+	"errors"
 	"time"
 
 	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/validation"
 )
 
 // Config holds the settings of a disk's scheduler.
@@ -25,13 +26,10 @@ func DefaultConfig() Config {
 	return Config{Pacing: true, LatencyRatio: 1.2, MinDelay: units.Duration(300 * time.Microsecond), MaxShare: 0.25}
 }
 
-// Validate reports the first setting that is out of range.
+// Validate reports every setting that is out of range.
 func (c Config) Validate() error {
-	if !(c.LatencyRatio > 1) {
-		return fmt.Errorf("latency_ratio is %v, expected more than 1", c.LatencyRatio)
-	}
-	if !(c.MaxShare > 0 && c.MaxShare <= 1) {
-		return fmt.Errorf("max_share is %v, expected more than 0 and at most 1", c.MaxShare)
-	}
-	return nil
+	return errors.Join(
+		validation.Check(c.LatencyRatio > 1, "latency_ratio", c.LatencyRatio, "more than 1"),
+		validation.Check(c.MaxShare > 0 && c.MaxShare <= 1, "max_share", c.MaxShare, "more than 0 and at most 1"),
+	)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/jobs"
+	"github.com/mipic/haystore/internal/validation"
 )
 
 const httpTimeout = time.Minute
@@ -98,11 +99,13 @@ func getHostName() string {
 	return name
 }
 
-// Validate checks the settings.
+// Validate reports every setting that is out of range.
 func (c Config) Validate() error {
 	errs := []error{
 		c.validateCommon(), validateLabel("machine", c.Machine), validateLabel("rack", cmp.Or(c.Rack, "none")),
-		nameSection("gateway", c.Gateway.Validate()), nameSection("store", c.Store.Validate()), nameSection("jobs", c.Jobs.Validate()),
+		validation.AddSection("gateway", c.Gateway.Validate()),
+		validation.AddSection("store", c.Store.Validate()),
+		validation.AddSection("jobs", c.Jobs.Validate()),
 	}
 	if !c.EnableGateway && !c.EnableStore {
 		errs = append(errs, errors.New("enable_gateway and enable_store are both false"))
@@ -110,9 +113,9 @@ func (c Config) Validate() error {
 	return errors.Join(errs...)
 }
 
-// Validate checks the settings.
+// Validate reports every setting that is out of range.
 func (c DirectoryConfig) Validate() error {
-	errs := []error{c.validateCommon(), nameSection("directory", c.Directory.Validate())}
+	errs := []error{c.validateCommon(), validation.AddSection("directory", c.Directory.Validate())}
 	if address := c.getRPCAddress(); !slices.Contains(c.DirectoryMembers, address) {
 		errs = append(errs, fmt.Errorf("rpc_address %q is not one of directory_members %q", address, c.DirectoryMembers))
 	}
@@ -170,13 +173,6 @@ func validateAddresses(key string, addresses ...string) error {
 		if slices.Contains(addresses[:index], address) {
 			return fmt.Errorf("%s has %q twice", key, address)
 		}
-	}
-	return nil
-}
-
-func nameSection(section string, err error) error {
-	if err != nil {
-		return fmt.Errorf("[%s] %w", section, err)
 	}
 	return nil
 }

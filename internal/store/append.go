@@ -50,18 +50,18 @@ func (s *Store) OpenAppend(ctx context.Context, request rpc.OpenAppendRequest, o
 	if err != nil {
 		return nil, err
 	}
-	if !disk.openVolumes.tryAcquire(1) {
-		return nil, rpc.Errorf(rpc.CodeOverloaded, "disk %s has reached max_open_volumes (%d)", disk.Path, disk.openVolumes.limit)
+	if !disk.openVolumes.TryAcquire(1) {
+		return nil, rpc.Errorf(rpc.CodeOverloaded, "disk %s has reached max_open_volumes (%d)", disk.Path, disk.openVolumes.Limit)
 	}
 	a := &appender{disk: disk, info: info, observe: observe, wakeup: wakeup.NewSignal()}
 	if err := s.claims.beginClaim(original.Copy, a); err != nil {
-		disk.openVolumes.releaseAmount(1)
+		disk.openVolumes.Release(1)
 		return nil, err
 	}
 	created := make(chan error, 1)
 	go func() {
 		a.serveCopy(created)
-		disk.openVolumes.releaseAmount(1)
+		disk.openVolumes.Release(1)
 		s.claims.endClaim(original.Copy, a.stopWrites(errSinkClosed))
 	}()
 	select {
@@ -88,8 +88,8 @@ func (a *appender) Append(records ...buffer.Ref) {
 
 func (a *appender) queueLocked(record buffer.Ref) {
 	length := len(record.Bytes)
-	if a.cause == nil && (a.backlogBytes+length > rpc.MaxAppendBacklog || !a.disk.pendingAppendBytes.tryAcquire(length)) {
-		a.stopLocked(rpc.Errorf(rpc.CodeOverloaded, "copy has %d unsynced bytes and disk %s has %d", a.backlogBytes, a.disk.Path, a.disk.pendingAppendBytes.used.Load()))
+	if a.cause == nil && (a.backlogBytes+length > rpc.MaxAppendBacklog || !a.disk.pendingAppendBytes.TryAcquire(length)) {
+		a.stopLocked(rpc.Errorf(rpc.CodeOverloaded, "copy has %d unsynced bytes and disk %s has %d", a.backlogBytes, a.disk.Path, a.disk.pendingAppendBytes.GetUsed()))
 	}
 	if a.cause != nil {
 		record.Release()
@@ -122,7 +122,7 @@ func (a *appender) stopLocked(cause error) {
 func (a *appender) releaseLocked(records []buffer.Ref) {
 	for _, record := range records {
 		a.backlogBytes -= len(record.Bytes)
-		a.disk.pendingAppendBytes.releaseAmount(len(record.Bytes))
+		a.disk.pendingAppendBytes.Release(len(record.Bytes))
 		record.Release()
 	}
 	clear(records)

@@ -136,12 +136,12 @@ func TestHungDiskBoundsAppendMemoryAndOpenVolumes(t *testing.T) {
 	stalled := f.stallOperations(vfs.OpSync, volume.DataSuffix)
 	o.sendRecords(1)
 	f.waitUntilBlocked(stalled, 1)
-	batchBytes := f.disks[0].pendingAppendBytes.used.Load()
+	batchBytes := f.disks[0].pendingAppendBytes.GetUsed()
 	record := make([]byte, 1<<20)
 	for range rpc.MaxAppendBacklog / len(record) {
 		o.sendBytes(record)
 	}
-	require.Equal(t, batchBytes, f.disks[0].pendingAppendBytes.used.Load(), "the queue is freed before the disk returns")
+	require.Equal(t, batchBytes, f.disks[0].pendingAppendBytes.GetUsed(), "the queue is freed before the disk returns")
 
 	ctx, cancel := context.WithCancel(t.Context())
 	abandoned := make(chan error)
@@ -153,6 +153,6 @@ func TestHungDiskBoundsAppendMemoryAndOpenVolumes(t *testing.T) {
 
 	stalled.resume()
 	require.Equal(t, rpc.CodeOverloaded, rpc.GetCode(o.awaitOutcome()))
-	f.waitUntil("the quotas are released", func() bool { return f.disks[0].openVolumes.used.Load() == 0 })
-	require.Zero(t, f.disks[0].pendingAppendBytes.used.Load())
+	f.waitUntil("the quotas are released", func() bool { return f.disks[0].openVolumes.GetUsed() == 0 })
+	require.Zero(t, f.disks[0].pendingAppendBytes.GetUsed())
 }

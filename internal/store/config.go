@@ -2,11 +2,11 @@ package store
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/mipic/haystore/internal/iosched"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/validation"
 )
 
 // maxReadLength exceeds the length of the largest record.
@@ -44,24 +44,12 @@ func DefaultConfig() Config {
 
 // Validate reports every setting that is out of range.
 func (c Config) Validate() error {
-	var errs []error
-	if !(c.ReserveFraction >= 0 && c.ReserveFraction < 1) {
-		errs = append(errs, fmt.Errorf("reserve_fraction is %v, expected at least 0 and less than 1", c.ReserveFraction))
-	}
-	if err := c.Background.Validate(); err != nil {
-		errs = append(errs, fmt.Errorf("background.%w", err))
-	}
-	return errors.Join(append(errs,
-		checkMinimum("max_pending_reads", c.MaxPendingReads, 1),
-		checkMinimum("max_pending_read_bytes", c.MaxPendingReadBytes, maxReadLength),
-		checkMinimum("max_open_volumes", c.MaxOpenVolumes, 1),
-		checkMinimum("max_pending_append_bytes", c.MaxPendingAppendBytes, rpc.MaxAppendBacklog),
-	)...)
-}
-
-func checkMinimum[T int | units.Bytes](key string, value, minimum T) error {
-	if value < minimum {
-		return fmt.Errorf("%s is %v, expected at least %v", key, value, minimum)
-	}
-	return nil
+	return errors.Join(
+		validation.Check(c.ReserveFraction >= 0 && c.ReserveFraction < 1, "reserve_fraction", c.ReserveFraction, "at least 0 and less than 1"),
+		validation.CheckMinimum("max_pending_reads", c.MaxPendingReads, 1),
+		validation.CheckMinimum("max_pending_read_bytes", c.MaxPendingReadBytes, maxReadLength),
+		validation.CheckMinimum("max_open_volumes", c.MaxOpenVolumes, 1),
+		validation.CheckMinimum("max_pending_append_bytes", c.MaxPendingAppendBytes, rpc.MaxAppendBacklog),
+		validation.AddSection("background", c.Background.Validate()),
+	)
 }

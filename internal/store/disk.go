@@ -17,6 +17,7 @@ import (
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/iosched"
+	"github.com/mipic/haystore/internal/quota"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
@@ -45,7 +46,7 @@ type Disk struct {
 	reporter      reporter
 	remover       remover
 
-	pendingReads, pendingReadBytes, openVolumes, pendingAppendBytes quota
+	pendingReads, pendingReadBytes, openVolumes, pendingAppendBytes quota.Quota
 
 	// mutex is never held during I/O.
 	mutex  sync.Mutex
@@ -69,8 +70,8 @@ func (s *Store) openDisk(fileSystem vfs.FS, path string) (*Disk, error) {
 	}
 	d.reporter = reporter{disk: d, wakeup: wakeup.NewSignal(), changed: map[*Copy]struct{}{}}
 	d.remover = remover{disk: d, wakeup: wakeup.NewSignal()}
-	d.pendingReads.limit, d.pendingReadBytes.limit = int64(s.config.MaxPendingReads), int64(s.config.MaxPendingReadBytes)
-	d.openVolumes.limit, d.pendingAppendBytes.limit = int64(s.config.MaxOpenVolumes), int64(s.config.MaxPendingAppendBytes)
+	d.pendingReads.Limit, d.pendingReadBytes.Limit = int64(s.config.MaxPendingReads), int64(s.config.MaxPendingReadBytes)
+	d.openVolumes.Limit, d.pendingAppendBytes.Limit = int64(s.config.MaxOpenVolumes), int64(s.config.MaxPendingAppendBytes)
 	d.refreshSpace()
 	return d, nil
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/mipic/haystore/internal/rpc/rpctest"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
+	"github.com/mipic/haystore/internal/waittest"
 )
 
 const (
@@ -106,11 +107,9 @@ func (f *fixture) restartOn(memory *vfs.Memory) {
 	f.startStore()
 }
 
-func (f *fixture) waitUntil(description string, condition func() bool) {
+func (f *fixture) waitUntil(description string, isTrue func() bool) {
 	f.t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(2 * time.Millisecond) {
-		require.True(f.t, time.Now().Before(deadline), "timeout waiting until %s", description)
-	}
+	waittest.WaitUntil(f.t, description, isTrue)
 }
 
 func (f *fixture) waitUntilReady() { f.waitUntil("the store is ready", f.IsReady) }

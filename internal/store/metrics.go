@@ -64,7 +64,7 @@ func registerDiskGauges(registerer prometheus.Registerer, disk *Disk) {
 		{"haystore_store_disk_free_bytes", "Free space above the reserve.", func() float64 { return float64(disk.getReport().FreeBytes) }},
 		{"haystore_store_disk_oldest_pending_seconds", "Age of the oldest unfinished operation.", func() float64 { return disk.getReport().OldestPending.Seconds() }},
 		{"haystore_store_disk_copies", "Mounted replicas and fragments.", func() float64 { return float64(len(disk.ListCopies())) }},
-		{"haystore_store_disk_open_volumes", "Copies that take appends.", func() float64 { return float64(disk.openVolumes.used.Load()) }},
+		{"haystore_store_disk_open_volumes", "Copies that take appends.", func() float64 { return float64(disk.openVolumes.GetUsed()) }},
 		{"haystore_store_disk_writable", "0 if the disk has failed or is a clone, otherwise 1.", func() float64 {
 			if disk.checkWritable() != nil {
 				return 0

@@ -136,14 +136,14 @@ func (c *Copy) ReadForeground(offset int64, length int) (buffer.Ref, error) {
 
 // trackRead runs a foreground read that may wait for the disk, or refuses it if too many are waiting.
 func (d *Disk) trackRead(length int, read func() (buffer.Ref, error)) (buffer.Ref, error) {
-	if !d.pendingReads.tryAcquire(1) {
+	if !d.pendingReads.TryAcquire(1) {
 		return buffer.Ref{}, errDiskOverloaded
 	}
-	defer d.pendingReads.releaseAmount(1)
-	if !d.pendingReadBytes.tryAcquire(length) {
+	defer d.pendingReads.Release(1)
+	if !d.pendingReadBytes.TryAcquire(length) {
 		return buffer.Ref{}, errDiskOverloaded
 	}
-	defer d.pendingReadBytes.releaseAmount(length)
+	defer d.pendingReadBytes.Release(length)
 	defer d.health.endOperation(d.health.beginOperation(clock.Now()))
 	defer d.Scheduler.BeginRead().End()
 	return read()

@@ -18,6 +18,7 @@ import (
 	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/rpc/rpctest"
 	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/waittest"
 )
 
 // Timeout bounds each wait of this package.
@@ -83,14 +84,14 @@ func (c *Cluster[Machine]) NewMember(name string) *Member[Machine] {
 // AwaitLeader returns a running member that leads.
 func (c *Cluster[Machine]) AwaitLeader() *Member[Machine] {
 	var leader *Member[Machine]
-	require.Eventually(c.t, func() bool {
+	waittest.WaitUntil(c.t, "a member is leader", func() bool {
 		for _, member := range c.Members {
 			if member.stop != nil && member.Group.GetStatus().IsLeader {
 				leader = member
 			}
 		}
 		return leader != nil
-	}, Timeout, 5*time.Millisecond, "no member became leader")
+	})
 	return leader
 }
 

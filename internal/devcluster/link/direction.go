@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/mipic/haystore/internal/wakeup"
 )
 
 const (
@@ -89,6 +91,6 @@ func (d *direction) sendSignal(ctx context.Context) error {
 		return err
 	}
 	_, arrival := d.scheduleSegment(time.Now(), 0)
-	sleepUntil(arrival)
+	wakeup.SleepUntil(arrival)
 	return d.waitUntilHealed(ctx)
 }

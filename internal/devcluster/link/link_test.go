@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/waittest"
 )
 
 // silenceTimeout is how long a test waits to conclude that a cut holds something back.
@@ -122,7 +123,7 @@ func TestCutInEitherDirectionHoldsNewConnections(t *testing.T) {
 		client := link.sendRequest(t, link.target.Addr().String())
 		requireSilence(t, client)
 		require.NoError(t, abandoned.Close())
-		require.Eventually(t, func() bool { return link.GetStatus().TunnelCount == 1 }, time.Minute, time.Millisecond)
+		waittest.WaitUntil(t, "one tunnel is open", func() bool { return link.GetStatus().TunnelCount == 1 })
 		link.SetConditions(Conditions{})
 		require.Equal(t, http.StatusOK, readStatusCode(t, client))
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/wakeup"
 )
 
 // windowBytes bounds the memory of one connection's segments in one direction, as a TCP window would.
@@ -53,7 +54,7 @@ func (p *pipe) readSegments(ctx context.Context, source *net.TCPConn) {
 		transmitted, arrival := p.direction.scheduleSegment(time.Now(), len(payload.Bytes))
 		p.pushSegment(segment{payload, err != nil, arrival})
 		// Each connection reserves little more than one segment, so connections share the bandwidth fairly.
-		sleepUntil(transmitted.Add(-pacingInterval))
+		wakeup.SleepUntil(transmitted.Add(-pacingInterval))
 	}
 }
 
@@ -109,7 +110,7 @@ func (p *pipe) popArrivedSegments() []segment {
 	}
 	arrival := p.queue[0].arrival
 	p.mutex.Unlock()
-	sleepUntil(arrival)
+	wakeup.SleepUntil(arrival)
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -22,6 +22,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/mipic/haystore/internal/needle/needletest"
+	"github.com/mipic/haystore/internal/waittest"
 )
 
 var discardLogger = slog.New(slog.DiscardHandler)
@@ -100,10 +101,10 @@ func TestHTTPSFollowsTheCertificateFiles(t *testing.T) {
 	}
 
 	transport = writeCertificate(t, certificateFile, keyFile)
-	require.Eventually(t, func() bool {
+	waittest.WaitUntil(t, "the new certificate is served", func() bool {
 		isIntact, _ := fetchContent(t.Context(), transport, url)
 		return isIntact
-	}, 30*time.Second, 100*time.Millisecond)
+	})
 }
 
 func TestConnectionBeyondTheLimitWaitsForAnIdleOneToTimeOut(t *testing.T) {

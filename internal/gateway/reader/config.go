@@ -1,10 +1,11 @@
 package reader
 
 import (
-	"fmt"
+	"errors"
 	"time"
 
 	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/validation"
 )
 
 // The values of Config.DegradedRead.
@@ -35,15 +36,11 @@ func DefaultConfig() Config {
 	}
 }
 
-// Validate checks the settings.
+// Validate reports every setting that is out of range.
 func (c Config) Validate() error {
-	switch {
-	case c.DegradedRead != DegradedRemote && c.DegradedRead != DegradedDecode:
-		return fmt.Errorf("degraded_read is %q, expected %q or %q", c.DegradedRead, DegradedRemote, DegradedDecode)
-	case c.MinHedgeDelay <= 0:
-		return fmt.Errorf("min_hedge_delay is %s, expected more than 0", c.MinHedgeDelay)
-	case c.HedgePercent < 1 || c.HedgePercent > 100:
-		return fmt.Errorf("hedge_percent is %d, expected 1 to 100", c.HedgePercent)
-	}
-	return nil
+	return errors.Join(
+		validation.CheckChoice("degraded_read", c.DegradedRead, DegradedRemote, DegradedDecode),
+		validation.CheckPositive("min_hedge_delay", c.MinHedgeDelay),
+		validation.CheckRange("hedge_percent", c.HedgePercent, 1, 100),
+	)
 }

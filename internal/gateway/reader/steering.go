@@ -5,6 +5,8 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"github.com/mipic/haystore/internal/hedge"
 )
 
 const (
@@ -67,14 +69,13 @@ type steering struct {
 	// typicalLatency tracks the 95th percentile of the direct reads that won. A source is slow only relative to
 	// it, so that general overload does not move reads to the degraded paths.
 	typicalLatency time.Duration
-	// hedgeCredit is in hundredths of a hedge.
-	hedgeCredit int
+	hedges         hedge.Budget
 }
 
 func newSteering(config Config) *steering {
 	return &steering{
 		config: config, loads: map[string]*sourceLoad{},
-		typicalLatency: config.MinHedgeDelay.Get() / 2, hedgeCredit: 100 * hedgeBurst,
+		typicalLatency: config.MinHedgeDelay.Get() / 2, hedges: hedge.Budget{Percent: config.HedgePercent, Burst: hedgeBurst},
 	}
 }
 
@@ -148,18 +149,14 @@ func (s *steering) recordWin(latency time.Duration) {
 func (s *steering) beginRead() time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.hedgeCredit = min(s.hedgeCredit+s.config.HedgePercent, 100*hedgeBurst)
+	s.hedges.RecordRequest()
 	return max(min(2*s.typicalLatency, maxHedgeDelay), s.config.MinHedgeDelay.Get())
 }
 
 func (s *steering) takeHedge() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.hedgeCredit < 100 {
-		return false
-	}
-	s.hedgeCredit -= 100
-	return true
+	return s.hedges.TakeHedge()
 }
 
 // removeIdle forgets the sources that have had no call since cutoff.

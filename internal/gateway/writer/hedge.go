@@ -1,6 +1,10 @@
 package writer
 
-import "time"
+import (
+	"time"
+
+	"github.com/mipic/haystore/internal/hedge"
+)
 
 const (
 	// initialLatency applies until the first append has finished.
@@ -10,38 +14,28 @@ const (
 	transferTimePerMiB = 10 * time.Millisecond
 	// Each finished append earns a twentieth of a hedge, so that overload adds at most 5% of extra appends.
 	// The burst covers the appends in flight when a store stops.
-	hedgesPerAppend = 0.05
-	maxHedgeBurst   = 200
+	hedgePercent  = 5
+	maxHedgeBurst = 200
+	// maxLatencyWindow is longer than TCP's. The window grows to it, so that the first samples count equally.
+	maxLatencyWindow = 32
 )
 
-// hedgePolicy decides when an append is overdue and whether it may be hedged. It estimates latency as TCP
-// estimates the round-trip time (RFC 6298), with a longer memory.
+// hedgePolicy decides when an append is overdue and whether it may be hedged.
 type hedgePolicy struct {
-	mean, deviation time.Duration
-	sampleCount     int
-	tokens          float64
+	latency hedge.Estimator
+	budget  hedge.Budget
 }
 
-func newHedgePolicy() hedgePolicy { return hedgePolicy{mean: initialLatency, tokens: maxHedgeBurst} }
+func newHedgePolicy() hedgePolicy {
+	return hedgePolicy{latency: hedge.Estimator{Mean: initialLatency}, budget: hedge.Budget{Percent: hedgePercent, Burst: maxHedgeBurst}}
+}
 
 func (h *hedgePolicy) recordLatency(latency time.Duration) {
-	const maxWeight = 32
-	h.sampleCount = min(h.sampleCount+1, maxWeight)
-	if h.sampleCount > 1 {
-		h.deviation += ((latency - h.mean).Abs() - h.deviation) / time.Duration(h.sampleCount)
-	}
-	h.mean += (latency - h.mean) / time.Duration(h.sampleCount)
-	h.tokens = min(h.tokens+hedgesPerAppend, maxHedgeBurst)
+	h.latency.RecordLatency(latency, min(h.latency.SampleCount+1, maxLatencyWindow))
+	h.budget.RecordRequest()
 }
 
 func (h *hedgePolicy) getDelay(recordLength int) time.Duration {
-	return h.mean + max(4*h.deviation, h.mean/4, minHedgeMargin) + transferTimePerMiB*time.Duration(recordLength)>>20
-}
-
-func (h *hedgePolicy) takeToken() bool {
-	if h.tokens < 1 {
-		return false
-	}
-	h.tokens--
-	return true
+	margin := max(4*h.latency.Deviation, h.latency.Mean/4, minHedgeMargin)
+	return h.latency.Mean + margin + transferTimePerMiB*time.Duration(recordLength)>>20
 }

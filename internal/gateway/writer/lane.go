@@ -88,7 +88,7 @@ func (l *lane) advanceUpload(u *upload, now time.Time) (nextStep, error) {
 	case latest != nil && now.Before(latest.due):
 		return nextStep{delay: latest.due.Sub(now)}, nil
 	case latest != nil:
-		if volume := l.chooseVolumeLocked(u, now, true); volume != nil && l.hedging.takeToken() {
+		if volume := l.chooseVolumeLocked(u, now, true); volume != nil && l.hedging.budget.TakeHedge() {
 			l.metrics.hedges.Inc()
 			return nextStep{delay: l.startAttemptLocked(u, volume, now).due.Sub(now)}, nil
 		}

@@ -8,7 +8,6 @@ package writer
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -23,6 +22,7 @@ import (
 	"github.com/mipic/haystore/internal/peerstats"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/validation"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
@@ -50,15 +50,12 @@ func DefaultConfig() Config {
 	return Config{VolumeIdleTimeout: units.Duration(30 * time.Minute), BatchInterval: units.Duration(15 * time.Millisecond)}
 }
 
-// Validate checks the settings.
+// Validate reports every setting that is out of range.
 func (c Config) Validate() error {
-	if c.VolumeIdleTimeout.Get() < time.Second {
-		return fmt.Errorf("volume_idle_timeout is %s, expected at least 1s", c.VolumeIdleTimeout)
-	}
-	if c.BatchInterval.Get() > time.Second {
-		return fmt.Errorf("batch_interval is %s, expected at most 1s", c.BatchInterval)
-	}
-	return nil
+	return errors.Join(
+		validation.CheckMinimum("volume_idle_timeout", c.VolumeIdleTimeout.Get(), time.Second),
+		validation.CheckRange("batch_interval", c.BatchInterval.Get(), 0, time.Second),
+	)
 }
 
 // Options are the writer's settings and dependencies.

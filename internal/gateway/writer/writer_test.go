@@ -15,6 +15,7 @@ import (
 	"github.com/mipic/haystore/internal/needle/needletest"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/waittest"
 )
 
 const largeVolume = 1 << 40
@@ -37,11 +38,11 @@ func (f *fixture) appendDurably(length int) cluster.NeedleKey {
 }
 
 func (f *fixture) waitUntil(description string, condition func() bool) {
-	require.Eventually(f.t, func() bool {
+	waittest.WaitUntil(f.t, description, func() bool {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		return condition()
-	}, 30*time.Second, 10*time.Millisecond, description)
+	})
 }
 
 func TestSealsCoverEveryAcknowledgedNeedleWhileStoresDie(t *testing.T) {
@@ -121,10 +122,10 @@ func TestLinkOutageRefusesAppendsAndSuspendsVolumes(t *testing.T) {
 	}
 	time.Sleep(7 * time.Second) // longer than a volume may be stuck while the link is up
 	f.stallStores()
-	require.Eventually(t, func() bool {
+	waittest.WaitUntil(t, "the first volume takes appends again", func() bool {
 		key, err := f.tryAppend(1000)
 		return err == nil && key.Volume == first.Volume
-	}, 30*time.Second, 50*time.Millisecond)
+	})
 }
 
 func TestImagesAndClipsUseSeparateVolumesThatSealWhenIdle(t *testing.T) {

@@ -24,6 +24,7 @@ import (
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
+	"github.com/mipic/haystore/internal/waittest"
 )
 
 const (
@@ -31,7 +32,6 @@ const (
 	testSalt                         = 0xfeed
 	diskPath                         = "/disk"
 	volumesPath                      = "/disk/volumes"
-	waitTimeout                      = 30 * time.Second
 	superblockBytes                  = 4096
 )
 
@@ -112,7 +112,7 @@ func (c *testCluster) deleteNeedles(sequences ...uint32) {
 	c.changed = make(chan struct{})
 	c.mutex.Unlock()
 	for _, holder := range c.listHolders() {
-		waitUntil(c.t, func() bool { return holder.isStopped.Load() || holder.store.IsDeleted(getKey(int(sequences[0]))) })
+		waittest.WaitUntil(c.t, "the store has the tombstone", func() bool { return holder.isStopped.Load() || holder.store.IsDeleted(getKey(int(sequences[0]))) })
 	}
 }
 
@@ -283,7 +283,7 @@ func (n *testNode) corruptNeedle(sequence int) {
 // removeCopy orders a removal as the directory does: repeatedly, until it is acknowledged.
 func (n *testNode) removeCopy(id cluster.CopyID) {
 	order := rpc.RemovalOrder{Disk: n.getDisk().ID, Volume: testVolume, Copy: id}
-	waitUntil(n.t, func() bool {
+	waittest.WaitUntil(n.t, "the copy is removed", func() bool {
 		var request rpc.HeartbeatRequest
 		n.store.FillHeartbeat(&request)
 		n.store.HandleHeartbeat(request, rpc.HeartbeatResponse{Remove: []rpc.RemovalOrder{order}})
@@ -299,11 +299,4 @@ func readCounter(t *testing.T, counter prometheus.Counter) int {
 	var metric dto.Metric
 	require.NoError(t, counter.Write(&metric))
 	return int(metric.GetCounter().GetValue())
-}
-
-func waitUntil(t *testing.T, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(time.Millisecond) {
-		require.False(t, time.Now().After(deadline), "condition is still false after %v", waitTimeout)
-	}
 }

@@ -1,10 +1,11 @@
 package jobs
 
 import (
-	"fmt"
+	"errors"
 	"time"
 
 	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/validation"
 )
 
 // Config holds the settings of a store's background work and degraded reads.
@@ -38,19 +39,13 @@ func DefaultConfig() Config {
 	}
 }
 
-// Validate reports the first setting that is out of range.
+// Validate reports every setting that is out of range.
 func (c Config) Validate() error {
-	switch {
-	case c.MaxJobs < 1:
-		return fmt.Errorf("max_jobs is %d, expected at least 1", c.MaxJobs)
-	case c.SourceTimeout <= 0:
-		return fmt.Errorf("source_timeout is %v, expected a positive duration", c.SourceTimeout)
-	case c.StallTimeout <= c.SourceTimeout:
-		return fmt.Errorf("stall_timeout is %v, expected more than source_timeout (%v)", c.StallTimeout, c.SourceTimeout)
-	case c.RepairTimeout <= 0:
-		return fmt.Errorf("repair_timeout is %v, expected a positive duration", c.RepairTimeout)
-	case c.DecodeMemory < minDecodeMemory:
-		return fmt.Errorf("decode_memory is %v, expected at least %v, which the largest needle takes", c.DecodeMemory, minDecodeMemory)
-	}
-	return nil
+	return errors.Join(
+		validation.CheckMinimum("max_jobs", c.MaxJobs, 1),
+		validation.CheckPositive("source_timeout", c.SourceTimeout),
+		validation.Check(c.StallTimeout > c.SourceTimeout, "stall_timeout", c.StallTimeout, "more than source_timeout, which is "+c.SourceTimeout.String()),
+		validation.CheckPositive("repair_timeout", c.RepairTimeout),
+		validation.CheckMinimum("decode_memory", c.DecodeMemory, minDecodeMemory),
+	)
 }

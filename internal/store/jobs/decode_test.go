@@ -14,6 +14,7 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/waittest"
 )
 
 // newDecodeRequest asks for the whole content, as a gateway does. A nil holder is lost.
@@ -119,7 +120,7 @@ func TestDecodeAvoidsAndRepairsACorruptFragment(t *testing.T) {
 		expected := corrupt.readArea()
 		corrupt.flipAreaByte(100)
 		require.NoError(t, c.decodeNeedle(holders[4], holders, 0))
-		waitUntil(t, func() bool { return bytes.Equal(expected, corrupt.readArea()) })
+		waittest.WaitUntil(t, "the copy is repaired", func() bool { return bytes.Equal(expected, corrupt.readArea()) })
 	}
 	holders[1].flipAreaByte(100)
 	require.Equal(t, rpc.CodeCorrupt, rpc.GetCode(c.decodeNeedle(holders[4], holders[:5], 0)))

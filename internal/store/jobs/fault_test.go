@@ -18,6 +18,7 @@ import (
 	"github.com/mipic/haystore/internal/store/jobs/source"
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/waittest"
 )
 
 // scenario prepares the sources of one kind of job, and returns its targets in order of fragment.
@@ -85,7 +86,7 @@ func TestErrorAtEveryStepLeavesSourcesAndNoPartialFiles(t *testing.T) {
 						faulty.setHook(nil)
 						wasReached = countdown.Load() <= 0
 						for _, n := range c.nodes {
-							waitUntil(t, func() bool { return !slices.ContainsFunc(n.listFiles(), isPartial) })
+							waittest.WaitUntil(t, "the partial files are removed", func() bool { return !slices.ContainsFunc(n.listFiles(), isPartial) })
 							for _, held := range n.store.ListCopies(testVolume) {
 								c.requireNeedles(held)
 							}
@@ -179,7 +180,7 @@ func (c *testCluster) startBlockedConversion(ctx context.Context) (holders []*te
 		done <- err
 	}()
 	for _, holder := range holders {
-		waitUntil(c.t, func() bool { return slices.ContainsFunc(holder.listFiles(), isPartial) })
+		waittest.WaitUntil(c.t, "the build has started", func() bool { return slices.ContainsFunc(holder.listFiles(), isPartial) })
 	}
 	var heartbeat rpc.HeartbeatRequest
 	holders[0].runner.FillHeartbeat(&heartbeat)
@@ -204,7 +205,7 @@ func TestInterruptedJobRemovesItsPartialOutput(t *testing.T) {
 			interrupt(holders, cancel)
 			require.Error(t, <-result)
 			for _, holder := range holders {
-				waitUntil(t, func() bool { return len(holder.listFiles()) == 0 })
+				waittest.WaitUntil(t, "the files are removed", func() bool { return len(holder.listFiles()) == 0 })
 			}
 		})
 	}
@@ -219,7 +220,7 @@ func TestHungTargetEndsTheJob(t *testing.T) {
 	_, resume := target.hangDisk(vfs.OpWrite)
 	require.ErrorContains(t, c.runJob(c.newJob(rpc.BuildReplicas, target)), "no progress")
 	resume()
-	waitUntil(t, func() bool { return len(target.listFiles()) == 0 })
+	waittest.WaitUntil(t, "the files are removed", func() bool { return len(target.listFiles()) == 0 })
 }
 
 func TestTargetAbandonsAPausedCoordinator(t *testing.T) {

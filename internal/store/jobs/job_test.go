@@ -16,6 +16,7 @@ import (
 	"github.com/mipic/haystore/internal/store/jobs/source"
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/waittest"
 )
 
 const siteA, siteB = cluster.SiteA, cluster.SiteB
@@ -124,7 +125,7 @@ func TestJobCombinesShortAndCorruptSources(t *testing.T) {
 		c.requireNeedles(holder.getCopy())
 	}
 	require.Equal(t, len(c.records[50]), holders[0].countSourceBytes(source.OtherSite))
-	waitUntil(t, func() bool { return bytes.Equal(short.readArea(), slices.Concat(c.records[:40]...)) })
+	waittest.WaitUntil(t, "the copy is repaired", func() bool { return bytes.Equal(short.readArea(), slices.Concat(c.records[:40]...)) })
 }
 
 // Failure kind 5: a live needle that no copy has fails the job rather than being skipped.
@@ -140,7 +141,7 @@ func TestJobNeverSkipsALiveNeedle(t *testing.T) {
 	replica.corruptNeedle(9)
 	live := c.newJob(rpc.BuildReplicas, target)
 	require.Equal(t, rpc.CodeCorrupt, rpc.GetCode(c.runJob(live)))
-	waitUntil(t, func() bool { return len(target.listFiles()) == 0 })
+	waittest.WaitUntil(t, "the files are removed", func() bool { return len(target.listFiles()) == 0 })
 
 	c.deleteNeedles(9)
 	require.NoError(t, c.runJob(c.newJob(rpc.BuildReplicas, target)))

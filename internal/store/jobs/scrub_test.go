@@ -16,6 +16,7 @@ import (
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
+	"github.com/mipic/haystore/internal/waittest"
 )
 
 func (c *testCluster) requireScrub(n *testNode, repairedCount, damagedCount int) {
@@ -69,7 +70,7 @@ func TestReportedNeedleIsVerifiedBeforeItIsRepaired(t *testing.T) {
 		_, err := rpc.ReportBadNeedle.Call(t.Context(), c.gateway, corrupt.endpoint, getKey(sequence))
 		require.NoError(t, err)
 	}
-	waitUntil(t, func() bool { return bytes.Equal(slices.Concat(c.records...), corrupt.readArea()) })
+	waittest.WaitUntil(t, "the copy is repaired", func() bool { return bytes.Equal(slices.Concat(c.records...), corrupt.readArea()) })
 	require.Equal(t, len(c.records[7]), corrupt.countSourceBytes(source.SameSite))
 }
 
@@ -92,7 +93,7 @@ func TestGapFoundByRecoveryIsRefilledFromAPeer(t *testing.T) {
 	c.generateRecords(30, 20_000)
 	c.addReplica(siteB)
 	recovered := c.loseHeaders(c.addReplica(siteA), 10, 14)
-	waitUntil(t, func() bool { return recovered.getCopy().GetState().BadCount == 0 })
+	waittest.WaitUntil(t, "the bad needles are repaired", func() bool { return recovered.getCopy().GetState().BadCount == 0 })
 	c.requireNeedles(recovered.getCopy())
 	require.False(t, recovered.getCopy().IsDamaged())
 }
@@ -101,7 +102,7 @@ func TestJobIgnoresTheGuessedLengthsOfAGap(t *testing.T) {
 	c := newTestCluster(t)
 	c.generateRecords(30, 20_000)
 	recovered := c.loseHeaders(c.addReplica(siteA), 10, 14)
-	waitUntil(t, recovered.getCopy().IsDamaged)
+	waittest.WaitUntil(t, "the copy is marked damaged", recovered.getCopy().IsDamaged)
 	c.addReplica(siteB)
 	job := c.newJob(rpc.BuildReplicas, recovered)
 	require.NoError(t, c.runJob(job))
@@ -167,8 +168,8 @@ func TestContinuousScrubRepairsColdDataAndKeepsItsCursor(t *testing.T) {
 	c.config.ScrubPeriod = units.Duration(100 * time.Millisecond)
 	corrupt := c.addReplica(siteA)
 	corrupt.corruptNeedle(4)
-	waitUntil(t, func() bool { return readCounter(t, corrupt.runner.metrics.scrubPasses) >= 2 })
-	waitUntil(t, func() bool { return bytes.Equal(slices.Concat(c.records...), corrupt.readArea()) })
+	waittest.WaitUntil(t, "two scrub passes have ended", func() bool { return readCounter(t, corrupt.runner.metrics.scrubPasses) >= 2 })
+	waittest.WaitUntil(t, "the copy is repaired", func() bool { return bytes.Equal(slices.Concat(c.records...), corrupt.readArea()) })
 
 	c.config.ScrubPeriod = DefaultConfig().ScrubPeriod
 	restarted := c.restartNode(corrupt)

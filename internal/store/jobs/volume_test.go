@@ -16,6 +16,7 @@ import (
 	"github.com/mipic/haystore/internal/store/jobs/source"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
+	"github.com/mipic/haystore/internal/waittest"
 )
 
 // generateRecords adds needles with up to maxContent bytes to the volume. Every sixteenth is empty.
@@ -44,9 +45,9 @@ func (c *testCluster) addOriginal(site cluster.Site, count int) *testNode {
 	for _, record := range c.records[:count] {
 		sink.Append(buffer.Ref{Bytes: record})
 	}
-	waitUntil(c.t, func() bool { return int(n.getCopy().GetState().End) == count })
+	waittest.WaitUntil(c.t, "the records are appended", func() bool { return int(n.getCopy().GetState().End) == count })
 	sink.Close()
-	waitUntil(c.t, func() bool {
+	waittest.WaitUntil(c.t, "the original is closed", func() bool {
 		return !n.getCopy().GetState().IsOpen && len(n.listFiles()) == 2 && !slices.ContainsFunc(n.listFiles(), isPartial)
 	})
 	return n

@@ -1,4 +1,4 @@
-package link
+package wakeup
 
 import (
 	"os"
@@ -17,9 +17,9 @@ type kernelTimer struct {
 // idleTimers may drop a timer, whose file is then closed by its finalizer.
 var idleTimers sync.Pool
 
-// sleepUntil is more precise than time.Sleep, which an idle process rounds up to whole milliseconds and which
-// would thereby lengthen every round trip. See journal/link-emulator.md.
-func sleepUntil(deadline time.Time) {
+// SleepUntil is more precise than time.Sleep, which an idle process rounds up to whole milliseconds and which
+// would thereby lengthen an emulated round trip or a measured latency. See journal/link-emulator.md.
+func SleepUntil(deadline time.Time) {
 	if time.Until(deadline) <= 0 {
 		return
 	}
