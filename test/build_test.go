@@ -48,7 +48,7 @@ var (
 func newBuggyBuild(bug ...mutation) *build { return &build{mutations: slices.Concat(bug, faultHooks)} }
 
 // getExecutable builds the binary on first use.
-func (b *build) getExecutable(t *testing.T) string {
+func (b *build) getExecutable(t testing.TB) string {
 	b.once.Do(func() { b.path, b.err = compileBinary(b.mutations) })
 	require.NoError(t, b.err)
 	return b.path

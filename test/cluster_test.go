@@ -38,7 +38,7 @@ type clusterOptions struct {
 // testCluster is a local cluster with a client that records its history.
 type testCluster struct {
 	*devcluster.Cluster
-	t         *testing.T
+	t         testing.TB
 	directory string
 	sites     []clusterfile.Site
 	client    *history.Client
@@ -49,7 +49,7 @@ type testCluster struct {
 	plans   map[string]faults.Plan
 }
 
-func startCluster(t *testing.T, options clusterOptions) *testCluster {
+func startCluster(t testing.TB, options clusterOptions) *testCluster {
 	directory, basePort := reserveDirectoryAndPorts(t)
 	c := &testCluster{t: t, directory: directory, plans: map[string]faults.Plan{}}
 	var err error
@@ -58,7 +58,7 @@ func startCluster(t *testing.T, options clusterOptions) *testCluster {
 		Executable:     cmp.Or(options.build, releaseBuild).getExecutable(t),
 		NodesPerSite:   cmp.Or(options.nodesPerSite, 3),
 		BasePort:       basePort,
-		RoundTrip:      20 * time.Millisecond,
+		RoundTrip:      linkRoundTrip,
 		VolumeSize:     cmp.Or(options.volumeSize, 64*units.MiB),
 		Assignments:    options.settings,
 		GetEnvironment: func(name string) []string { return []string{faults.PlanVariable + "=" + c.getPlanPath(name)} },

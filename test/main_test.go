@@ -39,11 +39,13 @@ func TestMain(m *testing.M) {
 
 // reserveDirectoryAndPorts runs the test in parallel with others, and returns a directory and a range of free ports for
 // one cluster. The directory is kept if the test fails.
-func reserveDirectoryAndPorts(t *testing.T) (directory string, basePort int) {
+func reserveDirectoryAndPorts(t testing.TB) (directory string, basePort int) {
 	if testing.Short() {
 		t.Skip("starts a cluster")
 	}
-	t.Parallel()
+	if test, isTest := t.(*testing.T); isTest {
+		test.Parallel()
+	}
 	directory, err := os.MkdirTemp("", "haystore-test-") //nolint:usetesting // t.TempDir would not outlive a failure
 	require.NoError(t, err)
 	t.Cleanup(func() {
@@ -58,7 +60,7 @@ func reserveDirectoryAndPorts(t *testing.T) (directory string, basePort int) {
 
 // reservePorts picks a block below the kernel's ephemeral range. A listener on the block's last port keeps other
 // test processes out of it.
-func reservePorts(t *testing.T) int {
+func reservePorts(t testing.TB) int {
 	const firstPort, blockSize, blockCount = 24000, 100, 80
 	require.Less(t, devcluster.CountPorts(16), blockSize)
 	// A child that is forked meanwhile would keep the closed listeners bound until its exec.
@@ -91,7 +93,7 @@ func reservePorts(t *testing.T) int {
 }
 
 // waitUntil polls check until it returns nil, and fails the test with its last error after convergenceTimeout.
-func waitUntil(t *testing.T, condition string, check func() error) {
+func waitUntil(t testing.TB, condition string, check func() error) {
 	t.Helper()
 	deadline := time.Now().Add(convergenceTimeout)
 	for {

@@ -23,7 +23,7 @@ import (
 
 // operatorShell runs the released binary as an operator would.
 type operatorShell struct {
-	t *testing.T
+	t testing.TB
 	// environment tells client commands where the cluster is.
 	environment []string
 }

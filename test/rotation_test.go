@@ -17,7 +17,7 @@ import (
 	"github.com/mipic/haystore/internal/vfs"
 )
 
-func readFileContent(t *testing.T, path string) []byte {
+func readFileContent(t testing.TB, path string) []byte {
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	return content

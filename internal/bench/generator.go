@@ -113,6 +113,11 @@ func (g *Generator) ReadBack(ctx context.Context) (int, error) {
 	})
 }
 
+// SetWindow changes the warmup and the duration of later runs.
+func (g *Generator) SetWindow(warmup, duration time.Duration) {
+	g.config.Warmup, g.config.Duration = warmup, duration
+}
+
 // Run sends load for the warmup and the duration, and waits for the last answers. With a positive rate, in requests
 // per second, the loop is open: arrivals are Poisson, and latency counts from the intended start. With 0 it is closed.
 // Wrong answers are reported in the result, not as an error.

@@ -51,9 +51,17 @@ func (s *faultySocket) waitUntilUnblocked(isBlocked func() bool) error {
 	return net.ErrClosed
 }
 
+// delayReceive follows each read.
+func (s *faultySocket) delayReceive() error {
+	if plan := getPlan(); slices.Contains(plan.DelayedReceives, s.address) {
+		time.Sleep(plan.ReceiveDelay)
+	}
+	return s.waitUntilUnblocked(s.isReceiveBlocked)
+}
+
 func (s *faultySocket) Read(destination []byte) (int, error) {
 	byteCount, err := s.Conn.Read(destination)
-	if waitErr := s.waitUntilUnblocked(s.isReceiveBlocked); waitErr != nil {
+	if waitErr := s.delayReceive(); waitErr != nil {
 		return 0, waitErr
 	}
 	return byteCount, err
@@ -100,7 +108,7 @@ func (r faultyRawSocket) Read(read func(descriptor uintptr) bool) error {
 	if err := r.RawConn.Read(read); err != nil {
 		return err
 	}
-	return r.socket.waitUntilUnblocked(r.socket.isReceiveBlocked)
+	return r.socket.delayReceive()
 }
 
 func (r faultyRawSocket) Write(write func(descriptor uintptr) bool) error {

@@ -33,6 +33,9 @@ type Plan struct {
 
 	// BlockedSends and BlockedReceives hold RPC addresses. They act on the connections that this process opens.
 	BlockedSends, BlockedReceives []string
+	// DelayedReceives holds the RPC addresses from which each read takes ReceiveDelay longer.
+	DelayedReceives []string
+	ReceiveDelay    time.Duration
 
 	// SuspendedTime is added to the lease clock, and must not decrease while the process runs.
 	SuspendedTime time.Duration

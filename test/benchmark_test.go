@@ -1,0 +1,225 @@
+package test
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/bench"
+	"github.com/mipic/haystore/internal/clusterfile"
+	"github.com/mipic/haystore/internal/units"
+)
+
+// Each benchmark runs its scenario once, whatever b.N is. docs/failures.md has the commands and the results.
+var (
+	peakFlag        = flag.Float64("load.peak", 0, "requests per second that BenchmarkPeak found")
+	routeFlag       = flag.String("load.route", string(bench.RouteAny), "server that a read is sent to, as in haystore bench")
+	nodeCoresFlag   = flag.String("load.node-cores", "", "cores of the nodes, in the list format of taskset (default: those of the test)")
+	benchDuration   = flag.Duration("load.duration", 0, "length of a benchmark's fault (default: that of its target)")
+	benchAssignment = flag.String("load.set", "", "space-separated KEY=VALUE settings of the cluster")
+)
+
+const (
+	linkRoundTrip = 20 * time.Millisecond
+	// normalLoad is the share of the peak at which faults are measured.
+	normalLoad = 0.7
+	// baselineDuration is the length of the healthy run that a fault is compared with.
+	baselineDuration = 5 * time.Second
+)
+
+// benchCluster is 2 x 8 nodes for one benchmark.
+type benchCluster struct {
+	*testCluster
+	b *testing.B
+}
+
+func startBenchCluster(b *testing.B, binary *build, settings ...string) benchCluster {
+	options := clusterOptions{build: binary, nodesPerSite: 8, volumeSize: units.GiB, settings: append(settings, strings.Fields(*benchAssignment)...)}
+	c := benchCluster{startCluster(b, options), b}
+	c.pinNodes()
+	b.ReportMetric(0, "ns/op")
+	b.Cleanup(func() {
+		loadAverage, _ := os.ReadFile("/proc/loadavg")
+		b.Logf("load average: %s", strings.Fields(string(loadAverage))[:3])
+	})
+	return c
+}
+
+// pinNodes leaves the directories, the link and the generator on the test's cores.
+func (c benchCluster) pinNodes() {
+	for _, site := range c.GetDescription().Sites {
+		for _, node := range site.Nodes {
+			if *nodeCoresFlag != "" && c.IsRunning(node.Name) {
+				output, err := exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", *nodeCoresFlag, strconv.Itoa(node.PID)).CombinedOutput()
+				require.NoError(c.b, err, "%s", output)
+			}
+		}
+	}
+}
+
+func getPeakRate(b *testing.B) float64 {
+	if *peakFlag == 0 {
+		b.Skip("needs -load.peak, which BenchmarkPeak measures")
+	}
+	return *peakFlag
+}
+
+func getFaultDuration(standard time.Duration) time.Duration {
+	if *benchDuration > 0 {
+		return *benchDuration
+	}
+	return standard
+}
+
+// loadGenerator sends open-loop traffic without retries, and verifies every answer.
+type loadGenerator struct {
+	*bench.Generator
+	b *testing.B
+}
+
+// newMixConfig returns the production mix for all gateways but excluded.
+func newMixConfig(excluded ...clusterfile.Process) bench.Config {
+	config := bench.DefaultConfig()
+	// The limit stays below the usual limit of file descriptors, and far above what a healthy cluster needs.
+	config.Route, config.ExcludedURLs, config.MaxInFlight, config.Concurrency = bench.Route(*routeFlag), listURLs(excluded), 16000, 32
+	return config
+}
+
+func (c benchCluster) newGenerator(config bench.Config) loadGenerator {
+	description := c.GetDescription()
+	target := bench.NewHaystoreTarget(description.Sites, description.Token)
+	generator, err := bench.NewGenerator(c.b.Context(), config, target, bench.NewClusterMeters(description))
+	require.NoError(c.b, err)
+	c.b.Cleanup(generator.Close)
+	return loadGenerator{generator, c.b}
+}
+
+// startLoad returns a function that waits for the end of the run, and logs it under name.
+func (g loadGenerator) startLoad(name string, rate float64, warmup, duration time.Duration) (wait func() bench.Summary) {
+	g.SetWindow(warmup, duration)
+	var result *bench.Result
+	var err error
+	var run sync.WaitGroup
+	run.Go(func() { result, err = g.Run(g.b.Context(), rate) })
+	return func() bench.Summary {
+		run.Wait()
+		require.NoError(g.b, err)
+		require.NoError(g.b, result.CheckAnswers())
+		var report strings.Builder
+		result.WriteReport(&report)
+		g.b.Logf("%s: %s", name, &report)
+		return result.ComputeSummary()
+	}
+}
+
+func (g loadGenerator) runBaseline(rate float64) bench.Summary {
+	return g.startLoad("healthy", rate, 2*time.Second, baselineDuration)()
+}
+
+// reportImpact reports what the users of a cluster noticed of a fault.
+func reportImpact(b *testing.B, healthy, faulty bench.Summary) {
+	reads, uploads := faulty.Classes[bench.ImageRead], faulty.Classes[bench.ImageUpload]
+	b.ReportMetric(float64(faulty.MissCount-faulty.Classes[bench.Delete].MissCount), "failed-reads+uploads")
+	b.ReportMetric(float64(faulty.Classes[bench.Delete].MissCount), "failed-deletes")
+	b.ReportMetric(100*faulty.WorstSecondRatio, "worst-second-%")
+	b.ReportMetric(float64(uploads.P99/healthy.Classes[bench.ImageUpload].P99), "upload-p99-ratio")
+	b.ReportMetric(float64(max(reads.Max, uploads.Max)), "image-max-ms")
+}
+
+// logEvent is a line of a process's log.
+type logEvent struct {
+	time time.Time
+	line string
+}
+
+// findLogEvents returns the lines that processes have logged since start and that match pattern, oldest first.
+func (c benchCluster) findLogEvents(start time.Time, pattern string) (events []logEvent) {
+	matcher := regexp.MustCompile(`(?m)^time=(\S+) .*` + pattern + `.*$`)
+	for _, process := range c.listProcesses() {
+		log, err := os.ReadFile(c.GetLogPath(process.Name))
+		require.NoError(c.b, err)
+		for _, match := range matcher.FindAllStringSubmatch(string(log), -1) {
+			loggedAt, err := time.Parse(time.RFC3339, match[1])
+			if require.NoError(c.b, err); loggedAt.After(start) {
+				events = append(events, logEvent{loggedAt, process.Name + " " + match[0]})
+			}
+		}
+	}
+	slices.SortFunc(events, func(left, right logEvent) int { return left.time.Compare(right.time) })
+	return events
+}
+
+// reportLogEvents reports the number of matching lines as the metric unit, and logs the first ones.
+func (c benchCluster) reportLogEvents(start time.Time, pattern, unit string) {
+	events := c.findLogEvents(start, pattern)
+	for _, event := range events[:min(len(events), 5)] {
+		c.b.Log(event.line)
+	}
+	c.b.ReportMetric(float64(len(events)), unit)
+}
+
+// reportFalseAlarms reports the reactions that only a real fault should cause.
+func (c benchCluster) reportFalseAlarms(start time.Time) {
+	c.reportLogEvents(start, `health=suspect`, "suspicions")
+	c.reportLogEvents(start, `reason=(slow|failed)`, "abandoned-volumes")
+	c.reportLogEvents(start, `link is down`, "link-alarms")
+}
+
+// sumMetric adds up a counter over the running nodes and over its labels.
+func (c benchCluster) sumMetric(name string) (sum float64) {
+	for _, url := range slices.Concat(c.listLiveURLs()...) {
+		parser := expfmt.NewTextParser(model.UTF8Validation)
+		families, err := parser.TextToMetricFamilies(strings.NewReader(string(c.fetchAsAdmin(url + "/metrics"))))
+		require.NoError(c.b, err)
+		for _, metric := range families[name].GetMetric() {
+			sum += metric.GetCounter().GetValue()
+		}
+	}
+	return sum
+}
+
+// readProcessCounter returns a field of a file in /proc/PID for each running node.
+func (c benchCluster) readProcessCounter(file, field string) (values []float64) {
+	for _, site := range c.GetDescription().Sites {
+		for _, node := range site.Nodes {
+			if c.IsRunning(node.Name) {
+				content, err := os.ReadFile(fmt.Sprintf("/proc/%d/%s", node.PID, file))
+				require.NoError(c.b, err)
+				_, text, _ := strings.Cut(string(content), field+":")
+				value, err := strconv.ParseFloat(strings.Fields(text)[0], 64)
+				require.NoError(c.b, err)
+				values = append(values, value)
+			}
+		}
+	}
+	return values
+}
+
+func (c benchCluster) getLinkBytes() float64 {
+	status, err := c.Control.GetLinkStatus(c.b.Context())
+	require.NoError(c.b, err)
+	return float64(status.BytesFrom[0] + status.BytesFrom[1])
+}
+
+// BenchmarkPeak finds the highest rate of the production mix that meets the latency limits.
+func BenchmarkPeak(b *testing.B) {
+	generator := startBenchCluster(b, releaseBuild).newGenerator(newMixConfig())
+	generator.SetWindow(time.Second, 4*time.Second)
+	result, err := bench.SearchRate(1000, linkRoundTrip, b.Output(), func(rate float64) (*bench.Result, error) {
+		return generator.Run(b.Context(), rate)
+	})
+	require.NoError(b, err)
+	b.ReportMetric(result.Rate, "requests/s")
+}

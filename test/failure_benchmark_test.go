@@ -1,0 +1,218 @@
+package test
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/admin"
+	"github.com/mipic/haystore/internal/bench"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/clusterfile"
+	"github.com/mipic/haystore/internal/history"
+	"github.com/mipic/haystore/test/faults"
+)
+
+const injectedDelay = 200 * time.Millisecond
+
+// processFault is a fault of one process, and the binary that it needs.
+type processFault struct {
+	name   string
+	binary *build
+	inject func(c benchCluster, target clusterfile.Process)
+}
+
+var (
+	pauseFault = processFault{"pause", releaseBuild, func(c benchCluster, target clusterfile.Process) {
+		require.NoError(c.b, c.SignalProcess(target.Name, syscall.SIGSTOP))
+	}}
+	killFault     = processFault{"kill", releaseBuild, func(c benchCluster, target clusterfile.Process) { c.killProcesses(target) }}
+	slowDiskFault = processFault{"slow-disk", faultsBuild, func(c benchCluster, target clusterfile.Process) {
+		c.updatePlan(target, func(plan *faults.Plan) { plan.DiskDelay = injectedDelay })
+	}}
+	// slowNetworkFault delays the target's answers, but neither its disk nor its heartbeats.
+	slowNetworkFault = processFault{"slow-network", faultsBuild, func(c benchCluster, target clusterfile.Process) {
+		address, err := c.GetRPCAddress(target.Name)
+		require.NoError(c.b, err)
+		for _, node := range c.listNodes() {
+			c.updatePlan(node, func(plan *faults.Plan) { plan.DelayedReceives, plan.ReceiveDelay = []string{address}, injectedDelay })
+		}
+	}}
+)
+
+// measureFault injects a fault one second into a run, and returns when it did so.
+func measureFault(generator loadGenerator, duration time.Duration, inject func()) (injectedAt time.Time) {
+	rate := normalLoad * getPeakRate(generator.b)
+	healthy := generator.runBaseline(rate)
+	wait := generator.startLoad("faulty", rate, 0, time.Second+duration)
+	time.Sleep(time.Second)
+	injectedAt = time.Now()
+	inject()
+	reportImpact(generator.b, healthy, wait())
+	return injectedAt
+}
+
+// BenchmarkStoreFault loads the gateways of both sites, so the target is a local store for half of them and a remote
+// one for the others. Its own gateway gets no requests.
+func BenchmarkStoreFault(b *testing.B) {
+	for _, fault := range []processFault{pauseFault, killFault, slowDiskFault, slowNetworkFault} {
+		b.Run(fault.name, func(b *testing.B) {
+			getPeakRate(b)
+			c := startBenchCluster(b, fault.binary)
+			target := c.sites[0].Nodes[1]
+			start := measureFault(c.newGenerator(newMixConfig(target)), getFaultDuration(10*time.Second), func() { fault.inject(c, target) })
+			if suspicions := c.findLogEvents(start, "node="+target.Name+" .*health=suspect"); len(suspicions) > 0 {
+				b.ReportMetric(suspicions[0].time.Sub(start).Seconds(), "s-to-suspect")
+			} else {
+				b.Log("the target did not become suspect")
+			}
+			c.reportLogEvents(start, `reason=(slow|failed)`, "abandoned-volumes")
+		})
+	}
+}
+
+func (c benchCluster) findLeader(site cluster.Site) clusterfile.Process {
+	status, err := admin.NewClient(c.GetDescription()).GetStatus(c.b.Context())
+	require.NoError(c.b, err)
+	members := c.sites[site].Directory
+	return members[slices.IndexFunc(members, func(member clusterfile.Process) bool { return member.Name == status.Sites[site].Directory.Leader })]
+}
+
+func BenchmarkLeaderFault(b *testing.B) {
+	for _, fault := range []processFault{pauseFault, killFault} {
+		b.Run(fault.name, func(b *testing.B) {
+			getPeakRate(b)
+			c := startBenchCluster(b, fault.binary)
+			leader := c.findLeader(cluster.SiteA)
+			start := measureFault(c.newGenerator(newMixConfig()), getFaultDuration(10*time.Second), func() { fault.inject(c, leader) })
+			c.reportFalseAlarms(start)
+		})
+	}
+}
+
+// newReadConfig returns the reads of the production mix.
+func newReadConfig(excluded ...clusterfile.Process) bench.Config {
+	config := newMixConfig(excluded...)
+	config.Mode = bench.ModeRead
+	return config
+}
+
+// BenchmarkDirectoryOutage reads through one site while its whole directory is dead. Few bytes on the link show that
+// its own stores answer.
+func BenchmarkDirectoryOutage(b *testing.B) {
+	rate := normalLoad * getPeakRate(b) / 2
+	c := startBenchCluster(b, releaseBuild)
+	generator := c.newGenerator(newReadConfig(c.sites[1].Nodes...))
+	linkBytes, duration := c.getLinkBytes(), getFaultDuration(5*time.Minute)
+	c.killProcesses(c.sites[0].Directory...)
+	summary := generator.startLoad("outage", rate, 0, duration)()
+	b.ReportMetric(float64(summary.MissCount), "failed-reads")
+	b.ReportMetric(float64(summary.Classes[bench.ImageRead].P99), "read-p99-ms")
+	b.ReportMetric(100*(c.getLinkBytes()-linkBytes)/(summary.ByteRate*duration.Seconds()), "link-%-of-read-bytes")
+}
+
+// measureSlowest returns how long the slowest of nodes takes to return from wait, which runs for all at once.
+func measureSlowest(nodes []clusterfile.Process, wait func(url string)) time.Duration {
+	start := time.Now()
+	var waits sync.WaitGroup
+	for _, node := range nodes {
+		waits.Go(func() { wait(node.URL) })
+	}
+	waits.Wait()
+	return time.Since(start)
+}
+
+// BenchmarkDarkSite cuts the link for longer than a lease, and kills one more process of the site that takes all reads.
+func BenchmarkDarkSite(b *testing.B) {
+	for _, targetKind := range []string{"store", "leader"} {
+		b.Run(targetKind, func(b *testing.B) {
+			// The surviving site has half of the nodes, but on one machine it inherits all their cores.
+			rate := normalLoad * getPeakRate(b)
+			c := startBenchCluster(b, releaseBuild)
+			target, gateways := c.sites[0].Nodes[0], c.sites[0].Nodes[1:]
+			config := newReadConfig(append(slices.Clone(c.sites[1].Nodes), target)...)
+			if targetKind == "leader" {
+				target = c.findLeader(cluster.SiteA)
+			}
+			generator := c.newGenerator(config)
+			wait := generator.startLoad("dark", rate, 0, getFaultDuration(50*time.Second))
+			c.setLinkCut([2]bool{true, true})
+			c.killProcesses(target)
+			refusalTime := measureSlowest(gateways, func(url string) {
+				if upload := c.tryUpload(url, 100_000); upload.Reply.Status != http.StatusServiceUnavailable {
+					b.Errorf("expected status 503 for %s", upload)
+				}
+			})
+			b.ReportMetric(refusalTime.Seconds(), "s-to-refuse")
+			b.ReportMetric(float64(wait().MissCount), "failed-reads")
+			_, err := generator.ReadBack(b.Context())
+			require.NoError(b, err)
+			c.setLinkCut([2]bool{})
+			resumeTime := measureSlowest(slices.Concat(gateways, c.sites[1].Nodes), func(url string) { c.uploadObject(url, 100_000) })
+			b.ReportMetric(resumeTime.Seconds(), "s-to-resume")
+		})
+	}
+}
+
+// measureVisibility returns the time from the call until every one of nodes has answered 404 for upload.
+func (c benchCluster) measureVisibility(upload history.Event, nodes []clusterfile.Process) time.Duration {
+	return measureSlowest(nodes, func(url string) {
+		for start := time.Now(); time.Since(start) < convergenceTimeout; time.Sleep(50 * time.Millisecond) {
+			if c.client.GetObject(url, upload).Reply.Status == http.StatusNotFound {
+				return
+			}
+		}
+	})
+}
+
+// BenchmarkDeleteVisibility deletes objects that every gateway has read often enough to cache them.
+func BenchmarkDeleteVisibility(b *testing.B) {
+	const objectCount, concurrency = 100, 5
+	rate := normalLoad * getPeakRate(b)
+	c := startBenchCluster(b, releaseBuild)
+	wait := c.newGenerator(newMixConfig()).startLoad("background", rate, 0, 25*time.Second)
+	nodes, delays := c.listNodes(), make([]time.Duration, objectCount)
+	var deleters sync.WaitGroup
+	for first := range concurrency {
+		deleters.Go(func() {
+			for index := first; index < objectCount; index += concurrency {
+				upload := c.uploadObject(nodes[rand.IntN(len(nodes))].URL, 10_000)
+				for range 3 {
+					measureSlowest(nodes, func(url string) { c.client.GetObject(url, upload) })
+				}
+				c.deleteObject(nodes[rand.IntN(len(nodes))].URL, upload)
+				delays[index] = c.measureVisibility(upload, nodes)
+			}
+		})
+	}
+	deleters.Wait()
+	wait()
+	slices.SortFunc(delays, cmp.Compare)
+	b.ReportMetric(delays[objectCount/2].Seconds(), "p50-s")
+	b.ReportMetric(delays[objectCount*99/100-1].Seconds(), "p99-s")
+	b.ReportMetric(delays[objectCount-1].Seconds(), "max-s")
+}
+
+// BenchmarkDeleteVisibilityWhenCutOff reads from the holder of a deleted object, which can reach no other process.
+func BenchmarkDeleteVisibilityWhenCutOff(b *testing.B) {
+	c := startBenchCluster(b, faultsBuild)
+	holder := c.sites[0].Nodes[0]
+	upload := c.uploadObject(holder.URL, 10_000)
+	c.separateProcess(holder, c.listProcesses()...)
+	time.Sleep(2 * faults.PollInterval)
+	c.deleteObject(c.sites[1].Nodes[0].URL, upload)
+	start, lastServedAt := time.Now(), time.Now()
+	for ; time.Since(start) < 70*time.Second; time.Sleep(100 * time.Millisecond) {
+		if c.client.GetObject(holder.URL, upload).Reply.Status == http.StatusOK {
+			lastServedAt = time.Now()
+		}
+	}
+	b.ReportMetric(lastServedAt.Sub(start).Seconds(), "s-served")
+}

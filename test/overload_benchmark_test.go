@@ -1,0 +1,35 @@
+package test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/mipic/haystore/internal/bench"
+)
+
+// BenchmarkOverload offers three times the peak, and then measures the sixth to tenth second at normal load.
+func BenchmarkOverload(b *testing.B) {
+	const recoveryTime = 5 * time.Second
+	peak, duration := getPeakRate(b), getFaultDuration(30*time.Second)
+	c := startBenchCluster(b, releaseBuild)
+	normal, excessive := c.newGenerator(newMixConfig()), c.newGenerator(newMixConfig())
+	healthy := normal.runBaseline(normalLoad * peak)
+
+	start := time.Now()
+	waitForOverload := excessive.startLoad("overload", 3*peak, 0, duration)
+	time.Sleep(duration)
+	waitForRecovery := normal.startLoad("afterwards", normalLoad*peak, recoveryTime, baselineDuration)
+	overloaded, recovered := waitForOverload(), waitForRecovery()
+
+	b.ReportMetric(100*overloaded.Goodput/peak, "goodput-%-of-peak")
+	// Refusing mostly the expensive requests would raise the count of answers, but not the bytes.
+	b.ReportMetric(100*overloaded.ByteRate/(healthy.ByteRate/normalLoad), "bytes-%-of-peak")
+	for name, class := range map[string]bench.Class{"read": bench.ImageRead, "upload": bench.ImageUpload} {
+		requests := overloaded.Classes[class]
+		b.ReportMetric(300*float64(requests.Count-requests.MissCount)/float64(requests.Count), name+"s-%-of-peak")
+		b.ReportMetric(float64(recovered.Classes[class].P99/healthy.Classes[class].P99), name+"-p99-ratio-afterwards")
+	}
+	b.ReportMetric(slices.Max(c.readProcessCounter("status", "VmHWM"))/1024, "max-node-MiB")
+	c.reportFalseAlarms(start)
+}
