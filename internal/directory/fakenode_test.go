@@ -174,6 +174,8 @@ func (n *fakeNode) fenceCopy(_ context.Context, request rpc.FenceRequest) (respo
 			response.Testimony = rpc.Authoritative
 		} else if exists {
 			response.Testimony = rpc.Restarted
+		} else {
+			response.IsAbsent = request.Original.Disk == n.disk
 		}
 	})
 	return response, nil

@@ -102,3 +102,18 @@ func TestStripeWhoseRebuildKeepsFailingIsRewritten(t *testing.T) {
 	site.findNode(striped.Copies[0].Node).stop()
 	site.awaitVolume(id, "replicated")
 }
+
+func TestVolumeAllocatedJustBeforeAPowerLossIsSealedEmpty(t *testing.T) {
+	t.Parallel()
+	siteA, siteB := startCluster(t, newTestConfig(), 1, 3)
+	volume := siteA.nodes[0].openVolume(0) // only the first original has been created
+	holders := siteA.listHolders(volume)
+	for _, holder := range holders {
+		holder.stop()
+	}
+	for _, holder := range holders {
+		holder.startProcess()
+	}
+	siteA.awaitVolume(volume.ID, "empty")
+	siteB.awaitVolume(volume.ID, "empty")
+}

@@ -82,6 +82,8 @@ const (
 type FenceResponse struct {
 	Testimony   Testimony
 	NeedleCount cluster.Sequence
+	// IsAbsent qualifies NoTestimony: the original's own disk is mounted and has no such file.
+	IsAbsent bool
 }
 
 // JobKind selects what a job builds.

@@ -128,6 +128,13 @@ func (d *Disk) findCopy(name volume.Name) *Copy {
 	return d.copies[name]
 }
 
+func (d *Disk) isUnreadable(name volume.Name) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	_, isUnreadable := d.unreadable[name]
+	return isUnreadable
+}
+
 // checkWritable returns the reason, other than space, for which the disk takes no writes.
 func (d *Disk) checkWritable() error {
 	switch {

@@ -24,7 +24,10 @@ func (s *Store) fenceCopy(ctx context.Context, request rpc.FenceRequest) (rpc.Fe
 		return rpc.FenceResponse{}, err
 	}
 	held := disk.findCopy(name)
-	if held == nil || !held.GetInfo().Original || held.IsDamaged() || disk.isClone.Load() {
+	if held == nil {
+		return rpc.FenceResponse{Testimony: rpc.NoTestimony, IsAbsent: !disk.isUnreadable(name) && !disk.isClone.Load()}, nil
+	}
+	if !held.GetInfo().Original || held.IsDamaged() || disk.isClone.Load() {
 		return rpc.FenceResponse{Testimony: rpc.NoTestimony}, nil
 	}
 	return rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: held.GetState().IntactEnd}, nil

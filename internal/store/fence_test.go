@@ -94,7 +94,7 @@ func TestRestartedStoreIsNeverAuthoritative(t *testing.T) {
 
 	f.restartOn(rolledBack)
 	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: 2}, o.fenceCopy())
-	require.Equal(t, rpc.FenceResponse{Testimony: rpc.NoTestimony}, newer.fenceCopy())
+	require.Equal(t, rpc.FenceResponse{Testimony: rpc.NoTestimony, IsAbsent: true}, newer.fenceCopy())
 	require.ErrorIs(t, f.readNeedle(1, 4), rpc.ErrNotHeld)
 
 	f.restartOn(vfs.NewMemory())

@@ -110,6 +110,7 @@ func (s *Scheduler) describeRemotely(volume cluster.Volume) rpc.DescribeVolumeRe
 func (s *Scheduler) commitTestimonies(volume *state.Volume, testimonies sealing.Testimonies, sources sealing.Sources) string {
 	command := state.SealVolume{Volume: volume.Volume.ID}
 	length, isFinal := testimonies.DecideFinalLength()
+	isFinal = isFinal || !volume.Sealed && testimonies.ProveUnwritten(sources)
 	if isFinal = isFinal && (!volume.Sealed || testimonies.MayShorten(volume.FinalLength, sources)); isFinal {
 		command.FinalLength = &length
 	}

@@ -57,6 +57,18 @@ func (t Testimonies) getLongestCount() (longest cluster.Sequence) {
 // Sources lists the copies that each site's directory records, those most likely to be readable first.
 type Sources [2][]rpc.JobSource
 
+// ProveUnwritten reports whether no needle of the volume exists anywhere, as after a power loss between its
+// allocation and the creation of its files. Sealing it empty then loses nothing. All four original disks have to
+// say so, and no repair may have copied it.
+func (t Testimonies) ProveUnwritten(sources Sources) bool {
+	mayHoldNeedles := func(response rpc.FenceResponse) bool {
+		return response.NeedleCount > 0 || response.Testimony == rpc.NoTestimony && !response.IsAbsent
+	}
+	wasWritten := func(source rpc.JobSource) bool { return !source.Report.Info.Original || source.Report.End > 0 }
+	return !slices.ContainsFunc(slices.Concat(t[0][:], t[1][:]), mayHoldNeedles) &&
+		!slices.ContainsFunc(slices.Concat(sources[0], sources[1]), wasWritten)
+}
+
 // MayShorten reports whether the testimonies may lower a final length. Originals that have restarted may all have
 // been rolled back, so they do not override a copy that is recorded with every needle and is merely unreachable.
 func (t Testimonies) MayShorten(finalLength cluster.Sequence, sources Sources) bool {

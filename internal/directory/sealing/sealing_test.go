@@ -191,3 +191,16 @@ func TestAssessVolume(t *testing.T) {
 		require.Equal(t, test.expected, AssessVolume(volume, test.situation), name)
 	}
 }
+
+func TestOnlyAllFourDisksProveAVolumeUnwritten(t *testing.T) {
+	absent, empty := rpc.FenceResponse{IsAbsent: true}, rpc.FenceResponse{Testimony: rpc.Restarted}
+	unwritten := Testimonies{{absent, absent}, {absent, empty}}
+	require.True(t, unwritten.ProveUnwritten(Sources{}))
+
+	silent, written := rpc.FenceResponse{}, rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: 1}
+	require.False(t, Testimonies{{absent, absent}, {absent, silent}}.ProveUnwritten(Sources{}))
+	require.False(t, Testimonies{{absent, absent}, {absent, written}}.ProveUnwritten(Sources{}))
+	repairCopy, reported := rpc.CopyReport{}, rpc.CopyReport{Info: cluster.CopyInfo{Original: true}, End: 1}
+	require.False(t, unwritten.ProveUnwritten(Sources{nil, {{Report: repairCopy}}}))
+	require.False(t, unwritten.ProveUnwritten(Sources{{{Report: reported}}}))
+}
