@@ -68,6 +68,8 @@ func openStorage(fs vfs.FS, dataDirectory string, config Config, logger *slog.Lo
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels inherit it
+	// A large value then starts its own block, so that reading its small neighbors does not load it.
+	options.Levels[0].BlockSizeThreshold = 5
 	// Ingest then returns only once the manifest is synced and all earlier writes to the same keys are flushed.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.EnsureDefaults()
