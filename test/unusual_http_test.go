@@ -4,9 +4,13 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -75,4 +79,36 @@ func readFinalResponse(t *testing.T, reader *bufio.Reader, method string) (statu
 	content, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
 	return response.StatusCode, string(content)
+}
+
+// A gateway that resumes from a pause finds its timeouts expired, although its clients were prompt.
+func TestPausedGatewayDoesNotBlameItsClients(t *testing.T) {
+	const timeout = 3 * time.Second
+	c := startCluster(t, clusterOptions{nodesPerSite: 2, settings: []string{
+		"gateway.header_timeout=" + timeout.String(), "gateway.stall_timeout=" + timeout.String(),
+	}})
+	node := c.sites[0].Nodes[0]
+	request := c.formatUploadHeader("Content-Length: 10") + "0123456789"
+	// The poller and the timers race at the resume, so each case has several connections.
+	splitOffsets := slices.Repeat([]int{10, len(request) - 5}, 8)
+	var connections []*net.TCPConn
+	for _, offset := range splitOffsets {
+		connection := c.openConnection(node)
+		defer connection.Close()
+		_, err := io.WriteString(connection, request[:offset])
+		require.NoError(t, err)
+		connections = append(connections, connection)
+	}
+	time.Sleep(timeout / 10) // the gateway reads the beginnings
+	require.NoError(t, c.SignalProcess(node.Name, syscall.SIGSTOP))
+	time.Sleep(timeout)
+	for index, connection := range connections {
+		_, err := io.WriteString(connection, request[splitOffsets[index]:])
+		require.NoError(t, err)
+	}
+	require.NoError(t, c.SignalProcess(node.Name, syscall.SIGCONT))
+	for _, connection := range connections {
+		status, body := readFinalResponse(t, bufio.NewReader(connection), http.MethodPost)
+		require.Contains(t, []int{http.StatusCreated, http.StatusServiceUnavailable}, status, body)
+	}
 }

@@ -65,6 +65,13 @@ func (c *Conn) Read(destination []byte) (int, error) {
 	return c.readCount, nil
 }
 
+// HasInput reports whether bytes are waiting to be read, whatever the deadline.
+func (c *Conn) HasInput() bool {
+	var byteCount int
+	_ = c.raw.Control(func(descriptor uintptr) { byteCount, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) })
+	return byteCount > 0
+}
+
 // readOnce returns false to wait until the socket is readable.
 func (c *Conn) readOnce(descriptor uintptr) bool {
 	count, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, descriptor, uintptr(unsafe.Pointer(&c.destination[0])), uintptr(len(c.destination)), 0, 0, 0)

@@ -79,7 +79,8 @@ func (c *Conn) Read(destination []byte) (int, error) {
 		}
 		start := time.Now()
 		count, err := c.readUntil(destination, start.Add(min(c.uploadAllowance.remaining, checkInterval)))
-		if !c.uploadAllowance.recordTransfer(count, time.Since(start)) {
+		// Time beyond the read's deadline is a pause of this process, for which the client is not charged.
+		if !c.uploadAllowance.recordTransfer(count, min(time.Since(start), checkInterval)) {
 			c.uploadErr = ErrTooSlow
 		}
 		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
@@ -101,8 +102,15 @@ func (c *Conn) readUntil(destination []byte, deadline time.Time) (int, error) {
 			_ = c.socket.SetReadDeadline(deadline) // on a closed socket the read fails too
 		}
 		count, err := c.Conn.Read(destination)
-		if err == nil || count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || c.armedDeadline.Equal(deadline) {
+		if err == nil || count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return count, err
+		}
+		if c.armedDeadline.Equal(deadline) {
+			if !c.socket.HasInput() {
+				return 0, err
+			}
+			// This process was paused or starved past the deadline. A 408 would blame the client, which does not retry it.
+			deadline = time.Now().Add(checkInterval)
 		}
 		needsArming = true
 	}
