@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	deleteDeadline  = 60 * time.Second
-	refusalDeadline = 2 * time.Second
-	maxPrintCount   = 20 // violations printed for each rule
+	deleteDeadline   = 60 * time.Second
+	refusalDeadline  = 2 * time.Second
+	maxPrintCount    = 10 // violations printed for each rule and minute
+	minStallDuration = time.Second
 )
 
 var idPattern = regexp.MustCompile(`^[A-Za-z0-9_]+-[A-Za-z0-9_-]+$`)
@@ -39,19 +40,21 @@ type windowKey struct {
 
 // checker compares events, given in the order of their end, with the promises. It needs no other input.
 type checker struct {
-	output     io.Writer
-	objects    map[string]*objectState
-	windows    map[windowKey][]interval
-	load       []event
-	counts     map[string]int
-	maxima     map[string]time.Duration
-	violations map[string]int
+	output      io.Writer
+	objects     map[string]*objectState
+	windows     map[windowKey][]interval
+	load        []event
+	counts      map[string]int
+	maxima      map[string]time.Duration
+	violations  map[string]int
+	printCounts map[string]int
 }
 
 func newChecker(output io.Writer) *checker {
 	return &checker{
 		output: output, objects: map[string]*objectState{}, windows: map[windowKey][]interval{},
 		counts: map[string]int{}, maxima: map[string]time.Duration{}, violations: map[string]int{},
+		printCounts: map[string]int{},
 	}
 }
 
@@ -166,7 +169,7 @@ func (c *checker) checkWriteDuringCut(e event, successStatus int) {
 		c.counts["checked: writes during a cut"]++
 		c.updateMaximum("wait of a write during a cut", overlap)
 		if overlap > refusalDeadline {
-			c.reportViolation("P4 late refusal", e, "unanswered for %s of a cut; %s", overlap, c.describeLoad(e))
+			c.reportViolation("P4 late refusal", e, "unanswered for %s of a cut", overlap)
 		}
 	}
 }
@@ -183,27 +186,37 @@ func (c *checker) isAvailabilityPromised(e event) bool {
 	})
 }
 
-// describeLoad gives the worst load around e, which separates a missed deadline from starvation.
-func (c *checker) describeLoad(e event) string {
-	var worst loadSample
+// findWorstLoad gives the load from start to end, which separates a missed deadline from starvation. A sample that is
+// still outstanding at end counts as a delayed wakeup.
+func (c *checker) findWorstLoad(start, end int64) (worst loadSample) {
+	if len(c.load) > 0 {
+		worst.WakeupDelay = max(time.Duration(end-c.load[len(c.load)-1].End)-loadSamplePeriod, 0)
+	}
 	for _, sample := range slices.Backward(c.load) {
-		if sample.End < e.Start {
+		if worst = worst.mergeWorst(*sample.Load); sample.End < start {
 			break
 		}
-		worst = worst.mergeWorst(*sample.Load)
 	}
-	return worst.String()
+	return worst
 }
 
 func (c *checker) updateMaximum(name string, value time.Duration) {
 	c.maxima[name] = max(c.maxima[name], value)
 }
 
+// reportViolation counts violations on a stalled machine separately. They fail the audit like any other.
 func (c *checker) reportViolation(rule string, e event, format string, arguments ...any) {
-	if c.violations[rule]++; c.violations[rule] <= maxPrintCount {
+	load := c.findWorstLoad(e.Start, e.End)
+	if load.WakeupDelay > minStallDuration {
+		rule += " (recording machine stalled)"
+	}
+	c.violations[rule]++
+	end := time.Unix(0, e.End)
+	printKey := end.Format("15:04 ") + rule
+	if c.printCounts[printKey]++; c.printCounts[printKey] <= maxPrintCount {
 		line, _ := json.Marshal(e)
-		fmt.Fprintf(c.output, "%s VIOLATION %s: %s\n  %s\n", time.Unix(0, e.End).Format("15:04:05.000"), rule,
-			fmt.Sprintf(format, arguments...), line)
+		fmt.Fprintf(c.output, "%s VIOLATION %s: %s; %s\n  %s\n", end.Format("15:04:05.000"), rule,
+			fmt.Sprintf(format, arguments...), load, line)
 	}
 }
 
@@ -215,7 +228,7 @@ func (c *checker) printSummary() error {
 	for _, name := range slices.Sorted(maps.Keys(c.maxima)) {
 		fmt.Fprintf(c.output, "longest %s: %s\n", name, c.maxima[name].Round(time.Millisecond))
 	}
-	fmt.Fprintf(c.output, "worst %s\n", c.describeLoad(event{}))
+	fmt.Fprintf(c.output, "worst %s\n", c.findWorstLoad(0, 0))
 	if len(c.violations) > 0 {
 		return fmt.Errorf("violations: %v", c.violations)
 	}

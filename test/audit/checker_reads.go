@@ -58,7 +58,7 @@ func (c *checker) checkRead(e event) {
 	if c.isAvailabilityPromised(e) {
 		c.counts["checked: reads that had to succeed"]++
 		if isRefused || e.Error != "" {
-			c.reportViolation("P1/P4 read unavailable", e, "a copy and a directory were reachable; %s", c.describeLoad(e))
+			c.reportViolation("P1/P4 read unavailable", e, "a copy and a directory were reachable")
 		}
 	}
 	if object.deleteAck != 0 && e.Start > object.deleteAck+int64(deleteDeadline) {

@@ -115,6 +115,9 @@ func TestCheckerReportsEachKindOfViolation(t *testing.T) {
 		{"upload during a cut", "P4 acknowledged during a cut", []event{cut, buildRequest(kindUpload, 11, 201, otherID)}},
 		{"delete during a cut", "P4 acknowledged during a cut", []event{cut, intent, deletion}},
 		{"slow refusal", "P4 late refusal", []event{cut, buildRequest(kindUpload, 11, 503, slow)}},
+		{"slow refusal in a stall", "P4 late refusal (recording machine stalled)", []event{
+			cut, {Kind: kindLoad, End: 11 * second, Load: &loadSample{}}, buildRequest(kindUpload, 11, 503, slow),
+		}},
 		{"refused read", "P1/P4 read unavailable", []event{available, read(11, 503)}},
 		{"crash", "process exited by itself", []event{{Kind: kindFailure, Name: "process exited by itself"}}},
 	} {

@@ -7,6 +7,8 @@ import (
 	"time"
 )
 
+const loadSamplePeriod = 250 * time.Millisecond
+
 // loadSample describes the recording machine during a short period.
 type loadSample struct {
 	LoadAverage float64       `json:"load_average"`
@@ -25,7 +27,7 @@ func recordLoad(ctx context.Context, recorder *recorder) {
 	const sleepDuration = 10 * time.Millisecond
 	for ctx.Err() == nil {
 		var sample loadSample
-		for range 25 {
+		for range loadSamplePeriod / sleepDuration {
 			start := time.Now()
 			time.Sleep(sleepDuration)
 			sample.WakeupDelay = max(sample.WakeupDelay, time.Since(start)-sleepDuration)
