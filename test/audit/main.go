@@ -174,6 +174,8 @@ func runFaults(ctx context.Context, o options, checker *checker) error {
 			})
 			err = in.waitForRecovery()
 		}
+		log.Print("reading the disks")
+		in.reportError("disks", waitUntil(ctx, eraseDeadline, func() error { return cluster.checkDisks(checker.objects) }))
 		return errors.Join(err, ctx.Err())
 	})
 }
