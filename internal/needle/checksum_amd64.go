@@ -3,14 +3,15 @@ package needle
 import (
 	"hash/crc32"
 
-	"golang.org/x/sys/cpu"
+	"github.com/klauspost/cpuid/v2"
 )
 
-// foldBlockSize is the size of four AVX-512 registers.
+// foldBlockSize is the size of four AVX-512 registers, or eight of AVX2.
 const foldBlockSize = 256
 
 var (
-	canFold = cpu.X86.HasAVX512F && cpu.X86.HasAVX512VPCLMULQDQ
+	canFold   = cpuid.CPU.Supports(cpuid.AVX2, cpuid.VPCLMULQDQ)
+	hasAVX512 = cpuid.CPU.Supports(cpuid.AVX512F)
 	// foldFactors advance the low and the high half of a 128-bit lane by one block.
 	foldFactors = [2]uint64{computeFoldFactor(8*foldBlockSize + 32), computeFoldFactor(8*foldBlockSize - 32)}
 )
@@ -31,10 +32,10 @@ func updateWithVectors(checksum uint32, data []byte) (_ uint32, rest []byte) {
 		return checksum, data
 	}
 	length := len(data) / foldBlockSize * foldBlockSize
-	return ^foldBlocks(^checksum, data[:length], &foldFactors), data[length:]
+	return ^foldBlocks(^checksum, data[:length], &foldFactors, hasAVX512), data[length:]
 }
 
 // foldBlocks updates a CRC register with data, which has at least two whole blocks.
 //
 //go:noescape
-func foldBlocks(register uint32, data []byte, factors *[2]uint64) uint32
+func foldBlocks(register uint32, data []byte, factors *[2]uint64, useAVX512 bool) uint32
