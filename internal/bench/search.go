@@ -15,9 +15,11 @@ const (
 	// minGoodputRatio rejects a rate at which images are fast but clips or deletes fail or queue up.
 	minGoodputRatio = 0.97
 
-	searchFactor    = 1.6
-	searchPrecision = 1.05
-	maxSearchSteps  = 16
+	// The first step is small, so that a good initial rate makes a search short.
+	firstSearchFactor = 1.2
+	searchFactor      = 1.6
+	searchPrecision   = 1.05
+	maxSearchSteps    = 16
 )
 
 // ErrNoRate means that no rate that was tried met the limits.
@@ -61,13 +63,17 @@ func SearchRate(initialRate float64, linkRoundTrip time.Duration, progress io.Wr
 		}
 		fmt.Fprintf(progress, "%7.0f requests/s: goodput %.0f; p99 ms: read %v, upload %v, dispatch lag %v; %s\n", rate,
 			summary.Goodput, summary.Classes[ImageRead].P99, summary.Classes[ImageUpload].P99, summary.DispatchLagP99, verdict)
+		factor := searchFactor
+		if step == 0 {
+			factor = firstSearchFactor
+		}
 		switch {
 		case best == nil && rate < initialRate/10:
 			return nil, fmt.Errorf("%w, down to %.0f requests/s", ErrNoRate, rate)
 		case best == nil:
-			rate /= searchFactor
+			rate /= factor
 		case math.IsInf(failedRate, 1):
-			rate *= searchFactor
+			rate *= factor
 		default:
 			rate = math.Sqrt(passedRate * failedRate)
 		}
