@@ -1,0 +1,161 @@
+package deletion
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/remotesite"
+	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/rpc/rpctest"
+	"github.com/mipic/haystore/internal/waittest"
+)
+
+// directoryCall is a DeleteNeedles call that waits for the test's answer.
+type directoryCall struct {
+	needles []cluster.NeedleKey
+	answer  chan<- error
+}
+
+// fixture is a batcher that does not run yet. Its link is up until the test runs the monitor, which finds no peer.
+type fixture struct {
+	*Batcher
+	t     *testing.T
+	calls chan directoryCall
+}
+
+func newFixture(t *testing.T) *fixture {
+	t.Parallel()
+	f := &fixture{t: t, calls: make(chan directoryCall, 16)}
+	servers, logger := rpctest.NewCluster(t), slog.New(slog.DiscardHandler)
+	local, _ := servers.StartServer(cluster.SiteA, identity.Directory, func(server *rpc.Server) { rpc.Handle(server, rpc.DeleteNeedles, f.serveDelete) })
+	remote, _ := servers.StartServer(cluster.SiteB, identity.Directory, func(*rpc.Server) {})
+	client := servers.NewClient(cluster.SiteA, identity.Node)
+	link := remotesite.NewMonitor(rpc.NewDirectoryClient(client, cluster.SiteB, []string{remote.Address}), logger)
+	f.Batcher = NewBatcher(rpc.NewDirectoryClient(client, cluster.SiteA, []string{local.Address}), link, logger)
+	return f
+}
+
+func (f *fixture) serveDelete(ctx context.Context, request rpc.DeleteNeedlesRequest) (rpc.Empty, error) {
+	answer := make(chan error, 1)
+	f.calls <- directoryCall{request.Needles, answer}
+	select {
+	case err := <-answer:
+		return rpc.Empty{}, err
+	case <-ctx.Done():
+		return rpc.Empty{}, ctx.Err()
+	}
+}
+
+func (f *fixture) startLoop(run func(context.Context)) {
+	var running sync.WaitGroup
+	running.Go(func() { run(f.t.Context()) })
+	f.t.Cleanup(running.Wait)
+}
+
+func (f *fixture) startDelete(needles ...cluster.NeedleKey) *errgroup.Group {
+	var group errgroup.Group
+	group.Go(func() error { return f.DeleteNeedles(f.t.Context(), needles...) })
+	return &group
+}
+
+func (f *fixture) receiveCall() directoryCall {
+	waittest.WaitUntil(f.t, "the directory is called", func() bool { return len(f.calls) > 0 })
+	return <-f.calls
+}
+
+func (f *fixture) waitUntilQueued(needleCount int) {
+	waittest.WaitUntil(f.t, "the needles are queued", func() bool {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		return f.next != nil && len(f.next.needles) == needleCount
+	})
+}
+
+func makeKeys(sequences ...cluster.Sequence) (keys []cluster.NeedleKey) {
+	for _, sequence := range sequences {
+		keys = append(keys, cluster.NeedleKey{Volume: 1, Sequence: sequence})
+	}
+	return keys
+}
+
+var errThrottled = rpc.Errorf(rpc.CodeOverloaded, "injected refusal")
+
+func TestWaitingDeletesShareOneCallAndItsOutcome(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.startDelete(makeKeys(1)...), f.startDelete(makeKeys(2, 3)...)
+	f.waitUntilQueued(3)
+	f.startLoop(f.Run)
+	call := f.receiveCall()
+	require.ElementsMatch(t, makeKeys(1, 2, 3), call.needles)
+	call.answer <- errThrottled
+	require.Equal(t, rpc.CodeOverloaded, rpc.GetCode(first.Wait()))
+	require.Equal(t, rpc.CodeOverloaded, rpc.GetCode(second.Wait()))
+}
+
+func TestDeleteGetsTheOutcomeOfItsOwnCall(t *testing.T) {
+	f := newFixture(t)
+	f.startLoop(f.Run)
+	earlier := f.startDelete(makeKeys(1)...)
+	earlierCall := f.receiveCall()
+	later := f.startDelete(makeKeys(2)...)
+	laterCall := f.receiveCall()
+	require.Equal(t, makeKeys(2), laterCall.needles)
+	laterCall.answer <- nil
+	require.NoError(t, later.Wait())
+	earlierCall.answer <- errThrottled
+	require.Error(t, earlier.Wait())
+}
+
+func TestFullQueueRefusesAllNeedlesOfADelete(t *testing.T) {
+	f := newFixture(t)
+	f.startDelete(make([]cluster.NeedleKey, rpc.MaxDeleteBatch-1)...)
+	f.waitUntilQueued(rpc.MaxDeleteBatch - 1)
+	require.ErrorIs(t, f.DeleteNeedles(t.Context(), makeKeys(1, 2)...), errQueueFull)
+	require.Len(t, f.next.needles, rpc.MaxDeleteBatch-1, "a manifest and its parts are one record")
+
+	f.DiscardNeedles(make([]cluster.NeedleKey, rpc.MaxDeleteBatch)...)
+	f.DiscardNeedles(makeKeys(1)...)
+	require.Len(t, f.orphans, rpc.MaxDeleteBatch)
+}
+
+func TestLinkOutageRefusesWaitingAndNewDeletes(t *testing.T) {
+	f := newFixture(t)
+	waiting := f.startDelete(makeKeys(1)...)
+	f.waitUntilQueued(1)
+	f.startLoop(f.link.Run)
+	require.ErrorIs(t, waiting.Wait(), remotesite.ErrLinkDown)
+	require.ErrorIs(t, f.DeleteNeedles(t.Context(), makeKeys(2)...), remotesite.ErrLinkDown)
+	require.Equal(t, makeKeys(1), f.next.needles)
+}
+
+func TestOrphansAreRetriedUntilTheyAreCommitted(t *testing.T) {
+	f := newFixture(t)
+	f.startLoop(f.Run)
+	f.DiscardNeedles(makeKeys(1)...)
+	f.receiveCall().answer <- errThrottled
+	retry := f.receiveCall()
+	require.Equal(t, makeKeys(1), retry.needles)
+	f.DiscardNeedles(makeKeys(2)...)
+	retry.answer <- nil
+	next := f.receiveCall()
+	require.Equal(t, makeKeys(2), next.needles, "an orphan that arrives during a call stays queued")
+	next.answer <- nil
+}
+
+func TestOrphansAreSentAtShutdown(t *testing.T) {
+	f := newFixture(t)
+	f.DiscardNeedles(makeKeys(1)...)
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	f.startLoop(func(context.Context) { f.Run(ended) })
+	call := f.receiveCall()
+	require.Equal(t, makeKeys(1), call.needles)
+	call.answer <- nil
+}
