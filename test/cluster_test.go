@@ -33,6 +33,10 @@ type clusterOptions struct {
 	nodesPerSite int
 	volumeSize   units.Bytes
 	settings     []string
+	// basePort replaces the reserved ports.
+	basePort int
+	// prepare may fill the cluster's directory before the start.
+	prepare func(directory string)
 }
 
 // testCluster is a local cluster with a client that records its history.
@@ -51,13 +55,16 @@ type testCluster struct {
 
 func startCluster(t testing.TB, options clusterOptions) *testCluster {
 	directory, basePort := reserveDirectoryAndPorts(t)
+	if options.prepare != nil {
+		options.prepare(directory)
+	}
 	c := &testCluster{t: t, directory: directory, plans: map[string]faults.Plan{}}
 	var err error
 	c.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{
 		Directory:      directory,
 		Executable:     cmp.Or(options.build, releaseBuild).getExecutable(t),
 		NodesPerSite:   cmp.Or(options.nodesPerSite, 3),
-		BasePort:       basePort,
+		BasePort:       cmp.Or(options.basePort, basePort),
 		RoundTrip:      linkRoundTrip,
 		VolumeSize:     cmp.Or(options.volumeSize, 64*units.MiB),
 		Assignments:    options.settings,
