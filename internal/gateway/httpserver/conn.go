@@ -44,7 +44,8 @@ type Conn struct {
 func newConn(accepted net.Conn, owner *listener) *Conn {
 	conn := &Conn{socket: socket.Wrap(accepted), listener: owner}
 	if conn.Conn = conn.socket; conn.usesTLS() {
-		conn.Conn = tls.Server(conn.socket, owner.options.TLS)
+		conn.Conn = tls.Server(pacedSocket{conn.socket, conn}, owner.options.TLS)
+		conn.downloadAllowance = owner.options.Pace.newAllowance() // for the handshake
 	}
 	return conn
 }

@@ -3,14 +3,16 @@ package httpserver
 import (
 	"errors"
 	"io"
+	"net"
 	"os"
 	"time"
 
 	"github.com/valyala/fasthttp"
 )
 
-// tlsRecordSize bounds one TLS write, which cannot be resumed after a timeout.
-const tlsRecordSize = 16 << 10
+// progressInterval is how often a blocked write is tried again. The kernel reports a socket as writable only when a
+// third of its buffer, megabytes, has drained, which would hide a slow client's progress for longer than the Pace allows.
+const progressInterval = time.Second
 
 // Body produces a response body.
 type Body interface {
@@ -24,13 +26,14 @@ type Body interface {
 // output is the sending half of a Conn.
 type output struct {
 	// header collects fasthttp's writes while body is set, so that they share a system call with the first pieces.
-	header     []byte
-	body       Body
-	bodyLength int64
+	header            []byte
+	body              Body
+	bodyLength        int64
+	downloadAllowance allowance
 
 	// The fields below are reused so that a response allocates nothing.
-	pending [][]byte
-	unsent  [][]byte
+	pending   [][]byte
+	tlsRecord [1][]byte
 }
 
 // SetBody makes body, of length bytes, the body of the response to request. It may be called once per request.
@@ -50,15 +53,15 @@ func (c *Conn) Write(source []byte) (int, error) {
 	if c.body != nil {
 		return len(source), nil
 	}
-	downloadAllowance := c.listener.options.Pace.newAllowance()
-	if _, err := c.sendPieces(nil, &downloadAllowance); err != nil {
+	c.downloadAllowance = c.listener.options.Pace.newAllowance()
+	if _, err := c.sendPieces(nil); err != nil {
 		return 0, err
 	}
 	return len(source), nil
 }
 
 // sendPieces sends the collected header and pieces, and returns the total length of pieces.
-func (c *Conn) sendPieces(pieces [][]byte, downloadAllowance *allowance) (length int64, err error) {
+func (c *Conn) sendPieces(pieces [][]byte) (length int64, err error) {
 	c.pending = c.pending[:0]
 	if len(c.header) > 0 {
 		c.pending = append(c.pending, c.header)
@@ -69,15 +72,15 @@ func (c *Conn) sendPieces(pieces [][]byte, downloadAllowance *allowance) (length
 			length += int64(len(piece))
 		}
 	}
-	c.unsent = c.pending
-	if !c.usesTLS() {
-		count, _ := c.socket.TryWritePieces(c.unsent) // sendWithDeadlines meets any error again
-		c.discardSent(count)
-	}
-	if len(c.unsent) > 0 {
-		if err = c.sendWithDeadlines(downloadAllowance); err != nil {
-			c.abort()
+	if c.usesTLS() {
+		for index := 0; index < len(c.pending) && err == nil; index++ {
+			_, err = c.Conn.Write(c.pending[index])
 		}
+	} else {
+		err = c.writeSocket(c.pending)
+	}
+	if err != nil {
+		c.abort()
 	}
 	clear(c.pending)
 	c.header = c.header[:0]
@@ -87,39 +90,53 @@ func (c *Conn) sendPieces(pieces [][]byte, downloadAllowance *allowance) (length
 	return length, err
 }
 
-func (c *Conn) discardSent(count int) {
-	for len(c.unsent) > 0 && count >= len(c.unsent[0]) {
-		count -= len(c.unsent[0])
-		c.unsent = c.unsent[1:]
+// discardSent returns pieces without their first count bytes. It modifies the list.
+func discardSent(pieces [][]byte, count int) [][]byte {
+	for len(pieces) > 0 && count >= len(pieces[0]) {
+		count -= len(pieces[0])
+		pieces = pieces[1:]
 	}
 	if count > 0 {
-		c.unsent[0] = c.unsent[0][count:]
+		pieces[0] = pieces[0][count:]
 	}
+	return pieces
 }
 
-func (c *Conn) sendWithDeadlines(downloadAllowance *allowance) error {
+// writeSocket writes all of unsent under downloadAllowance. It modifies the list.
+func (c *Conn) writeSocket(unsent [][]byte) error {
+	count, _ := c.socket.TryWritePieces(unsent) // WritePieces meets any error again
+	c.downloadAllowance.recordTransfer(count, 0)
+	if unsent = discardSent(unsent, count); len(unsent) == 0 {
+		return nil
+	}
 	defer func() { _ = c.socket.SetWriteDeadline(time.Time{}) }()
-	for len(c.unsent) > 0 {
+	for len(unsent) > 0 {
 		start := time.Now()
-		var count int
-		var err error
-		if !c.usesTLS() {
-			// Short deadlines credit progress when it happens, not at the end of the allowance.
-			_ = c.socket.SetWriteDeadline(start.Add(min(downloadAllowance.remaining, time.Second)))
-			count, err = c.socket.WritePieces(c.unsent)
-		} else {
-			_ = c.socket.SetWriteDeadline(start.Add(downloadAllowance.remaining))
-			count, err = c.Conn.Write(c.unsent[0][:min(len(c.unsent[0]), tlsRecordSize)])
-		}
-		c.discardSent(count)
-		if err != nil && (c.usesTLS() || !errors.Is(err, os.ErrDeadlineExceeded)) {
+		_ = c.socket.SetWriteDeadline(start.Add(min(c.downloadAllowance.remaining, progressInterval)))
+		count, err := c.socket.WritePieces(unsent)
+		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
 		}
-		if !downloadAllowance.recordTransfer(count, time.Since(start)) {
+		unsent = discardSent(unsent, count)
+		if !c.downloadAllowance.recordTransfer(count, min(time.Since(start), progressInterval)) {
 			return ErrTooSlow
 		}
 	}
 	return nil
+}
+
+// pacedSocket lies below TLS, because a TLS write cannot be resumed after a timeout.
+type pacedSocket struct {
+	net.Conn
+	owner *Conn
+}
+
+func (s pacedSocket) Write(record []byte) (int, error) {
+	s.owner.tlsRecord[0] = record
+	if err := s.owner.writeSocket(s.owner.tlsRecord[:]); err != nil {
+		return 0, err
+	}
+	return len(record), nil
 }
 
 // bodyStream is a Conn in the role of fasthttp's response body. fasthttp writes the header and calls WriteTo,
@@ -133,14 +150,14 @@ func (*bodyStream) Read([]byte) (int, error) { return 0, errors.ErrUnsupported }
 // WriteTo writes to the connection that lies behind its argument.
 func (s *bodyStream) WriteTo(io.Writer) (sent int64, err error) {
 	conn := (*Conn)(s)
-	downloadAllowance := conn.listener.options.Pace.newAllowance()
+	conn.downloadAllowance = conn.listener.options.Pace.newAllowance()
 	for sent < conn.bodyLength {
 		pieces, err := conn.body.ReadPieces()
 		if err != nil {
 			conn.abort()
 			return sent, err
 		}
-		length, err := conn.sendPieces(pieces, &downloadAllowance)
+		length, err := conn.sendPieces(pieces)
 		if err != nil {
 			return sent, err
 		}

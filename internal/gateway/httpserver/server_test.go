@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"fmt"
 	"io"
 	"log/slog"
 	"math/big"
@@ -153,4 +154,33 @@ func TestAllowance(t *testing.T) {
 	require.Equal(t, 1000, countSeconds(0, 1000))
 	require.Equal(t, 20, countSeconds(0, 500))
 	require.Equal(t, 10, countSeconds(1<<30, 0), "a fast start earns no longer stall")
+}
+
+// The client needs longer than StallTimeout to drain a third of the socket's buffer, but is far above the minimum rate.
+func TestSlowDownloadGoesOnAndStalledOneEnds(t *testing.T) {
+	t.Parallel()
+	const stallTimeout = 3 * time.Second
+	certificateFile, keyFile := filepath.Join(t.TempDir(), "certificate.pem"), filepath.Join(t.TempDir(), "key.pem")
+	transport := writeCertificate(t, certificateFile, keyFile)
+	config, err := NewTLSConfig(certificateFile, keyFile, discardLogger)
+	require.NoError(t, err)
+	for scheme, config := range map[string]*tls.Config{"http": nil, "https": config} {
+		for _, bytesPerSecond := range []int64{200_000, 0} {
+			t.Run(fmt.Sprint(scheme, " at ", bytesPerSecond), func(t *testing.T) {
+				t.Parallel()
+				address := startServer(t, func(options *Options) { options.TLS, options.Pace = config, Pace{stallTimeout, 4096} })
+				response, err := (&http.Client{Transport: transport}).Get(scheme + "://" + address)
+				require.NoError(t, err)
+				defer response.Body.Close()
+				var body bytes.Buffer
+				for start := time.Now(); time.Since(start) < 3*stallTimeout; time.Sleep(100 * time.Millisecond) {
+					_, err = io.CopyN(&body, response.Body, bytesPerSecond/10)
+					require.NoError(t, err)
+				}
+				_, err = body.ReadFrom(response.Body)
+				require.Equal(t, bytesPerSecond == 0, err != nil, "error: %v", err)
+				require.Equal(t, err == nil, bytes.Equal(content, body.Bytes()))
+			})
+		}
+	}
 }
