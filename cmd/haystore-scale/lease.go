@@ -17,6 +17,7 @@ const (
 	renewalInterval      = rpc.LeaseDuration / 5
 	leaseTimeout         = 3 * time.Second
 	catchUpTimeout       = 10 * time.Second
+	minCostlyVolumeCount = 1024
 	subscriptionPageSize = 4096
 	sessionBackoff       = 200 * time.Millisecond
 )
@@ -60,7 +61,7 @@ func (n *simulatedNode) runSession(ctx context.Context, member cluster.Endpoint,
 		}
 		sentAt := time.Now()
 		timeout := leaseTimeout
-		if request.Step > 0 && (!isGranted || len(request.Subscribe) > 0) {
+		if request.Step > 0 && (!isGranted || len(held.versions) >= minCostlyVolumeCount) {
 			timeout = catchUpTimeout
 		}
 		callCtx, cancelCall := context.WithTimeout(ctx, timeout)

@@ -19,8 +19,8 @@ const (
 	minSignalInterval = 200 * time.Millisecond
 	// maxPageSize bounds the subscriptions, and the cancellations, in one request.
 	maxPageSize = 4096
-	// minLargePageSize exceeds the volumes that a store acquires between two calls, except at its start.
-	minLargePageSize = 256
+	// minCostlyVolumeCount is the size from which a store waits longer before it gives up a session.
+	minCostlyVolumeCount = 1024
 )
 
 // machine is the store's side of the lease protocol. It performs no I/O, reads no clock and is not safe for
@@ -120,8 +120,8 @@ func (m *machine) beginCall(now clock.Instant) (*call, clock.Instant) {
 	if !m.session.isCatchingUp { // otherwise new subscriptions would postpone the grant for the earlier ones
 		next.request.Subscribe = m.takeSubscriptions()
 	}
-	// A member that has just answered is busy rather than gone, and a new session would repeat its work.
-	if next.request.Step > 0 && (m.session.isCatchingUp || len(next.request.Subscribe) >= minLargePageSize) {
+	// A new session would make a member that is only busy read the tombstones of every volume again.
+	if next.request.Step > 0 && (m.session.isCatchingUp || len(m.volumes) >= minCostlyVolumeCount) {
 		next.timeout = maxCallTimeout
 	}
 	return next, 0
