@@ -69,6 +69,7 @@ type Gateway struct {
 	deletion *deletion.Batcher
 
 	readBudget, uploadBudget *memoryBudget
+	shedder                  shedder
 	appendQueue              appendQueue
 	traffic                  *traffic
 	fallback                 fasthttp.RequestHandler
@@ -86,6 +87,7 @@ func New(options Options) (*Gateway, error) {
 		options:      options,
 		readBudget:   newMemoryBudget("read", config.ReadMemory, options.Registerer),
 		uploadBudget: newMemoryBudget("upload", config.UploadMemory, options.Registerer),
+		shedder:      shedder{maxDelay: config.MaxQueueDelay.Get()},
 		traffic:      newTraffic(options.Registerer),
 		fallback:     fasthttpadaptor.NewFastHTTPHandler(options.Fallback),
 		cacheControl: formatCacheControl(config.MaxAge.Get()),

@@ -77,10 +77,27 @@ func (g *Gateway) handleRequest(request *fasthttp.RequestCtx) {
 	start := readStopwatch()
 	found, idText := findEndpoint(request)
 	err := g.checkToken(request, found)
+	if err == nil && found.operation != operationOther {
+		err = g.shedLoad(request, start)
+	}
 	if err == nil {
 		err = found.serve(g, request, idText)
 	}
 	g.finishRequest(request, found.operation, start, err)
+}
+
+// shedLoad refuses a share of the requests while the CPU is overloaded.
+func (g *Gateway) shedLoad(request *fasthttp.RequestCtx, now stopwatch) error {
+	if g.shedder.isSampleDue(now) {
+		g.shedder.recordDelay(httpserver.GetConn(request).GetInputAge(), now)
+	}
+	if !g.shedder.drawRefusal() {
+		return nil
+	}
+	if request.IsPost() {
+		httpserver.RefuseBody(request, 0)
+	}
+	return errRequestBacklog
 }
 
 // admitBody refuses a request before its body arrives, if its headers are reason enough.

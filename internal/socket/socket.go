@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -134,6 +135,17 @@ func (c *Conn) discardSent(count int) {
 		first.Base = (*byte)(unsafe.Add(unsafe.Pointer(first.Base), count))
 		first.SetLen(int(first.Len) - count)
 	}
+}
+
+// GetInputAge returns the time since data last arrived, to within a kernel tick, or zero if the socket is closed.
+func (c *Conn) GetInputAge() time.Duration {
+	var info unix.TCPInfo
+	length := uint32(unix.SizeofTCPInfo)
+	_ = c.raw.Control(func(descriptor uintptr) {
+		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO,
+			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&length)), 0)
+	})
+	return time.Duration(info.Last_data_recv) * time.Millisecond
 }
 
 func (c *Conn) wrapErrno(operation string, errno syscall.Errno) error {

@@ -117,6 +117,10 @@ func (c *Conn) readUntil(destination []byte, deadline time.Time) (int, error) {
 	}
 }
 
+// GetInputAge returns how long ago the kernel last received bytes on the connection. At the start of a handler that
+// is the time that the request has spent in the accept queue, the socket and the scheduler.
+func (c *Conn) GetInputAge() time.Duration { return c.socket.GetInputAge() }
+
 // ExpectUnreadInput says that the client may still be sending the current request. If the connection is closed
 // after the response, input is discarded for a while first. Otherwise the kernel would answer it with a reset,
 // and the client could lose the response.
