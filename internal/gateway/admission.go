@@ -66,10 +66,11 @@ func (q *appendQueue) isCongested(now stopwatch) bool {
 
 func (q *appendQueue) beginAppend(size int) { q.pendingBytes.Add(int64(size)) }
 
-func (q *appendQueue) endAppend(size int, start, now stopwatch) {
+// endAppend takes the replicas' latency. The wait for a cold gateway's first volume is no sign of a queue.
+func (q *appendQueue) endAppend(size int, latency time.Duration, now stopwatch) {
 	q.pendingBytes.Add(-int64(size))
 	if size <= maxImageBytes {
-		q.isSlow.Store(now.getTimeSince(start) > maxAppendDelay)
+		q.isSlow.Store(latency > maxAppendDelay)
 		q.endedAt.Store(int64(now))
 	}
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -184,6 +185,8 @@ func (g *Gateway) appendNeedle(ctx context.Context, draft *needle.Draft) (writer
 	size, start := draft.Header.Layout.ContentLength, readStopwatch()
 	g.appendQueue.beginAppend(size)
 	receipt, err := g.writer.Append(ctx, draft)
-	g.appendQueue.endAppend(size, start, readStopwatch())
+	now := readStopwatch()
+	// A failed append has no latency of its own.
+	g.appendQueue.endAppend(size, cmp.Or(receipt.Latency, now.getTimeSince(start)), now)
 	return receipt, err
 }

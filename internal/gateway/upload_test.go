@@ -287,7 +287,7 @@ func TestAppendQueueRefusesOnlyAStandingQueue(t *testing.T) {
 	var queue appendQueue
 	finish := func(size int, start, end stopwatch) {
 		queue.beginAppend(size)
-		queue.endAppend(size, start, end)
+		queue.endAppend(size, end.getTimeSince(start), end)
 	}
 	finish(1000, at(0), at(1900))
 	require.False(t, queue.isCongested(at(1901)), "little is pending")

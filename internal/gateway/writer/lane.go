@@ -21,6 +21,7 @@ type upload struct {
 	changed  wakeup.Signal
 	attempts []*attempt
 	winner   *attempt
+	latency  time.Duration
 	// isFinished is set when Append returns. No attempt can win afterwards.
 	isFinished bool
 }
@@ -48,6 +49,8 @@ type lane struct {
 	// volumesChanged, if not nil, is closed when a volume may have become able to take an append.
 	volumesChanged chan struct{}
 	lastUsed       time.Time
+	// lastWinnerSent is when the attempt that won last was sent.
+	lastWinnerSent time.Time
 	hedging        hedgePolicy
 	// avoided holds, by site, the stores that recently failed or delayed an append, and when.
 	avoided           [2]map[string]time.Time
@@ -177,7 +180,7 @@ func (l *lane) finishUpload(u *upload) (receipt Receipt, orphans []cluster.Needl
 	for _, a := range u.attempts {
 		key := cluster.NeedleKey{Volume: a.volume.ID, Sequence: a.sequence}
 		if a == u.winner {
-			receipt = Receipt{Needle: key, Key: a.volume.key, Signer: a.volume.signer}
+			receipt = Receipt{Needle: key, Key: a.volume.key, Signer: a.volume.signer, Latency: u.latency}
 		} else {
 			orphans = append(orphans, key)
 		}
@@ -203,6 +206,7 @@ func (l *lane) recordProgress(volume *openVolume, at replicaIndex, durableCount 
 	}
 	volume.durableCounts[at.site][at.position] = durableCount
 	for a := volume.popDurableAttempt(); a != nil; a = volume.popDurableAttempt() {
+		volume.recordCompletion(a, now)
 		l.completeAttemptLocked(a, now)
 		l.notifyWaitersLocked()
 	}
@@ -216,9 +220,9 @@ func (l *lane) completeAttemptLocked(a *attempt, now time.Time) {
 	if u.winner != nil || u.isFinished {
 		return
 	}
-	u.winner = a
+	u.winner, u.latency, l.lastWinnerSent = a, now.Sub(a.sent), a.sent
 	u.changed.Notify()
-	l.hedging.recordLatency(now.Sub(a.sent))
+	l.hedging.recordLatency(u.latency)
 	for site, originals := range a.volume.Originals {
 		for _, original := range originals {
 			l.options.Peers.RecordCall(cluster.Site(site), original.Node, false)

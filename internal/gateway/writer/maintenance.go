@@ -16,9 +16,9 @@ const (
 	maxActivePeriod   = 10 * time.Second
 	activeInterval    = 100 * time.Millisecond
 	maxVolumesPerLane = 5
-	// stuckAfter is how long an append may be overdue, with the link up, before its volume is sealed.
+	// stuckAfter is how long a volume may be stalled, while the link is up and another one works, before it is sealed.
 	stuckAfter = 5 * time.Second
-	// maxStrikes losses to a hedge seal a volume.
+	// maxStrikes losses to a hedge, with no timely append between them, seal a volume.
 	maxStrikes = 3
 	// avoidPeriod covers the time until the detector has its own verdict.
 	avoidPeriod = 30 * time.Second
@@ -89,7 +89,7 @@ func (l *lane) closeExpiredVolumesLocked(now time.Time, linkUptime time.Duration
 	for _, volume := range slices.Clone(l.volumes) {
 		isRedundant := len(l.volumes) > 2 && now.Sub(volume.lastUsed) > idleTimeout
 		switch {
-		case min(volume.getOverdueTime(now), linkUptime) > stuckAfter:
+		case min(volume.getStallTime(now), linkUptime) > l.getStuckTimeLocked(volume):
 			l.reportSlowestReplicasLocked(volume, volume.getAcknowledgedCount(), now)
 			l.closeVolumeLocked(volume, closedSlow)
 		case volume.strikeCount >= maxStrikes:
@@ -98,6 +98,15 @@ func (l *lane) closeExpiredVolumesLocked(now time.Time, linkUptime time.Duration
 			l.closeVolumeLocked(volume, closedIdle)
 		}
 	}
+}
+
+// getStuckTimeLocked returns the stall after which volume is sealed. Until a later append has overtaken it, nothing
+// shows that other stores would do better.
+func (l *lane) getStuckTimeLocked(volume *openVolume) time.Duration {
+	if len(volume.pending) > 0 && l.lastWinnerSent.After(volume.pending[0].sent) {
+		return stuckAfter
+	}
+	return appendTimeout
 }
 
 // planAllocationLocked returns the request for the volume that the lane lacks most.
@@ -111,7 +120,7 @@ func (l *lane) planAllocationLocked(now time.Time) (request rpc.AllocateVolumeRe
 	var primary, spare *openVolume
 	for _, volume := range l.volumes {
 		switch {
-		case volume.getOverdueTime(now) > stalledAfter:
+		case volume.getStallTime(now) > stalledAfter:
 			for _, at := range volume.listSlowestReplicas(volume.getAcknowledgedCount(), self.Endpoint.Site) {
 				request.Avoid[at.site] = append(request.Avoid[at.site], volume.getNode(at))
 			}

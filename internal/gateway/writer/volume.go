@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// stalledAfter is how long an append may be overdue before its volume takes no more and is replaced.
+	// stalledAfter is how long a volume may be stalled before it takes no more and is replaced.
 	stalledAfter = 500 * time.Millisecond
 	// A volume that loses to a hedge is avoided for basePenalty, doubled by each earlier loss within strikeMemory.
 	basePenalty  = time.Second
@@ -47,7 +47,9 @@ type openVolume struct {
 	lastBatchSent time.Time
 	batchTimer    *time.Timer
 
-	lastUsed     time.Time
+	lastUsed time.Time
+	// lastProgress is when all four replicas last confirmed an append.
+	lastProgress time.Time
 	strikeCount  int
 	penaltyUntil time.Time
 	// isClosed is final. No attempt on the volume wins afterwards, so its sealed length covers every ID.
@@ -66,10 +68,10 @@ const (
 )
 
 func (v *openVolume) getRank(now time.Time) rank {
-	switch overdue := v.getOverdueTime(now); {
-	case v.isFull() || v.pendingBytes >= maxPendingBytes || overdue > stalledAfter:
+	switch {
+	case v.isFull() || v.pendingBytes >= maxPendingBytes || v.getStallTime(now) > stalledAfter:
 		return rankUnusable
-	case overdue > 0:
+	case v.getOverdueTime(now) > 0:
 		return rankOverdue
 	case now.Before(v.penaltyUntil):
 		return rankPenalized
@@ -85,6 +87,12 @@ func (v *openVolume) getOverdueTime(now time.Time) time.Duration {
 		return 0
 	}
 	return now.Sub(v.pending[0].due)
+}
+
+// getStallTime returns how long the volume has been overdue without progress. A volume that works through a backlog
+// is not stalled: under overload every volume has one, and replacing them would only add work.
+func (v *openVolume) getStallTime(now time.Time) time.Duration {
+	return min(v.getOverdueTime(now), now.Sub(v.lastProgress))
 }
 
 func (v *openVolume) isFull() bool {
@@ -150,6 +158,15 @@ func (v *openVolume) popDurableAttempt() *attempt {
 	v.pending = v.pending[1:]
 	v.pendingBytes -= a.length
 	return a
+}
+
+// recordCompletion takes an attempt that all four replicas have confirmed. One that is on time after a penalty
+// clears the strikes, so that the random losses of a busy site never add up to a seal.
+func (v *openVolume) recordCompletion(a *attempt, now time.Time) {
+	v.lastProgress = now
+	if a.sent.After(v.penaltyUntil) && !now.After(a.due) {
+		v.strikeCount = 0
+	}
 }
 
 // addPenalty counts a loss to a hedge. Losses during one penalty belong to the same incident.

@@ -86,6 +86,8 @@ type Receipt struct {
 	// Key authenticates the needle's ID, and Signer signs with it.
 	Key    cluster.Key
 	Signer *objectid.Signer
+	// Latency is the time that the replicas took, without any wait for a volume.
+	Latency time.Duration
 }
 
 // New returns a writer, which opens volumes on first use while Run runs.
