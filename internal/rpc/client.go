@@ -103,15 +103,16 @@ func (c *Client) exchangeFrames(ctx, connectionCtx context.Context, key poolKey,
 		c.pool.endCall(key, reusable)
 		turn.limitTurn(0)
 	}()
-	if stream == nil && c.isFanIn(key) {
-		if turn, stream, err = c.pool.awaitDialTurn(ctx, key); err != nil {
+	dials := c.getDialPolicy(key)
+	if stream == nil && dials.turnCount > 0 {
+		if turn, stream, err = c.pool.awaitDialTurn(ctx, key, dials.turnCount); err != nil {
 			return frame{}, nil, err
 		}
 	}
 
 	var reply frame
 	if stream != nil {
-		turn.limitTurn(firstReplyTimeout)
+		turn.limitTurn(dials.replyTimeout)
 		if reply, err = performRoundTrip(connectionCtx, stream, request); err != nil && ctx.Err() == nil {
 			// The peer probably restarted while the connection was idle.
 			c.pool.dropIdle(key)
@@ -122,7 +123,7 @@ func (c *Client) exchangeFrames(ctx, connectionCtx context.Context, key poolKey,
 		if stream, err = c.options.dialStream(ctx, connectionCtx, key); err == nil && ctx.Err() != nil {
 			reusable, err = stream, context.Cause(ctx)
 		} else if err == nil {
-			turn.limitTurn(firstReplyTimeout)
+			turn.limitTurn(dials.replyTimeout)
 			reply, err = performRoundTrip(connectionCtx, stream, request)
 		}
 	}

@@ -29,6 +29,28 @@ func (c *Client) isFanIn(key poolKey) bool {
 	return key.role == identity.Directory && c.GetIdentity().Role == identity.Node
 }
 
+// dialPolicy bounds the concurrent handshakes with one peer. A zero turnCount is no bound.
+type dialPolicy struct {
+	turnCount int
+	// replyTimeout is how long a turn lasts once its call has a connection.
+	replyTimeout time.Duration
+}
+
+// getDialPolicy bounds the handshakes between nodes too. Each concurrent call needs a connection, so a node that
+// falls behind would otherwise get a handshake with every call, and fall further behind.
+func (c *Client) getDialPolicy(key poolKey) dialPolicy {
+	switch self := c.GetIdentity(); {
+	case self.Role != identity.Node:
+		return dialPolicy{}
+	case c.isFanIn(key):
+		return dialPolicy{turnCount: 1, replyTimeout: firstReplyTimeout}
+	case key.endpoint.Site == self.Site:
+		return dialPolicy{turnCount: 1}
+	default:
+		return dialPolicy{turnCount: 8} // a handshake across the link mostly waits
+	}
+}
+
 // dialTurn is the right to dial a peer.
 type dialTurn struct {
 	// release may be called repeatedly.
@@ -37,11 +59,11 @@ type dialTurn struct {
 }
 
 // awaitDialTurn is called during a call. It returns a turn, and a connection if one has become idle meanwhile.
-func (p *pool) awaitDialTurn(ctx context.Context, key poolKey) (*dialTurn, *Stream, error) {
+func (p *pool) awaitDialTurn(ctx context.Context, key poolKey, turnCount int) (*dialTurn, *Stream, error) {
 	p.mutex.Lock()
 	peer := p.peers[key]
 	if peer.dialing == nil {
-		peer.dialing = make(chan struct{}, 1)
+		peer.dialing = make(chan struct{}, turnCount)
 	}
 	p.mutex.Unlock()
 	select {

@@ -33,7 +33,7 @@ type idleStream struct {
 type peerPool struct {
 	idle      []idleStream // oldest first
 	callCount int
-	// dialing holds one element during a dialTurn.
+	// dialing holds an element for each dialTurn.
 	dialing chan struct{}
 }
 

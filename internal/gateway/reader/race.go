@@ -13,10 +13,13 @@ import (
 )
 
 const (
-	// callTimeout is also how long a call that has lost may go on. Cancelling it would close its connection.
+	// After callTimeout a read goes on to its next source, whatever the hedge budget.
 	callTimeout = 2 * time.Second
 	readTimeout = 5 * time.Second
-	// timeoutTransferFactor extends both timeouts by this multiple of the transfer time, which allows 4 MB/s.
+	// drainTimeout is how long a call may go on. Cancelling it closes its connection, and an overloaded source that
+	// had to repeat a handshake for each late call would never catch up.
+	drainTimeout = 10 * time.Second
+	// timeoutTransferFactor extends the timeouts by this multiple of the transfer time, which allows 4 MB/s.
 	timeoutTransferFactor = 25
 )
 
@@ -28,6 +31,7 @@ var (
 // attempt is one call. Its goroutine sets the outcome before it sends the attempt to the race.
 type attempt struct {
 	source
+	timeoutAt  time.Time
 	isFinished bool
 
 	record   buffer.Ref
@@ -81,7 +85,7 @@ func (r *Reader) raceSources(ctx context.Context, query Query, allowed scope, re
 				return errReadTimeout
 			}
 			// Calls to and after a directory add no second read of the same bytes.
-			if len(c.plan) > 0 && (c.plan[0].kind.isDirectory() || !c.isReading() || r.takeHedge()) {
+			if len(c.plan) > 0 && (c.plan[0].kind.isDirectory() || !c.isReading(now) || r.takeHedge()) {
 				c.startNext(now)
 			}
 		case <-ctx.Done():
@@ -92,8 +96,8 @@ func (r *Reader) raceSources(ctx context.Context, query Query, allowed scope, re
 	return fmt.Errorf("every source failed: %w", c.failure)
 }
 
-func (c *race) isReading() bool {
-	return slices.ContainsFunc(c.attempts, func(a *attempt) bool { return !a.isFinished && !a.kind.isDirectory() })
+func (c *race) isReading(now time.Time) bool {
+	return slices.ContainsFunc(c.attempts, func(a *attempt) bool { return !a.isFinished && !a.kind.isDirectory() && now.Before(a.timeoutAt) })
 }
 
 // getHedgeDelay returns the time that the last call gets before the next source is called.
@@ -117,7 +121,7 @@ func (c *race) startNext(now time.Time) {
 		next := c.plan[0]
 		c.plan = c.plan[1:]
 		if next.kind.isDirectory() || c.reader.steering.beginCall(next.getAddress(), c.request.Length, now) {
-			started := &attempt{source: next}
+			started := &attempt{source: next, timeoutAt: now.Add(callTimeout + timeoutTransferFactor*getTransferTime(c.request.Length))}
 			c.attempts = append(c.attempts, started)
 			c.running++
 			go c.runAttempt(started, c.location, now)
@@ -160,7 +164,7 @@ func (c *race) runAttempt(a *attempt, location routes.Location, start time.Time)
 
 func (c *race) callSource(s source, location routes.Location) (record buffer.Ref, err error) {
 	options := &c.reader.options
-	ctx, cancel := context.WithTimeout(context.Background(), callTimeout+timeoutTransferFactor*getTransferTime(c.request.Length))
+	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout+timeoutTransferFactor*getTransferTime(c.request.Length))
 	defer cancel()
 	switch s.kind {
 	case kindLocal:
