@@ -26,10 +26,10 @@ type diskState struct {
 	// isMounted is set if the node's latest heartbeat had report.
 	isMounted bool
 	report    rpc.DiskReport
-	// slowSince and firstSlowLatency describe the first of an unbroken series of slow reports.
-	slowSince        time.Time
-	firstSlowLatency time.Duration
-	fault            fault
+	// slowSince and firstSlowSyncCount describe the first of an unbroken series of slow reports.
+	slowSince          time.Time
+	firstSlowSyncCount uint64
+	fault              fault
 }
 
 // measureBaseline finds the latency that all but a few nodes achieve on all their healthy disks. Overload reaches
@@ -68,7 +68,7 @@ func (s *diskState) observeReport(report rpc.DiskReport, baseline, slowSync time
 	case report.SyncLatency < max(slowSync, slowFactor*baseline):
 		s.slowSince = time.Time{}
 	case s.slowSince.IsZero():
-		s.slowSince, s.firstSlowLatency = now, report.SyncLatency
+		s.slowSince, s.firstSlowSyncCount = now, report.SyncCount
 	}
 	switch {
 	case report.Failed:
@@ -86,14 +86,12 @@ func (s *diskState) observeReport(report rpc.DiskReport, baseline, slowSync time
 	}
 }
 
-// isPersistentlySlow needs two heartbeats. It needs three if they repeat one value, which may be a single sample
-// of an idle disk.
+// isPersistentlySlow needs two heartbeats, with confirmingSyncs between them. The median of a nearly idle disk may
+// rest on one or two syncs, which pauses of the process have lengthened.
 func (s *diskState) isPersistentlySlow(now time.Time) bool {
-	required := rpc.HeartbeatInterval * 4 / 5
-	if s.report.SyncLatency == s.firstSlowLatency {
-		required += rpc.HeartbeatInterval
-	}
-	return !s.slowSince.IsZero() && now.Sub(s.slowSince) >= required
+	const confirmingSyncs = 2
+	return !s.slowSince.IsZero() && now.Sub(s.slowSince) >= rpc.HeartbeatInterval*4/5 &&
+		s.report.SyncCount-s.firstSlowSyncCount >= confirmingSyncs
 }
 
 func (s *diskState) getFault() fault {

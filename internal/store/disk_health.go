@@ -36,6 +36,7 @@ type diskHealth struct {
 	// syncs and writeErrors are oldest first.
 	syncs       []syncSample
 	writeErrors []clock.Instant
+	syncCount   uint64
 	failedUntil clock.Instant
 	// needsProbe is set from an error until the next successful sync.
 	needsProbe bool
@@ -83,7 +84,14 @@ func (h *diskHealth) recordSync(latency time.Duration, now clock.Instant) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.syncs = appendBounded(h.syncs, syncSample{now, latency}, syncSampleCount)
+	h.syncCount++
 	h.needsProbe = false
+}
+
+func (h *diskHealth) getSyncCount() uint64 {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.syncCount
 }
 
 // getSyncLatency returns the lower median, so that one fast probe outweighs one slow one.
