@@ -46,7 +46,9 @@ type benchCluster struct {
 }
 
 func startBenchCluster(b *testing.B, binary *build, settings ...string) benchCluster {
-	options := clusterOptions{build: binary, nodesPerSite: 8, volumeSize: units.GiB, settings: append(settings, strings.Fields(*benchAssignment)...)}
+	// The preload fills a record cache of this size. In a virtual machine the first touch of its pages is very slow.
+	settings = slices.Concat([]string{"store.cache_size=64MiB"}, settings, strings.Fields(*benchAssignment))
+	options := clusterOptions{build: binary, nodesPerSite: 8, volumeSize: units.GiB, settings: settings}
 	c := benchCluster{startCluster(b, options), b}
 	c.pinNodes()
 	b.ReportMetric(0, "ns/op")
@@ -173,18 +175,21 @@ func (c benchCluster) reportLogEvents(start time.Time, pattern, unit string) {
 // reportFalseAlarms reports the reactions that only a real fault should cause.
 func (c benchCluster) reportFalseAlarms(start time.Time) {
 	c.reportLogEvents(start, `health=suspect`, "suspicions")
-	c.reportLogEvents(start, `reason=(slow|failed)`, "abandoned-volumes")
+	c.reportLogEvents(start, `reason=slow`, "slow-volumes")
+	c.reportLogEvents(start, `reason=failed`, "failed-volumes")
 	c.reportLogEvents(start, `link is down`, "link-alarms")
 }
 
-// sumMetric adds up a counter over the running nodes and over its labels.
-func (c benchCluster) sumMetric(name string) (sum float64) {
+// sumMetric adds up a counter over the running nodes. With labelValues, it takes only the series that have one of them.
+func (c benchCluster) sumMetric(name string, labelValues ...string) (sum float64) {
 	for _, url := range slices.Concat(c.listLiveURLs()...) {
 		parser := expfmt.NewTextParser(model.UTF8Validation)
 		families, err := parser.TextToMetricFamilies(strings.NewReader(string(c.fetchAsAdmin(url + "/metrics"))))
 		require.NoError(c.b, err)
 		for _, metric := range families[name].GetMetric() {
-			sum += metric.GetCounter().GetValue()
+			if len(labelValues) == 0 || slices.Contains(labelValues, metric.GetLabel()[0].GetValue()) {
+				sum += metric.GetCounter().GetValue()
+			}
 		}
 	}
 	return sum

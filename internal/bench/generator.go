@@ -101,6 +101,14 @@ func (g *Generator) preloadObjects(ctx context.Context) error {
 	return nil
 }
 
+// GetLiveBytes returns the size of the remembered objects.
+func (g *Generator) GetLiveBytes() (byteCount int64) {
+	for _, remembered := range slices.Concat(g.workload.images.objects, g.workload.clips.objects) {
+		byteCount += remembered.payload.Size
+	}
+	return byteCount
+}
+
 // ReadBack reads and verifies every remembered object, and returns their count. It stops at the first failure.
 func (g *Generator) ReadBack(ctx context.Context) (int, error) {
 	objects := slices.Concat(g.workload.images.objects, g.workload.clips.objects)

@@ -117,7 +117,8 @@ func New(options Options) (*Gateway, error) {
 	})
 	g.writer = writer.New(writer.Options{
 		Config: config.Writer, Node: options.Node, Store: options.Store, Directory: options.Directory, Link: g.link,
-		Deletion: g.deletion, Peers: options.Peers, Logger: options.Logger, Registerer: options.Registerer,
+		Deletion: g.deletion, Peers: options.Peers, IsOverloaded: g.shedder.isOverloaded,
+		Logger: options.Logger, Registerer: options.Registerer,
 	})
 	g.registerGauges()
 	return g, nil

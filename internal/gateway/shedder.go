@@ -16,12 +16,15 @@ const (
 	minWindowTime    = 100 * time.Millisecond
 	minWindowSamples = 8
 	maxWindowTime    = time.Second
-	// onsetWindows late windows in a row start the shedding. A burst, or the backlog after a pause, drains sooner.
+	// A window is late if half of its samples are, or a quarter during shedding. onsetWindows late windows in a row
+	// start the shedding. A burst, or the backlog after a pause, drains sooner.
 	onsetWindows = 5
 
-	// The admitted share falls by a factor after a late window, and rises by a step after any other.
+	// The admitted share falls by a factor after a late window. It rises by a step for each minWindowTime of any
+	// other, and by a larger one if no request was late.
 	admissionFactor = 0.8
-	admissionStep   = 0.03
+	admissionStep   = 0.02
+	recoveryStep    = 0.05
 	minAdmission    = 0.02
 )
 
@@ -58,22 +61,34 @@ func (s *shedder) recordDelay(delay time.Duration, now stopwatch) {
 	}
 	admitted := 1 - s.getRefusedShare()
 	switch elapsed := now.getTimeSince(s.windowStart); {
-	case elapsed > maxWindowTime && s.sampleCount < minWindowSamples:
+	case elapsed >= maxWindowTime && s.sampleCount < minWindowSamples:
 		s.lateWindowCount, admitted = 0, 1
 	case elapsed < minWindowTime || s.sampleCount < minWindowSamples:
 		return
-	case 2*s.lateCount <= s.sampleCount:
-		s.lateWindowCount, admitted = 0, min(admitted+admissionStep, 1)
+	case admitted == 1 && 2*s.lateCount > s.sampleCount && s.lateWindowCount+1 < onsetWindows:
+		s.lateWindowCount++
+	case 2*s.lateCount > s.sampleCount, admitted < 1 && 4*s.lateCount > s.sampleCount:
+		s.lateWindowCount, admitted = 0, max(admitted*admissionFactor, minAdmission)
 	default:
-		if s.lateWindowCount++; admitted < 1 || s.lateWindowCount >= onsetWindows {
-			admitted = max(admitted*admissionFactor, minAdmission)
+		step := admissionStep
+		if s.lateCount == 0 {
+			step = recoveryStep
 		}
+		s.lateWindowCount, admitted = 0, min(admitted+step*float64(elapsed)/float64(minWindowTime), 1)
 	}
 	s.windowStart, s.sampleCount, s.lateCount = now, 0, 0
 	s.refusalThreshold.Store(uint32((1 - admitted) * (1 << 32)))
 }
 
 func (s *shedder) getRefusedShare() float64 { return float64(s.refusalThreshold.Load()) / (1 << 32) }
+
+// isOverloaded reports whether requests are being refused, or have begun to queue.
+func (s *shedder) isOverloaded() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isRecent := readStopwatch().getTimeSince(s.windowStart) < 2*maxWindowTime
+	return isRecent && (s.lateWindowCount > 0 || s.refusalThreshold.Load() > 0)
+}
 
 func (s *shedder) drawRefusal() bool {
 	threshold := s.refusalThreshold.Load()

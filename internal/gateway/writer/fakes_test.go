@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -27,12 +28,13 @@ const storesPerSite = 8
 
 // fixture is a real writer with real append streams, between fake stores and a fake directory.
 type fixture struct {
-	t          *testing.T
-	writer     *writer.Writer
-	peers      *peerstats.Recorder
-	stopWriter func()
-	nodes      [2][]cluster.Node
-	stopNodes  map[string]func()
+	isOverloaded atomic.Bool
+	t            *testing.T
+	writer       *writer.Writer
+	peers        *peerstats.Recorder
+	stopWriter   func()
+	nodes        [2][]cluster.Node
+	stopNodes    map[string]func()
 
 	mutex sync.Mutex
 	// resumed is signalled when isStalled changes.
@@ -73,7 +75,8 @@ func startFixture(t *testing.T, config writer.Config, volumeBytes int64) *fixtur
 	link := remotesite.NewMonitor(directories[cluster.SiteB], logger)
 	batcher := deletion.NewBatcher(directories[cluster.SiteA], link, logger)
 	f.writer = writer.New(writer.Options{
-		Config: config, Node: f.nodes[cluster.SiteA][0], Store: fakeStore{fixture: f, name: "a0"}, Directory: directories[cluster.SiteA],
+		IsOverloaded: f.isOverloaded.Load,
+		Config:       config, Node: f.nodes[cluster.SiteA][0], Store: fakeStore{fixture: f, name: "a0"}, Directory: directories[cluster.SiteA],
 		Link: link, Deletion: batcher, Peers: f.peers, Logger: logger,
 	})
 	ctx, cancel := context.WithCancel(context.Background())

@@ -230,7 +230,7 @@ func (l *lane) completeAttemptLocked(a *attempt, now time.Time) {
 	}
 	// Losing to a later attempt shows that a volume's stores are slow, rather than the link or this process.
 	for _, loser := range u.attempts[:slices.Index(u.attempts, a)] {
-		if !loser.volume.isClosed {
+		if !loser.volume.isClosed && !l.options.IsOverloaded() {
 			l.reportSlowestReplicasLocked(loser.volume, loser.sequence, now)
 			loser.volume.addPenalty(now)
 		}

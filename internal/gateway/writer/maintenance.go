@@ -120,7 +120,7 @@ func (l *lane) planAllocationLocked(now time.Time) (request rpc.AllocateVolumeRe
 	var primary, spare *openVolume
 	for _, volume := range l.volumes {
 		switch {
-		case volume.getStallTime(now) > stalledAfter:
+		case volume.getStallTime(now) > stalledAfter && !l.options.IsOverloaded():
 			for _, at := range volume.listSlowestReplicas(volume.getAcknowledgedCount(), self.Endpoint.Site) {
 				request.Avoid[at.site] = append(request.Avoid[at.site], volume.getNode(at))
 			}

@@ -17,6 +17,8 @@ const (
 	allocateTimeout = 4 * time.Second
 	// openTimeout lets an upload that waits for a volume outlast one stalled store.
 	openTimeout = 2 * time.Second
+	// overloadedOpenTimeout is longer, because an abandoned volume costs a seal, removals and another opening.
+	overloadedOpenTimeout = 10 * time.Second
 )
 
 // addVolume allocates a volume, creates its replicas and adds it to the lane. It reports whether it succeeded.
@@ -63,7 +65,11 @@ func (l *lane) allocateAndOpen(ctx context.Context, request rpc.AllocateVolumeRe
 // openReplicas opens a sink for each local replica, and one for both remote replicas, so that each needle
 // crosses the link once.
 func (l *lane) openReplicas(ctx context.Context, volume *openVolume, endpoints [2][cluster.ReplicasPerSite]cluster.Endpoint) error {
-	ctx, cancel := context.WithTimeout(ctx, openTimeout)
+	timeout := openTimeout
+	if l.options.IsOverloaded() {
+		timeout = overloadedOpenTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	getReplica := func(at replicaIndex) replication.Replica {
 		return replication.Replica{

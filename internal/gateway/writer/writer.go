@@ -63,13 +63,15 @@ type Options struct {
 	Config Config
 	Node   cluster.Node
 	// Store is nil if the process has no store.
-	Store      rpc.LocalStore
-	Directory  *rpc.DirectoryClient
-	Link       *remotesite.Monitor
-	Deletion   *deletion.Batcher
-	Peers      *peerstats.Recorder
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	Store     rpc.LocalStore
+	Directory *rpc.DirectoryClient
+	Link      *remotesite.Monitor
+	Deletion  *deletion.Batcher
+	Peers     *peerstats.Recorder
+	// IsOverloaded reports whether this process is short of CPU time, in which case delays say little about stores.
+	IsOverloaded func() bool
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
 }
 
 // Writer is the only writer of the volumes that it allocates.

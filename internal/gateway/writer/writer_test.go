@@ -111,6 +111,21 @@ func TestAppendOutlastsStallsInBothPrimaryAndSpare(t *testing.T) {
 	require.Greater(t, f.appendDurably(1000).Volume, cluster.VolumeID(2))
 }
 
+func TestOverloadedGatewayKeepsItsVolumes(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, writer.DefaultConfig(), largeVolume)
+	f.appendDurably(1000)
+	f.waitUntil("the spare is allocated", func() bool { return len(f.volumes) == 2 })
+	f.isOverloaded.Store(true)
+	f.stallStores("a0", "a1", "a2", "a3")
+	time.AfterFunc(7*time.Second, func() { f.stallStores() }) // longer than a volume may lag behind another
+	require.LessOrEqual(t, f.appendDurably(1000).Volume, cluster.VolumeID(2))
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	require.Len(t, f.volumes, 2)
+	require.Empty(t, f.seals)
+}
+
 func TestLinkOutageRefusesAppendsAndSuspendsVolumes(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, writer.DefaultConfig(), largeVolume)
