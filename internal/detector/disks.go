@@ -26,10 +26,9 @@ type diskState struct {
 	// isMounted is set if the node's latest heartbeat had report.
 	isMounted bool
 	report    rpc.DiskReport
-	// slowSince and firstSlowSyncCount describe the first of an unbroken series of slow reports.
-	slowSince          time.Time
-	firstSlowSyncCount uint64
-	fault              fault
+	// slowSince is the time of the first of an unbroken series of slow reports.
+	slowSince time.Time
+	fault     fault
 }
 
 // measureBaseline finds the latency that all but a few nodes achieve on all their healthy disks. Overload reaches
@@ -64,11 +63,12 @@ func getWorstWithoutOutliers(values []time.Duration) time.Duration {
 // observeReport has the disk's fault follow its latest report.
 func (s *diskState) observeReport(report rpc.DiskReport, baseline, slowSync time.Duration, now time.Time) {
 	s.isMounted, s.report = true, report
-	switch {
-	case report.SyncLatency < max(slowSync, slowFactor*baseline):
+	switch limit := max(slowSync, slowFactor*baseline); {
+	case report.SyncLatency < limit:
 		s.slowSince = time.Time{}
-	case s.slowSince.IsZero():
-		s.slowSince, s.firstSlowSyncCount = now, report.SyncCount
+	case s.slowSince.IsZero() && report.FastestSync >= limit:
+		// The median alone may rest on two syncs of a nearly idle disk, which two pauses have lengthened.
+		s.slowSince = now
 	}
 	switch {
 	case report.Failed:
@@ -86,12 +86,9 @@ func (s *diskState) observeReport(report rpc.DiskReport, baseline, slowSync time
 	}
 }
 
-// isPersistentlySlow needs two heartbeats, with confirmingSyncs between them. The median of a nearly idle disk may
-// rest on one or two syncs, which pauses of the process have lengthened.
+// isPersistentlySlow needs two heartbeats.
 func (s *diskState) isPersistentlySlow(now time.Time) bool {
-	const confirmingSyncs = 2
-	return !s.slowSince.IsZero() && now.Sub(s.slowSince) >= rpc.HeartbeatInterval*4/5 &&
-		s.report.SyncCount-s.firstSlowSyncCount >= confirmingSyncs
+	return !s.slowSince.IsZero() && now.Sub(s.slowSince) >= rpc.HeartbeatInterval*4/5
 }
 
 func (s *diskState) getFault() fault {

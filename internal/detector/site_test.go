@@ -162,7 +162,6 @@ func (s *simulatedSite) advanceDisk(disk *simulatedDisk, pause time.Duration) {
 	latency := time.Duration(s.random.ExpFloat64()*float64(10*time.Millisecond)) + disk.delay + pause +
 		time.Duration(float64(s.overload)*disk.loadFactor*(0.5+s.random.Float64()))
 	disk.busyUntil = s.elapsed + latency
-	disk.SyncCount++
 	disk.syncs = append(disk.syncs[max(len(disk.syncs)-syncSampleCount, 0):], syncSample{disk.busyUntil, latency})
 }
 
@@ -171,7 +170,9 @@ func (d *simulatedDisk) getReport(now time.Duration) rpc.DiskReport {
 	if now < d.busyUntil {
 		report.OldestPending = finished[len(finished)-1].latency - (d.busyUntil - now)
 		finished = finished[:len(finished)-1]
-		report.SyncCount--
+	}
+	if count := len(finished); count >= 3 {
+		report.FastestSync = min(finished[count-1].latency, finished[count-2].latency, finished[count-3].latency)
 	}
 	var latencies []time.Duration
 	for _, sample := range finished[max(len(finished)-syncSampleCount, 0):] {

@@ -67,8 +67,8 @@ type DiskReport struct {
 	Failed bool
 	// SyncLatency is the median of recent write-and-sync times. An idle disk is probed.
 	SyncLatency time.Duration
-	// SyncCount counts the syncs since the disk was mounted.
-	SyncCount uint64
+	// FastestSync is the least of the last three, however old they are.
+	FastestSync time.Duration
 	// OldestPending is the age of the oldest unfinished foreground operation.
 	OldestPending time.Duration
 }

@@ -229,7 +229,7 @@ func (d *Disk) getReport() rpc.DiskReport {
 	return rpc.DiskReport{
 		Disk: d.ID, Path: d.Path,
 		CapacityBytes: d.space.capacityBytes.Load(), FreeBytes: max(d.space.getFreeBytes(), 0),
-		Failed: d.health.isFailed(now), SyncLatency: d.health.getSyncLatency(), SyncCount: d.health.getSyncCount(),
+		Failed: d.health.isFailed(now), SyncLatency: d.health.getSyncLatency(), FastestSync: d.health.getFastestSync(),
 		OldestPending: d.health.getOldestPending(now),
 	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +20,8 @@ const (
 	// More samples would delay the detection of a disk that has become slow, and so completes few syncs.
 	syncSampleCount = 5
 	syncWindow      = 3 * time.Second
+	// fastestSyncSampleCount syncs in a row are too many for pauses of the process to lengthen them all.
+	fastestSyncSampleCount = 3
 
 	// An idle disk is probed rarely. One that looks slow or has errors is probed often, because it gets no new
 	// volumes, so that only probes can show its recovery.
@@ -36,7 +39,6 @@ type diskHealth struct {
 	// syncs and writeErrors are oldest first.
 	syncs       []syncSample
 	writeErrors []clock.Instant
-	syncCount   uint64
 	failedUntil clock.Instant
 	// needsProbe is set from an error until the next successful sync.
 	needsProbe bool
@@ -84,14 +86,18 @@ func (h *diskHealth) recordSync(latency time.Duration, now clock.Instant) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.syncs = appendBounded(h.syncs, syncSample{now, latency}, syncSampleCount)
-	h.syncCount++
 	h.needsProbe = false
 }
 
-func (h *diskHealth) getSyncCount() uint64 {
+// getFastestSync returns zero until there are enough samples.
+func (h *diskHealth) getFastestSync() time.Duration {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.syncCount
+	if len(h.syncs) < fastestSyncSampleCount {
+		return 0
+	}
+	latest := h.syncs[len(h.syncs)-fastestSyncSampleCount:]
+	return slices.MinFunc(latest, func(left, right syncSample) int { return cmp.Compare(left.latency, right.latency) }).latency
 }
 
 // getSyncLatency returns the lower median, so that one fast probe outweighs one slow one.

@@ -265,6 +265,7 @@ func TestDiskHealth(t *testing.T) {
 		require.Equal(t, at(12).Add(suspectProbeInterval), h.getNextProbeTime(at(0)))
 		h.recordSync(time.Millisecond, at(13))
 		require.Equal(t, time.Millisecond, h.getSyncLatency())
+		require.Equal(t, time.Millisecond, h.getFastestSync())
 	})
 	t.Run("the oldest pending operation is reported", func(t *testing.T) {
 		var h diskHealth
