@@ -67,7 +67,7 @@ func (c *testCluster) formatUploadHeader(headerLines string) string {
 
 func TestOneDiskReadPerObjectOrRange(t *testing.T) {
 	// A hedge is a second read on purpose, and a busy test machine would provoke some.
-	c := startCluster(t, clusterOptions{settings: []string{noCache, "gateway.reader.min_hedge_delay=5s"}})
+	c := startCluster(t, clusterOptions{settings: []string{noCache, noRecordCache, "gateway.reader.min_hedge_delay=5s"}})
 	nodes := c.listNodes()
 	image, clip := c.uploadObject(nodes[0].URL, 150_000), c.uploadObject(nodes[0].URL, 4<<20)
 	c.auditObjects(convergenceTimeout)
@@ -184,7 +184,7 @@ func TestBadInputIsRefusedAndLeaksNothing(t *testing.T) {
 
 func TestLargeObjectStreamsInBoundedMemory(t *testing.T) {
 	const size = 512 << 20
-	c := startCluster(t, clusterOptions{settings: []string{"gateway.upload_memory=64MiB", "gateway.read_memory=64MiB"}})
+	c := startCluster(t, clusterOptions{settings: []string{"gateway.upload_memory=64MiB", "gateway.read_memory=64MiB", "store.cache_size=64MiB"}})
 	upload := c.uploadObject(c.sites[0].Nodes[0].URL, size)
 	c.client.ReadObject(history.Event{Kind: history.Get, URL: upload.URL, Range: history.Range{Offset: 100<<20 - 1, Length: 40 << 20}}, upload)
 	c.auditObjects(convergenceTimeout)

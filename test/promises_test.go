@@ -24,6 +24,8 @@ const (
 	scenarioRate = 100
 	// noCache makes every read reach a store.
 	noCache = "gateway.reader.cache_size=0"
+	// noRecordCache makes every read in a store reach a file, so that memory cannot hide a needle that the files lack.
+	noRecordCache = "store.cache_size=0"
 )
 
 // eagerJobs makes volumes go through every background job within seconds.
@@ -265,7 +267,7 @@ func convertVolumes(c *testCluster) {
 	})
 }
 
-var conversionOptions = clusterOptions{nodesPerSite: 7, volumeSize: 2 * units.MiB, settings: append([]string{noCache}, eagerJobs...)}
+var conversionOptions = clusterOptions{nodesPerSite: 7, volumeSize: 2 * units.MiB, settings: append([]string{noCache, noRecordCache}, eagerJobs...)}
 
 func TestStripesSurviveDarkSiteAndTwoHolders(t *testing.T) {
 	options := conversionOptions

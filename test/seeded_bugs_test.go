@@ -30,7 +30,7 @@ func TestCheckerFindsSeededBugs(t *testing.T) {
 			expected: []history.Promise{history.PartitionSafety},
 		},
 		"skip the sync": {
-			bug:      mutation{"internal/volume/append.go", "return a.file.Sync()", "return nil"},
+			bug:      mutation{"internal/volume/append.go", "err = a.file.Sync()", "err = nil"},
 			scenario: func(c *testCluster) { losePowerEverywhere(c, lostDataAuditTimeout) },
 			expected: []history.Promise{history.Durability, history.ReadCorrectness},
 		},
