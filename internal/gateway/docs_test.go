@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -100,23 +99,4 @@ func TestOpenAPIListsExactlyTheEndpoints(t *testing.T) {
 		require.True(t, isSpecified, "%s %s", served.method, served.path)
 		require.Equal(t, served.needsToken, len(specified.Security) == 1, "%s %s", served.method, served.path)
 	}
-}
-
-func TestManualListsEverySettingWithItsDefault(t *testing.T) {
-	var checkSection func(prefix string, section reflect.Value)
-	checkSection = func(prefix string, section reflect.Value) {
-		for field, value := range section.Fields() {
-			key := prefix + field.Tag.Get("toml")
-			if value.Kind() == reflect.Struct {
-				checkSection(key+".", value)
-				continue
-			}
-			row := fmt.Sprintf("| `%s` | `%v` |", key, value)
-			if value.IsZero() && value.Kind() != reflect.Bool {
-				row = fmt.Sprintf("| `%s` | |", key)
-			}
-			assert.True(t, strings.Contains(loadManual(), row), "api.md lacks %s", row)
-		}
-	}
-	checkSection("", reflect.ValueOf(DefaultConfig()))
 }

@@ -1,0 +1,41 @@
+# Journal
+
+Each entry records one decision: the problem, the options with their numbers, what failed, and the choice. Entries
+describe the code as it was when they were written; [docs/](../docs/architecture.md) describes the present.
+
+| entry | question |
+|---|---|
+| **Design** | |
+| [design](design.md) | What does the system start from, and which designs were rejected? |
+| [rpc-transport](rpc-transport.md) | How do object bytes travel between processes at the least CPU? |
+| **Gateway** | |
+| [http-server](http-server.md) | Which HTTP server sends a verified needle most cheaply? |
+| [admission-control](admission-control.md) | What keeps goodput up under overload? |
+| [read-steering](read-steering.md) | How does a read avoid a slow store before the directory notices? |
+| [upload-hedging](upload-hedging.md) | How does an upload that needs four replicas get around a slow one? |
+| [volume-map](volume-map.md) | How does a gateway hold the routes of 10 million volumes? |
+| **Store** | |
+| [volume-files](volume-files.md) | How are a copy's files laid out, indexed and recovered? |
+| [volume-io](volume-io.md) | Should appends and reads be buffered, direct or mapped? |
+| [store-start](store-start.md) | How long does a start take, and how much memory does a needle? |
+| [store-leases](store-leases.md) | How does every read check a lease and a tombstone without a lock? |
+| [store-fencing](store-fencing.md) | Which needle count may a fenced original report? |
+| [job-pipeline](job-pipeline.md) | Why do repair, compaction and conversion share one pipeline? |
+| [background-pacing](background-pacing.md) | How do jobs use an idle disk fully and yield to reads? |
+| **Directory** | |
+| [consensus-recovery](consensus-recovery.md) | How does Raft stay safe when a member's disk was rolled back? |
+| [consensus-storage](consensus-storage.md) | Where do the log, the state and the snapshots live? |
+| [directory-sync](directory-sync.md) | How do two sites agree without a shared majority? |
+| [directory-tombstones](directory-tombstones.md) | How are 20,000 deletes a second stored and handed to the stores? |
+| [directory-control-loop](directory-control-loop.md) | How does the leader find work among 10 million volumes? |
+| [detector](detector.md) | How is a slow node told from jitter, overload and a bad link? |
+| [handshake-storm](handshake-storm.md) | Why did a restart of all nodes keep the directory down? |
+| **Tools** | |
+| [operator-interface](operator-interface.md) | How do status, listing and restore work while parts are down? |
+| [bulk-transfers](bulk-transfers.md) | How do `put`, `get` and `delete` handle 100,000 files and resume? |
+| [benchmark-method](benchmark-method.md) | How does the load generator verify every byte and stay cheap? |
+| [link-emulator](link-emulator.md) | How is the link between the sites emulated without root? |
+| **Verification** | |
+| [fault-harness](fault-harness.md) | How do faults get into real processes, and does the checker find bugs? |
+| [power-loss](power-loss.md) | What did power loss on separate machines show? |
+| [assumption-audit](assumption-audit.md) | Do the libraries and system calls behave as the code assumes? |
