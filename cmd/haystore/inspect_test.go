@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -34,8 +35,10 @@ func createVolumeFiles(t *testing.T, directory string) (dataStem, parityStem str
 	record := needletest.BuildRecord(cluster.NeedleKey{Volume: 7, Sequence: 1}, 3, []byte("123456789"))
 	builder, err := disk.NewBuilder(t.Context(), info, 0, nil)
 	require.NoError(t, err)
-	require.NoError(t, builder.AppendDropped())
-	require.NoError(t, builder.AppendRecord(record))
+	offsets := index.NewBuilder(0)
+	_, err = builder.Write(record)
+	require.NoError(t, errors.Join(err, offsets.Append(0), offsets.Append(int64(len(record)))))
+	builder.SetIndexes(offsets.Finish())
 	fragment, err := builder.Commit()
 	require.NoError(t, err)
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"strings"
 	"sync"
@@ -16,6 +17,7 @@ import (
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/index"
 	"github.com/mipic/haystore/internal/needle/needletest"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/rpc/rpctest"
@@ -328,12 +330,15 @@ func (f *fixture) beginReplica(disk *Disk, id cluster.VolumeID, needleCount, dro
 	build, err := f.BeginBuild(f.t.Context(), disk.ID, info, 1<<20, nil)
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = build.Abort() })
+	offsets := index.NewBuilder(0)
 	for sequence := range needleCount {
-		if sequence == dropped {
-			require.NoError(f.t, build.AppendDropped())
-		} else {
-			require.NoError(f.t, build.AppendRecord(buildRecord(cluster.NeedleKey{Volume: id, Sequence: sequence})))
+		var record []byte
+		if sequence != dropped {
+			record = buildRecord(cluster.NeedleKey{Volume: id, Sequence: sequence})
 		}
+		_, err := build.Write(record)
+		require.NoError(f.t, errors.Join(err, offsets.Append(int64(len(record)))))
 	}
+	build.SetIndexes(offsets.Finish())
 	return build, rpc.RemovalOrder{Disk: disk.ID, Volume: id, Copy: info.Copy}
 }

@@ -14,8 +14,8 @@ import (
 
 // Builder writes a job's output under a partial name, past the page cache. It is for one goroutine.
 //
-// Fill it either with AppendRecord and AppendDropped, or with Write and SetIndexes. The first error is sticky and
-// fails Commit, so a needle cannot be skipped by accident. Always call Abort, which does nothing after Commit.
+// Fill it with Write and SetIndexes. The first error is sticky and fails Commit, so a needle cannot be skipped by
+// accident. Always call Abort, which does nothing after Commit.
 type Builder struct {
 	target *Copy
 	pace   boundPacer
@@ -29,8 +29,7 @@ type Builder struct {
 	pendingBytes int
 	flushedBytes int64
 
-	appended     *index.Builder
-	givenIndexes []*index.Index
+	indexes []*index.Index
 	// checksumTable has the checksums of a parity fragment's flushed blocks.
 	checksumTable []byte
 }
@@ -48,7 +47,7 @@ func (d *Disk) NewBuilder(ctx context.Context, info cluster.CopyInfo, reserveByt
 	}
 	b := &Builder{
 		target: target, pace: pace.bindContext(ctx), file: file,
-		pending: buffer.Get(backgroundTransferBytes), appended: index.NewBuilder(target.super.getFirst()),
+		pending: buffer.Get(backgroundTransferBytes),
 	}
 	if err := file.Allocate(0, areaOffset+roundUp(reserveBytes, vfs.DirectAlignment)); err != nil {
 		return nil, errors.Join(err, b.Abort())
@@ -67,24 +66,9 @@ func (b *Builder) runStep(step func() error) error {
 	return b.err
 }
 
-// AppendRecord adds the padded record of the next needle. Finish verifies its content.
-func (b *Builder) AppendRecord(record []byte) error {
-	return b.runStep(func() error {
-		if err := b.target.indexRecord(b.appended, record); err != nil {
-			return err
-		}
-		return b.writeArea(record)
-	})
-}
-
-// AppendDropped leaves the next needle out.
-func (b *Builder) AppendDropped() error {
-	return b.runStep(func() error { return b.appended.Append(0) })
-}
-
 // Write adds raw bytes to the record area. It implements io.Writer.
 func (b *Builder) Write(data []byte) (int, error) {
-	if err := b.runStep(func() error { return b.writeArea(data) }); err != nil {
+	if err := b.runStep(func() error { return b.writeBuffered(data, b.target.super.isParity()) }); err != nil {
 		return 0, err
 	}
 	return len(data), nil
@@ -92,11 +76,7 @@ func (b *Builder) Write(data []byte) (int, error) {
 
 // SetIndexes describes the bytes given to Write: it takes the copy's own index, or for a parity fragment those of
 // the four data fragments.
-func (b *Builder) SetIndexes(indexes ...*index.Index) { b.givenIndexes = indexes }
-
-func (b *Builder) writeArea(data []byte) error {
-	return b.writeBuffered(data, b.target.super.isParity())
-}
+func (b *Builder) SetIndexes(indexes ...*index.Index) { b.indexes = indexes }
 
 func (b *Builder) writeBuffered(data []byte, isChecksummed bool) error {
 	for len(data) > 0 {
@@ -152,21 +132,17 @@ func (b *Builder) Finish() error {
 func (b *Builder) completeFile() error {
 	super := &b.target.super
 	super.areaBytes = b.flushedBytes + int64(b.pendingBytes)
-	indexes := b.givenIndexes
-	if indexes == nil {
-		indexes = []*index.Index{b.appended.Finish()}
-	}
-	if err := checkIndexes(*super, indexes); err != nil {
+	if err := checkIndexes(*super, b.indexes); err != nil {
 		return err
 	}
-	for _, x := range indexes {
+	for _, x := range b.indexes {
 		super.end = x.GetEnd()
 		super.droppedCount += x.CountDropped()
 	}
-	built := &contents{index: indexes[0], intactEnd: super.end}
+	built := &contents{index: b.indexes[0], intactEnd: super.end}
 	if super.isParity() {
 		b.checksumPending()
-		trailer := appendStripeIndexes(b.checksumTable, indexes)
+		trailer := appendStripeIndexes(b.checksumTable, b.indexes)
 		super.trailerBytes, built.index = int64(len(trailer)), index.NewBuilder(0).Finish()
 		if err := b.writeBuffered(trailer, false); err != nil {
 			return err

@@ -26,7 +26,7 @@ func transferInPages(_ context.Context, length int, transfer func(start, end int
 	return nil
 }
 
-func TestFragmentFromRawBytesEqualsFragmentFromRecords(t *testing.T) {
+func TestFragmentDoesNotDependOnTheSizesOfWrites(t *testing.T) {
 	info, records := getFragmentInfo(1), buildRecords(-1, -1, -1, -1, 7<<20, 5, -1, 6<<20, 100)[3:]
 	expected, memory := createClosedCopy(t, info, records), vfs.NewMemory()
 	builder, err := NewDisk(memory, testDirectory, Options{}).NewBuilder(t.Context(), info, 0, transferInPages)
@@ -45,7 +45,8 @@ func TestFragmentFromRawBytesEqualsFragmentFromRecords(t *testing.T) {
 	_, err = builder.Commit()
 	require.NoError(t, err)
 	require.NoError(t, builder.Abort())
-	require.ErrorIs(t, builder.AppendDropped(), ErrClosed)
+	_, err = builder.Write(nil)
+	require.ErrorIs(t, err, ErrClosed)
 
 	for _, suffix := range []string{DataSuffix, IndexSuffix} {
 		expectedFile, err := vfs.ReadFile(expected, getFilePath(info, suffix))
@@ -56,7 +57,7 @@ func TestFragmentFromRawBytesEqualsFragmentFromRecords(t *testing.T) {
 	}
 }
 
-// Catalog kind 4.
+// Failure kind 4.
 func TestBuildOnFullDiskLeavesSourceServing(t *testing.T) {
 	records := buildMixedRecords()
 	memory := vfs.NewMemory()
@@ -70,19 +71,21 @@ func TestBuildOnFullDiskLeavesSourceServing(t *testing.T) {
 	builder, err := disk.NewBuilder(t.Context(), replicaInfo, 1000, nil)
 	require.NoError(t, err)
 	for _, record := range records {
-		require.NoError(t, builder.AppendRecord(record))
+		_, err = builder.Write(record)
+		require.NoError(t, err)
 	}
+	builder.SetIndexes(buildIndex(t, 0, records))
 	_, err = builder.Commit()
 	require.ErrorIs(t, err, syscall.ENOSPC)
 	requireFiles(t, memory, getFilePath(originalInfo, DataSuffix), getFilePath(originalInfo, IndexSuffix))
 	requireRecords(t, source, records)
 }
 
-// Catalog kinds 5 and 9.
+// Failure kinds 5 and 9.
 func TestCommitRefusesWrongOutput(t *testing.T) {
 	records := buildMixedRecords()
-	rotten := slices.Clone(records[0])
-	rotten[1000] ^= 1
+	corrupt := slices.Clone(records[0])
+	corrupt[1000] ^= 1
 	writeRaw := func(x *index.Index, area ...[]byte) func(*Builder) {
 		return func(b *Builder) {
 			_, _ = b.Write(bytes.Join(area, nil))
@@ -90,9 +93,9 @@ func TestCommitRefusesWrongOutput(t *testing.T) {
 		}
 	}
 	for description, fill := range map[string]func(*Builder){
-		"skipped needle":       func(b *Builder) { _, _, _ = b.AppendRecord(records[0]), b.AppendRecord(records[2]), b.AppendDropped() },
-		"too few needles":      func(b *Builder) { _ = b.AppendRecord(records[0]) },
-		"rotten record":        func(b *Builder) { _, _, _ = b.AppendRecord(rotten), b.AppendDropped(), b.AppendDropped() },
+		"skipped needle":       func(b *Builder) { fillBuilder(t, b, records[0], records[2], nil) },
+		"too few needles":      func(b *Builder) { fillBuilder(t, b, records[0]) },
+		"corrupt record":       func(b *Builder) { fillBuilder(t, b, corrupt, nil, nil) },
 		"raw bytes, no index":  func(b *Builder) { _, _ = b.Write(records[0]) },
 		"raw bytes cut short":  writeRaw(buildIndex(t, 0, records[:3]), records[:2]...),
 		"raw bytes reordered":  writeRaw(buildIndex(t, 0, records[:3]), records[1], records[0], records[2]),
@@ -131,7 +134,8 @@ func TestBuildIsExclusiveAndCanBeCanceled(t *testing.T) {
 	require.NoError(t, err)
 	_, err = disk.NewBuilder(ctx, replicaInfo, 0, nil)
 	require.ErrorIs(t, err, fs.ErrExist)
-	require.NoError(t, builder.AppendRecord(buildRecords(1)[0]))
+	fillBuilder(t, builder, buildRecords(1)...)
+	require.NoError(t, builder.err)
 	cancel()
 	_, err = builder.Commit()
 	require.ErrorIs(t, err, context.Canceled)

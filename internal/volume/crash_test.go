@@ -161,7 +161,7 @@ func checkImages(t *testing.T, images []crashImage, check func(crashImage)) {
 	}
 }
 
-// Acknowledged needles survive (catalog kind 11), data and index switch in one step (5), and no partial file stays (9).
+// Acknowledged needles survive (failure kind 11), data and index switch in one step (5), and no partial file stays (9).
 func TestPowerLossAtEveryOperation(t *testing.T) {
 	for name, s := range listScenarios() {
 		t.Run(name, func(t *testing.T) {
@@ -200,7 +200,7 @@ func TestPowerLossDuringRecovery(t *testing.T) {
 	}
 }
 
-// Any failed operation abandons the work without breaking a promise (catalog kinds 4 and 9).
+// Any failed operation abandons the work without breaking a promise (failure kinds 4 and 9).
 func TestErrorAtEveryOperation(t *testing.T) {
 	for name, s := range listScenarios() {
 		t.Run(name, func(t *testing.T) {

@@ -89,19 +89,21 @@ func createOriginal(t testing.TB, disk *Disk, records [][]byte) *Copy {
 	return c
 }
 
-// buildCopy builds a replica or data fragment. It ignores the errors that Commit must repeat.
+// fillBuilder takes nil for a dropped needle. It ignores the errors that Commit must repeat.
+func fillBuilder(t testing.TB, builder *Builder, records ...[]byte) {
+	for _, record := range records {
+		_, _ = builder.Write(record)
+	}
+	builder.SetIndexes(buildIndex(t, builder.target.super.getFirst(), records))
+}
+
+// buildCopy builds a replica or data fragment.
 func buildCopy(t testing.TB, disk *Disk, info cluster.CopyInfo, records [][]byte) (*Copy, error) {
 	builder, err := disk.NewBuilder(t.Context(), info, 1<<20, nil)
 	if err != nil {
 		return nil, err
 	}
-	for _, record := range records {
-		if record == nil {
-			_ = builder.AppendDropped()
-		} else {
-			_ = builder.AppendRecord(record)
-		}
-	}
+	fillBuilder(t, builder, records...)
 	return builder.Commit()
 }
 

@@ -54,7 +54,7 @@ func (l *operationLog) sumOperations(kind vfs.OperationKind, suffix string) (cou
 	return count, byteCount
 }
 
-// Catalog kind 11.
+// Failure kind 11.
 func TestDamagedIndexFileIsRebuiltExactly(t *testing.T) {
 	edits := map[string]func([]byte) []byte{
 		"empty":       func([]byte) []byte { return nil },
@@ -81,7 +81,7 @@ func TestDamagedIndexFileIsRebuiltExactly(t *testing.T) {
 	}
 }
 
-// Catalog kind 11: the index points past the end of the data.
+// Failure kind 11: the index points past the end of the data.
 func TestShortDataFileYieldsBadNeedlesThatCanBePatched(t *testing.T) {
 	records := buildCompactedRecords()
 	for _, isIndexLost := range []bool{false, true} {
@@ -103,7 +103,7 @@ func TestShortDataFileYieldsBadNeedlesThatCanBePatched(t *testing.T) {
 	}
 }
 
-// Catalog kind 12.
+// Failure kind 12.
 func TestScanReportsDamageAsBadNeedlesAndPatchesRestoreTheFile(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		records := buildRecords(rapid.SliceOfN(rapid.IntRange(0, 4000), 2, 200).Draw(r, "lengths")...)
@@ -152,7 +152,7 @@ func TestScanIgnoresRecordsInsideUploadedContent(t *testing.T) {
 	requireRecords(t, mountCopy(t, memory, originalInfo), records, 0)
 }
 
-// Catalog kind 5: a live needle must never come to look dropped.
+// Failure kind 5: a live needle must never come to look dropped.
 func TestScanSurvivesMisdirectedRecord(t *testing.T) {
 	records := buildRecords(100, 100, 100, 100, 100, 100, 100)
 	for _, info := range []cluster.CopyInfo{originalInfo, replicaInfo} {
@@ -185,7 +185,7 @@ func TestPatchThatDoesNotFitIsRefused(t *testing.T) {
 	requireRecords(t, c, records, 2, 3)
 }
 
-// Catalog kind 16.
+// Failure kind 16.
 func TestMountReadsOnlyIndexFileAndBoundedTail(t *testing.T) {
 	const checkpointBytes = 100_000
 	records := buildRecords(slices.Repeat([]int{10_000}, 205)...)
