@@ -22,7 +22,7 @@ func (s *testSite) interceptJobs(intercept func(context.Context) error) {
 	}
 }
 
-// Catalog kind 10.
+// Failure kind 10.
 func TestVolumeOfARestartedWriterIsSealedAndShortCopiesAreRepaired(t *testing.T) {
 	t.Parallel()
 	siteA, siteB := startCluster(t, newTestConfig(), 1, 2)
@@ -69,7 +69,7 @@ func TestFinalLengthThatNoCopyReachesIsLowered(t *testing.T) {
 	siteB.awaitVolume(id, "replicated")
 }
 
-// Catalog kinds 1 and 18.
+// Failure kinds 1 and 18.
 func TestDeadNodeIsRepairedAndCleanedWhenItReturns(t *testing.T) {
 	t.Parallel()
 	site, _ := startCluster(t, newTestConfig(), 1, 4)
@@ -97,7 +97,7 @@ func TestDeadNodeIsRepairedAndCleanedWhenItReturns(t *testing.T) {
 	}
 }
 
-// Catalog kind 18.
+// Failure kind 18.
 func TestBriefAbsenceIsAuditedButNotRepaired(t *testing.T) {
 	t.Parallel()
 	config := newTestConfig()
@@ -128,7 +128,7 @@ func TestBriefAbsenceIsAuditedButNotRepaired(t *testing.T) {
 	require.Equal(t, before.Copies, site.awaitVolume(first.ID, "replicated").Copies)
 }
 
-// Catalog kinds 6 and 9.
+// Failure kinds 6 and 9.
 func TestFailedAndOrphanedJobsKeepTheSourcesAndLeaveNoPartialFiles(t *testing.T) {
 	t.Parallel()
 	site, _ := startCluster(t, newTestConfig(), 3, 7)
@@ -243,7 +243,7 @@ func TestDrainedNodeCanBeRemoved(t *testing.T) {
 	require.ErrorContains(t, err, "was removed")
 }
 
-// Catalog kind 25.
+// Failure kind 25.
 func TestNewNodeIsFilledByRebalancing(t *testing.T) {
 	t.Parallel()
 	site, _ := startCluster(t, newTestConfig(), 1, 3)

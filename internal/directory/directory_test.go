@@ -31,7 +31,7 @@ func (s *testSite) leaseTombstones(client *rpc.Client, subscription rpc.Subscrip
 	return sequences, cursor
 }
 
-// Catalog kind 3.
+// Failure kind 3.
 func TestAllocationsAndDeletesAreInBothSitesWhenAcknowledged(t *testing.T) {
 	t.Parallel()
 	siteA, siteB := startCluster(t, newTestConfig(), 3, 2)
@@ -61,7 +61,7 @@ func TestAllocationsAndDeletesAreInBothSitesWhenAcknowledged(t *testing.T) {
 	require.Len(t, mustCall(siteA, rpc.SampleNodes, rpc.SampleNodesRequest{Count: 5}).Nodes, 2)
 }
 
-// Catalog kinds 3 and 18.
+// Failure kinds 3 and 18.
 func TestLinkOutageRefusesWritesAndSealsNothing(t *testing.T) {
 	t.Parallel()
 	siteA, siteB := startCluster(t, newTestConfig(), 1, 2)
@@ -105,7 +105,7 @@ func TestDeletesAreValidatedAndThrottled(t *testing.T) {
 	require.Equal(t, rpc.CodeNoSpace, rpc.GetCode(err))
 }
 
-// Catalog kind 21.
+// Failure kind 21.
 func TestLeaderChangesAndRestartsReissueNoID(t *testing.T) {
 	t.Parallel()
 	site, _ := startCluster(t, newTestConfig(), 3, 2)
@@ -125,7 +125,7 @@ func TestLeaderChangesAndRestartsReissueNoID(t *testing.T) {
 	require.Len(t, ids, 3)
 }
 
-// Catalog kind 22.
+// Failure kind 22.
 func TestDuplicateNamesAndClonedDisksAreRefused(t *testing.T) {
 	t.Parallel()
 	site, _ := startCluster(t, newTestConfig(), 1, 2)
@@ -150,7 +150,7 @@ func TestDuplicateNamesAndClonedDisksAreRefused(t *testing.T) {
 	})
 }
 
-// Catalog kind 23.
+// Failure kind 23.
 func TestNodesOfAnotherClusterOrSiteAreRefused(t *testing.T) {
 	t.Parallel()
 	siteA, siteB := startCluster(t, newTestConfig(), 1, 0)
@@ -162,7 +162,7 @@ func TestNodesOfAnotherClusterOrSiteAreRefused(t *testing.T) {
 	require.Empty(t, siteA.getStatus().Nodes)
 }
 
-// Catalog kinds 1 and 21.
+// Failure kinds 1 and 21.
 func TestRebuiltDirectoryWaitsForItsPeerAndAdoptsCopies(t *testing.T) {
 	t.Parallel()
 	config := newTestConfig()

@@ -76,7 +76,7 @@ func (s *subscriber) renewLease(t *testing.T, table *Table) (rpc.RenewLeaseRespo
 	return response, err
 }
 
-// Catalog kinds 1 and 3.
+// Failure kinds 1 and 3.
 func TestGrantCoversEveryEarlierTombstone(t *testing.T) {
 	const volumeCount = 4
 	table, source := newTable(t)

@@ -25,7 +25,7 @@ func newDisks(count int) []Disk {
 	return disks
 }
 
-// Catalog kind 24.
+// Failure kind 24.
 func TestCopiesNeverShareAMachineAndSpreadOverRacks(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rackCount := rapid.IntRange(1, 8).Draw(t, "rackCount")
@@ -88,14 +88,14 @@ func countChoices(disks []Disk, volumeCount, openCount int) map[cluster.DiskID]i
 	return counts
 }
 
-// Catalog kind 25.
+// Failure kind 25.
 func TestOpenVolumesSpreadEvenly(t *testing.T) {
 	counts := slices.Collect(maps.Values(countChoices(newDisks(50), 100, 100)))
 	require.Len(t, counts, 50)
 	require.LessOrEqual(t, slices.Max(counts)-slices.Min(counts), 2)
 }
 
-// Catalog kind 25.
+// Failure kind 25.
 func TestEmptyDiskFillsFasterWithoutBecomingAHotSpot(t *testing.T) {
 	for _, openCount := range []int{0, 10, 100} {
 		disks := newDisks(20)

@@ -168,7 +168,7 @@ func newStripedSite(t *testing.T, diskCount int) *site {
 	return s
 }
 
-// Catalog kind 18.
+// Failure kind 18.
 func TestUnreachableCopyIsReportedButRepairedOnlyOnceLost(t *testing.T) {
 	s := newSite(t, 3, true)
 	s.setAvailability(0, planner.Unreachable)
@@ -180,7 +180,7 @@ func TestUnreachableCopyIsReportedButRepairedOnlyOnceLost(t *testing.T) {
 	require.Equal(t, []cluster.DiskID{2, 3}, s.getVolume().GetRoute().Disks)
 }
 
-// Catalog kind 10.
+// Failure kind 10.
 func TestShortAndDamagedCopiesAreReplacedInASiteOfTwo(t *testing.T) {
 	s := newSite(t, 2, true)
 	s.reportCopy(0, func(report *rpc.CopyReport) { report.End-- })
@@ -219,7 +219,7 @@ func TestConversionNeedsAgeSizeMachinesAndFewReads(t *testing.T) {
 	s.requireJobs("convert stripe 6")
 }
 
-// Catalog kind 3.
+// Failure kind 3.
 func TestGarbageIsErasedByShareOrDeadline(t *testing.T) {
 	for expected, s := range map[string]*site{"compact replicas 2": newSite(t, 2, true), "compact stripe 6": newStripedSite(t, 7)} {
 		s.input.Tombstones.AddRange(0, 19)
@@ -264,7 +264,7 @@ func TestDrainMovesFragmentsUntilTooFewMachinesRemain(t *testing.T) {
 	s.requireJobs("drain replicas 2")
 }
 
-// Catalog kind 24.
+// Failure kind 24.
 func TestCopiesThatEndUpOnOneMachineAreSeparated(t *testing.T) {
 	s := newSite(t, 3, true)
 	s.editDisk(2, func(disk *planner.Disk) { disk.Machine = "1" })
@@ -317,7 +317,7 @@ func (s *site) injectFault() {
 	}
 }
 
-// Catalog kinds 6 and 24.
+// Failure kinds 6 and 24.
 func TestRandomFaultsNeverMakeThePlannerReduceRedundancy(t *testing.T) {
 	for diskCount := 2; diskCount <= 10; diskCount++ {
 		s := newSite(t, diskCount, true)
@@ -348,7 +348,7 @@ func TestRandomFaultsNeverMakeThePlannerReduceRedundancy(t *testing.T) {
 	}
 }
 
-// Catalog kind 25.
+// Failure kind 25.
 func TestRebalancingEndsWithinTheTolerance(t *testing.T) {
 	const copyBytes, tolerance = 5, 0.1
 	for seed := range uint64(50) {

@@ -124,7 +124,7 @@ func runSchedule(seed uint64, decide decideFunc) (isSafe, isLive bool) {
 	return true, isLive
 }
 
-// Catalog kind 10.
+// Failure kind 10.
 func TestSealingLosesNoAcknowledgedNeedle(t *testing.T) {
 	for seed := range uint64(scheduleCount) {
 		isSafe, isLive := runSchedule(seed, Testimonies.DecideFinalLength)

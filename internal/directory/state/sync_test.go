@@ -48,7 +48,7 @@ func TestNothingIsDecidedBeforeTheImport(t *testing.T) {
 	}
 }
 
-// Catalog kinds 1 and 21.
+// Failure kinds 1 and 21.
 func TestRebuiltDirectoryImportsEverythingAndReissuesNoID(t *testing.T) {
 	f := newFixture(t)
 	var ids []cluster.VolumeID
@@ -118,7 +118,7 @@ func TestOutboxNeverSplitsARecord(t *testing.T) {
 	require.EqualValues(t, 1, end)
 }
 
-// Catalog kind 21, for a directory that is restored from a backup as a whole.
+// Failure kind 21, for a directory that is restored from a backup as a whole.
 func TestReissuedVolumeIDIsRefused(t *testing.T) {
 	f := newFixture(t)
 	id := f.createVolume()
