@@ -69,7 +69,8 @@ func (v *heldVolume) readCopies(request rpc.ReadRequest, read func(*Copy, rpc.Re
 		return buffer.Ref{}, nil
 	}
 	var failure error = rpc.ErrNotHeld
-	for _, held := range *v.copies.Load() {
+	copies := v.copies.Load()
+	for _, held := range *copies {
 		data, err := read(held, request)
 		switch {
 		case err == nil:
@@ -87,6 +88,10 @@ func (v *heldVolume) readCopies(request rpc.ReadRequest, read func(*Copy, rpc.Re
 			held.Disk.store.ReportBadNeedle(request.Needle)
 			failure = addErrorCode(err)
 		}
+	}
+	// A compaction may have closed the listed copy since, and then its replacement is in the new list.
+	if v.copies.Load() != copies && errors.Is(failure, rpc.ErrNotHeld) {
+		return v.readCopies(request, read)
 	}
 	return buffer.Ref{}, failure
 }

@@ -2,14 +2,17 @@ package store
 
 import (
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
@@ -187,6 +190,24 @@ func TestReadsSucceedThroughoutACompactionSwitch(t *testing.T) {
 	}
 	isDone.Store(true)
 	require.NoError(t, <-outcome)
+}
+
+func TestReadFindsACopyThatWasAddedWhileItsOnlyCopyWasRemoved(t *testing.T) {
+	f := startFixture(t)
+	replaced := f.createOriginal(1, 2).getRemovalOrder()
+	var switchCopies sync.Once
+	request := rpc.ReadRequest{Needle: cluster.NeedleKey{Volume: 1}, Length: needle.HeaderSize}
+	data, err := f.catalog.findVolume(1).readCopies(request, func(held *Copy, request rpc.ReadRequest) (buffer.Ref, error) {
+		switchCopies.Do(func() {
+			build, _ := f.beginReplica(f.disks[0], 1, 2, 1)
+			_, err := build.Commit()
+			require.NoError(t, err)
+			f.removeCopy(replaced)
+		})
+		return held.readFromDisk(request)
+	})
+	require.NoError(t, err)
+	data.Release()
 }
 
 func TestHotVolumesAreRankedByReadRate(t *testing.T) {
