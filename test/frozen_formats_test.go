@@ -1,0 +1,303 @@
+package test
+
+import (
+	"archive/tar"
+	"bytes"
+	"compress/gzip"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/clusterfile"
+	"github.com/mipic/haystore/internal/devcluster"
+	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/provision"
+)
+
+var freezeFlag = flag.String("freeze", "", "write this build's data to testdata/formats/`NAME`.tar.gz")
+
+const (
+	frozenDirectory = "testdata/formats"
+	frozenIndexName = "objects.json"
+	// frozenBasePort is outside the range of reservePorts, so the stale addresses in an archive reach no other test.
+	frozenBasePort = 13900
+)
+
+// frozenOptions allow stripes, and let no job start because of the age of the data.
+var frozenOptions = clusterOptions{nodesPerSite: 7, settings: []string{
+	noCache, "directory.convert_after=1000000h", "directory.erase_deadline=1000000h", "directory.compact_garbage_share=1",
+	"directory.rebalance_tolerance=0",
+}}
+
+// frozenIndex says what an archive's cluster must serve.
+type frozenIndex struct {
+	Cluster string
+	Objects []frozenObject
+}
+
+type frozenObject struct {
+	// Stage is the state of the object's volume: converted, compacted, replicated or open.
+	Stage                         string
+	ID, ContentType, ETag, SHA256 string
+	IsDeleted                     bool
+}
+
+// TestFrozenFormatsOpen starts a cluster on each archive of an earlier build's disks, with new ports and new
+// certificates. A failure means that this build cannot replace that one: fix the build, never the archive.
+func TestFrozenFormatsOpen(t *testing.T) {
+	t.Parallel()
+	archives, err := filepath.Glob(filepath.Join(frozenDirectory, "*.tar.gz"))
+	require.NoError(t, err)
+	require.NotEmpty(t, archives)
+	for _, archive := range archives {
+		t.Run(filepath.Base(archive), func(t *testing.T) {
+			var index frozenIndex
+			var frozenCopies []string
+			options := frozenOptions
+			options.settings = append(slices.Clone(options.settings), noRecordCache)
+			options.prepare = func(directory string) {
+				extractArchive(t, archive, directory)
+				content, err := os.ReadFile(filepath.Join(directory, frozenIndexName))
+				require.NoError(t, errors.Join(err, json.Unmarshal(content, &index)))
+				issueSecrets(t, filepath.Join(directory, "secrets"), index.Cluster)
+				for _, object := range index.Objects {
+					if volumeID, _, _ := strings.Cut(object.ID, "-"); !object.IsDeleted {
+						frozenCopies = append(frozenCopies, listMatches(t, directory, "*/disk/volumes/"+volumeID+"-*.vol")...)
+					}
+				}
+				operatorShell{t: t}.runCommand(append([]string{"verify"}, listMatches(t, directory, "*/disk")...)...)
+			}
+			c := startCluster(t, options)
+			for _, site := range c.sites {
+				for position, object := range index.Objects {
+					c.requireFrozenObject(site.Nodes[position%len(site.Nodes)].URL, object)
+				}
+			}
+
+			c.getShell().runCommand("admin", "seal", "--all", "--wait")
+			c.getShell().runCommand("admin", "scrub", "--all", "--wait")
+			c.populateCluster(4)
+			c.verifyAllObjects()
+			require.Subset(t, listMatches(t, c.directory, "*/disk/volumes/*.vol"), frozenCopies, "a repair would hide a copy that does not open")
+			c.requireFrozenParity(index.Objects)
+		})
+	}
+}
+
+// requireFrozenParity reads the converted objects without the other site and without two nodes at a time.
+func (c *testCluster) requireFrozenParity(objects []frozenObject) {
+	c.killProcesses(c.listSiteProcesses(cluster.SiteB)...)
+	gateway, others := c.sites[0].Nodes[0], c.sites[0].Nodes[1:]
+	for stopped := range slices.Chunk(others, 2) {
+		c.killProcesses(stopped...)
+		for _, object := range objects {
+			if object.Stage == "converted" {
+				c.requireFrozenObject(gateway.URL, object)
+			}
+		}
+		c.startProcesses(stopped...)
+	}
+}
+
+// requireFrozenObject retries only a 503.
+func (c *testCluster) requireFrozenObject(url string, object frozenObject) {
+	waitUntil(c.t, url+" answers for "+object.ID, func() error {
+		status, header, body := c.sendFrozenRequest(http.MethodGet, url+"/v1/objects/"+object.ID, "", nil)
+		if status == http.StatusServiceUnavailable {
+			return errors.New(string(body))
+		}
+		if object.IsDeleted {
+			require.Equal(c.t, http.StatusNotFound, status, "%+v", object)
+			return nil
+		}
+		require.Equal(c.t, http.StatusOK, status, "%+v", object)
+		served := object
+		served.ContentType, served.ETag, served.SHA256 = header.Get("Content-Type"), header.Get("ETag"), fmt.Sprintf("%x", sha256.Sum256(body))
+		require.Equal(c.t, object, served)
+		return nil
+	})
+}
+
+// sendFrozenRequest stands in for the history's client, whose content does not compress.
+func (c *testCluster) sendFrozenRequest(method, url, contentType string, content []byte) (status int, header http.Header, body []byte) {
+	request, err := http.NewRequestWithContext(c.t.Context(), method, url, bytes.NewReader(content))
+	require.NoError(c.t, err)
+	request.Header.Set("Authorization", "Bearer "+c.GetDescription().Token)
+	request.Header.Set("Content-Type", contentType)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(c.t, err)
+	defer response.Body.Close()
+	body, err = io.ReadAll(response.Body)
+	require.NoError(c.t, err)
+	return response.StatusCode, response.Header, body
+}
+
+// issueSecrets creates tokens and certificates for an existing cluster, so that no archive holds any that expire.
+func issueSecrets(t *testing.T, directory, clusterID string) {
+	_, err := provision.CreateCluster(directory, [2][]string{})
+	require.NoError(t, err)
+	authority, err := identity.NewAuthority(clusterID)
+	require.NoError(t, err)
+	for _, site := range devcluster.Sites {
+		for _, role := range []identity.Role{identity.Node, identity.Directory} {
+			pair, err := authority.IssueKeyPair(site, role)
+			paths := provision.GetSecurityConfig(directory, site, role)
+			require.NoError(t, errors.Join(err, os.WriteFile(paths.AuthorityFile, authority.Certificate, 0o600),
+				os.WriteFile(paths.CertificateFile, pair.Certificate, 0o600), os.WriteFile(paths.KeyFile, pair.PrivateKey, 0o600)))
+		}
+	}
+}
+
+func extractArchive(t *testing.T, archive, directory string) {
+	compressed, err := os.ReadFile(archive)
+	require.NoError(t, err)
+	decompressor, err := gzip.NewReader(bytes.NewReader(compressed))
+	require.NoError(t, err)
+	for reader := tar.NewReader(decompressor); ; {
+		header, err := reader.Next()
+		if errors.Is(err, io.EOF) {
+			return
+		}
+		require.NoError(t, err)
+		require.True(t, filepath.IsLocal(header.Name), header.Name)
+		path := filepath.Join(directory, header.Name)
+		content, err := io.ReadAll(reader)
+		require.NoError(t, errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, content, 0o600)))
+	}
+}
+
+// TestFreezeFormats writes an archive, which a release that changes a format commits beside the earlier ones:
+//
+//	go test ./test -run TestFreezeFormats -freeze NAME
+func TestFreezeFormats(t *testing.T) {
+	if *freezeFlag == "" {
+		t.Skip("needs -freeze")
+	}
+	options := frozenOptions
+	options.basePort = frozenBasePort
+	f := &freezer{testCluster: startCluster(t, options)}
+	shell := f.getShell()
+
+	f.addObjects("converted")
+	shell.convertAll()
+	f.deleteFrozenObject(1) // its bytes stay in the stripe
+
+	volumeIDs := f.addObjects("compacted")
+	shell.runCommand("admin", "seal", "--all", "--wait")
+	for _, id := range volumeIDs {
+		shell.runCommand("admin", "compact", id.String(), "--wait")
+	}
+	// A restart moves a member's state from its write-ahead log into tables.
+	for _, member := range slices.Concat(f.sites[0].Directory, f.sites[1].Directory) {
+		f.restartProcess(member)
+	}
+
+	f.addObjects("replicated")
+	const manifestSize = 16<<20 + 1000
+	f.addObject("replicated", f.sites[0].Nodes[0], "video/mp4", manifestSize)
+	f.addObject("replicated", f.sites[1].Nodes[0], "video/mp4", manifestSize)
+	f.deleteFrozenObject(len(f.objects) - 1)
+	shell.runCommand("admin", "seal", "--all", "--wait")
+	shell.runCommand("admin", "audit", "--wait")
+	require.Positive(t, f.waitUntilRedundant(), "no stripe exists")
+
+	f.addObjects("open")
+	f.Kill()
+	f.writeArchive(filepath.Join(frozenDirectory, *freezeFlag+".tar.gz"))
+}
+
+// freezer fills a cluster for TestFreezeFormats.
+type freezer struct {
+	*testCluster
+	objects []frozenObject
+}
+
+// addObjects uploads through both sites, deletes an object of each, and returns the volumes that it wrote to.
+func (f *freezer) addObjects(stage string) []cluster.VolumeID {
+	volumeIDs := map[cluster.VolumeID]bool{}
+	for _, site := range f.sites {
+		firstIndex := len(f.objects)
+		for _, upload := range []struct {
+			contentType string
+			size        int
+		}{
+			{"image/jpeg", 20_000}, {"image/png", 30_000}, {"image/jpeg", 150_000}, {"application/octet-stream", 0},
+			{"application/x-frozen; variant=1", 70_000}, {"video/mp4", 64 << 10}, {"image/webp", 1}, {"image/jpeg", 90_000},
+		} {
+			volumeIDs[f.addObject(stage, site.Nodes[0], upload.contentType, upload.size)] = true
+		}
+		f.deleteFrozenObject(firstIndex)
+	}
+	return slices.Sorted(maps.Keys(volumeIDs))
+}
+
+// addObject uploads 64 runs of equal bytes, which keep the archive small.
+func (f *freezer) addObject(stage string, gateway clusterfile.Process, contentType string, size int) cluster.VolumeID {
+	content := make([]byte, size)
+	for offset := range content {
+		content[offset] = byte(len(f.objects) + 3*(64*offset/size))
+	}
+	object := frozenObject{Stage: stage, ContentType: contentType, SHA256: fmt.Sprintf("%x", sha256.Sum256(content))}
+	waitUntil(f.t, "the upload is acknowledged", func() error {
+		status, _, body := f.sendFrozenRequest(http.MethodPost, gateway.URL+"/v1/objects", contentType, content)
+		if status != http.StatusCreated {
+			return errors.New(string(body))
+		}
+		return json.Unmarshal(body, &object) // sets ID and ETag
+	})
+	f.objects = append(f.objects, object)
+	id, err := objectid.Parse(object.ID)
+	require.NoError(f.t, err)
+	return id.Needle.Volume
+}
+
+func (f *freezer) deleteFrozenObject(index int) {
+	f.objects[index].IsDeleted = true
+	f.getShell().runCommand("delete", f.objects[index].ID)
+}
+
+// writeArchive saves the processes' data directories, their layout and the frozenIndex.
+func (f *freezer) writeArchive(archive string) {
+	var compressed bytes.Buffer
+	compressor, _ := gzip.NewWriterLevel(&compressed, gzip.BestCompression) // the level is valid
+	writer := tar.NewWriter(compressor)
+	addFile := func(name string, content []byte) {
+		require.NoError(f.t, writer.WriteHeader(&tar.Header{Name: name, Mode: 0o600, Size: int64(len(content))}))
+		_, err := writer.Write(content)
+		require.NoError(f.t, err)
+	}
+	index := frozenIndex{Objects: f.objects}
+	paths := []string{f.getFilePath("layout.json")}
+	for _, process := range f.listProcesses() {
+		files, err := listFiles(process)
+		require.NoError(f.t, err)
+		paths = append(paths, files...)
+	}
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(f.t, err)
+		addFile(strings.TrimPrefix(path, f.directory+"/"), content)
+		if filepath.Base(path) == "identity.json" {
+			require.NoError(f.t, json.Unmarshal(content, &index)) // sets Cluster
+		}
+	}
+	encoded, err := json.MarshalIndent(index, "", "  ")
+	require.NoError(f.t, err)
+	addFile(frozenIndexName, encoded)
+	require.NoError(f.t, errors.Join(writer.Close(), compressor.Close(), os.MkdirAll(frozenDirectory, 0o777)))
+	require.NoError(f.t, os.WriteFile(archive, compressed.Bytes(), 0o666))
+}
