@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/validation"
+	"github.com/mipic/haystore/internal/wakeup"
 )
 
 // preloadMemoryLimit bounds the bytes in flight outside a measurement, so that the target sheds none of them.
@@ -87,7 +89,7 @@ func (g *Generator) preloadObjects(ctx context.Context) error {
 	}
 	objects := make([]*object, len(sizes))
 	err := g.runInParallel(ctx, len(sizes), func(index int) (err error) {
-		if objects[index], err = g.uploadObject(sizes[index]); err == nil {
+		if objects[index], err = g.preloadObject(ctx, sizes[index]); err == nil {
 			g.router.loadLocations(objects[index].Reference)
 		}
 		return err
@@ -99,6 +101,18 @@ func (g *Generator) preloadObjects(ctx context.Context) error {
 		g.workload.addObject(uploaded)
 	}
 	return nil
+}
+
+// preloadObject retries a refusal, because the preload is not measured and many generators may start together.
+func (g *Generator) preloadObject(ctx context.Context, size int64) (*object, error) {
+	const maxAttempts, retryDelay = 5, time.Second
+	for attempt := 1; ; attempt++ {
+		uploaded, err := g.uploadObject(size)
+		if !errors.Is(err, StatusError(http.StatusServiceUnavailable)) || attempt == maxAttempts {
+			return uploaded, err
+		}
+		wakeup.Sleep(ctx, retryDelay)
+	}
 }
 
 // GetLiveBytes returns the size of the remembered objects.
