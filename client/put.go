@@ -23,7 +23,7 @@ const maxBufferedSize = 8 << 20
 //
 // A body that implements io.ReaderAt and io.Seeker, such as a file, is streamed and can always be retried. Any other
 // body can be retried until more than 8 MiB of it have been read. If an acknowledgement is lost, the retry leaves a
-// second object whose ID nobody knows.
+// second object whose ID is never returned.
 func (c *Client) Put(ctx context.Context, body io.Reader, contentType string) (Info, error) {
 	if strings.ContainsFunc(contentType, unicode.IsControl) {
 		return Info{}, fmt.Errorf("content type %q contains a control character", contentType)
@@ -68,7 +68,7 @@ func (c *Client) sendUpload(ctx context.Context, gateway gateway, content *uploa
 		size = -1
 	}
 	if err := reply.ID.checkContent(size, checksum); err != nil {
-		// The object is corrupt, and its ID will not reach the caller, so nobody else can delete it.
+		// The object is corrupt, and its ID will not reach the caller, so only this call can delete it.
 		return fmt.Errorf("upload to %s: %w", gateway.url, errors.Join(err, c.Delete(ctx, reply.ID)))
 	}
 	info.ID, info.Size, info.ETag = reply.ID, size, reply.ETag

@@ -11,7 +11,7 @@ const (
 	campaignJitterTicks = 5
 	// votingTicks is how long an election may take, and so what a split vote costs.
 	votingTicks = electionTicks / 2
-	// retryTicks scales the delay between pre-votes while there is no leader. A pre-vote disturbs nobody.
+	// retryTicks scales the delay between pre-votes while there is no leader. A pre-vote changes no term.
 	retryTicks = 3
 )
 

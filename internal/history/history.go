@@ -35,7 +35,7 @@ const (
 	Availability Kind = "availability"
 )
 
-// Event is a request with its reply, or an interval that the fault injector vouches for.
+// Event is a request with its reply, or an interval that the fault injector declares.
 type Event struct {
 	Kind  Kind      `json:"kind"`
 	Start time.Time `json:"start"`

@@ -115,7 +115,7 @@ type Situation struct {
 	IsWriterGone bool
 	// IsReachable and IsDraining describe the disks of this site.
 	IsReachable, IsDraining func(cluster.DiskID) bool
-	// IsOverdue is set if the volume has been open for too long, or an administrator wants it sealed.
+	// IsOverdue is set if the volume has been open for too long, or an administrator has asked to seal it.
 	IsOverdue bool
 	// HasRepairFailed is set if the last job for the volume failed.
 	HasRepairFailed bool

@@ -44,7 +44,7 @@ func (l *sourceLoad) getLatency(now time.Time) time.Duration {
 	return time.Duration(float64(l.peakLatency) * math.Exp2(-float64(now.Sub(l.sampledAt))/float64(latencyHalfLife)))
 }
 
-// getStall returns how long the source has owed an answer. It reveals a paused process before any call ends.
+// getStall returns how long the outstanding calls have made no progress. It reveals a paused process before any call ends.
 func (l *sourceLoad) getStall(now time.Time) time.Duration {
 	if l.outstanding == 0 {
 		return 0

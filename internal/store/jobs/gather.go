@@ -16,7 +16,7 @@ import (
 const (
 	// hedgeFactor makes a fragment slow relative to the others of the same read, whatever the kind of disk.
 	hedgeFactor = 2
-	// slowHolderMemory is how long a holder that failed or was outrun stays the last choice.
+	// slowHolderMemory is how long a holder that failed or lost to a hedge stays the last choice.
 	slowHolderMemory = 2 * time.Second
 	maxSlowHolders   = 256
 )
@@ -105,7 +105,7 @@ func (g *gathering) selectRanges(combination [cluster.DataFragments]int) (ranges
 	return ranges
 }
 
-// slowHolders remembers the fragment holders that recently failed or were outrun, so that one read rather than
+// slowHolders remembers the fragment holders that recently failed or lost to a hedge, so that one read rather than
 // every read pays for finding out.
 type slowHolders struct {
 	mutex    sync.Mutex

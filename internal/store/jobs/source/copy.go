@@ -12,7 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 )
 
-// extentTable is an index without the entries that its holder does not vouch for.
+// extentTable is an index without the entries that its holder lists as bad.
 type extentTable struct {
 	index *index.Index
 	// badNeedles is sorted.

@@ -33,7 +33,7 @@ type IndexRequest struct {
 
 // IndexResponse accompanies an index.
 type IndexResponse struct {
-	// BadNeedles lists the needles that are known to be corrupt. Their extents may be guesses.
+	// BadNeedles lists the needles that are known to be corrupt. Their extents may be wrong.
 	BadNeedles []cluster.Sequence
 }
 
