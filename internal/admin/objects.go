@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -200,90 +198,4 @@ func (l *lister) mayMatchVolume(ctx context.Context, volume rpc.VolumeStatus) (b
 	}
 	last, err := l.readHeaders(ctx, volume, cluster.Sequence(live.Maximum()), 1)
 	return err == nil && !time.UnixMilli(last.Headers[0].UploadUnixMilli).Before(l.Since.Add(-clockSlack)), err
-}
-
-// readHeaders asks this site's holders, and the other site's if they cannot supply every header.
-func (l *lister) readHeaders(ctx context.Context, volume rpc.VolumeStatus, start cluster.Sequence, limit int) (rpc.ReadHeadersResponse, error) {
-	request := rpc.ReadHeadersRequest{Volume: volume.VolumeFact, Tombstones: volume.Tombstones, Start: start, Limit: limit}
-	var holders []cluster.Endpoint
-	for _, stored := range volume.Copies {
-		holders = append(holders, stored.Endpoint)
-	}
-	response, localErr := l.callHolders(ctx, holders, request)
-	if localErr == nil {
-		return response, nil
-	}
-	lookupCtx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	remote, err := rpc.LookupNeedle.CallDirectory(lookupCtx, l.PeerDirectory, cluster.NeedleKey{Volume: volume.Volume.ID, Sequence: start})
-	if err == nil {
-		holders = nil
-		for _, record := range remote.Nodes {
-			holders = append(holders, record.Node.Endpoint)
-		}
-		response, err = l.callHolders(ctx, holders, request)
-	}
-	// An acknowledgement needs all four originals, so a volume that neither site has created is empty.
-	isEmpty := errors.Is(localErr, rpc.ErrNotHeld) && errors.Is(err, rpc.ErrNotHeld)
-	if err != nil && !isEmpty {
-		return response, fmt.Errorf("this site: %w; the other site: %w", localErr, err)
-	}
-	return response, nil
-}
-
-// callHolders has one of the holders that answer read from all of them.
-func (l *lister) callHolders(ctx context.Context, holders []cluster.Endpoint, request rpc.ReadHeadersRequest) (rpc.ReadHeadersResponse, error) {
-	if request.Holders = l.selectLiveHolders(ctx, holders); len(request.Holders) == 0 {
-		return rpc.ReadHeadersResponse{}, fmt.Errorf("none of %d holders answers", len(holders))
-	}
-	ctx, cancel := context.WithTimeout(ctx, listTimeout/3)
-	defer cancel()
-	return rpc.ReadHeaders.Call(ctx, l.client, request.Holders[0], request)
-}
-
-func (l *lister) selectLiveHolders(ctx context.Context, holders []cluster.Endpoint) []cluster.Endpoint {
-	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
-	defer cancel()
-	answers := make([]bool, len(holders))
-	var pings sync.WaitGroup
-	for index, holder := range holders {
-		var isKnown bool
-		if answers[index], isKnown = l.isLive[holder]; !isKnown && holder.Address != "" {
-			pings.Go(func() {
-				_, err := rpc.Ping.Call(ctx, l.client, holder, rpc.Empty{})
-				answers[index] = err == nil
-			})
-		}
-	}
-	pings.Wait()
-	for index, holder := range holders {
-		l.isLive[holder] = answers[index]
-	}
-	return slices.DeleteFunc(slices.Clone(holders), func(holder cluster.Endpoint) bool { return !l.isLive[holder] })
-}
-
-// ListObjects passes each page from cursor on to handle, and retries transient errors.
-func (c *Client) ListObjects(ctx context.Context, filter ObjectFilter, cursor string, handle func(ObjectPage) error) error {
-	query := url.Values{}
-	for key, bound := range map[string]time.Time{"since": filter.Since, "before": filter.Before} {
-		if !bound.IsZero() {
-			query.Set(key, bound.Format(time.RFC3339Nano))
-		}
-	}
-	for {
-		if cursor != "" {
-			query.Set("cursor", cursor)
-		}
-		var page ObjectPage
-		err := PollUntil(ctx, func() (_ bool, err error) {
-			page, err = send[ObjectPage](ctx, c, c.groups, request{method: http.MethodGet, path: "/objects?" + query.Encode(), timeout: listTimeout})
-			return true, err
-		})
-		if err != nil {
-			return err
-		}
-		if err, cursor = handle(page), page.Next; err != nil || cursor == "" {
-			return err
-		}
-	}
 }

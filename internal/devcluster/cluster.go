@@ -9,7 +9,6 @@ import (
 	"io"
 	"maps"
 	"net/http"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -17,7 +16,6 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/clusterfile"
 	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/units"
 )
@@ -138,84 +136,6 @@ func (c *Cluster) launchProcesses(ctx context.Context) error {
 
 func (c *Cluster) getPath(name string) string { return filepath.Join(c.options.Directory, name) }
 
-// GetLogPath returns the file that holds the output of all runs of a process.
-func (c *Cluster) GetLogPath(name string) string {
-	return filepath.Join(c.getPath(logDirectoryName), name+".log")
-}
-
-// findProcess expects the mutex to be held.
-func (c *Cluster) findProcess(name string) (processLayout, error) {
-	index := slices.IndexFunc(c.layout.Processes, func(process processLayout) bool { return process.getName() == name })
-	if index < 0 {
-		return processLayout{}, fmt.Errorf("cluster has no process %q; names are like a-node-0, b-directory-4 and %s", name, LinkName)
-	}
-	return c.layout.Processes[index], nil
-}
-
-// GetRPCAddress returns the internal address of a node or a directory member.
-func (c *Cluster) GetRPCAddress(name string) (string, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	process, err := c.findProcess(name)
-	return c.layout.getAddress(process.RPCPort), err
-}
-
-// StartProcess starts a process that is not running, and does not wait until it is ready.
-func (c *Cluster) StartProcess(name string) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.isStopped {
-		return errors.New("cluster is stopped")
-	}
-	if previous := c.children[name]; previous != nil && !previous.hasExited() {
-		return fmt.Errorf("%s is running", name)
-	}
-	arguments := []string{"dev", LinkCommand, "--dir", c.options.Directory, "--rtt", c.options.RoundTrip.String()}
-	if name != LinkName {
-		process, err := c.findProcess(name)
-		if err != nil {
-			return err
-		}
-		arguments = []string{string(process.Role), "--config", c.GetConfigPath(name)}
-	}
-	command := exec.Command(c.options.Executable, arguments...)
-	command.Env = c.buildEnvironment(name)
-	started, err := startChild(command, c.GetLogPath(name), func(failed *child) { c.options.OnFailure(name, failed.describeExit(name)) })
-	if err != nil {
-		return fmt.Errorf("start %s: %w", name, err)
-	}
-	c.children[name] = started
-	return c.publishDescription()
-}
-
-func (c *Cluster) getChild(name string) *child {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.children[name]
-}
-
-// IsRunning reports whether a process has been started and has not ended.
-func (c *Cluster) IsRunning(name string) bool {
-	latest := c.getChild(name)
-	return latest != nil && !latest.hasExited()
-}
-
-// StopProcess ends a process with signal, if it is running, and waits for its exit.
-func (c *Cluster) StopProcess(name string, signal syscall.Signal) {
-	if running := c.getChild(name); running != nil {
-		running.stop(signal)
-	}
-}
-
-// SignalProcess sends a signal, such as SIGSTOP, to a running process.
-func (c *Cluster) SignalProcess(name string, signal syscall.Signal) error {
-	running := c.getChild(name)
-	if running == nil {
-		return fmt.Errorf("cluster has no process %q", name)
-	}
-	return running.command.Process.Signal(signal)
-}
-
 // AddNodes starts count new nodes in each site, and returns their names.
 func (c *Cluster) AddNodes(ctx context.Context, count int) ([]string, error) {
 	added, err := c.extendLayout(count)
@@ -252,43 +172,6 @@ func (c *Cluster) extendLayout(count int) ([]processLayout, error) {
 	}
 	c.layout = extended
 	return added, nil
-}
-
-// GetDescription returns the content of cluster.json.
-func (c *Cluster) GetDescription() *clusterfile.Cluster {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.buildDescription()
-}
-
-// buildDescription expects the mutex to be held.
-func (c *Cluster) buildDescription() *clusterfile.Cluster {
-	description := &clusterfile.Cluster{
-		Token: c.token, AdminToken: c.adminToken, Link: clusterfile.Link{PID: c.children[LinkName].command.Process.Pid},
-		Sites: []clusterfile.Site{{Name: cluster.SiteA.String()}, {Name: cluster.SiteB.String()}},
-	}
-	for _, process := range c.layout.Processes {
-		name, site := process.getName(), &description.Sites[process.Site]
-		if c.children[name] == nil {
-			continue // AddNodes is about to start it
-		}
-		list := &site.Nodes
-		if process.Role == identity.Directory {
-			list = &site.Directory
-		}
-		*list = append(*list, clusterfile.Process{
-			Name: name, URL: c.layout.getURL(process.HTTPPort), PID: c.children[name].command.Process.Pid, DataDirectory: c.getPath(name),
-		})
-	}
-	return description
-}
-
-// publishDescription expects the mutex to be held.
-func (c *Cluster) publishDescription() error {
-	if !c.isPublished {
-		return nil
-	}
-	return c.buildDescription().Save(c.getPath(clusterfile.Name))
 }
 
 // Stop shuts all processes down gracefully and releases the directory.

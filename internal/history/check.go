@@ -38,60 +38,6 @@ type Violation struct {
 
 func (v Violation) String() string { return fmt.Sprintf("%s: %s: %s", v.Promise, v.Reason, v.Event) }
 
-// object is what a history says about one ID.
-type object struct {
-	upload Event
-	// deleteStart is when the first delete was sent, and deleteEnd when one was first acknowledged.
-	deleteStart, deleteEnd time.Time
-}
-
-// indexObjects returns the acknowledged uploads by ID, and the uploads that were given an ID already in use.
-func indexObjects(events []Event) (objects map[string]*object, duplicates []Event) {
-	objects = map[string]*object{}
-	for _, event := range events {
-		if event.Kind != Upload || !event.IsAcknowledged() {
-			continue
-		}
-		if known := objects[event.ID]; known == nil {
-			objects[event.ID] = &object{upload: event}
-		} else if known.upload.Content != event.Content {
-			duplicates = append(duplicates, event)
-		}
-	}
-	for _, event := range events {
-		if target := objects[event.ID]; target != nil && event.Kind == Delete {
-			target.deleteStart = getEarlier(target.deleteStart, event.Start)
-			if event.IsAcknowledged() {
-				target.deleteEnd = getEarlier(target.deleteEnd, event.End)
-			}
-		}
-	}
-	return objects, duplicates
-}
-
-// getEarlier treats a zero current as never.
-func getEarlier(current, candidate time.Time) time.Time {
-	if current.IsZero() || candidate.Before(current) {
-		return candidate
-	}
-	return current
-}
-
-// SplitUploads returns the acknowledged uploads for which no delete was ever sent, and the others.
-func SplitUploads(events []Event) (live, deleted []Event) {
-	objects, _ := indexObjects(events)
-	for _, event := range events {
-		switch {
-		case event.Kind != Upload || !event.IsAcknowledged():
-		case objects[event.ID].deleteStart.IsZero():
-			live = append(live, event)
-		default:
-			deleted = append(deleted, event)
-		}
-	}
-	return live, deleted
-}
-
 type checker struct {
 	clockSkew  time.Duration
 	objects    map[string]*object
@@ -254,22 +200,4 @@ func parseMaxAge(cacheControl string) time.Duration {
 	}
 	seconds, _ := strconv.ParseInt(match[1], 10, 32) // saturates on overflow
 	return time.Duration(seconds) * time.Second
-}
-
-// SummarizeEvents counts the requests by kind and status, which shows whether a passing history was a real test.
-func SummarizeEvents(events []Event) string {
-	counts := map[string]int{}
-	for _, event := range events {
-		if event.Reply.TransportError != "" {
-			counts[fmt.Sprint(event.Kind, " broken")]++
-		} else if event.Reply.Status != 0 {
-			counts[fmt.Sprint(event.Kind, " ", event.Reply.Status)]++
-		}
-	}
-	var entries []string
-	for outcome, count := range counts {
-		entries = append(entries, fmt.Sprint(outcome, ": ", count))
-	}
-	slices.Sort(entries)
-	return strings.Join(entries, ", ")
 }

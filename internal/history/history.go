@@ -12,6 +12,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -171,4 +172,22 @@ func appendEvents(events []Event, reader *bufio.Reader) ([]Event, error) {
 		}
 		events = append(events, decoded.Event)
 	}
+}
+
+// SummarizeEvents counts the requests by kind and status, which shows whether a passing history was a real test.
+func SummarizeEvents(events []Event) string {
+	counts := map[string]int{}
+	for _, event := range events {
+		if event.Reply.TransportError != "" {
+			counts[fmt.Sprint(event.Kind, " broken")]++
+		} else if event.Reply.Status != 0 {
+			counts[fmt.Sprint(event.Kind, " ", event.Reply.Status)]++
+		}
+	}
+	var entries []string
+	for outcome, count := range counts {
+		entries = append(entries, fmt.Sprint(outcome, ": ", count))
+	}
+	slices.Sort(entries)
+	return strings.Join(entries, ", ")
 }

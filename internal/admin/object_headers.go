@@ -1,0 +1,72 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// readHeaders asks this site's holders, and the other site's if they cannot supply every header.
+func (l *lister) readHeaders(ctx context.Context, volume rpc.VolumeStatus, start cluster.Sequence, limit int) (rpc.ReadHeadersResponse, error) {
+	request := rpc.ReadHeadersRequest{Volume: volume.VolumeFact, Tombstones: volume.Tombstones, Start: start, Limit: limit}
+	var holders []cluster.Endpoint
+	for _, stored := range volume.Copies {
+		holders = append(holders, stored.Endpoint)
+	}
+	response, localErr := l.callHolders(ctx, holders, request)
+	if localErr == nil {
+		return response, nil
+	}
+	lookupCtx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	remote, err := rpc.LookupNeedle.CallDirectory(lookupCtx, l.PeerDirectory, cluster.NeedleKey{Volume: volume.Volume.ID, Sequence: start})
+	if err == nil {
+		holders = nil
+		for _, record := range remote.Nodes {
+			holders = append(holders, record.Node.Endpoint)
+		}
+		response, err = l.callHolders(ctx, holders, request)
+	}
+	// An acknowledgement needs all four originals, so a volume that neither site has created is empty.
+	isEmpty := errors.Is(localErr, rpc.ErrNotHeld) && errors.Is(err, rpc.ErrNotHeld)
+	if err != nil && !isEmpty {
+		return response, fmt.Errorf("this site: %w; the other site: %w", localErr, err)
+	}
+	return response, nil
+}
+
+// callHolders has one of the holders that answer read from all of them.
+func (l *lister) callHolders(ctx context.Context, holders []cluster.Endpoint, request rpc.ReadHeadersRequest) (rpc.ReadHeadersResponse, error) {
+	if request.Holders = l.selectLiveHolders(ctx, holders); len(request.Holders) == 0 {
+		return rpc.ReadHeadersResponse{}, fmt.Errorf("none of %d holders answers", len(holders))
+	}
+	ctx, cancel := context.WithTimeout(ctx, listTimeout/3)
+	defer cancel()
+	return rpc.ReadHeaders.Call(ctx, l.client, request.Holders[0], request)
+}
+
+func (l *lister) selectLiveHolders(ctx context.Context, holders []cluster.Endpoint) []cluster.Endpoint {
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	answers := make([]bool, len(holders))
+	var pings sync.WaitGroup
+	for index, holder := range holders {
+		var isKnown bool
+		if answers[index], isKnown = l.isLive[holder]; !isKnown && holder.Address != "" {
+			pings.Go(func() {
+				_, err := rpc.Ping.Call(ctx, l.client, holder, rpc.Empty{})
+				answers[index] = err == nil
+			})
+		}
+	}
+	pings.Wait()
+	for index, holder := range holders {
+		l.isLive[holder] = answers[index]
+	}
+	return slices.DeleteFunc(slices.Clone(holders), func(holder cluster.Endpoint) bool { return !l.isLive[holder] })
+}

@@ -1,0 +1,75 @@
+package directory
+
+import (
+	"context"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+func getPageLimit(request rpc.PageRequest) int {
+	if request.Limit <= 0 {
+		return maxPageVolumes
+	}
+	return min(request.Limit, maxPageVolumes)
+}
+
+func (l *leader) auditVolumes(_ context.Context, request rpc.PageRequest) (rpc.AuditVolumesResponse, error) {
+	if !l.state.GetMeta().IsImported() {
+		return rpc.AuditVolumesResponse{}, state.ErrNotImported
+	}
+	return l.ListShortfalls(request.Start, getPageLimit(request)), nil
+}
+
+func (l *leader) listVolumes(ctx context.Context, request rpc.ListVolumesRequest) (response rpc.ListVolumesResponse, err error) {
+	if _, err := l.state.AwaitImportedBarrier(ctx); err != nil {
+		return response, err
+	}
+	limit, byteCount := getPageLimit(request.PageRequest), 0
+	err = l.state.View(func(view state.View) error {
+		ids, err := view.ListVolumeIDs(request.Start, limit+1)
+		if err != nil {
+			return err
+		}
+		for index, id := range ids {
+			if index == limit || byteCount > maxPageTombstoneBytes {
+				response.PageEnd = rpc.PageEnd{Next: id, More: true}
+				break
+			}
+			status, err := l.readVolumeStatus(view, id, request.IncludeTombstones)
+			if err != nil {
+				return err
+			}
+			byteCount += len(status.Tombstones)
+			response.Volumes = append(response.Volumes, status)
+		}
+		return nil
+	})
+	return response, err
+}
+
+func (l *leader) readVolumeStatus(view state.View, id cluster.VolumeID, includeTombstones bool) (rpc.VolumeStatus, error) {
+	volume, err := view.GetVolume(id)
+	if err != nil {
+		return rpc.VolumeStatus{}, err
+	}
+	tombstones, err := view.GetTombstones(id, 0)
+	if err != nil {
+		return rpc.VolumeStatus{}, err
+	}
+	status := rpc.VolumeStatus{VolumeFact: volume.VolumeFact, Stage: volume.GetClass().String(), DeletedCount: tombstones.GetCardinality()}
+	if includeTombstones {
+		status.Tombstones = state.EncodeBitmap(tombstones)
+	}
+	l.state.ReadTopology(func(topology *replicated.Topology) {
+		for _, stored := range volume.Copies {
+			owner, _ := topology.FindOwner(stored.Disk)
+			status.Copies = append(status.Copies, rpc.CopyStatus{
+				CopyReport: volume.GetReport(stored), Node: owner.Node.Name, Machine: owner.Node.Machine, Endpoint: owner.Node.Endpoint,
+			})
+		}
+	})
+	return status, nil
+}
