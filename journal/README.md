@@ -29,6 +29,7 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | [directory-tombstones](directory-tombstones.md) | How are 20,000 deletes a second stored and handed to the stores? |
 | [directory-control-loop](directory-control-loop.md) | How does the leader find work among 10 million volumes? |
 | [detector](detector.md) | How is a slow node told from jitter, overload and a bad link? |
+| [directory-scale](directory-scale.md) | What limited the directory at 2 x 1,500 nodes and 10 million volumes? |
 | [handshake-storm](handshake-storm.md) | Why did a restart of all nodes keep the directory down? |
 | **Tools** | |
 | [operator-interface](operator-interface.md) | How do status, listing and restore work while parts are down? |
