@@ -20,8 +20,12 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 )
 
-// maxSkipCount bounds the referenced extents that one allocation passes.
-const maxSkipCount = 64
+const (
+	// maxSkipCount bounds the referenced extents that one allocation passes.
+	maxSkipCount = 64
+	// prefaultLength is the step in which memory is made resident ahead of the cursor.
+	prefaultLength = 16 << 20
+)
 
 // Cache is safe for concurrent use.
 type Cache struct {
@@ -33,6 +37,8 @@ type Cache struct {
 	cursor int
 	// extents is ordered by position.
 	extents []*extent
+	// prefaultEnd is the offset up to which prefaulting has been started.
+	prefaultEnd int
 }
 
 // extent is one allocation. Its records hold no reference, so it can be reused once readers have none.
@@ -83,7 +89,23 @@ func (c *Cache) GetBuffer(size int) buffer.Ref {
 	added.references.Store(1)
 	c.extents = append(c.extents, added)
 	c.cursor += length
+	c.prefaultLocked()
 	return buffer.Ref{Bytes: c.memory[added.position%len(c.memory):][:size:size], Owner: added}
+}
+
+// prefaultLocked takes the first touch of memory, which lasts milliseconds per huge page in some virtual machines,
+// off the appends. It leaves a cache that is hardly used alone.
+func (c *Cache) prefaultLocked() {
+	start := max(c.prefaultEnd, c.cursor)
+	if c.cursor < prefaultLength || start >= min(c.cursor+prefaultLength, len(c.memory)) {
+		return
+	}
+	end := min(start+prefaultLength, len(c.memory))
+	c.prefaultEnd = end
+	go func() {
+		_ = unix.Madvise(c.memory[start:end], unix.MADV_POPULATE_WRITE) // Linux before 5.14 refuses
+		runtime.KeepAlive(c)
+	}()
 }
 
 // makeRoomLocked moves the cursor to length contiguous bytes that no extent uses, and reports whether it could.
