@@ -30,6 +30,7 @@ const (
 	// one. That bounds the commits that a trickle of deletes causes. See journal/delete-spacing.md.
 	minEagerNeedles = 64
 	sparseInterval  = 200 * time.Millisecond
+	overlapMemory   = time.Second
 )
 
 // deleteQueue merges the requests that arrive during one commit into the next. Each gateway of a large site sees
@@ -40,6 +41,8 @@ type deleteQueue struct {
 
 	mutex   sync.Mutex
 	records []*deleteRecord
+	// overlapAt is when a request last arrived while another was waiting, which one sequential client never causes.
+	overlapAt time.Time
 	// waitingCount requests have no answer yet.
 	waitingCount atomic.Int32
 }
@@ -48,10 +51,8 @@ type deleteQueue struct {
 type deleteRecord struct {
 	needles      []cluster.NeedleKey
 	requestCount int
-	// hasOverlap is set if a request arrived while another was waiting, which one sequential client never causes.
-	hasOverlap bool
-	done       chan struct{}
-	err        error
+	done         chan struct{}
+	err          error
 }
 
 func newDeleteQueue(needlesPerSecond int) *deleteQueue {
@@ -73,7 +74,9 @@ func (q *deleteQueue) addRequest(needles []cluster.NeedleKey) (*deleteRecord, er
 	record := q.records[len(q.records)-1]
 	record.needles = append(record.needles, needles...)
 	record.requestCount++
-	record.hasOverlap = q.waitingCount.Add(1) > 1 || record.hasOverlap
+	if q.waitingCount.Add(1) > 1 {
+		q.overlapAt = time.Now()
+	}
 	if record.requestCount == 1 || len(record.needles) >= minEagerNeedles {
 		q.signal.Notify()
 	}
@@ -89,7 +92,7 @@ func (q *deleteQueue) takeRecord(elapsed time.Duration) (_ *deleteRecord, delay 
 		return nil, time.Hour
 	}
 	record := q.records[0]
-	isSparse := record.hasOverlap && len(q.records) == 1 && len(record.needles) < minEagerNeedles
+	isSparse := time.Since(q.overlapAt) < overlapMemory && len(q.records) == 1 && len(record.needles) < minEagerNeedles
 	if isSparse && elapsed < sparseInterval {
 		return nil, sparseInterval - elapsed
 	}

@@ -73,7 +73,9 @@ func (m Method[Request, Response]) CallDirectory(ctx context.Context, directory 
 				response, err := m.Call(ctx, directory.Client, directory.Members[member], request)
 				outcomes <- outcome{member, response, err}
 			}()
-			if m.Flags&LongPoll == 0 {
+			if m.Flags&Batched != 0 {
+				timer.Reset(2 * memberHedgeDelay)
+			} else if m.Flags&LongPoll == 0 {
 				timer.Reset(memberHedgeDelay)
 			}
 		case result := <-outcomes:

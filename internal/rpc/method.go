@@ -32,6 +32,8 @@ const (
 	LeaderOnly
 	// LongPoll marks calls whose slowness is no reason to try another directory member.
 	LongPoll
+	// Batched marks calls that a directory member may hold back, so another member is tried later than usual.
+	Batched
 
 	AllowNodes       = AllowLocalNode | AllowRemoteNode
 	AllowDirectories = AllowLocalDirectory | AllowRemoteDirectory
