@@ -66,6 +66,7 @@ among the 256 MiB rows are within this machine's noise; repeat them on a quiet o
   happens to be a clip.
 - The worst second is also given relative to the requests offered in it. Poisson arrivals alone vary by 3% per second at
   1,000/s.
-- Each step of a comparison's search gets a new cluster. At 10,000 requests/s the mix writes 0.9 GB/s.
+- Each step of a comparison's search first got a new cluster. SeaweedFS takes about 15 s to start and runs better with a
+  warm heap, so the steps now share one. At 10,000 requests/s the mix writes 0.9 GB/s.
 - The verifier is tested against a server that flips a bit, answers 404, ignores a range, shortens a body or changes a
   header (`TestReadsDistinguishWrongAnswersFromErrors`), and the command against its exit code (`TestBenchFailsOnAWrongAnswer`).

@@ -15,6 +15,9 @@ import (
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
+// detectionTime lets the directory notice a paused node, so that a search measures the lasting cost.
+const detectionTime = 5 * time.Second
+
 func buildHaystore(ctx context.Context, directory string) (string, error) {
 	path := filepath.Join(directory, "haystore")
 	output, err := exec.CommandContext(ctx, "go", "build", "-o", path, "github.com/mipic/haystore/cmd/haystore").CombinedOutput()
@@ -62,6 +65,7 @@ func degradeCluster(d *deployment, binary, directory string, targetPID int) (und
 	}
 	runAdmin("seal", "--all", "--wait")
 	_ = syscall.Kill(targetPID, syscall.SIGSTOP)
+	wakeup.Sleep(ctx, detectionTime)
 	var requests sync.WaitGroup
 	requests.Go(func() {
 		for ; ctx.Err() == nil; wakeup.Sleep(ctx, 2*time.Second) {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/mipic/haystore/internal/bench"
 	"github.com/mipic/haystore/internal/units"
 )
 
@@ -36,6 +37,9 @@ type options struct {
 
 	cores    coreAssignment
 	progress io.Writer
+	// cluster is the running system, or nil, and target leads to it.
+	cluster *deployment
+	target  bench.Target
 }
 
 func main() {
@@ -109,29 +113,29 @@ func (o *options) runComparison(command *cobra.Command, _ []string) (err error) 
 		results.writeMarkdown(command.OutOrStdout())
 		o.writeConditions(command.OutOrStdout())
 	}()
-	for _, scenario := range selected {
-		if err := o.runScenario(ctx, scenario, systems, &results); err != nil {
-			return err
+	// The systems alternate, and another goes first each time, so that drift hits all alike.
+	for repeat := range o.repeatCount {
+		for index := range systems {
+			if err := o.runScenarios(ctx, selected, systems[(index+repeat)%len(systems)], repeat+1, &results); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-// runScenario alternates the systems, and rotates which goes first, so that drift hits all alike.
-func (o *options) runScenario(ctx context.Context, scenario scenario, systems []system, results *table) error {
-	for repeat := range o.repeatCount {
-		for index := range systems {
-			system := systems[(index+repeat)%len(systems)]
-			figures, err := system.measure(ctx, scenario, uint64(repeat+1))
-			if err != nil {
-				return fmt.Errorf("%s on %s: %w", scenario.name, system.name, cmp.Or(context.Cause(ctx), err))
-			}
-			for _, figure := range figures {
-				results.addValue(scenario.name, system.name, figure)
-			}
-			if len(figures) > 0 {
-				fmt.Fprintf(o.progress, "%s %d/%d %s: %v\n", scenario.name, repeat+1, o.repeatCount, system.name, figures)
-			}
+func (o *options) runScenarios(ctx context.Context, scenarios []scenario, system system, repeat int, results *table) error {
+	defer o.stopCluster()
+	for _, scenario := range scenarios {
+		figures, err := system.measure(ctx, scenario, uint64(repeat))
+		if err != nil {
+			return fmt.Errorf("%s on %s: %w", scenario.name, system.name, cmp.Or(context.Cause(ctx), err))
+		}
+		for _, figure := range figures {
+			results.addValue(scenario.name, system.name, figure)
+		}
+		if len(figures) > 0 {
+			fmt.Fprintf(o.progress, "%s %d/%d %s: %v\n", scenario.name, repeat, o.repeatCount, system.name, figures)
 		}
 	}
 	return nil
@@ -179,7 +183,7 @@ func (o *options) selectSystems(ctx context.Context) (systems []system, err erro
 
 func (o *options) writeConditions(output io.Writer) {
 	fmt.Fprintf(output, `
-Median (lowest-highest) of %d runs of %v, each on a new cluster. Ratios above 1 favour haystore.
+Median (lowest-highest) of %d runs of %v. Ratios above 1 favour haystore.
 Servers: %d per system on cores %s; CPU time includes directory members and the master. Generator: cores %s.
 haystore crosses an emulated %v link (the emulator runs on the generator's cores) and syncs four copies.
 SeaweedFS crosses no link, has the same latency limits, and syncs one of its four copies.

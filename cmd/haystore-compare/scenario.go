@@ -82,7 +82,19 @@ func (o *options) newStoreSystem(name string, start starter) system {
 }
 
 func (o *options) measureStore(ctx context.Context, scenario scenario, seed uint64, start starter) ([]figure, error) {
-	runAtRate := func(rate float64) (*bench.Result, error) { return o.runOnNewCluster(ctx, scenario, seed, start, rate) }
+	if scenario.mode == bench.ModeMix {
+		o.stopCluster()
+		defer o.stopCluster()
+	}
+	generator, err := o.prepareGenerator(ctx, scenario, seed, start)
+	if err != nil {
+		return nil, err
+	}
+	defer generator.Close()
+	if scenario.isDegraded {
+		defer o.cluster.degrade()()
+	}
+	runAtRate := func(rate float64) (*bench.Result, error) { return o.runGenerator(ctx, generator, rate) }
 	if scenario.isSearch {
 		result, err := bench.SearchRate(o.rate, o.linkRoundTrip, o.progress, runAtRate)
 		goodput := figure{name: "requests/s per server", isHigherBetter: true}
@@ -119,33 +131,40 @@ func (o *options) measureStore(ctx context.Context, scenario scenario, seed uint
 	}, nil
 }
 
-// runOnNewCluster gives every run an empty cluster, so that no run inherits a backlog and the disk does not fill.
-func (o *options) runOnNewCluster(ctx context.Context, scenario scenario, seed uint64, start starter, rate float64) (*bench.Result, error) {
-	deployment, err := o.newDeployment()
-	if err != nil {
-		return nil, err
-	}
-	defer deployment.stop()
-	target, err := start(ctx, deployment, scenario)
-	if err != nil {
-		return nil, deployment.appendLog(err)
+// prepareGenerator starts a cluster unless one is running, and preloads it. The closed-loop scenarios share one
+// cluster, as do the steps of a search, because SeaweedFS takes 15 s to start.
+func (o *options) prepareGenerator(ctx context.Context, scenario scenario, seed uint64, start starter) (_ *bench.Generator, err error) {
+	if o.cluster == nil {
+		if o.cluster, err = o.newDeployment(); err != nil {
+			return nil, err
+		}
+		if o.target, err = start(ctx, o.cluster, scenario); err != nil {
+			return nil, o.cluster.appendLog(err)
+		}
 	}
 	config := o.buildConfig(scenario, seed)
-	config.ExcludedURLs = deployment.excludedURLs
-	generator, err := bench.NewGenerator(ctx, config, target, deployment.meters)
+	config.ExcludedURLs = o.cluster.excludedURLs
+	generator, err := bench.NewGenerator(ctx, config, o.target, o.cluster.meters)
 	if err != nil {
-		return nil, deployment.appendLog(err)
+		return nil, o.cluster.appendLog(err)
 	}
-	defer generator.Close()
-	if deployment.degrade != nil {
-		defer deployment.degrade()()
+	return generator, nil
+}
+
+func (o *options) stopCluster() {
+	if o.cluster != nil {
+		o.cluster.stop()
+		o.cluster = nil
 	}
+}
+
+func (o *options) runGenerator(ctx context.Context, generator *bench.Generator, rate float64) (*bench.Result, error) {
 	result, err := generator.Run(ctx, rate)
 	if err != nil {
 		return nil, err
 	}
 	if ended := result.CPU.UnmeasuredProcesses; len(ended) > 0 {
-		return nil, deployment.appendLog(fmt.Errorf("processes %q ended during the run", ended))
+		return nil, o.cluster.appendLog(fmt.Errorf("processes %q ended during the run", ended))
 	}
 	return result, result.CheckAnswers()
 }

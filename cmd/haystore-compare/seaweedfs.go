@@ -26,7 +26,7 @@ const (
 )
 
 // defaultPeerEnvironment trades memory for fewer collections; see journal/benchmark-method.md.
-var defaultPeerEnvironment = []string{"GOGC=off", "GOMEMLIMIT=256MiB", "GOMAXPROCS=2"}
+var defaultPeerEnvironment = []string{"GOGC=off", "GOMEMLIMIT=512MiB", "GOMAXPROCS=2"}
 
 func (o *options) startSeaweedFS(ctx context.Context, d *deployment, _ scenario) (bench.Target, error) {
 	startWeed := func(role, directoryFlag string, port int, arguments ...string) (url string, err error) {
