@@ -67,7 +67,7 @@ func BenchmarkStoreFault(b *testing.B) {
 			getPeakRate(b)
 			c := startBenchCluster(b, fault.binary)
 			target := c.sites[0].Nodes[1]
-			start := measureFault(c.newGenerator(newMixConfig(target)), getFaultDuration(10*time.Second), func() { fault.inject(c, target) })
+			start := measureFault(c.newGenerator(newMixConfig(target)), getFaultDuration(20*time.Second), func() { fault.inject(c, target) })
 			if suspicions := c.findLogEvents(start, "node="+target.Name+" .*health=suspect"); len(suspicions) > 0 {
 				b.ReportMetric(suspicions[0].time.Sub(start).Seconds(), "s-to-suspect")
 			} else {

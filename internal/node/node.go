@@ -112,7 +112,10 @@ func (n *node) openStore() (err error) {
 }
 
 func (n *node) openGateway(fallback http.Handler) (err error) {
-	peers := &peerstats.Recorder{}
+	peers := &peerstats.Recorder{Ping: func(ctx context.Context, endpoint cluster.Endpoint) error {
+		_, err := rpc.Ping.Call(ctx, n.client, endpoint, rpc.Empty{})
+		return err
+	}}
 	options := gateway.Options{
 		Config: n.config.Gateway, FS: n.fileSystem, DataDirectory: filepath.Join(n.config.DataDirectory, "gateway"), Node: n.heartbeater.node,
 		Client: n.client, Directory: n.directory, PeerDirectory: n.peerDirectory, Peers: peers, Tokens: n.secrets.tokens,

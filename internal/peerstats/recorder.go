@@ -3,6 +3,7 @@ package peerstats
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"sync"
 
@@ -20,8 +21,12 @@ type peerKey struct {
 
 // Recorder counts calls between heartbeats. The zero value is ready to use.
 type Recorder struct {
-	mutex   sync.Mutex
-	reports map[peerKey]*rpc.PeerReport
+	// Ping makes one round trip. If it is nil, ProbeStore does nothing.
+	Ping func(context.Context, cluster.Endpoint) error
+
+	mutex     sync.Mutex
+	isProbing map[peerKey]bool
+	reports   map[peerKey]*rpc.PeerReport
 }
 
 // RecordCall counts one call to a store. isSlow means that it failed, or lost to a hedge sent later.

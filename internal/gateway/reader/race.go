@@ -239,6 +239,9 @@ func (c *race) recordWinner(winner *attempt) {
 	for _, earlier := range c.attempts[:slices.Index(c.attempts, winner)] {
 		if earlier.kind.isDirect() && !earlier.isFinished {
 			r.options.Peers.RecordCall(earlier.node.Endpoint.Site, earlier.node.Name, true)
+			if earlier.kind == kindHolder {
+				r.options.Peers.ProbeStore(earlier.node.Name, earlier.node.Endpoint, winner.latency)
+			}
 		}
 	}
 }

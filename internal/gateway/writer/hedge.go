@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/mipic/haystore/internal/hedge"
@@ -18,12 +19,16 @@ const (
 	maxHedgeBurst = 200
 	// maxLatencyWindow is longer than TCP's. The window grows to it, so that the first samples count equally.
 	maxLatencyWindow = 32
+	// The deviation remembers a burst for long, so the delay is also bounded by twice the recent median.
+	medianSampleCount = 9
 )
 
 // hedgePolicy decides when an append is overdue and whether it may be hedged.
 type hedgePolicy struct {
 	latency hedge.Estimator
 	budget  hedge.Budget
+	// recent holds the last latencies, oldest first.
+	recent []time.Duration
 }
 
 func newHedgePolicy() hedgePolicy {
@@ -33,9 +38,21 @@ func newHedgePolicy() hedgePolicy {
 func (h *hedgePolicy) recordLatency(latency time.Duration) {
 	h.latency.RecordLatency(latency, min(h.latency.SampleCount+1, maxLatencyWindow))
 	h.budget.RecordRequest()
+	h.recent = append(h.recent[max(len(h.recent)+1-medianSampleCount, 0):], latency)
+}
+
+func (h *hedgePolicy) getMedian() time.Duration {
+	if len(h.recent) == 0 {
+		return initialLatency
+	}
+	var sorted [medianSampleCount]time.Duration
+	count := copy(sorted[:], h.recent)
+	slices.Sort(sorted[:count])
+	return sorted[count/2]
 }
 
 func (h *hedgePolicy) getDelay(recordLength int) time.Duration {
 	margin := max(4*h.latency.Deviation, h.latency.Mean/4, minHedgeMargin)
-	return h.latency.Mean + margin + transferTimePerMiB*time.Duration(recordLength)>>20
+	delay := min(h.latency.Mean+margin, 2*h.getMedian()+minHedgeMargin)
+	return delay + transferTimePerMiB*time.Duration(recordLength)>>20
 }

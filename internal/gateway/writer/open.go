@@ -43,10 +43,10 @@ func (l *lane) allocateAndOpen(ctx context.Context, request rpc.AllocateVolumeRe
 	l.options.Link.RecordRoundTrip()
 	volume := &openVolume{
 		Volume: allocation.Volume, key: allocation.Key, signer: objectid.NewSigner(allocation.Key),
-		maxBytes: allocation.MaxBytes, isSpare: request.Spare, lastUsed: time.Now(),
+		endpoints: allocation.Endpoints, maxBytes: allocation.MaxBytes, isSpare: request.Spare, lastUsed: time.Now(),
 	}
 	l.metrics.openVolumes.Inc()
-	err = l.openReplicas(ctx, volume, allocation.Endpoints)
+	err = l.openReplicas(ctx, volume)
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -64,7 +64,7 @@ func (l *lane) allocateAndOpen(ctx context.Context, request rpc.AllocateVolumeRe
 
 // openReplicas opens a sink for each local replica, and one for both remote replicas, so that each needle
 // crosses the link once.
-func (l *lane) openReplicas(ctx context.Context, volume *openVolume, endpoints [2][cluster.ReplicasPerSite]cluster.Endpoint) error {
+func (l *lane) openReplicas(ctx context.Context, volume *openVolume) error {
 	timeout := openTimeout
 	if l.options.IsOverloaded() {
 		timeout = overloadedOpenTimeout
@@ -74,7 +74,7 @@ func (l *lane) openReplicas(ctx context.Context, volume *openVolume, endpoints [
 	getReplica := func(at replicaIndex) replication.Replica {
 		return replication.Replica{
 			Target: replication.Target{
-				Endpoint: endpoints[at.site][at.position],
+				Endpoint: volume.endpoints[at.site][at.position],
 				Request:  rpc.OpenAppendRequest{Volume: volume.ID, Salt: volume.Salt, Original: volume.Originals[at.site][at.position]},
 			},
 			Observe: func(durableCount cluster.Sequence, err error) { l.recordProgress(volume, at, durableCount, err) },

@@ -30,11 +30,12 @@ type replicaIndex struct {
 // openVolume is the writer's state of a volume. The lane's mutex guards it.
 type openVolume struct {
 	cluster.Volume
-	key      cluster.Key
-	signer   *objectid.Signer
-	maxBytes int64
-	isSpare  bool
-	sinks    []rpc.AppendSink
+	key       cluster.Key
+	signer    *objectid.Signer
+	maxBytes  int64
+	isSpare   bool
+	endpoints [2][cluster.ReplicasPerSite]cluster.Endpoint
+	sinks     []rpc.AppendSink
 
 	nextSequence  cluster.Sequence
 	sizeBytes     int64
