@@ -53,6 +53,9 @@ func startBenchCluster(b *testing.B, binary *build, settings ...string) benchClu
 	c.pinNodes()
 	b.ReportMetric(0, "ns/op")
 	b.Cleanup(func() {
+		for _, event := range sampleEvents(c.findLogEvents(time.Time{}, "request failed")) {
+			b.Log(event.line)
+		}
 		loadAverage, _ := os.ReadFile("/proc/loadavg")
 		b.Logf("load average: %s", strings.Fields(string(loadAverage))[:3])
 	})
@@ -163,10 +166,18 @@ func (c benchCluster) findLogEvents(start time.Time, pattern string) (events []l
 	return events
 }
 
-// reportLogEvents reports the number of matching lines as the metric unit, and logs the first ones.
+// sampleEvents returns a few of events, evenly spaced.
+func sampleEvents(events []logEvent) (sample []logEvent) {
+	for index := 0; index < len(events); index += len(events)/5 + 1 {
+		sample = append(sample, events[index])
+	}
+	return sample
+}
+
+// reportLogEvents reports the number of matching lines as the metric unit, and logs some.
 func (c benchCluster) reportLogEvents(start time.Time, pattern, unit string) {
 	events := c.findLogEvents(start, pattern)
-	for _, event := range events[:min(len(events), 5)] {
+	for _, event := range sampleEvents(events) {
 		c.b.Log(event.line)
 	}
 	c.b.ReportMetric(float64(len(events)), unit)

@@ -143,7 +143,8 @@ func (l *lane) chooseVolumeLocked(u *upload, now time.Time, isHedge bool) *openV
 func (l *lane) startAttemptLocked(u *upload, volume *openVolume, now time.Time) *attempt {
 	record := u.draft.Bind(cluster.NeedleKey{Volume: volume.ID, Sequence: volume.nextSequence}, volume.Salt)
 	a := &attempt{upload: u, volume: volume, sequence: volume.nextSequence, length: len(record.Bytes), sent: now}
-	a.due = now.Add(l.batchInterval + l.hedging.getDelay(a.length))
+	batchDelay := max(l.batchInterval-now.Sub(volume.lastBatchSent), 0)
+	a.due = now.Add(batchDelay + l.hedging.getDelay(a.length))
 	u.attempts = append(u.attempts, a)
 	wasNearlyFull := volume.isNearlyFull()
 	volume.appendRecord(a, record)
