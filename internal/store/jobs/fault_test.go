@@ -299,7 +299,8 @@ func TestJobIsPacedOnBothDisks(t *testing.T) {
 		}
 		n.setHook(func(operation vfs.Operation) error {
 			if operation.Kind == vfs.OpRead || operation.Kind == vfs.OpWrite {
-				time.Sleep(time.Millisecond)
+				// On a disk that is faster than the acceptable delay of 4 ms, the scheduler rightly lets requests grow.
+				time.Sleep(5 * time.Millisecond)
 				if operation.Length > 300_000 {
 					t.Errorf("%s of %d bytes beside foreground work", operation.Kind, operation.Length)
 				}
