@@ -82,7 +82,7 @@ func readFinalResponse(t *testing.T, reader *bufio.Reader, method string) (statu
 }
 
 // A gateway that resumes from a pause finds its timeouts expired, although its clients were prompt.
-func TestPausedGatewayDoesNotBlameItsClients(t *testing.T) {
+func TestPausedGatewayDoesNotTimeOutItsClients(t *testing.T) {
 	const timeout = 3 * time.Second
 	c := startCluster(t, clusterOptions{nodesPerSite: 2, settings: []string{
 		"gateway.header_timeout=" + timeout.String(), "gateway.stall_timeout=" + timeout.String(),

@@ -184,9 +184,9 @@ func TestInvalidProposalsAreRefused(t *testing.T) {
 		_, err := g.AwaitLeader().Group.Propose(g.ctx, command)
 		require.Equal(t, rpc.CodeInvalid, rpc.GetCode(err))
 	}
-	stranger := g.NewMember("stranger")
-	stranger.Start()
-	_, err := stranger.Group.Propose(g.ctx, []byte("key=value"))
+	unlisted := g.NewMember("unlisted")
+	unlisted.Start()
+	_, err := unlisted.Group.Propose(g.ctx, []byte("key=value"))
 	require.ErrorIs(t, err, rpc.ErrNotLeader)
 	g.writeValue("largest", strings.Repeat("v", consensus.MaxCommandBytes-len("largest=")))
 	g.requireState(g.Members...)

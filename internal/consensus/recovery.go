@@ -25,8 +25,8 @@ const (
 	// stragglerTicks is how long recovery waits for all voters once enough have reported. The extra reports
 	// cover several members that lost entries at once, as long as one that kept them is reachable.
 	stragglerTicks = 3
-	// phantomID belongs to no member.
-	phantomID = 1 << 61
+	// placeholderID belongs to no member.
+	placeholderID = 1 << 61
 )
 
 type recovery struct {
@@ -75,7 +75,7 @@ func (c *core) advanceRecovery() error {
 		return nil
 	}
 	if survey.term > c.hard.Term || survey.term == c.hard.Term && c.hard.Vote == raft.None {
-		c.hard.Term, c.hard.Vote = survey.term, phantomID
+		c.hard.Term, c.hard.Vote = survey.term, placeholderID
 		if err := c.storage.saveLog(c.hard, nil, true); err != nil {
 			return fmt.Errorf("save term: %w", err)
 		}
@@ -240,13 +240,13 @@ func (c *core) discardAcknowledgements(id uint64) {
 	case raft.StateCandidate:
 		_ = c.node.Campaign() // starts over with a pre-vote, and cannot fail
 	case raft.StateLeader:
-		// Raft resets a member's progress only when it is added. The phantom voter keeps the quorum from
+		// Raft resets a member's progress only when it is added. The placeholder voter keeps the quorum from
 		// shrinking in between, which could commit an entry too early.
 		for _, change := range []membershipChange{
-			{kind: raftpb.ConfChangeAddNode, id: phantomID},
+			{kind: raftpb.ConfChangeAddNode, id: placeholderID},
 			{kind: raftpb.ConfChangeRemoveNode, id: id},
 			{kind: record.getAdditionType(), id: id},
-			{kind: raftpb.ConfChangeRemoveNode, id: phantomID},
+			{kind: raftpb.ConfChangeRemoveNode, id: placeholderID},
 		} {
 			c.node.ApplyConfChange(&raftpb.ConfChange{Type: &change.kind, NodeId: &change.id})
 		}

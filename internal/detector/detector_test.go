@@ -133,7 +133,7 @@ func TestCleanRestartIsReadmittedQuickly(t *testing.T) {
 	t.Logf("slowest readmission: %s", slowest)
 }
 
-func TestNetworkFaultsEvictNobody(t *testing.T) {
+func TestNetworkFaultsEvictNoNode(t *testing.T) {
 	accuseAll := func(node *simulatedNode) {
 		for _, partner := range node.partners {
 			node.slowPaths[partner] = true

@@ -262,7 +262,7 @@ func TestDescriptorsAreBoundedAndOutliveRemovalOnlyForReadsInFlight(t *testing.T
 	})
 }
 
-func TestReadsDoNotWaitForStuckAppend(t *testing.T) {
+func TestReadsDoNotWaitForBlockedAppend(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		records := buildMixedRecords()
 		var resume chan struct{}

@@ -42,16 +42,16 @@ func (c *Copy) PatchNeedle(sequence cluster.Sequence, record []byte) error {
 // growBadNeedle returns an index in which a needle of unknown length has taken excess bytes from the last
 // needle of its gap (see scanner.commitPending). No good needle moves.
 func (c *contents) growBadNeedle(sequence cluster.Sequence, excess int64) (*index.Index, error) {
-	donor := sequence
+	shortened := sequence
 	for candidate, extent := range c.index.IterateFrom(sequence) {
 		if !c.isBad(candidate) || extent.Length > needle.Alignment {
 			if c.isBad(candidate) && extent.Length > excess {
-				donor = candidate
+				shortened = candidate
 			}
 			break
 		}
 	}
-	if donor == sequence || excess < 0 {
+	if shortened == sequence || excess < 0 {
 		return nil, fmt.Errorf("%w: record of needle %d differs from its extent by %d bytes", ErrCannotPatch, sequence, excess)
 	}
 	builder := index.NewBuilder(c.index.GetFirst())
@@ -59,7 +59,7 @@ func (c *contents) growBadNeedle(sequence cluster.Sequence, excess int64) (*inde
 		switch other {
 		case sequence:
 			extent.Length += excess
-		case donor:
+		case shortened:
 			extent.Length -= excess
 		}
 		if err := builder.Append(extent.Length); err != nil {

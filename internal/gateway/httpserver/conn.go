@@ -110,7 +110,7 @@ func (c *Conn) readUntil(destination []byte, deadline time.Time) (int, error) {
 			if !c.socket.HasInput() {
 				return 0, err
 			}
-			// This process was paused or starved past the deadline. A 408 would blame the client, which does not retry it.
+			// This process was paused or starved past the deadline. A 408 would report a client error, which is not retried.
 			deadline = time.Now().Add(checkInterval)
 		}
 		needsArming = true

@@ -40,7 +40,7 @@ func TestSlowOrFailedSourceIsTriedAgainLater(t *testing.T) {
 	}
 }
 
-func TestGeneralOverloadImpairsNobodyAndShedsLoad(t *testing.T) {
+func TestGeneralOverloadImpairsNoSourceAndShedsLoad(t *testing.T) {
 	s := newSteering(DefaultConfig())
 	const latency = 400 * time.Millisecond
 	for range 100 {

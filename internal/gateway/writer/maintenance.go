@@ -16,10 +16,10 @@ const (
 	maxActivePeriod   = 10 * time.Second
 	activeInterval    = 100 * time.Millisecond
 	maxVolumesPerLane = 5
-	// stuckAfter is how long a volume may be stalled, while the link is up and another one works, before it is sealed.
-	stuckAfter = 5 * time.Second
-	// maxStrikes losses to a hedge, with no timely append between them, seal a volume.
-	maxStrikes = 3
+	// maxStall is how long a volume may be stalled, while the link is up and another one works, before it is sealed.
+	maxStall = 5 * time.Second
+	// maxHedgeLosses losses to a hedge, with no timely append between them, seal a volume.
+	maxHedgeLosses = 3
 	// avoidPeriod covers the time until the detector has its own verdict.
 	avoidPeriod = 30 * time.Second
 	// A failed allocation is repeated after a delay that doubles within these bounds.
@@ -89,10 +89,10 @@ func (l *lane) closeExpiredVolumesLocked(now time.Time, linkUptime time.Duration
 	for _, volume := range slices.Clone(l.volumes) {
 		isRedundant := len(l.volumes) > 2 && now.Sub(volume.lastUsed) > idleTimeout
 		switch {
-		case min(volume.getStallTime(now), linkUptime) > l.getStuckTimeLocked(volume):
+		case min(volume.getStallTime(now), linkUptime) > l.getMaxStallLocked(volume):
 			l.reportSlowestReplicasLocked(volume, volume.getAcknowledgedCount(), now)
 			l.closeVolumeLocked(volume, closedSlow)
-		case volume.strikeCount >= maxStrikes:
+		case volume.lossCount >= maxHedgeLosses:
 			l.closeVolumeLocked(volume, closedSlow)
 		case len(volume.pending) == 0 && (isRedundant || now.Sub(l.lastUsed) > idleTimeout):
 			l.closeVolumeLocked(volume, closedIdle)
@@ -100,11 +100,11 @@ func (l *lane) closeExpiredVolumesLocked(now time.Time, linkUptime time.Duration
 	}
 }
 
-// getStuckTimeLocked returns the stall after which volume is sealed. Until a later append has overtaken it, nothing
+// getMaxStallLocked returns the stall after which volume is sealed. Until a later append has overtaken it, nothing
 // shows that other stores would do better.
-func (l *lane) getStuckTimeLocked(volume *openVolume) time.Duration {
+func (l *lane) getMaxStallLocked(volume *openVolume) time.Duration {
 	if len(volume.pending) > 0 && l.lastWinnerSent.After(volume.pending[0].sent) {
-		return stuckAfter
+		return maxStall
 	}
 	return appendTimeout
 }

@@ -14,9 +14,9 @@ import (
 const (
 	// stalledAfter is how long a volume may be stalled before it takes no more and is replaced.
 	stalledAfter = 500 * time.Millisecond
-	// A volume that loses to a hedge is avoided for basePenalty, doubled by each earlier loss within strikeMemory.
-	basePenalty  = time.Second
-	strikeMemory = 10 * time.Second
+	// A volume that loses to a hedge is avoided for basePenalty, doubled by each earlier loss within lossMemory.
+	basePenalty = time.Second
+	lossMemory  = 10 * time.Second
 	// maxPendingBytes leaves room below the sinks' limit for the record that crosses it.
 	maxPendingBytes = rpc.MaxAppendBacklog / 2
 )
@@ -51,7 +51,7 @@ type openVolume struct {
 	lastUsed time.Time
 	// lastProgress is when all four replicas last confirmed an append.
 	lastProgress time.Time
-	strikeCount  int
+	lossCount    int
 	penaltyUntil time.Time
 	// isClosed is final. No attempt on the volume wins afterwards, so its sealed length covers every ID.
 	isClosed bool
@@ -162,11 +162,11 @@ func (v *openVolume) popDurableAttempt() *attempt {
 }
 
 // recordCompletion takes an attempt that all four replicas have confirmed. One that is on time after a penalty
-// clears the strikes, so that the random losses of a busy site never add up to a seal.
+// clears the losses, so that the random losses of a busy site never add up to a seal.
 func (v *openVolume) recordCompletion(a *attempt, now time.Time) {
 	v.lastProgress = now
 	if a.sent.After(v.penaltyUntil) && !now.After(a.due) {
-		v.strikeCount = 0
+		v.lossCount = 0
 	}
 }
 
@@ -175,9 +175,9 @@ func (v *openVolume) addPenalty(now time.Time) {
 	if now.Before(v.penaltyUntil) {
 		return
 	}
-	if now.Sub(v.penaltyUntil) > strikeMemory {
-		v.strikeCount = 0
+	if now.Sub(v.penaltyUntil) > lossMemory {
+		v.lossCount = 0
 	}
-	v.penaltyUntil = now.Add(basePenalty << v.strikeCount)
-	v.strikeCount++
+	v.penaltyUntil = now.Add(basePenalty << v.lossCount)
+	v.lossCount++
 }

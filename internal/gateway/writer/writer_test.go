@@ -97,7 +97,7 @@ func TestAppendIsHedgedAroundAStalledStore(t *testing.T) {
 			require.True(t, slices.ContainsFunc(f.peers.DrainReports(), func(report rpc.PeerReport) bool {
 				return report.Node == target && report.SlowCount > 0
 			}))
-			f.waitUntil("the stuck volume is sealed before the loser", func() bool { return f.seals[first.Volume] == loser.Sequence })
+			f.waitUntil("the stalled volume is sealed before the loser", func() bool { return f.seals[first.Volume] == loser.Sequence })
 		})
 	}
 }
@@ -135,7 +135,7 @@ func TestLinkOutageRefusesAppendsAndSuspendsVolumes(t *testing.T) {
 		_, err := f.tryAppend(1000)
 		require.ErrorIs(t, err, remotesite.ErrLinkDown)
 	}
-	time.Sleep(7 * time.Second) // longer than a volume may be stuck while the link is up
+	time.Sleep(7 * time.Second) // longer than a volume may be stalled while the link is up
 	f.stallStores()
 	waittest.WaitUntil(t, "the first volume takes appends again", func() bool {
 		key, err := f.tryAppend(1000)

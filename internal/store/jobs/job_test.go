@@ -299,7 +299,7 @@ func TestMalformedJobsAreRefused(t *testing.T) {
 	}
 }
 
-func TestEveryCallRefusesOutsiders(t *testing.T) {
+func TestEveryCallRefusesUnauthorizedCallers(t *testing.T) {
 	c := newTestCluster(t)
 	n := c.addNodes(siteA, 1)[0]
 	server := rpc.NewServer(c.rpc.NewOptions(siteA, c.gateway.GetIdentity().Role), nil)
