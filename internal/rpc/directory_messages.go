@@ -26,7 +26,7 @@ var (
 // Timing that nodes and directories share.
 const (
 	HeartbeatInterval = time.Second
-	// LeaseDuration counts from when the RenewLease request was sent.
+	// LeaseDuration counts from when the RenewLease request was first sent.
 	LeaseDuration = 40 * time.Second
 	// MaxLongPoll bounds how long FollowRoutes and AwaitTombstones wait for a change.
 	MaxLongPoll = 20 * time.Second
@@ -224,11 +224,12 @@ type SampleNodesResponse struct {
 }
 
 // RenewLeaseRequest advances a store's session with one directory member of either site. A session is the
-// member's in-memory set of subscribed volumes. After any failure the store starts a new session and
-// subscribes again with its cursors.
+// member's in-memory set of subscribed volumes. After a failure the store either repeats the request unchanged,
+// or starts a new session and subscribes again with its cursors.
 type RenewLeaseRequest struct {
 	// Session is chosen at random by the store. Step is 0 in the request that creates it and then counts up;
-	// an unknown session or an unexpected step gets CodeConflict.
+	// an unknown session or an unexpected step gets CodeConflict. A repeat of the latest step gets the response
+	// of its only execution. Step 0 must not be repeated, because a delayed copy could recreate an ended session.
 	Session     uint64
 	Step        uint64
 	Subscribe   []Subscription
@@ -242,12 +243,14 @@ type Subscription struct {
 	Cursor Cursor
 }
 
-// RenewLeaseResponse follows a linearizable read that began after the request arrived.
+// RenewLeaseResponse follows a linearizable read that began after the step was first sent.
 type RenewLeaseResponse struct {
 	Updates []TombstoneUpdate
 	// Granted means that, with Updates applied, every subscribed volume has all tombstones committed before
 	// that read. Otherwise further updates are pending and the store renews again at once.
 	Granted bool
+	// Cursor is a position that every subscribed volume has reached. It is zero without Granted, or if unknown.
+	Cursor Cursor
 }
 
 // TombstoneUpdate adds tombstones to a volume.

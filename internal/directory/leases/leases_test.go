@@ -2,7 +2,10 @@ package leases
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -73,6 +76,11 @@ func (s *subscriber) renewLease(t *testing.T, table *Table) (rpc.RenewLeaseRespo
 		s.tombstones[update.Volume].Or(bitmap)
 		s.cursors[update.Volume] = update.Cursor
 	}
+	if response.Cursor.Version > 0 {
+		for volume := range s.tombstones {
+			s.cursors[volume] = response.Cursor
+		}
+	}
 	return response, err
 }
 
@@ -100,7 +108,10 @@ func TestGrantCoversEveryEarlierTombstone(t *testing.T) {
 	grantCount := 0
 	for range 2000 {
 		store, required := stores[random.IntN(len(stores))], deleted
-		if random.IntN(20) == 0 { // the response is lost, and the transport repeats the request
+		if random.IntN(5) == 0 {
+			store.startSession()
+		}
+		if random.IntN(5) == 0 { // the response is lost, and the request is repeated
 			_, _ = table.RenewLease(t.Context(), store.request)
 		}
 		if _, err := store.renewLease(t, table); err != nil {
@@ -116,6 +127,76 @@ func TestGrantCoversEveryEarlierTombstone(t *testing.T) {
 		}
 	}
 	require.Greater(t, grantCount, 1000)
+}
+
+func TestRepeatsShareOneExecution(t *testing.T) {
+	table, source := newTable(t)
+	store := newSubscriber(1)
+	_, err := store.renewLease(t, table)
+	require.NoError(t, err)
+	source.machine.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{{}}))
+
+	const requestCount = 4
+	var atBarrier, requests sync.WaitGroup
+	atBarrier.Add(requestCount)
+	source.interleave = func() {
+		atBarrier.Done()
+		atBarrier.Wait()
+	}
+	var responses [requestCount]rpc.RenewLeaseResponse
+	for index := range responses {
+		requests.Go(func() { responses[index], _ = table.RenewLease(t.Context(), store.request) })
+	}
+	requests.Wait()
+
+	source.interleave = func() { t.Error("a repeat passed a barrier or read the state") }
+	source.machine.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{{Sequence: 1}}))
+	repeated, err := store.renewLease(t, table)
+	require.NoError(t, err)
+	require.Equal(t, slices.Repeat([]rpc.RenewLeaseResponse{repeated}, requestCount), responses[:])
+	require.Equal(t, []uint32{0}, store.tombstones[0].ToArray())
+
+	source.interleave = func() {}
+	_, err = store.renewLease(t, table)
+	require.NoError(t, err)
+	require.Equal(t, []uint32{0, 1}, store.tombstones[0].ToArray())
+	store.request.Step -= 2
+	_, err = store.renewLease(t, table)
+	require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
+}
+
+func TestNewSessionReadsOnlyVolumesThatMayHaveChanged(t *testing.T) {
+	table, source := newTable(t)
+	store := newSubscriber(3)
+	deleteNeedle := func(volume cluster.VolumeID) {
+		source.machine.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{{Volume: volume}}))
+	}
+	listVolumesToRead := func() []cluster.VolumeID {
+		store.startSession()
+		current, _, _, err := table.beginStep(store.request)
+		require.NoError(t, err)
+		pending, _, err := table.takePending(current)
+		require.NoError(t, err)
+		return slices.Sorted(maps.Keys(pending))
+	}
+	deleteNeedle(0)
+	_, err := store.renewLease(t, table)
+	require.NoError(t, err)
+	require.Empty(t, listVolumesToRead())
+
+	deleteNeedle(1)
+	require.Equal(t, []cluster.VolumeID{1}, listVolumesToRead())
+
+	current := store.cursors[0]
+	store.cursors[0] = rpc.Cursor{Incarnation: current.Incarnation + 1, Version: current.Version}
+	store.cursors[2] = rpc.Cursor{Incarnation: current.Incarnation, Version: current.Version + 100}
+	require.Equal(t, []cluster.VolumeID{0, 1, 2}, listVolumesToRead(), "cursors from another history")
+
+	store.cursors[0], store.cursors[2] = current, current
+	table.HandleRestore()
+	require.Equal(t, []cluster.VolumeID{0, 1, 2}, listVolumesToRead(), "no command since the restore")
+	deleteNeedle(3)
+	require.Equal(t, []cluster.VolumeID{0, 1, 2}, listVolumesToRead(), "cursors from before the restore")
 }
 
 func TestUpdatesBeyondTheMemoryLimitAreReadFromTheState(t *testing.T) {

@@ -16,14 +16,86 @@ func newUnknownSessionError(id uint64) error {
 	return rpc.Errorf(rpc.CodeConflict, "this member has no lease session %016x", id)
 }
 
-// RenewLease serves rpc.RenewLease.
+// step is the only execution of a RenewLease request. A second execution would lack the updates that the first took.
+type step struct {
+	number uint64
+	// done is closed once response and err are set.
+	done     chan struct{}
+	response rpc.RenewLeaseResponse
+	err      error
+}
+
+func (s *step) awaitResponse(ctx context.Context) (rpc.RenewLeaseResponse, error) {
+	select {
+	case <-s.done:
+		return s.response, s.err
+	case <-ctx.Done():
+		return rpc.RenewLeaseResponse{}, ctx.Err()
+	}
+}
+
+// RenewLease serves rpc.RenewLease. A repeat needs no read barrier, because its lease counts from the first request.
 func (t *Table) RenewLease(ctx context.Context, request rpc.RenewLeaseRequest) (rpc.RenewLeaseResponse, error) {
+	if repeated := t.findStep(request); repeated != nil {
+		return repeated.awaitResponse(ctx)
+	}
 	if _, err := t.source.AwaitImportedBarrier(ctx); err != nil {
 		return rpc.RenewLeaseResponse{}, err
 	}
-	current, recent, unreadCount, err := t.beginStep(request)
+	current, latest, isRepeat, err := t.beginStep(request)
+	if err != nil {
+		return rpc.RenewLeaseResponse{}, err
+	}
+	if isRepeat { // another copy of the request passed its barrier first
+		return latest.awaitResponse(ctx)
+	}
+	defer close(latest.done)
+	latest.response, latest.err = t.executeStep(ctx, current)
+	return latest.response, latest.err
+}
+
+// findStep returns the step that request repeats, or nil. It keeps the session from expiring while barriers fail.
+func (t *Table) findStep(request rpc.RenewLeaseRequest) *step {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	current := t.sessions[request.Session]
+	if current == nil {
+		return nil
+	}
+	if current.renewedAt = time.Now(); current.latestStep.number != request.Step {
+		return nil
+	}
+	return current.latestStep
+}
+
+// beginStep records a new step and queues its subscriptions. Unless isRepeat is set, the caller must complete it.
+func (t *Table) beginStep(request rpc.RenewLeaseRequest) (_ *session, latest *step, isRepeat bool, _ error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.drainInbox()
+	current := t.sessions[request.Session]
+	switch {
+	case current == nil && request.Step != 0:
+		return nil, nil, false, newUnknownSessionError(request.Session)
+	case current == nil && len(t.sessions) >= maxSessions:
+		return nil, nil, false, rpc.Errorf(rpc.CodeOverloaded, "this member has %d lease sessions", len(t.sessions))
+	case current == nil:
+		current = t.startSession(request.Session)
+	case request.Step == current.latestStep.number:
+		return current, current.latestStep, true, nil
+	case request.Step != current.latestStep.number+1:
+		return nil, nil, false, rpc.Errorf(rpc.CodeConflict, "lease request has step %d, expected %d", request.Step, current.latestStep.number+1)
+	}
+	current.latestStep, current.renewedAt = &step{number: request.Step, done: make(chan struct{})}, time.Now()
+	t.unsubscribeVolumes(current, request.Unsubscribe)
+	current.queued = append(current.queued, request.Subscribe...)
+	return current, current.latestStep, false, nil
+}
+
+func (t *Table) executeStep(ctx context.Context, current *session) (rpc.RenewLeaseResponse, error) {
+	grant, unreadCount, err := t.takeRecent(current)
 	if err != nil || unreadCount == 0 {
-		return rpc.RenewLeaseResponse{Updates: recent, Granted: err == nil}, err
+		return grant, err
 	}
 	if unreadCount > maxUnqueuedVolumes {
 		slotCtx, cancel := context.WithTimeout(ctx, readSlotTimeout)
@@ -36,51 +108,39 @@ func (t *Table) RenewLease(ctx context.Context, request rpc.RenewLeaseRequest) (
 	return t.sendPending(current)
 }
 
-// beginStep queues a request's subscriptions, and returns the number of volumes for which the state has to be read.
-// If there is none, it takes over the session's recent updates. Each step runs at most once: the response to a repeat
-// would lack what the first execution took.
-func (t *Table) beginStep(request rpc.RenewLeaseRequest) (_ *session, recent []rpc.TombstoneUpdate, unreadCount int, _ error) {
+// takeRecent returns the number of volumes for which the state may have to be read. If there is none, it returns a
+// grant with the session's recent updates.
+func (t *Table) takeRecent(current *session) (grant rpc.RenewLeaseResponse, unreadCount int, _ error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.drainInbox()
-	current := t.sessions[request.Session]
-	switch {
-	case current == nil && request.Step != 0:
-		return nil, nil, 0, newUnknownSessionError(request.Session)
-	case current == nil && len(t.sessions) >= maxSessions:
-		return nil, nil, 0, rpc.Errorf(rpc.CodeOverloaded, "this member has %d lease sessions", len(t.sessions))
-	case current == nil:
-		current = t.startSession(request.Session)
-	case request.Step != current.nextStep:
-		return nil, nil, 0, rpc.Errorf(rpc.CodeConflict, "lease request has step %d, expected %d", request.Step, current.nextStep)
+	if t.sessions[current.id] != current {
+		return grant, 0, newUnknownSessionError(current.id)
 	}
-	current.nextStep, current.renewedAt = request.Step+1, time.Now()
-	t.unsubscribeVolumes(current, request.Unsubscribe)
-	current.queued = append(current.queued, request.Subscribe...)
 	if unreadCount = len(current.queued) + len(current.pending); unreadCount == 0 {
-		recent, current.recent = current.recent, nil
+		grant = rpc.RenewLeaseResponse{Updates: current.recent, Granted: true, Cursor: t.versions.observed.latest}
+		current.recent = nil
 	}
-	return current, recent, unreadCount, nil
+	return grant, unreadCount, nil
 }
 
-// takePending applies the queued subscriptions and takes over all that the session lacks.
-func (t *Table) takePending(current *session) (map[cluster.VolumeID]rpc.Cursor, error) {
+// takePending applies the queued subscriptions and takes over all that the session lacks up to the returned cursor.
+func (t *Table) takePending(current *session) (map[cluster.VolumeID]rpc.Cursor, rpc.Cursor, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.drainInbox(); t.sessions[current.id] != current {
-		return nil, newUnknownSessionError(current.id)
+		return nil, rpc.Cursor{}, newUnknownSessionError(current.id)
 	}
 	t.subscribeQueued(current)
 	// The cursor of a recent update would skip the tombstones that are pending for its volume.
 	current.markRecentPending()
 	pending := current.pending
 	current.pending = map[cluster.VolumeID]rpc.Cursor{}
-	return pending, nil
+	return pending, t.versions.observed.latest, nil
 }
 
 // sendPending answers with one page from the state.
 func (t *Table) sendPending(current *session) (rpc.RenewLeaseResponse, error) {
-	pending, err := t.takePending(current)
+	pending, reached, err := t.takePending(current)
 	if err != nil {
 		return rpc.RenewLeaseResponse{}, err
 	}
@@ -99,7 +159,10 @@ func (t *Table) sendPending(current *session) (rpc.RenewLeaseResponse, error) {
 	}
 	// What did not fit has an earlier cursor than any mark that was made in the meantime.
 	maps.Copy(current.pending, pending)
-	return rpc.RenewLeaseResponse{Updates: updates, Granted: len(pending) == 0}, nil
+	if len(pending) > 0 {
+		return rpc.RenewLeaseResponse{Updates: updates}, nil
+	}
+	return rpc.RenewLeaseResponse{Updates: updates, Granted: true, Cursor: reached}, nil
 }
 
 // readUpdates returns one page of updates, and deletes the volumes that it covers from pending.

@@ -2,7 +2,8 @@
 //
 // A session is a set of volumes, and for some of them a version after which the store lacks tombstones. A renewal
 // passes a read barrier, marks what the commits up to then have changed, and sends all that is marked. A session
-// that is current gets new tombstones from memory instead, so that a delete causes no read of the state.
+// that is current gets new tombstones from memory instead, so that a delete causes no read of the state. A new
+// session reads only the volumes that have changed since their cursors, and a repeated renewal reads nothing.
 package leases
 
 import (
@@ -33,7 +34,7 @@ const (
 	maxRecentUpdates     = 1024
 	maxRecentBitmapBytes = 1024
 	// readSlotTimeout is how long a renewal waits for its turn to read the state. It is well below the store's
-	// timeout, after which the store would begin again in a new session.
+	// timeout.
 	readSlotTimeout = time.Second
 	// maxUnqueuedVolumes lets a store that is current add a few volumes without waiting for a slot.
 	maxUnqueuedVolumes = 16
@@ -60,12 +61,14 @@ type Table struct {
 	inbox struct {
 		sync.Mutex
 		changes    []state.Changes
+		observed   observedRange
 		isRestored bool
 	}
 
 	mutex       sync.Mutex
 	sessions    map[uint64]*session
 	subscribers subscriberIndex
+	versions    versionIndex
 	// slots holds each session at its slot, and nil elsewhere.
 	slots []*session
 }
@@ -73,10 +76,11 @@ type Table struct {
 // session is guarded by Table.mutex.
 type session struct {
 	id        uint64
-	nextStep  uint64
 	renewedAt time.Time
 	slot      uint32
 	volumes   []cluster.VolumeID
+	// latestStep keeps its response, of at most about maxPageBytes, until the next step acknowledges it.
+	latestStep *step
 	// queued holds the subscriptions that wait for a read slot, so that an abandoned request costs little.
 	queued []rpc.Subscription
 	// pending holds the volumes for which the store may lack tombstones, with the cursor that it has reached.
@@ -110,16 +114,17 @@ func (s *session) markRecentPending() {
 func NewTable(source Source) *Table {
 	return &Table{
 		source: source, signal: wakeup.NewSignal(), readSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
-		sessions: map[uint64]*session{}, subscribers: newSubscriberIndex(),
+		sessions: map[uint64]*session{}, subscribers: newSubscriberIndex(), versions: newVersionIndex(),
 	}
 }
 
 // HandleChanges queues new tombstones for the sessions.
 func (t *Table) HandleChanges(changes state.Changes) {
+	t.inbox.Lock()
+	defer t.inbox.Unlock()
+	t.inbox.observed.extendRange(changes.Meta)
 	if len(changes.Tombstones) > 0 {
-		t.inbox.Lock()
 		t.inbox.changes = append(t.inbox.changes, changes)
-		t.inbox.Unlock()
 		t.signal.Notify()
 	}
 }
@@ -127,7 +132,7 @@ func (t *Table) HandleChanges(changes state.Changes) {
 // HandleRestore ends all sessions, because they have missed changes.
 func (t *Table) HandleRestore() {
 	t.inbox.Lock()
-	t.inbox.isRestored = true
+	t.inbox.isRestored, t.inbox.observed = true, observedRange{}
 	t.inbox.Unlock()
 	t.signal.Notify()
 }
@@ -158,6 +163,7 @@ func (t *Table) drainInbox() {
 	t.inbox.Lock()
 	queued, isRestored := t.inbox.changes, t.inbox.isRestored
 	t.inbox.changes, t.inbox.isRestored = nil, false
+	t.versions.observed = t.inbox.observed
 	t.inbox.Unlock()
 
 	if isRestored {
@@ -167,6 +173,7 @@ func (t *Table) drainInbox() {
 	}
 	for _, changes := range queued {
 		for _, set := range changes.Tombstones {
+			t.versions.recordTombstone(set.Volume, changes.Meta.Version)
 			// A command may have several sets of one volume, so only the previous version is certain to be complete.
 			cursor := rpc.Cursor{Incarnation: changes.Meta.Incarnation, Version: changes.PreviousVersion}
 			for slot := range t.subscribers.listSlots(set.Volume) {
@@ -211,7 +218,9 @@ func (t *Table) subscribeQueued(subscriber *session) {
 		if t.subscribers.addSubscriber(subscription.Volume, subscriber.slot) {
 			subscriber.volumes = append(subscriber.volumes, subscription.Volume)
 		}
-		subscriber.pending[subscription.Volume] = subscription.Cursor
+		if !t.versions.isCurrent(subscription) {
+			subscriber.pending[subscription.Volume] = subscription.Cursor
+		}
 	}
 	subscriber.queued = nil
 }

@@ -164,12 +164,12 @@ func (c *Client) performCall(ctx context.Context, next *call) {
 	switch {
 	case err != nil:
 		result = "failed"
-		c.machine.failCall(next, clock.Now())
+		c.machine.failCall(next, err, clock.Now())
 	case response.Granted:
 		result = "granted"
 		close(c.granted)
 		c.granted = make(chan struct{})
-		c.expiry = clock.Instant(next.session.expiry.Load())
+		c.expiry = max(c.expiry, clock.Instant(next.session.expiry.Load()))
 	}
 	nextSite := c.machine.failover.site
 	c.mutex.Unlock()

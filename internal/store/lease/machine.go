@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -19,19 +20,22 @@ const (
 	minSignalInterval = 200 * time.Millisecond
 	// maxPageSize bounds the subscriptions, and the cancellations, in one request.
 	maxPageSize = 4096
-	// minCostlyVolumeCount is the size from which a store waits longer before it gives up a session.
+	// minCostlyVolumeCount is the size from which a store repeats a failed step before it gives up its session.
 	minCostlyVolumeCount = 1024
 )
+
+var errInvalidUpdate = errors.New("invalid tombstones")
 
 // machine is the store's side of the lease protocol. It performs no I/O, reads no clock and is not safe for
 // concurrent use. Its caller takes a call from beginCall, and reports its outcome before it takes the next.
 type machine struct {
-	failover failover
-	pageSize int
-	volumes  map[cluster.VolumeID]*Volume
+	failover          failover
+	pageSize          int
+	costlyVolumeCount int
+	volumes           map[cluster.VolumeID]*Volume
 	// released lists volumes whose reference count fell to zero. They may have been acquired again since.
 	released []*Volume
-	// session is nil after a failure.
+	// session is nil after a failure that ended it.
 	session *session
 
 	lastSentAt clock.Instant
@@ -41,8 +45,12 @@ type machine struct {
 	nextProbeAt clock.Instant
 }
 
-// session mirrors one member's record of the subscribed volumes. A failed call ends it, because the member
-// may have advanced its cursors past updates that were lost.
+// session mirrors one member's record of the subscribed volumes. It cannot continue past a failed step, because
+// the member may have advanced its cursors past updates that were lost.
+//
+// A session that is costly to replace is suspended instead of ended. The store then probes members with empty
+// sessions. Once one is granted, the directory works again, and the store repeats the step. Only if that fails
+// too does it move. An overload or an election therefore ends no session, and adds only probes to the load.
 type session struct {
 	id       uint64
 	member   member
@@ -53,22 +61,31 @@ type session struct {
 	isCatchingUp bool
 	// expiry is separately allocated because volumes refer to it after the session has ended.
 	expiry *atomic.Int64
+	// cursor is that of the last grant. It holds for the volumes that refer to expiry.
+	cursor rpc.Cursor
+	// unanswered is the failed step of a suspended session, and successor the granted probe, if any.
+	unanswered *call
+	successor  *session
 }
 
 // call is one RenewLease request.
 type call struct {
 	session *session
 	request rpc.RenewLeaseRequest
-	// sentAt is no later than the real time of sending.
+	// sentAt is no later than the real time of sending. A repeat keeps it, because the member may answer with
+	// the result of the first request's linearizable read.
 	sentAt  clock.Instant
 	timeout time.Duration
+	// isRepeatable is set if a failure suspends the session.
+	isRepeatable bool
 }
 
 func newMachine(localSite cluster.Site, memberCounts [2]int, random *rand.Rand) *machine {
 	return &machine{
-		failover: newFailover(localSite, memberCounts, random),
-		pageSize: maxPageSize,
-		volumes:  map[cluster.VolumeID]*Volume{},
+		failover:          newFailover(localSite, memberCounts, random),
+		pageSize:          maxPageSize,
+		costlyVolumeCount: minCostlyVolumeCount,
+		volumes:           map[cluster.VolumeID]*Volume{},
 	}
 }
 
@@ -93,13 +110,16 @@ func (m *machine) releaseVolume(volume *Volume) {
 
 // signalChange brings the next renewal of the session forward, within the rate limit.
 func (m *machine) signalChange(signalled *session) {
-	if signalled == m.session {
+	if signalled == m.session && !m.isSuspended() {
 		m.nextCallAt = min(m.nextCallAt, m.lastSentAt.Add(minSignalInterval))
 	}
 }
 
 // beginCall returns the call to send now, or nil and the time at which to ask again.
 func (m *machine) beginCall(now clock.Instant) (*call, clock.Instant) {
+	if m.isSuspended() {
+		return m.beginSuspendedCall(now)
+	}
 	current := m.session
 	hasBacklog := current != nil && (current.isCatchingUp || len(current.unsent) > 0)
 	switch {
@@ -110,21 +130,37 @@ func (m *machine) beginCall(now clock.Instant) (*call, clock.Instant) {
 	case !hasBacklog && now < m.nextCallAt:
 		return nil, m.nextCallAt
 	case current == nil:
-		m.adoptSession(m.newSession(m.failover.site))
-		m.nextProbeAt = now.Add(localProbeInterval)
+		m.adoptSession(m.newSession(m.failover.site), now)
 	}
 	m.lastSentAt = now
 	m.nextCallAt = now.Add(m.failover.addJitter(renewalInterval))
 	next := m.newCall(m.session, now)
 	next.request.Unsubscribe = m.dropReleasedVolumes()
+	isCostly := m.session.isCatchingUp || len(m.volumes) >= m.costlyVolumeCount
+	if isCostly && next.request.Step == 0 {
+		return next, 0 // step 0 cannot be repeated, so it carries no work that a timeout would waste
+	}
 	if !m.session.isCatchingUp { // otherwise new subscriptions would postpone the grant for the earlier ones
 		next.request.Subscribe = m.takeSubscriptions()
 	}
-	// A new session would make a member that is only busy read the tombstones of every volume again.
-	if next.request.Step > 0 && (m.session.isCatchingUp || len(m.volumes) >= minCostlyVolumeCount) {
-		next.timeout = maxCallTimeout
+	if isCostly {
+		next.timeout, next.isRepeatable = maxCallTimeout, true
 	}
 	return next, 0
+}
+
+func (m *machine) isSuspended() bool { return m.session != nil && m.session.unanswered != nil }
+
+func (m *machine) beginSuspendedCall(now clock.Instant) (*call, clock.Instant) {
+	switch {
+	case m.session.successor != nil:
+		repeat := *m.session.unanswered
+		repeat.timeout, repeat.isRepeatable = m.failover.getCallTimeout(), false
+		return &repeat, 0
+	case now < m.nextCallAt:
+		return nil, m.nextCallAt
+	}
+	return m.newCall(m.newSession(m.failover.site), now), 0
 }
 
 func (m *machine) newSession(site cluster.Site) *session {
@@ -132,8 +168,8 @@ func (m *machine) newSession(site cluster.Site) *session {
 }
 
 // adoptSession queues every volume for subscription. Each keeps its previous lease until it gets a new one.
-func (m *machine) adoptSession(adopted *session) {
-	m.session = adopted
+func (m *machine) adoptSession(adopted *session, now clock.Instant) {
+	m.session, m.nextProbeAt = adopted, now.Add(localProbeInterval)
 	for _, id := range slices.Sorted(maps.Keys(m.volumes)) {
 		adopted.unsent = append(adopted.unsent, m.volumes[id])
 	}
@@ -167,6 +203,9 @@ func (m *machine) takeSubscriptions() (subscriptions []rpc.Subscription) {
 		if m.volumes[volume.id] != volume {
 			continue
 		}
+		if previous := volume.subscribedIn; previous != nil && volume.expiry.Load() == previous.expiry && previous.cursor.Version > 0 {
+			volume.cursors[previous.member.site] = previous.cursor
+		}
 		volume.subscribedIn = current
 		current.ungranted = append(current.ungranted, volume)
 		subscriptions = append(subscriptions, rpc.Subscription{Volume: volume.id, Cursor: volume.cursors[current.member.site]})
@@ -188,11 +227,16 @@ func takePage(queue *[]*Volume, pageSize int) []*Volume {
 // completeCall applies a reply. If it returns an error, the caller reports that with failCall.
 func (m *machine) completeCall(completed *call, response rpc.RenewLeaseResponse) error {
 	current := completed.session
-	if current != m.session {
-		if !response.Granted {
-			return nil
-		}
-		m.adoptSession(current)
+	switch {
+	case current == m.session:
+		current.unanswered, current.successor = nil, nil
+	case !response.Granted:
+		return nil
+	case m.isSuspended():
+		m.session.successor = current
+		return nil
+	default:
+		m.adoptSession(current, completed.sentAt)
 	}
 	for _, update := range response.Updates {
 		volume := m.volumes[update.Volume]
@@ -200,7 +244,7 @@ func (m *machine) completeCall(completed *call, response rpc.RenewLeaseResponse)
 			continue // the update continues an earlier subscription, so its cursor may skip tombstones
 		}
 		if err := volume.tombstones.addEncoded(update.Bitmap); err != nil {
-			return fmt.Errorf("tombstones of volume %s: %w", update.Volume, err)
+			return fmt.Errorf("%w of volume %s: %w", errInvalidUpdate, update.Volume, err)
 		}
 		volume.cursors[current.member.site] = update.Cursor
 	}
@@ -208,6 +252,7 @@ func (m *machine) completeCall(completed *call, response rpc.RenewLeaseResponse)
 	if !response.Granted {
 		return nil
 	}
+	current.cursor = response.Cursor
 	current.expiry.Store(int64(completed.sentAt.Add(rpc.LeaseDuration)))
 	for _, volume := range current.ungranted {
 		if m.volumes[volume.id] == volume {
@@ -219,16 +264,27 @@ func (m *machine) completeCall(completed *call, response rpc.RenewLeaseResponse)
 	return nil
 }
 
-// failCall ends the call's session.
-func (m *machine) failCall(failed *call, now clock.Instant) {
-	failed.session.unsent, failed.session.ungranted = nil, nil
-	if failed.session == m.session {
-		m.session = nil
-		m.nextCallAt = now.Add(m.failover.recordFailure(failed.sentAt, now))
+// failCall suspends or ends the call's session.
+func (m *machine) failCall(failed *call, err error, now clock.Instant) {
+	current := failed.session
+	switch {
+	case current != m.session && !m.isSuspended():
+		return // a probe of the local site
+	case current != m.session: // a probe for a successor
+	case failed.isRepeatable && rpc.GetCode(err) != rpc.CodeConflict && !errors.Is(err, errInvalidUpdate):
+		current.unanswered = failed
+	default:
+		successor := current.successor
+		current.unsent, current.ungranted, current.unanswered, current.successor = nil, nil, nil, nil
+		if m.session = nil; successor != nil {
+			m.adoptSession(successor, now)
+			return
+		}
 	}
+	m.nextCallAt = now.Add(m.failover.recordFailure(failed.sentAt, now))
 }
 
 // isSettled reports whether the session has been granted for every volume.
 func (m *machine) isSettled() bool {
-	return m.session != nil && m.session.expiry.Load() != 0 && len(m.session.unsent)+len(m.session.ungranted) == 0
+	return m.session != nil && !m.isSuspended() && m.session.expiry.Load() != 0 && len(m.session.unsent)+len(m.session.ungranted) == 0
 }

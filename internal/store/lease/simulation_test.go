@@ -39,8 +39,9 @@ type modelMember struct {
 }
 
 type modelSession struct {
-	nextStep uint64
-	versions map[cluster.VolumeID]uint64
+	nextStep     uint64
+	versions     map[cluster.VolumeID]uint64
+	lastResponse rpc.RenewLeaseResponse
 }
 
 // renewLease returns at most updateLimit tombstones.
@@ -49,14 +50,22 @@ func (s *modelSite) renewLease(index int, request rpc.RenewLeaseRequest, updateL
 	if member.isDown || member.isSilent {
 		return rpc.RenewLeaseResponse{}, errors.New("member is unreachable")
 	}
-	if request.Step == 0 {
+	if request.Step == 0 && member.sessions[request.Session] == nil {
 		member.sessions[request.Session] = &modelSession{versions: map[cluster.VolumeID]uint64{}}
 	}
 	session := member.sessions[request.Session]
+	if session != nil && session.nextStep == request.Step+1 {
+		return session.lastResponse, nil
+	}
 	if session == nil || session.nextStep != request.Step {
 		return rpc.RenewLeaseResponse{}, rpc.Errorf(rpc.CodeConflict, "unknown session or step")
 	}
 	session.nextStep++
+	session.lastResponse = s.executeStep(session, request, updateLimit)
+	return session.lastResponse, nil
+}
+
+func (s *modelSite) executeStep(session *modelSession, request rpc.RenewLeaseRequest, updateLimit int) rpc.RenewLeaseResponse {
 	for _, subscription := range request.Subscribe {
 		session.versions[subscription.Volume] = 0
 		if subscription.Cursor.Incarnation == s.incarnation {
@@ -73,15 +82,15 @@ func (s *modelSite) renewLease(index int, request rpc.RenewLeaseRequest, updateL
 			continue
 		}
 		if len(response.Updates) == updateLimit {
-			return response, nil
+			return response
 		}
 		session.versions[key.Volume] = version
 		response.Updates = append(response.Updates, rpc.TombstoneUpdate{
 			Volume: key.Volume, Cursor: rpc.Cursor{Incarnation: s.incarnation, Version: version}, Bitmap: encodeBitmap(uint32(key.Sequence)),
 		})
 	}
-	response.Granted = true
-	return response, nil
+	response.Granted, response.Cursor = true, rpc.Cursor{Incarnation: s.incarnation, Version: uint64(len(s.log))}
+	return response
 }
 
 // seededBug alters a reply, or the machine's record of it, just before the machine applies it.
@@ -101,6 +110,10 @@ type simulation struct {
 	bug     seededBug
 	// hasFaults enables message loss, pauses and background events.
 	hasFaults bool
+	// callBeganAt is when the latest call was sent, even if it was a repeat.
+	callBeganAt clock.Instant
+	// repeatCount counts the repeated steps that were answered.
+	repeatCount int
 
 	acquired []*Volume
 	// handles also has the released volumes, which a paused reader may still use.
@@ -119,6 +132,7 @@ func newSimulation(seed uint64, bug seededBug) *simulation {
 		machine: newMachine(cluster.SiteA, [2]int{simulatedMemberCount, simulatedMemberCount}, random),
 	}
 	s.machine.pageSize = 1 + random.IntN(4)
+	s.machine.costlyVolumeCount = random.IntN(2 * simulatedVolumeCount)
 	for site := range s.sites {
 		s.rebuildSite(&s.sites[site])
 	}
@@ -230,10 +244,15 @@ func (s *simulation) runStep() {
 		s.advanceTime(min(wakeAt.Sub(s.now), 3*time.Second))
 		return
 	}
+	s.callBeganAt = s.now
 	s.advanceTime(s.drawDelay())
 	site, index := &s.sites[next.session.member.site], next.session.member.index
 	updateLimit := 1 + s.random.IntN(8)
-	response, err := site.renewLease(index, next.request, updateLimit)
+	var response rpc.RenewLeaseResponse
+	err := errors.New("request was lost")
+	if !s.drawFault(4) {
+		response, err = site.renewLease(index, next.request, updateLimit)
+	}
 	if s.drawFault(3) { // the transport repeats the request and returns the second reply
 		response, err = site.renewLease(index, next.request, updateLimit)
 	}
@@ -244,13 +263,16 @@ func (s *simulation) runStep() {
 		s.advanceTime(s.drawDelay())
 	}
 	if err == nil {
+		if next.session.unanswered != nil {
+			s.repeatCount++
+		}
 		if s.bug != nil {
 			s.bug(s, next, &response)
 		}
 		err = s.machine.completeCall(next, response)
 	}
 	if err != nil {
-		s.machine.failCall(next, s.now)
+		s.machine.failCall(next, err, s.now)
 	}
 	s.checkSafety()
 }
@@ -280,9 +302,11 @@ func (s *simulation) areAllVolumesLeased() bool {
 }
 
 func TestSimulationKeepsP3AndConverges(t *testing.T) {
+	repeatCount := 0
 	for seed := range uint64(3000) {
 		s := newSimulation(seed, nil)
 		require.NoError(t, s.runFaults(), "seed %d", seed)
+		repeatCount += s.repeatCount
 
 		s.setSiteSilent(cluster.SiteA, false)
 		s.setSiteSilent(cluster.SiteB, false)
@@ -298,12 +322,22 @@ func TestSimulationKeepsP3AndConverges(t *testing.T) {
 		subscribed := s.sites[cluster.SiteA].members[s.machine.session.member.index].sessions[s.machine.session.id].versions
 		require.Equal(t, slices.Sorted(maps.Keys(expected)), slices.Sorted(maps.Keys(subscribed)), "seed %d", seed)
 	}
+	t.Logf("%d repeated steps were answered", repeatCount)
+	require.Greater(t, repeatCount, 1000)
 }
 
 func TestSimulationDetectsSeededBugs(t *testing.T) {
 	bugs := map[string]seededBug{
 		"lease counts from the reply": func(s *simulation, completed *call, _ *rpc.RenewLeaseResponse) {
 			completed.sentAt = s.now
+		},
+		"lease counts from the repeat": func(s *simulation, completed *call, _ *rpc.RenewLeaseResponse) {
+			completed.sentAt = s.callBeganAt
+		},
+		"session cursor covers ungranted volumes": func(_ *simulation, completed *call, _ *rpc.RenewLeaseResponse) {
+			for _, volume := range slices.Concat(completed.session.ungranted, completed.session.unsent) {
+				volume.cursors[completed.session.member.site] = completed.session.cursor
+			}
 		},
 		"partial reply counts as a grant": func(_ *simulation, _ *call, response *rpc.RenewLeaseResponse) {
 			response.Granted = true
@@ -351,6 +385,33 @@ func TestLeaseNeverLapsesWhileOneSiteHasAQuorum(t *testing.T) {
 		s.runFor(5*time.Minute, func() { require.True(t, s.areAllVolumesLeased(), "seed %d", seed) })
 		require.Equal(t, cluster.SiteB, s.machine.session.member.site)
 	}
+}
+
+func TestCostlySessionSurvivesAnOutageOfBothSites(t *testing.T) {
+	for seed := range uint64(200) {
+		s := newSimulation(seed, nil)
+		s.machine.costlyVolumeCount = 1
+		s.runFor(time.Second, func() {})
+		original := s.machine.session
+		for _, isSilent := range []bool{true, false} {
+			s.setSiteSilent(cluster.SiteA, isSilent)
+			s.setSiteSilent(cluster.SiteB, isSilent)
+			s.runFor(time.Duration(20+seed%30)*time.Second, func() {})
+		}
+		require.Same(t, original, s.machine.session, "seed %d", seed)
+		require.True(t, s.areAllVolumesLeased(), "seed %d", seed)
+	}
+}
+
+func TestNewSessionSubscribesWithTheCursorOfTheLastGrant(t *testing.T) {
+	s := newSimulation(1, nil)
+	s.machine.costlyVolumeCount = simulatedVolumeCount + 1
+	site := &s.sites[cluster.SiteA]
+	site.log = []cluster.NeedleKey{{Volume: simulatedVolumeCount}}
+	s.runFor(time.Second, func() {})
+	s.machine.session = nil
+	next, _ := s.machine.beginCall(s.now.Add(renewalInterval))
+	require.Equal(t, rpc.Cursor{Incarnation: site.incarnation, Version: 1}, next.request.Subscribe[0].Cursor)
 }
 
 func TestLeaderElectionDoesNotMoveSessionsToTheOtherSite(t *testing.T) {

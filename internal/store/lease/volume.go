@@ -1,8 +1,8 @@
 // Package lease keeps a store's tombstones current, and tells a reader whether a needle may be served.
 //
 // A lease on a volume attests that the store has every tombstone that was acknowledged before the lease began.
-// It begins when a granted RenewLease request was sent and lasts rpc.LeaseDuration, so a store never serves a
-// needle that was deleted longer ago than that. The protocol is a state machine without I/O (machine.go), which
+// It begins when a granted RenewLease request was first sent and lasts rpc.LeaseDuration, so a store never serves
+// a needle that was deleted longer ago than that. The protocol is a state machine without I/O (machine.go), which
 // Client drives. Readers see its results through Volume, without locks.
 package lease
 
