@@ -1,0 +1,126 @@
+package test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/bench"
+	"github.com/mipic/haystore/internal/clusterfile"
+	"github.com/mipic/haystore/internal/gateway/reader"
+	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/test/faults"
+)
+
+// docs/background-work.md has the commands and the results of these benchmarks.
+
+const hardDiskObjectSize = 150_000
+
+// hardDiskReadRate is the most objects that one emulated disk reads in a second.
+var hardDiskReadRate = 1 / faults.DiskUsage{RequestCount: 1, ByteCount: hardDiskObjectSize}.GetBusyTime().Seconds()
+
+// startHardDiskCluster returns a cluster without caches. Its disks are fast until emulateHardDisks.
+func startHardDiskCluster(b *testing.B, options clusterOptions) benchCluster {
+	options.build = faultsBuild
+	options.settings = slices.Concat([]string{noCache, "store.cache_size=0", "directory.convert_min_size=1MiB"},
+		options.settings, strings.Fields(*benchAssignment))
+	b.ReportMetric(0, "ns/op")
+	return benchCluster{startCluster(b, options), b}
+}
+
+// preloadObjects uploads through all gateways but excluded, seals the volumes, and returns a generator of uniform reads.
+func (c benchCluster) preloadObjects(objectCount int, excluded ...clusterfile.Process) loadGenerator {
+	config := newReadConfig(excluded...)
+	config.Keys, config.ObjectSize, config.PreloadCount, config.Concurrency = bench.KeysUniform, hardDiskObjectSize, objectCount, 128
+	generator := c.newGenerator(config)
+	c.getShell().runCommand("admin", "seal", "--all", "--wait")
+	return generator
+}
+
+func (c benchCluster) emulateHardDisks(isEmulated bool) {
+	for _, node := range c.listNodes() {
+		c.updatePlan(node, func(plan *faults.Plan) { plan.IsHardDisk = isEmulated })
+	}
+	time.Sleep(10 * faults.PollInterval)
+}
+
+// measureDisks runs work, and returns its duration and what each running node's disk did meanwhile.
+func (c benchCluster) measureDisks(work func()) (elapsed time.Duration, usages []faults.DiskUsage) {
+	nodes := slices.DeleteFunc(c.listNodes(), func(node clusterfile.Process) bool { return !c.IsRunning(node.Name) })
+	loadUsage := func(node clusterfile.Process) faults.DiskUsage {
+		usage, err := faults.LoadDiskUsage(c.getPlanPath(node.Name))
+		require.NoError(c.b, err)
+		return usage
+	}
+	for _, node := range nodes {
+		usages = append(usages, loadUsage(node))
+	}
+	start := time.Now()
+	work()
+	elapsed = time.Since(start)
+	for index, node := range nodes {
+		after := loadUsage(node)
+		usages[index] = faults.DiskUsage{RequestCount: after.RequestCount - usages[index].RequestCount, ByteCount: after.ByteCount - usages[index].ByteCount}
+	}
+	return elapsed, usages
+}
+
+func sumUsages(usages []faults.DiskUsage) (total faults.DiskUsage, longestBusyTime time.Duration) {
+	for _, usage := range usages {
+		total.RequestCount += usage.RequestCount
+		total.ByteCount += usage.ByteCount
+		longestBusyTime = max(longestBusyTime, usage.GetBusyTime())
+	}
+	return total, longestBusyTime
+}
+
+// measureReads offers load times what all disks of the cluster can read, or a closed loop if load is zero.
+func (c benchCluster) measureReads(generator loadGenerator, name string, load float64) {
+	limit := hardDiskReadRate * float64(len(c.listNodes()))
+	generator.SetWindow(0, getFaultDuration(8*time.Second))
+	before := c.readDegradedCounters()
+	var summary bench.Summary
+	elapsed, usages := c.measureDisks(func() {
+		result, err := generator.Run(c.b.Context(), load*limit)
+		require.NoError(c.b, err)
+		require.NoError(c.b, result.CheckAnswers())
+		summary = result.ComputeSummary()
+	})
+	total, longestBusyTime := sumUsages(usages)
+	reads := summary.Classes[bench.ImageRead]
+	readCount, after := float64(reads.Count), c.readDegradedCounters()
+	c.b.Logf("%-22s goodput %3.0f%% of the limit, failed %5.2f%%, p50 %4.0f ms, p99 %4.0f ms, %.2f requests and %3.0f KB per read, "+
+		"degraded %4.1f%%, decoded %4.1f%%, busiest disk %3.0f%%, dispatch lag p99 %.0f ms",
+		name, 100*summary.Goodput/limit, 100*float64(summary.MissCount)/readCount, reads.P50, reads.P99,
+		float64(total.RequestCount)/readCount, float64(total.ByteCount)/readCount/1e3, 100*(after.degradedReads-before.degradedReads)/readCount,
+		100*(after.decodes-before.decodes)/readCount, 100*longestBusyTime.Seconds()/elapsed.Seconds(), summary.DispatchLagP99)
+}
+
+// BenchmarkHardDiskReads loads both sites at once, from replicas and then from stripes, with a dead holder in each site.
+func BenchmarkHardDiskReads(b *testing.B) {
+	for _, path := range []string{reader.DegradedRemote, reader.DegradedDecode} {
+		b.Run(path, func(b *testing.B) {
+			settings := []string{noRepair, "gateway.reader.degraded_read=" + path}
+			c := startHardDiskCluster(b, clusterOptions{nodesPerSite: 8, volumeSize: 4 * units.MiB, settings: settings})
+			targets := []clusterfile.Process{c.sites[0].Nodes[1], c.sites[1].Nodes[1]}
+			generator := c.preloadObjects(1500, targets...)
+			c.emulateHardDisks(true)
+			c.measureReads(generator, "replicas, 70%", normalLoad)
+			c.measureReads(generator, "replicas, closed loop", 0)
+
+			c.emulateHardDisks(false)
+			c.getShell().convertAll()
+			c.emulateHardDisks(true)
+			c.measureReads(generator, "stripes, 50%", 0.5)
+			c.measureReads(generator, "stripes, 70%", normalLoad)
+			c.measureReads(generator, "stripes, 120%", 1.2)
+			c.measureReads(generator, "stripes, 70% again", normalLoad)
+			c.killProcesses(targets...)
+			c.measureReads(generator, "holders dead, 50%", 0.5)
+			c.measureReads(generator, "holders dead, 70%", normalLoad)
+		})
+	}
+}
