@@ -1,8 +1,11 @@
 package test
 
 import (
+	"fmt"
+	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,6 +15,7 @@ import (
 	"github.com/mipic/haystore/internal/clusterfile"
 	"github.com/mipic/haystore/internal/gateway/reader"
 	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/volume"
 	"github.com/mipic/haystore/test/faults"
 )
 
@@ -108,6 +112,7 @@ func BenchmarkHardDiskReads(b *testing.B) {
 			targets := []clusterfile.Process{c.sites[0].Nodes[1], c.sites[1].Nodes[1]}
 			generator := c.preloadObjects(1500, targets...)
 			c.emulateHardDisks(true)
+			c.measureReads(generator, "cold start, 70%", normalLoad)
 			c.measureReads(generator, "replicas, 70%", normalLoad)
 			c.measureReads(generator, "replicas, closed loop", 0)
 
@@ -121,6 +126,99 @@ func BenchmarkHardDiskReads(b *testing.B) {
 			c.killProcesses(targets...)
 			c.measureReads(generator, "holders dead, 50%", 0.5)
 			c.measureReads(generator, "holders dead, 70%", normalLoad)
+		})
+	}
+}
+
+// BenchmarkHardDiskPacing compares read latency with and without compaction and conversion, at 70% load.
+func BenchmarkHardDiskPacing(b *testing.B) {
+	for _, pacing := range []string{"true", "false"} {
+		b.Run("pacing="+pacing, func(b *testing.B) {
+			settings := []string{"store.background.pacing=" + pacing}
+			c := startHardDiskCluster(b, clusterOptions{nodesPerSite: 8, volumeSize: 8 * units.MiB, settings: settings})
+			generator := c.preloadObjects(3000)
+			measureJobs := func(name, command string) {
+				c.emulateHardDisks(true)
+				c.measureReads(generator, name+", warm-up", normalLoad)
+				c.measureReads(generator, name+", quiet", normalLoad)
+				// The load starts first, so that the jobs do not find idle disks.
+				var jobs sync.WaitGroup
+				jobs.Go(func() { time.Sleep(time.Second); c.getShell().runCommand("admin", command, "--all") })
+				const metric = "haystore_job_written_bytes_total"
+				writtenBytes, start := c.sumMetric(metric), time.Now()
+				c.measureReads(generator, name+", "+command, normalLoad)
+				jobs.Wait()
+				b.Logf("jobs wrote %.1f MB/s per disk", (c.sumMetric(metric)-writtenBytes)/time.Since(start).Seconds()/float64(len(c.listNodes()))/1e6)
+				c.emulateHardDisks(false)
+				c.getShell().runCommand("admin", command, "--all", "--wait")
+			}
+			measureJobs("replicas", "convert")
+			measureJobs("stripes", "compact")
+		})
+	}
+}
+
+// measureWork logs how much of the disks' sequential rate some background work uses.
+func (c benchCluster) measureWork(name string, work func()) {
+	elapsed, usages := c.measureDisks(work)
+	total, longestBusyTime := sumUsages(usages)
+	diskSeconds := elapsed.Seconds() * float64(len(usages))
+	c.b.Logf("%s: %.1f s, %.0f MB in %d requests, %.0f%% of the sequential rate, mean disk %.0f%% busy, busiest disk %.0f%%",
+		name, elapsed.Seconds(), float64(total.ByteCount)/1e6, total.RequestCount, 100*float64(total.ByteCount)/faults.BytesPerSecond/diskSeconds,
+		100*total.GetBusyTime().Seconds()/diskSeconds, 100*longestBusyTime.Seconds()/elapsed.Seconds())
+}
+
+// BenchmarkHardDiskIdleWork converts, compacts and scrubs without foreground load.
+func BenchmarkHardDiskIdleWork(b *testing.B) {
+	c := startHardDiskCluster(b, clusterOptions{nodesPerSite: 8, volumeSize: units.GiB})
+	c.preloadObjects(7000)
+	c.emulateHardDisks(true)
+	time.Sleep(5 * time.Second) // the schedulers forget the preload
+	for _, command := range []string{"convert", "compact", "scrub"} {
+		c.measureWork(command, func() { c.getShell().runCommand("admin", command, "--all", "--wait") })
+	}
+}
+
+// measureCopies returns the number and total size of a node's copies.
+func (c benchCluster) measureCopies(node clusterfile.Process) (copyCount int, byteCount int64) {
+	paths, err := listFiles(node)
+	require.NoError(c.b, err)
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil && strings.HasSuffix(path, volume.DataSuffix) && info.Size() > hardDiskObjectSize {
+			copyCount, byteCount = copyCount+1, byteCount+info.Size()
+		}
+	}
+	return copyCount, byteCount
+}
+
+// BenchmarkHardDiskRepair removes a store with the same number of bytes from sites of two sizes.
+func BenchmarkHardDiskRepair(b *testing.B) {
+	const basePort, volumeCount, objectsPerVolume = 15000, 64, 110 // a reserved block has too few ports for 64 nodes
+	for _, nodeCount := range []int{8, 32} {
+		b.Run(fmt.Sprint("stores=", nodeCount), func(b *testing.B) {
+			c := startHardDiskCluster(b, clusterOptions{nodesPerSite: nodeCount, basePort: basePort})
+			target := c.sites[0].Nodes[0]
+			// A gateway puts its first volume on its own store, which keeps the other stores' data small.
+			for range volumeCount {
+				c.preloadObjects(objectsPerVolume, c.listOtherNodes(target)...)
+			}
+			lostCount, lostBytes := c.measureCopies(target)
+			c.emulateHardDisks(true)
+			c.killProcesses(target)
+			waitUntil(b, "the dead node can be removed", func() error {
+				_, err := c.getShell().tryCommand("admin", "remove-node", target.Name)
+				return err
+			})
+			start := time.Now()
+			c.measureWork(fmt.Sprintf("repair of %d MB in %d copies", lostBytes/1e6, lostCount), func() {
+				waitUntil(b, "the lost copies are rebuilt", func() error {
+					if events := c.findLogEvents(start.Add(-time.Second), "job finished"); len(events) < lostCount {
+						return fmt.Errorf("%d of %d jobs have finished", len(events), lostCount)
+					}
+					return nil
+				})
+			})
+			b.ReportMetric(float64(lostBytes)/1e6/time.Since(start).Seconds(), "repaired-MB/s")
 		})
 	}
 }

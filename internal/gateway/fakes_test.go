@@ -77,6 +77,8 @@ type fakeStore struct {
 	failure atomic.Pointer[rpc.Error]
 	// delay is the time.Duration that ReadNeedle takes.
 	delay atomic.Int64
+	// queueDelay is the time.Duration that ReadNeedle compares with MaxWait.
+	queueDelay atomic.Int64
 
 	callCount, diskReadCount, decodeCount atomic.Int64
 	lentReferences                        countedOwner
@@ -84,6 +86,9 @@ type fakeStore struct {
 
 func (s *fakeStore) ReadNeedle(ctx context.Context, request rpc.ReadRequest) (buffer.Ref, error) {
 	s.callCount.Add(1)
+	if request.MaxWait > 0 && time.Duration(s.queueDelay.Load()) > request.MaxWait {
+		return buffer.Ref{}, rpc.ErrBusy
+	}
 	time.Sleep(time.Duration(s.delay.Load()))
 	if err := s.pause.waitUntilOpen(ctx); err != nil {
 		return buffer.Ref{}, err

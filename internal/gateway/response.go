@@ -76,7 +76,7 @@ func classifyError(op operation, err error) *apiError {
 		return errLinkDown
 	case code == rpc.CodeOverloaded && op == operationDelete:
 		return errThrottled
-	case code == rpc.CodeOverloaded:
+	case code == rpc.CodeOverloaded, code == rpc.CodeBusy:
 		return errOverloaded
 	}
 	return errUnavailable

@@ -27,6 +27,8 @@ const (
 	CodeNoLease
 	CodeCorrupt
 	CodeNoSpace
+	// CodeBusy means that a read would have waited for a disk for longer than its MaxWait, and was not started.
+	CodeBusy
 )
 
 // Error is a failure whose code survives the transport.
@@ -41,6 +43,7 @@ var (
 	ErrNotHeld   = &Error{Code: CodeNotHeld, Message: "store has no copy of the needle"}
 	ErrNoLease   = &Error{Code: CodeNoLease, Message: "store has no lease for the volume"}
 	ErrNotLeader = &Error{Code: CodeNotLeader, Message: "directory member is not the leader"}
+	ErrBusy      = &Error{Code: CodeBusy, Message: "disk queue exceeds the read's MaxWait"}
 	// ErrWouldBlock is returned only within a process.
 	ErrWouldBlock = errors.New("read would block")
 )

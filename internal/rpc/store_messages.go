@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"time"
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
@@ -34,6 +35,8 @@ type ReadRequest struct {
 	Needle cluster.NeedleKey
 	Offset int
 	Length int
+	// MaxWait, unless zero, is the longest expected wait for a disk. Beyond it the answer is ErrBusy.
+	MaxWait time.Duration
 }
 
 // SiteReadRequest names fields of a needle rather than a byte range, so that the serving gateway can verify them
@@ -48,6 +51,8 @@ type SiteReadRequest struct {
 	Content       needle.Span
 	WithContent   bool
 	WithMediaType bool
+	// MaxWait is as in ReadRequest.
+	MaxWait time.Duration
 }
 
 // DecodeRequest is a degraded read.

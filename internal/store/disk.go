@@ -42,6 +42,7 @@ type Disk struct {
 
 	health        diskHealth
 	space         diskSpace
+	readQueue     readQueue
 	monitorWakeup wakeup.Signal
 	reporter      reporter
 	remover       remover

@@ -10,6 +10,7 @@ import (
 type metrics struct {
 	reads, readBytes, diskReads, cacheMisses prometheus.Counter
 	noLeaseRefusals, overloadRefusals        prometheus.Counter
+	busyRefusals                             prometheus.Counter
 	appends, appendBytes                     prometheus.Counter
 	badNeedles, diskErrors, removals         prometheus.Counter
 	syncSeconds                              prometheus.Histogram
@@ -30,6 +31,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		cacheMisses:      newCounter("haystore_store_page_cache_misses_total", "File reads for needle reads that waited for the disk."),
 		noLeaseRefusals:  refusals.WithLabelValues("no_lease"),
 		overloadRefusals: refusals.WithLabelValues("overloaded"),
+		busyRefusals:     refusals.WithLabelValues("busy"),
 		appends:          newCounter("haystore_store_appends_total", "Needles appended and synced."),
 		appendBytes:      newCounter("haystore_store_append_bytes_total", "Bytes appended and synced."),
 		badNeedles:       newCounter("haystore_store_bad_needle_reports_total", "Reports of needles that failed a read or a reader's check."),
@@ -49,6 +51,8 @@ func (m *metrics) countRefusal(err error) error {
 		m.noLeaseRefusals.Inc()
 	case rpc.CodeOverloaded:
 		m.overloadRefusals.Inc()
+	case rpc.CodeBusy:
+		m.busyRefusals.Inc()
 	default:
 	}
 	return err

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/clock"
@@ -79,6 +80,8 @@ func (v *heldVolume) readCopies(request rpc.ReadRequest, read func(*Copy, rpc.Re
 			return buffer.Ref{}, rpc.ErrWouldBlock
 		case errors.Is(err, volume.ErrNotCovered), errors.Is(err, volume.ErrDropped), errors.Is(err, volume.ErrClosed):
 			// Only a tombstone is evidence of a delete; a copy that omits the needle is not.
+		case errors.Is(err, rpc.ErrBusy):
+			failure = err
 		case errors.Is(err, errDiskOverloaded), isResourceShortage(err):
 			failure = errDiskOverloaded
 		case errors.Is(err, volume.ErrOutOfRange):
@@ -125,7 +128,7 @@ func (c *Copy) readFromDisk(request rpc.ReadRequest) (buffer.Ref, error) {
 	if _, err := c.TryReadNeedle(request.Needle.Sequence, request.Offset, 0); err != nil {
 		return buffer.Ref{}, err
 	}
-	return c.Disk.trackRead(request.Length, func() (buffer.Ref, error) {
+	return c.Disk.trackRead(request.Length, request.MaxWait, func() (buffer.Ref, error) {
 		c.Disk.store.metrics.diskReads.Inc()
 		c.Disk.store.metrics.cacheMisses.Inc()
 		return c.ReadNeedle(request.Needle.Sequence, request.Offset, request.Length)
@@ -133,14 +136,14 @@ func (c *Copy) readFromDisk(request rpc.ReadRequest) (buffer.Ref, error) {
 }
 
 // ReadForeground is ReadRange for a client's degraded read, within the disk's limits. It checks no lease.
-func (c *Copy) ReadForeground(offset int64, length int) (buffer.Ref, error) {
-	data, err := c.Disk.trackRead(length, func() (buffer.Ref, error) { return c.ReadRange(offset, length) })
+func (c *Copy) ReadForeground(offset int64, length int, maxWait time.Duration) (buffer.Ref, error) {
+	data, err := c.Disk.trackRead(length, maxWait, func() (buffer.Ref, error) { return c.ReadRange(offset, length) })
 	c.Disk.RecordError(err)
 	return data, addErrorCode(err)
 }
 
 // trackRead runs a foreground read that may wait for the disk, or refuses it if too many are waiting.
-func (d *Disk) trackRead(length int, read func() (buffer.Ref, error)) (buffer.Ref, error) {
+func (d *Disk) trackRead(length int, maxWait time.Duration, read func() (buffer.Ref, error)) (buffer.Ref, error) {
 	if !d.pendingReads.TryAcquire(1) {
 		return buffer.Ref{}, errDiskOverloaded
 	}
@@ -149,7 +152,12 @@ func (d *Disk) trackRead(length int, read func() (buffer.Ref, error)) (buffer.Re
 		return buffer.Ref{}, errDiskOverloaded
 	}
 	defer d.pendingReadBytes.Release(length)
-	defer d.health.endOperation(d.health.beginOperation(clock.Now()))
+	now := clock.Now()
+	if !d.readQueue.tryEnter(maxWait, now) {
+		return buffer.Ref{}, rpc.ErrBusy
+	}
+	defer func() { d.readQueue.leave(clock.Now()) }()
+	defer d.health.endOperation(d.health.beginOperation(now))
 	defer d.Scheduler.BeginRead().End()
 	return read()
 }

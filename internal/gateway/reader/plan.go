@@ -39,6 +39,8 @@ type source struct {
 	rating
 	// rank orders the plan before cost does.
 	rank int
+	// refusedWait is the last MaxWait that the source refused in this read.
+	refusedWait time.Duration
 }
 
 // The ranks. Degraded sources alternate between the two paths, so that each backs the other up.
@@ -48,15 +50,21 @@ const (
 	rankLookup
 	rankDegraded
 	rankImpaired   = rankDegraded + 2*max(remoteAttempts, cluster.ParityFragments)
-	rankTombstones = 2 * rankImpaired
+	rankRefused    = 2 * rankImpaired
+	rankTombstones = rankRefused + 1
 )
 
 // getAddress returns the source's name in steering.
 func (s source) getAddress() string {
-	if s.kind == kindLocal {
+	switch s.kind {
+	case kindLocal:
 		return ""
+	case kindDecoder:
+		// A decode waits for four disks, so its latency must not count against the node's direct reads.
+		return "decode " + s.node.Endpoint.Address
+	default:
+		return s.node.Endpoint.Address
 	}
-	return s.node.Endpoint.Address
 }
 
 func compareSources(left, right source) int {
@@ -81,7 +89,8 @@ func (r *Reader) planSources(location routes.Location, allowed scope, now time.T
 			// In a large site a gateway rarely has observations of its own.
 			added.cost += minImpairedLatency
 		}
-		if added.isImpaired = added.isImpaired || health == cluster.Down; added.isImpaired {
+		added.hasFailed = added.hasFailed || health == cluster.Down
+		if added.isImpaired = added.isImpaired || added.hasFailed; added.isImpaired {
 			added.rank += rankImpaired
 		} else if kind == kindLocal && !added.isSlow {
 			added.rank = rankLocal

@@ -49,6 +49,9 @@ func (q Query) Validate() error {
 		!isWithin(q.Content.Offset, q.Layout.ContentLength) || !isWithin(q.Content.Length, q.Layout.ContentLength-q.Content.Offset) {
 		return rpc.Errorf(rpc.CodeInvalid, "content span %+v does not fit layout %+v", q.Content, q.Layout)
 	}
+	if q.MaxWait < 0 {
+		return rpc.Errorf(rpc.CodeInvalid, "MaxWait is %s, expected at least 0", q.MaxWait)
+	}
 	return nil
 }
 

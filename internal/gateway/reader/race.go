@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,7 +32,8 @@ var (
 // attempt is one call. Its goroutine sets the outcome before it sends the attempt to the race.
 type attempt struct {
 	source
-	timeoutAt  time.Time
+	startedAt  time.Time
+	maxWait    time.Duration
 	isFinished bool
 
 	record   buffer.Ref
@@ -47,6 +49,8 @@ type race struct {
 	query   Query
 	request rpc.ReadRequest
 	scope   scope
+	// timeout applies to each call. maxWait is the same, unless the other site has asked for less.
+	timeout, maxWait time.Duration
 
 	location routes.Location
 	plan     []source
@@ -54,6 +58,8 @@ type race struct {
 	running  int
 	outcomes chan *attempt
 	ended    chan struct{}
+	// overloadLatency is set once a live holder has had no room for the read.
+	overloadLatency time.Duration
 	// failure is the most telling error so far.
 	failure error
 }
@@ -67,6 +73,8 @@ func (r *Reader) raceSources(ctx context.Context, query Query, allowed scope, re
 		outcomes: make(chan *attempt), ended: make(chan struct{}), failure: rpc.ErrNotHeld,
 	}
 	defer close(c.ended)
+	c.timeout = callTimeout + timeoutTransferFactor*getTransferTime(c.request.Length)
+	c.maxWait = min(cmp.Or(query.MaxWait, c.timeout), c.timeout)
 	c.plan = r.planSources(c.location, allowed, now)
 	baseDelay := r.steering.beginRead()
 	deadline := now.Add(readTimeout + timeoutTransferFactor*getTransferTime(c.request.Length))
@@ -79,7 +87,9 @@ func (r *Reader) raceSources(ctx context.Context, query Query, allowed scope, re
 			if isDecided, err := c.handleOutcome(finished, result); isDecided {
 				return err
 			}
-			c.startNext(time.Now())
+			if rpc.GetCode(finished.err) != rpc.CodeBusy || !c.isWaitingAfterRefusal() {
+				c.startNext(time.Now())
+			}
 		case <-timer.C:
 			if now = time.Now(); now.After(deadline) {
 				return errReadTimeout
@@ -97,7 +107,9 @@ func (r *Reader) raceSources(ctx context.Context, query Query, allowed scope, re
 }
 
 func (c *race) isReading(now time.Time) bool {
-	return slices.ContainsFunc(c.attempts, func(a *attempt) bool { return !a.isFinished && !a.kind.isDirectory() && now.Before(a.timeoutAt) })
+	return slices.ContainsFunc(c.attempts, func(a *attempt) bool {
+		return !a.isFinished && !a.kind.isDirectory() && now.Sub(a.startedAt) < c.timeout
+	})
 }
 
 // getHedgeDelay returns the time that the last call gets before the next source is called.
@@ -111,6 +123,12 @@ func (c *race) getHedgeDelay(baseDelay time.Duration) time.Duration {
 		delay = max(delay, min(2*(baseDelay+last.rating.latency), maxHedgeDelay))
 	} else if c.plan[0].kind.isDirectory() {
 		delay = callTimeout / 4
+	} else if !last.isFinished && last.refusedWait > 0 {
+		// Both replicas have a queue, and this one has accepted the read with a wait of up to maxWait.
+		delay += min(last.maxWait, callTimeout/4)
+	} else if !last.isFinished {
+		// A source that was as slow a moment ago is more likely busy than paused, and a hedge would only add load.
+		delay = max(delay, min(last.peakLatency*3/2, callTimeout/4))
 	}
 	return delay + getTransferTime(c.request.Length)
 }
@@ -121,13 +139,16 @@ func (c *race) startNext(now time.Time) {
 		next := c.plan[0]
 		c.plan = c.plan[1:]
 		if next.kind.isDirectory() || c.reader.steering.beginCall(next.getAddress(), c.request.Length, now) {
-			started := &attempt{source: next, timeoutAt: now.Add(callTimeout + timeoutTransferFactor*getTransferTime(c.request.Length))}
+			started := &attempt{source: next, startedAt: now, maxWait: c.getMaxWait(next, now)}
 			c.attempts = append(c.attempts, started)
 			c.running++
-			go c.runAttempt(started, c.location, now)
+			go c.runAttempt(started, c.location)
 			return
 		}
 		c.failure = errQueueFull
+		if next.kind.isDirect() && !next.hasFailed {
+			c.overloadLatency = max(next.latency, maxQueueDelay)
+		}
 		if next.kind.isDirect() && !next.isImpaired {
 			// The source is no slower than the others, so the site is overloaded. Costlier paths would add to that.
 			c.plan = slices.DeleteFunc(c.plan, func(s source) bool { return !s.kind.isDirect() })
@@ -135,7 +156,7 @@ func (c *race) startNext(now time.Time) {
 	}
 }
 
-func (c *race) runAttempt(a *attempt, location routes.Location, start time.Time) {
+func (c *race) runAttempt(a *attempt, location routes.Location) {
 	r := c.reader
 	switch a.kind {
 	case kindDirectory:
@@ -143,9 +164,13 @@ func (c *race) runAttempt(a *attempt, location routes.Location, start time.Time)
 	case kindPeerDirectory:
 		a.err = r.options.Routes.CheckPeerTombstone(c.query.Needle)
 	default:
-		a.record, a.err = c.callSource(a.source, location)
+		a.record, a.err = c.callSource(a, location)
 		now := time.Now()
-		a.latency = now.Sub(start) - getTransferTime(c.request.Length)
+		if rpc.GetCode(a.err) == rpc.CodeBusy {
+			r.steering.endRefusedCall(a.getAddress(), a.maxWait, now)
+			break
+		}
+		a.latency = now.Sub(a.startedAt) - getTransferTime(c.request.Length)
 		// A decoder or remote peer that replies with an error is reporting on other machines.
 		_, isReply := errors.AsType[*rpc.Error](a.err)
 		hasFailed := !isAnswer(a.err) && (a.kind.isDirect() || !isReply)
@@ -162,20 +187,22 @@ func (c *race) runAttempt(a *attempt, location routes.Location, start time.Time)
 	}
 }
 
-func (c *race) callSource(s source, location routes.Location) (record buffer.Ref, err error) {
+func (c *race) callSource(a *attempt, location routes.Location) (record buffer.Ref, err error) {
 	options := &c.reader.options
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout+timeoutTransferFactor*getTransferTime(c.request.Length))
 	defer cancel()
-	switch s.kind {
+	read, query := c.request, rpc.SiteReadRequest(c.query)
+	read.MaxWait, query.MaxWait = a.maxWait, a.maxWait
+	switch a.kind {
 	case kindLocal:
-		return options.Store.ReadNeedle(ctx, c.request)
+		return options.Store.ReadNeedle(ctx, read)
 	case kindHolder:
-		_, record, err = rpc.ReadNeedle.CallPayload(ctx, options.Client, s.node.Endpoint, c.request)
+		_, record, err = rpc.ReadNeedle.CallPayload(ctx, options.Client, a.node.Endpoint, read)
 	case kindDecoder:
-		request := rpc.DecodeRequest{Read: c.request, Layout: &c.query.Layout, Holders: listFragmentHolders(location)}
-		_, record, err = rpc.DecodeNeedle.CallPayload(ctx, options.Client, s.node.Endpoint, request)
+		request := rpc.DecodeRequest{Read: read, Layout: &c.query.Layout, Holders: listFragmentHolders(location)}
+		_, record, err = rpc.DecodeNeedle.CallPayload(ctx, options.Client, a.node.Endpoint, request)
 	default:
-		_, record, err = rpc.ReadFromSite.CallPayload(ctx, options.Client, s.node.Endpoint, rpc.SiteReadRequest(c.query))
+		_, record, err = rpc.ReadFromSite.CallPayload(ctx, options.Client, a.node.Endpoint, query)
 	}
 	return record, err
 }
@@ -203,6 +230,10 @@ func (c *race) handleOutcome(a *attempt, result *Result) (isDecided bool, err er
 			return true, nil
 		}
 		r.reportBadNeedle(a.source, c.query.Needle, c.failure)
+	case code == rpc.CodeBusy:
+		c.failure = a.err
+		c.handleRefusal(a)
+		return false, nil
 	case code == rpc.CodeNotHeld && a.kind != kindRemote:
 		c.advanceLookup()
 	default:
@@ -225,7 +256,7 @@ func (c *race) replanSources(location routes.Location) {
 	c.location = location
 	c.plan = slices.DeleteFunc(c.reader.planSources(location, c.scope, time.Now()), func(s source) bool {
 		return slices.ContainsFunc(c.attempts, func(a *attempt) bool {
-			return a.kind == s.kind && (s.node == nil || a.node.Endpoint == s.node.Endpoint)
+			return a.kind == s.kind && (!a.isFinished || rpc.GetCode(a.err) != rpc.CodeBusy) && (s.node == nil || a.node.Endpoint == s.node.Endpoint)
 		})
 	})
 }

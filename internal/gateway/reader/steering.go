@@ -56,8 +56,12 @@ func (l *sourceLoad) getStall(now time.Time) time.Duration {
 type rating struct {
 	// latency is what a call is expected to take, and cost adds the wait behind the outstanding ones.
 	latency, cost time.Duration
+	// peakLatency is the part of latency that finished calls have shown.
+	peakLatency time.Duration
 	// isSlow means that a call would probably be hedged. isImpaired means that even a degraded read is better.
 	isSlow, isImpaired bool
+	// hasFailed tells a dead source from one that is impaired only by its latency.
+	hasFailed bool
 }
 
 // steering rates sources, and times and budgets hedges. Sources are named by address, and "" is the local store.
@@ -90,16 +94,17 @@ func (s *steering) rateSource(address string, now time.Time) rating {
 	if load == nil {
 		return rating{}
 	}
-	stall := load.getStall(now)
-	latency := max(load.getLatency(now), stall)
+	peakLatency, stall := load.getLatency(now), load.getStall(now)
+	latency := max(peakLatency, stall)
 	limit := max(4*s.typicalLatency, 2*s.config.MinHedgeDelay.Get())
+	hasFailed := now.Sub(load.failedAt) < failureHoldDown
 	return rating{
-		latency: latency, cost: latency * time.Duration(load.outstanding+1), isSlow: latency > limit,
-		isImpaired: stall > limit || latency > max(limit, minImpairedLatency) || now.Sub(load.failedAt) < failureHoldDown,
+		latency: latency, peakLatency: peakLatency, cost: latency * time.Duration(load.outstanding+1), isSlow: latency > limit,
+		isImpaired: stall > limit || latency > max(limit, minImpairedLatency) || hasFailed, hasFailed: hasFailed,
 	}
 }
 
-// beginCall reports whether the source has room for a call, which endCall must then follow.
+// beginCall reports whether the source has room for a call, which endCall or endRefusedCall must then follow.
 func (s *steering) beginCall(address string, byteCount int, now time.Time) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -131,6 +136,15 @@ func (s *steering) endCall(address string, latency time.Duration, hasFailed bool
 	if hasFailed {
 		load.failedAt = now
 	}
+}
+
+// endRefusedCall replaces endCall if the source's queue exceeded maxWait. That is no progress of its other calls.
+func (s *steering) endRefusedCall(address string, maxWait time.Duration, now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	load := s.loads[address]
+	load.outstanding--
+	load.peakLatency, load.sampledAt = max(maxWait, load.getLatency(now)), now
 }
 
 // recordWin takes the latency of a direct read that answered its request.

@@ -108,7 +108,7 @@ func (d *degradedRead) locateRange() (err error) {
 }
 
 func (d *degradedRead) decodeRange(ctx context.Context) (buffer.Ref, error) {
-	gathered := newGathering(d.rankFragments(), func(fragment int) (buffer.Ref, error) { return d.readRange(ctx, fragment) })
+	gathered := newGathering(d.rankFragments(), &d.decodeHedges, func(fragment int) (buffer.Ref, error) { return d.readRange(ctx, fragment) })
 	defer d.endGathering(gathered)
 
 	output := buffer.Get(int(d.extent.Length))
@@ -127,6 +127,9 @@ func (d *degradedRead) decodeRange(ctx context.Context) (buffer.Ref, error) {
 	output.Release()
 	if errors.Is(err, needle.ErrCorrupt) {
 		return buffer.Ref{}, rpc.Errorf(rpc.CodeCorrupt, "decode: %v", err)
+	}
+	if errors.Is(err, rpc.ErrBusy) {
+		return buffer.Ref{}, rpc.ErrBusy
 	}
 	// The code of one fragment's error does not describe the needle.
 	return buffer.Ref{}, rpc.Errorf(rpc.CodeUnavailable, "decode %s: %v", d.request.Read.Needle, err)
@@ -160,12 +163,15 @@ func (d *degradedRead) readRange(ctx context.Context, fragment int) (data buffer
 		clear(data.Bytes)
 		return data, nil
 	}
-	d.metrics.decodeBytes.Add(float64(length))
-	if fragment == int(info.Fragment) {
-		return d.parity.ReadForeground(d.extent.Offset, length)
+	if maxWait := d.request.Read.MaxWait; fragment == int(info.Fragment) {
+		data, err = d.parity.ReadForeground(d.extent.Offset, length, maxWait)
+	} else {
+		request := fragmentRequest{Volume: info.Volume, Stripe: info.Stripe.ID, Fragment: fragment, Offset: d.extent.Offset, Length: length, MaxWait: maxWait}
+		_, data, err = readFragment.CallPayload(ctx, d.client, d.request.Holders[fragment], request)
 	}
-	request := fragmentRequest{Volume: info.Volume, Stripe: info.Stripe.ID, Fragment: fragment, Offset: d.extent.Offset, Length: length}
-	_, data, err = readFragment.CallPayload(ctx, d.client, d.request.Holders[fragment], request)
+	if !errors.Is(err, rpc.ErrBusy) {
+		d.metrics.decodeBytes.Add(float64(length))
+	}
 	return data, err
 }
 
@@ -246,7 +252,7 @@ func (d *degradedRead) endGathering(gathered *gathering) {
 func (r *Runner) serveFragment(_ context.Context, request fragmentRequest) (rpc.Empty, buffer.Ref, error) {
 	for _, held := range r.store.ListCopies(request.Volume) {
 		if info := held.GetInfo(); info.Form != cluster.Replica && info.Stripe.ID == request.Stripe && int(info.Fragment) == request.Fragment {
-			data, err := held.ReadForeground(request.Offset, request.Length)
+			data, err := held.ReadForeground(request.Offset, request.Length, request.MaxWait)
 			return rpc.Empty{}, data, err
 		}
 	}

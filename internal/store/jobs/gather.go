@@ -11,6 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/erasure"
+	"github.com/mipic/haystore/internal/hedge"
 )
 
 const (
@@ -19,11 +20,17 @@ const (
 	// slowHolderMemory is how long a holder that failed or lost to a hedge stays the last choice.
 	slowHolderMemory = 2 * time.Second
 	maxSlowHolders   = 256
+	// Queues on hard disks make the last of four ranges late in many reads. The budget holds a decode to 4.1 ranges.
+	hedgePercent = 10
+	hedgeBurst   = 16
+	// After unbudgetedHedgeDelay a holder is more likely paused than busy.
+	unbudgetedHedgeDelay = 500 * time.Millisecond
 )
 
 // gathering collects the same range of several fragments. Its methods are for one goroutine.
 type gathering struct {
-	read func(fragment int) (buffer.Ref, error)
+	read   func(fragment int) (buffer.Ref, error)
+	hedges *hedgeBudget
 	// spares lists the fragments not yet requested, best first.
 	spares   []int
 	pending  []int
@@ -44,8 +51,9 @@ type arrival struct {
 	err      error
 }
 
-func newGathering(candidates []int, read func(fragment int) (buffer.Ref, error)) *gathering {
-	return &gathering{read: read, spares: candidates, arrivals: make(chan arrival, len(candidates)), start: time.Now()}
+func newGathering(candidates []int, hedges *hedgeBudget, read func(fragment int) (buffer.Ref, error)) *gathering {
+	hedges.recordRead()
+	return &gathering{read: read, hedges: hedges, spares: candidates, arrivals: make(chan arrival, len(candidates)), start: time.Now()}
 }
 
 func (g *gathering) requestSpare() {
@@ -58,9 +66,9 @@ func (g *gathering) requestSpare() {
 }
 
 // awaitRanges returns once count ranges have arrived. It requests no more than that, plus one for each that fails,
-// plus one if the last is slow.
+// plus one if the last is slow and the budget allows.
 func (g *gathering) awaitRanges(ctx context.Context, count int, minHedgeDelay time.Duration) error {
-	var hedge <-chan time.Time
+	var hedgeTimer <-chan time.Time
 	for len(g.arrived) < count {
 		if len(g.arrived)+len(g.pending)+len(g.spares) < count {
 			return fmt.Errorf("fewer than %d fragments are readable: %w", count, errors.Join(append(g.errs, errFragmentsLost)...))
@@ -68,17 +76,22 @@ func (g *gathering) awaitRanges(ctx context.Context, count int, minHedgeDelay ti
 		for len(g.arrived)+len(g.pending) < count {
 			g.requestSpare()
 		}
-		if hedge == nil && len(g.arrived) == count-1 {
+		if hedgeTimer == nil && len(g.arrived) == count-1 {
 			elapsed := time.Since(g.start)
-			hedge = time.After(max(minHedgeDelay, hedgeFactor*elapsed) - elapsed)
+			hedgeTimer = time.After(max(minHedgeDelay, hedgeFactor*elapsed) - elapsed)
 		}
 		select {
 		case result := <-g.arrivals:
 			g.recordArrival(result)
-		case <-hedge:
-			if len(g.spares) > 0 {
+		case <-hedgeTimer:
+			if len(g.spares) == 0 {
+				continue
+			}
+			if time.Since(g.start) >= unbudgetedHedgeDelay || g.hedges.takeHedge() {
 				g.isHedged = true
 				g.requestSpare()
+			} else {
+				hedgeTimer = time.After(unbudgetedHedgeDelay - time.Since(g.start))
 			}
 		case <-ctx.Done():
 			return fmt.Errorf("fragments %v did not arrive: %w", g.pending, context.Cause(ctx))
@@ -103,6 +116,25 @@ func (g *gathering) selectRanges(combination [cluster.DataFragments]int) (ranges
 		ranges[fragment] = g.pieces[fragment].Bytes
 	}
 	return ranges
+}
+
+// hedgeBudget bounds the spare ranges that all of a store's degraded reads request.
+type hedgeBudget struct {
+	mutex  sync.Mutex
+	budget hedge.Budget
+}
+
+func (h *hedgeBudget) recordRead() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.budget.Percent, h.budget.Burst = hedgePercent, hedgeBurst
+	h.budget.RecordRequest()
+}
+
+func (h *hedgeBudget) takeHedge() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.budget.TakeHedge()
 }
 
 // slowHolders remembers the fragment holders that recently failed or lost to a hedge, so that one read rather than

@@ -1,6 +1,8 @@
 package jobs
 
 import (
+	"time"
+
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
 )
@@ -53,4 +55,5 @@ type fragmentRequest struct {
 	Fragment int
 	Offset   int64
 	Length   int
+	MaxWait  time.Duration
 }

@@ -74,7 +74,7 @@ func getOutcomeLabel(err error) string {
 		return "corrupt"
 	case rpc.CodeNoSpace:
 		return "no_space"
-	case rpc.CodeOverloaded:
+	case rpc.CodeOverloaded, rpc.CodeBusy:
 		return "overloaded"
 	default:
 		return "failed"

@@ -59,6 +59,7 @@ type Runner struct {
 
 	jobSlots, repairSlots, reportSlots, scrubSlot, decodeMemory *semaphore.Weighted
 	slowHolders                                                 slowHolders
+	decodeHedges                                                hedgeBudget
 
 	mutex sync.Mutex
 	jobs  map[cluster.JobID]*runningJob
