@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -109,6 +110,8 @@ type osFile struct {
 	// mutex is read-locked during a system call, so that Close cannot free the descriptor's number for reuse.
 	mutex      sync.RWMutex
 	descriptor int // negative after Close
+	// hitCount counts the calls of TryReadAt since the last miss, up to about trustedHitCount.
+	hitCount atomic.Int32
 }
 
 func openFile(path string, mode int) (*osFile, error) {
@@ -165,12 +168,19 @@ func (f *osFile) ReadAt(destination []byte, offset int64) (int, error) {
 func (f *osFile) TryReadAt(destination []byte, offset int64) error {
 	count := 0
 	err := f.call("read", func(descriptor int) error {
+		if len(destination) > 0 && f.hitCount.Load() < trustedHitCount && !isResident(descriptor, offset, len(destination)) {
+			return nil
+		}
 		// The blocking read that follows a miss reports any real error, and needs no RWF_NOWAIT support.
 		count, _ = unix.Preadv2(descriptor, [][]byte{destination}, offset, unix.RWF_NOWAIT)
 		return nil
 	})
 	if err == nil && count < len(destination) {
+		f.hitCount.Store(0)
 		return ErrWouldBlock
+	}
+	if len(destination) > 0 && f.hitCount.Load() < trustedHitCount {
+		f.hitCount.Add(1)
 	}
 	return err
 }
