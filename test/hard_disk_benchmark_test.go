@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"slices"
@@ -10,12 +11,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/bench"
 	"github.com/mipic/haystore/internal/clusterfile"
 	"github.com/mipic/haystore/internal/gateway/reader"
+	"github.com/mipic/haystore/internal/history"
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/volume"
+	"github.com/mipic/haystore/internal/wakeup"
 	"github.com/mipic/haystore/test/faults"
 )
 
@@ -42,6 +46,34 @@ func (c benchCluster) preloadObjects(objectCount int, excluded ...clusterfile.Pr
 	generator := c.newGenerator(config)
 	c.getShell().runCommand("admin", "seal", "--all", "--wait")
 	return generator
+}
+
+// preloadWithGarbage mixes small objects into the preload. Deleting them gives compaction a reason to run.
+func (c benchCluster) preloadWithGarbage(objectCount int) (generator loadGenerator, deleteGarbage func()) {
+	ctx, cancel := context.WithCancel(c.b.Context())
+	defer cancel()
+	var uploaders sync.WaitGroup
+	for _, node := range c.listNodes() {
+		uploaders.Go(func() {
+			for ctx.Err() == nil {
+				c.tryUpload(node.URL, 1000)
+				wakeup.Sleep(ctx, 50*time.Millisecond)
+			}
+		})
+	}
+	generator = c.preloadObjects(objectCount)
+	cancel()
+	uploaders.Wait()
+	c.getShell().runCommand("admin", "seal", "--all", "--wait")
+	return generator, func() {
+		uploads, _ := history.SplitUploads(c.getEvents())
+		var deleters errgroup.Group
+		deleters.SetLimit(64)
+		for _, upload := range uploads {
+			deleters.Go(func() error { c.client.DeleteObject(c.sites[0].Nodes[0].URL, upload); return nil })
+		}
+		require.NoError(c.b, deleters.Wait())
+	}
 }
 
 func (c benchCluster) emulateHardDisks(isEmulated bool) {
@@ -136,7 +168,7 @@ func BenchmarkHardDiskPacing(b *testing.B) {
 		b.Run("pacing="+pacing, func(b *testing.B) {
 			settings := []string{"store.background.pacing=" + pacing}
 			c := startHardDiskCluster(b, clusterOptions{nodesPerSite: 8, volumeSize: 8 * units.MiB, settings: settings})
-			generator := c.preloadObjects(3000)
+			generator, deleteGarbage := c.preloadWithGarbage(3000)
 			measureJobs := func(name, command string) {
 				c.emulateHardDisks(true)
 				c.measureReads(generator, name+", warm-up", normalLoad)
@@ -153,6 +185,7 @@ func BenchmarkHardDiskPacing(b *testing.B) {
 				c.getShell().runCommand("admin", command, "--all", "--wait")
 			}
 			measureJobs("replicas", "convert")
+			deleteGarbage()
 			measureJobs("stripes", "compact")
 		})
 	}
@@ -171,11 +204,14 @@ func (c benchCluster) measureWork(name string, work func()) {
 // BenchmarkHardDiskIdleWork converts, compacts and scrubs without foreground load.
 func BenchmarkHardDiskIdleWork(b *testing.B) {
 	c := startHardDiskCluster(b, clusterOptions{nodesPerSite: 8, volumeSize: units.GiB})
-	c.preloadObjects(7000)
+	_, deleteGarbage := c.preloadWithGarbage(7000)
 	c.emulateHardDisks(true)
 	time.Sleep(5 * time.Second) // the schedulers forget the preload
 	for _, command := range []string{"convert", "compact", "scrub"} {
 		c.measureWork(command, func() { c.getShell().runCommand("admin", command, "--all", "--wait") })
+		if command == "convert" {
+			deleteGarbage()
+		}
 	}
 }
 
