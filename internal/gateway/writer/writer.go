@@ -127,6 +127,14 @@ func (w *Writer) Append(ctx context.Context, draft *needle.Draft) (Receipt, erro
 	u := &upload{draft: draft, started: time.Now(), changed: wakeup.NewSignal()}
 	err := w.waitForWinner(ctx, l, u)
 	receipt, orphans := l.finishUpload(u)
+	if len(orphans) > 0 && receipt.Signer != nil && draft.Header.Kind == needle.KindManifest {
+		// A losing manifest names the winner's parts. If its tombstone were lost with this process, the admin listing
+		// would show it as an unacknowledged upload, and deleting that would delete the parts of a live object.
+		if err = w.options.Deletion.DeleteNeedles(ctx, orphans...); err == nil {
+			return receipt, nil
+		}
+		receipt, orphans = Receipt{}, append(orphans, receipt.Needle)
+	}
 	if len(orphans) > 0 {
 		w.options.Deletion.DiscardNeedles(orphans...)
 	}

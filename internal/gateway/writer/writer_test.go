@@ -1,6 +1,7 @@
 package writer_test
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
 	"github.com/mipic/haystore/internal/gateway/writer"
+	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/needle/needletest"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/units"
@@ -100,6 +102,23 @@ func TestAppendIsHedgedAroundAStalledStore(t *testing.T) {
 			f.waitUntil("the stalled volume is sealed before the loser", func() bool { return f.seals[first.Volume] == loser.Sequence })
 		})
 	}
+}
+
+func TestLosingManifestHasATombstoneBeforeTheAcknowledgement(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, writer.DefaultConfig(), largeVolume)
+	first := f.appendDurably(1000)
+	f.stallStores("a1")
+	draft := needle.NewDraft(8, "")
+	defer draft.Release()
+	require.NoError(t, draft.FillContent(bytes.NewReader([]byte("manifest")), 8))
+	draft.Header.Kind = needle.KindManifest
+	receipt, err := f.writer.Append(t.Context(), draft)
+	require.NoError(t, err)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	require.True(t, f.tombstones[cluster.NeedleKey{Volume: first.Volume, Sequence: first.Sequence + 1}])
+	require.False(t, f.tombstones[receipt.Needle])
 }
 
 func TestAppendOutlastsStallsInBothPrimaryAndSpare(t *testing.T) {
