@@ -165,7 +165,8 @@ func runFaults(ctx context.Context, o options, checker *checker) error {
 		cancel()
 		load.Wait()
 
-		log.Print("reading every object from both sites")
+		log.Print("deleting unacknowledged uploads, and reading every object from both sites")
+		in.reportError("listing", in.deleteUnacknowledged())
 		w.sweepSites(ctx, o.sites)
 		_, remaining, _ := in.recorder.listObjects()
 		for siteIndex := 0; siteIndex < 2 && err == nil && ctx.Err() == nil; siteIndex++ {
