@@ -29,7 +29,7 @@ type throttledGroup string
 
 // createThrottledGroup limits the device that holds directory, which must not be a partition.
 func createThrottledGroup(b *testing.B, directory string) throttledGroup {
-	path, err := os.MkdirTemp(blkioRoot, "haystore-")
+	path, err := os.MkdirTemp(blkioRoot, "haystore-") //nolint:usetesting // creates a cgroup
 	if err != nil {
 		b.Skipf("needs root and cgroup v1: %v", err)
 	}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/gateway/reader"
 )
 
 func (s *fakeStore) setQueueDelay(delay time.Duration) {
@@ -52,4 +54,16 @@ func TestOverloadedHolderIsRelievedByIdleDisks(t *testing.T) {
 	f.remoteStore.setQueueDelay(time.Minute)
 	f.requireContent(f.uploadObject(5000))
 	require.EqualValues(t, 1, f.decodable.diskReadCount.Load())
+}
+
+func TestBusyFragmentHolderSharesReadsWithTheOtherSite(t *testing.T) {
+	for remoteDelay, remoteReadCount := range map[time.Duration]int{10 * time.Millisecond: 1, 200 * time.Millisecond: 0} {
+		f := newFixture(t, fixtureOptions{isStriped: true, configure: func(config *Config) { config.Reader.DegradedRead = reader.DegradedRemote }})
+		f.stores[1].setQueueDelay(200 * time.Millisecond)
+		f.remoteStore.setQueueDelay(remoteDelay)
+		f.decodable.setQueueDelay(remoteDelay)
+		f.requireContent(f.uploadObject(5000))
+		require.EqualValues(t, remoteReadCount, f.remoteStore.diskReadCount.Load())
+		require.EqualValues(t, 1-remoteReadCount, f.stores[1].diskReadCount.Load())
+	}
 }

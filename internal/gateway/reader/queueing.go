@@ -15,6 +15,8 @@ const (
 	// replicaWaitFactor times the wait that each has refused.
 	firstReplicaWait  = 5 * time.Millisecond
 	replicaWaitFactor = 4
+	// A sole holder with a queue beyond soleHolderWait shares its reads with the other site, which adds no seek.
+	soleHolderWait = 100 * time.Millisecond
 	// preferredDecodeWait is the queue at which decoding yields to the other site, which needs a quarter of the seeks.
 	preferredDecodeWait = 40 * time.Millisecond
 )
@@ -33,6 +35,8 @@ func (c *race) getMaxWait(next source, now time.Time) time.Duration {
 	case len(c.plan) == 0 || c.plan[0].isImpaired:
 	case next.kind.isDirect() && c.plan[0].kind.isDirect() && c.running == 0:
 		limit = min(limit, max(firstReplicaWait, replicaWaitFactor*next.refusedWait))
+	case next.kind.isDirect() && c.plan[0].kind == kindRemote && c.running == 0:
+		limit = min(limit, max(soleHolderWait, replicaWaitFactor*next.refusedWait))
 	case next.kind == kindDecoder && c.plan[0].kind == kindRemote && next.refusedWait == 0:
 		limit = min(limit, preferredDecodeWait)
 	}
@@ -55,8 +59,8 @@ func (c *race) getHolderLatency(next source, now time.Time) (latency time.Durati
 		return latency, isAlive
 	}
 	for _, planned := range c.plan {
-		if planned.kind.isDirect() && !planned.hasFailed && planned.refusedWait == 0 {
-			include(planned.latency)
+		if planned.kind.isDirect() && !planned.hasFailed {
+			include(max(planned.latency, planned.refusedWait))
 		}
 	}
 	if c.overloadLatency > 0 {
@@ -77,7 +81,7 @@ func (c *race) handleRefusal(a *attempt) {
 		c.plan = slices.DeleteFunc(c.plan, func(s source) bool { return s.kind.isDirectory() })
 	case a.kind.isDirect():
 		index := 0
-		if len(c.plan) > 0 && !c.plan[0].kind.isDirectory() && (c.running > 0 || c.plan[0].kind.isDirect()) {
+		if len(c.plan) > 0 && !c.plan[0].kind.isDirectory() {
 			index = 1
 		}
 		c.plan = slices.Insert(c.plan, index, refused)
@@ -95,7 +99,8 @@ func (c *race) handleRefusal(a *attempt) {
 	}
 }
 
-// isWaitingAfterRefusal reports whether the next source should be left to the next hedge, which has a higher limit.
+// isWaitingAfterRefusal reports whether the next source should be left to the next hedge, which has a higher limit
+// and is charged to the budget.
 func (c *race) isWaitingAfterRefusal() bool {
-	return c.running > 0 && len(c.plan) > 0 && (c.plan[0].refusedWait > 0 || c.plan[0].kind.isDirectory())
+	return c.running > 0 && len(c.plan) > 0 && (c.plan[0].refusedWait > 0 || c.plan[0].kind == kindDecoder || c.plan[0].kind.isDirectory())
 }

@@ -95,7 +95,7 @@ func (r *Reader) raceSources(ctx context.Context, query Query, allowed scope, re
 				return errReadTimeout
 			}
 			// Calls to and after a directory add no second read of the same bytes.
-			if len(c.plan) > 0 && (c.plan[0].kind.isDirectory() || !c.isReading(now) || r.takeHedge()) {
+			if len(c.plan) > 0 && (c.plan[0].kind.isDirectory() || !c.isReading(now) || r.takeHedge(c.plan[0].kind)) {
 				c.startNext(now)
 			}
 		case <-ctx.Done():
@@ -118,15 +118,16 @@ func (c *race) getHedgeDelay(baseDelay time.Duration) time.Duration {
 		return callTimeout / 4
 	}
 	delay := baseDelay
-	if last := c.attempts[len(c.attempts)-1]; last.kind.isDegraded() {
+	switch last := c.attempts[len(c.attempts)-1]; {
+	case last.kind.isDegraded():
 		// A degraded read takes a round trip over the link, or several local ones.
 		delay = max(delay, min(2*(baseDelay+last.rating.latency), maxHedgeDelay))
-	} else if c.plan[0].kind.isDirectory() {
+	case c.plan[0].kind.isDirectory():
 		delay = callTimeout / 4
-	} else if !last.isFinished && last.refusedWait > 0 {
+	case !last.isFinished && last.refusedWait > 0:
 		// Both replicas have a queue, and this one has accepted the read with a wait of up to maxWait.
 		delay += min(last.maxWait, callTimeout/4)
-	} else if !last.isFinished {
+	case !last.isFinished:
 		// A source that was as slow a moment ago is more likely busy than paused, and a hedge would only add load.
 		delay = max(delay, min(last.peakLatency*3/2, callTimeout/4))
 	}

@@ -138,8 +138,14 @@ func (r *Reader) noteDeletion(needle cluster.NeedleKey, err error) error {
 	return err
 }
 
-func (r *Reader) takeHedge() bool {
+// takeHedge charges the budget for each disk read that a call to kind causes.
+func (r *Reader) takeHedge(kind sourceKind) bool {
 	isAllowed := r.steering.takeHedge()
+	if isAllowed && kind == kindDecoder {
+		for range cluster.DataFragments - 1 {
+			r.steering.takeHedge() // the last token of the budget buys a whole decode
+		}
+	}
 	if isAllowed {
 		r.metrics.hedges.Inc()
 	} else {
