@@ -6,14 +6,22 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/bench"
+	"github.com/mipic/haystore/internal/devcluster/link"
 )
 
 // BenchmarkOverload offers three times the peak, and then measures the sixth to tenth second at normal load.
 func BenchmarkOverload(b *testing.B) {
+	b.Run("cpu", func(b *testing.B) { measureOverload(b, 0) })
+	// The uploads at the peak fill about 70% of this link. An upload is 1 of 15 requests, and 340 KB on average.
+	b.Run("link", func(b *testing.B) { measureOverload(b, link.Bandwidth(getPeakRate(b)*130_000)) })
+}
+
+func measureOverload(b *testing.B, bandwidth link.Bandwidth) {
 	const recoveryTime = 5 * time.Second
 	peak, duration := getPeakRate(b), getFaultDuration(30*time.Second)
 	c := startBenchCluster(b, releaseBuild)
 	normal, excessive := c.newGenerator(newMixConfig()), c.newGenerator(newMixConfig())
+	c.updateLink(func(conditions *link.Conditions) { conditions.Bandwidth = bandwidth })
 	healthy := normal.runBaseline(normalLoad * peak)
 
 	start := time.Now()

@@ -20,7 +20,8 @@ const (
 type Config struct {
 	// CacheSize bounds the cache of popular needles that other nodes hold. Zero turns it off.
 	CacheSize units.Bytes `toml:"cache_size"`
-	// DegradedRead is the path to try first when a needle's holders fail. The other one backs it up.
+	// DegradedRead is the path to try first when a needle's holders fail. The other one backs it up. Decoding is
+	// faster. Choose DegradedRemote where a small site has no seeks to spare; see journal/degraded-reads.md.
 	DegradedRead string `toml:"degraded_read"`
 	// MinHedgeDelay is the least time after which a read is also sent to the next source.
 	MinHedgeDelay units.Duration `toml:"min_hedge_delay"`
@@ -31,7 +32,7 @@ type Config struct {
 // DefaultConfig returns the production defaults.
 func DefaultConfig() Config {
 	return Config{
-		CacheSize: 128 * units.MiB, DegradedRead: DegradedRemote,
+		CacheSize: 128 * units.MiB, DegradedRead: DegradedDecode,
 		MinHedgeDelay: units.Duration(10 * time.Millisecond), HedgePercent: 10,
 	}
 }
