@@ -49,11 +49,11 @@ func (c benchCluster) preloadObjects(objectCount int, excluded ...clusterfile.Pr
 }
 
 // preloadWithGarbage mixes small objects into the preload. Deleting them gives compaction a reason to run.
-func (c benchCluster) preloadWithGarbage(objectCount int) (generator loadGenerator, deleteGarbage func()) {
+func (c benchCluster) preloadWithGarbage(objectCount int, excluded ...clusterfile.Process) (generator loadGenerator, deleteGarbage func()) {
 	ctx, cancel := context.WithCancel(c.b.Context())
 	defer cancel()
 	var uploaders sync.WaitGroup
-	for _, node := range c.listNodes() {
+	for _, node := range c.listOtherNodes(excluded...) {
 		uploaders.Go(func() {
 			for ctx.Err() == nil {
 				c.tryUpload(node.URL, 1000)
@@ -61,7 +61,7 @@ func (c benchCluster) preloadWithGarbage(objectCount int) (generator loadGenerat
 			}
 		})
 	}
-	generator = c.preloadObjects(objectCount)
+	generator = c.preloadObjects(objectCount, excluded...)
 	cancel()
 	uploaders.Wait()
 	c.getShell().runCommand("admin", "seal", "--all", "--wait")
@@ -104,13 +104,15 @@ func (c benchCluster) measureDisks(work func()) (elapsed time.Duration, usages [
 	return elapsed, usages
 }
 
-func sumUsages(usages []faults.DiskUsage) (total faults.DiskUsage, longestBusyTime time.Duration) {
+func sumUsages(usages []faults.DiskUsage) (total, busiest faults.DiskUsage) {
 	for _, usage := range usages {
 		total.RequestCount += usage.RequestCount
 		total.ByteCount += usage.ByteCount
-		longestBusyTime = max(longestBusyTime, usage.GetBusyTime())
+		if usage.GetBusyTime() > busiest.GetBusyTime() {
+			busiest = usage
+		}
 	}
-	return total, longestBusyTime
+	return total, busiest
 }
 
 // measureReads offers load times what all disks of the cluster can read, or a closed loop if load is zero.
@@ -125,14 +127,14 @@ func (c benchCluster) measureReads(generator loadGenerator, name string, load fl
 		require.NoError(c.b, result.CheckAnswers())
 		summary = result.ComputeSummary()
 	})
-	total, longestBusyTime := sumUsages(usages)
+	total, busiest := sumUsages(usages)
 	reads := summary.Classes[bench.ImageRead]
 	readCount, after := float64(reads.Count), c.readDegradedCounters()
 	c.b.Logf("%-22s goodput %3.0f%% of the limit, failed %5.2f%%, p50 %4.0f ms, p99 %4.0f ms, %.2f requests and %3.0f KB per read, "+
 		"degraded %4.1f%%, decoded %4.1f%%, busiest disk %3.0f%%, dispatch lag p99 %.0f ms",
 		name, 100*summary.Goodput/limit, 100*float64(summary.MissCount)/readCount, reads.P50, reads.P99,
 		float64(total.RequestCount)/readCount, float64(total.ByteCount)/readCount/1e3, 100*(after.degradedReads-before.degradedReads)/readCount,
-		100*(after.decodes-before.decodes)/readCount, 100*longestBusyTime.Seconds()/elapsed.Seconds(), summary.DispatchLagP99)
+		100*(after.decodes-before.decodes)/readCount, 100*busiest.GetBusyTime().Seconds()/elapsed.Seconds(), summary.DispatchLagP99)
 }
 
 // BenchmarkHardDiskReads loads both sites at once, from replicas and then from stripes, with a dead holder in each site.
@@ -194,17 +196,17 @@ func BenchmarkHardDiskPacing(b *testing.B) {
 // measureWork logs how much of the disks' sequential rate some background work uses.
 func (c benchCluster) measureWork(name string, work func()) {
 	elapsed, usages := c.measureDisks(work)
-	total, longestBusyTime := sumUsages(usages)
+	total, busiest := sumUsages(usages)
 	diskSeconds := elapsed.Seconds() * float64(len(usages))
-	c.b.Logf("%s: %.1f s, %.0f MB in %d requests, %.0f%% of the sequential rate, mean disk %.0f%% busy, busiest disk %.0f%%",
-		name, elapsed.Seconds(), float64(total.ByteCount)/1e6, total.RequestCount, 100*float64(total.ByteCount)/faults.BytesPerSecond/diskSeconds,
-		100*total.GetBusyTime().Seconds()/diskSeconds, 100*longestBusyTime.Seconds()/elapsed.Seconds())
+	c.b.Logf("%s: %.1f s, %.0f MB in %d requests, mean disk %.0f%% busy, busiest disk %.0f%% busy at %.0f%% of its sequential rate",
+		name, elapsed.Seconds(), float64(total.ByteCount)/1e6, total.RequestCount, 100*total.GetBusyTime().Seconds()/diskSeconds,
+		100*busiest.GetBusyTime().Seconds()/elapsed.Seconds(), 100*float64(busiest.ByteCount)/faults.BytesPerSecond/elapsed.Seconds())
 }
 
-// BenchmarkHardDiskIdleWork converts, compacts and scrubs without foreground load.
+// BenchmarkHardDiskIdleWork converts, compacts and scrubs one volume of 1 GiB without foreground load.
 func BenchmarkHardDiskIdleWork(b *testing.B) {
 	c := startHardDiskCluster(b, clusterOptions{nodesPerSite: 8, volumeSize: units.GiB})
-	_, deleteGarbage := c.preloadWithGarbage(7000)
+	_, deleteGarbage := c.preloadWithGarbage(6700, c.listOtherNodes(c.sites[0].Nodes[0])...)
 	c.emulateHardDisks(true)
 	time.Sleep(5 * time.Second) // the schedulers forget the preload
 	for _, command := range []string{"convert", "compact", "scrub"} {
