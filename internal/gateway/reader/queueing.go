@@ -24,7 +24,7 @@ const (
 // getMaxWait returns the limit for a call to next, which has just left the plan.
 func (c *race) getMaxWait(next source, now time.Time) time.Duration {
 	limit := c.maxWait
-	if latency, isAlive := c.getHolderLatency(next, now); isAlive {
+	if latency, exists := c.getAlternativeLatency(next, now); exists {
 		share := latency / 2
 		if next.kind == kindDecoder {
 			share /= cluster.DataFragments
@@ -43,20 +43,21 @@ func (c *race) getMaxWait(next source, now time.Time) time.Duration {
 	return limit
 }
 
-// getHolderLatency returns the least latency of the live holders whose work a call to next would repeat or take over.
-func (c *race) getHolderLatency(next source, now time.Time) (latency time.Duration, isAlive bool) {
+// getAlternativeLatency returns the least latency of the running calls that a call to next would repeat, and of the
+// live holders whose work it would take over.
+func (c *race) getAlternativeLatency(next source, now time.Time) (latency time.Duration, exists bool) {
 	include := func(candidate time.Duration) {
-		if !isAlive || candidate < latency {
-			latency, isAlive = candidate, true
+		if !exists || candidate < latency {
+			latency, exists = candidate, true
 		}
 	}
 	for _, a := range c.attempts {
-		if a.kind.isDirect() && !a.isFinished {
+		if !a.kind.isDirectory() && !a.isFinished {
 			include(max(now.Sub(a.startedAt), c.reader.steering.rateSource(a.getAddress(), now).latency))
 		}
 	}
 	if next.kind.isDirect() {
-		return latency, isAlive
+		return latency, exists
 	}
 	for _, planned := range c.plan {
 		if planned.kind.isDirect() && !planned.hasFailed {
@@ -66,7 +67,7 @@ func (c *race) getHolderLatency(next source, now time.Time) (latency time.Durati
 	if c.overloadLatency > 0 {
 		include(c.overloadLatency)
 	}
-	return latency, isAlive
+	return latency, exists
 }
 
 // handleRefusal puts a source that answered rpc.ErrBusy back into the plan, if it may yet be asked with a higher limit.
