@@ -2,6 +2,7 @@ package test
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -14,6 +15,21 @@ func BenchmarkOverload(b *testing.B) {
 	b.Run("cpu", func(b *testing.B) { measureOverload(b, 0) })
 	// The uploads at the peak fill about 70% of this link. An upload is 1 of 15 requests, and 340 KB on average.
 	b.Run("link", func(b *testing.B) { measureOverload(b, link.Bandwidth(getPeakRate(b)*130_000)) })
+}
+
+// BenchmarkContendedCPU checks that nothing is shed at normal load while every node loses 300 ms of each 2 s.
+func BenchmarkContendedCPU(b *testing.B) {
+	rate, duration := normalLoad*getPeakRate(b), getFaultDuration(20*time.Second)
+	c := startBenchCluster(b, releaseBuild)
+	wait := c.newGenerator(newMixConfig()).startLoad("contended", rate, 0, duration)
+	for start := time.Now(); time.Since(start) < duration; time.Sleep(1700 * time.Millisecond) {
+		var pauses sync.WaitGroup
+		for _, node := range c.listNodes() {
+			pauses.Go(func() { c.pauseProcess(node, 300*time.Millisecond) })
+		}
+		pauses.Wait()
+	}
+	b.ReportMetric(float64(wait().MissCount), "failed-requests")
 }
 
 func measureOverload(b *testing.B, bandwidth link.Bandwidth) {

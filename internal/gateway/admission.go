@@ -1,9 +1,6 @@
 package gateway
 
 import (
-	"sync/atomic"
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -43,34 +40,3 @@ func (b *memoryBudget) getLimit(size int) int64 {
 func (b *memoryBudget) hasRoom(size int) bool { return b.GetUsed()+int64(size) <= b.getLimit(size) }
 
 func (b *memoryBudget) tryReserve(size int) bool { return b.TryAcquireWithin(size, b.getLimit(size)) }
-
-const (
-	// maxAppendDelay is well above a healthy append, hedge included.
-	maxAppendDelay = time.Second
-	// minAppendBytes keeps the disks and the link busy while uploads are being refused.
-	minAppendBytes = 32 << 20
-)
-
-// appendQueue refuses uploads while those before them are queueing. The memory budget alone would let the queue
-// grow to many seconds on slow disks, by when its clients have timed out.
-type appendQueue struct {
-	pendingBytes atomic.Int64
-	// isSlow describes the image append that ended last, at endedAt.
-	isSlow  atomic.Bool
-	endedAt atomic.Int64
-}
-
-func (q *appendQueue) isCongested(now stopwatch) bool {
-	return q.isSlow.Load() && q.pendingBytes.Load() > minAppendBytes && now.getTimeSince(stopwatch(q.endedAt.Load())) < maxAppendDelay
-}
-
-func (q *appendQueue) beginAppend(size int) { q.pendingBytes.Add(int64(size)) }
-
-// endAppend takes the replicas' latency. The wait for a cold gateway's first volume is no sign of a queue.
-func (q *appendQueue) endAppend(size int, latency time.Duration, now stopwatch) {
-	q.pendingBytes.Add(-int64(size))
-	if size <= maxImageBytes {
-		q.isSlow.Store(latency > maxAppendDelay)
-		q.endedAt.Store(int64(now))
-	}
-}

@@ -22,7 +22,8 @@ type Config struct {
 	// UploadMemory and ReadMemory bound the object bytes that requests in progress hold. Further requests get 503.
 	UploadMemory units.Bytes `toml:"upload_memory"`
 	ReadMemory   units.Bytes `toml:"read_memory"`
-	// MaxQueueDelay is how long most requests may wait for the CPU before a share of them gets 503. Zero refuses none.
+	// MaxQueueDelay is how long most requests may wait for the CPU, for a second, before a share of them gets 503.
+	// Zero refuses none.
 	MaxQueueDelay units.Duration `toml:"max_queue_delay"`
 	// MaxAge is the max-age of successful reads. Above 15s, an HTTP cache can serve an object for more than 60 s
 	// after its delete.
@@ -56,7 +57,7 @@ func DefaultConfig() Config {
 		MaxObjectSize:   4 * units.GiB,
 		UploadMemory:    512 * units.MiB,
 		ReadMemory:      512 * units.MiB,
-		MaxQueueDelay:   units.Duration(50 * time.Millisecond),
+		MaxQueueDelay:   units.Duration(250 * time.Millisecond),
 		MaxAge:          units.Duration(10 * time.Second),
 		MaxConnections:  32768,
 		HeaderTimeout:   units.Duration(10 * time.Second),

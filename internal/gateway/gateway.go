@@ -70,7 +70,7 @@ type Gateway struct {
 
 	readBudget, uploadBudget *memoryBudget
 	shedder                  shedder
-	appendQueue              appendQueue
+	imageQueue, clipQueue    appendQueue
 	traffic                  *traffic
 	fallback                 fasthttp.RequestHandler
 	cacheControl             []byte
@@ -117,7 +117,7 @@ func New(options Options) (*Gateway, error) {
 	})
 	g.writer = writer.New(writer.Options{
 		Config: config.Writer, Node: options.Node, Store: options.Store, Directory: options.Directory, Link: g.link,
-		Deletion: g.deletion, Peers: options.Peers, IsOverloaded: g.shedder.isOverloaded,
+		Deletion: g.deletion, Peers: options.Peers, IsOverloaded: g.isOverloaded,
 		Logger: options.Logger, Registerer: options.Registerer,
 	})
 	g.registerGauges()

@@ -16,9 +16,12 @@ const (
 	minWindowTime    = 100 * time.Millisecond
 	minWindowSamples = 8
 	maxWindowTime    = time.Second
-	// A window is late if half of its samples are, or a quarter during shedding. onsetWindows late windows in a row
-	// start the shedding. A burst, or the backlog after a pause, drains sooner.
-	onsetWindows = 5
+	// Shedding starts after onsetWindows in a row in which most requests waited longer than maxDelay, unless the mean
+	// delay has fallen below drainingFactor times that of the first. The backlog of a burst or a pause drains by itself.
+	onsetWindows   = 10
+	drainingFactor = 0.8
+	// From then on a window is late if a quarter of its requests waited longer than maxDelay / targetDivisor.
+	targetDivisor = 5
 
 	// The admitted share falls by a factor after a late window. It rises by a step for each minWindowTime of any
 	// other, and by a larger one if no request was late.
@@ -42,7 +45,10 @@ type shedder struct {
 	mutex                  sync.Mutex
 	windowStart            stopwatch
 	sampleCount, lateCount int
-	lateWindowCount        int
+	delaySum               time.Duration
+	// lateWindowCount counts towards the onset. onsetDelay is the mean delay of the first of those windows.
+	lateWindowCount int
+	onsetDelay      time.Duration
 }
 
 // isSampleDue reports whether the caller should pass its request's delay to recordDelay.
@@ -55,38 +61,56 @@ func (s *shedder) isSampleDue(now stopwatch) bool {
 func (s *shedder) recordDelay(delay time.Duration, now stopwatch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.sampleCount++
-	if delay > s.maxDelay {
+	admitted, limit := 1-s.getRefusedShare(), s.maxDelay
+	if admitted < 1 {
+		limit /= targetDivisor
+	}
+	s.sampleCount, s.delaySum = s.sampleCount+1, s.delaySum+delay
+	if delay > limit {
 		s.lateCount++
 	}
-	admitted := 1 - s.getRefusedShare()
-	switch elapsed := now.getTimeSince(s.windowStart); {
+	elapsed := now.getTimeSince(s.windowStart)
+	stepCount := float64(elapsed) / float64(minWindowTime)
+	switch {
 	case elapsed >= maxWindowTime && s.sampleCount < minWindowSamples:
 		s.lateWindowCount, admitted = 0, 1
 	case elapsed < minWindowTime || s.sampleCount < minWindowSamples:
 		return
-	case admitted == 1 && 2*s.lateCount > s.sampleCount && s.lateWindowCount+1 < onsetWindows:
-		s.lateWindowCount++
-	case 2*s.lateCount > s.sampleCount, admitted < 1 && 4*s.lateCount > s.sampleCount:
-		s.lateWindowCount, admitted = 0, max(admitted*admissionFactor, minAdmission)
-	default:
-		step := admissionStep
-		if s.lateCount == 0 {
-			step = recoveryStep
+	case admitted == 1:
+		if s.advanceOnsetLocked() {
+			s.lateWindowCount, admitted = 0, admissionFactor
 		}
-		s.lateWindowCount, admitted = 0, min(admitted+step*float64(elapsed)/float64(minWindowTime), 1)
+	case 4*s.lateCount > s.sampleCount:
+		admitted = max(admitted*admissionFactor, minAdmission)
+	case s.lateCount > 0:
+		admitted = min(admitted+admissionStep*stepCount, 1)
+	default:
+		admitted = min(admitted+recoveryStep*stepCount, 1)
 	}
-	s.windowStart, s.sampleCount, s.lateCount = now, 0, 0
+	s.windowStart, s.sampleCount, s.lateCount, s.delaySum = now, 0, 0, 0
 	s.refusalThreshold.Store(uint32((1 - admitted) * (1 << 32)))
+}
+
+// advanceOnsetLocked takes the window that has just ended, and reports whether shedding should start.
+func (s *shedder) advanceOnsetLocked() bool {
+	switch meanDelay := s.delaySum / time.Duration(s.sampleCount); {
+	case 2*s.lateCount <= s.sampleCount:
+		s.lateWindowCount = 0
+	case s.lateWindowCount == 0 || float64(meanDelay) < drainingFactor*float64(s.onsetDelay):
+		s.lateWindowCount, s.onsetDelay = 1, meanDelay
+	default:
+		s.lateWindowCount++
+	}
+	return s.lateWindowCount >= onsetWindows
 }
 
 func (s *shedder) getRefusedShare() float64 { return float64(s.refusalThreshold.Load()) / (1 << 32) }
 
 // isOverloaded reports whether requests are being refused, or have begun to queue.
-func (s *shedder) isOverloaded() bool {
+func (s *shedder) isOverloaded(now stopwatch) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isRecent := readStopwatch().getTimeSince(s.windowStart) < 2*maxWindowTime
+	isRecent := now.getTimeSince(s.windowStart) < 2*maxWindowTime
 	return isRecent && (s.lateWindowCount > 0 || s.refusalThreshold.Load() > 0)
 }
 

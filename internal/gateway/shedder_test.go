@@ -56,9 +56,9 @@ func TestShedderBoundsTheQueueAndKeepsGoodput(t *testing.T) {
 
 func TestShedderIgnoresTheBacklogOfAShortPause(t *testing.T) {
 	m := newQueueModel()
-	m.offerLoad(0.25, time.Second)
+	m.offerLoad(0.7, time.Second)
 	m.busyUntil += 900 * time.Millisecond
-	_, refused, _ := m.offerLoad(0.25, 3*time.Second)
+	_, refused, _ := m.offerLoad(0.7, 5*time.Second)
 	require.InDelta(t, 0, refused, 0.002)
 }
 

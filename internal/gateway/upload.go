@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -64,7 +63,8 @@ func (g *Gateway) prepareUpload(request *fasthttp.RequestCtx) (u *upload, err er
 	if err := g.link.CheckLink(); err != nil {
 		return nil, err
 	}
-	if g.appendQueue.isCongested(readStopwatch()) {
+	// Clips give way to images.
+	if now := readStopwatch(); g.imageQueue.isCongested(now) || g.getAppendQueue(u.getFirstCapacity()).isCongested(now) {
 		return nil, errAppendsBacklog
 	}
 	if !g.uploadBudget.hasRoom(u.getFirstCapacity()) {
@@ -182,11 +182,10 @@ func (u *upload) commitObject(draft *needle.Draft) (objectid.ID, error) {
 
 func (g *Gateway) appendNeedle(ctx context.Context, draft *needle.Draft) (writer.Receipt, error) {
 	draft.Header.UploadUnixMilli = time.Now().UnixMilli()
-	size, start := draft.Header.Layout.ContentLength, readStopwatch()
-	g.appendQueue.beginAppend(size)
+	size := draft.Header.Layout.ContentLength
+	queue := g.getAppendQueue(size)
+	queue.beginAppend(size)
 	receipt, err := g.writer.Append(ctx, draft)
-	now := readStopwatch()
-	// A failed append has no latency of its own.
-	g.appendQueue.endAppend(size, cmp.Or(receipt.Latency, now.getTimeSince(start)), now)
+	queue.endAppend(size, receipt.Latency, readStopwatch())
 	return receipt, err
 }

@@ -90,6 +90,8 @@ func (l *lane) advanceUpload(u *upload, now time.Time) (nextStep, error) {
 		return nextStep{}, errAppendTimeout
 	case latest != nil && now.Before(latest.due):
 		return nextStep{delay: latest.due.Sub(now)}, nil
+	case latest != nil && latest.volume.getStallTime(now) < maxStall && l.options.IsOverloaded():
+		return nextStep{delay: stalledAfter}, nil
 	case latest != nil:
 		if volume := l.chooseVolumeLocked(u, now, true); volume != nil && l.hedging.budget.TakeHedge() {
 			l.metrics.hedges.Inc()

@@ -103,7 +103,7 @@ func (l *lane) closeExpiredVolumesLocked(now time.Time, linkUptime time.Duration
 // getMaxStallLocked returns the stall after which volume is sealed. Until a later append has overtaken it, nothing
 // shows that other stores would do better.
 func (l *lane) getMaxStallLocked(volume *openVolume) time.Duration {
-	if len(volume.pending) > 0 && l.lastWinnerSent.After(volume.pending[0].sent) {
+	if len(volume.pending) > 0 && l.lastWinnerSent.After(volume.pending[0].sent) && !l.options.IsOverloaded() {
 		return maxStall
 	}
 	return appendTimeout

@@ -68,7 +68,8 @@ type Options struct {
 	Link      *remotesite.Monitor
 	Deletion  *deletion.Batcher
 	Peers     *peerstats.Recorder
-	// IsOverloaded reports whether this process is short of CPU time, in which case delays say little about stores.
+	// IsOverloaded reports whether requests are queueing for the CPU, the disks or the link. Delays then say little
+	// about single stores, and hedges and new volumes would add to the queue.
 	IsOverloaded func() bool
 	Logger       *slog.Logger
 	Registerer   prometheus.Registerer
