@@ -20,6 +20,7 @@ import (
 	"github.com/mipic/haystore/internal/bench"
 	"github.com/mipic/haystore/internal/clusterfile"
 	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/test/harness"
 )
 
 // Each benchmark runs its scenario once, whatever b.N is. docs/failures.md has the commands and the results.
@@ -32,7 +33,6 @@ var (
 )
 
 const (
-	linkRoundTrip = 20 * time.Millisecond
 	// normalLoad is the share of the peak at which faults are measured.
 	normalLoad = 0.7
 	// baselineDuration is the length of the healthy run that a fault is compared with.
@@ -41,15 +41,15 @@ const (
 
 // benchCluster is 2 x 8 nodes for one benchmark.
 type benchCluster struct {
-	*testCluster
+	*harness.Cluster
 	b *testing.B
 }
 
-func startBenchCluster(b *testing.B, binary *build, settings ...string) benchCluster {
+func startBenchCluster(b *testing.B, binary *harness.Build, settings ...string) benchCluster {
 	// The preload fills a record cache of this size. In a virtual machine the first touch of its pages is very slow.
 	settings = slices.Concat([]string{"store.cache_size=64MiB"}, settings, strings.Fields(*benchAssignment))
-	options := clusterOptions{build: binary, nodesPerSite: 8, volumeSize: units.GiB, settings: settings}
-	c := benchCluster{startCluster(b, options), b}
+	options := harness.Options{Build: binary, NodesPerSite: 8, VolumeSize: units.GiB, Settings: settings}
+	c := benchCluster{harness.StartCluster(b, options), b}
 	c.pinNodes()
 	b.ReportMetric(0, "ns/op")
 	b.Cleanup(func() {
@@ -98,7 +98,7 @@ type loadGenerator struct {
 func newMixConfig(excluded ...clusterfile.Process) bench.Config {
 	config := bench.DefaultConfig()
 	// The limit stays below the usual limit of file descriptors, and far above what a healthy cluster needs.
-	config.Route, config.ExcludedURLs, config.MaxInFlight, config.Concurrency = bench.Route(*routeFlag), listURLs(excluded), 16000, 32
+	config.Route, config.ExcludedURLs, config.MaxInFlight, config.Concurrency = bench.Route(*routeFlag), harness.ListURLs(excluded), 16000, 32
 	return config
 }
 
@@ -111,7 +111,7 @@ func (c benchCluster) newGenerator(config bench.Config) loadGenerator {
 	return loadGenerator{generator, c.b}
 }
 
-// startLoad returns a function that waits for the end of the run, and logs it under name.
+// StartLoad returns a function that waits for the end of the run, and logs it under name.
 func (g loadGenerator) startLoad(name string, rate float64, warmup, duration time.Duration) (wait func() bench.Summary) {
 	g.SetWindow(warmup, duration)
 	var result *bench.Result
@@ -152,7 +152,7 @@ type logEvent struct {
 // findLogEvents returns the lines that processes have logged since start and that match pattern, oldest first.
 func (c benchCluster) findLogEvents(start time.Time, pattern string) (events []logEvent) {
 	matcher := regexp.MustCompile(`(?m)^time=(\S+) .*` + pattern + `.*$`)
-	for _, process := range c.listProcesses() {
+	for _, process := range c.ListProcesses() {
 		log, err := os.ReadFile(c.GetLogPath(process.Name))
 		require.NoError(c.b, err)
 		for _, match := range matcher.FindAllStringSubmatch(string(log), -1) {
@@ -193,9 +193,9 @@ func (c benchCluster) reportFalseAlarms(start time.Time) {
 
 // sumMetric adds up a counter over the running nodes. With labelValues, it takes only the series that have one of them.
 func (c benchCluster) sumMetric(name string, labelValues ...string) (sum float64) {
-	for _, url := range slices.Concat(c.listLiveURLs()...) {
+	for _, url := range slices.Concat(c.ListLiveURLs()...) {
 		parser := expfmt.NewTextParser(model.UTF8Validation)
-		families, err := parser.TextToMetricFamilies(strings.NewReader(string(c.fetchAsAdmin(url + "/metrics"))))
+		families, err := parser.TextToMetricFamilies(strings.NewReader(string(c.FetchAsAdmin(url + "/metrics"))))
 		require.NoError(c.b, err)
 		for _, metric := range families[name].GetMetric() {
 			if len(labelValues) == 0 || slices.Contains(labelValues, metric.GetLabel()[0].GetValue()) {
@@ -231,9 +231,9 @@ func (c benchCluster) getLinkBytes() float64 {
 
 // BenchmarkPeak finds the highest rate of the production mix that meets the latency limits.
 func BenchmarkPeak(b *testing.B) {
-	generator := startBenchCluster(b, releaseBuild).newGenerator(newMixConfig())
+	generator := startBenchCluster(b, harness.ReleaseBuild).newGenerator(newMixConfig())
 	generator.SetWindow(time.Second, 4*time.Second)
-	result, err := bench.SearchRate(1000, linkRoundTrip, b.Output(), func(rate float64) (*bench.Result, error) {
+	result, err := bench.SearchRate(1000, harness.LinkRoundTrip, b.Output(), func(rate float64) (*bench.Result, error) {
 		return generator.Run(b.Context(), rate)
 	})
 	require.NoError(b, err)

@@ -12,6 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/clusterfile"
 	"github.com/mipic/haystore/internal/devcluster/link"
 	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/test/harness"
 )
 
 // newLongRunConfig has as many uploads as the production mix, but small ones, so that a long run fits on a disk.
@@ -31,8 +32,8 @@ func (c benchCluster) pauseProcess(target clusterfile.Process, duration time.Dur
 func BenchmarkFlappingStore(b *testing.B) {
 	const period = 10 * time.Second
 	rate, duration := normalLoad*getPeakRate(b), getFaultDuration(10*time.Minute)
-	c := startBenchCluster(b, releaseBuild)
-	target := c.sites[0].Nodes[1]
+	c := startBenchCluster(b, harness.ReleaseBuild)
+	target := c.Sites[0].Nodes[1]
 	wait := c.newGenerator(newLongRunConfig(target)).startLoad("flapping", rate, 0, duration)
 	start := time.Now()
 	for ; time.Since(start) < duration; time.Sleep(period) {
@@ -46,13 +47,13 @@ func BenchmarkFlappingStore(b *testing.B) {
 // second. For 10 s of each minute it adds a closed loop of reads that saturates the nodes' cores.
 func BenchmarkNoise(b *testing.B) {
 	rate, duration := normalLoad*getPeakRate(b), getFaultDuration(30*time.Minute)
-	c := startBenchCluster(b, releaseBuild)
-	c.updateLink(func(conditions *link.Conditions) { conditions.Jitter = 20 * time.Millisecond })
+	c := startBenchCluster(b, harness.ReleaseBuild)
+	c.UpdateLink(func(conditions *link.Conditions) { conditions.Jitter = 20 * time.Millisecond })
 	burstConfig := newReadConfig()
 	burstConfig.Concurrency, burstConfig.PreloadCount, burstConfig.ObjectSize = 2000, 200, 150*units.KiB
 	bursts := c.newGenerator(burstConfig)
 	wait := c.newGenerator(newLongRunConfig()).startLoad("noise", rate, 0, duration)
-	start, processes, random := time.Now(), c.listProcesses(), rand.New(rand.NewPCG(*seedFlag, 0))
+	start, processes, random := time.Now(), c.ListProcesses(), rand.New(rand.NewPCG(*harness.SeedFlag, 0))
 	for time.Since(start) < duration {
 		waitForBurst := bursts.startLoad("burst", 0, 0, 10*time.Second)
 		for minute := time.Now(); time.Since(minute) < time.Minute; time.Sleep(500 * time.Millisecond) {

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/mipic/haystore/internal/config"
 	"github.com/mipic/haystore/internal/node"
+	"github.com/mipic/haystore/test/harness"
 )
 
 // computedDefaults are the settings whose documented default is a rule and not a value.
@@ -25,7 +25,7 @@ var computedDefaults = []string{"name", "machine", "http_listen", "rpc_listen", 
 // loadDocumentedDefaults returns the text of each default in docs/configuration.md, by key.
 func loadDocumentedDefaults(t *testing.T) map[string]string {
 	defaults := map[string]string{}
-	for _, table := range strings.Split(string(readFileContent(t, "../docs/configuration.md")), "| key | default | meaning |\n|---|---|---|\n")[1:] {
+	for _, table := range strings.Split(string(harness.ReadFileContent(t, "../docs/configuration.md")), "| key | default | meaning |\n|---|---|---|\n")[1:] {
 		table, _, _ = strings.Cut(table, "\n\n")
 		for row := range strings.Lines(strings.ReplaceAll(table, "`", "")) {
 			cells := strings.Split(row, "|")
@@ -74,21 +74,14 @@ func TestEverySettingIsDocumentedWithItsDefault(t *testing.T) {
 func loadPages(t *testing.T, patterns ...string) map[string]string {
 	pages := map[string]string{}
 	for _, pattern := range patterns {
-		for _, path := range listMatches(t, "..", pattern) {
-			pages[path] = string(readFileContent(t, path))
+		for _, path := range harness.ListMatches(t, "..", pattern) {
+			pages[path] = string(harness.ReadFileContent(t, path))
 		}
 	}
 	return pages
 }
 
-func listMatches(t *testing.T, directory, pattern string) []string {
-	paths, err := filepath.Glob(filepath.Join(directory, pattern))
-	require.NoError(t, err)
-	require.NotEmpty(t, paths, pattern)
-	return paths
-}
-
-func TestGuaranteesNameExistingTestsAndEveryFault(t *testing.T) {
+func TestGuaranteesNameExistingTests(t *testing.T) {
 	page, err := os.ReadFile("../docs/guarantees.md")
 	require.NoError(t, err)
 	listing, err := exec.Command("grep", "-rho", "--include=*_test.go", `^func Test\w*(`, "..").Output()
@@ -96,11 +89,6 @@ func TestGuaranteesNameExistingTestsAndEveryFault(t *testing.T) {
 	for _, match := range regexp.MustCompile("`(Test\\w+)`").FindAllSubmatch(page, -1) {
 		if !bytes.Contains(listing, fmt.Appendf(nil, " %s(", match[1])) {
 			t.Errorf("docs/guarantees.md names %s, which does not exist", match[1])
-		}
-	}
-	for _, kind := range faultKinds {
-		if !bytes.Contains(page, []byte("`"+kind.name+"`")) {
-			t.Errorf("docs/guarantees.md does not list the fault %s", kind.name)
 		}
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/mipic/haystore/internal/clusterfile"
 	"github.com/mipic/haystore/internal/history"
 	"github.com/mipic/haystore/test/faults"
+	"github.com/mipic/haystore/test/harness"
 )
 
 const injectedDelay = 200 * time.Millisecond
@@ -25,24 +26,24 @@ const injectedDelay = 200 * time.Millisecond
 // processFault is a fault of one process, and the binary that it needs.
 type processFault struct {
 	name   string
-	binary *build
+	binary *harness.Build
 	inject func(c benchCluster, target clusterfile.Process)
 }
 
 var (
-	pauseFault = processFault{"pause", releaseBuild, func(c benchCluster, target clusterfile.Process) {
+	pauseFault = processFault{"pause", harness.ReleaseBuild, func(c benchCluster, target clusterfile.Process) {
 		require.NoError(c.b, c.SignalProcess(target.Name, syscall.SIGSTOP))
 	}}
-	killFault     = processFault{"kill", releaseBuild, func(c benchCluster, target clusterfile.Process) { c.killProcesses(target) }}
-	slowDiskFault = processFault{"slow-disk", faultsBuild, func(c benchCluster, target clusterfile.Process) {
-		c.updatePlan(target, func(plan *faults.Plan) { plan.DiskDelay = injectedDelay })
+	killFault     = processFault{"kill", harness.ReleaseBuild, func(c benchCluster, target clusterfile.Process) { c.KillProcesses(target) }}
+	slowDiskFault = processFault{"slow-disk", harness.FaultsBuild, func(c benchCluster, target clusterfile.Process) {
+		c.UpdatePlan(target, func(plan *faults.Plan) { plan.DiskDelay = injectedDelay })
 	}}
 	// slowNetworkFault delays the target's answers, but neither its disk nor its heartbeats.
-	slowNetworkFault = processFault{"slow-network", faultsBuild, func(c benchCluster, target clusterfile.Process) {
+	slowNetworkFault = processFault{"slow-network", harness.FaultsBuild, func(c benchCluster, target clusterfile.Process) {
 		address, err := c.GetRPCAddress(target.Name)
 		require.NoError(c.b, err)
-		for _, node := range c.listNodes() {
-			c.updatePlan(node, func(plan *faults.Plan) { plan.DelayedReceives, plan.ReceiveDelay = []string{address}, injectedDelay })
+		for _, node := range c.ListNodes() {
+			c.UpdatePlan(node, func(plan *faults.Plan) { plan.DelayedReceives, plan.ReceiveDelay = []string{address}, injectedDelay })
 		}
 	}}
 )
@@ -66,7 +67,7 @@ func BenchmarkStoreFault(b *testing.B) {
 		b.Run(fault.name, func(b *testing.B) {
 			getPeakRate(b)
 			c := startBenchCluster(b, fault.binary)
-			target := c.sites[0].Nodes[1]
+			target := c.Sites[0].Nodes[1]
 			start := measureFault(c.newGenerator(newMixConfig(target)), getFaultDuration(20*time.Second), func() { fault.inject(c, target) })
 			if suspicions := c.findLogEvents(start, "node="+target.Name+" .*health=suspect"); len(suspicions) > 0 {
 				b.ReportMetric(suspicions[0].time.Sub(start).Seconds(), "s-to-suspect")
@@ -81,7 +82,7 @@ func BenchmarkStoreFault(b *testing.B) {
 func (c benchCluster) findLeader(site cluster.Site) clusterfile.Process {
 	status, err := admin.NewClient(c.GetDescription()).GetStatus(c.b.Context())
 	require.NoError(c.b, err)
-	members := c.sites[site].Directory
+	members := c.Sites[site].Directory
 	return members[slices.IndexFunc(members, func(member clusterfile.Process) bool { return member.Name == status.Sites[site].Directory.Leader })]
 }
 
@@ -108,10 +109,10 @@ func newReadConfig(excluded ...clusterfile.Process) bench.Config {
 // its own stores answer.
 func BenchmarkDirectoryOutage(b *testing.B) {
 	rate := normalLoad * getPeakRate(b) / 2
-	c := startBenchCluster(b, releaseBuild)
-	generator := c.newGenerator(newReadConfig(c.sites[1].Nodes...))
+	c := startBenchCluster(b, harness.ReleaseBuild)
+	generator := c.newGenerator(newReadConfig(c.Sites[1].Nodes...))
 	linkBytes, duration := c.getLinkBytes(), getFaultDuration(5*time.Minute)
-	c.killProcesses(c.sites[0].Directory...)
+	c.KillProcesses(c.Sites[0].Directory...)
 	summary := generator.startLoad("outage", rate, 0, duration)()
 	b.ReportMetric(float64(summary.MissCount), "failed-reads")
 	b.ReportMetric(float64(summary.Classes[bench.ImageRead].P99), "read-p99-ms")
@@ -135,18 +136,18 @@ func BenchmarkDarkSite(b *testing.B) {
 		b.Run(targetKind, func(b *testing.B) {
 			// The surviving site has half of the nodes, but on one machine it inherits all their cores.
 			rate := normalLoad * getPeakRate(b)
-			c := startBenchCluster(b, releaseBuild)
-			target, gateways := c.sites[0].Nodes[0], c.sites[0].Nodes[1:]
-			config := newReadConfig(append(slices.Clone(c.sites[1].Nodes), target)...)
+			c := startBenchCluster(b, harness.ReleaseBuild)
+			target, gateways := c.Sites[0].Nodes[0], c.Sites[0].Nodes[1:]
+			config := newReadConfig(append(slices.Clone(c.Sites[1].Nodes), target)...)
 			if targetKind == "leader" {
 				target = c.findLeader(cluster.SiteA)
 			}
 			generator := c.newGenerator(config)
 			wait := generator.startLoad("dark", rate, 0, getFaultDuration(50*time.Second))
-			c.setLinkCut([2]bool{true, true})
-			c.killProcesses(target)
+			c.SetLinkCut([2]bool{true, true})
+			c.KillProcesses(target)
 			refusalTime := measureSlowest(gateways, func(url string) {
-				if upload := c.tryUpload(url, 100_000); upload.Reply.Status != http.StatusServiceUnavailable {
+				if upload := c.TryUpload(url, 100_000); upload.Reply.Status != http.StatusServiceUnavailable {
 					b.Errorf("expected status 503 for %s", upload)
 				}
 			})
@@ -154,8 +155,8 @@ func BenchmarkDarkSite(b *testing.B) {
 			b.ReportMetric(float64(wait().MissCount), "failed-reads")
 			_, err := generator.ReadBack(b.Context())
 			require.NoError(b, err)
-			c.setLinkCut([2]bool{})
-			resumeTime := measureSlowest(slices.Concat(gateways, c.sites[1].Nodes), func(url string) { c.uploadObject(url, 100_000) })
+			c.SetLinkCut([2]bool{})
+			resumeTime := measureSlowest(slices.Concat(gateways, c.Sites[1].Nodes), func(url string) { c.UploadObject(url, 100_000) })
 			b.ReportMetric(resumeTime.Seconds(), "s-to-resume")
 		})
 	}
@@ -164,8 +165,8 @@ func BenchmarkDarkSite(b *testing.B) {
 // measureVisibility returns the time from the call until every one of nodes has answered 404 for upload.
 func (c benchCluster) measureVisibility(upload history.Event, nodes []clusterfile.Process) time.Duration {
 	return measureSlowest(nodes, func(url string) {
-		for start := time.Now(); time.Since(start) < convergenceTimeout; time.Sleep(50 * time.Millisecond) {
-			if c.client.GetObject(url, upload).Reply.Status == http.StatusNotFound {
+		for start := time.Now(); time.Since(start) < harness.ConvergenceTimeout; time.Sleep(50 * time.Millisecond) {
+			if c.Client.GetObject(url, upload).Reply.Status == http.StatusNotFound {
 				return
 			}
 		}
@@ -176,18 +177,18 @@ func (c benchCluster) measureVisibility(upload history.Event, nodes []clusterfil
 func BenchmarkDeleteVisibility(b *testing.B) {
 	const objectCount, concurrency = 100, 5
 	rate := normalLoad * getPeakRate(b)
-	c := startBenchCluster(b, releaseBuild)
+	c := startBenchCluster(b, harness.ReleaseBuild)
 	wait := c.newGenerator(newMixConfig()).startLoad("background", rate, 0, 25*time.Second)
-	nodes, delays := c.listNodes(), make([]time.Duration, objectCount)
+	nodes, delays := c.ListNodes(), make([]time.Duration, objectCount)
 	var deleters sync.WaitGroup
 	for first := range concurrency {
 		deleters.Go(func() {
 			for index := first; index < objectCount; index += concurrency {
-				upload := c.uploadObject(nodes[rand.IntN(len(nodes))].URL, 10_000)
+				upload := c.UploadObject(nodes[rand.IntN(len(nodes))].URL, 10_000)
 				for range 3 {
-					measureSlowest(nodes, func(url string) { c.client.GetObject(url, upload) })
+					measureSlowest(nodes, func(url string) { c.Client.GetObject(url, upload) })
 				}
-				c.deleteObject(nodes[rand.IntN(len(nodes))].URL, upload)
+				c.DeleteObject(nodes[rand.IntN(len(nodes))].URL, upload)
 				delays[index] = c.measureVisibility(upload, nodes)
 			}
 		})
@@ -202,15 +203,15 @@ func BenchmarkDeleteVisibility(b *testing.B) {
 
 // BenchmarkDeleteVisibilityWhenCutOff reads from the holder of a deleted object, which can reach no other process.
 func BenchmarkDeleteVisibilityWhenCutOff(b *testing.B) {
-	c := startBenchCluster(b, faultsBuild)
-	holder := c.sites[0].Nodes[0]
-	upload := c.uploadObject(holder.URL, 10_000)
-	c.separateProcess(holder, c.listProcesses()...)
+	c := startBenchCluster(b, harness.FaultsBuild)
+	holder := c.Sites[0].Nodes[0]
+	upload := c.UploadObject(holder.URL, 10_000)
+	c.SeparateProcess(holder, c.ListProcesses()...)
 	time.Sleep(2 * faults.PollInterval)
-	c.deleteObject(c.sites[1].Nodes[0].URL, upload)
+	c.DeleteObject(c.Sites[1].Nodes[0].URL, upload)
 	start, lastServedAt := time.Now(), time.Now()
 	for ; time.Since(start) < 70*time.Second; time.Sleep(100 * time.Millisecond) {
-		if c.client.GetObject(holder.URL, upload).Reply.Status == http.StatusOK {
+		if c.Client.GetObject(holder.URL, upload).Reply.Status == http.StatusOK {
 			lastServedAt = time.Now()
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/mipic/haystore/internal/volume"
 	"github.com/mipic/haystore/internal/wakeup"
 	"github.com/mipic/haystore/test/faults"
+	"github.com/mipic/haystore/test/harness"
 )
 
 // docs/background-work.md has the commands and the results of these benchmarks.
@@ -31,12 +32,12 @@ const hardDiskObjectSize = 150_000
 var hardDiskReadRate = 1 / faults.DiskUsage{RequestCount: 1, ByteCount: hardDiskObjectSize}.GetBusyTime().Seconds()
 
 // startHardDiskCluster returns a cluster without caches. Its disks are fast until emulateHardDisks.
-func startHardDiskCluster(b *testing.B, options clusterOptions) benchCluster {
-	options.build = faultsBuild
-	options.settings = slices.Concat([]string{noCache, "store.cache_size=0", "directory.convert_min_size=1MiB"},
-		options.settings, strings.Fields(*benchAssignment))
+func startHardDiskCluster(b *testing.B, options harness.Options) benchCluster {
+	options.Build = harness.FaultsBuild
+	options.Settings = slices.Concat([]string{harness.NoCache, "store.cache_size=0", "directory.convert_min_size=1MiB"},
+		options.Settings, strings.Fields(*benchAssignment))
 	b.ReportMetric(0, "ns/op")
-	return benchCluster{startCluster(b, options), b}
+	return benchCluster{harness.StartCluster(b, options), b}
 }
 
 // preloadObjects uploads through all gateways but excluded, seals the volumes, and returns a generator of uniform reads.
@@ -44,7 +45,7 @@ func (c benchCluster) preloadObjects(objectCount int, excluded ...clusterfile.Pr
 	config := newReadConfig(excluded...)
 	config.Keys, config.ObjectSize, config.PreloadCount, config.Concurrency = bench.KeysUniform, hardDiskObjectSize, objectCount, 128
 	generator := c.newGenerator(config)
-	c.getShell().runCommand("admin", "seal", "--all", "--wait")
+	c.GetShell().RunCommand("admin", "seal", "--all", "--wait")
 	return generator
 }
 
@@ -56,7 +57,7 @@ func (c benchCluster) preloadWithGarbage(objectCount int, excluded ...clusterfil
 	for _, node := range c.listOtherNodes(excluded...) {
 		uploaders.Go(func() {
 			for ctx.Err() == nil {
-				c.tryUpload(node.URL, 1000)
+				c.TryUpload(node.URL, 1000)
 				wakeup.Sleep(ctx, 50*time.Millisecond)
 			}
 		})
@@ -64,30 +65,30 @@ func (c benchCluster) preloadWithGarbage(objectCount int, excluded ...clusterfil
 	generator = c.preloadObjects(objectCount, excluded...)
 	cancel()
 	uploaders.Wait()
-	c.getShell().runCommand("admin", "seal", "--all", "--wait")
+	c.GetShell().RunCommand("admin", "seal", "--all", "--wait")
 	return generator, func() {
-		uploads, _ := history.SplitUploads(c.getEvents())
+		uploads, _ := history.SplitUploads(c.GetEvents())
 		var deleters errgroup.Group
 		deleters.SetLimit(64)
 		for _, upload := range uploads {
-			deleters.Go(func() error { c.client.DeleteObject(c.sites[0].Nodes[0].URL, upload); return nil })
+			deleters.Go(func() error { c.Client.DeleteObject(c.Sites[0].Nodes[0].URL, upload); return nil })
 		}
 		require.NoError(c.b, deleters.Wait())
 	}
 }
 
 func (c benchCluster) emulateHardDisks(isEmulated bool) {
-	for _, node := range c.listNodes() {
-		c.updatePlan(node, func(plan *faults.Plan) { plan.IsHardDisk = isEmulated })
+	for _, node := range c.ListNodes() {
+		c.UpdatePlan(node, func(plan *faults.Plan) { plan.IsHardDisk = isEmulated })
 	}
 	time.Sleep(10 * faults.PollInterval)
 }
 
 // measureDisks runs work, and returns its duration and what each running node's disk did meanwhile.
 func (c benchCluster) measureDisks(work func()) (elapsed time.Duration, usages []faults.DiskUsage) {
-	nodes := slices.DeleteFunc(c.listNodes(), func(node clusterfile.Process) bool { return !c.IsRunning(node.Name) })
+	nodes := slices.DeleteFunc(c.ListNodes(), func(node clusterfile.Process) bool { return !c.IsRunning(node.Name) })
 	loadUsage := func(node clusterfile.Process) faults.DiskUsage {
-		usage, err := faults.LoadDiskUsage(c.getPlanPath(node.Name))
+		usage, err := faults.LoadDiskUsage(c.GetPlanPath(node.Name))
 		require.NoError(c.b, err)
 		return usage
 	}
@@ -117,7 +118,7 @@ func sumUsages(usages []faults.DiskUsage) (total, busiest faults.DiskUsage) {
 
 // measureReads offers load times what all disks of the cluster can read, or a closed loop if load is zero.
 func (c benchCluster) measureReads(generator loadGenerator, name string, load float64) {
-	limit := hardDiskReadRate * float64(len(c.listNodes()))
+	limit := hardDiskReadRate * float64(len(c.ListNodes()))
 	generator.SetWindow(0, getFaultDuration(8*time.Second))
 	before := c.readDegradedCounters()
 	var summary bench.Summary
@@ -142,8 +143,8 @@ func BenchmarkHardDiskReads(b *testing.B) {
 	for _, path := range []string{reader.DegradedRemote, reader.DegradedDecode} {
 		b.Run(path, func(b *testing.B) {
 			settings := []string{noRepair, "gateway.reader.degraded_read=" + path}
-			c := startHardDiskCluster(b, clusterOptions{nodesPerSite: 8, volumeSize: 4 * units.MiB, settings: settings})
-			targets := []clusterfile.Process{c.sites[0].Nodes[1], c.sites[1].Nodes[1]}
+			c := startHardDiskCluster(b, harness.Options{NodesPerSite: 8, VolumeSize: 4 * units.MiB, Settings: settings})
+			targets := []clusterfile.Process{c.Sites[0].Nodes[1], c.Sites[1].Nodes[1]}
 			generator := c.preloadObjects(1500, targets...)
 			c.emulateHardDisks(true)
 			c.measureReads(generator, "cold start, 70%", normalLoad)
@@ -151,13 +152,13 @@ func BenchmarkHardDiskReads(b *testing.B) {
 			c.measureReads(generator, "replicas, closed loop", 0)
 
 			c.emulateHardDisks(false)
-			c.getShell().convertAll()
+			c.GetShell().ConvertAll()
 			c.emulateHardDisks(true)
 			c.measureReads(generator, "stripes, 50%", 0.5)
 			c.measureReads(generator, "stripes, 70%", normalLoad)
 			c.measureReads(generator, "stripes, 120%", 1.2)
 			c.measureReads(generator, "stripes, 70% again", normalLoad)
-			c.killProcesses(targets...)
+			c.KillProcesses(targets...)
 			c.measureReads(generator, "holders dead, 50%", 0.5)
 			c.measureReads(generator, "holders dead, 70%", normalLoad)
 		})
@@ -169,7 +170,7 @@ func BenchmarkHardDiskPacing(b *testing.B) {
 	for _, pacing := range []string{"true", "false"} {
 		b.Run("pacing="+pacing, func(b *testing.B) {
 			settings := []string{"store.background.pacing=" + pacing}
-			c := startHardDiskCluster(b, clusterOptions{nodesPerSite: 8, volumeSize: 8 * units.MiB, settings: settings})
+			c := startHardDiskCluster(b, harness.Options{NodesPerSite: 8, VolumeSize: 8 * units.MiB, Settings: settings})
 			generator, deleteGarbage := c.preloadWithGarbage(3000)
 			measureJobs := func(name, command string) {
 				c.emulateHardDisks(true)
@@ -177,14 +178,14 @@ func BenchmarkHardDiskPacing(b *testing.B) {
 				c.measureReads(generator, name+", quiet", normalLoad)
 				// The load starts first, so that the jobs do not find idle disks.
 				var jobs sync.WaitGroup
-				jobs.Go(func() { time.Sleep(time.Second); c.getShell().runCommand("admin", command, "--all") })
+				jobs.Go(func() { time.Sleep(time.Second); c.GetShell().RunCommand("admin", command, "--all") })
 				const metric = "haystore_job_written_bytes_total"
 				writtenBytes, start := c.sumMetric(metric), time.Now()
 				c.measureReads(generator, name+", "+command, normalLoad)
 				jobs.Wait()
-				b.Logf("jobs wrote %.1f MB/s per disk", (c.sumMetric(metric)-writtenBytes)/time.Since(start).Seconds()/float64(len(c.listNodes()))/1e6)
+				b.Logf("jobs wrote %.1f MB/s per disk", (c.sumMetric(metric)-writtenBytes)/time.Since(start).Seconds()/float64(len(c.ListNodes()))/1e6)
 				c.emulateHardDisks(false)
-				c.getShell().runCommand("admin", command, "--all", "--wait")
+				c.GetShell().RunCommand("admin", command, "--all", "--wait")
 			}
 			measureJobs("replicas", "convert")
 			deleteGarbage()
@@ -205,12 +206,12 @@ func (c benchCluster) measureWork(name string, work func()) {
 
 // BenchmarkHardDiskIdleWork converts, compacts and scrubs one volume of 1 GiB without foreground load.
 func BenchmarkHardDiskIdleWork(b *testing.B) {
-	c := startHardDiskCluster(b, clusterOptions{nodesPerSite: 8, volumeSize: units.GiB})
-	_, deleteGarbage := c.preloadWithGarbage(6700, c.listOtherNodes(c.sites[0].Nodes[0])...)
+	c := startHardDiskCluster(b, harness.Options{NodesPerSite: 8, VolumeSize: units.GiB})
+	_, deleteGarbage := c.preloadWithGarbage(6700, c.listOtherNodes(c.Sites[0].Nodes[0])...)
 	c.emulateHardDisks(true)
 	time.Sleep(5 * time.Second) // the schedulers forget the preload
 	for _, command := range []string{"convert", "compact", "scrub"} {
-		c.measureWork(command, func() { c.getShell().runCommand("admin", command, "--all", "--wait") })
+		c.measureWork(command, func() { c.GetShell().RunCommand("admin", command, "--all", "--wait") })
 		if command == "convert" {
 			deleteGarbage()
 		}
@@ -219,7 +220,7 @@ func BenchmarkHardDiskIdleWork(b *testing.B) {
 
 // measureCopies returns the number and total size of a node's copies.
 func (c benchCluster) measureCopies(node clusterfile.Process) (copyCount int, byteCount int64) {
-	paths, err := listFiles(node)
+	paths, err := harness.ListFiles(node)
 	require.NoError(c.b, err)
 	for _, path := range paths {
 		if info, err := os.Stat(path); err == nil && strings.HasSuffix(path, volume.DataSuffix) && info.Size() > hardDiskObjectSize {
@@ -234,22 +235,22 @@ func BenchmarkHardDiskRepair(b *testing.B) {
 	const basePort, volumeCount, objectsPerVolume = 15000, 64, 110 // a reserved block has too few ports for 64 nodes
 	for _, nodeCount := range []int{8, 32} {
 		b.Run(fmt.Sprint("stores=", nodeCount), func(b *testing.B) {
-			c := startHardDiskCluster(b, clusterOptions{nodesPerSite: nodeCount, basePort: basePort})
-			target := c.sites[0].Nodes[0]
+			c := startHardDiskCluster(b, harness.Options{NodesPerSite: nodeCount, BasePort: basePort})
+			target := c.Sites[0].Nodes[0]
 			// A gateway puts its first volume on its own store, which keeps the other stores' data small.
 			for range volumeCount {
 				c.preloadObjects(objectsPerVolume, c.listOtherNodes(target)...)
 			}
 			lostCount, lostBytes := c.measureCopies(target)
 			c.emulateHardDisks(true)
-			c.killProcesses(target)
-			waitUntil(b, "the dead node can be removed", func() error {
-				_, err := c.getShell().tryCommand("admin", "remove-node", target.Name)
+			c.KillProcesses(target)
+			harness.WaitUntil(b, "the dead node can be removed", func() error {
+				_, err := c.GetShell().TryCommand("admin", "remove-node", target.Name)
 				return err
 			})
 			start := time.Now()
 			c.measureWork(fmt.Sprintf("repair of %d MB in %d copies", lostBytes/1e6, lostCount), func() {
-				waitUntil(b, "the lost copies are rebuilt", func() error {
+				harness.WaitUntil(b, "the lost copies are rebuilt", func() error {
 					if events := c.findLogEvents(start.Add(-time.Second), "job finished"); len(events) < lostCount {
 						return fmt.Errorf("%d of %d jobs have finished", len(events), lostCount)
 					}

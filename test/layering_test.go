@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/test/harness"
 )
 
 // layer is a row of the code map in docs/architecture.md. A package belongs to the longest prefix in the map.
@@ -28,7 +30,7 @@ const (
 
 // loadLayers returns the code map from the top down.
 func loadLayers(t *testing.T) (layers []layer) {
-	_, section, _ := strings.Cut(string(readFileContent(t, "../docs/architecture.md")), "\n## Code map\n")
+	_, section, _ := strings.Cut(string(harness.ReadFileContent(t, "../docs/architecture.md")), "\n## Code map\n")
 	for line := range strings.Lines(section) {
 		if cells := strings.Split(line, "|"); len(cells) == 4 && strings.Contains(cells[2], "`") {
 			row := layer{name: strings.TrimSpace(cells[1])}
@@ -55,7 +57,7 @@ func findLayer(layers []layer, packagePath string) (index int, prefix string) {
 
 // loadImports returns the imports of each package, without those of its tests.
 func loadImports(t *testing.T) map[string][]string {
-	sources, err := readSources()
+	sources, err := harness.ReadSources()
 	require.NoError(t, err)
 	imports := map[string][]string{}
 	for name, source := range sources {

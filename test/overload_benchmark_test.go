@@ -8,6 +8,7 @@ import (
 
 	"github.com/mipic/haystore/internal/bench"
 	"github.com/mipic/haystore/internal/devcluster/link"
+	"github.com/mipic/haystore/test/harness"
 )
 
 // BenchmarkOverload offers three times the peak, and then measures the sixth to tenth second at normal load.
@@ -20,11 +21,11 @@ func BenchmarkOverload(b *testing.B) {
 // BenchmarkContendedCPU checks that nothing is shed at normal load while every node loses 300 ms of each 2 s.
 func BenchmarkContendedCPU(b *testing.B) {
 	rate, duration := normalLoad*getPeakRate(b), getFaultDuration(20*time.Second)
-	c := startBenchCluster(b, releaseBuild)
+	c := startBenchCluster(b, harness.ReleaseBuild)
 	wait := c.newGenerator(newMixConfig()).startLoad("contended", rate, 0, duration)
 	for start := time.Now(); time.Since(start) < duration; time.Sleep(1700 * time.Millisecond) {
 		var pauses sync.WaitGroup
-		for _, node := range c.listNodes() {
+		for _, node := range c.ListNodes() {
 			pauses.Go(func() { c.pauseProcess(node, 300*time.Millisecond) })
 		}
 		pauses.Wait()
@@ -35,9 +36,9 @@ func BenchmarkContendedCPU(b *testing.B) {
 func measureOverload(b *testing.B, bandwidth link.Bandwidth) {
 	const recoveryTime = 5 * time.Second
 	peak, duration := getPeakRate(b), getFaultDuration(30*time.Second)
-	c := startBenchCluster(b, releaseBuild)
+	c := startBenchCluster(b, harness.ReleaseBuild)
 	normal, excessive := c.newGenerator(newMixConfig()), c.newGenerator(newMixConfig())
-	c.updateLink(func(conditions *link.Conditions) { conditions.Bandwidth = bandwidth })
+	c.UpdateLink(func(conditions *link.Conditions) { conditions.Bandwidth = bandwidth })
 	healthy := normal.runBaseline(normalLoad * peak)
 
 	start := time.Now()

@@ -1,7 +1,6 @@
 package test
 
 import (
-	"fmt"
 	"net/http"
 	"os"
 	"slices"
@@ -15,274 +14,226 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/clusterfile"
 	"github.com/mipic/haystore/internal/history"
-	"github.com/mipic/haystore/internal/objectid"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/test/harness"
 )
-
-const (
-	scenarioRate = 100
-	// noCache makes every read reach a store.
-	noCache = "gateway.reader.cache_size=0"
-	// noRecordCache makes every read in a store reach a file, so that memory cannot hide a needle that the files lack.
-	noRecordCache = "store.cache_size=0"
-)
-
-// eagerJobs makes volumes go through every background job within seconds.
-var eagerJobs = []string{
-	"gateway.writer.volume_idle_timeout=2s",
-	"directory.seal_delay=1s",
-	"directory.detector.down_after=2s",
-	"directory.detector.repair_grace=1s",
-	"directory.removal_delay=500ms",
-	"directory.convert_after=2s",
-	"directory.convert_min_size=128KiB",
-	"directory.convert_max_read_rate=1000000",
-	"directory.compact_garbage_share=0.1",
-	"jobs.scrub_period=20s",
-}
 
 func TestUploadIsReadableEverywhereAtOnce(t *testing.T) {
-	c := startCluster(t, clusterOptions{})
-	endAvailability := c.beginInterval(history.Availability)
-	for _, source := range c.listNodes() {
+	c := harness.StartCluster(t, harness.Options{})
+	endAvailability := c.BeginInterval(history.Availability)
+	for _, source := range c.ListNodes() {
 		for _, size := range []int64{0, 1, 64 << 10, 150_000, 4 << 20, 17 << 20} {
-			upload := c.uploadObject(source.URL, size)
+			upload := c.UploadObject(source.URL, size)
 			var reads sync.WaitGroup
-			for _, node := range c.listNodes() {
-				reads.Go(func() { c.client.GetObject(node.URL, upload) })
+			for _, node := range c.ListNodes() {
+				reads.Go(func() { c.Client.GetObject(node.URL, upload) })
 			}
 			reads.Wait()
 		}
 	}
 	endAvailability()
-	c.requireNoViolations()
-	c.waitUntilRedundant()
+	c.RequireNoViolations()
+	c.WaitUntilRedundant()
 }
 
 func TestDeletedObjectIsNotFoundInBothSites(t *testing.T) {
-	c := startCluster(t, clusterOptions{})
-	nodes := c.listNodes()
+	c := harness.StartCluster(t, harness.Options{})
+	nodes := c.ListNodes()
 	for index, size := range []int64{0, 150_000, 17 << 20} {
-		upload := c.uploadObject(nodes[index].URL, size)
+		upload := c.UploadObject(nodes[index].URL, size)
 		for _, node := range slices.Repeat(nodes, 3) { // fills the caches
-			c.client.GetObject(node.URL, upload)
+			c.Client.GetObject(node.URL, upload)
 		}
-		c.deleteObject(nodes[len(nodes)-1-index].URL, upload)
-		c.deleteObject(nodes[index].URL, upload)
+		c.DeleteObject(nodes[len(nodes)-1-index].URL, upload)
+		c.DeleteObject(nodes[index].URL, upload)
 	}
-	c.uploadObject(nodes[0].URL, 150_000)
+	c.UploadObject(nodes[0].URL, 150_000)
 	auditEachGateway := func() {
 		for _, node := range nodes {
-			c.auditGateways(history.DeleteVisibilityLimit, []string{node.URL})
+			c.AuditGateways(history.DeleteVisibilityLimit, []string{node.URL})
 		}
 	}
 	auditEachGateway()
-	c.killProcesses(c.listProcesses()...)
-	c.startProcesses(c.listProcesses()...)
+	c.KillProcesses(c.ListProcesses()...)
+	c.StartProcesses(c.ListProcesses()...)
 	auditEachGateway()
-	c.requireNoViolations()
+	c.RequireNoViolations()
 }
 
 func TestKillOfEveryProcessLosesNothing(t *testing.T) {
-	c := startCluster(t, clusterOptions{volumeSize: 4 * units.MiB})
-	stopLoad := c.startLoad(scenarioRate)
+	c := harness.StartCluster(t, harness.Options{VolumeSize: 4 * units.MiB})
+	stopLoad := c.StartLoad(harness.ScenarioRate)
 	for range 2 {
-		c.waitUntilUploaded(75)
-		c.killProcesses(c.listProcesses()...)
-		c.startProcesses(c.listProcesses()...)
+		c.WaitUntilUploaded(75)
+		c.KillProcesses(c.ListProcesses()...)
+		c.StartProcesses(c.ListProcesses()...)
 	}
-	c.waitUntilRecovered()
+	c.WaitUntilRecovered()
 	stopLoad()
-	c.auditObjects(convergenceTimeout)
-	c.requireNoViolations()
-	c.waitUntilRedundant()
+	c.AuditObjects(harness.ConvergenceTimeout)
+	c.RequireNoViolations()
+	c.WaitUntilRedundant()
 }
 
-// losePowerEverywhere is a scenario for faultsBuild.
-func losePowerEverywhere(c *testCluster, auditTimeout time.Duration) {
-	stopLoad := c.startLoad(scenarioRate)
-	c.waitUntilUploaded(100)
-	c.cutPower(c.listNodes()...)
-	c.killProcesses(c.listProcesses()...)
+// losePowerEverywhere is a scenario for FaultsBuild.
+func losePowerEverywhere(c *harness.Cluster, auditTimeout time.Duration) {
+	stopLoad := c.StartLoad(harness.ScenarioRate)
+	c.WaitUntilUploaded(100)
+	c.CutPower(c.ListNodes()...)
+	c.KillProcesses(c.ListProcesses()...)
 	stopLoad()
-	c.startProcesses(c.listProcesses()...)
-	c.waitUntilRecovered()
-	c.auditObjects(auditTimeout)
+	c.StartProcesses(c.ListProcesses()...)
+	c.WaitUntilRecovered()
+	c.AuditObjects(auditTimeout)
 }
 
 func TestPowerLossLosesNothing(t *testing.T) {
-	c := startCluster(t, clusterOptions{build: faultsBuild})
-	losePowerEverywhere(c, convergenceTimeout)
-	c.requireNoViolations()
-	c.waitUntilRedundant()
+	c := harness.StartCluster(t, harness.Options{Build: harness.FaultsBuild})
+	losePowerEverywhere(c, harness.ConvergenceTimeout)
+	c.RequireNoViolations()
+	c.WaitUntilRedundant()
 }
 
 func TestLossOfSiteAndOneMachineLosesNothing(t *testing.T) {
 	for _, lostSite := range []cluster.Site{cluster.SiteA, cluster.SiteB} {
 		t.Run(lostSite.String(), func(t *testing.T) {
-			c := startCluster(t, clusterOptions{settings: []string{noCache}})
-			stopLoad := c.startLoad(scenarioRate)
-			c.waitUntilUploaded(100)
-			survivor := c.sites[lostSite.GetPeer()]
-			lost := append(c.listSiteProcesses(lostSite), survivor.Nodes[0], survivor.Directory[0])
-			c.killProcesses(lost...)
+			c := harness.StartCluster(t, harness.Options{Settings: []string{harness.NoCache}})
+			stopLoad := c.StartLoad(harness.ScenarioRate)
+			c.WaitUntilUploaded(100)
+			survivor := c.Sites[lostSite.GetPeer()]
+			lost := append(c.ListSiteProcesses(lostSite), survivor.Nodes[0], survivor.Directory[0])
+			c.KillProcesses(lost...)
 			for _, process := range lost {
 				require.NoError(t, os.RemoveAll(process.DataDirectory))
 			}
-			endPartition, endAvailability := c.beginInterval(history.Partition), c.beginInterval(history.Availability)
+			endPartition, endAvailability := c.BeginInterval(history.Partition), c.BeginInterval(history.Availability)
 			time.Sleep(2 * history.RefusalLimit)
 			stopLoad()
-			c.auditObjects(convergenceTimeout)
+			c.AuditObjects(harness.ConvergenceTimeout)
 			endPartition()
 			endAvailability(lost...)
 
 			// The survivors do not depend on anything that only their memory holds.
-			c.killProcesses(c.listProcesses()...)
-			c.startProcesses(slices.Concat(survivor.Nodes[1:], survivor.Directory[1:])...)
-			c.auditObjects(convergenceTimeout)
-			c.requireNoViolations()
+			c.KillProcesses(c.ListProcesses()...)
+			c.StartProcesses(slices.Concat(survivor.Nodes[1:], survivor.Directory[1:])...)
+			c.AuditObjects(harness.ConvergenceTimeout)
+			c.RequireNoViolations()
 		})
 	}
 }
 
 // cutLinkUnderLoad is a scenario in which every read must succeed and every write must be refused in time.
-func cutLinkUnderLoad(c *testCluster, cutFrom [2]bool, duration time.Duration) {
-	stopLoad := c.startLoad(scenarioRate)
+func cutLinkUnderLoad(c *harness.Cluster, cutFrom [2]bool, duration time.Duration) {
+	stopLoad := c.StartLoad(harness.ScenarioRate)
 	defer stopLoad()
-	c.waitUntilUploaded(50)
-	c.setLinkCut(cutFrom)
-	endPartition, endAvailability := c.beginInterval(history.Partition), c.beginInterval(history.Availability)
+	c.WaitUntilUploaded(50)
+	c.SetLinkCut(cutFrom)
+	endPartition, endAvailability := c.BeginInterval(history.Partition), c.BeginInterval(history.Availability)
 	time.Sleep(duration)
-	events := c.getEvents()
-	require.True(c.t, slices.ContainsFunc(events[len(events)-scenarioRate:], func(event history.Event) bool {
+	events := c.GetEvents()
+	require.True(c.T, slices.ContainsFunc(events[len(events)-harness.ScenarioRate:], func(event history.Event) bool {
 		return event.Kind == history.Get && event.Reply.Status == http.StatusOK
 	}), "no object was read near the end of the cut")
 	endPartition()
 	endAvailability()
-	c.setLinkCut([2]bool{})
-	c.waitUntilRecovered()
+	c.SetLinkCut([2]bool{})
+	c.WaitUntilRecovered()
 }
 
 func TestLinkCutForLongerThanLease(t *testing.T) {
-	c := startCluster(t, clusterOptions{settings: []string{noCache}})
+	c := harness.StartCluster(t, harness.Options{Settings: []string{harness.NoCache}})
 	cutLinkUnderLoad(c, [2]bool{true, true}, rpc.LeaseDuration+5*time.Second)
-	c.auditObjects(convergenceTimeout)
-	c.requireNoViolations()
-	for _, event := range c.getEvents() {
+	c.AuditObjects(harness.ConvergenceTimeout)
+	c.RequireNoViolations()
+	for _, event := range c.GetEvents() {
 		if event.Kind == history.Upload || event.Kind == history.Delete {
 			require.Empty(t, event.Reply.TransportError, "a refusal is a response: %s", event)
 			require.NotEqual(t, http.StatusTooManyRequests, event.Reply.Status, event)
 		}
 	}
-	c.waitUntilRedundant()
+	c.WaitUntilRedundant()
 }
 
 func TestLinkCutInOneDirection(t *testing.T) {
-	c := startCluster(t, clusterOptions{})
+	c := harness.StartCluster(t, harness.Options{})
 	cutLinkUnderLoad(c, [2]bool{cluster.SiteA: true}, 2*history.RefusalLimit)
 	cutLinkUnderLoad(c, [2]bool{cluster.SiteB: true}, 2*history.RefusalLimit)
-	c.auditObjects(convergenceTimeout)
-	c.requireNoViolations()
+	c.AuditObjects(harness.ConvergenceTimeout)
+	c.RequireNoViolations()
 }
 
-// deleteBehindStaleStores is a scenario for faultsBuild with two nodes per site, in which neither store of site a
+// deleteBehindStaleStores is a scenario for FaultsBuild with two nodes per site, in which neither store of site a
 // can learn of a delete: one is cut off from both directories, and the other is paused.
-func deleteBehindStaleStores(c *testCluster) {
-	isolated, paused, remote := c.sites[0].Nodes[0], c.sites[0].Nodes[1], c.sites[1].Nodes[0]
-	deleted, kept := c.uploadObject(remote.URL, 150_000), c.uploadObject(remote.URL, 150_000)
+func deleteBehindStaleStores(c *harness.Cluster) {
+	isolated, paused, remote := c.Sites[0].Nodes[0], c.Sites[0].Nodes[1], c.Sites[1].Nodes[0]
+	deleted, kept := c.UploadObject(remote.URL, 150_000), c.UploadObject(remote.URL, 150_000)
 	readObjects := func(nodes ...clusterfile.Process) {
 		for _, node := range nodes {
 			for _, read := range []history.Event{{Kind: history.Get}, {Kind: history.Head}, {Kind: history.Get, IsConditional: true}} {
 				read.URL = node.URL
-				c.client.ReadObject(read, deleted)
-				c.client.ReadObject(read, kept)
+				c.Client.ReadObject(read, deleted)
+				c.Client.ReadObject(read, kept)
 			}
 		}
 	}
 	readObjects(isolated, paused)
-	c.separateProcess(isolated, slices.Concat(c.sites[0].Directory, c.sites[1].Directory)...)
-	require.NoError(c.t, c.SignalProcess(paused.Name, syscall.SIGSTOP))
+	c.SeparateProcess(isolated, slices.Concat(c.Sites[0].Directory, c.Sites[1].Directory)...)
+	require.NoError(c.T, c.SignalProcess(paused.Name, syscall.SIGSTOP))
 	time.Sleep(time.Second)
-	c.deleteObject(remote.URL, deleted)
+	c.DeleteObject(remote.URL, deleted)
 	for end := time.Now().Add(history.DeleteVisibilityLimit); time.Now().Before(end); time.Sleep(time.Second) {
 		readObjects(isolated)
 	}
 	// The paused node gets no chance to catch up before it answers.
-	c.separateProcess(paused, slices.Concat(c.sites[0].Directory, c.sites[1].Directory)...)
+	c.SeparateProcess(paused, slices.Concat(c.Sites[0].Directory, c.Sites[1].Directory)...)
 	var reads sync.WaitGroup
 	reads.Go(func() { readObjects(paused, isolated) })
 	time.Sleep(100 * time.Millisecond)
-	require.NoError(c.t, c.SignalProcess(paused.Name, syscall.SIGCONT))
+	require.NoError(c.T, c.SignalProcess(paused.Name, syscall.SIGCONT))
 	reads.Wait()
-	c.unblockTraffic()
+	c.UnblockTraffic()
 }
 
 func TestStaleStoreStopsServingDeletedObject(t *testing.T) {
-	c := startCluster(t, clusterOptions{build: faultsBuild, nodesPerSite: 2})
+	c := harness.StartCluster(t, harness.Options{Build: harness.FaultsBuild, NodesPerSite: 2})
 	deleteBehindStaleStores(c)
-	c.auditObjects(convergenceTimeout)
-	c.requireNoViolations()
+	c.AuditObjects(harness.ConvergenceTimeout)
+	c.RequireNoViolations()
 }
 
 func TestSiteServesReadsWithoutItsDirectory(t *testing.T) {
-	c := startCluster(t, clusterOptions{settings: []string{noCache}})
-	stopLoad := c.startLoad(scenarioRate)
-	c.waitUntilUploaded(50)
-	c.killProcesses(c.sites[0].Directory...)
-	endAvailability := c.beginInterval(history.Availability)
+	c := harness.StartCluster(t, harness.Options{Settings: []string{harness.NoCache}})
+	stopLoad := c.StartLoad(harness.ScenarioRate)
+	c.WaitUntilUploaded(50)
+	c.KillProcesses(c.Sites[0].Directory...)
+	endAvailability := c.BeginInterval(history.Availability)
 	time.Sleep(rpc.LeaseDuration + 5*time.Second)
 	stopLoad()
 
 	// With the other site's stores gone, only leases from the other site's directory can explain a read.
-	c.killProcesses(c.sites[1].Nodes...)
-	c.auditObjects(convergenceTimeout)
-	endAvailability(c.sites[1].Nodes...)
-	c.startProcesses(c.listProcesses()...)
-	c.waitUntilRecovered()
-	c.requireNoViolations()
+	c.KillProcesses(c.Sites[1].Nodes...)
+	c.AuditObjects(harness.ConvergenceTimeout)
+	endAvailability(c.Sites[1].Nodes...)
+	c.StartProcesses(c.ListProcesses()...)
+	c.WaitUntilRecovered()
+	c.RequireNoViolations()
 }
-
-// convertVolumes is a scenario for conversionOptions. It ends when each site holds only a stripe of every volume
-// that it wrote to.
-func convertVolumes(c *testCluster) {
-	var volumeIDs []cluster.VolumeID
-	for _, site := range c.sites {
-		for range 24 {
-			id, err := objectid.Parse(c.uploadObject(site.Nodes[0].URL, 300_000).ID)
-			require.NoError(c.t, err)
-			volumeIDs = append(volumeIDs, id.Needle.Volume)
-		}
-	}
-	waitUntil(c.t, "the volumes are converted", func() error {
-		copies, _, err := c.listCopies()
-		for _, id := range volumeIDs {
-			for _, site := range c.sites {
-				if count := len(copies[siteVolume{site.Name, id}]); err == nil && count != cluster.StripeFragments && count != 0 {
-					return fmt.Errorf("volume %s has %d copies in site %s", id, count, site.Name)
-				}
-			}
-		}
-		return err
-	})
-}
-
-var conversionOptions = clusterOptions{nodesPerSite: 7, volumeSize: 2 * units.MiB, settings: append([]string{noCache, noRecordCache}, eagerJobs...)}
 
 func TestStripesSurviveDarkSiteAndTwoHolders(t *testing.T) {
-	options := conversionOptions
-	options.settings = append(slices.Clone(options.settings), "directory.detector.repair_grace=1h")
-	c := startCluster(t, options)
-	convertVolumes(c)
-	c.waitUntilRedundant()
-	c.setLinkCut([2]bool{true, true})
-	c.killProcesses(c.listSiteProcesses(cluster.SiteB)...)
-	nodes := c.sites[0].Nodes
+	options := harness.ConversionOptions
+	options.Settings = append(slices.Clone(options.Settings), "directory.detector.repair_grace=1h")
+	c := harness.StartCluster(t, options)
+	harness.ConvertVolumes(c)
+	c.WaitUntilRedundant()
+	c.SetLinkCut([2]bool{true, true})
+	c.KillProcesses(c.ListSiteProcesses(cluster.SiteB)...)
+	nodes := c.Sites[0].Nodes
 	for first := 0; first < len(nodes); first += 2 {
 		targets := []clusterfile.Process{nodes[first], nodes[(first+1)%len(nodes)]}
-		c.killProcesses(targets...)
-		c.auditObjects(convergenceTimeout)
-		c.startProcesses(targets...)
+		c.KillProcesses(targets...)
+		c.AuditObjects(harness.ConvergenceTimeout)
+		c.StartProcesses(targets...)
 	}
-	c.requireNoViolations()
+	c.RequireNoViolations()
 }

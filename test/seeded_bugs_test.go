@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/history"
+	"github.com/mipic/haystore/test/harness"
 )
 
 // lostDataAuditTimeout is short, because an audit that expects a loss would otherwise wait for the data.
@@ -15,51 +16,51 @@ const lostDataAuditTimeout = 5 * time.Second
 func TestCheckerFindsSeededBugs(t *testing.T) {
 	t.Parallel()
 	for name, seeded := range map[string]struct {
-		bug      mutation
-		options  clusterOptions
-		scenario func(*testCluster)
+		bug      harness.Mutation
+		options  harness.Options
+		scenario func(*harness.Cluster)
 		expected []history.Promise
 	}{
 		"acknowledge early": {
-			bug: mutation{
-				"internal/gateway/writer/volume.go",
-				"min(slices.Min(v.durableCounts[0][:]), slices.Min(v.durableCounts[1][:]))",
-				"max(slices.Min(v.durableCounts[0][:]), slices.Min(v.durableCounts[1][:]))",
+			bug: harness.Mutation{
+				PathPrefix: "internal/gateway/writer/volume.go",
+				OldText:    "min(slices.Min(v.durableCounts[0][:]), slices.Min(v.durableCounts[1][:]))",
+				NewText:    "max(slices.Min(v.durableCounts[0][:]), slices.Min(v.durableCounts[1][:]))",
 			},
-			scenario: func(c *testCluster) { cutLinkUnderLoad(c, [2]bool{true, true}, 2*history.RefusalLimit) },
+			scenario: func(c *harness.Cluster) { cutLinkUnderLoad(c, [2]bool{true, true}, 2*history.RefusalLimit) },
 			expected: []history.Promise{history.PartitionSafety},
 		},
 		"skip the sync": {
-			bug:      mutation{"internal/volume/append.go", "err = a.file.Sync()", "err = nil"},
-			scenario: func(c *testCluster) { losePowerEverywhere(c, lostDataAuditTimeout) },
+			bug:      harness.Mutation{PathPrefix: "internal/volume/append.go", OldText: "err = a.file.Sync()", NewText: "err = nil"},
+			scenario: func(c *harness.Cluster) { losePowerEverywhere(c, lostDataAuditTimeout) },
 			expected: []history.Promise{history.Durability, history.ReadCorrectness},
 		},
 		"skip the lease": {
-			bug:      mutation{"internal/store/lease/volume.go", "now < clock.Instant(expiry.Load())", "true"},
-			options:  clusterOptions{nodesPerSite: 2},
+			bug:      harness.Mutation{PathPrefix: "internal/store/lease/volume.go", OldText: "now < clock.Instant(expiry.Load())", NewText: "true"},
+			options:  harness.Options{NodesPerSite: 2},
 			scenario: deleteBehindStaleStores,
 			expected: []history.Promise{history.DeleteFinality},
 		},
 		"seal short": {
-			bug:     mutation{"internal/gateway/writer/maintenance.go", "NeedleCount: needleCount}", "NeedleCount: needleCount - needleCount/4}"},
-			options: conversionOptions,
-			scenario: func(c *testCluster) {
-				convertVolumes(c)
-				c.auditObjects(lostDataAuditTimeout)
+			bug:     harness.Mutation{PathPrefix: "internal/gateway/writer/maintenance.go", OldText: "NeedleCount: needleCount}", NewText: "NeedleCount: needleCount - needleCount/4}"},
+			options: harness.ConversionOptions,
+			scenario: func(c *harness.Cluster) {
+				harness.ConvertVolumes(c)
+				c.AuditObjects(lostDataAuditTimeout)
 			},
 			expected: []history.Promise{history.Durability, history.ReadCorrectness},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			seeded.options.build = newBuggyBuild(seeded.bug)
-			c := startCluster(t, seeded.options)
+			seeded.options.Build = harness.NewBuggyBuild(seeded.bug)
+			c := harness.StartCluster(t, seeded.options)
 			seeded.scenario(c)
-			violations := history.Check(c.getEvents(), 0)
+			violations := history.Check(c.GetEvents(), 0)
 			index := slices.IndexFunc(violations, func(found history.Violation) bool { return slices.Contains(seeded.expected, found.Promise) })
 			if index < 0 {
 				t.Fatalf("checker found %v, expected a violation of %v", violations, seeded.expected)
 			}
-			c.logf("%d violations, such as %s", len(violations), violations[index])
+			c.Logf("%d violations, such as %s", len(violations), violations[index])
 		})
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/clusterfile"
 	"github.com/mipic/haystore/internal/gateway/reader"
 	"github.com/mipic/haystore/test/faults"
+	"github.com/mipic/haystore/test/harness"
 )
 
 // noRepair keeps a dead holder's fragments missing.
@@ -19,7 +20,7 @@ const noRepair = "directory.detector.repair_grace=1h"
 
 // listOtherNodes returns the nodes of both sites but kept.
 func (c benchCluster) listOtherNodes(kept ...clusterfile.Process) []clusterfile.Process {
-	return slices.DeleteFunc(c.listNodes(), func(node clusterfile.Process) bool { return slices.Contains(listURLs(kept), node.URL) })
+	return slices.DeleteFunc(c.ListNodes(), func(node clusterfile.Process) bool { return slices.Contains(harness.ListURLs(kept), node.URL) })
 }
 
 type degradedCounters struct{ degradedReads, decodes, decodeBytes, linkBytes float64 }
@@ -38,17 +39,17 @@ func BenchmarkDegradedRead(b *testing.B) {
 	const seekTime, rate = 7 * time.Millisecond, 300
 	for _, path := range []string{reader.DegradedRemote, reader.DegradedDecode} {
 		b.Run(path, func(b *testing.B) {
-			c := startBenchCluster(b, faultsBuild, "gateway.reader.degraded_read="+path, noRepair, noCache, "store.cache_size=0", "directory.convert_min_size=1MiB")
-			target := c.sites[0].Nodes[1]
-			config := newReadConfig(append(slices.Clone(c.sites[1].Nodes), target)...)
+			c := startBenchCluster(b, harness.FaultsBuild, "gateway.reader.degraded_read="+path, noRepair, harness.NoCache, "store.cache_size=0", "directory.convert_min_size=1MiB")
+			target := c.Sites[0].Nodes[1]
+			config := newReadConfig(append(slices.Clone(c.Sites[1].Nodes), target)...)
 			config.Keys, config.PreloadCount = bench.KeysUniform, 1500
 			generator := c.newGenerator(config)
-			c.getShell().convertAll()
-			for _, node := range c.listNodes() {
-				c.updatePlan(node, func(plan *faults.Plan) { plan.DiskDelay = seekTime })
+			c.GetShell().ConvertAll()
+			for _, node := range c.ListNodes() {
+				c.UpdatePlan(node, func(plan *faults.Plan) { plan.DiskDelay = seekTime })
 			}
 			healthy := generator.runBaseline(rate)
-			c.killProcesses(target)
+			c.KillProcesses(target)
 			generator.startLoad("transition", rate, 0, 2*time.Second)()
 
 			before := c.readDegradedCounters()
@@ -71,19 +72,19 @@ func BenchmarkDegradedRead(b *testing.B) {
 // BenchmarkConversion fills one volume of 1 GiB and converts it in both sites. It then reads every object with the
 // other site dark and two holders dead.
 func BenchmarkConversion(b *testing.B) {
-	c := startBenchCluster(b, releaseBuild, noRepair, noCache)
-	gateway := c.sites[0].Nodes[0]
+	c := startBenchCluster(b, harness.ReleaseBuild, noRepair, harness.NoCache)
+	gateway := c.Sites[0].Nodes[0]
 	config := newReadConfig(c.listOtherNodes(gateway)...)
 	config.ClipFraction, config.PreloadCount = 0, 6700
 	generator := c.newGenerator(config)
 
 	linkBytes := c.getLinkBytes()
-	c.getShell().convertAll()
+	c.GetShell().ConvertAll()
 	b.ReportMetric((c.getLinkBytes()-linkBytes)/1e6, "link-MB")
-	c.waitUntilRedundant()
+	c.WaitUntilRedundant()
 	var storedBytes int64
-	for _, node := range c.listNodes() {
-		paths, err := listFiles(node)
+	for _, node := range c.ListNodes() {
+		paths, err := harness.ListFiles(node)
 		require.NoError(b, err)
 		for _, path := range paths {
 			if info, err := os.Stat(path); err == nil {
@@ -94,8 +95,8 @@ func BenchmarkConversion(b *testing.B) {
 	b.ReportMetric(float64(storedBytes)/float64(generator.GetLiveBytes()), "stored/live")
 	b.ReportMetric(float64(generator.GetLiveBytes())/(1<<20), "live-MiB")
 
-	c.setLinkCut([2]bool{true, true})
-	c.killProcesses(append(c.listSiteProcesses(1), c.sites[0].Nodes[1:3]...)...)
+	c.SetLinkCut([2]bool{true, true})
+	c.KillProcesses(append(c.ListSiteProcesses(1), c.Sites[0].Nodes[1:3]...)...)
 	objectCount, err := generator.ReadBack(b.Context())
 	require.NoError(b, err)
 	b.ReportMetric(float64(objectCount), "objects-read")

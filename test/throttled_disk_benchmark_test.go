@@ -20,6 +20,7 @@ import (
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/wakeup"
 	"github.com/mipic/haystore/test/faults"
+	"github.com/mipic/haystore/test/harness"
 )
 
 const blkioRoot = "/sys/fs/cgroup/blkio"
@@ -93,16 +94,16 @@ func BenchmarkThrottledDisk(b *testing.B) {
 		groups = append(groups, createThrottledGroup(b, os.TempDir()))
 	}
 	fioRate := groups[0].measureFio(b, b.TempDir())
-	settings := []string{noCache, "store.cache_size=0"}
-	c := benchCluster{startCluster(b, clusterOptions{nodesPerSite: nodesPerSite, volumeSize: 16 * units.MiB, settings: settings}), b}
+	settings := []string{harness.NoCache, "store.cache_size=0"}
+	c := benchCluster{harness.StartCluster(b, harness.Options{NodesPerSite: nodesPerSite, VolumeSize: 16 * units.MiB, Settings: settings}), b}
 	generator := c.preloadObjects(4000)
 
 	ctx, cancel := context.WithCancel(b.Context())
 	var evictions sync.WaitGroup
 	defer evictions.Wait()
 	defer cancel()
-	for index, node := range c.listNodes() {
-		paths, err := listFiles(node)
+	for index, node := range c.ListNodes() {
+		paths, err := harness.ListFiles(node)
 		require.NoError(b, err)
 		groups[index].writeSetting(b, "cgroup.procs", node.PID)
 		evictions.Go(func() { evictPages(ctx, paths) })

@@ -1,4 +1,4 @@
-package test
+package interfaces
 
 import (
 	"crypto/x509"
@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/test/harness"
 )
 
 // writeLoopbackCertificate writes the self-signed certificate of package httptest, which is valid for 127.0.0.1.
@@ -26,9 +28,9 @@ func writeLoopbackCertificate(t *testing.T, certificatePath, keyPath string) {
 
 func TestHTTPSWithSignedURLsAndCORS(t *testing.T) {
 	findProgram(t, "curl")
-	c := startCluster(t, clusterOptions{nodesPerSite: 2})
-	a, node := c.getApplication(), c.sites[0].Nodes[0]
-	certificatePath, keyPath := c.getFilePath("public.crt"), c.getFilePath("public.key")
+	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2})
+	a, node := getApplication(c), c.Sites[0].Nodes[0]
+	certificatePath, keyPath := c.GetFilePath("public.crt"), c.GetFilePath("public.key")
 	writeLoopbackCertificate(t, certificatePath, keyPath)
 	config, err := os.ReadFile(c.GetConfigPath(node.Name))
 	require.NoError(t, err)
@@ -40,7 +42,7 @@ gateway.cors_origins = ["https://app.example"]
 `, certificatePath, keyPath)
 	require.NoError(t, os.WriteFile(c.GetConfigPath(node.Name), config, 0o600))
 	c.StopProcess(node.Name, syscall.SIGTERM)
-	c.startProcesses(node)
+	c.StartProcesses(node)
 
 	url, authorization := strings.Replace(node.URL, "http:", "https:", 1), "Authorization: Bearer "+a.token
 	runCurl := func(arguments ...string) string {
@@ -70,7 +72,7 @@ gateway.cors_origins = ["https://app.example"]
 	require.Contains(t, otherOrigin, "Vary: Origin\r\n")
 
 	expiringPath := postJSON(path + "/signed-url?ttl=1").URL
-	waitUntil(t, "the signed URL expires", func() error {
+	harness.WaitUntil(t, "the signed URL expires", func() error {
 		if output := runCurl("-r", "0-0", url+expiringPath); !strings.Contains(output, `"code":"expired_signature"`) {
 			return fmt.Errorf("the response is %q", output)
 		}

@@ -1,4 +1,4 @@
-package test
+package harness
 
 import (
 	"context"
@@ -32,8 +32,8 @@ type siteVolume struct {
 	volume cluster.VolumeID
 }
 
-// listFiles returns the paths of the files in a process's data directory.
-func listFiles(process clusterfile.Process) (paths []string, err error) {
+// ListFiles returns the paths of the files in a process's data directory.
+func ListFiles(process clusterfile.Process) (paths []string, err error) {
 	err = filepath.WalkDir(process.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			paths = append(paths, path)
@@ -44,11 +44,11 @@ func listFiles(process clusterfile.Process) (paths []string, err error) {
 }
 
 // listCopies also returns the files that belong to no finished copy.
-func (c *testCluster) listCopies() (copies map[siteVolume][]copyFile, partialFiles []string, err error) {
+func (c *Cluster) listCopies() (copies map[siteVolume][]copyFile, partialFiles []string, err error) {
 	copies = map[siteVolume][]copyFile{}
-	for _, site := range c.sites {
+	for _, site := range c.Sites {
 		for _, node := range site.Nodes {
-			paths, err := listFiles(node)
+			paths, err := ListFiles(node)
 			if err != nil {
 				return nil, nil, err
 			}
@@ -69,27 +69,27 @@ func (c *testCluster) listCopies() (copies map[siteVolume][]copyFile, partialFil
 	return copies, partialFiles, nil
 }
 
-// waitUntilRedundant reads the disks, behind the stores' backs, until each site holds every live object in two
+// WaitUntilRedundant reads the disks, behind the stores' backs, until each site holds every live object in two
 // intact replicas or one intact stripe on distinct machines, with no surplus copy and no partial file. It returns the
 // number of stripes.
-func (c *testCluster) waitUntilRedundant() (stripeCount int) {
-	c.t.Helper()
+func (c *Cluster) WaitUntilRedundant() (stripeCount int) {
+	c.T.Helper()
 	liveNeedles := map[cluster.VolumeID][]cluster.Sequence{}
-	live, _ := history.SplitUploads(c.getEvents())
+	live, _ := history.SplitUploads(c.GetEvents())
 	for _, upload := range live {
 		id, err := objectid.Parse(upload.ID)
-		require.NoError(c.t, err)
+		require.NoError(c.T, err)
 		liveNeedles[id.Needle.Volume] = append(liveNeedles[id.Needle.Volume], id.Needle.Sequence)
 	}
 	// verified spares a later pass the sets of copies that have not changed.
 	verified := map[string]bool{}
-	waitUntil(c.t, "the disks hold full redundancy and no partial file", func() error {
+	WaitUntil(c.T, "the disks hold full redundancy and no partial file", func() error {
 		copies, partialFiles, err := c.listCopies()
 		if err != nil {
 			return err
 		}
 		for id := range liveNeedles {
-			for _, site := range c.sites {
+			for _, site := range c.Sites {
 				if key := (siteVolume{site.Name, id}); copies[key] == nil {
 					return fmt.Errorf("site %s has no copy of volume %s", site.Name, id)
 				}
@@ -99,7 +99,7 @@ func (c *testCluster) waitUntilRedundant() (stripeCount int) {
 		stripeCount = 0
 		for key, files := range copies {
 			if fingerprint := fmt.Sprint(files); !verified[fingerprint] {
-				if err := verifyCopies(c.t.Context(), files, liveNeedles[key.volume]); err != nil {
+				if err := verifyCopies(c.T.Context(), files, liveNeedles[key.volume]); err != nil {
 					failures = append(failures, fmt.Errorf("volume %s in site %s: %w", key.volume, key.site, err))
 					continue
 				}

@@ -1,4 +1,4 @@
-package test
+package operations
 
 import (
 	"bytes"
@@ -19,22 +19,23 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/test/harness"
 )
 
-func (c *testCluster) loadAuthority() *identity.Authority {
+func loadAuthority(c *harness.Cluster) *identity.Authority {
 	authority, err := identity.ParseAuthority(identity.KeyPair{
-		Certificate: readFileContent(c.t, c.getFilePath("secrets/authority/authority.crt")),
-		PrivateKey:  readFileContent(c.t, c.getFilePath("secrets/authority/authority.key")),
+		Certificate: harness.ReadFileContent(c.T, c.GetFilePath("secrets/authority/authority.crt")),
+		PrivateKey:  harness.ReadFileContent(c.T, c.GetFilePath("secrets/authority/authority.key")),
 	})
-	require.NoError(c.t, err)
+	require.NoError(c.T, err)
 	return authority
 }
 
-func (c *testCluster) issueCertificate(authority *identity.Authority, site cluster.Site, role identity.Role) tls.Certificate {
+func issueCertificate(c *harness.Cluster, authority *identity.Authority, site cluster.Site, role identity.Role) tls.Certificate {
 	pair, err := authority.IssueKeyPair(site, role)
-	require.NoError(c.t, err)
+	require.NoError(c.T, err)
 	certificate, err := tls.X509KeyPair(pair.Certificate, pair.PrivateKey)
-	require.NoError(c.t, err)
+	require.NoError(c.T, err)
 	return certificate
 }
 
@@ -52,7 +53,7 @@ func sendRawCall(t *testing.T, address string, config *tls.Config, method string
 	connection, err := net.Dial("tcp", address)
 	require.NoError(t, err)
 	defer connection.Close()
-	require.NoError(t, connection.SetDeadline(time.Now().Add(convergenceTimeout)))
+	require.NoError(t, connection.SetDeadline(time.Now().Add(harness.ConvergenceTimeout)))
 	if config != nil {
 		connection = tls.Client(connection, config)
 	}
@@ -68,13 +69,13 @@ func sendRawCall(t *testing.T, address string, config *tls.Config, method string
 }
 
 // listServedMethods restarts a process with a debug log, in which it lists the methods that it has registered.
-func (c *testCluster) listServedMethods(role identity.Role, name string) []rpc.Descriptor {
+func listServedMethods(c *harness.Cluster, role identity.Role, name string) []rpc.Descriptor {
 	c.StopProcess(name, syscall.SIGTERM)
-	logPath := c.getFilePath(name + ".json")
-	c.getShell().startServer(logPath, string(role), "--config", c.GetConfigPath(name), "--log-json", "--log-level", "debug")
+	logPath := c.GetFilePath(name + ".json")
+	c.GetShell().StartServer(logPath, string(role), "--config", c.GetConfigPath(name), "--log-json", "--log-level", "debug")
 	var record struct{ Methods []rpc.Descriptor }
-	waitUntil(c.t, name+" has listed its methods", func() error {
-		for line := range bytes.Lines(readFileContent(c.t, logPath)) {
+	harness.WaitUntil(c.T, name+" has listed its methods", func() error {
+		for line := range bytes.Lines(harness.ReadFileContent(c.T, logPath)) {
 			if json.Unmarshal(line, &record) == nil && len(record.Methods) > 0 {
 				return nil
 			}
@@ -85,26 +86,26 @@ func (c *testCluster) listServedMethods(role identity.Role, name string) []rpc.D
 }
 
 func TestEveryInternalMethodChecksItsCaller(t *testing.T) {
-	c := startCluster(t, clusterOptions{nodesPerSite: 2})
-	authority := c.loadAuthority()
+	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2})
+	authority := loadAuthority(c)
 	callers := map[rpc.Flags]tls.Certificate{
-		rpc.AllowLocalNode:       c.issueCertificate(authority, cluster.SiteA, identity.Node),
-		rpc.AllowRemoteNode:      c.issueCertificate(authority, cluster.SiteB, identity.Node),
-		rpc.AllowLocalDirectory:  c.issueCertificate(authority, cluster.SiteA, identity.Directory),
-		rpc.AllowRemoteDirectory: c.issueCertificate(authority, cluster.SiteB, identity.Directory),
+		rpc.AllowLocalNode:       issueCertificate(c, authority, cluster.SiteA, identity.Node),
+		rpc.AllowRemoteNode:      issueCertificate(c, authority, cluster.SiteB, identity.Node),
+		rpc.AllowLocalDirectory:  issueCertificate(c, authority, cluster.SiteA, identity.Directory),
+		rpc.AllowRemoteDirectory: issueCertificate(c, authority, cluster.SiteB, identity.Directory),
 	}
 	untrustedCallers := map[string]*tls.Config{"no TLS": nil, "no certificate": newClientTLSConfig(&tls.Certificate{})}
 	for label, clusterID := range map[string]string{"foreign cluster": identity.NewClusterID(), "foreign authority": authority.GetClusterID()} {
 		foreign, err := identity.NewAuthority(clusterID)
 		require.NoError(t, err)
 		for _, role := range []identity.Role{identity.Node, identity.Directory} {
-			untrustedCallers[label+" "+string(role)] = newClientTLSConfig(new(c.issueCertificate(foreign, cluster.SiteA, role)))
+			untrustedCallers[label+" "+string(role)] = newClientTLSConfig(new(issueCertificate(c, foreign, cluster.SiteA, role)))
 		}
 	}
 	for role, name := range map[identity.Role]string{identity.Node: "a-node-0", identity.Directory: "a-directory-0"} {
 		address, err := c.GetRPCAddress(name)
 		require.NoError(t, err)
-		methods := c.listServedMethods(role, name)
+		methods := listServedMethods(c, role, name)
 		t.Logf("%s serves %d methods", name, len(methods))
 		for _, method := range methods {
 			for label, config := range untrustedCallers {

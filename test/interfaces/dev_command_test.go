@@ -1,4 +1,4 @@
-package test
+package interfaces
 
 import (
 	"encoding/json"
@@ -18,6 +18,7 @@ import (
 	"github.com/mipic/haystore/internal/clusterfile"
 	"github.com/mipic/haystore/internal/devcluster/link"
 	"github.com/mipic/haystore/internal/history"
+	"github.com/mipic/haystore/test/harness"
 )
 
 // devSession drives "haystore dev" through its command line only.
@@ -28,8 +29,8 @@ type devSession struct {
 }
 
 func newDevSession(t *testing.T) devSession {
-	directory, basePort := reserveDirectoryAndPorts(t)
-	return devSession{t, releaseBuild.getExecutable(t), directory, basePort}
+	directory, basePort := harness.ReserveDirectoryAndPorts(t)
+	return devSession{t, harness.ReleaseBuild.GetExecutable(t), directory, basePort}
 }
 
 // startDev returns the running command and its output, once that is complete.
@@ -42,7 +43,7 @@ func (s devSession) startDev(arguments ...string) (command *exec.Cmd, output str
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	require.NoError(s.t, command.Start())
 	s.t.Cleanup(func() { _ = command.Process.Signal(syscall.SIGTERM); _ = command.Wait() })
-	waitUntil(s.t, "haystore dev is ready", func() error {
+	harness.WaitUntil(s.t, "haystore dev is ready", func() error {
 		content, err := os.ReadFile(outputFile.Name())
 		if output = string(content); err != nil || !strings.Contains(output, "Ctrl-C") {
 			return fmt.Errorf("output is %q (%w)", output, err)
@@ -82,7 +83,7 @@ func (s devSession) waitUntilAllExited(description *clusterfile.Cluster) {
 			pids = append(pids, process.PID)
 		}
 	}
-	waitUntil(s.t, "all processes have exited", func() error {
+	harness.WaitUntil(s.t, "all processes have exited", func() error {
 		for _, pid := range pids {
 			// A process without open files is gone, or a zombie that init has yet to reap.
 			threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/fd/1", pid))
@@ -149,7 +150,7 @@ func TestDevControlsAndResumes(t *testing.T) {
 	require.Contains(t, session.requireSuccess("dev", "add-nodes", "--dir", directory), "a-node-2, b-node-2")
 
 	load, audit := filepath.Join(directory, "load.jsonl"), filepath.Join(directory, "audit.jsonl")
-	waitUntil(t, "a recorded load has uploaded objects", func() error {
+	harness.WaitUntil(t, "a recorded load has uploaded objects", func() error {
 		require.NoError(t, os.RemoveAll(load))
 		if summary := session.requireSuccess("history", "record", "--cluster", directory, "--output", load, "--duration", "2s", "--rate", "50"); !strings.Contains(summary, "get 200") {
 			return fmt.Errorf("history has %s", summary)
@@ -160,7 +161,7 @@ func TestDevControlsAndResumes(t *testing.T) {
 	require.NoError(t, command.Process.Kill())
 	session.waitUntilAllExited(description)
 
-	session.basePort = reservePorts(t) // every process returns at a new address
+	session.basePort = harness.ReservePorts(t) // every process returns at a new address
 	session.startDev()
 	require.Len(t, session.loadDescription().Sites[1].Nodes, 3)
 	session.requireSuccess("history", "audit", "--cluster", directory, "--output", audit, load)

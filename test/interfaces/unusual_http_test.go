@@ -1,4 +1,4 @@
-package test
+package interfaces
 
 import (
 	"bufio"
@@ -13,13 +13,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/test/harness"
 )
 
 // checkUnusualHTTP sends valid requests that common clients do not, all on one connection: first as one pipelined
 // write, and then byte by byte.
-func checkUnusualHTTP(t *testing.T, c *testCluster) {
+func checkUnusualHTTP(t *testing.T, c *harness.Cluster) {
 	const content = "0123456789"
-	a := c.getApplication()
+	a := getApplication(c)
 	path := a.uploadContent(t, `multipart/form-data; boundary="a b"`, []byte(content))
 	formatRequest := func(method, target, headerLines, body string) string {
 		return fmt.Sprintf("%s %s HTTP/1.1\r\nhost: test\r\nauthorization: bearer %s\r\n%s\r\n%s", method, target, a.token, headerLines, body)
@@ -51,7 +53,7 @@ func checkUnusualHTTP(t *testing.T, c *testCluster) {
 		requests.WriteString(exchange.request)
 	}
 	for _, writeSize := range []int{requests.Len(), 1} {
-		connection := c.openConnection(c.sites[0].Nodes[0])
+		connection := openConnection(c, c.Sites[0].Nodes[0])
 		defer connection.Close()
 		for remaining := requests.String(); remaining != ""; remaining = remaining[writeSize:] {
 			_, err := io.WriteString(connection, remaining[:writeSize])
@@ -84,16 +86,16 @@ func readFinalResponse(t *testing.T, reader *bufio.Reader, method string) (statu
 // A gateway that resumes from a pause finds its timeouts expired, although its clients were prompt.
 func TestPausedGatewayDoesNotTimeOutItsClients(t *testing.T) {
 	const timeout = 3 * time.Second
-	c := startCluster(t, clusterOptions{nodesPerSite: 2, settings: []string{
+	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: []string{
 		"gateway.header_timeout=" + timeout.String(), "gateway.stall_timeout=" + timeout.String(),
 	}})
-	node := c.sites[0].Nodes[0]
-	request := c.formatUploadHeader("Content-Length: 10") + "0123456789"
+	node := c.Sites[0].Nodes[0]
+	request := formatUploadHeader(c, "Content-Length: 10") + "0123456789"
 	// The poller and the timers race at the resume, so each case has several connections.
 	splitOffsets := slices.Repeat([]int{10, len(request) - 5}, 8)
 	var connections []*net.TCPConn
 	for _, offset := range splitOffsets {
-		connection := c.openConnection(node)
+		connection := openConnection(c, node)
 		defer connection.Close()
 		_, err := io.WriteString(connection, request[:offset])
 		require.NoError(t, err)

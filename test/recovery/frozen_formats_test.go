@@ -1,4 +1,4 @@
-package test
+package recovery
 
 import (
 	"archive/tar"
@@ -26,6 +26,7 @@ import (
 	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/objectid"
 	"github.com/mipic/haystore/internal/provision"
+	"github.com/mipic/haystore/test/harness"
 )
 
 var freezeFlag = flag.String("freeze", "", "write this build's data to testdata/formats/`NAME`.tar.gz")
@@ -33,13 +34,13 @@ var freezeFlag = flag.String("freeze", "", "write this build's data to testdata/
 const (
 	frozenDirectory = "testdata/formats"
 	frozenIndexName = "objects.json"
-	// frozenBasePort is outside the range of reservePorts, so the stale addresses in an archive reach no other test.
+	// frozenBasePort is outside the range of ReservePorts, so the stale addresses in an archive reach no other test.
 	frozenBasePort = 13900
 )
 
 // frozenOptions allow stripes, and let no job start because of the age of the data.
-var frozenOptions = clusterOptions{nodesPerSite: 7, settings: []string{
-	noCache, "directory.convert_after=1000000h", "directory.erase_deadline=1000000h", "directory.compact_garbage_share=1",
+var frozenOptions = harness.Options{NodesPerSite: 7, Settings: []string{
+	harness.NoCache, "directory.convert_after=1000000h", "directory.erase_deadline=1000000h", "directory.compact_garbage_share=1",
 	"directory.rebalance_tolerance=0",
 }}
 
@@ -68,81 +69,81 @@ func TestFrozenFormatsOpen(t *testing.T) {
 			var index frozenIndex
 			var frozenCopies []string
 			options := frozenOptions
-			options.settings = append(slices.Clone(options.settings), noRecordCache)
-			options.prepare = func(directory string) {
+			options.Settings = append(slices.Clone(options.Settings), harness.NoRecordCache)
+			options.Prepare = func(directory string) {
 				extractArchive(t, archive, directory)
 				content, err := os.ReadFile(filepath.Join(directory, frozenIndexName))
 				require.NoError(t, errors.Join(err, json.Unmarshal(content, &index)))
 				issueSecrets(t, filepath.Join(directory, "secrets"), index.Cluster)
 				for _, object := range index.Objects {
 					if volumeID, _, _ := strings.Cut(object.ID, "-"); !object.IsDeleted {
-						frozenCopies = append(frozenCopies, listMatches(t, directory, "*/disk/volumes/"+volumeID+"-*.vol")...)
+						frozenCopies = append(frozenCopies, harness.ListMatches(t, directory, "*/disk/volumes/"+volumeID+"-*.vol")...)
 					}
 				}
-				operatorShell{t: t}.runCommand(append([]string{"verify"}, listMatches(t, directory, "*/disk")...)...)
+				harness.Shell{T: t}.RunCommand(append([]string{"verify"}, harness.ListMatches(t, directory, "*/disk")...)...)
 			}
-			c := startCluster(t, options)
-			for _, site := range c.sites {
+			c := harness.StartCluster(t, options)
+			for _, site := range c.Sites {
 				for position, object := range index.Objects {
-					c.requireFrozenObject(site.Nodes[position%len(site.Nodes)].URL, object)
+					requireFrozenObject(c, site.Nodes[position%len(site.Nodes)].URL, object)
 				}
 			}
 
-			c.getShell().runCommand("admin", "seal", "--all", "--wait")
-			c.getShell().runCommand("admin", "scrub", "--all", "--wait")
-			c.populateCluster(4)
-			c.verifyAllObjects()
-			require.Subset(t, listMatches(t, c.directory, "*/disk/volumes/*.vol"), frozenCopies, "a repair would hide a copy that does not open")
-			c.requireFrozenParity(index.Objects)
+			c.GetShell().RunCommand("admin", "seal", "--all", "--wait")
+			c.GetShell().RunCommand("admin", "scrub", "--all", "--wait")
+			c.PopulateCluster(4)
+			c.VerifyAllObjects()
+			require.Subset(t, harness.ListMatches(t, c.Directory, "*/disk/volumes/*.vol"), frozenCopies, "a repair would hide a copy that does not open")
+			requireFrozenParity(c, index.Objects)
 		})
 	}
 }
 
 // requireFrozenParity reads the converted objects without the other site and without two nodes at a time.
-func (c *testCluster) requireFrozenParity(objects []frozenObject) {
-	c.killProcesses(c.listSiteProcesses(cluster.SiteB)...)
-	gateway, others := c.sites[0].Nodes[0], c.sites[0].Nodes[1:]
+func requireFrozenParity(c *harness.Cluster, objects []frozenObject) {
+	c.KillProcesses(c.ListSiteProcesses(cluster.SiteB)...)
+	gateway, others := c.Sites[0].Nodes[0], c.Sites[0].Nodes[1:]
 	for stopped := range slices.Chunk(others, 2) {
-		c.killProcesses(stopped...)
+		c.KillProcesses(stopped...)
 		for _, object := range objects {
 			if object.Stage == "converted" {
-				c.requireFrozenObject(gateway.URL, object)
+				requireFrozenObject(c, gateway.URL, object)
 			}
 		}
-		c.startProcesses(stopped...)
+		c.StartProcesses(stopped...)
 	}
 }
 
 // requireFrozenObject retries only a 503.
-func (c *testCluster) requireFrozenObject(url string, object frozenObject) {
-	waitUntil(c.t, url+" answers for "+object.ID, func() error {
-		status, header, body := c.sendFrozenRequest(http.MethodGet, url+"/v1/objects/"+object.ID, "", nil)
+func requireFrozenObject(c *harness.Cluster, url string, object frozenObject) {
+	harness.WaitUntil(c.T, url+" answers for "+object.ID, func() error {
+		status, header, body := sendFrozenRequest(c, http.MethodGet, url+"/v1/objects/"+object.ID, "", nil)
 		if status == http.StatusServiceUnavailable {
 			return errors.New(string(body))
 		}
 		if object.IsDeleted {
-			require.Equal(c.t, http.StatusNotFound, status, "%+v", object)
+			require.Equal(c.T, http.StatusNotFound, status, "%+v", object)
 			return nil
 		}
-		require.Equal(c.t, http.StatusOK, status, "%+v", object)
+		require.Equal(c.T, http.StatusOK, status, "%+v", object)
 		served := object
 		served.ContentType, served.ETag, served.SHA256 = header.Get("Content-Type"), header.Get("ETag"), fmt.Sprintf("%x", sha256.Sum256(body))
-		require.Equal(c.t, object, served)
+		require.Equal(c.T, object, served)
 		return nil
 	})
 }
 
 // sendFrozenRequest stands in for the history's client, whose content does not compress.
-func (c *testCluster) sendFrozenRequest(method, url, contentType string, content []byte) (status int, header http.Header, body []byte) {
-	request, err := http.NewRequestWithContext(c.t.Context(), method, url, bytes.NewReader(content))
-	require.NoError(c.t, err)
+func sendFrozenRequest(c *harness.Cluster, method, url, contentType string, content []byte) (status int, header http.Header, body []byte) {
+	request, err := http.NewRequestWithContext(c.T.Context(), method, url, bytes.NewReader(content))
+	require.NoError(c.T, err)
 	request.Header.Set("Authorization", "Bearer "+c.GetDescription().Token)
 	request.Header.Set("Content-Type", contentType)
 	response, err := http.DefaultClient.Do(request)
-	require.NoError(c.t, err)
+	require.NoError(c.T, err)
 	defer response.Body.Close()
 	body, err = io.ReadAll(response.Body)
-	require.NoError(c.t, err)
+	require.NoError(c.T, err)
 	return response.StatusCode, response.Header, body
 }
 
@@ -182,38 +183,38 @@ func extractArchive(t *testing.T, archive, directory string) {
 
 // TestFreezeFormats writes an archive, which a release that changes a format commits beside the earlier ones:
 //
-//	go test ./test -run TestFreezeFormats -freeze NAME
+//	go test ./test/recovery -run TestFreezeFormats -freeze NAME
 func TestFreezeFormats(t *testing.T) {
 	if *freezeFlag == "" {
 		t.Skip("needs -freeze")
 	}
 	options := frozenOptions
-	options.basePort = frozenBasePort
-	f := &freezer{testCluster: startCluster(t, options)}
-	shell := f.getShell()
+	options.BasePort = frozenBasePort
+	f := &freezer{Cluster: harness.StartCluster(t, options)}
+	shell := f.GetShell()
 
 	f.addObjects("converted")
-	shell.convertAll()
+	shell.ConvertAll()
 	f.deleteFrozenObject(1) // its bytes stay in the stripe
 
 	volumeIDs := f.addObjects("compacted")
-	shell.runCommand("admin", "seal", "--all", "--wait")
+	shell.RunCommand("admin", "seal", "--all", "--wait")
 	for _, id := range volumeIDs {
-		shell.runCommand("admin", "compact", id.String(), "--wait")
+		shell.RunCommand("admin", "compact", id.String(), "--wait")
 	}
 	// A restart moves a member's state from its write-ahead log into tables.
-	for _, member := range slices.Concat(f.sites[0].Directory, f.sites[1].Directory) {
-		f.restartProcess(member)
+	for _, member := range slices.Concat(f.Sites[0].Directory, f.Sites[1].Directory) {
+		f.RestartProcess(member)
 	}
 
 	f.addObjects("replicated")
 	const manifestSize = 16<<20 + 1000
-	f.addObject("replicated", f.sites[0].Nodes[0], "video/mp4", manifestSize)
-	f.addObject("replicated", f.sites[1].Nodes[0], "video/mp4", manifestSize)
+	f.addObject("replicated", f.Sites[0].Nodes[0], "video/mp4", manifestSize)
+	f.addObject("replicated", f.Sites[1].Nodes[0], "video/mp4", manifestSize)
 	f.deleteFrozenObject(len(f.objects) - 1)
-	shell.runCommand("admin", "seal", "--all", "--wait")
-	shell.runCommand("admin", "audit", "--wait")
-	require.Positive(t, f.waitUntilRedundant(), "no stripe exists")
+	shell.RunCommand("admin", "seal", "--all", "--wait")
+	shell.RunCommand("admin", "audit", "--wait")
+	require.Positive(t, f.WaitUntilRedundant(), "no stripe exists")
 
 	f.addObjects("open")
 	f.Kill()
@@ -222,14 +223,14 @@ func TestFreezeFormats(t *testing.T) {
 
 // freezer fills a cluster for TestFreezeFormats.
 type freezer struct {
-	*testCluster
+	*harness.Cluster
 	objects []frozenObject
 }
 
 // addObjects uploads through both sites, deletes an object of each, and returns the volumes that it wrote to.
 func (f *freezer) addObjects(stage string) []cluster.VolumeID {
 	volumeIDs := map[cluster.VolumeID]bool{}
-	for _, site := range f.sites {
+	for _, site := range f.Sites {
 		firstIndex := len(f.objects)
 		for _, upload := range []struct {
 			contentType string
@@ -252,8 +253,8 @@ func (f *freezer) addObject(stage string, gateway clusterfile.Process, contentTy
 		content[offset] = byte(len(f.objects) + 3*(64*offset/size))
 	}
 	object := frozenObject{Stage: stage, ContentType: contentType, SHA256: fmt.Sprintf("%x", sha256.Sum256(content))}
-	waitUntil(f.t, "the upload is acknowledged", func() error {
-		status, _, body := f.sendFrozenRequest(http.MethodPost, gateway.URL+"/v1/objects", contentType, content)
+	harness.WaitUntil(f.T, "the upload is acknowledged", func() error {
+		status, _, body := sendFrozenRequest(f.Cluster, http.MethodPost, gateway.URL+"/v1/objects", contentType, content)
 		if status != http.StatusCreated {
 			return errors.New(string(body))
 		}
@@ -261,13 +262,13 @@ func (f *freezer) addObject(stage string, gateway clusterfile.Process, contentTy
 	})
 	f.objects = append(f.objects, object)
 	id, err := objectid.Parse(object.ID)
-	require.NoError(f.t, err)
+	require.NoError(f.T, err)
 	return id.Needle.Volume
 }
 
 func (f *freezer) deleteFrozenObject(index int) {
 	f.objects[index].IsDeleted = true
-	f.getShell().runCommand("delete", f.objects[index].ID)
+	f.GetShell().RunCommand("delete", f.objects[index].ID)
 }
 
 // writeArchive saves the processes' data directories, their layout and the frozenIndex.
@@ -276,28 +277,28 @@ func (f *freezer) writeArchive(archive string) {
 	compressor, _ := gzip.NewWriterLevel(&compressed, gzip.BestCompression) // the level is valid
 	writer := tar.NewWriter(compressor)
 	addFile := func(name string, content []byte) {
-		require.NoError(f.t, writer.WriteHeader(&tar.Header{Name: name, Mode: 0o600, Size: int64(len(content))}))
+		require.NoError(f.T, writer.WriteHeader(&tar.Header{Name: name, Mode: 0o600, Size: int64(len(content))}))
 		_, err := writer.Write(content)
-		require.NoError(f.t, err)
+		require.NoError(f.T, err)
 	}
 	index := frozenIndex{Objects: f.objects}
-	paths := []string{f.getFilePath("layout.json")}
-	for _, process := range f.listProcesses() {
-		files, err := listFiles(process)
-		require.NoError(f.t, err)
+	paths := []string{f.GetFilePath("layout.json")}
+	for _, process := range f.ListProcesses() {
+		files, err := harness.ListFiles(process)
+		require.NoError(f.T, err)
 		paths = append(paths, files...)
 	}
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
-		require.NoError(f.t, err)
-		addFile(strings.TrimPrefix(path, f.directory+"/"), content)
+		require.NoError(f.T, err)
+		addFile(strings.TrimPrefix(path, f.Directory+"/"), content)
 		if filepath.Base(path) == "identity.json" {
-			require.NoError(f.t, json.Unmarshal(content, &index)) // sets Cluster
+			require.NoError(f.T, json.Unmarshal(content, &index)) // sets Cluster
 		}
 	}
 	encoded, err := json.MarshalIndent(index, "", "  ")
-	require.NoError(f.t, err)
+	require.NoError(f.T, err)
 	addFile(frozenIndexName, encoded)
-	require.NoError(f.t, errors.Join(writer.Close(), compressor.Close(), os.MkdirAll(frozenDirectory, 0o777)))
-	require.NoError(f.t, os.WriteFile(archive, compressed.Bytes(), 0o666))
+	require.NoError(f.T, errors.Join(writer.Close(), compressor.Close(), os.MkdirAll(frozenDirectory, 0o777)))
+	require.NoError(f.T, os.WriteFile(archive, compressed.Bytes(), 0o666))
 }

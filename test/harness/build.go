@@ -1,4 +1,4 @@
-package test
+package harness
 
 import (
 	"encoding/json"
@@ -16,21 +16,21 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// mutation replaces text in the non-test Go files whose path, relative to the module, starts with pathPrefix.
+// Mutation replaces text in the non-test Go files whose path, relative to the module, starts with PathPrefix.
 // The build fails if nothing matches, so that a refactoring cannot silently disarm a test.
-type mutation struct{ pathPrefix, oldText, newText string }
+type Mutation struct{ PathPrefix, OldText, NewText string }
 
-// build is a variant of the binary. Its mutations exist only in a compiler overlay, so the released binary has
+// Build is a variant of the binary. Its mutations exist only in a compiler overlay, so the released binary has
 // neither fault hooks nor seeded bugs.
-type build struct {
-	mutations []mutation
+type Build struct {
+	mutations []Mutation
 	once      sync.Once
 	path      string
 	err       error
 }
 
 // faultHooks connect the binary to package faults.
-var faultHooks = []mutation{
+var faultHooks = []Mutation{
 	{"internal/node/filesystem.go", "return vfs.OS{}", "return faults.NewFileSystem()"},
 	{"internal/rpc/handshake.go", "dialer.DialContext(", "faults.WrapDial(dialer.DialContext, target.endpoint.Address)("},
 	{"internal/clock/clock.go", "return Instant(now.Nano())", "return Instant(now.Nano()).Add(faults.GetSuspendedTime())"},
@@ -40,15 +40,15 @@ var faultHooks = []mutation{
 }
 
 var (
-	releaseBuild = &build{}
-	faultsBuild  = &build{mutations: faultHooks}
+	ReleaseBuild = &Build{}
+	FaultsBuild  = &Build{mutations: faultHooks}
 )
 
-// newBuggyBuild returns faultsBuild with a seeded bug.
-func newBuggyBuild(bug ...mutation) *build { return &build{mutations: slices.Concat(bug, faultHooks)} }
+// NewBuggyBuild returns FaultsBuild with a seeded bug.
+func NewBuggyBuild(bug ...Mutation) *Build { return &Build{mutations: slices.Concat(bug, faultHooks)} }
 
-// getExecutable builds the binary on first use.
-func (b *build) getExecutable(t testing.TB) string {
+// GetExecutable builds the binary on first use.
+func (b *Build) GetExecutable(t testing.TB) string {
 	b.once.Do(func() { b.path, b.err = compileBinary(b.mutations) })
 	require.NoError(t, b.err)
 	return b.path
@@ -57,7 +57,7 @@ func (b *build) getExecutable(t testing.TB) string {
 // compilerMutex lets each build reuse the packages that the previous one compiled.
 var compilerMutex sync.Mutex
 
-func compileBinary(mutations []mutation) (string, error) {
+func compileBinary(mutations []Mutation) (string, error) {
 	compilerMutex.Lock()
 	defer compilerMutex.Unlock()
 	outputDirectory, err := os.MkdirTemp(buildDirectory, "")
@@ -69,7 +69,7 @@ func compileBinary(mutations []mutation) (string, error) {
 		return "", err
 	}
 	executable := filepath.Join(outputDirectory, "haystore")
-	command := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-overlay", overlayPath, "-o", executable, "../cmd/haystore")
+	command := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-overlay", overlayPath, "-o", executable, filepath.Join(moduleDirectory, "cmd/haystore"))
 	command.Env = append(os.Environ(), "CGO_ENABLED=0") // as released; with cgo, Pebble uses C for memory and zstd
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
@@ -77,9 +77,9 @@ func compileBinary(mutations []mutation) (string, error) {
 	return executable, nil
 }
 
-// readSources returns the binary's Go files by path. Reading them all also makes "go test" notice any change.
-func readSources() (map[string]string, error) {
-	module, sources := os.DirFS(".."), map[string]string{}
+// ReadSources returns the binary's Go files by path. Reading them all also makes "go test" notice any change.
+func ReadSources() (map[string]string, error) {
+	module, sources := os.DirFS(moduleDirectory), map[string]string{}
 	for _, root := range []string{"cmd", "client", "internal", "test/faults"} {
 		err := fs.WalkDir(module, root, func(path string, _ fs.DirEntry, err error) error {
 			if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
@@ -101,8 +101,8 @@ var (
 	faultsCall    = regexp.MustCompile(`\bfaults\.[A-Z]`)
 )
 
-func writeOverlay(outputDirectory string, mutations []mutation) (string, error) {
-	sources, err := readSources()
+func writeOverlay(outputDirectory string, mutations []Mutation) (string, error) {
+	sources, err := ReadSources()
 	if err != nil {
 		return "", err
 	}
@@ -110,18 +110,18 @@ func writeOverlay(outputDirectory string, mutations []mutation) (string, error) 
 	for _, change := range mutations {
 		matchCount := 0
 		for path, source := range sources {
-			if strings.HasPrefix(path, change.pathPrefix) && strings.Contains(source, change.oldText) {
-				sources[path] = strings.ReplaceAll(source, change.oldText, change.newText)
-				replacements[filepath.Join("..", path)] = filepath.Join(outputDirectory, strings.ReplaceAll(path, "/", "_"))
+			if strings.HasPrefix(path, change.PathPrefix) && strings.Contains(source, change.OldText) {
+				sources[path] = strings.ReplaceAll(source, change.OldText, change.NewText)
+				replacements[filepath.Join(moduleDirectory, path)] = filepath.Join(outputDirectory, strings.ReplaceAll(path, "/", "_"))
 				matchCount++
 			}
 		}
 		if matchCount == 0 {
-			return "", fmt.Errorf("no file in %s contains %q any more; update the mutation", change.pathPrefix, change.oldText)
+			return "", fmt.Errorf("no file in %s contains %q any more; update the mutation", change.PathPrefix, change.OldText)
 		}
 	}
 	for path, replacementPath := range replacements {
-		source := sources[strings.TrimPrefix(path, "../")]
+		source := sources[strings.TrimPrefix(path, moduleDirectory+"/")]
 		if faultsCall.MatchString(source) {
 			// On the same line, so that stack traces keep their line numbers.
 			source = packageClause.ReplaceAllString(source, `$0; import "github.com/mipic/haystore/test/faults"`)

@@ -1,4 +1,4 @@
-package test
+package interfaces
 
 import (
 	"bytes"
@@ -19,6 +19,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/test/harness"
 )
 
 // findProgram skips the test if name is not on PATH, except in CI, which installs every program.
@@ -60,8 +62,8 @@ func startProgram(t *testing.T, path string, arguments ...string) {
 // application is what an app developer is given: a gateway of each site and a token.
 type application struct{ url, remoteURL, token string }
 
-func (c *testCluster) getApplication() application {
-	return application{c.sites[0].Nodes[0].URL, c.sites[1].Nodes[0].URL, c.GetDescription().Token}
+func getApplication(c *harness.Cluster) application {
+	return application{c.Sites[0].Nodes[0].URL, c.Sites[1].Nodes[0].URL, c.GetDescription().Token}
 }
 
 func (a application) sendRequest(t *testing.T, method, url, mediaType string, body []byte) (status int, header http.Header, content []byte) {
@@ -80,7 +82,7 @@ func (a application) sendRequest(t *testing.T, method, url, mediaType string, bo
 
 // sendChange repeats a POST or DELETE while it gets 503, as the API asks.
 func (a application) sendChange(t *testing.T, method, path, mediaType string, body []byte) (header http.Header) {
-	waitUntil(t, method+" is accepted", func() error {
+	harness.WaitUntil(t, method+" is accepted", func() error {
 		status, responseHeader, content := a.sendRequest(t, method, a.url+path, mediaType, body)
 		if header = responseHeader; status == http.StatusServiceUnavailable {
 			return fmt.Errorf("status 503: %s", content)
@@ -116,11 +118,11 @@ func encodeVideo(t *testing.T) []byte {
 }
 
 func TestRealClients(t *testing.T) {
-	c := startCluster(t, clusterOptions{nodesPerSite: 2, settings: []string{"gateway.cors_origins=*"}})
+	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: []string{"gateway.cors_origins=*"}})
 	for name, check := range map[string]func(*testing.T, application){
 		"curl": checkCurl, "ffmpeg": checkFFmpeg, "chromium": checkChromium, "nginx": checkNginx, "examples": checkExamples,
 	} {
-		t.Run(name, func(t *testing.T) { check(t, c.getApplication()) })
+		t.Run(name, func(t *testing.T) { check(t, getApplication(c)) })
 	}
 	t.Run("unusual HTTP", func(t *testing.T) { checkUnusualHTTP(t, c) })
 }
@@ -185,11 +187,11 @@ http {
 // checkNginx deletes an object at one site while a cache in front of the other holds it.
 func checkNginx(t *testing.T, a application) {
 	nginx, prefix := findProgram(t, "nginx"), t.TempDir()
-	address := fmt.Sprint("127.0.0.1:", reservePorts(t))
+	address := fmt.Sprint("127.0.0.1:", harness.ReservePorts(t))
 	configPath := filepath.Join(prefix, "nginx.conf")
 	require.NoError(t, os.WriteFile(configPath, fmt.Appendf(nil, nginxConfig, address, a.remoteURL), 0o600))
 	startProgram(t, nginx, "-p", prefix, "-e", "stderr", "-c", configPath)
-	waitUntil(t, "nginx listens", func() error {
+	harness.WaitUntil(t, "nginx listens", func() error {
 		connection, err := net.Dial("tcp", address)
 		if err == nil {
 			err = connection.Close()
@@ -199,7 +201,7 @@ func checkNginx(t *testing.T, a application) {
 
 	_, content := writeRandomFile(t, 150_000)
 	path := a.uploadContent(t, "image/jpeg", content)
-	waitUntil(t, "nginx serves the object from its cache", func() error {
+	harness.WaitUntil(t, "nginx serves the object from its cache", func() error {
 		status, header, body := a.sendRequest(t, http.MethodGet, "http://"+address+path, "", nil)
 		require.True(t, status == http.StatusOK && bytes.Equal(content, body), "status %d, %d bytes", status, len(body))
 		if header.Get("X-Cache") != "HIT" {
@@ -210,7 +212,7 @@ func checkNginx(t *testing.T, a application) {
 
 	a.sendChange(t, http.MethodDelete, path, "", nil)
 	deleteTime := time.Now()
-	waitUntil(t, "nginx answers 404", func() error {
+	harness.WaitUntil(t, "nginx answers 404", func() error {
 		age := time.Since(deleteTime)
 		status, _, _ := a.sendRequest(t, http.MethodGet, "http://"+address+path, "", nil)
 		if status == http.StatusNotFound {
@@ -226,7 +228,7 @@ func checkExamples(t *testing.T, a application) {
 	for program, script := range map[string]string{"python3": "example.py", "node": "example.mjs"} {
 		t.Run(program, func(t *testing.T) {
 			output, _ := runProgram(t, "env", "HAYSTORE_URL="+a.url, "HAYSTORE_TOKEN="+a.token,
-				findProgram(t, program), filepath.Join("../examples", script), path)
+				findProgram(t, program), filepath.Join("../../examples", script), path)
 			require.Regexp(t, `^uploaded \S+\nread 150000 bytes\ndeleted\n$`, output)
 		})
 	}

@@ -1,4 +1,4 @@
-package test
+package recovery
 
 import (
 	"flag"
@@ -13,10 +13,10 @@ import (
 
 	"github.com/mipic/haystore/internal/clusterfile"
 	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/test/harness"
 )
 
 var (
-	seedFlag         = flag.Uint64("seed", 1, "seed of the load and of the random faults")
 	durationFlag     = flag.Duration("faults.duration", getDefaultFaultDuration(), "total time during which random faults are injected")
 	rateFlag         = flag.Int("faults.rate", 150, "requests per second during random faults")
 	nodesPerSiteFlag = flag.Int("faults.nodes-per-site", 8, "size of the cluster for random faults")
@@ -46,7 +46,7 @@ func getDefaultFaultDuration() time.Duration {
 // faultInjector is the state of a random run. A run consists of epochs, each of which ends in full redundancy.
 // An epoch consists of rounds, in which a few faults overlap.
 type faultInjector struct {
-	*testCluster
+	*harness.Cluster
 	random *rand.Rand
 	// pendingKinds is a shuffled list, so that every kind occurs before any is repeated.
 	pendingKinds []faultKind
@@ -62,23 +62,23 @@ type faultInjector struct {
 
 // TestRandomFaults can run for as long as you like:
 //
-//	go test ./test -run TestRandomFaults -timeout 0 -v -seed 7 -faults.duration 1h
+//	go test ./test/recovery -run TestRandomFaults -timeout 0 -v -seed 7 -faults.duration 1h
 func TestRandomFaults(t *testing.T) {
-	c := startCluster(t, clusterOptions{build: faultsBuild, nodesPerSite: *nodesPerSiteFlag, volumeSize: units.MiB, settings: eagerJobs})
-	injector := &faultInjector{testCluster: c, random: rand.New(rand.NewPCG(*seedFlag, 1))}
+	c := harness.StartCluster(t, harness.Options{Build: harness.FaultsBuild, NodesPerSite: *nodesPerSiteFlag, VolumeSize: units.MiB, Settings: harness.EagerJobs})
+	injector := &faultInjector{Cluster: c, random: rand.New(rand.NewPCG(*harness.SeedFlag, 1))}
 	stripeCount := 0
 	for remaining := *durationFlag; remaining > 0 && !t.Failed(); remaining -= epochDuration {
-		stopLoad := c.startLoad(*rateFlag)
-		c.waitUntilUploaded(100)
+		stopLoad := c.StartLoad(*rateFlag)
+		c.WaitUntilUploaded(100)
 		injector.runEpoch(min(remaining, epochDuration))
-		c.waitUntilRecovered()
+		c.WaitUntilRecovered()
 		stopLoad()
-		c.requireNoViolations()
-		stripeCount = c.waitUntilRedundant()
-		c.logf("converged with %d stripes", stripeCount)
+		c.RequireNoViolations()
+		stripeCount = c.WaitUntilRedundant()
+		c.Logf("converged with %d stripes", stripeCount)
 	}
-	c.auditObjects(convergenceTimeout)
-	c.requireNoViolations()
+	c.AuditObjects(harness.ConvergenceTimeout)
+	c.RequireNoViolations()
 	require.Positive(t, stripeCount, "conversion did not run")
 }
 
@@ -108,7 +108,7 @@ func (f *faultInjector) runRound(duration time.Duration) {
 	for _, repair := range slices.Backward(repairs) {
 		repair()
 	}
-	f.logf("healed")
+	f.Logf("healed")
 }
 
 // injectNextFault injects the first pending kind that is possible now, if there is one.
@@ -124,7 +124,7 @@ func (f *faultInjector) injectNextFault() (repair func()) {
 		kind, earlierCount := f.pendingKinds[index], len(f.targets)
 		if repair = kind.inject(f); repair != nil {
 			f.pendingKinds = slices.Delete(f.pendingKinds, index, index+1)
-			f.logf("injected %s: %v", kind.name, listNames(f.targets[earlierCount:]))
+			f.Logf("injected %s: %v", kind.name, listNames(f.targets[earlierCount:]))
 			return repair
 		}
 	}
@@ -134,7 +134,7 @@ func (f *faultInjector) shuffleKinds() []faultKind {
 	kinds := slices.DeleteFunc(slices.Clone(faultKinds), func(kind faultKind) bool {
 		return *kindsFlag != "" && !slices.Contains(strings.Split(*kindsFlag, ","), kind.name)
 	})
-	require.NotEmpty(f.t, kinds, "-faults.kinds names no kind")
+	require.NotEmpty(f.T, kinds, "-faults.kinds names no kind")
 	f.random.Shuffle(len(kinds), func(left, right int) { kinds[left], kinds[right] = kinds[right], kinds[left] })
 	return kinds
 }

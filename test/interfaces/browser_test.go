@@ -1,4 +1,4 @@
-package test
+package interfaces
 
 import (
 	"bytes"
@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/test/harness"
 )
 
 //go:embed testdata/application.html
@@ -79,8 +81,8 @@ func checkChromium(t *testing.T, a application) {
 			"imageSize": [64, 48], "videoSeconds": 40, "playerSeconds": 40, "colors": ["blue", "red"],
 			"range": "206 bytes 0-4/11 hello", "deleteStatus": 204, "statusAfterDelete": 404
 		}`, result)
-	case <-time.After(convergenceTimeout):
-		t.Fatalf("the page posted no result within %s", convergenceTimeout)
+	case <-time.After(harness.ConvergenceTimeout):
+		t.Fatalf("the page posted no result within %s", harness.ConvergenceTimeout)
 	}
 	var names []string
 	for name := range beacons.Range {

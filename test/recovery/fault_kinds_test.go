@@ -1,4 +1,4 @@
-package test
+package recovery
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -20,6 +21,7 @@ import (
 	"github.com/mipic/haystore/internal/history"
 	"github.com/mipic/haystore/internal/volume"
 	"github.com/mipic/haystore/test/faults"
+	"github.com/mipic/haystore/test/harness"
 )
 
 // injectFunc starts a fault and returns the function that ends it, or nil if the failure model or another fault of
@@ -84,13 +86,13 @@ func applyToTargets(f *faultInjector, inject targetFunc, count int, candidates [
 }
 
 func applyToNode(inject targetFunc) injectFunc {
-	return func(f *faultInjector) func() { return applyToTargets(f, inject, 1, f.listNodes()) }
+	return func(f *faultInjector) func() { return applyToTargets(f, inject, 1, f.ListNodes()) }
 }
 
 // applyToMembers takes one to three members of a site, so that it often hits the leader and sometimes the majority.
 func applyToMembers(inject targetFunc) injectFunc {
 	return func(f *faultInjector) func() {
-		return applyToTargets(f, inject, 1+f.random.IntN(3), f.sites[f.random.IntN(2)].Directory)
+		return applyToTargets(f, inject, 1+f.random.IntN(3), f.Sites[f.random.IntN(2)].Directory)
 	}
 }
 
@@ -100,7 +102,7 @@ func damageStore(inject targetFunc) injectFunc {
 			return nil
 		}
 		f.damagedStoreCount++
-		return applyToTargets(f, inject, 1, f.listNodes())
+		return applyToTargets(f, inject, 1, f.ListNodes())
 	}
 }
 
@@ -111,28 +113,28 @@ func damageMember(inject targetFunc) injectFunc {
 			return nil
 		}
 		f.damagedMemberCounts[site]++
-		return applyToTargets(f, inject, 1, f.sites[site].Directory)
+		return applyToTargets(f, inject, 1, f.Sites[site].Directory)
 	}
 }
 
 func killProcess(f *faultInjector, target clusterfile.Process) func() {
-	f.killProcesses(target)
-	return func() { f.startProcesses(target) }
+	f.KillProcesses(target)
+	return func() { f.StartProcesses(target) }
 }
 
 func losePower(f *faultInjector, target clusterfile.Process) func() {
-	f.cutPower(target)
-	return func() { f.startProcesses(target) }
+	f.CutPower(target)
+	return func() { f.StartProcesses(target) }
 }
 
 func pauseProcess(f *faultInjector, target clusterfile.Process) func() {
-	require.NoError(f.t, f.SignalProcess(target.Name, syscall.SIGSTOP))
-	return func() { require.NoError(f.t, f.SignalProcess(target.Name, syscall.SIGCONT)) }
+	require.NoError(f.T, f.SignalProcess(target.Name, syscall.SIGSTOP))
+	return func() { require.NoError(f.T, f.SignalProcess(target.Name, syscall.SIGCONT)) }
 }
 
 // slowProcess lets the target run for a tenth of the time.
 func slowProcess(f *faultInjector, target clusterfile.Process) func() {
-	ctx, cancel := context.WithCancel(f.t.Context())
+	ctx, cancel := context.WithCancel(f.T.Context())
 	var throttle sync.WaitGroup
 	throttle.Go(func() {
 		for ctx.Err() == nil {
@@ -147,76 +149,76 @@ func slowProcess(f *faultInjector, target clusterfile.Process) func() {
 }
 
 func slowDisk(f *faultInjector, target clusterfile.Process) func() {
-	f.updatePlan(target, func(plan *faults.Plan) { plan.DiskDelay = f.pickDuration(50*time.Millisecond, time.Second) })
-	return func() { f.updatePlan(target, func(plan *faults.Plan) { plan.DiskDelay = 0 }) }
+	f.UpdatePlan(target, func(plan *faults.Plan) { plan.DiskDelay = f.pickDuration(50*time.Millisecond, time.Second) })
+	return func() { f.UpdatePlan(target, func(plan *faults.Plan) { plan.DiskDelay = 0 }) }
 }
 
 func fillDisk(f *faultInjector, target clusterfile.Process) func() {
-	f.updatePlan(target, func(plan *faults.Plan) { plan.IsDiskFull = true })
-	return func() { f.updatePlan(target, func(plan *faults.Plan) { plan.IsDiskFull = false }) }
+	f.UpdatePlan(target, func(plan *faults.Plan) { plan.IsDiskFull = true })
+	return func() { f.UpdatePlan(target, func(plan *faults.Plan) { plan.IsDiskFull = false }) }
 }
 
 // failDisk ends with a restart, because a store does not trust a failed disk again until it mounts it anew.
 func failDisk(f *faultInjector, target clusterfile.Process) func() {
-	f.mayExit.Store(target.Name, true) // a node that is still starting may find no usable disk
-	f.updatePlan(target, func(plan *faults.Plan) { plan.DiskErrorRate = []float64{0.05, 0.5, 1}[f.random.IntN(3)] })
+	f.MayExit.Store(target.Name, true) // a node that is still starting may find no usable disk
+	f.UpdatePlan(target, func(plan *faults.Plan) { plan.DiskErrorRate = []float64{0.05, 0.5, 1}[f.random.IntN(3)] })
 	return func() {
-		f.killProcesses(target)
-		f.updatePlan(target, func(plan *faults.Plan) { plan.DiskErrorRate = 0 })
-		f.startProcesses(target)
+		f.KillProcesses(target)
+		f.UpdatePlan(target, func(plan *faults.Plan) { plan.DiskErrorRate = 0 })
+		f.StartProcesses(target)
 	}
 }
 
 // interruptJob hits the target at a random disk operation of the next copies that it builds.
 func interruptJob(f *faultInjector, target clusterfile.Process) func() {
 	action := []faults.TrapAction{faults.TrapPowerLoss, faults.TrapPause, faults.TrapDiskFull}[f.random.IntN(3)]
-	f.mayExit.Store(target.Name, true)
-	f.updatePlan(target, func(plan *faults.Plan) { plan.Trap, plan.TrapStep = action, 1+f.random.Int64N(12) })
+	f.MayExit.Store(target.Name, true)
+	f.UpdatePlan(target, func(plan *faults.Plan) { plan.Trap, plan.TrapStep = action, 1+f.random.Int64N(12) })
 	return func() {
-		f.updatePlan(target, func(plan *faults.Plan) { plan.Trap = "" })
+		f.UpdatePlan(target, func(plan *faults.Plan) { plan.Trap = "" })
 		if action == faults.TrapPowerLoss {
-			f.killProcesses(target)
-			f.startProcesses(target)
+			f.KillProcesses(target)
+			f.StartProcesses(target)
 			return
 		}
 		time.Sleep(4 * faults.PollInterval) // the trap may trigger until the process has read its plan
-		require.NoError(f.t, f.SignalProcess(target.Name, syscall.SIGCONT))
-		f.mayExit.Delete(target.Name)
+		require.NoError(f.T, f.SignalProcess(target.Name, syscall.SIGCONT))
+		f.MayExit.Delete(target.Name)
 	}
 }
 
 // stepClocks moves the wall clock by up to 40 days and back, and the lease clock ahead as a suspension does.
 func stepClocks(f *faultInjector, target clusterfile.Process) func() {
 	const maxOffset = 40 * 24 * time.Hour
-	f.updatePlan(target, func(plan *faults.Plan) {
+	f.UpdatePlan(target, func(plan *faults.Plan) {
 		plan.WallClockOffset = f.pickDuration(-maxOffset, maxOffset)
 		plan.SuspendedTime += f.pickDuration(0, 2*time.Minute)
 	})
-	return func() { f.updatePlan(target, func(plan *faults.Plan) { plan.WallClockOffset = 0 }) }
+	return func() { f.UpdatePlan(target, func(plan *faults.Plan) { plan.WallClockOffset = 0 }) }
 }
 
 // isolateProcess drops what the target sends, what it receives, or both.
 func isolateProcess(f *faultInjector, target clusterfile.Process) func() {
 	const dropSent, dropReceived = 1, 2
 	directions := 1 + f.random.IntN(3)
-	for _, peer := range f.listProcesses() {
+	for _, peer := range f.ListProcesses() {
 		if peer != target && directions&dropSent != 0 {
-			f.blockTraffic(target, peer)
+			f.BlockTraffic(target, peer)
 		}
 		if peer != target && directions&dropReceived != 0 {
-			f.blockTraffic(peer, target)
+			f.BlockTraffic(peer, target)
 		}
 	}
-	return f.unblockTraffic
+	return f.UnblockTraffic
 }
 
 func (f *faultInjector) findSite(node clusterfile.Process) clusterfile.Site {
-	return f.sites[slices.IndexFunc(f.sites, func(site clusterfile.Site) bool { return slices.Contains(site.Nodes, node) })]
+	return f.Sites[slices.IndexFunc(f.Sites, func(site clusterfile.Site) bool { return slices.Contains(site.Nodes, node) })]
 }
 
 func cutFromDirectory(f *faultInjector, target clusterfile.Process) func() {
-	f.separateProcess(target, f.findSite(target).Directory...)
-	return f.unblockTraffic
+	f.SeparateProcess(target, f.findSite(target).Directory...)
+	return f.UnblockTraffic
 }
 
 // takeLink reports whether the link was free.
@@ -230,11 +232,11 @@ func cutLink(f *faultInjector, cutFrom [2]bool) func() {
 	if !f.takeLink() {
 		return nil
 	}
-	f.setLinkCut(cutFrom)
-	endPartition := f.beginInterval(history.Partition)
+	f.SetLinkCut(cutFrom)
+	endPartition := f.BeginInterval(history.Partition)
 	return func() {
 		endPartition(f.targets...)
-		f.setLinkCut([2]bool{})
+		f.SetLinkCut([2]bool{})
 	}
 }
 
@@ -243,42 +245,42 @@ func slowLink(f *faultInjector) func() {
 		return nil
 	}
 	var original link.Conditions
-	f.updateLink(func(conditions *link.Conditions) {
+	f.UpdateLink(func(conditions *link.Conditions) {
 		original = *conditions
 		*conditions = link.Conditions{RoundTrip: f.pickDuration(80*time.Millisecond, time.Second), Jitter: 100 * time.Millisecond, Bandwidth: 20e6}
 	})
-	return func() { f.updateLink(func(conditions *link.Conditions) { *conditions = original }) }
+	return func() { f.UpdateLink(func(conditions *link.Conditions) { *conditions = original }) }
 }
 
 // loseSite darkens a site, and cuts the power of all its machines.
 func loseSite(f *faultInjector) func() {
 	site := cluster.Site(f.random.IntN(2))
-	processes := f.listSiteProcesses(site)
+	processes := f.ListSiteProcesses(site)
 	if f.isLinkTaken || f.takeTargets(len(processes), processes) == nil {
 		return nil
 	}
 	healLink := cutLink(f, [2]bool{true, true})
-	f.cutPower(f.sites[site].Nodes...)
-	f.killProcesses(processes...)
+	f.CutPower(f.Sites[site].Nodes...)
+	f.KillProcesses(processes...)
 	return func() {
 		healLink()
-		f.startProcesses(processes...)
+		f.StartProcesses(processes...)
 	}
 }
 
 func wipeData(f *faultInjector, target clusterfile.Process) func() {
-	f.killProcesses(target)
-	require.NoError(f.t, os.RemoveAll(target.DataDirectory))
-	return func() { f.startProcesses(target) }
+	f.KillProcesses(target)
+	require.NoError(f.T, os.RemoveAll(target.DataDirectory))
+	return func() { f.StartProcesses(target) }
 }
 
 // rollBackData returns the target's disk, at the end of the round, to its state at the start.
 func rollBackData(f *faultInjector, target clusterfile.Process) func() {
 	snapshot := target.DataDirectory + ".snapshot"
-	f.copyData(target, snapshot)
+	f.CopyData(target, snapshot)
 	return func() {
 		start := wipeData(f, target)
-		require.NoError(f.t, os.Rename(snapshot, target.DataDirectory))
+		require.NoError(f.T, os.Rename(snapshot, target.DataDirectory))
 		start()
 	}
 }
@@ -289,21 +291,21 @@ func cloneStore(f *faultInjector, target clusterfile.Process) func() {
 	if sources == nil {
 		return nil
 	}
-	f.killProcesses(target)
-	f.copyData(sources[0], target.DataDirectory)
-	f.mayExit.Store(target.Name, true) // refusing the clone is correct
-	require.NoError(f.t, f.StartProcess(target.Name))
+	f.KillProcesses(target)
+	f.CopyData(sources[0], target.DataDirectory)
+	f.MayExit.Store(target.Name, true) // refusing the clone is correct
+	require.NoError(f.T, f.StartProcess(target.Name))
 	return func() { wipeData(f, target)() }
 }
 
 // flipBits corrupts about a third of the target's data and index files while it runs.
 func flipBits(f *faultInjector, target clusterfile.Process) func() {
 	random := rand.New(rand.NewPCG(f.random.Uint64(), 0)) // the number of files must not affect later faults
-	paths, _ := listFiles(target)                         // a store that is still starting has none
+	paths, _ := harness.ListFiles(target)                 // a store that is still starting has none
 	for _, path := range paths {
 		if (strings.HasSuffix(path, volume.DataSuffix) || strings.HasSuffix(path, volume.IndexSuffix)) && random.IntN(3) == 0 {
 			if err := flipBit(path, random); !errors.Is(err, fs.ErrNotExist) {
-				require.NoError(f.t, err)
+				require.NoError(f.T, err)
 			}
 		}
 	}
@@ -326,4 +328,13 @@ func flipBit(path string, random *rand.Rand) error {
 	}
 	_, err = file.WriteAt([]byte{value[0] ^ 1<<random.IntN(8)}, offset)
 	return err
+}
+
+func TestGuaranteesListEveryFault(t *testing.T) {
+	page := string(harness.ReadFileContent(t, "../../docs/guarantees.md"))
+	for _, kind := range faultKinds {
+		if !strings.Contains(page, "`"+kind.name+"`") {
+			t.Errorf("docs/guarantees.md does not list the fault %s", kind.name)
+		}
+	}
 }

@@ -1,4 +1,4 @@
-package test
+package interfaces
 
 import (
 	"debug/elf"
@@ -8,15 +8,17 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/test/harness"
 )
 
 // The installed binary must not need the source tree, so it is built from a copy that is removed before it runs.
 // CGO_ENABLED=0 is part of the documented command: where a C compiler exists, package net and Pebble link libc.
 func TestInstalledBinaryIsStaticAndRunsTheMainJob(t *testing.T) {
-	directory, basePort := reserveDirectoryAndPorts(t)
+	directory, basePort := harness.ReserveDirectoryAndPorts(t)
 	source, binaryDirectory := filepath.Join(directory, "clone"), t.TempDir()
 	require.NoError(t, os.Mkdir(source, 0o700))
-	runProgram(t, "cp", "-r", "../go.mod", "../go.sum", "../cmd", "../client", "../internal", source)
+	runProgram(t, "cp", "-r", "../../go.mod", "../../go.sum", "../../cmd", "../../client", "../../internal", source)
 	runProgram(t, "env", "CGO_ENABLED=0", "GOBIN="+binaryDirectory, "go", "-C", source, "install", "./cmd/haystore")
 	require.NoError(t, os.RemoveAll(source))
 

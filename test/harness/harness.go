@@ -1,0 +1,119 @@
+// Package harness runs clusters of real processes for tests, with a client that records every request.
+//
+// The tests are spread over several packages, so that each stays far below the timeout of "go test" on two cores.
+package harness
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/devcluster"
+)
+
+// ConvergenceTimeout bounds every wait for a condition. It is generous, because it is not a speed goal.
+const ConvergenceTimeout = 2 * time.Minute
+
+// moduleDirectory holds go.mod, and buildDirectory the binaries.
+var moduleDirectory, buildDirectory string
+
+// RunTests is the TestMain of every package that starts clusters.
+func RunTests(m *testing.M) {
+	// Packages run side by side too, and more clusters would starve the processes, whose promises have time limits.
+	// A single one would leave the machine idle while a test waits for a lease to expire. The command line overrides this.
+	if err := flag.Set("test.parallel", fmt.Sprint(max(runtime.NumCPU()/10, 2))); err != nil {
+		panic(err)
+	}
+	modulePath, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		panic(err)
+	}
+	moduleDirectory = filepath.Dir(string(modulePath))
+	if buildDirectory, err = os.MkdirTemp("", "haystore-build-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(buildDirectory)
+	m.Run()
+}
+
+// ReserveDirectoryAndPorts runs the test in parallel with others, and returns a directory and a range of free ports for
+// one cluster. The directory is kept if the test fails.
+func ReserveDirectoryAndPorts(t testing.TB) (directory string, basePort int) {
+	if testing.Short() {
+		t.Skip("starts a cluster")
+	}
+	if test, isTest := t.(*testing.T); isTest {
+		test.Parallel()
+	}
+	directory, err := os.MkdirTemp("", "haystore-test-") //nolint:usetesting // t.TempDir would not outlive a failure
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("logs, data and history are in %s", directory)
+		} else {
+			require.NoError(t, os.RemoveAll(directory))
+		}
+	})
+	return directory, ReservePorts(t)
+}
+
+// ReservePorts picks a block below the kernel's ephemeral range. A listener on the block's last port keeps other
+// test processes out of it.
+func ReservePorts(t testing.TB) int {
+	const firstPort, blockSize, blockCount = 24000, 100, 80
+	require.Less(t, devcluster.CountPorts(16), blockSize)
+	// A child that is forked meanwhile would keep the closed listeners bound until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	for _, block := range rand.Perm(blockCount) {
+		basePort := firstPort + block*blockSize
+		var listeners []net.Listener
+		for port := basePort + blockSize - 1; port >= basePort; port-- {
+			listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+			if err != nil {
+				break
+			}
+			listeners = append(listeners, listener)
+		}
+		isFree := len(listeners) == blockSize
+		for index, listener := range listeners {
+			if isFree && index == 0 {
+				t.Cleanup(func() { _ = listener.Close() })
+			} else {
+				_ = listener.Close()
+			}
+		}
+		if isFree {
+			return basePort
+		}
+	}
+	t.Fatalf("no block of %d ports from %d on is free", blockSize, firstPort)
+	return 0
+}
+
+// WaitUntil polls check until it returns nil, and fails the test with its last error after ConvergenceTimeout.
+func WaitUntil(t testing.TB, condition string, check func() error) {
+	t.Helper()
+	deadline := time.Now().Add(ConvergenceTimeout)
+	for {
+		start := time.Now()
+		err := check()
+		if err == nil {
+			return
+		}
+		if start.After(deadline) {
+			t.Fatalf("waited %s until %s: %v", ConvergenceTimeout, condition, err)
+		}
+		time.Sleep(max(100*time.Millisecond, min(time.Since(start), 2*time.Second)))
+	}
+}
