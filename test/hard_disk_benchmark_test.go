@@ -211,7 +211,11 @@ func BenchmarkHardDiskIdleWork(b *testing.B) {
 	c.emulateHardDisks(true)
 	time.Sleep(5 * time.Second) // the schedulers forget the preload
 	for _, command := range []string{"convert", "compact", "scrub"} {
+		start := time.Now()
 		c.measureWork(command, func() { c.GetShell().RunCommand("admin", command, "--all", "--wait") })
+		for _, event := range c.findLogEvents(start, "job finished") {
+			b.Log(event.line)
+		}
 		if command == "convert" {
 			deleteGarbage()
 		}
@@ -232,15 +236,20 @@ func (c benchCluster) measureCopies(node clusterfile.Process) (copyCount int, by
 
 // BenchmarkHardDiskRepair removes a store with the same number of bytes from sites of two sizes.
 func BenchmarkHardDiskRepair(b *testing.B) {
-	const basePort, volumeCount, objectsPerVolume = 15000, 64, 110 // a reserved block has too few ports for 64 nodes
+	const basePort, volumeCount, objectsPerVolume = 15000, 48, 140 // a reserved block has too few ports for 64 nodes
 	for _, nodeCount := range []int{8, 32} {
 		b.Run(fmt.Sprint("stores=", nodeCount), func(b *testing.B) {
-			c := startHardDiskCluster(b, harness.Options{NodesPerSite: nodeCount, BasePort: basePort})
+			settings := []string{"gateway.writer.volume_idle_timeout=1s"}
+			c := startHardDiskCluster(b, harness.Options{NodesPerSite: nodeCount, BasePort: basePort + 10*nodeCount, Settings: settings})
 			target := c.Sites[0].Nodes[0]
 			// A gateway puts its first volume on its own store, which keeps the other stores' data small.
+			config := newReadConfig(c.listOtherNodes(target)...)
+			config.ObjectSize, config.PreloadCount, config.Concurrency = hardDiskObjectSize, objectsPerVolume, 16
 			for range volumeCount {
-				c.preloadObjects(objectsPerVolume, c.listOtherNodes(target)...)
+				c.newGenerator(config)
+				time.Sleep(1200 * time.Millisecond) // the gateway seals its idle volumes
 			}
+			c.GetShell().RunCommand("admin", "seal", "--all", "--wait")
 			lostCount, lostBytes := c.measureCopies(target)
 			c.emulateHardDisks(true)
 			c.KillProcesses(target)
