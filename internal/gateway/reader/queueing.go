@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -61,7 +62,7 @@ func (c *race) getAlternativeLatency(next source, now time.Time) (latency time.D
 	}
 	for _, planned := range c.plan {
 		if planned.kind.isDirect() && !planned.hasFailed {
-			include(max(planned.latency, planned.refusedWait))
+			include(cmp.Or(planned.refusedWait, planned.latency))
 		}
 	}
 	if c.overloadLatency > 0 {
