@@ -129,7 +129,9 @@ func (g loadGenerator) startLoad(name string, rate float64, warmup, duration tim
 	}
 }
 
+// runBaseline first warms the cluster up at a lower rate, since cold nodes pay for handshakes and page faults.
 func (g loadGenerator) runBaseline(rate float64) bench.Summary {
+	g.startLoad("warm-up", rate/2, 0, baselineDuration)()
 	return g.startLoad("healthy", rate, 2*time.Second, baselineDuration)()
 }
 

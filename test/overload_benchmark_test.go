@@ -22,7 +22,9 @@ func BenchmarkOverload(b *testing.B) {
 func BenchmarkContendedCPU(b *testing.B) {
 	rate, duration := normalLoad*getPeakRate(b), getFaultDuration(20*time.Second)
 	c := startBenchCluster(b, harness.ReleaseBuild)
-	wait := c.newGenerator(newMixConfig()).startLoad("contended", rate, 0, duration)
+	generator := c.newGenerator(newMixConfig())
+	generator.runBaseline(rate)
+	wait := generator.startLoad("contended", rate, 0, duration)
 	for start := time.Now(); time.Since(start) < duration; time.Sleep(1700 * time.Millisecond) {
 		var pauses sync.WaitGroup
 		for _, node := range c.ListNodes() {

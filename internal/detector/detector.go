@@ -34,6 +34,11 @@ const (
 	maxEvaluationGap = 1250 * time.Millisecond
 
 	minMassFailureCount = 3
+
+	// A site is overloaded while a tenth of its nodes, and at least two, have said so within overloadMemory.
+	// One node alone may have a faulty CPU.
+	minOverloadedCount = 2
+	overloadMemory     = 5 * time.Second
 )
 
 // Change is a new Health or RepairDue. Disk is zero for the verdict on the node itself.
@@ -67,8 +72,9 @@ type nodeState struct {
 	// isHeard is false from the start of a grace period until the next heartbeat.
 	isHeard bool
 	// silentAt is when the node becomes silent unless it sends a heartbeat.
-	silentAt time.Time
-	heardAt  time.Time
+	silentAt     time.Time
+	heardAt      time.Time
+	overloadedAt time.Time
 
 	accusations []accusation
 	rates       siteRates
@@ -141,6 +147,9 @@ func (d *Detector) ObserveHeartbeat(heartbeat rpc.HeartbeatRequest, now time.Tim
 		}
 	}
 	node.process, node.isHeard, node.heardAt, node.silentAt = heartbeat.Node.Process, true, now, now.Add(silenceTimeout)
+	if heartbeat.IsOverloaded {
+		node.overloadedAt = now
+	}
 
 	for _, disk := range node.disks {
 		disk.isMounted = false
@@ -175,7 +184,7 @@ func (d *Detector) Evaluate(now time.Time) []Change {
 	d.measureBaseline(now, elapsed)
 	d.findFaults(now, elapsed)
 
-	shared := &evaluation{Config: d.config, now: now, elapsed: elapsed, isMassFailure: d.isMassFailure}
+	shared := &evaluation{Config: d.config, now: now, elapsed: elapsed, isMassFailure: d.isMassFailure, isOverloaded: d.isOverloaded(now)}
 	var changes []Change
 	for _, node := range d.nodes {
 		if !node.isHeard && !node.isSilent(now) {
@@ -194,6 +203,16 @@ func (d *Detector) Evaluate(now time.Time) []Change {
 		}
 	}
 	return changes
+}
+
+func (d *Detector) isOverloaded(now time.Time) bool {
+	overloadedCount := 0
+	for _, node := range d.nodes {
+		if now.Sub(node.overloadedAt) < overloadMemory {
+			overloadedCount++
+		}
+	}
+	return overloadedCount >= max(minOverloadedCount, len(d.nodes)/10)
 }
 
 // grantGrace discards the evidence that a pause of the leader has made stale.

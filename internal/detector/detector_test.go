@@ -162,6 +162,15 @@ func TestNetworkFaultsEvictNoNode(t *testing.T) {
 	}
 }
 
+func TestSlownessEvictsNobodyWhileSeveralNodesAreOverloaded(t *testing.T) {
+	s := newSimulatedSite(1, 8, 1)
+	s.nodes[0].isOverloaded, s.nodes[1].isOverloaded, s.nodes[0].networkDelay = true, true, injectedDelay
+	s.runFor(30 * time.Second)
+	require.Empty(t, s.changes)
+	s.nodes[1].isOverloaded = false
+	require.LessOrEqual(t, s.runUntilHealth(0, cluster.Suspect), overloadMemory+detectionTarget)
+}
+
 func TestRemoteReportersAloneEvict(t *testing.T) {
 	s := newSimulatedSite(1, 8, 1)
 	s.nodes[8].slowPaths[1], s.nodes[9].slowPaths[1] = true, true

@@ -51,9 +51,10 @@ type simulatedNode struct {
 	partners []int
 	calls    map[int]*rpc.PeerReport
 
-	heartbeatAt time.Duration
-	pausedUntil time.Duration
-	isDead      bool
+	heartbeatAt  time.Duration
+	pausedUntil  time.Duration
+	isDead       bool
+	isOverloaded bool
 	// networkDelay slows the calls to this node, which its disks do not show.
 	networkDelay time.Duration
 	// slowPaths has the nodes to which this one's calls are slow.
@@ -205,7 +206,7 @@ func (s *simulatedSite) recordCall(caller *simulatedNode, partner int) {
 }
 
 func (s *simulatedSite) sendHeartbeat(node *simulatedNode) {
-	heartbeat := rpc.HeartbeatRequest{Node: node.Node}
+	heartbeat := rpc.HeartbeatRequest{Node: node.Node, IsOverloaded: node.isOverloaded}
 	for _, disk := range node.disks {
 		heartbeat.Disks = append(heartbeat.Disks, disk.getReport(s.elapsed))
 	}

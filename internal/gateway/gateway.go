@@ -160,5 +160,5 @@ func (g *Gateway) CheckLink() error { return g.link.CheckLink() }
 
 // FillHeartbeat adds the traffic since the previous call.
 func (g *Gateway) FillHeartbeat(request *rpc.HeartbeatRequest) {
-	request.Traffic = g.traffic.drainReport()
+	request.Traffic, request.IsOverloaded = g.traffic.drainReport(), g.shedder.isOverloaded(readStopwatch())
 }

@@ -45,6 +45,8 @@ type HeartbeatRequest struct {
 	// HotVolumes lists up to MaxHotVolumes of the store's most read replicas. It may be sent only every few
 	// seconds; the directory remembers an entry for a minute.
 	HotVolumes []VolumeReadRate
+	// IsOverloaded is set while requests queue for the CPU.
+	IsOverloaded bool
 }
 
 // MaxHotVolumes bounds HeartbeatRequest.HotVolumes.

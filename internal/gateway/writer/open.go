@@ -65,12 +65,14 @@ func (l *lane) allocateAndOpen(ctx context.Context, request rpc.AllocateVolumeRe
 // openReplicas opens a sink for each local replica, and one for both remote replicas, so that each needle
 // crosses the link once.
 func (l *lane) openReplicas(ctx context.Context, volume *openVolume) error {
-	timeout := openTimeout
-	if l.options.IsOverloaded() {
-		timeout = overloadedOpenTimeout
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, overloadedOpenTimeout)
 	defer cancel()
+	// An overload may begin during the opening, or be the reason for it.
+	defer time.AfterFunc(openTimeout, func() {
+		if !l.options.IsOverloaded() {
+			cancel()
+		}
+	}).Stop()
 	getReplica := func(at replicaIndex) replication.Replica {
 		return replication.Replica{
 			Target: replication.Target{
