@@ -29,7 +29,7 @@ func loadPage(t *testing.T, url string, extraArguments ...string) (document, log
 		require.NotEqual(t, "true", os.Getenv("CI"), "Chromium is not on PATH")
 		t.Skip("Chromium is not on PATH")
 	}
-	// The browser's helpers may write to the profile after it has exited, which would fail t.TempDir's cleanup.
+	// The browser's child processes may write to the profile after it has exited, which would fail t.TempDir's cleanup.
 	profile, err := os.MkdirTemp("", "haystore-chromium-") //nolint:usetesting // see above
 	require.NoError(t, err)
 	defer os.RemoveAll(profile)
