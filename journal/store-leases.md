@@ -13,9 +13,11 @@ store. An abandoned session's expiry stops advancing, so each volume keeps its o
 the new session page by page. The price is one more rule: a volume must be detached before it is unsubscribed, or a
 paused reader that still holds it would inherit later grants without their tombstones.
 
-**Any failure ends the session.** After a lost reply the member's cursors may be ahead of the store's. Resubscribing
-with the store's own cursors needs no acknowledgement protocol. Cursors are kept per site, so a return from the other
-site's directory fetches only what changed.
+**A session never continues past a failed step.** After a lost reply the member's cursors may be ahead of the store's.
+At first any failure ended the session, because resubscribing with the store's own cursors needs no acknowledgement
+protocol. That did not survive an overload at 10 million volumes, so a large store now repeats the step; see
+[directory-scale.md](directory-scale.md). Cursors are kept per site, so a return from the other site's directory fetches
+only what changed.
 
 **A paged bitset instead of Roaring in memory.** Roaring cannot be read while it is updated, so it would need a lock on
 the read path or a copy per update, and at 25% deleted its containers are plain bitmaps anyway. Pages of 4,096 atomic
@@ -31,16 +33,19 @@ an empty local session every 20 s and keeps the remote one unless that is grante
 ## Evidence
 
 `simulation_test.go` runs the real state machine against two model directories: 3,000 seeds of five simulated minutes
-(about 3 s) with lost replies, repeated requests, pauses of up to two leases, member restarts, silent sites, rebuilt
-directories, small pages, and volumes that come and go. It found no violation. Each seeded bug fails within five seeds:
+(about 3 s) with lost requests and replies, duplicated requests, 3,535 repeated steps, pauses of up to two leases, member
+restarts, silent sites, rebuilt directories, small pages, and volumes that come and go. It found no violation. Each
+seeded bug fails within eight seeds:
 
 | seeded bug | first seed | needle served after its delete |
 |---|---|---|
-| the lease counts from the reply | 4 | 57 s |
-| a partial reply counts as a grant | 0 | 43 s |
-| a grant covers subscriptions that were not sent | 0 | 49 s |
-| a cursor is reused in another incarnation | 3 | 88 s |
-| a released volume keeps its lease | 1 | 98 s |
+| the lease counts from the reply | 1 | 47 s |
+| the lease counts from the repeat of a step | 1 | 42 s |
+| a partial reply counts as a grant | 0 | 45 s |
+| a grant covers subscriptions that were not sent | 1 | 42 s |
+| a session's cursor covers volumes that it has not granted | 1 | 52 s |
+| a cursor is reused in another incarnation | 7 | 40.4 s |
+| a released volume keeps its lease | 0 | 43 s |
 
 The directory in the simulation is a model, and steps are atomic. It does not cover the real directory's sessions or
 the order of the atomic loads in `CheckNeedle`.
