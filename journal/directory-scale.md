@@ -20,19 +20,51 @@ profile named and what followed, not an isolated gain.
 We guessed that the bytes of the tombstones would limit a restart. Sending them was 11% of the members' samples, and
 reading blocks 40% to 60%.
 
+## Recovery from an overload
+
+In the first complete run at 10 million volumes, site a's renewals timed out under deletes and its stores began new
+sessions. Each cost one block read per volume, which kept the members overloaded. About 1,380 of 1,500 stores lacked a full
+lease, and they had not recovered 30 s after the load ended. We built two remedies, because each covers a case that the other
+does not.
+
+**A store repeats a step.** The member keeps the latest response of each session. It could instead recompute the response,
+which saves up to 2 MB per session but repeats the reads during an overload. The kept response rests on the first
+request's linearizable read, so the lease counts from that request. The simulation catches a lease that counts from the
+repeat at seed 1. Step 0 is never repeated: a delayed copy could recreate a session that a snapshot had ended, and the
+store would not see that copy's updates. A large store therefore sends no subscriptions in step 0.
+
+A repeat right after the failure would only be a longer timeout, and alternating repeats with other members would use
+up the 32 s that a store has to reach the other site. So the store probes with empty sessions, repeats once when a probe is
+granted, and moves only if that fails.
+
+**A member skips volumes whose cursor is current.** This covers a member that has died. The version of each volume's latest
+tombstone is not enough. A volume's cursor advanced only with an update, so it was zero without tombstones, and
+otherwise often older than the member's process. Each grant now carries one cursor for the whole session. That cursor
+is the last version that the lease table has observed. The version that the read barrier returns would be unsafe, because it
+can be ahead of the table.
+
+| 10 million volumes, 30 s phases | before | after |
+|---|---|---|
+| load average | 125 to 200 | 145 to 200 |
+| 20,000 deletes/s offered | 2,000/s, 1,280 late leases | 4,900/s, none late, oldest 9 s |
+| 100,000 deletes/s offered | 2,000/s, 1,382 late leases | 5,200/s, none late, oldest 15 s |
+| restart of all nodes | 196 s | 206 s |
+
+This does not isolate the two remedies. The earlier run also lacked the 10 s timeout and killed a leader before its
+burst. In the later one no renewal failed under deletes; 7 failed during the restart, and all 7 repeats succeeded. We stopped it
+after the burst because it had reached our 16 GB of disk.
+
+Recovery itself was seen at 1 million volumes and a load average of 340 to 480. During a snapshot restore of 359 s, in which the Raft
+term rose by 8, 567 renewals and 348 repeats failed, and 18 leases were late (the oldest was 50 s). In the next phase the leader
+was killed, 254 sessions moved, and the oldest lease was 8 s.
+
 ## What remains
 
-The one complete run at 10 million volumes preceded the last change, and its members and nodes got about 11 cores in
-all. The restart took 196 s. Under deletes, site a's renewals timed out, its stores began new sessions, and about 1,380 of
-1,500 lacked a full lease. They had not recovered 30 s after the load ended.
-The simulation counts a lease as late if any volume's is, and never asks the other site.
-
-The root cause is that a new session costs one block read for each volume even if its cursor is current. Two designs
-remove it, and neither is built:
-
-- A member keeps its last response, so that a store can repeat a step instead of losing the session.
-- A member keeps the version of each volume's latest tombstone in memory (80 MB), and reads only the volumes that are
-  behind it.
-
-Sessions also spread unevenly, from 121 to 527 on the members of one site, because a store that fails moves to the next
-member and then stays. The fullest member determines the restart time.
+- A restart has no cursors, so neither remedy shortens it. It took about 750 CPU seconds on each site's members.
+  Stores would have to keep tombstones on disk.
+- A store that moves to the other site for the first time has no cursor there either. `haystore-scale` never asks the other
+  site, so a whole site doing that was not measured.
+- A member that has started or installed a snapshot reads all volumes for cursors from before then.
+- Killing a member and restoring a snapshot were not run at 10 million volumes with these changes.
+- Nothing rebalances sessions. They had spread from 121 to 527 on the members of one site, because a store that failed moved
+  to the next member and stayed. Stores now move less often, but a restarted member stays empty until they do.
