@@ -31,3 +31,15 @@ by itself. No data was involved, but an alarm that never clears hides the next r
 | the writer commits "in use" before its first append, and a volume without the mark is sealed empty | one more commit per volume, and a directory that lost the mark would cut a real volume to nothing |
 | hide such volumes in `status` | the leader would fence them every 30 s for ever |
 | **seal empty if all four original disks are mounted, none has a needle, and no repair copy exists** | chosen: there is then nothing left to lose |
+
+## Later runs on separate machines
+
+- **Shedding below capacity.** On 2 x 100 one-core machines at half their capacity, a 50 ms queue limit refused 1.5% to 3%
+  of all requests. Bursts were taken for overload. With 250 ms and a one-second onset, 2 x 500 refused 0.05%.
+- **A measurement that measured nothing.** The first run on disks capped at 150 IOPS served 640 reads/s per node. The record
+  cache had just become the default, and dropping the page cache does not empty it.
+- **A cut is not an instant.** On 1,000 machines it took 15 s to apply, which spoiled the check of P4. The next such run
+  should take the window from the end of the step, and keep the records.
+- **Pauses and kills** at 75 requests/s per node on 2 x 8: no request failed with a store paused or killed in either site, or
+  with the directory leader killed or paused. Image upload p99 was 79 to 137 ms against 87 ms healthy, and the slowest image
+  request under a store fault took 235 ms. Some generators missed some phases, because their preload met a restarting node.

@@ -191,7 +191,9 @@ func (c *testCluster) canSupply(job rpc.Job) bool {
 			continue
 		}
 		fragmentCounts[file.Info.Stripe.ID]++
-		if file.Info.Form == cluster.Replica && file.End >= job.NeedleCount || file.Info.Form != cluster.Replica && fragmentCounts[file.Info.Stripe.ID] >= cluster.DataFragments {
+		// A fragment is rebuilt only from its stripe, or the outcome would depend on which loss is reported first.
+		isWholeReplica := file.Info.Form == cluster.Replica && file.End >= job.NeedleCount && job.Kind != rpc.RebuildFragments
+		if isWholeReplica || file.Info.Form != cluster.Replica && fragmentCounts[file.Info.Stripe.ID] >= cluster.DataFragments {
 			return true
 		}
 	}
