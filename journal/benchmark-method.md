@@ -70,3 +70,18 @@ among the 256 MiB rows are within this machine's noise; repeat them on a quiet o
   warm heap, so the steps now share one. At 10,000 requests/s the mix writes 0.9 GB/s.
 - The verifier is tested against a server that flips a bit, answers 404, ignores a range, shortens a body or changes a
   header (`TestReadsDistinguishWrongAnswersFromErrors`), and the command against its exit code (`TestBenchFailsOnAWrongAnswer`).
+
+## Retuning SeaweedFS on an idle machine
+
+The mix at 4,000/s on 4 cores, with `GOGC=off`, one run each:
+
+| `GOMEMLIMIT`, `GOMAXPROCS` | requests per CPU second | read p99 ms | upload p99 ms |
+|---|---|---|---|
+| 256 MiB, 2 | 1,170 | 47 | 172 |
+| 512 MiB, 2 (now the default) | 1,181 | 30 | 81 |
+| 512 MiB, 4 | 1,126 | 31 | 86 |
+| 1 GiB, 1 | 1,233 | 95 | 264 |
+| 1 GiB, 2 | 1,108 | 88 | 211 |
+| 1 GiB, 4 | 1,108 | 30 | 94 |
+
+The main number depends on the percentiles, so they decided. The closed-loop scenarios were not tuned separately.
