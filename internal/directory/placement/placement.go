@@ -50,6 +50,9 @@ type Request struct {
 	Avoid []string
 	// Prefer lists, for each of the first copies, a node to use unless that breaks a rule above.
 	Prefer []string
+	// IgnoresLoad suits the copies that jobs build. They outlast the open volumes, and would otherwise all go to the
+	// few disks that have the least of those.
+	IgnoresLoad bool
 	// IsEligible, if set, filters the disks.
 	IsEligible func(*Disk) bool
 }
@@ -112,7 +115,7 @@ func (r *Request) findBest(disks []Disk, copyIndex int, used []Location, meanFre
 			continue
 		}
 		diskRank := r.rankDisk(disk, copyIndex, used)
-		diskRank.score = drawScore(disk, meanFreeBytes, random)
+		diskRank.score = r.drawScore(disk, meanFreeBytes, random)
 		if best == nil || diskRank.isBetter(bestRank) {
 			best, bestRank = disk, diskRank
 		}
@@ -153,12 +156,16 @@ func (r *Request) rankDisk(disk *Disk, copyIndex int, used []Location) rank {
 
 // drawScore is the disk's load per weight plus noise. The minimum of log(exponential/weight) over several disks
 // falls on each with a probability proportional to its weight.
-func drawScore(disk *Disk, meanFreeBytes float64, random *rand.Rand) float64 {
+func (r *Request) drawScore(disk *Disk, meanFreeBytes float64, random *rand.Rand) float64 {
 	weight := 1.0
 	if disk.FreeBytes >= 0 && meanFreeBytes > 0 {
 		weight = min(max(float64(disk.FreeBytes)/meanFreeBytes, minWeight), maxWeight)
 	}
-	return disk.Load/weight + noiseScale*math.Log(random.ExpFloat64()/weight)
+	noise := noiseScale * math.Log(random.ExpFloat64()/weight)
+	if r.IgnoresLoad {
+		return noise
+	}
+	return disk.Load/weight + noise
 }
 
 func getMeanFreeBytes(disks []Disk) float64 {

@@ -129,3 +129,12 @@ func TestSampleOfALargeSiteKeepsTheRules(t *testing.T) {
 		require.Equal(t, disks[9:10], chosen)
 	}
 }
+
+func TestCopiesOfJobsSpreadWhateverTheOpenVolumes(t *testing.T) {
+	disks := []Disk{{Node: "idle", Machine: "idle"}, {Node: "loaded", Machine: "loaded", Load: 2}}
+	random, counts := rand.New(rand.NewPCG(1, 2)), map[string]int{}
+	for range 1000 {
+		counts[ChooseDisks(disks, Request{Count: 1, IgnoresLoad: true}, random)[0].Node]++
+	}
+	require.InDelta(t, 500, counts["loaded"], 60)
+}

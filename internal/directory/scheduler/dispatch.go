@@ -141,7 +141,7 @@ func (s *Scheduler) placeJob(e *entry, assessed *assessment) ([]fleet.Target, []
 		}
 	}
 	request := job.Placement
-	request.Count = len(job.Targets)
+	request.Count, request.IgnoresLoad = len(job.Targets), true
 	request.IsEligible = func(disk *placement.Disk) bool {
 		if job.Purpose == planner.Rebalance && !s.rebalancer.balance.IsUsefulMove(e.moveFrom, disk.ID, request.SizeBytes) {
 			return false
