@@ -3,7 +3,9 @@ package operations
 import (
 	"encoding/json"
 	"fmt"
+	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -14,6 +16,7 @@ import (
 
 	"github.com/mipic/haystore/internal/admin"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/clusterfile"
 	"github.com/mipic/haystore/internal/history"
 	"github.com/mipic/haystore/test/harness"
 )
@@ -111,14 +114,23 @@ func TestListingHasExactlyTheLiveObjects(t *testing.T) {
 
 func TestStatusExplainsFailures(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{})
-	shell, paused := c.GetShell(), c.Sites[0].Nodes[0]
+	shell := c.GetShell()
 	c.PopulateCluster(6)
 	shell.WaitUntilHealthy()
+	// A gateway that finds its own store slow avoids it, so a given node may hold no object.
+	live, _ := history.SplitUploads(c.GetEvents())
+	volumeID, _, _ := strings.Cut(live[0].ID, "-")
+	holderIndex := slices.IndexFunc(c.Sites[0].Nodes, func(node clusterfile.Process) bool {
+		paths, _ := filepath.Glob(filepath.Join(node.DataDirectory, "disk/volumes", volumeID+"-*.vol")) // the pattern is valid
+		return len(paths) > 0
+	})
+	nodes := slices.Concat(c.Sites[0].Nodes[holderIndex:], c.Sites[0].Nodes[:holderIndex])
+	paused := nodes[0]
 	shell.RequireRefusal("needs an admin token", "status", "--token", c.GetDescription().Token)
 
 	// The first URL accepts connections and never answers.
 	require.NoError(t, c.SignalProcess(paused.Name, syscall.SIGSTOP))
-	oneSite := harness.Shell{T: t, Environment: []string{"HAYSTORE_URL=" + strings.Join(harness.ListURLs(c.Sites[0].Nodes), ","), "HAYSTORE_TOKEN=" + c.GetDescription().AdminToken}}
+	oneSite := harness.Shell{T: t, Environment: []string{"HAYSTORE_URL=" + strings.Join(harness.ListURLs(nodes), ","), "HAYSTORE_TOKEN=" + c.GetDescription().AdminToken}}
 	oneSite.WaitForStatus("the paused node is unhealthy", func(status admin.Status) bool {
 		return status.Summary.Data.State == "at risk" && len(status.Summary.Unhealthy) == 1 && status.Summary.Unhealthy[0].Name == paused.Name
 	})
