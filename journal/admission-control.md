@@ -9,11 +9,12 @@ At three times the peak load, goodput should stay above 90% of the peak, in boun
 | limit | protects against |
 |---|---|
 | separate byte budgets for reads and uploads, a quarter of each kept for images | memory growth, and one kind of request starving another |
-| no uploads while an image append has just taken over 1 s and 32 MiB are pending | a standing queue at the disks or the link |
+| a share of all requests is refused while they queue for the CPU (`shedder.go`) | a standing queue in sockets and the scheduler |
+| no uploads beyond what has just drained, while appends take over 1 s (`append_queue.go`) | a standing queue at the disks or the link |
 | no further reads from a source with 16 outstanding and 250 ms of latency | the same for reads |
-
-The upload limit began at 500 ms and 16 MiB. That refused an upload in a burst of 256 on four busy cores, although
-the queue was about to drain.
+| one handshake at a time with each peer, eight across the link; a late read keeps its connection for 10 s | a storm of handshakes |
+| an overloaded gateway neither hedges appends nor replaces volumes | new volumes, seals and repairs on top of the load |
+| no eviction for slowness while several nodes report overload | fewer stores for the same load |
 
 ## CPU overload: a gate that did not help
 
@@ -37,9 +38,55 @@ on a peak that was measured far too low. The gate did give uploads and reads equ
 read costs a good part of serving it, so refusing two thirds of the requests probably spends the CPU that is short.
 Without the gate they wait in the client and in socket buffers at no cost. It was removed.
 
+## The overload outlasted its cause
+
+`BenchmarkOverload/cpu` put 16 nodes on 2 cores and offered 1,800 requests/s for 15 s, then 420. Each row is one run on
+a machine with a load average of 100 to 210, so only the large differences count.
+
+| version | goodput, requests/s | 5 to 10 s afterwards | suspicions | link alarms | volumes abandoned | largest node |
+|---|---|---|---|---|---|---|
+| before; two runs | 464; 802 | 72%; 74% fail | 35; 32 | 43; 36 | 186; 161 | 762; 841 MiB |
+| the shedder alone | 765 | 12% fail | 2 | 1 | 27 | 883 MiB |
+| bounded handshakes and the writer's progress rule, no shedder | 1,072 | 2% fail, read p50 225 ms | 16 | 2 | 101 | 365 MiB |
+| both | 1,051 | none fail | 0 | 0 | 22 | 293 MiB |
+| and the writer knows of the overload; faster recovery | 1,298 | none fail | 0 | 0 | 2 | 268 MiB |
+
+The last three rows also had a record cache of 64 MiB instead of gigabytes, which accounts for some of the memory and
+perhaps some of the goodput.
+
+**Handshakes.** After the overload the nodes spent 27 ms of CPU per answer, ten times the usual. Each concurrent call
+needs a connection, and a read that timed out after 2 s closed its own. A node that had fallen behind therefore got a
+handshake with nearly every call. Dialing was 28% of one node's profile, without the server's half.
+
+**The signal.** The gate had measured Go's run queue. The shedder asks the kernel how long ago the request's bytes
+arrived (`TCP_INFO`), which covers the accept queue, the socket and both schedulers. It takes at most one sample in
+500 µs. It refuses at random, so reads and uploads keep the same share: 216% and 219% of the assumed peak in the last row.
+On the production mix a refusal is cheap; the gate had been tried on cached images only.
+
+**Wrong guess: 50 ms for half a second is overload.** On 200 one-core machines at half their capacity, that refused 1.5%
+to 3% of the requests, for bursts and stolen time. The onset is now 250 ms for a second, and a queue that is shrinking
+does not count. Once shedding, the target is still 50 ms. The price is a backlog of about 2 s at the start of an overload.
+
+**The writer** took a backlog for a slow store. A volume is now stalled only if it makes no progress, is sealed after
+5 s only if a later append has overtaken it, and loses its strikes with one timely append.
+
+## A saturated link
+
+The upload limit began at 500 ms and 16 MiB, which refused a burst of 256 uploads on four busy cores. It became 1 s and
+32 MiB. On a link of 39 Mbit/s, 16 gateways with that much each are 50 s of work, and their hedges doubled it. The
+limit now follows what has just drained, once the queue has stood for a second. Clips have their own queue, because
+they can pile up while images are fast.
+
+| `BenchmarkOverload/link` | uploads, share of the assumed peak | volumes abandoned | link alarms | uploads that fail 5 to 10 s afterwards |
+|---|---|---|---|---|
+| before (the disk also filled up halfway through) | 27% | 199 | 2 | 29 of 54 |
+| after | 120% | 10 | 0 | 9 of 57 |
+
+The limit also counted the wait for a cold gateway's first volume as a queue. It now takes only the replicas' time.
+
 ## Open
 
-- Under CPU overload uploads fare worse than reads: 13%, 22% and 16% of those offered succeeded, against 22%, 30% and
-  36% of the reads. One of the three runs had false `link_down` refusals.
-- Some reads time out in the TLS handshake of a new internal connection, since each concurrent call needs its own.
-- The 90% target needs a quiet machine and 30 s runs. These lasted 5 to 8 s.
+- After a saturated link, the uploads already admitted take more than 5 s to drain.
+- The limit on a source's reads trips at 250 ms, so a stall of the whole site fails a few reads before the shedder would.
+- Cold nodes have much less capacity for their first seconds. One profile had 60% in the first touch of the record
+  cache's pages, in a virtual machine.

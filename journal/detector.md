@@ -3,8 +3,8 @@
 ## Problem
 
 A paused or slow store must lose its new volumes within 4 s, with one heartbeat per second. Yet jitter, loss,
-sub-second pauses, overload and a bad link must evict nobody. All figures below are from the seeded simulation in
-`internal/detector`, whose load and noise are invented. None is from real stores.
+sub-second pauses, overload and a bad link must evict nobody. The figures are from the seeded simulation in
+`internal/detector`, whose load and noise are invented, except for those under "On real processes".
 
 ## Silence
 
@@ -60,5 +60,24 @@ such an episode takes three steps.
 | clean restart | healthy 2.35 s after it returns |
 | 1,500 nodes with 12 disks and 32 peer reports each | 23 ms of CPU per second (`BenchmarkSiteSecond`, real time) |
 
-The simulated gateways keep calling a slow store until it is suspect. Real ones steer around it sooner, so they report
-fewer slow calls, and a store whose only fault is its network may take longer to become suspect.
+## The false suspicions of disks
+
+On 1,000 further seeds, 15 runs had a false suspicion: 10 of a disk and 5 from accusations. The disks' last syncs
+confirmed the guess. A nearly idle disk has two or three syncs in its window, and two pauses made their median slow.
+
+| rule | runs with a suspect disk |
+|---|---|
+| two slow heartbeats, or three if they repeat one value | 10 |
+| two further syncs must finish between the heartbeats | 10: fast syncs counted too, and left the median slow |
+| the last three syncs must all be slow, however old | 1; chosen, and detection is no slower |
+
+The 5 from accusations remain.
+
+## On real processes
+
+- A store with only a slow network never became suspect. The simulated gateways keep calling it, but real ones avoid it
+  after one lost hedge. A gateway now pings such a store for as long as its answers are slow, and reports those calls.
+  It is suspect after 2.4 to 2.8 s.
+- `BenchmarkNoise` made 8 healthy nodes suspect in 12 minutes, all during its bursts of overload: 5 by accusations, 2
+  by their disks and 1 by silence. Overload reaches the nodes unevenly, and the busiest is slow by every measure. Nodes
+  now report a queue for the CPU, and while several do, slowness evicts nobody. `docs/failures.md` has the result.

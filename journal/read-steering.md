@@ -20,7 +20,7 @@ the gateway has to act alone. What it does must not add load when every store is
   the reads in flight when a fault begins need a hedge.
 - A source with 16 calls outstanding and a latency above 250 ms takes no more. If it is no slower than the rest, the read
   gets 503 rather than a degraded path.
-- A losing call runs on for up to 2 s. Cancelling it would close its connection, and while it is outstanding it keeps
+- A losing call runs on for up to 10 s. Cancelling it would close its connection, and while it is outstanding it keeps
   the source marked as stalled.
 - `ReadFromSite` first carried a raw byte range. The serving gateway could then not verify it, and would have returned
   the same damaged replica on every attempt. It now carries the layout.
@@ -54,7 +54,4 @@ This is a closed loop. The fault hits the holder of about a quarter of the objec
 
 One object on the dead holder, read 89,923 times in 4 s, caused 6 calls to the other site.
 
-## Not measured
-
-`degraded_read = "remote"` is the default by reasoning: one seek against four, where seeks are scarce. A disk that is
-slow by 200 ms has been tested only with a fake store.
+The choice between the two degraded paths is in [degraded-reads](degraded-reads.md).

@@ -23,3 +23,19 @@ may take 250 ms at most.
 - The second remote replica gets its records from the first, so it is blamed only if the first is not behind.
 - The link monitor counts probe intervals instead of elapsed time. A gateway that was itself paused would otherwise
   wake up, see a long silence and refuse uploads.
+
+## The hedge delay on real processes
+
+The delay was the mean plus four deviations plus a whole batch interval. At a few uploads a second, the deviation
+remembers a burst for ten seconds. Bounding the delay by twice the median of the last nine appends, plus 10 ms, gave
+(`BenchmarkStoreFault`, 10 s, one run each):
+
+| fault | image upload p99, before | after | slowest image upload, before | after |
+|---|---|---|---|---|
+| pause | 144 ms | 110 ms | 179 ms | 153 ms |
+| 200 ms per I/O | 188 ms | 98 ms | 202 ms | 161 ms |
+| 200 ms per network read | 276 ms | 96 ms | 338 ms | 109 ms |
+
+Counting only an append's actual wait for its batch takes up to 15 ms more off; that was not measured by itself. A
+hedged upload still takes the delay plus a normal upload, over twice the usual time. The p99 stays within 1.5 times the
+healthy one only if fewer than 1% are hedged, and each gateway has to learn of a fault by itself.
