@@ -32,6 +32,12 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | [detector](detector.md) | How is a slow node told from jitter, overload and a bad link? |
 | [directory-scale](directory-scale.md) | What limited the directory at 2 x 1,500 nodes and 10 million volumes? |
 | [handshake-storm](handshake-storm.md) | Why did a restart of all nodes keep the directory down? |
+| **Speed** | |
+| [baseline](baseline.md) | Which commit and figures is later speed work measured against? |
+| [record-cache](record-cache.md) | Why does a store cache records itself, and append past the page cache? |
+| [checksum](checksum.md) | What do vector instructions save on CRC32C? |
+| [wake-ups](wake-ups.md) | Why did context switches lead every profile, and what removed them? |
+| [delete-spacing](delete-spacing.md) | Why are overlapping deletes committed only a few times a second? |
 | **Tools** | |
 | [operator-interface](operator-interface.md) | How do status, listing and restore work while parts are down? |
 | [bulk-transfers](bulk-transfers.md) | How do `put`, `get` and `delete` handle 100,000 files and resume? |
