@@ -25,6 +25,8 @@ the gateway has to act alone. What it does must not add load when every store is
 - `ReadFromSite` first carried a raw byte range. The serving gateway could then not verify it, and would have returned
   the same damaged replica on every attempt. It now carries the layout.
 
+On hard disks this was not enough: see [hard-disk-reads](hard-disk-reads.md).
+
 ## Cache
 
 The cache holds whole needles, so that any range of a viral clip hits. A needle enters on its third whole read, or
