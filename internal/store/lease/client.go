@@ -18,9 +18,10 @@ import (
 
 const (
 	// A read waits up to maxFirstLeaseWait for a volume that was acquired within firstLeaseWindow. Older volumes
-	// without a lease fail at once, so that a directory outage does not make every read slow.
-	maxFirstLeaseWait = 500 * time.Millisecond
-	firstLeaseWindow  = 3 * time.Second
+	// without a lease fail at once, so that a directory outage does not make every read slow. The wait outlasts an
+	// election, and the gateway tries other holders meanwhile.
+	maxFirstLeaseWait = 2 * time.Second
+	firstLeaseWindow  = 5 * time.Second
 	// watchBackoff follows a failed AwaitTombstones call.
 	watchBackoff = 500 * time.Millisecond
 )
