@@ -81,12 +81,16 @@ they can pile up while images are fast.
 |---|---|---|---|---|
 | before (the disk also filled up halfway through) | 27% | 199 | 2 | 29 of 54 |
 | after | 120% | 10 | 0 | 9 of 57 |
+| two later runs, on a busier machine and later code | 24%; 36% | 41; 40 | 17; 4 | 61 of 68; 46 of 64 |
 
 The limit also counted the wait for a cold gateway's first volume as a queue. It now takes only the replicas' time.
 
 ## Open
 
 - After a saturated link, the uploads already admitted take more than 5 s to drain.
+- In the two bad runs on the saturated link, the read p99 was over 2 s instead of 13 ms. Reads are probably hedged to
+  the other site, where a few percent of them exceed the whole link. The next step is to confirm that with
+  `source_reads_total`, and to stop such hedges while appends are slow.
 - The limit on a source's reads trips at 250 ms, so a stall of the whole site fails a few reads before the shedder would.
 - Cold nodes have much less capacity for their first seconds. One profile had 60% in the first touch of the record
   cache's pages, in a virtual machine.

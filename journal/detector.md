@@ -80,4 +80,4 @@ The 5 from accusations remain.
   It is suspect after 2.4 to 2.8 s.
 - `BenchmarkNoise` made 8 healthy nodes suspect in 12 minutes, all during its bursts of overload: 5 by accusations, 2
   by their disks and 1 by silence. Overload reaches the nodes unevenly, and the busiest is slow by every measure. Nodes
-  now report a queue for the CPU, and while several do, slowness evicts nobody. `docs/failures.md` has the result.
+  now report a queue for the CPU, and while several do, slowness evicts nobody. That left 3 in 13 minutes.
