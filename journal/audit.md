@@ -1,0 +1,107 @@
+# Black-box audit of the promises
+
+A model that had written none of the store wrote `test/audit` from the promises and `docs/`, and ran it. No human has
+reviewed the result. The same model wrote the fixes below, except the one for finding 2.
+
+## Promises and how each is checked
+
+| promise | check |
+|---|---|
+| P1: durable on two machines in each site | At the end the data files are read directly: every live object is in two replicas or a six-node stripe in each site, and `haystore verify` passes. |
+| P1: survives a site plus a machine | One site and one more node are killed, or their stores wiped. No read may fail meanwhile, and the survivors must serve every object. |
+| P2: identical bytes or a retryable error | Each body's SHA-256 is compared with bytes regenerated from the upload's seed. A broken body must be a right prefix. Only 503, 429 and broken connections count as retryable. |
+| P2: 404 only if deleted or never issued | A 404 needs an earlier delete. An ID with one character changed must never be served or deleted. |
+| P3: gone within 60 s, for good | Age plus the response's `max-age` may not exceed 60 s, for 200, 206, 304, 412 and 416. Reads of deleted objects are queued at each paused gateway, and sent to each restarted one. |
+| P4: refused within 2 s, reads go on | During a cut in either or both directions no write succeeds or waits over 2 s. If the cut is the only fault, no read fails. |
+| IDs are unique, URL-safe and short; `Location`, `ETag`, size | each 201; the ETag is recomputed |
+| ranges, conditions, HEAD, extensions, media types, security headers | one expected answer for each read, computed from RFC 9110 and `docs/api.md` |
+| errors have `Retry-After`, `no-store` and JSON | each 503 and 429 |
+| a repeated delete gives 204; its gateway answers 404 at once | sent after deletes |
+| a node or member with an old or empty disk catches up; redundancy returns by itself | After each round, within 4 minutes: all processes ready, all members voting, `admin audit` and `admin scrub` pass. No process may exit by itself. |
+| deleted bytes leave the disks; failed jobs leave no files | the data files are searched for the first 16 bytes of each deleted object |
+| `admin list` has every live object and no deleted one, and its unknown IDs can be deleted | before the final reads (runs 4 and 5) |
+| curl, Chromium, ffmpeg, nginx, the examples, HTTPS, CORS, signed URLs, unusual HTTP, a static install | `test/interfaces` |
+
+Not checked here: power loss (so a missing `fdatasync` would pass), separate machines, partitions within a site, clock
+steps, slow disks, the loss of a whole directory, objects above 36 MiB, digests, `locations`, and every speed or memory
+figure.
+
+## Method
+
+`haystore dev` runs 2 x 8 nodes with 4 MiB volumes, conversion after 10 s, repair after 11 s and the default leases.
+Open-loop clients send 25 uploads and about 250 reads a second to all gateways, and deletes keep 2,000 objects alive.
+Five rounds in nine overlap kills, SIGTERMs, pauses of up to 70 s and link cuts, while up to three stores and one member
+per site lose data. The other four are a long cut, a dark site, a wiped site, and a kill of every process. Faults were
+active for most of the time; a round starts as soon as the previous one has recovered.
+
+The checker's unit tests show it failing on each kind of violation. A binary with three seeded bugs (acknowledge after
+one site, leases that never expire, short seals) gave P4, P3 and P1 violations within 100 s of faults.
+
+The 32-core machine was shared, with a load average mostly between 100 and 700. The recorder therefore samples its own wakeup delay,
+and counts violations during a stall of over a second separately. They still fail the run.
+
+## Runs
+
+Run 1 was meant to last an hour and stopped at finding 2. The runs add up to 79 minutes of faults, partly in parallel;
+**no single run lasted an hour.** None gave a wrong byte, a false 404, a lost object, a late delete or an acknowledgement
+during a cut. Run 5 has all the fixes below.
+
+| run and seed | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| commit | `6216fe2` | `d1bcec8` | `16f3927` | `bc220cf` | `671e7ed` |
+| minutes of faults | 14 | 7 | 38 | 5 | 15 |
+| uploads acknowledged | 16,930 | 6,649 | 42,491 | 5,273 | 17,963 |
+| deletes acknowledged | 16,172 | 5,052 | 43,934 | 3,493 | 17,310 |
+| reads answered | 247,730 | 111,727 | 616,852 | 82,282 | 256,195 |
+| reads refused or broken | 13,213 | 7,619 | 42,889 | 6,183 | 11,698 |
+| reads over 60 s after a delete | 56,611 | 21,373 | 157,396 | 12,377 | 59,428 |
+| reads that had to succeed | 9,414 | 6,384 | 34,735 | 4,106 | 18,263 |
+| writes during a cut | 3,520 | 2,210 | 13,015 | 1,293 | 4,735 |
+| faults | 94 | 71 | 257 | 45 | 100 |
+| repairs, conversions, compactions | not counted | not counted | 9,162, 3,872, 9,389 | 415, 496, 788 | 2,922, 1,636, 3,385 |
+| longest visibility after a delete | 1.0 s | 6.5 s | 14.4 s | 0.2 s | 5.0 s |
+| longest wait of a write during a cut | 19.1 s | 1.19 s | 1.25 s | 1.18 s | 1.18 s |
+| worst load average, wakeup delay | 528, 29 s | 229, 0.8 s | 866, 0.2 s | 452, 0.1 s | 866, 0.1 s |
+| findings | 1, 2, 3 | 4 | 4 | none | none |
+
+Most refused or broken reads were sent to a dead gateway. Run 1 did not read the disks.
+
+## Findings
+
+1. **A paused gateway answered 408** (run 1, four reads). After a stall longer than a timeout, it blamed clients whose
+   requests were waiting in its sockets, and clients do not retry 408. It now looks for waiting input first, and does
+   not charge its own pause to an upload. Test: `TestPausedGatewayDoesNotTimeOutItsClients`, which got 408 before the fix.
+2. **A volume stayed "unreadable" for good** (run 1, which ended there). Every process was killed between its
+   allocation and the creation of its files, so no original could testify. It held no object. A power-loss test had
+   found the same, and `6607f2c` seals such a volume empty ([power-loss.md](power-loss.md)). By that code, the false alarm remains if one
+   of the four disks is also replaced; no run showed it.
+3. **Deadlines were missed while the machine was out of memory** (run 1: 99 refused reads, 8 late refusals). Other work
+   stalled the whole machine from 07:56:58 to 07:59:32, the recorder for up to 29 s at a time, and leases expired.
+   104 of the requests overlapped a stall, and the other three ended within 0.7 s of the last. No answer was wrong.
+   Nothing was changed.
+4. **Deleted bytes outlived `erase_deadline`** (7 of 4,598 deleted objects in run 2, and 4 in run 3). **Not fixed.**
+   Each remained in another volume than its ID names, as the
+   losing duplicate of a hedged upload. The loser's tombstone waits in the gateway's memory, and run 2's three
+   gateways were killed or wiped within 15 s, two of them while their directory had no majority. Options:
+   - Commit the tombstone before the acknowledgement: puts the directory on the upload path exactly when stores are slow.
+   - Keep the queue on disk: would have covered one of those three, since the others lost the disk.
+   - Match duplicates by upload time, size and checksum: two real uploads can be equal, so this could delete a live object.
+   - Name the twin in the needle or the ID: complete, but a change of format.
+
+   `docs/guarantees.md` now states the exception and the remedy, which is to delete the unknown IDs in `admin list`.
+   The audit applies that remedy from run 4 on, and then still requires that no deleted byte remains. That is a weaker
+   promise than the one that run 2 checked.
+5. **That remedy could destroy a live object** (found by reading, while diagnosing 4; never seen in a run). A losing
+   duplicate of a *manifest* names the winner's parts, so deleting it deleted them. Its tombstone now commits before the
+   acknowledgement, or the upload fails. Test: `TestLosingManifestHasATombstoneBeforeTheAcknowledgement`.
+6. **HTTPS cut off slow clients.** A 12 MiB download at 12, 30 or 60 KB/s was reset after 21 to 27 s, although the
+   documented minimum is 4 KiB/s. The kernel reports a socket writable only when a third of its buffer has drained, and
+   a TLS write cannot be retried to see smaller progress. Pacing now sits below TLS. Test:
+   `TestSlowDownloadGoesOnAndStalledOneEnds`. On loopback, 6 KB/s is still reset, also over plain HTTP, presumably
+   because the receive window opens in steps that take over 20 s to read.
+7. **A clip opened in a Chromium tab did not play.** `Content-Security-Policy: sandbox` gives the player page no origin,
+   so CORS blocked its own request. Audio and video now get `sandbox allow-same-origin`, which still forbids scripts.
+8. **DELETE ignored `If-Match` and `If-None-Match`.** It now answers 412.
+9. **With a C compiler present, `go install` uses cgo,** through `net`, Pebble's allocator and its zstd. A module cannot
+   turn cgo off, and forcing `-static` would break the link where libc.a is missing. The README's command and the
+   process tests now set `CGO_ENABLED=0`; before, those tests ran a different Pebble from the static binary's.
