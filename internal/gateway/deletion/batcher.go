@@ -21,6 +21,7 @@ const (
 	callInterval = 5 * time.Millisecond
 	// commitTimeout outlasts the election of a directory leader.
 	commitTimeout = 5 * time.Second
+	retryDelay    = 100 * time.Millisecond
 	// orphanDelay is how long orphans accumulate, and the delay before a retry.
 	orphanDelay = time.Second
 	// flushTimeout bounds the delay of a shutdown.
@@ -151,6 +152,14 @@ func (b *Batcher) sendOrphans(ctx context.Context) {
 func (b *Batcher) commitTombstones(ctx context.Context, needles []cluster.NeedleKey) error {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
-	_, err := rpc.DeleteNeedles.CallDirectory(ctx, b.directory, rpc.DeleteNeedlesRequest{Needles: needles})
-	return err
+	for {
+		_, err := rpc.DeleteNeedles.CallDirectory(ctx, b.directory, rpc.DeleteNeedlesRequest{Needles: needles})
+		// While the other site's nodes answer, its directory is probably only electing a leader.
+		if rpc.GetCode(err) != rpc.CodeLinkDown || b.link.CheckLink() != nil {
+			return err
+		}
+		if wakeup.Sleep(ctx, retryDelay); ctx.Err() != nil {
+			return err
+		}
+	}
 }

@@ -159,3 +159,12 @@ func TestOrphansAreSentAtShutdown(t *testing.T) {
 	require.Equal(t, makeKeys(1), call.needles)
 	call.answer <- nil
 }
+
+func TestDeleteOutlastsAnElectionInTheOtherSite(t *testing.T) {
+	f := newFixture(t)
+	f.startLoop(f.Run)
+	deleting := f.startDelete(makeKeys(1)...)
+	f.receiveCall().answer <- rpc.Errorf(rpc.CodeLinkDown, "injected silence of the other directory")
+	f.receiveCall().answer <- nil
+	require.NoError(t, deleting.Wait())
+}
