@@ -25,7 +25,7 @@ const (
 	// A source with minQueueLength calls outstanding gets no more while its latency exceeds maxQueueDelay.
 	// A longer queue would add no throughput, and under overload its calls would all time out.
 	minQueueLength = 16
-	maxQueueDelay  = 250 * time.Millisecond
+	maxQueueDelay  = time.Second
 	maxQueueLength = 512
 )
 

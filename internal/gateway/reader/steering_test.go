@@ -42,7 +42,7 @@ func TestSlowOrFailedSourceIsTriedAgainLater(t *testing.T) {
 
 func TestGeneralOverloadImpairsNoSourceAndShedsLoad(t *testing.T) {
 	s := newSteering(DefaultConfig())
-	const latency = 400 * time.Millisecond
+	const latency = maxQueueDelay * 8 / 5
 	for range 100 {
 		s.recordCall(latency, false, testStart)
 		s.recordWin(latency)
