@@ -91,6 +91,8 @@ The limit also counted the wait for a cold gateway's first volume as a queue. It
 - In the two bad runs on the saturated link, the read p99 was over 2 s instead of 13 ms. Reads are probably hedged to
   the other site, where a few percent of them exceed the whole link. The next step is to confirm that with
   `source_reads_total`, and to stop such hedges while appends are slow.
-- The limit on a source's reads trips at 250 ms, so a stall of the whole site fails a few reads before the shedder would.
+- The limit on a source's reads tripped at 250 ms, so a stall of the whole site failed reads before the shedder would. It is
+  now one second. At 70% of the peak on idle machines, runs with failed reads went from 5 of 13 to 5 of 16, which is no clear
+  gain. Overload goodput stayed above the peak (144% to 166% before, 104% to 161% after). The remaining failures are unexplained.
 - Cold nodes have much less capacity for their first seconds. One profile had 60% in the first touch of the record
   cache's pages, in a virtual machine.

@@ -18,7 +18,7 @@ the gateway has to act alone. What it does must not add load when every store is
 - The percentile counts winners only. Otherwise the slow store would raise the limit by which it is judged.
 - Hedges have a budget of 10% after a burst of 256. Failover has none. Steering is what makes the budget enough: only
   the reads in flight when a fault begins need a hedge.
-- A source with 16 calls outstanding and a latency above 250 ms takes no more. If it is no slower than the rest, the read
+- A source with 16 calls outstanding and a latency above 250 ms (later one second) takes no more. If it is no slower than the rest, the read
   gets 503 rather than a degraded path.
 - A losing call runs on for up to 10 s. Cancelling it would close its connection, and while it is outstanding it keeps
   the source marked as stalled.
