@@ -57,7 +57,10 @@ func (c ReportCopies) applyTo(t *transaction) error {
 func (t *transaction) recordCopy(report rpc.CopyReport) {
 	info := report.Info
 	if t.isRetired(info.Copy) {
-		t.orderRemoval(report.Disk, info.Volume, info.Copy)
+		// A pending order keeps its version, by which it falls due and by which operations wait for it.
+		if !t.hasKey(makeCopyKey(prefixRemoval, report.Disk, info.Volume, info.Copy)) {
+			t.orderRemoval(report.Disk, info.Volume, info.Copy)
+		}
 		return
 	}
 	volume := t.getVolume(info.Volume)

@@ -195,7 +195,11 @@ func (t *transaction) orderRemoval(disk cluster.DiskID, volume cluster.VolumeID,
 }
 
 func (t *transaction) isRetired(id cluster.CopyID) bool {
-	_, closer, err := t.batch.Get(makeKey(prefixRetired, uint64(id)))
+	return t.hasKey(makeKey(prefixRetired, uint64(id)))
+}
+
+func (t *transaction) hasKey(key []byte) bool {
+	_, closer, err := t.batch.Get(key)
 	if err == nil {
 		t.recordError(closer.Close())
 	} else if !errors.Is(err, pebble.ErrNotFound) {
