@@ -105,3 +105,9 @@ Most refused or broken reads were sent to a dead gateway. Run 1 did not read the
 9. **With a C compiler present, `go install` uses cgo,** through `net`, Pebble's allocator and its zstd. A module cannot
    turn cgo off, and forcing `-static` would break the link where libc.a is missing. The README's command and the
    process tests now set `CGO_ENABLED=0`; before, those tests ran a different Pebble from the static binary's.
+
+## The last code
+
+Eight runs of 8 minutes each (seeds 10 to 17), on idle machines at commit `96776a4`, acknowledged 66,265 uploads and found
+no violation. A deleted object stayed visible for at most 13.8 s in the five runs whose figure was read. One change followed:
+a repeated report of a retired copy no longer postpones its removal order.
