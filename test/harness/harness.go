@@ -67,16 +67,25 @@ func ReserveDirectoryAndPorts(t testing.TB) (directory string, basePort int) {
 	return directory, ReservePorts(t)
 }
 
-// ReservePorts picks a block below the kernel's ephemeral range. A listener on the block's last port keeps other
-// test processes out of it.
+// FrozenBasePort starts the block whose addresses are stored in the frozen data directories. ReservePorts skips it, so
+// that those stale addresses reach no other test.
+const FrozenBasePort = 13900
+
+// ReservePorts picks a free block of ports. A listener on the block's last port keeps other test processes out of it.
+//
+// The blocks lie below 16384, where some kernels' ephemeral range starts: an outgoing connection could otherwise take
+// the port of a stopped process. They start above 10080, the highest port that the fetch API refuses.
 func ReservePorts(t testing.TB) int {
-	const firstPort, blockSize, blockCount = 24000, 100, 80
+	const firstPort, blockSize, blockCount = 10100, 100, 49
 	require.Less(t, devcluster.CountPorts(16), blockSize)
 	// A child that is forked meanwhile would keep the closed listeners bound until its exec.
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
 	for _, block := range rand.Perm(blockCount) {
 		basePort := firstPort + block*blockSize
+		if basePort == FrozenBasePort {
+			continue
+		}
 		var listeners []net.Listener
 		for port := basePort + blockSize - 1; port >= basePort; port-- {
 			listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))

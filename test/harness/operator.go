@@ -26,7 +26,7 @@ import (
 // Shell runs the released binary as an operator would.
 type Shell struct {
 	T testing.TB
-	// environment tells client commands where the cluster is.
+	// Environment tells client commands where the cluster is.
 	Environment []string
 }
 

@@ -34,8 +34,6 @@ var freezeFlag = flag.String("freeze", "", "write this build's data to testdata/
 const (
 	frozenDirectory = "testdata/formats"
 	frozenIndexName = "objects.json"
-	// frozenBasePort is outside the range of ReservePorts, so the stale addresses in an archive reach no other test.
-	frozenBasePort = 13900
 )
 
 // frozenOptions allow stripes, and let no job start because of the age of the data.
@@ -189,7 +187,7 @@ func TestFreezeFormats(t *testing.T) {
 		t.Skip("needs -freeze")
 	}
 	options := frozenOptions
-	options.BasePort = frozenBasePort
+	options.BasePort = harness.FrozenBasePort
 	f := &freezer{Cluster: harness.StartCluster(t, options)}
 	shell := f.GetShell()
 
