@@ -134,6 +134,20 @@ func TestJobRetiresCopiesOnlyWhenItCommits(t *testing.T) {
 	require.Equal(t, []cluster.DiskID{2, 3}, f.getRouteDisks(id))
 }
 
+func TestPendingRemovalOrderKeepsItsVersionWhenItsCopyIsReportedAgain(t *testing.T) {
+	f := newFixture(t)
+	id := f.createVolume()
+	originals := f.closeOriginals(id)
+	f.siteA.MustApply(newSeal(id, 10))
+	f.siteA.MustApply(f.startMove(id))
+	commitVersion := f.siteA.MustGetMeta().Version
+
+	f.siteA.MustApply(state.ReportCopies{Process: 1, Disk: 1, Copies: originals[:1]})
+	orders, _, err := f.siteA.ListRemovalOrders(1, commitVersion, 100)
+	require.NoError(t, err)
+	require.Len(t, orders, 1, "an operation that ended at commitVersion still waits for the removal")
+}
+
 func TestJobCannotCommitAfterItsTargetRestarts(t *testing.T) {
 	f := newFixture(t)
 	id := f.createVolume()
