@@ -208,6 +208,17 @@ func TestOperationsTakeVolumesThroughTheirStages(t *testing.T) {
 	siteB.awaitVolume(id, "empty")
 }
 
+func TestConversionCountsAMachineThatHasJustRegistered(t *testing.T) {
+	t.Parallel()
+	site, _ := startCluster(t, newTestConfig(), 1, 6)
+	site.awaitVolume(site.nodes[0].writeVolume().ID, "replicated")
+	require.Equal(t, 1, site.runOperation(rpc.OperationConvert).SkippedCount)
+	site.addNode()
+	site.awaitStatus("the seventh node is registered", func(status rpc.SiteStatus) bool { return len(status.Nodes) == 7 })
+	operation := site.runOperation(rpc.OperationConvert)
+	require.Equal(t, 1, operation.DoneCount, operation.Problems)
+}
+
 func TestThresholdsDriveConversionAndErasure(t *testing.T) {
 	t.Parallel()
 	config := newTestConfig()

@@ -171,6 +171,10 @@ func (f *Fleet) NewPlannerInput(volume *state.Volume) planner.Input {
 		for _, stored := range volume.Copies {
 			input.Disks[stored.Disk] = f.describeDisk(topology, stored.Disk, now).Disk
 		}
+		// The last survey may precede a machine's registration, and a count that is too low makes a conversion be skipped.
+		if f.machineCount < planner.MinStripeMachines {
+			f.machineCount = f.countMachines(topology, now)
+		}
 		input.Now, input.MachineCount, input.ReadRate = now, f.machineCount, f.readRates[volume.Volume.ID].readsPerSecond
 	})
 	return input
