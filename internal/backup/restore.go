@@ -140,7 +140,7 @@ func (r *restore) surveyStore(ctx context.Context, store Store) error {
 			if volume.Tombstones != nil {
 				facts.Tombstones = append(facts.Tombstones, rpc.TombstoneSet{Volume: volume.ID, Bitmap: volume.Tombstones})
 			}
-			if known := r.surveyed[volume.ID]; !known.IsIntact || volume.NeedleCount > known.NeedleCount {
+			if known := r.surveyed[volume.ID]; !volume.IsRemoved && (!known.IsIntact || volume.NeedleCount > known.NeedleCount) {
 				volume.Tombstones = nil
 				r.surveyed[volume.ID] = volume
 			}

@@ -39,11 +39,13 @@ type SurveyStoreResponse struct {
 // SurveyedVolume is what a store knows of one volume.
 type SurveyedVolume struct {
 	ID cluster.VolumeID
+	// IsRemoved is set if the store has only tombstones, and no copy.
+	IsRemoved bool
 	// IsIntact is false if all the store's copies are damaged. Salt and NeedleCount are zero then.
 	IsIntact bool
 	Salt     uint32
 	// NeedleCount covers every needle that the store has acknowledged or will acknowledge.
 	NeedleCount cluster.Sequence
-	// Tombstones are those that the store has received since its start, in the portable Roaring format.
+	// Tombstones are all that the store knows, in the portable Roaring format.
 	Tombstones []byte
 }

@@ -46,6 +46,7 @@ type Disk struct {
 	monitorWakeup wakeup.Signal
 	reporter      reporter
 	remover       remover
+	tombstones    tombstoneSaver
 
 	pendingReads, pendingReadBytes, openVolumes, pendingAppendBytes quota.Quota
 
@@ -81,9 +82,11 @@ func (d *Disk) runLoops(ctx context.Context) {
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	loops.Go(func() { d.monitorDisk(ctx) })
+	d.loadTombstones()
 	if d.mountCopies(ctx) != nil {
 		return
 	}
+	loops.Go(func() { d.tombstones.saveChanges(ctx) })
 	loops.Go(func() { d.reporter.sendReports(ctx) })
 	loops.Go(func() { d.remover.executeOrders(ctx) })
 	d.queueRecoveredGaps(ctx)
@@ -93,6 +96,9 @@ func (d *Disk) closeFiles() error {
 	var errs []error
 	for _, held := range d.ListCopies() {
 		errs = append(errs, held.Close())
+	}
+	if d.tombstones.file != nil {
+		d.tombstones.file.Close()
 	}
 	return errors.Join(append(errs, d.lock.Close())...)
 }

@@ -27,10 +27,16 @@ func (d *Disk) monitorDisk(ctx context.Context) {
 	}
 }
 
-// writeProbe writes and syncs one block. It resolves the path each time, so that it fails if the disk has been
-// unmounted or wiped under the running process.
+// checkIdentityExists fails if the disk has been unmounted or wiped under the running process. A file that is created
+// then would keep the next process from formatting the directory.
+func (d *Disk) checkIdentityExists() error {
+	_, err := d.FS.GetSize(filepath.Join(d.Path, identityFileName))
+	return err
+}
+
+// writeProbe writes and syncs one block.
 func (d *Disk) writeProbe() error {
-	if _, err := d.FS.GetSize(filepath.Join(d.Path, identityFileName)); err != nil {
+	if err := d.checkIdentityExists(); err != nil {
 		return err
 	}
 	path := filepath.Join(d.Path, probeFileName)

@@ -83,6 +83,7 @@ func (d *Disk) openCopy(name volume.Name) error {
 func (d *Disk) mountCopy(opened *volume.Copy) *Copy {
 	held := &Copy{Copy: opened, Disk: d}
 	d.store.catalog.addCopy(held)
+	d.tombstones.AddCopy(held.GetInfo().Volume)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.copies[held.getName()] = held
@@ -99,6 +100,7 @@ func (d *Disk) unmountCopy(name volume.Name) *Copy {
 	d.mutex.Unlock()
 	if held != nil {
 		d.store.catalog.removeCopy(held)
+		d.tombstones.RemoveCopy(name.Volume)
 	}
 	return held
 }

@@ -6,10 +6,11 @@
 //	identity.json  format version, cluster, site and disk ID; written once
 //	lock           locked by the one process that uses the disk
 //	probe          overwritten to measure an idle disk
+//	tombstones     the tombstones of the disk's volumes (package tombstonefile)
 //	volumes/       the copies (package volume)
 //
-// Everything else is in memory. A restarted store appends to no existing copy, fetches its tombstones again
-// (package lease) and reports its inventory. It never decides that a needle does not exist or that a copy is
+// Everything else is in memory. A restarted store appends to no existing copy, fetches the tombstones that it
+// lacks (package lease) and reports its inventory. It never decides that a needle does not exist or that a copy is
 // unneeded: only a tombstone says the first, and only a removal order the second.
 package store
 

@@ -4,10 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/RoaringBitmap/roaring/v2"
-
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/store/tombstonefile"
 )
 
 // maxSurveyVolumes keeps a page's tombstones within a few megabytes.
@@ -20,26 +19,21 @@ func (s *Store) surveyStore(ctx context.Context, request rpc.PageRequest) (respo
 			return response, err
 		}
 	}
-	var ids []cluster.VolumeID
-	for key := range s.catalog.volumes.Range {
-		if id := key.(cluster.VolumeID); id >= request.Start {
-			ids = append(ids, id)
-		}
-	}
-	if slices.Sort(ids); len(ids) > maxSurveyVolumes {
+	ids := s.leases.ListVolumes()
+	start, _ := slices.BinarySearch(ids, request.Start)
+	if ids = ids[start:]; len(ids) > maxSurveyVolumes {
 		ids, response.PageEnd = ids[:maxSurveyVolumes], rpc.PageEnd{Next: ids[maxSurveyVolumes], More: true}
 	}
 	for _, id := range ids {
-		if held := s.catalog.findVolume(id); held != nil {
-			response.Volumes = append(response.Volumes, s.surveyVolume(held))
-		}
+		response.Volumes = append(response.Volumes, s.surveyVolume(id))
 	}
 	return response, nil
 }
 
-func (s *Store) surveyVolume(held *heldVolume) rpc.SurveyedVolume {
-	surveyed := rpc.SurveyedVolume{ID: held.id}
-	for _, stored := range *held.copies.Load() {
+func (s *Store) surveyVolume(id cluster.VolumeID) rpc.SurveyedVolume {
+	copies := s.ListCopies(id)
+	surveyed := rpc.SurveyedVolume{ID: id, IsRemoved: len(copies) == 0}
+	for _, stored := range copies {
 		info := stored.GetInfo()
 		var needleCount cluster.Sequence
 		switch {
@@ -55,14 +49,8 @@ func (s *Store) surveyVolume(held *heldVolume) rpc.SurveyedVolume {
 			surveyed.IsIntact, surveyed.Salt, surveyed.NeedleCount = true, info.Salt, max(surveyed.NeedleCount, needleCount)
 		}
 	}
-	tombstones := roaring.New()
-	for sequence := range surveyed.NeedleCount {
-		if held.lease.IsDeleted(sequence) {
-			tombstones.Add(uint32(sequence))
-		}
-	}
-	if !tombstones.IsEmpty() {
-		surveyed.Tombstones, _ = tombstones.ToBytes() // writes to memory
+	if tombstones := s.leases.GetTombstones(id); !tombstones.IsEmpty() {
+		surveyed.Tombstones = tombstonefile.EncodeBitmap(tombstones)
 	}
 	return surveyed
 }

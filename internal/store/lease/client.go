@@ -37,10 +37,12 @@ type Options struct {
 
 // Client keeps leases on the volumes that its users have acquired. It is safe for concurrent use.
 type Client struct {
+	site        cluster.Site
 	directories [2]*rpc.DirectoryClient
 	logger      *slog.Logger
 	renewals    *prometheus.CounterVec
-	wakeup      wakeup.Signal
+	// wakeup is for the renewals, and reportWakeup for reportTombstones.
+	wakeup, reportWakeup wakeup.Signal
 
 	mutex   sync.Mutex
 	machine *machine
@@ -52,7 +54,7 @@ type Client struct {
 
 // NewClient returns a client, which gets no lease before Run.
 func NewClient(options Options) *Client {
-	c := &Client{logger: options.Logger, wakeup: wakeup.NewSignal(), granted: make(chan struct{})}
+	c := &Client{site: options.Site, logger: options.Logger, wakeup: wakeup.NewSignal(), reportWakeup: wakeup.NewSignal(), granted: make(chan struct{})}
 	c.directories[options.Site], c.directories[options.Site.GetPeer()] = options.Directory, options.PeerDirectory
 	var memberCounts [2]int
 	for site, directory := range c.directories {
@@ -131,6 +133,9 @@ func (c *Client) awaitFirstLease(ctx context.Context, volume *Volume) {
 
 // Run renews the leases until ctx ends.
 func (c *Client) Run(ctx context.Context) {
+	var reporter sync.WaitGroup
+	defer reporter.Wait()
+	reporter.Go(func() { c.reportTombstones(ctx) })
 	watcher := watcher{client: c, renewed: wakeup.NewSignal()}
 	defer watcher.stopWatching()
 	for ctx.Err() == nil {
@@ -173,6 +178,12 @@ func (c *Client) performCall(ctx context.Context, next *call) {
 		c.expiry = max(c.expiry, clock.Instant(next.session.expiry.Load()))
 	}
 	nextSite := c.machine.failover.site
+	for _, disk := range c.machine.trackers {
+		disk.changed.Notify()
+	}
+	if len(c.machine.unreported) > 0 {
+		c.reportWakeup.Notify()
+	}
 	c.mutex.Unlock()
 
 	c.renewals.WithLabelValues(site.String(), result).Inc()

@@ -9,9 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/store/tombstonefile"
 )
 
 const (
@@ -35,6 +38,10 @@ type machine struct {
 	volumes           map[cluster.VolumeID]*Volume
 	// released lists volumes whose reference count fell to zero. They may have been acquired again since.
 	released []*Volume
+	// trackers has one element for each disk.
+	trackers []*tracker
+	// unreported has the tombstones that a directory was found to lack.
+	unreported map[cluster.VolumeID]*roaring.Bitmap
 	// session is nil after a failure that ended it.
 	session *session
 
@@ -57,6 +64,8 @@ type session struct {
 	nextStep uint64
 	// unsent lists the volumes to subscribe, and ungranted those subscribed since the last grant.
 	unsent, ungranted []*Volume
+	// uncompared lists the granted volumes while no grant has named the directory's incarnation.
+	uncompared []*Volume
 	// isCatchingUp is set if the last reply was not a grant.
 	isCatchingUp bool
 	// expiry is separately allocated because volumes refer to it after the session has ended.
@@ -86,6 +95,7 @@ func newMachine(localSite cluster.Site, memberCounts [2]int, random *rand.Rand) 
 		pageSize:          maxPageSize,
 		costlyVolumeCount: minCostlyVolumeCount,
 		volumes:           map[cluster.VolumeID]*Volume{},
+		unreported:        map[cluster.VolumeID]*roaring.Bitmap{},
 	}
 }
 
@@ -243,10 +253,12 @@ func (m *machine) completeCall(completed *call, response rpc.RenewLeaseResponse)
 		if volume == nil || volume.subscribedIn != current {
 			continue // the update continues an earlier subscription, so its cursor may skip tombstones
 		}
-		if err := volume.tombstones.addEncoded(update.Bitmap); err != nil {
+		tombstones, err := tombstonefile.DecodeBitmap(update.Bitmap)
+		if err != nil {
 			return fmt.Errorf("%w of volume %s: %w", errInvalidUpdate, update.Volume, err)
 		}
-		volume.cursors[current.member.site] = update.Cursor
+		m.advanceCursor(volume, current.member.site, update.Cursor, tombstones)
+		m.addTombstones(volume, tombstones)
 	}
 	current.isCatchingUp = !response.Granted
 	if !response.Granted {
@@ -259,9 +271,24 @@ func (m *machine) completeCall(completed *call, response rpc.RenewLeaseResponse)
 			volume.expiry.Store(current.expiry)
 		}
 	}
-	current.ungranted = nil
+	current.uncompared, current.ungranted = append(current.uncompared, current.ungranted...), nil
+	if current.cursor.Version > 0 {
+		for _, volume := range current.uncompared {
+			m.advanceCursor(volume, current.member.site, current.cursor, roaring.New())
+		}
+		current.uncompared = nil
+	}
 	m.failover.recordGrant(current.member.site)
 	return nil
+}
+
+func (m *machine) addTombstones(volume *Volume, tombstones *roaring.Bitmap) {
+	volume.tombstones.addBitmap(tombstones)
+	for _, disk := range m.trackers {
+		if tracked := disk.volumes[volume.id]; tracked != nil {
+			tracked.addUnsaved(tombstones)
+		}
+	}
 }
 
 // failCall suspends or ends the call's session.
@@ -275,7 +302,7 @@ func (m *machine) failCall(failed *call, err error, now clock.Instant) {
 		current.unanswered = failed
 	default:
 		successor := current.successor
-		current.unsent, current.ungranted, current.unanswered, current.successor = nil, nil, nil, nil
+		current.unsent, current.ungranted, current.uncompared, current.unanswered, current.successor = nil, nil, nil, nil, nil
 		if m.session = nil; successor != nil {
 			m.adoptSession(successor, now)
 			return

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -20,7 +21,7 @@ func TestTombstonesCostAboutOneBitPerNeedle(t *testing.T) {
 			deleted = append(deleted, sequence)
 		}
 	}
-	encoded := encodeBitmap(deleted...)
+	bitmap := roaring.BitmapOf(deleted...)
 	measureHeap := func() int64 {
 		var statistics runtime.MemStats
 		runtime.GC()
@@ -32,7 +33,7 @@ func TestTombstonesCostAboutOneBitPerNeedle(t *testing.T) {
 	heapBefore := measureHeap()
 	m := newMachine(cluster.SiteA, [2]int{1, 1}, random)
 	for id := range cluster.VolumeID(volumeCount) {
-		require.NoError(t, m.acquireVolume(id, 0).tombstones.addEncoded(encoded))
+		m.acquireVolume(id, 0).tombstones.addBitmap(bitmap)
 	}
 	bytesPerNeedle := float64(measureHeap()-heapBefore) / (volumeCount * needlesPerVolume)
 	runtime.KeepAlive(m)

@@ -1,7 +1,7 @@
 package lease
 
 import (
-	"fmt"
+	"math/bits"
 	"sync/atomic"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -31,20 +31,9 @@ func (s *tombstoneSet) contains(sequence cluster.Sequence) bool {
 	return page != nil && page[sequence%pageBits/wordBits].Load()>>(sequence%wordBits)&1 != 0
 }
 
-// addEncoded adds a set in the portable Roaring format. It changes nothing if the encoding is invalid.
-func (s *tombstoneSet) addEncoded(encoded []byte) error {
-	if len(encoded) == 0 {
-		return nil
-	}
-	bitmap := roaring.New()
-	if _, err := bitmap.FromUnsafeBytes(encoded); err != nil {
-		return fmt.Errorf("decode bitmap: %w", err)
-	}
-	if err := bitmap.Validate(); err != nil {
-		return fmt.Errorf("validate bitmap: %w", err)
-	}
+func (s *tombstoneSet) addBitmap(bitmap *roaring.Bitmap) {
 	if bitmap.IsEmpty() {
-		return nil
+		return
 	}
 	pages := s.growPages(int(bitmap.Maximum()/pageBits) + 1)
 	for iterator := bitmap.Iterator(); iterator.HasNext(); {
@@ -59,7 +48,29 @@ func (s *tombstoneSet) addEncoded(encoded []byte) error {
 		}
 		page.Load()[first%pageBits/wordBits].Or(word)
 	}
-	return nil
+}
+
+// getBitmap returns at least the tombstones that were added before the call.
+func (s *tombstoneSet) getBitmap() *roaring.Bitmap {
+	bitmap, pages := roaring.New(), s.pages.Load()
+	if pages == nil {
+		return bitmap
+	}
+	var sequences []uint32
+	for pageIndex := range *pages {
+		page := (*pages)[pageIndex].Load()
+		if page == nil {
+			continue
+		}
+		sequences = sequences[:0]
+		for wordIndex := range page {
+			for word := page[wordIndex].Load(); word != 0; word &= word - 1 {
+				sequences = append(sequences, uint32(pageIndex*pageBits+wordIndex*wordBits+bits.TrailingZeros64(word)))
+			}
+		}
+		bitmap.AddMany(sequences)
+	}
+	return bitmap
 }
 
 func (s *tombstoneSet) growPages(pageCount int) []atomic.Pointer[tombstonePage] {

@@ -1,7 +1,9 @@
 package lease
 
 import (
+	"maps"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -9,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/store/tombstonefile"
 )
 
 func encodeBitmap(sequences ...uint32) []byte {
@@ -21,7 +24,7 @@ func TestTombstoneSetMatchesMap(t *testing.T) {
 		var set tombstoneSet
 		expected := map[uint32]bool{}
 		for _, batch := range rapid.SliceOf(rapid.SliceOf(rapid.Uint32Range(0, 3*pageBits))).Draw(t, "batches") {
-			require.NoError(t, set.addEncoded(encodeBitmap(batch...)))
+			set.addBitmap(roaring.BitmapOf(batch...))
 			for _, sequence := range batch {
 				expected[sequence] = true
 			}
@@ -31,18 +34,20 @@ func TestTombstoneSetMatchesMap(t *testing.T) {
 				t.Fatalf("contains(%d) is %t", sequence, !expected[sequence])
 			}
 		}
+		require.Equal(t, slices.Sorted(maps.Keys(expected)), slices.Collect(roaring.Values(set.getBitmap())))
 		require.False(t, set.contains(math.MaxUint32))
 	})
 }
 
-func FuzzAddEncoded(f *testing.F) {
+func FuzzAddBitmap(f *testing.F) {
 	f.Add(encodeBitmap(1, 2, 70000))
 	f.Add(encodeBitmap(1, 2, 70000)[:12])
 	f.Add(encodeBitmap(math.MaxUint32))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		var set tombstoneSet
-		if set.addEncoded(encoded) != nil {
-			require.Nil(t, set.pages.Load())
+		if bitmap, err := tombstonefile.DecodeBitmap(encoded); err == nil && bitmap.GetCardinality() < 1<<20 {
+			var set tombstoneSet
+			set.addBitmap(bitmap)
+			require.True(t, bitmap.Equals(set.getBitmap()))
 		}
 	})
 }

@@ -3,7 +3,8 @@
 // A lease on a volume attests that the store has every tombstone that was acknowledged before the lease began.
 // It begins when a granted RenewLease request was first sent and lasts rpc.LeaseDuration, so a store never serves
 // a needle that was deleted longer ago than that. The protocol is a state machine without I/O (machine.go), which
-// Client drives. Readers see its results through Volume, without locks.
+// Client drives. Readers see its results through Volume, without locks. The machine also decides what each disk saves
+// (tracker.go), and finds the tombstones that a restored directory lacks (unreported.go).
 package lease
 
 import (

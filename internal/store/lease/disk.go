@@ -1,0 +1,93 @@
+package lease
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/mipic/haystore/internal/clock"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/store/tombstonefile"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+// Disk supplies the frames of one disk's tombstone file. It performs no I/O and is safe for concurrent use.
+type Disk struct {
+	client  *Client
+	tracker *tracker
+}
+
+// AddDisk takes over the contents of a disk's file, and subscribes to its volumes from the saved cursor.
+func (c *Client) AddDisk(contents tombstonefile.Contents) Disk {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	defer c.wakeup.Notify()
+	return Disk{client: c, tracker: c.machine.addTracker(contents, clock.Now())}
+}
+
+// AddCopy keeps the volume's tombstones in the file until a matching RemoveCopy.
+func (d Disk) AddCopy(id cluster.VolumeID) {
+	d.client.mutex.Lock()
+	defer d.client.mutex.Unlock()
+	d.tracker.addCopy(id, clock.Now())
+	d.tracker.changed.Notify()
+}
+
+// RemoveCopy ends one AddCopy.
+func (d Disk) RemoveCopy(id cluster.VolumeID) {
+	d.client.mutex.Lock()
+	defer d.client.mutex.Unlock()
+	d.tracker.removeCopy(id, clock.Now())
+}
+
+// GetSignal returns the signal that is notified when TakeChanges may have a result.
+func (d Disk) GetSignal() wakeup.Signal { return d.tracker.changed }
+
+// TakeChanges returns the next frame. Unless isDue is set, the frame only advances the cursor and may be dropped. If a
+// frame that is due is not written, the next write must be of GetSnapshot. The disk's copies must have been added.
+func (d Disk) TakeChanges() (frame tombstonefile.Frame, isDue bool) {
+	d.client.mutex.Lock()
+	defer d.client.mutex.Unlock()
+	return d.tracker.takeChanges()
+}
+
+// GetSnapshot returns one frame that replaces all that TakeChanges has returned.
+func (d Disk) GetSnapshot() tombstonefile.Frame {
+	d.client.mutex.Lock()
+	buildFrame := d.tracker.prepareSnapshot()
+	d.client.mutex.Unlock()
+	return buildFrame()
+}
+
+// ListVolumes returns, in ascending order, the acquired volumes and the emptied ones that the disks remember.
+func (c *Client) ListVolumes() []cluster.VolumeID {
+	c.mutex.Lock()
+	ids := slices.Collect(maps.Keys(c.machine.volumes))
+	for _, disk := range c.machine.trackers {
+		for _, entry := range disk.emptied {
+			ids = append(ids, entry.Volume)
+		}
+	}
+	c.mutex.Unlock()
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// GetTombstones returns all of a volume's tombstones that the store knows.
+func (c *Client) GetTombstones(id cluster.VolumeID) *roaring.Bitmap {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	tombstones := roaring.New()
+	if volume := c.machine.volumes[id]; volume != nil {
+		tombstones = volume.tombstones.getBitmap()
+	}
+	for _, disk := range c.machine.trackers {
+		for _, entry := range disk.emptied {
+			if entry.Volume == id {
+				tombstones.Or(entry.Tombstones)
+			}
+		}
+	}
+	return tombstones
+}
