@@ -32,14 +32,11 @@ type adminSession struct {
 
 func newAdminCommand() *cobra.Command {
 	flags := &adminFlags{}
-	command := &cobra.Command{
+	command := requireKnownSubcommand(&cobra.Command{
 		Use:   "admin",
 		Short: "Seal, convert, compact, scrub, drain, audit and list",
 		Long:  "Operate a cluster with the admin token. docs/operations.md has the runbooks.",
-		// Without these, a mistyped subcommand would print the help and succeed.
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
+	})
 	flags.connection.register(command)
 	command.PersistentFlags().StringVar(&flags.onlySite, "only-site", "", "act in this `site` (a or b) only, and look for names there")
 	command.AddCommand(

@@ -19,13 +19,13 @@ import (
 const maxPrintedViolations = 50
 
 func newHistoryCommand() *cobra.Command {
-	command := &cobra.Command{
+	command := requireKnownSubcommand(&cobra.Command{
 		Use:   "history",
 		Short: "Record client requests under faults and check them against the promises",
 		Example: `  haystore history record --cluster DIR --output load.jsonl --duration 10m   # while you inject faults
   haystore history audit --cluster DIR --output audit.jsonl load.jsonl       # after the last fault
   haystore history check load.jsonl audit.jsonl`,
-	}
+	})
 	command.AddCommand(newHistoryRecordCommand(), newHistoryAuditCommand(), newHistoryCheckCommand())
 	return command
 }

@@ -45,3 +45,11 @@ func newRootCommand() *cobra.Command {
 	)
 	return root
 }
+
+// requireKnownSubcommand completes a command that only groups others. Cobra would otherwise answer a mistyped
+// subcommand with the help and exit code 0.
+func requireKnownSubcommand(group *cobra.Command) *cobra.Command {
+	group.Args = cobra.NoArgs
+	group.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
+	return group
+}
