@@ -14,12 +14,12 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/url"
 	"strings"
 	"time"
 
 	"github.com/mipic/haystore/internal/hedge"
 	"github.com/mipic/haystore/internal/locations"
+	"github.com/mipic/haystore/internal/validation"
 )
 
 const (
@@ -86,10 +86,11 @@ func New(options Options) (*Client, error) {
 	c.hedges.budget = hedge.Budget{Percent: hedgePercent, Burst: hedgeBurst}
 	for site, urls := range [siteCount][]string{options.URLs, options.FallbackURLs} {
 		for _, text := range urls {
-			if parsed, err := url.Parse(text); err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
-				return nil, fmt.Errorf("gateway URL %q is not of the form http[s]://HOST[:PORT]", text)
+			parsed, err := validation.ParseServerURL(text)
+			if err != nil {
+				return nil, err
 			}
-			c.gateways.urls[site] = append(c.gateways.urls[site], strings.TrimRight(text, "/"))
+			c.gateways.urls[site] = append(c.gateways.urls[site], parsed.String())
 		}
 	}
 	c.locations = locations.NewCache(locationLifetime, c.lookUpLocations)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net/url"
 	"os"
 	"slices"
 	"strings"
@@ -12,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mipic/haystore/internal/clusterfile"
+	"github.com/mipic/haystore/internal/validation"
 )
 
 // connectionFlags are the flags with which every client command finds a cluster.
@@ -77,12 +77,11 @@ func describeCluster(urlsBySite ...[]string) (*clusterfile.Cluster, error) {
 	for index, urls := range urlsBySite {
 		site := clusterfile.Site{Name: string(rune('a' + index))}
 		for _, text := range urls {
-			text = strings.TrimRight(strings.TrimSpace(text), "/")
-			parsed, err := url.Parse(text)
-			if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
-				return nil, fmt.Errorf("gateway URL %q is not of the form http[s]://HOST[:PORT]", text)
+			parsed, err := validation.ParseServerURL(text)
+			if err != nil {
+				return nil, err
 			}
-			site.Nodes = append(site.Nodes, clusterfile.Process{Name: parsed.Host, URL: text})
+			site.Nodes = append(site.Nodes, clusterfile.Process{Name: parsed.Host, URL: parsed.String()})
 		}
 		if len(site.Nodes) > 0 {
 			cluster.Sites = append(cluster.Sites, site)

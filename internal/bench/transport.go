@@ -12,13 +12,14 @@ import (
 	"net"
 	"net/http"
 	"net/http/httputil"
-	"net/url"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/mipic/haystore/internal/validation"
 )
 
 const (
@@ -61,9 +62,9 @@ type idleConnection struct {
 }
 
 func newServer(rawURL string, timeout time.Duration) (*Server, error) {
-	parsed, err := url.Parse(rawURL)
-	if err != nil || parsed.Host == "" {
-		return nil, fmt.Errorf("server URL %q is not of the form http[s]://HOST[:PORT]", rawURL)
+	parsed, err := validation.ParseServerURL(rawURL)
+	if err != nil {
+		return nil, err
 	}
 	address := net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), parsed.Scheme))
 	return &Server{URL: rawURL, host: parsed.Host, address: address, isTLS: parsed.Scheme == "https", timeout: timeout}, nil

@@ -27,3 +27,13 @@ store.timeout is 1ms, expected at least 1s
 store.background.share is NaN, expected 0 to 1
 store.background.mode is "c", expected one of ["a" "b"]`)
 }
+
+func TestServerURLNeedsASchemeAndAHost(t *testing.T) {
+	parsed, err := ParseServerURL(" https://gateway:8080/prefix/ ")
+	require.NoError(t, err)
+	require.Equal(t, "https://gateway:8080/prefix", parsed.String())
+	for _, text := range []string{"", "gateway:8080", "ftp://gateway", "http://", "http://gateway:port"} {
+		_, err := ParseServerURL(text)
+		require.ErrorContains(t, err, "is not of the form", text)
+	}
+}
