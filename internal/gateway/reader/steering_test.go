@@ -42,7 +42,7 @@ func TestSlowOrFailedSourceIsTriedAgainLater(t *testing.T) {
 
 func TestGeneralOverloadImpairsNoSourceAndShedsLoad(t *testing.T) {
 	s := newSteering(DefaultConfig())
-	const latency = maxQueueDelay * 8 / 5
+	const latency = 1600 * time.Millisecond
 	for range 100 {
 		s.recordCall(latency, false, testStart)
 		s.recordWin(latency)
@@ -53,6 +53,14 @@ func TestGeneralOverloadImpairsNoSourceAndShedsLoad(t *testing.T) {
 		require.True(t, s.beginCall(address, 0, testStart))
 	}
 	require.False(t, s.beginCall(address, 0, testStart))
+}
+
+func TestBriefStallRefusesNoRead(t *testing.T) {
+	s := newSteering(DefaultConfig())
+	for range minQueueLength {
+		require.True(t, s.beginCall(address, 0, testStart))
+	}
+	require.True(t, s.beginCall(address, 0, testStart.Add(900*time.Millisecond)))
 }
 
 func TestHedgesAreAShareOfReads(t *testing.T) {
