@@ -63,3 +63,14 @@ in their first run.
 The seed fixes the faults and not the timing. Directory members get no disk faults but wipes and rollbacks. In the
 random run a read may always fail with a retryable error; only the fixed scenarios demand that reads succeed during a
 fault.
+
+## Changed tests, checked by a model that did not change them
+
+| change | verdict |
+|---|---|
+| Some process tests turn the record cache off. | Stricter: memory cannot hide a needle that the files lack. They then append through the page cache, but the random faults still convert and repair volumes that were written with direct I/O. |
+| The pacing test's disk takes 5 ms, not 1 ms. | As strict. It fails if the source ignores its request size, and if the target has no pacer. |
+| The status test pauses a node that holds data. | As strict: the assertions are the same. |
+| The directory's fake store rebuilds a fragment only from its stripe. | As strict. The fake now fails where a real store may succeed from the other site, which the jobs' own tests cover. |
+| A steering test derived its latency from `maxQueueDelay`. | **Weaker:** it passed with any value. It has a literal again, and `TestBriefStallRefusesNoRead` bounds the value from below. |
+| The audit deletes unacknowledged uploads before it reads the disks. | Stricter for live objects, since a duplicate no longer counts as a copy. It no longer notices a leak of duplicates. `TestAppendIsHedgedAroundAStalledStore` fails if a hedge's loser gets no tombstone. |
