@@ -24,6 +24,7 @@ const (
 type deployment struct {
 	directory string
 	cores     []int
+	cgroup    memoryCgroup // empty without a memory limit
 	log       *os.File
 	meters    []bench.CPUMeter
 	// degrade, if set, starts a fault after the preload. The servers at excludedURLs get no requests.
@@ -55,7 +56,7 @@ func (d *deployment) buildCommand(ctx context.Context, arguments ...string) *exe
 
 // startProcess starts a server that stopSignal ends, and returns its PID.
 func (d *deployment) startProcess(stopSignal syscall.Signal, environment []string, arguments ...string) (int, error) {
-	command := d.buildCommand(d.running, arguments...)
+	command := d.buildCommand(d.running, d.cgroup.wrapCommand(arguments)...)
 	command.Env, command.Stdout = append(os.Environ(), environment...), d.log
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: stopSignal}
 	command.Cancel = func() error { return command.Process.Signal(stopSignal) }
@@ -96,4 +97,7 @@ func (d *deployment) stop() {
 	d.processes.Wait()
 	d.log.Close()
 	os.RemoveAll(d.directory)
+	if d.cgroup != "" {
+		os.Remove(string(d.cgroup))
+	}
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -51,7 +52,8 @@ func (o *options) newHaystoreStarter(binary string, extraArguments []string) sta
 			d.excludedURLs = []string{target.URL}
 			d.degrade = func() func() { return degradeCluster(d, binary, directory, target.PID) }
 		}
-		return bench.NewHaystoreTarget(cluster.Sites, cluster.Token), pinProcess(cluster.Link.PID, o.cores.generator)
+		return bench.NewHaystoreTarget(cluster.Sites, cluster.Token),
+			errors.Join(pinProcess(cluster.Link.PID, o.cores.generator), d.cgroup.releaseProcess(cluster.Link.PID))
 	}
 }
 

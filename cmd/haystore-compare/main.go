@@ -27,7 +27,7 @@ type options struct {
 	repeatCount, preloadCount  int
 	warmup, duration           time.Duration
 	rate                       float64
-	readSetSize                units.Bytes
+	readSetSize, serverMemory  units.Bytes
 	nodesPerSite, basePort     int
 	linkRoundTrip              time.Duration
 	serverCoreCount            int
@@ -53,7 +53,7 @@ func main() {
 }
 
 func newCommand() *cobra.Command {
-	o := options{readSetSize: 256 * units.MiB}
+	o := options{readSetSize: 256 * units.MiB, serverMemory: 512 * units.MiB}
 	command := &cobra.Command{
 		Use:   "haystore-compare",
 		Short: "Compare haystore with SeaweedFS, nginx and fio, which must be on PATH",
@@ -69,13 +69,14 @@ func newCommand() *cobra.Command {
 	flags.StringArrayVar(&o.haystoreArguments, "haystore-arg", nil, "extra `argument` for \"haystore dev\", such as --set=KEY=VALUE; not for the baseline")
 	flags.StringSliceVar(&o.peerEnvironment, "seaweedfs-env", defaultPeerEnvironment, "environment of the SeaweedFS servers")
 	flags.StringSliceVar(&o.systemNames, "systems", []string{"haystore", peerName, "nginx", "fio"}, "systems to run")
-	flags.StringSliceVar(&o.scenarioNames, "scenarios", getScenarioNames(), "scenarios to run")
+	flags.StringSliceVar(&o.scenarioNames, "scenarios", getDefaultScenarioNames(), "scenarios to run; main-small-memory needs root")
 	flags.IntVar(&o.repeatCount, "repeats", 3, "runs of each system in each scenario")
 	flags.DurationVar(&o.warmup, "warmup", 2*time.Second, "unmeasured load before each run")
 	flags.DurationVar(&o.duration, "duration", 10*time.Second, "measured time of each run")
 	flags.Float64Var(&o.rate, "rate", 2000, "requests per second of equal-rate, and of the first step of main")
 	flags.IntVar(&o.preloadCount, "preload", 1000, "objects, of 340 KB on average, to upload before the mix")
 	flags.Var(&o.readSetSize, "read-set", "bytes that the read scenarios upload and then read")
+	flags.Var(&o.serverMemory, "server-memory", "memory per server in main-small-memory, page cache included")
 	flags.IntVar(&o.nodesPerSite, "nodes-per-site", 4, "haystore nodes per site; SeaweedFS gets as many volume servers in all")
 	flags.DurationVar(&o.linkRoundTrip, "rtt", 20*time.Millisecond, "round trip of haystore's link; SeaweedFS crosses none")
 	flags.IntVar(&o.serverCoreCount, "server-cores", 0, "cores for the servers (default: half, at most 8)")

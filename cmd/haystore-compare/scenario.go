@@ -10,7 +10,13 @@ import (
 	"github.com/mipic/haystore/internal/units"
 )
 
-const maxReadObjectCount = 10_000
+const (
+	maxReadObjectCount = 10_000
+	// storedBytesPerObject is four copies of the mix's mean upload.
+	storedBytesPerObject = 4 * 340_000
+	// dataPerMemory is the ratio of stored bytes to memory at the start of a scenario with hasSmallMemory.
+	dataPerMemory = 3
+)
 
 // scenario is a workload. The mix runs open-loop, and the others closed-loop with 64 connections.
 type scenario struct {
@@ -21,11 +27,14 @@ type scenario struct {
 	isSearch   bool
 	// isDegraded pauses one node and runs background work. Only haystore takes part.
 	isDegraded bool
+	// hasSmallMemory runs the servers in a memory cgroup.
+	hasSmallMemory bool
 }
 
 var scenarios = []scenario{
 	{name: "main", mode: bench.ModeMix, route: bench.RouteDirect, isSearch: true},
 	{name: "main-degraded", mode: bench.ModeMix, route: bench.RouteDirect, isSearch: true, isDegraded: true},
+	{name: "main-small-memory", mode: bench.ModeMix, route: bench.RouteDirect, isSearch: true, hasSmallMemory: true},
 	{name: "equal-rate", mode: bench.ModeMix, route: bench.RouteDirect},
 	{name: "read-4KB", mode: bench.ModeRead, route: bench.RouteDirect, objectSize: 4_000},
 	{name: "read-150KB", mode: bench.ModeRead, route: bench.RouteDirect, objectSize: 150_000},
@@ -40,6 +49,17 @@ func getScenarioNames() (names []string) {
 	}
 	return names
 }
+
+func getDefaultScenarioNames() (names []string) {
+	for _, scenario := range scenarios {
+		if !scenario.hasSmallMemory {
+			names = append(names, scenario.name)
+		}
+	}
+	return names
+}
+
+func (o *options) getTotalMemory() units.Bytes { return o.serverMemory * units.Bytes(2*o.nodesPerSite) }
 
 func selectScenarios(names []string) (selected []scenario, err error) {
 	for _, name := range names {
@@ -57,6 +77,9 @@ func (o *options) buildConfig(scenario scenario, seed uint64) bench.Config {
 	config.Mode, config.Route, config.ObjectSize = scenario.mode, scenario.route, scenario.objectSize
 	config.Seed, config.Warmup, config.Duration = seed, o.warmup, o.duration
 	config.PreloadCount = o.preloadCount
+	if scenario.hasSmallMemory {
+		config.PreloadCount = max(o.preloadCount, int(dataPerMemory*o.getTotalMemory()/storedBytesPerObject))
+	}
 	if scenario.mode == bench.ModeRead {
 		config.PreloadCount = int(min(max(o.readSetSize/scenario.objectSize, 1), maxReadObjectCount))
 	}
@@ -138,6 +161,11 @@ func (o *options) prepareGenerator(ctx context.Context, scenario scenario, seed 
 		if o.cluster, err = o.newDeployment(); err != nil {
 			return nil, err
 		}
+		if scenario.hasSmallMemory {
+			if o.cluster.cgroup, err = createMemoryCgroup(o.getTotalMemory()); err != nil {
+				return nil, err
+			}
+		}
 		if o.target, err = start(ctx, o.cluster, scenario); err != nil {
 			return nil, o.cluster.appendLog(err)
 		}
@@ -162,6 +190,9 @@ func (o *options) runGenerator(ctx context.Context, generator *bench.Generator, 
 	result, err := generator.Run(ctx, rate)
 	if err != nil {
 		return nil, err
+	}
+	for _, example := range result.Errors {
+		fmt.Fprintln(o.progress, "example of a miss:", example)
 	}
 	if ended := result.CPU.UnmeasuredProcesses; len(ended) > 0 {
 		return nil, o.cluster.appendLog(fmt.Errorf("processes %q ended during the run", ended))

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -28,13 +29,18 @@ const (
 // defaultPeerEnvironment trades memory for fewer collections; see journal/benchmark-method.md.
 var defaultPeerEnvironment = []string{"GOGC=off", "GOMEMLIMIT=512MiB", "GOMAXPROCS=2"}
 
-func (o *options) startSeaweedFS(ctx context.Context, d *deployment, _ scenario) (bench.Target, error) {
+func (o *options) startSeaweedFS(ctx context.Context, d *deployment, scenario scenario) (bench.Target, error) {
+	environment := o.peerEnvironment
+	if scenario.hasSmallMemory && slices.Equal(environment, defaultPeerEnvironment) {
+		// The heap always grows to its limit, at the expense of the page cache. The last value of a variable wins.
+		environment = append(slices.Clone(environment), fmt.Sprint("GOMEMLIMIT=", int64(o.serverMemory*3/8)))
+	}
 	startWeed := func(role, directoryFlag string, port int, arguments ...string) (url string, err error) {
 		directory, err := os.MkdirTemp(d.directory, role)
 		if err != nil {
 			return "", err
 		}
-		pid, err := d.startProcess(syscall.SIGKILL, o.peerEnvironment, append([]string{
+		pid, err := d.startProcess(syscall.SIGKILL, environment, append([]string{
 			"weed", "-logtostderr", role, directoryFlag, directory, "-ip=127.0.0.1", "-ip.bind=127.0.0.1",
 			fmt.Sprint("-port=", port), fmt.Sprint("-port.grpc=", port+grpcPortOffset),
 		}, arguments...)...)
