@@ -65,3 +65,16 @@ func TestRefWithoutOwnerNeedsNoCounting(t *testing.T) {
 		Ref{Bytes: []byte("a")}.Release()
 	})
 }
+
+func TestFreeBlocksStayWithinTheLimit(t *testing.T) {
+	const blockSize = 1 << 20
+	limit := freeBytes.Load() + 3*blockSize
+	SetFreeLimit(limit)
+	defer SetFreeLimit(maxFreeBytes)
+	var taken []Ref
+	for range 10 {
+		taken = append(taken, Get(blockSize))
+	}
+	ReleaseAll(taken)
+	require.LessOrEqual(t, freeBytes.Load(), limit)
+}

@@ -1,6 +1,7 @@
 package buffer
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"sync"
@@ -12,7 +13,8 @@ import (
 const (
 	// classesPerDoubling bounds the unused part of a block to a fifth.
 	classesPerDoubling = 4
-	maxFreeBytes       = 256 << 20
+	// maxFreeBytes bounds the free blocks of all classes.
+	maxFreeBytes = 256 << 20
 	// trimInterval is how long a free block may stay unused before it is left to the garbage collector.
 	trimInterval = 10 * time.Second
 )
@@ -50,7 +52,12 @@ type freeList struct {
 var (
 	freeLists [classesPerDoubling * 32]freeList
 	freeBytes atomic.Int64
+	// freeLimit is zero until SetFreeLimit.
+	freeLimit atomic.Int64
 )
+
+// SetFreeLimit lowers the bound of the process's free blocks to byteCount.
+func SetFreeLimit(byteCount int64) { freeLimit.Store(min(byteCount, maxFreeBytes)) }
 
 // Get returns an aligned buffer of size bytes with arbitrary contents. Its capacity is that of its size class.
 func Get(size int) Ref {
@@ -78,7 +85,7 @@ func (l *freeList) takeBlock() *block {
 }
 
 func (l *freeList) putBlock(free *block) {
-	if size := int64(len(free.memory)); freeBytes.Add(size) > maxFreeBytes {
+	if size := int64(len(free.memory)); freeBytes.Add(size) > cmp.Or(freeLimit.Load(), maxFreeBytes) {
 		freeBytes.Add(-size)
 		return
 	}

@@ -68,21 +68,17 @@ func (c *Cluster) buildNodeConfig(process processLayout) (node.Config, error) {
 	if c.layout.RackCount > 0 {
 		settings.Rack = fmt.Sprintf("%s-rack-%d", process.Site, process.Index%c.layout.RackCount)
 	}
-	memoryLimit := machine.GetMemoryLimit()
-	limitMemory(&settings, memoryLimit/units.Bytes(len(c.layout.Processes)))
-	nodeCount := 2 * len(c.layout.listProcesses(process.Site, identity.Node))
-	settings.Store.CacheSize = settings.Store.LimitCacheSize(memoryLimit / units.Bytes(nodeCount))
+	settings.MemoryLimit = c.getNodeMemory()
 	err := config.Load(&settings, config.Sources{Assignments: c.assignments[identity.Node]})
 	return settings, err
 }
 
-// limitMemory lowers the defaults, which assume a whole machine, to fit a node's share of this one.
-func limitMemory(settings *node.Config, share units.Bytes) {
-	const minTransferBudget = 64 * units.MiB
-	gateway := &settings.Gateway
-	gateway.Reader.CacheSize = min(gateway.Reader.CacheSize, share/8/units.MiB*units.MiB)
-	transferBudget := max(share/2/units.MiB*units.MiB, minTransferBudget)
-	gateway.UploadMemory, gateway.ReadMemory = min(gateway.UploadMemory, transferBudget), min(gateway.ReadMemory, transferBudget)
+// getNodeMemory returns a node's share of this machine.
+func (c *Cluster) getNodeMemory() units.Bytes {
+	const memberMemory = 24 * units.MiB
+	nodeCount := len(c.layout.Processes) - 2*MembersPerSite
+	share := (machine.GetMemoryLimit() - 2*MembersPerSite*memberMemory) / units.Bytes(nodeCount)
+	return max(share/units.MiB*units.MiB, node.MinMemoryLimit)
 }
 
 func (c *Cluster) buildDirectoryConfig(process processLayout) (node.DirectoryConfig, error) {

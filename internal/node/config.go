@@ -16,6 +16,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/jobs"
+	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/validation"
 )
 
@@ -62,12 +63,14 @@ type Config struct {
 	Machine string `toml:"machine"`
 	Rack    string `toml:"rack"`
 	// Disks lists one directory on each disk. It defaults to "disk" in DataDirectory.
-	Disks         []string       `toml:"disks" config:"path"`
-	EnableGateway bool           `toml:"enable_gateway"`
-	EnableStore   bool           `toml:"enable_store"`
-	Gateway       gateway.Config `toml:"gateway"`
-	Store         store.Config   `toml:"store"`
-	Jobs          jobs.Config    `toml:"jobs"`
+	Disks         []string `toml:"disks" config:"path"`
+	EnableGateway bool     `toml:"enable_gateway"`
+	EnableStore   bool     `toml:"enable_store"`
+	// MemoryLimit is the memory that the node may use, page cache included. Zero is that of the machine or cgroup.
+	MemoryLimit units.Bytes    `toml:"memory_limit"`
+	Gateway     gateway.Config `toml:"gateway"`
+	Store       store.Config   `toml:"store"`
+	Jobs        jobs.Config    `toml:"jobs"`
 }
 
 // DirectoryConfig holds the settings of a directory member, whose RPCAddress is one of DirectoryMembers.
@@ -103,6 +106,7 @@ func getHostName() string {
 func (c Config) Validate() error {
 	errs := []error{
 		c.validateCommon(), validateLabel("machine", c.Machine), validateLabel("rack", cmp.Or(c.Rack, "none")),
+		validation.Check(c.MemoryLimit == 0 || c.MemoryLimit >= MinMemoryLimit, "memory_limit", c.MemoryLimit, "0 or at least "+MinMemoryLimit.String()),
 		validation.AddSection("gateway", c.Gateway.Validate()),
 		validation.AddSection("store", c.Store.Validate()),
 		validation.AddSection("jobs", c.Jobs.Validate()),

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"github.com/mipic/haystore/internal/admin"
+	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway"
 	"github.com/mipic/haystore/internal/identity"
@@ -18,6 +19,7 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/jobs"
+	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/vfs"
 )
 
@@ -25,6 +27,7 @@ import (
 type node struct {
 	*process
 	config      Config
+	heapLimit   units.Bytes
 	fileSystem  vfs.FS
 	heartbeater heartbeater
 	// store and gateway are nil if their role is off.
@@ -48,7 +51,9 @@ func runNode(ctx context.Context, config Config, logger *slog.Logger) error {
 		return err
 	}
 	defer p.close()
-	n := &node{process: p, config: config, fileSystem: newFileSystem(config)}
+	memory := config.fitToMemory()
+	buffer.SetFreeLimit(int64(memory.freeBufferLimit))
+	n := &node{process: p, config: config, heapLimit: memory.heapLimit, fileSystem: newFileSystem(config)}
 	n.heartbeater = heartbeater{directory: p.directory, logger: p.logger, node: cluster.Node{
 		Name: config.Name, Process: cluster.NewRandomID[cluster.ProcessID](), Endpoint: p.endpoint, Machine: config.Machine, Rack: config.Rack,
 	}}
@@ -146,5 +151,5 @@ func (n *node) listStages(operatorHandler http.Handler) []stage {
 	if n.store != nil {
 		runStore = stage{adaptLoop(n.store.Run), adaptLoop(n.jobs.Run)}
 	}
-	return []stage{serveHTTP, runGateway, append(n.listCommonTasks(), n.heartbeater.run, adaptLoop(runGCTuner)), runStore}
+	return []stage{serveHTTP, runGateway, append(n.listCommonTasks(), n.heartbeater.run, adaptLoop(n.runGCTuner)), runStore}
 }

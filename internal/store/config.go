@@ -14,7 +14,7 @@ const maxReadLength = 32 << 20
 
 // Config holds a store's settings. Each but CacheSize applies to every disk separately.
 type Config struct {
-	// CacheSize bounds the record cache, as does a third of the process's memory limit. Appends then bypass the page
+	// CacheSize bounds the record cache, as does a third of the node's memory limit. Appends then bypass the page
 	// cache. A size below 64 MiB leaves all caching to the kernel.
 	CacheSize units.Bytes `toml:"cache_size"`
 	// ReserveFraction of a disk, but at most MaxReserve, is kept free of appends and of incoming copies, so that

@@ -29,7 +29,6 @@ import (
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/machine"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store/lease"
 	"github.com/mipic/haystore/internal/store/recordcache"
@@ -83,7 +82,7 @@ func Open(options Options) (*Store, error) {
 	if err := options.Config.Validate(); err != nil {
 		return nil, err
 	}
-	cache, err := openCache(options.Config.LimitCacheSize(machine.GetMemoryLimit()))
+	cache, err := openCache(options.Config.CacheSize)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,52 @@
+package node
+
+import (
+	"cmp"
+
+	"github.com/mipic/haystore/internal/machine"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/units"
+)
+
+// MinMemoryLimit leaves room for the least budgets, with which one transfer of each kind can proceed.
+const MinMemoryLimit = 256 * units.MiB
+
+const (
+	// minBudget holds three parts of a large object, and minDecodeBudget the fragments of one.
+	minBudget       = 64 * units.MiB
+	minDecodeBudget = 100 * units.MiB
+)
+
+// memoryPlan divides a node's memory. What the caches and budgets leave goes to the indexes and to the page cache.
+// See journal/memory-limit.md.
+type memoryPlan struct {
+	// heapLimit is the soft limit of the Go runtime, which holds everything but the record cache.
+	heapLimit units.Bytes
+	// freeBufferLimit bounds the pooled buffers that are not in use.
+	freeBufferLimit units.Bytes
+}
+
+// fitToMemory lowers the defaults of the caches and budgets to their shares of MemoryLimit. It leaves other values as
+// they are, except that the record cache never exceeds its share.
+func (c *Config) fitToMemory() memoryPlan {
+	limit, defaults := cmp.Or(c.MemoryLimit, machine.GetMemoryLimit()), DefaultConfig()
+	lowerDefault := func(setting *units.Bytes, defaultValue, share units.Bytes) {
+		if *setting == defaultValue {
+			*setting = min(defaultValue, share)
+		}
+	}
+	budget := max(limit/8, minBudget)
+	lowerDefault(&c.Gateway.UploadMemory, defaults.Gateway.UploadMemory, budget)
+	lowerDefault(&c.Gateway.ReadMemory, defaults.Gateway.ReadMemory, budget)
+	lowerDefault(&c.Gateway.Reader.CacheSize, defaults.Gateway.Reader.CacheSize, limit/32)
+	lowerDefault(&c.Jobs.DecodeMemory, defaults.Jobs.DecodeMemory, max(budget, minDecodeBudget))
+	diskShare := limit / units.Bytes(len(c.getDiskPaths()))
+	lowerDefault(&c.Store.MaxPendingReadBytes, defaults.Store.MaxPendingReadBytes, max(diskShare/8, minBudget))
+	lowerDefault(&c.Store.MaxPendingAppendBytes, defaults.Store.MaxPendingAppendBytes, max(diskShare/4, rpc.MaxAppendBacklog))
+	c.Store.CacheSize = c.Store.LimitCacheSize(limit)
+	plan := memoryPlan{heapLimit: limit * 3 / 4, freeBufferLimit: limit / 8}
+	if c.EnableStore {
+		plan.heapLimit -= c.Store.CacheSize
+	}
+	return plan
+}

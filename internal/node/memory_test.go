@@ -1,0 +1,38 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/units"
+)
+
+func TestDefaultsFitTheMemoryLimit(t *testing.T) {
+	for limit := MinMemoryLimit; limit <= 512*units.GiB; limit *= 2 {
+		config := DefaultConfig()
+		config.MemoryLimit = limit
+		plan := config.fitToMemory()
+		require.NoError(t, config.Gateway.Validate(), "limit %s", limit)
+		require.NoError(t, config.Store.Validate(), "limit %s", limit)
+		require.NoError(t, config.Jobs.Validate(), "limit %s", limit)
+		require.Less(t, plan.heapLimit+config.Store.CacheSize, limit)
+		gateway := config.Gateway
+		buffers := gateway.UploadMemory + gateway.ReadMemory + gateway.Reader.CacheSize + plan.freeBufferLimit
+		require.Less(t, buffers+config.Store.CacheSize, limit)
+	}
+}
+
+func TestMemoryLimitKeepsExplicitBudgets(t *testing.T) {
+	config := DefaultConfig()
+	config.MemoryLimit, config.Gateway.UploadMemory = units.GiB, 300*units.MiB
+	config.fitToMemory()
+	require.Equal(t, 300*units.MiB, config.Gateway.UploadMemory)
+	require.Equal(t, 128*units.MiB, config.Gateway.ReadMemory)
+}
+
+func TestHeapLimitStaysAboveTheLiveHeap(t *testing.T) {
+	const heapLimit = 200 << 20
+	require.EqualValues(t, heapLimit, planCollection(50<<20, 1<<20, heapLimit).limit)
+	require.Greater(t, planCollection(2*heapLimit, heapLimit, heapLimit).limit, int64(3*heapLimit+minGarbageBytes))
+}
