@@ -73,7 +73,7 @@ func preloadState(m model, target *devcluster.Cluster) (err error) {
 	}
 	tombstones := tableWriter{preloader: preloaders[cluster.SiteA][1]}
 	tombstones.writeRecords(m.VolumeCount, volumesPerTable, func(writer state.BulkWriter, index int) error {
-		return writer.WriteTombstones(getVolumeID(index), m.getVersion(), state.EncodeBitmap(m.buildTombstones(index)))
+		return writer.WriteTombstones(getVolumeID(index), m.getVersion(), rpc.EncodeBitmap(m.buildTombstones(index)))
 	})
 	for _, site := range devcluster.Sites {
 		tables := tableWriter{preloader: preloaders[site][0]}

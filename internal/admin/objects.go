@@ -187,8 +187,8 @@ func (l *lister) mayMatchVolume(ctx context.Context, volume rpc.VolumeStatus) (b
 	if !volume.Sealed {
 		return true, nil
 	}
-	tombstones := roaring.New()
-	if err := tombstones.UnmarshalBinary(volume.Tombstones); err != nil {
+	tombstones, err := rpc.DecodeBitmap(volume.Tombstones)
+	if err != nil {
 		return false, fmt.Errorf("decode tombstones: %w", err)
 	}
 	live := roaring.New()

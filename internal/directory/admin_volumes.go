@@ -61,7 +61,7 @@ func (l *leader) readVolumeStatus(view state.View, id cluster.VolumeID, includeT
 	}
 	status := rpc.VolumeStatus{VolumeFact: volume.VolumeFact, Stage: volume.GetClass().String(), DeletedCount: tombstones.GetCardinality()}
 	if includeTombstones {
-		status.Tombstones = state.EncodeBitmap(tombstones)
+		status.Tombstones = rpc.EncodeBitmap(tombstones)
 	}
 	l.state.ReadTopology(func(topology *replicated.Topology) {
 		for _, stored := range volume.Copies {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
-	"github.com/mipic/haystore/internal/store/tombstonefile"
 )
 
 // maxSurveyVolumes keeps a page's tombstones within a few megabytes.
@@ -50,7 +49,7 @@ func (s *Store) surveyVolume(id cluster.VolumeID) rpc.SurveyedVolume {
 		}
 	}
 	if tombstones := s.leases.GetTombstones(id); !tombstones.IsEmpty() {
-		surveyed.Tombstones = tombstonefile.EncodeBitmap(tombstones)
+		surveyed.Tombstones = rpc.EncodeBitmap(tombstones)
 	}
 	return surveyed
 }

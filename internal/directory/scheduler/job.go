@@ -91,7 +91,7 @@ func (s *Scheduler) buildRequest(job *runningJob, assessed *assessment) rpc.Job 
 	return rpc.Job{
 		ID: record.ID, Kind: record.Kind, Priority: assessed.Job.Urgency.GetPriority(),
 		Volume: job.volume, Salt: volume.Volume.Salt, NeedleCount: record.NeedleCount, Generation: record.Generation,
-		Tombstones: state.EncodeBitmap(assessed.Tombstones), Targets: record.Targets,
+		Tombstones: rpc.EncodeBitmap(assessed.Tombstones), Targets: record.Targets,
 		Sources: append(sources, s.describeRemotely(volume.Volume).Sources...),
 	}
 }

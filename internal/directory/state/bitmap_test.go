@@ -21,9 +21,9 @@ func TestEveryUnionOfTombstonesValidates(t *testing.T) {
 				added.Add(start + count*stride)
 			}
 			decoded := roaring.New()
-			require.NoError(t, decoded.UnmarshalBinary(state.EncodeBitmap(added)))
+			require.NoError(t, decoded.UnmarshalBinary(rpc.EncodeBitmap(added)))
 			union.Or(decoded)
-			require.NoError(t, state.ValidateTombstones([]rpc.TombstoneSet{{Bitmap: state.EncodeBitmap(union)}}), "seed %d", seed)
+			require.NoError(t, state.ValidateTombstones([]rpc.TombstoneSet{{Bitmap: rpc.EncodeBitmap(union)}}), "seed %d", seed)
 		}
 	}
 }

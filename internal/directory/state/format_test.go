@@ -117,7 +117,7 @@ func FuzzValidateTombstones(f *testing.F) {
 		require.NoError(t, err)
 		tombstones, err := state.View{Reader: batch}.GetTombstones(0, 0)
 		require.NoError(t, err)
-		require.NotEmpty(t, state.EncodeBitmap(tombstones))
+		require.NotEmpty(t, rpc.EncodeBitmap(tombstones))
 		require.True(t, tombstones.Contains(2))
 	})
 }

@@ -29,7 +29,7 @@ func NewDeleteNeedles(needles []cluster.NeedleKey) DeleteNeedles {
 	}
 	var command DeleteNeedles
 	for _, volume := range slices.Sorted(maps.Keys(sequences)) {
-		bitmap := EncodeBitmap(roaring.BitmapOf(sequences[volume]...))
+		bitmap := rpc.EncodeBitmap(roaring.BitmapOf(sequences[volume]...))
 		command.Tombstones = append(command.Tombstones, rpc.TombstoneSet{Volume: volume, Bitmap: bitmap})
 	}
 	return command
@@ -77,7 +77,7 @@ func (t *transaction) foldTombstones(volume cluster.VolumeID) {
 	for _, key := range keys[:len(keys)-1] {
 		t.deleteKey(key)
 	}
-	t.setValue(keys[len(keys)-1], EncodeBitmap(union))
+	t.setValue(keys[len(keys)-1], rpc.EncodeBitmap(union))
 }
 
 // GetTombstones returns at least the volume's tombstones that were committed after a version.
@@ -102,7 +102,7 @@ func (v View) OpenTombstones() (TombstoneReader, error) {
 	return TombstoneReader{iterator}, err
 }
 
-// ReadEncoded is GetTombstones in the format of EncodeBitmap. It returns nil if there are none.
+// ReadEncoded is GetTombstones in the format of rpc.EncodeBitmap. It returns nil if there are none.
 func (r TombstoneReader) ReadEncoded(volume cluster.VolumeID, afterVersion uint64) ([]byte, error) {
 	var entries [][]byte
 	// The bounds keep a seek from loading the next volume's entry, which may be large.
@@ -122,18 +122,11 @@ func (r TombstoneReader) ReadEncoded(volume cluster.VolumeID, afterVersion uint6
 			return nil, err
 		}
 	}
-	return EncodeBitmap(union), nil
+	return rpc.EncodeBitmap(union), nil
 }
 
 // Close releases the iterator.
 func (r TombstoneReader) Close() error { return r.iterator.Close() }
-
-// EncodeBitmap returns the portable Roaring format.
-func EncodeBitmap(bitmap *roaring.Bitmap) []byte {
-	bitmap.RunOptimize()
-	encoded, _ := bitmap.ToBytes() // writes to memory
-	return encoded
-}
 
 func mergeBitmap(union *roaring.Bitmap, encoded []byte) error {
 	bitmap := roaring.New()

@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/RoaringBitmap/roaring/v2"
-
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store/jobs/source"
 )
@@ -15,9 +13,9 @@ const headerPageDuration = 2 * time.Second
 
 // readHeaders serves rpc.ReadHeaders. Each header costs one small read, which waits for its turn on the disk.
 func (r *Runner) readHeaders(ctx context.Context, request rpc.ReadHeadersRequest) (response rpc.ReadHeadersResponse, err error) {
-	tombstones := roaring.New()
-	if err := tombstones.UnmarshalBinary(request.Tombstones); err != nil || tombstones.Validate() != nil {
-		return response, rpc.Errorf(rpc.CodeInvalid, "tombstones of %d bytes are not a valid bitmap", len(request.Tombstones))
+	tombstones, err := rpc.DecodeBitmap(request.Tombstones)
+	if err != nil {
+		return response, rpc.Errorf(rpc.CodeInvalid, "request has invalid tombstones: %v", err)
 	}
 	volume := request.Volume.Volume
 	sources := r.newSourceSet(source.Options{Volume: volume.ID, Salt: volume.Salt, Priority: rpc.PriorityRewrite, Holders: request.Holders})

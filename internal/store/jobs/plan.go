@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/RoaringBitmap/roaring/v2"
-
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/erasure"
 	"github.com/mipic/haystore/internal/index"
@@ -97,21 +95,14 @@ func makePlan(ctx context.Context, job rpc.Job, sources *source.Set) (*plan, err
 
 // listLiveLengths returns the record length of each needle, or zero if the job's tombstones include it.
 func listLiveLengths(ctx context.Context, job rpc.Job, sources *source.Set) ([]uint32, error) {
-	tombstones := roaring.New()
-	if len(job.Tombstones) > 0 {
-		err := tombstones.UnmarshalBinary(job.Tombstones)
-		if err == nil {
-			err = tombstones.Validate()
-		}
-		if err != nil {
-			return nil, rpc.Errorf(rpc.CodeInvalid, "job %s has invalid tombstones: %v", job.ID, err)
-		}
+	tombstones, err := rpc.DecodeBitmap(job.Tombstones)
+	if err != nil {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "job %s has invalid tombstones: %v", job.ID, err)
 	}
 	var lengths []uint32
 	for sequence := range job.NeedleCount {
 		var length int64
 		if !tombstones.Contains(uint32(sequence)) {
-			var err error
 			if length, err = sources.FindLength(ctx, sequence); err != nil {
 				return nil, err
 			}

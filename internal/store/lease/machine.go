@@ -14,7 +14,6 @@ import (
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
-	"github.com/mipic/haystore/internal/store/tombstonefile"
 )
 
 const (
@@ -253,7 +252,7 @@ func (m *machine) completeCall(completed *call, response rpc.RenewLeaseResponse)
 		if volume == nil || volume.subscribedIn != current {
 			continue // the update continues an earlier subscription, so its cursor may skip tombstones
 		}
-		tombstones, err := tombstonefile.DecodeBitmap(update.Bitmap)
+		tombstones, err := rpc.DecodeBitmap(update.Bitmap)
 		if err != nil {
 			return fmt.Errorf("%w of volume %s: %w", errInvalidUpdate, update.Volume, err)
 		}

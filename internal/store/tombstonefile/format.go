@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -97,7 +96,7 @@ func appendFrame(output []byte, frame Frame, previousChecksum uint32) (_ []byte,
 	for _, entry := range frame.Entries {
 		var bitmap []byte
 		if entry.Tombstones != nil && !entry.Tombstones.IsEmpty() {
-			bitmap = EncodeBitmap(entry.Tombstones.Clone())
+			bitmap = rpc.EncodeBitmap(entry.Tombstones.Clone())
 		}
 		output = append(endian.AppendUint64(output, uint64(entry.Volume)), byte(entry.State))
 		output = append(endian.AppendUint32(output, uint32(len(bitmap))), bitmap...)
@@ -175,34 +174,10 @@ func parseFrameBody(body []byte) (frame Frame, err error) {
 			return frame, fmt.Errorf("volume %s has the unknown state %d", entry.Volume, entry.State)
 		}
 		bitmap := body[entryHeaderSize:][:endian.Uint32(body[9:])]
-		if entry.Tombstones, err = DecodeBitmap(bitmap); err != nil {
+		if entry.Tombstones, err = rpc.DecodeBitmap(bitmap); err != nil {
 			return frame, fmt.Errorf("volume %s: %w", entry.Volume, err)
 		}
 		frame.Entries, body = append(frame.Entries, entry), body[entryHeaderSize+len(bitmap):]
 	}
 	return frame, nil
-}
-
-// EncodeBitmap returns the portable Roaring format. It first optimizes bitmap, because validation rejects some
-// containers that are larger than necessary.
-func EncodeBitmap(bitmap *roaring.Bitmap) []byte {
-	bitmap.RunOptimize()
-	encoded, _ := bitmap.ToBytes() // writes to memory
-	return encoded
-}
-
-// DecodeBitmap validates and decodes the portable Roaring format. No bytes stand for the empty set.
-func DecodeBitmap(encoded []byte) (*roaring.Bitmap, error) {
-	bitmap := roaring.New()
-	if len(encoded) == 0 {
-		return bitmap, nil
-	}
-	// The bitmap refers to its bytes, which must not keep a whole file or message in memory.
-	if _, err := bitmap.FromUnsafeBytes(slices.Clone(encoded)); err != nil {
-		return nil, fmt.Errorf("decode bitmap: %w", err)
-	}
-	if err := bitmap.Validate(); err != nil {
-		return nil, fmt.Errorf("validate bitmap: %w", err)
-	}
-	return bitmap, nil
 }

@@ -78,7 +78,7 @@ func (r reader) readRange(ctx context.Context, offset int64, length int) (buffer
 		})
 	}
 	err := reads.Wait()
-	defer releaseAll(pieces[:])
+	defer buffer.ReleaseAll(pieces[:])
 	if err != nil {
 		return buffer.Ref{}, err
 	}
@@ -88,10 +88,4 @@ func (r reader) readRange(ctx context.Context, offset int64, length int) (buffer
 		return buffer.Ref{}, err
 	}
 	return decoded, nil
-}
-
-func releaseAll(references []buffer.Ref) {
-	for _, reference := range references {
-		reference.Release()
-	}
 }
