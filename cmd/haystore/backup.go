@@ -67,16 +67,16 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Restore a backup after both directories were lost. Follow the runbook in docs/operations.md.
 
 The command stands in for this site's directory, which must be stopped: it gives the other site's newly bootstrapped
-directory the backup, and the volumes and tombstones that the stores hold. Do not restart the nodes before it has ended.
+directory the backup, and the volumes and tombstones on the stores' disks. The nodes must be running.
 
-A backup lacks later deletes, and a store forgets them when it restarts. --deleted must therefore list every object that
-was deleted since the backup started. An empty file asserts that there is none.`,
+The stores may lack the deletes of the last minute before the directories were lost. List those in --deleted, or pass
+/dev/null to accept that their objects may come back. After --skip-store, list all deletes since the backup.`,
 	}
 	flags := command.Flags()
 	path := flags.String("input", "", "`path` of the backup")
-	deletedPath := flags.String("deleted", "", "`path` of a list of the IDs deleted since the backup, in any form that \"haystore delete\" takes")
-	added := flags.StringSlice("add-store", nil, "`SITE=HOST:PORT`, the rpc_address of a store that was added or moved after the backup")
-	skipped := flags.StringSlice("skip-store", nil, "`name` of a store that is gone for good or has moved")
+	deletedPath := flags.String("deleted", "", "`path` of a list of the most recently deleted IDs, in any form that \"haystore delete\" takes")
+	added := flags.StringSlice("add-store", nil, "`SITE=HOST:PORT`, the rpc_address of a store of this site that was added or moved after the backup")
+	skipped := flags.StringSlice("skip-store", nil, "`name` of a store that is down or has moved")
 	_, _ = command.MarkFlagRequired("input"), command.MarkFlagRequired("deleted")
 	return bindSettings(command, &settings, func(ctx context.Context, _ *slog.Logger) error {
 		file, err := os.Open(*path)

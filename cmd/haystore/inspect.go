@@ -15,6 +15,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/store/tombstonefile"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
 )
@@ -23,17 +24,25 @@ func newInspectCommand() *cobra.Command {
 	var listsNeedles bool
 	command := &cobra.Command{
 		Use:   "inspect FILE|ID",
-		Short: "Describe a volume file or an object ID, offline",
-		Long: `Describe a replica or fragment, given either of its files (.vol or .idx), or decode an object ID.
+		Short: "Describe a volume file, a tombstone file, a backup or an object ID, offline",
+		Long: `Describe a replica or fragment, given either of its files (.vol or .idx), a disk's "tombstones" file or a backup
+of the directory, or decode an object ID.
 
-It needs no running cluster and changes no file. It does not authenticate an ID, and it does not know which needles
-have been deleted: only the directory records that.`,
+It needs no running cluster and changes no file. It does not authenticate an ID, and a volume file does not record
+which of its needles have been deleted.`,
 		Example: "  haystore inspect --needles /data/disk0/volumes/0123456789abcdef-00000000000000a1.vol",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			output := command.OutOrStdout()
 			if id, err := objectid.Parse(arguments[0]); err == nil {
 				return describeID(output, id)
+			}
+			if filepath.Base(arguments[0]) == tombstonefile.Name {
+				return describeTombstoneFile(output, arguments[0], listsNeedles)
+			}
+			if isBackupFile(arguments[0]) {
+				_, err := describeBackup(output, arguments[0])
+				return err
 			}
 			c, err := openCopyOffline(arguments[0])
 			if err != nil {
@@ -46,7 +55,7 @@ have been deleted: only the directory records that.`,
 			return describeNeedles(output, c)
 		},
 	}
-	command.Flags().BoolVar(&listsNeedles, "needles", false, "also list each needle's offset, length and header")
+	command.Flags().BoolVar(&listsNeedles, "needles", false, "also list each needle's offset, length and header, or each tombstone")
 	return command
 }
 

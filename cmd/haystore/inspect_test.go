@@ -7,12 +7,15 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/index"
 	"github.com/mipic/haystore/internal/needle/needletest"
 	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/store/tombstonefile"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
 )
@@ -54,14 +57,24 @@ func createVolumeFiles(t *testing.T, directory string) (dataStem, parityStem str
 	return filepath.Join(directory, volume.Name{Volume: 7, Copy: 1}.String()), filepath.Join(directory, volume.Name{Volume: 7, Copy: 2}.String())
 }
 
+func createTombstoneFile(t *testing.T, directory string) string {
+	file, _, err := tombstonefile.Open(vfs.OS{}, directory, "c1")
+	require.NoError(t, err)
+	defer file.Close()
+	entry := tombstonefile.Entry{Volume: 7, State: tombstonefile.Complete, Tombstones: roaring.BitmapOf(1, 41)}
+	require.NoError(t, file.Rewrite(tombstonefile.Frame{Cursor: rpc.Cursor{Incarnation: 5, Version: 9}, Entries: []tombstonefile.Entry{entry}}))
+	return filepath.Join(directory, tombstonefile.Name)
+}
+
 func TestInspectDescribesFilesAndIDs(t *testing.T) {
 	dataStem, parityStem := createVolumeFiles(t, t.TempDir())
 	id := objectid.ID{Needle: cluster.NeedleKey{Volume: 7, Sequence: 41}, Size: 2048, MediaCode: objectid.FindMediaCode("image/png")}
 	for argument, expected := range map[string][]string{
-		dataStem + ".vol":   {"data fragment 0", "[0, 2): 1 dropped", "object size=9 crc32c=e3069283"},
-		dataStem + ".idx":   {"data fragment 0"},
-		parityStem + ".vol": {"parity fragment 4", "512  in data fragment 0"},
-		id.String():         {"0000000000000007", "41", "2048 bytes", "image/png"},
+		dataStem + ".vol":                   {"data fragment 0", "[0, 2): 1 dropped", "object size=9 crc32c=e3069283"},
+		dataStem + ".idx":                   {"data fragment 0"},
+		parityStem + ".vol":                 {"parity fragment 4", "512  in data fragment 0"},
+		createTombstoneFile(t, t.TempDir()): {"version 9 of directory 0x5", "0000000000000007  complete  2 [1 41]"},
+		id.String():                         {"0000000000000007", "41", "2048 bytes", "image/png"},
 	} {
 		output, err := runOfflineCommand(t, "inspect", "--needles", argument)
 		require.NoError(t, err)
@@ -78,6 +91,7 @@ func TestVerifyReportsDamageAndChangesNothing(t *testing.T) {
 	_, err := runOfflineCommand(t, "verify", root)
 	require.ErrorContains(t, err, "found no volume files")
 	dataStem, parityStem := createVolumeFiles(t, filepath.Join(root, "disk", "volumes"))
+	tombstonePath := createTombstoneFile(t, filepath.Join(root, "disk"))
 	link := filepath.Join(t.TempDir(), "link")
 	require.NoError(t, os.Symlink(root, link))
 
@@ -91,17 +105,18 @@ func TestVerifyReportsDamageAndChangesNothing(t *testing.T) {
 		{dataStem + ".idx", 150, "index file has a checksum mismatch"},
 		{parityStem + ".vol", 4096, "bad parity ranges (1 in all)"},
 		{parityStem + ".vol", 4096 + 530, "index 0 in the trailer"},
+		{tombstonePath, 40, "frame has checksum"},
 	} {
 		output, err := runOfflineCommand(t, "verify", link)
 		require.NoError(t, err)
-		require.Contains(t, output, "in 2 copies")
+		require.Contains(t, output, "in 3 files")
 
 		contents, err := os.ReadFile(damage.path)
 		require.NoError(t, err)
 		contents[damage.offset] ^= 1
 		require.NoError(t, os.WriteFile(damage.path, contents, 0o600))
 		output, err = runOfflineCommand(t, "verify", root, damage.path)
-		require.EqualError(t, err, "1 of 2 copies are damaged")
+		require.EqualError(t, err, "1 of 3 files are damaged")
 		require.Contains(t, output, damage.expected)
 		after, err := os.ReadFile(damage.path)
 		require.NoError(t, err)

@@ -4,29 +4,33 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/mipic/haystore/internal/store/tombstonefile"
 	"github.com/mipic/haystore/internal/volume"
 )
 
 func newVerifyCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "verify PATH...",
-		Short: "Check every checksum in volume files, offline",
+		Short: "Check every checksum in volume files, tombstone files and backups, offline",
 		Long: `Read replicas and fragments from the disk, and check their superblocks, indexes, needles and parity blocks.
-A PATH is a volume file (.vol or .idx), or a directory that is searched recursively.
+A PATH is a volume file (.vol or .idx), a disk's "tombstones" file, a directory that is searched recursively for both,
+or a backup.
 
-It needs no running cluster and changes no file. It exits with status 1 if any copy is damaged. It is not paced: on
+It needs no running cluster and changes no file. It exits with status 1 if any file is damaged. It is not paced: on
 a node that serves traffic use "haystore admin scrub", which also repairs.`,
 		Example: "  haystore verify /data/disk0 /data/disk1",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			paths, err := findVolumeFiles(arguments)
+			paths, err := findFiles(arguments)
 			if err != nil {
 				return err
 			}
@@ -34,7 +38,7 @@ a node that serves traffic use "haystore admin scrub", which also repairs.`,
 			var damagedCount int
 			var totalBytes int64
 			for _, path := range paths {
-				verifiedBytes, err := verifyCopy(ctx, path)
+				verifiedBytes, err := verifyFile(ctx, path)
 				totalBytes += verifiedBytes
 				switch {
 				case ctx.Err() != nil:
@@ -46,23 +50,27 @@ a node that serves traffic use "haystore admin scrub", which also repairs.`,
 					fmt.Fprintf(output, "ok      %s\n", path)
 				}
 			}
-			fmt.Fprintf(output, "read %s in %d copies\n", humanize.IBytes(uint64(totalBytes)), len(paths))
+			fmt.Fprintf(output, "read %s in %d files\n", humanize.IBytes(uint64(totalBytes)), len(paths))
 			if damagedCount > 0 {
-				return fmt.Errorf("%d of %d copies are damaged", damagedCount, len(paths))
+				return fmt.Errorf("%d of %d files are damaged", damagedCount, len(paths))
 			}
 			return nil
 		},
 	}
 }
 
-// findVolumeFiles returns one path for each copy in roots. Finding none is an error, so that a mistyped path or an
-// unmounted disk does not pass as intact.
-func findVolumeFiles(roots []string) (paths []string, _ error) {
+// findFiles returns one path for each copy, tombstone file and backup in roots. Finding none is an error, so that a
+// mistyped path or an unmounted disk does not pass as intact.
+func findFiles(roots []string) (paths []string, _ error) {
 	isListed := map[string]bool{}
 	for _, root := range roots {
+		if isBackupFile(root) {
+			paths = append(paths, root)
+			continue
+		}
 		isFound := false
 		// The trailing separator makes the walk follow a root that is a symbolic link to a directory.
-		if filepath.Ext(root) != volume.DataSuffix && filepath.Ext(root) != volume.IndexSuffix {
+		if info, err := os.Stat(root); err == nil && info.IsDir() {
 			root = filepath.Clean(root) + string(filepath.Separator)
 		}
 		err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
@@ -73,10 +81,12 @@ func findVolumeFiles(roots []string) (paths []string, _ error) {
 			}
 			name, suffix, isValid := volume.ParseFileName(entry.Name())
 			if isValid && (suffix == volume.DataSuffix || (suffix == volume.IndexSuffix && path == root)) {
-				isFound = true
-				if path = filepath.Join(filepath.Dir(path), name.String()+volume.DataSuffix); !isListed[path] {
-					paths, isListed[path] = append(paths, path), true
-				}
+				path = filepath.Join(filepath.Dir(path), name.String()+volume.DataSuffix)
+			} else if entry.Name() != tombstonefile.Name || entry.IsDir() {
+				return nil
+			}
+			if isFound = true; !isListed[path] {
+				paths, isListed[path] = append(paths, path), true
 			}
 			return nil
 		})
@@ -88,6 +98,17 @@ func findVolumeFiles(roots []string) (paths []string, _ error) {
 		}
 	}
 	return paths, nil
+}
+
+func verifyFile(ctx context.Context, path string) (sizeBytes int64, err error) {
+	switch {
+	case filepath.Base(path) == tombstonefile.Name:
+		_, sizeBytes, err = readTombstoneFile(path)
+		return sizeBytes, err
+	case filepath.Ext(path) == volume.DataSuffix:
+		return verifyCopy(ctx, path)
+	}
+	return describeBackup(io.Discard, path)
 }
 
 // verifyCopy returns the number of bytes read, and an error with one line for each kind of damage.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -49,6 +50,16 @@ func writeFile(output io.Writer, header Header, produce func(writePage func(rpc.
 		return err
 	}
 	return compressor.Close()
+}
+
+// Describe verifies a backup and counts its contents.
+func Describe(input io.Reader) (header Header, totals Totals, err error) {
+	header, err = readFile(input, func(facts rpc.Facts) error {
+		totals.VolumeCount += len(facts.Volumes)
+		return state.ValidateTombstones(facts.Tombstones)
+	})
+	totals.KeyCount = len(header.Keys)
+	return header, totals, err
 }
 
 // readFile passes each page to handle. The pages are verified only once it has returned nil.

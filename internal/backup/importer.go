@@ -23,21 +23,17 @@ type importer struct {
 }
 
 // newImporter takes an incarnation of its own, which makes every one in keys count as replaced.
-func newImporter(ctx context.Context, target *rpc.DirectoryClient, keys []cluster.Key) (*importer, error) {
-	status, err := callDirectory(ctx, rpc.GetSiteStatus, target, rpc.SiteStatusRequest{OmitHealthyDisks: true})
-	if err != nil {
-		return nil, err
+func newImporter(target *rpc.DirectoryClient, status rpc.MemberStatus, keys []cluster.Key) (*importer, error) {
+	if status.Imported {
+		return nil, fmt.Errorf("the directory of site %s is in service, and a restore needs a new one that has not met the other site", status.Site)
 	}
-	if status.Directory.Imported {
-		return nil, fmt.Errorf("the directory of site %s is in service, and a restore needs a new one that has not met the other site", status.Directory.Site)
-	}
-	key := cluster.Key{Site: status.Directory.Site.GetPeer()}
+	key := cluster.Key{Site: status.Site.GetPeer()}
 	for isSet := false; !isSet; isSet = key.GetIncarnation() != 0 {
 		_, _ = rand.Read(key.Secret[:]) // documented never to fail
 	}
 	return &importer{
 		target: target, sender: rpc.PeerIdentity{Incarnation: key.GetIncarnation(), Keys: append(keys, key)},
-		page: rpc.ScanPage{Receiver: status.Directory.Incarnation},
+		page: rpc.ScanPage{Receiver: status.Incarnation},
 	}, nil
 }
 

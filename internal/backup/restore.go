@@ -31,9 +31,10 @@ type RestoreOptions struct {
 	Lost, Target *rpc.DirectoryClient
 	// File is read twice, so that it is verified before it is used.
 	File io.ReadSeeker
-	// Deleted lists the objects that were deleted after the backup started.
+	// Deleted lists the objects whose tombstones may have reached no store.
 	Deleted []objectid.ID
-	// AddedStores have joined since the backup. SkippedStores has the names of those that are gone for good.
+	// AddedStores have joined since the backup; those that have registered with Target are found without it.
+	// SkippedStores has the names of those that are down.
 	AddedStores   []Store
 	SkippedStores []string
 }
@@ -52,7 +53,7 @@ type restore struct {
 // Restore imports the union of the backup, the volumes and tombstones that the stores hold, and options.Deleted.
 func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err error) {
 	r := &restore{RestoreOptions: options, surveyed: map[cluster.VolumeID]rpc.SurveyedVolume{}}
-	if r.header, err = readFile(r.File, func(rpc.Facts) error { return nil }); err != nil {
+	if r.header, totals, err = Describe(r.File); err != nil {
 		return totals, err
 	}
 	if own := r.Lost.Client.GetIdentity().Cluster; r.header.Cluster != own {
@@ -62,10 +63,14 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 		return totals, err
 	}
 	// This check precedes the survey, which seals every open volume.
-	if r.importer, err = newImporter(ctx, r.Target, slices.Clone(r.header.Keys)); err != nil {
+	target, err := callDirectory(ctx, rpc.GetSiteStatus, r.Target, rpc.SiteStatusRequest{OmitHealthyDisks: true})
+	if err != nil {
 		return totals, err
 	}
-	if err := r.surveyStores(ctx); err != nil {
+	if r.importer, err = newImporter(r.Target, target.Directory, slices.Clone(r.header.Keys)); err != nil {
+		return totals, err
+	}
+	if err := r.surveyStores(ctx, selectStores(slices.Concat(listStores(target.Nodes), r.AddedStores, r.header.Stores), r.SkippedStores)); err != nil {
 		return totals, err
 	}
 	if totals.VolumeCount, err = r.importVolumes(ctx); err != nil {
@@ -80,7 +85,6 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 			return totals, err
 		}
 	}
-	totals.KeyCount = len(r.header.Keys)
 	return totals, r.importer.finishImport(ctx)
 }
 
@@ -109,8 +113,18 @@ func (r *restore) checkDirectoryLost(ctx context.Context) error {
 	return nil
 }
 
-func (r *restore) surveyStores(ctx context.Context) error {
-	stores := slices.DeleteFunc(slices.Concat(r.header.Stores, r.AddedStores), func(store Store) bool { return slices.Contains(r.SkippedStores, store.Name) })
+// selectStores omits the skipped names, and all but the first entry for each name of a site.
+func selectStores(stores []Store, skippedNames []string) []Store {
+	isListed := map[Store]bool{}
+	return slices.DeleteFunc(stores, func(store Store) bool {
+		store.Endpoint.Address = ""
+		isRepeat := isListed[store]
+		isListed[store] = true
+		return isRepeat || slices.Contains(skippedNames, store.Name)
+	})
+}
+
+func (r *restore) surveyStores(ctx context.Context, stores []Store) error {
 	failures := make([]error, len(stores))
 	var surveys errgroup.Group
 	surveys.SetLimit(maxConcurrentSurveys)

@@ -27,6 +27,15 @@ func callDirectory[Request, Response any](ctx context.Context, method rpc.Method
 	return response, err
 }
 
+func listStores(nodes []rpc.NodeStatus) (stores []Store) {
+	for _, status := range nodes {
+		if node := status.Node; len(node.Disks) > 0 {
+			stores = append(stores, Store{Name: node.Name, Endpoint: node.Endpoint})
+		}
+	}
+	return stores
+}
+
 // Save writes a backup of a running directory. It needs no snapshot, because facts only grow. peer supplies only
 // the addresses of its stores.
 func Save(ctx context.Context, own, peer *rpc.DirectoryClient, output io.Writer) (totals Totals, err error) {
@@ -41,11 +50,7 @@ func Save(ctx context.Context, own, peer *rpc.DirectoryClient, output io.Writer)
 		if err != nil {
 			return totals, err
 		}
-		for _, status := range site.Nodes {
-			if node := status.Node; len(node.Disks) > 0 {
-				header.Stores = append(header.Stores, Store{Name: node.Name, Endpoint: node.Endpoint})
-			}
-		}
+		header.Stores = append(header.Stores, listStores(site.Nodes)...)
 	}
 	err = writeFile(output, header, func(writePage func(rpc.Facts) error) error {
 		for end := (rpc.PageEnd{More: true}); end.More; {

@@ -69,7 +69,7 @@ func measureParallel(b *testing.B, read func() (buffer.Ref, error)) {
 
 // BenchmarkColdStart measures the time from Open until every volume is served, with a quarter of the needles
 // deleted and the files evicted from the page cache, and then the memory that the store holds. Eight volumes
-// have no final index, as after a crash.
+// have no final index, as after a crash. Run 0 has no tombstone file.
 //
 //	go test ./internal/store -run '^$' -bench ColdStart -benchtime 1x -needles 50000000
 func BenchmarkColdStart(b *testing.B) {
@@ -95,11 +95,11 @@ func BenchmarkColdStart(b *testing.B) {
 	}
 	require.NoError(b, group.Wait())
 
-	for run := range 3 {
+	for run := range 4 {
 		for id := range cluster.VolumeID(crashedVolumeCount) {
 			require.NoError(b, os.Remove(filepath.Join(directory, volume.Name{Volume: id, Copy: 1}.String()+volume.IndexSuffix)))
 		}
-		evictFiles(b, directory)
+		evictFiles(b, f.options.DiskPaths[0])
 		f.Store, f.registry = nil, nil // frees the previous store before the baseline is taken
 		heapBefore, residentBefore := measureMemory(b)
 		startedAt := time.Now()
@@ -150,7 +150,7 @@ func checkSampledNeedles(f *fixture, needlesPerVolume cluster.Sequence) {
 	for id := range cluster.VolumeID(*volumeCountFlag) {
 		key := cluster.NeedleKey{Volume: id, Sequence: cluster.Sequence(random.IntN(int(needlesPerVolume)))}
 		data, err := f.ReadNeedle(f.t.Context(), rpc.ReadRequest{Needle: key, Length: needle.Alignment})
-		if f.directories[cluster.SiteA].tombstones[id].Contains(uint32(key.Sequence)) {
+		if f.directories[cluster.SiteA].getTombstones(id, 0).Contains(uint32(key.Sequence)) {
 			require.ErrorIs(f.t, err, rpc.ErrDeleted)
 			continue
 		}

@@ -15,23 +15,38 @@ import (
 
 // fakeDirectory is a directory of one member that grants leases and records reports.
 type fakeDirectory struct {
-	mutex      sync.Mutex
-	isDown     bool
-	tombstones map[cluster.VolumeID]*roaring.Bitmap
-	// sessions has, for each subscribed volume, the number of tombstones sent.
-	sessions      map[uint64]map[cluster.VolumeID]uint64
+	mutex       sync.Mutex
+	isDown      bool
+	incarnation cluster.Incarnation
+	version     uint64
+	log         map[cluster.VolumeID][]versionedSet
+	// sessions has the version that each subscribed volume has reached.
+	sessions map[uint64]map[cluster.VolumeID]uint64
+	// sentCount counts the tombstones in all responses.
+	sentCount     int
 	reports       []rpc.ReportCopiesRequest
 	rejectReports int
 }
 
+type versionedSet struct {
+	version    uint64
+	tombstones *roaring.Bitmap
+}
+
 func newFakeDirectory() *fakeDirectory {
-	return &fakeDirectory{tombstones: map[cluster.VolumeID]*roaring.Bitmap{}, sessions: map[uint64]map[cluster.VolumeID]uint64{}}
+	return &fakeDirectory{incarnation: 1, version: 1, log: map[cluster.VolumeID][]versionedSet{}, sessions: map[uint64]map[cluster.VolumeID]uint64{}}
 }
 
 func (f *fakeDirectory) registerHandlers(server *rpc.Server) {
 	rpc.Handle(server, rpc.RenewLease, f.renewLease)
 	rpc.Handle(server, rpc.AwaitTombstones, f.awaitTombstones)
 	rpc.Handle(server, rpc.ReportCopies, f.reportCopies)
+	rpc.Handle(server, rpc.DeleteNeedles, func(_ context.Context, request rpc.DeleteNeedlesRequest) (rpc.Empty, error) {
+		for _, key := range request.Needles {
+			f.deleteNeedles(key.Volume, uint32(key.Sequence))
+		}
+		return rpc.Empty{}, nil
+	})
 }
 
 func (f *fakeDirectory) runLocked(access func()) {
@@ -44,16 +59,25 @@ func (f *fakeDirectory) setDown(isDown bool) { f.runLocked(func() { f.isDown = i
 
 func (f *fakeDirectory) deleteNeedles(id cluster.VolumeID, sequences ...uint32) {
 	f.runLocked(func() {
-		if f.tombstones[id] == nil {
-			f.tombstones[id] = roaring.New()
-		}
-		f.tombstones[id].AddMany(sequences)
+		f.version++
+		f.log[id] = append(f.log[id], versionedSet{f.version, roaring.BitmapOf(sequences...)})
 	})
 }
 
+// getTombstones expects the mutex to be held.
+func (f *fakeDirectory) getTombstones(id cluster.VolumeID, afterVersion uint64) *roaring.Bitmap {
+	union := roaring.New()
+	for _, set := range f.log[id] {
+		if set.version > afterVersion {
+			union.Or(set.tombstones)
+		}
+	}
+	return union
+}
+
 func (f *fakeDirectory) listChangedLocked(session uint64) (changed []cluster.VolumeID) {
-	for id, sentCount := range f.sessions[session] {
-		if bitmap := f.tombstones[id]; bitmap != nil && bitmap.GetCardinality() > sentCount {
+	for id, version := range f.sessions[session] {
+		if sets := f.log[id]; len(sets) > 0 && sets[len(sets)-1].version > version {
 			changed = append(changed, id)
 		}
 	}
@@ -74,13 +98,16 @@ func (f *fakeDirectory) renewLease(_ context.Context, request rpc.RenewLeaseRequ
 		delete(session, id)
 	}
 	for _, subscription := range request.Subscribe {
-		session[subscription.Volume] = subscription.Cursor.Version
+		session[subscription.Volume] = 0
+		if subscription.Cursor.Incarnation == f.incarnation {
+			session[subscription.Volume] = subscription.Cursor.Version
+		}
 	}
-	response := rpc.RenewLeaseResponse{Granted: true}
+	response := rpc.RenewLeaseResponse{Granted: true, Cursor: rpc.Cursor{Incarnation: f.incarnation, Version: f.version}}
 	for _, id := range f.listChangedLocked(request.Session) {
-		session[id] = f.tombstones[id].GetCardinality()
-		encoded, _ := f.tombstones[id].ToBytes()
-		response.Updates = append(response.Updates, rpc.TombstoneUpdate{Volume: id, Cursor: rpc.Cursor{Version: session[id]}, Bitmap: encoded})
+		tombstones := f.getTombstones(id, session[id])
+		session[id], f.sentCount = f.version, f.sentCount+int(tombstones.GetCardinality())
+		response.Updates = append(response.Updates, rpc.TombstoneUpdate{Volume: id, Cursor: response.Cursor, Bitmap: rpc.EncodeBitmap(tombstones)})
 	}
 	return response, nil
 }

@@ -1,0 +1,95 @@
+package operations
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/clusterfile"
+	"github.com/mipic/haystore/internal/history"
+	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/store/tombstonefile"
+	"github.com/mipic/haystore/test/harness"
+)
+
+func getTombstonePath(node clusterfile.Process) string {
+	return filepath.Join(node.DataDirectory, "disk", tombstonefile.Name)
+}
+
+// awaitSavedTombstone expects every node to hold the object's volume.
+func awaitSavedTombstone(c *harness.Cluster, upload history.Event) {
+	id, err := objectid.Parse(upload.ID)
+	require.NoError(c.T, err)
+	for _, node := range c.ListNodes() {
+		harness.WaitUntil(c.T, "the disks have the tombstone", func() error {
+			encoded, _ := os.ReadFile(getTombstonePath(node))
+			contents, _ := tombstonefile.Parse(encoded)
+			if saved := contents.Volumes[id.Needle.Volume].Tombstones; saved == nil || !saved.Contains(uint32(id.Needle.Sequence)) {
+				return fmt.Errorf("node %s has not saved %s", node.Name, id.Needle)
+			}
+			return nil
+		})
+	}
+}
+
+func TestDeletesSurviveTheLossOfBothDirectoriesAndEveryProcess(t *testing.T) {
+	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: []string{harness.NoCache}})
+	shell, url, nodes := c.GetShell(), c.Sites[0].Nodes[0].URL, c.ListNodes()
+	backupPath, configPath := c.GetFilePath("backup.gz"), c.GetConfigPath("b-directory-0")
+	c.UploadObject(url, 1000)
+	knownToAll, knownToAbsentNode, inEmptiedVolume := c.UploadObject(url, 1000), c.UploadObject(url, 1000), c.UploadObject(url, 2<<20)
+	shell.RunCommand("admin", "seal", "--all", "--wait")
+	shell.RunCommand("directory", "backup", "--config", configPath, "--output", backupPath)
+	require.Contains(t, shell.RunCommand("verify", backupPath), "ok")
+	require.Contains(t, shell.RunCommand("inspect", backupPath), nodes[0].Name)
+
+	c.DeleteObject(url, inEmptiedVolume)
+	emptiedID, err := objectid.Parse(inEmptiedVolume.ID)
+	require.NoError(t, err)
+	harness.WaitUntil(t, "the emptied volume has no copy", func() error {
+		if paths, _ := filepath.Glob(c.GetFilePath("*/disk/volumes/" + emptiedID.Needle.Volume.String() + "-*")); len(paths) > 0 {
+			return fmt.Errorf("files exist: %q", paths)
+		}
+		return nil
+	})
+	c.DeleteObject(url, knownToAll)
+	awaitSavedTombstone(c, knownToAll)
+	absentNode, earlierFile := nodes[3], harness.ReadFileContent(t, getTombstonePath(nodes[0]))
+	c.DeleteObject(url, knownToAbsentNode)
+	awaitSavedTombstone(c, knownToAbsentNode)
+	c.KillProcesses(nodes...)
+	c.DestroyProcesses(slices.Concat(c.Sites[0].Directory, c.Sites[1].Directory)...)
+	for _, node := range nodes[:3] {
+		require.NoError(t, os.WriteFile(getTombstonePath(node), earlierFile, 0o600))
+	}
+
+	c.StartProcesses(nodes[:3]...)
+	c.BootstrapDirectory(cluster.SiteA)
+	harness.WaitUntil(t, "the restore succeeds", func() error {
+		_, err := shell.TryCommand("directory", "restore", "--config", configPath, "--input", backupPath, "--deleted", os.DevNull, "--skip-store", absentNode.Name)
+		return err
+	})
+	c.BootstrapDirectory(cluster.SiteB)
+	for _, upload := range []history.Event{knownToAll, inEmptiedVolume} {
+		for _, node := range nodes[:3] {
+			harness.WaitUntil(t, "the object is not found", func() error {
+				read := c.Client.GetObject(node.URL, upload)
+				require.NotEqual(t, http.StatusOK, read.Reply.Status, "%s", read)
+				if read.Reply.Status != http.StatusNotFound {
+					return fmt.Errorf("read is %s", read)
+				}
+				return nil
+			})
+		}
+	}
+
+	c.StartProcesses(absentNode)
+	awaitSavedTombstone(c, knownToAbsentNode)
+	c.VerifyAllObjects()
+}
