@@ -28,6 +28,18 @@ func (c *core) postponeElection(ticks int) {
 	c.election = electionTimer{forgetAt: forgetAt, campaignAt: forgetAt + 1 + c.random.IntN(campaignJitterTicks)}
 }
 
+// countDeferrableTicks returns how many ticks may wait for the next input or tick, because nothing urgent depends on
+// them. A follower then wakes only for its leader's heartbeats, and the leader only to send them.
+func (c *core) countDeferrableTicks() int {
+	switch {
+	case c.node == nil || c.read != nil:
+		return 0
+	case c.leaderTerm != 0:
+		return heartbeatTicks - 1
+	}
+	return min(max(c.election.forgetAt-c.now-1, 0), heartbeatTicks+1)
+}
+
 // observeOutgoing gives an election in progress the time to finish.
 func (c *core) observeOutgoing(message *raftpb.Message) {
 	switch kind := message.GetType(); {

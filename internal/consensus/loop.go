@@ -43,7 +43,9 @@ func (g *Group) getTickInterval() time.Duration {
 // runLoop drives the core. All inputs that are waiting share one flush, and so one sync.
 func (g *Group) runLoop(ctx context.Context, isFinished func() bool) error {
 	// The random phase keeps members that start together from campaigning together.
-	timer := time.NewTimer(rand.N(g.getTickInterval()))
+	interval := g.getTickInterval()
+	tickAt := time.Now().Add(rand.N(interval))
+	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
 		if err := g.core.flush(); err != nil {
@@ -56,18 +58,29 @@ func (g *Group) runLoop(ctx context.Context, isFinished func() bool) error {
 		if isFinished() {
 			return nil
 		}
-		var err error
+		deferrable := time.Duration(g.core.countDeferrableTicks()) * interval
+		timer.Reset(time.Until(tickAt) + deferrable)
+		task := func() error { return nil }
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-timer.C:
-			timer.Reset(g.getTickInterval())
-			err = g.core.advanceTime()
-		case task := <-g.tasks:
-			err = task()
+		case task = <-g.tasks:
 		case first := <-g.proposals:
 			g.proposeBatch(first)
 		case <-g.readRequested:
+		}
+		// The ticks of a pause are dropped, because the messages from that time have not been read yet.
+		now := time.Now()
+		if now.Sub(tickAt) >= deferrable+interval {
+			tickAt = now.Add(-deferrable)
+		}
+		var err error
+		for ; err == nil && !tickAt.After(now); tickAt = tickAt.Add(interval) {
+			err = g.core.advanceTime()
+		}
+		if err == nil {
+			err = task()
 		}
 		for count := len(g.tasks); count > 0 && err == nil; count-- {
 			err = (<-g.tasks)()

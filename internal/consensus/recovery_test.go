@@ -135,6 +135,20 @@ func TestFloorOfDeadMemberDoesNotBlockElection(t *testing.T) {
 	require.Positive(t, s.runUntil(2*liveTicks, func() bool { return s.findLeader() != nil }))
 }
 
+func TestOnlyTicksWithoutUrgentEffectAreDeferred(t *testing.T) {
+	s, members := startSettledGroup(t)
+	leader, follower := members[0].core, members[1].core
+	require.Equal(t, heartbeatTicks-1, leader.countDeferrableTicks())
+	require.GreaterOrEqual(t, follower.countDeferrableTicks(), heartbeatTicks, "the next heartbeat comes first")
+	members[0].crash()
+	for follower.getStatus().Leader != "" {
+		require.Less(t, follower.now+follower.countDeferrableTicks(), follower.election.forgetAt)
+		s.runTicks(1)
+	}
+	follower.election = electionTimer{campaignAt: follower.now + retryTicks}
+	require.Zero(t, follower.countDeferrableTicks())
+}
+
 func TestElectionTimes(t *testing.T) {
 	var bootstrap, failover []int
 	for seed := range uint64(300) {

@@ -18,7 +18,11 @@ import (
 const (
 	probeInterval = 300 * time.Millisecond
 	retryDelay    = 100 * time.Millisecond
-	trimInterval  = time.Second
+	// The outbox is trimmed every trimInterval if it has minTrimEntries that are confirmed, and otherwise after
+	// maxTrimInterval. The next leader sends the untrimmed ones again.
+	trimInterval    = time.Second
+	maxTrimInterval = 5 * time.Second
+	minTrimEntries  = 32
 	// A push may take baseTimeout plus the time for its size at minBytesPerSecond.
 	baseTimeout       = 2 * time.Second
 	minBytesPerSecond = 256 << 10
@@ -197,8 +201,10 @@ func (s *Sender) confirmPushes(ctx context.Context, pushes <-chan *push) error {
 }
 
 func (s *Sender) trimOutbox(ctx context.Context, peer cluster.Incarnation) error {
-	for ; ctx.Err() == nil; wakeup.Sleep(ctx, trimInterval) {
-		if end := s.GetStatus().ConfirmedEnd; end > s.local.GetMeta().OutboxStart {
+	for trimmedAt := (time.Time{}); ctx.Err() == nil; wakeup.Sleep(ctx, trimInterval) {
+		start, end := s.local.GetMeta().OutboxStart, s.GetStatus().ConfirmedEnd
+		if end >= start+minTrimEntries || end > start && time.Since(trimmedAt) >= maxTrimInterval {
+			trimmedAt = time.Now()
 			if _, err := s.local.Propose(ctx, state.TrimOutbox{Peer: peer, End: end}); err != nil {
 				return err
 			}
