@@ -22,6 +22,7 @@ import (
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/leases"
 	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -91,6 +92,7 @@ func Open(options Options) (*Directory, error) {
 	}
 	d := &Directory{options: options, state: local, leases: leases.NewTable(local), feed: newRouteFeed(local)}
 	d.metrics = newMetrics(d)
+	d.leases.HandleChanges(state.Changes{Meta: local.GetMeta()}) // grants have a cursor before the first command
 	local.AddObserver(d.leases)
 	local.AddObserver(d.feed)
 	return d, nil

@@ -272,4 +272,7 @@ type AwaitTombstonesRequest struct {
 // AwaitTombstonesResponse tells a change from a timeout.
 type AwaitTombstonesResponse struct {
 	Changed bool
+	// Updates, if any, are the change, so that it calls for no renewal. They move no cursor, and the session's next
+	// step repeats them.
+	Updates []TombstoneUpdate `cbor:",omitempty"`
 }

@@ -249,6 +249,40 @@ func TestLargeSubscriptionIsPagedAndForeignCursorsCountAsZero(t *testing.T) {
 	}
 }
 
+func TestPushNeedsNoBarrierAndTheNextStepRepeatsIt(t *testing.T) {
+	table, source := newTable(t)
+	store := newSubscriber(1)
+	_, err := store.renewLease(t, table)
+	require.NoError(t, err)
+	source.interleave = func() { t.Error("a push passed a barrier or read the state") }
+	now, deletedCount := time.Now(), cluster.Sequence(0)
+	deleteAndPush := func(count int, elapsed time.Duration) (rpc.AwaitTombstonesResponse, time.Duration) {
+		for range count {
+			source.machine.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{{Sequence: deletedCount}}))
+			deletedCount++
+		}
+		table.drainInbox()
+		now = now.Add(elapsed)
+		return table.sessions[store.request.Session].takePush(now, minPushInterval)
+	}
+	push, _ := deleteAndPush(2, 0)
+	require.Len(t, push.Updates, 2)
+	push, delay := deleteAndPush(1, minPushInterval/4)
+	require.False(t, push.Changed)
+	require.Equal(t, minPushInterval*3/4, delay)
+	push, _ = deleteAndPush(0, delay)
+	require.Len(t, push.Updates, 1)
+	push, delay = deleteAndPush(0, minPushInterval)
+	require.False(t, push.Changed || delay > 0)
+	push, _ = deleteAndPush(maxRecentUpdates/2, 0)
+	require.Equal(t, rpc.AwaitTombstonesResponse{Changed: true}, push, "a renewal has to free the session's memory")
+
+	source.interleave = func() {}
+	_, err = store.renewLease(t, table)
+	require.NoError(t, err)
+	require.EqualValues(t, deletedCount, store.tombstones[0].GetCardinality())
+}
+
 func TestAwaitWakesOnlyForSubscribedVolumesAndSessionsExpire(t *testing.T) {
 	table, source := newTable(t)
 	go table.Run(t.Context())

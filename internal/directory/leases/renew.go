@@ -118,7 +118,7 @@ func (t *Table) takeRecent(current *session) (grant rpc.RenewLeaseResponse, unre
 	}
 	if unreadCount = len(current.queued) + len(current.pending); unreadCount == 0 {
 		grant = rpc.RenewLeaseResponse{Updates: current.recent, Granted: true, Cursor: t.versions.observed.latest}
-		current.recent = nil
+		current.recent, current.pushedCount = nil, 0
 	}
 	return grant, unreadCount, nil
 }
@@ -211,12 +211,15 @@ func (t *Table) AwaitTombstones(ctx context.Context, request rpc.AwaitTombstones
 			t.mutex.Unlock()
 			return rpc.AwaitTombstonesResponse{}, newUnknownSessionError(request.Session)
 		}
-		hasUpdates, renewedAt := len(current.queued)+len(current.pending)+len(current.recent) > 0, current.renewedAt
 		pushInterval := min(max(time.Duration(len(t.sessions))*pushIntervalPerSession, minPushInterval), maxPushInterval)
+		response, delay := current.takePush(time.Now(), pushInterval)
 		t.mutex.Unlock()
-		if hasUpdates {
-			wakeup.Sleep(ctx, pushInterval-time.Since(renewedAt))
-			return rpc.AwaitTombstonesResponse{Changed: true}, nil
+		if response.Changed {
+			return response, nil
+		}
+		if delay > 0 {
+			wakeup.Sleep(ctx, delay)
+			continue
 		}
 		current.signal.Wait(ctx, rpc.MaxLongPoll)
 		if ctx.Err() != nil {

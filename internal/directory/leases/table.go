@@ -4,6 +4,7 @@
 // passes a read barrier, marks what the commits up to then have changed, and sends all that is marked. A session
 // that is current gets new tombstones from memory instead, so that a delete causes no read of the state. A new
 // session reads only the volumes that have changed since their cursors, and a repeated renewal reads nothing.
+// Between renewals, tombstones are pushed without a barrier: they are final, and a push grants nothing.
 package leases
 
 import (
@@ -27,7 +28,7 @@ const (
 	sessionTimeout = rpc.LeaseDuration + rpc.MaxLongPoll
 	expiryInterval = 10 * time.Second
 	// The least time between two updates of a session grows with the member's sessions, which bounds its calls.
-	pushIntervalPerSession = 2 * time.Millisecond
+	pushIntervalPerSession = time.Millisecond
 	minPushInterval        = 200 * time.Millisecond
 	maxPushInterval        = time.Second
 	// maxRecentUpdates bounds the updates that a session holds in memory, and maxRecentBitmapBytes each of them.
@@ -87,12 +88,15 @@ type session struct {
 	pending map[cluster.VolumeID]rpc.Cursor
 	// recent holds the subscribed volumes' tombstones since the last step, oldest first.
 	recent []rpc.TombstoneUpdate
+	// AwaitTombstones has returned the first pushedCount of recent, and last reported a change at pushedAt.
+	pushedCount int
+	pushedAt    time.Time
 	// signal is notified when pending or recent grows, or the session ends.
 	signal wakeup.Signal
 }
 
 func (s *session) addUpdate(update rpc.TombstoneUpdate) {
-	if s.recent = append(s.recent, update); len(s.recent) == 1 {
+	if s.recent = append(s.recent, update); len(s.recent) == s.pushedCount+1 {
 		s.signal.Notify()
 	}
 	if len(s.recent) > maxRecentUpdates || len(update.Bitmap) > maxRecentBitmapBytes {
@@ -107,7 +111,23 @@ func (s *session) markRecentPending() {
 			s.pending[update.Volume] = update.Cursor
 		}
 	}
-	s.recent = nil
+	s.recent, s.pushedCount = nil, 0
+}
+
+// takePush returns the answer to AwaitTombstones if one is due. Otherwise delay is positive if one will be.
+func (s *session) takePush(now time.Time, interval time.Duration) (_ rpc.AwaitTombstonesResponse, delay time.Duration) {
+	needsStep := len(s.queued)+len(s.pending) > 0 || len(s.recent) > maxRecentUpdates/2
+	if !needsStep && len(s.recent) == s.pushedCount {
+		return rpc.AwaitTombstonesResponse{}, 0
+	}
+	if delay = interval - now.Sub(s.pushedAt); delay > 0 {
+		return rpc.AwaitTombstonesResponse{}, delay
+	}
+	response := rpc.AwaitTombstonesResponse{Changed: true}
+	if s.pushedAt = now; !needsStep {
+		response.Updates, s.pushedCount = slices.Clone(s.recent[s.pushedCount:]), len(s.recent)
+	}
+	return response, 0
 }
 
 // NewTable returns a table without sessions.
@@ -238,4 +258,5 @@ func (t *Table) unsubscribeVolumes(subscriber *session, volumes []cluster.Volume
 	subscriber.volumes = slices.DeleteFunc(subscriber.volumes, func(volume cluster.VolumeID) bool { return isDropped[volume] })
 	subscriber.queued = slices.DeleteFunc(subscriber.queued, func(queued rpc.Subscription) bool { return isDropped[queued.Volume] })
 	subscriber.recent = slices.DeleteFunc(subscriber.recent, func(update rpc.TombstoneUpdate) bool { return isDropped[update.Volume] })
+	subscriber.pushedCount = 0
 }

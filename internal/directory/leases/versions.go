@@ -7,7 +7,7 @@ import (
 )
 
 // observedRange is the part of the directory's history from which the table has seen every change: the versions
-// after floor, up to latest. It is zero from a start or a restore until the next command.
+// after floor, up to latest. It is zero from a restore until the next command.
 type observedRange struct {
 	floor  uint64
 	latest rpc.Cursor

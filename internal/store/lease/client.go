@@ -33,6 +33,14 @@ type Options struct {
 	Directory, PeerDirectory *rpc.DirectoryClient
 	Logger                   *slog.Logger
 	Registerer               prometheus.Registerer
+	// Simulation is nil except in haystore-scale.
+	Simulation Simulation
+}
+
+// Simulation observes a client that keeps no tombstones, so that one process can run hundreds of large ones.
+type Simulation interface {
+	ObserveRenewal(site cluster.Site, sentAt time.Time, err error)
+	ObserveUpdates(updates []rpc.TombstoneUpdate)
 }
 
 // Client keeps leases on the volumes that its users have acquired. It is safe for concurrent use.
@@ -40,6 +48,7 @@ type Client struct {
 	site        cluster.Site
 	directories [2]*rpc.DirectoryClient
 	logger      *slog.Logger
+	simulation  Simulation
 	renewals    *prometheus.CounterVec
 	// wakeup is for the renewals, and reportWakeup for reportTombstones.
 	wakeup, reportWakeup wakeup.Signal
@@ -55,6 +64,7 @@ type Client struct {
 // NewClient returns a client, which gets no lease before Run.
 func NewClient(options Options) *Client {
 	c := &Client{site: options.Site, logger: options.Logger, wakeup: wakeup.NewSignal(), reportWakeup: wakeup.NewSignal(), granted: make(chan struct{})}
+	c.simulation = options.Simulation
 	c.directories[options.Site], c.directories[options.Site.GetPeer()] = options.Directory, options.PeerDirectory
 	var memberCounts [2]int
 	for site, directory := range c.directories {
@@ -158,8 +168,13 @@ func (c *Client) performCall(ctx context.Context, next *call) {
 	site := next.session.member.site
 	client, endpoint := c.findMember(next.session.member)
 	callCtx, cancel := context.WithTimeout(ctx, next.timeout)
+	sentAt := time.Now()
 	response, err := rpc.RenewLease.Call(callCtx, client, endpoint, next.request)
 	cancel()
+	if c.simulation != nil {
+		c.simulation.ObserveRenewal(site, sentAt, err)
+	}
+	c.filterUpdates(response.Updates)
 
 	c.mutex.Lock()
 	previousSite := c.machine.failover.site
@@ -194,6 +209,17 @@ func (c *Client) performCall(ctx context.Context, next *call) {
 		c.logger.Warn("lease renewal fails over", "directory_site", nextSite, "error", err)
 	case err != nil:
 		c.logger.Debug("lease renewal failed", "error", err)
+	}
+}
+
+// filterUpdates removes the bitmaps in a simulation.
+func (c *Client) filterUpdates(updates []rpc.TombstoneUpdate) {
+	if c.simulation == nil {
+		return
+	}
+	c.simulation.ObserveUpdates(updates)
+	for index := range updates {
+		updates[index].Bitmap = nil
 	}
 }
 

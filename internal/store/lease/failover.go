@@ -13,6 +13,9 @@ const (
 	siteFailoverDelay = 4 * time.Second
 	// localProbeInterval is how often a store with a session in the other site tries its own directory.
 	localProbeInterval = 20 * time.Second
+	// meanMoveInterval is how long a large store stays with a local member that works. Sessions would otherwise
+	// accumulate on the members that have not restarted.
+	meanMoveInterval = 10 * time.Minute
 
 	// With minCallTimeout, a silent site and two silent members of the other cost less than the time for which
 	// a lease outlasts its renewal. The timeout rises to maxCallTimeout only after both sites have failed.
@@ -47,10 +50,15 @@ type failover struct {
 
 func newFailover(localSite cluster.Site, memberCounts [2]int, random *rand.Rand) failover {
 	f := failover{random: random, localSite: localSite, memberCounts: memberCounts, site: localSite}
-	for site, count := range memberCounts {
-		f.nextIndexes[site] = random.IntN(max(count, 1))
-	}
+	f.shuffleMembers()
 	return f
+}
+
+// shuffleMembers makes each site's next member a random one.
+func (f *failover) shuffleMembers() {
+	for site, count := range f.memberCounts {
+		f.nextIndexes[site] = f.random.IntN(max(count, 1))
+	}
 }
 
 func (f *failover) pickMember(site cluster.Site) member {
@@ -82,6 +90,11 @@ func (f *failover) recordFailure(sentAt, now clock.Instant) time.Duration {
 	}
 	f.failureCount++
 	return f.addJitter(min(backoffStep*time.Duration(f.failureCount), maxBackoff))
+}
+
+// drawMoveDelay is spread widely, so that stores which started together do not move together.
+func (f *failover) drawMoveDelay() time.Duration {
+	return meanMoveInterval/2 + time.Duration(f.random.Int64N(int64(meanMoveInterval)))
 }
 
 // addJitter shortens delay by up to a quarter, so that stores which start together do not call together.

@@ -47,7 +47,7 @@ type machine struct {
 	lastSentAt clock.Instant
 	// nextCallAt is when the session is renewed, or replaced if it is nil.
 	nextCallAt clock.Instant
-	// nextProbeAt applies while the session is in the other site.
+	// nextProbeAt is when a session that is large or in the other site tries to move to a local member.
 	nextProbeAt clock.Instant
 }
 
@@ -132,9 +132,12 @@ func (m *machine) beginCall(now clock.Instant) (*call, clock.Instant) {
 	current := m.session
 	hasBacklog := current != nil && (current.isCatchingUp || len(current.unsent) > 0)
 	switch {
-	case !hasBacklog && current != nil && current.member.site != m.failover.localSite && now >= m.nextProbeAt:
+	case !hasBacklog && current != nil && now >= m.nextProbeAt && (current.member.site != m.failover.localSite || len(m.volumes) >= m.costlyVolumeCount):
 		// The probe is an empty session, which replaces the current one only if it is granted.
 		m.nextProbeAt = now.Add(localProbeInterval)
+		if current.member.site == m.failover.localSite {
+			m.failover.shuffleMembers()
+		}
 		return m.newCall(m.newSession(m.failover.localSite), now), 0
 	case !hasBacklog && now < m.nextCallAt:
 		return nil, m.nextCallAt
@@ -179,6 +182,9 @@ func (m *machine) newSession(site cluster.Site) *session {
 // adoptSession queues every volume for subscription. Each keeps its previous lease until it gets a new one.
 func (m *machine) adoptSession(adopted *session, now clock.Instant) {
 	m.session, m.nextProbeAt = adopted, now.Add(localProbeInterval)
+	if adopted.member.site == m.failover.localSite {
+		m.nextProbeAt = now.Add(m.failover.drawMoveDelay())
+	}
 	for _, id := range slices.Sorted(maps.Keys(m.volumes)) {
 		adopted.unsent = append(adopted.unsent, m.volumes[id])
 	}

@@ -403,6 +403,21 @@ func TestCostlySessionSurvivesAnOutageOfBothSites(t *testing.T) {
 	}
 }
 
+func TestLargeStoresSpreadOverTheMembersWithoutLosingALease(t *testing.T) {
+	sessionCounts := make([]int, simulatedMemberCount)
+	for seed := range uint64(100) {
+		s := newSimulation(seed, nil)
+		s.machine.costlyVolumeCount, s.machine.failover.nextIndexes[cluster.SiteA] = 1, 0
+		s.runFor(time.Second, func() {})
+		s.runFor(2*meanMoveInterval, func() { require.True(t, s.areAllVolumesLeased(), "seed %d", seed) })
+		require.Equal(t, cluster.SiteA, s.machine.session.member.site)
+		sessionCounts[s.machine.session.member.index]++
+	}
+	for _, count := range sessionCounts {
+		require.InDelta(t, 100/simulatedMemberCount, count, 10)
+	}
+}
+
 func TestNewSessionSubscribesWithTheCursorOfTheLastGrant(t *testing.T) {
 	s := newSimulation(1, nil)
 	s.machine.costlyVolumeCount = simulatedVolumeCount + 1

@@ -46,7 +46,7 @@ func (w *watcher) pollSession(ctx context.Context) {
 		callCtx, cancel := context.WithTimeout(ctx, rpc.MaxLongPoll+minCallTimeout)
 		response, err := rpc.AwaitTombstones.Call(callCtx, client, endpoint, rpc.AwaitTombstonesRequest{Session: w.session.id})
 		cancel()
-		if err == nil && !response.Changed {
+		if err == nil && (!response.Changed || w.addPushed(response.Updates)) {
 			continue
 		}
 		// After an error too: the renewal finds out whether the member or the session is gone.
@@ -55,6 +55,27 @@ func (w *watcher) pollSession(ctx context.Context) {
 			wakeup.Sleep(ctx, watchBackoff)
 		}
 	}
+}
+
+// addPushed reports whether there were updates, and all were valid.
+func (w *watcher) addPushed(updates []rpc.TombstoneUpdate) bool {
+	c := w.client
+	c.filterUpdates(updates)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, update := range updates {
+		tombstones, err := rpc.DecodeBitmap(update.Bitmap)
+		if err != nil {
+			return false
+		}
+		if volume := c.machine.volumes[update.Volume]; volume != nil {
+			c.machine.addTombstones(volume, tombstones)
+		}
+	}
+	for _, disk := range c.machine.trackers {
+		disk.changed.Notify()
+	}
+	return len(updates) > 0
 }
 
 // awaitRenewal requests a renewal and waits for one, before which the member would only repeat its signal.
