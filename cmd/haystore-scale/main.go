@@ -1,5 +1,6 @@
-// Command haystore-scale measures the directory at the size of a large fleet. It preloads real member processes
-// with a generated state, and drives them over real sockets from simulated nodes. See docs/scaling.md.
+// Command haystore-scale measures the directory at the size of a large fleet. It preloads real members with a
+// generated state, and drives them over real sockets from simulated nodes. Its processes share only their arguments
+// and the wall clock, so each may run on another machine. See docs/scaling.md.
 package main
 
 import (
@@ -8,99 +9,107 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/devcluster"
-	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/config"
+	"github.com/mipic/haystore/internal/node"
 )
-
-type options struct {
-	cluster                                             devcluster.Options
-	model                                               model
-	phases                                              []string
-	duration                                            time.Duration
-	steadyDeleteRate, deleteRate, burstRate, volumeRate float64
-}
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := newCommand().ExecuteContext(ctx)
+	err := newRootCommand().ExecuteContext(ctx)
 	stop()
 	if err != nil {
 		os.Exit(1)
 	}
 }
 
-func newCommand() *cobra.Command {
-	var o options
-	command := &cobra.Command{
-		Use: "haystore-scale", Short: "Measure two real directories under a large simulated fleet", Args: cobra.NoArgs, SilenceUsage: true,
-		RunE: func(command *cobra.Command, _ []string) error { return runPhases(command.Context(), o) },
+func newRootCommand() *cobra.Command {
+	var m model
+	root := &cobra.Command{
+		Use: "haystore-scale", Short: "Measure two real directories under a large simulated fleet", SilenceUsage: true,
+		PersistentPreRunE: func(*cobra.Command, []string) error { return m.validate() },
 	}
-	command.AddCommand(&cobra.Command{Use: workerCommand, Hidden: true, RunE: func(*cobra.Command, []string) error { return serveWorker() }})
-	flags := command.Flags()
-	flags.StringVar(&o.cluster.Executable, "haystore", "./haystore", "`path` of the haystore binary")
-	flags.StringVar(&o.cluster.Directory, "dir", "haystore-scale-data", "new `directory` for the members' data and logs, which is kept")
-	flags.IntVar(&o.cluster.BasePort, "base-port", devcluster.DefaultBasePort, "first loopback port")
-	flags.DurationVar(&o.cluster.RoundTrip, "rtt", 20*time.Millisecond, "round-trip time of the link")
-	flags.StringArrayVar(&o.cluster.Assignments, "set", nil, "`KEY=VALUE` for the directory members; repeatable")
-	flags.IntVar(&o.model.NodeCount, "nodes-per-site", 1500, "simulated nodes in each site")
-	flags.IntVar(&o.model.DisksPerNode, "disks-per-node", 12, "disks of each node")
-	flags.IntVar(&o.model.VolumeCount, "volumes", 10_000_000, "preloaded volumes")
-	flags.IntVar(&o.model.FullInterval, "full-interval", 25, "one in this many volumes is a stripe of 100,000 needles; the others are replicas of 64")
-	flags.StringSliceVar(&o.phases, "phases", []string{"idle", "steady", "deletes", "burst", "failover", "map", "snapshot"}, "phases after the restart of all nodes")
-	flags.DurationVar(&o.duration, "duration", time.Minute, "duration of a phase with constant load")
-	flags.Float64Var(&o.steadyDeleteRate, "steady-delete-rate", 2000, "deletes per second in the phases steady, failover and snapshot")
-	flags.Float64Var(&o.deleteRate, "delete-rate", 20_000, "deletes per second in the phase deletes")
-	flags.Float64Var(&o.burstRate, "burst-rate", 100_000, "deletes per second in the phase burst")
-	flags.Float64Var(&o.volumeRate, "volume-rate", 5, "volumes that each site opens and seals per second")
+	flags := root.PersistentFlags()
+	flags.IntVar(&m.NodeCount, "nodes-per-site", 1500, "simulated nodes in each site")
+	flags.IntVar(&m.DisksPerNode, "disks-per-node", 12, "disks of each node")
+	flags.IntVar(&m.VolumeCount, "volumes", 10_000_000, "preloaded volumes")
+	flags.IntVar(&m.FullInterval, "full-interval", 25, "one in this many volumes is a stripe of 100,000 needles; the others are replicas of 64")
+	root.AddCommand(newPreloadCommand(&m), newNodesCommand(&m), &cobra.Command{
+		Use: "report FILE...", Short: "Merge and print the outputs of \"nodes\"", Args: cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) error {
+			return printMergedReport(command.OutOrStdout(), paths)
+		},
+	})
+	return root
+}
+
+func registerSources(command *cobra.Command, sources *config.Sources) {
+	command.Flags().StringVar(&sources.File, "config", "", "TOML `file` from \"haystore init\"")
+	command.Flags().StringArrayVar(&sources.Assignments, "set", nil, "`KEY=VALUE` that overrides one setting; repeatable")
+}
+
+func newPreloadCommand(m *model) *cobra.Command {
+	var sources config.Sources
+	command := &cobra.Command{
+		Use: "preload", Short: "Bootstrap one directory member with the generated state", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			settings := node.DefaultDirectoryConfig()
+			if err := config.Load(&settings, sources); err != nil {
+				return err
+			}
+			if err := preloadMember(*m, settings); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "preloaded %d volumes and tombstones for a quarter of %d objects\n", m.VolumeCount, m.countObjects())
+			return nil
+		},
+	}
+	registerSources(command, &sources)
 	return command
 }
 
-func (o options) validate() error {
-	for _, name := range o.phases {
-		if phases[name] == nil || name == restartPhase {
-			return fmt.Errorf("--phases has %q, expected idle, steady, deletes, burst, failover, map or snapshot", name)
-		}
-	}
-	if m := o.model; m.NodeCount < cluster.StripeFragments || min(m.DisksPerNode, m.FullInterval) < 1 || m.VolumeCount < m.NodeCount*m.DisksPerNode {
-		return fmt.Errorf("model is %+v, expected at least %d nodes, one disk per node and one volume per disk", m, cluster.StripeFragments)
-	}
-	return nil
-}
+func newNodesCommand(m *model) *cobra.Command {
+	var (
+		sources config.Sources
+		o       shardOptions
+	)
+	command := &cobra.Command{
+		Use: "nodes NAME:DURATION[:DELETES_PER_SECOND]...", Short: "Simulate a share of one site's nodes through a list of phases",
+		Long: `Simulate a share of one site's nodes through a list of phases. Four names also have an effect:
 
-func runPhases(ctx context.Context, o options) (err error) {
-	if err := o.validate(); err != nil {
-		return err
+  cold      starts the nodes without saved tombstones
+  restart   starts them with the tombstones that they had saved
+  stop      kills them
+  map       fetches the volume map, as a gateway without a file does
+
+A rate is for the whole site. Any phase with one, even of 0, also opens and seals volumes.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			settings := node.DefaultConfig()
+			if err := config.Load(&settings, sources); err != nil {
+				return err
+			}
+			phases, err := parsePhases(arguments)
+			if err != nil {
+				return err
+			}
+			simulated, err := newShard(*m, settings.ProcessConfig, o)
+			if err != nil {
+				return err
+			}
+			return simulated.runPhases(command.Context(), phases, command.OutOrStdout())
+		},
 	}
-	o.model.CreatedUnix, o.cluster.VolumeSize = time.Now().Unix(), 32*units.GiB
-	o.cluster.OnFailure = func(_ string, err error) { fmt.Fprintln(os.Stderr, err) }
-	r := &run{options: o}
-	r.cluster, err = devcluster.StartDirectories(ctx, o.cluster, func(target *devcluster.Cluster) error {
-		settings, err := target.LoadNodeConfig(cluster.SiteA)
-		if err != nil {
-			return err
-		}
-		r.options.model.NodeAddress = settings.RPCListen
-		startedAt, m := time.Now(), r.options.model
-		err = preloadState(m, target)
-		fmt.Printf("preloaded %d volumes and tombstones for a quarter of %d objects in %.0f s\n", m.VolumeCount, m.countObjects(), time.Since(startedAt).Seconds())
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	defer r.stopProcesses()
-	if err := r.startWorkers(); err != nil {
-		return err
-	}
-	for _, name := range append([]string{restartPhase}, o.phases...) {
-		if err := r.measurePhase(ctx, name); err != nil {
-			return err
-		}
-	}
-	return nil
+	registerSources(command, &sources)
+	flags := command.Flags()
+	flags.IntVar(&o.index, "shard", 0, "which share of the site's nodes this process simulates, from 0")
+	flags.IntVar(&o.count, "shard-count", 1, "processes that simulate the site")
+	flags.Int64Var(&o.startUnix, "start-at", 0, "Unix `time` at which the first phase begins; default: at once")
+	flags.StringVar(&o.deletingSites, "deleting-sites", "a", "`sites` whose gateways delete: a, b or ab")
+	flags.Float64Var(&o.volumeRate, "volume-rate", 5, "volumes that each site opens and seals per second")
+	flags.StringSliceVar(&o.memberURLs, "member-urls", nil, "base `URLs` of the members whose metrics are reported")
+	flags.StringVar(&o.outputPath, "output", "", "`file` for the results, which \"report\" reads")
+	return command
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/node"
 )
 
 const (
@@ -18,6 +19,7 @@ const (
 	meanNeedleBytes  = 342_000
 	diskBytes        = 64 << 40
 	nodesPerRack     = 20
+	createdUnix      = 1_750_000_000
 	// preloadedProcess is the process of every node before the first start.
 	preloadedProcess = 1
 )
@@ -39,9 +41,18 @@ type model struct {
 	NodeCount, DisksPerNode int
 	// One in FullInterval of the volumes is full.
 	VolumeCount, FullInterval int
-	CreatedUnix               int64
-	// NodeAddress is the RPC address of every simulated node. Nothing listens on it.
+	// NodeAddress is the RPC address of every simulated node.
 	NodeAddress string
+}
+
+// getNodeAddress returns the address of the site's first member, where a call to a node fails in the handshake.
+func getNodeAddress(config node.ProcessConfig) string { return config.DirectoryMembers[0] }
+
+func (m model) validate() error {
+	if m.NodeCount < cluster.StripeFragments || min(m.DisksPerNode, m.FullInterval) < 1 || m.VolumeCount < m.NodeCount*m.DisksPerNode {
+		return fmt.Errorf("model is %+v, expected at least %d nodes, one disk per node and one volume per disk", m, cluster.StripeFragments)
+	}
+	return nil
 }
 
 // copyRef names one copy of a volume in a site.
@@ -154,10 +165,10 @@ func (m model) buildCopy(site cluster.Site, ref copyRef) state.Copy {
 
 // buildVolume returns a sealed volume without copies.
 func (m model) buildVolume(volumeIndex int) *state.Volume {
-	volume := &state.Volume{Revision: 1, SealedUnix: m.CreatedUnix, Generation: 1, FeedVersion: uint64(volumeIndex + 1)}
+	volume := &state.Volume{Revision: 1, SealedUnix: createdUnix, Generation: 1, FeedVersion: uint64(volumeIndex + 1)}
 	volume.Sealed = true
 	volume.FinalLength, _ = m.getShape(volumeIndex)
-	volume.Volume = cluster.Volume{ID: getVolumeID(volumeIndex), Salt: uint32(hashValues(streamVolume, volumeIndex)), CreatedUnix: m.CreatedUnix}
+	volume.Volume = cluster.Volume{ID: getVolumeID(volumeIndex), Salt: uint32(hashValues(streamVolume, volumeIndex)), CreatedUnix: createdUnix}
 	return volume
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway/deletion"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
 	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/store/lease"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
@@ -28,35 +29,30 @@ const (
 
 // simulatedNode makes a store's and a gateway's calls to the directory, on its own connections. It stores nothing.
 type simulatedNode struct {
-	model     model
-	node      cluster.Node
-	copies    [][]copyRef // by disk
-	directory *rpc.DirectoryClient
-	deletes   *deletion.Batcher
-	recorder  *recorder
+	model                    model
+	node                     cluster.Node
+	copies                   [][]copyRef // by disk
+	directory, peerDirectory *rpc.DirectoryClient
+	deletes                  *deletion.Batcher
+	recorder                 *recorder
 
-	// leaseStart is when the last request that was granted for all volumes was sent. It is nil before the first.
-	leaseStart    atomic.Pointer[time.Time]
+	// lastVolume is the last that a new session subscribes to, so no other has an older lease.
+	lastVolume atomic.Pointer[lease.Volume]
+	// isServing is the result of the latest sampleLease.
+	isServing     bool
 	isInventoried atomic.Bool
 	inventories   chan cluster.DiskID
 }
 
-func (n *simulatedNode) run(ctx context.Context) {
-	defer n.directory.Client.Close()
-	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){n.sendHeartbeats, n.sendInventories, n.followRoutes, n.renewLeases, n.deletes.Run} {
-		loops.Go(func() { loop(ctx) })
-	}
-	loops.Wait()
-}
-
-func newSimulatedNode(m model, node cluster.Node, copies [][]copyRef, directory *rpc.DirectoryClient, recorder *recorder) *simulatedNode {
+// startLoops runs the node until ctx ends. Its store has saved all tombstones up to savedCursor.
+func (n *simulatedNode) startLoops(ctx context.Context, running *sync.WaitGroup, savedCursor rpc.Cursor) {
 	logger := slog.New(slog.DiscardHandler)
-	return &simulatedNode{
-		model: m, node: node, copies: copies, directory: directory, recorder: recorder,
-		// A monitor that does not run reports that the link is up.
-		deletes:     deletion.NewBatcher(directory, remotesite.NewMonitor(nil, logger), logger),
-		inventories: make(chan cluster.DiskID, len(copies)),
+	// A monitor that does not run reports that the link is up.
+	n.deletes = deletion.NewBatcher(n.directory, remotesite.NewMonitor(nil, logger), logger)
+	n.inventories = make(chan cluster.DiskID, len(n.copies))
+	renewLeases := func(ctx context.Context) { n.renewLeases(ctx, savedCursor) }
+	for _, loop := range []func(context.Context){n.sendHeartbeats, n.sendInventories, n.followRoutes, renewLeases, n.deletes.Run} {
+		running.Go(func() { loop(ctx) })
 	}
 }
 

@@ -2,140 +2,119 @@ package main
 
 import (
 	"context"
-	"errors"
+	"encoding/json"
 	"fmt"
+	"io"
 	"os"
-	"slices"
-	"syscall"
+	"strconv"
+	"strings"
 	"time"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
-const (
-	// restartPhase starts the nodes, so it comes first in every run.
-	restartPhase = "restart"
-	waitTimeout  = 10 * time.Minute
-	pollInterval = 200 * time.Millisecond
-)
+const pollInterval = 200 * time.Millisecond
 
-var phases = map[string]func(*run, context.Context) error{
-	restartPhase: (*run).restartNodes,
-	"idle":       func(r *run, ctx context.Context) error { return r.holdLoad(ctx, 0, 0, r.options.duration) },
-	"steady": func(r *run, ctx context.Context) error {
-		return r.holdLoad(ctx, r.options.steadyDeleteRate, r.options.volumeRate, r.options.duration)
-	},
-	"deletes": func(r *run, ctx context.Context) error {
-		return r.holdLoad(ctx, r.options.deleteRate, r.options.volumeRate, r.options.duration)
-	},
-	"burst": func(r *run, ctx context.Context) error {
-		return r.holdLoad(ctx, r.options.burstRate, r.options.volumeRate, r.options.duration)
-	},
-	"failover": (*run).killLeader,
-	"snapshot": (*run).wipeFollower,
-	"map":      (*run).fetchVolumeMap,
+type phase struct {
+	name     string
+	duration time.Duration
+	hasLoad  bool
+	// deleteRate is per second, for the whole site.
+	deleteRate float64
 }
 
-func (r *run) holdLoad(ctx context.Context, deleteRate, volumeRate float64, duration time.Duration) error {
-	err := r.setLoad(deleteRate, volumeRate)
-	wakeup.Sleep(ctx, duration)
-	return errors.Join(err, ctx.Err())
+func parsePhases(arguments []string) (phases []phase, err error) {
+	for _, argument := range arguments {
+		name, rest, _ := strings.Cut(argument, ":")
+		duration, rate, hasLoad := strings.Cut(rest, ":")
+		parsed := phase{name: name, hasLoad: hasLoad}
+		if parsed.duration, err = time.ParseDuration(duration); err == nil && hasLoad {
+			parsed.deleteRate, err = strconv.ParseFloat(rate, 64)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("phase %q, expected NAME:DURATION[:DELETES_PER_SECOND]: %w", argument, err)
+		}
+		phases = append(phases, parsed)
+	}
+	return phases, nil
 }
 
-// waitUntil prints how long after startedAt isDone first returned true.
-func waitUntil(ctx context.Context, event string, startedAt time.Time, isDone func(context.Context) (bool, error)) error {
-	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
-	defer cancel()
-	for ; ctx.Err() == nil; wakeup.Sleep(ctx, pollInterval) {
-		if done, err := isDone(ctx); err != nil {
-			return err
-		} else if done {
-			fmt.Printf("%s after %.1f s\n", event, time.Since(startedAt).Seconds())
-			return nil
+// runPhases keeps to a fixed schedule, so that all shards change phase together.
+func (s *shard) runPhases(ctx context.Context, phases []phase, output io.Writer) error {
+	defer s.stopNodes()
+	startAt := time.Now()
+	if s.options.startUnix != 0 {
+		if startAt = time.Unix(s.options.startUnix, 0); time.Until(startAt) < 0 {
+			return fmt.Errorf("--start-at was %s ago, expected a time after the nodes are prepared", time.Since(startAt))
 		}
 	}
-	return fmt.Errorf("wait until %s: %w", event, ctx.Err())
-}
-
-func (r *run) restartNodes(ctx context.Context) error {
-	startedAt := time.Now()
-	if _, err := callWorkers[bool](r, "StartNodes", getNoArgument); err != nil {
+	s.saveCursor(ctx)
+	wakeup.Sleep(ctx, time.Until(startAt))
+	var results []phaseResult
+	for _, next := range phases {
+		result := s.runPhase(ctx, next, startAt)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		result.printResult(output)
+		results, startAt = append(results, result), startAt.Add(next.duration)
+	}
+	if s.options.outputPath == "" {
+		return nil
+	}
+	encoded, err := json.Marshal(results)
+	if err != nil {
 		return err
 	}
-	pending := map[string]*int{"all nodes serve": &r.observed.LeasedCount, "all disks take new copies": &r.observed.InventoriedCount}
-	return waitUntil(ctx, "the restart is complete", startedAt, func(context.Context) (bool, error) {
-		err := r.collectStatistics()
-		for event, nodeCount := range pending {
-			if *nodeCount == 2*r.options.model.NodeCount {
-				fmt.Printf("%s after %.1f s\n", event, time.Since(startedAt).Seconds())
+	return os.WriteFile(s.options.outputPath, encoded, 0o600)
+}
+
+func (s *shard) runPhase(ctx context.Context, current phase, startAt time.Time) phaseResult {
+	result := phaseResult{Name: current.name, Duration: current.duration, NodeCount: s.countNodes(), Events: map[string]time.Duration{}}
+	before := scrapeMembers(ctx, s.options.memberURLs)
+	phaseCtx, cancel := context.WithDeadline(ctx, startAt.Add(current.duration))
+	defer cancel()
+	pending := map[string]func(*simulatedNode) bool{}
+	switch current.name {
+	case "stop":
+		s.stopNodes()
+	case "cold", "restart":
+		s.startNodes(ctx, current.name == "restart")
+		pending["all nodes serve"] = func(n *simulatedNode) bool { return n.isServing }
+		pending["all disks take new copies"] = func(n *simulatedNode) bool { return n.isInventoried.Load() }
+	case "map":
+		if s.options.index == 0 {
+			result.Events["a new gateway has all routes"] = s.fetchVolumeMap(phaseCtx)
+		}
+	}
+	if current.hasLoad && len(s.nodes) > 0 {
+		s.startLoad(phaseCtx, current.deleteRate)
+	}
+	for ; phaseCtx.Err() == nil; wakeup.Sleep(phaseCtx, pollInterval) {
+		for _, simulated := range s.nodes {
+			simulated.sampleLease()
+		}
+		for event, isDone := range pending {
+			if result.Events[event] = unreached; s.holdsForAll(isDone) {
+				result.Events[event] = time.Since(startAt)
 				delete(pending, event)
 			}
 		}
-		return len(pending) == 0, err
-	})
+	}
+	result.Statistics = s.recorder.takeStatistics()
+	result.Members = subtractSamples(scrapeMembers(ctx, s.options.memberURLs), before)
+	return result
 }
 
-func (r *run) killLeader(ctx context.Context) error {
-	if err := r.holdLoad(ctx, r.options.steadyDeleteRate, r.options.volumeRate, time.Second); err != nil {
-		return err
-	}
-	status, err := r.getLeaderStatus(ctx)
-	if err != nil {
-		return err
-	}
+// fetchVolumeMap returns the time that reading all routes takes.
+func (s *shard) fetchVolumeMap(ctx context.Context) time.Duration {
 	startedAt := time.Now()
-	r.cluster.StopProcess(status.Leader, syscall.SIGKILL)
-	err = waitUntil(ctx, "both sites commit a delete", startedAt, func(ctx context.Context) (bool, error) {
-		request := rpc.DeleteNeedlesRequest{Needles: []cluster.NeedleKey{r.options.model.drawNeedle()}}
-		_, err := rpc.DeleteNeedles.CallDirectory(ctx, r.directory, request)
-		return err == nil, nil
-	})
-	if err != nil {
-		return err
-	}
-	wakeup.Sleep(ctx, r.options.duration/2)
-	return r.rejoinMember(ctx, status.Leader)
-}
-
-func (r *run) wipeFollower(ctx context.Context) error {
-	if err := r.setLoad(r.options.steadyDeleteRate, r.options.volumeRate); err != nil {
-		return err
-	}
-	status, err := r.getLeaderStatus(ctx)
-	if err != nil {
-		return err
-	}
-	followers := slices.DeleteFunc(r.cluster.ListMembers(cluster.SiteA), func(name string) bool { return name == status.Leader })
-	r.cluster.StopProcess(followers[0], syscall.SIGKILL)
-	if err := os.RemoveAll(r.cluster.GetDataDirectory(followers[0])); err != nil {
-		return err
-	}
-	return r.rejoinMember(ctx, followers[0])
-}
-
-func (r *run) rejoinMember(ctx context.Context, name string) error {
-	startedAt := time.Now()
-	if err := errors.Join(r.cluster.StartProcess(name), r.cluster.WaitUntilReady(ctx, name)); err != nil {
-		return err
-	}
-	return waitUntil(ctx, name+" votes again", startedAt, func(ctx context.Context) (bool, error) {
-		status, err := r.getLeaderStatus(ctx)
-		isPending := func(member rpc.DirectoryMember) bool { return !member.Voter || !member.Live }
-		return len(status.Members) == len(r.directory.Members) && !slices.ContainsFunc(status.Members, isPending), err
-	})
-}
-
-// fetchVolumeMap reads all routes, as a gateway does that has no file.
-func (r *run) fetchVolumeMap(ctx context.Context) error {
-	startedAt, routeCount := time.Now(), 0
-	for page := (rpc.FollowRoutesResponse{More: true}); page.More; routeCount += len(page.Routes) {
+	for page := (rpc.FollowRoutesResponse{More: true}); page.More; {
 		var err error
-		if page, err = rpc.FollowRoutes.CallDirectory(ctx, r.directory, rpc.FollowRoutesRequest{Cursor: page.Cursor}); err != nil {
-			return err
+		if page, err = rpc.FollowRoutes.CallDirectory(ctx, s.directory, rpc.FollowRoutesRequest{Cursor: page.Cursor}); err != nil {
+			return unreached
 		}
 	}
-	fmt.Printf("a new gateway has %d routes after %.1f s\n", routeCount, time.Since(startedAt).Seconds())
-	return nil
+	return time.Since(startedAt)
 }

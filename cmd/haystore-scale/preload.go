@@ -4,14 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/consensus"
-	"github.com/mipic/haystore/internal/devcluster"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/node"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -21,7 +20,7 @@ const (
 	disksPerTable   = 1000
 )
 
-// tableWriter writes one site's tables in parallel.
+// tableWriter writes one member's tables in parallel.
 type tableWriter struct {
 	preloader *consensus.Preloader
 	paths     []string
@@ -49,46 +48,38 @@ func (t *tableWriter) writeRecords(count, perTable int, write func(writer state.
 	t.paths = append(t.paths, paths...)
 }
 
-// preloadState gives all members the model's state. The members of a site share its tables through hard links,
-// and both sites share those of the tombstones.
-func preloadState(m model, target *devcluster.Cluster) (err error) {
-	var preloaders [2][]*consensus.Preloader
-	defer func() {
-		for _, preloader := range slices.Concat(preloaders[:]...) {
-			err = errors.Join(err, preloader.Close())
-		}
-	}()
+// preloadMember bootstraps a member with the model's state of its site.
+func preloadMember(m model, settings node.DirectoryConfig) (err error) {
+	var site cluster.Site
+	err = node.CallAsDirectory(settings, func(own, _ *rpc.DirectoryClient) error {
+		site = own.Members[0].Site
+		return node.BootstrapDirectory(settings)
+	})
+	if err != nil {
+		return err
+	}
+	preloader, err := consensus.OpenPreloader(settings.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, preloader.Close()) }()
+	m.NodeAddress = getNodeAddress(settings.ProcessConfig)
 	var nodes [2][]cluster.Node
-	for _, site := range devcluster.Sites {
-		for _, name := range target.ListMembers(site) {
-			preloader, err := consensus.OpenPreloader(target.GetDataDirectory(name))
-			if err != nil {
-				return err
-			}
-			preloaders[site] = append(preloaders[site], preloader)
-		}
+	for nodeSite := range nodes {
 		for index := range m.NodeCount {
-			nodes[site] = append(nodes[site], m.buildNode(site, index, preloadedProcess))
+			nodes[nodeSite] = append(nodes[nodeSite], m.buildNode(cluster.Site(nodeSite), index, preloadedProcess))
 		}
 	}
-	tombstones := tableWriter{preloader: preloaders[cluster.SiteA][1]}
-	tombstones.writeRecords(m.VolumeCount, volumesPerTable, func(writer state.BulkWriter, index int) error {
+	tables := tableWriter{preloader: preloader}
+	tables.writeRecords(m.VolumeCount, volumesPerTable, func(writer state.BulkWriter, index int) error {
 		return writer.WriteTombstones(getVolumeID(index), m.getVersion(), rpc.EncodeBitmap(m.buildTombstones(index)))
 	})
-	for _, site := range devcluster.Sites {
-		tables := tableWriter{preloader: preloaders[site][0]}
-		tables.writeVolumes(m, site, &nodes)
-		tables.writeTopology(m, site, nodes[site])
-		if err := errors.Join(tombstones.err, tables.err); err != nil {
-			return err
-		}
-		for _, preloader := range preloaders[site] {
-			if err := preloader.IngestTables(slices.Concat(tables.paths, tombstones.paths)); err != nil {
-				return err
-			}
-		}
+	tables.writeVolumes(m, site, &nodes)
+	tables.writeTopology(m, site, nodes[site])
+	if tables.err != nil {
+		return tables.err
 	}
-	return nil
+	return preloader.IngestTables(tables.paths)
 }
 
 func (t *tableWriter) writeVolumes(m model, site cluster.Site, nodes *[2][]cluster.Node) {

@@ -12,37 +12,36 @@ import (
 // deleteCall is the name under which a client's delete of one object is recorded.
 const deleteCall = "delete"
 
-// Statistics is what simulated nodes observed during an interval.
-type Statistics struct {
-	Calls map[string]*CallStatistics
+// statistics is what simulated nodes observed during an interval.
+type statistics struct {
+	Calls map[string]*callStatistics
 	// RecordCount counts the routes, nodes and tombstone updates that the nodes received.
 	RecordCount int
 	// MaxLeaseAge is the greatest age of a lease, and LateLeaseCount counts those that expired.
 	MaxLeaseAge    time.Duration
 	LateLeaseCount int
-	// LeasedCount and InventoriedCount count the nodes at the end of the interval that serve all their volumes, and
-	// that take new copies on all their disks.
-	LeasedCount, InventoriedCount int
+	// MaxDeleteGap is the longest time between two confirmed deletes of one shard.
+	MaxDeleteGap time.Duration
 }
 
-// CallStatistics covers one kind of call.
-type CallStatistics struct {
+// callStatistics covers one kind of call.
+type callStatistics struct {
 	// Latencies counts the successful calls by their duration in whole milliseconds.
 	Latencies                                 map[time.Duration]int
 	SuccessCount, ThrottledCount, FailedCount int
 }
 
-func (s *Statistics) getCall(name string) *CallStatistics {
+func (s *statistics) getCall(name string) *callStatistics {
 	if s.Calls == nil {
-		s.Calls = map[string]*CallStatistics{}
+		s.Calls = map[string]*callStatistics{}
 	}
 	if s.Calls[name] == nil {
-		s.Calls[name] = &CallStatistics{Latencies: map[time.Duration]int{}}
+		s.Calls[name] = &callStatistics{Latencies: map[time.Duration]int{}}
 	}
 	return s.Calls[name]
 }
 
-func (s *Statistics) mergeStatistics(other Statistics) {
+func (s *statistics) mergeStatistics(other statistics) {
 	for name, added := range other.Calls {
 		call := s.getCall(name)
 		call.SuccessCount += added.SuccessCount
@@ -55,11 +54,10 @@ func (s *Statistics) mergeStatistics(other Statistics) {
 	s.MaxLeaseAge = max(s.MaxLeaseAge, other.MaxLeaseAge)
 	s.RecordCount += other.RecordCount
 	s.LateLeaseCount += other.LateLeaseCount
-	s.LeasedCount += other.LeasedCount
-	s.InventoriedCount += other.InventoriedCount
+	s.MaxDeleteGap = max(s.MaxDeleteGap, other.MaxDeleteGap)
 }
 
-func (c *CallStatistics) getQuantile(quantile float64) time.Duration {
+func (c *callStatistics) getQuantile(quantile float64) time.Duration {
 	remaining := quantile * float64(c.SuccessCount)
 	for _, latency := range slices.Sorted(maps.Keys(c.Latencies)) {
 		if remaining -= float64(c.Latencies[latency]); remaining <= 0 {
@@ -69,10 +67,12 @@ func (c *CallStatistics) getQuantile(quantile float64) time.Duration {
 	return 0
 }
 
-// recorder collects one worker's Statistics.
+// recorder collects one shard's statistics.
 type recorder struct {
 	mutex   sync.Mutex
-	current Statistics
+	current statistics
+	// deletedAt is the time of the interval's latest confirmed delete.
+	deletedAt time.Time
 }
 
 func (r *recorder) recordCall(name string, startedAt time.Time, err error) {
@@ -83,6 +83,12 @@ func (r *recorder) recordCall(name string, startedAt time.Time, err error) {
 	case err == nil:
 		call.SuccessCount++
 		call.Latencies[latency]++
+		if name == deleteCall {
+			if !r.deletedAt.IsZero() {
+				r.current.MaxDeleteGap = max(r.current.MaxDeleteGap, time.Since(r.deletedAt))
+			}
+			r.deletedAt = time.Now()
+		}
 	case rpc.GetCode(err) == rpc.CodeOverloaded:
 		call.ThrottledCount++
 	default:
@@ -96,12 +102,7 @@ func (r *recorder) addRecords(count int) {
 	r.current.RecordCount += count
 }
 
-// recordLeaseAge ignores a nil startedAt.
-func (r *recorder) recordLeaseAge(startedAt *time.Time) {
-	if startedAt == nil {
-		return
-	}
-	age := time.Since(*startedAt)
+func (r *recorder) recordLeaseAge(age time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.current.MaxLeaseAge = max(r.current.MaxLeaseAge, age)
@@ -110,9 +111,9 @@ func (r *recorder) recordLeaseAge(startedAt *time.Time) {
 	}
 }
 
-func (r *recorder) takeStatistics() (taken Statistics) {
+func (r *recorder) takeStatistics() (taken statistics) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	taken, r.current = r.current, Statistics{}
+	taken, r.current, r.deletedAt = r.current, statistics{}, time.Time{}
 	return taken
 }

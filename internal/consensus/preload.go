@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -36,16 +35,9 @@ func (p *Preloader) WriteTable(name string, fill func(set func(key, value []byte
 	return p.storage.writeTable(name, func(table *sstable.Writer) error { return fill(table.Set) })
 }
 
-// IngestTables adds tables with disjoint key ranges from any Preloader. It links them, so members share their space.
+// IngestTables adds tables with disjoint key ranges.
 func (p *Preloader) IngestTables(paths []string) error {
-	links := make([]string, len(paths))
-	for index, path := range paths {
-		links[index] = filepath.Join(p.storage.stagingDirectory, fmt.Sprintf("link-%d.sst", index))
-		if err := os.Link(path, links[index]); err != nil {
-			return err
-		}
-	}
-	return p.storage.db.Ingest(context.Background(), links)
+	return p.storage.db.Ingest(context.Background(), paths)
 }
 
 // Close releases the data directory.

@@ -1,0 +1,141 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/node"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+const (
+	dispatchPeriod = 2 * time.Millisecond
+	// saveInterval is the greatest age of the cursor that a killed store has on disk, while tombstones arrive.
+	saveInterval = 10 * time.Second
+)
+
+type shardOptions struct {
+	index, count  int
+	startUnix     int64
+	deletingSites string
+	volumeRate    float64
+	memberURLs    []string
+	outputPath    string
+}
+
+// shard simulates consecutive nodes of one site.
+type shard struct {
+	model      model
+	options    shardOptions
+	config     node.ProcessConfig
+	rpcOptions rpc.Options
+	site       cluster.Site
+	firstNode  int
+	copies     [][]copyRef // by disk
+	// directory makes the calls that are no node's.
+	directory *rpc.DirectoryClient
+	recorder  recorder
+
+	// nodes is empty while they are stopped. savedCursor is read only then.
+	nodes       []*simulatedNode
+	savedCursor rpc.Cursor
+	cancelNodes context.CancelFunc
+	running     sync.WaitGroup
+}
+
+func newShard(m model, config node.ProcessConfig, options shardOptions) (*shard, error) {
+	if options.index < 0 || options.index >= options.count || options.count > m.NodeCount {
+		return nil, fmt.Errorf("--shard is %d and --shard-count %d, expected 0 <= shard < count <= %d", options.index, options.count, m.NodeCount)
+	}
+	rpcOptions, err := config.LoadRPCOptions()
+	if err != nil {
+		return nil, err
+	}
+	m.NodeAddress = getNodeAddress(config)
+	s := &shard{
+		model: m, options: options, config: config, rpcOptions: rpcOptions, site: rpcOptions.Credentials.Identity.Site,
+		firstNode: options.index * m.NodeCount / options.count, cancelNodes: func() {},
+	}
+	endNode := (options.index + 1) * m.NodeCount / options.count
+	s.copies = m.listDiskCopies(s.site, s.firstNode*m.DisksPerNode, endNode*m.DisksPerNode)
+	s.directory = rpc.NewDirectoryClient(rpc.NewClient(rpcOptions), s.site, config.DirectoryMembers)
+	return s, nil
+}
+
+func (s *shard) countNodes() int { return len(s.copies) / s.model.DisksPerNode }
+
+func (s *shard) holdsForAll(condition func(*simulatedNode) bool) bool {
+	return !slices.ContainsFunc(s.nodes, func(simulated *simulatedNode) bool { return !condition(simulated) })
+}
+
+// saveCursor takes the cursor of an empty session's grant, which is also that of every current store.
+func (s *shard) saveCursor(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if grant, err := rpc.RenewLease.CallDirectory(ctx, s.directory, rpc.RenewLeaseRequest{Session: rand.Uint64()}); err == nil {
+		s.savedCursor = grant.Cursor
+	}
+}
+
+// startNodes starts all nodes at once, as new processes.
+func (s *shard) startNodes(ctx context.Context, hasSavedTombstones bool) {
+	s.stopNodes()
+	var cursor rpc.Cursor
+	if hasSavedTombstones {
+		cursor = s.savedCursor
+	}
+	ctx, s.cancelNodes = context.WithCancel(ctx)
+	for index := range s.countNodes() {
+		client := rpc.NewClient(s.rpcOptions)
+		started := &simulatedNode{
+			model: s.model, node: s.model.buildNode(s.site, s.firstNode+index, cluster.NewRandomID[cluster.ProcessID]()),
+			copies: s.copies[index*s.model.DisksPerNode:][:s.model.DisksPerNode], recorder: &s.recorder,
+			directory:     rpc.NewDirectoryClient(client, s.site, s.config.DirectoryMembers),
+			peerDirectory: rpc.NewDirectoryClient(client, s.site.GetPeer(), s.config.PeerDirectoryMembers),
+		}
+		started.startLoops(ctx, &s.running, cursor)
+		context.AfterFunc(ctx, client.Close)
+		s.nodes = append(s.nodes, started)
+	}
+	s.running.Go(func() {
+		for wakeup.Sleep(ctx, saveInterval); ctx.Err() == nil; wakeup.Sleep(ctx, saveInterval) {
+			s.saveCursor(ctx)
+		}
+	})
+}
+
+func (s *shard) stopNodes() {
+	s.cancelNodes()
+	s.running.Wait()
+	s.nodes = nil
+}
+
+// startLoad offers this shard's part of the site's open-loop load until ctx ends.
+func (s *shard) startLoad(ctx context.Context, deleteRate float64) {
+	share := float64(s.countNodes()) / float64(s.model.NodeCount)
+	if strings.Contains(s.options.deletingSites, s.site.String()) {
+		go dispatchCalls(ctx, s.nodes, deleteRate*share, (*simulatedNode).deleteObject)
+	}
+	go dispatchCalls(ctx, s.nodes, s.options.volumeRate*share, (*simulatedNode).cycleVolume)
+}
+
+// dispatchCalls starts calls on random nodes as a Poisson process. The calls outlive ctx.
+func dispatchCalls(ctx context.Context, nodes []*simulatedNode, rate float64, call func(*simulatedNode, context.Context, time.Time)) {
+	for intendedAt := time.Now(); rate > 0; {
+		intendedAt = intendedAt.Add(time.Duration(rand.ExpFloat64() / rate * float64(time.Second)))
+		if delay := time.Until(intendedAt); delay > 0 {
+			wakeup.Sleep(ctx, max(delay, dispatchPeriod))
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		go call(nodes[rand.N(len(nodes))], context.WithoutCancel(ctx), intendedAt)
+	}
+}
