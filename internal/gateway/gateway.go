@@ -33,7 +33,7 @@ import (
 type Options struct {
 	Config Config
 	FS     vfs.FS
-	// DataDirectory holds the gateway's copy of the volume map.
+	// DataDirectory holds the gateway's copy of the volume map, and the needles that it has yet to discard.
 	DataDirectory string
 	Node          cluster.Node
 	// Store and IsStoreReady are nil if the process has no store.
@@ -111,6 +111,7 @@ func New(options Options) (*Gateway, error) {
 	})
 	g.link = remotesite.NewMonitor(options.PeerDirectory, options.Logger)
 	g.deletion = deletion.NewBatcher(options.Directory, g.link, options.Logger)
+	g.deletion.LoadOrphans(options.FS, options.DataDirectory)
 	g.reader = reader.New(reader.Options{
 		Config: config.Reader, Node: options.Node, Store: options.Store, Client: options.Client, Routes: g.routes,
 		Link: g.link, Peers: options.Peers, Logger: options.Logger, Registerer: options.Registerer,

@@ -44,15 +44,23 @@ type Batcher struct {
 	logger        *slog.Logger
 	batchQueued   wakeup.Signal
 	orphansQueued wakeup.Signal
+	// file is nil without LoadOrphans. orphansChanged wakes its writer.
+	file           *orphanFile
+	orphansChanged wakeup.Signal
 
 	mutex   sync.Mutex
 	next    *batch // nil if nothing waits
 	orphans []cluster.NeedleKey
+	// savedCount of the orphans are at the start of the file.
+	savedCount int
 }
 
 // NewBatcher returns a batcher that calls the gateway's own directory.
 func NewBatcher(directory *rpc.DirectoryClient, link *remotesite.Monitor, logger *slog.Logger) *Batcher {
-	return &Batcher{directory: directory, link: link, logger: logger, batchQueued: wakeup.NewSignal(), orphansQueued: wakeup.NewSignal()}
+	return &Batcher{
+		directory: directory, link: link, logger: logger,
+		batchQueued: wakeup.NewSignal(), orphansQueued: wakeup.NewSignal(), orphansChanged: wakeup.NewSignal(),
+	}
 }
 
 // DeleteNeedles returns nil once both directories have committed the tombstones, as one record. After an error
@@ -86,7 +94,7 @@ func (b *Batcher) DeleteNeedles(ctx context.Context, needles ...cluster.NeedleKe
 }
 
 // DiscardNeedles deletes, in the background, needles for which no ID was issued. If the queue is full or the
-// process dies they keep their space, and nothing else is lost.
+// machine is lost they keep their space, and nothing else is lost.
 func (b *Batcher) DiscardNeedles(needles ...cluster.NeedleKey) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -96,6 +104,7 @@ func (b *Batcher) DiscardNeedles(needles ...cluster.NeedleKey) {
 	}
 	b.orphans = append(b.orphans, needles...)
 	b.orphansQueued.Notify()
+	b.orphansChanged.Notify()
 }
 
 // Run sends batches until ctx ends, and then the remaining orphans.
@@ -103,6 +112,9 @@ func (b *Batcher) Run(ctx context.Context) {
 	var senders sync.WaitGroup
 	defer senders.Wait()
 	senders.Go(func() { b.sendBatches(ctx) })
+	if b.file != nil {
+		senders.Go(func() { b.mirrorOrphans(ctx) })
+	}
 	for ctx.Err() == nil {
 		b.orphansQueued.Wait(ctx, time.Hour)
 		wakeup.Sleep(ctx, orphanDelay)
@@ -145,8 +157,9 @@ func (b *Batcher) sendOrphans(ctx context.Context) {
 		return
 	}
 	b.mutex.Lock()
-	b.orphans = slices.Delete(b.orphans, 0, len(orphans))
+	b.orphans, b.savedCount = slices.Delete(b.orphans, 0, len(orphans)), 0
 	b.mutex.Unlock()
+	b.orphansChanged.Notify()
 }
 
 func (b *Batcher) commitTombstones(ctx context.Context, needles []cluster.NeedleKey) error {

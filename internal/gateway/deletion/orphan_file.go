@@ -1,0 +1,112 @@
+package deletion
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+const (
+	orphanFileName    = "orphans"
+	orphanRecordSize  = 16
+	orphanFileBackoff = 10 * time.Second
+)
+
+var endian = binary.LittleEndian
+
+// orphanFile mirrors the orphan queue, so that the next process deletes what this one could not. A needle without an
+// ID never gets one, so every valid record is safe to delete, however old, torn or copied the file is. The file is
+// never synced, and no upload waits for it; see journal/orphans.md.
+type orphanFile struct {
+	fileSystem vfs.FS
+	path       string
+	salt       uint32
+}
+
+// LoadOrphans queues the orphans that earlier processes left in directory, and makes Run keep the queue there.
+func (b *Batcher) LoadOrphans(fileSystem vfs.FS, directory string) {
+	salt := computeOrphanSalt(b.directory.Client.GetIdentity().Cluster)
+	b.file = &orphanFile{fileSystem: fileSystem, path: filepath.Join(directory, orphanFileName), salt: salt}
+	encoded, err := vfs.ReadFile(fileSystem, b.file.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		b.logger.Warn("cannot load orphans; needles keep their space", "error", err)
+	}
+	if orphans := parseOrphans(encoded, salt); len(orphans) > 0 {
+		b.DiscardNeedles(orphans[:min(len(orphans), rpc.MaxDeleteBatch)]...)
+	}
+}
+
+// computeOrphanSalt makes the records of another format version or cluster invalid.
+func computeOrphanSalt(clusterID string) uint32 {
+	return needle.UpdateChecksum(0, []byte("haystore orphans 1 "+clusterID))
+}
+
+func encodeOrphans(orphans []cluster.NeedleKey, salt uint32) (encoded []byte) {
+	for _, key := range orphans {
+		start := len(encoded)
+		encoded = endian.AppendUint32(endian.AppendUint64(encoded, uint64(key.Volume)), uint32(key.Sequence))
+		encoded = endian.AppendUint32(encoded, needle.UpdateChecksum(salt, encoded[start:]))
+	}
+	return encoded
+}
+
+// parseOrphans skips invalid records.
+func parseOrphans(encoded []byte, salt uint32) (orphans []cluster.NeedleKey) {
+	for record := range slices.Chunk(encoded, orphanRecordSize) {
+		if len(record) == orphanRecordSize && needle.UpdateChecksum(salt, record[:12]) == endian.Uint32(record[12:]) {
+			orphans = append(orphans, cluster.NeedleKey{Volume: cluster.VolumeID(endian.Uint64(record)), Sequence: cluster.Sequence(endian.Uint32(record[8:]))})
+		}
+	}
+	return orphans
+}
+
+// writeRecords replaces the records from firstIndex on.
+func (f *orphanFile) writeRecords(firstIndex int, orphans []cluster.NeedleKey) error {
+	file, err := f.fileSystem.Open(f.path, vfs.ReadWrite)
+	if errors.Is(err, fs.ErrNotExist) {
+		file, err = f.fileSystem.Open(f.path, vfs.Create)
+	}
+	if err != nil {
+		return err
+	}
+	encoded := encodeOrphans(orphans, f.salt)
+	if firstIndex == 0 && len(orphans) == 0 {
+		encoded = make([]byte, 1) // not a record; ext4 would flush a file that is closed after a truncation to zero
+	}
+	if err = file.WriteAt(int64(firstIndex*orphanRecordSize), encoded); err == nil && firstIndex == 0 {
+		err = file.Truncate(int64(len(encoded)))
+	}
+	return errors.Join(err, file.Close())
+}
+
+// mirrorOrphans writes each change of the queue until ctx ends.
+func (b *Batcher) mirrorOrphans(ctx context.Context) {
+	for {
+		select {
+		case <-b.orphansChanged:
+		case <-ctx.Done():
+			return
+		}
+		b.mutex.Lock()
+		firstIndex, unsaved := b.savedCount, slices.Clone(b.orphans[b.savedCount:])
+		b.savedCount = len(b.orphans)
+		b.mutex.Unlock()
+		if err := b.file.writeRecords(firstIndex, unsaved); err != nil {
+			b.logger.Debug("cannot save orphans", "error", err)
+			b.mutex.Lock()
+			b.savedCount = 0
+			b.mutex.Unlock()
+			wakeup.Sleep(ctx, orphanFileBackoff)
+		}
+	}
+}
