@@ -54,7 +54,7 @@ func (s *Store) OpenAppend(ctx context.Context, request rpc.OpenAppendRequest, o
 		return nil, rpc.Errorf(rpc.CodeOverloaded, "disk %s has reached max_open_volumes (%d)", disk.Path, disk.openVolumes.Limit)
 	}
 	a := &appender{disk: disk, info: info, observe: observe, wakeup: wakeup.NewSignal()}
-	if err := s.claims.beginClaim(original.Copy, a); err != nil {
+	if err := s.claims.beginClaim(info, a); err != nil {
 		disk.openVolumes.Release(1)
 		return nil, err
 	}
@@ -62,7 +62,7 @@ func (s *Store) OpenAppend(ctx context.Context, request rpc.OpenAppendRequest, o
 	go func() {
 		a.serveCopy(created)
 		disk.openVolumes.Release(1)
-		s.claims.endClaim(original.Copy, a.stopWrites(errSinkClosed))
+		s.claims.endClaim(volume.Name{Volume: info.Volume, Copy: info.Copy}, a.stopWrites(errSinkClosed))
 	}()
 	select {
 	case err = <-created:

@@ -12,8 +12,8 @@ import (
 // Build is a job's unfinished copy, for one goroutine. Its space is reserved until Commit or Abort.
 type Build struct {
 	*volume.Builder
-	disk   *Disk
-	copyID cluster.CopyID
+	disk *Disk
+	name volume.Name
 	// ctx governs the builder's I/O. A removal order cancels it.
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
@@ -27,9 +27,9 @@ func (s *Store) BeginBuild(ctx context.Context, diskID cluster.DiskID, info clus
 	if err != nil {
 		return nil, err
 	}
-	b := &Build{disk: disk, copyID: info.Copy}
+	b := &Build{disk: disk, name: volume.Name{Volume: info.Volume, Copy: info.Copy}}
 	b.ctx, b.cancel = context.WithCancelCause(ctx)
-	if err := s.claims.beginClaim(info.Copy, b); err != nil {
+	if err := s.claims.beginClaim(info, b); err != nil {
 		b.cancel(err)
 		return nil, err
 	}
@@ -48,7 +48,7 @@ func (s *Store) BeginBuild(ctx context.Context, diskID cluster.DiskID, info clus
 func (b *Build) Commit() (*Copy, error) {
 	if err := context.Cause(b.ctx); err != nil {
 		_ = b.Abort() // the next mount removes what is left
-		return nil, fmt.Errorf("build copy %s: %w", b.copyID, err)
+		return nil, fmt.Errorf("build copy %s: %w", b.name.Copy, err)
 	}
 	built, err := b.Builder.Commit()
 	if err != nil {
@@ -68,13 +68,13 @@ func (b *Build) endBuild(err error) error {
 		b.isEnded = true
 		b.cancel(volume.ErrClosed)
 		b.disk.refreshSpace()
-		b.disk.store.claims.endClaim(b.copyID, 0)
+		b.disk.store.claims.endClaim(b.name, 0)
 	}
 	if err == nil {
 		return nil
 	}
 	b.disk.RecordError(err)
-	return fmt.Errorf("build copy %s: %w", b.copyID, addErrorCode(err))
+	return fmt.Errorf("build copy %s: %w", b.name.Copy, addErrorCode(err))
 }
 
 func (b *Build) stopWrites(cause error) cluster.Sequence {

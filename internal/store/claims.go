@@ -5,15 +5,26 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/volume"
 )
+
+// maxEndedClaims bounds the table to about 2 MB. Older claims are forgotten.
+const maxEndedClaims = 1 << 14
 
 // claimTable orders the creation of each copy against fences and removal orders, so that a copy is created at
 // most once and never after either. Requests to create a copy name one process, so the table need not outlive
-// the process. It cannot be trimmed before then; an entry takes about 50 bytes.
+// the process.
+//
+// For a volume as old as that of a forgotten claim, the store acts like a restarted one: it creates no original, and
+// testifies only from its files. It does admit builds, because a late one costs only space.
 type claimTable struct {
-	mutex    sync.Mutex
-	claims   map[cluster.CopyID]claim
-	isClosed bool
+	mutex  sync.Mutex
+	claims map[cluster.CopyID]claim
+	// ended lists the claims without a writer, oldest first.
+	ended []volume.Name
+	// forgottenEnds has, for each incarnation, one more than the highest volume counter of a forgotten claim.
+	forgottenEnds map[cluster.Incarnation]uint64
+	isClosed      bool
 	// writers counts the claims that have a writer.
 	writers sync.WaitGroup
 }
@@ -23,6 +34,8 @@ type claim struct {
 	writer copyWriter
 	// acknowledgedCount is the final result of stopWrites, once writer is nil.
 	acknowledgedCount cluster.Sequence
+	// isForgotten means that acknowledgedCount is unknown.
+	isForgotten bool
 }
 
 // copyWriter is an append stream or a build.
@@ -34,39 +47,61 @@ type copyWriter interface {
 
 var errStoreClosed = rpc.Errorf(rpc.CodeUnavailable, "store is shutting down")
 
+func newClaimTable() *claimTable {
+	return &claimTable{claims: map[cluster.CopyID]claim{}, forgottenEnds: map[cluster.Incarnation]uint64{}}
+}
+
 // beginClaim admits the only writer of a copy, which must call endClaim.
-func (t *claimTable) beginClaim(id cluster.CopyID, writer copyWriter) error {
+func (t *claimTable) beginClaim(info cluster.CopyInfo, writer copyWriter) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.isClosed {
 		return errStoreClosed
 	}
-	if _, exists := t.claims[id]; exists {
-		return rpc.Errorf(rpc.CodeConflict, "copy %s was already created, fenced or removed", id)
+	if _, exists := t.claims[info.Copy]; exists || info.Original && t.mayBeForgotten(info.Volume) {
+		return rpc.Errorf(rpc.CodeConflict, "copy %s was already created, fenced or removed, or its volume is too old", info.Copy)
 	}
-	t.claims[id] = claim{writer: writer}
+	t.claims[info.Copy] = claim{writer: writer}
 	t.writers.Add(1)
 	return nil
 }
 
-func (t *claimTable) endClaim(id cluster.CopyID, acknowledgedCount cluster.Sequence) {
+func (t *claimTable) endClaim(name volume.Name, acknowledgedCount cluster.Sequence) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.claims[id] = claim{acknowledgedCount: acknowledgedCount}
+	t.recordEnd(name, claim{acknowledgedCount: acknowledgedCount})
 	t.writers.Done()
 }
 
-// revokeClaim stops the copy's writer, or prevents it if there has been none. isWriting means that a write may
+// revokeClaim stops the copy's writer, or prevents it if there has been none. If the result has a writer, a write may
 // still be in progress.
-func (t *claimTable) revokeClaim(id cluster.CopyID, cause error) (acknowledgedCount cluster.Sequence, isWriting bool) {
+func (t *claimTable) revokeClaim(name volume.Name, cause error) claim {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	current := t.claims[id]
-	t.claims[id] = current
-	if current.writer == nil {
-		return current.acknowledgedCount, false
+	current, exists := t.claims[name.Copy]
+	switch {
+	case current.writer != nil:
+		current.acknowledgedCount = current.writer.stopWrites(cause)
+	case !exists:
+		current.isForgotten = t.mayBeForgotten(name.Volume)
+		t.recordEnd(name, current)
 	}
-	return current.writer.stopWrites(cause), true
+	return current
+}
+
+func (t *claimTable) mayBeForgotten(id cluster.VolumeID) bool {
+	return id.GetCounter() < t.forgottenEnds[id.GetIncarnation()]
+}
+
+func (t *claimTable) recordEnd(name volume.Name, ended claim) {
+	t.claims[name.Copy], t.ended = ended, append(t.ended, name)
+	if len(t.ended) > maxEndedClaims {
+		oldest := t.ended[0]
+		t.ended = t.ended[1:]
+		delete(t.claims, oldest.Copy)
+		incarnation := oldest.Volume.GetIncarnation()
+		t.forgottenEnds[incarnation] = max(t.forgottenEnds[incarnation], oldest.Volume.GetCounter()+1)
+	}
 }
 
 // closeClaims stops every writer, admits no more, and waits until they have ended.

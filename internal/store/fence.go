@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/volume"
 )
@@ -17,9 +18,11 @@ func (s *Store) fenceCopy(ctx context.Context, request rpc.FenceRequest) (rpc.Fe
 	}
 	name := volume.Name{Volume: request.Volume, Copy: request.Original.Copy}
 	if request.Original.Process == s.node.Process {
-		return disk.fenceOwnCopy(name), nil
+		if revoked := s.claims.revokeClaim(name, errFenced); !revoked.isForgotten {
+			return disk.testifyFromMemory(name, revoked.acknowledgedCount), nil
+		}
 	}
-	// Only the named process creates the copy or appends to it, so there is nothing to stop here.
+	// The copy has no writer and can get none, so there is nothing to stop here.
 	if err := disk.AwaitMount(ctx); err != nil {
 		return rpc.FenceResponse{}, err
 	}
@@ -33,11 +36,10 @@ func (s *Store) fenceCopy(ctx context.Context, request rpc.FenceRequest) (rpc.Fe
 	return rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: held.GetState().IntactEnd}, nil
 }
 
-// fenceOwnCopy testifies from memory: the count is what this process has acknowledged, not what the file holds.
+// testifyFromMemory takes the count that this process has acknowledged, not what the file holds.
 // It is therefore exact whatever happened to the disk, and needs no wait for a sync or a creation in progress,
 // whose result is never acknowledged.
-func (d *Disk) fenceOwnCopy(name volume.Name) rpc.FenceResponse {
-	needleCount, _ := d.store.claims.revokeClaim(name.Copy, errFenced)
+func (d *Disk) testifyFromMemory(name volume.Name, needleCount cluster.Sequence) rpc.FenceResponse {
 	if held := d.findCopy(name); needleCount > 0 && (held == nil || held.IsDamaged()) {
 		// The count is still true, but its last needles may have reached no other replica. A final length that
 		// included them could never be repaired to, so the other originals decide.

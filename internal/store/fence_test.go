@@ -58,6 +58,28 @@ func TestFencePreventsCreation(t *testing.T) {
 	require.Empty(t, f.listFiles("/disk/volumes"))
 }
 
+func TestForgottenClaimsNeitherAdmitAnOriginalNorTestifyToZero(t *testing.T) {
+	f := startFixture(t)
+	closed, open, fenced := f.createOriginal(1, 3), f.createOriginal(2, 2), f.assignOriginal(3)
+	closed.closeAndAwaitReport()
+	f.waitUntil("the claim has ended", func() bool {
+		return f.claims.revokeClaim(volume.Name{Volume: 1, Copy: closed.request.Original.Copy}, errFenced).writer == nil
+	})
+	fenced.fenceCopy()
+	for id := range cluster.CopyID(2 * maxEndedClaims) {
+		f.claims.revokeClaim(volume.Name{Copy: id}, errRemovalOrdered)
+	}
+	require.Len(t, f.claims.claims, maxEndedClaims+1)
+
+	require.Equal(t, rpc.CodeConflict, rpc.GetCode(fenced.openSink(t.Context())))
+	for range 2 {
+		require.Equal(t, rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: 3}, closed.fenceCopy())
+	}
+	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Authoritative, NeedleCount: 2}, open.fenceCopy())
+	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Authoritative}, f.assignOriginal(5).fenceCopy())
+	f.createOriginal(4, 1)
+}
+
 func TestFenceDuringCreationFailsTheOpen(t *testing.T) {
 	f := startFixture(t)
 	o := f.assignOriginal(1)

@@ -67,7 +67,7 @@ type Store struct {
 	leases     *lease.Client
 	catalog    catalog
 	cache      *recordcache.Cache // nil if it is off
-	claims     claimTable
+	claims     *claimTable
 	badNeedles badNeedleQueue
 	readRates  readRates
 	// hasStarted is set once the copies that the disks held at start have been mounted and leased.
@@ -95,7 +95,7 @@ func Open(options Options) (*Store, error) {
 		metrics: newMetrics(options.Registerer), leases: leases,
 		catalog:    catalog{leases: leases},
 		cache:      cache,
-		claims:     claimTable{claims: map[cluster.CopyID]claim{}},
+		claims:     newClaimTable(),
 		badNeedles: badNeedleQueue{keys: make(chan cluster.NeedleKey, maxBadNeedles)},
 	}
 	s.readRates.since = clock.Now()

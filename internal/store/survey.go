@@ -37,8 +37,7 @@ func (s *Store) surveyVolume(id cluster.VolumeID) rpc.SurveyedVolume {
 		var needleCount cluster.Sequence
 		switch {
 		case info.Original:
-			acknowledgedCount, _ := s.claims.revokeClaim(info.Copy, errFenced)
-			needleCount = max(acknowledgedCount, stored.GetState().IntactEnd)
+			needleCount = max(s.claims.revokeClaim(stored.getName(), errFenced).acknowledgedCount, stored.GetState().IntactEnd)
 		case info.Form == cluster.Replica:
 			needleCount = stored.GetState().End
 		default:
