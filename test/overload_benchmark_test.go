@@ -43,9 +43,12 @@ func measureOverload(b *testing.B, bandwidth link.Bandwidth) {
 	c.UpdateLink(func(conditions *link.Conditions) { conditions.Bandwidth = bandwidth })
 	healthy := normal.runBaseline(normalLoad * peak)
 
-	start := time.Now()
+	start, linkBytes := time.Now(), c.getLinkBytes()
 	waitForOverload := excessive.startLoad("overload", 3*peak, 0, duration)
 	time.Sleep(duration)
+	if bandwidth > 0 {
+		b.ReportMetric(100*8*(c.getLinkBytes()-linkBytes)/2/duration.Seconds()/float64(bandwidth), "link-use-%")
+	}
 	waitForRecovery := normal.startLoad("afterwards", normalLoad*peak, recoveryTime, baselineDuration)
 	overloaded, recovered := waitForOverload(), waitForRecovery()
 
@@ -57,6 +60,11 @@ func measureOverload(b *testing.B, bandwidth link.Bandwidth) {
 		b.ReportMetric(300*float64(requests.Count-requests.MissCount)/float64(requests.Count), name+"s-%-of-peak")
 		b.ReportMetric(float64(recovered.Classes[class].P99/healthy.Classes[class].P99), name+"-p99-ratio-afterwards")
 	}
+	clips := overloaded.Classes[bench.ClipUpload]
+	b.ReportMetric(300*float64(clips.Count-clips.MissCount)/float64(clips.Count), "clip-uploads-%-of-peak")
+	b.ReportMetric(float64(recovered.MissCount), "failed-afterwards")
+	b.ReportMetric(c.sumMetric("haystore_gateway_source_reads_total", "remote"), "remote-reads")
+	b.ReportMetric(c.sumMetric("haystore_writer_hedges_total"), "append-hedges")
 	b.ReportMetric(slices.Max(c.readProcessCounter("status", "VmHWM"))/1024, "max-node-MiB")
 	c.reportFalseAlarms(start)
 }

@@ -28,6 +28,9 @@ const (
 
 	// silenceTimeout covers two lost heartbeats, or a pause of a second on each side.
 	silenceTimeout = rpc.HeartbeatInterval * 7 / 2
+	// overloadedSilenceTimeout replaces it during an overload, in which a heartbeat waits in the same run queue as
+	// the requests, several times over.
+	overloadedSilenceTimeout = 10 * time.Second
 	// leaderGrace is how long nodes have to reach a new or resumed leader.
 	leaderGrace = 10 * time.Second
 	// maxEvaluationGap is the time between evaluations beyond which the leader itself was paused.
@@ -35,7 +38,7 @@ const (
 
 	minMassFailureCount = 3
 
-	// A site is overloaded while a tenth of its nodes, and at least two, have said so within overloadMemory.
+	// A site is busy, or overloaded, while a tenth of its nodes, and at least two, have said so within overloadMemory.
 	// One node alone may have a faulty CPU.
 	minOverloadedCount = 2
 	overloadMemory     = 5 * time.Second
@@ -72,9 +75,10 @@ type nodeState struct {
 	// isHeard is false from the start of a grace period until the next heartbeat.
 	isHeard bool
 	// silentAt is when the node becomes silent unless it sends a heartbeat.
-	silentAt     time.Time
-	heardAt      time.Time
-	overloadedAt time.Time
+	silentAt time.Time
+	heardAt  time.Time
+	// busyAt, overloadedAt and pausedAt are the last heartbeats that said so.
+	busyAt, overloadedAt, pausedAt time.Time
 
 	accusations []accusation
 	rates       siteRates
@@ -148,7 +152,13 @@ func (d *Detector) ObserveHeartbeat(heartbeat rpc.HeartbeatRequest, now time.Tim
 	}
 	node.process, node.isHeard, node.heardAt, node.silentAt = heartbeat.Node.Process, true, now, now.Add(silenceTimeout)
 	if heartbeat.IsOverloaded {
-		node.overloadedAt = now
+		node.overloadedAt, node.silentAt = now, now.Add(overloadedSilenceTimeout)
+	}
+	if heartbeat.WasPaused {
+		node.pausedAt = now
+	}
+	if heartbeat.IsBusy || heartbeat.IsOverloaded {
+		node.busyAt = now
 	}
 
 	for _, disk := range node.disks {
@@ -181,10 +191,14 @@ func (d *Detector) Evaluate(now time.Time) []Change {
 		d.grantGrace(now)
 		return nil
 	}
+	if d.isSiteWide(now, func(node *nodeState) time.Time { return node.overloadedAt }) {
+		d.extendSilenceTimeouts(now.Add(-elapsed))
+	}
 	d.measureBaseline(now, elapsed)
 	d.findFaults(now, elapsed)
 
-	shared := &evaluation{Config: d.config, now: now, elapsed: elapsed, isMassFailure: d.isMassFailure, isOverloaded: d.isOverloaded(now)}
+	shared := &evaluation{Config: d.config, now: now, elapsed: elapsed, isMassFailure: d.isMassFailure}
+	shared.isBusy = d.isSiteWide(now, func(node *nodeState) time.Time { return node.busyAt })
 	var changes []Change
 	for _, node := range d.nodes {
 		if !node.isHeard && !node.isSilent(now) {
@@ -205,14 +219,25 @@ func (d *Detector) Evaluate(now time.Time) []Change {
 	return changes
 }
 
-func (d *Detector) isOverloaded(now time.Time) bool {
-	overloadedCount := 0
+// isSiteWide reports whether enough nodes have recently reported a state.
+func (d *Detector) isSiteWide(now time.Time, getReportTime func(*nodeState) time.Time) bool {
+	nodeCount := 0
 	for _, node := range d.nodes {
-		if now.Sub(node.overloadedAt) < overloadMemory {
-			overloadedCount++
+		if now.Sub(getReportTime(node)) < overloadMemory {
+			nodeCount++
 		}
 	}
-	return overloadedCount >= max(minOverloadedCount, len(d.nodes)/10)
+	return nodeCount >= max(minOverloadedCount, len(d.nodes)/10)
+}
+
+// extendSilenceTimeouts covers the nodes that an overload reached before they could report it. A node that was
+// silent at the previous evaluation stays so.
+func (d *Detector) extendSilenceTimeouts(previousEvaluation time.Time) {
+	for _, node := range d.nodes {
+		if extended := node.heardAt.Add(overloadedSilenceTimeout); !node.isSilent(previousEvaluation) && extended.After(node.silentAt) {
+			node.silentAt = extended
+		}
+	}
 }
 
 // grantGrace discards the evidence that a pause of the leader has made stale.

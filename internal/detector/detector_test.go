@@ -171,6 +171,54 @@ func TestSlownessEvictsNobodyWhileSeveralNodesAreOverloaded(t *testing.T) {
 	require.LessOrEqual(t, s.runUntilHealth(0, cluster.Suspect), overloadMemory+detectionTarget)
 }
 
+func TestSlownessEvictsNobodyWhileSeveralNodesAreBusy(t *testing.T) {
+	s := newSimulatedSite(1, 8, 1)
+	s.nodes[0].isBusy, s.nodes[1].isBusy, s.nodes[0].networkDelay = true, true, injectedDelay
+	s.runFor(30 * time.Second)
+	require.Empty(t, s.changes)
+	s.nodes[2].isDead = true
+	require.LessOrEqual(t, s.runUntilHealth(2, cluster.Suspect), detectionTarget)
+}
+
+// Peers that avoid a store after a pause see only its slow answers, as if its network were slow.
+func TestOnlyALastingSeriesOfPausesEvicts(t *testing.T) {
+	s := newSimulatedSite(1, 8, 1)
+	s.nodes[0].networkDelay = injectedDelay
+	runPauses := func(count int) {
+		for range count {
+			s.nodes[0].wasPaused = true
+			s.runFor(time.Second)
+		}
+	}
+	runPauses(6)
+	require.Empty(t, s.changes)
+	runPauses(5)
+	require.Equal(t, cluster.Suspect, s.getVerdict(0).Health)
+}
+
+func TestOverloadExcusesLateHeartbeats(t *testing.T) {
+	for name, overloaded := range map[string][]int{"the node itself": {0}, "two others": {1, 2}} {
+		s := newSimulatedSite(1, 8, 1)
+		for _, index := range overloaded {
+			s.nodes[index].isOverloaded = true
+		}
+		s.runFor(15 * time.Second)
+		s.nodes[0].heartbeatAt += time.Minute
+		s.runFor(2 * silenceTimeout)
+		require.Empty(t, s.changes, name)
+		require.LessOrEqual(t, s.runUntilHealth(0, cluster.Suspect), overloadedSilenceTimeout-silenceTimeout, name)
+	}
+}
+
+func TestOverloadReadmitsNoSilentNode(t *testing.T) {
+	s := newSimulatedSite(1, 8, 1)
+	s.nodes[0].isDead = true
+	s.runUntilHealth(0, cluster.Suspect)
+	s.nodes[1].isOverloaded, s.nodes[2].isOverloaded = true, true
+	s.runFor(3 * time.Second)
+	require.Equal(t, cluster.Suspect, s.getVerdict(0).Health)
+}
+
 func TestRemoteReportersAloneEvict(t *testing.T) {
 	s := newSimulatedSite(1, 8, 1)
 	s.nodes[8].slowPaths[1], s.nodes[9].slowPaths[1] = true, true

@@ -15,6 +15,10 @@ const (
 	// An accusation is a series of slow reports from one machine. It counts once it is too long for a pause.
 	minAccusationReports = 3
 	minAccusationTime    = 1500 * time.Millisecond
+	// minPausedAccusationTime replaces it if the store has reported a pause since pauseReportLag before the accusation
+	// began. A few pauses in a row then evict nobody, but a lasting series does.
+	minPausedAccusationTime = 8 * time.Second
+	pauseReportLag          = 2 * rpc.HeartbeatInterval
 	// accusationLifetime is how long it counts after its latest report.
 	accusationLifetime = 3 * time.Second
 
@@ -142,7 +146,11 @@ func (n *nodeState) evaluateAccusations(all siteRates, now time.Time) fault {
 	var slowCallCount int64
 	var backgroundShare float64
 	for _, known := range n.accusations {
-		if known.reportCount >= minAccusationReports && known.lastAt.Sub(known.firstAt) >= minAccusationTime {
+		minTime := minAccusationTime
+		if n.pausedAt.After(known.firstAt.Add(-pauseReportLag)) {
+			minTime = minPausedAccusationTime
+		}
+		if known.reportCount >= minAccusationReports && known.lastAt.Sub(known.firstAt) >= minTime {
 			accusers = append(accusers, known.reporter.machine)
 			slowCallCount += known.slowCallCount
 			backgroundShare = max(backgroundShare, backgroundShares[known.reporter.site])

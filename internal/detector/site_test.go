@@ -51,10 +51,12 @@ type simulatedNode struct {
 	partners []int
 	calls    map[int]*rpc.PeerReport
 
-	heartbeatAt  time.Duration
-	pausedUntil  time.Duration
-	isDead       bool
-	isOverloaded bool
+	heartbeatAt          time.Duration
+	pausedUntil          time.Duration
+	isDead               bool
+	isBusy, isOverloaded bool
+	// wasPaused lasts until the next heartbeat.
+	wasPaused bool
 	// networkDelay slows the calls to this node, which its disks do not show.
 	networkDelay time.Duration
 	// slowPaths has the nodes to which this one's calls are slow.
@@ -138,7 +140,7 @@ func (s *simulatedSite) advanceNode(node *simulatedNode) {
 	var pause time.Duration
 	if s.drawEvent(s.pausesPerSecond) {
 		pause = s.drawDuration(time.Second)
-		node.pausedUntil = s.elapsed + pause
+		node.pausedUntil, node.wasPaused = s.elapsed+pause, node.wasPaused || pause > 300*time.Millisecond
 	}
 	for _, disk := range node.disks {
 		s.advanceDisk(disk, pause)
@@ -206,7 +208,8 @@ func (s *simulatedSite) recordCall(caller *simulatedNode, partner int) {
 }
 
 func (s *simulatedSite) sendHeartbeat(node *simulatedNode) {
-	heartbeat := rpc.HeartbeatRequest{Node: node.Node, IsOverloaded: node.isOverloaded}
+	heartbeat := rpc.HeartbeatRequest{Node: node.Node, IsBusy: node.isBusy, IsOverloaded: node.isOverloaded, WasPaused: node.wasPaused}
+	node.wasPaused = false
 	for _, disk := range node.disks {
 		heartbeat.Disks = append(heartbeat.Disks, disk.getReport(s.elapsed))
 	}

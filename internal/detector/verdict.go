@@ -80,7 +80,7 @@ type evaluation struct {
 	now           time.Time
 	elapsed       time.Duration
 	isMassFailure bool
-	isOverloaded  bool
+	isBusy        bool
 }
 
 // advance takes the current fault, and reports whether Health or RepairDue changed.
@@ -98,7 +98,7 @@ func (t *healthTracker) advance(current fault, e *evaluation) bool {
 }
 
 func (t *healthTracker) advanceEviction(current fault, e *evaluation) {
-	if (e.isMassFailure || e.isOverloaded) && t.Health == cluster.Healthy && current.kind != faultLost {
+	if (e.isMassFailure || e.isBusy) && t.Health == cluster.Healthy && current.kind != faultLost {
 		return // the site is overloaded, and fewer stores would make it worse
 	}
 	if t.Health == cluster.Healthy || t.episodeFault != faultNone {

@@ -16,75 +16,96 @@ const (
 	// A queue that is shorter than maxBurstBytes and younger than maxBurstTime may be a burst that is about to drain.
 	maxBurstBytes = 32 << 20
 	maxBurstTime  = time.Second
-	// drainWindow is the time within which a congested queue should be able to drain.
-	drainWindow = 500 * time.Millisecond
+	// The limit stays in force for limitHoldTime after a refusal. Under it the appends are no longer slow, and without
+	// it they soon would be again.
+	limitHoldTime = time.Second
+	// Under the limit a queue holds what has drained within its window, or minQueueBytes.
+	imageDrainWindow = 250 * time.Millisecond
+	clipDrainWindow  = time.Second
+	minQueueBytes    = 256 << 10
 )
 
-// appendQueue refuses uploads while those before them are queueing at the disks or the link. The memory budget alone
-// would let the queue grow to many seconds, by when its clients have timed out.
+// appendQueue describes the appends of images, or those of larger needles.
 type appendQueue struct {
-	mutex        sync.Mutex
 	pendingBytes int
 	// isSlow describes the append that succeeded last, at succeededAt. slowSince is the end of the first in a series.
 	isSlow                 bool
 	succeededAt, slowSince stopwatch
-	// drainedBytes is the size of the successes until succeededAt, with drainWindow as the time constant of its decay.
+	// drainedBytes is the size of the successes until succeededAt, with the queue's window as the time constant of its decay.
 	drainedBytes float64
 }
 
-func (q *appendQueue) isSlowLocked(now stopwatch) bool {
+func (q *appendQueue) hasSlowAppends(now stopwatch) bool {
 	return q.isSlow && now.getTimeSince(q.succeededAt) < slowEvidenceLifetime
 }
 
-func (q *appendQueue) getDrainedBytesLocked(now stopwatch) float64 {
-	return q.drainedBytes * math.Exp(-float64(max(now.getTimeSince(q.succeededAt), 0))/float64(drainWindow))
+func (q *appendQueue) isStanding(now stopwatch) bool {
+	return q.hasSlowAppends(now) && (q.pendingBytes >= maxBurstBytes || now.getTimeSince(q.slowSince) >= maxBurstTime)
 }
 
-func (q *appendQueue) hasSlowAppends(now stopwatch) bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return q.isSlowLocked(now)
+func (q *appendQueue) getDrainedBytes(window time.Duration, now stopwatch) float64 {
+	return q.drainedBytes * math.Exp(-float64(max(now.getTimeSince(q.succeededAt), 0))/float64(window))
 }
 
-// isCongested is never true for an empty queue, so refusals leave the disks and the link busy.
-func (q *appendQueue) isCongested(now stopwatch) bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	isBurst := q.pendingBytes < maxBurstBytes && now.getTimeSince(q.slowSince) < maxBurstTime
-	return q.isSlowLocked(now) && !isBurst && float64(q.pendingBytes) > q.getDrainedBytesLocked(now)
+// appendLimiter refuses uploads while those before them are queueing at the disks or the link. The memory budget alone
+// would let the queue grow to many seconds, by when its clients have timed out. See journal/admission-control.md.
+type appendLimiter struct {
+	mutex         sync.Mutex
+	images, clips appendQueue
+	limitedUntil  stopwatch
 }
 
-func (q *appendQueue) beginAppend(size int) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.pendingBytes += size
+func (l *appendLimiter) getQueue(size int) (queue *appendQueue, drainWindow time.Duration) {
+	if size > maxImageBytes {
+		return &l.clips, clipDrainWindow
+	}
+	return &l.images, imageDrainWindow
+}
+
+// admitUpload is always true for an empty queue, so refusals leave the disks and the link busy.
+func (l *appendLimiter) admitUpload(size int, now stopwatch) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	queue, window := l.getQueue(size)
+	isLimited := now < l.limitedUntil || l.images.isStanding(now) || queue.isStanding(now)
+	if !isLimited || float64(queue.pendingBytes) <= max(queue.getDrainedBytes(window, now), minQueueBytes) {
+		return true
+	}
+	l.limitedUntil = now + stopwatch(limitHoldTime)
+	return false
+}
+
+func (l *appendLimiter) isCongested(now stopwatch) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return now < l.limitedUntil || l.images.hasSlowAppends(now) || l.clips.hasSlowAppends(now)
+}
+
+func (l *appendLimiter) beginAppend(size int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	queue, _ := l.getQueue(size)
+	queue.pendingBytes += size
 }
 
 // endAppend takes the replicas' latency, or zero after a failure. Neither an outage nor the wait for a cold gateway's
 // first volume is a sign of a queue.
-func (q *appendQueue) endAppend(size int, latency time.Duration, now stopwatch) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
+func (l *appendLimiter) endAppend(size int, latency time.Duration, now stopwatch) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	q, window := l.getQueue(size)
 	if q.pendingBytes -= size; latency == 0 {
 		return
 	}
-	if !q.isSlowLocked(now) {
+	if !q.hasSlowAppends(now) {
 		q.slowSince = now
 	}
 	q.isSlow = latency > maxAppendDelay+appendTimePerMiB*time.Duration(size)>>20
-	q.drainedBytes, q.succeededAt = q.getDrainedBytesLocked(now)+float64(size), now
-}
-
-// getAppendQueue returns the queue for needles of size bytes.
-func (g *Gateway) getAppendQueue(size int) *appendQueue {
-	if size > maxImageBytes {
-		return &g.clipQueue
-	}
-	return &g.imageQueue
+	q.drainedBytes, q.succeededAt = q.getDrainedBytes(window, now)+float64(size), now
 }
 
 // isOverloaded reports whether requests are queueing for the CPU, the disks or the link.
 func (g *Gateway) isOverloaded() bool {
 	now := readStopwatch()
-	return g.shedder.isOverloaded(now) || g.imageQueue.hasSlowAppends(now) || g.clipQueue.hasSlowAppends(now)
+	return g.shedder.isOverloaded(now) || g.appends.isCongested(now)
 }

@@ -184,7 +184,7 @@ func (f *fixture) startGateway(options Options) {
 func (f *fixture) checkNoLeaks() {
 	require.Zero(f.t, f.readBudget.GetUsed(), "read budget")
 	require.Zero(f.t, f.uploadBudget.GetUsed(), "upload budget")
-	require.Zero(f.t, f.imageQueue.pendingBytes+f.clipQueue.pendingBytes, "pending appends")
+	require.Zero(f.t, f.appends.images.pendingBytes+f.appends.clips.pendingBytes, "pending appends")
 	f.stores[0].pause.setClosed(false)
 	for _, store := range append(f.stores[:], f.remoteStore, f.decodable) {
 		waittest.WaitUntil(f.t, "every buffer is released", func() bool { return store.lentReferences.Load() == 0 })

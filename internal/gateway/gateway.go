@@ -70,7 +70,7 @@ type Gateway struct {
 
 	readBudget, uploadBudget *memoryBudget
 	shedder                  shedder
-	imageQueue, clipQueue    appendQueue
+	appends                  appendLimiter
 	traffic                  *traffic
 	fallback                 fasthttp.RequestHandler
 	cacheControl             []byte
@@ -162,4 +162,5 @@ func (g *Gateway) CheckLink() error { return g.link.CheckLink() }
 // FillHeartbeat adds the traffic since the previous call.
 func (g *Gateway) FillHeartbeat(request *rpc.HeartbeatRequest) {
 	request.Traffic, request.IsOverloaded = g.traffic.drainReport(), g.shedder.isOverloaded(readStopwatch())
+	request.IsBusy = g.shedder.drainBusyState()
 }

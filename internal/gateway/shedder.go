@@ -18,8 +18,11 @@ const (
 	maxWindowTime    = time.Second
 	// Shedding starts after onsetWindows in a row in which most requests waited longer than maxDelay, unless the mean
 	// delay has fallen below drainingFactor times that of the first. The backlog of a burst or a pause drains by itself.
-	onsetWindows   = 10
-	drainingFactor = 0.8
+	// The delay must also have grown by maxDelay, or exceed maxStandingFactor times it: a queue of constant length
+	// belongs to clients that wait for their answers, and they would replace each refused request at once.
+	onsetWindows      = 10
+	drainingFactor    = 0.8
+	maxStandingFactor = 4
 	// From then on a window is late if a quarter of its requests waited longer than maxDelay / targetDivisor.
 	targetDivisor = 5
 
@@ -29,6 +32,11 @@ const (
 	admissionStep   = 0.02
 	recoveryStep    = 0.05
 	minAdmission    = 0.02
+
+	// A node is busy if minBusyWindows between two heartbeats had a mean delay above busyDelay. That exceeds the delay
+	// after which its peers hedge, and a pause of the process affects fewer windows.
+	busyDelay      = 10 * time.Millisecond
+	minBusyWindows = 4
 )
 
 var errRequestBacklog = &rpc.Error{Code: rpc.CodeOverloaded, Message: "requests are queueing for the CPU"}
@@ -49,6 +57,8 @@ type shedder struct {
 	// lateWindowCount counts towards the onset. onsetDelay is the mean delay of the first of those windows.
 	lateWindowCount int
 	onsetDelay      time.Duration
+	// busyWindowCount counts since the last call of drainBusyState.
+	busyWindowCount int
 }
 
 // isSampleDue reports whether the caller should pass its request's delay to recordDelay.
@@ -70,6 +80,7 @@ func (s *shedder) recordDelay(delay time.Duration, now stopwatch) {
 		s.lateCount++
 	}
 	elapsed := now.getTimeSince(s.windowStart)
+	meanDelay := s.delaySum / time.Duration(s.sampleCount)
 	stepCount := float64(elapsed) / float64(minWindowTime)
 	switch {
 	case elapsed >= maxWindowTime && s.sampleCount < minWindowSamples:
@@ -77,7 +88,7 @@ func (s *shedder) recordDelay(delay time.Duration, now stopwatch) {
 	case elapsed < minWindowTime || s.sampleCount < minWindowSamples:
 		return
 	case admitted == 1:
-		if s.advanceOnsetLocked() {
+		if s.advanceOnsetLocked(meanDelay) {
 			s.lateWindowCount, admitted = 0, admissionFactor
 		}
 	case 4*s.lateCount > s.sampleCount:
@@ -87,13 +98,16 @@ func (s *shedder) recordDelay(delay time.Duration, now stopwatch) {
 	default:
 		admitted = min(admitted+recoveryStep*stepCount, 1)
 	}
+	if meanDelay > busyDelay {
+		s.busyWindowCount++
+	}
 	s.windowStart, s.sampleCount, s.lateCount, s.delaySum = now, 0, 0, 0
 	s.refusalThreshold.Store(uint32((1 - admitted) * (1 << 32)))
 }
 
 // advanceOnsetLocked takes the window that has just ended, and reports whether shedding should start.
-func (s *shedder) advanceOnsetLocked() bool {
-	switch meanDelay := s.delaySum / time.Duration(s.sampleCount); {
+func (s *shedder) advanceOnsetLocked(meanDelay time.Duration) bool {
+	switch {
 	case 2*s.lateCount <= s.sampleCount:
 		s.lateWindowCount = 0
 	case s.lateWindowCount == 0 || float64(meanDelay) < drainingFactor*float64(s.onsetDelay):
@@ -101,7 +115,7 @@ func (s *shedder) advanceOnsetLocked() bool {
 	default:
 		s.lateWindowCount++
 	}
-	return s.lateWindowCount >= onsetWindows
+	return s.lateWindowCount >= onsetWindows && meanDelay > min(s.onsetDelay+s.maxDelay, maxStandingFactor*s.maxDelay)
 }
 
 func (s *shedder) getRefusedShare() float64 { return float64(s.refusalThreshold.Load()) / (1 << 32) }
@@ -112,6 +126,14 @@ func (s *shedder) isOverloaded(now stopwatch) bool {
 	defer s.mutex.Unlock()
 	isRecent := now.getTimeSince(s.windowStart) < 2*maxWindowTime
 	return isRecent && (s.lateWindowCount > 0 || s.refusalThreshold.Load() > 0)
+}
+
+// drainBusyState reports whether requests have kept waiting for the CPU since the previous call.
+func (s *shedder) drainBusyState() (isBusy bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isBusy, s.busyWindowCount = s.busyWindowCount >= minBusyWindows, 0
+	return isBusy
 }
 
 func (s *shedder) drawRefusal() bool {

@@ -69,3 +69,32 @@ func TestShedderStopsSoonAtLightLoad(t *testing.T) {
 	m.offerLoad(0.001, 3*time.Second)
 	require.Zero(t, m.getRefusedShare())
 }
+
+// recordConstantDelay passes a sample every millisecond.
+func (m *queueModel) recordConstantDelay(delay, duration time.Duration) {
+	for end := m.now + duration; m.now < end; m.now += time.Millisecond {
+		m.recordDelay(delay, stopwatch(m.now))
+	}
+}
+
+func TestShedderToleratesAClosedLoopWithAModerateDelay(t *testing.T) {
+	m := newQueueModel()
+	m.recordConstantDelay(400*time.Millisecond, 10*time.Second)
+	require.Zero(t, m.getRefusedShare())
+
+	m = newQueueModel()
+	m.recordConstantDelay(2*time.Second, 2*time.Second)
+	require.Positive(t, m.getRefusedShare())
+}
+
+func TestNodeIsBusyOnlyWhileRequestsKeepWaiting(t *testing.T) {
+	m := newQueueModel()
+	m.offerLoad(0.1, time.Second)
+	m.busyUntil += 900 * time.Millisecond
+	m.offerLoad(0.1, 2*time.Second)
+	require.False(t, m.drainBusyState(), "after a pause")
+	m.recordConstantDelay(50*time.Millisecond, time.Second)
+	require.False(t, m.isOverloaded(stopwatch(m.now)))
+	require.True(t, m.drainBusyState())
+	require.False(t, m.drainBusyState())
+}

@@ -63,8 +63,7 @@ func (g *Gateway) prepareUpload(request *fasthttp.RequestCtx) (u *upload, err er
 	if err := g.link.CheckLink(); err != nil {
 		return nil, err
 	}
-	// Clips give way to images.
-	if now := readStopwatch(); g.imageQueue.isCongested(now) || g.getAppendQueue(u.getFirstCapacity()).isCongested(now) {
+	if !g.appends.admitUpload(u.getFirstCapacity(), readStopwatch()) {
 		return nil, errAppendsBacklog
 	}
 	if !g.uploadBudget.hasRoom(u.getFirstCapacity()) {
@@ -183,9 +182,8 @@ func (u *upload) commitObject(draft *needle.Draft) (objectid.ID, error) {
 func (g *Gateway) appendNeedle(ctx context.Context, draft *needle.Draft) (writer.Receipt, error) {
 	draft.Header.UploadUnixMilli = time.Now().UnixMilli()
 	size := draft.Header.Layout.ContentLength
-	queue := g.getAppendQueue(size)
-	queue.beginAppend(size)
+	g.appends.beginAppend(size)
 	receipt, err := g.writer.Append(ctx, draft)
-	queue.endAppend(size, receipt.Latency, readStopwatch())
+	g.appends.endAppend(size, receipt.Latency, readStopwatch())
 	return receipt, err
 }

@@ -281,25 +281,3 @@ func TestShutdownFinishesRequestsInProgress(t *testing.T) {
 	f.stopGateway()
 	f.parseCreated(finishing.readResponse(), []byte("12"))
 }
-
-func TestAppendQueueRefusesOnlyAStandingQueue(t *testing.T) {
-	at := func(milliseconds time.Duration) stopwatch { return stopwatch(milliseconds * time.Millisecond) }
-	var queue appendQueue
-	finish := func(size int, start, end stopwatch) {
-		queue.beginAppend(size)
-		queue.endAppend(size, end.getTimeSince(start), end)
-	}
-	queue.beginAppend(1 << 20)
-	finish(1000, at(0), at(1900))
-	require.False(t, queue.isCongested(at(1901)), "it may be a burst")
-	queue.beginAppend(maxBurstBytes)
-	require.True(t, queue.isCongested(at(1901)), "much is pending")
-	queue.endAppend(maxBurstBytes, 0, at(1902))
-	finish(1000, at(1000), at(3000))
-	require.True(t, queue.isCongested(at(3001)), "the queue stands")
-	require.False(t, queue.isCongested(at(8001)), "the evidence is old")
-	finish(2<<20, at(0), at(3002))
-	require.False(t, queue.isCongested(at(3003)), "the queue is shorter than what has just drained")
-	finish(manifest.PartSize, at(0), at(3004))
-	require.False(t, queue.hasSlowAppends(at(3005)), "a part may take long")
-}

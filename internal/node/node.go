@@ -30,6 +30,7 @@ type node struct {
 	heapLimit   units.Bytes
 	fileSystem  vfs.FS
 	heartbeater heartbeater
+	pauses      pauseMonitor
 	// store and gateway are nil if their role is off.
 	store   *store.Store
 	jobs    *jobs.Runner
@@ -111,7 +112,7 @@ func (n *node) openStore() (err error) {
 	n.store.RegisterHandlers(n.server)
 	n.jobs.RegisterHandlers(n.server)
 	replication.RegisterHandlers(n.server, n.store, n.client, n.logger)
-	n.heartbeater.reporters = append(n.heartbeater.reporters, n.store.FillHeartbeat, n.jobs.FillHeartbeat)
+	n.heartbeater.reporters = append(n.heartbeater.reporters, n.store.FillHeartbeat, n.jobs.FillHeartbeat, n.pauses.fillHeartbeat)
 	n.heartbeater.handleResponse = n.store.HandleHeartbeat
 	return nil
 }
@@ -149,7 +150,7 @@ func (n *node) listStages(operatorHandler http.Handler) []stage {
 		runGateway = stage{adaptLoop(n.gateway.Run)}
 	}
 	if n.store != nil {
-		runStore = stage{adaptLoop(n.store.Run), adaptLoop(n.jobs.Run)}
+		runStore = stage{adaptLoop(n.store.Run), adaptLoop(n.jobs.Run), adaptLoop(n.pauses.runChecks)}
 	}
 	return []stage{serveHTTP, runGateway, append(n.listCommonTasks(), n.heartbeater.run, adaptLoop(n.runGCTuner)), runStore}
 }

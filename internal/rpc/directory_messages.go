@@ -45,8 +45,11 @@ type HeartbeatRequest struct {
 	// HotVolumes lists up to MaxHotVolumes of the store's most read replicas. It may be sent only every few
 	// seconds; the directory remembers an entry for a minute.
 	HotVolumes []VolumeReadRate
-	// IsOverloaded is set while requests queue for the CPU.
-	IsOverloaded bool
+	// IsBusy is set while requests wait for the CPU for long enough to make the node look slow, and IsOverloaded
+	// while they wait for so long that heartbeats may be late too.
+	IsBusy, IsOverloaded bool
+	// WasPaused is set if the process has not run for some 100 ms since the previous heartbeat.
+	WasPaused bool
 }
 
 // MaxHotVolumes bounds HeartbeatRequest.HotVolumes.

@@ -4,6 +4,7 @@ package remotesite
 import (
 	"context"
 	"log/slog"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -162,6 +163,9 @@ func (m *Monitor) Run(ctx context.Context) {
 			}
 		}
 		wakeup.Sleep(ctx, probeInterval)
+		// A timer's goroutine runs next, but one that a reply has woken joins the end of the run queue. A tick has to
+		// wait as long, or a backlog in this process would look like an outage.
+		runtime.Gosched()
 	}
 }
 

@@ -1,0 +1,27 @@
+package node
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+func TestPauseIsReportedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var monitor pauseMonitor
+		isReportedAfter := func(delay time.Duration) bool {
+			time.Sleep(delay)
+			var request rpc.HeartbeatRequest
+			monitor.fillHeartbeat(&request)
+			return request.WasPaused
+		}
+		require.False(t, isReportedAfter(0))
+		require.True(t, isReportedAfter(time.Second), "no check has run")
+		go monitor.runChecks(t.Context())
+		require.False(t, isReportedAfter(time.Second))
+	})
+}
