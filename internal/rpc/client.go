@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
@@ -106,6 +107,7 @@ func (c *Client) exchangeFrames(ctx, connectionCtx context.Context, key poolKey,
 	dials := c.getDialPolicy(key)
 	if stream == nil && dials.turnCount > 0 {
 		if turn, stream, err = c.pool.awaitDialTurn(ctx, key, dials.turnCount); err != nil {
+			reusable = stream
 			return frame{}, nil, err
 		}
 	}
@@ -120,9 +122,14 @@ func (c *Client) exchangeFrames(ctx, connectionCtx context.Context, key poolKey,
 		}
 	}
 	if stream == nil {
+		dialStart := time.Now()
 		if stream, err = c.options.dialStream(ctx, connectionCtx, key); err == nil && ctx.Err() != nil {
 			reusable, err = stream, context.Cause(ctx)
 		} else if err == nil {
+			if turn != nil && dials.replyTimeout == 0 {
+				turn.limitTurn(c.pool.getDialPause(key, dials.turnCount, time.Since(dialStart)))
+				turn = nil
+			}
 			turn.limitTurn(dials.replyTimeout)
 			reply, err = performRoundTrip(connectionCtx, stream, request)
 		}

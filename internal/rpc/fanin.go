@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,7 +33,7 @@ func (c *Client) isFanIn(key poolKey) bool {
 // dialPolicy bounds the concurrent handshakes with one peer. A zero turnCount is no bound.
 type dialPolicy struct {
 	turnCount int
-	// replyTimeout is how long a turn lasts once its call has a connection.
+	// replyTimeout is how long a turn lasts once its call has a connection. If it is zero, getDialPause applies.
 	replyTimeout time.Duration
 }
 
@@ -58,24 +59,44 @@ type dialTurn struct {
 	timer   *time.Timer
 }
 
-// awaitDialTurn is called during a call. It returns a turn, and a connection if one has become idle meanwhile.
-func (p *pool) awaitDialTurn(ctx context.Context, key poolKey, turnCount int) (*dialTurn, *Stream, error) {
+// awaitDialTurn is called during a call. It returns a turn or a connection, whichever is free first.
+func (p *pool) awaitDialTurn(ctx context.Context, key poolKey, turnCount int) (turn *dialTurn, stream *Stream, err error) {
 	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	peer := p.peers[key]
+	if stream = p.takeIdleLocked(peer); stream != nil {
+		return nil, stream, nil
+	}
 	if peer.dialing == nil {
 		peer.dialing = make(chan struct{}, turnCount)
 	}
+	freed := make(chan *Stream, 1)
+	peer.waiters = append(peer.waiters, freed)
 	p.mutex.Unlock()
 	select {
+	case stream = <-freed:
 	case peer.dialing <- struct{}{}:
+		turn = &dialTurn{release: sync.OnceFunc(func() { <-peer.dialing })}
+		turn.timer = time.AfterFunc(maxDialTurn, turn.release)
 	case <-ctx.Done():
-		return nil, nil, context.Cause(ctx)
+		err = context.Cause(ctx)
 	}
-	turn := &dialTurn{release: sync.OnceFunc(func() { <-peer.dialing })}
-	turn.timer = time.AfterFunc(maxDialTurn, turn.release)
+	p.mutex.Lock()
+	peer.waiters = slices.DeleteFunc(peer.waiters, func(waiter chan *Stream) bool { return waiter == freed })
+	if len(freed) > 0 {
+		stream = <-freed
+	}
+	return turn, stream, err
+}
+
+// getDialPause returns how long a turn outlasts a handshake between nodes. Calls that queue for the CPU gain nothing
+// from more connections, and their handshakes are slow, so dials become rare exactly when they would do harm.
+func (p *pool) getDialPause(key poolKey, turnCount int, handshakeTime time.Duration) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return turn, p.takeIdleLocked(peer), nil
+	peer := p.peers[key]
+	otherConnectionCount := peer.callCount - len(peer.waiters) - 1
+	return min(handshakeTime*time.Duration(otherConnectionCount/turnCount), maxDialTurn)
 }
 
 // limitTurn accepts a nil turn.

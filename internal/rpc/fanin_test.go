@@ -68,3 +68,50 @@ func TestStalledHandshakesDoNotBlockOthers(t *testing.T) {
 	_, err := echoControl.Call(ctx, testCluster.NewClient(cluster.SiteA, identity.Node), endpoint, "text")
 	require.NoError(t, err)
 }
+
+// singleListener completes only the first handshake, like a peer whose CPU is saturated.
+type singleListener struct {
+	net.Listener
+	secondDial, closed chan struct{}
+	hasAccepted        bool
+}
+
+func (l *singleListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err == nil && l.hasAccepted {
+		close(l.secondDial)
+		<-l.closed
+	}
+	l.hasAccepted = true
+	return conn, err
+}
+
+func TestCallsThatAwaitADialTurnTakeAFreedConnection(t *testing.T) {
+	const waiterCount = 10
+	testCluster := rpctest.NewCluster(t)
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	listener := &singleListener{Listener: inner, secondDial: make(chan struct{}), closed: make(chan struct{})}
+	defer close(listener.closed)
+	released := make(chan struct{})
+	testCluster.ServeListener(listener, cluster.SiteA, identity.Node, func(server *rpc.Server) {
+		rpc.Handle(server, rpc.Ping, func(context.Context, rpc.Empty) (rpc.Empty, error) {
+			<-released
+			return rpc.Empty{}, nil
+		})
+	})
+	client, endpoint := testCluster.NewClient(cluster.SiteA, identity.Node), cluster.Endpoint{Address: inner.Addr().String()}
+	errs := make(chan error, waiterCount+2)
+	for range cap(errs) {
+		go func() {
+			_, err := rpc.Ping.Call(t.Context(), client, endpoint, rpc.Empty{})
+			errs <- err
+		}()
+	}
+	<-listener.secondDial
+	close(released)
+	// The second handshake times out before ten dial turns have.
+	for range waiterCount {
+		require.NoError(t, <-errs)
+	}
+}

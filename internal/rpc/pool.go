@@ -35,6 +35,8 @@ type peerPool struct {
 	callCount int
 	// dialing holds an element for each dialTurn.
 	dialing chan struct{}
+	// waiters are the calls that await a dialTurn, oldest first. Each has room for a connection that a call frees.
+	waiters []chan *Stream
 }
 
 // pool holds idle connections and counts the calls in progress.
@@ -79,7 +81,7 @@ func (p *pool) takeIdleLocked(peer *peerPool) *Stream {
 	return stream
 }
 
-// endCall keeps reusable, which may be nil, for a later call.
+// endCall passes reusable, which may be nil, to a waiting call, or keeps it for a later one.
 func (p *pool) endCall(key poolKey, reusable *Stream) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -87,6 +89,9 @@ func (p *pool) endCall(key poolKey, reusable *Stream) {
 	peer.callCount--
 	switch {
 	case reusable == nil:
+	case len(peer.waiters) > 0:
+		peer.waiters[0] <- reusable
+		peer.waiters = slices.Delete(peer.waiters, 0, 1)
 	case p.closed || len(peer.idle) >= maxIdlePerPeer || p.idleCount >= maxIdleTotal:
 		_ = reusable.Close()
 	default:
