@@ -47,6 +47,7 @@ type source struct {
 const (
 	rankLocal = iota
 	rankDirect
+	rankBusy
 	rankLookup
 	rankDegraded
 	rankImpaired   = rankDegraded + 2*max(remoteAttempts, cluster.ParityFragments)
@@ -105,6 +106,13 @@ func (r *Reader) planSources(location routes.Location, allowed scope, now time.T
 			add(kindHolder, &holder.Node, holder.Health)
 		}
 	}
+	if slices.ContainsFunc(plan, func(s source) bool { return s.isImpaired }) && r.areHoldersBusy(plan, now) {
+		for index := range plan {
+			if s := &plan[index]; s.isImpaired && s.isResponsive && !s.hasFailed {
+				s.rank, s.isImpaired = rankBusy, false
+			}
+		}
+	}
 	lookup := source{kind: kindDirectory, rank: rankTombstones}
 	// A stripe without a holder has lost that fragment, which the directory cannot change.
 	if len(plan) == 0 && (location.Stripe == nil || len(location.Holders) > 0) {
@@ -130,6 +138,18 @@ func (r *Reader) planSources(location routes.Location, allowed scope, now time.T
 	plan = append(plan, lookup)
 	slices.SortStableFunc(plan, compareSources)
 	return plan
+}
+
+// areHoldersBusy reports whether load, rather than a fault, explains why the holders among sources are late. A degraded
+// read costs several times the CPU of a direct one, so sending them then would make a brief stall permanent.
+func (r *Reader) areHoldersBusy(sources []source, now time.Time) bool {
+	responsiveCount := 0
+	for _, s := range sources {
+		if s.kind.isDirect() && !s.hasFailed && r.steering.rateSource(s.getAddress(), now).isResponsive {
+			responsiveCount++
+		}
+	}
+	return responsiveCount > 1 || responsiveCount == 1 && r.steering.isCongested(now)
 }
 
 func rankDegradedPath(path []source, isPreferred bool) {

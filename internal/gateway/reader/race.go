@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// After callTimeout a read goes on to its next source, whatever the hedge budget.
+	// After callTimeout a read goes on to its next source, whatever the hedge budget, unless the site is congested.
 	callTimeout = 2 * time.Second
 	readTimeout = 5 * time.Second
 	// drainTimeout is how long a call may go on. Cancelling it closes its connection, and an overloaded source that
@@ -94,8 +94,7 @@ func (r *Reader) raceSources(ctx context.Context, query Query, allowed scope, re
 			if now = time.Now(); now.After(deadline) {
 				return errReadTimeout
 			}
-			// Calls to and after a directory add no second read of the same bytes.
-			if len(c.plan) > 0 && (c.plan[0].kind.isDirectory() || !c.isReading(now) || r.takeHedge(c.plan[0].kind)) {
+			if c.isNextDue(now) {
 				c.startNext(now)
 			}
 		case <-ctx.Done():
@@ -106,10 +105,28 @@ func (r *Reader) raceSources(ctx context.Context, query Query, allowed scope, re
 	return fmt.Errorf("every source failed: %w", c.failure)
 }
 
-func (c *race) isReading(now time.Time) bool {
-	return slices.ContainsFunc(c.attempts, func(a *attempt) bool {
-		return !a.isFinished && !a.kind.isDirectory() && now.Sub(a.startedAt) < c.timeout
-	})
+// isNextDue decides, when the last call is overdue, whether the next source is called too.
+func (c *race) isNextDue(now time.Time) bool {
+	if len(c.plan) == 0 {
+		return false
+	}
+	var reading []source
+	isTimedOut := true
+	for _, a := range c.attempts {
+		if !a.isFinished && !a.kind.isDirectory() {
+			reading, isTimedOut = append(reading, a.source), isTimedOut && now.Sub(a.startedAt) >= c.timeout
+		}
+	}
+	switch next := c.plan[0].kind; {
+	case next.isDirectory() || len(reading) == 0: // adds no second read of the same bytes
+		return true
+	case !next.isDirect() && !isTimedOut && c.reader.areHoldersBusy(reading, now):
+		return false
+	case isTimedOut && !c.reader.steering.isCongested(now):
+		return true
+	default:
+		return c.reader.takeHedge(next)
+	}
 }
 
 // getHedgeDelay returns the time that the last call gets before the next source is called.
@@ -139,7 +156,7 @@ func (c *race) startNext(now time.Time) {
 	for len(c.plan) > 0 {
 		next := c.plan[0]
 		c.plan = c.plan[1:]
-		if next.kind.isDirectory() || c.reader.steering.beginCall(next.getAddress(), c.request.Length, now) {
+		if next.kind.isDirectory() || c.reader.steering.beginCall(next.getAddress(), next.kind.isDirect(), c.request.Length, now) {
 			started := &attempt{source: next, startedAt: now, maxWait: c.getMaxWait(next, now)}
 			c.attempts = append(c.attempts, started)
 			c.running++

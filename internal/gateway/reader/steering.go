@@ -27,10 +27,20 @@ const (
 	minQueueLength = 16
 	maxQueueDelay  = time.Second
 	maxQueueLength = 512
+
+	// Holders that are late together share a cause, which is nearly always load. A holder is trusted to be merely
+	// busy until it has made no progress for maxBusyStall.
+	maxBusyStall = 500 * time.Millisecond
+	// The site is congested while minBusyHolders, and a quarter of those in use, are busy. That verdict is renewed
+	// every congestionInterval.
+	minBusyHolders     = 3
+	congestionInterval = 10 * time.Millisecond
 )
 
 // sourceLoad is what this gateway has observed of one source.
 type sourceLoad struct {
+	// isHolder is set once the source has had a direct read.
+	isHolder    bool
 	outstanding int
 	// progressAt is when a call last ended, or when the only outstanding one should have.
 	progressAt time.Time
@@ -62,6 +72,8 @@ type rating struct {
 	isSlow, isImpaired bool
 	// hasFailed tells a dead source from one that is impaired only by its latency.
 	hasFailed bool
+	// isResponsive means that the source has neither failed nor stalled for maxBusyStall.
+	isResponsive bool
 }
 
 // steering rates sources, and times and budgets hedges. Sources are named by address, and "" is the local store.
@@ -74,6 +86,9 @@ type steering struct {
 	// it, so that general overload does not move reads to the degraded paths.
 	typicalLatency time.Duration
 	hedges         hedge.Budget
+	// wasCongested is the verdict of congestionCheckedAt.
+	wasCongested        bool
+	congestionCheckedAt time.Time
 }
 
 func newSteering(config Config) *steering {
@@ -92,8 +107,12 @@ func (s *steering) rateSource(address string, now time.Time) rating {
 	defer s.mutex.Unlock()
 	load := s.loads[address]
 	if load == nil {
-		return rating{}
+		return rating{isResponsive: true}
 	}
+	return s.rateLoadLocked(load, now)
+}
+
+func (s *steering) rateLoadLocked(load *sourceLoad, now time.Time) rating {
 	peakLatency, stall := load.getLatency(now), load.getStall(now)
 	latency := max(peakLatency, stall)
 	limit := max(4*s.typicalLatency, 2*s.config.MinHedgeDelay.Get())
@@ -101,11 +120,32 @@ func (s *steering) rateSource(address string, now time.Time) rating {
 	return rating{
 		latency: latency, peakLatency: peakLatency, cost: latency * time.Duration(load.outstanding+1), isSlow: latency > limit,
 		isImpaired: stall > limit || latency > max(limit, minImpairedLatency) || hasFailed, hasFailed: hasFailed,
+		isResponsive: !hasFailed && stall < maxBusyStall,
 	}
 }
 
+// isCongested reports whether so many holders are slow that the cause is this process, the network or the load.
+func (s *steering) isCongested(now time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if now.Sub(s.congestionCheckedAt) >= congestionInterval {
+		usedCount, busyCount := 0, 0
+		for _, load := range s.loads {
+			if !load.isHolder || load.outstanding == 0 && now.Sub(load.sampledAt) > latencyHalfLife {
+				continue
+			}
+			usedCount++
+			if rated := s.rateLoadLocked(load, now); rated.isResponsive && (rated.isSlow || rated.latency > minImpairedLatency) {
+				busyCount++
+			}
+		}
+		s.wasCongested, s.congestionCheckedAt = busyCount >= max(minBusyHolders, usedCount/4), now
+	}
+	return s.wasCongested
+}
+
 // beginCall reports whether the source has room for a call, which endCall or endRefusedCall must then follow.
-func (s *steering) beginCall(address string, byteCount int, now time.Time) bool {
+func (s *steering) beginCall(address string, isHolder bool, byteCount int, now time.Time) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	load := s.loads[address]
@@ -113,6 +153,7 @@ func (s *steering) beginCall(address string, byteCount int, now time.Time) bool 
 		load = &sourceLoad{}
 		s.loads[address] = load
 	}
+	load.isHolder = load.isHolder || isHolder
 	if load.outstanding >= maxQueueLength ||
 		load.outstanding >= minQueueLength && max(load.getLatency(now), load.getStall(now)) > maxQueueDelay {
 		return false

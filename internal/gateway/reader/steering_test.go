@@ -12,18 +12,18 @@ const address = "holder"
 var testStart = time.Unix(1_000_000, 0)
 
 func (s *steering) recordCall(latency time.Duration, hasFailed bool, end time.Time) {
-	s.beginCall(address, 0, end.Add(-latency))
+	s.beginCall(address, true, 0, end.Add(-latency))
 	s.endCall(address, latency, hasFailed, end)
 }
 
 func TestStallShowsBeforeAnyCallEnds(t *testing.T) {
 	s := newSteering(DefaultConfig())
-	s.beginCall(address, 0, testStart)
+	s.beginCall(address, true, 0, testStart)
 	require.Greater(t, s.rateSource(address, testStart.Add(time.Millisecond)).cost, s.rateSource("other", testStart).cost)
 	require.False(t, s.rateSource(address, testStart.Add(5*time.Millisecond)).isImpaired)
 	require.True(t, s.rateSource(address, testStart.Add(25*time.Millisecond)).isImpaired)
 
-	s.beginCall("sending a part", 16<<20, testStart)
+	s.beginCall("sending a part", true, 16<<20, testStart)
 	require.False(t, s.rateSource("sending a part", testStart.Add(100*time.Millisecond)).isImpaired)
 }
 
@@ -50,17 +50,17 @@ func TestGeneralOverloadImpairsNoSourceAndShedsLoad(t *testing.T) {
 	require.False(t, s.rateSource(address, testStart).isImpaired)
 	require.Equal(t, maxHedgeDelay, s.beginRead())
 	for range minQueueLength {
-		require.True(t, s.beginCall(address, 0, testStart))
+		require.True(t, s.beginCall(address, true, 0, testStart))
 	}
-	require.False(t, s.beginCall(address, 0, testStart))
+	require.False(t, s.beginCall(address, true, 0, testStart))
 }
 
 func TestBriefStallRefusesNoRead(t *testing.T) {
 	s := newSteering(DefaultConfig())
 	for range minQueueLength {
-		require.True(t, s.beginCall(address, 0, testStart))
+		require.True(t, s.beginCall(address, true, 0, testStart))
 	}
-	require.True(t, s.beginCall(address, 0, testStart.Add(900*time.Millisecond)))
+	require.True(t, s.beginCall(address, true, 0, testStart.Add(900*time.Millisecond)))
 }
 
 func TestHedgesAreAShareOfReads(t *testing.T) {

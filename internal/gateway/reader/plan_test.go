@@ -1,0 +1,60 @@
+package reader
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/routes"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+func newHolder(index int) *rpc.NodeRecord {
+	name := fmt.Sprint("holder-", index)
+	return &rpc.NodeRecord{Node: cluster.Node{Name: name, Endpoint: cluster.Endpoint{Address: name}}}
+}
+
+func TestDegradedPathsAreForFaultsAndNotForLoad(t *testing.T) {
+	const briefStall = maxBusyStall / 2
+	for name, test := range map[string]struct {
+		// The needle is on the first holderCount nodes, and the first lateCount have owed an answer for stall.
+		holderCount, lateCount int
+		stall                  time.Duration
+		isDegraded             bool
+	}{
+		"sole holder late":           {1, 1, briefStall, true},
+		"sole holder and one other":  {1, 2, briefStall, true},
+		"sole holder and many other": {1, minBusyHolders, briefStall, false},
+		"many stalled":               {1, minBusyHolders, maxBusyStall, true},
+		"both replicas late":         {2, 2, briefStall, false},
+		"both replicas stalled":      {2, 2, maxBusyStall, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := New(Options{Config: DefaultConfig()})
+			var location routes.Location
+			location.Fragments[cluster.DataFragments] = newHolder(9)
+			for index := range test.lateCount {
+				r.steering.beginCall(newHolder(index).Node.Endpoint.Address, true, 0, testStart)
+			}
+			for index := range test.holderCount {
+				location.Holders = append(location.Holders, newHolder(index))
+			}
+			now := testStart.Add(test.stall)
+			plan := r.planSources(location, scope{}, now)
+			require.Equal(t, test.isDegraded, plan[0].kind.isDegraded(), "first source of a new read")
+
+			c := &race{reader: r, timeout: callTimeout}
+			for _, planned := range plan {
+				if planned.kind.isDirect() {
+					c.attempts = append(c.attempts, &attempt{source: planned, startedAt: testStart})
+				} else if planned.kind.isDegraded() {
+					c.plan = append(c.plan, planned)
+				}
+			}
+			require.Equal(t, test.isDegraded, c.isNextDue(now), "hedge of a waiting read")
+		})
+	}
+}
