@@ -239,5 +239,5 @@ func (w *fakeWriter) Append(ctx context.Context, draft *needle.Draft) (writer.Re
 	for _, store := range w.stores {
 		store.records.Store(key, record)
 	}
-	return writer.Receipt{Needle: key, Key: w.key, Signer: objectid.NewSigner(w.key)}, nil
+	return writer.Receipt{Needle: key, Signer: objectid.NewSigner(w.key)}, nil
 }

@@ -33,8 +33,20 @@ type attempt struct {
 	sequence cluster.Sequence
 	length   int
 	sent     time.Time
-	// due is when the attempt becomes overdue.
-	due time.Time
+	// batchDelay is the time that the attempt waits for its batch, and due is when it becomes overdue.
+	batchDelay time.Duration
+	due        time.Time
+	// isTrial marks an attempt on a volume whose penalty has ended. It is hedged at once, so that a store which is
+	// still slow delays no upload.
+	isTrial bool
+}
+
+// getHedgeTime returns when the upload may also go to another volume.
+func (a *attempt) getHedgeTime() time.Time {
+	if a.isTrial {
+		return a.sent
+	}
+	return a.due
 }
 
 // lane holds the open volumes of one size class.
@@ -88,8 +100,8 @@ func (l *lane) advanceUpload(u *upload, now time.Time) (nextStep, error) {
 	switch {
 	case elapsed >= appendTimeout:
 		return nextStep{}, errAppendTimeout
-	case latest != nil && now.Before(latest.due):
-		return nextStep{delay: latest.due.Sub(now)}, nil
+	case latest != nil && now.Before(latest.getHedgeTime()):
+		return nextStep{delay: latest.getHedgeTime().Sub(now)}, nil
 	case latest != nil && latest.volume.getStallTime(now) < maxStall && l.options.IsOverloaded():
 		return nextStep{delay: stalledAfter}, nil
 	case latest != nil:
@@ -100,7 +112,7 @@ func (l *lane) advanceUpload(u *upload, now time.Time) (nextStep, error) {
 		return nextStep{delay: hedgeRetryInterval}, nil
 	}
 	if volume := l.chooseVolumeLocked(u, now, false); volume != nil {
-		return nextStep{delay: l.startAttemptLocked(u, volume, now).due.Sub(now)}, nil
+		return nextStep{delay: l.startAttemptLocked(u, volume, now).getHedgeTime().Sub(now)}, nil
 	}
 	if elapsed >= volumeWaitTimeout || len(u.attempts) == maxAttempts {
 		return nextStep{}, errors.Join(errNoVolume, l.lastAllocationErr)
@@ -135,18 +147,39 @@ func (l *lane) chooseVolumeLocked(u *upload, now time.Time, isHedge bool) *openV
 	var best *openVolume
 	for _, volume := range l.volumes {
 		isTried := slices.ContainsFunc(u.attempts, func(a *attempt) bool { return a.volume == volume })
-		if rank := volume.getRank(now); rank < limit && !isTried {
+		rank := volume.getRank(now)
+		if rank < rankSharesLateStore && l.sharesLateStoreLocked(volume, now) {
+			rank = rankSharesLateStore
+		}
+		if rank < limit && !isTried {
 			best, limit = volume, rank
 		}
 	}
 	return best
 }
 
+// sharesLateStoreLocked reports whether one of volume's stores keeps another volume of the lane overdue.
+func (l *lane) sharesLateStoreLocked(volume *openVolume, now time.Time) bool {
+	for _, other := range l.volumes {
+		if other.getOverdueTime(now) <= 0 {
+			continue
+		}
+		for _, at := range other.listSlowestReplicas(other.getAcknowledgedCount(), l.options.Node.Endpoint.Site) {
+			if volume.hasStore(at.site, other.getNode(at)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (l *lane) startAttemptLocked(u *upload, volume *openVolume, now time.Time) *attempt {
 	record := u.draft.Bind(cluster.NeedleKey{Volume: volume.ID, Sequence: volume.nextSequence}, volume.Salt)
 	a := &attempt{upload: u, volume: volume, sequence: volume.nextSequence, length: len(record.Bytes), sent: now}
-	batchDelay := max(l.batchInterval-now.Sub(volume.lastBatchSent), 0)
-	a.due = now.Add(batchDelay + l.hedging.getDelay(a.length))
+	if len(u.attempts) == 0 {
+		a.batchDelay, a.isTrial = max(l.batchInterval-now.Sub(volume.lastBatchSent), 0), volume.lossCount > 0
+	}
+	a.due = now.Add(a.batchDelay + l.hedging.getDelay(a.length))
 	u.attempts = append(u.attempts, a)
 	wasNearlyFull := volume.isNearlyFull()
 	volume.appendRecord(a, record)
@@ -183,7 +216,7 @@ func (l *lane) finishUpload(u *upload) (receipt Receipt, orphans []cluster.Needl
 	for _, a := range u.attempts {
 		key := cluster.NeedleKey{Volume: a.volume.ID, Sequence: a.sequence}
 		if a == u.winner {
-			receipt = Receipt{Needle: key, Key: a.volume.key, Signer: a.volume.signer, Latency: u.latency}
+			receipt = Receipt{Needle: key, Signer: a.volume.signer, Latency: u.latency}
 		} else {
 			orphans = append(orphans, key)
 		}
@@ -225,18 +258,31 @@ func (l *lane) completeAttemptLocked(a *attempt, now time.Time) {
 	}
 	u.winner, u.latency, l.lastWinnerSent = a, now.Sub(a.sent), a.sent
 	u.changed.Notify()
-	l.hedging.recordLatency(u.latency)
+	l.hedging.recordLatency(max(u.latency-a.batchDelay, 0))
 	for site, originals := range a.volume.Originals {
 		for _, original := range originals {
 			l.options.Peers.RecordCall(cluster.Site(site), original.Node, false)
 		}
 	}
-	// Losing to a later attempt shows that a volume's stores are slow, rather than the link or this process.
+	// Losing to a later attempt shows that a volume's stores are slow, rather than the link or this process. A trial
+	// can lose before it is overdue.
 	for _, loser := range u.attempts[:slices.Index(u.attempts, a)] {
-		if !loser.volume.isClosed && !l.options.IsOverloaded() {
-			l.reportSlowestReplicasLocked(loser.volume, loser.sequence, now)
-			loser.volume.addPenalty(now)
+		if remaining := loser.due.Sub(now); remaining <= 0 {
+			l.recordLossLocked(loser, now)
+		} else {
+			time.AfterFunc(remaining, func() {
+				l.mutex.Lock()
+				defer l.mutex.Unlock()
+				l.recordLossLocked(loser, time.Now())
+			})
 		}
+	}
+}
+
+func (l *lane) recordLossLocked(loser *attempt, now time.Time) {
+	if volume := loser.volume; !volume.isClosed && loser.sequence >= volume.getAcknowledgedCount() && !l.options.IsOverloaded() {
+		l.reportSlowestReplicasLocked(volume, loser.sequence, now)
+		volume.addPenalty(now)
 	}
 }
 

@@ -113,10 +113,6 @@ func (l *lane) getMaxStallLocked(volume *openVolume) time.Duration {
 func (l *lane) planAllocationLocked(now time.Time) (request rpc.AllocateVolumeRequest, isNeeded bool) {
 	self := l.options.Node
 	request = rpc.AllocateVolumeRequest{WriterNode: self.Name, WriterProcess: self.Process}
-	for site, avoided := range l.avoided {
-		maps.DeleteFunc(avoided, func(_ string, since time.Time) bool { return now.Sub(since) > avoidPeriod })
-		request.Avoid[site] = slices.SortedFunc(maps.Keys(avoided), func(a, b string) int { return avoided[b].Compare(avoided[a]) })
-	}
 	var primary, spare *openVolume
 	for _, volume := range l.volumes {
 		switch {
@@ -134,6 +130,15 @@ func (l *lane) planAllocationLocked(now time.Time) (request rpc.AllocateVolumeRe
 	if primary != nil && spare != nil || len(l.volumes) >= maxVolumesPerLane {
 		return request, false
 	}
+	// Avoid is ordered by importance. Noise can put every store of a small site on the list, so only the last one to
+	// be slow comes before the partner's stores.
+	var lessRecent [2][]string
+	for site, avoided := range l.avoided {
+		maps.DeleteFunc(avoided, func(_ string, since time.Time) bool { return now.Sub(since) > avoidPeriod })
+		nodes := slices.SortedFunc(maps.Keys(avoided), func(a, b string) int { return avoided[b].Compare(avoided[a]) })
+		recentCount := min(len(nodes), 1)
+		request.Avoid[site], lessRecent[site] = append(request.Avoid[site], nodes[:recentCount]...), nodes[recentCount:]
+	}
 	partner := spare
 	if primary != nil {
 		request.Spare, partner = true, primary
@@ -145,6 +150,9 @@ func (l *lane) planAllocationLocked(now time.Time) (request rpc.AllocateVolumeRe
 				request.Avoid[site] = append(request.Avoid[site], original.Node)
 			}
 		}
+	}
+	for site, nodes := range lessRecent {
+		request.Avoid[site] = append(request.Avoid[site], nodes...)
 	}
 	return request, true
 }

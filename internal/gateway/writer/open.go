@@ -42,7 +42,7 @@ func (l *lane) allocateAndOpen(ctx context.Context, request rpc.AllocateVolumeRe
 	}
 	l.options.Link.RecordRoundTrip()
 	volume := &openVolume{
-		Volume: allocation.Volume, key: allocation.Key, signer: objectid.NewSigner(allocation.Key),
+		Volume: allocation.Volume, signer: objectid.NewSigner(allocation.Key),
 		endpoints: allocation.Endpoints, maxBytes: allocation.MaxBytes, isSpare: request.Spare, lastUsed: time.Now(),
 	}
 	l.metrics.openVolumes.Inc()

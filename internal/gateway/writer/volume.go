@@ -30,7 +30,6 @@ type replicaIndex struct {
 // openVolume is the writer's state of a volume. The lane's mutex guards it.
 type openVolume struct {
 	cluster.Volume
-	key       cluster.Key
 	signer    *objectid.Signer
 	maxBytes  int64
 	isSpare   bool
@@ -64,6 +63,7 @@ const (
 	rankPrimary rank = iota
 	rankSpare
 	rankPenalized
+	rankSharesLateStore
 	rankOverdue
 	rankUnusable
 )
@@ -106,6 +106,10 @@ func (v *openVolume) isNearlyFull() bool {
 }
 
 func (v *openVolume) getNode(at replicaIndex) string { return v.Originals[at.site][at.position].Node }
+
+func (v *openVolume) hasStore(site cluster.Site, node string) bool {
+	return slices.ContainsFunc(v.Originals[site][:], func(original cluster.Original) bool { return original.Node == node })
+}
 
 // getAcknowledgedCount returns the number of needles that all four replicas have confirmed.
 func (v *openVolume) getAcknowledgedCount() cluster.Sequence {

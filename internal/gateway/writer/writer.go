@@ -86,8 +86,7 @@ type Writer struct {
 // Receipt proves that a needle is durable on four machines.
 type Receipt struct {
 	Needle cluster.NeedleKey
-	// Key authenticates the needle's ID, and Signer signs with it.
-	Key    cluster.Key
+	// Signer authenticates the needle's ID.
 	Signer *objectid.Signer
 	// Latency is the time that the replicas took, without any wait for a volume.
 	Latency time.Duration
