@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/admin"
@@ -35,11 +36,11 @@ var (
 		require.NoError(c.b, c.SignalProcess(target.Name, syscall.SIGSTOP))
 	}}
 	killFault     = processFault{"kill", harness.ReleaseBuild, func(c benchCluster, target clusterfile.Process) { c.KillProcesses(target) }}
-	slowDiskFault = processFault{"slow-disk", harness.FaultsBuild, func(c benchCluster, target clusterfile.Process) {
+	slowDiskFault = processFault{"slow-disk", harness.DelaysBuild, func(c benchCluster, target clusterfile.Process) {
 		c.UpdatePlan(target, func(plan *faults.Plan) { plan.DiskDelay = injectedDelay })
 	}}
 	// slowNetworkFault delays the target's answers, but neither its disk nor its heartbeats.
-	slowNetworkFault = processFault{"slow-network", harness.FaultsBuild, func(c benchCluster, target clusterfile.Process) {
+	slowNetworkFault = processFault{"slow-network", harness.DelaysBuild, func(c benchCluster, target clusterfile.Process) {
 		address, err := c.GetRPCAddress(target.Name)
 		require.NoError(c.b, err)
 		for _, node := range c.ListNodes() {
@@ -201,19 +202,48 @@ func BenchmarkDeleteVisibility(b *testing.B) {
 	b.ReportMetric(delays[objectCount-1].Seconds(), "max-s")
 }
 
-// BenchmarkDeleteVisibilityWhenCutOff reads from the holder of a deleted object, which can reach no other process.
-func BenchmarkDeleteVisibilityWhenCutOff(b *testing.B) {
-	c := startBenchCluster(b, harness.FaultsBuild)
-	holder := c.Sites[0].Nodes[0]
-	upload := c.UploadObject(holder.URL, 10_000)
-	c.SeparateProcess(holder, c.ListProcesses()...)
-	time.Sleep(2 * faults.PollInterval)
-	c.DeleteObject(c.Sites[1].Nodes[0].URL, upload)
-	start, lastServedAt := time.Now(), time.Now()
-	for ; time.Since(start) < 70*time.Second; time.Sleep(100 * time.Millisecond) {
-		if c.Client.GetObject(holder.URL, upload).Reply.Status == http.StatusOK {
-			lastServedAt = time.Now()
-		}
+// BenchmarkDeleteVisibilityAtHolder deletes an object while its holder is paused, cut off from every process, or both.
+// It reports when the holder last served the object, counted from the acknowledgement. Reads queue during a pause.
+func BenchmarkDeleteVisibilityAtHolder(b *testing.B) {
+	for _, fault := range []struct {
+		name     string
+		pause    time.Duration
+		isCutOff bool
+	}{
+		{"cut-off", 0, true},
+		{"paused-20s", 20 * time.Second, false},
+		{"paused-60s", time.Minute, false},
+		{"paused-20s-and-cut-off", 20 * time.Second, true},
+		{"paused-60s-and-cut-off", time.Minute, true},
+	} {
+		b.Run(fault.name, func(b *testing.B) {
+			c := startBenchCluster(b, harness.DelaysBuild)
+			holder := c.Sites[0].Nodes[0]
+			upload := c.UploadObject(holder.URL, 10_000)
+			require.Equal(b, http.StatusOK, c.Client.GetObject(holder.URL, upload).Reply.Status)
+			if fault.isCutOff {
+				c.SeparateProcess(holder, c.ListProcesses()...)
+				time.Sleep(2 * faults.PollInterval)
+			}
+			require.NoError(b, c.SignalProcess(holder.Name, syscall.SIGSTOP))
+			c.DeleteObject(c.Sites[1].Nodes[0].URL, upload)
+			start := time.Now()
+			var reads sync.WaitGroup
+			reads.Go(func() {
+				time.Sleep(fault.pause)
+				assert.NoError(b, c.SignalProcess(holder.Name, syscall.SIGCONT))
+			})
+			for ; time.Since(start) < 70*time.Second; time.Sleep(100 * time.Millisecond) {
+				reads.Go(func() { c.Client.GetObject(holder.URL, upload) })
+			}
+			reads.Wait()
+			var servedTime time.Duration
+			for _, event := range c.GetEvents() {
+				if event.Reply.Status == http.StatusOK {
+					servedTime = max(servedTime, event.End.Sub(start))
+				}
+			}
+			b.ReportMetric(servedTime.Seconds(), "s-served")
+		})
 	}
-	b.ReportMetric(lastServedAt.Sub(start).Seconds(), "s-served")
 }

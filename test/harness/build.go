@@ -42,6 +42,8 @@ var faultHooks = []Mutation{
 var (
 	ReleaseBuild = &Build{}
 	FaultsBuild  = &Build{mutations: faultHooks}
+	// DelaysBuild is FaultsBuild without power loss. It costs as little CPU as ReleaseBuild, so it suits benchmarks.
+	DelaysBuild = &Build{mutations: slices.Concat(faultHooks, []Mutation{{"internal/node/filesystem.go", "NewFileSystem()", "NewDurableFileSystem()"}})}
 )
 
 // NewBuggyBuild returns FaultsBuild with a seeded bug.
