@@ -15,12 +15,14 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | [hard-disk-reads](hard-disk-reads.md) | What keeps hedges and degraded reads from overloading hard disks? |
 | [degraded-reads](degraded-reads.md) | Should a read of a dead fragment holder decode, or fetch from the other site? |
 | [upload-hedging](upload-hedging.md) | How does an upload that needs four replicas get around a slow one? |
+| [orphans](orphans.md) | How is the losing copy of a hedged upload erased after a crash? |
 | [volume-map](volume-map.md) | How does a gateway hold the routes of 10 million volumes? |
 | **Store** | |
 | [volume-files](volume-files.md) | How are a copy's files laid out, indexed and recovered? |
 | [volume-io](volume-io.md) | Should appends and reads be buffered, direct or mapped? |
 | [store-start](store-start.md) | How long does a start take, and how much memory does a needle? |
 | [store-leases](store-leases.md) | How does every read check a lease and a tombstone without a lock? |
+| [store-tombstones](store-tombstones.md) | How do deletes outlive both directories, and which window remains? |
 | [store-fencing](store-fencing.md) | Which needle count may a fenced original report? |
 | [job-pipeline](job-pipeline.md) | Why do repair, compaction and conversion share one pipeline? |
 | [background-pacing](background-pacing.md) | How do jobs use an idle disk fully and yield to reads? |
