@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"sync"
 	"testing"
+	"unsafe"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -77,4 +78,16 @@ func TestFreeBlocksStayWithinTheLimit(t *testing.T) {
 	}
 	ReleaseAll(taken)
 	require.LessOrEqual(t, freeBytes.Load(), limit)
+}
+
+func TestContiguousBuffersStartAtAHugePage(t *testing.T) {
+	for _, size := range []int{0, minContiguousBytes, minContiguousBytes + 1, 6 << 20, 8 << 20, 8<<20 + 1} {
+		data := GetContiguous(size)
+		require.Len(t, data.Bytes, size)
+		require.Zero(t, findMisalignment(data.Bytes))
+		if size > minContiguousBytes && size <= 8<<20 {
+			require.Zero(t, uintptr(unsafe.Pointer(&data.Bytes[0]))%hugePageBytes)
+		}
+		data.Release()
+	}
 }

@@ -62,10 +62,13 @@ func SetFreeLimit(byteCount int64) { freeLimit.Store(min(byteCount, maxFreeBytes
 // Get returns an aligned buffer of size bytes with arbitrary contents. Its capacity is that of its size class.
 func Get(size int) Ref {
 	class, capacity := findSizeClass(size)
-	list := &freeLists[class]
-	taken := list.takeBlock()
+	return freeLists[class].getBuffer(size, capacity, allocateAligned)
+}
+
+func (l *freeList) getBuffer(size, capacity int, allocate func(capacity int) []byte) Ref {
+	taken := l.takeBlock()
 	if taken == nil {
-		taken = &block{memory: allocateAligned(capacity), list: list}
+		taken = &block{memory: allocate(capacity), list: l}
 	}
 	taken.references.Store(1)
 	return Ref{Bytes: taken.memory[:size], Owner: taken}
