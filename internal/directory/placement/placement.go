@@ -50,9 +50,9 @@ type Request struct {
 	Avoid []string
 	// Prefer lists, for each of the first copies, a node to use unless that breaks a rule above.
 	Prefer []string
-	// IgnoresLoad suits the copies that jobs build. They outlast the open volumes, and would otherwise all go to the
-	// few disks that have the least of those.
-	IgnoresLoad bool
+	// GetLoad, if set, replaces Disk.Load. The copies that jobs build outlast the open volumes, and would otherwise all
+	// go to the few disks that have the least of those. One more copy should add about 1.
+	GetLoad func(*Disk) float64
 	// IsEligible, if set, filters the disks.
 	IsEligible func(*Disk) bool
 }
@@ -162,8 +162,8 @@ func (r *Request) drawScore(disk *Disk, meanFreeBytes float64, random *rand.Rand
 		weight = min(max(float64(disk.FreeBytes)/meanFreeBytes, minWeight), maxWeight)
 	}
 	noise := noiseScale * math.Log(random.ExpFloat64()/weight)
-	if r.IgnoresLoad {
-		return noise
+	if r.GetLoad != nil {
+		return r.GetLoad(disk)/weight + noise
 	}
 	return disk.Load/weight + noise
 }

@@ -134,7 +134,21 @@ func TestCopiesOfJobsSpreadWhateverTheOpenVolumes(t *testing.T) {
 	disks := []Disk{{Node: "idle", Machine: "idle"}, {Node: "loaded", Machine: "loaded", Load: 2}}
 	random, counts := rand.New(rand.NewPCG(1, 2)), map[string]int{}
 	for range 1000 {
-		counts[ChooseDisks(disks, Request{Count: 1, IgnoresLoad: true}, random)[0].Node]++
+		counts[ChooseDisks(disks, Request{Count: 1, GetLoad: func(*Disk) float64 { return 0 }}, random)[0].Node]++
 	}
 	require.InDelta(t, 500, counts["loaded"], 60)
+}
+
+func TestCopiesOfJobsGoToTheDisksWithTheLeastWork(t *testing.T) {
+	disks := make([]Disk, 32)
+	for index := range disks {
+		disks[index].Machine = fmt.Sprint(index)
+	}
+	random, counts := rand.New(rand.NewPCG(1, 2)), map[string]float64{}
+	for range 3 * len(disks) {
+		counts[ChooseDisks(disks, Request{Count: 1, GetLoad: func(disk *Disk) float64 { return counts[disk.Machine] }}, random)[0].Machine]++
+	}
+	for _, disk := range disks {
+		require.InDelta(t, 3, counts[disk.Machine], 1)
+	}
 }

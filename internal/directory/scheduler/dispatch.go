@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/directory/fleet"
-	"github.com/mipic/haystore/internal/directory/placement"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/rpc"
@@ -25,16 +23,10 @@ const (
 	dispatchInterval = 500 * time.Millisecond
 )
 
-// slot counts the jobs of one class on one node. Repairs have their own, so they never wait for a rewrite.
-type slot struct {
-	node               string
-	isRepair, isSource bool
-}
-
 // jobTable holds the jobs that run or wait.
 type jobTable struct {
-	running    map[cluster.JobID]*runningJob
-	slotCounts map[slot]int
+	running map[cluster.JobID]*runningJob
+	load    jobLoad
 	// backlogs holds entries, and waitingCounts also covers those that wait for a retry.
 	backlogs      [planner.UrgencyCount]list.List
 	waitingCounts map[planner.Purpose]int
@@ -46,7 +38,7 @@ type jobTable struct {
 }
 
 func newJobTable() jobTable {
-	return jobTable{running: map[cluster.JobID]*runningJob{}, slotCounts: map[slot]int{}, waitingCounts: map[planner.Purpose]int{}}
+	return jobTable{running: map[cluster.JobID]*runningJob{}, load: newJobLoad(), waitingCounts: map[planner.Purpose]int{}}
 }
 
 func (t *jobTable) markWaiting(e *entry, job *planner.Job) {
@@ -112,8 +104,8 @@ func (s *Scheduler) dispatchJob(view state.View, e *entry) (isRefused bool, err 
 		s.inbox.signal.Notify()
 		return false, nil
 	}
-	targets, slots := s.placeJob(e, assessed)
-	if targets == nil {
+	placed := s.placeJob(e, assessed)
+	if placed == nil {
 		if assessed.Job.Purpose == planner.Rebalance { // the rebalancer proposes another volume next time
 			s.rebalancer.endMove(e)
 			s.jobs.clearWaiting(e)
@@ -122,49 +114,14 @@ func (s *Scheduler) dispatchJob(view state.View, e *entry) (isRefused bool, err 
 		return true, nil
 	}
 	s.cancelSchedule(e)
-	s.startJob(e, assessed, targets, slots)
+	s.startJob(e, assessed, placed)
 	return false, nil
 }
 
-// placeJob returns a job's targets and the slots that it occupies, or nil if it cannot start now.
-func (s *Scheduler) placeJob(e *entry, assessed *assessment) ([]fleet.Target, []slot) {
-	job := assessed.Job
-	isRepair := job.Purpose == planner.Repair
-	var slots []slot
-	// One replica supplies a whole job, whereas a stripe spreads the reads by itself.
-	if index := slices.IndexFunc(assessed.Volume.Copies, func(stored state.Copy) bool {
-		return stored.Stripe == nil && assessed.Volume.IsComplete(stored) && assessed.Disks[stored.Disk].Availability == planner.Available
-	}); index >= 0 {
-		slots = append(slots, slot{node: assessed.Disks[assessed.Volume.Copies[index].Disk].Node, isRepair: isRepair, isSource: true})
-		if s.jobs.slotCounts[slots[0]] >= s.options.JobsPerNode {
-			return nil, nil
-		}
-	}
-	request := job.Placement
-	request.Count, request.IgnoresLoad = len(job.Targets), true
-	request.IsEligible = func(disk *placement.Disk) bool {
-		if job.Purpose == planner.Rebalance && !s.rebalancer.balance.IsUsefulMove(e.moveFrom, disk.ID, request.SizeBytes) {
-			return false
-		}
-		canWait := job.Urgency > planner.UrgencyRequested
-		return (!canWait || !disk.Degraded) && s.jobs.slotCounts[slot{node: disk.Node, isRepair: isRepair}] < s.options.JobsPerNode
-	}
-	targets := s.options.Fleet.ChooseTargets(request)
-	if len(targets) < job.MinTargetCount {
-		return nil, nil
-	}
-	for _, target := range targets {
-		slots = append(slots, slot{node: target.Node, isRepair: isRepair})
-	}
-	return targets, slots
-}
-
-func (s *Scheduler) startJob(e *entry, assessed *assessment, targets []fleet.Target, slots []slot) {
-	job := newRunningJob(assessed, targets)
+func (s *Scheduler) startJob(e *entry, assessed *assessment, placed *jobPlacement) {
+	job := newRunningJob(assessed, placed)
 	s.jobs.running[job.record.ID] = job
-	for _, occupied := range slots {
-		s.jobs.slotCounts[occupied]++
-	}
+	s.jobs.load.addJob(placed, 1)
 	if job.purpose == planner.Rebalance {
 		s.rebalancer.recordMove(job, e.moveFrom, assessed.Job.Placement.SizeBytes)
 	}
@@ -180,11 +137,7 @@ func (s *Scheduler) startJob(e *entry, assessed *assessment, targets []fleet.Tar
 		cancel(nil)
 		return func() {
 			delete(s.jobs.running, job.record.ID)
-			for _, occupied := range slots {
-				if s.jobs.slotCounts[occupied]--; s.jobs.slotCounts[occupied] == 0 {
-					delete(s.jobs.slotCounts, occupied)
-				}
-			}
+			s.jobs.load.addJob(placed, -1)
 			s.jobs.dispatchAt = time.Time{}
 			s.rebalancer.endMove(e)
 			s.recordJobResult(e, job, err)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/directory/fleet"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/rpc"
@@ -25,29 +24,29 @@ var errStaleDecision = errors.New("the volume changed after the decision")
 
 // runningJob is not changed once its action has started.
 type runningJob struct {
+	*jobPlacement
 	record    state.Job
 	volume    cluster.VolumeID
 	purpose   planner.Purpose
-	targets   []fleet.Target
 	startedAt time.Time
 	// movedFrom and movedBytes describe a job that rebalances.
 	movedFrom  cluster.DiskID
 	movedBytes int64
 }
 
-func newRunningJob(assessed *assessment, targets []fleet.Target) *runningJob {
+func newRunningJob(assessed *assessment, placed *jobPlacement) *runningJob {
 	plan := assessed.Job
 	record := state.Job{
 		ID: cluster.NewRandomID[cluster.JobID](), Kind: plan.Kind, Generation: plan.Generation, NeedleCount: plan.NeedleCount, Compacts: plan.Compacts,
 	}
-	for index, target := range targets {
+	for index, target := range placed.targets {
 		record.Replaces = append(record.Replaces, plan.Targets[index].Replaces...)
 		record.Targets = append(record.Targets, rpc.JobTarget{
 			Endpoint: target.Endpoint, Process: target.Process, Disk: target.ID,
 			Copy: cluster.NewRandomID[cluster.CopyID](), Fragment: plan.Targets[index].Fragment,
 		})
 	}
-	return &runningJob{record: record, volume: assessed.Volume.Volume.ID, purpose: plan.Purpose, targets: targets, startedAt: time.Now()}
+	return &runningJob{record: record, volume: assessed.Volume.Volume.ID, purpose: plan.Purpose, jobPlacement: placed, startedAt: time.Now()}
 }
 
 func (j *runningJob) listNodes() (names []string) {
@@ -82,10 +81,7 @@ func (s *Scheduler) runJob(ctx context.Context, job *runningJob, assessed *asses
 func (s *Scheduler) buildRequest(job *runningJob, assessed *assessment) rpc.Job {
 	volume, record := assessed.Volume, job.record
 	sources := s.describeLocally(volume.Volume, volume).Sources
-	// The coordinator's own copy costs no network transfer.
-	if index := slices.IndexFunc(sources, func(source rpc.JobSource) bool {
-		return source.Endpoint == job.targets[0].Endpoint && source.Report.Info.Form == cluster.Replica && !source.Report.Damaged
-	}); index > 0 && volume.FindStripe() == nil {
+	if index := slices.IndexFunc(sources, func(source rpc.JobSource) bool { return source.Report.Info.Copy == job.source }); index > 0 {
 		sources[0], sources[index] = sources[index], sources[0]
 	}
 	return rpc.Job{

@@ -1,0 +1,130 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/fleet"
+	"github.com/mipic/haystore/internal/directory/placement"
+	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// targetPasses counts how often a target's disk transfers its copy: it writes it and reads it back.
+const targetPasses = 2
+
+// slot counts the jobs of one class on one node. Repairs have their own, so they never wait for a rewrite.
+type slot struct {
+	node               string
+	isRepair, isSource bool
+}
+
+// jobPlacement says where a job reads and writes.
+type jobPlacement struct {
+	// source is the replica to read. It is zero for a stripe, which spreads the reads by itself.
+	source  cluster.CopyID
+	targets []fleet.Target
+	slots   []slot
+	// diskBytes estimates what each disk transfers for the job.
+	diskBytes map[cluster.DiskID]int64
+}
+
+// jobLoad is the sum of the running jobs' placements.
+type jobLoad struct {
+	slotCounts map[slot]int64
+	diskBytes  map[cluster.DiskID]int64
+}
+
+func newJobLoad() jobLoad {
+	return jobLoad{slotCounts: map[slot]int64{}, diskBytes: map[cluster.DiskID]int64{}}
+}
+
+// addJob adds a job if sign is 1, and removes it if sign is -1.
+func (l jobLoad) addJob(placed *jobPlacement, sign int64) {
+	for _, occupied := range placed.slots {
+		addToCounter(l.slotCounts, occupied, sign)
+	}
+	for disk, byteCount := range placed.diskBytes {
+		addToCounter(l.diskBytes, disk, sign*byteCount)
+	}
+}
+
+func addToCounter[Key comparable](counters map[Key]int64, key Key, amount int64) {
+	if counters[key] += amount; counters[key] == 0 {
+		delete(counters, key)
+	}
+}
+
+// chooseSource returns a placement without targets, or nil if no source has a free slot.
+func (l jobLoad) chooseSource(assessed *assessment, slotLimit int64) *jobPlacement {
+	job := assessed.Job
+	readBytes := job.Placement.SizeBytes
+	if job.Kind != rpc.BuildReplicas {
+		readBytes *= cluster.DataFragments
+	}
+	placed := &jobPlacement{diskBytes: map[cluster.DiskID]int64{}}
+	var replicas, fragments []state.Copy
+	for _, stored := range assessed.Volume.Copies {
+		switch {
+		case !assessed.Volume.IsComplete(stored) || assessed.Disks[stored.Disk].Availability != planner.Available:
+		case stored.Stripe == nil:
+			replicas = append(replicas, stored)
+		default:
+			fragments = append(fragments, stored)
+		}
+	}
+	if len(replicas) == 0 {
+		// A coordinator reads the first four fragments that exist.
+		slices.SortFunc(fragments, func(left, right state.Copy) int { return cmp.Compare(left.Fragment, right.Fragment) })
+		for _, stored := range fragments[:min(len(fragments), cluster.DataFragments)] {
+			placed.diskBytes[stored.Disk] += readBytes / cluster.DataFragments
+		}
+		return placed
+	}
+	slices.SortStableFunc(replicas, func(left, right state.Copy) int { return cmp.Compare(l.diskBytes[left.Disk], l.diskBytes[right.Disk]) })
+	for _, stored := range replicas {
+		if occupied := (slot{node: assessed.Disks[stored.Disk].Node, isRepair: assessed.isRepairDue(), isSource: true}); l.slotCounts[occupied] < slotLimit {
+			placed.source, placed.slots, placed.diskBytes[stored.Disk] = stored.ID, []slot{occupied}, readBytes
+			return placed
+		}
+	}
+	return nil
+}
+
+// placeJob chooses the source and the targets whose disks have the least work, or returns nil if the job cannot start now.
+func (s *Scheduler) placeJob(e *entry, assessed *assessment) *jobPlacement {
+	job, load, slotLimit, isRepair := assessed.Job, s.jobs.load, int64(s.options.JobsPerNode), assessed.isRepairDue()
+	placed := load.chooseSource(assessed, slotLimit)
+	if placed == nil {
+		return nil
+	}
+	request := job.Placement
+	targetBytes := targetPasses * max(request.SizeBytes, 1)
+	request.Count = len(job.Targets)
+	// The first target coordinates the job, and reads its own replica if it has one.
+	if placed.source != 0 {
+		if index := slices.Index(request.Prefer, placed.slots[0].node); index > 0 {
+			request.Prefer[0], request.Prefer[index] = request.Prefer[index], request.Prefer[0]
+		}
+	}
+	request.GetLoad = func(disk *placement.Disk) float64 {
+		return float64(load.diskBytes[disk.ID]+placed.diskBytes[disk.ID]) / float64(targetBytes)
+	}
+	request.IsEligible = func(disk *placement.Disk) bool {
+		if job.Purpose == planner.Rebalance && !s.rebalancer.balance.IsUsefulMove(e.moveFrom, disk.ID, request.SizeBytes) {
+			return false
+		}
+		canWait := job.Urgency > planner.UrgencyRequested
+		return (!canWait || !disk.Degraded) && load.slotCounts[slot{node: disk.Node, isRepair: isRepair}] < slotLimit
+	}
+	if placed.targets = s.options.Fleet.ChooseTargets(request); len(placed.targets) < job.MinTargetCount {
+		return nil
+	}
+	for _, target := range placed.targets {
+		placed.slots = append(placed.slots, slot{node: target.Node, isRepair: isRepair})
+		placed.diskBytes[target.ID] += targetBytes
+	}
+	return placed
+}

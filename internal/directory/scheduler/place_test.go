@@ -1,0 +1,38 @@
+package scheduler
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/placement"
+	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+func TestJobsReadTheReplicaWhoseDiskHasLessWork(t *testing.T) {
+	const slotLimit = 2
+	assessed := &assessment{
+		Input: planner.Input{
+			Volume: &state.Volume{Copies: []state.Copy{{ID: 11, Disk: 1}, {ID: 12, Disk: 2}}},
+			Disks:  map[cluster.DiskID]planner.Disk{1: {Node: "one"}, 2: {Node: "two"}},
+		},
+		Decision: planner.Decision{Job: &planner.Job{Kind: rpc.BuildStripe, Placement: placement.Request{SizeBytes: 100}}},
+	}
+	load := newJobLoad()
+	var placements []*jobPlacement
+	for _, expected := range []cluster.CopyID{11, 12, 11, 12} {
+		placed := load.chooseSource(assessed, slotLimit)
+		require.Equal(t, expected, placed.source)
+		load.addJob(placed, 1)
+		placements = append(placements, placed)
+	}
+	require.Equal(t, map[cluster.DiskID]int64{1: 800, 2: 800}, load.diskBytes)
+	require.Nil(t, load.chooseSource(assessed, slotLimit))
+	for _, placed := range placements {
+		load.addJob(placed, -1)
+	}
+	require.Equal(t, newJobLoad(), load)
+}
