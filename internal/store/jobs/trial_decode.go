@@ -34,12 +34,16 @@ func (r *Runner) decodeSamples(ctx context.Context, planned *plan) error {
 		offsets = append(offsets, max(kept.GetAreaBytes()-sampleBytes/2, 0))
 	}
 	slices.Sort(offsets)
+	var samples errgroup.Group
 	for _, offset := range slices.Compact(offsets) {
-		if err := decodeSample(ctx, sources, planned.stripe, index.Extent{Offset: offset, Length: sampleBytes}); err != nil {
-			return fmt.Errorf("trial decode at offset %d: %w", offset, err)
-		}
+		samples.Go(func() error {
+			if err := decodeSample(ctx, sources, planned.stripe, index.Extent{Offset: offset, Length: sampleBytes}); err != nil {
+				return fmt.Errorf("trial decode at offset %d: %w", offset, err)
+			}
+			return nil
+		})
 	}
-	return nil
+	return samples.Wait()
 }
 
 // decodeSample decodes a range of each data fragment from two others and both parities, as they are on the disks.
