@@ -22,6 +22,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"hash"
+	"strings"
 	"sync"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -46,7 +47,9 @@ const (
 // ErrMalformed reports text that no version of the store has issued as an ID.
 var ErrMalformed = errors.New("malformed object ID")
 
-var encoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
+const base32Alphabet = "abcdefghijklmnopqrstuvwxyz234567"
+
+var encoding = base32.NewEncoding(base32Alphabet).WithPadding(base32.NoPadding)
 
 // ID is the identity of an object. Its fields are trustworthy only after Signer.Verify.
 type ID struct {
@@ -89,18 +92,45 @@ func (id ID) AppendTo(destination []byte) []byte {
 
 func (id ID) String() string { return string(id.AppendTo(make([]byte, 0, Length))) }
 
+// digitValues maps the characters of an alphabet to their indexes, and all others to invalidDigit.
+type digitValues [256]byte
+
+const invalidDigit = 0xff
+
+var hexValues, base32Values = newDigitValues("0123456789abcdef"), newDigitValues(base32Alphabet)
+
+func newDigitValues(alphabet string) (values digitValues) {
+	for character := range values {
+		values[character] = byte(strings.IndexByte(alphabet, byte(character))) // -1 becomes invalidDigit
+	}
+	return values
+}
+
+// decodeDigits fills destination from text, which must have exactly as many bits. Unlike the standard decoders it
+// accepts only one spelling and does not allocate.
+func decodeDigits[Text string | []byte](destination []byte, text Text, values *digitValues, digitBits uint) (isValid bool) {
+	var pending, pendingBits uint
+	for index := range len(text) {
+		value := values[text[index]]
+		if value == invalidDigit {
+			return false
+		}
+		if pending, pendingBits = pending<<digitBits|uint(value), pendingBits+digitBits; pendingBits >= 8 {
+			pendingBits -= 8
+			destination[0], destination = byte(pending>>pendingBits), destination[1:]
+		}
+	}
+	return true
+}
+
 // Parse decodes an ID without verifying its MAC.
 func Parse[Text string | []byte](text Text) (ID, error) {
-	if len(text) != Length {
+	var decoded [binarySize]byte
+	rest := decoded[8:]
+	if len(text) != Length || text[volumeLength] != '-' ||
+		!decodeDigits(decoded[:8], text[:volumeLength], &hexValues, 4) || !decodeDigits(rest, text[volumeLength+1:], &base32Values, 5) {
 		return ID{}, ErrMalformed
 	}
-	var spelling, canonical [Length]byte
-	var decoded [binarySize]byte
-	copy(spelling[:], text)
-	// A decoding error leaves bytes that fail the comparison with the canonical spelling below.
-	_, _ = hex.Decode(decoded[:8], spelling[:volumeLength])
-	rest := decoded[8:]
-	_, _ = encoding.Decode(rest, spelling[volumeLength+1:])
 	id := ID{
 		Needle: cluster.NeedleKey{
 			Volume:   cluster.VolumeID(binary.BigEndian.Uint64(decoded[:])),
@@ -116,8 +146,7 @@ func Parse[Text string | []byte](text Text) (ID, error) {
 	} else {
 		id.MediaCode = rest[14]
 	}
-	id.AppendTo(canonical[:0])
-	if canonical != spelling {
+	if id.encode() != decoded { // another version, or flags that no ID has
 		return ID{}, ErrMalformed
 	}
 	return id, nil
