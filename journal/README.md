@@ -38,6 +38,7 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | **Speed** | |
 | [baseline](baseline.md) | Which commit and figures is later speed work measured against? |
 | [record-cache](record-cache.md) | Why does a store cache records itself, and append past the page cache? |
+| [zero-copy](zero-copy.md) | When does a splice beat a copy, and how can the ring be reused under it? |
 | [checksum](checksum.md) | What do vector instructions save on CRC32C? |
 | [wake-ups](wake-ups.md) | Why did context switches lead every profile, and what removed them? |
 | [delete-spacing](delete-spacing.md) | Why are overlapping deletes committed only a few times a second? |

@@ -47,9 +47,6 @@ buffered appends, for SeaweedFS too, and 43% during the ring's first pass. It ma
 A goroutine now faults the ring in ahead of its cursor. That moves the wait off the appends but saves no CPU, and has no
 measurement of its own. The comparisons write to a tmpfs and free it first, so that neither system pays this cost.
 
-## Not built: sending without a copy
+## Sending without a copy
 
-nginx sends 150 KB for half of our CPU time, because `sendfile` neither copies nor checksums. `vmsplice` from the ring
-would save the copy. But a socket references its pages for an unknown time, so the ring would have to give up and
-refault every huge page on each pass, and a mistake would send wrong bytes. The estimated gain was 7% of the mix. At 4 MB,
-copying is already cheaper than nginx's `sendfile` on loopback. This is the largest known gap in the read path.
+See [zero-copy.md](zero-copy.md).

@@ -11,6 +11,12 @@ type Owner interface {
 	Release()
 }
 
+// PageSharer is an Owner whose pages the kernel may go on referencing after the last Release, as vmsplice does.
+type PageSharer interface {
+	// SharePages reports whether the owner guarantees never to write to the region's physical pages again.
+	SharePages() bool
+}
+
 // Ref is a counted reference to bytes. The zero value is empty and valid. Bytes are read-only once a second
 // reference exists, and must not be used after Release.
 type Ref struct {
@@ -31,6 +37,12 @@ func (r Ref) Release() {
 	if r.Owner != nil {
 		r.Owner.Release()
 	}
+}
+
+// SharePages reports whether the bytes may be spliced into a socket. Call it first, and splice before Release.
+func (r Ref) SharePages() bool {
+	sharer, isSharer := r.Owner.(PageSharer)
+	return isSharer && sharer.SharePages()
 }
 
 // Slice narrows the reference to Bytes[start:end] without changing the count.

@@ -179,6 +179,14 @@ func (d *download) ReadPieces() ([][]byte, error) {
 	return d.result.Pieces, nil
 }
 
+// SharePages implements buffer.PageSharer for the last result of ReadPieces.
+func (d *download) SharePages() bool {
+	if d.parts != nil {
+		return d.parts.sent.result.SharePages()
+	}
+	return d.result.SharePages()
+}
+
 // Close implements httpserver.Body.
 func (d *download) Close() {
 	if d.parts != nil {

@@ -96,7 +96,7 @@ func New(options Options) (*Gateway, error) {
 	g.server = httpserver.Options{
 		Handle: g.handleRequest, Admit: g.admitBody, HandleMalformed: g.handleMalformed,
 		MaxConnections: config.MaxConnections, HeaderTimeout: config.HeaderTimeout.Get(), IdleTimeout: config.IdleTimeout.Get(),
-		ShutdownTimeout: config.ShutdownTimeout.Get(), Logger: options.Logger,
+		ShutdownTimeout: config.ShutdownTimeout.Get(), Logger: options.Logger, ZeroCopyMemory: int64(config.ReadMemory) / 2,
 		Pace: httpserver.Pace{StallTimeout: config.StallTimeout.Get(), MinBytesPerSecond: int64(config.MinTransferRate)},
 	}
 	if config.UsesTLS() {

@@ -11,7 +11,6 @@ import (
 	"net"
 	"os"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -38,6 +37,8 @@ type Conn struct {
 	writeCount int
 	writeErrno syscall.Errno
 	mayWait    bool
+
+	zeroCopy
 }
 
 // Wrap takes over conn, which must be a *net.TCPConn or embed one.
@@ -64,13 +65,6 @@ func (c *Conn) Read(destination []byte) (int, error) {
 		return 0, io.EOF
 	}
 	return c.readCount, nil
-}
-
-// HasInput reports whether bytes are waiting to be read, whatever the deadline.
-func (c *Conn) HasInput() bool {
-	var byteCount int
-	_ = c.raw.Control(func(descriptor uintptr) { byteCount, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) })
-	return byteCount > 0
 }
 
 // readOnce returns false to wait until the socket is readable.
@@ -109,9 +103,13 @@ func (c *Conn) writePieces(pieces [][]byte, mayWait bool) (int, error) {
 // writeVector returns false to wait until the socket is writable.
 func (c *Conn) writeVector(descriptor uintptr) bool {
 	for len(c.unsent) > 0 {
-		message := unix.Msghdr{Iov: &c.unsent[0]}
-		message.SetIovlen(min(len(c.unsent), maxVectorLength))
-		count, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&message)), unix.MSG_NOSIGNAL)
+		var count int
+		var errno syscall.Errno
+		if c.pipe == nil {
+			count, errno = sendVector(descriptor, c.unsent, 0)
+		} else {
+			count, errno = c.spliceOnce(descriptor)
+		}
 		if errno == unix.EAGAIN {
 			return !c.mayWait
 		}
@@ -119,10 +117,17 @@ func (c *Conn) writeVector(descriptor uintptr) bool {
 			c.writeErrno = errno
 			return true
 		}
-		c.writeCount += int(count)
-		c.discardSent(int(count))
+		c.writeCount += count
+		c.discardSent(count)
 	}
 	return true
+}
+
+func sendVector(descriptor uintptr, vector []unix.Iovec, flags uintptr) (int, syscall.Errno) {
+	message := unix.Msghdr{Iov: &vector[0]}
+	message.SetIovlen(min(len(vector), maxVectorLength))
+	count, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&message)), flags|unix.MSG_NOSIGNAL)
+	return int(count), errno
 }
 
 func (c *Conn) discardSent(count int) {
@@ -135,17 +140,6 @@ func (c *Conn) discardSent(count int) {
 		first.Base = (*byte)(unsafe.Add(unsafe.Pointer(first.Base), count))
 		first.SetLen(int(first.Len) - count)
 	}
-}
-
-// GetInputAge returns the time since data last arrived, to within a kernel tick, or zero if the socket is closed.
-func (c *Conn) GetInputAge() time.Duration {
-	var info unix.TCPInfo
-	length := uint32(unix.SizeofTCPInfo)
-	_ = c.raw.Control(func(descriptor uintptr) {
-		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO,
-			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&length)), 0)
-	})
-	return time.Duration(info.Last_data_recv) * time.Millisecond
 }
 
 func (c *Conn) wrapErrno(operation string, errno syscall.Errno) error {

@@ -129,9 +129,15 @@ func (c *Conn) ExpectUnreadInput() { c.hasUnreadInput.Store(true) }
 // Close closes the socket, without TLS's closing alert: it could block, and every response has a length.
 func (c *Conn) Close() error {
 	defer c.listener.removeConn(c)
-	if tcp, isTCP := c.socket.Conn.(*net.TCPConn); isTCP && c.hasUnreadInput.Swap(false) && tcp.CloseWrite() == nil {
+	tcp, isTCP := c.socket.Conn.(*net.TCPConn)
+	if isTCP && c.hasUnreadInput.Swap(false) && tcp.CloseWrite() == nil {
 		_ = tcp.SetReadDeadline(time.Now().Add(lingerTimeout))
 		_, _ = io.Copy(io.Discard, tcp)
+	}
+	// A closed socket would keep spliced pages outside the bound of the listener's pipes.
+	if isTCP && c.socket.HasSpliced() {
+		_ = tcp.CloseWrite()
+		c.awaitAcknowledgement()
 	}
 	return c.socket.Close()
 }

@@ -8,13 +8,19 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/mipic/haystore/internal/buffer"
 )
 
 // progressInterval is how often a blocked write is tried again. The kernel reports a socket as writable only when a
 // third of its buffer, megabytes, has drained, which would hide a slow client's progress for longer than the Pace allows.
 const progressInterval = time.Second
 
-// Body produces a response body.
+// minZeroCopyLength is the length below which a copy costs no more than the further system calls of a splice.
+const minZeroCopyLength = 128 << 10
+
+// Body produces a response body. If it is also a buffer.PageSharer, which then refers to the last result of
+// ReadPieces, its pieces may be sent without a copy.
 type Body interface {
 	// ReadPieces returns the next bytes, which stay valid until the next call. The caller may modify the list but
 	// not the bytes. An error resets the connection.
@@ -77,6 +83,9 @@ func (c *Conn) sendPieces(pieces [][]byte) (length int64, err error) {
 			_, err = c.Conn.Write(c.pending[index])
 		}
 	} else {
+		if length >= minZeroCopyLength && c.beginZeroCopy() {
+			defer c.socket.EndZeroCopy()
+		}
 		err = c.writeSocket(c.pending)
 	}
 	if err != nil {
@@ -88,6 +97,24 @@ func (c *Conn) sendPieces(pieces [][]byte) (length int64, err error) {
 		c.header = nil
 	}
 	return length, err
+}
+
+func (c *Conn) beginZeroCopy() bool {
+	sharer, isSharer := c.body.(buffer.PageSharer)
+	return isSharer && c.socket.SupportsZeroCopy() && sharer.SharePages() && c.socket.BeginZeroCopy(c.listener.pipes, len(c.header))
+}
+
+// awaitAcknowledgement waits under the Pace until the kernel holds no more output, and otherwise resets the connection.
+func (c *Conn) awaitAcknowledgement() {
+	remaining := c.listener.options.Pace.newAllowance()
+	for held, interval := c.socket.CountUnacknowledged(), time.Millisecond; held > 0; interval = min(2*interval, checkInterval) {
+		time.Sleep(interval)
+		previous := held
+		if held = c.socket.CountUnacknowledged(); !remaining.recordTransfer(previous-held, interval) {
+			c.abort()
+			return
+		}
+	}
 }
 
 // discardSent returns pieces without their first count bytes. It modifies the list.

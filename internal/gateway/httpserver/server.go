@@ -1,6 +1,6 @@
 // Package httpserver runs fasthttp with what a media gateway needs beyond it: one writev for a response's headers
-// and body pieces, timeouts that follow a transfer's progress, a close that lets a refused client read the
-// refusal, and a reloadable certificate.
+// and body pieces or a zero-copy send, timeouts that follow a transfer's progress, a close that lets a refused client
+// read the refusal, and a reloadable certificate.
 package httpserver
 
 import (
@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/mipic/haystore/internal/socket"
 )
 
 const (
@@ -22,7 +24,7 @@ const (
 	acceptBackoff  = 100 * time.Millisecond
 )
 
-// Options configures Serve. Only TLS may be left unset.
+// Options configures Serve. Only TLS and ZeroCopyMemory may be left unset.
 type Options struct {
 	// Handle answers a request, whose body is a stream.
 	Handle fasthttp.RequestHandler
@@ -39,7 +41,9 @@ type Options struct {
 	// ShutdownTimeout is how long requests in progress may take once Serve's context has ended.
 	ShutdownTimeout time.Duration
 	Pace            Pace
-	Logger          *slog.Logger
+	// ZeroCopyMemory bounds the memory that sockets keep alive by referencing the pages of bodies.
+	ZeroCopyMemory int64
+	Logger         *slog.Logger
 }
 
 // Serve answers requests until ctx ends. It closes socketListener, and returns after the last handler.
@@ -70,7 +74,10 @@ func Serve(ctx context.Context, socketListener net.Listener, options Options) er
 	connections := &listener{
 		Listener: socketListener, options: options, stopped: ctx.Done(),
 		slots: make(chan struct{}, options.MaxConnections), open: map[*Conn]struct{}{},
+		pipes: socket.NewPipePool(options.ZeroCopyMemory),
 	}
+	defer connections.pipes.Close()
+	socket.DisableLoopbackPacing(socketListener)
 	defer context.AfterFunc(ctx, func() { _ = socketListener.Close() })()
 	err := server.Serve(connections)
 	defer time.AfterFunc(options.ShutdownTimeout, connections.abortAll).Stop()
@@ -87,6 +94,7 @@ type listener struct {
 	options Options
 	stopped <-chan struct{}
 	slots   chan struct{}
+	pipes   *socket.PipePool
 
 	mutex sync.Mutex
 	open  map[*Conn]struct{}

@@ -1,0 +1,67 @@
+package socket
+
+import (
+	"sync"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// stateQuery is pooled, because the callback of RawConn.Control and its variables would be allocated otherwise.
+type stateQuery struct {
+	// request is an ioctl that fills count, or zero for TCP_INFO.
+	request uintptr
+	count   int32
+	info    unix.TCPInfo
+	run     func(descriptor uintptr)
+}
+
+var stateQueries = sync.Pool{New: func() any {
+	query := &stateQuery{}
+	query.run = func(descriptor uintptr) {
+		if query.request != 0 {
+			_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, descriptor, query.request, uintptr(unsafe.Pointer(&query.count)))
+			return
+		}
+		length := uint32(unix.SizeofTCPInfo)
+		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO,
+			uintptr(unsafe.Pointer(&query.info)), uintptr(unsafe.Pointer(&length)), 0)
+	}
+	return query
+}}
+
+// getQueueLength returns the result of SIOCINQ or SIOCOUTQ, or zero if the socket is closed.
+func (c *Conn) getQueueLength(request uintptr) int {
+	query := stateQueries.Get().(*stateQuery)
+	defer stateQueries.Put(query)
+	query.request, query.count = request, 0
+	_ = c.raw.Control(query.run)
+	return int(query.count)
+}
+
+// getTCPInfo returns zeros if the socket is closed.
+func (c *Conn) getTCPInfo() unix.TCPInfo {
+	query := stateQueries.Get().(*stateQuery)
+	defer stateQueries.Put(query)
+	query.request, query.info = 0, unix.TCPInfo{}
+	_ = c.raw.Control(query.run)
+	return query.info
+}
+
+// HasInput reports whether bytes are waiting to be read, whatever the deadline.
+func (c *Conn) HasInput() bool { return c.getQueueLength(unix.SIOCINQ) > 0 }
+
+// GetInputAge returns the time since data last arrived, to within a kernel tick, or zero if the socket is closed.
+func (c *Conn) GetInputAge() time.Duration {
+	return time.Duration(c.getTCPInfo().Last_data_recv) * time.Millisecond
+}
+
+// CountUnacknowledged returns the number of written bytes that the kernel still holds. Any goroutine may call it.
+func (c *Conn) CountUnacknowledged() int {
+	count := c.getQueueLength(unix.SIOCOUTQ)
+	if count > 0 && c.getTCPInfo().State == unix.BPF_TCP_CLOSE {
+		return 0 // a reset frees the queue, but leaves its length
+	}
+	return count
+}
