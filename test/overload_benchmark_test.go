@@ -43,12 +43,10 @@ func measureOverload(b *testing.B, bandwidth link.Bandwidth) {
 	c.UpdateLink(func(conditions *link.Conditions) { conditions.Bandwidth = bandwidth })
 	healthy := normal.runBaseline(normalLoad * peak)
 
-	start, linkBytes := time.Now(), c.getLinkBytes()
+	getUploadedBytes := func() float64 { return c.sumMetric("haystore_gateway_object_bytes_total", "upload") }
+	start, linkBytes, uploadedBytes := time.Now(), c.getLinkBytes(), getUploadedBytes()
 	waitForOverload := excessive.startLoad("overload", 3*peak, 0, duration)
 	time.Sleep(duration)
-	if bandwidth > 0 {
-		b.ReportMetric(100*8*(c.getLinkBytes()-linkBytes)/2/duration.Seconds()/float64(bandwidth), "link-use-%")
-	}
 	waitForRecovery := normal.startLoad("afterwards", normalLoad*peak, recoveryTime, baselineDuration)
 	overloaded, recovered := waitForOverload(), waitForRecovery()
 
@@ -62,6 +60,7 @@ func measureOverload(b *testing.B, bandwidth link.Bandwidth) {
 	}
 	clips := overloaded.Classes[bench.ClipUpload]
 	b.ReportMetric(300*float64(clips.Count-clips.MissCount)/float64(clips.Count), "clip-uploads-%-of-peak")
+	b.ReportMetric((c.getLinkBytes()-linkBytes)/(getUploadedBytes()-uploadedBytes), "link-bytes/uploaded-byte")
 	b.ReportMetric(float64(recovered.MissCount), "failed-afterwards")
 	b.ReportMetric(c.sumMetric("haystore_gateway_source_reads_total", "remote"), "remote-reads")
 	b.ReportMetric(c.sumMetric("haystore_writer_hedges_total"), "append-hedges")
