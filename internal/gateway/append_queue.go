@@ -19,10 +19,10 @@ const (
 	// The limit stays in force for limitHoldTime after a refusal. Under it the appends are no longer slow, and without
 	// it they soon would be again.
 	limitHoldTime = time.Second
-	// Under the limit a queue holds what has drained within its window, or minQueueBytes.
-	imageDrainWindow = 250 * time.Millisecond
-	clipDrainWindow  = time.Second
-	minQueueBytes    = 256 << 10
+	// Under the limit a queue holds what has drained within drainWindow, or minQueueBytes. With a window below the
+	// latency that other traffic causes, the queue would shrink to that minimum.
+	drainWindow   = 750 * time.Millisecond
+	minQueueBytes = 256 << 10
 )
 
 // appendQueue describes the appends of images, or those of larger needles.
@@ -31,7 +31,7 @@ type appendQueue struct {
 	// isSlow describes the append that succeeded last, at succeededAt. slowSince is the end of the first in a series.
 	isSlow                 bool
 	succeededAt, slowSince stopwatch
-	// drainedBytes is the size of the successes until succeededAt, with the queue's window as the time constant of its decay.
+	// drainedBytes is the size of the successes until succeededAt, with drainWindow as the time constant of its decay.
 	drainedBytes float64
 }
 
@@ -43,8 +43,8 @@ func (q *appendQueue) isStanding(now stopwatch) bool {
 	return q.hasSlowAppends(now) && (q.pendingBytes >= maxBurstBytes || now.getTimeSince(q.slowSince) >= maxBurstTime)
 }
 
-func (q *appendQueue) getDrainedBytes(window time.Duration, now stopwatch) float64 {
-	return q.drainedBytes * math.Exp(-float64(max(now.getTimeSince(q.succeededAt), 0))/float64(window))
+func (q *appendQueue) getDrainedBytes(now stopwatch) float64 {
+	return q.drainedBytes * math.Exp(-float64(max(now.getTimeSince(q.succeededAt), 0))/float64(drainWindow))
 }
 
 // appendLimiter refuses uploads while those before them are queueing at the disks or the link. The memory budget alone
@@ -55,20 +55,20 @@ type appendLimiter struct {
 	limitedUntil  stopwatch
 }
 
-func (l *appendLimiter) getQueue(size int) (queue *appendQueue, drainWindow time.Duration) {
+func (l *appendLimiter) getQueue(size int) *appendQueue {
 	if size > maxImageBytes {
-		return &l.clips, clipDrainWindow
+		return &l.clips
 	}
-	return &l.images, imageDrainWindow
+	return &l.images
 }
 
 // admitUpload is always true for an empty queue, so refusals leave the disks and the link busy.
 func (l *appendLimiter) admitUpload(size int, now stopwatch) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	queue, window := l.getQueue(size)
+	queue := l.getQueue(size)
 	isLimited := now < l.limitedUntil || l.images.isStanding(now) || queue.isStanding(now)
-	if !isLimited || float64(queue.pendingBytes) <= max(queue.getDrainedBytes(window, now), minQueueBytes) {
+	if !isLimited || float64(queue.pendingBytes) <= max(queue.getDrainedBytes(now), minQueueBytes) {
 		return true
 	}
 	l.limitedUntil = now + stopwatch(limitHoldTime)
@@ -84,8 +84,7 @@ func (l *appendLimiter) isCongested(now stopwatch) bool {
 func (l *appendLimiter) beginAppend(size int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	queue, _ := l.getQueue(size)
-	queue.pendingBytes += size
+	l.getQueue(size).pendingBytes += size
 }
 
 // endAppend takes the replicas' latency, or zero after a failure. Neither an outage nor the wait for a cold gateway's
@@ -93,7 +92,7 @@ func (l *appendLimiter) beginAppend(size int) {
 func (l *appendLimiter) endAppend(size int, latency time.Duration, now stopwatch) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	q, window := l.getQueue(size)
+	q := l.getQueue(size)
 	if q.pendingBytes -= size; latency == 0 {
 		return
 	}
@@ -101,7 +100,7 @@ func (l *appendLimiter) endAppend(size int, latency time.Duration, now stopwatch
 		q.slowSince = now
 	}
 	q.isSlow = latency > maxAppendDelay+appendTimePerMiB*time.Duration(size)>>20
-	q.drainedBytes, q.succeededAt = q.getDrainedBytes(window, now)+float64(size), now
+	q.drainedBytes, q.succeededAt = q.getDrainedBytes(now)+float64(size), now
 }
 
 // isOverloaded reports whether requests are queueing for the CPU, the disks or the link.
