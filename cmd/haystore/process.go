@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -15,6 +16,9 @@ import (
 const settingsHelp = `
 Settings come from the TOML file, then from HAYSTORE_* variables, then from flags; a later source wins.
 docs/configuration.md explains each one.`
+
+// clientVariables are set in an operator's shell, which also runs bootstrap, backup and restore.
+var clientVariables = []string{"HAYSTORE_URL", "HAYSTORE_TOKEN", "HAYSTORE_CLUSTER"}
 
 func newNodeCommand() *cobra.Command {
 	settings := node.DefaultConfig()
@@ -74,7 +78,9 @@ func bindSettings(command *cobra.Command, settings config.Settings, run func(con
 		}
 		sources.Environment = os.Environ()
 		for _, name := range config.FindUnknownVariables(settings, sources.Environment) {
-			logger.Warn("environment variable is not a setting of this process", "variable", name)
+			if !slices.Contains(clientVariables, name) {
+				logger.Warn("environment variable is not a setting of this process", "variable", name)
+			}
 		}
 		if err := config.Load(settings, sources); err != nil {
 			return err
