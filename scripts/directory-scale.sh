@@ -8,7 +8,7 @@ if [ $# -lt 3 ]; then
 fi
 bin=$1 directory=$2 base_port=$3
 shift 3
-[ $# -gt 0 ] || set -- cold:20s idle:5s steady:10s:2000 stop:1s restart:20s
+[ $# -gt 0 ] || set -- cold:20s idle:5s steady:10s:2000 stop:5s restart:20s
 read -ra model <<<"${MODEL:---nodes-per-site 100 --volumes 100000}"
 trap 'kill $(jobs -p) 2>/dev/null; wait' EXIT
 

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"log/slog"
 	"sort"
 	"time"
@@ -18,9 +17,9 @@ import (
 // remoteRenewalCall is the name under which a renewal in the other site is recorded.
 const remoteRenewalCall = "RenewLease (other site)"
 
-// renewLeases runs a store's real lease client. With a zero savedCursor, its disks have no tombstone files.
-func (n *simulatedNode) renewLeases(ctx context.Context, savedCursor rpc.Cursor) {
-	client := lease.NewClient(lease.Options{
+// mountDisks gives the node a store's real lease client. With a zero savedCursor, the disks have no tombstone files.
+func (n *simulatedNode) mountDisks(savedCursor rpc.Cursor) {
+	n.leases = lease.NewClient(lease.Options{
 		Site: n.node.Endpoint.Site, Directory: n.directory, PeerDirectory: n.peerDirectory, Logger: slog.New(slog.DiscardHandler), Simulation: n,
 	})
 	var lastVolume cluster.VolumeID
@@ -31,10 +30,9 @@ func (n *simulatedNode) renewLeases(ctx context.Context, savedCursor rpc.Cursor)
 			id := getVolumeID(int(ref.volumeIndex))
 			contents.Volumes[id], lastVolume = saved, max(lastVolume, id)
 		}
-		client.AddDisk(contents)
+		n.leases.AddDisk(contents)
 	}
-	n.lastVolume.Store(client.AcquireVolume(lastVolume))
-	client.Run(ctx)
+	n.lastVolume = n.leases.AcquireVolume(lastVolume)
 }
 
 func (n *simulatedNode) ObserveRenewal(site cluster.Site, sentAt time.Time, err error) {
@@ -52,12 +50,9 @@ func (n *simulatedNode) ObserveUpdates(updates []rpc.TombstoneUpdate) {
 // sampleLease records the age of the node's oldest lease, from its first grant on.
 func (n *simulatedNode) sampleLease() {
 	const resolution = 100 * time.Millisecond
-	volume, now := n.lastVolume.Load(), clock.Now()
-	if volume == nil {
-		return
-	}
+	now := clock.Now()
 	remaining := resolution * time.Duration(sort.Search(int(rpc.LeaseDuration/resolution), func(step int) bool {
-		return volume.CheckNeedle(0, now.Add(time.Duration(step)*resolution)) != nil
+		return n.lastVolume.CheckNeedle(0, now.Add(time.Duration(step)*resolution)) != nil
 	}))
 	if remaining > 0 || n.isServing {
 		n.recorder.recordLeaseAge(rpc.LeaseDuration - remaining)

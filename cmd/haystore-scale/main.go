@@ -81,7 +81,7 @@ func newNodesCommand(m *model) *cobra.Command {
 
   cold      starts the nodes without saved tombstones
   restart   starts them with the tombstones that they had saved
-  stop      kills them
+  stop      kills them, and has to last until their successors are built
   map       fetches the volume map, as a gateway without a file does
 
 A rate is for the whole site. Any phase with one, even of 0, also opens and seals volumes.`,
@@ -106,7 +106,8 @@ A rate is for the whole site. Any phase with one, even of 0, also opens and seal
 	flags := command.Flags()
 	flags.IntVar(&o.index, "shard", 0, "which share of the site's nodes this process simulates, from 0")
 	flags.IntVar(&o.count, "shard-count", 1, "processes that simulate the site")
-	flags.Int64Var(&o.startUnix, "start-at", 0, "Unix `time` at which the first phase begins; default: at once")
+	flags.Int64Var(&o.startUnix, "start-at", 0, "Unix `time` at which the first phase begins")
+	_ = command.MarkFlagRequired("start-at")
 	flags.StringVar(&o.deletingSites, "deleting-sites", "a", "`sites` whose gateways delete: a, b or ab")
 	flags.Float64Var(&o.volumeRate, "volume-rate", 5, "volumes that each site opens and seals per second")
 	flags.StringSliceVar(&o.memberURLs, "member-urls", nil, "base `URLs` of the members whose metrics are reported")

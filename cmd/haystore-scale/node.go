@@ -33,25 +33,25 @@ type simulatedNode struct {
 	node                     cluster.Node
 	copies                   [][]copyRef // by disk
 	directory, peerDirectory *rpc.DirectoryClient
+	leases                   *lease.Client
 	deletes                  *deletion.Batcher
 	recorder                 *recorder
 
 	// lastVolume is the last that a new session subscribes to, so no other has an older lease.
-	lastVolume atomic.Pointer[lease.Volume]
+	lastVolume *lease.Volume
 	// isServing is the result of the latest sampleLease.
 	isServing     bool
 	isInventoried atomic.Bool
 	inventories   chan cluster.DiskID
 }
 
-// startLoops runs the node until ctx ends. Its store has saved all tombstones up to savedCursor.
-func (n *simulatedNode) startLoops(ctx context.Context, running *sync.WaitGroup, savedCursor rpc.Cursor) {
+// startLoops runs the node until ctx ends.
+func (n *simulatedNode) startLoops(ctx context.Context, running *sync.WaitGroup) {
 	logger := slog.New(slog.DiscardHandler)
 	// A monitor that does not run reports that the link is up.
 	n.deletes = deletion.NewBatcher(n.directory, remotesite.NewMonitor(nil, logger), logger)
 	n.inventories = make(chan cluster.DiskID, len(n.copies))
-	renewLeases := func(ctx context.Context) { n.renewLeases(ctx, savedCursor) }
-	for _, loop := range []func(context.Context){n.sendHeartbeats, n.sendInventories, n.followRoutes, renewLeases, n.deletes.Run} {
+	for _, loop := range []func(context.Context){n.sendHeartbeats, n.sendInventories, n.followRoutes, n.leases.Run, n.deletes.Run} {
 		running.Go(func() { loop(ctx) })
 	}
 }

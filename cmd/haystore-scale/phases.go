@@ -24,6 +24,8 @@ type phase struct {
 	deleteRate float64
 }
 
+func (p phase) startsNodes() bool { return p.name == "cold" || p.name == "restart" }
+
 func parsePhases(arguments []string) (phases []phase, err error) {
 	for _, argument := range arguments {
 		name, rest, _ := strings.Cut(argument, ":")
@@ -35,6 +37,9 @@ func parsePhases(arguments []string) (phases []phase, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("phase %q, expected NAME:DURATION[:DELETES_PER_SECOND]: %w", argument, err)
 		}
+		if isStopped := len(phases) == 0 || phases[len(phases)-1].name == "stop"; isStopped != parsed.startsNodes() {
+			return nil, fmt.Errorf("phase %q, expected cold or restart at the start and after stop, and nowhere else", argument)
+		}
 		phases = append(phases, parsed)
 	}
 	return phases, nil
@@ -43,16 +48,24 @@ func parsePhases(arguments []string) (phases []phase, err error) {
 // runPhases keeps to a fixed schedule, so that all shards change phase together.
 func (s *shard) runPhases(ctx context.Context, phases []phase, output io.Writer) error {
 	defer s.stopNodes()
-	startAt := time.Now()
-	if s.options.startUnix != 0 {
-		if startAt = time.Unix(s.options.startUnix, 0); time.Until(startAt) < 0 {
-			return fmt.Errorf("--start-at was %s ago, expected a time after the nodes are prepared", time.Since(startAt))
-		}
+	if err := s.saveCursor(ctx); err != nil {
+		return err
 	}
-	s.saveCursor(ctx)
-	wakeup.Sleep(ctx, time.Until(startAt))
+	startAt := time.Unix(s.options.startUnix, 0)
 	var results []phaseResult
 	for _, next := range phases {
+		if next.startsNodes() {
+			s.prepareNodes(next.name == "restart")
+			if time.Until(startAt) < 0 {
+				return fmt.Errorf("the nodes were prepared %s too late, expected a later --start-at or a longer stop phase", time.Since(startAt))
+			}
+			wakeup.Sleep(ctx, time.Until(startAt))
+		}
+		if next.name == "stop" {
+			s.stopNodes()
+			startAt = startAt.Add(next.duration)
+			continue
+		}
 		result := s.runPhase(ctx, next, startAt)
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -77,10 +90,9 @@ func (s *shard) runPhase(ctx context.Context, current phase, startAt time.Time) 
 	defer cancel()
 	pending := map[string]func(*simulatedNode) bool{}
 	switch current.name {
-	case "stop":
-		s.stopNodes()
 	case "cold", "restart":
-		s.startNodes(ctx, current.name == "restart")
+		s.recorder.takeStatistics() // discards the calls that the stop has interrupted
+		s.startNodes(ctx)
 		pending["all nodes serve"] = func(n *simulatedNode) bool { return n.isServing }
 		pending["all disks take new copies"] = func(n *simulatedNode) bool { return n.isInventoried.Load() }
 	case "map":
@@ -88,7 +100,7 @@ func (s *shard) runPhase(ctx context.Context, current phase, startAt time.Time) 
 			result.Events["a new gateway has all routes"] = s.fetchVolumeMap(phaseCtx)
 		}
 	}
-	if current.hasLoad && len(s.nodes) > 0 {
+	if current.hasLoad {
 		s.startLoad(phaseCtx, current.deleteRate)
 	}
 	for ; phaseCtx.Err() == nil; wakeup.Sleep(phaseCtx, pollInterval) {

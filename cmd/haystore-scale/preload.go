@@ -58,7 +58,7 @@ func preloadMember(m model, settings node.DirectoryConfig) (err error) {
 	if err != nil {
 		return err
 	}
-	preloader, err := consensus.OpenPreloader(settings.DataDirectory)
+	preloader, err := consensus.OpenPreloader(settings.DataDirectory, state.NewVersionCollector)
 	if err != nil {
 		return err
 	}

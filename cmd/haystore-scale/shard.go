@@ -4,10 +4,13 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/node"
@@ -44,10 +47,10 @@ type shard struct {
 	recorder  recorder
 
 	// nodes is empty while they are stopped. savedCursor is read only then.
-	nodes       []*simulatedNode
-	savedCursor rpc.Cursor
-	cancelNodes context.CancelFunc
-	running     sync.WaitGroup
+	nodes, prepared []*simulatedNode
+	savedCursor     rpc.Cursor
+	cancelNodes     context.CancelFunc
+	running         sync.WaitGroup
 }
 
 func newShard(m model, config node.ProcessConfig, options shardOptions) (*shard, error) {
@@ -76,37 +79,54 @@ func (s *shard) holdsForAll(condition func(*simulatedNode) bool) bool {
 }
 
 // saveCursor takes the cursor of an empty session's grant, which is also that of every current store.
-func (s *shard) saveCursor(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+func (s *shard) saveCursor(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	if grant, err := rpc.RenewLease.CallDirectory(ctx, s.directory, rpc.RenewLeaseRequest{Session: rand.Uint64()}); err == nil {
+	grant, err := rpc.RenewLease.CallDirectory(ctx, s.directory, rpc.RenewLeaseRequest{Session: rand.Uint64()})
+	if err == nil {
 		s.savedCursor = grant.Cursor
 	}
+	return err
 }
 
-// startNodes starts all nodes at once, as new processes.
-func (s *shard) startNodes(ctx context.Context, hasSavedTombstones bool) {
-	s.stopNodes()
+// prepareNodes builds new processes for startNodes. Each real one does that on its own machine, so it is not timed.
+func (s *shard) prepareNodes(hasSavedTombstones bool) {
 	var cursor rpc.Cursor
 	if hasSavedTombstones {
 		cursor = s.savedCursor
 	}
-	ctx, s.cancelNodes = context.WithCancel(ctx)
+	runtime.GC() // frees the previous processes
+	var mounts errgroup.Group
+	mounts.SetLimit(runtime.GOMAXPROCS(0))
 	for index := range s.countNodes() {
 		client := rpc.NewClient(s.rpcOptions)
-		started := &simulatedNode{
+		prepared := &simulatedNode{
 			model: s.model, node: s.model.buildNode(s.site, s.firstNode+index, cluster.NewRandomID[cluster.ProcessID]()),
 			copies: s.copies[index*s.model.DisksPerNode:][:s.model.DisksPerNode], recorder: &s.recorder,
 			directory:     rpc.NewDirectoryClient(client, s.site, s.config.DirectoryMembers),
 			peerDirectory: rpc.NewDirectoryClient(client, s.site.GetPeer(), s.config.PeerDirectoryMembers),
 		}
-		started.startLoops(ctx, &s.running, cursor)
-		context.AfterFunc(ctx, client.Close)
-		s.nodes = append(s.nodes, started)
+		s.prepared = append(s.prepared, prepared)
+		mounts.Go(func() error {
+			prepared.mountDisks(cursor)
+			return nil
+		})
+	}
+	_ = mounts.Wait()
+	runtime.GC()
+}
+
+// startNodes starts all prepared nodes at once.
+func (s *shard) startNodes(ctx context.Context) {
+	ctx, s.cancelNodes = context.WithCancel(ctx)
+	s.nodes, s.prepared = s.prepared, nil
+	for _, started := range s.nodes {
+		started.startLoops(ctx, &s.running)
+		context.AfterFunc(ctx, started.directory.Client.Close)
 	}
 	s.running.Go(func() {
 		for wakeup.Sleep(ctx, saveInterval); ctx.Err() == nil; wakeup.Sleep(ctx, saveInterval) {
-			s.saveCursor(ctx)
+			_ = s.saveCursor(ctx) // the stores could not renew either
 		}
 	})
 }

@@ -53,6 +53,9 @@ func (m Member) validate() error {
 	return nil
 }
 
+// NewCollector creates the collector of one block property for one table.
+type NewCollector = func() pebble.BlockPropertyCollector
+
 // Options are the arguments of Open.
 type Options struct {
 	Config        Config
@@ -63,8 +66,10 @@ type Options struct {
 	// find the group.
 	Seeds        []string
 	StateMachine StateMachine
-	Client       *rpc.Client
-	Logger       *slog.Logger
+	// Collectors add the state machine's properties to the tables that are written.
+	Collectors []NewCollector
+	Client     *rpc.Client
+	Logger     *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 }
@@ -84,6 +89,7 @@ type Group struct {
 	workers  sync.WaitGroup
 	// stagingMutex is held while a snapshot is received.
 	stagingMutex sync.Mutex
+	isStaging    atomic.Bool
 	// viewMutex is held for reading by each View, so that Close can wait for them.
 	viewMutex sync.RWMutex
 	isClosed  bool
@@ -111,7 +117,7 @@ func Open(options Options) (*Group, error) {
 	if err := errors.Join(options.Config.Validate(), options.Self.validate()); err != nil {
 		return nil, err
 	}
-	storage, err := openStorage(vfs.Default, options.DataDirectory, options.Config, options.Logger)
+	storage, err := openStorage(vfs.Default, options.DataDirectory, options.Config, options.Logger, options.Collectors...)
 	if err != nil {
 		return nil, err
 	}
@@ -249,6 +255,9 @@ func (g *Group) AwaitLeadership(ctx context.Context) (context.Context, error) {
 
 // GetStatus returns this member's view of the group without blocking. The caller must not modify it.
 func (g *Group) GetStatus() Status { return *g.status.Load() }
+
+// IsReceivingSnapshot reports whether the applied state is about to be replaced, which may take minutes.
+func (g *Group) IsReceivingSnapshot() bool { return g.isStaging.Load() }
 
 // AddMember admits a name, on the leader. The member votes once it has started and caught up.
 // It succeeds without effect if the name is present.

@@ -18,8 +18,8 @@ type Preloader struct {
 }
 
 // OpenPreloader opens the data directory of a member that has never run.
-func OpenPreloader(dataDirectory string) (*Preloader, error) {
-	storage, err := openStorage(vfs.Default, dataDirectory, DefaultConfig(), slog.New(slog.DiscardHandler))
+func OpenPreloader(dataDirectory string, collectors ...NewCollector) (*Preloader, error) {
+	storage, err := openStorage(vfs.Default, dataDirectory, DefaultConfig(), slog.New(slog.DiscardHandler), collectors...)
 	if err != nil {
 		return nil, err
 	}

@@ -89,7 +89,9 @@ func (g *Group) acceptSnapshot(_ context.Context, incoming *envelope) (func(*rpc
 }
 
 func (g *Group) receiveSnapshot(stream *rpc.Stream, incoming *envelope) error {
+	g.isStaging.Store(true)
 	staged, err := g.storage.stageSnapshot(stallDetectingReader{stream}, stagedTableBytes)
+	g.isStaging.Store(false)
 	if err != nil {
 		return err
 	}

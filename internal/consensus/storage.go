@@ -55,13 +55,14 @@ type pebbleStorage struct {
 	staged []string
 }
 
-func openStorage(fs vfs.FS, dataDirectory string, config Config, logger *slog.Logger) (*pebbleStorage, error) {
+func openStorage(fs vfs.FS, dataDirectory string, config Config, logger *slog.Logger, collectors ...NewCollector) (*pebbleStorage, error) {
 	options := &pebble.Options{
-		FS:                 fs,
-		Logger:             libraryLogger{logger},
-		FormatMajorVersion: pebble.FormatValueSeparation,
-		CacheSize:          int64(config.CacheSize),
-		MemTableSize:       16 << 20,
+		FS:                      fs,
+		Logger:                  libraryLogger{logger},
+		FormatMajorVersion:      pebble.FormatValueSeparation,
+		CacheSize:               int64(config.CacheSize),
+		BlockPropertyCollectors: collectors,
+		MemTableSize:            16 << 20,
 		// A write stall would delay heartbeats, so bursts may queue more than Pebble's defaults allow.
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       100,

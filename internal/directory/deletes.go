@@ -31,13 +31,15 @@ const (
 	minEagerNeedles = 64
 	sparseInterval  = 200 * time.Millisecond
 	overlapMemory   = time.Second
+	// Above busyCallRate calls per second, gateways are asked for fewer and larger ones.
+	busyCallRate = 2500
 )
 
 // deleteQueue merges the requests that arrive during one commit into the next. Each gateway of a large site sees
 // too few deletes to batch them, and a record costs several times as much as a tombstone.
 type deleteQueue struct {
-	limiter *rate.Limiter
-	signal  wakeup.Signal
+	limiter, callLimiter *rate.Limiter
+	signal               wakeup.Signal
 
 	mutex   sync.Mutex
 	records []*deleteRecord
@@ -51,12 +53,16 @@ type deleteQueue struct {
 type deleteRecord struct {
 	needles      []cluster.NeedleKey
 	requestCount int
+	isBusy       bool
 	done         chan struct{}
 	err          error
 }
 
 func newDeleteQueue(needlesPerSecond int) *deleteQueue {
-	return &deleteQueue{limiter: rate.NewLimiter(rate.Limit(needlesPerSecond), rpc.MaxDeleteBatch), signal: wakeup.NewSignal()}
+	return &deleteQueue{
+		limiter:     rate.NewLimiter(rate.Limit(needlesPerSecond), rpc.MaxDeleteBatch),
+		callLimiter: rate.NewLimiter(busyCallRate, busyCallRate/2), signal: wakeup.NewSignal(),
+	}
 }
 
 func (q *deleteQueue) addRequest(needles []cluster.NeedleKey) (*deleteRecord, error) {
@@ -74,6 +80,7 @@ func (q *deleteQueue) addRequest(needles []cluster.NeedleKey) (*deleteRecord, er
 	record := q.records[len(q.records)-1]
 	record.needles = append(record.needles, needles...)
 	record.requestCount++
+	record.isBusy = !q.callLimiter.Allow() || record.isBusy
 	if q.waitingCount.Add(1) > 1 {
 		q.overlapAt = time.Now()
 	}
@@ -100,23 +107,23 @@ func (q *deleteQueue) takeRecord(elapsed time.Duration) (_ *deleteRecord, delay 
 	return record, 0
 }
 
-func (l *leader) deleteNeedles(ctx context.Context, request rpc.DeleteNeedlesRequest) (rpc.Empty, error) {
+func (l *leader) deleteNeedles(ctx context.Context, request rpc.DeleteNeedlesRequest) (rpc.DeleteNeedlesResponse, error) {
 	if count := len(request.Needles); count == 0 || count > rpc.MaxDeleteBatch {
-		return rpc.Empty{}, rpc.Errorf(rpc.CodeInvalid, "request has %d needles, expected 1 to %d", count, rpc.MaxDeleteBatch)
+		return rpc.DeleteNeedlesResponse{}, rpc.Errorf(rpc.CodeInvalid, "request has %d needles, expected 1 to %d", count, rpc.MaxDeleteBatch)
 	}
 	if err := l.checkWritable(); err != nil {
-		return rpc.Empty{}, err
+		return rpc.DeleteNeedlesResponse{}, err
 	}
 	record, err := l.deletes.addRequest(request.Needles)
 	if err != nil {
-		return rpc.Empty{}, err
+		return rpc.DeleteNeedlesResponse{}, err
 	}
 	defer l.deletes.waitingCount.Add(-1)
 	select {
 	case <-record.done:
-		return rpc.Empty{}, record.err
+		return rpc.DeleteNeedlesResponse{IsBusy: record.isBusy}, record.err
 	case <-ctx.Done():
-		return rpc.Empty{}, context.Cause(ctx)
+		return rpc.DeleteNeedlesResponse{}, context.Cause(ctx)
 	}
 }
 

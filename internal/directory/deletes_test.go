@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
@@ -50,4 +51,14 @@ func TestOnlySmallRecordsOfOverlappingDeletesWait(t *testing.T) {
 	addRequest(minEagerNeedles)
 	record, _ = queue.takeRecord(0)
 	require.NotNil(t, record, "a large record")
+}
+
+func TestManyCallsMarkTheirRecordAsBusy(t *testing.T) {
+	queue := newDeleteQueue(1)
+	queue.callLimiter = rate.NewLimiter(0, 2)
+	for _, expected := range []bool{false, false, true} {
+		record, err := queue.addRequest(make([]cluster.NeedleKey, 1))
+		require.NoError(t, err)
+		require.Equal(t, expected, record.isBusy)
+	}
 }

@@ -82,9 +82,9 @@ func (f *routeFeed) publishBatches(ctx context.Context) {
 }
 
 func (f *routeFeed) followRoutes(ctx context.Context, request rpc.FollowRoutesRequest) (rpc.FollowRoutesResponse, error) {
-	meta := f.state.GetMeta()
-	if !meta.IsImported() {
-		return rpc.FollowRoutesResponse{}, state.ErrNotImported
+	meta, err := f.state.GetUsableMeta()
+	if err != nil {
+		return rpc.FollowRoutesResponse{}, err
 	}
 	cursor := request.Cursor
 	if cursor.Incarnation != meta.Incarnation {

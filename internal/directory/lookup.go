@@ -15,8 +15,8 @@ import (
 // The handlers in this file run on every member.
 
 func (d *Directory) lookupNeedle(_ context.Context, key cluster.NeedleKey) (response rpc.LookupNeedleResponse, err error) {
-	if !d.state.GetMeta().IsImported() {
-		return response, state.ErrNotImported
+	if _, err := d.state.GetUsableMeta(); err != nil {
+		return response, err
 	}
 	response.Route.Volume = key.Volume
 	err = d.state.View(func(view state.View) error {

@@ -196,7 +196,7 @@ func (d *fakeDirectory) registerHandlers(server *rpc.Server, deleteEverywhere fu
 	rpc.Handle(server, rpc.SampleNodes, func(context.Context, rpc.SampleNodesRequest) (rpc.SampleNodesResponse, error) {
 		return rpc.SampleNodesResponse{Nodes: []cluster.Node{d.gateway}}, nil
 	})
-	rpc.Handle(server, rpc.DeleteNeedles, func(_ context.Context, request rpc.DeleteNeedlesRequest) (_ rpc.Empty, err error) {
+	rpc.Handle(server, rpc.DeleteNeedles, func(_ context.Context, request rpc.DeleteNeedlesRequest) (_ rpc.DeleteNeedlesResponse, err error) {
 		d.withLock(func() {
 			if err = d.deleteFailure; err == nil {
 				d.deleteBatches = append(d.deleteBatches, request.Needles)
@@ -205,7 +205,7 @@ func (d *fakeDirectory) registerHandlers(server *rpc.Server, deleteEverywhere fu
 				}
 			}
 		})
-		return rpc.Empty{}, err
+		return rpc.DeleteNeedlesResponse{}, err
 	})
 }
 

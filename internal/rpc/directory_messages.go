@@ -10,11 +10,11 @@ import (
 // answer CodeNotLeader. A directory that has not imported its peer's state answers CodeUnavailable to every
 // call that grants, allocates or proves an absence.
 var (
-	Heartbeat       = NewDirectoryMethod[HeartbeatRequest, HeartbeatResponse]("Heartbeat", AllowLocalNode|LeaderOnly)
+	Heartbeat       = NewDirectoryMethod[HeartbeatRequest, HeartbeatResponse]("Heartbeat", AllowLocalNode|LeaderOnly|Brief)
 	ReportCopies    = NewDirectoryMethod[ReportCopiesRequest, Empty]("ReportCopies", AllowLocalNode|LeaderOnly)
 	AllocateVolume  = NewDirectoryMethod[AllocateVolumeRequest, AllocateVolumeResponse]("AllocateVolume", AllowLocalNode|LeaderOnly)
 	SealVolume      = NewDirectoryMethod[SealVolumeRequest, Empty]("SealVolume", AllowLocalNode|LeaderOnly)
-	DeleteNeedles   = NewDirectoryMethod[DeleteNeedlesRequest, Empty]("DeleteNeedles", AllowLocalNode|LeaderOnly|Batched)
+	DeleteNeedles   = NewDirectoryMethod[DeleteNeedlesRequest, DeleteNeedlesResponse]("DeleteNeedles", AllowLocalNode|LeaderOnly|Batched|Brief)
 	FollowRoutes    = NewDirectoryMethod[FollowRoutesRequest, FollowRoutesResponse]("FollowRoutes", AllowLocalNode|LongPoll)
 	LookupNeedle    = NewDirectoryMethod[cluster.NeedleKey, LookupNeedleResponse]("LookupNeedle", AllowAll)
 	GetKeys         = NewDirectoryMethod[Empty, GetKeysResponse]("GetKeys", AllowAll)
@@ -172,6 +172,12 @@ const MaxDeleteBatch = 1 << 17
 // which takes a round trip over the link even for a repeat. A throttled request gets CodeOverloaded.
 type DeleteNeedlesRequest struct {
 	Needles []cluster.NeedleKey
+}
+
+// DeleteNeedlesResponse confirms the tombstones.
+type DeleteNeedlesResponse struct {
+	// IsBusy asks the gateway to collect deletes for longer, because the leader gets many calls.
+	IsBusy bool `cbor:",omitempty"`
 }
 
 // Cursor is a position in one directory's history. A cursor of another incarnation counts as zero.

@@ -171,22 +171,34 @@ func readUpdates(view state.View, pending map[cluster.VolumeID]rpc.Cursor) ([]rp
 	if err != nil {
 		return nil, err
 	}
-	reader, err := view.OpenTombstones()
-	if err != nil {
-		return nil, err
+	getVersion := func(cursor rpc.Cursor) uint64 {
+		if cursor.Incarnation != meta.Incarnation || cursor.Version > meta.Version {
+			return 0
+		}
+		return cursor.Version
 	}
-	defer reader.Close()
+	oldestVersion := meta.Version
+	for _, cursor := range pending {
+		if version := getVersion(cursor); version > 0 {
+			oldestVersion = min(oldestVersion, version)
+		}
+	}
+	// The volumes that have a cursor are read without loading older blocks.
+	var readers [2]state.TombstoneReader
+	for index, version := range []uint64{0, oldestVersion} {
+		if readers[index], err = view.OpenTombstones(version); err != nil {
+			return nil, err
+		}
+		defer readers[index].Close()
+	}
 	var updates []rpc.TombstoneUpdate
 	var byteCount int
 	for index, volume := range slices.Sorted(maps.Keys(pending)) {
 		if index == maxPageVolumes || byteCount > maxPageBytes {
 			break
 		}
-		cursor := pending[volume]
-		if cursor.Incarnation != meta.Incarnation || cursor.Version > meta.Version {
-			cursor.Version = 0
-		}
-		bitmap, err := reader.ReadEncoded(volume, cursor.Version)
+		version := getVersion(pending[volume])
+		bitmap, err := readers[min(version, 1)].ReadEncoded(volume, version)
 		if err != nil {
 			return nil, err
 		}

@@ -79,10 +79,10 @@ type State struct {
 	observers []Observer
 }
 
-// Open loads the member. It sets options.StateMachine itself.
+// Open loads the member. It sets options.StateMachine and options.Collectors itself.
 func Open(options consensus.Options) (*State, error) {
 	s := &State{}
-	options.StateMachine = &machine{state: s}
+	options.StateMachine, options.Collectors = &machine{state: s}, []consensus.NewCollector{state.NewVersionCollector}
 	var err error
 	if s.Group, err = consensus.Open(options); err != nil {
 		return nil, err
@@ -144,16 +144,27 @@ func (s *State) GetMeta() state.Meta {
 	return s.topology.Meta
 }
 
-// AwaitImportedBarrier is a linearizable read of Meta that fails until the other site's state is imported.
+// GetUsableMeta is GetMeta for a request that another member should serve if this one is far behind.
+func (s *State) GetUsableMeta() (state.Meta, error) {
+	meta := s.GetMeta()
+	switch {
+	case s.Group.IsReceivingSnapshot():
+		return meta, rpc.Errorf(rpc.CodeUnavailable, "this member is receiving a snapshot")
+	case !meta.IsImported():
+		return meta, state.ErrNotImported
+	}
+	return meta, nil
+}
+
+// AwaitImportedBarrier is a linearizable GetUsableMeta.
 func (s *State) AwaitImportedBarrier(ctx context.Context) (state.Meta, error) {
+	if _, err := s.GetUsableMeta(); err != nil { // the barrier would outlast the caller's timeout
+		return state.Meta{}, err
+	}
 	if err := s.Group.AwaitReadBarrier(ctx); err != nil {
 		return state.Meta{}, fmt.Errorf("read barrier: %w", err)
 	}
-	meta := s.GetMeta()
-	if !meta.IsImported() {
-		return state.Meta{}, state.ErrNotImported
-	}
-	return meta, nil
+	return s.GetUsableMeta()
 }
 
 // machine implements consensus.StateMachine.

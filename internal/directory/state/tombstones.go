@@ -95,10 +95,14 @@ type TombstoneReader struct {
 	iterator *pebble.Iterator
 }
 
-// OpenTombstones returns a reader, which the caller must close.
-func (v View) OpenTombstones() (TombstoneReader, error) {
+// OpenTombstones returns a reader, which the caller must close. No read may ask for versions up to afterVersion.
+func (v View) OpenTombstones(afterVersion uint64) (TombstoneReader, error) {
 	prefix := makeKey(prefixTombstone)
-	iterator, err := v.Reader.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: getUpperBound(prefix)})
+	iterator, err := v.Reader.NewIter(&pebble.IterOptions{
+		LowerBound: prefix, UpperBound: getUpperBound(prefix),
+		// Pebble appends to the slice for each table.
+		PointKeyFilters: append(make([]pebble.BlockPropertyFilter, 0, 2), newVersionFilter(afterVersion)),
+	})
 	return TombstoneReader{iterator}, err
 }
 

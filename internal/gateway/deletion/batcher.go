@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -19,6 +20,9 @@ const (
 	senderCount = 3
 	// callInterval separates two calls, so that the first deletes of a burst do not occupy every sender.
 	callInterval = 5 * time.Millisecond
+	// busyCallInterval applies instead after a call that was throttled or found the leader busy. A call costs the
+	// leader ten times as much as a needle, and each gateway of a large site sees too few deletes to batch them.
+	busyCallInterval = 250 * time.Millisecond
 	// commitTimeout outlasts the election of a directory leader.
 	commitTimeout = 5 * time.Second
 	retryDelay    = 100 * time.Millisecond
@@ -42,6 +46,7 @@ type Batcher struct {
 	directory     *rpc.DirectoryClient
 	link          *remotesite.Monitor
 	logger        *slog.Logger
+	isLeaderBusy  atomic.Bool
 	batchQueued   wakeup.Signal
 	orphansQueued wakeup.Signal
 	// file is nil without LoadOrphans. orphansChanged wakes its writer.
@@ -128,13 +133,20 @@ func (b *Batcher) Run(ctx context.Context) {
 func (b *Batcher) sendBatches(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
+	var sentAt time.Time
 	for slots := make(chan struct{}, senderCount); ctx.Err() == nil; wakeup.Sleep(ctx, callInterval) {
 		slots <- struct{}{}
 		b.batchQueued.Wait(ctx, time.Hour)
+		if b.isLeaderBusy.Load() {
+			wakeup.Sleep(ctx, busyCallInterval-time.Since(sentAt))
+		}
 		b.mutex.Lock()
 		sent := b.next
 		b.next = nil
 		b.mutex.Unlock()
+		if sent != nil {
+			sentAt = time.Now()
+		}
 		calls.Go(func() {
 			if sent != nil {
 				sent.err = b.commitTombstones(ctx, sent.needles)
@@ -166,7 +178,8 @@ func (b *Batcher) commitTombstones(ctx context.Context, needles []cluster.Needle
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	for {
-		_, err := rpc.DeleteNeedles.CallDirectory(ctx, b.directory, rpc.DeleteNeedlesRequest{Needles: needles})
+		response, err := rpc.DeleteNeedles.CallDirectory(ctx, b.directory, rpc.DeleteNeedlesRequest{Needles: needles})
+		b.isLeaderBusy.Store(response.IsBusy || rpc.GetCode(err) == rpc.CodeOverloaded)
 		// While the other site's nodes answer, its directory is probably only electing a leader.
 		if rpc.GetCode(err) != rpc.CodeLinkDown || b.link.CheckLink() != nil {
 			return err

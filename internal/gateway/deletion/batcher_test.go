@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -42,14 +43,14 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
-func (f *fixture) serveDelete(ctx context.Context, request rpc.DeleteNeedlesRequest) (rpc.Empty, error) {
+func (f *fixture) serveDelete(ctx context.Context, request rpc.DeleteNeedlesRequest) (rpc.DeleteNeedlesResponse, error) {
 	answer := make(chan error, 1)
 	f.calls <- directoryCall{request.Needles, answer}
 	select {
 	case err := <-answer:
-		return rpc.Empty{}, err
+		return rpc.DeleteNeedlesResponse{}, err
 	case <-ctx.Done():
-		return rpc.Empty{}, ctx.Err()
+		return rpc.DeleteNeedlesResponse{}, ctx.Err()
 	}
 }
 
@@ -111,6 +112,19 @@ func TestDeleteGetsTheOutcomeOfItsOwnCall(t *testing.T) {
 	require.NoError(t, later.Wait())
 	earlierCall.answer <- errThrottled
 	require.Error(t, earlier.Wait())
+}
+
+func TestThrottledGatewaySpacesItsCalls(t *testing.T) {
+	f := newFixture(t)
+	f.startLoop(f.Run)
+	startedAt := time.Now()
+	for _, answer := range []error{errThrottled, nil} {
+		deleting := f.startDelete(makeKeys(1)...)
+		f.receiveCall().answer <- answer
+		require.Equal(t, answer == nil, deleting.Wait() == nil)
+	}
+	require.GreaterOrEqual(t, time.Since(startedAt), busyCallInterval)
+	require.False(t, f.isLeaderBusy.Load())
 }
 
 func TestFullQueueRefusesAllNeedlesOfADelete(t *testing.T) {

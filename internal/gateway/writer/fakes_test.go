@@ -120,13 +120,13 @@ func (f *fixture) registerDirectory(server *rpc.Server, site cluster.Site, volum
 		f.seals[request.Volume] = request.NeedleCount
 		return rpc.Empty{}, nil
 	})
-	rpc.Handle(server, rpc.DeleteNeedles, func(_ context.Context, request rpc.DeleteNeedlesRequest) (rpc.Empty, error) {
+	rpc.Handle(server, rpc.DeleteNeedles, func(_ context.Context, request rpc.DeleteNeedlesRequest) (rpc.DeleteNeedlesResponse, error) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		for _, key := range request.Needles {
 			f.tombstones[key] = true
 		}
-		return rpc.Empty{}, nil
+		return rpc.DeleteNeedlesResponse{}, nil
 	})
 }
 

@@ -37,9 +37,9 @@ type failover struct {
 	random       *rand.Rand
 	localSite    cluster.Site
 	memberCounts [2]int
-	// nextIndexes rotates through each site's members.
-	nextIndexes [2]int
-	site        cluster.Site
+	// orders has each site's member indexes, next first. It is random, so that a dead member's sessions spread evenly.
+	orders [2][]int
+	site   cluster.Site
 
 	// The remaining fields count from the last grant. The site fields also restart when site changes.
 	failureCount     int
@@ -54,16 +54,16 @@ func newFailover(localSite cluster.Site, memberCounts [2]int, random *rand.Rand)
 	return f
 }
 
-// shuffleMembers makes each site's next member a random one.
 func (f *failover) shuffleMembers() {
 	for site, count := range f.memberCounts {
-		f.nextIndexes[site] = f.random.IntN(max(count, 1))
+		f.orders[site] = f.random.Perm(count)
 	}
 }
 
 func (f *failover) pickMember(site cluster.Site) member {
-	f.nextIndexes[site] = (f.nextIndexes[site] + 1) % f.memberCounts[site]
-	return member{site: site, index: f.nextIndexes[site]}
+	index := f.orders[site][0]
+	f.orders[site] = append(f.orders[site][1:], index)
+	return member{site: site, index: index}
 }
 
 func (f *failover) getCallTimeout() time.Duration {

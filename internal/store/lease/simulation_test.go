@@ -407,7 +407,8 @@ func TestLargeStoresSpreadOverTheMembersWithoutLosingALease(t *testing.T) {
 	sessionCounts := make([]int, simulatedMemberCount)
 	for seed := range uint64(100) {
 		s := newSimulation(seed, nil)
-		s.machine.costlyVolumeCount, s.machine.failover.nextIndexes[cluster.SiteA] = 1, 0
+		s.machine.costlyVolumeCount = 1
+		slices.Sort(s.machine.failover.orders[cluster.SiteA]) // every store begins with member 0
 		s.runFor(time.Second, func() {})
 		s.runFor(2*meanMoveInterval, func() { require.True(t, s.areAllVolumesLeased(), "seed %d", seed) })
 		require.Equal(t, cluster.SiteA, s.machine.session.member.site)
