@@ -52,6 +52,11 @@ Checked against the Linux manual pages, not against a kernel or a disk.
 | `RWF_NOWAIT` | A short or zero result is not the end of the file. | Holds: each becomes a blocking read, which covers the bug in Linux 5.9 and 5.10. |
 | `sendmsg` | A closed peer raises no signal. | Documented for `MSG_NOSIGNAL`. |
 | `CLOCK_BOOTTIME` | It counts suspension. | Documented for the kernel's own suspension. Nothing is promised for a hypervisor that freezes the guest's clock. |
+| `vmsplice` | The socket references the caller's pages, for no bounded time. | The manual promises no point at which they are free again, and the code assumes none: it never writes to a spliced page. |
+| `MADV_DONTNEED` | Later writes go to new pages, and a socket keeps the old ones. | The first is documented for private anonymous memory. The second follows from page reference counts; `TestSplicedPagesKeepTheirBytesWhileTheRingIsReused` checks it on the running kernel. It fails on locked memory, and the cache then uses ordinary buffers. |
+| `splice` | It does not block, and a closed peer does no harm. | `SPLICE_F_NONBLOCK` covers the pipe and `O_NONBLOCK` the socket. It has no `MSG_NOSIGNAL`, but Go ignores `SIGPIPE` for descriptors above 2. |
+| `SIOCOUTQ` | Zero means that no spliced page is referenced. | **Not on loopback,** where the receiver's queue holds acknowledged pages. Only the memory bound depends on it. |
+| `MADV_COLLAPSE` | It needs a resident page in each range, and has no lasting effect. | Documented. It may compact memory, so only background work uses it. |
 
 ## The narrowed consensus simulation
 
