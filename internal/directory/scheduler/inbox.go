@@ -12,7 +12,7 @@ import (
 const (
 	// Volumes with new tombstones are examined in batches, at a bounded rate. The sweep finds what overflows.
 	tombstoneInterval   = time.Second
-	maxTombstonedBatch  = 500
+	maxTombstonedBatch  = 100
 	maxTombstonedQueued = 1 << 17
 )
 
