@@ -21,6 +21,7 @@ const (
 	// silentTickLimit is the number of probe intervals without a round trip after which the link is down.
 	// Counting ticks rather than time keeps a pause of this process from looking like an outage.
 	silentTickLimit = 5
+	queuedTickCount = 2
 	probeTimeout    = 2 * time.Second
 	// demandTicks is how long probing continues after the last use. An idle gateway sends no probes.
 	demandTicks = int32(40 * time.Second / probeInterval)
@@ -163,9 +164,11 @@ func (m *Monitor) Run(ctx context.Context) {
 			}
 		}
 		wakeup.Sleep(ctx, probeInterval)
-		// A timer's goroutine runs next, but one that a reply has woken joins the end of the run queue. A tick has to
-		// wait as long, or a backlog in this process would look like an outage.
-		runtime.Gosched()
+		// A timer's goroutine runs next, but a probe waits at the end of the run queue, in both sites. The last ticks
+		// before a verdict wait as long, or a backlog would look like an outage.
+		if silentTicks > silentTickLimit-queuedTickCount {
+			runtime.Gosched()
+		}
 	}
 }
 
