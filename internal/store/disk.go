@@ -37,6 +37,8 @@ type Disk struct {
 	files  *volume.Disk
 	// mounted is closed once every copy that the disk held at start is in copies or unreadable.
 	mounted chan struct{}
+	// lastOpenedAt is the clock.Instant at which the disk, or its latest copy, was opened.
+	lastOpenedAt atomic.Int64
 	// isClone is set while the directory attributes the disk's ID to another node.
 	isClone atomic.Bool
 
@@ -66,15 +68,18 @@ func (s *Store) openDisk(fileSystem vfs.FS, path string) (*Disk, error) {
 	d := &Disk{
 		ID: id, Path: path, FS: fileSystem, Scheduler: iosched.New(s.config.Background),
 		store: s, logger: logger, lock: lock,
-		files:   volume.NewDisk(fileSystem, filepath.Join(path, volumesDirectoryName), volume.Options{Logger: logger, DirectAppends: s.cache != nil}),
 		mounted: make(chan struct{}), monitorWakeup: wakeup.NewSignal(),
 		copies: map[volume.Name]*Copy{}, unreadable: map[volume.Name]struct{}{},
 	}
+	d.files = volume.NewDisk(fileSystem, filepath.Join(path, volumesDirectoryName), volume.Options{
+		Logger: logger, DirectAppends: s.cache != nil, OnScanRead: d.recordMountProgress,
+	})
 	d.reporter = reporter{disk: d, wakeup: wakeup.NewSignal(), changed: map[*Copy]struct{}{}}
 	d.remover = remover{disk: d, wakeup: wakeup.NewSignal()}
 	d.pendingReads.Limit, d.pendingReadBytes.Limit = int64(s.config.MaxPendingReads), int64(s.config.MaxPendingReadBytes)
 	d.openVolumes.Limit, d.pendingAppendBytes.Limit = int64(s.config.MaxOpenVolumes), int64(s.config.MaxPendingAppendBytes)
 	d.refreshSpace()
+	d.lastOpenedAt.Store(int64(clock.Now()))
 	return d, nil
 }
 

@@ -32,7 +32,8 @@ const (
 
 // diskHealth derives a disk's condition from its operations. It performs no I/O, so a hung disk never blocks it.
 type diskHealth struct {
-	mutex sync.Mutex
+	mutex           sync.Mutex
+	mountProgressAt clock.Instant
 	// pendingSince has the start of each pending operation, and zero in the slots that freeSlots lists.
 	pendingSince []clock.Instant
 	freeSlots    []int
@@ -70,10 +71,17 @@ func (h *diskHealth) endOperation(slot int) {
 	h.freeSlots = append(h.freeSlots, slot)
 }
 
+// setMountProgress makes the mount count as an operation that is pending since at, or ends it if at is zero.
+func (h *diskHealth) setMountProgress(at clock.Instant) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.mountProgressAt = at
+}
+
 func (h *diskHealth) getOldestPending(now clock.Instant) time.Duration {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	oldest := now
+	oldest := cmp.Or(h.mountProgressAt, now)
 	for _, since := range h.pendingSince {
 		if since != 0 {
 			oldest = min(oldest, since)

@@ -285,3 +285,30 @@ func TestConfigValidationNamesEveryBadKey(t *testing.T) {
 		require.ErrorContains(t, err, key+" is ")
 	}
 }
+
+func TestLongScanDoesNotLookLikeAHungDisk(t *testing.T) {
+	f := startFixture(t)
+	o := f.createOriginal(1, 150)
+	f.stop()
+	require.NoError(t, f.memory.Remove(o.getPath(volume.IndexSuffix)))
+	reads, resumed := make(chan clock.Instant), make(chan struct{})
+	f.setHook(func(operation vfs.Operation) error {
+		if operation.Kind == vfs.OpRead && operation.Path == o.getPath(volume.DataSuffix) && operation.Offset > 0 {
+			select {
+			case reads <- clock.Now():
+				<-resumed
+			case <-t.Context().Done():
+			}
+		}
+		return nil
+	})
+	f.startStore()
+	defer close(resumed)
+	f.waitUntil("the probe has ended", func() bool { return f.getDiskReport().SyncLatency > 0 })
+	firstReadAt := <-reads
+	resumed <- struct{}{}
+	<-reads
+	now := clock.Now()
+	require.Less(t, f.disks[0].health.getOldestPending(now), now.Sub(firstReadAt))
+	require.Positive(t, f.getDiskReport().OldestPending)
+}

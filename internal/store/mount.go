@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/volume"
 	"github.com/mipic/haystore/internal/wakeup"
@@ -42,12 +43,14 @@ func (d *Disk) mountCopies(ctx context.Context) error {
 	return nil
 }
 
+// recordMountProgress keeps the scan for a lost index from looking like a hung disk, all of whose copies the
+// directory would rebuild.
+func (d *Disk) recordMountProgress() { d.health.setMountProgress(clock.Now()) }
+
 func (d *Disk) openCopies(ctx context.Context) error {
-	var names []volume.Name
-	err := d.trackPending(func() (err error) {
-		names, err = d.files.List()
-		return err
-	})
+	d.recordMountProgress()
+	defer d.health.setMountProgress(0)
+	names, err := d.files.List()
 	if err != nil {
 		return err
 	}
@@ -55,7 +58,7 @@ func (d *Disk) openCopies(ctx context.Context) error {
 	group.SetLimit(mountConcurrency)
 	for _, name := range names {
 		if ctx.Err() == nil && d.findCopy(name) == nil {
-			group.Go(func() error { return d.trackPending(func() error { return d.openCopy(name) }) })
+			group.Go(func() error { return d.openCopy(name) })
 		}
 	}
 	return group.Wait()
@@ -64,6 +67,8 @@ func (d *Disk) openCopies(ctx context.Context) error {
 // openCopy returns only errors that are no evidence against the copy.
 func (d *Disk) openCopy(name volume.Name) error {
 	opened, err := d.files.Open(name)
+	d.recordMountProgress()
+	d.lastOpenedAt.Store(int64(clock.Now()))
 	switch {
 	case err == nil:
 		d.mountCopy(opened)

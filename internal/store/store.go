@@ -205,7 +205,7 @@ func (s *Store) Close() error {
 func (s *Store) IsReady() bool {
 	if !s.hasStarted.Load() {
 		for _, disk := range s.disks {
-			if report := disk.getReport(); !disk.isMounted() && !report.Failed && report.OldestPending < hungDiskTimeout {
+			if !disk.isMounted() && !disk.getReport().Failed && clock.Now().Sub(clock.Instant(disk.lastOpenedAt.Load())) < hungDiskTimeout {
 				return false
 			}
 		}

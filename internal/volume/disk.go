@@ -63,6 +63,8 @@ type Options struct {
 	MaxOpenFiles int
 	// DirectAppends keeps appended records out of the page cache, for a caller that caches them itself.
 	DirectAppends bool
+	// OnScanRead, unless nil, follows each read of a scan in Open, which can take minutes.
+	OnScanRead func()
 	// ReadOnly makes Open and Verify leave every file as it is, for offline tools.
 	ReadOnly bool
 }

@@ -156,6 +156,9 @@ func (s *scanner) read(offset, length int64) (_ []byte, err error) {
 		if s.window, err = s.source.readUncached(areaOffset+offset, int(min(length+backgroundTransferBytes, s.limit-offset)), transferUnpaced); err != nil {
 			return nil, err
 		}
+		if notify := s.source.disk.options.OnScanRead; notify != nil {
+			notify()
+		}
 	}
 	return s.window.Bytes[offset-s.windowOffset:][:length], nil
 }
