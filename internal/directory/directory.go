@@ -103,6 +103,7 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	d.state.Group.RegisterHandlers(server)
 	rpc.Handle(server, rpc.RenewLease, d.leases.RenewLease)
 	rpc.Handle(server, rpc.AwaitTombstones, d.leases.AwaitTombstones)
+	rpc.Handle(server, rpc.GetConfirmedCursor, d.leases.GetConfirmedCursor)
 	rpc.Handle(server, rpc.FollowRoutes, d.feed.followRoutes)
 	rpc.Handle(server, rpc.LookupNeedle, d.lookupNeedle)
 	rpc.Handle(server, rpc.GetKeys, d.getKeys)
@@ -140,6 +141,7 @@ func (d *Directory) Run(ctx context.Context) error {
 	defer loops.Wait()
 	defer cancel()
 	loops.Go(func() { d.leases.Run(ctx) })
+	loops.Go(func() { d.leases.FollowPeerCursor(ctx, d.options.PeerDirectory) })
 	loops.Go(func() { d.feed.publishBatches(ctx) })
 	loops.Go(func() {
 		for ctx.Err() == nil {

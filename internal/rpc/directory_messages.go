@@ -262,6 +262,8 @@ type RenewLeaseResponse struct {
 	Granted bool
 	// Cursor is a position that every subscribed volume has reached. It is zero without Granted, or if unknown.
 	Cursor Cursor
+	// PeerCursor is the same in the other site's directory, so that a move there fetches only what has changed.
+	PeerCursor Cursor
 }
 
 // TombstoneUpdate adds tombstones to a volume.

@@ -12,6 +12,9 @@ var (
 	PlaceOriginals = NewDirectoryMethod[PlaceOriginalsRequest, PlaceOriginalsResponse]("PlaceOriginals", AllowRemoteDirectory|LeaderOnly)
 	// DescribeVolume is read from the member's applied state, so its answer may be stale.
 	DescribeVolume = NewDirectoryMethod[cluster.Volume, DescribeVolumeResponse]("DescribeVolume", AllowRemoteDirectory)
+	// GetConfirmedCursor returns a position up to which the caller's directory, whose incarnation is the request, has
+	// committed the receiver's tombstones, or will have once its import is complete. It may be zero.
+	GetConfirmedCursor = NewDirectoryMethod[cluster.Incarnation, Cursor]("GetConfirmedCursor", AllowRemoteDirectory)
 	// ForwardPeerReports passes on what the caller's nodes have observed of the receiver's stores.
 	ForwardPeerReports = NewDirectoryMethod[ForwardPeerReportsRequest, Empty]("ForwardPeerReports", AllowRemoteDirectory|LeaderOnly)
 )

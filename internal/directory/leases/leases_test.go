@@ -283,6 +283,39 @@ func TestPushNeedsNoBarrierAndTheNextStepRepeatsIt(t *testing.T) {
 	require.EqualValues(t, deletedCount, store.tombstones[0].GetCardinality())
 }
 
+func TestConfirmedCursorStopsBeforeTheUntrimmedOutbox(t *testing.T) {
+	table, source := newTable(t)
+	deleteNeedle := func() state.Meta {
+		source.machine.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{{}}))
+		meta, err := source.machine.GetMeta()
+		require.NoError(t, err)
+		return meta
+	}
+	first, second := deleteNeedle(), deleteNeedle()
+	requireVersion := func(caller cluster.Incarnation, expected uint64) {
+		cursor, err := table.GetConfirmedCursor(t.Context(), caller)
+		require.NoError(t, err)
+		require.Equal(t, expected, cursor.Version)
+	}
+	requireVersion(first.Peer, 0)
+	for _, confirmed := range []state.Meta{first, second} {
+		source.machine.MustApply(state.TrimOutbox{Peer: confirmed.Peer, End: confirmed.OutboxEnd})
+		requireVersion(first.Peer, confirmed.Version)
+	}
+	deleteNeedle()
+	requireVersion(first.Peer, second.Version)
+	requireVersion(first.Peer+1, 0)
+}
+
+func TestPeerCursorIsOlderThanTheBarrierOfItsGrant(t *testing.T) {
+	table, source := newTable(t)
+	table.peerCursor.Store(&rpc.Cursor{Version: 1})
+	source.interleave = func() { table.peerCursor.Store(&rpc.Cursor{Version: 2}) }
+	response, err := newSubscriber(1).renewLease(t, table)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, response.PeerCursor.Version)
+}
+
 func TestAwaitWakesOnlyForSubscribedVolumesAndSessionsExpire(t *testing.T) {
 	table, source := newTable(t)
 	go table.Run(t.Context())

@@ -39,6 +39,7 @@ func (t *Table) RenewLease(ctx context.Context, request rpc.RenewLeaseRequest) (
 	if repeated := t.findStep(request); repeated != nil {
 		return repeated.awaitResponse(ctx)
 	}
+	peerCursor := t.peerCursor.Load()
 	if _, err := t.source.AwaitImportedBarrier(ctx); err != nil {
 		return rpc.RenewLeaseResponse{}, err
 	}
@@ -51,6 +52,9 @@ func (t *Table) RenewLease(ctx context.Context, request rpc.RenewLeaseRequest) (
 	}
 	defer close(latest.done)
 	latest.response, latest.err = t.executeStep(ctx, current)
+	if latest.response.Granted && peerCursor != nil {
+		latest.response.PeerCursor = *peerCursor
+	}
 	return latest.response, latest.err
 }
 

@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -57,12 +58,15 @@ type Table struct {
 	signal wakeup.Signal
 	// readSlots leaves half of the cores to Raft and to the renewals of current sessions.
 	readSlots *semaphore.Weighted
+	// peerCursor holds for every read barrier that begins after it was loaded. It is nil until it is known.
+	peerCursor atomic.Pointer[rpc.Cursor]
 
 	// inbox has its own mutex, so that the Raft goroutine never waits for a large subscription.
 	inbox struct {
 		sync.Mutex
 		changes    []state.Changes
 		observed   observedRange
+		confirmed  confirmedRange
 		isRestored bool
 	}
 
@@ -143,6 +147,7 @@ func (t *Table) HandleChanges(changes state.Changes) {
 	t.inbox.Lock()
 	defer t.inbox.Unlock()
 	t.inbox.observed.extendRange(changes.Meta)
+	t.inbox.confirmed.extendRange(changes.Meta)
 	if len(changes.Tombstones) > 0 {
 		t.inbox.changes = append(t.inbox.changes, changes)
 		t.signal.Notify()

@@ -69,8 +69,8 @@ type session struct {
 	isCatchingUp bool
 	// expiry is separately allocated because volumes refer to it after the session has ended.
 	expiry *atomic.Int64
-	// cursor is that of the last grant. It holds for the volumes that refer to expiry.
-	cursor rpc.Cursor
+	// cursor and peerCursor are those of the last grant. They hold for the volumes that refer to expiry.
+	cursor, peerCursor rpc.Cursor
 	// unanswered is the failed step of a suspended session, and successor the granted probe, if any.
 	unanswered *call
 	successor  *session
@@ -220,6 +220,9 @@ func (m *machine) takeSubscriptions() (subscriptions []rpc.Subscription) {
 		}
 		if previous := volume.subscribedIn; previous != nil && volume.expiry.Load() == previous.expiry && previous.cursor.Version > 0 {
 			volume.cursors[previous.member.site] = previous.cursor
+			if previous.peerCursor.Version > 0 {
+				volume.cursors[previous.member.site.GetPeer()] = previous.peerCursor
+			}
 		}
 		volume.subscribedIn = current
 		current.ungranted = append(current.ungranted, volume)
@@ -269,7 +272,7 @@ func (m *machine) completeCall(completed *call, response rpc.RenewLeaseResponse)
 	if !response.Granted {
 		return nil
 	}
-	current.cursor = response.Cursor
+	current.cursor, current.peerCursor = response.Cursor, response.PeerCursor
 	current.expiry.Store(int64(completed.sentAt.Add(rpc.LeaseDuration)))
 	for _, volume := range current.ungranted {
 		if m.volumes[volume.id] == volume {

@@ -31,6 +31,7 @@ type modelSite struct {
 	incarnation cluster.Incarnation
 	log         []cluster.NeedleKey // the version of an entry is its index plus one
 	members     [simulatedMemberCount]modelMember
+	peer        *modelSite
 }
 
 type modelMember struct {
@@ -90,6 +91,13 @@ func (s *modelSite) executeStep(session *modelSession, request rpc.RenewLeaseReq
 		})
 	}
 	response.Granted, response.Cursor = true, rpc.Cursor{Incarnation: s.incarnation, Version: uint64(len(s.log))}
+	response.PeerCursor.Incarnation = s.peer.incarnation
+	for _, key := range s.peer.log {
+		if !slices.Contains(s.log, key) {
+			break
+		}
+		response.PeerCursor.Version++
+	}
 	return response
 }
 
@@ -135,6 +143,7 @@ func newSimulation(seed uint64, bug seededBug) *simulation {
 	s.machine.costlyVolumeCount = random.IntN(2 * simulatedVolumeCount)
 	for site := range s.sites {
 		s.rebuildSite(&s.sites[site])
+		s.sites[site].peer = &s.sites[1-site]
 	}
 	for id := range simulatedVolumeCount {
 		s.acquireVolume(cluster.VolumeID(id))
@@ -339,6 +348,10 @@ func TestSimulationDetectsSeededBugs(t *testing.T) {
 				volume.cursors[completed.session.member.site] = completed.session.cursor
 			}
 		},
+		"peer cursor covers unconfirmed tombstones": func(s *simulation, completed *call, response *rpc.RenewLeaseResponse) {
+			peer := s.sites[completed.session.member.site].peer
+			response.PeerCursor = rpc.Cursor{Incarnation: peer.incarnation, Version: uint64(len(peer.log))}
+		},
 		"partial reply counts as a grant": func(_ *simulation, _ *call, response *rpc.RenewLeaseResponse) {
 			response.Granted = true
 		},
@@ -428,6 +441,19 @@ func TestNewSessionSubscribesWithTheCursorOfTheLastGrant(t *testing.T) {
 	s.machine.session = nil
 	next, _ := s.machine.beginCall(s.now.Add(renewalInterval))
 	require.Equal(t, rpc.Cursor{Incarnation: site.incarnation, Version: 1}, next.request.Subscribe[0].Cursor)
+}
+
+func TestFirstSessionInTheOtherSiteHasACursor(t *testing.T) {
+	s := newSimulation(1, nil)
+	for site := range s.sites {
+		s.sites[site].log = []cluster.NeedleKey{{}}
+	}
+	s.nextSequence++
+	s.runFor(time.Second, func() {})
+	s.setSiteSilent(cluster.SiteA, true)
+	s.bug = func(_ *simulation, _ *call, response *rpc.RenewLeaseResponse) { require.Empty(t, response.Updates) }
+	s.runFor(time.Minute, func() {})
+	require.Equal(t, cluster.SiteB, s.machine.session.member.site)
 }
 
 func TestLeaderElectionDoesNotMoveSessionsToTheOtherSite(t *testing.T) {
