@@ -17,6 +17,10 @@ const (
 	// appendDelay is acceptable to an append, which also waits for a round trip between the sites.
 	appendDelay = 4 * time.Millisecond
 
+	// Background work also needs the CPU, for which requests queue long before it is saturated. Between these loads
+	// of the cores, the limit on the share falls from Config.MaxShare to minShare.
+	lowCPULoad, highCPULoad = 0.3, 0.5
+
 	stepInterval = 200 * time.Millisecond
 	// latencyMemory is the time constant with which read latencies are forgotten. A hard disk needs seconds
 	// to serve enough reads for a 99th percentile.
@@ -35,6 +39,8 @@ type observation struct {
 	transferCount int
 	transferBytes int64
 	transferTime  time.Duration
+	// cpuLoad is measured only if there were transfers.
+	cpuLoad float64
 }
 
 // Pace is the controller's limit on background work.
@@ -86,7 +92,8 @@ func (c controller) advance(config Config, observed observation) controller {
 		meanBytes := float64(observed.transferBytes) / float64(observed.transferCount)
 		size := min(meanBytes*headroom, 2*float64(c.pace.RequestBytes), MaxRequestBytes)
 		c.pace.RequestBytes = max(int(size)/minRequestBytes, 1) * minRequestBytes
-		c.pace.Share = min(max(config.MaxShare*headroom, minShare), config.MaxShare)
+		cpuHeadroom := (highCPULoad - observed.cpuLoad) / (highCPULoad - lowCPULoad)
+		c.pace.Share = min(max(config.MaxShare*min(headroom, cpuHeadroom), minShare), config.MaxShare)
 	}
 	return c
 }

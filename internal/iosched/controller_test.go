@@ -30,6 +30,16 @@ func TestPaceFollowsTheLatencyOfReadsThatReachTheDisk(t *testing.T) {
 	require.Equal(t, Pace{Share: 0.25, RequestBytes: 4 * minRequestBytes}, cached)
 }
 
+func getIdleCPULoad() float64 { return 0 }
+
+func TestShareFallsWithTheLoadOnTheCores(t *testing.T) {
+	for cpuLoad, expected := range map[float64]float64{lowCPULoad: 0.25, (lowCPULoad + highCPULoad) / 2: 0.125, highCPULoad: minShare, 1: minShare} {
+		observed := observation{elapsed: stepInterval, foregroundCount: 1000, transferCount: 1, transferTime: time.Millisecond, cpuLoad: cpuLoad}
+		require.InDelta(t, expected, settlePace(0, 0).advance(DefaultConfig(), observed).pace.Share, 0.001)
+		require.Equal(t, idlePace, settlePace(0, 0).advance(DefaultConfig(), observation{elapsed: time.Minute, cpuLoad: cpuLoad}).pace)
+	}
+}
+
 func TestPaceChangesWhenTrafficEndsAndBegins(t *testing.T) {
 	state := settlePace(1000, time.Millisecond).advance(DefaultConfig(), observation{elapsed: time.Minute})
 	require.Equal(t, idlePace, state.pace)

@@ -37,6 +37,7 @@ const (
 // Scheduler paces the background work of one disk. Its times count from epoch.
 type Scheduler struct {
 	config     Config
+	getCPULoad func() float64
 	epoch      time.Time
 	foreground foreground
 
@@ -73,9 +74,9 @@ func (q *queue) getDeadline() time.Duration {
 	return max(q.servedAt, q.waiters[0].since) + q.floorPause
 }
 
-// New returns the scheduler of one disk. config must be valid.
-func New(config Config) *Scheduler {
-	return &Scheduler{config: config, epoch: time.Now(), controller: controller{pace: cautiousPace}}
+// New returns the scheduler of one disk. config must be valid. getCPULoad returns the busy share of the cores.
+func New(config Config, getCPULoad func() float64) *Scheduler {
+	return &Scheduler{config: config, getCPULoad: getCPULoad, epoch: time.Now(), controller: controller{pace: cautiousPace}}
 }
 
 func (s *Scheduler) getTime() time.Duration { return time.Since(s.epoch) }
@@ -242,6 +243,9 @@ func (s *Scheduler) stepLocked(now time.Duration) {
 	s.observed.foregroundCount = s.foreground.startedCount.Swap(0)
 	for bucket := range s.observed.readLatencies {
 		s.observed.readLatencies[bucket] = s.foreground.readLatencies[bucket].Swap(0)
+	}
+	if s.observed.transferCount > 0 {
+		s.observed.cpuLoad = s.getCPULoad()
 	}
 	s.controller = s.controller.advance(s.config, s.observed)
 	s.observed, s.steppedAt = observation{}, now

@@ -42,7 +42,7 @@ type simulation struct {
 // simulate offers Poisson reads at the given fraction of the disk's limit, beside one endless job per priority.
 func simulate(t *testing.T, config Config, model diskModel, load float64, priorities ...rpc.JobPriority) (result simulation) {
 	synctest.Test(t, func(t *testing.T) {
-		scheduler := New(config)
+		scheduler := New(config, getIdleCPULoad)
 		ctx, cancel := context.WithTimeout(t.Context(), model.runTime)
 		defer cancel()
 		var (
@@ -126,7 +126,7 @@ func TestUrgentWorkGoesFirstAndNothingStarves(t *testing.T) {
 
 func TestRepairKeepsItsFloorWhileForegroundNeverDrains(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		scheduler := New(DefaultConfig())
+		scheduler := New(DefaultConfig(), getIdleCPULoad)
 		defer scheduler.BeginWrite().End()
 		start := time.Now()
 		for range 100 {
@@ -141,7 +141,7 @@ func TestRepairKeepsItsFloorWhileForegroundNeverDrains(t *testing.T) {
 
 func TestCancelledRequestLeavesTheQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		scheduler := New(DefaultConfig())
+		scheduler := New(DefaultConfig(), getIdleCPULoad)
 		request := func(int) (int, error) { time.Sleep(time.Second); return 1, nil }
 		require.NoError(t, scheduler.Run(t.Context(), rpc.PriorityScrub, request))
 		operation := scheduler.BeginRead()
@@ -163,7 +163,7 @@ func TestBucketsBracketTheirLatencies(t *testing.T) {
 }
 
 func BenchmarkForegroundRead(b *testing.B) {
-	scheduler := New(DefaultConfig())
+	scheduler := New(DefaultConfig(), getIdleCPULoad)
 	for b.Loop() {
 		scheduler.BeginRead().End()
 	}

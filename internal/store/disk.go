@@ -66,7 +66,7 @@ func (s *Store) openDisk(fileSystem vfs.FS, path string) (*Disk, error) {
 	}
 	logger := s.logger.With("disk", path)
 	d := &Disk{
-		ID: id, Path: path, FS: fileSystem, Scheduler: iosched.New(s.config.Background),
+		ID: id, Path: path, FS: fileSystem, Scheduler: iosched.New(s.config.Background, s.cpu.GetLoad),
 		store: s, logger: logger, lock: lock,
 		mounted: make(chan struct{}), monitorWakeup: wakeup.NewSignal(),
 		copies: map[volume.Name]*Copy{}, unreadable: map[volume.Name]struct{}{},

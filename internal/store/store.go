@@ -29,6 +29,7 @@ import (
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/machine"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store/lease"
 	"github.com/mipic/haystore/internal/store/recordcache"
@@ -59,6 +60,7 @@ type Store struct {
 	directory *rpc.DirectoryClient
 	logger    *slog.Logger
 	metrics   metrics
+	cpu       machine.CPUMeter
 	// disks does not change after Open.
 	disks []*Disk
 	// inventoryMutex lets the disks' inventories share one connection to the leader, which serves every store.
