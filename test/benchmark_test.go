@@ -35,7 +35,7 @@ var (
 const (
 	// normalLoad is the share of the peak at which faults are measured.
 	normalLoad = 0.7
-	// baselineDuration is the length of the healthy run that a fault is compared with.
+	// baselineDuration is the length of a warm-up, and of a short healthy run.
 	baselineDuration = 5 * time.Second
 )
 
@@ -130,9 +130,9 @@ func (g loadGenerator) startLoad(name string, rate float64, warmup, duration tim
 }
 
 // runBaseline first warms the cluster up at a lower rate, since cold nodes pay for handshakes and page faults.
-func (g loadGenerator) runBaseline(rate float64) bench.Summary {
+func (g loadGenerator) runBaseline(rate float64, duration time.Duration) bench.Summary {
 	g.startLoad("warm-up", rate/2, 0, baselineDuration)()
-	return g.startLoad("healthy", rate, 2*time.Second, baselineDuration)()
+	return g.startLoad("healthy", rate, 2*time.Second, duration)()
 }
 
 // reportImpact reports what the users of a cluster noticed of a fault.

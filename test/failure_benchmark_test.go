@@ -32,6 +32,8 @@ type processFault struct {
 }
 
 var (
+	// noFault shows how much the figures vary by themselves.
+	noFault    = processFault{"none", harness.ReleaseBuild, func(benchCluster, clusterfile.Process) {}}
 	pauseFault = processFault{"pause", harness.ReleaseBuild, func(c benchCluster, target clusterfile.Process) {
 		require.NoError(c.b, c.SignalProcess(target.Name, syscall.SIGSTOP))
 	}}
@@ -49,10 +51,11 @@ var (
 	}}
 )
 
-// measureFault injects a fault one second into a run, and returns when it did so.
+// measureFault injects a fault one second into a run, and returns when it did so. The healthy run is as long,
+// because the p99 of a shorter one would miss most of the rare bursts of large clips.
 func measureFault(generator loadGenerator, duration time.Duration, inject func()) (injectedAt time.Time) {
 	rate := normalLoad * getPeakRate(generator.b)
-	healthy := generator.runBaseline(rate)
+	healthy := generator.runBaseline(rate, time.Second+duration)
 	wait := generator.startLoad("faulty", rate, 0, time.Second+duration)
 	time.Sleep(time.Second)
 	injectedAt = time.Now()
@@ -64,7 +67,7 @@ func measureFault(generator loadGenerator, duration time.Duration, inject func()
 // BenchmarkStoreFault loads the gateways of both sites, so the target is a local store for half of them and a remote
 // one for the others. Its own gateway gets no requests.
 func BenchmarkStoreFault(b *testing.B) {
-	for _, fault := range []processFault{pauseFault, killFault, slowDiskFault, slowNetworkFault} {
+	for _, fault := range []processFault{noFault, pauseFault, killFault, slowDiskFault, slowNetworkFault} {
 		b.Run(fault.name, func(b *testing.B) {
 			getPeakRate(b)
 			c := startBenchCluster(b, fault.binary)

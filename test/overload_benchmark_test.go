@@ -23,7 +23,7 @@ func BenchmarkContendedCPU(b *testing.B) {
 	rate, duration := normalLoad*getPeakRate(b), getFaultDuration(20*time.Second)
 	c := startBenchCluster(b, harness.ReleaseBuild)
 	generator := c.newGenerator(newMixConfig())
-	generator.runBaseline(rate)
+	generator.runBaseline(rate, baselineDuration)
 	wait := generator.startLoad("contended", rate, 0, duration)
 	for start := time.Now(); time.Since(start) < duration; time.Sleep(1700 * time.Millisecond) {
 		var pauses sync.WaitGroup
@@ -41,7 +41,7 @@ func measureOverload(b *testing.B, bandwidth link.Bandwidth) {
 	c := startBenchCluster(b, harness.ReleaseBuild)
 	normal, excessive := c.newGenerator(newMixConfig()), c.newGenerator(newMixConfig())
 	c.UpdateLink(func(conditions *link.Conditions) { conditions.Bandwidth = bandwidth })
-	healthy := normal.runBaseline(normalLoad * peak)
+	healthy := normal.runBaseline(normalLoad*peak, baselineDuration)
 
 	getUploadedBytes := func() float64 { return c.sumMetric("haystore_gateway_object_bytes_total", "upload") }
 	start, linkBytes, uploadedBytes := time.Now(), c.getLinkBytes(), getUploadedBytes()

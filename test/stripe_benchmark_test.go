@@ -48,7 +48,7 @@ func BenchmarkDegradedRead(b *testing.B) {
 			for _, node := range c.ListNodes() {
 				c.UpdatePlan(node, func(plan *faults.Plan) { plan.DiskDelay = seekTime })
 			}
-			healthy := generator.runBaseline(rate)
+			healthy := generator.runBaseline(rate, baselineDuration)
 			c.KillProcesses(target)
 			generator.startLoad("transition", rate, 0, 2*time.Second)()
 
