@@ -62,17 +62,16 @@ func (g *Gateway) serveDownload(request *fasthttp.RequestCtx, idText []byte) err
 		return err
 	}
 
-	header := &request.Response.Header
-	setValidators(header, status, etag, cacheControl)
+	header, conn := &request.Response.Header, httpserver.GetConn(request)
+	setValidators(request, status, etag, cacheControl)
 	if id.MediaCode != 0 {
 		header.SetContentType(objectid.GetMediaType(id.MediaCode))
 	} else {
 		header.SetContentTypeBytes(mediaType)
 	}
-	for _, field := range fixedObjectFields {
-		header.SetCanonical(field.name, field.value)
-	}
-	header.SetCanonical(securityPolicyName, selectSecurityPolicy(header.ContentType()))
+	conn.AddField(fasthttp.HeaderAcceptRanges, []byte("bytes"))
+	conn.AddField(fasthttp.HeaderXContentTypeOptions, []byte("nosniff"))
+	conn.AddField(fasthttp.HeaderContentSecurityPolicy, selectSecurityPolicy(header.ContentType()))
 	if status == fasthttp.StatusPartialContent {
 		header.SetBytesV(fasthttp.HeaderContentRange, appendContentRange(d.scratch[:0], selected, id.Size))
 	}
@@ -84,16 +83,8 @@ func (g *Gateway) serveDownload(request *fasthttp.RequestCtx, idText []byte) err
 }
 
 var (
-	etagName           = []byte("ETag")
-	cacheControlName   = []byte(fasthttp.HeaderCacheControl)
-	securityPolicyName = []byte(fasthttp.HeaderContentSecurityPolicy)
-	documentPolicy     = []byte("sandbox")
-	playerPolicy       = []byte("sandbox allow-same-origin")
-
-	fixedObjectFields = []struct{ name, value []byte }{
-		{[]byte(fasthttp.HeaderAcceptRanges), []byte("bytes")},
-		{[]byte(fasthttp.HeaderXContentTypeOptions), []byte("nosniff")},
-	}
+	documentPolicy = []byte("sandbox")
+	playerPolicy   = []byte("sandbox allow-same-origin")
 )
 
 // selectSecurityPolicy keeps stored HTML or SVG from running as a page of the gateway's origin. Neither policy allows
@@ -107,10 +98,11 @@ func selectSecurityPolicy(mediaType []byte) []byte {
 	return documentPolicy
 }
 
-func setValidators(header *fasthttp.ResponseHeader, status int, etag, cacheControl []byte) {
-	header.SetStatusCode(status)
-	header.SetCanonical(etagName, etag)
-	header.SetCanonical(cacheControlName, cacheControl)
+func setValidators(request *fasthttp.RequestCtx, status int, etag, cacheControl []byte) {
+	request.SetStatusCode(status)
+	conn := httpserver.GetConn(request)
+	conn.AddField(fasthttp.HeaderETag, etag)
+	conn.AddField(fasthttp.HeaderCacheControl, cacheControl)
 }
 
 // respondWithoutContent answers 304, 412 or 416. Each says that the object exists, so each needs a holder's lease.
@@ -118,15 +110,14 @@ func (d *download) respondWithoutContent(request *fasthttp.RequestCtx, id object
 	if err := d.readNeedle(newProbe(id)); err != nil {
 		return err
 	}
-	header := &request.Response.Header
 	switch status {
 	case fasthttp.StatusPreconditionFailed:
 		return errPreconditionFailed
 	case fasthttp.StatusRequestedRangeNotSatisfiable:
-		header.SetBytesV(fasthttp.HeaderContentRange, appendContentRange(d.scratch[:0], byteRange{}, id.Size))
+		request.Response.Header.SetBytesV(fasthttp.HeaderContentRange, appendContentRange(d.scratch[:0], byteRange{}, id.Size))
 		return errRangeNotSatisfiable
 	}
-	setValidators(header, status, appendETag(d.scratch[:0], id), cacheControl)
+	setValidators(request, status, appendETag(d.scratch[:0], id), cacheControl)
 	return nil
 }
 

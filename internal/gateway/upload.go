@@ -86,7 +86,7 @@ func (g *Gateway) serveUpload(request *fasthttp.RequestCtx, _ []byte) error {
 	}
 	idText, etag := id.String(), appendETag(nil, id)
 	request.Response.Header.Set(fasthttp.HeaderLocation, objectsPath+"/"+idText)
-	request.Response.Header.SetCanonical(etagName, etag)
+	httpserver.GetConn(request).AddField(fasthttp.HeaderETag, etag)
 	g.traffic.recordBytes(request, operationUpload, id.Size)
 	respondJSON(request, fasthttp.StatusCreated, struct {
 		ID   string `json:"id"`

@@ -19,6 +19,8 @@ const progressInterval = time.Second
 // minZeroCopyLength is the length below which a copy costs no more than the further system calls of a splice.
 const minZeroCopyLength = 128 << 10
 
+const lineEnd = "\r\n"
+
 // Body produces a response body. If it is also a buffer.PageSharer, which then refers to the last result of
 // ReadPieces, its pieces may be sent without a copy.
 type Body interface {
@@ -32,7 +34,9 @@ type Body interface {
 // output is the sending half of a Conn.
 type output struct {
 	// header collects fasthttp's writes while body is set, so that they share a system call with the first pieces.
-	header            []byte
+	header []byte
+	// fields holds the lines of AddField until the header is sent.
+	fields            []byte
 	body              Body
 	bodyLength        int64
 	downloadAllowance allowance
@@ -47,6 +51,13 @@ func SetBody(request *fasthttp.RequestCtx, body Body, length int64) {
 	conn := GetConn(request)
 	request.Response.SetBodyStream((*bodyStream)(conn), int(length))
 	conn.body, conn.bodyLength = body, length
+}
+
+// AddField adds a header field to the current response, at a fraction of fasthttp's cost. It cannot be removed again.
+// Nothing is validated, so neither name nor value may come from a client.
+func (c *Conn) AddField(name string, value []byte) {
+	c.fields = append(append(c.fields, name...), ": "...)
+	c.fields = append(append(c.fields, value...), lineEnd...)
 }
 
 // Write takes what fasthttp sends by itself.
@@ -69,6 +80,10 @@ func (c *Conn) Write(source []byte) (int, error) {
 // sendPieces sends the collected header and pieces, and returns the total length of pieces.
 func (c *Conn) sendPieces(pieces [][]byte) (length int64, err error) {
 	c.pending = c.pending[:0]
+	if len(c.fields) > 0 && len(c.header) > 0 { // fasthttp writes a header at once, and ends it with an empty line
+		c.header = append(append(c.header[:len(c.header)-len(lineEnd)], c.fields...), lineEnd...)
+		c.fields = c.fields[:0]
+	}
 	if len(c.header) > 0 {
 		c.pending = append(c.pending, c.header)
 	}
