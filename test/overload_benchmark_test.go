@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/mipic/haystore/internal/bench"
 	"github.com/mipic/haystore/internal/devcluster/link"
 	"github.com/mipic/haystore/test/harness"
@@ -16,6 +18,29 @@ func BenchmarkOverload(b *testing.B) {
 	b.Run("cpu", func(b *testing.B) { measureOverload(b, 0) })
 	// The uploads at the peak fill about 70% of this link. An upload is 1 of 15 requests, and 340 KB on average.
 	b.Run("link", func(b *testing.B) { measureOverload(b, link.Bandwidth(getPeakRate(b)*130_000)) })
+}
+
+// BenchmarkCutDuringOverload measures how soon uploads are refused if the link fails while the nodes are saturated.
+func BenchmarkCutDuringOverload(b *testing.B) {
+	const timeBeforeCut = 10 * time.Second
+	config := newMixConfig()
+	config.Concurrency, config.PreloadCount = 2000, 300
+	for name, rate := range map[string]float64{"open": 3 * getPeakRate(b), "closed": 0} {
+		b.Run(name, func(b *testing.B) {
+			c := startBenchCluster(b, harness.ReleaseBuild)
+			generator := c.newGenerator(config)
+			generator.runBaseline(normalLoad * getPeakRate(b))
+			wait := generator.startLoad("overload", rate, 0, 2*timeBeforeCut)
+			time.Sleep(timeBeforeCut)
+			c.SetLinkCut([2]bool{true, true})
+			start := time.Now()
+			wait()
+			verdicts := c.findLogEvents(start, `link is down`)
+			require.Len(b, verdicts, len(c.ListNodes()))
+			b.ReportMetric(verdicts[len(verdicts)/2].time.Sub(start).Seconds(), "median-s-to-refuse")
+			b.ReportMetric(verdicts[len(verdicts)-1].time.Sub(start).Seconds(), "max-s-to-refuse")
+		})
+	}
 }
 
 // BenchmarkContendedCPU checks that nothing is shed at normal load while every node loses 300 ms of each 2 s.

@@ -78,7 +78,7 @@ func TestAppendLimiterKeepsTheQueueShortDuringAnOverload(t *testing.T) {
 	m.offerLoad(2, 10*time.Second)
 	goodput, longestLatency := m.offerLoad(2, 20*time.Second)
 	require.Greater(t, goodput, 0.95)
-	require.Less(t, longestLatency, maxAppendDelay)
+	require.Less(t, longestLatency, time.Second)
 
 	m.offerLoad(0.5, 2*time.Second)
 	require.False(t, m.isCongested(stopwatch(m.now)))

@@ -114,7 +114,7 @@ func New(options Options) (*Gateway, error) {
 	g.deletion.LoadOrphans(options.FS, options.DataDirectory)
 	g.reader = reader.New(reader.Options{
 		Config: config.Reader, Node: options.Node, Store: options.Store, Client: options.Client, Routes: g.routes,
-		Link: g.link, Peers: options.Peers, Logger: options.Logger, Registerer: options.Registerer,
+		Link: g.link, Peers: options.Peers, IsOverloaded: g.isOverloaded, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	g.writer = writer.New(writer.Options{
 		Config: config.Writer, Node: options.Node, Store: options.Store, Directory: options.Directory, Link: g.link,

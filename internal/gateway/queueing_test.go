@@ -67,3 +67,19 @@ func TestBusyFragmentHolderSharesReadsWithTheOtherSite(t *testing.T) {
 		require.EqualValues(t, 1-remoteReadCount, f.stores[1].diskReadCount.Load())
 	}
 }
+
+func TestOverloadedGatewayReadsFromTheOtherSiteOnlyIfTheHoldersFail(t *testing.T) {
+	f := newFixture(t, fixtureOptions{holders: []int{1}, configure: enableHedges})
+	stored := f.uploadObject(5000)
+	f.remoteStore.isCold.Store(true)
+	f.appends.mutex.Lock()
+	f.appends.limitedUntil = readStopwatch() + stopwatch(time.Hour)
+	f.appends.mutex.Unlock()
+	f.stores[1].pause.setClosed(true)
+	time.AfterFunc(800*time.Millisecond, func() { f.stores[1].pause.setClosed(false) })
+	f.requireContent(stored)
+	require.Zero(t, f.remoteStore.diskReadCount.Load())
+
+	f.stores[1].stop()
+	f.requireContent(stored)
+}

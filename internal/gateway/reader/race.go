@@ -156,6 +156,9 @@ func (c *race) startNext(now time.Time) {
 	for len(c.plan) > 0 {
 		next := c.plan[0]
 		c.plan = c.plan[1:]
+		if next.kind == kindRemote && c.mustSpareLink(next, now) {
+			continue
+		}
 		if next.kind.isDirectory() || c.reader.steering.beginCall(next.getAddress(), next.kind.isDirect(), c.request.Length, now) {
 			started := &attempt{source: next, startedAt: now, maxWait: c.getMaxWait(next, now)}
 			c.attempts = append(c.attempts, started)
@@ -172,6 +175,13 @@ func (c *race) startNext(now time.Time) {
 			c.plan = slices.DeleteFunc(c.plan, func(s source) bool { return !s.kind.isDirect() })
 		}
 	}
+}
+
+// mustSpareLink keeps an overloaded gateway's late reads in its site: a few percent of them would fill the link, which
+// uploads need. Reads still cross it if their holders have failed, or have refused them for a busy disk.
+func (c *race) mustSpareLink(remote source, now time.Time) bool {
+	_, hasAlternative := c.getAlternativeLatency(remote, now)
+	return hasAlternative && (len(c.plan) == 0 || c.plan[0].refusedWait == 0) && c.reader.options.IsOverloaded()
 }
 
 func (c *race) runAttempt(a *attempt, location routes.Location) {

@@ -38,13 +38,15 @@ type Options struct {
 	Config Config
 	Node   cluster.Node
 	// Store is nil if the process has no store.
-	Store      rpc.LocalStore
-	Client     *rpc.Client
-	Routes     *routes.Map
-	Link       *remotesite.Monitor
-	Peers      *peerstats.Recorder
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	Store  rpc.LocalStore
+	Client *rpc.Client
+	Routes *routes.Map
+	Link   *remotesite.Monitor
+	Peers  *peerstats.Recorder
+	// IsOverloaded reports whether requests are queueing for the CPU, the disks or the link.
+	IsOverloaded func() bool
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
 }
 
 // Reader is safe for concurrent use.

@@ -4,7 +4,6 @@ package remotesite
 import (
 	"context"
 	"log/slog"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,7 +20,6 @@ const (
 	// silentTickLimit is the number of probe intervals without a round trip after which the link is down.
 	// Counting ticks rather than time keeps a pause of this process from looking like an outage.
 	silentTickLimit = 5
-	queuedTickCount = 2
 	probeTimeout    = 2 * time.Second
 	// demandTicks is how long probing continues after the last use. An idle gateway sends no probes.
 	demandTicks = int32(40 * time.Second / probeInterval)
@@ -164,11 +162,6 @@ func (m *Monitor) Run(ctx context.Context) {
 			}
 		}
 		wakeup.Sleep(ctx, probeInterval)
-		// A timer's goroutine runs next, but a probe waits at the end of the run queue, in both sites. The last ticks
-		// before a verdict wait as long, or a backlog would look like an outage.
-		if silentTicks > silentTickLimit-queuedTickCount {
-			runtime.Gosched()
-		}
 	}
 }
 
