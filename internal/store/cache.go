@@ -14,6 +14,8 @@ import (
 const (
 	// minCacheSize holds a few clips. With less, most first reads would wait for the disk.
 	minCacheSize = 64 * units.MiB
+	// minOtherMemory is what the rest of a small node takes under overload. The kernel cannot reclaim the record cache.
+	minOtherMemory = 384 * units.MiB
 	// promotionPeriod is the mean number of page-cache hits after which a record enters the record cache. Sampling
 	// keeps needles that are rarely read from displacing the others.
 	promotionPeriod = 8
@@ -22,7 +24,7 @@ const (
 // LimitCacheSize returns CacheSize for a process that may use memoryLimit bytes. The rest is left to the indexes,
 // transfers and the page cache.
 func (c Config) LimitCacheSize(memoryLimit units.Bytes) units.Bytes {
-	if size := min(c.CacheSize, memoryLimit/3/units.MiB*units.MiB); size >= minCacheSize {
+	if size := min(c.CacheSize, memoryLimit/3/units.MiB*units.MiB, memoryLimit-minOtherMemory); size >= minCacheSize {
 		return size
 	}
 	return 0

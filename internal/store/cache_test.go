@@ -51,5 +51,6 @@ func TestLimitCacheSize(t *testing.T) {
 	config := DefaultConfig()
 	require.Equal(t, config.CacheSize, config.LimitCacheSize(1024*units.GiB))
 	require.Equal(t, units.GiB, config.LimitCacheSize(3*units.GiB))
-	require.Zero(t, config.LimitCacheSize(128*units.MiB))
+	require.Equal(t, 128*units.MiB, config.LimitCacheSize(512*units.MiB))
+	require.Zero(t, config.LimitCacheSize(400*units.MiB))
 }
