@@ -23,6 +23,15 @@ type readQueue struct {
 	progressAt clock.Instant
 	// serviceTime is the mean interval between completions while reads are pending, whatever the disk's parallelism.
 	serviceTime time.Duration
+	// meanSquare is the mean square of that interval, in square seconds.
+	meanSquare float64
+}
+
+// predictWait requires a pending read. An arrival is likelier to fall into a long interval than into a short one, which
+// matters on a rate-limited device: it completes reads in bursts, and then none for up to 100 ms.
+func (q *readQueue) predictWait(now clock.Instant) time.Duration {
+	currentInterval := time.Duration(q.meanSquare / max(q.serviceTime.Seconds(), 1e-9) * float64(time.Second))
+	return max(currentInterval+time.Duration(q.length-1)*q.serviceTime, now.Sub(q.progressAt))
 }
 
 // tryEnter reports whether the expected wait is at most maxWait, in which case leave must follow. Zero is no limit.
@@ -31,7 +40,7 @@ func (q *readQueue) tryEnter(maxWait time.Duration, now clock.Instant) bool {
 	defer q.mutex.Unlock()
 	if q.length == 0 {
 		q.progressAt = now
-	} else if maxWait > 0 && max(time.Duration(q.length)*q.serviceTime, now.Sub(q.progressAt)) > maxWait {
+	} else if maxWait > 0 && q.predictWait(now) > maxWait {
 		return false
 	}
 	q.length++
@@ -43,6 +52,8 @@ func (q *readQueue) leave(now clock.Instant) {
 	defer q.mutex.Unlock()
 	q.length--
 	now = max(now, q.progressAt)
-	q.serviceTime += (min(now.Sub(q.progressAt), maxServiceTime) - q.serviceTime) / serviceTimeWindow
+	interval := min(now.Sub(q.progressAt), maxServiceTime)
+	q.serviceTime += (interval - q.serviceTime) / serviceTimeWindow
+	q.meanSquare += (interval.Seconds()*interval.Seconds() - q.meanSquare) / serviceTimeWindow
 	q.progressAt = now
 }

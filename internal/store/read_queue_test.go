@@ -30,3 +30,20 @@ func TestReadQueuePredictsTheWait(t *testing.T) {
 	queue.leave(now)
 	require.True(t, queue.tryEnter(time.Second, now), "one stall must not dominate the mean")
 }
+
+func TestReadQueuePredictsThePauseOfARateLimitedDevice(t *testing.T) {
+	var queue readQueue
+	var now clock.Instant
+	for range 20 {
+		for range 15 {
+			require.True(t, queue.tryEnter(0, now))
+		}
+		now = now.Add(100 * time.Millisecond)
+		for range 15 {
+			queue.leave(now)
+		}
+	}
+	require.True(t, queue.tryEnter(0, now))
+	require.False(t, queue.tryEnter(80*time.Millisecond, now))
+	require.True(t, queue.tryEnter(110*time.Millisecond, now))
+}
