@@ -8,8 +8,8 @@ import (
 
 const (
 	hugePageBytes = 2 << 20
-	// A device takes about 128 segments in one request, so smaller buffers need no huge pages.
-	minContiguousBytes = 128 * Alignment
+	// minContiguousBytes takes at most two requests with ordinary pages.
+	minContiguousBytes = 1 << 20
 )
 
 // contiguousLists is indexed by the number of huge pages, less one.

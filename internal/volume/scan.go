@@ -9,6 +9,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/index"
 	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/vfs"
 )
 
 // scanner rebuilds an index from the self-describing records.
@@ -153,7 +154,7 @@ func (s *scanner) read(offset, length int64) (_ []byte, err error) {
 	if offset+length > s.windowOffset+int64(len(s.window.Bytes)) {
 		s.window.Release()
 		s.windowOffset = offset
-		if s.window, err = s.source.readUncached(areaOffset+offset, int(min(length+backgroundTransferBytes, s.limit-offset)), transferUnpaced); err != nil {
+		if s.window, err = s.source.readUncached(areaOffset+offset, int(min(max(length, backgroundTransferBytes-vfs.DirectAlignment), s.limit-offset)), transferUnpaced); err != nil {
 			return nil, err
 		}
 		if notify := s.source.disk.options.OnScanRead; notify != nil {
