@@ -273,3 +273,21 @@ func TestNewNodeIsFilledByRebalancing(t *testing.T) {
 		return len(status.Nodes) == 4
 	})
 }
+
+func TestIdleDisksTakeMoreConversionsAtOnce(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig()
+	config.JobsPerNode = 1
+	site, _ := startCluster(t, config, 1, 7)
+	for _, node := range site.nodes {
+		site.awaitVolume(node.writeVolume().ID, "replicated")
+	}
+	var jobCount atomic.Int32
+	site.interceptJobs(func(ctx context.Context) error {
+		jobCount.Add(1)
+		<-ctx.Done()
+		return nil
+	})
+	mustCall(site, rpc.StartOperation, rpc.StartOperationRequest{ID: 1, Kind: rpc.OperationConvert})
+	waittest.WaitUntil(t, "two conversions run on seven idle nodes", func() bool { return jobCount.Load() >= 2 })
+}

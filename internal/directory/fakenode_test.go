@@ -119,7 +119,7 @@ func (n *fakeNode) startProcess() {
 
 func (n *fakeNode) newHeartbeat() (request rpc.HeartbeatRequest) {
 	n.editLocked(func() {
-		report := rpc.DiskReport{Disk: n.disk, CapacityBytes: fakeCapacityBytes, FreeBytes: fakeCapacityBytes}
+		report := rpc.DiskReport{Disk: n.disk, CapacityBytes: fakeCapacityBytes, FreeBytes: fakeCapacityBytes, IsIdle: true}
 		for _, file := range n.disks[n.disk] {
 			report.FreeBytes -= file.SizeBytes
 		}

@@ -76,6 +76,8 @@ type DiskReport struct {
 	FastestSync time.Duration
 	// OldestPending is the age of the oldest unfinished foreground operation.
 	OldestPending time.Duration
+	// IsIdle is set while the disk has no foreground work.
+	IsIdle bool
 }
 
 // PeerReport summarizes one node's recent calls to a store, which may be in either site.

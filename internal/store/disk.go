@@ -242,6 +242,6 @@ func (d *Disk) getReport() rpc.DiskReport {
 		Disk: d.ID, Path: d.Path,
 		CapacityBytes: d.space.capacityBytes.Load(), FreeBytes: max(d.space.getFreeBytes(), 0),
 		Failed: d.health.isFailed(now), SyncLatency: d.health.getSyncLatency(), FastestSync: d.health.getFastestSync(),
-		OldestPending: d.health.getOldestPending(now),
+		OldestPending: d.health.getOldestPending(now), IsIdle: d.Scheduler.GetPace().IsIdle,
 	}
 }

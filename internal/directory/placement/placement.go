@@ -32,6 +32,8 @@ type Disk struct {
 	Load float64
 	// Degraded marks a disk that responds but is not healthy. It is chosen only if no other disk will do.
 	Degraded bool
+	// IsIdle marks a disk without foreground work.
+	IsIdle bool
 }
 
 // Location is where a copy that stays is stored.

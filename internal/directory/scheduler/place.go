@@ -12,8 +12,14 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 )
 
-// targetPasses counts how often a target's disk transfers its copy: it writes it and reads it back.
-const targetPasses = 2
+const (
+	// targetPasses counts how often a target's disk transfers its copy: it writes it and reads it back.
+	targetPasses = 2
+	// idleStripeFactor multiplies the limit on jobs per node for the fragments of new stripes on idle disks. Such a job
+	// takes six slots but mostly waits for one disk, so the plain limit leaves half of the disks' time unused. On a busy
+	// disk, more jobs would only wait longer for their turns.
+	idleStripeFactor = 3
+)
 
 // slot counts the jobs of one class on one node. Repairs have their own, so they never wait for a rewrite.
 type slot struct {
@@ -93,6 +99,13 @@ func (l jobLoad) chooseSource(assessed *assessment, slotLimit int64) *jobPlaceme
 	return nil
 }
 
+func getTargetLimit(kind rpc.JobKind, disk *placement.Disk, slotLimit int64) int64 {
+	if kind == rpc.BuildStripe && disk.IsIdle {
+		return idleStripeFactor * slotLimit
+	}
+	return slotLimit
+}
+
 // placeJob chooses the source and the targets whose disks have the least work, or returns nil if the job cannot start now.
 func (s *Scheduler) placeJob(e *entry, assessed *assessment) *jobPlacement {
 	job, load, slotLimit, isRepair := assessed.Job, s.jobs.load, int64(s.options.JobsPerNode), assessed.isRepairDue()
@@ -117,7 +130,7 @@ func (s *Scheduler) placeJob(e *entry, assessed *assessment) *jobPlacement {
 			return false
 		}
 		canWait := job.Urgency > planner.UrgencyRequested
-		return (!canWait || !disk.Degraded) && load.slotCounts[slot{node: disk.Node, isRepair: isRepair}] < slotLimit
+		return (!canWait || !disk.Degraded) && load.slotCounts[slot{node: disk.Node, isRepair: isRepair}] < getTargetLimit(job.Kind, disk, slotLimit)
 	}
 	if placed.targets = s.options.Fleet.ChooseTargets(request); len(placed.targets) < job.MinTargetCount {
 		return nil
