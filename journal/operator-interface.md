@@ -48,6 +48,17 @@ The second site is then rebuilt from the first in the ordinary way. Volumes newe
 stores, which fences each copy and takes the longest. Leaving the backup's open volumes to seal recovery does not work,
 since their originals may have been converted meanwhile.
 
-**What remains.** Stores keep tombstones in memory only, so no restore can prove that it has them all. The command takes
+**What remained,** until [store-tombstones](store-tombstones.md). Stores keep tombstones in memory only, so no restore can prove that it has them all. The command takes
 what the stores remember and requires the application's list of deletes since the backup. Closing the gap needs tombstones
 on the stores' disks before a delete is acknowledged, which would put the holders on the delete path.
+
+## The deployment page on separate machines
+
+The page was followed on five VMs (three members in one site and one in the other), with systemd 252 as PID 1 of a
+private namespace. The node's unit looped on `226/NAMESPACE` while `systemctl enable --now` reported success: no step
+created the disks' directories. The page now has the commands, and `Type=exec` makes such a start fail. The restore runbook
+then worked as written: 100 objects deleted after the backup stayed deleted, and 100 others were readable.
+
+With a C compiler installed, plain `go install` links libc through package `net`, Pebble's allocator and its zstd. A module
+cannot set `CGO_ENABLED` or build tags for its installer, and a `#cgo LDFLAGS: -static` file would need a static glibc,
+whose resolver still loads libraries. The documented command therefore keeps `CGO_ENABLED=0`.

@@ -34,3 +34,15 @@ What these figures do not show:
 - File data was evicted from the VM's page cache, but inodes stayed cached and the host probably caches the virtual disk.
   A hard disk needs at least one seek per index file: by estimate 1 to 2 s for the 133 copies on each of twelve disks.
 - The real directory reads tombstones from its own disk, which the fake does not.
+
+## A lost index of a large copy
+
+Deleting the index file of an 8.4 GB copy on a disk capped at 150 MiB/s showed a fault that the scan benchmark could
+not. The whole scan, 68 s in each of three runs, counted as one pending operation. The directory marked the disk suspect
+after 2 s and down after 40 s, which after the repair grace would rebuild every copy on it, for a lost file of 4 KB. The
+mount now counts as pending only since its last read. In three more runs (69 s each) the node was healthy 45 s into the scan.
+
+Fetching the index from a peer was not built. A store does not know its peers, only some have the same offsets (not
+another generation, nor a stripe), and an original's intact end, on which sealing relies, can come only from its own
+bytes. No read failed during the scan, so the gain would be five minutes of one replica after a rare fault. A scan of the
+headers alone would take a seek per 150 KB image, which is slower than reading everything.
