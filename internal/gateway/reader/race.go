@@ -178,10 +178,11 @@ func (c *race) startNext(now time.Time) {
 }
 
 // mustSpareLink keeps an overloaded gateway's late reads in its site: a few percent of them would fill the link, which
-// uploads need. Reads still cross it if their holders have failed, or have refused them for a busy disk.
+// uploads need. Reads still cross it if their holders have failed, or have all refused them for a busy disk.
 func (c *race) mustSpareLink(remote source, now time.Time) bool {
 	_, hasAlternative := c.getAlternativeLatency(remote, now)
-	return hasAlternative && (len(c.plan) == 0 || c.plan[0].refusedWait == 0) && c.reader.options.IsOverloaded()
+	isRefused := c.running == 0 && len(c.plan) > 0 && c.plan[0].refusedWait > 0
+	return hasAlternative && !isRefused && c.reader.options.IsOverloaded()
 }
 
 func (c *race) runAttempt(a *attempt, location routes.Location) {
