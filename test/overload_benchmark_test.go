@@ -29,7 +29,7 @@ func BenchmarkCutDuringOverload(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			c := startBenchCluster(b, harness.ReleaseBuild)
 			generator := c.newGenerator(config)
-			generator.runBaseline(normalLoad * getPeakRate(b))
+			generator.runBaseline(normalLoad*getPeakRate(b), baselineDuration)
 			wait := generator.startLoad("overload", rate, 0, 2*timeBeforeCut)
 			time.Sleep(timeBeforeCut)
 			c.SetLinkCut([2]bool{true, true})
