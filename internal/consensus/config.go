@@ -13,7 +13,7 @@ type Config struct {
 	// ElectionTimeout is how long a leader may be silent before a follower campaigns. All other protocol
 	// intervals are multiples of one tenth of it.
 	ElectionTimeout units.Duration `toml:"election_timeout"`
-	// LogSize bounds the applied log that is kept, in memory and on disk, for members that lag. Up to four times
+	// LogSize bounds the applied log that is kept, in memory and on disk, for members that lag. Up to 16 times
 	// as much is kept while a live member still needs it.
 	LogSize units.Bytes `toml:"log_size"`
 	// SnapshotRate is how many bytes per second a member sends in snapshots.

@@ -13,7 +13,8 @@ const (
 	// entryOverheadBytes approximates the memory of an entry besides its data.
 	entryOverheadBytes = 128
 	// maxLogOvershoot is the multiple of its size limit to which the log grows for a live member that lags.
-	maxLogOvershoot = 4
+	// It covers a snapshot of 10 million volumes, during which both sites delete at their limit.
+	maxLogOvershoot = 16
 )
 
 // memoryLog mirrors the stored log, so that Raft never reads from disk. It implements raft.Storage.

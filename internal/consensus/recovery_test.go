@@ -183,8 +183,8 @@ func TestLogIsKeptForLiveMemberThatLags(t *testing.T) {
 		}
 		s.runTicks(2 * reportTicks)
 	}
-	proposeCommands(30)
+	proposeCommands(7 * maxLogOvershoot)
 	require.LessOrEqual(t, leader.disk.truncated.Index, lagging.disk.applied.Entry.Index)
-	proposeCommands(60)
+	proposeCommands(15 * maxLogOvershoot)
 	require.LessOrEqual(t, leader.core.log.appliedBytes, leader.core.maxLogBytes)
 }
