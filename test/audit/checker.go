@@ -16,7 +16,8 @@ import (
 const (
 	deleteDeadline   = 60 * time.Second
 	refusalDeadline  = 2 * time.Second
-	maxPrintCount    = 10 // violations printed for each rule and minute
+	stallTimeout     = 20 * time.Second // gateway.stall_timeout, after which a gateway may reset a download
+	maxPrintCount    = 10               // violations printed for each rule and minute
 	minStallDuration = time.Second
 )
 
@@ -44,6 +45,8 @@ type checker struct {
 	objects     map[string]*objectState
 	windows     map[windowKey][]interval
 	load        []event
+	uploads     map[int64][]event // by size
+	losses      []event           // crashes and data losses
 	counts      map[string]int
 	maxima      map[string]time.Duration
 	violations  map[string]int
@@ -54,7 +57,7 @@ func newChecker(output io.Writer) *checker {
 	return &checker{
 		output: output, objects: map[string]*objectState{}, windows: map[windowKey][]interval{},
 		counts: map[string]int{}, maxima: map[string]time.Duration{}, violations: map[string]int{},
-		printCounts: map[string]int{},
+		printCounts: map[string]int{}, uploads: map[int64][]event{},
 	}
 }
 
@@ -80,6 +83,8 @@ func (c *checker) checkEvent(e event) {
 		c.windows[key][len(c.windows[key])-1].end = e.End
 	case kindFault:
 		c.counts["fault "+e.Name]++
+	case kindCrash, kindDataLoss:
+		c.losses = append(c.losses, e)
 	case kindLoad:
 		c.load = append(c.load, e)
 	case kindFailure:
@@ -101,6 +106,7 @@ func (c *checker) countResponse(e event) {
 }
 
 func (c *checker) checkUpload(e event) {
+	c.uploads[e.Content.Size] = append(c.uploads[e.Content.Size], event{Start: e.Start, End: e.End, Gateway: e.Gateway, Error: e.Error})
 	c.checkWriteDuringCut(e, http.StatusCreated)
 	if e.Status != http.StatusCreated {
 		c.checkRetryable(e)

@@ -57,12 +57,15 @@ func (c *checker) checkRead(e event) {
 	isRefused := e.Status == 0 || e.Status == http.StatusServiceUnavailable || e.Status == http.StatusTooManyRequests
 	if c.isAvailabilityPromised(e) {
 		c.counts["checked: reads that had to succeed"]++
-		if isRefused || e.Error != "" {
+		if isRefused || (e.Error != "" && e.BodyDelay < stallTimeout) {
 			c.reportViolation("P1/P4 read unavailable", e, "a copy and a directory were reachable")
 		}
 	}
 	if object.deleteAck != 0 && e.Start > object.deleteAck+int64(deleteDeadline) {
 		c.counts["checked: reads over 60 s after the delete"]++
+	}
+	if e.BodyDelay > 0 && e.BodyLength > 0 {
+		c.counts["checked: delayed bodies"]++
 	}
 	switch {
 	case isRefused:

@@ -56,6 +56,10 @@ func setHeader(name, value string) func(*event) {
 	return func(e *event) { e.Response[name] = value }
 }
 
+func setDelay(seconds int64) func(*event) {
+	return func(e *event) { e.BodyDelay = time.Duration(seconds * second) }
+}
+
 func setBody(offset, length int64, transportError string) func(*event) {
 	return func(e *event) {
 		e.BodyLength, e.BodyDigest, e.Error = length, testContent.computeRangeDigest(offset, length), transportError
@@ -119,6 +123,8 @@ func TestCheckerReportsEachKindOfViolation(t *testing.T) {
 			cut, {Kind: kindLoad, End: 11 * second, Load: &loadSample{}}, buildRequest(kindUpload, 11, 503, slow),
 		}},
 		{"refused read", "P1/P4 read unavailable", []event{available, read(11, 503)}},
+		{"reset of a briefly delayed body", "P1/P4 read unavailable", []event{available, read(11, 200, setBody(0, 10, "reset"), setDelay(19))}},
+		{"wrong bytes in a stalled body", "P2 wrong data", []event{available, read(11, 200, setBody(1, 10, "reset"), setDelay(21))}},
 		{"crash", "process exited by itself", []event{{Kind: kindFailure, Name: "process exited by itself"}}},
 	} {
 		t.Run(test.name, func(t *testing.T) {

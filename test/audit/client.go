@@ -96,6 +96,7 @@ func readResponse(response *http.Response, e *event) (err error) {
 		}
 	}
 	if e.Status == http.StatusOK || e.Status == http.StatusPartialContent {
+		time.Sleep(e.BodyDelay)
 		e.BodyDigest, e.BodyLength, err = computeDigest(response.Body)
 		return err
 	}

@@ -16,12 +16,13 @@ import (
 
 const eraseDeadline = 2 * time.Minute
 
-// devSettings make sealing, conversion, compaction, repair and scrubbing run all the time. Leases keep their defaults.
+// devSettings make sealing, conversion, compaction, repair and scrubbing run all the time, and each record cache wrap
+// about once a minute. Leases keep their defaults.
 var devSettings = []string{
 	"directory.convert_after=10s", "directory.convert_min_size=512KiB", "directory.compact_garbage_share=0.4",
 	"directory.erase_deadline=" + eraseDeadline.String(), "directory.max_open_duration=1m", "directory.detector.down_after=3s",
 	"directory.detector.repair_grace=8s", "directory.consensus.log_size=1MiB", "jobs.scrub_period=2m",
-	"gateway.writer.volume_idle_timeout=15s",
+	"gateway.writer.volume_idle_timeout=15s", "store.cache_size=64MiB",
 }
 
 // process is a node or directory member in cluster.json.

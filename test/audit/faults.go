@@ -51,7 +51,11 @@ func (in *injector) stopProcesses(random *rand.Rand, processes []process, signal
 		defer in.recorder.openWindow(windowImpaired, p.URL)()
 	}
 	for _, p := range processes {
-		group.Go(func() { in.signalProcess(p, signal) })
+		group.Go(func() {
+			if in.signalProcess(p, signal); signal == syscall.SIGKILL {
+				in.recorder.addEvent(event{Kind: kindCrash, Gateway: p.URL})
+			}
+		})
 	}
 	group.Wait()
 	whileStopped()
@@ -103,6 +107,7 @@ func (in *injector) cutLink(ctx context.Context, random *rand.Rand, duration tim
 }
 
 func (in *injector) wipeDisk(p process) {
+	in.recorder.addEvent(event{Kind: kindDataLoss, Gateway: p.URL})
 	in.reportError("audit error", os.RemoveAll(p.DataDirectory))
 	in.reportError("audit error", os.Mkdir(p.DataDirectory, 0o700))
 }
@@ -122,9 +127,29 @@ func (in *injector) takeSnapshot(p process) {
 	}
 }
 
-func (in *injector) restoreSnapshot(p process) {
-	in.reportError("audit error", os.RemoveAll(p.DataDirectory))
-	in.reportError("audit error", os.Rename(in.getSnapshotPath(p), p.DataDirectory))
+// restoreSnapshot replaces the data directory of target by the snapshot of source.
+func (in *injector) restoreSnapshot(source, target process) {
+	in.recorder.addEvent(event{Kind: kindDataLoss, Gateway: target.URL})
+	in.reportError("audit error", os.RemoveAll(target.DataDirectory))
+	in.reportError("audit error", os.Rename(in.getSnapshotPath(source), target.DataDirectory))
+}
+
+func getTombstonePath(p process) string { return filepath.Join(p.DataDirectory, "disk", "tombstones") }
+
+// replaceTombstones kills p and gives it the file that source had some seconds earlier, whole, truncated or with one
+// flipped bit. docs/store.md says that a store then fetches what it lacks.
+func (in *injector) replaceTombstones(ctx context.Context, random *rand.Rand, source, p process) {
+	data, _ := os.ReadFile(getTombstonePath(source))
+	if damage, offset := random.IntN(3), int(random.Float64()*float64(len(data))); damage == 0 {
+		data = data[:offset]
+	} else if damage == 1 && len(data) > 0 {
+		data[offset] ^= 1
+	}
+	sleepContext(ctx, pickDuration(random, 0, 20))
+	in.recordFault("replace tombstones", fmt.Sprint(p.Name, " from ", source.Name))
+	in.stopProcesses(random, []process{p}, syscall.SIGKILL, func() {
+		in.reportError("audit error", os.WriteFile(getTombstonePath(p), data, 0o600))
+	})
 }
 
 // flipBits damages data files, index files and the route file under a running node, which may remove them meanwhile.

@@ -157,6 +157,7 @@ func runFaults(ctx context.Context, o options, checker *checker) error {
 	o.sites = [][]string{listURLs(cluster.Sites[0].Nodes), listURLs(cluster.Sites[1].Nodes)}
 	return runWorkload(o, checker, func(w *workload) error {
 		in := &injector{cluster: cluster, workload: w, recorder: w.client.recorder}
+		loadStart := time.Now()
 		loadContext, cancel := context.WithTimeout(ctx, o.duration)
 		var load sync.WaitGroup
 		load.Go(func() { w.sendRequests(loadContext, rand.New(rand.NewPCG(o.seed, 0))) })
@@ -166,7 +167,7 @@ func runFaults(ctx context.Context, o options, checker *checker) error {
 		load.Wait()
 
 		log.Print("deleting unacknowledged uploads, and reading every object from both sites")
-		in.reportError("listing", in.deleteUnacknowledged())
+		in.reportError("listing", in.deleteUnacknowledged(loadStart))
 		w.sweepSites(ctx, o.sites)
 		_, remaining, _ := in.recorder.listObjects()
 		for siteIndex := 0; siteIndex < 2 && err == nil && ctx.Err() == nil; siteIndex++ {

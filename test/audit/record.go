@@ -22,6 +22,8 @@ const (
 	kindWindowOpen   eventKind = "window_open"
 	kindWindowClose  eventKind = "window_close"
 	kindFault        eventKind = "fault"
+	kindCrash        eventKind = "crash"     // the event's gateway was killed
+	kindDataLoss     eventKind = "data_loss" // the event's gateway lost some of its data_dir
 	kindLoad         eventKind = "load"
 	kindFailure      eventKind = "failure" // a violation that no request shows, such as a crash
 )
@@ -45,11 +47,12 @@ type event struct {
 	Name    string     `json:"name,omitempty"`
 	Detail  string     `json:"detail,omitempty"`
 
-	ID       string            `json:"id,omitempty"`
-	IsForged bool              `json:"forged,omitempty"` // ID was never issued
-	Content  *content          `json:"content,omitempty"`
-	Method   string            `json:"method,omitempty"`
-	Request  map[string]string `json:"request,omitempty"`
+	ID        string            `json:"id,omitempty"`
+	IsForged  bool              `json:"forged,omitempty"` // ID was never issued
+	Content   *content          `json:"content,omitempty"`
+	Method    string            `json:"method,omitempty"`
+	Request   map[string]string `json:"request,omitempty"`
+	BodyDelay time.Duration     `json:"body_delay,omitempty"` // the client's pause between the header and the body
 
 	Status     int               `json:"status,omitempty"` // 0 if no response header arrived
 	Response   map[string]string `json:"response,omitempty"`

@@ -46,7 +46,7 @@ func listNames(processes []process) (names []string) {
 func (in *injector) runRounds(ctx context.Context, random *rand.Rand) error {
 	rounds := []func(context.Context, *rand.Rand){
 		in.runMixedRound, in.runMixedRound, in.runMixedRound, in.runMixedRound, in.runMixedRound,
-		in.runCutRound, in.runDarkSiteRound, in.runSiteWipeRound, in.runTotalKillRound,
+		in.runCutRound, in.runDarkSiteRound, in.runSiteWipeRound, in.runTotalKillRound, in.runCloneRound,
 	}
 	for sleepContext(ctx, 15*time.Second); ; {
 		for _, round := range shuffleElements(random, rounds) {
@@ -123,6 +123,23 @@ func (in *injector) runTotalKillRound(_ context.Context, random *rand.Rand) {
 	in.stopProcesses(random, in.cluster.listProcesses(), syscall.SIGKILL, func() {})
 }
 
+// runCloneRound starts a node on an old copy of another node's data. In half of the rounds the original is then dead
+// for so long that the directory takes the clone for its moved disk. At last the clone is wiped.
+func (in *injector) runCloneRound(ctx context.Context, random *rand.Rand) {
+	nodes := shuffleElements(random, pickElement(random, in.cluster.Sites).Nodes)
+	original, clone := nodes[0], nodes[1]
+	in.takeSnapshot(original)
+	sleepContext(ctx, pickDuration(random, 1, 20))
+	in.recordFault("clone node", fmt.Sprint(clone.Name, " from ", original.Name))
+	in.stopProcesses(random, []process{clone}, syscall.SIGKILL, func() { in.restoreSnapshot(original, clone) })
+	if random.IntN(2) == 0 {
+		in.recordFault("kill the original of a clone", original.Name)
+		in.stopProcesses(random, []process{original}, syscall.SIGKILL, func() { sleepContext(ctx, 20*time.Second) })
+	}
+	sleepContext(ctx, 10*time.Second)
+	in.stopProcesses(random, []process{clone}, syscall.SIGKILL, func() { in.wipeDisk(clone) })
+}
+
 // runMixedRound overlaps faults for about 40 s. Each goroutine owns distinct processes, so faults never collide.
 func (in *injector) runMixedRound(ctx context.Context, random *rand.Rand) {
 	deadline := time.Now().Add(40 * time.Second)
@@ -151,7 +168,10 @@ func (in *injector) runMixedRound(ctx context.Context, random *rand.Rand) {
 	for _, p := range nodes[:1+random.IntN(maxDamagedStores)] {
 		startOnce(func(random *rand.Rand) { in.damageDisk(ctx, random, p) })
 	}
-	for owned := range slices.Chunk(nodes[maxDamagedStores:], 5) {
+	victim := nodes[maxDamagedStores]
+	source := pickElement(random, []process{victim, pickElement(random, nodes)})
+	startOnce(func(random *rand.Rand) { in.replaceTombstones(ctx, random, source, victim) })
+	for owned := range slices.Chunk(nodes[maxDamagedStores+1:], 4) {
 		startRepeated(12, func(random *rand.Rand) { in.interruptProcesses(ctx, random, "node", owned, 2) })
 	}
 	for _, site := range in.cluster.Sites {
@@ -201,7 +221,7 @@ func (in *injector) damageDisk(ctx context.Context, random *rand.Rand, p process
 		in.takeSnapshot(p)
 		sleepContext(ctx, pickDuration(random, 1, pickElement(random, []float64{5, 30, 70})))
 		in.recordFault("roll back "+role, p.Name)
-		in.stopProcesses(random, []process{p}, syscall.SIGKILL, func() { in.restoreSnapshot(p) })
+		in.stopProcesses(random, []process{p}, syscall.SIGKILL, func() { in.restoreSnapshot(p, p) })
 	default:
 		in.recordFault("flip bits", p.Name)
 		flipBits(random, p)
