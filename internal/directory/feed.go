@@ -68,7 +68,7 @@ func (f *routeFeed) readPage(after, until uint64) (page rpc.FollowRoutesResponse
 }
 
 func (f *routeFeed) publishBatches(ctx context.Context) {
-	for ; ctx.Err() == nil; f.signal.Wait(ctx, time.Hour) {
+	for ; ctx.Err() == nil; f.signal.WaitIndefinitely(ctx) {
 		f.mutex.Lock()
 		if previous, version := f.latest, f.state.GetMeta().FeedVersion; version > previous.end {
 			f.latest = f.newBatch(previous.end, version)

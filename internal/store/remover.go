@@ -49,7 +49,7 @@ func (r *remover) executeOrders(ctx context.Context) {
 	for ctx.Err() == nil {
 		order, exists := r.takeOrder()
 		if !exists {
-			awaitSignal(ctx, r.wakeup)
+			r.wakeup.WaitIndefinitely(ctx)
 		} else if r.disk.removeCopy(volume.Name{Volume: order.Volume, Copy: order.Copy}) {
 			r.mutex.Lock()
 			r.completed = append(r.completed, order)

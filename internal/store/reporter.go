@@ -60,7 +60,7 @@ func (r *reporter) sendReports(ctx context.Context) {
 		r.changed = map[*Copy]struct{}{}
 		r.mutex.Unlock()
 		if len(changed) == 0 && !isInventory {
-			awaitSignal(ctx, r.wakeup)
+			r.wakeup.WaitIndefinitely(ctx)
 			continue
 		}
 		err := r.sendReport(ctx, changed, isInventory)
@@ -117,11 +117,4 @@ func (d *Disk) listInventory() []rpc.CopyReport {
 		reports = append(reports, rpc.CopyReport{Info: cluster.CopyInfo{Volume: name.Volume, Copy: name.Copy}, Disk: d.ID, Damaged: true})
 	}
 	return reports
-}
-
-func awaitSignal(ctx context.Context, signal wakeup.Signal) {
-	select {
-	case <-signal:
-	case <-ctx.Done():
-	}
 }

@@ -29,5 +29,13 @@ func (s Signal) Wait(ctx context.Context, timeout time.Duration) {
 	}
 }
 
+// WaitIndefinitely returns after a notification, or when ctx ends.
+func (s Signal) WaitIndefinitely(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-s:
+	}
+}
+
 // Sleep returns after duration, or when ctx ends.
 func Sleep(ctx context.Context, duration time.Duration) { Signal(nil).Wait(ctx, duration) }

@@ -121,7 +121,7 @@ func (b *Batcher) Run(ctx context.Context) {
 		senders.Go(func() { b.mirrorOrphans(ctx) })
 	}
 	for ctx.Err() == nil {
-		b.orphansQueued.Wait(ctx, time.Hour)
+		b.orphansQueued.WaitIndefinitely(ctx)
 		wakeup.Sleep(ctx, orphanDelay)
 		b.sendOrphans(ctx)
 	}
@@ -136,7 +136,7 @@ func (b *Batcher) sendBatches(ctx context.Context) {
 	var sentAt time.Time
 	for slots := make(chan struct{}, senderCount); ctx.Err() == nil; wakeup.Sleep(ctx, callInterval) {
 		slots <- struct{}{}
-		b.batchQueued.Wait(ctx, time.Hour)
+		b.batchQueued.WaitIndefinitely(ctx)
 		if b.isLeaderBusy.Load() {
 			wakeup.Sleep(ctx, busyCallInterval-time.Since(sentAt))
 		}

@@ -145,7 +145,7 @@ func (m *Monitor) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		if m.remainingTicks.Load() <= 0 && !m.IsLinkDown() {
 			m.silentTicks.Store(0)
-			m.demanded.Wait(ctx, time.Hour)
+			m.demanded.WaitIndefinitely(ctx)
 			continue
 		}
 		m.remainingTicks.Add(-1)

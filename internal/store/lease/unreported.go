@@ -66,7 +66,7 @@ func (c *Client) reportTombstones(ctx context.Context) {
 		needles := c.machine.listUnreported()
 		c.mutex.Unlock()
 		if len(needles) == 0 {
-			c.reportWakeup.Wait(ctx, time.Hour)
+			c.reportWakeup.WaitIndefinitely(ctx)
 			continue
 		}
 		callCtx, cancel := context.WithTimeout(ctx, reportTimeout)
