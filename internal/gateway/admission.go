@@ -4,13 +4,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/mipic/haystore/internal/gateway/writer"
 	"github.com/mipic/haystore/internal/quota"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/units"
 )
 
 // maxImageBytes separates images from clips and parts, which give way to them.
-const maxImageBytes = 1 << 20
+const maxImageBytes = writer.MaxImageBytes
 
 var (
 	errMemoryExhausted = &rpc.Error{Code: rpc.CodeOverloaded, Message: "memory budget is exhausted"}

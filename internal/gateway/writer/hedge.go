@@ -54,7 +54,7 @@ func (h *hedgePolicy) getMedian() time.Duration {
 func (h *hedgePolicy) getDelay(recordLength int) time.Duration {
 	margin := max(4*h.latency.Deviation, h.latency.Mean/4, minHedgeMargin)
 	delay := min(h.latency.Mean+margin, 2*h.getMedian()+minHedgeMargin)
-	if recordLength > maxImageBytes && len(h.recent) > 0 {
+	if recordLength > MaxImageBytes && len(h.recent) > 0 {
 		// A clip's latency follows its share of the link, which varies widely, and which a hedge lowers further.
 		delay = max(delay, 2*slices.Max(h.recent))
 	}

@@ -26,9 +26,10 @@ import (
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
+// MaxImageBytes separates the lanes, so that a clip never queues ahead of an image.
+const MaxImageBytes = 1 << 20
+
 const (
-	// maxImageBytes separates the lanes, so that a clip never queues ahead of an image.
-	maxImageBytes = 1 << 20
 	// volumeWaitTimeout outlasts the election of a directory leader.
 	volumeWaitTimeout = 5 * time.Second
 	appendTimeout     = 30 * time.Second
@@ -121,7 +122,7 @@ func (w *Writer) Append(ctx context.Context, draft *needle.Draft) (Receipt, erro
 		return Receipt{}, err
 	}
 	l := w.images
-	if draft.Header.Layout.ContentLength > maxImageBytes {
+	if draft.Header.Layout.ContentLength > MaxImageBytes {
 		l = w.clips
 	}
 	u := &upload{draft: draft, started: time.Now(), changed: wakeup.NewSignal()}
