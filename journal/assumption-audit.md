@@ -29,10 +29,12 @@ originals have all restarted and are shorter, the volume is not repaired until t
 | | No committed entries arrive together with a snapshot, so proposals can be matched by order. | Holds (`nextCommittedEnts`). |
 | Pebble 2.1.7 | A failed log sync stops the member. | Holds only because the logger's `Fatalf` panics: Pebble calls it and otherwise carries on (`db.go`). |
 | | `Ingest` waits for overlapping memtables and is durable on return. | Holds with `DisableIngestAsFlushable` (`ingest.go`). |
+| | A block property filter hides no tombstone after a cursor. | Holds: the property depends only on the key, every key within the iterator's bounds passes the filter, and a table without the property is read whole. |
 | reedsolomon 1.14.2 | `ReconstructSome` with four flags writes only the required fragment, into the given buffer. | Holds: it reuses a zero-length slice of sufficient capacity. |
 | fasthttp 1.80.0 | A truncated body is never taken for a complete one. | Holds for chunked bodies. A short body with a length ends in a bare `io.EOF`, which the gateway checks itself. |
 | | Ambiguous framing and unread bodies cannot smuggle a request. | Holds: `TestAmbiguousFramingEndsTheConnection`, `TestIgnoredBodyIsNotParsedAsARequest`. |
 | | A refusal by the `Expect` handler closes the connection. | Holds. |
+| | A response header arrives in one `Write`, so fields can be inserted before its last line. | Holds with `WriteBufferSize` 1: `bufio` passes a longer write on whole. |
 | | An unread body is skipped, or the close is announced. | **Mismatch.** Above 256 KiB it closes, and announces that only if the response body is not a stream. The gateway's always is. |
 | roaring 2.30.0 | `Validate` accepts every union that the directory encodes. | Holds in the source and in `TestEveryUnionOfTombstonesValidates`. A false refusal would stop the sync and the leases. |
 | | A validated bitmap cannot crash a member. | No failure in 289,103 executions of `FuzzValidateTombstones`. Validation is quadratic in a container's runs; only authenticated peers supply bitmaps. |
