@@ -169,8 +169,9 @@ func BenchmarkHardDiskReads(b *testing.B) {
 func BenchmarkHardDiskPacing(b *testing.B) {
 	for _, pacing := range []string{"true", "false"} {
 		b.Run("pacing="+pacing, func(b *testing.B) {
-			settings := []string{"store.background.pacing=" + pacing}
-			c := startHardDiskCluster(b, harness.Options{NodesPerSite: 8, VolumeSize: 8 * units.MiB, Settings: settings})
+			// The deleted objects must not start a compaction before the command does.
+			settings := []string{"store.background.pacing=" + pacing, "directory.compact_garbage_share=1"}
+			c := startHardDiskCluster(b, harness.Options{NodesPerSite: 8, VolumeSize: 64 * units.MiB, Settings: settings})
 			generator, deleteGarbage := c.preloadWithGarbage(3000)
 			measureJobs := func(name, command string) {
 				c.emulateHardDisks(true)
@@ -194,28 +195,30 @@ func BenchmarkHardDiskPacing(b *testing.B) {
 	}
 }
 
-// measureWork logs how much of the disks' sequential rate some background work uses.
+// measureWork logs how much of the disks' sequential rate some background work uses. The time ends with the last job,
+// because the removal of the replaced copies follows after a fixed delay.
 func (c benchCluster) measureWork(name string, work func()) {
+	start := time.Now()
 	elapsed, usages := c.measureDisks(work)
+	if events := c.findLogEvents(start, "job finished"); len(events) > 0 {
+		elapsed = events[len(events)-1].time.Sub(start)
+	}
 	total, busiest := sumUsages(usages)
 	diskSeconds := elapsed.Seconds() * float64(len(usages))
-	c.b.Logf("%s: %.1f s, %.0f MB in %d requests, mean disk %.0f%% busy, busiest disk %.0f%% busy at %.0f%% of its sequential rate",
-		name, elapsed.Seconds(), float64(total.ByteCount)/1e6, total.RequestCount, 100*total.GetBusyTime().Seconds()/diskSeconds,
+	c.b.Logf("%s: %.1f s, %.0f MB in %d requests, mean disk %.0f%% busy at %.0f%% of its sequential rate, busiest disk %.0f%% at %.0f%%",
+		name, elapsed.Seconds(), float64(total.ByteCount)/1e6, total.RequestCount,
+		100*total.GetBusyTime().Seconds()/diskSeconds, 100*float64(total.ByteCount)/faults.BytesPerSecond/diskSeconds,
 		100*busiest.GetBusyTime().Seconds()/elapsed.Seconds(), 100*float64(busiest.ByteCount)/faults.BytesPerSecond/elapsed.Seconds())
 }
 
-// BenchmarkHardDiskIdleWork converts, compacts and scrubs one volume of 1 GiB without foreground load.
+// BenchmarkHardDiskIdleWork converts, compacts and scrubs 3 GB of objects without foreground load.
 func BenchmarkHardDiskIdleWork(b *testing.B) {
 	c := startHardDiskCluster(b, harness.Options{NodesPerSite: 8, VolumeSize: units.GiB})
-	_, deleteGarbage := c.preloadWithGarbage(6700, c.listOtherNodes(c.Sites[0].Nodes[0])...)
+	_, deleteGarbage := c.preloadWithGarbage(20000)
 	c.emulateHardDisks(true)
 	time.Sleep(5 * time.Second) // the schedulers forget the preload
 	for _, command := range []string{"convert", "compact", "scrub"} {
-		start := time.Now()
 		c.measureWork(command, func() { c.GetShell().RunCommand("admin", command, "--all", "--wait") })
-		for _, event := range c.findLogEvents(start, "job finished") {
-			b.Log(event.line)
-		}
 		if command == "convert" {
 			deleteGarbage()
 		}

@@ -12,14 +12,26 @@ const (
 	minRequestBytes = 256 << 10
 	// minShare is the least that the controller offers of the time that foreground work leaves idle.
 	minShare = 0.05
-	// usedSlack leaves part of the acceptable delay to the requests that a floor share forces into the queue.
-	usedSlack = 0.75
+	// durationPerSlack is the duration of a request relative to the slack of the read p99. A read arrives in the
+	// middle of a request on average, and max_share leaves some of the reads undelayed.
+	durationPerSlack = 1.75
 	// appendDelay is acceptable to an append, which also waits for a round trip between the sites.
 	appendDelay = 4 * time.Millisecond
 
 	// Background work also needs the CPU, for which requests queue long before it is saturated. Between these loads
 	// of the cores, the limit on the share falls from Config.MaxShare to minShare.
 	lowCPULoad, highCPULoad = 0.3, 0.5
+
+	// A rate-limited device, such as a cloud volume, completes requests at once until the limit is reached and then
+	// stalls all of them, so their duration says nothing about their cost. While more than maxStalledShare of the
+	// operations are reads that take stallLatency, requests start stalledInterval apart, which is a tenth of what a
+	// hard disk serves. Afterwards the interval decays with the time constant intervalMemory.
+	stallLatency    = 10 * time.Millisecond
+	maxStalledShare = 0.002
+	stalledInterval = time.Second / 15
+	intervalMemory  = 30 * time.Second
+	// stalledRequestBytes is the least size then. It takes a hard disk 1.4 times as long as minRequestBytes.
+	stalledRequestBytes = 3 * minRequestBytes
 
 	stepInterval = 200 * time.Millisecond
 	// latencyMemory is the time constant with which read latencies are forgotten. A hard disk needs seconds
@@ -50,6 +62,8 @@ type Pace struct {
 	// Share is the fraction of time that background requests may take.
 	Share        float64
 	RequestBytes int
+	// Interval is the least time from the start of one request to the next, but for the floors of repairs.
+	Interval time.Duration
 }
 
 var (
@@ -70,6 +84,8 @@ type controller struct {
 	// Both decay with latencyMemory.
 	operationWeight float64
 	readLatencies   [bucketCount]float64
+	// interval outlasts idle periods, unlike pace.Interval.
+	interval time.Duration
 }
 
 // advance returns the controller's state after an observation. It is a pure function.
@@ -82,27 +98,38 @@ func (c controller) advance(config Config, observed observation) controller {
 	for bucket, count := range observed.readLatencies {
 		c.readLatencies[bucket] = retained*c.readLatencies[bucket] + float64(count)
 	}
+	c.interval = time.Duration(float64(c.interval) * math.Exp(-seconds/intervalMemory.Seconds()))
+	minBytes := minRequestBytes
+	if sumWeights(c.readLatencies[findBucket(stallLatency):]) > maxStalledShare*c.operationWeight {
+		c.interval, minBytes = stalledInterval, stalledRequestBytes
+	}
 	switch {
 	case c.foregroundRate < idleRate:
 		c.pace = idlePace
+		return c
 	case c.pace.IsIdle:
 		c.pace = cautiousPace
 	case observed.transferCount > 0:
 		headroom := c.computeAcceptableDelay(config).Seconds() * float64(observed.transferCount) / max(observed.transferTime.Seconds(), 1e-9)
 		meanBytes := float64(observed.transferBytes) / float64(observed.transferCount)
 		size := min(meanBytes*headroom, 2*float64(c.pace.RequestBytes), MaxRequestBytes)
-		c.pace.RequestBytes = max(int(size)/minRequestBytes, 1) * minRequestBytes
+		c.pace.RequestBytes = max(int(size)/minRequestBytes*minRequestBytes, minBytes)
 		cpuHeadroom := (highCPULoad - observed.cpuLoad) / (highCPULoad - lowCPULoad)
 		c.pace.Share = min(max(config.MaxShare*min(headroom, cpuHeadroom), minShare), config.MaxShare)
 	}
+	c.pace.Interval = c.interval
 	return c
 }
 
-func (c *controller) computeAcceptableDelay(config Config) time.Duration {
-	var readWeight float64
-	for _, weight := range c.readLatencies {
-		readWeight += weight
+func sumWeights(weights []float64) (sum float64) {
+	for _, weight := range weights {
+		sum += weight
 	}
+	return sum
+}
+
+func (c *controller) computeAcceptableDelay(config Config) time.Duration {
+	readWeight := sumWeights(c.readLatencies[:])
 	if readWeight <= c.operationWeight/100 {
 		// Too few reads reach the disk for any delay there to show in their p99.
 		return max(config.MinDelay.Get(), appendDelay)
@@ -113,5 +140,5 @@ func (c *controller) computeAcceptableDelay(config Config) time.Duration {
 	}
 	// The measured p99 includes the delay, so the quiet p99 is taken to be p99 / LatencyRatio.
 	slack := float64(getBucketFloor(bucket)) * (1 - 1/config.LatencyRatio)
-	return max(config.MinDelay.Get(), time.Duration(usedSlack*slack))
+	return max(config.MinDelay.Get(), time.Duration(durationPerSlack*slack))
 }

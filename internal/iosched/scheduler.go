@@ -11,6 +11,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mipic/haystore/internal/rpc"
@@ -29,6 +30,10 @@ const (
 	idleDepth = 2
 	// onsetCount foreground operations on an idle disk trigger a step at once.
 	onsetCount = 4
+	// floorIntervals times Pace.Interval is the least pause of a rewrite or a scrub at its floor.
+	floorIntervals = 4
+	// maxPredictedDelay is a full request on a hard disk. A longer one was a stall, which need not recur.
+	maxPredictedDelay = 50 * time.Millisecond
 	// maxPause bounds the pause after one request, so that a disk that stalled once does not stall its jobs.
 	maxPause = 2 * time.Second
 	never    = time.Duration(math.MaxInt64)
@@ -40,6 +45,8 @@ type Scheduler struct {
 	getCPULoad func() float64
 	epoch      time.Time
 	foreground foreground
+	// busyUntil is when the running request is expected to end, or zero.
+	busyUntil atomic.Int64
 
 	mutex        sync.Mutex
 	controller   controller
@@ -49,7 +56,9 @@ type Scheduler struct {
 	runningCount int
 	// pausedUntil enforces the controller's share.
 	pausedUntil time.Duration
-	timer       *time.Timer
+	// lastDuration is that of the last request.
+	lastDuration time.Duration
+	timer        *time.Timer
 }
 
 // queue holds the requests of one priority, oldest first.
@@ -87,6 +96,17 @@ func (s *Scheduler) GetPace() Pace {
 	defer s.mutex.Unlock()
 	s.stepLocked(s.getTime())
 	return s.controller.pace
+}
+
+// IsIdle reports whether the disk has no foreground work.
+func (s *Scheduler) IsIdle() bool { return s.GetPace().IsIdle }
+
+// PredictDelay returns how much longer background work is expected to occupy the disk. It never blocks.
+func (s *Scheduler) PredictDelay() time.Duration {
+	if busyUntil := s.busyUntil.Load(); busyUntil != 0 {
+		return max(time.Duration(busyUntil)-s.getTime(), 0)
+	}
+	return 0
 }
 
 // Transfer reads or writes length bytes in the background. It calls transfer for consecutive ranges, each in its
@@ -153,15 +173,19 @@ func (s *Scheduler) endTurn(priority rpc.JobPriority, byteCount int, duration ti
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := s.getTime()
-	s.runningCount--
+	s.runningCount, s.lastDuration = s.runningCount-1, min(duration, maxPredictedDelay)
+	s.busyUntil.Store(0)
 	if byteCount > 0 {
 		s.observed.transferCount++
 		s.observed.transferBytes += int64(byteCount)
 		s.observed.transferTime += duration
 	}
-	s.pausedUntil = now + computePause(duration, s.controller.pace.Share)
-	s.queues[priority].servedAt = now
-	s.queues[priority].floorPause = computePause(duration, floorShares[priority])
+	pace, served := s.controller.pace, &s.queues[priority]
+	s.pausedUntil = now + max(computePause(duration, pace.Share), pace.Interval-duration)
+	served.servedAt, served.floorPause = now, computePause(duration, floorShares[priority])
+	if priority > rpc.PriorityRepair {
+		served.floorPause = max(served.floorPause, floorIntervals*pace.Interval)
+	}
 	s.dispatchLocked()
 }
 
@@ -189,6 +213,7 @@ func (s *Scheduler) dispatchLocked() {
 			return
 		}
 		s.runningCount++
+		s.busyUntil.Store(int64(now + s.lastDuration))
 		next.servedAt = now
 		next.waiters[0].admitted <- pace.RequestBytes
 		next.waiters = slices.Delete(next.waiters, 0, 1)
@@ -211,8 +236,8 @@ func (s *Scheduler) selectQueueLocked(now time.Duration) (next *queue, retryAt t
 	if next == nil {
 		return nil, never
 	}
-	if now < s.pausedUntil {
-		return nil, min(retryAt, s.pausedUntil)
+	if now < s.pausedUntil && !s.controller.pace.IsIdle {
+		return nil, min(retryAt, s.pausedUntil, s.steppedAt+stepInterval)
 	}
 	// The flag is set before the count is read, so that an operation that ends in between sees it.
 	s.foreground.isAwaited.Store(true)

@@ -20,17 +20,30 @@ type diskModel struct {
 	seek           time.Duration
 	bytesPerSecond float64
 	runTime        time.Duration
+	// sliceRequestCount, if set, limits the requests that start in each throttleSlice. Unused ones add up to maxBurst.
+	sliceRequestCount int
 }
+
+const throttleSlice, maxBurst = 100 * time.Millisecond, 45
 
 var (
 	hardDisk   = diskModel{seek: time.Second / 150, bytesPerSecond: 150 << 20, runTime: 4 * time.Minute}
 	solidState = diskModel{seek: 100 * time.Microsecond, bytesPerSecond: 500 << 20, runTime: 15 * time.Second}
+	throttled  = diskModel{seek: 100 * time.Microsecond, bytesPerSecond: 1 << 30, runTime: 10 * time.Minute, sliceRequestCount: 15}
 )
 
 const imageBytes = 150_000
 
 func (m diskModel) getServiceTime(size int) time.Duration {
 	return m.seek + time.Duration(float64(size)/m.bytesPerSecond*float64(time.Second))
+}
+
+// getReadInterval returns the time per image at the disk's limit.
+func (m diskModel) getReadInterval() time.Duration {
+	if m.sliceRequestCount > 0 {
+		return throttleSlice / time.Duration(m.sliceRequestCount)
+	}
+	return m.getServiceTime(imageBytes)
 }
 
 type simulation struct {
@@ -50,10 +63,16 @@ func simulate(t *testing.T, config Config, model diskModel, load float64, priori
 			freeAt    time.Time
 			latencies = []time.Duration{0}
 			running   sync.WaitGroup
+			// tokenCount requests may start from sliceStart on.
+			sliceStart, tokenCount = time.Now(), 0
 		)
 		access := func(size int) {
 			mutex.Lock()
-			wait := max(time.Until(freeAt), 0) + model.getServiceTime(size)
+			for model.sliceRequestCount > 0 && (tokenCount == 0 || time.Since(sliceStart) >= throttleSlice) {
+				sliceStart, tokenCount = sliceStart.Add(throttleSlice), min(tokenCount+model.sliceRequestCount, maxBurst)
+			}
+			tokenCount--
+			wait := max(time.Until(freeAt), time.Until(sliceStart), 0) + model.getServiceTime(size)
 			freeAt = time.Now().Add(wait)
 			mutex.Unlock()
 			time.Sleep(wait)
@@ -72,7 +91,7 @@ func simulate(t *testing.T, config Config, model diskModel, load float64, priori
 		}
 		random := rand.New(rand.NewPCG(1, 2))
 		for load > 0 && ctx.Err() == nil {
-			time.Sleep(time.Duration(random.ExpFloat64() * float64(model.getServiceTime(imageBytes)) / load))
+			time.Sleep(time.Duration(random.ExpFloat64() * float64(model.getReadInterval()) / load))
 			running.Go(func() {
 				start, operation := time.Now(), scheduler.BeginRead()
 				access(imageBytes)
@@ -104,6 +123,13 @@ func TestReadLatencyStaysNearQuietWhileJobsProgress(t *testing.T) {
 			require.Greater(t, paced.diskShares[rpc.PriorityRewrite], 0.1)
 		})
 	}
+}
+
+func TestJobsLeaveARateLimitedDiskBelowItsLimit(t *testing.T) {
+	paced := simulate(t, DefaultConfig(), throttled, 0.7, rpc.PriorityRewrite, rpc.PriorityScrub)
+	t.Logf("read p99 %v at %.1f MB/s", paced.readP99, paced.bytesPerSecond[rpc.PriorityRewrite]/1e6)
+	require.Less(t, paced.readP99, stallLatency, "fewer than 1%% of the reads wait for the next slice")
+	require.Greater(t, paced.bytesPerSecond[rpc.PriorityRewrite], 10.0*minRequestBytes)
 }
 
 func TestIdleDiskRunsAtItsLimit(t *testing.T) {
@@ -167,4 +193,35 @@ func BenchmarkForegroundRead(b *testing.B) {
 	for b.Loop() {
 		scheduler.BeginRead().End()
 	}
+}
+
+func TestRunningRequestPredictsItsDelayFromThePreviousOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := New(DefaultConfig(), getIdleCPULoad)
+		for _, expected := range []time.Duration{0, 15 * time.Millisecond} {
+			require.NoError(t, scheduler.Run(t.Context(), rpc.PriorityRewrite, func(int) (int, error) {
+				time.Sleep(5 * time.Millisecond)
+				require.Equal(t, expected, scheduler.PredictDelay())
+				time.Sleep(15 * time.Millisecond)
+				return minRequestBytes, nil
+			}))
+			require.Zero(t, scheduler.PredictDelay())
+		}
+	})
+}
+
+func TestPauseEndsWhenTheDiskIsIdleAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := New(DefaultConfig(), getIdleCPULoad)
+		for range onsetCount {
+			scheduler.BeginRead().End()
+		}
+		time.Sleep(stepInterval)
+		request := func(int) (int, error) { time.Sleep(100 * time.Millisecond); return MaxRequestBytes, nil }
+		start := time.Now()
+		for range 2 {
+			require.NoError(t, scheduler.Run(t.Context(), rpc.PriorityRewrite, request))
+		}
+		require.Less(t, time.Since(start), maxPause/2)
+	})
 }
