@@ -16,8 +16,8 @@ const (
 var contiguousLists [4]freeList
 
 // GetContiguous is Get for large direct I/O. The kernel splits a transfer into requests of a few hundred physical
-// segments: 6 MiB takes 12 requests with ordinary pages, and 2 with the huge pages that this asks for. A new buffer
-// may wait for memory compaction, so foreground work should use Get.
+// segments: 6 MiB takes 12 requests with ordinary pages, and 2 with the huge pages that this asks for. Allocating a new
+// buffer blocks the process's page faults for some milliseconds.
 func GetContiguous(size int) Ref {
 	pageCount := (size + hugePageBytes - 1) / hugePageBytes
 	if size <= minContiguousBytes || pageCount > len(contiguousLists) {

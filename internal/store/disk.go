@@ -72,7 +72,7 @@ func (s *Store) openDisk(fileSystem vfs.FS, path string) (*Disk, error) {
 		copies: map[volume.Name]*Copy{}, unreadable: map[volume.Name]struct{}{},
 	}
 	d.files = volume.NewDisk(fileSystem, filepath.Join(path, volumesDirectoryName), volume.Options{
-		Logger: logger, DirectAppends: s.cache != nil, OnScanRead: d.recordMountProgress,
+		Logger: logger, DirectAppends: s.cache != nil, OnScanRead: d.recordMountProgress, IsIdle: d.Scheduler.IsIdle,
 	})
 	d.reporter = reporter{disk: d, wakeup: wakeup.NewSignal(), changed: map[*Copy]struct{}{}}
 	d.remover = remover{disk: d, wakeup: wakeup.NewSignal()}
@@ -242,6 +242,6 @@ func (d *Disk) getReport() rpc.DiskReport {
 		Disk: d.ID, Path: d.Path,
 		CapacityBytes: d.space.capacityBytes.Load(), FreeBytes: max(d.space.getFreeBytes(), 0),
 		Failed: d.health.isFailed(now), SyncLatency: d.health.getSyncLatency(), FastestSync: d.health.getFastestSync(),
-		OldestPending: d.health.getOldestPending(now), IsIdle: d.Scheduler.GetPace().IsIdle,
+		OldestPending: d.health.getOldestPending(now), IsIdle: d.Scheduler.IsIdle(),
 	}
 }

@@ -47,7 +47,7 @@ func (d *Disk) NewBuilder(ctx context.Context, info cluster.CopyInfo, reserveByt
 	}
 	b := &Builder{
 		target: target, pace: pace.bindContext(ctx), file: file,
-		pending: buffer.GetContiguous(backgroundTransferBytes),
+		pending: d.getTransferBuffer(backgroundTransferBytes),
 	}
 	if err := file.Allocate(0, areaOffset+roundUp(reserveBytes, vfs.DirectAlignment)); err != nil {
 		return nil, errors.Join(err, b.Abort())

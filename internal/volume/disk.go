@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/vfs"
 )
@@ -54,6 +55,8 @@ func (n Name) checkMatches(info cluster.CopyInfo) error {
 
 // Options tunes a Disk. The zero value is suitable for production.
 type Options struct {
+	// IsIdle, if set, reports whether the disk has no foreground work.
+	IsIdle func() bool
 	// Logger reports recoveries and failures that no caller sees. Nil discards them.
 	Logger *slog.Logger
 	// CheckpointBytes is the length of the appends between two checkpoints of an original. Recovery reads at most
@@ -149,6 +152,15 @@ func (d *Disk) createPartialFile(info cluster.CopyInfo, flags vfs.OpenFlags) (*C
 	}
 	file, err := d.fileSystem.Open(c.getDataPath(), vfs.Create|flags)
 	return c, file, err
+}
+
+// getTransferBuffer returns a buffer for direct I/O. Huge pages serve only the large requests of an idle disk, and
+// their allocation can stall foreground work.
+func (d *Disk) getTransferBuffer(size int) buffer.Ref {
+	if d.options.IsIdle != nil && d.options.IsIdle() {
+		return buffer.GetContiguous(size)
+	}
+	return buffer.Get(size)
 }
 
 // publish makes a synced partial data file a complete copy.

@@ -204,7 +204,7 @@ func (c *Copy) readUncached(fileOffset int64, length int, pace boundPacer) (buff
 	}
 	defer file.Close()
 	skipped := int(fileOffset % vfs.DirectAlignment)
-	data := buffer.GetContiguous(int(roundUp(int64(skipped+length), vfs.DirectAlignment)))
+	data := c.disk.getTransferBuffer(int(roundUp(int64(skipped+length), vfs.DirectAlignment)))
 	err = pace(len(data.Bytes), func(start, end int) error {
 		offset := fileOffset + int64(start-skipped)
 		count, err := file.ReadAt(data.Bytes[start:end], offset)
