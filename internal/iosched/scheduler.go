@@ -11,7 +11,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/mipic/haystore/internal/rpc"
@@ -32,8 +31,6 @@ const (
 	onsetCount = 4
 	// floorIntervals times Pace.Interval is the least pause of a rewrite or a scrub at its floor.
 	floorIntervals = 4
-	// maxPredictedDelay is a full request on a hard disk. A longer one was a stall, which need not recur.
-	maxPredictedDelay = 50 * time.Millisecond
 	// maxPause bounds the pause after one request, so that a disk that stalled once does not stall its jobs.
 	maxPause = 2 * time.Second
 	never    = time.Duration(math.MaxInt64)
@@ -45,8 +42,6 @@ type Scheduler struct {
 	getCPULoad func() float64
 	epoch      time.Time
 	foreground foreground
-	// busyUntil is when the running request is expected to end, or zero.
-	busyUntil atomic.Int64
 
 	mutex        sync.Mutex
 	controller   controller
@@ -56,9 +51,7 @@ type Scheduler struct {
 	runningCount int
 	// pausedUntil enforces the controller's share.
 	pausedUntil time.Duration
-	// lastDuration is that of the last request.
-	lastDuration time.Duration
-	timer        *time.Timer
+	timer       *time.Timer
 }
 
 // queue holds the requests of one priority, oldest first.
@@ -100,14 +93,6 @@ func (s *Scheduler) GetPace() Pace {
 
 // IsIdle reports whether the disk has no foreground work.
 func (s *Scheduler) IsIdle() bool { return s.GetPace().IsIdle }
-
-// PredictDelay returns how much longer background work is expected to occupy the disk. It never blocks.
-func (s *Scheduler) PredictDelay() time.Duration {
-	if busyUntil := s.busyUntil.Load(); busyUntil != 0 {
-		return max(time.Duration(busyUntil)-s.getTime(), 0)
-	}
-	return 0
-}
 
 // Transfer reads or writes length bytes in the background. It calls transfer for consecutive ranges, each in its
 // own turn. All ranges but the last are multiples of 256 KiB.
@@ -173,8 +158,7 @@ func (s *Scheduler) endTurn(priority rpc.JobPriority, byteCount int, duration ti
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := s.getTime()
-	s.runningCount, s.lastDuration = s.runningCount-1, min(duration, maxPredictedDelay)
-	s.busyUntil.Store(0)
+	s.runningCount--
 	if byteCount > 0 {
 		s.observed.transferCount++
 		s.observed.transferBytes += int64(byteCount)
@@ -213,7 +197,6 @@ func (s *Scheduler) dispatchLocked() {
 			return
 		}
 		s.runningCount++
-		s.busyUntil.Store(int64(now + s.lastDuration))
 		next.servedAt = now
 		next.waiters[0].admitted <- pace.RequestBytes
 		next.waiters = slices.Delete(next.waiters, 0, 1)

@@ -195,21 +195,6 @@ func BenchmarkForegroundRead(b *testing.B) {
 	}
 }
 
-func TestRunningRequestPredictsItsDelayFromThePreviousOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		scheduler := New(DefaultConfig(), getIdleCPULoad)
-		for _, expected := range []time.Duration{0, 15 * time.Millisecond} {
-			require.NoError(t, scheduler.Run(t.Context(), rpc.PriorityRewrite, func(int) (int, error) {
-				time.Sleep(5 * time.Millisecond)
-				require.Equal(t, expected, scheduler.PredictDelay())
-				time.Sleep(15 * time.Millisecond)
-				return minRequestBytes, nil
-			}))
-			require.Zero(t, scheduler.PredictDelay())
-		}
-	})
-}
-
 func TestPauseEndsWhenTheDiskIsIdleAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		scheduler := New(DefaultConfig(), getIdleCPULoad)

@@ -153,7 +153,7 @@ func (d *Disk) trackRead(length int, maxWait time.Duration, read func() (buffer.
 	}
 	defer d.pendingReadBytes.Release(length)
 	now := clock.Now()
-	if maxWait > 0 && d.Scheduler.PredictDelay() > maxWait || !d.readQueue.tryEnter(maxWait, now) {
+	if !d.readQueue.tryEnter(maxWait, now) {
 		return buffer.Ref{}, rpc.ErrBusy
 	}
 	defer func() { d.readQueue.leave(clock.Now()) }()
