@@ -171,7 +171,7 @@ func BenchmarkHardDiskPacing(b *testing.B) {
 		b.Run("pacing="+pacing, func(b *testing.B) {
 			// The deleted objects must not start a compaction before the command does.
 			settings := []string{"store.background.pacing=" + pacing, "directory.compact_garbage_share=1"}
-			c := startHardDiskCluster(b, harness.Options{NodesPerSite: 8, VolumeSize: 64 * units.MiB, Settings: settings})
+			c := startHardDiskCluster(b, harness.Options{NodesPerSite: 8, VolumeSize: 8 * units.MiB, Settings: settings})
 			generator, deleteGarbage := c.preloadWithGarbage(3000)
 			measureJobs := func(name, command string) {
 				c.emulateHardDisks(true)

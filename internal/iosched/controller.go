@@ -12,9 +12,6 @@ const (
 	minRequestBytes = 256 << 10
 	// minShare is the least that the controller offers of the time that foreground work leaves idle.
 	minShare = 0.05
-	// durationPerSlack is the duration of a request relative to the slack of the read p99. A read arrives in the
-	// middle of a request on average, and max_share leaves some of the reads undelayed.
-	durationPerSlack = 1.75
 	// appendDelay is acceptable to an append, which also waits for a round trip between the sites.
 	appendDelay = 4 * time.Millisecond
 
@@ -22,15 +19,17 @@ const (
 	// of the cores, the limit on the share falls from Config.MaxShare to minShare.
 	lowCPULoad, highCPULoad = 0.3, 0.5
 
-	// A rate-limited device, such as a cloud volume, completes requests at once until the limit is reached and then
-	// stalls all of them, so their duration says nothing about their cost. While more than maxStalledShare of the
-	// operations are reads that take stallLatency, requests start stalledInterval apart, which is a tenth of what a
-	// hard disk serves. Afterwards the interval decays with the time constant intervalMemory.
+	// While more than maxStalledShare of the operations are reads that take stallLatency, requests start stalledInterval
+	// apart, which is a tenth of what a hard disk serves. Afterwards the interval decays with the time constant intervalMemory.
 	stallLatency    = 10 * time.Millisecond
 	maxStalledShare = 0.002
 	stalledInterval = time.Second / 15
 	intervalMemory  = 30 * time.Second
-	// stalledRequestBytes is the least size then. It takes a hard disk 1.4 times as long as minRequestBytes.
+	// A disk that stalls although a tenth of its reads take less than seekFreeLatency has reached a rate limit, as cloud
+	// volumes do. The duration of a request says nothing about its cost there, so the interval starts at throttledInterval.
+	seekFreeLatency   = 2 * time.Millisecond
+	throttledInterval = 250 * time.Millisecond
+	// stalledRequestBytes is the least size while reads stall. It takes a hard disk 1.4 times as long as minRequestBytes.
 	stalledRequestBytes = 3 * minRequestBytes
 
 	stepInterval = 200 * time.Millisecond
@@ -102,6 +101,9 @@ func (c controller) advance(config Config, observed observation) controller {
 	minBytes := minRequestBytes
 	if sumWeights(c.readLatencies[findBucket(stallLatency):]) > maxStalledShare*c.operationWeight {
 		c.interval, minBytes = stalledInterval, stalledRequestBytes
+		if sumWeights(c.readLatencies[:findBucket(seekFreeLatency)]) > sumWeights(c.readLatencies[:])/10 {
+			c.interval = throttledInterval
+		}
 	}
 	switch {
 	case c.foregroundRate < idleRate:
@@ -140,5 +142,5 @@ func (c *controller) computeAcceptableDelay(config Config) time.Duration {
 	}
 	// The measured p99 includes the delay, so the quiet p99 is taken to be p99 / LatencyRatio.
 	slack := float64(getBucketFloor(bucket)) * (1 - 1/config.LatencyRatio)
-	return max(config.MinDelay.Get(), time.Duration(durationPerSlack*slack))
+	return max(config.MinDelay.Get(), time.Duration(slack))
 }

@@ -26,7 +26,7 @@ func TestPaceFollowsTheLatencyOfReadsThatReachTheDisk(t *testing.T) {
 	fast, slow, cached := settlePace(1000, time.Millisecond).pace, settlePace(1000, 100*time.Millisecond).pace, settlePace(5, time.Millisecond).pace
 	require.Equal(t, minRequestBytes, fast.RequestBytes)
 	require.InDelta(t, 0.075, fast.Share, 0.001)
-	require.Equal(t, Pace{Share: 0.25, RequestBytes: MaxRequestBytes, Interval: stalledInterval}, slow)
+	require.Equal(t, Pace{Share: 0.25, RequestBytes: 16 * minRequestBytes, Interval: stalledInterval}, slow)
 	require.Equal(t, Pace{Share: 0.25, RequestBytes: 4 * minRequestBytes}, cached)
 }
 
@@ -51,4 +51,15 @@ func TestValidateNamesTheSetting(t *testing.T) {
 	require.NoError(t, DefaultConfig().Validate())
 	require.ErrorContains(t, Config{LatencyRatio: 1, MaxShare: 1}.Validate(), "latency_ratio")
 	require.ErrorContains(t, Config{LatencyRatio: 2}.Validate(), "max_share")
+}
+
+func TestStallsOfAFastDiskSpaceRequestsUntilTheyAreForgotten(t *testing.T) {
+	observed := observation{elapsed: stepInterval, foregroundCount: 100}
+	observed.readLatencies[findBucket(seekFreeLatency/4)], observed.readLatencies[findBucket(5*stallLatency)] = 99, 1
+	state := controller{pace: cautiousPace}.advance(DefaultConfig(), observed)
+	require.Equal(t, throttledInterval, state.pace.Interval)
+
+	observed.elapsed, observed.readLatencies[findBucket(5*stallLatency)] = 5*intervalMemory, 0
+	observed.foregroundCount = 10_000
+	require.Less(t, state.advance(DefaultConfig(), observed).pace.Interval, throttledInterval/100)
 }
