@@ -17,7 +17,8 @@ const (
 	deleteDeadline   = 60 * time.Second
 	refusalDeadline  = 2 * time.Second
 	stallTimeout     = 20 * time.Second // gateway.stall_timeout, after which a gateway may reset a download
-	maxPrintCount    = 10               // violations printed for each rule and minute
+	partSize         = 16 << 20
+	maxPrintCount    = 10 // violations printed for each rule and minute
 	minStallDuration = time.Second
 )
 

@@ -55,9 +55,12 @@ func (c *checker) checkRead(e event) {
 		return
 	}
 	isRefused := e.Status == 0 || e.Status == http.StatusServiceUnavailable || e.Status == http.StatusTooManyRequests
+	isDeleteSent := object.deleteStart != 0 && object.deleteStart <= e.End
 	if c.isAvailabilityPromised(e) {
 		c.counts["checked: reads that had to succeed"]++
-		if isRefused || (e.Error != "" && e.BodyDelay < stallTimeout) {
+		// A download may be reset if its client stalls, or if the object is deleted before its last part is read.
+		mayBeReset := e.BodyDelay >= stallTimeout || (isDeleteSent && object.content.Size > partSize)
+		if isRefused || (e.Error != "" && !mayBeReset) {
 			c.reportViolation("P1/P4 read unavailable", e, "a copy and a directory were reachable")
 		}
 	}
@@ -73,7 +76,7 @@ func (c *checker) checkRead(e event) {
 	case e.Status != http.StatusNotFound:
 		c.checkDeleteVisibility(e, object)
 		c.checkAnswer(e, object)
-	case object.deleteStart == 0 || object.deleteStart > e.End:
+	case !isDeleteSent:
 		c.reportViolation("P2 not found", e, "no delete had been sent")
 	}
 }

@@ -125,6 +125,7 @@ func TestCheckerReportsEachKindOfViolation(t *testing.T) {
 		{"refused read", "P1/P4 read unavailable", []event{available, read(11, 503)}},
 		{"reset of a briefly delayed body", "P1/P4 read unavailable", []event{available, read(11, 200, setBody(0, 10, "reset"), setDelay(19))}},
 		{"wrong bytes in a stalled body", "P2 wrong data", []event{available, read(11, 200, setBody(1, 10, "reset"), setDelay(21))}},
+		{"reset of a deleted single part", "P1/P4 read unavailable", []event{available, intent, read(11, 200, setBody(0, 10, "reset"))}},
 		{"crash", "process exited by itself", []event{{Kind: kindFailure, Name: "process exited by itself"}}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
