@@ -68,6 +68,10 @@ func (s source) getAddress() string {
 	}
 }
 
+// hasQueue reports whether a live source has recently been slow to answer or has refused a call. Its site may then have
+// no disk time to spare for the four seeks of a decode.
+func (s source) hasQueue() bool { return !s.hasFailed && s.peakLatency > preferredDecodeWait*3/4 }
+
 func compareSources(left, right source) int {
 	return cmp.Or(cmp.Compare(left.rank, right.rank), cmp.Compare(left.cost, right.cost))
 }
@@ -125,14 +129,15 @@ func (r *Reader) planSources(location routes.Location, allowed scope, now time.T
 			add(kindDecoder, &holder.Node, holder.Health)
 		}
 	}
-	rankDegradedPath(plan[start:], r.options.Config.DegradedRead == DegradedDecode)
+	prefersDecoding := r.options.Config.DegradedRead == DegradedDecode && !slices.ContainsFunc(plan, source.hasQueue)
+	rankDegradedPath(plan[start:], prefersDecoding)
 	if allowed.withRemote && !r.options.Link.IsLinkDown() {
 		start = len(plan)
 		peers := r.options.Link.ListPeers()
 		for index := range peers {
 			add(kindRemote, &peers[index], cluster.Healthy)
 		}
-		rankDegradedPath(plan[start:], r.options.Config.DegradedRead == DegradedRemote)
+		rankDegradedPath(plan[start:], !prefersDecoding)
 		plan = append(plan[:min(len(plan), start+remoteAttempts)], source{kind: kindPeerDirectory, rank: rankTombstones + 1})
 	}
 	plan = append(plan, lookup)

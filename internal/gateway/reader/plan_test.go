@@ -58,3 +58,15 @@ func TestDegradedPathsAreForFaultsAndNotForLoad(t *testing.T) {
 		})
 	}
 }
+
+func TestDecodingYieldsToTheOtherSiteWhileLocalDisksHaveQueues(t *testing.T) {
+	location := routes.Location{Holders: []*rpc.NodeRecord{newHolder(0)}}
+	location.Fragments[cluster.DataFragments] = newHolder(9)
+	for _, busy := range []source{{kind: kindHolder, node: &newHolder(0).Node}, {kind: kindDecoder, node: &newHolder(9).Node}} {
+		r := New(Options{Config: DefaultConfig()})
+		r.steering.beginCall(busy.getAddress(), busy.kind.isDirect(), 0, testStart)
+		r.steering.endRefusedCall(busy.getAddress(), preferredDecodeWait, testStart)
+		require.Equal(t, rankDegraded+1, r.planSources(location, scope{}, testStart)[1].rank, "the decoder follows the first remote peer")
+		require.Equal(t, rankDegraded, r.planSources(location, scope{}, testStart.Add(latencyHalfLife))[1].rank)
+	}
+}
