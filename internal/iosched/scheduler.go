@@ -155,6 +155,7 @@ func (s *Scheduler) awaitTurn(ctx context.Context, priority rpc.JobPriority) (ma
 }
 
 func (s *Scheduler) endTurn(priority rpc.JobPriority, byteCount int, duration time.Duration) {
+	cpuLoad := s.getCPULoad() // may read /proc, for which no foreground operation should wait
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := s.getTime()
@@ -163,6 +164,7 @@ func (s *Scheduler) endTurn(priority rpc.JobPriority, byteCount int, duration ti
 		s.observed.transferCount++
 		s.observed.transferBytes += int64(byteCount)
 		s.observed.transferTime += duration
+		s.observed.cpuLoad = cpuLoad
 	}
 	pace, served := s.controller.pace, &s.queues[priority]
 	s.pausedUntil = now + max(computePause(duration, pace.Share), pace.Interval-duration)
@@ -251,9 +253,6 @@ func (s *Scheduler) stepLocked(now time.Duration) {
 	s.observed.foregroundCount = s.foreground.startedCount.Swap(0)
 	for bucket := range s.observed.readLatencies {
 		s.observed.readLatencies[bucket] = s.foreground.readLatencies[bucket].Swap(0)
-	}
-	if s.observed.transferCount > 0 {
-		s.observed.cpuLoad = s.getCPULoad()
 	}
 	s.controller = s.controller.advance(s.config, s.observed)
 	s.observed, s.steppedAt = observation{}, now
