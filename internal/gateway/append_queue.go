@@ -21,8 +21,8 @@ const (
 	limitHoldTime = time.Second
 	// Under the limit a queue holds what has drained within drainWindow, or minQueueBytes. With a window below the
 	// latency that other traffic causes, the queue would shrink to that minimum.
-	drainWindow   = 750 * time.Millisecond
-	minQueueBytes = 256 << 10
+	drainWindow   = 1250 * time.Millisecond
+	minQueueBytes = 1 << 20
 )
 
 // appendQueue describes the appends of images, or those of larger needles.

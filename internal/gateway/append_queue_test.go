@@ -25,6 +25,7 @@ func TestAppendLimiterRefusesOnlyAStandingQueue(t *testing.T) {
 		return limiter.admitUpload(1000, toStopwatch(now))
 	}
 	limiter.beginAppend(maxImageBytes)
+	limiter.beginAppend(1000)
 	finishAppend(1000, 0, 1900)
 	require.True(t, isAdmitted(1901), "it may be a burst")
 	limiter.images.pendingBytes += maxBurstBytes
@@ -78,8 +79,8 @@ func TestAppendLimiterKeepsTheQueueShortDuringAnOverload(t *testing.T) {
 	m.offerLoad(2, 10*time.Second)
 	goodput, longestLatency := m.offerLoad(2, 20*time.Second)
 	require.Greater(t, goodput, 0.95)
-	require.Less(t, longestLatency, time.Second)
+	require.Less(t, longestLatency, 1500*time.Millisecond)
 
-	m.offerLoad(0.5, 2*time.Second)
+	m.offerLoad(0.5, 4*time.Second)
 	require.False(t, m.isCongested(stopwatch(m.now)))
 }

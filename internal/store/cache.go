@@ -15,7 +15,7 @@ const (
 	// minCacheSize holds a few clips. With less, most first reads would wait for the disk.
 	minCacheSize = 64 * units.MiB
 	// minOtherMemory is what the rest of a small node takes under overload. The kernel cannot reclaim the record cache.
-	minOtherMemory = 384 * units.MiB
+	minOtherMemory = 320 * units.MiB
 	// promotionPeriod is the mean number of page-cache hits after which a record enters the record cache. Sampling
 	// keeps needles that are rarely read from displacing the others.
 	promotionPeriod = 8

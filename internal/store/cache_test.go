@@ -51,6 +51,6 @@ func TestLimitCacheSize(t *testing.T) {
 	config := DefaultConfig()
 	require.Equal(t, config.CacheSize, config.LimitCacheSize(1024*units.GiB))
 	require.Equal(t, units.GiB, config.LimitCacheSize(3*units.GiB))
-	require.Equal(t, 128*units.MiB, config.LimitCacheSize(512*units.MiB))
-	require.Zero(t, config.LimitCacheSize(400*units.MiB))
+	require.Equal(t, 128*units.MiB, config.LimitCacheSize(448*units.MiB))
+	require.Zero(t, config.LimitCacheSize(380*units.MiB))
 }
