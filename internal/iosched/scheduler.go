@@ -88,6 +88,9 @@ func (s *Scheduler) GetPace() Pace {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.stepLocked(s.getTime())
+	if !s.config.Pacing {
+		return Pace{IsIdle: s.controller.pace.IsIdle, Share: 1, RequestBytes: MaxRequestBytes}
+	}
 	return s.controller.pace
 }
 

@@ -145,7 +145,7 @@ func (p *repair) patchParity(ctx context.Context, sources *source.Set, blocks in
 	if err != nil {
 		return classifyReadError(p.held, err)
 	}
-	return produceWindows(ctx, sources, indexes, blocks, func(offset int64, produced window) error {
+	return produceWindows(ctx, sources, indexes, blocks, p.held.Disk.Scheduler, func(offset int64, produced window) error {
 		return p.writePatch(ctx, func() error { return p.held.PatchRange(offset, produced[p.held.GetInfo().Fragment].Bytes) })
 	})
 }
