@@ -89,19 +89,17 @@ func (s *shard) runPhase(ctx context.Context, current phase, startAt time.Time) 
 	phaseCtx, cancel := context.WithDeadline(ctx, startAt.Add(current.duration))
 	defer cancel()
 	pending := map[string]func(*simulatedNode) bool{}
-	switch current.name {
-	case "cold", "restart":
+	if current.startsNodes() {
 		s.recorder.takeStatistics() // discards the calls that the stop has interrupted
 		s.startNodes(ctx)
 		pending["all nodes serve"] = func(n *simulatedNode) bool { return n.isServing }
 		pending["all disks take new copies"] = func(n *simulatedNode) bool { return n.isInventoried.Load() }
-	case "map":
-		if s.options.index == 0 {
-			result.Events["a new gateway has all routes"] = s.fetchVolumeMap(phaseCtx)
-		}
 	}
 	if current.hasLoad {
 		s.startLoad(phaseCtx, current.deleteRate)
+	}
+	if current.name == "map" && s.options.index == 0 {
+		result.Events["a new gateway has all routes"] = s.fetchVolumeMap(phaseCtx)
 	}
 	for ; phaseCtx.Err() == nil; wakeup.Sleep(phaseCtx, pollInterval) {
 		for _, simulated := range s.nodes {

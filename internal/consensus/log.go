@@ -15,6 +15,9 @@ const (
 	// maxLogOvershoot is the multiple of its size limit to which the log grows for a live member that lags.
 	// It covers a snapshot of 10 million volumes, during which both sites delete at their limit.
 	maxLogOvershoot = 16
+	// catchUpTicks is how long a member counts as live after a snapshot, although the installation and the backlog of
+	// entries silence it for seconds at a time.
+	catchUpTicks = 300 * electionTicks
 )
 
 // memoryLog mirrors the stored log, so that Raft never reads from disk. It implements raft.Storage.
@@ -96,7 +99,7 @@ func (c *core) truncateLog() error {
 	if c.isRaftLeader() && c.log.appliedBytes <= maxLogOvershoot*c.maxLogBytes {
 		// Otherwise a member that receives a long snapshot would need another one straight after it.
 		c.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if c.findPeer(id) != nil {
+			if c.findPeer(id) != nil || progress.State == tracker.StateSnapshot || c.now < c.catchUpEnds[id] {
 				limit = min(limit, max(progress.Match, progress.PendingSnapshot))
 			}
 		})

@@ -188,3 +188,18 @@ func TestLogIsKeptForLiveMemberThatLags(t *testing.T) {
 	proposeCommands(15 * maxLogOvershoot)
 	require.LessOrEqual(t, leader.core.log.appliedBytes, leader.core.maxLogBytes)
 }
+
+func TestLogIsKeptForSilentMemberOnlyAfterItsSnapshot(t *testing.T) {
+	s, members := startSettledGroup(t)
+	leader, silent := members[0], members[1]
+	leader.core.finishSnapshot(silent.disk.id, true)
+	silent.crash()
+	s.runTicks(2 * liveTicks)
+	for range 7 * maxLogOvershoot {
+		leader.proposeCommand()
+	}
+	s.runTicks(2 * reportTicks)
+	require.LessOrEqual(t, leader.disk.truncated.Index, silent.disk.applied.Entry.Index)
+	s.runTicks(catchUpTicks)
+	require.LessOrEqual(t, leader.core.log.appliedBytes, leader.core.maxLogBytes)
+}
