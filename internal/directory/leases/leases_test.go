@@ -230,6 +230,21 @@ func TestRenewalWithoutAReadSlotKeepsItsSession(t *testing.T) {
 	}
 }
 
+func TestSessionWithCursorsDoesNotWaitBehindColdOnes(t *testing.T) {
+	table, source := newTable(t)
+	warm, cold := newSubscriber(maxUnqueuedVolumes+1), newSubscriber(maxUnqueuedVolumes+1)
+	source.machine.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{{}}))
+	_, err := warm.renewLease(t, table)
+	require.NoError(t, err)
+	warm.startSession()
+	table.coldSlots = semaphore.NewWeighted(0)
+	for _, store := range []*subscriber{warm, cold} {
+		response, err := store.renewLease(t, table)
+		require.NoError(t, err)
+		require.Equal(t, store == warm, response.Granted)
+	}
+}
+
 func TestLargeSubscriptionIsPagedAndForeignCursorsCountAsZero(t *testing.T) {
 	const volumeCount = maxPageVolumes + 10
 	table, source := newTable(t)

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/rpc"
@@ -104,12 +106,36 @@ func (t *Table) executeStep(ctx context.Context, current *session) (rpc.RenewLea
 	if unreadCount > maxUnqueuedVolumes {
 		slotCtx, cancel := context.WithTimeout(ctx, readSlotTimeout)
 		defer cancel()
-		if t.readSlots.Acquire(slotCtx, 1) != nil {
-			return rpc.RenewLeaseResponse{}, nil //nolint:nilerr // the store keeps its session and calls again
+		queues := []*semaphore.Weighted{t.readSlots}
+		if t.isColdSession(current) {
+			queues = []*semaphore.Weighted{t.coldSlots, t.readSlots}
 		}
-		defer t.readSlots.Release(1)
+		for _, slots := range queues {
+			if slots.Acquire(slotCtx, 1) != nil {
+				return rpc.RenewLeaseResponse{}, nil //nolint:nilerr // the store keeps its session and calls again
+			}
+			defer slots.Release(1)
+		}
 	}
 	return t.sendPending(current)
+}
+
+// isColdSession reports whether most of the volumes that the session waits for have no cursor.
+func (t *Table) isColdSession(current *session) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	coldCount := 0
+	for _, subscription := range current.queued {
+		if subscription.Cursor.Version == 0 {
+			coldCount++
+		}
+	}
+	for _, cursor := range current.pending {
+		if cursor.Version == 0 {
+			coldCount++
+		}
+	}
+	return 2*coldCount > len(current.queued)+len(current.pending)
 }
 
 // takeRecent returns the number of volumes for which the state may have to be read. If there is none, it returns a

@@ -58,6 +58,9 @@ type Table struct {
 	signal wakeup.Signal
 	// readSlots leaves half of the cores to Raft and to the renewals of current sessions.
 	readSlots *semaphore.Weighted
+	// coldSlots bounds the sessions without cursors that hold or await a read slot, so that a store which has a lease
+	// to lose does not wait behind hundreds that have none.
+	coldSlots *semaphore.Weighted
 	// peerCursor holds for every read barrier that begins after it was loaded. It is nil until it is known.
 	peerCursor atomic.Pointer[rpc.Cursor]
 
@@ -136,8 +139,9 @@ func (s *session) takePush(now time.Time, interval time.Duration) (_ rpc.AwaitTo
 
 // NewTable returns a table without sessions.
 func NewTable(source Source) *Table {
+	slotCount := int64(max(runtime.GOMAXPROCS(0)/2, 1))
 	return &Table{
-		source: source, signal: wakeup.NewSignal(), readSlots: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
+		source: source, signal: wakeup.NewSignal(), readSlots: semaphore.NewWeighted(slotCount), coldSlots: semaphore.NewWeighted(slotCount),
 		sessions: map[uint64]*session{}, subscribers: newSubscriberIndex(), versions: newVersionIndex(),
 	}
 }
