@@ -69,6 +69,8 @@ func startFixture(t *testing.T, config writer.Config, volumeBytes int64) *fixtur
 			})
 			f.nodes[site] = append(f.nodes[site], node)
 		}
+	}
+	for _, site := range []cluster.Site{cluster.SiteA, cluster.SiteB} { // each directory reads the nodes of both sites
 		endpoint, _ := testCluster.StartServer(site, identity.Directory, func(server *rpc.Server) { f.registerDirectory(server, site, volumeBytes) })
 		directories[site] = rpc.NewDirectoryClient(client, site, []string{endpoint.Address})
 	}

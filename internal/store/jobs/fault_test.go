@@ -133,10 +133,12 @@ func TestPowerLossAtEveryStepLeavesWholeCopiesOnly(t *testing.T) {
 				})
 			}
 			require.NoError(t, c.runJob(c.newJob(tested.kind, targets...)))
+			mutex.Lock()
 			for _, faulty := range faultyNodes {
 				faulty.setHook(nil)
 				crashes = append(crashes, crash{faulty.memory.CloneAfterPowerLoss(0, 0), len(faulty.store.ListCopies(testVolume))})
 			}
+			mutex.Unlock()
 			t.Logf("%d crash states", len(crashes))
 			for _, state := range crashes {
 				restarted := c.startNode(siteA, state.disk)
