@@ -21,12 +21,18 @@ const (
 	maxLatencyWindow = 32
 	// The deviation remembers a burst for long, so the delay is also bounded by twice the recent median.
 	medianSampleCount = 9
+	// A hedge that loses to the first attempt delays later hedges by backoffStep, which decays over about
+	// backoffDecayCount appends. Hedges lose when all stores are busy, which is when they cost the most.
+	backoffStep       = 10 * time.Millisecond
+	maxBackoff        = 50 * time.Millisecond
+	backoffDecayCount = 256
 )
 
 // hedgePolicy decides when an append is overdue and whether it may be hedged.
 type hedgePolicy struct {
 	latency hedge.Estimator
 	budget  hedge.Budget
+	backoff time.Duration
 	// recent holds the last latencies, oldest first.
 	recent []time.Duration
 }
@@ -38,8 +44,11 @@ func newHedgePolicy() hedgePolicy {
 func (h *hedgePolicy) recordLatency(latency time.Duration) {
 	h.latency.RecordLatency(latency, min(h.latency.SampleCount+1, maxLatencyWindow))
 	h.budget.RecordRequest()
+	h.backoff -= h.backoff / backoffDecayCount
 	h.recent = append(h.recent[max(len(h.recent)+1-medianSampleCount, 0):], latency)
 }
+
+func (h *hedgePolicy) recordLosingHedge() { h.backoff = min(h.backoff+backoffStep, maxBackoff) }
 
 func (h *hedgePolicy) getMedian() time.Duration {
 	if len(h.recent) == 0 {
@@ -58,5 +67,5 @@ func (h *hedgePolicy) getDelay(recordLength int) time.Duration {
 		// A clip's latency follows its share of the link, which varies widely, and which a hedge lowers further.
 		delay = max(delay, 2*slices.Max(h.recent))
 	}
-	return delay + transferTimePerMiB*time.Duration(recordLength)>>20
+	return delay + h.backoff + transferTimePerMiB*time.Duration(recordLength)>>20
 }

@@ -259,6 +259,9 @@ func (l *lane) completeAttemptLocked(a *attempt, now time.Time) {
 	u.winner, u.latency, l.lastWinnerSent = a, now.Sub(a.sent), a.sent
 	u.changed.Notify()
 	l.hedging.recordLatency(max(u.latency-a.batchDelay, 0))
+	if len(u.attempts) > 1 && a == u.attempts[0] && !a.isTrial {
+		l.hedging.recordLosingHedge()
+	}
 	for site, originals := range a.volume.Originals {
 		for _, original := range originals {
 			l.options.Peers.RecordCall(cluster.Site(site), original.Node, false)

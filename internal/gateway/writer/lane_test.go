@@ -8,6 +8,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/needle/needletest"
+	"github.com/mipic/haystore/internal/peerstats"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
@@ -65,4 +66,23 @@ func TestSpareAvoidsThePrimaryBeforeStoresThatWereSlowEarlier(t *testing.T) {
 	l.avoided[cluster.SiteB] = map[string]time.Time{"b2": testStart.Add(-time.Second), "b3": testStart}
 	request, _ := l.planAllocationLocked(testStart)
 	require.Equal(t, []string{"b3", "b0", "b1", "b2"}, request.Avoid[cluster.SiteB])
+}
+
+func TestHedgeThatLosesDelaysLaterHedgesForAWhile(t *testing.T) {
+	l := newTestLane([4]string{"a0", "a1", "b0", "b1"}, [4]string{"a2", "a3", "b2", "b3"})
+	l.options.Peers = &peerstats.Recorder{}
+	advanceUpload := beginUpload(t, l, testStart)
+	advanceUpload(testStart)
+	require.Len(t, advanceUpload(testStart.Add(2*initialLatency)), 2)
+	first := l.volumes[0].pending[0]
+	l.completeAttemptLocked(first, testStart.Add(3*initialLatency))
+
+	control := newHedgePolicy()
+	control.recordLatency(first.upload.latency)
+	require.Equal(t, control.getDelay(0)+backoffStep, l.hedging.getDelay(0))
+	for range 3 * backoffDecayCount {
+		control.recordLatency(initialLatency)
+		l.hedging.recordLatency(initialLatency)
+	}
+	require.Less(t, l.hedging.getDelay(0), control.getDelay(0)+backoffStep/10)
 }
