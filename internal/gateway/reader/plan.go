@@ -113,7 +113,7 @@ func (r *Reader) planSources(location routes.Location, allowed scope, now time.T
 	if slices.ContainsFunc(plan, func(s source) bool { return s.isImpaired }) && r.areHoldersBusy(plan, now) {
 		for index := range plan {
 			if s := &plan[index]; s.isImpaired && s.isResponsive && !s.hasFailed {
-				s.rank, s.isImpaired = rankBusy, false
+				s.rank = rankBusy
 			}
 		}
 	}

@@ -70,3 +70,15 @@ func TestDecodingYieldsToTheOtherSiteWhileLocalDisksHaveQueues(t *testing.T) {
 		require.Equal(t, rankDegraded, r.planSources(location, scope{}, testStart.Add(latencyHalfLife))[1].rank)
 	}
 }
+
+// A refusal would send the read to the slow replica, where it would not be hedged for longer than a read there takes.
+func TestReadWaitsForItsReplicaWhileTheOtherIsSlow(t *testing.T) {
+	r := New(Options{Config: DefaultConfig()})
+	slow := newHolder(0).Node.Endpoint.Address
+	r.steering.beginCall(slow, true, 0, testStart)
+	r.steering.endCall(slow, 4*minImpairedLatency, false, testStart)
+	plan := r.planSources(routes.Location{Holders: []*rpc.NodeRecord{newHolder(0), newHolder(1)}}, scope{}, testStart)
+	c := &race{reader: r, plan: plan[1:], maxWait: callTimeout}
+	require.Equal(t, "holder-1", plan[0].node.Name)
+	require.Equal(t, callTimeout, c.getMaxWait(plan[0], testStart))
+}

@@ -170,7 +170,7 @@ func (c *race) startNext(now time.Time) {
 		if next.kind.isDirect() && !next.hasFailed {
 			c.overloadLatency = max(next.latency, maxQueueDelay)
 		}
-		if next.kind.isDirect() && !next.isImpaired {
+		if next.kind.isDirect() && next.rank <= rankBusy {
 			// The source is no slower than the others, so the site is overloaded. Costlier paths would add to that.
 			c.plan = slices.DeleteFunc(c.plan, func(s source) bool { return !s.kind.isDirect() })
 		}
