@@ -11,8 +11,12 @@ import (
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
-// hedgeRetryInterval is how often an overdue upload that could not be hedged tries again.
-const hedgeRetryInterval = 20 * time.Millisecond
+const (
+	// hedgeRetryInterval is how often an overdue upload that could not be hedged tries again.
+	hedgeRetryInterval = 20 * time.Millisecond
+	// overloadedRetryInterval replaces it while the gateway is overloaded, which may last only a tenth of a second.
+	overloadedRetryInterval = 50 * time.Millisecond
+)
 
 // upload is one call of Append. The lane's mutex guards it.
 type upload struct {
@@ -103,7 +107,7 @@ func (l *lane) advanceUpload(u *upload, now time.Time) (nextStep, error) {
 	case latest != nil && now.Before(latest.getHedgeTime()):
 		return nextStep{delay: latest.getHedgeTime().Sub(now)}, nil
 	case latest != nil && latest.volume.getStallTime(now) < maxStall && l.options.IsOverloaded():
-		return nextStep{delay: stalledAfter}, nil
+		return nextStep{delay: overloadedRetryInterval}, nil
 	case latest != nil:
 		if volume := l.chooseVolumeLocked(u, now, true); volume != nil && l.hedging.budget.TakeHedge() {
 			l.metrics.hedges.Inc()
