@@ -35,10 +35,16 @@ type hedgePolicy struct {
 	backoff time.Duration
 	// recent holds the last latencies, oldest first.
 	recent []time.Duration
+	// referenceMedian falls with the median, but rises only through raiseReference. Otherwise a slow store whose
+	// first appends could not be hedged would pass for the usual latency, and never be left.
+	referenceMedian time.Duration
 }
 
 func newHedgePolicy() hedgePolicy {
-	return hedgePolicy{latency: hedge.Estimator{Mean: initialLatency}, budget: hedge.Budget{Percent: hedgePercent, Burst: maxHedgeBurst}}
+	return hedgePolicy{
+		latency: hedge.Estimator{Mean: initialLatency}, budget: hedge.Budget{Percent: hedgePercent, Burst: maxHedgeBurst},
+		referenceMedian: initialLatency,
+	}
 }
 
 func (h *hedgePolicy) recordLatency(latency time.Duration) {
@@ -46,6 +52,12 @@ func (h *hedgePolicy) recordLatency(latency time.Duration) {
 	h.budget.RecordRequest()
 	h.backoff -= h.backoff / backoffDecayCount
 	h.recent = append(h.recent[max(len(h.recent)+1-medianSampleCount, 0):], latency)
+	h.referenceMedian = min(h.referenceMedian, h.getMedian())
+}
+
+// raiseReference takes a latency that no other volume would have beaten.
+func (h *hedgePolicy) raiseReference(latency time.Duration) {
+	h.referenceMedian = max(h.referenceMedian, latency)
 }
 
 func (h *hedgePolicy) recordLosingHedge() { h.backoff = min(h.backoff+backoffStep, maxBackoff) }
@@ -62,7 +74,7 @@ func (h *hedgePolicy) getMedian() time.Duration {
 
 func (h *hedgePolicy) getDelay(recordLength int) time.Duration {
 	margin := max(4*h.latency.Deviation, h.latency.Mean/4, minHedgeMargin)
-	delay := min(h.latency.Mean+margin, 2*h.getMedian()+minHedgeMargin)
+	delay := min(h.latency.Mean+margin, 2*h.referenceMedian+minHedgeMargin)
 	if recordLength > MaxImageBytes && len(h.recent) > 0 {
 		// A clip's latency follows its share of the link, which varies widely, and which a hedge lowers further.
 		delay = max(delay, 2*slices.Max(h.recent))

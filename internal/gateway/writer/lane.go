@@ -139,14 +139,14 @@ func (u *upload) findLatestLiveAttempt() *attempt {
 }
 
 // chooseVolumeLocked returns the best volume that the upload has not tried, or nil. A hedge never goes to a
-// volume that is itself overdue.
+// volume that is itself overdue, or that has the late store.
 func (l *lane) chooseVolumeLocked(u *upload, now time.Time, isHedge bool) *openVolume {
 	if len(u.attempts) == maxAttempts {
 		return nil
 	}
 	limit := rankUnusable
 	if isHedge {
-		limit = rankOverdue
+		limit = rankSharesLateStore
 	}
 	var best *openVolume
 	for _, volume := range l.volumes {
@@ -262,7 +262,11 @@ func (l *lane) completeAttemptLocked(a *attempt, now time.Time) {
 	}
 	u.winner, u.latency, l.lastWinnerSent = a, now.Sub(a.sent), a.sent
 	u.changed.Notify()
-	l.hedging.recordLatency(max(u.latency-a.batchDelay, 0))
+	latency := max(u.latency-a.batchDelay, 0)
+	if len(u.attempts) > 1 || now.After(a.due) && l.options.IsOverloaded() {
+		l.hedging.raiseReference(latency)
+	}
+	l.hedging.recordLatency(latency)
 	if len(u.attempts) > 1 && a == u.attempts[0] && !a.isTrial {
 		l.hedging.recordLosingHedge()
 	}

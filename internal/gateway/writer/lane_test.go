@@ -78,6 +78,7 @@ func TestHedgeThatLosesDelaysLaterHedgesForAWhile(t *testing.T) {
 	l.completeAttemptLocked(first, testStart.Add(3*initialLatency))
 
 	control := newHedgePolicy()
+	control.raiseReference(first.upload.latency)
 	control.recordLatency(first.upload.latency)
 	require.Equal(t, control.getDelay(0)+backoffStep, l.hedging.getDelay(0))
 	for range 3 * backoffDecayCount {
@@ -85,4 +86,20 @@ func TestHedgeThatLosesDelaysLaterHedgesForAWhile(t *testing.T) {
 		l.hedging.recordLatency(initialLatency)
 	}
 	require.Less(t, l.hedging.getDelay(0), control.getDelay(0)+backoffStep/10)
+}
+
+func TestLateStoreThatAllVolumesShareGetsAnotherSpare(t *testing.T) {
+	l := newTestLane([4]string{"a0", "a1", "b0", "b1"}, [4]string{"a2", "a3", "b1", "b2"})
+	l.volumes[1].isSpare = true
+	advanceUpload := beginUpload(t, l, testStart)
+	advanceUpload(testStart)
+	l.volumes[0].durableCounts = [2][cluster.ReplicasPerSite]cluster.Sequence{{1, 1}, {1, 0}}
+	_, isNeeded := l.planAllocationLocked(testStart)
+	require.False(t, isNeeded)
+
+	now := l.volumes[0].pending[0].due.Add(minUnhedgedTime)
+	require.Equal(t, []cluster.VolumeID{1}, advanceUpload(now))
+	request, isNeeded := l.planAllocationLocked(now)
+	require.True(t, isNeeded && request.Spare)
+	require.Equal(t, "b1", request.Avoid[cluster.SiteB][0])
 }

@@ -18,6 +18,8 @@ const (
 	maxVolumesPerLane = 5
 	// maxStall is how long a volume may be stalled, while the link is up and another one works, before it is sealed.
 	maxStall = 5 * time.Second
+	// minUnhedgedTime is how long a store that all volumes share may be overdue before a volume without it is opened.
+	minUnhedgedTime = 100 * time.Millisecond
 	// maxHedgeLosses losses to a hedge, with no timely append between them, seal a volume.
 	maxHedgeLosses = 3
 	// avoidPeriod covers the time until the detector has its own verdict.
@@ -117,14 +119,18 @@ func (l *lane) planAllocationLocked(now time.Time) (request rpc.AllocateVolumeRe
 	for _, volume := range l.volumes {
 		switch {
 		case volume.getStallTime(now) > stalledAfter && !l.options.IsOverloaded():
-			for _, at := range volume.listSlowestReplicas(volume.getAcknowledgedCount(), self.Endpoint.Site) {
-				request.Avoid[at.site] = append(request.Avoid[at.site], volume.getNode(at))
-			}
+			l.avoidSlowestReplicas(&request, volume)
 		case volume.isNearlyFull():
 		case volume.isSpare:
 			spare = volume
 		default:
 			primary = volume
+		}
+	}
+	if primary != nil && spare != nil {
+		if late := l.findUnhedgeableVolumeLocked(now); late != nil {
+			primary, spare = late, nil
+			l.avoidSlowestReplicas(&request, late)
 		}
 	}
 	if primary != nil && spare != nil || len(l.volumes) >= maxVolumesPerLane {
@@ -155,6 +161,28 @@ func (l *lane) planAllocationLocked(now time.Time) (request rpc.AllocateVolumeRe
 		request.Avoid[site] = append(request.Avoid[site], nodes...)
 	}
 	return request, true
+}
+
+func (l *lane) avoidSlowestReplicas(request *rpc.AllocateVolumeRequest, volume *openVolume) {
+	for _, at := range volume.listSlowestReplicas(volume.getAcknowledgedCount(), l.options.Node.Endpoint.Site) {
+		request.Avoid[at.site] = append(request.Avoid[at.site], volume.getNode(at))
+	}
+}
+
+// findUnhedgeableVolumeLocked returns a volume that one store keeps overdue, if all volumes have that store, as they may
+// if they were placed while few stores were ready. It leaves room in the lane for the successor of a stalled volume.
+func (l *lane) findUnhedgeableVolumeLocked(now time.Time) *openVolume {
+	for _, late := range l.volumes {
+		slowest := late.listSlowestReplicas(late.getAcknowledgedCount(), l.options.Node.Endpoint.Site)
+		if late.getOverdueTime(now) < minUnhedgedTime || len(slowest) != 1 || len(l.volumes) >= maxVolumesPerLane-1 {
+			continue
+		}
+		lacksStore := func(other *openVolume) bool { return !other.hasStore(slowest[0].site, late.getNode(slowest[0])) }
+		if !slices.ContainsFunc(l.volumes, lacksStore) && !l.options.IsOverloaded() {
+			return late
+		}
+	}
+	return nil
 }
 
 // closeVolumeLocked fails the pending attempts and seals the volume at its acknowledged count.
