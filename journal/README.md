@@ -41,6 +41,7 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | [zero-copy](zero-copy.md) | When does a splice beat a copy, and how can the ring be reused under it? |
 | [checksum](checksum.md) | What do vector instructions save on CRC32C? |
 | [wake-ups](wake-ups.md) | Why did context switches lead every profile, and what removed them? |
+| [tail-at-peak](tail-at-peak.md) | What ends the search for the main number, and what else was tried on the upload path? |
 | [delete-spacing](delete-spacing.md) | Why are overlapping deletes committed only a few times a second? |
 | **Tools** | |
 | [operator-interface](operator-interface.md) | How do status, listing and restore work while parts are down? |
