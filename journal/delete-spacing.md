@@ -12,7 +12,7 @@ requests does not help at that rate.
 |---|---|
 | commit after 20 ms without a request | too short to merge anything at this rate |
 | a fixed interval | would slow a client that deletes one object at a time to 5 per second |
-| one-way Raft streams instead of calls | not built; it would make each commit cheaper, but not rarer |
+| one-way Raft streams instead of calls | built later, and dropped; see [directory-wake-ups.md](directory-wake-ups.md) |
 | 200 ms between small records, once requests overlap | chosen |
 
 A sequential client never overlaps itself, and a record with 64 needles goes at once. Gateways leave 5 ms between calls,

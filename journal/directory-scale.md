@@ -58,13 +58,5 @@ Recovery itself was seen at 1 million volumes and a load average of 340 to 480. 
 term rose by 8, 567 renewals and 348 repeats failed, and 18 leases were late (the oldest was 50 s). In the next phase the leader
 was killed, 254 sessions moved, and the oldest lease was 8 s.
 
-## What remains
-
-- A restart has no cursors, so neither remedy shortens it. It took about 750 CPU seconds on each site's members.
-  Stores would have to keep tombstones on disk.
-- A store that moves to the other site for the first time has no cursor there either. `haystore-scale` never asks the other
-  site, so a whole site doing that was not measured.
-- A member that has started or installed a snapshot reads all volumes for cursors from before then.
-- Killing a member and restoring a snapshot were not run at 10 million volumes with these changes.
-- Nothing rebalances sessions. They had spread from 121 to 527 on the members of one site, because a store that failed moved
-  to the next member and stayed. Stores now move less often, but a restarted member stays empty until they do.
+[directory-separate-machines.md](directory-separate-machines.md) continues with what remained: restarts, the move to the other
+site, snapshots and the balance of sessions.
