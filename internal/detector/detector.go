@@ -151,7 +151,8 @@ func (d *Detector) ObserveHeartbeat(heartbeat rpc.HeartbeatRequest, now time.Tim
 		}
 	}
 	node.process, node.isHeard, node.heardAt, node.silentAt = heartbeat.Node.Process, true, now, now.Add(silenceTimeout)
-	if heartbeat.IsOverloaded {
+	// A busy node whose timers are late is overloaded, even if its queue is in internal calls that the gateway does not measure.
+	if heartbeat.IsOverloaded || heartbeat.IsBusy && heartbeat.WasPaused {
 		node.overloadedAt, node.silentAt = now, now.Add(overloadedSilenceTimeout)
 	}
 	if heartbeat.WasPaused {

@@ -210,6 +210,17 @@ func TestOverloadExcusesLateHeartbeats(t *testing.T) {
 	}
 }
 
+func TestLateTimersOfABusyNodeExcuseItsLateHeartbeat(t *testing.T) {
+	s := newSimulatedSite(1, 8, 1)
+	s.runFor(15 * time.Second)
+	node := s.nodes[0]
+	node.isBusy, node.wasPaused = true, true
+	s.runUntil(time.Minute, func() bool { return !node.wasPaused })
+	node.heartbeatAt += time.Minute
+	s.runFor(2 * silenceTimeout)
+	require.Empty(t, s.changes)
+}
+
 func TestOverloadReadmitsNoSilentNode(t *testing.T) {
 	s := newSimulatedSite(1, 8, 1)
 	s.nodes[0].isDead = true
