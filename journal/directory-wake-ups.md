@@ -35,11 +35,13 @@ over 10 s, in alternating runs:
 Single runs at 4,000/s, where the cores were saturated, separate the rest: 0.45 before, 0.44 with streams alone, and 0.36 with
 streams and pushes.
 
+Afterwards, `BenchmarkDeleteVisibility` with `-load.peak 1500` gave a p99 of 0.82, 0.82 and 0.79 s on that VM.
+
 ## Not adopted
 
 | option | why |
 |---|---|
 | one-way Raft streams | **The wrong guess.** They halve the messages, but a reply arrives while its process is still warm. The gain was under 1% of the cluster's CPU time, for 100 lines, `TCP_USER_TIMEOUT` and a fallback for older members. |
-| pushes 500 ms apart | A delete's visibility already had a p99 of 1.6 s, against a limit of 2 s. |
+| pushes 500 ms apart | It adds 0.3 s to a delete's visibility, whose p99 had been 1.6 s on a busy machine, for 1% of the cluster's CPU time. |
 | commits 500 ms apart, not built | It would halve the entries, and also the rate of 2 to 63 clients that wait for their deletes. |
 | appends to two followers at once and to the others with the next heartbeat, not built | About 0.03 cores by arithmetic, and 200 ms more for each commit when one of the two fails. |
