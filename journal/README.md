@@ -15,6 +15,7 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | [hard-disk-reads](hard-disk-reads.md) | What keeps hedges and degraded reads from overloading hard disks? |
 | [degraded-reads](degraded-reads.md) | Should a read of a dead fragment holder decode, or fetch from the other site? |
 | [upload-hedging](upload-hedging.md) | How does an upload that needs four replicas get around a slow one? |
+| [stall-collapse](stall-collapse.md) | Why did a stall of 100 ms become seconds of overload at 70% load? |
 | [orphans](orphans.md) | How is the losing copy of a hedged upload erased after a crash? |
 | [volume-map](volume-map.md) | How does a gateway hold the routes of 10 million volumes? |
 | **Store** | |
@@ -26,6 +27,7 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | [store-fencing](store-fencing.md) | Which needle count may a fenced original report? |
 | [job-pipeline](job-pipeline.md) | Why do repair, compaction and conversion share one pipeline? |
 | [background-pacing](background-pacing.md) | How do jobs use an idle disk fully and yield to reads? |
+| [degraded-goodput](degraded-goodput.md) | What do a paused node and background work cost at the peak? |
 | **Directory** | |
 | [consensus-recovery](consensus-recovery.md) | How does Raft stay safe when a member's disk was rolled back? |
 | [consensus-storage](consensus-storage.md) | Where do the log, the state and the snapshots live? |

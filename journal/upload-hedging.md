@@ -39,3 +39,25 @@ remembers a burst for ten seconds. Bounding the delay by twice the median of the
 Counting only an append's actual wait for its batch takes up to 15 ms more off; that was not measured by itself. A
 hedged upload still takes the delay plus a normal upload, over twice the usual time. The p99 stays within 1.5 times the
 healthy one only if fewer than 1% are hedged, and each gateway has to learn of a fault by itself.
+
+## Slow stores at 70% load
+
+| change | reason |
+|---|---|
+| the first append after a penalty goes to both volumes at once | each of the three strikes delayed real uploads. With a pause, only the appends in flight are delayed |
+| a hedge skips volumes that have the late replica | per-replica progress names it, and such a hedge cannot win |
+| a spare avoids the primary's stores before all but the latest slow store | after a burst, the list of slow stores outranked disjointness |
+| the latency estimate leaves out the wait for a batch | the wait counted once as itself and again in the deviation |
+
+These were made together, and their separate gains are below the noise between runs.
+
+**A gateway could stay on a slow store.** In one run of nine with a slow network, the upload p99 was 407 ms for all 20 s.
+The hedge delay was bounded by twice the recent median, so five appends that cannot be hedged make 400 ms normal, and
+nothing is overdue again. That run had no log of hedges. The likely reason for the first five is a spare that shares
+the slow store: a later run logged such spares, which are placed in the second after a cluster starts. Now the bound
+falls with the median but rises only when a hedge was no faster, or under overload, and a late store that all volumes
+share causes another spare.
+
+Not built: hedging as soon as three replicas have confirmed. The remote pair confirms at 22 ms and the hedge is due at
+about 32, so it would save 10 ms for a local fault and nothing for a remote one. Nor sharing what reads and appends learn: at
+70% load a fault delays an estimated 0.5% of the uploads in a run, so it is not what sets the p99.

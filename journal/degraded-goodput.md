@@ -1,0 +1,37 @@
+# The main number with a paused node and background work
+
+## Problem
+
+`haystore-compare --scenarios main-degraded` gave 55% of the healthy figure, against a target of 85%.
+
+## Where the CPU went
+
+Requests per CPU second at a fixed rate, 12 s per run, on 8-core virtual machines with 4 server cores. These are the three
+machines on which no run saturated, as shares of each one's healthy runs:
+
+| | machine 1 | machine 2 | machine 3 |
+|---|---|---|---|
+| healthy | 2,219 | 2,165 | 2,067 |
+| one of a site's four nodes paused | 92% | 90% | 94% |
+| and scrubbing | 86% | 76% | 90% |
+| and compaction | 78% | 71% | 80% |
+
+The scheduler paced by disk latency alone. A fast disk gave background work a quarter of its time, and verifying and
+copying those bytes took about a sixth of the CPU. Upload p99 reaches its limit with the cores only 55 to 65% busy.
+
+## Options
+
+| option | result |
+|---|---|
+| **the share falls to 5% as the cores go from 30% to 50% busy** | 4 to 26% more requests per CPU second in ten pairs, median 11%, and about a third fewer jobs completed. Chosen |
+| upload hedges 100 ms later, which leaves a fifth of them | no difference in 20 pairs at about 70% of the peak. [tail-at-peak](tail-at-peak.md) has a gain at the peak itself |
+| falling to the floors (2% and 0.5%) instead of 5% | not built: at most 3% more, and jobs on a busy machine would be slower than ever before |
+| pressure stall information instead of `/proc/stat` | not built: kernels may have it off |
+
+The load is that of the cores in the process's affinity mask. A cgroup's CPU quota is not seen.
+
+## The search is noisy
+
+One failed step of 4 s bounds a search, and a few large clips can fail a step. Consecutive healthy searches on one machine gave 609, 603
+and 442 requests/s per server. So part of the 55% was noise, and a ratio needs many pairs. With 4 server cores, a search
+of more than five steps also fills a 24 GB disk, after which every step fails.
