@@ -33,7 +33,7 @@ func (o *options) startSeaweedFS(ctx context.Context, d *deployment, scenario sc
 	environment := o.peerEnvironment
 	if scenario.hasSmallMemory && slices.Equal(environment, defaultPeerEnvironment) {
 		// The heap always grows to its limit, at the expense of the page cache. The last value of a variable wins.
-		environment = append(slices.Clone(environment), fmt.Sprint("GOMEMLIMIT=", int64(o.serverMemory*3/8)))
+		environment = append(slices.Clone(environment), fmt.Sprint("GOMEMLIMIT=", int64(o.serverMemory*5/8)))
 	}
 	startWeed := func(role, directoryFlag string, port int, arguments ...string) (url string, err error) {
 		directory, err := os.MkdirTemp(d.directory, role)
