@@ -12,6 +12,8 @@ const (
 	minRequestBytes = 256 << 10
 	// minShare is the least that the controller offers of the time that foreground work leaves idle.
 	minShare = 0.05
+	// usedSlack leaves part of the acceptable delay to the requests that a floor share forces into the queue.
+	usedSlack = 0.8
 	// appendDelay is acceptable to an append, which also waits for a round trip between the sites.
 	appendDelay = 4 * time.Millisecond
 
@@ -142,5 +144,5 @@ func (c *controller) computeAcceptableDelay(config Config) time.Duration {
 	}
 	// The measured p99 includes the delay, so the quiet p99 is taken to be p99 / LatencyRatio.
 	slack := float64(getBucketFloor(bucket)) * (1 - 1/config.LatencyRatio)
-	return max(config.MinDelay.Get(), time.Duration(slack))
+	return max(config.MinDelay.Get(), time.Duration(usedSlack*slack))
 }
