@@ -27,6 +27,8 @@ const (
 	maxStalledShare = 0.002
 	stalledInterval = time.Second / 15
 	intervalMemory  = 30 * time.Second
+	// Any disk has a few slow reads within latencyMemory, which would exceed that share under a light load.
+	toleratedStallCount = 10
 	// A disk that stalls although a tenth of its reads take less than seekFreeLatency has reached a rate limit, as cloud
 	// volumes do. The duration of a request says nothing about its cost there, so the interval starts at throttledInterval.
 	seekFreeLatency   = 2 * time.Millisecond
@@ -101,7 +103,7 @@ func (c controller) advance(config Config, observed observation) controller {
 	}
 	c.interval = time.Duration(float64(c.interval) * math.Exp(-seconds/intervalMemory.Seconds()))
 	minBytes := minRequestBytes
-	if sumWeights(c.readLatencies[findBucket(stallLatency):]) > maxStalledShare*c.operationWeight {
+	if sumWeights(c.readLatencies[findBucket(stallLatency):]) > max(maxStalledShare*c.operationWeight, toleratedStallCount) {
 		c.interval, minBytes = stalledInterval, stalledRequestBytes
 		if sumWeights(c.readLatencies[:findBucket(seekFreeLatency)]) > sumWeights(c.readLatencies[:])/10 {
 			c.interval = throttledInterval

@@ -57,6 +57,10 @@ func TestStallsOfAFastDiskSpaceRequestsUntilTheyAreForgotten(t *testing.T) {
 	observed := observation{elapsed: stepInterval, foregroundCount: 100}
 	observed.readLatencies[findBucket(seekFreeLatency/4)], observed.readLatencies[findBucket(5*stallLatency)] = 99, 1
 	state := controller{pace: cautiousPace}.advance(DefaultConfig(), observed)
+	require.Zero(t, state.pace.Interval, "one slow read is no rate limit")
+	for range 2 * toleratedStallCount {
+		state = state.advance(DefaultConfig(), observed)
+	}
 	require.Equal(t, throttledInterval, state.pace.Interval)
 
 	observed.elapsed, observed.readLatencies[findBucket(5*stallLatency)] = 5*intervalMemory, 0
