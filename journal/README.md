@@ -41,6 +41,7 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | [handshake-storm](handshake-storm.md) | Why did a restart of all nodes keep the directory down? |
 | **Speed** | |
 | [baseline](baseline.md) | Which commit and figures is later speed work measured against? |
+| [memory-limit](memory-limit.md) | How does a node stay within a small machine's memory? |
 | [record-cache](record-cache.md) | Why does a store cache records itself, and append past the page cache? |
 | [zero-copy](zero-copy.md) | When does a splice beat a copy, and how can the ring be reused under it? |
 | [checksum](checksum.md) | What do vector instructions save on CRC32C? |

@@ -85,14 +85,55 @@ they can pile up while images are fast.
 
 The limit also counted the wait for a cold gateway's first volume as a queue. It now takes only the replicas' time.
 
+## The saturated link, again
+
+At 39 Mbit/s even the healthy baseline had clips that timed out, so the benchmark now runs at the real peak: 312 Mbit/s, and the
+CPU overloaded too. The rows are cumulative, on 8-core machines whose hosts took a varying share of the CPU. Upload columns are shares of the peak's rate.
+
+| version | runs | images | clips | link bytes per uploaded byte | runs with failures afterwards |
+|---|---|---|---|---|---|
+| before | 7 | 65 to 96% | 39% in the one run that showed it | | 2 |
+| the limit holds for 1 s after a refusal; images' window 250 ms | 1 | 55% | 76% | about 2 | 0 |
+| no degraded reads for busy holders ([read-steering](read-steering.md)) | 1 | 73% | 117% | 1.31 | 0 |
+| one window of 750 ms | 3 | 93 to 134% | 91 to 102% | 1.27 to 1.34 | 0 |
+| clips are hedged after twice the slowest recent one | 3 | 91 to 109% | 96 to 98% | 1.29 to 1.32 | 0 |
+| no remote reads while overloaded | 3 | 91 to 100% | 102 to 108% | 1.14 to 1.15 | 0 |
+| window of 1,250 ms, at least 1 MiB | 6 | 119 to 199% | 88 to 108% | 1.09 to 1.17 | 0 |
+
+- **The limit switched itself off.** Its first fast append ended it, and the queue then grew for seconds before the next slow one.
+- **A window below the latency collapses.** The limit is what drained within the window, so it shrinks whenever the CPU or
+  the other class makes appends take longer than that. The link then idles.
+- **Clip hedges** did little to the overload, but they were metastable at half the link's capacity: the healthy image upload p99 was
+  146 to 1,228 ms with the old delay, and 90 to 157 ms with the new one.
+- **Remote reads** took a fifth of the link, mostly as hedges that lost and so appeared in no counter. The first rule exempted
+  every read that a replica had refused, which was most of them, and gained nothing.
+
+## A closed loop is no overload
+
+In the comparison's cached 4 MB reads, 64 connections pile up at the node with the hottest objects. The 4 to 8% of failures
+date from the onset at 50 ms. At 250 ms there were none with 2 or 4 server cores. With 1 core, six runs had 0 to 8%, and five of them had some.
+The onset now needs a delay that has grown by another 250 ms, or exceeds 1 s. That left failures in one run of three (6%), and none
+in three runs after reads had become twice as cheap.
+
+## False "link is down"
+
+Overloads raised 1 or 2 false alarms per run. They disappeared with the changes to reads and dials that shortened the run queues; one
+more came in about 40 later runs. Three changes to the probes themselves failed:
+
+| change | result |
+|---|---|
+| each tick, or the last two, also waits in the run queue | no fewer alarms than without it, and it can only delay a true verdict; removed |
+| a late tick counts twice | slowest verdict 1.8 to 2.9 s against 2.0 to 2.6 s, and 70 against 5 `link_down` errors in starved rolling restarts |
+| calls between the two directories keep their connection when abandoned | 6 of 24 starved rolling restarts failed, against 1 |
+
+With four copies of `TestRunbookRollingRestart` on 2 cores, 3 of 16 runs failed a request before, one of them with `link_down`,
+and none of 64 afterwards. On a machine whose host also took CPU time, with 32 copies on 8 cores, half still did.
+
 ## Open
 
-- After a saturated link, the uploads already admitted take more than 5 s to drain.
-- In the two bad runs on the saturated link, the read p99 was over 2 s instead of 13 ms. Reads are probably hedged to
-  the other site, where a few percent of them exceed the whole link. The next step is to confirm that with
-  `source_reads_total`, and to stop such hedges while appends are slow.
-- The limit on a source's reads tripped at 250 ms, so a stall of the whole site failed reads before the shedder would. It is
-  now one second. At 70% of the peak on idle machines, runs with failed reads went from 5 of 13 to 5 of 16, which is no clear
-  gain. Overload goodput stayed above the peak (144% to 166% before, 104% to 161% after). The remaining failures are unexplained.
+- A saturated gateway refuses uploads up to 3 s after a cut. The kernel's receive times on the link's connections would
+  not depend on the run queue.
+- The shedder sees the wait before a handler starts, but not that of its internal calls.
+- Up to 22 volumes are abandoned while they open during a CPU overload.
 - Cold nodes have much less capacity for their first seconds. One profile had 60% in the first touch of the record
   cache's pages, in a virtual machine.

@@ -81,3 +81,36 @@ The 5 from accusations remain.
 - `BenchmarkNoise` made 8 healthy nodes suspect in 12 minutes, all during its bursts of overload: 5 by accusations, 2
   by their disks and 1 by silence. Overload reaches the nodes unevenly, and the busiest is slow by every measure. Nodes
   now report a queue for the CPU, and while several do, slowness evicts nobody. That left 3 in 13 minutes.
+
+## The last false suspicions
+
+On 8-core machines there were two kinds, and the logs' evidence told them apart.
+
+**Silence at the start of an overload:** 3 in one `Overload/cpu` run, and 1 to 11 in each `Overload/link` run. For some seconds
+a node has up to a thousand runnable goroutines and a quarter of a core. A heartbeat passes through that queue several
+times, and Go has no priorities. The timeout is now 10 s for a node that last reported overload, and for all nodes while several have.
+
+That left one suspicion in about 30 overload runs. With a `memory_limit` of 512 MiB, a node fell silent although neither it nor
+two others had reported overload. Reads were failing for the queues of internal calls, which the shedder does not see. A busy node with
+late timers now counts as overloaded. The next 12 runs had no suspicion, which is too few to prove that rule.
+
+**Two pauses in a row.** Wrong guess: that the accusations in `Noise` came from its bursts. Replaying the benchmark's
+seed put both suspicions of an 8-minute run outside them, each at the end of two pauses of one node, 500 ms apart. Peers avoid
+a store after its first late answer, so they never see it answer quickly in between.
+
+| option | verdict |
+|---|---|
+| longer accusations for all | three pauses span 4 s, which leaves nothing of the 5 s target |
+| a fast ping refutes an accusation | would excuse a store whose reads are slow; not built |
+| the node reports its own pauses, and accusations then need 8 s | chosen; costs five timer wake-ups a second |
+
+The flag that suspends evictions for slowness needed a queue of 250 ms, but peers hedge after 10 ms. `IsBusy` now starts at 10 ms. It
+has no measurement of its own: the suspicions that it addresses were seen on 2 cores, and those runs were not repeated.
+
+| `Noise`, 1,680 requests/s | packet loss | suspicions |
+|---|---|---|
+| before, 8 minutes | none | 2 |
+| without the pause report, 10 minutes, seed 2 | 1% | 0 |
+| with it, 30 minutes, seeds 1 (as before) and 2 | 1% | 0; 0 |
+
+Detection at 70% load stayed at 2.9 to 3.6 s for a pause, 1.6 to 2.6 s for a slow disk and 2.3 to 2.5 s for a slow network (three runs each).

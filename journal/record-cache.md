@@ -36,9 +36,7 @@ It gains 14%, and a small ring loses nothing on an SSD, so it is on by default, 
 were not measured. There a needle that leaves the ring before its first read costs a seek, which a page cache with
 more memory might have saved; `store.cache_size = 0` restores that.
 
-With 8 nodes in a cgroup of 4 GiB, the cluster later stalled under overload, and SeaweedFS did not
-([figures](../docs/performance.md#data-larger-than-memory)). The ring cannot be reclaimed, unlike the page cache, and
-it adds to budgets that `haystore dev` had already sized for the whole share. That case was not run without the ring.
+The ring cannot be reclaimed, unlike the page cache. [memory-limit](memory-limit.md) sizes it for a small node.
 
 ## First touches
 
