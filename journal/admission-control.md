@@ -104,14 +104,18 @@ CPU overloaded too. The rows are cumulative, on 8-core machines whose hosts took
 - **A window below the latency collapses.** The limit is what drained within the window, so it shrinks whenever the CPU or
   the other class makes appends take longer than that. The link then idles.
 - **Clip hedges** did little to the overload, but they were metastable at half the link's capacity: the healthy image upload p99 was
-  146 to 1,228 ms with the old delay, and 90 to 157 ms with the new one.
+  146 to 1,228 ms with the old delay, and 90 to 157 ms in the next four runs.
 - **Remote reads** took a fifth of the link, mostly as hedges that lost and so appeared in no counter. The first rule exempted
   every read that a replica had refused, which was most of them, and gained nothing.
+
+The wide window has a price on slower links. At 117 Mbit/s, single runs gave clips 81% with 750 ms and 41% with 1,250 ms, with 64
+timeouts. It was chosen because the narrow one also cut image uploads to 64 to 77% in a CPU overload on a slow machine, and because 312 Mbit/s
+for 8 gateways is near the production fleet's share per gateway.
 
 ## A closed loop is no overload
 
 In the comparison's cached 4 MB reads, 64 connections pile up at the node with the hottest objects. The 4 to 8% of failures
-date from the onset at 50 ms. At 250 ms there were none with 2 or 4 server cores. With 1 core, six runs had 0 to 8%, and five of them had some.
+date from the onset at 50 ms. At 250 ms there were none with 2 or 4 server cores. With 1 core, six of eight runs had some, up to 8%.
 The onset now needs a delay that has grown by another 250 ms, or exceeds 1 s. That left failures in one run of three (6%), and none
 in three runs after reads had become twice as cheap.
 
