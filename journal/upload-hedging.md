@@ -54,7 +54,7 @@ These were made together, and their separate gains are below the noise between r
 **A gateway could stay on a slow store.** In one run of nine with a slow network, the upload p99 was 407 ms for all 20 s.
 The hedge delay was bounded by twice the recent median, so five appends that cannot be hedged make 400 ms normal, and
 nothing is overdue again. That run had no log of hedges. The likely reason for the first five is a spare that shares
-the slow store: a later run logged such spares, which are placed in the second after a cluster starts. Now the bound
+the slow store: later runs logged such spares, in one cluster in thirty, placed in the second after its start. Now the bound
 falls with the median but rises only when a hedge was no faster, or under overload, and a late store that all volumes
 share causes another spare.
 
