@@ -35,3 +35,19 @@ The load is that of the cores in the process's affinity mask. A cgroup's CPU quo
 One failed step of 4 s bounds a search, and a few large clips can fail a step. Consecutive healthy searches on one machine gave 609, 603
 and 442 requests/s per server. So part of the 55% was noise, and a ratio needs many pairs. With 4 server cores, a search
 of more than five steps also fills a 24 GB disk, after which every step fails.
+
+## Result
+
+Alternating searches, as requests/s per server, healthy and then degraded. **The target is not met reliably.**
+
+| server cores | pairs | median ratio | ratio of the means |
+|---|---|---|---|
+| 4, three machines whose hosts took at most 16% of the cores (`47d469a`, steps of 3 s) | 648, 649; 849, 519; 647, 617; 837, 491; 860, 617; 647, 643; 534, 510; 639, 467; 644, 648 | 95% | 82% |
+| 4, two machines whose hosts took 17 to 74% in the worst second | 587, 436; 176, 235; 397, 0; 256, 66; 370, 178 | 48% | 51% |
+| 2, four machines (`c1f6f1c`, steps of 4 s) | 258, 242; 408, 360; 385, 285; 220, 220; 302, 220; 275, 225; 414, 221; 415, 253; 441, 293; 289, 222; 274, 264; 447, 260 | 75% | 74% |
+
+The three healthy searches above 800 had a step with failed uploads, probably from a full disk, so they may be too low.
+
+At an equal rate, the degraded cluster does about 85% as many requests per CPU second with 4 cores. The paused node alone costs 6
+to 10%, for a reason that was not isolated; three nodes then take their site's appends and reads, and no spare can be disjoint.
+The rest is background work at 5% of each disk's time, which is the same CPU time on 2 cores as on 4.
