@@ -26,6 +26,7 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | [store-tombstones](store-tombstones.md) | How do deletes outlive both directories, and which window remains? |
 | [store-fencing](store-fencing.md) | Which needle count may a fenced original report? |
 | [job-pipeline](job-pipeline.md) | Why do repair, compaction and conversion share one pipeline? |
+| [job-throughput](job-throughput.md) | What kept conversions and repairs from using idle disks? |
 | [background-pacing](background-pacing.md) | How do jobs use an idle disk fully and yield to reads? |
 | [degraded-goodput](degraded-goodput.md) | What do a paused node and background work cost at the peak? |
 | **Directory** | |

@@ -13,7 +13,7 @@ One run on 2 x 8 separate machines, with disks capped at 150 IOPS and 150 MiB/s 
 | 70 reads/s, stripes | 11% errors | 18% errors |
 | the same, one holder dead in each site | 36% errors | 45% errors |
 
-With the holders dead, p50 was above 1 s. That run has not been repeated since the changes below.
+With the holders dead, p50 was above 1 s.
 
 `BenchmarkHardDiskReads` showed the same collapse on one machine, though only at higher loads: at 120% load, goodput
 was 26% and 24% of the disks' rate in two runs and 78% in a third. With dead holders at 70% load, 49% of the reads failed.
@@ -71,9 +71,23 @@ Single runs, unless several figures are given. The machine had a load average of
   with disks 65% busy. Those runs measured the machine, and are left out, except for the 78%, 73% and 4.7% above.
 - `admin compact` does nothing without garbage, so the first compaction figures were those of a quiet cluster.
 
+## The second run on separate machines
+
+Replicas no longer collapsed. Two faults remained, both specific to a cap that admits 15 requests and then none for 100 ms.
+
+| fault | change | measure | before | after |
+|---|---|---|---|---|
+| completions come in bursts, so the queue looked short; accepted reads waited 100 ms and were hedged | the store weights the interval between completions by its length | reads/s per disk, closed loop | 145.0, 147.4, 143.3 | 150.5, 150.0, 150.5 |
+| | | requests per read | 1.05, 1.02, 1.05 | 1.01 |
+| one holder had 1.56 times the mean load, and decodes quadrupled its excess on the others | the other site goes first while the holder or a decoder has a queue | p99 at 70% load | 1,005, 1,031, 665 ms | 94, 77 ms |
+| | | failed | 0.3%, 0.6%, 0.06% | 0 |
+| | | p99 with a holder dead | 554, 1,072, 899 ms | 106, 103 ms |
+
+The second change was measured on the same data, but not alternately.
+
 ## Open
 
 - With 8 nodes, decoding for one dead holder needs 1.57 times the seeks per disk, so it cannot carry 70% load. A decode
   therefore yields to the other site at a queue of 40 ms.
 - A refused decode has still read the fragments that accepted.
-- A job alone reads, writes and verifies in phases, and leaves its disks idle in between.
+- A capped disk looks idle until its cap is reached, so decoding yields only after some reads have waited for it.
