@@ -73,7 +73,7 @@ fault.
 | The status test pauses a node that holds data. | As strict: the assertions are the same. |
 | The directory's fake store rebuilds a fragment only from its stripe. | As strict. The fake now fails where a real store may succeed from the other site, which the jobs' own tests cover. |
 | A steering test derived its latency from `maxQueueDelay`. | **Weaker:** it passed with any value. It has a literal again, and `TestBriefStallRefusesNoRead` bounds the value from below. |
-| The audit deletes unacknowledged uploads before it reads the disks. | Stricter for live objects, since a duplicate no longer counts as a copy. It no longer notices a leak of duplicates. `TestAppendIsHedgedAroundAStalledStore` fails if a hedge's loser gets no tombstone. |
+| The audit deletes unacknowledged uploads before it reads the disks. | Stricter for live objects, since a duplicate no longer counts as a copy. At first it missed a leak of duplicates; now it fails on any orphan that no lost answer, crash or data loss explains. `TestAppendIsHedgedAroundAStalledStore` fails if a hedge's loser gets no tombstone. |
 | The fault benchmarks compare with a healthy run as long as the faulty one, not 5 s. | Fair, but it raises the healthy p99, so the ratios are not comparable with earlier ones. A run without a fault shows the noise. |
 | The audit accepts the reset of a download of several parts whose delete has been sent. | As strict as the promises: the bytes that did arrive are still compared, and a single part may not be reset. |
 | The upload limit's model may reach 1.5 s of latency, not 0.5 s. | **Weaker,** by design: the limit's window grew from 250 to 1,250 ms to keep the link busy. The bound is a literal. |
