@@ -81,6 +81,12 @@ The single queue of the simulation promised too much. Replicas use each other's 
 with every percent of disk time that jobs take. Refusing a replica's read during a background request (203214e, removed in
 5b4dc36) made no measurable difference.
 
+A last variant kept the least size at 256 KiB on hard disks. Replicas then had ratios of 1.08 and 1.08, and stripes 0.98,
+0.98 and 1.23, at half the bytes per second. So the larger requests are what costs replicas the target of 1.2.
+
+In two of about twenty runs of `HardDiskPacing` with this round's code, the replicas were overloaded at 70% load before any job
+ran, with a p99 above 1 s. In the one where it was recorded, a disk was 100% busy. An uneven preload is suspected, not established.
+
 ## Cost and limits
 
 Reporting one foreground read takes about 100 ns on a busy shared machine: four atomic instructions and two clock readings.
