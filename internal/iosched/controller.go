@@ -21,11 +21,10 @@ const (
 	// of the cores, the limit on the share falls from Config.MaxShare to minShare.
 	lowCPULoad, highCPULoad = 0.3, 0.5
 
-	// While more than maxStalledShare of the operations are reads that take stallLatency, requests start stalledInterval
-	// apart, which is a tenth of what a hard disk serves. Afterwards the interval decays with the time constant intervalMemory.
+	// A disk stalls while more than maxStalledShare of the operations are reads that take stallLatency. Afterwards
+	// the interval between requests decays with the time constant intervalMemory.
 	stallLatency    = 10 * time.Millisecond
 	maxStalledShare = 0.002
-	stalledInterval = time.Second / 15
 	intervalMemory  = 30 * time.Second
 	// Any disk has a few slow reads within latencyMemory, which would exceed that share under a light load.
 	toleratedStallCount = 10
@@ -33,8 +32,8 @@ const (
 	// volumes do. The duration of a request says nothing about its cost there, so the interval starts at throttledInterval.
 	seekFreeLatency   = 2 * time.Millisecond
 	throttledInterval = 250 * time.Millisecond
-	// stalledRequestBytes is the least size while reads stall. It takes a hard disk 1.4 times as long as minRequestBytes.
-	stalledRequestBytes = 3 * minRequestBytes
+	// throttledRequestBytes is the least size there. It still counts as one request.
+	throttledRequestBytes = 3 * minRequestBytes
 
 	stepInterval = 200 * time.Millisecond
 	// latencyMemory is the time constant with which read latencies are forgotten. A hard disk needs seconds
@@ -103,11 +102,9 @@ func (c controller) advance(config Config, observed observation) controller {
 	}
 	c.interval = time.Duration(float64(c.interval) * math.Exp(-seconds/intervalMemory.Seconds()))
 	minBytes := minRequestBytes
-	if sumWeights(c.readLatencies[findBucket(stallLatency):]) > max(maxStalledShare*c.operationWeight, toleratedStallCount) {
-		c.interval, minBytes = stalledInterval, stalledRequestBytes
-		if sumWeights(c.readLatencies[:findBucket(seekFreeLatency)]) > sumWeights(c.readLatencies[:])/10 {
-			c.interval = throttledInterval
-		}
+	if sumWeights(c.readLatencies[findBucket(stallLatency):]) > max(maxStalledShare*c.operationWeight, toleratedStallCount) &&
+		sumWeights(c.readLatencies[:findBucket(seekFreeLatency)]) > sumWeights(c.readLatencies[:])/10 {
+		c.interval, minBytes = throttledInterval, throttledRequestBytes
 	}
 	switch {
 	case c.foregroundRate < idleRate:

@@ -26,7 +26,7 @@ func TestPaceFollowsTheLatencyOfReadsThatReachTheDisk(t *testing.T) {
 	fast, slow, cached := settlePace(1000, time.Millisecond).pace, settlePace(1000, 100*time.Millisecond).pace, settlePace(5, time.Millisecond).pace
 	require.Equal(t, minRequestBytes, fast.RequestBytes)
 	require.InDelta(t, 0.075, fast.Share, 0.001)
-	require.Equal(t, Pace{Share: 0.25, RequestBytes: 13 * minRequestBytes, Interval: stalledInterval}, slow)
+	require.Equal(t, Pace{Share: 0.25, RequestBytes: 13 * minRequestBytes}, slow)
 	require.Equal(t, Pace{Share: 0.25, RequestBytes: 4 * minRequestBytes}, cached)
 }
 
