@@ -20,7 +20,10 @@ const (
 	// silentTickLimit is the number of probe intervals without a round trip after which the link is down.
 	// Counting ticks rather than time keeps a pause of this process from looking like an outage.
 	silentTickLimit = 5
-	probeTimeout    = 2 * time.Second
+	// A reply's latency beyond toleratedLatencyTicks counts as silence, so the link is down at most 1.8 s after
+	// the last answered request was sent.
+	toleratedLatencyTicks = 2
+	probeTimeout          = 2 * time.Second
 	// demandTicks is how long probing continues after the last use. An idle gateway sends no probes.
 	demandTicks = int32(40 * time.Second / probeInterval)
 	// The peers are sampled again after resampleInterval, or after retryInterval if one of them failed.
@@ -87,9 +90,12 @@ func (m *Monitor) IsLinkDown() bool {
 	}
 }
 
-// RecordRoundTrip notes a reply from the other site, which saves a probe.
-func (m *Monitor) RecordRoundTrip() {
-	m.silentTicks.Store(0)
+// RecordRoundTrip notes a reply from the other site, which saves a probe. A slow reply counts for less: if only
+// this site's direction is cut, it may answer a request from before the cut.
+func (m *Monitor) RecordRoundTrip(latency time.Duration) {
+	if ticks := int32(max(latency/probeInterval-toleratedLatencyTicks, 0)); ticks < m.silentTicks.Load() {
+		m.silentTicks.Store(ticks)
+	}
 	if m.IsLinkDown() {
 		m.updateVerdict()
 	}
@@ -182,11 +188,12 @@ func (m *Monitor) probePeer(ctx context.Context, peer cluster.Node) {
 	defer m.setProbing(peer.Name, false)
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
+	sent := time.Now()
 	if _, err := rpc.Ping.Call(ctx, m.directory.Client, peer.Endpoint, rpc.Empty{}); err != nil {
 		m.ReportPeerFailure(peer.Name)
 		return
 	}
-	m.RecordRoundTrip()
+	m.RecordRoundTrip(time.Since(sent))
 	m.movePeer(peer.Name, true)
 }
 

@@ -108,7 +108,7 @@ func TestAnyRoundTripEndsAnOutage(t *testing.T) {
 	monitor.silentTicks.Add(1)
 	monitor.updateVerdict()
 	require.True(t, monitor.IsLinkDown())
-	monitor.RecordRoundTrip()
+	monitor.RecordRoundTrip(0)
 	require.NoError(t, monitor.CheckLink())
 }
 
@@ -122,4 +122,16 @@ func TestReorderingPeersLeavesEarlierListsUnchanged(t *testing.T) {
 	monitor.movePeer("c", true)
 	require.Equal(t, []string{"c", "b", "a"}, listNames(monitor.ListPeers()))
 	require.Equal(t, []string{"a", "b", "c"}, listNames(earlier))
+}
+
+func TestLateReplyDoesNotRestartTheTimeout(t *testing.T) {
+	monitor := NewMonitor(nil, slog.New(slog.DiscardHandler))
+	monitor.silentTicks.Store(silentTickLimit)
+	for _, reply := range []struct {
+		latency       time.Duration
+		expectedTicks int32
+	}{{time.Minute, silentTickLimit}, {time.Second, 3}, {500 * time.Millisecond, 0}} {
+		monitor.RecordRoundTrip(reply.latency)
+		require.Equal(t, reply.expectedTicks, monitor.silentTicks.Load(), "after a reply that took %v", reply.latency)
+	}
 }

@@ -230,9 +230,6 @@ func (l *lane) finishUpload(u *upload) (receipt Receipt, orphans []cluster.Needl
 
 // recordProgress is the observer of one replica.
 func (l *lane) recordProgress(volume *openVolume, at replicaIndex, durableCount cluster.Sequence, err error) {
-	if err == nil && at.site != l.options.Node.Endpoint.Site {
-		l.options.Link.RecordRoundTrip()
-	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if volume.isClosed {
@@ -245,6 +242,10 @@ func (l *lane) recordProgress(volume *openVolume, at replicaIndex, durableCount 
 		return
 	}
 	volume.durableCounts[at.site][at.position] = durableCount
+	index := int(durableCount) - int(volume.getAcknowledgedCount()) - 1
+	if at.site != l.options.Node.Endpoint.Site && index >= 0 && index < len(volume.pending) {
+		l.options.Link.RecordRoundTrip(now.Sub(volume.pending[index].sent))
+	}
 	for a := volume.popDurableAttempt(); a != nil; a = volume.popDurableAttempt() {
 		volume.recordCompletion(a, now)
 		l.completeAttemptLocked(a, now)

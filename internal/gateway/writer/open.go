@@ -36,11 +36,12 @@ func (l *lane) addVolume(ctx context.Context, request rpc.AllocateVolumeRequest)
 func (l *lane) allocateAndOpen(ctx context.Context, request rpc.AllocateVolumeRequest) error {
 	allocateCtx, cancel := context.WithTimeout(ctx, allocateTimeout)
 	defer cancel()
+	sent := time.Now()
 	allocation, err := rpc.AllocateVolume.CallDirectory(allocateCtx, l.options.Directory, request)
 	if err != nil {
 		return err
 	}
-	l.options.Link.RecordRoundTrip()
+	l.options.Link.RecordRoundTrip(time.Since(sent))
 	volume := &openVolume{
 		Volume: allocation.Volume, signer: objectid.NewSigner(allocation.Key),
 		endpoints: allocation.Endpoints, maxBytes: allocation.MaxBytes, isSpare: request.Spare, lastUsed: time.Now(),
