@@ -1,7 +1,8 @@
 # Black-box audit of the promises
 
 A model that had written none of the store wrote `test/audit` from the promises and `docs/`, and ran it. No human has
-reviewed the result. The same model wrote the fixes below, except the one for finding 2.
+reviewed the result. The same model wrote the fixes of findings 1 to 9, except the one for finding 2. Another model,
+which wrote no product code, extended the audit and ran [the second round](#second-round).
 
 ## Promises and how each is checked
 
@@ -20,18 +21,22 @@ reviewed the result. The same model wrote the fixes below, except the one for fi
 | a node or member with an old or empty disk catches up; redundancy returns by itself | After each round, within 4 minutes: all processes ready, all members voting, `admin audit` and `admin scrub` pass. No process may exit by itself. |
 | deleted bytes leave the disks; failed jobs leave no files | the data files are searched for the first 16 bytes of each deleted object |
 | `admin list` has every live object and no deleted one, and its unknown IDs can be deleted | before the final reads (runs 4 and 5) |
+| a spliced body stays intact while the record cache wraps (second round) | Caches are 64 MiB. Half of the uploads of 128 KiB or more are read back at their gateway by a client that waits up to 80 s between header and body. |
+| a tombstone file that is old, damaged or from another disk only costs a fetch (second round) | In each mixed round a node restarts with such a file, from either site. P2 and P3 then apply as always. |
+| a cloned disk does no harm (second round) | One round in ten starts a node on an old copy of another. In half of them the original is dead for 20 s. |
+| a gateway deletes the copies that got no ID, even after a restart (second round) | Each unknown ID in `admin list` needs an upload of that size and time whose answer was lost, or whose gateway was killed within 1 s or lost its data within 2 minutes. |
 | curl, Chromium, ffmpeg, nginx, the examples, HTTPS, CORS, signed URLs, unusual HTTP, a static install | `test/interfaces` |
 
-Not checked here: power loss (so a missing `fdatasync` would pass), separate machines, partitions within a site, clock
-steps, slow disks, the loss of a whole directory, objects above 36 MiB, digests, `locations`, and every speed or memory
+Only the [separate machines](#separate-machines) lose power, so a missing `fdatasync` would pass `audit run`. Not checked
+here: splicing off loopback, HTTPS under faults, most partitions within a site, clock steps, slow disks, the loss of a whole directory, objects above 36 MiB, digests, `locations`, and every speed or memory
 figure.
 
 ## Method
 
 `haystore dev` runs 2 x 8 nodes with 4 MiB volumes, conversion after 10 s, repair after 11 s and the default leases.
 Open-loop clients send 25 uploads and about 250 reads a second to all gateways, and deletes keep 2,000 objects alive.
-Five rounds in nine overlap kills, SIGTERMs, pauses of up to 70 s and link cuts, while up to three stores and one member
-per site lose data. The other four are a long cut, a dark site, a wiped site, and a kill of every process. Faults were
+Five rounds in ten overlap kills, SIGTERMs, pauses of up to 70 s and link cuts, while up to three stores and one member
+per site lose data. The others are a long cut, a dark site, a wiped site, a clone, and a kill of every process. Faults were
 active for most of the time; a round starts as soon as the previous one has recovered.
 
 The checker's unit tests show it failing on each kind of violation. A binary with three seeded bugs (acknowledge after
@@ -40,7 +45,7 @@ one site, leases that never expire, short seals) gave P4, P3 and P1 violations w
 The 32-core machine was shared, with a load average mostly between 100 and 700. The recorder therefore samples its own wakeup delay,
 and counts violations during a stall of over a second separately. They still fail the run.
 
-## Runs
+## Runs of the first round
 
 Run 1 was meant to last an hour and stopped at finding 2. The runs add up to 79 minutes of faults, partly in parallel;
 **no single run lasted an hour.** None gave a wrong byte, a false 404, a lost object, a late delete or an acknowledgement
@@ -90,7 +95,7 @@ Most refused or broken reads were sent to a dead gateway. Run 1 did not read the
 
    `docs/guarantees.md` now states the exception and the remedy, which is to delete the unknown IDs in `admin list`.
    The audit applies that remedy from run 4 on, and then still requires that no deleted byte remains. That is a weaker
-   promise than the one that run 2 checked.
+   promise than the one that run 2 checked. The queue has since been [kept on disk](orphans.md), and the audit bounds the unknown IDs.
 5. **That remedy could destroy a live object** (found by reading, while diagnosing 4; never seen in a run). A losing
    duplicate of a *manifest* names the winner's parts, so deleting it deleted them. Its tombstone now commits before the
    acknowledgement, or the upload fails. Test: `TestLosingManifestHasATombstoneBeforeTheAcknowledgement`.
@@ -106,7 +111,7 @@ Most refused or broken reads were sent to a dead gateway. Run 1 did not read the
    turn cgo off, and forcing `-static` would break the link where libc.a is missing. The README's command and the
    process tests now set `CGO_ENABLED=0`; before, those tests ran a different Pebble from the static binary's.
 
-## The last code
+## The first round's last code
 
 Eight runs of 8 minutes each (seeds 10 to 17), on idle machines at commit `96776a4`, acknowledged 66,265 uploads and found
 no violation. A deleted object stayed visible for at most 13.8 s in the five runs whose figure was read. One change followed:
