@@ -74,3 +74,14 @@ would save about 3.5%, but only by replacing `crypto/tls`.
 
 The median upload takes 22.9 ms: the round trip, 0.9 ms to write and sync, 1.5 ms for five hops through TLS and the link
 emulator, and 0.5 ms for HTTP and batching. The target of 21.4 ms allows 0.4 ms for the first and 1 ms for the rest.
+
+## The final comparison
+
+The first full run, with every search starting at 2,600 requests/s, gave 3.4x on two cores. SeaweedFS had reached 179 to
+255 per server in six searches from 1,500/s, and only 156 to 166 there. So the run was repeated with each system starting near
+its result, which gave 2.98x, and that is the figure in the README. `GOMAXPROCS=1` did not help SeaweedFS: 180, 234 and 203
+against 187, 255 and 179.
+
+Two sets of single operations were discarded. In one the host withheld 40% of the CPU time, and a search ended at 83
+requests/s per server. The other ran on a VM whose memory had not been touched, where an upload took 6.9 ms of CPU against the
+baseline's 2.9, probably in the first use of the record cache's pages.

@@ -61,3 +61,10 @@ share causes another spare.
 Not built: hedging as soon as three replicas have confirmed. The remote pair confirms at 22 ms and the hedge is due at
 about 32, so it would save 10 ms for a local fault and nothing for a remote one. Nor sharing what reads and appends learn: at
 70% load a fault delays an estimated 0.5% of the uploads in a run, so it is not what sets the p99.
+
+## Late replies in a one-way cut
+
+Any reply from the other site used to restart the link's timeout. The audit found refusals after 2.19 s when only this site's
+direction was cut and paused peers answered old requests a second later. A reply now counts as of its request, less
+400 ms. The same scenario then took 1.60 s. The price: with nothing faster than 0.7 s from the other site, the link counts as
+down, where it took 1 s before.
