@@ -58,3 +58,4 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | [fault-harness](fault-harness.md) | How do faults get into real processes, and does the checker find bugs? |
 | [power-loss](power-loss.md) | What did power loss on separate machines show? |
 | [assumption-audit](assumption-audit.md) | Do the libraries and system calls behave as the code assumes? |
+| [audit](audit.md) | Does an independent black-box check confirm the promises? |

@@ -116,3 +116,88 @@ Most refused or broken reads were sent to a dead gateway. Run 1 did not read the
 Eight runs of 8 minutes each (seeds 10 to 17), on idle machines at commit `96776a4`, acknowledged 66,265 uploads and found
 no violation. A deleted object stayed visible for at most 13.8 s in the five runs whose figure was read. One change followed:
 a repeated report of a retired copy no longer postpones its removal order.
+
+## Second round
+
+The store had gained spliced bodies, tombstone files, pushed tombstones, an orphan file, and new hedging, admission and
+pacing. The table at the top marks the four new checks. The runs in the table below each had an 8-core virtual machine.
+
+### The new checks can fail
+
+| seeded bug | result |
+|---|---|
+| the record cache overwrites pages that sockets still reference | one "P2 wrong data" in 4 minutes; long delays were then made about three times as frequent |
+| the writer never discards losing copies | 360 unexplained orphans, and two deleted large objects still on disk |
+| a store loads its tombstone file's cursor but not its tombstones | 209 P3 violations in a run of 2 minutes |
+
+No seeded bug was aimed at the clone round.
+
+### Runs
+
+| | unbroken | before the last fixes | separate machines | last code | separate machines |
+|---|---|---|---|---|---|
+| commit | `bfb53d1` | `47d469a` | `47d469a` | `3240a87` | `3240a87` |
+| seeds | 24 | 50 to 55 | 33 | 60 to 66 | 34 |
+| minutes | 62 | 6 x 15 | 15 | 7 x 9 | 7.5 |
+| faults, apart from those of the next section | 496 | 775 | 107 | not counted | 37 |
+| uploads acknowledged | 70,762 | 97,566 | 15,935 | 69,837 | 7,486 |
+| reads over 60 s after a delete | 280,506 | 345,695 | 21,672 | not counted | 8,230 |
+| reads that had to succeed | 57,882 | 112,211 | 40,757 | not counted | 28,219 |
+| delayed bodies | 12,371 | 17,280 | 2,799 | not counted | 1,364 |
+| writes during a cut | 25,532 | 33,795 | 4,623 | 20,388 | 3,166 |
+| longest visibility after a delete | 18.3 s | 16.5 s | 2.1 s | 15.3 s | 4.8 s |
+| longest wait of a write during a cut | 1.81 s | 1.88 s | 1.14 s | 1.23 s | 1.08 s |
+| violations | none | none | none | none | none |
+
+In the unbroken run the stores finished 11,802 replica builds, 23,398 stripe builds and 16,635 fragment rebuilds, and 36
+unknown IDs remained, all explained. Seed 54 had `memory_limit=256MiB`. **No single run on the last code lasted an hour.**
+Runs of 4 to 12 minutes on seven commits in between gave findings 10 to 12 and nothing else.
+
+- **`TestRandomFaults`** with `-faults.duration 1h` (`d5bb059`, seed 101) was stopped after 92 minutes, without a failure,
+  at 80 of its 180 epochs and 60,017 uploads, so it never made its final reads. The flag does not count the waits for
+  redundancy. With `4m` on `47d469a` (seed 102) it passed.
+- **Old data.** `404d699` took 6,814 uploads with deletes, conversion and compaction, and all its processes were killed
+  under load. `47d469a` then gave the right answer for every ID from both sites, took more load, and passed
+  `admin scrub`, `admin audit` and `verify`.
+
+### Separate machines
+
+2 x 8 nodes and 2 x 5 members ran on one-core virtual machines with a 20 ms link and the audit's small volumes. They were
+set up from `haystore init`, without systemd. One further machine ran `audit load`. A power loss discarded unsynced writes.
+
+- Without other faults: a cut in both directions, one in each direction, and a site and a machine of the other without
+  power for over 40 s. No read at a surviving gateway was allowed to fail.
+- Every process killed within 70 ms, followed by power loss on all 26 machines.
+- Beside random kills and pauses: four short cuts, and power loss on one site's nodes and on a whole site. On `47d469a`
+  also power loss on single machines, on one directory and on both sites, and a node cut off from both directories for 75 s.
+
+A cut's window runs from the time at which it was in force to the time at which its repair began. `audit sweep` then read
+every object from both sites, and `admin scrub` repaired nothing. The disks were not read directly. A further run, on
+`bbc748a`, cut the link four times while one gateway was offered 16,000 requests/s, about twice its goodput, and another
+shared its core with 12 busy loops: no write waited over 0.92 s.
+
+### Findings
+
+10. **A one-way cut could miss P4's 2 s.** A random run had a delete that waited 1.97 s, where 1.2 s is usual. A remote
+    node had resumed from a pause 0.75 s into the cut. `remotesite.Monitor` took any reply for a round trip at the time
+    of its arrival, although it proves the outward direction only for the time of the request. To reproduce it under
+    `audit load` at site b: pause four of site a's nodes, run `dev link cut --from b` 0.5 s later, and resume them 1 s
+    after that. In six such cuts on `47d469a`, 24 writes waited over 2 s, at most 2.21 s. `3240a87` counts a reply's
+    latency beyond 0.4 s as silence (`TestLateReplyDoesNotRestartTheTimeout`). The same six cuts then gave 1.67 s.
+    **The price is false "link is down" verdicts under overload:** 6, 5 and 4 in `BenchmarkOverload/link`, against 0 and 1
+    with the earlier monitor on the same machine afterwards, and 0, 0 and 2 in `BenchmarkOverload/cpu`.
+11. **A few slow reads held background work at about 1 MB/s.** Recovery after a round, which includes a full scrub,
+    rose from a usual 5 to 23 s to 2 or 3 minutes between `8aa9783` and `bbc748a`. At under 100 operations a second, one
+    read above 10 ms exceeded `maxStalledShare`, and the disk was taken for a rate-limited one. The same seed on five machines:
+
+    | slow reads that are tolerated | recovery under load, s |
+    |---|---|
+    | none (`b4bb769`) | 5, 109, 146, 76 |
+    | 3 (two machines) | 5 to 134, and 5 to 94 |
+    | 10 | 6 to 9 |
+    | any number | 5 to 14 |
+
+    `47d469a` tolerates 10. In its runs 6 of 92 recoveries still took 60 to 87 s; their cause was not examined.
+12. **The checker was wrong twice.** It reported the two trial uploads of `haystore dev` as orphans, and now skips what
+    precedes the load. And it reported the reset of a delayed 27 MB download, for which the gateway had logged "needle is
+    deleted". It now accepts a reset, but no refusal, of an object above 16 MiB whose delete has been sent.
