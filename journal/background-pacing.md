@@ -75,7 +75,7 @@ A request of 768 KiB takes a hard disk 1.4 times as long as one of 256 KiB. In t
 | 1.75 | 768 KiB | 1.09 | 12.3 MB/s | 1.31, 1.24 (volumes of 64 MiB) |
 | 1 | 768 KiB | 1.06 | 8.1 MB/s | 1.21, 1.20, 1.20 |
 | 1 | 512 KiB | 1.04 | 5.7 MB/s | 1.27, 1.16, 1.33 |
-| 0.8 (chosen) | 768 KiB | 1.04 | 7.2 MB/s | 1.25, 1.16, 1.29 |
+| 0.8 | 768 KiB | 1.04 | 7.2 MB/s | 1.25, 1.16, 1.29 |
 
 The single queue of the simulation promised too much. Replicas use each other's idle time, so their p99 is low and rises
 with every percent of disk time that jobs take. Refusing a replica's read during a background request (203214e, removed in
@@ -83,6 +83,8 @@ with every percent of disk time that jobs take. Refusing a replica's read during
 
 A last variant kept the least size at 256 KiB on hard disks. Replicas then had ratios of 1.08 and 1.08, and stripes 0.98,
 0.98 and 1.23, at half the bytes per second. So the larger requests are what costs replicas the target of 1.2.
+The least size of 768 KiB and the spacing were therefore kept only for rate-limited disks. Three more runs of that code gave
+1.10, 1.40 and 1.19 for replicas, so this explanation is at best incomplete, and the target is still missed in some runs.
 
 In two of about twenty runs of `HardDiskPacing` with this round's code, the replicas were overloaded at 70% load before any job
 ran, with a p99 above 1 s. In the one where it was recorded, a disk was 100% busy. An uneven preload is suspected, not established.

@@ -68,3 +68,6 @@ Any reply from the other site used to restart the link's timeout. The audit foun
 direction was cut and paused peers answered old requests a second later. A reply now counts as of its request, less
 400 ms. The same scenario then took 1.60 s. The price: with nothing faster than 0.7 s from the other site, the link counts as
 down, where it took 1 s before.
+
+Under threefold overload that price shows: `Overload/link` had 6, 5 and 4 false alarms, against 0 to 1 before, and `Overload/cpu`
+0, 0 and 2. They refuse uploads while the gateways are shedding anyway, so the promise was preferred.
