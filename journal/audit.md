@@ -136,7 +136,7 @@ No seeded bug was aimed at the clone round.
 
 | | unbroken | before the last fixes | separate machines | last code | separate machines |
 |---|---|---|---|---|---|
-| commit | `bfb53d1` | `47d469a` | `47d469a` | `3240a87` | `3240a87` |
+| commit | `bfb53d1` | `29a821b` | `29a821b` | `58744a7` | `58744a7` |
 | seeds | 24 | 50 to 55 | 33 | 60 to 66 | 34 |
 | minutes | 62 | 6 x 15 | 15 | 7 x 9 | 7.5 |
 | faults, apart from those of the next section | 496 | 775 | 107 | not counted | 37 |
@@ -155,9 +155,9 @@ Runs of 4 to 12 minutes on seven commits in between gave findings 10 to 12 and n
 
 - **`TestRandomFaults`** with `-faults.duration 1h` (`d5bb059`, seed 101) was stopped after 92 minutes, without a failure,
   at 80 of its 180 epochs and 60,017 uploads, so it never made its final reads. The flag does not count the waits for
-  redundancy. With `4m` on `47d469a` (seed 102) it passed.
+  redundancy. With `4m` on `29a821b` (seed 102) it passed.
 - **Old data.** `404d699` took 6,814 uploads with deletes, conversion and compaction, and all its processes were killed
-  under load. `47d469a` then gave the right answer for every ID from both sites, took more load, and passed
+  under load. `29a821b` then gave the right answer for every ID from both sites, took more load, and passed
   `admin scrub`, `admin audit` and `verify`.
 
 ### Separate machines
@@ -168,7 +168,7 @@ set up from `haystore init`, without systemd. One further machine ran `audit loa
 - Without other faults: a cut in both directions, one in each direction, and a site and a machine of the other without
   power for over 40 s. No read at a surviving gateway was allowed to fail.
 - Every process killed within 70 ms, followed by power loss on all 26 machines.
-- Beside random kills and pauses: four short cuts, and power loss on one site's nodes and on a whole site. On `47d469a`
+- Beside random kills and pauses: four short cuts, and power loss on one site's nodes and on a whole site. On `29a821b`
   also power loss on single machines, on one directory and on both sites, and a node cut off from both directories for 75 s.
 
 A cut's window runs from the time at which it was in force to the time at which its repair began. `audit sweep` then read
@@ -182,7 +182,7 @@ shared its core with 12 busy loops: no write waited over 0.92 s.
     node had resumed from a pause 0.75 s into the cut. `remotesite.Monitor` took any reply for a round trip at the time
     of its arrival, although it proves the outward direction only for the time of the request. To reproduce it under
     `audit load` at site b: pause four of site a's nodes, run `dev link cut --from b` 0.5 s later, and resume them 1 s
-    after that. In six such cuts on `47d469a`, 24 writes waited over 2 s, at most 2.21 s. `3240a87` counts a reply's
+    after that. In six such cuts on `29a821b`, 24 writes waited over 2 s, at most 2.21 s. `58744a7` counts a reply's
     latency beyond 0.4 s as silence (`TestLateReplyDoesNotRestartTheTimeout`). The same six cuts then gave 1.67 s.
     **The price is false "link is down" verdicts under overload:** 6, 5 and 4 in `BenchmarkOverload/link`, against 0 and 1
     with the earlier monitor on the same machine afterwards, and 0, 0 and 2 in `BenchmarkOverload/cpu`.
@@ -192,12 +192,12 @@ shared its core with 12 busy loops: no write waited over 0.92 s.
 
     | slow reads that are tolerated | recovery under load, s |
     |---|---|
-    | none (`b4bb769`) | 5, 109, 146, 76 |
+    | none (`33a76f5`) | 5, 109, 146, 76 |
     | 3 (two machines) | 5 to 134, and 5 to 94 |
     | 10 | 6 to 9 |
     | any number | 5 to 14 |
 
-    `47d469a` tolerates 10. In its runs 6 of 92 recoveries still took 60 to 87 s; their cause was not examined.
+    `29a821b` tolerates 10. In its runs 6 of 92 recoveries still took 60 to 87 s; their cause was not examined.
 12. **The checker was wrong twice.** It reported the two trial uploads of `haystore dev` as orphans, and now skips what
     precedes the load. And it reported the reset of a delayed 27 MB download, for which the gateway had logged "needle is
     deleted". It now accepts a reset, but no refusal, of an object above 16 MiB whose delete has been sent.

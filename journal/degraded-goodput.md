@@ -42,7 +42,7 @@ Alternating searches, as requests/s per server, healthy and then degraded. **The
 
 | server cores | pairs | median ratio | ratio of the means |
 |---|---|---|---|
-| 4, three machines whose hosts took at most 16% of the cores (`47d469a`, steps of 3 s) | 648, 649; 849, 519; 647, 617; 837, 491; 860, 617; 647, 643; 534, 510; 639, 467; 644, 648 | 95% | 82% |
+| 4, three machines whose hosts took at most 16% of the cores (`29a821b`, steps of 3 s) | 648, 649; 849, 519; 647, 617; 837, 491; 860, 617; 647, 643; 534, 510; 639, 467; 644, 648 | 95% | 82% |
 | 4, two machines whose hosts took 17 to 74% in the worst second | 587, 436; 176, 235; 397, 0; 256, 66; 370, 178 | 48% | 51% |
 | 2, four machines (`c1f6f1c`, steps of 4 s) | 258, 242; 408, 360; 385, 285; 220, 220; 302, 220; 275, 225; 414, 221; 415, 253; 441, 293; 289, 222; 274, 264; 447, 260 | 75% | 74% |
 
