@@ -114,7 +114,7 @@ func (o *options) runComparison(command *cobra.Command, _ []string) (err error) 
 		results.writeMarkdown(command.OutOrStdout())
 		o.writeConditions(command.OutOrStdout())
 	}()
-	// The systems alternate, and another goes first each time, so that drift hits all alike.
+	// The systems alternate, and another goes first each time, so that drift affects all equally.
 	for repeat := range o.repeatCount {
 		for index := range systems {
 			if err := o.runScenarios(ctx, selected, systems[(index+repeat)%len(systems)], repeat+1, &results); err != nil {

@@ -157,7 +157,7 @@ func (t *seaweedTarget) Upload(servers bench.Servers, payload bench.Payload) (be
 		return bench.Reference{}, err
 	}
 	object := bench.Reference{Path: "/" + fileID}
-	volume, err := strconv.ParseUint(getVolume(object.Path), 10, 32)
+	volume, err := strconv.ParseUint(extractVolumeID(object.Path), 10, 32)
 	if err != nil {
 		return object, fmt.Errorf("parse file ID %q: %w", fileID, err)
 	}
@@ -165,7 +165,7 @@ func (t *seaweedTarget) Upload(servers bench.Servers, payload bench.Payload) (be
 	return object, callServer(servers, url, bench.Request{Method: http.MethodPut, Path: object.Path + "?fsync=true", Payload: &payload}, nil)
 }
 
-func getVolume(path string) string {
+func extractVolumeID(path string) string {
 	volume, _, _ := strings.Cut(path[1:], ",")
 	return volume
 }
@@ -184,7 +184,7 @@ func (t *seaweedTarget) Delete(servers bench.Servers, object bench.Reference) er
 
 func (t *seaweedTarget) Locate(servers bench.Servers, _ *bench.Server, path string) (response locations.Response, err error) {
 	var reply struct{ Locations []struct{ URL string } }
-	err = callServer(servers, t.masterURL, bench.Request{Method: http.MethodGet, Path: "/dir/lookup?volumeId=" + getVolume(path)}, &reply)
+	err = callServer(servers, t.masterURL, bench.Request{Method: http.MethodGet, Path: "/dir/lookup?volumeId=" + extractVolumeID(path)}, &reply)
 	for _, location := range reply.Locations {
 		response.URLs = append(response.URLs, "http://"+location.URL)
 	}

@@ -154,6 +154,6 @@ func (n *simulatedNode) deleteObject(ctx context.Context, intendedAt time.Time) 
 func (n *simulatedNode) cycleVolume(ctx context.Context, _ time.Time) {
 	request := rpc.AllocateVolumeRequest{WriterNode: n.node.Name, WriterProcess: n.node.Process}
 	if allocated, err := callDirectory(ctx, n, rpc.AllocateVolume, callTimeout, request); err == nil {
-		_, _ = callDirectory(ctx, n, rpc.SealVolume, callTimeout, rpc.SealVolumeRequest{Volume: allocated.Volume.ID}) // recorded
+		_, _ = callDirectory(ctx, n, rpc.SealVolume, callTimeout, rpc.SealVolumeRequest{Volume: allocated.Volume.ID}) // callDirectory records the error
 	}
 }

@@ -42,7 +42,7 @@ type shard struct {
 	site       cluster.Site
 	firstNode  int
 	copies     [][]copyRef // by disk
-	// directory makes the calls that are no node's.
+	// directory is the shard's own client, for calls that belong to no simulated node.
 	directory *rpc.DirectoryClient
 	recorder  recorder
 

@@ -109,7 +109,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	return *merged, nil
 }
 
-// mergeStatus fills in the sites of which other knows more.
+// mergeStatus replaces each site that has an Error if other has it without one, or with more reachable members.
 func (s *Status) mergeStatus(other Status) {
 	for index, site := range other.Sites {
 		if own := &s.Sites[index]; own.Error != "" && (site.Error == "" || countReachable(site.Directory.Members) > countReachable(own.Directory.Members)) {
@@ -184,7 +184,7 @@ func (c *Client) SetDraining(ctx context.Context, site cluster.Site, name string
 	return c.sendChange(ctx, site, method, "/nodes/"+url.PathEscape(name)+"/drain", nil)
 }
 
-// RemoveNode forgets a node that is drained or down.
+// RemoveNode unregisters a node that is drained or down.
 func (c *Client) RemoveNode(ctx context.Context, site cluster.Site, name string) error {
 	return c.sendChange(ctx, site, http.MethodDelete, "/nodes/"+url.PathEscape(name), nil)
 }

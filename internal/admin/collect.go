@@ -12,8 +12,8 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 )
 
-// statusTimeout is how long a dark site delays a status. It exceeds the time that a gateway needs to find the
-// link down, and that the directory client needs to get past two stalled members.
+// statusTimeout is how long an unreachable site delays a status. It exceeds the time that a gateway needs to detect
+// a link failure, and that the directory client needs to skip two stalled members.
 const statusTimeout = 2 * time.Second
 
 func (s *server) serveStatus(r *http.Request) (any, error) {

@@ -40,7 +40,7 @@ func (l *lister) readHeaders(ctx context.Context, volume rpc.VolumeStatus, start
 	return response, nil
 }
 
-// callHolders has one of the holders that answer read from all of them.
+// callHolders sends request to the first live holder, which reads the headers from all live holders.
 func (l *lister) callHolders(ctx context.Context, holders []cluster.Endpoint, request rpc.ReadHeadersRequest) (rpc.ReadHeadersResponse, error) {
 	if request.Holders = l.selectLiveHolders(ctx, holders); len(request.Holders) == 0 {
 		return rpc.ReadHeadersResponse{}, fmt.Errorf("none of %d holders answers", len(holders))

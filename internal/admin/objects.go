@@ -25,9 +25,9 @@ const (
 	listTimeout    = 30 * time.Second
 	pingTimeout    = time.Second
 	volumesPerCall = 16
-	// clockSlack is how far the clocks of gateways and directories may disagree before a time filter skips a
+	// maxClockSkew is how far the clocks of gateways and directories may disagree before a time filter skips a
 	// volume that has matching objects.
-	clockSlack = time.Hour
+	maxClockSkew = time.Hour
 )
 
 // ObjectFilter selects objects by their upload time, from Since up to, and excluding, Before. Zero is no bound.
@@ -181,7 +181,7 @@ func (l *lister) addObjects(ctx context.Context, volume rpc.VolumeStatus, start 
 // mayMatchVolume rules a volume out by its creation time and its last live needle, at the cost of at most one read.
 func (l *lister) mayMatchVolume(ctx context.Context, volume rpc.VolumeStatus) (bool, error) {
 	createdAt := time.Unix(volume.Volume.CreatedUnix, 0)
-	if !l.Before.IsZero() && createdAt.After(l.Before.Add(clockSlack)) {
+	if !l.Before.IsZero() && createdAt.After(l.Before.Add(maxClockSkew)) {
 		return false, nil
 	}
 	if !volume.Sealed {
@@ -197,5 +197,5 @@ func (l *lister) mayMatchVolume(ctx context.Context, volume rpc.VolumeStatus) (b
 		return !live.IsEmpty(), nil
 	}
 	last, err := l.readHeaders(ctx, volume, cluster.Sequence(live.Maximum()), 1)
-	return err == nil && !time.UnixMilli(last.Headers[0].UploadUnixMilli).Before(l.Since.Add(-clockSlack)), err
+	return err == nil && !time.UnixMilli(last.Headers[0].UploadUnixMilli).Before(l.Since.Add(-maxClockSkew)), err
 }

@@ -24,7 +24,7 @@ type Site struct {
 	Error     string    `json:"error,omitempty"`
 	Directory Directory `json:"directory"`
 	Link      Link      `json:"link"`
-	// UploadProblem says why the site cannot take its part in a new volume.
+	// UploadProblem says why the site cannot place its copies of a new volume.
 	UploadProblem string `json:"upload_problem,omitempty"`
 	// MassFailure is set while so many nodes are failing that their repair is paused.
 	MassFailure bool    `json:"mass_failure"`
@@ -52,7 +52,7 @@ type Member struct {
 	State   MemberState `json:"state"`
 }
 
-// MemberState is a member's part in its group.
+// MemberState is a member's role in its Raft group.
 type MemberState string
 
 // The states of a member.

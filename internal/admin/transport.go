@@ -17,8 +17,8 @@ const (
 	// probeStagger is how long a node may be silent before the next one is probed too.
 	probeStagger = 100 * time.Millisecond
 	probeTimeout = 2 * time.Second
-	// requestSlack is added to an endpoint's own timeout.
-	requestSlack = 3 * time.Second
+	// timeoutMargin is added to an endpoint's own timeout.
+	timeoutMargin = 3 * time.Second
 )
 
 // Error is a response other than 200.
@@ -106,7 +106,7 @@ func (c *Client) sendToGroup(ctx context.Context, group *nodeGroup, r request, r
 }
 
 func (c *Client) sendToNode(ctx context.Context, url string, r request, result any) error {
-	ctx, cancel := context.WithTimeout(ctx, r.timeout+requestSlack)
+	ctx, cancel := context.WithTimeout(ctx, r.timeout+timeoutMargin)
 	defer cancel()
 	var body io.Reader
 	if r.body != nil {

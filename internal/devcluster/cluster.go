@@ -70,11 +70,7 @@ type Cluster struct {
 }
 
 // Start creates or resumes a cluster, and returns once both sites accept uploads. ctx covers only the start.
-func Start(ctx context.Context, options Options) (*Cluster, error) {
-	return startCluster(options, func(c *Cluster) error { return c.launchProcesses(ctx) })
-}
-
-func startCluster(options Options, launch func(*Cluster) error) (_ *Cluster, err error) {
+func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	if options.NodesPerSite != 0 && options.NodesPerSite < cluster.ReplicasPerSite {
 		return nil, fmt.Errorf("--nodes-per-site is %d, expected at least %d", options.NodesPerSite, cluster.ReplicasPerSite)
 	}
@@ -87,7 +83,7 @@ func startCluster(options Options, launch func(*Cluster) error) (_ *Cluster, err
 	}
 	if err = c.prepareDirectory(); err == nil {
 		c.Control = newControl(c.layout, c.adminToken)
-		err = launch(c)
+		err = c.launchCluster(ctx)
 	}
 	if err != nil {
 		c.stopProcesses(syscall.SIGKILL)
@@ -96,15 +92,15 @@ func startCluster(options Options, launch func(*Cluster) error) (_ *Cluster, err
 	return c, nil
 }
 
-// launchRoles starts the link and then the processes of each role, and returns the names of the latter.
-func (c *Cluster) launchRoles(ctx context.Context, roles ...identity.Role) (names []string, err error) {
+// startProcesses starts the link, then the directory members and nodes, and returns the names of all but the link.
+func (c *Cluster) startProcesses(ctx context.Context) (names []string, err error) {
 	if err := c.StartProcess(LinkName); err != nil {
 		return nil, err
 	}
 	if err := c.WaitUntilReady(ctx, LinkName); err != nil {
 		return nil, err
 	}
-	for _, role := range roles {
+	for _, role := range []identity.Role{identity.Directory, identity.Node} {
 		for _, process := range slices.Concat(c.layout.listProcesses(cluster.SiteA, role), c.layout.listProcesses(cluster.SiteB, role)) {
 			names = append(names, process.getName())
 			if err := c.StartProcess(process.getName()); err != nil {
@@ -115,10 +111,10 @@ func (c *Cluster) launchRoles(ctx context.Context, roles ...identity.Role) (name
 	return names, nil
 }
 
-func (c *Cluster) launchProcesses(ctx context.Context) error {
+func (c *Cluster) launchCluster(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	names, err := c.launchRoles(ctx, identity.Directory, identity.Node)
+	names, err := c.startProcesses(ctx)
 	if err != nil {
 		return err
 	}

@@ -92,7 +92,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, name string) error {
 	return err
 }
 
-// waitUntilWritable waits for the named processes and for an upload in each site. A resumed cluster carries on
+// waitUntilWritable waits for the named processes and for an upload in each site. A resumed cluster continues
 // without a process that fails, as a real one would.
 func (c *Cluster) waitUntilWritable(ctx context.Context, names []string) error {
 	for _, name := range names {
