@@ -25,11 +25,11 @@ import (
 
 // Each benchmark runs its scenario once, whatever b.N is. docs/failures.md has the commands and the results.
 var (
-	peakFlag        = flag.Float64("load.peak", 0, "requests per second that BenchmarkPeak found")
-	routeFlag       = flag.String("load.route", string(bench.RouteAny), "server that a read is sent to, as in haystore bench")
-	nodeCoresFlag   = flag.String("load.node-cores", "", "cores of the nodes, in the list format of taskset (default: those of the test)")
-	benchDuration   = flag.Duration("load.duration", 0, "length of a benchmark's fault (default: that of its target)")
-	benchAssignment = flag.String("load.set", "", "space-separated KEY=VALUE settings of the cluster")
+	peakFlag      = flag.Float64("load.peak", 0, "requests per second that BenchmarkPeak found")
+	routeFlag     = flag.String("load.route", string(bench.RouteAny), "server that a read is sent to, as in haystore bench")
+	nodeCoresFlag = flag.String("load.node-cores", "", "cores of the nodes, in the list format of taskset (default: those of the test)")
+	durationFlag  = flag.Duration("load.duration", 0, "length of a benchmark's fault (default: that of its target)")
+	settingsFlag  = flag.String("load.set", "", "space-separated KEY=VALUE settings of the cluster")
 )
 
 const (
@@ -47,7 +47,7 @@ type benchCluster struct {
 
 func startBenchCluster(b *testing.B, binary *harness.Build, settings ...string) benchCluster {
 	// The preload fills a record cache of this size. In a virtual machine the first touch of its pages is very slow.
-	settings = slices.Concat([]string{"store.cache_size=64MiB"}, settings, strings.Fields(*benchAssignment))
+	settings = slices.Concat([]string{"store.cache_size=64MiB"}, settings, strings.Fields(*settingsFlag))
 	options := harness.Options{Build: binary, NodesPerSite: 8, VolumeSize: units.GiB, Settings: settings}
 	c := benchCluster{harness.StartCluster(b, options), b}
 	c.pinNodes()
@@ -81,11 +81,11 @@ func getPeakRate(b *testing.B) float64 {
 	return *peakFlag
 }
 
-func getFaultDuration(standard time.Duration) time.Duration {
-	if *benchDuration > 0 {
-		return *benchDuration
+func getFaultDuration(defaultDuration time.Duration) time.Duration {
+	if *durationFlag > 0 {
+		return *durationFlag
 	}
-	return standard
+	return defaultDuration
 }
 
 // loadGenerator sends open-loop traffic without retries, and verifies every answer.
@@ -111,7 +111,7 @@ func (c benchCluster) newGenerator(config bench.Config) loadGenerator {
 	return loadGenerator{generator, c.b}
 }
 
-// StartLoad returns a function that waits for the end of the run, and logs it under name.
+// startLoad returns a function that waits for the end of the run, and logs it under name.
 func (g loadGenerator) startLoad(name string, rate float64, warmup, duration time.Duration) (wait func() bench.Summary) {
 	g.SetWindow(warmup, duration)
 	var result *bench.Result

@@ -35,7 +35,7 @@ var hardDiskReadRate = 1 / faults.DiskUsage{RequestCount: 1, ByteCount: hardDisk
 func startHardDiskCluster(b *testing.B, options harness.Options) benchCluster {
 	options.Build = harness.FaultsBuild
 	options.Settings = slices.Concat([]string{harness.NoCache, "store.cache_size=0", "directory.convert_min_size=1MiB"},
-		options.Settings, strings.Fields(*benchAssignment))
+		options.Settings, strings.Fields(*settingsFlag))
 	b.ReportMetric(0, "ns/op")
 	return benchCluster{harness.StartCluster(b, options), b}
 }

@@ -35,10 +35,10 @@ func BenchmarkCutDuringOverload(b *testing.B) {
 			c.SetLinkCut([2]bool{true, true})
 			start := time.Now()
 			wait()
-			verdicts := c.findLogEvents(start, `link is down`)
-			require.Len(b, verdicts, len(c.ListNodes()))
-			b.ReportMetric(verdicts[len(verdicts)/2].time.Sub(start).Seconds(), "median-s-to-refuse")
-			b.ReportMetric(verdicts[len(verdicts)-1].time.Sub(start).Seconds(), "max-s-to-refuse")
+			linkDownEvents := c.findLogEvents(start, `link is down`)
+			require.Len(b, linkDownEvents, len(c.ListNodes()))
+			b.ReportMetric(linkDownEvents[len(linkDownEvents)/2].time.Sub(start).Seconds(), "median-s-to-refuse")
+			b.ReportMetric(linkDownEvents[len(linkDownEvents)-1].time.Sub(start).Seconds(), "max-s-to-refuse")
 		})
 	}
 }

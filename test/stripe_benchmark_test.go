@@ -18,9 +18,9 @@ import (
 // noRepair keeps a dead holder's fragments missing.
 const noRepair = "directory.detector.repair_grace=1h"
 
-// listOtherNodes returns the nodes of both sites but kept.
-func (c benchCluster) listOtherNodes(kept ...clusterfile.Process) []clusterfile.Process {
-	return slices.DeleteFunc(c.ListNodes(), func(node clusterfile.Process) bool { return slices.Contains(harness.ListURLs(kept), node.URL) })
+// listOtherNodes returns the nodes of both sites but excluded.
+func (c benchCluster) listOtherNodes(excluded ...clusterfile.Process) []clusterfile.Process {
+	return slices.DeleteFunc(c.ListNodes(), func(node clusterfile.Process) bool { return slices.Contains(harness.ListURLs(excluded), node.URL) })
 }
 
 type degradedCounters struct{ degradedReads, decodes, decodeBytes, linkBytes float64 }

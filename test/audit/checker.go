@@ -17,8 +17,8 @@ const (
 	deleteDeadline   = 60 * time.Second
 	refusalDeadline  = 2 * time.Second
 	stallTimeout     = 20 * time.Second // gateway.stall_timeout, after which a gateway may reset a download
-	partSize         = 16 << 20
-	maxPrintCount    = 10 // violations printed for each rule and minute
+	partSize         = 16 << 20         // a larger object is stored and read in several parts
+	maxPrintCount    = 10               // violations printed for each rule and minute
 	minStallDuration = time.Second
 )
 
@@ -227,7 +227,7 @@ func (c *checker) reportViolation(rule string, e event, format string, arguments
 	}
 }
 
-// printSummary returns an error if there is a violation, or if the record is too empty to show one.
+// printSummary returns an error if there is a violation, or if the record has no successful read.
 func (c *checker) printSummary() error {
 	for _, name := range slices.Sorted(maps.Keys(c.counts)) {
 		fmt.Fprintf(c.output, "%9d  %s\n", c.counts[name], name)

@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// orphanWindows is the time after an upload within which each kind of loss may take its queued tombstone along. The
+// orphanWindows is the time after an upload within which each kind of loss may discard its queued tombstone. The
 // queue is written to a file at once, but no tombstone commits during an outage, which may last a whole round.
 var orphanWindows = map[eventKind]time.Duration{kindCrash: time.Second, kindDataLoss: 2 * time.Minute}
 
@@ -49,7 +49,7 @@ func findUnacknowledged(listedIDs []string, objects map[string]*objectState) (un
 }
 
 // deleteUnacknowledged follows docs/admin.md, which must harm no acknowledged object. No request may be in progress.
-// What was uploaded before loadStart is the trial upload of `haystore dev`.
+// Objects older than loadStart are the trial uploads of `haystore dev`, and do not count as orphans.
 func (in *injector) deleteUnacknowledged(loadStart time.Time) error {
 	output, err := exec.Command(in.cluster.binary, "admin", "list", "--cluster", in.cluster.getClusterPath()).Output()
 	if err != nil {

@@ -124,7 +124,7 @@ func (in *injector) runTotalKillRound(_ context.Context, random *rand.Rand) {
 }
 
 // runCloneRound starts a node on an old copy of another node's data. In half of the rounds the original is then dead
-// for so long that the directory takes the clone for its moved disk. At last the clone is wiped.
+// for so long that the directory treats the clone as its moved disk. Finally the clone is wiped.
 func (in *injector) runCloneRound(ctx context.Context, random *rand.Rand) {
 	nodes := shuffleElements(random, pickElement(random, in.cluster.Sites).Nodes)
 	original, clone := nodes[0], nodes[1]
@@ -168,9 +168,9 @@ func (in *injector) runMixedRound(ctx context.Context, random *rand.Rand) {
 	for _, p := range nodes[:1+random.IntN(maxDamagedStores)] {
 		startOnce(func(random *rand.Rand) { in.damageDisk(ctx, random, p) })
 	}
-	victim := nodes[maxDamagedStores]
-	source := pickElement(random, []process{victim, pickElement(random, nodes)})
-	startOnce(func(random *rand.Rand) { in.replaceTombstones(ctx, random, source, victim) })
+	target := nodes[maxDamagedStores]
+	source := pickElement(random, []process{target, pickElement(random, nodes)})
+	startOnce(func(random *rand.Rand) { in.replaceTombstones(ctx, random, source, target) })
 	for owned := range slices.Chunk(nodes[maxDamagedStores+1:], 4) {
 		startRepeated(12, func(random *rand.Rand) { in.interruptProcesses(ctx, random, "node", owned, 2) })
 	}

@@ -17,7 +17,7 @@ import (
 )
 
 // Mutation replaces text in the non-test Go files whose path, relative to the module, starts with PathPrefix.
-// The build fails if nothing matches, so that a refactoring cannot silently disarm a test.
+// The build fails if nothing matches, so that a refactoring cannot silently disable a test.
 type Mutation struct{ PathPrefix, OldText, NewText string }
 
 // Build is a variant of the binary. Its mutations exist only in a compiler overlay, so the released binary has

@@ -69,7 +69,7 @@ func (c *Cluster) listCopies() (copies map[siteVolume][]copyFile, partialFiles [
 	return copies, partialFiles, nil
 }
 
-// WaitUntilRedundant reads the disks, behind the stores' backs, until each site holds every live object in two
+// WaitUntilRedundant reads the stores' files directly until each site holds every live object in two
 // intact replicas or one intact stripe on distinct machines, with no surplus copy and no partial file. It returns the
 // number of stripes.
 func (c *Cluster) WaitUntilRedundant() (stripeCount int) {
@@ -81,7 +81,7 @@ func (c *Cluster) WaitUntilRedundant() (stripeCount int) {
 		require.NoError(c.T, err)
 		liveNeedles[id.Needle.Volume] = append(liveNeedles[id.Needle.Volume], id.Needle.Sequence)
 	}
-	// verified spares a later pass the sets of copies that have not changed.
+	// verified lets a later pass skip the sets of copies that have not changed.
 	verified := map[string]bool{}
 	WaitUntil(c.T, "the disks hold full redundancy and no partial file", func() error {
 		copies, partialFiles, err := c.listCopies()

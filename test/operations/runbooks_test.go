@@ -29,17 +29,17 @@ import (
 func TestRunbookDeploy(t *testing.T) {
 	directory, port := harness.ReserveDirectoryAndPorts(t)
 	shell := harness.Shell{T: t}
-	takeAddress := func() string { port++; return fmt.Sprint("127.0.0.1:", port) }
+	allocateAddress := func() string { port++; return fmt.Sprint("127.0.0.1:", port) }
 	members := map[string][]string{}
 	for _, site := range []string{"a", "b"} {
-		members[site] = []string{takeAddress(), takeAddress(), takeAddress(), takeAddress(), takeAddress()}
+		members[site] = []string{allocateAddress(), allocateAddress(), allocateAddress(), allocateAddress(), allocateAddress()}
 	}
 	bundles := filepath.Join(directory, "bundles")
 	shell.RunCommand("init", "--dir", bundles, "--directory-a", strings.Join(members["a"], ","), "--directory-b", strings.Join(members["b"], ","))
 
 	urls := map[string]string{}
 	for site, addresses := range members {
-		// The flags replace only what differs between machines by itself.
+		// The flags override only the settings whose defaults would collide on one machine.
 		listArguments := func(role, name, rpcAddress, httpAddress string) []string {
 			return []string{
 				"--config", filepath.Join(bundles, "site-"+site, role, role+".toml"), "--name", name,
@@ -48,14 +48,14 @@ func TestRunbookDeploy(t *testing.T) {
 		}
 		for index, address := range addresses {
 			name := fmt.Sprintf("%s-directory-%d", site, index)
-			arguments := listArguments("directory", name, address, takeAddress())
+			arguments := listArguments("directory", name, address, allocateAddress())
 			shell.RunCommand(slices.Concat([]string{"directory", "bootstrap"}, arguments)...)
 			shell.StartServer(filepath.Join(directory, name+".log"), slices.Concat([]string{"directory"}, arguments)...)
 		}
 		for index := range 2 {
-			name, httpAddress := fmt.Sprintf("%s-node-%d", site, index), takeAddress()
+			name, httpAddress := fmt.Sprintf("%s-node-%d", site, index), allocateAddress()
 			urls[site] = "http://" + httpAddress
-			shell.StartServer(filepath.Join(directory, name+".log"), slices.Concat([]string{"node", "--machine", name}, listArguments("node", name, takeAddress(), httpAddress))...)
+			shell.StartServer(filepath.Join(directory, name+".log"), slices.Concat([]string{"node", "--machine", name}, listArguments("node", name, allocateAddress(), httpAddress))...)
 		}
 	}
 	adminToken, err := os.ReadFile(filepath.Join(bundles, "site-a/node/admin-tokens"))
@@ -249,7 +249,7 @@ func TestRunbookRestoreBackup(t *testing.T) {
 			})
 		}
 	}
-	// No store hears of this delete, so only the application's list has it.
+	// No store receives this delete, so only the application's list has it.
 	require.NoError(t, os.WriteFile(deletedPath, []byte(knownToApplication.ID+"\n"), 0o600))
 	c.Client.Recorder.Record(newDeleteEvent(knownToApplication))
 	c.DestroyProcesses(slices.Concat(c.Sites[0].Directory, c.Sites[1].Directory)...)
@@ -274,7 +274,7 @@ func TestRunbookRestoreBackup(t *testing.T) {
 	requireLiveObjectsListed(c, "a restored directory") // the killed gateways may have left duplicates of hedged uploads
 }
 
-// newDeleteEvent stands for a delete that the directories acknowledged in their last moment.
+// newDeleteEvent stands for a delete that the directories acknowledged just before they were destroyed.
 func newDeleteEvent(upload history.Event) history.Event {
 	return history.Event{Kind: history.Delete, ID: upload.ID, Start: time.Now(), End: time.Now(), Reply: history.Reply{Status: http.StatusNoContent}}
 }

@@ -70,7 +70,7 @@ var faultKinds = []faultKind{
 
 func applyToTargets(f *faultInjector, inject targetFunc, count int, candidates []clusterfile.Process) func() {
 	var repairs []func()
-	for _, target := range f.takeTargets(count, candidates) {
+	for _, target := range f.reserveTargets(count, candidates) {
 		if repair := inject(f, target); repair != nil {
 			repairs = append(repairs, repair)
 		}
@@ -221,15 +221,15 @@ func cutFromDirectory(f *faultInjector, target clusterfile.Process) func() {
 	return f.UnblockTraffic
 }
 
-// takeLink reports whether the link was free.
-func (f *faultInjector) takeLink() bool {
-	wasTaken := f.isLinkTaken
-	f.isLinkTaken = true
-	return !wasTaken
+// reserveLink reports whether the link was free.
+func (f *faultInjector) reserveLink() bool {
+	wasReserved := f.isLinkReserved
+	f.isLinkReserved = true
+	return !wasReserved
 }
 
 func cutLink(f *faultInjector, cutFrom [2]bool) func() {
-	if !f.takeLink() {
+	if !f.reserveLink() {
 		return nil
 	}
 	f.SetLinkCut(cutFrom)
@@ -241,7 +241,7 @@ func cutLink(f *faultInjector, cutFrom [2]bool) func() {
 }
 
 func slowLink(f *faultInjector) func() {
-	if !f.takeLink() {
+	if !f.reserveLink() {
 		return nil
 	}
 	var original link.Conditions
@@ -252,11 +252,11 @@ func slowLink(f *faultInjector) func() {
 	return func() { f.UpdateLink(func(conditions *link.Conditions) { *conditions = original }) }
 }
 
-// loseSite darkens a site, and cuts the power of all its machines.
+// loseSite cuts the link, and the power of all machines of one site.
 func loseSite(f *faultInjector) func() {
 	site := cluster.Site(f.random.IntN(2))
 	processes := f.ListSiteProcesses(site)
-	if f.isLinkTaken || f.takeTargets(len(processes), processes) == nil {
+	if f.isLinkReserved || f.reserveTargets(len(processes), processes) == nil {
 		return nil
 	}
 	healLink := cutLink(f, [2]bool{true, true})
@@ -287,7 +287,7 @@ func rollBackData(f *faultInjector, target clusterfile.Process) func() {
 
 // cloneStore runs the target on a copy of another node's disk, and then gives it an empty one.
 func cloneStore(f *faultInjector, target clusterfile.Process) func() {
-	sources := f.takeTargets(1, f.findSite(target).Nodes)
+	sources := f.reserveTargets(1, f.findSite(target).Nodes)
 	if sources == nil {
 		return nil
 	}

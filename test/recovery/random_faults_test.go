@@ -55,9 +55,9 @@ type faultInjector struct {
 	damagedStoreCount   int
 	damagedMemberCounts [2]int
 
-	// targets are the processes that the current round's faults have taken, and isLinkTaken says so of the link.
-	targets     []clusterfile.Process
-	isLinkTaken bool
+	// targets are the processes that the current round's faults have reserved. isLinkReserved is the same for the link.
+	targets        []clusterfile.Process
+	isLinkReserved bool
 }
 
 // TestRandomFaults can run for as long as you like:
@@ -97,7 +97,7 @@ func (f *faultInjector) runEpoch(duration time.Duration) {
 }
 
 func (f *faultInjector) runRound(duration time.Duration) {
-	f.targets, f.isLinkTaken = nil, false
+	f.targets, f.isLinkReserved = nil, false
 	var repairs []func()
 	for range 1 + f.random.IntN(maxFaultsPerRound) {
 		if repair := f.injectNextFault(); repair != nil {
@@ -143,8 +143,8 @@ func (f *faultInjector) pickDuration(minimum, maximum time.Duration) time.Durati
 	return minimum + time.Duration(f.random.Int64N(int64(maximum-minimum)))
 }
 
-// takeTargets takes count random candidates that no other fault of the round has, or else none.
-func (f *faultInjector) takeTargets(count int, candidates []clusterfile.Process) []clusterfile.Process {
+// reserveTargets reserves count random candidates that no other fault of the round has, or else none.
+func (f *faultInjector) reserveTargets(count int, candidates []clusterfile.Process) []clusterfile.Process {
 	free := slices.DeleteFunc(slices.Clone(candidates), func(process clusterfile.Process) bool { return slices.Contains(f.targets, process) })
 	if len(free) < count {
 		return nil
