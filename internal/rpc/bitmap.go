@@ -15,7 +15,7 @@ func EncodeBitmap(bitmap *roaring.Bitmap) []byte {
 	return encoded
 }
 
-// DecodeBitmap validates and decodes the portable Roaring format. No bytes stand for the empty set.
+// DecodeBitmap validates and decodes the portable Roaring format. An empty input decodes to the empty set.
 func DecodeBitmap(encoded []byte) (*roaring.Bitmap, error) {
 	bitmap := roaring.New()
 	if len(encoded) == 0 {

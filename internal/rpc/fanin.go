@@ -99,7 +99,7 @@ func (p *pool) getDialPause(key poolKey, turnCount int, handshakeTime time.Durat
 	return min(handshakeTime*time.Duration(otherConnectionCount/turnCount), maxDialTurn)
 }
 
-// limitTurn accepts a nil turn.
+// limitTurn releases the turn after remaining. It does nothing if t is nil.
 func (t *dialTurn) limitTurn(remaining time.Duration) {
 	if t != nil {
 		t.timer.Reset(remaining)

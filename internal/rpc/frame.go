@@ -18,7 +18,7 @@ const (
 	frameHeaderSize = 10
 )
 
-var decoding, _ = cbor.DecOptions{
+var decodeMode, _ = cbor.DecOptions{
 	MaxArrayElements: MaxMessageBytes,
 	MaxMapPairs:      MaxMessageBytes,
 	// Error texts and paths may hold arbitrary bytes.
@@ -85,7 +85,7 @@ func encodeMessage[Message any](message Message) ([]byte, error) {
 
 func decodeMessage[Message any](encoded []byte) (Message, error) {
 	var message Message
-	if err := decoding.Unmarshal(encoded, &message); err != nil {
+	if err := decodeMode.Unmarshal(encoded, &message); err != nil {
 		return message, Errorf(CodeInvalid, "decode %T: %v", message, err)
 	}
 	return message, nil

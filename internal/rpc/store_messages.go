@@ -21,7 +21,7 @@ var (
 	ReadFromSite = NewNodeMethod[SiteReadRequest, Empty]("ReadFromSite", AllowNodes|BulkData)
 	// ReportBadNeedle asks a store to verify a needle that failed a reader's check, and to repair it.
 	ReportBadNeedle = NewNodeMethod[cluster.NeedleKey, Empty]("ReportBadNeedle", AllowNodes)
-	// FenceCopy ends appends to an original for good, and prevents its creation if it does not exist yet.
+	// FenceCopy permanently ends appends to an original, and prevents its creation if it does not exist yet.
 	FenceCopy = NewNodeMethod[FenceRequest, FenceResponse]("FenceCopy", AllowDirectories)
 	// RunJob makes the store coordinate a job until it ends or the caller disconnects.
 	RunJob = NewNodeMethod[Job, JobResult]("RunJob", AllowLocalDirectory)
@@ -184,7 +184,7 @@ type AppendSink interface {
 	// Append queues whole padded records, which share a sync, and takes over their references. It never blocks:
 	// the writer bounds the unacknowledged bytes, and a sink whose queue exceeds MaxAppendBacklog fails.
 	Append(records ...buffer.Ref)
-	// Close ends the appends for good. It does not block and may be repeated.
+	// Close permanently ends the appends. It does not block and may be repeated.
 	Close()
 }
 

@@ -30,13 +30,13 @@ type Disk struct {
 	FreeBytes int64
 	// Load is the write load in open volumes.
 	Load float64
-	// Degraded marks a disk that responds but is not healthy. It is chosen only if no other disk will do.
+	// Degraded marks a disk that responds but is not healthy. It is chosen only if no healthy disk is eligible.
 	Degraded bool
 	// IsIdle marks a disk without foreground work.
 	IsIdle bool
 }
 
-// Location is where a copy that stays is stored.
+// Location is the machine and rack of an existing copy.
 type Location struct {
 	Machine, Rack string
 }
@@ -80,9 +80,9 @@ func ChooseDisks(disks []Disk, request Request, random *rand.Rand) []Disk {
 	used := slices.Clone(request.Existing)
 	var chosen []Disk
 	for len(chosen) < request.Count {
-		best, bestRank := request.findBest(sample, len(chosen), used, meanFreeBytes, random)
+		best, bestRank := request.findBestDisk(sample, len(chosen), used, meanFreeBytes, random)
 		if len(sample) != len(disks) && (best == nil || bestRank.violatesPreference()) {
-			best, _ = request.findBest(disks, len(chosen), used, meanFreeBytes, random)
+			best, _ = request.findBestDisk(disks, len(chosen), used, meanFreeBytes, random)
 		}
 		if best == nil {
 			break
@@ -110,10 +110,10 @@ func sampleDisks(disks []Disk, preferred []string, random *rand.Rand) []Disk {
 	return sample
 }
 
-func (r *Request) findBest(disks []Disk, copyIndex int, used []Location, meanFreeBytes float64, random *rand.Rand) (best *Disk, bestRank rank) {
+func (r *Request) findBestDisk(disks []Disk, copyIndex int, used []Location, meanFreeBytes float64, random *rand.Rand) (best *Disk, bestRank rank) {
 	for index := range disks {
 		disk := &disks[index]
-		if !r.accepts(disk, used) {
+		if !r.acceptsDisk(disk, used) {
 			continue
 		}
 		diskRank := r.rankDisk(disk, copyIndex, used)
@@ -125,7 +125,7 @@ func (r *Request) findBest(disks []Disk, copyIndex int, used []Location, meanFre
 	return best, bestRank
 }
 
-func (r *Request) accepts(disk *Disk, used []Location) bool {
+func (r *Request) acceptsDisk(disk *Disk, used []Location) bool {
 	if disk.FreeBytes >= 0 && disk.FreeBytes < r.SizeBytes {
 		return false
 	}

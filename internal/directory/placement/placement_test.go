@@ -132,7 +132,7 @@ func TestSampleOfALargeSiteKeepsTheRules(t *testing.T) {
 
 func TestCopiesOfJobsSpreadWhateverTheOpenVolumes(t *testing.T) {
 	disks := []Disk{{Node: "idle", Machine: "idle"}, {Node: "loaded", Machine: "loaded", Load: 2}}
-	random, counts := rand.New(rand.NewPCG(1, 2)), map[string]int{}
+	random, counts := newRandom(), map[string]int{}
 	for range 1000 {
 		counts[ChooseDisks(disks, Request{Count: 1, GetLoad: func(*Disk) float64 { return 0 }}, random)[0].Node]++
 	}
@@ -144,7 +144,7 @@ func TestCopiesOfJobsGoToTheDisksWithTheLeastWork(t *testing.T) {
 	for index := range disks {
 		disks[index].Machine = fmt.Sprint(index)
 	}
-	random, counts := rand.New(rand.NewPCG(1, 2)), map[string]float64{}
+	random, counts := newRandom(), map[string]float64{}
 	for range 3 * len(disks) {
 		counts[ChooseDisks(disks, Request{Count: 1, GetLoad: func(disk *Disk) float64 { return counts[disk.Machine] }}, random)[0].Machine]++
 	}
