@@ -103,12 +103,12 @@ type core struct {
 	// isReconfiguring is set while one of proposals is a membershipChange.
 	isReconfiguring bool
 	read            *readRound
-	// catchUpEnds has catchUpTicks after the latest snapshot that each member has received from this one.
-	catchUpEnds map[uint64]int
+	// catchUpDeadlines maps a member ID to the tick of its latest snapshot from this member, plus catchUpTicks.
+	catchUpDeadlines map[uint64]int
 }
 
 func newCore(options coreOptions, state durableState) (*core, error) {
-	c := &core{coreOptions: options, id: state.id, hard: state.hard, applied: state.applied, stamps: state.stamps, catchUpEnds: map[uint64]int{}}
+	c := &core{coreOptions: options, id: state.id, hard: state.hard, applied: state.applied, stamps: state.stamps, catchUpDeadlines: map[uint64]int{}}
 	var err error
 	if c.log, err = newMemoryLog(c, state.truncated, state.entries); err != nil {
 		return nil, err

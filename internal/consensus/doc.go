@@ -8,6 +8,6 @@
 // as a possible loss (recovery.go). The group stays correct as long as only one member at a time lacks entries
 // that it acknowledged.
 //
-// An empty disk has no past to forget: it takes a new ID, joins as a learner and replaces the old ID of its name
+// A member with an empty disk takes a new ID, joins as a learner and replaces the old ID of its name
 // (reconfiguration.go).
 package consensus

@@ -18,7 +18,7 @@ const (
 // electionTimer replaces Raft's own, which draws from crypto/rand and would campaign below the recovery floor.
 // Raft is ticked only as leader.
 type electionTimer struct {
-	// forgetAt is when the member stops refusing votes for the sake of the leader that it last heard.
+	// forgetAt is when the member stops refusing votes because of its last known leader.
 	forgetAt   int
 	campaignAt int
 }

@@ -99,7 +99,7 @@ func (c *core) truncateLog() error {
 	if c.isRaftLeader() && c.log.appliedBytes <= maxLogOvershoot*c.maxLogBytes {
 		// Otherwise a member that receives a long snapshot would need another one straight after it.
 		c.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if c.findPeer(id) != nil || progress.State == tracker.StateSnapshot || c.now < c.catchUpEnds[id] {
+			if c.findPeer(id) != nil || progress.State == tracker.StateSnapshot || c.now < c.catchUpDeadlines[id] {
 				limit = min(limit, max(progress.Match, progress.PendingSnapshot))
 			}
 		})

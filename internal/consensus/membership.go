@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// groupID tells groups apart. A field is zero until the member has learned it.
+// groupID identifies a group. A field is zero until the member has learned it.
 type groupID struct {
 	// Origin is a hash of the names given to Bootstrap.
 	Origin uint64
@@ -32,7 +32,7 @@ type membership struct {
 	Version uint64
 	Group   groupID
 	Members []memberRecord
-	// RemovedIDs never return.
+	// RemovedIDs are never admitted again.
 	RemovedIDs []uint64
 }
 

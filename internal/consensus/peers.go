@@ -80,14 +80,14 @@ func (c *core) findAddress(id uint64) (string, bool) {
 	return record.Address, isMember
 }
 
-// admitEnvelope handles the envelopes whose sender takes no part in the group, and reports whether incoming is
-// another one.
+// admitEnvelope reports whether incoming needs further processing. It consumes refusals, and envelopes from this
+// process or from a refused or removed sender.
 func (c *core) admitEnvelope(incoming *envelope) bool {
 	if incoming.Sender == c.self {
 		return false // a seed is another address of this process
 	}
 	if incoming.Refusal != "" {
-		c.recovery.refusals.record(incoming.Sender.Address, incoming.Refusal, c.now)
+		c.recovery.refusals.recordRefusal(incoming.Sender.Address, incoming.Refusal, c.now)
 		return false
 	}
 	reason := c.findRefusalReason(incoming)
@@ -128,7 +128,7 @@ type refusalLog struct {
 	reason  string
 }
 
-func (r *refusalLog) record(address, reason string, now int) {
+func (r *refusalLog) recordRefusal(address, reason string, now int) {
 	if r.countRefusers(now) == 0 {
 		*r = refusalLog{lastAt: map[string]int{}, firstAt: now}
 	}

@@ -96,7 +96,7 @@ func (c *core) finishSnapshot(id uint64, isDelivered bool) {
 	switch {
 	case c.node == nil:
 	case isDelivered:
-		c.catchUpEnds[id] = c.now + catchUpTicks
+		c.catchUpDeadlines[id] = c.now + catchUpTicks
 		c.node.ReportSnapshot(id, raft.SnapshotFinish)
 	default:
 		c.node.ReportSnapshot(id, raft.SnapshotFailure)

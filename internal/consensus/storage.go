@@ -33,7 +33,7 @@ const (
 	storageVersion = 1
 )
 
-// identityRecord says whose disk this is.
+// identityRecord identifies the member that owns the data directory.
 type identityRecord struct {
 	// Owner is the cluster and site, as in the member's certificate. The first Open sets it.
 	Owner  string
@@ -96,7 +96,7 @@ func (s *pebbleStorage) loadIdentity() error {
 	if err := s.readRecord(keyIdentity, &s.identity); err != nil {
 		return err
 	}
-	return s.options.FS.RemoveAll(s.stagingDirectory)
+	return s.discardStaged()
 }
 
 // readRecord leaves record unchanged if key is absent.

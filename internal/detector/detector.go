@@ -38,10 +38,10 @@ const (
 
 	minMassFailureCount = 3
 
-	// A site is busy, or overloaded, while a tenth of its nodes, and at least two, have said so within overloadMemory.
+	// A site is busy, or overloaded, while a tenth of its nodes, and at least two, have reported it within overloadWindow.
 	// One node alone may have a faulty CPU.
 	minOverloadedCount = 2
-	overloadMemory     = 5 * time.Second
+	overloadWindow     = 5 * time.Second
 )
 
 // Change is a new Health or RepairDue. Disk is zero for the verdict on the node itself.
@@ -77,7 +77,7 @@ type nodeState struct {
 	// silentAt is when the node becomes silent unless it sends a heartbeat.
 	silentAt time.Time
 	heardAt  time.Time
-	// busyAt, overloadedAt and pausedAt are the last heartbeats that said so.
+	// busyAt, overloadedAt and pausedAt are the times of the latest heartbeats that reported each state.
 	busyAt, overloadedAt, pausedAt time.Time
 
 	accusations []accusation
@@ -205,14 +205,14 @@ func (d *Detector) Evaluate(now time.Time) []Change {
 		if !node.isHeard && !node.isSilent(now) {
 			continue // in a grace period there is no evidence either way
 		}
-		if node.advance(node.fault, shared) {
+		if node.advanceHealth(node.fault, shared) {
 			changes = append(changes, Change{Node: node.name, Verdict: node.Verdict})
 		}
 		if node.isSilent(now) {
 			continue
 		}
 		for _, disk := range node.disks {
-			if disk.advance(disk.getFault(), shared) {
+			if disk.advanceHealth(disk.getFault(), shared) {
 				changes = append(changes, Change{Node: node.name, Disk: disk.id, Verdict: disk.Verdict})
 			}
 		}
@@ -224,7 +224,7 @@ func (d *Detector) Evaluate(now time.Time) []Change {
 func (d *Detector) isSiteWide(now time.Time, getReportTime func(*nodeState) time.Time) bool {
 	nodeCount := 0
 	for _, node := range d.nodes {
-		if now.Sub(getReportTime(node)) < overloadMemory {
+		if now.Sub(getReportTime(node)) < overloadWindow {
 			nodeCount++
 		}
 	}
@@ -264,9 +264,9 @@ func (d *Detector) findFaults(now time.Time, elapsed time.Duration) {
 	d.isMassFailure = failingCount >= minMassFailureCount && 100*failingCount > d.config.MassFailurePercent*nodeCount
 
 	factor := getDecayFactor(elapsed, rpc.HeartbeatInterval)
-	d.rates.decay(factor)
+	d.rates.applyDecay(factor)
 	for _, node := range d.nodes {
-		node.rates.decay(factor)
+		node.rates.applyDecay(factor)
 	}
 }
 

@@ -168,7 +168,7 @@ func TestSlownessEvictsNobodyWhileSeveralNodesAreOverloaded(t *testing.T) {
 	s.runFor(30 * time.Second)
 	require.Empty(t, s.changes)
 	s.nodes[1].isOverloaded = false
-	require.LessOrEqual(t, s.runUntilHealth(0, cluster.Suspect), overloadMemory+detectionTarget)
+	require.LessOrEqual(t, s.runUntilHealth(0, cluster.Suspect), overloadWindow+detectionTarget)
 }
 
 func TestSlownessEvictsNobodyWhileSeveralNodesAreBusy(t *testing.T) {

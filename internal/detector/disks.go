@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// slowFactor is how many times the baseline a slow disk takes.
+	// slowFactor is the multiple of the baseline latency at which a disk is slow.
 	slowFactor = 3
 	// baselineDecayTime lets the medians of lightly used disks catch up once an overload has ended.
 	baselineDecayTime = 5 * time.Second
@@ -23,7 +23,7 @@ type diskState struct {
 	healthTracker
 	id   cluster.DiskID
 	node *nodeState
-	// isMounted is set if the node's latest heartbeat had report.
+	// isMounted is set if the node's latest heartbeat included this disk.
 	isMounted bool
 	report    rpc.DiskReport
 	// slowSince is the time of the first of an unbroken series of slow reports.
@@ -60,7 +60,7 @@ func getWorstWithoutOutliers(values []time.Duration) time.Duration {
 	return values[len(values)-1-outlierCount]
 }
 
-// observeReport has the disk's fault follow its latest report.
+// observeReport stores report and derives the disk's fault from it.
 func (s *diskState) observeReport(report rpc.DiskReport, baseline, slowSync time.Duration, now time.Time) {
 	s.isMounted, s.report = true, report
 	switch limit := max(slowSync, slowFactor*baseline); {
@@ -86,7 +86,7 @@ func (s *diskState) observeReport(report rpc.DiskReport, baseline, slowSync time
 	}
 }
 
-// isPersistentlySlow needs two heartbeats.
+// isPersistentlySlow reports whether the series of slow reports spans at least two heartbeats.
 func (s *diskState) isPersistentlySlow(now time.Time) bool {
 	return !s.slowSince.IsZero() && now.Sub(s.slowSince) >= rpc.HeartbeatInterval*4/5
 }

@@ -24,7 +24,7 @@ const (
 
 	// One bad path produces one accuser.
 	minAccusers = 2
-	// minSlowCalls keeps a few unlucky calls at light load from counting. Each percent of slow calls to the other
+	// minSlowCalls keeps a few latency outliers at light load from counting. Each percent of slow calls to the other
 	// stores adds one.
 	minSlowCalls = 10
 	// maxNormalPerAccuser lets a minority of the reporters suffice: reads of cached data stay fast when writes are slow.
@@ -62,7 +62,7 @@ func (r *reportRate) addReport(report rpc.PeerReport) {
 // siteRates is indexed by the reporters' site.
 type siteRates [2]reportRate
 
-func (r *siteRates) decay(factor float64) {
+func (r *siteRates) applyDecay(factor float64) {
 	for site := range r {
 		r[site].slow *= factor
 		r[site].normal *= factor
@@ -78,7 +78,7 @@ func isSlowReport(report rpc.PeerReport) bool {
 	return 4*uint64(report.SlowCount) >= 3*uint64(report.CallCount)
 }
 
-// observeReports takes one heartbeat's reports. A reporter is believed only if it finds at least as many
+// observeReports takes one heartbeat's reports. A reporter is credible only if it finds at least as many
 // of this site's stores normal as slow. That discounts a reporter with a bad network, and every one beyond a cut link.
 func (d *Detector) observeReports(reporter reporterID, reports []rpc.PeerReport, now time.Time) {
 	findTarget := func(report rpc.PeerReport) *nodeState {

@@ -37,8 +37,8 @@ type fault struct {
 	evidence string
 }
 
-// probationTimes is indexed by the penalty. One restart costs little, and the second step already outlasts the
-// good half of a 20-second cycle.
+// probationTimes is indexed by the penalty. One restart costs little, and the second step already exceeds the
+// healthy 10 seconds of a fault that recurs every 20 seconds.
 var probationTimes = [...]time.Duration{
 	0, 2 * time.Second, 15 * time.Second, 30 * time.Second, time.Minute, 2 * time.Minute, 4 * time.Minute, 10 * time.Minute,
 }
@@ -83,8 +83,8 @@ type evaluation struct {
 	isBusy        bool
 }
 
-// advance takes the current fault, and reports whether Health or RepairDue changed.
-func (t *healthTracker) advance(current fault, e *evaluation) bool {
+// advanceHealth takes the current fault, and reports whether Health or RepairDue changed.
+func (t *healthTracker) advanceHealth(current fault, e *evaluation) bool {
 	before := t.Verdict
 	if current.kind != faultLost {
 		t.lostFor, t.RepairDue = 0, false
