@@ -197,5 +197,8 @@ func (l *lister) mayMatchVolume(ctx context.Context, volume rpc.VolumeStatus) (b
 		return !live.IsEmpty(), nil
 	}
 	last, err := l.readHeaders(ctx, volume, cluster.Sequence(live.Maximum()), 1)
-	return err == nil && !time.UnixMilli(last.Headers[0].UploadUnixMilli).Before(l.Since.Add(-maxClockSkew)), err
+	if err != nil || len(last.Headers) == 0 {
+		return err == nil, err
+	}
+	return !time.UnixMilli(last.Headers[0].UploadUnixMilli).Before(l.Since.Add(-maxClockSkew)), nil
 }
