@@ -14,12 +14,14 @@ import (
 )
 
 const (
-	deleteDeadline   = 60 * time.Second
-	refusalDeadline  = 2 * time.Second
-	stallTimeout     = 20 * time.Second // gateway.stall_timeout, after which a gateway may reset a download
-	partSize         = 16 << 20         // a larger object is stored and read in several parts
-	maxPrintCount    = 10               // violations printed for each rule and minute
-	minStallDuration = time.Second
+	deleteDeadline      = 60 * time.Second
+	refusalDeadline     = 2 * time.Second
+	stallTimeout        = 20 * time.Second // gateway.stall_timeout, after which a gateway may reset a download
+	partSize            = 16 << 20         // a larger object is stored and read in several parts
+	segmentSize         = 4 << 20          // the unit in which a gateway reads parts; it verifies the first before the header
+	minSocketBufferSize = 64 << 10         // a body of this size never blocks a gateway's write
+	maxPrintCount       = 10               // violations printed for each rule and minute
+	minStallDuration    = time.Second
 )
 
 var idPattern = regexp.MustCompile(`^[A-Za-z0-9_]+-[A-Za-z0-9_-]+$`)

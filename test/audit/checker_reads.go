@@ -44,6 +44,22 @@ func computeExpectedRead(e event, size int64, etag string) expectedRead {
 	return expectedRead{http.StatusPartialContent, first, min(last, size-1) - first + 1}
 }
 
+// isResetPermitted reports whether docs/guarantees.md allows the gateway to have broken off the body of e: its client
+// stalled with more than the sockets can buffer, or the object has parts and was deleted before its last segment was read.
+func isResetPermitted(e event, object *objectState, isDeleteSent bool) bool {
+	expected := computeExpectedRead(e, object.content.Size, object.etag)
+	hasClientTimedOut := time.Duration(e.End-e.Start) >= requestTimeout
+	if e.Method == http.MethodHead || e.Status != expected.status || e.BodyLength >= expected.length || hasClientTimedOut {
+		return false
+	}
+	if e.BodyDelay >= stallTimeout && expected.length > minSocketBufferSize {
+		return true
+	}
+	lastSegmentStart := (expected.offset + expected.length - 1) / segmentSize * segmentSize
+	return isDeleteSent && object.content.Size > partSize &&
+		expected.offset < lastSegmentStart && expected.offset+e.BodyLength <= lastSegmentStart
+}
+
 func (c *checker) checkRead(e event) {
 	if e.IsForged {
 		c.checkForgedID(e)
@@ -58,9 +74,7 @@ func (c *checker) checkRead(e event) {
 	isDeleteSent := object.deleteStart != 0 && object.deleteStart <= e.End
 	if c.isAvailabilityPromised(e) {
 		c.counts["checked: reads that had to succeed"]++
-		// A download may be reset if its client stalls, or if the object is deleted before its last part is read.
-		mayBeReset := e.BodyDelay >= stallTimeout || (isDeleteSent && object.content.Size > partSize)
-		if isRefused || (e.Error != "" && !mayBeReset) {
+		if isRefused || (e.Error != "" && !isResetPermitted(e, object, isDeleteSent)) {
 			c.reportViolation("P1/P4 read unavailable", e, "a copy and a directory were reachable")
 		}
 	}

@@ -2,8 +2,10 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -124,7 +126,7 @@ func TestCheckerReportsEachKindOfViolation(t *testing.T) {
 		}},
 		{"refused read", "P1/P4 read unavailable", []event{available, read(11, 503)}},
 		{"reset of a briefly delayed body", "P1/P4 read unavailable", []event{available, read(11, 200, setBody(0, 10, "reset"), setDelay(19))}},
-		{"wrong bytes in a stalled body", "P2 wrong data", []event{available, read(11, 200, setBody(1, 10, "reset"), setDelay(21))}},
+		{"wrong bytes in a stalled body", "P2 wrong data", []event{read(11, 200, setBody(1, 10, "reset"), setDelay(21))}},
 		{"reset of a deleted single part", "P1/P4 read unavailable", []event{available, intent, read(11, 200, setBody(0, 10, "reset"))}},
 		{"crash", "process exited by itself", []event{{Kind: kindFailure, Name: "process exited by itself"}}},
 	} {
@@ -139,6 +141,55 @@ func TestCheckerReportsEachKindOfViolation(t *testing.T) {
 			}
 			require.Equal(t, []string{test.rule}, slices.Collect(maps.Keys(checker.violations)))
 			require.Error(t, checker.printSummary())
+		})
+	}
+}
+
+func TestResetIsPermittedOnlyAfterAStallOrADeleteBetweenSegments(t *testing.T) {
+	const large = partSize + 1
+	setRange := func(first, last int64) func(*event) {
+		return func(e *event) {
+			e.Status, e.Request = 206, map[string]string{"Range": fmt.Sprintf("bytes=%d-%d", first, last)}
+		}
+	}
+	setReceived := func(length int64) func(*event) { return func(e *event) { e.BodyLength = length } }
+	setNotFound := func(e *event) { e.Status = 404 }
+	setClientTimeout := func(e *event) { e.End = e.Start + int64(requestTimeout) }
+	setWrongBytes := func(e *event) { e.BodyDigest = "wrong" }
+	for _, test := range []struct {
+		name string
+		size int64
+		// deleteSeconds is when a delete is sent, if not zero. The read starts at 11 s.
+		deleteSeconds float64
+		edits         []func(*event)
+		isPermitted   bool
+	}{
+		{"stall", minSocketBufferSize + 1, 0, []func(*event){setDelay(20)}, true},
+		{"shorter stall", minSocketBufferSize + 1, 0, []func(*event){setDelay(19)}, false},
+		{"stall with a body that the sockets buffer", minSocketBufferSize, 0, []func(*event){setDelay(20)}, false},
+		{"stall with a range that the sockets buffer", large, 0, []func(*event){setDelay(20), setRange(0, 99)}, false},
+		{"stall and then no bytes until the client's timeout", large, 0, []func(*event){setDelay(20), setClientTimeout}, false},
+
+		{"delete", large, 10, nil, true},
+		{"no delete", large, 0, nil, false},
+		{"delete after the read", large, 12, nil, false},
+		{"delete of a single part", partSize, 10, nil, false},
+		{"break before the last segment", large + 1, 10, []func(*event){setReceived(partSize)}, true},
+		{"break within the last segment", large + 1, 10, []func(*event){setReceived(partSize + 1)}, false},
+		{"range of two segments", large, 10, []func(*event){setRange(segmentSize-1, segmentSize)}, true},
+		{"range of one segment", large, 10, []func(*event){setRange(segmentSize, 2*segmentSize-1)}, false},
+		{"delete and a broken 404", large, 10, []func(*event){setNotFound}, false},
+		{"delete and no bytes until the client's timeout", large, 10, []func(*event){setClientTimeout}, false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			checker := newChecker(io.Discard)
+			checker.objects[testID] = &objectState{content: content{Size: test.size}, etag: `"tag"`, deleteStart: int64(test.deleteSeconds * 1e9)}
+			checker.windows[windowKey{kind: windowAvailable}] = []interval{{0, math.MaxInt64}}
+			checker.checkEvent(buildRequest(kindRead, 11, 200, append([]func(*event){setBody(0, 0, "reset"), setWrongBytes}, test.edits...)...))
+			require.Equal(t, test.isPermitted, checker.violations["P1/P4 read unavailable"] == 0)
+			if test.isPermitted {
+				require.Contains(t, checker.violations, "P2 wrong data", "a permitted reset exempts no wrong byte")
+			}
 		})
 	}
 }

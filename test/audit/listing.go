@@ -1,13 +1,14 @@
 package main
 
 import (
+	"bytes"
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"net/http"
 	"os/exec"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 )
 
@@ -30,11 +31,11 @@ func (c *checker) isOrphanExplained(size, uploadedAt int64) bool {
 
 // findUnacknowledged returns the listed IDs that no upload received. The listing must hold every live object and no
 // deleted one.
-func findUnacknowledged(listedIDs []string, objects map[string]*objectState) (unknownIDs []string, err error) {
+func findUnacknowledged(listed []listedObject, objects map[string]*objectState) (unknownIDs []string, err error) {
 	isListed := map[string]bool{}
-	for _, id := range listedIDs {
-		if isListed[id] = true; objects[id] == nil {
-			unknownIDs = append(unknownIDs, id)
+	for _, object := range listed {
+		if isListed[object.id] = true; objects[object.id] == nil {
+			unknownIDs = append(unknownIDs, object.id)
 		}
 	}
 	for id, object := range objects {
@@ -48,27 +49,62 @@ func findUnacknowledged(listedIDs []string, objects map[string]*objectState) (un
 	return unknownIDs, nil
 }
 
-// deleteUnacknowledged follows docs/admin.md, which must harm no acknowledged object. No request may be in progress.
-// Objects older than loadStart are the trial uploads of `haystore dev`, and do not count as orphans.
-func (in *injector) deleteUnacknowledged(loadStart time.Time) error {
-	output, err := exec.Command(in.cluster.binary, "admin", "list", "--cluster", in.cluster.getClusterPath()).Output()
+// listedObject is a row of `haystore admin list`.
+type listedObject struct {
+	id         string
+	size       int64
+	uploadedAt time.Time
+}
+
+func parseListing(output []byte) (objects []listedObject, err error) {
+	reader := csv.NewReader(bytes.NewReader(output))
+	reader.FieldsPerRecord = 3
+	rows, err := reader.ReadAll()
 	if err != nil {
-		return fmt.Errorf("admin list: %w", err)
+		return nil, fmt.Errorf("parse listing: %w", err)
 	}
-	rows, err := csv.NewReader(strings.NewReader(string(output))).ReadAll()
-	if err != nil || len(rows) == 0 {
-		return fmt.Errorf("admin list printed %d rows: %w", len(rows), err)
+	if len(rows) == 0 {
+		return nil, errors.New("listing has no header row")
 	}
-	var listedIDs []string
 	for _, row := range rows[1:] {
-		listedIDs = append(listedIDs, row[0])
-		size, _ := strconv.ParseInt(row[1], 10, 64)
-		uploadedAt, _ := time.Parse(time.RFC3339, row[2])
-		if c := in.recorder.checker; c.objects[row[0]] == nil && !uploadedAt.Before(loadStart) && !c.isOrphanExplained(size, uploadedAt.UnixNano()) {
-			in.reportError("orphan of a running gateway", fmt.Errorf("no lost answer, crash or data loss explains %v", row))
+		size, sizeErr := strconv.ParseInt(row[1], 10, 64)
+		uploadedAt, timeErr := time.Parse(time.RFC3339, row[2])
+		if err := errors.Join(sizeErr, timeErr); err != nil {
+			return nil, fmt.Errorf("parse listed row %q: %w", row, err)
 		}
+		objects = append(objects, listedObject{row[0], size, uploadedAt})
 	}
-	unknownIDs, err := findUnacknowledged(listedIDs, in.recorder.checker.objects)
+	return objects, nil
+}
+
+func (c *devCluster) listObjects() ([]listedObject, error) {
+	output, err := exec.Command(c.binary, "admin", "list", "--cluster", c.getClusterPath()).Output()
+	if err != nil {
+		return nil, fmt.Errorf("admin list: %w", err)
+	}
+	return parseListing(output)
+}
+
+// findUnexplainedOrphans returns the listed objects that are not acknowledged, explained or among trialUploads.
+func (c *checker) findUnexplainedOrphans(listed, trialUploads []listedObject) []listedObject {
+	return slices.DeleteFunc(slices.Clone(listed), func(object listedObject) bool {
+		isTrial := slices.ContainsFunc(trialUploads, func(trial listedObject) bool { return trial.id == object.id })
+		return isTrial || c.objects[object.id] != nil || c.isOrphanExplained(object.size, object.uploadedAt.UnixNano())
+	})
+}
+
+// deleteUnacknowledged follows docs/admin.md, which must harm no acknowledged object. No request may be in progress.
+// trialUploads is the listing from before the load, which has the objects that `haystore dev` uploads at its start.
+func (in *injector) deleteUnacknowledged(trialUploads []listedObject) error {
+	listed, err := in.cluster.listObjects()
+	if err != nil {
+		return err
+	}
+	for _, orphan := range in.recorder.checker.findUnexplainedOrphans(listed, trialUploads) {
+		in.reportError("orphan of a running gateway", fmt.Errorf("no lost answer, crash or data loss explains %s of %d bytes, uploaded at %s",
+			orphan.id, orphan.size, orphan.uploadedAt))
+	}
+	unknownIDs, err := findUnacknowledged(listed, in.recorder.checker.objects)
 	for _, id := range unknownIDs {
 		in.recorder.addEvent(event{Kind: kindFault, Name: "delete an unacknowledged upload", ID: id})
 		if result := in.workload.client.deleteObject(in.workload.gateways[0], id, false); result.Status != http.StatusNoContent {

@@ -153,11 +153,14 @@ func runFaults(ctx context.Context, o options, checker *checker) error {
 		return err
 	}
 	defer cluster.stopCluster()
+	trialUploads, err := cluster.listObjects()
+	if err != nil {
+		return err
+	}
 	o.token, o.recordPath = cluster.Token, filepath.Join(directory, "record.jsonl")
 	o.sites = [][]string{listURLs(cluster.Sites[0].Nodes), listURLs(cluster.Sites[1].Nodes)}
 	return runWorkload(o, checker, func(w *workload) error {
 		in := &injector{cluster: cluster, workload: w, recorder: w.client.recorder}
-		loadStart := time.Now()
 		loadContext, cancel := context.WithTimeout(ctx, o.duration)
 		var load sync.WaitGroup
 		load.Go(func() { w.sendRequests(loadContext, rand.New(rand.NewPCG(o.seed, 0))) })
@@ -167,7 +170,7 @@ func runFaults(ctx context.Context, o options, checker *checker) error {
 		load.Wait()
 
 		log.Print("deleting unacknowledged uploads, and reading every object from both sites")
-		in.reportError("listing", in.deleteUnacknowledged(loadStart))
+		in.reportError("listing", in.deleteUnacknowledged(trialUploads))
 		w.sweepSites(ctx, o.sites)
 		_, remaining, _ := in.recorder.listObjects()
 		for siteIndex := 0; siteIndex < 2 && err == nil && ctx.Err() == nil; siteIndex++ {
