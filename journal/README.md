@@ -25,6 +25,7 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | [store-leases](store-leases.md) | How does every read check a lease and a tombstone without a lock? |
 | [store-tombstones](store-tombstones.md) | How do deletes outlive both directories, and which window remains? |
 | [store-fencing](store-fencing.md) | Which needle count may a fenced original report? |
+| [seal-quorum](seal-quorum.md) | How many restarted originals does a final length need? |
 | [job-pipeline](job-pipeline.md) | Why do repair, compaction and conversion share one pipeline? |
 | [job-throughput](job-throughput.md) | What kept conversions and repairs from using idle disks? |
 | [background-pacing](background-pacing.md) | How do jobs use an idle disk fully and yield to reads? |

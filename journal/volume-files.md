@@ -59,7 +59,7 @@ looks the same, and records carry no batch boundary because they are identical i
 - A commit mark after each sync would settle it, at one more write and seek per batch.
 
 The copy does both of the first two. It serves up to the last valid record (`End`), and testifies for sealing up to the
-first bad one after its checkpoint (`IntactEnd`). A restarted original's testimony is only one of at least three, of which
+first bad one after its checkpoint (`IntactEnd`). A restarted original's testimony is only one of at least three ([seal-quorum.md](seal-quorum.md)), of which
 the longest wins, so rot in one cannot shorten the volume.
 
 ## Gaps

@@ -2,6 +2,7 @@ package directory_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -44,6 +45,86 @@ func TestRolledBackOriginalsDoNotShortenASealedVolume(t *testing.T) {
 	holders[3].startProcess()
 	for _, site := range []*testSite{siteA, siteB} {
 		require.EqualValues(t, 100, site.awaitVolume(volume.ID, "replicated").FinalLength)
+	}
+}
+
+// restartWithoutLastHolder stops every process, and starts all but the last holder of the volume again.
+func (c *testCluster) restartWithoutLastHolder(volume cluster.Volume) (absent *fakeNode) {
+	holders := c.listHolders(volume)
+	for _, site := range c.sites {
+		site.stopDirectory()
+	}
+	for index, holder := range holders {
+		if holder.stop(); index < 3 {
+			holder.startProcess()
+		}
+	}
+	for _, site := range c.sites {
+		site.startMember(site.members[0])
+	}
+	return holders[3]
+}
+
+// awaitReplicas waits until two running nodes of each site hold needleCount needles, and the audit finds nothing.
+func (c *testCluster) awaitReplicas(id cluster.VolumeID, needleCount cluster.Sequence) {
+	for _, site := range c.sites {
+		waittest.WaitUntil(c.t, fmt.Sprintf("site %s has two replicas of %d needles", site.site, needleCount), func() bool {
+			disks := map[cluster.DiskID]bool{}
+			for _, file := range site.listFiles(id) {
+				if file.End >= needleCount {
+					disks[file.Disk] = true
+				}
+			}
+			return len(disks) >= 2 && len(mustCall(site, rpc.AuditVolumes, rpc.PageRequest{}).Volumes) == 0
+		})
+	}
+}
+
+// Promise P1: the same for a volume that was still open, so that only the last original has needles 40 to 99.
+func TestRolledBackOriginalsDoNotSealAnOpenVolume(t *testing.T) {
+	t.Parallel()
+	siteA, siteB := startCluster(t, newTestConfig(), 1, 3)
+	volume := siteA.nodes[0].openVolume(40, 40, 40, 100)
+	absent := siteA.restartWithoutLastHolder(volume)
+	siteA.awaitReplicas(volume.ID, 40)
+	absent.startProcess()
+	for _, site := range []*testSite{siteA, siteB} {
+		require.EqualValues(t, 100, site.awaitVolume(volume.ID, "replicated").FinalLength)
+	}
+}
+
+func TestVolumeKeepsItsRedundancyUntilAnAbsentOriginalIsAbandoned(t *testing.T) {
+	t.Parallel()
+	for name, abandonOriginal := range map[string]func(*fakeNode){
+		"node is removed":  func(n *fakeNode) { mustCall(n.testSite, rpc.RemoveNode, rpc.NameRequest{Name: n.node.Name}) },
+		"disk is replaced": func(n *fakeNode) { n.replaceDisk(); n.startProcess() },
+		"file is missing":  func(n *fakeNode) { n.editLocked(func() { clear(n.disks[n.disk]) }); n.startProcess() },
+		"directory is rebuilt and disk is replaced": func(n *fakeNode) {
+			n.stopDirectory()
+			n.bootstrapDirectory()
+			n.replaceDisk()
+			n.startProcess()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			siteA, siteB := startCluster(t, newTestConfig(), 1, 3)
+			volume := siteA.nodes[0].openVolume(40, 100, 40, 100)
+			absent := siteA.restartWithoutLastHolder(volume)
+			siteA.awaitReplicas(volume.ID, 100)
+			require.False(t, siteA.getVolume(volume.ID).Sealed)
+			require.True(t, mustCall(siteA, rpc.CheckRestart, rpc.NameRequest{Name: volume.Originals[0][1].Node}).Safe)
+
+			// Only the repair copies still have needles 40 to 99.
+			longest := siteA.listHolders(volume)[1]
+			longest.stop()
+			longest.editLocked(func() { longest.editFile(volume.Originals[0][1].Copy, func(file *rpc.CopyReport) { file.End = 40 }) })
+			longest.startProcess()
+			abandonOriginal(absent)
+			for _, site := range []*testSite{siteA, siteB} {
+				require.EqualValues(t, 100, site.awaitVolume(volume.ID, "replicated").FinalLength)
+			}
+		})
 	}
 }
 

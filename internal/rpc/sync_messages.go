@@ -91,7 +91,11 @@ type PlaceOriginalsResponse struct {
 type DescribeVolumeResponse struct {
 	// Originals has the current holder of each original's disk, with an empty address if there is none.
 	Originals [cluster.ReplicasPerSite]cluster.Endpoint
-	Sources   []JobSource
+	// IsLost is set for an original that is known not to be intact, as opposed to one that is only unreachable.
+	IsLost  [cluster.ReplicasPerSite]bool
+	Sources []JobSource
+	// Detached lists the copies on disks that no node has at present, but that may return.
+	Detached []CopyReport
 }
 
 // ForwardPeerReportsRequest holds the reports since the previous request, by the name of the reporting node.

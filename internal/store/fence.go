@@ -30,10 +30,12 @@ func (s *Store) fenceCopy(ctx context.Context, request rpc.FenceRequest) (rpc.Fe
 	if held == nil {
 		return rpc.FenceResponse{Testimony: rpc.NoTestimony, IsAbsent: !disk.isUnreadable(name) && !disk.isClone.Load()}, nil
 	}
-	if !held.GetInfo().Original || held.IsDamaged() || disk.isClone.Load() {
+	// A torn append cannot be patched, so it gets the copy marked damaged, but it lies beyond the testimony.
+	state := held.GetState()
+	if isTorn := state.IntactEnd < state.End; !held.GetInfo().Original || held.IsDamaged() && !isTorn || disk.isClone.Load() {
 		return rpc.FenceResponse{Testimony: rpc.NoTestimony}, nil
 	}
-	return rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: held.GetState().IntactEnd}, nil
+	return rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: state.IntactEnd}, nil
 }
 
 // testifyFromMemory takes the count that this process has acknowledged, not what the file holds.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
@@ -101,6 +103,21 @@ func TestRemovedOrDamagedOriginalGivesNoTestimony(t *testing.T) {
 	f.FindCopy(2, damaged.request.Original.Copy).MarkDamaged(errors.New("test"))
 	require.Equal(t, rpc.FenceResponse{Testimony: rpc.NoTestimony}, removed.fenceCopy())
 	require.Equal(t, rpc.FenceResponse{Testimony: rpc.NoTestimony}, damaged.fenceCopy())
+}
+
+func TestOriginalWithATornAppendKeepsTestifying(t *testing.T) {
+	f := startFixture(t)
+	o := f.createOriginal(1, 4)
+	torn := f.memory.CloneAfterPowerLoss(1, 0)
+	data, err := vfs.ReadFile(torn, o.getPath(volume.DataSuffix))
+	require.NoError(t, err)
+	offset := bytes.Index(data, buildRecord(cluster.NeedleKey{Volume: 1, Sequence: 2}))
+	clear(data[offset:][:needle.Alignment])
+	require.NoError(t, vfs.WriteFileAtomically(torn, o.getPath(volume.DataSuffix), data))
+	f.restartOn(torn)
+	f.waitUntilReady()
+	f.FindCopy(1, o.request.Original.Copy).MarkDamaged(errors.New("no copy has needle 2"))
+	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: 2}, o.fenceCopy())
 }
 
 func TestRestartedStoreIsNeverAuthoritative(t *testing.T) {

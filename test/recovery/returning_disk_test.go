@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/admin"
 	"github.com/mipic/haystore/internal/clusterfile"
 	"github.com/mipic/haystore/test/harness"
 )
@@ -49,4 +50,61 @@ func TestOldOrEmptyDisksLoseNothing(t *testing.T) {
 			c.RequireNoViolations()
 		})
 	}
+}
+
+// TestOneIntactOriginalLosesNothing rolls back one site and one more machine under an open volume, and keeps the
+// only intact original down until the others have been fenced.
+func TestOneIntactOriginalLosesNothing(t *testing.T) {
+	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: slices.Concat(harness.EagerJobs, []string{harness.NoCache, "gateway.writer.volume_idle_timeout=1h"})})
+	writerURL, nodes := c.Sites[0].Nodes[0].URL, c.ListNodes()
+	rolledBack, intact := nodes[:3], nodes[3]
+	c.UploadObject(writerURL, 50_000)
+	for _, target := range rolledBack {
+		c.CopyData(target, target.DataDirectory+".snapshot")
+	}
+	for range 20 {
+		c.UploadObject(writerURL, 50_000)
+	}
+
+	c.KillProcesses(c.ListProcesses()...)
+	c.DestroyProcesses(rolledBack...)
+	for _, target := range rolledBack {
+		require.NoError(t, os.Rename(target.DataDirectory+".snapshot", target.DataDirectory))
+	}
+	c.StartProcesses(slices.Concat(rolledBack, c.Sites[0].Directory, c.Sites[1].Directory)...)
+	c.GetShell().WaitForStatus("the intact node's copies are missed", func(status admin.Status) bool { return status.Summary.Data.State == "at risk" })
+	time.Sleep(4 * time.Second) // several attempts to seal
+	c.StartProcesses(intact)
+	c.WaitUntilRecovered()
+	c.WaitUntilRedundant()
+	c.KillProcesses(intact)
+	c.AuditObjects(harness.ConvergenceTimeout)
+	c.RequireNoViolations()
+}
+
+// TestDeadMachineAfterRestartOfEveryProcess covers the cost of waiting for an original: the open volumes of the dead
+// machine, unwritten spares included, regain their redundancy unsealed, and are sealed once it is removed.
+func TestDeadMachineAfterRestartOfEveryProcess(t *testing.T) {
+	c := harness.StartCluster(t, harness.Options{NodesPerSite: 4, Settings: slices.Concat(harness.EagerJobs, []string{"gateway.writer.volume_idle_timeout=1h"})})
+	shell, dead, drained := c.GetShell(), c.Sites[0].Nodes[3], c.Sites[0].Nodes[2]
+	for _, node := range c.ListNodes() {
+		c.UploadObject(node.URL, 50_000)
+	}
+	c.KillProcesses(c.ListProcesses()...)
+	c.DestroyProcesses(dead)
+	c.Sites[0].Nodes = c.Sites[0].Nodes[:3]
+	c.StartProcesses(slices.Concat(c.Sites[0].Nodes, c.Sites[1].Nodes, c.Sites[0].Directory, c.Sites[1].Directory)...)
+	shell.WaitForStatus("the dead node is down", func(status admin.Status) bool {
+		return slices.ContainsFunc(status.Sites[0].Nodes, func(node admin.Node) bool { return node.Name == dead.Name && node.Health == "down" })
+	})
+	for _, node := range c.Sites[0].Nodes {
+		shell.RunCommand("admin", "safe-to-restart", node.Name, "--wait")
+	}
+	c.VerifyAllObjects()
+
+	shell.RunCommand("admin", "remove-node", dead.Name)
+	shell.RunCommand("admin", "drain", drained.Name, "--wait")
+	shell.RunCommand("admin", "seal", "--all", "--wait")
+	c.VerifyAllObjects()
+	c.WaitUntilRedundant()
 }

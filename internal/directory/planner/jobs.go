@@ -13,10 +13,10 @@ import (
 func (l *layout) planRepair() *Job {
 	urgency := Urgency(min(max(l.countCopies(isAvailable)-l.requiredCount+1, 0), int(UrgencyDegraded)))
 	if l.stripe == nil {
-		job := l.newJob(rpc.BuildReplicas, Repair, urgency, l.kept)
-		if job.NeedleCount == 0 {
+		if !l.Volume.Sealed && l.FencedLength == nil {
 			return nil
 		}
+		job := l.newJob(rpc.BuildReplicas, Repair, urgency, l.kept)
 		job.Targets, job.MinTargetCount = make([]Target, l.nominalCount-len(l.kept)), 1
 		job.Targets[len(job.Targets)-1].Replaces = listIDs(l.surplus)
 		return job
@@ -179,11 +179,10 @@ func (l *layout) planMove(leaving []state.Copy, purpose Purpose, urgency Urgency
 // newJob returns a job without targets, which will avoid the machines of the staying copies.
 func (l *layout) newJob(kind rpc.JobKind, purpose Purpose, urgency Urgency, staying []state.Copy) *Job {
 	volume := l.Volume
-	job := &Job{Kind: kind, Purpose: purpose, Urgency: urgency, Generation: volume.Generation + 1, NeedleCount: volume.FinalLength}
+	job := &Job{Kind: kind, Purpose: purpose, Urgency: urgency, Generation: volume.Generation + 1, NeedleCount: l.getLength()}
 	if !volume.Sealed {
-		job.NeedleCount = l.FencedLength
 		for _, stored := range volume.Copies {
-			if l.FencedLength > 0 && l.isUsable(stored) && isAvailable(l.Disks[stored.Disk]) {
+			if l.FencedLength != nil && l.isUsable(stored) && isAvailable(l.Disks[stored.Disk]) {
 				job.NeedleCount = max(job.NeedleCount, stored.End)
 			}
 		}

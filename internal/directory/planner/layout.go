@@ -39,7 +39,16 @@ func newLayout(input *Input) *layout {
 }
 
 func (l *layout) isUsable(stored state.Copy) bool {
-	return stored.IsInLayout(l.stripe) && l.Volume.IsComplete(stored) && l.Disks[stored.Disk].Availability != Lost
+	return stored.IsInLayout(l.stripe) && stored.IsCompleteTo(l.getLength()) && l.Disks[stored.Disk].Availability != Lost
+}
+
+// getLength returns the number of needles that every replica needs. Without a final length, any needle of the longest
+// copy may have been acknowledged.
+func (l *layout) getLength() cluster.Sequence {
+	if l.Volume.Sealed || l.FencedLength == nil {
+		return l.Volume.FinalLength
+	}
+	return *l.FencedLength
 }
 
 // compareCopies sorts the copies that are most worth keeping first.
@@ -116,8 +125,8 @@ func (l *layout) describeFault(stored state.Copy) string {
 	switch availability := l.Disks[stored.Disk].Availability; {
 	case stored.Damaged:
 		return "is damaged"
-	case !l.Volume.IsComplete(stored):
-		return fmt.Sprintf("has %d of %d needles", stored.End, l.Volume.FinalLength)
+	case !stored.IsCompleteTo(l.getLength()):
+		return fmt.Sprintf("has %d of %d needles", stored.End, l.getLength())
 	case availability == Lost:
 		return "is lost"
 	case availability == Unreachable:

@@ -61,8 +61,8 @@ type Input struct {
 	// MachineCount counts the site's machines that are neither lost nor draining.
 	MachineCount int
 	ReadRate     float64
-	// FencedLength is the longest original that the last seal recovery found, or zero.
-	FencedLength cluster.Sequence
+	// FencedLength is the longest copy in either site that the last seal recovery found, or nil.
+	FencedLength *cluster.Sequence
 	// CannotRebuild is set once RebuildFragments has found too few intact bytes, or keeps failing.
 	CannotRebuild bool
 	// RepairsHeldUntil lets a rebuilt directory adopt the copies that exist before it builds new ones.

@@ -198,7 +198,7 @@ func TestUnsealedVolumeIsOnlyReReplicatedAndOnlyAfterAFence(t *testing.T) {
 	s.input.ForceConvert, s.input.ForceCompact = true, true
 	s.setAvailability(0, planner.Lost)
 	s.requireJobs()
-	s.input.FencedLength = 90
+	s.input.FencedLength = new(cluster.Sequence(90))
 	s.requireJobs("repair replicas 1")
 	require.Len(t, s.getVolume().Copies, 3)
 	require.EqualValues(t, needleCount, s.getVolume().Copies[2].End)

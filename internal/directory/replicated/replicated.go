@@ -48,6 +48,7 @@ func (t *Topology) DescribeVolume(originals [cluster.ReplicasPerSite]cluster.Ori
 	for index, original := range originals {
 		owner, _ := t.FindOwner(original.Disk)
 		response.Originals[index] = owner.Node.Endpoint
+		response.IsLost[index] = volume != nil && t.isOriginalLost(original, volume)
 	}
 	if volume == nil {
 		return response
@@ -57,6 +58,9 @@ func (t *Topology) DescribeVolume(originals [cluster.ReplicasPerSite]cluster.Ori
 	for _, stored := range volume.Copies {
 		owner, exists := t.FindOwner(stored.Disk)
 		if !exists {
+			if !t.Disks[stored.Disk].Abandoned {
+				response.Detached = append(response.Detached, volume.GetReport(stored))
+			}
 			continue
 		}
 		source := rpc.JobSource{Endpoint: owner.Node.Endpoint, Report: volume.GetReport(stored)}
@@ -68,6 +72,21 @@ func (t *Topology) DescribeVolume(originals [cluster.ReplicasPerSite]cluster.Ori
 	}
 	response.Sources = append(response.Sources, fallbacks...)
 	return response
+}
+
+// isOriginalLost reports whether an original is damaged, missing from its disk's inventory, or on a disk that was
+// replaced or whose node was removed. No length of absence counts, because the disk may return intact.
+func (t *Topology) isOriginalLost(original cluster.Original, volume *state.Volume) bool {
+	disk, isDiskKnown := t.Disks[original.Disk]
+	stored := volume.FindCopy(original.Copy)
+	switch {
+	case !isDiskKnown: // the directory was rebuilt
+		_, hasRegisteredWithoutDisk := t.Nodes[original.Node]
+		return hasRegisteredWithoutDisk
+	case stored == nil:
+		return disk.Abandoned || disk.InventoryProcess != 0
+	}
+	return disk.Abandoned || stored.Damaged
 }
 
 // State is one member's replica of the directory.

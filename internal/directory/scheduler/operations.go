@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -178,7 +179,7 @@ func (s *Scheduler) settleOperations(e *entry, assessed *assessment) {
 	case e.blockedAt.IsZero():
 		e.blockedAt = assessed.Now
 	case assessed.Now.Sub(e.blockedAt) > blockedTimeout:
-		s.failOperations(e, explainBlockage(assessed))
+		s.failOperations(e, explainBlockage(e, assessed))
 	}
 }
 
@@ -199,10 +200,10 @@ func evaluateOperation(kind rpc.OperationKind, assessed *assessment) (isDone boo
 	return class != state.Replicated, ""
 }
 
-func explainBlockage(assessed *assessment) string {
+func explainBlockage(e *entry, assessed *assessment) string {
 	switch {
 	case !assessed.Volume.Sealed:
-		return "too few of its originals can testify"
+		return "its length is unknown without the originals on " + strings.Join(e.silentNodes, ", ")
 	case assessed.Shortfall != nil:
 		return assessed.Shortfall.Reason
 	case assessed.Job != nil:

@@ -17,6 +17,8 @@ const (
 	fenceTimeout       = 2 * time.Second
 	describeTimeout    = 1500 * time.Millisecond
 	maxRecoveryBackoff = 30 * time.Second
+	// warningRecoveryCount attempts take about a minute.
+	warningRecoveryCount = 7
 )
 
 // scheduleRecovery returns when the volume needs seal recovery, or zero for never.
@@ -47,12 +49,19 @@ func (s *Scheduler) scheduleRecovery(e *entry, assessed *assessment) time.Time {
 func (s *Scheduler) startRecovery(e *entry, volume *state.Volume) {
 	s.actionCount++
 	s.startAction(e, func() func() {
-		testimonies, sources := s.fenceOriginals(volume)
-		result := s.commitTestimonies(volume, testimonies, sources)
+		testimonies, records := s.fenceOriginals(volume)
+		result := s.commitTestimonies(volume, testimonies, records)
 		s.options.Recoveries.WithLabelValues(result).Inc()
 		return func() {
 			s.actionCount--
-			e.fencedLength = max(e.fencedLength, testimonies.GetRepairLength(sources))
+			// The length may fall, because no repair could reach that of an original which has since been lost.
+			if length, isFound := testimonies.FindLongestLength(records); isFound {
+				e.fencedLength = &length
+			}
+			e.silentNodes = testimonies.ListSilentNodes(volume.Volume)
+			if e.recoveryCount == warningRecoveryCount && !volume.Sealed && result != "sealed" {
+				s.options.Logger.Warn("volume cannot be sealed, so it is not compacted or moved", "volume", e.volume, "silent_nodes", e.silentNodes)
+			}
 			e.recoverAt = time.Now().Add(getBackoff(e.recoveryCount, maxRecoveryBackoff))
 			e.recoveryCount++
 		}
@@ -60,11 +69,11 @@ func (s *Scheduler) startRecovery(e *entry, volume *state.Volume) {
 }
 
 // fenceOriginals asks all originals that it can locate. A dark site delays it, but does not stop it.
-func (s *Scheduler) fenceOriginals(record *state.Volume) (testimonies sealing.Testimonies, sources sealing.Sources) {
+func (s *Scheduler) fenceOriginals(record *state.Volume) (testimonies sealing.Testimonies, records sealing.Records) {
 	volume := record.Volume
 	var fences sync.WaitGroup
 	fenceSite := func(site cluster.Site, description rpc.DescribeVolumeResponse) {
-		sources[site] = description.Sources
+		records[site] = description
 		for index, endpoint := range description.Originals {
 			if endpoint.Address == "" {
 				continue
@@ -82,7 +91,7 @@ func (s *Scheduler) fenceOriginals(record *state.Volume) (testimonies sealing.Te
 	fenceSite(s.options.Site, s.describeLocally(volume, record))
 	fenceSite(s.options.Site.GetPeer(), s.describeRemotely(volume))
 	fences.Wait()
-	return testimonies, sources
+	return testimonies, records
 }
 
 func (s *Scheduler) describeLocally(created cluster.Volume, volume *state.Volume) (description rpc.DescribeVolumeResponse) {
@@ -107,11 +116,11 @@ func (s *Scheduler) describeRemotely(volume cluster.Volume) rpc.DescribeVolumeRe
 }
 
 // commitTestimonies returns the result label of the recovery.
-func (s *Scheduler) commitTestimonies(volume *state.Volume, testimonies sealing.Testimonies, sources sealing.Sources) string {
+func (s *Scheduler) commitTestimonies(volume *state.Volume, testimonies sealing.Testimonies, records sealing.Records) string {
 	command := state.SealVolume{Volume: volume.Volume.ID}
-	length, isFinal := testimonies.DecideFinalLength()
-	isFinal = isFinal || !volume.Sealed && testimonies.ProveUnwritten(sources)
-	if isFinal = isFinal && (!volume.Sealed || testimonies.MayShorten(volume.FinalLength, sources)); isFinal {
+	length, isFinal := testimonies.DecideFinalLength(records)
+	isFinal = isFinal || !volume.Sealed && testimonies.ProveUnwritten(records)
+	if isFinal = isFinal && (!volume.Sealed || testimonies.MayShorten(volume.FinalLength, records)); isFinal {
 		command.FinalLength = &length
 	}
 	for index, response := range testimonies[s.options.Site] {

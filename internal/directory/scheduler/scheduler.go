@@ -104,7 +104,9 @@ type entry struct {
 	// recoverAt is when to run seal recovery, or zero if none is needed.
 	recoverAt     time.Time
 	recoveryCount int
-	fencedLength  cluster.Sequence
+	// fencedLength and silentNodes are results of the last recovery.
+	fencedLength *cluster.Sequence
+	silentNodes  []string
 
 	moveFrom   cluster.DiskID
 	operations []*operation

@@ -13,88 +13,100 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 )
 
-// minRestartedCount is how many originals have to testify if all have restarted. The longest of three is right
-// unless all three were rolled back.
+// minRestartedCount is how many originals have to testify if all have restarted, and the others are lost. It
+// limits the trust in verdicts of loss, since a disk that was taken for replaced may return.
 const minRestartedCount = 3
 
 // Testimonies parallels cluster.Volume.Originals. An original that did not answer has the zero value.
 type Testimonies [2][cluster.ReplicasPerSite]rpc.FenceResponse
 
+// Records has what each site's directory knows of the volume. A site that did not answer has the zero value.
+type Records [2]rpc.DescribeVolumeResponse
+
+func (r Records) listCopies() []rpc.CopyReport {
+	reports := slices.Concat(r[0].Detached, r[1].Detached)
+	for _, source := range slices.Concat(r[0].Sources, r[1].Sources) {
+		reports = append(reports, source.Report)
+	}
+	return reports
+}
+
 // DecideFinalLength returns a length that covers every acknowledged needle, if the testimonies prove one. Among
-// authoritative counts it takes the least, so that few originals end up shorter than the volume.
-func (t Testimonies) DecideFinalLength() (length cluster.Sequence, isFinal bool) {
-	restartedCount := 0
-	for _, site := range t {
-		for _, response := range site {
+// authoritative counts it takes the least, so that few originals end up shorter than the volume. Restarted originals
+// may all have been rolled back, so they prove nothing while another one may be intact and has not answered.
+func (t Testimonies) DecideFinalLength(records Records) (length cluster.Sequence, isFinal bool) {
+	restartedCount, isAnyAwaited := 0, false
+	for site, responses := range t {
+		for index, response := range responses {
 			switch {
+			case response.Testimony == rpc.NoTestimony:
+				isAnyAwaited = isAnyAwaited || !records[site].IsLost[index]
 			case response.Testimony == rpc.Restarted:
 				restartedCount++
-			case response.Testimony == rpc.Authoritative && (!isFinal || response.NeedleCount < length):
+			case !isFinal || response.NeedleCount < length:
 				length, isFinal = response.NeedleCount, true
 			}
 		}
 	}
-	if isFinal {
-		return length, true
+	if !isFinal && restartedCount >= minRestartedCount && !isAnyAwaited {
+		return t.FindLongestLength(records)
 	}
-	if restartedCount >= minRestartedCount {
-		return t.getLongestCount(), true
-	}
-	return 0, false
+	return length, isFinal
 }
 
-func (t Testimonies) getLongestCount() (longest cluster.Sequence) {
-	for _, site := range t {
-		for _, response := range site {
-			if response.Testimony != rpc.NoTestimony {
-				longest = max(longest, response.NeedleCount)
+// FindLongestLength returns the most needles that an original testifies to or that a job has copied. A volume without
+// a final length is re-replicated to that length.
+func (t Testimonies) FindLongestLength(records Records) (longest cluster.Sequence, isFound bool) {
+	for _, response := range slices.Concat(t[0][:], t[1][:]) {
+		if response.Testimony != rpc.NoTestimony {
+			longest, isFound = max(longest, response.NeedleCount), true
+		}
+	}
+	for _, report := range records.listCopies() {
+		if !report.Info.Original && !report.Damaged {
+			longest, isFound = max(longest, report.End, report.Info.Stripe.Bounds[cluster.DataFragments]), true
+		}
+	}
+	return longest, isFound
+}
+
+// ListSilentNodes returns the nodes that the originals without a testimony were created on.
+func (t Testimonies) ListSilentNodes(volume cluster.Volume) (names []string) {
+	for site, responses := range t {
+		for index, response := range responses {
+			if response.Testimony == rpc.NoTestimony {
+				names = append(names, volume.Originals[site][index].Node)
 			}
 		}
 	}
-	return longest
+	return names
 }
 
-// Sources lists the copies that each site's directory records, those most likely to be readable first.
-type Sources [2][]rpc.JobSource
-
 // ProveUnwritten reports whether no needle of the volume exists anywhere, as after a power loss between its
-// allocation and the creation of its files. Sealing it empty then loses nothing. All four original disks have to
-// say so, and no repair may have copied it.
-func (t Testimonies) ProveUnwritten(sources Sources) bool {
-	mayHoldNeedles := func(response rpc.FenceResponse) bool {
-		return response.NeedleCount > 0 || response.Testimony == rpc.NoTestimony && !response.IsAbsent
+// allocation and the creation of its files. Sealing it empty then loses nothing. An original's disk that lacks the
+// file counts like a restarted original without needles, provided that no copy is recorded with any.
+func (t Testimonies) ProveUnwritten(records Records) bool {
+	for site, responses := range t {
+		for index, response := range responses {
+			if response.IsAbsent {
+				t[site][index].Testimony = rpc.Restarted
+			}
+		}
 	}
-	wasWritten := func(source rpc.JobSource) bool { return !source.Report.Info.Original || source.Report.End > 0 }
-	return !slices.ContainsFunc(slices.Concat(t[0][:], t[1][:]), mayHoldNeedles) &&
-		!slices.ContainsFunc(slices.Concat(sources[0], sources[1]), wasWritten)
+	length, isFinal := t.DecideFinalLength(records)
+	wasWritten := func(report rpc.CopyReport) bool { return report.End > 0 }
+	return isFinal && length == 0 && !slices.ContainsFunc(records.listCopies(), wasWritten)
 }
 
 // MayShorten reports whether the testimonies may lower a final length. Originals that have restarted may all have
 // been rolled back, so they do not override a copy that is recorded with every needle and is merely unreachable.
-func (t Testimonies) MayShorten(finalLength cluster.Sequence, sources Sources) bool {
+func (t Testimonies) MayShorten(finalLength cluster.Sequence, records Records) bool {
 	isAuthoritative := func(response rpc.FenceResponse) bool { return response.Testimony == rpc.Authoritative }
-	mayBeComplete := func(source rpc.JobSource) bool {
-		report := source.Report
+	mayBeComplete := func(report rpc.CopyReport) bool {
 		return !report.Damaged && (report.Open || report.Info.Form != cluster.Replica || report.End >= finalLength)
 	}
 	return slices.ContainsFunc(slices.Concat(t[0][:], t[1][:]), isAuthoritative) ||
-		!slices.ContainsFunc(slices.Concat(sources[0], sources[1]), mayBeComplete)
-}
-
-// GetRepairLength returns the length to which a volume without a final length is re-replicated. Once no original
-// testifies, the copies of earlier repairs give it.
-func (t Testimonies) GetRepairLength(sources Sources) cluster.Sequence {
-	longest := t.getLongestCount()
-	if longest > 0 {
-		return longest
-	}
-	isRepairCopy := func(source rpc.JobSource) bool { return !source.Report.Info.Original && !source.Report.Damaged }
-	for _, site := range sources {
-		if index := slices.IndexFunc(site, isRepairCopy); index >= 0 {
-			longest = max(longest, site[index].Report.End)
-		}
-	}
-	return longest
+		!slices.ContainsFunc(records.listCopies(), mayBeComplete)
 }
 
 // Need says whether a volume's originals have to be fenced.

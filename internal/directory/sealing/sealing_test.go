@@ -14,16 +14,16 @@ import (
 const (
 	scheduleCount = 20_000
 	originalCount = 2 * cluster.ReplicasPerSite
-	// maxRollbacks is the failure model: the longest of three survives two rolled-back disks.
-	maxRollbacks = minRestartedCount - 1
+	// maxDamagedCount is the failure model: one original stays intact.
+	maxDamagedCount = originalCount - 1
 )
 
-type decideFunc func(Testimonies) (cluster.Sequence, bool)
+type decideFunc func(Testimonies, Records) (cluster.Sequence, bool)
 
 type simulatedOriginal struct {
 	// reportedCount is how much of syncedCount has reached the writer. Acknowledgements may arrive after a fence.
 	syncedCount, reportedCount, confirmedCount cluster.Sequence
-	isClosed, hasRestarted, isLost             bool
+	isClosed, hasRestarted, isLost, isDamaged  bool
 }
 
 func (o *simulatedOriginal) fenceCopy() rpc.FenceResponse {
@@ -45,7 +45,7 @@ type simulation struct {
 	sentCount         cluster.Sequence
 	acknowledgedCount cluster.Sequence
 	isWriterClosed    bool
-	rollbackCount     int
+	damagedCount      int
 	recoveries        [2]Testimonies
 	finalLengths      []cluster.Sequence
 }
@@ -83,17 +83,23 @@ func (s *simulation) drawUpTo(limit cluster.Sequence) cluster.Sequence {
 
 func (s *simulation) restartOriginal(original *simulatedOriginal) {
 	original.isClosed, original.hasRestarted = true, true
-	switch draw := s.random.IntN(6); {
-	case draw == 0:
-		original.isLost = true
-	case draw <= 2 && s.rollbackCount < maxRollbacks:
-		s.rollbackCount++
-		original.syncedCount = s.drawUpTo(original.syncedCount)
+	draw := s.random.IntN(6)
+	if draw > 3 || !original.isDamaged && s.damagedCount == maxDamagedCount {
+		return
 	}
+	if !original.isDamaged {
+		original.isDamaged = true
+		s.damagedCount++
+	}
+	original.isLost, original.syncedCount = original.isLost || draw == 0, s.drawUpTo(original.syncedCount)
 }
 
 func (s *simulation) finishRecovery(recovery *Testimonies) (isFinal bool) {
-	length, isFinal := s.decide(*recovery)
+	var records Records
+	for index, original := range s.originals {
+		records[index/2].IsLost[index%2] = original.isLost
+	}
+	length, isFinal := s.decide(*recovery, records)
 	if isFinal {
 		s.finalLengths = append(s.finalLengths, length)
 	}
@@ -135,23 +141,21 @@ func TestSealingLosesNoAcknowledgedNeedle(t *testing.T) {
 
 func TestSimulationCatchesSealShortBugs(t *testing.T) {
 	rewriteTestimony := func(from, to rpc.Testimony) decideFunc {
-		return func(testimonies Testimonies) (cluster.Sequence, bool) {
+		return func(testimonies Testimonies, records Records) (cluster.Sequence, bool) {
 			for index := range originalCount {
 				if response := &testimonies[index/2][index%2]; response.Testimony == from {
 					response.Testimony = to
 				}
 			}
-			return testimonies.DecideFinalLength()
+			return testimonies.DecideFinalLength(records)
 		}
 	}
 	for name, decide := range map[string]decideFunc{
 		"a restarted original is trusted":  rewriteTestimony(rpc.Restarted, rpc.Authoritative),
 		"a missing file testifies to zero": rewriteTestimony(rpc.NoTestimony, rpc.Restarted),
-		"two restarted originals suffice": func(testimonies Testimonies) (cluster.Sequence, bool) {
-			if testimonies[0][0].Testimony == rpc.Restarted && testimonies[0][1].Testimony == rpc.Restarted {
-				return testimonies.GetRepairLength(Sources{}), true
-			}
-			return testimonies.DecideFinalLength()
+		"three restarted originals suffice": func(testimonies Testimonies, _ Records) (cluster.Sequence, bool) {
+			allLost := rpc.DescribeVolumeResponse{IsLost: [cluster.ReplicasPerSite]bool{true, true}}
+			return testimonies.DecideFinalLength(Records{allLost, allLost})
 		},
 	} {
 		failureCount := 0
@@ -192,15 +196,27 @@ func TestAssessVolume(t *testing.T) {
 	}
 }
 
-func TestOnlyAllFourDisksProveAVolumeUnwritten(t *testing.T) {
+func TestVolumeIsUnwrittenOnlyIfNoOriginalMayHoldANeedle(t *testing.T) {
 	absent, empty := rpc.FenceResponse{IsAbsent: true}, rpc.FenceResponse{Testimony: rpc.Restarted}
 	unwritten := Testimonies{{absent, absent}, {absent, empty}}
-	require.True(t, unwritten.ProveUnwritten(Sources{}))
+	require.True(t, unwritten.ProveUnwritten(Records{}))
 
 	silent, written := rpc.FenceResponse{}, rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: 1}
-	require.False(t, Testimonies{{absent, absent}, {absent, silent}}.ProveUnwritten(Sources{}))
-	require.False(t, Testimonies{{absent, absent}, {absent, written}}.ProveUnwritten(Sources{}))
-	repairCopy, reported := rpc.CopyReport{}, rpc.CopyReport{Info: cluster.CopyInfo{Original: true}, End: 1}
-	require.False(t, unwritten.ProveUnwritten(Sources{nil, {{Report: repairCopy}}}))
-	require.False(t, unwritten.ProveUnwritten(Sources{{{Report: reported}}}))
+	require.False(t, Testimonies{{absent, absent}, {absent, silent}}.ProveUnwritten(Records{}))
+	require.False(t, Testimonies{{absent, absent}, {absent, written}}.ProveUnwritten(Records{}))
+	require.True(t, Testimonies{{absent, absent}, {absent, silent}}.ProveUnwritten(Records{{}, {IsLost: [2]bool{false, true}}}))
+	require.False(t, Testimonies{{absent, absent}, {silent, silent}}.ProveUnwritten(Records{{}, {IsLost: [2]bool{true, true}}}))
+	repairCopy, reported := rpc.CopyReport{End: 1}, rpc.CopyReport{Info: cluster.CopyInfo{Original: true}, End: 1}
+	require.False(t, unwritten.ProveUnwritten(Records{{}, {Sources: []rpc.JobSource{{Report: repairCopy}}}}))
+	require.False(t, unwritten.ProveUnwritten(Records{{Sources: []rpc.JobSource{{Report: reported}}}}))
+}
+
+func TestRolledBackOriginalsDoNotOverrideACopyOnADetachedDisk(t *testing.T) {
+	rolledBack := rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: 40}
+	testimonies := Testimonies{{rolledBack, rolledBack}, {rolledBack, {}}}
+	records := Records{{}, {IsLost: [2]bool{false, true}, Detached: []rpc.CopyReport{{End: 100}}}}
+	length, isFinal := testimonies.DecideFinalLength(records)
+	require.True(t, isFinal)
+	require.EqualValues(t, 100, length)
+	require.False(t, testimonies.MayShorten(100, records))
 }

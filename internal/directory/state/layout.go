@@ -35,8 +35,11 @@ func (v *Volume) GetClass() Class {
 }
 
 // IsComplete reports whether a copy is not known to lack a needle that it should hold.
-func (v *Volume) IsComplete(stored Copy) bool {
-	return !stored.Damaged && (stored.Stripe != nil || stored.Open || !v.Sealed || stored.End >= v.FinalLength)
+func (v *Volume) IsComplete(stored Copy) bool { return stored.IsCompleteTo(v.FinalLength) }
+
+// IsCompleteTo is IsComplete for a volume of the given length.
+func (c Copy) IsCompleteTo(length cluster.Sequence) bool {
+	return !c.Damaged && (c.Stripe != nil || c.Open || c.End >= length)
 }
 
 // FindStripe returns the stripe that serves the volume, or nil if replicas do. A job retires what it replaces,

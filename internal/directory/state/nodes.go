@@ -19,8 +19,11 @@ func (c RegisterNode) applyTo(t *transaction) error {
 	if node == nil {
 		node = &Node{}
 	}
-	// A node that loses a disk and gains an unknown one in the same step has had that disk wiped or replaced.
-	hasNewDisk := slices.ContainsFunc(c.Node.Disks, func(id cluster.DiskID) bool { return t.getDisk(id) == nil })
+	// A known node that gains an unknown disk has had its missing ones wiped or replaced.
+	hasNewDisk := node.Node.Name != "" && slices.ContainsFunc(c.Node.Disks, func(id cluster.DiskID) bool { return t.getDisk(id) == nil })
+	if hasNewDisk {
+		t.abandonDetachedDisks(c.Node.Name)
+	}
 	for _, id := range node.Node.Disks {
 		if !slices.Contains(c.Node.Disks, id) {
 			t.detachDisk(id, hasNewDisk)
@@ -43,6 +46,17 @@ func (c RegisterNode) applyTo(t *transaction) error {
 func (t *transaction) detachDisk(id cluster.DiskID, isAbandoned bool) {
 	disk := t.editDisk(id)
 	disk.Detached, disk.Abandoned, disk.InventoryProcess = true, isAbandoned, 0
+}
+
+// abandonDetachedDisks covers the disks that a node lost in earlier commands.
+func (t *transaction) abandonDetachedDisks(name string) {
+	disks, err := t.view.ListDisks()
+	t.recordError(err)
+	for _, disk := range disks {
+		if disk.Node == name && disk.Detached && !disk.Abandoned {
+			t.detachDisk(disk.ID, true)
+		}
+	}
 }
 
 func (t *transaction) attachDisk(id cluster.DiskID, name string) {
@@ -118,6 +132,7 @@ func (c RemoveNode) applyTo(t *transaction) error {
 	if copyCount > 0 && node.Health != cluster.Down && !c.IsSilent {
 		return newConflict("node %q is %s and holds %d copies: drain it first", c.Node, node.Health, copyCount)
 	}
+	t.abandonDetachedDisks(c.Node)
 	for _, id := range node.Node.Disks {
 		t.detachDisk(id, true)
 	}

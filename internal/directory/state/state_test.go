@@ -232,6 +232,21 @@ func TestDiskMovesAndDisappears(t *testing.T) {
 	f.siteA.MustApply(state.RemoveNode{Node: "one"})
 }
 
+func TestDiskThatWasDetachedEarlierIsAbandoned(t *testing.T) {
+	for name, command := range map[string]state.Command{
+		"replacement": state.RegisterNode{Node: cluster.Node{Name: "one", Process: 9, Disks: []cluster.DiskID{9}}},
+		"removal":     state.RemoveNode{Node: "one"},
+	} {
+		f := newFixture(t)
+		f.siteA.MustApply(state.RegisterNode{Node: cluster.Node{Name: "one", Process: 7}})
+		f.siteA.MustApply(state.RegisterNode{Node: cluster.Node{Name: "two", Process: 8}})
+		f.siteA.MustApply(command)
+		disks, err := f.siteA.ListDisks()
+		require.NoError(t, err)
+		require.Equal(t, []state.Disk{{ID: 1, Node: "one", Detached: true, Abandoned: true}, {ID: 2, Node: "two", Detached: true}}, disks[:2], name)
+	}
+}
+
 func TestIndexesAndTotalsFollowVolumes(t *testing.T) {
 	f := newFixture(t)
 	open, moved := f.createVolume(), f.createVolume()
