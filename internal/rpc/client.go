@@ -70,6 +70,9 @@ func (m Method[Request, Response]) send(ctx context.Context, client *Client, end
 	if err != nil {
 		return frame{}, nil, err
 	}
+	if err := checkFrameSize(len(message), 0); err != nil {
+		return frame{}, nil, fmt.Errorf("%s request: %w", m.Name, err)
+	}
 	key := poolKey{
 		endpoint:   endpoint,
 		role:       m.Server,

@@ -32,11 +32,8 @@ type frame struct {
 	payload buffer.Ref
 }
 
-// writeFrame does not release the payload.
+// writeFrame expects a frame that has passed checkFrameSize. It does not release the payload.
 func writeFrame(stream *Stream, f frame) error {
-	if len(f.message) > MaxMessageBytes || len(f.payload.Bytes) > MaxPayloadBytes {
-		return newOversizeError(len(f.message), len(f.payload.Bytes))
-	}
 	header := make([]byte, 0, frameHeaderSize+len(f.name))
 	header = append(header, byte(f.code), byte(len(f.name)))
 	header = binary.LittleEndian.AppendUint32(header, uint32(len(f.message)))
@@ -52,8 +49,8 @@ func readFrame(reader io.Reader) (frame, error) {
 	nameLength := int(header[1])
 	messageLength := int(binary.LittleEndian.Uint32(header[2:]))
 	payloadLength := int(binary.LittleEndian.Uint32(header[6:]))
-	if messageLength > MaxMessageBytes || payloadLength > MaxPayloadBytes {
-		return frame{}, newOversizeError(messageLength, payloadLength)
+	if err := checkFrameSize(messageLength, payloadLength); err != nil {
+		return frame{}, err
 	}
 	body := make([]byte, nameLength+messageLength)
 	if _, err := io.ReadFull(reader, body); err != nil {
@@ -70,7 +67,10 @@ func readFrame(reader io.Reader) (frame, error) {
 	return result, nil
 }
 
-func newOversizeError(messageLength, payloadLength int) error {
+func checkFrameSize(messageLength, payloadLength int) error {
+	if messageLength <= MaxMessageBytes && payloadLength <= MaxPayloadBytes {
+		return nil
+	}
 	return Errorf(CodeInvalid, "frame has a message of %d bytes and a payload of %d bytes, limits are %d and %d",
 		messageLength, payloadLength, MaxMessageBytes, MaxPayloadBytes)
 }

@@ -2,9 +2,14 @@ package rpc
 
 import (
 	"bytes"
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
 )
 
 func TestFrameLayoutIsPinned(t *testing.T) {
@@ -35,4 +40,36 @@ func FuzzReadFrame(f *testing.F) {
 			require.Equal(t, CodeInvalid, GetCode(err))
 		}
 	})
+}
+
+// The other messages are paged, or limited by their senders.
+func TestUnpagedMessagesOfTheLargestSiteFitAFrame(t *testing.T) {
+	const nodeCount, disksPerNode, copiesPerNode, forwardedReportsPerNode, large = 1500, 12, 14_400, 256, 1 << 62
+	name := strings.Repeat("n", 63)
+	verdict := Verdict{Evidence: strings.Repeat("e", 200), HealthAge: large}
+	usage := Usage{CopyCount: large, StoredBytes: large, CapacityBytes: large, FreeBytes: large}
+	node := NodeStatus{
+		Node: cluster.Node{
+			Name: name, Machine: name, Rack: name, Endpoint: cluster.Endpoint{Address: name},
+			Disks: slices.Repeat([]cluster.DiskID{large}, disksPerNode),
+		},
+		Verdict: verdict, Usage: usage,
+		Disks: slices.Repeat([]DiskStatus{{Disk: large, Path: name, Verdict: verdict, Usage: usage}}, disksPerNode),
+	}
+	report := CopyReport{Info: cluster.CopyInfo{Volume: large, Copy: large}, Disk: large, End: 1 << 31, SizeBytes: large}
+	forwarded := ForwardPeerReportsRequest{Reports: map[string][]PeerReport{}}
+	for index := range nodeCount {
+		forwarded.Reports[fmt.Sprint(name, index)] = slices.Repeat([]PeerReport{{Node: name}}, forwardedReportsPerNode)
+	}
+	for _, message := range []any{
+		SiteStatus{Nodes: slices.Repeat([]NodeStatus{node}, nodeCount)},
+		ReportCopiesRequest{Copies: slices.Repeat([]CopyReport{report}, copiesPerNode)},
+		DeleteNeedlesRequest{Needles: slices.Repeat([]cluster.NeedleKey{{Volume: large, Sequence: 1 << 31}}, MaxDeleteBatch)},
+		forwarded,
+	} {
+		encoded, err := encodeMessage(message)
+		require.NoError(t, err)
+		t.Logf("%T has %.1f MiB", message, float64(len(encoded))/(1<<20))
+		require.Less(t, len(encoded), MaxMessageBytes)
+	}
 }

@@ -71,6 +71,33 @@ func TestErrorCodeSurvivesTheTransport(t *testing.T) {
 	require.Equal(t, rpc.CodeUnavailable, rpc.GetCode(err))
 }
 
+func TestOversizeMessageFailsWithItsSizeAndKeepsTheConnection(t *testing.T) {
+	testCluster := rpctest.NewCluster(t)
+	oversize := strings.Repeat("x", rpc.MaxMessageBytes)
+	var callCount atomic.Int32
+	endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Node, func(server *rpc.Server) {
+		rpc.Handle(server, echoControl, func(_ context.Context, text string) (string, error) {
+			if text == "oversize" {
+				callCount.Add(1)
+				return oversize, nil
+			}
+			return text, nil
+		})
+	})
+	endpoint.Address, _ = recordFirstConnection(t, endpoint.Address)
+	client := testCluster.NewClient(cluster.SiteA, identity.Node)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second) // the proxy serves no second connection
+	defer cancel()
+	for _, request := range []string{"oversize", oversize} {
+		_, err := echoControl.Call(ctx, client, endpoint, request)
+		require.ErrorContains(t, err, "message of 67108869 bytes")
+		require.Equal(t, rpc.CodeInvalid, rpc.GetCode(err))
+		_, err = echoControl.Call(ctx, client, endpoint, "small")
+		require.NoError(t, err)
+	}
+	require.EqualValues(t, 1, callCount.Load())
+}
+
 func TestCallerNeedsThePermittedRoleSiteAndCluster(t *testing.T) {
 	testCluster := rpctest.NewCluster(t)
 	method := rpc.NewNodeMethod[rpc.Empty, rpc.Empty]("Restricted", rpc.AllowLocalDirectory)

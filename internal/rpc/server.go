@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"runtime"
@@ -106,6 +107,9 @@ func writeError(stream *Stream, err error) bool {
 }
 
 func writeReply(stream *Stream, reply frame) bool {
+	if err := checkFrameSize(len(reply.message), len(reply.payload.Bytes)); err != nil {
+		return writeError(stream, fmt.Errorf("reply: %w", err))
+	}
 	_ = stream.socket.SetWriteDeadline(time.Now().Add(replyTimeout))
 	err := writeFrame(stream, reply)
 	_ = stream.socket.SetWriteDeadline(time.Time{})
