@@ -11,6 +11,10 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 )
 
+// maxPushTombstoneBytes keeps a push far below consensus.MaxCommandBytes, which a page of a backup or of a survey may
+// exceed. One volume's tombstones are never split.
+const maxPushTombstoneBytes = 1 << 20
+
 // importer plays the other site's directory, and sends a new directory the full scan without which that serves
 // nothing. An interrupted import therefore has no effect, and the next one starts from the beginning.
 type importer struct {
@@ -39,13 +43,29 @@ func newImporter(target *rpc.DirectoryClient, status rpc.MemberStatus, keys []cl
 
 // pushFacts is safe for concurrent use.
 func (i *importer) pushFacts(ctx context.Context, facts rpc.Facts) error {
-	if len(facts.Volumes)+len(facts.Tombstones) == 0 {
-		return nil
-	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	// The receiver only compares positions, so a page number serves as one.
-	return i.pushPage(ctx, facts, rpc.ScanPosition{NextVolume: i.page.End.NextVolume + 1})
+	for len(facts.Volumes)+len(facts.Tombstones) > 0 {
+		setCount := countSetsOfPush(facts.Tombstones)
+		push := rpc.Facts{Volumes: facts.Volumes, Tombstones: facts.Tombstones[:setCount]}
+		// The receiver only compares positions, so a page number serves as one.
+		if err := i.pushPage(ctx, push, rpc.ScanPosition{NextVolume: i.page.End.NextVolume + 1}); err != nil {
+			return err
+		}
+		facts = rpc.Facts{Tombstones: facts.Tombstones[setCount:]}
+	}
+	return nil
+}
+
+// countSetsOfPush returns the length of the longest prefix that has one set or at most maxPushTombstoneBytes.
+func countSetsOfPush(sets []rpc.TombstoneSet) int {
+	byteCount := 0
+	for index, set := range sets {
+		if byteCount += len(set.Bitmap); index > 0 && byteCount > maxPushTombstoneBytes {
+			return index
+		}
+	}
+	return len(sets)
 }
 
 // finishImport puts the directory into service.
