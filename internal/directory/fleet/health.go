@@ -84,6 +84,7 @@ func (f *Fleet) forgetRemoved(topology *replicated.Topology, now time.Time) {
 	for name, node := range topology.Nodes {
 		if node.Removed && f.getSilence(name, now) >= responseTimeout {
 			f.detector.RemoveNode(name)
+			delete(f.heartbeats, name)
 		}
 	}
 	for id, disk := range topology.Disks {

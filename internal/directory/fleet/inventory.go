@@ -14,7 +14,7 @@ const maxReportsPerCommand = 256
 // checkRegistration guards an inventory: until the reporting process is registered, copies could still enter the
 // records without being reported.
 func (f *Fleet) checkRegistration(id cluster.DiskID, process cluster.ProcessID) error {
-	if f.GetDisk(id).Process != process {
+	if process == 0 || f.GetDisk(id).Process != process {
 		return rpc.Errorf(rpc.CodeConflict, "disk %s is not registered to process %s", id, process)
 	}
 	return nil
