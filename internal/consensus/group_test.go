@@ -56,8 +56,11 @@ type testGroup struct {
 }
 
 func startGroup(t *testing.T, memberCount int) *testGroup {
+	return startGroupWithConfig(t, memberCount, consensustest.NewConfig())
+}
+
+func startGroupWithConfig(t *testing.T, memberCount int, config consensus.Config) *testGroup {
 	t.Parallel()
-	config := consensustest.NewConfig()
 	config.LogSize = 64 * units.KiB
 	ctx, cancel := context.WithTimeout(t.Context(), 2*consensustest.Timeout)
 	t.Cleanup(cancel)
@@ -188,6 +191,13 @@ func TestInvalidProposalsAreRefused(t *testing.T) {
 	unlisted.Start()
 	_, err := unlisted.Group.Propose(g.ctx, []byte("key=value"))
 	require.ErrorIs(t, err, rpc.ErrNotLeader)
+}
+
+func TestLargestCommandIsReplicated(t *testing.T) {
+	// A leader sends no heartbeat while it writes a command, and the race detector makes that take over a second.
+	config := consensustest.NewConfig()
+	config.ElectionTimeout = units.Duration(10 * time.Second)
+	g := startGroupWithConfig(t, 3, config)
 	g.writeValue("largest", strings.Repeat("v", consensus.MaxCommandBytes-len("largest=")))
 	g.requireState(g.Members...)
 }
