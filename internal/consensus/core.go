@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 
 	"go.etcd.io/raft/v3"
@@ -142,6 +143,7 @@ func (c *core) advanceTime() error {
 	}
 	c.broadcastReport()
 	c.relaxFloor()
+	maps.DeleteFunc(c.catchUpDeadlines, func(_ uint64, deadline int) bool { return deadline <= c.now })
 	return c.truncateLog()
 }
 

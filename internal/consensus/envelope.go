@@ -61,4 +61,5 @@ func compareStamps(a, b stamp) int {
 }
 
 // stampVector holds the latest known stamp of each ID. Envelopes share it, so it is copied on write.
+// A removed ID stays, because a leader that has not applied the removal may still count its acknowledgements.
 type stampVector map[uint64]stamp

@@ -203,3 +203,13 @@ func TestLogIsKeptForSilentMemberOnlyAfterItsSnapshot(t *testing.T) {
 	s.runTicks(catchUpTicks)
 	require.LessOrEqual(t, leader.core.log.appliedBytes, leader.core.maxLogBytes)
 }
+
+func TestExpiredCatchUpDeadlinesAreForgotten(t *testing.T) {
+	s, members := startSettledGroup(t)
+	leader := members[0].core
+	leader.finishSnapshot(members[1].core.id, true)
+	s.runTicks(catchUpTicks - reportTicks)
+	require.Len(t, leader.catchUpDeadlines, 1)
+	s.runTicks(2 * reportTicks)
+	require.Empty(t, leader.catchUpDeadlines)
+}
