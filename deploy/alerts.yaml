@@ -98,6 +98,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The directory of site {{ $labels.site }} has {{ $value }} of 5 voters.
+      - alert: HaystoreDirectoryDiskFilling
+        expr: haystore_consensus_disk_free_bytes < 2 * haystore_consensus_stored_bytes + 4 * 2^30
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Directory member {{ $labels.instance }} has {{ $value | humanize1024 }}B of disk space left.
+          description: A member exits when its disk is full, and all five store the same. Delete nothing inside data_dir.
       - alert: HaystoreNodesUnhealthy
         expr: max by (site, health) (haystore_directory_nodes{health!="healthy"}) > 0
         for: 30m

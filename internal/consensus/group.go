@@ -113,11 +113,13 @@ type Group struct {
 }
 
 // Open loads a member. With an empty data directory the member joins the group at Seeds; it never creates one.
+// A full disk ends the process.
 func Open(options Options) (*Group, error) {
 	if err := errors.Join(options.Config.Validate(), options.Self.validate()); err != nil {
 		return nil, err
 	}
-	storage, err := openStorage(vfs.Default, options.DataDirectory, options.Config, options.Logger, options.Collectors...)
+	fs := exitOnFullDisk(vfs.Default, options.DataDirectory, options.Logger)
+	storage, err := openStorage(fs, options.DataDirectory, options.Config, options.Logger, options.Collectors...)
 	if err != nil {
 		return nil, err
 	}
@@ -143,6 +145,7 @@ func Open(options Options) (*Group, error) {
 		return nil, errors.Join(fmt.Errorf("%s: %w", options.DataDirectory, err), g.Close())
 	}
 	g.metrics = newMetrics(options.Registerer, g.GetStatus)
+	g.registerDiskGauges(options.Registerer, options.DataDirectory)
 	g.publishState()
 	return g, nil
 }

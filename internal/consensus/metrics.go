@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -37,6 +38,22 @@ func newMetrics(registerer prometheus.Registerer, getStatus func() Status) metri
 			Name: "haystore_consensus_snapshots_total", Help: "Snapshot transfers that were sent, received or failed.",
 		}, []string{"outcome"}),
 	}
+}
+
+// registerDiskGauges registers nothing if registerer is nil. A gauge that cannot be read is zero.
+func (g *Group) registerDiskGauges(registerer prometheus.Registerer, dataDirectory string) {
+	factory := promauto.With(registerer)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "haystore_consensus_disk_free_bytes", Help: "Free space on the disk of data_dir."}, func() float64 {
+		usage, _ := g.storage.options.FS.GetDiskUsage(dataDirectory)
+		return float64(usage.AvailBytes)
+	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "haystore_consensus_stored_bytes", Help: "Size of the log and the state on disk."}, func() (size float64) {
+		_ = g.View(func(pebble.Reader) error { // keeps the database open
+			size = float64(g.storage.db.Metrics().DiskSpaceUsage())
+			return nil
+		})
+		return size
+	})
 }
 
 func countIf(condition bool) uint64 {

@@ -33,6 +33,8 @@ const (
 	storageVersion = 1
 )
 
+const stagingDirectoryName = "snapshot"
+
 // identityRecord identifies the member that owns the data directory.
 type identityRecord struct {
 	// Owner is the cluster and site, as in the member's certificate. The first Open sets it.
@@ -78,7 +80,7 @@ func openStorage(fs vfs.FS, dataDirectory string, config Config, logger *slog.Lo
 	if err != nil {
 		return nil, fmt.Errorf("open database in %s: %w", dataDirectory, err)
 	}
-	s := &pebbleStorage{db: db, options: options, stagingDirectory: fs.PathJoin(dataDirectory, "snapshot")}
+	s := &pebbleStorage{db: db, options: options, stagingDirectory: fs.PathJoin(dataDirectory, stagingDirectoryName)}
 	if err := s.loadIdentity(); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", dataDirectory, err), db.Close())
 	}
