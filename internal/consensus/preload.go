@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,7 +25,7 @@ func OpenPreloader(dataDirectory string, collectors ...NewCollector) (*Preloader
 	if storage.identity.ID == 0 || storage.identity.Owner != "" {
 		return nil, errors.Join(fmt.Errorf("%s is not bootstrapped, or its member has run", dataDirectory), storage.db.Close())
 	}
-	return &Preloader{storage}, os.MkdirAll(storage.stagingDirectory, 0o700)
+	return &Preloader{storage}, nil
 }
 
 // WriteTable writes the ascending keys that fill sets to a table, and returns its path, which is valid until Close.

@@ -27,9 +27,6 @@ func (s *pebbleStorage) openApplicationState() (*pebble.Iterator, error) {
 // Each table also deletes the key range that it covers, and together they cover all of the application's keys.
 // Pebble gives a table one sequence number, so its deletion affects only older data.
 func (s *pebbleStorage) stageSnapshot(source io.Reader, tableBytes int) ([]string, error) {
-	if err := s.options.FS.MkdirAll(s.stagingDirectory, 0o700); err != nil {
-		return nil, err
-	}
 	decoder := newSnapshotDecoder(source)
 	key, value, err := decoder.readRecord()
 	var paths []string
@@ -61,6 +58,9 @@ func (s *pebbleStorage) stageSnapshot(source io.Reader, tableBytes int) ([]strin
 func (s *pebbleStorage) discardStaged() error { return s.options.FS.RemoveAll(s.stagingDirectory) }
 
 func (s *pebbleStorage) writeTable(name string, fill func(*sstable.Writer) error) (string, error) {
+	if err := s.options.FS.MkdirAll(s.stagingDirectory, 0o700); err != nil {
+		return "", err
+	}
 	path := s.options.FS.PathJoin(s.stagingDirectory, name)
 	file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
