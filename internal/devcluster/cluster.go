@@ -42,7 +42,7 @@ type Options struct {
 	Assignments []string
 	// GetEnvironment, if set, returns further variables for a process.
 	GetEnvironment func(name string) []string
-	// OnFailure is told of each process that ends without having been stopped through the Cluster.
+	// OnFailure, if set, is told of each process that ends without having been stopped through the Cluster.
 	OnFailure func(name string, err error)
 }
 

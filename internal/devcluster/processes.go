@@ -51,7 +51,11 @@ func (c *Cluster) StartProcess(name string) error {
 	}
 	command := exec.Command(c.options.Executable, arguments...)
 	command.Env = c.buildEnvironment(name)
-	started, err := startChild(command, c.GetLogPath(name), func(failed *child) { c.options.OnFailure(name, failed.describeExit(name)) })
+	started, err := startChild(command, c.GetLogPath(name), func(failed *child) {
+		if c.options.OnFailure != nil {
+			c.options.OnFailure(name, failed.describeExit(name))
+		}
+	})
 	if err != nil {
 		return fmt.Errorf("start %s: %w", name, err)
 	}
