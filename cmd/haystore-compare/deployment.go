@@ -28,7 +28,7 @@ type deployment struct {
 	log       *os.File
 	meters    []bench.CPUMeter
 	// degrade, if set, starts a fault after the preload. The servers at excludedURLs get no requests.
-	degrade      func() (undo func())
+	degrade      func() (undo func(), err error)
 	excludedURLs []string
 
 	// running ends when a process exits or the deployment is stopped.

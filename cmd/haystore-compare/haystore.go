@@ -50,7 +50,7 @@ func (o *options) newHaystoreStarter(binary string, extraArguments []string) sta
 		if scenario.isDegraded {
 			target := cluster.Sites[0].Nodes[o.nodesPerSite-1]
 			d.excludedURLs = []string{target.URL}
-			d.degrade = func() func() { return degradeCluster(d, binary, directory, target.PID) }
+			d.degrade = func() (func(), error) { return degradeCluster(d, binary, directory, target.PID) }
 		}
 		return bench.NewHaystoreTarget(cluster.Sites, cluster.Token),
 			errors.Join(pinProcess(cluster.Link.PID, o.cores.generator), d.cgroup.releaseProcess(cluster.Link.PID))
@@ -58,26 +58,30 @@ func (o *options) newHaystoreStarter(binary string, extraArguments []string) sta
 }
 
 // degradeCluster seals the preloaded volumes, pauses a node, and keeps the stores compacting and scrubbing.
-func degradeCluster(d *deployment, binary, directory string, targetPID int) (undo func()) {
+func degradeCluster(d *deployment, binary, directory string, targetPID int) (undo func(), err error) {
 	ctx, cancel := context.WithCancel(d.running)
-	runAdmin := func(arguments ...string) {
+	runAdmin := func(arguments ...string) error {
 		command := exec.CommandContext(ctx, binary, append([]string{"admin", "--cluster", directory}, arguments...)...)
 		command.Stdout, command.Stderr = d.log, d.log
-		_ = command.Run() // work that needs the paused node fails
+		return command.Run()
 	}
-	runAdmin("seal", "--all", "--wait")
+	if err := runAdmin("seal", "--all", "--wait"); err != nil {
+		cancel()
+		return nil, fmt.Errorf("seal the preloaded volumes: %w", err)
+	}
 	_ = syscall.Kill(targetPID, syscall.SIGSTOP)
 	wakeup.Sleep(ctx, detectionTime)
 	var requests sync.WaitGroup
 	requests.Go(func() {
 		for ; ctx.Err() == nil; wakeup.Sleep(ctx, 2*time.Second) {
-			runAdmin("compact", "--all")
-			runAdmin("scrub", "--all")
+			// Work that needs the paused node fails.
+			_ = runAdmin("compact", "--all")
+			_ = runAdmin("scrub", "--all")
 		}
 	})
 	return func() {
 		cancel()
 		requests.Wait()
 		_ = syscall.Kill(targetPID, syscall.SIGCONT)
-	}
+	}, nil
 }

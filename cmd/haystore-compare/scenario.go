@@ -115,7 +115,11 @@ func (o *options) measureStore(ctx context.Context, scenario scenario, seed uint
 	}
 	defer generator.Close()
 	if scenario.isDegraded {
-		defer o.cluster.degrade()()
+		undo, err := o.cluster.degrade()
+		if err != nil {
+			return nil, err
+		}
+		defer undo()
 	}
 	runAtRate := func(rate float64) (*bench.Result, error) { return o.runGenerator(ctx, generator, rate) }
 	if scenario.isSearch {

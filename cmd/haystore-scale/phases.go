@@ -95,6 +95,7 @@ func (s *shard) runPhase(ctx context.Context, current phase, startAt time.Time) 
 		pending["all nodes serve"] = func(n *simulatedNode) bool { return n.isServing }
 		pending["all disks take new copies"] = func(n *simulatedNode) bool { return n.isInventoried.Load() }
 	}
+	s.recorder.setDeleting(current.deleteRate > 0 && s.isDeletingSite())
 	if current.hasLoad {
 		s.startLoad(phaseCtx, current.deleteRate)
 	}

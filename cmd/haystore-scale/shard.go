@@ -135,12 +135,17 @@ func (s *shard) stopNodes() {
 	s.cancelNodes()
 	s.running.Wait()
 	s.nodes = nil
+	s.recorder.setDeleting(false)
+}
+
+func (s *shard) isDeletingSite() bool {
+	return strings.Contains(s.options.deletingSites, s.site.String())
 }
 
 // startLoad offers this shard's part of the site's open-loop load until ctx ends.
 func (s *shard) startLoad(ctx context.Context, deleteRate float64) {
 	share := float64(s.countNodes()) / float64(s.model.NodeCount)
-	if strings.Contains(s.options.deletingSites, s.site.String()) {
+	if s.isDeletingSite() {
 		go dispatchCalls(ctx, s.nodes, deleteRate*share, (*simulatedNode).deleteObject)
 	}
 	go dispatchCalls(ctx, s.nodes, s.options.volumeRate*share, (*simulatedNode).cycleVolume)

@@ -20,7 +20,8 @@ type statistics struct {
 	// MaxLeaseAge is the greatest age of a lease, and LateLeaseCount counts those that expired.
 	MaxLeaseAge    time.Duration
 	LateLeaseCount int
-	// MaxDeleteGap is the longest time between two confirmed deletes of one shard.
+	// MaxDeleteGap is the longest time in which a shard sent deletes and had none confirmed. It may have begun in an
+	// earlier interval.
 	MaxDeleteGap time.Duration
 }
 
@@ -71,8 +72,26 @@ func (c *callStatistics) getQuantile(quantile float64) time.Duration {
 type recorder struct {
 	mutex   sync.Mutex
 	current statistics
-	// deletedAt is the time of the interval's latest confirmed delete.
-	deletedAt time.Time
+	// gapStart is the time of the latest confirmed delete, or of the start of the deletes. It is zero while none are sent.
+	gapStart time.Time
+}
+
+// setDeleting tells whether the shard sends deletes from now on.
+func (r *recorder) setDeleting(isDeleting bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !isDeleting {
+		r.gapStart = time.Time{}
+	} else if r.gapStart.IsZero() {
+		r.gapStart = time.Now()
+	}
+}
+
+// recordDeleteGap expects the mutex to be held.
+func (r *recorder) recordDeleteGap() {
+	if !r.gapStart.IsZero() {
+		r.current.MaxDeleteGap = max(r.current.MaxDeleteGap, time.Since(r.gapStart))
+	}
 }
 
 func (r *recorder) recordCall(name string, startedAt time.Time, err error) {
@@ -83,11 +102,9 @@ func (r *recorder) recordCall(name string, startedAt time.Time, err error) {
 	case err == nil:
 		call.SuccessCount++
 		call.Latencies[latency]++
-		if name == deleteCall {
-			if !r.deletedAt.IsZero() {
-				r.current.MaxDeleteGap = max(r.current.MaxDeleteGap, time.Since(r.deletedAt))
-			}
-			r.deletedAt = time.Now()
+		if name == deleteCall && !r.gapStart.IsZero() {
+			r.recordDeleteGap()
+			r.gapStart = time.Now()
 		}
 	case rpc.GetCode(err) == rpc.CodeOverloaded:
 		call.ThrottledCount++
@@ -114,6 +131,7 @@ func (r *recorder) recordLeaseAge(age time.Duration) {
 func (r *recorder) takeStatistics() (taken statistics) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	taken, r.current, r.deletedAt = r.current, statistics{}, time.Time{}
+	r.recordDeleteGap()
+	taken, r.current = r.current, statistics{}
 	return taken
 }
