@@ -26,7 +26,10 @@ const (
 
 // startNode serves the API in site a, over one fake directory member per site.
 func startNode(t *testing.T, register func(cluster.Site, *rpc.Server)) (url string) {
-	testCluster := rpctest.NewCluster(t)
+	return startNodeInCluster(t, rpctest.NewCluster(t), register)
+}
+
+func startNodeInCluster(t *testing.T, testCluster *rpctest.Cluster, register func(cluster.Site, *rpc.Server)) (url string) {
 	client := testCluster.NewClient(cluster.SiteA, identity.Node)
 	startDirectory := func(site cluster.Site) *rpc.DirectoryClient {
 		endpoint, _ := testCluster.StartServer(site, identity.Directory, func(server *rpc.Server) { register(site, server) })
