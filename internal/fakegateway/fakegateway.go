@@ -53,11 +53,12 @@ type object struct {
 // Start runs gatewayCount gateways until the test ends.
 func Start(t testing.TB, gatewayCount int) *Cluster {
 	c := &Cluster{objects: map[string]*object{}}
+	var servers []*httptest.Server
 	for range gatewayCount {
 		gateway := &Gateway{}
 		gateway.SetInterceptor(nil)
 		handler := c.newHandler(gateway)
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if intercept := *gateway.interceptor.Load(); intercept != nil {
 				intercept(w, r, handler)
 			} else {
@@ -68,8 +69,11 @@ func Start(t testing.TB, gatewayCount int) *Cluster {
 			server.CloseClientConnections()
 			server.Close()
 		})
-		gateway.URL = server.URL
-		c.Gateways = append(c.Gateways, gateway)
+		gateway.URL = "http://" + server.Listener.Addr().String()
+		c.Gateways, servers = append(c.Gateways, gateway), append(servers, server)
+	}
+	for _, server := range servers { // their handlers read c.Gateways
+		server.Start()
 	}
 	return c
 }
