@@ -40,6 +40,7 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | [directory-scale](directory-scale.md) | What limited the directory at 2 x 1,500 nodes and 10 million volumes? |
 | [directory-separate-machines](directory-separate-machines.md) | What still limited it once each member had a machine? |
 | [directory-wake-ups](directory-wake-ups.md) | Why did an almost idle directory cost a fifth as much as the nodes? |
+| [size-limits](size-limits.md) | Which messages can outgrow a limit, and what does a member do on a full disk? |
 | [handshake-storm](handshake-storm.md) | Why did a restart of all nodes keep the directory down? |
 | **Speed** | |
 | [baseline](baseline.md) | Which commit and figures is later speed work measured against? |

@@ -201,3 +201,6 @@ shared its core with 12 busy loops: no write waited over 0.92 s.
 12. **The checker was wrong twice.** It reported the two trial uploads of `haystore dev` as orphans, and now skips what
     precedes the load. And it reported the reset of a delayed 27 MB download, for which the gateway had logged "needle is
     deleted". It now accepts a reset, but no refusal, of an object above 16 MiB whose delete has been sent.
+    A review found both exemptions too wide. The first also covered the load's first second and any time that did not parse,
+    and is now the set of IDs listed before the load. A reset now has to precede the range's last 4 MiB segment, or follow a
+    stall with over 64 KiB to send, and the client's own timeout never counts as one.
