@@ -11,6 +11,7 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | **Gateway** | |
 | [http-server](http-server.md) | Which HTTP server sends a verified needle most cheaply? |
 | [admission-control](admission-control.md) | What keeps goodput up under overload? |
+| [link-monitor](link-monitor.md) | How does a saturated gateway notice a cut link in time, without false alarms? |
 | [read-steering](read-steering.md) | How does a read avoid a slow store before the directory notices? |
 | [hard-disk-reads](hard-disk-reads.md) | What keeps hedges and degraded reads from overloading hard disks? |
 | [degraded-reads](degraded-reads.md) | Should a read of a dead fragment holder decode, or fetch from the other site? |

@@ -1,7 +1,9 @@
 package test
 
 import (
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/mipic/haystore/internal/bench"
 	"github.com/mipic/haystore/internal/devcluster/link"
+	"github.com/mipic/haystore/internal/history"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -22,25 +25,61 @@ func BenchmarkOverload(b *testing.B) {
 
 // BenchmarkCutDuringOverload measures how soon uploads are refused if the link fails while the nodes are saturated.
 func BenchmarkCutDuringOverload(b *testing.B) {
-	const timeBeforeCut = 10 * time.Second
+	rate := 3 * getPeakRate(b)
+	b.Run("open", func(b *testing.B) { measureCutDuringOverload(b, rate, [2]bool{true, true}) })
+	b.Run("one-way", func(b *testing.B) { measureCutDuringOverload(b, rate, [2]bool{true, false}) })
+	b.Run("closed", func(b *testing.B) { measureCutDuringOverload(b, 0, [2]bool{true, true}) })
+}
+
+func measureCutDuringOverload(b *testing.B, rate float64, cutFrom [2]bool) {
+	const timeBeforeCut, timeAfterCut = 10 * time.Second, 5 * time.Second
 	config := newMixConfig()
 	config.Concurrency, config.PreloadCount = 2000, 300
-	for name, rate := range map[string]float64{"open": 3 * getPeakRate(b), "closed": 0} {
-		b.Run(name, func(b *testing.B) {
-			c := startBenchCluster(b, harness.ReleaseBuild)
-			generator := c.newGenerator(config)
-			generator.runBaseline(normalLoad*getPeakRate(b), baselineDuration)
-			wait := generator.startLoad("overload", rate, 0, 2*timeBeforeCut)
-			time.Sleep(timeBeforeCut)
-			c.SetLinkCut([2]bool{true, true})
-			start := time.Now()
-			wait()
-			linkDownEvents := c.findLogEvents(start, `link is down`)
-			require.Len(b, linkDownEvents, len(c.ListNodes()))
-			b.ReportMetric(linkDownEvents[len(linkDownEvents)/2].time.Sub(start).Seconds(), "median-s-to-refuse")
-			b.ReportMetric(linkDownEvents[len(linkDownEvents)-1].time.Sub(start).Seconds(), "max-s-to-refuse")
-		})
+	c := startBenchCluster(b, harness.ReleaseBuild)
+	generator := c.newGenerator(config)
+	generator.runBaseline(normalLoad*getPeakRate(b), baselineDuration)
+	overloadStart := time.Now()
+	wait := generator.startLoad("overload", rate, 0, timeBeforeCut+timeAfterCut)
+	time.Sleep(timeBeforeCut)
+	cutAt := time.Now()
+	c.SetLinkCut(cutFrom)
+	c.reportRefusalLatency()
+	wait()
+	// A gateway's last verdict counts. It precedes the cut if a false alarm has lasted until then.
+	linkDownEvents, delayByNode := c.findLogEvents(overloadStart, `link is down`), map[string]float64{}
+	for _, event := range linkDownEvents {
+		delayByNode[strings.Fields(event.line)[0]] = event.time.Sub(cutAt).Seconds()
 	}
+	delays := slices.Sorted(maps.Values(delayByNode))
+	require.Len(b, delays, len(c.ListNodes()))
+	b.ReportMetric(delays[len(delays)/2], "median-s-to-refuse")
+	b.ReportMetric(delays[len(delays)-1], "max-s-to-refuse")
+	b.ReportMetric(float64(len(linkDownEvents)-len(c.findLogEvents(cutAt, `link is down`))), "false-alarms")
+}
+
+// reportRefusalLatency sends uploads to every gateway during the first seconds of a cut, and reports what clients see.
+func (c benchCluster) reportRefusalLatency() {
+	var uploads sync.WaitGroup
+	for _, size := range []int64{150_000, 4 << 20, 17 << 20, 150_000, 150_000, 150_000, 150_000, 150_000} {
+		for _, node := range c.ListNodes() {
+			uploads.Go(func() { c.TryUpload(node.URL, size) })
+		}
+		time.Sleep(250 * time.Millisecond)
+	}
+	uploads.Wait()
+	var latencies []float64
+	for _, event := range c.GetEvents() {
+		require.False(c.b, event.IsAcknowledged(), event)
+		if latency := event.End.Sub(event.Start); event.Kind == history.Upload {
+			if latencies = append(latencies, latency.Seconds()); latency > history.RefusalLimit {
+				c.b.Log(event)
+			}
+		}
+	}
+	slices.Sort(latencies)
+	timelyCount, _ := slices.BinarySearch(latencies, history.RefusalLimit.Seconds())
+	c.b.ReportMetric(float64(len(latencies)-timelyCount), "late-refusals")
+	c.b.ReportMetric(slices.Max(latencies), "max-s-to-response")
 }
 
 // BenchmarkContendedCPU checks that nothing is shed at normal load while every node loses 300 ms of each 2 s.

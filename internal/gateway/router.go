@@ -75,6 +75,7 @@ func findEndpoint(request *fasthttp.RequestCtx) (found *endpoint, idText []byte)
 
 func (g *Gateway) handleRequest(request *fasthttp.RequestCtx) {
 	start := readStopwatch()
+	g.link.PollIfOverdue()
 	found, idText := findEndpoint(request)
 	err := g.checkToken(request, found)
 	if err == nil && found.operation != operationOther {

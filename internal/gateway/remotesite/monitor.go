@@ -1,10 +1,14 @@
 // Package remotesite tells a gateway whether the other site answers, and keeps a small set of peers there.
+//
+// The verdict must be timely in a process whose run queue is seconds long. So no goroutine waits for a probe's reply:
+// a poll reads the replies that the kernel holds, and any request runs a poll that is overdue. See
+// journal/link-monitor.md.
 package remotesite
 
 import (
 	"context"
 	"log/slog"
-	"slices"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,59 +19,63 @@ import (
 )
 
 const (
-	peerCount     = 4
-	probeInterval = 200 * time.Millisecond
-	// silentTickLimit is the number of probe intervals without a round trip after which the link is down.
-	// Counting ticks rather than time keeps a pause of this process from looking like an outage.
-	silentTickLimit = 5
-	// A reply's latency beyond toleratedLatencyTicks counts as silence, so the link is down at most 1.8 s after
-	// the last answered request was sent.
-	toleratedLatencyTicks = 2
-	probeTimeout          = 2 * time.Second
-	// demandTicks is how long probing continues after the last use. An idle gateway sends no probes.
-	demandTicks = int32(40 * time.Second / probeInterval)
-	// The peers are sampled again after resampleInterval, or after retryInterval if one of them failed.
-	resampleInterval = 5 * time.Minute
-	retryInterval    = 2 * time.Second
+	pollInterval = 200 * time.Millisecond
+	// maxPollDelay is how long a poll may be overdue before a request runs it.
+	maxPollDelay = 20 * time.Millisecond
+	// demandPolls is how long probing continues after the last use. An idle gateway sends no probes.
+	demandPolls = int32(40 * time.Second / pollInterval)
 )
 
 // ErrLinkDown refuses an upload or delete that could be durable in one site only.
 var ErrLinkDown = &rpc.Error{Code: rpc.CodeLinkDown, Message: "the other site is unreachable"}
 
 // Monitor probes the other site while uploads or deletes are in progress, and while the link is down.
+// Its timestamps are durations since startedAt.
 type Monitor struct {
 	directory *rpc.DirectoryClient
 	logger    *slog.Logger
+	startedAt time.Time
 
-	remainingTicks atomic.Int32
-	silentTicks    atomic.Int32
-	// down is closed while the link is down, and replaced when it recovers. mutex serializes both.
-	down     atomic.Pointer[chan struct{}]
+	remainingPolls atomic.Int32
+	// nextPollAt is a timestamp. Whoever advances it runs the poll.
+	nextPollAt atomic.Int64
+	// lastAnsweredAt is the timestamp of the latest request that the other site has answered.
+	lastAnsweredAt atomic.Int64
+	// down is closed while the link is down, and replaced when it recovers.
+	down atomic.Pointer[chan struct{}]
+	// peers has those that failed at the end. Neither it nor probers is modified in place.
+	peers    atomic.Pointer[[]cluster.Node]
+	probers  atomic.Pointer[[]*prober]
 	demanded wakeup.Signal
 	resample wakeup.Signal
 
-	mutex sync.Mutex
-	// peers has those that answered last in front. The slice is never modified in place.
-	peers     []cluster.Node
-	isProbing map[string]bool
+	// mutex guards history and the changes of down. Only polls take it: a request that held it could be preempted.
+	mutex   sync.Mutex
+	history pollHistory
 }
 
 // NewMonitor returns a monitor of the site that peerDirectory serves. The link counts as up until probes fail.
 func NewMonitor(peerDirectory *rpc.DirectoryClient, logger *slog.Logger) *Monitor {
 	monitor := &Monitor{
-		directory: peerDirectory, logger: logger, isProbing: map[string]bool{},
+		directory: peerDirectory, logger: logger, startedAt: time.Now(),
 		demanded: wakeup.NewSignal(), resample: wakeup.NewSignal(),
 	}
+	monitor.nextPollAt.Store(math.MaxInt64) // until Run
 	monitor.down.Store(new(make(chan struct{})))
+	monitor.peers.Store(new([]cluster.Node))
+	monitor.probers.Store(new([]*prober))
 	return monitor
 }
 
+func (m *Monitor) getTimestamp() time.Duration { return time.Since(m.startedAt) }
+
 // WatchLink starts or prolongs probing, and returns a channel that is closed if or when the link is down.
 func (m *Monitor) WatchLink() <-chan struct{} {
-	if m.remainingTicks.Load() != demandTicks {
-		m.remainingTicks.Store(demandTicks)
+	if m.remainingPolls.Load() != demandPolls {
+		m.remainingPolls.Store(demandPolls)
 		m.demanded.Notify()
 	}
+	m.PollIfOverdue()
 	return *m.down.Load()
 }
 
@@ -90,57 +98,65 @@ func (m *Monitor) IsLinkDown() bool {
 	}
 }
 
-// RecordRoundTrip notes a reply from the other site, which saves a probe. A slow reply counts for less: if only
-// this site's direction is cut, it may answer a request from before the cut.
-func (m *Monitor) RecordRoundTrip(latency time.Duration) {
-	if ticks := int32(max(latency/probeInterval-toleratedLatencyTicks, 0)); ticks < m.silentTicks.Load() {
-		m.silentTicks.Store(ticks)
-	}
-	if m.IsLinkDown() {
-		m.updateVerdict()
+// RecordRoundTrip notes a reply from the other site. It proves the link only as of sentAt, the time of its request: if
+// only this site's direction is cut, a reply may answer a request from before the cut.
+func (m *Monitor) RecordRoundTrip(sentAt time.Time) { m.recordReply(sentAt.Sub(m.startedAt)) }
+
+func (m *Monitor) recordReply(sentAt time.Duration) {
+	for {
+		latest := m.lastAnsweredAt.Load()
+		if int64(sentAt) <= latest || m.lastAnsweredAt.CompareAndSwap(latest, int64(sentAt)) {
+			return
+		}
 	}
 }
 
-func (m *Monitor) updateVerdict() {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	switch isSilent := m.silentTicks.Load() > silentTickLimit; {
-	case isSilent == m.IsLinkDown():
-	case isSilent:
-		close(*m.down.Load())
+// PollIfOverdue runs a poll for which Run has not been scheduled in time. It neither starts probing nor blocks.
+func (m *Monitor) PollIfOverdue() { m.pollIfDue(maxPollDelay) }
+
+func (m *Monitor) isProbing() bool { return m.remainingPolls.Load() > 0 || m.IsLinkDown() }
+
+// pollIfDue probes every peer and updates the verdict, if a poll has been due for minDelay. Polls may overlap, so that
+// one whose goroutine is preempted does not delay the next.
+func (m *Monitor) pollIfDue(minDelay time.Duration) {
+	if !m.isProbing() {
+		return
+	}
+	now, dueAt := m.getTimestamp(), m.nextPollAt.Load()
+	if int64(now-minDelay) < dueAt || !m.nextPollAt.CompareAndSwap(dueAt, int64(now+pollInterval)) {
+		return
+	}
+	for _, p := range *m.probers.Load() {
+		p.poll(now)
+	}
+	switch wasDown, isDown := m.updateVerdict(now); {
+	case isDown && !wasDown:
 		m.logger.Warn("link is down; refusing uploads and deletes")
-	default:
-		m.down.Store(new(make(chan struct{})))
+	case wasDown && !isDown:
 		m.logger.Info("link is up")
 	}
 }
 
-// ListPeers returns nodes of the other site, the most recently responsive first. The result is read-only.
-func (m *Monitor) ListPeers() []cluster.Node {
+// updateVerdict ends the poll that began at now.
+func (m *Monitor) updateVerdict(now time.Duration) (wasDown, isDown bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.peers
-}
-
-// ReportPeerFailure moves a peer to the end of the list and asks for a new sample.
-func (m *Monitor) ReportPeerFailure(name string) {
-	m.movePeer(name, false)
-	m.resample.Notify()
-}
-
-func (m *Monitor) movePeer(name string, toFront bool) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	index := slices.IndexFunc(m.peers, func(peer cluster.Node) bool { return peer.Name == name })
-	if index < 0 {
-		return
+	m.history.recordPoll(now)
+	wasDown, isDown = m.IsLinkDown(), m.history.isSilent(time.Duration(m.lastAnsweredAt.Load()))
+	switch {
+	case isDown == wasDown:
+	case isDown:
+		close(*m.down.Load())
+	default:
+		m.down.Store(new(make(chan struct{})))
 	}
-	moved, before, after := m.peers[index:index+1], m.peers[:index], m.peers[index+1:]
-	if toFront {
-		m.peers = slices.Concat(moved, before, after)
-	} else {
-		m.peers = slices.Concat(before, after, moved)
+	if m.remainingPolls.Load() > 0 {
+		m.remainingPolls.Add(-1)
 	}
+	if !m.isProbing() {
+		m.history = nil
+	}
+	return wasDown, isDown
 }
 
 // Run samples and probes peers until ctx ends.
@@ -148,72 +164,12 @@ func (m *Monitor) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { m.runSampler(ctx) })
+	m.nextPollAt.Store(0)
 	for ctx.Err() == nil {
-		if m.remainingTicks.Load() <= 0 && !m.IsLinkDown() {
-			m.silentTicks.Store(0)
+		if m.pollIfDue(0); m.isProbing() {
+			wakeup.Sleep(ctx, time.Duration(m.nextPollAt.Load())-m.getTimestamp())
+		} else {
 			m.demanded.WaitIndefinitely(ctx)
-			continue
 		}
-		m.remainingTicks.Add(-1)
-		silentTicks := m.silentTicks.Add(1)
-		m.updateVerdict()
-		// One peer is enough while it answers.
-		peers := m.ListPeers()
-		if silentTicks == 1 {
-			peers = peers[:min(1, len(peers))]
-		}
-		for _, peer := range peers {
-			if m.setProbing(peer.Name, true) {
-				running.Go(func() { m.probePeer(ctx, peer) })
-			}
-		}
-		wakeup.Sleep(ctx, probeInterval)
-	}
-}
-
-// setProbing reports whether it changed the peer's state.
-func (m *Monitor) setProbing(name string, isProbing bool) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	changed := m.isProbing[name] != isProbing
-	if isProbing {
-		m.isProbing[name] = true
-	} else {
-		delete(m.isProbing, name)
-	}
-	return changed
-}
-
-func (m *Monitor) probePeer(ctx context.Context, peer cluster.Node) {
-	defer m.setProbing(peer.Name, false)
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	sent := time.Now()
-	if _, err := rpc.Ping.Call(ctx, m.directory.Client, peer.Endpoint, rpc.Empty{}); err != nil {
-		m.ReportPeerFailure(peer.Name)
-		return
-	}
-	m.RecordRoundTrip(time.Since(sent))
-	m.movePeer(peer.Name, true)
-}
-
-func (m *Monitor) runSampler(ctx context.Context) {
-	for ctx.Err() == nil {
-		callCtx, cancel := context.WithTimeout(ctx, probeTimeout)
-		sample, err := rpc.SampleNodes.CallDirectory(callCtx, m.directory, rpc.SampleNodesRequest{Count: peerCount})
-		cancel()
-		if err != nil || len(sample.Nodes) == 0 {
-			wakeup.Sleep(ctx, probeInterval)
-			continue
-		}
-		m.mutex.Lock()
-		m.peers = sample.Nodes
-		m.mutex.Unlock()
-		wakeup.Sleep(ctx, retryInterval)
-		interval := resampleInterval
-		if len(sample.Nodes) < peerCount {
-			interval /= 30 // more nodes may be starting
-		}
-		m.resample.Wait(ctx, interval)
 	}
 }

@@ -3,7 +3,6 @@ package remotesite
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -20,39 +19,76 @@ import (
 
 // fakePeer is a node of the other site.
 type fakePeer struct {
+	node      cluster.Node
 	pingCount atomic.Int32
 	isFailing atomic.Bool
+	// stall delays the replies while it is locked.
+	stall sync.RWMutex
 }
 
 func (p *fakePeer) servePing(context.Context, rpc.Empty) (rpc.Empty, error) {
+	p.stall.RLock()
+	defer p.stall.RUnlock()
 	if p.pingCount.Add(1); p.isFailing.Load() {
 		return rpc.Empty{}, rpc.Errorf(rpc.CodeUnavailable, "injected failure")
 	}
 	return rpc.Empty{}, nil
 }
 
-// startMonitor returns once the monitor knows the peers "first" and "second".
-func startMonitor(t *testing.T) (monitor *Monitor, first, second *fakePeer) {
+// fixture is a monitor that does not run yet, with the peers "first" and "second".
+type fixture struct {
+	*Monitor
+	t             *testing.T
+	first, second *fakePeer
+	// sample is the directory's answer.
+	sample  atomic.Pointer[[]cluster.Node]
+	running sync.WaitGroup
+}
+
+func newFixture(t *testing.T) *fixture {
 	t.Parallel()
-	servers := rpctest.NewCluster(t)
-	var sample rpc.SampleNodesResponse
+	f, servers := &fixture{t: t}, rpctest.NewCluster(t)
 	startPeer := func(name string) *fakePeer {
-		peer := &fakePeer{}
-		endpoint, _ := servers.StartServer(cluster.SiteB, identity.Node, func(server *rpc.Server) { rpc.Handle(server, rpc.Ping, peer.servePing) })
-		sample.Nodes = append(sample.Nodes, cluster.Node{Name: name, Endpoint: endpoint})
+		peer := &fakePeer{node: cluster.Node{Name: name}}
+		peer.node.Endpoint, _ = servers.StartServer(cluster.SiteB, identity.Node, func(server *rpc.Server) { rpc.Handle(server, rpc.Ping, peer.servePing) })
 		return peer
 	}
-	first, second = startPeer("first"), startPeer("second")
+	f.first, f.second = startPeer("first"), startPeer("second")
+	f.sample.Store(&[]cluster.Node{f.first.node, f.second.node})
 	directory, _ := servers.StartServer(cluster.SiteB, identity.Directory, func(server *rpc.Server) {
-		rpc.Handle(server, rpc.SampleNodes, func(context.Context, rpc.SampleNodesRequest) (rpc.SampleNodesResponse, error) { return sample, nil })
+		rpc.Handle(server, rpc.SampleNodes, func(context.Context, rpc.SampleNodesRequest) (rpc.SampleNodesResponse, error) {
+			return rpc.SampleNodesResponse{Nodes: *f.sample.Load()}, nil
+		})
 	})
 	client := servers.NewClient(cluster.SiteA, identity.Node)
-	monitor = NewMonitor(rpc.NewDirectoryClient(client, cluster.SiteB, []string{directory.Address}), slog.New(slog.DiscardHandler))
-	var running sync.WaitGroup
-	running.Go(func() { monitor.Run(t.Context()) })
-	t.Cleanup(running.Wait)
-	waittest.WaitUntil(t, "the peers are sampled", func() bool { return len(monitor.ListPeers()) == 2 })
-	return monitor, first, second
+	f.Monitor = NewMonitor(rpc.NewDirectoryClient(client, cluster.SiteB, []string{directory.Address}), slog.New(slog.DiscardHandler))
+	t.Cleanup(f.running.Wait)
+	return f
+}
+
+func (f *fixture) startMonitor() { f.running.Go(func() { f.Run(f.t.Context()) }) }
+
+// waitForProber returns the prober of peer once it is connected.
+func (f *fixture) waitForProber(peer *fakePeer) (found *prober) {
+	waittest.WaitUntil(f.t, peer.node.Name+" is connected", func() bool {
+		for _, found = range *f.probers.Load() {
+			if found.isForPeer(peer.node) {
+				return found.isConnected()
+			}
+		}
+		return false
+	})
+	return found
+}
+
+// connectFirstPeer starts no polls.
+func (f *fixture) connectFirstPeer() *prober {
+	f.setPeers(f.t.Context(), []cluster.Node{f.first.node}, &f.running)
+	return f.waitForProber(f.first)
+}
+
+func (f *fixture) waitUntilLinkIsUp() {
+	waittest.WaitUntil(f.t, "the link is up", func() bool { return !f.IsLinkDown() })
 }
 
 func listNames(peers []cluster.Node) (names []string) {
@@ -62,21 +98,29 @@ func listNames(peers []cluster.Node) (names []string) {
 	return names
 }
 
-func TestIdleMonitorSendsNoProbes(t *testing.T) {
-	monitor, first, second := startMonitor(t)
-	time.Sleep((silentTickLimit + 2) * probeInterval)
-	require.False(t, monitor.IsLinkDown())
-	require.Zero(t, first.pingCount.Load()+second.pingCount.Load())
+func TestIdleMonitorConnectsButSendsNoProbes(t *testing.T) {
+	f := newFixture(t)
+	f.startMonitor()
+	f.waitForProber(f.first)
+	pingCount := f.first.pingCount.Load()
+	time.Sleep(silenceTimeout + 2*pollInterval)
+	f.PollIfOverdue()
+	require.False(t, f.IsLinkDown())
+	require.Equal(t, pingCount, f.first.pingCount.Load())
 
-	require.NoError(t, monitor.CheckLink())
-	waittest.WaitUntil(t, "a probe arrives", func() bool { return first.pingCount.Load() > 0 })
+	require.NoError(t, f.CheckLink())
+	waittest.WaitUntil(t, "a probe arrives", func() bool { return f.first.pingCount.Load() > pingCount })
 }
 
-func TestFailedPeerIsReplacedWithoutAnOutage(t *testing.T) {
-	monitor, first, second := startMonitor(t)
-	first.isFailing.Store(true)
-	down := monitor.WatchLink()
-	waittest.WaitUntil(t, "the other peer has answered for longer than the limit", func() bool { return second.pingCount.Load() > silentTickLimit+1 })
+func TestFailedPeerCausesNoOutage(t *testing.T) {
+	f := newFixture(t)
+	f.first.isFailing.Store(true)
+	f.startMonitor()
+	f.waitForProber(f.second)
+	down := f.WatchLink()
+	waittest.WaitUntil(t, "the other peer has answered for longer than silenceTimeout", func() bool {
+		return f.second.pingCount.Load() > int32(silenceTimeout/pollInterval)+4
+	})
 	select {
 	case <-down:
 		t.Fatal("the link went down although one peer answers")
@@ -85,53 +129,111 @@ func TestFailedPeerIsReplacedWithoutAnOutage(t *testing.T) {
 }
 
 func TestLinkIsDownWhileNoPeerAnswers(t *testing.T) {
-	monitor, first, second := startMonitor(t)
-	first.isFailing.Store(true)
-	second.isFailing.Store(true)
-	down := monitor.WatchLink()
-	waittest.WaitUntil(t, "the link is down", monitor.IsLinkDown)
+	f := newFixture(t)
+	f.first.isFailing.Store(true)
+	f.second.isFailing.Store(true)
+	f.startMonitor()
+	down := f.WatchLink()
+	waittest.WaitUntil(t, "the link is down", f.IsLinkDown)
 	<-down
-	require.ErrorIs(t, monitor.CheckLink(), ErrLinkDown)
+	require.ErrorIs(t, f.CheckLink(), ErrLinkDown)
 
 	// No request arrives any more, as when a load balancer has withdrawn the gateway.
-	monitor.remainingTicks.Store(0)
-	second.isFailing.Store(false)
-	waittest.WaitUntil(t, "the link is up", func() bool { return !monitor.IsLinkDown() })
-	require.NotEqual(t, down, monitor.WatchLink(), "the next outage needs a new channel")
+	f.remainingPolls.Store(0)
+	f.second.isFailing.Store(false)
+	f.waitUntilLinkIsUp()
+	require.NotEqual(t, down, f.WatchLink(), "the next outage needs a new channel")
 }
 
-func TestAnyRoundTripEndsAnOutage(t *testing.T) {
+func TestMonitorWithoutPeersReportsAnOutageUntilItHasSome(t *testing.T) {
+	f := newFixture(t)
+	sample := f.sample.Swap(new([]cluster.Node))
+	f.startMonitor()
+	require.NoError(t, f.CheckLink())
+	waittest.WaitUntil(t, "the link is down", f.IsLinkDown)
+	f.sample.Store(sample)
+	f.waitUntilLinkIsUp()
+}
+
+// A saturated process may not schedule Run for seconds.
+func TestRequestsReachTheVerdictWithoutRun(t *testing.T) {
+	f := newFixture(t)
+	f.connectFirstPeer()
+	f.nextPollAt.Store(0)
+	f.first.stall.Lock()
+	resume := sync.OnceFunc(f.first.stall.Unlock)
+	defer resume()
+	f.WatchLink()
+	waittest.WaitUntil(t, "the link is down", func() bool { f.PollIfOverdue(); return f.IsLinkDown() })
+	resume()
+	waittest.WaitUntil(t, "the link is up", func() bool { f.PollIfOverdue(); return !f.IsLinkDown() })
+}
+
+func TestSlowPeerKeepsItsConnectionAndEveryReplyCounts(t *testing.T) {
+	const probeCount = 10
+	f := newFixture(t)
+	p := f.connectFirstPeer()
+	stream, now := p.stream, f.getTimestamp()
+	f.first.stall.Lock()
+	for range probeCount {
+		now += pollInterval
+		p.poll(now)
+	}
+	f.first.stall.Unlock()
+	waittest.WaitUntil(t, "the last probe is answered", func() bool {
+		require.NoError(t, p.collectRepliesLocked())
+		return f.lastAnsweredAt.Load() == int64(now)
+	})
+	require.Same(t, stream, p.stream)
+}
+
+// After a long cut, TCP may not retransmit on the old connection for many seconds.
+func TestSilentConnectionIsReplaced(t *testing.T) {
+	f := newFixture(t)
+	p := f.connectFirstPeer()
+	stream := p.stream
+	f.first.stall.Lock()
+	p.poll(0)
+	p.poll(peerTimeout + 1)
+	f.first.stall.Unlock()
+	require.NotSame(t, stream, f.waitForProber(f.first).stream)
+	require.Len(t, f.resample, 1)
+}
+
+func TestPreviousPeerIsProbedUntilItIsStopped(t *testing.T) {
+	f := newFixture(t)
+	previous := f.connectFirstPeer()
+	f.setPeers(t.Context(), []cluster.Node{f.second.node}, &f.running)
+	require.Equal(t, []string{"second"}, listNames(f.ListPeers()))
+	require.Same(t, previous, f.waitForProber(f.first))
+	f.stopUnlistedProbers()
+	require.Equal(t, []*prober{f.waitForProber(f.second)}, *f.probers.Load())
+	waittest.WaitUntil(t, "the previous connection is closed", func() bool { return !previous.isConnected() })
+}
+
+func TestOnlyARecentRequestEndsAnOutage(t *testing.T) {
 	monitor := NewMonitor(nil, slog.New(slog.DiscardHandler))
-	monitor.silentTicks.Store(silentTickLimit)
-	monitor.updateVerdict()
-	require.False(t, monitor.IsLinkDown())
-	monitor.silentTicks.Add(1)
-	monitor.updateVerdict()
+	monitor.WatchLink()
+	var now time.Duration
+	for !monitor.IsLinkDown() {
+		now += pollInterval
+		monitor.updateVerdict(now)
+	}
+	monitor.RecordRoundTrip(monitor.startedAt.Add(pollInterval))
+	monitor.updateVerdict(now + pollInterval)
 	require.True(t, monitor.IsLinkDown())
-	monitor.RecordRoundTrip(0)
+	monitor.RecordRoundTrip(monitor.startedAt.Add(now))
+	monitor.RecordRoundTrip(monitor.startedAt)
+	monitor.updateVerdict(now + 2*pollInterval)
 	require.NoError(t, monitor.CheckLink())
 }
 
 func TestReorderingPeersLeavesEarlierListsUnchanged(t *testing.T) {
 	monitor := NewMonitor(nil, slog.New(slog.DiscardHandler))
-	monitor.peers = slices.Grow([]cluster.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}, 4)
+	monitor.peers.Store(new(append(make([]cluster.Node, 0, 8), cluster.Node{Name: "a"}, cluster.Node{Name: "b"}, cluster.Node{Name: "c"})))
 	earlier := monitor.ListPeers()
 	monitor.ReportPeerFailure("a")
 	monitor.ReportPeerFailure("unknown")
 	require.Equal(t, []string{"b", "c", "a"}, listNames(monitor.ListPeers()))
-	monitor.movePeer("c", true)
-	require.Equal(t, []string{"c", "b", "a"}, listNames(monitor.ListPeers()))
 	require.Equal(t, []string{"a", "b", "c"}, listNames(earlier))
-}
-
-func TestLateReplyDoesNotRestartTheTimeout(t *testing.T) {
-	monitor := NewMonitor(nil, slog.New(slog.DiscardHandler))
-	monitor.silentTicks.Store(silentTickLimit)
-	for _, reply := range []struct {
-		latency       time.Duration
-		expectedTicks int32
-	}{{time.Minute, silentTickLimit}, {time.Second, 3}, {500 * time.Millisecond, 0}} {
-		monitor.RecordRoundTrip(reply.latency)
-		require.Equal(t, reply.expectedTicks, monitor.silentTicks.Load(), "after a reply that took %v", reply.latency)
-	}
 }

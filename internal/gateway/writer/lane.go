@@ -244,7 +244,7 @@ func (l *lane) recordProgress(volume *openVolume, at replicaIndex, durableCount 
 	volume.durableCounts[at.site][at.position] = durableCount
 	index := int(durableCount) - int(volume.getAcknowledgedCount()) - 1
 	if at.site != l.options.Node.Endpoint.Site && index >= 0 && index < len(volume.pending) {
-		l.options.Link.RecordRoundTrip(now.Sub(volume.pending[index].sent))
+		l.options.Link.RecordRoundTrip(volume.pending[index].sent)
 	}
 	for a := volume.popDurableAttempt(); a != nil; a = volume.popDurableAttempt() {
 		volume.recordCompletion(a, now)

@@ -41,7 +41,7 @@ func (l *lane) allocateAndOpen(ctx context.Context, request rpc.AllocateVolumeRe
 	if err != nil {
 		return err
 	}
-	l.options.Link.RecordRoundTrip(time.Since(sent))
+	l.options.Link.RecordRoundTrip(sent)
 	volume := &openVolume{
 		Volume: allocation.Volume, signer: objectid.NewSigner(allocation.Key),
 		endpoints: allocation.Endpoints, maxBytes: allocation.MaxBytes, isSpare: request.Spare, lastUsed: time.Now(),

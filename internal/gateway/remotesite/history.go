@@ -1,0 +1,31 @@
+package remotesite
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// silenceTimeout is how long a probe, and every request after it, may be unanswered. The first such probe leaves within
+	// pollInterval of a cut, and the verdict follows within another, so it takes at most 1.5 s.
+	silenceTimeout = 1100 * time.Millisecond
+	// minUnansweredPolls keeps a pause of this machine from looking like an outage. It includes the current poll.
+	minUnansweredPolls = 4
+	// maxHistoryLength polls span more than silenceTimeout.
+	maxHistoryLength = 16
+)
+
+// pollHistory holds the times of the last polls in ascending order. Each has sent a probe to every connected peer.
+type pollHistory []time.Duration
+
+func (h *pollHistory) recordPoll(startedAt time.Duration) {
+	*h = append((*h)[max(len(*h)+1-maxHistoryLength, 0):], startedAt)
+	slices.Sort(*h) // polls may overlap
+}
+
+// isSilent takes the time at which the latest answered request was sent.
+func (h *pollHistory) isSilent(lastAnsweredAt time.Duration) bool {
+	answeredCount, _ := slices.BinarySearch(*h, lastAnsweredAt+1)
+	unanswered := (*h)[answeredCount:]
+	return len(unanswered) >= minUnansweredPolls && unanswered[len(unanswered)-1]-unanswered[0] >= silenceTimeout
+}
