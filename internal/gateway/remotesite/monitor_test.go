@@ -200,14 +200,18 @@ func TestSilentConnectionIsReplaced(t *testing.T) {
 	require.Len(t, f.resample, 1)
 }
 
-func TestPreviousPeerIsProbedUntilItIsStopped(t *testing.T) {
+func TestPreviousPeerIsProbedUntilItsSuccessorIsConnected(t *testing.T) {
 	f := newFixture(t)
 	previous := f.connectFirstPeer()
+	f.second.stall.Lock()
 	f.setPeers(t.Context(), []cluster.Node{f.second.node}, &f.running)
+	f.stopUnlistedProbers()
+	f.second.stall.Unlock()
 	require.Equal(t, []string{"second"}, listNames(f.ListPeers()))
 	require.Same(t, previous, f.waitForProber(f.first))
+	successor := f.waitForProber(f.second)
 	f.stopUnlistedProbers()
-	require.Equal(t, []*prober{f.waitForProber(f.second)}, *f.probers.Load())
+	require.Equal(t, []*prober{successor}, *f.probers.Load())
 	waittest.WaitUntil(t, "the previous connection is closed", func() bool { return !previous.isConnected() })
 }
 

@@ -78,14 +78,25 @@ func (p *prober) isForPeer(peer cluster.Node) bool {
 	return p.peer.Name == peer.Name && p.peer.Endpoint == peer.Endpoint
 }
 
+// stopUnlistedProbers spares one connected prober for each peer that has no connection yet.
 func (m *Monitor) stopUnlistedProbers() {
-	var listed []*prober
+	var kept []*prober
+	missingCount := len(m.ListPeers())
 	for _, p := range *m.probers.Load() {
 		if slices.ContainsFunc(m.ListPeers(), p.isForPeer) {
-			listed = append(listed, p)
-		} else {
+			if kept = append(kept, p); p.isConnected() {
+				missingCount--
+			}
+		}
+	}
+	for _, p := range *m.probers.Load() {
+		switch {
+		case slices.Contains(kept, p):
+		case missingCount > 0 && p.isConnected():
+			kept, missingCount = append(kept, p), missingCount-1
+		default:
 			p.stop()
 		}
 	}
-	m.probers.Store(&listed)
+	m.probers.Store(&kept)
 }
