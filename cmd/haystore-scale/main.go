@@ -77,11 +77,12 @@ func newNodesCommand(m *model) *cobra.Command {
 	)
 	command := &cobra.Command{
 		Use: "nodes NAME:DURATION[:DELETES_PER_SECOND]...", Short: "Simulate a share of one site's nodes through a list of phases",
-		Long: `Simulate a share of one site's nodes through a list of phases. Four names also have an effect:
+		Long: `Simulate a share of one site's nodes through a list of phases. Five names also have an effect:
 
   cold      starts the nodes without saved tombstones
   restart   starts them with the tombstones that they had saved
   stop      kills them, and has to last until their successors are built
+  open      makes all gateways allocate their volumes at once, which then stay open
   map       fetches the volume map, as a gateway without a file does
 
 A rate is for the whole site. Any phase with one, even of 0, also opens and seals volumes.`,

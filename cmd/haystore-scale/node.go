@@ -43,6 +43,8 @@ type simulatedNode struct {
 	isServing     bool
 	isInventoried atomic.Bool
 	inventories   chan cluster.DiskID
+	// primaryCount and spareCount are the volumes allocated in the latest open phase.
+	primaryCount, spareCount atomic.Int32
 }
 
 // startLoops runs the node until ctx ends.
@@ -130,11 +132,23 @@ func (n *simulatedNode) sendInventory(ctx context.Context, disk cluster.DiskID) 
 	}
 }
 
+// followRoutePages is rpc.FollowRoutes without the decoding of records, which each real gateway does on its own cores.
+var followRoutePages = rpc.Method[rpc.FollowRoutesRequest, routePage]{Descriptor: rpc.FollowRoutes.Descriptor}
+
+type routePage struct {
+	Cursor        rpc.Cursor
+	Nodes, Routes []skippedRecord
+}
+
+type skippedRecord struct{}
+
+func (*skippedRecord) UnmarshalCBOR([]byte) error { return nil }
+
 // followRoutes starts at the preloaded version, as a gateway does whose file holds the volume map.
 func (n *simulatedNode) followRoutes(ctx context.Context) {
 	request := rpc.FollowRoutesRequest{Cursor: rpc.Cursor{Incarnation: keys[n.node.Endpoint.Site].GetIncarnation(), Version: n.model.getVersion()}}
 	for ctx.Err() == nil {
-		page, err := callDirectory(ctx, n, rpc.FollowRoutes, request.Wait+callTimeout, request)
+		page, err := callDirectory(ctx, n, followRoutePages, request.Wait+callTimeout, request)
 		if err != nil {
 			request.Wait = 0
 			wakeup.Sleep(ctx, retryInterval)

@@ -96,6 +96,9 @@ func (s *shard) runPhase(ctx context.Context, current phase, startAt time.Time) 
 		pending["all disks take new copies"] = func(n *simulatedNode) bool { return n.isInventoried.Load() }
 	}
 	s.recorder.setDeleting(current.deleteRate > 0 && s.isDeletingSite())
+	if current.name == "open" {
+		pending = s.startOpening(phaseCtx)
+	}
 	if current.hasLoad {
 		s.startLoad(phaseCtx, current.deleteRate)
 	}
