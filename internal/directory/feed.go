@@ -18,10 +18,12 @@ const (
 	minPublishInterval     = 100 * time.Millisecond
 	maxPublishInterval     = time.Second
 	maxFeedPage            = 8192
+	// maxSharedPages bounds the pages that a batch keeps for followers who are behind.
+	maxSharedPages = 16
 )
 
-// routeFeed serves FollowRoutes. It releases changes in batches, so that the followers who keep up share one
-// cursor, and one read of the state serves them all.
+// routeFeed serves FollowRoutes. It releases changes in batches, so that the followers share a few cursors,
+// and one read of the state serves all who have the same.
 type routeFeed struct {
 	state  *replicated.State
 	signal wakeup.Signal
@@ -33,15 +35,14 @@ type routeFeed struct {
 // feedBatch holds the changes with versions above start and at most end.
 type feedBatch struct {
 	start, end uint64
-	readPage   func() (rpc.FollowRoutesResponse, error)
+	// pages holds the reads up to end, by the version that they follow. The feed's mutex guards it.
+	pages map[uint64]func() (rpc.FollowRoutesResponse, error)
 	// superseded is closed when the next batch is published.
 	superseded chan struct{}
 }
 
 func newRouteFeed(local *replicated.State) *routeFeed {
-	feed := &routeFeed{state: local, signal: wakeup.NewSignal()}
-	feed.latest = feed.newBatch(0, 0)
-	return feed
+	return &routeFeed{state: local, signal: wakeup.NewSignal(), latest: newFeedBatch(0, 0)}
 }
 
 func (f *routeFeed) HandleChanges(changes state.Changes) {
@@ -52,11 +53,21 @@ func (f *routeFeed) HandleChanges(changes state.Changes) {
 
 func (f *routeFeed) HandleRestore() { f.signal.Notify() }
 
-func (f *routeFeed) newBatch(start, end uint64) *feedBatch {
-	return &feedBatch{
-		start: start, end: end, superseded: make(chan struct{}),
-		readPage: sync.OnceValues(func() (rpc.FollowRoutesResponse, error) { return f.readPage(start, end) }),
+func newFeedBatch(start, end uint64) *feedBatch {
+	return &feedBatch{start: start, end: end, pages: map[uint64]func() (rpc.FollowRoutesResponse, error){}, superseded: make(chan struct{})}
+}
+
+func (f *routeFeed) readSharedPage(batch *feedBatch, after uint64) (rpc.FollowRoutesResponse, error) {
+	f.mutex.Lock()
+	read := batch.pages[after]
+	if read == nil {
+		read = sync.OnceValues(func() (rpc.FollowRoutesResponse, error) { return f.readPage(after, batch.end) })
+		if after == batch.start || len(batch.pages) < maxSharedPages {
+			batch.pages[after] = read
+		}
 	}
+	f.mutex.Unlock()
+	return read()
 }
 
 func (f *routeFeed) readPage(after, until uint64) (page rpc.FollowRoutesResponse, err error) {
@@ -71,7 +82,7 @@ func (f *routeFeed) publishBatches(ctx context.Context) {
 	for ; ctx.Err() == nil; f.signal.WaitIndefinitely(ctx) {
 		f.mutex.Lock()
 		if previous, version := f.latest, f.state.GetMeta().FeedVersion; version > previous.end {
-			f.latest = f.newBatch(previous.end, version)
+			f.latest = newFeedBatch(previous.end, version)
 			close(previous.superseded)
 		}
 		f.mutex.Unlock()
@@ -99,11 +110,8 @@ func (f *routeFeed) followRoutes(ctx context.Context, request rpc.FollowRoutesRe
 		f.mutex.Lock()
 		batch := f.latest
 		f.mutex.Unlock()
-		switch {
-		case cursor.Version == batch.start && batch.start < batch.end:
-			return batch.readPage()
-		case cursor.Version < batch.end:
-			return f.readPage(cursor.Version, batch.end)
+		if cursor.Version < batch.end {
+			return f.readSharedPage(batch, cursor.Version)
 		}
 		select {
 		case <-batch.superseded:

@@ -34,6 +34,8 @@ type testCluster struct {
 	config  directory.Config
 	sites   [2]*testSite
 	isCut   atomic.Bool
+	// linkDelay holds back each chunk in a relay, and relayedCount counts the relays' connections.
+	linkDelay, relayedCount atomic.Int64
 
 	// mutex guards the fake nodes' disks, because jobs and appends touch several.
 	mutex sync.Mutex
@@ -121,6 +123,7 @@ func (c *testCluster) startRelay(target string) string {
 				_, _ = io.Copy(io.Discard, from)
 				return
 			}
+			time.Sleep(time.Duration(c.linkDelay.Load()))
 			if _, writeErr := to.Write(chunk[:count]); err != nil || writeErr != nil {
 				return
 			}
@@ -132,6 +135,7 @@ func (c *testCluster) startRelay(target string) string {
 			if err != nil {
 				return
 			}
+			c.relayedCount.Add(1)
 			if callee, err := net.Dial("tcp", target); err != nil {
 				_ = caller.Close()
 			} else {

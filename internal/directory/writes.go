@@ -11,20 +11,24 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 )
 
+const (
+	// maxConcurrentPlacements bounds the connections to the other site's leader. After a site's restart all gateways
+	// allocate at once, and a handshake for each would stall both leaders. See journal/allocation-storm.md.
+	maxConcurrentPlacements = 64
+	// placementQueueTimeout leaves a gateway's call the time to complete, so that no volume is created in vain.
+	placementQueueTimeout = 2 * time.Second
+)
+
 func (l *leader) allocateVolume(ctx context.Context, request rpc.AllocateVolumeRequest) (response rpc.AllocateVolumeResponse, err error) {
-	if err := l.checkWritable(); err != nil {
-		return response, err
-	}
 	volume := cluster.Volume{
 		Salt: rand.Uint32(), WriterNode: request.WriterNode, WriterProcess: request.WriterProcess, CreatedUnix: time.Now().Unix(),
 	}
-	site := l.options.Endpoint.Site
-	for _, placing := range []cluster.Site{site, site.GetPeer()} {
-		pair, err := l.placePair(ctx, placing, request)
-		if err != nil {
-			return response, err
-		}
-		volume.Originals[placing], response.Endpoints[placing] = pair.Originals, pair.Endpoints
+	pairs, err := l.placePairs(ctx, request)
+	if err != nil {
+		return response, err
+	}
+	for site, pair := range pairs {
+		volume.Originals[site], response.Endpoints[site] = pair.Originals, pair.Endpoints
 	}
 	// The commit outlives the request, so that a volume which its writer never learns of can be sealed.
 	result, err := l.state.Propose(l.term, state.CreateVolume{Volume: volume, Spare: request.Spare})
@@ -48,6 +52,28 @@ func (l *leader) checkWritable() error {
 		return state.ErrNotImported
 	}
 	return l.sender.CheckLink()
+}
+
+// placePairs returns the originals of a new volume, by site.
+func (l *leader) placePairs(ctx context.Context, request rpc.AllocateVolumeRequest) (pairs [2]rpc.PlaceOriginalsResponse, err error) {
+	select {
+	case l.placements <- struct{}{}:
+		defer func() { <-l.placements }()
+	case <-time.After(placementQueueTimeout):
+		return pairs, rpc.Errorf(rpc.CodeOverloaded, "the allocation waited %s behind others", placementQueueTimeout)
+	case <-ctx.Done():
+		return pairs, context.Cause(ctx)
+	}
+	if err := l.checkWritable(); err != nil {
+		return pairs, err
+	}
+	local := l.options.Endpoint.Site
+	for _, site := range []cluster.Site{local, local.GetPeer()} {
+		if pairs[site], err = l.placePair(ctx, site, request); err != nil {
+			break
+		}
+	}
+	return pairs, err
 }
 
 func (l *leader) placePair(ctx context.Context, site cluster.Site, request rpc.AllocateVolumeRequest) (rpc.PlaceOriginalsResponse, error) {

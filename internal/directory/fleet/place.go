@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -18,13 +19,16 @@ const (
 	// candidateLifetimePerDisk bounds the share of time spent listing candidates: 18,000 disks are listed at most
 	// every 1.8 s, and a small site's for nearly every choice. A new verdict ends the lifetime.
 	candidateLifetimePerDisk = 100 * time.Microsecond
+	// maxStaleChoices is how often one choice drops stale candidates before all are listed again. A listing delays
+	// heartbeats, and late heartbeats make more candidates stale.
+	maxStaleChoices = 16
 	// reservationLifetime covers the time from the choice of a disk to the commit of its volume.
 	reservationLifetime = 500 * time.Millisecond
 )
 
 // candidates caches the disks that may take new copies.
 type candidates struct {
-	disks    []placement.Disk
+	disks    []placement.Disk // sorted by Node
 	listedAt time.Time
 	// reservations holds recent choices, oldest first, so that a burst of allocations spreads out.
 	reservations []reservation
@@ -50,7 +54,8 @@ func (f *Fleet) listCandidates(topology *replicated.Topology, now time.Time) []p
 		return float64(topology.Disks[id].OpenWeight+reserved[id]) / state.ActiveWeight
 	}
 	cache.disks, cache.listedAt = cache.disks[:0], now
-	for _, node := range topology.Nodes {
+	for _, name := range slices.Sorted(maps.Keys(topology.Nodes)) {
+		node := topology.Nodes[name]
 		var meanLoad float64
 		for _, id := range node.Node.Disks {
 			meanLoad += getLoad(id) / float64(len(node.Node.Disks))
@@ -81,15 +86,23 @@ type Target struct {
 }
 
 func (f *Fleet) chooseTargets(topology *replicated.Topology, request placement.Request, now time.Time) (targets []Target) {
-	for _, chosen := range placement.ChooseDisks(f.listCandidates(topology, now), request, f.random) {
-		disk := f.describeDisk(topology, chosen.ID, now)
-		if !disk.isWritable || disk.Machine != chosen.Machine {
-			f.candidates.listedAt = time.Time{}
-			return f.chooseTargets(topology, request, now) // the cache was stale; a fresh list cannot be
+	for attempt := 1; ; attempt++ {
+		chosen := placement.ChooseDisks(f.listCandidates(topology, now), request, f.random)
+		targets = targets[:0]
+		for _, candidate := range chosen {
+			if disk := f.describeDisk(topology, candidate.ID, now); disk.isWritable && disk.Machine == candidate.Machine {
+				targets = append(targets, Target{ID: candidate.ID, Disk: disk})
+			} else {
+				f.candidates.disks = slices.DeleteFunc(f.candidates.disks, func(cached placement.Disk) bool { return cached.ID == candidate.ID })
+			}
 		}
-		targets = append(targets, Target{ID: chosen.ID, Disk: disk})
+		if len(targets) == len(chosen) {
+			return targets
+		}
+		if attempt == maxStaleChoices {
+			f.candidates.listedAt = time.Time{} // a fresh list cannot be stale
+		}
 	}
-	return targets
 }
 
 // ChooseTargets returns up to request.Count disks for a job. request.IsEligible must not call the fleet.
@@ -110,7 +123,7 @@ func (f *Fleet) PlaceOriginals(request rpc.PlaceOriginalsRequest, preferredNode 
 			response.Originals[index] = cluster.Original{
 				Copy: cluster.NewRandomID[cluster.CopyID](), Disk: target.ID, Node: target.Node, Process: target.Process,
 			}
-			f.reserveDisk(target.ID, state.GetOpenWeight(request.Spare), now)
+			f.reserveDisk(target, state.GetOpenWeight(request.Spare), now)
 		}
 	})
 	return response, err
@@ -143,12 +156,13 @@ func (f *Fleet) chooseOriginals(topology *replicated.Topology, avoid []string, p
 	return targets, nil
 }
 
-func (f *Fleet) reserveDisk(id cluster.DiskID, weight int64, now time.Time) {
+func (f *Fleet) reserveDisk(target Target, weight int64, now time.Time) {
 	cache := &f.candidates
-	cache.reservations = append(cache.reservations, reservation{disk: id, weight: weight, chosenAt: now})
-	for index := range cache.disks {
-		if cache.disks[index].ID == id {
-			cache.disks[index].Load += float64(weight) / state.ActiveWeight
+	cache.reservations = append(cache.reservations, reservation{disk: target.ID, weight: weight, chosenAt: now})
+	disks := placement.FindNodeDisks(cache.disks, target.Node)
+	for index := range disks {
+		if disks[index].ID == target.ID {
+			disks[index].Load += float64(weight) / state.ActiveWeight
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sort"
 
 	"github.com/mipic/haystore/internal/cluster"
 )
@@ -73,7 +74,7 @@ func (r rank) isBetter(other rank) bool {
 func (r rank) violatesPreference() bool { return r.degraded+r.avoidance+r.rackUse > 0 }
 
 // ChooseDisks returns request.Count disks on machines that differ from each other and from request.Existing,
-// or fewer if there are not enough.
+// or fewer if there are not enough. disks must be sorted by Node.
 func ChooseDisks(disks []Disk, request Request, random *rand.Rand) []Disk {
 	sample := sampleDisks(disks, request.Prefer, random)
 	meanFreeBytes := getMeanFreeBytes(sample)
@@ -102,12 +103,17 @@ func sampleDisks(disks []Disk, preferred []string, random *rand.Rand) []Disk {
 	for index := range sample {
 		sample[index] = disks[random.IntN(len(disks))]
 	}
-	for index := range disks {
-		if slices.Contains(preferred, disks[index].Node) {
-			sample = append(sample, disks[index])
-		}
+	for _, node := range preferred {
+		sample = append(sample, FindNodeDisks(disks, node)...)
 	}
 	return sample
+}
+
+// FindNodeDisks returns the subslice of disks, which are sorted by Node, that belongs to node.
+func FindNodeDisks(disks []Disk, node string) []Disk {
+	start := sort.Search(len(disks), func(index int) bool { return disks[index].Node >= node })
+	end := sort.Search(len(disks), func(index int) bool { return disks[index].Node > node })
+	return disks[start:end]
 }
 
 func (r *Request) findBestDisk(disks []Disk, copyIndex int, used []Location, meanFreeBytes float64, random *rand.Rand) (best *Disk, bestRank rank) {

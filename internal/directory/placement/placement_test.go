@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -121,12 +122,13 @@ func TestSampleOfALargeSiteKeepsTheRules(t *testing.T) {
 	for index := range disks {
 		disks[index].Rack = "large"
 	}
-	disks[7].Rack = "small"
+	slices.SortFunc(disks, func(a, b Disk) int { return strings.Compare(a.Node, b.Node) })
+	FindNodeDisks(disks, "7")[0].Rack = "small"
 	for range 20 {
 		chosen := ChooseDisks(disks, Request{Count: 2, Prefer: []string{"3"}}, random)
 		require.Equal(t, []string{"3", "7"}, []string{chosen[0].Node, chosen[1].Node}, "the preferred node, and the only one in another rack")
 		chosen = ChooseDisks(disks, Request{Count: 1, IsEligible: func(disk *Disk) bool { return disk.ID == 9 }}, random)
-		require.Equal(t, disks[9:10], chosen)
+		require.Equal(t, FindNodeDisks(disks, "9"), chosen)
 	}
 }
 
