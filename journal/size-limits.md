@@ -28,7 +28,8 @@ Smaller pages in `backup` would not have helped existing files, so the restore s
 
 A volume's tombstones take up to one bit per needle and are never split, so they depend on the needles per volume and not on the
 size of the cluster. A survey page of 100 volumes passes 64 MiB at 5.4 million needles each, or objects of 6 KB in
-volumes of 32 GiB. One volume passes 8 MiB at 67 million needles. Both figures are computed.
+volumes of 32 GiB. One volume passes 8 MiB at 67 million needles. Both figures are computed. Writers therefore close a
+volume at 4,194,304 needles. Volumes that were written before may have more.
 
 ## A full disk
 

@@ -1,7 +1,6 @@
 package writer
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -19,6 +18,8 @@ const (
 	lossMemory  = 10 * time.Second
 	// maxPendingBytes leaves room below the sinks' limit for the record that crosses it.
 	maxPendingBytes = rpc.MaxAppendBacklog / 2
+	// maxNeedleCount keeps a volume's tombstones, which messages and commands never split, at about 512 KiB.
+	maxNeedleCount = 1 << 22
 )
 
 // replicaIndex indexes cluster.Volume.Originals.
@@ -97,12 +98,12 @@ func (v *openVolume) getStallTime(now time.Time) time.Duration {
 }
 
 func (v *openVolume) isFull() bool {
-	return v.sizeBytes >= v.maxBytes || v.nextSequence == math.MaxUint32
+	return v.sizeBytes >= v.maxBytes || v.nextSequence >= maxNeedleCount
 }
 
 // isNearlyFull tells when to open the successor.
 func (v *openVolume) isNearlyFull() bool {
-	return v.isFull() || v.maxBytes-v.sizeBytes < min(v.maxBytes/4, 1<<30)
+	return v.isFull() || v.nextSequence >= maxNeedleCount-maxNeedleCount/32 || v.maxBytes-v.sizeBytes < min(v.maxBytes/4, 1<<30)
 }
 
 func (v *openVolume) getNode(at replicaIndex) string { return v.Originals[at.site][at.position].Node }
