@@ -197,7 +197,7 @@ func (c *testCluster) canSupply(job rpc.Job) bool {
 			return true
 		}
 	}
-	return false
+	return job.NeedleCount == 0
 }
 
 func (n *fakeNode) runJob(ctx context.Context, job rpc.Job) (result rpc.JobResult, err error) {

@@ -128,6 +128,18 @@ func TestVolumeKeepsItsRedundancyUntilAnAbsentOriginalIsAbandoned(t *testing.T) 
 	}
 }
 
+func TestUncreatedVolumeOfADeadMachinePassesTheAuditUnsealed(t *testing.T) {
+	t.Parallel()
+	siteA, siteB := startCluster(t, newTestConfig(), 1, 3)
+	volume := siteA.nodes[0].openVolume()
+	absent := siteA.restartWithoutLastHolder(volume)
+	siteA.awaitReplicas(volume.ID, 0)
+	require.False(t, siteA.getVolume(volume.ID).Sealed)
+	mustCall(siteB, rpc.RemoveNode, rpc.NameRequest{Name: absent.node.Name})
+	siteA.awaitVolume(volume.ID, "empty")
+	siteB.awaitVolume(volume.ID, "empty")
+}
+
 func TestUnsealedVolumeIsRepairedAfterItsLastOriginalIsLost(t *testing.T) {
 	t.Parallel()
 	siteA, siteB := startCluster(t, newTestConfig(), 1, 3)

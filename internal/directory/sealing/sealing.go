@@ -55,11 +55,14 @@ func (t Testimonies) DecideFinalLength(records Records) (length cluster.Sequence
 }
 
 // FindLongestLength returns the most needles that an original testifies to or that a job has copied. A volume without
-// a final length is re-replicated to that length.
+// a final length is re-replicated to that length, which is zero if its files seem never to have been created.
 func (t Testimonies) FindLongestLength(records Records) (longest cluster.Sequence, isFound bool) {
+	absentCount := 0
 	for _, response := range slices.Concat(t[0][:], t[1][:]) {
 		if response.Testimony != rpc.NoTestimony {
 			longest, isFound = max(longest, response.NeedleCount), true
+		} else if response.IsAbsent {
+			absentCount++
 		}
 	}
 	for _, report := range records.listCopies() {
@@ -67,7 +70,7 @@ func (t Testimonies) FindLongestLength(records Records) (longest cluster.Sequenc
 			longest, isFound = max(longest, report.End, report.Info.Stripe.Bounds[cluster.DataFragments]), true
 		}
 	}
-	return longest, isFound
+	return longest, isFound || absentCount >= minRestartedCount
 }
 
 // ListSilentNodes returns the nodes that the originals without a testimony were created on.
