@@ -197,7 +197,15 @@ shared its core with 12 busy loops: no write waited over 0.92 s.
     | 10 | 6 to 9 |
     | any number | 5 to 14 |
 
-    `29a821b` tolerates 10. In its runs 6 of 92 recoveries still took 60 to 87 s; their cause was not examined.
+    `29a821b` tolerates 10. In its runs 6 of 92 recoveries still took 60 to 87 s.
+
+    A later look, on a shared and overloaded machine, timed the phases of a recovery apart. In all 25 rounds (seeds 50
+    and 51), `admin audit` passed 4 to 5 s after the faults, of which 4 s are a fixed sleep. The rest, up to 2 minutes, was the audit's own
+    `admin scrub --all` under load. The slow scrubs ran at a mean share of 5 to 8% of the disk's time, near the scheduler's
+    minimum, and the fast ones at 10 to 13%. The rate-limit spacing was a wrong guess: it was active on one of 51 disk
+    scrubs. Giving a requested scrub the priority of conversions took two slow rounds from 63 and 89 s to 48 and 62 s,
+    and three fast ones from 13, 6 and 6 s to 17, 15 and 7 s, in one pair of runs. It was not adopted. The original 92 rounds
+    were not timed by phase.
 12. **The checker was wrong twice.** It reported the two trial uploads of `haystore dev` as orphans, and now skips what
     precedes the load. And it reported the reset of a delayed 27 MB download, for which the gateway had logged "needle is
     deleted". It now accepts a reset, but no refusal, of an object above 16 MiB whose delete has been sent.

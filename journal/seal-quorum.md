@@ -38,7 +38,7 @@ Before, a volume rarely stayed unsealed with its appends over, so these had litt
 | defect | fix |
 |---|---|
 | Every copy of an unsealed volume counted as complete. One original of 100 needles and two of 40 would have passed the audit. | Copies shorter than the longest are repaired. |
-| A volume without needles, as most spares are, was never repaired, so the audit and `safe-to-restart` would have waited for the operator. | It gets empty replicas. |
+| A volume without needles, as most spares are, was never repaired, so the audit and `safe-to-restart` would have waited for the operator. | It gets empty replicas. The first fix missed volumes whose files had not been created, which the process test hit in a later run. |
 | The repair length only rose, so repairs failed for good once the longest original was lost. | It is the result of the latest recovery. |
 | Only originals gave the final length. The intact one may be copied and then rolled back itself. | Repair copies can raise it, though they do not count towards the three. |
 | Copies on a disk that had failed to mount were not described, so they did not prevent a shortening. | They are. |
@@ -59,3 +59,11 @@ holders wait too. The shorter originals keep their space meanwhile.
   short although that disk might return.
 - A restore seals at the longest copy that it finds, so `--skip-store` has the same effect.
 - As before, a volume with two lost originals and two restarted ones is never sealed.
+
+## A hang that was not reproduced
+
+`admin safe-to-restart --wait` had once waited for over 2 minutes in 64 runs of `TestRunbookRollingRestart`, four at a time on two
+cores. It did not in 64 more runs after this change, nor in 12 before and 12 after it side by side. The defects above cannot explain it,
+since the node in question had not restarted. One untested candidate: the check requires two other *healthy* stores, and probation
+can last that long. Of the 64 runs, 28 failed on requests that got no successful answer, at a load average above 100 from other work.
+The 24 runs side by side all passed.
