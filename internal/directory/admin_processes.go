@@ -75,6 +75,7 @@ func (l *leader) listNodeObstacles(node cluster.Node) (reasons []string, err err
 	if err := l.CheckUploads(node.Name); err != nil && len(node.Disks) > 0 {
 		reasons = append(reasons, err.Error())
 	}
+	fencedLengths := l.ListFencedLengths()
 	err = l.state.View(func(view state.View) error {
 		for _, disk := range node.Disks {
 			ids, err := view.ListDiskVolumeIDs(disk, 0, math.MaxInt)
@@ -86,7 +87,9 @@ func (l *leader) listNodeObstacles(node cluster.Node) (reasons []string, err err
 				if err != nil {
 					return err
 				}
-				if len(reasons) < maxRestartReasons && !planner.IsReadableWithout(l.NewPlannerInput(volume), node.Name) {
+				input := l.NewPlannerInput(volume)
+				input.FencedLength = fencedLengths[id]
+				if len(reasons) < maxRestartReasons && !planner.IsReadableWithout(input, node.Name) {
 					reasons = append(reasons, fmt.Sprintf("volume %s would be readable only from the other site", id))
 				}
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -126,6 +127,35 @@ func TestVolumeKeepsItsRedundancyUntilAnAbsentOriginalIsAbandoned(t *testing.T) 
 			}
 		})
 	}
+}
+
+func TestOnlyCompleteHolderOfAnUnsealedVolumeIsUnsafeToRestart(t *testing.T) {
+	t.Parallel()
+	siteA, _ := startCluster(t, newTestConfig(), 1, 3)
+	volume := siteA.nodes[0].openVolume(40, 100, 40, 100)
+	jobStarted, resumeJob := make(chan struct{}), make(chan struct{})
+	notifyJobStarted := sync.OnceFunc(func() { close(jobStarted) })
+	for _, node := range siteA.nodes {
+		node.editLocked(func() {
+			node.interceptJob = func(ctx context.Context) error {
+				notifyJobStarted()
+				select {
+				case <-resumeJob:
+				case <-ctx.Done():
+				}
+				return ctx.Err()
+			}
+		})
+	}
+	siteA.restartWithoutLastHolder(volume)
+	isSafe := func(index int) bool {
+		return mustCall(siteA, rpc.CheckRestart, rpc.NameRequest{Name: volume.Originals[0][index].Node}).Safe
+	}
+	<-jobStarted
+	waittest.WaitUntil(t, "the holder of 40 needles is safe to restart", func() bool { return isSafe(0) })
+	require.False(t, isSafe(1), "no other node of the site has needles 40 to 99")
+	close(resumeJob)
+	waittest.WaitUntil(t, "the holder of 100 needles is safe to restart", func() bool { return isSafe(1) })
 }
 
 func TestUncreatedVolumeOfADeadMachinePassesTheAuditUnsealed(t *testing.T) {

@@ -90,7 +90,7 @@ func (l *layout) countCopies(filter func(Disk) bool) int {
 func isAvailable(disk Disk) bool { return disk.Availability == Available }
 
 // IsReadableWithout reports whether the site can serve every needle of a volume from settled disks of other nodes.
-// It needs only Volume and Disks of the input.
+// It needs only Volume, Disks and FencedLength of the input.
 func IsReadableWithout(input Input, node string) bool {
 	l := newLayout(&input)
 	return input.Volume.Empty || l.countCopies(func(disk Disk) bool { return disk.IsSettled && disk.Node != node }) >= l.requiredCount

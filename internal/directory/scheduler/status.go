@@ -72,3 +72,17 @@ func (s *Scheduler) ListShortfalls(start cluster.VolumeID, limit int) (response 
 	}
 	return response
 }
+
+// ListFencedLengths returns planner.Input.FencedLength for each volume that has one. The caller must not hold a view
+// of the state, because a round opens one under the mutex.
+func (s *Scheduler) ListFencedLengths() map[cluster.VolumeID]*cluster.Sequence {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	lengths := map[cluster.VolumeID]*cluster.Sequence{}
+	for id, e := range s.entries {
+		if e.fencedLength != nil {
+			lengths[id] = e.fencedLength
+		}
+	}
+	return lengths
+}
