@@ -220,3 +220,10 @@ func TestRolledBackOriginalsDoNotOverrideACopyOnADetachedDisk(t *testing.T) {
 	require.EqualValues(t, 100, length)
 	require.False(t, testimonies.MayShorten(100, records))
 }
+
+// The simulation cannot cover this limit, because it never reports an intact original as lost.
+func TestTwoRestartedOriginalsGiveNoFinalLengthEvenIfTheOthersAreLost(t *testing.T) {
+	restarted := rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: 40}
+	_, isFinal := Testimonies{{restarted, restarted}}.DecideFinalLength(Records{{}, {IsLost: [2]bool{true, true}}})
+	require.False(t, isFinal)
+}
