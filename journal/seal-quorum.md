@@ -38,6 +38,7 @@ Before, a volume rarely stayed unsealed with its appends over, so these had litt
 | defect | fix |
 |---|---|
 | Every copy of an unsealed volume counted as complete. One original of 100 needles and two of 40 would have passed the audit. | Copies shorter than the longest are repaired. |
+| `safe-to-restart` still counted the shorter copies, so it passed the site's only complete holder during that repair. | It takes the length of the latest recovery from the scheduler. A new leader has none until its first recovery. |
 | A volume without needles, as most spares are, was never repaired, so the audit and `safe-to-restart` would have waited for the operator. | It gets empty replicas. The first fix missed volumes whose files had not been created, which the process test hit in a later run. |
 | The repair length only rose, so repairs failed for good once the longest original was lost. | It is the result of the latest recovery. |
 | Only originals gave the final length. The intact one may be copied and then rolled back itself. | Repair copies can raise it, though they do not count towards the three. |
