@@ -121,6 +121,8 @@ in three runs after reads had become twice as cheap.
 
 ## False "link is down"
 
+[link-monitor](link-monitor.md) has the cause, and the monitor that replaced this one.
+
 Overloads raised 1 or 2 false alarms per run. They disappeared with the changes to reads and dials that shortened the run queues; one
 more came in about 40 later runs. Three changes to the probes themselves failed:
 
@@ -135,8 +137,6 @@ and none of 64 afterwards. On a machine whose host also took CPU time, with 32 c
 
 ## Open
 
-- A saturated gateway refuses uploads up to 3 s after a cut. The kernel's receive times on the link's connections would
-  not depend on the run queue.
 - The shedder sees the wait before a handler starts, but not that of its internal calls.
 - Up to 22 volumes are abandoned while they open during a CPU overload.
 - Cold nodes have much less capacity for their first seconds. One profile had 60% in the first touch of the record

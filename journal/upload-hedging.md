@@ -62,7 +62,24 @@ Not built: hedging as soon as three replicas have confirmed. The remote pair con
 about 32, so it would save 10 ms for a local fault and nothing for a remote one. Nor sharing what reads and appends learn: at
 70% load a fault delays an estimated 0.5% of the uploads in a run, so it is not what sets the p99.
 
+## Is the backoff redundant?
+
+A lost hedge both adds to `backoff` ([tail-at-peak](tail-at-peak.md)) and raises `referenceMedian`, which looks like one mechanism too many.
+`BenchmarkStoreFault`, 8 s, alternately, on 8 cores of a busy 32-core machine:
+
+| | both | without `backoff` |
+|---|---|---|
+| no fault, 2,380 requests/s: hedges | 134, 153, 213 | 259, 652, 391 |
+| image upload p99, ms | 71, 67, 82 | 72, 208, 162 |
+| slow network, 1,680 requests/s: hedges | 166, 77, 169 | 134, 108, 170 |
+| image upload p99 against healthy | 1.32, 0.82, 1.84 | 1.31, 1.70, 1.28 |
+
+Both stay. Near the peak the backoff halves the hedges, and with a fault the runs do not differ. `referenceMedian` cannot replace it: it never
+exceeds the median, so it only limits the delay. Removing it instead was not tried, since it is what makes a gateway leave a slow store.
+
 ## Late replies in a one-way cut
+
+[link-monitor](link-monitor.md) has since replaced this rule, and the counting of probe intervals.
 
 Any reply from the other site used to restart the link's timeout. The audit found refusals after 2.19 s when only this site's
 direction was cut and paused peers answered old requests a second later. A reply now counts as of its request, less

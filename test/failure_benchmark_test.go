@@ -79,6 +79,7 @@ func BenchmarkStoreFault(b *testing.B) {
 				b.Log("the target did not become suspect")
 			}
 			c.reportLogEvents(start, `reason=(slow|failed)`, "abandoned-volumes")
+			b.ReportMetric(c.sumMetric("haystore_writer_hedges_total"), "append-hedges")
 		})
 	}
 }
