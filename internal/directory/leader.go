@@ -30,8 +30,8 @@ type leader struct {
 	term    context.Context
 	sender  *sitesync.Sender
 	deletes *deleteQueue
-	// placements holds an element for each placePairs in progress.
-	placements chan struct{}
+	// placementSemaphore holds an element for each placePairs in progress.
+	placementSemaphore chan struct{}
 }
 
 func (d *Directory) leadTerm(term context.Context) {
@@ -67,7 +67,7 @@ func (d *Directory) initializeState(term context.Context) {
 func (d *Directory) newLeader(term context.Context) *leader {
 	options, config := d.options, d.options.Config
 	l := &leader{
-		Directory: d, term: term, placements: make(chan struct{}, maxConcurrentPlacements),
+		Directory: d, term: term, placementSemaphore: make(chan struct{}, maxConcurrentPlacements),
 		sender:  sitesync.NewSender(d.state, options.PeerDirectory, options.Logger),
 		deletes: newDeleteQueue(config.DeletesPerSecond),
 		Fleet: fleet.New(fleet.Options{

@@ -57,10 +57,10 @@ func (l *leader) checkWritable() error {
 // placePairs returns the originals of a new volume, by site.
 func (l *leader) placePairs(ctx context.Context, request rpc.AllocateVolumeRequest) (pairs [2]rpc.PlaceOriginalsResponse, err error) {
 	select {
-	case l.placements <- struct{}{}:
-		defer func() { <-l.placements }()
+	case l.placementSemaphore <- struct{}{}:
+		defer func() { <-l.placementSemaphore }()
 	case <-time.After(placementQueueTimeout):
-		return pairs, rpc.Errorf(rpc.CodeOverloaded, "the allocation waited %s behind others", placementQueueTimeout)
+		return pairs, rpc.Errorf(rpc.CodeOverloaded, "%d other placements were in progress for %s", maxConcurrentPlacements, placementQueueTimeout)
 	case <-ctx.Done():
 		return pairs, context.Cause(ctx)
 	}

@@ -127,7 +127,7 @@ func (m *Monitor) pollIfDue(minDelay time.Duration) {
 		return
 	}
 	for _, p := range *m.probers.Load() {
-		p.poll(now)
+		p.pollPeer(now)
 	}
 	switch wasDown, isDown := m.updateVerdict(now); {
 	case isDown && !wasDown:

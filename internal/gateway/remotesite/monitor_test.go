@@ -177,7 +177,7 @@ func TestSlowPeerKeepsItsConnectionAndEveryReplyCounts(t *testing.T) {
 	f.first.stall.Lock()
 	for range probeCount {
 		now += pollInterval
-		p.poll(now)
+		p.pollPeer(now)
 	}
 	f.first.stall.Unlock()
 	waittest.WaitUntil(t, "the last probe is answered", func() bool {
@@ -193,8 +193,8 @@ func TestSilentConnectionIsReplaced(t *testing.T) {
 	p := f.connectFirstPeer()
 	stream := p.stream
 	f.first.stall.Lock()
-	p.poll(0)
-	p.poll(peerTimeout + 1)
+	p.pollPeer(0)
+	p.pollPeer(peerTimeout + 1)
 	f.first.stall.Unlock()
 	require.NotSame(t, stream, f.waitForProber(f.first).stream)
 	require.Len(t, f.resample, 1)

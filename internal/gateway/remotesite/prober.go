@@ -66,9 +66,9 @@ func (p *prober) replaceStreamLocked(stream *rpc.PingStream) {
 	p.stream, p.sentAt = stream, nil
 }
 
-// poll records the replies that have arrived, and sends a probe or else asks for a new connection. It does nothing if an
+// pollPeer records the replies that have arrived, and sends a probe or else asks for a new connection. It does nothing if an
 // earlier poll is still running.
-func (p *prober) poll(now time.Duration) {
+func (p *prober) pollPeer(now time.Duration) {
 	if !p.mutex.TryLock() {
 		return
 	}
