@@ -45,8 +45,8 @@ func measureCutDuringOverload(b *testing.B, rate float64, cutFrom [2]bool) {
 	c.SetLinkCut(cutFrom)
 	c.reportRefusalLatency()
 	wait()
-	// A gateway's last verdict counts. It precedes the cut if a false alarm has lasted until then.
-	linkDownEvents, delayByNode := c.findLogEvents(overloadStart, `link is down`), map[string]float64{}
+	linkDownEvents, delayByNode := c.findLogEvents(cutAt, `link is down`), map[string]float64{}
+	require.Len(b, linkDownEvents, len(c.ListNodes()), "expected one verdict per gateway after the cut")
 	for _, event := range linkDownEvents {
 		delayByNode[strings.Fields(event.line)[0]] = event.time.Sub(cutAt).Seconds()
 	}
@@ -54,7 +54,7 @@ func measureCutDuringOverload(b *testing.B, rate float64, cutFrom [2]bool) {
 	require.Len(b, delays, len(c.ListNodes()))
 	b.ReportMetric(delays[len(delays)/2], "median-s-to-refuse")
 	b.ReportMetric(delays[len(delays)-1], "max-s-to-refuse")
-	b.ReportMetric(float64(len(linkDownEvents)-len(c.findLogEvents(cutAt, `link is down`))), "false-alarms")
+	b.ReportMetric(float64(len(c.findLogEvents(overloadStart, `link is down`))-len(linkDownEvents)), "false-alarms")
 }
 
 // reportRefusalLatency sends uploads to every gateway during the first seconds of a cut, and reports what clients see.
