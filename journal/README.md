@@ -43,6 +43,7 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | [directory-wake-ups](directory-wake-ups.md) | Why did an almost idle directory cost a fifth as much as the nodes? |
 | [size-limits](size-limits.md) | Which messages can outgrow a limit, and what does a member do on a full disk? |
 | [handshake-storm](handshake-storm.md) | Why did a restart of all nodes keep the directory down? |
+| [scaling-runs](scaling-runs.md) | How does goodput scale on separate machines, and does P4 hold at 1,000 nodes? |
 | [allocation-storm](allocation-storm.md) | Why did the directories not recover when all gateways opened volumes at once? |
 | **Speed** | |
 | [baseline](baseline.md) | Which commit and figures is later speed work measured against? |

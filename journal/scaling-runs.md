@@ -1,0 +1,28 @@
+# The scaling curve and P4 on separate machines
+
+## Problem
+
+The first curve mixed builds and queue limits: 164, 149, 147 and 138 requests/s per one-core node at 2 x 8, 32, 100 and 500. No run had
+offered the design's 250 requests/s per node. The check of P4 on 1,000 machines was void, because its window began before the cut was complete.
+
+## Choices
+
+| question | options | chosen |
+|---|---|---|
+| P4 at 1,000 nodes | 1,000 machines again; several nodes on each of fewer machines | five nodes on each of 200. The budget allowed one run on 1,000 machines, and it was spent. The probes, leases and allocations depend on the node count, and a partition of 200 machines takes 2 s instead of 15 |
+| cores per node | one carried 160 requests/s with its generator | two, which carry 380 to 430 |
+| the recorders' place | inside the sites, a cut separates them from half of the gateways | a third site, which reaches both |
+| the window of a cut | | from the end of the partition step to the start of the heal, less 150 ms at each end. A write that began earlier counts only from the window's start, so these runs bound the refusal of new writes, and not the time to notice a cut |
+
+docs/scaling.md has the figures.
+
+## What the runs found
+
+- **A rehearsal with 2 x 512 nodes on 64 machines** broke no promise, but its first 15 s showed the
+  [burst of allocations](allocation-storm.md). At 2 x 1,500 that kept both directories down. With the fix, 2 x 500 nodes started cold without it.
+  Sixteen nodes on two cores also starved each other: read p99 was 0.9 to 2.8 s in the phases with uploads.
+- **The dark site exceeded two-core machines.** A rehearsal at 2 x 8 had carried it without a failure, at a read p99 of 523 ms, so we kept the
+  load. The three measured sizes then shed 2 to 6% of the reads. The same load on four cores, run to test that explanation, broke no promise.
+  Its generators still had 153 timeouts. Their examples were slow bodies from two machines, whose logs show no error; the cause is not established.
+- **Late refusals** need no detector fault: at 2 x 8 the three uploads began 3 s after the gateway had declared the link down, and waited with
+  the reads. Shedding starts after a second of queueing, and a request that is already queued is not refused earlier. We left that alone.
