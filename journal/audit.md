@@ -2,7 +2,8 @@
 
 A model that had written none of the store wrote `test/audit` from the promises and `docs/`, and ran it. No human has
 reviewed the result. The same model wrote the fixes of findings 1 to 9, except the one for finding 2. Another model,
-which wrote no product code, extended the audit and ran [the second round](#second-round).
+which wrote no product code, extended the audit and ran [the second round](#second-round). A third, which wrote no code, ran
+[the third](#third-round).
 
 ## Promises and how each is checked
 
@@ -212,3 +213,73 @@ shared its core with 12 busy loops: no write waited over 0.92 s.
     A review found both exemptions too wide. The first also covered the load's first second and any time that did not parse,
     and is now the set of IDs listed before the load. A reset now has to precede the range's last 4 MiB segment, or follow a
     stall with over 64 KiB to send, and the client's own timeout never counts as one.
+
+## Third round
+
+Commit `1be763b`, on one 32-core machine. Sealing, the link monitor and allocation had changed since the second round.
+
+| new promise | check |
+|---|---|
+| one intact original of an open volume is enough, even while it is unreachable | `TestOneIntactOriginalLosesNothing` and `TestRolledBackOriginalsDoNotSealAnOpenVolume` passed. Random faults hardly ever roll back three originals of one volume. |
+| a volume without a final length is read and repaired | `TestDeadMachineAfterRestartOfEveryProcess` passed; finding 14 shows it under random faults |
+| a saturated gateway notices a cut within 1.5 s, and overload does not pass for a cut | `BenchmarkCutDuringOverload`, below |
+| a burst of allocations leaves the directories available | only `TestBurstOfAllocationsOpensFewConnectionsAcrossTheLink`, which passed; the audit has 16 gateways |
+| a member with a full disk exits and loses nothing | only `TestFullDiskEndsTheProcessAndLosesNothing`, which passed; no random fault fills a member's disk |
+
+### Runs
+
+`audit run` with seeds 70 to 73, side by side for 20 minutes each at a load average of up to 54, found no violation.
+
+| faults | uploads acknowledged | reads over 60 s after a delete | reads that had to succeed | writes during a cut | longest wait of one | longest visibility after a delete |
+|---|---|---|---|---|---|---|
+| 482 | 96,332 | 330,598 | 81,915 | 29,255 | 1.18 s | 5.6 s |
+
+Seeds 70 and 71 refused 3,840 uploads as `unavailable`. Each burst of them followed a fault that took a directory's majority.
+
+`TestRandomFaults` with `-faults.duration 4m`, side by side, passed with seeds 110, 111 and 113 (29,171 uploads). **Seed 112 failed** in
+its last epoch (finding 13), after 10,257 uploads and without a wrong answer, and so made no final reads. It was not rerun.
+
+`BenchmarkCutDuringOverload` ran once on the idle machine, with `-load.peak 2400`. No upload was acknowledged, none of 384 was refused
+late, and there was no false alarm.
+
+| | both directions | one direction | closed loop |
+|---|---|---|---|
+| slowest verdict | 1.37 s | 1.28 s | 1.31 s |
+| slowest response | 1.82 s | 1.36 s | 1.54 s |
+
+Its assertion (`527d55e`) requires exactly one verdict from each gateway after the cut. That is stricter than before `9501b38`, when only the
+total counted. But the load now continues for 5 s after the cut instead of 10, and late refusals and false alarms are reported, not asserted.
+
+### The records of the scaling runs
+
+A separate script recomputed the [fault runs on separate machines](../docs/scaling.md#faults) from their raw records, with the windows
+untrimmed. A wait is a request's whole duration, for writes sent from 5 s before a window until 1 s after it.
+
+| nodes, and cores per machine | 2 x 8, 2 | 2 x 32, 2 | 2 x 100, 2 | 2 x 32, 4 | 2 x 500, 2 |
+|---|---|---|---|---|---|
+| acknowledged uploads | 1,352 | 5,301 | 16,093 | 5,297 | 16,194 |
+| longest wait of a write, link cut | 1.07 s | 1.22 s | 1.36 s | 1.30 s | 1.53 s |
+| the same, dark site | **3.21 s** | 1.50 s | **3.19 s** | 1.23 s | 1.15 s |
+| writes that waited over 2 s | **3** | 0 | **3** | 0 | 0 |
+| gateways that got a write during the link cut | 12 of 16 | 60 of 64 | 184 of 200 | 60 of 64 | 918 of 1,000 |
+| failed reads, link cut | 0 | 0 | 0 | 0 | 0 |
+| failed reads, dark site; all 503 | **16** at 1 gateway | **38** at 3 | **322** at 16 | 0 | 0 |
+
+No run had a write acknowledged within a cut, a 404 before a delete, a wrong body or an object served over 0.16 s after its delete.
+The windows and the exemption of the dark site's gateways hid no violation. The runs leave three things unchecked:
+
+- The recorders' load skips 4 machines (16 of 200), whose gateways only the final sweep reads.
+- No cut outlasted a lease.
+- The disks were not read, so nothing shows two copies in each site.
+
+### Findings
+
+13. **A removed parity fragment stalls its disk's scrubbing for twice `repair_timeout`.** In seed 112, one store's scrub cursor stood
+    still for the last 134 s, so flipped bits outlasted the test's 2 minutes. The scrub had just verified a parity fragment of a volume
+    whose last object had been deleted 2 s before, and the fragment was removed. `patchParity` turns `volume.ErrClosed` from
+    `LoadStripeIndexes` into `rpc.ErrNotHeld`, which `repairCopy` retries, for 238 s by default. No stack was taken in the run, but a unit
+    test that removes a damaged fragment between `Verify` and `repairCopy` reproduces the stall: 7.96 s for parity with a timeout of 4 s,
+    and 8 ms for data. No answer is wrong. Returning `ErrClosed` unchanged ends the repair in 7 ms.
+14. **One volume was never sealed** (seed 71), although every node was up. Two of its originals were wiped within 5 s and the other two
+    restarted, which is the [known limit](seal-quorum.md#what-remains). It kept two replicas in each site, but its deleted needle stayed
+    on disk. The audit does not know the bytes of an unacknowledged upload, and this was one; an acknowledged one would have failed the run.
