@@ -142,6 +142,9 @@ func (p *repair) patchNeedle(ctx context.Context, sources *source.Set, sequence 
 // patchParity encodes the blocks again from verified needles.
 func (p *repair) patchParity(ctx context.Context, sources *source.Set, blocks index.Extent) error {
 	indexes, err := p.held.LoadStripeIndexes()
+	if errors.Is(err, volume.ErrClosed) {
+		return err
+	}
 	if err != nil {
 		return classifyReadError(p.held, err)
 	}

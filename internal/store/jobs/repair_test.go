@@ -1,0 +1,35 @@
+package jobs
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/units"
+)
+
+// A copy that is removed between its verification and its repair needs no repair, so no attempt is repeated.
+func TestRepairOfARemovedFragmentIsNotRetried(t *testing.T) {
+	for name, fragment := range map[string]int{"data": 0, "parity": 5} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t)
+			c.generateRecords(40, 50_000)
+			c.config.RepairTimeout = units.Duration(64 * time.Hour) // the first retry would wait for an hour
+			holder := c.restartNode(c.addStripe(siteA)[fragment])
+			holder.flipAreaByte(100)
+			held := holder.getCopy()
+			report, err := held.Verify(t.Context(), nil)
+			require.NoError(t, err)
+			found := damage{needles: report.BadNeedles, parityRanges: report.BadRanges}
+			require.Equal(t, 1, found.countParts())
+			holder.removeCopy(held.GetInfo().Copy)
+
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			require.Zero(t, holder.runner.repairCopy(ctx, held, found))
+			require.NoError(t, ctx.Err())
+		})
+	}
+}
