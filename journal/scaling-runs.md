@@ -12,7 +12,7 @@ offered the design's 250 requests/s per node. The check of P4 on 1,000 machines 
 | P4 at 1,000 nodes | 1,000 machines again; several nodes on each of fewer machines | five nodes on each of 200. The budget allowed one run on 1,000 machines, and it was spent. The probes, leases and allocations depend on the node count, and a partition of 200 machines takes 2 s instead of 15 |
 | cores per node | one carried 160 requests/s with its generator | two, which carry 380 to 430 |
 | the recorders' place | inside the sites, a cut separates them from half of the gateways | a third site, which reaches both |
-| the window of a cut | | from the end of the partition step to the start of the heal, less 150 ms at each end. A write that began earlier counts only from the window's start, so these runs bound the refusal of new writes, and not the time to notice a cut |
+| the window of a cut | | from the end of the partition step to the start of the heal, less 150 ms at each end. A write that began earlier counts only from the window's start, so an independent recount also timed whole writes, from 5 s before it |
 
 docs/scaling.md has the figures.
 
