@@ -279,7 +279,7 @@ The windows and the exemption of the dark site's gateways hid no violation. The 
     whose last object had been deleted 2 s before, and the fragment was removed. `patchParity` turns `volume.ErrClosed` from
     `LoadStripeIndexes` into `rpc.ErrNotHeld`, which `repairCopy` retries, for 238 s by default. No stack was taken in the run, but a unit
     test that removes a damaged fragment between `Verify` and `repairCopy` reproduces the stall: 7.96 s for parity with a timeout of 4 s,
-    and 8 ms for data. No answer is wrong. It now returns `ErrClosed` unchanged, which ends the repair in 7 ms.
+    and 8 ms for data. No answer is wrong. It now returns `ErrClosed` unchanged, which ends the repair in 7 ms. Seed 112 passed with that.
 14. **One volume was never sealed** (seed 71), although every node was up. Two of its originals were wiped within 5 s and the other two
     restarted, which is the [known limit](seal-quorum.md#what-remains). It kept two replicas in each site, but its deleted needle stayed
     on disk. The audit does not know the bytes of an unacknowledged upload, and this was one; an acknowledged one would have failed the run.
