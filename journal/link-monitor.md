@@ -107,3 +107,7 @@ The emulator's cut drops no packets. So one run of each version also dropped tho
 - The delete of an object above 16 MiB reads its manifest first. If only the other site can serve it, a cut does not interrupt that read.
 - False alarms had been seen in two tests under `go test -race -short`. Three concurrent copies of the gateway's and the writer's tests on
   four cores showed none, with either monitor.
+- On two cores beside another package of process tests, `test/operations` failed in three of four runs. Two of them had false alarms, in
+  `TestRunbookRollingRestart` and `TestRunbookRotateSecrets`; in the first, the directories' sync stalled for 2 s as well. Alone on two cores
+  it passed three of three runs, as did the previous monitor. Under far heavier starvation both monitors raised false alarms. Whether the
+  shorter timeout makes them more frequent is not established.
