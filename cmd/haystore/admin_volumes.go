@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -100,21 +101,30 @@ func newAuditCommand(flags *adminFlags) *cobra.Command {
 	command.Flags().BoolVar(&printsJSON, "json", false, "print a JSON array")
 	command.Flags().BoolVar(&waits, "wait", false, "show the progress of the repairs, and return when no volume lacks a copy")
 	return flags.bindSession(command, func(ctx context.Context, session *adminSession, _ []string) error {
-		shortfalls, err := session.listSurveyedShortfalls(ctx, waits)
-		// A volume may begin to lack a copy between the survey and the list.
-		for waits && err == nil && len(shortfalls) > 0 {
-			wakeup.Sleep(ctx, time.Second)
-			shortfalls, err = session.listSurveyedShortfalls(ctx, waits)
-		}
-		if shortfalls == nil && err != nil {
-			return err
+		var shortfalls []admin.Shortfall
+		var err error
+		for ; ; wakeup.Sleep(ctx, time.Second) {
+			// The survey is checked before the list is read: in the other order, an empty list could precede its end.
+			surveyErr := session.waitForCondition(ctx, waits, func() (string, error) { return session.describeSurvey(ctx, waits) })
+			if _, isUnmet := errors.AsType[unmetConditionError](surveyErr); surveyErr != nil && !isUnmet {
+				return surveyErr
+			}
+			var bySite [2][]admin.Shortfall
+			err = errors.Join(surveyErr, session.runInSites(func(site cluster.Site) (err error) {
+				bySite[site], err = session.client.ListShortfalls(ctx, site)
+				return err
+			}))
+			// A volume may have begun to lack a copy since the survey.
+			if shortfalls = slices.Concat(bySite[:]...); !waits || err != nil || len(shortfalls) == 0 {
+				break
+			}
 		}
 		if len(shortfalls) > 0 {
 			err = errors.Join(fmt.Errorf("%d volumes lack copies", len(shortfalls)), err)
 		}
 		switch {
 		case printsJSON:
-			return errors.Join(err, writeIndentedJSON(session.output, shortfalls))
+			return errors.Join(err, writeIndentedJSON(session.output, append([]admin.Shortfall{}, shortfalls...)))
 		case len(shortfalls) > 0:
 			return errors.Join(err, printShortfalls(admin.NewTable(session.output), shortfalls))
 		case err == nil:
@@ -178,19 +188,4 @@ func (s *adminSession) waitForCondition(ctx context.Context, waits bool, findObs
 		}
 		return obstacle == "", err
 	})
-}
-
-// listSurveyedShortfalls returns nil only if the survey could not be read. It checks the survey before it reads the
-// list: in the other order, an empty list could precede the survey's end.
-func (s *adminSession) listSurveyedShortfalls(ctx context.Context, waits bool) ([]admin.Shortfall, error) {
-	surveyErr := s.waitForCondition(ctx, waits, func() (string, error) { return s.describeSurvey(ctx, waits) })
-	if _, isUnmet := errors.AsType[unmetConditionError](surveyErr); surveyErr != nil && !isUnmet {
-		return nil, surveyErr
-	}
-	var bySite [2][]admin.Shortfall
-	err := s.runInSites(func(site cluster.Site) (err error) {
-		bySite[site], err = s.client.ListShortfalls(ctx, site)
-		return err
-	})
-	return append(append([]admin.Shortfall{}, bySite[0]...), bySite[1]...), errors.Join(surveyErr, err)
 }
