@@ -32,7 +32,7 @@ func BenchmarkCutDuringOverload(b *testing.B) {
 }
 
 func measureCutDuringOverload(b *testing.B, rate float64, cutFrom [2]bool) {
-	const timeBeforeCut, timeAfterCut = 10 * time.Second, 5 * time.Second
+	const timeBeforeCut, timeAfterCut = 10 * time.Second, 10 * time.Second
 	config := newMixConfig()
 	config.Concurrency, config.PreloadCount = 2000, 300
 	c := startBenchCluster(b, harness.ReleaseBuild)
