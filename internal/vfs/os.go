@@ -100,8 +100,15 @@ func (OS) Lock(path string) (io.Closer, error) {
 func (OS) GetUsage(path string) (Usage, error) {
 	var status unix.Statfs_t
 	err := retryInterrupted(func() error { return unix.Statfs(path, &status) })
-	usage := Usage{TotalBytes: int64(status.Blocks) * status.Frsize, AvailableBytes: int64(status.Bavail) * status.Frsize}
-	return usage, wrapError("statfs", path, err)
+	if err != nil {
+		return Usage{}, wrapError("statfs", path, err)
+	}
+	var entry unix.Stat_t
+	err = retryInterrupted(func() error { return unix.Stat(path, &entry) })
+	return Usage{
+		TotalBytes: int64(status.Blocks) * status.Frsize, AvailableBytes: int64(status.Bavail) * status.Frsize,
+		TotalInodes: status.Files, AvailableInodes: status.Ffree, Device: entry.Dev,
+	}, wrapError("stat", path, err)
 }
 
 // osFile uses a raw descriptor, because os.File offers preadv2 and pwritev only through a callback that allocates.

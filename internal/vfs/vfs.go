@@ -41,6 +41,10 @@ const (
 type Usage struct {
 	TotalBytes     int64
 	AvailableBytes int64
+	// TotalInodes is zero if the file system has no fixed number of them.
+	TotalInodes, AvailableInodes uint64
+	// Device identifies the file system within the machine. It is zero if unknown.
+	Device uint64
 }
 
 // FS is a file system. A created, renamed or removed entry is durable only after SyncDirectory of its parent.
