@@ -1,0 +1,111 @@
+// Package audit decides whether a site's volumes are safe, from evidence about each shard. It performs no I/O.
+package audit
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// Evidence is what is known about a shard beyond its record.
+type Evidence struct {
+	Node, Machine string
+	// Problem is empty if the shard counts. Otherwise it is a predicate, such as "is unreachable".
+	Problem string
+}
+
+// AssessVolume returns nil if the volume has its full redundancy in this site.
+func AssessVolume(volume *state.Volume, getEvidence func(state.Copy) Evidence) *rpc.Shortfall {
+	if volume.Empty {
+		return nil
+	}
+	shortfall := rpc.Shortfall{Volume: volume.Volume.ID, RequiredCount: 1, NominalCount: cluster.ReplicasPerSite}
+	stripe := volume.FindStripe()
+	if stripe != nil {
+		shortfall.RequiredCount, shortfall.NominalCount = cluster.DataFragments, cluster.StripeFragments
+	}
+	var reasons []string
+	counted, recordedCount := shardMachines{}, 0
+	for _, stored := range volume.Copies {
+		if !stored.IsInLayout(stripe) {
+			continue
+		}
+		recordedCount++
+		evidence := getEvidence(stored)
+		if problem := describeShardProblem(volume, stored, evidence); problem != "" {
+			reasons = append(reasons, fmt.Sprintf("copy %s on node %s %s", stored.ID, evidence.Node, problem))
+		} else {
+			counted.addShard(stored, evidence.Machine)
+		}
+	}
+	independentCount := counted.countIndependent()
+	if independentCount >= shortfall.NominalCount {
+		return nil
+	}
+	if independentCount < recordedCount-len(reasons) {
+		reasons = append(reasons, "some copies duplicate each other or share a machine")
+	}
+	if recordedCount < shortfall.NominalCount {
+		reasons = append(reasons, fmt.Sprintf("%d of %d copies are on no known disk", shortfall.NominalCount-recordedCount, shortfall.NominalCount))
+	}
+	// Fragments that share a machine give no redundancy, but they still decode.
+	shortfall.ReadableCount = max(independentCount, min(len(counted), shortfall.RequiredCount))
+	shortfall.Reason = strings.Join(reasons, "; ")
+	return &shortfall
+}
+
+func describeShardProblem(volume *state.Volume, stored state.Copy, evidence Evidence) string {
+	switch {
+	case stored.Damaged:
+		return "is damaged"
+	case !volume.IsComplete(stored):
+		return "lacks needles"
+	}
+	return evidence.Problem
+}
+
+// shardKey is equal for files that cannot stand in for two shards: the reports of one replica, or of one fragment index.
+type shardKey struct {
+	replica  cluster.CopyID
+	fragment uint8
+}
+
+// shardMachines lists the machines that hold each shard.
+type shardMachines map[shardKey][]string
+
+func (s shardMachines) addShard(stored state.Copy, machine string) {
+	key := shardKey{replica: stored.ID}
+	if stored.Stripe != nil {
+		key = shardKey{fragment: stored.Fragment}
+	}
+	s[key] = append(s[key], machine)
+}
+
+// countIndependent returns the size of a maximum matching of shards and machines, found by augmenting paths.
+func (s shardMachines) countIndependent() int {
+	matches := map[string]shardKey{}
+	var visited []string
+	var augmentMatching func(shardKey) bool
+	augmentMatching = func(shard shardKey) bool {
+		for _, machine := range s[shard] {
+			if slices.Contains(visited, machine) {
+				continue
+			}
+			visited = append(visited, machine)
+			if matched, isMatched := matches[machine]; !isMatched || augmentMatching(matched) {
+				matches[machine] = shard
+				return true
+			}
+		}
+		return false
+	}
+	for shard := range s {
+		visited = visited[:0]
+		augmentMatching(shard)
+	}
+	return len(matches)
+}
