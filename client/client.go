@@ -15,6 +15,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/mipic/haystore/internal/hedge"
@@ -66,6 +67,8 @@ type Client struct {
 	gateways  *gatewaySet
 	locations *locations.Cache
 	hedges    hedgePolicy
+	// readsNeedToken is set once a configured gateway has refused an anonymous lookup. Until then no location hint gets the token.
+	readsNeedToken atomic.Bool
 }
 
 // New returns a client. It does not contact the cluster.
@@ -80,9 +83,9 @@ func New(options Options) (*Client, error) {
 	options.MaxAttempts = cmp.Or(options.MaxAttempts, 8)
 	options.StallTimeout = cmp.Or(options.StallTimeout, 10*time.Second)
 	if options.Transport == nil {
-		options.Transport = newTransport()
+		options.Transport = NewTransport()
 	}
-	c := &Client{options: options, http: &http.Client{Transport: options.Transport}, gateways: &gatewaySet{}}
+	c := &Client{options: options, http: &http.Client{Transport: options.Transport, CheckRedirect: validation.CheckRedirect}, gateways: &gatewaySet{}}
 	c.hedges.budget = hedge.Budget{Percent: hedgePercent, Burst: hedgeBurst}
 	for site, urls := range [siteCount][]string{options.URLs, options.FallbackURLs} {
 		for _, text := range urls {
@@ -97,7 +100,8 @@ func New(options Options) (*Client, error) {
 	return c, nil
 }
 
-func newTransport() *http.Transport {
+// NewTransport returns the default transport, for callers that adjust it and set Options.Transport.
+func NewTransport() *http.Transport {
 	return &http.Transport{
 		Proxy:                 http.ProxyFromEnvironment,
 		DialContext:           (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
@@ -123,6 +127,9 @@ func (c *Client) Delete(ctx context.Context, id ID) error {
 		response, err := c.sendRequest(ctx, gateway, request{method: http.MethodDelete, path: id.getPath()})
 		if err == nil {
 			response.Body.Close()
+			if response.StatusCode != http.StatusNoContent {
+				err = fmt.Errorf("%s answered a delete with status %d, expected 204; is it a haystore gateway?", gateway.url, response.StatusCode)
+			}
 		}
 		return call.recordOutcome(gateway, err)
 	})
@@ -133,7 +140,13 @@ func (c *Client) lookUpLocations(id string) (locations.Response, error) {
 	defer cancel()
 	gateway, _ := c.gateways.pickInSite(nearestSite, nil, nil)
 	var response locations.Response
-	if err := c.fetchJSON(ctx, gateway, request{method: http.MethodGet, path: ID(id).getPath() + "/locations"}, &response); err != nil {
+	lookup := request{method: http.MethodGet, path: ID(id).getPath() + "/locations", isAnonymous: !c.readsNeedToken.Load()}
+	err := c.fetchJSON(ctx, gateway, lookup, &response)
+	if lookup.isAnonymous && errors.Is(err, ErrUnauthorized) {
+		c.readsNeedToken.Store(true)
+		return c.lookUpLocations(id)
+	}
+	if err != nil {
 		return response, err
 	}
 	// A hint must not move the token or the ID from HTTPS to plain HTTP.

@@ -153,7 +153,7 @@ func TestFinalErrorsAreTypedAndNotRetried(t *testing.T) {
 	_, err := store.Put(t.Context(), bytes.NewReader(makeContent(16<<20)), "")
 	require.ErrorIs(t, err, client.ErrUnauthorized)
 	status, _ := errors.AsType[*client.StatusError](err)
-	require.Equal(t, "test", status.Code)
+	require.Equal(t, "unauthorized", status.Code)
 	require.ErrorIs(t, store.Delete(t.Context(), "../admin"), client.ErrInvalidID)
 	require.EqualValues(t, 1, requestCount.Load())
 }
@@ -349,4 +349,35 @@ func TestParseID(t *testing.T) {
 		_, err := client.ParseID(text)
 		require.ErrorIs(t, err, client.ErrInvalidID)
 	}
+}
+
+func TestForeignServerAtALocationHintIsBypassed(t *testing.T) {
+	cluster := fakegateway.Start(t, 2)
+	store, err := client.New(client.Options{URLs: []string{cluster.Gateways[1].URL}, Token: fakegateway.Token})
+	require.NoError(t, err)
+	var hintCount, tokenCount atomic.Int64
+	cluster.Gateways[0].SetInterceptor(func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+		tokenCount.Add(int64(len(r.Header.Values("Authorization"))))
+		hintCount.Add(1)
+		fakegateway.WriteError(w, http.StatusNotFound) // as another cluster would
+	})
+	content := makeContent(100)
+	id := putContent(t, store, content)
+	for hintCount.Load() == 0 {
+		requireContent(t, store, id, content)
+	}
+	require.Zero(t, tokenCount.Load())
+}
+
+func TestForeignAnswersProveNothing(t *testing.T) {
+	store, cluster := startClient(t, 1, 0, client.Options{MaxAttempts: 1})
+	id := putContent(t, store, makeContent(100))
+	cluster.SetInterceptor(func(w http.ResponseWriter, r *http.Request, _ http.Handler) { http.NotFound(w, r) })
+	_, err := store.Head(t.Context(), id)
+	for _, err := range []error{err, store.Delete(t.Context(), id)} {
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		require.NotErrorIs(t, err, client.ErrNotFound)
+	}
+	cluster.SetInterceptor(func(http.ResponseWriter, *http.Request, http.Handler) {})
+	require.ErrorContains(t, store.Delete(t.Context(), id), "status 200, expected 204")
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -56,6 +57,21 @@ func (e *StatusError) Error() string {
 
 // Unwrap returns the package's error for the status, or nil.
 func (e *StatusError) Unwrap() error { return errorsByStatus[e.StatusCode] }
+
+// readFailure returns a StatusError only if the response is the cluster's. A location hint can lead to any server, and a
+// proxy or a wrong path can answer 404 too. Their errors are retryable.
+func readFailure(gateway gateway, method string, response *http.Response) error {
+	err := readStatusError(gateway.url, response)
+	isGatewayNotFound := err.Code == "not_found" ||
+		method == http.MethodHead && strings.HasPrefix(response.Header.Get("Content-Type"), "application/json")
+	switch {
+	case gateway.isHint && !isRetryable(err):
+		return errors.New("location hint " + err.Error())
+	case err.StatusCode == http.StatusNotFound && !isGatewayNotFound:
+		return errors.New(err.Error() + "; is it the base URL of a haystore gateway?")
+	}
+	return err
+}
 
 func readStatusError(gatewayURL string, response *http.Response) *StatusError {
 	var body struct{ Code, Message string }

@@ -21,6 +21,8 @@ const (
 type gateway struct {
 	url  string
 	site int
+	// isHint marks a URL that comes from a location lookup, and not from the options.
+	isHint bool
 }
 
 // gatewaySet holds the configured gateways, and which gateways or holders have failed lately.
@@ -55,12 +57,13 @@ func (s *gatewaySet) recordSuccess(url string) { s.failures.Delete(url) }
 // If there is none, isHealthy is false and the pick is an avoided gateway or, as the last choice, a used one.
 func (s *gatewaySet) pickInSite(site int, holders, usedURLs []string) (picked gateway, isHealthy bool) {
 	now, configured := time.Now(), s.urls[site]
-	picked = gateway{configured[rand.IntN(len(configured))], site}
-	for _, urls := range [][]string{holders, configured} {
+	picked = gateway{url: configured[rand.IntN(len(configured))], site: site}
+	for listIndex, urls := range [][]string{holders, configured} {
 		first := rand.IntN(max(len(urls), 1))
 		for offset := range urls {
 			if url := urls[(first+offset)%len(urls)]; !slices.Contains(usedURLs, url) {
-				if picked.url = url; now.After(s.getFailure(url).avoidUntil) {
+				picked.url, picked.isHint = url, listIndex == 0 && !slices.Contains(configured, url)
+				if now.After(s.getFailure(url).avoidUntil) {
 					return picked, true
 				}
 			}

@@ -5,6 +5,7 @@ import (
 	"hash"
 	"hash/crc32"
 	"io"
+	"regexp"
 	"strings"
 
 	"github.com/mipic/haystore/internal/objectid"
@@ -13,19 +14,21 @@ import (
 // ID names an object. Whoever knows it can read the object. Store it as a string of at most 64 characters.
 type ID string
 
-// ParseID accepts an ID or an object's URL, in either case, with or without a file extension.
+// urlPrefix is what may precede the API's path: a scheme, a host and a proxy's path, but no cell of a table.
+var urlPrefix = regexp.MustCompile(`^[^\s,;|"?#]*$`)
+
+// ParseID accepts one ID or one object's URL, in either case, with or without a file extension.
 func ParseID(text string) (ID, error) {
-	name := strings.ToLower(strings.TrimSpace(text))
-	if _, rest, isURL := strings.Cut(name, objectsPath+"/"); isURL {
-		name = rest
-		if end := strings.IndexAny(name, "?#"); end >= 0 {
-			name = name[:end]
-		}
+	name, isValid := strings.ToLower(strings.TrimSpace(text)), true
+	if prefix, rest, isURL := strings.Cut(name, objectsPath+"/"); isURL {
+		end := strings.IndexAny(rest+"?", "?#")
+		name = rest[:end]
+		isValid = urlPrefix.MatchString(prefix) && !objectid.Pattern.MatchString(prefix+rest[end:])
 	}
 	name, extension, _ := strings.Cut(name, ".")
 	isOutsideExtension := func(r rune) bool { return (r < 'a' || r > 'z') && (r < '0' || r > '9') }
-	if _, err := objectid.Parse(name); err != nil || strings.ContainsFunc(extension, isOutsideExtension) {
-		return "", fmt.Errorf("%w: %q", ErrInvalidID, text)
+	if _, err := objectid.Parse(name); err != nil || !isValid || strings.ContainsFunc(extension, isOutsideExtension) {
+		return "", fmt.Errorf("%w: %.200q", ErrInvalidID, text)
 	}
 	return ID(name), nil
 }

@@ -23,6 +23,7 @@ type request struct {
 	contentType  string
 	body         io.Reader
 	size         int64 // of body; -1 if unknown
+	isAnonymous  bool
 }
 
 // sendRequest returns a 2xx response or an error. The stall timer runs only while the client waits for the gateway,
@@ -41,7 +42,7 @@ func (c *Client) sendRequest(ctx context.Context, gateway gateway, r request) (*
 			httpRequest.Header.Set(name, value)
 		}
 	}
-	if c.options.Token != "" {
+	if c.options.Token != "" && !r.isAnonymous && (!gateway.isHint || c.readsNeedToken.Load()) {
 		httpRequest.Header.Set("Authorization", "Bearer "+c.options.Token)
 	}
 	if r.size != 0 {
@@ -61,7 +62,7 @@ func (c *Client) sendRequest(ctx context.Context, gateway gateway, r request) (*
 	response.Body = &responseBody{response.Body, timer, cancel}
 	if response.StatusCode/100 != 2 {
 		defer response.Body.Close()
-		return nil, readStatusError(gateway.url, response)
+		return nil, readFailure(gateway, r.method, response)
 	}
 	return response, nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,11 +21,14 @@ func (timeFlag) String() string { return "" }
 
 func (f timeFlag) Set(text string) (err error) {
 	if age, err := time.ParseDuration(text); err == nil {
+		if strings.ContainsAny(text, "+-") {
+			return fmt.Errorf("an age has no sign; for that long ago, write %s", text[1:])
+		}
 		*f.Time = time.Now().Add(-age)
 		return nil
 	}
 	for _, layout := range []string{time.RFC3339, time.DateOnly} {
-		if *f.Time, err = time.Parse(layout, text); err == nil {
+		if *f.Time, err = time.Parse(layout, text); err == nil && f.Unix() > 0 { // the zero time would mean no filter
 			return nil
 		}
 	}

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"slices"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -37,7 +39,10 @@ func newPutCommand() *cobra.Command {
 }
 
 func (o *putOptions) runPut(command *cobra.Command, paths []string) error {
-	ctx := command.Context()
+	// A closed terminal or pipe is an interrupt too, so that uploads in flight are recorded. nohup ignores SIGHUP.
+	signals := slices.DeleteFunc([]os.Signal{syscall.SIGHUP}, signal.Ignored)
+	ctx, stop := signal.NotifyContext(command.Context(), append(signals, syscall.SIGPIPE)...)
+	defer stop()
 	batch, err := o.createBatch(command)
 	if err != nil {
 		return err
@@ -53,8 +58,7 @@ func (o *putOptions) runPut(command *cobra.Command, paths []string) error {
 		if !isSingle {
 			return errors.New(`"-" (standard input) cannot be combined with other paths or --manifest`)
 		}
-		info, err := batch.Client.Put(ctx, command.InOrStdin(), o.contentType)
-		return printID(info.ID, err)
+		return printID(batch.PutStream(ctx, command.InOrStdin(), o.contentType))
 	}
 	for _, path := range paths {
 		info, err := os.Stat(path)

@@ -16,6 +16,8 @@ import (
 const (
 	defaultWriteParallelism = 1024
 	defaultReadParallelism  = 64
+	// descriptorsPerTask covers a file, its directory, a request with two hedges, and an idle connection.
+	descriptorsPerTask = 6
 )
 
 // transferFlags are shared by put, get and delete.
@@ -37,13 +39,20 @@ func (f *transferFlags) createBatch(command *cobra.Command) (transfer.Batch, err
 	if err != nil {
 		return transfer.Batch{}, err
 	}
-	options := client.Options{URLs: cluster.Sites[0].GetNodeURLs(), Token: cluster.Token}
+	var descriptorLimit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptorLimit); err != nil {
+		return transfer.Batch{}, os.NewSyscallError("getrlimit", err)
+	}
+	maxTaskCount := max(1, int(descriptorLimit.Cur/descriptorsPerTask)-1)
+	transport := client.NewTransport()
+	transport.MaxIdleConns = min(transport.MaxIdleConns, maxTaskCount)
+	options := client.Options{URLs: cluster.Sites[0].GetNodeURLs(), Token: cluster.Token, Transport: transport}
 	for _, site := range cluster.Sites[1:] {
 		options.FallbackURLs = append(options.FallbackURLs, site.GetNodeURLs()...)
 	}
 	store, err := client.New(options)
 	messages := command.ErrOrStderr()
-	return transfer.Batch{Client: store, Parallelism: f.parallelism, Messages: messages, ShowsProgress: isTerminal(messages)}, err
+	return transfer.Batch{Client: store, Parallelism: min(f.parallelism, maxTaskCount), Messages: messages, ShowsProgress: isTerminal(messages)}, err
 }
 
 func isTerminal(output io.Writer) bool {

@@ -2,6 +2,10 @@ package main
 
 import (
 	"bytes"
+	"context"
+	"encoding/binary"
+	"hash/crc32"
+	"io"
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +15,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -213,4 +218,87 @@ func TestBenchFailsOnAWrongAnswer(t *testing.T) {
 	require.ErrorIs(t, err, bench.ErrWrongAnswer)
 	_, _, err = f.runCommand("", "bench", "merge", "result.json")
 	require.ErrorIs(t, err, bench.ErrWrongAnswer)
+}
+
+// appendChecksum returns text with its CRC32C appended. All such strings have the same CRC32C.
+func appendChecksum(text string) string {
+	return string(binary.LittleEndian.AppendUint32([]byte(text), crc32.Checksum([]byte(text), crc32.MakeTable(crc32.Castagnoli))))
+}
+
+func TestChangedFileWithTheSameChecksumIsTransferred(t *testing.T) {
+	f := startClientFixture(t)
+	first, second := appendChecksum("first"), appendChecksum("other")
+	require.Equal(t, fakegateway.FormatID(0, []byte(first)), fakegateway.FormatID(0, []byte(second)))
+	for index, content := range []string{first, second} {
+		f.writeTree("tree", map[string]string{"file": content})
+		f.requireSuccess("", "put", "tree", "-m", "manifest.csv")
+		f.requireCounts(index+1, index+1)
+		f.requireSuccess("", "get", "manifest.csv", "-d", "restored", "--overwrite")
+		require.Equal(t, content, f.readTree("restored")["tree/file"])
+	}
+}
+
+func TestPutDiscardsAFileThatChangesDuringItsUpload(t *testing.T) {
+	f := startClientFixture(t)
+	f.writeTree(".", map[string]string{"clip.ts": "start"})
+	f.SetInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		next.ServeHTTP(w, r)
+		f.writeTree(".", map[string]string{"clip.ts": "start and end"})
+	})
+	_, _, err := f.runCommand("", "put", "clip.ts")
+	require.ErrorContains(t, err, "changed during its upload")
+	f.requireCounts(1, 0)
+}
+
+func TestInterruptedPutRecordsWhatItStored(t *testing.T) {
+	f := startClientFixture(t)
+	f.writeTree("tree", map[string]string{"a": "1", "b": "2"})
+	ctx, interrupt := context.WithCancel(t.Context())
+	f.SetInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		next.ServeHTTP(w, r)
+		interrupt()
+		time.Sleep(2500 * time.Millisecond) // the reply is sent when the handler returns
+	})
+	root := newRootCommand()
+	root.SetArgs([]string{"put", "tree", "-m", "manifest.csv", "-p", "1"})
+	root.SetErr(io.Discard)
+	require.ErrorIs(t, root.ExecuteContext(ctx), context.Canceled)
+	f.SetInterceptor(nil)
+	f.requireSuccess("", "delete", "manifest.csv")
+	f.requireCounts(1, 0)
+}
+
+func TestUnreadableEntryDoesNotStopATree(t *testing.T) {
+	f := startClientFixture(t)
+	f.writeTree("tree", map[string]string{"a": "1", "z": "2"})
+	root, err := os.OpenRoot("tree")
+	require.NoError(t, err)
+	defer root.Close()
+	// No user can open a path above PATH_MAX.
+	require.NoError(t, root.MkdirAll(strings.Repeat(strings.Repeat("m", 250)+"/", 17)+"last", 0o755))
+	_, messages, err := f.runCommand("", "put", "tree")
+	require.ErrorContains(t, err, "1 of 3")
+	require.Contains(t, messages, "file name too long")
+	f.requireCounts(2, 2)
+}
+
+func TestDeleteTrustsOnlyAGatewaysConfirmation(t *testing.T) {
+	f := startClientFixture(t)
+	id := f.requireSuccess("content", "put", "-")
+	redirect := func(status int) string {
+		server := httptest.NewServer(http.RedirectHandler(f.Gateways[0].URL+"/v1/objects/"+id, status))
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	_, _, err := f.runCommand("", "delete", id, "--url", redirect(http.StatusMovedPermanently))
+	require.ErrorContains(t, err, "301")
+	f.requireCounts(1, 1)
+	f.requireSuccess("", "delete", id, "--url", redirect(http.StatusPermanentRedirect))
+	f.requireCounts(1, 0)
+}
+
+func TestListRefusesATimeThatWouldMatchEverything(t *testing.T) {
+	for _, text := range []string{"-720h", "+1h", "0001-01-01", ""} {
+		require.Error(t, timeFlag{new(time.Time)}.Set(text), text)
+	}
 }

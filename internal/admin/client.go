@@ -13,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/clusterfile"
 	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/validation"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
@@ -34,7 +35,7 @@ type Client struct {
 
 // NewClient returns a client for a cluster with at least one node.
 func NewClient(description *clusterfile.Cluster) *Client {
-	c := &Client{http: &http.Client{}, token: description.AdminToken}
+	c := &Client{http: &http.Client{CheckRedirect: validation.CheckRedirect}, token: description.AdminToken}
 	for _, site := range description.Sites {
 		if len(site.Nodes) == 0 {
 			continue

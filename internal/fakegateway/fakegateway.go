@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -193,7 +194,7 @@ func (c *Cluster) handleDelete(w http.ResponseWriter, r *http.Request) {
 
 // WriteError sends an error in the API's format.
 func WriteError(w http.ResponseWriter, status int) {
-	writeJSON(w, status, map[string]string{"code": "test", "message": http.StatusText(status)})
+	writeJSON(w, status, map[string]string{"code": strings.ReplaceAll(strings.ToLower(http.StatusText(status)), " ", "_"), "message": http.StatusText(status)})
 }
 
 func writeJSON(w http.ResponseWriter, status int, value any) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/rand"
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -15,7 +14,7 @@ import (
 
 // writeAtomically creates the named file below root, with its directories, only if write succeeds. Until then the file
 // has no name (O_TMPFILE), so that even a killed process leaves nothing behind.
-func writeAtomically(root *os.Root, name string, mayOverwrite bool, write func(io.Writer) error) error {
+func writeAtomically(root *os.Root, name string, mayOverwrite bool, write func(*os.File) error) error {
 	directory, err := root.Open(filepath.Dir(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = root.MkdirAll(filepath.Dir(name), 0o777); err == nil {
@@ -53,7 +52,7 @@ func writeAtomically(root *os.Root, name string, mayOverwrite bool, write func(i
 }
 
 // writeAndRename serves file systems without O_TMPFILE, such as NFS.
-func writeAndRename(root *os.Root, temporaryName, name string, write func(io.Writer) error) error {
+func writeAndRename(root *os.Root, temporaryName, name string, write func(*os.File) error) error {
 	file, err := root.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 	if err != nil {
 		return err

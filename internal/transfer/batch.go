@@ -22,8 +22,6 @@ const (
 	// only be shed. A task counts with its size, up to maxTaskWeight, against maxWeightInFlight.
 	maxWeightInFlight = 128 << 20
 	maxTaskWeight     = 16 << 20
-	// interruptGrace lets uploads in flight finish after an interrupt, so that their IDs reach the manifest.
-	interruptGrace = 2 * time.Second
 	// maxUnavailableCount failures in a row, each after all its retries, end a batch.
 	maxUnavailableCount = 8
 )
@@ -61,11 +59,8 @@ type batchState struct {
 // runTasks continues after the failure of a task, unless every other task would fail the same way.
 func (b Batch) runTasks(ctx context.Context, pastTenseVerb string, tasks []task) error {
 	start, progress := time.Now(), b.startProgress(tasks)
-	taskContext, cancelTasks := context.WithCancel(context.WithoutCancel(ctx))
-	defer cancelTasks()
 	group, launchContext := errgroup.WithContext(ctx)
 	group.SetLimit(b.Parallelism)
-	context.AfterFunc(launchContext, func() { time.AfterFunc(interruptGrace, cancelTasks) })
 
 	var state batchState
 	weights := semaphore.NewWeighted(maxWeightInFlight)
@@ -80,7 +75,7 @@ func (b Batch) runTasks(ctx context.Context, pastTenseVerb string, tasks []task)
 				return nil
 			}
 			addBytes, finishTask := progress.startTask(task.size)
-			err := task.execute(taskContext, addBytes)
+			err := task.execute(launchContext, addBytes)
 			finishTask()
 			if err != nil {
 				err = fmt.Errorf("%s: %w", task.name, err)

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"unicode/utf8"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/mipic/haystore/client"
 )
 
@@ -84,21 +86,35 @@ func (b Batch) getFile(ctx context.Context, id client.ID, root *os.Root, name st
 	if !filepath.IsLocal(name) {
 		return errors.New("path leads outside the output directory")
 	}
-	switch info, err := root.Lstat(name); {
-	case errors.Is(err, fs.ErrNotExist):
-	case err != nil:
-		return err
-	case info.Mode().IsRegular() && hasContent(root.Open, name, id):
-		return errUpToDate
-	case !mayOverwrite:
-		return errors.New("file exists with other content; to replace it, use --overwrite")
+	switch err := b.checkExistingFile(ctx, id, root, name); {
+	case errors.Is(err, errContentDiffers) && !mayOverwrite:
+		return fmt.Errorf("%w; to replace it, use --overwrite", err)
+	case !errors.Is(err, errContentDiffers) && !errors.Is(err, fs.ErrNotExist):
+		return cmp.Or(err, errUpToDate)
 	}
 	reader, err := b.Client.Get(ctx, id)
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
-	return writeAtomically(root, name, mayOverwrite, func(file io.Writer) error { return copyContent(file, reader, addBytes) })
+	return writeAtomically(root, name, mayOverwrite, func(file *os.File) error {
+		digest := newDigest(id)
+		err := copyContent(io.MultiWriter(file, digest), reader, addBytes)
+		_ = unix.Fsetxattr(int(file.Fd()), originAttribute, digest.Sum(nil), 0) // only saves a later comparison
+		return err
+	})
+}
+
+// checkExistingFile returns nil if the named file has the object's bytes.
+func (b Batch) checkExistingFile(ctx context.Context, id client.ID, root *os.Root, name string) error {
+	if info, err := root.Lstat(name); err != nil || !info.Mode().IsRegular() {
+		return cmp.Or(err, errContentDiffers)
+	}
+	digest, isDownloaded, err := digestFile(root.Open, name, id)
+	if err != nil || isDownloaded {
+		return err
+	}
+	return b.compareDigest(ctx, id, digest)
 }
 
 func copyContent(output io.Writer, content io.Reader, addBytes func(int)) error {

@@ -88,3 +88,34 @@ func FuzzManifestRoundTrip(f *testing.F) {
 		require.Contains(t, []string{path, "./" + path}, entries[0].Path)
 	})
 }
+
+func TestReadListRefusesAmbiguousRows(t *testing.T) {
+	const url = "http://host/v1/objects/"
+	for text, expected := range map[string]string{
+		"ticket,id\n#1001,$1\n":                `line 2: the row starts with "#"`,
+		"#1001 $1\n":                           `line 1: the row starts with "#"`,
+		"ids\n$1,$2\n":                         "line 2: the row has several IDs",
+		"id,url\n$1," + url + "$2\n":           "line 2: the row has several IDs",
+		"note,id,duplicate_of\n$1,$2\n":        "line 2: the row has several IDs",
+		url + "$1?v=1\t" + url + "$2?v=1\n":    "line 1: the row has several IDs",
+		url + "$1?v=1 " + url + "$2\n":         "line 1: invalid object ID",
+		url + "$1?also=$2\n":                   "line 1: invalid object ID",
+		"$1,see $2\n":                          "line 1: the row has several IDs",
+		"id,duplicate_of\n," + url + "$2\n":    `line 2: column "id"`,
+		"photo,duplicate_of\n," + url + "$2\n": "line 2: column 2 has an ID",
+		"$1,NULL\nNULL,$2\n":                   "line 2: the ID is in column 2",
+		"path,id\na,$1\nb,$1;" + url + "$2\n":  "line 3",
+	} {
+		_, err := ReadList(strings.NewReader(expandIDs(text)))
+		require.ErrorContains(t, err, expected, "%q", text)
+	}
+}
+
+func TestReadListTakesOnlyTheNamedColumn(t *testing.T) {
+	for _, separator := range strings.Split(separators, "") {
+		text := "id,duplicate_of\n$1,http://host/v1/objects/$2\n$2,\n"
+		requireEntries(t, expandIDs(strings.ReplaceAll(text, ",", separator)), "", "")
+	}
+	requireEntries(t, expandIDs("path,id\na,$1\n\"#1 fan.jpg\",$2\n"), "a", "#1 fan.jpg")
+	requireEntries(t, expandIDs("#,id,url\n1,$1,/v1/objects/$1\n2,$2,\n"), "", "")
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path"
 	"strings"
@@ -24,6 +25,8 @@ type Manifest struct {
 	// file and previous are nil if the manifest is not a file.
 	file     *os.File
 	previous map[string]client.ID
+	// info identifies the output, which is not uploaded even if it lies in the tree.
+	info fs.FileInfo
 
 	mutex  sync.Mutex
 	writer *csv.Writer
@@ -31,8 +34,12 @@ type Manifest struct {
 
 // NewManifest starts a manifest on output.
 func NewManifest(output io.Writer) (*Manifest, error) {
+	manifest := &Manifest{writer: csv.NewWriter(output)}
+	if file, isFile := output.(*os.File); isFile {
+		manifest.info, _ = file.Stat() // the write reports a closed file
+	}
 	_, err := io.WriteString(output, manifestHeader)
-	return &Manifest{writer: csv.NewWriter(output)}, err
+	return manifest, err
 }
 
 // OpenManifest creates or continues the manifest file at path, and locks it. The file is private, because an ID grants
@@ -50,8 +57,8 @@ func OpenManifest(path string) (*Manifest, error) {
 	return manifest, nil
 }
 
-func (m *Manifest) loadRows() error {
-	if info, err := m.file.Stat(); err != nil || !info.Mode().IsRegular() {
+func (m *Manifest) loadRows() (err error) {
+	if m.info, err = m.file.Stat(); err != nil || !m.info.Mode().IsRegular() {
 		return errors.Join(err, errors.New("not a regular file"))
 	}
 	if err := unix.Flock(int(m.file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {

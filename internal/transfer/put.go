@@ -19,6 +19,9 @@ import (
 var mediaTypes = map[string]string{
 	".heic": "image/heic", ".heif": "image/heif", ".jxl": "image/jxl",
 	".mp4": "video/mp4", ".m4v": "video/mp4", ".mov": "video/quicktime", ".webm": "video/webm", ".mkv": "video/x-matroska",
+	".3gp": "video/3gpp", ".m4a": "audio/mp4", ".aac": "audio/aac", ".vtt": "text/vtt",
+	".ts": "video/mp2t", ".m2ts": "video/mp2t", ".mts": "video/mp2t", ".m3u8": "application/vnd.apple.mpegurl",
+	".m4s": "video/iso.segment", ".mpd": "application/dash+xml",
 }
 
 // getContentType returns the media type for a file name's extension, or "".
@@ -31,15 +34,13 @@ func getContentType(name string) string {
 type sourceFile struct {
 	localPath, manifestPath string
 	size                    int64
+	// err is set for an entry of a tree that cannot be read.
+	err error
 }
 
 // PutFiles uploads files and directory trees, and records each in manifest. It skips a file if the manifest has an
 // object with the same bytes that still exists. An empty contentType is derived from each file's extension.
 func (b Batch) PutFiles(ctx context.Context, paths []string, contentType string, manifest *Manifest) error {
-	var manifestInfo fs.FileInfo
-	if manifest.file != nil {
-		manifestInfo, _ = manifest.file.Stat() // OpenManifest has seen this succeed
-	}
 	var tasks []task
 	localPaths := map[string]string{}
 	addFile := func(file sourceFile) error {
@@ -54,7 +55,7 @@ func (b Batch) PutFiles(ctx context.Context, paths []string, contentType string,
 		return ctx.Err()
 	}
 	for _, root := range paths {
-		if err := b.walkTree(root, manifestInfo, addFile); err != nil {
+		if err := b.walkTree(root, manifest.info, addFile); err != nil {
 			return err
 		}
 	}
@@ -77,16 +78,20 @@ func (b Batch) walkTree(root string, excluded fs.FileInfo, visit func(sourceFile
 		return err
 	}
 	return filepath.WalkDir(resolved, func(localPath string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
+		var info fs.FileInfo
+		if err == nil {
+			info, err = entry.Info()
 		}
-		info, err := entry.Info()
+		relative, _ := filepath.Rel(resolved, localPath) // WalkDir has joined them
+		file := sourceFile{localPath: localPath, manifestPath: path.Join(prefix, relative), err: err}
 		switch {
-		case err != nil || os.SameFile(info, excluded):
-			return err
+		case err != nil:
+			return visit(file)
+		case info.IsDir() || os.SameFile(info, excluded):
+			return nil
 		case info.Mode().IsRegular():
-			relative, err := filepath.Rel(resolved, localPath)
-			return cmp.Or(err, visit(sourceFile{localPath, path.Join(prefix, relative), info.Size()}))
+			file.size = info.Size()
+			return visit(file)
 		case localPath == resolved:
 			return fmt.Errorf("%s is not a regular file or a directory; to upload a stream, pipe it to \"put -\"", root)
 		}
@@ -105,11 +110,11 @@ func (b Batch) PutFile(ctx context.Context, localPath string, size int64, conten
 }
 
 func (b Batch) putFile(ctx context.Context, file sourceFile, contentType string, manifest *Manifest, addBytes func(int)) error {
-	if err := checkManifestPath(file.manifestPath); err != nil {
+	if err := cmp.Or(file.err, checkManifestPath(file.manifestPath)); err != nil {
 		return err
 	}
-	if id, exists := manifest.previous[file.manifestPath]; exists && hasContent(os.Open, file.localPath, id) {
-		if _, err := b.Client.Head(ctx, id); !errors.Is(err, client.ErrNotFound) {
+	if id, exists := manifest.previous[file.manifestPath]; exists {
+		if err := b.compareFile(ctx, os.Open, file.localPath, id); !errors.Is(err, errContentDiffers) && !errors.Is(err, client.ErrNotFound) {
 			return cmp.Or(err, errUpToDate)
 		}
 	}
@@ -118,36 +123,4 @@ func (b Batch) putFile(ctx context.Context, file sourceFile, contentType string,
 		return err
 	}
 	return manifest.addEntry(Entry{file.manifestPath, id})
-}
-
-func (b Batch) uploadFile(ctx context.Context, localPath, contentType string, addBytes func(int)) (client.ID, error) {
-	file, err := os.Open(localPath)
-	if err != nil {
-		return "", err
-	}
-	defer file.Close()
-	info, err := b.Client.Put(ctx, countingFile{file, addBytes}, contentType)
-	return info.ID, err
-}
-
-// hasContent reports whether the named regular file has the size and checksum that id records.
-func hasContent(open func(string) (*os.File, error), name string, id client.ID) bool {
-	file, err := open(name)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	return err == nil && info.Size() == id.GetSize() && id.Verify(file) == nil
-}
-
-type countingFile struct {
-	*os.File
-	addBytes func(int)
-}
-
-func (f countingFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	count, err := f.File.ReadAt(buffer, offset)
-	f.addBytes(count)
-	return count, err
 }
