@@ -13,8 +13,9 @@ const authorityInstructions = `Finish each step on every machine of both sites b
   1. Replace authority.crt by %[1]s/authority/both.crt.
   2. Replace the certificate and the key by those in %[1]s/site-*/*/.
   3. Replace authority.crt by %[1]s/authority/authority.crt.
+  4. Do a rolling restart, which ends the connections that were opened with the old certificates.
 
-From then on, %[1]s is the --dir of this command.
+%[1]s has complete bundles. Put it in the place of %[2]s, and destroy that and its backups.
 `
 
 func newAuthorityCommand(clusterDirectory *string) *cobra.Command {
@@ -24,7 +25,7 @@ func newAuthorityCommand(clusterDirectory *string) *cobra.Command {
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		err := provision.ReplaceAuthority(*clusterDirectory, *outputDirectory)
 		if err == nil {
-			fmt.Fprintf(command.OutOrStdout(), authorityInstructions, *outputDirectory)
+			fmt.Fprintf(command.OutOrStdout(), authorityInstructions, *outputDirectory, *clusterDirectory)
 		}
 		return err
 	}

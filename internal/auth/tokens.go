@@ -3,9 +3,11 @@ package auth
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"regexp"
 	"strings"
 	"sync/atomic"
 )
@@ -32,6 +34,8 @@ func GenerateToken() string { return rand.Text() }
 type Tokens struct {
 	// levels is keyed by digest, so that the time of a lookup says nothing about a token.
 	levels atomic.Pointer[map[[sha256.Size]byte]Level]
+	// URLSecrets sign and verify URLs.
+	URLSecrets URLSecrets
 }
 
 // NewTokens returns a set of write tokens and admin tokens.
@@ -62,22 +66,22 @@ func (t *Tokens) GetLevel(authorization []byte) Level {
 	return (*t.levels.Load())[sha256.Sum256(bytes.TrimSpace(token))]
 }
 
+// mistypedToken matches a token in quotes or brackets, after a name, before a separator, or in a list on one line.
+var mistypedToken = regexp.MustCompile(`^["'` + "`" + `<\[].*["'` + "`" + `>\]]$|^(?i:\w*(token|secret)s?[=:])|[,;]$|^[^,;]{16,}[,;][^,;]{16}`)
+
 // ParseTokenFile returns the tokens in a file with one per line. Blank lines and lines that start with "#" are
-// ignored. An error never quotes a token.
-func ParseTokenFile(content []byte) ([]string, error) {
-	var tokens []string
+// ignored. With an error, which never quotes a token, it still returns the valid lines.
+func ParseTokenFile(content []byte) (tokens []string, err error) {
 	for index, line := range strings.Split(strings.TrimPrefix(string(content), "\ufeff"), "\n") {
-		token := strings.TrimSpace(line)
-		if token == "" || token[0] == '#' {
-			continue
+		switch token := strings.TrimSpace(line); {
+		case token == "" || token[0] == '#':
+		case mistypedToken.MatchString(token):
+			err = cmp.Or(err, fmt.Errorf("line %d: write one token on each line, without a name, quotes, commas or semicolons", index+1))
+		case len(token) < minTokenLength || strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }):
+			err = cmp.Or(err, fmt.Errorf("line %d: a token needs at least %d printable ASCII characters and no spaces", index+1, minTokenLength))
+		default:
+			tokens = append(tokens, token)
 		}
-		if len(token) < minTokenLength || strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }) {
-			return nil, fmt.Errorf("line %d: a token needs at least %d printable ASCII characters and no spaces", index+1, minTokenLength)
-		}
-		tokens = append(tokens, token)
 	}
-	if len(tokens) == 0 {
-		return nil, fmt.Errorf("file of %d bytes contains no token", len(content))
-	}
-	return tokens, nil
+	return tokens, err
 }

@@ -28,6 +28,9 @@ func TestParseTokenFile(t *testing.T) {
 	_, err = ParseTokenFile([]byte(first + "\nhunter2\n"))
 	require.ErrorContains(t, err, "line 2")
 	require.NotContains(t, err.Error(), "hunter2")
-	_, err = ParseTokenFile([]byte("# none\n"))
-	require.ErrorContains(t, err, "no token")
+	for _, line := range []string{`"` + first + `"`, "'" + first + "'", first + "," + second, first + ";", "HAYSTORE_TOKEN=" + first} {
+		tokens, err = ParseTokenFile([]byte(second + "\n" + line))
+		require.ErrorContains(t, err, "line 2: write one token on each line")
+		require.Equal(t, []string{second}, tokens)
+	}
 }

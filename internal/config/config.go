@@ -14,6 +14,8 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 const variablePrefix = "HAYSTORE_"
@@ -127,6 +129,9 @@ func (l settingList) loadFile(path string) error {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return fmt.Errorf("read settings: %w", err)
+	}
+	if content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
 	}
 	var table map[string]any
 	if err := toml.Unmarshal(content, &table); err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/auth"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -58,7 +59,7 @@ func TestSignedURLs(t *testing.T) {
 	require.NoError(t, err)
 	getExpiringIn := func(lifetime time.Duration) response {
 		expires := strconv.AppendInt(nil, time.Now().Add(lifetime).Unix(), 10)
-		return f.sendRequest(http.MethodGet, fmt.Sprintf("%s?expires=%s&signature=%s", stored.path, expires, computeSignature(key, []byte(stored.id.String()), expires)), nil)
+		return f.sendRequest(http.MethodGet, fmt.Sprintf("%s?expires=%s&signature=%s", stored.path, expires, computeSignature(key.URLSecret[:], []byte(stored.id.String()), expires)), nil)
 	}
 	getExpiringIn(-time.Second).requireError(t, http.StatusForbidden, "expired_signature")
 	require.Regexp(t, `^max-age=[0-8]$`, getExpiringIn(8*time.Second).header.Get("Cache-Control"))
@@ -147,4 +148,19 @@ func TestConfigErrorsNameTheSetting(t *testing.T) {
 		damage(&config)
 		require.ErrorContains(t, config.Validate(), key)
 	}
+}
+
+func TestURLSecretRotation(t *testing.T) {
+	f := newFixture(t, fixtureOptions{configure: requireSignedURLs})
+	stored := f.uploadObject(10)
+	rotateAndSign := func(lines ...string) object {
+		f.options.Tokens.URLSecrets.Replace(lines)
+		return object{path: f.sendWithToken(http.MethodPost, stored.path+"/signed-url", nil).getField(t, "url"), content: stored.content}
+	}
+	secret := auth.GenerateToken()
+	previous, current := rotateAndSign(auth.DerivedURLSecret), rotateAndSign(secret, auth.DerivedURLSecret)
+	f.requireContent(previous)
+	rotateAndSign(secret)
+	f.requireContent(current)
+	f.sendRequest(http.MethodGet, previous.path, nil).requireError(t, http.StatusForbidden, "invalid_signature")
 }

@@ -5,12 +5,12 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/mipic/haystore/internal/gateway/routes"
 	"github.com/mipic/haystore/internal/objectid"
 )
 
@@ -24,6 +24,7 @@ var (
 	errSignatureRequired = &apiError{fasthttp.StatusUnauthorized, "unauthorized", "reads need a signed URL or a bearer token"}
 	errBadSignature      = &apiError{fasthttp.StatusForbidden, "invalid_signature", "the URL's signature does not match"}
 	errExpiredSignature  = &apiError{fasthttp.StatusForbidden, "expired_signature", "the signed URL has expired"}
+	errNoURLSecret       = &apiError{fasthttp.StatusServiceUnavailable, "unavailable", "security.url_secret_file has no secret"}
 )
 
 func formatCacheControl(maxAge time.Duration) []byte {
@@ -31,8 +32,8 @@ func formatCacheControl(maxAge time.Duration) []byte {
 }
 
 // computeSignature covers the texts as they appear in the URL. IDs have a fixed length.
-func computeSignature(key *routes.Key, idText, expiresText []byte) []byte {
-	mac := hmac.New(sha256.New, key.URLSecret[:])
+func computeSignature(secret, idText, expiresText []byte) []byte {
+	mac := hmac.New(sha256.New, secret)
 	mac.Write(idText)
 	mac.Write(expiresText)
 	return base64.RawURLEncoding.AppendEncode(nil, mac.Sum(nil)[:signatureSize])
@@ -55,7 +56,9 @@ func (g *Gateway) authorizeRead(request *fasthttp.RequestCtx, idText []byte) (_ 
 		return id, g.cacheControl, nil
 	}
 	expiresText := query.Peek("expires")
-	if !hmac.Equal(query.Peek("signature"), computeSignature(key, idText, expiresText)) {
+	if !slices.ContainsFunc(g.options.Tokens.URLSecrets.ListSecrets(key.URLSecret[:]), func(secret []byte) bool {
+		return hmac.Equal(query.Peek("signature"), computeSignature(secret, idText, expiresText))
+	}) {
 		return id, nil, errBadSignature
 	}
 	expires, _ := parsePosition(expiresText) // serveSignedURL wrote it
@@ -78,8 +81,12 @@ func (g *Gateway) serveSignedURL(request *fasthttp.RequestCtx, idText []byte) er
 			return newBadRequest("invalid_ttl", "ttl must be a number of seconds from 1 to %d", limit)
 		}
 	}
+	secrets := g.options.Tokens.URLSecrets.ListSecrets(key.URLSecret[:])
+	if len(secrets) == 0 {
+		return errNoURLSecret
+	}
 	expires := time.Now().Unix() + lifetime
-	signature := computeSignature(key, idText, strconv.AppendInt(nil, expires, 10))
+	signature := computeSignature(secrets[0], idText, strconv.AppendInt(nil, expires, 10))
 	respondJSON(request, fasthttp.StatusOK, struct {
 		URL     string `json:"url"`
 		Expires int64  `json:"expires"`

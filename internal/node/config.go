@@ -47,9 +47,11 @@ type SecurityConfig struct {
 	KeyFile         string `toml:"key_file" config:"path"`
 	TokenFile       string `toml:"token_file" config:"path"`
 	AdminTokenFile  string `toml:"admin_token_file" config:"path"`
+	// URLSecretFile holds the secrets of signed URLs. Without it, the secret is derived from the ID keys and cannot be rotated.
+	URLSecretFile string `toml:"url_secret_file" config:"path"`
 	// EncryptSiteData sets rpc.Options.EncryptSiteData.
 	EncryptSiteData bool `toml:"encrypt_site_data"`
-	// AllowPlainHTTP permits a gateway without HTTPS on an address other than loopback, where its tokens
+	// AllowPlainHTTP permits a listener without HTTPS on an address other than loopback, where tokens
 	// cross the network in the clear.
 	AllowPlainHTTP bool `toml:"allow_plain_http"`
 }
@@ -111,6 +113,9 @@ func (c Config) Validate() error {
 		validation.AddSection("store", c.Store.Validate()),
 		validation.AddSection("jobs", c.Jobs.Validate()),
 	}
+	if _, err := validation.ParseServerURL(c.URL); err != nil && c.URL != "" {
+		errs = append(errs, fmt.Errorf("url: %w", err))
+	}
 	if !c.EnableGateway && !c.EnableStore {
 		errs = append(errs, errors.New("enable_gateway and enable_store are both false"))
 	}
@@ -130,24 +135,28 @@ func (c DirectoryConfig) Validate() error {
 type setting struct{ key, path string }
 
 func (c SecurityConfig) listFiles() []setting {
-	return []setting{
+	files := []setting{
 		{"security.authority_file", c.AuthorityFile}, {"security.certificate_file", c.CertificateFile}, {"security.key_file", c.KeyFile},
 		{"security.token_file", c.TokenFile}, {"security.admin_token_file", c.AdminTokenFile},
 	}
+	if c.URLSecretFile != "" {
+		files = append(files, setting{"security.url_secret_file", c.URLSecretFile})
+	}
+	return files
 }
 
 func (c ProcessConfig) validateCommon() error {
 	errs := []error{
 		validateLabel("name", c.Name),
-		validateAddresses("http_listen", c.HTTPListen), validateAddresses("rpc_listen", c.RPCListen),
-		validateAddresses("directory_members", c.DirectoryMembers...),
-		validateAddresses("peer_directory_members", c.PeerDirectoryMembers...),
+		validation.CheckListenAddress("http_listen", c.HTTPListen), validation.CheckListenAddress("rpc_listen", c.RPCListen),
+		validation.CheckAddresses("directory_members", c.DirectoryMembers),
+		validation.CheckAddresses("peer_directory_members", c.PeerDirectoryMembers),
 	}
 	if c.RPCAddress != "" {
-		errs = append(errs, validateAddresses("rpc_address", c.RPCAddress))
+		errs = append(errs, validation.CheckAddress("rpc_address", c.RPCAddress))
 	}
 	if c.LinkProxy != "" {
-		errs = append(errs, validateAddresses("link_proxy", c.LinkProxy))
+		errs = append(errs, validation.CheckAddress("link_proxy", c.LinkProxy))
 	}
 	for _, required := range append(c.Security.listFiles(), setting{"data_dir", c.DataDirectory}) {
 		if required.path == "" {
@@ -162,21 +171,6 @@ var labelPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
 func validateLabel(key, value string) error {
 	if !labelPattern.MatchString(value) {
 		return fmt.Errorf("%s is %q, expected letters, digits, \".\", \"_\" and \"-\"", key, value)
-	}
-	return nil
-}
-
-func validateAddresses(key string, addresses ...string) error {
-	if len(addresses) == 0 {
-		return fmt.Errorf("%s is not set", key)
-	}
-	for index, address := range addresses {
-		if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
-			return fmt.Errorf("%s has %q, expected HOST:PORT", key, address)
-		}
-		if slices.Contains(addresses[:index], address) {
-			return fmt.Errorf("%s has %q twice", key, address)
-		}
 	}
 	return nil
 }

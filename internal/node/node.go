@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"path/filepath"
 
@@ -88,7 +87,7 @@ func (n *node) getPublicURL() (string, error) {
 	scheme := "https://"
 	if !n.config.Gateway.UsesTLS() {
 		scheme = "http://"
-		if !n.httpListener.Addr().(*net.TCPAddr).IP.IsLoopback() && !n.config.Security.AllowPlainHTTP {
+		if !n.allowsPlainTokens {
 			return "", fmt.Errorf("http_listen %q is not a loopback address: set gateway.tls_certificate_file, or security.allow_plain_http = true", n.config.HTTPListen)
 		}
 	}
@@ -143,7 +142,7 @@ func (n *node) openGateway(fallback http.Handler) (err error) {
 // listStages orders the shutdown: finish the clients' requests, seal the open volumes, stop serving peers, and
 // stop the store last.
 func (n *node) listStages(operatorHandler http.Handler) []stage {
-	serveHTTP := stage{func(ctx context.Context) error { return n.serveOperatorHTTP(ctx, operatorHandler) }}
+	serveHTTP := stage{func(ctx context.Context) error { return n.serveWithoutGateway(ctx, operatorHandler) }}
 	var runGateway, runStore stage
 	if n.gateway != nil {
 		serveHTTP = stage{func(ctx context.Context) error { return n.gateway.Serve(ctx, n.httpListener) }}

@@ -32,6 +32,8 @@ type process struct {
 	peerDirectory *rpc.DirectoryClient
 	rpcListener   net.Listener
 	httpListener  net.Listener
+	// allowsPlainTokens reports whether httpListener may take tokens without TLS.
+	allowsPlainTokens bool
 }
 
 // openProcess loads the secrets and binds the ports, so that a wrong setting fails before any data is touched.
@@ -66,6 +68,7 @@ func openProcess(config ProcessConfig, role identity.Role, logger *slog.Logger) 
 	if p.httpListener, err = net.Listen("tcp", config.HTTPListen); err != nil {
 		return nil, errors.Join(fmt.Errorf("http_listen: %w", err), p.rpcListener.Close())
 	}
+	p.allowsPlainTokens = config.Security.AllowPlainHTTP || p.httpListener.Addr().(*net.TCPAddr).IP.IsLoopback()
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		p.close()
 		return nil, fmt.Errorf("data_dir: %w", err)
@@ -111,16 +114,6 @@ func (p *process) newOperatorMux(isReady func() bool) *http.ServeMux {
 		mux.Handle("GET /debug/pprof/"+path, p.secrets.tokens.RequireAdmin(handler))
 	}
 	return mux
-}
-
-// serveOperatorHTTP serves handler until ctx ends, in a process without a gateway.
-func (p *process) serveOperatorHTTP(ctx context.Context, handler http.Handler) error {
-	server := &http.Server{Handler: handler, ReadTimeout: httpTimeout, IdleTimeout: httpTimeout}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(p.httpListener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
 }
 
 func (p *process) listCommonTasks() stage {

@@ -2,11 +2,14 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/mipic/haystore/internal/auth"
@@ -14,8 +17,12 @@ import (
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
-// reloadInterval is how soon a running process uses changed certificate and token files.
-const reloadInterval = 5 * time.Second
+const (
+	// reloadInterval is how soon a running process uses changed certificate and token files.
+	reloadInterval = 5 * time.Second
+	// rewriteDelay lets a program that has truncated a file finish writing it.
+	rewriteDelay = 200 * time.Millisecond
+)
 
 // secrets are a process's credentials and tokens, kept equal to their files.
 type secrets struct {
@@ -23,12 +30,15 @@ type secrets struct {
 	credentials *identity.Credentials
 	tokens      *auth.Tokens
 	// loaded holds the file contents that were last installed.
-	loaded [][]byte
+	loaded secretFiles
 }
+
+// secretFiles maps paths to contents. An unreadable file is empty.
+type secretFiles map[string][]byte
 
 func loadSecrets(config SecurityConfig, role identity.Role) (*secrets, error) {
 	s := &secrets{config: config, tokens: auth.NewTokens(nil, nil)}
-	if _, err := s.reloadFiles(); err != nil {
+	if err := s.reloadFiles(); err != nil {
 		return nil, err
 	}
 	if actual := s.credentials.Identity.Role; actual != role {
@@ -37,46 +47,69 @@ func loadSecrets(config SecurityConfig, role identity.Role) (*secrets, error) {
 	return s, nil
 }
 
-// reloadFiles installs the files' contents if they changed and are all valid.
-func (s *secrets) reloadFiles() (changed bool, err error) {
-	files := s.config.listFiles()
-	contents := make([][]byte, len(files))
-	for index, file := range files {
-		if contents[index], err = os.ReadFile(file.path); err != nil {
-			return false, fmt.Errorf("%s: %w", file.key, err)
+// readFiles keeps a file's previous content after an error that says nothing about the file, such as a lack of descriptors.
+func (s *secrets) readFiles() (secretFiles, error) {
+	files, errs := secretFiles{}, []error(nil)
+	for _, file := range s.config.listFiles() {
+		content, err := os.ReadFile(file.path)
+		if err != nil {
+			errs = append(errs, fmt.Errorf("%s: %w", file.key, err))
+			if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
+				content = s.loaded[file.path]
+			}
 		}
+		files[file.path] = content
 	}
-	if slices.EqualFunc(contents, s.loaded, bytes.Equal) {
-		return false, nil
-	}
-	const firstTokenFile = 3
-	var tokens [2][]string
-	for index := range tokens {
-		file := files[firstTokenFile+index]
-		if tokens[index], err = auth.ParseTokenFile(contents[firstTokenFile+index]); err != nil {
-			return false, fmt.Errorf("%s %s: %w", file.key, file.path, err)
+	return files, errors.Join(errs...)
+}
+
+// reloadFiles installs what is valid. Invalid credentials leave the previous ones in use, but no error keeps a token
+// that has left its file.
+func (s *secrets) reloadFiles() error {
+	files, err := s.readFiles()
+	s.loaded = files
+	return cmp.Or(err, errors.Join(s.installTokens(), s.installCredentials()))
+}
+
+func (s *secrets) installTokens() (failures error) {
+	parseFile := func(key, path string) []string {
+		tokens, err := auth.ParseTokenFile(s.loaded[path])
+		if err != nil {
+			failures = errors.Join(failures, fmt.Errorf("security.%s %s: %w", key, path, err))
 		}
+		return tokens
 	}
-	authorities, pair := contents[0], identity.KeyPair{Certificate: contents[1], PrivateKey: contents[2]}
+	s.tokens.Replace(parseFile("token_file", s.config.TokenFile), parseFile("admin_token_file", s.config.AdminTokenFile))
+	if s.config.URLSecretFile != "" {
+		s.tokens.URLSecrets.Replace(parseFile("url_secret_file", s.config.URLSecretFile))
+	}
+	return failures
+}
+
+func (s *secrets) installCredentials() (err error) {
+	authorities := s.loaded[s.config.AuthorityFile]
+	pair := identity.KeyPair{Certificate: s.loaded[s.config.CertificateFile], PrivateKey: s.loaded[s.config.KeyFile]}
 	if s.credentials == nil {
 		s.credentials, err = identity.NewCredentials(authorities, pair)
 	} else {
 		err = s.credentials.Replace(authorities, pair)
 	}
 	if err != nil {
-		return false, fmt.Errorf("security.certificate_file %s: %w", s.config.CertificateFile, err)
+		return fmt.Errorf("security.certificate_file %s: %w", s.config.CertificateFile, err)
 	}
-	s.tokens.Replace(tokens[0], tokens[1])
-	s.loaded = contents
-	return true, nil
+	return nil
 }
 
 func (s *secrets) runReloader(ctx context.Context, logger *slog.Logger) {
+	var reloadError error
 	for wakeup.Sleep(ctx, reloadInterval); ctx.Err() == nil; wakeup.Sleep(ctx, reloadInterval) {
-		switch changed, err := s.reloadFiles(); {
-		case err != nil:
-			logger.Error("cannot reload secrets; keeping the previous ones", "error", err)
-		case changed:
+		if files, err := s.readFiles(); err == nil && reloadError == nil && maps.EqualFunc(files, s.loaded, bytes.Equal) {
+			continue
+		}
+		wakeup.Sleep(ctx, rewriteDelay)
+		if reloadError = s.reloadFiles(); reloadError != nil {
+			logger.Error("cannot reload all secrets; using the last valid certificate, and only the tokens that are valid now", "error", reloadError)
+		} else {
 			logger.Info("reloaded certificates and tokens")
 		}
 	}

@@ -3,29 +3,32 @@
 // Its output has the authority and one bundle per site and role. A bundle is all that a machine needs:
 //
 //	authority/authority.crt, authority.key
-//	site-a/node/authority.crt, node.crt, node.key, tokens, admin-tokens, node.toml, haystore-node.service
+//	site-a/node/authority.crt, node.crt, node.key, tokens, admin-tokens, url-secrets, node.toml, haystore-node.service
 //	site-a/directory/..., site-b/node/..., site-b/directory/...
 package provision
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/mipic/haystore/internal/auth"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/node"
+	"github.com/mipic/haystore/internal/validation"
 	"github.com/mipic/haystore/internal/vfs"
 )
 
 const (
 	authorityCertificatePath = "authority/authority.crt"
 	authorityKeyPath         = "authority/authority.key"
+	urlSecretFileName        = "url-secrets"
 )
 
 // fileSet maps paths, relative to the output directory, to contents.
@@ -57,7 +60,12 @@ func (b bundle) getSecretPaths(directory string) node.SecurityConfig {
 // GetSecurityConfig returns the settings that use a bundle in the output of CreateCluster.
 func GetSecurityConfig(outputDirectory string, site cluster.Site, role identity.Role) node.SecurityConfig {
 	target := bundle{site, role}
-	return target.getSecretPaths(filepath.Join(outputDirectory, target.getDirectory()))
+	directory := filepath.Join(outputDirectory, target.getDirectory())
+	security := target.getSecretPaths(directory)
+	if _, err := os.Stat(filepath.Join(directory, urlSecretFileName)); err == nil { // the file is optional
+		security.URLSecretFile = filepath.Join(directory, urlSecretFileName)
+	}
+	return security
 }
 
 // CreateCluster writes the files of a new cluster and returns its ID. members has the RPC addresses of each
@@ -77,11 +85,14 @@ func CreateCluster(outputDirectory string, members [2][]string) (clusterID strin
 		return "", err
 	}
 	files[authorityCertificatePath], files[authorityKeyPath] = authority.Certificate, authority.PrivateKey
-	token, adminToken := auth.GenerateToken(), auth.GenerateToken()
+	token, adminToken, urlSecret := auth.GenerateToken(), auth.GenerateToken(), auth.GenerateToken()
 	for _, target := range bundles {
 		paths := target.getSecretPaths(target.getDirectory())
 		files[paths.AuthorityFile] = authority.Certificate
 		files[paths.TokenFile], files[paths.AdminTokenFile] = []byte(token+"\n"), []byte(adminToken+"\n")
+		if target.Role == identity.Node {
+			files[filepath.Join(target.getDirectory(), urlSecretFileName)] = []byte(urlSecret + "\n")
+		}
 		if err := files.addExamples(target, authority.GetClusterID(), members); err != nil {
 			return "", err
 		}
@@ -97,14 +108,9 @@ func checkMembers(site cluster.Site, addresses []string) ([]string, error) {
 		}
 	}
 	for index, address := range addresses {
-		if host, port, err := net.SplitHostPort(address); err != nil || host == "" || port == "" {
-			return nil, fmt.Errorf("directory address %q of site %s is not of the form HOST:PORT", address, site)
-		}
-		if slices.Contains(addresses[:index], address) {
-			return nil, fmt.Errorf("site %s lists directory address %q twice", site, address)
-		}
+		addresses[index] = strings.TrimSpace(address)
 	}
-	return addresses, nil
+	return addresses, validation.CheckAddresses("--directory-"+site.String(), addresses)
 }
 
 // RenewCertificates writes a new certificate and key for each bundle, signed by the authority in
@@ -122,6 +128,10 @@ func RenewCertificates(clusterDirectory, outputDirectory string) error {
 }
 
 func loadAuthority(clusterDirectory string) (*identity.Authority, error) {
+	if successor, err := os.ReadFile(filepath.Join(clusterDirectory, replacementMarkerPath)); err == nil {
+		return nil, fmt.Errorf("the authority in %s was replaced by the one written to %s; use that as --dir, or remove %s to abandon the replacement",
+			clusterDirectory, bytes.TrimSpace(successor), replacementMarkerPath)
+	}
 	certificate, certificateErr := os.ReadFile(filepath.Join(clusterDirectory, authorityCertificatePath))
 	key, keyErr := os.ReadFile(filepath.Join(clusterDirectory, authorityKeyPath))
 	if err := errors.Join(certificateErr, keyErr); err != nil {

@@ -73,3 +73,37 @@ func TestRenewedCertificateHasSameIdentity(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, identity.Identity{Cluster: clusterID, Site: cluster.SiteB, Role: identity.Directory}, credentials.Identity)
 }
+
+func TestReplacedAuthorityLeavesCompleteBundlesAndIssuesNothing(t *testing.T) {
+	previous, current := t.TempDir(), t.TempDir()
+	_, err := CreateCluster(previous, [2][]string{})
+	require.NoError(t, err)
+	require.NoError(t, ReplaceAuthority(previous, current))
+	require.ErrorContains(t, RenewCertificates(previous, t.TempDir()), "was replaced")
+	require.NoError(t, RenewCertificates(current, t.TempDir()))
+
+	settings := node.DefaultConfig()
+	require.NoError(t, config.Load(&settings, config.Sources{File: filepath.Join(current, "site-a/node/node.toml")}))
+	_, err = settings.LoadRPCOptions()
+	require.NoError(t, err)
+	require.Equal(t, readFile(t, filepath.Join(current, authorityCertificatePath)), readFile(t, settings.Security.AuthorityFile))
+}
+
+func TestMistypedAddressesAreRefusedOrCorrected(t *testing.T) {
+	for _, address := range []string{"https://a1.example", "a1:9101/", "a1:91011", "a 1:9101", ":9101", "a1:0", "10.0.0.256:9101", "a1;a2:9101", "a1..example:1"} {
+		_, err := CreateCluster(t.TempDir(), [2][]string{{address}})
+		require.ErrorContains(t, err, "expected HOST:PORT", address)
+	}
+	addresses, err := checkMembers(cluster.SiteA, []string{"10.0.0.1:9101", " [::1]:9101", " a1.example:9101"})
+	require.NoError(t, err)
+	require.Equal(t, []string{"10.0.0.1:9101", "[::1]:9101", "a1.example:9101"}, addresses)
+}
+
+func TestSettingsWithAByteOrderMarkLoad(t *testing.T) {
+	output := t.TempDir()
+	_, err := CreateCluster(output, [2][]string{})
+	require.NoError(t, err)
+	path := filepath.Join(output, "site-a/node/node.toml")
+	require.NoError(t, os.WriteFile(path, append([]byte("\ufeff"), readFile(t, path)...), 0o600))
+	require.NoError(t, config.Load(new(node.DefaultConfig()), config.Sources{File: path}))
+}

@@ -2,6 +2,7 @@
 package units
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"strconv"
@@ -56,6 +57,9 @@ func (b Bytes) MarshalText() ([]byte, error) { return []byte(b.String()), nil }
 
 // UnmarshalText accepts a size such as "4096", "150KB" or "32 GiB".
 func (b *Bytes) UnmarshalText(text []byte) error {
+	if bytes.ContainsRune(text, ',') { // humanize would drop it, and read "1,5GiB" as 15 GiB
+		return fmt.Errorf("%q is not a size: a comma is ambiguous; write decimals with a point, and no thousands separator", text)
+	}
 	parsed, err := humanize.ParseBytes(string(text))
 	if err != nil || parsed > math.MaxInt64 {
 		return fmt.Errorf("%q is not a size such as \"4096\", \"150KB\" or \"32GiB\"", text)

@@ -1,0 +1,29 @@
+package auth
+
+import "sync/atomic"
+
+// DerivedURLSecret is the line of a secret file that stands for the secret derived from the cluster's ID keys.
+const DerivedURLSecret = "derived-from-cluster-key"
+
+// URLSecrets are the secrets of signed URLs. The first signs, and all verify. The zero value has only the derived one.
+type URLSecrets struct {
+	lines atomic.Pointer[[]string]
+}
+
+// Replace installs the lines of a secret file in place of all current secrets.
+func (s *URLSecrets) Replace(lines []string) { s.lines.Store(&lines) }
+
+// ListSecrets returns the current secrets, given the derived one.
+func (s *URLSecrets) ListSecrets(derived []byte) [][]byte {
+	lines := s.lines.Load()
+	if lines == nil {
+		return [][]byte{derived}
+	}
+	secrets := make([][]byte, len(*lines))
+	for index, line := range *lines {
+		if secrets[index] = derived; line != DerivedURLSecret {
+			secrets[index] = []byte(line)
+		}
+	}
+	return secrets
+}

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"net"
+	"net/http"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/auth"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/identity"
+)
+
+func TestRemovedTokenIsRevokedWhateverElseIsWrong(t *testing.T) {
+	authority, err := identity.NewAuthority(identity.NewClusterID())
+	require.NoError(t, err)
+	pair, err := authority.IssueKeyPair(cluster.SiteA, identity.Node)
+	require.NoError(t, err)
+	t.Chdir(t.TempDir())
+	writeFiles := func(files secretFiles) {
+		for name, content := range files {
+			require.NoError(t, os.WriteFile(name, content, 0o600))
+		}
+	}
+	token := auth.GenerateToken()
+	for name, changes := range map[string]secretFiles{
+		"no file":             {},
+		"no other token":      {"tokens": []byte("# " + token)},
+		"invalid other token": {"tokens": []byte("short")},
+		"invalid certificate": {"tokens": []byte(auth.GenerateToken()), "certificate": nil},
+	} {
+		writeFiles(secretFiles{"authority": authority.Certificate, "certificate": pair.Certificate, "key": pair.PrivateKey, "tokens": []byte(token), "admin": nil})
+		loaded, err := loadSecrets(SecurityConfig{AuthorityFile: "authority", CertificateFile: "certificate", KeyFile: "key", TokenFile: "tokens", AdminTokenFile: "admin"}, identity.Node)
+		require.NoError(t, err)
+		require.Equal(t, auth.LevelWrite, loaded.tokens.GetLevel([]byte("Bearer "+token)))
+
+		require.NoError(t, os.Remove("tokens"))
+		writeFiles(changes)
+		require.Equal(t, name == "no other token", loaded.reloadFiles() == nil, name)
+		require.Equal(t, auth.LevelNone, loaded.tokens.GetLevel([]byte("Bearer "+token)), name)
+	}
+}
+
+func TestExposedPlainListenerServesOnlyTokenlessPaths(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	exposed := &process{httpListener: listener}
+	go func() {
+		_ = exposed.serveOperatorHTTP(t.Context(), http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	}()
+	for path, expected := range map[string]int{"/metrics": 200, "/readyz": 200, "/v1/admin/status": 403, "/status": 403, "/debug/pprof/": 403} {
+		response, err := http.Get("http://" + listener.Addr().String() + path)
+		require.NoError(t, err)
+		response.Body.Close()
+		require.Equal(t, expected, response.StatusCode, path)
+	}
+}
