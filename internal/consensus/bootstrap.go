@@ -32,8 +32,10 @@ func Bootstrap(dataDirectory, name string, members []Member) (err error) {
 	return storage.initialize(name, id, applied)
 }
 
-// planBootstrap returns the ID of name and the initial state. That state is at index 1 and not in the log, so a
-// member that joins later always starts from a snapshot.
+// bootstrapIndex is that of the initial state. It is not in the log, so a member that joins later starts from a snapshot.
+const bootstrapIndex = 1
+
+// planBootstrap returns the ID of name and the initial state.
 func planBootstrap(name string, members []Member) (uint64, appliedState, error) {
 	if len(members) > maxMemberCount {
 		return 0, appliedState{}, fmt.Errorf("group has %d members, the limit is %d", len(members), maxMemberCount)
@@ -62,5 +64,5 @@ func planBootstrap(name string, members []Member) (uint64, appliedState, error) 
 		return 0, appliedState{}, fmt.Errorf("name %q is not among the members %v", name, members)
 	}
 	initial.Group.Origin = origin.Sum64()
-	return id, appliedState{Entry: entryID{Term: 1, Index: 1}, Membership: initial}, nil
+	return id, appliedState{Entry: entryID{Term: 1, Index: bootstrapIndex}, Membership: initial}, nil
 }

@@ -33,16 +33,18 @@ const (
 type appliedState struct {
 	Entry      entryID
 	Membership membership
+	Branches   []branchPoint `cbor:"Branches,omitempty"`
 }
 
 type hardState struct{ Term, Vote, Commit uint64 }
 
 // durableState is what a core starts from.
 type durableState struct {
-	id      uint64
-	stamps  stampVector
-	hard    hardState
-	applied appliedState
+	id               uint64
+	stamps           stampVector
+	hard             hardState
+	applied          appliedState
+	isRecoveryForced bool
 	// entries follow truncated without a gap.
 	truncated entryID
 	entries   []*raftpb.Entry
@@ -52,6 +54,8 @@ type durableState struct {
 type storage interface {
 	// saveIdentity is synced.
 	saveIdentity(id uint64, stamps stampVector) error
+	// saveForcedRecovery is synced.
+	saveForcedRecovery(isForced bool) error
 	// saveLog replaces the log from the first of entries on.
 	saveLog(hard hardState, entries []*raftpb.Entry, sync bool) error
 	truncateLog(through entryID) error
@@ -59,6 +63,8 @@ type storage interface {
 	applyCommands(commands []*raftpb.Entry, applied appliedState, sync bool) ([]any, error)
 	// installSnapshot replaces the log and the application's state with the staged snapshot. It is synced.
 	installSnapshot(hard hardState, applied appliedState) error
+	// discardState leaves an empty member with the given ID. It is synced.
+	discardState(id uint64) error
 }
 
 // network carries a core's envelopes. Its methods do not block.
@@ -96,6 +102,11 @@ type core struct {
 	node     *raft.RawNode
 	recovery recovery
 	election electionTimer
+	// quorumRecoveryUntil is the tick before which the reports of a bare quorum end a recovery.
+	quorumRecoveryUntil int
+	// isRecoveryForced is set from ForceRecovery until a leader is known. takeover is this member's order meanwhile.
+	isRecoveryForced bool
+	takeover         takeoverOrder
 
 	// leaderTerm is nonzero while this member leads and has applied an entry of its term.
 	leaderTerm uint64
@@ -110,6 +121,7 @@ type core struct {
 
 func newCore(options coreOptions, state durableState) (*core, error) {
 	c := &core{coreOptions: options, id: state.id, hard: state.hard, applied: state.applied, stamps: state.stamps, catchUpDeadlines: map[uint64]int{}}
+	c.isRecoveryForced = state.isRecoveryForced
 	var err error
 	if c.log, err = newMemoryLog(c, state.truncated, state.entries); err != nil {
 		return nil, err
@@ -123,6 +135,9 @@ func (c *core) advanceTime() error {
 	c.expirePeers()
 	if c.now%warningTicks == 0 {
 		c.warnIfExcluded()
+	}
+	if err := c.advanceTakeover(); err != nil {
+		return err
 	}
 	if c.node == nil {
 		c.broadcastReport()
@@ -177,7 +192,7 @@ func (c *core) receiveEnvelope(incoming *envelope) error {
 		if c.node == nil {
 			return c.advanceRecovery()
 		}
-	case incoming.Raft != nil && c.node != nil:
+	case incoming.Raft != nil && c.node != nil && !sender.hasExcludedEntry:
 		c.stepRaft(incoming.From, incoming.Raft.message)
 	}
 	return nil
@@ -192,6 +207,7 @@ func (c *core) stepRaft(from uint64, message *raftpb.Message) {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if c.node.BasicStatus().Lead == from {
 			c.postponeElection(electionTicks)
+			c.recovery.isConfirmed = !c.isBelowFloor()
 		}
 	}
 }
@@ -224,6 +240,8 @@ func (c *core) startRaft() error {
 func (c *core) isRaftLeader() bool {
 	return c.node != nil && c.node.BasicStatus().RaftState == raft.StateLeader
 }
+
+func (c *core) hasLeader() bool { return c.node != nil && c.node.BasicStatus().Lead != raft.None }
 
 // newRandomID returns an ID that is neither one of Bootstrap's nor reserved by Raft.
 func newRandomID(random *rand.Rand) uint64 { return 1<<62 | random.Uint64()>>2 }

@@ -6,7 +6,8 @@
 // Raft assumes that a member never forgets what it acknowledged. A disk that is restored from a backup, or that
 // drops synced writes, breaks the assumption, and the member cannot tell. The core therefore treats every start
 // as a possible loss (recovery.go). The group stays correct as long as only one member at a time lacks entries
-// that it acknowledged.
+// that it acknowledged. Beyond that the history may branch, which the members detect (branch.go) and the application
+// repairs. An operator can restart a group that has too few members left (takeover.go).
 //
 // A member with an empty disk takes a new ID, joins as a learner and replaces the old ID of its name
 // (reconfiguration.go).

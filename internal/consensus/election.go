@@ -75,6 +75,7 @@ func (c *core) updateLeadership() {
 	}
 	if term != 0 {
 		c.logger.Info("started leading", "term", term)
+		c.recovery.isConfirmed = true
 	}
 	c.leaderTerm = term
 	c.abandonProposals()

@@ -15,6 +15,9 @@ type envelope struct {
 	Sender Member
 	// Stamps is the sender's stampVector when it produced the content.
 	Stamps stampVector
+	// Applied is the last entry that the sender has applied, and Term its current term.
+	Applied entryID `cbor:"Applied"`
+	Term    uint64  `cbor:"Term"`
 
 	Raft   *raftMessage `cbor:",omitempty"`
 	Report *report      `cbor:",omitempty"`
@@ -43,6 +46,12 @@ type report struct {
 	// Pending lists the memberships that are in the log and not yet applied.
 	Pending    []membership
 	Recovering bool
+	IsLeader   bool `cbor:"IsLeader"`
+	// IsConfirmed is set once the member has caught up with a leader since its start.
+	IsConfirmed bool `cbor:"IsConfirmed"`
+	// DivergedIDs have applied an entry that this member's history excludes.
+	DivergedIDs []uint64      `cbor:"DivergedIDs,omitempty"`
+	Takeover    takeoverOrder `cbor:"Takeover"`
 }
 
 // entryID identifies a log entry. The log with the greater last entry is the newer one.

@@ -262,6 +262,29 @@ func (g *Group) GetStatus() Status { return *g.status.Load() }
 // IsReceivingSnapshot reports whether the applied state is about to be replaced, which may take minutes.
 func (g *Group) IsReceivingSnapshot() bool { return g.isStaging.Load() }
 
+// PermitQuorumRecovery lets a member that is recovering proceed, for the next three election timeouts, with the reports
+// of a bare quorum. The group then loses the entries that only this member and the absent ones held, if this one's disk
+// is old. The caller must be able to detect and restore those.
+func (g *Group) PermitQuorumRecovery(ctx context.Context) error {
+	return g.submitTask(ctx, func() error {
+		if g.core.now >= liveTicks { // until then the other members may only be starting
+			g.core.quorumRecoveryUntil = g.core.now + liveTicks
+		}
+		return nil
+	})
+}
+
+// DiscardState erases a member that the leader has found to be diverged, unless it has applied more than appliedIndex or
+// knows a leader by now. The member then rejoins with a snapshot.
+func (g *Group) DiscardState(ctx context.Context, appliedIndex uint64) error {
+	return g.submitTask(ctx, func() error {
+		if g.core.applied.Entry.Index != appliedIndex || g.core.hasLeader() {
+			return nil
+		}
+		return g.core.discardState()
+	})
+}
+
 // AddMember admits a name, on the leader. The member votes once it has started and caught up.
 // It succeeds without effect if the name is present.
 func (g *Group) AddMember(ctx context.Context, member Member) error {

@@ -29,6 +29,8 @@ type peer struct {
 	heardAt int
 	// report is the latest one that was made after this member's start, or nil.
 	report *report
+	// hasExcludedEntry is the result of excludesEntry for its latest envelope.
+	hasExcludedEntry bool
 }
 
 func (c *core) findPeer(id uint64) *peer {
@@ -62,7 +64,7 @@ func (c *core) recordPeer(incoming *envelope) *peer {
 	if known.id != incoming.From {
 		*known = peer{Member: incoming.Sender, id: incoming.From}
 	}
-	known.heardAt = c.now
+	known.heardAt, known.hasExcludedEntry = c.now, c.excludesEntry(incoming.Applied, incoming.Term)
 	return known
 }
 
@@ -162,7 +164,8 @@ func (c *core) listReporters() []string {
 // warnIfExcluded tells the operator what a member that takes no part in the group is waiting for.
 func (c *core) warnIfExcluded() {
 	if c.node == nil {
-		c.logger.Warn("waiting for reports from more members; a restarted member needs 3 of the other 4, or 2 of 2",
+		c.logger.Warn("waiting for reports from more members; a restarted member needs 3 of the other 4, or 2 and the other site; "+
+			"if those are lost for good, see \"haystore directory recover --help\"",
 			"reporters", c.listReporters(), "seeds", c.seeds, "has_state", c.applied.Entry.Index != 0)
 	} else if !c.listPossibleMemberships()[0].hasName(c.self.Name) {
 		c.logger.Warn("waiting for an administrator to add this name to the group", "name", c.self.Name)
@@ -170,7 +173,7 @@ func (c *core) warnIfExcluded() {
 }
 
 func (c *core) newEnvelope() *envelope {
-	return &envelope{Group: c.applied.Membership.Group, From: c.id, Sender: c.self, Stamps: c.stamps}
+	return &envelope{Group: c.applied.Membership.Group, From: c.id, Sender: c.self, Stamps: c.stamps, Applied: c.applied.Entry, Term: c.hard.Term}
 }
 
 func (c *core) sendReport(address string, isQuery bool) {
@@ -183,6 +186,10 @@ func (c *core) sendReport(address string, isQuery bool) {
 		Membership:   c.applied.Membership,
 		Pending:      c.listPendingMemberships(),
 		Recovering:   c.node == nil,
+		IsLeader:     c.isRaftLeader(),
+		IsConfirmed:  c.recovery.isConfirmed,
+		DivergedIDs:  c.listDivergedIDs(),
+		Takeover:     c.takeover,
 	}
 	c.network.sendEnvelope(address, outgoing)
 }

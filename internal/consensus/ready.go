@@ -76,7 +76,7 @@ func (c *core) sendMessages(messages []*raftpb.Message) {
 	for _, message := range messages {
 		c.observeOutgoing(message)
 		address, isKnown := c.findAddress(message.GetTo())
-		if !isKnown {
+		if !isKnown || c.isWithheld(message) {
 			continue
 		}
 		outgoing := c.newEnvelope()
@@ -89,6 +89,20 @@ func (c *core) sendMessages(messages []*raftpb.Message) {
 		message.Snapshot = c.describeSnapshot()
 		c.network.sendSnapshot(address, outgoing)
 	}
+}
+
+// isWithheld reports whether message could overwrite, or seem to match, a history that conflicts with this one.
+// A silent member gets only heartbeats, whose responses show its history.
+func (c *core) isWithheld(message *raftpb.Message) bool {
+	known := c.findPeer(message.GetTo())
+	if known != nil && !known.hasExcludedEntry {
+		return false
+	}
+	if message.GetType() == raftpb.MsgSnap {
+		c.finishSnapshot(message.GetTo(), false)
+		return true
+	}
+	return known != nil || message.GetType() == raftpb.MsgApp
 }
 
 // finishSnapshot takes the outcome of network.sendSnapshot.
@@ -111,7 +125,7 @@ func (c *core) applyEntries(entries []*raftpb.Entry) error {
 	var commands []*raftpb.Entry
 	var changes []*raftpb.ConfChange
 	for _, entry := range entries {
-		applied.Entry = getEntryID(entry)
+		applied.advanceTo(getEntryID(entry))
 		c.log.appliedBytes += getEntryBytes(entry)
 		if isCommand(entry) {
 			commands = append(commands, entry)
@@ -139,6 +153,11 @@ func (c *core) applyEntries(entries []*raftpb.Entry) error {
 // isCommand excludes membership changes and the empty entry that starts a term.
 func isCommand(entry *raftpb.Entry) bool {
 	return entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0
+}
+
+func encodeChange(change membershipChange) *raftpb.Entry {
+	data, _ := proto.Marshal(&raftpb.ConfChange{Type: &change.kind, NodeId: &change.id, Context: encodeRecord(change.next)}) // it has no field that can be invalid
+	return &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Data: data}
 }
 
 func decodeChange(entry *raftpb.Entry) (*raftpb.ConfChange, membership, error) {

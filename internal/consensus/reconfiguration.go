@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/mipic/haystore/internal/rpc"
 )
@@ -83,11 +82,7 @@ func (c *core) hasCaughtUp(id uint64) bool {
 
 // proposeChange requires that no other change is pending, or Raft would replace it with an empty entry.
 func (c *core) proposeChange(change membershipChange, complete completion) {
-	data, err := proto.Marshal(&raftpb.ConfChange{Type: &change.kind, NodeId: &change.id, Context: encodeRecord(change.next)})
-	if err == nil {
-		err = c.appendEntries([]*raftpb.Entry{{Type: raftpb.EntryConfChange.Enum(), Data: data}})
-	}
-	if err != nil {
+	if err := c.appendEntries([]*raftpb.Entry{encodeChange(change)}); err != nil {
 		complete(nil, err)
 		return
 	}

@@ -20,6 +20,8 @@ import (
 // store and all envelopes carry. Whoever learns of a new stamp discards what the member acknowledged before,
 // and only then reads the envelope. These are the crash vectors of Michael et al., "Recovering Shared Objects
 // Without Stable Storage" (2017).
+//
+// The rules cover one member that has lost entries. A recovery that they do not cover starts a branch (branch.go).
 
 const (
 	// stragglerTicks is how long recovery waits for all voters once enough have reported. The extra reports
@@ -35,6 +37,8 @@ type recovery struct {
 	// floor is zero once the member's own log has reached it.
 	floor    entryID
 	refusals refusalLog
+	// isConfirmed is set once the member has led, or has followed a leader with a log that reaches the floor.
+	isConfirmed bool
 }
 
 // startRecovery leaves Raft and takes a new stamp.
@@ -74,6 +78,9 @@ func (c *core) advanceRecovery() error {
 	if !survey.isComplete && c.now < c.recovery.sufficientAt+stragglerTicks {
 		return nil
 	}
+	if survey.mayBranch && max(survey.newestEntry.Index, c.log.getLastEntry().Index) > bootstrapIndex {
+		survey.term = max(survey.term, c.hard.Term) + c.drawTermJump()
+	}
 	if survey.term > c.hard.Term || survey.term == c.hard.Term && c.hard.Vote == raft.None {
 		c.hard.Term, c.hard.Vote = survey.term, placeholderID
 		if err := c.storage.saveLog(c.hard, nil, true); err != nil {
@@ -82,7 +89,7 @@ func (c *core) advanceRecovery() error {
 	}
 	c.recovery.floor = survey.newestEntry
 	c.logger.Info("recovered", "term", c.hard.Term, "last_index", c.log.getLastEntry().Index,
-		"reported_index", survey.newestEntry.Index)
+		"reported_index", survey.newestEntry.Index, "reporters", c.listReporters())
 	if err := c.startRaft(); err != nil {
 		return err
 	}
@@ -90,17 +97,23 @@ func (c *core) advanceRecovery() error {
 	return nil
 }
 
+func (c *core) drawTermJump() uint64 { return minTermJump + c.random.Uint64N(maxTermJump-minTermJump) }
+
 // reportSurvey summarizes the reports of live voters.
 type reportSurvey struct {
 	isSufficient, isComplete bool
-	term                     uint64
-	newestEntry              entryID
+	// mayBranch is set if the reports are those of a bare quorum, or if none is a leader's and another reporter may
+	// have lost entries too.
+	mayBranch   bool
+	term        uint64
+	newestEntry entryID
 	// lowestFloor is the newestEntry of the sufficient subset of the reports that has the oldest logs.
 	lowestFloor entryID
 }
 
 func (c *core) surveyReports() reportSurvey {
 	survey := reportSurvey{isSufficient: true, isComplete: true}
+	hasLeader, areAllConfirmed := false, true
 	for _, candidate := range c.listPossibleMemberships() {
 		var lastEntries []entryID
 		voters := candidate.getConfState().GetVoters()
@@ -113,10 +126,16 @@ func (c *core) surveyReports() reportSurvey {
 			if known := c.findPeer(id); known != nil && known.report != nil {
 				lastEntries = append(lastEntries, known.report.LastEntry)
 				survey.term = max(survey.term, known.report.Term)
+				hasLeader, areAllConfirmed = hasLeader || known.report.IsLeader, areAllConfirmed && known.report.IsConfirmed
 			}
 		}
 		// Three of five, two of three. The members that are left out, this one included, are no quorum.
 		required := min(len(voters)-getQuorumSize(len(voters))+1, otherCount)
+		hasBareQuorum := candidate.isVoter(c.id) && len(lastEntries)+1 >= getQuorumSize(len(voters))
+		if len(lastEntries) < required && hasBareQuorum && c.now < c.quorumRecoveryUntil {
+			required, survey.mayBranch = len(lastEntries), true
+		}
+		areAllConfirmed = areAllConfirmed && otherCount > 0
 		if len(voters) == 0 || len(lastEntries) < required {
 			return reportSurvey{}
 		}
@@ -127,6 +146,7 @@ func (c *core) surveyReports() reportSurvey {
 			survey.lowestFloor = getNewerEntry(survey.lowestFloor, lastEntries[required-1])
 		}
 	}
+	survey.mayBranch = survey.mayBranch || !hasLeader && !areAllConfirmed
 	return survey
 }
 

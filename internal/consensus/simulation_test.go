@@ -386,3 +386,13 @@ func (p *simulatedProcess) installSnapshot(hard hardState, applied appliedState)
 	p.simulation.snapshotCount++
 	return p.finishWrite(true)
 }
+
+func (p *simulatedProcess) saveForcedRecovery(isForced bool) error {
+	p.disk.isRecoveryForced = isForced
+	return p.finishWrite(true)
+}
+
+func (p *simulatedProcess) discardState(id uint64) error {
+	p.disk = simulatedDisk{durableState: durableState{id: id, stamps: p.disk.stamps}}
+	return p.finishWrite(true)
+}

@@ -12,7 +12,9 @@ type Status struct {
 	Recovering   bool
 	Term         uint64
 	AppliedIndex uint64
-	Members      []MemberStatus
+	// BranchTerm changes whenever the group may have lost committed entries.
+	BranchTerm uint64
+	Members    []MemberStatus
 }
 
 // MemberStatus describes one member. A name appears twice while a new disk replaces the old one.
@@ -20,22 +22,25 @@ type MemberStatus struct {
 	Member
 	ID    uint64
 	Voter bool
-	// Live is set if the member was heard from within three election timeouts.
-	Live         bool
+	// Live is set if the member was heard from within three election timeouts, and has not diverged.
+	Live bool
+	// Diverged is set if the member has committed another history than this one.
+	Diverged     bool
 	AppliedIndex uint64
 }
 
 func (c *core) getStatus() Status {
 	status := Status{
 		IsLeader: c.leaderTerm != 0, Recovering: c.node == nil, Term: c.hard.Term, AppliedIndex: c.applied.Entry.Index,
-		GroupID: c.applied.Membership.Group.Nonce, Members: make([]MemberStatus, 0, len(c.applied.Membership.Members)),
+		BranchTerm: c.applied.getBranchTerm(), GroupID: c.applied.Membership.Group.Nonce, Members: make([]MemberStatus, 0, len(c.applied.Membership.Members)),
 	}
 	for _, record := range c.applied.Membership.Members {
 		member := MemberStatus{Member: record.Member, ID: record.ID, Voter: record.Voter}
 		if record.ID == c.id {
 			member.Live, member.AppliedIndex = true, status.AppliedIndex
 		} else if known := c.findPeer(record.ID); known != nil {
-			member.Live = true
+			member.Diverged = c.isDiverged(record.ID)
+			member.Live = !member.Diverged
 			if known.report != nil {
 				member.AppliedIndex = known.report.AppliedIndex
 			}

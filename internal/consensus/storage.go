@@ -33,15 +33,19 @@ const (
 	storageVersion = 1
 )
 
-const stagingDirectoryName = "snapshot"
+const (
+	databaseDirectoryName = "state"
+	stagingDirectoryName  = "snapshot"
+)
 
 // identityRecord identifies the member that owns the data directory.
 type identityRecord struct {
 	// Owner is the cluster and site, as in the member's certificate. The first Open sets it.
-	Owner  string
-	Name   string
-	ID     uint64
-	Stamps stampVector
+	Owner            string
+	Name             string
+	ID               uint64
+	Stamps           stampVector
+	IsRecoveryForced bool `cbor:"IsRecoveryForced,omitempty"`
 }
 
 // pebbleStorage implements storage.
@@ -76,12 +80,15 @@ func openStorage(fs vfs.FS, dataDirectory string, config Config, logger *slog.Lo
 	// Ingest then returns only once the manifest is synced and all earlier writes to the same keys are flushed.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.EnsureDefaults()
-	db, err := pebble.Open(fs.PathJoin(dataDirectory, "state"), options)
+	db, err := pebble.Open(fs.PathJoin(dataDirectory, databaseDirectoryName), options)
 	if err != nil {
 		return nil, fmt.Errorf("open database in %s: %w", dataDirectory, err)
 	}
 	s := &pebbleStorage{db: db, options: options, stagingDirectory: fs.PathJoin(dataDirectory, stagingDirectoryName)}
-	if err := s.loadIdentity(); err != nil {
+	if err = s.loadIdentity(); err == nil {
+		err = s.discardStaged()
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", dataDirectory, err), db.Close())
 	}
 	return s, nil
@@ -95,10 +102,7 @@ func (s *pebbleStorage) loadIdentity() error {
 	if version != storageVersion {
 		return fmt.Errorf("storage version is %d, expected %d", version, storageVersion)
 	}
-	if err := s.readRecord(keyIdentity, &s.identity); err != nil {
-		return err
-	}
-	return s.discardStaged()
+	return s.readRecord(keyIdentity, &s.identity)
 }
 
 // readRecord leaves record unchanged if key is absent.
@@ -142,7 +146,7 @@ func (s *pebbleStorage) initialize(name string, id uint64, applied appliedState)
 }
 
 func (s *pebbleStorage) loadState() (durableState, error) {
-	state := durableState{id: s.identity.ID, stamps: s.identity.Stamps}
+	state := durableState{id: s.identity.ID, stamps: s.identity.Stamps, isRecoveryForced: s.identity.IsRecoveryForced}
 	err := errors.Join(s.readRecord(keyHardState, &state.hard), s.readRecord(keyApplied, &state.applied),
 		s.readRecord(keyTruncated, &state.truncated))
 	if err != nil {
@@ -174,6 +178,23 @@ func (s *pebbleStorage) loadState() (durableState, error) {
 func (s *pebbleStorage) saveIdentity(id uint64, stamps stampVector) error {
 	s.identity.ID, s.identity.Stamps = id, stamps
 	return s.db.Set([]byte(keyIdentity), encodeRecord(s.identity), pebble.Sync)
+}
+
+func (s *pebbleStorage) saveForcedRecovery(isForced bool) error {
+	s.identity.IsRecoveryForced = isForced
+	return s.saveIdentity(s.identity.ID, s.identity.Stamps)
+}
+
+func (s *pebbleStorage) discardState(id uint64) error {
+	s.identity.ID, s.lastIndex = id, 0
+	batch := s.db.NewBatch()
+	_ = batch.DeleteRange([]byte{0}, []byte(keyApplicationEnd), nil)
+	setRecord(batch, keyVersion, storageVersion)
+	setRecord(batch, keyIdentity, s.identity)
+	if err := commitBatch(batch, true); err != nil {
+		return fmt.Errorf("discard state: %w", err)
+	}
+	return s.restoreMachine(0)
 }
 
 func (s *pebbleStorage) saveLog(hard hardState, entries []*raftpb.Entry, sync bool) error {

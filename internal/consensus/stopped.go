@@ -1,0 +1,54 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// StoppedMember is the content of a data directory that no process uses.
+type StoppedMember struct {
+	// Owner is the identity in the member's certificate, or empty if the member has never run.
+	Owner string
+	// State reads the applied state. What is written to it stays in memory.
+	State *pebble.Batch
+	// Committed has the commands of the log that State lacks although the member knew them to be committed.
+	// Tail has the later ones, which may have committed too.
+	Committed, Tail [][]byte
+}
+
+// ReadStoppedMember calls read with the content of a data directory, which it does not modify.
+func ReadStoppedMember(dataDirectory string, read func(StoppedMember) error) (err error) {
+	options := &pebble.Options{ReadOnly: true, Logger: libraryLogger{slog.New(slog.DiscardHandler)}}
+	db, err := pebble.Open(vfs.Default.PathJoin(dataDirectory, databaseDirectoryName), options)
+	if err != nil {
+		return fmt.Errorf("%s is not the data_dir of a stopped member: %w", dataDirectory, err)
+	}
+	defer func() { err = errors.Join(err, db.Close()) }()
+	storage := &pebbleStorage{db: db}
+	if err := storage.loadIdentity(); err != nil {
+		return fmt.Errorf("%s: %w", dataDirectory, err)
+	}
+	state, err := storage.loadState()
+	if err != nil {
+		return fmt.Errorf("%s: %w", dataDirectory, err)
+	}
+	if storage.lastIndex <= bootstrapIndex {
+		return fmt.Errorf("the member in %s has never received any state; use another member", dataDirectory)
+	}
+	member := StoppedMember{Owner: storage.identity.Owner, State: db.NewIndexedBatch()}
+	defer member.State.Close()
+	for _, entry := range state.entries {
+		switch {
+		case !isCommand(entry) || entry.GetIndex() <= state.applied.Entry.Index:
+		case entry.GetIndex() <= state.hard.Commit:
+			member.Committed = append(member.Committed, entry.GetData())
+		default:
+			member.Tail = append(member.Tail, entry.GetData())
+		}
+	}
+	return read(member)
+}
