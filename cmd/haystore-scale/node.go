@@ -136,8 +136,9 @@ func (n *simulatedNode) sendInventory(ctx context.Context, disk cluster.DiskID) 
 var followRoutePages = rpc.Method[rpc.FollowRoutesRequest, routePage]{Descriptor: rpc.FollowRoutes.Descriptor}
 
 type routePage struct {
-	Cursor        rpc.Cursor
-	Nodes, Routes []skippedRecord
+	Cursor rpc.Cursor      `cbor:"Cursor"`
+	Nodes  []skippedRecord `cbor:"Nodes"`
+	Routes []skippedRecord `cbor:"Routes"`
 }
 
 type skippedRecord struct{}

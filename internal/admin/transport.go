@@ -23,7 +23,7 @@ const (
 
 // Error is a response other than 200.
 type Error struct {
-	Status  int
+	Status  int    `json:"-"`
 	Message string `json:"message"`
 }
 

@@ -22,19 +22,19 @@ const formatVersion = 1
 
 // Header describes a backup.
 type Header struct {
-	Version int
-	Cluster string
+	Version int    `json:"Version"`
+	Cluster string `json:"Cluster"`
 	// StartedAt precedes every acknowledged volume and tombstone that the backup lacks.
-	StartedAt time.Time
-	Keys      []cluster.Key
+	StartedAt time.Time     `json:"StartedAt"`
+	Keys      []cluster.Key `json:"Keys"`
 	// Stores lists the stores of both sites.
-	Stores []Store
+	Stores []Store `json:"Stores"`
 }
 
 // Store is a node that has disks.
 type Store struct {
-	Name     string
-	Endpoint cluster.Endpoint
+	Name     string           `json:"Name"`
+	Endpoint cluster.Endpoint `json:"Endpoint"`
 }
 
 // writeFile writes header, and then the pages that produce passes to its argument.

@@ -40,8 +40,8 @@ func (s *Site) UnmarshalText(text []byte) error {
 
 // Key authenticates object IDs. Each directory generates one when its state is created.
 type Key struct {
-	Site   Site
-	Secret [32]byte
+	Site   Site     `json:"Site"`
+	Secret [32]byte `json:"Secret"`
 }
 
 // Incarnation names one lifetime of a site's directory and the key that it generated:
@@ -85,8 +85,8 @@ type Sequence uint32
 
 // NeedleKey identifies a needle in both sites and in every generation of its volume.
 type NeedleKey struct {
-	Volume   VolumeID
-	Sequence Sequence
+	Volume   VolumeID `cbor:"Volume"`
+	Sequence Sequence `cbor:"Sequence"`
 }
 
 func (k NeedleKey) String() string { return fmt.Sprintf("%s/%d", k.Volume, k.Sequence) }

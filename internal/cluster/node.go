@@ -2,8 +2,8 @@ package cluster
 
 // Endpoint is the internal address of a process.
 type Endpoint struct {
-	Site    Site
-	Address string
+	Site    Site   `json:"Site"`
+	Address string `json:"Address"`
 }
 
 // Health is the detector's verdict on a node or disk.
@@ -38,14 +38,14 @@ func (h Health) String() string {
 // Node is a node process as it registers with its directory.
 type Node struct {
 	// Name is unique within the site and stable across restarts.
-	Name     string
-	Process  ProcessID
-	Endpoint Endpoint
+	Name     string    `cbor:"Name"`
+	Process  ProcessID `cbor:"Process"`
+	Endpoint Endpoint  `cbor:"Endpoint"`
 	// URL is the gateway's public base URL. It is empty if the gateway role is off.
-	URL string
+	URL string `cbor:"URL"`
 	// Copies of a volume never share a Machine, and share a Rack only if there are too few racks.
-	Machine string
-	Rack    string
+	Machine string `cbor:"Machine"`
+	Rack    string `cbor:"Rack"`
 	// Disks is empty if the store role is off.
-	Disks []DiskID
+	Disks []DiskID `cbor:"Disks"`
 }

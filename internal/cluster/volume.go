@@ -10,26 +10,26 @@ const (
 
 // Volume is the immutable record of a volume's creation. Both directories hold it before its first append.
 type Volume struct {
-	ID VolumeID
+	ID VolumeID `json:"ID"`
 	// Salt is mixed into needle header checksums, so that uploaded bytes cannot pose as a header.
-	Salt uint32
+	Salt uint32 `json:"Salt"`
 	// WriterNode and WriterProcess name the only gateway process that appends. It is in the ID's site.
-	WriterNode    string
-	WriterProcess ProcessID
+	WriterNode    string    `json:"WriterNode"`
+	WriterProcess ProcessID `json:"WriterProcess"`
 	// Originals are the four replicas that acknowledge appends, indexed by site.
-	Originals [2][ReplicasPerSite]Original
+	Originals [2][ReplicasPerSite]Original `json:"Originals"`
 	// CreatedUnix is a wall-clock time in seconds. It drives policy and display, never safety.
-	CreatedUnix int64
+	CreatedUnix int64 `json:"CreatedUnix"`
 }
 
 // Original is a replica that receives the writer's appends.
 type Original struct {
-	Copy CopyID
-	Disk DiskID
-	Node string
+	Copy CopyID `json:"Copy"`
+	Disk DiskID `json:"Disk"`
+	Node string `json:"Node"`
 	// Process is the only store process that may create the copy. While that process runs, its needle
 	// count is authoritative for sealing.
-	Process ProcessID
+	Process ProcessID `json:"Process"`
 }
 
 // Form is the kind of file that a copy is.
@@ -45,9 +45,9 @@ const (
 // Stripe describes one 4+2 encoding of a sealed volume in one site.
 type Stripe struct {
 	// ID is the job that first built the stripe. Fragments with different IDs never decode together.
-	ID JobID
+	ID JobID `cbor:"ID"`
 	// Data fragment i holds the sequence numbers from Bounds[i] up to, and excluding, Bounds[i+1].
-	Bounds [DataFragments + 1]Sequence
+	Bounds [DataFragments + 1]Sequence `cbor:"Bounds"`
 }
 
 // FindFragment returns the index of the data fragment whose range includes sequence.
@@ -61,24 +61,24 @@ func (s Stripe) FindFragment(sequence Sequence) int {
 
 // CopyInfo is the immutable identity of a copy. Its file's superblock records it.
 type CopyInfo struct {
-	Volume VolumeID
-	Copy   CopyID
-	Salt   uint32
-	Form   Form
+	Volume VolumeID `cbor:"Volume"`
+	Copy   CopyID   `cbor:"Copy"`
+	Salt   uint32   `cbor:"Salt"`
+	Form   Form     `cbor:"Form"`
 	// Original is set if the writer's append stream created the file.
-	Original bool
+	Original bool `cbor:"Original"`
 	// Generation is site-local. It is zero for originals and rises with each rewrite of the volume.
-	Generation uint32
+	Generation uint32 `cbor:"Generation"`
 	// Fragment (0 to 3 for data, 4 and 5 for parity) and Stripe are zero for a replica.
-	Fragment uint8
-	Stripe   Stripe
+	Fragment uint8  `cbor:"Fragment"`
+	Stripe   Stripe `cbor:"Stripe"`
 }
 
 // Route tells a gateway which disks of one site hold a volume. It is a hint and may be stale.
 type Route struct {
-	Volume VolumeID
+	Volume VolumeID `cbor:"Volume"`
 	// Disks lists the replicas, or, if Stripe is set, the six fragments in order (zero for a lost one).
 	// It is empty if the site stores nothing of the volume.
-	Disks  []DiskID
-	Stripe *Stripe
+	Disks  []DiskID `cbor:"Disks"`
+	Stripe *Stripe  `cbor:"Stripe"`
 }

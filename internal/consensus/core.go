@@ -31,12 +31,16 @@ const (
 
 // appliedState is stored atomically with the application's state.
 type appliedState struct {
-	Entry      entryID
-	Membership membership
+	Entry      entryID       `cbor:"Entry"`
+	Membership membership    `cbor:"Membership"`
 	Branches   []branchPoint `cbor:"Branches,omitempty"`
 }
 
-type hardState struct{ Term, Vote, Commit uint64 }
+type hardState struct {
+	Term   uint64 `cbor:"Term"`
+	Vote   uint64 `cbor:"Vote"`
+	Commit uint64 `cbor:"Commit"`
+}
 
 // durableState is what a core starts from.
 type durableState struct {

@@ -10,21 +10,21 @@ import (
 // envelope is the unit of communication between members. It may be lost, delayed or duplicated.
 // Exactly one of Raft, Report and Refusal is set.
 type envelope struct {
-	Group  groupID
-	From   uint64
-	Sender Member
+	Group  groupID `cbor:"Group"`
+	From   uint64  `cbor:"From"`
+	Sender Member  `cbor:"Sender"`
 	// Stamps is the sender's stampVector when it produced the content.
-	Stamps stampVector
+	Stamps stampVector `cbor:"Stamps"`
 	// Applied is the last entry that the sender has applied, and Term its current term.
 	Applied entryID `cbor:"Applied"`
 	Term    uint64  `cbor:"Term"`
 
-	Raft   *raftMessage `cbor:",omitempty"`
-	Report *report      `cbor:",omitempty"`
+	Raft   *raftMessage `cbor:"Raft,omitempty"`
+	Report *report      `cbor:"Report,omitempty"`
 	// Query asks for a Report in reply.
-	Query bool `cbor:",omitempty"`
+	Query bool `cbor:"Query,omitempty"`
 	// Refusal says why the sender ignores the recipient.
-	Refusal string `cbor:",omitempty"`
+	Refusal string `cbor:"Refusal,omitempty"`
 }
 
 // raftMessage travels in CBOR as a byte string in Raft's own encoding.
@@ -39,14 +39,14 @@ func (m *raftMessage) UnmarshalBinary(encoded []byte) error {
 
 // report describes the durable state of a member.
 type report struct {
-	Term         uint64
-	LastEntry    entryID
-	AppliedIndex uint64
-	Membership   membership
+	Term         uint64     `cbor:"Term"`
+	LastEntry    entryID    `cbor:"LastEntry"`
+	AppliedIndex uint64     `cbor:"AppliedIndex"`
+	Membership   membership `cbor:"Membership"`
 	// Pending lists the memberships that are in the log and not yet applied.
-	Pending    []membership
-	Recovering bool
-	IsLeader   bool `cbor:"IsLeader"`
+	Pending    []membership `cbor:"Pending"`
+	Recovering bool         `cbor:"Recovering"`
+	IsLeader   bool         `cbor:"IsLeader"`
 	// IsConfirmed is set once the member has caught up with a leader since its start.
 	IsConfirmed bool `cbor:"IsConfirmed"`
 	// DivergedIDs have applied an entry that this member's history excludes.
@@ -55,7 +55,10 @@ type report struct {
 }
 
 // entryID identifies a log entry. The log with the greater last entry is the newer one.
-type entryID struct{ Term, Index uint64 }
+type entryID struct {
+	Term  uint64 `cbor:"Term"`
+	Index uint64 `cbor:"Index"`
+}
 
 func compareEntries(a, b entryID) int {
 	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
@@ -63,7 +66,10 @@ func compareEntries(a, b entryID) int {
 
 // stamp identifies one start of a member. Nonce makes it unique. Epoch orders the starts that finish recovery,
 // because the member raises it above whatever its reporters remember.
-type stamp struct{ Epoch, Nonce uint64 }
+type stamp struct {
+	Epoch uint64 `cbor:"Epoch"`
+	Nonce uint64 `cbor:"Nonce"`
+}
 
 func compareStamps(a, b stamp) int {
 	return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Nonce, b.Nonce))

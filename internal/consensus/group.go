@@ -42,8 +42,8 @@ type StateMachine interface {
 // Member names one process of a group.
 type Member struct {
 	// Name is stable across restarts, new addresses and new disks.
-	Name    string
-	Address string
+	Name    string `cbor:"Name"`
+	Address string `cbor:"Address"`
 }
 
 func (m Member) validate() error {

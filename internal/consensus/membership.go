@@ -9,9 +9,9 @@ import (
 // groupID identifies a group. A field is zero until the member has learned it.
 type groupID struct {
 	// Origin is a hash of the names given to Bootstrap.
-	Origin uint64
+	Origin uint64 `cbor:"Origin"`
 	// Nonce is committed by the first leader, so that two groups with the same names differ.
-	Nonce uint64
+	Nonce uint64 `cbor:"Nonce"`
 }
 
 func (g groupID) conflictsWith(other groupID) bool {
@@ -21,19 +21,19 @@ func (g groupID) conflictsWith(other groupID) bool {
 
 // memberRecord is one Raft ID, which belongs to one disk.
 type memberRecord struct {
-	ID uint64
+	ID uint64 `cbor:"ID"`
 	Member
-	Voter bool
+	Voter bool `cbor:"Voter"`
 }
 
 // membership is the replicated configuration. Values are immutable, and each configuration entry of the log
 // carries the whole next one.
 type membership struct {
-	Version uint64
-	Group   groupID
-	Members []memberRecord
+	Version uint64         `cbor:"Version"`
+	Group   groupID        `cbor:"Group"`
+	Members []memberRecord `cbor:"Members"`
 	// RemovedIDs are never admitted again.
-	RemovedIDs []uint64
+	RemovedIDs []uint64 `cbor:"RemovedIDs"`
 }
 
 func (m membership) findByID(id uint64) (memberRecord, bool) {

@@ -41,11 +41,11 @@ const (
 // identityRecord identifies the member that owns the data directory.
 type identityRecord struct {
 	// Owner is the cluster and site, as in the member's certificate. The first Open sets it.
-	Owner            string
-	Name             string
-	ID               uint64
-	Stamps           stampVector
-	IsRecoveryForced bool `cbor:"IsRecoveryForced,omitempty"`
+	Owner            string      `cbor:"Owner"`
+	Name             string      `cbor:"Name"`
+	ID               uint64      `cbor:"ID"`
+	Stamps           stampVector `cbor:"Stamps"`
+	IsRecoveryForced bool        `cbor:"IsRecoveryForced,omitempty"`
 }
 
 // pebbleStorage implements storage.

@@ -26,14 +26,14 @@ const (
 
 // Header describes a record, and holds every field of the object's ID apart from the MAC.
 type Header struct {
-	Key       cluster.NeedleKey
-	Kind      Kind
-	MediaCode uint8
-	Layout    Layout
+	Key       cluster.NeedleKey `cbor:"Key"`
+	Kind      Kind              `cbor:"Kind"`
+	MediaCode uint8             `cbor:"MediaCode"`
+	Layout    Layout            `cbor:"Layout"`
 	// ObjectSize and ObjectChecksum describe the content, or for a manifest the whole object.
-	ObjectSize      int64
-	ObjectChecksum  uint32
-	UploadUnixMilli int64
+	ObjectSize      int64  `cbor:"ObjectSize"`
+	ObjectChecksum  uint32 `cbor:"ObjectChecksum"`
+	UploadUnixMilli int64  `cbor:"UploadUnixMilli"`
 }
 
 const (

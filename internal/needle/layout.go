@@ -43,14 +43,14 @@ const (
 
 // Layout locates the fields of a record. An object ID contains all that it needs.
 type Layout struct {
-	ContentLength   int
-	MediaTypeLength int
+	ContentLength   int `cbor:"ContentLength"`
+	MediaTypeLength int `cbor:"MediaTypeLength"`
 }
 
 // Span is a byte range of a record or of its content.
 type Span struct {
-	Offset int
-	Length int
+	Offset int `cbor:"Offset"`
+	Length int `cbor:"Length"`
 }
 
 // End returns the offset after the span.

@@ -16,13 +16,13 @@ import (
 
 // Target is a replica and the store that holds it.
 type Target struct {
-	Endpoint cluster.Endpoint
-	Request  rpc.OpenAppendRequest
+	Endpoint cluster.Endpoint      `cbor:"Endpoint"`
+	Request  rpc.OpenAppendRequest `cbor:"Request"`
 }
 
 type openRequest struct {
-	Replica rpc.OpenAppendRequest
-	Relay   *Target
+	Replica rpc.OpenAppendRequest `cbor:"Replica"`
+	Relay   *Target               `cbor:"Relay"`
 }
 
 var openAppend = rpc.NewNodeMethod[openRequest, rpc.Empty]("OpenAppend", rpc.AllowNodes|rpc.BulkData)

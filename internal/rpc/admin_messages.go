@@ -31,125 +31,138 @@ var (
 
 // MemberStatus is one directory member's view of its group.
 type MemberStatus struct {
-	Site cluster.Site
-	Name string
+	Site cluster.Site `cbor:"Site"`
+	Name string       `cbor:"Name"`
 	// Leader is empty if none is known.
-	Leader string
-	Term   uint64
+	Leader string `cbor:"Leader"`
+	Term   uint64 `cbor:"Term"`
 	// Recovering is set until enough other members have reported to this one after its start.
-	Recovering bool
+	Recovering bool `cbor:"Recovering"`
 	// Imported is set once the directory has the other site's state. Until then it serves nothing.
-	Imported    bool
-	Incarnation cluster.Incarnation
-	Members     []DirectoryMember
+	Imported    bool                `cbor:"Imported"`
+	Incarnation cluster.Incarnation `cbor:"Incarnation"`
+	Members     []DirectoryMember   `cbor:"Members"`
 }
 
 // DirectoryMember is one member of a group.
 type DirectoryMember struct {
-	Name, Address string
-	Voter, Live   bool
-	AppliedIndex  uint64
+	Name         string `cbor:"Name"`
+	Address      string `cbor:"Address"`
+	Voter        bool   `cbor:"Voter"`
+	Live         bool   `cbor:"Live"`
+	AppliedIndex uint64 `cbor:"AppliedIndex"`
 }
 
 // SiteStatusRequest selects the detail of a SiteStatus.
 type SiteStatusRequest struct {
 	// Node, if set, limits SiteStatus.Nodes to that node.
-	Node string
+	Node string `cbor:"Node"`
 	// OmitHealthyDisks shrinks the status of a large site. The totals of each node still cover all its disks.
-	OmitHealthyDisks bool
+	OmitHealthyDisks bool `cbor:"OmitHealthyDisks"`
 }
 
 // SiteStatus is a site as its leader sees it.
 type SiteStatus struct {
-	Directory MemberStatus
-	Link      LinkStatus
+	Directory MemberStatus `cbor:"Directory"`
+	Link      LinkStatus   `cbor:"Link"`
 	// UploadProblem is empty if this site can take its part in a new volume, and otherwise says why not.
-	UploadProblem string
+	UploadProblem string `cbor:"UploadProblem"`
 	// MassFailure is set while so many nodes are failing that their repair is paused.
-	MassFailure bool
-	Volumes     VolumeCounts
-	Jobs        JobSummary
+	MassFailure bool         `cbor:"MassFailure"`
+	Volumes     VolumeCounts `cbor:"Volumes"`
+	Jobs        JobSummary   `cbor:"Jobs"`
 	// Nodes is sorted by name and excludes removed nodes.
-	Nodes []NodeStatus
+	Nodes []NodeStatus `cbor:"Nodes"`
 }
 
 // LinkStatus is the state of this site's pushes to the other directory.
 type LinkStatus struct {
-	Up        bool
-	RoundTrip time.Duration
+	Up        bool          `cbor:"Up"`
+	RoundTrip time.Duration `cbor:"RoundTrip"`
 	// Silence is the time since the last confirmation, and UnconfirmedCount the number of records that await one.
-	Silence          time.Duration
-	UnconfirmedCount uint64
-	Problem          string
+	Silence          time.Duration `cbor:"Silence"`
+	UnconfirmedCount uint64        `cbor:"UnconfirmedCount"`
+	Problem          string        `cbor:"Problem"`
 }
 
 // VolumeCounts counts volumes by stage, and those short of copies by what is left in this site.
 type VolumeCounts struct {
-	Unsealed, Replicated, Striped, Empty int64
+	Unsealed   int64 `cbor:"Unsealed"`
+	Replicated int64 `cbor:"Replicated"`
+	Striped    int64 `cbor:"Striped"`
+	Empty      int64 `cbor:"Empty"`
 	// Degraded volumes survive one more loss, AtRisk ones do not, and Unreadable ones need the other site.
-	Degraded, AtRisk, Unreadable int64
+	Degraded   int64 `cbor:"Degraded"`
+	AtRisk     int64 `cbor:"AtRisk"`
+	Unreadable int64 `cbor:"Unreadable"`
 	// Surveying is set while the leader is still reading volumes after a change, so that the last three may lag.
-	Surveying bool
+	Surveying bool `cbor:"Surveying"`
 }
 
 // JobSummary is the site's background work. The maps are keyed by JobStatus.Purpose.
 type JobSummary struct {
-	RunningCounts map[string]int
+	RunningCounts map[string]int `cbor:"RunningCounts"`
 	// BacklogCounts covers the jobs that wait for capacity or for a retry.
-	BacklogCounts map[string]int
+	BacklogCounts map[string]int `cbor:"BacklogCounts"`
 	// CompletedCount and FailedCount cover this leader's term.
-	CompletedCount, FailedCount int64
+	CompletedCount int64 `cbor:"CompletedCount"`
+	FailedCount    int64 `cbor:"FailedCount"`
 	// Running lists at most 100 jobs, oldest first.
-	Running     []JobStatus
-	LastFailure string
+	Running     []JobStatus `cbor:"Running"`
+	LastFailure string      `cbor:"LastFailure"`
 }
 
 // JobStatus is a running job.
 type JobStatus struct {
-	ID     cluster.JobID
-	Volume cluster.VolumeID
+	ID     cluster.JobID    `cbor:"ID"`
+	Volume cluster.VolumeID `cbor:"Volume"`
 	// Purpose is "repair", "drain", "convert", "compact" or "rebalance".
-	Purpose string
+	Purpose string `cbor:"Purpose"`
 	// Targets has node names. The first coordinates the job.
-	Targets               []string
-	Age                   time.Duration
-	DoneBytes, TotalBytes int64
+	Targets    []string      `cbor:"Targets"`
+	Age        time.Duration `cbor:"Age"`
+	DoneBytes  int64         `cbor:"DoneBytes"`
+	TotalBytes int64         `cbor:"TotalBytes"`
 }
 
 // NodeStatus is one node and its latest heartbeat.
 type NodeStatus struct {
-	Node cluster.Node
+	Node cluster.Node `cbor:"Node"`
 	Verdict
-	Draining bool
+	Draining bool `cbor:"Draining"`
 	// HeartbeatAge counts from the start of the leader's term if the node has not reported since.
-	HeartbeatAge time.Duration
-	Traffic      TrafficReport
+	HeartbeatAge time.Duration `cbor:"HeartbeatAge"`
+	Traffic      TrafficReport `cbor:"Traffic"`
 	Usage
-	Disks []DiskStatus
+	Disks []DiskStatus `cbor:"Disks"`
 }
 
 // Verdict is the detector's judgement of a node or disk.
 type Verdict struct {
-	Health cluster.Health
+	Health cluster.Health `cbor:"Health"`
 	// Evidence explains the latest change of Health, which happened HealthAge ago.
-	Evidence  string
-	HealthAge time.Duration
-	RepairDue bool
+	Evidence  string        `cbor:"Evidence"`
+	HealthAge time.Duration `cbor:"HealthAge"`
+	RepairDue bool          `cbor:"RepairDue"`
 }
 
 // Usage is the content of a disk or node. CapacityBytes and FreeBytes are zero until it has reported to the leader.
 type Usage struct {
-	CopyCount, StoredBytes, CapacityBytes, FreeBytes int64
+	CopyCount     int64 `cbor:"CopyCount"`
+	StoredBytes   int64 `cbor:"StoredBytes"`
+	CapacityBytes int64 `cbor:"CapacityBytes"`
+	FreeBytes     int64 `cbor:"FreeBytes"`
 }
 
 // DiskStatus is a disk of a node, or one that the node has lost while it still held copies.
 type DiskStatus struct {
-	Disk cluster.DiskID
-	Path string
+	Disk cluster.DiskID `cbor:"Disk"`
+	Path string         `cbor:"Path"`
 	Verdict
 	Usage
-	Missing, Inventoried bool
-	SyncLatency          time.Duration
+	Missing     bool          `cbor:"Missing"`
+	Inventoried bool          `cbor:"Inventoried"`
+	SyncLatency time.Duration `cbor:"SyncLatency"`
 }
 
 // OperationID is chosen at random by the caller.
@@ -170,79 +183,84 @@ const (
 
 // StartOperationRequest names one volume or, if Volume is nil, all that exist.
 type StartOperationRequest struct {
-	ID     OperationID
-	Kind   OperationKind
-	Volume *cluster.VolumeID
+	ID     OperationID       `cbor:"ID"`
+	Kind   OperationKind     `cbor:"Kind"`
+	Volume *cluster.VolumeID `cbor:"Volume"`
 }
 
 // Operation is the progress of an operation. It is kept for ten minutes after its end.
 type Operation struct {
-	ID   OperationID
-	Kind OperationKind
+	ID   OperationID   `cbor:"ID"`
+	Kind OperationKind `cbor:"Kind"`
 	// TotalCount grows until all volumes are enumerated. DoneCount includes those that needed no work.
-	TotalCount, DoneCount, SkippedCount, FailedCount int
-	Finished                                         bool
+	TotalCount   int  `cbor:"TotalCount"`
+	DoneCount    int  `cbor:"DoneCount"`
+	SkippedCount int  `cbor:"SkippedCount"`
+	FailedCount  int  `cbor:"FailedCount"`
+	Finished     bool `cbor:"Finished"`
 	// Problems explains the first few that were skipped or failed.
-	Problems []string
-	Scrub    ScrubResult
+	Problems []string    `cbor:"Problems"`
+	Scrub    ScrubResult `cbor:"Scrub"`
 }
 
 // NameRequest names a node or directory member.
 type NameRequest struct {
-	Name string
+	Name string `cbor:"Name"`
 }
 
 // DrainNodeRequest starts or stops moving a node's copies away.
 type DrainNodeRequest struct {
-	Name     string
-	Draining bool
+	Name     string `cbor:"Name"`
+	Draining bool   `cbor:"Draining"`
 }
 
 // CheckRestartResponse says whether the site keeps all reads, uploads and its directory's quorum without the
 // named node or member.
 type CheckRestartResponse struct {
-	Safe bool
+	Safe bool `cbor:"Safe"`
 	// Reasons explains the first few obstacles.
-	Reasons []string
+	Reasons []string `cbor:"Reasons"`
 }
 
 // PageRequest asks for volumes from Start on, in the order of their IDs. Limit is at most, and by default, 1,000.
 type PageRequest struct {
-	Start cluster.VolumeID
-	Limit int
+	Start cluster.VolumeID `cbor:"Start"`
+	Limit int              `cbor:"Limit"`
 }
 
 // PageEnd says where the next page starts, if More is set.
 type PageEnd struct {
-	Next cluster.VolumeID
-	More bool
+	Next cluster.VolumeID `cbor:"Next"`
+	More bool             `cbor:"More"`
 }
 
 // AuditVolumesResponse lists volumes that are short of copies in this site.
 type AuditVolumesResponse struct {
-	Volumes []Shortfall
+	Volumes []Shortfall `cbor:"Volumes"`
 	PageEnd
 }
 
 // Shortfall describes a volume with fewer readable copies than it should have.
 type Shortfall struct {
-	Volume cluster.VolumeID
+	Volume cluster.VolumeID `cbor:"Volume"`
 	// ReadableCount of NominalCount copies are readable, and reading every needle takes RequiredCount.
-	ReadableCount, RequiredCount, NominalCount int
-	Reason                                     string
+	ReadableCount int    `cbor:"ReadableCount"`
+	RequiredCount int    `cbor:"RequiredCount"`
+	NominalCount  int    `cbor:"NominalCount"`
+	Reason        string `cbor:"Reason"`
 	// Repair is "running", "queued", why the last attempt failed, or empty while no repair is due.
-	Repair string
+	Repair string `cbor:"Repair"`
 }
 
 // ListVolumesRequest asks for a page of volumes from a linearizable read.
 type ListVolumesRequest struct {
 	PageRequest
-	IncludeTombstones bool
+	IncludeTombstones bool `cbor:"IncludeTombstones"`
 }
 
 // ListVolumesResponse may have fewer volumes than the limit even if More is set.
 type ListVolumesResponse struct {
-	Volumes []VolumeStatus
+	Volumes []VolumeStatus `cbor:"Volumes"`
 	PageEnd
 }
 
@@ -250,21 +268,23 @@ type ListVolumesResponse struct {
 type VolumeStatus struct {
 	VolumeFact
 	// Stage is "unsealed", "replicated", "striped" or "empty".
-	Stage        string
-	Copies       []CopyStatus
-	DeletedCount uint64
+	Stage        string       `cbor:"Stage"`
+	Copies       []CopyStatus `cbor:"Copies"`
+	DeletedCount uint64       `cbor:"DeletedCount"`
 	// Tombstones is in the portable Roaring format.
-	Tombstones []byte
+	Tombstones []byte `cbor:"Tombstones"`
 }
 
 // CopyStatus is a copy and its holder, whose fields are empty if no node has the disk.
 type CopyStatus struct {
 	CopyReport
-	Node, Machine string
-	Endpoint      cluster.Endpoint
+	Node     string           `cbor:"Node"`
+	Machine  string           `cbor:"Machine"`
+	Endpoint cluster.Endpoint `cbor:"Endpoint"`
 }
 
 // AddDirectoryMemberRequest names a new member and its internal address.
 type AddDirectoryMemberRequest struct {
-	Name, Address string
+	Name    string `cbor:"Name"`
+	Address string `cbor:"Address"`
 }

@@ -34,22 +34,23 @@ const (
 
 // HeartbeatRequest registers a node and reports its condition. Its size is independent of the volume count.
 type HeartbeatRequest struct {
-	Node  cluster.Node
-	Disks []DiskReport
+	Node  cluster.Node `cbor:"Node"`
+	Disks []DiskReport `cbor:"Disks"`
 	// Peers has this node's observations of other stores since its previous heartbeat.
-	Peers []PeerReport
+	Peers []PeerReport `cbor:"Peers"`
 	// Removed acknowledges removal orders, including those for copies that did not exist.
-	Removed []RemovalOrder
-	Jobs    []JobProgress
-	Traffic TrafficReport
+	Removed []RemovalOrder `cbor:"Removed"`
+	Jobs    []JobProgress  `cbor:"Jobs"`
+	Traffic TrafficReport  `cbor:"Traffic"`
 	// HotVolumes lists up to MaxHotVolumes of the store's most read replicas. It may be sent only every few
 	// seconds; the directory remembers an entry for a minute.
-	HotVolumes []VolumeReadRate
+	HotVolumes []VolumeReadRate `cbor:"HotVolumes"`
 	// IsBusy is set while requests wait for the CPU for long enough to make the node look slow, and IsOverloaded
 	// while they wait for so long that heartbeats may be late too.
-	IsBusy, IsOverloaded bool
+	IsBusy       bool `cbor:"IsBusy"`
+	IsOverloaded bool `cbor:"IsOverloaded"`
 	// WasPaused is set if the process has not run for some 100 ms since the previous heartbeat.
-	WasPaused bool
+	WasPaused bool `cbor:"WasPaused"`
 }
 
 // MaxHotVolumes bounds HeartbeatRequest.HotVolumes.
@@ -57,114 +58,118 @@ const MaxHotVolumes = 32
 
 // VolumeReadRate is the recent rate at which one store served a volume. A busy volume stays replicated.
 type VolumeReadRate struct {
-	Volume         cluster.VolumeID
-	ReadsPerSecond float32
+	Volume         cluster.VolumeID `cbor:"Volume"`
+	ReadsPerSecond float32          `cbor:"ReadsPerSecond"`
 }
 
 // DiskReport is the condition of one mounted disk.
 type DiskReport struct {
-	Disk          cluster.DiskID
-	Path          string
-	CapacityBytes int64
+	Disk          cluster.DiskID `cbor:"Disk"`
+	Path          string         `cbor:"Path"`
+	CapacityBytes int64          `cbor:"CapacityBytes"`
 	// FreeBytes excludes the store's reserve and the reservations of running jobs.
-	FreeBytes int64
+	FreeBytes int64 `cbor:"FreeBytes"`
 	// Failed is set once the disk takes no more writes because of I/O errors.
-	Failed bool
+	Failed bool `cbor:"Failed"`
 	// SyncLatency is the median of recent write-and-sync times. An idle disk is probed.
-	SyncLatency time.Duration
+	SyncLatency time.Duration `cbor:"SyncLatency"`
 	// FastestSync is the least of the last three, however old they are.
-	FastestSync time.Duration
+	FastestSync time.Duration `cbor:"FastestSync"`
 	// OldestPending is the age of the oldest unfinished foreground operation.
-	OldestPending time.Duration
+	OldestPending time.Duration `cbor:"OldestPending"`
 	// IsIdle is set while the disk has no foreground work.
-	IsIdle bool
+	IsIdle bool `cbor:"IsIdle"`
 }
 
 // PeerReport summarizes one node's recent calls to a store, which may be in either site.
 type PeerReport struct {
-	Site cluster.Site
-	Node string
+	Site cluster.Site `cbor:"Site"`
+	Node string       `cbor:"Node"`
 	// SlowCount of the CallCount calls failed or were overdue while comparable calls to other stores were not.
-	CallCount uint32
-	SlowCount uint32
+	CallCount uint32 `cbor:"CallCount"`
+	SlowCount uint32 `cbor:"SlowCount"`
 }
 
 // TrafficReport is a gateway's traffic since its previous heartbeat, for status displays.
 type TrafficReport struct {
-	Interval                        time.Duration
-	Reads, Uploads, Deletes, Errors uint32
-	ReadP99, UploadP99              time.Duration
+	Interval  time.Duration `cbor:"Interval"`
+	Reads     uint32        `cbor:"Reads"`
+	Uploads   uint32        `cbor:"Uploads"`
+	Deletes   uint32        `cbor:"Deletes"`
+	Errors    uint32        `cbor:"Errors"`
+	ReadP99   time.Duration `cbor:"ReadP99"`
+	UploadP99 time.Duration `cbor:"UploadP99"`
 }
 
 // HeartbeatResponse carries the directory's orders. A second live process under one node name gets CodeConflict.
 type HeartbeatResponse struct {
 	// InventoryNeeded lists the disks whose inventory from this process is not committed. They get no new copies.
-	InventoryNeeded []cluster.DiskID
+	InventoryNeeded []cluster.DiskID `cbor:"InventoryNeeded"`
 	// ClonedDisks lists the disks that another live node holds. They never count as this node's.
-	ClonedDisks []cluster.DiskID
+	ClonedDisks []cluster.DiskID `cbor:"ClonedDisks"`
 	// Remove is repeated until HeartbeatRequest.Removed acknowledges it.
-	Remove []RemovalOrder
+	Remove []RemovalOrder `cbor:"Remove"`
 }
 
 // RemovalOrder is the only reason for which a store removes a finished copy.
 type RemovalOrder struct {
-	Disk   cluster.DiskID
-	Volume cluster.VolumeID
-	Copy   cluster.CopyID
+	Disk   cluster.DiskID   `cbor:"Disk"`
+	Volume cluster.VolumeID `cbor:"Volume"`
+	Copy   cluster.CopyID   `cbor:"Copy"`
 }
 
 // ReportCopiesRequest reports copies on one disk: all of them once per mount, and afterwards those that were
 // closed to appends or found damaged. The reply means that the consequences are committed.
 type ReportCopiesRequest struct {
-	Node    string
-	Process cluster.ProcessID
-	Disk    cluster.DiskID
+	Node    string            `cbor:"Node"`
+	Process cluster.ProcessID `cbor:"Process"`
+	Disk    cluster.DiskID    `cbor:"Disk"`
 	// Inventory means that Copies is complete, so that every other copy assigned to the disk is lost.
-	Inventory bool
+	Inventory bool `cbor:"Inventory"`
 	// Unchanged lists the buckets that an inventory omits because they equal the answer of DigestInventory.
-	Unchanged BucketSet
-	Copies    []CopyReport
+	Unchanged BucketSet    `cbor:"Unchanged"`
+	Copies    []CopyReport `cbor:"Copies"`
 }
 
 // CopyReport is the state of one copy.
 type CopyReport struct {
-	Info cluster.CopyInfo
-	Disk cluster.DiskID
+	Info cluster.CopyInfo `cbor:"Info"`
+	Disk cluster.DiskID   `cbor:"Disk"`
 	// End is one more than the last sequence number that the copy covers.
-	End       cluster.Sequence
-	SizeBytes int64
+	End       cluster.Sequence `cbor:"End"`
+	SizeBytes int64            `cbor:"SizeBytes"`
 	// DroppedCount is the number of deleted needles that the copy omits.
-	DroppedCount uint32
+	DroppedCount uint32 `cbor:"DroppedCount"`
 	// Open is set while the copy takes appends.
-	Open bool
+	Open bool `cbor:"Open"`
 	// Damaged is set if the store could not repair the copy in place.
-	Damaged bool
+	Damaged bool `cbor:"Damaged"`
 }
 
 // AllocateVolumeRequest asks for a new volume on two machines of each site.
 type AllocateVolumeRequest struct {
-	WriterNode    string
-	WriterProcess cluster.ProcessID
+	WriterNode    string            `cbor:"WriterNode"`
+	WriterProcess cluster.ProcessID `cbor:"WriterProcess"`
 	// Spare marks a volume that mostly takes hedged appends. Any other prefers the writer's own store.
-	Spare bool
+	Spare bool `cbor:"Spare"`
 	// Avoid lists node names by site, most important first. Trailing names are ignored if too few others remain.
-	Avoid [2][]string
+	Avoid [2][]string `cbor:"Avoid"`
 }
 
 // AllocateVolumeResponse is sent once both directories have committed the volume and its key.
 type AllocateVolumeResponse struct {
-	Volume cluster.Volume
-	Key    cluster.Key
+	Volume cluster.Volume `cbor:"Volume"`
+	Key    cluster.Key    `cbor:"Key"`
 	// Endpoints parallels Volume.Originals.
-	Endpoints [2][cluster.ReplicasPerSite]cluster.Endpoint
+	Endpoints [2][cluster.ReplicasPerSite]cluster.Endpoint `cbor:"Endpoints"`
 	// MaxBytes is the size at which the writer closes the volume.
-	MaxBytes int64
+	MaxBytes int64 `cbor:"MaxBytes"`
 }
 
 // SealVolumeRequest is the writer's final length: every original has synced NeedleCount needles.
 type SealVolumeRequest struct {
-	Volume      cluster.VolumeID
-	NeedleCount cluster.Sequence
+	Volume      cluster.VolumeID `cbor:"Volume"`
+	NeedleCount cluster.Sequence `cbor:"NeedleCount"`
 }
 
 // MaxDeleteBatch bounds DeleteNeedlesRequest.Needles.
@@ -173,67 +178,67 @@ const MaxDeleteBatch = 1 << 17
 // DeleteNeedlesRequest commits tombstones as one record. It succeeds once both directories have committed them,
 // which takes a round trip over the link even for a repeat. A throttled request gets CodeOverloaded.
 type DeleteNeedlesRequest struct {
-	Needles []cluster.NeedleKey
+	Needles []cluster.NeedleKey `cbor:"Needles"`
 }
 
 // DeleteNeedlesResponse confirms the tombstones.
 type DeleteNeedlesResponse struct {
 	// IsBusy asks the gateway to collect deletes for longer, because the leader gets many calls.
-	IsBusy bool `cbor:",omitempty"`
+	IsBusy bool `cbor:"IsBusy,omitempty"`
 }
 
 // Cursor is a position in one directory's history. A cursor of another incarnation counts as zero.
 type Cursor struct {
-	Incarnation cluster.Incarnation
-	Version     uint64
+	Incarnation cluster.Incarnation `cbor:"Incarnation"`
+	Version     uint64              `cbor:"Version"`
 }
 
 // FollowRoutesRequest asks for the changes after Cursor, and waits up to Wait if there are none.
 type FollowRoutesRequest struct {
-	Cursor Cursor
-	Wait   time.Duration
+	Cursor Cursor        `cbor:"Cursor"`
+	Wait   time.Duration `cbor:"Wait"`
 }
 
 // FollowRoutesResponse is one page with the latest value of each record that changed.
 type FollowRoutesResponse struct {
-	Cursor Cursor
+	Cursor Cursor `cbor:"Cursor"`
 	// More is set if further changes are ready.
-	More   bool
-	Keys   []cluster.Key
-	Nodes  []NodeRecord
-	Routes []cluster.Route
+	More   bool            `cbor:"More"`
+	Keys   []cluster.Key   `cbor:"Keys"`
+	Nodes  []NodeRecord    `cbor:"Nodes"`
+	Routes []cluster.Route `cbor:"Routes"`
 }
 
 // NodeRecord is a node as its directory sees it.
 type NodeRecord struct {
-	Node    cluster.Node
-	Health  cluster.Health
-	Removed bool
+	Node    cluster.Node   `cbor:"Node"`
+	Health  cluster.Health `cbor:"Health"`
+	Removed bool           `cbor:"Removed"`
 }
 
 // LookupNeedleResponse is read from the member's applied state, so it needs no quorum: a tombstone is final,
 // and a route is a hint.
 type LookupNeedleResponse struct {
-	Deleted bool
+	Deleted bool `cbor:"Deleted"`
 	// Route has no disks if the member does not know the volume.
-	Route cluster.Route
+	Route cluster.Route `cbor:"Route"`
 	// Nodes are the holders of Route.Disks.
-	Nodes []NodeRecord
+	Nodes []NodeRecord `cbor:"Nodes"`
 }
 
 // GetKeysResponse comes from a linearizable read, so no ID was issued under a key that it lacks.
 type GetKeysResponse struct {
-	Keys []cluster.Key
+	Keys []cluster.Key `cbor:"Keys"`
 }
 
 // SampleNodesRequest asks for up to Count random healthy nodes, gateways first, on distinct machines if possible.
 type SampleNodesRequest struct {
-	Count int
+	Count int `cbor:"Count"`
 }
 
 // SampleNodesResponse gives a gateway its peers in the other site.
 type SampleNodesResponse struct {
-	Nodes []cluster.Node
+	Nodes []cluster.Node `cbor:"Nodes"`
 }
 
 // RenewLeaseRequest advances a store's session with one directory member of either site. A session is the
@@ -243,10 +248,10 @@ type RenewLeaseRequest struct {
 	// Session is chosen at random by the store. Step is 0 in the request that creates it and then counts up;
 	// an unknown session or an unexpected step gets CodeConflict. A repeat of the latest step gets the response
 	// of its only execution. Step 0 must not be repeated, because a delayed copy could recreate an ended session.
-	Session     uint64
-	Step        uint64
-	Subscribe   []Subscription
-	Unsubscribe []cluster.VolumeID
+	Session     uint64             `cbor:"Session"`
+	Step        uint64             `cbor:"Step"`
+	Subscribe   []Subscription     `cbor:"Subscribe"`
+	Unsubscribe []cluster.VolumeID `cbor:"Unsubscribe"`
 }
 
 // Subscription names a volume and the tombstones that the store has already applied.
@@ -258,14 +263,14 @@ type Subscription struct {
 
 // RenewLeaseResponse follows a linearizable read that began after the step was first sent.
 type RenewLeaseResponse struct {
-	Updates []TombstoneUpdate
+	Updates []TombstoneUpdate `cbor:"Updates"`
 	// Granted means that, with Updates applied, every subscribed volume has all tombstones committed before
 	// that read. Otherwise further updates are pending and the store renews again at once.
-	Granted bool
+	Granted bool `cbor:"Granted"`
 	// Cursor is a position that every subscribed volume has reached. It is zero without Granted, or if unknown.
-	Cursor Cursor
+	Cursor Cursor `cbor:"Cursor"`
 	// PeerCursor is the same in the other site's directory, so that a move there fetches only what has changed.
-	PeerCursor Cursor
+	PeerCursor Cursor `cbor:"PeerCursor"`
 }
 
 // TombstoneUpdate adds tombstones to a volume.
@@ -279,13 +284,13 @@ type TombstoneUpdate struct {
 
 // AwaitTombstonesRequest waits, for at most MaxLongPoll, until the session has updates to fetch.
 type AwaitTombstonesRequest struct {
-	Session uint64
+	Session uint64 `cbor:"Session"`
 }
 
 // AwaitTombstonesResponse tells a change from a timeout.
 type AwaitTombstonesResponse struct {
-	Changed bool
+	Changed bool `cbor:"Changed"`
 	// Updates, if any, are the change, so that it calls for no renewal. They move no cursor, and the session's next
 	// step repeats them.
-	Updates []TombstoneUpdate `cbor:",omitempty"`
+	Updates []TombstoneUpdate `cbor:"Updates,omitempty"`
 }

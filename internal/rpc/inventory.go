@@ -14,8 +14,8 @@ var DigestInventory = NewDirectoryMethod[DigestInventoryRequest, InventoryDigest
 
 // DigestInventoryRequest names a disk and the process that has mounted it.
 type DigestInventoryRequest struct {
-	Process cluster.ProcessID
-	Disk    cluster.DiskID
+	Process cluster.ProcessID `cbor:"Process"`
+	Disk    cluster.DiskID    `cbor:"Disk"`
 }
 
 // InventoryDigest divides copies into buckets by their IDs, and holds the sum of the hashes in each bucket.

@@ -57,12 +57,12 @@ type Method[Request, Response any] struct {
 
 // NewNodeMethod declares a method that nodes serve.
 func NewNodeMethod[Request, Response any](name string, flags Flags) Method[Request, Response] {
-	return Method[Request, Response]{Descriptor{Name: name, Server: identity.Node, Flags: flags}}
+	return declareMethod[Request, Response](Descriptor{Name: name, Server: identity.Node, Flags: flags})
 }
 
 // NewDirectoryMethod declares a method that directory members serve.
 func NewDirectoryMethod[Request, Response any](name string, flags Flags) Method[Request, Response] {
-	return Method[Request, Response]{Descriptor{Name: name, Server: identity.Directory, Flags: flags}}
+	return declareMethod[Request, Response](Descriptor{Name: name, Server: identity.Directory, Flags: flags})
 }
 
 // IsAllowed reports whether server accepts the method from caller.

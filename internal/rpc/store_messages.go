@@ -32,42 +32,42 @@ var (
 // ReadRequest names a byte range of a needle's record, with offset 0 at its header. A Length of zero checks the
 // lease and the tombstone without reading the disk.
 type ReadRequest struct {
-	Needle cluster.NeedleKey
-	Offset int
-	Length int
+	Needle cluster.NeedleKey `cbor:"Needle"`
+	Offset int               `cbor:"Offset"`
+	Length int               `cbor:"Length"`
 	// MaxWait, unless zero, is the longest expected wait for a disk. Beyond it the answer is ErrBusy.
-	MaxWait time.Duration
+	MaxWait time.Duration `cbor:"MaxWait"`
 }
 
 // SiteReadRequest names fields of a needle rather than a byte range, so that the serving gateway can verify them
 // and fail over between its holders. The reply is the shortest range of the record that verifies those fields.
 type SiteReadRequest struct {
-	Needle cluster.NeedleKey
-	Layout needle.Layout
+	Needle cluster.NeedleKey `cbor:"Needle"`
+	Layout needle.Layout     `cbor:"Layout"`
 	// Checksum is the CRC32C of the whole content, if HasChecksum is set.
-	Checksum    uint32
-	HasChecksum bool
+	Checksum    uint32 `cbor:"Checksum"`
+	HasChecksum bool   `cbor:"HasChecksum"`
 	// Content is read if WithContent is set. Without either flag, only the lease and the tombstone are checked.
-	Content       needle.Span
-	WithContent   bool
-	WithMediaType bool
+	Content       needle.Span `cbor:"Content"`
+	WithContent   bool        `cbor:"WithContent"`
+	WithMediaType bool        `cbor:"WithMediaType"`
 	// MaxWait is as in ReadRequest.
-	MaxWait time.Duration
+	MaxWait time.Duration `cbor:"MaxWait"`
 }
 
 // DecodeRequest is a degraded read.
 type DecodeRequest struct {
-	Read ReadRequest
+	Read ReadRequest `cbor:"Read"`
 	// Layout lets the parity holder verify the range, and decode from other fragments on a mismatch. It is optional.
-	Layout *needle.Layout
+	Layout *needle.Layout `cbor:"Layout"`
 	// Holders lists the stores of the six fragments, with an empty address for one that is lost.
-	Holders [cluster.StripeFragments]cluster.Endpoint
+	Holders [cluster.StripeFragments]cluster.Endpoint `cbor:"Holders"`
 }
 
 // FenceRequest names one original.
 type FenceRequest struct {
-	Volume   cluster.VolumeID
-	Original cluster.Original
+	Volume   cluster.VolumeID `cbor:"Volume"`
+	Original cluster.Original `cbor:"Original"`
 }
 
 // Testimony is how far a fenced original's needle count can be trusted.
@@ -85,10 +85,10 @@ const (
 
 // FenceResponse is an original's testimony. The store acknowledges no needle beyond NeedleCount afterwards.
 type FenceResponse struct {
-	Testimony   Testimony
-	NeedleCount cluster.Sequence
+	Testimony   Testimony        `cbor:"Testimony"`
+	NeedleCount cluster.Sequence `cbor:"NeedleCount"`
 	// IsAbsent qualifies NoTestimony: the original's own disk is mounted and has no such file.
-	IsAbsent bool
+	IsAbsent bool `cbor:"IsAbsent"`
 }
 
 // JobKind selects what a job builds.
@@ -121,62 +121,62 @@ const (
 // Job is one attempt to build new copies. The directory commits its targets before it sends the job, and
 // orders their removal if the attempt fails.
 type Job struct {
-	ID       cluster.JobID
-	Kind     JobKind
-	Priority JobPriority
-	Volume   cluster.VolumeID
-	Salt     uint32
+	ID       cluster.JobID    `cbor:"ID"`
+	Kind     JobKind          `cbor:"Kind"`
+	Priority JobPriority      `cbor:"Priority"`
+	Volume   cluster.VolumeID `cbor:"Volume"`
+	Salt     uint32           `cbor:"Salt"`
 	// NeedleCount is the final length, or the longest fenced original's length if there is none yet.
-	NeedleCount cluster.Sequence
-	Generation  uint32
+	NeedleCount cluster.Sequence `cbor:"NeedleCount"`
+	Generation  uint32           `cbor:"Generation"`
 	// Tombstones is the set of needles to omit, in the portable Roaring format.
-	Tombstones []byte
+	Tombstones []byte `cbor:"Tombstones"`
 	// Sources lists the existing copies in order of preference, those of the other site last. The job must
 	// take each live needle from whichever source has it intact, or fail.
-	Sources []JobSource
-	Targets []JobTarget
+	Sources []JobSource `cbor:"Sources"`
+	Targets []JobTarget `cbor:"Targets"`
 }
 
 // JobSource is an existing copy.
 type JobSource struct {
-	Endpoint cluster.Endpoint
-	Report   CopyReport
+	Endpoint cluster.Endpoint `cbor:"Endpoint"`
+	Report   CopyReport       `cbor:"Report"`
 }
 
 // JobTarget is a copy to build.
 type JobTarget struct {
-	Endpoint cluster.Endpoint
+	Endpoint cluster.Endpoint `cbor:"Endpoint"`
 	// Process is the only store process that may build the copy.
-	Process  cluster.ProcessID
-	Disk     cluster.DiskID
-	Copy     cluster.CopyID
-	Fragment uint8
+	Process  cluster.ProcessID `cbor:"Process"`
+	Disk     cluster.DiskID    `cbor:"Disk"`
+	Copy     cluster.CopyID    `cbor:"Copy"`
+	Fragment uint8             `cbor:"Fragment"`
 }
 
 // JobResult parallels Job.Targets. Each copy is durable, read back, verified and mounted.
 type JobResult struct {
-	Copies []CopyReport
+	Copies []CopyReport `cbor:"Copies"`
 }
 
 // JobProgress is a running job as its coordinator reports it.
 type JobProgress struct {
-	ID         cluster.JobID
-	DoneBytes  int64
-	TotalBytes int64
+	ID         cluster.JobID `cbor:"ID"`
+	DoneBytes  int64         `cbor:"DoneBytes"`
+	TotalBytes int64         `cbor:"TotalBytes"`
 }
 
 // ScrubResult counts the work of one pass over a store's copies.
 type ScrubResult struct {
-	VerifiedBytes   int64
-	RepairedNeedles int
-	DamagedCopies   int
+	VerifiedBytes   int64 `cbor:"VerifiedBytes"`
+	RepairedNeedles int   `cbor:"RepairedNeedles"`
+	DamagedCopies   int   `cbor:"DamagedCopies"`
 }
 
 // OpenAppendRequest creates an original copy.
 type OpenAppendRequest struct {
-	Volume   cluster.VolumeID
-	Salt     uint32
-	Original cluster.Original
+	Volume   cluster.VolumeID `cbor:"Volume"`
+	Salt     uint32           `cbor:"Salt"`
+	Original cluster.Original `cbor:"Original"`
 }
 
 // AppendSink takes the records of one volume in sequence order, from one goroutine.

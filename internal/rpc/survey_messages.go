@@ -15,37 +15,37 @@ var (
 
 // ReadHeadersRequest asks for up to Limit headers of one volume, from Start on.
 type ReadHeadersRequest struct {
-	Volume  VolumeFact
-	Holders []cluster.Endpoint
+	Volume  VolumeFact         `cbor:"Volume"`
+	Holders []cluster.Endpoint `cbor:"Holders"`
 	// Tombstones is the set of needles to omit, in the portable Roaring format.
-	Tombstones []byte
-	Start      cluster.Sequence
-	Limit      int
+	Tombstones []byte           `cbor:"Tombstones"`
+	Start      cluster.Sequence `cbor:"Start"`
+	Limit      int              `cbor:"Limit"`
 }
 
 // ReadHeadersResponse may have fewer headers than the limit even if More is set.
 type ReadHeadersResponse struct {
-	Headers []needle.Header
-	Next    cluster.Sequence
-	More    bool
+	Headers []needle.Header  `cbor:"Headers"`
+	Next    cluster.Sequence `cbor:"Next"`
+	More    bool             `cbor:"More"`
 }
 
 // SurveyStoreResponse is a page of the volumes that a store holds.
 type SurveyStoreResponse struct {
-	Volumes []SurveyedVolume
+	Volumes []SurveyedVolume `cbor:"Volumes"`
 	PageEnd
 }
 
 // SurveyedVolume is what a store knows of one volume.
 type SurveyedVolume struct {
-	ID cluster.VolumeID
+	ID cluster.VolumeID `cbor:"ID"`
 	// IsRemoved is set if the store has only tombstones, and no copy.
-	IsRemoved bool
+	IsRemoved bool `cbor:"IsRemoved"`
 	// IsIntact is false if all the store's copies are damaged. Salt and NeedleCount are zero then.
-	IsIntact bool
-	Salt     uint32
+	IsIntact bool   `cbor:"IsIntact"`
+	Salt     uint32 `cbor:"Salt"`
 	// NeedleCount covers every needle that the store has acknowledged or will acknowledge.
-	NeedleCount cluster.Sequence
+	NeedleCount cluster.Sequence `cbor:"NeedleCount"`
 	// Tombstones are all that the store knows, in the portable Roaring format.
-	Tombstones []byte
+	Tombstones []byte `cbor:"Tombstones"`
 }

@@ -21,84 +21,85 @@ var (
 
 // Facts only grow, so they can be imported in any order and any number of times.
 type Facts struct {
-	Volumes    []VolumeFact   `cbor:",omitempty"`
-	Tombstones []TombstoneSet `cbor:",omitempty"`
+	Volumes    []VolumeFact   `cbor:"Volumes,omitempty" json:"Volumes"`
+	Tombstones []TombstoneSet `cbor:"Tombstones,omitempty" json:"Tombstones"`
 }
 
 // VolumeFact says that a volume exists and, if Sealed is set, that it has at most FinalLength needles.
 type VolumeFact struct {
-	Volume      cluster.Volume
-	Spare       bool
-	Sealed      bool
-	FinalLength cluster.Sequence
+	Volume      cluster.Volume   `json:"Volume"`
+	Spare       bool             `json:"Spare"`
+	Sealed      bool             `json:"Sealed"`
+	FinalLength cluster.Sequence `json:"FinalLength"`
 }
 
 // TombstoneSet is a set of deleted needles of one volume, in the portable Roaring format.
 type TombstoneSet struct {
-	_      struct{} `cbor:",toarray"`
-	Volume cluster.VolumeID
-	Bitmap []byte
+	_      struct{}         `cbor:",toarray"`
+	Volume cluster.VolumeID `json:"Volume"`
+	Bitmap []byte           `json:"Bitmap"`
 }
 
 // ScanPosition is a position in a full scan, which covers all volumes and then all tombstones.
 type ScanPosition struct {
-	InTombstones bool
-	NextVolume   cluster.VolumeID
-	Complete     bool
+	InTombstones bool             `cbor:"InTombstones"`
+	NextVolume   cluster.VolumeID `cbor:"NextVolume"`
+	Complete     bool             `cbor:"Complete"`
 }
 
 // ScanPage says which part of a full scan a request carries.
 type ScanPage struct {
 	// Receiver is the directory for which the scan began. Any other ignores the page.
-	Receiver   cluster.Incarnation
-	Start, End ScanPosition
+	Receiver cluster.Incarnation `cbor:"Receiver"`
+	Start    ScanPosition        `cbor:"Start"`
+	End      ScanPosition        `cbor:"End"`
 }
 
 // PeerIdentity introduces a directory to the other site.
 type PeerIdentity struct {
-	Incarnation cluster.Incarnation
+	Incarnation cluster.Incarnation `cbor:"Incarnation"`
 	// Keys are all keys that the directory knows, including its own.
-	Keys []cluster.Key
+	Keys []cluster.Key `cbor:"Keys"`
 }
 
 // PushFactsRequest is imported atomically. A sender that the receiver knows to be replaced gets CodeConflict.
 type PushFactsRequest struct {
-	Sender PeerIdentity
-	Facts  Facts
-	Page   *ScanPage
+	Sender PeerIdentity `cbor:"Sender"`
+	Facts  Facts        `cbor:"Facts"`
+	Page   *ScanPage    `cbor:"Page"`
 }
 
 // PushFactsResponse tells the sender which directory committed the request.
 type PushFactsResponse struct {
-	Receiver PeerIdentity
+	Receiver PeerIdentity `cbor:"Receiver"`
 	// Imported is how far the receiver has imported a full scan of the other site.
-	Imported ScanPosition
+	Imported ScanPosition `cbor:"Imported"`
 }
 
 // PlaceOriginalsRequest is the receiver's part of an AllocateVolumeRequest.
 type PlaceOriginalsRequest struct {
-	Spare bool
-	Avoid []string
+	Spare bool     `cbor:"Spare"`
+	Avoid []string `cbor:"Avoid"`
 }
 
 // PlaceOriginalsResponse names two disks on distinct machines.
 type PlaceOriginalsResponse struct {
-	Originals [cluster.ReplicasPerSite]cluster.Original
-	Endpoints [cluster.ReplicasPerSite]cluster.Endpoint
+	Originals [cluster.ReplicasPerSite]cluster.Original `cbor:"Originals"`
+	Endpoints [cluster.ReplicasPerSite]cluster.Endpoint `cbor:"Endpoints"`
 }
 
 // DescribeVolumeResponse locates a volume's copies in the receiver's site.
 type DescribeVolumeResponse struct {
 	// Originals has the current holder of each original's disk, with an empty address if there is none.
-	Originals [cluster.ReplicasPerSite]cluster.Endpoint
+	Originals [cluster.ReplicasPerSite]cluster.Endpoint `cbor:"Originals"`
 	// IsLost is set for an original that is known not to be intact, as opposed to one that is only unreachable.
-	IsLost  [cluster.ReplicasPerSite]bool
-	Sources []JobSource
+	IsLost  [cluster.ReplicasPerSite]bool `cbor:"IsLost"`
+	Sources []JobSource                   `cbor:"Sources"`
 	// Detached lists the copies on disks that no node has at present, but that may return.
-	Detached []CopyReport
+	Detached []CopyReport `cbor:"Detached"`
 }
 
 // ForwardPeerReportsRequest holds the reports since the previous request, by the name of the reporting node.
 type ForwardPeerReportsRequest struct {
-	Reports map[string][]PeerReport
+	Reports map[string][]PeerReport `cbor:"Reports"`
 }

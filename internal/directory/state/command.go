@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -38,22 +37,17 @@ type envelope struct {
 	Body     cbor.RawMessage
 }
 
-// commandPrototypes has one value of each command. The names of their types are part of the format.
-var commandPrototypes = []Command{
-	Initialize{}, ImportFacts{}, TrimOutbox{}, DeleteNeedles{},
-	RegisterNode{}, SetHealth{}, SetDraining{}, RemoveNode{}, ReportCopies{}, AcknowledgeRemovals{},
-	CreateVolume{}, SealVolume{}, TrimVolume{}, StartJob{}, CommitJob{}, AbortJob{},
-}
-
-func getKind(command Command) string { return reflect.TypeOf(command).Name() }
-
 // EncodeCommand returns the log entry for a command. now drives policy and display, never safety.
 func EncodeCommand(command Command, now time.Time) ([]byte, error) {
+	kind, isListed := kindsByType[reflect.TypeOf(command)]
+	if !isListed {
+		return nil, fmt.Errorf("command %T is missing from CommandTypes", command)
+	}
 	body, err := cbor.Marshal(command)
 	if err != nil {
 		return nil, fmt.Errorf("encode %T: %w", command, err)
 	}
-	encoded, err := cbor.Marshal(envelope{Kind: getKind(command), TimeUnix: now.Unix(), Body: body})
+	encoded, err := cbor.Marshal(envelope{Kind: kind, TimeUnix: now.Unix(), Body: body})
 	return append([]byte{FormatVersion}, encoded...), err
 }
 
@@ -65,11 +59,11 @@ func decodeCommand(entry []byte) (command Command, timeUnix int64, err error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	index := slices.IndexFunc(commandPrototypes, func(prototype Command) bool { return getKind(prototype) == wrapped.Kind })
-	if index < 0 {
+	commandType, isKnown := CommandTypes[wrapped.Kind]
+	if !isKnown {
 		return nil, 0, fmt.Errorf("command has the unknown kind %q", wrapped.Kind)
 	}
-	decoded := reflect.New(reflect.TypeOf(commandPrototypes[index]))
+	decoded := reflect.New(commandType)
 	if err := decoding.Unmarshal(wrapped.Body, decoded.Interface()); err != nil {
 		return nil, 0, fmt.Errorf("decode command %s: %w", wrapped.Kind, err)
 	}

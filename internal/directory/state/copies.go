@@ -9,13 +9,13 @@ import (
 
 // ReportCopies records what a store found on one disk.
 type ReportCopies struct {
-	Process cluster.ProcessID
-	Disk    cluster.DiskID
-	Copies  []rpc.CopyReport
+	Process cluster.ProcessID `cbor:"Process"`
+	Disk    cluster.DiskID    `cbor:"Disk"`
+	Copies  []rpc.CopyReport  `cbor:"Copies"`
 	// Lost lists committed copies that the disk's inventory lacks. They are adopted again if they reappear.
-	Lost []CopyKey
+	Lost []CopyKey `cbor:"Lost"`
 	// CompletesInventory is set on the last command for an inventory.
-	CompletesInventory bool
+	CompletesInventory bool `cbor:"CompletesInventory"`
 }
 
 func (c ReportCopies) applyTo(t *transaction) error {
@@ -89,7 +89,7 @@ func (c *Copy) mergeReport(report rpc.CopyReport) {
 
 // AcknowledgeRemovals ends removal orders that a store has carried out.
 type AcknowledgeRemovals struct {
-	Orders []rpc.RemovalOrder
+	Orders []rpc.RemovalOrder `cbor:"Orders"`
 }
 
 func (c AcknowledgeRemovals) applyTo(t *transaction) error {

@@ -11,7 +11,7 @@ import (
 // RegisterNode records a node's process, address and disks. It takes each disk from its previous owner, so the
 // leader leaves out those that another live node holds.
 type RegisterNode struct {
-	Node cluster.Node
+	Node cluster.Node `cbor:"Node"`
 }
 
 func (c RegisterNode) applyTo(t *transaction) error {
@@ -73,8 +73,8 @@ func (t *transaction) attachDisk(id cluster.DiskID, name string) {
 
 // SetHealth records the detector's verdicts.
 type SetHealth struct {
-	Nodes map[string]cluster.Health
-	Disks map[cluster.DiskID]cluster.Health
+	Nodes map[string]cluster.Health         `cbor:"Nodes"`
+	Disks map[cluster.DiskID]cluster.Health `cbor:"Disks"`
 }
 
 func (c SetHealth) applyTo(t *transaction) error {
@@ -94,8 +94,8 @@ func (c SetHealth) applyTo(t *transaction) error {
 
 // SetDraining starts or stops moving a node's copies away.
 type SetDraining struct {
-	Node     string
-	Draining bool
+	Node     string `cbor:"Node"`
+	Draining bool   `cbor:"Draining"`
 }
 
 func (c SetDraining) applyTo(t *transaction) error {
@@ -110,9 +110,9 @@ func (c SetDraining) applyTo(t *transaction) error {
 
 // RemoveNode removes a node that is drained or dead. Its remaining copies are rebuilt elsewhere without delay.
 type RemoveNode struct {
-	Node string
+	Node string `cbor:"Node"`
 	// IsSilent stands in for the verdict Down, which a mass failure suspends.
-	IsSilent bool
+	IsSilent bool `cbor:"IsSilent"`
 }
 
 func (c RemoveNode) applyTo(t *transaction) error {

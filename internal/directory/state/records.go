@@ -9,25 +9,28 @@ import (
 
 // Meta is the directory's singleton record.
 type Meta struct {
-	Format uint32
+	Format uint32 `cbor:"Format"`
 	// Incarnation is zero until the first leader has generated the directory's key.
-	Incarnation cluster.Incarnation
-	Keys        []cluster.Key
+	Incarnation cluster.Incarnation `cbor:"Incarnation"`
+	Keys        []cluster.Key       `cbor:"Keys"`
 	// Peer is the other site's current directory. Every other key of that site belongs to a replaced one.
-	Peer cluster.Incarnation
+	Peer cluster.Incarnation `cbor:"Peer"`
 	// Imported is the progress of the full scan of the other site.
-	Imported rpc.ScanPosition
+	Imported rpc.ScanPosition `cbor:"Imported"`
 	// RebuiltUnix is when the directory completed a scan that contained volumes, or zero.
-	RebuiltUnix int64
+	RebuiltUnix int64 `cbor:"RebuiltUnix"`
 	// Version rises with every change that a cursor can follow. KeysVersion and FeedVersion are its values at the
 	// last change of the keys and of anything in the route feed.
-	Version, KeysVersion, FeedVersion uint64
+	Version     uint64 `cbor:"Version"`
+	KeysVersion uint64 `cbor:"KeysVersion"`
+	FeedVersion uint64 `cbor:"FeedVersion"`
 	// VolumeCounter is the counter of the next volume ID.
-	VolumeCounter uint64
+	VolumeCounter uint64 `cbor:"VolumeCounter"`
 	// The outbox holds the sequence numbers from OutboxStart up to, and excluding, OutboxEnd.
-	OutboxStart, OutboxEnd uint64
+	OutboxStart uint64 `cbor:"OutboxStart"`
+	OutboxEnd   uint64 `cbor:"OutboxEnd"`
 	// VolumeCounts is indexed by Class.
-	VolumeCounts [ClassCount]int64
+	VolumeCounts [ClassCount]int64 `cbor:"VolumeCounts"`
 }
 
 // IsImported reports whether the directory holds every fact that either site has acknowledged.
@@ -51,10 +54,10 @@ func (m Meta) GetIdentity() rpc.PeerIdentity {
 type Node struct {
 	rpc.NodeRecord
 	// PreviousProcess is the process that Node.Process replaced.
-	PreviousProcess cluster.ProcessID
+	PreviousProcess cluster.ProcessID `cbor:"PreviousProcess"`
 	// Draining nodes take no new copies, and their copies are moved away.
-	Draining    bool
-	FeedVersion uint64
+	Draining    bool   `cbor:"Draining"`
+	FeedVersion uint64 `cbor:"FeedVersion"`
 }
 
 // Weights of an open original in Disk.OpenWeight.
@@ -65,77 +68,79 @@ const (
 
 // Disk is a disk that a node has registered at some time.
 type Disk struct {
-	ID cluster.DiskID
+	ID cluster.DiskID `cbor:"ID"`
 	// Node is the current or last owner. Detached is set once that node no longer has the disk.
-	Node     string
-	Detached bool
+	Node     string `cbor:"Node"`
+	Detached bool   `cbor:"Detached"`
 	// Abandoned is set for a detached disk that is not expected back, because it was replaced or its node removed.
-	Abandoned bool
+	Abandoned bool `cbor:"Abandoned"`
 	// InventoryProcess is the store process whose inventory of the disk is committed.
-	InventoryProcess cluster.ProcessID
-	Health           cluster.Health
+	InventoryProcess cluster.ProcessID `cbor:"InventoryProcess"`
+	Health           cluster.Health    `cbor:"Health"`
 	// The totals cover the copies in volume records.
-	CopyCount, StoredBytes, OpenWeight int64
+	CopyCount   int64 `cbor:"CopyCount"`
+	StoredBytes int64 `cbor:"StoredBytes"`
+	OpenWeight  int64 `cbor:"OpenWeight"`
 }
 
 // Volume is what a site knows about a volume and stores of it.
 type Volume struct {
 	rpc.VolumeFact
 	// Revision rises with each change. Decisions that are made outside the state machine name it.
-	Revision   uint64
-	SealedUnix int64 `cbor:",omitempty"`
+	Revision   uint64 `cbor:"Revision"`
+	SealedUnix int64  `cbor:"SealedUnix,omitempty"`
 	// Generation is the highest that any copy has had.
-	Generation uint32 `cbor:",omitempty"`
+	Generation uint32 `cbor:"Generation,omitempty"`
 	// Copies lists the copies that exist as far as the directory knows, including those on nodes that are down.
-	Copies []Copy `cbor:",omitempty"`
+	Copies []Copy `cbor:"Copies,omitempty"`
 	// Empty is set once every needle is deleted, so that the volume needs no copies.
-	Empty bool `cbor:",omitempty"`
-	Job   *Job `cbor:",omitempty"`
+	Empty bool `cbor:"Empty,omitempty"`
+	Job   *Job `cbor:"Job,omitempty"`
 	// GarbageSinceUnix is when a copy was first seen to hold a deleted needle, or zero.
-	GarbageSinceUnix int64 `cbor:",omitempty"`
-	FeedVersion      uint64
+	GarbageSinceUnix int64  `cbor:"GarbageSinceUnix,omitempty"`
+	FeedVersion      uint64 `cbor:"FeedVersion"`
 }
 
 // Copy is a replica or fragment. Its fields are those of rpc.CopyReport.
 type Copy struct {
-	ID           cluster.CopyID
-	Disk         cluster.DiskID
-	Original     bool             `cbor:",omitempty"`
-	Generation   uint32           `cbor:",omitempty"`
-	Fragment     uint8            `cbor:",omitempty"`
-	Stripe       *cluster.Stripe  `cbor:",omitempty"`
-	End          cluster.Sequence `cbor:",omitempty"`
-	SizeBytes    int64            `cbor:",omitempty"`
-	DroppedCount uint32           `cbor:",omitempty"`
+	ID           cluster.CopyID   `cbor:"ID"`
+	Disk         cluster.DiskID   `cbor:"Disk"`
+	Original     bool             `cbor:"Original,omitempty"`
+	Generation   uint32           `cbor:"Generation,omitempty"`
+	Fragment     uint8            `cbor:"Fragment,omitempty"`
+	Stripe       *cluster.Stripe  `cbor:"Stripe,omitempty"`
+	End          cluster.Sequence `cbor:"End,omitempty"`
+	SizeBytes    int64            `cbor:"SizeBytes,omitempty"`
+	DroppedCount uint32           `cbor:"DroppedCount,omitempty"`
 	// Open means that the original was not reported closed, so that its length is unknown.
-	Open    bool `cbor:",omitempty"`
-	Damaged bool `cbor:",omitempty"`
+	Open    bool `cbor:"Open,omitempty"`
+	Damaged bool `cbor:"Damaged,omitempty"`
 }
 
 // Job is the committed intent to build copies.
 type Job struct {
-	ID          cluster.JobID
-	Kind        rpc.JobKind
-	Generation  uint32
-	NeedleCount cluster.Sequence
-	Targets     []rpc.JobTarget
+	ID          cluster.JobID    `cbor:"ID"`
+	Kind        rpc.JobKind      `cbor:"Kind"`
+	Generation  uint32           `cbor:"Generation"`
+	NeedleCount cluster.Sequence `cbor:"NeedleCount"`
+	Targets     []rpc.JobTarget  `cbor:"Targets"`
 	// Replaces lists the copies that are retired when the job commits.
-	Replaces []cluster.CopyID
+	Replaces []cluster.CopyID `cbor:"Replaces"`
 	// Compacts is set if no copy that remains holds a needle that was deleted before the job started.
-	Compacts    bool
-	StartedUnix int64
+	Compacts    bool  `cbor:"Compacts"`
+	StartedUnix int64 `cbor:"StartedUnix"`
 }
 
 // FeedEntry has one of its fields set.
 type FeedEntry struct {
-	Node  *rpc.NodeRecord `cbor:",omitempty"`
-	Route *cluster.Route  `cbor:",omitempty"`
+	Node  *rpc.NodeRecord `cbor:"Node,omitempty"`
+	Route *cluster.Route  `cbor:"Route,omitempty"`
 }
 
 // CopyKey identifies a copy on a given disk.
 type CopyKey struct {
-	Volume cluster.VolumeID
-	Copy   cluster.CopyID
+	Volume cluster.VolumeID `cbor:"Volume"`
+	Copy   cluster.CopyID   `cbor:"Copy"`
 }
 
 func newCopy(report rpc.CopyReport) Copy {

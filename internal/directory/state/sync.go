@@ -9,7 +9,7 @@ import (
 
 // Initialize sets the directory's key, and with it the incarnation. Only the first one has an effect.
 type Initialize struct {
-	Key cluster.Key
+	Key cluster.Key `cbor:"Key"`
 }
 
 func (c Initialize) applyTo(t *transaction) error {
@@ -106,8 +106,8 @@ func (t *transaction) appendOutbox(facts rpc.Facts) {
 
 // TrimOutbox drops the entries below End, which Peer has confirmed.
 type TrimOutbox struct {
-	Peer cluster.Incarnation
-	End  uint64
+	Peer cluster.Incarnation `cbor:"Peer"`
+	End  uint64              `cbor:"End"`
 }
 
 func (c TrimOutbox) applyTo(t *transaction) error {

@@ -18,7 +18,7 @@ const foldBits = 6
 
 // DeleteNeedles adds tombstones as one record and sends them to the other site, even if they exist.
 type DeleteNeedles struct {
-	Tombstones []rpc.TombstoneSet
+	Tombstones []rpc.TombstoneSet `cbor:"Tombstones"`
 }
 
 // NewDeleteNeedles groups needles by volume.

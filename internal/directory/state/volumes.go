@@ -9,8 +9,8 @@ import (
 
 // CreateVolume issues the next volume ID to Volume and sends the volume to the other site.
 type CreateVolume struct {
-	Volume cluster.Volume
-	Spare  bool
+	Volume cluster.Volume `cbor:"Volume"`
+	Spare  bool           `cbor:"Spare"`
 }
 
 func (c CreateVolume) applyTo(t *transaction) error {
@@ -62,16 +62,16 @@ func (t *transaction) mergeFinalLength(volume *Volume, length cluster.Sequence) 
 
 // SealVolume records a final length from the writer or from seal recovery, and the lengths of fenced originals.
 type SealVolume struct {
-	Volume cluster.VolumeID
+	Volume cluster.VolumeID `cbor:"Volume"`
 	// FinalLength is nil if the testimony was insufficient.
-	FinalLength *cluster.Sequence
-	Fenced      []FencedCopy
+	FinalLength *cluster.Sequence `cbor:"FinalLength"`
+	Fenced      []FencedCopy      `cbor:"Fenced"`
 }
 
 // FencedCopy is the needle count of an original in this site that takes no more appends.
 type FencedCopy struct {
-	Copy cluster.CopyID
-	End  cluster.Sequence
+	Copy cluster.CopyID   `cbor:"Copy"`
+	End  cluster.Sequence `cbor:"End"`
 }
 
 func (c SealVolume) applyTo(t *transaction) error {
@@ -94,12 +94,12 @@ func (c SealVolume) applyTo(t *transaction) error {
 
 // TrimVolume records a decision of the planner that needs no job.
 type TrimVolume struct {
-	Volume   cluster.VolumeID
-	Revision uint64
-	Retire   []cluster.CopyID
+	Volume   cluster.VolumeID `cbor:"Volume"`
+	Revision uint64           `cbor:"Revision"`
+	Retire   []cluster.CopyID `cbor:"Retire"`
 	// Empty and GarbageSinceUnix replace the volume's fields.
-	Empty            bool
-	GarbageSinceUnix int64
+	Empty            bool  `cbor:"Empty"`
+	GarbageSinceUnix int64 `cbor:"GarbageSinceUnix"`
 }
 
 func (c TrimVolume) applyTo(t *transaction) error {
@@ -116,9 +116,9 @@ func (c TrimVolume) applyTo(t *transaction) error {
 
 // StartJob records a job before it is sent, so that its targets are removed whatever becomes of it.
 type StartJob struct {
-	Volume   cluster.VolumeID
-	Revision uint64
-	Job      Job
+	Volume   cluster.VolumeID `cbor:"Volume"`
+	Revision uint64           `cbor:"Revision"`
+	Job      Job              `cbor:"Job"`
 }
 
 func (c StartJob) applyTo(t *transaction) error {
@@ -133,10 +133,10 @@ func (c StartJob) applyTo(t *transaction) error {
 
 // CommitJob adds a job's copies to the volume and retires those that they replace, in one step.
 type CommitJob struct {
-	Volume cluster.VolumeID
-	Job    cluster.JobID
+	Volume cluster.VolumeID `cbor:"Volume"`
+	Job    cluster.JobID    `cbor:"Job"`
 	// Copies parallels the job's targets.
-	Copies []rpc.CopyReport
+	Copies []rpc.CopyReport `cbor:"Copies"`
 }
 
 func (c CommitJob) applyTo(t *transaction) error {
@@ -190,8 +190,8 @@ func (j *Job) hasTarget(id cluster.CopyID) bool {
 
 // AbortJob retires the targets of a job. It does nothing if the job has committed or was aborted before.
 type AbortJob struct {
-	Volume cluster.VolumeID
-	Job    cluster.JobID
+	Volume cluster.VolumeID `cbor:"Volume"`
+	Job    cluster.JobID    `cbor:"Job"`
 }
 
 func (c AbortJob) applyTo(t *transaction) error {

@@ -20,40 +20,40 @@ var (
 )
 
 type buildRequest struct {
-	Job         cluster.JobID
-	Priority    rpc.JobPriority
-	Coordinator cluster.Endpoint
-	Process     cluster.ProcessID
-	Disk        cluster.DiskID
-	Info        cluster.CopyInfo
+	Job         cluster.JobID     `cbor:"Job"`
+	Priority    rpc.JobPriority   `cbor:"Priority"`
+	Coordinator cluster.Endpoint  `cbor:"Coordinator"`
+	Process     cluster.ProcessID `cbor:"Process"`
+	Disk        cluster.DiskID    `cbor:"Disk"`
+	Info        cluster.CopyInfo  `cbor:"Info"`
 	// Indexes holds the copy's encoded index, or for parity those of the four data fragments.
-	Indexes [][]byte
+	Indexes [][]byte `cbor:"Indexes"`
 }
 
 type pullRequest struct {
-	Job    cluster.JobID
-	Copy   cluster.CopyID
-	Offset int64
+	Job    cluster.JobID  `cbor:"Job"`
+	Copy   cluster.CopyID `cbor:"Copy"`
+	Offset int64          `cbor:"Offset"`
 }
 
 type pullResponse struct {
 	// Checksum is the CRC32C of a parity window. Records are verified by their own checksums when read back.
-	Checksum uint32
+	Checksum uint32 `cbor:"Checksum"`
 }
 
 type buildProgress struct {
-	Job  cluster.JobID
-	Copy cluster.CopyID
+	Job  cluster.JobID  `cbor:"Job"`
+	Copy cluster.CopyID `cbor:"Copy"`
 	// DoneBytes counts the bytes written and the bytes read back.
-	DoneBytes int64
+	DoneBytes int64 `cbor:"DoneBytes"`
 }
 
 // fragmentRequest names a range of a fragment's record area. Bytes past the end of the area read as zeros.
 type fragmentRequest struct {
-	Volume   cluster.VolumeID
-	Stripe   cluster.JobID
-	Fragment int
-	Offset   int64
-	Length   int
-	MaxWait  time.Duration
+	Volume   cluster.VolumeID `cbor:"Volume"`
+	Stripe   cluster.JobID    `cbor:"Stripe"`
+	Fragment int              `cbor:"Fragment"`
+	Offset   int64            `cbor:"Offset"`
+	Length   int              `cbor:"Length"`
+	MaxWait  time.Duration    `cbor:"MaxWait"`
 }

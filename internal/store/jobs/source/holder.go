@@ -25,34 +25,34 @@ var (
 
 // IndexRequest names the index of a replica or data fragment, or one of the four that a parity fragment keeps.
 type IndexRequest struct {
-	Volume cluster.VolumeID
-	Copy   cluster.CopyID
+	Volume cluster.VolumeID `cbor:"Volume"`
+	Copy   cluster.CopyID   `cbor:"Copy"`
 	// Fragment selects among the indexes of a parity fragment.
-	Fragment int
+	Fragment int `cbor:"Fragment"`
 }
 
 // IndexResponse accompanies an index.
 type IndexResponse struct {
 	// BadNeedles lists the needles that are known to be corrupt. Their extents may be wrong.
-	BadNeedles []cluster.Sequence
+	BadNeedles []cluster.Sequence `cbor:"BadNeedles"`
 }
 
 // RangeRequest names a range of a copy's record area. Bytes past the end of the area read as zeros.
 type RangeRequest struct {
-	Volume   cluster.VolumeID
-	Copy     cluster.CopyID
-	Offset   int64
-	Length   int
-	Priority rpc.JobPriority
+	Volume   cluster.VolumeID `cbor:"Volume"`
+	Copy     cluster.CopyID   `cbor:"Copy"`
+	Offset   int64            `cbor:"Offset"`
+	Length   int              `cbor:"Length"`
+	Priority rpc.JobPriority  `cbor:"Priority"`
 	// IsDecodeInput accepts parity that fails its block checksum. The decoded needles are verified instead, so
 	// that a bad byte costs only the needle at its offset.
-	IsDecodeInput bool
+	IsDecodeInput bool `cbor:"IsDecodeInput"`
 }
 
 // RangeResponse accompanies a range.
 type RangeResponse struct {
 	// Checksum is the CRC32C of parity, which the caller has no other means to verify.
-	Checksum uint32
+	Checksum uint32 `cbor:"Checksum"`
 }
 
 // LocalStore serves the same calls within the process.

@@ -1,0 +1,46 @@
+package state
+
+import (
+	"reflect"
+
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// CommandTypes maps the kind that a log entry names to its Command. A kind is part of the stored format and never
+// changes, even if its type is renamed.
+var CommandTypes = map[string]reflect.Type{
+	"AbortJob":            reflect.TypeFor[AbortJob](),
+	"AcknowledgeRemovals": reflect.TypeFor[AcknowledgeRemovals](),
+	"CommitJob":           reflect.TypeFor[CommitJob](),
+	"CreateVolume":        reflect.TypeFor[CreateVolume](),
+	"DeleteNeedles":       reflect.TypeFor[DeleteNeedles](),
+	"ImportFacts":         reflect.TypeFor[ImportFacts](),
+	"Initialize":          reflect.TypeFor[Initialize](),
+	"RegisterNode":        reflect.TypeFor[RegisterNode](),
+	"RemoveNode":          reflect.TypeFor[RemoveNode](),
+	"ReportCopies":        reflect.TypeFor[ReportCopies](),
+	"SealVolume":          reflect.TypeFor[SealVolume](),
+	"SetDraining":         reflect.TypeFor[SetDraining](),
+	"SetHealth":           reflect.TypeFor[SetHealth](),
+	"StartJob":            reflect.TypeFor[StartJob](),
+	"TrimOutbox":          reflect.TypeFor[TrimOutbox](),
+	"TrimVolume":          reflect.TypeFor[TrimVolume](),
+}
+
+// RecordTypes lists the values that are stored as CBOR, for the tests that pin their format.
+var RecordTypes = map[string]reflect.Type{
+	"Disk":        reflect.TypeFor[Disk](),
+	"FeedEntry":   reflect.TypeFor[FeedEntry](),
+	"Meta":        reflect.TypeFor[Meta](),
+	"Node":        reflect.TypeFor[Node](),
+	"OutboxEntry": reflect.TypeFor[rpc.Facts](),
+	"Volume":      reflect.TypeFor[Volume](),
+}
+
+var kindsByType = func() map[reflect.Type]string {
+	kinds := map[reflect.Type]string{}
+	for kind, commandType := range CommandTypes {
+		kinds[commandType] = kind
+	}
+	return kinds
+}()

@@ -1,0 +1,42 @@
+// Package formats_test pins the encoding of every message, replicated command and stored record.
+package formats_test
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/mipic/haystore/internal/admin"
+	"github.com/mipic/haystore/internal/backup"
+	"github.com/mipic/haystore/internal/consensus"
+	"github.com/mipic/haystore/internal/directory/state"
+	_ "github.com/mipic/haystore/internal/node" // imports every package that declares a method
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/schematest"
+)
+
+// listCBORTypes returns every type that is sent or stored as CBOR, by a name that is independent of its Go name.
+func listCBORTypes() map[string]reflect.Type {
+	types := map[string]reflect.Type{}
+	for _, schema := range rpc.ListSchemas() {
+		types["request/"+schema.Name], types["response/"+schema.Name] = schema.Request, schema.Response
+	}
+	for prefix, group := range map[string]map[string]reflect.Type{
+		"command/": state.CommandTypes, "state/": state.RecordTypes, "consensus/": consensus.RecordTypes,
+	} {
+		for name, serialized := range group {
+			types[prefix+name] = serialized
+		}
+	}
+	return types
+}
+
+func TestEverySerializedFieldHasATag(t *testing.T) {
+	for name, serialized := range listCBORTypes() {
+		assert.Empty(t, schematest.FindUntaggedFields(serialized, "cbor", "json"), "fields of %s without a cbor tag", name)
+	}
+	for _, value := range []any{backup.Header{}, rpc.Facts{}, admin.Status{}} {
+		assert.Empty(t, schematest.FindUntaggedFields(reflect.TypeOf(value), "json"), "fields of %T without a json tag", value)
+	}
+}
