@@ -62,6 +62,7 @@ func newCommand() *cobra.Command {
 
 		SilenceUsage: true, SilenceErrors: true,
 	}
+	command.AddCommand(newDisksCommand())
 	flags := command.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&o.haystorePath, "haystore", "", "haystore `binary` (default: built from the current module)")

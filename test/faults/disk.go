@@ -43,11 +43,8 @@ func injectDiskFault(operation vfs.Operation) error {
 	if isTransfer {
 		time.Sleep(plan.DiskDelay)
 	}
-	if isTransfer && plan.IsHardDisk {
-		emulatedDisk.awaitRequest(operation.Length)
-	}
 	switch {
-	case operation.Kind == vfs.OpTryRead && (plan.IsHardDisk || plan.DiskDelay > 0 || plan.DiskErrorRate > 0):
+	case operation.Kind == vfs.OpTryRead && (plan.DiskDelay > 0 || plan.DiskErrorRate > 0):
 		return vfs.ErrWouldBlock
 	case isTransfer && rand.Float64() < plan.DiskErrorRate:
 		return syscall.EIO

@@ -21,8 +21,6 @@ const PollInterval = 50 * time.Millisecond
 type Plan struct {
 	// DiskDelay is added to each read, write and sync.
 	DiskDelay time.Duration
-	// IsHardDisk serializes reads, writes and syncs at the speed of a hard disk, without a page cache.
-	IsHardDisk bool
 	// DiskErrorRate is the probability that a read, write or sync fails with EIO.
 	DiskErrorRate float64
 	// IsDiskFull makes every operation that needs space fail with ENOSPC.
@@ -46,10 +44,8 @@ type Plan struct {
 }
 
 // Save replaces the plan at path atomically.
-func (p Plan) Save(path string) error { return saveJSON(path, p) }
-
-func saveJSON(path string, value any) error {
-	content, err := json.Marshal(value)
+func (p Plan) Save(path string) error {
+	content, err := json.Marshal(p)
 	if err != nil {
 		return err
 	}
@@ -93,9 +89,6 @@ func loadPlan(path string) {
 	}
 	if plan.Trap == "" {
 		trapStepCount.Store(0)
-	}
-	if plan.IsHardDisk {
-		_ = emulatedDisk.saveUsage(path) // LoadDiskUsage reports a missing file
 	}
 	currentPlan.Store(&plan)
 }
