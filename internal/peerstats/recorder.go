@@ -23,10 +23,14 @@ type peerKey struct {
 type Recorder struct {
 	// Ping makes one round trip. If it is nil, ProbeStore does nothing.
 	Ping func(context.Context, cluster.Endpoint) error
+	// DisableHistory makes every peer Responsive, as nearly all are in a site of 1,500 nodes. It is for measurements.
+	DisableHistory bool
 
 	mutex     sync.Mutex
 	isProbing map[peerKey]bool
 	reports   map[peerKey]*rpc.PeerReport
+	// observations has only the peers that were not Responsive.
+	observations map[cluster.Endpoint]observation
 }
 
 // RecordCall counts one call to a store. isSlow means that it failed, or lost to a hedge sent later.
