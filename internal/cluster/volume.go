@@ -72,6 +72,8 @@ type CopyInfo struct {
 	// Fragment (0 to 3 for data, 4 and 5 for parity) and Stripe are zero for a replica.
 	Fragment uint8  `cbor:"Fragment"`
 	Stripe   Stripe `cbor:"Stripe"`
+	// MissingCount is the number of live needles for which the job that built the shard found no source.
+	MissingCount uint32 `cbor:"MissingCount,omitempty" since:"2"`
 }
 
 // Route tells a gateway which disks of one site hold a volume. It is a hint and may be stale.

@@ -16,9 +16,12 @@ type Builder struct {
 	lastEnds []uint64
 }
 
+// NewBuilder returns a builder of a Packed index, whose first needle will have the sequence number first.
+func NewBuilder(first cluster.Sequence) *Builder { return Packed.NewBuilder(first) }
+
 // NewBuilder returns a builder whose first needle will have the sequence number first.
-func NewBuilder(first cluster.Sequence) *Builder {
-	return &Builder{index: Index{first: first, end: first}}
+func (l Layout) NewBuilder(first cluster.Sequence) *Builder {
+	return &Builder{index: Index{layout: l, first: first, end: first}}
 }
 
 // Extend returns a builder that continues x.
@@ -38,13 +41,19 @@ func (x *Index) Extend() *Builder {
 // GetEnd returns the sequence number of the next needle.
 func (b *Builder) GetEnd() cluster.Sequence { return b.index.end }
 
-// GetAreaBytes returns the offset of the next needle.
+// GetAreaBytes returns the end offset of the last record.
 func (b *Builder) GetAreaBytes() int64 { return b.index.GetAreaBytes() }
 
 // Append adds the next needle, whose padded record has length bytes, or zero if it is dropped.
 // After an error the builder is unchanged.
 func (b *Builder) Append(length int64) error {
+	return b.AppendEndingAt(b.index.layout.PlaceRecord(b.GetAreaBytes(), length).End())
+}
+
+// AppendEndingAt is Append for a record that ends at endOffset, and starts where Layout.FindStart says.
+func (b *Builder) AppendEndingAt(endOffset int64) error {
 	x := &b.index
+	length := endOffset - x.GetAreaBytes()
 	if length < 0 || length%unitSize != 0 {
 		return fmt.Errorf("record length is %d, expected a non-negative multiple of %d", length, unitSize)
 	}

@@ -10,10 +10,9 @@ import (
 )
 
 const (
-	magic         = "HSX"
-	formatVersion = 1
-	headerSize    = 24
-	checksumSize  = 4
+	magic        = "HSX"
+	headerSize   = 24
+	checksumSize = 4
 )
 
 var (
@@ -32,7 +31,7 @@ func (x *Index) GetEncodedSize() int {
 func (x *Index) AppendTo(destination []byte) []byte {
 	start := len(destination)
 	destination = slices.Grow(destination, x.GetEncodedSize())
-	destination = append(append(destination, magic...), formatVersion)
+	destination = append(append(destination, magic...), byte(x.layout))
 	destination = endian.AppendUint32(destination, uint32(x.first))
 	destination = endian.AppendUint32(destination, uint32(x.end))
 	destination = endian.AppendUint32(destination, x.droppedCount)
@@ -50,10 +49,12 @@ func Parse(encoded []byte) (*Index, error) {
 	if needle.UpdateChecksum(0, body) != endian.Uint32(encoded[len(body):]) {
 		return nil, fmt.Errorf("%w: checksum mismatch", ErrCorrupt)
 	}
-	if version := body[len(magic)]; version != formatVersion {
-		return nil, fmt.Errorf("%w: index has version %d, this build reads version %d", ErrUnknownVersion, version, formatVersion)
+	layout := Layout(body[len(magic)])
+	if layout != Packed && layout != BlockAligned {
+		return nil, fmt.Errorf("%w: index has version %d, this build reads versions %d and %d", ErrUnknownVersion, layout, Packed, BlockAligned)
 	}
 	x := &Index{
+		layout:       layout,
 		first:        cluster.Sequence(endian.Uint32(body[4:])),
 		end:          cluster.Sequence(endian.Uint32(body[8:])),
 		droppedCount: endian.Uint32(body[12:]),

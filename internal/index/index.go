@@ -5,7 +5,7 @@
 //
 //	offset size
 //	  0     3   magic "HSX"
-//	  3     1   format version (1)
+//	  3     1   format version, which is the Layout
 //	  4     4   first sequence number
 //	  8     4   end sequence number (exclusive)
 //	 12     4   number of dropped needles
@@ -53,6 +53,7 @@ func (e Extent) End() int64 { return e.Offset + e.Length }
 // Index covers the sequence numbers from GetFirst up to, and excluding, GetEnd. It is immutable, and its
 // per-needle data holds no pointers.
 type Index struct {
+	layout       Layout
 	first, end   cluster.Sequence
 	droppedCount uint32
 	unitCount    uint64
@@ -72,7 +73,7 @@ func (x *Index) GetEnd() cluster.Sequence { return x.end }
 // CountDropped returns the number of needles of length zero.
 func (x *Index) CountDropped() uint32 { return x.droppedCount }
 
-// GetAreaBytes returns the total length of the records.
+// GetAreaBytes returns the end offset of the last record.
 func (x *Index) GetAreaBytes() int64 { return int64(x.unitCount) * unitSize }
 
 // Locate returns the extent of a needle's padded record, which has length zero if the needle is dropped.
@@ -84,7 +85,9 @@ func (x *Index) Locate(sequence cluster.Sequence) (extent Extent, isCovered bool
 	rank := int(sequence - x.first)
 	base, shape, data := x.getBlock(rank / blockLength)
 	start, end := shape.decodePair(data, rank%blockLength)
-	return Extent{Offset: int64(base+start) * unitSize, Length: int64(end-start) * unitSize}, true
+	endOffset := int64(base+end) * unitSize
+	offset := x.layout.FindStart(int64(base+start)*unitSize, endOffset)
+	return Extent{Offset: offset, Length: endOffset - offset}, true
 }
 
 // IterateFrom yields the covered needles from start onwards, dropped ones included.
@@ -98,7 +101,7 @@ func (x *Index) IterateFrom(start cluster.Sequence) iter.Seq2[cluster.Sequence, 
 	}
 }
 
-// FindSequence returns the needle whose record contains offset, or GetEnd if offset is beyond the records.
+// FindSequence returns the first needle whose record ends after offset, or GetEnd if offset is beyond the records.
 func (x *Index) FindSequence(offset int64) cluster.Sequence {
 	low, high := x.first, x.end
 	for low < high {

@@ -151,7 +151,7 @@ func TestParseRefusesDamageAndUnknownVersion(t *testing.T) {
 		_, err = Parse(encoded[:bit/8])
 		require.ErrorIs(t, err, ErrCorrupt)
 	}
-	encoded[3]++
+	encoded[3] = byte(BlockAligned) + 1
 	_, err := Parse(appendChecksum(encoded[:len(encoded)-checksumSize]))
 	require.ErrorIs(t, err, ErrUnknownVersion)
 }

@@ -221,7 +221,7 @@ func (a *appender) writeBatch(held *Copy, first cluster.Sequence, batch []buffer
 		return err
 	}
 	defer disk.Scheduler.BeginWrite().End()
-	if err := disk.measureSync(func() error { return held.appendAndCache(first, batch) }); err != nil {
+	if err := disk.measureSync(func() error { return held.Append(batch) }); err != nil {
 		return err
 	}
 	disk.store.metrics.appends.Add(float64(len(batch)))

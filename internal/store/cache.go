@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 
 	"github.com/mipic/haystore/internal/buffer"
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store/recordcache"
@@ -72,25 +71,4 @@ func (c *Copy) tryReadAndPromote(request rpc.ReadRequest) (buffer.Ref, error) {
 		cached.Release()
 	}
 	return record.Slice(request.Offset, end), nil
-}
-
-// appendAndCache appends verified records, whose sequence numbers count up from first, and caches them once they
-// are durable.
-func (c *Copy) appendAndCache(first cluster.Sequence, records []buffer.Ref) error {
-	cache := c.Disk.store.cache
-	if cache == nil {
-		return c.Append(records)
-	}
-	written, err := c.AppendThrough(records, cache.GetBuffer)
-	defer written.Release()
-	if err != nil {
-		return err
-	}
-	key, offset := cluster.NeedleKey{Volume: c.GetInfo().Volume, Sequence: first}, 0
-	for _, record := range records {
-		cache.AddRecord(key, written.Slice(offset, offset+len(record.Bytes)))
-		key.Sequence++
-		offset += len(record.Bytes)
-	}
-	return nil
 }

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -55,8 +54,10 @@ type Disk struct {
 	// mutex is never held during I/O.
 	mutex  sync.Mutex
 	copies map[volume.Name]*Copy
-	// unreadable has the copies whose files exist but did not open.
-	unreadable map[volume.Name]struct{}
+	// unreadable has the error of each copy whose files exist but did not open.
+	unreadable map[volume.Name]error
+	// mountMutex orders the replacement of a reopened copy with its unmounting. It is never held during I/O.
+	mountMutex sync.Mutex
 }
 
 func (s *Store) openDisk(fileSystem vfs.FS, path string) (*Disk, error) {
@@ -69,11 +70,9 @@ func (s *Store) openDisk(fileSystem vfs.FS, path string) (*Disk, error) {
 		ID: id, Path: path, FS: fileSystem, Scheduler: iosched.New(s.config.Background, s.cpu.GetLoad),
 		store: s, logger: logger, lock: lock,
 		mounted: make(chan struct{}), monitorWakeup: wakeup.NewSignal(),
-		copies: map[volume.Name]*Copy{}, unreadable: map[volume.Name]struct{}{},
+		copies: map[volume.Name]*Copy{}, unreadable: map[volume.Name]error{},
 	}
-	d.files = volume.NewDisk(fileSystem, filepath.Join(path, volumesDirectoryName), volume.Options{
-		Logger: logger, DirectAppends: s.cache != nil, OnScanRead: d.recordMountProgress, IsIdle: d.Scheduler.IsIdle,
-	})
+	d.files = d.newVolumeDisk()
 	d.reporter = reporter{disk: d, wakeup: wakeup.NewSignal(), changed: map[*Copy]struct{}{}}
 	d.remover = remover{disk: d, wakeup: wakeup.NewSignal()}
 	d.pendingReads.Limit, d.pendingReadBytes.Limit = int64(s.config.MaxPendingReads), int64(s.config.MaxPendingReadBytes)
@@ -94,6 +93,7 @@ func (d *Disk) runLoops(ctx context.Context) {
 	loops.Go(func() { d.tombstones.saveChanges(ctx) })
 	loops.Go(func() { d.reporter.sendReports(ctx) })
 	loops.Go(func() { d.remover.executeOrders(ctx) })
+	loops.Go(func() { d.retryUnreadFiles(ctx) })
 	d.queueRecoveredGaps(ctx)
 }
 

@@ -70,6 +70,9 @@ func (r *remover) takeOrder() (order rpc.RemovalOrder, exists bool) {
 
 // removeCopy reports whether the copy is durably absent and can never appear.
 func (d *Disk) removeCopy(name volume.Name) bool {
+	if d.isNewerVersion(name) {
+		return false
+	}
 	if d.store.claims.revokeClaim(name, errRemovalOrdered).writer != nil {
 		return false // the writer could still create the file, which no later order would name
 	}

@@ -105,7 +105,8 @@ func (r *reporter) sendReport(ctx context.Context, changed map[*Copy]struct{}, i
 	return rpc.SendCopyReport(ctx, disk.store.directory, request)
 }
 
-// listInventory reports an unreadable copy as damaged, with only the identifiers from its file name.
+// listInventory reports an unreadable copy as damaged, with only the identifiers from its file name. It omits
+// one of a newer version.
 func (d *Disk) listInventory() []rpc.CopyReport {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -113,8 +114,10 @@ func (d *Disk) listInventory() []rpc.CopyReport {
 	for _, held := range d.copies {
 		reports = append(reports, held.GetReport())
 	}
-	for name := range d.unreadable {
-		reports = append(reports, rpc.CopyReport{Info: cluster.CopyInfo{Volume: name.Volume, Copy: name.Copy}, Disk: d.ID, Damaged: true})
+	for name, err := range d.unreadable {
+		if !isVersionError(err) {
+			reports = append(reports, rpc.CopyReport{Info: cluster.CopyInfo{Volume: name.Volume, Copy: name.Copy}, Disk: d.ID, Damaged: true})
+		}
 	}
 	return reports
 }

@@ -82,7 +82,7 @@ func (OS) SyncDirectory(path string) error {
 
 // Lock implements FS.
 func (OS) Lock(path string) (io.Closer, error) {
-	file, err := openFile(path, unix.O_RDWR|unix.O_CREAT)
+	file, err := openFile(path, unix.O_RDONLY|unix.O_CREAT) // succeeds for an existing file on a read-only disk
 	if err != nil {
 		return nil, err
 	}

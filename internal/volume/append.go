@@ -14,10 +14,9 @@ import (
 
 // appender is the state of an original that takes appends. Copy.writeMutex guards it.
 type appender struct {
-	file  vfs.File
-	index *index.Builder
-	// partialBlock repeats the bytes after the last multiple of vfs.DirectAlignment, for direct appends.
-	partialBlock []byte
+	file              vfs.File
+	index             *index.Builder
+	partsAndManifests []cluster.Sequence
 	// failure is the first failed append. The file is never written or synced again after it: the kernel marks
 	// pages clean when their writeback fails, so a later sync would succeed without making them durable.
 	failure error
@@ -34,7 +33,7 @@ func (d *Disk) CreateOriginal(info cluster.CopyInfo) (*Copy, error) {
 		return nil, fmt.Errorf("copy %s is not an original, so it needs a Builder", info.Copy)
 	}
 	var flags vfs.OpenFlags
-	if d.options.DirectAppends {
+	if d.options.RecordCache != nil {
 		flags = vfs.Direct
 	}
 	c, file, err := d.createPartialFile(info, flags)
@@ -50,8 +49,8 @@ func (d *Disk) CreateOriginal(info cluster.CopyInfo) (*Copy, error) {
 	if err != nil {
 		return nil, errors.Join(err, c.discard())
 	}
-	c.appender = &appender{file: file, index: index.NewBuilder(0)}
-	c.contents.Store(&contents{index: c.appender.index.TakeSnapshot(), isOpen: true})
+	c.appender = &appender{file: file, index: c.super.layout.NewBuilder(0)}
+	c.contents.Store(&contents{index: c.appender.index.TakeSnapshot(), hasKinds: true, isOpen: true})
 	return c, nil
 }
 
@@ -70,78 +69,81 @@ func (c *Copy) writeSuperblock(file vfs.File) error {
 // copy's sequence numbers, and they become readable once they are durable. The caller keeps its references.
 // After any error the copy takes no more appends.
 func (c *Copy) Append(records []buffer.Ref) error {
-	written, err := c.AppendThrough(records, buffer.Get)
-	written.Release()
-	return err
-}
-
-// AppendThrough is Append for a caller that caches records. With DirectAppends it copies them into memory from
-// getBuffer, and returns that copy of them, which the caller must release.
-func (c *Copy) AppendThrough(records []buffer.Ref, getBuffer func(size int) buffer.Ref) (written buffer.Ref, _ error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	a := c.appender
 	if a == nil {
-		return written, ErrAppendsEnded
+		return ErrAppendsEnded
 	}
 	if a.failure != nil {
-		return written, fmt.Errorf("%w: %w", ErrAppendsEnded, a.failure)
+		return fmt.Errorf("%w: %w", ErrAppendsEnded, a.failure)
 	}
-	if written, a.failure = c.writeRecords(records, getBuffer); a.failure != nil {
-		return written, a.failure
+	if a.failure = c.writeRecords(records); a.failure != nil {
+		return a.failure
 	}
-	appended := &contents{index: a.index.TakeSnapshot(), intactEnd: a.index.GetEnd(), isOpen: true}
+	appended := &contents{index: a.index.TakeSnapshot(), partsAndManifests: a.partsAndManifests, hasKinds: true, intactEnd: a.index.GetEnd(), isOpen: true}
 	c.contents.Store(appended)
 	if a.index.GetAreaBytes()-a.checkpointedBytes >= c.disk.options.CheckpointBytes {
 		c.startCheckpoint(appended)
 	}
-	return written, nil
+	return nil
 }
 
-func (c *Copy) writeRecords(records []buffer.Ref, getBuffer func(int) buffer.Ref) (written buffer.Ref, _ error) {
-	a := c.appender
-	offset := areaOffset + a.index.GetAreaBytes()
-	pieces, length := make([][]byte, len(records)), 0
+// writeRecords writes whole blocks, starting with a new one, so that a power loss cannot harm an earlier append.
+func (c *Copy) writeRecords(records []buffer.Ref) error {
+	a, cache := c.appender, c.disk.options.RecordCache
+	first, start := a.index.GetEnd(), index.RoundUpToBlock(a.index.GetAreaBytes())
+	positions, end := make([]int, len(records)), start
 	for number, record := range records {
-		if err := c.indexRecord(a.index, record.Bytes); err != nil {
-			return written, err
+		extent := c.super.layout.PlaceRecord(end, int64(len(record.Bytes)))
+		positions[number], end = int(extent.Offset-start), extent.End()
+		if err := c.indexRecord(record.Bytes, end); err != nil {
+			return err
 		}
-		pieces[number], length = record.Bytes, length+len(record.Bytes)
 	}
-	if c.disk.options.DirectAppends {
-		start := len(a.partialBlock)
-		blocks := getBuffer(int(roundUp(int64(start+length), vfs.DirectAlignment)))
-		a.assembleBlocks(blocks.Bytes, pieces)
-		offset, pieces, written = offset-int64(start), [][]byte{blocks.Bytes}, blocks.Slice(start, start+length)
+	getBuffer := buffer.Get
+	if cache != nil {
+		getBuffer = cache.GetBuffer
 	}
-	err := a.file.WriteAt(offset, pieces...)
-	if err == nil {
-		err = a.file.Sync()
+	blocks := getBuffer(int(index.RoundUpToBlock(end) - start))
+	defer blocks.Release()
+	assembleBlocks(blocks.Bytes, records, positions)
+	if err := a.file.WriteAt(areaOffset+start, blocks.Bytes); err != nil {
+		return err
 	}
-	return releaseOnError(written, err)
+	if err := a.file.Sync(); err != nil || cache == nil {
+		return err
+	}
+	for number, position := range positions {
+		cache.AddRecord(c.getKey(first+cluster.Sequence(number)), blocks.Slice(position, position+len(records[number].Bytes)))
+	}
+	return nil
 }
 
-// assembleBlocks fills the whole blocks that append pieces: the file's last partial block again, as the page
-// cache would write it, then the pieces, then zeros.
-func (a *appender) assembleBlocks(blocks []byte, pieces [][]byte) {
-	length := copy(blocks, a.partialBlock)
-	for _, piece := range pieces {
-		length += copy(blocks[length:], piece)
+// assembleBlocks copies each record to its position, and fills the rest of blocks with zeros.
+func assembleBlocks(blocks []byte, records []buffer.Ref, positions []int) {
+	end := 0
+	for number, position := range positions {
+		clear(blocks[end:position])
+		end = position + copy(blocks[position:], records[number].Bytes)
 	}
-	clear(blocks[length:])
-	a.partialBlock = append(a.partialBlock[:0], blocks[length-length%vfs.DirectAlignment:length]...)
+	clear(blocks[end:])
 }
 
-// indexRecord adds a record to builder, if its header names the next needle and gives the record's length.
-func (c *Copy) indexRecord(builder *index.Builder, record []byte) error {
+// indexRecord indexes a record that ends at endOffset, if its header names the next needle and gives its length.
+func (c *Copy) indexRecord(record []byte, endOffset int64) error {
+	a := c.appender
 	header, err := needle.ParseHeader(record, c.super.info.Salt)
 	if err != nil {
 		return err
 	}
-	if expected := c.getKey(builder.GetEnd()); header.Key != expected || header.Layout.GetRecordLength() != len(record) {
+	if expected := c.getKey(a.index.GetEnd()); header.Key != expected || header.Layout.GetRecordLength() != len(record) {
 		return fmt.Errorf("%w: received %d of the %d bytes of %s, expected %s", ErrCorrupt, len(record), header.Layout.GetRecordLength(), header.Key, expected)
 	}
-	return builder.Append(int64(len(record)))
+	if header.Kind != needle.KindObject {
+		a.partsAndManifests = append(a.partsAndManifests, header.Key.Sequence)
+	}
+	return a.index.AppendEndingAt(endOffset)
 }
 
 // startCheckpoint writes the index file in the background, so that its two syncs delay no acknowledgement. Waiting
@@ -179,5 +181,5 @@ func (c *Copy) endAppendsLocked() error {
 	}
 	c.contents.Store(&final)
 	// The truncation only frees space, so it needs no sync.
-	return errors.Join(a.file.Truncate(areaOffset+final.index.GetAreaBytes()), a.file.Close(), c.writeIndexFile(&final))
+	return errors.Join(a.file.Truncate(c.GetState().SizeBytes), a.file.Close(), c.writeIndexFile(&final))
 }

@@ -193,6 +193,9 @@ func (b *Builder) verifyFile() error {
 	if report.HasBadData() {
 		return fmt.Errorf("%w: %s reads back with %d bad needles and %d bad blocks", ErrCorrupt, b.target.getDataPath(), len(report.BadNeedles), len(report.BadRanges))
 	}
+	verified := *b.target.contents.Load()
+	verified.partsAndManifests, verified.hasKinds = report.partsAndManifests, true
+	b.target.contents.Store(&verified)
 	// This matters only on a file system without direct I/O.
 	return b.file.DropCache()
 }

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,8 +38,14 @@ type contents struct {
 	index *index.Index
 	// badNeedles is ascending. Each has a nonzero length in index, so that it is never mistaken for a dropped one.
 	badNeedles []cluster.Sequence
-	intactEnd  cluster.Sequence
-	isOpen     bool
+	// partsAndManifests is ascending, and meaningful only if hasKinds is set.
+	partsAndManifests []cluster.Sequence
+	hasKinds          bool
+	intactEnd         cluster.Sequence
+	isOpen            bool
+	// An incomplete index is never saved, so the next mount scans again.
+	isIncomplete bool
+	unreadBytes  int64
 }
 
 func (c *contents) isBad(sequence cluster.Sequence) bool {
@@ -50,9 +57,8 @@ func (c *contents) isBad(sequence cluster.Sequence) bool {
 type State struct {
 	// The copy covers the sequence numbers from First up to, and excluding, End. A parity fragment covers its stripe.
 	First, End cluster.Sequence
-	// IntactEnd is End, unless recovery found a bad needle before a valid one beyond an original's checkpoint. That
-	// may be an unacknowledged batch torn by a power loss, which no replica holds intact. So the needles from
-	// IntactEnd on stay readable, but a volume's final length should not rest on them.
+	// IntactEnd is End, unless recovery found a bad needle before a valid one beyond a write replica's checkpoint.
+	// That is either bit rot or an unacknowledged batch torn by a power loss.
 	IntactEnd cluster.Sequence
 	// AreaBytes is the length of the record area, and SizeBytes that of the data file.
 	AreaBytes    int64
@@ -62,6 +68,26 @@ type State struct {
 	BadCount int
 	// IsOpen is set while the copy takes appends.
 	IsOpen bool
+	// IsIncomplete is set if the shard cannot be repaired in place. It still serves every needle that verifies.
+	IsIncomplete bool
+	// IsSalvaged is set if both the superblock and the index file are lost. The shard then appears as an incomplete
+	// replica of generation 0, with the salt of its records, or 0 if none verifies.
+	IsSalvaged bool
+	// UnreadBytes counts the bytes that the scan could not read. They may hold any needle, also one beyond End.
+	UnreadBytes int64
+}
+
+// CheckComplete explains IsIncomplete with an error that wraps ErrCorrupt.
+func (s State) CheckComplete() error {
+	switch {
+	case s.IsSalvaged:
+		return fmt.Errorf("%w: superblock and index file are lost", ErrCorrupt)
+	case s.UnreadBytes > 0:
+		return fmt.Errorf("%w: scan could not read %d bytes", ErrCorrupt, s.UnreadBytes)
+	case s.IsIncomplete:
+		return fmt.Errorf("%w: data file contradicts its superblock", ErrCorrupt)
+	}
+	return nil
 }
 
 // GetInfo returns the copy's identity.
@@ -72,13 +98,17 @@ func (c *Copy) GetState() State {
 	contents := c.contents.Load()
 	state := State{
 		First: contents.index.GetFirst(), End: contents.index.GetEnd(), IntactEnd: contents.intactEnd,
-		AreaBytes: contents.index.GetAreaBytes(), DroppedCount: contents.index.CountDropped(),
+		AreaBytes: contents.index.GetAreaBytes(), DroppedCount: c.super.droppedCount,
 		BadCount: len(contents.badNeedles), IsOpen: contents.isOpen,
+		IsIncomplete: contents.isIncomplete, IsSalvaged: c.super.isSalvaged, UnreadBytes: contents.unreadBytes,
 	}
 	if c.super.isParity() {
-		state.End, state.AreaBytes, state.DroppedCount = c.super.end, c.super.areaBytes, c.super.droppedCount
+		state.End, state.AreaBytes = c.super.end, c.super.areaBytes
 	}
 	state.SizeBytes = areaOffset + state.AreaBytes + c.super.trailerBytes
+	if c.super.layout == index.BlockAligned {
+		state.SizeBytes = index.RoundUpToBlock(state.SizeBytes)
+	}
 	return state
 }
 
@@ -89,6 +119,13 @@ func (c *Copy) GetIndex() *index.Index { return c.contents.Load().index }
 // ListBadNeedles returns, in ascending order, the needles that recovery found damaged or missing and that have
 // not been patched since. Reading one fails with ErrCorrupt. Verify finds later damage.
 func (c *Copy) ListBadNeedles() []cluster.Sequence { return slices.Clone(c.contents.Load().badNeedles) }
+
+// ListPartsAndManifests returns, in ascending order, the needles that are not known to be whole objects. The list is
+// read-only. isKnown is false if the index file has version 1, and then only the headers tell.
+func (c *Copy) ListPartsAndManifests() (sequences []cluster.Sequence, isKnown bool) {
+	contents := c.contents.Load()
+	return slices.Clip(contents.partsAndManifests), contents.hasKinds
+}
 
 func (c *Copy) getName() Name { return Name{Volume: c.super.info.Volume, Copy: c.super.info.Copy} }
 

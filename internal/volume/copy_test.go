@@ -88,7 +88,7 @@ func TestReadsAreBoundedByIndex(t *testing.T) {
 
 func TestRawRangesAreExtendedWithZeros(t *testing.T) {
 	records := buildMixedRecords()
-	c := createOriginal(t, NewDisk(vfs.NewMemory(), testDirectory, Options{}), records)
+	c := mountCopy(t, createClosedCopy(t, replicaInfo, records), replicaInfo)
 	area := bytes.Join(records, nil)
 	extended := append(area, make([]byte, 20_000)...) //nolint:gocritic // area is not appended to again
 	for _, offset := range []int{0, 4097, len(area) - 9000, len(area) - 1, len(area), len(area) + 5} {

@@ -27,10 +27,10 @@ type promises struct {
 
 // scenario drives one copy through its life, stopping at the first error, and checks what a mount then finds.
 type scenario struct {
-	info             cluster.CopyInfo
-	hasDirectAppends bool
-	run              func(t *testing.T, disk *Disk, promised *promises) (*Copy, error)
-	check            func(t *testing.T, c *Copy, promised promises)
+	info        cluster.CopyInfo
+	recordCache RecordCache
+	run         func(t *testing.T, disk *Disk, promised *promises) (*Copy, error)
+	check       func(t *testing.T, c *Copy, promised promises)
 }
 
 func listScenarios() map[string]scenario {
@@ -91,13 +91,13 @@ func listScenarios() map[string]scenario {
 		},
 	}
 	direct := scenarios["original"]
-	direct.hasDirectAppends = true
+	direct.recordCache = discardingCache{}
 	scenarios["original with direct appends"] = direct
 	return scenarios
 }
 
 func (s scenario) runAndRemove(t *testing.T, fileSystem vfs.FS, promised *promises) {
-	c, err := s.run(t, NewDisk(fileSystem, testDirectory, Options{CheckpointBytes: 60_000, DirectAppends: s.hasDirectAppends}), promised)
+	c, err := s.run(t, NewDisk(fileSystem, testDirectory, Options{CheckpointBytes: 60_000, RecordCache: s.recordCache}), promised)
 	if err == nil {
 		promised.isCreated, promised.isRemoveStarted = true, true
 		promised.isRemoved = c.Remove() == nil
@@ -227,7 +227,7 @@ func TestErrorAtEveryOperation(t *testing.T) {
 	}
 }
 
-// A read error during recovery must fail the mount, and never shorten the copy.
+// A read error during recovery must never shorten the copy.
 func TestErrorAtEveryOperationOfRecovery(t *testing.T) {
 	records := buildMixedRecords()
 	memory := vfs.NewMemory()
@@ -273,9 +273,9 @@ func TestFailedSyncIsNeverRetried(t *testing.T) {
 func TestPowerLossDuringPatchHarmsNoOtherNeedle(t *testing.T) {
 	records := buildMixedRecords()
 	memory := vfs.NewMemory()
-	createOriginal(t, NewDisk(memory, testDirectory, Options{}), records)
+	written := createOriginal(t, NewDisk(memory, testDirectory, Options{}), records)
 	editFile(t, memory, getFilePath(originalInfo, DataSuffix), func(contents []byte) []byte {
-		clear(contents[areaOffset+getRecordOffset(records, 4) : areaOffset+getRecordOffset(records, 8)])
+		clear(contents[getFileOffset(written, 4):getFileOffset(written, 8)])
 		return contents
 	})
 	images := recordCrashImages(memory, func(fileSystem vfs.FS, promised *promises) {

@@ -53,6 +53,14 @@ func (n Name) checkMatches(info cluster.CopyInfo) error {
 	return nil
 }
 
+// RecordCache keeps durable records in memory of its own, from which they are also written to the disk.
+type RecordCache interface {
+	// GetBuffer returns memory that is aligned for direct I/O.
+	GetBuffer(size int) buffer.Ref
+	// AddRecord takes a slice of such memory. The caller keeps its reference.
+	AddRecord(key cluster.NeedleKey, record buffer.Ref)
+}
+
 // Options tunes a Disk. The zero value is suitable for production.
 type Options struct {
 	// IsIdle, if set, reports whether the disk has no foreground work.
@@ -64,8 +72,8 @@ type Options struct {
 	CheckpointBytes int64
 	// MaxOpenFiles bounds the descriptors kept for reads. The default is 1024.
 	MaxOpenFiles int
-	// DirectAppends keeps appended records out of the page cache, for a caller that caches them itself.
-	DirectAppends bool
+	// RecordCache, unless nil, receives appended records, which then bypass the page cache.
+	RecordCache RecordCache
 	// OnScanRead, unless nil, follows each read of a scan in Open, which can take minutes.
 	OnScanRead func()
 	// ReadOnly makes Open and Verify leave every file as it is, for offline tools.
@@ -146,7 +154,7 @@ func (d *Disk) createPartialFile(info cluster.CopyInfo, flags vfs.OpenFlags) (*C
 	if err := validateInfo(info); err != nil {
 		return nil, nil, err
 	}
-	c := &Copy{disk: d, super: superblock{info: info}, isPartial: true}
+	c := &Copy{disk: d, super: superblock{version: superblockVersion, info: info, layout: selectLayout(superblockVersion, info.Original)}, isPartial: true}
 	if _, err := d.fileSystem.GetSize(d.getPath(c.getName(), DataSuffix)); !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, fmt.Errorf("create copy %s: %w", c.getName(), cmp.Or(err, fs.ErrExist))
 	}

@@ -21,7 +21,7 @@ const (
 
 var (
 	originalInfo = cluster.CopyInfo{Volume: testVolume, Copy: 1, Salt: testSalt, Original: true}
-	replicaInfo  = cluster.CopyInfo{Volume: testVolume, Copy: 2, Salt: testSalt, Generation: 1}
+	replicaInfo  = cluster.CopyInfo{Volume: testVolume, Copy: 2, Salt: testSalt, Generation: 1, MissingCount: 1}
 	testStripe   = cluster.Stripe{ID: 77, Bounds: [5]cluster.Sequence{0, 3, 9, 9, 12}}
 )
 
@@ -71,6 +71,19 @@ func buildIndex(t testing.TB, first cluster.Sequence, records [][]byte) *index.I
 func getRecordOffset(records [][]byte, sequence int) int64 {
 	return int64(len(bytes.Join(records[:sequence], nil)))
 }
+
+// getFileOffset returns where a needle's record starts in the data file.
+func getFileOffset(c *Copy, sequence cluster.Sequence) int64 {
+	extent, _ := c.GetIndex().Locate(sequence)
+	return areaOffset + extent.Offset
+}
+
+// discardingCache turns direct appends on.
+type discardingCache struct{}
+
+func (discardingCache) GetBuffer(size int) buffer.Ref { return buffer.Get(size) }
+
+func (discardingCache) AddRecord(cluster.NeedleKey, buffer.Ref) {}
 
 func appendRecords(c *Copy, records ...[]byte) error {
 	references := make([]buffer.Ref, len(records))

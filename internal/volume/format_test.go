@@ -15,9 +15,10 @@ import (
 
 // These bytes are on users' disks. A change needs a new format version.
 const (
-	goldenSuperblock   = "4853560101000100efcdab89674523010b00000000000000175a175a020000004d00000000000000000000000300000009000000090000000c0000000900000003000000004a020000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000ca9427b8"
-	goldenIndexFile    = "485349010000000009000000010000004853560101000100efcdab89674523010b00000000000000175a175a020000004d00000000000000000000000300000009000000090000000c0000000900000003000000004a020000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000ca9427b808000000485358010300000009000000030000002501000000000000000000000000000000c8390b1f40000000000000891aeaa2d00f48a1"
-	goldenParitySHA256 = "30094f019f2c13a050dbe88332b89449a5ad2b898ce805a28f55319fbd84164b"
+	goldenSuperblock            = "4853560201000100efcdab89674523010b00000000000000175a175a020000004d00000000000000000000000300000009000000090000000c0000000900000003000000004a0200000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000004a4c842c"
+	goldenIndexFileVersion1     = "485349010000000009000000010000004853560101000100efcdab89674523010b00000000000000175a175a020000004d00000000000000000000000300000009000000090000000c0000000900000003000000004a020000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000ca9427b808000000485358010300000009000000030000002501000000000000000000000000000000c8390b1f40000000000000891aeaa2d00f48a1"
+	goldenWriteReplicaIndexFile = "485349020000000004000000000000004853560200010000efcdab89674523010100000000000000175a175a0000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000f4373fb0100000003000000485358020000000004000000000000001900000000000000000000000000000069430200000000000094d58a37766fd449"
+	goldenParitySHA256          = "874534c7f131b2fab4512d90d92a390d6606536e948357f8be46e1ee692f5776"
 )
 
 func TestFormatsArePinned(t *testing.T) {
@@ -30,7 +31,9 @@ func TestFormatsArePinned(t *testing.T) {
 
 	editFile(t, memory, getFilePath(info, DataSuffix), func(contents []byte) []byte { return contents[:len(contents)-1] })
 	c := mountCopy(t, memory, info)
-	require.Equal(t, goldenIndexFile, hex.EncodeToString(encodeIndexFile(c.super, c.contents.Load())))
+	version1 := *c.contents.Load()
+	version1.hasKinds, c.super.version = false, 1
+	require.Equal(t, goldenIndexFileVersion1, hex.EncodeToString(encodeIndexFile(c.super, &version1)))
 
 	parity := make([]byte, 150_016)
 	for offset := range parity {
@@ -42,6 +45,26 @@ func TestFormatsArePinned(t *testing.T) {
 	parityFile, err := vfs.ReadFile(memory, c.getDataPath())
 	require.NoError(t, err)
 	require.Equal(t, goldenParitySHA256, fmt.Sprintf("%x", sha256.Sum256(parityFile)))
+}
+
+func TestWriteReplicaFormatIsPinned(t *testing.T) {
+	records := buildRecords(100, 100, 5000, 100)
+	records[3] = buildPartRecord(3)
+	memory := vfs.NewMemory()
+	c := createOriginal(t, NewDisk(memory, testDirectory, Options{}), records[:3])
+	require.NoError(t, appendRecords(c, records[3]))
+	require.NoError(t, c.Close())
+	dataFile, err := vfs.ReadFile(memory, getFilePath(originalInfo, DataSuffix))
+	require.NoError(t, err)
+	expectedArea := make([]byte, 4*4096)
+	for sequence, offset := range []int{0, 512, 4096, 3 * 4096} {
+		copy(expectedArea[offset:], records[sequence])
+	}
+	require.Equal(t, expectedArea, dataFile[4096:])
+	indexFile, err := vfs.ReadFile(memory, getFilePath(originalInfo, IndexSuffix))
+	require.NoError(t, err)
+	require.Equal(t, goldenWriteReplicaIndexFile, hex.EncodeToString(indexFile))
+	require.Equal(t, dataFile[:superblockSize], indexFile[16:indexFileHeaderSize])
 }
 
 // decodeWithoutChecksum returns a golden value as a seed for fuzzers, which append a valid checksum so that they
@@ -66,7 +89,8 @@ func FuzzParseSuperblock(f *testing.F) {
 }
 
 func FuzzParseIndexFile(f *testing.F) {
-	f.Add(decodeWithoutChecksum(f, goldenIndexFile))
+	f.Add(decodeWithoutChecksum(f, goldenIndexFileVersion1))
+	f.Add(decodeWithoutChecksum(f, goldenWriteReplicaIndexFile))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		super, parsed, err := parseIndexFile(appendChecksum(slices.Clone(body)))
 		if err != nil {
@@ -92,10 +116,7 @@ func FuzzScan(f *testing.F) {
 		})
 		require.NoError(t, memory.Remove(getFilePath(info, IndexSuffix)))
 		c, err := NewDisk(memory, testDirectory, Options{}).Open(getInfoName(info))
-		if err != nil {
-			require.ErrorIs(t, err, ErrCorrupt)
-			return
-		}
-		requireRecords(t, c, records[:c.GetState().End], c.ListBadNeedles()...)
+		require.NoError(t, err)
+		listServedNeedles(t, c, records)
 	})
 }

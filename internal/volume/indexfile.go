@@ -13,33 +13,59 @@ import (
 //
 //	offset size
 //	  0     3   magic "HSI"
-//	  3     1   format version (1)
+//	  3     1   format version (2)
 //	  4     4   1 if records may follow those in the index, otherwise 0
 //	  8     4   State.IntactEnd
 //	 12     4   number of bad needles, n
 //	 16   128   the superblock
 //	144   4*n   the bad needles' sequence numbers, ascending
+//	        4   number of parts and manifests, m      \ absent in
+//	      4*m   their sequence numbers, ascending     / version 1
 //	            the index, which is empty for a parity fragment
 //	 -4     4   CRC32C of all preceding bytes
 const (
 	indexFileMagic      = "HSI"
-	indexFileVersion    = 1
+	indexFileVersion    = 2
 	indexFileHeaderSize = 16 + superblockSize
 )
 
 func encodeIndexFile(super superblock, contents *contents) []byte {
-	encoded := make([]byte, 0, indexFileHeaderSize+4*len(contents.badNeedles)+contents.index.GetEncodedSize()+checksumSize)
-	encoded = append(append(encoded, indexFileMagic...), indexFileVersion, 0, 0, 0, 0)
+	encoded := make([]byte, 0, indexFileHeaderSize+4*(len(contents.badNeedles)+1+len(contents.partsAndManifests))+contents.index.GetEncodedSize()+checksumSize)
+	encoded = append(append(encoded, indexFileMagic...), 1, 0, 0, 0, 0)
 	if contents.isOpen {
 		encoded[4] = 1
 	}
 	encoded = endian.AppendUint32(encoded, uint32(contents.intactEnd))
 	encoded = endian.AppendUint32(encoded, uint32(len(contents.badNeedles)))
 	encoded = append(encoded, super.encode()...)
-	for _, sequence := range contents.badNeedles {
-		encoded = endian.AppendUint32(encoded, uint32(sequence))
+	encoded = appendSequences(encoded, contents.badNeedles)
+	if contents.hasKinds {
+		encoded[3] = indexFileVersion
+		encoded = appendSequences(endian.AppendUint32(encoded, uint32(len(contents.partsAndManifests))), contents.partsAndManifests)
 	}
 	return appendChecksum(contents.index.AppendTo(encoded))
+}
+
+func appendSequences(encoded []byte, sequences []cluster.Sequence) []byte {
+	for _, sequence := range sequences {
+		encoded = endian.AppendUint32(encoded, uint32(sequence))
+	}
+	return encoded
+}
+
+// cutSequences decodes sequenceCount ascending sequence numbers, which at least four more bytes must follow.
+func cutSequences(encoded []byte, sequenceCount uint32) (sequences []cluster.Sequence, rest []byte, _ error) {
+	if 4*int(sequenceCount)+4 > len(encoded) {
+		return nil, nil, fmt.Errorf("%w: index file lists %d needles in %d bytes", ErrCorrupt, sequenceCount, len(encoded))
+	}
+	for number := range int(sequenceCount) {
+		sequence := cluster.Sequence(endian.Uint32(encoded[4*number:]))
+		if number > 0 && sequence <= sequences[number-1] {
+			return nil, nil, fmt.Errorf("%w: index file lists needle %d out of order", ErrCorrupt, sequence)
+		}
+		sequences = append(sequences, sequence)
+	}
+	return sequences, encoded[4*int(sequenceCount):], nil
 }
 
 // parseIndexFile verifies and decodes an index file. The index aliases encoded.
@@ -52,20 +78,22 @@ func parseIndexFile(encoded []byte) (superblock, *contents, error) {
 	if err != nil {
 		return superblock{}, nil, err
 	}
-	parsed := &contents{isOpen: body[4] == 1, intactEnd: cluster.Sequence(endian.Uint32(body[8:]))}
-	badCount, rest := int(endian.Uint32(body[12:])), body[indexFileHeaderSize:]
-	if 4*badCount > len(rest) {
-		return superblock{}, nil, fmt.Errorf("%w: index file lists %d bad needles in %d bytes", ErrCorrupt, badCount, len(rest))
+	parsed := &contents{hasKinds: body[3] > 1, isOpen: body[4] == 1, intactEnd: cluster.Sequence(endian.Uint32(body[8:]))}
+	var rest []byte
+	parsed.badNeedles, rest, err = cutSequences(body[indexFileHeaderSize:], endian.Uint32(body[12:]))
+	if err == nil && parsed.hasKinds {
+		parsed.partsAndManifests, rest, err = cutSequences(rest[4:], endian.Uint32(rest))
 	}
-	if parsed.index, err = parseIndex(rest[4*badCount:]); err != nil {
+	if err == nil {
+		parsed.index, err = parseIndex(rest)
+	}
+	if err != nil {
 		return superblock{}, nil, err
 	}
-	for number := range badCount {
-		sequence := cluster.Sequence(endian.Uint32(rest[4*number:]))
-		if extent, _ := parsed.index.Locate(sequence); extent.Length == 0 || (number > 0 && sequence <= parsed.badNeedles[number-1]) {
-			return superblock{}, nil, fmt.Errorf("%w: index file lists bad needle %d out of order or without a record", ErrCorrupt, sequence)
+	for _, sequence := range parsed.badNeedles {
+		if extent, _ := parsed.index.Locate(sequence); extent.Length == 0 {
+			return superblock{}, nil, fmt.Errorf("%w: index file lists bad needle %d without a record", ErrCorrupt, sequence)
 		}
-		parsed.badNeedles = append(parsed.badNeedles, sequence)
 	}
 	if !super.matchesIndex(parsed.index) || (parsed.isOpen && !super.info.Original) {
 		return superblock{}, nil, fmt.Errorf("%w: index file disagrees with its superblock", ErrCorrupt)

@@ -15,21 +15,25 @@ import (
 // other needle's bytes, so a crash or a concurrent read sees nothing worse than the damage. Consecutive bad
 // needles must be patched in ascending order.
 func (c *Copy) PatchNeedle(sequence cluster.Sequence, record []byte) error {
-	if err := c.verifyRecord(sequence, record); err != nil {
+	if _, err := c.verifyRecord(sequence, record); err != nil {
 		return err
 	}
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	current := c.contents.Load()
+	if current.isIncomplete {
+		return fmt.Errorf("%w: its index is incomplete", ErrCannotPatch)
+	}
 	extent, err := current.locateRecord(sequence)
 	if err != nil && !errors.Is(err, ErrCorrupt) {
 		return err
 	}
 	patched := *current
-	if excess := int64(len(record)) - extent.Length; excess != 0 {
-		if patched.index, err = current.growBadNeedle(sequence, excess); err != nil {
+	if length := int64(len(record)); length != extent.Length {
+		if patched.index, err = current.resizeBadNeedle(c.super.layout, sequence, length); err != nil {
 			return err
 		}
+		extent, _ = patched.index.Locate(sequence)
 	}
 	if err := c.overwrite(extent.Offset, record); err != nil || !current.isBad(sequence) {
 		return err
@@ -39,32 +43,25 @@ func (c *Copy) PatchNeedle(sequence cluster.Sequence, record []byte) error {
 	return c.writeIndexFile(&patched)
 }
 
-// growBadNeedle returns an index in which a needle of unknown length has taken excess bytes from the last
-// needle of its gap (see scanner.commitPending). No good needle moves.
-func (c *contents) growBadNeedle(sequence cluster.Sequence, excess int64) (*index.Index, error) {
-	shortened := sequence
-	for candidate, extent := range c.index.IterateFrom(sequence) {
-		if !c.isBad(candidate) || extent.Length > needle.Alignment {
-			if c.isBad(candidate) && extent.Length > excess {
-				shortened = candidate
-			}
-			break
-		}
-	}
-	if shortened == sequence || excess < 0 {
-		return nil, fmt.Errorf("%w: record of needle %d differs from its extent by %d bytes", ErrCannotPatch, sequence, excess)
-	}
-	builder := index.NewBuilder(c.index.GetFirst())
+// resizeBadNeedle returns an index in which a needle of estimated length (see reindexer.fillGap) has its real one, at
+// the expense of the bad needles after it. No good needle moves.
+func (c *contents) resizeBadNeedle(layout index.Layout, sequence cluster.Sequence, length int64) (*index.Index, error) {
+	builder := layout.NewBuilder(c.index.GetFirst())
+	isFitting := c.isBad(sequence)
 	for other, extent := range c.index.IterateFrom(0) {
-		switch other {
-		case sequence:
-			extent.Length += excess
-		case shortened:
-			extent.Length -= excess
+		previousEnd, end := builder.GetAreaBytes(), extent.End()
+		switch {
+		case other == sequence:
+			end = layout.PlaceRecord(previousEnd, length).End()
+		case c.isBad(other):
+			end = max(end, previousEnd+needle.Alignment)
+		default:
+			isFitting = isFitting && layout.FindStart(previousEnd, end) == extent.Offset
 		}
-		if err := builder.Append(extent.Length); err != nil {
-			return nil, err
-		}
+		isFitting = isFitting && builder.AppendEndingAt(end) == nil
+	}
+	if !isFitting || builder.GetAreaBytes() != c.index.GetAreaBytes() {
+		return nil, fmt.Errorf("%w: record of needle %d has %d bytes, which do not fit its gap", ErrCannotPatch, sequence, length)
 	}
 	return builder.Finish(), nil
 }

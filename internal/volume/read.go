@@ -162,27 +162,32 @@ func (c *Copy) readRun(first, end cluster.Sequence, maxBytes int, pace boundPace
 // GetRecord verifies and returns one padded record, which aliases Data. It fails with ErrDropped or ErrCorrupt
 // for a needle that the copy cannot supply.
 func (r Run) GetRecord(sequence cluster.Sequence) ([]byte, error) {
-	if sequence < r.First || sequence >= r.End {
-		return nil, ErrNotCovered
-	}
-	extent, err := r.contents.locateRecord(sequence)
+	record, _, err := r.verifyRecord(sequence)
 	if err != nil {
-		return nil, err
-	}
-	record := r.Data.Bytes[extent.Offset-r.offset:][:extent.Length]
-	if err := r.source.verifyRecord(sequence, record); err != nil {
 		return nil, err
 	}
 	return record, nil
 }
 
+func (r Run) verifyRecord(sequence cluster.Sequence) (record []byte, header needle.Header, _ error) {
+	if sequence < r.First || sequence >= r.End {
+		return nil, header, ErrNotCovered
+	}
+	extent, err := r.contents.locateRecord(sequence)
+	if err == nil {
+		record = r.Data.Bytes[extent.Offset-r.offset:][:extent.Length]
+		header, err = r.source.verifyRecord(sequence, record)
+	}
+	return record, header, err
+}
+
 // verifyRecord checks that record is exactly one intact record, of the given needle.
-func (c *Copy) verifyRecord(sequence cluster.Sequence, record []byte) error {
+func (c *Copy) verifyRecord(sequence cluster.Sequence, record []byte) (needle.Header, error) {
 	header, err := needle.VerifyRecord(record, c.getKey(sequence), c.super.info.Salt)
 	if err == nil && header.Layout.GetRecordLength() != len(record) {
-		return fmt.Errorf("%w: %s has a record of %d bytes, expected %d", ErrCorrupt, header.Key, header.Layout.GetRecordLength(), len(record))
+		err = fmt.Errorf("%w: %s has a record of %d bytes, expected %d", ErrCorrupt, header.Key, header.Layout.GetRecordLength(), len(record))
 	}
-	return err
+	return header, err
 }
 
 func (c *Copy) readCached(destination []byte, fileOffset int64) error {

@@ -11,9 +11,9 @@ import (
 	"github.com/mipic/haystore/internal/vfs"
 )
 
-// Open mounts a copy, which never takes appends again. It normally reads only the index file, and keeps no
-// descriptor. For an original that was open it also verifies the records after the checkpoint, and without a usable
-// index file it verifies them all. The state that the copy then reports is durable.
+// Open mounts a shard, which never takes appends again. It normally reads only the index file, and keeps no
+// descriptor. It also scans whatever a write replica has beyond its index, and without a usable index file it scans
+// everything. Damage never makes it fail, and it needs no write to succeed. It never cuts off a nonzero byte.
 func (d *Disk) Open(name Name) (*Copy, error) {
 	c := &Copy{disk: d}
 	if err := c.load(name); err != nil {
@@ -33,29 +33,55 @@ func (c *Copy) load(name Name) error {
 		return err
 	}
 	hasIndexFile := err == nil
+	s := &scanner{source: c, limit: max(fileSize-areaOffset, 0)}
 	if !hasIndexFile {
-		indexErr := err
-		c.super = superblock{info: cluster.CopyInfo{Volume: name.Volume, Copy: name.Copy}}
-		if c.super, err = c.readSuperblock(); err != nil {
-			return errors.Join(indexErr, err)
+		if err := c.loadSuperblock(name, err, s); err != nil {
+			return err
 		}
-		// An original has no index file before its first checkpoint.
-		if !c.super.info.Original || !errors.Is(indexErr, fs.ErrNotExist) {
-			c.disk.options.Logger.Warn("rebuilding the index file", "copy", name, "error", indexErr)
-		}
-		loaded = &contents{index: index.NewBuilder(c.super.getFirst()).Finish(), intactEnd: c.super.end, isOpen: c.super.info.Original}
+		loaded = &contents{index: c.super.layout.NewBuilder(c.super.getFirst()).Finish(), intactEnd: c.super.end, isOpen: c.super.info.Original}
+		// A data file of version 1 may have to survive a rollback, so its new index file also gets version 1.
+		loaded.hasKinds = c.super.version > 1
 	}
-	if expected := areaOffset + c.super.areaBytes + c.super.trailerBytes; c.super.isParity() && fileSize < expected {
-		return fmt.Errorf("%w: parity fragment has %d bytes, expected %d", ErrCorrupt, fileSize, expected)
-	}
-	storedBytes := max(fileSize-areaOffset, 0)
-	loaded.markMissingNeedles(storedBytes)
-	if !hasIndexFile || loaded.isOpen {
-		if loaded, err = c.recoverContents(loaded, storedBytes); err != nil {
+	loaded.markMissingNeedles(s.limit)
+	loaded.isIncomplete = c.super.isParity() && s.limit < c.super.areaBytes+c.super.trailerBytes
+	hasUnindexedBytes := c.super.info.Original && s.limit > index.RoundUpToBlock(loaded.index.GetAreaBytes())
+	if !hasIndexFile || loaded.isOpen || hasUnindexedBytes {
+		if loaded, err = c.recoverContents(loaded, s); err != nil {
 			return err
 		}
 	}
 	c.contents.Store(loaded)
+	return nil
+}
+
+// loadSuperblock identifies a shard whose index file failed to load with indexErr.
+func (c *Copy) loadSuperblock(name Name, indexErr error, s *scanner) error {
+	c.super = superblock{info: cluster.CopyInfo{Volume: name.Volume, Copy: name.Copy}, layout: index.Packed, isSalvaged: true}
+	stored, superblockErr := c.readSuperblock()
+	if superblockErr == nil {
+		// A write replica has no index file before its first checkpoint.
+		if c.super = stored; !stored.info.Original || !errors.Is(indexErr, fs.ErrNotExist) {
+			c.disk.options.Logger.Warn("rebuilding the index file", "copy", name, "error", indexErr)
+		}
+		return nil
+	}
+	cause := errors.Join(indexErr, superblockErr)
+	if !isDamage(superblockErr) {
+		return cause
+	}
+	salt, isFound, err := s.inferSalt()
+	if err != nil {
+		return err
+	}
+	// Metadata that was not read may be intact, and may describe parity.
+	if !errors.Is(superblockErr, ErrCorrupt) || !errors.Is(indexErr, ErrCorrupt) && !errors.Is(indexErr, fs.ErrNotExist) {
+		s.unreadBytes += superblockSize
+	}
+	if !isFound && s.unreadBytes > 0 {
+		return cause
+	}
+	c.super.info.Salt = salt
+	c.disk.options.Logger.Warn("superblock and index file are lost; salvaging the needles that verify", "copy", name, "error", cause)
 	return nil
 }
 
@@ -87,36 +113,45 @@ func (c *contents) markMissingNeedles(storedBytes int64) {
 	c.badNeedles = slices.Compact(c.badNeedles)
 }
 
-// recoverContents scans the records that checkpoint does not cover, and writes the final index file.
-func (c *Copy) recoverContents(checkpoint *contents, storedBytes int64) (*contents, error) {
-	var file vfs.File
-	var err error
-	if checkpoint.isOpen && !c.disk.options.ReadOnly {
-		if file, err = c.openDataFile(vfs.ReadWrite); err != nil {
-			return nil, err
-		}
-		defer file.Close()
+// recoverContents scans the records that checkpoint does not cover, and saves the result if it is final.
+func (c *Copy) recoverContents(checkpoint *contents, s *scanner) (recovered *contents, err error) {
+	var saveErr error
+	isWritable := !c.disk.options.ReadOnly
+	if c.super.info.Original && isWritable {
 		// A killed process leaves unsynced records in the page cache. They are synced first and then read from the
 		// disk, so the scan cannot count a cached page whose writeback failed.
-		if err := file.Sync(); err != nil {
+		saveErr = c.rewriteDataFile(vfs.File.Sync)
+	}
+	if recovered = checkpoint; !c.super.isParity() {
+		if recovered, err = c.scanRecords(checkpoint, s); err != nil {
 			return nil, err
 		}
 	}
-	recovered := checkpoint
-	if !c.super.isParity() {
-		if recovered, err = c.scanRecords(checkpoint, storedBytes); err != nil {
-			return nil, err
-		}
+	if saveErr == nil && isWritable && !recovered.isIncomplete {
+		saveErr = c.writeIndexFile(recovered)
 	}
-	if c.disk.options.ReadOnly {
-		return recovered, nil
-	}
-	if areaBytes := recovered.index.GetAreaBytes(); file != nil && storedBytes > areaBytes {
-		err = file.Truncate(areaOffset + areaBytes)
-	}
-	// A full disk must not keep the copy from serving. The next mount would repeat the scan, with the same result.
-	if err = errors.Join(err, c.writeIndexFile(recovered)); err != nil {
-		c.disk.options.Logger.Warn("saving the recovered index failed", "copy", c.getName(), "error", err)
+	// A full or read-only disk still serves. The next mount repeats the scan.
+	if saveErr != nil {
+		c.disk.options.Logger.Warn("saving the recovered index failed", "copy", c.getName(), "error", saveErr)
 	}
 	return recovered, nil
+}
+
+func (c *Copy) scanRecords(checkpoint *contents, s *scanner) (*contents, error) {
+	if c.super.hasKnownEnd() {
+		s.limit = min(s.limit, c.super.areaBytes)
+	}
+	records, err := s.findRecords(checkpoint.index.GetAreaBytes())
+	if err != nil {
+		return nil, err
+	}
+	if c.super.isSalvaged && !slices.ContainsFunc(records, func(record foundRecord) bool {
+		return index.BlockAligned.FindStart(record.Offset, record.End()) != record.Offset
+	}) {
+		c.super.layout, checkpoint = index.BlockAligned, &contents{index: index.BlockAligned.NewBuilder(0).Finish()}
+	}
+	scanned, err := indexRecords(c.super, checkpoint, records)
+	scanned.unreadBytes = s.unreadBytes
+	scanned.isIncomplete = scanned.isIncomplete || c.super.isSalvaged || s.unreadBytes > 0
+	return scanned, err
 }

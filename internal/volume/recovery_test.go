@@ -62,7 +62,7 @@ func TestDamagedIndexFileIsRebuiltExactly(t *testing.T) {
 		"bad version": func(contents []byte) []byte { contents[3] ^= 2; return contents },
 		"bad offset":  func(contents []byte) []byte { contents[len(contents)-20] ^= 1; return contents },
 		"of another copy": func([]byte) []byte {
-			return encodeIndexFile(superblock{info: cluster.CopyInfo{Copy: 99, Original: true}}, &contents{index: buildIndex(t, 0, nil)})
+			return encodeIndexFile(superblock{info: cluster.CopyInfo{Copy: 99, Original: true}, version: 1}, &contents{index: buildIndex(t, 0, nil)})
 		},
 	}
 	for info, records := range map[cluster.CopyInfo][][]byte{
@@ -108,7 +108,11 @@ func TestScanReportsDamageAsBadNeedlesAndPatchesRestoreTheFile(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		records := buildRecords(rapid.SliceOfN(rapid.IntRange(0, 4000), 2, 200).Draw(r, "lengths")...)
 		info := rapid.SampledFrom([]cluster.CopyInfo{originalInfo, replicaInfo}).Draw(r, "info")
-		memory, area := createClosedCopy(t, info, records), bytes.Join(records, nil)
+		memory := createClosedCopy(t, info, records)
+		extents := mountCopy(t, memory, info).GetIndex()
+		dataFile, err := vfs.ReadFile(memory, getFilePath(info, DataSuffix))
+		require.NoError(r, err)
+		area := dataFile[areaOffset:][:extents.GetAreaBytes()]
 		damagedLength := len(area)
 		if info.Original {
 			damagedLength -= len(records[len(records)-1]) // nothing would tell the last record from a torn append
@@ -119,7 +123,7 @@ func TestScanReportsDamageAsBadNeedlesAndPatchesRestoreTheFile(t *testing.T) {
 			copy(damaged[start:damagedLength], needletest.GenerateContent(999, rapid.IntRange(1, 20_000).Draw(r, "length")))
 		}
 		var expectedBad []cluster.Sequence
-		for sequence, extent := range buildIndex(t, 0, records).IterateFrom(0) {
+		for sequence, extent := range extents.IterateFrom(0) {
 			if !bytes.Equal(damaged[extent.Offset:extent.End()], records[sequence]) {
 				expectedBad = append(expectedBad, sequence)
 			}
@@ -156,18 +160,17 @@ func TestScanIgnoresRecordsInsideUploadedContent(t *testing.T) {
 func TestScanSurvivesMisdirectedRecord(t *testing.T) {
 	records := buildRecords(100, 100, 100, 100, 100, 100, 100)
 	for _, info := range []cluster.CopyInfo{originalInfo, replicaInfo} {
-		memory := createClosedCopy(t, info, records)
-		editFile(t, memory, getFilePath(info, DataSuffix), func(contents []byte) []byte {
-			copy(contents[areaOffset+getRecordOffset(records, 1):], records[4])
-			return contents
-		})
-		require.NoError(t, memory.Remove(getFilePath(info, IndexSuffix)))
-		if info.Original {
-			requireRecords(t, mountCopy(t, memory, info), records, 1)
-			continue
+		for victim := range len(records) - 2 {
+			for _, misdirected := range slices.Delete(slices.Clone(records), victim, victim+1) {
+				memory := createClosedCopy(t, info, records)
+				editFile(t, memory, getFilePath(info, DataSuffix), func(contents []byte) []byte {
+					copy(contents[areaOffset+getRecordOffset(records, victim):], misdirected)
+					return contents
+				})
+				require.NoError(t, memory.Remove(getFilePath(info, IndexSuffix)))
+				requireRecords(t, mountCopy(t, memory, info), records, cluster.Sequence(victim))
+			}
 		}
-		_, err := NewDisk(memory, testDirectory, Options{}).Open(getInfoName(info))
-		require.ErrorIs(t, err, ErrCorrupt)
 	}
 }
 

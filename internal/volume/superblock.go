@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/index"
 	"github.com/mipic/haystore/internal/needle"
 )
 
@@ -12,7 +13,7 @@ import (
 //
 //	offset size
 //	  0     3   magic "HSV"
-//	  3     1   format version (1)
+//	  3     1   format version (2); in version 1, a write replica's records are packed
 //	  4     1   form
 //	  5     1   1 for an original, otherwise 0
 //	  6     1   fragment number
@@ -27,11 +28,12 @@ import (
 //	 64     4   number of dropped needles | zero for an original
 //	 68     8   length of the record area |
 //	 76     8   length of the trailer    /
-//	 84    40   zero
+//	 84     4   number of missing needles; zero in version 1
+//	 88    36   zero
 //	124     4   CRC32C of bytes 0 to 123
 const (
 	superblockMagic   = "HSV"
-	superblockVersion = 1
+	superblockVersion = 2
 	superblockSize    = 128
 	checksumSize      = 4
 
@@ -45,12 +47,25 @@ var endian = binary.LittleEndian
 
 // superblock is written once. The extent of an original is not known then, so only its index file records it.
 type superblock struct {
+	version      byte
 	info         cluster.CopyInfo
+	layout       index.Layout
 	end          cluster.Sequence
 	droppedCount uint32
 	areaBytes    int64
 	trailerBytes int64
+	// isSalvaged marks the substitute for a lost superblock, which is never written.
+	isSalvaged bool
 }
+
+func selectLayout(version byte, isWriteReplica bool) index.Layout {
+	if version > 1 && isWriteReplica {
+		return index.BlockAligned
+	}
+	return index.Packed
+}
+
+func (s superblock) hasKnownEnd() bool { return !s.info.Original && !s.isSalvaged }
 
 func (s superblock) isParity() bool { return s.info.Form == cluster.ParityFragment }
 
@@ -80,7 +95,7 @@ func validateInfo(info cluster.CopyInfo) error {
 func (s superblock) encode() []byte {
 	encoded := make([]byte, superblockSize)
 	copy(encoded, superblockMagic)
-	encoded[3], encoded[4], encoded[6] = superblockVersion, byte(s.info.Form), s.info.Fragment
+	encoded[3], encoded[4], encoded[6] = s.version, byte(s.info.Form), s.info.Fragment
 	if s.info.Original {
 		encoded[5] = 1
 	}
@@ -96,6 +111,7 @@ func (s superblock) encode() []byte {
 	endian.PutUint32(encoded[64:], s.droppedCount)
 	endian.PutUint64(encoded[68:], uint64(s.areaBytes))
 	endian.PutUint64(encoded[76:], uint64(s.trailerBytes))
+	endian.PutUint32(encoded[84:], s.info.MissingCount)
 	return appendChecksum(encoded[:superblockSize-checksumSize])
 }
 
@@ -107,15 +123,18 @@ func parseSuperblock(data []byte) (superblock, error) {
 	}
 	s := superblock{
 		info: cluster.CopyInfo{
-			Form:       cluster.Form(encoded[4]),
-			Original:   encoded[5] == 1,
-			Fragment:   encoded[6],
-			Volume:     cluster.VolumeID(endian.Uint64(encoded[8:])),
-			Copy:       cluster.CopyID(endian.Uint64(encoded[16:])),
-			Salt:       endian.Uint32(encoded[24:]),
-			Generation: endian.Uint32(encoded[28:]),
-			Stripe:     cluster.Stripe{ID: cluster.JobID(endian.Uint64(encoded[32:]))},
+			Form:         cluster.Form(encoded[4]),
+			Original:     encoded[5] == 1,
+			Fragment:     encoded[6],
+			Volume:       cluster.VolumeID(endian.Uint64(encoded[8:])),
+			Copy:         cluster.CopyID(endian.Uint64(encoded[16:])),
+			Salt:         endian.Uint32(encoded[24:]),
+			Generation:   endian.Uint32(encoded[28:]),
+			MissingCount: endian.Uint32(encoded[84:]),
+			Stripe:       cluster.Stripe{ID: cluster.JobID(endian.Uint64(encoded[32:]))},
 		},
+		version:      encoded[3],
+		layout:       selectLayout(encoded[3], encoded[5] == 1),
 		end:          cluster.Sequence(endian.Uint32(encoded[60:])),
 		droppedCount: endian.Uint32(encoded[64:]),
 		areaBytes:    int64(endian.Uint64(encoded[68:])),
@@ -140,7 +159,7 @@ func appendChecksum(body []byte) []byte {
 
 // verifyEnvelope checks the leading magic and version and the trailing checksum, and returns the bytes before the
 // checksum. The checksum is checked first, so that a flipped bit is not mistaken for a newer version.
-func verifyEnvelope(description string, encoded []byte, magic string, version byte, minimumSize int) ([]byte, error) {
+func verifyEnvelope(description string, encoded []byte, magic string, maxVersion byte, minimumSize int) ([]byte, error) {
 	if len(encoded) < len(magic)+1+checksumSize || string(encoded[:len(magic)]) != magic {
 		return nil, fmt.Errorf("%w: %s lacks the magic %q", ErrCorrupt, description, magic)
 	}
@@ -148,8 +167,8 @@ func verifyEnvelope(description string, encoded []byte, magic string, version by
 	if needle.UpdateChecksum(0, body) != endian.Uint32(encoded[len(body):]) {
 		return nil, fmt.Errorf("%w: %s has a checksum mismatch", ErrCorrupt, description)
 	}
-	if found := body[len(magic)]; found != version {
-		return nil, fmt.Errorf("%w: %s has version %d, this build reads version %d", ErrUnknownVersion, description, found, version)
+	if found := body[len(magic)]; found == 0 || found > maxVersion {
+		return nil, fmt.Errorf("%w: %s has version %d, this build reads up to version %d", ErrUnknownVersion, description, found, maxVersion)
 	}
 	if len(encoded) < minimumSize {
 		return nil, fmt.Errorf("%w: %s has %d bytes, expected at least %d", ErrCorrupt, description, len(encoded), minimumSize)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/index"
+	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/vfs"
 )
 
@@ -22,6 +23,8 @@ type Report struct {
 	// MetadataErr describes a damaged superblock or index file. Verify has rewritten it unless the disk is read-only.
 	MetadataErr   error
 	VerifiedBytes int64
+
+	partsAndManifests []cluster.Sequence
 }
 
 // HasBadData reports whether the copy needs patches.
@@ -34,6 +37,9 @@ func (c *Copy) Verify(ctx context.Context, pace Pacer) (Report, error) {
 	var err error
 	if report.MetadataErr, err = c.verifyMetadata(); err == nil {
 		err = c.verifyData(pace.bindContext(ctx), &report)
+	}
+	if err == nil {
+		err = c.GetState().CheckComplete()
 	}
 	return report, err
 }
@@ -56,9 +62,7 @@ func (c *Copy) verifyNeedles(first, end cluster.Sequence, maxBytes int, pace bou
 		switch {
 		case err == nil:
 			for sequence := first; sequence < run.End; sequence++ {
-				if _, err := run.GetRecord(sequence); err != nil && !errors.Is(err, ErrDropped) {
-					report.BadNeedles = append(report.BadNeedles, sequence)
-				}
+				report.checkNeedle(run, sequence)
 			}
 			report.VerifiedBytes += int64(len(run.Data.Bytes))
 			run.Data.Release()
@@ -75,6 +79,16 @@ func (c *Copy) verifyNeedles(first, end cluster.Sequence, maxBytes int, pace bou
 		first = run.End
 	}
 	return nil
+}
+
+func (r *Report) checkNeedle(run Run, sequence cluster.Sequence) {
+	switch _, header, err := run.verifyRecord(sequence); {
+	case errors.Is(err, ErrDropped):
+	case err != nil:
+		r.BadNeedles = append(r.BadNeedles, sequence)
+	case header.Kind != needle.KindObject:
+		r.partsAndManifests = append(r.partsAndManifests, sequence)
+	}
 }
 
 func (c *Copy) verifyParity(pace boundPacer, report *Report) error {
@@ -104,6 +118,9 @@ func (c *Copy) verifyParity(pace boundPacer, report *Report) error {
 
 // verifyMetadata compares the superblock and the index file with the state in memory, and rewrites what differs.
 func (c *Copy) verifyMetadata() (damage, err error) {
+	if c.contents.Load().isIncomplete {
+		return nil, nil // the state in memory must not replace what the next mount may be able to read
+	}
 	superblockDamage, err := c.verifySuperblock()
 	if err != nil {
 		return superblockDamage, err

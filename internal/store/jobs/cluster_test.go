@@ -274,6 +274,15 @@ func (n *testNode) flipAreaByte(offset int64) {
 }
 
 // corruptNeedle flips the first byte of a needle's content.
+// readRecords returns the record area without the padding between records.
+func (n *testNode) readRecords() (records []byte) {
+	area := n.readArea()
+	for _, extent := range n.getCopy().GetIndex().IterateFrom(0) {
+		records = append(records, area[extent.Offset:extent.End()]...)
+	}
+	return records
+}
+
 func (n *testNode) corruptNeedle(sequence int) {
 	extent, _ := n.getCopy().GetIndex().Locate(cluster.Sequence(sequence))
 	require.Positive(n.t, extent.Length)

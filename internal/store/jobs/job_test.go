@@ -125,7 +125,7 @@ func TestJobCombinesShortAndCorruptSources(t *testing.T) {
 		c.requireNeedles(holder.getCopy())
 	}
 	require.Equal(t, len(c.records[50]), holders[0].countSourceBytes(source.OtherSite))
-	waittest.WaitUntil(t, "the copy is repaired", func() bool { return bytes.Equal(short.readArea(), slices.Concat(c.records[:40]...)) })
+	waittest.WaitUntil(t, "the copy is repaired", func() bool { return bytes.Equal(short.readRecords(), slices.Concat(c.records[:40]...)) })
 }
 
 // Failure kind 5: a live needle that no copy has fails the job rather than being skipped.

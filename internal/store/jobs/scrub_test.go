@@ -70,7 +70,7 @@ func TestReportedNeedleIsVerifiedBeforeItIsRepaired(t *testing.T) {
 		_, err := rpc.ReportBadNeedle.Call(t.Context(), c.gateway, corrupt.endpoint, getKey(sequence))
 		require.NoError(t, err)
 	}
-	waittest.WaitUntil(t, "the copy is repaired", func() bool { return bytes.Equal(slices.Concat(c.records...), corrupt.readArea()) })
+	waittest.WaitUntil(t, "the copy is repaired", func() bool { return bytes.Equal(slices.Concat(c.records...), corrupt.readRecords()) })
 	require.Equal(t, len(c.records[7]), corrupt.countSourceBytes(source.SameSite))
 }
 
@@ -169,7 +169,7 @@ func TestContinuousScrubRepairsColdDataAndKeepsItsCursor(t *testing.T) {
 	corrupt := c.addReplica(siteA)
 	corrupt.corruptNeedle(4)
 	waittest.WaitUntil(t, "two scrub passes have ended", func() bool { return readCounter(t, corrupt.runner.metrics.scrubPasses) >= 2 })
-	waittest.WaitUntil(t, "the copy is repaired", func() bool { return bytes.Equal(slices.Concat(c.records...), corrupt.readArea()) })
+	waittest.WaitUntil(t, "the copy is repaired", func() bool { return bytes.Equal(slices.Concat(c.records...), corrupt.readRecords()) })
 
 	c.config.ScrubPeriod = DefaultConfig().ScrubPeriod
 	restarted := c.restartNode(corrupt)

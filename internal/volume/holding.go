@@ -1,0 +1,60 @@
+package volume
+
+import (
+	"context"
+	"errors"
+
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+// NeedleStatus is the result of CheckNeedle.
+type NeedleStatus uint8
+
+// The results of CheckNeedle.
+const (
+	// NeedleUnread means that the shard may hold the needle: the disk did not return its bytes, or they are parity.
+	NeedleUnread NeedleStatus = iota
+	NeedleVerified
+	// NeedleBad means that the bytes were read and fail verification, or that the file ends before them.
+	NeedleBad
+	// NeedleAbsent means that the needle was dropped, or is outside the shard.
+	NeedleAbsent
+)
+
+// MayHold reports, without I/O, whether removing the shard could destroy an intact record of the needle or an input
+// for decoding it.
+func (c *Copy) MayHold(sequence cluster.Sequence) bool {
+	if c.super.isParity() {
+		return sequence < c.super.end
+	}
+	contents := c.contents.Load()
+	_, err := contents.locateRecord(sequence)
+	isInBounds := !c.super.hasKnownEnd() || c.super.getFirst() <= sequence && sequence < c.super.end
+	return err == nil || contents.unreadBytes > 0 && isInBounds
+}
+
+// CheckNeedle reads one needle from the disk, past the page cache, and verifies it.
+func (c *Copy) CheckNeedle(ctx context.Context, sequence cluster.Sequence, pace Pacer) NeedleStatus {
+	contents := c.contents.Load()
+	if _, err := contents.locateRecord(sequence); err != nil {
+		switch {
+		case c.MayHold(sequence):
+			return NeedleUnread
+		case contents.isBad(sequence):
+			return NeedleBad
+		}
+		return NeedleAbsent
+	}
+	run, err := c.ReadRun(ctx, sequence, sequence+1, 0, pace)
+	if err == nil {
+		_, err = run.GetRecord(sequence)
+		run.Data.Release()
+	}
+	switch {
+	case err == nil:
+		return NeedleVerified
+	case errors.Is(err, ErrCorrupt):
+		return NeedleBad
+	}
+	return NeedleUnread
+}
