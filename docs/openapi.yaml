@@ -10,7 +10,9 @@ paths:
       summary: Store an object on two machines in each site
       security: [token: []]
       parameters:
-        - {name: Content-Digest, in: header, description: "sha-256, sha-512 or crc32c (RFC 9530)", schema: {type: string}}
+        - {name: Content-Digest, in: header, description: "sha-256, sha-512, crc32c or md5 (RFC 9530)", schema: {type: string}}
+        - {name: Repr-Digest, in: header, description: "as Content-Digest", schema: {type: string}}
+        - {name: Content-MD5, in: header, description: "the body's MD5 in base64", schema: {type: string}}
       requestBody:
         content:
           "*/*": {}

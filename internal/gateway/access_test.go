@@ -45,7 +45,7 @@ func TestSignedURLs(t *testing.T) {
 	_, query, _ := strings.Cut(signed, "?")
 	f.requireContent(object{path: signed, content: stored.content})
 	f.requireContent(object{path: stored.path + ".jpg?" + query, content: stored.content})
-	require.Equal(t, "private, max-age=10", f.sendWithToken(http.MethodGet, stored.path, nil).header.Get("Cache-Control"))
+	require.Equal(t, "private, must-revalidate, max-age=10", f.sendWithToken(http.MethodGet, stored.path, nil).header.Get("Cache-Control"))
 
 	for _, path := range []string{other.path + "?" + query, strings.Replace(signed, "expires=", "expires=1", 1), signed + "x", stored.path + "?signature="} {
 		f.sendRequest(http.MethodGet, path, nil).requireError(t, http.StatusForbidden, "invalid_signature")
@@ -62,7 +62,7 @@ func TestSignedURLs(t *testing.T) {
 		return f.sendRequest(http.MethodGet, fmt.Sprintf("%s?expires=%s&signature=%s", stored.path, expires, computeSignature(key.URLSecret[:], []byte(stored.id.String()), expires)), nil)
 	}
 	getExpiringIn(-time.Second).requireError(t, http.StatusForbidden, "expired_signature")
-	require.Regexp(t, `^max-age=[0-8]$`, getExpiringIn(8*time.Second).header.Get("Cache-Control"))
+	require.Regexp(t, `^must-revalidate, max-age=[0-8]$`, getExpiringIn(8*time.Second).header.Get("Cache-Control"))
 }
 
 func TestCORS(t *testing.T) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 
@@ -26,6 +27,24 @@ func newRequestBody(request *fasthttp.RequestCtx, limit int64) *requestBody {
 		body.declaredSize = 0 // neither Content-Length nor Transfer-Encoding
 	}
 	return body
+}
+
+// checkBodyIsWhole refuses the headers with which the bytes that the gateway reads are not the whole object.
+func checkBodyIsWhole(header *fasthttp.RequestHeader) error {
+	if len(header.PeekAll(fasthttp.HeaderContentRange)) > 0 {
+		return newBadRequest("partial_body", "an upload must not have Content-Range, since its body is stored as the whole object")
+	}
+	// The parsed header hides a Content-Length beside a Transfer-Encoding, and the encoding "identity".
+	hasLength, hasEncoding := false, false
+	for line := range bytes.Lines(header.RawHeaders()) {
+		name, _, _ := bytes.Cut(line, []byte(":"))
+		hasLength = hasLength || bytes.EqualFold(name, []byte(fasthttp.HeaderContentLength))
+		hasEncoding = hasEncoding || bytes.EqualFold(name, []byte(fasthttp.HeaderTransferEncoding))
+	}
+	if isChunked := header.ContentLength() == -1; hasEncoding && (hasLength || !isChunked) {
+		return newBadRequest("malformed_request", "Transfer-Encoding must be chunked, and excludes Content-Length")
+	}
+	return nil
 }
 
 func (b *requestBody) checkLimit() error {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/valyala/fasthttp"
 )
 
 var rangeCases = []struct {
@@ -68,8 +69,12 @@ func FuzzSelectRange(f *testing.F) {
 func FuzzParseDigests(f *testing.F) {
 	f.Add([]byte("sha-256=:LPJNul+wow4m6DsqxbninhsWHlwfp0JecwQzYpOLmCQ=:, crc32c=:AAAAAA==:;a=1, x"))
 	f.Fuzz(func(t *testing.T, field []byte) {
-		digests, err := parseDigests([][]byte{field})
-		require.NotEqual(t, err == nil, len(digests) == 0, "a field is either checked or refused")
+		for _, format := range digestHeaders {
+			var header fasthttp.RequestHeader
+			header.SetBytesV(format.name, field)
+			digests, err := parseDigests(&header)
+			require.NotEqual(t, err == nil, len(digests) == 0, "a field is either checked or refused")
+		}
 	})
 }
 

@@ -32,7 +32,7 @@ func (g *Gateway) servePreflight(request *fasthttp.RequestCtx, methods string) {
 	header.SetStatusCode(fasthttp.StatusNoContent)
 	if len(g.options.Config.CORSOrigins) > 0 {
 		header.Set(fasthttp.HeaderAccessControlAllowMethods, methods)
-		header.Set(fasthttp.HeaderAccessControlAllowHeaders, "Authorization, Content-Digest, Content-Type, If-Match, If-None-Match, If-Range, Range")
+		header.Set(fasthttp.HeaderAccessControlAllowHeaders, "Authorization, Content-Digest, Content-MD5, Content-Type, Digest, If-Match, If-None-Match, If-Range, Range, Repr-Digest")
 		header.Set(fasthttp.HeaderAccessControlMaxAge, "3600")
 	}
 }

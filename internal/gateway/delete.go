@@ -2,13 +2,15 @@ package gateway
 
 import (
 	"context"
-	"errors"
+	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
 )
+
+// manifestTimeout bounds the read of the manifest of a deleted object.
+const manifestTimeout = time.Second
 
 func (g *Gateway) serveDelete(request *fasthttp.RequestCtx, idText []byte) error {
 	id, _, err := g.verifyID(idText)
@@ -25,11 +27,10 @@ func (g *Gateway) serveDelete(request *fasthttp.RequestCtx, idText []byte) error
 	}
 	needles := []cluster.NeedleKey{id.Needle}
 	if id.IsManifest {
-		// A deleted manifest cannot be read, but its parts were in the same record as its tombstone.
-		decoded, _, err := g.readManifest(id)
-		if err != nil && !errors.Is(err, rpc.ErrDeleted) {
-			return err
-		}
+		// The directory's collector deletes the parts of a manifest that cannot be read.
+		ctx, cancel := context.WithTimeout(context.Background(), manifestTimeout)
+		defer cancel()
+		decoded, _, _ := g.readManifest(ctx, id)
 		for _, part := range decoded.Parts {
 			needles = append(needles, part.Needle)
 		}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"crypto/md5"
 	"crypto/sha256"
 	"crypto/sha512"
 	"encoding/base64"
@@ -14,41 +15,57 @@ import (
 )
 
 const (
-	headerContentDigest = "Content-Digest"
+	headerContentMD5 = "Content-MD5"
 	// algorithmCRC32C costs nothing, because every needle has that checksum.
 	algorithmCRC32C = "crc32c"
 )
 
+// digestHeaders all describe the same bytes, since a body is stored whole and as sent.
+var digestHeaders = []struct {
+	name string
+	// delimiter encloses the base64 text of each value.
+	delimiter string
+}{{"Content-Digest", ":"}, {"Repr-Digest", ":"}, {"Digest", ""}, {headerContentMD5, ""}}
+
 // hashAlgorithms are the other supported algorithms of RFC 9530.
-var hashAlgorithms = map[string]func() hash.Hash{"sha-256": sha256.New, "sha-512": sha512.New}
+var hashAlgorithms = map[string]func() hash.Hash{"sha-256": sha256.New, "sha-512": sha512.New, "md5": md5.New}
 
 type digest struct {
-	algorithm string
-	value     []byte
+	headerName, algorithm string
+	value                 []byte
 }
 
-// parseDigests returns the members of Content-Digest fields that have a supported algorithm. Fields without any
-// are refused, since their sender believes that the body is checked.
-func parseDigests(fields [][]byte) (digests []digest, err error) {
-	for member := range bytes.SplitSeq(bytes.Join(fields, []byte(",")), []byte(",")) {
-		member, _, _ = bytes.Cut(trimWhitespace(member), []byte(";"))
-		name, text, _ := bytes.Cut(member, []byte("="))
-		algorithm, size := string(bytes.ToLower(name)), crc32.Size
-		if newHash := hashAlgorithms[algorithm]; newHash != nil {
-			size = newHash().Size()
-		} else if algorithm != algorithmCRC32C {
+// parseDigests returns the members of the digest headers that have a supported algorithm. A header without any is
+// refused, since its sender believes that the body is checked.
+func parseDigests(header *fasthttp.RequestHeader) (digests []digest, err error) {
+	for _, format := range digestHeaders {
+		fields, previousCount := header.PeekAll(format.name), len(digests)
+		if len(fields) == 0 {
 			continue
 		}
-		text, hasPrefix := bytes.CutPrefix(text, []byte(":"))
-		text, hasSuffix := bytes.CutSuffix(text, []byte(":"))
-		value, err := base64.RawStdEncoding.AppendDecode(nil, bytes.TrimRight(text, "="))
-		if !hasPrefix || !hasSuffix || err != nil || len(value) != size {
-			return nil, newBadRequest("invalid_digest", "Content-Digest's %s is not %d bytes in the form :BASE64:", algorithm, size)
+		for member := range bytes.SplitSeq(bytes.Join(fields, []byte(",")), []byte(",")) {
+			if member = trimWhitespace(member); format.name == headerContentMD5 {
+				member = append([]byte("md5="), member...)
+			}
+			member, _, _ = bytes.Cut(member, []byte(";"))
+			name, text, _ := bytes.Cut(member, []byte("="))
+			algorithm, size := string(bytes.ToLower(name)), crc32.Size
+			if newHash := hashAlgorithms[algorithm]; newHash != nil {
+				size = newHash().Size()
+			} else if algorithm != algorithmCRC32C {
+				continue
+			}
+			text, hasPrefix := bytes.CutPrefix(text, []byte(format.delimiter))
+			text, hasSuffix := bytes.CutSuffix(text, []byte(format.delimiter))
+			value, err := base64.RawStdEncoding.AppendDecode(nil, bytes.TrimRight(text, "="))
+			if !hasPrefix || !hasSuffix || err != nil || len(value) != size {
+				return nil, newBadRequest("invalid_digest", "%s's %s is not %d bytes in the form %[4]sBASE64%[4]s", format.name, algorithm, size, format.delimiter)
+			}
+			digests = append(digests, digest{format.name, algorithm, value})
 		}
-		digests = append(digests, digest{algorithm, value})
-	}
-	if len(fields) > 0 && len(digests) == 0 {
-		return nil, newBadRequest("invalid_digest", "Content-Digest has none of sha-256, sha-512 and crc32c")
+		if len(digests) == previousCount {
+			return nil, newBadRequest("invalid_digest", "%s has none of sha-256, sha-512, crc32c and md5", format.name)
+		}
 	}
 	return digests, nil
 }
@@ -57,9 +74,12 @@ func parseDigests(fields [][]byte) (digests []digest, err error) {
 type digestChecker map[string]hash.Hash
 
 func newDigestChecker(header *fasthttp.RequestHeader) (digestChecker, error) {
-	digests, err := parseDigests(header.PeekAll(headerContentDigest))
+	digests, err := parseDigests(header)
 	// A trailer's algorithm is not known in advance.
-	isTrailer := slices.ContainsFunc(header.PeekTrailerKeys(), func(key []byte) bool { return bytes.EqualFold(key, []byte(headerContentDigest)) })
+	isTrailer := false
+	for _, format := range digestHeaders {
+		isTrailer = isTrailer || slices.ContainsFunc(header.PeekTrailerKeys(), func(key []byte) bool { return bytes.EqualFold(key, []byte(format.name)) })
+	}
 	if err != nil || len(digests) == 0 && !isTrailer {
 		return nil, err
 	}
@@ -81,16 +101,17 @@ func (c digestChecker) Write(data []byte) (int, error) {
 
 // verifyDigests checks the header and trailer of a complete body with the given CRC32C.
 func (c digestChecker) verifyDigests(header *fasthttp.RequestHeader, checksum uint32) error {
-	digests, err := parseDigests(header.PeekAll(headerContentDigest))
+	digests, err := parseDigests(header)
 	for _, expected := range digests {
 		actual := binary.BigEndian.AppendUint32(nil, checksum)
 		if state := c[expected.algorithm]; state != nil {
 			actual = state.Sum(nil)
 		} else if expected.algorithm != algorithmCRC32C {
-			return newBadRequest("invalid_digest", "a Content-Digest trailer must be announced in the Trailer header")
+			return newBadRequest("invalid_digest", "a %s trailer must be announced in the Trailer header", expected.headerName)
 		}
 		if !bytes.Equal(actual, expected.value) {
-			return newBadRequest("digest_mismatch", "the body's %s is :%s:, which differs from Content-Digest", expected.algorithm, base64.StdEncoding.EncodeToString(actual))
+			return newBadRequest("digest_mismatch", "the body's %s is :%s:, which differs from %s",
+				expected.algorithm, base64.StdEncoding.EncodeToString(actual), expected.headerName)
 		}
 	}
 	return err

@@ -15,16 +15,24 @@ import (
 const segmentSize = 4 << 20
 
 // readManifest returns a large object's parts, and its media type if the needle stores it.
-func (g *Gateway) readManifest(id objectid.ID) (manifest.Manifest, []byte, error) {
+func (g *Gateway) readManifest(ctx context.Context, id objectid.ID) (manifest.Manifest, []byte, error) {
 	query := newProbe(id)
 	query.Content, query.WithContent, query.WithMediaType = needle.Span{Length: query.Layout.ContentLength}, true, true
 	var result reader.Result
-	if err := g.reader.ReadNeedle(context.Background(), query, &result); err != nil {
+	if err := g.reader.ReadNeedle(ctx, query, &result); err != nil {
 		return manifest.Manifest{}, nil, err
 	}
 	defer result.Release()
 	decoded, err := manifest.Decode(bytes.Join(result.Pieces, nil), id.Size, id.Checksum)
 	return decoded, bytes.Clone(result.MediaType), err
+}
+
+// newPartQuery returns the query for a span of the part at index.
+func newPartQuery(parts manifest.Manifest, index int, span needle.Span) reader.Query {
+	return reader.Query{
+		Needle: parts.Parts[index].Needle, Layout: needle.Layout{ContentLength: parts.GetPartLength(index)},
+		Checksum: parts.Parts[index].Checksum, HasChecksum: true, Content: span, WithContent: true,
+	}
 }
 
 // segment is one read of a part. Its other fields are valid once done is closed.
@@ -51,7 +59,7 @@ func (d *download) openParts(id objectid.ID, selected byteRange) (mediaType []by
 		return nil, err
 	}
 	parts := &partReader{gateway: d.gateway, unread: selected}
-	if parts.manifest, mediaType, err = d.gateway.readManifest(id); err != nil {
+	if parts.manifest, mediaType, err = d.gateway.readManifest(context.Background(), id); err != nil {
 		return nil, err
 	}
 	parts.ctx, parts.cancel = context.WithCancel(context.Background())
@@ -67,13 +75,8 @@ func (p *partReader) startNext() {
 	}
 	start := p.unread.start
 	p.unread.start = min(p.unread.end, (start/segmentSize+1)*segmentSize)
-	index := int(start / manifest.PartSize)
-	part := p.manifest.Parts[index]
-	query := reader.Query{
-		Needle: part.Needle, Layout: needle.Layout{ContentLength: p.manifest.GetPartLength(index)},
-		Checksum: part.Checksum, HasChecksum: true,
-		Content: needle.Span{Offset: int(start % manifest.PartSize), Length: int(p.unread.start - start)}, WithContent: true,
-	}
+	span := needle.Span{Offset: int(start % manifest.PartSize), Length: int(p.unread.start - start)}
+	query := newPartQuery(p.manifest, int(start/manifest.PartSize), span)
 	next := &segment{done: make(chan struct{})}
 	p.next = next
 	go func() {

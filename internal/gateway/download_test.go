@@ -41,7 +41,7 @@ func TestObjectsComeBackUnchanged(t *testing.T) {
 						received.header.Del("Date")
 						require.Equal(t, http.Header{
 							"Content-Type": {mediaType}, "Content-Length": {strconv.Itoa(size)}, "Etag": {stored.etag},
-							"Cache-Control": {"max-age=10"}, "Accept-Ranges": {"bytes"},
+							"Cache-Control": {"must-revalidate, max-age=10"}, "Accept-Ranges": {"bytes"},
 							"X-Content-Type-Options": {"nosniff"}, "Content-Security-Policy": {"sandbox"},
 						}, received.header)
 					}
@@ -78,7 +78,7 @@ func TestRangesAndConditions(t *testing.T) {
 		require.Equal(t, test.status, received.status, "headers %q", test.headers)
 		if test.status != http.StatusPreconditionFailed {
 			require.Equal(t, stored.etag, received.header.Get("ETag"))
-			require.Equal(t, "max-age=10", received.header.Get("Cache-Control"))
+			require.Equal(t, "must-revalidate, max-age=10", received.header.Get("Cache-Control"))
 		}
 	}
 	beyondEnd := f.getObject(stored, "Range", "bytes=200000-")
@@ -180,7 +180,7 @@ func TestLargeObject(t *testing.T) {
 		require.Equal(t, "video/x-custom", f.sendRequest(method, stored.path, nil, "Range", "bytes=0-0").header.Get("Content-Type"))
 	}
 
-	parts, _, err := f.readManifest(stored.id)
+	parts, _, err := f.readManifest(t.Context(), stored.id)
 	require.NoError(t, err)
 	f.stores[0].flipByte(parts.Parts[1].Needle, 5<<20)
 	f.requireContent(stored)

@@ -72,6 +72,9 @@ type fakeStore struct {
 
 	records            sync.Map // of cluster.NeedleKey to []byte
 	tombstones, badSet needleSet
+	// ConfirmParts answers with shardID for every part outside unconfirmed.
+	shardID     atomic.Uint64
+	unconfirmed needleSet
 	// isCold makes TryReadNeedle miss. failure, if set, is the answer to every read.
 	isCold  atomic.Bool
 	failure atomic.Pointer[rpc.Error]
@@ -141,6 +144,15 @@ func (s *fakeStore) registerHandlers(server *rpc.Server, decodable *fakeStore) {
 		s.decodeCount.Add(1)
 		record, err := decodable.ReadNeedle(ctx, request.Read)
 		return rpc.Empty{}, record, err
+	})
+	rpc.Handle(server, rpc.ConfirmParts, func(_ context.Context, request rpc.PartList) (rpc.ConfirmPartsResponse, error) {
+		response := rpc.ConfirmPartsResponse{Shards: make([]cluster.CopyID, len(request.Parts))}
+		for index, part := range request.Parts {
+			if !s.unconfirmed.hasNeedle(part) {
+				response.Shards[index] = cluster.CopyID(s.shardID.Load())
+			}
+		}
+		return response, nil
 	})
 	rpc.Handle(server, rpc.ReportBadNeedle, func(_ context.Context, key cluster.NeedleKey) (rpc.Empty, error) {
 		s.ReportBadNeedle(key)
@@ -214,7 +226,11 @@ type fakeWriter struct {
 	key    cluster.Key
 	volume cluster.VolumeID
 	stores []*fakeStore
-	pause  gate
+	// confirmers stand for the write replicas in receipts.
+	confirmers [2][cluster.ReplicasPerSite]cluster.Endpoint
+	// beforeManifest, if set, runs before a manifest is stored.
+	beforeManifest atomic.Pointer[func()]
+	pause          gate
 	// failingAppend is the number, from 1, of the append that fails.
 	appendCount, failingAppend atomic.Int64
 }
@@ -229,6 +245,9 @@ func (w *fakeWriter) Append(ctx context.Context, draft *needle.Draft) (writer.Re
 	if count == w.failingAppend.Load() {
 		return writer.Receipt{}, rpc.Errorf(rpc.CodeNoSpace, "injected failure")
 	}
+	if hook := w.beforeManifest.Load(); hook != nil && draft.Header.Kind == needle.KindManifest {
+		(*hook)()
+	}
 	key := cluster.NeedleKey{Volume: w.volume, Sequence: cluster.Sequence(count - 1)}
 	bound := draft.Bind(key, 0)
 	defer bound.Release()
@@ -239,5 +258,5 @@ func (w *fakeWriter) Append(ctx context.Context, draft *needle.Draft) (writer.Re
 	for _, store := range w.stores {
 		store.records.Store(key, record)
 	}
-	return writer.Receipt{Needle: key, Signer: objectid.NewSigner(w.key)}, nil
+	return writer.Receipt{Needle: key, Signer: objectid.NewSigner(w.key), Stores: w.confirmers}, nil
 }

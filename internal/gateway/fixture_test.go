@@ -113,6 +113,8 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 	for index := range f.stores {
 		store := &fakeStore{node: cluster.Node{Name: fmt.Sprint("a-", index), URL: fmt.Sprint("http://a-", index), Disks: []cluster.DiskID{getDiskID(index)}}}
 		store.node.Endpoint, store.stop = network.StartServer(cluster.SiteA, identity.Node, func(server *rpc.Server) { store.registerHandlers(server, f.decodable) })
+		store.shardID.Store(uint64(1 + index))
+		f.fakeWriter.confirmers[index/2][index%2] = store.node.Endpoint
 		f.stores[index], local.nodes = store, append(local.nodes, rpc.NodeRecord{Node: store.node})
 	}
 	for _, index := range options.holders {

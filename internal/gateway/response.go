@@ -21,6 +21,9 @@ const (
 	failureLogBurst      = 50
 )
 
+// statusClientGone appears only in logs and metrics, as in nginx's.
+const statusClientGone = 499
+
 // apiError is a failure as the client sees it.
 type apiError struct {
 	status  int
@@ -39,6 +42,7 @@ var (
 	errRangeNotSatisfiable = &apiError{fasthttp.StatusRequestedRangeNotSatisfiable, "range_not_satisfiable", "Range is malformed or lies outside the object"}
 	errThrottled           = &apiError{fasthttp.StatusTooManyRequests, "throttled", "too many deletes are in progress"}
 	errHeadersTooLarge     = &apiError{fasthttp.StatusRequestHeaderFieldsTooLarge, "headers_too_large", fmt.Sprintf("request line and headers exceed %d bytes", httpserver.MaxHeaderBytes)}
+	errClientGone          = &apiError{statusClientGone, "client_gone", "the client has closed the connection"}
 	errOverloaded          = &apiError{fasthttp.StatusServiceUnavailable, "overloaded", "the gateway has too many requests in progress"}
 	errLinkDown            = &apiError{fasthttp.StatusServiceUnavailable, "link_down", "the other site is unreachable, so changes cannot be made durable"}
 	errUnavailable         = &apiError{fasthttp.StatusServiceUnavailable, "unavailable", "the machines that the request needs did not answer"}

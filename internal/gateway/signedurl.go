@@ -27,8 +27,9 @@ var (
 	errNoURLSecret       = &apiError{fasthttp.StatusServiceUnavailable, "unavailable", "security.url_secret_file has no secret"}
 )
 
+// formatCacheControl forbids stale responses, which a cache that reaches no gateway could serve after a delete.
 func formatCacheControl(maxAge time.Duration) []byte {
-	return strconv.AppendInt([]byte("max-age="), int64(maxAge/time.Second), 10)
+	return fmt.Appendf(nil, "must-revalidate, max-age=%d", maxAge/time.Second)
 }
 
 // computeSignature covers the texts as they appear in the URL. IDs have a fixed length.

@@ -37,7 +37,7 @@ const (
 var operationNames = [operationCount]string{"read", "upload", "delete", "other"}
 
 // countedStatuses are the values of the status label. Any other status counts as the last.
-var countedStatuses = [...]int{200, 206, 304, 201, 204, 400, 401, 403, 404, 405, 408, 412, 413, 416, 429, 431, 503, 500}
+var countedStatuses = [...]int{200, 206, 304, 201, 204, 400, 401, 403, 404, 405, 408, 412, 413, 416, 429, 431, statusClientGone, 503, 500}
 
 const (
 	// Bucket i counts latencies below firstBucketBound << i, apart from the last, which counts the rest.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway/httpserver"
 	"github.com/mipic/haystore/internal/gateway/manifest"
 	"github.com/mipic/haystore/internal/gateway/writer"
@@ -37,6 +38,8 @@ type upload struct {
 	mediaCode       uint8
 	storedMediaType string
 	reservedBytes   int
+	// stored lists the needles that are durable.
+	stored []cluster.NeedleKey
 }
 
 // prepareUpload makes every check that needs no body.
@@ -44,6 +47,10 @@ func (g *Gateway) prepareUpload(request *fasthttp.RequestCtx) (u *upload, err er
 	header := &request.Request.Header
 	u = &upload{gateway: g, request: request, body: newRequestBody(request, int64(g.options.Config.MaxObjectSize))}
 	if err := u.body.checkLimit(); err != nil {
+		return nil, err
+	}
+	if err := checkBodyIsWhole(header); err != nil {
+		request.SetConnectionClose()
 		return nil, err
 	}
 	// fasthttp has refused control characters in the value.
@@ -80,7 +87,13 @@ func (g *Gateway) serveUpload(request *fasthttp.RequestCtx, _ []byte) error {
 	}
 	defer func() { g.uploadBudget.Release(u.reservedBytes) }()
 	id, err := u.storeObject()
+	if err == nil && u.body.conn.IsClientGone() {
+		err = errClientGone
+	}
 	if err != nil {
+		if len(u.stored) > 0 {
+			g.deletion.DiscardNeedles(u.stored...)
+		}
 		httpserver.RefuseBody(request, u.body.size)
 		return err
 	}
@@ -173,6 +186,7 @@ func (u *upload) commitObject(draft *needle.Draft) (objectid.ID, error) {
 	if err != nil {
 		return objectid.ID{}, err
 	}
+	u.stored = append(u.stored, receipt.Needle)
 	return receipt.Signer.Sign(objectid.ID{
 		Needle: receipt.Needle, IsManifest: header.Kind == needle.KindManifest, Size: header.ObjectSize,
 		Checksum: header.ObjectChecksum, MediaCode: u.mediaCode, MediaTypeLength: uint8(len(u.storedMediaType)),

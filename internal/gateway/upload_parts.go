@@ -9,6 +9,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway/manifest"
+	"github.com/mipic/haystore/internal/gateway/writer"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/objectid"
 )
@@ -21,9 +22,9 @@ var errPartFailed = errors.New("a part could not be stored")
 
 // appendedPart is the outcome of one part's append.
 type appendedPart struct {
-	index int
-	key   cluster.NeedleKey
-	err   error
+	index   int
+	receipt writer.Receipt
+	err     error
 }
 
 // partWriter appends the parts of one upload while the next ones arrive.
@@ -32,11 +33,12 @@ type partWriter struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	manifest manifest.Manifest
+	// stores parallels manifest.Parts.
+	stores [][2][cluster.ReplicasPerSite]cluster.Endpoint
 	// slotCount parts fit into the upload's reservation, and pendingCount of the slots hold a part in flight.
 	slotCount, pendingCount int
 	outcomes                chan appendedPart
-	// stored lists the parts that are durable, and failure is the first error of an append.
-	stored  []cluster.NeedleKey
+	// failure is the first error of an append.
 	failure error
 }
 
@@ -47,9 +49,6 @@ func (u *upload) storeParts(first *needle.Draft) (id objectid.ID, err error) {
 	defer func() {
 		w.cancel()
 		w.waitForAppends()
-		if err != nil && len(w.stored) > 0 {
-			u.gateway.deletion.DiscardNeedles(w.stored...)
-		}
 	}()
 	u.body.conn.BeginUpload(func() error {
 		if err := u.gateway.link.CheckLink(); err != nil || w.ctx.Err() == nil {
@@ -57,12 +56,15 @@ func (u *upload) storeParts(first *needle.Draft) (id objectid.ID, err error) {
 		}
 		return errPartFailed
 	})
-	w.startAppend(first)
+	w.addPart(first)
 	if err = w.readRemainingParts(); err != nil && !errors.Is(err, errPartFailed) {
 		return id, err
 	}
 	if w.waitForAppends(); w.failure != nil || err != nil {
 		return id, cmp.Or(w.failure, err)
+	}
+	if err = w.replaceUnconfirmedParts(); err != nil {
+		return id, err
 	}
 
 	encoded := w.manifest.Encode()
@@ -70,7 +72,15 @@ func (u *upload) storeParts(first *needle.Draft) (id objectid.ID, err error) {
 	defer draft.Release()
 	_ = draft.FillContent(bytes.NewReader(encoded), len(encoded)) // a bytes.Reader cannot fail
 	draft.Header.Kind, draft.Header.ObjectSize, draft.Header.ObjectChecksum = needle.KindManifest, w.manifest.Size, w.manifest.ComputeChecksum()
-	return u.commitObject(draft)
+	if id, err = u.commitObject(draft); err != nil {
+		return id, err
+	}
+	// This check follows the manifest's append, so either it sees a collector's fence or the collector sees the manifest.
+	unconfirmed, err := w.listUnconfirmedParts()
+	if len(unconfirmed) > 0 {
+		return id, cmp.Or(err, errPartsUnconfirmed)
+	}
+	return id, nil
 }
 
 func (w *partWriter) readRemainingParts() error {
@@ -88,7 +98,7 @@ func (w *partWriter) readRemainingParts() error {
 			draft.Release()
 			return err
 		}
-		w.startAppend(draft)
+		w.addPart(draft)
 		if hasMore, err := u.hasMoreInput(); !hasMore {
 			return err
 		}
@@ -107,16 +117,20 @@ func (w *partWriter) waitForSlot() {
 	}
 }
 
-func (w *partWriter) startAppend(draft *needle.Draft) {
-	index := len(w.manifest.Parts)
+func (w *partWriter) addPart(draft *needle.Draft) {
 	w.manifest.Parts = append(w.manifest.Parts, manifest.Part{Checksum: draft.Header.ObjectChecksum})
 	w.manifest.Size += draft.Header.ObjectSize
+	w.stores = append(w.stores, [2][cluster.ReplicasPerSite]cluster.Endpoint{})
+	w.startAppend(len(w.stores)-1, draft)
+}
+
+func (w *partWriter) startAppend(index int, draft *needle.Draft) {
 	w.pendingCount++
 	draft.Header.Kind = needle.KindPart
 	go func() {
 		receipt, err := w.upload.gateway.appendNeedle(w.ctx, draft)
 		draft.Release()
-		w.outcomes <- appendedPart{index, receipt.Needle, err}
+		w.outcomes <- appendedPart{index, receipt, err}
 		if err != nil {
 			w.cancel() // after the send, so that the cause is collected before its consequences
 		}
@@ -130,8 +144,8 @@ func (w *partWriter) collectOutcome() {
 		w.failure = cmp.Or(w.failure, outcome.err)
 		return
 	}
-	w.manifest.Parts[outcome.index].Needle = outcome.key
-	w.stored = append(w.stored, outcome.key)
+	w.manifest.Parts[outcome.index].Needle, w.stores[outcome.index] = outcome.receipt.Needle, outcome.receipt.Stores
+	w.upload.stored = append(w.upload.stored, outcome.receipt.Needle)
 }
 
 func (w *partWriter) waitForAppends() {

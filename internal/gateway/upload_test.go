@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"bytes"
+	"crypto/md5"
 	"crypto/sha256"
 	"crypto/sha512"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -102,6 +104,10 @@ func TestBadInputStoresNothing(t *testing.T) {
 		{"Content-Length: -1", "", 400, "malformed_request"},
 		{"Content-Length: 1\r\nContent-Length: 2", "12", 400, "malformed_request"},
 		{"Content-Length: 11", "12345678901", 413, "too_large"},
+		{"Transfer-Encoding: identity", "hello", 400, "malformed_request"},
+		{"Transfer-Encoding: identity\r\nContent-Length: 2", "hello", 400, "malformed_request"},
+		{chunked + "\r\nContent-Length: 9", "1\r\na\r\n0\r\n\r\n", 400, "malformed_request"},
+		{"Content-Length: 5\r\nContent-Range: bytes 0-4/10", "hello", 400, "partial_body"},
 		{chunked, "", 400, "malformed_request"},
 		{chunked, "3\r\nabc", 400, "malformed_request"},
 		{chunked, "3\r\nabc\r\n", 400, "malformed_request"},
@@ -151,6 +157,38 @@ func TestContentDigest(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOtherDigestHeaders(t *testing.T) {
+	f := newFixture(t, heldLocally)
+	content, encode := []byte("hello"), base64.StdEncoding.EncodeToString
+	sum256, sumMD5 := sha256.Sum256(content), md5.Sum(content)
+	for name, value := range map[string]string{
+		"Repr-Digest": "sha-256=:" + encode(sum256[:]) + ":", "Digest": "SHA-256=" + encode(sum256[:]), "Content-MD5": encode(sumMD5[:]),
+	} {
+		f.parseCreated(f.sendWithToken(http.MethodPost, objectsPath, bytes.NewReader(content), name, value), content)
+		f.sendWithToken(http.MethodPost, objectsPath, strings.NewReader("other"), name, value).requireError(t, http.StatusBadRequest, "digest_mismatch")
+		f.sendWithToken(http.MethodPost, objectsPath, bytes.NewReader(content), name, "x").requireError(t, http.StatusBadRequest, "invalid_digest")
+		f.dialGateway().beginUpload("Transfer-Encoding: chunked\r\nTrailer: "+name).sendText("5\r\nother\r\n0\r\n%s: %s\r\n\r\n", name, value).
+			readResponse().requireError(t, http.StatusBadRequest, "digest_mismatch")
+	}
+}
+
+func TestUploadIsDiscardedOnlyIfItsClientIsGone(t *testing.T) {
+	f := newFixture(t, heldLocally)
+	f.fakeWriter.pause.setClosed(true)
+	var clients [3]*rawClient
+	for index := range clients {
+		clients[index] = f.dialGateway().beginUpload("Content-Length: 2").sendText("12")
+		waittest.WaitUntil(t, "the append has begun", func() bool { return f.fakeWriter.appendCount.Load() > int64(index) })
+	}
+	halfClosed, closed, reset := clients[0], clients[1], clients[2]
+	require.NoError(t, errors.Join(halfClosed.CloseWrite(), closed.Close(), reset.SetLinger(0), reset.Close()))
+	f.fakeWriter.pause.setClosed(false)
+	kept := f.parseCreated(halfClosed.readResponse(), []byte("12"))
+	f.waitForTombstones(1, 2)
+	f.stopGateway()
+	require.False(t, f.directories[0].tombstones.hasNeedle(kept.id.Needle))
 }
 
 func TestFailedLargeUploadDiscardsItsParts(t *testing.T) {
@@ -213,6 +251,7 @@ func TestSlowClientsTimeOut(t *testing.T) {
 	f := newFixture(t, fixtureOptions{configure: func(config *Config) {
 		config.StallTimeout, config.HeaderTimeout = units.Duration(500*time.Millisecond), units.Duration(500*time.Millisecond)
 	}})
+	unused := f.dialGateway()
 	inHeaders := f.dialGateway().sendText("POST /v1/objects HTTP/1.1\r\nHost: te")
 	beforeBody := f.dialGateway().beginUpload("Content-Length: 100")
 	inBody := f.dialGateway().beginUpload("Content-Length: 100").sendText("12345")
@@ -227,6 +266,8 @@ func TestSlowClientsTimeOut(t *testing.T) {
 		t.Log("client", index)
 		client.readResponse().requireError(t, http.StatusRequestTimeout, "request_timeout")
 	}
+	_, err := unused.reader.ReadByte()
+	require.ErrorIs(t, err, io.EOF, "a connection without a request gets no response")
 	require.Zero(t, f.fakeWriter.appendCount.Load())
 }
 

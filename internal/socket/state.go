@@ -40,21 +40,49 @@ func (c *Conn) getQueueLength(request uintptr) int {
 	return int(query.count)
 }
 
-// getTCPInfo returns zeros if the socket is closed.
 func (c *Conn) getTCPInfo() unix.TCPInfo {
 	query := stateQueries.Get().(*stateQuery)
 	defer stateQueries.Put(query)
 	query.request, query.info = 0, unix.TCPInfo{}
-	_ = c.raw.Control(query.run)
+	if c.raw.Control(query.run) != nil {
+		query.info.State = unix.BPF_TCP_CLOSE // this process has closed the socket
+	}
 	return query.info
 }
 
 // HasInput reports whether bytes are waiting to be read, whatever the deadline.
 func (c *Conn) HasInput() bool { return c.getQueueLength(unix.SIOCINQ) > 0 }
 
-// GetInputAge returns the time since data last arrived, to within a kernel tick, or zero if the socket is closed.
-func (c *Conn) GetInputAge() time.Duration {
-	return time.Duration(c.getTCPInfo().Last_data_recv) * time.Millisecond
+// PeerState is what the other end of a connection has done.
+type PeerState uint8
+
+// The states of a peer.
+const (
+	PeerConnected PeerState = iota
+	// PeerFinished means that the peer sends no more. It may still receive.
+	PeerFinished
+	// PeerReset means that nothing can be sent to the peer.
+	PeerReset
+)
+
+// State is the kernel's view of a connection.
+type State struct {
+	Peer PeerState
+	// InputAge is the time since data last arrived, to within a kernel tick.
+	InputAge time.Duration
+}
+
+// GetState may be called by any goroutine.
+func (c *Conn) GetState() State {
+	info := c.getTCPInfo()
+	state := State{InputAge: time.Duration(info.Last_data_recv) * time.Millisecond}
+	switch info.State {
+	case unix.BPF_TCP_CLOSE_WAIT:
+		state.Peer = PeerFinished
+	case unix.BPF_TCP_CLOSE:
+		state.Peer = PeerReset
+	}
+	return state
 }
 
 // CountUnacknowledged returns the number of written bytes that the kernel still holds. Any goroutine may call it.

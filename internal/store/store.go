@@ -170,6 +170,7 @@ func (s *Store) openDiskWithTimeout(fileSystem vfs.FS, path string) (*Disk, erro
 
 // RegisterHandlers makes server serve ReadNeedle, ReportBadNeedle and FenceCopy.
 func (s *Store) RegisterHandlers(server *rpc.Server) {
+	rpc.Handle(server, rpc.ConfirmParts, s.confirmParts)
 	rpc.Handle(server, rpc.SurveyStore, s.surveyStore)
 	rpc.HandlePayload(server, rpc.ReadNeedle, func(ctx context.Context, request rpc.ReadRequest) (rpc.Empty, buffer.Ref, error) {
 		data, err := s.ReadNeedle(ctx, request)

@@ -37,6 +37,8 @@ type Conn struct {
 	uploadErr        error
 	hasUnreadInput   atomic.Bool
 	mustDropContinue bool
+	// isUsed is set by the first byte of the first request.
+	isUsed bool
 
 	output
 }
@@ -71,6 +73,9 @@ func (c *Conn) BeginUpload(check func() error) {
 }
 
 func (c *Conn) Read(destination []byte) (int, error) {
+	if !c.isUsed {
+		return c.readFirstBytes(destination)
+	}
 	if c.checkUpload == nil {
 		return c.readUntil(destination, c.readDeadline)
 	}
@@ -89,6 +94,17 @@ func (c *Conn) Read(destination []byte) (int, error) {
 		}
 	}
 	return 0, c.uploadErr
+}
+
+// readFirstBytes ends an unused connection silently. fasthttp would send 408, which a client's pool would take for the
+// response to its first request.
+func (c *Conn) readFirstBytes(destination []byte) (int, error) {
+	count, err := c.readUntil(destination, c.readDeadline)
+	if count == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
+		return 0, io.EOF
+	}
+	c.isUsed, c.readDeadline = true, time.Now().Add(c.listener.options.HeaderTimeout)
+	return count, err
 }
 
 // GetUploadError returns why the server ended an upload: ErrTooSlow, or the error of BeginUpload's check.
@@ -119,7 +135,7 @@ func (c *Conn) readUntil(destination []byte, deadline time.Time) (int, error) {
 
 // GetInputAge returns how long ago the kernel last received bytes on the connection. At the start of a handler that
 // is the time that the request has spent in the accept queue, the socket and the scheduler.
-func (c *Conn) GetInputAge() time.Duration { return c.socket.GetInputAge() }
+func (c *Conn) GetInputAge() time.Duration { return c.socket.GetState().InputAge }
 
 // ExpectUnreadInput says that the client may still be sending the current request. If the connection is closed
 // after the response, input is discarded for a while first. Otherwise the kernel would answer it with a reset,

@@ -35,6 +35,8 @@ type Body interface {
 type output struct {
 	// header collects fasthttp's writes while body is set, so that they share a system call with the first pieces.
 	header []byte
+	// sentPrefixLength bytes of the next header were sent by IsClientGone.
+	sentPrefixLength int
 	// fields holds the lines of AddField until the header is sent.
 	fields            []byte
 	body              Body
@@ -85,7 +87,7 @@ func (c *Conn) sendPieces(pieces [][]byte) (length int64, err error) {
 		c.fields = c.fields[:0]
 	}
 	if len(c.header) > 0 {
-		c.pending = append(c.pending, c.header)
+		c.pending, c.sentPrefixLength = append(c.pending, c.header[c.sentPrefixLength:]), 0
 	}
 	for _, piece := range pieces {
 		if len(piece) > 0 {

@@ -220,7 +220,7 @@ func (l *lane) finishUpload(u *upload) (receipt Receipt, orphans []cluster.Needl
 	for _, a := range u.attempts {
 		key := cluster.NeedleKey{Volume: a.volume.ID, Sequence: a.sequence}
 		if a == u.winner {
-			receipt = Receipt{Needle: key, Signer: a.volume.signer, Latency: u.latency}
+			receipt = Receipt{Needle: key, Signer: a.volume.signer, Stores: a.volume.endpoints, Latency: u.latency}
 		} else {
 			orphans = append(orphans, key)
 		}

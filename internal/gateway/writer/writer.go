@@ -89,6 +89,8 @@ type Receipt struct {
 	Needle cluster.NeedleKey
 	// Signer authenticates the needle's ID.
 	Signer *objectid.Signer
+	// Stores hold the four write replicas, by site.
+	Stores [2][cluster.ReplicasPerSite]cluster.Endpoint
 	// Latency is the time that the replicas took, without any wait for a volume.
 	Latency time.Duration
 }
