@@ -68,7 +68,7 @@ func Deploy(ctx context.Context, link *packetlink.Link, options Options) (_ *Clu
 	if err := c.installExecutable(); err != nil {
 		return nil, err
 	}
-	if err := c.runCommand("init", "--dir=secrets", "--directory-a", listMembers(cluster.SiteA), "--directory-b", listMembers(cluster.SiteB)); err != nil {
+	if err := c.runCommand(cluster.SiteA, "init", "--dir=secrets", "--directory-a", listMembers(cluster.SiteA), "--directory-b", listMembers(cluster.SiteB)); err != nil {
 		return nil, err
 	}
 	for site := range cluster.Site(2) {
@@ -127,11 +127,13 @@ func (c *Cluster) newCommand(arguments ...string) *exec.Cmd {
 	return command
 }
 
-func (c *Cluster) runCommand(arguments ...string) error {
-	if output, err := c.newCommand(arguments...).CombinedOutput(); err != nil {
-		return fmt.Errorf("haystore %s: %w: %s", strings.Join(arguments, " "), err, output)
-	}
-	return nil
+func (c *Cluster) runCommand(site cluster.Site, arguments ...string) error {
+	return c.link.RunInSite(site, func() error {
+		if output, err := c.newCommand(arguments...).CombinedOutput(); err != nil {
+			return fmt.Errorf("haystore %s: %w: %s", strings.Join(arguments, " "), err, output)
+		}
+		return nil
+	})
 }
 
 func (c *Cluster) startServer(site cluster.Site, name string, arguments ...string) (*os.Process, error) {
@@ -161,7 +163,7 @@ func (c *Cluster) describeProcess(site cluster.Site, role string, index, port in
 func (c *Cluster) startSite(site cluster.Site) error {
 	for index := range membersPerSite {
 		name, flags := c.describeProcess(site, "directory", index, firstMemberPort+2*index)
-		if err := c.runCommand(append([]string{"directory", "bootstrap"}, flags...)...); err != nil {
+		if err := c.runCommand(site, append([]string{"directory", "bootstrap"}, flags...)...); err != nil {
 			return err
 		}
 		if _, err := c.startServer(site, name, append([]string{"directory"}, flags...)...); err != nil {
