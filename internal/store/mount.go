@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/machine"
 	"github.com/mipic/haystore/internal/volume"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -22,8 +24,15 @@ const (
 	maxReopenBackoff = time.Hour
 )
 
+// getHandleCache returns the cache that all disks of the process share. It leaves seven eighths of the descriptors to
+// connections and to files in use.
+var getHandleCache = sync.OnceValue(func() *volume.HandleCache {
+	const maxCachedFiles = 16_384
+	return volume.NewHandleCache(min(machine.GetDescriptorLimit()/8, maxCachedFiles))
+})
+
 func (d *Disk) newVolumeDisk() *volume.Disk {
-	options := volume.Options{Logger: d.logger, OnScanRead: d.recordScanProgress, IsIdle: d.Scheduler.IsIdle}
+	options := volume.Options{Logger: d.logger, Handles: getHandleCache(), OnScanRead: d.recordScanProgress, IsIdle: d.Scheduler.IsIdle}
 	if cache := d.store.cache; cache != nil {
 		options.RecordCache = cache
 	}

@@ -21,7 +21,7 @@ type Copy struct {
 
 	contents atomic.Pointer[contents]
 	isClosed atomic.Bool
-	// handle is nil while the copy has no descriptor in the disk's handleCache.
+	// handle is nil while the copy has no descriptor in the disk's HandleCache.
 	handle atomic.Pointer[handle]
 	// stripeIndexes is loaded by a parity fragment's first degraded read.
 	stripeIndexes atomic.Pointer[StripeIndexes]
@@ -158,7 +158,7 @@ func (c *Copy) Close() error {
 	defer c.writeMutex.Unlock()
 	err := c.endAppendsLocked()
 	c.isClosed.Store(true)
-	c.disk.handles.evict(c)
+	c.disk.options.Handles.evict(c)
 	return err
 }
 

@@ -228,7 +228,7 @@ func TestDescriptorsAreBoundedAndOutliveRemovalOnlyForReadsInFlight(t *testing.T
 		const maxOpenFiles = 3
 		records := buildRecords(1000)
 		fileSystem := &countingFS{FS: vfs.NewMemory()}
-		disk := NewDisk(fileSystem, testDirectory, Options{MaxOpenFiles: maxOpenFiles})
+		disk := NewDisk(fileSystem, testDirectory, Options{Handles: NewHandleCache(maxOpenFiles)})
 		copies := make([]*Copy, 10)
 		for number := range copies {
 			var err error

@@ -70,8 +70,8 @@ type Options struct {
 	// CheckpointBytes is the length of the appends between two checkpoints of an original. Recovery reads at most
 	// twice as much plus two batches. The default is 32 MiB.
 	CheckpointBytes int64
-	// MaxOpenFiles bounds the descriptors kept for reads. The default is 1024.
-	MaxOpenFiles int
+	// Handles holds the descriptors kept for reads. By default the disk has its own cache of 1024.
+	Handles *HandleCache
 	// RecordCache, unless nil, receives appended records, which then bypass the page cache.
 	RecordCache RecordCache
 	// OnScanRead, unless nil, follows each read of a scan in Open, which can take minutes.
@@ -86,15 +86,14 @@ type Disk struct {
 	fileSystem vfs.FS
 	directory  string
 	options    Options
-	handles    handleCache
 }
 
 // NewDisk returns the disk in an existing directory, without reading it.
 func NewDisk(fileSystem vfs.FS, directory string, options Options) *Disk {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.CheckpointBytes = cmp.Or(options.CheckpointBytes, defaultCheckpointBytes)
-	options.MaxOpenFiles = cmp.Or(options.MaxOpenFiles, defaultMaxOpenFiles)
-	return &Disk{fileSystem: fileSystem, directory: directory, options: options, handles: handleCache{capacity: options.MaxOpenFiles}}
+	options.Handles = cmp.Or(options.Handles, NewHandleCache(defaultMaxOpenFiles))
+	return &Disk{fileSystem: fileSystem, directory: directory, options: options}
 }
 
 func (d *Disk) getPath(name Name, suffix string) string {

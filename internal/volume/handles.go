@@ -49,13 +49,13 @@ func (c *Copy) acquireHandle() (*handle, error) {
 	}
 	h := &handle{file: file}
 	h.references.Store(1)
-	c.disk.handles.insert(c, h)
+	c.disk.options.Handles.insert(c, h)
 	return h, nil
 }
 
-// handleCache bounds a disk's open descriptors, so that a store can mount more copies than it may open files.
+// HandleCache bounds the descriptors of one or more disks, so that a store can mount more copies than it may open files.
 // It evicts by the CLOCK algorithm.
-type handleCache struct {
+type HandleCache struct {
 	capacity int
 
 	// mutex guards the fields below, and stores to Copy.handle. It is never held across I/O.
@@ -65,8 +65,11 @@ type handleCache struct {
 	cursor int
 }
 
+// NewHandleCache returns a cache that keeps at most capacity descriptors, and at least one.
+func NewHandleCache(capacity int) *HandleCache { return &HandleCache{capacity: max(capacity, 1)} }
+
 // insert caches h, unless the copy has been closed or another read has cached a handle first.
-func (cache *handleCache) insert(c *Copy, h *handle) {
+func (cache *HandleCache) insert(c *Copy, h *handle) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	if c.isClosed.Load() || c.handle.Load() != nil {
@@ -88,7 +91,7 @@ func (cache *handleCache) insert(c *Copy, h *handle) {
 	cache.copies[cache.cursor] = c
 }
 
-func (cache *handleCache) evict(c *Copy) {
+func (cache *HandleCache) evict(c *Copy) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	if h := c.handle.Swap(nil); h != nil {
