@@ -74,6 +74,9 @@ func Assign(target any, assignment string) error {
 	if !hasValue {
 		return fmt.Errorf("%q is not of the form KEY=VALUE", assignment)
 	}
+	if slices.Contains(retiredKeys, key) {
+		return nil
+	}
 	setting, err := settingList(ListSettings(target)).findKey(key)
 	if err == nil {
 		err = setting.assignText(value)
@@ -149,6 +152,9 @@ func (l settingList) loadTable(path, prefix string, table map[string]any) error 
 	var failures []error
 	for _, name := range slices.Sorted(maps.Keys(table)) {
 		key := prefix + name
+		if slices.Contains(retiredKeys, key) {
+			continue
+		}
 		setting, err := l.findKey(key)
 		if nested, isTable := table[name].(map[string]any); isTable && err != nil {
 			failures = append(failures, l.loadTable(path, key+".", nested))

@@ -23,6 +23,9 @@ func (s *Sources) RegisterFlags(flags *pflag.FlagSet, defaults any) {
 			value.typeName, flag.NoOptDefVal = "bool", "true"
 		}
 	}
+	for _, key := range retiredKeys {
+		flags.VarPF(&assignmentFlag{sources: s, prefix: key + "=", typeName: "value"}, Setting{Key: key}.GetFlag(), "", "").Hidden = true
+	}
 }
 
 // assignmentFlag records its values for Load, which applies them after the file and the variables.

@@ -1,0 +1,4 @@
+package config
+
+// retiredKeys are the settings of released versions that no longer have an effect. They are accepted and ignored.
+var retiredKeys = []string{}
