@@ -121,7 +121,7 @@ func (t *tableWriter) writeTopology(m model, site cluster.Site, nodes []cluster.
 	})
 
 	meta := state.Meta{
-		Format: state.FormatVersion, Incarnation: keys[site].GetIncarnation(), Keys: keys, Peer: keys[site.GetPeer()].GetIncarnation(),
+		ClusterVersion: cluster.NewestVersion, Incarnation: keys[site].GetIncarnation(), Keys: keys, Peer: keys[site.GetPeer()].GetIncarnation(),
 		Imported: rpc.ScanPosition{Complete: true}, Version: m.getVersion(), KeysVersion: 1, FeedVersion: m.getVersion(),
 	}
 	if site == cluster.SiteA {

@@ -39,6 +39,7 @@ func newRootCommand() *cobra.Command {
 		newNodeCommand(),
 		newDirectoryCommand(),
 		newStatusCommand(),
+		newVersionCommand(),
 		newAdminCommand(),
 		newBenchCommand(),
 		newHistoryCommand(),

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -54,7 +55,7 @@ func (l *leader) describeSite(request rpc.SiteStatusRequest) rpc.SiteStatus {
 			Striped: meta.VolumeCounts[state.Striped], Empty: meta.VolumeCounts[state.Empty],
 		},
 	}
-	err := l.checkWritable()
+	err := cmp.Or(l.checkVersionGate(rpc.AllocateVolume.Name), l.checkWritable())
 	if err == nil {
 		err = l.CheckUploads("")
 	}
@@ -63,5 +64,6 @@ func (l *leader) describeSite(request rpc.SiteStatusRequest) rpc.SiteStatus {
 	}
 	l.Fleet.FillStatus(request, &status)
 	l.Scheduler.FillStatus(&status)
+	l.upgrades.FillStatus(&status)
 	return status
 }

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"github.com/mipic/haystore/internal/consensus"
@@ -15,6 +16,8 @@ type Config struct {
 	// MemberNames lists the members' names in the order of their addresses. If it is empty, each member is named
 	// by its address, which then cannot change.
 	MemberNames []string `toml:"member_names"`
+	// MaxClusterVersion, unless zero, is the newest cluster version that is committed. It keeps a rollback possible.
+	MaxClusterVersion int `toml:"max_cluster_version"`
 
 	// VolumeSize is the size at which a writer closes a volume.
 	VolumeSize units.Bytes `toml:"volume_size"`
@@ -72,6 +75,7 @@ func DefaultConfig() Config {
 // Validate reports every setting that is out of range.
 func (c Config) Validate() error {
 	return errors.Join(
+		validation.CheckRange("max_cluster_version", c.MaxClusterVersion, 0, math.MaxUint8),
 		validation.CheckRange("volume_size", c.VolumeSize, 64*units.KiB, 1024*units.GiB),
 		validation.CheckMinimum("deletes_per_second", c.DeletesPerSecond, 1),
 		validation.CheckPositive("max_open_duration", c.MaxOpenDuration),

@@ -110,8 +110,9 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, rpc.SampleNodes, d.sampleNodes)
 	rpc.Handle(server, rpc.DescribeVolume, d.describeVolume)
 	rpc.Handle(server, rpc.GetMemberStatus, d.getMemberStatus)
+	rpc.Handle(server, rpc.GetMemberBuild, getMemberBuild)
 
-	handleAsLeader(d, server, rpc.Heartbeat, (*leader).HandleHeartbeat)
+	handleAsLeader(d, server, rpc.Heartbeat, (*leader).serveHeartbeat)
 	handleAsLeader(d, server, rpc.DigestInventory, (*leader).DigestInventory)
 	handleAsLeader(d, server, rpc.ReportCopies, (*leader).HandleCopyReport)
 	handleAsLeader(d, server, rpc.ForwardPeerReports, (*leader).HandlePeerReports)
@@ -122,6 +123,7 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	handleAsLeader(d, server, rpc.PushFacts, (*leader).importFacts)
 
 	handleAsLeader(d, server, rpc.GetSiteStatus, (*leader).getSiteStatus)
+	handleAsLeader(d, server, rpc.GetSiteVersions, (*leader).getSiteVersions)
 	handleAsLeader(d, server, rpc.StartOperation, (*leader).StartOperation)
 	handleAsLeader(d, server, rpc.GetOperation, (*leader).GetOperation)
 	handleAsLeader(d, server, rpc.DrainNode, (*leader).drainNode)

@@ -12,6 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/directory/scheduler"
 	"github.com/mipic/haystore/internal/directory/sitesync"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/directory/upgrade"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -30,6 +31,8 @@ type leader struct {
 	term    context.Context
 	sender  *sitesync.Sender
 	deletes *deleteQueue
+	// upgrades tracks the builds of the processes.
+	upgrades *upgrade.Coordinator
 	// placementSemaphore holds an element for each placePairs in progress.
 	placementSemaphore chan struct{}
 }
@@ -45,7 +48,8 @@ func (d *Directory) leadTerm(term context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { l.sender.Run(term) })
 	loops.Go(func() { l.Fleet.Run(term, l.GetListener()) })
-	loops.Go(l.Scheduler.Run)
+	loops.Go(func() { l.upgrades.Run(term) })
+	loops.Go(l.runWhenUpgraded(l.Scheduler.Run))
 	loops.Go(l.commitDeletes)
 	loops.Wait()
 }
@@ -75,6 +79,7 @@ func (d *Directory) newLeader(term context.Context) *leader {
 			State: d.state, Peer: options.PeerDirectory, Logger: options.Logger,
 		}),
 	}
+	l.upgrades = d.newUpgradeCoordinator()
 	l.Scheduler = scheduler.New(term, scheduler.Options{
 		Site: options.Endpoint.Site,
 		Policy: planner.Policy{
@@ -100,6 +105,9 @@ func handleAsLeader[Request, Response any](d *Directory, server *rpc.Server, met
 		l := d.leader.Load()
 		if l == nil || l.term.Err() != nil {
 			return response, rpc.ErrNotLeader
+		}
+		if err := l.checkVersionGate(method.Name); err != nil {
+			return response, err
 		}
 		ctx, cancel := context.WithCancel(l.term)
 		defer cancel()

@@ -65,6 +65,7 @@ func (c statusCollector) Collect(collected chan<- prometheus.Metric) {
 	meta := d.state.GetMeta()
 	sessionCount, volumeCount := d.leases.CountSessions()
 	sink.sendFlag("imported", "Whether the directory has imported the other site's state.", meta.IsImported())
+	sink.sendGauge("cluster_version", "The committed cluster version.", float64(meta.ClusterVersion))
 	sink.sendGauge("lease_sessions", "Lease sessions on this member.", float64(sessionCount))
 	sink.sendGauge("leased_volumes", "Volumes with a subscriber on this member.", float64(volumeCount))
 	if l := d.leader.Load(); l != nil {

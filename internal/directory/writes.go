@@ -104,5 +104,8 @@ func (l *leader) sealVolume(ctx context.Context, request rpc.SealVolumeRequest) 
 }
 
 func (l *leader) importFacts(ctx context.Context, request rpc.PushFactsRequest) (rpc.PushFactsResponse, error) {
+	if err := l.upgrades.FollowPeer(ctx, request.ClusterVersion); err != nil {
+		return rpc.PushFactsResponse{}, err
+	}
 	return sitesync.ImportFacts(ctx, l.state, request)
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"strings"
@@ -150,12 +151,12 @@ func (g *Gateway) hasToken(request *fasthttp.RequestCtx) bool {
 
 // verifyID returns errNotFound only with evidence that the ID was never issued.
 func (g *Gateway) verifyID(idText []byte) (objectid.ID, *routes.Key, error) {
-	id, err := objectid.Parse(idText)
-	if err != nil {
+	id, parseErr := objectid.Parse(idText)
+	if errors.Is(parseErr, objectid.ErrMalformed) {
 		return id, nil, errNotFound
 	}
 	key, err := g.routes.FindKey(id.Needle.Volume)
-	if errors.Is(err, routes.ErrUnknownKey) || err == nil && !key.Signer.Verify(id) {
+	if err = cmp.Or(err, parseErr); errors.Is(err, routes.ErrUnknownKey) || err == nil && !key.Signer.Verify(id) {
 		return id, nil, errNotFound
 	}
 	return id, key, err

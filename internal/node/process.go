@@ -62,6 +62,7 @@ func openProcess(config ProcessConfig, role identity.Role, logger *slog.Logger) 
 			return float64(secrets.credentials.NewTLSConfig().Certificates[0].Leaf.NotAfter.Unix())
 		},
 	))
+	p.registerBuildInfo()
 	if p.rpcListener, err = net.Listen("tcp", config.RPCListen); err != nil {
 		return nil, fmt.Errorf("rpc_listen: %w", err)
 	}

@@ -31,6 +31,8 @@ import (
 const (
 	// Length is the number of characters in an ID.
 	Length = volumeLength + 1 + 40
+	// MaxLength bounds the IDs of every format version.
+	MaxLength = 64
 	// MaxSize is the largest object size that an ID can hold.
 	MaxSize = 1<<40 - 1
 
@@ -46,6 +48,9 @@ const (
 
 // ErrMalformed reports text that no version of the store has issued as an ID.
 var ErrMalformed = errors.New("malformed object ID")
+
+// ErrNewerVersion reports text that a newer build may have issued as an ID.
+var ErrNewerVersion = errors.New("object ID has a newer format version than this build supports")
 
 const base32Alphabet = "abcdefghijklmnopqrstuvwxyz234567"
 
@@ -106,7 +111,7 @@ func newDigitValues(alphabet string) (values digitValues) {
 	return values
 }
 
-// decodeDigits fills destination from text, which must have exactly as many bits. Unlike the standard decoders it
+// decodeDigits writes the whole bytes of text to destination, which must have room. Unlike the standard decoders it
 // accepts only one spelling and does not allocate.
 func decodeDigits[Text string | []byte](destination []byte, text Text, values *digitValues, digitBits uint) (isValid bool) {
 	var pending, pendingBits uint
@@ -123,19 +128,20 @@ func decodeDigits[Text string | []byte](destination []byte, text Text, values *d
 	return true
 }
 
-// Parse decodes an ID without verifying its MAC.
+// Parse decodes an ID without verifying its MAC. With ErrNewerVersion it returns the volume, which every version has.
 func Parse[Text string | []byte](text Text) (ID, error) {
-	var decoded [binarySize]byte
+	var decoded [binarySize + (MaxLength-Length)*5/8]byte
 	rest := decoded[8:]
-	if len(text) != Length || text[volumeLength] != '-' ||
+	if len(text) < Length || len(text) > MaxLength || text[volumeLength] != '-' ||
 		!decodeDigits(decoded[:8], text[:volumeLength], &hexValues, 4) || !decodeDigits(rest, text[volumeLength+1:], &base32Values, 5) {
 		return ID{}, ErrMalformed
 	}
+	volume := cluster.VolumeID(binary.BigEndian.Uint64(decoded[:]))
+	if rest[0]>>4 > formatVersion {
+		return ID{Needle: cluster.NeedleKey{Volume: volume}}, ErrNewerVersion
+	}
 	id := ID{
-		Needle: cluster.NeedleKey{
-			Volume:   cluster.VolumeID(binary.BigEndian.Uint64(decoded[:])),
-			Sequence: cluster.Sequence(binary.BigEndian.Uint32(rest[1:])),
-		},
+		Needle:     cluster.NeedleKey{Volume: volume, Sequence: cluster.Sequence(binary.BigEndian.Uint32(rest[1:]))},
 		IsManifest: rest[0]&flagManifest != 0,
 		Size:       int64(rest[5])<<32 | int64(binary.BigEndian.Uint32(rest[6:])),
 		Checksum:   binary.BigEndian.Uint32(rest[10:]),
@@ -146,7 +152,7 @@ func Parse[Text string | []byte](text Text) (ID, error) {
 	} else {
 		id.MediaCode = rest[14]
 	}
-	if id.encode() != decoded { // another version, or flags that no ID has
+	if len(text) != Length || id.encode() != [binarySize]byte(decoded[:]) { // version 0, or flags that no ID has
 		return ID{}, ErrMalformed
 	}
 	return id, nil

@@ -51,6 +51,8 @@ type DirectoryMember struct {
 	Voter        bool   `cbor:"Voter"`
 	Live         bool   `cbor:"Live"`
 	AppliedIndex uint64 `cbor:"AppliedIndex"`
+	// Build is zero if the member has not answered the leader.
+	Build cluster.Build `cbor:"Build"`
 }
 
 // SiteStatusRequest selects the detail of a SiteStatus.
@@ -65,6 +67,7 @@ type SiteStatusRequest struct {
 type SiteStatus struct {
 	Directory MemberStatus `cbor:"Directory"`
 	Link      LinkStatus   `cbor:"Link"`
+	Versions  SiteVersions `cbor:"Versions"`
 	// UploadProblem is empty if this site can take its part in a new volume, and otherwise says why not.
 	UploadProblem string `cbor:"UploadProblem"`
 	// MassFailure is set while so many nodes are failing that their repair is paused.
@@ -127,6 +130,9 @@ type JobStatus struct {
 
 // NodeStatus is one node and its latest heartbeat.
 type NodeStatus struct {
+	// Build is zero if the node has not reported to this leader.
+	Build cluster.Build `cbor:"Build"`
+
 	Node cluster.Node `cbor:"Node"`
 	Verdict
 	Draining bool `cbor:"Draining"`

@@ -36,6 +36,8 @@ const (
 type HeartbeatRequest struct {
 	Node  cluster.Node `cbor:"Node"`
 	Disks []DiskReport `cbor:"Disks"`
+	// Build is the program that the node runs.
+	Build cluster.Build `cbor:"Build"`
 	// Peers has this node's observations of other stores since its previous heartbeat.
 	Peers []PeerReport `cbor:"Peers"`
 	// Removed acknowledges removal orders, including those for copies that did not exist.
@@ -103,6 +105,7 @@ type TrafficReport struct {
 
 // HeartbeatResponse carries the directory's orders. A second live process under one node name gets CodeConflict.
 type HeartbeatResponse struct {
+	ClusterVersion cluster.Version `cbor:"ClusterVersion"`
 	// InventoryNeeded lists the disks whose inventory from this process is not committed. They get no new copies.
 	InventoryNeeded []cluster.DiskID `cbor:"InventoryNeeded"`
 	// ClonedDisks lists the disks that another live node holds. They never count as this node's.

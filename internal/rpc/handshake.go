@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -30,8 +31,8 @@ type Options struct {
 
 // The ALPN names carry the wire format's version.
 const (
-	protocolEncrypted = "haystore/1"
-	protocolPlain     = "haystore-plain/1"
+	protocolEncrypted = "haystore/2"
+	protocolPlain     = "haystore-plain/2"
 	// protocolUrgent is never negotiated. It lets a directory member's handshake pass those of the nodes, which
 	// all dial while an election is needed. It is not authenticated, and grants nothing else.
 	protocolUrgent = "haystore-urgent"
@@ -165,4 +166,11 @@ func (o Options) handshakeAsServer(conn net.Conn, slots *semaphore.Weighted) (*S
 	}
 	_, err = encrypted.Write([]byte{0})
 	return newPlainStream(batcher.Conn), caller, err
+}
+
+// IsHandshakeRefused reports whether a call failed because a running peer sent a TLS alert, as one with another
+// wire protocol does.
+func IsHandshakeRefused(err error) bool {
+	operation, isNetworkError := errors.AsType[*net.OpError](err)
+	return isNetworkError && operation.Op == "remote error"
 }

@@ -67,6 +67,8 @@ type PushFactsRequest struct {
 	Sender PeerIdentity `cbor:"Sender"`
 	Facts  Facts        `cbor:"Facts"`
 	Page   *ScanPage    `cbor:"Page"`
+	// ClusterVersion is the sender's. The receiver commits it first, because the facts may need it.
+	ClusterVersion cluster.Version `cbor:"ClusterVersion,omitempty" since:"2"`
 }
 
 // PushFactsResponse tells the sender which directory committed the request.

@@ -3,6 +3,7 @@
 package replicated
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -123,7 +124,7 @@ func (s *State) AddObserver(observer Observer) (remove func()) {
 
 // Propose commits a command. It returns a rejection as an error.
 func (s *State) Propose(ctx context.Context, command state.Command) (state.Result, error) {
-	entry, err := state.EncodeCommand(command, time.Now())
+	entry, err := state.EncodeCommandAt(cmp.Or(s.GetMeta().ClusterVersion, cluster.OldestWritableVersion), command, time.Now())
 	if err != nil {
 		return state.Result{}, err
 	}

@@ -100,6 +100,7 @@ func (s *Sender) pushFacts(ctx context.Context, facts rpc.Facts, page *rpc.ScanP
 	ctx, cancel := context.WithTimeout(ctx, baseTimeout+time.Duration(byteCount)*time.Second/minBytesPerSecond)
 	defer cancel()
 	request := rpc.PushFactsRequest{Sender: s.local.GetMeta().GetIdentity(), Facts: facts, Page: page}
+	request.ClusterVersion = s.local.GetMeta().ClusterVersion
 	return rpc.PushFacts.CallDirectory(ctx, s.peer, request)
 }
 

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"reflect"
@@ -10,6 +11,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/codec"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -29,7 +31,7 @@ type Result struct {
 	Volume cluster.VolumeID
 }
 
-// envelope is a command in the Raft log, after one byte with FormatVersion.
+// envelope is a command in the Raft log, after one byte with the cluster version under which it was proposed.
 type envelope struct {
 	_        struct{} `cbor:",toarray"`
 	Kind     string
@@ -37,23 +39,35 @@ type envelope struct {
 	Body     cbor.RawMessage
 }
 
-// EncodeCommand returns the log entry for a command. now drives policy and display, never safety.
+// EncodeCommand is EncodeCommandAt for the newest cluster version.
 func EncodeCommand(command Command, now time.Time) ([]byte, error) {
+	return EncodeCommandAt(cluster.NewestVersion, command, now)
+}
+
+// EncodeCommandAt returns a log entry that every build which supports version can apply: it omits newer fields, and
+// refuses a newer kind of command. now drives policy and display, never safety.
+func EncodeCommandAt(version cluster.Version, command Command, now time.Time) ([]byte, error) {
 	kind, isListed := kindsByType[reflect.TypeOf(command)]
 	if !isListed {
 		return nil, fmt.Errorf("command %T is missing from CommandTypes", command)
 	}
-	body, err := cbor.Marshal(command)
+	if required := GetKindVersion(kind); version < required {
+		return nil, rpc.Errorf(rpc.CodeUnavailable, "command %s needs cluster version %d, the committed one is %d", kind, required, version)
+	}
+	body, err := codec.EncodeAtVersion(command, version)
 	if err != nil {
 		return nil, fmt.Errorf("encode %T: %w", command, err)
 	}
 	encoded, err := cbor.Marshal(envelope{Kind: kind, TimeUnix: now.Unix(), Body: body})
-	return append([]byte{FormatVersion}, encoded...), err
+	return append([]byte{byte(version)}, encoded...), err
 }
 
 func decodeCommand(entry []byte) (command Command, timeUnix int64, err error) {
-	if len(entry) == 0 || entry[0] != FormatVersion {
-		return nil, 0, fmt.Errorf("command starts with %.1x, expected format version %d", entry, FormatVersion)
+	if len(entry) == 0 {
+		return nil, 0, errors.New("command is empty")
+	}
+	if err := cluster.GetBuild().CheckVersion(cluster.Version(entry[0])); err != nil {
+		return nil, 0, fmt.Errorf("command: %w", err)
 	}
 	wrapped, err := decodeValue[envelope](entry[1:])
 	if err != nil {
@@ -64,7 +78,7 @@ func decodeCommand(entry []byte) (command Command, timeUnix int64, err error) {
 		return nil, 0, fmt.Errorf("command has the unknown kind %q", wrapped.Kind)
 	}
 	decoded := reflect.New(commandType)
-	if err := decoding.Unmarshal(wrapped.Body, decoded.Interface()); err != nil {
+	if err := codec.DecodeCommand(wrapped.Body, decoded.Interface()); err != nil {
 		return nil, 0, fmt.Errorf("decode command %s: %w", wrapped.Kind, err)
 	}
 	return decoded.Elem().Interface().(Command), wrapped.TimeUnix, nil
@@ -78,6 +92,7 @@ func ApplyCommand(batch *pebble.Batch, entry []byte) (Result, Changes, error) {
 	if err := errors.Join(decodeErr, metaErr); err != nil {
 		return Result{}, Changes{}, err
 	}
+	meta.ClusterVersion = cmp.Or(meta.ClusterVersion, cluster.Version(entry[0]))
 	t := transaction{view: view, batch: batch, nowUnix: timeUnix, meta: meta, disks: map[cluster.DiskID]*Disk{}}
 	if rejection := command.applyTo(&t); rejection != nil {
 		return Result{Rejection: rejection}, Changes{Meta: meta, PreviousVersion: meta.Version}, t.err

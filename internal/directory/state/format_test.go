@@ -73,14 +73,14 @@ func TestUnknownVersionsAreRefused(t *testing.T) {
 	defer batch.Close()
 	entry, err := state.EncodeCommand(state.TrimOutbox{}, time.Time{})
 	require.NoError(t, err)
-	_, _, err = state.ApplyCommand(batch, append([]byte{state.FormatVersion + 1}, entry[1:]...))
-	require.ErrorContains(t, err, "format version")
+	_, _, err = state.ApplyCommand(batch, append([]byte{byte(cluster.NewestVersion + 1)}, entry[1:]...))
+	require.ErrorContains(t, err, "command: cluster version")
 
-	future, err := cbor.Marshal(state.Meta{Format: state.FormatVersion + 1})
+	future, err := cbor.Marshal(state.Meta{ClusterVersion: cluster.NewestVersion + 1})
 	require.NoError(t, err)
 	require.NoError(t, batch.Set([]byte("m"), future, nil))
 	_, _, err = state.ApplyCommand(batch, entry)
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "directory state: cluster version")
 }
 
 func FuzzApplyCommand(f *testing.F) {

@@ -3,7 +3,7 @@
 //
 // A key is one prefix byte followed by big-endian integers or a name. Structured values are CBOR.
 //
-//	m                     Meta, including the format version
+//	m                     Meta, including the cluster version
 //	n name                Node
 //	d disk                Disk
 //	v volume              Volume
@@ -18,15 +18,10 @@ package state
 
 import (
 	"encoding/binary"
-	"fmt"
-
-	"github.com/fxamacker/cbor/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/codec"
 )
-
-// FormatVersion is the version of the keys, values and commands.
-const FormatVersion = 1
 
 const (
 	prefixMeta      = 'm'
@@ -41,9 +36,6 @@ const (
 	prefixRemoval   = 'r'
 	prefixRetired   = 'x'
 )
-
-// decoding lifts the default limit on array lengths, which a large batch of tombstones exceeds.
-var decoding, _ = cbor.DecOptions{MaxArrayElements: 1 << 24, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 
 func makeKey(prefix byte, parts ...uint64) []byte {
 	key := append(make([]byte, 0, 1+8*len(parts)), prefix)
@@ -74,8 +66,6 @@ func getUpperBound(prefix []byte) []byte {
 
 func decodeValue[Value any](encoded []byte) (Value, error) {
 	var value Value
-	if err := decoding.Unmarshal(encoded, &value); err != nil {
-		return value, fmt.Errorf("decode %T: %w", value, err)
-	}
-	return value, nil
+	err := codec.DecodeRecord(encoded, &value)
+	return value, err
 }

@@ -9,7 +9,8 @@ import (
 
 // Meta is the directory's singleton record.
 type Meta struct {
-	Format uint32 `cbor:"Format"`
+	// ClusterVersion is the committed cluster version. It is zero before the first command.
+	ClusterVersion cluster.Version `cbor:"Format"`
 	// Incarnation is zero until the first leader has generated the directory's key.
 	Incarnation cluster.Incarnation `cbor:"Incarnation"`
 	Keys        []cluster.Key       `cbor:"Keys"`

@@ -62,16 +62,14 @@ func listRecords[Record any](view View, prefix byte) (records []Record, err erro
 	return records, err
 }
 
-// GetMeta refuses a state of another format version.
+// GetMeta refuses a state whose cluster version this build does not support.
 func (v View) GetMeta() (Meta, error) {
 	meta, err := getRecord[Meta](v, makeKey(prefixMeta))
-	switch {
-	case err != nil:
+	if err != nil || meta == nil {
 		return Meta{}, err
-	case meta == nil:
-		return Meta{Format: FormatVersion}, nil
-	case meta.Format != FormatVersion:
-		return Meta{}, fmt.Errorf("directory state has format version %d, expected %d", meta.Format, FormatVersion)
+	}
+	if err := cluster.GetBuild().CheckVersion(meta.ClusterVersion); err != nil {
+		return Meta{}, fmt.Errorf("directory state: %w", err)
 	}
 	return *meta, nil
 }

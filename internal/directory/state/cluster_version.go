@@ -1,0 +1,45 @@
+package state
+
+import (
+	"cmp"
+
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+// kindVersions has the first cluster version under which this build proposes a kind of command. It is
+// cluster.Version2 for a kind that is not listed.
+var kindVersions = map[string]cluster.Version{
+	"DeleteNeedles": cluster.Version1,
+	"ImportFacts":   cluster.Version1,
+	"RegisterNode":  cluster.Version1,
+	"RemoveNode":    cluster.Version1,
+	"SetDraining":   cluster.Version1,
+	"SetHealth":     cluster.Version1,
+	"TrimOutbox":    cluster.Version1,
+
+	"RaiseClusterVersion": cluster.Version1,
+}
+
+// GetKindVersion returns the first cluster version under which a kind of command is proposed.
+func GetKindVersion(kind string) cluster.Version { return cmp.Or(kindVersions[kind], cluster.Version2) }
+
+// RaiseClusterVersion commits a cluster version. A build that does not support it cannot open the state afterwards.
+type RaiseClusterVersion struct {
+	Version cluster.Version `cbor:"Version"`
+}
+
+func (c RaiseClusterVersion) applyTo(t *transaction) error {
+	// Not a rejection, which members of different builds would disagree on.
+	t.recordError(cluster.GetBuild().CheckVersion(c.Version))
+	for t.err == nil && t.meta.ClusterVersion < c.Version {
+		t.meta.ClusterVersion++
+		if t.meta.ClusterVersion == cluster.Version2 {
+			t.migrateToVersion2()
+		}
+	}
+	return nil
+}
+
+// migrateToVersion2 runs once on a state of version 1.
+func (t *transaction) migrateToVersion2() {
+}

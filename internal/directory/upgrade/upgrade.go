@@ -1,0 +1,230 @@
+// Package upgrade commits a cluster version once every process of both sites supports it. docs/upgrades.md has the
+// rules.
+package upgrade
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+const (
+	pollInterval = 500 * time.Millisecond
+	pollTimeout  = 2 * time.Second
+)
+
+// Options are the settings and dependencies of a Coordinator.
+type Options struct {
+	// VersionLimit is the newest version that may be committed.
+	VersionLimit cluster.Version
+	// AbsenceTimeout is how long a process that does not answer delays a commit.
+	AbsenceTimeout time.Duration
+	State          *replicated.State
+	Peer           *rpc.DirectoryClient
+	Logger         *slog.Logger
+}
+
+// Coordinator tracks the builds of a site's processes during one term of leadership.
+type Coordinator struct {
+	options   Options
+	startedAt time.Time
+
+	mutex          sync.Mutex
+	nodes, members map[string]observation
+	// peerObstacle says why the other site was not ready when it was last asked.
+	peerObstacle string
+}
+
+// observation is the last answer of a process. Its build is zero if the process refused the handshake.
+type observation struct {
+	build      cluster.Build
+	observedAt time.Time
+}
+
+// NewCoordinator returns the coordinator for a term that begins now.
+func NewCoordinator(options Options) *Coordinator {
+	return &Coordinator{options: options, startedAt: time.Now(), nodes: map[string]observation{}, members: map[string]observation{}}
+}
+
+// AdmitNode records the build in a node's heartbeat, unless it does not support the committed version.
+func (c *Coordinator) AdmitNode(name string, build cluster.Build) error {
+	if err := build.CheckVersion(c.options.State.GetMeta().ClusterVersion); err != nil && build != (cluster.Build{}) {
+		return rpc.Errorf(rpc.CodeConflict, "%v: upgrade node %q", err, name)
+	}
+	c.recordBuild(c.nodes, name, build)
+	return nil
+}
+
+func (c *Coordinator) recordBuild(observations map[string]observation, name string, build cluster.Build) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	observations[name] = observation{build: build, observedAt: time.Now()}
+}
+
+// FillStatus sets the fields of status that concern builds and versions.
+func (c *Coordinator) FillStatus(status *rpc.SiteStatus) {
+	status.Versions = c.GetVersions()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := range status.Nodes {
+		status.Nodes[index].Build = c.nodes[status.Nodes[index].Node.Name].build
+	}
+	for index, member := range status.Directory.Members {
+		status.Directory.Members[index].Build = c.members[member.Name].build
+	}
+}
+
+// GetVersions returns the progress of this site.
+func (c *Coordinator) GetVersions() rpc.SiteVersions {
+	result := c.getMemberSupport().restrictTo("node", c.listNodes(), c.options.AbsenceTimeout)
+	versions := rpc.SiteVersions{Committed: c.options.State.GetMeta().ClusterVersion}
+	versions.Supported = max(versions.Committed, result.version)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if versions.Supported > versions.Committed {
+		versions.Obstacle = c.peerObstacle
+	} else if versions.Committed < cluster.NewestVersion {
+		versions.Obstacle = result.obstacle
+	}
+	return versions
+}
+
+func (c *Coordinator) getMemberSupport() support {
+	var members []process
+	for _, member := range c.options.State.Group.GetStatus().Members {
+		members = append(members, process{name: member.Name})
+	}
+	c.addObservations(members, c.members)
+	limit := support{min(c.options.VersionLimit, cluster.NewestVersion), fmt.Sprintf("directory.max_cluster_version is %d", c.options.VersionLimit)}
+	return limit.restrictTo("directory member", members, c.options.AbsenceTimeout)
+}
+
+func (c *Coordinator) listNodes() (nodes []process) {
+	c.options.State.ReadTopology(func(topology *replicated.Topology) {
+		for name, node := range topology.Nodes {
+			if !node.Removed {
+				nodes = append(nodes, process{name: name, endpoint: node.Node.Endpoint})
+			}
+		}
+	})
+	c.addObservations(nodes, c.nodes)
+	return nodes
+}
+
+func (c *Coordinator) addObservations(processes []process, observations map[string]observation) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := range processes {
+		observed, exists := observations[processes[index].name]
+		if !exists {
+			observed.observedAt = c.startedAt
+		}
+		processes[index].build, processes[index].silence = observed.build, time.Since(observed.observedAt)
+	}
+}
+
+// FollowPeer commits a version that the other site has committed. The other site has asked about this site's nodes
+// before, and may already use the version, so only the members count, which have to apply the command.
+func (c *Coordinator) FollowPeer(ctx context.Context, version cluster.Version) error {
+	if version <= c.options.State.GetMeta().ClusterVersion {
+		return nil
+	}
+	if members := c.getMemberSupport(); members.version < version {
+		return rpc.Errorf(rpc.CodeUnavailable, "cannot follow the other site to cluster version %d: this directory supports %d", version, members.version)
+	}
+	return c.commitVersion(ctx, version)
+}
+
+func (c *Coordinator) commitVersion(ctx context.Context, version cluster.Version) error {
+	if version <= c.options.State.GetMeta().ClusterVersion {
+		return nil
+	}
+	_, err := c.options.State.Propose(ctx, state.RaiseClusterVersion{Version: version})
+	if err == nil {
+		c.options.Logger.Info("committed cluster version", "cluster_version", version)
+	}
+	return err
+}
+
+// AwaitVersion returns true once version is committed, or false when ctx ends.
+func (c *Coordinator) AwaitVersion(ctx context.Context, version cluster.Version) bool {
+	for ctx.Err() == nil && c.options.State.GetMeta().ClusterVersion < version {
+		wakeup.Sleep(ctx, pollInterval)
+	}
+	return ctx.Err() == nil
+}
+
+// Run polls the processes that send no heartbeat, and commits versions, until ctx ends.
+func (c *Coordinator) Run(ctx context.Context) {
+	for ; ctx.Err() == nil; wakeup.Sleep(ctx, pollInterval) {
+		c.pollProcesses(ctx)
+		if !c.isUpgradePending() {
+			continue
+		}
+		if versions := c.GetVersions(); versions.Supported > versions.Committed {
+			obstacle := ""
+			if err := c.negotiateVersion(ctx, versions.Supported); err != nil {
+				obstacle = err.Error()
+			}
+			c.mutex.Lock()
+			c.peerObstacle = obstacle
+			c.mutex.Unlock()
+		}
+	}
+}
+
+func (c *Coordinator) isUpgradePending() bool {
+	return c.getMemberSupport().version > c.options.State.GetMeta().ClusterVersion
+}
+
+// pollProcesses asks the members for their builds. During an upgrade it also calls the silent nodes, because one
+// whose build has another wire protocol can send no heartbeat, and must not count as absent.
+func (c *Coordinator) pollProcesses(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	client := c.options.Peer.Client
+	for _, member := range c.options.State.Group.GetStatus().Members {
+		calls.Go(func() {
+			endpoint := cluster.Endpoint{Site: client.GetIdentity().Site, Address: member.Address}
+			if build, err := rpc.GetMemberBuild.Call(ctx, client, endpoint, rpc.Empty{}); err == nil || rpc.IsHandshakeRefused(err) {
+				c.recordBuild(c.members, member.Name, build)
+			}
+		})
+	}
+	if !c.isUpgradePending() {
+		return
+	}
+	for _, node := range c.listNodes() {
+		if node.silence > 2*rpc.HeartbeatInterval || node.build == (cluster.Build{}) {
+			calls.Go(func() {
+				if _, err := rpc.Ping.Call(ctx, client, node.endpoint, rpc.Empty{}); rpc.IsHandshakeRefused(err) {
+					c.recordBuild(c.nodes, node.name, cluster.Build{})
+				}
+			})
+		}
+	}
+}
+
+// negotiateVersion commits the newest version that both sites support.
+func (c *Coordinator) negotiateVersion(ctx context.Context, supported cluster.Version) error {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	peer, err := rpc.GetSiteVersions.CallDirectory(ctx, c.options.Peer, rpc.Empty{})
+	if err != nil {
+		return fmt.Errorf("the other site is unreachable or runs an older build: %w", err)
+	}
+	if err := c.commitVersion(ctx, min(supported, peer.Supported)); err != nil || peer.Supported >= supported {
+		return err
+	}
+	return fmt.Errorf("the other site supports only cluster version %d", peer.Supported)
+}
