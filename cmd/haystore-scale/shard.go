@@ -61,7 +61,9 @@ func newShard(m model, config node.ProcessConfig, options shardOptions) (*shard,
 	if err != nil {
 		return nil, err
 	}
-	m.NodeAddress = getNodeAddress(config)
+	if m.NodeAddress, err = startNodeServer(rpcOptions, config.DirectoryMembers[0]); err != nil {
+		return nil, err
+	}
 	s := &shard{
 		model: m, options: options, config: config, rpcOptions: rpcOptions, site: rpcOptions.Credentials.Identity.Site,
 		firstNode: options.index * m.NodeCount / options.count, cancelNodes: func() {},

@@ -50,8 +50,9 @@ func newShowNodeCommand(flags *adminFlags) *cobra.Command {
 func newDrainCommand(flags *adminFlags) *cobra.Command {
 	command := &cobra.Command{Use: "drain NODE", Short: "Move a node's copies to other nodes, and give it no new ones"}
 	waits := command.Flags().Bool("wait", false, "show the progress, and return when the node holds no copies")
+	isForced := command.Flags().Bool("force", false, "drain even if the site is left with too few machines for uploads")
 	return flags.bindProcess(command, func(ctx context.Context, session *adminSession, site cluster.Site, name string) error {
-		if err := session.client.SetDraining(ctx, site, name, true); err != nil || !*waits {
+		if err := session.client.SetDraining(ctx, site, name, true, *isForced); err != nil || !*waits {
 			return session.reportResult(err, "%s is draining", name)
 		}
 		err := session.waitForCondition(ctx, true, func() (string, error) {
@@ -71,7 +72,7 @@ func newDrainCommand(flags *adminFlags) *cobra.Command {
 func newUndrainCommand(flags *adminFlags) *cobra.Command {
 	command := &cobra.Command{Use: "undrain NODE", Short: "End a drain, so that the node takes copies again"}
 	return flags.bindProcess(command, func(ctx context.Context, session *adminSession, site cluster.Site, name string) error {
-		return session.reportResult(session.client.SetDraining(ctx, site, name, false), "%s takes copies again", name)
+		return session.reportResult(session.client.SetDraining(ctx, site, name, false, false), "%s takes copies again", name)
 	})
 }
 
@@ -81,8 +82,9 @@ func newRemoveNodeCommand(flags *adminFlags) *cobra.Command {
 		Short: "Forget a node that is drained or down",
 		Long:  "Forget a node that is drained or down. Any copies that it still has are rebuilt on other nodes at once.",
 	}
+	isForced := command.Flags().Bool("force", false, "remove the node even if it may hold the last copy of some objects")
 	return flags.bindProcess(command, func(ctx context.Context, session *adminSession, site cluster.Site, name string) error {
-		return session.reportResult(session.client.RemoveNode(ctx, site, name), "%s is removed from site %s", name, site)
+		return session.reportResult(session.client.RemoveNode(ctx, site, name, *isForced), "%s is removed from site %s", name, site)
 	})
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/mipic/haystore/internal/admin"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
-	"github.com/mipic/haystore/internal/wakeup"
 )
 
 const (
@@ -95,7 +94,7 @@ func newAuditCommand(flags *adminFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "audit",
 		Short: "List the volumes that lack copies, and why",
-		Long:  "List the volumes that lack copies, and why. The exit code is 0 only if the sites have counted all their volumes and none lacks a copy.",
+		Long:  "List the volumes that lack copies, and why. The exit code is 0 only if the stores have confirmed every copy since the command began.",
 		Args:  cobra.NoArgs,
 	}
 	command.Flags().BoolVar(&printsJSON, "json", false, "print a JSON array")
@@ -103,21 +102,10 @@ func newAuditCommand(flags *adminFlags) *cobra.Command {
 	return flags.bindSession(command, func(ctx context.Context, session *adminSession, _ []string) error {
 		var shortfalls []admin.Shortfall
 		var err error
-		for ; ; wakeup.Sleep(ctx, time.Second) {
-			// The survey is checked before the list is read: in the other order, an empty list could precede its end.
-			surveyErr := session.waitForCondition(ctx, waits, func() (string, error) { return session.describeSurvey(ctx, waits) })
-			if _, isUnmet := errors.AsType[unmetConditionError](surveyErr); surveyErr != nil && !isUnmet {
-				return surveyErr
-			}
-			var bySite [2][]admin.Shortfall
-			err = errors.Join(surveyErr, session.runInSites(func(site cluster.Site) (err error) {
-				bySite[site], err = session.client.ListShortfalls(ctx, site)
-				return err
-			}))
-			// A volume may have begun to lack a copy since the survey.
-			if shortfalls = slices.Concat(bySite[:]...); !waits || err != nil || len(shortfalls) == 0 {
-				break
-			}
+		if waits {
+			err = session.waitForCondition(ctx, true, func() (string, error) { return session.describeAuditObstacle(ctx) })
+		} else {
+			shortfalls, err = session.listShortfalls(ctx)
 		}
 		if len(shortfalls) > 0 {
 			err = errors.Join(fmt.Errorf("%d volumes lack copies", len(shortfalls)), err)
@@ -134,26 +122,54 @@ func newAuditCommand(flags *adminFlags) *cobra.Command {
 	})
 }
 
-// describeSurvey returns "" if the sites have counted their copies and, if needsAllCopies is set, miss none.
-func (s *adminSession) describeSurvey(ctx context.Context, needsAllCopies bool) (string, error) {
+// checkAuditable spares the long timeout of an audit that cannot succeed.
+func checkAuditable(site admin.Site) error {
+	switch {
+	case site.Error != "":
+		return errors.New(site.Error)
+	case !site.Directory.Imported:
+		return errors.New("the directory is importing the other site's state")
+	}
+	return nil
+}
+
+func (s *adminSession) listShortfalls(ctx context.Context) ([]admin.Shortfall, error) {
+	status, err := s.client.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var bySite [2][]admin.Shortfall
+	err = s.runInSites(func(site cluster.Site) (err error) {
+		if err = checkAuditable(status.Sites[site]); err == nil {
+			bySite[site], err = s.client.ListShortfalls(ctx, site)
+		}
+		return err
+	})
+	return slices.Concat(bySite[:]...), err
+}
+
+// describeAuditObstacle returns "" if an audit of each site finds nothing.
+func (s *adminSession) describeAuditObstacle(ctx context.Context) (string, error) {
 	status, err := s.client.GetStatus(ctx)
 	if err != nil {
 		return "", err
 	}
-	for _, name := range s.sites {
-		site := status.Sites[name]
-		switch shortCount := site.Volumes.Degraded + site.Volumes.AtRisk + site.Volumes.Unreadable; {
-		case site.Error != "":
-			return fmt.Sprintf("site %s: %s", name, site.Error), nil
-		case !site.Directory.Imported:
-			return fmt.Sprintf("site %s is importing the other site's state", name), nil
-		case site.Volumes.Surveying:
-			return fmt.Sprintf("site %s is still counting its copies", name), nil
-		case needsAllCopies && shortCount > 0:
-			return fmt.Sprintf("site %s has %d volumes that lack copies", name, shortCount), nil
+	obstacle := s.runInSites(func(site cluster.Site) error {
+		if err := checkAuditable(status.Sites[site]); err != nil {
+			return err
 		}
+		page, err := s.client.GetAuditPage(ctx, site, "")
+		if err != nil || len(page.Volumes) == 0 {
+			return err
+		}
+		counts, first := status.Sites[site].Volumes, page.Volumes[0]
+		count := max(int64(len(page.Volumes)), counts.Degraded+counts.AtRisk+counts.Unreadable)
+		return fmt.Errorf("%d volumes lack copies, such as %s: %s", count, first.Volume, first.Reason)
+	})
+	if obstacle == nil {
+		return "", nil
 	}
-	return "", nil
+	return obstacle.Error(), nil
 }
 
 func printShortfalls(table admin.Table, shortfalls []admin.Shortfall) error {

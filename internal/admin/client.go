@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -67,6 +68,11 @@ func send[T any](ctx context.Context, c *Client, groups []*nodeGroup, r request)
 
 func sendToSite[T any](ctx context.Context, c *Client, site cluster.Site, method, path string, body any) (T, error) {
 	return send[T](ctx, c, c.groupsBySite[site], request{method, "/sites/" + site.String() + path, callTimeout, body})
+}
+
+// sendAudited is sendToSite for an endpoint that waits for an audit.
+func sendAudited[T any](ctx context.Context, c *Client, site cluster.Site, method, path string) (T, error) {
+	return send[T](ctx, c, c.groupsBySite[site], request{method: method, path: "/sites/" + site.String() + path, timeout: auditTimeout})
 }
 
 // GetStatus asks one node of each site at once, so that the result covers both sites while the link is down. It
@@ -156,10 +162,15 @@ func (c *Client) RunOperation(ctx context.Context, site cluster.Site, operation 
 	})
 }
 
+// GetAuditPage starts an audit of site if cursor is empty, and otherwise continues one.
+func (c *Client) GetAuditPage(ctx context.Context, site cluster.Site, cursor string) (AuditPage, error) {
+	return sendAudited[AuditPage](ctx, c, site, http.MethodGet, "/audit?cursor="+url.QueryEscape(cursor))
+}
+
 // ListShortfalls returns the volumes that lack copies in site.
 func (c *Client) ListShortfalls(ctx context.Context, site cluster.Site) (shortfalls []Shortfall, err error) {
 	for cursor := ""; ; {
-		page, err := sendToSite[AuditPage](ctx, c, site, http.MethodGet, "/audit?cursor="+url.QueryEscape(cursor), nil)
+		page, err := c.GetAuditPage(ctx, site, cursor)
 		if shortfalls, cursor = append(shortfalls, page.Volumes...), page.Next; err != nil || cursor == "" {
 			return shortfalls, err
 		}
@@ -168,7 +179,7 @@ func (c *Client) ListShortfalls(ctx context.Context, site cluster.Site) (shortfa
 
 // CheckRestart asks whether the node or directory member may stop now.
 func (c *Client) CheckRestart(ctx context.Context, site cluster.Site, name string) (RestartCheck, error) {
-	return sendToSite[RestartCheck](ctx, c, site, http.MethodGet, "/restart-checks/"+url.PathEscape(name), nil)
+	return sendAudited[RestartCheck](ctx, c, site, http.MethodGet, "/restart-checks/"+url.PathEscape(name))
 }
 
 // GetNode returns a node with all its disks.
@@ -177,17 +188,18 @@ func (c *Client) GetNode(ctx context.Context, site cluster.Site, name string) (N
 }
 
 // SetDraining starts or stops moving a node's copies away.
-func (c *Client) SetDraining(ctx context.Context, site cluster.Site, name string, isDraining bool) error {
+func (c *Client) SetDraining(ctx context.Context, site cluster.Site, name string, isDraining, isForced bool) error {
 	method := http.MethodDelete
 	if isDraining {
 		method = http.MethodPut
 	}
-	return c.sendChange(ctx, site, method, "/nodes/"+url.PathEscape(name)+"/drain", nil)
+	return c.sendChange(ctx, site, method, "/nodes/"+url.PathEscape(name)+"/drain?force="+strconv.FormatBool(isForced), nil)
 }
 
-// RemoveNode unregisters a node that is drained or down.
-func (c *Client) RemoveNode(ctx context.Context, site cluster.Site, name string) error {
-	return c.sendChange(ctx, site, http.MethodDelete, "/nodes/"+url.PathEscape(name), nil)
+// RemoveNode unregisters a node that is drained or down. isForced gives up any last copies on it.
+func (c *Client) RemoveNode(ctx context.Context, site cluster.Site, name string, isForced bool) error {
+	_, err := sendAudited[rpc.Empty](ctx, c, site, http.MethodDelete, "/nodes/"+url.PathEscape(name)+"?force="+strconv.FormatBool(isForced))
+	return err
 }
 
 // AddMember admits a directory member under a new name.

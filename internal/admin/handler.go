@@ -20,6 +20,8 @@ const (
 	sitePath = apiPath + "/sites/{site}"
 	// callTimeout covers an election in the directory.
 	callTimeout = 5 * time.Second
+	// auditTimeout covers a leader's first audit, which reads the records of every disk.
+	auditTimeout = 30 * time.Second
 )
 
 // Options are the dependencies of the API.
@@ -50,10 +52,10 @@ var endpoints = []endpoint{
 	{"GET " + apiPath + "/objects", listTimeout, (*server).serveObjects},
 	{"PUT " + sitePath + "/operations/{id}", callTimeout, bindSite(startOperation)},
 	{"GET " + sitePath + "/operations/{id}", callTimeout, bindSite(getOperation)},
-	{"GET " + sitePath + "/audit", callTimeout, bindSite(auditVolumes)},
-	{"GET " + sitePath + "/restart-checks/{name}", callTimeout, bindSite(checkRestart)},
+	{"GET " + sitePath + "/audit", auditTimeout, bindSite(auditVolumes)},
+	{"GET " + sitePath + "/restart-checks/{name}", auditTimeout, bindSite(checkRestart)},
 	{"GET " + sitePath + "/nodes/{name}", callTimeout, bindSite(getNode)},
-	{"DELETE " + sitePath + "/nodes/{name}", callTimeout, bindSite(removeNode)},
+	{"DELETE " + sitePath + "/nodes/{name}", auditTimeout, bindSite(removeNode)},
 	{"PUT " + sitePath + "/nodes/{name}/drain", callTimeout, bindSite(setDraining)},
 	{"DELETE " + sitePath + "/nodes/{name}/drain", callTimeout, bindSite(setDraining)},
 	{"PUT " + sitePath + "/members/{name}", callTimeout, bindSite(addMember)},

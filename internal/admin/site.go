@@ -54,6 +54,9 @@ type Shortfall struct {
 	Nominal  int    `json:"nominal"`
 	Reason   string `json:"reason"`
 	Repair   string `json:"repair,omitempty"`
+	// MissingNeedles and Unconfirmed are explained in rpc.Shortfall.
+	MissingNeedles int  `json:"missing_needles,omitempty"`
+	Unconfirmed    bool `json:"unconfirmed,omitempty"`
 }
 
 type memberRequest struct {
@@ -130,6 +133,7 @@ func auditVolumes(r *http.Request, directory *rpc.DirectoryClient) (_ any, err e
 		page.Volumes = append(page.Volumes, Shortfall{
 			Site: directory.Members[0].Site.String(), Volume: volume.Volume.String(), Reason: volume.Reason, Repair: volume.Repair,
 			Readable: volume.ReadableCount, Required: volume.RequiredCount, Nominal: volume.NominalCount,
+			MissingNeedles: volume.MissingCount, Unconfirmed: volume.IsUnconfirmed,
 		})
 	}
 	if response.More {
@@ -151,12 +155,15 @@ func getNode(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
 	return convertNode(site.Nodes[0]), nil
 }
 
+func isForced(r *http.Request) bool { return r.URL.Query().Get("force") == "true" }
+
 func setDraining(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
-	return rpc.DrainNode.CallDirectory(r.Context(), directory, rpc.DrainNodeRequest{Name: r.PathValue("name"), Draining: r.Method == http.MethodPut})
+	request := rpc.DrainNodeRequest{Name: r.PathValue("name"), Draining: r.Method == http.MethodPut, Force: isForced(r)}
+	return rpc.DrainNode.CallDirectory(r.Context(), directory, request)
 }
 
 func removeNode(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
-	return rpc.RemoveNode.CallDirectory(r.Context(), directory, rpc.NameRequest{Name: r.PathValue("name")})
+	return rpc.RemoveNode.CallDirectory(r.Context(), directory, rpc.RemoveNodeRequest{Name: r.PathValue("name"), Force: isForced(r)})
 }
 
 func addMember(r *http.Request, directory *rpc.DirectoryClient) (any, error) {

@@ -33,7 +33,15 @@ type Site struct {
 	// Traffic has the sums of the gateways' rates, and the medians of their latencies.
 	Traffic Traffic `json:"traffic"`
 	Usage
-	Nodes []Node `json:"nodes"`
+	Nodes    []Node    `json:"nodes"`
+	Warnings []Warning `json:"warnings,omitempty"`
+}
+
+// Warning is rpc.Warning.
+type Warning struct {
+	Node string `json:"node"`
+	Path string `json:"disk,omitempty"`
+	Text string `json:"text"`
 }
 
 // Directory is a site's Raft group.
@@ -75,14 +83,16 @@ type Link struct {
 
 // Volumes is rpc.VolumeCounts.
 type Volumes struct {
-	Unsealed   int64 `json:"unsealed"`
-	Replicated int64 `json:"replicated"`
-	Striped    int64 `json:"striped"`
-	Empty      int64 `json:"empty"`
-	Degraded   int64 `json:"degraded"`
-	AtRisk     int64 `json:"at_risk"`
-	Unreadable int64 `json:"unreadable"`
-	Surveying  bool  `json:"surveying"`
+	Unsealed    int64 `json:"unsealed"`
+	Replicated  int64 `json:"replicated"`
+	Striped     int64 `json:"striped"`
+	Empty       int64 `json:"empty"`
+	Degraded    int64 `json:"degraded"`
+	AtRisk      int64 `json:"at_risk"`
+	Unreadable  int64 `json:"unreadable"`
+	Surveying   bool  `json:"surveying"`
+	Incomplete  int64 `json:"incomplete"`
+	Unconfirmed int64 `json:"unconfirmed"`
 }
 
 // Jobs is rpc.JobSummary.
@@ -183,6 +193,9 @@ func convertSite(site rpc.SiteStatus) Site {
 	}
 	for _, node := range site.Nodes {
 		converted.Nodes = append(converted.Nodes, convertNode(node))
+	}
+	for _, warning := range site.Warnings {
+		converted.Warnings = append(converted.Warnings, Warning(warning))
 	}
 	converted.Traffic, converted.Usage = sumNodes(converted.Nodes)
 	return converted

@@ -15,7 +15,7 @@ import (
 type Summary struct {
 	// Uploads is "accepted", "limited" (to the volumes that are already open) or "refused".
 	Uploads Finding `json:"uploads"`
-	// Data is "safe", "degraded", "at risk", "unreadable" or "unknown".
+	// Data is "safe", "unconfirmed", "degraded", "at risk", "incomplete", "unreadable" or "unknown".
 	Data Finding `json:"data"`
 	// Link is "up", "down" or "unknown".
 	Link Finding `json:"link"`
@@ -23,6 +23,8 @@ type Summary struct {
 	Processes Finding `json:"processes"`
 	// Unhealthy lists the nodes, disks and directory members that are not healthy, worst first.
 	Unhealthy []UnhealthyPart `json:"unhealthy"`
+	// Warnings lists conditions that need an operator, although their nodes and disks stay in use.
+	Warnings []UnhealthyPart `json:"warnings"`
 }
 
 // Severity is how urgently a finding needs an operator.
@@ -53,6 +55,7 @@ type UnhealthyPart struct {
 func summarizeStatus(status Status) Summary {
 	summary := Summary{Uploads: evaluateUploads(status), Data: evaluateData(status.Sites), Link: evaluateLink(status), Unhealthy: listUnhealthyParts(status.Sites)}
 	summary.Processes = evaluateProcesses(status.Sites, summary.Unhealthy)
+	summary.Warnings = listWarnings(status.Sites)
 	return summary
 }
 
@@ -103,17 +106,14 @@ func evaluateData(sites [2]Site) Finding {
 	})
 	findings := slices.DeleteFunc([]Finding{
 		{"unreadable", SeverityCritical, describeCount(func(v Volumes) int64 { return v.Unreadable }, "with too few copies to read there")},
+		{"incomplete", SeverityCritical, describeCount(func(v Volumes) int64 { return v.Incomplete }, "with missing needles")},
 		{"at risk", SeverityCritical, describeCount(func(v Volumes) int64 { return v.AtRisk }, "with no spare copy there")},
 		{"degraded", SeverityWarning, describeCount(func(v Volumes) int64 { return v.Degraded }, "short of a fragment")},
+		{"unconfirmed", SeverityWarning, describeCount(func(v Volumes) int64 { return v.Unconfirmed }, "sealed without an answer from each write replica")},
 		{"unknown", SeverityWarning, unknown},
 	}, func(finding Finding) bool { return finding.Detail == "" })
 	if len(findings) == 0 {
-		detail := "every volume has all its copies in both sites"
-		isSuspect := func(node Node) bool { return node.Health == cluster.Suspect.String() && node.CopyCount > 0 }
-		if slices.ContainsFunc(slices.Concat(sites[0].Nodes, sites[1].Nodes), isSuspect) {
-			detail = "no copy is missing, but some are on suspect nodes"
-		}
-		return Finding{"safe", SeverityOK, detail}
+		return Finding{"safe", SeverityOK, "every volume has all its copies in both sites"}
 	}
 	worst := findings[0]
 	for _, other := range findings[1:] {
@@ -150,10 +150,9 @@ func listUnhealthyParts(sites [2]Site) []UnhealthyPart {
 		for _, node := range site.Nodes {
 			if !node.IsHealthy() {
 				parts = append(parts, UnhealthyPart{Site: site.Name, Name: node.Name, Verdict: node.Verdict})
-				continue
 			}
 			for _, disk := range node.Disks {
-				if !disk.IsHealthy() {
+				if !disk.IsHealthy() && (node.IsHealthy() || disk.Health == cluster.Down.String()) {
 					parts = append(parts, UnhealthyPart{Site: site.Name, Name: node.Name, Disk: cmp.Or(disk.Path, disk.ID), Verdict: disk.Verdict})
 				}
 			}
@@ -162,6 +161,19 @@ func listUnhealthyParts(sites [2]Site) []UnhealthyPart {
 	worstFirst := []string{string(MemberUnreachable), cluster.Down.String(), cluster.Suspect.String(), string(MemberRecovering), string(MemberLearner), cluster.Probation.String()}
 	slices.SortStableFunc(parts, func(left, right UnhealthyPart) int {
 		return cmp.Compare(slices.Index(worstFirst, left.Health), slices.Index(worstFirst, right.Health))
+	})
+	return parts
+}
+
+func listWarnings(sites [2]Site) []UnhealthyPart {
+	parts := []UnhealthyPart{}
+	for _, site := range sites {
+		for _, warning := range site.Warnings {
+			parts = append(parts, UnhealthyPart{Site: site.Name, Name: warning.Node, Disk: warning.Path, Verdict: Verdict{Health: "warning", Evidence: warning.Text}})
+		}
+	}
+	slices.SortStableFunc(parts, func(left, right UnhealthyPart) int {
+		return cmp.Or(cmp.Compare(left.Site, right.Site), cmp.Compare(left.formatName(), right.formatName()))
 	})
 	return parts
 }

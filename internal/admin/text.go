@@ -42,7 +42,7 @@ func (s Status) WriteText(output io.Writer) error {
 		}
 		table.AddRow(cells...)
 	}
-	addUnhealthyParts(table, s.Summary.Unhealthy)
+	addUnhealthyParts(table, slices.Concat(s.Summary.Unhealthy, s.Summary.Warnings))
 	addJobs(table, s.Sites)
 	return table.Flush()
 }

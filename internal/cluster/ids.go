@@ -108,6 +108,12 @@ func (d DiskID) String() string    { return formatID(d) }
 func (p ProcessID) String() string { return formatID(p) }
 func (j JobID) String() string     { return formatID(j) }
 
+// DeriveID returns the nonzero ID under which claimant keeps a disk whose own ID another disk has too.
+func (d DiskID) DeriveID(claimant string) DiskID {
+	digest := sha256.Sum256([]byte(d.String() + claimant))
+	return DiskID(binary.BigEndian.Uint64(digest[:]) | 1)
+}
+
 // NewRandomID returns a nonzero identifier from the system's random source.
 func NewRandomID[T ~uint64]() T {
 	var random [8]byte

@@ -80,6 +80,12 @@ type nodeState struct {
 	// busyAt, overloadedAt and pausedAt are the times of the latest heartbeats that reported each state.
 	busyAt, overloadedAt, pausedAt time.Time
 
+	// problem is what the latest heartbeat reported.
+	problem string
+	// unreachableSince is the time of the first of an unbroken series of failed probes, and probeError the latest error.
+	unreachableSince time.Time
+	probeError       error
+
 	accusations []accusation
 	rates       siteRates
 	// fault belongs to the evaluation in progress.
@@ -150,6 +156,10 @@ func (d *Detector) ObserveHeartbeat(heartbeat rpc.HeartbeatRequest, now time.Tim
 			node.episodeFault = faultLost
 		}
 	}
+	if node.isSilent(now) {
+		node.probeError = nil
+	}
+	node.problem = heartbeat.Problem
 	node.process, node.isHeard, node.heardAt, node.silentAt = heartbeat.Node.Process, true, now, now.Add(silenceTimeout)
 	// A busy node whose timers are late is overloaded, even if its queue is in internal calls that the gateway does not measure.
 	if heartbeat.IsOverloaded || heartbeat.IsBusy && heartbeat.WasPaused {
@@ -175,6 +185,16 @@ func (d *Detector) ObserveHeartbeat(heartbeat rpc.HeartbeatRequest, now time.Tim
 		disk.observeReport(report, d.baseline, d.config.SlowSync.Get(), now)
 	}
 	d.observeReports(reporterID{site: d.site, machine: cmp.Or(heartbeat.Node.Machine, name)}, heartbeat.Peers, now)
+}
+
+// ObserveProbe records the outcome of a call from the leader to a node's address.
+func (d *Detector) ObserveProbe(name string, err error, now time.Time) {
+	if node := d.nodesByName[name]; node != nil {
+		if node.probeError == nil {
+			node.unreachableSince = now
+		}
+		node.probeError = err
+	}
 }
 
 // ObservePeerReports records the reports of one node of the other site. Those on its own site are ignored.
@@ -273,6 +293,12 @@ func (d *Detector) findFaults(now time.Time, elapsed time.Duration) {
 func (n *nodeState) findFault(rates siteRates, now time.Time) fault {
 	if n.isSilent(now) {
 		return fault{faultLost, fmt.Sprintf("no heartbeat for %s", now.Sub(n.heardAt).Round(100*time.Millisecond))}
+	}
+	if n.probeError != nil && now.Sub(n.unreachableSince) >= overloadedSilenceTimeout {
+		return fault{faultLost, fmt.Sprintf("sends heartbeats, but does not answer at its address: %v", n.probeError)}
+	}
+	if n.problem != "" {
+		return fault{faultSlow, n.problem}
 	}
 	mountedCount, faultyCount := 0, 0
 	var evidence string

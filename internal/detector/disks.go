@@ -78,6 +78,8 @@ func (s *diskState) observeReport(report rpc.DiskReport, baseline, slowSync time
 		if report.OldestPending >= hungAfter {
 			s.fault.kind = faultLost
 		}
+	case report.Problem != "":
+		s.fault = fault{faultSlow, report.Problem}
 	case s.isPersistentlySlow(now):
 		s.fault = fault{faultSlow, fmt.Sprintf("disk %s syncs in %s, most disks of the site within %s",
 			report.Path, roundDuration(report.SyncLatency), roundDuration(baseline))}

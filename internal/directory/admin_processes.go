@@ -3,12 +3,10 @@ package directory
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/consensus"
-	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/rpc"
@@ -19,11 +17,24 @@ func (l *leader) newUnknownNameError(kind, name string) error {
 }
 
 func (l *leader) drainNode(ctx context.Context, request rpc.DrainNodeRequest) (rpc.Empty, error) {
+	l.drainMutex.Lock()
+	defer l.drainMutex.Unlock()
+	if disks := l.ListNodeDisks(request.Name); request.Draining && !request.Force && len(disks) > 0 {
+		if count := l.CountMachinesWithout(disks); count < cluster.ReplicasPerSite {
+			return rpc.Empty{}, rpc.Errorf(rpc.CodeConflict, "draining node %q would leave site %s with %d of the %d machines that uploads and repairs need; --force drains it anyway",
+				request.Name, l.options.Endpoint.Site, count, cluster.ReplicasPerSite)
+		}
+	}
 	_, err := l.state.Propose(ctx, state.SetDraining{Node: request.Name, Draining: request.Draining})
 	return rpc.Empty{}, err
 }
 
-func (l *leader) removeNode(ctx context.Context, request rpc.NameRequest) (rpc.Empty, error) {
+func (l *leader) removeNode(ctx context.Context, request rpc.RemoveNodeRequest) (rpc.Empty, error) {
+	if disks := l.ListNodeDisks(request.Name); !request.Force && len(disks) > 0 {
+		if err := l.checkDispensable(ctx, fmt.Sprintf("node %q", request.Name), disks); err != nil {
+			return rpc.Empty{}, err
+		}
+	}
 	_, err := l.state.Propose(ctx, state.RemoveNode{Node: request.Name, IsSilent: l.IsSilent(request.Name)})
 	return rpc.Empty{}, err
 }
@@ -36,14 +47,14 @@ func (l *leader) removeMember(ctx context.Context, request rpc.NameRequest) (rpc
 	return rpc.Empty{}, l.state.Group.RemoveMember(ctx, request.Name)
 }
 
-func (l *leader) checkRestart(_ context.Context, request rpc.NameRequest) (response rpc.CheckRestartResponse, err error) {
+func (l *leader) checkRestart(ctx context.Context, request rpc.NameRequest) (response rpc.CheckRestartResponse, err error) {
 	var node state.Node
 	var isNode bool
 	l.state.ReadTopology(func(topology *replicated.Topology) { node, isNode = topology.Nodes[request.Name] })
 	members := l.state.Group.GetStatus().Members
 	switch {
 	case isNode && !node.Removed:
-		response.Reasons, err = l.listNodeObstacles(node.Node)
+		response.Reasons, err = l.listNodeObstacles(ctx, node.Node)
 	case slices.ContainsFunc(members, func(member consensus.MemberStatus) bool { return member.Name == request.Name }):
 		response.Reasons = listMemberObstacles(members, request.Name)
 	default:
@@ -71,30 +82,22 @@ func listMemberObstacles(members []consensus.MemberStatus, name string) []string
 	return []string{fmt.Sprintf("%d other voting members are live, and a quorum is %d", liveCount, voterCount/2+1)}
 }
 
-func (l *leader) listNodeObstacles(node cluster.Node) (reasons []string, err error) {
-	if err := l.CheckUploads(node.Name); err != nil && len(node.Disks) > 0 {
+func (l *leader) listNodeObstacles(ctx context.Context, node cluster.Node) (reasons []string, err error) {
+	if len(node.Disks) == 0 {
+		return nil, nil
+	}
+	audit, err := l.auditor.RunAudit(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.CheckUploadsWithout(node.Disks, audit); err != nil {
 		reasons = append(reasons, err.Error())
 	}
-	fencedLengths := l.ListFencedLengths()
-	err = l.state.View(func(view state.View) error {
-		for _, disk := range node.Disks {
-			ids, err := view.ListDiskVolumeIDs(disk, 0, math.MaxInt)
-			if err != nil {
-				return err
-			}
-			for _, id := range ids {
-				volume, err := view.GetVolume(id)
-				if err != nil {
-					return err
-				}
-				input := l.NewPlannerInput(volume)
-				input.FencedLength = fencedLengths[id]
-				if len(reasons) < maxRestartReasons && !planner.IsReadableWithout(input, node.Name) {
-					reasons = append(reasons, fmt.Sprintf("volume %s would be readable only from the other site", id))
-				}
-			}
+	err = audit.VisitDependentVolumes(ctx, node.Disks, func(remainder rpc.Shortfall) bool {
+		if remainder.IsUnreadable() {
+			reasons = append(reasons, fmt.Sprintf("volume %s would be unreadable in this site", remainder.Volume))
 		}
-		return nil
+		return len(reasons) < maxRestartReasons
 	})
 	return reasons, err
 }

@@ -33,9 +33,11 @@ func (d *Directory) describeMember() rpc.MemberStatus {
 	return status
 }
 
-func (l *leader) getSiteStatus(_ context.Context, request rpc.SiteStatusRequest) (rpc.SiteStatus, error) {
+func (l *leader) getSiteStatus(ctx context.Context, request rpc.SiteStatusRequest) (rpc.SiteStatus, error) {
 	status := l.describeSite(request)
-	if request.Node != "" && len(status.Nodes) == 0 {
+	if request.Node == "" {
+		l.fillAuditStatus(ctx, &status)
+	} else if len(status.Nodes) == 0 {
 		return status, l.newUnknownNameError("node", request.Node)
 	}
 	return status, nil
@@ -57,7 +59,7 @@ func (l *leader) describeSite(request rpc.SiteStatusRequest) rpc.SiteStatus {
 	}
 	err := cmp.Or(l.checkVersionGate(rpc.AllocateVolume.Name), l.checkWritable())
 	if err == nil {
-		err = l.CheckUploads("")
+		err = l.CheckUploads()
 	}
 	if err != nil {
 		status.UploadProblem = err.Error()

@@ -16,13 +16,6 @@ func getPageLimit(request rpc.PageRequest) int {
 	return min(request.Limit, maxPageVolumes)
 }
 
-func (l *leader) auditVolumes(_ context.Context, request rpc.PageRequest) (rpc.AuditVolumesResponse, error) {
-	if !l.state.GetMeta().IsImported() {
-		return rpc.AuditVolumesResponse{}, state.ErrNotImported
-	}
-	return l.ListShortfalls(request.Start, getPageLimit(request)), nil
-}
-
 func (l *leader) listVolumes(ctx context.Context, request rpc.ListVolumesRequest) (response rpc.ListVolumesResponse, err error) {
 	if _, err := l.state.AwaitImportedBarrier(ctx); err != nil {
 		return response, err

@@ -239,7 +239,7 @@ func TestDrainedNodeCanBeRemoved(t *testing.T) {
 	t.Parallel()
 	site, _ := startCluster(t, newTestConfig(), 1, 3)
 	ids := []cluster.VolumeID{site.nodes[0].writeVolume().ID, site.nodes[0].openVolume(3, 3, 3, 3).ID}
-	_, err := callSite(site, rpc.RemoveNode, rpc.NameRequest{Name: "a-0"})
+	_, err := callSite(site, rpc.RemoveNode, rpc.RemoveNodeRequest{Name: "a-0"})
 	require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
 	_, err = callSite(site, rpc.DrainNode, rpc.DrainNodeRequest{Name: "unknown"})
 	require.Equal(t, rpc.CodeInvalid, rpc.GetCode(err))
@@ -248,7 +248,7 @@ func TestDrainedNodeCanBeRemoved(t *testing.T) {
 	for _, id := range ids {
 		site.awaitVolume(id, "replicated")
 	}
-	mustCall(site, rpc.RemoveNode, rpc.NameRequest{Name: "a-0"})
+	mustCall(site, rpc.RemoveNode, rpc.RemoveNodeRequest{Name: "a-0"})
 	require.Len(t, site.getStatus().Nodes, 2)
 	_, err = callSite(site, rpc.Heartbeat, site.nodes[0].newHeartbeat())
 	require.ErrorContains(t, err, "was removed")

@@ -130,6 +130,7 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	handleAsLeader(d, server, rpc.RemoveNode, (*leader).removeNode)
 	handleAsLeader(d, server, rpc.CheckRestart, (*leader).checkRestart)
 	handleAsLeader(d, server, rpc.AuditVolumes, (*leader).auditVolumes)
+	handleAsLeader(d, server, rpc.ConfirmVolumes, (*leader).confirmVolumes)
 	handleAsLeader(d, server, rpc.ListVolumes, (*leader).listVolumes)
 	handleAsLeader(d, server, rpc.AddDirectoryMember, (*leader).addMember)
 	handleAsLeader(d, server, rpc.RemoveDirectoryMember, (*leader).removeMember)

@@ -125,31 +125,6 @@ func TestLeaderChangesAndRestartsReissueNoID(t *testing.T) {
 	require.Len(t, ids, 3)
 }
 
-// Failure kind 22.
-func TestDuplicateNamesAndClonedDisksAreRefused(t *testing.T) {
-	t.Parallel()
-	site, _ := startCluster(t, newTestConfig(), 1, 2)
-	clone := site.nodes[0].newHeartbeat()
-	clone.Node.Process, clone.Node.Endpoint.Address = 1, "127.0.0.1:0"
-	_, err := callSite(site, rpc.Heartbeat, clone)
-	require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
-
-	clone.Node.Name, clone.Node.Machine = "clone", "clone"
-	response := mustCall(site, rpc.Heartbeat, clone)
-	require.Equal(t, clone.Node.Disks, response.ClonedDisks)
-	require.Empty(t, response.InventoryNeeded)
-	_, err = callSite(site, rpc.ReportCopies, rpc.ReportCopiesRequest{Node: "clone", Process: 1, Disk: clone.Node.Disks[0], Inventory: true})
-	require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
-
-	moved := site.nodes[0]
-	moved.stop()
-	moved.editLocked(func() { moved.node.Endpoint.Address = "127.0.0.1:0" })
-	moved.startProcess()
-	site.awaitStatus("the node has its new address", func(status rpc.SiteStatus) bool {
-		return status.Nodes[0].Node.Endpoint == moved.node.Endpoint && status.Nodes[0].Disks[0].Inventoried
-	})
-}
-
 // Failure kind 23.
 func TestNodesOfAnotherClusterOrSiteAreRefused(t *testing.T) {
 	t.Parallel()

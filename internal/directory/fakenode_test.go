@@ -1,6 +1,7 @@
 package directory_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -33,6 +34,10 @@ type fakeNode struct {
 	// The remaining fields are guarded by testCluster.mutex.
 	node      cluster.Node
 	isRunning bool
+	// isPaused stops the heartbeats, and isUnreachable fails the leader's probes and audits.
+	isPaused, isUnreachable bool
+	// label, if set, replaces disk as the ID that the node reports.
+	label cluster.DiskID
 	// unreported holds closed and damaged copies.
 	unreported []rpc.CopyReport
 	hotVolumes []rpc.VolumeReadRate
@@ -77,6 +82,8 @@ func (n *fakeNode) editLocked(edit func()) {
 	edit()
 }
 
+func (n *fakeNode) getLabel() cluster.DiskID { return cmp.Or(n.label, n.disk) }
+
 func (n *fakeNode) replaceDisk() {
 	n.editLocked(func() {
 		n.disk = cluster.NewRandomID[cluster.DiskID]()
@@ -87,7 +94,7 @@ func (n *fakeNode) replaceDisk() {
 func (n *fakeNode) startProcess() {
 	listener := listenOnLoopback(n.t, n.node.Endpoint.Address)
 	n.editLocked(func() {
-		n.node.Process, n.node.Disks = cluster.NewRandomID[cluster.ProcessID](), []cluster.DiskID{n.disk}
+		n.node.Process, n.node.Disks = cluster.NewRandomID[cluster.ProcessID](), []cluster.DiskID{n.getLabel()}
 		n.node.Endpoint.Address, n.isRunning, n.unreported = listener.Addr().String(), true, nil
 		for id, file := range n.disks[n.disk] {
 			file.Open = false
@@ -96,6 +103,7 @@ func (n *fakeNode) startProcess() {
 	})
 	stopServer := n.network.ServeListener(listener, n.site, identity.Node, func(server *rpc.Server) {
 		rpc.Handle(server, rpc.FenceCopy, n.fenceCopy)
+		rpc.Handle(server, rpc.ConfirmShards, n.confirmShards)
 		rpc.Handle(server, rpc.RunJob, n.runJob)
 		rpc.Handle(server, rpc.ScrubDisks, func(context.Context, rpc.Empty) (rpc.ScrubResult, error) {
 			return rpc.ScrubResult{VerifiedBytes: 1}, nil
@@ -105,7 +113,10 @@ func (n *fakeNode) startProcess() {
 	var loop sync.WaitGroup
 	loop.Go(func() {
 		for removed := []rpc.RemovalOrder(nil); ctx.Err() == nil; wakeup.Sleep(ctx, fakeHeartbeatInterval) {
-			removed = n.sendHeartbeat(ctx, removed)
+			var isPaused bool
+			if n.editLocked(func() { isPaused = n.isPaused }); !isPaused {
+				removed = n.sendHeartbeat(ctx, removed)
+			}
 		}
 	})
 	n.stop = func() {
@@ -119,7 +130,7 @@ func (n *fakeNode) startProcess() {
 
 func (n *fakeNode) newHeartbeat() (request rpc.HeartbeatRequest) {
 	n.editLocked(func() {
-		report := rpc.DiskReport{Disk: n.disk, CapacityBytes: fakeCapacityBytes, FreeBytes: fakeCapacityBytes, IsIdle: true}
+		report := rpc.DiskReport{Disk: n.getLabel(), CapacityBytes: fakeCapacityBytes, FreeBytes: fakeCapacityBytes, IsIdle: true}
 		for _, file := range n.disks[n.disk] {
 			report.FreeBytes -= file.SizeBytes
 		}
@@ -138,7 +149,7 @@ func (n *fakeNode) sendHeartbeat(ctx context.Context, removed []rpc.RemovalOrder
 	if err != nil {
 		return removed
 	}
-	report := rpc.ReportCopiesRequest{Node: request.Node.Name, Process: request.Node.Process, Disk: n.disk, Inventory: len(response.InventoryNeeded) > 0}
+	report := rpc.ReportCopiesRequest{Node: request.Node.Name, Process: request.Node.Process, Disk: request.Node.Disks[0], Inventory: len(response.InventoryNeeded) > 0}
 	var eventCount int
 	n.editLocked(func() {
 		for _, order := range response.Remove {

@@ -3,6 +3,7 @@ package directory
 import (
 	"context"
 	"crypto/rand"
+	"math"
 	"sync"
 	"time"
 
@@ -33,6 +34,9 @@ type leader struct {
 	deletes *deleteQueue
 	// upgrades tracks the builds of the processes.
 	upgrades *upgrade.Coordinator
+	auditor  *fleet.Auditor
+	// drainMutex orders the checks and commits of drains.
+	drainMutex sync.Mutex
 	// placementSemaphore holds an element for each placePairs in progress.
 	placementSemaphore chan struct{}
 }
@@ -50,6 +54,7 @@ func (d *Directory) leadTerm(term context.Context) {
 	loops.Go(func() { l.Fleet.Run(term, l.GetListener()) })
 	loops.Go(func() { l.upgrades.Run(term) })
 	loops.Go(l.runWhenUpgraded(l.Scheduler.Run))
+	loops.Go(func() { l.auditor.Run(term) })
 	loops.Go(l.commitDeletes)
 	loops.Wait()
 }
@@ -76,7 +81,7 @@ func (d *Directory) newLeader(term context.Context) *leader {
 		deletes: newDeleteQueue(config.DeletesPerSecond),
 		Fleet: fleet.New(fleet.Options{
 			Site: options.Endpoint.Site, Detector: config.Detector, VolumeBytes: int64(config.VolumeSize), RemovalDelay: config.RemovalDelay.Get(),
-			State: d.state, Peer: options.PeerDirectory, Logger: options.Logger,
+			State: d.state, Client: options.Client, Peer: options.PeerDirectory, Logger: options.Logger,
 		}),
 	}
 	l.upgrades = d.newUpgradeCoordinator()
@@ -93,6 +98,7 @@ func (d *Directory) newLeader(term context.Context) *leader {
 		IsLinkUp:     func() bool { return l.sender.GetStatus().IsUp() },
 		FinishedJobs: d.metrics.finishedJobs, Recoveries: d.metrics.recoveries,
 	})
+	l.auditor = fleet.NewAuditor(l.Fleet, func() []rpc.Shortfall { return l.ListShortfalls(0, math.MaxInt).Volumes })
 	return l
 }
 

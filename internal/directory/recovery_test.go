@@ -97,7 +97,7 @@ func TestRolledBackOriginalsDoNotSealAnOpenVolume(t *testing.T) {
 func TestVolumeKeepsItsRedundancyUntilAnAbsentOriginalIsAbandoned(t *testing.T) {
 	t.Parallel()
 	for name, abandonOriginal := range map[string]func(*fakeNode){
-		"node is removed":  func(n *fakeNode) { mustCall(n.testSite, rpc.RemoveNode, rpc.NameRequest{Name: n.node.Name}) },
+		"node is removed":  func(n *fakeNode) { mustCall(n.testSite, rpc.RemoveNode, rpc.RemoveNodeRequest{Name: n.node.Name}) },
 		"disk is replaced": func(n *fakeNode) { n.replaceDisk(); n.startProcess() },
 		"file is missing":  func(n *fakeNode) { n.editLocked(func() { clear(n.disks[n.disk]) }); n.startProcess() },
 		"directory is rebuilt and disk is replaced": func(n *fakeNode) {
@@ -165,7 +165,7 @@ func TestUncreatedVolumeOfADeadMachinePassesTheAuditUnsealed(t *testing.T) {
 	absent := siteA.restartWithoutLastHolder(volume)
 	siteA.awaitReplicas(volume.ID, 0)
 	require.False(t, siteA.getVolume(volume.ID).Sealed)
-	mustCall(siteB, rpc.RemoveNode, rpc.NameRequest{Name: absent.node.Name})
+	mustCall(siteB, rpc.RemoveNode, rpc.RemoveNodeRequest{Name: absent.node.Name})
 	siteA.awaitVolume(volume.ID, "empty")
 	siteB.awaitVolume(volume.ID, "empty")
 }

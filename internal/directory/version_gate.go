@@ -21,7 +21,7 @@ const maxUpgradeAbsence = time.Minute
 // ungatedMethods lists the methods that a leader serves under every cluster version.
 var ungatedMethods = []string{
 	rpc.Heartbeat.Name, rpc.ForwardPeerReports.Name, rpc.DeleteNeedles.Name, rpc.PushFacts.Name,
-	rpc.GetSiteStatus.Name, rpc.GetSiteVersions.Name, rpc.ListVolumes.Name, rpc.CheckRestart.Name,
+	rpc.GetSiteStatus.Name, rpc.GetSiteVersions.Name, rpc.ListVolumes.Name, rpc.CheckRestart.Name, rpc.AuditVolumes.Name, rpc.ConfirmVolumes.Name,
 	rpc.DrainNode.Name, rpc.RemoveNode.Name, rpc.AddDirectoryMember.Name, rpc.RemoveDirectoryMember.Name,
 }
 

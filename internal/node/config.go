@@ -181,7 +181,7 @@ func (c ProcessConfig) getRPCAddress() string {
 
 func (c Config) getDiskPaths() []string {
 	if len(c.Disks) == 0 {
-		return []string{filepath.Join(c.DataDirectory, "disk")}
+		return []string{filepath.Join(c.DataDirectory, defaultDiskName)}
 	}
 	return c.Disks
 }

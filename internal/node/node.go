@@ -97,8 +97,12 @@ func (n *node) getPublicURL() (string, error) {
 func (n *node) isStoreReady() bool { return n.store == nil || n.store.IsReady() }
 
 func (n *node) openStore() (err error) {
+	if err := createDefaultDisk(n.fileSystem, n.config); err != nil {
+		return fmt.Errorf("create the default disk: %w", err)
+	}
 	n.store, err = store.Open(store.Options{
-		Config: n.config.Store, FS: n.fileSystem, DiskPaths: n.config.getDiskPaths(), Node: n.heartbeater.node,
+		RegistryPath: filepath.Join(n.config.DataDirectory, diskRegistryFileName),
+		Config:       n.config.Store, FS: n.fileSystem, DiskPaths: n.config.getDiskPaths(), Node: n.heartbeater.node,
 		Directory: n.directory, PeerDirectory: n.peerDirectory, Logger: n.logger, Registerer: n.registry,
 	})
 	if err != nil {
@@ -122,7 +126,7 @@ func (n *node) openGateway(fallback http.Handler) (err error) {
 		return err
 	}}
 	options := gateway.Options{
-		Config: n.config.Gateway, FS: n.fileSystem, DataDirectory: filepath.Join(n.config.DataDirectory, "gateway"), Node: n.heartbeater.node,
+		Config: n.config.Gateway, FS: n.fileSystem, DataDirectory: filepath.Join(n.config.DataDirectory, gatewayDirectoryName), Node: n.heartbeater.node,
 		Client: n.client, Directory: n.directory, PeerDirectory: n.peerDirectory, Peers: peers, Tokens: n.secrets.tokens,
 		Fallback: fallback, IsStoreReady: n.isStoreReady, Logger: n.logger, Registerer: n.registry,
 	}

@@ -18,9 +18,9 @@ var (
 	GetOperation   = NewDirectoryMethod[OperationID, Operation]("GetOperation", AllowNodes|LeaderOnly)
 	// DrainNode's progress is NodeStatus.CopyCount, which falls to zero.
 	DrainNode = NewDirectoryMethod[DrainNodeRequest, Empty]("DrainNode", AllowNodes|LeaderOnly)
-	// RemoveNode answers CodeConflict for a node that holds copies and is not down. A new process may register
-	// under the name again.
-	RemoveNode   = NewDirectoryMethod[NameRequest, Empty]("RemoveNode", AllowNodes|LeaderOnly)
+	// RemoveNode answers CodeConflict for a node that runs and holds copies, or that may hold a last copy. A new
+	// process may register under the name again.
+	RemoveNode   = NewDirectoryMethod[RemoveNodeRequest, Empty]("RemoveNode", AllowNodes|LeaderOnly)
 	CheckRestart = NewDirectoryMethod[NameRequest, CheckRestartResponse]("CheckRestart", AllowNodes|LeaderOnly)
 	AuditVolumes = NewDirectoryMethod[PageRequest, AuditVolumesResponse]("AuditVolumes", AllowNodes|LeaderOnly)
 	ListVolumes  = NewDirectoryMethod[ListVolumesRequest, ListVolumesResponse]("ListVolumes", AllowAll|LeaderOnly)
@@ -75,7 +75,8 @@ type SiteStatus struct {
 	Volumes     VolumeCounts `cbor:"Volumes"`
 	Jobs        JobSummary   `cbor:"Jobs"`
 	// Nodes is sorted by name and excludes removed nodes.
-	Nodes []NodeStatus `cbor:"Nodes"`
+	Nodes    []NodeStatus `cbor:"Nodes"`
+	Warnings []Warning    `cbor:"Warnings"`
 }
 
 // LinkStatus is the state of this site's pushes to the other directory.
@@ -98,8 +99,11 @@ type VolumeCounts struct {
 	Degraded   int64 `cbor:"Degraded"`
 	AtRisk     int64 `cbor:"AtRisk"`
 	Unreadable int64 `cbor:"Unreadable"`
-	// Surveying is set while the leader is still reading volumes after a change, so that the last three may lag.
+	// Surveying is set if no fresh audit has confirmed the counts of problems, which are then lower bounds.
 	Surveying bool `cbor:"Surveying"`
+	// Incomplete volumes have missing needles. Unconfirmed ones may be longer than any shard that has answered.
+	Incomplete  int64 `cbor:"Incomplete"`
+	Unconfirmed int64 `cbor:"Unconfirmed"`
 }
 
 // JobSummary is the site's background work. The maps are keyed by JobStatus.Purpose.
@@ -218,6 +222,8 @@ type NameRequest struct {
 type DrainNodeRequest struct {
 	Name     string `cbor:"Name"`
 	Draining bool   `cbor:"Draining"`
+	// Force allows a drain that leaves the site too few machines.
+	Force bool `cbor:"Force"`
 }
 
 // CheckRestartResponse says whether the site keeps all reads, uploads and its directory's quorum without the
@@ -256,6 +262,10 @@ type Shortfall struct {
 	Reason        string `cbor:"Reason"`
 	// Repair is "running", "queued", why the last attempt failed, or empty while no repair is due.
 	Repair string `cbor:"Repair"`
+	// MissingCount counts the needles that may have been acknowledged, and for which no job found a source.
+	MissingCount int `cbor:"MissingCount"`
+	// IsUnconfirmed is set while a write replica that has not answered may hold needles beyond the volume's length.
+	IsUnconfirmed bool `cbor:"IsUnconfirmed"`
 }
 
 // ListVolumesRequest asks for a page of volumes from a linearizable read.
@@ -293,4 +303,18 @@ type CopyStatus struct {
 type AddDirectoryMemberRequest struct {
 	Name    string `cbor:"Name"`
 	Address string `cbor:"Address"`
+}
+
+// RemoveNodeRequest names a node. Force gives up any last copies on it.
+type RemoveNodeRequest struct {
+	Name  string `cbor:"Name"`
+	Force bool   `cbor:"Force"`
+}
+
+// Warning is a condition that needs an operator, but does not keep its node or disk from being used.
+type Warning struct {
+	Node string `cbor:"Node"`
+	// Path is empty unless the warning concerns one disk.
+	Path string `cbor:"Path"`
+	Text string `cbor:"Text"`
 }

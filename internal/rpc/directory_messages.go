@@ -53,6 +53,10 @@ type HeartbeatRequest struct {
 	IsOverloaded bool `cbor:"IsOverloaded"`
 	// WasPaused is set if the process has not run for some 100 ms since the previous heartbeat.
 	WasPaused bool `cbor:"WasPaused"`
+	// Problem, if set, says why the node should get no new volumes.
+	Problem string `cbor:"Problem,omitempty"`
+	// RefusedDisks lists the configured disks that the store does not use.
+	RefusedDisks []RefusedDisk `cbor:"RefusedDisks,omitempty"`
 }
 
 // MaxHotVolumes bounds HeartbeatRequest.HotVolumes.
@@ -81,6 +85,16 @@ type DiskReport struct {
 	OldestPending time.Duration `cbor:"OldestPending"`
 	// IsIdle is set while the disk has no foreground work.
 	IsIdle bool `cbor:"IsIdle"`
+	// ClaimedID is the ID in the disk's identity file, if another disk has it too and Disk is derived from it.
+	ClaimedID cluster.DiskID `cbor:"ClaimedID,omitempty"`
+	// Problem, if set, says why the disk should get no new volumes.
+	Problem string `cbor:"Problem,omitempty"`
+}
+
+// RefusedDisk is a configured directory that a store could not open.
+type RefusedDisk struct {
+	Path   string `cbor:"Path"`
+	Reason string `cbor:"Reason"`
 }
 
 // PeerReport summarizes one node's recent calls to a store, which may be in either site.
@@ -103,12 +117,12 @@ type TrafficReport struct {
 	UploadP99 time.Duration `cbor:"UploadP99"`
 }
 
-// HeartbeatResponse carries the directory's orders. A second live process under one node name gets CodeConflict.
+// HeartbeatResponse carries the directory's orders.
 type HeartbeatResponse struct {
 	ClusterVersion cluster.Version `cbor:"ClusterVersion"`
 	// InventoryNeeded lists the disks whose inventory from this process is not committed. They get no new copies.
 	InventoryNeeded []cluster.DiskID `cbor:"InventoryNeeded"`
-	// ClonedDisks lists the disks that another live node holds. They never count as this node's.
+	// ClonedDisks lists the disks whose ID another disk has too. They are read, but not changed.
 	ClonedDisks []cluster.DiskID `cbor:"ClonedDisks"`
 	// Remove is repeated until HeartbeatRequest.Removed acknowledges it.
 	Remove []RemovalOrder `cbor:"Remove"`

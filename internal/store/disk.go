@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,8 +39,11 @@ type Disk struct {
 	mounted chan struct{}
 	// lastOpenedAt is the clock.Instant at which the disk, or its latest copy, was opened.
 	lastOpenedAt atomic.Int64
-	// isClone is set while the directory attributes the disk's ID to another node.
-	isClone atomic.Bool
+	// isClone is set while another disk has the same ID. claimedID is that ID, if this store had to derive another.
+	isClone   atomic.Bool
+	claimedID cluster.DiskID
+	// auditPermit bounds the goroutines that audits leave on a hung disk.
+	auditPermit chan struct{}
 
 	health        diskHealth
 	space         diskSpace
@@ -61,14 +65,14 @@ type Disk struct {
 }
 
 func (s *Store) openDisk(fileSystem vfs.FS, path string) (*Disk, error) {
-	id, lock, err := lockDisk(fileSystem, path, s.directory.Client.GetIdentity())
+	locked, err := lockDisk(fileSystem, path, s.directory.Client.GetIdentity(), s.registry.checkMounted)
 	if err != nil {
 		return nil, err
 	}
 	logger := s.logger.With("disk", path)
 	d := &Disk{
-		ID: id, Path: path, FS: fileSystem, Scheduler: iosched.New(s.config.Background, s.cpu.GetLoad),
-		store: s, logger: logger, lock: lock,
+		ID: locked.id, Path: path, FS: fileSystem, Scheduler: iosched.New(s.config.Background, s.cpu.GetLoad),
+		store: s, logger: logger, lock: locked.lock, auditPermit: make(chan struct{}, 1),
 		mounted: make(chan struct{}), monitorWakeup: wakeup.NewSignal(),
 		copies: map[volume.Name]*Copy{}, unreadable: map[volume.Name]error{},
 	}
@@ -77,6 +81,14 @@ func (s *Store) openDisk(fileSystem vfs.FS, path string) (*Disk, error) {
 	d.remover = remover{disk: d, wakeup: wakeup.NewSignal()}
 	d.pendingReads.Limit, d.pendingReadBytes.Limit = int64(s.config.MaxPendingReads), int64(s.config.MaxPendingReadBytes)
 	d.openVolumes.Limit, d.pendingAppendBytes.Limit = int64(s.config.MaxOpenVolumes), int64(s.config.MaxPendingAppendBytes)
+	if locked.isRelabeled {
+		logger.Warn("disk has no intact identity file, so it reports its copies under a new ID", "id", d.ID)
+	}
+	if locked.writeError != nil {
+		logger.Warn("cannot write to the disk, which still serves reads", "error", locked.writeError)
+		d.recordWriteError(locked.writeError)
+	}
+	s.registry.recordDisk(path)
 	d.refreshSpace()
 	d.lastOpenedAt.Store(int64(clock.Now()))
 	return d, nil
@@ -151,7 +163,7 @@ func (d *Disk) isUnreadable(name volume.Name) bool {
 func (d *Disk) checkWritable() error {
 	switch {
 	case d.isClone.Load():
-		return rpc.Errorf(rpc.CodeConflict, "disk %s has ID %s, which another node holds", d.Path, d.ID)
+		return rpc.Errorf(rpc.CodeConflict, "disk %s has ID %s, which another disk has too", d.Path, cmp.Or(d.claimedID, d.ID))
 	case d.health.isFailed(clock.Now()):
 		return rpc.Errorf(rpc.CodeUnavailable, "disk %s has failed", d.Path)
 	}
@@ -239,7 +251,7 @@ func addErrorCode(err error) error {
 func (d *Disk) getReport() rpc.DiskReport {
 	now := clock.Now()
 	return rpc.DiskReport{
-		Disk: d.ID, Path: d.Path,
+		Disk: d.ID, Path: d.Path, ClaimedID: d.claimedID,
 		CapacityBytes: d.space.capacityBytes.Load(), FreeBytes: max(d.space.getFreeBytes(), 0),
 		Failed: d.health.isFailed(now), SyncLatency: d.health.getSyncLatency(), FastestSync: d.health.getFastestSync(),
 		OldestPending: d.health.getOldestPending(now), IsIdle: d.Scheduler.IsIdle(),

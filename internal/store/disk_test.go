@@ -16,7 +16,7 @@ import (
 	"github.com/mipic/haystore/internal/volume"
 )
 
-const pinnedIdentity = `{"format_version":1,"cluster":"c0ffee","site":"b","disk":"0000000000000abc"}` + "\n"
+const pinnedIdentity = `{"format_version":1,"cluster":"c0ffee","site":"b","disk":"0000000000000abc","checksum":"8bed560e"}` + "\n"
 
 var pinnedOwner = identity.Identity{Cluster: "c0ffee", Site: cluster.SiteB}
 
@@ -49,13 +49,11 @@ func TestUnknownDirectoryIsRefusedUntouched(t *testing.T) {
 	}{
 		"other cluster": {identityFileName, func(*fixture) string { return pinnedIdentity }, "belongs to site b of cluster c0ffee"},
 		"other site": {identityFileName, func(f *fixture) string {
-			return strings.Replace(pinnedIdentity, "c0ffee", owner(f).Cluster, 1)
+			return string(encodeDiskIdentity(identity.Identity{Cluster: owner(f).Cluster, Site: cluster.SiteB}, 1))
 		}, "but this node is in site a"},
-		"newer version": {identityFileName, func(f *fixture) string {
-			return strings.Replace(string(encodeDiskIdentity(owner(f), 1)), ":1,", ":2,", 1)
-		}, "format version 2"},
-		"empty identity": {identityFileName, func(*fixture) string { return "" }, "parse identity.json"},
-		"no identity":    {"photos.tar", func(*fixture) string { return "data" }, `contains "photos.tar" but no identity.json`},
+		"newer version":  {identityFileName, func(*fixture) string { return `{"format_version":2}` }, "format version 2"},
+		"empty identity": {identityFileName, func(*fixture) string { return "" }, "no intact identity.json"},
+		"no identity":    {"photos.tar", func(*fixture) string { return "data" }, `contains "photos.tar" but no intact identity.json`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, "/foreign")
@@ -109,22 +107,12 @@ func TestInterruptedFormatIsCompleted(t *testing.T) {
 	}
 }
 
-func TestCloneWithinANodeIsRefused(t *testing.T) {
-	f := newFixture(t, "/disk", "/clone")
-	for _, path := range f.options.DiskPaths {
-		f.writeFile(path, identityFileName, string(encodeDiskIdentity(f.options.Directory.Client.GetIdentity(), 7)))
-	}
-	f.startStore()
-	require.Len(t, f.ListDisks(), 1)
-	require.Equal(t, "/disk", f.FindDisk(7).Path)
-}
-
 func TestCloneOfAnotherNodesDiskTakesNoWritesAndDoesNotTestify(t *testing.T) {
 	f := startFixture(t)
 	o := f.createOriginal(1, 2)
 	f.restartAfterPowerLoss()
 	f.exchangeHeartbeat(rpc.HeartbeatResponse{ClonedDisks: f.node.Disks, InventoryNeeded: f.node.Disks, Remove: []rpc.RemovalOrder{o.getRemovalOrder()}})
-	require.ErrorContains(t, f.assignOriginal(2).openSink(t.Context()), "another node holds")
+	require.ErrorContains(t, f.assignOriginal(2).openSink(t.Context()), "another disk has too")
 	require.Equal(t, rpc.FenceResponse{Testimony: rpc.NoTestimony}, o.fenceCopy())
 
 	require.Len(t, f.fetchInventory(), 1, "after the other node has gone")

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -38,6 +40,8 @@ type fixture struct {
 	cluster     *rpctest.Cluster
 	directories [2]*fakeDirectory
 	options     Options
+	// missingPaths are configured as disks too, but their directories are not created.
+	missingPaths []string
 	// memory is below the hook.
 	memory   *vfs.Memory
 	hook     atomic.Pointer[vfs.Hook]
@@ -72,6 +76,10 @@ func startFixture(t testing.TB) *fixture {
 // openStore opens a store as a new process would, on options.FS if that is set and otherwise on memory.
 func (f *fixture) openStore() (*Store, error) {
 	options := f.options
+	for _, path := range options.DiskPaths {
+		require.NoError(f.t, vfs.CreateDirectories(cmp.Or[vfs.FS](options.FS, f.memory), path))
+	}
+	options.DiskPaths = slices.Concat(options.DiskPaths, f.missingPaths)
 	if options.FS == nil {
 		options.FS = vfs.WithHook(f.memory, func(operation vfs.Operation) error {
 			if hook := f.hook.Load(); hook != nil {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/mipic/haystore/internal/clock"
@@ -10,7 +11,7 @@ import (
 // FillHeartbeat adds the store's disks and reports. It performs no I/O and waits for none. Heartbeats must not
 // overlap.
 func (s *Store) FillHeartbeat(request *rpc.HeartbeatRequest) {
-	request.Node.Disks = s.node.Disks
+	request.Node.Disks, request.RefusedDisks = s.node.Disks, s.refusedDisks
 	for _, disk := range s.disks {
 		disk.reporter.beginHeartbeat()
 		request.Disks = append(request.Disks, disk.getReport())
@@ -22,12 +23,15 @@ func (s *Store) FillHeartbeat(request *rpc.HeartbeatRequest) {
 // HandleHeartbeat passes the directory's reply to each disk's goroutines. It does not block.
 func (s *Store) HandleHeartbeat(request rpc.HeartbeatRequest, response rpc.HeartbeatResponse) {
 	for _, disk := range s.disks {
-		isClone := slices.Contains(response.ClonedDisks, disk.ID)
-		if wasClone := disk.isClone.Swap(isClone); isClone && !wasClone {
-			disk.logger.Error("disk is a clone of one that another node holds, so it takes no writes and counts as no replica; "+
-				"stop this node and empty the directory to give it a new ID", "id", disk.ID)
-		}
-		disk.reporter.setInventoryNeeded(!isClone && slices.Contains(response.InventoryNeeded, disk.ID))
+		disk.setContested(slices.Contains(response.ClonedDisks, disk.ID))
+		disk.reporter.setInventoryNeeded(slices.Contains(response.InventoryNeeded, disk.ID))
 		disk.remover.updateOrders(request.Removed, response.Remove)
+	}
+}
+
+func (d *Disk) setContested(isContested bool) {
+	if wasContested := d.isClone.Swap(isContested); isContested && !wasContested {
+		d.logger.Error("another disk has this disk's ID, so both serve reads and neither takes writes; "+
+			"either may hold a last copy, so keep both until \"haystore admin audit\" succeeds without one", "id", cmp.Or(d.claimedID, d.ID))
 	}
 }

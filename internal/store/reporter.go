@@ -82,9 +82,6 @@ func (r *reporter) sendReports(ctx context.Context) {
 
 func (r *reporter) sendReport(ctx context.Context, changed map[*Copy]struct{}, isInventory bool) error {
 	disk, node := r.disk, r.disk.store.node
-	if disk.isClone.Load() {
-		return nil // the directory asks for an inventory if the disk ever becomes this node's
-	}
 	request := rpc.ReportCopiesRequest{Node: node.Name, Process: node.Process, Disk: disk.ID, Inventory: isInventory}
 	if isInventory {
 		disk.store.inventoryMutex.Lock()

@@ -3,7 +3,7 @@
 //
 // A disk is a directory:
 //
-//	identity.json  format version, cluster, site and disk ID; written once
+//	identity.json  format version, cluster, site and disk ID, under a checksum; identity-backup.json repeats it
 //	lock           locked by the one process that uses the disk
 //	probe          overwritten to measure an idle disk
 //	tombstones     the tombstones of the disk's volumes (package tombstonefile)
@@ -45,6 +45,8 @@ type Options struct {
 	Config    Config
 	FS        vfs.FS
 	DiskPaths []string
+	// RegistryPath is a file outside the disks that remembers their mount points. It may be empty.
+	RegistryPath string
 	// Node describes this process, without its Disks.
 	Node cluster.Node
 	// Directory's credentials determine the cluster and site. PeerDirectory only grants leases, and may be nil.
@@ -62,7 +64,9 @@ type Store struct {
 	metrics   metrics
 	cpu       machine.CPUMeter
 	// disks does not change after Open.
-	disks []*Disk
+	disks        []*Disk
+	refusedDisks []rpc.RefusedDisk
+	registry     *diskRegistry
 	// inventoryMutex lets the disks' inventories share one connection to the leader, which serves every store.
 	inventoryMutex sync.Mutex
 
@@ -101,6 +105,7 @@ func Open(options Options) (*Store, error) {
 		badNeedles: badNeedleQueue{keys: make(chan cluster.NeedleKey, maxBadNeedles)},
 	}
 	s.readRates.since = clock.Now()
+	s.registry = loadRegistry(options.FS, options.RegistryPath, options.Logger)
 	refusals := s.openDisks(options.FS, options.DiskPaths)
 	if len(s.disks) == 0 {
 		return nil, errors.Join(append([]error{fmt.Errorf("none of the %d disks is usable", len(options.DiskPaths))}, refusals...)...)
@@ -128,17 +133,18 @@ func (s *Store) openDisks(fileSystem vfs.FS, paths []string) (refusals []error) 
 	}
 	opening.Wait()
 	for index, disk := range disks {
-		err := errs[index]
-		if err == nil {
-			if first := s.FindDisk(disk.ID); first != nil {
-				err = errors.Join(fmt.Errorf("it is a clone of %s: both have ID %s", first.Path, disk.ID), disk.closeFiles())
-			}
-		}
-		if err != nil {
+		if err := errs[index]; err != nil {
 			refusals = append(refusals, fmt.Errorf("disk %s: %w", paths[index], err))
-		} else {
-			s.disks = append(s.disks, disk)
+			s.refusedDisks = append(s.refusedDisks, rpc.RefusedDisk{Path: paths[index], Reason: err.Error()})
+			continue
 		}
+		// Either of two disks with one ID may have the later shards, so both are served.
+		if first := s.FindDisk(disk.ID); first != nil {
+			disk.ID, disk.claimedID = disk.ID.DeriveID(s.node.Name+disk.Path), disk.ID
+			first.setContested(true)
+			disk.setContested(true)
+		}
+		s.disks = append(s.disks, disk)
 	}
 	return refusals
 }
@@ -171,6 +177,7 @@ func (s *Store) openDiskWithTimeout(fileSystem vfs.FS, path string) (*Disk, erro
 // RegisterHandlers makes server serve ReadNeedle, ReportBadNeedle and FenceCopy.
 func (s *Store) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, rpc.ConfirmParts, s.confirmParts)
+	rpc.Handle(server, rpc.ConfirmShards, s.confirmShards)
 	rpc.Handle(server, rpc.SurveyStore, s.surveyStore)
 	rpc.HandlePayload(server, rpc.ReadNeedle, func(ctx context.Context, request rpc.ReadRequest) (rpc.Empty, buffer.Ref, error) {
 		data, err := s.ReadNeedle(ctx, request)

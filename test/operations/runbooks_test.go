@@ -118,6 +118,7 @@ func TestRunbookReplaceDisk(t *testing.T) {
 		return nil
 	})
 	require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "disk")))
+	require.NoError(t, os.Mkdir(filepath.Join(node.DataDirectory, "disk"), 0o700))
 	c.StartProcesses(node)
 	c.VerifyAllObjects()
 	c.WaitUntilRedundant()

@@ -124,7 +124,7 @@ function drawTable(title, columns, rows) {
 
 function drawStatus({ summary, sites }) {
   sites.forEach((site, index) => { trafficHistory[index] = [...trafficHistory[index], site.traffic].slice(-historyLength); });
-  const unhealthyRows = summary.unhealthy.map((part) => [
+  const unhealthyRows = [...summary.unhealthy, ...summary.warnings].map((part) => [
     part.site, `${part.name} ${part.disk ?? ""}`, createElement("span", `badge ${part.health}`, part.health),
     part.health_age_seconds && formatSeconds(part.health_age_seconds), part.evidence,
   ]);

@@ -14,6 +14,8 @@ import (
 // Evidence is what is known about a shard beyond its record.
 type Evidence struct {
 	Node, Machine string
+	// Process is the store process that has the disk, or zero if that is unknown.
+	Process cluster.ProcessID
 	// Problem is empty if the shard counts. Otherwise it is a predicate, such as "is unreachable".
 	Problem string
 }
@@ -64,8 +66,22 @@ func describeShardProblem(volume *state.Volume, stored state.Copy, evidence Evid
 		return "is damaged"
 	case !volume.IsComplete(stored):
 		return "lacks needles"
+	case evidence.Problem == "" && mayBeRolledBack(volume, stored, evidence.Process):
+		return "may lack needles, because its store restarted before the seal"
 	}
 	return evidence.Problem
+}
+
+// mayBeRolledBack reports whether a write replica of an unsealed volume has restarted, and may be shorter than another shard.
+func mayBeRolledBack(volume *state.Volume, stored state.Copy, process cluster.ProcessID) bool {
+	if volume.Sealed || process == 0 {
+		return false
+	}
+	originals := volume.Volume.Originals
+	hasRestarted := slices.ContainsFunc(slices.Concat(originals[0][:], originals[1][:]), func(original cluster.Original) bool {
+		return original.Copy == stored.ID && original.Process != process
+	})
+	return hasRestarted && slices.ContainsFunc(volume.Copies, func(other state.Copy) bool { return other.End > stored.End })
 }
 
 // shardKey is equal for files that cannot stand in for two shards: the reports of one replica, or of one fragment index.

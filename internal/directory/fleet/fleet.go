@@ -3,6 +3,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -32,6 +33,7 @@ type Options struct {
 	VolumeBytes  int64
 	RemovalDelay time.Duration
 	State        *replicated.State
+	Client       *rpc.Client
 	Peer         *rpc.DirectoryClient
 	Logger       *slog.Logger
 }
@@ -48,6 +50,10 @@ type Fleet struct {
 	heartbeats  map[string]heartbeat
 	diskReports map[cluster.DiskID]rpc.DiskReport
 	readRates   map[cluster.VolumeID]readRate
+	// contenders has the time at which each process first asked for a name that is taken.
+	contenders map[cluster.ProcessID]time.Time
+	// derivedNames has the processes that are not registered under their own names.
+	derivedNames map[cluster.ProcessID]string
 	// peerReports holds reports about the other site's stores until they are forwarded.
 	peerReports  map[string][]rpc.PeerReport
 	machineCount int
@@ -57,9 +63,10 @@ type Fleet struct {
 
 // heartbeat is what the leader keeps of a node's latest heartbeat.
 type heartbeat struct {
-	receivedAt time.Time
-	traffic    rpc.TrafficReport
-	jobs       []rpc.JobProgress
+	receivedAt   time.Time
+	traffic      rpc.TrafficReport
+	jobs         []rpc.JobProgress
+	refusedDisks []rpc.RefusedDisk
 }
 
 type readRate struct {
@@ -72,12 +79,14 @@ func New(options Options) *Fleet {
 	now := time.Now()
 	f := &Fleet{
 		options: options, startedAt: now, removals: newRemovals(options.State, options.RemovalDelay),
-		detector:    detector.New(options.Detector, options.Site, now),
-		heartbeats:  map[string]heartbeat{},
-		diskReports: map[cluster.DiskID]rpc.DiskReport{},
-		readRates:   map[cluster.VolumeID]readRate{},
-		peerReports: map[string][]rpc.PeerReport{},
-		random:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		detector:     detector.New(options.Detector, options.Site, now),
+		heartbeats:   map[string]heartbeat{},
+		diskReports:  map[cluster.DiskID]rpc.DiskReport{},
+		readRates:    map[cluster.VolumeID]readRate{},
+		contenders:   map[cluster.ProcessID]time.Time{},
+		derivedNames: map[cluster.ProcessID]string{},
+		peerReports:  map[string][]rpc.PeerReport{},
+		random:       rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	options.State.ReadTopology(func(topology *replicated.Topology) {
 		for name, node := range topology.Nodes {
@@ -104,6 +113,7 @@ func (f *Fleet) Run(ctx context.Context, listener Listener) {
 	f.removals.markAllDisks()
 	var loops sync.WaitGroup
 	loops.Go(func() { f.forwardPeerReports(ctx) })
+	loops.Go(func() { f.probeStores(ctx) })
 	loops.Go(func() { f.watchHealth(ctx, listener) })
 	loops.Wait()
 }
@@ -129,6 +139,8 @@ type Disk struct {
 	// Endpoint and Process are zero if no node has the disk.
 	Endpoint cluster.Endpoint
 	Process  cluster.ProcessID
+	// LabelID is the ID by which the store knows the disk.
+	LabelID cluster.DiskID
 	// isWritable is set if the disk may take new copies, and isHealthy if it should.
 	isWritable, isHealthy bool
 }
@@ -140,6 +152,7 @@ func (f *Fleet) describeDisk(topology *replicated.Topology, id cluster.DiskID, n
 	diskVerdict, hasVerdict := f.detector.GetDiskVerdict(id)
 	disk := Disk{Disk: planner.Disk{
 		Location: placement.Location{Machine: node.Node.Machine, Rack: node.Node.Rack}, Node: record.Node, Draining: node.Draining,
+		IsContested: record.IsContested(),
 	}}
 	switch {
 	case !exists || record.Detached && (record.Abandoned || !hasVerdict) || nodeVerdict.RepairDue || diskVerdict.RepairDue:
@@ -150,10 +163,10 @@ func (f *Fleet) describeDisk(topology *replicated.Topology, id cluster.DiskID, n
 	if !exists || record.Detached {
 		return disk
 	}
-	disk.Endpoint, disk.Process = node.Node.Endpoint, node.Node.Process
+	disk.Endpoint, disk.Process, disk.LabelID = node.Node.Endpoint, node.Node.Process, getStoreID(record)
 	disk.IsSettled = disk.Availability == planner.Available && record.InventoryProcess == disk.Process &&
 		f.getSilence(record.Node, now) < responseTimeout
-	disk.isWritable = disk.IsSettled && !disk.Draining && !f.diskReports[id].Failed
+	disk.isWritable = disk.IsSettled && !disk.Draining && !disk.IsContested && !f.diskReports[id].Failed
 	disk.isHealthy = nodeVerdict.Health == cluster.Healthy && diskVerdict.Health == cluster.Healthy
 	return disk
 }
@@ -183,7 +196,7 @@ func (f *Fleet) NewPlannerInput(volume *state.Volume) planner.Input {
 // IsWriterGone reports whether a volume's writer was in this site and is replaced, down or removed.
 func (f *Fleet) IsWriterGone(volume cluster.Volume) (isGone bool) {
 	f.readSite(func(topology *replicated.Topology, _ time.Time) {
-		node, exists := topology.Nodes[volume.WriterNode]
+		node, exists := topology.Nodes[cmp.Or(f.derivedNames[volume.WriterProcess], volume.WriterNode)]
 		isGone = volume.ID.GetIncarnation().GetSite() == f.options.Site && exists && f.getLiveProcess(node) != volume.WriterProcess
 	})
 	return isGone

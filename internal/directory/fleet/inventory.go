@@ -22,17 +22,24 @@ func (f *Fleet) checkRegistration(id cluster.DiskID, process cluster.ProcessID) 
 
 // DigestInventory serves rpc.DigestInventory.
 func (f *Fleet) DigestInventory(_ context.Context, request rpc.DigestInventoryRequest) (digest rpc.InventoryDigest, err error) {
+	request.Disk = f.findRecordedID(request.Disk, request.Process)
 	if err := f.checkRegistration(request.Disk, request.Process); err != nil {
 		return digest, err
 	}
 	err = f.options.State.View(func(view state.View) error {
-		return view.ScanDiskCopies(request.Disk, 0, func(key state.CopyKey, summary state.CopySummary) bool {
-			digest.AddCopy(rpc.CopyReport{
-				Info: cluster.CopyInfo{Volume: key.Volume, Copy: key.Copy},
-				End:  summary.End, SizeBytes: summary.SizeBytes, Open: summary.Open, Damaged: summary.Damaged,
-			})
-			return true
+		digest, err = digestRecords(view, request.Disk)
+		return err
+	})
+	return digest, err
+}
+
+func digestRecords(view state.View, disk cluster.DiskID) (digest rpc.InventoryDigest, err error) {
+	err = view.ScanDiskCopies(disk, 0, func(key state.CopyKey, summary state.CopySummary) bool {
+		digest.AddCopy(rpc.CopyReport{
+			Info: cluster.CopyInfo{Volume: key.Volume, Copy: key.Copy},
+			End:  summary.End, SizeBytes: summary.SizeBytes, Open: summary.Open, Damaged: summary.Damaged,
 		})
+		return true
 	})
 	return digest, err
 }
@@ -40,6 +47,7 @@ func (f *Fleet) DigestInventory(_ context.Context, request rpc.DigestInventoryRe
 // HandleCopyReport serves rpc.ReportCopies. Of an inventory it commits only what differs from the records.
 func (f *Fleet) HandleCopyReport(ctx context.Context, request rpc.ReportCopiesRequest) (rpc.Empty, error) {
 	local := f.options.State
+	request.Disk = f.findRecordedID(request.Disk, request.Process)
 	if err := f.checkRegistration(request.Disk, request.Process); err != nil {
 		return rpc.Empty{}, err
 	}

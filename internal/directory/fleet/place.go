@@ -129,15 +129,9 @@ func (f *Fleet) PlaceOriginals(request rpc.PlaceOriginalsRequest, preferredNode 
 	return response, err
 }
 
-// CheckUploads returns why the site cannot place a new volume without excludedNode, which may be empty.
-func (f *Fleet) CheckUploads(excludedNode string) (err error) {
-	f.readSite(func(topology *replicated.Topology, now time.Time) {
-		var targets []Target
-		targets, err = f.chooseOriginals(topology, []string{excludedNode}, "", now)
-		if slices.ContainsFunc(targets, func(target Target) bool { return target.Node == excludedNode }) {
-			err = rpc.Errorf(rpc.CodeNoSpace, "site %s has too few healthy stores for uploads without node %q", f.options.Site, excludedNode)
-		}
-	})
+// CheckUploads returns why the site cannot place a new volume.
+func (f *Fleet) CheckUploads() (err error) {
+	f.readSite(func(topology *replicated.Topology, now time.Time) { _, err = f.chooseOriginals(topology, nil, "", now) })
 	return err
 }
 

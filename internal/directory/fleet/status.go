@@ -60,6 +60,11 @@ func (f *Fleet) describeNode(node state.Node, disks []state.Disk, omitHealthyDis
 			})
 		}
 	}
+	for _, refused := range f.heartbeats[name].refusedDisks {
+		status.Disks = append(status.Disks, rpc.DiskStatus{
+			Path: refused.Path, Missing: true, Verdict: rpc.Verdict{Health: cluster.Down, Evidence: "the store refuses this disk: " + refused.Reason},
+		})
+	}
 	slices.SortFunc(status.Disks, func(left, right rpc.DiskStatus) int {
 		return cmp.Or(cmp.Compare(left.Path, right.Path), cmp.Compare(left.Disk, right.Disk))
 	})

@@ -49,6 +49,8 @@ type Disk struct {
 	Draining     bool
 	// IsSettled is set if the disk responds now and its running process has reported its inventory.
 	IsSettled bool
+	// IsContested is set while another disk has the same ID. Neither gains or loses a shard then.
+	IsContested bool
 }
 
 // Input is everything that a decision depends on.

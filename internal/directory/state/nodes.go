@@ -9,9 +9,31 @@ import (
 )
 
 // RegisterNode records a node's process, address and disks. It takes each disk from its previous owner, so the
-// leader leaves out those that another live node holds.
+// leader derives another ID for a disk whose ID another node has.
 type RegisterNode struct {
 	Node cluster.Node `cbor:"Node"`
+	// Claims covers the disks whose IDs are derived.
+	Claims []DiskClaim `cbor:"Claims,omitempty" since:"2"`
+	// HasMoved is set if the address is new. The process may then be on another machine, so its disks replace none.
+	HasMoved bool `cbor:"HasMoved,omitempty" since:"2"`
+}
+
+// DiskClaim is a disk's recorded ID, and the one in its identity file.
+type DiskClaim struct {
+	Disk      cluster.DiskID `cbor:"Disk"`
+	ClaimedID cluster.DiskID `cbor:"ClaimedID"`
+}
+
+// IsContested reports whether the disk shares the ID in its identity file with another attached disk.
+func (d Disk) IsContested() bool { return !d.Detached && (d.ClaimedID != 0 || len(d.Claims) > 0) }
+
+func (c RegisterNode) getClaimedID(id cluster.DiskID) cluster.DiskID {
+	for _, claim := range c.Claims {
+		if claim.Disk == id {
+			return claim.ClaimedID
+		}
+	}
+	return 0
 }
 
 func (c RegisterNode) applyTo(t *transaction) error {
@@ -20,17 +42,19 @@ func (c RegisterNode) applyTo(t *transaction) error {
 		node = &Node{}
 	}
 	// A known node that gains an unknown disk has had its missing ones wiped or replaced.
-	hasNewDisk := node.Node.Name != "" && slices.ContainsFunc(c.Node.Disks, func(id cluster.DiskID) bool { return t.getDisk(id) == nil })
+	hasNewDisk := node.Node.Name != "" && !c.HasMoved &&
+		slices.ContainsFunc(c.Node.Disks, func(id cluster.DiskID) bool { return t.getDisk(id) == nil && c.getClaimedID(id) == 0 })
 	if hasNewDisk {
 		t.abandonDetachedDisks(c.Node.Name)
 	}
 	for _, id := range node.Node.Disks {
 		if !slices.Contains(c.Node.Disks, id) {
-			t.detachDisk(id, hasNewDisk)
+			// A derived ID ends when its disk takes over the ID that it claimed.
+			t.detachDisk(id, hasNewDisk || slices.Contains(c.Node.Disks, t.editDisk(id).ClaimedID))
 		}
 	}
 	for _, id := range c.Node.Disks {
-		t.attachDisk(id, c.Node.Name)
+		t.attachDisk(id, c.Node.Name, c.getClaimedID(id))
 	}
 	if node.Node.Process != c.Node.Process {
 		node.PreviousProcess = node.Node.Process
@@ -46,6 +70,14 @@ func (c RegisterNode) applyTo(t *transaction) error {
 func (t *transaction) detachDisk(id cluster.DiskID, isAbandoned bool) {
 	disk := t.editDisk(id)
 	disk.Detached, disk.Abandoned, disk.InventoryProcess = true, isAbandoned, 0
+	t.withdrawClaim(disk)
+}
+
+func (t *transaction) withdrawClaim(disk *Disk) {
+	if disk.ClaimedID != 0 {
+		claimed := t.editDisk(disk.ClaimedID)
+		claimed.Claims = slices.DeleteFunc(claimed.Claims, func(claim cluster.DiskID) bool { return claim == disk.ID })
+	}
 }
 
 // abandonDetachedDisks covers the disks that a node lost in earlier commands.
@@ -59,7 +91,7 @@ func (t *transaction) abandonDetachedDisks(name string) {
 	}
 }
 
-func (t *transaction) attachDisk(id cluster.DiskID, name string) {
+func (t *transaction) attachDisk(id cluster.DiskID, name string, claimedID cluster.DiskID) {
 	disk := t.editDisk(id)
 	if !disk.Detached && disk.Node != name {
 		if owner := t.getNode(disk.Node); owner != nil {
@@ -68,7 +100,12 @@ func (t *transaction) attachDisk(id cluster.DiskID, name string) {
 		}
 		disk.InventoryProcess = 0
 	}
-	disk.Node, disk.Detached, disk.Abandoned = name, false, false
+	t.withdrawClaim(disk)
+	disk.Node, disk.Detached, disk.Abandoned, disk.ClaimedID = name, false, false, claimedID
+	if claimedID != 0 {
+		claimed := t.editDisk(claimedID)
+		claimed.Claims = append(claimed.Claims, id)
+	}
 }
 
 // SetHealth records the detector's verdicts.

@@ -51,7 +51,7 @@ func (m Meta) GetIdentity() rpc.PeerIdentity {
 	return rpc.PeerIdentity{Incarnation: m.Incarnation, Keys: m.Keys}
 }
 
-// Node is a registered node. Its Disks are those that it owns, which excludes clones of another node's.
+// Node is a registered node.
 type Node struct {
 	rpc.NodeRecord
 	// PreviousProcess is the process that Node.Process replaced.
@@ -82,6 +82,10 @@ type Disk struct {
 	CopyCount   int64 `cbor:"CopyCount"`
 	StoredBytes int64 `cbor:"StoredBytes"`
 	OpenWeight  int64 `cbor:"OpenWeight"`
+	// ClaimedID is the ID in the disk's identity file, if another disk had registered it first. That one lists the
+	// attached disks that claim its ID in Claims.
+	ClaimedID cluster.DiskID   `cbor:"ClaimedID,omitempty" since:"2"`
+	Claims    []cluster.DiskID `cbor:"Claims,omitempty" since:"2"`
 }
 
 // Volume is what a site knows about a volume and stores of it.

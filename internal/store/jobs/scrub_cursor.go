@@ -8,6 +8,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/store"
 )
 
 // scrubCursor is the last copy that continuous scrubbing verified on a disk. Copies are taken in order of ID.
@@ -29,7 +30,7 @@ type scrubCursor struct {
 }
 
 const (
-	scrubCursorFile    = "scrub"
+	scrubCursorFile    = store.ScrubCursorFileName
 	scrubCursorMagic   = "HSC"
 	scrubCursorVersion = 1
 	scrubCursorSize    = 32

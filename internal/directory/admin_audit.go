@@ -1,0 +1,108 @@
+package directory
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+const (
+	// statusAuditTimeout keeps a status within the time for which the admin API waits.
+	statusAuditTimeout = 1200 * time.Millisecond
+	// peerAuditTimeout covers two rounds of the other site's auditor.
+	peerAuditTimeout = 8 * time.Second
+	// maxConfirmedVolumes bounds the size of one ConfirmVolumes call.
+	maxConfirmedVolumes = 50_000
+)
+
+func (l *leader) auditVolumes(ctx context.Context, request rpc.PageRequest) (response rpc.AuditVolumesResponse, err error) {
+	getAudit := l.auditor.ContinueAudit
+	if request.Start == 0 {
+		getAudit = l.auditor.RunAudit
+	}
+	audit, err := getAudit(ctx)
+	if err != nil {
+		return response, err
+	}
+	err = audit.VisitShortfalls(ctx, request.Start, func(shortfall rpc.Shortfall) bool {
+		if len(response.Volumes) == getPageLimit(request) {
+			response.PageEnd = rpc.PageEnd{Next: shortfall.Volume, More: true}
+		} else {
+			response.Volumes = append(response.Volumes, shortfall)
+		}
+		return !response.More
+	})
+	return response, err
+}
+
+// fillAuditStatus replaces the scheduler's counts, which follow the detector, by those of a fresh audit. If that takes
+// too long, they stay as a lower bound.
+func (l *leader) fillAuditStatus(ctx context.Context, status *rpc.SiteStatus) {
+	ctx, cancel := context.WithTimeout(ctx, statusAuditTimeout)
+	defer cancel()
+	status.Volumes.Surveying = true
+	audit, err := l.auditor.RunAudit(ctx)
+	if err != nil {
+		return
+	}
+	status.Warnings = append(status.Warnings, l.ListUnexplainedFiles(audit)...)
+	known := status.Volumes
+	counts := rpc.VolumeCounts{Unsealed: known.Unsealed, Replicated: known.Replicated, Striped: known.Striped, Empty: known.Empty}
+	err = audit.VisitShortfalls(ctx, 0, func(shortfall rpc.Shortfall) bool {
+		counts.AddShortfall(shortfall)
+		return true
+	})
+	if err == nil {
+		status.Volumes = counts
+	}
+}
+
+func (l *leader) confirmVolumes(ctx context.Context, request rpc.VolumeList) (response rpc.VolumeList, err error) {
+	audit, err := l.auditor.RunAudit(ctx)
+	if err == nil {
+		response.Volumes, err = audit.ListWholeVolumes(ctx, request.Volumes)
+	}
+	return response, err
+}
+
+// checkDispensable fails unless, for each volume on the disks, one of the sites confirms every needle without them.
+func (l *leader) checkDispensable(ctx context.Context, subject string, disks []cluster.DiskID) error {
+	audit, err := l.auditor.RunAudit(ctx)
+	if err != nil {
+		return err
+	}
+	var dependent []cluster.VolumeID
+	err = audit.VisitDependentVolumes(ctx, disks, func(remainder rpc.Shortfall) bool {
+		if remainder.LacksNeedles() {
+			dependent = append(dependent, remainder.Volume)
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(dependent, maxConfirmedVolumes) {
+		callCtx, cancel := context.WithTimeout(ctx, peerAuditTimeout)
+		confirmed, err := rpc.ConfirmVolumes.CallDirectory(callCtx, l.options.PeerDirectory, rpc.VolumeList{Volumes: batch})
+		cancel()
+		batch = slices.DeleteFunc(batch, func(id cluster.VolumeID) bool {
+			_, isConfirmed := slices.BinarySearch(confirmed.Volumes, id)
+			return isConfirmed
+		})
+		if len(batch) == 0 {
+			continue
+		}
+		outcome := "confirms no whole copy either"
+		if err != nil {
+			outcome = "does not answer"
+		}
+		return rpc.Errorf(rpc.CodeConflict, "%s may hold the last copy of %s, such as %s: site %s %s; bring it back, or give that data up with --force",
+			subject, english.Plural(len(batch), "volume", ""), batch[0], l.options.Endpoint.Site.GetPeer(), outcome)
+	}
+	return nil
+}

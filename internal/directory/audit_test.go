@@ -1,0 +1,156 @@
+package directory_test
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/waittest"
+)
+
+func (n *fakeNode) confirmShards(_ context.Context, request rpc.ConfirmShardsRequest) (response rpc.ConfirmShardsResponse, err error) {
+	n.editLocked(func() {
+		if n.isUnreachable || request.Process != n.node.Process {
+			err = errors.New("connection refused")
+			return
+		}
+		for _, recorded := range request.Disks {
+			assert.Equal(n.t, n.getLabel(), recorded.Disk)
+			response.Disks = append(response.Disks, rpc.NewDiskConfirmation(slices.Collect(maps.Values(n.disks[n.disk])), recorded.Digest, nil))
+		}
+	})
+	return response, err
+}
+
+func (s *testSite) listShortfalls() []rpc.Shortfall {
+	return mustCall(s, rpc.AuditVolumes, rpc.PageRequest{}).Volumes
+}
+
+// startAuditedSite returns site a, which repairs nothing, with a sealed volume and the two nodes that hold it.
+func startAuditedSite(t *testing.T, nodeCount int) (*testSite, cluster.Volume, [2]*fakeNode) {
+	config := newTestConfig()
+	config.Detector.DownAfter = units.Duration(time.Hour)
+	site, peer := startCluster(t, config, 1, nodeCount)
+	volume := site.nodes[0].writeVolume()
+	site.awaitVolume(volume.ID, "replicated")
+	peer.awaitVolume(volume.ID, "replicated")
+	require.Empty(t, site.listShortfalls())
+	return site, volume, [2]*fakeNode{site.findNode(volume.Originals[0][0].Node), site.findNode(volume.Originals[0][1].Node)}
+}
+
+func TestOnlyShardsThatAStoreConfirmsNowCount(t *testing.T) {
+	t.Parallel()
+	editFiles := func(edit func(*rpc.CopyReport)) func(*fakeNode) {
+		return func(n *fakeNode) {
+			n.editLocked(func() {
+				for id, file := range n.disks[n.disk] {
+					edit(&file)
+					n.disks[n.disk][id] = file
+				}
+			})
+		}
+	}
+	for name, injectFault := range map[string]func(*fakeNode){
+		"node has just stopped":  func(n *fakeNode) { n.stop() },
+		"only heartbeats arrive": func(n *fakeNode) { n.editLocked(func() { n.isUnreachable = true }) },
+		"file has vanished":      func(n *fakeNode) { n.editLocked(func() { clear(n.disks[n.disk]) }) },
+		"damage is not reported": editFiles(func(file *rpc.CopyReport) { file.Damaged = true }),
+		"file is shorter":        editFiles(func(file *rpc.CopyReport) { file.End-- }),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			site, volume, holders := startAuditedSite(t, 4)
+			partner := rpc.NameRequest{Name: holders[1].node.Name}
+			require.True(t, mustCall(site, rpc.CheckRestart, partner).Safe)
+			injectFault(holders[0])
+			shortfalls := site.listShortfalls()
+			require.Len(t, shortfalls, 1)
+			require.Equal(t, volume.ID, shortfalls[0].Volume)
+			require.Contains(t, shortfalls[0].Reason, holders[0].node.Name)
+			counts := site.getStatus().Volumes
+			require.True(t, counts.AtRisk == 1 || counts.Surveying, "%+v", counts)
+			require.Contains(t, strings.Join(mustCall(site, rpc.CheckRestart, partner).Reasons, ""), volume.ID.String())
+		})
+	}
+}
+
+func TestAuditNoticesTheLossOfAShardThatIsNewerThanThePreviousAudit(t *testing.T) {
+	t.Parallel()
+	site, _, holders := startAuditedSite(t, 2)
+	later := holders[0].writeVolume()
+	site.awaitVolume(later.ID, "replicated")
+	lost := later.Originals[0][0]
+	holders[0].editLocked(func() { delete(site.disks[lost.Disk], lost.Copy) })
+	require.Len(t, site.listShortfalls(), 1)
+}
+
+func TestNodeThatAcceptsNoCallIsRepaired(t *testing.T) {
+	t.Parallel()
+	site, _ := startCluster(t, newTestConfig(), 1, 3)
+	node := site.nodes[0]
+	site.awaitVolume(node.writeVolume().ID, "replicated")
+	node.editLocked(func() { node.isUnreachable = true })
+	waittest.WaitUntil(t, "the audit passes", func() bool { return len(site.listShortfalls()) == 0 })
+	require.Contains(t, site.getStatus().Nodes[0].Evidence, "does not answer at its address")
+}
+
+func TestFileOfAnUnknownVolumeIsShownAndKept(t *testing.T) {
+	t.Parallel()
+	site, _, holders := startAuditedSite(t, 2)
+	require.Empty(t, site.getStatus().Warnings)
+	node := holders[0]
+	node.stop()
+	node.editLocked(func() { node.disks[node.disk][7] = rpc.CopyReport{Info: cluster.CopyInfo{Volume: 0xabc, Copy: 7}} })
+	node.startProcess()
+	site.awaitStatus("the file is unexplained", func(status rpc.SiteStatus) bool {
+		return len(status.Warnings) == 1 && strings.Contains(status.Warnings[0].Text, "0000000000000abc-0000000000000007.vol")
+	})
+	require.Len(t, site.listFiles(0xabc), 1)
+}
+
+func TestRemovalOfALastCopyNeedsForce(t *testing.T) {
+	t.Parallel()
+	site, volume, holders := startAuditedSite(t, 3)
+	for _, holder := range holders {
+		holder.stop()
+	}
+	site.awaitStatus("both holders are silent", func(status rpc.SiteStatus) bool {
+		return len(slices.DeleteFunc(status.Nodes, func(node rpc.NodeStatus) bool { return node.HeartbeatAge < 10*time.Second })) == 2
+	})
+	mustCall(site, rpc.RemoveNode, rpc.RemoveNodeRequest{Name: holders[0].node.Name}) // site b confirms the volume
+
+	request := rpc.RemoveNodeRequest{Name: holders[1].node.Name}
+	for _, original := range volume.Originals[1] {
+		site.sites[1].findNode(original.Node).stop()
+	}
+	_, err := callSite(site, rpc.RemoveNode, request)
+	require.ErrorContains(t, err, "may hold the last copy of 1 volume, such as "+volume.ID.String())
+	site.sites[1].stopDirectory()
+	_, err = callSite(site, rpc.RemoveNode, request)
+	require.ErrorContains(t, err, "site b does not answer")
+	request.Force = true
+	mustCall(site, rpc.RemoveNode, request)
+}
+
+func TestDrainThatEmptiesASiteNeedsForce(t *testing.T) {
+	t.Parallel()
+	site, _ := startCluster(t, newTestConfig(), 1, 3)
+	for range 2 {
+		mustCall(site, rpc.DrainNode, rpc.DrainNodeRequest{Name: "a-0", Draining: true})
+	}
+	request := rpc.DrainNodeRequest{Name: "a-1", Draining: true}
+	_, err := callSite(site, rpc.DrainNode, request)
+	require.ErrorContains(t, err, "1 of the 2 machines")
+	request.Force = true
+	mustCall(site, rpc.DrainNode, request)
+}

@@ -1,0 +1,112 @@
+package directory_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/waittest"
+)
+
+// isRouted reports whether readers of the volume are sent to the node's address.
+func (n *fakeNode) isRouted(volume cluster.VolumeID) bool {
+	holders := mustCall(n.testSite, rpc.LookupNeedle, cluster.NeedleKey{Volume: volume}).Nodes
+	return slices.ContainsFunc(holders, func(holder rpc.NodeRecord) bool { return holder.Node.Endpoint == n.node.Endpoint })
+}
+
+func (n *fakeNode) restartWith(edit func()) {
+	n.stop()
+	n.editLocked(edit)
+	n.startProcess()
+}
+
+func countContestedDisks(status rpc.SiteStatus) (count int) {
+	for _, node := range status.Nodes {
+		for _, disk := range node.Disks {
+			if disk.Health == cluster.Suspect && strings.Contains(disk.Evidence, "several disks have ID") {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// Failure kind 22.
+func TestStaleCloneNeverDisplacesASilentDisk(t *testing.T) {
+	t.Parallel()
+	site, volume, holders := startAuditedSite(t, 2)
+	site.addNode()
+	site.addNode()
+	original, clone := holders[0], site.nodes[2]
+	clone.restartWith(func() { clone.label = original.disk })
+	site.awaitStatus("both disks are named", func(status rpc.SiteStatus) bool { return countContestedDisks(status) == 2 })
+	for _, claimant := range []*fakeNode{original, clone} {
+		require.Equal(t, []cluster.DiskID{original.disk}, mustCall(site, rpc.Heartbeat, claimant.newHeartbeat()).ClonedDisks)
+		for _, placed := range claimant.openVolume().Originals[0] {
+			require.NotContains(t, []string{original.node.Name, clone.node.Name}, placed.Node)
+		}
+	}
+
+	original.editLocked(func() { original.isPaused = true })
+	site.awaitStatus("the original is silent", func(status rpc.SiteStatus) bool { return status.Nodes[0].HeartbeatAge > 11*time.Second })
+	require.True(t, original.isRouted(volume.ID))
+	original.editLocked(func() { original.isPaused = false })
+
+	clone.restartWith(func() { clone.label = 0 })
+	site.awaitStatus("the clash has ended", func(status rpc.SiteStatus) bool { return countContestedDisks(status) == 0 })
+	require.True(t, original.isRouted(volume.ID))
+}
+
+func TestProcessThatLosesItsNameDuringAPauseKeepsItsShards(t *testing.T) {
+	t.Parallel()
+	site, volume, holders := startAuditedSite(t, 2)
+	site.addNode()
+	original, namesake := holders[0], site.nodes[2]
+	original.editLocked(func() { original.isPaused = true })
+	namesake.stop()
+	namesake.replaceDisk()
+	namesake.restartWith(func() { namesake.node.Name = original.node.Name })
+	site.awaitStatus("the namesake has the name", func(status rpc.SiteStatus) bool { return status.Nodes[0].Node.Endpoint == namesake.node.Endpoint })
+	for _, disk := range site.getStatus().Nodes[0].Disks {
+		require.False(t, disk.RepairDue, "a disk at another address is no replacement")
+	}
+	original.editLocked(func() { original.isPaused = false })
+	waittest.WaitUntil(t, "the audit passes", func() bool { return len(site.listShortfalls()) == 0 })
+	require.True(t, original.isRouted(volume.ID))
+	site.awaitStatus("the clash is shown", func(status rpc.SiteStatus) bool {
+		return status.Nodes[1].Node.Name == "a-0@"+original.node.Endpoint.Address && strings.Contains(status.Nodes[1].Evidence, `the name "a-0"`)
+	})
+}
+
+func TestRunningNamesakeDoesNotTakeOverDuringAPause(t *testing.T) {
+	t.Parallel()
+	site, volume, holders := startAuditedSite(t, 2)
+	site.addNode()
+	original, namesake := holders[0], site.nodes[2]
+	awaitDerivedName := func() {
+		site.awaitStatus("the namesake is registered", func(status rpc.SiteStatus) bool { return status.Nodes[1].Node.Process == namesake.node.Process })
+	}
+	namesake.restartWith(func() { namesake.node.Name = original.node.Name })
+	awaitDerivedName()
+	original.editLocked(func() { original.isPaused = true })
+	site.awaitStatus("the original is silent", func(status rpc.SiteStatus) bool { return status.Nodes[0].Health == cluster.Suspect })
+	namesake.restartWith(func() {})
+	awaitDerivedName()
+	require.True(t, original.isRouted(volume.ID))
+}
+
+func TestRestartAtAnotherAddressKeepsTheName(t *testing.T) {
+	t.Parallel()
+	site, _ := startCluster(t, newTestConfig(), 1, 2)
+	moved := site.nodes[0]
+	moved.restartWith(func() { moved.node.Endpoint.Address = "127.0.0.1:0" })
+	site.awaitStatus("the node has its new address", func(status rpc.SiteStatus) bool {
+		return status.Nodes[0].Node.Endpoint == moved.node.Endpoint && status.Nodes[0].Disks[0].Inventoried
+	})
+	require.Len(t, site.getStatus().Nodes, 2)
+}

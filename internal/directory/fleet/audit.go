@@ -1,0 +1,176 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/audit"
+	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// Audit is the evidence of one round. Its methods judge the current records by it: a shard that entered them since
+// was reported or placed since, and counts if its disk answered. It is read-only once the Auditor has returned it.
+type Audit struct {
+	state   *replicated.State
+	repairs map[cluster.VolumeID]string
+
+	// mutex serializes addFindings.
+	mutex sync.Mutex
+	disks map[cluster.DiskID]audit.Evidence
+	// findings has the disks that differ from their records.
+	findings map[cluster.DiskID]diskFindings
+	// suspects includes every volume that is not safe.
+	suspects *roaring64.Bitmap
+}
+
+func newAudit(local *replicated.State, known []rpc.Shortfall) *Audit {
+	a := &Audit{
+		state: local, repairs: map[cluster.VolumeID]string{},
+		disks: map[cluster.DiskID]audit.Evidence{}, findings: map[cluster.DiskID]diskFindings{}, suspects: roaring64.New(),
+	}
+	for _, shortfall := range known {
+		a.suspects.Add(uint64(shortfall.Volume))
+		if shortfall.Repair != "" {
+			a.repairs[shortfall.Volume] = shortfall.Repair
+		}
+	}
+	return a
+}
+
+func (a *Audit) addFindings(disk cluster.DiskID, findings diskFindings) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	evidence := a.disks[disk]
+	evidence.Problem = findings.problem
+	a.disks[disk] = evidence
+	if len(findings.shardProblems)+findings.unexplainedCount > 0 {
+		a.findings[disk] = findings
+	}
+	for key := range findings.shardProblems {
+		a.suspects.Add(uint64(key.Volume))
+	}
+}
+
+// addSuspects adds the volumes of the disks that gave no evidence, and those whose records alone show a problem.
+func (a *Audit) addSuspects(view state.View) error {
+	for id, evidence := range a.disks {
+		if evidence.Problem == "" {
+			continue
+		}
+		err := view.ScanDiskCopies(id, 0, func(key state.CopyKey, _ state.CopySummary) bool {
+			a.suspects.Add(uint64(key.Volume))
+			return true
+		})
+		if err != nil {
+			return err
+		}
+	}
+	ids, err := view.ListAttentionIDs(0, math.MaxInt)
+	for _, id := range ids {
+		a.suspects.Add(uint64(id))
+	}
+	return err
+}
+
+// visitShortfalls calls visit, until it returns false, for each of the volumes from start on that is not safe without
+// the excluded disks. An unknown volume has no readable copy.
+func (a *Audit) visitShortfalls(ctx context.Context, volumes *roaring64.Bitmap, start cluster.VolumeID, excluded map[cluster.DiskID]bool, visit func(rpc.Shortfall) bool) error {
+	return a.state.View(func(view state.View) error {
+		iterator := volumes.Iterator()
+		for iterator.AdvanceIfNeeded(uint64(start)); iterator.HasNext(); {
+			id := cluster.VolumeID(iterator.Next())
+			volume, err := view.GetVolume(id)
+			if err := cmp.Or(err, context.Cause(ctx)); err != nil {
+				return err
+			}
+			if volume == nil {
+				volume = &state.Volume{}
+				volume.Volume.ID = id
+			}
+			shortfall := audit.AssessVolume(volume, func(stored state.Copy) audit.Evidence {
+				evidence, wasAsked := a.disks[stored.Disk]
+				if !wasAsked || excluded[stored.Disk] {
+					evidence.Problem = "is not covered by this audit"
+				}
+				evidence.Problem = cmp.Or(evidence.Problem, a.findings[stored.Disk].shardProblems[state.CopyKey{Volume: id, Copy: stored.ID}])
+				return evidence
+			})
+			if shortfall == nil {
+				continue
+			}
+			if shortfall.Repair = a.repairs[id]; !visit(*shortfall) {
+				break
+			}
+		}
+		return nil
+	})
+}
+
+// VisitShortfalls calls visit, until it returns false, for each volume from start on that is not safe.
+func (a *Audit) VisitShortfalls(ctx context.Context, start cluster.VolumeID, visit func(rpc.Shortfall) bool) error {
+	return a.visitShortfalls(ctx, a.suspects, start, nil, visit)
+}
+
+// VisitDependentVolumes calls visit with what would be left, without the disks, of the volumes that they hold. It may skip
+// a safe volume that would lose only one shard.
+func (a *Audit) VisitDependentVolumes(ctx context.Context, disks []cluster.DiskID, visit func(rpc.Shortfall) bool) error {
+	held, candidates, excluded := roaring64.New(), roaring64.New(), map[cluster.DiskID]bool{}
+	err := a.state.View(func(view state.View) error {
+		for _, disk := range disks {
+			excluded[disk] = true
+			err := view.ScanDiskCopies(disk, 0, func(key state.CopyKey, _ state.CopySummary) bool {
+				if id := uint64(key.Volume); !held.CheckedAdd(id) || a.suspects.Contains(id) {
+					candidates.Add(id)
+				}
+				return true
+			})
+			if err := cmp.Or(err, context.Cause(ctx)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return a.visitShortfalls(ctx, candidates, 0, excluded, visit)
+}
+
+// ListWholeVolumes returns those of the volumes of which this site can read every needle.
+func (a *Audit) ListWholeVolumes(ctx context.Context, ids []cluster.VolumeID) ([]cluster.VolumeID, error) {
+	requested, incomplete := roaring64.New(), map[cluster.VolumeID]bool{}
+	for _, id := range ids {
+		requested.Add(uint64(id))
+	}
+	err := a.visitShortfalls(ctx, requested, 0, nil, func(shortfall rpc.Shortfall) bool {
+		incomplete[shortfall.Volume] = shortfall.LacksNeedles()
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(slices.Clone(ids), func(id cluster.VolumeID) bool { return incomplete[id] }), nil
+}
+
+// ListUnexplainedFiles returns a warning for each disk on which the audit found files that nothing accounts for.
+func (f *Fleet) ListUnexplainedFiles(result *Audit) (warnings []rpc.Warning) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for id, findings := range result.findings {
+		if findings.unexplainedCount > 0 {
+			text := fmt.Sprintf("%s, never removed automatically: %q", english.Plural(findings.unexplainedCount, "unexplained file", ""), findings.unexplainedFiles)
+			warnings = append(warnings, rpc.Warning{Node: result.disks[id].Node, Path: f.diskReports[id].Path, Text: text})
+		}
+	}
+	return warnings
+}

@@ -1,0 +1,296 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/audit"
+	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/volume"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+// Auditor asks every store to confirm the shards that the records place on it. It compares one digest per disk, so
+// the work grows with the disks and with what is wrong, not with the volumes. It is safe for concurrent use.
+type Auditor struct {
+	fleet *Fleet
+	// listShortfalls returns the shortfalls that the scheduler knows, with the state of their repairs.
+	listShortfalls func() []rpc.Shortfall
+	signal         wakeup.Signal
+	scanPermits    chan struct{}
+
+	mutex sync.Mutex
+	// next has not begun, so all callers until then can share it.
+	next   *auditRound
+	latest *Audit
+	// digests caches the digests of the records. Those of changedDisks are dropped when a round begins.
+	digests      map[cluster.DiskID]*rpc.InventoryDigest
+	changedDisks map[cluster.DiskID]struct{}
+}
+
+type auditRound struct {
+	finished chan struct{}
+	result   *Audit
+	err      error
+}
+
+// NewAuditor returns an auditor for the fleet's term.
+func NewAuditor(fleet *Fleet, listShortfalls func() []rpc.Shortfall) *Auditor {
+	return &Auditor{
+		fleet: fleet, listShortfalls: listShortfalls, signal: wakeup.NewSignal(), scanPermits: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
+		digests: map[cluster.DiskID]*rpc.InventoryDigest{}, changedDisks: map[cluster.DiskID]struct{}{},
+	}
+}
+
+// HandleChanges implements replicated.Observer. A change of a volume also changes each of its disks.
+func (a *Auditor) HandleChanges(changes state.Changes) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, disk := range changes.Disks {
+		a.changedDisks[disk.ID] = struct{}{}
+	}
+}
+
+// HandleRestore implements replicated.Observer. A leader receives no snapshot.
+func (a *Auditor) HandleRestore() {}
+
+// RunAudit returns evidence that was all gathered after the call began.
+func (a *Auditor) RunAudit(ctx context.Context) (*Audit, error) {
+	a.mutex.Lock()
+	if a.next == nil {
+		a.next = &auditRound{finished: make(chan struct{})}
+		a.signal.Notify()
+	}
+	round := a.next
+	a.mutex.Unlock()
+	select {
+	case <-round.finished:
+		return round.result, round.err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("the stores are still confirming their copies: %w", context.Cause(ctx))
+	}
+}
+
+// ContinueAudit returns the latest evidence, for the later pages of an audit.
+func (a *Auditor) ContinueAudit(ctx context.Context) (*Audit, error) {
+	a.mutex.Lock()
+	latest := a.latest
+	a.mutex.Unlock()
+	if latest == nil {
+		return a.RunAudit(ctx)
+	}
+	return latest, nil
+}
+
+// Run serves RunAudit until ctx ends. A round outlives its callers, so a retry finds its digests cached.
+func (a *Auditor) Run(ctx context.Context) {
+	defer a.fleet.options.State.AddObserver(a)()
+	for ; ctx.Err() == nil; a.signal.WaitIndefinitely(ctx) {
+		a.mutex.Lock()
+		round := a.next
+		a.next = nil
+		a.mutex.Unlock()
+		if round == nil {
+			continue
+		}
+		round.result, round.err = a.gatherEvidence(ctx)
+		a.mutex.Lock()
+		a.latest = round.result
+		a.mutex.Unlock()
+		close(round.finished)
+	}
+}
+
+func (a *Auditor) gatherEvidence(ctx context.Context) (*Audit, error) {
+	local := a.fleet.options.State
+	if _, err := local.AwaitImportedBarrier(ctx); err != nil {
+		return nil, err
+	}
+	result := newAudit(local, a.listShortfalls())
+	var stores []cluster.Node
+	disksByNode := map[string][]state.Disk{}
+	a.fleet.readSite(func(topology *replicated.Topology, now time.Time) {
+		stores = a.fleet.listRespondingStores(topology, now)
+		for id, disk := range topology.Disks {
+			node := topology.Nodes[disk.Node]
+			evidence := audit.Evidence{Node: disk.Node, Machine: node.Node.Machine, Process: node.Node.Process, Problem: "is unreachable"}
+			if disk.Detached {
+				evidence.Problem = "is on a missing disk"
+			} else if node.Health != cluster.Down { // a call would only wait for its timeout
+				disksByNode[disk.Node] = append(disksByNode[disk.Node], disk)
+			}
+			result.disks[id] = evidence
+		}
+	})
+	a.dropChangedDigests()
+	err := local.View(func(view state.View) error {
+		err := visitStores(stores, func(node cluster.Node) error { return a.auditStore(ctx, view, node, disksByNode[node.Name], result) })
+		if err != nil {
+			return err
+		}
+		return result.addSuspects(view)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+func (a *Auditor) dropChangedDigests() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for id := range a.changedDisks {
+		delete(a.digests, id)
+	}
+	clear(a.changedDisks)
+}
+
+func (a *Auditor) getDigest(view state.View, id cluster.DiskID) (rpc.InventoryDigest, error) {
+	a.mutex.Lock()
+	cached := a.digests[id]
+	a.mutex.Unlock()
+	if cached != nil {
+		return *cached, nil
+	}
+	// Scans on all cores would delay heartbeats and commits.
+	a.scanPermits <- struct{}{}
+	digest, err := digestRecords(view, id)
+	<-a.scanPermits
+	if err == nil {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.digests[id] = &digest
+	}
+	return digest, err
+}
+
+// auditStore returns only errors of the state's storage.
+func (a *Auditor) auditStore(ctx context.Context, view state.View, node cluster.Node, disks []state.Disk, result *Audit) (err error) {
+	if len(disks) == 0 {
+		return nil
+	}
+	recorded := make([]rpc.RecordedDisk, len(disks))
+	for index, disk := range disks {
+		recorded[index].Disk = getStoreID(disk)
+		if recorded[index].Digest, err = a.getDigest(view, disk.ID); err != nil {
+			return err
+		}
+	}
+	confirmations, callErr := a.fleet.confirmShards(ctx, node, recorded)
+	for index, disk := range disks {
+		var findings diskFindings
+		switch {
+		case callErr != nil:
+			findings.problem = fmt.Sprintf("is unreachable: %v", callErr)
+		case confirmations[index].Problem != "":
+			findings.problem = "is unconfirmed: " + confirmations[index].Problem
+		default:
+			if findings, err = a.compareInventory(view, disk.ID, disk.InventoryProcess == node.Process, confirmations[index]); err != nil {
+				return err
+			}
+		}
+		result.addFindings(disk.ID, findings)
+	}
+	return nil
+}
+
+// diskFindings is how one disk differs from its records.
+type diskFindings struct {
+	// problem applies to all its shards.
+	problem       string
+	shardProblems map[state.CopyKey]string
+	// unexplainedFiles names the first few of unexplainedCount files.
+	unexplainedFiles []string
+	unexplainedCount int
+}
+
+func (a *Auditor) compareInventory(view state.View, disk cluster.DiskID, isInventoried bool, confirmation rpc.DiskConfirmation) (diskFindings, error) {
+	findings := diskFindings{unexplainedFiles: confirmation.OtherFiles, unexplainedCount: confirmation.OtherFileCount}
+	if confirmation.Unchanged == math.MaxUint64 {
+		return findings, nil
+	}
+	changed, absent, err := view.DiffInventory(disk, confirmation.Copies, confirmation.Unchanged)
+	if err != nil {
+		return findings, err
+	}
+	findings.shardProblems = map[state.CopyKey]string{}
+	reports := map[state.CopyKey]*rpc.CopyReport{}
+	for _, key := range absent {
+		reports[key] = nil
+	}
+	for _, report := range changed {
+		reports[state.CopyKey{Volume: report.Info.Volume, Copy: report.Info.Copy}] = &report
+	}
+	var unrecorded []state.CopyKey
+	for key, report := range reports {
+		record, stored, err := findShard(view, disk, key)
+		if err != nil {
+			return findings, err
+		}
+		if stored != nil {
+			if problem := audit.CompareReport(record, *stored, report, isInventoried); problem != "" {
+				findings.shardProblems[key] = problem
+			}
+		} else if isInventoried {
+			unrecorded = append(unrecorded, key)
+		}
+	}
+	// The store answered at some time between the two views.
+	if unrecorded, err = omitExpectedFiles(view, disk, unrecorded); err == nil && len(unrecorded) > 0 {
+		err = a.fleet.options.State.View(func(current state.View) (err error) {
+			unrecorded, err = omitExpectedFiles(current, disk, unrecorded)
+			return err
+		})
+	}
+	for _, key := range unrecorded {
+		if findings.unexplainedCount++; len(findings.unexplainedFiles) < rpc.MaxNamedFiles {
+			findings.unexplainedFiles = append(findings.unexplainedFiles, volume.Name{Volume: key.Volume, Copy: key.Copy}.String()+volume.DataSuffix)
+		}
+	}
+	return findings, err
+}
+
+// findShard returns a nil volume or shard if there is no record of it.
+func findShard(view state.View, disk cluster.DiskID, key state.CopyKey) (*state.Volume, *state.Copy, error) {
+	record, err := view.GetVolume(key.Volume)
+	if record == nil || err != nil {
+		return nil, nil, err
+	}
+	for _, stored := range record.Copies {
+		if stored.ID == key.Copy && stored.Disk == disk {
+			return record, &stored, nil
+		}
+	}
+	return record, nil, nil
+}
+
+// omitExpectedFiles drops the shards that are recorded, that a job is building, or whose removal is ordered.
+func omitExpectedFiles(view state.View, disk cluster.DiskID, keys []state.CopyKey) (unexplained []state.CopyKey, err error) {
+	orders, _, err := view.ListRemovalOrders(disk, math.MaxUint64, math.MaxInt)
+	if err != nil {
+		return nil, err
+	}
+	isOrdered := map[cluster.CopyID]bool{}
+	for _, order := range orders {
+		isOrdered[order.Copy] = true
+	}
+	for _, key := range keys {
+		record, stored, err := findShard(view, disk, key)
+		if err != nil {
+			return nil, err
+		}
+		isTarget := record != nil && record.Job != nil && slices.ContainsFunc(record.Job.Targets, func(target rpc.JobTarget) bool { return target.Copy == key.Copy })
+		if stored == nil && !isTarget && !isOrdered[key.Copy] {
+			unexplained = append(unexplained, key)
+		}
+	}
+	return unexplained, nil
+}

@@ -1,0 +1,57 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// ListNodeDisks returns a node's disks, with those that it has lost. It is empty for an unknown or removed node.
+func (f *Fleet) ListNodeDisks(name string) (disks []cluster.DiskID) {
+	f.options.State.ReadTopology(func(topology *replicated.Topology) {
+		for id, disk := range topology.Disks {
+			if disk.Node == name && !topology.Nodes[name].Removed {
+				disks = append(disks, id)
+			}
+		}
+	})
+	return disks
+}
+
+// countOtherMachines counts the machines that have an eligible disk besides the excluded ones.
+func (f *Fleet) countOtherMachines(excluded []cluster.DiskID, isEligible func(cluster.DiskID, Disk) bool) int {
+	machines := map[string]bool{}
+	f.readSite(func(topology *replicated.Topology, now time.Time) {
+		for _, node := range topology.Nodes {
+			if slices.ContainsFunc(node.Node.Disks, func(id cluster.DiskID) bool {
+				return !slices.Contains(excluded, id) && isEligible(id, f.describeDisk(topology, id, now))
+			}) {
+				machines[node.Node.Machine] = true
+			}
+		}
+	})
+	return len(machines)
+}
+
+// CountMachinesWithout counts the machines that would be neither down nor draining if the disks were drained.
+func (f *Fleet) CountMachinesWithout(disks []cluster.DiskID) int {
+	return f.countOtherMachines(disks, func(_ cluster.DiskID, disk Disk) bool {
+		return disk.Availability == planner.Available && !disk.Draining
+	})
+}
+
+// CheckUploadsWithout returns why the other disks that answered the audit cannot take a new volume.
+func (f *Fleet) CheckUploadsWithout(disks []cluster.DiskID, result *Audit) error {
+	count := f.countOtherMachines(disks, func(id cluster.DiskID, disk Disk) bool {
+		evidence, wasAsked := result.disks[id]
+		return wasAsked && evidence.Problem == "" && disk.isWritable && f.diskReports[id].FreeBytes >= min(f.options.VolumeBytes, maxRequiredBytes)
+	})
+	if count < cluster.ReplicasPerSite {
+		return rpc.Errorf(rpc.CodeNoSpace, "site %s would have too few stores for uploads: %d machines, expected at least %d", f.options.Site, count, cluster.ReplicasPerSite)
+	}
+	return nil
+}

@@ -1,0 +1,94 @@
+package rpc
+
+import (
+	"strings"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+// Calls with which a directory's leader gathers fresh evidence of redundancy.
+var (
+	// ConfirmShards asks a store which shards its disks hold now. Without disks it only shows that the address
+	// leads to the process; any other process answers CodeConflict.
+	ConfirmShards = NewNodeMethod[ConfirmShardsRequest, ConfirmShardsResponse]("ConfirmShards", AllowLocalDirectory|Brief)
+	// ConfirmVolumes audits the called site, and returns those of the volumes that it can read in full.
+	ConfirmVolumes = NewDirectoryMethod[VolumeList, VolumeList]("ConfirmVolumes", AllowRemoteDirectory|LeaderOnly)
+)
+
+const (
+	// DiskConfirmationTimeout is how long one disk may delay the answer to ConfirmShards.
+	DiskConfirmationTimeout = 2 * time.Second
+	// StallTimeout is the age of a pending operation from which its disk counts as unresponsive.
+	StallTimeout = 2 * time.Second
+	// MaxNamedFiles bounds the examples in a report of unexplained files.
+	MaxNamedFiles = 3
+)
+
+// ConfirmShardsRequest names a store process and its disks.
+type ConfirmShardsRequest struct {
+	Process cluster.ProcessID `cbor:"Process"`
+	Disks   []RecordedDisk    `cbor:"Disks"`
+}
+
+// RecordedDisk is the digest of the shards that the directory records on a disk.
+type RecordedDisk struct {
+	Disk   cluster.DiskID  `cbor:"Disk"`
+	Digest InventoryDigest `cbor:"Digest"`
+}
+
+// ConfirmShardsResponse parallels ConfirmShardsRequest.Disks.
+type ConfirmShardsResponse struct {
+	Disks []DiskConfirmation `cbor:"Disks"`
+}
+
+// DiskConfirmation is a disk's current inventory. Its zero value confirms nothing.
+type DiskConfirmation struct {
+	// Problem, if set, says why none of the disk's shards is confirmed.
+	Problem string `cbor:"Problem"`
+	// Copies omits the buckets in Unchanged, which equal those of the request's digest.
+	Unchanged BucketSet    `cbor:"Unchanged"`
+	Copies    []CopyReport `cbor:"Copies"`
+	// OtherFiles names the first few of the OtherFileCount entries that are neither shards nor the store's metadata.
+	OtherFiles     []string `cbor:"OtherFiles"`
+	OtherFileCount int      `cbor:"OtherFileCount"`
+}
+
+// NewDiskConfirmation reduces a complete inventory to its difference from the records.
+func NewDiskConfirmation(inventory []CopyReport, recorded InventoryDigest, otherFiles []string) DiskConfirmation {
+	difference := ReportCopiesRequest{Copies: inventory}.omitCommitted(recorded)
+	confirmation := DiskConfirmation{Unchanged: difference.Unchanged, Copies: difference.Copies, OtherFileCount: len(otherFiles)}
+	for _, name := range otherFiles[:min(len(otherFiles), MaxNamedFiles)] {
+		confirmation.OtherFiles = append(confirmation.OtherFiles, strings.ToValidUTF8(name, "?")) // CBOR text must be UTF-8
+	}
+	return confirmation
+}
+
+// VolumeList is a set of volumes.
+type VolumeList struct {
+	Volumes []cluster.VolumeID `cbor:"Volumes"`
+}
+
+// IsUnreadable reports whether the site has too few shards to read the volume.
+func (s Shortfall) IsUnreadable() bool { return s.ReadableCount < s.RequiredCount }
+
+// LacksNeedles reports whether the site cannot read some needle of the volume.
+func (s Shortfall) LacksNeedles() bool { return s.IsUnreadable() || s.MissingCount > 0 }
+
+// AddShortfall counts a volume under each of its problems.
+func (c *VolumeCounts) AddShortfall(shortfall Shortfall) {
+	switch {
+	case shortfall.IsUnreadable():
+		c.Unreadable++
+	case shortfall.ReadableCount == shortfall.RequiredCount:
+		c.AtRisk++
+	case shortfall.ReadableCount < shortfall.NominalCount:
+		c.Degraded++
+	}
+	if shortfall.MissingCount > 0 {
+		c.Incomplete++
+	}
+	if shortfall.IsUnconfirmed {
+		c.Unconfirmed++
+	}
+}

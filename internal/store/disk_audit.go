@@ -1,0 +1,121 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/store/tombstonefile"
+	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/volume"
+)
+
+// diskEntryNames lists what belongs in a disk's directory.
+var diskEntryNames = []string{
+	identityFileName, identityBackupFileName, lockFileName, probeFileName, volumesDirectoryName, lostAndFoundName,
+	ScrubCursorFileName, tombstonefile.Name,
+}
+
+// confirmShards serves rpc.ConfirmShards.
+func (s *Store) confirmShards(ctx context.Context, request rpc.ConfirmShardsRequest) (response rpc.ConfirmShardsResponse, err error) {
+	if request.Process != s.node.Process {
+		return response, rpc.Errorf(rpc.CodeConflict, "the address leads to process %s of node %q, expected process %s", s.node.Process, s.node.Name, request.Process)
+	}
+	ctx, cancel := context.WithTimeout(ctx, rpc.DiskConfirmationTimeout)
+	defer cancel()
+	response.Disks = make([]rpc.DiskConfirmation, len(request.Disks))
+	var checks sync.WaitGroup
+	for index, expected := range request.Disks {
+		checks.Go(func() { response.Disks[index] = s.confirmDisk(ctx, expected) })
+	}
+	checks.Wait()
+	return response, nil
+}
+
+// confirmDisk returns when ctx ends, even if the disk hangs.
+func (s *Store) confirmDisk(ctx context.Context, expected rpc.RecordedDisk) rpc.DiskConfirmation {
+	unresponsive := rpc.DiskConfirmation{Problem: "its disk does not respond"}
+	disk := s.FindDisk(expected.Disk)
+	if disk == nil || !disk.isMounted() {
+		return rpc.DiskConfirmation{Problem: "its disk is not mounted"}
+	}
+	switch report := disk.getReport(); {
+	case report.Failed:
+		return rpc.DiskConfirmation{Problem: "its disk has failed"}
+	case report.OldestPending >= rpc.StallTimeout:
+		return unresponsive
+	case !s.IsReady():
+		return rpc.DiskConfirmation{Problem: "its store is starting or has no lease"}
+	}
+	select {
+	case disk.auditPermit <- struct{}{}:
+	case <-ctx.Done():
+		return unresponsive
+	}
+	confirmations := make(chan rpc.DiskConfirmation, 1)
+	go func() {
+		defer func() { <-disk.auditPermit }()
+		confirmations <- disk.checkFiles(expected.Digest)
+	}()
+	select {
+	case confirmation := <-confirmations:
+		return confirmation
+	case <-ctx.Done():
+		return unresponsive
+	}
+}
+
+// checkFiles compares the disk's directory with the mounted copies, and those with the site's records.
+func (d *Disk) checkFiles(recorded rpc.InventoryDigest) rpc.DiskConfirmation {
+	otherFiles, err := d.listOtherFiles()
+	if err != nil {
+		d.RecordError(err)
+		return rpc.DiskConfirmation{Problem: fmt.Sprintf("its disk cannot be listed: %v", err)}
+	}
+	for _, held := range d.ListCopies() {
+		// A removal unmounts the copy before it unlinks the file.
+		if err := held.checkFileSize(); err != nil && !isResourceShortage(err) && d.findCopy(held.getName()) == held {
+			held.MarkDamaged(err)
+		}
+	}
+	return rpc.NewDiskConfirmation(d.listInventory(), recorded, otherFiles)
+}
+
+// checkFileSize detects a data file that was removed or truncated under the running store.
+func (c *Copy) checkFileSize() error {
+	state := c.GetState()
+	sizeBytes, err := c.Disk.FS.GetSize(filepath.Join(c.Disk.Path, volumesDirectoryName, c.getName().String()+volume.DataSuffix))
+	// The needles of a file that was already short at the mount are being repaired in place.
+	if err == nil && sizeBytes < state.SizeBytes && state.BadCount == 0 {
+		return fmt.Errorf("data file has %d bytes, expected at least %d", sizeBytes, state.SizeBytes)
+	}
+	return err
+}
+
+// listOtherFiles returns the entries, relative to the disk's directory, that no inventory accounts for.
+func (d *Disk) listOtherFiles() ([]string, error) {
+	paths, err := d.FS.ListDirectory(d.Path)
+	if err != nil {
+		return nil, err
+	}
+	paths = slices.DeleteFunc(paths, func(name string) bool {
+		return slices.Contains(diskEntryNames, strings.TrimSuffix(name, vfs.PartialSuffix))
+	})
+	fileNames, err := d.FS.ListDirectory(filepath.Join(d.Path, volumesDirectoryName))
+	for _, fileName := range fileNames {
+		_, suffix, isValid := volume.ParseFileName(strings.TrimSuffix(fileName, vfs.PartialSuffix))
+		if !isValid || suffix != volume.DataSuffix && suffix != volume.IndexSuffix {
+			paths = append(paths, filepath.Join(volumesDirectoryName, fileName))
+		}
+	}
+	for _, file := range d.listUnopenedFiles() {
+		if file.IsNewerVersion {
+			paths = append(paths, filepath.Join(volumesDirectoryName, file.Name.String()+volume.DataSuffix))
+		}
+	}
+	return paths, err
+}

@@ -1,0 +1,68 @@
+package store
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/volume"
+)
+
+// startAuditFixture returns a store with one closed replica, and a function that audits its disk against that state.
+func startAuditFixture(t *testing.T) (*fixture, *original, func() rpc.DiskConfirmation) {
+	f := startFixture(t)
+	o := f.createOriginal(1, 3)
+	recorded := rpc.RecordedDisk{Disk: f.getDiskReport().Disk}
+	recorded.Digest.AddCopy(o.closeAndAwaitReport())
+	f.waitUntilReady()
+	auditDisk := func() rpc.DiskConfirmation {
+		response, err := f.confirmShards(t.Context(), rpc.ConfirmShardsRequest{Process: f.node.Process, Disks: []rpc.RecordedDisk{recorded}})
+		require.NoError(t, err)
+		return response.Disks[0]
+	}
+	require.Equal(t, rpc.DiskConfirmation{Unchanged: math.MaxUint64}, auditDisk())
+	return f, o, auditDisk
+}
+
+func TestAuditFindsAFileThatChangedUnderTheRunningStore(t *testing.T) {
+	for name, changeFile := range map[string]func(vfs.FS, string) error{
+		"removed": vfs.FS.Remove,
+		"truncated": func(memory vfs.FS, path string) error {
+			return vfs.WriteFileAtomically(memory, path, make([]byte, 4096))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, o, auditDisk := startAuditFixture(t)
+			require.NoError(t, changeFile(f.memory, o.getPath(volume.DataSuffix)))
+			reports := auditDisk().Copies
+			require.Len(t, reports, 1)
+			require.True(t, reports[0].Damaged)
+		})
+	}
+}
+
+func TestAuditListsForeignFiles(t *testing.T) {
+	f, _, auditDisk := startAuditFixture(t)
+	f.writeFile("/disk", "notes\xff", "")
+	f.writeFile("/disk/volumes", "old.vol.bak", "")
+	require.Equal(t, []string{"notes?", "volumes/old.vol.bak"}, auditDisk().OtherFiles)
+}
+
+func TestHungDiskConfirmsNothing(t *testing.T) {
+	t.Parallel()
+	f, _, auditDisk := startAuditFixture(t)
+	stalled := f.stallOperations(vfs.OpListDirectory, "/disk")
+	for range 2 {
+		require.Contains(t, auditDisk().Problem, "does not respond")
+	}
+	require.EqualValues(t, 1, stalled.blockedCount.Load())
+}
+
+func TestAnotherProcessAtTheAddressConfirmsNothing(t *testing.T) {
+	f := startFixture(t)
+	_, err := f.confirmShards(t.Context(), rpc.ConfirmShardsRequest{Process: f.node.Process + 1})
+	require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
+}
