@@ -44,11 +44,3 @@ func (c memoryCgroup) wrapCommand(arguments []string) []string {
 	}
 	return append([]string{"sh", "-c", `echo $$ > "$0" && exec "$@"`, c.getProcessFile()}, arguments...)
 }
-
-// releaseProcess moves a process out of the cgroup.
-func (c memoryCgroup) releaseProcess(pid int) error {
-	if c == "" {
-		return nil
-	}
-	return os.WriteFile(memoryCgroup(filepath.Dir(string(c))).getProcessFile(), []byte(strconv.Itoa(pid)), 0)
-}

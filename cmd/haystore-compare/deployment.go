@@ -27,9 +27,6 @@ type deployment struct {
 	cgroup    memoryCgroup // empty without a memory limit
 	log       *os.File
 	meters    []bench.CPUMeter
-	// degrade, if set, starts a fault after the preload. The servers at excludedURLs get no requests.
-	degrade      func() (undo func(), err error)
-	excludedURLs []string
 
 	// running ends when a process exits or the deployment is stopped.
 	running   context.Context
@@ -47,9 +44,12 @@ func (o *options) newDeployment() (d *deployment, err error) {
 	return d, err
 }
 
-// buildCommand returns a command that runs on the servers' cores.
+// buildCommand returns a command that runs on the servers' cores, if they have any of their own.
 func (d *deployment) buildCommand(ctx context.Context, arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(ctx, "taskset", append([]string{"-c", formatCores(d.cores)}, arguments...)...)
+	if len(d.cores) > 0 {
+		arguments = append([]string{"taskset", "-c", formatCores(d.cores)}, arguments...)
+	}
+	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Stderr, command.WaitDelay = d.log, stopTimeout
 	return command
 }
@@ -91,10 +91,14 @@ func (d *deployment) appendLog(err error) error {
 	return fmt.Errorf("%w\nend of the log:\n%s", err, log[max(0, len(log)-logTailSize):])
 }
 
-// stop ends the processes and removes their data.
-func (d *deployment) stop() {
+func (d *deployment) stopProcesses() {
 	d.cancel(nil)
 	d.processes.Wait()
+}
+
+// stop ends the processes and removes their data.
+func (d *deployment) stop() {
+	d.stopProcesses()
 	d.log.Close()
 	os.RemoveAll(d.directory)
 	if d.cgroup != "" {

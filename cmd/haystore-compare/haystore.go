@@ -2,22 +2,15 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os/exec"
 	"path/filepath"
 	"strconv"
-	"sync"
 	"syscall"
-	"time"
 
 	"github.com/mipic/haystore/internal/bench"
 	"github.com/mipic/haystore/internal/clusterfile"
-	"github.com/mipic/haystore/internal/wakeup"
 )
-
-// detectionTime lets the directory notice a paused node, so that a search measures the lasting cost.
-const detectionTime = 5 * time.Second
 
 func buildHaystore(ctx context.Context, directory string) (string, error) {
 	path := filepath.Join(directory, "haystore")
@@ -29,59 +22,30 @@ func buildHaystore(ctx context.Context, directory string) (string, error) {
 }
 
 func (o *options) newHaystoreStarter(binary string, extraArguments []string) starter {
-	return func(ctx context.Context, d *deployment, scenario scenario) (bench.Target, error) {
-		directory := filepath.Join(d.directory, "cluster")
-		arguments := append([]string{
-			binary, "dev", "--dir", directory, "--nodes-per-site", strconv.Itoa(o.nodesPerSite),
-			"--rtt", o.linkRoundTrip.String(), "--base-port", strconv.Itoa(o.basePort), "--volume-size", "4GiB",
-		}, extraArguments...)
-		if _, err := d.startProcess(syscall.SIGTERM, nil, arguments...); err != nil {
-			return nil, err
-		}
-		var cluster *clusterfile.Cluster
-		err := d.waitUntilReady(ctx, func() (err error) {
-			cluster, err = clusterfile.Load(directory)
-			return err
-		})
+	return func(ctx context.Context, d *deployment) (bench.Target, error) {
+		cluster, err := o.startDevCluster(ctx, d, binary, o.nodesPerSite, append([]string{"--volume-size", "4GiB"}, extraArguments...))
 		if err != nil {
 			return nil, err
 		}
 		d.meters = bench.NewClusterMeters(cluster)
-		if scenario.isDegraded {
-			target := cluster.Sites[0].Nodes[o.nodesPerSite-1]
-			d.excludedURLs = []string{target.URL}
-			d.degrade = func() (func(), error) { return degradeCluster(d, binary, directory, target.PID) }
-		}
-		return bench.NewHaystoreTarget(cluster.Sites, cluster.Token),
-			errors.Join(pinProcess(cluster.Link.PID, o.cores.generator), d.cgroup.releaseProcess(cluster.Link.PID))
+		return bench.NewHaystoreTarget(cluster.Sites, cluster.Token), pinProcess(cluster.Link.PID, o.cores.generator)
 	}
 }
 
-// degradeCluster seals the preloaded volumes, pauses a node, and keeps the stores compacting and scrubbing.
-func degradeCluster(d *deployment, binary, directory string, targetPID int) (undo func(), err error) {
-	ctx, cancel := context.WithCancel(d.running)
-	runAdmin := func(arguments ...string) error {
-		command := exec.CommandContext(ctx, binary, append([]string{"admin", "--cluster", directory}, arguments...)...)
-		command.Stdout, command.Stderr = d.log, d.log
-		return command.Run()
+func (d *deployment) getClusterDirectory() string { return filepath.Join(d.directory, "cluster") }
+
+// startDevCluster runs "haystore dev", and returns once it takes uploads.
+func (o *options) startDevCluster(ctx context.Context, d *deployment, binary string, nodesPerSite int, extraArguments []string) (cluster *clusterfile.Cluster, err error) {
+	arguments := append([]string{
+		binary, "dev", "--dir", d.getClusterDirectory(), "--nodes-per-site", strconv.Itoa(nodesPerSite),
+		"--rtt", o.linkRoundTrip.String(), "--base-port", strconv.Itoa(o.basePort),
+	}, extraArguments...)
+	if _, err := d.startProcess(syscall.SIGTERM, nil, arguments...); err != nil {
+		return nil, err
 	}
-	if err := runAdmin("seal", "--all", "--wait"); err != nil {
-		cancel()
-		return nil, fmt.Errorf("seal the preloaded volumes: %w", err)
-	}
-	_ = syscall.Kill(targetPID, syscall.SIGSTOP)
-	wakeup.Sleep(ctx, detectionTime)
-	var requests sync.WaitGroup
-	requests.Go(func() {
-		for ; ctx.Err() == nil; wakeup.Sleep(ctx, 2*time.Second) {
-			// Work that needs the paused node fails.
-			_ = runAdmin("compact", "--all")
-			_ = runAdmin("scrub", "--all")
-		}
+	err = d.waitUntilReady(ctx, func() (err error) {
+		cluster, err = clusterfile.Load(d.getClusterDirectory())
+		return err
 	})
-	return func() {
-		cancel()
-		requests.Wait()
-		_ = syscall.Kill(targetPID, syscall.SIGCONT)
-	}, nil
+	return cluster, err
 }

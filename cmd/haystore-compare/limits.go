@@ -52,7 +52,7 @@ func (o *options) measureNginx(ctx context.Context, scenario scenario, seed uint
 	return o.measureStore(ctx, scenario, seed, o.startNginx)
 }
 
-func (o *options) startNginx(ctx context.Context, d *deployment, _ scenario) (bench.Target, error) {
+func (o *options) startNginx(ctx context.Context, d *deployment) (bench.Target, error) {
 	userDirective := ""
 	if os.Geteuid() == 0 {
 		userDirective = "user root;" // otherwise the workers cannot enter the private data directory

@@ -1,5 +1,6 @@
-// Command haystore-compare runs haystore and tuned SeaweedFS alternately on the same cores, under the same verified
-// load, with nginx and fio as limits. It prints medians and ranges as a Markdown table.
+// Command haystore-compare runs haystore, an older build and tuned SeaweedFS alternately under the same verified load,
+// and prints medians and ranges as a Markdown table. Its production subcommand measures them on emulated hard disks.
+// By itself it measures CPU cost with data in memory, with nginx and fio as limits.
 package main
 
 import (
@@ -7,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -19,15 +21,18 @@ import (
 	"github.com/mipic/haystore/internal/units"
 )
 
+const baselineName = "baseline"
+
 type options struct {
 	haystorePath, baselinePath string
+	peerPath                   string
 	haystoreArguments          []string
 	peerEnvironment            []string
 	systemNames, scenarioNames []string
 	repeatCount, preloadCount  int
 	warmup, duration           time.Duration
 	rate                       float64
-	readSetSize, serverMemory  units.Bytes
+	readSetSize                units.Bytes
 	nodesPerSite, basePort     int
 	linkRoundTrip              time.Duration
 	serverCoreCount            int
@@ -53,38 +58,39 @@ func main() {
 }
 
 func newCommand() *cobra.Command {
-	o := options{readSetSize: 256 * units.MiB, serverMemory: 512 * units.MiB}
+	o := options{readSetSize: 256 * units.MiB}
 	command := &cobra.Command{
 		Use:   "haystore-compare",
-		Short: "Compare haystore with SeaweedFS, nginx and fio, which must be on PATH",
+		Short: "Compare haystore's CPU cost with SeaweedFS, nginx and fio",
 		Args:  cobra.NoArgs,
 		RunE:  o.runComparison,
 
 		SilenceUsage: true, SilenceErrors: true,
 	}
-	command.AddCommand(newDisksCommand())
-	flags := command.Flags()
-	flags.SortFlags = false
+	command.AddCommand(newProductionCommand(&o), newDisksCommand())
+	flags := command.PersistentFlags()
 	flags.StringVar(&o.haystorePath, "haystore", "", "haystore `binary` (default: built from the current module)")
 	flags.StringVar(&o.baselinePath, "baseline", "", "an older haystore `binary` to run as well")
+	flags.StringVar(&o.peerPath, "seaweedfs", "weed", "SeaweedFS `binary`; 4.53 syncs every copy, 4.18 only one")
 	flags.StringArrayVar(&o.haystoreArguments, "haystore-arg", nil, "extra `argument` for \"haystore dev\", such as --set=KEY=VALUE; not for the baseline")
 	flags.StringSliceVar(&o.peerEnvironment, "seaweedfs-env", defaultPeerEnvironment, "environment of the SeaweedFS servers")
-	flags.StringSliceVar(&o.systemNames, "systems", []string{"haystore", peerName, "nginx", "fio"}, "systems to run")
-	flags.StringSliceVar(&o.scenarioNames, "scenarios", getDefaultScenarioNames(), "scenarios to run; main-small-memory needs root")
 	flags.IntVar(&o.repeatCount, "repeats", 3, "runs of each system in each scenario")
+	flags.DurationVar(&o.linkRoundTrip, "rtt", 20*time.Millisecond, "round trip of haystore's link; SeaweedFS crosses none")
+	flags.IntVar(&o.basePort, "base-port", 14000, "first of 200 loopback ports")
+	flags.StringVar(&o.directory, "dir", os.TempDir(), "`directory` for the servers' data, which is removed after each run")
+	flags = command.Flags()
+	flags.SortFlags = false
+	flags.StringSliceVar(&o.systemNames, "systems", []string{"haystore", peerName, "nginx", "fio"}, "systems to run")
+	flags.StringSliceVar(&o.scenarioNames, "scenarios", getScenarioNames(), "scenarios to run")
 	flags.DurationVar(&o.warmup, "warmup", 2*time.Second, "unmeasured load before each run")
 	flags.DurationVar(&o.duration, "duration", 10*time.Second, "measured time of each run")
-	flags.Float64Var(&o.rate, "rate", 2000, "requests per second of equal-rate, and of the first step of main")
+	flags.Float64Var(&o.rate, "rate", 2000, "requests per second of equal-rate, and of the first step of cached-mix")
 	flags.IntVar(&o.preloadCount, "preload", 1000, "objects, of 340 KB on average, to upload before the mix")
 	flags.Var(&o.readSetSize, "read-set", "bytes that the read scenarios upload and then read")
-	flags.Var(&o.serverMemory, "server-memory", "memory per server in main-small-memory, page cache included")
 	flags.IntVar(&o.nodesPerSite, "nodes-per-site", 4, "haystore nodes per site; SeaweedFS gets as many volume servers in all")
-	flags.DurationVar(&o.linkRoundTrip, "rtt", 20*time.Millisecond, "round trip of haystore's link; SeaweedFS crosses none")
 	flags.IntVar(&o.serverCoreCount, "server-cores", 0, "cores for the servers (default: half, at most 8)")
 	flags.IntVar(&o.generatorCoreCount, "generator-cores", 0, "cores for the generator and the link emulator (default: the rest)")
 	flags.IntVar(&o.firstCore, "first-core", 0, "number of available cores to skip")
-	flags.IntVar(&o.basePort, "base-port", 14000, "first of 1,000 loopback ports")
-	flags.StringVar(&o.directory, "dir", os.TempDir(), "`directory` for the servers' data, which is removed after each run")
 	return command
 }
 
@@ -115,15 +121,26 @@ func (o *options) runComparison(command *cobra.Command, _ []string) (err error) 
 		results.writeMarkdown(command.OutOrStdout())
 		o.writeConditions(command.OutOrStdout())
 	}()
-	// The systems alternate, and another goes first each time, so that drift affects all equally.
-	for repeat := range o.repeatCount {
-		for index := range systems {
-			if err := o.runScenarios(ctx, selected, systems[(index+repeat)%len(systems)], repeat+1, &results); err != nil {
-				return err
-			}
+	for repeat, system := range alternateSystems(systems, o.repeatCount) {
+		if err := o.runScenarios(ctx, selected, system, repeat, &results); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// alternateSystems yields each system with each repeat number from 1. Another goes first each time, so that drift
+// affects all equally.
+func alternateSystems[System any](systems []System, repeatCount int) iter.Seq2[int, System] {
+	return func(yield func(int, System) bool) {
+		for repeat := range repeatCount {
+			for index := range systems {
+				if !yield(repeat+1, systems[(index+repeat)%len(systems)]) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (o *options) runScenarios(ctx context.Context, scenarios []scenario, system system, repeat int, results *table) error {
@@ -162,7 +179,7 @@ func (o *options) selectSystems(ctx context.Context) (systems []system, err erro
 			systems = append(systems, o.newStoreSystem(name, o.newHaystoreStarter(o.haystorePath, o.haystoreArguments)))
 			programs = append(programs, o.haystorePath)
 		case peerName:
-			systems, programs = append(systems, o.newStoreSystem(name, o.startSeaweedFS)), append(programs, "weed")
+			systems, programs = append(systems, o.newStoreSystem(name, o.startSeaweedFS)), append(programs, o.peerPath)
 		case "nginx":
 			systems, programs = append(systems, system{name, o.measureNginx}), append(programs, name)
 		case "fio":
@@ -172,7 +189,7 @@ func (o *options) selectSystems(ctx context.Context) (systems []system, err erro
 		}
 	}
 	if o.baselinePath != "" {
-		systems = append(systems, o.newStoreSystem("baseline", o.newHaystoreStarter(o.baselinePath, nil)))
+		systems = append(systems, o.newStoreSystem(baselineName, o.newHaystoreStarter(o.baselinePath, nil)))
 		programs = append(programs, o.baselinePath)
 	}
 	for _, program := range programs {
@@ -188,7 +205,7 @@ func (o *options) writeConditions(output io.Writer) {
 Median (lowest-highest) of %d runs of %v. Ratios above 1 favour haystore.
 Servers: %d per system on cores %s; CPU time includes directory members and the master. Generator: cores %s.
 haystore crosses an emulated %v link (the emulator runs on the generator's cores) and syncs four copies.
-SeaweedFS crosses no link, has the same latency limits, and syncs one of its four copies.
+SeaweedFS crosses no link, and has the same latency limits.
 nginx serves static files and verifies nothing. fio appends and syncs 152 KiB; its rate is divided by four copies.
 `, o.repeatCount, o.duration, 2*o.nodesPerSite, formatCores(o.cores.server), formatCores(o.cores.generator), o.linkRoundTrip)
 }

@@ -10,13 +10,7 @@ import (
 	"github.com/mipic/haystore/internal/units"
 )
 
-const (
-	maxReadObjectCount = 10_000
-	// storedBytesPerObject is four copies of the mix's mean upload.
-	storedBytesPerObject = 4 * 340_000
-	// dataPerMemory is the ratio of stored bytes to memory at the start of a scenario with hasSmallMemory.
-	dataPerMemory = 3
-)
+const maxReadObjectCount = 10_000
 
 // scenario is a workload. The mix runs open-loop, and the others closed-loop with 64 connections.
 type scenario struct {
@@ -25,16 +19,10 @@ type scenario struct {
 	objectSize units.Bytes
 	route      bench.Route
 	isSearch   bool
-	// isDegraded pauses one node and runs background work. Only haystore takes part.
-	isDegraded bool
-	// hasSmallMemory runs the servers in a memory cgroup.
-	hasSmallMemory bool
 }
 
 var scenarios = []scenario{
-	{name: "main", mode: bench.ModeMix, route: bench.RouteDirect, isSearch: true},
-	{name: "main-degraded", mode: bench.ModeMix, route: bench.RouteDirect, isSearch: true, isDegraded: true},
-	{name: "main-small-memory", mode: bench.ModeMix, route: bench.RouteDirect, isSearch: true, hasSmallMemory: true},
+	{name: "cached-mix", mode: bench.ModeMix, route: bench.RouteDirect, isSearch: true},
 	{name: "equal-rate", mode: bench.ModeMix, route: bench.RouteDirect},
 	{name: "read-4KB", mode: bench.ModeRead, route: bench.RouteDirect, objectSize: 4_000},
 	{name: "read-150KB", mode: bench.ModeRead, route: bench.RouteDirect, objectSize: 150_000},
@@ -49,17 +37,6 @@ func getScenarioNames() (names []string) {
 	}
 	return names
 }
-
-func getDefaultScenarioNames() (names []string) {
-	for _, scenario := range scenarios {
-		if !scenario.hasSmallMemory {
-			names = append(names, scenario.name)
-		}
-	}
-	return names
-}
-
-func (o *options) getTotalMemory() units.Bytes { return o.serverMemory * units.Bytes(2*o.nodesPerSite) }
 
 func selectScenarios(names []string) (selected []scenario, err error) {
 	for _, name := range names {
@@ -77,9 +54,6 @@ func (o *options) buildConfig(scenario scenario, seed uint64) bench.Config {
 	config.Mode, config.Route, config.ObjectSize = scenario.mode, scenario.route, scenario.objectSize
 	config.Seed, config.Warmup, config.Duration = seed, o.warmup, o.duration
 	config.PreloadCount = o.preloadCount
-	if scenario.hasSmallMemory {
-		config.PreloadCount = max(o.preloadCount, int(dataPerMemory*o.getTotalMemory()/storedBytesPerObject))
-	}
 	if scenario.mode == bench.ModeRead {
 		config.PreloadCount = int(min(max(o.readSetSize/scenario.objectSize, 1), maxReadObjectCount))
 	}
@@ -93,13 +67,10 @@ func (o *options) buildConfig(scenario scenario, seed uint64) bench.Config {
 }
 
 // starter starts a system's processes in a deployment, and returns once it takes uploads.
-type starter func(context.Context, *deployment, scenario) (bench.Target, error)
+type starter func(context.Context, *deployment) (bench.Target, error)
 
 func (o *options) newStoreSystem(name string, start starter) system {
 	return system{name, func(ctx context.Context, scenario scenario, seed uint64) ([]figure, error) {
-		if scenario.isDegraded && name == peerName {
-			return nil, nil // it refuses the uploads and deletes of a volume with a paused replica
-		}
 		return o.measureStore(ctx, scenario, seed, start)
 	}}
 }
@@ -114,13 +85,6 @@ func (o *options) measureStore(ctx context.Context, scenario scenario, seed uint
 		return nil, err
 	}
 	defer generator.Close()
-	if scenario.isDegraded {
-		undo, err := o.cluster.degrade()
-		if err != nil {
-			return nil, err
-		}
-		defer undo()
-	}
 	runAtRate := func(rate float64) (*bench.Result, error) { return o.runGenerator(ctx, generator, rate) }
 	if scenario.isSearch {
 		result, err := bench.SearchRate(o.rate, o.linkRoundTrip, o.progress, runAtRate)
@@ -165,18 +129,11 @@ func (o *options) prepareGenerator(ctx context.Context, scenario scenario, seed 
 		if o.cluster, err = o.newDeployment(); err != nil {
 			return nil, err
 		}
-		if scenario.hasSmallMemory {
-			if o.cluster.cgroup, err = createMemoryCgroup(o.getTotalMemory()); err != nil {
-				return nil, err
-			}
-		}
-		if o.target, err = start(ctx, o.cluster, scenario); err != nil {
+		if o.target, err = start(ctx, o.cluster); err != nil {
 			return nil, o.cluster.appendLog(err)
 		}
 	}
-	config := o.buildConfig(scenario, seed)
-	config.ExcludedURLs = o.cluster.excludedURLs
-	generator, err := bench.NewGenerator(ctx, config, o.target, o.cluster.meters)
+	generator, err := bench.NewGenerator(ctx, o.buildConfig(scenario, seed), o.target, o.cluster.meters)
 	if err != nil {
 		return nil, o.cluster.appendLog(err)
 	}

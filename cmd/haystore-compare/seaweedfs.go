@@ -23,51 +23,64 @@ const (
 	rackCount      = 4
 	replication    = "030"
 	assignCount    = 16
-	grpcPortOffset = 500
+	grpcPortOffset = 100
 )
 
 // defaultPeerEnvironment trades memory for fewer collections; see journal/benchmark-method.md.
 var defaultPeerEnvironment = []string{"GOGC=off", "GOMEMLIMIT=512MiB", "GOMAXPROCS=2"}
 
-func (o *options) startSeaweedFS(ctx context.Context, d *deployment, scenario scenario) (bench.Target, error) {
-	environment := o.peerEnvironment
-	if scenario.hasSmallMemory && slices.Equal(environment, defaultPeerEnvironment) {
-		// The heap always grows to its limit, at the expense of the page cache. The last value of a variable wins.
-		environment = append(slices.Clone(environment), fmt.Sprint("GOMEMLIMIT=", int64(o.serverMemory*5/8)))
-	}
-	startWeed := func(role, directoryFlag string, port int, arguments ...string) (url string, err error) {
-		directory, err := os.MkdirTemp(d.directory, role)
+func (o *options) startSeaweedFS(ctx context.Context, d *deployment) (bench.Target, error) {
+	volumeArguments := make([][]string, 2*o.nodesPerSite)
+	for index := range volumeArguments {
+		directory, err := os.MkdirTemp(d.directory, "volume")
 		if err != nil {
-			return "", err
+			return nil, err
 		}
-		pid, err := d.startProcess(syscall.SIGKILL, environment, append([]string{
-			"weed", "-logtostderr", role, directoryFlag, directory, "-ip=127.0.0.1", "-ip.bind=127.0.0.1",
+		volumeArguments[index] = []string{"-dir=" + directory, "-max=100"}
+	}
+	target, err := o.startSeaweedServers(ctx, d, nil, volumeArguments)
+	if err != nil {
+		return nil, err
+	}
+	// Volumes are created up front, several for each server, so that load is even and no upload waits for one.
+	return target, target.growVolumes(ctx, 4*len(target.volumeURLs))
+}
+
+func (o *options) getMasterFlag() string {
+	return fmt.Sprintf("-master=127.0.0.1:%d.%d", o.basePort, o.basePort+grpcPortOffset)
+}
+
+// startSeaweedServers starts a master and a volume server for each element of volumeArguments, and waits until all have joined.
+func (o *options) startSeaweedServers(ctx context.Context, d *deployment, masterArguments []string, volumeArguments [][]string) (*seaweedTarget, error) {
+	startWeed := func(role string, port int, arguments []string) (url string, pid int, err error) {
+		pid, err = d.startProcess(syscall.SIGKILL, o.peerEnvironment, append([]string{
+			o.peerPath, "-logtostderr", role, "-ip=127.0.0.1", "-ip.bind=127.0.0.1",
 			fmt.Sprint("-port=", port), fmt.Sprint("-port.grpc=", port+grpcPortOffset),
 		}, arguments...)...)
 		d.meters = append(d.meters, bench.NewProcessMeter(fmt.Sprint(role, "-", port), pid))
-		return fmt.Sprint("http://127.0.0.1:", port), err
+		return fmt.Sprint("http://127.0.0.1:", port), pid, err
 	}
 
-	masterURL, err := startWeed("master", "-mdir", o.basePort, "-telemetry=false", "-peers=none", "-defaultReplication="+replication)
+	masterURL, _, err := startWeed("master", o.basePort,
+		slices.Concat([]string{"-mdir=" + d.directory, "-telemetry=false", "-peers=none", "-defaultReplication=" + replication}, masterArguments))
 	if err != nil {
 		return nil, err
 	}
 	target := &seaweedTarget{masterURL: masterURL, assignments: make(chan assignment, 64)}
-	for index := range 2 * o.nodesPerSite {
-		url, err := startWeed("volume", "-dir", o.basePort+1+index,
-			fmt.Sprintf("-master=127.0.0.1:%d.%d", o.basePort, o.basePort+grpcPortOffset), fmt.Sprint("-rack=", index%rackCount),
-			"-max=100", "-index=memory", "-hasSlowRead=false", "-readBufferSizeMB=1")
+	for index, arguments := range volumeArguments {
+		url, pid, err := startWeed("volume", o.basePort+1+index, slices.Concat(
+			[]string{o.getMasterFlag(), fmt.Sprint("-rack=", index%rackCount), "-index=memory", "-hasSlowRead=false", "-readBufferSizeMB=1"}, arguments))
 		if err != nil {
 			return nil, err
 		}
-		target.volumeURLs = append(target.volumeURLs, url)
+		target.volumeURLs, target.volumePIDs = append(target.volumeURLs, url), append(target.volumePIDs, pid)
 	}
-	if err := d.waitUntilReady(ctx, func() error { return target.checkTopology(ctx) }); err != nil {
-		return nil, err
-	}
-	// Volumes are created up front, several for each server, so that load is even and no upload waits for one.
-	_, err = fetchURL(ctx, fmt.Sprintf("%s/vol/grow?count=%d", masterURL, 4*len(target.volumeURLs)))
-	return target, err
+	return target, d.waitUntilReady(ctx, func() error { return target.checkTopology(ctx) })
+}
+
+func (t *seaweedTarget) growVolumes(ctx context.Context, count int) error {
+	_, err := fetchURL(ctx, fmt.Sprintf("%s/vol/grow?count=%d%s", t.masterURL, count, t.layoutQuery))
+	return err
 }
 
 func fetchURL(ctx context.Context, url string) ([]byte, error) {
@@ -92,6 +105,9 @@ func fetchURL(ctx context.Context, url string) ([]byte, error) {
 type seaweedTarget struct {
 	masterURL  string
 	volumeURLs []string
+	volumePIDs []int
+	// layoutQuery holds further query parameters that select the volumes for uploads.
+	layoutQuery string
 	// assignments holds the batches that have unused file IDs.
 	assignments chan assignment
 }
@@ -133,7 +149,7 @@ func (t *seaweedTarget) takeFileID(servers bench.Servers) (fileID, url string, e
 	select {
 	case batch = <-t.assignments:
 	default:
-		request := bench.Request{Method: http.MethodGet, Path: "/dir/assign?count=" + strconv.Itoa(assignCount)}
+		request := bench.Request{Method: http.MethodGet, Path: "/dir/assign?count=" + strconv.Itoa(assignCount) + t.layoutQuery}
 		if err := callServer(servers, t.masterURL, request, &batch); err != nil {
 			return "", "", fmt.Errorf("assign: %w", err)
 		}

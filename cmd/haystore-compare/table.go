@@ -26,6 +26,8 @@ func formatValue(value float64) string {
 		return "miss"
 	case value >= 100 || value == math.Trunc(value):
 		return strconv.FormatFloat(value, 'f', 0, 64)
+	case value < 10:
+		return strconv.FormatFloat(value, 'f', 2, 64)
 	}
 	return strconv.FormatFloat(value, 'f', 1, 64)
 }

@@ -65,6 +65,7 @@ func (o *benchOptions) registerFlags(command *cobra.Command) {
 	flags.Float64Var(&config.ReadsPerUpload, "reads-per-upload", config.ReadsPerUpload, "reads per upload in the mix")
 	flags.Float64Var(&config.DeletesPerUpload, "deletes-per-upload", config.DeletesPerUpload, "deletes per upload in the mix")
 	flags.Float64Var(&config.RangeFraction, "range-fraction", config.RangeFraction, "share of clip reads in the mix that are ranges")
+	flags.Float64Var(&config.MeanBurstLength, "burst", config.MeanBurstLength, "mean number of uploads that arrive together in an open loop")
 	flags.IntVar(&config.PreloadCount, "preload", config.PreloadCount, "objects to upload first")
 	flags.Uint64Var(&config.Seed, "seed", 0, "seed of sizes, arrivals and operations (default: random)")
 

@@ -45,18 +45,18 @@ func (c *catalog) addObject(added *object) {
 	c.addedCount++
 }
 
-// pickObject returns nil if the catalog is empty.
-func (c *catalog) pickObject(random *rand.Rand, keys Keys) *object {
+// pickObject returns nil if the catalog is empty. It considers only the first and the newest rankLimit objects.
+func (c *catalog) pickObject(random *rand.Rand, keys Keys, rankLimit int) *object {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	count := len(c.objects)
+	count := min(len(c.objects), rankLimit)
 	switch {
 	case count == 0:
 		return nil
 	case keys == KeysViral:
 		return c.objects[0]
 	case keys == KeysUniform:
-		return c.objects[random.IntN(count)]
+		return c.objects[(c.addedCount-1-random.IntN(count))%catalogCapacity]
 	case random.Float64() < recencyShare:
 		return c.objects[(c.addedCount-1-drawZipfRank(random, count))%catalogCapacity]
 	default:

@@ -45,6 +45,9 @@ const (
 	RouteNonHolder Route = "non-holder" // a gateway that lacks the object
 )
 
+// OnlyReads is a ReadsPerUpload at which the mix has, in effect, no uploads.
+const OnlyReads = 1e15
+
 // Config describes a workload and how it is sent.
 type Config struct {
 	Mode  Mode  `json:"mode"`
@@ -59,6 +62,15 @@ type Config struct {
 	DeletesPerUpload float64 `json:"deletes_per_upload"`
 	RangeFraction    float64 `json:"range_fraction"`
 	PreloadCount     int     `json:"preload_count"`
+	// MeanBurstLength is the mean number of uploads that arrive together in an open loop. Lengths are geometric.
+	MeanBurstLength float64 `json:"mean_burst_length"`
+	// ColdFraction is the share of reads that go to the objects of Generator.MarkCold.
+	ColdFraction float64 `json:"cold_fraction"`
+	// HotCount, unless 0, limits skewed reads to that many of the newest objects and as many popular ones, and
+	// deletes to those newest.
+	HotCount int `json:"hot_count"`
+	// IsCompressible makes the bytes between an object's stamps periodic, for disks that are emulated in memory.
+	IsCompressible bool `json:"compressible"`
 	// Seed fixes sizes, arrival times and the order of operations. Object contents are new in every run.
 	Seed uint64 `json:"seed"`
 
@@ -80,7 +92,7 @@ func DefaultConfig() Config {
 	return Config{
 		Mode: ModeMix, Keys: KeysSkewed, Route: RouteDirect,
 		ClipFraction: 0.05, ReadsPerUpload: 14, DeletesPerUpload: 0.25, RangeFraction: 0.5,
-		PreloadCount: 1000, Seed: 1,
+		PreloadCount: 1000, MeanBurstLength: 1, Seed: 1,
 		Concurrency: 64, MaxInFlight: 4096,
 		Warmup: 2 * time.Second, Duration: 10 * time.Second, Timeout: 10 * time.Second,
 	}
@@ -95,9 +107,12 @@ func (c Config) Validate() error {
 		validation.CheckRange("size", c.ObjectSize, 0, 4*units.GiB),
 		validation.CheckRange("clip-fraction", c.ClipFraction, 0, 1),
 		validation.CheckRange("range-fraction", c.RangeFraction, 0, 1),
-		validation.CheckRange("reads-per-upload", c.ReadsPerUpload, 0, 1e6),
+		validation.CheckRange("reads-per-upload", c.ReadsPerUpload, 0, OnlyReads),
 		validation.CheckRange("deletes-per-upload", c.DeletesPerUpload, 0, 0.9),
 		validation.CheckRange("preload", c.PreloadCount, 1, catalogCapacity),
+		validation.CheckRange("burst", c.MeanBurstLength, 1, 1000),
+		validation.CheckRange("cold-fraction", c.ColdFraction, 0, 1),
+		validation.CheckRange("hot-count", c.HotCount, 0, catalogCapacity),
 		validation.CheckRange("concurrency", c.Concurrency, 1, 1<<16),
 		validation.CheckRange("max-in-flight", c.MaxInFlight, 1, 1<<20),
 		validation.CheckRange("warmup", c.Warmup, 0, time.Hour),

@@ -37,23 +37,26 @@ func NewProcessMeter(name string, pid int) CPUMeter {
 }
 
 func newMetricsMeter(name, url, token string) CPUMeter {
-	return CPUMeter{Name: name, ReadSeconds: func() (float64, error) {
-		server, err := newServer(url, metricsTimeout)
-		if err != nil {
-			return 0, err
+	return CPUMeter{Name: name, ReadSeconds: func() (float64, error) { return ReadMetric(url, token, "process_cpu_seconds_total") }}
+}
+
+// ReadMetric returns a sample of the process at url. series is its name, with its labels as that process prints them.
+func ReadMetric(url, token, series string) (float64, error) {
+	server, err := newServer(url, metricsTimeout)
+	if err != nil {
+		return 0, err
+	}
+	defer server.closeConnections()
+	body, err := server.fetchBody(Request{Method: http.MethodGet, Path: "/metrics", Header: formatAuthorization(token)})
+	if err != nil {
+		return 0, err
+	}
+	for line := range strings.Lines(string(body)) {
+		if value, found := strings.CutPrefix(line, series+" "); found {
+			return strconv.ParseFloat(strings.TrimSpace(value), 64)
 		}
-		defer server.closeConnections()
-		body, err := server.fetchBody(Request{Method: http.MethodGet, Path: "/metrics", Header: formatAuthorization(token)})
-		if err != nil {
-			return 0, err
-		}
-		for line := range strings.Lines(string(body)) {
-			if value, found := strings.CutPrefix(line, "process_cpu_seconds_total "); found {
-				return strconv.ParseFloat(strings.TrimSpace(value), 64)
-			}
-		}
-		return 0, fmt.Errorf("%s/metrics lacks process_cpu_seconds_total", url)
-	}}
+	}
+	return 0, fmt.Errorf("%s/metrics lacks %s", url, series)
 }
 
 // NewClusterMeters measures every node and directory member: by PID if it has one, otherwise through /metrics.

@@ -54,7 +54,7 @@ func NewGenerator(ctx context.Context, config Config, target Target, meters []CP
 			g.healthChecks.Go(func() { router.checkHealth(ctx, gateway, target.GetHealthPath()) })
 		}
 	}
-	if err := g.preloadObjects(ctx); err != nil {
+	if err := g.Preload(ctx, config.PreloadCount); err != nil {
 		g.Close()
 		return nil, fmt.Errorf("preload: %w", err)
 	}
@@ -81,9 +81,10 @@ func (g *Generator) runInParallel(ctx context.Context, count int, execute func(i
 	return ctx.Err()
 }
 
-// preloadObjects adds objects in the order drawn, so that a seed gives every target the same size at each rank.
-func (g *Generator) preloadObjects(ctx context.Context) error {
-	sizes := make([]int64, g.config.PreloadCount)
+// Preload uploads objectCount objects. It remembers them in the order drawn, so that a seed gives every
+// target the same size at each rank.
+func (g *Generator) Preload(ctx context.Context, objectCount int) error {
+	sizes := make([]int64, objectCount)
 	for index := range sizes {
 		sizes[index] = g.workload.drawUpload(g.random).length
 	}
@@ -103,12 +104,12 @@ func (g *Generator) preloadObjects(ctx context.Context) error {
 	return nil
 }
 
-// preloadObject retries a refusal, because the preload is not measured and many generators may start together.
+// preloadObject retries a refusal or a closed connection, because the preload is not measured.
 func (g *Generator) preloadObject(ctx context.Context, size int64) (*object, error) {
 	const maxAttempts, retryDelay = 5, time.Second
 	for attempt := 1; ; attempt++ {
 		uploaded, err := g.uploadObject(size)
-		if !errors.Is(err, StatusError(http.StatusServiceUnavailable)) || attempt == maxAttempts {
+		if !errors.Is(err, StatusError(http.StatusServiceUnavailable)) && !isDisconnect(err) || attempt == maxAttempts {
 			return uploaded, err
 		}
 		wakeup.Sleep(ctx, retryDelay)
@@ -117,7 +118,7 @@ func (g *Generator) preloadObject(ctx context.Context, size int64) (*object, err
 
 // GetLiveBytes returns the size of the remembered objects.
 func (g *Generator) GetLiveBytes() (byteCount int64) {
-	for _, remembered := range slices.Concat(g.workload.images.objects, g.workload.clips.objects) {
+	for _, remembered := range g.workload.listObjects() {
 		byteCount += remembered.payload.Size
 	}
 	return byteCount
@@ -125,7 +126,7 @@ func (g *Generator) GetLiveBytes() (byteCount int64) {
 
 // ReadBack reads and verifies every remembered object, and returns their count. It stops at the first failure.
 func (g *Generator) ReadBack(ctx context.Context) (int, error) {
-	objects := slices.Concat(g.workload.images.objects, g.workload.clips.objects)
+	objects := g.workload.listObjects()
 	return len(objects), g.runInParallel(ctx, len(objects), func(index int) error {
 		read := operation{class: ImageRead, object: objects[index], length: objects[index].payload.Size}
 		if read.object.payload.isClip() {
@@ -138,6 +139,16 @@ func (g *Generator) ReadBack(ctx context.Context) (int, error) {
 // SetWindow changes the warmup and the duration of later runs.
 func (g *Generator) SetWindow(warmup, duration time.Duration) {
 	g.config.Warmup, g.config.Duration = warmup, duration
+}
+
+// SetMode changes the kinds of request of later runs.
+func (g *Generator) SetMode(mode Mode) { g.config.Mode, g.workload.config.Mode = mode, mode }
+
+// ExcludeGateways replaces the set of gateways that get no requests. Health checks override it.
+func (g *Generator) ExcludeGateways(urls []string) {
+	for _, gateway := range g.router.gateways {
+		gateway.isAvoided.Store(slices.Contains(urls, gateway.URL))
+	}
 }
 
 // Run sends load for the warmup and the duration, and waits for the last answers. With a positive rate, in requests
@@ -181,6 +192,7 @@ func (g *Generator) runClosedLoop(ctx context.Context, recorder *recorder, tasks
 func (g *Generator) runOpenLoop(ctx context.Context, rate float64, recorder *recorder, tasks *sync.WaitGroup) error {
 	var inFlightCount atomic.Int64
 	arrivals := rand.New(rand.NewPCG(g.random.Uint64(), 0))
+	var operations []operation
 	for arrival := time.Now(); ; {
 		arrival = arrival.Add(time.Duration(arrivals.ExpFloat64() / rate * float64(time.Second)))
 		if arrival.After(recorder.end) {
@@ -189,16 +201,19 @@ func (g *Generator) runOpenLoop(ctx context.Context, rate float64, recorder *rec
 		if err := waitForArrival(ctx, arrival); err != nil {
 			return err
 		}
-		op, start := g.workload.drawOperation(g.random), arrival
-		if inFlightCount.Load() >= int64(g.config.MaxInFlight) {
-			recorder.recordOutcome(op.class, start, 0, outcome{err: errInFlightLimit})
-			continue
+		operations = g.workload.drawArrival(g.random, operations[:0])
+		for _, op := range operations {
+			start := arrival
+			if inFlightCount.Load() >= int64(g.config.MaxInFlight) {
+				recorder.recordOutcome(op.class, start, 0, outcome{err: errInFlightLimit})
+				continue
+			}
+			inFlightCount.Add(1)
+			tasks.Go(func() {
+				defer inFlightCount.Add(-1)
+				lag := time.Since(start)
+				recorder.recordOutcome(op.class, start, lag, g.executeOperation(op))
+			})
 		}
-		inFlightCount.Add(1)
-		tasks.Go(func() {
-			defer inFlightCount.Add(-1)
-			lag := time.Since(start)
-			recorder.recordOutcome(op.class, start, lag, g.executeOperation(op))
-		})
 	}
 }

@@ -19,6 +19,7 @@ type outcome struct {
 	byteCount int64
 	// isUnrouted marks a read that did not take the configured route.
 	isUnrouted bool
+	isCold     bool
 }
 
 func (g *Generator) executeOperation(op operation) outcome {
@@ -32,7 +33,7 @@ func (g *Generator) executeOperation(op operation) outcome {
 	case Delete:
 		return outcome{err: g.deleteObject(op.object)}
 	}
-	server, isRouted, err := g.router.pickForRead(op.object.Reference)
+	server, isRouted, err := g.router.pickForRead(op.object.Reference, op.coldSite)
 	if err != nil {
 		return outcome{err: err}
 	}
@@ -40,11 +41,12 @@ func (g *Generator) executeOperation(op operation) outcome {
 	if err != nil {
 		err = fmt.Errorf("%s of %s%s: %w", op.class, server.URL, op.object.Path, err)
 	}
-	return outcome{err: err, byteCount: byteCount, isUnrouted: !isRouted}
+	return outcome{err: err, byteCount: byteCount, isUnrouted: !isRouted, isCold: op.coldSite != nil}
 }
 
 func (g *Generator) uploadObject(size int64) (*object, error) {
 	payload := newPayload(size)
+	payload.isCompressible = g.config.IsCompressible
 	reference, err := g.target.Upload(g.router, payload)
 	if err != nil {
 		return nil, err

@@ -19,6 +19,8 @@ const (
 	stampSize = 8
 	// blocksPerWrite keeps a gathered write within IOV_MAX.
 	blocksPerWrite = 256
+	// compressiblePeriod is prime, so that a shift by any number of sectors below it changes the bytes.
+	compressiblePeriod = 251
 )
 
 var getPool = sync.OnceValue(func() []byte {
@@ -29,11 +31,16 @@ var getPool = sync.OnceValue(func() []byte {
 	return pool
 })
 
+var getCompressiblePool = sync.OnceValue(func() []byte {
+	return bytes.Repeat(getPool()[:compressiblePeriod], len(getPool())/compressiblePeriod+1)
+})
+
 // Payload is the content of one object.
 type Payload struct {
-	Size        int64
-	ContentType string
-	key         uint64
+	Size           int64
+	ContentType    string
+	key            uint64
+	isCompressible bool
 }
 
 func newPayload(size int64) Payload {
@@ -50,7 +57,11 @@ func (p Payload) isClip() bool { return p.Size > maxImageSize }
 func (p Payload) getBlock(index int64, scratch *[stampSize]byte) [2][]byte {
 	binary.LittleEndian.PutUint64(scratch[:], (p.key+uint64(index))*0x9e3779b97f4a7c15)
 	start := (p.key + uint64(index)*blockSize) % poolSize
-	return [2][]byte{scratch[:], getPool()[start+stampSize : start+blockSize]}
+	pool := getPool()
+	if p.isCompressible {
+		pool = getCompressiblePool()
+	}
+	return [2][]byte{scratch[:], pool[start+stampSize : start+blockSize]}
 }
 
 // gatherScratch is the reusable memory of one gathered write.

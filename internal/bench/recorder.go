@@ -56,6 +56,11 @@ func (r *recorder) recordOutcome(class Class, dueTime time.Time, lag time.Durati
 	statistics := result.getClass(class)
 	if outcome.err == nil {
 		statistics.Latency.recordLatency(now.Sub(dueTime))
+		statistics.ByteCount += outcome.byteCount
+		if outcome.isCold {
+			result.ColdReadCount++
+			result.ColdReadBytes += outcome.byteCount
+		}
 		return
 	}
 	second.MissCount++

@@ -29,7 +29,10 @@ type Result struct {
 	// DispatchLag is how late the generator sent requests. It is part of their latency.
 	DispatchLag Histogram `json:"dispatch_lag"`
 	// UnroutedCount counts reads that did not take the configured route, for lack of a usable location.
-	UnroutedCount int64    `json:"unrouted_count"`
+	UnroutedCount int64 `json:"unrouted_count"`
+	// ColdReadCount and ColdReadBytes count the right answers to reads of cold objects.
+	ColdReadCount int64    `json:"cold_read_count"`
+	ColdReadBytes int64    `json:"cold_read_bytes"`
 	CPU           CPUUsage `json:"cpu"`
 
 	ErrorCounts      map[string]int64 `json:"error_counts"`
@@ -40,7 +43,8 @@ type Result struct {
 
 // ClassResult holds the requests of one class that were due during the run.
 type ClassResult struct {
-	Latency Histogram `json:"latency"` // of right answers
+	Latency   Histogram `json:"latency"` // of right answers
+	ByteCount int64     `json:"byte_count"`
 	// MissCount counts errors and wrong answers.
 	MissCount int64 `json:"miss_count"`
 }
@@ -78,6 +82,16 @@ func (r *Result) getClass(class Class) *ClassResult {
 	return r.Classes[class]
 }
 
+// CountUploads returns the number and the total size of the acknowledged uploads.
+func (r *Result) CountUploads() (count, byteCount int64) {
+	for _, class := range []Class{ImageUpload, ClipUpload} {
+		if statistics := r.Classes[class]; statistics != nil {
+			count, byteCount = count+statistics.Latency.counts.TotalCount(), byteCount+statistics.ByteCount
+		}
+	}
+	return count, byteCount
+}
+
 func appendExamples(examples []string, added ...string) []string {
 	return append(examples, added[:min(len(added), maxExampleCount-len(examples))]...)
 }
@@ -113,6 +127,7 @@ func (r *Result) addResult(other *Result) {
 	r.GeneratorCount += other.GeneratorCount
 	for class, statistics := range other.Classes {
 		r.getClass(class).Latency.counts.Merge(statistics.Latency.counts)
+		r.getClass(class).ByteCount += statistics.ByteCount
 		r.getClass(class).MissCount += statistics.MissCount
 	}
 	for index, second := range other.Seconds {
@@ -120,6 +135,8 @@ func (r *Result) addResult(other *Result) {
 	}
 	r.DispatchLag.counts.Merge(other.DispatchLag.counts)
 	r.UnroutedCount += other.UnroutedCount
+	r.ColdReadCount += other.ColdReadCount
+	r.ColdReadBytes += other.ColdReadBytes
 	r.CPU.addUsage(other.CPU)
 	for kind, count := range other.ErrorCounts {
 		r.ErrorCounts[kind] += count

@@ -16,7 +16,7 @@ const locationLifetime = 10 * time.Second
 // router chooses the server for each request.
 type router struct {
 	config   Config
-	sites    []site
+	sites    []*site
 	gateways []*Server // of all sites
 	servers  sync.Map  // URL to *Server, including servers that only a Target knows
 }
@@ -24,6 +24,10 @@ type router struct {
 type site struct {
 	gateways  []*Server
 	locations *locations.Cache
+}
+
+func (s *site) hasGateway() bool {
+	return slices.ContainsFunc(s.gateways, func(gateway *Server) bool { return !gateway.isAvoided.Load() })
 }
 
 func newRouter(config Config, target Target) (*router, error) {
@@ -42,20 +46,23 @@ func newRouter(config Config, target Target) (*router, error) {
 		if len(gateways) == 0 {
 			continue
 		}
-		cache := locations.NewCache(locationLifetime, func(path string) (locations.Response, error) {
-			gateway, err := pickServer(gateways, nil)
-			if err != nil {
-				return locations.Response{}, err
-			}
-			return target.Locate(r, gateway, path)
-		})
-		r.sites = append(r.sites, site{gateways, cache})
+		r.sites = append(r.sites, &site{gateways, r.newLocationCache(target, gateways)})
 		r.gateways = append(r.gateways, gateways...)
 	}
 	if len(r.gateways) == 0 {
 		return nil, errNoServer
 	}
 	return r, nil
+}
+
+func (r *router) newLocationCache(target Target, gateways []*Server) *locations.Cache {
+	return locations.NewCache(locationLifetime, func(path string) (locations.Response, error) {
+		gateway, err := pickServer(gateways, nil)
+		if err != nil {
+			return locations.Response{}, err
+		}
+		return target.Locate(r, gateway, path)
+	})
 }
 
 func (r *router) GetServer(url string) (*Server, error) {
@@ -74,7 +81,8 @@ func (r *router) GetServer(url string) (*Server, error) {
 func (r *router) PickGateway() (*Server, error) { return pickServer(r.gateways, nil) }
 
 func (r *router) PickHolder(object Reference) (*Server, error) {
-	server, _, err := r.pickForRead(object)
+	r.loadLocations(object)
+	server, _, err := r.pickForRead(object, nil)
 	return server, err
 }
 
@@ -94,9 +102,12 @@ func pickServer(servers []*Server, skippedURLs []string) (*Server, error) {
 	return nil, errNoServer
 }
 
-// pickForRead returns the server for a read, in a random site that has one.
+// pickForRead returns the server for a read, in requiredSite or else in a random site that has one.
 // isRouted is false if the configured route was not followed, because no usable location was cached.
-func (r *router) pickForRead(object Reference) (server *Server, isRouted bool, err error) {
+func (r *router) pickForRead(object Reference, requiredSite *site) (server *Server, isRouted bool, err error) {
+	if requiredSite != nil {
+		return r.pickInSite(requiredSite, object)
+	}
 	first := rand.IntN(len(r.sites))
 	for offset := range r.sites {
 		if server, isRouted, err = r.pickInSite(r.sites[(first+offset)%len(r.sites)], object); err == nil {
@@ -106,7 +117,7 @@ func (r *router) pickForRead(object Reference) (server *Server, isRouted bool, e
 	return server, isRouted, err
 }
 
-func (r *router) pickInSite(site site, object Reference) (server *Server, isRouted bool, err error) {
+func (r *router) pickInSite(site *site, object Reference) (server *Server, isRouted bool, err error) {
 	if r.config.Route == RouteAny {
 		server, err = pickServer(site.gateways, nil)
 		return server, true, err

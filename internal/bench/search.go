@@ -41,36 +41,55 @@ func (s Summary) CheckLimits(linkRoundTrip time.Duration) error {
 	return nil
 }
 
-// SearchRate returns the run at the highest rate that passes CheckLimits, to within 5%. From initialRate it moves
-// geometrically until one rate has passed and one has failed, then bisects. It prints each step to progress, and
-// stops at a wrong answer.
-func SearchRate(initialRate float64, linkRoundTrip time.Duration, progress io.Writer, measure func(rate float64) (*Result, error)) (*Result, error) {
-	var best *Result
-	passedRate, failedRate := 0.0, math.Inf(1)
-	for step, rate := 0, initialRate; step < maxSearchSteps && failedRate > passedRate*searchPrecision; step++ {
+// SearchRate returns the run at the highest rate that passes CheckLimits. It prints each step to progress, and stops
+// at a wrong answer.
+func SearchRate(initialRate float64, linkRoundTrip time.Duration, progress io.Writer, measure func(rate float64) (*Result, error)) (best *Result, err error) {
+	_, err = FindHighestRate(initialRate, func(rate float64) (bool, error) {
 		result, err := measure(rate)
 		if err == nil {
 			err = result.CheckAnswers()
 		}
 		if err != nil {
-			return nil, fmt.Errorf("at %.0f requests/s: %w", rate, err)
+			return false, err
 		}
 		summary, verdict := result.ComputeSummary(), "pass"
 		if err := summary.CheckLimits(linkRoundTrip); err != nil {
-			failedRate, verdict = rate, err.Error()
+			verdict = err.Error()
 		} else {
-			passedRate, best = rate, result
+			best = result
 		}
 		fmt.Fprintf(progress, "%7.0f requests/s: goodput %.0f; p99 ms: read %v, upload %v, dispatch lag %v; %s\n", rate,
 			summary.Goodput, summary.Classes[ImageRead].P99, summary.Classes[ImageUpload].P99, summary.DispatchLagP99, verdict)
+		return best == result, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return best, nil
+}
+
+// FindHighestRate returns the highest rate that tryRate passes, to within 5%. From initialRate it moves geometrically
+// until one rate has passed and one has failed, then bisects.
+func FindHighestRate(initialRate float64, tryRate func(rate float64) (isPassed bool, err error)) (float64, error) {
+	passedRate, failedRate := 0.0, math.Inf(1)
+	for step, rate := 0, initialRate; step < maxSearchSteps && failedRate > passedRate*searchPrecision; step++ {
+		isPassed, err := tryRate(rate)
+		if err != nil {
+			return 0, fmt.Errorf("at %.0f requests/s: %w", rate, err)
+		}
+		if isPassed {
+			passedRate = rate
+		} else {
+			failedRate = rate
+		}
 		factor := searchFactor
 		if step == 0 {
 			factor = firstSearchFactor
 		}
 		switch {
-		case best == nil && rate < initialRate/10:
-			return nil, fmt.Errorf("%w, down to %.0f requests/s", ErrNoRate, rate)
-		case best == nil:
+		case passedRate == 0 && rate < initialRate/10:
+			return 0, fmt.Errorf("%w, down to %.0f requests/s", ErrNoRate, rate)
+		case passedRate == 0:
 			rate /= factor
 		case math.IsInf(failedRate, 1):
 			rate *= factor
@@ -78,5 +97,5 @@ func SearchRate(initialRate float64, linkRoundTrip time.Duration, progress io.Wr
 			rate = math.Sqrt(passedRate * failedRate)
 		}
 	}
-	return best, nil
+	return passedRate, nil
 }

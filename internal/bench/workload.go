@@ -3,6 +3,7 @@ package bench
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 )
 
 const (
@@ -42,6 +43,8 @@ type operation struct {
 	class          Class
 	object         *object
 	offset, length int64
+	// coldSite is the site that a cold read goes to, and nil for other requests.
+	coldSite *site
 }
 
 // workload draws operations. Images and clips have separate catalogs, so that the share of clips in reads does not
@@ -49,6 +52,11 @@ type operation struct {
 type workload struct {
 	config        Config
 	images, clips catalog
+	cold          coldSet
+}
+
+func (w *workload) listObjects() []*object {
+	return slices.Concat(w.images.objects, w.clips.objects, w.cold.objects)
 }
 
 func (w *workload) addObject(added *object) {
@@ -72,6 +80,18 @@ func (w *workload) drawOperation(random *rand.Rand) operation {
 		}
 	}
 	return w.drawRead(random)
+}
+
+// drawArrival appends the operations of one arrival of an open loop. Their mean number is 1.
+func (w *workload) drawArrival(random *rand.Rand, operations []operation) []operation {
+	op, endProbability := w.drawOperation(random), 1/w.config.MeanBurstLength
+	if op.object != nil || endProbability == 1 {
+		return append(operations, op)
+	}
+	for continues := random.Float64() < endProbability; continues; continues = random.Float64() >= endProbability {
+		operations = append(operations, w.drawUpload(random))
+	}
+	return operations
 }
 
 func (w *workload) drawUpload(random *rand.Rand) operation {
@@ -103,9 +123,9 @@ func (w *workload) drawDelete(random *rand.Rand) operation {
 }
 
 func (w *workload) drawRead(random *rand.Rand) operation {
-	picked := w.pickObject(random, w.config.Keys)
+	picked, coldSite := w.pickForRead(random)
 	size := picked.payload.Size
-	read := operation{class: ImageRead, object: picked, length: size}
+	read := operation{class: ImageRead, object: picked, length: size, coldSite: coldSite}
 	switch isClip := picked.payload.isClip(); {
 	case picked.isDeleteStarted.Load():
 		read.class = DeletedRead
@@ -120,15 +140,32 @@ func (w *workload) drawRead(random *rand.Rand) operation {
 	return read
 }
 
+func (w *workload) pickForRead(random *rand.Rand) (picked *object, coldSite *site) {
+	if w.config.ColdFraction > 0 && random.Float64() < w.config.ColdFraction {
+		if group := w.cold.pickGroup(random, random.Float64() < w.config.ClipFraction); group != nil {
+			return group.takeNextObject(), group.site
+		}
+	}
+	return w.pickObject(random, w.config.Keys), nil
+}
+
+// getRankLimit returns the part of HotCount that falls to a catalog with the given share of the objects.
+func (w *workload) getRankLimit(share float64) int {
+	if w.config.HotCount == 0 {
+		return catalogCapacity
+	}
+	return max(1, int(share*float64(w.config.HotCount)))
+}
+
 // pickObject returns an object that is usually live. The preload guarantees that there is one.
 func (w *workload) pickObject(random *rand.Rand, keys Keys) (picked *object) {
-	preferred, other := &w.images, &w.clips
+	preferred, other, share := &w.images, &w.clips, 1-w.config.ClipFraction
 	if keys != KeysViral && random.Float64() < w.config.ClipFraction {
-		preferred, other = other, preferred
+		preferred, other, share = other, preferred, 1-share
 	}
 	for range maxPickCount {
-		if picked = preferred.pickObject(random, keys); picked == nil {
-			picked = other.pickObject(random, keys)
+		if picked = preferred.pickObject(random, keys, w.getRankLimit(share)); picked == nil {
+			picked = other.pickObject(random, keys, w.getRankLimit(1))
 		}
 		if !picked.isDeleteStarted.Load() || random.Float64() < deletedReadShare {
 			break

@@ -1,0 +1,151 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mipic/haystore/internal/bench"
+	"github.com/mipic/haystore/internal/validation"
+)
+
+const (
+	searchStepDuration = 20 * time.Second
+	// A rate that fails its confirmation is lowered by confirmationBackoff, at most maxConfirmationCount times in all.
+	confirmationBackoff  = 0.88
+	maxConfirmationCount = 4
+	rateName             = "requests/s per disk"
+)
+
+type productionOptions struct {
+	*options
+	systemNames, profileNames  []string
+	rate, limitFactor          float64
+	isSearch                   bool
+	warmup, duration           time.Duration
+	nodesPerSite, disksPerNode int
+	peerArguments              []string
+}
+
+func newProductionCommand(common *options) *cobra.Command {
+	o := productionOptions{options: common}
+	command := &cobra.Command{
+		Use:   "production",
+		Short: "Run the peak mix on emulated hard disks; needs root",
+		Example: `  haystore-compare production --profiles flash-40ms --rate 80 --duration 20s --repeats 1
+  haystore-compare production --profiles flash-40ms --search --systems haystore,seaweedfs --baseline ./old-haystore`,
+		Args: cobra.NoArgs,
+		RunE: o.runProfiles,
+	}
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringSliceVar(&o.systemNames, "systems", []string{"haystore"}, "haystore and "+peerName+", beside --baseline")
+	flags.StringSliceVar(&o.profileNames, "profiles", listProfileNames(), "profiles to run")
+	flags.Float64Var(&o.rate, "rate", 0, "requests per second and hard disk (default: the profile's target)")
+	flags.BoolVar(&o.isSearch, "search", false, "from --rate, find the highest rate that meets the profile's targets for --duration")
+	flags.Float64Var(&o.limitFactor, "limit-factor", 1, "multiplies the latency limits, for a system that meets them at no rate")
+	flags.DurationVar(&o.warmup, "warmup", 15*time.Second, "unmeasured load before each run")
+	flags.DurationVar(&o.duration, "duration", time.Minute, "measured time of each run")
+	flags.IntVar(&o.nodesPerSite, "nodes-per-site", 7, "haystore nodes per site; SeaweedFS gets as many volume servers in all")
+	flags.IntVar(&o.disksPerNode, "disks", 0, "hard disks per node (default: the profile's)")
+	flags.StringArrayVar(&o.peerArguments, "seaweedfs-arg", nil, "extra `argument` for \"weed volume\"")
+	return command
+}
+
+func listProfileNames() (names []string) {
+	for _, p := range listProfiles() {
+		names = append(names, p.name)
+	}
+	return names
+}
+
+func (o *productionOptions) validate() error {
+	errs := []error{
+		validation.CheckMinimum("--repeats", o.repeatCount, 1), validation.CheckRange("--nodes-per-site", o.nodesPerSite, 7, 32),
+		validation.CheckRange("--disks", o.disksPerNode, 0, 16), validation.CheckMinimum("--rate", o.rate, 0),
+		validation.CheckMinimum("--limit-factor", o.limitFactor, 1), validation.CheckMinimum("--duration", o.duration, time.Second),
+	}
+	for _, name := range o.systemNames {
+		errs = append(errs, validation.CheckChoice("--systems", name, "haystore", peerName))
+	}
+	for _, name := range o.profileNames {
+		errs = append(errs, validation.CheckChoice("--profiles", name, listProfileNames()...))
+	}
+	return errors.Join(errs...)
+}
+
+func (o *productionOptions) runProfiles(command *cobra.Command, _ []string) (err error) {
+	ctx := command.Context()
+	if err := o.validate(); err != nil {
+		return err
+	}
+	o.progress = command.ErrOrStderr()
+	if o.directory, err = os.MkdirTemp(o.directory, "haystore-compare-"); err != nil {
+		return err
+	}
+	defer os.RemoveAll(o.directory)
+	if o.haystorePath == "" && slices.Contains(o.systemNames, "haystore") {
+		if o.haystorePath, err = buildHaystore(ctx, o.directory); err != nil {
+			return err
+		}
+	}
+	if o.baselinePath != "" {
+		o.systemNames = append(o.systemNames, baselineName)
+	}
+	var results table
+	defer results.writeMarkdown(command.OutOrStdout()) // also after a failure
+	for _, name := range o.profileNames {
+		p := listProfiles()[slices.Index(listProfileNames(), name)]
+		p.rate, p.disksPerNode = cmp.Or(o.rate, p.rate), cmp.Or(o.disksPerNode, p.disksPerNode)
+		for repeat, system := range alternateSystems(o.systemNames, o.repeatCount) {
+			figures, err := o.runProfile(ctx, p, system, uint64(repeat))
+			if err != nil {
+				return fmt.Errorf("%s on %s: %w", p.name, system, cmp.Or(context.Cause(ctx), err))
+			}
+			for _, figure := range figures {
+				results.addValue(p.name, system, figure)
+			}
+		}
+	}
+	return nil
+}
+
+// runProfile measures one system on new disks. It returns no figures if the profile does not apply.
+func (o *productionOptions) runProfile(ctx context.Context, p profile, system string, seed uint64) ([]figure, error) {
+	if system == peerName && p.fault == darkSite {
+		return nil, nil // its one 10+4 stripe does not survive the loss of half the servers
+	}
+	d, err := o.newDeployment()
+	if err != nil {
+		return nil, err
+	}
+	t := &testbed{options: o, profile: p, systemName: system, deployment: d}
+	defer t.stop()
+	if err := t.start(ctx, seed); err != nil {
+		return nil, d.appendLog(err)
+	}
+	if !o.isSearch {
+		measured, err := t.measureRate(ctx, p.rate, o.duration)
+		return measured.figures, err
+	}
+	rate, err := bench.FindHighestRate(p.rate, func(rate float64) (bool, error) {
+		measured, err := t.measureRate(ctx, rate, min(searchStepDuration, o.duration))
+		return len(measured.missedTargets) == 0, err
+	})
+	for attempt := 0; err == nil && attempt < maxConfirmationCount; attempt, rate = attempt+1, rate*confirmationBackoff {
+		var measured report
+		if measured, err = t.measureRate(ctx, rate, o.duration); err == nil && len(measured.missedTargets) == 0 {
+			return measured.figures, nil
+		}
+	}
+	if err != nil && !errors.Is(err, bench.ErrNoRate) {
+		return nil, err
+	}
+	return []figure{{rateName, 0, true}}, nil
+}

@@ -1,0 +1,118 @@
+package main
+
+import (
+	"time"
+
+	"github.com/mipic/haystore/internal/bench"
+	"github.com/mipic/haystore/internal/units"
+)
+
+// The fixed settings of the production benchmark. docs/benchmarking.md explains them.
+const (
+	// scaledVolumeSize lets volumes fill and leave for stripes within a run. unfilledVolumeSize is never reached.
+	scaledVolumeSize   = 128 * units.MiB
+	unfilledVolumeSize = 4 * units.GiB
+	flashDiskSize      = 2 * units.GiB
+	// nodeMemory includes the page cache.
+	nodeMemory = units.GiB
+	// scrubBytesPerSecond verifies a full 20 TB disk in 14 days.
+	scrubBytesPerSecond = 20e12 / (14 * 24 * 3600)
+
+	// coldObjectsPerDisk is a little less than one volume of images for every two disks.
+	coldObjectsPerDisk = 430
+	// recentObjectsPerNode, in four copies, exceed what a flash disk keeps.
+	recentObjectsPerNode = 1250
+	hotObjectCount       = 1000
+	meanBurstLength      = 4
+	peakColdFraction     = 0.25
+)
+
+// fault is what a profile breaks.
+type fault int
+
+const (
+	noFault fault = iota
+	pausedNode
+	slowDisk
+	// darkSite cuts off site b and kills a node of site a.
+	darkSite
+	fullFlash
+	stalledFlash
+	deadFlash
+)
+
+// profile is a workload on a kind of server, with its targets. A target of zero is not checked. No request may fail.
+type profile struct {
+	name string
+	// rate is in requests per second and hard disk, of the sites that take requests.
+	rate                   float64
+	hasFlash               bool
+	disksPerNode           int
+	coldFraction           float64
+	isReadOnly, hasNoClips bool
+	// isSteadyState converts volumes to stripes as they fill, and scrubs.
+	isSteadyState bool
+	// coldDataFactor multiplies the cold data.
+	coldDataFactor int
+	fault          fault
+
+	maxImageRead, maxClipRead time.Duration
+	// maxUploadExcess is added to the link's round trip.
+	maxUploadExcess       time.Duration
+	maxWriteTimePerUpload time.Duration
+	maxReadsPerColdRead   float64
+	maxFlashAmplification float64
+	// minRepairRate is the bytes per second that repair reads and writes on each surviving disk.
+	minRepairRate float64
+}
+
+func listProfiles() []profile {
+	const ms = time.Millisecond
+	derive := func(base profile, name string, change func(*profile)) profile {
+		base.name = name
+		change(&base)
+		return base
+	}
+	peak := profile{rate: 21, hasFlash: true, disksPerNode: 2, coldFraction: peakColdFraction, coldDataFactor: 1, isSteadyState: true, maxUploadExcess: 50 * ms}
+	degraded := derive(peak, "", func(p *profile) { p.rate, p.maxImageRead = 75, 45*ms })
+	reads := derive(peak, "", func(p *profile) { p.isReadOnly, p.isSteadyState = true, false })
+	coldReads := derive(reads, "", func(p *profile) { p.rate, p.hasNoClips, p.maxReadsPerColdRead = 60, true, 1.05 })
+	return []profile{
+		derive(peak, "flash-25ms", func(p *profile) { p.maxImageRead, p.maxFlashAmplification = 25*ms, 1.1 }),
+		derive(peak, "flash-40ms", func(p *profile) { p.rate, p.maxImageRead, p.maxClipRead = 110, 40*ms, 400*ms }),
+		derive(degraded, "paused-node", func(p *profile) { p.fault = pausedNode }),
+		derive(degraded, "slow-disk", func(p *profile) { p.fault = slowDisk }),
+		derive(reads, "dark-site", func(p *profile) {
+			p.rate, p.fault, p.coldDataFactor, p.maxImageRead, p.minRepairRate = 39, darkSite, 8, 50*ms, 50e6
+		}),
+		derive(peak, "no-flash-writes", func(p *profile) {
+			p.hasFlash, p.disksPerNode, p.coldFraction, p.isSteadyState, p.maxWriteTimePerUpload = false, 4, 0, false, 45*ms
+		}),
+		derive(peak, "no-flash-80ms", func(p *profile) { p.hasFlash, p.rate, p.maxImageRead, p.maxUploadExcess = false, 100, 80*ms, 100*ms }),
+		derive(coldReads, "cold-3", func(p *profile) { p.coldFraction = 0.03 }),
+		derive(coldReads, "cold-60", func(p *profile) { p.coldFraction = 0.6 }),
+		derive(peak, "flash-full", func(p *profile) { p.fault = fullFlash }),
+		derive(peak, "flash-stalled", func(p *profile) { p.fault = stalledFlash }),
+		derive(peak, "flash-dead", func(p *profile) { p.fault = deadFlash }),
+	}
+}
+
+func (p profile) getVolumeSize() units.Bytes {
+	if p.coldFraction == 0 {
+		return unfilledVolumeSize
+	}
+	return scaledVolumeSize
+}
+
+func (p profile) buildWorkload(seed uint64) bench.Config {
+	config := bench.DefaultConfig()
+	config.Seed, config.Route, config.IsCompressible, config.Concurrency = seed, bench.RouteAny, true, 128
+	config.ColdFraction, config.HotCount, config.MeanBurstLength = p.coldFraction, hotObjectCount, meanBurstLength
+	if p.isReadOnly {
+		config.ReadsPerUpload, config.DeletesPerUpload = bench.OnlyReads, 0
+	}
+	if p.hasNoClips {
+		config.ClipFraction = 0
+	}
+	return config
+}

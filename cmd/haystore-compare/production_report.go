@@ -1,0 +1,156 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/mipic/haystore/internal/bench"
+	"github.com/mipic/haystore/internal/diskemulator"
+)
+
+// The mix, for estimates.
+const (
+	meanObjectSize = 342_500.0
+	uploadShare    = 1 / 15.25
+	// liveShare of the uploads are not deleted before their conversion.
+	liveShare = 0.78
+	// stripeOverhead is a 4+2 stripe in each site.
+	stripeOverhead = 3
+)
+
+// The conditions of a valid run.
+const (
+	// maxBacklog is the uploads whose conversion may be pending at the end, apart from two volumes.
+	maxBacklog = 15 * time.Second
+	// minScrubShare of scrubBytesPerSecond allows for the error in the estimate of a disk's content.
+	minScrubShare = 0.85
+	// minReadsPerColdRead fails a run whose cold reads hit a cache.
+	minReadsPerColdRead = 0.95
+)
+
+// loadRun is the raw outcome of one run.
+type loadRun struct {
+	result     *bench.Result
+	start, end counters
+	// deferredBytes were written to the hard disks after the end.
+	deferredBytes int64
+}
+
+// report holds the figures of a run, and the targets that they miss.
+type report struct {
+	figures       []figure
+	missedTargets []string
+}
+
+// addMaximum adds a figure that must not exceed limit, unless that is zero.
+func (r *report) addMaximum(name string, value, limit float64) {
+	r.figures = append(r.figures, figure{name, value, false})
+	if limit > 0 && value > limit {
+		r.missedTargets = append(r.missedTargets, fmt.Sprintf("%s is %s, expected at most %s", name, formatValue(value), formatValue(limit)))
+	}
+}
+
+func (r *report) addMinimum(name string, value, limit float64) {
+	r.figures = append(r.figures, figure{name, value, true})
+	r.checkMinimum(name, value, limit)
+}
+
+func (r *report) checkMinimum(name string, value, limit float64) {
+	if value < limit {
+		r.missedTargets = append(r.missedTargets, fmt.Sprintf("%s is %s, expected at least %s", name, formatValue(value), formatValue(limit)))
+	}
+}
+
+func getMilliseconds(duration time.Duration) float64 { return 1000 * duration.Seconds() }
+
+func subtractUsage(end, start diskemulator.Usage) diskemulator.Usage {
+	difference := maps.Clone(end)
+	difference.AddUsage(start, -1)
+	return difference
+}
+
+func sumReads(usage diskemulator.Usage) diskemulator.Work {
+	return usage.SumCauses(diskemulator.RandomRead, diskemulator.SequentialRead)
+}
+
+func sumWrites(usage diskemulator.Usage) diskemulator.Work {
+	return usage.SumCauses(diskemulator.SmallWrite, diskemulator.LargeWrite, diskemulator.JournalWrite)
+}
+
+func (t *testbed) buildReport(run loadRun) (r report) {
+	r.addMinimum(rateName, run.result.Rate/float64(t.getLoadedDiskCount()), 0)
+	t.reportLatencies(&r, run.result.ComputeSummary())
+	t.reportDiskWork(&r, run)
+	return r
+}
+
+func (t *testbed) reportLatencies(r *report, summary bench.Summary) {
+	p, o := t.profile, t.options
+	addLatency := func(name string, class bench.Class, limit time.Duration) {
+		if statistics, exists := summary.Classes[class]; exists {
+			r.addMaximum(name+" p99 ms", float64(statistics.P99), o.limitFactor*getMilliseconds(limit))
+		}
+	}
+	addLatency("image read", bench.ImageRead, p.maxImageRead)
+	addLatency("clip read", bench.ClipRead, p.maxClipRead)
+	addLatency("image upload", bench.ImageUpload, o.linkRoundTrip+p.maxUploadExcess)
+	r.addMaximum("dispatch lag p99 ms", float64(summary.DispatchLagP99), 0)
+	failureCount := summary.MissCount
+	if t.systemName == peerName {
+		failureCount -= summary.Classes[bench.Delete].MissCount // it refuses them while it encodes their volume
+	}
+	r.addMaximum("failed requests", float64(failureCount), 0)
+	if failureCount > 0 {
+		r.missedTargets = append(r.missedTargets, fmt.Sprint(failureCount, " requests failed"))
+	}
+}
+
+func (t *testbed) reportDiskWork(r *report, run loadRun) {
+	p, result := t.profile, run.result
+	hard, flash := subtractUsage(run.end.hard, run.start.hard), subtractUsage(run.end.flash, run.start.flash)
+	seconds, diskCount := result.Config.Duration.Seconds(), t.getLoadedDiskCount()
+	if p.fault == darkSite || p.fault == pausedNode {
+		diskCount -= p.disksPerNode
+	}
+	diskSeconds := seconds * float64(diskCount)
+	uploadCount, uploadedBytes := result.CountUploads()
+
+	// The limit is one seek for each cold read, and no seek for anything else.
+	leastTime := time.Duration(result.ColdReadCount)*diskemulator.MeanPositioningTime + diskemulator.GetTransferTime(result.ColdReadBytes)
+	sequentialBytes := p.minRepairRate * diskSeconds
+	if p.isSteadyState {
+		sequentialBytes += scrubBytesPerSecond*diskSeconds + stripeOverhead*liveShare*float64(uploadedBytes)
+	}
+	if !p.hasFlash {
+		sequentialBytes += copyCount * float64(uploadedBytes)
+	}
+	leastTime += diskemulator.GetTransferTime(int64(sequentialBytes))
+	r.addMaximum("% disk time: computed limit", 100*leastTime.Seconds()/diskSeconds, 0)
+	r.addMaximum("% disk time: total", 100*hard.SumCauses(diskemulator.Causes...).BusyTime.Seconds()/diskSeconds, 0)
+	for _, cause := range diskemulator.Causes {
+		r.addMaximum("% disk time: "+string(cause), 100*hard[cause].BusyTime.Seconds()/diskSeconds, 0)
+	}
+
+	if result.ColdReadCount > 0 {
+		const name = "random disk reads per cold read"
+		ratio := float64(hard[diskemulator.RandomRead].TransferCount) / float64(result.ColdReadCount)
+		r.addMaximum(name, ratio, p.maxReadsPerColdRead)
+		r.checkMinimum(name, ratio, minReadsPerColdRead)
+	}
+	if uploadCount > 0 {
+		r.addMaximum("write ms per upload", getMilliseconds(sumWrites(hard).BusyTime)/float64(uploadCount), getMilliseconds(p.maxWriteTimePerUpload))
+	}
+	if uploadCount > 0 && p.hasFlash {
+		r.addMaximum("flash bytes written per byte stored", float64(sumWrites(flash).ByteCount)/float64(copyCount*uploadedBytes), p.maxFlashAmplification)
+	}
+	if p.isSteadyState {
+		r.addMinimum("scrub MB/s per disk", (run.end.scrubbedBytes-run.start.scrubbedBytes)/diskSeconds/1e6, minScrubShare*scrubBytesPerSecond/1e6)
+		allowedBytes := stripeOverhead * (float64(uploadedBytes)*maxBacklog.Seconds()/seconds + 2*float64(scaledVolumeSize))
+		r.addMaximum("MB of writes deferred past the end", float64(run.deferredBytes)/1e6, allowedBytes/1e6)
+	}
+	if p.minRepairRate > 0 {
+		repairBytes := sumReads(hard).ByteCount + sumWrites(hard).ByteCount - result.ColdReadBytes
+		r.addMinimum("repair MB/s per disk", float64(repairBytes)/diskSeconds/1e6, p.minRepairRate/1e6)
+	}
+}

@@ -1,0 +1,174 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/mipic/haystore/internal/bench"
+	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+const (
+	coldCollection   = "cold"
+	recentCollection = "recent"
+	// coldVolumesPerDisk spreads the data shards of the cold volumes evenly over the disks.
+	coldVolumesPerDisk = 4
+	scrubReadSize      = 512 << 10
+)
+
+// tieredSeaweedFS is SeaweedFS with its own tiering: uploads go to flash if there is any, and its ec.encode command
+// moves full volumes into 10+4 stripes on the hard disks.
+type tieredSeaweedFS struct {
+	*testbed
+	target *seaweedTarget
+	// uploadDiskType is "ssd" or "hdd".
+	uploadDiskType string
+	scrubbedBytes  atomic.Int64
+}
+
+func startTieredSeaweedFS(ctx context.Context, t *testbed) (_ storageSystem, err error) {
+	s := &tieredSeaweedFS{testbed: t, uploadDiskType: "hdd"}
+	var volumeArguments [][]string
+	for node, names := range t.disks.hardNames {
+		paths, types := t.disks.listMountPoints(names...), slices.Repeat([]string{"hdd"}, len(names))
+		// By default a server copies no shard from a loopback address, where all of these listen.
+		arguments := []string{"-max=1000", "-volume.allowUntrustedRemoteEndpoints"}
+		if t.profile.hasFlash {
+			flash := t.disks.GetMountPoint(t.disks.flashNames[node])
+			paths, types, arguments, s.uploadDiskType = append(paths, flash), append(types, "ssd"), append(arguments, "-dir.idx="+flash), "ssd"
+		}
+		volumeArguments = append(volumeArguments, slices.Concat(arguments, []string{"-dir=" + strings.Join(paths, ","), "-disk=" + strings.Join(types, ",")}, t.options.peerArguments))
+	}
+	masterArguments := []string{fmt.Sprint("-volumeSizeLimitMB=", int64(t.profile.getVolumeSize()/units.MiB))}
+	if s.target, err = t.options.startSeaweedServers(ctx, t.deployment, masterArguments, volumeArguments); err != nil {
+		return nil, err
+	}
+	if t.profile.coldFraction > 0 {
+		s.selectCollection(coldCollection, "hdd")
+		return s, t.deployment.waitUntilReady(ctx, func() error { return s.target.growVolumes(ctx, coldVolumesPerDisk*t.getDiskCount()) })
+	}
+	s.selectCollection(recentCollection, s.uploadDiskType)
+	return s, t.deployment.waitUntilReady(ctx, func() error { return s.limitWriters(ctx, nil, t.getNodeCount()) })
+}
+
+// selectCollection directs later uploads. None may be in progress.
+func (s *tieredSeaweedFS) selectCollection(collection, diskType string) {
+	s.target.layoutQuery = "&collection=" + collection + "&disk=" + diskType
+	s.target.assignments = make(chan assignment, cap(s.target.assignments))
+}
+
+func (s *tieredSeaweedFS) getTarget() bench.Target { return s.target }
+func (s *tieredSeaweedFS) getNodePID(node int) int { return s.target.volumePIDs[node] }
+
+func (s *tieredSeaweedFS) encodeVolumes(ctx context.Context, selection string) error {
+	command := s.deployment.buildCommand(ctx, s.options.peerPath, "-logtostderr", "shell", s.options.getMasterFlag())
+	command.Stdin, command.Stdout = strings.NewReader("lock\nec.encode -diskType=hdd "+selection+"\nunlock\n"), s.deployment.log
+	if err := command.Run(); err != nil {
+		return fmt.Errorf("ec.encode %s: %w", selection, err)
+	}
+	return nil
+}
+
+func (s *tieredSeaweedFS) loadColdData(ctx context.Context, generator *bench.Generator, objectCount int) error {
+	const heartbeatInterval = 5 * time.Second // in which the master learns the volumes' sizes
+	if err := generator.Preload(ctx, objectCount); err != nil {
+		return err
+	}
+	wakeup.Sleep(ctx, heartbeatInterval+time.Second)
+	if err := s.encodeVolumes(ctx, "-collection="+coldCollection+" -fullPercent=0.001 -quietFor=0s -batchSize=0 -maxParallelization=32"); err != nil {
+		return err
+	}
+	generator.MarkCold(func(string, bench.Reference) string { return "" })
+	s.selectCollection(recentCollection, s.uploadDiskType)
+	return nil
+}
+
+func (*tieredSeaweedFS) prepareRun(context.Context, float64) error { return nil }
+
+// limitWriters creates volumes in advance until there are two writable ones for each of nodeCount nodes, as haystore has.
+func (s *tieredSeaweedFS) limitWriters(ctx context.Context, _ *bench.Generator, nodeCount int) error {
+	body, err := fetchURL(ctx, s.target.masterURL+"/dir/status")
+	if err != nil {
+		return err
+	}
+	var status struct {
+		Topology struct {
+			Layouts []struct {
+				Collection string
+				Writables  []int
+			}
+		}
+	}
+	if err := json.Unmarshal(body, &status); err != nil {
+		return err
+	}
+	missingCount := 2 * nodeCount
+	for _, layout := range status.Topology.Layouts {
+		if layout.Collection == recentCollection {
+			missingCount -= len(layout.Writables)
+		}
+	}
+	if missingCount <= 0 {
+		return nil
+	}
+	return s.target.growVolumes(ctx, missingCount)
+}
+
+func (s *tieredSeaweedFS) finishMaintenance(ctx context.Context) error {
+	return s.encodeVolumes(ctx, "-collection="+recentCollection+" -sourceDiskType="+s.uploadDiskType+" -fullPercent=99 -quietFor=3s")
+}
+
+func (s *tieredSeaweedFS) runMaintenance(ctx context.Context) error {
+	if !s.profile.isSteadyState {
+		return nil
+	}
+	var tasks errgroup.Group
+	repeat := func(step func(context.Context) error) {
+		tasks.Go(func() (err error) {
+			for ; err == nil && ctx.Err() == nil; wakeup.Sleep(ctx, time.Second) {
+				err = step(s.deployment.running) // an interrupted ec.encode would keep the cluster's lock
+			}
+			return err
+		})
+	}
+	repeat(s.finishMaintenance)
+	repeat(func(ctx context.Context) error { return s.limitWriters(ctx, nil, s.getNodeCount()) })
+	for _, disk := range s.disks.listHardDisks() {
+		tasks.Go(func() error { s.scrubDisk(ctx, disk); return nil })
+	}
+	return tasks.Wait()
+}
+
+// scrubDisk reads a disk's files in small, evenly spaced pieces. SeaweedFS's own scrub commands have no rate limit.
+func (s *tieredSeaweedFS) scrubDisk(ctx context.Context, disk string) {
+	limiter, piece := rate.NewLimiter(scrubBytesPerSecond, 8*scrubReadSize), buffer.Get(scrubReadSize)
+	defer piece.Release()
+	for limiter.WaitN(ctx, 1) == nil {
+		paths, _ := s.disks.listDataFiles(disk)
+		if len(paths) == 0 {
+			return
+		}
+		file, err := os.OpenFile(paths[rand.IntN(len(paths))], os.O_RDONLY|syscall.O_DIRECT, 0)
+		for length := 0; err == nil && limiter.WaitN(ctx, length) == nil; s.scrubbedBytes.Add(int64(length)) {
+			length, err = file.Read(piece.Bytes)
+		}
+		file.Close()
+	}
+}
+
+func (s *tieredSeaweedFS) countScrubbedBytes() float64 {
+	return float64(s.scrubbedBytes.Load())
+}

@@ -1,0 +1,298 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mipic/haystore/internal/bench"
+	"github.com/mipic/haystore/internal/diskemulator"
+	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+const (
+	// faultyNode is the index of the node that a fault hits. It is in site a.
+	faultyNode = 3
+	// idleDuration without a large write to a hard disk means that no conversion is pending.
+	idleDuration = 4 * time.Second
+	// Reads at cacheWarmingRate for cacheWarmingDuration bring the popular objects into the caches.
+	cacheWarmingRate     = 4000
+	cacheWarmingDuration = 4 * time.Second
+)
+
+// storageSystem is what differs between the systems of the production benchmark. Nodes are indexed as in diskArray.
+type storageSystem interface {
+	getTarget() bench.Target
+	getNodePID(node int) int
+	// loadColdData has generator upload objectCount objects, erasure-codes them onto the hard disks and marks them cold.
+	loadColdData(ctx context.Context, generator *bench.Generator, objectCount int) error
+	// prepareRun leaves the system scrubbing at scrubBytesPerSecond while each hard disk holds meanStoredBytes.
+	prepareRun(ctx context.Context, meanStoredBytes float64) error
+	// limitWriters directs uploads to the open volumes of nodeCount nodes.
+	limitWriters(ctx context.Context, generator *bench.Generator, nodeCount int) error
+	// runMaintenance does, until ctx ends, the background work that the system does not start by itself.
+	runMaintenance(ctx context.Context) error
+	// finishMaintenance completes the conversions that runMaintenance has left.
+	finishMaintenance(ctx context.Context) error
+	// countScrubbedBytes returns a counter of the bytes verified on hard disks.
+	countScrubbedBytes() float64
+}
+
+// testbed is one system on its emulated disks, with cold data.
+type testbed struct {
+	options    *productionOptions
+	profile    profile
+	systemName string
+	deployment *deployment
+	disks      *diskArray
+	system     storageSystem
+	generator  *bench.Generator
+	evictor    sync.WaitGroup
+}
+
+func (t *testbed) getNodeCount() int { return 2 * t.options.nodesPerSite }
+func (t *testbed) getDiskCount() int { return t.getNodeCount() * t.profile.disksPerNode }
+
+// getLoadedDiskCount returns the hard disks of the sites that take requests.
+func (t *testbed) getLoadedDiskCount() int {
+	if t.profile.fault == darkSite {
+		return t.getDiskCount() / 2
+	}
+	return t.getDiskCount()
+}
+
+func (t *testbed) start(ctx context.Context, seed uint64) (err error) {
+	o, d := t.options, t.deployment
+	binary, arguments := o.haystorePath, o.haystoreArguments
+	if t.systemName == baselineName {
+		binary, arguments = o.baselinePath, nil
+	}
+	if t.systemName != peerName && t.profile.hasFlash && !supportsFlash(ctx, binary) {
+		fmt.Fprintf(o.progress, "%s has no flash tier, and runs on the hard disks alone\n", t.systemName)
+		t.profile.hasFlash = false
+	}
+	if t.disks, err = startDiskArray(d, t.getNodeCount(), t.profile.disksPerNode, t.profile.hasFlash); err != nil {
+		return err
+	}
+	if err := t.disks.setAllStates(diskemulator.Untimed); err != nil {
+		return err
+	}
+	if d.cgroup, err = createMemoryCgroup(nodeMemory * units.Bytes(t.getNodeCount())); err != nil {
+		return err
+	}
+	workload := t.profile.buildWorkload(seed)
+	if t.systemName == peerName {
+		workload.Route = bench.RouteDirect
+		t.system, err = startTieredSeaweedFS(ctx, t)
+	} else {
+		t.system, err = startHaystoreOnDisks(ctx, t, binary, arguments)
+	}
+	if err != nil {
+		return err
+	}
+	workload.PreloadCount = 1
+	if t.generator, err = bench.NewGenerator(ctx, workload, t.system.getTarget(), nil); err != nil || t.profile.coldFraction == 0 {
+		return err
+	}
+	if err := t.system.loadColdData(ctx, t.generator, coldObjectsPerDisk*t.getDiskCount()*t.profile.coldDataFactor); err != nil {
+		return fmt.Errorf("load cold data: %w", err)
+	}
+	coldFiles, _ := t.disks.listDataFiles(t.disks.listHardDisks()...)
+	t.evictor.Go(func() { evictFiles(d.running, coldFiles) })
+	return nil
+}
+
+func (t *testbed) stop() {
+	if t.generator != nil {
+		t.generator.Close()
+	}
+	if t.disks != nil {
+		_ = t.disks.setAllStates(diskemulator.Untimed) // fails only if the emulator has ended
+		t.deployment.stopProcesses()
+		t.evictor.Wait()
+		t.disks.stop()
+	}
+	t.deployment.stop()
+}
+
+// loadRecentData fills the flash disks, and leaves the open volumes at evenly spread lengths, so that they do not all
+// fill at once.
+func (t *testbed) loadRecentData(ctx context.Context) error {
+	if !t.profile.isSteadyState {
+		return t.generator.Preload(ctx, 2*hotObjectCount)
+	}
+	nodeCount := t.getNodeCount()
+	for writerCount := 1; writerCount <= nodeCount; writerCount++ {
+		if err := t.system.limitWriters(ctx, t.generator, writerCount); err != nil {
+			return err
+		}
+		if err := t.generator.Preload(ctx, 2*recentObjectsPerNode*writerCount/(nodeCount+1)); err != nil {
+			return err
+		}
+	}
+	_, err := t.finishDeferredWrites(ctx)
+	return err
+}
+
+// finishDeferredWrites waits for pending conversions, and returns the usage of the hard disks after them.
+func (t *testbed) finishDeferredWrites(ctx context.Context) (usage diskemulator.Usage, err error) {
+	if err := t.system.finishMaintenance(ctx); err != nil {
+		return nil, err
+	}
+	for lastWriteTime := time.Now(); time.Since(lastWriteTime) < idleDuration && ctx.Err() == nil; wakeup.Sleep(ctx, idleDuration/10) {
+		previous := usage[diskemulator.LargeWrite]
+		if usage, err = t.disks.sumUsage(t.disks.listHardDisks()); err != nil {
+			return nil, err
+		}
+		if usage[diskemulator.LargeWrite] != previous {
+			lastWriteTime = time.Now()
+		}
+	}
+	return usage, ctx.Err()
+}
+
+func (t *testbed) prepareRun(ctx context.Context, rate float64, duration time.Duration) error {
+	if t.profile.isSteadyState {
+		_, storedBytes := t.disks.listDataFiles(t.disks.listHardDisks()...)
+		_, flashBytes := t.disks.listDataFiles(t.disks.flashNames...)
+		// The recent data displaces what the flash disks hold, or else goes to the hard disks itself.
+		recentBytes := float64(flashBytes) / copyCount
+		if !t.profile.hasFlash {
+			recentBytes = meanObjectSize * recentObjectsPerNode * float64(t.getNodeCount())
+		}
+		uploadedBytes := rate * uploadShare * liveShare * meanObjectSize * (t.options.warmup + duration/2).Seconds()
+		if err := t.system.prepareRun(ctx, (float64(storedBytes)+stripeOverhead*recentBytes)/float64(t.getDiskCount())+stripeOverhead*uploadedBytes); err != nil {
+			return err
+		}
+	}
+	if err := t.loadRecentData(ctx); err != nil {
+		return fmt.Errorf("load recent data: %w", err)
+	}
+	t.generator.SetMode(bench.ModeRead)
+	defer t.generator.SetMode(bench.ModeMix)
+	t.generator.SetWindow(0, cacheWarmingDuration)
+	result, err := t.generator.Run(ctx, cacheWarmingRate)
+	if err != nil {
+		return err
+	}
+	return result.CheckAnswers()
+}
+
+// counters are read at both ends of the measured time.
+type counters struct {
+	hard, flash   diskemulator.Usage
+	scrubbedBytes float64
+}
+
+func (t *testbed) readCounters(ctx context.Context) (counters, error) {
+	hard, hardErr := t.disks.sumUsage(t.disks.listHardDisks())
+	flash, flashErr := t.disks.sumUsage(t.disks.flashNames)
+	return counters{hard, flash, t.system.countScrubbedBytes()}, errors.Join(hardErr, flashErr)
+}
+
+// measureRate runs the profile at rate requests per second and hard disk.
+func (t *testbed) measureRate(ctx context.Context, rate float64, duration time.Duration) (report, error) {
+	if err := t.prepareRun(ctx, rate, duration); err != nil {
+		return report{}, t.deployment.appendLog(err)
+	}
+	run, err := t.runLoad(ctx, rate, duration)
+	if err != nil {
+		return report{}, t.deployment.appendLog(err)
+	}
+	if t.profile.isSteadyState {
+		usage, err := t.finishDeferredWrites(ctx)
+		if err != nil {
+			return report{}, err
+		}
+		run.deferredBytes = usage[diskemulator.LargeWrite].ByteCount - run.end.hard[diskemulator.LargeWrite].ByteCount
+	}
+	measured := t.buildReport(run)
+	if t.profile.fault >= fullFlash {
+		if _, err := t.generator.ReadBack(ctx); err != nil {
+			measured.missedTargets = append(measured.missedTargets, "read back: "+err.Error())
+		}
+	}
+	measured.figures = append(measured.figures, figure{name: "missed targets", value: float64(len(measured.missedTargets))})
+	fmt.Fprintf(t.options.progress, "%s %s for %v: %v\n  missed: %s\n", t.profile.name, t.systemName, duration, measured.figures, strings.Join(measured.missedTargets, "; "))
+	for _, example := range run.result.Errors {
+		fmt.Fprintln(t.options.progress, "  example of a failure:", example)
+	}
+	return measured, run.result.CheckAnswers()
+}
+
+// runLoad times the disks, sends the load and injects the profile's fault.
+func (t *testbed) runLoad(ctx context.Context, rate float64, duration time.Duration) (run loadRun, err error) {
+	if err := t.disks.setAllStates(diskemulator.Healthy); err != nil {
+		return run, err
+	}
+	if err := t.prepareFault(ctx); err != nil {
+		return run, err
+	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	maintenanceContext, stopMaintenance := context.WithCancel(ctx)
+	defer stopMaintenance()
+	tasks.Go(func() error { return t.system.runMaintenance(maintenanceContext) })
+	tasks.Go(func() (err error) {
+		startTime := time.Now().Add(t.options.warmup)
+		wakeup.Sleep(ctx, time.Until(startTime))
+		if run.start, err = t.readCounters(ctx); err != nil {
+			return err
+		}
+		if err := t.injectFault(); err != nil {
+			return err
+		}
+		wakeup.Sleep(ctx, time.Until(startTime.Add(duration)))
+		if t.profile.fault == pausedNode {
+			_ = syscall.Kill(t.system.getNodePID(faultyNode), syscall.SIGCONT)
+		}
+		run.end, err = t.readCounters(ctx)
+		return err
+	})
+	tasks.Go(func() (err error) {
+		defer stopMaintenance()
+		t.generator.SetWindow(t.options.warmup, duration)
+		run.result, err = t.generator.Run(ctx, rate*float64(t.getLoadedDiskCount()))
+		return errors.Join(err, t.disks.SetState(diskemulator.Untimed, t.disks.listHardDisks()...))
+	})
+	err = tasks.Wait()
+	return run, err
+}
+
+// prepareFault keeps requests from the gateways that the fault hits, as a load balancer would. A site goes dark before
+// the warmup, so that the repair has begun when the measurement does.
+func (t *testbed) prepareFault(ctx context.Context) error {
+	sites := t.system.getTarget().GetSites()
+	switch t.profile.fault {
+	case pausedNode:
+		t.generator.ExcludeGateways([]string{sites[0][faultyNode]})
+	case darkSite:
+		t.generator.ExcludeGateways(append([]string{sites[0][faultyNode]}, sites[1]...))
+		return errors.Join(t.system.(*haystoreSystem).runDevCommand(ctx, "link", "cut"), syscall.Kill(t.system.getNodePID(faultyNode), syscall.SIGKILL))
+	}
+	return nil
+}
+
+// injectFault acts at the start of the measured time, which thus includes the fault's detection.
+func (t *testbed) injectFault() error {
+	switch fault := t.profile.fault; {
+	case fault == pausedNode:
+		return syscall.Kill(t.system.getNodePID(faultyNode), syscall.SIGSTOP)
+	case fault == slowDisk:
+		return t.disks.SetState(diskemulator.Slow, t.disks.hardNames[faultyNode][0])
+	case !t.profile.hasFlash:
+	case fault == fullFlash:
+		return t.disks.fillDisk(t.disks.flashNames[faultyNode])
+	case fault == stalledFlash:
+		return t.disks.SetState(diskemulator.Stalled, t.disks.flashNames[faultyNode])
+	case fault == deadFlash:
+		return t.disks.SetState(diskemulator.Dead, t.disks.flashNames[faultyNode])
+	}
+	return nil
+}

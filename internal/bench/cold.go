@@ -1,0 +1,69 @@
+package bench
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+)
+
+// coldGroup holds the cold images or clips that one site serves from one disk. Its objects are read in turn, in a
+// random order, so that each is as unlikely as possible to be in a cache.
+type coldGroup struct {
+	site      *site
+	objects   []*object
+	readCount atomic.Uint64
+}
+
+func (g *coldGroup) takeNextObject() *object {
+	return g.objects[g.readCount.Add(1)%uint64(len(g.objects))]
+}
+
+// coldSet holds old objects. Every group is equally likely to be read. On full disks, uniform reads have that effect
+// by themselves; a benchmark's few volumes would load some disks twice as much as others.
+type coldSet struct {
+	objects                 []*object
+	imageGroups, clipGroups []*coldGroup
+}
+
+// pickGroup returns nil if no site with a gateway has an object of the kind.
+func (s *coldSet) pickGroup(random *rand.Rand, isClip bool) *coldGroup {
+	groups := s.imageGroups
+	if isClip {
+		groups = s.clipGroups
+	}
+	for attempt := 0; attempt < maxPickCount && len(groups) > 0; attempt++ {
+		if group := groups[random.IntN(len(groups))]; group.site.hasGateway() {
+			return group
+		}
+	}
+	return nil
+}
+
+// MarkCold makes all remembered objects the target of the cold reads, and of no other request. Preload must follow.
+// findDisk names the disk on which the server at holderURL keeps an object.
+func (g *Generator) MarkCold(findDisk func(holderURL string, object Reference) string) {
+	w := g.workload
+	w.cold = coldSet{
+		objects:     w.listObjects(),
+		imageGroups: g.groupByDisk(w.images.objects, findDisk), clipGroups: g.groupByDisk(w.clips.objects, findDisk),
+	}
+	w.images, w.clips = catalog{}, catalog{}
+}
+
+func (g *Generator) groupByDisk(objects []*object, findDisk func(string, Reference) string) (groups []*coldGroup) {
+	for _, site := range g.router.sites {
+		groupsByDisk, locations := map[string]*coldGroup{}, g.router.newLocationCache(g.target, site.gateways)
+		for _, index := range g.random.Perm(len(objects)) {
+			cold, disk := objects[index], ""
+			locations.Load(cold.Key, cold.Path)
+			if holders := locations.Get(cold.Key, cold.Path); len(holders) > 0 {
+				disk = findDisk(holders[0], cold.Reference)
+			}
+			if groupsByDisk[disk] == nil {
+				groupsByDisk[disk] = &coldGroup{site: site}
+				groups = append(groups, groupsByDisk[disk])
+			}
+			groupsByDisk[disk].objects = append(groupsByDisk[disk].objects, cold)
+		}
+	}
+	return groups
+}
