@@ -49,7 +49,7 @@ type SecurityConfig struct {
 	AdminTokenFile  string `toml:"admin_token_file" config:"path"`
 	// URLSecretFile holds the secrets of signed URLs. Without it, the secret is derived from the ID keys and cannot be rotated.
 	URLSecretFile string `toml:"url_secret_file" config:"path"`
-	// EncryptSiteData sets rpc.Options.EncryptSiteData.
+	// EncryptSiteData is the inverse of rpc.Options.PlaintextSiteData.
 	EncryptSiteData bool `toml:"encrypt_site_data"`
 	// AllowPlainHTTP permits a listener without HTTPS on an address other than loopback, where tokens
 	// cross the network in the clear.
@@ -84,7 +84,7 @@ type DirectoryConfig struct {
 // DefaultConfig returns a node's defaults.
 func DefaultConfig() Config {
 	return Config{
-		ProcessConfig: ProcessConfig{Name: getHostName(), HTTPListen: "127.0.0.1:9000", RPCListen: ":9001"},
+		ProcessConfig: ProcessConfig{Name: getHostName(), HTTPListen: "127.0.0.1:9000", RPCListen: ":9001", Security: SecurityConfig{EncryptSiteData: true}},
 		Machine:       getHostName(), EnableGateway: true, EnableStore: true,
 		Gateway: gateway.DefaultConfig(), Store: store.DefaultConfig(), Jobs: jobs.DefaultConfig(),
 	}
@@ -93,7 +93,7 @@ func DefaultConfig() Config {
 // DefaultDirectoryConfig returns a directory member's defaults.
 func DefaultDirectoryConfig() DirectoryConfig {
 	return DirectoryConfig{
-		ProcessConfig: ProcessConfig{Name: getHostName(), HTTPListen: "127.0.0.1:9100", RPCListen: ":9101"},
+		ProcessConfig: ProcessConfig{Name: getHostName(), HTTPListen: "127.0.0.1:9100", RPCListen: ":9101", Security: SecurityConfig{EncryptSiteData: true}},
 		Directory:     directory.DefaultConfig(),
 	}
 }

@@ -78,7 +78,7 @@ func openProcess(config ProcessConfig, role identity.Role, logger *slog.Logger) 
 }
 
 func (c ProcessConfig) newRPCOptions(loaded *secrets) rpc.Options {
-	return rpc.Options{Credentials: loaded.credentials, EncryptSiteData: c.Security.EncryptSiteData, LinkProxy: c.LinkProxy}
+	return rpc.Options{Credentials: loaded.credentials, PlaintextSiteData: !c.Security.EncryptSiteData, LinkProxy: c.LinkProxy}
 }
 
 // LoadRPCOptions returns the options with which a tool calls as a node that has these settings.

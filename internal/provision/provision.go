@@ -49,6 +49,7 @@ func (b bundle) getDirectory() string { return filepath.Join("site-"+b.Site.Stri
 
 func (b bundle) getSecretPaths(directory string) node.SecurityConfig {
 	return node.SecurityConfig{
+		EncryptSiteData: true,
 		AuthorityFile:   filepath.Join(directory, "authority.crt"),
 		CertificateFile: filepath.Join(directory, string(b.Role)+".crt"),
 		KeyFile:         filepath.Join(directory, string(b.Role)+".key"),

@@ -17,6 +17,7 @@ import (
 // BenchmarkReadNeedle times both ends of a read. With -cpu 1 the time is their CPU cost.
 func BenchmarkReadNeedle(b *testing.B) {
 	testCluster := rpctest.NewCluster(b)
+	testCluster.PlaintextSiteData = true
 	content := make([]byte, 4<<20)
 	endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Node, func(server *rpc.Server) {
 		rpc.HandlePayload(server, rpc.ReadNeedle, func(_ context.Context, request rpc.ReadRequest) (rpc.Empty, buffer.Ref, error) {

@@ -76,7 +76,7 @@ func (m Method[Request, Response]) send(ctx context.Context, client *Client, end
 	key := poolKey{
 		endpoint:   endpoint,
 		role:       m.Server,
-		allowPlain: m.Flags&BulkData != 0 && !client.options.EncryptSiteData && endpoint.Site == client.GetIdentity().Site,
+		allowPlain: m.Flags&BulkData != 0 && client.options.PlaintextSiteData && endpoint.Site == client.GetIdentity().Site,
 	}
 	var reply frame
 	var stream *Stream

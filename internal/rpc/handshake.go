@@ -21,10 +21,10 @@ import (
 // Options configure a process's clients and servers.
 type Options struct {
 	Credentials *identity.Credentials
-	// EncryptSiteData encrypts object bytes between nodes of one site too. It is off by default because each
-	// hop then costs an encryption and a decryption; turn it on where the site's network is not trusted.
-	// See journal/rpc-transport.md.
-	EncryptSiteData bool
+	// PlaintextSiteData sends object bytes between nodes of one site with checksums instead of TLS, if both ends set it.
+	// That more than halves the CPU time of a hop. It is off by default, because the connection is then neither private
+	// nor authenticated after its handshake; turn it on only in a trusted network. See journal/rpc-transport.md.
+	PlaintextSiteData bool
 	// LinkProxy, if set, is the address of an HTTP CONNECT proxy for all connections to the other site.
 	LinkProxy string
 }
@@ -133,7 +133,7 @@ func (o Options) handshakeAsClient(conn net.Conn, target poolKey) (*Stream, erro
 func (o Options) handshakeAsServer(conn net.Conn, slots *semaphore.Weighted) (*Stream, identity.Identity, error) {
 	config := o.Credentials.NewTLSConfig()
 	config.NextProtos = []string{protocolPlain, protocolEncrypted}
-	if o.EncryptSiteData {
+	if !o.PlaintextSiteData {
 		config.NextProtos = []string{protocolEncrypted}
 	}
 	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout))

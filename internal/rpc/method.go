@@ -2,7 +2,7 @@
 //
 // A connection carries one call at a time and is pooled between calls, so a large reply never delays a small
 // one. Every connection starts with a mutual TLS handshake. One that carries only BulkData between nodes of a
-// site continues in plaintext, unless Options.EncryptSiteData is set.
+// site continues in checksummed plaintext if Options.PlaintextSiteData is set.
 //
 // A request or reply is one frame. Integers are little-endian.
 //

@@ -36,6 +36,7 @@ func registerEcho(server *rpc.Server) {
 
 func TestPayloadsOfEverySizeArriveIntact(t *testing.T) {
 	testCluster := rpctest.NewCluster(t)
+	testCluster.PlaintextSiteData = true
 	method := rpc.NewNodeMethod[int, rpc.Empty]("Generate", rpc.AllowNodes|rpc.BulkData)
 	endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Node, func(server *rpc.Server) {
 		rpc.HandlePayload(server, method, func(_ context.Context, length int) (rpc.Empty, buffer.Ref, error) {
@@ -148,29 +149,32 @@ func recordFirstConnection(t *testing.T, address string) (proxyAddress string, s
 	return listener.Addr().String(), recorded
 }
 
-func TestOnlyBulkDataWithinASiteIsPlaintext(t *testing.T) {
+func TestOnlyBulkDataWithinASiteCanBePlaintext(t *testing.T) {
 	for name, test := range map[string]struct {
-		method          rpc.Method[string, string]
-		callerSite      cluster.Site
-		encryptSiteData bool
-		isPlaintext     bool
+		method     rpc.Method[string, string]
+		callerSite cluster.Site
+		// These ends keep the default options.
+		isServerDefault, isClientDefault bool
+		isPlaintext                      bool
 	}{
-		"bulk in site":          {method: echoBulk, isPlaintext: true},
-		"bulk across link":      {method: echoBulk, callerSite: cluster.SiteB},
-		"control in site":       {method: echoControl},
-		"server encrypts site ": {method: echoBulk, encryptSiteData: true},
+		"bulk in site":     {method: echoBulk, isPlaintext: true},
+		"bulk across link": {method: echoBulk, callerSite: cluster.SiteB},
+		"control in site":  {method: echoControl},
+		"default server":   {method: echoBulk, isServerDefault: true},
+		"default client":   {method: echoBulk, isClientDefault: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			testCluster := rpctest.NewCluster(t)
 			listener, err := net.Listen("tcp", "127.0.0.1:0")
 			require.NoError(t, err)
 			options := testCluster.NewOptions(cluster.SiteA, identity.Node)
-			options.EncryptSiteData = test.encryptSiteData
+			options.PlaintextSiteData = !test.isServerDefault
 			server := rpc.NewServer(options, slog.New(slog.DiscardHandler))
 			registerEcho(server)
 			go server.Serve(t.Context(), listener)
 
 			proxyAddress, sent := recordFirstConnection(t, listener.Addr().String())
+			testCluster.PlaintextSiteData = !test.isClientDefault
 			client := testCluster.NewClient(test.callerSite, identity.Node)
 			_, err = test.method.Call(t.Context(), client, cluster.Endpoint{Address: proxyAddress}, "secret marker")
 			require.NoError(t, err)

@@ -10,20 +10,24 @@ import (
 	"github.com/mipic/haystore/internal/socket"
 )
 
-// Stream is an authenticated connection. One goroutine may read while another writes.
+// Stream is an authenticated connection whose bytes are under TLS or checksums. One goroutine may read while another writes.
 type Stream struct {
 	socket *socket.Conn
 	reader *bufio.Reader
 	// encrypted and batcher are nil on a plaintext stream.
 	encrypted *tls.Conn
 	batcher   *batchingSocket
+	// encoder and pieces serve the writes of a plaintext stream.
+	encoder recordEncoder
+	pieces  [][]byte
 }
 
 // smallReadSize holds a frame's header and a typical message. Longer reads bypass the buffer.
 const smallReadSize = 512
 
 func newPlainStream(conn *socket.Conn) *Stream {
-	return &Stream{socket: conn, reader: bufio.NewReaderSize(conn, smallReadSize)}
+	records := &recordReader{source: bufio.NewReaderSize(conn, smallReadSize)}
+	return &Stream{socket: conn, reader: bufio.NewReaderSize(records, smallReadSize)}
 }
 
 func newEncryptedStream(batcher *batchingSocket, encrypted *tls.Conn) *Stream {
@@ -45,7 +49,9 @@ func (s *Stream) Write(source []byte) (int, error) {
 // WriteBuffers writes the buffers in order with as few system calls as possible.
 func (s *Stream) WriteBuffers(buffers ...[]byte) error {
 	if s.encrypted == nil {
-		_, err := s.socket.WritePieces(buffers)
+		s.pieces = s.encoder.appendRecords(s.pieces[:0], buffers)
+		defer clear(s.pieces)
+		_, err := s.socket.WritePieces(s.pieces)
 		return err
 	}
 	s.batcher.beginBatch()

@@ -16,6 +16,9 @@ import (
 
 // Cluster issues the credentials of one test cluster.
 type Cluster struct {
+	// PlaintextSiteData is passed to later clients and servers.
+	PlaintextSiteData bool
+
 	t         testing.TB
 	authority *identity.Authority
 }
@@ -33,7 +36,7 @@ func (c *Cluster) NewOptions(site cluster.Site, role identity.Role) rpc.Options 
 	require.NoError(c.t, err)
 	credentials, err := identity.NewCredentials(c.authority.Certificate, pair)
 	require.NoError(c.t, err)
-	return rpc.Options{Credentials: credentials}
+	return rpc.Options{Credentials: credentials, PlaintextSiteData: c.PlaintextSiteData}
 }
 
 // NewClient returns a client that is closed when the test ends.
