@@ -28,7 +28,5 @@ or cloned file is harmless.
 ## What remains
 
 - A power loss before the kernel's writeback, a machine that never returns, or a kill in the moment before the write.
-- The parts of a large upload that was in progress at the crash. They belong to no object, so no delete misses them, but
-  they keep their space. Logging them as they are stored is unsound: replay must know that no manifest followed, and a
-  rolled-back file would delete the parts of a live object. A sound fix is a sweep that reads every manifest and
-  tombstones the old parts that none names. It is not built.
+
+[part-collection](part-collection.md) covers the parts of a large upload that was in progress at the crash.

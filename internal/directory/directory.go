@@ -118,6 +118,7 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	handleAsLeader(d, server, rpc.ForwardPeerReports, (*leader).HandlePeerReports)
 	handleAsLeader(d, server, rpc.AllocateVolume, (*leader).allocateVolume)
 	handleAsLeader(d, server, rpc.PlaceOriginals, (*leader).placeOriginals)
+	handleAsLeader(d, server, rpc.CollectParts, (*leader).pollCollection)
 	handleAsLeader(d, server, rpc.SealVolume, (*leader).sealVolume)
 	handleAsLeader(d, server, rpc.DeleteNeedles, (*leader).deleteNeedles)
 	handleAsLeader(d, server, rpc.PushFacts, (*leader).importFacts)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/collector"
 	"github.com/mipic/haystore/internal/directory/fleet"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/scheduler"
@@ -39,6 +40,7 @@ type leader struct {
 	drainMutex sync.Mutex
 	// placementSemaphore holds an element for each placePairs in progress.
 	placementSemaphore chan struct{}
+	collector          *collector.Collector
 }
 
 func (d *Directory) leadTerm(term context.Context) {
@@ -56,6 +58,7 @@ func (d *Directory) leadTerm(term context.Context) {
 	loops.Go(l.runWhenUpgraded(l.Scheduler.Run))
 	loops.Go(func() { l.auditor.Run(term) })
 	loops.Go(l.commitDeletes)
+	loops.Go(l.runWhenUpgraded(l.runCollector))
 	loops.Wait()
 }
 
@@ -97,8 +100,10 @@ func (d *Directory) newLeader(term context.Context) *leader {
 		State:         d.state, Fleet: l.Fleet, Client: options.Client, Peer: options.PeerDirectory, Logger: options.Logger,
 		IsLinkUp:     func() bool { return l.sender.GetStatus().IsUp() },
 		FinishedJobs: d.metrics.finishedJobs, Recoveries: d.metrics.recoveries,
+		CollectParts: l.collectParts,
 	})
 	l.auditor = fleet.NewAuditor(l.Fleet, func() []rpc.Shortfall { return l.ListShortfalls(0, math.MaxInt).Volumes })
+	l.collector = collector.New(collectedSite{l}, options.Logger)
 	return l
 }
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/gateway/manifest"
+	"github.com/mipic/haystore/internal/manifest"
 )
 
 func toStopwatch(milliseconds time.Duration) stopwatch {

@@ -8,8 +8,8 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/mipic/haystore/internal/gateway/httpserver"
-	"github.com/mipic/haystore/internal/gateway/manifest"
 	"github.com/mipic/haystore/internal/gateway/reader"
+	"github.com/mipic/haystore/internal/manifest"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/objectid"
 )

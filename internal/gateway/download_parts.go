@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"context"
 
-	"github.com/mipic/haystore/internal/gateway/manifest"
 	"github.com/mipic/haystore/internal/gateway/reader"
+	"github.com/mipic/haystore/internal/manifest"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/objectid"
 )

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/gateway/manifest"
+	"github.com/mipic/haystore/internal/manifest"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/objectid"
 	"github.com/mipic/haystore/internal/units"

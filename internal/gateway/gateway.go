@@ -67,6 +67,7 @@ type Gateway struct {
 	reader   *reader.Reader
 	writer   needleWriter
 	deletion *deletion.Batcher
+	claims   partClaims
 
 	readBudget, uploadBudget *memoryBudget
 	shedder                  shedder
@@ -125,8 +126,12 @@ func New(options Options) (*Gateway, error) {
 	return g, nil
 }
 
-// RegisterHandlers adds the call with which the other site reads from this one.
+// RegisterHandlers adds the calls of the directory's collector and of the other site's readers.
 func (g *Gateway) RegisterHandlers(server *rpc.Server) {
+	rpc.Handle(server, rpc.ListPartsInUse, func(ctx context.Context, _ rpc.Empty) (rpc.PartsInUse, error) {
+		parts, err := g.claims.listParts(ctx)
+		return rpc.PartsInUse{Process: g.options.Node.Process, Parts: parts}, err
+	})
 	rpc.HandlePayload(server, rpc.ReadFromSite, func(ctx context.Context, request rpc.SiteReadRequest) (rpc.Empty, buffer.Ref, error) {
 		query := reader.Query(request)
 		if err := query.Validate(); err != nil {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway/httpserver"
-	"github.com/mipic/haystore/internal/gateway/manifest"
 	"github.com/mipic/haystore/internal/gateway/writer"
+	"github.com/mipic/haystore/internal/manifest"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/objectid"
 )

@@ -2,13 +2,15 @@ package gateway
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/gateway/manifest"
+	"github.com/mipic/haystore/internal/manifest"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/waittest"
 )
@@ -62,4 +64,22 @@ func TestLargeObjectIsDeletedWithoutItsManifest(t *testing.T) {
 	}
 	require.Equal(t, http.StatusNoContent, f.sendWithToken(http.MethodDelete, stored.path, nil).status)
 	require.True(t, f.directories[1].tombstones.hasNeedle(stored.id.Needle))
+}
+
+func TestPartsAreInUseFromTheirAppendToTheEndOfTheUpload(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, heldLocally)
+	f.fakeWriter.pause.setClosed(true)
+	content := make([]byte, manifest.PartSize+2)
+	client := f.dialGateway().beginUpload(fmt.Sprint("Content-Length: ", len(content))).sendText("%s", content[1:])
+	waittest.WaitUntil(t, "the first append has begun", func() bool { return f.fakeWriter.appendCount.Load() == 1 })
+	time.AfterFunc(50*time.Millisecond, func() { f.fakeWriter.pause.setClosed(false) })
+	parts, err := f.claims.listParts(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []cluster.NeedleKey{f.getNeedleKey(0)}, parts)
+
+	f.parseCreated(client.sendText("\x00").readResponse(), content)
+	parts, err = f.claims.listParts(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, parts)
 }

@@ -8,8 +8,8 @@ import (
 	"io"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/gateway/manifest"
 	"github.com/mipic/haystore/internal/gateway/writer"
+	"github.com/mipic/haystore/internal/manifest"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/objectid"
 )
@@ -35,6 +35,7 @@ type partWriter struct {
 	manifest manifest.Manifest
 	// stores parallels manifest.Parts.
 	stores [][2][cluster.ReplicasPerSite]cluster.Endpoint
+	claims []*partClaim
 	// slotCount parts fit into the upload's reservation, and pendingCount of the slots hold a part in flight.
 	slotCount, pendingCount int
 	outcomes                chan appendedPart
@@ -49,6 +50,7 @@ func (u *upload) storeParts(first *needle.Draft) (id objectid.ID, err error) {
 	defer func() {
 		w.cancel()
 		w.waitForAppends()
+		u.gateway.claims.removeClaims(w.claims)
 	}()
 	u.body.conn.BeginUpload(func() error {
 		if err := u.gateway.link.CheckLink(); err != nil || w.ctx.Err() == nil {
@@ -127,9 +129,13 @@ func (w *partWriter) addPart(draft *needle.Draft) {
 func (w *partWriter) startAppend(index int, draft *needle.Draft) {
 	w.pendingCount++
 	draft.Header.Kind = needle.KindPart
+	claim := w.upload.gateway.claims.addClaim()
+	w.claims = append(w.claims, claim)
 	go func() {
 		receipt, err := w.upload.gateway.appendNeedle(w.ctx, draft)
 		draft.Release()
+		claim.key = receipt.Needle
+		close(claim.appended)
 		w.outcomes <- appendedPart{index, receipt, err}
 		if err != nil {
 			w.cancel() // after the send, so that the cause is collected before its consequences

@@ -19,7 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/gateway/manifest"
+	"github.com/mipic/haystore/internal/manifest"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/needle/needletest"
 	"github.com/mipic/haystore/internal/rpc"

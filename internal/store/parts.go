@@ -1,9 +1,17 @@
 package store
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/manifest"
+	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -27,4 +35,83 @@ func (s *Store) confirmParts(ctx context.Context, request rpc.PartList) (rpc.Con
 func (c *Copy) hasNeedle(sequence cluster.Sequence) bool {
 	_, err := c.TryReadNeedle(sequence, 0, 0)
 	return err == nil
+}
+
+// scanPageDuration ends a page of rpc.ScanParts, so that a busy disk shortens pages rather than makes calls time out.
+const scanPageDuration = 2 * time.Second
+
+// scanParts serves rpc.ScanParts.
+func (s *Store) scanParts(ctx context.Context, request rpc.ScanPartsRequest) (response rpc.ScanPartsResponse, _ error) {
+	requested, err := rpc.DecodeBitmap(request.Needles)
+	if err != nil {
+		return response, rpc.Errorf(rpc.CodeInvalid, "request has an invalid set of needles: %v", err)
+	}
+	examined, start := roaring.New(), time.Now()
+	for _, shard := range s.ListCopies(request.Volume) {
+		// The state comes first, so that the list covers every needle before its end.
+		state := shard.GetState()
+		listed, hasKinds := shard.ListPartsAndManifests()
+		if slices.ContainsFunc(request.Originals, func(o cluster.Original) bool { return o.Copy == shard.GetInfo().Copy && o.Process == s.node.Process }) && !state.IsIncomplete {
+			response.AcknowledgedEnd = &state.End
+		}
+		for sequence := state.First; sequence < state.End && ctx.Err() == nil; sequence++ {
+			if !requested.Contains(uint32(sequence)) || examined.Contains(uint32(sequence)) || !shard.hasNeedle(sequence) {
+				continue
+			}
+			if _, isListed := slices.BinarySearch(listed, sequence); isListed || !hasKinds {
+				if !examined.IsEmpty() && time.Since(start) > scanPageDuration || len(response.NamedParts) > rpc.MaxDeleteBatch {
+					break
+				}
+				if shard.examineNeedle(ctx, sequence, &response) != nil {
+					continue // another holder may have it intact
+				}
+			}
+			examined.Add(uint32(sequence))
+		}
+	}
+	response.Examined = rpc.EncodeBitmap(examined)
+	return response, nil
+}
+
+// examineNeedle adds the needle to response if it is a part, and its parts if it is a manifest.
+func (c *Copy) examineNeedle(ctx context.Context, sequence cluster.Sequence, response *rpc.ScanPartsResponse) error {
+	info := c.GetInfo()
+	key := cluster.NeedleKey{Volume: info.Volume, Sequence: sequence}
+	encoded, err := c.readRecordStart(ctx, sequence, needle.HeaderSize)
+	if err != nil {
+		return err
+	}
+	header, err := needle.ParseHeader(encoded, info.Salt)
+	switch {
+	case err != nil || header.Key != key:
+		return cmp.Or(err, needle.ErrCorrupt)
+	case header.Kind == needle.KindPart:
+		response.Parts = append(response.Parts, sequence)
+	case header.Kind == needle.KindManifest:
+		record, err := c.readRecordStart(ctx, sequence, header.Layout.GetUnpaddedLength())
+		if err != nil {
+			return err
+		}
+		pieces, _, err := header.Layout.VerifyContent(key, needle.Span{Length: header.Layout.ContentLength}, record[needle.HeaderSize:], nil)
+		if err != nil {
+			return err
+		}
+		decoded, err := manifest.Decode(bytes.Join(pieces, nil), header.ObjectSize, header.ObjectChecksum)
+		for _, part := range decoded.Parts {
+			response.NamedParts = append(response.NamedParts, part.Needle)
+		}
+		return err
+	}
+	return nil
+}
+
+// readRecordStart returns the first length bytes of a record, unverified. It reads them as background work.
+func (c *Copy) readRecordStart(ctx context.Context, sequence cluster.Sequence, length int) (start []byte, err error) {
+	err = c.Disk.Scheduler.Run(ctx, rpc.PriorityRewrite, func(int) (int, error) {
+		data, err := c.ReadNeedle(sequence, 0, length)
+		defer data.Release()
+		start = bytes.Clone(data.Bytes)
+		return length, err
+	})
+	return start, err
 }

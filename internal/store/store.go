@@ -176,6 +176,7 @@ func (s *Store) openDiskWithTimeout(fileSystem vfs.FS, path string) (*Disk, erro
 
 // RegisterHandlers makes server serve ReadNeedle, ReportBadNeedle and FenceCopy.
 func (s *Store) RegisterHandlers(server *rpc.Server) {
+	rpc.Handle(server, rpc.ScanParts, s.scanParts)
 	rpc.Handle(server, rpc.ConfirmParts, s.confirmParts)
 	rpc.Handle(server, rpc.ConfirmShards, s.confirmShards)
 	rpc.Handle(server, rpc.SurveyStore, s.surveyStore)

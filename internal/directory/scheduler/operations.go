@@ -89,6 +89,8 @@ func (s *Scheduler) addOperation(request rpc.StartOperationRequest, volume *stat
 	case volume != nil:
 		s.attachOperation(added, volume.Volume.ID)
 		added.isEnumerated = true
+	case request.Kind == rpc.OperationCompact:
+		go s.startFullCompaction(added)
 	case request.Kind == rpc.OperationSeal:
 		s.scans.queue = append(s.scans.queue, &scan{list: state.View.ListAttentionIDs, operation: added})
 	default:

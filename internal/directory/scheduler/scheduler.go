@@ -54,6 +54,8 @@ type Options struct {
 	Logger   *slog.Logger
 	// FinishedJobs has the labels purpose and result, and Recoveries the label result.
 	FinishedJobs, Recoveries *prometheus.CounterVec
+	// CollectParts deletes the parts that no manifest names, in both sites.
+	CollectParts func(context.Context) error
 }
 
 // Scheduler lasts for one term of leadership.

@@ -1,5 +1,8 @@
 // Package manifest defines the content of the needle that lists the parts of a large object.
 //
+// The process that appends a manifest must have appended all of its parts, since the directory's collector looks for a
+// part's manifest only in the volumes of the part's writer.
+//
 // Every part but the last has PartSize bytes, so the object's size, which its ID holds, gives the number of parts
 // and the manifest's length. Integers are little-endian. The needle's chunk sums cover all of it.
 //

@@ -1,0 +1,136 @@
+// Package collector deletes the parts that no live manifest names: those of an upload whose gateway died, and those of
+// an object whose manifest was unreadable when it was deleted.
+//
+// One gateway process writes a manifest and all of its parts. So the volumes of each process are marked and swept by
+// themselves, by the leader of its site. See journal/part-collection.md.
+package collector
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+const (
+	// maxConcurrentWriters also bounds the disks that a pass reads at once.
+	maxConcurrentWriters = 64
+	// maxFirstPassDelay keeps frequent elections from postponing every pass.
+	maxFirstPassDelay = 5 * time.Minute
+)
+
+// Volume is the directory's record of a volume.
+type Volume struct {
+	cluster.Volume
+	// Length is valid if IsLengthConfirmed is set, which means that no acknowledged needle lies beyond it.
+	Length            cluster.Sequence
+	IsLengthConfirmed bool
+	Tombstones        *roaring.Bitmap
+	Holders           []cluster.Endpoint
+}
+
+// Site is the collector's access to its directory and nodes.
+type Site interface {
+	// ListVolumes returns, by writer, the volumes that this site allocated before the call. Given the next of an earlier
+	// call as start, it returns only newer ones.
+	ListVolumes(ctx context.Context, start cluster.VolumeID) (_ map[cluster.ProcessID][]cluster.VolumeID, next cluster.VolumeID, _ error)
+	GetVolume(id cluster.VolumeID) (Volume, error)
+	ScanParts(ctx context.Context, store cluster.Endpoint, request rpc.ScanPartsRequest) (rpc.ScanPartsResponse, error)
+	// ListPartsInUse asks the volume's writer. isGone means that the directory takes it for dead, perhaps wrongly.
+	ListPartsInUse(ctx context.Context, volume cluster.Volume) (parts []cluster.NeedleKey, isGone bool, _ error)
+	// DeleteNeedles returns once both sites have committed the tombstones.
+	DeleteNeedles(ctx context.Context, needles []cluster.NeedleKey) error
+}
+
+// Collector runs passes for one term of leadership.
+type Collector struct {
+	site        Site
+	logger      *slog.Logger
+	isRequested wakeup.Signal
+
+	mutex sync.Mutex
+	// Passes are numbered from the random firstPass on, so that another leader's numbers match none.
+	firstPass, nextPass, unfinishedPass uint64
+	lastErr                             error
+}
+
+// New returns a collector, which works while Run runs.
+func New(site Site, logger *slog.Logger) *Collector {
+	first := 1 + rand.Uint64N(1<<63)
+	return &Collector{site: site, logger: logger, isRequested: wakeup.NewSignal(), firstPass: first, nextPass: first, unfinishedPass: first}
+}
+
+// Run starts a pass on request, and otherwise interval after the previous one, until ctx ends.
+func (c *Collector) Run(ctx context.Context, interval time.Duration) {
+	for c.isRequested.Wait(ctx, min(interval, maxFirstPassDelay)); ctx.Err() == nil; c.isRequested.Wait(ctx, interval) {
+		c.mutex.Lock()
+		c.nextPass++
+		c.mutex.Unlock()
+		err := c.runPass(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		if err != nil {
+			c.logger.Warn("some volumes were not searched for abandoned parts", "error", err)
+		}
+		c.mutex.Lock()
+		c.unfinishedPass, c.lastErr = c.nextPass, err
+		c.mutex.Unlock()
+	}
+}
+
+// PollPass serves rpc.CollectParts.
+func (c *Collector) PollPass(previous rpc.CollectionPass) rpc.CollectionPass {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if previous.Number < c.firstPass || previous.Number > c.nextPass {
+		c.isRequested.Notify()
+		return rpc.CollectionPass{Number: c.nextPass}
+	}
+	pass := rpc.CollectionPass{Number: previous.Number, IsFinished: previous.Number < c.unfinishedPass}
+	if pass.IsFinished && c.lastErr != nil {
+		pass.Problem = c.lastErr.Error()
+	}
+	return pass
+}
+
+// runPass sweeps the volumes of every writer, and returns the first error.
+func (c *Collector) runPass(ctx context.Context) error {
+	volumesByWriter, next, err := c.site.ListVolumes(ctx, 0)
+	if err != nil {
+		return err
+	}
+	groups := slices.Collect(slices.Chunk(slices.Sorted(maps.Keys(volumesByWriter)), 1))
+	// A volume that a restore found on the stores has no recorded writer, and may hold any writer's needles.
+	if _, hasUnknownWriter := volumesByWriter[0]; hasUnknownWriter {
+		groups = [][]cluster.ProcessID{slices.Concat(groups...)}
+	}
+	var sweeps errgroup.Group
+	sweeps.SetLimit(maxConcurrentWriters)
+	for _, writers := range groups {
+		sweeps.Go(func() error {
+			s := sweep{site: c.site, writers: writers, nextVolume: next}
+			s.addVolumes(volumesByWriter)
+			deleted, err := s.deleteAbandonedParts(ctx)
+			if err != nil {
+				return fmt.Errorf("writer process %s: %w", writers[0], err)
+			}
+			if len(deleted) > 0 {
+				c.logger.Info("deleted abandoned parts", "writer_process", writers[0], "part_count", len(deleted))
+			}
+			return nil
+		})
+	}
+	return sweeps.Wait()
+}

@@ -1,0 +1,141 @@
+package directory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/collector"
+	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+const (
+	// collectionsPerDeadline passes fit into Config.EraseDeadline. The planner leaves a tenth of it unused.
+	collectionsPerDeadline = 30
+	minCollectionInterval  = time.Second
+	collectionPollInterval = 100 * time.Millisecond
+	collectionPollTimeout  = 5 * time.Second
+	// collectorCallTimeout outlasts the append of a part, for which rpc.ListPartsInUse waits.
+	collectorCallTimeout = time.Minute
+	// collectorBatchSize bounds the volumes of one read of the state, and the tombstones of one command.
+	collectorBatchSize = 1024
+)
+
+func (l *leader) runCollector() {
+	l.collector.Run(l.term, max(l.options.Config.EraseDeadline.Get()/collectionsPerDeadline, minCollectionInterval))
+}
+
+func (l *leader) pollCollection(_ context.Context, previous rpc.CollectionPass) (rpc.CollectionPass, error) {
+	return l.collector.PollPass(previous), nil
+}
+
+// collectParts has both sites run a pass of their collectors, and waits for them.
+func (l *leader) collectParts(ctx context.Context) error {
+	pollPeer := func(ctx context.Context, previous rpc.CollectionPass) (rpc.CollectionPass, error) {
+		ctx, cancel := context.WithTimeout(ctx, collectionPollTimeout)
+		defer cancel()
+		return rpc.CollectParts.CallDirectory(ctx, l.options.PeerDirectory, previous)
+	}
+	var passes errgroup.Group
+	for _, poll := range []func(context.Context, rpc.CollectionPass) (rpc.CollectionPass, error){l.pollCollection, pollPeer} {
+		passes.Go(func() error {
+			pass, err := poll(ctx, rpc.CollectionPass{})
+			for err == nil && ctx.Err() == nil && !pass.IsFinished {
+				wakeup.Sleep(ctx, collectionPollInterval)
+				pass, err = poll(ctx, pass)
+			}
+			if pass.Problem != "" {
+				return errors.New(pass.Problem)
+			}
+			return errors.Join(err, ctx.Err())
+		})
+	}
+	return passes.Wait()
+}
+
+// collectedSite implements collector.Site.
+type collectedSite struct{ leader *leader }
+
+func (s collectedSite) ListVolumes(ctx context.Context, start cluster.VolumeID) (map[cluster.ProcessID][]cluster.VolumeID, cluster.VolumeID, error) {
+	meta, err := s.leader.state.AwaitImportedBarrier(ctx)
+	if err == nil && start != 0 && start.GetIncarnation() != meta.Incarnation {
+		err = errors.New("the directory's incarnation has changed")
+	}
+	volumesByWriter := map[cluster.ProcessID][]cluster.VolumeID{}
+	for hasMore := true; hasMore && err == nil; {
+		err = s.leader.state.View(func(view state.View) error {
+			ids, err := view.ListVolumeIDs(start, collectorBatchSize)
+			hasMore = len(ids) == collectorBatchSize
+			for _, id := range ids {
+				if start = id + 1; id.GetIncarnation().GetSite() != meta.Incarnation.GetSite() {
+					continue
+				}
+				volume, err := view.GetVolume(id)
+				if err != nil {
+					return err
+				}
+				volumesByWriter[volume.Volume.WriterProcess] = append(volumesByWriter[volume.Volume.WriterProcess], id)
+			}
+			return errors.Join(err, ctx.Err())
+		})
+	}
+	return volumesByWriter, cluster.NewVolumeID(meta.Incarnation, meta.VolumeCounter), err
+}
+
+func (s collectedSite) GetVolume(id cluster.VolumeID) (found collector.Volume, err error) {
+	var volume *state.Volume
+	err = s.leader.state.View(func(view state.View) error {
+		if volume, err = view.GetVolume(id); err != nil {
+			return err
+		}
+		found.Tombstones, err = view.GetTombstones(id, 0)
+		return err
+	})
+	if err != nil || volume == nil {
+		return found, errors.Join(fmt.Errorf("cannot read the record of volume %s", id), err)
+	}
+	found.Volume, found.Length, found.IsLengthConfirmed = volume.Volume, volume.FinalLength, volume.Sealed
+	s.leader.state.ReadTopology(func(topology *replicated.Topology) {
+		for _, shard := range volume.Copies {
+			if owner, exists := topology.FindOwner(shard.Disk); exists && owner.Health != cluster.Down {
+				found.Holders = append(found.Holders, owner.Node.Endpoint)
+			}
+		}
+	})
+	return found, nil
+}
+
+func (s collectedSite) ScanParts(ctx context.Context, store cluster.Endpoint, request rpc.ScanPartsRequest) (rpc.ScanPartsResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, collectorCallTimeout)
+	defer cancel()
+	return rpc.ScanParts.Call(ctx, s.leader.options.Client, store, request)
+}
+
+func (s collectedSite) ListPartsInUse(ctx context.Context, volume cluster.Volume) (parts []cluster.NeedleKey, isGone bool, _ error) {
+	var writer state.Node
+	s.leader.state.ReadTopology(func(topology *replicated.Topology) { writer = topology.Nodes[volume.WriterNode] })
+	if volume.WriterProcess == 0 || writer.Node.Process != volume.WriterProcess || s.leader.IsWriterGone(volume) {
+		return nil, true, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, collectorCallTimeout)
+	defer cancel()
+	response, err := rpc.ListPartsInUse.Call(ctx, s.leader.options.Client, writer.Node.Endpoint, rpc.Empty{})
+	return response.Parts, response.Process != volume.WriterProcess, err
+}
+
+func (s collectedSite) DeleteNeedles(ctx context.Context, needles []cluster.NeedleKey) error {
+	for batch := range slices.Chunk(needles, collectorBatchSize) {
+		if _, err := s.leader.deleteNeedles(ctx, rpc.DeleteNeedlesRequest{Needles: batch}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,58 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/manifest"
+	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/needle/needletest"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/vfs"
+)
+
+func TestOnlyLiveUnfencedPartsAreConfirmed(t *testing.T) {
+	f := startFixture(t)
+	shard := f.createOriginal(1, 3).request.Original.Copy
+	parts := []cluster.NeedleKey{{Volume: 1}, {Volume: 1, Sequence: 1}, {Volume: 1, Sequence: 2}, {Volume: 1, Sequence: 3}, {Volume: 2}}
+	for _, directory := range f.directories {
+		directory.deleteNeedles(1, 1, uint32(parts[2].GetUploadFence().Sequence))
+	}
+	f.waitUntil("the store has the fence", func() bool { return f.IsDeleted(parts[2].GetUploadFence()) })
+	require.NoError(t, f.readNeedle(1, 2), "a fence deletes nothing")
+	response, err := f.confirmParts(t.Context(), rpc.PartList{Parts: parts})
+	require.NoError(t, err)
+	require.Equal(t, []cluster.CopyID{shard, 0, 0, 0, 0}, response.Shards)
+}
+
+func TestScanFindsPartsAndOmitsUnreadableManifests(t *testing.T) {
+	f := startFixture(t)
+	o := f.createOriginal(1, 1)
+	partKey, part := cluster.NeedleKey{Volume: 1, Sequence: 1}, needletest.NewDraft([]byte("part"), "")
+	part.Header.Kind = needle.KindPart
+	o.sendBytes(part.Bind(partKey, testSalt).Bytes)
+	list := needletest.NewDraft(manifest.Manifest{Size: 4, Parts: []manifest.Part{{Needle: partKey, Checksum: part.Header.ObjectChecksum}}}.Encode(), "a/b")
+	list.Header.Kind, list.Header.ObjectSize, list.Header.ObjectChecksum = needle.KindManifest, 4, part.Header.ObjectChecksum
+	o.sendBytes(list.Bind(cluster.NeedleKey{Volume: 1, Sequence: 2}, testSalt).Bytes)
+	require.NoError(t, o.awaitOutcome())
+
+	all := rpc.EncodeBitmap(roaring.BitmapOf(0, 1, 2))
+	scanVolume := func() rpc.ScanPartsResponse {
+		response, err := f.scanParts(t.Context(), rpc.ScanPartsRequest{Volume: 1, Originals: []cluster.Original{o.request.Original}, Needles: all})
+		require.NoError(t, err)
+		return response
+	}
+	expected := rpc.ScanPartsResponse{Examined: all, Parts: []cluster.Sequence{1}, NamedParts: []cluster.NeedleKey{partKey}, AcknowledgedEnd: &o.sentCount}
+	require.Equal(t, expected, scanVolume())
+
+	f.restartAfterPowerLoss()
+	f.waitUntilReady()
+	expected.AcknowledgedEnd = nil // the disk may have been rolled back
+	require.Equal(t, expected, scanVolume())
+
+	f.failOperations(vfs.OpRead, "volumes")
+	require.Equal(t, rpc.ScanPartsResponse{Examined: rpc.EncodeBitmap(roaring.BitmapOf(0))}, scanVolume(), "only the object needs no read")
+}

@@ -1,0 +1,73 @@
+package recovery
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/manifest"
+	"github.com/mipic/haystore/internal/needle/needletest"
+	"github.com/mipic/haystore/test/harness"
+)
+
+// pausedUpload is an upload whose first part is stored, and whose last byte is not sent yet.
+type pausedUpload struct {
+	content  []byte
+	body     *io.PipeWriter
+	location chan string
+}
+
+func (u pausedUpload) getSample() []byte { return u.content[:32] }
+
+func startPausedUpload(c *harness.Cluster, url string) pausedUpload {
+	source, body := io.Pipe()
+	u := pausedUpload{content: needletest.GenerateContent(c.LastSeed.Add(1), manifest.PartSize+100_000), body: body, location: make(chan string, 1)}
+	request, err := http.NewRequestWithContext(c.T.Context(), http.MethodPost, url+"/v1/objects", source)
+	require.NoError(c.T, err)
+	request.Header.Set("Authorization", "Bearer "+c.GetDescription().Token)
+	c.T.Cleanup(func() { _ = body.Close() })
+	go func() {
+		defer close(u.location)
+		if response, err := http.DefaultClient.Do(request); err == nil {
+			u.location <- response.Header.Get("Location")
+			_ = response.Body.Close()
+		}
+	}()
+	_, err = body.Write(u.content[:len(u.content)-1])
+	require.NoError(c.T, err)
+	harness.WaitUntil(c.T, "the first part is stored", func() error {
+		if checkAbsentFromDisks(c, u.getSample()) == nil {
+			return errors.New("no file holds it")
+		}
+		return nil
+	})
+	return u
+}
+
+func TestCompactionErasesAbandonedPartsAndSparesOthers(t *testing.T) {
+	c := harness.StartCluster(t, harness.Options{Settings: []string{"gateway.stall_timeout=10m"}})
+	survivor, crashing := c.Sites[0].Nodes[0], c.Sites[0].Nodes[1]
+	c.UploadObject(crashing.URL, 17<<20)
+	inProgress, abandoned := startPausedUpload(c, survivor.URL), startPausedUpload(c, crashing.URL)
+	c.KillProcesses(crashing)
+	c.StartProcesses(crashing)
+	c.WaitUntilRecovered()
+	for _, action := range []string{"seal", "compact"} {
+		c.GetShell().RunCommand("admin", action, "--all", "--wait")
+	}
+	require.NoError(t, checkAbsentFromDisks(c, abandoned.getSample()))
+
+	_, err := inProgress.body.Write(inProgress.content[len(inProgress.content)-1:])
+	require.NoError(t, errors.Join(err, inProgress.body.Close()))
+	location := <-inProgress.location
+	require.NotEmpty(t, location, "the upload in progress must be acknowledged")
+	for _, site := range c.Sites {
+		require.True(t, bytes.Equal(inProgress.content, c.FetchAsAdmin(site.Nodes[2].URL+location)))
+	}
+	c.AuditObjects(harness.ConvergenceTimeout)
+	c.RequireNoViolations()
+}
