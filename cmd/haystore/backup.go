@@ -24,24 +24,45 @@ func newBackupCommand() *cobra.Command {
 	settings := node.DefaultDirectoryConfig()
 	command := &cobra.Command{
 		Use:   "backup --output FILE",
-		Short: "Save the keys, volumes and tombstones of a running directory",
-		Long:  "Save the keys, volumes and tombstones of a running directory. Whoever reads the file can forge object IDs.",
+		Short: "Save a directory's keys, volumes and tombstones",
+		Long: `Save a directory's keys, volumes and tombstones. Whoever reads the file can forge object IDs.
+
+The other site need not be reachable. If this site's directory has no leader, the backup is read from the data_dir of
+this member, which must be stopped. That disk may be old, so such a backup never replaces an existing file.`,
 	}
 	path := command.Flags().String("output", "", "`path` of the backup, which is replaced atomically")
 	_ = command.MarkFlagRequired("output")
+	isFromDisk := command.Flags().Bool("from-disk", false, "read this stopped member's data_dir even if the directory has a leader")
 	return bindSettings(command, &settings, func(ctx context.Context, _ *slog.Logger) error {
 		return node.CallAsDirectory(settings, func(own, peer *rpc.DirectoryClient) error {
+			source, save := "the running directory", func(output io.Writer) (backup.Totals, error) { return backup.Save(ctx, own, peer, output) }
+			if *isFromDisk || !hasLeader(ctx, own) {
+				if _, err := os.Lstat(*path); err == nil {
+					return fmt.Errorf("%s exists, and may be newer than a stopped member's disk; wait for a leader, or choose another --output", *path)
+				}
+				source, save = "the stopped member's disk", func(output io.Writer) (backup.Totals, error) {
+					return backup.SaveFromDisk(settings.DataDirectory, own.Client.GetIdentity(), output)
+				}
+			}
 			var totals backup.Totals
 			err := writeSecretFile(*path, func(output io.Writer) (err error) {
-				totals, err = backup.Save(ctx, own, peer, output)
+				totals, err = save(output)
 				return err
 			})
-			if err == nil {
-				fmt.Fprintf(command.OutOrStdout(), "Saved %d keys and %d volumes in %s.\n", totals.KeyCount, totals.VolumeCount, *path)
+			if err != nil {
+				return fmt.Errorf("back up %s: %w", source, err)
 			}
-			return err
+			fmt.Fprintf(command.OutOrStdout(), "Saved %d keys and %d volumes in %s, from %s.\n", totals.KeyCount, totals.VolumeCount, *path, source)
+			printUnlistedSite(command.OutOrStdout(), totals)
+			return nil
 		})
 	})
+}
+
+func printUnlistedSite(output io.Writer, totals backup.Totals) {
+	if totals.UnlistedSite != nil {
+		fmt.Fprintf(output, "The backup does not list the stores of site %s. A restore reads only those that have registered or that --add-store names.\n", totals.UnlistedSite)
+	}
 }
 
 // writeSecretFile durably replaces the file at path by one that only its owner can read, if write succeeds.
@@ -102,6 +123,7 @@ The stores may lack the deletes of the last minute before the directories were l
 			if site := own.Client.GetIdentity().Site; err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "Restored %d keys and %d volumes into site %s. Now bootstrap and start the directory of site %s.\n",
 					totals.KeyCount, totals.VolumeCount, site.GetPeer(), site)
+				printUnlistedSite(command.OutOrStdout(), totals)
 			}
 			return err
 		})

@@ -43,7 +43,7 @@ func newDirectoryCommand() *cobra.Command {
 Never run it for a member that replaces one of an existing directory, and never from a start-up script:
 founding members with empty disks can outvote those that hold the data.`,
 	}
-	command.AddCommand(newBackupCommand(), newRestoreCommand())
+	command.AddCommand(newBackupCommand(), newRestoreCommand(), newDirectoryRecoverCommand())
 	command.AddCommand(bindSettings(bootstrap, &settings, func(context.Context, *slog.Logger) error {
 		if err := node.BootstrapDirectory(settings); err != nil {
 			return err

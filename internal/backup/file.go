@@ -27,8 +27,9 @@ type Header struct {
 	// StartedAt precedes every acknowledged volume and tombstone that the backup lacks.
 	StartedAt time.Time     `json:"StartedAt"`
 	Keys      []cluster.Key `json:"Keys"`
-	// Stores lists the stores of both sites.
-	Stores []Store `json:"Stores"`
+	// Stores lists the stores of both sites, except those of UnlistedSite, whose directory was not reached.
+	Stores       []Store       `json:"Stores"`
+	UnlistedSite *cluster.Site `json:"UnlistedSite,omitempty"`
 }
 
 // Store is a node that has disks.
@@ -58,7 +59,7 @@ func Describe(input io.Reader) (header Header, totals Totals, err error) {
 		totals.VolumeCount += len(facts.Volumes)
 		return state.ValidateTombstones(facts.Tombstones)
 	})
-	totals.KeyCount = len(header.Keys)
+	totals.KeyCount, totals.UnlistedSite = len(header.Keys), header.UnlistedSite
 	return header, totals, err
 }
 

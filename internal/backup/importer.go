@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync"
@@ -31,10 +30,7 @@ func newImporter(target *rpc.DirectoryClient, status rpc.MemberStatus, keys []cl
 	if status.Imported {
 		return nil, fmt.Errorf("the directory of site %s is in service, and a restore needs a new one that has not met the other site", status.Site)
 	}
-	key := cluster.Key{Site: status.Site.GetPeer()}
-	for isSet := false; !isSet; isSet = key.GetIncarnation() != 0 {
-		_, _ = rand.Read(key.Secret[:]) // documented never to fail
-	}
+	key := cluster.GenerateKey(status.Site.GetPeer())
 	return &importer{
 		target: target, sender: rpc.PeerIdentity{Incarnation: key.GetIncarnation(), Keys: append(keys, key)},
 		page: rpc.ScanPage{Receiver: status.Incarnation},

@@ -206,7 +206,7 @@ func (r *restore) importVolumes(ctx context.Context) (volumeCount int, err error
 // recovery would ask, may have been replaced since the backup. All copies are fenced, so none grows any more.
 func (r *restore) sealVolume(fact rpc.VolumeFact) rpc.VolumeFact {
 	found, hasCopy := r.surveyed[fact.Volume.ID]
-	isEmpty := !hasCopy && len(r.SkippedStores) == 0
+	isEmpty := !hasCopy && len(r.SkippedStores) == 0 && r.header.UnlistedSite == nil
 	if !fact.Sealed && (found.IsIntact || isEmpty) {
 		fact.Sealed, fact.FinalLength = true, found.NeedleCount
 	}

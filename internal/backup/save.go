@@ -6,15 +6,22 @@ import (
 	"io"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
-// callTimeout covers an election, and a page over a slow link.
-const callTimeout = 20 * time.Second
+const (
+	// callTimeout covers an election, and a page over a slow link.
+	callTimeout = 20 * time.Second
+	// peerTimeout is how long a backup waits for the list of the other site's stores.
+	peerTimeout = 5 * time.Second
+)
 
 // Totals counts what was saved or restored.
 type Totals struct {
 	KeyCount, VolumeCount int
+	// UnlistedSite is that of the backup's Header.
+	UnlistedSite *cluster.Site
 }
 
 func callDirectory[Request, Response any](ctx context.Context, method rpc.Method[Request, Response], directory *rpc.DirectoryClient, request Request) (Response, error) {
@@ -29,15 +36,21 @@ func callDirectory[Request, Response any](ctx context.Context, method rpc.Method
 
 func listStores(nodes []rpc.NodeStatus) (stores []Store) {
 	for _, status := range nodes {
-		if node := status.Node; len(node.Disks) > 0 {
-			stores = append(stores, Store{Name: node.Name, Endpoint: node.Endpoint})
-		}
+		stores = appendStore(stores, status.Node)
 	}
 	return stores
 }
 
+// appendStore skips a node without disks.
+func appendStore(stores []Store, node cluster.Node) []Store {
+	if len(node.Disks) == 0 {
+		return stores
+	}
+	return append(stores, Store{Name: node.Name, Endpoint: node.Endpoint})
+}
+
 // Save writes a backup of a running directory. It needs no snapshot, because facts only grow. peer supplies only
-// the addresses of its stores.
+// the addresses of its stores, and need not answer.
 func Save(ctx context.Context, own, peer *rpc.DirectoryClient, output io.Writer) (totals Totals, err error) {
 	header := Header{Cluster: own.Client.GetIdentity().Cluster, StartedAt: time.Now().UTC()}
 	keys, err := callDirectory(ctx, rpc.GetKeys, own, rpc.Empty{})
@@ -45,13 +58,18 @@ func Save(ctx context.Context, own, peer *rpc.DirectoryClient, output io.Writer)
 		return totals, err
 	}
 	header.Keys, totals.KeyCount = keys.Keys, len(keys.Keys)
-	for _, directory := range []*rpc.DirectoryClient{own, peer} {
-		site, err := callDirectory(ctx, rpc.GetSiteStatus, directory, rpc.SiteStatusRequest{OmitHealthyDisks: true})
-		if err != nil {
-			return totals, err
-		}
-		header.Stores = append(header.Stores, listStores(site.Nodes)...)
+	request := rpc.SiteStatusRequest{OmitHealthyDisks: true}
+	ownSite, err := callDirectory(ctx, rpc.GetSiteStatus, own, request)
+	if err != nil {
+		return totals, err
 	}
+	peerCtx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	peerSite, err := rpc.GetSiteStatus.CallDirectory(peerCtx, peer, request)
+	if err != nil {
+		header.UnlistedSite = new(ownSite.Directory.Site.GetPeer())
+	}
+	header.Stores, totals.UnlistedSite = listStores(append(ownSite.Nodes, peerSite.Nodes...)), header.UnlistedSite
 	err = writeFile(output, header, func(writePage func(rpc.Facts) error) error {
 		for end := (rpc.PageEnd{More: true}); end.More; {
 			page, err := callDirectory(ctx, rpc.ListVolumes, own, rpc.ListVolumesRequest{PageRequest: rpc.PageRequest{Start: end.Next}, IncludeTombstones: true})

@@ -53,6 +53,16 @@ const (
 	counterBits     = 36
 )
 
+// GenerateKey returns a random key whose incarnation is not zero, which stands for none.
+func GenerateKey(site Site) Key {
+	for key := (Key{Site: site}); ; {
+		_, _ = rand.Read(key.Secret[:]) // documented never to fail
+		if key.GetIncarnation() != 0 {
+			return key
+		}
+	}
+}
+
 // GetIncarnation returns the name of the key.
 func (k Key) GetIncarnation() Incarnation {
 	digest := sha256.Sum256(k.Secret[:])

@@ -108,6 +108,8 @@ type Group struct {
 	// Owned by Run's goroutine.
 	core       *core
 	isStopping bool
+	// completedRead is closed once the status is published, so that GetStatus is current after a read barrier.
+	completedRead chan struct{}
 	// transfers cancels the outgoing snapshot of each ID.
 	transfers map[uint64]context.CancelFunc
 }

@@ -133,7 +133,7 @@ func (g *Group) startRead() bool {
 		return false
 	}
 	round := g.nextRead.Swap(nil)
-	g.core.startRead(func() { close(*round) })
+	g.core.startRead(func() { g.completedRead = *round })
 	return true
 }
 
@@ -145,6 +145,10 @@ func (g *Group) publishState() {
 	}
 	g.status.Store(&status)
 	g.setLeaderTerm(term)
+	if g.completedRead != nil {
+		close(g.completedRead)
+		g.completedRead = nil
+	}
 	if len(g.transfers) > 0 && !g.core.isRaftLeader() {
 		for _, cancel := range g.transfers {
 			cancel()

@@ -4,15 +4,19 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // StoppedMember is the content of a data directory that no process uses.
 type StoppedMember struct {
 	// Owner is the identity in the member's certificate, or empty if the member has never run.
 	Owner string
+	// ModifiedAt is when the member last wrote to its database.
+	ModifiedAt time.Time
 	// State reads the applied state. What is written to it stays in memory.
 	State *pebble.Batch
 	// Committed has the commands of the log that State lacks although the member knew them to be committed.
@@ -23,7 +27,8 @@ type StoppedMember struct {
 // ReadStoppedMember calls read with the content of a data directory, which it does not modify.
 func ReadStoppedMember(dataDirectory string, read func(StoppedMember) error) (err error) {
 	options := &pebble.Options{ReadOnly: true, Logger: libraryLogger{slog.New(slog.DiscardHandler)}}
-	db, err := pebble.Open(vfs.Default.PathJoin(dataDirectory, databaseDirectoryName), options)
+	path := filepath.Join(dataDirectory, databaseDirectoryName)
+	db, err := pebble.Open(path, options)
 	if err != nil {
 		return fmt.Errorf("%s is not the data_dir of a stopped member: %w", dataDirectory, err)
 	}
@@ -39,7 +44,7 @@ func ReadStoppedMember(dataDirectory string, read func(StoppedMember) error) (er
 	if storage.lastIndex <= bootstrapIndex {
 		return fmt.Errorf("the member in %s has never received any state; use another member", dataDirectory)
 	}
-	member := StoppedMember{Owner: storage.identity.Owner, State: db.NewIndexedBatch()}
+	member := StoppedMember{Owner: storage.identity.Owner, ModifiedAt: getModificationTime(path), State: db.NewIndexedBatch()}
 	defer member.State.Close()
 	for _, entry := range state.entries {
 		switch {
@@ -51,4 +56,15 @@ func ReadStoppedMember(dataDirectory string, read func(StoppedMember) error) (er
 		}
 	}
 	return read(member)
+}
+
+// getModificationTime returns that of the database's newest write-ahead log, or zero.
+func getModificationTime(databaseDirectory string) (latest time.Time) {
+	entries, _ := os.ReadDir(databaseDirectory)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && filepath.Ext(entry.Name()) == ".log" && info.ModTime().After(latest) {
+			latest = info.ModTime()
+		}
+	}
+	return latest
 }

@@ -4,12 +4,13 @@
 //	state                         the Pebble state machine
 //	placement, sealing, planner   pure decisions
 //	replicated                    the state machine on a Raft group
-//	leases                        tombstone sessions, on every member
+//	leases, rollback              tombstone sessions and the checks for a rollback, on every member
 //	sitesync, fleet, scheduler    the leader's work during one term
 package directory
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -22,6 +23,7 @@ import (
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/leases"
 	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/directory/rollback"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/rpc"
 )
@@ -90,6 +92,9 @@ func Open(options Options) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
+	if local.GetMeta().IsReplaced {
+		return nil, errors.Join(state.ErrReplaced, local.Group.Close())
+	}
 	d := &Directory{options: options, state: local, leases: leases.NewTable(local), feed: newRouteFeed(local)}
 	d.metrics = newMetrics(d)
 	d.leases.HandleChanges(state.Changes{Meta: local.GetMeta()}) // grants have a cursor before the first command
@@ -103,7 +108,7 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	d.state.Group.RegisterHandlers(server)
 	rpc.Handle(server, rpc.RenewLease, d.leases.RenewLease)
 	rpc.Handle(server, rpc.AwaitTombstones, d.leases.AwaitTombstones)
-	rpc.Handle(server, rpc.GetConfirmedCursor, d.leases.GetConfirmedCursor)
+	rpc.Handle(server, rpc.DescribeDirectory, d.describeDirectory)
 	rpc.Handle(server, rpc.FollowRoutes, d.feed.followRoutes)
 	rpc.Handle(server, rpc.LookupNeedle, d.lookupNeedle)
 	rpc.Handle(server, rpc.GetKeys, d.getKeys)
@@ -122,6 +127,9 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	handleAsLeader(d, server, rpc.SealVolume, (*leader).sealVolume)
 	handleAsLeader(d, server, rpc.DeleteNeedles, (*leader).deleteNeedles)
 	handleAsLeader(d, server, rpc.PushFacts, (*leader).importFacts)
+	handleAsLeader(d, server, rpc.CompareTombstones, (*leader).compareTombstones)
+	handleAsLeader(d, server, rpc.ReportRollback, (*leader).commitRollback)
+	handleAsLeader(d, server, rpc.MergeBranch, (*leader).mergeBranch)
 
 	handleAsLeader(d, server, rpc.GetSiteStatus, (*leader).getSiteStatus)
 	handleAsLeader(d, server, rpc.GetSiteVersions, (*leader).getSiteVersions)
@@ -137,15 +145,19 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	handleAsLeader(d, server, rpc.RemoveDirectoryMember, (*leader).removeMember)
 }
 
-// Run serves until ctx ends, the member is removed or its storage fails. The RPC server has to outlive it, so that
-// a leader can hand over.
+// Run serves until ctx ends, the member is removed, the directory is replaced or the storage fails. The RPC server has
+// to outlive it, so that a leader can hand over.
 func (d *Directory) Run(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
 	var loops sync.WaitGroup
 	defer loops.Wait()
-	defer cancel()
+	defer cancel(nil)
+	guard := rollback.Guard{
+		State: d.state, MemberName: d.options.getMemberName(), SetPeerCursor: d.leases.SetPeerCursor, Logger: d.options.Logger,
+		Directory: rpc.NewDirectoryClient(d.options.Client, d.options.Endpoint.Site, d.options.Members), PeerDirectory: d.options.PeerDirectory,
+	}
 	loops.Go(func() { d.leases.Run(ctx) })
-	loops.Go(func() { d.leases.FollowPeerCursor(ctx, d.options.PeerDirectory) })
+	loops.Go(func() { cancel(guard.Run(ctx)) })
 	loops.Go(func() { d.feed.publishBatches(ctx) })
 	loops.Go(func() {
 		for ctx.Err() == nil {
@@ -156,12 +168,17 @@ func (d *Directory) Run(ctx context.Context) error {
 			d.leadTerm(term)
 		}
 	})
-	return d.state.Group.Run(ctx)
+	err := d.state.Group.Run(ctx)
+	if err == nil && d.state.GetMeta().IsReplaced {
+		return state.ErrReplaced
+	}
+	return err
 }
 
-// IsReady reports whether the member knows a leader and has imported the other site's state.
+// IsReady reports whether the member knows a leader and can grant leases.
 func (d *Directory) IsReady() bool {
-	return d.state.Group.GetStatus().Leader != "" && d.state.GetMeta().IsImported()
+	_, err := d.state.GetUsableMeta()
+	return err == nil && d.state.Group.GetStatus().Leader != "" && d.state.IsVerified()
 }
 
 // Close releases the data directory. Run must have returned.

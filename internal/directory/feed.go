@@ -81,7 +81,7 @@ func (f *routeFeed) readPage(after, until uint64) (page rpc.FollowRoutesResponse
 func (f *routeFeed) publishBatches(ctx context.Context) {
 	for ; ctx.Err() == nil; f.signal.WaitIndefinitely(ctx) {
 		f.mutex.Lock()
-		if previous, version := f.latest, f.state.GetMeta().FeedVersion; version > previous.end {
+		if previous, version := f.latest, f.state.GetMeta().FeedVersion; version != previous.end { // it falls if a branch is discarded
 			f.latest = newFeedBatch(previous.end, version)
 			close(previous.superseded)
 		}

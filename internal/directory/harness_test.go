@@ -57,6 +57,8 @@ type testMember struct {
 	registry *prometheus.Registry
 	listener net.Listener
 	stop     func()
+	// allowedErr is an error with which the member may end.
+	allowedErr error
 }
 
 func newTestConfig() directory.Config {
@@ -180,7 +182,9 @@ func (s *testSite) startMember(member *testMember) {
 	member.listener = nil
 	member.stop = sync.OnceFunc(func() {
 		cancel()
-		assert.NoError(s.t, <-exited)
+		if err := <-exited; err != nil {
+			assert.ErrorIs(s.t, err, member.allowedErr)
+		}
 		stopServer()
 		assert.NoError(s.t, running.Close())
 	})

@@ -2,7 +2,6 @@ package directory
 
 import (
 	"context"
-	"crypto/rand"
 	"math"
 	"sync"
 	"time"
@@ -20,7 +19,7 @@ import (
 )
 
 const (
-	initializeRetryDelay = 100 * time.Millisecond
+	commitRetryDelay = 100 * time.Millisecond
 	// maxAdoptionDelay is ample for all running stores to report to a rebuilt directory.
 	maxAdoptionDelay = time.Minute
 )
@@ -30,7 +29,9 @@ type leader struct {
 	*Directory
 	*fleet.Fleet
 	*scheduler.Scheduler
-	term    context.Context
+	term context.Context
+	// endTerm makes the member start over with a new leader value, if it still leads.
+	endTerm context.CancelFunc
 	sender  *sitesync.Sender
 	deletes *deleteQueue
 	// upgrades tracks the builds of the processes.
@@ -44,17 +45,27 @@ type leader struct {
 }
 
 func (d *Directory) leadTerm(term context.Context) {
-	d.initializeState(term)
+	term, endTerm := context.WithCancel(term)
+	defer endTerm()
+	if d.state.GetMeta().Incarnation == 0 {
+		d.commitCommand(term, state.Initialize{Key: cluster.GenerateKey(d.options.Endpoint.Site)})
+	}
+	beginEpoch := sync.OnceFunc(func() { d.commitCommand(term, state.NewBeginEpoch()) })
+	if d.state.GetMeta().ClusterVersion >= cluster.Version2 {
+		beginEpoch()
+	}
 	if term.Err() != nil {
 		return
 	}
 	l := d.newLeader(term)
+	l.endTerm = endTerm
 	d.leader.Store(l)
 	defer d.leader.Store(nil)
 	var loops sync.WaitGroup
 	loops.Go(func() { l.sender.Run(term) })
 	loops.Go(func() { l.Fleet.Run(term, l.GetListener()) })
 	loops.Go(func() { l.upgrades.Run(term) })
+	loops.Go(l.runWhenUpgraded(beginEpoch))
 	loops.Go(l.runWhenUpgraded(l.Scheduler.Run))
 	loops.Go(func() { l.auditor.Run(term) })
 	loops.Go(l.commitDeletes)
@@ -62,16 +73,11 @@ func (d *Directory) leadTerm(term context.Context) {
 	loops.Wait()
 }
 
-// initializeState lets the first leader generate the key. Incarnation zero stands for none.
-func (d *Directory) initializeState(term context.Context) {
-	for term.Err() == nil && d.state.GetMeta().Incarnation == 0 {
-		key := cluster.Key{Site: d.options.Endpoint.Site}
-		_, _ = rand.Read(key.Secret[:]) // documented never to fail
-		if key.GetIncarnation() == 0 {
-			continue
-		}
-		if _, err := d.state.Propose(term, state.Initialize{Key: key}); err != nil {
-			wakeup.Sleep(term, initializeRetryDelay)
+// commitCommand retries until the command is committed or the term ends.
+func (d *Directory) commitCommand(term context.Context, command state.Command) {
+	for ; term.Err() == nil; wakeup.Sleep(term, commitRetryDelay) {
+		if _, err := d.state.Propose(term, command); err == nil {
+			return
 		}
 	}
 }

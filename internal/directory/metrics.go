@@ -13,8 +13,8 @@ const metricPrefix = "haystore_directory_"
 
 // metrics holds the counters, which outlast terms.
 type metrics struct {
-	deletedNeedles           prometheus.Counter
-	finishedJobs, recoveries *prometheus.CounterVec
+	deletedNeedles, rollbacks, repairedTombstoneSets prometheus.Counter
+	finishedJobs, recoveries                         *prometheus.CounterVec
 }
 
 func newMetrics(d *Directory) *metrics {
@@ -25,6 +25,12 @@ func newMetrics(d *Directory) *metrics {
 	return &metrics{
 		deletedNeedles: factory.NewCounter(prometheus.CounterOpts{
 			Name: metricPrefix + "deleted_needles_total", Help: "Tombstones that this member committed for its site's gateways.",
+		}),
+		rollbacks: factory.NewCounter(prometheus.CounterOpts{
+			Name: metricPrefix + "rollbacks_total", Help: "Times that this member, as leader, gave a rolled-back directory a new incarnation.",
+		}),
+		repairedTombstoneSets: factory.NewCounter(prometheus.CounterOpts{
+			Name: metricPrefix + "repaired_tombstone_sets_total", Help: "Volumes for which a comparison with the other site found tombstones missing here.",
 		}),
 		finishedJobs: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: metricPrefix + "jobs_total", Help: "Finished jobs by purpose and result.",

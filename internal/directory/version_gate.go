@@ -42,10 +42,11 @@ func (l *leader) checkVersionGate(method string) error {
 	return rpc.Errorf(rpc.CodeUnavailable, "the upgrade to cluster version %d is not complete", cluster.OldestWritableVersion)
 }
 
-// runWhenUpgraded returns a function that runs loop once the cluster version allows it, unless the term ends first.
+// runWhenUpgraded returns a function that runs loop once the cluster version allows it and the member has checked for a
+// rollback, unless the term ends first.
 func (l *leader) runWhenUpgraded(loop func()) func() {
 	return func() {
-		if l.upgrades.AwaitVersion(l.term, cluster.OldestWritableVersion) {
+		if l.upgrades.AwaitVersion(l.term, cluster.OldestWritableVersion) && l.state.AwaitVerification(l.term) == nil {
 			loop()
 		}
 	}
@@ -53,6 +54,9 @@ func (l *leader) runWhenUpgraded(loop func()) func() {
 
 func (l *leader) serveHeartbeat(ctx context.Context, request rpc.HeartbeatRequest) (rpc.HeartbeatResponse, error) {
 	if err := l.upgrades.AdmitNode(request.Node.Name, request.Build); err != nil {
+		return rpc.HeartbeatResponse{}, err
+	}
+	if err := l.state.CheckCursor(ctx, request.Cursor, "node "+request.Node.Name); err != nil {
 		return rpc.HeartbeatResponse{}, err
 	}
 	version := l.state.GetMeta().ClusterVersion

@@ -48,8 +48,8 @@ func (l *leader) allocateVolume(ctx context.Context, request rpc.AllocateVolumeR
 
 // checkWritable refuses, before anything is committed, what the other site would have to confirm.
 func (l *leader) checkWritable() error {
-	if !l.state.GetMeta().IsImported() {
-		return state.ErrNotImported
+	if _, err := l.state.GetUsableMeta(); err != nil {
+		return err
 	}
 	return l.sender.CheckLink()
 }
@@ -65,6 +65,10 @@ func (l *leader) placePairs(ctx context.Context, request rpc.AllocateVolumeReque
 		return pairs, context.Cause(ctx)
 	}
 	if err := l.checkWritable(); err != nil {
+		return pairs, err
+	}
+	// A rolled-back directory would issue a volume ID again.
+	if err := l.sender.AwaitContact(ctx); err != nil {
 		return pairs, err
 	}
 	local := l.options.Endpoint.Site
@@ -107,5 +111,14 @@ func (l *leader) importFacts(ctx context.Context, request rpc.PushFactsRequest) 
 	if err := l.upgrades.FollowPeer(ctx, request.ClusterVersion); err != nil {
 		return rpc.PushFactsResponse{}, err
 	}
-	return sitesync.ImportFacts(ctx, l.state, request)
+	response, added, err := sitesync.ImportFacts(ctx, l.state, request)
+	if err == nil && request.IsRepair && !added.IsEmpty() {
+		l.options.Logger.Error("restored tombstones that only the other site had", "volume_count", len(added.Tombstones))
+		l.metrics.repairedTombstoneSets.Add(float64(len(added.Tombstones)))
+	}
+	return response, err
+}
+
+func (l *leader) compareTombstones(_ context.Context, digests []rpc.TombstoneDigest) ([]cluster.VolumeID, error) {
+	return sitesync.CompareTombstones(l.state, digests)
 }

@@ -38,6 +38,8 @@ type HeartbeatRequest struct {
 	Disks []DiskReport `cbor:"Disks"`
 	// Build is the program that the node runs.
 	Build cluster.Build `cbor:"Build"`
+	// Cursor is the latest that the store has from this directory, which must not be behind it.
+	Cursor Cursor `cbor:"Cursor"`
 	// Peers has this node's observations of other stores since its previous heartbeat.
 	Peers []PeerReport `cbor:"Peers"`
 	// Removed acknowledges removal orders, including those for copies that did not exist.

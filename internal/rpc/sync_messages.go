@@ -12,9 +12,8 @@ var (
 	PlaceOriginals = NewDirectoryMethod[PlaceOriginalsRequest, PlaceOriginalsResponse]("PlaceOriginals", AllowRemoteDirectory|LeaderOnly)
 	// DescribeVolume is read from the member's applied state, so its answer may be stale.
 	DescribeVolume = NewDirectoryMethod[cluster.Volume, DescribeVolumeResponse]("DescribeVolume", AllowRemoteDirectory)
-	// GetConfirmedCursor returns a position up to which the caller's directory, whose incarnation is the request, has
-	// committed the receiver's tombstones, or will have once its import is complete. It may be zero.
-	GetConfirmedCursor = NewDirectoryMethod[cluster.Incarnation, Cursor]("GetConfirmedCursor", AllowRemoteDirectory)
+	// DescribeDirectory is read from the member's applied state, so it needs no quorum. The request names the caller.
+	DescribeDirectory = NewDirectoryMethod[cluster.Incarnation, DescribeDirectoryResponse]("DescribeDirectory", AllowRemoteDirectory)
 	// ForwardPeerReports passes on what the caller's nodes have observed of the receiver's stores.
 	ForwardPeerReports = NewDirectoryMethod[ForwardPeerReportsRequest, Empty]("ForwardPeerReports", AllowRemoteDirectory|LeaderOnly)
 )
@@ -24,6 +23,9 @@ type Facts struct {
 	Volumes    []VolumeFact   `cbor:"Volumes,omitempty" json:"Volumes"`
 	Tombstones []TombstoneSet `cbor:"Tombstones,omitempty" json:"Tombstones"`
 }
+
+// IsEmpty reports whether there is no fact.
+func (f Facts) IsEmpty() bool { return len(f.Volumes)+len(f.Tombstones) == 0 }
 
 // VolumeFact says that a volume exists and, if Sealed is set, that it has at most FinalLength needles.
 type VolumeFact struct {
@@ -60,6 +62,24 @@ type PeerIdentity struct {
 	Incarnation cluster.Incarnation `cbor:"Incarnation"`
 	// Keys are all keys that the directory knows, including its own.
 	Keys []cluster.Key `cbor:"Keys"`
+	// Origin is the incarnation that the directory was bootstrapped with. Zero means Incarnation.
+	Origin cluster.Incarnation `cbor:"Origin,omitempty" since:"2"`
+	// Version is the directory's position, and EpochStart the first version under its current leader.
+	Version    uint64 `cbor:"Version,omitempty" since:"2"`
+	EpochStart uint64 `cbor:"EpochStart,omitempty" since:"2"`
+	IsImported bool   `cbor:"IsImported,omitempty" since:"2"`
+	// Peer, PeerOrigin and Marks are what the directory remembers of the other site's.
+	Peer       cluster.Incarnation `cbor:"Peer,omitempty" since:"2"`
+	PeerOrigin cluster.Incarnation `cbor:"PeerOrigin,omitempty" since:"2"`
+	Marks      PeerMarks           `cbor:"Marks,omitempty" since:"2"`
+}
+
+// DescribeDirectoryResponse is what one member knows.
+type DescribeDirectoryResponse struct {
+	Identity PeerIdentity `cbor:"Identity"`
+	// Confirmed is a position up to which the caller has committed the receiver's tombstones, or will have once its
+	// import is complete. It may be zero.
+	Confirmed Cursor `cbor:"Confirmed"`
 }
 
 // PushFactsRequest is imported atomically. A sender that the receiver knows to be replaced gets CodeConflict.
@@ -69,6 +89,8 @@ type PushFactsRequest struct {
 	Page   *ScanPage    `cbor:"Page"`
 	// ClusterVersion is the sender's. The receiver commits it first, because the facts may need it.
 	ClusterVersion cluster.Version `cbor:"ClusterVersion,omitempty" since:"2"`
+	// IsRepair marks tombstones that the receiver should have already, and that are sent because digests differ.
+	IsRepair bool `cbor:"IsRepair,omitempty" since:"2"`
 }
 
 // PushFactsResponse tells the sender which directory committed the request.

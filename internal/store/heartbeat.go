@@ -17,6 +17,7 @@ func (s *Store) FillHeartbeat(request *rpc.HeartbeatRequest) {
 		request.Disks = append(request.Disks, disk.getReport())
 		request.Removed = append(request.Removed, disk.remover.listCompleted()...)
 	}
+	request.Cursor = s.leases.GetMark()
 	request.HotVolumes = s.readRates.takeHotVolumes(clock.Now())
 }
 

@@ -30,6 +30,8 @@ func (s *fakeSource) AwaitImportedBarrier(context.Context) (state.Meta, error) {
 	return s.machine.GetMeta()
 }
 
+func (s *fakeSource) CheckCursor(context.Context, rpc.Cursor, string) error { return nil }
+
 func (s *fakeSource) View(read func(state.View) error) error {
 	s.interleave()
 	defer s.interleave()
@@ -308,9 +310,7 @@ func TestConfirmedCursorStopsBeforeTheUntrimmedOutbox(t *testing.T) {
 	}
 	first, second := deleteNeedle(), deleteNeedle()
 	requireVersion := func(caller cluster.Incarnation, expected uint64) {
-		cursor, err := table.GetConfirmedCursor(t.Context(), caller)
-		require.NoError(t, err)
-		require.Equal(t, expected, cursor.Version)
+		require.Equal(t, expected, table.GetConfirmedCursor(caller).Version)
 	}
 	requireVersion(first.Peer, 0)
 	for _, confirmed := range []state.Meta{first, second} {

@@ -1,23 +1,14 @@
 package leases
 
 import (
-	"context"
-	"time"
-
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/rpc"
-	"github.com/mipic/haystore/internal/wakeup"
 )
 
 // A store that is current here also has every tombstone of the other site's directory that this one has confirmed.
 // Grants name that position. Without it, a site whose directory fails would fetch all tombstones over the link, which
 // in a large site takes longer than a lease lasts.
-
-const (
-	peerCursorInterval = 10 * time.Second
-	peerCursorTimeout  = 2 * time.Second
-)
 
 // confirmedRange follows how much of this directory's history the other site has. A tombstone either came from
 // there, or entered the outbox in the command that gave it its version.
@@ -40,26 +31,16 @@ func (r *confirmedRange) extendRange(meta state.Meta) {
 	}
 }
 
-// GetConfirmedCursor serves rpc.GetConfirmedCursor. A replaced caller lacks what its successor has confirmed.
-func (t *Table) GetConfirmedCursor(_ context.Context, caller cluster.Incarnation) (rpc.Cursor, error) {
+// GetConfirmedCursor returns a position up to which caller has confirmed this directory's tombstones. A replaced
+// caller lacks what its successor has confirmed.
+func (t *Table) GetConfirmedCursor(caller cluster.Incarnation) rpc.Cursor {
 	t.inbox.Lock()
 	defer t.inbox.Unlock()
 	if caller != t.inbox.confirmed.peer {
-		return rpc.Cursor{}, nil
+		return rpc.Cursor{}
 	}
-	return t.inbox.confirmed.confirmed, nil
+	return t.inbox.confirmed.confirmed
 }
 
-// FollowPeerCursor keeps the grants' PeerCursor recent until ctx ends.
-func (t *Table) FollowPeerCursor(ctx context.Context, peer *rpc.DirectoryClient) {
-	for ; ctx.Err() == nil; wakeup.Sleep(ctx, peerCursorInterval) {
-		t.inbox.Lock()
-		incarnation := t.inbox.observed.latest.Incarnation
-		t.inbox.Unlock()
-		callCtx, cancel := context.WithTimeout(ctx, peerCursorTimeout)
-		if cursor, err := rpc.GetConfirmedCursor.CallDirectory(callCtx, peer, incarnation); err == nil && cursor.Version > 0 {
-			t.peerCursor.Store(&cursor)
-		}
-		cancel()
-	}
-}
+// SetPeerCursor takes the other site's GetConfirmedCursor, for the next grants.
+func (t *Table) SetPeerCursor(cursor rpc.Cursor) { t.peerCursor.Store(&cursor) }

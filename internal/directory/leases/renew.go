@@ -42,6 +42,14 @@ func (t *Table) RenewLease(ctx context.Context, request rpc.RenewLeaseRequest) (
 		return repeated.awaitResponse(ctx)
 	}
 	peerCursor := t.peerCursor.Load()
+	for index, subscription := range request.Subscribe {
+		if index > 0 && subscription.Cursor == request.Subscribe[index-1].Cursor {
+			continue
+		}
+		if err := t.source.CheckCursor(ctx, subscription.Cursor, "a store"); err != nil {
+			return rpc.RenewLeaseResponse{}, err
+		}
+	}
 	if _, err := t.source.AwaitImportedBarrier(ctx); err != nil {
 		return rpc.RenewLeaseResponse{}, err
 	}

@@ -49,6 +49,7 @@ const (
 // Source is the member's replica of the directory.
 type Source interface {
 	AwaitImportedBarrier(ctx context.Context) (state.Meta, error)
+	CheckCursor(ctx context.Context, cursor rpc.Cursor, holder string) error
 	View(read func(state.View) error) error
 }
 
@@ -150,6 +151,11 @@ func NewTable(source Source) *Table {
 func (t *Table) HandleChanges(changes state.Changes) {
 	t.inbox.Lock()
 	defer t.inbox.Unlock()
+	// In a new session, a store reports the tombstones that a new incarnation lacks.
+	if previous := t.inbox.observed.latest.Incarnation; previous != 0 && previous != changes.Meta.Incarnation {
+		t.inbox.isRestored = true
+		t.signal.Notify()
+	}
 	t.inbox.observed.extendRange(changes.Meta)
 	t.inbox.confirmed.extendRange(changes.Meta)
 	if len(changes.Tombstones) > 0 {
@@ -161,7 +167,7 @@ func (t *Table) HandleChanges(changes state.Changes) {
 // HandleRestore ends all sessions, because they have missed changes.
 func (t *Table) HandleRestore() {
 	t.inbox.Lock()
-	t.inbox.isRestored, t.inbox.observed = true, observedRange{}
+	t.inbox.isRestored, t.inbox.observed, t.inbox.confirmed = true, observedRange{}, confirmedRange{}
 	t.inbox.Unlock()
 	t.signal.Notify()
 }

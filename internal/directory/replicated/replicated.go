@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,6 +17,7 @@ import (
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
 )
 
 // Observer follows the applied state. Its methods run on the Raft goroutine, so they must not block.
@@ -93,6 +95,10 @@ func (t *Topology) isOriginalLost(original cluster.Original, volume *state.Volum
 // State is one member's replica of the directory.
 type State struct {
 	Group *consensus.Group
+	// HistorySignal is notified when a rollback was found, or a request waits for SetVerified.
+	HistorySignal wakeup.Signal
+	rollback      atomic.Pointer[rpc.Rollback]
+	verification  atomic.Pointer[verification]
 
 	mutex     sync.RWMutex
 	topology  Topology
@@ -101,7 +107,8 @@ type State struct {
 
 // Open loads the member. It sets options.StateMachine and options.Collectors itself.
 func Open(options consensus.Options) (*State, error) {
-	s := &State{}
+	s := &State{HistorySignal: wakeup.NewSignal()}
+	s.verification.Store(&verification{superseded: make(chan struct{})})
 	options.StateMachine, options.Collectors = &machine{state: s}, []consensus.NewCollector{state.NewVersionCollector}
 	var err error
 	if s.Group, err = consensus.Open(options); err != nil {
@@ -150,6 +157,15 @@ func (s *State) GetVolume(id cluster.VolumeID) (volume *state.Volume, err error)
 	return volume, err
 }
 
+// SelectNewFacts is that of state.View.
+func (s *State) SelectNewFacts(facts rpc.Facts) (selected rpc.Facts, err error) {
+	err = s.View(func(view state.View) error {
+		selected, err = view.SelectNewFacts(facts)
+		return err
+	})
+	return selected, err
+}
+
 // ReadTopology calls read with the mirror. read delays commits, so it must be brief and call no method of s.
 func (s *State) ReadTopology(read func(*Topology)) {
 	s.mutex.RLock()
@@ -173,7 +189,7 @@ func (s *State) GetUsableMeta() (state.Meta, error) {
 	case !meta.IsImported():
 		return meta, state.ErrNotImported
 	}
-	return meta, nil
+	return meta, s.CheckHistory()
 }
 
 // AwaitImportedBarrier is a linearizable GetUsableMeta.
@@ -183,6 +199,9 @@ func (s *State) AwaitImportedBarrier(ctx context.Context) (state.Meta, error) {
 	}
 	if err := s.Group.AwaitReadBarrier(ctx); err != nil {
 		return state.Meta{}, fmt.Errorf("read barrier: %w", err)
+	}
+	if err := s.AwaitVerification(ctx); err != nil {
+		return state.Meta{}, err
 	}
 	return s.GetUsableMeta()
 }

@@ -15,7 +15,9 @@ const LinkTimeout = 1500 * time.Millisecond
 type Status struct {
 	// ConfirmedEnd is the outbox sequence number below which the other site has committed everything.
 	ConfirmedEnd uint64
-	ProgressAt   time.Time
+	// ConfirmedBy is the other site's position at its last confirmation in this term.
+	ConfirmedBy rpc.Cursor
+	ProgressAt  time.Time
 	// RoundTrip is the duration of the last push. It is zero before the first and after a failure.
 	RoundTrip time.Duration
 	// Problem explains why nothing is being confirmed.
@@ -57,11 +59,20 @@ func (s Status) checkLink() error {
 
 // AwaitConfirmation returns once the other site has committed the outbox entries below end, or the link is down.
 func (l *Link) AwaitConfirmation(ctx context.Context, end uint64) error {
+	return l.awaitStatus(ctx, func(status Status) bool { return status.ConfirmedEnd >= end })
+}
+
+// AwaitContact returns once the sites have checked each other's marks in this term, or the link is down.
+func (l *Link) AwaitContact(ctx context.Context) error {
+	return l.awaitStatus(ctx, func(status Status) bool { return status.ConfirmedBy.Incarnation != 0 })
+}
+
+func (l *Link) awaitStatus(ctx context.Context, isReached func(Status) bool) error {
 	for {
 		l.mutex.Lock()
 		status, progress := l.status, l.progress
 		l.mutex.Unlock()
-		if status.ConfirmedEnd >= end {
+		if isReached(status) {
 			return nil
 		}
 		if err := status.checkLink(); err != nil {
@@ -77,11 +88,14 @@ func (l *Link) AwaitConfirmation(ctx context.Context, end uint64) error {
 }
 
 // recordProgress reports whether this is the first confirmation since the start or a failure.
-func (l *Link) recordProgress(end uint64, roundTrip time.Duration) bool {
+func (l *Link) recordProgress(end uint64, confirmedBy rpc.Cursor, roundTrip time.Duration) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	isFirst := l.status.RoundTrip == 0
-	l.status = Status{ConfirmedEnd: end, ProgressAt: time.Now(), RoundTrip: roundTrip}
+	if previous := l.status.ConfirmedBy; previous.Incarnation == confirmedBy.Incarnation { // pushes commit in any order
+		confirmedBy.Version = max(confirmedBy.Version, previous.Version)
+	}
+	l.status = Status{ConfirmedEnd: end, ConfirmedBy: confirmedBy, ProgressAt: time.Now(), RoundTrip: roundTrip}
 	close(l.progress)
 	l.progress = make(chan struct{})
 	return isFirst

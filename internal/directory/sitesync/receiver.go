@@ -3,6 +3,8 @@
 // Each leader pushes its outbox, which holds the facts that arose in its site. A peer that has not imported this
 // site's state first gets a full scan, which begins after its incarnation is committed here. From then on its
 // predecessor is refused, so every acknowledged fact is in the scan or reaches the peer through the outbox.
+//
+// Every request and response carries marks, against which its recipient checks its own history (package rollback).
 package sitesync
 
 import (
@@ -13,20 +15,24 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 )
 
-// ImportFacts serves rpc.PushFacts. A request without news costs no commit.
-func ImportFacts(ctx context.Context, local *replicated.State, request rpc.PushFactsRequest) (rpc.PushFactsResponse, error) {
+// ImportFacts serves rpc.PushFacts, and returns the facts that it committed. A request without news costs no commit.
+func ImportFacts(ctx context.Context, local *replicated.State, request rpc.PushFactsRequest) (response rpc.PushFactsResponse, added rpc.Facts, err error) {
 	isNews, err := local.GetMeta().CheckPeer(request.Sender)
+	if err == nil {
+		err = local.CheckPeerMarks(ctx, request.Sender)
+	}
+	if err == nil {
+		err = state.ValidateTombstones(request.Facts.Tombstones)
+	}
+	if err == nil && (request.IsRepair || request.Page != nil && local.GetMeta().Origin != 0) {
+		request.Facts, err = local.SelectNewFacts(request.Facts)
+	}
+	if err == nil && (isNews || request.Page != nil || !request.Facts.IsEmpty()) {
+		_, err = local.Propose(ctx, state.ImportFacts(request))
+	}
 	if err != nil {
-		return rpc.PushFactsResponse{}, err
-	}
-	if err := state.ValidateTombstones(request.Facts.Tombstones); err != nil {
-		return rpc.PushFactsResponse{}, err
-	}
-	if isNews || request.Page != nil || len(request.Facts.Volumes)+len(request.Facts.Tombstones) > 0 {
-		if _, err := local.Propose(ctx, state.ImportFacts(request)); err != nil {
-			return rpc.PushFactsResponse{}, err
-		}
+		return response, added, err
 	}
 	meta := local.GetMeta()
-	return rpc.PushFactsResponse{Receiver: meta.GetIdentity(), Imported: meta.Imported}, nil
+	return rpc.PushFactsResponse{Receiver: meta.GetIdentity(), Imported: meta.Imported}, request.Facts, nil
 }

@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/rpc"
@@ -56,6 +56,9 @@ func (s *Sender) HandleRestore() {}
 // Run pushes until ctx ends.
 func (s *Sender) Run(ctx context.Context) {
 	defer s.local.AddObserver(s)()
+	var trimmer sync.WaitGroup
+	defer trimmer.Wait()
+	trimmer.Go(func() { s.trimOutbox(ctx) })
 	for {
 		err := s.runSession(ctx)
 		if ctx.Err() != nil {
@@ -68,16 +71,16 @@ func (s *Sender) Run(ctx context.Context) {
 	}
 }
 
-// runSession serves one incarnation of the peer until the first failure.
+// runSession serves one epoch of the peer until the first failure.
 func (s *Sender) runSession(ctx context.Context) error {
-	response, err := s.pushFacts(ctx, rpc.Facts{}, nil)
+	response, err := s.pushFacts(ctx, rpc.PushFactsRequest{})
 	if err != nil {
 		return err
 	}
-	if _, err := ImportFacts(ctx, s.local, rpc.PushFactsRequest{Sender: response.Receiver}); err != nil {
+	if _, _, err := ImportFacts(ctx, s.local, rpc.PushFactsRequest{Sender: response.Receiver}); err != nil {
 		return fmt.Errorf("accept the other site's directory: %w", err)
 	}
-	peer := response.Receiver.Incarnation
+	peer := response.Receiver
 	if !response.Imported.Complete {
 		if err := s.sendScan(ctx, peer, response.Imported); err != nil {
 			return fmt.Errorf("send full scan: %w", err)
@@ -87,42 +90,60 @@ func (s *Sender) runSession(ctx context.Context) error {
 	pushes := make(chan *push, maxPushesInFlight-1)
 	group.Go(func() error { return s.startPushes(ctx, group, peer, pushes) })
 	group.Go(func() error { return s.confirmPushes(ctx, pushes) })
-	group.Go(func() error { return s.trimOutbox(ctx, peer) })
+	group.Go(func() error {
+		s.compareTombstones(ctx, peer)
+		return nil
+	})
 	return group.Wait()
 }
 
-func (s *Sender) pushFacts(ctx context.Context, facts rpc.Facts, page *rpc.ScanPage) (rpc.PushFactsResponse, error) {
+// pushFacts sets request.Sender and request.ClusterVersion.
+func (s *Sender) pushFacts(ctx context.Context, request rpc.PushFactsRequest) (rpc.PushFactsResponse, error) {
+	// The mirror of Meta may be older than the view from which the facts were read.
+	err := s.local.View(func(view state.View) error {
+		meta, err := view.GetMeta()
+		request.Sender, request.ClusterVersion = meta.GetIdentity(), meta.ClusterVersion
+		return err
+	})
+	if err != nil {
+		return rpc.PushFactsResponse{}, err
+	}
+	if mark := s.GetStatus().ConfirmedBy; mark.Incarnation == request.Sender.Peer {
+		request.Sender.Marks.Confirmed = max(request.Sender.Marks.Confirmed, mark.Version)
+	}
 	const approximateVolumeBytes, approximateSetBytes = 400, 16
-	byteCount := approximateVolumeBytes * len(facts.Volumes)
-	for _, set := range facts.Tombstones {
+	byteCount := approximateVolumeBytes * len(request.Facts.Volumes)
+	for _, set := range request.Facts.Tombstones {
 		byteCount += approximateSetBytes + len(set.Bitmap)
 	}
 	ctx, cancel := context.WithTimeout(ctx, baseTimeout+time.Duration(byteCount)*time.Second/minBytesPerSecond)
 	defer cancel()
-	request := rpc.PushFactsRequest{Sender: s.local.GetMeta().GetIdentity(), Facts: facts, Page: page}
-	request.ClusterVersion = s.local.GetMeta().ClusterVersion
 	return rpc.PushFacts.CallDirectory(ctx, s.peer, request)
 }
 
-// pushFactsTo is pushFacts for a request that only one incarnation can confirm.
-func (s *Sender) pushFactsTo(ctx context.Context, peer cluster.Incarnation, facts rpc.Facts, page *rpc.ScanPage) (rpc.ScanPosition, error) {
-	response, err := s.pushFacts(ctx, facts, page)
-	if err == nil && response.Receiver.Incarnation != peer {
-		err = fmt.Errorf("the other site's directory is %#x, expected %#x", response.Receiver.Incarnation, peer)
+// pushFactsTo is pushFacts for a request that only the epoch of peer can confirm. A later one has not been checked
+// against the confirmations that were in transit.
+func (s *Sender) pushFactsTo(ctx context.Context, peer rpc.PeerIdentity, request rpc.PushFactsRequest) (rpc.PushFactsResponse, error) {
+	response, err := s.pushFacts(ctx, request)
+	if err != nil {
+		return response, err
 	}
-	return response.Imported, err
+	if response.Receiver.Incarnation != peer.Incarnation || response.Receiver.EpochStart != peer.EpochStart {
+		return response, fmt.Errorf("the other site's directory %#x has a new leader", response.Receiver.Incarnation)
+	}
+	return response, s.local.CheckPeerMarks(ctx, response.Receiver)
 }
 
 // sendScan continues from the position that the peer has committed.
-func (s *Sender) sendScan(ctx context.Context, peer cluster.Incarnation, position rpc.ScanPosition) error {
+func (s *Sender) sendScan(ctx context.Context, peer rpc.PeerIdentity, position rpc.ScanPosition) error {
 	// A deposed leader may lack facts that the peer's predecessor confirmed.
 	if err := s.local.Group.AwaitReadBarrier(ctx); err != nil {
 		return err
 	}
-	s.logger.Info("sending all facts to the other site's directory", "peer_incarnation", peer)
+	s.logger.Info("sending all facts to the other site's directory", "peer_incarnation", peer.Incarnation)
 	s.recordScan()
 	for !position.Complete {
-		page := rpc.ScanPage{Receiver: peer, Start: position}
+		page := rpc.ScanPage{Receiver: peer.Incarnation, Start: position}
 		var facts rpc.Facts
 		err := s.local.View(func(view state.View) (err error) {
 			facts, page.End, err = view.ReadScanPage(position, maxPageBytes)
@@ -131,23 +152,26 @@ func (s *Sender) sendScan(ctx context.Context, peer cluster.Incarnation, positio
 		if err != nil {
 			return err
 		}
-		if position, err = s.pushFactsTo(ctx, peer, facts, &page); err != nil {
+		response, err := s.pushFactsTo(ctx, peer, rpc.PushFactsRequest{Facts: facts, Page: &page})
+		if err != nil {
 			return err
 		}
+		position = response.Imported
 	}
 	return nil
 }
 
 // push is a request for the outbox entries below end. done is closed once it has succeeded.
 type push struct {
-	end       uint64
-	roundTrip time.Duration
-	done      chan struct{}
+	end         uint64
+	confirmedBy rpc.Cursor
+	roundTrip   time.Duration
+	done        chan struct{}
 }
 
 // startPushes sends new outbox entries at once, and a probe when there are none. Entries that arrive while the
 // pipeline is full share a request.
-func (s *Sender) startPushes(ctx context.Context, group *errgroup.Group, peer cluster.Incarnation, pushes chan<- *push) error {
+func (s *Sender) startPushes(ctx context.Context, group *errgroup.Group, peer rpc.PeerIdentity, pushes chan<- *push) error {
 	next := s.GetStatus().ConfirmedEnd
 	for sentAt := (time.Time{}); ctx.Err() == nil; {
 		var facts rpc.Facts
@@ -166,9 +190,10 @@ func (s *Sender) startPushes(ctx context.Context, group *errgroup.Group, peer cl
 		sentAt = time.Now()
 		started, startedAt := &push{end: next, done: make(chan struct{})}, sentAt
 		group.Go(func() error {
-			_, err := s.pushFactsTo(ctx, peer, facts, nil)
+			response, err := s.pushFactsTo(ctx, peer, rpc.PushFactsRequest{Facts: facts})
 			if err == nil {
 				started.roundTrip = time.Since(startedAt)
+				started.confirmedBy = rpc.Cursor{Incarnation: peer.Incarnation, Version: response.Receiver.Version}
 				close(started.done)
 			}
 			return err
@@ -195,21 +220,23 @@ func (s *Sender) confirmPushes(ctx context.Context, pushes <-chan *push) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if s.recordProgress(oldest.end, oldest.roundTrip) {
+		if s.recordProgress(oldest.end, oldest.confirmedBy, oldest.roundTrip) {
 			s.logger.Info("in sync with the other site", "round_trip", oldest.roundTrip)
 		}
 	}
 }
 
-func (s *Sender) trimOutbox(ctx context.Context, peer cluster.Incarnation) error {
+// trimOutbox also commits the mark of the confirmations, so it continues while the link is down.
+func (s *Sender) trimOutbox(ctx context.Context) {
 	for trimmedAt := (time.Time{}); ctx.Err() == nil; wakeup.Sleep(ctx, trimInterval) {
-		start, end := s.local.GetMeta().OutboxStart, s.GetStatus().ConfirmedEnd
-		if end >= start+minTrimEntries || end > start && time.Since(trimmedAt) >= maxTrimInterval {
+		meta, status := s.local.GetMeta(), s.GetStatus()
+		start, end := meta.OutboxStart, status.ConfirmedEnd
+		isDue := end >= start+minTrimEntries || end > start && time.Since(trimmedAt) >= maxTrimInterval
+		if isDue && status.ConfirmedBy.Incarnation == meta.Peer {
 			trimmedAt = time.Now()
-			if _, err := s.local.Propose(ctx, state.TrimOutbox{Peer: peer, End: end}); err != nil {
-				return err
+			if _, err := s.local.Propose(ctx, state.TrimOutbox{Peer: meta.Peer, End: end, PeerVersion: status.ConfirmedBy.Version}); err != nil {
+				s.logger.Debug("cannot trim the outbox", "error", err)
 			}
 		}
 	}
-	return ctx.Err()
 }

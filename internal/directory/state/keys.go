@@ -11,6 +11,7 @@
 //	c disk volume copy    end (4) | size (8) | flags (1): the copies by disk
 //	f version             FeedEntry: the latest route of a volume or record of a node
 //	t volume version      Roaring bitmap: tombstones
+//	e version             version (8): the last one before the epoch that starts at the key's version
 //	o sequence            rpc.Facts that the other site has not confirmed
 //	r disk volume copy    version (8): a removal order that is not acknowledged
 //	x copy                empty: the copy is retired
@@ -32,6 +33,7 @@ const (
 	prefixCopy      = 'c'
 	prefixFeed      = 'f'
 	prefixTombstone = 't'
+	prefixEpoch     = 'e'
 	prefixOutbox    = 'o'
 	prefixRemoval   = 'r'
 	prefixRetired   = 'x'

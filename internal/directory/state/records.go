@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -16,6 +17,15 @@ type Meta struct {
 	Keys        []cluster.Key       `cbor:"Keys"`
 	// Peer is the other site's current directory. Every other key of that site belongs to a replaced one.
 	Peer cluster.Incarnation `cbor:"Peer"`
+	// Origin is the incarnation from the bootstrap if a rollback has ended it, and otherwise zero.
+	Origin cluster.Incarnation `cbor:"Origin,omitempty" since:"2"`
+	// PeerOrigin is the incarnation with which Peer was bootstrapped. Zero means Peer.
+	PeerOrigin cluster.Incarnation `cbor:"PeerOrigin,omitempty" since:"2"`
+	PeerMarks  rpc.PeerMarks       `cbor:"PeerMarks,omitempty" since:"2"`
+	// IsReplaced is set once the directory has learned that its site has a newer one.
+	IsReplaced bool `cbor:"IsReplaced,omitempty" since:"2"`
+	// EpochStart is the first Version under the current leader, or zero before the first epoch.
+	EpochStart uint64 `cbor:"EpochStart,omitempty" since:"2"`
 	// Imported is the progress of the full scan of the other site.
 	Imported rpc.ScanPosition `cbor:"Imported"`
 	// RebuiltUnix is when the directory completed a scan that contained volumes, or zero.
@@ -46,9 +56,19 @@ func (m Meta) FindKey(incarnation cluster.Incarnation) (cluster.Key, bool) {
 	return m.Keys[index], true
 }
 
+// HasKey reports whether the key of an incarnation is known.
+func (m Meta) HasKey(incarnation cluster.Incarnation) bool {
+	_, isKnown := m.FindKey(incarnation)
+	return isKnown
+}
+
 // GetIdentity returns what the directory tells the other site about itself.
 func (m Meta) GetIdentity() rpc.PeerIdentity {
-	return rpc.PeerIdentity{Incarnation: m.Incarnation, Keys: m.Keys}
+	return rpc.PeerIdentity{
+		Incarnation: m.Incarnation, Keys: m.Keys, Origin: cmp.Or(m.Origin, m.Incarnation),
+		Version: m.Version, EpochStart: m.EpochStart, IsImported: m.IsImported(),
+		Peer: m.Peer, PeerOrigin: cmp.Or(m.PeerOrigin, m.Peer), Marks: m.PeerMarks,
+	}
 }
 
 // Node is a registered node.

@@ -36,7 +36,7 @@ func (m Meta) CheckPeer(peer rpc.PeerIdentity) (isNews bool, err error) {
 	if m.Incarnation == 0 {
 		return false, rpc.Errorf(rpc.CodeUnavailable, "directory has not generated its key yet")
 	}
-	if _, hasKey := (Meta{Keys: peer.Keys}).FindKey(peer.Incarnation); !hasKey || peer.Incarnation.GetSite() == m.Incarnation.GetSite() {
+	if !(Meta{Keys: peer.Keys}).HasKey(peer.Incarnation) || peer.Incarnation.GetSite() == m.Incarnation.GetSite() {
 		return false, rpc.Errorf(rpc.CodeInvalid, "incarnation %#x has no key or is not of the other site", peer.Incarnation)
 	}
 	for _, key := range peer.Keys {
@@ -46,7 +46,9 @@ func (m Meta) CheckPeer(peer rpc.PeerIdentity) (isNews bool, err error) {
 		}
 		isNews = isNews || !exists
 	}
-	if _, isKnown := m.FindKey(peer.Incarnation); isKnown && peer.Incarnation != m.Peer {
+	// A replaced directory gains nothing by taking a new incarnation.
+	hasSuccessor := m.HasKey(peer.Origin) && peer.Origin != m.GetIdentity().PeerOrigin
+	if (m.HasKey(peer.Incarnation) || hasSuccessor) && peer.Incarnation != m.Peer {
 		return false, newConflict("directory %#x has been replaced by %#x", peer.Incarnation, m.Peer)
 	}
 	return isNews, nil
@@ -59,21 +61,25 @@ func (c ImportFacts) applyTo(t *transaction) error {
 	if _, err := t.meta.CheckPeer(c.Sender); err != nil {
 		return err
 	}
-	if err := t.checkVolumeIDs(c.Facts.Volumes); err != nil {
+	if err := t.checkVolumeIDs(c.Facts.Volumes, c.Sender.Incarnation); err != nil {
 		return err
 	}
 	t.addKeys(c.Sender.Keys)
-	if t.meta.Peer != c.Sender.Incarnation {
-		t.meta.Peer = c.Sender.Incarnation
-		if !t.meta.IsImported() {
-			t.meta.Imported = rpc.ScanPosition{}
-		}
+	t.setPeer(c.Sender.Incarnation, c.Sender.Origin)
+	// A sender checks the marks before it sends facts. An earlier request would overwrite the evidence against it.
+	if !c.Facts.IsEmpty() {
+		t.meta.PeerMarks.Imported = max(t.meta.PeerMarks.Imported, c.Sender.Version)
 	}
 	if c.Page != nil && (c.Page.Receiver != t.meta.Incarnation || c.Page.Start != t.meta.Imported || t.meta.IsImported()) {
 		return nil // a repeat, or a page for a predecessor; the response tells the sender where to continue
 	}
 	for _, fact := range c.Facts.Volumes {
-		t.mergeVolumeFact(fact)
+		if known := t.findReissuedVolume(fact); known == nil {
+			t.mergeVolumeFact(fact)
+		} else if fact.Volume.ID.GetIncarnation().GetSite() == t.meta.Incarnation.GetSite() {
+			// Only the record that the other site holds can have been confirmed.
+			t.putVolume(known, &Volume{VolumeFact: fact, Revision: known.Revision, SealedUnix: t.nowUnix, FeedVersion: known.FeedVersion})
+		}
 	}
 	for _, set := range c.Facts.Tombstones {
 		t.addTombstones(set)
@@ -87,14 +93,35 @@ func (c ImportFacts) applyTo(t *transaction) error {
 	return nil
 }
 
-// checkVolumeIDs refuses an ID that a rolled-back directory has issued again. Unconfirmed, the new volume gets no
-// needles, and its final length cannot cut the earlier one short.
-func (t *transaction) checkVolumeIDs(facts []rpc.VolumeFact) error {
+func (t *transaction) setPeer(incarnation, origin cluster.Incarnation) {
+	if origin == incarnation {
+		origin = 0
+	}
+	if t.meta.PeerOrigin = origin; t.meta.Peer == incarnation {
+		return
+	}
+	t.meta.Peer, t.meta.PeerMarks = incarnation, rpc.PeerMarks{}
+	if !t.meta.IsImported() {
+		t.meta.Imported = rpc.ScanPosition{}
+	}
+}
+
+// checkVolumeIDs refuses an ID that a rolled-back directory has issued again, until that one has a new incarnation.
+// Unconfirmed, the new volume gets no needles, and its final length cannot cut the earlier one short.
+func (t *transaction) checkVolumeIDs(facts []rpc.VolumeFact, sender cluster.Incarnation) error {
 	for _, fact := range facts {
-		if known := t.getVolume(fact.Volume.ID); known != nil && known.Volume != fact.Volume {
-			id := fact.Volume.ID
-			return newConflict("volume %s was issued twice: the directory of site %s was rolled back and has to be rebuilt", id, id.GetIncarnation().GetSite())
+		issuer := fact.Volume.ID.GetIncarnation()
+		if (t.meta.EpochStart == 0 || issuer == sender || issuer == t.meta.Incarnation) && t.findReissuedVolume(fact) != nil {
+			return newConflict("volume %s was issued twice: the directory of site %s was rolled back", fact.Volume.ID, issuer.GetSite())
 		}
+	}
+	return nil
+}
+
+// findReissuedVolume returns the record of another volume that has the ID in fact, or nil.
+func (t *transaction) findReissuedVolume(fact rpc.VolumeFact) *Volume {
+	if known := t.getVolume(fact.Volume.ID); known != nil && known.Volume != fact.Volume {
+		return known
 	}
 	return nil
 }
@@ -108,12 +135,15 @@ func (t *transaction) appendOutbox(facts rpc.Facts) {
 type TrimOutbox struct {
 	Peer cluster.Incarnation `cbor:"Peer"`
 	End  uint64              `cbor:"End"`
+	// PeerVersion is a version of Peer that includes the entries.
+	PeerVersion uint64 `cbor:"PeerVersion,omitempty" since:"2"`
 }
 
 func (c TrimOutbox) applyTo(t *transaction) error {
 	if c.Peer != t.meta.Peer {
 		return newConflict("directory %#x has been replaced by %#x", c.Peer, t.meta.Peer)
 	}
+	t.meta.PeerMarks.Confirmed = max(t.meta.PeerMarks.Confirmed, c.PeerVersion)
 	for ; t.meta.OutboxStart < min(c.End, t.meta.OutboxEnd); t.meta.OutboxStart++ {
 		t.deleteKey(makeKey(prefixOutbox, t.meta.OutboxStart))
 	}

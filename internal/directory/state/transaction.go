@@ -67,6 +67,9 @@ func (t *transaction) flushRecords() {
 		t.setRecord(makeKey(prefixDisk, uint64(id)), t.disks[id])
 		t.changes.Disks = append(t.changes.Disks, *t.disks[id])
 	}
+	if t.meta.EpochStart != 0 {
+		t.advanceVersion() // so that a mark covers every command
+	}
 	t.setRecord(makeKey(prefixMeta), t.meta)
 }
 

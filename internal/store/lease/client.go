@@ -107,6 +107,13 @@ func (c *Client) IsSettled() bool {
 	return c.machine.isSettled()
 }
 
+// GetMark returns the latest cursor that the store has from its site's directory.
+func (c *Client) GetMark() rpc.Cursor {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.machine.mark
+}
+
 // GetRemainingTime returns the time left on the last granted lease.
 func (c *Client) GetRemainingTime() time.Duration {
 	c.mutex.Lock()

@@ -41,6 +41,8 @@ type machine struct {
 	trackers []*tracker
 	// unreported has the tombstones that a directory was found to lack.
 	unreported map[cluster.VolumeID]*roaring.Bitmap
+	// mark is the latest cursor from this site's directory. Heartbeats carry it, so that a rollback shows at once.
+	mark rpc.Cursor
 	// session is nil after a failure that ended it.
 	session *session
 
@@ -281,6 +283,9 @@ func (m *machine) completeCall(completed *call, response rpc.RenewLeaseResponse)
 	}
 	current.uncompared, current.ungranted = append(current.uncompared, current.ungranted...), nil
 	if current.cursor.Version > 0 {
+		if current.member.site == m.failover.localSite {
+			m.mark = current.cursor
+		}
 		for _, volume := range current.uncompared {
 			m.advanceCursor(volume, current.member.site, current.cursor, roaring.New())
 		}

@@ -52,6 +52,9 @@ func (m *machine) addTracker(contents tombstonefile.Contents, now clock.Instant)
 		}
 		m.addTombstones(tracked.Volume, saved.Tombstones)
 	}
+	if m.mark.Incarnation == 0 || m.mark.Incarnation == contents.Cursor.Incarnation && m.mark.Version < contents.Cursor.Version {
+		m.mark = contents.Cursor
+	}
 	m.trackers = append(m.trackers, t)
 	return t
 }

@@ -1,0 +1,56 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/mipic/haystore/internal/consensus"
+	"github.com/mipic/haystore/internal/node"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// leaderProbeTimeout outlasts an election.
+const leaderProbeTimeout = 4 * time.Second
+
+func newDirectoryRecoverCommand() *cobra.Command {
+	settings := node.DefaultDirectoryConfig()
+	command := &cobra.Command{
+		Use:   "recover --force",
+		Short: "Restart a directory that has too few members left, from the surviving members' disks",
+		Long: `Restart a directory that has too few members left. Follow the runbook in docs/operations.md.
+
+Run it on one stopped member whose disk is intact. Then start all surviving members, that one last. After 15 s the
+survivor with the newest log takes over, and members with empty disks can join it.
+
+The members that are absent then must be gone for good: three of them could form a second directory. Whatever only
+they held is imported from the other site, or else lost.`,
+	}
+	isForced := command.Flags().Bool("force", false, "confirm that the absent members are gone for good")
+	return bindSettings(command, &settings, func(ctx context.Context, _ *slog.Logger) error {
+		if !*isForced {
+			return errors.New("recovery gives up the absent members; read --help, and confirm with --force")
+		}
+		return node.CallAsDirectory(settings, func(own, _ *rpc.DirectoryClient) error {
+			if hasLeader(ctx, own) {
+				return errors.New("the directory has a leader and needs no recovery; start this member as usual")
+			}
+			if err := consensus.ForceRecovery(settings.DataDirectory); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Prepared %s. Start all surviving members, this one last.\n", settings.DataDirectory)
+			return nil
+		})
+	})
+}
+
+func hasLeader(ctx context.Context, directory *rpc.DirectoryClient) bool {
+	ctx, cancel := context.WithTimeout(ctx, leaderProbeTimeout)
+	defer cancel()
+	_, err := rpc.GetSiteStatus.CallDirectory(ctx, directory, rpc.SiteStatusRequest{OmitHealthyDisks: true})
+	return err == nil
+}

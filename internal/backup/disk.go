@@ -1,0 +1,81 @@
+package backup
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/mipic/haystore/internal/consensus"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+const diskPageBytes = 512 << 10
+
+// SaveFromDisk writes a backup of the stopped member whose identity is owner. It has what that member had received.
+func SaveFromDisk(dataDirectory string, owner identity.Identity, output io.Writer) (totals Totals, err error) {
+	err = consensus.ReadStoppedMember(dataDirectory, func(member consensus.StoppedMember) error {
+		if member.Owner != owner.String() {
+			return fmt.Errorf("%s belongs to %s, expected %s", dataDirectory, member.Owner, owner)
+		}
+		if _, err := applyCommands(member, member.Committed); err != nil {
+			return err
+		}
+		view := state.View{Reader: member.State}
+		header, err := readHeader(view, owner, member.ModifiedAt)
+		if err != nil {
+			return err
+		}
+		totals = Totals{KeyCount: len(header.Keys), UnlistedSite: header.UnlistedSite}
+		return writeFile(output, header, func(writePage func(rpc.Facts) error) error {
+			for position := (rpc.ScanPosition{}); !position.Complete; {
+				facts, end, err := view.ReadScanPage(position, diskPageBytes)
+				if err == nil {
+					err = writePage(facts)
+				}
+				if err != nil {
+					return err
+				}
+				position, totals.VolumeCount = end, totals.VolumeCount+len(facts.Volumes)
+			}
+			// A delete in the tail may have been acknowledged, and may take effect if it was not. A volume there is
+			// left to the stores' reports, because its ID may have been issued again.
+			tombstones, err := applyCommands(member, member.Tail)
+			if err != nil {
+				return err
+			}
+			return writePage(rpc.Facts{Tombstones: tombstones})
+		})
+	})
+	return totals, err
+}
+
+// applyCommands returns the tombstones that the commands add.
+func applyCommands(member consensus.StoppedMember, commands [][]byte) (tombstones []rpc.TombstoneSet, _ error) {
+	for _, command := range commands {
+		_, changes, err := state.ApplyCommand(member.State, command)
+		if err != nil {
+			return nil, fmt.Errorf("replay the member's log: %w", err)
+		}
+		tombstones = append(tombstones, changes.Tombstones...)
+	}
+	return tombstones, nil
+}
+
+func readHeader(view state.View, owner identity.Identity, modifiedAt time.Time) (Header, error) {
+	meta, err := view.GetMeta()
+	if err != nil {
+		return Header{}, err
+	}
+	// After a rollback the import is incomplete too, but the directory still has its earlier state.
+	if !meta.IsImported() && meta.Origin == 0 {
+		return Header{}, state.ErrNotImported
+	}
+	header := Header{Cluster: owner.Cluster, StartedAt: modifiedAt.UTC(), Keys: meta.Keys, UnlistedSite: new(owner.Site.GetPeer())}
+	nodes, err := view.ListNodes()
+	for _, node := range nodes {
+		header.Stores = appendStore(header.Stores, node.Node)
+	}
+	return header, err
+}

@@ -1,0 +1,131 @@
+package replicated
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// verification says up to which possible branch of the Raft history the member has checked the marks.
+type verification struct {
+	isDone     bool
+	branchTerm uint64
+	// superseded is closed by the next one.
+	superseded chan struct{}
+}
+
+// CheckCursor returns an error if the directory has lost a version that holder has seen.
+func (s *State) CheckCursor(ctx context.Context, cursor rpc.Cursor, holder string) error {
+	return s.checkMarks(ctx, func(meta state.Meta) (*rpc.Rollback, error) { return s.findLostVersion(meta, cursor, holder) })
+}
+
+// CheckPeerMarks returns an error if the other site's identity shows that this directory was rolled back or replaced.
+func (s *State) CheckPeerMarks(ctx context.Context, peer rpc.PeerIdentity) error {
+	return s.checkMarks(ctx, func(meta state.Meta) (found *rpc.Rollback, err error) {
+		if _, refusal := meta.CheckPeer(peer); refusal != nil {
+			return nil, nil //nolint:nilerr // a directory that is out of date itself proves nothing
+		}
+		found = meta.CompareIncarnations(peer)
+		for _, version := range []uint64{peer.Marks.Imported, peer.Marks.Confirmed} {
+			if found == nil && err == nil {
+				found, err = s.findLostVersion(meta, rpc.Cursor{Incarnation: peer.Peer, Version: version}, "the other site")
+			}
+		}
+		return found, err
+	})
+}
+
+// CheckBranchMarks returns an error if the directory has lost a command that a diverged member has applied.
+func (s *State) CheckBranchMarks(ctx context.Context, branch rpc.PeerIdentity, holder string) error {
+	return s.checkMarks(ctx, func(meta state.Meta) (*rpc.Rollback, error) {
+		if !meta.HasKey(branch.Incarnation) {
+			return &rpc.Rollback{Incarnation: meta.Incarnation, Evidence: fmt.Sprintf("%s has the later incarnation %#x", holder, branch.Incarnation)}, nil
+		}
+		return s.findLostVersion(meta, rpc.Cursor{Incarnation: branch.Incarnation, Version: branch.Version}, holder)
+	})
+}
+
+// checkMarks records what find still reports after a read barrier, before which the member may only be lagging.
+func (s *State) checkMarks(ctx context.Context, find func(state.Meta) (*rpc.Rollback, error)) error {
+	found, err := find(s.GetMeta())
+	if found != nil && err == nil {
+		if err = s.Group.AwaitReadBarrier(ctx); err == nil {
+			found, err = find(s.GetMeta())
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("check marks: %w", err)
+	}
+	if found == nil {
+		return s.CheckHistory()
+	}
+	s.rollback.Store(found)
+	s.HistorySignal.Notify()
+	return newRollbackError(found)
+}
+
+func (s *State) findLostVersion(meta state.Meta, mark rpc.Cursor, holder string) (_ *rpc.Rollback, err error) {
+	if mark.Incarnation != meta.Incarnation {
+		return nil, nil
+	}
+	isLost := mark.Version > meta.Version
+	if 0 < mark.Version && mark.Version < meta.EpochStart {
+		err = s.View(func(view state.View) error {
+			isLost, err = view.IsVersionSkipped(mark.Version)
+			return err
+		})
+	}
+	if !isLost || err != nil {
+		return nil, err
+	}
+	return &rpc.Rollback{Incarnation: meta.Incarnation, Evidence: fmt.Sprintf("%s has seen version %d, which is not in this history", holder, mark.Version)}, nil
+}
+
+// GetRollback returns this member's finding about the current incarnation, or nil.
+func (s *State) GetRollback() *rpc.Rollback {
+	if found := s.rollback.Load(); found != nil && found.Incarnation == s.GetMeta().Incarnation {
+		return found
+	}
+	return nil
+}
+
+// CheckHistory returns an error if the member knows that the current incarnation was rolled back or replaced.
+func (s *State) CheckHistory() error {
+	if s.GetMeta().IsReplaced {
+		return state.ErrReplaced
+	}
+	if found := s.GetRollback(); found != nil {
+		return newRollbackError(found)
+	}
+	return nil
+}
+
+func newRollbackError(found *rpc.Rollback) error {
+	return rpc.Errorf(rpc.CodeUnavailable, "directory %#x is out of date: %s", found.Incarnation, found.Evidence)
+}
+
+// IsVerified reports whether the member has checked the marks since its start and the last possible branch.
+func (s *State) IsVerified() bool {
+	latest := s.verification.Load()
+	return latest.isDone && latest.branchTerm == s.Group.GetStatus().BranchTerm
+}
+
+// SetVerified takes the BranchTerm from before the check of the marks.
+func (s *State) SetVerified(branchTerm uint64) {
+	close(s.verification.Swap(&verification{isDone: true, branchTerm: branchTerm, superseded: make(chan struct{})}).superseded)
+}
+
+// AwaitVerification waits until IsVerified holds.
+func (s *State) AwaitVerification(ctx context.Context) error {
+	for latest := s.verification.Load(); !s.IsVerified(); latest = s.verification.Load() {
+		s.HistorySignal.Notify()
+		select {
+		case <-latest.superseded:
+		case <-ctx.Done():
+			return fmt.Errorf("member is checking whether the directory was rolled back: %w", context.Cause(ctx))
+		}
+	}
+	return nil
+}

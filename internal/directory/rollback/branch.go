@@ -1,0 +1,58 @@
+package rollback
+
+import (
+	"context"
+	"slices"
+
+	"github.com/mipic/haystore/internal/consensus"
+	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+const maxPageBytes = 512 << 10
+
+// mergeBranch gives the leader all facts of this member, which may hold the last copy of some, and then discards the
+// member's state. The leader refuses the first, empty page unless the member has diverged.
+func (g *Guard) mergeBranch(ctx context.Context, appliedIndex uint64) error {
+	request := rpc.MergeBranchRequest{Member: g.MemberName, Branch: g.State.GetMeta().GetIdentity()}
+	for position := (rpc.ScanPosition{}); ; {
+		if _, err := callDirectory(ctx, rpc.MergeBranch, g.Directory, request); err != nil {
+			return err
+		}
+		if position.Complete {
+			return g.State.Group.DiscardState(ctx, appliedIndex)
+		}
+		err := g.State.View(func(view state.View) (err error) {
+			request.Facts, position, err = view.ReadScanPage(position, maxPageBytes)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// MergeBranch serves rpc.MergeBranch.
+func MergeBranch(ctx context.Context, local *replicated.State, request rpc.MergeBranchRequest) error {
+	// A deposed leader may be the one that has diverged.
+	if err := local.Group.AwaitReadBarrier(ctx); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(local.Group.GetStatus().Members, func(member consensus.MemberStatus) bool {
+		return member.Name == request.Member && member.Diverged
+	}) {
+		return rpc.Errorf(rpc.CodeConflict, "member %q has not diverged", request.Member)
+	}
+	if err := local.CheckBranchMarks(ctx, request.Branch, "member "+request.Member); err != nil {
+		return err
+	}
+	if err := state.ValidateTombstones(request.Facts.Tombstones); err != nil {
+		return err
+	}
+	facts, err := local.SelectNewFacts(request.Facts)
+	if err == nil && (request.Facts.IsEmpty() || !facts.IsEmpty()) { // the first page commits the keys
+		_, err = local.Propose(ctx, state.MergeBranch{Branch: request.Branch, Facts: facts})
+	}
+	return err
+}

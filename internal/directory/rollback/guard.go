@@ -1,0 +1,125 @@
+// Package rollback lets a directory find out that it has lost committed state, or has been replaced.
+//
+// The evidence is a mark: a version that the other site, a store or a diverged member has seen, and that the
+// directory's history lacks. Package replicated checks each mark that arrives. A Guard runs on every member. It fetches
+// the other site's marks before the member grants anything, and passes a finding to the leader.
+package rollback
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+const (
+	// markTimeout is how long a member waits for the other site's marks before it grants without them. The running
+	// stores send theirs with several heartbeats meanwhile.
+	markTimeout = 5 * time.Second
+	// pollInterval separates the calls to the other site of a member that has a leader and is verified.
+	pollInterval = 10 * time.Second
+	stepInterval = time.Second
+)
+
+// Guard is the part of one member that acts on marks. Its exported fields are set before Run.
+type Guard struct {
+	State                    *replicated.State
+	MemberName               string
+	Directory, PeerDirectory *rpc.DirectoryClient
+	// SetPeerCursor gets the position up to which this directory has the other site's tombstones.
+	SetPeerCursor func(rpc.Cursor)
+	Logger        *slog.Logger
+
+	// peer is the other site's latest answer.
+	peer     rpc.DescribeDirectoryResponse
+	polledAt time.Time
+}
+
+// Run returns nil when ctx ends, and state.ErrReplaced once the member has to stop for good.
+func (g *Guard) Run(ctx context.Context) error {
+	for ; ctx.Err() == nil; g.State.HistorySignal.Wait(ctx, stepInterval) {
+		var err error
+		switch status, found := g.State.Group.GetStatus(), g.State.GetRollback(); {
+		case g.State.GetMeta().IsReplaced:
+			return state.ErrReplaced
+		case status.Leader == "":
+			err = g.assistRecovery(ctx)
+		case found != nil:
+			_, err = callDirectory(ctx, rpc.ReportRollback, g.Directory, *found)
+		case !g.State.IsVerified():
+			err = g.verifyHistory(ctx)
+		case time.Since(g.polledAt) >= pollInterval:
+			_ = g.fetchPeer(ctx, markTimeout) // the sender logs an outage
+			err = g.checkPeer(ctx)
+		}
+		if err != nil {
+			g.Logger.Debug("check for a rollback is incomplete", "error", err)
+		}
+	}
+	return nil
+}
+
+func callDirectory[Request, Response any](ctx context.Context, method rpc.Method[Request, Response], directory *rpc.DirectoryClient, request Request) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, markTimeout)
+	defer cancel()
+	return method.CallDirectory(ctx, directory, request)
+}
+
+func (g *Guard) fetchPeer(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	g.polledAt = time.Now()
+	response, err := rpc.DescribeDirectory.CallDirectory(ctx, g.PeerDirectory, g.State.GetMeta().Incarnation)
+	if err == nil {
+		g.peer = response
+	}
+	return err
+}
+
+// checkPeer checks the latest answer, however old it is.
+func (g *Guard) checkPeer(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, markTimeout)
+	defer cancel()
+	err := g.State.CheckPeerMarks(ctx, g.peer.Identity)
+	if err == nil && g.peer.Confirmed.Version > 0 {
+		g.SetPeerCursor(g.peer.Confirmed)
+	}
+	return err
+}
+
+// verifyHistory lets the member grant, unless a mark arrives in time that the directory lacks.
+func (g *Guard) verifyHistory(ctx context.Context) error {
+	barrierCtx, cancel := context.WithTimeout(ctx, markTimeout)
+	defer cancel()
+	if err := g.State.Group.AwaitReadBarrier(barrierCtx); err != nil {
+		return err
+	}
+	branchTerm := g.State.Group.GetStatus().BranchTerm
+	if err := g.fetchPeer(ctx, markTimeout); err != nil && ctx.Err() == nil && g.State.GetMeta().IsImported() {
+		g.Logger.Warn("the other site does not answer; relying on the stores to reveal a rollback of this directory", "error", err)
+		wakeup.Sleep(ctx, markTimeout-time.Since(g.polledAt))
+	}
+	if err := g.checkPeer(ctx); err != nil || ctx.Err() != nil {
+		return err
+	}
+	g.State.SetVerified(branchTerm)
+	return nil
+}
+
+// assistRecovery takes the steps that can give a member without a leader one.
+func (g *Guard) assistRecovery(ctx context.Context) error {
+	// The other site's marks reveal whatever a bare quorum has lost, and its state restores that.
+	if g.fetchPeer(ctx, stepInterval) == nil && g.peer.Identity.IsImported {
+		if err := g.State.Group.PermitQuorumRecovery(ctx); err != nil {
+			return err
+		}
+	}
+	if status := g.State.Group.GetStatus(); status.Leader == "" && !status.Recovering && g.State.GetMeta().Incarnation != 0 {
+		return g.mergeBranch(ctx, status.AppliedIndex)
+	}
+	return nil
+}

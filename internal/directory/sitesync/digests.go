@@ -1,0 +1,121 @@
+package sitesync
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+// Each leader compares its tombstones with the other site's, one page per digestInterval, and sends those of the volumes
+// that differ. That repairs a loss which no mark has revealed.
+const (
+	digestInterval = 5 * time.Second
+	// A page ends at either limit. A pass over 10 million volumes, or 4 billion tombstones, takes 3.4 hours at most.
+	maxDigestVolumes    = 4096
+	maxDigestTombstones = 1 << 21
+)
+
+// compareTombstones makes passes until ctx ends. It starts at a random volume, so that frequent elections spare none.
+func (s *Sender) compareTombstones(ctx context.Context, peer rpc.PeerIdentity) {
+	meta := s.local.GetMeta()
+	start := cluster.NewVolumeID(meta.Keys[rand.N(len(meta.Keys))].GetIncarnation(), rand.N(meta.VolumeCounter+1))
+	for wakeup.Sleep(ctx, digestInterval); ctx.Err() == nil; wakeup.Sleep(ctx, digestInterval) {
+		if next, err := s.comparePage(ctx, peer, start); err == nil {
+			start = next
+		} else {
+			s.logger.Debug("cannot compare tombstones with the other site", "start", start, "error", err)
+		}
+	}
+}
+
+// comparePage returns the start of the next page, which is zero after the last.
+func (s *Sender) comparePage(ctx context.Context, peer rpc.PeerIdentity, start cluster.VolumeID) (next cluster.VolumeID, err error) {
+	// One view serves all steps, and its outbox is confirmed first, so that no delete in transit counts as missing.
+	err = s.local.View(func(view state.View) error {
+		var digests []rpc.TombstoneDigest
+		if digests, next, err = readDigests(view, start); err != nil || len(digests) == 0 {
+			return err
+		}
+		meta, err := view.GetMeta()
+		if err == nil {
+			err = s.AwaitConfirmation(ctx, meta.OutboxEnd)
+		}
+		if err != nil {
+			return err
+		}
+		callCtx, cancel := context.WithTimeout(ctx, digestInterval)
+		defer cancel()
+		differing, err := rpc.CompareTombstones.CallDirectory(callCtx, s.peer, digests)
+		if err != nil {
+			return err
+		}
+		return s.resendTombstones(ctx, peer, view, differing)
+	})
+	return next, err
+}
+
+// readDigests omits the volumes without tombstones, of which the other site can lack none.
+func readDigests(view state.View, start cluster.VolumeID) (digests []rpc.TombstoneDigest, next cluster.VolumeID, _ error) {
+	ids, err := view.ListVolumeIDs(start, maxDigestVolumes+1)
+	if err != nil {
+		return nil, 0, err
+	}
+	var totalCount uint64
+	for index, id := range ids {
+		if index == maxDigestVolumes || totalCount >= maxDigestTombstones {
+			return digests, id, nil
+		}
+		digest, tombstoneCount, err := view.DigestTombstones(id)
+		if err != nil {
+			return nil, 0, err
+		}
+		if totalCount += tombstoneCount; tombstoneCount > 0 {
+			digests = append(digests, digest)
+		}
+	}
+	return digests, 0, nil
+}
+
+func (s *Sender) resendTombstones(ctx context.Context, peer rpc.PeerIdentity, view state.View, volumes []cluster.VolumeID) error {
+	for len(volumes) > 0 {
+		request := rpc.PushFactsRequest{IsRepair: true}
+		for byteCount := 0; len(volumes) > 0 && byteCount < maxPushBytes; volumes = volumes[1:] {
+			tombstones, err := view.GetTombstones(volumes[0], 0)
+			if err != nil {
+				return err
+			}
+			set := rpc.TombstoneSet{Volume: volumes[0], Bitmap: rpc.EncodeBitmap(tombstones)}
+			request.Facts.Tombstones, byteCount = append(request.Facts.Tombstones, set), byteCount+len(set.Bitmap)
+		}
+		if _, err := s.pushFactsTo(ctx, peer, request); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CompareTombstones serves rpc.CompareTombstones.
+func CompareTombstones(local *replicated.State, digests []rpc.TombstoneDigest) (differing []cluster.VolumeID, err error) {
+	if len(digests) > maxDigestVolumes {
+		return nil, rpc.Errorf(rpc.CodeInvalid, "request has %d digests, the limit is %d", len(digests), maxDigestVolumes)
+	}
+	err = local.View(func(view state.View) error {
+		for _, remote := range digests {
+			own, _, err := view.DigestTombstones(remote.Volume)
+			if err != nil {
+				return err
+			}
+			if own != remote {
+				differing = append(differing, remote.Volume)
+			}
+		}
+		return nil
+	})
+	return differing, err
+}
