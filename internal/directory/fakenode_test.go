@@ -197,7 +197,9 @@ func (c *testCluster) canSupply(job rpc.Job) bool {
 	fragmentCounts := map[cluster.JobID]int{}
 	for _, source := range job.Sources {
 		file, exists := c.disks[source.Report.Disk][source.Report.Info.Copy]
-		isHolder := func(n *fakeNode) bool { return n.isRunning && n.node.Endpoint == source.Endpoint }
+		isHolder := func(n *fakeNode) bool {
+			return n.isRunning && n.node.Endpoint == source.Endpoint && n.disk == file.Disk
+		}
 		if !exists || file.Damaged || !slices.ContainsFunc(c.sites[source.Endpoint.Site].nodes, isHolder) {
 			continue
 		}
