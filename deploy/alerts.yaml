@@ -105,6 +105,12 @@ groups:
         annotations:
           summary: Directory member {{ $labels.instance }} has {{ $value | humanize1024 }}B of disk space left.
           description: A member exits when its disk is full, and all five store the same. Delete nothing inside data_dir.
+      - alert: HaystoreDirectoryStateDiffers
+        expr: haystore_directory_state_comparisons_total{result="different"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The state of directory member {{ $labels.member }} differs from that of {{ $labels.instance }}.
+          description: docs/upgrades.md says how to replace the member that is in the minority.
       - alert: HaystoreNodesUnhealthy
         expr: max by (site, health) (haystore_directory_nodes{health!="healthy"}) > 0
         for: 30m

@@ -24,6 +24,8 @@ type Site struct {
 	Error     string    `json:"error,omitempty"`
 	Directory Directory `json:"directory"`
 	Link      Link      `json:"link"`
+	// ClusterVersion is the progress of an upgrade.
+	ClusterVersion rpc.SiteVersions `json:"cluster_version"`
 	// UploadProblem says why the site cannot place its copies of a new volume.
 	UploadProblem string `json:"upload_problem,omitempty"`
 	// MassFailure is set while so many nodes are failing that their repair is paused.
@@ -55,9 +57,10 @@ type Directory struct {
 
 // Member is a directory member. One that has never answered is named by its address.
 type Member struct {
-	Name    string      `json:"name"`
-	Address string      `json:"address"`
-	State   MemberState `json:"state"`
+	Name    string        `json:"name"`
+	Address string        `json:"address"`
+	State   MemberState   `json:"state"`
+	Version cluster.Build `json:"version,omitzero"`
 }
 
 // MemberState is a member's role in its Raft group.
@@ -146,10 +149,11 @@ func (v Verdict) IsHealthy() bool { return v.Health == cluster.Healthy.String() 
 
 // Node is a node and its latest heartbeat.
 type Node struct {
-	Name    string `json:"name"`
-	Machine string `json:"machine"`
-	Rack    string `json:"rack,omitempty"`
-	URL     string `json:"url,omitempty"`
+	Name    string        `json:"name"`
+	Machine string        `json:"machine"`
+	Rack    string        `json:"rack,omitempty"`
+	URL     string        `json:"url,omitempty"`
+	Version cluster.Build `json:"version,omitzero"`
 	Verdict
 	Draining            bool    `json:"draining"`
 	HeartbeatAgeSeconds float64 `json:"heartbeat_age_seconds"`
@@ -183,7 +187,7 @@ func convertSite(site rpc.SiteStatus) Site {
 			Running: jobs.RunningCounts, Backlog: jobs.BacklogCounts, Oldest: []Job{},
 			Completed: jobs.CompletedCount, Failed: jobs.FailedCount, LastFailure: jobs.LastFailure,
 		},
-		Nodes: []Node{},
+		Nodes: []Node{}, ClusterVersion: site.Versions,
 	}
 	for _, job := range jobs.Running {
 		converted.Jobs.Oldest = append(converted.Jobs.Oldest, Job{
@@ -213,7 +217,7 @@ func convertDirectory(leader rpc.MemberStatus) Directory {
 		case !member.Voter:
 			state = MemberLearner
 		}
-		directory.Members = append(directory.Members, Member{Name: member.Name, Address: member.Address, State: state})
+		directory.Members = append(directory.Members, Member{Name: member.Name, Address: member.Address, State: state, Version: member.Build})
 	}
 	return directory
 }
@@ -221,7 +225,7 @@ func convertDirectory(leader rpc.MemberStatus) Directory {
 func convertNode(node rpc.NodeStatus) Node {
 	converted := Node{
 		Name: node.Node.Name, Machine: node.Node.Machine, Rack: node.Node.Rack, URL: node.Node.URL, Verdict: convertVerdict(node.Verdict),
-		Draining: node.Draining, HeartbeatAgeSeconds: node.HeartbeatAge.Seconds(), Usage: Usage(node.Usage),
+		Draining: node.Draining, HeartbeatAgeSeconds: node.HeartbeatAge.Seconds(), Usage: Usage(node.Usage), Version: node.Build,
 	}
 	// A silent node's last report no longer describes the present.
 	const maxReportAge = 3 * rpc.HeartbeatInterval

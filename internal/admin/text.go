@@ -42,6 +42,7 @@ func (s Status) WriteText(output io.Writer) error {
 		}
 		table.AddRow(cells...)
 	}
+	addUpgradeObstacles(table, s.Sites)
 	addUnhealthyParts(table, slices.Concat(s.Summary.Unhealthy, s.Summary.Warnings))
 	addJobs(table, s.Sites)
 	return table.Flush()
@@ -61,6 +62,7 @@ var siteRows = []struct {
 		}
 		return formatCounts(counts)
 	}},
+	{"version", describeVersions},
 	{"space", func(s Site) string {
 		return FormatBytes(s.StoredBytes) + " sealed, " + FormatBytes(s.FreeBytes) + " free"
 	}},

@@ -29,6 +29,13 @@ func EncodeAtVersion(value any, version cluster.Version) ([]byte, error) {
 	return cbor.Marshal(clone.Interface())
 }
 
+// ClearNewerFields zeroes the fields within *pointer that were added after version.
+func ClearNewerFields(pointer any, version cluster.Version) {
+	if version < cluster.NewestVersion {
+		clearNewerFields(reflect.ValueOf(pointer), version)
+	}
+}
+
 func clearNewerFields(value reflect.Value, version cluster.Version) {
 	switch value.Kind() {
 	case reflect.Pointer:

@@ -25,6 +25,7 @@ import (
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/rollback"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/directory/statecheck"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -59,6 +60,8 @@ type Directory struct {
 	leases  *leases.Table
 	feed    *routeFeed
 	metrics *metrics
+	// checker compares the members' states.
+	checker *statecheck.Checker
 	// leader is set while this member leads.
 	leader atomic.Pointer[leader]
 }
@@ -97,6 +100,7 @@ func Open(options Options) (*Directory, error) {
 	}
 	d := &Directory{options: options, state: local, leases: leases.NewTable(local), feed: newRouteFeed(local)}
 	d.metrics = newMetrics(d)
+	d.checker = statecheck.NewChecker(local, options.Client, options.Logger, options.Registerer)
 	d.leases.HandleChanges(state.Changes{Meta: local.GetMeta()}) // grants have a cursor before the first command
 	local.AddObserver(d.leases)
 	local.AddObserver(d.feed)
@@ -105,6 +109,7 @@ func Open(options Options) (*Directory, error) {
 
 // RegisterHandlers adds the member's methods to server.
 func (d *Directory) RegisterHandlers(server *rpc.Server) {
+	d.checker.RegisterHandlers(server)
 	d.state.Group.RegisterHandlers(server)
 	rpc.Handle(server, rpc.RenewLease, d.leases.RenewLease)
 	rpc.Handle(server, rpc.AwaitTombstones, d.leases.AwaitTombstones)

@@ -66,6 +66,7 @@ func (d *Directory) leadTerm(term context.Context) {
 	loops.Go(func() { l.Fleet.Run(term, l.GetListener()) })
 	loops.Go(func() { l.upgrades.Run(term) })
 	loops.Go(l.runWhenUpgraded(beginEpoch))
+	loops.Go(l.runWhenUpgraded(func() { d.checker.Run(term) }))
 	loops.Go(l.runWhenUpgraded(l.Scheduler.Run))
 	loops.Go(func() { l.auditor.Run(term) })
 	loops.Go(l.commitDeletes)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/codec"
 	"github.com/mipic/haystore/internal/directory/upgrade"
 	"github.com/mipic/haystore/internal/rpc"
 )
@@ -39,7 +40,7 @@ func (l *leader) checkVersionGate(method string) error {
 	if l.state.GetMeta().ClusterVersion >= cluster.OldestWritableVersion || slices.Contains(ungatedMethods, method) {
 		return nil
 	}
-	return rpc.Errorf(rpc.CodeUnavailable, "the upgrade to cluster version %d is not complete", cluster.OldestWritableVersion)
+	return rpc.Errorf(rpc.CodeUpgradePending, "the upgrade to cluster version %d is not complete", cluster.OldestWritableVersion)
 }
 
 // runWhenUpgraded returns a function that runs loop once the cluster version allows it and the member has checked for a
@@ -60,6 +61,7 @@ func (l *leader) serveHeartbeat(ctx context.Context, request rpc.HeartbeatReques
 		return rpc.HeartbeatResponse{}, err
 	}
 	version := l.state.GetMeta().ClusterVersion
+	codec.ClearNewerFields(&request, version) // the registration would otherwise always differ from the committed one
 	response, err := l.HandleHeartbeat(ctx, request)
 	if response.ClusterVersion = version; version < cluster.OldestWritableVersion {
 		response.InventoryNeeded, response.Remove = nil, nil

@@ -63,7 +63,7 @@ func (h *heartbeater) run(ctx context.Context) error {
 }
 
 func (h *heartbeater) sendHeartbeat(ctx context.Context) error {
-	request := rpc.HeartbeatRequest{Node: h.node}
+	request := rpc.HeartbeatRequest{Node: h.node, Build: cluster.GetBuild()}
 	for _, fillReport := range h.reporters {
 		fillReport(&request)
 	}

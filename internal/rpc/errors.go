@@ -29,6 +29,8 @@ const (
 	CodeNoSpace
 	// CodeBusy means that a read would have waited for a disk for longer than its MaxWait, and was not started.
 	CodeBusy
+	// CodeUpgradePending means that the call needs a cluster version that is not committed yet.
+	CodeUpgradePending
 )
 
 // Error is a failure whose code survives the transport.

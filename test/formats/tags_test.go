@@ -18,9 +18,9 @@ import (
 
 // listCBORTypes returns every type that is sent or stored as CBOR, by a name that is independent of its Go name.
 func listCBORTypes() map[string]reflect.Type {
-	types := map[string]reflect.Type{}
+	types := map[string]reflect.Type{"file/routes": reflect.TypeFor[rpc.FollowRoutesResponse]()}
 	for _, schema := range rpc.ListSchemas() {
-		types["request/"+schema.Name], types["response/"+schema.Name] = schema.Request, schema.Response
+		types["rpc/"+schema.Name+" request"], types["rpc/"+schema.Name+" response"] = schema.Request, schema.Response
 	}
 	for prefix, group := range map[string]map[string]reflect.Type{
 		"command/": state.CommandTypes, "state/": state.RecordTypes, "consensus/": consensus.RecordTypes,

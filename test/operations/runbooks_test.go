@@ -1,7 +1,6 @@
 package operations
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -10,7 +9,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -19,7 +17,6 @@ import (
 
 	"github.com/mipic/haystore/internal/admin"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/clusterfile"
 	"github.com/mipic/haystore/internal/history"
 	"github.com/mipic/haystore/test/harness"
 )
@@ -156,32 +153,9 @@ func TestRunbookReplaceDirectoryMember(t *testing.T) {
 
 func TestRunbookRollingRestart(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{NodesPerSite: 4})
-	shell := c.GetShell()
 	c.WaitUntilRecovered()
 	firstIndex := len(c.GetEvents())
-	// The load stands for a load balancer, from which a node is withdrawn before it stops.
-	restartUnderLoad := func(servingIndex int, listRestarted func(clusterfile.Site) []clusterfile.Process) {
-		ctx, cancel := context.WithCancel(t.Context())
-		var load sync.WaitGroup
-		defer load.Wait()
-		defer cancel()
-		urls := [][]string{{c.Sites[0].Nodes[servingIndex].URL}, {c.Sites[1].Nodes[servingIndex].URL}}
-		load.Go(func() {
-			c.Client.RunLoad(ctx, history.Load{Sites: urls, Seed: c.LastSeed.Add(1), RequestsPerSecond: 60, MaxLiveBytes: 64 << 20})
-		})
-		c.WaitUntilUploaded(5)
-		for _, site := range c.Sites {
-			for _, process := range listRestarted(site) {
-				shell.RunCommand("admin", "safe-to-restart", process.Name, "--wait")
-				c.Logf("restarting %s", process.Name)
-				c.RestartProcess(process)
-			}
-		}
-	}
-	restartUnderLoad(0, func(site clusterfile.Site) []clusterfile.Process {
-		return slices.Concat(site.Directory, site.Nodes[1:])
-	})
-	restartUnderLoad(1, func(site clusterfile.Site) []clusterfile.Process { return site.Nodes[:1] })
+	c.RestartAllUnderLoad(func() {}, func() {})
 	c.RequireNoFailedRequests(firstIndex)
 	c.VerifyAllObjects()
 }

@@ -17,6 +17,8 @@ import (
 // Changes tells the member's in-memory structures what a command wrote.
 type Changes struct {
 	Meta Meta
+	// Digest is set by HashRange.
+	Digest *Digest
 	// PreviousVersion is Meta.Version before the command.
 	PreviousVersion uint64
 	Nodes           []Node
