@@ -111,6 +111,12 @@ groups:
         annotations:
           summary: The state of directory member {{ $labels.member }} differs from that of {{ $labels.instance }}.
           description: docs/upgrades.md says how to replace the member that is in the minority.
+      - alert: HaystorePanic
+        expr: sum by (site, scope) (increase(haystore_panics_total[1h]) > 0 or (haystore_panics_total unless haystore_panics_total offset 1h))
+        labels: {severity: warning}
+        annotations:
+          summary: A bug has ended requests or jobs of site {{ $labels.site }} in {{ $labels.scope }}.
+          description: The logs have the stacks, under "recovered from a panic".
       - alert: HaystoreNodesUnhealthy
         expr: max by (site, health) (haystore_directory_nodes{health!="healthy"}) > 0
         for: 30m

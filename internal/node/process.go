@@ -17,6 +17,7 @@ import (
 	"github.com/mipic/haystore/internal/auth"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/panics"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -63,6 +64,7 @@ func openProcess(config ProcessConfig, role identity.Role, logger *slog.Logger) 
 		},
 	))
 	p.registerBuildInfo()
+	p.registry.MustRegister(panics.Counter)
 	if p.rpcListener, err = net.Listen("tcp", config.RPCListen); err != nil {
 		return nil, fmt.Errorf("rpc_listen: %w", err)
 	}
@@ -118,6 +120,7 @@ func (p *process) newOperatorMux(isReady func() bool) *http.ServeMux {
 }
 
 func (p *process) listCommonTasks() stage {
+	slog.SetDefault(p.logger) // for package panics
 	p.logger.Debug("serving internal calls", "methods", p.server.ListMethods())
 	return stage{
 		adaptLoop(func(ctx context.Context) { p.server.Serve(ctx, p.rpcListener) }),
