@@ -98,6 +98,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The directory of site {{ $labels.site }} has {{ $value }} of 5 voters.
+      - alert: HaystoreDirectoryLostState
+        expr: sum by (site) (increase(haystore_directory_rollbacks_total[1h]) + increase(haystore_directory_repaired_tombstone_sets_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The directory of site {{ $labels.site }} had lost committed state, and restores it from the other site.
+          description: Find the members that returned with old disks, and take a new backup.
       - alert: HaystoreDirectoryDiskFilling
         expr: haystore_consensus_disk_free_bytes < 2 * haystore_consensus_stored_bytes + 4 * 2^30
         for: 5m

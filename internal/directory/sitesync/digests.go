@@ -16,7 +16,7 @@ import (
 // that differ. That repairs a loss which no mark has revealed.
 const (
 	digestInterval = 5 * time.Second
-	// A page ends at either limit. A pass over 10 million volumes, or 4 billion tombstones, takes 3.4 hours at most.
+	// A page ends at either limit. A pass over 10 million volumes, or 5 billion tombstones, takes 3.4 hours.
 	maxDigestVolumes    = 4096
 	maxDigestTombstones = 1 << 21
 )
