@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 	"github.com/stretchr/testify/require"
@@ -195,12 +196,13 @@ func (c benchCluster) reportFalseAlarms(start time.Time) {
 
 // sumMetric adds up a counter over the running nodes. With labelValues, it takes only the series that have one of them.
 func (c benchCluster) sumMetric(name string, labelValues ...string) (sum float64) {
+	isSelected := func(label *dto.LabelPair) bool { return slices.Contains(labelValues, label.GetValue()) }
 	for _, url := range slices.Concat(c.ListLiveURLs()...) {
 		parser := expfmt.NewTextParser(model.UTF8Validation)
 		families, err := parser.TextToMetricFamilies(strings.NewReader(string(c.FetchAsAdmin(url + "/metrics"))))
 		require.NoError(c.b, err)
 		for _, metric := range families[name].GetMetric() {
-			if len(labelValues) == 0 || slices.Contains(labelValues, metric.GetLabel()[0].GetValue()) {
+			if len(labelValues) == 0 || slices.ContainsFunc(metric.GetLabel(), isSelected) {
 				sum += metric.GetCounter().GetValue()
 			}
 		}

@@ -2,7 +2,7 @@
 //
 // A Generator draws operations from a workload (workload.go), sends them to a Target through a router (router.go)
 // on a minimal HTTP client (transport.go), checks the answers (operations.go) and records a Result (result.go).
-// It never retries: a failed request counts as a miss in every percentile.
+// By default it never retries. A failed request counts as a miss in every percentile.
 package bench
 
 import (
@@ -81,6 +81,8 @@ type Config struct {
 	Warmup      time.Duration `json:"warmup_ns"`
 	Duration    time.Duration `json:"duration_ns"`
 	Timeout     time.Duration `json:"timeout_ns"`
+	// RetryCount is how often an open loop repeats a failed request, at once.
+	RetryCount int `json:"retry_count,omitempty"`
 	// HealthInterval is the period and the timeout of health checks. With 0, every gateway counts as healthy.
 	HealthInterval time.Duration `json:"health_interval_ns"`
 	// ExcludedURLs are gateways that get no requests.

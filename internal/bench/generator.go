@@ -212,7 +212,7 @@ func (g *Generator) runOpenLoop(ctx context.Context, rate float64, recorder *rec
 			tasks.Go(func() {
 				defer inFlightCount.Add(-1)
 				lag := time.Since(start)
-				recorder.recordOutcome(op.class, start, lag, g.executeOperation(op))
+				recorder.recordOutcome(op.class, start, lag, g.executeWithRetries(op))
 			})
 		}
 	}

@@ -22,6 +22,14 @@ type outcome struct {
 	isCold     bool
 }
 
+func (g *Generator) executeWithRetries(op operation) outcome {
+	for retryCount := 0; ; retryCount++ {
+		if result := g.executeOperation(op); result.err == nil || errors.Is(result.err, ErrWrongAnswer) || retryCount >= g.config.RetryCount {
+			return result
+		}
+	}
+}
+
 func (g *Generator) executeOperation(op operation) outcome {
 	switch op.class {
 	case ImageUpload, ClipUpload:

@@ -1,0 +1,131 @@
+package test
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/mipic/haystore/internal/bench"
+	"github.com/mipic/haystore/internal/history"
+	"github.com/mipic/haystore/test/harness"
+)
+
+const (
+	slowClientCount    = 1000
+	slowClipSize       = 4_000_000
+	slowBytesPerSecond = 50_000
+)
+
+// slowReader limits a transfer to slowBytesPerSecond.
+type slowReader struct{ source io.Reader }
+
+func (r slowReader) Read(destination []byte) (int, error) {
+	count, err := r.source.Read(destination[:min(len(destination), slowBytesPerSecond/5)])
+	time.Sleep(time.Duration(count) * time.Second / slowBytesPerSecond)
+	return count, err
+}
+
+// phoneClient has a small window and small segments, which keep its kernel from buffering a whole clip.
+var phoneClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: (&net.Dialer{
+	Control: func(_, _ string, raw syscall.RawConn) (err error) {
+		controlErr := raw.Control(func(descriptor uintptr) {
+			err = errors.Join(
+				unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF, 64<<10),
+				unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, 1400),
+			)
+		})
+		return cmp.Or(controlErr, err)
+	},
+}).DialContext}}
+
+// transferSlowly sends one request, and returns the checksum of a successful response's body.
+func (c benchCluster) transferSlowly(method, url string, body io.Reader, length int64) (uint32, error) {
+	request, err := http.NewRequestWithContext(c.b.Context(), method, url, body)
+	if err != nil {
+		return 0, err
+	}
+	request.ContentLength = length
+	request.Header.Set("Authorization", "Bearer "+c.GetDescription().Token)
+	response, err := phoneClient.Do(request)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode/100 != 2 {
+		return 0, fmt.Errorf("%s got status %d", method, response.StatusCode)
+	}
+	return computeChecksum(slowReader{response.Body})
+}
+
+func computeChecksum(source io.Reader) (uint32, error) {
+	hash := crc32.NewIEEE()
+	_, err := io.Copy(hash, source)
+	return hash.Sum32(), err
+}
+
+// BenchmarkSlowClients starts 1,000 uploads and 1,000 downloads of clips at once, each at 50 KB/s, through one gateway
+// with 2 GiB. That gateway also gets the production mix at its rate in the fleet.
+func BenchmarkSlowClients(b *testing.B) {
+	const mixRate, transferTime = 250, slowClipSize / slowBytesPerSecond * time.Second
+	c := startBenchCluster(b, harness.ReleaseBuild, "memory_limit=2GiB", "store.cache_size=64GiB")
+	nodes := c.ListNodes()
+	generator := c.newGenerator(newMixConfig(nodes[1:]...))
+	var clips []history.Event
+	checksums := map[string]uint32{}
+	for range 100 {
+		clip := c.UploadObject(nodes[1].URL, slowClipSize)
+		checksum, err := computeChecksum(clip.Content.NewReader(0, slowClipSize))
+		require.NoError(b, err)
+		clips, checksums[clip.ID] = append(clips, clip), checksum
+	}
+	healthy := generator.runBaseline(mixRate, 4*baselineDuration)
+
+	var failureCount atomic.Int64
+	var transfers errgroup.Group
+	startTransfer := func(transfer func() error) {
+		transfers.Go(func() (err error) {
+			if err = transfer(); err != nil {
+				failureCount.Add(1)
+			}
+			return err
+		})
+	}
+	start := time.Now()
+	for index := range slowClientCount {
+		clip, url := clips[index%len(clips)], nodes[0].URL+"/v1/objects"
+		startTransfer(func() error {
+			_, err := c.transferSlowly(http.MethodPost, url, slowReader{clip.Content.NewReader(0, slowClipSize)}, slowClipSize)
+			return err
+		})
+		startTransfer(func() error {
+			actual, err := c.transferSlowly(http.MethodGet, url+"/"+clip.ID, nil, 0)
+			assert.True(b, err != nil || actual == checksums[clip.ID], "content of %s differs", clip.ID)
+			return err
+		})
+	}
+	loaded := generator.startLoad("with slow clients", mixRate, 0, transferTime-time.Since(start))()
+	if err := transfers.Wait(); err != nil {
+		b.Log("first failure:", err)
+	}
+	b.ReportMetric(time.Since(start).Seconds(), "s-to-last-transfer")
+	b.ReportMetric(float64(failureCount.Load()), "failed-slow-transfers")
+	b.ReportMetric(float64(loaded.MissCount), "failed-other-requests")
+	for name, class := range map[string]bench.Class{"read": bench.ImageRead, "upload": bench.ImageUpload} {
+		b.ReportMetric(float64(healthy.Classes[class].P99), name+"-p99-ms-before")
+		b.ReportMetric(float64(loaded.Classes[class].P99), name+"-p99-ms")
+	}
+	b.ReportMetric(c.readProcessCounter("status", "VmHWM")[0]/1024, "gateway-MiB")
+}
