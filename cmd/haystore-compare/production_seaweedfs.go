@@ -75,7 +75,7 @@ func (s *tieredSeaweedFS) getNodePID(node int) int { return s.target.volumePIDs[
 
 func (s *tieredSeaweedFS) encodeVolumes(ctx context.Context, selection string) error {
 	command := s.deployment.buildCommand(ctx, s.options.peerPath, "-logtostderr", "shell", s.options.getMasterFlag())
-	command.Stdin, command.Stdout = strings.NewReader("lock\nec.encode -diskType=hdd "+selection+"\nunlock\n"), s.deployment.log
+	command.Stdin, command.Stdout = strings.NewReader("lock\nec.encode -diskType=hdd -shardReplicaPlacement=000 "+selection+"\nunlock\n"), s.deployment.log
 	if err := command.Run(); err != nil {
 		return fmt.Errorf("ec.encode %s: %w", selection, err)
 	}
