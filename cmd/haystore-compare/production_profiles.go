@@ -106,7 +106,7 @@ func (p profile) getVolumeSize() units.Bytes {
 
 func (p profile) buildWorkload(seed uint64) bench.Config {
 	config := bench.DefaultConfig()
-	config.Seed, config.Route, config.IsCompressible, config.Concurrency = seed, bench.RouteAny, true, 128
+	config.Seed, config.Route, config.IsCompressible = seed, bench.RouteAny, true
 	config.ColdFraction, config.HotCount, config.MeanBurstLength = p.coldFraction, hotObjectCount, meanBurstLength
 	if p.isReadOnly {
 		config.ReadsPerUpload, config.DeletesPerUpload = bench.OnlyReads, 0

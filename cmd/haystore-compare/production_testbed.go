@@ -22,9 +22,6 @@ const (
 	faultyNode = 3
 	// idleDuration without a large write to a hard disk means that no conversion is pending.
 	idleDuration = 4 * time.Second
-	// Reads at cacheWarmingRate for cacheWarmingDuration bring the popular objects into the caches.
-	cacheWarmingRate     = 4000
-	cacheWarmingDuration = 4 * time.Second
 )
 
 // storageSystem is what differs between the systems of the production benchmark. Nodes are indexed as in diskArray.
@@ -126,7 +123,7 @@ func (t *testbed) stop() {
 // fill at once.
 func (t *testbed) loadRecentData(ctx context.Context) error {
 	if !t.profile.isSteadyState {
-		return t.generator.Preload(ctx, 2*hotObjectCount)
+		return t.generator.Preload(ctx, recentObjectsPerNode*t.getNodeCount()/3) // enough to fill the record caches
 	}
 	nodeCount := t.getNodeCount()
 	for writerCount := 1; writerCount <= nodeCount; writerCount++ {
@@ -175,14 +172,7 @@ func (t *testbed) prepareRun(ctx context.Context, rate float64, duration time.Du
 	if err := t.loadRecentData(ctx); err != nil {
 		return fmt.Errorf("load recent data: %w", err)
 	}
-	t.generator.SetMode(bench.ModeRead)
-	defer t.generator.SetMode(bench.ModeMix)
-	t.generator.SetWindow(0, cacheWarmingDuration)
-	result, err := t.generator.Run(ctx, cacheWarmingRate)
-	if err != nil {
-		return err
-	}
-	return result.CheckAnswers()
+	return t.generator.WarmCaches(ctx)
 }
 
 // counters are read at both ends of the measured time.

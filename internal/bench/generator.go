@@ -127,7 +127,20 @@ func (g *Generator) GetLiveBytes() (byteCount int64) {
 // ReadBack reads and verifies every remembered object, and returns their count. It stops at the first failure.
 func (g *Generator) ReadBack(ctx context.Context) (int, error) {
 	objects := g.workload.listObjects()
-	return len(objects), g.runInParallel(ctx, len(objects), func(index int) error {
+	return len(objects), g.readObjects(ctx, objects)
+}
+
+// WarmCaches reads the popular objects often enough to reach nearly every holder.
+func (g *Generator) WarmCaches(ctx context.Context) error {
+	const readsPerObject = 12
+	w := g.workload
+	images := w.images.objects[:min(len(w.images.objects), w.getRankLimit(1-g.config.ClipFraction))]
+	clips := w.clips.objects[:min(len(w.clips.objects), w.getRankLimit(g.config.ClipFraction))]
+	return g.readObjects(ctx, slices.Repeat(slices.Concat(images, clips), readsPerObject))
+}
+
+func (g *Generator) readObjects(ctx context.Context, objects []*object) error {
+	return g.runInParallel(ctx, len(objects), func(index int) error {
 		read := operation{class: ImageRead, object: objects[index], length: objects[index].payload.Size}
 		if read.object.payload.isClip() {
 			read.class = ClipRead
@@ -140,9 +153,6 @@ func (g *Generator) ReadBack(ctx context.Context) (int, error) {
 func (g *Generator) SetWindow(warmup, duration time.Duration) {
 	g.config.Warmup, g.config.Duration = warmup, duration
 }
-
-// SetMode changes the kinds of request of later runs.
-func (g *Generator) SetMode(mode Mode) { g.config.Mode, g.workload.config.Mode = mode, mode }
 
 // ExcludeGateways replaces the set of gateways that get no requests. Health checks override it.
 func (g *Generator) ExcludeGateways(urls []string) {
