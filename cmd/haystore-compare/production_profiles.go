@@ -20,8 +20,8 @@ const (
 
 	// coldObjectsPerDisk is a little less than one volume of images for every two disks.
 	coldObjectsPerDisk = 430
-	// recentObjectsPerNode, in four copies, exceed what a flash disk keeps.
-	recentObjectsPerNode = 1250
+	// recentObjectsPerNode, in four copies, are about what a flash disk keeps.
+	recentObjectsPerNode = 1000
 	hotObjectCount       = 1000
 	meanBurstLength      = 4
 	peakColdFraction     = 0.25

@@ -146,6 +146,10 @@ func (t *testbed) reportDiskWork(r *report, run loadRun) {
 	}
 	if p.isSteadyState {
 		r.addMinimum("scrub MB/s per disk", (run.end.scrubbedBytes-run.start.scrubbedBytes)/diskSeconds/1e6, minScrubShare*scrubBytesPerSecond/1e6)
+		if p.hasFlash {
+			expectedBytes := stripeOverhead * liveShare * float64(uploadedBytes)
+			r.addMinimum("% of arrivals written to stripes", 100*float64(sumWrites(hard).ByteCount)/expectedBytes, 0)
+		}
 		allowedBytes := stripeOverhead * (float64(uploadedBytes)*maxBacklog.Seconds()/seconds + 2*float64(scaledVolumeSize))
 		r.addMaximum("MB of writes deferred past the end", float64(run.deferredBytes)/1e6, allowedBytes/1e6)
 	}

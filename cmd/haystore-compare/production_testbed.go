@@ -22,6 +22,10 @@ const (
 	faultyNode = 3
 	// idleDuration without a large write to a hard disk means that no conversion is pending.
 	idleDuration = 4 * time.Second
+
+	refillStepCount      = 16
+	refillObjectsPerNode = 20
+	refillInterval       = 750 * time.Millisecond
 )
 
 // storageSystem is what differs between the systems of the production benchmark. Nodes are indexed as in diskArray.
@@ -131,6 +135,13 @@ func (t *testbed) loadRecentData(ctx context.Context) error {
 			return err
 		}
 		if err := t.generator.Preload(ctx, 2*recentObjectsPerNode*writerCount/(nodeCount+1)); err != nil {
+			return err
+		}
+	}
+	// So fast a load makes too many volumes leave the flash disks. A slower one refills them.
+	for step := 0; step < refillStepCount && t.profile.hasFlash; step++ {
+		wakeup.Sleep(ctx, refillInterval)
+		if err := t.generator.Preload(ctx, refillObjectsPerNode*nodeCount); err != nil {
 			return err
 		}
 	}
