@@ -42,6 +42,20 @@ groups:
         annotations:
           summary: "{{ $value }} volumes of site {{ $labels.site }} can be read only from the other site."
           description: Run "haystore admin audit". Restart nothing in the other site, and wipe no disk.
+      - alert: HaystoreNeedlesMissing
+        expr: max by (site) (haystore_directory_incomplete_volumes) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} volumes of site {{ $labels.site }} lack objects for which no repair has found a source."
+          description: Run "haystore admin audit". Bring back stopped nodes and old disks, and wipe none. If no source is left, run "haystore admin accept-loss".
+      - alert: HaystoreVolumesUnconfirmed
+        expr: max by (site) (haystore_directory_unconfirmed_volumes) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} volumes of site {{ $labels.site }} may have more objects on a silent node or in an unreadable file."
+          description: Start the nodes that "haystore admin audit" names, or remove them if they are lost.
       - alert: HaystoreVolumesAtRisk
         expr: max by (site) (haystore_directory_short_volumes{redundancy="at_risk"}) > 0
         for: 1h

@@ -42,7 +42,7 @@ func TestCheckerFindsSeededBugs(t *testing.T) {
 			expected: []history.Promise{history.DeleteFinality},
 		},
 		"seal short": {
-			bug:     harness.Mutation{PathPrefix: "internal/gateway/writer/maintenance.go", OldText: "NeedleCount: needleCount}", NewText: "NeedleCount: needleCount - needleCount/4}"},
+			bug:     harness.Mutation{PathPrefix: "internal/gateway/writer/maintenance.go", OldText: "NeedleCount: &needleCount}", NewText: "NeedleCount: new(needleCount - needleCount/4)}"},
 			options: harness.ConversionOptions,
 			scenario: func(c *harness.Cluster) {
 				harness.ConvertVolumes(c)

@@ -86,7 +86,6 @@ func (n *simulatedNode) sendHeartbeats(ctx context.Context) {
 	for ctx.Err() == nil {
 		startedAt := time.Now()
 		if response, err := callDirectory(ctx, n, rpc.Heartbeat, heartbeatTimeout, request); err == nil {
-			request.Removed = response.Remove
 			n.isInventoried.Store(len(response.InventoryNeeded) == 0)
 			for _, disk := range response.InventoryNeeded {
 				if !isQueued[disk] {
@@ -169,6 +168,7 @@ func (n *simulatedNode) deleteObject(ctx context.Context, intendedAt time.Time) 
 func (n *simulatedNode) cycleVolume(ctx context.Context, _ time.Time) {
 	request := rpc.AllocateVolumeRequest{WriterNode: n.node.Name, WriterProcess: n.node.Process}
 	if allocated, err := callDirectory(ctx, n, rpc.AllocateVolume, callTimeout, request); err == nil {
-		_, _ = callDirectory(ctx, n, rpc.SealVolume, callTimeout, rpc.SealVolumeRequest{Volume: allocated.Volume.ID}) // callDirectory records the error
+		seal := rpc.SealVolumeRequest{Volume: allocated.Volume.ID, WriterProcess: allocated.Volume.WriterProcess, NeedleCount: new(cluster.Sequence)}
+		_, _ = callDirectory(ctx, n, rpc.SealVolume, callTimeout, seal) // callDirectory records the error
 	}
 }

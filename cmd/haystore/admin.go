@@ -44,7 +44,7 @@ func newAdminCommand() *cobra.Command {
 		newOperationCommand(flags, rpc.OperationConvert, "Convert sealed volumes from replicas to 4+2 stripes"),
 		newOperationCommand(flags, rpc.OperationCompact, "Rewrite sealed volumes without their deleted objects"),
 		newOperationCommand(flags, rpc.OperationScrub, "Verify the stores that hold the volumes, and repair what is damaged"),
-		newAuditCommand(flags), newListCommand(flags),
+		newAcceptLossCommand(flags), newAuditCommand(flags), newListCommand(flags),
 		newShowNodeCommand(flags), newDrainCommand(flags), newUndrainCommand(flags), newRemoveNodeCommand(flags),
 		newSafeToRestartCommand(flags), newAddMemberCommand(flags), newRemoveMemberCommand(flags),
 	)

@@ -93,6 +93,9 @@ func (v VolumeID) String() string { return formatID(v) }
 // Sequence is a needle's number within its volume, dense from zero. A count of needles has the same type.
 type Sequence uint32
 
+// MaxNeedleCount bounds the needles of one volume.
+const MaxNeedleCount = 1 << 22
+
 // NeedleKey identifies a needle in both sites and in every generation of its volume.
 type NeedleKey struct {
 	Volume   VolumeID `cbor:"Volume"`

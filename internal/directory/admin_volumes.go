@@ -61,6 +61,7 @@ func (l *leader) readVolumeStatus(view state.View, id cluster.VolumeID, includeT
 			owner, _ := topology.FindOwner(stored.Disk)
 			status.Copies = append(status.Copies, rpc.CopyStatus{
 				CopyReport: volume.GetReport(stored), Node: owner.Node.Name, Machine: owner.Node.Machine, Endpoint: owner.Node.Endpoint,
+				Retired: stored.Retired,
 			})
 		}
 	})

@@ -36,7 +36,7 @@ func TestVolumeOfARestartedWriterIsSealedAndShortCopiesAreRepaired(t *testing.T)
 	}
 }
 
-func TestLoneSiteSealsOrElseOnlyReReplicates(t *testing.T) {
+func TestLoneSiteSealsProvisionallyAndRepairs(t *testing.T) {
 	t.Parallel()
 	siteA, siteB := startCluster(t, newTestConfig(), 1, 3)
 	volume := siteA.nodes[0].openVolume(6, 6, 6, 5)
@@ -48,10 +48,7 @@ func TestLoneSiteSealsOrElseOnlyReReplicates(t *testing.T) {
 	wiped.replaceDisk()
 	restarted.startProcess()
 	wiped.startProcess()
-	waittest.WaitUntil(t, "the unsealed volume has two replicas again", func() bool {
-		return len(siteB.listFiles(volume.ID)) == 2 && len(mustCall(siteB, rpc.AuditVolumes, rpc.PageRequest{}).Volumes) == 0
-	})
-	require.False(t, siteB.getVolume(volume.ID).Sealed, "one restarted original and a repair copy prove nothing")
+	require.False(t, siteB.awaitVolume(volume.ID, "replicated").IsLengthConfirmed())
 
 	siteA.nodes[0].stop()
 	siteA.nodes[0].startProcess()
@@ -63,10 +60,21 @@ func TestLoneSiteSealsOrElseOnlyReReplicates(t *testing.T) {
 func TestFinalLengthThatNoCopyReachesIsLowered(t *testing.T) {
 	t.Parallel()
 	siteA, siteB := startCluster(t, newTestConfig(), 1, 2)
-	id := siteA.nodes[0].openVolume(5, 5, 5, 5).ID
-	mustCall(siteA, rpc.SealVolume, rpc.SealVolumeRequest{Volume: id, NeedleCount: 6})
-	require.EqualValues(t, 5, siteA.awaitVolume(id, "replicated").FinalLength)
-	siteB.awaitVolume(id, "replicated")
+	volume := siteA.nodes[0].openVolume(5, 5, 5, 5)
+	mustCall(siteA, rpc.SealVolume, rpc.SealVolumeRequest{Volume: volume.ID, WriterProcess: volume.WriterProcess, NeedleCount: new(cluster.Sequence(6))})
+	require.EqualValues(t, 5, siteA.awaitVolume(volume.ID, "replicated").FinalLength)
+	siteB.awaitVolume(volume.ID, "replicated")
+}
+
+func TestSealNeedsTheWritersIdentityAndACount(t *testing.T) {
+	t.Parallel()
+	site, _ := startCluster(t, newTestConfig(), 1, 2)
+	volume := site.nodes[0].openVolume(5, 5, 5, 5)
+	_, err := callSite(site, rpc.SealVolume, rpc.SealVolumeRequest{Volume: volume.ID, WriterProcess: volume.WriterProcess})
+	require.Equal(t, rpc.CodeInvalid, rpc.GetCode(err))
+	_, err = callSite(site, rpc.SealVolume, rpc.SealVolumeRequest{Volume: volume.ID, WriterProcess: volume.WriterProcess + 1, NeedleCount: new(cluster.Sequence)})
+	require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
+	require.False(t, site.getVolume(volume.ID).Sealed)
 }
 
 // Failure kinds 1 and 18.

@@ -43,6 +43,8 @@ type fakeNode struct {
 	hotVolumes []rpc.VolumeReadRate
 	// interceptJob, if set, runs after a job has built its copies and decides its outcome.
 	interceptJob func(context.Context) error
+	// failsRebuilds makes RebuildFragments fail as it does while a source is silent.
+	failsRebuilds bool
 }
 
 func (s *testSite) addNode() {
@@ -104,6 +106,7 @@ func (n *fakeNode) startProcess() {
 	stopServer := n.network.ServeListener(listener, n.site, identity.Node, func(server *rpc.Server) {
 		rpc.Handle(server, rpc.FenceCopy, n.fenceCopy)
 		rpc.Handle(server, rpc.ConfirmShards, n.confirmShards)
+		n.registerRemovalHandlers(server)
 		rpc.Handle(server, rpc.RunJob, n.runJob)
 		rpc.Handle(server, rpc.ScrubDisks, func(context.Context, rpc.Empty) (rpc.ScrubResult, error) {
 			return rpc.ScrubResult{VerifiedBytes: 1}, nil
@@ -112,10 +115,10 @@ func (n *fakeNode) startProcess() {
 	ctx, cancel := context.WithCancel(context.Background())
 	var loop sync.WaitGroup
 	loop.Go(func() {
-		for removed := []rpc.RemovalOrder(nil); ctx.Err() == nil; wakeup.Sleep(ctx, fakeHeartbeatInterval) {
+		for ; ctx.Err() == nil; wakeup.Sleep(ctx, fakeHeartbeatInterval) {
 			var isPaused bool
 			if n.editLocked(func() { isPaused = n.isPaused }); !isPaused {
-				removed = n.sendHeartbeat(ctx, removed)
+				n.sendHeartbeat(ctx)
 			}
 		}
 	})
@@ -139,22 +142,17 @@ func (n *fakeNode) newHeartbeat() (request rpc.HeartbeatRequest) {
 	return request
 }
 
-// sendHeartbeat returns the removal orders that the next one acknowledges.
-func (n *fakeNode) sendHeartbeat(ctx context.Context, removed []rpc.RemovalOrder) []rpc.RemovalOrder {
+func (n *fakeNode) sendHeartbeat(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	request := n.newHeartbeat()
-	request.Removed = removed
 	response, err := rpc.Heartbeat.CallDirectory(ctx, n.client, request)
 	if err != nil {
-		return removed
+		return
 	}
 	report := rpc.ReportCopiesRequest{Node: request.Node.Name, Process: request.Node.Process, Disk: request.Node.Disks[0], Inventory: len(response.InventoryNeeded) > 0}
 	var eventCount int
 	n.editLocked(func() {
-		for _, order := range response.Remove {
-			delete(n.disks[n.disk], order.Copy)
-		}
 		if report.Copies, eventCount = n.unreported, len(n.unreported); report.Inventory {
 			report.Copies = slices.Collect(maps.Values(n.disks[n.disk]))
 		}
@@ -164,7 +162,6 @@ func (n *fakeNode) sendHeartbeat(ctx context.Context, removed []rpc.RemovalOrder
 			n.editLocked(func() { n.unreported = n.unreported[eventCount:] })
 		}
 	}
-	return response.Remove
 }
 
 // editFile changes and reports a copy. The caller holds the mutex.
@@ -180,16 +177,34 @@ func closeFile(file *rpc.CopyReport) { file.Open = false }
 
 func (n *fakeNode) fenceCopy(_ context.Context, request rpc.FenceRequest) (response rpc.FenceResponse, _ error) {
 	n.editLocked(func() {
-		file, exists := n.editFile(request.Original.Copy, closeFile)
+		file, _ := n.editFile(request.Original.Copy, closeFile)
 		if response.NeedleCount = file.End; request.Original.Process == n.node.Process {
 			response.Testimony = rpc.Authoritative
-		} else if exists {
+		} else if request.Original.Disk == n.disk {
 			response.Testimony = rpc.Restarted
-		} else {
-			response.IsAbsent = request.Original.Disk == n.disk
 		}
 	})
 	return response, nil
+}
+
+func (n *fakeNode) registerRemovalHandlers(server *rpc.Server) {
+	rpc.Handle(server, rpc.VerifyShard, func(context.Context, rpc.ShardAddress) (rpc.Empty, error) { return rpc.Empty{}, nil })
+	rpc.Handle(server, rpc.RemoveShard, func(_ context.Context, request rpc.RemoveShardRequest) (rpc.Empty, error) {
+		n.editLocked(func() { delete(n.disks[n.disk], request.Shard.Copy) })
+		return rpc.Empty{}, nil
+	})
+	rpc.Handle(server, rpc.InspectShard, func(_ context.Context, request rpc.InspectShardRequest) (inspection rpc.ShardInspection, _ error) {
+		held := roaring.New()
+		n.editLocked(func() {
+			if file, exists := n.disks[n.disk][request.Shard.Copy]; exists {
+				if inspection.Report = &file; file.Info.Form != cluster.ParityFragment {
+					held.AddRange(uint64(file.Info.Stripe.Bounds[file.Info.Fragment]), uint64(file.End))
+				}
+			}
+		})
+		inspection.Held, inspection.Excluded = rpc.NewNeedleSet(held), rpc.NewNeedleSet(roaring.Flip(held, 0, cluster.MaxNeedleCount))
+		return inspection, nil
+	})
 }
 
 // canSupply reports whether the sources on running nodes hold every needle. The caller holds the mutex.
@@ -220,6 +235,10 @@ func (n *fakeNode) runJob(ctx context.Context, job rpc.Job) (result rpc.JobResul
 	n.editLocked(func() {
 		if intercept = n.interceptJob; !n.canSupply(job) {
 			err = rpc.Errorf(rpc.CodeCorrupt, "no source has all %d needles", job.NeedleCount)
+			return
+		}
+		if n.failsRebuilds && job.Kind == rpc.RebuildFragments {
+			err = rpc.Errorf(rpc.CodeUnavailable, "no reachable copy has the needle intact")
 			return
 		}
 		result.Copies = statetest.NewJobOutput(job, func(start, end cluster.Sequence) uint32 {
@@ -254,7 +273,7 @@ func (n *fakeNode) openVolume(needleCounts ...cluster.Sequence) cluster.Volume {
 // writeVolume fills a volume with 100 needles and closes it as a writer does.
 func (n *fakeNode) writeVolume() cluster.Volume {
 	volume := n.openVolume(100, 100, 100, 100)
-	mustCall(n.testSite, rpc.SealVolume, rpc.SealVolumeRequest{Volume: volume.ID, NeedleCount: 100})
+	mustCall(n.testSite, rpc.SealVolume, rpc.SealVolumeRequest{Volume: volume.ID, WriterProcess: volume.WriterProcess, NeedleCount: new(cluster.Sequence(100))})
 	for site, originals := range volume.Originals {
 		for _, original := range originals {
 			holder := n.sites[site].findNode(original.Node)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -249,6 +250,7 @@ func (s *testSite) awaitVolume(id cluster.VolumeID, stage string) (volume rpc.Vo
 	nominalCount := map[string]int{"replicated": cluster.ReplicasPerSite, "striped": cluster.StripeFragments}[stage]
 	waittest.WaitUntil(s.t, fmt.Sprintf("volume %s is %s in site %s", id, stage, s.site), func() bool {
 		volume = s.getVolume(id)
+		volume.Copies = slices.DeleteFunc(volume.Copies, func(stored rpc.CopyStatus) bool { return stored.Retired })
 		files, machines := s.listFiles(id), map[string]bool{}
 		for _, stored := range volume.Copies {
 			file, exists := files[stored.Info.Copy]

@@ -90,7 +90,7 @@ func (d *Directory) newLeader(term context.Context) *leader {
 		sender:  sitesync.NewSender(d.state, options.PeerDirectory, options.Logger),
 		deletes: newDeleteQueue(config.DeletesPerSecond),
 		Fleet: fleet.New(fleet.Options{
-			Site: options.Endpoint.Site, Detector: config.Detector, VolumeBytes: int64(config.VolumeSize), RemovalDelay: config.RemovalDelay.Get(),
+			Site: options.Endpoint.Site, Detector: config.Detector, VolumeBytes: int64(config.VolumeSize),
 			State: d.state, Client: options.Client, Peer: options.PeerDirectory, Logger: options.Logger,
 		}),
 	}
@@ -101,7 +101,7 @@ func (d *Directory) newLeader(term context.Context) *leader {
 			ConvertAfter: config.ConvertAfter.Get(), ConvertMaxReadRate: config.ConvertMaxReadRate, ConvertMinBytes: int64(config.ConvertMinSize),
 			CompactGarbageShare: config.CompactGarbageShare, EraseDeadline: config.EraseDeadline.Get(),
 		},
-		SealDelay: config.SealDelay.Get(), MaxOpenDuration: config.MaxOpenDuration.Get(),
+		SealDelay: config.SealDelay.Get(), RemovalDelay: config.RemovalDelay.Get(), MaxOpenDuration: config.MaxOpenDuration.Get(),
 		RebalanceTolerance: config.RebalanceTolerance, JobsPerNode: config.JobsPerNode,
 		AdoptionDelay: min(config.Detector.RepairGrace.Get(), maxAdoptionDelay),
 		State:         d.state, Fleet: l.Fleet, Client: options.Client, Peer: options.PeerDirectory, Logger: options.Logger,

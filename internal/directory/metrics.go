@@ -92,6 +92,8 @@ func (s gaugeSink) sendSiteGauges(status rpc.SiteStatus) {
 	for redundancy, count := range map[string]int64{"degraded": volumes.Degraded, "at_risk": volumes.AtRisk, "unreadable": volumes.Unreadable} {
 		s.sendGauge("short_volumes", "Volumes that are short of copies in this site.", float64(count), "redundancy", redundancy)
 	}
+	s.sendGauge("incomplete_volumes", "Volumes with missing needles whose loss is not accepted.", float64(volumes.Incomplete))
+	s.sendGauge("unconfirmed_volumes", "Volumes that may have more needles on a silent node or in an unreadable file.", float64(volumes.Unconfirmed))
 	for purpose, count := range status.Jobs.RunningCounts {
 		s.sendGauge("running_jobs", "Running jobs by purpose.", float64(count), "purpose", purpose)
 		s.sendGauge("waiting_jobs", "Jobs that wait for capacity or a retry.", float64(status.Jobs.BacklogCounts[purpose]), "purpose", purpose)

@@ -102,7 +102,7 @@ func (s collectedSite) GetVolume(id cluster.VolumeID) (found collector.Volume, e
 	if err != nil || volume == nil {
 		return found, errors.Join(fmt.Errorf("cannot read the record of volume %s", id), err)
 	}
-	found.Volume, found.Length, found.IsLengthConfirmed = volume.Volume, volume.FinalLength, volume.Sealed
+	found.Volume, found.Length, found.IsLengthConfirmed = volume.Volume, volume.FinalLength, volume.Sealed && !volume.MayBeLonger()
 	s.leader.state.ReadTopology(func(topology *replicated.Topology) {
 		for _, shard := range volume.Copies {
 			if owner, exists := topology.FindOwner(shard.Disk); exists && owner.Health != cluster.Down {

@@ -66,7 +66,11 @@ func (c *testCluster) restartWithoutLastHolder(volume cluster.Volume) (absent *f
 	return holders[3]
 }
 
-// awaitReplicas waits until two running nodes of each site hold needleCount needles, and the audit finds nothing.
+func (s *testSite) awaitConfirmedLength(id cluster.VolumeID) {
+	waittest.WaitUntil(s.t, "the length is confirmed", func() bool { return s.getVolume(id).IsLengthConfirmed() })
+}
+
+// awaitReplicas waits until two running nodes of each site hold needleCount needles.
 func (c *testCluster) awaitReplicas(id cluster.VolumeID, needleCount cluster.Sequence) {
 	for _, site := range c.sites {
 		waittest.WaitUntil(c.t, fmt.Sprintf("site %s has two replicas of %d needles", site.site, needleCount), func() bool {
@@ -76,13 +80,13 @@ func (c *testCluster) awaitReplicas(id cluster.VolumeID, needleCount cluster.Seq
 					disks[file.Disk] = true
 				}
 			}
-			return len(disks) >= 2 && len(mustCall(site, rpc.AuditVolumes, rpc.PageRequest{}).Volumes) == 0
+			return len(disks) >= 2 && site.getVolume(id).Sealed
 		})
 	}
 }
 
 // Promise P1: the same for a volume that was still open, so that only the last original has needles 40 to 99.
-func TestRolledBackOriginalsDoNotSealAnOpenVolume(t *testing.T) {
+func TestProvisionalLengthRisesWhenTheLongestWriteReplicaReturns(t *testing.T) {
 	t.Parallel()
 	siteA, siteB := startCluster(t, newTestConfig(), 1, 3)
 	volume := siteA.nodes[0].openVolume(40, 40, 40, 100)
@@ -90,6 +94,7 @@ func TestRolledBackOriginalsDoNotSealAnOpenVolume(t *testing.T) {
 	siteA.awaitReplicas(volume.ID, 40)
 	absent.startProcess()
 	for _, site := range []*testSite{siteA, siteB} {
+		site.awaitConfirmedLength(volume.ID)
 		require.EqualValues(t, 100, site.awaitVolume(volume.ID, "replicated").FinalLength)
 	}
 }
@@ -113,7 +118,7 @@ func TestVolumeKeepsItsRedundancyUntilAnAbsentOriginalIsAbandoned(t *testing.T) 
 			volume := siteA.nodes[0].openVolume(40, 100, 40, 100)
 			absent := siteA.restartWithoutLastHolder(volume)
 			siteA.awaitReplicas(volume.ID, 100)
-			require.False(t, siteA.getVolume(volume.ID).Sealed)
+			require.False(t, siteA.getVolume(volume.ID).IsLengthConfirmed())
 			require.True(t, mustCall(siteA, rpc.CheckRestart, rpc.NameRequest{Name: volume.Originals[0][1].Node}).Safe)
 
 			// Only the repair copies still have needles 40 to 99.
@@ -123,13 +128,14 @@ func TestVolumeKeepsItsRedundancyUntilAnAbsentOriginalIsAbandoned(t *testing.T) 
 			longest.startProcess()
 			abandonOriginal(absent)
 			for _, site := range []*testSite{siteA, siteB} {
+				site.awaitConfirmedLength(volume.ID)
 				require.EqualValues(t, 100, site.awaitVolume(volume.ID, "replicated").FinalLength)
 			}
 		})
 	}
 }
 
-func TestOnlyCompleteHolderOfAnUnsealedVolumeIsUnsafeToRestart(t *testing.T) {
+func TestOnlyCompleteHolderOfAProvisionalVolumeIsUnsafeToRestart(t *testing.T) {
 	t.Parallel()
 	siteA, _ := startCluster(t, newTestConfig(), 1, 3)
 	volume := siteA.nodes[0].openVolume(40, 100, 40, 100)
@@ -158,19 +164,19 @@ func TestOnlyCompleteHolderOfAnUnsealedVolumeIsUnsafeToRestart(t *testing.T) {
 	waittest.WaitUntil(t, "the holder of 100 needles is safe to restart", func() bool { return isSafe(1) })
 }
 
-func TestUncreatedVolumeOfADeadMachinePassesTheAuditUnsealed(t *testing.T) {
+func TestVolumeWithASilentWriteReplicaFailsTheAuditUntilItsLossIsAccepted(t *testing.T) {
 	t.Parallel()
 	siteA, siteB := startCluster(t, newTestConfig(), 1, 3)
 	volume := siteA.nodes[0].openVolume()
-	absent := siteA.restartWithoutLastHolder(volume)
-	siteA.awaitReplicas(volume.ID, 0)
-	require.False(t, siteA.getVolume(volume.ID).Sealed)
-	mustCall(siteB, rpc.RemoveNode, rpc.RemoveNodeRequest{Name: absent.node.Name})
+	siteA.restartWithoutLastHolder(volume)
 	siteA.awaitVolume(volume.ID, "empty")
 	siteB.awaitVolume(volume.ID, "empty")
+	require.True(t, siteA.listShortfalls()[0].IsUnconfirmed)
+	require.Equal(t, 1, siteB.runOperation(rpc.OperationAcceptLoss).DoneCount)
+	waittest.WaitUntil(t, "the audit of the other site passes", func() bool { return len(siteA.listShortfalls()) == 0 })
 }
 
-func TestUnsealedVolumeIsRepairedAfterItsLastOriginalIsLost(t *testing.T) {
+func TestProvisionalVolumeIsRepairedAfterItsLastOriginalIsLost(t *testing.T) {
 	t.Parallel()
 	siteA, siteB := startCluster(t, newTestConfig(), 1, 3)
 	volume := siteA.nodes[0].openVolume(6, 6, 6, 6)
@@ -184,7 +190,7 @@ func TestUnsealedVolumeIsRepairedAfterItsLastOriginalIsLost(t *testing.T) {
 		holder.startProcess()
 	}
 	awaitTwoReplicas := func(site *testSite) {
-		waittest.WaitUntil(t, "the unsealed volume has two replicas in site "+site.site.String(), func() bool {
+		waittest.WaitUntil(t, "the volume has two replicas in site "+site.site.String(), func() bool {
 			files, copies := site.listFiles(volume.ID), site.getVolume(volume.ID).Copies
 			return len(files) == 2 && len(slices.DeleteFunc(copies, func(stored rpc.CopyStatus) bool { return files[stored.Info.Copy].End != 6 })) == 2
 		})
@@ -192,7 +198,7 @@ func TestUnsealedVolumeIsRepairedAfterItsLastOriginalIsLost(t *testing.T) {
 	siteB.startMember(siteB.members[0])
 	awaitTwoReplicas(siteB)
 
-	// A new leader does not know the length that its predecessor found, and no original testifies any more.
+	// No write replica answers the new leaders.
 	siteB.stopDirectory()
 	holders[3].stop()
 	holders[3].replaceDisk()
@@ -202,7 +208,7 @@ func TestUnsealedVolumeIsRepairedAfterItsLastOriginalIsLost(t *testing.T) {
 	}
 	for _, site := range []*testSite{siteA, siteB} {
 		awaitTwoReplicas(site)
-		require.False(t, site.getVolume(volume.ID).Sealed)
+		require.False(t, site.getVolume(volume.ID).IsExact)
 	}
 }
 
@@ -214,14 +220,9 @@ func TestStripeWhoseRebuildKeepsFailingIsRewritten(t *testing.T) {
 	site.awaitVolume(id, "replicated")
 	site.runOperation(rpc.OperationConvert)
 	striped := site.awaitVolume(id, "striped")
-	site.interceptJobs(func(context.Context) error {
-		for _, file := range site.listFiles(id) {
-			if file.Info.Generation > striped.Copies[0].Info.Generation {
-				return nil
-			}
-		}
-		return rpc.Errorf(rpc.CodeUnavailable, "no reachable copy has the needle intact")
-	})
+	for _, node := range site.nodes {
+		node.editLocked(func() { node.failsRebuilds = true })
+	}
 	site.findNode(striped.Copies[0].Node).stop()
 	site.awaitVolume(id, "replicated")
 }
@@ -239,4 +240,23 @@ func TestVolumeAllocatedJustBeforeAPowerLossIsSealedEmpty(t *testing.T) {
 	}
 	siteA.awaitVolume(volume.ID, "empty")
 	siteB.awaitVolume(volume.ID, "empty")
+}
+
+func TestRetiredShardIsAdoptedAgainIfItIsTheLastOne(t *testing.T) {
+	t.Parallel()
+	siteA, siteB := startCluster(t, newTestConfig(), 1, 4)
+	returning := siteA.nodes[0]
+	id := returning.writeVolume().ID
+	siteA.awaitVolume(id, "replicated")
+	returning.stop()
+	for _, site := range []*testSite{siteB, siteA} {
+		copies := site.awaitVolume(id, "replicated").Copies
+		site.stopDirectory()
+		for _, stored := range copies {
+			site.findNode(stored.Node).stop()
+		}
+	}
+	returning.startProcess()
+	siteA.startMember(siteA.members[0])
+	require.True(t, slices.ContainsFunc(siteA.awaitVolume(id, "replicated").Copies, func(stored rpc.CopyStatus) bool { return stored.Info.Original }))
 }

@@ -64,7 +64,7 @@ func (l *leader) serveHeartbeat(ctx context.Context, request rpc.HeartbeatReques
 	codec.ClearNewerFields(&request, version) // the registration would otherwise always differ from the committed one
 	response, err := l.HandleHeartbeat(ctx, request)
 	if response.ClusterVersion = version; version < cluster.OldestWritableVersion {
-		response.InventoryNeeded, response.Remove = nil, nil
+		response.InventoryNeeded = nil
 	}
 	return response, err
 }

@@ -38,7 +38,7 @@ func (l *leader) allocateVolume(ctx context.Context, request rpc.AllocateVolumeR
 	volume.ID = result.Volume
 	if err := l.sender.AwaitConfirmation(ctx, result.OutboxEnd); err != nil {
 		// If this fails too, the volume is sealed after Config.MaxOpenDuration.
-		_, _ = l.state.Propose(l.term, state.SealVolume{Volume: volume.ID, FinalLength: new(cluster.Sequence)})
+		_, _ = l.state.Propose(l.term, state.SealVolume{Volume: volume.ID, FinalLength: new(cluster.Sequence), IsExact: true})
 		return response, err
 	}
 	response.Volume, response.MaxBytes = volume, int64(l.options.Config.VolumeSize)
@@ -103,7 +103,16 @@ func (l *leader) placeOriginals(_ context.Context, request rpc.PlaceOriginalsReq
 
 // sealVolume needs no confirmation: the other site learns the length through the outbox, or recovers a longer one.
 func (l *leader) sealVolume(ctx context.Context, request rpc.SealVolumeRequest) (rpc.Empty, error) {
-	_, err := l.state.Propose(ctx, state.SealVolume{Volume: request.Volume, FinalLength: &request.NeedleCount})
+	volume, err := l.state.GetVolume(request.Volume)
+	switch {
+	case err != nil:
+		return rpc.Empty{}, err
+	case volume == nil || request.NeedleCount == nil || *request.NeedleCount > cluster.MaxNeedleCount:
+		return rpc.Empty{}, rpc.Errorf(rpc.CodeInvalid, "volume %s does not exist, or NeedleCount is absent or exceeds %d", request.Volume, cluster.MaxNeedleCount)
+	case request.WriterProcess == 0 || request.WriterProcess != volume.Volume.WriterProcess:
+		return rpc.Empty{}, rpc.Errorf(rpc.CodeConflict, "process %s is not the writer of volume %s", request.WriterProcess, request.Volume)
+	}
+	_, err = l.state.Propose(ctx, state.SealVolume{Volume: request.Volume, FinalLength: request.NeedleCount, IsExact: true})
 	return rpc.Empty{}, err
 }
 

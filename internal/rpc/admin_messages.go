@@ -189,6 +189,8 @@ const (
 	OperationCompact OperationKind = "compact"
 	// OperationScrub verifies whole stores: all of them, or those that hold the volume. It counts stores.
 	OperationScrub OperationKind = "scrub"
+	// OperationAcceptLoss gives up missing needles, and those that only a silent write replica may have.
+	OperationAcceptLoss OperationKind = "accept-loss"
 )
 
 // StartOperationRequest names one volume or, if Volume is nil, all that exist.
@@ -297,6 +299,8 @@ type CopyStatus struct {
 	Node     string           `cbor:"Node"`
 	Machine  string           `cbor:"Machine"`
 	Endpoint cluster.Endpoint `cbor:"Endpoint"`
+	// Retired is set for a surplus copy that awaits its removal.
+	Retired bool `cbor:"Retired"`
 }
 
 // AddDirectoryMemberRequest names a new member and its internal address.

@@ -41,11 +41,9 @@ type HeartbeatRequest struct {
 	// Cursor is the latest that the store has from this directory, which must not be behind it.
 	Cursor Cursor `cbor:"Cursor"`
 	// Peers has this node's observations of other stores since its previous heartbeat.
-	Peers []PeerReport `cbor:"Peers"`
-	// Removed acknowledges removal orders, including those for copies that did not exist.
-	Removed []RemovalOrder `cbor:"Removed"`
-	Jobs    []JobProgress  `cbor:"Jobs"`
-	Traffic TrafficReport  `cbor:"Traffic"`
+	Peers   []PeerReport  `cbor:"Peers"`
+	Jobs    []JobProgress `cbor:"Jobs"`
+	Traffic TrafficReport `cbor:"Traffic"`
 	// HotVolumes lists up to MaxHotVolumes of the store's most read replicas. It may be sent only every few
 	// seconds; the directory remembers an entry for a minute.
 	HotVolumes []VolumeReadRate `cbor:"HotVolumes"`
@@ -91,6 +89,8 @@ type DiskReport struct {
 	ClaimedID cluster.DiskID `cbor:"ClaimedID,omitempty"`
 	// Problem, if set, says why the disk should get no new volumes.
 	Problem string `cbor:"Problem,omitempty"`
+	// ReserveBytes is the unused part of the reserve, which a shard may take if it replaces one on the same disk.
+	ReserveBytes int64 `cbor:"ReserveBytes"`
 }
 
 // RefusedDisk is a configured directory that a store could not open.
@@ -126,15 +126,6 @@ type HeartbeatResponse struct {
 	InventoryNeeded []cluster.DiskID `cbor:"InventoryNeeded"`
 	// ClonedDisks lists the disks whose ID another disk has too. They are read, but not changed.
 	ClonedDisks []cluster.DiskID `cbor:"ClonedDisks"`
-	// Remove is repeated until HeartbeatRequest.Removed acknowledges it.
-	Remove []RemovalOrder `cbor:"Remove"`
-}
-
-// RemovalOrder is the only reason for which a store removes a finished copy.
-type RemovalOrder struct {
-	Disk   cluster.DiskID   `cbor:"Disk"`
-	Volume cluster.VolumeID `cbor:"Volume"`
-	Copy   cluster.CopyID   `cbor:"Copy"`
 }
 
 // ReportCopiesRequest reports copies on one disk: all of them once per mount, and afterwards those that were
@@ -157,12 +148,16 @@ type CopyReport struct {
 	// End is one more than the last sequence number that the copy covers.
 	End       cluster.Sequence `cbor:"End"`
 	SizeBytes int64            `cbor:"SizeBytes"`
-	// DroppedCount is the number of deleted needles that the copy omits.
+	// DroppedCount is the number of deleted or missing needles that the copy omits.
 	DroppedCount uint32 `cbor:"DroppedCount"`
 	// Open is set while the copy takes appends.
 	Open bool `cbor:"Open"`
 	// Damaged is set if the store could not repair the copy in place.
 	Damaged bool `cbor:"Damaged"`
+	// Omitted lists the needles of DroppedCount, unless all of them were deleted when the copy was built.
+	Omitted NeedleSet `cbor:"Omitted,omitzero" since:"2"`
+	// HasUnreadTail is set if a part of the file that cannot be read may hold needles from End on.
+	HasUnreadTail bool `cbor:"HasUnreadTail,omitempty" since:"2"`
 }
 
 // AllocateVolumeRequest asks for a new volume on two machines of each site.
@@ -185,10 +180,12 @@ type AllocateVolumeResponse struct {
 	MaxBytes int64 `cbor:"MaxBytes"`
 }
 
-// SealVolumeRequest is the writer's final length: every original has synced NeedleCount needles.
+// SealVolumeRequest is the writer's exact length: it has acknowledged no needle from NeedleCount on, and never will.
+// The directory refuses a request without a count, or from another process than the volume's writer.
 type SealVolumeRequest struct {
-	Volume      cluster.VolumeID `cbor:"Volume"`
-	NeedleCount cluster.Sequence `cbor:"NeedleCount"`
+	Volume        cluster.VolumeID  `cbor:"Volume"`
+	WriterProcess cluster.ProcessID `cbor:"WriterProcess"`
+	NeedleCount   *cluster.Sequence `cbor:"NeedleCount"`
 }
 
 // MaxDeleteBatch bounds DeleteNeedlesRequest.Needles.

@@ -75,9 +75,11 @@ type Testimony uint8
 
 // The kinds of testimony.
 const (
-	// NoTestimony means that the store has restarted and lacks the original file.
+	// NoTestimony means that the store does not have the write replica's disk.
 	NoTestimony Testimony = iota
-	// Restarted means that the original file exists but may have been rolled back.
+	// PartlyRead means that the file may have further needles, in a part that cannot be read at present.
+	PartlyRead
+	// Restarted means that the count is that of the file, which may have been rolled back, or zero without a file.
 	Restarted
 	// Authoritative means that Original.Process still runs, so the count covers every acknowledged needle.
 	Authoritative
@@ -87,8 +89,6 @@ const (
 type FenceResponse struct {
 	Testimony   Testimony        `cbor:"Testimony"`
 	NeedleCount cluster.Sequence `cbor:"NeedleCount"`
-	// IsAbsent qualifies NoTestimony: the original's own disk is mounted and has no such file.
-	IsAbsent bool `cbor:"IsAbsent"`
 }
 
 // JobKind selects what a job builds.
@@ -119,22 +119,27 @@ const (
 )
 
 // Job is one attempt to build new copies. The directory commits its targets before it sends the job, and
-// orders their removal if the attempt fails.
+// removes them if the attempt fails.
 type Job struct {
 	ID       cluster.JobID    `cbor:"ID"`
 	Kind     JobKind          `cbor:"Kind"`
 	Priority JobPriority      `cbor:"Priority"`
 	Volume   cluster.VolumeID `cbor:"Volume"`
 	Salt     uint32           `cbor:"Salt"`
-	// NeedleCount is the final length, or the longest fenced original's length if there is none yet.
+	// NeedleCount is the volume's length, exact or provisional.
 	NeedleCount cluster.Sequence `cbor:"NeedleCount"`
 	Generation  uint32           `cbor:"Generation"`
 	// Tombstones is the set of needles to omit, in the portable Roaring format.
 	Tombstones []byte `cbor:"Tombstones"`
-	// Sources lists the existing copies in order of preference, those of the other site last. The job must
-	// take each live needle from whichever source has it intact, or fail.
+	// Sources lists the existing copies in order of preference, those of the other site last. The job
+	// takes each live needle from whichever source has it intact.
 	Sources []JobSource `cbor:"Sources"`
 	Targets []JobTarget `cbor:"Targets"`
+	// MayOmit makes the job read every needle twice, and build without those that no source supplies. Otherwise
+	// such a needle fails it.
+	MayOmit bool `cbor:"MayOmit"`
+	// Stripe is the stripe that RebuildFragments restores.
+	Stripe cluster.JobID `cbor:"Stripe"`
 }
 
 // JobSource is an existing copy.
@@ -156,6 +161,8 @@ type JobTarget struct {
 // JobResult parallels Job.Targets. Each copy is durable, read back, verified and mounted.
 type JobResult struct {
 	Copies []CopyReport `cbor:"Copies"`
+	// Unacknowledged has the missing needles that lie beyond every write replica that answered.
+	Unacknowledged NeedleSet `cbor:"Unacknowledged,omitzero"`
 }
 
 // JobProgress is a running job as its coordinator reports it.

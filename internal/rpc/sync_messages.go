@@ -27,12 +27,20 @@ type Facts struct {
 // IsEmpty reports whether there is no fact.
 func (f Facts) IsEmpty() bool { return len(f.Volumes)+len(f.Tombstones) == 0 }
 
-// VolumeFact says that a volume exists and, if Sealed is set, that it has at most FinalLength needles.
+// VolumeFact says that a volume exists and, if Sealed is set, how many needles it has. Merge combines two.
 type VolumeFact struct {
 	Volume      cluster.Volume   `json:"Volume"`
 	Spare       bool             `json:"Spare"`
 	Sealed      bool             `json:"Sealed"`
 	FinalLength cluster.Sequence `json:"FinalLength"`
+	// IsExact is set if no needle from FinalLength on was acknowledged. Otherwise the length is provisional.
+	IsExact bool `json:"IsExact,omitempty" since:"2"`
+	// Unanswered has the write replicas that may still raise a provisional length.
+	Unanswered WriteReplicaSet `json:"Unanswered,omitempty" since:"2"`
+	// Unacknowledged has the missing needles that lay beyond every write replica that answered a job.
+	Unacknowledged NeedleSet `json:"Unacknowledged,omitzero" since:"2"`
+	// AcceptedLoss has the needles that an administrator has given up.
+	AcceptedLoss NeedleSet `json:"AcceptedLoss,omitzero" since:"2"`
 }
 
 // TombstoneSet is a set of deleted needles of one volume, in the portable Roaring format.
@@ -114,13 +122,11 @@ type PlaceOriginalsResponse struct {
 
 // DescribeVolumeResponse locates a volume's copies in the receiver's site.
 type DescribeVolumeResponse struct {
-	// Originals has the current holder of each original's disk, with an empty address if there is none.
-	Originals [cluster.ReplicasPerSite]cluster.Endpoint `cbor:"Originals"`
-	// IsLost is set for an original that is known not to be intact, as opposed to one that is only unreachable.
-	IsLost  [cluster.ReplicasPerSite]bool `cbor:"IsLost"`
-	Sources []JobSource                   `cbor:"Sources"`
-	// Detached lists the copies on disks that no node has at present, but that may return.
-	Detached []CopyReport `cbor:"Detached"`
+	// Claimants has the nodes that have each write replica's disk. There are several while the disk has clones.
+	Claimants [cluster.ReplicasPerSite][]cluster.Endpoint `cbor:"Claimants"`
+	// IsGivenUp is set for a write replica whose disk is not expected back.
+	IsGivenUp [cluster.ReplicasPerSite]bool `cbor:"IsGivenUp"`
+	Sources   []JobSource                   `cbor:"Sources"`
 }
 
 // ForwardPeerReportsRequest holds the reports since the previous request, by the name of the reporting node.

@@ -54,7 +54,7 @@ func (b *Build) Commit() (*Copy, error) {
 	if err != nil {
 		return nil, b.endBuild(err)
 	}
-	// A removal order that came during the commit is not acknowledged yet, and its repetition finds the copy.
+	// An inspection for removal that came during the commit has failed, and its repetition finds the copy.
 	held := b.disk.mountCopy(built)
 	return held, b.endBuild(nil)
 }

@@ -3,6 +3,8 @@ package store
 import (
 	"sync/atomic"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/volume"
@@ -24,10 +26,21 @@ func (c *Copy) getName() volume.Name {
 // GetReport returns the copy's current state.
 func (c *Copy) GetReport() rpc.CopyReport {
 	state := c.GetState()
-	return rpc.CopyReport{
+	report := rpc.CopyReport{
 		Info: c.GetInfo(), Disk: c.Disk.ID, End: state.End, SizeBytes: state.SizeBytes,
 		DroppedCount: state.DroppedCount, Open: state.IsOpen, Damaged: c.IsDamaged(),
+		HasUnreadTail: state.UnreadBytes > 0 && c.MayHold(state.End),
 	}
+	if report.Info.MissingCount > 0 {
+		omitted := roaring.New()
+		for sequence, extent := range c.GetIndex().IterateFrom(0) {
+			if extent.Length == 0 {
+				omitted.Add(uint32(sequence))
+			}
+		}
+		report.Omitted = rpc.NewNeedleSet(omitted)
+	}
+	return report
 }
 
 // IsDamaged reports whether MarkDamaged was called.

@@ -45,13 +45,13 @@ type Disk struct {
 	// auditPermit bounds the goroutines that audits leave on a hung disk.
 	auditPermit chan struct{}
 
-	health        diskHealth
-	space         diskSpace
-	readQueue     readQueue
-	monitorWakeup wakeup.Signal
-	reporter      reporter
-	remover       remover
-	tombstones    tombstoneSaver
+	health         diskHealth
+	space          diskSpace
+	readQueue      readQueue
+	monitorWakeup  wakeup.Signal
+	reporter       reporter
+	removalPermits removalPermits
+	tombstones     tombstoneSaver
 
 	pendingReads, pendingReadBytes, openVolumes, pendingAppendBytes quota.Quota
 
@@ -78,7 +78,6 @@ func (s *Store) openDisk(fileSystem vfs.FS, path string) (*Disk, error) {
 	}
 	d.files = d.newVolumeDisk()
 	d.reporter = reporter{disk: d, wakeup: wakeup.NewSignal(), changed: map[*Copy]struct{}{}}
-	d.remover = remover{disk: d, wakeup: wakeup.NewSignal()}
 	d.pendingReads.Limit, d.pendingReadBytes.Limit = int64(s.config.MaxPendingReads), int64(s.config.MaxPendingReadBytes)
 	d.openVolumes.Limit, d.pendingAppendBytes.Limit = int64(s.config.MaxOpenVolumes), int64(s.config.MaxPendingAppendBytes)
 	if locked.isRelabeled {
@@ -104,7 +103,6 @@ func (d *Disk) runLoops(ctx context.Context) {
 	}
 	loops.Go(func() { d.tombstones.saveChanges(ctx) })
 	loops.Go(func() { d.reporter.sendReports(ctx) })
-	loops.Go(func() { d.remover.executeOrders(ctx) })
 	loops.Go(func() { d.retryUnreadFiles(ctx) })
 	d.queueRecoveredGaps(ctx)
 }
@@ -253,7 +251,8 @@ func (d *Disk) getReport() rpc.DiskReport {
 	return rpc.DiskReport{
 		Disk: d.ID, Path: d.Path, ClaimedID: d.claimedID,
 		CapacityBytes: d.space.capacityBytes.Load(), FreeBytes: max(d.space.getFreeBytes(), 0),
-		Failed: d.health.isFailed(now), SyncLatency: d.health.getSyncLatency(), FastestSync: d.health.getFastestSync(),
+		ReserveBytes: min(d.space.availableBytes.Load(), d.space.reserveBytes.Load()),
+		Failed:       d.health.isFailed(now), SyncLatency: d.health.getSyncLatency(), FastestSync: d.health.getFastestSync(),
 		OldestPending: d.health.getOldestPending(now), IsIdle: d.Scheduler.IsIdle(),
 	}
 }

@@ -107,13 +107,14 @@ func TestInterruptedFormatIsCompleted(t *testing.T) {
 	}
 }
 
-func TestCloneOfAnotherNodesDiskTakesNoWritesAndDoesNotTestify(t *testing.T) {
+func TestCloneOfAnotherNodesDiskTakesNoWritesAndLosesNoShard(t *testing.T) {
 	f := startFixture(t)
 	o := f.createOriginal(1, 2)
 	f.restartAfterPowerLoss()
-	f.exchangeHeartbeat(rpc.HeartbeatResponse{ClonedDisks: f.node.Disks, InventoryNeeded: f.node.Disks, Remove: []rpc.RemovalOrder{o.getRemovalOrder()}})
+	f.exchangeHeartbeat(rpc.HeartbeatResponse{ClonedDisks: f.node.Disks, InventoryNeeded: f.node.Disks})
+	require.ErrorContains(t, f.tryRemoval(o.getRemovalOrder()), "has a clone")
 	require.ErrorContains(t, f.assignOriginal(2).openSink(t.Context()), "another disk has too")
-	require.Equal(t, rpc.FenceResponse{Testimony: rpc.NoTestimony}, o.fenceCopy())
+	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: 2}, o.fenceCopy())
 
 	require.Len(t, f.fetchInventory(), 1, "after the other node has gone")
 	f.createOriginal(2, 1)
@@ -131,7 +132,7 @@ func TestUnreadableCopyIsReportedAsDamaged(t *testing.T) {
 	require.True(t, f.awaitReport(broken.request.Original.Copy).Damaged)
 	require.False(t, f.awaitReport(intact.request.Original.Copy).Damaged)
 	require.ErrorIs(t, f.readNeedle(1, 0), rpc.ErrNotHeld)
-	require.Equal(t, rpc.FenceResponse{Testimony: rpc.NoTestimony}, broken.fenceCopy())
+	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Restarted}, broken.fenceCopy())
 	require.NoError(t, f.readNeedle(2, 0))
 
 	require.Len(t, f.listFiles("/disk/volumes"), 4, "only an order removes it")

@@ -96,16 +96,16 @@ func TestFenceDuringCreationFailsTheOpen(t *testing.T) {
 	require.False(t, f.awaitReport(o.request.Original.Copy).Open)
 }
 
-func TestRemovedOrDamagedOriginalGivesNoTestimony(t *testing.T) {
+func TestCountOfARunningProcessIsExactWhateverBecameOfTheFile(t *testing.T) {
 	f := startFixture(t)
 	removed, damaged := f.createOriginal(1, 3), f.createOriginal(2, 3)
 	f.removeCopy(removed.getRemovalOrder())
 	f.FindCopy(2, damaged.request.Original.Copy).MarkDamaged(errors.New("test"))
-	require.Equal(t, rpc.FenceResponse{Testimony: rpc.NoTestimony}, removed.fenceCopy())
-	require.Equal(t, rpc.FenceResponse{Testimony: rpc.NoTestimony}, damaged.fenceCopy())
+	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Authoritative, NeedleCount: 3}, removed.fenceCopy())
+	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Authoritative, NeedleCount: 3}, damaged.fenceCopy())
 }
 
-func TestOriginalWithATornAppendKeepsTestifying(t *testing.T) {
+func TestRestartedWriteReplicaCountsPastABadNeedle(t *testing.T) {
 	f := startFixture(t)
 	o := f.createOriginal(1, 4)
 	torn := f.memory.CloneAfterPowerLoss(1, 0)
@@ -117,7 +117,7 @@ func TestOriginalWithATornAppendKeepsTestifying(t *testing.T) {
 	f.restartOn(torn)
 	f.waitUntilReady()
 	f.FindCopy(1, o.request.Original.Copy).MarkDamaged(errors.New("no copy has needle 2"))
-	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: 2}, o.fenceCopy())
+	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: 4}, o.fenceCopy())
 }
 
 func TestRestartedStoreIsNeverAuthoritative(t *testing.T) {
@@ -133,7 +133,7 @@ func TestRestartedStoreIsNeverAuthoritative(t *testing.T) {
 
 	f.restartOn(rolledBack)
 	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: 2}, o.fenceCopy())
-	require.Equal(t, rpc.FenceResponse{Testimony: rpc.NoTestimony, IsAbsent: true}, newer.fenceCopy())
+	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Restarted}, newer.fenceCopy())
 	require.ErrorIs(t, f.readNeedle(1, 4), rpc.ErrNotHeld)
 
 	f.restartOn(vfs.NewMemory())
@@ -150,15 +150,12 @@ func TestFileTruncatedUnderTheProcessDoesNotShortenTestimony(t *testing.T) {
 	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Authoritative, NeedleCount: 3}, o.fenceCopy())
 }
 
-func TestRepairCopyNeverTestifies(t *testing.T) {
+func TestContestedDiskIsFencedButGivesNoExactCount(t *testing.T) {
 	f := startFixture(t)
-	build, order := f.beginReplica(f.disks[0], 1, 3, 0)
-	_, err := build.Commit()
-	require.NoError(t, err)
-	o := f.assignOriginal(1)
-	o.request.Original.Copy = order.Copy
-	f.restartAfterPowerLoss()
-	require.Equal(t, rpc.FenceResponse{Testimony: rpc.NoTestimony}, o.fenceCopy())
+	o := f.createOriginal(1, 3)
+	f.disks[0].isClone.Store(true)
+	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: 3}, o.fenceCopy())
+	f.waitUntil("the copy is closed", func() bool { return !f.FindCopy(1, o.request.Original.Copy).GetState().IsOpen })
 }
 
 func TestFenceWaitsForTheMount(t *testing.T) {

@@ -178,13 +178,6 @@ func (f *fixture) getDiskReport() rpc.DiskReport {
 	return f.exchangeHeartbeat(rpc.HeartbeatResponse{}).Disks[0]
 }
 
-// removeCopy repeats the order, as the directory does, until it is acknowledged.
-func (f *fixture) removeCopy(order rpc.RemovalOrder) {
-	f.waitUntil("the removal is acknowledged", func() bool {
-		return len(f.exchangeHeartbeat(rpc.HeartbeatResponse{Remove: []rpc.RemovalOrder{order}}).Removed) > 0
-	})
-}
-
 func (f *fixture) awaitReport(id cluster.CopyID) rpc.CopyReport {
 	f.waitUntil("the copy is reported", func() bool { return f.directories[0].findLastReport(id) != nil })
 	return *f.directories[0].findLastReport(id)
@@ -324,8 +317,8 @@ func (o *original) fenceCopy() rpc.FenceResponse {
 	return response
 }
 
-func (o *original) getRemovalOrder() rpc.RemovalOrder {
-	return rpc.RemovalOrder{Disk: o.request.Original.Disk, Volume: o.request.Volume, Copy: o.request.Original.Copy}
+func (o *original) getRemovalOrder() rpc.ShardAddress {
+	return rpc.ShardAddress{Disk: o.request.Original.Disk, Volume: o.request.Volume, Copy: o.request.Original.Copy}
 }
 
 func (o *original) getPath(suffix string) string {
@@ -333,7 +326,7 @@ func (o *original) getPath(suffix string) string {
 }
 
 // beginReplica starts a replica on disk with the needles below needleCount, except the dropped one.
-func (f *fixture) beginReplica(disk *Disk, id cluster.VolumeID, needleCount, dropped cluster.Sequence) (*Build, rpc.RemovalOrder) {
+func (f *fixture) beginReplica(disk *Disk, id cluster.VolumeID, needleCount, dropped cluster.Sequence) (*Build, rpc.ShardAddress) {
 	info := cluster.CopyInfo{Volume: id, Copy: cluster.NewRandomID[cluster.CopyID](), Salt: testSalt, Generation: 1}
 	build, err := f.BeginBuild(f.t.Context(), disk.ID, info, 1<<20, nil)
 	require.NoError(f.t, err)
@@ -348,5 +341,5 @@ func (f *fixture) beginReplica(disk *Disk, id cluster.VolumeID, needleCount, dro
 		require.NoError(f.t, errors.Join(err, offsets.Append(int64(len(record)))))
 	}
 	build.SetIndexes(offsets.Finish())
-	return build, rpc.RemovalOrder{Disk: disk.ID, Volume: id, Copy: info.Copy}
+	return build, rpc.ShardAddress{Disk: disk.ID, Volume: id, Copy: info.Copy}
 }

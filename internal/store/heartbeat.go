@@ -15,7 +15,6 @@ func (s *Store) FillHeartbeat(request *rpc.HeartbeatRequest) {
 	for _, disk := range s.disks {
 		disk.reporter.beginHeartbeat()
 		request.Disks = append(request.Disks, disk.getReport())
-		request.Removed = append(request.Removed, disk.remover.listCompleted()...)
 	}
 	request.Cursor = s.leases.GetMark()
 	request.HotVolumes = s.readRates.takeHotVolumes(clock.Now())
@@ -26,7 +25,6 @@ func (s *Store) HandleHeartbeat(request rpc.HeartbeatRequest, response rpc.Heart
 	for _, disk := range s.disks {
 		disk.setContested(slices.Contains(response.ClonedDisks, disk.ID))
 		disk.reporter.setInventoryNeeded(slices.Contains(response.InventoryNeeded, disk.ID))
-		disk.remover.updateOrders(request.Removed, response.Remove)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
 )
@@ -74,6 +75,6 @@ func TestShardOfNewerVersionIsNeitherReportedNorRemoved(t *testing.T) {
 	files := f.disks[0].listUnopenedFiles()
 	require.Len(t, files, 1)
 	require.True(t, files[0].IsNewerVersion)
-	require.False(t, f.disks[0].removeCopy(files[0].Name))
+	require.Error(t, f.tryRemoval(rpc.ShardAddress{Disk: f.disks[0].ID, Volume: files[0].Name.Volume, Copy: files[0].Name.Copy}))
 	require.Len(t, f.listFiles("/disk/volumes"), 2)
 }

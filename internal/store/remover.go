@@ -2,92 +2,167 @@ package store
 
 import (
 	"context"
-	"slices"
+	"maps"
+	"sort"
 	"sync"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/mipic/haystore/internal/clock"
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/volume"
-	"github.com/mipic/haystore/internal/wakeup"
 )
 
-var errRemovalOrdered = rpc.Errorf(rpc.CodeConflict, "directory ordered the removal of the copy")
+var errRemovalOrdered = rpc.Errorf(rpc.CodeConflict, "directory is about to remove the copy")
 
-// remover executes one disk's removal orders, which are the only cause for which a finished copy is removed.
-// It never retries by itself, because the directory repeats an order until it is acknowledged.
-type remover struct {
-	disk   *Disk
-	wakeup wakeup.Signal
-
-	mutex sync.Mutex
-	// pending comes from the last heartbeat reply.
-	pending []rpc.RemovalOrder
-	// completed is kept until a heartbeat has delivered it.
-	completed []rpc.RemovalOrder
+// removalPermits has a permit for each shard of a disk whose latest inspection was as a candidate for removal. A
+// delayed request therefore cannot remove a shard on which a later removal has relied.
+type removalPermits struct {
+	// mutex also orders the unmounting of a shard against its inspections.
+	mutex   sync.Mutex
+	permits map[volume.Name]removalPermit
 }
 
-func (r *remover) listCompleted() []rpc.RemovalOrder {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return slices.Clone(r.completed)
+type removalPermit struct {
+	id       rpc.RemovalPermit
+	issuedAt clock.Instant
 }
 
-// updateOrders applies a heartbeat and its reply. Both lists may include the orders of other disks.
-func (r *remover) updateOrders(delivered, ordered []rpc.RemovalOrder) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.pending = nil
-	for _, order := range ordered {
-		if order.Disk == r.disk.ID && !r.disk.isClone.Load() && !slices.Contains(r.completed, order) {
-			r.pending = append(r.pending, order)
-			r.wakeup.Notify()
-		}
+func (p removalPermit) isExpired(now clock.Instant) bool {
+	return now.Sub(p.issuedAt) > rpc.RemovalPermitLifetime
+}
+
+func (p *removalPermits) issuePermit(name volume.Name, now clock.Instant) rpc.RemovalPermit {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.permits == nil {
+		p.permits = map[volume.Name]removalPermit{}
 	}
-	r.completed = slices.DeleteFunc(r.completed, func(order rpc.RemovalOrder) bool { return slices.Contains(delivered, order) })
+	maps.DeleteFunc(p.permits, func(_ volume.Name, permit removalPermit) bool { return permit.isExpired(now) })
+	p.permits[name] = removalPermit{id: cluster.NewRandomID[rpc.RemovalPermit](), issuedAt: now}
+	return p.permits[name].id
 }
 
-func (r *remover) executeOrders(ctx context.Context) {
-	for ctx.Err() == nil {
-		order, exists := r.takeOrder()
-		if !exists {
-			r.wakeup.WaitIndefinitely(ctx)
-		} else if r.disk.removeCopy(volume.Name{Volume: order.Volume, Copy: order.Copy}) {
-			r.mutex.Lock()
-			r.completed = append(r.completed, order)
-			r.mutex.Unlock()
-		}
-	}
+func (p *removalPermits) cancelPermit(name volume.Name) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	delete(p.permits, name)
 }
 
-func (r *remover) takeOrder() (order rpc.RemovalOrder, exists bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if len(r.pending) == 0 {
-		return order, false
-	}
-	order, r.pending = r.pending[0], r.pending[1:]
-	return order, true
-}
-
-// removeCopy reports whether the copy is durably absent and can never appear.
-func (d *Disk) removeCopy(name volume.Name) bool {
-	if d.isNewerVersion(name) {
+// redeemPermit calls unmount if the permit is valid, and reports whether it was.
+func (p *removalPermits) redeemPermit(name volume.Name, id rpc.RemovalPermit, now clock.Instant, unmount func()) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if permit, exists := p.permits[name]; !exists || permit.id != id || permit.isExpired(now) {
 		return false
 	}
-	if d.store.claims.revokeClaim(name, errRemovalOrdered).writer != nil {
-		return false // the writer could still create the file, which no later order would name
+	delete(p.permits, name)
+	unmount()
+	return true
+}
+
+func (s *Store) locateShard(ctx context.Context, shard rpc.ShardAddress) (*Disk, volume.Name, error) {
+	disk, name := s.FindDisk(shard.Disk), volume.Name{Volume: shard.Volume, Copy: shard.Copy}
+	if disk == nil {
+		return nil, name, rpc.Errorf(rpc.CodeConflict, "store has no disk %s", shard.Disk)
 	}
-	var err error
-	if held := d.unmountCopy(name); held != nil {
+	return disk, name, disk.AwaitMount(ctx)
+}
+
+// inspectShard serves rpc.InspectShard.
+func (s *Store) inspectShard(ctx context.Context, request rpc.InspectShardRequest) (inspection rpc.ShardInspection, err error) {
+	disk, name, err := s.locateShard(ctx, request.Shard)
+	if err != nil {
+		return inspection, err
+	}
+	disk.removalPermits.cancelPermit(name)
+	if request.IsCandidate && s.claims.revokeClaim(name, errRemovalOrdered).writer != nil {
+		return inspection, rpc.Errorf(rpc.CodeUnavailable, "copy %s is fenced, but its last write has not returned", name.Copy)
+	}
+	// In this order, a file that opens in between is not taken for absent.
+	isUnreadable := disk.isUnreadable(name)
+	if held := disk.findCopy(name); held != nil {
+		inspection = held.inspectNeedles(ctx, request.Check)
+	} else if !isUnreadable {
+		inspection.Excluded = rpc.NewNeedleSet(roaring.Flip(roaring.New(), 0, cluster.MaxNeedleCount))
+	}
+	if request.IsCandidate {
+		inspection.Permit = disk.removalPermits.issuePermit(name, clock.Now())
+	}
+	return inspection, context.Cause(ctx)
+}
+
+func (c *Copy) inspectNeedles(ctx context.Context, check rpc.NeedleSet) rpc.ShardInspection {
+	report := c.GetReport()
+	held, excluded := roaring.New(), roaring.New()
+	for sequence, extent := range c.GetIndex().IterateFrom(0) {
+		if extent.Length > 0 {
+			held.Add(uint32(sequence))
+		}
+	}
+	for _, sequence := range c.ListBadNeedles() {
+		held.Remove(uint32(sequence))
+	}
+	for sequence := range report.End {
+		if !c.MayHold(sequence) {
+			excluded.Add(uint32(sequence))
+		}
+	}
+	unreadEnd := sort.Search(cluster.MaxNeedleCount, func(sequence int) bool {
+		return sequence >= int(report.End) && !c.MayHold(cluster.Sequence(sequence))
+	})
+	excluded.AddRange(uint64(unreadEnd), cluster.MaxNeedleCount)
+
+	pace := func(ctx context.Context, length int, transfer func(start, end int) error) error {
+		return c.Disk.Scheduler.Transfer(ctx, rpc.PriorityRepair, length, transfer)
+	}
+	for sequence := range roaring.Values(roaring.And(held, check.ToBitmap())) {
+		status := c.CheckNeedle(ctx, cluster.Sequence(sequence), pace)
+		if status == volume.NeedleVerified || ctx.Err() != nil {
+			break
+		}
+		if held.Remove(sequence); status == volume.NeedleBad {
+			excluded.Add(sequence)
+		}
+	}
+	return rpc.ShardInspection{Report: &report, Held: rpc.NewNeedleSet(held), Excluded: rpc.NewNeedleSet(excluded)}
+}
+
+// removeShard serves rpc.RemoveShard.
+func (s *Store) removeShard(ctx context.Context, request rpc.RemoveShardRequest) (rpc.Empty, error) {
+	disk, name, err := s.locateShard(ctx, request.Shard)
+	if err != nil {
+		return rpc.Empty{}, err
+	}
+	if disk.isClone.Load() || disk.isNewerVersion(name) {
+		return rpc.Empty{}, rpc.Errorf(rpc.CodeConflict, "disk %s has a clone, or copy %s has a newer format", disk.ID, name.Copy)
+	}
+	var held *Copy
+	if !disk.removalPermits.redeemPermit(name, request.Permit, clock.Now(), func() {
+		held = disk.unmountCopy(name)
+		disk.mutex.Lock()
+		defer disk.mutex.Unlock()
+		disk.unreadable[name] = errRemovalOrdered // until the files are gone, they may hold any needle
+	}) {
+		return rpc.Empty{}, rpc.Errorf(rpc.CodeConflict, "removal permit of copy %s has expired or was cancelled", name.Copy)
+	}
+	if held != nil {
 		err = held.Remove()
-		d.logger.Debug("copy removed", "volume", name.Volume, "copy", name.Copy, "error", err)
+		disk.logger.Debug("copy removed", "volume", name.Volume, "copy", name.Copy, "error", err)
 	} else {
-		err = d.files.Remove(name) // unreadable, half removed by an earlier attempt, or absent
+		err = disk.files.Remove(name) // unreadable, half removed by an earlier attempt, or absent
 	}
 	if err != nil {
-		d.recordWriteError(err)
-		return false
+		disk.recordWriteError(err)
+		// A disk that has become read-only still serves what it has.
+		if opened, openErr := disk.files.Open(name); openErr == nil {
+			disk.remountCopy(name, opened)
+		}
+		return rpc.Empty{}, err
 	}
-	d.store.metrics.removals.Inc()
-	d.refreshSpace()
-	return true
+	disk.unmountCopy(name)
+	s.metrics.removals.Inc()
+	disk.refreshSpace()
+	return rpc.Empty{}, nil
 }

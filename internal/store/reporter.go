@@ -113,7 +113,7 @@ func (d *Disk) listInventory() []rpc.CopyReport {
 	}
 	for name, err := range d.unreadable {
 		if !isVersionError(err) {
-			reports = append(reports, rpc.CopyReport{Info: cluster.CopyInfo{Volume: name.Volume, Copy: name.Copy}, Disk: d.ID, Damaged: true})
+			reports = append(reports, rpc.CopyReport{Info: cluster.CopyInfo{Volume: name.Volume, Copy: name.Copy}, Disk: d.ID, Damaged: true, HasUnreadTail: true})
 		}
 	}
 	return reports

@@ -189,9 +189,11 @@ func (s *Store) RegisterHandlers(server *rpc.Server) {
 		return rpc.Empty{}, nil
 	})
 	rpc.Handle(server, rpc.FenceCopy, s.fenceCopy)
+	rpc.Handle(server, rpc.InspectShard, s.inspectShard)
+	rpc.Handle(server, rpc.RemoveShard, s.removeShard)
 }
 
-// Run mounts the disks, and then renews leases, sends reports and executes removals until ctx ends.
+// Run mounts the disks, and then renews leases and sends reports until ctx ends.
 func (s *Store) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	for _, disk := range s.disks {

@@ -83,7 +83,7 @@ func TestOneIntactOriginalLosesNothing(t *testing.T) {
 }
 
 // TestDeadMachineAfterRestartOfEveryProcess covers the cost of waiting for an original: the open volumes of the dead
-// machine, unwritten spares included, regain their redundancy unsealed, and are sealed once it is removed.
+// machine, unwritten spares included, regain their redundancy at once, but fail the audit until it is removed.
 func TestDeadMachineAfterRestartOfEveryProcess(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{NodesPerSite: 4, Settings: slices.Concat(harness.EagerJobs, []string{"gateway.writer.volume_idle_timeout=1h"})})
 	shell, dead, drained := c.GetShell(), c.Sites[0].Nodes[3], c.Sites[0].Nodes[2]
@@ -100,7 +100,8 @@ func TestDeadMachineAfterRestartOfEveryProcess(t *testing.T) {
 	for _, node := range c.Sites[0].Nodes {
 		shell.RunCommand("admin", "safe-to-restart", node.Name, "--wait")
 	}
-	c.VerifyAllObjects()
+	shell.RequireRefusal("may have more needles on "+dead.Name, "admin", "audit")
+	c.AuditObjects(harness.ConvergenceTimeout)
 
 	shell.RunCommand("admin", "remove-node", dead.Name)
 	shell.RunCommand("admin", "drain", drained.Name, "--wait")

@@ -20,20 +20,53 @@ type Evidence struct {
 	Problem string
 }
 
-// AssessVolume returns nil if the volume has its full redundancy in this site.
+// AssessVolume returns nil if every needle that may have been acknowledged has its full redundancy in this site.
 func AssessVolume(volume *state.Volume, getEvidence func(state.Copy) Evidence) *rpc.Shortfall {
+	isRolledBack := func(stored state.Copy) bool { return mayBeRolledBack(volume, stored, getEvidence(stored).Process) }
+	shortfall := assessShards(volume, getEvidence)
+	isUnconfirmed := volume.MayBeLonger() || !volume.Sealed && slices.ContainsFunc(volume.Copies, isRolledBack)
+	var reasons []string
+	switch {
+	case shortfall != nil:
+		reasons = append(reasons, shortfall.Reason)
+	case volume.MissingCount == 0 && !isUnconfirmed:
+		return nil
+	default:
+		shortfall = new(newShortfall(volume))
+		shortfall.ReadableCount = shortfall.NominalCount
+	}
+	if volume.MissingCount > 0 {
+		reasons = append(reasons, fmt.Sprintf("no job has found a source for %d of its needles", volume.MissingCount))
+	}
+	switch {
+	case volume.Unanswered != 0:
+		reasons = append(reasons, "it may have more needles on "+strings.Join(volume.ListUnansweredNodes(), ", "))
+	case isUnconfirmed && !volume.Sealed:
+		reasons = append(reasons, "a copy may lack needles, because its store restarted before the seal")
+	case isUnconfirmed:
+		reasons = append(reasons, "it may have more needles in a file that cannot be read")
+	}
+	shortfall.MissingCount, shortfall.IsUnconfirmed, shortfall.Reason = int(volume.MissingCount), isUnconfirmed, strings.Join(reasons, "; ")
+	return shortfall
+}
+
+func newShortfall(volume *state.Volume) rpc.Shortfall {
+	if volume.FindStripe() != nil {
+		return rpc.Shortfall{Volume: volume.Volume.ID, RequiredCount: cluster.DataFragments, NominalCount: cluster.StripeFragments}
+	}
+	return rpc.Shortfall{Volume: volume.Volume.ID, RequiredCount: 1, NominalCount: cluster.ReplicasPerSite}
+}
+
+// assessShards returns nil if the volume has its nominal number of shards.
+func assessShards(volume *state.Volume, getEvidence func(state.Copy) Evidence) *rpc.Shortfall {
 	if volume.Empty {
 		return nil
 	}
-	shortfall := rpc.Shortfall{Volume: volume.Volume.ID, RequiredCount: 1, NominalCount: cluster.ReplicasPerSite}
-	stripe := volume.FindStripe()
-	if stripe != nil {
-		shortfall.RequiredCount, shortfall.NominalCount = cluster.DataFragments, cluster.StripeFragments
-	}
+	shortfall, stripe := newShortfall(volume), volume.FindStripe()
 	var reasons []string
 	counted, recordedCount := shardMachines{}, 0
 	for _, stored := range volume.Copies {
-		if !stored.IsInLayout(stripe) {
+		if stored.Retired || !stored.IsInLayout(stripe) {
 			continue
 		}
 		recordedCount++
@@ -66,22 +99,19 @@ func describeShardProblem(volume *state.Volume, stored state.Copy, evidence Evid
 		return "is damaged"
 	case !volume.IsComplete(stored):
 		return "lacks needles"
-	case evidence.Problem == "" && mayBeRolledBack(volume, stored, evidence.Process):
-		return "may lack needles, because its store restarted before the seal"
 	}
 	return evidence.Problem
 }
 
 // mayBeRolledBack reports whether a write replica of an unsealed volume has restarted, and may be shorter than another shard.
 func mayBeRolledBack(volume *state.Volume, stored state.Copy, process cluster.ProcessID) bool {
-	if volume.Sealed || process == 0 {
+	if process == 0 {
 		return false
 	}
 	originals := volume.Volume.Originals
-	hasRestarted := slices.ContainsFunc(slices.Concat(originals[0][:], originals[1][:]), func(original cluster.Original) bool {
+	return slices.ContainsFunc(slices.Concat(originals[0][:], originals[1][:]), func(original cluster.Original) bool {
 		return original.Copy == stored.ID && original.Process != process
 	})
-	return hasRestarted && slices.ContainsFunc(volume.Copies, func(other state.Copy) bool { return other.End > stored.End })
 }
 
 // shardKey is equal for files that cannot stand in for two shards: the reports of one replica, or of one fragment index.

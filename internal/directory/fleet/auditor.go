@@ -272,23 +272,15 @@ func findShard(view state.View, disk cluster.DiskID, key state.CopyKey) (*state.
 	return record, nil, nil
 }
 
-// omitExpectedFiles drops the shards that are recorded, that a job is building, or whose removal is ordered.
+// omitExpectedFiles drops the shards that are recorded, or that a job is building.
 func omitExpectedFiles(view state.View, disk cluster.DiskID, keys []state.CopyKey) (unexplained []state.CopyKey, err error) {
-	orders, _, err := view.ListRemovalOrders(disk, math.MaxUint64, math.MaxInt)
-	if err != nil {
-		return nil, err
-	}
-	isOrdered := map[cluster.CopyID]bool{}
-	for _, order := range orders {
-		isOrdered[order.Copy] = true
-	}
 	for _, key := range keys {
 		record, stored, err := findShard(view, disk, key)
 		if err != nil {
 			return nil, err
 		}
 		isTarget := record != nil && record.Job != nil && slices.ContainsFunc(record.Job.Targets, func(target rpc.JobTarget) bool { return target.Copy == key.Copy })
-		if stored == nil && !isTarget && !isOrdered[key.Copy] {
+		if stored == nil && !isTarget {
 			unexplained = append(unexplained, key)
 		}
 	}

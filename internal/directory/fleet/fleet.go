@@ -28,21 +28,19 @@ const (
 
 // Options are the settings and dependencies of a Fleet.
 type Options struct {
-	Site         cluster.Site
-	Detector     detector.Config
-	VolumeBytes  int64
-	RemovalDelay time.Duration
-	State        *replicated.State
-	Client       *rpc.Client
-	Peer         *rpc.DirectoryClient
-	Logger       *slog.Logger
+	Site        cluster.Site
+	Detector    detector.Config
+	VolumeBytes int64
+	State       *replicated.State
+	Client      *rpc.Client
+	Peer        *rpc.DirectoryClient
+	Logger      *slog.Logger
 }
 
 // Fleet is safe for concurrent use.
 type Fleet struct {
 	options   Options
 	startedAt time.Time
-	removals  *removals
 
 	// mutex is acquired before the topology's.
 	mutex       sync.Mutex
@@ -78,7 +76,7 @@ type readRate struct {
 func New(options Options) *Fleet {
 	now := time.Now()
 	f := &Fleet{
-		options: options, startedAt: now, removals: newRemovals(options.State, options.RemovalDelay),
+		options: options, startedAt: now,
 		detector:     detector.New(options.Detector, options.Site, now),
 		heartbeats:   map[string]heartbeat{},
 		diskReports:  map[cluster.DiskID]rpc.DiskReport{},
@@ -109,8 +107,6 @@ func isWatched(disk state.Disk) bool { return !disk.Detached || !disk.Abandoned 
 
 // Run evaluates the nodes and forwards peer reports until ctx ends. It tells listener what has changed.
 func (f *Fleet) Run(ctx context.Context, listener Listener) {
-	defer f.options.State.AddObserver(f.removals)()
-	f.removals.markAllDisks()
 	var loops sync.WaitGroup
 	loops.Go(func() { f.forwardPeerReports(ctx) })
 	loops.Go(func() { f.probeStores(ctx) })
@@ -152,7 +148,7 @@ func (f *Fleet) describeDisk(topology *replicated.Topology, id cluster.DiskID, n
 	diskVerdict, hasVerdict := f.detector.GetDiskVerdict(id)
 	disk := Disk{Disk: planner.Disk{
 		Location: placement.Location{Machine: node.Node.Machine, Rack: node.Node.Rack}, Node: record.Node, Draining: node.Draining,
-		IsContested: record.IsContested(),
+		IsContested: record.IsContested(), IsAbandoned: record.Abandoned,
 	}}
 	switch {
 	case !exists || record.Detached && (record.Abandoned || !hasVerdict) || nodeVerdict.RepairDue || diskVerdict.RepairDue:

@@ -62,7 +62,6 @@ func (f *Fleet) watchHealth(ctx context.Context, listener Listener) {
 			f.machineCount = f.countMachines(topology, now)
 			current = f.takeSurvey(topology, now)
 		})
-		f.removals.advanceTime(time.Now())
 		for _, change := range changes {
 			f.options.Logger.Info("health changed", "node", change.Node, "disk", change.Disk, "health", change.Health,
 				"repair_due", change.RepairDue, "evidence", change.Evidence)

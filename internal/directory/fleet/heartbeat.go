@@ -6,7 +6,6 @@ import (
 	"reflect"
 	"time"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/rpc"
@@ -15,7 +14,7 @@ import (
 // removalSilence is how long a node has to be silent before it may be removed.
 const removalSilence = 10 * time.Second
 
-// HandleHeartbeat serves rpc.Heartbeat. It commits only a changed registration and acknowledged removals.
+// HandleHeartbeat serves rpc.Heartbeat. It commits only a changed registration.
 func (f *Fleet) HandleHeartbeat(ctx context.Context, request rpc.HeartbeatRequest) (response rpc.HeartbeatResponse, err error) {
 	node := &request.Node
 	if node.Name == "" || node.Process == 0 || node.Machine == "" || node.Endpoint.Site != f.options.Site {
@@ -45,7 +44,6 @@ func (f *Fleet) HandleHeartbeat(ctx context.Context, request rpc.HeartbeatReques
 		f.options.Logger.Info("registered node", "node", node.Name, "process", node.Process,
 			"address", node.Endpoint.Address, "disk_count", len(node.Disks), "claims", registration.Claims)
 	}
-	var uncontested []cluster.DiskID
 	f.options.State.ReadTopology(func(topology *replicated.Topology) {
 		for _, id := range node.Disks {
 			disk := topology.Disks[id]
@@ -54,13 +52,10 @@ func (f *Fleet) HandleHeartbeat(ctx context.Context, request rpc.HeartbeatReques
 			}
 			if disk.IsContested() {
 				response.ClonedDisks = append(response.ClonedDisks, getStoreID(disk))
-			} else {
-				uncontested = append(uncontested, id)
 			}
 		}
 	})
-	response.Remove, err = f.removals.exchangeOrders(ctx, uncontested, request.Removed)
-	return response, err
+	return response, nil
 }
 
 // IsSilent reports whether a node has sent no heartbeat for so long that it may be removed.

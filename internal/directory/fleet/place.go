@@ -72,7 +72,8 @@ func (f *Fleet) listCandidates(topology *replicated.Topology, now time.Time) []p
 			// An open volume loads both the disk and what the node's disks share.
 			cache.disks = append(cache.disks, placement.Disk{
 				ID: id, Node: disk.Node, Machine: disk.Machine, Rack: disk.Rack,
-				FreeBytes: freeBytes, Load: (getLoad(id) + meanLoad) / 2, Degraded: !disk.isHealthy, IsIdle: f.diskReports[id].IsIdle,
+				FreeBytes: freeBytes, ReserveBytes: f.diskReports[id].ReserveBytes,
+				Load: (getLoad(id) + meanLoad) / 2, Degraded: !disk.isHealthy, IsIdle: f.diskReports[id].IsIdle,
 			})
 		}
 	}

@@ -29,6 +29,8 @@ type Disk struct {
 	Node, Machine, Rack string
 	// FreeBytes is negative if the disk has not reported to this leader yet.
 	FreeBytes int64
+	// ReserveBytes is further space for a copy that replaces one on this disk.
+	ReserveBytes int64
 	// Load is the write load in open volumes.
 	Load float64
 	// Degraded marks a disk that responds but is not healthy. It is chosen only if no healthy disk is eligible.
@@ -49,6 +51,8 @@ type Request struct {
 	SizeBytes int64
 	// Existing lists the other copies of the volume in this site.
 	Existing []Location
+	// Replaced lists the disks whose copies the new ones replace, so that they may use their reserve.
+	Replaced []cluster.DiskID
 	// Avoid lists nodes to use only if necessary, the most important to avoid first.
 	Avoid []string
 	// Prefer lists, for each of the first copies, a node to use unless that breaks a rule above.
@@ -132,7 +136,11 @@ func (r *Request) findBestDisk(disks []Disk, copyIndex int, used []Location, mea
 }
 
 func (r *Request) acceptsDisk(disk *Disk, used []Location) bool {
-	if disk.FreeBytes >= 0 && disk.FreeBytes < r.SizeBytes {
+	usableBytes := disk.FreeBytes
+	if slices.Contains(r.Replaced, disk.ID) {
+		usableBytes += disk.ReserveBytes
+	}
+	if disk.FreeBytes >= 0 && usableBytes < r.SizeBytes {
 		return false
 	}
 	for _, location := range used {

@@ -9,13 +9,31 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 )
 
-// planRepair restores the nominal number of copies. It returns nil for an unsealed volume of unknown length.
+// planJob returns the job that a sealed volume needs now, or else when it may need one.
+func (l *layout) planJob() (*Job, time.Time) {
+	switch {
+	case l.isEmpty:
+		return nil, time.Time{}
+	case !l.isFull() && l.Now.Before(l.RepairsHeldUntil):
+		return nil, l.RepairsHeldUntil
+	case !l.isFull():
+		return l.planRepair(), time.Time{}
+	case l.HasFoundMissing && !l.missing.IsZero():
+		return l.planRewrite(rpc.BuildReplicas, Repair, UrgencyUnreadable), time.Time{}
+	case !l.isReachable():
+		return nil, time.Time{} // the volume is examined again when the disk returns or is lost
+	}
+	job, recheckAt := l.chooseMaintenanceJob(l.getGarbageShare(l.kept))
+	if job != nil && !l.isSettled() {
+		return nil, l.Now.Add(recheckDelay)
+	}
+	return job, recheckAt
+}
+
+// planRepair restores the nominal number of copies.
 func (l *layout) planRepair() *Job {
 	urgency := Urgency(min(max(l.countCopies(isAvailable)-l.requiredCount+1, 0), int(UrgencyDegraded)))
 	if l.stripe == nil {
-		if !l.Volume.Sealed && l.FencedLength == nil {
-			return nil
-		}
 		job := l.newJob(rpc.BuildReplicas, Repair, urgency, l.kept)
 		job.Targets, job.MinTargetCount = make([]Target, l.nominalCount-len(l.kept)), 1
 		job.Targets[len(job.Targets)-1].Replaces = listIDs(l.surplus)
@@ -46,40 +64,11 @@ func (l *layout) canRebuildFragments() bool {
 		l.countCopies(func(Disk) bool { return true }) >= cluster.DataFragments
 }
 
-// planMaintenance decides for a sealed volume that has its nominal copies.
-func (l *layout) planMaintenance(decision *Decision) {
-	volume := l.Volume
-	garbageShare := l.getGarbageShare()
-	decision.IsCompact = garbageShare == 0 && len(l.surplus) == 0
-	trim := state.TrimVolume{Volume: volume.Volume.ID, Revision: volume.Revision}
-	if garbageShare > 0 {
-		if trim.GarbageSinceUnix = volume.GarbageSinceUnix; trim.GarbageSinceUnix == 0 {
-			trim.GarbageSinceUnix = l.Now.Unix()
-		}
-	}
-	if l.isSettled() {
-		trim.Retire = listIDs(l.surplus)
-	}
-	if len(trim.Retire) > 0 || trim.GarbageSinceUnix != volume.GarbageSinceUnix {
-		decision.Trim = &trim
-		return
-	}
-	if decision.Shortfall != nil {
-		return // the volume is examined again when the disk returns or is lost
-	}
-	job, recheckAt := l.chooseMaintenanceJob(garbageShare)
-	if !l.isSettled() && (job != nil || len(l.surplus) > 0) {
-		job, recheckAt = nil, l.Now.Add(recheckDelay)
-	}
-	decision.Job, decision.RecheckAt = job, recheckAt
-}
-
 // chooseMaintenanceJob returns the most urgent job that is due, or else when the next may be.
 func (l *layout) chooseMaintenanceJob(garbageShare float64) (*Job, time.Time) {
-	// A tenth of the erase deadline is left for the job to get its turn and run.
 	var eraseAt time.Time
 	if garbageShare > 0 {
-		eraseAt = time.Unix(l.Volume.GarbageSinceUnix, 0).Add(l.Policy.EraseDeadline - l.Policy.EraseDeadline/10)
+		eraseAt = l.Policy.GetEraseTime(l.Volume)
 	}
 	convertAt := l.getConversionTime()
 	isDue := func(at time.Time) bool { return !at.IsZero() && !l.Now.Before(at) }
@@ -96,10 +85,19 @@ func (l *layout) chooseMaintenanceJob(garbageShare float64) (*Job, time.Time) {
 		return l.planRewrite(rpc.BuildStripe, Convert, UrgencyRoutine), time.Time{}
 	case garbageShare >= l.Policy.CompactGarbageShare:
 		return l.planCompaction(UrgencyRoutine), time.Time{}
-	case len(moving) > 0:
+	case len(moving) > 0 && l.Volume.MissingCount == 0:
 		return l.planMove(moving, Rebalance, UrgencyRebalance), time.Time{}
 	}
 	return nil, GetEarliest(eraseAt, convertAt)
+}
+
+// GetEraseTime returns when to start erasing a volume's deleted needles, or zero if it has none. A tenth of the deadline
+// is left for the job to get its turn and run.
+func (p Policy) GetEraseTime(volume *state.Volume) time.Time {
+	if volume.GarbageSinceUnix == 0 {
+		return time.Time{}
+	}
+	return time.Unix(volume.GarbageSinceUnix, 0).Add(p.EraseDeadline - p.EraseDeadline/10)
 }
 
 // GetEarliest returns the earlier of two times, of which a zero one means never.
@@ -117,7 +115,7 @@ func (l *layout) getConversionTime() time.Time {
 		return time.Time{}
 	case l.ForceConvert:
 		return l.Now
-	case l.getSizeBytes() < l.Policy.ConvertMinBytes:
+	case l.getSizeBytes() < l.Policy.ConvertMinBytes || l.Volume.MissingCount > 0:
 		return time.Time{}
 	}
 	dueAt := time.Unix(l.Volume.SealedUnix, 0).Add(l.Policy.ConvertAfter)
@@ -154,6 +152,7 @@ func (l *layout) planRewrite(kind rpc.JobKind, purpose Purpose, urgency Urgency)
 		return int(left.Fragment) - int(right.Fragment)
 	}) {
 		job.Placement.Prefer = append(job.Placement.Prefer, l.Disks[stored.Disk].Node)
+		job.Placement.Replaced = append(job.Placement.Replaced, stored.Disk)
 	}
 	return job
 }
@@ -179,15 +178,12 @@ func (l *layout) planMove(leaving []state.Copy, purpose Purpose, urgency Urgency
 // newJob returns a job without targets, which will avoid the machines of the staying copies.
 func (l *layout) newJob(kind rpc.JobKind, purpose Purpose, urgency Urgency, staying []state.Copy) *Job {
 	volume := l.Volume
-	job := &Job{Kind: kind, Purpose: purpose, Urgency: urgency, Generation: volume.Generation + 1, NeedleCount: l.getLength()}
-	if !volume.Sealed {
-		for _, stored := range volume.Copies {
-			if l.FencedLength != nil && l.isUsable(stored) && isAvailable(l.Disks[stored.Disk]) {
-				job.NeedleCount = max(job.NeedleCount, stored.End)
-			}
-		}
-	}
+	job := &Job{Kind: kind, Purpose: purpose, Urgency: urgency, Generation: volume.Generation + 1, NeedleCount: volume.FinalLength}
 	job.Placement.SizeBytes = l.getSizeBytes()
+	if kind != rpc.RebuildFragments {
+		job.MayOmit = l.LacksSource || !l.missing.IsZero()
+		job.Placement.SizeBytes -= int64(float64(job.Placement.SizeBytes) * l.getGarbageShare(l.kept))
+	}
 	if kind != rpc.BuildReplicas {
 		job.Placement.SizeBytes /= cluster.DataFragments
 	}

@@ -2,11 +2,12 @@ package planner
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
-	"strings"
+
+	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/audit"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/rpc"
 )
@@ -17,8 +18,12 @@ type layout struct {
 	// stripe is nil for a replicated volume.
 	stripe                      *cluster.Stripe
 	nominalCount, requiredCount int
-	// kept holds complete copies that are not lost, on distinct machines, at most one for each fragment.
+	// kept holds complete copies that are not lost, on distinct machines, at most one for each fragment and copy ID.
 	kept, surplus []state.Copy
+	// isEmpty is set if the volume has no live needle, so that all its copies are surplus.
+	isEmpty bool
+	// missing has the live needles that a kept copy omits.
+	missing rpc.NeedleSet
 }
 
 func newLayout(input *Input) *layout {
@@ -26,37 +31,40 @@ func newLayout(input *Input) *layout {
 	if l.stripe != nil {
 		l.nominalCount, l.requiredCount = cluster.StripeFragments, cluster.DataFragments
 	}
+	if volume := input.Volume; volume.Sealed && (volume.Empty || countBelow(input.Tombstones, volume.FinalLength) == uint64(volume.FinalLength)) {
+		l.isEmpty, l.nominalCount = true, 0
+	}
 	for _, stored := range slices.SortedStableFunc(slices.Values(input.Volume.Copies), l.compareCopies) {
 		if l.isUsable(stored) && len(l.kept) < l.nominalCount && !slices.ContainsFunc(l.kept, func(other state.Copy) bool {
-			return l.Disks[other.Disk].Machine == l.Disks[stored.Disk].Machine || l.stripe != nil && other.Fragment == stored.Fragment
+			return other.ID == stored.ID || l.Disks[other.Disk].Machine == l.Disks[stored.Disk].Machine || l.stripe != nil && other.Fragment == stored.Fragment
 		}) {
 			l.kept = append(l.kept, stored)
 		} else {
 			l.surplus = append(l.surplus, stored)
 		}
 	}
+	l.missing = l.listMissingNeedles(l.kept...)
 	return l
 }
 
-func (l *layout) isUsable(stored state.Copy) bool {
-	return stored.IsInLayout(l.stripe) && stored.IsCompleteTo(l.getLength()) && l.Disks[stored.Disk].Availability != Lost
+func (l *layout) isFull() bool { return len(l.kept) == l.nominalCount }
+
+func (l *layout) isReachable() bool {
+	return !slices.ContainsFunc(l.kept, func(stored state.Copy) bool { return !isAvailable(l.Disks[stored.Disk]) })
 }
 
-// getLength returns the number of needles that every replica needs. Without a final length, any needle of the longest
-// copy may have been acknowledged.
-func (l *layout) getLength() cluster.Sequence {
-	if l.Volume.Sealed || l.FencedLength == nil {
-		return l.Volume.FinalLength
-	}
-	return *l.FencedLength
+func (l *layout) isUsable(stored state.Copy) bool {
+	return stored.IsInLayout(l.stripe) && stored.IsCompleteTo(l.Volume.FinalLength) && l.Disks[stored.Disk].Availability != Lost
 }
 
 // compareCopies sorts the copies that are most worth keeping first.
 func (l *layout) compareCopies(left, right state.Copy) int {
 	leftDisk, rightDisk := l.Disks[left.Disk], l.Disks[right.Disk]
 	return cmp.Or(
+		cmp.Compare(l.countMissingNeedles(left), l.countMissingNeedles(right)),
 		cmp.Compare(leftDisk.Availability, rightDisk.Availability),
 		compareFlags(leftDisk.Draining, rightDisk.Draining),
+		compareFlags(left.Retired, right.Retired),
 		compareFlags(left.Open, right.Open),
 		cmp.Compare(right.Generation, left.Generation),
 	)
@@ -89,52 +97,12 @@ func (l *layout) countCopies(filter func(Disk) bool) int {
 
 func isAvailable(disk Disk) bool { return disk.Availability == Available }
 
-// IsReadableWithout reports whether the site can serve every needle of a volume from settled disks of other nodes.
-// It needs only Volume, Disks and FencedLength of the input.
-func IsReadableWithout(input Input, node string) bool {
-	l := newLayout(&input)
-	return input.Volume.Empty || l.countCopies(func(disk Disk) bool { return disk.IsSettled && disk.Node != node }) >= l.requiredCount
-}
-
 func (l *layout) describeShortfall() *rpc.Shortfall {
-	readableCount := l.countCopies(isAvailable)
-	if readableCount >= l.nominalCount && len(l.kept) == l.nominalCount {
-		return nil
-	}
-	var reasons []string
-	copyCount := 0
-	for _, stored := range l.Volume.Copies {
-		if !stored.IsInLayout(l.stripe) {
-			continue
-		}
-		copyCount++
-		if fault := l.describeFault(stored); fault != "" {
-			reasons = append(reasons, fmt.Sprintf("copy %s on node %s %s", stored.ID, l.Disks[stored.Disk].Node, fault))
-		}
-	}
-	if copyCount < l.nominalCount {
-		reasons = append(reasons, fmt.Sprintf("%d of %d copies are on no known disk", l.nominalCount-copyCount, l.nominalCount))
-	}
-	return &rpc.Shortfall{
-		Volume: l.Volume.Volume.ID, Reason: strings.Join(reasons, "; "),
-		ReadableCount: min(readableCount, l.nominalCount-1), RequiredCount: l.requiredCount, NominalCount: l.nominalCount,
-	}
-}
-
-func (l *layout) describeFault(stored state.Copy) string {
-	switch availability := l.Disks[stored.Disk].Availability; {
-	case stored.Damaged:
-		return "is damaged"
-	case !stored.IsCompleteTo(l.getLength()):
-		return fmt.Sprintf("has %d of %d needles", stored.End, l.getLength())
-	case availability == Lost:
-		return "is lost"
-	case availability == Unreachable:
-		return "is unreachable"
-	case slices.Contains(l.surplus, stored):
-		return "duplicates another copy or shares its machine"
-	}
-	return ""
+	return audit.AssessVolume(l.Volume, func(stored state.Copy) audit.Evidence {
+		disk := l.Disks[stored.Disk]
+		problems := [...]string{Unreachable: "is unreachable", Lost: "is lost"}
+		return audit.Evidence{Node: disk.Node, Machine: disk.Machine, Problem: problems[disk.Availability]}
+	})
 }
 
 // isSettled reports whether every kept copy is known to exist in full right now.
@@ -153,24 +121,26 @@ func (l *layout) getSizeBytes() (sizeBytes int64) {
 	return sizeBytes
 }
 
-// countGarbage returns how many needles a kept copy stores, and how many of those are deleted.
+// countGarbage returns how many needles a copy stores, and how many of those are deleted or beyond an exact length.
 func (l *layout) countGarbage(stored state.Copy) (garbageCount, storedCount int64) {
-	start, end := cluster.Sequence(0), stored.End
-	if stored.Stripe != nil {
-		if stored.Fragment >= cluster.DataFragments {
-			return 0, 0
-		}
-		start, end = stored.Stripe.Bounds[stored.Fragment], stored.Stripe.Bounds[stored.Fragment+1]
+	start, end := stored.GetRange()
+	storedCount = int64(end-start) - int64(stored.DroppedCount)
+	if l.Volume.IsExact {
+		end = max(start, min(end, l.Volume.FinalLength))
 	}
-	deletedCount := int64(countBelow(l.Tombstones, end) - countBelow(l.Tombstones, start))
-	return max(deletedCount-int64(stored.DroppedCount), 0), int64(end-start) - int64(stored.DroppedCount)
+	absent := l.Tombstones
+	if !stored.Omitted.IsZero() {
+		absent = roaring.Or(absent, stored.Omitted.ToBitmap())
+	}
+	liveCount := int64(end-start) - int64(countBelow(absent, end)-countBelow(absent, start))
+	return max(storedCount-liveCount, 0), storedCount
 }
 
 // getGarbageShare returns the share of deleted needles in the stripe, or in the replica that has most.
-func (l *layout) getGarbageShare() float64 {
+func (l *layout) getGarbageShare(shards []state.Copy) float64 {
 	var worstShare float64
 	var garbageTotal, storedTotal int64
-	for _, stored := range l.kept {
+	for _, stored := range shards {
 		garbageCount, storedCount := l.countGarbage(stored)
 		worstShare = max(worstShare, float64(garbageCount)/float64(max(storedCount, 1)))
 		garbageTotal, storedTotal = garbageTotal+garbageCount, storedTotal+storedCount

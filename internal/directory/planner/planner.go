@@ -2,6 +2,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -51,6 +52,8 @@ type Disk struct {
 	IsSettled bool
 	// IsContested is set while another disk has the same ID. Neither gains or loses a shard then.
 	IsContested bool
+	// IsAbandoned is set if the disk is not expected back.
+	IsAbandoned bool
 }
 
 // Input is everything that a decision depends on.
@@ -63,10 +66,7 @@ type Input struct {
 	// MachineCount counts the site's machines that are neither lost nor draining.
 	MachineCount int
 	ReadRate     float64
-	// FencedLength is the longest copy in either site that the last seal recovery found, or nil.
-	FencedLength *cluster.Sequence
-	// CannotRebuild is set once RebuildFragments has found too few intact bytes, or keeps failing.
-	CannotRebuild bool
+	History
 	// RepairsHeldUntil lets a rebuilt directory adopt the copies that exist before it builds new ones.
 	RepairsHeldUntil time.Time
 	// ForceConvert and ForceCompact override the thresholds. MoveFrom asks to move the copy on that disk.
@@ -74,13 +74,18 @@ type Input struct {
 	MoveFrom                   cluster.DiskID
 }
 
-// Decision has at most one of Trim and Job.
+// Decision is what a volume needs next. Revise comes first, and calls for a new decision.
 type Decision struct {
-	Trim *state.TrimVolume
-	Job  *Job
+	Revise  *state.ReviseVolume
+	Removal *Removal
+	Job     *Job
+	// Missing has the live needles that the site lacks, whether or not they raise an alarm.
+	Missing rpc.NeedleSet
+	// HasSurplus is set if an available disk has a shard that is not part of the volume's redundancy.
+	HasSurplus bool
 	// Shortfall is set if the volume has fewer readable copies than it should.
 	Shortfall *rpc.Shortfall
-	// IsCompact is set if the volume is sealed and none of its copies holds a deleted needle.
+	// IsCompact is set if the volume is sealed and no copy on an available disk holds a deleted needle.
 	IsCompact bool
 	// RecheckAt is when time alone may change the decision, or zero.
 	RecheckAt time.Time
@@ -139,6 +144,8 @@ type Job struct {
 	MinTargetCount int
 	// Compacts is set if the job leaves no copy with deleted needles.
 	Compacts bool
+	// MayOmit is that of rpc.Job.
+	MayOmit bool
 	// Placement lacks Count and IsEligible, which depend on the running jobs.
 	Placement placement.Request
 }
@@ -152,27 +159,17 @@ type Target struct {
 
 // Decide returns the next step for a volume that has no job.
 func Decide(input Input) Decision {
-	volume := input.Volume
-	if volume.Sealed && (volume.Empty || countBelow(input.Tombstones, volume.FinalLength) == uint64(volume.FinalLength)) {
-		if volume.Empty && len(volume.Copies) == 0 {
-			return Decision{IsCompact: true}
-		}
-		return Decision{Trim: &state.TrimVolume{
-			Volume: volume.Volume.ID, Revision: volume.Revision, Retire: listIDs(volume.Copies), Empty: true,
-		}}
-	}
-	layout := newLayout(&input)
-	decision := Decision{Shortfall: layout.describeShortfall()}
-	if len(layout.kept) < layout.nominalCount {
-		if input.Now.Before(input.RepairsHeldUntil) {
-			decision.RecheckAt = input.RepairsHeldUntil
-		} else {
-			decision.Job = layout.planRepair()
-		}
+	l := newLayout(&input)
+	decision := Decision{Revise: l.planRevision(), Missing: l.missing, Shortfall: l.describeShortfall()}
+	if !input.Volume.Sealed {
 		return decision
 	}
-	if volume.Sealed {
-		layout.planMaintenance(&decision)
+	decision.HasSurplus = slices.ContainsFunc(l.surplus, func(stored state.Copy) bool { return isAvailable(l.Disks[stored.Disk]) })
+	decision.IsCompact = l.isFull() && l.getGarbageShare(l.kept) == 0 && !decision.HasSurplus
+	decision.Job, decision.RecheckAt = l.planJob()
+	var isPostponed bool
+	if decision.Removal, isPostponed = l.planRemoval(); isPostponed {
+		decision.RecheckAt = GetEarliest(decision.RecheckAt, input.Now.Add(recheckDelay))
 	}
 	return decision
 }

@@ -62,7 +62,7 @@ func (s *site) addVolume(isSealed bool) {
 		})
 	}
 	if isSealed {
-		s.machine.MustApply(state.SealVolume{Volume: s.id, FinalLength: new(cluster.Sequence(needleCount))})
+		s.machine.MustApply(state.SealVolume{Volume: s.id, FinalLength: new(cluster.Sequence(needleCount)), IsExact: true})
 	}
 }
 
@@ -82,8 +82,10 @@ func (s *site) editDisk(id cluster.DiskID, edit func(*planner.Disk)) {
 	s.input.Disks[id] = disk
 }
 
+// setAvailability counts only the copies that are not retired.
 func (s *site) setAvailability(copyIndex int, availability planner.Availability) {
-	s.editDisk(s.getVolume().Copies[copyIndex].Disk, func(disk *planner.Disk) { disk.Availability = availability })
+	copies := slices.DeleteFunc(s.getVolume().Copies, func(stored state.Copy) bool { return stored.Retired })
+	s.editDisk(copies[copyIndex].Disk, func(disk *planner.Disk) { disk.Availability = availability })
 }
 
 func (s *site) decideNext() planner.Decision {
@@ -100,8 +102,14 @@ func (s *site) decideNext() planner.Decision {
 // takeStep carries out one decision, and reports whether there was one that could be.
 func (s *site) takeStep() (decision planner.Decision, hasActed bool) {
 	decision = s.decideNext()
-	if decision.Trim != nil {
-		s.machine.MustApply(*decision.Trim)
+	if decision.Revise != nil {
+		s.machine.MustApply(*decision.Revise)
+		return decision, true
+	}
+	if decision.Removal != nil {
+		for _, stored := range decision.Removal.Candidates {
+			s.machine.MustApply(state.UpdateShard{Volume: s.id, Shard: stored.GetKey(), Process: cluster.ProcessID(stored.Disk), IsRemoved: true})
+		}
 		return decision, true
 	}
 	return decision, decision.Job != nil && s.runJob(decision.Job)
@@ -146,7 +154,7 @@ func (s *site) runUntilStable() (jobs []string) {
 		if !hasActed {
 			return jobs
 		}
-		if job := decision.Job; job != nil {
+		if job := decision.Job; decision.Revise == nil && decision.Removal == nil {
 			jobs = append(jobs, fmt.Sprintf("%s %s %d", job.Purpose, []string{"replicas", "stripe", "fragments"}[job.Kind], len(job.Targets)))
 		}
 	}
@@ -184,7 +192,7 @@ func TestUnreachableCopyIsReportedButRepairedOnlyOnceLost(t *testing.T) {
 func TestShortAndDamagedCopiesAreReplacedInASiteOfTwo(t *testing.T) {
 	s := newSite(t, 2, true)
 	s.reportCopy(0, func(report *rpc.CopyReport) { report.End-- })
-	require.Contains(t, s.decideNext().Shortfall.Reason, "has 99 of 100 needles")
+	require.Contains(t, s.decideNext().Shortfall.Reason, "lacks needles")
 	s.requireJobs("repair replicas 1")
 	s.reportCopy(0, func(report *rpc.CopyReport) { report.Damaged = true })
 	s.requireJobs("repair replicas 1")
@@ -192,16 +200,35 @@ func TestShortAndDamagedCopiesAreReplacedInASiteOfTwo(t *testing.T) {
 	require.Nil(t, s.decideNext().Shortfall)
 }
 
-func TestUnsealedVolumeIsOnlyReReplicatedAndOnlyAfterAFence(t *testing.T) {
+func TestVolumeGetsJobsOnceItHasAProvisionalLength(t *testing.T) {
 	s := newSite(t, 8, false)
-	s.input.Tombstones.AddRange(0, needleCount)
-	s.input.ForceConvert, s.input.ForceCompact = true, true
+	s.input.ForceConvert = true
 	s.setAvailability(0, planner.Lost)
 	s.requireJobs()
-	s.input.FencedLength = new(cluster.Sequence(90))
-	s.requireJobs("repair replicas 1")
-	require.Len(t, s.getVolume().Copies, 3)
-	require.EqualValues(t, needleCount, s.getVolume().Copies[2].End)
+	s.machine.MustApply(state.SealVolume{Volume: s.id, FinalLength: new(cluster.Sequence(90)), Unanswered: 1})
+	s.requireJobs("repair replicas 1", "convert stripe 6")
+	require.EqualValues(t, needleCount, s.getVolume().FinalLength, "the longest recorded shard")
+	require.True(t, s.decideNext().Shortfall.IsUnconfirmed)
+
+	s.editDisk(1, func(disk *planner.Disk) { disk.Availability = planner.Available })
+	s.reportCopy(0, func(report *rpc.CopyReport) { report.End++ })
+	require.Nil(t, s.decideNext().Removal)
+	s.requireJobs("repair replicas 1", "convert stripe 6")
+	require.EqualValues(t, needleCount+1, s.getVolume().FindStripe().Bounds[cluster.DataFragments])
+}
+
+func TestTimesFromAClockThatWasAheadPostponeNothing(t *testing.T) {
+	s := newSite(t, 7, true)
+	s.input.Tombstones.Add(0)
+	s.requireJobs()
+	s.advanceTime(-1000 * day)
+	s.requireJobs()
+	require.Equal(t, s.machine.Now.Add(7*day), s.decideNext().RecheckAt)
+	require.Equal(t, s.machine.Now.Add(27*day), s.input.Policy.GetEraseTime(s.getVolume()))
+
+	s.id = s.machine.MustApply(state.CreateVolume{Volume: cluster.Volume{CreatedUnix: s.machine.Now.Add(day).Unix()}}).Volume
+	s.requireJobs()
+	require.Equal(t, s.machine.Now.Unix(), s.getVolume().GetCreatedUnix())
 }
 
 func TestConversionNeedsAgeSizeMachinesAndFewReads(t *testing.T) {
@@ -379,4 +406,16 @@ func TestRebalancingEndsWithinTheTolerance(t *testing.T) {
 			require.InEpsilon(t, float64(total.StoredBytes)/float64(total.CapacityBytes), float64(usage.StoredBytes)/float64(usage.CapacityBytes), tolerance+1e-9)
 		}
 	}
+}
+
+func TestFullSiteCompactsWithinItsReserve(t *testing.T) {
+	s := newSite(t, 3, true)
+	s.input.Tombstones.AddRange(0, 90)
+	var disks []placement.Disk
+	for id := cluster.DiskID(1); id <= 3; id++ {
+		disks = append(disks, placement.Disk{ID: id, Node: s.input.Disks[id].Node, Machine: s.input.Disks[id].Machine, ReserveBytes: 11 << 20})
+	}
+	request := s.decideNext().Job.Placement
+	request.Count = len(disks)
+	require.Equal(t, disks[:2], placement.ChooseDisks(disks, request, s.random), "only the holders may use their reserve")
 }

@@ -49,9 +49,10 @@ func (t *Topology) FindOwner(id cluster.DiskID) (state.Node, bool) {
 // most likely to supply every needle come first.
 func (t *Topology) DescribeVolume(originals [cluster.ReplicasPerSite]cluster.Original, volume *state.Volume) (response rpc.DescribeVolumeResponse) {
 	for index, original := range originals {
-		owner, _ := t.FindOwner(original.Disk)
-		response.Originals[index] = owner.Node.Endpoint
-		response.IsLost[index] = volume != nil && t.isOriginalLost(original, volume)
+		for _, claimant := range t.ListClaimants(original.Disk) {
+			response.Claimants[index] = append(response.Claimants[index], claimant.Node.Endpoint)
+		}
+		response.IsGivenUp[index] = len(response.Claimants[index]) == 0 && t.isGivenUp(original)
 	}
 	if volume == nil {
 		return response
@@ -61,9 +62,6 @@ func (t *Topology) DescribeVolume(originals [cluster.ReplicasPerSite]cluster.Ori
 	for _, stored := range volume.Copies {
 		owner, exists := t.FindOwner(stored.Disk)
 		if !exists {
-			if !t.Disks[stored.Disk].Abandoned {
-				response.Detached = append(response.Detached, volume.GetReport(stored))
-			}
 			continue
 		}
 		source := rpc.JobSource{Endpoint: owner.Node.Endpoint, Report: volume.GetReport(stored)}
@@ -77,19 +75,14 @@ func (t *Topology) DescribeVolume(originals [cluster.ReplicasPerSite]cluster.Ori
 	return response
 }
 
-// isOriginalLost reports whether an original is damaged, missing from its disk's inventory, or on a disk that was
-// replaced or whose node was removed. No length of absence counts, because the disk may return intact.
-func (t *Topology) isOriginalLost(original cluster.Original, volume *state.Volume) bool {
-	disk, isDiskKnown := t.Disks[original.Disk]
-	stored := volume.FindCopy(original.Copy)
-	switch {
-	case !isDiskKnown: // the directory was rebuilt
-		_, hasRegisteredWithoutDisk := t.Nodes[original.Node]
-		return hasRegisteredWithoutDisk
-	case stored == nil:
-		return disk.Abandoned || disk.InventoryProcess != 0
+// isGivenUp reports whether a write replica's disk was replaced or its node removed. No length of absence counts,
+// because the disk may return intact.
+func (t *Topology) isGivenUp(original cluster.Original) bool {
+	if disk, isKnown := t.Disks[original.Disk]; isKnown {
+		return disk.Abandoned
 	}
-	return disk.Abandoned || stored.Damaged
+	_, hasRegisteredWithoutDisk := t.Nodes[original.Node] // the directory was rebuilt
+	return hasRegisteredWithoutDisk
 }
 
 // State is one member's replica of the directory.

@@ -16,9 +16,6 @@ import (
 const (
 	// maxRefusals is how many jobs of one urgency in a row may find no capacity before a round gives up on it.
 	maxRefusals = 32
-	// maxRebuildFailures in a row make a stripe be rewritten, which needs no deleted needle. A rebuild that lacks
-	// one cannot report rpc.CodeCorrupt while the holder of a lost fragment is silent.
-	maxRebuildFailures = 5
 	// dispatchInterval is how often the backlog is tried although no job has ended.
 	dispatchInterval = 500 * time.Millisecond
 )
@@ -98,7 +95,7 @@ func (s *Scheduler) dispatchJob(view state.View, e *entry) (isRefused bool, err 
 	if err != nil {
 		return false, err
 	}
-	if assessed == nil || assessed.Job == nil || assessed.Job.Urgency != e.urgency {
+	if assessed == nil || assessed.Job == nil || assessed.Revise != nil || assessed.Job.Urgency != e.urgency {
 		s.jobs.clearWaiting(e)
 		s.scheduleEntry(e, time.Now())
 		s.inbox.signal.Notify()
@@ -151,7 +148,10 @@ func (s *Scheduler) recordJobResult(e *entry, job *runningJob, err error) {
 	switch {
 	case err == nil:
 		e.clearFailures()
-		e.cannotRebuild = false
+		e.history, e.removal = planner.History{}, removalProgress{}
+		for _, target := range job.record.Targets {
+			e.removal.verified = append(e.removal.verified, state.ShardKey{Copy: target.Copy, Disk: target.Disk})
+		}
 		if job.purpose == planner.Rebalance {
 			s.rebalancer.scheduleFollowUp()
 		}
@@ -160,9 +160,7 @@ func (s *Scheduler) recordJobResult(e *entry, job *runningJob, err error) {
 		logger.Info("job completed", "duration", time.Since(job.startedAt).Round(time.Millisecond))
 	case s.term.Err() == nil && !errors.Is(err, errStaleDecision):
 		e.recordFailure(err, job.purpose == planner.Repair)
-		if job.record.Kind == rpc.RebuildFragments && (rpc.GetCode(err) == rpc.CodeCorrupt || e.failureCount >= maxRebuildFailures) {
-			e.cannotRebuild = true
-		}
+		e.history.RecordFailure(job.plan, rpc.GetCode(err))
 		s.jobs.failedCount++
 		s.jobs.lastFailure = string(job.purpose) + " of volume " + e.volume.String() + ": " + err.Error()
 		s.options.FinishedJobs.WithLabelValues(string(job.purpose), "failed").Inc()

@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	minBackoff       = 500 * time.Millisecond
-	maxBackoff       = 5 * time.Minute
-	maxRepairBackoff = 30 * time.Second
+	minBackoff        = 500 * time.Millisecond
+	maxBackoff        = 5 * time.Minute
+	commandRetryDelay = 2 * time.Second
+	maxRepairBackoff  = 30 * time.Second
 )
 
 // assessment is a volume's record with the planner's decision on it.
@@ -42,6 +43,9 @@ func (s *Scheduler) examineVolume(view state.View, id cluster.VolumeID) error {
 	if e.isBusy {
 		if e.preemptJob != nil && assessed.isRepairDue() {
 			e.preemptJob(errStaleDecision)
+		}
+		if e.cancelRemoval != nil && assessed.Shortfall != nil && assessed.Removal == nil {
+			e.cancelRemoval(errStaleDecision)
 		}
 		return nil
 	}
@@ -76,8 +80,8 @@ func (s *Scheduler) assessVolume(view state.View, e *entry) (*assessment, error)
 	if input.Tombstones, err = view.GetTombstones(e.volume, 0); err != nil {
 		return nil, err
 	}
-	input.Policy, input.FencedLength, input.CannotRebuild, input.MoveFrom = s.options.Policy, e.fencedLength, e.cannotRebuild, e.moveFrom
-	input.ForceConvert, input.ForceCompact = e.hasOperation(rpc.OperationConvert), e.hasOperation(rpc.OperationCompact)
+	input.Policy, input.History, input.MoveFrom = s.options.Policy, e.history, e.moveFrom
+	input.ForceConvert, input.ForceCompact = e.hasOperation(rpc.OperationConvert), e.needsCompaction()
 	// A time in the future would come from a wrong clock.
 	if rebuiltAt := time.Unix(s.options.State.GetMeta().RebuiltUnix, 0); !rebuiltAt.After(input.Now) {
 		input.RepairsHeldUntil = rebuiltAt.Add(s.options.AdoptionDelay)
@@ -111,32 +115,46 @@ func (s *Scheduler) startWork(e *entry, assessed *assessment) time.Time {
 	if assessed.Job == nil || assessed.Job.Purpose != planner.Rebalance {
 		s.rebalancer.endMove(e)
 	}
-	nextAt := assessed.RecheckAt
-	// Removing all copies makes their lengths irrelevant.
-	if assessed.Trim == nil || !assessed.Trim.Empty {
-		recoverAt := s.scheduleRecovery(e, assessed)
-		if !recoverAt.IsZero() && !now.Before(recoverAt) {
-			s.startRecovery(e, volume)
-			return time.Time{}
-		}
-		nextAt = planner.GetEarliest(nextAt, recoverAt)
-	}
+	isDue := func(at time.Time) bool { return !at.IsZero() && !now.Before(at) }
+	command, recoverAt, removeAt, searchAt := e.chooseCommand(assessed), s.scheduleRecovery(e, assessed), s.scheduleRemoval(e, assessed), e.scheduleSearch(assessed)
+	nextAt := planner.GetEarliest(planner.GetEarliest(assessed.RecheckAt, recoverAt), planner.GetEarliest(removeAt, searchAt))
 	switch {
-	case volume.Job == nil && assessed.Trim == nil && assessed.Job == nil:
+	case isDue(recoverAt):
+		s.startRecovery(e, volume)
+	case command != nil && now.Before(e.commandRetryAt):
+		return planner.GetEarliest(recoverAt, e.commandRetryAt)
+	case command != nil:
+		s.startCommand(e, command)
+	case isDue(searchAt):
+		s.startSearch(e, assessed)
+	case isDue(removeAt):
+		s.startRemoval(e, assessed)
+	case assessed.Job == nil:
 		e.clearFailures()
-	case now.Before(e.retryAt) && (e.hasRepairFailed || volume.Job != nil || !assessed.isRepairDue()):
-		if assessed.Job != nil {
-			s.jobs.markWaiting(e, assessed.Job)
-		}
+	case !removeAt.IsZero() && e.removal.attemptCount == 0 && !assessed.isRepairDue():
+		// The next job waits until the previous one has freed its space.
+	case now.Before(e.retryAt) && (e.hasRepairFailed || !assessed.isRepairDue()):
+		s.jobs.markWaiting(e, assessed.Job)
 		return planner.GetEarliest(nextAt, e.retryAt)
-	case volume.Job != nil:
-		s.startCommand(e, state.AbortJob{Volume: e.volume, Job: volume.Job.ID}) // it has no driver in this term
-	case assessed.Trim != nil:
-		s.startCommand(e, *assessed.Trim)
 	default:
 		s.jobs.enqueueJob(e, assessed.Job)
 	}
 	return nextAt
+}
+
+// chooseCommand returns the change that the record needs before any other work, or nil.
+func (e *entry) chooseCommand(assessed *assessment) state.Command {
+	switch job := assessed.Volume.Job; {
+	case job != nil:
+		return state.AbortJob{Volume: e.volume, Job: job.ID} // it has no driver in this term
+	case assessed.Revise != nil:
+		return *assessed.Revise
+	case e.hasOperation(rpc.OperationAcceptLoss):
+		if acceptance := assessed.planLossAcceptance(); acceptance != nil {
+			return *acceptance
+		}
+	}
+	return nil
 }
 
 func (s *Scheduler) startCommand(e *entry, command state.Command) {
@@ -147,7 +165,7 @@ func (s *Scheduler) startCommand(e *entry, command state.Command) {
 			s.actionCount--
 			// A conflict only means that the volume changed after the decision.
 			if err != nil && rpc.GetCode(err) != rpc.CodeConflict {
-				e.recordFailure(err, false)
+				e.commandRetryAt = time.Now().Add(commandRetryDelay)
 			}
 		}
 	})

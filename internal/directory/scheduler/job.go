@@ -25,6 +25,7 @@ var errStaleDecision = errors.New("the volume changed after the decision")
 // runningJob is not changed once its action has started.
 type runningJob struct {
 	*jobPlacement
+	plan      *planner.Job
 	record    state.Job
 	volume    cluster.VolumeID
 	purpose   planner.Purpose
@@ -46,7 +47,9 @@ func newRunningJob(assessed *assessment, placed *jobPlacement) *runningJob {
 			Copy: cluster.NewRandomID[cluster.CopyID](), Fragment: plan.Targets[index].Fragment,
 		})
 	}
-	return &runningJob{record: record, volume: assessed.Volume.Volume.ID, purpose: plan.Purpose, jobPlacement: placed, startedAt: time.Now()}
+	return &runningJob{
+		plan: plan, record: record, volume: assessed.Volume.Volume.ID, purpose: plan.Purpose, jobPlacement: placed, startedAt: time.Now(),
+	}
 }
 
 func (j *runningJob) listNodes() (names []string) {
@@ -69,7 +72,7 @@ func (s *Scheduler) runJob(ctx context.Context, job *runningJob, assessed *asses
 	}
 	result, err := rpc.RunJob.Call(ctx, s.options.Client, job.targets[0].Endpoint, s.buildRequest(job, assessed))
 	if err == nil {
-		_, err = local.Propose(s.term, state.CommitJob{Volume: job.volume, Job: job.record.ID, Copies: result.Copies})
+		_, err = local.Propose(s.term, state.CommitJob{Volume: job.volume, Job: job.record.ID, Copies: result.Copies, Unacknowledged: result.Unacknowledged})
 	}
 	if err != nil {
 		// If this fails too, the next examination finds the job without a driver.
@@ -80,16 +83,26 @@ func (s *Scheduler) runJob(ctx context.Context, job *runningJob, assessed *asses
 
 func (s *Scheduler) buildRequest(job *runningJob, assessed *assessment) rpc.Job {
 	volume, record := assessed.Volume, job.record
-	sources := s.describeLocally(volume.Volume, volume).Sources
+	sources, hasBothSites := s.listSources(volume)
 	if index := slices.IndexFunc(sources, func(source rpc.JobSource) bool { return source.Report.Info.Copy == job.source }); index > 0 {
 		sources[0], sources[index] = sources[index], sources[0]
 	}
-	return rpc.Job{
+	request := rpc.Job{
 		ID: record.ID, Kind: record.Kind, Priority: assessed.Job.Urgency.GetPriority(),
 		Volume: job.volume, Salt: volume.Volume.Salt, NeedleCount: record.NeedleCount, Generation: record.Generation,
 		Tombstones: rpc.EncodeBitmap(assessed.Tombstones), Targets: record.Targets,
-		Sources: append(sources, s.describeRemotely(volume.Volume).Sources...),
+		Sources: sources, MayOmit: job.plan.MayOmit && (hasBothSites || len(sources) > 0),
 	}
+	if record.Kind == rpc.RebuildFragments {
+		request.Stripe = volume.FindStripe().ID
+	}
+	return request
+}
+
+// listSources returns the volume's shards in this site, and then those in the other site if that answers.
+func (s *Scheduler) listSources(volume *state.Volume) (sources []rpc.JobSource, hasBothSites bool) {
+	remote, hasAnswered := s.describeRemotely(volume.Volume)
+	return append(s.describeLocally(volume).Sources, remote.Sources...), hasAnswered
 }
 
 // watchJob returns once the job cannot commit any more or has stalled, or ctx ends. A paused store would

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -31,9 +30,8 @@ type operation struct {
 	progress     rpc.Operation
 	pendingCount int
 	isEnumerated bool
-	// endedAt and endVersion are set once no volume is pending. It is finished when the replaced copies are gone.
-	endedAt    time.Time
-	endVersion uint64
+	// endedAt is set once no volume is pending.
+	endedAt time.Time
 }
 
 func (o *operation) recordProblem(counter *int, subject any, problem string) {
@@ -48,8 +46,9 @@ func (s *Scheduler) StartOperation(ctx context.Context, request rpc.StartOperati
 	if !s.options.State.GetMeta().IsImported() {
 		return rpc.Operation{}, state.ErrNotImported
 	}
-	if !slices.Contains([]rpc.OperationKind{rpc.OperationSeal, rpc.OperationConvert, rpc.OperationCompact, rpc.OperationScrub}, request.Kind) {
-		return rpc.Operation{}, rpc.Errorf(rpc.CodeInvalid, "operation kind is %q, expected seal, convert, compact or scrub", request.Kind)
+	kinds := []rpc.OperationKind{rpc.OperationSeal, rpc.OperationConvert, rpc.OperationCompact, rpc.OperationScrub, rpc.OperationAcceptLoss}
+	if !slices.Contains(kinds, request.Kind) {
+		return rpc.Operation{}, rpc.Errorf(rpc.CodeInvalid, "operation kind is %q, expected seal, convert, compact, scrub or accept-loss", request.Kind)
 	}
 	var volume *state.Volume
 	if request.Volume != nil {
@@ -108,16 +107,6 @@ func (s *Scheduler) GetOperation(_ context.Context, id rpc.OperationID) (rpc.Ope
 	if found == nil {
 		return rpc.Operation{}, rpc.Errorf(rpc.CodeConflict, "this leader has no operation %016x", uint64(id))
 	}
-	if !found.endedAt.IsZero() && !found.progress.Finished {
-		isRemoving := false
-		if kind := found.progress.Kind; kind == rpc.OperationConvert || kind == rpc.OperationCompact {
-			var err error
-			if isRemoving, err = s.options.Fleet.HasPendingRemovals(found.endVersion); err != nil {
-				return rpc.Operation{}, err
-			}
-		}
-		found.progress.Finished = !isRemoving || time.Since(found.endedAt) > blockedTimeout
-	}
 	progress := found.progress
 	progress.Problems = slices.Clone(progress.Problems)
 	return progress, nil
@@ -126,7 +115,7 @@ func (s *Scheduler) GetOperation(_ context.Context, id rpc.OperationID) (rpc.Ope
 func (s *Scheduler) expireOperations(now time.Time) {
 	maps.DeleteFunc(s.operations, func(_ rpc.OperationID, o *operation) bool {
 		if o.endedAt.IsZero() && o.isEnumerated && o.pendingCount == 0 {
-			o.endedAt, o.endVersion = now, s.options.State.GetMeta().Version
+			o.endedAt, o.progress.Finished = now, true
 		}
 		return !o.endedAt.IsZero() && now.Sub(o.endedAt) > operationRetention
 	})
@@ -136,7 +125,7 @@ func (s *Scheduler) attachOperation(o *operation, id cluster.VolumeID) {
 	e := s.getEntry(id)
 	e.operations = append(e.operations, o)
 	e.clearFailures()
-	e.recoveryCount = 0
+	e.recoveryCount, e.removal.feedVersion = 0, 0
 	o.pendingCount++
 	o.progress.TotalCount++
 	s.scheduleEntry(e, time.Now())
@@ -144,6 +133,12 @@ func (s *Scheduler) attachOperation(o *operation, id cluster.VolumeID) {
 
 func (e *entry) hasOperation(kind rpc.OperationKind) bool {
 	return slices.ContainsFunc(e.operations, func(o *operation) bool { return o.progress.Kind == kind })
+}
+
+func (e *entry) needsCompaction() bool {
+	return slices.ContainsFunc(e.operations, func(o *operation) bool {
+		return o.progress.Kind == rpc.OperationCompact && !slices.Contains(e.compacted, o)
+	})
 }
 
 // detachOperations ends the operations for which record, which has to count the outcome, returns true.
@@ -167,7 +162,7 @@ func (s *Scheduler) failOperations(e *entry, problem string) {
 // settleOperations ends the operations for which the volume is as requested, or cannot become so.
 func (s *Scheduler) settleOperations(e *entry, assessed *assessment) {
 	e.detachOperations(func(o *operation) bool {
-		isDone, obstacle := evaluateOperation(o.progress.Kind, assessed)
+		isDone, obstacle := evaluateOperation(o.progress.Kind, slices.Contains(e.compacted, o), assessed)
 		if isDone {
 			o.progress.DoneCount++
 		} else if obstacle != "" {
@@ -176,7 +171,9 @@ func (s *Scheduler) settleOperations(e *entry, assessed *assessment) {
 		return isDone || obstacle != ""
 	})
 	switch {
-	case len(e.operations) == 0 || assessed.Job != nil && len(s.jobs.running) > 0:
+	case len(e.operations) == 0:
+		e.blockedAt, e.compacted = time.Time{}, nil
+	case assessed.Job != nil && len(s.jobs.running) > 0:
 		e.blockedAt = time.Time{}
 	case e.blockedAt.IsZero():
 		e.blockedAt = assessed.Now
@@ -185,29 +182,47 @@ func (s *Scheduler) settleOperations(e *entry, assessed *assessment) {
 	}
 }
 
-func evaluateOperation(kind rpc.OperationKind, assessed *assessment) (isDone bool, obstacle string) {
+func evaluateOperation(kind rpc.OperationKind, wasCompacted bool, assessed *assessment) (isDone bool, obstacle string) {
 	class := assessed.Volume.GetClass()
 	switch {
 	case kind == rpc.OperationSeal:
 		return class != state.Unsealed, ""
+	case assessed.Revise != nil:
+		return false, ""
+	case kind == rpc.OperationAcceptLoss:
+		// Only the repair of an unreadable volume finds out which needles are missing.
+		return assessed.planLossAcceptance() == nil && (assessed.Job == nil || assessed.Job.Urgency != planner.UrgencyUnreadable), ""
 	case class == state.Unsealed:
 		return false, "is not sealed"
-	case assessed.Trim != nil:
-		return false, ""
 	case kind == rpc.OperationCompact:
-		return assessed.IsCompact, ""
+		return assessed.IsCompact || wasCompacted && !assessed.HasSurplus, ""
 	case class == state.Replicated && assessed.MachineCount < planner.MinStripeMachines:
 		return false, fmt.Sprintf("the site has %d machines, and conversion needs %d", assessed.MachineCount, planner.MinStripeMachines)
 	}
-	return class != state.Replicated, ""
+	return class != state.Replicated && !assessed.HasSurplus, ""
+}
+
+// planLossAcceptance returns nil if the volume raises no alarm that an acceptance would end.
+func (a *assessment) planLossAcceptance() *state.SealVolume {
+	volume := a.Volume
+	if a.Shortfall == nil || volume.Sealed && a.Shortfall.MissingCount == 0 && !a.Shortfall.IsUnconfirmed {
+		return nil
+	}
+	command := planner.PlanLossAcceptance(a.Input)
+	if command == nil || volume.IsLengthConfirmed() && volume.AcceptedLoss.Union(command.AcceptedLoss) == volume.AcceptedLoss {
+		return nil
+	}
+	return command
 }
 
 func explainBlockage(e *entry, assessed *assessment) string {
 	switch {
 	case !assessed.Volume.Sealed:
-		return "its length is unknown without the originals on " + strings.Join(e.silentNodes, ", ")
+		return "none of its write replicas answers"
 	case assessed.Shortfall != nil:
 		return assessed.Shortfall.Reason
+	case e.removal.obstacle != "":
+		return e.removal.obstacle
 	case assessed.Job != nil:
 		return "too few healthy machines have room for it"
 	}
@@ -220,11 +235,7 @@ func (s *Scheduler) creditOperations(e *entry, served []*operation, job *running
 	if e.failureCount >= maxJobFailures {
 		s.failOperations(e, e.lastFailure)
 	}
-	e.detachOperations(func(o *operation) bool {
-		isDone := err == nil && job.record.Compacts && o.progress.Kind == rpc.OperationCompact && slices.Contains(served, o)
-		if isDone {
-			o.progress.DoneCount++
-		}
-		return isDone
-	})
+	if err == nil && job.record.Compacts {
+		e.compacted = served
+	}
 }

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,13 +25,12 @@ const (
 // scheduleRecovery returns when the volume needs seal recovery, or zero for never.
 func (s *Scheduler) scheduleRecovery(e *entry, assessed *assessment) time.Time {
 	volume, now := assessed.Volume, assessed.Now
-	deadline := sealing.GetDeadline(volume, s.options.MaxOpenDuration)
+	deadline := planner.GetEarliest(time.Unix(volume.GetCreatedUnix()+1, 0).Add(s.options.MaxOpenDuration), s.options.Policy.GetEraseTime(volume))
 	need := sealing.AssessVolume(volume, sealing.Situation{
-		IsWriterGone:    !volume.Sealed && s.options.Fleet.IsWriterGone(volume.Volume),
-		IsReachable:     func(id cluster.DiskID) bool { return assessed.Disks[id].Availability == planner.Available },
-		IsDraining:      func(id cluster.DiskID) bool { return assessed.Disks[id].Draining },
-		IsOverdue:       !now.Before(deadline) || e.hasOperation(rpc.OperationSeal),
-		HasRepairFailed: e.hasRepairFailed,
+		IsWriterGone: !volume.Sealed && s.options.Fleet.IsWriterGone(volume.Volume),
+		IsReachable:  func(id cluster.DiskID) bool { return assessed.Disks[id].Availability == planner.Available },
+		IsDraining:   func(id cluster.DiskID) bool { return assessed.Disks[id].Draining },
+		IsOverdue:    !now.Before(deadline) || e.hasOperation(rpc.OperationSeal),
 	})
 	switch {
 	case need == sealing.NotNeeded:
@@ -38,8 +38,10 @@ func (s *Scheduler) scheduleRecovery(e *entry, assessed *assessment) time.Time {
 		if !volume.Sealed {
 			return deadline
 		}
-	case need == sealing.NeededNow && e.recoveryCount == 0:
+	case need != sealing.NeededUnlessResolved && e.recoveryCount == 0:
 		e.recoverAt = now
+	case need == sealing.NeededOnce:
+		e.recoverAt = time.Time{}
 	case e.recoverAt.IsZero():
 		e.recoverAt = now.Add(s.options.SealDelay)
 	}
@@ -49,18 +51,12 @@ func (s *Scheduler) scheduleRecovery(e *entry, assessed *assessment) time.Time {
 func (s *Scheduler) startRecovery(e *entry, volume *state.Volume) {
 	s.actionCount++
 	s.startAction(e, func() func() {
-		testimonies, records := s.fenceOriginals(volume)
-		result := s.commitTestimonies(volume, testimonies, records)
+		result := s.commitSeal(volume, sealing.DecideSeal(volume, s.options.Site, s.fenceWriteReplicas(volume)))
 		s.options.Recoveries.WithLabelValues(result).Inc()
 		return func() {
 			s.actionCount--
-			// The length may fall, because no repair could reach that of an original which has since been lost.
-			if length, isFound := testimonies.FindLongestLength(records); isFound {
-				e.fencedLength = &length
-			}
-			e.silentNodes = testimonies.ListSilentNodes(volume.Volume)
-			if e.recoveryCount == warningRecoveryCount && !volume.Sealed && result != "sealed" {
-				s.options.Logger.Warn("volume cannot be sealed, so it is not compacted or moved", "volume", e.volume, "silent_nodes", e.silentNodes)
+			if e.recoveryCount == warningRecoveryCount && !volume.IsLengthConfirmed() {
+				s.options.Logger.Warn("length of volume is unconfirmed", "volume", e.volume, "result", result, "silent_nodes", volume.ListUnansweredNodes())
 			}
 			e.recoverAt = time.Now().Add(getBackoff(e.recoveryCount, maxRecoveryBackoff))
 			e.recoveryCount++
@@ -68,43 +64,44 @@ func (s *Scheduler) startRecovery(e *entry, volume *state.Volume) {
 	})
 }
 
-// fenceOriginals asks all originals that it can locate. A dark site delays it, but does not stop it.
-func (s *Scheduler) fenceOriginals(record *state.Volume) (testimonies sealing.Testimonies, records sealing.Records) {
+// fenceWriteReplicas asks every claimant that it can locate. A dark site delays it, but does not stop it.
+func (s *Scheduler) fenceWriteReplicas(record *state.Volume) (results sealing.FenceResults) {
 	volume := record.Volume
 	var fences sync.WaitGroup
 	fenceSite := func(site cluster.Site, description rpc.DescribeVolumeResponse) {
-		records[site] = description
-		for index, endpoint := range description.Originals {
-			if endpoint.Address == "" {
-				continue
+		for index, claimants := range description.Claimants {
+			responses := make([]rpc.FenceResponse, len(claimants))
+			results[site][index] = sealing.FenceResult{Responses: responses, IsGivenUp: description.IsGivenUp[index]}
+			for position, endpoint := range claimants {
+				fences.Go(func() {
+					ctx, cancel := context.WithTimeout(s.term, fenceTimeout)
+					defer cancel()
+					request := rpc.FenceRequest{Volume: volume.ID, Original: volume.Originals[site][index]}
+					if response, err := rpc.FenceCopy.Call(ctx, s.options.Client, endpoint, request); err == nil {
+						responses[position] = response
+					}
+				})
 			}
-			fences.Go(func() {
-				ctx, cancel := context.WithTimeout(s.term, fenceTimeout)
-				defer cancel()
-				request := rpc.FenceRequest{Volume: volume.ID, Original: volume.Originals[site][index]}
-				if response, err := rpc.FenceCopy.Call(ctx, s.options.Client, endpoint, request); err == nil {
-					testimonies[site][index] = response
-				}
-			})
 		}
 	}
-	fenceSite(s.options.Site, s.describeLocally(volume, record))
-	fenceSite(s.options.Site.GetPeer(), s.describeRemotely(volume))
+	fenceSite(s.options.Site, s.describeLocally(record))
+	remote, _ := s.describeRemotely(volume)
+	fenceSite(s.options.Site.GetPeer(), remote)
 	fences.Wait()
-	return testimonies, records
+	return results
 }
 
-func (s *Scheduler) describeLocally(created cluster.Volume, volume *state.Volume) (description rpc.DescribeVolumeResponse) {
+func (s *Scheduler) describeLocally(volume *state.Volume) (description rpc.DescribeVolumeResponse) {
 	s.options.State.ReadTopology(func(topology *replicated.Topology) {
-		description = topology.DescribeVolume(created.Originals[s.options.Site], volume)
+		description = topology.DescribeVolume(volume.Volume.Originals[s.options.Site], volume)
 	})
 	return description
 }
 
 // describeRemotely returns an empty description if the other site does not answer.
-func (s *Scheduler) describeRemotely(volume cluster.Volume) rpc.DescribeVolumeResponse {
+func (s *Scheduler) describeRemotely(volume cluster.Volume) (_ rpc.DescribeVolumeResponse, hasAnswered bool) {
 	if !s.options.IsLinkUp() {
-		return rpc.DescribeVolumeResponse{}
+		return rpc.DescribeVolumeResponse{}, false
 	}
 	ctx, cancel := context.WithTimeout(s.term, describeTimeout)
 	defer cancel()
@@ -112,32 +109,23 @@ func (s *Scheduler) describeRemotely(volume cluster.Volume) rpc.DescribeVolumeRe
 	if err != nil {
 		s.options.Logger.Debug("the other site did not describe a volume", "volume", volume.ID, "error", err)
 	}
-	return description
+	return description, err == nil
 }
 
-// commitTestimonies returns the result label of the recovery.
-func (s *Scheduler) commitTestimonies(volume *state.Volume, testimonies sealing.Testimonies, records sealing.Records) string {
-	command := state.SealVolume{Volume: volume.Volume.ID}
-	length, isFinal := testimonies.DecideFinalLength(records)
-	isFinal = isFinal || !volume.Sealed && testimonies.ProveUnwritten(records)
-	if isFinal = isFinal && (!volume.Sealed || testimonies.MayShorten(volume.FinalLength, records)); isFinal {
-		command.FinalLength = &length
+// commitSeal proposes command if it changes the record, and returns the result label of the recovery.
+func (s *Scheduler) commitSeal(volume *state.Volume, command *state.SealVolume) string {
+	if command == nil {
+		return "insufficient"
 	}
-	for index, response := range testimonies[s.options.Site] {
-		stored := volume.FindCopy(volume.Volume.Originals[s.options.Site][index].Copy)
-		if response.Testimony != rpc.NoTestimony && stored != nil && stored.Open {
-			command.Fenced = append(command.Fenced, state.FencedCopy{Copy: stored.ID, End: response.NeedleCount})
-		}
-	}
-	if isFinal || len(command.Fenced) > 0 {
-		if _, err := s.options.State.Propose(s.term, command); err != nil {
+	edited := *volume
+	edited.Copies = slices.Clone(volume.Copies)
+	if command.EditVolume(&edited, 0); edited.VolumeFact != volume.VolumeFact || !slices.Equal(edited.Copies, volume.Copies) {
+		if _, err := s.options.State.Propose(s.term, *command); err != nil {
 			return "failed"
 		}
 	}
-	if !isFinal {
-		s.options.Logger.Debug("too few originals testified", "volume", command.Volume, "testimonies", testimonies)
-		return "insufficient"
+	if !edited.IsExact {
+		return "provisional"
 	}
-	s.options.Logger.Debug("sealed volume by recovery", "volume", command.Volume, "final_length", length)
 	return "sealed"
 }

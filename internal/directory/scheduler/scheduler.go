@@ -39,6 +39,7 @@ type Options struct {
 	Site               cluster.Site
 	Policy             planner.Policy
 	SealDelay          time.Duration
+	RemovalDelay       time.Duration
 	MaxOpenDuration    time.Duration
 	RebalanceTolerance float64
 	JobsPerNode        int
@@ -72,12 +73,12 @@ type Scheduler struct {
 	timers  timerHeap
 	scans   scans
 	// writers holds the unsealed volumes of this site's gateways, by node.
-	writers     map[string]map[cluster.VolumeID]struct{}
-	shortfalls  map[cluster.VolumeID]rpc.Shortfall
-	actionCount int
-	jobs        jobTable
-	rebalancer  rebalancer
-	operations  map[rpc.OperationID]*operation
+	writers                   map[string]map[cluster.VolumeID]struct{}
+	shortfalls                map[cluster.VolumeID]rpc.Shortfall
+	actionCount, removalCount int
+	jobs                      jobTable
+	rebalancer                rebalancer
+	operations                map[rpc.OperationID]*operation
 }
 
 // entry is a volume with work ahead.
@@ -88,30 +89,33 @@ type entry struct {
 	heapIndex int
 	// isBusy is set while an action runs, after which the volume is examined again.
 	isBusy bool
-	// preemptJob is set while a job other than a repair runs.
-	preemptJob context.CancelCauseFunc
+	// preemptJob is set while a job other than a repair runs, and cancelRemoval while a removal does.
+	preemptJob, cancelRemoval context.CancelCauseFunc
 
 	// purpose is set while a job waits for capacity, at queued in the backlog of urgency, or for retryAt.
 	purpose planner.Purpose
 	urgency planner.Urgency
 	queued  *list.Element
 
-	// failureCount counts the consecutive failures of jobs and trims.
+	commandRetryAt time.Time
+	// failureCount counts the consecutive failures of jobs.
 	failureCount    int
 	lastFailure     string
 	retryAt         time.Time
 	hasRepairFailed bool
-	cannotRebuild   bool
+	history         planner.History
 
 	// recoverAt is when to run seal recovery, or zero if none is needed.
 	recoverAt     time.Time
 	recoveryCount int
-	// fencedLength and silentNodes are results of the last recovery.
-	fencedLength *cluster.Sequence
-	silentNodes  []string
+
+	removal removalProgress
+	search  searchProgress
 
 	moveFrom   cluster.DiskID
 	operations []*operation
+	// compacted lists the operations whose compaction has run, and which wait for the removal of the replaced copies.
+	compacted []*operation
 	// blockedAt is since when the operations have had nothing to wait for that is sure to happen.
 	blockedAt time.Time
 }
@@ -211,7 +215,7 @@ func (s *Scheduler) startAction(e *entry, act func() (finish func())) {
 		finish := act()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		e.isBusy, e.preemptJob = false, nil
+		e.isBusy, e.preemptJob, e.cancelRemoval = false, nil, nil
 		finish()
 		s.scheduleEntry(e, time.Now())
 		s.inbox.signal.Notify()

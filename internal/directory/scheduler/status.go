@@ -18,14 +18,7 @@ func (s *Scheduler) FillStatus(status *rpc.SiteStatus) {
 	defer s.mutex.Unlock()
 	status.Volumes.Surveying = s.scans.isSurveying()
 	for _, shortfall := range s.shortfalls {
-		switch {
-		case shortfall.ReadableCount < shortfall.RequiredCount:
-			status.Volumes.Unreadable++
-		case shortfall.ReadableCount == shortfall.RequiredCount:
-			status.Volumes.AtRisk++
-		default:
-			status.Volumes.Degraded++
-		}
+		status.Volumes.AddShortfall(shortfall)
 	}
 	summary := rpc.JobSummary{
 		RunningCounts: map[string]int{}, BacklogCounts: map[string]int{},
@@ -71,18 +64,4 @@ func (s *Scheduler) ListShortfalls(start cluster.VolumeID, limit int) (response 
 		response.Volumes = append(response.Volumes, shortfall)
 	}
 	return response
-}
-
-// ListFencedLengths returns planner.Input.FencedLength for each volume that has one. The caller must not hold a view
-// of the state, because a round opens one under the mutex.
-func (s *Scheduler) ListFencedLengths() map[cluster.VolumeID]*cluster.Sequence {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	lengths := map[cluster.VolumeID]*cluster.Sequence{}
-	for id, e := range s.entries {
-		if e.fencedLength != nil {
-			lengths[id] = e.fencedLength
-		}
-	}
-	return lengths
 }

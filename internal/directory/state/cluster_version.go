@@ -42,4 +42,5 @@ func (c RaiseClusterVersion) applyTo(t *transaction) error {
 
 // migrateToVersion2 runs once on a state of version 1.
 func (t *transaction) migrateToVersion2() {
+	t.dropVersion1Removals()
 }

@@ -24,7 +24,7 @@ var updateFormat = flag.Bool("update", false, "rewrite testdata/format.txt")
 var allCommands = []state.Command{
 	state.Initialize{}, state.RegisterNode{}, state.SetHealth{}, state.SetDraining{}, state.RemoveNode{},
 	state.ReportCopies{Copies: make([]rpc.CopyReport, 1), Lost: make([]state.CopyKey, 1)},
-	state.AcknowledgeRemovals{Orders: make([]rpc.RemovalOrder, 1)}, state.CreateVolume{},
+	state.AcknowledgeRemovals{Orders: make([]rpc.ShardAddress, 1)}, state.CreateVolume{},
 	state.SealVolume{Fenced: make([]state.FencedCopy, 1)}, state.NewDeleteNeedles(make([]cluster.NeedleKey, 1)),
 	state.ImportFacts{Page: &rpc.ScanPage{}}, state.TrimOutbox{}, state.StartJob{}, state.CommitJob{}, state.AbortJob{}, state.TrimVolume{},
 }

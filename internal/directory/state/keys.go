@@ -13,8 +13,8 @@
 //	t volume version      Roaring bitmap: tombstones
 //	e version             version (8): the last one before the epoch that starts at the key's version
 //	o sequence            rpc.Facts that the other site has not confirmed
-//	r disk volume copy    version (8): a removal order that is not acknowledged
-//	x copy                empty: the copy is retired
+//	r disk volume copy    only in cluster version 1: a removal order that is not acknowledged
+//	x copy                only in cluster version 1: the copy is retired
 package state
 
 import (

@@ -34,23 +34,53 @@ func (v *Volume) GetClass() Class {
 	return Replicated
 }
 
-// IsComplete reports whether a copy is not known to lack a needle that it should hold.
-func (v *Volume) IsComplete(stored Copy) bool { return stored.IsCompleteTo(v.FinalLength) }
-
-// IsCompleteTo is IsComplete for a volume of the given length.
-func (c Copy) IsCompleteTo(length cluster.Sequence) bool {
-	return !c.Damaged && (c.Stripe != nil || c.Open || c.End >= length)
+// IsComplete reports whether a copy counts for the volume's redundancy. It may omit missing needles.
+func (v *Volume) IsComplete(stored Copy) bool {
+	return !stored.Retired && stored.IsCompleteTo(v.FinalLength)
 }
 
-// FindStripe returns the stripe that serves the volume, or nil if replicas do. A job retires what it replaces,
-// so there is a choice only after copies were adopted from an inventory. A layout that can supply every needle
-// wins, and then the later generation.
+// IsCompleteTo reports whether a copy is undamaged and covers its part of a volume of the given length.
+func (c Copy) IsCompleteTo(length cluster.Sequence) bool {
+	return !c.Damaged && (c.Open || c.GetVolumeLength() >= length)
+}
+
+// GetVolumeLength returns the length of the replica, or of the fragment's stripe.
+func (c Copy) GetVolumeLength() cluster.Sequence {
+	if c.Stripe != nil {
+		return c.Stripe.Bounds[cluster.DataFragments]
+	}
+	return c.End
+}
+
+// GetRange returns the sequence numbers that the shard stores as records. The range of a parity fragment is empty.
+func (c Copy) GetRange() (start, end cluster.Sequence) {
+	switch {
+	case c.Stripe == nil:
+		return 0, c.End
+	case c.Fragment < cluster.DataFragments:
+		return c.Stripe.Bounds[c.Fragment], c.Stripe.Bounds[c.Fragment+1]
+	}
+	return 0, 0
+}
+
+// MayBeLonger reports whether a silent write replica or an unreadable file may hold acknowledged needles beyond the
+// volume's provisional length.
+func (v *Volume) MayBeLonger() bool {
+	hasUnreadTail := slices.ContainsFunc(v.Copies, func(stored Copy) bool { return stored.HasUnreadTail })
+	return v.Sealed && !v.IsExact && (v.Unanswered != 0 || hasUnreadTail && !v.AcceptedLoss.ToBitmap().Contains(uint32(v.FinalLength)))
+}
+
+// IsBlank reports whether no content of the shard is known. Its file may not exist, or may not open.
+func (c Copy) IsBlank() bool { return !c.Open && c.Stripe == nil && c.End == 0 && c.SizeBytes == 0 }
+
+// FindStripe returns the stripe that serves the volume, or nil if replicas do. A layout that covers the
+// volume's length wins, and then the later generation.
 func (v *Volume) FindStripe() *cluster.Stripe {
 	var best *Copy
 	bestIsComplete := false
 	for index := range v.Copies {
 		candidate := &v.Copies[index]
-		isComplete := v.IsComplete(*candidate)
+		isComplete := candidate.IsCompleteTo(v.FinalLength)
 		if candidate.Stripe != nil {
 			isComplete = v.countFragments(candidate.Stripe.ID) >= cluster.DataFragments
 		}
@@ -58,17 +88,17 @@ func (v *Volume) FindStripe() *cluster.Stripe {
 			best, bestIsComplete = candidate, isComplete
 		}
 	}
-	if best == nil {
+	if best == nil || v.Empty {
 		return nil
 	}
 	return best.Stripe
 }
 
-// countFragments returns the number of distinct undamaged fragments of a stripe.
+// countFragments returns the number of distinct complete fragments of a stripe.
 func (v *Volume) countFragments(stripe cluster.JobID) int {
 	var present uint
 	for _, stored := range v.Copies {
-		if stored.Stripe != nil && stored.Stripe.ID == stripe && !stored.Damaged {
+		if stored.Stripe != nil && stored.Stripe.ID == stripe && stored.IsCompleteTo(v.FinalLength) {
 			present |= 1 << stored.Fragment
 		}
 	}
@@ -92,7 +122,7 @@ func (v *Volume) GetRoute() cluster.Route {
 	for _, isComplete := range []bool{true, false} {
 		for _, stored := range v.Copies {
 			switch {
-			case !stored.IsInLayout(route.Stripe) || v.IsComplete(stored) != isComplete:
+			case stored.Retired || !stored.IsInLayout(route.Stripe) || v.IsComplete(stored) != isComplete:
 			case route.Stripe == nil && !slices.Contains(route.Disks, stored.Disk):
 				route.Disks = append(route.Disks, stored.Disk)
 			case route.Stripe != nil && route.Disks[stored.Fragment] == 0:
@@ -105,7 +135,8 @@ func (v *Volume) GetRoute() cluster.Route {
 
 // needsAttention reports whether the record alone shows that the leader has work to do or to watch.
 func (v *Volume) needsAttention() bool {
-	if !v.Sealed || v.Job != nil || slices.ContainsFunc(v.Copies, func(c Copy) bool { return c.Open || !v.IsComplete(c) }) {
+	if !v.IsLengthConfirmed() || v.MissingCount > 0 || v.Job != nil ||
+		slices.ContainsFunc(v.Copies, func(c Copy) bool { return c.Open || !v.IsComplete(c) }) {
 		return true
 	}
 	if v.Empty {

@@ -124,6 +124,10 @@ type Volume struct {
 	// GarbageSinceUnix is when a copy was first seen to hold a deleted needle, or zero.
 	GarbageSinceUnix int64  `cbor:"GarbageSinceUnix,omitempty"`
 	FeedVersion      uint64 `cbor:"FeedVersion"`
+	// MissingCount is the number of missing needles that raise an alarm.
+	MissingCount uint32 `cbor:"MissingCount,omitempty" since:"2"`
+	// ClampedCreatedUnix, unless zero, replaces a time of creation that lay in the future.
+	ClampedCreatedUnix int64 `cbor:"ClampedCreatedUnix,omitempty" since:"2"`
 }
 
 // Copy is a replica or fragment. Its fields are those of rpc.CopyReport.
@@ -138,8 +142,12 @@ type Copy struct {
 	SizeBytes    int64            `cbor:"SizeBytes,omitempty"`
 	DroppedCount uint32           `cbor:"DroppedCount,omitempty"`
 	// Open means that the original was not reported closed, so that its length is unknown.
-	Open    bool `cbor:"Open,omitempty"`
-	Damaged bool `cbor:"Damaged,omitempty"`
+	Open          bool          `cbor:"Open,omitempty"`
+	Damaged       bool          `cbor:"Damaged,omitempty"`
+	Omitted       rpc.NeedleSet `cbor:"Omitted,omitzero" since:"2"`
+	HasUnreadTail bool          `cbor:"HasUnreadTail,omitempty" since:"2"`
+	// Retired takes a surplus shard out of the route and the redundancy. It is still a source, and may be adopted again.
+	Retired bool `cbor:"Retired,omitempty" since:"2"`
 }
 
 // Job is the committed intent to build copies.
@@ -172,7 +180,7 @@ func newCopy(report rpc.CopyReport) Copy {
 	info := report.Info
 	result := Copy{
 		ID: info.Copy, Disk: report.Disk, Original: info.Original, Generation: info.Generation,
-		DroppedCount: report.DroppedCount, Open: report.Open, Damaged: report.Damaged,
+		DroppedCount: report.DroppedCount, Open: report.Open, Damaged: report.Damaged, Omitted: report.Omitted, HasUnreadTail: report.HasUnreadTail,
 	}
 	if !report.Open {
 		result.End, result.SizeBytes = report.End, report.SizeBytes
@@ -196,11 +204,11 @@ func (v *Volume) GetReport(stored Copy) rpc.CopyReport {
 	}
 	return rpc.CopyReport{
 		Info: info, Disk: stored.Disk, End: stored.End, SizeBytes: stored.SizeBytes,
-		DroppedCount: stored.DroppedCount, Open: stored.Open, Damaged: stored.Damaged,
+		DroppedCount: stored.DroppedCount, Open: stored.Open, Damaged: stored.Damaged, Omitted: stored.Omitted, HasUnreadTail: stored.HasUnreadTail,
 	}
 }
 
-// FindCopy returns the copy with the given ID, or nil.
+// FindCopy returns the first copy with the given ID, or nil.
 func (v *Volume) FindCopy(id cluster.CopyID) *Copy {
 	for index := range v.Copies {
 		if v.Copies[index].ID == id {

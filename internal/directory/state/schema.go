@@ -25,12 +25,14 @@ var CommandTypes = map[string]reflect.Type{
 	"Reincarnate":         reflect.TypeFor[Reincarnate](),
 	"RemoveNode":          reflect.TypeFor[RemoveNode](),
 	"ReportCopies":        reflect.TypeFor[ReportCopies](),
+	"ReviseVolume":        reflect.TypeFor[ReviseVolume](),
 	"SealVolume":          reflect.TypeFor[SealVolume](),
 	"SetDraining":         reflect.TypeFor[SetDraining](),
 	"SetHealth":           reflect.TypeFor[SetHealth](),
 	"StartJob":            reflect.TypeFor[StartJob](),
 	"TrimOutbox":          reflect.TypeFor[TrimOutbox](),
 	"TrimVolume":          reflect.TypeFor[TrimVolume](),
+	"UpdateShard":         reflect.TypeFor[UpdateShard](),
 }
 
 // RecordTypes lists the values that are stored as CBOR, for the tests that pin their format.

@@ -74,10 +74,13 @@ func (f *fixture) restartStore(index int, process cluster.ProcessID, inventory .
 	f.siteA.MustApply(state.ReportCopies{Process: process, Disk: disk, Copies: changed, Lost: lost, CompletesInventory: true})
 }
 
-func (f *fixture) listOrders(disk cluster.DiskID) []rpc.RemovalOrder {
-	orders, _, err := f.siteA.ListRemovalOrders(disk, f.siteA.MustGetMeta().Version, 100)
-	require.NoError(f, err)
-	return orders
+func (f *fixture) listRetiredDisks(id cluster.VolumeID) (disks []cluster.DiskID) {
+	for _, stored := range f.siteA.MustGetVolume(id).Copies {
+		if stored.Retired {
+			disks = append(disks, stored.Disk)
+		}
+	}
+	return disks
 }
 
 func (f *fixture) getRouteDisks(id cluster.VolumeID) []cluster.DiskID {
@@ -85,7 +88,7 @@ func (f *fixture) getRouteDisks(id cluster.VolumeID) []cluster.DiskID {
 }
 
 func newSeal(id cluster.VolumeID, length cluster.Sequence) state.SealVolume {
-	return state.SealVolume{Volume: id, FinalLength: &length}
+	return state.SealVolume{Volume: id, FinalLength: &length, IsExact: true}
 }
 
 func requireConflict(t *testing.T, result state.Result) {
@@ -93,7 +96,7 @@ func requireConflict(t *testing.T, result state.Result) {
 	require.Equal(t, rpc.CodeConflict, rpc.GetCode(result.Rejection), "rejection is %v", result.Rejection)
 }
 
-func TestFinalLengthsMergeByMinimumWithoutEcho(t *testing.T) {
+func TestExactLengthsMergeByMinimumWithoutEcho(t *testing.T) {
 	f := newFixture(t)
 	id := f.createVolume()
 	f.siteA.SendOutbox(f.siteB)
@@ -114,7 +117,7 @@ func TestJobRetiresCopiesOnlyWhenItCommits(t *testing.T) {
 	originals := f.closeOriginals(id)
 	f.siteA.MustApply(newSeal(id, 10))
 	commit := f.startMove(id)
-	require.Empty(t, f.listOrders(1))
+	require.Empty(t, f.listRetiredDisks(id))
 
 	short := state.CommitJob{Volume: id, Job: commit.Job, Copies: []rpc.CopyReport{commit.Copies[0]}}
 	short.Copies[0].End = 9
@@ -123,29 +126,36 @@ func TestJobRetiresCopiesOnlyWhenItCommits(t *testing.T) {
 	f.siteA.MustApply(commit)
 	f.siteA.MustApply(state.AbortJob{Volume: id, Job: commit.Job}) // follows a commit whose outcome was unknown
 	require.Equal(t, []cluster.DiskID{2, 3}, f.getRouteDisks(id))
-	require.Empty(t, f.listOrders(3))
-	orders := f.listOrders(1)
-	require.Equal(t, []rpc.RemovalOrder{{Disk: 1, Volume: id, Copy: originals[0].Info.Copy}}, orders)
+	require.Equal(t, []cluster.DiskID{1}, f.listRetiredDisks(id))
 
-	f.siteA.MustApply(state.AcknowledgeRemovals{Orders: orders})
-	require.Empty(t, f.listOrders(1))
+	removed := state.UpdateShard{Volume: id, Shard: state.ShardKey{Copy: originals[0].Info.Copy, Disk: 1}, Process: 1, IsRemoved: true}
+	f.siteA.MustApply(removed)
+	require.Len(t, f.siteA.MustGetVolume(id).Copies, 2)
 	f.restartStore(1, 11, originals[0]) // the disk was rolled back
-	require.Equal(t, orders, f.listOrders(1))
-	require.Equal(t, []cluster.DiskID{2, 3}, f.getRouteDisks(id))
+	requireConflict(t, f.siteA.Apply(removed))
+	require.Equal(t, []cluster.DiskID{2, 3, 1}, f.getRouteDisks(id))
 }
 
-func TestPendingRemovalOrderKeepsItsVersionWhenItsCopyIsReportedAgain(t *testing.T) {
+func TestLongerShardRaisesAProvisionalLengthInBothSites(t *testing.T) {
 	f := newFixture(t)
 	id := f.createVolume()
-	originals := f.closeOriginals(id)
-	f.siteA.MustApply(newSeal(id, 10))
-	f.siteA.MustApply(f.startMove(id))
-	commitVersion := f.siteA.MustGetMeta().Version
+	f.siteA.MustApply(state.SealVolume{Volume: id, FinalLength: new(cluster.Sequence)})
+	f.siteA.MustApply(state.ReviseVolume{Volume: id, Revision: f.siteA.MustGetVolume(id).Revision, Empty: true})
+	f.closeOriginals(id)
+	f.siteA.SendOutbox(f.siteB)
+	require.False(t, f.siteA.MustGetVolume(id).Empty)
+	require.EqualValues(t, 10, f.siteB.MustGetVolume(id).FinalLength)
+}
 
-	f.siteA.MustApply(state.ReportCopies{Process: 1, Disk: 1, Copies: originals[:1]})
-	orders, _, err := f.siteA.ListRemovalOrders(1, commitVersion, 100)
-	require.NoError(t, err)
-	require.Len(t, orders, 1, "an operation that ended at commitVersion still waits for the removal")
+func TestImportedProvisionalLengthIsRaisedAndSentBack(t *testing.T) {
+	f := newFixture(t)
+	id := f.createVolume()
+	f.closeOriginals(id)
+	f.siteA.SendOutbox(f.siteB)
+	f.siteB.MustApply(state.SealVolume{Volume: id, FinalLength: new(cluster.Sequence(3))})
+	f.siteB.SendOutbox(f.siteA)
+	f.siteA.SendOutbox(f.siteB)
+	require.EqualValues(t, 10, f.siteB.MustGetVolume(id).FinalLength)
 }
 
 func TestJobCannotCommitAfterItsTargetRestarts(t *testing.T) {
@@ -157,16 +167,17 @@ func TestJobCannotCommitAfterItsTargetRestarts(t *testing.T) {
 	requireConflict(t, f.siteA.Apply(commit))
 	f.siteA.MustApply(state.AbortJob{Volume: id, Job: commit.Job})
 	require.Equal(t, []cluster.DiskID{1, 2}, f.getRouteDisks(id))
-	require.Len(t, f.listOrders(3), 1)
-	require.Empty(t, f.listOrders(1))
+	require.Equal(t, []cluster.DiskID{3}, f.listRetiredDisks(id))
 }
 
-func TestOriginalsStayUntilTheLengthIsFinal(t *testing.T) {
+func TestShardIsAdoptedOnAnotherDiskOrWithoutASalt(t *testing.T) {
 	f := newFixture(t)
 	id := f.createVolume()
-	f.siteA.MustApply(f.startMove(id))
-	require.Equal(t, []cluster.DiskID{1, 2, 3}, f.getRouteDisks(id))
-	require.Empty(t, f.listOrders(1))
+	unreadable := rpc.CopyReport{Info: cluster.CopyInfo{Volume: id, Copy: 98}, Damaged: true}
+	foreign := rpc.CopyReport{Info: cluster.CopyInfo{Volume: id, Copy: 99, Salt: 8}}
+	f.restartStore(3, 13, f.closeOriginals(id)[0], unreadable, foreign)
+	require.Equal(t, []state.ShardKey{{Copy: 1, Disk: 1}, {Copy: 2, Disk: 2}, {Copy: 1, Disk: 3}, {Copy: 98, Disk: 3}},
+		state.ListShardKeys(f.siteA.MustGetVolume(id).Copies))
 }
 
 func TestStaleDecisionIsRejected(t *testing.T) {
@@ -198,7 +209,7 @@ func TestInventoryLosesAndAdoptsCopiesButRemovesNone(t *testing.T) {
 	require.Equal(t, []cluster.DiskID{2}, f.getRouteDisks(id))
 	f.restartStore(1, 21, foreign, reports[0])
 	require.Equal(t, []cluster.DiskID{2, 1}, f.getRouteDisks(id))
-	require.Empty(t, f.listOrders(1))
+	require.Empty(t, f.listRetiredDisks(id))
 	requireConflict(t, f.siteA.Apply(state.ReportCopies{Process: 11, Disk: 1, CompletesInventory: true}))
 }
 
@@ -253,6 +264,7 @@ func TestIndexesAndTotalsFollowVolumes(t *testing.T) {
 	f.closeOriginals(moved)
 	f.siteA.MustApply(newSeal(moved, 10))
 	f.siteA.MustApply(f.startMove(moved))
+	f.siteA.MustApply(state.UpdateShard{Volume: moved, Shard: f.siteA.MustGetVolume(moved).Copies[0].GetKey(), Process: 1, IsRemoved: true})
 
 	attention, err := f.siteA.ListAttentionIDs(0, 10)
 	require.NoError(t, err)

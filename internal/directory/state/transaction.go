@@ -1,7 +1,6 @@
 package state
 
 import (
-	"encoding/binary"
 	"errors"
 	"maps"
 	"reflect"
@@ -24,9 +23,8 @@ type Changes struct {
 	Nodes           []Node
 	Disks           []Disk
 	Volumes         []cluster.VolumeID
-	// Tombstones lists the added tombstones, and RemovalDisks the disks that got removal orders.
-	Tombstones   []rpc.TombstoneSet
-	RemovalDisks []cluster.DiskID
+	// Tombstones lists the added tombstones.
+	Tombstones []rpc.TombstoneSet
 }
 
 // transaction executes one command. The first storage error is kept in err, and stops the member.
@@ -150,7 +148,7 @@ func (t *transaction) putVolume(previous, volume *Volume) {
 		t.meta.VolumeCounts[previous.GetClass()]--
 		t.addDiskTotals(previous, -1)
 		for _, stored := range previous.Copies {
-			if current := volume.FindCopy(stored.ID); current == nil || current.Disk != stored.Disk {
+			if volume.FindShard(stored.GetKey()) == nil {
 				t.deleteKey(makeCopyKey(prefixCopy, stored.Disk, id, stored.ID))
 			}
 		}
@@ -175,7 +173,10 @@ func (t *transaction) putVolume(previous, volume *Volume) {
 
 func (t *transaction) addDiskTotals(volume *Volume, sign int64) {
 	for _, stored := range volume.Copies {
-		disk := t.editDisk(stored.Disk)
+		disk := t.editDisk(stored.Disk) // for a retired shard too, so that observers learn of the change
+		if stored.Retired {
+			continue
+		}
 		disk.CopyCount += sign
 		disk.StoredBytes += sign * stored.SizeBytes
 		if stored.Open && !volume.Sealed {
@@ -192,17 +193,6 @@ func GetOpenWeight(isSpare bool) int64 {
 	return ActiveWeight
 }
 
-// orderRemoval retires a copy's ID for good, so that the copy is also removed if a rolled-back disk reports it.
-func (t *transaction) orderRemoval(disk cluster.DiskID, volume cluster.VolumeID, id cluster.CopyID) {
-	t.setValue(makeKey(prefixRetired, uint64(id)), nil)
-	t.setValue(makeCopyKey(prefixRemoval, disk, volume, id), binary.BigEndian.AppendUint64(nil, t.advanceVersion()))
-	t.changes.RemovalDisks = append(t.changes.RemovalDisks, disk)
-}
-
-func (t *transaction) isRetired(id cluster.CopyID) bool {
-	return t.hasKey(makeKey(prefixRetired, uint64(id)))
-}
-
 func (t *transaction) hasKey(key []byte) bool {
 	_, closer, err := t.batch.Get(key)
 	if err == nil {
@@ -211,15 +201,4 @@ func (t *transaction) hasKey(key []byte) bool {
 		t.recordError(err)
 	}
 	return err == nil
-}
-
-// retireCopies removes copies from a record and orders their removal. An original stays until the length is final.
-func (t *transaction) retireCopies(volume *Volume, ids []cluster.CopyID) {
-	volume.Copies = slices.DeleteFunc(volume.Copies, func(stored Copy) bool {
-		if !slices.Contains(ids, stored.ID) || stored.Original && !volume.Sealed {
-			return false
-		}
-		t.orderRemoval(stored.Disk, volume.Volume.ID, stored.ID)
-		return true
-	})
 }

@@ -182,21 +182,6 @@ func (v View) DiffInventory(disk cluster.DiskID, inventory []rpc.CopyReport, omi
 	return changed, lost, err
 }
 
-// ListRemovalOrders returns up to limit of a disk's orders that were committed at or before maxVersion, and
-// whether the disk has any order at all.
-func (v View) ListRemovalOrders(disk cluster.DiskID, maxVersion uint64, limit int) (orders []rpc.RemovalOrder, hasAny bool, err error) {
-	prefix := makeKey(prefixRemoval, uint64(disk))
-	err = v.scanKeys(prefix, prefix, func(key, value []byte) (bool, error) {
-		hasAny = true
-		if binary.BigEndian.Uint64(value) <= maxVersion {
-			target := parseCopyKey(key)
-			orders = append(orders, rpc.RemovalOrder{Disk: disk, Volume: target.Volume, Copy: target.Copy})
-		}
-		return len(orders) < limit, nil
-	})
-	return orders, hasAny, err
-}
-
 // ReadFeed returns up to limit entries with versions above after and at most until, as a page of the route feed.
 func (v View) ReadFeed(after, until uint64, limit int) (rpc.FollowRoutesResponse, error) {
 	meta, err := v.GetMeta()

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -26,12 +27,14 @@ func (c CreateVolume) applyTo(t *transaction) error {
 	return nil
 }
 
-// mergeVolumeFact creates a volume with its originals in this site, or lowers its final length.
+// mergeVolumeFact creates a volume with its originals in this site, or merges the fact into its record.
 func (t *transaction) mergeVolumeFact(fact rpc.VolumeFact) {
 	if volume := t.getVolume(fact.Volume.ID); volume != nil {
-		if fact.Sealed {
-			t.updateVolume(volume, func(volume *Volume) { t.mergeFinalLength(volume, fact.FinalLength) })
+		if t.isVersion1() {
+			t.updateVolume(volume, func(volume *Volume) { t.mergeVersion1Length(volume, fact) })
+			return
 		}
+		t.editVolume(volume, volume.Merge(fact), func(volume *Volume) { volume.MergeFact(fact, t.nowUnix) })
 		return
 	}
 	volume := &Volume{VolumeFact: fact}
@@ -47,25 +50,43 @@ func (t *transaction) mergeVolumeFact(fact rpc.VolumeFact) {
 	t.putVolume(nil, volume)
 }
 
-// mergeFinalLength reports whether length is news. Every final length covers all acknowledged needles, so the
-// least one does.
-func (t *transaction) mergeFinalLength(volume *Volume, length cluster.Sequence) bool {
-	if volume.Sealed && volume.FinalLength <= length {
-		return false
-	}
-	if !volume.Sealed {
-		volume.Sealed, volume.SealedUnix = true, t.nowUnix
-	}
-	volume.FinalLength = length
-	return true
+// editVolume is updateVolume for an edit that may change the volume's fact. The other site gets the result, unless it
+// equals known.
+func (t *transaction) editVolume(volume *Volume, known rpc.VolumeFact, edit func(*Volume)) {
+	t.updateVolume(volume, func(volume *Volume) {
+		if edit(volume); volume.VolumeFact != known {
+			t.appendOutbox(rpc.Facts{Volumes: []rpc.VolumeFact{volume.VolumeFact}})
+		}
+	})
 }
 
-// SealVolume records a final length from the writer or from seal recovery, and the lengths of fenced originals.
+// MergeFact merges a fact from either site. A provisional length also covers every shard in the record.
+func (v *Volume) MergeFact(fact rpc.VolumeFact, nowUnix int64) {
+	if fact.Sealed && !v.Sealed {
+		v.SealedUnix = nowUnix
+	}
+	v.setFact(v.Merge(fact))
+}
+
+func (v *Volume) setFact(fact rpc.VolumeFact) {
+	if fact.Sealed && !fact.IsExact {
+		for _, stored := range v.Copies {
+			fact.FinalLength = max(fact.FinalLength, stored.GetVolumeLength())
+		}
+	}
+	v.VolumeFact, v.Empty = fact, v.Empty && fact.FinalLength <= v.FinalLength
+}
+
+// SealVolume records a length from the writer, a fence or an administrator, and the counts of fenced write replicas.
+// Its fields are those of rpc.VolumeFact.
 type SealVolume struct {
 	Volume cluster.VolumeID `cbor:"Volume"`
-	// FinalLength is nil if the testimony was insufficient.
-	FinalLength *cluster.Sequence `cbor:"FinalLength"`
-	Fenced      []FencedCopy      `cbor:"Fenced"`
+	// FinalLength is nil if the command seals nothing.
+	FinalLength  *cluster.Sequence   `cbor:"FinalLength"`
+	Fenced       []FencedCopy        `cbor:"Fenced"`
+	IsExact      bool                `cbor:"IsExact,omitempty" since:"2"`
+	Unanswered   rpc.WriteReplicaSet `cbor:"Unanswered,omitempty" since:"2"`
+	AcceptedLoss rpc.NeedleSet       `cbor:"AcceptedLoss,omitzero" since:"2"`
 }
 
 // FencedCopy is the needle count of an original in this site that takes no more appends.
@@ -79,40 +100,85 @@ func (c SealVolume) applyTo(t *transaction) error {
 	if err != nil {
 		return err
 	}
-	t.updateVolume(volume, func(volume *Volume) {
-		for _, fenced := range c.Fenced {
-			if stored := volume.FindCopy(fenced.Copy); stored != nil && stored.Open {
-				stored.Open, stored.End = false, fenced.End
-			}
-		}
-		if c.FinalLength != nil && t.mergeFinalLength(volume, *c.FinalLength) {
-			t.appendOutbox(rpc.Facts{Volumes: []rpc.VolumeFact{volume.VolumeFact}})
+	t.editVolume(volume, volume.VolumeFact, func(volume *Volume) {
+		if t.isVersion1() {
+			c.closeFencedCopies(volume)
+			t.mergeVersion1Length(volume, c.getFact())
+		} else {
+			c.EditVolume(volume, t.nowUnix)
 		}
 	})
 	return nil
 }
 
-// TrimVolume records a decision of the planner that needs no job.
-type TrimVolume struct {
-	Volume   cluster.VolumeID `cbor:"Volume"`
-	Revision uint64           `cbor:"Revision"`
-	Retire   []cluster.CopyID `cbor:"Retire"`
-	// Empty and GarbageSinceUnix replace the volume's fields.
-	Empty            bool  `cbor:"Empty"`
-	GarbageSinceUnix int64 `cbor:"GarbageSinceUnix"`
+// EditVolume applies the command to a record.
+func (c SealVolume) EditVolume(volume *Volume, nowUnix int64) {
+	c.closeFencedCopies(volume)
+	volume.MergeFact(c.getFact(), nowUnix)
 }
 
-func (c TrimVolume) applyTo(t *transaction) error {
+func (c SealVolume) getFact() rpc.VolumeFact {
+	if c.FinalLength == nil {
+		return rpc.VolumeFact{}
+	}
+	return rpc.VolumeFact{Sealed: true, FinalLength: *c.FinalLength, IsExact: c.IsExact, Unanswered: c.Unanswered, AcceptedLoss: c.AcceptedLoss}
+}
+
+func (c SealVolume) closeFencedCopies(volume *Volume) {
+	for _, fenced := range c.Fenced {
+		for index := range volume.Copies {
+			if stored := &volume.Copies[index]; stored.ID == fenced.Copy && stored.Open {
+				stored.Open, stored.End = false, fenced.End
+			}
+		}
+	}
+}
+
+// ReviseVolume records a decision of the planner that needs no job. It removes no file.
+type ReviseVolume struct {
+	Volume   cluster.VolumeID `cbor:"Volume"`
+	Revision uint64           `cbor:"Revision"`
+	// Retire and Adopt set and clear Copy.Retired. Forget lists shards on abandoned disks.
+	Retire []ShardKey `cbor:"Retire,omitempty"`
+	Adopt  []ShardKey `cbor:"Adopt,omitempty"`
+	Forget []ShardKey `cbor:"Forget,omitempty"`
+	// Empty, GarbageSinceUnix and MissingCount replace the volume's fields.
+	Empty            bool   `cbor:"Empty"`
+	GarbageSinceUnix int64  `cbor:"GarbageSinceUnix"`
+	MissingCount     uint32 `cbor:"MissingCount"`
+	// ClampsTimes moves a time of creation or sealing from the future to the present.
+	ClampsTimes bool `cbor:"ClampsTimes,omitempty"`
+}
+
+func (c ReviseVolume) applyTo(t *transaction) error {
 	volume, err := t.requireIdleVolume(c.Volume, c.Revision)
 	if err != nil {
 		return err
 	}
-	t.updateVolume(volume, func(volume *Volume) {
-		t.retireCopies(volume, c.Retire)
-		volume.Empty, volume.GarbageSinceUnix = c.Empty, c.GarbageSinceUnix
-	})
+	for _, key := range c.Forget {
+		// Only a detached disk is sure to report its shards again.
+		if disk := t.getDisk(key.Disk); disk != nil && !disk.Detached {
+			return newConflict("disk %s has returned with copy %s", key.Disk, key.Copy)
+		}
+	}
+	t.updateVolume(volume, func(volume *Volume) { c.EditVolume(volume, t.nowUnix) })
 	return nil
 }
+
+// EditVolume applies the command to a record.
+func (c ReviseVolume) EditVolume(volume *Volume, nowUnix int64) {
+	volume.ForgetShards(c.Forget...)
+	for index, stored := range volume.Copies {
+		volume.Copies[index].Retired = slices.Contains(c.Retire, stored.GetKey()) || stored.Retired && !slices.Contains(c.Adopt, stored.GetKey())
+	}
+	volume.Empty, volume.GarbageSinceUnix, volume.MissingCount = c.Empty, c.GarbageSinceUnix, c.MissingCount
+	if c.ClampsTimes {
+		volume.SealedUnix, volume.ClampedCreatedUnix = min(volume.SealedUnix, nowUnix), min(volume.GetCreatedUnix(), nowUnix)
+	}
+}
+
+// GetCreatedUnix returns the time from which the age of an open volume counts.
+func (v *Volume) GetCreatedUnix() int64 { return cmp.Or(v.ClampedCreatedUnix, v.Volume.CreatedUnix) }
 
 // StartJob records a job before it is sent, so that its targets are removed whatever becomes of it.
 type StartJob struct {
@@ -137,6 +203,8 @@ type CommitJob struct {
 	Job    cluster.JobID    `cbor:"Job"`
 	// Copies parallels the job's targets.
 	Copies []rpc.CopyReport `cbor:"Copies"`
+	// Unacknowledged is that of rpc.JobResult.
+	Unacknowledged rpc.NeedleSet `cbor:"Unacknowledged,omitzero" since:"2"`
 }
 
 func (c CommitJob) applyTo(t *transaction) error {
@@ -159,17 +227,28 @@ func (c CommitJob) applyTo(t *transaction) error {
 			return newConflict("process %s no longer runs disk %s, a target of job %s", target.Process, target.Disk, c.Job)
 		}
 	}
-	t.updateVolume(volume, func(volume *Volume) {
-		t.retireCopies(volume, job.Replaces)
-		for _, report := range c.Copies {
-			volume.Copies = append(volume.Copies, newCopy(report))
+	t.editVolume(volume, volume.VolumeFact, func(volume *Volume) {
+		if t.isVersion1() {
+			t.retireVersion1Copies(volume, job.Replaces)
 		}
-		volume.Generation, volume.Job = max(volume.Generation, job.Generation), nil
-		if job.Compacts {
-			volume.GarbageSinceUnix = job.StartedUnix
-		}
+		c.EditVolume(volume)
 	})
 	return nil
+}
+
+// EditVolume applies the command to a record that has the job.
+func (c CommitJob) EditVolume(volume *Volume) {
+	job := volume.Job
+	for index, stored := range volume.Copies {
+		volume.Copies[index].Retired = stored.Retired || slices.Contains(job.Replaces, stored.ID)
+	}
+	for _, report := range c.Copies {
+		volume.addShard(report)
+	}
+	volume.Job, volume.Unacknowledged = nil, volume.Unacknowledged.Union(c.Unacknowledged)
+	if job.Compacts {
+		volume.GarbageSinceUnix = job.StartedUnix
+	}
 }
 
 func (j *Job) isExpectedOutput(volume cluster.VolumeID, target rpc.JobTarget, report rpc.CopyReport) bool {
@@ -199,11 +278,21 @@ func (c AbortJob) applyTo(t *transaction) error {
 	if volume == nil || volume.Job == nil || volume.Job.ID != c.Job {
 		return nil
 	}
-	for _, target := range volume.Job.Targets {
-		t.orderRemoval(target.Disk, c.Volume, target.Copy)
+	if t.isVersion1() {
+		t.updateVolume(volume, t.abortVersion1Job)
+	} else {
+		t.updateVolume(volume, c.EditVolume)
 	}
-	t.updateVolume(volume, func(volume *Volume) { volume.Job = nil })
 	return nil
+}
+
+// EditVolume applies the command to a record that has the job. The targets may exist, so they become blank shards.
+func (AbortJob) EditVolume(volume *Volume) {
+	for _, target := range volume.Job.Targets {
+		// A finished shard has verified itself, but only the end of its job shows that a new stripe decodes.
+		volume.Copies = append(volume.Copies, Copy{ID: target.Copy, Disk: target.Disk, Retired: true, Damaged: volume.Job.Kind == rpc.BuildStripe})
+	}
+	volume.Job = nil
 }
 
 func (t *transaction) requireVolume(id cluster.VolumeID) (*Volume, error) {

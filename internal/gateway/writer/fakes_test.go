@@ -119,7 +119,7 @@ func (f *fixture) registerDirectory(server *rpc.Server, site cluster.Site, volum
 	rpc.Handle(server, rpc.SealVolume, func(_ context.Context, request rpc.SealVolumeRequest) (rpc.Empty, error) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		f.seals[request.Volume] = request.NeedleCount
+		f.seals[request.Volume] = *request.NeedleCount
 		return rpc.Empty{}, nil
 	})
 	rpc.Handle(server, rpc.DeleteNeedles, func(_ context.Context, request rpc.DeleteNeedlesRequest) (rpc.DeleteNeedlesResponse, error) {

@@ -201,7 +201,7 @@ func (l *lane) closeVolumeLocked(volume *openVolume, reason closeReason, details
 	needleCount := volume.getAcknowledgedCount()
 	l.options.Logger.Info("closed volume", append([]any{"volume", volume.ID, "reason", reason, "needle_count", needleCount}, details...)...)
 	select {
-	case l.seals <- rpc.SealVolumeRequest{Volume: volume.ID, NeedleCount: needleCount}:
+	case l.seals <- rpc.SealVolumeRequest{Volume: volume.ID, WriterProcess: volume.WriterProcess, NeedleCount: &needleCount}:
 	default: // the directory's seal recovery takes over
 	}
 }

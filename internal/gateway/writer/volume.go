@@ -19,7 +19,7 @@ const (
 	// maxPendingBytes leaves room below the sinks' limit for the record that crosses it.
 	maxPendingBytes = rpc.MaxAppendBacklog / 2
 	// maxNeedleCount keeps a volume's tombstones, which messages and commands never split, at about 512 KiB.
-	maxNeedleCount = 1 << 22
+	maxNeedleCount = cluster.MaxNeedleCount
 )
 
 // replicaIndex indexes cluster.Volume.Originals.

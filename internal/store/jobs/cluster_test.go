@@ -132,6 +132,8 @@ type testNode struct {
 	runner    *Runner
 	stop      func()
 	isStopped atomic.Bool
+	// caller acts as the directory of the node's site.
+	caller *rpc.Client
 }
 
 func (c *testCluster) addNodes(site cluster.Site, count int) (nodes []*testNode) {
@@ -145,6 +147,7 @@ func (c *testCluster) startNode(site cluster.Site, memory *vfs.Memory) *testNode
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(c.t, err)
 	n := &testNode{t: c.t, memory: memory, endpoint: cluster.Endpoint{Site: site, Address: listener.Addr().String()}}
+	n.caller = c.rpc.NewClient(site, identity.Directory)
 	client, logger := c.rpc.NewClient(site, identity.Node), slog.New(slog.DiscardHandler)
 	directory := rpc.NewDirectoryClient(client, site, []string{c.directories[site].Address})
 	peerDirectory := rpc.NewDirectoryClient(client, site.GetPeer(), []string{c.directories[site.GetPeer()].Address})
@@ -289,14 +292,15 @@ func (n *testNode) corruptNeedle(sequence int) {
 	n.flipAreaByte(extent.Offset + 48)
 }
 
-// removeCopy orders a removal as the directory does: repeatedly, until it is acknowledged.
+// removeCopy removes a copy as the directory does.
 func (n *testNode) removeCopy(id cluster.CopyID) {
-	order := rpc.RemovalOrder{Disk: n.getDisk().ID, Volume: testVolume, Copy: id}
+	shard := rpc.ShardAddress{Disk: n.getDisk().ID, Volume: testVolume, Copy: id}
 	waittest.WaitUntil(n.t, "the copy is removed", func() bool {
-		var request rpc.HeartbeatRequest
-		n.store.FillHeartbeat(&request)
-		n.store.HandleHeartbeat(request, rpc.HeartbeatResponse{Remove: []rpc.RemovalOrder{order}})
-		return slices.Contains(request.Removed, order)
+		inspection, err := rpc.InspectShard.Call(n.t.Context(), n.caller, n.endpoint, rpc.InspectShardRequest{Shard: shard, IsCandidate: true})
+		if err == nil {
+			_, err = rpc.RemoveShard.Call(n.t.Context(), n.caller, n.endpoint, rpc.RemoveShardRequest{Shard: shard, Permit: inspection.Permit})
+		}
+		return err == nil
 	})
 }
 

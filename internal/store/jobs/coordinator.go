@@ -52,15 +52,15 @@ func (r *Runner) runJob(ctx context.Context, job rpc.Job) (rpc.JobResult, error)
 	defer slots.Release(1)
 
 	start := time.Now()
-	copies, err := r.executeJob(ctx, job, running)
+	result, err := r.executeJob(ctx, job, running)
 	r.metrics.countJob(job.Kind, err)
 	logger := r.logger.With("job", job.ID, "kind", kindLabels[job.Kind], "volume", job.Volume, "duration", time.Since(start))
 	if err != nil {
 		logger.Warn("job failed", "error", err)
 		return rpc.JobResult{}, err
 	}
-	logger.Info("job finished")
-	return rpc.JobResult{Copies: copies}, nil
+	logger.Info("job finished", "missing_count", result.Copies[0].Info.MissingCount)
+	return result, nil
 }
 
 func (r *Runner) addJob(id cluster.JobID, running *runningJob) error {
@@ -81,7 +81,7 @@ func (r *Runner) removeJob(id cluster.JobID) {
 	r.metrics.runningJobs.Dec()
 }
 
-func (r *Runner) executeJob(ctx context.Context, job rpc.Job, running *runningJob) ([]rpc.CopyReport, error) {
+func (r *Runner) executeJob(ctx context.Context, job rpc.Job, running *runningJob) (rpc.JobResult, error) {
 	var holders []cluster.Endpoint
 	for _, existing := range job.Sources {
 		holders = append(holders, existing.Endpoint)
@@ -91,7 +91,7 @@ func (r *Runner) executeJob(ctx context.Context, job rpc.Job, running *runningJo
 	})
 	planned, err := makePlan(ctx, job, sources)
 	if err != nil {
-		return nil, fmt.Errorf("plan: %w", err)
+		return rpc.JobResult{}, fmt.Errorf("plan: %w", err)
 	}
 	outputs := make([]*output, len(job.Targets))
 	for position, target := range job.Targets {
@@ -106,7 +106,7 @@ func (r *Runner) executeJob(ctx context.Context, job rpc.Job, running *runningJo
 	if err == nil && job.Kind == rpc.BuildStripe {
 		err = r.decodeSamples(ctx, planned)
 	}
-	return copies, err
+	return rpc.JobResult{Copies: copies, Unacknowledged: planned.unacknowledged}, err
 }
 
 // buildTargets runs the producer and every target until all have finished, or one fails and cancels the others.

@@ -25,6 +25,8 @@ func (r *Runner) readHeaders(ctx context.Context, request rpc.ReadHeadersRequest
 			return response, err
 		}
 	}
+	// A missing needle fails the listing only while it raises an alarm.
+	dispensable := request.Volume.AcceptedLoss.Union(request.Volume.Unacknowledged).ToBitmap()
 	start := time.Now()
 	for sequence := request.Start; sequence < end; sequence++ {
 		if tombstones.Contains(uint32(sequence)) {
@@ -35,6 +37,9 @@ func (r *Runner) readHeaders(ctx context.Context, request rpc.ReadHeadersRequest
 			break
 		}
 		header, err := sources.ReadHeader(ctx, sequence)
+		if rpc.GetCode(err) == rpc.CodeCorrupt && dispensable.Contains(uint32(sequence)) {
+			continue
+		}
 		if err != nil {
 			return response, err
 		}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/erasure"
 	"github.com/mipic/haystore/internal/index"
@@ -21,10 +23,13 @@ type plan struct {
 	generation uint32
 	// indexes describes the data fragments that the job needs; the others are nil. Replicas use the first.
 	indexes [cluster.DataFragments]*index.Index
+	// missingCount goes into every target's superblock, and unacknowledged into the job's result.
+	missingCount   uint32
+	unacknowledged rpc.NeedleSet
 }
 
 func (p *plan) getInfo(target rpc.JobTarget) cluster.CopyInfo {
-	info := cluster.CopyInfo{Volume: p.job.Volume, Copy: target.Copy, Salt: p.job.Salt, Generation: p.generation}
+	info := cluster.CopyInfo{Volume: p.job.Volume, Copy: target.Copy, Salt: p.job.Salt, Generation: p.generation, MissingCount: p.missingCount}
 	if p.job.Kind != rpc.BuildReplicas {
 		info.Form, info.Fragment, info.Stripe = cluster.DataFragment, target.Fragment, p.stripe
 		if target.Fragment >= cluster.DataFragments {
@@ -51,9 +56,9 @@ func getAreaBytes(indexes []*index.Index) (areaBytes int64) {
 }
 
 func validateJob(job rpc.Job, site cluster.Site) error {
-	if job.Kind > rpc.RebuildFragments || len(job.Targets) == 0 || len(job.Targets) > cluster.StripeFragments ||
+	if job.Kind > rpc.RebuildFragments || job.NeedleCount > cluster.MaxNeedleCount || len(job.Targets) == 0 || len(job.Targets) > cluster.StripeFragments ||
 		job.Kind == rpc.BuildStripe && len(job.Targets) != cluster.StripeFragments {
-		return rpc.Errorf(rpc.CodeInvalid, "job %s has kind %d and %d targets", job.ID, job.Kind, len(job.Targets))
+		return rpc.Errorf(rpc.CodeInvalid, "job %s has kind %d, %d needles and %d targets", job.ID, job.Kind, job.NeedleCount, len(job.Targets))
 	}
 	for position, target := range job.Targets {
 		isRepeated := slices.ContainsFunc(job.Targets[:position], func(other rpc.JobTarget) bool {
@@ -71,11 +76,11 @@ func makePlan(ctx context.Context, job rpc.Job, sources *source.Set) (*plan, err
 	if job.Kind == rpc.RebuildFragments {
 		return planRebuild(ctx, job, sources)
 	}
-	lengths, err := listLiveLengths(ctx, job, sources)
+	planned := &plan{job: job, generation: job.Generation}
+	lengths, err := planned.listLengths(ctx, sources)
 	if err != nil {
 		return nil, err
 	}
-	planned := &plan{job: job, generation: job.Generation}
 	bounds := []cluster.Sequence{0, job.NeedleCount}
 	if job.Kind == rpc.BuildStripe {
 		planned.stripe = cluster.Stripe{ID: job.ID, Bounds: erasure.PlanBounds(lengths)}
@@ -93,21 +98,30 @@ func makePlan(ctx context.Context, job rpc.Job, sources *source.Set) (*plan, err
 	return planned, nil
 }
 
-// listLiveLengths returns the record length of each needle, or zero if the job's tombstones include it.
-func listLiveLengths(ctx context.Context, job rpc.Job, sources *source.Set) ([]uint32, error) {
+// listLengths returns the record length of each needle, or zero if it is deleted or missing.
+func (p *plan) listLengths(ctx context.Context, sources *source.Set) ([]uint32, error) {
+	job := p.job
 	tombstones, err := rpc.DecodeBitmap(job.Tombstones)
 	if err != nil {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "job %s has invalid tombstones: %v", job.ID, err)
 	}
-	var lengths []uint32
-	for sequence := range job.NeedleCount {
-		var length int64
-		if !tombstones.Contains(uint32(sequence)) {
-			if length, err = sources.FindLength(ctx, sequence); err != nil {
-				return nil, err
-			}
+	live := roaring.New()
+	live.AddRange(0, uint64(job.NeedleCount))
+	live.AndNot(tombstones)
+	if job.MayOmit {
+		lengths, missing, err := surveyNeedles(ctx, job, live, sources)
+		if err == nil {
+			p.missingCount, p.unacknowledged = uint32(missing.GetCardinality()), listUnacknowledged(ctx, missing, sources)
 		}
-		lengths = append(lengths, uint32(length))
+		return lengths, err
+	}
+	lengths := make([]uint32, job.NeedleCount)
+	for sequence := range roaring.Values(live) {
+		length, err := sources.FindLength(ctx, cluster.Sequence(sequence))
+		if err != nil {
+			return nil, err
+		}
+		lengths[sequence] = uint32(length)
 	}
 	return lengths, nil
 }
@@ -115,10 +129,10 @@ func listLiveLengths(ctx context.Context, job rpc.Job, sources *source.Set) ([]u
 // planRebuild ignores tombstones: parity covers a deleted needle until the whole stripe is rewritten.
 func planRebuild(ctx context.Context, job rpc.Job, sources *source.Set) (*plan, error) {
 	position := slices.IndexFunc(job.Sources, func(candidate rpc.JobSource) bool {
-		return candidate.Endpoint.Site == job.Targets[0].Endpoint.Site && candidate.Report.Info.Form != cluster.Replica
+		return candidate.Report.Info.Form != cluster.Replica && candidate.Report.Info.Stripe.ID == job.Stripe
 	})
 	if position < 0 {
-		return nil, rpc.Errorf(rpc.CodeInvalid, "job %s has no fragment in its site among %d sources", job.ID, len(job.Sources))
+		return nil, rpc.Errorf(rpc.CodeInvalid, "job %s has no fragment of stripe %s among %d sources", job.ID, job.Stripe, len(job.Sources))
 	}
 	survivor := job.Sources[position].Report.Info
 	planned := &plan{job: job, stripe: survivor.Stripe, generation: survivor.Generation}
@@ -127,7 +141,7 @@ func planRebuild(ctx context.Context, job rpc.Job, sources *source.Set) (*plan, 
 			return int(target.Fragment) == fragment || target.Fragment >= cluster.DataFragments
 		}) {
 			var err error
-			if planned.indexes[fragment], err = sources.LoadStripeIndex(ctx, planned.stripe, fragment); err != nil {
+			if planned.indexes[fragment], planned.missingCount, err = sources.LoadStripeIndex(ctx, planned.stripe, fragment); err != nil {
 				return nil, err
 			}
 		}

@@ -92,6 +92,8 @@ func (r *Runner) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, reportBuild, r.serveBuildReport)
 	rpc.HandlePayload(server, pullOutput, r.servePull)
 	rpc.Handle(server, rpc.ReadHeaders, r.readHeaders)
+	rpc.Handle(server, rpc.FindNeedle, r.findNeedle)
+	rpc.Handle(server, rpc.VerifyShard, r.verifyShard)
 	rpc.Handle(server, rpc.ScrubDisks, r.scrubDisks)
 	rpc.HandlePayload(server, rpc.DecodeNeedle, r.serveDecode)
 	rpc.HandlePayload(server, readFragment, r.serveFragment)

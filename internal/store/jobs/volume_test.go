@@ -85,6 +85,11 @@ func (c *testCluster) newJob(kind rpc.JobKind, targets ...*testNode) rpc.Job {
 			})
 		}
 	}
+	for _, existing := range slices.Backward(job.Sources) {
+		if existing.Endpoint.Site == job.Targets[0].Endpoint.Site && existing.Report.Info.Form != cluster.Replica {
+			job.Stripe = existing.Report.Info.Stripe.ID
+		}
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	var err error

@@ -47,7 +47,7 @@ func (s *Set) FindEnd(ctx context.Context) (end cluster.Sequence, err error) {
 	switch {
 	case hasCopy:
 		return end, nil
-	case ctx.Err() == nil && s.findFailure() == nil:
+	case ctx.Err() == nil && s.FindFailure() == nil:
 		return 0, rpc.ErrNotHeld
 	}
 	return 0, s.newMissingError(ctx, "volume "+s.options.Volume.String())

@@ -39,15 +39,23 @@ func (s *Set) FindLength(ctx context.Context, sequence cluster.Sequence) (int64,
 		if attempt > 0 {
 			s.forgetFailures()
 		}
-		for candidate := range s.iterateReaders(ctx, sequence, sequence) {
-			if table, err := candidate.loadTable(ctx); err == nil {
-				if length := table.locateNeedle(sequence).Length; length > 0 {
-					return length, nil
-				}
-			}
+		if length := s.lookUpLength(ctx, sequence); length > 0 {
+			return length, nil
 		}
 	}
 	return 0, s.newMissingError(ctx, "needle "+s.getKey(sequence).String())
+}
+
+// lookUpLength returns zero if no index that it can load has the needle.
+func (s *Set) lookUpLength(ctx context.Context, sequence cluster.Sequence) int64 {
+	for candidate := range s.iterateReaders(ctx, sequence, sequence) {
+		if table, err := candidate.loadTable(ctx); err == nil {
+			if length := table.locateNeedle(sequence).Length; length > 0 {
+				return length
+			}
+		}
+	}
+	return 0
 }
 
 // ReadRecord returns the verified, padded record of one needle.

@@ -8,8 +8,8 @@
 //  3. each choice of four fragments of a stripe in the site,
 //  4. the same in the other site.
 //
-// A needle that cannot be obtained is an error, never an omission. The error has rpc.CodeCorrupt if every holder
-// answered, and otherwise a later attempt may succeed.
+// A needle that cannot be obtained is an error, except in VisitIntactNeedles. The error has rpc.CodeCorrupt if
+// every holder answered, and otherwise a later attempt may succeed.
 package source
 
 import (
@@ -148,8 +148,8 @@ func (s *Set) iterateReaders(ctx context.Context, first, last cluster.Sequence) 
 	}
 }
 
-// findFailure returns the error of a holder that did not answer, or nil.
-func (s *Set) findFailure() error {
+// FindFailure returns the error of a holder that did not answer, or nil.
+func (s *Set) FindFailure() error {
 	for _, candidate := range s.holders {
 		if failure := candidate.failure.Load(); failure != nil {
 			return *failure
@@ -174,7 +174,7 @@ func (s *Set) newMissingError(ctx context.Context, what string) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	if failure := s.findFailure(); failure != nil {
+	if failure := s.FindFailure(); failure != nil {
 		return rpc.Errorf(rpc.CodeUnavailable, "no reachable copy has %s intact: %v", what, failure)
 	}
 	return rpc.Errorf(rpc.CodeCorrupt, "no copy on %d stores has %s intact", len(s.holders), what)

@@ -23,8 +23,9 @@ func (s *Set) iterateFragments(ctx context.Context, stripe cluster.Stripe) iter.
 	}
 }
 
-// LoadStripeIndex returns the index with which a data fragment of an existing stripe was built.
-func (s *Set) LoadStripeIndex(ctx context.Context, stripe cluster.Stripe, fragment int) (*index.Index, error) {
+// LoadStripeIndex returns the index with which a data fragment of an existing stripe was built, and the stripe's
+// cluster.CopyInfo.MissingCount.
+func (s *Set) LoadStripeIndex(ctx context.Context, stripe cluster.Stripe, fragment int) (*index.Index, uint32, error) {
 	for held := range s.iterateFragments(ctx, stripe) {
 		if info := held.report.Info; info.Form == cluster.DataFragment && int(info.Fragment) != fragment {
 			continue
@@ -32,10 +33,10 @@ func (s *Set) LoadStripeIndex(ctx context.Context, stripe cluster.Stripe, fragme
 		table, err := held.loadTable(ctx, fragment)
 		if err == nil && len(table.badNeedles) == 0 &&
 			table.index.GetFirst() == stripe.Bounds[fragment] && table.index.GetEnd() == stripe.Bounds[fragment+1] {
-			return table.index, nil
+			return table.index, held.report.Info.MissingCount, nil
 		}
 	}
-	return nil, s.newMissingError(ctx, fmt.Sprintf("the index of fragment %d of stripe %s", fragment, stripe.ID))
+	return nil, 0, s.newMissingError(ctx, fmt.Sprintf("the index of fragment %d of stripe %s", fragment, stripe.ID))
 }
 
 // ReadFragment returns a range of an existing fragment, which is verified only if it is parity.

@@ -1,0 +1,22 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+func newAcceptLossCommand(flags *adminFlags) *cobra.Command {
+	command := newOperationCommand(flags, rpc.OperationAcceptLoss, "Give up a volume's missing objects, so that they raise no alarm")
+	command.Long = `Give up a volume's missing objects, and any that only a silent write replica or an unreadable file may hold.
+
+They raise no more alarm and keep answering 503. If an intact copy returns, they are still restored from it. But a file
+that cannot be read, or a fragment of a stripe that cannot be decoded, is no longer kept for their sake.
+
+VOLUME is 16 hexadecimal digits or the ID of an object in the volume. The exit code is 1 if anything failed.`
+	// The command takes only a commit, and the audit that follows it must see the result.
+	wait := command.Flags().Lookup("wait")
+	wait.DefValue = "true"
+	_ = wait.Value.Set(wait.DefValue) // a valid value
+	return command
+}

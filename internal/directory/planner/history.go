@@ -1,0 +1,33 @@
+package planner
+
+import (
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// A job cannot tell that a needle is lost while a holder is silent. So that no repair waits for a lost machine, these
+// numbers of consecutive failures count as the same finding.
+const (
+	// maxCopyFailures makes a repair copy what exists.
+	maxCopyFailures = 3
+	// maxRebuildFailures makes a stripe be rewritten, which needs no deleted needle.
+	maxRebuildFailures = 5
+)
+
+// History is what the leader has learned about a volume since its last successful job. Losing it costs only time.
+type History struct {
+	FailureCount int
+	// CannotRebuild is set once RebuildFragments has found too few intact bytes, and LacksSource once another job has.
+	CannotRebuild, LacksSource bool
+	// HasFoundMissing is set if a store has read one of the missing needles from some shard of either site.
+	HasFoundMissing bool
+}
+
+// RecordFailure takes the error code of a failed job.
+func (h *History) RecordFailure(job *Job, code rpc.Code) {
+	h.FailureCount++
+	if job.Kind == rpc.RebuildFragments {
+		h.CannotRebuild = code == rpc.CodeCorrupt || h.FailureCount >= maxRebuildFailures
+	} else if code == rpc.CodeCorrupt || job.Purpose == Repair && h.FailureCount >= maxCopyFailures {
+		h.LacksSource = true
+	}
+}

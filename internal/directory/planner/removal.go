@@ -1,0 +1,135 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// Removal proposes to remove surplus shards. The record only suggests it; ProveRemoval decides, from inspections.
+//
+// The candidates must be inspected before the witnesses. Each inspection cancels the shard's earlier permit, so of two
+// removals that rely on each other's candidate, at most one keeps its permit, even if two leaders run them.
+type Removal struct {
+	Candidates []state.Copy
+	// Witnesses is two replicas or a whole stripe, on distinct machines, or else empty.
+	Witnesses []state.Copy
+}
+
+// Inspections has the answers of the stores. A shard whose store did not answer has none.
+type Inspections map[state.ShardKey]rpc.ShardInspection
+
+// Proof is the result of ProveRemoval.
+type Proof struct {
+	Removable []state.Copy
+	// ToVerify lists the witnesses whose bytes the proof assumes to be intact.
+	ToVerify []state.Copy
+	// Obstacle describes a candidate that may hold a needle without full redundancy, or is empty.
+	Obstacle string
+}
+
+// ProveRemoval returns the candidates for which each live needle that they may hold is in every witness.
+func ProveRemoval(volume *state.Volume, tombstones *roaring.Bitmap, removal Removal, inspections Inspections) (proof Proof) {
+	redundant := listRedundantNeedles(removal.Witnesses, inspections)
+	for _, candidate := range removal.Candidates {
+		inspection, hasAnswered := inspections[candidate.GetKey()]
+		if !hasAnswered {
+			continue
+		}
+		needed := listNeededNeedles(volume, tombstones, inspection)
+		if uncovered := roaring.AndNot(needed, redundant); !uncovered.IsEmpty() {
+			proof.Obstacle = fmt.Sprintf("copy %s is kept, because it may hold needle %d, which lacks full redundancy", candidate.ID, uncovered.Minimum())
+			continue
+		}
+		proof.Removable = append(proof.Removable, candidate)
+		for _, witness := range removal.Witnesses {
+			// A fragment of the witnesses' stripe has the same bytes as one of them, so the others do not matter.
+			isOtherFragment := witness.Stripe != nil && candidate.IsInLayout(witness.Stripe) && candidate.Fragment != witness.Fragment
+			if !needed.IsEmpty() && !isOtherFragment && !slices.Contains(proof.ToVerify, witness) {
+				proof.ToVerify = append(proof.ToVerify, witness)
+			}
+		}
+	}
+	return proof
+}
+
+// listRedundantNeedles returns the needles that are in both replicas, or in a stripe that has all its fragments.
+func listRedundantNeedles(witnesses []state.Copy, inspections Inspections) *roaring.Bitmap {
+	redundant := roaring.New()
+	for index, witness := range witnesses {
+		inspection := inspections[witness.GetKey()]
+		switch {
+		case inspection.Report == nil || inspection.Report.Damaged:
+			return roaring.New()
+		case witness.Stripe != nil || index == 0:
+			redundant.Or(inspection.Held.ToBitmap())
+		default:
+			redundant.And(inspection.Held.ToBitmap())
+		}
+	}
+	return redundant
+}
+
+// listNeededNeedles returns the needles that a shard may hold, and that nothing permits to drop.
+func listNeededNeedles(volume *state.Volume, tombstones *roaring.Bitmap, inspection rpc.ShardInspection) *roaring.Bitmap {
+	needed := newRange(0, cluster.MaxNeedleCount)
+	needed.AndNot(inspection.Excluded.ToBitmap())
+	if report := inspection.Report; report != nil && report.Info.Form != cluster.Replica {
+		needed.Or(listDecodableNeedles(volume, report.Info.Stripe, report.Info.Fragment))
+	}
+	// An accepted loss does not extend to a needle that turns out to exist.
+	needed.AndNot(volume.AcceptedLoss.ToBitmap())
+	needed.Or(inspection.Held.ToBitmap())
+	needed.AndNot(tombstones)
+	if volume.IsExact {
+		needed.RemoveRange(uint64(volume.FinalLength), cluster.MaxNeedleCount)
+	}
+	return needed
+}
+
+// listDecodableNeedles returns the needles of a stripe's other fragments, which a fragment may help to decode.
+func listDecodableNeedles(volume *state.Volume, stripe cluster.Stripe, fragment uint8) *roaring.Bitmap {
+	needles := newRange(0, stripe.Bounds[cluster.DataFragments])
+	if fragment < cluster.DataFragments {
+		needles.RemoveRange(uint64(stripe.Bounds[fragment]), uint64(stripe.Bounds[fragment+1]))
+	}
+	for _, stored := range volume.Copies {
+		if stored.IsInLayout(&stripe) {
+			needles.AndNot(stored.Omitted.ToBitmap())
+		}
+	}
+	return needles
+}
+
+func newRange(start, end cluster.Sequence) *roaring.Bitmap {
+	needles := roaring.New()
+	needles.AddRange(uint64(start), uint64(end))
+	return needles
+}
+
+// planRemoval returns nil if no surplus shard can be removed now. isPostponed is set if a store is about to settle.
+func (l *layout) planRemoval() (_ *Removal, isPostponed bool) {
+	var removal Removal
+	hasWitnesses := l.isFull() && l.isSettled()
+	if hasWitnesses {
+		removal.Witnesses = l.kept
+	}
+	for _, stored := range l.surplus {
+		switch disk := l.Disks[stored.Disk]; {
+		case !isAvailable(disk) || disk.IsContested || !l.isFull() && !stored.IsBlank():
+		case disk.IsSettled && (hasWitnesses || stored.IsBlank()):
+			removal.Candidates = append(removal.Candidates, stored)
+		default:
+			isPostponed = true
+		}
+	}
+	if len(removal.Candidates) == 0 {
+		return nil, isPostponed
+	}
+	return &removal, isPostponed
+}

@@ -1,0 +1,59 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/mipic/haystore/internal/directory/state"
+)
+
+// maxClockSkew is how far a stored time may lie in the future before it is taken to come from a wrong clock.
+const maxClockSkew = 5 * time.Second
+
+// planRevision returns the command that brings the record up to date, or nil if it is.
+func (l *layout) planRevision() *state.ReviseVolume {
+	volume := l.Volume
+	revision := state.ReviseVolume{Volume: volume.Volume.ID, Revision: volume.Revision, Empty: l.isEmpty, MissingCount: l.countAlarmedNeedles()}
+	isRedundant := l.isFull() && l.isReachable() && revision.MissingCount == 0
+	var active []state.Copy
+	for _, stored := range volume.Copies {
+		isRetired := volume.Sealed && !slices.Contains(l.kept, stored) && (isRedundant || l.isUselessToReaders(stored))
+		switch {
+		case l.isFull() && l.Disks[stored.Disk].IsAbandoned:
+			revision.Forget = append(revision.Forget, stored.GetKey())
+		case isRetired && !stored.Retired:
+			revision.Retire = append(revision.Retire, stored.GetKey())
+		case !isRetired && stored.Retired:
+			revision.Adopt = append(revision.Adopt, stored.GetKey())
+		}
+		if !isRetired {
+			active = append(active, stored)
+		}
+	}
+	latestUnix := l.Now.Add(maxClockSkew).Unix()
+	revision.ClampsTimes = volume.SealedUnix > latestUnix || !volume.Sealed && volume.GetCreatedUnix() > latestUnix
+	if l.mayHaveGarbage(active) {
+		if revision.GarbageSinceUnix = volume.GarbageSinceUnix; revision.GarbageSinceUnix == 0 || revision.GarbageSinceUnix > latestUnix {
+			revision.GarbageSinceUnix = l.Now.Unix()
+		}
+	}
+	if len(revision.Forget)+len(revision.Retire)+len(revision.Adopt) == 0 && !revision.ClampsTimes && revision.Empty == volume.Empty &&
+		revision.MissingCount == volume.MissingCount && revision.GarbageSinceUnix == volume.GarbageSinceUnix {
+		return nil
+	}
+	return &revision
+}
+
+// isUselessToReaders reports whether a surplus shard stays out of the route although the volume lacks redundancy.
+func (l *layout) isUselessToReaders(stored state.Copy) bool {
+	// A route has one disk for each fragment.
+	isTwin := func(kept state.Copy) bool {
+		return kept.Stripe != nil && stored.IsInLayout(kept.Stripe) && kept.Fragment == stored.Fragment
+	}
+	return stored.Retired && (stored.IsBlank() || !isAvailable(l.Disks[stored.Disk])) || slices.ContainsFunc(l.kept, isTwin)
+}
+
+func (l *layout) mayHaveGarbage(shards []state.Copy) bool {
+	isOpen := func(stored state.Copy) bool { return stored.Open }
+	return l.getGarbageShare(shards) > 0 || !l.Tombstones.IsEmpty() && slices.ContainsFunc(shards, isOpen)
+}

@@ -1,0 +1,65 @@
+package jobs
+
+import (
+	"context"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/store/jobs/source"
+)
+
+// surveyNeedles plans a job that may omit needles. It reads every live needle first, and returns the record length of
+// those that verify, and the set of the others.
+func surveyNeedles(ctx context.Context, job rpc.Job, live *roaring.Bitmap, sources *source.Set) (lengths []uint32, missing *roaring.Bitmap, err error) {
+	lengths, missing = make([]uint32, job.NeedleCount), live.Clone()
+	if err := sources.VisitIntactNeedles(ctx, live, func(sequence cluster.Sequence, length int64) bool {
+		lengths[sequence] = uint32(length)
+		missing.Remove(uint32(sequence))
+		return true
+	}); err != nil {
+		return nil, nil, err
+	}
+	if failure := sources.FindFailure(); failure != nil && missing.GetCardinality() == live.GetCardinality() {
+		return nil, nil, rpc.Errorf(rpc.CodeUnavailable, "no reachable copy has any needle of volume %s: %v", job.Volume, failure)
+	}
+	return lengths, missing, nil
+}
+
+// listUnacknowledged returns the missing needles that lie beyond every write replica that answers, if any does.
+func listUnacknowledged(ctx context.Context, missing *roaring.Bitmap, sources *source.Set) rpc.NeedleSet {
+	if missing.IsEmpty() {
+		return rpc.NeedleSet{}
+	}
+	end, isFound := sources.FindWriteReplicaEnd(ctx)
+	if !isFound {
+		return rpc.NeedleSet{}
+	}
+	beyond := missing.Clone()
+	beyond.RemoveRange(0, uint64(end))
+	return rpc.NewNeedleSet(beyond)
+}
+
+// findNeedle serves rpc.FindNeedle.
+func (r *Runner) findNeedle(ctx context.Context, request rpc.FindNeedleRequest) (response rpc.FindNeedleResponse, err error) {
+	sources := r.newSourceSet(source.Options{Volume: request.Volume, Salt: request.Salt, Priority: rpc.PriorityRepair, Holders: request.Holders})
+	err = sources.VisitIntactNeedles(ctx, request.Needles.ToBitmap(), func(cluster.Sequence, int64) bool {
+		response.IsFound = true
+		return false
+	})
+	return response, err
+}
+
+// verifyShard serves rpc.VerifyShard.
+func (r *Runner) verifyShard(ctx context.Context, shard rpc.ShardAddress) (rpc.Empty, error) {
+	for _, held := range r.store.ListCopies(shard.Volume) {
+		if held.GetInfo().Copy == shard.Copy && held.Disk.ID == shard.Disk {
+			if _, err := r.scrubCopy(ctx, held); err != nil {
+				return rpc.Empty{}, err
+			}
+			return rpc.Empty{}, context.Cause(ctx) // a cancelled repair leaves bad needles unmarked
+		}
+	}
+	return rpc.Empty{}, rpc.ErrNotHeld
+}

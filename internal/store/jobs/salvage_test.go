@@ -1,0 +1,79 @@
+package jobs
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+func (c *testCluster) newOmittingJob(kind rpc.JobKind, targets ...*testNode) rpc.Job {
+	job := c.newJob(kind, targets...)
+	job.MayOmit = true
+	return job
+}
+
+func (c *testCluster) canFindOmitted(holder *testNode) bool {
+	request := rpc.FindNeedleRequest{Volume: testVolume, Salt: testSalt, Needles: holder.getCopy().GetReport().Omitted}
+	for _, other := range c.listHolders() {
+		request.Holders = append(request.Holders, other.endpoint)
+	}
+	response, err := rpc.FindNeedle.Call(c.t.Context(), c.caller, holder.endpoint, request)
+	require.NoError(c.t, err)
+	return response.IsFound
+}
+
+func TestJobCopiesWhatExistsAndALaterOneFillsInTheRest(t *testing.T) {
+	c := newTestCluster(t)
+	c.generateRecords(12, 5000)
+	damaged, absent := c.addReplica(cluster.SiteA), c.addReplica(cluster.SiteB)
+	damaged.corruptNeedle(1)
+	absent.stop()
+	targets := c.addNodes(cluster.SiteA, 2)
+	require.Error(t, c.runJob(c.newJob(rpc.BuildReplicas, targets[0])))
+	require.NoError(t, c.runJob(c.newOmittingJob(rpc.BuildReplicas, targets[0])))
+	partial := c.restartNode(targets[0])
+	c.requireNeedles(partial.getCopy(), 1)
+	require.Equal(t, []uint32{1}, partial.getCopy().GetReport().Omitted.ToBitmap().ToArray())
+	require.False(t, c.canFindOmitted(partial))
+
+	c.restartNode(absent)
+	require.True(t, c.canFindOmitted(partial))
+	require.NoError(t, c.runJob(c.newOmittingJob(rpc.BuildReplicas, targets[1])))
+	c.requireNeedles(targets[1].getCopy())
+	require.Zero(t, targets[1].getCopy().GetReport().Omitted)
+}
+
+func TestJobBuildsNoEmptyShardWhileEverySourceIsSilent(t *testing.T) {
+	c := newTestCluster(t)
+	c.generateRecords(12, 5000)
+	c.addReplica(cluster.SiteA).stop()
+	err := c.runJob(c.newOmittingJob(rpc.BuildReplicas, c.addNodes(cluster.SiteA, 1)...))
+	require.Equal(t, rpc.CodeUnavailable, rpc.GetCode(err))
+}
+
+func TestRebuiltFragmentStillReportsItsMissingNeedles(t *testing.T) {
+	c := newTestCluster(t)
+	c.generateRecords(12, 5000)
+	replica, holders := c.addReplica(cluster.SiteA), c.addNodes(cluster.SiteA, cluster.StripeFragments)
+	replica.corruptNeedle(0)
+	require.NoError(t, c.runJob(c.newOmittingJob(rpc.BuildStripe, holders...)))
+	c.destroyNode(replica)
+	c.destroyNode(holders[0])
+	target := c.addNodes(cluster.SiteA, 1)[0]
+	require.NoError(t, c.runJob(c.newJob(rpc.RebuildFragments, target)))
+	require.Equal(t, []uint32{0}, target.getCopy().GetReport().Omitted.ToBitmap().ToArray())
+}
+
+func TestVerificationMarksAShardWithALostNeedleDamaged(t *testing.T) {
+	c := newTestCluster(t)
+	c.generateRecords(12, 5000)
+	holder := c.addReplica(cluster.SiteA)
+	holder.corruptNeedle(1)
+	shard := rpc.ShardAddress{Disk: holder.getDisk().ID, Volume: testVolume, Copy: holder.getCopy().GetInfo().Copy}
+	_, err := rpc.VerifyShard.Call(t.Context(), c.caller, holder.endpoint, shard)
+	require.NoError(t, err)
+	require.True(t, holder.getCopy().IsDamaged())
+}

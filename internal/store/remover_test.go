@@ -1,0 +1,151 @@
+package store
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/clock"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/volume"
+)
+
+func (f *fixture) tryRemoval(shard rpc.ShardAddress) error {
+	inspection, err := f.inspectShard(f.t.Context(), rpc.InspectShardRequest{Shard: shard, IsCandidate: true})
+	if err == nil {
+		_, err = f.removeShard(f.t.Context(), rpc.RemoveShardRequest{Shard: shard, Permit: inspection.Permit})
+	}
+	return err
+}
+
+func (f *fixture) removeCopy(shard rpc.ShardAddress) {
+	f.waitUntil("the removal succeeds", func() bool { return f.tryRemoval(shard) == nil })
+}
+
+func (f *fixture) mustInspect(request rpc.InspectShardRequest) rpc.ShardInspection {
+	inspection, err := f.inspectShard(f.t.Context(), request)
+	require.NoError(f.t, err)
+	return inspection
+}
+
+// commitReplica builds a replica of needles 0 to 3, without needle 1.
+func (f *fixture) commitReplica() rpc.ShardAddress {
+	build, shard := f.beginReplica(f.disks[0], 1, 4, 1)
+	_, err := build.Commit()
+	require.NoError(f.t, err)
+	return shard
+}
+
+func TestRemovalSucceedsOnlyOnceDurable(t *testing.T) {
+	f := startFixture(t)
+	shard, other := f.commitReplica(), f.createOriginal(2, 1)
+	f.failOperations(vfs.OpSyncDirectory, "/volumes")
+	require.Error(t, f.tryRemoval(shard))
+	f.stallOperations(vfs.OpSyncDirectory, "/volumes").resume()
+	f.removeCopy(shard)
+
+	f.restartAfterPowerLoss()
+	inventory := f.fetchInventory()
+	require.Len(t, inventory, 1)
+	require.Equal(t, other.request.Original.Copy, inventory[0].Info.Copy)
+}
+
+func TestShardThatCannotBeUnlinkedStaysMounted(t *testing.T) {
+	f := startFixture(t)
+	shard := f.commitReplica()
+	f.failOperations(vfs.OpRemove, volume.DataSuffix)
+	require.Error(t, f.tryRemoval(shard))
+	require.Equal(t, []uint32{0, 2, 3}, f.mustInspect(rpc.InspectShardRequest{Shard: shard}).Held.ToBitmap().ToArray())
+}
+
+func TestRemovalNeedsThePermitOfTheLatestInspection(t *testing.T) {
+	f := startFixture(t)
+	shard := f.commitReplica()
+	requireRefusal := func(permit rpc.RemovalPermit) {
+		t.Helper()
+		_, err := f.removeShard(t.Context(), rpc.RemoveShardRequest{Shard: shard, Permit: permit})
+		require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
+		require.NotNil(t, f.FindCopy(shard.Volume, shard.Copy))
+	}
+	requireRefusal(0)
+	for _, isCandidate := range []bool{false, true} {
+		permit := f.mustInspect(rpc.InspectShardRequest{Shard: shard, IsCandidate: true}).Permit
+		f.mustInspect(rpc.InspectShardRequest{Shard: shard, IsCandidate: isCandidate})
+		requireRefusal(permit)
+	}
+	name := volume.Name{Volume: shard.Volume, Copy: shard.Copy}
+	requireRefusal(f.disks[0].removalPermits.issuePermit(name, clock.Now().Add(-rpc.RemovalPermitLifetime)))
+}
+
+func TestInspectionReadsTheNeedlesToCheck(t *testing.T) {
+	f := startFixture(t)
+	shard := f.commitReplica()
+	path := "/disk/volumes/" + volume.Name{Volume: shard.Volume, Copy: shard.Copy}.String() + volume.DataSuffix
+	data, err := vfs.ReadFile(f.memory, path)
+	require.NoError(t, err)
+	data[bytes.Index(data, buildRecord(cluster.NeedleKey{Volume: 1, Sequence: 2}))+needle.HeaderSize] ^= 1
+	require.NoError(t, vfs.WriteFileAtomically(f.memory, path, data))
+	f.restartAfterPowerLoss()
+
+	inspection := f.mustInspect(rpc.InspectShardRequest{Shard: shard, Check: rpc.NewNeedleSet(roaring.BitmapOf(2, 3))})
+	require.Equal(t, []uint32{0, 3}, inspection.Held.ToBitmap().ToArray())
+	require.Equal(t, []uint32{0, 3}, roaring.Flip(inspection.Excluded.ToBitmap(), 0, cluster.MaxNeedleCount).ToArray())
+}
+
+func TestFileThatDoesNotOpenMayHoldAnyNeedle(t *testing.T) {
+	f := startFixture(t)
+	o := f.createOriginal(1, 3)
+	f.stop()
+	f.failOperations(vfs.OpOpen, volume.DataSuffix)
+	require.NoError(t, vfs.RemoveIfExists(f.memory, o.getPath(volume.IndexSuffix)))
+	f.startStore()
+	require.Zero(t, f.mustInspect(rpc.InspectShardRequest{Shard: o.getRemovalOrder()}).Excluded)
+	require.Equal(t, rpc.FenceResponse{Testimony: rpc.PartlyRead}, o.fenceCopy())
+}
+
+func TestRemovalOrderPreventsALateCreation(t *testing.T) {
+	f := startFixture(t)
+	o := f.assignOriginal(1)
+	f.removeCopy(o.getRemovalOrder())
+	require.Equal(t, rpc.CodeConflict, rpc.GetCode(o.openSink(t.Context())))
+	_, err := f.BeginBuild(t.Context(), f.disks[0].ID, cluster.CopyInfo{Volume: 1, Copy: o.request.Original.Copy}, 0, nil)
+	require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
+}
+
+func TestRemovalOrderCancelsABuild(t *testing.T) {
+	f := startFixture(t)
+	build, order := f.beginReplica(f.disks[0], 1, 3, 1)
+	require.Error(t, f.tryRemoval(order))
+	<-build.ctx.Done()
+	require.Error(t, f.tryRemoval(order))
+	_, err := build.Commit()
+	require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
+	f.removeCopy(order)
+	require.Empty(t, f.listFiles("/disk/volumes"))
+}
+
+func TestRemovalOrderDuringACommitLeavesNoFile(t *testing.T) {
+	f := startFixture(t)
+	build, order := f.beginReplica(f.disks[0], 1, 3, 1)
+	stalled := f.stallOperations(vfs.OpRename, volume.DataSuffix)
+	committed := make(chan error)
+	go func() {
+		_, err := build.Commit()
+		committed <- err
+	}()
+	f.waitUntilBlocked(stalled, 1)
+	require.Error(t, f.tryRemoval(order))
+	<-build.ctx.Done()
+	require.Error(t, f.tryRemoval(order))
+
+	stalled.resume()
+	require.NoError(t, <-committed)
+	f.removeCopy(order)
+	require.Empty(t, f.listFiles("/disk/volumes"))
+	require.Empty(t, f.ListCopies(1))
+}
