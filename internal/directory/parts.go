@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/collector"
 	"github.com/mipic/haystore/internal/directory/replicated"
@@ -103,6 +105,12 @@ func (s collectedSite) GetVolume(id cluster.VolumeID) (found collector.Volume, e
 		return found, errors.Join(fmt.Errorf("cannot read the record of volume %s", id), err)
 	}
 	found.Volume, found.Length, found.IsLengthConfirmed = volume.Volume, volume.FinalLength, volume.Sealed && !volume.MayBeLonger()
+	found.Lost = volume.AcceptedLoss.Union(volume.Unacknowledged).ToBitmap()
+	for _, shard := range volume.Copies {
+		held := roaring.New()
+		held.AddRange(0, uint64(shard.End))
+		found.Lost.AndNot(roaring.AndNot(held, shard.Omitted.ToBitmap()))
+	}
 	s.leader.state.ReadTopology(func(topology *replicated.Topology) {
 		for _, shard := range volume.Copies {
 			if owner, exists := topology.FindOwner(shard.Disk); exists && owner.Health != cluster.Down {

@@ -37,7 +37,9 @@ type Volume struct {
 	Length            cluster.Sequence
 	IsLengthConfirmed bool
 	Tombstones        *roaring.Bitmap
-	Holders           []cluster.Endpoint
+	// Lost has the needles that no shard holds, and that were never acknowledged or have been given up.
+	Lost    *roaring.Bitmap
+	Holders []cluster.Endpoint
 }
 
 // Site is the collector's access to its directory and nodes.

@@ -28,6 +28,7 @@ type fakeNeedle struct {
 type fakeVolume struct {
 	writer  cluster.ProcessID
 	needles []fakeNeedle
+	lost    []uint32
 	// hasRestarted means that no write replica can give the length.
 	hasRestarted bool
 }
@@ -84,7 +85,8 @@ func (s *fakeSite) ListVolumes(_ context.Context, start cluster.VolumeID) (map[c
 
 func (s *fakeSite) GetVolume(id cluster.VolumeID) (Volume, error) {
 	defer s.beginCall()()
-	volume := Volume{Volume: cluster.Volume{ID: id, WriterProcess: s.volumes[id-1].writer}, Tombstones: roaring.New(), Holders: make([]cluster.Endpoint, 1)}
+	volume := Volume{Volume: cluster.Volume{ID: id, WriterProcess: s.volumes[id-1].writer}, Tombstones: roaring.New(), Lost: roaring.BitmapOf(s.volumes[id-1].lost...),
+		Holders: make([]cluster.Endpoint, 1)}
 	for key := range s.deletedAt {
 		if key.Volume == id {
 			volume.Tombstones.Add(uint32(key.Sequence))
@@ -154,6 +156,15 @@ func TestUncertaintyStopsOnlyThatWritersSweep(t *testing.T) {
 		require.False(t, site.isDeleted(part))
 		require.True(t, site.isDeleted(ofOtherWriter))
 	}
+}
+
+func TestAcceptedLossDoesNotStopASweep(t *testing.T) {
+	site := newFakeSite()
+	part := site.appendNeedle(1)
+	site.appendNeedle(1, part)
+	site.volumes[0].needles[1].isUnreadable, site.volumes[0].lost = true, []uint32{1}
+	require.NoError(t, site.runPass(t.Context()))
+	require.True(t, site.isDeleted(part))
 }
 
 func TestSilentWriterKeepsItsParts(t *testing.T) {

@@ -148,6 +148,7 @@ func (s *sweep) scanVolume(ctx context.Context, volume Volume, visit func(rpc.Sc
 			remaining.AndNot(examined)
 		}
 	}
+	remaining.AndNot(volume.Lost)
 	switch {
 	case !hasLength:
 		return errors.Join(errors.New("its length is unconfirmed, so it may have further manifests"), failure)
