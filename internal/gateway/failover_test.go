@@ -178,6 +178,9 @@ func TestViralObjectLeavesItsSourcesIdle(t *testing.T) {
 	for _, isHolderDead := range []bool{false, true} {
 		f := newFixture(t, fixtureOptions{isStriped: true})
 		stored := f.uploadObject(300_000, "Content-Type", "video/x-custom")
+		for _, store := range f.stores {
+			store.isHot.Store(true)
+		}
 		if isHolderDead {
 			f.stores[1].stop()
 		}

@@ -76,8 +76,8 @@ type fakeStore struct {
 	shardID     atomic.Uint64
 	unconfirmed needleSet
 	// isCold makes TryReadNeedle miss. failure, if set, is the answer to every read.
-	isCold  atomic.Bool
-	failure atomic.Pointer[rpc.Error]
+	isCold, isHot atomic.Bool
+	failure       atomic.Pointer[rpc.Error]
 	// delay is the time.Duration that ReadNeedle takes.
 	delay atomic.Int64
 	// queueDelay is the time.Duration that ReadNeedle compares with MaxWait.
@@ -90,7 +90,7 @@ type fakeStore struct {
 func (s *fakeStore) ReadNeedle(ctx context.Context, request rpc.ReadRequest) (buffer.Ref, error) {
 	s.callCount.Add(1)
 	if request.MaxWait > 0 && time.Duration(s.queueDelay.Load()) > request.MaxWait {
-		return buffer.Ref{}, rpc.ErrBusy
+		return buffer.Ref{}, rpc.BusyError(s.queueDelay.Load())
 	}
 	time.Sleep(time.Duration(s.delay.Load()))
 	if err := s.pause.waitUntilOpen(ctx); err != nil {
@@ -136,14 +136,14 @@ func (s *fakeStore) registerHandlers(server *rpc.Server, decodable *fakeStore) {
 	rpc.Handle(server, rpc.Ping, func(ctx context.Context, _ rpc.Empty) (rpc.Empty, error) {
 		return rpc.Empty{}, s.pause.waitUntilOpen(ctx)
 	})
-	rpc.HandlePayload(server, rpc.ReadNeedle, func(ctx context.Context, request rpc.ReadRequest) (rpc.Empty, buffer.Ref, error) {
+	rpc.HandleRead(server, rpc.ReadNeedle, func(ctx context.Context, request rpc.ReadRequest) (buffer.Ref, bool, error) {
 		record, err := s.ReadNeedle(ctx, request)
-		return rpc.Empty{}, record, err
+		return record, s.isHot.Load(), err
 	})
-	rpc.HandlePayload(server, rpc.DecodeNeedle, func(ctx context.Context, request rpc.DecodeRequest) (rpc.Empty, buffer.Ref, error) {
+	rpc.HandleRead(server, rpc.DecodeNeedle, func(ctx context.Context, request rpc.DecodeRequest) (buffer.Ref, bool, error) {
 		s.decodeCount.Add(1)
 		record, err := decodable.ReadNeedle(ctx, request.Read)
-		return rpc.Empty{}, record, err
+		return record, s.isHot.Load(), err
 	})
 	rpc.Handle(server, rpc.ConfirmParts, func(_ context.Context, request rpc.PartList) (rpc.ConfirmPartsResponse, error) {
 		response := rpc.ConfirmPartsResponse{Shards: make([]cluster.CopyID, len(request.Parts))}

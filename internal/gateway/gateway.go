@@ -115,7 +115,7 @@ func New(options Options) (*Gateway, error) {
 	g.deletion.LoadOrphans(options.FS, options.DataDirectory)
 	g.reader = reader.New(reader.Options{
 		Config: config.Reader, Node: options.Node, Store: options.Store, Client: options.Client, Routes: g.routes,
-		Link: g.link, Peers: options.Peers, IsOverloaded: g.isOverloaded, Logger: options.Logger, Registerer: options.Registerer,
+		Link: g.link, Peers: options.Peers, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	g.writer = writer.New(writer.Options{
 		Config: config.Writer, Node: options.Node, Store: options.Store, Directory: options.Directory, Link: g.link,
@@ -132,18 +132,17 @@ func (g *Gateway) RegisterHandlers(server *rpc.Server) {
 		parts, err := g.claims.listParts(ctx)
 		return rpc.PartsInUse{Process: g.options.Node.Process, Parts: parts}, err
 	})
-	rpc.HandlePayload(server, rpc.ReadFromSite, func(ctx context.Context, request rpc.SiteReadRequest) (rpc.Empty, buffer.Ref, error) {
+	rpc.HandleRead(server, rpc.ReadFromSite, func(ctx context.Context, request rpc.SiteReadRequest) (_ buffer.Ref, isHot bool, _ error) {
 		query := reader.Query(request)
 		if err := query.Validate(); err != nil {
-			return rpc.Empty{}, buffer.Ref{}, err
+			return buffer.Ref{}, false, err
 		}
 		size := query.LocateRecord().Length
 		if !g.readBudget.tryReserve(size) {
-			return rpc.Empty{}, buffer.Ref{}, errMemoryExhausted
+			return buffer.Ref{}, false, errMemoryExhausted
 		}
 		defer g.readBudget.Release(size)
-		record, err := g.reader.ReadForPeer(ctx, query)
-		return rpc.Empty{}, record, err
+		return g.reader.ReadForPeer(ctx, query)
 	})
 }
 

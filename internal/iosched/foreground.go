@@ -1,71 +1,119 @@
 package iosched
 
 import (
-	"math/bits"
-	"sync/atomic"
+	"context"
 	"time"
 )
 
-// Latencies are counted in buckets that grow by a factor of at most 1.25, from 1 µs to about a minute.
 const (
-	bucketsPerDoubling = 4
-	bucketCount        = 25 * bucketsPerDoubling
+	// MaxImageBytes is the size up to which a read is never split or queued.
+	MaxImageBytes = 2 * PieceBytes
+	// idleTimeout without a foreground operation makes a disk idle.
+	idleTimeout = time.Second
+	// slowSeekTime exceeds the mean seek of any healthy disk.
+	slowSeekTime = 20 * time.Millisecond
 )
 
-func findBucket(latency time.Duration) int {
-	micros := uint64(max(latency.Microseconds(), 0))
-	shift := max(bits.Len64(micros)-bits.Len(bucketsPerDoubling), 0)
-	return min(shift*bucketsPerDoubling+int(micros>>shift), bucketCount-1)
-}
-
-// getBucketFloor returns the lowest latency of a bucket.
-func getBucketFloor(bucket int) time.Duration {
-	shift := max(bucket/bucketsPerDoubling-1, 0)
-	return time.Duration(bucket-shift*bucketsPerDoubling) << shift * time.Microsecond
-}
-
-// foreground holds the counters that foreground operations update without a lock.
-type foreground struct {
-	pendingCount atomic.Int32
-	// startedCount and readLatencies cover the time since the controller's last step.
-	startedCount  atomic.Uint64
-	readLatencies [bucketCount]atomic.Uint32
-	// isAwaited is set while a background request waits only for pendingCount to reach zero.
-	isAwaited atomic.Bool
-}
-
-// Operation is a foreground disk operation in progress.
-type Operation struct {
-	scheduler *Scheduler
-	isRead    bool
-	start     time.Duration
-}
-
-// BeginRead reports a foreground read that may reach the disk. It never blocks.
-func (s *Scheduler) BeginRead() Operation {
-	operation := s.BeginWrite()
-	operation.isRead, operation.start = true, s.getTime()
-	return operation
-}
-
-// BeginWrite reports a foreground write or sync. It never blocks.
-func (s *Scheduler) BeginWrite() Operation {
-	s.foreground.startedCount.Add(1)
-	s.foreground.pendingCount.Add(1)
-	return Operation{scheduler: s}
-}
-
-// CountCachedRead reports a foreground read that the page cache served. The disk does not count as idle then,
-// because background work also competes for the processor and the network.
-func (s *Scheduler) CountCachedRead() { s.foreground.startedCount.Add(1) }
-
-// End must be called once, when the operation has succeeded or failed.
-func (o Operation) End() {
-	s := o.scheduler
-	if o.isRead {
-		s.foreground.readLatencies[findBucket(s.getTime()-o.start)].Add(1)
+// PredictLatency returns how long a read of length bytes would take, without its own transfer. A read cannot be
+// withdrawn from the kernel, so one that would come too late has to be refused beforehand.
+func (s *Scheduler) PredictLatency(length int) time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	sinceProgress := s.getTime() - s.progressAt
+	if !s.isBusyLocked() && s.getTime()-s.sampledAt > idleTimeout && s.costs.getSeekTime() > slowSeekTime {
+		return 0 // only a read can show that the disk has recovered
 	}
-	if s.foreground.pendingCount.Add(-1) == 0 && s.foreground.isAwaited.Load() {
-		s.dispatch()
+	seekCount := s.pendingReads + 1
+	if s.isClipLocked(length) {
+		for _, clip := range s.clips {
+			seekCount += 1 + clip.length/SeekEquivalentBytes
+		}
 	}
+	latency := time.Duration(seekCount)*s.costs.getSeekTime() + time.Duration(s.pendingWrites)*s.costs.write.mean
+	if s.running != nil && s.running.needsSeek {
+		latency += s.costs.getSeekTime()
+	}
+	if !s.isBusyLocked() {
+		return latency
+	}
+	// The operation in service is partly done, unless it has stalled.
+	return max(latency-min(sinceProgress, s.costs.getSeekTime()), sinceProgress)
+}
+
+// IsStalled reports whether the disk has operations, and has finished none for longer than any load explains.
+func (s *Scheduler) IsStalled() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isBusyLocked() && s.getTime()-s.progressAt > 2*maxSample
+}
+
+// isClipLocked reports whether one request of length bytes would delay an image by more than a piece does.
+func (s *Scheduler) isClipLocked(length int) bool {
+	return length > MaxImageBytes && s.costs.getTransferTime(length) > hardDiskPieceTime
+}
+
+// ReadForeground reads length bytes for a client. It calls read for consecutive ranges, as Transfer does.
+func (s *Scheduler) ReadForeground(ctx context.Context, length int, read func(start, end int) error) error {
+	s.CountForeground()
+	s.mutex.Lock()
+	if !s.isClipLocked(length) {
+		s.beginLocked(&s.pendingReads)
+		s.mutex.Unlock()
+		defer s.endForeground(&s.pendingReads, func(serviceTime time.Duration) { s.costs.recordRead(length, serviceTime) })
+		return read(0, length)
+	}
+	s.mutex.Unlock()
+	return s.transferPieces(ctx, &s.clips, clipClass, length, read)
+}
+
+// getClipStartLocked returns when the next piece of a clip may start, unless an operation ends first.
+func (s *Scheduler) getClipStartLocked(now time.Duration) time.Duration {
+	switch {
+	case len(s.clips) == 0:
+		return never
+	case s.pendingReads+s.pendingWrites > 0:
+		return s.clips[0].deadline
+	}
+	return now
+}
+
+// Write is a foreground write in progress.
+type Write struct{ scheduler *Scheduler }
+
+// BeginWrite reports a foreground write that ends with a sync. It never waits for the disk.
+func (s *Scheduler) BeginWrite() Write {
+	s.CountForeground()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.beginLocked(&s.pendingWrites)
+	return Write{s}
+}
+
+// End must be called once, when the write has succeeded or failed.
+func (w Write) End() {
+	w.scheduler.endForeground(&w.scheduler.pendingWrites, w.scheduler.costs.write.addSample)
+}
+
+// CountForeground keeps the disk from counting as idle. Reads from the page cache call it too, because background
+// work also competes with them for the processor and the network.
+func (s *Scheduler) CountForeground() { s.idleAt.Store(int64(s.getTime() + idleTimeout)) }
+
+// IsIdle reports whether the disk has no foreground work.
+func (s *Scheduler) IsIdle() bool { return s.getTime() >= time.Duration(s.idleAt.Load()) }
+
+func (s *Scheduler) beginLocked(pendingCount *int) {
+	s.advanceLocked(s.getTime())
+	*pendingCount++
+	s.headOwner = nil
+}
+
+// endForeground takes the interval between completions as the service time, which holds at any queue depth.
+func (s *Scheduler) endForeground(pendingCount *int, recordServiceTime func(time.Duration)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := s.getTime()
+	recordServiceTime(min(now-s.progressAt, maxSample))
+	*pendingCount--
+	s.progressAt, s.sampledAt = now, now
+	s.dispatchLocked(now)
 }

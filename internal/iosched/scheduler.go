@@ -1,9 +1,9 @@
-// Package iosched shares one disk between foreground operations and background work.
+// Package iosched is the queue of one disk.
 //
-// Foreground operations never wait here: they only report themselves, with a few atomic instructions. Background
-// requests wait for their turn by priority, start in the gaps between foreground operations, and are sized and
-// spaced by foreground latency. Each priority keeps a small share of the disk whatever else is running. A
-// scheduler has no goroutine, and no timer unless a request is waiting.
+// Images and appends go to the kernel at once, so that the disk can reorder them. Clips and background work are cut
+// into pieces. One piece runs at a time, clips first, and only while no image or append is pending. So an image waits for
+// at most one piece, and a transfer that nothing interrupts stays sequential. No class starves. A scheduler has no
+// goroutine, and no timer unless a piece is waiting. See journal/disk-queue.md.
 package iosched
 
 import (
@@ -11,252 +11,179 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"github.com/mipic/haystore/internal/rpc"
 )
-
-// floorShares is the fraction of time that each priority gets even on a saturated disk.
-var floorShares = [...]float64{
-	rpc.PriorityCritical: 0.25,
-	rpc.PriorityRepair:   0.10,
-	rpc.PriorityRewrite:  0.02,
-	rpc.PriorityScrub:    0.005,
-}
 
 const (
-	// idleDepth is the number of concurrent background requests on an idle disk. Otherwise it is one.
-	idleDepth = 2
-	// onsetCount foreground operations on an idle disk trigger a step at once.
-	onsetCount = 4
-	// floorIntervals times Pace.Interval is the least pause of a rewrite or a scrub at its floor.
-	floorIntervals = 4
-	// maxPause bounds the pause after one request, so that a disk that stalled once does not stall its jobs.
-	maxPause = 2 * time.Second
-	never    = time.Duration(math.MaxInt64)
+	// PieceBytes is the size of a piece. It takes a hard disk hardDiskPieceTime, or a fifth of a seek.
+	PieceBytes        = 512 << 10
+	hardDiskPieceTime = 2600 * time.Microsecond
+
+	never = time.Duration(math.MaxInt64)
 )
 
-// Scheduler paces the background work of one disk. Its times count from epoch.
+// class orders pieces, most urgent first. The background classes parallel rpc.JobPriority.
+type class int
+
+const (
+	clipClass class = iota
+	criticalClass
+	repairClass
+	rewriteClass
+	scrubClass
+	classCount
+)
+
+// maxWaitSeekCounts keeps each class from starving, in seek times. A clip of that age is finished in one request.
+// Background transfers start in an order that ages likewise, and get one piece per wait even on a saturated disk.
+var maxWaitSeekCounts = [classCount]time.Duration{clipClass: 16, criticalClass: 4, repairClass: 16, rewriteClass: 64, scrubClass: 256}
+
+// Scheduler is safe for concurrent use. Its times count from epoch.
 type Scheduler struct {
 	config     Config
 	getCPULoad func() float64
 	epoch      time.Time
-	foreground foreground
+	idleAt     atomic.Int64
 
-	mutex        sync.Mutex
-	controller   controller
-	observed     observation // the background part, since steppedAt
-	steppedAt    time.Duration
-	queues       [len(floorShares)]queue
-	runningCount int
-	// pausedUntil enforces the controller's share.
-	pausedUntil time.Duration
-	timer       *time.Timer
+	mutex sync.Mutex
+	costs costModel
+	// pendingReads and pendingWrites are in the kernel.
+	pendingReads, pendingWrites int
+	// progressAt is when an operation last ended, or the disk was last seen without one. sampledAt is when costs changed.
+	progressAt, sampledAt time.Duration
+
+	// Only the first request of each queue gets pieces, because alternating would cost a seek for each.
+	clips, transfers []*request
+	// running has a piece in the kernel. headOwner had the disk's last operation.
+	running, headOwner *request
+	budget             backgroundBudget
+	timer              *time.Timer
 }
 
-// queue holds the requests of one priority, oldest first.
-type queue struct {
-	waiters []*waiter
-	// floorPause is the wait, after its last request, at which the priority falls to its floor share.
-	floorPause time.Duration
-	servedAt   time.Duration
-}
-
-type waiter struct {
-	since time.Duration
-	// admitted receives the size that the request may have.
+// request is a clip or a background transfer.
+type request struct {
+	class  class
+	length int
+	// rank orders the queue. It spaces the classes in transfers, where deadline does in seeks.
+	deadline, rank time.Duration
+	// startedAt and needsSeek describe the latest piece.
+	startedAt time.Duration
+	needsSeek bool
+	// admitted gets the size of each piece that may start.
 	admitted chan int
-}
-
-// getDeadline returns when the oldest request starts regardless of all other work.
-func (q *queue) getDeadline() time.Duration {
-	if len(q.waiters) == 0 {
-		return never
-	}
-	return max(q.servedAt, q.waiters[0].since) + q.floorPause
 }
 
 // New returns the scheduler of one disk. config must be valid. getCPULoad returns the busy share of the cores.
 func New(config Config, getCPULoad func() float64) *Scheduler {
-	return &Scheduler{config: config, getCPULoad: getCPULoad, epoch: time.Now(), controller: controller{pace: cautiousPace}}
+	return &Scheduler{config: config, getCPULoad: getCPULoad, epoch: time.Now()}
 }
 
 func (s *Scheduler) getTime() time.Duration { return time.Since(s.epoch) }
 
-// GetPace returns the current limit on background work.
-func (s *Scheduler) GetPace() Pace {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.stepLocked(s.getTime())
-	if !s.config.Pacing {
-		return Pace{IsIdle: s.controller.pace.IsIdle, Share: 1, RequestBytes: MaxRequestBytes}
-	}
-	return s.controller.pace
+func (s *Scheduler) isBusyLocked() bool {
+	return s.running != nil || s.pendingReads+s.pendingWrites > 0
 }
 
-// IsIdle reports whether the disk has no foreground work.
-func (s *Scheduler) IsIdle() bool { return s.GetPace().IsIdle }
+// advanceLocked accounts for time without operations, in which the disk empties its write cache.
+func (s *Scheduler) advanceLocked(now time.Duration) {
+	if !s.isBusyLocked() {
+		s.budget.writeBackTime = max(0, s.budget.writeBackTime-(now-s.progressAt))
+		s.progressAt = now
+	}
+}
 
-// Transfer reads or writes length bytes in the background. It calls transfer for consecutive ranges, each in its
-// own turn. All ranges but the last are multiples of 256 KiB.
-func (s *Scheduler) Transfer(ctx context.Context, priority rpc.JobPriority, length int, transfer func(start, end int) error) error {
-	for start := 0; start < length; {
-		err := s.Run(ctx, priority, func(maxBytes int) (int, error) {
-			size := min(maxBytes, length-start)
-			start += size
-			return size, transfer(start-size, start)
-		})
-		if err != nil {
+func (s *Scheduler) getMaxWaitLocked(class class) time.Duration {
+	return maxWaitSeekCounts[class] * max(s.costs.getSeekTime(), time.Millisecond)
+}
+
+func (s *Scheduler) transferPieces(ctx context.Context, queue *[]*request, class class, length int, transfer func(start, end int) error) error {
+	if length == 0 || ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	own := &request{class: class, length: length, admitted: make(chan int, 1)}
+	s.addRequest(queue, own)
+	defer s.removeRequest(queue, own)
+	for start, end := 0, 0; start < length; start = end {
+		select {
+		case size := <-own.admitted:
+			end = min(start+size, length)
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		if err := transfer(start, end); err != nil {
 			return err
 		}
+		s.endPiece(own, end-start, end < length)
 	}
 	return nil
 }
 
-// Run waits for one turn and calls request, which should transfer about maxBytes at most, must wait for nothing
-// but this disk, and returns the number of bytes that it transferred (zero for a sync).
-func (s *Scheduler) Run(ctx context.Context, priority rpc.JobPriority, request func(maxBytes int) (int, error)) error {
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	if !s.config.Pacing {
-		_, err := request(MaxRequestBytes)
-		return err
-	}
-	priority = min(priority, rpc.PriorityScrub)
-	maxBytes, err := s.awaitTurn(ctx, priority)
-	if err != nil {
-		return err
-	}
-	start := s.getTime()
-	byteCount, err := request(maxBytes)
-	s.endTurn(priority, byteCount, s.getTime()-start)
-	return err
-}
-
-func (s *Scheduler) awaitTurn(ctx context.Context, priority rpc.JobPriority) (maxBytes int, err error) {
-	own := &waiter{since: s.getTime(), admitted: make(chan int, 1)}
-	waiters := &s.queues[priority].waiters
-	s.mutex.Lock()
-	*waiters = append(*waiters, own)
-	s.dispatchLocked()
-	s.mutex.Unlock()
-	select {
-	case maxBytes = <-own.admitted:
-		return maxBytes, nil
-	case <-ctx.Done():
-	}
+func (s *Scheduler) addRequest(queue *[]*request, own *request) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if index := slices.Index(*waiters, own); index >= 0 {
-		*waiters = slices.Delete(*waiters, index, index+1)
-	} else {
-		s.runningCount--
+	now, index := s.getTime(), len(*queue)
+	own.deadline = now + s.getMaxWaitLocked(own.class)
+	own.rank = now + s.getMaxWaitLocked(own.class)*(1+MaxRequestBytes/SeekEquivalentBytes)
+	for index > 1 && (*queue)[index-1].rank > own.rank {
+		index--
 	}
-	s.dispatchLocked()
-	return 0, context.Cause(ctx)
+	*queue = slices.Insert(*queue, index, own)
+	s.dispatchLocked(now)
 }
 
-func (s *Scheduler) endTurn(priority rpc.JobPriority, byteCount int, duration time.Duration) {
-	cpuLoad := s.getCPULoad() // may read /proc, for which no foreground operation should wait
+func (s *Scheduler) endPiece(own *request, byteCount int, hasNextPiece bool) {
+	isCPUBusy := own.class != clipClass && s.getCPULoad() > busyCPULoad // may read /proc, so not under the mutex
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := s.getTime()
-	s.runningCount--
-	if byteCount > 0 {
-		s.observed.transferCount++
-		s.observed.transferBytes += int64(byteCount)
-		s.observed.transferTime += duration
-		s.observed.cpuLoad = cpuLoad
+	if own.class != clipClass {
+		s.chargePieceLocked(own, byteCount, isCPUBusy, now)
 	}
-	pace, served := s.controller.pace, &s.queues[priority]
-	s.pausedUntil = now + max(computePause(duration, pace.Share), pace.Interval-duration)
-	served.servedAt, served.floorPause = now, computePause(duration, floorShares[priority])
-	if priority > rpc.PriorityRepair {
-		served.floorPause = max(served.floorPause, floorIntervals*pace.Interval)
+	if hasNextPiece {
+		s.running, s.progressAt = nil, now
+		s.dispatchLocked(now)
 	}
-	s.dispatchLocked()
 }
 
-// computePause returns the wait after which a request of the given duration has taken share of the time.
-func computePause(duration time.Duration, share float64) time.Duration {
-	return min(time.Duration(float64(duration)*(1-share)/share), maxPause)
-}
-
-func (s *Scheduler) dispatch() {
+func (s *Scheduler) removeRequest(queue *[]*request, own *request) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.dispatchLocked()
-}
-
-// dispatchLocked admits every request whose turn has come, and arranges to be called again for the others.
-func (s *Scheduler) dispatchLocked() {
 	now := s.getTime()
-	s.stepLocked(now)
-	pace := s.controller.pace
-	s.foreground.isAwaited.Store(false)
-	for s.runningCount == 0 || pace.IsIdle && s.runningCount < idleDepth {
-		next, retryAt := s.selectQueueLocked(now)
-		if next == nil {
-			s.setTimerLocked(now, retryAt)
-			return
-		}
-		s.runningCount++
-		next.servedAt = now
-		next.waiters[0].admitted <- pace.RequestBytes
-		next.waiters = slices.Delete(next.waiters, 0, 1)
+	*queue = slices.DeleteFunc(*queue, func(queued *request) bool { return queued == own })
+	if s.running == own {
+		s.running, s.progressAt = nil, now
 	}
+	s.dispatchLocked(now)
 }
 
-// selectQueueLocked returns the queue to serve now, or else the time at which to decide again.
-func (s *Scheduler) selectQueueLocked(now time.Duration) (next *queue, retryAt time.Duration) {
-	retryAt = never
-	for index := range s.queues {
-		candidate := &s.queues[index]
-		if candidate.getDeadline() <= now {
-			return candidate, now
-		}
-		retryAt = min(retryAt, candidate.getDeadline())
-		if next == nil && len(candidate.waiters) > 0 {
-			next = candidate
-		}
-	}
-	if next == nil {
-		return nil, never
-	}
-	if now < s.pausedUntil && !s.controller.pace.IsIdle {
-		return nil, min(retryAt, s.pausedUntil, s.steppedAt+stepInterval)
-	}
-	// The flag is set before the count is read, so that an operation that ends in between sees it.
-	s.foreground.isAwaited.Store(true)
-	if s.foreground.pendingCount.Load() > 0 {
-		return nil, retryAt
-	}
-	s.foreground.isAwaited.Store(false)
-	return next, now
-}
-
-func (s *Scheduler) setTimerLocked(now, deadline time.Duration) {
-	switch {
-	case deadline == never:
-	case s.timer == nil:
-		s.timer = time.AfterFunc(deadline-now, s.dispatch)
-	default:
-		s.timer.Reset(deadline - now)
-	}
-}
-
-// stepLocked advances the controller if a step is due.
-func (s *Scheduler) stepLocked(now time.Duration) {
-	isOnset := s.controller.pace.IsIdle && s.foreground.startedCount.Load() >= onsetCount
-	if elapsed := now - s.steppedAt; elapsed == 0 || elapsed < stepInterval && !isOnset {
+// dispatchLocked starts the next piece, or arranges to be called again.
+func (s *Scheduler) dispatchLocked(now time.Duration) {
+	if s.running != nil || len(s.clips)+len(s.transfers) == 0 {
 		return
 	}
-	s.observed.elapsed = now - s.steppedAt
-	s.observed.foregroundCount = s.foreground.startedCount.Swap(0)
-	for bucket := range s.observed.readLatencies {
-		s.observed.readLatencies[bucket] = s.foreground.readLatencies[bucket].Swap(0)
+	s.advanceLocked(now)
+	clipAt, transferAt := s.getClipStartLocked(now), s.getTransferStartLocked(now)
+	switch {
+	case transferAt <= now:
+		s.startPieceLocked(s.transfers[0], PieceBytes, now)
+	case clipAt <= now && s.clips[0].deadline <= now:
+		s.startPieceLocked(s.clips[0], s.clips[0].length, now)
+	case clipAt <= now:
+		s.startPieceLocked(s.clips[0], PieceBytes, now)
+	case s.timer == nil:
+		s.timer = time.AfterFunc(min(clipAt, transferAt)-now, func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.dispatchLocked(s.getTime())
+		})
+	default:
+		s.timer.Reset(min(clipAt, transferAt) - now)
 	}
-	s.controller = s.controller.advance(s.config, s.observed)
-	s.observed, s.steppedAt = observation{}, now
+}
+
+func (s *Scheduler) startPieceLocked(next *request, size int, now time.Duration) {
+	next.startedAt, next.needsSeek = now, s.headOwner != next
+	s.running, s.headOwner = next, next
+	next.admitted <- size
 }

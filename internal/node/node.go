@@ -121,10 +121,7 @@ func (n *node) openStore() (err error) {
 }
 
 func (n *node) openGateway(fallback http.Handler) (err error) {
-	peers := &peerstats.Recorder{Ping: func(ctx context.Context, endpoint cluster.Endpoint) error {
-		_, err := rpc.Ping.Call(ctx, n.client, endpoint, rpc.Empty{})
-		return err
-	}}
+	peers := &peerstats.Recorder{DisableHistory: !n.config.Gateway.Reader.PeerHistory}
 	options := gateway.Options{
 		Config: n.config.Gateway, FS: n.fileSystem, DataDirectory: filepath.Join(n.config.DataDirectory, gatewayDirectoryName), Node: n.heartbeater.node,
 		Client: n.client, Directory: n.directory, PeerDirectory: n.peerDirectory, Peers: peers, Tokens: n.secrets.tokens,

@@ -3,7 +3,6 @@ package peerstats
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"sync"
 
@@ -21,14 +20,11 @@ type peerKey struct {
 
 // Recorder counts calls between heartbeats. The zero value is ready to use.
 type Recorder struct {
-	// Ping makes one round trip. If it is nil, ProbeStore does nothing.
-	Ping func(context.Context, cluster.Endpoint) error
 	// DisableHistory makes every peer Responsive, as nearly all are in a site of 1,500 nodes. It is for measurements.
 	DisableHistory bool
 
-	mutex     sync.Mutex
-	isProbing map[peerKey]bool
-	reports   map[peerKey]*rpc.PeerReport
+	mutex   sync.Mutex
+	reports map[peerKey]*rpc.PeerReport
 	// observations has only the peers that were not Responsive.
 	observations map[cluster.Endpoint]observation
 }

@@ -20,8 +20,8 @@ func BenchmarkReadNeedle(b *testing.B) {
 	testCluster.PlaintextSiteData = true
 	content := make([]byte, 4<<20)
 	endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Node, func(server *rpc.Server) {
-		rpc.HandlePayload(server, rpc.ReadNeedle, func(_ context.Context, request rpc.ReadRequest) (rpc.Empty, buffer.Ref, error) {
-			return rpc.Empty{}, buffer.Ref{Bytes: content[:request.Length]}, nil
+		rpc.HandlePayload(server, rpc.ReadNeedle, func(_ context.Context, request rpc.ReadRequest) (rpc.ReadResponse, buffer.Ref, error) {
+			return rpc.ReadResponse{}, buffer.Ref{Bytes: content[:request.Length]}, nil
 		})
 	})
 	for site, mode := range []string{"plain", "encrypted"} {

@@ -14,11 +14,11 @@ var (
 	// Ping is served by every node, whatever its roles.
 	Ping = NewNodeMethod[Empty, Empty]("Ping", AllowAll|Brief)
 	// ReadNeedle reads from any copy on the store, under a lease. CodeDeleted is evidence of a tombstone.
-	ReadNeedle = NewNodeMethod[ReadRequest, Empty]("ReadNeedle", AllowNodes|BulkData)
+	ReadNeedle = NewNodeMethod[ReadRequest, ReadResponse]("ReadNeedle", AllowNodes|BulkData)
 	// DecodeNeedle asks a parity holder to reconstruct the range from the other fragments, under its lease.
-	DecodeNeedle = NewNodeMethod[DecodeRequest, Empty]("DecodeNeedle", AllowLocalNode|BulkData)
+	DecodeNeedle = NewNodeMethod[DecodeRequest, ReadResponse]("DecodeNeedle", AllowLocalNode|BulkData)
 	// ReadFromSite asks a gateway to read the range from the holders in its own site only.
-	ReadFromSite = NewNodeMethod[SiteReadRequest, Empty]("ReadFromSite", AllowNodes|BulkData)
+	ReadFromSite = NewNodeMethod[SiteReadRequest, ReadResponse]("ReadFromSite", AllowNodes|BulkData)
 	// ReportBadNeedle asks a store to verify a needle that failed a reader's check, and to repair it.
 	ReportBadNeedle = NewNodeMethod[cluster.NeedleKey, Empty]("ReportBadNeedle", AllowNodes)
 	// FenceCopy permanently ends appends to an original, and prevents its creation if it does not exist yet.
@@ -35,7 +35,7 @@ type ReadRequest struct {
 	Needle cluster.NeedleKey `cbor:"Needle"`
 	Offset int               `cbor:"Offset"`
 	Length int               `cbor:"Length"`
-	// MaxWait, unless zero, is the longest expected wait for a disk. Beyond it the answer is ErrBusy.
+	// MaxWait, unless zero, is the longest acceptable time for the queue and the seek. Beyond it the answer is a BusyError.
 	MaxWait time.Duration `cbor:"MaxWait"`
 }
 
@@ -62,6 +62,8 @@ type DecodeRequest struct {
 	Layout *needle.Layout `cbor:"Layout"`
 	// Holders lists the stores of the six fragments, with an empty address for one that is lost.
 	Holders [cluster.StripeFragments]cluster.Endpoint `cbor:"Holders"`
+	// IsImpaired marks the holders to ask last.
+	IsImpaired [cluster.StripeFragments]bool `cbor:"IsImpaired"`
 }
 
 // FenceRequest names one original.

@@ -20,7 +20,9 @@ func TestReadsDoNotAllocate(t *testing.T) {
 		data.Release()
 		data, _ = f.ReadNeedle(t.Context(), request)
 		data.Release()
-		data, _ = held.readFromDisk(request)
-		data.Release()
 	}))
+	require.LessOrEqual(t, testing.AllocsPerRun(1000, func() {
+		data, _ := held.readFromDisk(t.Context(), request)
+		data.Release()
+	}), 3.0, "a disk read allocates only the closures for its queue")
 }

@@ -47,7 +47,6 @@ type Disk struct {
 
 	health         diskHealth
 	space          diskSpace
-	readQueue      readQueue
 	monitorWakeup  wakeup.Signal
 	reporter       reporter
 	removalPermits removalPermits

@@ -270,7 +270,7 @@ func TestDiskHealth(t *testing.T) {
 func TestConfigValidationNamesEveryBadKey(t *testing.T) {
 	require.NoError(t, DefaultConfig().Validate())
 	err := Config{ReserveFraction: 1}.Validate()
-	for _, key := range []string{"reserve_fraction", "max_pending_reads", "max_pending_read_bytes", "max_open_volumes", "max_pending_append_bytes", "background.latency_ratio"} {
+	for _, key := range []string{"reserve_fraction", "max_pending_reads", "max_pending_read_bytes", "max_open_volumes", "max_pending_append_bytes", "background.max_share"} {
 		require.ErrorContains(t, err, key+" is ")
 	}
 }

@@ -107,11 +107,11 @@ func (c *Copy) examineNeedle(ctx context.Context, sequence cluster.Sequence, res
 
 // readRecordStart returns the first length bytes of a record, unverified. It reads them as background work.
 func (c *Copy) readRecordStart(ctx context.Context, sequence cluster.Sequence, length int) (start []byte, err error) {
-	err = c.Disk.Scheduler.Run(ctx, rpc.PriorityRewrite, func(int) (int, error) {
+	err = c.Disk.Scheduler.Run(ctx, rpc.PriorityRewrite, func() error {
 		data, err := c.ReadNeedle(sequence, 0, length)
 		defer data.Release()
 		start = bytes.Clone(data.Bytes)
-		return length, err
+		return err
 	})
 	return start, err
 }

@@ -3,7 +3,7 @@ package store
 import (
 	"context"
 	"errors"
-	"time"
+	"fmt"
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/clock"
@@ -11,9 +11,6 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/volume"
 )
-
-// errDiskOverloaded is preallocated, so that refusing a read is cheap.
-var errDiskOverloaded = rpc.Errorf(rpc.CodeOverloaded, "disk has reached max_pending_reads or max_pending_read_bytes")
 
 // TryReadNeedle implements rpc.LocalStore. A successful call neither allocates nor waits for another reader.
 func (s *Store) TryReadNeedle(request rpc.ReadRequest) (buffer.Ref, error) {
@@ -42,12 +39,17 @@ func (s *Store) ReadNeedle(ctx context.Context, request rpc.ReadRequest) (buffer
 	}
 	data, err := s.readFromMemory(held, request)
 	if err == rpc.ErrWouldBlock { //nolint:errorlint // never wrapped
-		data, err = held.readCopies(request, (*Copy).readFromDisk)
+		data, err = held.readCopies(request, func(c *Copy, request rpc.ReadRequest) (buffer.Ref, error) { return c.readFromDisk(ctx, request) })
 	}
 	if err == nil {
 		data, err = s.finishRead(held, request, data)
 	}
 	return data, s.metrics.countRefusal(err)
+}
+
+func (s *Store) serveRead(ctx context.Context, request rpc.ReadRequest) (data buffer.Ref, isHot bool, err error) {
+	data, err = s.ReadNeedle(ctx, request)
+	return data, err == nil && s.RecordRemoteRead(request), err
 }
 
 func (s *Store) findReadableVolume(request rpc.ReadRequest) (*heldVolume, error) {
@@ -82,14 +84,16 @@ func (v *heldVolume) readCopies(request rpc.ReadRequest, read func(*Copy, rpc.Re
 			// Only a tombstone is evidence of a delete; a copy that omits the needle is not.
 		case errors.Is(err, rpc.ErrBusy):
 			failure = err
-		case errors.Is(err, errDiskOverloaded), isResourceShortage(err):
+		case rpc.GetCode(err) == rpc.CodeOverloaded:
+			failure = fmt.Errorf("%s: %w", held.Disk.Path, err)
+		case isResourceShortage(err):
 			failure = errDiskOverloaded
 		case errors.Is(err, volume.ErrOutOfRange):
 			failure = rpc.Errorf(rpc.CodeInvalid, "%v", err)
 		default:
 			held.Disk.RecordError(err)
 			held.Disk.store.ReportBadNeedle(request.Needle)
-			failure = addErrorCode(err)
+			failure = addErrorCode(fmt.Errorf("disk %s: %w", held.Disk.Path, err))
 		}
 	}
 	// A compaction may have closed the listed copy since, and then its replacement is in the new list.
@@ -118,48 +122,9 @@ func (c *Copy) readCached(request rpc.ReadRequest) (buffer.Ref, error) {
 	data, err := c.tryReadAndPromote(request)
 	if err == nil {
 		c.Disk.store.metrics.diskReads.Inc()
-		c.Disk.Scheduler.CountCachedRead()
+		c.Disk.Scheduler.CountForeground()
 	}
 	return data, err
-}
-
-func (c *Copy) readFromDisk(request rpc.ReadRequest) (buffer.Ref, error) {
-	// An empty read finds out from the index alone whether the copy has the needle.
-	if _, err := c.TryReadNeedle(request.Needle.Sequence, request.Offset, 0); err != nil {
-		return buffer.Ref{}, err
-	}
-	return c.Disk.trackRead(request.Length, request.MaxWait, func() (buffer.Ref, error) {
-		c.Disk.store.metrics.diskReads.Inc()
-		c.Disk.store.metrics.cacheMisses.Inc()
-		return c.ReadNeedle(request.Needle.Sequence, request.Offset, request.Length)
-	})
-}
-
-// ReadForeground is ReadRange for a client's degraded read, within the disk's limits. It checks no lease.
-func (c *Copy) ReadForeground(offset int64, length int, maxWait time.Duration) (buffer.Ref, error) {
-	data, err := c.Disk.trackRead(length, maxWait, func() (buffer.Ref, error) { return c.ReadRange(offset, length) })
-	c.Disk.RecordError(err)
-	return data, addErrorCode(err)
-}
-
-// trackRead runs a foreground read that may wait for the disk, or refuses it if too many are waiting.
-func (d *Disk) trackRead(length int, maxWait time.Duration, read func() (buffer.Ref, error)) (buffer.Ref, error) {
-	if !d.pendingReads.TryAcquire(1) {
-		return buffer.Ref{}, errDiskOverloaded
-	}
-	defer d.pendingReads.Release(1)
-	if !d.pendingReadBytes.TryAcquire(length) {
-		return buffer.Ref{}, errDiskOverloaded
-	}
-	defer d.pendingReadBytes.Release(length)
-	now := clock.Now()
-	if !d.readQueue.tryEnter(maxWait, now) {
-		return buffer.Ref{}, rpc.ErrBusy
-	}
-	defer func() { d.readQueue.leave(clock.Now()) }()
-	defer d.health.endOperation(d.health.beginOperation(now))
-	defer d.Scheduler.BeginRead().End()
-	return read()
 }
 
 // CheckLease returns nil if the needle may be served now, and otherwise rpc.ErrDeleted, rpc.ErrNoLease or

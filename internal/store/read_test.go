@@ -204,7 +204,7 @@ func TestReadFindsACopyThatWasAddedWhileItsOnlyCopyWasRemoved(t *testing.T) {
 			require.NoError(t, err)
 			f.removeCopy(replaced)
 		})
-		return held.readFromDisk(request)
+		return held.readFromDisk(t.Context(), request)
 	})
 	require.NoError(t, err)
 	data.Release()

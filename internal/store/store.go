@@ -26,7 +26,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/machine"
@@ -76,6 +75,7 @@ type Store struct {
 	claims     *claimTable
 	badNeedles badNeedleQueue
 	readRates  readRates
+	popularity popularity
 	// hasStarted is set once the copies that the disks held at start have been mounted and leased.
 	hasStarted atomic.Bool
 }
@@ -180,10 +180,7 @@ func (s *Store) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, rpc.ConfirmParts, s.confirmParts)
 	rpc.Handle(server, rpc.ConfirmShards, s.confirmShards)
 	rpc.Handle(server, rpc.SurveyStore, s.surveyStore)
-	rpc.HandlePayload(server, rpc.ReadNeedle, func(ctx context.Context, request rpc.ReadRequest) (rpc.Empty, buffer.Ref, error) {
-		data, err := s.ReadNeedle(ctx, request)
-		return rpc.Empty{}, data, err
-	})
+	rpc.HandleRead(server, rpc.ReadNeedle, s.serveRead)
 	rpc.Handle(server, rpc.ReportBadNeedle, func(_ context.Context, key cluster.NeedleKey) (rpc.Empty, error) {
 		s.ReportBadNeedle(key)
 		return rpc.Empty{}, nil

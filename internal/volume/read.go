@@ -75,16 +75,7 @@ func (c *Copy) TryReadNeedle(sequence cluster.Sequence, offset, length int) (buf
 // ReadRange reads unverified bytes of the record area through the page cache, in at most one disk read.
 // Bytes beyond the end of the area are zeros, as the erasure code defines them.
 func (c *Copy) ReadRange(offset int64, length int) (buffer.Ref, error) {
-	storedLength, err := c.clampRange(offset, length)
-	if err != nil {
-		return buffer.Ref{}, err
-	}
-	data := buffer.Get(length)
-	clear(data.Bytes[storedLength:])
-	if storedLength > 0 {
-		err = c.readCached(data.Bytes[:storedLength], areaOffset+offset)
-	}
-	return releaseOnError(data, err)
+	return c.ReadRangePaced(context.Background(), offset, length, nil, false)
 }
 
 // ReadRangeUncached is ReadRange for background work: it bypasses the page cache. It also verifies the block

@@ -20,6 +20,8 @@ const (
 	refreshAge = cacheValidity * 3 / 4
 	// entryOverhead approximates an entry's bookkeeping and the rounding of its buffer.
 	entryOverhead = 4 << 10
+	// Concurrent reads of a whole needle of minSharedBytes share one fetch even before it is known to be hot.
+	minSharedBytes = 1 << 20
 )
 
 // cacheFlight is a fill or revalidation in progress. err is valid once done is closed.
@@ -33,6 +35,9 @@ type cacheEntry struct {
 	whole    Query
 	record   buffer.Ref
 	isFilled bool
+	// An entry that is not hot is removed once it has no flight and no readers.
+	isHot       bool
+	readerCount int
 	// checkedAt is when the last successful flight began, and usedAt when the last request arrived.
 	checkedAt, usedAt clock.Instant
 	flight            *cacheFlight
@@ -41,68 +46,87 @@ type cacheEntry struct {
 
 func (e *cacheEntry) getSize() int64 { return int64(e.whole.LocateRecord().Length + entryOverhead) }
 
-// cache holds whole needles that are read repeatedly, so that any range of a viral object costs its holder one
+// cache holds whole needles that their holders have marked as hot, so that any range of a viral object costs its holder one
 // check per second. Buffers are reference-counted, which rules out a library that evicts asynchronously.
 type cache struct {
 	capacity int64
 	// fetch reads from the sources.
-	fetch   func(Query) (buffer.Ref, error)
+	fetch   func(Query) (record buffer.Ref, isHot bool, err error)
 	getTime func() clock.Instant
 
-	mutex      sync.Mutex
-	entries    map[cluster.NeedleKey]*cacheEntry
-	recency    list.List // of *cacheEntry, most recently used first
-	size       int64
-	popularity popularity
+	mutex   sync.Mutex
+	entries map[cluster.NeedleKey]*cacheEntry
+	recency list.List // of *cacheEntry, most recently used first
+	size    int64
 }
 
 // readNeedle reports whether the cache dealt with the query. If so, err is the outcome.
 func (c *cache) readNeedle(ctx context.Context, query Query, result *Result) (isHandled bool, err error) {
 	arrival := c.getTime()
-	for {
-		c.mutex.Lock()
-		entry := c.findEntryLocked(query, arrival)
-		if entry == nil {
-			c.mutex.Unlock()
-			return false, nil
-		}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry := c.entries[query.Needle]
+	if entry == nil && query.isWhole() && query.Content.Length >= minSharedBytes {
+		entry = c.addEntryLocked(query, arrival)
+	}
+	if entry == nil {
+		return false, nil
+	}
+	entry.usedAt = arrival
+	c.recency.MoveToFront(entry.element)
+	entry.readerCount++
+	defer func() {
+		entry.readerCount--
+		c.removeIfUnusedLocked(entry)
+	}()
+	// A flight may have begun too long before this request arrived, so the age is checked again after each.
+	for c.entries[query.Needle] == entry {
 		age := arrival.Sub(entry.checkedAt)
 		if entry.flight == nil && (!entry.isFilled || age > refreshAge) {
 			entry.flight = &cacheFlight{done: make(chan struct{})}
 			go c.runFlight(entry, entry.isFilled)
 		}
 		if entry.isFilled && age < cacheValidity {
-			record := entry.record.Retain()
-			c.mutex.Unlock()
-			query.sliceWhole(record, result)
+			query.sliceWhole(entry.record.Retain(), result)
 			return true, nil
 		}
-		flight, wasFilled := entry.flight, entry.isFilled
-		c.mutex.Unlock()
-		select {
-		case <-flight.done:
-		case <-ctx.Done():
-			return true, context.Cause(ctx)
-		}
-		if flight.err != nil {
+		wasFilled := entry.isFilled
+		if err := c.awaitFlightLocked(ctx, entry.flight); err != nil {
 			// Damage elsewhere in the needle fails a fill, but need not fail this range.
-			isFinal := wasFilled || query.Content == entry.whole.Content || errors.Is(flight.err, rpc.ErrDeleted)
-			return isFinal, flight.err
+			return wasFilled || query.isWhole() || errors.Is(err, rpc.ErrDeleted) || ctx.Err() != nil, err
 		}
-		// The flight may have begun too long before this request arrived, so the age is checked again.
+	}
+	return false, nil
+}
+
+// awaitFlightLocked releases the mutex while it waits.
+func (c *cache) awaitFlightLocked(ctx context.Context, flight *cacheFlight) error {
+	c.mutex.Unlock()
+	defer c.mutex.Lock()
+	select {
+	case <-flight.done:
+		return flight.err
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
 }
 
-// findEntryLocked returns the needle's entry, which it adds if the needle has become popular, or nil.
-func (c *cache) findEntryLocked(query Query, now clock.Instant) *cacheEntry {
-	if entry := c.entries[query.Needle]; entry != nil {
-		entry.usedAt = now
-		c.recency.MoveToFront(entry.element)
-		return entry
+// addHotNeedle caches the needle of a read that was sent at sentAt. If that read a range, the next one fills the entry.
+func (c *cache) addHotNeedle(query Query, record buffer.Ref, sentAt clock.Instant) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.entries[query.Needle] != nil {
+		return
 	}
-	if !c.popularity.recordRead(query, now) {
-		return nil
+	if entry := c.addEntryLocked(query, c.getTime()); entry != nil {
+		if entry.isHot = true; query.isWhole() {
+			entry.record, entry.isFilled, entry.checkedAt = record.Retain(), true, sentAt
+		}
 	}
+}
+
+// addEntryLocked returns nil if there is no room.
+func (c *cache) addEntryLocked(query Query, now clock.Instant) *cacheEntry {
 	entry := &cacheEntry{whole: query.widenToWhole(), usedAt: now}
 	if entry.getSize() > c.capacity/2 {
 		return nil
@@ -121,13 +145,19 @@ func (c *cache) findEntryLocked(query Query, now clock.Instant) *cacheEntry {
 	return entry
 }
 
+func (c *cache) removeIfUnusedLocked(entry *cacheEntry) {
+	if !entry.isHot && entry.readerCount == 0 && entry.flight == nil && c.entries[entry.whole.Needle] == entry {
+		c.removeLocked(entry)
+	}
+}
+
 func (c *cache) runFlight(entry *cacheEntry, isFilled bool) {
 	query := entry.whole
 	if isFilled {
 		query = query.narrowToProbe()
 	}
 	sentAt := c.getTime()
-	record, err := c.fetch(query)
+	record, isHot, err := c.fetch(query)
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -137,11 +167,13 @@ func (c *cache) runFlight(entry *cacheEntry, isFilled bool) {
 	switch {
 	case err == nil && !isFilled:
 		entry.record, entry.isFilled, entry.checkedAt = record, true, sentAt
+		entry.isHot = entry.isHot || isHot || entry.readerCount > 1
 	case err == nil:
 		entry.checkedAt = sentAt
 	case !isFilled || errors.Is(err, rpc.ErrDeleted):
 		c.removeLocked(entry)
 	}
+	c.removeIfUnusedLocked(entry)
 }
 
 // removeLocked takes an entry without a flight.

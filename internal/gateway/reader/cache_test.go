@@ -38,18 +38,18 @@ func runWithCache(t *testing.T, capacity int64, test func(*testing.T, *cacheFixt
 		f.cache = &cache{
 			capacity: capacity, entries: map[cluster.NeedleKey]*cacheEntry{},
 			getTime: func() clock.Instant { return clock.Instant(time.Since(start)) },
-			fetch: func(query Query) (buffer.Ref, error) {
+			fetch: func(query Query) (buffer.Ref, bool, error) {
 				failure := f.failure.Load()
 				time.Sleep(time.Duration(f.delay.Load()))
 				if failure != nil {
-					return buffer.Ref{}, failure
+					return buffer.Ref{}, false, failure
 				}
 				if !query.WithContent {
 					f.probeCount.Add(1)
-					return buffer.Ref{}, nil
+					return buffer.Ref{}, false, nil
 				}
 				f.fillCount.Add(1)
-				return buffer.Ref{Bytes: make([]byte, query.LocateRecord().Length), Owner: f}.Retain(), nil
+				return buffer.Ref{Bytes: make([]byte, query.LocateRecord().Length), Owner: f}.Retain(), false, nil
 			},
 		}
 		test(t, f)
@@ -71,28 +71,29 @@ func (f *cacheFixture) readQuery(query Query) (isHandled bool, err error) {
 }
 
 func (f *cacheFixture) admitNeedle(query Query) (isHandled bool, err error) {
-	for range 3 {
-		isHandled, err = f.readQuery(query)
-	}
-	return isHandled, err
+	f.addHotNeedle(query.narrowToProbe(), buffer.Ref{}, 0)
+	return f.readQuery(query)
 }
 
-func TestCacheAdmitsOnlyRepeatedReads(t *testing.T) {
+func TestCacheKeepsOnlyHotOrSharedNeedles(t *testing.T) {
 	runWithCache(t, 1<<30, func(t *testing.T, f *cacheFixture) {
-		for sequence := range 100_000 {
-			_, _ = f.readQuery(newWholeQuery(sequence, 1000))
+		f.delay.Store(int64(20 * time.Millisecond))
+		image, clip := newWholeQuery(1, 1000), newWholeQuery(2, 4<<20)
+		for _, query := range []Query{image, image, image, clip, clip} {
+			_, _ = f.readQuery(query)
+			require.Zero(t, f.getSize())
 		}
-		part := newWholeQuery(-1, 16<<20)
-		for segment := range 4 {
-			part.Content = needle.Span{Offset: segment << 22, Length: 1 << 22}
-			_, _ = f.readQuery(part)
-		}
-		require.Zero(t, f.getSize())
 
-		smallRange := newWholeQuery(-2, 4<<20)
-		smallRange.Content.Length = 100
-		for range 40 {
-			_, _ = f.readQuery(smallRange)
+		f.fillCount.Store(0)
+		f.addHotNeedle(image, buffer.Ref{Bytes: make([]byte, image.LocateRecord().Length), Owner: f}, f.getTime())
+		for range 100 {
+			for _, query := range []Query{image, clip} {
+				go func() {
+					isHandled, err := f.readQuery(query)
+					assert.True(t, isHandled && err == nil)
+				}()
+			}
+			time.Sleep(time.Millisecond)
 		}
 		require.EqualValues(t, 1, f.fillCount.Load())
 	})
@@ -102,6 +103,7 @@ func TestCacheKeepsSourceLoadFlat(t *testing.T) {
 	runWithCache(t, 1<<20, func(t *testing.T, f *cacheFixture) {
 		f.delay.Store(int64(20 * time.Millisecond))
 		query := newWholeQuery(1, 1000)
+		f.addHotNeedle(query.narrowToProbe(), buffer.Ref{}, 0)
 		for range 10_000 {
 			go func() {
 				_, err := f.readQuery(query)

@@ -27,13 +27,16 @@ type Config struct {
 	MinHedgeDelay units.Duration `toml:"min_hedge_delay"`
 	// HedgePercent bounds the hedges, after an initial burst, as a share of the reads that leave memory.
 	HedgePercent int `toml:"hedge_percent"`
+	// PeerHistory makes the gateway avoid a peer for two seconds after a slow or failed call. Turn it off to measure
+	// with few nodes what a site of 1,500 does, where that history is nearly empty. See journal/read-policy.md.
+	PeerHistory bool `toml:"peer_history"`
 }
 
 // DefaultConfig returns the production defaults.
 func DefaultConfig() Config {
 	return Config{
 		CacheSize: 128 * units.MiB, DegradedRead: DegradedDecode,
-		MinHedgeDelay: units.Duration(10 * time.Millisecond), HedgePercent: 10,
+		MinHedgeDelay: units.Duration(10 * time.Millisecond), HedgePercent: 10, PeerHistory: true,
 	}
 }
 

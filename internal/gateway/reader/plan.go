@@ -2,16 +2,28 @@ package reader
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway/routes"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/peerstats"
 )
 
 // remoteAttempts bounds the peers in the other site that one read calls. Each of them tries all holders there.
 const remoteAttempts = 2
+
+// A source's cost is the latency that a read accepts in order to avoid it. That of a healthy holder is zero until it
+// has stated its own.
+const (
+	// degradedCost weighs four seeks, or bytes on the link. The degraded path that is not preferred costs half more.
+	degradedCost = 50 * time.Millisecond
+	slowCost     = 2 * degradedCost
+	// lookupCost is that of a directory, which has no bytes, but may have a tombstone or a newer route.
+	lookupCost = 4 * degradedCost
+	failedCost = 5 * degradedCost
+)
 
 // sourceKind is a way to get a needle or evidence of its tombstone.
 type sourceKind uint8
@@ -25,55 +37,40 @@ const (
 	kindPeerDirectory
 )
 
-var kindNames = [kindDirectory]string{"local", "holder", "decode", "remote"}
+var kindNames = [...]string{"local", "holder", "decode", "remote", "directory", "remote directory"}
 
 func (k sourceKind) isDirect() bool    { return k <= kindHolder }
 func (k sourceKind) isDegraded() bool  { return k == kindDecoder || k == kindRemote }
 func (k sourceKind) isDirectory() bool { return k >= kindDirectory }
 
-// source is one step of a read's plan.
+// source is one entry of a read's plan.
 type source struct {
 	kind sourceKind
 	// node is nil for a directory.
 	node *cluster.Node
-	rating
-	// rank orders the plan before cost does.
-	rank int
-	// refusedWait is the last MaxWait that the source refused in this read.
-	refusedWait time.Duration
+	cost time.Duration
+	// isFaulty means that the detector or a failed call blames the source, and not the load.
+	isFaulty bool
+	// hasRefused means that cost is the source's own prediction.
+	hasRefused bool
 }
 
-// The ranks. Degraded sources alternate between the two paths, so that each backs the other up.
-const (
-	rankLocal = iota
-	rankDirect
-	rankBusy
-	rankLookup
-	rankDegraded
-	rankImpaired   = rankDegraded + 2*max(remoteAttempts, cluster.ParityFragments)
-	rankRefused    = 2 * rankImpaired
-	rankTombstones = rankRefused + 1
-)
+func (s source) isSameAs(other source) bool {
+	return s.kind == other.kind && (s.node == nil || s.node.Endpoint == other.node.Endpoint)
+}
 
-// getAddress returns the source's name in steering.
-func (s source) getAddress() string {
-	switch s.kind {
-	case kindLocal:
-		return ""
-	case kindDecoder:
-		// A decode waits for four disks, so its latency must not count against the node's direct reads.
-		return "decode " + s.node.Endpoint.Address
-	default:
-		return s.node.Endpoint.Address
+// getWeight returns the resources that a call takes, in direct reads.
+func (s source) getWeight() int {
+	if s.kind.isDegraded() {
+		return cluster.DataFragments
 	}
+	return 1
 }
 
-// hasQueue reports whether a live source has recently been slow to answer or has refused a call. Its site may then have
-// no disk time to spare for the four seeks of a decode.
-func (s source) hasQueue() bool { return !s.hasFailed && s.peakLatency > preferredDecodeWait*3/4 }
+func (s source) isWorkingHolder() bool { return s.kind.isDirect() && !s.isFaulty }
 
-func compareSources(left, right source) int {
-	return cmp.Or(cmp.Compare(left.rank, right.rank), cmp.Compare(left.cost, right.cost))
+func sortSources(sources []source) {
+	slices.SortStableFunc(sources, func(left, right source) int { return cmp.Compare(left.cost, right.cost) })
 }
 
 // scope limits the sources of a read.
@@ -84,97 +81,62 @@ type scope struct {
 	withRemote bool
 }
 
-// planSources returns the sources of a needle, best first.
-func (r *Reader) planSources(location routes.Location, allowed scope, now time.Time) []source {
+// planSources returns the sources of a needle, cheapest first.
+func (r *Reader) planSources(location routes.Location, allowed scope) []source {
 	plan := make([]source, 0, 8)
-	add := func(kind sourceKind, node *cluster.Node, health cluster.Health) {
-		added := source{kind: kind, node: node, rank: rankDirect}
-		added.rating = r.steering.rateSource(added.getAddress(), now)
-		if health == cluster.Suspect {
-			// In a large site a gateway rarely has observations of its own.
-			added.cost += minImpairedLatency
-		}
-		added.hasFailed = added.hasFailed || health == cluster.Down
-		if added.isImpaired = added.isImpaired || added.hasFailed; added.isImpaired {
-			added.rank += rankImpaired
-		} else if kind == kindLocal && !added.isSlow {
-			added.rank = rankLocal
-		}
-		plan = append(plan, added)
-	}
-	if allowed.withLocal {
-		add(kindLocal, &r.options.Node, cluster.Healthy)
-	}
 	for _, holder := range location.Holders {
-		if holder.Node.Name != r.options.Node.Name {
-			add(kindHolder, &holder.Node, holder.Health)
+		if holder.Node.Endpoint != r.options.Node.Endpoint {
+			plan = append(plan, r.rateSource(kindHolder, &holder.Node, holder.Health))
 		}
 	}
-	if slices.ContainsFunc(plan, func(s source) bool { return s.isImpaired }) && r.areHoldersBusy(plan, now) {
-		for index := range plan {
-			if s := &plan[index]; s.isImpaired && s.isResponsive && !s.hasFailed {
-				s.rank = rankBusy
-			}
-		}
-	}
-	lookup := source{kind: kindDirectory, rank: rankTombstones}
-	// A stripe without a holder has lost that fragment, which the directory cannot change.
-	if len(plan) == 0 && (location.Stripe == nil || len(location.Holders) > 0) {
-		lookup.rank = rankLookup
-	}
-
-	start := len(plan)
 	for _, holder := range location.Fragments[cluster.DataFragments:] {
 		if holder != nil {
-			add(kindDecoder, &holder.Node, holder.Health)
+			plan = append(plan, r.rateSource(kindDecoder, &holder.Node, holder.Health))
 		}
 	}
-	prefersDecoding := r.options.Config.DegradedRead == DegradedDecode && !slices.ContainsFunc(plan, source.hasQueue)
-	rankDegradedPath(plan[start:], prefersDecoding)
-	if allowed.withRemote && !r.options.Link.IsLinkDown() {
-		start = len(plan)
-		peers := r.options.Link.ListPeers()
-		for index := range peers {
-			add(kindRemote, &peers[index], cluster.Healthy)
-		}
-		rankDegradedPath(plan[start:], !prefersDecoding)
-		plan = append(plan[:min(len(plan), start+remoteAttempts)], source{kind: kindPeerDirectory, rank: rankTombstones + 1})
+	rand.Shuffle(len(plan), func(left, right int) { plan[left], plan[right] = plan[right], plan[left] })
+	if allowed.withLocal {
+		plan = slices.Insert(plan, 0, r.rateSource(kindLocal, &r.options.Node, r.findOwnHealth(location)))
+	}
+	lookup := source{kind: kindDirectory, cost: lookupCost}
+	if len(plan) == 0 {
+		lookup.cost = 0
 	}
 	plan = append(plan, lookup)
-	slices.SortStableFunc(plan, compareSources)
+	if allowed.withRemote && !r.options.Link.IsLinkDown() {
+		start, peers := len(plan), r.options.Link.ListPeers()
+		for index := range peers {
+			plan = append(plan, r.rateSource(kindRemote, &peers[index], cluster.Healthy))
+		}
+		sortSources(plan[start:])
+		plan = append(plan[:min(len(plan), start+remoteAttempts)], source{kind: kindPeerDirectory, cost: lookupCost})
+	}
+	sortSources(plan)
 	return plan
 }
 
-// areHoldersBusy reports whether load, rather than a fault, explains why the holders among sources are late. A degraded
-// read costs several times the CPU of a direct one, so sending them then would make a brief stall permanent.
-func (r *Reader) areHoldersBusy(sources []source, now time.Time) bool {
-	responsiveCount := 0
-	for _, s := range sources {
-		if s.kind.isDirect() && !s.hasFailed && r.steering.rateSource(s.getAddress(), now).isResponsive {
-			responsiveCount++
+func (r *Reader) findOwnHealth(location routes.Location) cluster.Health {
+	for _, holder := range location.Holders {
+		if holder.Node.Endpoint == r.options.Node.Endpoint {
+			return holder.Health
 		}
 	}
-	return responsiveCount > 1 || responsiveCount == 1 && r.steering.isCongested(now)
+	return cluster.Healthy
 }
 
-func rankDegradedPath(path []source, isPreferred bool) {
-	slices.SortStableFunc(path, compareSources)
-	for index := range path {
-		path[index].rank += rankDegraded - rankDirect + 2*index
-		if !isPreferred {
-			path[index].rank++
+func (r *Reader) rateSource(kind sourceKind, node *cluster.Node, health cluster.Health) source {
+	rated, status := source{kind: kind, node: node}, r.options.Peers.GetStatus(node.Endpoint)
+	if kind.isDegraded() {
+		if rated.cost = degradedCost; (kind == kindDecoder) != (r.options.Config.DegradedRead == DegradedDecode) {
+			rated.cost += degradedCost / 2
 		}
 	}
-}
-
-func listFragmentHolders(location routes.Location) (holders [cluster.StripeFragments]cluster.Endpoint) {
-	for index, holder := range location.Fragments {
-		if holder != nil && holder.Health != cluster.Down {
-			holders[index] = holder.Node.Endpoint
-		}
+	switch {
+	case health == cluster.Down || status == peerstats.Failed:
+		rated.cost += failedCost
+	case health == cluster.Suspect || status == peerstats.Slow:
+		rated.cost += slowCost
 	}
-	return holders
+	rated.isFaulty = health == cluster.Down || health == cluster.Suspect || status == peerstats.Failed
+	return rated
 }
-
-// isAnswer reports whether err came from a source that works, as opposed to a failed transport or disk.
-func isAnswer(err error) bool { return rpc.GetCode(err) != rpc.CodeUnavailable }

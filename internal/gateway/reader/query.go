@@ -16,7 +16,9 @@ type Result struct {
 	// Pieces is the requested content, in order. It and MediaType alias record.
 	Pieces    [][]byte
 	MediaType []byte
-	record    buffer.Ref
+	// IsHot means that the source asks for the needle to be cached.
+	IsHot  bool
+	record buffer.Ref
 }
 
 // Release drops the bytes. It may be repeated.
@@ -60,7 +62,7 @@ func (q Query) Validate() error {
 
 func (q Query) newReadRequest() rpc.ReadRequest {
 	span := q.LocateRecord()
-	return rpc.ReadRequest{Needle: q.Needle, Offset: span.Offset, Length: span.Length}
+	return rpc.ReadRequest{Needle: q.Needle, Offset: span.Offset, Length: span.Length, MaxWait: q.MaxWait}
 }
 
 // verifyRecord checks the bytes that a source returned, and hands record over to result or releases it.
@@ -96,6 +98,11 @@ func (q Query) verifyRecord(record buffer.Ref, result *Result) (err error) {
 func (q Query) widenToWhole() Query {
 	q.Content, q.WithContent, q.WithMediaType = needle.Span{Length: q.Layout.ContentLength}, true, true
 	return q
+}
+
+// isWhole reports whether the query reads and verifies all that widenToWhole does.
+func (q Query) isWhole() bool {
+	return q.WithContent && q.Content.Length == q.Layout.ContentLength && q.LocateRecord() == q.widenToWhole().LocateRecord()
 }
 
 // narrowToProbe returns the query that reads nothing, and so checks only the lease and the tombstone.

@@ -1,8 +1,8 @@
 // Package reader returns verified bytes of a needle from wherever they can be had soonest.
 //
 // A read is answered inline if the local store has the bytes in memory. Otherwise it uses the cache of popular
-// needles, or races its sources: the local disk and the other holders, the degraded paths (the other site, and
-// decoding at a parity holder), and finally the directories, which may have a tombstone. Only rpc.ErrDeleted says
+// needles, or the loop in read.go over its sources: the local disk and the other holders, the degraded paths (decoding
+// at a parity holder, and the other site), and the directories, which may have a tombstone. Only rpc.ErrDeleted says
 // that the needle does not exist. Every other error is retryable.
 package reader
 
@@ -18,43 +18,60 @@ import (
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/gateway/remotesite"
 	"github.com/mipic/haystore/internal/gateway/routes"
+	"github.com/mipic/haystore/internal/hedge"
 	"github.com/mipic/haystore/internal/peerstats"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
 const (
-	// idleTimeout is how long unused cache entries and source statistics are kept, at least.
+	// idleTimeout is how long unused cache entries are kept, at least.
 	idleTimeout = 20 * time.Second
 	// Reports of bad needles beyond this rate are dropped. Later reads and scrubbing find them again.
 	reportsPerSecond = 10
 	reportBurst      = 100
+	// hedgeBurst covers the reads of a busy gateway from the pause of a store until it counts as faulty.
+	hedgeBurst = 256
 )
+
+// Routes is the part of routes.Map that reads use.
+type Routes interface {
+	LocateNeedle(cluster.NeedleKey) routes.Location
+	LookupNeedle(cluster.NeedleKey) (routes.Location, error)
+	CheckPeerTombstone(cluster.NeedleKey) error
+}
+
+// Link is the part of remotesite.Monitor that reads use.
+type Link interface {
+	IsLinkDown() bool
+	ListPeers() []cluster.Node
+	ReportPeerFailure(name string)
+	WatchLink() <-chan struct{}
+}
 
 // Options are the reader's settings and dependencies.
 type Options struct {
 	Config Config
 	Node   cluster.Node
 	// Store is nil if the process has no store.
-	Store  rpc.LocalStore
-	Client *rpc.Client
-	Routes *routes.Map
-	Link   *remotesite.Monitor
-	Peers  *peerstats.Recorder
-	// IsOverloaded reports whether requests are queueing for the CPU, the disks or the link.
-	IsOverloaded func() bool
-	Logger       *slog.Logger
-	Registerer   prometheus.Registerer
+	Store      rpc.LocalStore
+	Client     *rpc.Client
+	Routes     Routes
+	Link       Link
+	Peers      *peerstats.Recorder
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Reader is safe for concurrent use.
 type Reader struct {
-	options       Options
-	deleted       *deletedSet
-	cache         *cache
-	steering      *steering
+	options Options
+	deleted *deletedSet
+	cache   *cache
+	hedges  hedge.Policy
+	// callSource is sendCall, except in tests.
+	callSource    func(context.Context, Query, *attempt) error
 	metrics       *metrics
 	reportLimiter *rate.Limiter
 }
@@ -62,15 +79,17 @@ type Reader struct {
 // New returns a reader.
 func New(options Options) *Reader {
 	r := &Reader{
-		options: options, deleted: &deletedSet{}, steering: newSteering(options.Config),
+		options: options, deleted: &deletedSet{},
+		hedges:        hedge.Policy{MinDelay: options.Config.MinHedgeDelay.Get(), Percent: options.Config.HedgePercent, Burst: hedgeBurst},
 		reportLimiter: rate.NewLimiter(reportsPerSecond, reportBurst),
 	}
+	r.callSource = r.sendCall
 	r.cache = &cache{
 		capacity: int64(options.Config.CacheSize), getTime: clock.Now, entries: map[cluster.NeedleKey]*cacheEntry{},
-		fetch: func(query Query) (buffer.Ref, error) {
+		fetch: func(query Query) (buffer.Ref, bool, error) {
 			var result Result
-			err := r.noteDeletion(query.Needle, r.raceSources(context.Background(), query, scope{withRemote: true}, &result))
-			return result.record, err
+			err := r.noteDeletion(query.Needle, r.readFromSources(context.Background(), query, scope{withRemote: true}, &result))
+			return result.record, result.IsHot, err
 		},
 	}
 	r.metrics = newMetrics(options.Registerer, r.cache.getSize)
@@ -82,7 +101,6 @@ func (r *Reader) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		wakeup.Sleep(ctx, idleTimeout)
 		r.cache.removeIdle(idleTimeout)
-		r.steering.removeIdle(time.Now().Add(-idleTimeout))
 	}
 }
 
@@ -93,10 +111,10 @@ func (r *Reader) ReadNeedle(ctx context.Context, query Query, result *Result) er
 }
 
 // ReadForPeer serves rpc.ReadFromSite. It bypasses the cache, whose validity would add to that of the caller's.
-func (r *Reader) ReadForPeer(ctx context.Context, query Query) (buffer.Ref, error) {
+func (r *Reader) ReadForPeer(ctx context.Context, query Query) (record buffer.Ref, isHot bool, err error) {
 	var result Result
-	err := r.readInScope(ctx, query, scope{}, &result)
-	return result.record, err
+	err = r.readInScope(ctx, query, scope{}, &result)
+	return result.record, result.IsHot, err
 }
 
 // MarkDeleted makes reads of a needle fail at once. Its tombstone must be committed.
@@ -121,7 +139,9 @@ func (r *Reader) readInScope(ctx context.Context, query Query, allowed scope, re
 		}
 	}
 	// The page cache already does the cache's job for a needle on a local disk that works.
-	if allowed.withRemote && r.cache.capacity > 0 && (!allowed.withLocal || r.steering.rateSource("", time.Now()).isImpaired) {
+	usesCache := allowed.withRemote && r.cache.capacity > 0 &&
+		(!allowed.withLocal || r.options.Peers.GetStatus(r.options.Node.Endpoint) != peerstats.Responsive)
+	if usesCache {
 		switch isHandled, err := r.cache.readNeedle(ctx, query, result); {
 		case isHandled && err == nil:
 			r.metrics.cacheReads.Inc()
@@ -130,7 +150,12 @@ func (r *Reader) readInScope(ctx context.Context, query Query, allowed scope, re
 			return err
 		}
 	}
-	return r.noteDeletion(query.Needle, r.raceSources(ctx, query, allowed, result))
+	sentAt := r.cache.getTime()
+	err := r.noteDeletion(query.Needle, r.readFromSources(ctx, query, allowed, result))
+	if usesCache && result.IsHot {
+		r.cache.addHotNeedle(query, result.record, sentAt)
+	}
+	return err
 }
 
 func (r *Reader) noteDeletion(needle cluster.NeedleKey, err error) error {
@@ -138,22 +163,6 @@ func (r *Reader) noteDeletion(needle cluster.NeedleKey, err error) error {
 		r.MarkDeleted(needle)
 	}
 	return err
-}
-
-// takeHedge charges the budget for each disk read that a call to kind causes.
-func (r *Reader) takeHedge(kind sourceKind) bool {
-	isAllowed := r.steering.takeHedge()
-	if isAllowed && kind == kindDecoder {
-		for range cluster.DataFragments - 1 {
-			r.steering.takeHedge() // the last token of the budget buys a whole decode
-		}
-	}
-	if isAllowed {
-		r.metrics.hedges.Inc()
-	} else {
-		r.metrics.deniedHedges.Inc()
-	}
-	return isAllowed
 }
 
 // reportBadNeedle asks the store that returned bad bytes to repair its copy.
@@ -168,7 +177,7 @@ func (r *Reader) reportBadNeedle(from source, needle cluster.NeedleKey, cause er
 		r.options.Store.ReportBadNeedle(needle)
 	case kindHolder:
 		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+			ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
 			defer cancel()
 			_, _ = rpc.ReportBadNeedle.Call(ctx, r.options.Client, from.node.Endpoint, needle) // best effort
 		}()

@@ -301,7 +301,6 @@ func (l *lane) recordLossLocked(loser *attempt, now time.Time) {
 func (l *lane) reportSlowestReplicasLocked(volume *openVolume, sequence cluster.Sequence, now time.Time) {
 	for _, at := range volume.listSlowestReplicas(sequence, l.options.Node.Endpoint.Site) {
 		l.reportReplicaLocked(volume, at, now)
-		l.options.Peers.ProbeStore(volume.getNode(at), volume.endpoints[at.site][at.position], l.hedging.getMedian())
 	}
 }
 

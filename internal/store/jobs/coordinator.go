@@ -1,7 +1,6 @@
 package jobs
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -118,9 +117,7 @@ func (r *Runner) buildTargets(ctx context.Context, planned *plan, sources *sourc
 	job := planned.job
 	copies := make([]rpc.CopyReport, len(outputs))
 	group, ctx := errgroup.WithContext(ctx)
-	// The coordinator is normally the first target, and otherwise any of its disks shows whether it serves reads.
-	disk := cmp.Or(r.store.FindDisk(job.Targets[0].Disk), r.store.ListDisks()[0])
-	group.Go(func() error { return produceOutputs(ctx, planned, sources, disk.Scheduler, outputs) })
+	group.Go(func() error { return produceOutputs(ctx, planned, sources, outputs) })
 	for position, target := range job.Targets {
 		request := buildRequest{
 			Job: job.ID, Priority: job.Priority, Coordinator: r.endpoint,

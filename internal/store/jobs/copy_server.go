@@ -8,6 +8,7 @@ import (
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/iosched"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store"
@@ -62,7 +63,7 @@ func (c copyServer) ReadIndex(_ context.Context, request source.IndexRequest) (r
 	return response, buffer.Ref{Bytes: indexes[request.Fragment].AppendTo(nil)}, nil
 }
 
-// ReadCopy takes exactly one turn on the disk, so its duration tells a stalled store from a busy one.
+// ReadCopy makes exactly one transfer on the disk, so its duration tells a stalled store from a busy one.
 func (c copyServer) ReadCopy(ctx context.Context, request source.RangeRequest) (response source.RangeResponse, data buffer.Ref, err error) {
 	held := c.store.FindCopy(request.Volume, request.Copy)
 	if held == nil {
@@ -70,14 +71,11 @@ func (c copyServer) ReadCopy(ctx context.Context, request source.RangeRequest) (
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxTurnTimeout)
 	defer cancel()
-	err = held.Disk.Scheduler.Run(ctx, request.Priority, func(maxBytes int) (_ int, err error) {
-		length := min(request.Length, maxBytes)
-		data, err = held.ReadRangeUncached(ctx, request.Offset, length, nil)
-		if request.IsDecodeInput && errors.Is(err, volume.ErrCorrupt) {
-			data, err = held.ReadRange(request.Offset, length)
-		}
-		return len(data.Bytes), err
-	})
+	length, pacer := min(request.Length, iosched.MaxRequestBytes), newPacer(held.Disk, request.Priority, nil)
+	data, err = held.ReadRangeUncached(ctx, request.Offset, length, pacer)
+	if request.IsDecodeInput && errors.Is(err, volume.ErrCorrupt) {
+		data, err = held.ReadRangePaced(ctx, request.Offset, length, pacer, true)
+	}
 	if held.GetInfo().Form == cluster.ParityFragment {
 		response.Checksum = needle.UpdateChecksum(0, data.Bytes)
 	}

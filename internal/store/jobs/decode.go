@@ -45,7 +45,7 @@ type degradedRead struct {
 }
 
 // serveDecode serves rpc.DecodeNeedle.
-func (r *Runner) serveDecode(ctx context.Context, request rpc.DecodeRequest) (_ rpc.Empty, data buffer.Ref, err error) {
+func (r *Runner) serveDecode(ctx context.Context, request rpc.DecodeRequest) (data buffer.Ref, isHot bool, err error) {
 	start := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, decodeTimeout)
 	defer cancel()
@@ -59,10 +59,10 @@ func (r *Runner) serveDecode(ctx context.Context, request rpc.DecodeRequest) (_ 
 	r.metrics.decodes.WithLabelValues(getOutcomeLabel(err)).Inc()
 	if err != nil {
 		data.Release()
-		return rpc.Empty{}, buffer.Ref{}, err
+		return buffer.Ref{}, false, err
 	}
 	r.metrics.decodeSeconds.Observe(time.Since(start).Seconds())
-	return rpc.Empty{}, data, nil
+	return data, r.store.RecordRemoteRead(request.Read), nil
 }
 
 // decodeFromAnyStripe tries each parity fragment of the volume: during a rewrite the store may hold two stripes'.
@@ -112,11 +112,11 @@ func (d *degradedRead) decodeRange(ctx context.Context) (buffer.Ref, error) {
 	defer d.endGathering(gathered)
 
 	output := buffer.Get(int(d.extent.Length))
-	err := gathered.awaitRanges(ctx, cluster.DataFragments, d.config.DecodeHedgeDelay.Get())
+	err := gathered.awaitRanges(ctx, cluster.DataFragments)
 	if err == nil {
 		if err = d.decodeVerified(gathered, output.Bytes); errors.Is(err, needle.ErrCorrupt) {
 			// With a fifth range, some choice of four excludes a single corrupt one.
-			if gathered.awaitRanges(ctx, cluster.DataFragments+1, 0) == nil {
+			if gathered.awaitRanges(ctx, cluster.DataFragments+1) == nil {
 				err = d.decodeVerified(gathered, output.Bytes)
 			}
 		}
@@ -129,7 +129,7 @@ func (d *degradedRead) decodeRange(ctx context.Context) (buffer.Ref, error) {
 		return buffer.Ref{}, rpc.Errorf(rpc.CodeCorrupt, "decode: %v", err)
 	}
 	if errors.Is(err, rpc.ErrBusy) {
-		return buffer.Ref{}, rpc.ErrBusy
+		return buffer.Ref{}, rpc.BusyError(rpc.GetExpectedLatency(err))
 	}
 	// The code of one fragment's error does not describe the needle.
 	return buffer.Ref{}, rpc.Errorf(rpc.CodeUnavailable, "decode %s: %v", d.request.Read.Needle, err)
@@ -137,12 +137,12 @@ func (d *degradedRead) decodeRange(ctx context.Context) (buffer.Ref, error) {
 
 // rankFragments lists the fragments that can be read: this one, then data before the other parity, slow ones last.
 func (d *degradedRead) rankFragments() []int {
-	own, now := int(d.parity.GetInfo().Fragment), time.Now()
+	own := int(d.parity.GetInfo().Fragment)
 	ranked, slow := []int{own}, []int(nil)
 	for fragment, holder := range d.request.Holders {
 		switch {
 		case fragment == own || fragment == d.lost:
-		case d.isPastEnd(fragment) || holder.Address != "" && !d.slowHolders.isSlow(holder, now):
+		case d.isPastEnd(fragment) || holder.Address != "" && !d.request.IsImpaired[fragment]:
 			ranked = append(ranked, fragment)
 		case holder.Address != "":
 			slow = append(slow, fragment)
@@ -164,10 +164,10 @@ func (d *degradedRead) readRange(ctx context.Context, fragment int) (data buffer
 		return data, nil
 	}
 	if maxWait := d.request.Read.MaxWait; fragment == int(info.Fragment) {
-		data, err = d.parity.ReadForeground(d.extent.Offset, length, maxWait)
+		data, err = d.parity.ReadForeground(ctx, d.extent.Offset, length, maxWait)
 	} else {
 		request := fragmentRequest{Volume: info.Volume, Stripe: info.Stripe.ID, Fragment: fragment, Offset: d.extent.Offset, Length: length, MaxWait: maxWait}
-		_, data, err = readFragment.CallPayload(ctx, d.client, d.request.Holders[fragment], request)
+		data, _, err = rpc.CallRead(ctx, d.client, readFragment, d.request.Holders[fragment], request)
 	}
 	if !errors.Is(err, rpc.ErrBusy) {
 		d.metrics.decodeBytes.Add(float64(length))
@@ -238,23 +238,20 @@ func (d *degradedRead) reportBadFragment(fragment int) {
 // endGathering releases the ranges. The garbage collector takes those that are still to arrive.
 func (d *degradedRead) endGathering(gathered *gathering) {
 	gathered.pieces.release()
-	slow := gathered.failed
 	if gathered.isHedged {
 		d.metrics.decodeHedges.Inc()
-		slow = append(slow, gathered.pending...)
-	}
-	for _, fragment := range slow {
-		d.slowHolders.addHolder(d.request.Holders[fragment], time.Now())
+	} else if len(gathered.arrived) >= cluster.DataFragments {
+		d.decodeHedges.RecordLatency(time.Since(gathered.start))
 	}
 }
 
 // serveFragment needs no lease: the parity holder that calls it answers under its own.
-func (r *Runner) serveFragment(_ context.Context, request fragmentRequest) (rpc.Empty, buffer.Ref, error) {
+func (r *Runner) serveFragment(ctx context.Context, request fragmentRequest) (_ buffer.Ref, isHot bool, _ error) {
 	for _, held := range r.store.ListCopies(request.Volume) {
 		if info := held.GetInfo(); info.Form != cluster.Replica && info.Stripe.ID == request.Stripe && int(info.Fragment) == request.Fragment {
-			data, err := held.ReadForeground(request.Offset, request.Length, request.MaxWait)
-			return rpc.Empty{}, data, err
+			data, err := held.ReadForeground(ctx, request.Offset, request.Length, request.MaxWait)
+			return data, false, err
 		}
 	}
-	return rpc.Empty{}, buffer.Ref{}, rpc.ErrNotHeld
+	return buffer.Ref{}, false, rpc.ErrNotHeld
 }

@@ -33,7 +33,7 @@ func (c *testCluster) newDecodeRequest(holders []*testNode, sequence int) rpc.De
 
 // sendDecode also fails if the reply differs from the record.
 func (c *testCluster) sendDecode(parity *testNode, request rpc.DecodeRequest) error {
-	_, data, err := rpc.DecodeNeedle.CallPayload(c.t.Context(), c.gateway, parity.endpoint, request)
+	data, _, err := rpc.CallRead(c.t.Context(), c.gateway, rpc.DecodeNeedle, parity.endpoint, request)
 	defer data.Release()
 	if read := request.Read; err == nil && !bytes.Equal(c.records[read.Needle.Sequence][read.Offset:][:read.Length], data.Bytes) {
 		c.t.Errorf("decoded bytes of needle %s are wrong", read.Needle)
@@ -103,10 +103,8 @@ func TestDecodeHedgesASlowHolderOnce(t *testing.T) {
 			holders := c.addStripe(siteA)
 			require.NoError(t, c.decodeNeedle(holders[4], []*testNode{nil, holders[1], holders[2], holders[3], holders[4], nil}, 0))
 			holders[slow].hangDisk(vfs.OpRead)
-			start := time.Now()
 			require.NoError(t, c.decodeNeedle(holders[4], holders, 0))
 			require.Equal(t, 1, readCounter(t, holders[4].runner.metrics.decodeHedges))
-			require.True(t, holders[4].runner.slowHolders.isSlow(holders[slow].endpoint, start))
 		})
 	}
 }

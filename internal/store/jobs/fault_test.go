@@ -14,6 +14,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/index"
+	"github.com/mipic/haystore/internal/iosched"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store/jobs/source"
 	"github.com/mipic/haystore/internal/units"
@@ -290,22 +291,15 @@ func TestReadsProceedWhileAJobIsBlockedOnTheirDisk(t *testing.T) {
 	}
 }
 
-// Failure kind 8: beside foreground work, both the source and the target get small requests.
+// Failure kind 8: even on idle disks, both the source and the target get small requests.
 func TestJobIsPacedOnBothDisks(t *testing.T) {
 	c := newTestCluster(t)
 	c.generateRecords(12, 200_000)
 	replica, target := c.addReplica(siteA), c.addNodes(siteA, 1)[0]
 	for _, n := range []*testNode{replica, target} {
-		for range 1_000_000 {
-			n.getDisk().Scheduler.CountCachedRead()
-		}
 		n.setHook(func(operation vfs.Operation) error {
-			if operation.Kind == vfs.OpRead || operation.Kind == vfs.OpWrite {
-				// On a disk that is faster than the acceptable delay of 4 ms, the scheduler rightly lets requests grow.
-				time.Sleep(5 * time.Millisecond)
-				if operation.Length > 300_000 {
-					t.Errorf("%s of %d bytes beside foreground work", operation.Kind, operation.Length)
-				}
+			if (operation.Kind == vfs.OpRead || operation.Kind == vfs.OpWrite) && operation.Length > iosched.PieceBytes {
+				t.Errorf("%s of %d bytes", operation.Kind, operation.Length)
 			}
 			return nil
 		})

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/mipic/haystore/internal/buffer"
@@ -15,11 +14,6 @@ import (
 )
 
 const (
-	// hedgeFactor makes a fragment slow relative to the others of the same read, whatever the kind of disk.
-	hedgeFactor = 2
-	// slowHolderMemory is how long a holder that failed or lost to a hedge stays the last choice.
-	slowHolderMemory = 2 * time.Second
-	maxSlowHolders   = 256
 	// Queues on hard disks make the last of four ranges late in many reads. The budget holds a decode to 4.1 ranges.
 	hedgePercent = 10
 	hedgeBurst   = 16
@@ -30,7 +24,7 @@ const (
 // gathering collects the same range of several fragments. Its methods are for one goroutine.
 type gathering struct {
 	read   func(fragment int) (buffer.Ref, error)
-	hedges *hedgeBudget
+	hedges *hedge.Policy
 	// spares lists the fragments not yet requested, best first.
 	spares   []int
 	pending  []int
@@ -40,7 +34,6 @@ type gathering struct {
 	// arrived lists the fragments in pieces, in order of arrival.
 	arrived  []int
 	pieces   window
-	failed   []int
 	errs     []error
 	isHedged bool
 }
@@ -51,8 +44,7 @@ type arrival struct {
 	err      error
 }
 
-func newGathering(candidates []int, hedges *hedgeBudget, read func(fragment int) (buffer.Ref, error)) *gathering {
-	hedges.recordRead()
+func newGathering(candidates []int, hedges *hedge.Policy, read func(fragment int) (buffer.Ref, error)) *gathering {
 	return &gathering{read: read, hedges: hedges, spares: candidates, arrivals: make(chan arrival, len(candidates)), start: time.Now()}
 }
 
@@ -67,7 +59,7 @@ func (g *gathering) requestSpare() {
 
 // awaitRanges returns once count ranges have arrived. It requests no more than that, plus one for each that fails,
 // plus one if the last is slow and the budget allows.
-func (g *gathering) awaitRanges(ctx context.Context, count int, minHedgeDelay time.Duration) error {
+func (g *gathering) awaitRanges(ctx context.Context, count int) error {
 	var hedgeTimer <-chan time.Time
 	for len(g.arrived) < count {
 		if len(g.arrived)+len(g.pending)+len(g.spares) < count {
@@ -77,8 +69,7 @@ func (g *gathering) awaitRanges(ctx context.Context, count int, minHedgeDelay ti
 			g.requestSpare()
 		}
 		if hedgeTimer == nil && len(g.arrived) == count-1 {
-			elapsed := time.Since(g.start)
-			hedgeTimer = time.After(max(minHedgeDelay, hedgeFactor*elapsed) - elapsed)
+			hedgeTimer = time.After(g.hedges.GetDelay() - time.Since(g.start))
 		}
 		select {
 		case result := <-g.arrivals:
@@ -87,7 +78,7 @@ func (g *gathering) awaitRanges(ctx context.Context, count int, minHedgeDelay ti
 			if len(g.spares) == 0 {
 				continue
 			}
-			if time.Since(g.start) >= unbudgetedHedgeDelay || g.hedges.takeHedge() {
+			if time.Since(g.start) >= unbudgetedHedgeDelay || g.hedges.TakeTokens(1) {
 				g.isHedged = true
 				g.requestSpare()
 			} else {
@@ -105,7 +96,7 @@ var errFragmentsLost = errors.New("no spare fragment is left")
 func (g *gathering) recordArrival(result arrival) {
 	g.pending = slices.DeleteFunc(g.pending, func(fragment int) bool { return fragment == result.fragment })
 	if result.err != nil {
-		g.failed, g.errs = append(g.failed, result.fragment), append(g.errs, result.err)
+		g.errs = append(g.errs, result.err)
 		return
 	}
 	g.arrived, g.pieces[result.fragment] = append(g.arrived, result.fragment), result.data
@@ -116,45 +107,4 @@ func (g *gathering) selectRanges(combination [cluster.DataFragments]int) (ranges
 		ranges[fragment] = g.pieces[fragment].Bytes
 	}
 	return ranges
-}
-
-// hedgeBudget bounds the spare ranges that all of a store's degraded reads request.
-type hedgeBudget struct {
-	mutex  sync.Mutex
-	budget hedge.Budget
-}
-
-func (h *hedgeBudget) recordRead() {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.budget.Percent, h.budget.Burst = hedgePercent, hedgeBurst
-	h.budget.RecordRequest()
-}
-
-func (h *hedgeBudget) takeHedge() bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.budget.TakeHedge()
-}
-
-// slowHolders remembers the fragment holders that recently failed or lost to a hedge, so that one read rather than
-// every read pays for finding out.
-type slowHolders struct {
-	mutex    sync.Mutex
-	expiries map[cluster.Endpoint]time.Time
-}
-
-func (s *slowHolders) addHolder(holder cluster.Endpoint, now time.Time) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.expiries == nil || len(s.expiries) >= maxSlowHolders {
-		s.expiries = map[cluster.Endpoint]time.Time{}
-	}
-	s.expiries[holder] = now.Add(slowHolderMemory)
-}
-
-func (s *slowHolders) isSlow(holder cluster.Endpoint, now time.Time) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return now.Before(s.expiries[holder])
 }

@@ -16,7 +16,7 @@ var (
 	// reportBuild tells the coordinator how far a target is, and tells the target that the job still runs.
 	reportBuild = rpc.NewNodeMethod[buildProgress, rpc.Empty]("ReportBuild", rpc.AllowLocalNode|rpc.BulkData)
 	// readFragment is the foreground read of a degraded read. It returns unverified bytes as the payload.
-	readFragment = rpc.NewNodeMethod[fragmentRequest, rpc.Empty]("ReadFragment", rpc.AllowLocalNode|rpc.BulkData)
+	readFragment = rpc.NewNodeMethod[fragmentRequest, rpc.ReadResponse]("ReadFragment", rpc.AllowLocalNode|rpc.BulkData)
 )
 
 type buildRequest struct {

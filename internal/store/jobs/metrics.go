@@ -29,9 +29,9 @@ func newMetrics(registerer prometheus.Registerer, disks []*store.Disk) *metrics 
 	factory := promauto.With(registerer)
 	for _, disk := range disks {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "haystore_background_share", Help: "Fraction of a disk's time that background work may take.",
+			Name: "haystore_disk_predicted_read_seconds", Help: "Time that an image read from the disk would take now.",
 			ConstLabels: prometheus.Labels{"disk": disk.Path},
-		}, func() float64 { return disk.Scheduler.GetPace().Share })
+		}, func() float64 { return disk.Scheduler.PredictLatency(0).Seconds() })
 	}
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})

@@ -7,14 +7,12 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/erasure"
 	"github.com/mipic/haystore/internal/index"
-	"github.com/mipic/haystore/internal/iosched"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store/jobs/source"
 )
 
 // windowBytes is the unit in which record areas are assembled, encoded and sent to targets.
-// pacedWindowBytes replaces it beside foreground work, which a window for each of six targets would delay on the network.
-const windowBytes, pacedWindowBytes = 1 << 20, 256 << 10
+const windowBytes = 1 << 20
 
 // window holds the same range of each record area. An area that is not produced has an empty reference.
 type window [cluster.StripeFragments]buffer.Ref
@@ -26,10 +24,10 @@ func (w window) release() {
 }
 
 // produceWindows assembles a range of the areas that indexes describes from verified records, and lends each
-// window to consume. A nil index is skipped. If there is none, the windows include parity. scheduler is that of a local disk.
+// window to consume. A nil index is skipped. If there is none, the windows include parity.
 func produceWindows(
 	ctx context.Context, sources *source.Set, indexes [cluster.DataFragments]*index.Index, extent index.Extent,
-	scheduler *iosched.Scheduler, consume func(offset int64, produced window) error,
+	consume func(offset int64, produced window) error,
 ) error {
 	var areas [cluster.DataFragments]*source.AreaReader
 	for fragment, planned := range indexes {
@@ -40,9 +38,6 @@ func produceWindows(
 	}
 	for offset := extent.Offset; offset < extent.End(); {
 		length := min(windowBytes, extent.End()-offset)
-		if scheduler.GetPace().Interval > 0 {
-			length = min(length, pacedWindowBytes)
-		}
 		produced, err := fillWindow(areas, int(length))
 		if err == nil {
 			err = consume(offset, produced)
@@ -82,7 +77,7 @@ func fillWindow(areas [cluster.DataFragments]*source.AreaReader, length int) (pr
 }
 
 // produceOutputs feeds every output its whole record area.
-func produceOutputs(ctx context.Context, planned *plan, sources *source.Set, scheduler *iosched.Scheduler, outputs []*output) error {
+func produceOutputs(ctx context.Context, planned *plan, sources *source.Set, outputs []*output) error {
 	var start, end int64
 	for _, destination := range outputs {
 		end = max(end, destination.areaBytes)
@@ -93,7 +88,7 @@ func produceOutputs(ctx context.Context, planned *plan, sources *source.Set, sch
 	if start == end {
 		return nil
 	}
-	return produceWindows(ctx, sources, planned.indexes, index.Extent{Offset: start, Length: end - start}, scheduler, func(offset int64, produced window) error {
+	return produceWindows(ctx, sources, planned.indexes, index.Extent{Offset: start, Length: end - start}, func(offset int64, produced window) error {
 		for _, destination := range outputs {
 			if err := destination.send(ctx, offset, produced[destination.info.Fragment]); err != nil {
 				return err

@@ -148,19 +148,19 @@ func (p *repair) patchParity(ctx context.Context, sources *source.Set, blocks in
 	if err != nil {
 		return classifyReadError(p.held, err)
 	}
-	return produceWindows(ctx, sources, indexes, blocks, p.held.Disk.Scheduler, func(offset int64, produced window) error {
+	return produceWindows(ctx, sources, indexes, blocks, func(offset int64, produced window) error {
 		return p.writePatch(ctx, func() error { return p.held.PatchRange(offset, produced[p.held.GetInfo().Fragment].Bytes) })
 	})
 }
 
 // writePatch never lets a failed write or sync be retried: the bytes could then read back without being durable.
 func (p *repair) writePatch(ctx context.Context, patch func() error) error {
-	return p.held.Disk.Scheduler.Run(ctx, rpc.PriorityRepair, func(int) (int, error) {
+	return p.held.Disk.Scheduler.Run(ctx, rpc.PriorityRepair, func() error {
 		err := patch()
 		if p.held.Disk.RecordError(err); err != nil && !errors.Is(err, volume.ErrClosed) {
 			p.markDamaged(p.held, fmt.Errorf("patch: %w", err))
-			return 0, rpc.Errorf(rpc.CodeCorrupt, "patch: %v", err)
+			return rpc.Errorf(rpc.CodeCorrupt, "patch: %v", err)
 		}
-		return 0, err
+		return err
 	})
 }

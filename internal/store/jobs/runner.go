@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/hedge"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/jobs/source"
@@ -58,8 +59,7 @@ type Runner struct {
 	metrics     *metrics
 
 	jobSlots, repairSlots, reportSlots, scrubSlot, decodeMemory *semaphore.Weighted
-	slowHolders                                                 slowHolders
-	decodeHedges                                                hedgeBudget
+	decodeHedges                                                hedge.Policy
 
 	mutex sync.Mutex
 	jobs  map[cluster.JobID]*runningJob
@@ -77,6 +77,7 @@ func New(options Options) *Runner {
 		jobSlots: semaphore.NewWeighted(int64(config.MaxJobs)), repairSlots: semaphore.NewWeighted(int64(config.MaxJobs)),
 		reportSlots: semaphore.NewWeighted(maxPendingReports), scrubSlot: semaphore.NewWeighted(1),
 		decodeMemory: semaphore.NewWeighted(int64(config.DecodeMemory)),
+		decodeHedges: hedge.Policy{MinDelay: config.DecodeHedgeDelay.Get(), Percent: hedgePercent, Burst: hedgeBurst},
 		jobs:         map[cluster.JobID]*runningJob{}, suspects: map[*store.Copy][]cluster.Sequence{},
 	}
 	if options.PeerDirectory != nil {
@@ -95,8 +96,8 @@ func (r *Runner) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, rpc.FindNeedle, r.findNeedle)
 	rpc.Handle(server, rpc.VerifyShard, r.verifyShard)
 	rpc.Handle(server, rpc.ScrubDisks, r.scrubDisks)
-	rpc.HandlePayload(server, rpc.DecodeNeedle, r.serveDecode)
-	rpc.HandlePayload(server, readFragment, r.serveFragment)
+	rpc.HandleRead(server, rpc.DecodeNeedle, r.serveDecode)
+	rpc.HandleRead(server, readFragment, r.serveFragment)
 	copies := copyServer{r.store}
 	rpc.HandlePayload(server, source.ListCopies, copies.ListCopies)
 	rpc.HandlePayload(server, source.ReadIndex, copies.ReadIndex)

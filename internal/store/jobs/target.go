@@ -10,7 +10,6 @@ import (
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/index"
-	"github.com/mipic/haystore/internal/iosched"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
@@ -44,7 +43,7 @@ func (r *Runner) serveBuild(ctx context.Context, request buildRequest) (rpc.Copy
 	}
 	defer func() { _ = build.Abort() }() // the next mount removes a file that this cannot
 	build.SetIndexes(indexes...)
-	if err := r.receiveArea(ctx, request, disk.Scheduler, areaBytes, build); err != nil {
+	if err := r.receiveArea(ctx, request, areaBytes, build); err != nil {
 		disk.RecordError(err)
 		return rpc.CopyReport{}, err
 	}
@@ -56,7 +55,7 @@ func (r *Runner) serveBuild(ctx context.Context, request buildRequest) (rpc.Copy
 }
 
 // receiveArea pulls the record area into destination. It goes on pulling while a write waits for the disk.
-func (r *Runner) receiveArea(ctx context.Context, request buildRequest, scheduler *iosched.Scheduler, areaBytes int64, destination io.Writer) error {
+func (r *Runner) receiveArea(ctx context.Context, request buildRequest, areaBytes int64, destination io.Writer) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	received := make(chan buffer.Ref, outputDepth)
@@ -70,9 +69,6 @@ func (r *Runner) receiveArea(ctx context.Context, request buildRequest, schedule
 			}
 			offset += int64(len(data.Bytes))
 			received <- data
-			if pause := computePullPause(scheduler.GetPace(), request.Priority, len(data.Bytes)); pause > 0 {
-				wakeup.Sleep(ctx, pause)
-			}
 		}
 	}()
 	for data := range received {
@@ -86,15 +82,6 @@ func (r *Runner) receiveArea(ctx context.Context, request buildRequest, schedule
 		data.Release()
 	}
 	return context.Cause(ctx)
-}
-
-// computePullPause limits a rewrite's pulls to twice the rate at which its disk may write. Otherwise six targets refill
-// their buffers at once, and reads queue behind that on the coordinator's network.
-func computePullPause(pace iosched.Pace, priority rpc.JobPriority, byteCount int) time.Duration {
-	if priority <= rpc.PriorityRepair {
-		return 0
-	}
-	return pace.Interval * time.Duration(byteCount) / time.Duration(2*pace.RequestBytes)
 }
 
 func (r *Runner) pullPiece(ctx context.Context, build buildRequest, offset int64) (data buffer.Ref, err error) {

@@ -1,0 +1,116 @@
+package reader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/routes"
+	"github.com/mipic/haystore/internal/peerstats"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// attempt is one call to a source.
+type attempt struct {
+	source
+	startedAt, stallsAt time.Time
+	maxLatency          time.Duration
+	// isFinished is set once the read has received the attempt. Until then the call owns the fields below.
+	isFinished bool
+
+	location routes.Location
+	record   buffer.Ref
+	isHot    bool
+	err      error
+}
+
+func (a *attempt) isRunning() bool { return !a.isFinished }
+
+func (a *attempt) String() string {
+	name := kindNames[a.kind]
+	if a.node != nil {
+		name += " " + a.node.Name
+	}
+	switch {
+	case a.isRunning():
+		return fmt.Sprintf("%s: no answer in %v", name, time.Since(a.startedAt).Round(time.Millisecond))
+	case a.err == nil:
+		return name + ": no tombstone"
+	}
+	return fmt.Sprintf("%s: %v", name, a.err)
+}
+
+// startAttempt calls next. The call outlives the read, since only its end tells a slow source from a stalled one.
+func (h *hedgedRead) startAttempt(next source, maxLatency time.Duration) {
+	// Under load every call is slow, and the hedge delay grows with them.
+	stallDelay := stallTimeout + 4*(h.hedges.GetDelay()+h.transferTime)
+	if next.hasRefused {
+		stallDelay += 2 * next.cost
+	}
+	now := time.Now()
+	a := &attempt{source: next, startedAt: now, stallsAt: now.Add(stallDelay), maxLatency: maxLatency, location: h.location}
+	h.attempts = append(h.attempts, a)
+	go func() {
+		stall := time.AfterFunc(stallDelay, func() {
+			if a.kind.isDirect() {
+				h.options.Peers.RecordStatus(a.node, peerstats.Failed)
+			}
+		})
+		ctx, cancel := context.WithTimeout(context.Background(), h.getTimeout())
+		a.err = h.callSource(ctx, h.query, a)
+		cancel()
+		stall.Stop()
+		h.recordFailure(a)
+		select {
+		case h.outcomes <- a:
+		case <-h.ended:
+			a.record.Release()
+		}
+	}()
+}
+
+// recordFailure blames a node for a failed transport. An error reply costs little, and concerns one disk or another node.
+func (r *Reader) recordFailure(a *attempt) {
+	if _, isReply := errors.AsType[*rpc.Error](a.err); a.err == nil || isReply || a.kind == kindLocal || a.kind.isDirectory() {
+		return
+	}
+	r.options.Peers.RecordStatus(a.node, peerstats.Failed)
+	if a.kind == kindRemote {
+		r.options.Link.ReportPeerFailure(a.node.Name)
+		r.options.Link.WatchLink()
+	}
+}
+
+// sendCall makes the call of an attempt, and stores its results there.
+func (r *Reader) sendCall(ctx context.Context, query Query, a *attempt) (err error) {
+	query.MaxWait = a.maxLatency
+	switch options := &r.options; a.kind {
+	case kindLocal:
+		a.record, err = options.Store.ReadNeedle(ctx, query.newReadRequest())
+	case kindHolder:
+		a.record, a.isHot, err = rpc.CallRead(ctx, options.Client, rpc.ReadNeedle, a.node.Endpoint, query.newReadRequest())
+	case kindDecoder:
+		a.record, a.isHot, err = rpc.CallRead(ctx, options.Client, rpc.DecodeNeedle, a.node.Endpoint, r.newDecodeRequest(query, a.location))
+	case kindRemote:
+		a.record, a.isHot, err = rpc.CallRead(ctx, options.Client, rpc.ReadFromSite, a.node.Endpoint, rpc.SiteReadRequest(query))
+	case kindDirectory:
+		a.location, err = options.Routes.LookupNeedle(query.Needle)
+	case kindPeerDirectory:
+		err = options.Routes.CheckPeerTombstone(query.Needle)
+	}
+	return err
+}
+
+func (r *Reader) newDecodeRequest(query Query, location routes.Location) rpc.DecodeRequest {
+	request := rpc.DecodeRequest{Read: query.newReadRequest(), Layout: &query.Layout}
+	for index, holder := range location.Fragments {
+		if holder != nil && holder.Health != cluster.Down {
+			request.Holders[index] = holder.Node.Endpoint
+			request.IsImpaired[index] = r.rateSource(kindHolder, &holder.Node, holder.Health).cost > 0
+		}
+	}
+	return request
+}

@@ -1,0 +1,239 @@
+package reader
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/mipic/haystore/internal/gateway/routes"
+	"github.com/mipic/haystore/internal/peerstats"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+const (
+	// idleDiskLatency is more than an idle hard disk predicts, and less than one with a read pending does.
+	idleDiskLatency = 18 * time.Millisecond
+	// maxQueueLatency is the longest disk queue that a read joins. A longer one would add no throughput.
+	maxQueueLatency = 2 * time.Second
+	// stallTimeout beyond its expected latency makes a silent source faulty.
+	stallTimeout = 500 * time.Millisecond
+	readTimeout  = 8 * time.Second
+	// transferTimePerByte is that of a hard disk which also serves images.
+	transferTimePerByte = 20 * time.Nanosecond
+	// tokenBytes is the size of a read that costs one token of the hedge budget.
+	tokenBytes = 512 << 10
+)
+
+var errReadTimeout = &rpc.Error{Code: rpc.CodeUnavailable, Message: "no source answered in time"}
+
+// hedgedRead is one read that has to wait for a disk or the network. It calls its cheapest source, and the next one
+// when that fails, refuses or is overdue. See journal/read-policy.md.
+type hedgedRead struct {
+	*Reader
+	query        Query
+	scope        scope
+	transferTime time.Duration
+
+	location routes.Location
+	// plan has the sources that can be called next, cheapest first.
+	plan     []source
+	attempts []*attempt
+	outcomes chan *attempt
+	ended    chan struct{}
+}
+
+func (r *Reader) readFromSources(ctx context.Context, query Query, allowed scope, result *Result) error {
+	h := &hedgedRead{
+		Reader: r, query: query, scope: allowed, transferTime: time.Duration(query.LocateRecord().Length) * transferTimePerByte,
+		location: r.options.Routes.LocateNeedle(query.Needle), outcomes: make(chan *attempt), ended: make(chan struct{}),
+	}
+	defer close(h.ended)
+	h.plan = r.planSources(h.location, allowed)
+	deadline := time.Now().Add(h.getTimeout())
+	timer := time.NewTimer(stallTimeout)
+	defer timer.Stop()
+	for h.callNextSource(); slices.ContainsFunc(h.attempts, (*attempt).isRunning); h.callNextSource() {
+		timer.Reset(h.getWaitTime())
+		select {
+		case finished := <-h.outcomes:
+			if h.handleOutcome(finished, result) {
+				return finished.err
+			}
+		case now := <-timer.C:
+			if now.After(deadline) {
+				return h.describeFailure(errReadTimeout)
+			}
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return h.describeFailure(h.findCause())
+}
+
+func (h *hedgedRead) getTimeout() time.Duration { return readTimeout + 50*h.transferTime }
+
+// getElapsedTime returns how long the latest running call has taken beyond its transfer, and whether there is one.
+func (h *hedgedRead) getElapsedTime() (elapsed time.Duration, isWaiting bool) {
+	for _, running := range slices.Backward(h.attempts) {
+		if running.isRunning() {
+			return time.Since(running.startedAt) - h.transferTime, true
+		}
+	}
+	return 0, false
+}
+
+// getHedgeDelay grows with the cost of the next source: another replica is asked early, and a decoder only on a stall.
+func (h *hedgedRead) getHedgeDelay(next source) time.Duration {
+	return h.hedges.GetDelay() + 2*next.cost
+}
+
+// getWaitTime returns the time until a hedge is due, or until the budget is asked again.
+func (h *hedgedRead) getWaitTime() time.Duration {
+	if elapsed, _ := h.getElapsedTime(); len(h.plan) > 0 && elapsed < h.getHedgeDelay(h.plan[0]) {
+		return min(h.getHedgeDelay(h.plan[0])-elapsed, readTimeout)
+	}
+	return degradedCost
+}
+
+// callNextSource calls the cheapest source that is due and affordable, if there is one.
+func (h *hedgedRead) callNextSource() {
+	elapsed, isWaiting := h.getElapsedTime()
+	for index, next := range h.plan {
+		if isWaiting && elapsed < h.getHedgeDelay(next) {
+			return
+		}
+		if !h.chargeBudget(next) {
+			continue
+		}
+		h.plan = slices.Delete(h.plan, index, index+1)
+		// The call is worth its disk time only if it beats the alternative. The store knows its queue, and decides.
+		maxLatency := h.getMaxLatency(next)
+		alternative := slices.IndexFunc(h.plan[index:], func(s source) bool { return !s.kind.isDirectory() && !s.isFaulty })
+		switch {
+		case isWaiting:
+			maxLatency = min(maxLatency, elapsed/2)
+		case alternative >= 0 && !next.hasRefused:
+			maxLatency = min(maxLatency, max((h.plan[index+alternative].cost-next.cost)/time.Duration(next.getWeight()), idleDiskLatency))
+		}
+		h.startAttempt(next, maxLatency)
+		return
+	}
+}
+
+func (h *hedgedRead) getMaxLatency(next source) time.Duration {
+	limit := min(cmp.Or(h.query.MaxWait, maxQueueLatency), maxQueueLatency)
+	if h.isOptional(next) {
+		limit /= time.Duration(next.getWeight())
+	}
+	return limit
+}
+
+// isOptional reports whether next is a degraded path around a holder that is merely busy.
+func (h *hedgedRead) isOptional(next source) bool {
+	return next.kind.isDegraded() && (slices.ContainsFunc(h.plan, source.isWorkingHolder) || slices.ContainsFunc(h.attempts, func(a *attempt) bool {
+		return a.isFinished && a.isWorkingHolder() && rpc.GetExpectedLatency(a.err) > h.getMaxLatency(a.source)
+	}))
+}
+
+// chargeBudget reports whether next may be called. Work that a working holder would make needless is paid from the
+// hedge budget, so that load never causes more load. Failover is free.
+func (h *hedgedRead) chargeBudget(next source) bool {
+	isDuplicate := slices.ContainsFunc(h.attempts, func(a *attempt) bool {
+		return a.isRunning() && !a.kind.isDirectory() && !a.isFaulty && time.Now().Before(a.stallsAt)
+	})
+	if next.kind.isDirectory() || !isDuplicate && !h.isOptional(next) {
+		return true
+	}
+	if !h.hedges.TakeTokens(next.getWeight() * (1 + h.query.LocateRecord().Length/tokenBytes)) {
+		h.metrics.deniedHedges.Inc()
+		return false
+	}
+	h.metrics.hedges.Inc()
+	return true
+}
+
+// handleOutcome reports whether the read has its answer: verified bytes in result, or rpc.ErrDeleted in a.err.
+func (h *hedgedRead) handleOutcome(a *attempt, result *Result) bool {
+	a.isFinished = true
+	if a.err == nil && !a.kind.isDirectory() {
+		if a.err = h.query.verifyRecord(a.record, result); a.err == nil {
+			result.IsHot = a.isHot
+			h.recordWinner(a)
+			return true
+		}
+		h.reportBadNeedle(a.source, h.query.Needle, a.err)
+	}
+	switch code := rpc.GetCode(a.err); {
+	case code == rpc.CodeDeleted:
+		a.err = rpc.ErrDeleted
+		return true
+	case code == rpc.CodeBusy:
+		h.reconsiderSource(a.source, max(rpc.GetExpectedLatency(a.err), a.maxLatency+1))
+	case a.kind == kindDirectory && a.err == nil:
+		h.replanSources(a.location)
+	case !a.kind.isDirectory():
+		h.metrics.failures[a.kind].Inc()
+		if index := slices.IndexFunc(h.plan, source{kind: kindDirectory}.isSameAs); index >= 0 && code == rpc.CodeNotHeld {
+			h.plan[index].cost = 0 // the route is stale
+		}
+	}
+	sortSources(h.plan)
+	return false
+}
+
+// reconsiderSource returns a source to the plan at the latency that it predicted, unless the read would never accept that.
+func (h *hedgedRead) reconsiderSource(refused source, latency time.Duration) {
+	if latency > h.getMaxLatency(refused) {
+		return
+	}
+	if refused.kind.isDegraded() {
+		latency = degradedCost + latency*time.Duration(refused.getWeight())
+	}
+	refused.cost, refused.hasRefused = max(refused.cost, latency), true
+	h.plan = append(h.plan, refused)
+}
+
+// replanSources continues with a fresh location, without the sources that are running or have failed.
+func (h *hedgedRead) replanSources(location routes.Location) {
+	h.location = location
+	h.plan = slices.DeleteFunc(h.planSources(location, h.scope), func(planned source) bool {
+		return slices.ContainsFunc(h.attempts, func(a *attempt) bool {
+			return a.isSameAs(planned) && (a.isRunning() || rpc.GetCode(a.err) != rpc.CodeBusy)
+		})
+	})
+}
+
+func (h *hedgedRead) recordWinner(winner *attempt) {
+	h.metrics.reads[winner.kind].Inc()
+	if winner.kind.isDirect() {
+		h.hedges.RecordLatency(time.Since(winner.startedAt) - h.transferTime)
+		h.options.Peers.RecordStatus(winner.node, peerstats.Responsive)
+	}
+	for _, earlier := range h.attempts[:slices.Index(h.attempts, winner)] {
+		if earlier.kind.isDirect() && earlier.isRunning() && time.Now().Before(earlier.stallsAt) {
+			h.options.Peers.RecordStatus(earlier.node, max(peerstats.Slow, h.options.Peers.GetStatus(earlier.node.Endpoint)))
+		}
+	}
+}
+
+// findCause returns the last failure that says more than rpc.ErrNotHeld. No attempt may be running.
+func (h *hedgedRead) findCause() error {
+	for _, failed := range slices.Backward(h.attempts) {
+		if !failed.kind.isDirectory() && rpc.GetCode(failed.err) != rpc.CodeNotHeld {
+			return failed.err
+		}
+	}
+	return rpc.ErrNotHeld
+}
+
+// describeFailure wraps cause, and names the volume and each source with its outcome.
+func (h *hedgedRead) describeFailure(cause error) error {
+	outcomes := make([]string, len(h.attempts))
+	for index, a := range h.attempts {
+		outcomes[index] = a.String()
+	}
+	return fmt.Errorf("read from volume %s: %w (%s)", h.query.Needle.Volume, cause, strings.Join(outcomes, "; "))
+}

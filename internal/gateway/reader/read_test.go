@@ -1,0 +1,177 @@
+package reader
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/routes"
+	"github.com/mipic/haystore/internal/peerstats"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+const seekTime = 13 * time.Millisecond
+
+// fakeSource refuses a read that may not take predicted, and otherwise answers after latency.
+type fakeSource struct {
+	record             rpc.NodeRecord
+	predicted, latency time.Duration
+	err                error
+	readCount          atomic.Int64
+}
+
+// fakeSite has two replicas, or one data fragment and a decoder, and one peer in the other site. It runs in virtual time.
+type fakeSite struct {
+	Link
+	*Reader
+	first, second, decoder, remote fakeSource
+	isStriped                      bool
+}
+
+func runOnSite(t *testing.T, isStriped bool, test func(*testing.T, *fakeSite)) {
+	synctest.Test(t, func(t *testing.T) {
+		site := &fakeSite{isStriped: isStriped}
+		sources := map[string]*fakeSource{"first": &site.first, "second": &site.second, "decoder": &site.decoder, "remote": &site.remote}
+		for name, source := range sources {
+			source.record.Node = cluster.Node{Name: name, Endpoint: cluster.Endpoint{Address: name}}
+			source.predicted, source.latency = seekTime, seekTime
+		}
+		site.Reader = New(Options{Config: DefaultConfig(), Routes: site, Link: site, Peers: &peerstats.Recorder{}, Logger: slog.New(slog.DiscardHandler)})
+		site.callSource = func(ctx context.Context, _ Query, a *attempt) error {
+			if a.kind.isDirectory() {
+				return nil
+			}
+			source := sources[a.node.Name]
+			if source.predicted > a.maxLatency {
+				return rpc.BusyError(source.predicted)
+			}
+			source.readCount.Add(1)
+			select {
+			case <-time.After(source.latency):
+				return source.err
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		defer time.Sleep(time.Minute) // losing calls have to end within the test
+		test(t, site)
+	})
+}
+
+func (s *fakeSite) LocateNeedle(cluster.NeedleKey) routes.Location {
+	if !s.isStriped {
+		return routes.Location{Holders: []*rpc.NodeRecord{&s.first.record, &s.second.record}}
+	}
+	return routes.Location{Holders: []*rpc.NodeRecord{&s.first.record}, Fragments: [6]*rpc.NodeRecord{0: &s.first.record, 4: &s.decoder.record}}
+}
+
+func (s *fakeSite) LookupNeedle(key cluster.NeedleKey) (routes.Location, error) {
+	return s.LocateNeedle(key), nil
+}
+func (*fakeSite) CheckPeerTombstone(cluster.NeedleKey) error { return nil }
+func (*fakeSite) IsLinkDown() bool                           { return false }
+func (s *fakeSite) ListPeers() []cluster.Node                { return []cluster.Node{s.remote.record.Node} }
+
+// runReads starts one read every interval, and returns the longest latency.
+func (s *fakeSite) runReads(t *testing.T, readCount int, interval time.Duration) (longest time.Duration) {
+	var reads sync.WaitGroup
+	var mutex sync.Mutex
+	for range readCount {
+		reads.Go(func() {
+			start := time.Now()
+			assert.NoError(t, s.ReadNeedle(t.Context(), Query{}, &Result{}))
+			mutex.Lock()
+			defer mutex.Unlock()
+			longest = max(longest, time.Since(start))
+		})
+		time.Sleep(interval)
+	}
+	reads.Wait()
+	return longest
+}
+
+func (s *fakeSite) countDegradedReads() int64 {
+	return s.decoder.readCount.Load() + s.remote.readCount.Load()
+}
+
+func TestColdReadAmongCachedOnesCostsOneDiskRead(t *testing.T) {
+	for _, isStriped := range []bool{false, true} {
+		runOnSite(t, isStriped, func(t *testing.T, site *fakeSite) {
+			site.first.latency, site.second.latency = 2*seekTime, 2*seekTime
+			site.runReads(t, 1, 0)
+			require.EqualValues(t, 1, site.first.readCount.Load()+site.second.readCount.Load()+site.countDegradedReads())
+		})
+	}
+}
+
+func TestPausedHolderDelaysNoReadMuchWithoutHistory(t *testing.T) {
+	for limit, isStriped := range map[time.Duration]bool{60 * time.Millisecond: false, 150 * time.Millisecond: true} {
+		runOnSite(t, isStriped, func(t *testing.T, site *fakeSite) {
+			site.first.latency, site.options.Peers.DisableHistory = time.Hour, true
+			require.Less(t, site.runReads(t, 50, 20*time.Millisecond), limit)
+		})
+	}
+}
+
+func TestFaultyHolderIsBypassedBeyondTheBudget(t *testing.T) {
+	runOnSite(t, true, func(t *testing.T, site *fakeSite) {
+		site.first.latency = time.Hour
+		require.Less(t, site.runReads(t, 2000, time.Millisecond), stallTimeout+3*degradedCost, "a stall is a fault")
+		require.Less(t, site.first.readCount.Load(), int64(600), "later reads avoid it")
+		time.Sleep(time.Minute)
+		site.first.record.Health = cluster.Suspect
+		require.Equal(t, seekTime, site.runReads(t, 1000, time.Millisecond))
+	})
+}
+
+// A brief stall of the CPU, or busy disks, once sent all reads down the costlier paths and so became permanent.
+func TestLoadMovesOnlyABudgetOfReadsToDegradedPaths(t *testing.T) {
+	for _, predicted := range []time.Duration{0, 300 * time.Millisecond} {
+		for _, isStriped := range []bool{false, true} {
+			runOnSite(t, isStriped, func(t *testing.T, site *fakeSite) {
+				for _, holder := range []*fakeSource{&site.first, &site.second} {
+					holder.predicted, holder.latency = predicted, 300*time.Millisecond
+				}
+				const readCount = 4000
+				site.runReads(t, readCount, time.Millisecond)
+				require.Positive(t, site.countDegradedReads())
+				require.LessOrEqual(t, site.countDegradedReads(), int64(hedgeBurst+readCount/10)/cluster.DataFragments)
+			})
+		}
+	}
+}
+
+func TestSustainedLoadIsNotTakenForAStall(t *testing.T) {
+	runOnSite(t, true, func(t *testing.T, site *fakeSite) {
+		for _, latency := range []time.Duration{300 * time.Millisecond, time.Second} {
+			site.first.latency = latency
+			site.runReads(t, 2000, time.Millisecond)
+		}
+		require.Less(t, site.countDegradedReads(), int64(200))
+	})
+}
+
+func TestSlowDiskRefusesAndItsReadIsDecodedAtOnce(t *testing.T) {
+	runOnSite(t, true, func(t *testing.T, site *fakeSite) {
+		site.first.predicted, site.first.latency = 10*seekTime, 10*seekTime
+		require.Equal(t, seekTime, site.runReads(t, 1, 0))
+	})
+}
+
+func TestFailureNamesEachSource(t *testing.T) {
+	runOnSite(t, false, func(t *testing.T, site *fakeSite) {
+		site.first.err, site.second.predicted, site.remote.err = rpc.ErrNoLease, time.Minute, rpc.ErrNotHeld
+		err := site.ReadNeedle(t.Context(), Query{Needle: cluster.NeedleKey{Volume: 7}}, &Result{})
+		for _, expected := range []string{"volume 0000000000000007", "holder first: store has no lease", "holder second: disk would take 1m0s", "directory: no tombstone"} {
+			require.ErrorContains(t, err, expected)
+		}
+	})
+}

@@ -1,0 +1,131 @@
+package iosched
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+var rewrites, repairs = []rpc.JobPriority{rpc.PriorityRewrite}, []rpc.JobPriority{rpc.PriorityRepair}
+
+func TestImagesWaitForAtMostOnePiece(t *testing.T) {
+	quiet := runWorkload(t, workload{disk: hardDisk, readsPerSecond: 25})
+	paced := runWorkload(t, workload{disk: hardDisk, readsPerSecond: 25, priorities: rewrites})
+	unpaced := runWorkload(t, workload{disk: hardDisk, readsPerSecond: 25, priorities: rewrites, configure: func(c *Config) { c.Pacing = false }})
+	require.Less(t, paced.imageP99, quiet.imageP99*12/10)
+	require.Greater(t, unpaced.imageP99, 2*quiet.imageP99)
+	require.Less(t, paced.clipP99, 400*time.Millisecond)
+	require.InEpsilon(t, 50, paced.megabytesPerSecond[rpc.PriorityRewrite], 0.05)
+	require.Less(t, runWorkload(t, workload{disk: hardDisk, readsPerSecond: 1, priorities: rewrites}).imageP99, quiet.imageP99, "off-peak")
+}
+
+func TestRepairsGetTwiceTheShare(t *testing.T) {
+	require.InEpsilon(t, 100, runWorkload(t, workload{disk: hardDisk, readsPerSecond: 8, priorities: repairs}).megabytesPerSecond[rpc.PriorityRepair], 0.1)
+}
+
+func TestIdleDiskSeeksOncePerTransfer(t *testing.T) {
+	expected := MaxRequestBytes / 1e6 / (hardDisk.seekTime + hardDisk.getTransferTime(MaxRequestBytes)).Seconds()
+	require.InEpsilon(t, expected, runWorkload(t, workload{disk: hardDisk, priorities: rewrites}).megabytesPerSecond[rpc.PriorityRewrite], 0.02)
+}
+
+func TestBackgroundRateOnFlash(t *testing.T) {
+	for expected, load := range map[float64]workload{
+		230: {},
+		50:  {cpuLoad: 0.7},
+		20:  {configure: func(c *Config) { c.MaxIOPS = 150 }},
+	} {
+		load.disk, load.readsPerSecond, load.priorities = flash, 100, rewrites
+		require.InEpsilon(t, expected, runWorkload(t, load).megabytesPerSecond[rpc.PriorityRewrite], 0.15)
+	}
+}
+
+func TestUrgentWorkGoesFirstAndNothingStarves(t *testing.T) {
+	all := []rpc.JobPriority{rpc.PriorityCritical, rpc.PriorityRepair, rpc.PriorityRewrite, rpc.PriorityScrub}
+	for _, readsPerSecond := range []float64{0, 55} {
+		result := runWorkload(t, workload{disk: hardDisk, readsPerSecond: readsPerSecond, priorities: all})
+		require.Greater(t, result.megabytesPerSecond[rpc.PriorityCritical], result.megabytesPerSecond[rpc.PriorityScrub])
+		require.Greater(t, result.megabytesPerSecond[rpc.PriorityScrub], 0.1)
+		require.Less(t, result.clipP99, time.Second)
+	}
+}
+
+func sleepFor(duration time.Duration) func(start, end int) error {
+	return func(int, int) error {
+		time.Sleep(duration)
+		return nil
+	}
+}
+
+// runOnHardDisk gives test a scheduler that has measured a seek time of 12 ms.
+func runOnHardDisk(t *testing.T, test func(*testing.T, *Scheduler)) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := New(DefaultConfig(), func() float64 { return 0 })
+		require.NoError(t, scheduler.ReadForeground(t.Context(), 0, sleepFor(hardDisk.seekTime)))
+		test(t, scheduler)
+	})
+}
+
+func TestClipIsSplitOnlyOnADiskThatSeeks(t *testing.T) {
+	runOnHardDisk(t, func(t *testing.T, scheduler *Scheduler) {
+		countPieces := func() (pieceCount int) {
+			require.NoError(t, scheduler.ReadForeground(t.Context(), clipBytes, func(int, int) error { pieceCount++; return nil }))
+			return pieceCount
+		}
+		require.Equal(t, 8, countPieces())
+		for range 4 * sampleWindow {
+			require.NoError(t, scheduler.ReadForeground(t.Context(), imageBytes, sleepFor(flash.seekTime)))
+		}
+		require.Equal(t, 1, countPieces())
+	})
+}
+
+func TestCachedWritesArePacedToThePlatter(t *testing.T) {
+	runOnHardDisk(t, func(t *testing.T, scheduler *Scheduler) {
+		const length = 32 << 20
+		start := time.Now()
+		require.NoError(t, scheduler.Transfer(t.Context(), rpc.PriorityRewrite, length, sleepFor(time.Millisecond)))
+		require.InEpsilon(t, 1.1*hardDisk.getTransferTime(length).Seconds(), time.Since(start).Seconds(), 0.1)
+	})
+}
+
+func TestPredictionCoversTheQueueAStallAndASlowDisk(t *testing.T) {
+	runOnHardDisk(t, func(t *testing.T, scheduler *Scheduler) {
+		require.Equal(t, hardDisk.seekTime, scheduler.PredictLatency(imageBytes))
+		for index := range 3 {
+			go func() { _ = scheduler.ReadForeground(t.Context(), 0, sleepFor(time.Duration(index+1)*time.Second)) }()
+		}
+		synctest.Wait()
+		require.Equal(t, 4*hardDisk.seekTime, scheduler.PredictLatency(imageBytes))
+		require.False(t, scheduler.IsStalled())
+		time.Sleep(900 * time.Millisecond)
+		require.True(t, scheduler.IsStalled())
+		require.Equal(t, 900*time.Millisecond, scheduler.PredictLatency(imageBytes))
+		time.Sleep(3 * time.Second)
+		require.Greater(t, scheduler.PredictLatency(imageBytes), 10*hardDisk.seekTime)
+		time.Sleep(idleTimeout)
+		require.Zero(t, scheduler.PredictLatency(imageBytes), "a slow disk is tried again")
+	})
+}
+
+func TestCancelledTransferLeavesTheQueue(t *testing.T) {
+	runOnHardDisk(t, func(t *testing.T, scheduler *Scheduler) {
+		write := scheduler.BeginWrite()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		require.ErrorIs(t, scheduler.Transfer(ctx, rpc.PriorityScrub, 1, sleepFor(0)), context.DeadlineExceeded)
+		write.End()
+		require.NoError(t, scheduler.Transfer(t.Context(), rpc.PriorityScrub, 1, sleepFor(0)))
+	})
+}
+
+func BenchmarkForegroundRead(b *testing.B) {
+	scheduler := New(DefaultConfig(), func() float64 { return 0 })
+	for b.Loop() {
+		_ = scheduler.ReadForeground(b.Context(), imageBytes, func(int, int) error { return nil })
+	}
+}

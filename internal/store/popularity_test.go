@@ -1,0 +1,29 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/clock"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+func TestOnlyRepeatedRangesAreHot(t *testing.T) {
+	var counts popularity
+	for index := range 100_000 {
+		require.False(t, counts.recordRead(rpc.ReadRequest{Needle: cluster.NeedleKey{Sequence: cluster.Sequence(index / 64)}, Offset: index % 64, Length: 1}, 0))
+	}
+	viral := rpc.ReadRequest{Needle: cluster.NeedleKey{Volume: 1}, Length: 1}
+	for count := 1; count < 100; count++ {
+		require.Equal(t, count >= hotReadCount, counts.recordRead(viral, 0))
+	}
+	require.True(t, counts.recordRead(viral, clock.Instant(popularityWindow)))
+	require.False(t, counts.recordRead(viral, clock.Instant(3*popularityWindow)))
+}
+
+func TestCacheAdmissionFollowsDiskTimePerByte(t *testing.T) {
+	require.GreaterOrEqual(t, getAdmissionProbability(150_000), 1.0)
+	require.InDelta(t, 1.0/8, getAdmissionProbability(4_000_000), 0.05)
+}

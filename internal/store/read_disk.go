@@ -1,0 +1,67 @@
+package store
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/clock"
+	"github.com/mipic/haystore/internal/iosched"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+const typicalImageBytes = 150_000
+
+// errDiskOverloaded is preallocated, so that refusing a read is cheap.
+var errDiskOverloaded = rpc.Errorf(rpc.CodeOverloaded, "disk has reached max_pending_reads or max_pending_read_bytes")
+
+// errDiskStalled is a fault and not a refusal, so that failing over from it needs no budget.
+var errDiskStalled = rpc.Errorf(rpc.CodeOverloaded, "disk has stalled")
+
+// getAdmissionProbability returns the disk time that a cached byte of a read saves, relative to a byte of an image.
+func getAdmissionProbability(length int) float64 {
+	return (1 + iosched.SeekEquivalentBytes/float64(length)) / (1 + iosched.SeekEquivalentBytes/float64(typicalImageBytes))
+}
+
+func (c *Copy) readFromDisk(ctx context.Context, request rpc.ReadRequest) (buffer.Ref, error) {
+	offset, err := c.LocateRange(request.Needle.Sequence, request.Offset, request.Length)
+	if err != nil {
+		return buffer.Ref{}, err
+	}
+	data, err := c.readThroughQueue(ctx, offset, request.Length, request.MaxWait)
+	if err == nil {
+		c.Disk.store.metrics.diskReads.Inc()
+		c.Disk.store.metrics.cacheMisses.Inc()
+	}
+	return data, err
+}
+
+// ReadForeground is ReadRange for a client's degraded read, within the disk's limits. It checks no lease.
+func (c *Copy) ReadForeground(ctx context.Context, offset int64, length int, maxWait time.Duration) (buffer.Ref, error) {
+	data, err := c.readThroughQueue(ctx, offset, length, maxWait)
+	c.Disk.RecordError(err)
+	return data, addErrorCode(err)
+}
+
+// readThroughQueue reads a range of the record area, or refuses if too many reads are waiting or it would come too late.
+func (c *Copy) readThroughQueue(ctx context.Context, offset int64, length int, maxWait time.Duration) (buffer.Ref, error) {
+	d := c.Disk
+	if !d.pendingReads.TryAcquire(1) {
+		return buffer.Ref{}, errDiskOverloaded
+	}
+	defer d.pendingReads.Release(1)
+	if !d.pendingReadBytes.TryAcquire(length) {
+		return buffer.Ref{}, errDiskOverloaded
+	}
+	defer d.pendingReadBytes.Release(length)
+	if latency := d.Scheduler.PredictLatency(length); maxWait > 0 && latency > maxWait {
+		if d.Scheduler.IsStalled() {
+			return buffer.Ref{}, errDiskStalled
+		}
+		return buffer.Ref{}, rpc.BusyError(latency)
+	}
+	defer d.health.endOperation(d.health.beginOperation(clock.Now()))
+	bypassesCache := length > iosched.MaxImageBytes && rand.Float64() > getAdmissionProbability(length)
+	return c.ReadRangePaced(ctx, offset, length, d.Scheduler.ReadForeground, bypassesCache)
+}

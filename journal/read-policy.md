@@ -1,0 +1,41 @@
+# One cost per source
+
+## Problem
+
+The reader had eight ranks, five cases of hedge delay, four wait limits and two tests for congestion, in 35 constants. All
+rested on the gateway's own history of each store, which is nearly empty with 1,500 stores. A hedge's delay followed the cached reads,
+so a cold read among them was decoded in vain, at 3.5 disk reads each.
+
+## Design
+
+Each source has one cost: the latency that a read accepts in order to avoid it. Three decisions follow from it.
+
+| decision | rule |
+|---|---|
+| order | cheapest first |
+| limit | a call may take as long as the next source costs. A store that predicts more refuses, states its prediction, and returns to the plan at that cost |
+| hedge | the next source is called after the 95th percentile plus twice its cost, and may take half of the time that has passed |
+
+So a second replica is asked after 10 ms, but accepts only if it has the needle in memory or on flash. A hard disk refuses, and is
+asked again at 36 ms. A decode waits for 110 ms.
+
+Any call that a working holder makes optional is paid from one budget, in which a degraded read counts four times and a clip by its
+size. That replaces both tests for congestion and the overload flag. Only a fault is free: a failed transport, the detector's status,
+a stalled disk, or silence for 500 ms plus four times the hedge delay.
+
+Stores count the reads of each range and mark hot needles in their replies. The gateway's own popularity filter is gone.
+
+## Collapses of the journal, now tests in `gateway/reader`
+
+| entry | test |
+|---|---|
+| [stall-collapse](stall-collapse.md), [hard-disk-reads](hard-disk-reads.md) | `TestLoadMovesOnlyABudgetOfReadsToDegradedPaths`, `TestSustainedLoadIsNotTakenForAStall` |
+| [read-steering](read-steering.md) | `TestPausedHolderDelaysNoReadMuchWithoutHistory`, `TestFaultyHolderIsBypassedBeyondTheBudget` |
+
+## Wrong guesses
+
+- A holder whose queue exceeded every limit left the plan, and so made decoding free, exactly when all disks were overloaded. An existing
+  test caught it. Such a refusal now keeps the degraded paths optional.
+- That made a hung disk look overloaded, and would have limited its failover to the budget. The store tells the two apart: an overloaded disk
+  still completes requests.
+- Any error reply marked its node as failed. With twelve disks per node, one bad disk would have sent the reads of the other eleven to decoders.
