@@ -22,25 +22,24 @@ type call struct {
 	client   *Client
 	holders  []string // in the nearest site
 	usedURLs []string
+	isWrite  bool
 	// notBefore is when each site may be tried again, as its Retry-After demands.
 	notBefore    [siteCount]time.Time
 	failureCount int
 }
 
-func (c *Client) newCall(holders []string) *call { return &call{client: c, holders: holders} }
-
-// pickGateway prefers the nearest site for two requests and then alternates, so that a dark site with many gateways
-// does not use up the attempts. It takes the other site if only that one is healthy, or may be tried sooner.
+// pickGateway prefers one site for two requests and then alternates, so that a dark site with many gateways does not
+// use up the attempts. It takes the other site if only that one is healthy, or may be tried sooner.
 func (c *call) pickGateway() gateway {
 	gateways := c.client.gateways
+	preferred, isPreferredHealthy := gateways.pickInSite(nearestSite, c.isWrite, c.holders, c.usedURLs)
 	if len(gateways.urls[fallbackSite]) == 0 {
-		picked, _ := gateways.pickInSite(nearestSite, c.holders, c.usedURLs)
-		return c.markUsed(picked)
+		return c.markUsed(preferred)
 	}
-	preferred, isPreferredHealthy := gateways.pickInSite(nearestSite, c.holders, c.usedURLs)
-	other, isOtherHealthy := gateways.pickInSite(fallbackSite, nil, c.usedURLs)
-	if count := len(c.usedURLs); count > 0 && count%2 == 0 {
-		preferred, isPreferredHealthy, other, isOtherHealthy = other, isOtherHealthy, preferred, isPreferredHealthy
+	other, isOtherHealthy := gateways.pickInSite(fallbackSite, c.isWrite, nil, c.usedURLs)
+	share, count := c.client.getNearestShare(), len(c.usedURLs)
+	if rand.Float64() >= share || count > 0 && count%2 == 0 {
+		preferred, isPreferredHealthy, other, isOtherHealthy = other, isOtherHealthy, preferred, isPreferredHealthy && share > 0
 	}
 	if isOtherHealthy && (!isPreferredHealthy || c.getDelay(other) < c.getDelay(preferred)) {
 		return c.markUsed(other)
@@ -61,13 +60,20 @@ func (c *call) getDelay(gateway gateway) time.Duration {
 // recordOutcome notes what a request revealed about its gateway, and returns err.
 func (c *call) recordOutcome(gateway gateway, err error) error {
 	status, isStatus := errors.AsType[*StatusError](err)
-	switch {
-	case err == nil:
-		c.client.gateways.recordSuccess(gateway.url)
-	case isStatus && status.RetryAfter > 0:
+	if isStatus && status.RetryAfter > 0 {
 		c.notBefore[gateway.site] = time.Now().Add(status.RetryAfter)
-	case isRetryable(err) && !errors.Is(err, context.Canceled):
-		c.client.gateways.recordFailure(gateway.url)
+	}
+	switch {
+	case errors.Is(err, context.Canceled):
+	case err == nil || isStatus && !isRetryable(err):
+		if c.client.gateways.recordSuccess(gateway); gateway.site == nearestSite {
+			c.client.nearest.recordSuccess()
+		}
+	case isRetryable(err):
+		// Both sites refuse writes while the link is down.
+		if c.client.gateways.recordFailure(gateway); gateway.site == nearestSite && (!isStatus || !c.isWrite) {
+			c.client.nearest.recordUnanswered()
+		}
 	}
 	return err
 }

@@ -66,7 +66,8 @@ type Client struct {
 	http      *http.Client
 	gateways  *gatewaySet
 	locations *locations.Cache
-	hedges    hedgePolicy
+	hedges    hedge.Policy
+	nearest   siteHealth
 	// readsNeedToken is set once a configured gateway has refused an anonymous lookup. Until then no location hint gets the token.
 	readsNeedToken atomic.Bool
 }
@@ -86,7 +87,7 @@ func New(options Options) (*Client, error) {
 		options.Transport = NewTransport()
 	}
 	c := &Client{options: options, http: &http.Client{Transport: options.Transport, CheckRedirect: validation.CheckRedirect}, gateways: &gatewaySet{}}
-	c.hedges.budget = hedge.Budget{Percent: hedgePercent, Burst: hedgeBurst}
+	c.hedges = hedge.Policy{MinDelay: minHedgeDelay / 2, Percent: hedgePercent, Burst: hedgeBurst}
 	for site, urls := range [siteCount][]string{options.URLs, options.FallbackURLs} {
 		for _, text := range urls {
 			parsed, err := validation.ParseServerURL(text)
@@ -122,7 +123,7 @@ func (c *Client) Delete(ctx context.Context, id ID) error {
 	if _, err := id.decode(); err != nil {
 		return err
 	}
-	call := c.newCall(nil)
+	call := &call{client: c, isWrite: true}
 	return call.retry(ctx, func(gateway gateway) error {
 		response, err := c.sendRequest(ctx, gateway, request{method: http.MethodDelete, path: id.getPath()})
 		if err == nil {
@@ -138,7 +139,7 @@ func (c *Client) Delete(ctx context.Context, id ID) error {
 func (c *Client) lookUpLocations(id string) (locations.Response, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 	defer cancel()
-	gateway, _ := c.gateways.pickInSite(nearestSite, nil, nil)
+	gateway, _ := c.gateways.pickInSite(nearestSite, false, nil, nil)
 	var response locations.Response
 	lookup := request{method: http.MethodGet, path: ID(id).getPath() + "/locations", isAnonymous: !c.readsNeedToken.Load()}
 	err := c.fetchJSON(ctx, gateway, lookup, &response)

@@ -29,6 +29,8 @@ var (
 	ErrInvalidRange = errors.New("invalid range")
 )
 
+var errForeignNotFound = errors.New("is it the base URL of a haystore gateway?")
+
 var errorsByStatus = map[int]error{
 	http.StatusNotFound:                     ErrNotFound,
 	http.StatusUnauthorized:                 ErrUnauthorized,
@@ -68,7 +70,7 @@ func readFailure(gateway gateway, method string, response *http.Response) error 
 	case gateway.isHint && !isRetryable(err):
 		return errors.New("location hint " + err.Error())
 	case err.StatusCode == http.StatusNotFound && !isGatewayNotFound:
-		return errors.New(err.Error() + "; is it the base URL of a haystore gateway?")
+		return fmt.Errorf("%s; %w", err.Error(), errForeignNotFound)
 	}
 	return err
 }

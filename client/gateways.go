@@ -23,12 +23,14 @@ type gateway struct {
 	site int
 	// isHint marks a URL that comes from a location lookup, and not from the options.
 	isHint bool
+	// isForWrites marks a pick for an upload or a delete. A gateway that refuses those may still serve reads.
+	isForWrites bool
 }
 
 // gatewaySet holds the configured gateways, and which gateways or holders have failed lately.
 type gatewaySet struct {
 	urls [siteCount][]string
-	// failures maps a URL to its failure, until it answers again.
+	// failures maps a gateway to its failure, until it answers again.
 	failures sync.Map
 }
 
@@ -37,33 +39,33 @@ type failure struct {
 	avoidance  time.Duration
 }
 
-func (s *gatewaySet) getFailure(url string) failure {
-	value, _ := s.failures.Load(url)
+func (s *gatewaySet) getFailure(picked gateway) failure {
+	value, _ := s.failures.Load(picked)
 	found, _ := value.(failure)
 	return found
 }
 
-// recordFailure avoids url for a time that doubles with each failure after the previous time has passed.
-func (s *gatewaySet) recordFailure(url string) {
-	if previous, now := s.getFailure(url), time.Now(); now.After(previous.avoidUntil) {
+// recordFailure avoids a gateway for a time that doubles with each failure after the previous time has passed.
+func (s *gatewaySet) recordFailure(picked gateway) {
+	if previous, now := s.getFailure(picked), time.Now(); now.After(previous.avoidUntil) {
 		avoidance := min(max(2*previous.avoidance, minAvoidance), maxAvoidance)
-		s.failures.Store(url, failure{now.Add(avoidance), avoidance})
+		s.failures.Store(picked, failure{now.Add(avoidance), avoidance})
 	}
 }
 
-func (s *gatewaySet) recordSuccess(url string) { s.failures.Delete(url) }
+func (s *gatewaySet) recordSuccess(picked gateway) { s.failures.Delete(picked) }
 
 // pickInSite returns a random holder or else a random gateway, among those neither used nor avoided.
 // If there is none, isHealthy is false and the pick is an avoided gateway or, as the last choice, a used one.
-func (s *gatewaySet) pickInSite(site int, holders, usedURLs []string) (picked gateway, isHealthy bool) {
+func (s *gatewaySet) pickInSite(site int, isForWrites bool, holders, usedURLs []string) (picked gateway, isHealthy bool) {
 	now, configured := time.Now(), s.urls[site]
-	picked = gateway{url: configured[rand.IntN(len(configured))], site: site}
+	picked = gateway{url: configured[rand.IntN(len(configured))], site: site, isForWrites: isForWrites}
 	for listIndex, urls := range [][]string{holders, configured} {
 		first := rand.IntN(max(len(urls), 1))
 		for offset := range urls {
 			if url := urls[(first+offset)%len(urls)]; !slices.Contains(usedURLs, url) {
 				picked.url, picked.isHint = url, listIndex == 0 && !slices.Contains(configured, url)
-				if now.After(s.getFailure(url).avoidUntil) {
+				if now.After(s.getFailure(picked).avoidUntil) {
 					return picked, true
 				}
 			}

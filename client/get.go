@@ -64,7 +64,7 @@ func (c *Client) openReader(ctx context.Context, method string, id ID, offset, e
 	if !c.options.DisableDirectReads {
 		holders = c.locations.Get(decoded.Needle, string(id))
 	}
-	r := &Reader{Info: Info{ID: id, Size: decoded.Size}, ctx: ctx, call: c.newCall(holders), method: method, offset: offset, end: end}
+	r := &Reader{Info: Info{ID: id, Size: decoded.Size}, ctx: ctx, call: &call{client: c, holders: holders}, method: method, offset: offset, end: end}
 	if end-offset == r.Size {
 		r.checksum = newChecksum()
 	}

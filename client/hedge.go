@@ -3,51 +3,20 @@ package client
 import (
 	"context"
 	"net/http"
-	"sync"
 	"time"
-
-	"github.com/mipic/haystore/internal/hedge"
 )
 
 const (
-	initialHedgeDelay = 50 * time.Millisecond
-	minHedgeDelay     = 10 * time.Millisecond
-	maxHedgeCount     = 2
+	// minHedgeDelay exceeds a read from an idle hard disk, which a hedge would only repeat.
+	minHedgeDelay = 30 * time.Millisecond
+	maxHedgeCount = 2
 	// Hedges add at most hedgePercent to the reads, after a burst of hedgeBurst.
-	hedgePercent  = 5
-	hedgeBurst    = 20
-	latencyWindow = 16
+	hedgePercent = 5
+	hedgeBurst   = 20
 )
 
-// hedgePolicy decides when a read is overdue, and whether a second request is affordable.
-type hedgePolicy struct {
-	mutex sync.Mutex
-	// latency is the time to a response header.
-	latency hedge.Estimator
-	budget  hedge.Budget
-}
-
-func (p *hedgePolicy) getDelay() time.Duration {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.latency.SampleCount == 0 {
-		return initialHedgeDelay
-	}
-	return max(p.latency.Mean+4*p.latency.Deviation, 2*p.latency.Mean, minHedgeDelay)
-}
-
-func (p *hedgePolicy) recordRead(latency time.Duration) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.latency.RecordLatency(latency, latencyWindow)
-	p.budget.RecordRequest()
-}
-
-func (p *hedgePolicy) takeHedge() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.budget.TakeHedge()
-}
+// getHedgeDelay leaves the first half of the delay to the gateway's own hedge.
+func (c *Client) getHedgeDelay() time.Duration { return 2 * c.hedges.GetDelay() }
 
 // readAttempt is one request of a hedged read.
 type readAttempt struct {
@@ -84,16 +53,24 @@ func (c *call) sendHedged(ctx context.Context, first gateway, send func(context.
 	}
 
 	startAttempt(first)
-	delay, hedgeCount := policy.getDelay(), 0
+	delay, hedgeCount := c.client.getHedgeDelay(), 0
 	for {
 		var overdue <-chan time.Time
-		if hedgeCount < maxHedgeCount && !c.client.options.DisableHedging {
+		if !c.client.options.DisableHedging {
 			overdue = time.After(delay)
 		}
 		select {
 		case <-overdue:
-			delay *= 2
-			if policy.takeHedge() {
+			waitsForNearestSite := true
+			for attempt := range pending {
+				waitsForNearestSite = waitsForNearestSite && attempt.gateway.site == nearestSite
+			}
+			if waitsForNearestSite {
+				c.client.nearest.recordUnanswered()
+			}
+			// Leaving a site that is down is failover, which needs no budget.
+			isFailover := waitsForNearestSite && c.client.getNearestShare() == 0
+			if isFailover || hedgeCount < maxHedgeCount && policy.TakeTokens(1) {
 				hedgeCount++
 				if gateway := c.pickGateway(); c.getDelay(gateway) == 0 {
 					startAttempt(gateway)
@@ -102,7 +79,7 @@ func (c *call) sendHedged(ctx context.Context, first gateway, send func(context.
 		case attempt := <-finished:
 			delete(pending, attempt)
 			if c.recordOutcome(attempt.gateway, attempt.err) == nil {
-				policy.recordRead(time.Since(attempt.start))
+				policy.RecordLatency(time.Since(attempt.start))
 				c.avoidOvertaken(pending, attempt)
 				return attempt
 			}
@@ -119,7 +96,7 @@ func (c *call) sendHedged(ctx context.Context, first gateway, send func(context.
 func (c *call) avoidOvertaken(losers map[*readAttempt]bool, winner *readAttempt) {
 	for loser := range losers {
 		if loser.start.Before(winner.start) && loser.gateway != winner.gateway {
-			c.client.gateways.recordFailure(loser.gateway.url)
+			c.client.gateways.recordFailure(loser.gateway)
 		}
 	}
 }

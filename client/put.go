@@ -33,7 +33,7 @@ func (c *Client) Put(ctx context.Context, body io.Reader, contentType string) (I
 		return Info{}, fmt.Errorf("read upload body: %w", err)
 	}
 	info := Info{ContentType: cmp.Or(contentType, "application/octet-stream")}
-	call := c.newCall(nil)
+	call := &call{client: c, isWrite: true}
 	err = call.retry(ctx, func(gateway gateway) error {
 		content := source.openAttempt()
 		err := call.recordOutcome(gateway, c.sendUpload(ctx, gateway, content, &info))

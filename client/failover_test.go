@@ -1,0 +1,110 @@
+package client_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/client"
+	"github.com/mipic/haystore/internal/fakegateway"
+)
+
+const screenSize = 20
+
+// virtualFleet answers for the hosts a-N and b-N in virtual time.
+type virtualFleet struct {
+	// Hosts with darkPrefix never answer, and those with refusingPrefix answer 503.
+	darkPrefix, refusingPrefix atomic.Value
+	nearestCount, refusedCount atomic.Int64
+}
+
+func (f *virtualFleet) RoundTrip(r *http.Request) (*http.Response, error) {
+	hasPrefix := func(prefix *atomic.Value) bool {
+		return prefix.Load() != nil && strings.HasPrefix(r.Host, prefix.Load().(string))
+	}
+	if hasPrefix(&f.darkPrefix) {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	}
+	time.Sleep(5 * time.Millisecond)
+	response := &http.Response{StatusCode: http.StatusOK, Header: http.Header{}, Body: http.NoBody}
+	switch isRead := !strings.HasSuffix(r.URL.Path, "/readyz"); {
+	case hasPrefix(&f.refusingPrefix):
+		response.StatusCode, response.Header["Retry-After"] = http.StatusServiceUnavailable, []string{"1"}
+		if isRead {
+			f.refusedCount.Add(1)
+		}
+	case isRead && r.Host[0] == 'a':
+		f.nearestCount.Add(1)
+	}
+	return response, nil
+}
+
+// runOnFleet gives test a function that loads a screen every 100 ms for a duration, and returns the longest wait.
+func runOnFleet(t *testing.T, gatewayCount int, test func(t *testing.T, fleet *virtualFleet, loadScreens func(time.Duration) time.Duration)) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // probes have to end within the test
+		fleet := &virtualFleet{}
+		options := client.Options{Transport: fleet, DisableDirectReads: true}
+		for index := range gatewayCount {
+			options.URLs = append(options.URLs, fmt.Sprint("http://a-", index))
+			options.FallbackURLs = append(options.FallbackURLs, fmt.Sprint("http://b-", index))
+		}
+		store, err := client.New(options)
+		require.NoError(t, err)
+		test(t, fleet, func(duration time.Duration) (longest time.Duration) {
+			for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+				var reads sync.WaitGroup
+				start := time.Now()
+				for range screenSize {
+					reads.Go(func() {
+						_, err := store.Head(t.Context(), client.ID(fakegateway.FormatID(0, nil)))
+						assert.NoError(t, err)
+					})
+				}
+				reads.Wait()
+				longest = max(longest, time.Since(start))
+			}
+			return longest
+		})
+	})
+}
+
+func TestDarkSiteIsLeftAtOnceAndRejoinedGradually(t *testing.T) {
+	for _, gatewayCount := range []int{1, 1500} {
+		runOnFleet(t, gatewayCount, func(t *testing.T, fleet *virtualFleet, loadScreens func(time.Duration) time.Duration) {
+			normal := loadScreens(time.Second)
+			fleet.darkPrefix.Store("a")
+			require.Less(t, loadScreens(time.Second), 500*time.Millisecond)
+			require.Equal(t, normal, loadScreens(time.Minute))
+
+			fleet.darkPrefix.Store("none")
+			var counts []int64
+			for range 4 {
+				fleet.nearestCount.Store(0)
+				require.Equal(t, normal, loadScreens(7*time.Second))
+				counts = append(counts, fleet.nearestCount.Load())
+			}
+			require.IsIncreasing(t, counts)
+			require.Less(t, counts[0], counts[3]/4)
+		})
+	}
+}
+
+func TestRefusingGatewaysAreAvoided(t *testing.T) {
+	for _, prefix := range []string{"a-0", "a"} {
+		runOnFleet(t, 4, func(t *testing.T, fleet *virtualFleet, loadScreens func(time.Duration) time.Duration) {
+			fleet.refusingPrefix.Store(prefix)
+			require.Less(t, loadScreens(time.Minute), 100*time.Millisecond)
+			require.Less(t, fleet.refusedCount.Load(), int64(100), "of 11,000 reads")
+		})
+	}
+}

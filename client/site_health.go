@@ -1,0 +1,83 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	// The nearest site is down once minUnansweredCount requests have failed or are overdue, and none has succeeded
+	// for siteTimeout plus the hedge delay.
+	minUnansweredCount = 3
+	siteTimeout        = 300 * time.Millisecond
+	probeInterval      = 250 * time.Millisecond
+	// rampDuration is the time over which calls return to a site that has recovered, whose caches are cold.
+	rampDuration = 20 * time.Second
+)
+
+// siteHealth learns that the whole nearest site is down, which trying its gateways one by one would take minutes to show.
+type siteHealth struct {
+	mutex sync.Mutex
+	// unansweredCount requests have failed or been overdue since unansweredSince, which follows the last success.
+	unansweredCount       int
+	unansweredSince       time.Time
+	isDown                bool
+	probedAt, recoveredAt time.Time
+}
+
+func (h *siteHealth) recordSuccess() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.unansweredCount = 0; h.isDown {
+		h.isDown, h.recoveredAt = false, time.Now()
+	}
+}
+
+func (h *siteHealth) recordUnanswered() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.unansweredCount++; h.unansweredCount == 1 {
+		h.unansweredSince = time.Now()
+	}
+}
+
+// getShare returns the share of calls that the site should get, and whether it is time to probe it.
+func (h *siteHealth) getShare(hedgeDelay time.Duration) (share float64, needsProbe bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.isDown = h.isDown || h.unansweredCount >= minUnansweredCount && time.Since(h.unansweredSince) >= siteTimeout+hedgeDelay; !h.isDown {
+		return min(1, float64(max(time.Since(h.recoveredAt), 1))/float64(rampDuration)), false
+	}
+	if needsProbe = time.Since(h.probedAt) >= probeInterval; needsProbe {
+		h.probedAt = time.Now()
+	}
+	return 0, needsProbe
+}
+
+// getNearestShare returns the share of calls that start in the nearest site. While that is 0, it probes the site in
+// the background, so that no call pays for finding out.
+func (c *Client) getNearestShare() float64 {
+	if len(c.gateways.urls[fallbackSite]) == 0 {
+		return 1
+	}
+	share, needsProbe := c.nearest.getShare(c.getHedgeDelay())
+	if needsProbe {
+		go c.probeNearestSite()
+	}
+	return share
+}
+
+func (c *Client) probeNearestSite() {
+	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
+	defer cancel()
+	gateway, _ := c.gateways.pickInSite(nearestSite, false, nil, nil)
+	if response, err := c.sendRequest(ctx, gateway, request{method: http.MethodGet, path: "/readyz", isAnonymous: true}); err == nil {
+		response.Body.Close()
+		c.nearest.recordSuccess()
+	} else if errors.Is(err, errForeignNotFound) || errors.Is(err, ErrUnauthorized) { // a balancer that hides the path
+		c.nearest.recordSuccess()
+	}
+}
