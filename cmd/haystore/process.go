@@ -71,11 +71,8 @@ func bindSettings(command *cobra.Command, settings config.Settings, run func(con
 	sources.RegisterFlags(flags, settings)
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		options := &slog.HandlerOptions{Level: logLevel}
-		logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), options))
-		if logJSON {
-			logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), options))
-		}
+		logger, flush := openServerLog(command.ErrOrStderr(), logLevel, logJSON)
+		defer flush()
 		sources.Environment = os.Environ()
 		for _, name := range config.FindUnknownVariables(settings, sources.Environment) {
 			if !slices.Contains(clientVariables, name) {
