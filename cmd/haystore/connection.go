@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -19,6 +20,7 @@ type connectionFlags struct {
 	urls, fallbackURLs []string
 	token              string
 	clusterPath, site  string
+	authorityPath      string
 }
 
 // register adds the flags to command and its subcommands.
@@ -28,12 +30,16 @@ func (f *connectionFlags) register(command *cobra.Command) {
 	flags.StringSliceVar(&f.fallbackURLs, "fallback-url", nil, "gateway `URLs` of the other site")
 	flags.StringVar(&f.token, "token", "", "bearer token ($HAYSTORE_TOKEN)")
 	flags.StringVar(&f.clusterPath, "cluster", "", "`path` of a cluster.json, instead of --url and --token ($HAYSTORE_CLUSTER)")
+	flags.StringVar(&f.authorityPath, "ca-file", "", "PEM `file` of a private certificate authority to trust ($HAYSTORE_CA_FILE)")
 	flags.StringVar(&f.site, "site", "", "with --cluster: the nearest site (default: the first)")
 }
 
 // loadCluster returns the cluster that the flags describe. The nearest site is first and has at least one node.
 // With --url, nodes have only a URL and a name (its host). An explicit token replaces both tokens.
 func (f *connectionFlags) loadCluster() (cluster *clusterfile.Cluster, err error) {
+	if err := trustAuthority(cmp.Or(f.authorityPath, os.Getenv("HAYSTORE_CA_FILE"))); err != nil {
+		return nil, fmt.Errorf("--ca-file: %w", err)
+	}
 	urls, clusterPath := f.urls, f.clusterPath
 	if len(urls) == 0 && clusterPath == "" {
 		urls = strings.FieldsFunc(os.Getenv("HAYSTORE_URL"), func(r rune) bool { return r == ',' })
@@ -55,6 +61,21 @@ func (f *connectionFlags) loadCluster() (cluster *clusterfile.Cluster, err error
 		cluster.Token, cluster.AdminToken = token, token
 	}
 	return cluster, err
+}
+
+// trustAuthority applies to every HTTP client of the process. crypto/x509 reads the variable at its first handshake.
+func trustAuthority(path string) error {
+	if path == "" {
+		return nil
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if !x509.NewCertPool().AppendCertsFromPEM(content) {
+		return fmt.Errorf("%s has no PEM certificate", path)
+	}
+	return os.Setenv("SSL_CERT_FILE", path)
 }
 
 func loadClusterFile(path, nearestSite string) (*clusterfile.Cluster, error) {

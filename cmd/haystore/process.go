@@ -18,7 +18,7 @@ Settings come from the TOML file, then from HAYSTORE_* variables, then from flag
 docs/configuration.md explains each one.`
 
 // clientVariables are set in an operator's shell, which also runs bootstrap, backup and restore.
-var clientVariables = []string{"HAYSTORE_URL", "HAYSTORE_TOKEN", "HAYSTORE_CLUSTER"}
+var clientVariables = []string{"HAYSTORE_URL", "HAYSTORE_TOKEN", "HAYSTORE_CLUSTER", "HAYSTORE_CA_FILE"}
 
 func newNodeCommand() *cobra.Command {
 	settings := node.DefaultConfig()

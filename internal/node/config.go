@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -61,6 +60,8 @@ type Config struct {
 	ProcessConfig
 	// URL is the gateway's public base URL. It defaults to HTTPListen, with the host name in place of a wildcard.
 	URL string `toml:"url"`
+	// AdminListen, if set, takes metrics, administration and the status page off HTTPListen.
+	AdminListen string `toml:"admin_listen"`
 	// Machine defaults to the host name. Copies of a volume never share one.
 	Machine string `toml:"machine"`
 	Rack    string `toml:"rack"`
@@ -116,6 +117,9 @@ func (c Config) Validate() error {
 	if _, err := validation.ParseServerURL(c.URL); err != nil && c.URL != "" {
 		errs = append(errs, fmt.Errorf("url: %w", err))
 	}
+	if c.AdminListen != "" {
+		errs = append(errs, validation.CheckListenAddress("admin_listen", c.AdminListen))
+	}
 	if !c.EnableGateway && !c.EnableStore {
 		errs = append(errs, errors.New("enable_gateway and enable_store are both false"))
 	}
@@ -125,7 +129,12 @@ func (c Config) Validate() error {
 // Validate reports every setting that is out of range.
 func (c DirectoryConfig) Validate() error {
 	errs := []error{c.validateCommon(), validation.AddSection("directory", c.Directory.Validate())}
-	if address := c.getRPCAddress(); !slices.Contains(c.DirectoryMembers, address) {
+	if errs[0] != nil {
+		return errors.Join(errs...)
+	}
+	if address, err := c.findRPCAddress(); err != nil {
+		errs = append(errs, err)
+	} else if !slices.Contains(c.DirectoryMembers, address) {
 		errs = append(errs, fmt.Errorf("rpc_address %q is not one of directory_members %q", address, c.DirectoryMembers))
 	}
 	return errors.Join(errs...)
@@ -152,7 +161,7 @@ func (c ProcessConfig) validateCommon() error {
 		validation.CheckAddresses("directory_members", c.DirectoryMembers),
 		validation.CheckAddresses("peer_directory_members", c.PeerDirectoryMembers),
 	}
-	if c.RPCAddress != "" {
+	if c.RPCAddress != "" && c.RPCAddress != AutomaticAddress {
 		errs = append(errs, validation.CheckAddress("rpc_address", c.RPCAddress))
 	}
 	if c.LinkProxy != "" {
@@ -175,21 +184,9 @@ func validateLabel(key, value string) error {
 	return nil
 }
 
-func (c ProcessConfig) getRPCAddress() string {
-	return cmp.Or(c.RPCAddress, replaceWildcardHost(c.RPCListen))
-}
-
 func (c Config) getDiskPaths() []string {
 	if len(c.Disks) == 0 {
 		return []string{filepath.Join(c.DataDirectory, defaultDiskName)}
 	}
 	return c.Disks
-}
-
-func replaceWildcardHost(listenAddress string) string {
-	host, port, _ := net.SplitHostPort(listenAddress)
-	if host == "" || net.ParseIP(host).IsUnspecified() {
-		host = getHostName()
-	}
-	return net.JoinHostPort(host, port)
 }

@@ -26,7 +26,9 @@ func RunDirectory(ctx context.Context, config DirectoryConfig, logger *slog.Logg
 			return fmt.Errorf("open directory: %w", err)
 		}
 		member.RegisterHandlers(p.server)
-		serveHTTP := func(ctx context.Context) error { return p.serveOperatorHTTP(ctx, p.newOperatorMux(member.IsReady)) }
+		serveHTTP := func(ctx context.Context) error {
+			return p.serveOperatorHTTP(ctx, p.httpListener, p.newOperatorMux(member.IsReady))
+		}
 		p.logger.Info("directory member started", "site", p.endpoint.Site, "http", p.httpListener.Addr(), "rpc", p.endpoint.Address)
 		// The member stops first, because a leader needs the RPC server to hand over its leadership.
 		err = runStages(ctx, stage{member.Run}, append(p.listCommonTasks(), serveHTTP))

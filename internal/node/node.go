@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"path/filepath"
 
@@ -70,16 +71,20 @@ func runNode(ctx context.Context, config Config, logger *slog.Logger) error {
 		defer n.store.Close()
 	}
 	operatorMux := p.newOperatorMux(n.isStoreReady)
+	publicHandler, serveAdmin, err := n.splitAdminListener(operatorMux)
+	if err != nil {
+		return err
+	}
 	adminOptions := admin.Options{NodeName: config.Name, Directory: p.directory, PeerDirectory: p.peerDirectory, Tokens: p.secrets.tokens, Logger: p.logger}
 	if config.EnableGateway {
-		if err := n.openGateway(operatorMux); err != nil {
+		if err := n.openGateway(publicHandler); err != nil {
 			return err
 		}
 		adminOptions.CheckLink = n.gateway.CheckLink
 	}
 	admin.RegisterHandlers(operatorMux, adminOptions)
 	p.logger.Info("node started", "site", p.endpoint.Site, "http", p.httpListener.Addr(), "rpc", p.endpoint.Address)
-	return runStages(ctx, n.listStages(operatorMux)...)
+	return runStages(ctx, append(n.listStages(publicHandler), serveAdmin)...)
 }
 
 // getPublicURL also refuses to expose tokens in the clear unless the settings ask for it.
@@ -87,11 +92,15 @@ func (n *node) getPublicURL() (string, error) {
 	scheme := "https://"
 	if !n.config.Gateway.UsesTLS() {
 		scheme = "http://"
-		if !n.allowsPlainTokens {
+		if !n.allowsPlainTokens(n.httpListener) {
 			return "", fmt.Errorf("http_listen %q is not a loopback address: set gateway.tls_certificate_file, or security.allow_plain_http = true", n.config.HTTPListen)
 		}
 	}
-	return cmp.Or(n.config.URL, scheme+replaceWildcardHost(n.config.HTTPListen)), nil
+	host := getHostName()
+	if n.config.RPCAddress == AutomaticAddress {
+		host, _, _ = net.SplitHostPort(n.endpoint.Address)
+	}
+	return cmp.Or(n.config.URL, scheme+replaceWildcardHost(n.config.HTTPListen, host)), nil
 }
 
 func (n *node) isStoreReady() bool { return n.store == nil || n.store.IsReady() }
@@ -143,7 +152,7 @@ func (n *node) openGateway(fallback http.Handler) (err error) {
 // listStages orders the shutdown: finish the clients' requests, seal the open volumes, stop serving peers, and
 // stop the store last.
 func (n *node) listStages(operatorHandler http.Handler) []stage {
-	serveHTTP := stage{func(ctx context.Context) error { return n.serveWithoutGateway(ctx, operatorHandler) }}
+	serveHTTP := stage{func(ctx context.Context) error { return n.serveWithoutGateway(ctx, n.httpListener, operatorHandler) }}
 	var runGateway, runStore stage
 	if n.gateway != nil {
 		serveHTTP = stage{func(ctx context.Context) error { return n.gateway.Serve(ctx, n.httpListener) }}

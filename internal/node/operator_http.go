@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"slices"
@@ -12,25 +13,51 @@ import (
 	"github.com/mipic/haystore/internal/gateway/httpserver"
 )
 
-// tokenlessPaths are served on any listener.
-var tokenlessPaths = []string{"/healthz", "/readyz", "/startupz", "/metrics"}
+// healthPaths are served on every listener.
+var healthPaths = []string{"/healthz", "/readyz", "/startupz"}
 
-// serveWithoutGateway serves a store-only node's operator endpoints, with HTTPS if the gateway's certificate is set.
-func (n *node) serveWithoutGateway(ctx context.Context, handler http.Handler) error {
+func (p *process) allowsPlainTokens(listener net.Listener) bool {
+	return p.secrets.config.AllowPlainHTTP || listener.Addr().(*net.TCPAddr).IP.IsLoopback()
+}
+
+// splitAdminListener binds admin_listen, if it is set. It returns what remains for http_listen, and the stage that serves the rest.
+func (n *node) splitAdminListener(operatorHandler http.Handler) (public http.Handler, serveAdmin stage, err error) {
+	if n.config.AdminListen == "" {
+		return operatorHandler, nil, nil
+	}
+	listener, err := net.Listen("tcp", n.config.AdminListen)
+	if err != nil {
+		return nil, nil, fmt.Errorf("admin_listen: %w", err)
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/", serveUnknownPath)
+	for _, path := range healthPaths {
+		mux.Handle(path, operatorHandler)
+	}
+	return mux, stage{func(ctx context.Context) error { return n.serveWithoutGateway(ctx, listener, operatorHandler) }}, nil
+}
+
+// serveUnknownPath has its own code, so that a client with a wrong base URL does not take an object for deleted.
+func serveUnknownPath(w http.ResponseWriter, _ *http.Request) {
+	auth.WriteError(w, http.StatusNotFound, "unknown_path", "no such endpoint")
+}
+
+// serveWithoutGateway serves a node's operator endpoints, with HTTPS if the gateway's certificate is set.
+func (n *node) serveWithoutGateway(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	if !n.config.Gateway.UsesTLS() {
-		return n.serveOperatorHTTP(ctx, handler)
+		return n.serveOperatorHTTP(ctx, listener, handler)
 	}
 	tlsConfig, err := httpserver.NewTLSConfig(n.config.Gateway.TLSCertificateFile, n.config.Gateway.TLSKeyFile, n.logger)
 	if err != nil {
 		return err
 	}
-	return serveHTTP(ctx, tls.NewListener(n.httpListener, tlsConfig), handler)
+	return serveHTTP(ctx, tls.NewListener(listener, tlsConfig), handler)
 }
 
-// serveOperatorHTTP serves handler without TLS. Where tokens would cross the network, it serves only tokenlessPaths.
-func (p *process) serveOperatorHTTP(ctx context.Context, handler http.Handler) error {
-	return serveHTTP(ctx, p.httpListener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if p.allowsPlainTokens || slices.Contains(tokenlessPaths, r.URL.Path) {
+// serveOperatorHTTP serves handler without TLS. Where tokens would cross the network, it serves only healthPaths and the metrics.
+func (p *process) serveOperatorHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	return serveHTTP(ctx, listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if p.allowsPlainTokens(listener) || r.URL.Path == "/metrics" || slices.Contains(healthPaths, r.URL.Path) {
 			handler.ServeHTTP(w, r)
 			return
 		}

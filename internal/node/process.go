@@ -33,13 +33,15 @@ type process struct {
 	peerDirectory *rpc.DirectoryClient
 	rpcListener   net.Listener
 	httpListener  net.Listener
-	// allowsPlainTokens reports whether httpListener may take tokens without TLS.
-	allowsPlainTokens bool
 }
 
 // openProcess loads the secrets and binds the ports, so that a wrong setting fails before any data is touched.
 func openProcess(config ProcessConfig, role identity.Role, logger *slog.Logger) (*process, error) {
 	secrets, err := loadSecrets(config.Security, role)
+	if err != nil {
+		return nil, err
+	}
+	address, err := config.findRPCAddress()
 	if err != nil {
 		return nil, err
 	}
@@ -50,7 +52,7 @@ func openProcess(config ProcessConfig, role identity.Role, logger *slog.Logger) 
 		logger:        logger.With("name", config.Name),
 		secrets:       secrets,
 		registry:      prometheus.NewRegistry(),
-		endpoint:      cluster.Endpoint{Site: site, Address: config.getRPCAddress()},
+		endpoint:      cluster.Endpoint{Site: site, Address: address},
 		client:        client,
 		server:        rpc.NewServer(options, logger),
 		directory:     rpc.NewDirectoryClient(client, site, config.DirectoryMembers),
@@ -71,7 +73,6 @@ func openProcess(config ProcessConfig, role identity.Role, logger *slog.Logger) 
 	if p.httpListener, err = net.Listen("tcp", config.HTTPListen); err != nil {
 		return nil, errors.Join(fmt.Errorf("http_listen: %w", err), p.rpcListener.Close())
 	}
-	p.allowsPlainTokens = config.Security.AllowPlainHTTP || p.httpListener.Addr().(*net.TCPAddr).IP.IsLoopback()
 	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
 		p.close()
 		return nil, fmt.Errorf("data_dir: %w", err)
@@ -101,9 +102,7 @@ func (p *process) close() {
 // newOperatorMux serves the endpoints that every process has.
 func (p *process) newOperatorMux(isReady func() bool) *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
-		auth.WriteError(w, http.StatusNotFound, "not_found", "no such endpoint")
-	})
+	mux.HandleFunc("/", serveUnknownPath)
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if !isReady() {

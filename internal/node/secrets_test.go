@@ -46,9 +46,9 @@ func TestRemovedTokenIsRevokedWhateverElseIsWrong(t *testing.T) {
 func TestExposedPlainListenerServesOnlyTokenlessPaths(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	exposed := &process{httpListener: listener}
+	exposed := &process{secrets: &secrets{}}
 	go func() {
-		_ = exposed.serveOperatorHTTP(t.Context(), http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+		_ = exposed.serveOperatorHTTP(t.Context(), wildcardListener{listener}, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	}()
 	for path, expected := range map[string]int{"/metrics": 200, "/readyz": 200, "/v1/admin/status": 403, "/status": 403, "/debug/pprof/": 403} {
 		response, err := http.Get("http://" + listener.Addr().String() + path)
@@ -57,3 +57,8 @@ func TestExposedPlainListenerServesOnlyTokenlessPaths(t *testing.T) {
 		require.Equal(t, expected, response.StatusCode, path)
 	}
 }
+
+// wildcardListener is a loopback listener that reports the address 0.0.0.0.
+type wildcardListener struct{ net.Listener }
+
+func (wildcardListener) Addr() net.Addr { return &net.TCPAddr{IP: net.IPv4zero} }

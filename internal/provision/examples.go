@@ -10,7 +10,6 @@ import (
 	"strings"
 	"text/template"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/config"
 	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/node"
@@ -31,14 +30,14 @@ func (f fileSet) addExamples(target bundle, clusterID string, members [2][]strin
 	exampleName := fmt.Sprintf("%s-node-0", target.Site)
 	if target.Role == identity.Directory {
 		member := node.DefaultDirectoryConfig()
-		member.Directory.MemberNames = nameMembers(target.Site, members[target.Site])
-		settings, defaults, exampleName = &member, new(node.DefaultDirectoryConfig()), member.Directory.MemberNames[0]
+		member.Directory.MemberNames = nameMembers(members[target.Site])
+		settings, defaults, exampleName = &member, new(node.DefaultDirectoryConfig()), fmt.Sprintf("%s-directory-0", target.Site)
 	}
-	_, memberPort, _ := net.SplitHostPort(members[target.Site][0]) // checkMembers has parsed it
+	memberHost, memberPort, _ := net.SplitHostPort(members[target.Site][0]) // checkMembers has parsed it
 	values := map[string]any{
 		"Site": target.Site, "Role": target.Role, "ClusterID": clusterID, "Files": target.getSecretPaths(""),
 		"Members": members[target.Site], "PeerMembers": members[target.Site.GetPeer()], "MemberPort": memberPort,
-		"Settings": settings, "Defaults": defaults, "ExampleName": exampleName,
+		"Settings": settings, "Defaults": defaults, "ExampleName": exampleName, "UsesIPAddresses": net.ParseIP(memberHost) != nil,
 	}
 	for fileName, templateName := range map[string]string{
 		fmt.Sprintf("%s.toml", target.Role):             fmt.Sprintf("%s.toml.tmpl", target.Role),
@@ -53,13 +52,14 @@ func (f fileSet) addExamples(target bundle, clusterID string, members [2][]strin
 	return nil
 }
 
-// nameMembers prefers the hosts of addresses, because a process's name defaults to its host name.
-func nameMembers(site cluster.Site, addresses []string) []string {
+// nameMembers returns the hosts of addresses, because a process's name defaults to its host name. If those are not
+// distinct names, it returns nil, which names the members by their addresses.
+func nameMembers(addresses []string) []string {
 	var names []string
-	for index, address := range addresses {
+	for _, address := range addresses {
 		name, _, _ := net.SplitHostPort(address)
 		if net.ParseIP(name) != nil || slices.Contains(names, name) {
-			name = fmt.Sprintf("%s-directory-%d", site, index)
+			return nil
 		}
 		names = append(names, name)
 	}
