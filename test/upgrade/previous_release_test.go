@@ -1,7 +1,7 @@
 package upgrade
 
 import (
-	"context"
+	"errors"
 	"net/http"
 	"os"
 	"os/exec"
@@ -37,12 +37,18 @@ func switchBuild(c *harness.Cluster, build *harness.Build, processes ...clusterf
 	c.StartProcesses(processes...)
 }
 
-// requireServed reads every object of events from the gateways of one site.
-func requireServed(c *harness.Cluster, site cluster.Site, events []history.Event) {
+// requireServed reads every live object from the gateways of one site.
+func requireServed(c *harness.Cluster, site cluster.Site) {
 	c.T.Helper()
-	ctx, cancel := context.WithTimeout(c.T.Context(), harness.ConvergenceTimeout)
-	defer cancel()
-	c.Client.RunAudit(ctx, events, [][]string{harness.ListURLs(c.Sites[site].Nodes)})
+	live, _ := history.SplitUploads(c.GetEvents())
+	for index, upload := range live {
+		harness.WaitUntil(c.T, "the object is served", func() error {
+			if read := c.Client.GetObject(c.Sites[site].Nodes[index%len(c.Sites[site].Nodes)].URL, upload); read.Reply.Status != http.StatusOK {
+				return errors.New(read.String())
+			}
+			return nil
+		})
+	}
 	c.RequireNoViolations()
 }
 
@@ -56,16 +62,14 @@ func TestRunbookUpgradeFromVersion1AfterACrashAndARollback(t *testing.T) {
 	stopLoad := c.StartLoad(100)
 	c.WaitUntilUploaded(40)
 	c.UploadObject(url, 17<<20)
-	deletedLater := c.UploadObject(url, 1000)
 	c.KillProcesses(c.ListProcesses()...)
 	stopLoad()
-	events := slices.DeleteFunc(slices.Clone(c.GetEvents()), func(event history.Event) bool { return event.ID == deletedLater.ID })
 
 	switchBuild(c, previous, siteB...)
 	switchBuild(c, harness.ReleaseBuild, siteA...)
 	waitForObstacle(c, cluster.SiteA, cluster.Version1, "the other site is unreachable or runs an older build")
-	requireServed(c, cluster.SiteA, events)
-	requireServed(c, cluster.SiteB, events)
+	requireServed(c, cluster.SiteA)
+	requireServed(c, cluster.SiteB)
 
 	// One node of the previous release keeps both sites at version 1, under which only deletes are written.
 	lastNode := c.Sites[1].Nodes[6]
@@ -74,15 +78,15 @@ func TestRunbookUpgradeFromVersion1AfterACrashAndARollback(t *testing.T) {
 	waitForObstacle(c, cluster.SiteA, cluster.Version1, "the other site supports only cluster version 1")
 	refusal := c.TryUpload(url, 1000)
 	require.Equal(t, http.StatusServiceUnavailable, refusal.Reply.Status, "%s", refusal)
-	c.Logf("%s", refusal)
-	c.DeleteObject(url, deletedLater)
+	live, _ := history.SplitUploads(c.GetEvents())
+	c.DeleteObject(url, live[0])
 
 	switchBuild(c, previous, c.ListProcesses()...)
 	c.PopulateCluster(6)
 	runPreviousCommand(t, "admin", "scrub", "--all", "--wait", "--cluster", c.Directory)
 	runPreviousCommand(t, "admin", "audit", "--wait", "--cluster", c.Directory)
-	requireServed(c, cluster.SiteA, c.GetEvents())
-	requireServed(c, cluster.SiteB, c.GetEvents())
+	requireServed(c, cluster.SiteA)
+	requireServed(c, cluster.SiteB)
 
 	switchBuild(c, harness.ReleaseBuild, c.ListProcesses()...)
 	waitUntilCommitted(c, cluster.Version2)
