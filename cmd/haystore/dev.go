@@ -34,6 +34,8 @@ down until "haystore dev restart". Run again with the same --dir, the cluster re
 	flags.IntVar(&options.NodesPerSite, "nodes-per-site", 0, fmt.Sprintf("nodes in each site (default %d, or as before)", devcluster.DefaultNodesPerSite))
 	flags.IntVar(&options.BasePort, "base-port", 0, fmt.Sprintf("first loopback port (default %d, or as before)", devcluster.DefaultBasePort))
 	flags.IntVar(&options.RackCount, "racks", 0, "spread each site's nodes over this many rack labels")
+	flags.IntVar(&options.DisksPerNode, "disks", 0, "directories that each node uses as hard disks (default 1, or as before)")
+	flags.BoolVar(&options.HasFlash, "flash", false, "give each node a further directory as its flash disk")
 	flags.DurationVar(&options.RoundTrip, "rtt", 20*time.Millisecond, "round-trip time of the link")
 	flags.Var(&options.VolumeSize, "volume-size", "size at which a volume is sealed")
 	flags.StringArrayVar(&options.Assignments, "set", nil, "`KEY=VALUE` for every process that has the setting; repeatable")

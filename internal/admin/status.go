@@ -169,6 +169,7 @@ type Disk struct {
 	Path string `json:"path"`
 	Verdict
 	Usage
+	IsFlash            bool    `json:"flash"`
 	Missing            bool    `json:"missing"`
 	Inventoried        bool    `json:"inventoried"`
 	SyncLatencySeconds float64 `json:"sync_latency_seconds"`
@@ -239,7 +240,7 @@ func convertNode(node rpc.NodeStatus) Node {
 	}
 	for _, disk := range node.Disks {
 		converted.Disks = append(converted.Disks, Disk{
-			ID: disk.Disk.String(), Path: disk.Path, Verdict: convertVerdict(disk.Verdict), Usage: Usage(disk.Usage),
+			ID: disk.Disk.String(), Path: disk.Path, IsFlash: disk.IsFlash, Verdict: convertVerdict(disk.Verdict), Usage: Usage(disk.Usage),
 			Missing: disk.Missing, Inventoried: disk.Inventoried, SyncLatencySeconds: disk.SyncLatency.Seconds(),
 		})
 	}

@@ -150,9 +150,9 @@ func (n Node) WriteText(output io.Writer) error {
 	table.AddRow("draining", fmt.Sprint(n.Draining))
 	table.AddRow("heartbeat", FormatSeconds(n.HeartbeatAgeSeconds)+" ago")
 	table.AddRow()
-	table.AddRow("DISK", "PATH", "STATE", "COPIES", "STORED", "FREE", "SYNC", "EVIDENCE")
+	table.AddRow("DISK", "PATH", "FLASH", "STATE", "COPIES", "STORED", "FREE", "SYNC", "EVIDENCE")
 	for _, disk := range n.Disks {
-		table.AddRow(disk.ID, disk.Path, disk.Health, fmt.Sprint(disk.CopyCount), FormatBytes(disk.StoredBytes), FormatBytes(disk.FreeBytes),
+		table.AddRow(disk.ID, disk.Path, fmt.Sprint(disk.IsFlash), disk.Health, fmt.Sprint(disk.CopyCount), FormatBytes(disk.StoredBytes), FormatBytes(disk.FreeBytes),
 			FormatSeconds(disk.SyncLatencySeconds), disk.Evidence)
 	}
 	return table.Flush()

@@ -18,6 +18,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/validation"
 )
 
 // The values of a new cluster for options that are zero.
@@ -35,9 +36,12 @@ type Options struct {
 	NodesPerSite int
 	BasePort     int
 	// RackCount spreads each site's nodes over that many rack labels.
-	RackCount  int
-	RoundTrip  time.Duration
-	VolumeSize units.Bytes
+	RackCount int
+	// DisksPerNode and HasFlash give each node further directories as disks. A resumed cluster loses none.
+	DisksPerNode int
+	HasFlash     bool
+	RoundTrip    time.Duration
+	VolumeSize   units.Bytes
 	// Assignments have the form KEY=VALUE, and apply to each process that has the setting.
 	Assignments []string
 	// GetEnvironment, if set, returns further variables for a process.
@@ -73,6 +77,9 @@ type Cluster struct {
 func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	if options.NodesPerSite != 0 && options.NodesPerSite < cluster.ReplicasPerSite {
 		return nil, fmt.Errorf("--nodes-per-site is %d, expected at least %d", options.NodesPerSite, cluster.ReplicasPerSite)
+	}
+	if err := validation.CheckRange("--disks", options.DisksPerNode, 0, maxDisksPerNode); err != nil {
+		return nil, err
 	}
 	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
 		return nil, err

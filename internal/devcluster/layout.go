@@ -46,8 +46,11 @@ type layout struct {
 	LinkControlPort int    `json:"link_control_port"`
 	SupervisorPort  int    `json:"supervisor_port"`
 	// RackCount is the number of rack labels per site, or zero for none.
-	RackCount int             `json:"rack_count"`
-	Processes []processLayout `json:"processes"`
+	RackCount int `json:"rack_count"`
+	// DisksPerNode is zero for the default disk alone.
+	DisksPerNode int             `json:"disks_per_node,omitempty"`
+	HasFlash     bool            `json:"flash,omitempty"`
+	Processes    []processLayout `json:"processes"`
 }
 
 // processLayout describes a node or a directory member.

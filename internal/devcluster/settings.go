@@ -69,6 +69,7 @@ func (c *Cluster) buildNodeConfig(process processLayout) (node.Config, error) {
 		settings.Rack = fmt.Sprintf("%s-rack-%d", process.Site, process.Index%c.layout.RackCount)
 	}
 	settings.MemoryLimit = c.getNodeMemory()
+	settings.Disks, settings.FlashDisks = c.listDisks(process)
 	err := config.Load(&settings, config.Sources{Assignments: c.assignments[identity.Node]})
 	return settings, err
 }

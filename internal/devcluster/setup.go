@@ -67,6 +67,7 @@ func (c *Cluster) planLayout() (err error) {
 	}
 	c.layout.BasePort = cmp.Or(c.options.BasePort, c.layout.BasePort, DefaultBasePort)
 	c.layout.RackCount = cmp.Or(c.options.RackCount, c.layout.RackCount)
+	c.layout.DisksPerNode, c.layout.HasFlash = max(c.options.DisksPerNode, c.layout.DisksPerNode), c.options.HasFlash || c.layout.HasFlash
 	return nil
 }
 
@@ -132,6 +133,9 @@ func (c *Cluster) writeSettings(processes []processLayout) error {
 		}
 	}
 	for _, process := range processes {
+		if err := c.createDisks(process); err != nil {
+			return err
+		}
 		document, err := c.formatSettings(process)
 		if err != nil {
 			return err

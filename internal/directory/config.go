@@ -31,6 +31,8 @@ type Config struct {
 	// RemovalDelay is how long a replaced copy stays on disk, so that gateways learn the new route first.
 	RemovalDelay units.Duration `toml:"removal_delay"`
 
+	// FlashFreeShare is the share of a flash disk that is kept free, by moving its oldest volumes to hard disks.
+	FlashFreeShare float64 `toml:"flash_free_share"`
 	// ConvertAfter is the time from sealing to the conversion of a volume's replicas into a stripe.
 	ConvertAfter units.Duration `toml:"convert_after"`
 	// ConvertMaxReadRate is the number of reads per second on one replica above which a volume stays replicated.
@@ -60,6 +62,7 @@ func DefaultConfig() Config {
 		SealDelay:           units.Duration(5 * time.Second),
 		MaxOpenDuration:     units.Duration(24 * time.Hour),
 		RemovalDelay:        units.Duration(3 * time.Second),
+		FlashFreeShare:      0.25,
 		ConvertAfter:        units.Duration(7 * 24 * time.Hour),
 		ConvertMaxReadRate:  20,
 		ConvertMinSize:      64 * units.MiB,
@@ -79,6 +82,7 @@ func (c Config) Validate() error {
 		validation.CheckRange("volume_size", c.VolumeSize, 64*units.KiB, 1024*units.GiB),
 		validation.CheckMinimum("deletes_per_second", c.DeletesPerSecond, 1),
 		validation.CheckPositive("max_open_duration", c.MaxOpenDuration),
+		validation.CheckRange("flash_free_share", c.FlashFreeShare, 0, 1),
 		validation.CheckMinimum("convert_max_read_rate", c.ConvertMaxReadRate, 0),
 		validation.Check(c.CompactGarbageShare > 0 && c.CompactGarbageShare <= 1, "compact_garbage_share", c.CompactGarbageShare, "more than 0 and at most 1"),
 		validation.CheckPositive("erase_deadline", c.EraseDeadline),

@@ -102,7 +102,7 @@ func (d *Directory) newLeader(term context.Context) *leader {
 			CompactGarbageShare: config.CompactGarbageShare, EraseDeadline: config.EraseDeadline.Get(),
 		},
 		SealDelay: config.SealDelay.Get(), RemovalDelay: config.RemovalDelay.Get(), MaxOpenDuration: config.MaxOpenDuration.Get(),
-		RebalanceTolerance: config.RebalanceTolerance, JobsPerNode: config.JobsPerNode,
+		RebalanceTolerance: config.RebalanceTolerance, FlashFreeShare: config.FlashFreeShare, JobsPerNode: config.JobsPerNode,
 		AdoptionDelay: min(config.Detector.RepairGrace.Get(), maxAdoptionDelay),
 		State:         d.state, Fleet: l.Fleet, Client: options.Client, Peer: options.PeerDirectory, Logger: options.Logger,
 		IsLinkUp:     func() bool { return l.sender.GetStatus().IsUp() },

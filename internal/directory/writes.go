@@ -17,6 +17,8 @@ const (
 	maxConcurrentPlacements = 64
 	// placementQueueTimeout leaves a gateway's call the time to complete, so that no volume is created in vain.
 	placementQueueTimeout = 2 * time.Second
+	// maxFallbackVolumeBytes ends a volume that found no flash disk early, so that its writer soon returns to flash.
+	maxFallbackVolumeBytes = 1 << 30
 )
 
 func (l *leader) allocateVolume(ctx context.Context, request rpc.AllocateVolumeRequest) (response rpc.AllocateVolumeResponse, err error) {
@@ -42,6 +44,9 @@ func (l *leader) allocateVolume(ctx context.Context, request rpc.AllocateVolumeR
 		return response, err
 	}
 	response.Volume, response.MaxBytes = volume, int64(l.options.Config.VolumeSize)
+	if pairs[cluster.SiteA].IsFallback || pairs[cluster.SiteB].IsFallback {
+		response.MaxBytes = min(response.MaxBytes, maxFallbackVolumeBytes)
+	}
 	response.Key, _ = l.state.GetMeta().FindKey(volume.ID.GetIncarnation())
 	return response, nil
 }

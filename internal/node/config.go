@@ -66,7 +66,9 @@ type Config struct {
 	Machine string `toml:"machine"`
 	Rack    string `toml:"rack"`
 	// Disks lists one directory on each disk. It defaults to "disk" in DataDirectory.
-	Disks         []string `toml:"disks" config:"path"`
+	Disks []string `toml:"disks" config:"path"`
+	// FlashDisks lists one directory on each flash disk. Flash disks take the uploads, and Disks the older volumes.
+	FlashDisks    []string `toml:"flash_disks" config:"path"`
 	EnableGateway bool     `toml:"enable_gateway"`
 	EnableStore   bool     `toml:"enable_store"`
 	// MemoryLimit is the memory that the node may use, page cache included. Zero is that of the machine or cgroup.
@@ -119,6 +121,15 @@ func (c Config) Validate() error {
 	}
 	if c.AdminListen != "" {
 		errs = append(errs, validation.CheckListenAddress("admin_listen", c.AdminListen))
+	}
+	if len(c.FlashDisks) > 0 && len(c.Disks) == 0 {
+		errs = append(errs, fmt.Errorf("flash_disks is set without disks: list the hard disks in disks, with %q if the node has used it, "+
+			"or list the flash disks there if the node has no others", c.getDiskPaths()[0]))
+	}
+	for _, path := range c.FlashDisks {
+		if slices.Contains(c.Disks, path) {
+			errs = append(errs, fmt.Errorf("%q is in both disks and flash_disks", path))
+		}
 	}
 	if !c.EnableGateway && !c.EnableStore {
 		errs = append(errs, errors.New("enable_gateway and enable_store are both false"))
@@ -188,5 +199,5 @@ func (c Config) getDiskPaths() []string {
 	if len(c.Disks) == 0 {
 		return []string{filepath.Join(c.DataDirectory, defaultDiskName)}
 	}
-	return c.Disks
+	return slices.Concat(c.Disks, c.FlashDisks)
 }

@@ -111,7 +111,7 @@ func (n *node) openStore() (err error) {
 	}
 	n.store, err = store.Open(store.Options{
 		RegistryPath: filepath.Join(n.config.DataDirectory, diskRegistryFileName),
-		Config:       n.config.Store, FS: n.fileSystem, DiskPaths: n.config.getDiskPaths(), Node: n.heartbeater.node,
+		Config:       n.config.Store, FS: n.fileSystem, DiskPaths: n.config.getDiskPaths(), FlashDiskPaths: n.config.FlashDisks, Node: n.heartbeater.node,
 		Directory: n.directory, PeerDirectory: n.peerDirectory, Logger: n.logger, Registerer: n.registry,
 	})
 	if err != nil {

@@ -171,6 +171,7 @@ type DiskStatus struct {
 	Verdict
 	Usage
 	Missing     bool          `cbor:"Missing"`
+	IsFlash     bool          `cbor:"IsFlash,omitempty"`
 	Inventoried bool          `cbor:"Inventoried"`
 	SyncLatency time.Duration `cbor:"SyncLatency"`
 }

@@ -72,6 +72,7 @@ type VolumeReadRate struct {
 type DiskReport struct {
 	Disk          cluster.DiskID `cbor:"Disk"`
 	Path          string         `cbor:"Path"`
+	IsFlash       bool           `cbor:"IsFlash,omitempty"`
 	CapacityBytes int64          `cbor:"CapacityBytes"`
 	// FreeBytes excludes the store's reserve and the reservations of running jobs.
 	FreeBytes int64 `cbor:"FreeBytes"`

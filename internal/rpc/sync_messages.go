@@ -118,6 +118,8 @@ type PlaceOriginalsRequest struct {
 type PlaceOriginalsResponse struct {
 	Originals [cluster.ReplicasPerSite]cluster.Original `cbor:"Originals"`
 	Endpoints [cluster.ReplicasPerSite]cluster.Endpoint `cbor:"Endpoints"`
+	// IsFallback is set if a replica may be on a hard disk although the site has a flash tier.
+	IsFallback bool `cbor:"IsFallback,omitempty"`
 }
 
 // DescribeVolumeResponse locates a volume's copies in the receiver's site.

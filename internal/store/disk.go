@@ -31,10 +31,11 @@ type Disk struct {
 	FS        vfs.FS
 	Scheduler *iosched.Scheduler
 
-	store  *Store
-	logger *slog.Logger
-	lock   io.Closer
-	files  *volume.Disk
+	isFlash bool
+	store   *Store
+	logger  *slog.Logger
+	lock    io.Closer
+	files   *volume.Disk
 	// mounted is closed once every copy that the disk held at start is in copies or unreadable.
 	mounted chan struct{}
 	// lastOpenedAt is the clock.Instant at which the disk, or its latest copy, was opened.
@@ -248,7 +249,7 @@ func addErrorCode(err error) error {
 func (d *Disk) getReport() rpc.DiskReport {
 	now := clock.Now()
 	return rpc.DiskReport{
-		Disk: d.ID, Path: d.Path, ClaimedID: d.claimedID,
+		Disk: d.ID, Path: d.Path, IsFlash: d.isFlash, ClaimedID: d.claimedID,
 		CapacityBytes: d.space.capacityBytes.Load(), FreeBytes: max(d.space.getFreeBytes(), 0),
 		ReserveBytes: min(d.space.availableBytes.Load(), d.space.reserveBytes.Load()),
 		Failed:       d.health.isFailed(now), SyncLatency: d.health.getSyncLatency(), FastestSync: d.health.getFastestSync(),

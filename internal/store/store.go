@@ -19,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,6 +45,8 @@ type Options struct {
 	Config    Config
 	FS        vfs.FS
 	DiskPaths []string
+	// FlashDiskPaths is the subset of DiskPaths that belongs to the flash tier.
+	FlashDiskPaths []string
 	// RegistryPath is a file outside the disks that remembers their mount points. It may be empty.
 	RegistryPath string
 	// Node describes this process, without its Disks.
@@ -119,6 +122,7 @@ func Open(options Options) (*Store, error) {
 	s.node.Disks = nil
 	for _, disk := range s.disks {
 		s.node.Disks = append(s.node.Disks, disk.ID)
+		disk.isFlash = slices.Contains(options.FlashDiskPaths, disk.Path)
 		registerDiskGauges(options.Registerer, disk)
 	}
 	return s, nil

@@ -38,6 +38,8 @@ var SeedFlag = flag.Uint64("seed", 1, "seed of the load and of the random faults
 type Options struct {
 	Build        *Build
 	NodesPerSite int
+	DisksPerNode int
+	HasFlash     bool
 	VolumeSize   units.Bytes
 	Settings     []string
 	// BasePort replaces the reserved ports.
@@ -73,6 +75,8 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 		Executable:     cmp.Or(options.Build, ReleaseBuild).GetExecutable(t),
 		NodesPerSite:   cmp.Or(options.NodesPerSite, 3),
 		BasePort:       cmp.Or(options.BasePort, basePort),
+		DisksPerNode:   options.DisksPerNode,
+		HasFlash:       options.HasFlash,
 		RoundTrip:      LinkRoundTrip,
 		VolumeSize:     cmp.Or(options.VolumeSize, 64*units.MiB),
 		Assignments:    options.Settings,

@@ -148,7 +148,7 @@ func (f *Fleet) describeDisk(topology *replicated.Topology, id cluster.DiskID, n
 	diskVerdict, hasVerdict := f.detector.GetDiskVerdict(id)
 	disk := Disk{Disk: planner.Disk{
 		Location: placement.Location{Machine: node.Node.Machine, Rack: node.Node.Rack}, Node: record.Node, Draining: node.Draining,
-		IsContested: record.IsContested(), IsAbandoned: record.Abandoned,
+		IsContested: record.IsContested(), IsAbandoned: record.Abandoned, IsFlash: f.diskReports[id].IsFlash,
 	}}
 	switch {
 	case !exists || record.Detached && (record.Abandoned || !hasVerdict) || nodeVerdict.RepairDue || diskVerdict.RepairDue:

@@ -30,6 +30,8 @@ const (
 type candidates struct {
 	disks    []placement.Disk // sorted by Node
 	listedAt time.Time
+	// Of the storeCount nodes that have disks, flashNodeCount have reported a flash disk, writable or not.
+	storeCount, flashNodeCount int
 	// reservations holds recent choices, oldest first, so that a burst of allocations spreads out.
 	reservations []reservation
 }
@@ -53,9 +55,13 @@ func (f *Fleet) listCandidates(topology *replicated.Topology, now time.Time) []p
 	getLoad := func(id cluster.DiskID) float64 {
 		return float64(topology.Disks[id].OpenWeight+reserved[id]) / state.ActiveWeight
 	}
-	cache.disks, cache.listedAt = cache.disks[:0], now
+	cache.disks, cache.listedAt, cache.storeCount, cache.flashNodeCount = cache.disks[:0], now, 0, 0
 	for _, name := range slices.Sorted(maps.Keys(topology.Nodes)) {
 		node := topology.Nodes[name]
+		cache.storeCount += min(len(node.Node.Disks), 1)
+		if slices.ContainsFunc(node.Node.Disks, func(id cluster.DiskID) bool { return f.diskReports[id].IsFlash }) {
+			cache.flashNodeCount++
+		}
 		var meanLoad float64
 		for _, id := range node.Node.Disks {
 			meanLoad += getLoad(id) / float64(len(node.Node.Disks))
@@ -71,7 +77,7 @@ func (f *Fleet) listCandidates(topology *replicated.Topology, now time.Time) []p
 			}
 			// An open volume loads both the disk and what the node's disks share.
 			cache.disks = append(cache.disks, placement.Disk{
-				ID: id, Node: disk.Node, Machine: disk.Machine, Rack: disk.Rack,
+				ID: id, Node: disk.Node, Machine: disk.Machine, Rack: disk.Rack, IsFlash: disk.IsFlash,
 				FreeBytes: freeBytes, ReserveBytes: f.diskReports[id].ReserveBytes,
 				Load: (getLoad(id) + meanLoad) / 2, Degraded: !disk.isHealthy, IsIdle: f.diskReports[id].IsIdle,
 			})
@@ -124,6 +130,7 @@ func (f *Fleet) PlaceOriginals(request rpc.PlaceOriginalsRequest, preferredNode 
 			response.Originals[index] = cluster.Original{
 				Copy: cluster.NewRandomID[cluster.CopyID](), Disk: target.ID, Node: target.Node, Process: target.Process,
 			}
+			response.IsFallback = response.IsFallback || f.isFallback(target)
 			f.reserveDisk(target, state.GetOpenWeight(request.Spare), now)
 		}
 	})
@@ -143,6 +150,7 @@ func (f *Fleet) chooseOriginals(topology *replicated.Topology, avoid []string, p
 	request := placement.Request{
 		Count: cluster.ReplicasPerSite, SizeBytes: min(f.options.VolumeBytes, maxRequiredBytes), Avoid: avoid, Prefer: []string{preferredNode},
 	}
+	f.preferFlash(&request, topology, now)
 	targets := f.chooseTargets(topology, request, now)
 	if len(targets) < request.Count {
 		return nil, rpc.Errorf(rpc.CodeNoSpace, "site %s has %d machines with a responding store and %d free bytes, expected at least %d",
@@ -167,7 +175,7 @@ func (f *Fleet) ListDiskUsage() map[cluster.DiskID]planner.DiskUsage {
 	usage := map[cluster.DiskID]planner.DiskUsage{}
 	f.readSite(func(topology *replicated.Topology, now time.Time) {
 		for _, disk := range f.listCandidates(topology, now) {
-			if capacityBytes := f.diskReports[disk.ID].CapacityBytes; capacityBytes > 0 && !disk.Degraded {
+			if capacityBytes := f.diskReports[disk.ID].CapacityBytes; capacityBytes > 0 && !disk.Degraded && !disk.IsFlash {
 				usage[disk.ID] = planner.DiskUsage{StoredBytes: topology.Disks[disk.ID].StoredBytes, CapacityBytes: capacityBytes}
 			}
 		}

@@ -55,7 +55,7 @@ func (f *Fleet) describeNode(node state.Node, disks []state.Disk, omitHealthyDis
 		isInventoried := disk.InventoryProcess == node.Node.Process
 		if !omitHealthyDisks || verdict.Health != cluster.Healthy || !isInventoried {
 			status.Disks = append(status.Disks, rpc.DiskStatus{
-				Disk: disk.ID, Path: report.Path, Verdict: convertVerdict(verdict, now), Usage: usage,
+				Disk: disk.ID, Path: report.Path, IsFlash: report.IsFlash, Verdict: convertVerdict(verdict, now), Usage: usage,
 				Missing: disk.Detached, Inventoried: isInventoried, SyncLatency: report.SyncLatency,
 			})
 		}

@@ -36,7 +36,8 @@ type Disk struct {
 	// Degraded marks a disk that responds but is not healthy. It is chosen only if no healthy disk is eligible.
 	Degraded bool
 	// IsIdle marks a disk without foreground work.
-	IsIdle bool
+	IsIdle  bool
+	IsFlash bool
 }
 
 // Location is the machine and rack of an existing copy.
@@ -55,6 +56,8 @@ type Request struct {
 	Replaced []cluster.DiskID
 	// Avoid lists nodes to use only if necessary, the most important to avoid first.
 	Avoid []string
+	// PrefersFlash selects the class of disk to use unless that breaks a rule above.
+	PrefersFlash bool
 	// Prefer lists, for each of the first copies, a node to use unless that breaks a rule above.
 	Prefer []string
 	// GetLoad, if set, replaces Disk.Load. The copies that jobs build outlast the open volumes, and would otherwise all
@@ -66,22 +69,22 @@ type Request struct {
 
 // rank orders the disks for one copy. Lower is better, and earlier fields dominate.
 type rank struct {
-	degraded, avoidance, rackUse, notPreferred int
-	score                                      float64
+	degraded, avoidance, rackUse, otherClass, notPreferred int
+	score                                                  float64
 }
 
 func (r rank) isBetter(other rank) bool {
 	return cmp.Or(r.degraded-other.degraded, r.avoidance-other.avoidance, r.rackUse-other.rackUse,
-		r.notPreferred-other.notPreferred, cmp.Compare(r.score, other.score)) < 0
+		r.otherClass-other.otherClass, r.notPreferred-other.notPreferred, cmp.Compare(r.score, other.score)) < 0
 }
 
-func (r rank) violatesPreference() bool { return r.degraded+r.avoidance+r.rackUse > 0 }
+func (r rank) violatesPreference() bool { return r.degraded+r.avoidance+r.rackUse+r.otherClass > 0 }
 
 // ChooseDisks returns request.Count disks on machines that differ from each other and from request.Existing,
 // or fewer if there are not enough. disks must be sorted by Node.
 func ChooseDisks(disks []Disk, request Request, random *rand.Rand) []Disk {
 	sample := sampleDisks(disks, request.Prefer, random)
-	meanFreeBytes := getMeanFreeBytes(sample)
+	meanFreeBytes := getMeanFreeBytes(sample, request.PrefersFlash)
 	used := slices.Clone(request.Existing)
 	var chosen []Disk
 	for len(chosen) < request.Count {
@@ -164,6 +167,9 @@ func (r *Request) rankDisk(disk *Disk, copyIndex int, used []Location) rank {
 			result.rackUse++
 		}
 	}
+	if disk.IsFlash != r.PrefersFlash {
+		result.otherClass = 1
+	}
 	if copyIndex >= len(r.Prefer) || r.Prefer[copyIndex] != disk.Node {
 		result.notPreferred = 1
 	}
@@ -184,10 +190,10 @@ func (r *Request) drawScore(disk *Disk, meanFreeBytes float64, random *rand.Rand
 	return disk.Load/weight + noise
 }
 
-func getMeanFreeBytes(disks []Disk) float64 {
+func getMeanFreeBytes(disks []Disk, isFlash bool) float64 {
 	var total, count float64
 	for index := range disks {
-		if free := disks[index].FreeBytes; free >= 0 {
+		if free := disks[index].FreeBytes; free >= 0 && disks[index].IsFlash == isFlash {
 			total += float64(free)
 			count++
 		}

@@ -74,16 +74,19 @@ func (l *layout) chooseMaintenanceJob(garbageShare float64) (*Job, time.Time) {
 	isDue := func(at time.Time) bool { return !at.IsZero() && !l.Now.Before(at) }
 	draining := l.filterKept(func(stored state.Copy) bool { return l.Disks[stored.Disk].Draining })
 	moving := l.filterKept(func(stored state.Copy) bool { return stored.Disk == l.MoveFrom })
+	isOnFlash, mustErase := len(l.listFlashShards()) > 0, garbageShare > 0 && (l.ForceCompact || isDue(eraseAt))
 	switch {
 	case l.ForceConvert && isDue(convertAt):
 		return l.planRewrite(rpc.BuildStripe, Convert, UrgencyRequested), time.Time{}
-	case garbageShare > 0 && (l.ForceCompact || isDue(eraseAt)):
+	case isOnFlash && (mustErase || l.IsLeavingFlash):
+		return l.planDemotion(mustErase), time.Time{}
+	case mustErase:
 		return l.planCompaction(UrgencyRequested), time.Time{}
 	case len(draining) > 0:
 		return l.planMove(draining, Drain, UrgencyRequested), time.Time{}
 	case isDue(convertAt):
 		return l.planRewrite(rpc.BuildStripe, Convert, UrgencyRoutine), time.Time{}
-	case garbageShare >= l.Policy.CompactGarbageShare:
+	case garbageShare >= l.Policy.CompactGarbageShare && !isOnFlash: // the demotion will compact it
 		return l.planCompaction(UrgencyRoutine), time.Time{}
 	case len(moving) > 0 && l.Volume.MissingCount == 0:
 		return l.planMove(moving, Rebalance, UrgencyRebalance), time.Time{}
@@ -190,6 +193,7 @@ func (l *layout) newJob(kind rpc.JobKind, purpose Purpose, urgency Urgency, stay
 	if kind == rpc.RebuildFragments {
 		job.Generation, job.NeedleCount = l.kept[0].Generation, l.stripe.Bounds[cluster.DataFragments]
 	}
+	job.MayUseFlash = purpose == Repair
 	for _, stored := range staying {
 		job.Placement.Existing = append(job.Placement.Existing, l.Disks[stored.Disk].Location)
 	}

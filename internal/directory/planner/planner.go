@@ -48,6 +48,7 @@ type Disk struct {
 	Node         string
 	Availability Availability
 	Draining     bool
+	IsFlash      bool
 	// IsSettled is set if the disk responds now and its running process has reported its inventory.
 	IsSettled bool
 	// IsContested is set while another disk has the same ID. Neither gains or loses a shard then.
@@ -72,6 +73,8 @@ type Input struct {
 	// ForceConvert and ForceCompact override the thresholds. MoveFrom asks to move the copy on that disk.
 	ForceConvert, ForceCompact bool
 	MoveFrom                   cluster.DiskID
+	// IsLeavingFlash is set if a flash disk needs the volume's space.
+	IsLeavingFlash bool
 }
 
 // Decision is what a volume needs next. Revise comes first, and calls for a new decision.
@@ -127,10 +130,11 @@ const (
 	Convert   Purpose = "convert"
 	Compact   Purpose = "compact"
 	Rebalance Purpose = "rebalance"
+	Demote    Purpose = "demote"
 )
 
 // Purposes lists all purposes.
-var Purposes = []Purpose{Repair, Drain, Convert, Compact, Rebalance}
+var Purposes = []Purpose{Repair, Drain, Convert, Compact, Rebalance, Demote}
 
 // Job is a job whose targets have no disks yet.
 type Job struct {
@@ -144,6 +148,8 @@ type Job struct {
 	MinTargetCount int
 	// Compacts is set if the job leaves no copy with deleted needles.
 	Compacts bool
+	// MayUseFlash permits flash disks as targets if no hard disks qualify.
+	MayUseFlash bool
 	// MayOmit is that of rpc.Job.
 	MayOmit bool
 	// Placement lacks Count and IsEligible, which depend on the running jobs.

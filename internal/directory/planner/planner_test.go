@@ -119,7 +119,7 @@ func (s *site) runJob(plan *planner.Job) bool {
 	var candidates []placement.Disk
 	for id := cluster.DiskID(1); int(id) <= len(s.input.Disks); id++ {
 		if disk := s.input.Disks[id]; disk.IsSettled && !disk.Draining && id != s.input.MoveFrom {
-			candidates = append(candidates, placement.Disk{ID: id, Node: disk.Node, Machine: disk.Machine, FreeBytes: -1})
+			candidates = append(candidates, placement.Disk{ID: id, Node: disk.Node, Machine: disk.Machine, IsFlash: disk.IsFlash, FreeBytes: -1})
 		}
 	}
 	plan.Placement.Count = len(plan.Targets)

@@ -129,6 +129,9 @@ func (s *Scheduler) placeJob(e *entry, assessed *assessment) *jobPlacement {
 		if job.Purpose == planner.Rebalance && !s.rebalancer.balance.IsUsefulMove(e.moveFrom, disk.ID, request.SizeBytes) {
 			return false
 		}
+		if disk.IsFlash && !job.MayUseFlash {
+			return false
+		}
 		canWait := job.Urgency > planner.UrgencyRequested
 		return (!canWait || !disk.Degraded) && load.slotCounts[slot{node: disk.Node, isRepair: isRepair}] < getTargetLimit(job.Kind, disk, slotLimit)
 	}

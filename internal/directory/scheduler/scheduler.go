@@ -42,6 +42,7 @@ type Options struct {
 	RemovalDelay       time.Duration
 	MaxOpenDuration    time.Duration
 	RebalanceTolerance float64
+	FlashFreeShare     float64
 	JobsPerNode        int
 	// AdoptionDelay is how long a rebuilt directory waits for inventories before it repairs.
 	AdoptionDelay time.Duration
@@ -70,6 +71,7 @@ type Scheduler struct {
 	// mutex is held during a round, which waits for no commit and no other process.
 	mutex   sync.Mutex
 	entries map[cluster.VolumeID]*entry
+	demoter demoter
 	timers  timerHeap
 	scans   scans
 	// writers holds the unsealed volumes of this site's gateways, by node.
@@ -172,6 +174,9 @@ func (s *Scheduler) runRound(view state.View) error {
 		return err
 	}
 	if err := s.proposeMoves(view, now); err != nil {
+		return err
+	}
+	if err := s.proposeDemotions(view, now); err != nil {
 		return err
 	}
 	s.expireOperations(now)
