@@ -148,7 +148,8 @@ func (f *Fleet) chooseOriginals(topology *replicated.Topology, avoid []string, p
 		return nil, state.ErrNotImported
 	}
 	request := placement.Request{
-		Count: cluster.ReplicasPerSite, SizeBytes: min(f.options.VolumeBytes, maxRequiredBytes), Avoid: avoid, Prefer: []string{preferredNode},
+		Count: cluster.ReplicasPerSite, IsReplicated: true,
+		SizeBytes: min(f.options.VolumeBytes, maxRequiredBytes), Avoid: avoid, Prefer: []string{preferredNode},
 	}
 	f.preferFlash(&request, topology, now)
 	targets := f.chooseTargets(topology, request, now)

@@ -58,6 +58,8 @@ type Request struct {
 	Avoid []string
 	// PrefersFlash selects the class of disk to use unless that breaks a rule above.
 	PrefersFlash bool
+	// IsReplicated directs the second copy to a partner of the first, unless that breaks a rule above.
+	IsReplicated bool
 	// Prefer lists, for each of the first copies, a node to use unless that breaks a rule above.
 	Prefer []string
 	// GetLoad, if set, replaces Disk.Load. The copies that jobs build outlast the open volumes, and would otherwise all
@@ -74,11 +76,13 @@ type rank struct {
 }
 
 func (r rank) isBetter(other rank) bool {
-	return cmp.Or(r.degraded-other.degraded, r.avoidance-other.avoidance, r.rackUse-other.rackUse,
-		r.otherClass-other.otherClass, r.notPreferred-other.notPreferred, cmp.Compare(r.score, other.score)) < 0
+	return cmp.Or(r.compareViolations(other), r.notPreferred-other.notPreferred, cmp.Compare(r.score, other.score)) < 0
 }
 
-func (r rank) violatesPreference() bool { return r.degraded+r.avoidance+r.rackUse+r.otherClass > 0 }
+// compareViolations compares the fields that justify a search of all disks.
+func (r rank) compareViolations(other rank) int {
+	return cmp.Or(r.degraded-other.degraded, r.avoidance-other.avoidance, r.rackUse-other.rackUse, r.otherClass-other.otherClass)
+}
 
 // ChooseDisks returns request.Count disks on machines that differ from each other and from request.Existing,
 // or fewer if there are not enough. disks must be sorted by Node.
@@ -88,9 +92,15 @@ func ChooseDisks(disks []Disk, request Request, random *rand.Rand) []Disk {
 	used := slices.Clone(request.Existing)
 	var chosen []Disk
 	for len(chosen) < request.Count {
-		best, bestRank := request.findBestDisk(sample, len(chosen), used, meanFreeBytes, random)
-		if len(sample) != len(disks) && (best == nil || bestRank.violatesPreference()) {
-			best, _ = request.findBestDisk(disks, len(chosen), used, meanFreeBytes, random)
+		candidates := sample
+		if request.IsReplicated && len(used) > 0 {
+			candidates = listPartnerDisks(disks, used[0].Machine)
+		}
+		best, bestRank := request.findBestDisk(candidates, len(chosen), used, meanFreeBytes, random)
+		if len(candidates) != len(disks) && (best == nil || bestRank.compareViolations(rank{}) > 0) {
+			if other, otherRank := request.findBestDisk(disks, len(chosen), used, meanFreeBytes, random); best == nil || otherRank.compareViolations(bestRank) < 0 {
+				best = other
+			}
 		}
 		if best == nil {
 			break

@@ -182,7 +182,7 @@ func (l *layout) planMove(leaving []state.Copy, purpose Purpose, urgency Urgency
 func (l *layout) newJob(kind rpc.JobKind, purpose Purpose, urgency Urgency, staying []state.Copy) *Job {
 	volume := l.Volume
 	job := &Job{Kind: kind, Purpose: purpose, Urgency: urgency, Generation: volume.Generation + 1, NeedleCount: volume.FinalLength}
-	job.Placement.SizeBytes = l.getSizeBytes()
+	job.Placement.SizeBytes, job.Placement.IsReplicated = l.getSizeBytes(), kind == rpc.BuildReplicas
 	if kind != rpc.RebuildFragments {
 		job.MayOmit = l.LacksSource || !l.missing.IsZero()
 		job.Placement.SizeBytes -= int64(float64(job.Placement.SizeBytes) * l.getGarbageShare(l.kept))
