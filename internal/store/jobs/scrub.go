@@ -21,6 +21,9 @@ import (
 // maxScrubSleep bounds how long scrubbing ignores a change in what a disk holds.
 const maxScrubSleep = 10 * time.Minute
 
+// minCursorSaveInterval spares small copies the two syncs of a save, which hold a hard disk's reads for 60 ms.
+const minCursorSaveInterval = 5 * time.Minute
+
 // scrubContinuously verifies one copy at a time, and spaces them so that a pass over the disk takes ScrubPeriod.
 func (r *Runner) scrubContinuously(ctx context.Context, disk *store.Disk) {
 	if disk.AwaitMount(ctx) != nil {
@@ -30,6 +33,7 @@ func (r *Runner) scrubContinuously(ctx context.Context, disk *store.Disk) {
 	cursor := r.loadScrubCursor(disk, path)
 	// The first sleep keeps scrubbing out of the way of a start, when caches are cold and repairs are due.
 	longestSleep := min(maxScrubSleep, period/10)
+	var savedAt time.Time
 	for sleep := longestSleep; ; {
 		if wakeup.Sleep(ctx, sleep); ctx.Err() != nil {
 			return
@@ -49,7 +53,10 @@ func (r *Runner) scrubContinuously(ctx context.Context, disk *store.Disk) {
 		if ctx.Err() != nil {
 			return
 		}
-		if err = errors.Join(err, vfs.WriteFileAtomically(disk.FS, path, cursor.encode())); err != nil {
+		if time.Since(savedAt) >= minCursorSaveInterval {
+			err, savedAt = errors.Join(err, vfs.WriteFileAtomically(disk.FS, path, cursor.encode())), time.Now()
+		}
+		if err != nil {
 			r.logger.Warn("scrub step failed", "disk", disk.Path, "copy", cursor.copy, "error", err)
 		}
 	}
