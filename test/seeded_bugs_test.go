@@ -23,9 +23,9 @@ func TestCheckerFindsSeededBugs(t *testing.T) {
 	}{
 		"acknowledge early": {
 			bug: harness.Mutation{
-				PathPrefix: "internal/gateway/writer/volume.go",
-				OldText:    "min(slices.Min(v.durableCounts[0][:]), slices.Min(v.durableCounts[1][:]))",
-				NewText:    "max(slices.Min(v.durableCounts[0][:]), slices.Min(v.durableCounts[1][:]))",
+				PathPrefix: "internal/replication/log.go",
+				OldText:    "min(l.getDurableCountLocked(cluster.SiteA), l.getDurableCountLocked(cluster.SiteB))",
+				NewText:    "max(l.getDurableCountLocked(cluster.SiteA), l.getDurableCountLocked(cluster.SiteB))",
 			},
 			scenario: func(c *harness.Cluster) { cutLinkUnderLoad(c, [2]bool{true, true}, 2*history.RefusalLimit) },
 			expected: []history.Promise{history.PartitionSafety},

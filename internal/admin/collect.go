@@ -17,7 +17,7 @@ import (
 const statusTimeout = 2 * time.Second
 
 func (s *server) serveStatus(r *http.Request) (any, error) {
-	isLinkDown := func() bool { return s.CheckLink != nil && s.CheckLink() != nil }
+	isLinkDown := func() bool { return s.CheckLink != nil && rpc.GetCode(s.CheckLink()) == rpc.CodeLinkDown }
 	isLinkDown() // an idle gateway has no verdict until it has probed
 	status := Status{ReportedBy: s.NodeName}
 	var calls sync.WaitGroup

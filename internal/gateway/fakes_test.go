@@ -164,8 +164,9 @@ func (s *fakeStore) registerHandlers(server *rpc.Server, decodable *fakeStore) {
 type fakeDirectory struct {
 	stop  func()
 	nodes []rpc.NodeRecord
-	// gateway is what the other site samples.
+	// gateway is what the other site samples. A sample waits for link, which that gateway shares.
 	gateway    cluster.Node
+	link       *gate
 	tombstones needleSet
 
 	mutex sync.Mutex
@@ -205,8 +206,8 @@ func (d *fakeDirectory) registerHandlers(server *rpc.Server, deleteEverywhere fu
 		d.withLock(func() { response.Keys = d.keys })
 		return response, nil
 	})
-	rpc.Handle(server, rpc.SampleNodes, func(context.Context, rpc.SampleNodesRequest) (rpc.SampleNodesResponse, error) {
-		return rpc.SampleNodesResponse{Nodes: []cluster.Node{d.gateway}}, nil
+	rpc.Handle(server, rpc.SampleNodes, func(ctx context.Context, _ rpc.SampleNodesRequest) (rpc.SampleNodesResponse, error) {
+		return rpc.SampleNodesResponse{Nodes: []cluster.Node{d.gateway}}, d.link.waitUntilOpen(ctx)
 	})
 	rpc.Handle(server, rpc.DeleteNeedles, func(_ context.Context, request rpc.DeleteNeedlesRequest) (_ rpc.DeleteNeedlesResponse, err error) {
 		d.withLock(func() {
@@ -236,6 +237,8 @@ type fakeWriter struct {
 }
 
 func (*fakeWriter) Run(context.Context) {}
+
+func (*fakeWriter) GetQueueDelay(int) time.Duration { return 0 }
 
 func (w *fakeWriter) Append(ctx context.Context, draft *needle.Draft) (writer.Receipt, error) {
 	count := w.appendCount.Add(1)

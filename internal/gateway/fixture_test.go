@@ -126,7 +126,7 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 	local.followed, local.current = route, route
 	remoteListener := listenOnLoopback(t)
 	f.remoteStore.node = cluster.Node{Name: "b-0", Endpoint: cluster.Endpoint{Site: cluster.SiteB, Address: remoteListener.Addr().String()}}
-	f.directories = [2]*fakeDirectory{local, {keys: []cluster.Key{key}, gateway: f.remoteStore.node}}
+	f.directories = [2]*fakeDirectory{local, {keys: []cluster.Key{key}, gateway: f.remoteStore.node, link: &f.remoteStore.pause}}
 	var addresses [2][]string
 	for site, directory := range f.directories {
 		endpoint, stop := network.StartServer(cluster.Site(site), identity.Directory, func(server *rpc.Server) { directory.registerHandlers(server, f.addTombstone) })
@@ -186,7 +186,6 @@ func (f *fixture) startGateway(options Options) {
 func (f *fixture) checkNoLeaks() {
 	require.Zero(f.t, f.readBudget.GetUsed(), "read budget")
 	require.Zero(f.t, f.uploadBudget.GetUsed(), "upload budget")
-	require.Zero(f.t, f.appends.images.pendingBytes+f.appends.clips.pendingBytes, "pending appends")
 	f.stores[0].pause.setClosed(false)
 	for _, store := range append(f.stores[:], f.remoteStore, f.decodable) {
 		waittest.WaitUntil(f.t, "every buffer is released", func() bool { return store.lentReferences.Load() == 0 })

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/valyala/fasthttp"
@@ -26,6 +27,7 @@ import (
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/peerstats"
 	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/sitelink"
 	"github.com/mipic/haystore/internal/vfs"
 )
 
@@ -41,6 +43,7 @@ type Options struct {
 	IsStoreReady func() bool
 
 	Client        *rpc.Client
+	LinkBudget    *sitelink.Budget
 	Directory     *rpc.DirectoryClient
 	PeerDirectory *rpc.DirectoryClient
 	Peers         *peerstats.Recorder
@@ -54,6 +57,7 @@ type Options struct {
 // needleWriter is the part of writer.Writer that the gateway uses.
 type needleWriter interface {
 	Append(ctx context.Context, draft *needle.Draft) (writer.Receipt, error)
+	GetQueueDelay(contentLength int) time.Duration
 	Run(ctx context.Context)
 }
 
@@ -66,12 +70,12 @@ type Gateway struct {
 	link     *remotesite.Monitor
 	reader   *reader.Reader
 	writer   needleWriter
+	sender   *sitelink.Sender
 	deletion *deletion.Batcher
 	claims   partClaims
 
 	readBudget, uploadBudget *memoryBudget
 	shedder                  shedder
-	appends                  appendLimiter
 	traffic                  *traffic
 	fallback                 fasthttp.RequestHandler
 	cacheControl             []byte
@@ -115,13 +119,9 @@ func New(options Options) (*Gateway, error) {
 	g.deletion.LoadOrphans(options.FS, options.DataDirectory)
 	g.reader = reader.New(reader.Options{
 		Config: config.Reader, Node: options.Node, Store: options.Store, Client: options.Client, Routes: g.routes,
-		Link: g.link, Peers: options.Peers, Logger: options.Logger, Registerer: options.Registerer,
+		Link: g.link, LinkBudget: options.LinkBudget, Peers: options.Peers, Logger: options.Logger, Registerer: options.Registerer,
 	})
-	g.writer = writer.New(writer.Options{
-		Config: config.Writer, Node: options.Node, Store: options.Store, Directory: options.Directory, Link: g.link,
-		Deletion: g.deletion, Peers: options.Peers, IsOverloaded: g.isOverloaded,
-		Logger: options.Logger, Registerer: options.Registerer,
-	})
+	g.openWriter()
 	g.registerGauges()
 	return g, nil
 }
@@ -149,7 +149,7 @@ func (g *Gateway) RegisterHandlers(server *rpc.Server) {
 // Run runs the background loops until ctx ends. Requests need them, so it should end after Serve has returned.
 func (g *Gateway) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	for _, run := range []func(context.Context){g.routes.Run, g.link.Run, g.reader.Run, g.writer.Run, g.deletion.Run} {
+	for _, run := range []func(context.Context){g.routes.Run, g.link.Run, g.reader.Run, g.runWriter, g.deletion.Run} {
 		loops.Go(func() { run(ctx) })
 	}
 	loops.Wait()

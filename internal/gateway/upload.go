@@ -70,7 +70,7 @@ func (g *Gateway) prepareUpload(request *fasthttp.RequestCtx) (u *upload, err er
 	if err := g.link.CheckLink(); err != nil {
 		return nil, err
 	}
-	if !g.appends.admitUpload(u.getFirstCapacity(), readStopwatch()) {
+	if !g.admitUpload(u.getFirstCapacity()) {
 		return nil, errAppendsBacklog
 	}
 	if !g.uploadBudget.hasRoom(u.getFirstCapacity()) {
@@ -195,9 +195,5 @@ func (u *upload) commitObject(draft *needle.Draft) (objectid.ID, error) {
 
 func (g *Gateway) appendNeedle(ctx context.Context, draft *needle.Draft) (writer.Receipt, error) {
 	draft.Header.UploadUnixMilli = time.Now().UnixMilli()
-	size := draft.Header.Layout.ContentLength
-	g.appends.beginAppend(size)
-	receipt, err := g.writer.Append(ctx, draft)
-	g.appends.endAppend(size, receipt.Latency, readStopwatch())
-	return receipt, err
+	return g.writer.Append(ctx, draft)
 }

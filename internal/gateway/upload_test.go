@@ -290,7 +290,7 @@ func TestLinkOutageRefusesChangesAndKeepsReads(t *testing.T) {
 	require.EqualValues(t, 1, f.fakeWriter.appendCount.Load())
 
 	f.remoteStore.pause.setClosed(false)
-	waittest.WaitUntil(t, "the link is up", func() bool { return !f.link.IsLinkDown() })
+	waittest.WaitUntil(t, "the link is up", func() bool { return f.link.GetOutage() == nil })
 	f.uploadObject(1000)
 }
 

@@ -1,3 +1,5 @@
+// Package hedge decides when to send a second request for an overdue one, within a budget that keeps those requests
+// from feeding an overload.
 package hedge
 
 import (

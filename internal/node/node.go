@@ -17,6 +17,7 @@ import (
 	"github.com/mipic/haystore/internal/peerstats"
 	"github.com/mipic/haystore/internal/replication"
 	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/sitelink"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/jobs"
 	"github.com/mipic/haystore/internal/units"
@@ -31,6 +32,7 @@ type node struct {
 	fileSystem  vfs.FS
 	heartbeater heartbeater
 	pauses      pauseMonitor
+	linkBudget  *sitelink.Budget
 	// store and gateway are nil if their role is off.
 	store   *store.Store
 	jobs    *jobs.Runner
@@ -58,6 +60,7 @@ func runNode(ctx context.Context, config Config, logger *slog.Logger) error {
 	n.heartbeater = heartbeater{directory: p.directory, logger: p.logger, node: cluster.Node{
 		Name: config.Name, Process: cluster.NewRandomID[cluster.ProcessID](), Endpoint: p.endpoint, Machine: config.Machine, Rack: config.Rack,
 	}}
+	n.linkBudget = sitelink.NewBudget(sitelink.RPCNetwork{Client: p.client}.PingNode)
 	rpc.Handle(p.server, rpc.Ping, func(context.Context, rpc.Empty) (rpc.Empty, error) { return rpc.Empty{}, nil })
 	if config.EnableGateway {
 		if n.heartbeater.node.URL, err = n.getPublicURL(); err != nil {
@@ -70,6 +73,7 @@ func runNode(ctx context.Context, config Config, logger *slog.Logger) error {
 		}
 		defer n.store.Close()
 	}
+	n.registerReplication()
 	operatorMux := p.newOperatorMux(n.isStoreReady)
 	publicHandler, serveAdmin, err := n.splitAdminListener(operatorMux)
 	if err != nil {
@@ -118,22 +122,29 @@ func (n *node) openStore() (err error) {
 		return fmt.Errorf("open store: %w", err)
 	}
 	n.jobs = jobs.New(jobs.Options{
-		Config: n.config.Jobs, Store: n.store, Client: n.client,
+		Config: n.config.Jobs, Store: n.store, Client: n.client, LinkBudget: n.linkBudget,
 		Directory: n.directory, PeerDirectory: n.peerDirectory, Logger: n.logger, Registerer: n.registry,
 	})
 	n.store.RegisterHandlers(n.server)
 	n.jobs.RegisterHandlers(n.server)
-	replication.RegisterHandlers(n.server, n.store, n.client, n.logger)
 	n.heartbeater.reporters = append(n.heartbeater.reporters, n.store.FillHeartbeat, n.jobs.FillHeartbeat, n.pauses.fillHeartbeat)
 	n.heartbeater.handleResponse = n.store.HandleHeartbeat
 	return nil
+}
+
+func (n *node) registerReplication() {
+	options := replication.Options{Node: n.heartbeater.node, Client: n.client, Logger: n.logger}
+	if n.store != nil {
+		options.Store = n.store
+	}
+	replication.RegisterHandlers(n.server, options, int(n.config.Gateway.UploadMemory))
 }
 
 func (n *node) openGateway(fallback http.Handler) (err error) {
 	peers := &peerstats.Recorder{DisableHistory: !n.config.Gateway.Reader.PeerHistory}
 	options := gateway.Options{
 		Config: n.config.Gateway, FS: n.fileSystem, DataDirectory: filepath.Join(n.config.DataDirectory, gatewayDirectoryName), Node: n.heartbeater.node,
-		Client: n.client, Directory: n.directory, PeerDirectory: n.peerDirectory, Peers: peers, Tokens: n.secrets.tokens,
+		Client: n.client, LinkBudget: n.linkBudget, Directory: n.directory, PeerDirectory: n.peerDirectory, Peers: peers, Tokens: n.secrets.tokens,
 		Fallback: fallback, IsStoreReady: n.isStoreReady, Logger: n.logger, Registerer: n.registry,
 	}
 	if n.store != nil {

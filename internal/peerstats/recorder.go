@@ -29,8 +29,8 @@ type Recorder struct {
 	observations map[cluster.Endpoint]observation
 }
 
-// RecordCall counts one call to a store. isSlow means that it failed, or lost to a hedge sent later.
-func (r *Recorder) RecordCall(site cluster.Site, node string, isSlow bool) {
+// recordCall counts one call to a store. isSlow means that it failed, or lost to a hedge sent later.
+func (r *Recorder) recordCall(site cluster.Site, node string, isSlow bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	key := peerKey{site, node}

@@ -32,7 +32,7 @@ type observation struct {
 // RecordStatus notes the outcome of a call to node, for this process's later calls and for the detector.
 func (r *Recorder) RecordStatus(node *cluster.Node, status Status) {
 	if node.Name != "" {
-		r.RecordCall(node.Endpoint.Site, node.Name, status != Responsive)
+		r.recordCall(node.Endpoint.Site, node.Name, status != Responsive)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -1,10 +1,15 @@
-// Package replication carries a volume's appends to its replicas.
+// Package replication makes a volume's appends durable on its four write replicas.
 //
-// A stream belongs to one volume and is never resumed. The sender writes batches: a count of one byte, and that
-// many padded needle records. The receiver appends each batch to its own copy and, if the stream crossed the link,
-// relays it to the site's second replica. It answers with progress frames, in little-endian:
+// A Log sends each record to the two stores of its own site, and once across the link to a relay, which forwards it to
+// the two stores there. Each store verifies and confirms the records for itself, and a relay only passes that on.
 //
-//	own durable count (4) | relay's durable count (4) | fault (1)
+// Within a site, a stream is one connection to one store. The sender writes frameRecord and a padded needle record for
+// each append, and finally frameFinish. The store answers with progress frames, in little-endian:
+//
+//	state (1) | durable count (4)
+//
+// Across the link, a stream's header is a relayRequest, each message is a record, and a status is the progress frames of
+// both stores. When a Log changes its relay, the new one opens the same replicas, which skip the records that they have.
 package replication
 
 import (
@@ -14,52 +19,62 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 )
 
-// Target is a replica and the store that holds it.
-type Target struct {
+// target is a replica and the store that holds it.
+type target struct {
 	Endpoint cluster.Endpoint      `cbor:"Endpoint"`
 	Request  rpc.OpenAppendRequest `cbor:"Request"`
 }
 
+type relayRequest struct {
+	Targets [cluster.ReplicasPerSite]target `cbor:"Targets"`
+}
+
 type openRequest struct {
 	Replica rpc.OpenAppendRequest `cbor:"Replica"`
-	Relay   *Target               `cbor:"Relay"`
+	// IsRelayed keeps the replica open for another relay if the stream breaks.
+	IsRelayed bool `cbor:"IsRelayed"`
 }
 
-var openAppend = rpc.NewNodeMethod[openRequest, rpc.Empty]("OpenAppend", rpc.AllowNodes|rpc.BulkData)
+var openAppend = rpc.NewNodeMethod[openRequest, rpc.Empty]("OpenAppend", rpc.AllowLocalNode|rpc.BulkData)
 
-// The positions of a stream's replicas.
 const (
-	receiverIndex = 0
-	relayIndex    = 1
+	frameRecord byte = iota + 1
+	frameFinish
 )
 
-// A batch ends at either limit, so that the first record of a backlog does not wait for all the others.
+type replicaState uint8
+
+// A replica's state only rises.
 const (
-	maxBatchRecords = 255
-	maxBatchBytes   = 4 << 20
+	stateOpening replicaState = iota
+	stateOpen
+	stateFailed
 )
 
-const progressSize = 9
+const progressSize = 5
 
 type progress struct {
-	counts [2]cluster.Sequence
-	// fault is 0, or one more than the position of the replica that failed.
-	fault uint8
+	state        replicaState
+	durableCount cluster.Sequence
 }
 
-func (p progress) encode() (frame [progressSize]byte) {
-	binary.LittleEndian.PutUint32(frame[0:], uint32(p.counts[receiverIndex]))
-	binary.LittleEndian.PutUint32(frame[4:], uint32(p.counts[relayIndex]))
-	frame[8] = p.fault
-	return frame
-}
-
-func decodeProgress(frame [progressSize]byte) progress {
-	return progress{
-		counts: [2]cluster.Sequence{
-			cluster.Sequence(binary.LittleEndian.Uint32(frame[0:])),
-			cluster.Sequence(binary.LittleEndian.Uint32(frame[4:])),
-		},
-		fault: frame[8],
+// newProgress takes the arguments of an rpc.AppendObserver. A failure confirms nothing.
+func newProgress(durableCount cluster.Sequence, err error) progress {
+	if err != nil {
+		return progress{state: stateFailed}
 	}
+	return progress{stateOpen, durableCount}
+}
+
+// merge makes the order and the repetition of reports irrelevant.
+func (p progress) merge(other progress) progress {
+	return progress{max(p.state, other.state), max(p.durableCount, other.durableCount)}
+}
+
+func (p progress) appendFrame(encoded []byte) []byte {
+	return binary.LittleEndian.AppendUint32(append(encoded, byte(p.state)), uint32(p.durableCount))
+}
+
+func decodeProgress(frame []byte) progress {
+	return progress{min(replicaState(frame[0]), stateFailed), cluster.Sequence(binary.LittleEndian.Uint32(frame[1:]))}
 }

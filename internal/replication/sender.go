@@ -6,130 +6,136 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
-// Replica is a Target and the observer of its progress.
-type Replica struct {
-	Target
-	Observe rpc.AppendObserver
+var (
+	errReplicaFailed = errors.New("replica stopped taking appends")
+	// errFinished and errDetached end a sender. After the latter, another relay may continue.
+	errFinished = errors.New("volume is closed")
+	errDetached = errors.New("volume has left this relay")
+)
+
+// finishTimeout is how long a stalled store can hold a sender that has ended.
+const finishTimeout = time.Second
+
+// destination is an open replica, in this process or behind a stream.
+type destination interface {
+	// writeRecord takes over the reference. It may block. Failures go to the replica's observer.
+	writeRecord(record buffer.Ref)
+	close(isFinished bool)
 }
 
-var errReplicaFailed = errors.New("replica stopped taking appends")
+type openFunc func(ctx context.Context, observe rpc.AppendObserver) (destination, error)
 
-// sender is the rpc.AppendSink at the writing end of a stream.
+// sender queues the records of one replica, so that neither its opening nor a slow store blocks the caller.
 type sender struct {
-	stream *rpc.Stream
+	ctx    context.Context
+	stop   context.CancelCauseFunc
 	queued wakeup.Signal
 
-	mutex       sync.Mutex
-	queue       []buffer.Ref
-	unsentBytes int
-	isClosed    bool
+	mutex sync.Mutex
+	queue []buffer.Ref
 }
 
-// OpenStream creates the copy on receiver and, unless relay is nil, on relay through it. ctx covers only the
-// opening. A broken connection is reported to receiver's observer.
-func OpenStream(ctx context.Context, client *rpc.Client, receiver Replica, relay *Replica) (rpc.AppendSink, error) {
-	request := openRequest{Replica: receiver.Request}
-	observers := []rpc.AppendObserver{receiver.Observe}
-	if relay != nil {
-		request.Relay = &relay.Target
-		observers = append(observers, relay.Observe)
-	}
-	stream, err := openAppend.OpenStream(ctx, client, receiver.Endpoint, request)
-	if err != nil {
-		return nil, err
-	}
-	s := &sender{stream: stream, queued: wakeup.NewSignal()}
-	go s.sendRecords()
-	go s.receiveProgress(observers)
-	return s, nil
+// startSender reports a durable count of zero once the replica is open. Calls of observe may overlap.
+func startSender(open openFunc, observe rpc.AppendObserver) *sender {
+	s := &sender{queued: wakeup.NewSignal()}
+	s.ctx, s.stop = context.WithCancelCause(context.Background())
+	go func() {
+		defer func() { buffer.ReleaseAll(s.takeQueue()) }()
+		opened, err := open(s.ctx, observe)
+		if observe(0, err); err != nil {
+			s.stop(err)
+			return
+		}
+		for ; s.ctx.Err() == nil; s.queued.WaitIndefinitely(s.ctx) {
+			for _, record := range s.takeQueue() {
+				opened.writeRecord(record)
+			}
+		}
+		opened.close(errors.Is(context.Cause(s.ctx), errFinished))
+	}()
+	return s
 }
 
-func (s *sender) Append(records ...buffer.Ref) {
+// queueRecord takes over the reference.
+func (s *sender) queueRecord(record buffer.Ref) {
 	defer s.queued.Notify()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.queue = append(s.queue, records...)
-	for _, record := range records {
-		s.unsentBytes += len(record.Bytes)
-	}
-	if s.isClosed || s.unsentBytes > rpc.MaxAppendBacklog {
-		s.isClosed, s.queue = true, buffer.ReleaseAll(s.queue)
-		_ = s.stream.Close()
+	if s.queue = append(s.queue, record); s.ctx.Err() != nil {
+		s.queue = buffer.ReleaseAll(s.queue)
 	}
 }
 
-func (s *sender) Close() {
+func (s *sender) takeQueue() (records []buffer.Ref) {
 	s.mutex.Lock()
-	s.isClosed = true
-	s.mutex.Unlock()
-	_ = s.stream.Close()
-	s.queued.Notify()
+	defer s.mutex.Unlock()
+	records, s.queue = s.queue, nil
+	return records
 }
 
-func (s *sender) sendRecords() {
-	var records []buffer.Ref
-	var pieces [][]byte
-	for isClosed := false; !isClosed; {
-		<-s.queued
-		s.mutex.Lock()
-		records, s.queue = s.queue, records
-		sentBytes := s.unsentBytes
-		isClosed = s.isClosed
-		s.mutex.Unlock()
+// sinkDestination is a replica in the writer's own process.
+type sinkDestination struct{ sink rpc.AppendSink }
 
-		pieces = appendBatches(pieces[:0], records)
-		if len(pieces) > 0 && s.stream.WriteBuffers(pieces...) != nil {
-			s.Close()
-		}
-		clear(pieces)
-		records = buffer.ReleaseAll(records)
-		s.mutex.Lock()
-		s.unsentBytes -= sentBytes
-		s.mutex.Unlock()
+func (d sinkDestination) writeRecord(record buffer.Ref) { d.sink.Append(record) }
+func (d sinkDestination) close(bool)                    { d.sink.Close() }
+
+func newSinkOpener(store rpc.LocalStore, request rpc.OpenAppendRequest) openFunc {
+	return func(ctx context.Context, observe rpc.AppendObserver) (destination, error) {
+		sink, err := store.OpenAppend(ctx, request, observe)
+		return sinkDestination{sink}, err
 	}
 }
 
-// appendBatches appends the wire form of records to pieces.
-func appendBatches(pieces [][]byte, records []buffer.Ref) [][]byte {
-	var count []byte
-	byteCount := 0
-	for _, record := range records {
-		if count == nil || count[0] == maxBatchRecords || byteCount >= maxBatchBytes {
-			count, byteCount = []byte{0}, 0
-			pieces = append(pieces, count)
+// streamDestination is a replica in another process of this site.
+type streamDestination struct{ stream *rpc.Stream }
+
+func newStreamOpener(client *rpc.Client, endpoint cluster.Endpoint, request openRequest) openFunc {
+	return func(ctx context.Context, observe rpc.AppendObserver) (destination, error) {
+		stream, err := openAppend.OpenStream(ctx, client, endpoint, request)
+		if err != nil {
+			return nil, err
 		}
-		count[0]++
-		byteCount += len(record.Bytes)
-		pieces = append(pieces, record.Bytes)
+		context.AfterFunc(ctx, func() { _ = stream.SetDeadline(time.Now().Add(finishTimeout)) })
+		go func() {
+			defer stream.Close()
+			observe(0, receiveProgress(stream, observe))
+		}()
+		return streamDestination{stream}, nil
 	}
-	return pieces
 }
 
-func (s *sender) receiveProgress(observers []rpc.AppendObserver) {
-	defer s.Close()
-	var last progress
-	var frame [progressSize]byte
-	for {
-		if _, err := io.ReadFull(s.stream, frame[:]); err != nil {
-			observers[receiverIndex](last.counts[receiverIndex], fmt.Errorf("append stream: %w", err))
-			return
+func (d streamDestination) writeRecord(record buffer.Ref) {
+	defer record.Release()
+	if d.stream.WriteBuffers([]byte{frameRecord}, record.Bytes) != nil {
+		_ = d.stream.Close()
+	}
+}
+
+// close leaves a finished stream to the store, because a reset could overtake frameFinish.
+func (d streamDestination) close(isFinished bool) {
+	if !isFinished || d.stream.WriteBuffers([]byte{frameFinish}) != nil {
+		_ = d.stream.Close()
+	}
+}
+
+// receiveProgress returns the reason for which the stream has ended.
+func receiveProgress(stream io.Reader, observe rpc.AppendObserver) error {
+	for frame := make([]byte, progressSize); ; {
+		if _, err := io.ReadFull(stream, frame); err != nil {
+			return fmt.Errorf("append stream: %w", err)
 		}
-		current := decodeProgress(frame)
-		for index, observe := range observers {
-			if int(current.fault) == index+1 {
-				observe(last.counts[index], errReplicaFailed)
-				return
-			}
-			if current.counts[index] > last.counts[index] {
-				observe(current.counts[index], nil)
-			}
+		reported := decodeProgress(frame)
+		if reported.state != stateOpen {
+			return errReplicaFailed
 		}
-		last = current
+		observe(reported.durableCount, nil)
 	}
 }

@@ -4,182 +4,238 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/needle/needletest"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/rpc/rpctest"
+	"github.com/mipic/haystore/internal/sitelink"
 	"github.com/mipic/haystore/internal/waittest"
+	"github.com/mipic/haystore/internal/wakeup"
 )
 
-// fakeReplica is a store that syncs only when the test says so, together with what the writer has observed of it.
-type fakeReplica struct {
+const testSalt = 7
+
+// fakeStore holds one replica, which verifies its records and their order, and syncs only when the test says so.
+type fakeStore struct {
 	rpc.LocalStore
-	endpoint              cluster.Endpoint
+	t                     *testing.T
+	node                  cluster.Node
 	stopServer            func()
 	refusesOpen, isClosed atomic.Bool
-
-	mutex    sync.Mutex
-	observe  rpc.AppendObserver
-	received []byte
-
-	observedCount atomic.Uint32
-	observedError atomic.Pointer[error]
+	receivedCount         atomic.Uint32
+	observe               atomic.Pointer[rpc.AppendObserver]
 }
 
-func (r *fakeReplica) OpenAppend(_ context.Context, _ rpc.OpenAppendRequest, observe rpc.AppendObserver) (rpc.AppendSink, error) {
-	if r.refusesOpen.Load() {
-		return nil, rpc.Errorf(rpc.CodeConflict, "injected refusal")
+func (s *fakeStore) OpenAppend(_ context.Context, _ rpc.OpenAppendRequest, observe rpc.AppendObserver) (rpc.AppendSink, error) {
+	if s.refusesOpen.Swap(true) {
+		return nil, rpc.Errorf(rpc.CodeConflict, "replica was refused or already created")
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.observe = observe
-	return r, nil
+	s.observe.Store(&observe)
+	return s, nil
 }
 
-func (r *fakeReplica) Append(records ...buffer.Ref) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.received = append(r.received, joinRecords(records)...)
-	buffer.ReleaseAll(records)
+func (s *fakeStore) Append(records ...buffer.Ref) {
+	for _, record := range records {
+		_, err := needle.VerifyRecord(record.Bytes, cluster.NeedleKey{Volume: 1, Sequence: cluster.Sequence(s.receivedCount.Load())}, testSalt)
+		assert.NoError(s.t, err)
+		record.Release()
+		s.receivedCount.Add(1)
+	}
 }
 
-func (r *fakeReplica) Close() { r.isClosed.Store(true) }
+func (s *fakeStore) Close() { s.isClosed.Store(true) }
 
-func (r *fakeReplica) reportProgress(durableCount cluster.Sequence, err error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.observe(durableCount, err)
+func (s *fakeStore) waitForRecords(count cluster.Sequence) {
+	waittest.WaitUntil(s.t, "the records arrive", func() bool { return s.receivedCount.Load() >= uint32(count) })
 }
 
-func (r *fakeReplica) hasReceived(expected []byte) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return bytes.Equal(expected, r.received)
+func (s *fakeStore) syncRecords(count cluster.Sequence) {
+	s.waitForRecords(count)
+	(*s.observe.Load())(count, nil)
 }
 
-func (r *fakeReplica) hasObservedError() bool { return r.observedError.Load() != nil }
-
-func (r *fakeReplica) getReplica() Replica {
-	return Replica{Target{r.endpoint, rpc.OpenAppendRequest{Volume: 1, Salt: testSalt}}, func(durableCount cluster.Sequence, err error) {
-		r.observedCount.Store(uint32(durableCount))
-		if err != nil {
-			r.observedError.Store(&err)
-		}
-	}}
-}
-
-// fixture is a writer in site a, and a receiver and its relay in site b.
+// fixture is a writer in site a. The first four nodes hold its replicas, and the first is its own process.
 type fixture struct {
-	t        *testing.T
-	client   *rpc.Client
-	replicas [2]*fakeReplica
-	sink     rpc.AppendSink
+	t      *testing.T
+	client *rpc.Client
+	nodes  [7]*fakeStore
+	log    *Log
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T, memoryBytes int) *fixture {
+	t.Parallel()
 	servers := rpctest.NewCluster(t)
 	f := &fixture{t: t, client: servers.NewClient(cluster.SiteA, identity.Node)}
-	for index := range f.replicas {
-		replica, client := &fakeReplica{}, servers.NewClient(cluster.SiteB, identity.Node)
-		replica.endpoint, replica.stopServer = servers.StartServer(cluster.SiteB, identity.Node, func(server *rpc.Server) {
-			RegisterHandlers(server, replica, client, slog.New(slog.DiscardHandler))
+	for index := range f.nodes {
+		site, store := cluster.Site(min(index/2, 1)), &fakeStore{t: t, node: cluster.Node{Process: cluster.ProcessID(index + 1)}}
+		options := Options{Node: store.node, Store: store, Client: servers.NewClient(site, identity.Node), Logger: slog.New(slog.DiscardHandler)}
+		store.node.Endpoint, store.stopServer = servers.StartServer(site, identity.Node, func(server *rpc.Server) { RegisterHandlers(server, options, memoryBytes) })
+		f.nodes[index] = store
+	}
+	return f
+}
+
+func (f *fixture) openLog(relays ...*fakeStore) {
+	var peers []cluster.Node
+	for _, relay := range relays {
+		peers = append(peers, relay.node)
+	}
+	sender := sitelink.NewSender(sitelink.Options{
+		Network: sitelink.RPCNetwork{Client: f.client}, ListPeers: func() []cluster.Node { return peers },
+		OnRoundTrip: func(time.Time) {}, Logger: slog.New(slog.DiscardHandler),
+	})
+	var running sync.WaitGroup
+	running.Go(func() { sender.Run(f.t.Context()) })
+	f.t.Cleanup(running.Wait)
+	volume, route := cluster.Volume{ID: 1, Salt: testSalt}, Route{}
+	for index, store := range f.nodes[:4] {
+		volume.Originals[index/2][index%2].Process, route.Endpoints[index/2][index%2] = store.node.Process, store.node.Endpoint
+	}
+	connector := Connector{Options{Node: f.nodes[0].node, Store: f.nodes[0], Client: f.client}, sender}
+	f.log = NewLog(volume, 1<<40, wakeup.NewSignal(), func(log *Log) Replicas { return connector.OpenReplicas(log, route) })
+	f.t.Cleanup(func() { f.log.Close() })
+}
+
+func (f *fixture) commitEntry(entry *Entry) {
+	for _, store := range f.nodes[:4] {
+		store.syncRecords(entry.Key.Sequence + 1)
+	}
+	waittest.WaitUntil(f.t, "the entry is committed", func() bool { return isCommitted(entry) })
+}
+
+func markReplica(index int) (marked ReplicaSet) {
+	marked[index/2][index%2] = true
+	return marked
+}
+
+func TestOnlyEachStoresOwnConfirmationCounts(t *testing.T) {
+	for name, firstRelay := range map[string]int{"relays are stores": 2, "relays are other nodes": 4} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1<<30)
+			f.openLog(f.nodes[firstRelay:][:2]...)
+			for last := range 4 {
+				entry := appendContent(f.log, last*100_000)
+				for _, store := range slices.Delete(slices.Clone(f.nodes[:4]), last, last+1) {
+					store.syncRecords(entry.Key.Sequence + 1)
+				}
+				f.nodes[last].waitForRecords(entry.Key.Sequence + 1)
+				waittest.WaitUntil(t, "one confirmation is missing", func() bool {
+					return entry.GetStatus().Unconfirmed == markReplica(last) && !entry.GetStatus().DeliveredAt.IsZero()
+				})
+				require.False(t, isCommitted(entry))
+				f.commitEntry(entry)
+			}
+			require.EqualValues(t, 4, f.log.Close())
+			for _, store := range f.nodes[:4] {
+				waittest.WaitUntil(t, "the replica is closed", store.isClosed.Load)
+			}
 		})
-		f.replicas[index] = replica
 	}
-	return f
-}
-
-func (f *fixture) openStream() (err error) {
-	if f.sink, err = OpenStream(f.t.Context(), f.client, f.replicas[receiverIndex].getReplica(), new(f.replicas[relayIndex].getReplica())); err == nil {
-		f.t.Cleanup(f.sink.Close)
-	}
-	return err
-}
-
-// startStream returns once both stores have received three records, and the writer knows that each has synced one.
-func startStream(t *testing.T) *fixture {
-	f := newFixture(t)
-	require.NoError(t, f.openStream())
-	records := buildRecords(0, 150_000, 1)
-	f.sink.Append(records...)
-	for _, replica := range f.replicas {
-		waittest.WaitUntil(t, "the records arrive", func() bool { return replica.hasReceived(joinRecords(records)) })
-		require.Zero(t, replica.observedCount.Load(), "neither receipt nor the other store's sync counts")
-		replica.reportProgress(1, nil)
-		waittest.WaitUntil(t, "the sync is observed", func() bool { return replica.observedCount.Load() == 1 })
-	}
-	return f
-}
-
-func (f *fixture) waitUntilClosed() {
-	for _, replica := range f.replicas {
-		waittest.WaitUntil(f.t, "the copy is closed", replica.isClosed.Load)
-	}
-}
-
-func TestEachReplicaReportsItsOwnSyncs(t *testing.T) {
-	f := startStream(t)
-	f.replicas[relayIndex].reportProgress(3, nil)
-	waittest.WaitUntil(t, "the relay's sync is observed", func() bool { return f.replicas[relayIndex].observedCount.Load() == 3 })
-	require.EqualValues(t, 1, f.replicas[receiverIndex].observedCount.Load())
-	f.sink.Close()
-	f.waitUntilClosed()
 }
 
 func TestFailureIsReportedForTheReplicaThatFailed(t *testing.T) {
-	for name, injectFailure := range map[string]func(*fakeReplica){
-		"sync error":        func(replica *fakeReplica) { replica.reportProgress(3, errors.New("injected failure")) },
-		"broken connection": func(replica *fakeReplica) { replica.stopServer() },
-	} {
-		for index, position := range []string{receiverIndex: "receiver", relayIndex: "relay"} {
-			t.Run(name+" at the "+position, func(t *testing.T) {
-				f := startStream(t)
-				failed, other := f.replicas[index], f.replicas[1-index]
-				injectFailure(failed)
-				waittest.WaitUntil(t, "the failure is observed", failed.hasObservedError)
-				f.waitUntilClosed()
-				require.EqualValues(t, 1, failed.observedCount.Load(), "a failure confirms nothing")
-				require.False(t, other.hasObservedError())
+	for index := range 4 {
+		for _, fault := range []string{"refused open", "sync error", "dead process"}[:min(index+2, 3)] {
+			t.Run(fmt.Sprint(fault, " at replica ", index), func(t *testing.T) {
+				f := newFixture(t, 1<<30)
+				failed, expectedCount := f.nodes[index], 0
+				failed.refusesOpen.Store(fault == "refused open")
+				if f.openLog(f.nodes[4:]...); fault != "refused open" {
+					f.commitEntry(appendContent(f.log, 10))
+					appendContent(f.log, 10)
+					if expectedCount = 1; fault == "sync error" {
+						(*failed.observe.Load())(2, errors.New("injected failure"))
+					} else {
+						failed.stopServer()
+					}
+				}
+				waittest.WaitUntil(t, "the log fails", func() bool { return f.log.GetStatus().Failure != nil })
+				require.Equal(t, markReplica(index), f.log.GetStatus().Failed)
+				require.EqualValues(t, expectedCount, f.log.Close())
 			})
 		}
 	}
 }
 
-func TestRefusedOpenClosesTheOtherCopy(t *testing.T) {
-	for _, index := range []int{receiverIndex, relayIndex} {
-		f := newFixture(t)
-		f.replicas[index].refusesOpen.Store(true)
-		require.Equal(t, rpc.CodeConflict, rpc.GetCode(f.openStream()))
-		waittest.WaitUntil(t, "the other copy is closed", f.replicas[1-index].isClosed.Load)
+func TestVolumeOutlivesItsRelays(t *testing.T) {
+	for survivor := range 3 {
+		t.Run(fmt.Sprint("survivor ", survivor), func(t *testing.T) {
+			f := newFixture(t, 1<<30)
+			f.openLog(f.nodes[4:]...)
+			for _, relay := range slices.Delete(slices.Clone(f.nodes[4:]), survivor, survivor+1) {
+				// The next relay sends again what one store has confirmed, and what both have received.
+				f.nodes[2].syncRecords(appendContent(f.log, 100).Key.Sequence + 1)
+				f.nodes[3].waitForRecords(appendContent(f.log, 200).Key.Sequence + 1)
+				inFlight := appendContent(f.log, 3<<20)
+				relay.stopServer()
+				f.commitEntry(inFlight)
+			}
+		})
 	}
 }
 
-// referenceCount is a buffer.Owner.
-type referenceCount struct{ atomic.Int32 }
-
-func (c *referenceCount) Retain()  { c.Add(1) }
-func (c *referenceCount) Release() { c.Add(-1) }
-
-func TestExcessiveBacklogEndsTheStreamAndReleasesItsRecords(t *testing.T) {
-	f := startStream(t)
-	var references referenceCount
-	record := buffer.Ref{Bytes: buildRecords(1 << 20)[0].Bytes, Owner: &references}
-	f.sink.Append(record.Retain())
-	var backlog []buffer.Ref
-	for range rpc.MaxAppendBacklog >> 20 {
-		backlog = append(backlog, record.Retain())
+func TestReceiversHoldOneClipAtATimeWithLittleMemory(t *testing.T) {
+	f := newFixture(t, 1<<20)
+	f.openLog(f.nodes[4:]...)
+	var entries []*Entry
+	for range 4 {
+		entries = append(entries, appendContent(f.log, 2<<20))
 	}
-	f.sink.Append(backlog...)
-	waittest.WaitUntil(t, "the failure is observed", f.replicas[receiverIndex].hasObservedError)
-	f.sink.Append(record.Retain())
-	waittest.WaitUntil(t, "every reference is released", func() bool { return references.Load() == 0 })
-	f.waitUntilClosed()
+	for index, entry := range entries {
+		for _, store := range f.nodes[1:4] {
+			store.waitForRecords(entry.Key.Sequence + 1)
+		}
+		time.Sleep(50 * time.Millisecond)
+		for _, store := range f.nodes[1:4] {
+			require.EqualValues(t, index+1, store.receivedCount.Load())
+		}
+		require.True(t, index > 1 || entries[3].GetStatus().DeliveredAt.IsZero())
+		f.commitEntry(entry)
+	}
+}
+
+// collectingDestination keeps the wire form of its records.
+type collectingDestination struct {
+	destination
+	frames []byte
+}
+
+func (d *collectingDestination) writeRecord(record buffer.Ref) {
+	d.frames = append(append(d.frames, frameRecord), record.Bytes...)
+	record.Release()
+}
+
+func FuzzReceiveRecords(f *testing.F) {
+	frame := append([]byte{frameRecord}, needletest.BuildRecord(cluster.NeedleKey{Volume: 1}, testSalt, make([]byte, 600))...)
+	f.Add(slices.Concat(frame, frame, []byte{frameFinish}))
+	f.Add(frame[:700])
+	f.Add([]byte{0})
+	f.Fuzz(func(t *testing.T, input []byte) {
+		in, collected := &inboundStream{ctx: t.Context(), memory: reservation{budget: newMemoryBudget(1 << 40)}}, &collectingDestination{}
+		err := in.receiveRecords(io.NopCloser(bytes.NewReader(input)), testSalt, collected)
+		remainder, hasWholeRecords := bytes.CutPrefix(input, collected.frames)
+		require.True(t, hasWholeRecords)
+		require.Equal(t, bytes.HasPrefix(remainder, []byte{frameFinish}), errors.Is(err, errFinished))
+	})
+}
+
+func TestProgressFrameIsPinned(t *testing.T) {
+	reported := progress{stateOpen, 0x04030201}
+	require.Equal(t, []byte{1, 1, 2, 3, 4}, reported.appendFrame(nil))
+	require.Equal(t, reported, decodeProgress(reported.appendFrame(nil)))
 }

@@ -76,6 +76,7 @@ func (m Method[Request, Response]) send(ctx context.Context, client *Client, end
 	key := poolKey{
 		endpoint:   endpoint,
 		role:       m.Server,
+		isUnpaced:  m.Flags&Unpaced != 0,
 		allowPlain: m.Flags&BulkData != 0 && client.options.PlaintextSiteData && endpoint.Site == client.GetIdentity().Site,
 	}
 	var reply frame

@@ -57,6 +57,9 @@ func (o Options) dialStream(ctx, handshakeCtx context.Context, target poolKey) (
 		address = o.LinkProxy
 	}
 	dialer := net.Dialer{KeepAliveConfig: keepAlive}
+	if target.isUnpaced {
+		dialer.Control = socket.DisablePacing
+	}
 	conn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err

@@ -34,6 +34,8 @@ const (
 	LongPoll
 	// Batched marks calls that a directory member may hold back, so another member is tried later than usual.
 	Batched
+	// Unpaced marks streams whose owner does its own pacing, and needs the kernel to send a whole window at once.
+	Unpaced
 
 	AllowNodes       = AllowLocalNode | AllowRemoteNode
 	AllowDirectories = AllowLocalDirectory | AllowRemoteDirectory

@@ -23,6 +23,7 @@ type poolKey struct {
 	endpoint   cluster.Endpoint
 	role       identity.Role
 	allowPlain bool
+	isUnpaced  bool
 }
 
 type idleStream struct {

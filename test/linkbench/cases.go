@@ -42,11 +42,13 @@ type benchmarkCase struct {
 	name        string
 	mix         sizeMix
 	lossPercent float64
-	// uploadsPerSecond go to one gateway. With a bandwidth, all gateways together are offered three times as much as it.
+	// uploadsPerSecond go to one gateway. If it is zero, all gateways together are offered three times the bandwidth.
 	uploadsPerSecond float64
 	bandwidth        link.Bandwidth
 	// hasCompetitor adds one bulk TCP connection in the uploads' direction.
 	hasCompetitor bool
+	// hasRebuild makes site b copy all its data from site a meanwhile.
+	hasRebuild bool
 	// fault is sent to one node of site b, a third into the run. All gateways take uploads, so that it is some
 	// gateway's relay.
 	fault syscall.Signal
@@ -63,6 +65,8 @@ var cases = []benchmarkCase{
 	{name: "narrow-clips", mix: sizeMix{clipShare: 1}, bandwidth: narrowBandwidth},
 	{name: "narrow-large", mix: sizeMix{largeShare: 1}, bandwidth: narrowBandwidth},
 	{name: "narrow-competitor", mix: productionMix, bandwidth: narrowBandwidth, hasCompetitor: true},
+	{name: "rebuild-clean", mix: productionMix, bandwidth: narrowBandwidth, uploadsPerSecond: 17, hasRebuild: true},
+	{name: "rebuild-loss-0.1", mix: productionMix, bandwidth: narrowBandwidth, lossPercent: 0.1, uploadsPerSecond: 17, hasRebuild: true},
 	{name: "node-killed", mix: productionMix, lossPercent: 0.1, uploadsPerSecond: 17, fault: syscall.SIGKILL},
 	{name: "node-paused", mix: productionMix, lossPercent: 0.1, uploadsPerSecond: 17, fault: syscall.SIGSTOP},
 }
@@ -70,7 +74,7 @@ var cases = []benchmarkCase{
 // getLoad returns how many gateways take uploads, and how many each takes in a second.
 func (c benchmarkCase) getLoad(nodeCount int) (gatewayCount int, uploadsPerSecond float64) {
 	switch {
-	case c.bandwidth != 0:
+	case c.uploadsPerSecond == 0:
 		return nodeCount, 3 * float64(c.bandwidth) / 8 / c.mix.getMeanSize() / float64(nodeCount)
 	case c.fault != 0:
 		return nodeCount, c.uploadsPerSecond

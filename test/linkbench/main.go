@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+
+	"github.com/mipic/haystore/internal/devcluster/link"
 )
 
 type options struct {
@@ -20,6 +22,8 @@ type options struct {
 	casePattern  string
 	duration     time.Duration
 	roundTrip    time.Duration
+	bandwidth    link.Bandwidth
+	queueBytes   int
 	repeatCount  int
 	nodesPerSite int
 	assignments  []string
@@ -27,11 +31,13 @@ type options struct {
 }
 
 func main() {
-	var o options
+	o := options{bandwidth: narrowBandwidth}
 	pflag.StringArrayVar(&o.executables, "binary", nil, "haystore binary; several are measured alternately")
 	pflag.StringVar(&o.casePattern, "cases", "", "regular expression that selects cases by name")
 	pflag.DurationVar(&o.duration, "duration", time.Minute, "measured time of each run")
 	pflag.DurationVar(&o.roundTrip, "rtt", 60*time.Millisecond, "round trip of the link")
+	pflag.Var(&o.bandwidth, "bandwidth", "bandwidth in the narrow cases")
+	pflag.IntVar(&o.queueBytes, "queue-bytes", 0, "queue in the narrow cases (default: bandwidth times round trip)")
 	pflag.IntVar(&o.repeatCount, "repeats", 1, "runs of each case and binary")
 	pflag.IntVar(&o.nodesPerSite, "nodes-per-site", 4, "nodes in each site")
 	pflag.StringArrayVar(&o.assignments, "set", nil, "KEY=VALUE for every node")
@@ -58,6 +64,9 @@ func runCases(ctx context.Context, o options) error {
 	for _, c := range cases {
 		if !pattern.MatchString(c.name) {
 			continue
+		}
+		if c.bandwidth != 0 {
+			c.bandwidth = o.bandwidth
 		}
 		for repeat := range o.repeatCount {
 			for _, executable := range o.executables {

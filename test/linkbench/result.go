@@ -35,7 +35,7 @@ func (r *result) summarizeUploads() (s summary) {
 	for _, u := range r.uploads {
 		switch {
 		case u.err != nil && u.latency <= maxRefusalLatency:
-			if s.refusedCount++; r.bandwidth == 0 {
+			if s.refusedCount++; r.uploadsPerSecond != 0 {
 				s.lastError = u.err
 			}
 			continue
@@ -73,6 +73,9 @@ func (r *result) formatRow() string {
 	var notes []string
 	if r.bandwidth != 0 {
 		notes = append(notes, fmt.Sprintf("uploads fill %.1f%%", 100*s.acknowledgedBytes/capacity))
+	}
+	if r.hasRebuild {
+		notes = append(notes, fmt.Sprintf("rebuild fills %.1f%% of the rest", 100*(r.last.rebuiltBytes-r.first.rebuiltBytes)/(capacity-s.acknowledgedBytes)))
 	}
 	if r.hasCompetitor {
 		notes = append(notes, fmt.Sprintf("competitor has %.1f%%", 100*float64(r.last.competitorBytes-r.first.competitorBytes)/capacity))

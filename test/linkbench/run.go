@@ -28,7 +28,7 @@ type snapshot struct {
 	time                       time.Time
 	linkBytes, competitorBytes int64
 	packets, latePackets       int64
-	cpuSeconds                 float64
+	rebuiltBytes, cpuSeconds   float64
 }
 
 // run is one measurement on a new cluster.
@@ -51,7 +51,8 @@ func measureCase(ctx context.Context, o options, c benchmarkCase, executable str
 	defer func() { err = errors.Join(err, unix.Unmount(directory, unix.MNT_DETACH)) }()
 
 	var r run
-	if r.link, err = packetlink.Open(packetlink.Conditions{RoundTrip: o.roundTrip, LossPercent: c.lossPercent, Bandwidth: c.bandwidth}); err != nil {
+	conditions := packetlink.Conditions{RoundTrip: o.roundTrip, LossPercent: c.lossPercent, Bandwidth: c.bandwidth, QueueBytes: o.queueBytes}
+	if r.link, err = packetlink.Open(conditions); err != nil {
 		return nil, err
 	}
 	defer r.link.Close()
@@ -64,6 +65,11 @@ func measureCase(ctx context.Context, o options, c benchmarkCase, executable str
 		return nil, err
 	}
 	defer r.cluster.Stop()
+	if c.hasRebuild {
+		if err := r.startRebuild(ctx, conditions, o.duration); err != nil {
+			return nil, err
+		}
+	}
 	if err := r.applyLoad(ctx, measured, o.duration, seed); err != nil {
 		return nil, err
 	}
@@ -93,14 +99,14 @@ func (r *run) applyLoad(ctx context.Context, measured *result, duration time.Dur
 		uploads <- sendUploads(ctx, r.cluster, measured.benchmarkCase, seed, time.Now().Add(warmUp+duration))
 	}()
 	wakeup.Sleep(ctx, warmUp)
-	measured.first = r.takeSnapshot()
+	measured.first = r.takeSnapshot(ctx, measured.hasRebuild)
 	wakeup.Sleep(ctx, duration)
-	measured.last = r.takeSnapshot()
+	measured.last = r.takeSnapshot(ctx, measured.hasRebuild)
 	measured.uploads = <-uploads
 	return ctx.Err()
 }
 
-func (r *run) takeSnapshot() snapshot {
+func (r *run) takeSnapshot(ctx context.Context, hasRebuild bool) snapshot {
 	s := snapshot{time: time.Now(), competitorBytes: r.competitor.receivedBytes.Load()}
 	for site, counters := range r.link.GetCounters() {
 		s.linkBytes, s.packets, s.latePackets = s.linkBytes+counters.Bytes, s.packets+counters.Packets, s.latePackets+counters.LatePackets
@@ -111,6 +117,9 @@ func (r *run) takeSnapshot() snapshot {
 				s.cpuSeconds += stat.CPUTime()
 			}
 		}
+	}
+	if hasRebuild {
+		s.rebuiltBytes = r.countRebuiltBytes(ctx)
 	}
 	return s
 }

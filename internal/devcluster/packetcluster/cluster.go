@@ -12,12 +12,10 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/mipic/haystore/internal/auth"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/devcluster/packetlink"
-	"github.com/mipic/haystore/internal/wakeup"
 )
 
 const (
@@ -26,7 +24,6 @@ const (
 	firstMemberPort = 9100
 	firstNodePort   = 9200
 	unprivilegedID  = 65534
-	startTimeout    = 2 * time.Minute
 )
 
 // Options describe a cluster.
@@ -76,16 +73,33 @@ func Deploy(ctx context.Context, link *packetlink.Link, options Options) (_ *Clu
 			return nil, err
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
+	return c, c.waitUntilAllWritable(ctx)
+}
+
+// ReplaceDisks kills the nodes of site, and starts them with empty disks.
+func (c *Cluster) ReplaceDisks(ctx context.Context, site cluster.Site) error {
+	for _, node := range c.Nodes[site] {
+		_ = node.Process.Kill()
+		_, _ = node.Process.Wait()
+		if err := os.RemoveAll(c.getPath(node.Name)); err != nil {
+			return err
+		}
+	}
+	if err := c.startNodes(site); err != nil {
+		return err
+	}
+	return c.waitUntilAllWritable(ctx)
+}
+
+func (c *Cluster) waitUntilAllWritable(ctx context.Context) error {
 	for site := range cluster.Site(2) {
 		for _, node := range c.Nodes[site] {
-			if err := c.waitUntilWritable(ctx, site, node); err != nil {
-				return nil, err
+			if err := c.UploadWithRetries(ctx, site, node, []byte("probe")); err != nil {
+				return err
 			}
 		}
 	}
-	return c, nil
+	return nil
 }
 
 // Stop kills all processes.
@@ -170,17 +184,8 @@ func (c *Cluster) startSite(site cluster.Site) error {
 			return err
 		}
 	}
-	for index := range c.options.NodesPerSite {
-		port := firstNodePort + 2*index
-		name, flags := c.describeProcess(site, "node", index, port)
-		for _, assignment := range c.options.Assignments {
-			flags = append(flags, "--set="+assignment)
-		}
-		process, err := c.startServer(site, name, append([]string{"node", "--set=machine=" + name}, flags...)...)
-		if err != nil {
-			return err
-		}
-		c.Nodes[site] = append(c.Nodes[site], Node{Name: name, URL: fmt.Sprint("http://127.0.0.1:", port+1), Process: process})
+	if err := c.startNodes(site); err != nil {
+		return err
 	}
 	c.Clients[site] = &http.Client{Transport: &http.Transport{
 		DialContext:         func(ctx context.Context, _, address string) (net.Conn, error) { return c.link.Dial(ctx, site, address) },
@@ -197,14 +202,19 @@ func (c *Cluster) startSite(site cluster.Site) error {
 	return err
 }
 
-func (c *Cluster) waitUntilWritable(ctx context.Context, site cluster.Site, node Node) error {
-	for {
-		_, err := c.UploadObject(ctx, site, node, []byte("probe"))
-		if err == nil {
-			return nil
+func (c *Cluster) startNodes(site cluster.Site) error {
+	c.Nodes[site] = nil
+	for index := range c.options.NodesPerSite {
+		port := firstNodePort + 2*index
+		name, flags := c.describeProcess(site, "node", index, port)
+		for _, assignment := range c.options.Assignments {
+			flags = append(flags, "--set="+assignment)
 		}
-		if wakeup.Sleep(ctx, 100*time.Millisecond); ctx.Err() != nil {
-			return fmt.Errorf("%s accepts no upload: %w", node.Name, err)
+		process, err := c.startServer(site, name, append([]string{"node", "--set=machine=" + name}, flags...)...)
+		if err != nil {
+			return err
 		}
+		c.Nodes[site] = append(c.Nodes[site], Node{Name: name, URL: fmt.Sprint("http://127.0.0.1:", port+1), Process: process})
 	}
+	return nil
 }

@@ -7,9 +7,29 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/wakeup"
 )
+
+// retryTimeout outlasts the start of a cluster.
+const retryTimeout = 2 * time.Minute
+
+// UploadWithRetries repeats UploadObject until it succeeds.
+func (c *Cluster) UploadWithRetries(ctx context.Context, site cluster.Site, node Node, content []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, retryTimeout)
+	defer cancel()
+	for {
+		_, err := c.UploadObject(ctx, site, node, content)
+		if err == nil {
+			return nil
+		}
+		if wakeup.Sleep(ctx, 100*time.Millisecond); ctx.Err() != nil {
+			return fmt.Errorf("%s accepts no upload: %w", node.Name, err)
+		}
+	}
+}
 
 // UploadObject makes one attempt to upload content through node, and returns the ID.
 func (c *Cluster) UploadObject(ctx context.Context, site cluster.Site, node Node, content []byte) (string, error) {

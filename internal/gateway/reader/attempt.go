@@ -11,6 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway/routes"
 	"github.com/mipic/haystore/internal/peerstats"
 	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/sitelink"
 )
 
 // attempt is one call to a source.
@@ -95,6 +96,11 @@ func (r *Reader) sendCall(ctx context.Context, query Query, a *attempt) (err err
 	case kindDecoder:
 		a.record, a.isHot, err = rpc.CallRead(ctx, options.Client, rpc.DecodeNeedle, a.node.Endpoint, r.newDecodeRequest(query, a.location))
 	case kindRemote:
+		var permit *sitelink.Permit
+		if permit, err = options.LinkBudget.Acquire(ctx, a.node.Endpoint, query.LocateRecord().Length, sitelink.Interactive); err != nil {
+			return err
+		}
+		defer permit.Release()
 		a.record, a.isHot, err = rpc.CallRead(ctx, options.Client, rpc.ReadFromSite, a.node.Endpoint, rpc.SiteReadRequest(query))
 	case kindDirectory:
 		a.location, err = options.Routes.LookupNeedle(query.Needle)

@@ -22,6 +22,7 @@ import (
 	"github.com/mipic/haystore/internal/hedge"
 	"github.com/mipic/haystore/internal/peerstats"
 	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/sitelink"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
@@ -59,6 +60,7 @@ type Options struct {
 	Client     *rpc.Client
 	Routes     Routes
 	Link       Link
+	LinkBudget *sitelink.Budget
 	Peers      *peerstats.Recorder
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

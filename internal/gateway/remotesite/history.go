@@ -11,21 +11,23 @@ const (
 	silenceTimeout = 900 * time.Millisecond
 	// minUnansweredPolls keeps a pause of this machine from looking like an outage. It includes the current poll.
 	minUnansweredPolls = 4
-	// maxHistoryLength polls span more than silenceTimeout.
-	maxHistoryLength = 16
 )
 
 // pollHistory holds the times of the last polls in ascending order. Each has sent a probe to every connected peer.
 type pollHistory []time.Duration
 
 func (h *pollHistory) recordPoll(startedAt time.Duration) {
-	*h = append((*h)[max(len(*h)+1-maxHistoryLength, 0):], startedAt)
+	*h = append((*h)[max(len(*h)-int(2*silenceTimeout/pollInterval), 0):], startedAt)
 	slices.Sort(*h) // polls may overlap
 }
 
-// isSilent takes the time at which the latest answered request was sent.
-func (h *pollHistory) isSilent(lastAnsweredAt time.Duration) bool {
+// listUnanswered takes the time at which the latest answered request was sent.
+func (h *pollHistory) listUnanswered(lastAnsweredAt time.Duration) pollHistory {
 	answeredCount, _ := slices.BinarySearch(*h, lastAnsweredAt+1)
-	unanswered := (*h)[answeredCount:]
-	return len(unanswered) >= minUnansweredPolls && unanswered[len(unanswered)-1]-unanswered[0] >= silenceTimeout
+	return (*h)[answeredCount:]
+}
+
+// isSilent reports whether these unanswered polls amount to an outage.
+func (h *pollHistory) isSilent() bool {
+	return len(*h) >= minUnansweredPolls && (*h)[len(*h)-1]-(*h)[0] >= silenceTimeout
 }

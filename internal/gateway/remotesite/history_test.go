@@ -28,15 +28,16 @@ func TestSilenceIsMeasuredFromTheFirstUnansweredProbe(t *testing.T) {
 		for _, millisecond := range test.pollMilliseconds {
 			history.recordPoll(time.Duration(millisecond) * time.Millisecond)
 		}
-		require.Equal(t, test.expectsSilence, history.isSilent(time.Duration(test.lastAnsweredMillisecond)*time.Millisecond), name)
+		unanswered := history.listUnanswered(time.Duration(test.lastAnsweredMillisecond) * time.Millisecond)
+		require.Equal(t, test.expectsSilence, unanswered.isSilent(), name)
 	}
 }
 
 func TestHistoryIsBoundedDuringAnOutage(t *testing.T) {
 	var history pollHistory
-	for index := range 10 * maxHistoryLength {
+	for index := range 1000 {
 		history.recordPoll(time.Duration(index+1) * pollInterval)
 	}
-	require.Len(t, history, maxHistoryLength)
-	require.True(t, history.isSilent(0))
+	require.Less(t, len(history), 50)
+	require.True(t, history.isSilent())
 }

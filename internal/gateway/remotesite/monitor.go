@@ -7,6 +7,7 @@ package remotesite
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"sync"
@@ -20,14 +21,15 @@ import (
 
 const (
 	pollInterval = 200 * time.Millisecond
-	// maxPollDelay is how long a poll may be overdue before a request runs it.
-	maxPollDelay = 20 * time.Millisecond
 	// demandPolls is how long probing continues after the last use. An idle gateway sends no probes.
 	demandPolls = int32(40 * time.Second / pollInterval)
 )
 
-// ErrLinkDown refuses an upload or delete that could be durable in one site only.
-var ErrLinkDown = &rpc.Error{Code: rpc.CodeLinkDown, Message: "the other site is unreachable"}
+// The outages, during which an upload or delete could be durable in one site only.
+var (
+	ErrLinkDown = &rpc.Error{Code: rpc.CodeLinkDown, Message: "the other site is unreachable"}
+	ErrNoPeers  = &rpc.Error{Code: rpc.CodeUnavailable, Message: "the other site's directory answers, but none of its nodes does"}
+)
 
 // Monitor probes the other site while uploads or deletes are in progress, and while the link is down.
 // Its timestamps are durations since startedAt.
@@ -39,15 +41,18 @@ type Monitor struct {
 	remainingPolls atomic.Int32
 	// nextPollAt is a timestamp. Whoever advances it runs the poll.
 	nextPollAt atomic.Int64
-	// lastAnsweredAt is the timestamp of the latest request that the other site has answered.
-	lastAnsweredAt atomic.Int64
-	// down is closed while the link is down, and replaced when it recovers.
+	// lastAnsweredAt is the timestamp of the latest request that a node of the other site has answered.
+	lastAnsweredAt, directoryAnsweredAt atomic.Int64
+	// down is closed during an outage, and replaced afterwards.
 	down atomic.Pointer[chan struct{}]
 	// peers has those that failed at the end. Neither it nor probers is modified in place.
-	peers    atomic.Pointer[[]cluster.Node]
-	probers  atomic.Pointer[[]*prober]
-	demanded wakeup.Signal
-	resample wakeup.Signal
+	peers   atomic.Pointer[[]cluster.Node]
+	probers atomic.Pointer[[]*prober]
+	// failures maps the name of a peer to the timestamp of its last failure.
+	failures     sync.Map
+	demanded     wakeup.Signal
+	resample     wakeup.Signal
+	peersChanged wakeup.Signal
 
 	// mutex guards history and the changes of down. Only polls take it: a request that held it could be preempted.
 	mutex   sync.Mutex
@@ -58,7 +63,7 @@ type Monitor struct {
 func NewMonitor(peerDirectory *rpc.DirectoryClient, logger *slog.Logger) *Monitor {
 	monitor := &Monitor{
 		directory: peerDirectory, logger: logger, startedAt: time.Now(),
-		demanded: wakeup.NewSignal(), resample: wakeup.NewSignal(),
+		demanded: wakeup.NewSignal(), resample: wakeup.NewSignal(), peersChanged: wakeup.NewSignal(),
 	}
 	monitor.nextPollAt.Store(math.MaxInt64) // until Run
 	monitor.down.Store(new(make(chan struct{})))
@@ -69,7 +74,7 @@ func NewMonitor(peerDirectory *rpc.DirectoryClient, logger *slog.Logger) *Monito
 
 func (m *Monitor) getTimestamp() time.Duration { return time.Since(m.startedAt) }
 
-// WatchLink starts or prolongs probing, and returns a channel that is closed if or when the link is down.
+// WatchLink starts or prolongs probing, and returns a channel that is closed if or when there is an outage.
 func (m *Monitor) WatchLink() <-chan struct{} {
 	if m.remainingPolls.Load() != demandPolls {
 		m.remainingPolls.Store(demandPolls)
@@ -79,17 +84,28 @@ func (m *Monitor) WatchLink() <-chan struct{} {
 	return *m.down.Load()
 }
 
-// CheckLink starts or prolongs probing, and returns ErrLinkDown if the link is down.
+// CheckLink starts or prolongs probing, and returns the outage, if there is one.
 func (m *Monitor) CheckLink() error {
 	m.WatchLink()
-	if m.IsLinkDown() {
-		return ErrLinkDown
-	}
-	return nil
+	return m.GetOutage()
 }
 
-// IsLinkDown returns the current verdict without starting probes.
-func (m *Monitor) IsLinkDown() bool {
+// GetOutage returns ErrLinkDown, ErrNoPeers or nil, without starting probes.
+func (m *Monitor) GetOutage() error {
+	directoryAnsweredAt := time.Duration(m.directoryAnsweredAt.Load())
+	switch {
+	case !m.hasOutage():
+		return nil
+	case directoryAnsweredAt > max(time.Duration(m.lastAnsweredAt.Load())+2*pollInterval, m.getTimestamp()-peerTimeout):
+		return ErrNoPeers
+	}
+	return ErrLinkDown
+}
+
+// IsLinkDown reports whether neither the nodes nor the directory of the other site answer.
+func (m *Monitor) IsLinkDown() bool { return errors.Is(m.GetOutage(), ErrLinkDown) }
+
+func (m *Monitor) hasOutage() bool {
 	select {
 	case <-*m.down.Load():
 		return true
@@ -112,9 +128,9 @@ func (m *Monitor) recordReply(sentAt time.Duration) {
 }
 
 // PollIfOverdue runs a poll for which Run has not been scheduled in time. It neither starts probing nor blocks.
-func (m *Monitor) PollIfOverdue() { m.pollIfDue(maxPollDelay) }
+func (m *Monitor) PollIfOverdue() { m.pollIfDue(pollInterval / 10) }
 
-func (m *Monitor) isProbing() bool { return m.remainingPolls.Load() > 0 || m.IsLinkDown() }
+func (m *Monitor) isProbing() bool { return m.remainingPolls.Load() > 0 || m.hasOutage() }
 
 // pollIfDue probes every peer and updates the verdict, if a poll has been due for minDelay. Polls may overlap, so that
 // one whose goroutine is preempted does not delay the next.
@@ -129,20 +145,33 @@ func (m *Monitor) pollIfDue(minDelay time.Duration) {
 	for _, p := range *m.probers.Load() {
 		p.pollPeer(now)
 	}
-	switch wasDown, isDown := m.updateVerdict(now); {
-	case isDown && !wasDown:
+	wasDown, isDown, unansweredCount := m.updateVerdict(now)
+	if unansweredCount == minUnansweredPolls-1 {
+		// All peers may have died together. There is still time to connect to the reserve.
+		for _, peer := range m.ListPeers() {
+			m.ReportPeerFailure(peer.Name)
+		}
+	}
+	m.peersChanged.Notify()
+	switch {
+	case isDown && wasDown:
+		m.resample.Notify()
+	case m.IsLinkDown():
 		m.logger.Warn("link is down; refusing uploads and deletes")
-	case wasDown && !isDown:
+	case isDown:
+		m.logger.Warn("no node of the other site answers; refusing uploads and deletes")
+	case wasDown:
 		m.logger.Info("link is up")
 	}
 }
 
 // updateVerdict ends the poll that began at now.
-func (m *Monitor) updateVerdict(now time.Duration) (wasDown, isDown bool) {
+func (m *Monitor) updateVerdict(now time.Duration) (wasDown, isDown bool, unansweredCount int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.history.recordPoll(now)
-	wasDown, isDown = m.IsLinkDown(), m.history.isSilent(time.Duration(m.lastAnsweredAt.Load()))
+	unanswered := m.history.listUnanswered(time.Duration(m.lastAnsweredAt.Load()))
+	wasDown, isDown = m.hasOutage(), unanswered.isSilent()
 	switch {
 	case isDown == wasDown:
 	case isDown:
@@ -156,7 +185,7 @@ func (m *Monitor) updateVerdict(now time.Duration) (wasDown, isDown bool) {
 	if !m.isProbing() {
 		m.history = nil
 	}
-	return wasDown, isDown
+	return wasDown, isDown, len(unanswered)
 }
 
 // Run samples and probes peers until ctx ends.
@@ -164,6 +193,7 @@ func (m *Monitor) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { m.runSampler(ctx) })
+	running.Go(func() { m.runProbers(ctx) })
 	m.nextPollAt.Store(0)
 	for ctx.Err() == nil {
 		if m.pollIfDue(0); m.isProbing() {

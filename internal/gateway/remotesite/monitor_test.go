@@ -2,6 +2,8 @@ package remotesite
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -40,7 +42,7 @@ type fixture struct {
 	*Monitor
 	t             *testing.T
 	first, second *fakePeer
-	// sample is the directory's answer.
+	// sample is the directory's answer, or nil for a failure.
 	sample  atomic.Pointer[[]cluster.Node]
 	running sync.WaitGroup
 }
@@ -57,7 +59,10 @@ func newFixture(t *testing.T) *fixture {
 	f.sample.Store(&[]cluster.Node{f.first.node, f.second.node})
 	directory, _ := servers.StartServer(cluster.SiteB, identity.Directory, func(server *rpc.Server) {
 		rpc.Handle(server, rpc.SampleNodes, func(context.Context, rpc.SampleNodesRequest) (rpc.SampleNodesResponse, error) {
-			return rpc.SampleNodesResponse{Nodes: *f.sample.Load()}, nil
+			if sample := f.sample.Load(); sample != nil {
+				return rpc.SampleNodesResponse{Nodes: *sample}, nil
+			}
+			return rpc.SampleNodesResponse{}, rpc.Errorf(rpc.CodeUnavailable, "injected failure")
 		})
 	})
 	client := servers.NewClient(cluster.SiteA, identity.Node)
@@ -81,14 +86,19 @@ func (f *fixture) waitForProber(peer *fakePeer) (found *prober) {
 	return found
 }
 
+func (f *fixture) setPeer(peer *fakePeer) {
+	f.peers.Store(&[]cluster.Node{peer.node})
+	f.startProbers(f.t.Context(), &f.running)
+}
+
 // connectFirstPeer starts no polls.
 func (f *fixture) connectFirstPeer() *prober {
-	f.setPeers(f.t.Context(), []cluster.Node{f.first.node}, &f.running)
+	f.setPeer(f.first)
 	return f.waitForProber(f.first)
 }
 
 func (f *fixture) waitUntilLinkIsUp() {
-	waittest.WaitUntil(f.t, "the link is up", func() bool { return !f.IsLinkDown() })
+	waittest.WaitUntil(f.t, "the link is up", func() bool { return f.GetOutage() == nil })
 }
 
 func listNames(peers []cluster.Node) (names []string) {
@@ -128,15 +138,34 @@ func TestFailedPeerCausesNoOutage(t *testing.T) {
 	}
 }
 
-func TestLinkIsDownWhileNoPeerAnswers(t *testing.T) {
+func TestReserveReplacesPeersThatAllStall(t *testing.T) {
+	f := newFixture(t)
+	var sample []cluster.Node
+	for index := range 2 * peerCount {
+		sample = append(sample, cluster.Node{Name: fmt.Sprint(index), Endpoint: []*fakePeer{f.first, f.second}[index/peerCount].node.Endpoint})
+	}
+	f.sample.Store(&sample)
+	f.startMonitor()
+	down := f.WatchLink()
+	waittest.WaitUntil(t, "the peers are probed", func() bool { return f.first.pingCount.Load() > 10*peerCount })
+	f.first.stall.Lock()
+	defer f.first.stall.Unlock()
+	waittest.WaitUntil(t, "the reserve has answered for longer than silenceTimeout", func() bool {
+		return f.second.pingCount.Load() > 2*peerCount*int32(silenceTimeout/pollInterval)
+	})
+	require.NoError(t, f.CheckLink())
+	require.Equal(t, down, f.WatchLink(), "there was no outage")
+}
+
+func TestDeadNodesAreAnOutageButNoLinkFailure(t *testing.T) {
 	f := newFixture(t)
 	f.first.isFailing.Store(true)
 	f.second.isFailing.Store(true)
 	f.startMonitor()
 	down := f.WatchLink()
-	waittest.WaitUntil(t, "the link is down", f.IsLinkDown)
+	waittest.WaitUntil(t, "the outage is put down to the nodes", func() bool { return errors.Is(f.CheckLink(), ErrNoPeers) })
 	<-down
-	require.ErrorIs(t, f.CheckLink(), ErrLinkDown)
+	require.False(t, f.IsLinkDown())
 
 	// No request arrives any more, as when a load balancer has withdrawn the gateway.
 	f.remainingPolls.Store(0)
@@ -147,7 +176,7 @@ func TestLinkIsDownWhileNoPeerAnswers(t *testing.T) {
 
 func TestMonitorWithoutPeersReportsAnOutageUntilItHasSome(t *testing.T) {
 	f := newFixture(t)
-	sample := f.sample.Swap(new([]cluster.Node))
+	sample := f.sample.Swap(nil)
 	f.startMonitor()
 	require.NoError(t, f.CheckLink())
 	waittest.WaitUntil(t, "the link is down", f.IsLinkDown)
@@ -204,7 +233,7 @@ func TestPreviousPeerIsProbedUntilItsSuccessorIsConnected(t *testing.T) {
 	f := newFixture(t)
 	previous := f.connectFirstPeer()
 	f.second.stall.Lock()
-	f.setPeers(t.Context(), []cluster.Node{f.second.node}, &f.running)
+	f.setPeer(f.second)
 	f.stopUnlistedProbers()
 	f.second.stall.Unlock()
 	require.Equal(t, []string{"second"}, listNames(f.ListPeers()))

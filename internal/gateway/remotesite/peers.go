@@ -12,57 +12,83 @@ import (
 )
 
 const (
-	peerCount     = 4
-	sampleTimeout = 2 * time.Second
+	// peerCount nodes of a sample are in use. As many again are in reserve, so that replacing them needs no directory.
+	peerCount = 4
 	// A sample after a start or a failure may name only the first nodes of a site that is starting, and every gateway
-	// would then probe the same few. So the interval between samples begins short, and grows by resampleGrowth.
-	minResampleInterval = 4 * time.Second
+	// would then use the same few. So the interval between samples doubles from peerTimeout to maxResampleInterval.
 	maxResampleInterval = 5 * time.Minute
-	resampleGrowth      = 4
 )
 
-// ListPeers returns nodes of the other site, those that have failed last. The result is read-only.
-func (m *Monitor) ListPeers() []cluster.Node { return *m.peers.Load() }
+// ListPeers returns a few nodes of the other site, those that have failed last. The result is read-only.
+func (m *Monitor) ListPeers() []cluster.Node {
+	sample := *m.peers.Load()
+	return sample[:min(len(sample), peerCount)]
+}
 
-// ReportPeerFailure asks for a new sample, and moves a peer to the end of the list unless that changes concurrently.
+// ReportPeerFailure asks for a new sample, and moves a peer behind the reserve unless the list changes concurrently.
 func (m *Monitor) ReportPeerFailure(name string) {
 	current := m.peers.Load()
 	peers := *current
 	if index := slices.IndexFunc(peers, func(peer cluster.Node) bool { return peer.Name == name }); index >= 0 {
 		m.peers.CompareAndSwap(current, new(slices.Concat(peers[:index], peers[index+1:], peers[index:index+1])))
+		m.failures.Store(name, m.getTimestamp())
 		m.resample.Notify()
 	}
 }
 
 func (m *Monitor) runSampler(ctx context.Context) {
-	var connections sync.WaitGroup
-	defer connections.Wait()
-	for interval := minResampleInterval; ctx.Err() == nil; {
-		callCtx, cancel := context.WithTimeout(ctx, sampleTimeout)
-		sample, err := rpc.SampleNodes.CallDirectory(callCtx, m.directory, rpc.SampleNodesRequest{Count: peerCount})
-		cancel()
-		if err != nil || len(sample.Nodes) == 0 {
+	for interval := peerTimeout; ctx.Err() == nil; {
+		sentAt := m.getTimestamp()
+		callCtx, cancel := context.WithTimeout(ctx, peerTimeout/2)
+		sample, err := rpc.SampleNodes.CallDirectory(callCtx, m.directory, rpc.SampleNodesRequest{Count: 2 * peerCount})
+		if cancel(); err == nil {
+			m.directoryAnsweredAt.Store(int64(sentAt))
+		}
+		if len(sample.Nodes) == 0 {
 			wakeup.Sleep(ctx, pollInterval)
 			continue
 		}
-		m.setPeers(ctx, sample.Nodes, &connections)
-		// The previous peers are probed until the new ones are connected.
-		wakeup.Sleep(ctx, peerTimeout)
-		m.stopUnlistedProbers()
+		m.peers.Store(new(m.moveFailedPeersLast(sample.Nodes)))
+		m.peersChanged.Notify()
+		wakeup.Sleep(ctx, silenceTimeout)
 		select {
 		case <-ctx.Done():
 		case <-m.resample:
-			interval = minResampleInterval
+			interval = peerTimeout
 		case <-time.After(interval):
-			interval = min(interval*resampleGrowth, maxResampleInterval)
+			interval = min(2*interval, maxResampleInterval)
 		}
 	}
 }
 
-// setPeers starts, in connections, a prober for each of peers that has none.
-func (m *Monitor) setPeers(ctx context.Context, peers []cluster.Node, connections *sync.WaitGroup) {
+// moveFailedPeersLast is needed because the directory takes seconds to notice a dead node.
+func (m *Monitor) moveFailedPeersLast(sample []cluster.Node) (ordered []cluster.Node) {
+	var failed []cluster.Node
+	for _, node := range sample {
+		if failedAt, exists := m.failures.Load(node.Name); exists && m.getTimestamp()-failedAt.(time.Duration) < 2*peerTimeout {
+			failed = append(failed, node)
+		} else {
+			m.failures.Delete(node.Name)
+			ordered = append(ordered, node)
+		}
+	}
+	return append(ordered, failed...)
+}
+
+// runProbers keeps a prober for each peer until ctx ends.
+func (m *Monitor) runProbers(ctx context.Context) {
+	var connections sync.WaitGroup
+	defer connections.Wait()
+	for ; ctx.Err() == nil; m.peersChanged.WaitIndefinitely(ctx) {
+		m.startProbers(ctx, &connections)
+		m.stopUnlistedProbers()
+	}
+}
+
+// startProbers starts, in connections, a prober for each peer that has none.
+func (m *Monitor) startProbers(ctx context.Context, connections *sync.WaitGroup) {
 	probers := slices.Clone(*m.probers.Load())
-	for _, peer := range peers {
+	for _, peer := range m.ListPeers() {
 		if !slices.ContainsFunc(probers, func(p *prober) bool { return p.isForPeer(peer) }) {
 			proberCtx, stop := context.WithCancel(ctx)
 			added := &prober{monitor: m, peer: peer, stop: stop, needsConnection: wakeup.NewSignal()}
@@ -71,7 +97,6 @@ func (m *Monitor) setPeers(ctx context.Context, peers []cluster.Node, connection
 		}
 	}
 	m.probers.Store(&probers)
-	m.peers.Store(&peers)
 }
 
 func (p *prober) isForPeer(peer cluster.Node) bool {

@@ -1,196 +1,286 @@
-package writer_test
+package writer
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/gateway/deletion"
-	"github.com/mipic/haystore/internal/gateway/remotesite"
-	"github.com/mipic/haystore/internal/gateway/writer"
-	"github.com/mipic/haystore/internal/identity"
-	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/needle/needletest"
 	"github.com/mipic/haystore/internal/peerstats"
 	"github.com/mipic/haystore/internal/replication"
 	"github.com/mipic/haystore/internal/rpc"
-	"github.com/mipic/haystore/internal/rpc/rpctest"
+	"github.com/mipic/haystore/internal/sitelink"
 )
 
-const storesPerSite = 8
+const (
+	roundTrip = 20 * time.Millisecond
+	syncTime  = 2 * time.Millisecond
+	// pollInterval is the resolution with which the fakes notice the end of a pause or a cut.
+	pollInterval = 10 * time.Millisecond
+)
 
-// fixture is a real writer with real append streams, between fake stores and a fake directory.
+func TestMain(m *testing.M) {
+	buffer.SetFreeLimit(1) // the pool's timers would outlive their synctest bubble
+	os.Exit(m.Run())
+}
+
+type storeFault struct {
+	isPaused, isFailing bool
+	// extraDelay is added to each confirmation. serviceTime is too, but for one record at a time.
+	extraDelay, serviceTime time.Duration
+}
+
+// fixture is a real writer on node a0 with real logs, in virtual time. It fakes every dependency.
 type fixture struct {
-	isOverloaded atomic.Bool
-	t            *testing.T
-	writer       *writer.Writer
-	peers        *peerstats.Recorder
-	stopWriter   func()
-	nodes        [2][]cluster.Node
-	stopNodes    map[string]func()
+	*Writer
+	t          *testing.T
+	stopWriter func()
 
-	mutex sync.Mutex
-	// resumed is signalled when isStalled changes.
-	resumed    *sync.Cond
-	isStalled  map[string]bool
-	volumes    map[cluster.VolumeID]cluster.Volume
-	seals      map[cluster.VolumeID]cluster.Sequence
-	tombstones map[cluster.NeedleKey]bool
-	// holders lists the stores that have confirmed each needle.
-	holders map[cluster.NeedleKey][]string
+	mutex         sync.Mutex
+	storesPerSite int
+	volumeBytes   int64
+	faults        map[string]storeFault
+	outage        error
+	outageBegan   chan struct{}
+	directoryErr  error
+	// The link carries one record at a time, in transferTime.
+	transferTime time.Duration
+	linkIdleAt   time.Time
+
+	requests    []rpc.AllocateVolumeRequest
+	routes      []replication.Route
+	recordCount int
+	seals       map[cluster.VolumeID]cluster.Sequence
+	// isDeleted is false for a needle that is only queued for its tombstone.
+	isDeleted   map[cluster.NeedleKey]bool
+	holderMasks map[cluster.NeedleKey]int
 }
 
-func startFixture(t *testing.T, config writer.Config, volumeBytes int64) *fixture {
-	f := &fixture{
-		t: t, peers: &peerstats.Recorder{}, stopNodes: map[string]func(){}, isStalled: map[string]bool{},
-		volumes: map[cluster.VolumeID]cluster.Volume{}, seals: map[cluster.VolumeID]cluster.Sequence{},
-		tombstones: map[cluster.NeedleKey]bool{}, holders: map[cluster.NeedleKey][]string{},
-	}
-	f.resumed = sync.NewCond(&f.mutex)
-	testCluster, logger := rpctest.NewCluster(t), slog.New(slog.DiscardHandler)
-	client := testCluster.NewClient(cluster.SiteA, identity.Node)
-	var directories [2]*rpc.DirectoryClient
-	for _, site := range []cluster.Site{cluster.SiteA, cluster.SiteB} {
-		for index := range storesPerSite {
-			node := cluster.Node{Name: fmt.Sprintf("%s%d", site, index), Process: cluster.NewRandomID[cluster.ProcessID]()}
-			node.Endpoint, f.stopNodes[node.Name] = testCluster.StartServer(site, identity.Node, func(server *rpc.Server) {
-				replication.RegisterHandlers(server, fakeStore{fixture: f, name: node.Name}, testCluster.NewClient(site, identity.Node), logger)
-				rpc.Handle(server, rpc.Ping, func(context.Context, rpc.Empty) (rpc.Empty, error) {
-					f.waitWhileStalled(node.Name)
-					return rpc.Empty{}, nil
-				})
-			})
-			f.nodes[site] = append(f.nodes[site], node)
+func runWithWriter(t *testing.T, test func(t *testing.T, f *fixture)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{
+			t: t, storesPerSite: 12, volumeBytes: 1 << 40, faults: map[string]storeFault{}, outageBegan: make(chan struct{}),
+			seals: map[cluster.VolumeID]cluster.Sequence{}, isDeleted: map[cluster.NeedleKey]bool{}, holderMasks: map[cluster.NeedleKey]int{},
 		}
-	}
-	for _, site := range []cluster.Site{cluster.SiteA, cluster.SiteB} { // each directory reads the nodes of both sites
-		endpoint, _ := testCluster.StartServer(site, identity.Directory, func(server *rpc.Server) { f.registerDirectory(server, site, volumeBytes) })
-		directories[site] = rpc.NewDirectoryClient(client, site, []string{endpoint.Address})
-	}
-	link := remotesite.NewMonitor(directories[cluster.SiteB], logger)
-	batcher := deletion.NewBatcher(directories[cluster.SiteA], link, logger)
-	f.writer = writer.New(writer.Options{
-		IsOverloaded: f.isOverloaded.Load,
-		Config:       config, Node: f.nodes[cluster.SiteA][0], Store: fakeStore{fixture: f, name: "a0"}, Directory: directories[cluster.SiteA],
-		Link: link, Deletion: batcher, Peers: f.peers, Logger: logger,
-	})
-	ctx, cancel := context.WithCancel(context.Background())
-	var loops sync.WaitGroup
-	for _, run := range []func(context.Context){link.Run, batcher.Run, f.writer.Run} {
-		loops.Go(func() { run(ctx) })
-	}
-	f.stopWriter = func() {
-		cancel()
-		loops.Wait()
-	}
-	t.Cleanup(func() {
-		f.stallStores()
-		f.stopWriter()
-	})
-	return f
-}
-
-func (f *fixture) registerDirectory(server *rpc.Server, site cluster.Site, volumeBytes int64) {
-	rpc.Handle(server, rpc.SampleNodes, func(_ context.Context, request rpc.SampleNodesRequest) (rpc.SampleNodesResponse, error) {
-		return rpc.SampleNodesResponse{Nodes: f.nodes[site][:request.Count]}, nil
-	})
-	rpc.Handle(server, rpc.AllocateVolume, func(_ context.Context, request rpc.AllocateVolumeRequest) (rpc.AllocateVolumeResponse, error) {
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		response := rpc.AllocateVolumeResponse{MaxBytes: volumeBytes, Volume: cluster.Volume{ID: cluster.VolumeID(len(f.volumes) + 1), Salt: 7}}
-		for site, nodes := range f.nodes {
-			isAvoided := func(node cluster.Node) bool { return slices.Contains(request.Avoid[site], node.Name) }
-			candidates := append(slices.DeleteFunc(slices.Clone(nodes), isAvoided), nodes...)
-			for position, node := range candidates[:cluster.ReplicasPerSite] {
-				response.Volume.Originals[site][position] = cluster.Original{Node: node.Name, Process: node.Process}
-				response.Endpoints[site][position] = node.Endpoint
-			}
-		}
-		f.volumes[response.Volume.ID] = response.Volume
-		return response, nil
-	})
-	rpc.Handle(server, rpc.SealVolume, func(_ context.Context, request rpc.SealVolumeRequest) (rpc.Empty, error) {
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		f.seals[request.Volume] = *request.NeedleCount
-		return rpc.Empty{}, nil
-	})
-	rpc.Handle(server, rpc.DeleteNeedles, func(_ context.Context, request rpc.DeleteNeedlesRequest) (rpc.DeleteNeedlesResponse, error) {
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		for _, key := range request.Needles {
-			f.tombstones[key] = true
-		}
-		return rpc.DeleteNeedlesResponse{}, nil
+		f.Writer = New(Options{
+			Config: DefaultConfig(), Node: cluster.Node{Name: "a0", Process: 1}, Directory: f, Link: f, Transport: f, OpenReplicas: f.openReplicas,
+			Deletion: f, Peers: &peerstats.Recorder{DisableHistory: true}, Logger: slog.New(slog.DiscardHandler),
+		})
+		ctx, cancel := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		running.Go(func() { f.Run(ctx) })
+		f.stopWriter = func() { cancel(); running.Wait() }
+		defer time.Sleep(time.Hour) // ends the fakes' goroutines
+		defer f.stopWriter()
+		test(t, f)
 	})
 }
 
-// stallStores makes exactly the named stores stop answering.
-func (f *fixture) stallStores(names ...string) {
+func (f *fixture) runLocked(task func()) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	clear(f.isStalled)
-	for _, name := range names {
-		f.isStalled[name] = true
-	}
-	f.resumed.Broadcast()
+	task()
 }
 
-func (f *fixture) waitWhileStalled(name string) {
+func (f *fixture) setFault(fault storeFault, nodes ...string) {
+	f.runLocked(func() {
+		for _, node := range nodes {
+			f.faults[node] = fault
+		}
+	})
+}
+
+// getFault takes the fault of "*" for a node that has none.
+func (f *fixture) getFault(node string) (fault storeFault) {
+	f.runLocked(func() { fault = cmp.Or(f.faults[node], f.faults["*"]) })
+	return fault
+}
+
+func (f *fixture) WatchLink() (began <-chan struct{}) {
+	f.runLocked(func() { began = f.outageBegan })
+	return began
+}
+
+func (f *fixture) GetOutage() (err error) {
+	f.runLocked(func() { err = f.outage })
+	return err
+}
+
+func (f *fixture) CheckLink() error                                { return f.GetOutage() }
+func (f *fixture) EstimateQueueDelay(sitelink.Class) time.Duration { return 0 }
+
+func (f *fixture) GetProgressTime(sitelink.Class) (progressAt time.Time) {
+	f.runLocked(func() { progressAt = f.linkIdleAt.Add(-max(time.Until(f.linkIdleAt), 0)) })
+	return progressAt
+}
+
+func (f *fixture) DeleteNeedles(_ context.Context, needles ...cluster.NeedleKey) error {
+	f.markNeedles(needles, true)
+	return nil
+}
+
+func (f *fixture) DiscardNeedles(needles ...cluster.NeedleKey) { f.markNeedles(needles, false) }
+
+func (f *fixture) markNeedles(needles []cluster.NeedleKey, isDeleted bool) {
+	for _, key := range needles {
+		f.runLocked(func() { f.isDeleted[key] = isDeleted })
+	}
+}
+
+// AllocateVolume chooses the first stores that are not avoided, and then the last that are.
+func (f *fixture) AllocateVolume(_ context.Context, request rpc.AllocateVolumeRequest) (rpc.AllocateVolumeResponse, error) {
+	time.Sleep(2 * roundTrip)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for f.isStalled[name] {
-		f.resumed.Wait()
+	f.requests = append(f.requests, request)
+	response := rpc.AllocateVolumeResponse{MaxBytes: f.volumeBytes, Volume: cluster.Volume{ID: cluster.VolumeID(len(f.routes) + 1)}}
+	for site := range cluster.Site(2) {
+		var nodes []string
+		for index := range f.storesPerSite {
+			nodes = append(nodes, fmt.Sprint(site.String(), index))
+		}
+		getRank := func(node string) uint { return uint(slices.Index(request.Avoid[site], node)) }
+		slices.SortStableFunc(nodes, func(a, b string) int { return cmp.Compare(getRank(b), getRank(a)) })
+		for position, node := range nodes[:cluster.ReplicasPerSite] {
+			response.Volume.Originals[site][position].Node, response.Endpoints[site][position] = node, cluster.Endpoint{Site: site, Address: node}
+		}
 	}
+	return response, f.directoryErr
 }
 
-// fakeStore implements only the append side of rpc.LocalStore.
-type fakeStore struct {
-	rpc.LocalStore
+func (f *fixture) SealVolume(_ context.Context, request rpc.SealVolumeRequest) error {
+	assert.Equal(f.t, f.options.Node.Process, request.WriterProcess)
+	f.runLocked(func() { f.seals[request.Volume] = *request.NeedleCount })
+	return nil
+}
+
+type fakeReplicas struct {
 	*fixture
-	name string
+	log         *replication.Log
+	sentCount   cluster.Sequence
+	storeIdleAt [4]time.Time
 }
 
-type fakeSink struct {
-	records chan buffer.Ref
-	closed  chan struct{}
-	close   func()
+func (f *fixture) openReplicas(log *replication.Log, route replication.Route) replication.Replicas {
+	r := &fakeReplicas{fixture: f, log: log}
+	f.runLocked(func() { f.routes = append(f.routes, route) })
+	r.startConfirmations(roundTrip)
+	return r
 }
 
-func (s fakeSink) Append(records ...buffer.Ref) {
-	for _, record := range records {
-		s.records <- record
+func (r *fakeReplicas) SendRecord(record buffer.Ref) {
+	record.Release()
+	var delay time.Duration
+	r.runLocked(func() {
+		delay = max(time.Until(r.linkIdleAt), 0) + r.transferTime
+		r.linkIdleAt, r.recordCount = time.Now().Add(delay), r.recordCount+1
+	})
+	r.sentCount++
+	r.startConfirmations(delay + roundTrip)
+}
+
+func (r *fakeReplicas) Close() {}
+
+func (r *fakeReplicas) waitWhile(condition func() bool) {
+	for condition() && r.log.GetStatus().Failure == nil {
+		time.Sleep(pollInterval)
 	}
 }
 
-func (s fakeSink) Close() { s.close() }
-
-func (s fakeStore) OpenAppend(_ context.Context, request rpc.OpenAppendRequest, observe rpc.AppendObserver) (rpc.AppendSink, error) {
-	sink := fakeSink{records: make(chan buffer.Ref, 1<<12), closed: make(chan struct{})}
-	sink.close = sync.OnceFunc(func() { close(sink.closed) })
-	go func() {
-		for key := (cluster.NeedleKey{Volume: request.Volume}); ; key.Sequence++ {
-			select {
-			case <-sink.closed:
-				return
-			case record := <-sink.records:
-				_, err := needle.VerifyRecord(record.Bytes, key, request.Salt)
-				assert.NoError(s.t, err)
-				record.Release()
+func (r *fakeReplicas) startConfirmations(linkDelay time.Duration) {
+	count := r.sentCount
+	for index := range 4 {
+		site, position := cluster.Site(index/2), index%2
+		node := r.log.Volume.Originals[site][position].Node
+		go func() {
+			if site == cluster.SiteB {
+				time.Sleep(linkDelay)
+				r.log.RecordDelivery(int(count))
 			}
-			s.waitWhileStalled(s.name)
-			s.mutex.Lock()
-			s.holders[key] = append(s.holders[key], s.name)
-			s.mutex.Unlock()
-			observe(key.Sequence+1, nil)
-		}
-	}()
-	return sink, nil
+			r.waitWhile(func() bool { return r.getFault(node).isPaused || site == cluster.SiteB && r.GetOutage() != nil })
+			fault := r.getFault(node)
+			if fault.isFailing || fault.isPaused {
+				r.log.RecordProgress(site, position, 0, errors.New("injected failure"))
+				return
+			}
+			var delay time.Duration
+			r.runLocked(func() {
+				delay = max(time.Until(r.storeIdleAt[index]), 0) + fault.serviceTime
+				r.storeIdleAt[index] = time.Now().Add(delay)
+			})
+			time.Sleep(delay + syncTime + fault.extraDelay)
+			r.runLocked(func() {
+				for key := (cluster.NeedleKey{Volume: r.log.Volume.ID, Sequence: count - 1}); key.Sequence < count && r.holderMasks[key]>>index&1 == 0; key.Sequence-- {
+					r.holderMasks[key] |= 1 << index
+				}
+			})
+			r.log.RecordProgress(site, position, count, nil)
+		}()
+	}
+}
+
+func (f *fixture) tryAppend(length int) (cluster.NeedleKey, error) {
+	draft := needletest.NewDraft(make([]byte, length), "")
+	defer draft.Release()
+	receipt, err := f.Append(f.t.Context(), draft)
+	return receipt.Needle, err
+}
+
+// appendDurably asserts that an append succeeds, and only after four stores have confirmed it.
+func (f *fixture) appendDurably(length int) cluster.NeedleKey {
+	key, err := f.tryAppend(length)
+	assert.NoError(f.t, err)
+	f.runLocked(func() { assert.Equal(f.t, allHolders, f.holderMasks[key]) })
+	return key
+}
+
+const allHolders = 0b1111
+
+// openBothVolumes leaves the primary on a0, a1, b0 and b1, and the spare on the next stores.
+func (f *fixture) openBothVolumes() {
+	f.appendDurably(1)
+	time.Sleep(time.Second)
+}
+
+type outcome struct {
+	key     cluster.NeedleKey
+	latency time.Duration
+}
+
+// appendImages starts count appends at a fixed interval, and waits for them.
+func (f *fixture) appendImages(count int, interval time.Duration) []outcome {
+	outcomes := make([]outcome, count)
+	var appends sync.WaitGroup
+	for index := range outcomes {
+		start := time.Now()
+		appends.Go(func() { outcomes[index] = outcome{f.appendDurably(1000), time.Since(start)} })
+		time.Sleep(interval)
+	}
+	appends.Wait()
+	return outcomes
+}
+
+func countSlowerThan(outcomes []outcome, limit time.Duration) int {
+	return len(slices.DeleteFunc(slices.Clone(outcomes), func(o outcome) bool { return o.latency <= limit }))
+}
+
+func (f *fixture) assertVolumeCounts(openedCount, sealedCount int) {
+	f.t.Helper()
+	synctest.Wait()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	assert.Equal(f.t, []int{openedCount, sealedCount}, []int{len(f.routes), len(f.seals)}, "opened and sealed volumes")
 }

@@ -2,36 +2,24 @@ package writer
 
 import (
 	"context"
-	"maps"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/peerstats"
+	"github.com/mipic/haystore/internal/replication"
 	"github.com/mipic/haystore/internal/rpc"
-	"github.com/mipic/haystore/internal/wakeup"
 )
 
 const (
-	maxActivePeriod   = 10 * time.Second
-	activeInterval    = 100 * time.Millisecond
+	// maintenanceInterval is also the longest pause between two allocations. The pause doubles from
+	// minAllocationBackoff with each that fails, or whose replicas cannot be created.
+	maintenanceInterval  = time.Second
+	minAllocationBackoff = 25 * time.Millisecond
+	// stallTimeout is how long a volume may be overdue without a commit before its uploads leave it at any cost.
+	stallTimeout      = 250 * time.Millisecond
 	maxVolumesPerLane = 5
-	// maxStall is how long a volume may be stalled, while the link is up and another one works, before it is sealed.
-	maxStall = 5 * time.Second
-	// minUnhedgedTime is how long a store that all volumes share may be overdue before a volume without it is opened.
-	minUnhedgedTime = 100 * time.Millisecond
-	// maxHedgeLosses losses to a hedge, with no timely append between them, seal a volume.
-	maxHedgeLosses = 3
-	// avoidPeriod covers the time until the detector has its own verdict.
-	avoidPeriod = 30 * time.Second
-	// A failed allocation is repeated after a delay that doubles within these bounds.
-	minAllocationBackoff = 50 * time.Millisecond
-	maxAllocationBackoff = time.Second
-
-	maxQueuedSeals = 256
-	sealTimeout    = 10 * time.Second
-	// shutdownSealTimeout bounds the delay of a shutdown. The directory seals what the writer could not.
-	shutdownSealTimeout = 2 * time.Second
 )
 
 // closeReason is a metric label.
@@ -45,192 +33,166 @@ const (
 	closedShutdown closeReason = "shutdown"
 )
 
-// getActivePeriod returns how long after its last use a lane keeps a primary and a spare.
-func (l *lane) getActivePeriod() time.Duration {
-	return min(maxActivePeriod, l.options.Config.VolumeIdleTimeout.Get())
+// maintainer opens and closes the volumes of one lane.
+type maintainer struct {
+	*lane
+	lastOutageAt time.Time
+	// failedStores have ended volumes, newest first. They and backoff are forgotten volumeWaitTimeout after lastFailureAt.
+	failedStores  []cluster.Node
+	backoff       time.Duration
+	lastFailureAt time.Time
 }
 
-// runMaintenance closes volumes that are idle or slow, and opens those that the lane lacks.
-func (l *lane) runMaintenance(ctx context.Context) {
-	var lastOutage time.Time
-	backoff := minAllocationBackoff
+// runMaintenance closes all volumes when ctx ends.
+func (m *maintainer) runMaintenance(ctx context.Context) {
 	for ctx.Err() == nil {
-		now := time.Now()
-		isLinkDown := l.options.Link.IsLinkDown()
-		if isLinkDown {
-			lastOutage = now
+		now, delay := time.Now(), maintenanceInterval
+		if m.options.Link.GetOutage() != nil {
+			m.lastOutageAt = now
 		}
-		l.mutex.Lock()
-		l.closeExpiredVolumesLocked(now, now.Sub(lastOutage))
-		request, isNeeded := l.planAllocationLocked(now)
-		isActive := now.Sub(l.lastUsed) <= l.getActivePeriod()
-		l.mutex.Unlock()
-
-		switch {
-		case !isActive:
-			l.needsMaintenance.Wait(ctx, l.getActivePeriod())
-		case !isNeeded || isLinkDown:
-			l.needsMaintenance.Wait(ctx, activeInterval)
-		case l.addVolume(ctx, request):
-			backoff = minAllocationBackoff
-		default:
-			wakeup.Sleep(ctx, backoff)
-			backoff = min(2*backoff, maxAllocationBackoff)
+		m.mutex.Lock()
+		if now.Sub(m.lastFailureAt) > volumeWaitTimeout {
+			m.failedStores, m.backoff, m.lastAllocationErr = nil, 0, nil
 		}
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for len(l.volumes) > 0 {
-		l.closeVolumeLocked(l.volumes[0], closedShutdown)
-	}
-}
-
-// closeExpiredVolumesLocked does not hold an outage against a volume: it is suspended, and gets time to catch up.
-func (l *lane) closeExpiredVolumesLocked(now time.Time, linkUptime time.Duration) {
-	idleTimeout := l.options.Config.VolumeIdleTimeout.Get()
-	for _, volume := range slices.Clone(l.volumes) {
-		isRedundant := len(l.volumes) > 2 && now.Sub(volume.lastUsed) > idleTimeout
-		switch {
-		case min(volume.getStallTime(now), linkUptime) > l.getMaxStallLocked(volume):
-			l.reportSlowestReplicasLocked(volume, volume.getAcknowledgedCount(), now)
-			l.closeVolumeLocked(volume, closedSlow)
-		case volume.lossCount >= maxHedgeLosses:
-			l.closeVolumeLocked(volume, closedSlow)
-		case len(volume.pending) == 0 && (isRedundant || now.Sub(l.lastUsed) > idleTimeout):
-			l.closeVolumeLocked(volume, closedIdle)
-		}
-	}
-}
-
-// getMaxStallLocked returns the stall after which volume is sealed. Until a later append has overtaken it, nothing
-// shows that other stores would do better.
-func (l *lane) getMaxStallLocked(volume *openVolume) time.Duration {
-	if len(volume.pending) > 0 && l.lastWinnerSent.After(volume.pending[0].sent) && !l.options.IsOverloaded() {
-		return maxStall
-	}
-	return appendTimeout
-}
-
-// planAllocationLocked returns the request for the volume that the lane lacks most.
-func (l *lane) planAllocationLocked(now time.Time) (request rpc.AllocateVolumeRequest, isNeeded bool) {
-	self := l.options.Node
-	request = rpc.AllocateVolumeRequest{WriterNode: self.Name, WriterProcess: self.Process}
-	var primary, spare *openVolume
-	for _, volume := range l.volumes {
-		switch {
-		case volume.getStallTime(now) > stalledAfter && !l.options.IsOverloaded():
-			l.avoidSlowestReplicas(&request, volume)
-		case volume.isNearlyFull():
-		case volume.isSpare:
-			spare = volume
-		default:
-			primary = volume
-		}
-	}
-	if primary != nil && spare != nil {
-		if late := l.findUnhedgeableVolumeLocked(now); late != nil {
-			primary, spare = late, nil
-			l.avoidSlowestReplicas(&request, late)
-		}
-	}
-	if primary != nil && spare != nil || len(l.volumes) >= maxVolumesPerLane {
-		return request, false
-	}
-	// Avoid is ordered by importance. Noise can put every store of a small site on the list, so only the last one to
-	// be slow comes before the partner's stores.
-	var lessRecent [2][]string
-	for site, avoided := range l.avoided {
-		maps.DeleteFunc(avoided, func(_ string, since time.Time) bool { return now.Sub(since) > avoidPeriod })
-		nodes := slices.SortedFunc(maps.Keys(avoided), func(a, b string) int { return avoided[b].Compare(avoided[a]) })
-		recentCount := min(len(nodes), 1)
-		request.Avoid[site], lessRecent[site] = append(request.Avoid[site], nodes[:recentCount]...), nodes[recentCount:]
-	}
-	partner := spare
-	if primary != nil {
-		request.Spare, partner = true, primary
-		request.Avoid[self.Endpoint.Site] = append(request.Avoid[self.Endpoint.Site], self.Name)
-	}
-	if partner != nil {
-		for site, originals := range partner.Originals {
-			for _, original := range originals {
-				request.Avoid[site] = append(request.Avoid[site], original.Node)
+		idleTime := now.Sub(m.lastUsedAt)
+		m.mutex.Unlock()
+		m.closeExpiredVolumes(now, idleTime)
+		// A lane without uploads replaces nothing, since the new volumes might stay empty.
+		isActive := idleTime < min(volumeWaitTimeout, m.options.Config.VolumeIdleTimeout.Get())
+		if request, isNeeded := m.planAllocation(now); isNeeded && isActive && !m.lastOutageAt.Equal(now) {
+			if delay = m.backoff - now.Sub(m.lastFailureAt); delay <= 0 {
+				m.addVolume(ctx, request)
 			}
 		}
+		m.needsMaintenance.Wait(ctx, delay)
 	}
-	for site, nodes := range lessRecent {
-		request.Avoid[site] = append(request.Avoid[site], nodes...)
+	for _, volume := range m.listVolumes() {
+		m.closeVolume(volume, closedShutdown, replication.ReplicaSet{})
+	}
+}
+
+// closeExpiredVolumes does not hold an outage against a volume: it is suspended, and gets time to catch up.
+func (m *maintainer) closeExpiredVolumes(now time.Time, laneIdleTime time.Duration) {
+	idleTimeout := m.options.Config.VolumeIdleTimeout.Get()
+	for _, volume := range m.listVolumes() {
+		isRedundant := len(m.volumes) > 2 && min(now.Sub(volume.openedAt), now.Sub(volume.LastCommitted.CommittedAt)) > idleTimeout
+		stallTime, stalled := volume.getStallTime(now), volume.Oldest.Unconfirmed
+		if volume.isOpening() {
+			stallTime, stalled = now.Sub(volume.openedAt), volume.Unopened
+		}
+		switch {
+		case volume.Failure != nil:
+			if m.closeVolume(volume, closedFailed, volume.Failed); volume.LastCommitted.RecordBytes == 0 {
+				m.recordAllocationFailure(volume.Failure)
+			}
+		case min(stallTime, now.Sub(m.lastOutageAt)) > progressTimeout:
+			m.closeVolume(volume, closedSlow, stalled)
+		case volume.Oldest.RecordBytes > 0:
+		case volume.IsFull:
+			m.closeVolume(volume, closedFull, replication.ReplicaSet{})
+		case isRedundant || laneIdleTime > idleTimeout:
+			m.closeVolume(volume, closedIdle, replication.ReplicaSet{})
+		}
+	}
+}
+
+func (l *lane) isStalled(volume volumeStatus, now time.Time) bool {
+	return min(volume.getStallTime(now), l.getOverdueTime(volume.Oldest, now)) > stallTimeout
+}
+
+// planAllocation returns the request for the volume that the lane lacks. A late volume is not replaced while another
+// can take its uploads, so a store's pause leaves no small volume behind.
+func (m *maintainer) planAllocation(now time.Time) (request rpc.AllocateVolumeRequest, isNeeded bool) {
+	all := m.listVolumes()
+	var lateStores []cluster.Node
+	for _, volume := range all {
+		isShared := func(store cluster.Node) bool {
+			return !slices.ContainsFunc(all, func(other volumeStatus) bool { return !other.hasAnyStore([]cluster.Node{store}) })
+		}
+		unconfirmed := volume.listStores(volume.Oldest.Unconfirmed)
+		if m.isStalled(volume, now) || m.getOverdueTime(volume.Oldest, now) > stallTimeout && slices.ContainsFunc(unconfirmed, isShared) {
+			lateStores = append(lateStores, unconfirmed...)
+		}
+	}
+	volumes := slices.DeleteFunc(slices.Clone(all), func(volume volumeStatus) bool { return volume.IsNearlyFull })
+	hasTimelyVolume := slices.ContainsFunc(volumes, func(volume volumeStatus) bool { return !volume.hasAnyStore(lateStores) })
+	if len(volumes) >= 2 && hasTimelyVolume || len(all) >= maxVolumesPerLane {
+		return request, false
+	}
+	self := m.options.Node
+	request = rpc.AllocateVolumeRequest{WriterNode: self.Name, WriterProcess: self.Process, Spare: len(volumes) > 0 && !volumes[0].isSpare}
+	// Avoid is ordered by importance. Noise can impair every store of a small site, so those come last.
+	avoided := slices.Concat(lateStores, m.failedStores)
+	for _, volume := range volumes {
+		avoided = append(avoided, volume.listStores(allReplicas)...)
+	}
+	for _, store := range avoided {
+		request.Avoid[store.Endpoint.Site] = append(request.Avoid[store.Endpoint.Site], store.Name)
+	}
+	for site := range cluster.Site(2) {
+		request.Avoid[site] = append(request.Avoid[site], m.options.Peers.ListImpaired(site)...)
 	}
 	return request, true
 }
 
-func (l *lane) avoidSlowestReplicas(request *rpc.AllocateVolumeRequest, volume *openVolume) {
-	for _, at := range volume.listSlowestReplicas(volume.getAcknowledgedCount(), l.options.Node.Endpoint.Site) {
-		request.Avoid[at.site] = append(request.Avoid[at.site], volume.getNode(at))
-	}
-}
-
-// findUnhedgeableVolumeLocked returns a volume that one store keeps overdue, if all volumes have that store, as they may
-// if they were placed while few stores were ready. It leaves room in the lane for the successor of a stalled volume.
-func (l *lane) findUnhedgeableVolumeLocked(now time.Time) *openVolume {
-	for _, late := range l.volumes {
-		slowest := late.listSlowestReplicas(late.getAcknowledgedCount(), l.options.Node.Endpoint.Site)
-		if late.getOverdueTime(now) < minUnhedgedTime || len(slowest) != 1 || len(l.volumes) >= maxVolumesPerLane-1 {
-			continue
-		}
-		lacksStore := func(other *openVolume) bool { return !other.hasStore(slowest[0].site, late.getNode(slowest[0])) }
-		if !slices.ContainsFunc(l.volumes, lacksStore) && !l.options.IsOverloaded() {
-			return late
-		}
-	}
-	return nil
-}
-
-// closeVolumeLocked fails the pending attempts and seals the volume at its acknowledged count.
-func (l *lane) closeVolumeLocked(volume *openVolume, reason closeReason, details ...any) {
-	volume.isClosed, volume.unsent = true, buffer.ReleaseAll(volume.unsent)
-	for _, sink := range volume.sinks {
-		sink.Close()
-	}
-	for _, a := range volume.pending {
-		a.upload.changed.Notify()
-	}
-	l.volumes = slices.DeleteFunc(l.volumes, func(other *openVolume) bool { return other == volume })
-	l.needsMaintenance.Notify()
-	l.metrics.openVolumes.Dec()
-	l.metrics.closedVolumes.WithLabelValues(string(reason)).Inc()
-	needleCount := volume.getAcknowledgedCount()
-	l.options.Logger.Info("closed volume", append([]any{"volume", volume.ID, "reason", reason, "needle_count", needleCount}, details...)...)
-	select {
-	case l.seals <- rpc.SealVolumeRequest{Volume: volume.ID, WriterProcess: volume.WriterProcess, NeedleCount: &needleCount}:
-	default: // the directory's seal recovery takes over
-	}
-}
-
-func (w *Writer) runSealer(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case request := <-w.seals:
-			w.sendSeal(ctx, request, sealTimeout)
-		}
-	}
-}
-
-// flushSeals sends the queued seals after the lanes have stopped.
-func (w *Writer) flushSeals() {
-	var calls sync.WaitGroup
-	for len(w.seals) > 0 {
-		request := <-w.seals
-		calls.Go(func() { w.sendSeal(context.Background(), request, shutdownSealTimeout) })
-	}
-	calls.Wait()
-}
-
-func (w *Writer) sendSeal(ctx context.Context, request rpc.SealVolumeRequest, timeout time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+// addVolume does not wait for the replicas, whose creation the first appends follow.
+func (m *maintainer) addVolume(ctx context.Context, request rpc.AllocateVolumeRequest) {
+	callCtx, cancel := context.WithTimeout(ctx, volumeWaitTimeout-maintenanceInterval)
 	defer cancel()
-	if _, err := rpc.SealVolume.CallDirectory(ctx, w.options.Directory, request); err != nil {
-		w.options.Logger.Warn("seal failed; the directory will recover the length", "volume", request.Volume, "error", err)
+	allocation, err := m.options.Directory.AllocateVolume(callCtx, request)
+	if err != nil {
+		if ctx.Err() == nil {
+			m.recordAllocationFailure(err)
+		}
+		return
 	}
+	// The primaries of the two lanes use different relays, and so does a hedge.
+	route := replication.Route{Endpoints: allocation.Endpoints, Class: m.class, RelayIndex: int(m.class)}
+	index := slices.IndexFunc(m.volumes, func(volume *openVolume) bool { return volume.isSpare })
+	if request.Spare || index < 0 {
+		index = len(m.volumes)
+	}
+	if request.Spare {
+		route.RelayIndex = 1 - route.RelayIndex
+	}
+	added := &openVolume{signer: objectid.NewSigner(allocation.Key), endpoints: allocation.Endpoints, isSpare: request.Spare, openedAt: time.Now()}
+	added.log = replication.NewLog(allocation.Volume, allocation.MaxBytes, m.needsMaintenance, func(log *replication.Log) replication.Replicas {
+		return m.options.OpenReplicas(log, route)
+	})
+	m.metrics.openVolumes.Inc()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	close(m.volumeAdded)
+	m.volumes, m.volumeAdded = slices.Insert(slices.Clone(m.volumes), index, added), make(chan struct{})
+}
+
+// recordAllocationFailure also takes a volume that has failed before its first commit.
+func (m *maintainer) recordAllocationFailure(err error) {
+	if m.backoff == 0 {
+		m.options.Logger.Warn("cannot open a volume", "error", err)
+	}
+	m.backoff = min(max(2*m.backoff, minAllocationBackoff), maintenanceInterval)
+	m.lastFailureAt = time.Now()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.lastAllocationErr = err
+}
+
+// closeVolume aborts the pending attempts and seals the volume. failed marks the replicas that are the cause.
+func (m *maintainer) closeVolume(volume volumeStatus, reason closeReason, failed replication.ReplicaSet) {
+	m.mutex.Lock()
+	m.volumes = slices.DeleteFunc(slices.Clone(m.volumes), func(other *openVolume) bool { return other == volume.openVolume })
+	m.mutex.Unlock()
+	needleCount := volume.log.Close()
+	m.startSeal(rpc.SealVolumeRequest{Volume: volume.log.Volume.ID, WriterProcess: m.options.Node.Process, NeedleCount: &needleCount})
+
+	details := []any{"volume", volume.log.Volume.ID, "reason", reason, "needle_count", needleCount}
+	if stores := volume.listStores(failed); len(stores) > 0 {
+		m.recordStores(stores, peerstats.Failed)
+		m.failedStores, m.lastFailureAt = slices.Concat(stores, m.failedStores[:min(len(m.failedStores), maxAttempts)]), time.Now()
+		details = append(details, "node", stores[0].Name, "error", volume.Failure)
+	}
+	m.options.Logger.Info("closed volume", details...)
+	m.metrics.openVolumes.Dec()
+	m.metrics.closedVolumes.WithLabelValues(string(reason)).Inc()
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/hedge"
 	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/sitelink"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/jobs/source"
 	"github.com/mipic/haystore/internal/volume"
@@ -38,9 +39,10 @@ const (
 // Options are the settings and dependencies of a Runner.
 type Options struct {
 	// Config must be valid.
-	Config Config
-	Store  *store.Store
-	Client *rpc.Client
+	Config     Config
+	Store      *store.Store
+	Client     *rpc.Client
+	LinkBudget *sitelink.Budget
 	// The directories locate the other copies of a bad needle. PeerDirectory may be nil.
 	Directory, PeerDirectory *rpc.DirectoryClient
 	Logger                   *slog.Logger
@@ -49,10 +51,11 @@ type Options struct {
 
 // Runner is safe for concurrent use.
 type Runner struct {
-	config   Config
-	store    *store.Store
-	endpoint cluster.Endpoint
-	client   *rpc.Client
+	config     Config
+	store      *store.Store
+	endpoint   cluster.Endpoint
+	client     *rpc.Client
+	linkBudget *sitelink.Budget
 	// directories has this site's first.
 	directories []*rpc.DirectoryClient
 	logger      *slog.Logger
@@ -72,7 +75,7 @@ func New(options Options) *Runner {
 	config := options.Config
 	r := &Runner{
 		config: config, store: options.Store, endpoint: options.Store.GetNode().Endpoint, client: options.Client,
-		directories: []*rpc.DirectoryClient{options.Directory}, logger: options.Logger,
+		directories: []*rpc.DirectoryClient{options.Directory}, logger: options.Logger, linkBudget: options.LinkBudget,
 		metrics:  newMetrics(options.Registerer, options.Store.ListDisks()),
 		jobSlots: semaphore.NewWeighted(int64(config.MaxJobs)), repairSlots: semaphore.NewWeighted(int64(config.MaxJobs)),
 		reportSlots: semaphore.NewWeighted(maxPendingReports), scrubSlot: semaphore.NewWeighted(1),
@@ -128,7 +131,7 @@ func (r *Runner) FillHeartbeat(request *rpc.HeartbeatRequest) {
 
 // newSourceSet completes options with the runner's own dependencies.
 func (r *Runner) newSourceSet(options source.Options) *source.Set {
-	options.Timeout, options.Client = r.config.SourceTimeout.Get(), r.client
+	options.Timeout, options.Client, options.LinkBudget = r.config.SourceTimeout.Get(), r.client, r.linkBudget
 	options.Local, options.LocalEndpoint = copyServer{r.store}, r.endpoint
 	options.CountBytes = func(distance source.Distance, byteCount int) {
 		r.metrics.sourceBytes.WithLabelValues(distance.String()).Add(float64(byteCount))

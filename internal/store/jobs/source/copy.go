@@ -57,6 +57,10 @@ func (c *heldCopy) loadTable(ctx context.Context, fragment int) (extentTable, er
 func (c *heldCopy) readRange(ctx context.Context, offset int64, length int, isDecodeInput bool) (buffer.Ref, error) {
 	info := c.report.Info
 	request := RangeRequest{Volume: info.Volume, Copy: info.Copy, Priority: c.holder.options.Priority, IsDecodeInput: isDecodeInput}
+	if c.holder.distance == OtherSite {
+		request.Offset, request.Length = offset, length
+		return c.readAcrossLink(ctx, request)
+	}
 	var whole buffer.Ref
 	for filled := 0; filled < length; {
 		request.Offset, request.Length = offset+int64(filled), min(length-filled, iosched.MaxRequestBytes)

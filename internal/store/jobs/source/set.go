@@ -21,6 +21,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/sitelink"
 )
 
 // Options configures a Set.
@@ -36,6 +37,7 @@ type Options struct {
 	Timeout time.Duration
 
 	Client        *rpc.Client
+	LinkBudget    *sitelink.Budget
 	Local         LocalStore
 	LocalEndpoint cluster.Endpoint
 	// CountBytes observes every read.

@@ -1,0 +1,168 @@
+package writer
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/peerstats"
+	"github.com/mipic/haystore/internal/replication"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+const (
+	// volumeWaitTimeout outlasts the election of a directory leader.
+	volumeWaitTimeout = 5 * time.Second
+	// progressTimeout ends an upload, or a volume, that makes no progress.
+	progressTimeout = 30 * time.Second
+	// maxAttempts bounds the hedges and retries of one needle.
+	maxAttempts = 8
+)
+
+var (
+	errNoVolume      = &rpc.Error{Code: rpc.CodeUnavailable, Message: "no volume can take the upload"}
+	errAppendTimeout = &rpc.Error{Code: rpc.CodeUnavailable, Message: "replicas did not confirm the upload in time"}
+)
+
+// upload is one call of Append.
+type upload struct {
+	lane     *lane
+	draft    *needle.Draft
+	changed  wakeup.Signal
+	attempts []*attempt
+	// progressAt is when the upload began, or when it or those ahead of it last advanced.
+	startedAt, progressAt time.Time
+}
+
+// attempt is the needle in one volume.
+type attempt struct {
+	volume *openVolume
+	entry  *replication.Entry
+	status replication.EntryStatus
+}
+
+// waitForWinner returns the first attempt that is committed.
+func (u *upload) waitForWinner(ctx context.Context) (*attempt, error) {
+	outage := u.lane.options.Link.WatchLink()
+	timer := time.NewTimer(progressTimeout)
+	defer timer.Stop()
+	for {
+		now := time.Now()
+		volumeAdded, lastCommittedAt := u.lane.markUsed(now)
+		winner, latest := u.refreshAttempts()
+		if winner != nil {
+			return winner, nil
+		}
+		delay := u.startDueAttempt(latest, now)
+		if delay == 0 {
+			continue
+		}
+		if err := u.checkProgress(latest, lastCommittedAt, now); err != nil {
+			return nil, err
+		}
+		timer.Reset(delay)
+		select {
+		case <-u.changed:
+		case <-volumeAdded:
+		case <-timer.C:
+		case <-outage:
+			if err := u.lane.options.Link.GetOutage(); err != nil {
+				return nil, err
+			}
+			outage = u.lane.options.Link.WatchLink()
+		case <-ctx.Done():
+			return nil, errors.Join(errAppendTimeout, context.Cause(ctx))
+		}
+	}
+}
+
+// refreshAttempts returns the first attempt that is committed, and the last one that still can be. Either may be nil.
+func (u *upload) refreshAttempts() (winner, latest *attempt) {
+	for _, a := range u.attempts {
+		if a.status = a.entry.GetStatus(); !a.status.CommittedAt.IsZero() {
+			return a, a
+		} else if !a.status.IsAborted {
+			latest = a
+		}
+	}
+	return nil, latest
+}
+
+// startDueAttempt starts the first attempt, a retry or a hedge. It returns zero if it has tried to, and otherwise the
+// delay until it should be called again.
+func (u *upload) startDueAttempt(latest *attempt, now time.Time) time.Duration {
+	l, isEligible := u.lane, u.isUntried
+	if latest != nil {
+		if latest.status.DeliveredAt.IsZero() {
+			return maintenanceInterval
+		}
+		if overdueTime := l.getOverdueTime(latest.status, now); overdueTime < 0 {
+			return -overdueTime
+		}
+		lateStores := latest.volume.listStores(latest.status.Unconfirmed)
+		isEligible = func(volume volumeStatus) bool {
+			return u.isUntried(volume) && !volume.hasAnyStore(lateStores) && l.getOverdueTime(volume.Oldest, now) < 0
+		}
+	}
+	volume := l.chooseVolume(now, isEligible)
+	if volume == nil || latest != nil && !l.hedging.TakeTokens(getCost(latest.status)) && !l.isStalled(latest.volume.getStatus(), now) {
+		l.needsMaintenance.Notify()
+		return min(2*l.hedging.GetDelay(), stallTimeout)
+	}
+	if entry := volume.log.Append(u.draft, u.changed); entry != nil {
+		if u.attempts = append(u.attempts, &attempt{volume: volume, entry: entry}); latest != nil {
+			l.metrics.hedges.Inc()
+		}
+	}
+	return 0
+}
+
+func (u *upload) isUntried(volume volumeStatus) bool {
+	return len(u.attempts) < maxAttempts && !slices.ContainsFunc(u.attempts, func(a *attempt) bool { return a.volume == volume.openVolume })
+}
+
+// checkProgress fails no upload that waits in a moving queue, however long that takes.
+func (u *upload) checkProgress(latest *attempt, lastCommittedAt, now time.Time) error {
+	l := u.lane
+	signs := []time.Time{u.progressAt, lastCommittedAt}
+	if latest == nil || latest.status.DeliveredAt.IsZero() {
+		signs = append(signs, l.options.Transport.GetProgressTime(l.class))
+	}
+	u.progressAt = slices.MaxFunc(signs, time.Time.Compare)
+	switch idleTime := now.Sub(u.progressAt); {
+	case latest == nil && (idleTime >= volumeWaitTimeout || len(u.attempts) == maxAttempts):
+		return errors.Join(errNoVolume, l.getAllocationError())
+	case idleTime >= progressTimeout:
+		return errAppendTimeout
+	}
+	return nil
+}
+
+// recordOutcome returns the receipt of winner, unless that is nil, and the needles of all other attempts.
+func (u *upload) recordOutcome(winner *attempt) (receipt Receipt, orphans []cluster.NeedleKey) {
+	l := u.lane
+	for _, a := range slices.Backward(u.attempts) {
+		if a == winner {
+			receipt = Receipt{Needle: a.entry.Key, Signer: a.volume.signer, Stores: a.volume.endpoints}
+			l.recordCommit(a.status)
+			l.recordStores(a.volume.listStores(allReplicas), peerstats.Responsive)
+			l.metrics.observeStages(l.class, l.options.Node.Endpoint.Site, u.startedAt, a.status)
+			continue
+		}
+		// Only a loss to a later attempt shows that these stores are slow, rather than all of them or this process.
+		if orphans = append(orphans, a.entry.Key); receipt.Signer != nil && !a.status.IsAborted {
+			l.recordStores(a.volume.listStores(a.status.Unconfirmed), peerstats.Slow)
+		}
+	}
+	return receipt, orphans
+}
+
+func (w *Writer) recordStores(stores []cluster.Node, status peerstats.Status) {
+	for index := range stores {
+		w.options.Peers.RecordStatus(&stores[index], status)
+	}
+}

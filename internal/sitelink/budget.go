@@ -1,0 +1,192 @@
+package sitelink
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+const (
+	// targetQueueDelay is how much reads and repairs may add to the round trip of uploads.
+	targetQueueDelay   = 10 * time.Millisecond
+	initialBudgetBytes = 1 << 20
+	// minBudgetRate, in bytes per second, remains for a node while uploads fill the link.
+	minBudgetRate = 256 << 10
+	// maxReadWait bounds the wait of an Interactive transfer, and that for a ping.
+	maxReadWait = time.Second
+)
+
+// ErrBudgetExhausted refuses a read across a link that has no room for it.
+var ErrBudgetExhausted = &rpc.Error{Code: rpc.CodeOverloaded, Message: "the link has no spare capacity for reads"}
+
+// Budget bounds the bytes that a node is fetching from the other site, so that they use only what uploads leave free.
+// Uploads come from other machines and fill the link's queue before they slow down. The budget pings across the link
+// while it is in use, and shrinks as soon as a queue forms. A nil Budget is unlimited.
+type Budget struct {
+	ping func(context.Context, cluster.Endpoint) error
+
+	mutex     sync.Mutex
+	size      float64
+	usedBytes float64
+	// debtBytes counts as used, and falls by size in each round trip. It spaces out transfers that exceed size.
+	debtBytes float64
+	waiters   [classCount][]*Permit
+	// nextClass has the next turn.
+	nextClass Class
+	// The flags describe the current round.
+	isUsed, isLimited bool
+	// isDraining stops new transfers until most have ended, so that a ping can measure the base round trip.
+	isDraining bool
+	isPinging  bool
+	lastSource cluster.Endpoint
+}
+
+// Permit is the right to one transfer.
+type Permit struct {
+	budget    *Budget
+	byteCount float64
+	granted   chan struct{}
+}
+
+// NewBudget takes a function that makes one round trip to a node.
+func NewBudget(ping func(context.Context, cluster.Endpoint) error) *Budget {
+	return &Budget{ping: ping}
+}
+
+// Acquire waits until byteCount bytes may be fetched from source. Reads are Interactive, and repairs are Bulk.
+func (b *Budget) Acquire(ctx context.Context, source cluster.Endpoint, byteCount int, class Class) (*Permit, error) {
+	permit := &Permit{budget: b, byteCount: float64(byteCount), granted: make(chan struct{})}
+	if b == nil {
+		return permit, nil
+	}
+	if class == Interactive {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, maxReadWait, ErrBudgetExhausted)
+		defer cancel()
+	}
+	b.addWaiter(permit, source, class)
+	select {
+	case <-permit.granted:
+	case <-ctx.Done():
+		if b.removeWaiter(permit, class) {
+			return nil, context.Cause(ctx)
+		}
+	}
+	return permit, nil
+}
+
+// Release ends the transfer.
+func (p *Permit) Release() {
+	if b := p.budget; b != nil {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		b.usedBytes, b.debtBytes = b.usedBytes-p.byteCount, b.debtBytes+max(p.byteCount-b.size, 0)
+		b.grantPermitsLocked()
+	}
+}
+
+func (b *Budget) addWaiter(permit *Permit, source cluster.Endpoint, class Class) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.waiters[class], b.lastSource, b.isUsed = append(b.waiters[class], permit), source, true
+	if !b.isPinging {
+		b.isPinging, b.size, b.debtBytes = true, initialBudgetBytes, 0
+		go b.runPings(source)
+	}
+	b.grantPermitsLocked()
+}
+
+func (b *Budget) removeWaiter(permit *Permit, class Class) (wasWaiting bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	index := slices.Index(b.waiters[class], permit)
+	if index >= 0 {
+		b.waiters[class] = slices.Delete(b.waiters[class], index, index+1)
+	}
+	return index >= 0
+}
+
+// grantPermitsLocked alternates between the classes, because only repairs end the need for reads across the link.
+func (b *Budget) grantPermitsLocked() {
+	for len(b.waiters[Interactive])+len(b.waiters[Bulk]) > 0 {
+		if b.isDraining = b.isDraining && b.usedBytes > b.size/4; b.isDraining || b.usedBytes+b.debtBytes >= b.size {
+			b.isUsed, b.isLimited = true, true
+			return
+		}
+		if waiters := b.waiters[b.nextClass]; len(waiters) > 0 {
+			b.usedBytes, b.waiters[b.nextClass] = b.usedBytes+waiters[0].byteCount, waiters[1:]
+			close(waiters[0].granted)
+		}
+		b.nextClass = (b.nextClass + 1) % classCount
+	}
+}
+
+// runPings returns once the budget has been unused for an epoch.
+func (b *Budget) runPings(target cluster.Endpoint) {
+	estimator := queueEstimator{previousSample: noRoundTrip, base: baseRoundTrip{value: noRoundTrip}}
+	for usedAt := time.Now(); ; {
+		start := time.Now()
+		ctx, cancel := context.WithTimeout(context.Background(), maxReadWait)
+		isSample := b.ping(ctx, target) == nil || ctx.Err() != nil
+		cancel()
+		factor, needsDrain := 1.0, false
+		if isSample {
+			factor, needsDrain = estimator.recordSample(time.Since(start), time.Now())
+		}
+		time.Sleep(targetQueueDelay - time.Since(start))
+
+		b.mutex.Lock()
+		if b.isUsed {
+			usedAt = start
+		}
+		if factor <= 1 {
+			target = b.lastSource // the delay may be the node's own
+		}
+		b.endRoundLocked(factor, needsDrain, time.Since(start))
+		isPinging := start.Sub(usedAt) < epochLength
+		b.isPinging = isPinging
+		b.mutex.Unlock()
+		if !isPinging {
+			return
+		}
+	}
+}
+
+func (b *Budget) endRoundLocked(factor float64, needsDrain bool, duration time.Duration) {
+	minSize := minBudgetRate * duration.Seconds()
+	if b.debtBytes = max(b.debtBytes-b.size, 0); b.isLimited && factor > 1 || factor < 1 {
+		// The constant term evens out the shares of the nodes.
+		b.size = max(b.size*factor+minSize/8, minSize)
+	}
+	b.isDraining = b.isDraining || needsDrain
+	b.isUsed, b.isLimited = false, false
+	b.grantPermitsLocked()
+}
+
+// queueEstimator turns round trips into changes of a budget.
+type queueEstimator struct {
+	base                         baseRoundTrip
+	previousBase, previousSample time.Duration
+	hasSeenQueue                 bool
+}
+
+// recordSample returns the factor that takes the queue halfway to its target. Until there has been one, it is 2.
+func (e *queueEstimator) recordSample(sample time.Duration, now time.Time) (factor float64, needsDrain bool) {
+	base := e.base.value
+	isNewEpoch := e.base.recordSample(sample, now)
+	if isNewEpoch {
+		e.previousBase = base
+	}
+	// One slow ping may be due to a lost packet or a handshake.
+	roundTrip := min(sample, e.previousSample)
+	target := min(e.base.value, e.previousBase) + targetQueueDelay
+	if e.previousSample, e.hasSeenQueue = sample, e.hasSeenQueue || roundTrip > target; !e.hasSeenQueue {
+		return 2, false
+	}
+	return min(max(math.Sqrt(float64(target)/float64(roundTrip)), 0.5), 2), isNewEpoch && roundTrip > target-targetQueueDelay/2
+}

@@ -1,0 +1,62 @@
+package sitelink
+
+import (
+	"context"
+	"io"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/socket"
+)
+
+type joinRequest struct {
+	// Session is random, and the same for all connections of a session.
+	Session uint64 `cbor:"Session"`
+}
+
+var (
+	joinSession   = rpc.NewNodeMethod[joinRequest, rpc.Empty]("JoinSession", rpc.AllowRemoteNode|rpc.BulkData|rpc.Unpaced)
+	countSessions = rpc.NewNodeMethod[rpc.Empty, int]("CountSessions", rpc.AllowRemoteNode)
+)
+
+// Conn is one connection of a session. One goroutine may read while another writes.
+type Conn interface {
+	io.ReadCloser
+	WriteBuffers(buffers ...[]byte) error
+	GetSendState() socket.SendState
+}
+
+// Network reaches the Receivers of the other site.
+type Network interface {
+	// JoinSession returns a connection whose other end is passed to Receiver.ServeConn.
+	JoinSession(ctx context.Context, relay cluster.Endpoint, sessionID uint64) (Conn, error)
+	// CountSessions calls Receiver.CountSessions.
+	CountSessions(ctx context.Context, relay cluster.Endpoint) (int, error)
+}
+
+// RPCNetwork is the Network of a real process.
+type RPCNetwork struct{ Client *rpc.Client }
+
+// JoinSession implements Network.
+func (n RPCNetwork) JoinSession(ctx context.Context, relay cluster.Endpoint, sessionID uint64) (Conn, error) {
+	return joinSession.OpenStream(ctx, n.Client, relay, joinRequest{Session: sessionID})
+}
+
+// CountSessions implements Network.
+func (n RPCNetwork) CountSessions(ctx context.Context, relay cluster.Endpoint) (int, error) {
+	return countSessions.Call(ctx, n.Client, relay, rpc.Empty{})
+}
+
+// PingNode makes one round trip, for a Budget.
+func (n RPCNetwork) PingNode(ctx context.Context, node cluster.Endpoint) error {
+	_, err := rpc.Ping.Call(ctx, n.Client, node, rpc.Empty{})
+	return err
+}
+
+// RegisterHandlers makes server answer an RPCNetwork.
+func (r *Receiver) RegisterHandlers(server *rpc.Server) {
+	rpc.Handle(server, countSessions, func(context.Context, rpc.Empty) (int, error) { return r.CountSessions(), nil })
+	rpc.HandleStream(server, joinSession, func(_ context.Context, request joinRequest) (func(*rpc.Stream), error) {
+		return func(stream *rpc.Stream) { r.ServeConn(request.Session, stream) }, nil
+	})
+}

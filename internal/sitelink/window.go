@@ -1,0 +1,180 @@
+package sitelink
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	packetBytes = 1448
+	// initialWindowBytes lets a clip leave at once. The connections' own windows bound the first burst.
+	initialWindowBytes = 6 << 20
+	// cubicScale and cubicDecrease are C and beta of RFC 9438.
+	cubicScale    = 0.4 * packetBytes
+	cubicDecrease = 0.7
+	// A share of lost packets above maxRandomLoss is congestion even if the link's queue is too short to measure.
+	maxRandomLoss = 0.05
+	// maxQueueDelay is congestion even without loss. A longer queue would make the link seem down.
+	maxQueueDelay = 250 * time.Millisecond
+	// minRoundsWithoutQueue precede exponential growth, which would otherwise take other flows' share after each drain.
+	minRoundsWithoutQueue = 6
+	// epochLength is how long a base round trip stays valid.
+	epochLength = 5 * time.Second
+
+	noRoundTrip = time.Duration(math.MaxInt64 / 2)
+)
+
+// baseRoundTrip is the round trip of the link with an empty queue, which changes with its route. It is the minimum
+// within an epoch, but rises only in steps, in case the queue has not drained.
+// Epochs follow the wall clock, so that all nodes let the queue drain at the same moment.
+type baseRoundTrip struct {
+	value time.Duration
+	epoch int64
+}
+
+// recordSample reports whether the sample has begun an epoch.
+func (b *baseRoundTrip) recordSample(roundTrip time.Duration, now time.Time) (isNewEpoch bool) {
+	epoch := now.UnixNano() / int64(epochLength)
+	if isNewEpoch = epoch != b.epoch; isNewEpoch {
+		b.value += maxQueueDelay / 4
+	}
+	b.value, b.epoch = min(b.value, roundTrip), epoch
+	return isNewEpoch
+}
+
+// isRaised reports whether roundTrip shows a queue.
+func (b *baseRoundTrip) isRaised(roundTrip time.Duration) bool {
+	return roundTrip > b.value+b.value/8+2*time.Millisecond
+}
+
+// round collects the replies of one round trip.
+type round struct {
+	startedAt            time.Time
+	minRoundTrip         time.Duration
+	byteCount, lossCount int
+}
+
+// congestionWindow bounds the bytes in flight on all connections of a Sender. While the link has a queue, it behaves as
+// one CUBIC flow. Without a queue it ignores losses, which are then random, and grows exponentially.
+type congestionWindow struct {
+	size float64
+	// peakSize was the size before the decrease at decreasedAt.
+	peakSize    float64
+	decreasedAt time.Time
+	// limitedAt is when the window last held back a frame.
+	limitedAt time.Time
+	// limitedShare is the share of the recent time in which it did.
+	limitedShare float64
+
+	base               baseRoundTrip
+	current, previous  round
+	roundsWithoutQueue int
+	// smoothedRoundTrip and deviation follow RFC 6298.
+	smoothedRoundTrip, deviation time.Duration
+}
+
+func newCongestionWindow() congestionWindow {
+	return congestionWindow{size: initialWindowBytes, base: baseRoundTrip{value: noRoundTrip}, current: round{minRoundTrip: noRoundTrip}}
+}
+
+// getReplyTimeout returns the time after which the reply to a frame is overdue.
+func (w *congestionWindow) getReplyTimeout() time.Duration {
+	return w.smoothedRoundTrip + max(4*w.deviation, w.smoothedRoundTrip/4) + 5*time.Millisecond
+}
+
+// getPacingTime spreads a window over most of a round trip, so that it builds no queue in front of other traffic.
+func (w *congestionWindow) getPacingTime(byteCount int) time.Duration {
+	return time.Duration(0.8 * float64(min(w.smoothedRoundTrip, w.previous.minRoundTrip)) * float64(byteCount) / max(w.size, maxPieceBytes))
+}
+
+// isSaturated tells a full link from one that limits only the bursts.
+func (w *congestionWindow) isSaturated() bool { return w.limitedShare > 0.5 }
+
+// recordReply takes the reply to a frame of byteCount bytes, of which lossCount packets were retransmitted.
+func (w *congestionWindow) recordReply(sentAt, now time.Time, byteCount, lossCount int) {
+	if lossCount == 0 {
+		w.recordRoundTrip(now.Sub(sentAt), now)
+	}
+	if w.current.byteCount += byteCount; sentAt.After(w.decreasedAt) {
+		w.current.lossCount += lossCount
+	}
+	if !sentAt.Before(w.current.startedAt) && (w.current.minRoundTrip != noRoundTrip || w.isLossHigh()) {
+		w.adjustSize(now)
+		w.previous, w.current = w.current, round{startedAt: now, minRoundTrip: noRoundTrip}
+	}
+}
+
+func (w *congestionWindow) recordRoundTrip(roundTrip time.Duration, now time.Time) {
+	if w.smoothedRoundTrip == 0 {
+		w.smoothedRoundTrip = roundTrip
+	}
+	w.deviation += ((roundTrip - w.smoothedRoundTrip).Abs() - w.deviation) / 16
+	w.smoothedRoundTrip += (roundTrip - w.smoothedRoundTrip) / 16
+	w.current.minRoundTrip = min(w.current.minRoundTrip, roundTrip)
+	switch {
+	case !w.base.recordSample(roundTrip, now):
+	case w.isSaturated():
+		// The queue drains for one round, after which the size follows the CUBIC function again.
+		w.decreaseSize(w.size, now)
+		w.size, w.current.startedAt = w.size/2, now
+	default:
+		w.size = max(w.size, min(2*w.size, initialWindowBytes))
+	}
+}
+
+// isLossHigh allows for one piece, so that a single burst of losses does not count as a high rate.
+func (w *congestionWindow) isLossHigh() bool {
+	lostBytes := (w.current.lossCount+w.previous.lossCount)*packetBytes - maxPieceBytes
+	return float64(lostBytes) > maxRandomLoss*float64(w.current.byteCount+w.previous.byteCount)
+}
+
+// isCongested looks at two rounds, because all frames of a short one may have been delayed by random losses.
+func (w *congestionWindow) isCongested() bool {
+	roundTrip := min(w.current.minRoundTrip, w.previous.minRoundTrip)
+	return w.current.lossCount > 0 && (w.isLossHigh() || w.base.isRaised(roundTrip)) ||
+		w.current.startedAt.After(w.decreasedAt) && roundTrip > w.base.value+maxQueueDelay
+}
+
+func (w *congestionWindow) adjustSize(now time.Time) {
+	isLimited := !w.limitedAt.IsZero() && !w.limitedAt.Before(w.current.startedAt)
+	weight := min(2*now.Sub(w.current.startedAt).Seconds()/epochLength.Seconds(), 1)
+	if w.limitedShare *= 1 - weight; isLimited {
+		w.limitedShare += min(weight, 4*w.smoothedRoundTrip.Seconds()/epochLength.Seconds())
+	}
+	if w.roundsWithoutQueue++; w.base.isRaised(w.current.minRoundTrip) {
+		w.roundsWithoutQueue = 0
+	}
+	switch {
+	case w.isCongested():
+		if w.decreaseSize(w.getUsedSize(now), now); w.isLossHigh() {
+			w.limitedShare = 1
+		}
+	case !isLimited:
+	case w.roundsWithoutQueue > minRoundsWithoutQueue:
+		w.size = max(w.size*1.25, min(w.getCubicSize(now), 4*w.size))
+	default:
+		w.size = max(w.size+packetBytes/2, min(w.getCubicSize(now), 4*w.size))
+	}
+}
+
+// getUsedSize returns the size from which a decrease starts. It is lower for a window that was not in use, or that is
+// far above what the link has delivered.
+func (w *congestionWindow) getUsedSize(now time.Time) float64 {
+	switch {
+	case w.isLossHigh():
+		bytesPerSecond := float64(w.current.byteCount+w.previous.byteCount) / now.Sub(w.previous.startedAt).Seconds()
+		return min(w.size, max(2*bytesPerSecond*w.smoothedRoundTrip.Seconds(), w.size/32))
+	case w.limitedAt.Before(w.previous.startedAt):
+		return w.size / 2
+	}
+	return w.size
+}
+
+func (w *congestionWindow) decreaseSize(peakSize float64, now time.Time) {
+	w.peakSize, w.size, w.decreasedAt, w.roundsWithoutQueue = peakSize, max(cubicDecrease*peakSize, maxPieceBytes), now, 0
+}
+
+func (w *congestionWindow) getCubicSize(now time.Time) float64 {
+	secondsPastPeak := now.Sub(w.decreasedAt).Seconds() - math.Cbrt(w.peakSize*(1-cubicDecrease)/cubicScale)
+	return w.peakSize + cubicScale*secondsPastPeak*secondsPastPeak*secondsPastPeak
+}

@@ -1,0 +1,45 @@
+package socket
+
+import (
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// initialWindowPackets is Linux's TCP_INIT_CWND.
+const initialWindowPackets = 10
+
+// SendState describes the congestion control of a connection.
+type SendState struct {
+	// WindowBytes can be sent in one round trip. It falls to IdleWindowBytes after IdleTimeout without a send.
+	WindowBytes, IdleWindowBytes int
+	IdleTimeout                  time.Duration
+	// LossCount is the number of retransmitted packets, without those that the peer reported as duplicates.
+	LossCount int
+	// IsBackingOff is set while the retransmission timer has expired twice in a row.
+	IsBackingOff bool
+}
+
+// GetSendState returns zeros if the socket is closed. Any goroutine may call it.
+func (c *Conn) GetSendState() SendState {
+	info := c.getTCPInfo()
+	return SendState{
+		WindowBytes:     int(info.Snd_cwnd) * int(info.Snd_mss),
+		IdleWindowBytes: min(int(info.Snd_cwnd), initialWindowPackets) * int(info.Snd_mss),
+		IdleTimeout:     time.Duration(info.Rto) * time.Microsecond,
+		LossCount:       int(info.Total_retrans) - int(info.Dsack_dups),
+		IsBackingOff:    info.Backoff > 1,
+	}
+}
+
+// DisablePacing is a net.Dialer.Control that selects a congestion control which sends its whole window at once.
+// It has to precede the connect, because the kernel keeps pacing a socket on which BBR has run.
+func DisablePacing(_, _ string, raw syscall.RawConn) error {
+	return raw.Control(func(descriptor uintptr) {
+		// Every process may select Reno, but CUBIC only if it is the default or in tcp_allowed_congestion_control.
+		if unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {
+			_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+		}
+	})
+}

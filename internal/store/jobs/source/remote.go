@@ -1,0 +1,48 @@
+package source
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/sitelink"
+)
+
+// remotePieceBytes is worth a seek at the holder, and delays other traffic on a link of 1 Gbit/s by 4 ms.
+const remotePieceBytes = 512 << 10
+
+// readAcrossLink reads the pieces of a range concurrently, as far as the link's budget allows. One TCP connection
+// carries less than 1 MB/s over a long link that loses packets.
+func (c *heldCopy) readAcrossLink(ctx context.Context, request RangeRequest) (buffer.Ref, error) {
+	whole := buffer.Get(request.Length)
+	reads, ctx := errgroup.WithContext(ctx)
+	for start := 0; start < request.Length; start += remotePieceBytes {
+		piece := request
+		piece.Offset, piece.Length = request.Offset+int64(start), min(request.Length-start, remotePieceBytes)
+		reads.Go(func() error { return c.fillAcrossLink(ctx, piece, whole.Bytes[start:]) })
+	}
+	if err := reads.Wait(); err != nil {
+		whole.Release()
+		return buffer.Ref{}, err
+	}
+	return whole, nil
+}
+
+func (c *heldCopy) fillAcrossLink(ctx context.Context, request RangeRequest, destination []byte) error {
+	permit, err := c.holder.options.LinkBudget.Acquire(ctx, c.holder.endpoint, request.Length, sitelink.Bulk)
+	if err != nil {
+		return err
+	}
+	defer permit.Release()
+	for request.Length > 0 {
+		prefix, err := c.readPrefix(ctx, request)
+		if err != nil {
+			return err
+		}
+		count := copy(destination, prefix.Bytes)
+		prefix.Release()
+		destination, request.Offset, request.Length = destination[count:], request.Offset+int64(count), request.Length-count
+	}
+	return nil
+}
