@@ -114,7 +114,7 @@ func (b *Budget) removeWaiter(permit *Permit, class Class) (wasWaiting bool) {
 // grantPermitsLocked alternates between the classes, because only repairs end the need for reads across the link.
 func (b *Budget) grantPermitsLocked() {
 	for len(b.waiters[Interactive])+len(b.waiters[Bulk]) > 0 {
-		if b.isDraining = b.isDraining && b.usedBytes > b.size/4; b.isDraining || b.usedBytes+b.debtBytes >= b.size {
+		if b.isDraining || b.usedBytes+b.debtBytes >= b.size {
 			b.isUsed, b.isLimited = true, true
 			return
 		}
@@ -128,7 +128,9 @@ func (b *Budget) grantPermitsLocked() {
 
 // runPings returns once the budget has been unused for an epoch.
 func (b *Budget) runPings(target cluster.Endpoint) {
-	estimator := queueEstimator{previousSample: noRoundTrip, base: baseRoundTrip{value: noRoundTrip}}
+	estimator := queueEstimator{
+		base: baseRoundTrip{value: noRoundTrip}, previousBases: [...]time.Duration{noRoundTrip, noRoundTrip, noRoundTrip}, previousSample: noRoundTrip,
+	}
 	for usedAt := time.Now(); ; {
 		start := time.Now()
 		ctx, cancel := context.WithTimeout(context.Background(), maxReadWait)
@@ -163,6 +165,9 @@ func (b *Budget) endRoundLocked(factor float64, needsDrain bool, duration time.D
 		// The constant term evens out the shares of the nodes.
 		b.size = max(b.size*factor+minSize/8, minSize)
 	}
+	if b.isDraining && b.usedBytes <= b.size/4 {
+		b.isDraining, b.debtBytes = false, b.debtBytes+b.size*3/4 // other nodes may still be draining
+	}
 	b.isDraining = b.isDraining || needsDrain
 	b.isUsed, b.isLimited = false, false
 	b.grantPermitsLocked()
@@ -170,9 +175,11 @@ func (b *Budget) endRoundLocked(factor float64, needsDrain bool, duration time.D
 
 // queueEstimator turns round trips into changes of a budget.
 type queueEstimator struct {
-	base                         baseRoundTrip
-	previousBase, previousSample time.Duration
-	hasSeenQueue                 bool
+	base baseRoundTrip
+	// previousBases covers a few epochs, because a ping may miss the moment at which the queue is empty.
+	previousBases  [3]time.Duration
+	previousSample time.Duration
+	hasSeenQueue   bool
 }
 
 // recordSample returns the factor that takes the queue halfway to its target. Until there has been one, it is 2.
@@ -180,11 +187,11 @@ func (e *queueEstimator) recordSample(sample time.Duration, now time.Time) (fact
 	base := e.base.value
 	isNewEpoch := e.base.recordSample(sample, now)
 	if isNewEpoch {
-		e.previousBase = base
+		e.previousBases = [...]time.Duration{base, e.previousBases[0], e.previousBases[1]}
 	}
 	// One slow ping may be due to a lost packet or a handshake.
 	roundTrip := min(sample, e.previousSample)
-	target := min(e.base.value, e.previousBase) + targetQueueDelay
+	target := min(e.base.value, slices.Min(e.previousBases[:])) + targetQueueDelay
 	if e.previousSample, e.hasSeenQueue = sample, e.hasSeenQueue || roundTrip > target; !e.hasSeenQueue {
 		return 2, false
 	}
