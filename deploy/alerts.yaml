@@ -112,6 +112,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The directory of site {{ $labels.site }} has {{ $value }} of 5 voters.
+      - alert: HaystoreDirectoryMemberStuck
+        expr: haystore_consensus_stuck == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Directory member {{ $labels.instance }} cannot apply a committed command.
+          description: Reads go on. Follow "Restore writes after a command has failed" in docs/operations.md.
       - alert: HaystoreDirectoryLostState
         expr: sum by (site) (increase(haystore_directory_rollbacks_total[1h]) + increase(haystore_directory_repaired_tombstone_sets_total[1h])) > 0
         labels: {severity: warning}

@@ -52,7 +52,7 @@ func (t *tableWriter) writeRecords(count, perTable int, write func(writer state.
 func preloadMember(m model, settings node.DirectoryConfig) (err error) {
 	var site cluster.Site
 	err = node.CallAsDirectory(settings, func(own, _ *rpc.DirectoryClient) error {
-		site = own.Members[0].Site
+		site = own.Site
 		return node.BootstrapDirectory(settings)
 	})
 	if err != nil {

@@ -54,10 +54,11 @@ func collectSite(ctx context.Context, directory *rpc.DirectoryClient) Site {
 }
 
 func surveyMembers(ctx context.Context, directory *rpc.DirectoryClient) []Member {
-	members := make([]Member, len(directory.Members))
+	endpoints := directory.ListMembers()
+	members := make([]Member, len(endpoints))
 	reports := make([]rpc.MemberStatus, len(members))
 	var calls sync.WaitGroup
-	for index, endpoint := range directory.Members {
+	for index, endpoint := range endpoints {
 		members[index] = Member{Name: endpoint.Address, Address: endpoint.Address, State: MemberUnreachable}
 		calls.Go(func() {
 			report, err := rpc.GetMemberStatus.Call(ctx, directory.Client, endpoint, rpc.Empty{})
@@ -67,6 +68,8 @@ func surveyMembers(ctx context.Context, directory *rpc.DirectoryClient) []Member
 			reports[index], members[index].Name, members[index].State = report, report.Name, MemberFollower
 			if report.Recovering {
 				members[index].State = MemberRecovering
+			} else if report.StuckIndex != 0 {
+				members[index].State = MemberStuck
 			}
 		})
 	}

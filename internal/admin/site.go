@@ -131,7 +131,7 @@ func auditVolumes(r *http.Request, directory *rpc.DirectoryClient) (_ any, err e
 	page := AuditPage{Volumes: []Shortfall{}}
 	for _, volume := range response.Volumes {
 		page.Volumes = append(page.Volumes, Shortfall{
-			Site: directory.Members[0].Site.String(), Volume: volume.Volume.String(), Reason: volume.Reason, Repair: volume.Repair,
+			Site: directory.Site.String(), Volume: volume.Volume.String(), Reason: volume.Reason, Repair: volume.Repair,
 			Readable: volume.ReadableCount, Required: volume.RequiredCount, Nominal: volume.NominalCount,
 			MissingNeedles: volume.MissingCount, Unconfirmed: volume.IsUnconfirmed,
 		})

@@ -71,6 +71,7 @@ const (
 	MemberLeader      MemberState = "leader"
 	MemberFollower    MemberState = "follower"
 	MemberLearner     MemberState = "learner"
+	MemberStuck       MemberState = "stuck"
 	MemberRecovering  MemberState = "recovering"
 	MemberUnreachable MemberState = "unreachable"
 )
@@ -213,6 +214,8 @@ func convertDirectory(leader rpc.MemberStatus) Directory {
 		switch {
 		case member.Name == leader.Leader:
 			state = MemberLeader
+		case member.Stuck:
+			state = MemberStuck
 		case !member.Live:
 			state = MemberUnreachable
 		case !member.Voter:

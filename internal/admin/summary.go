@@ -158,7 +158,7 @@ func listUnhealthyParts(sites [2]Site) []UnhealthyPart {
 			}
 		}
 	}
-	worstFirst := []string{string(MemberUnreachable), cluster.Down.String(), cluster.Suspect.String(), string(MemberRecovering), string(MemberLearner), cluster.Probation.String()}
+	worstFirst := []string{string(MemberStuck), string(MemberUnreachable), cluster.Down.String(), cluster.Suspect.String(), string(MemberRecovering), string(MemberLearner), cluster.Probation.String()}
 	slices.SortStableFunc(parts, func(left, right UnhealthyPart) int {
 		return cmp.Compare(slices.Index(worstFirst, left.Health), slices.Index(worstFirst, right.Health))
 	})

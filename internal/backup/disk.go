@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/consensus"
+	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/rpc"
@@ -19,8 +20,8 @@ func SaveFromDisk(dataDirectory string, owner identity.Identity, output io.Write
 		if member.Owner != owner.String() {
 			return fmt.Errorf("%s belongs to %s, expected %s", dataDirectory, member.Owner, owner)
 		}
-		if _, err := applyCommands(member, member.Committed); err != nil {
-			return err
+		if _, isComplete := applyCommands(member, member.Committed); !isComplete {
+			member.Tail = nil
 		}
 		view := state.View{Reader: member.State}
 		header, err := readHeader(view, owner, member.ModifiedAt)
@@ -41,26 +42,24 @@ func SaveFromDisk(dataDirectory string, owner identity.Identity, output io.Write
 			}
 			// A delete in the tail may have been acknowledged, and may take effect if it was not. A volume there is
 			// left to the stores' reports, because its ID may have been issued again.
-			tombstones, err := applyCommands(member, member.Tail)
-			if err != nil {
-				return err
-			}
+			tombstones, _ := applyCommands(member, member.Tail)
 			return writePage(rpc.Facts{Tombstones: tombstones})
 		})
 	})
 	return totals, err
 }
 
-// applyCommands returns the tombstones that the commands add.
-func applyCommands(member consensus.StoppedMember, commands [][]byte) (tombstones []rpc.TombstoneSet, _ error) {
+// applyCommands returns the tombstones that the commands add. It stops at one that cannot be applied, after which
+// nothing was acknowledged.
+func applyCommands(member consensus.StoppedMember, commands [][]byte) (tombstones []rpc.TombstoneSet, isComplete bool) {
 	for _, command := range commands {
-		_, changes, err := state.ApplyCommand(member.State, command)
+		_, changes, err := replicated.ApplyCommand(member.State, command)
 		if err != nil {
-			return nil, fmt.Errorf("replay the member's log: %w", err)
+			return tombstones, false
 		}
 		tombstones = append(tombstones, changes.Tombstones...)
 	}
-	return tombstones, nil
+	return tombstones, true
 }
 
 func readHeader(view state.View, owner identity.Identity, modifiedAt time.Time) (Header, error) {

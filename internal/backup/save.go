@@ -29,7 +29,7 @@ func callDirectory[Request, Response any](ctx context.Context, method rpc.Method
 	defer cancel()
 	response, err := method.CallDirectory(ctx, directory, request)
 	if err != nil {
-		err = fmt.Errorf("directory of site %s: %w", directory.Members[0].Site, err)
+		err = fmt.Errorf("directory of site %s: %w", directory.Site, err)
 	}
 	return response, err
 }

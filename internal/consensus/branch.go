@@ -77,7 +77,7 @@ func (c *core) listDivergedIDs() (ids []uint64) {
 func (c *core) discardState() error {
 	c.id = newRandomID(c.random)
 	c.logger.Warn("discarding a history that the group has abandoned; rejoining under a new ID", "applied_index", c.applied.Entry.Index, "id", c.id)
-	c.hard, c.applied, c.peers = hardState{}, appliedState{}, nil
+	c.hard, c.applied, c.durableIndex, c.peers = hardState{}, appliedState{}, 0, nil
 	if c.read != nil {
 		c.read.index = 0 // it may belong to the discarded history
 	}

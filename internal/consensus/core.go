@@ -63,7 +63,7 @@ type storage interface {
 	// saveLog replaces the log from the first of entries on.
 	saveLog(hard hardState, entries []*raftpb.Entry, sync bool) error
 	truncateLog(through entryID) error
-	// applyCommands returns one result per command.
+	// applyCommands returns one result per command, or a *commandError.
 	applyCommands(commands []*raftpb.Entry, applied appliedState, sync bool) ([]any, error)
 	// installSnapshot replaces the log and the application's state with the staged snapshot. It is synced.
 	installSnapshot(hard hardState, applied appliedState) error
@@ -98,11 +98,15 @@ type core struct {
 
 	hard    hardState
 	applied appliedState
-	log     *memoryLog
-	stamps  stampVector
-	peers   []*peer
+	// durableIndex is the applied index that survives a crash, and announcedIndex the one that the leader was last sent.
+	durableIndex, announcedIndex uint64
+	// stuckIndex is that of a command that cannot be applied, or zero.
+	stuckIndex uint64
+	log        *memoryLog
+	stamps     stampVector
+	peers      []*peer
 
-	// node is nil during recovery, so that nothing can be acknowledged.
+	// node is nil during recovery and once the member is stuck, so that nothing can be acknowledged.
 	node     *raft.RawNode
 	recovery recovery
 	election electionTimer
@@ -125,11 +129,12 @@ type core struct {
 
 func newCore(options coreOptions, state durableState) (*core, error) {
 	c := &core{coreOptions: options, id: state.id, hard: state.hard, applied: state.applied, stamps: state.stamps, catchUpDeadlines: map[uint64]int{}}
-	c.isRecoveryForced = state.isRecoveryForced
+	c.isRecoveryForced, c.durableIndex = state.isRecoveryForced, state.applied.Entry.Index
 	var err error
 	if c.log, err = newMemoryLog(c, state.truncated, state.entries); err != nil {
 		return nil, err
 	}
+	c.adoptName()
 	return c, c.startRecovery()
 }
 
@@ -137,6 +142,13 @@ func newCore(options coreOptions, state durableState) (*core, error) {
 func (c *core) advanceTime() error {
 	c.now++
 	c.expirePeers()
+	if c.stuckIndex != 0 {
+		if c.retryRead(); c.now%reportTicks == 0 {
+			c.broadcastReport()
+		}
+		return nil
+	}
+	c.adoptName()
 	if c.now%warningTicks == 0 {
 		c.warnIfExcluded()
 	}
@@ -181,7 +193,7 @@ func (c *core) receiveEnvelope(incoming *envelope) error {
 		if err := c.flush(); err != nil { // a report covers all that was acknowledged
 			return err
 		}
-		c.sendReport(incoming.Sender.Address, false)
+		c.sendReport(incoming.Sender.Address, false, incoming.ReadToken)
 	}
 	if incoming.Stamps[incoming.From] != c.stamps[incoming.From] {
 		return nil // from an earlier start of the sender
@@ -193,7 +205,10 @@ func (c *core) receiveEnvelope(incoming *envelope) error {
 	switch {
 	case incoming.Report != nil:
 		sender.report = incoming.Report
-		if c.node == nil {
+		if c.stuckIndex != 0 && !incoming.Query && !incoming.Report.Recovering {
+			c.confirmRead(incoming.From, incoming.ReadToken)
+		}
+		if c.isRecovering() {
 			return c.advanceRecovery()
 		}
 	case incoming.Raft != nil && c.node != nil && !sender.hasExcludedEntry:
@@ -244,6 +259,8 @@ func (c *core) startRaft() error {
 func (c *core) isRaftLeader() bool {
 	return c.node != nil && c.node.BasicStatus().RaftState == raft.StateLeader
 }
+
+func (c *core) isRecovering() bool { return c.node == nil && c.stuckIndex == 0 }
 
 func (c *core) hasLeader() bool { return c.node != nil && c.node.BasicStatus().Lead != raft.None }
 

@@ -8,7 +8,7 @@ import (
 )
 
 // envelope is the unit of communication between members. It may be lost, delayed or duplicated.
-// Exactly one of Raft, Report and Refusal is set.
+// At most one of Raft, Report and Refusal is set.
 type envelope struct {
 	Group  groupID `cbor:"Group"`
 	From   uint64  `cbor:"From"`
@@ -21,6 +21,10 @@ type envelope struct {
 
 	Raft   *raftMessage `cbor:"Raft,omitempty"`
 	Report *report      `cbor:"Report,omitempty"`
+	// DurableIndex is the applied index that the sender has synced.
+	DurableIndex uint64 `cbor:"DurableIndex"`
+	// ReadToken is that of a stuck member's read barrier, in its query and in the reply.
+	ReadToken []byte `cbor:"ReadToken,omitempty"`
 	// Query asks for a Report in reply.
 	Query bool `cbor:"Query,omitempty"`
 	// Refusal says why the sender ignores the recipient.
@@ -47,6 +51,7 @@ type report struct {
 	Pending    []membership `cbor:"Pending"`
 	Recovering bool         `cbor:"Recovering"`
 	IsLeader   bool         `cbor:"IsLeader"`
+	StuckIndex uint64       `cbor:"StuckIndex,omitempty"`
 	// IsConfirmed is set once the member has caught up with a leader since its start.
 	IsConfirmed bool `cbor:"IsConfirmed"`
 	// DivergedIDs have applied an entry that this member's history excludes.

@@ -29,8 +29,8 @@ const MaxCommandBytes = 8 << 20
 // The first byte of each of its keys must be in 0x01 to 0xfe.
 type StateMachine interface {
 	// Apply executes a committed command deterministically. batch is indexed, so it reads its own writes, and
-	// may be shared with neighbouring commands. The result goes to the proposer. An error stops the member, so
-	// the rejection of a command has to be a result.
+	// may be shared with neighbouring commands. The result goes to the proposer. An error discards all commands
+	// since HandleCommit, and leaves the member stuck, so the rejection of a command has to be a result.
 	Apply(batch *pebble.Batch, index uint64, command []byte) (result any, err error)
 	// HandleCommit is called once View sees all commands up to index, before their proposers and read barriers
 	// return.
@@ -101,9 +101,11 @@ type Group struct {
 	// nextRead, if set, is closed by a read round that has not started yet.
 	nextRead atomic.Pointer[chan struct{}]
 
-	// Outputs of Run's goroutine.
-	status     atomic.Pointer[Status]
-	leadership atomic.Pointer[leadership]
+	// Outputs of Run's goroutine and, while that stalls, of a timer. publishMutex orders their writes.
+	publishMutex   sync.Mutex
+	quorumProgress atomic.Pointer[quorumProgress]
+	status         atomic.Pointer[Status]
+	leadership     atomic.Pointer[leadership]
 
 	// Owned by Run's goroutine.
 	core       *core
@@ -143,6 +145,7 @@ func Open(options Options) (*Group, error) {
 	g.lifetime, g.stop = context.WithCancel(context.Background())
 	g.status.Store(&Status{Recovering: true})
 	g.leadership.Store(newLeadership(0))
+	g.quorumProgress.Store(&quorumProgress{superseded: make(chan struct{})})
 	if err := g.startCore(options); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", options.DataDirectory, err), g.Close())
 	}
@@ -218,6 +221,7 @@ func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
 
 // AwaitReadBarrier returns once this member has applied every command that was committed before the call.
 // It works on any member, and concurrent calls share one round trip. Without a quorum it waits until ctx ends.
+// On a stuck member it covers only the commands for which AwaitAppliedQuorum has returned.
 func (g *Group) AwaitReadBarrier(ctx context.Context) error {
 	round := g.nextRead.Load()
 	for ; round == nil; round = g.nextRead.Load() {
@@ -228,6 +232,33 @@ func (g *Group) AwaitReadBarrier(ctx context.Context) error {
 	}
 	g.readRequested.Notify()
 	return g.awaitClose(ctx, *round)
+}
+
+// quorumProgress is the highest index that a quorum has durably applied.
+type quorumProgress struct {
+	index      uint64
+	superseded chan struct{}
+}
+
+// AwaitAppliedQuorum returns, on the leader, once a quorum has durably applied all that the leader has applied now.
+func (g *Group) AwaitAppliedQuorum(ctx context.Context) error {
+	index := g.storage.visibleIndex.Load()
+	for progress := g.quorumProgress.Load(); progress.index < index; progress = g.quorumProgress.Load() {
+		if err := g.awaitClose(ctx, progress.superseded); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// TransferLeadership asks the named voter to take over from this member. It does not wait for the outcome.
+func (g *Group) TransferLeadership(ctx context.Context, name string) {
+	_ = g.submitTask(ctx, func() error { // fails only if ctx or the member has ended
+		if successor := g.core.findPeerByName(name); successor != nil && g.core.isRaftLeader() {
+			g.core.node.TransferLeader(successor.id)
+		}
+		return nil
+	})
 }
 
 // View calls read with a consistent snapshot of the applied state. It blocks no writes. The reader also holds this

@@ -27,9 +27,15 @@ import (
 )
 
 // mapMachine executes "KEY=VALUE", where an empty value deletes, and returns the command's index.
-type mapMachine struct{ restoreCount, committedIndex atomic.Uint64 }
+type mapMachine struct {
+	restoreCount, committedIndex atomic.Uint64
+	// applyMutex lets a test block the member as a hung disk does.
+	applyMutex sync.Mutex
+}
 
 func (m *mapMachine) Apply(batch *pebble.Batch, index uint64, command []byte) (any, error) {
+	m.applyMutex.Lock()
+	defer m.applyMutex.Unlock()
 	key, value, _ := strings.Cut(string(command), "=")
 	if value == "" {
 		return index, batch.Delete([]byte(key), nil)
@@ -425,4 +431,17 @@ func TestBootstrapRejectsInvalidMembers(t *testing.T) {
 	} {
 		require.Error(t, consensus.Bootstrap(t.TempDir(), "a", members), "%v", members)
 	}
+}
+
+func TestBlockedLeaderEndsItsTerm(t *testing.T) {
+	leader := startGroup(t, 3).AwaitLeader()
+	term, err := leader.Group.AwaitLeadership(t.Context())
+	require.NoError(t, err)
+	leader.Machine.applyMutex.Lock()
+	defer leader.Machine.applyMutex.Unlock()
+	ctx, cancel := context.WithTimeout(term, consensustest.Timeout)
+	defer cancel()
+	_, err = leader.Group.Propose(ctx, []byte("key=value"))
+	require.ErrorContains(t, err, "term as leader has ended")
+	require.Empty(t, leader.Group.GetStatus().Leader)
 }

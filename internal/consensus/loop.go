@@ -13,6 +13,9 @@ const (
 	maxBatchBytes = 4 << 20
 	// handoverTicks bounds how long a leader that is stopping waits for its successor.
 	handoverTicks = 3
+	// stallTicks is how long the loop may block, as it does on a hung disk, before the member stops acting as leader or
+	// follower. The others have begun an election by then.
+	stallTicks = electionTicks + campaignJitterTicks
 )
 
 // Run takes part in the group until ctx ends, then transfers leadership and returns nil. The transfer is most
@@ -47,10 +50,13 @@ func (g *Group) runLoop(ctx context.Context, isFinished func() bool) error {
 	tickAt := time.Now().Add(rand.N(interval))
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	watchdog := time.AfterFunc(stallTicks*interval, g.publishStop)
+	defer watchdog.Stop()
 	for {
 		if err := g.core.flush(); err != nil {
 			return err
 		}
+		watchdog.Reset(stallTicks * interval)
 		g.publishState()
 		if g.startRead() {
 			continue
@@ -138,6 +144,11 @@ func (g *Group) startRead() bool {
 }
 
 func (g *Group) publishState() {
+	g.publishMutex.Lock()
+	defer g.publishMutex.Unlock()
+	if index := g.core.getQuorumAppliedIndex(); index != g.quorumProgress.Load().index {
+		close(g.quorumProgress.Swap(&quorumProgress{index: index, superseded: make(chan struct{})}).superseded)
+	}
 	status := g.core.getStatus()
 	term := g.core.leaderTerm
 	if g.isStopping {
@@ -157,6 +168,8 @@ func (g *Group) publishState() {
 }
 
 func (g *Group) publishStop() {
+	g.publishMutex.Lock()
+	defer g.publishMutex.Unlock()
 	status := g.GetStatus()
 	status.IsLeader, status.Leader = false, ""
 	g.status.Store(&status)

@@ -23,6 +23,7 @@ func newMetrics(registerer prometheus.Registerer, getStatus func() Status) metri
 	addGauge("is_leader", "1 if this member leads.", func(status Status) uint64 { return countIf(status.IsLeader) })
 	addGauge("has_leader", "1 if this member knows a leader.", func(status Status) uint64 { return countIf(status.Leader != "") })
 	addGauge("recovering", "1 while this member waits for reports.", func(status Status) uint64 { return countIf(status.Recovering) })
+	addGauge("stuck", "1 once this member has failed to apply a command.", func(status Status) uint64 { return countIf(status.StuckIndex != 0) })
 	addGauge("live_voters", "Voters that this member hears, itself included.", func(status Status) (count uint64) {
 		for _, member := range status.Members {
 			count += countIf(member.Voter && member.Live)

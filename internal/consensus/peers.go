@@ -31,6 +31,8 @@ type peer struct {
 	report *report
 	// hasExcludedEntry is the result of excludesEntry for its latest envelope.
 	hasExcludedEntry bool
+	// The indexes are also from that envelope.
+	appliedIndex, durableIndex uint64
 }
 
 func (c *core) findPeer(id uint64) *peer {
@@ -55,6 +57,7 @@ func (c *core) findPeerByName(name string) *peer {
 func (c *core) recordPeer(incoming *envelope) *peer {
 	known := c.findPeerByName(incoming.Sender.Name)
 	if known == nil {
+		c.peers = slices.DeleteFunc(c.peers, func(renamed *peer) bool { return renamed.id == incoming.From })
 		if len(c.peers) >= maxPeers {
 			return nil
 		}
@@ -65,6 +68,7 @@ func (c *core) recordPeer(incoming *envelope) *peer {
 		*known = peer{Member: incoming.Sender, id: incoming.From}
 	}
 	known.heardAt, known.hasExcludedEntry = c.now, c.excludesEntry(incoming.Applied, incoming.Term)
+	known.appliedIndex, known.durableIndex = incoming.Applied.Index, incoming.DurableIndex
 	return known
 }
 
@@ -99,7 +103,7 @@ func (c *core) admitEnvelope(incoming *envelope) bool {
 	switch {
 	case incoming.Report == nil:
 	case reason == "":
-		c.sendReport(incoming.Sender.Address, false) // tells the sender of its removal
+		c.sendReport(incoming.Sender.Address, false, nil) // tells the sender of its removal
 	default:
 		refusal := c.newEnvelope()
 		refusal.Refusal = reason
@@ -161,6 +165,20 @@ func (c *core) listReporters() []string {
 	return names
 }
 
+// adoptName gives a member whose name the group does not know the name under which its address was added.
+func (c *core) adoptName() {
+	if c.applied.Membership.hasName(c.self.Name) {
+		return
+	}
+	newest := c.listPossibleMemberships()[0]
+	for _, record := range newest.Members {
+		if record.Address == c.self.Address && !newest.hasName(c.self.Name) && c.findPeerByName(record.Name) == nil {
+			c.logger.Info("taking the name under which this address is in the group", "member", record.Name)
+			c.self.Name = record.Name
+		}
+	}
+}
+
 // warnIfExcluded tells the operator what a member that takes no part in the group is waiting for.
 func (c *core) warnIfExcluded() {
 	if c.node == nil {
@@ -173,19 +191,23 @@ func (c *core) warnIfExcluded() {
 }
 
 func (c *core) newEnvelope() *envelope {
-	return &envelope{Group: c.applied.Membership.Group, From: c.id, Sender: c.self, Stamps: c.stamps, Applied: c.applied.Entry, Term: c.hard.Term}
+	return &envelope{
+		Group: c.applied.Membership.Group, From: c.id, Sender: c.self, Stamps: c.stamps,
+		Applied: c.applied.Entry, Term: c.hard.Term, DurableIndex: c.durableIndex,
+	}
 }
 
-func (c *core) sendReport(address string, isQuery bool) {
+func (c *core) sendReport(address string, isQuery bool, readToken []byte) {
 	outgoing := c.newEnvelope()
-	outgoing.Query = isQuery
+	outgoing.Query, outgoing.ReadToken = isQuery, readToken
 	outgoing.Report = &report{
 		Term:         c.hard.Term,
 		LastEntry:    c.log.getLastEntry(),
 		AppliedIndex: c.applied.Entry.Index,
 		Membership:   c.applied.Membership,
 		Pending:      c.listPendingMemberships(),
-		Recovering:   c.node == nil,
+		Recovering:   c.isRecovering(),
+		StuckIndex:   c.stuckIndex,
 		IsLeader:     c.isRaftLeader(),
 		IsConfirmed:  c.recovery.isConfirmed,
 		DivergedIDs:  c.listDivergedIDs(),
@@ -194,8 +216,13 @@ func (c *core) sendReport(address string, isQuery bool) {
 	c.network.sendEnvelope(address, outgoing)
 }
 
-// broadcastReport reports to every address at which a member may be. During recovery it asks for replies.
+// broadcastReport reports to every address at which a member may be. During recovery, and for the read barrier of a
+// stuck member, it asks for replies.
 func (c *core) broadcastReport() {
+	var readToken []byte
+	if c.stuckIndex != 0 && c.read != nil {
+		readToken = c.read.token
+	}
 	addresses := slices.Clone(c.seeds)
 	for _, known := range c.peers {
 		addresses = append(addresses, known.Address)
@@ -208,7 +235,7 @@ func (c *core) broadcastReport() {
 	slices.Sort(addresses)
 	for _, address := range slices.Compact(addresses) {
 		if address != c.self.Address {
-			c.sendReport(address, c.node == nil)
+			c.sendReport(address, c.isRecovering() || readToken != nil, readToken)
 		}
 	}
 }

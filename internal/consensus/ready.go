@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/fxamacker/cbor/v2"
@@ -25,7 +26,13 @@ func (c *core) flush() error {
 			c.sendMessages(ready.Messages)
 		}
 		wasRemoved := c.applied.Membership.isRemoved(c.id)
-		if err := c.applyEntries(ready.CommittedEntries); err != nil {
+		err := c.applyEntries(ready.CommittedEntries)
+		if failure, isFailure := errors.AsType[*commandError](err); isFailure {
+			err = c.applyEntries(ready.CommittedEntries[:failure.index-c.applied.Entry.Index-1])
+			c.becomeStuck(failure)
+			return errors.Join(err, c.syncApplied())
+		}
+		if err != nil {
 			return err
 		}
 		c.node.Advance(ready)
@@ -35,7 +42,7 @@ func (c *core) flush() error {
 			return c.handleRemoval(c.applied.Membership)
 		}
 	}
-	return nil
+	return c.syncApplied()
 }
 
 func (c *core) persistReady(ready raft.Ready) error {
@@ -53,6 +60,9 @@ func (c *core) persistReady(ready raft.Ready) error {
 	}
 	if err := c.storage.saveLog(c.hard, ready.Entries, ready.MustSync); err != nil {
 		return fmt.Errorf("save log: %w", err)
+	}
+	if ready.MustSync {
+		c.durableIndex = c.applied.Entry.Index
 	}
 	return c.log.Append(ready.Entries)
 }

@@ -43,7 +43,7 @@ type recovery struct {
 
 // startRecovery leaves Raft and takes a new stamp.
 func (c *core) startRecovery() error {
-	c.node, c.recovery = nil, recovery{}
+	c.node, c.recovery, c.stuckIndex = nil, recovery{}, 0
 	c.updateLeadership()
 	for _, known := range c.peers {
 		known.report = nil

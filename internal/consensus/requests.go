@@ -91,8 +91,10 @@ type readRound struct {
 	token  []byte
 	sentAt int
 	// index is the leader's commit index at some time after the round began, or zero if not yet known.
-	index    uint64
-	complete func()
+	index uint64
+	// confirmedIDs have answered a stuck member.
+	confirmedIDs []uint64
+	complete     func()
 }
 
 // startRead calls complete once all entries that are committed now are applied. c.read must be nil.
@@ -103,7 +105,15 @@ func (c *core) startRead(complete func()) {
 }
 
 func (c *core) retryRead() {
-	if c.read != nil && c.read.index == 0 && c.node != nil && c.now-c.read.sentAt >= readRetryTicks {
+	if c.read == nil || c.now-c.read.sentAt < readRetryTicks {
+		return
+	}
+	switch {
+	case c.stuckIndex != 0:
+		c.read.sentAt = c.now
+		c.broadcastReport()
+		c.confirmRead(c.id, c.read.token)
+	case c.node != nil && c.read.index == 0:
 		c.read.sentAt = c.now
 		c.node.ReadIndex(c.read.token)
 	}

@@ -37,7 +37,9 @@ type simulatedProcess struct {
 	// writesUntilCrash, if positive, counts down to a crash in the middle of a flush.
 	writesUntilCrash int
 	stagedHash       uint32
-	exitErr          error
+	// failsCommand, if set, selects the commands that cannot be applied.
+	failsCommand func(index uint64) bool
+	exitErr      error
 }
 
 type packet struct {
@@ -369,6 +371,11 @@ func (p *simulatedProcess) truncateLog(through entryID) error {
 }
 
 func (p *simulatedProcess) applyCommands(commands []*raftpb.Entry, applied appliedState, sync bool) ([]any, error) {
+	for _, command := range commands {
+		if p.failsCommand != nil && p.failsCommand(command.GetIndex()) {
+			return nil, &commandError{index: command.GetIndex(), cause: errors.New("injected failure")}
+		}
+	}
 	results := make([]any, len(commands))
 	for position, command := range commands {
 		results[position] = string(command.GetData())

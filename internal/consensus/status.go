@@ -2,6 +2,10 @@ package consensus
 
 // Status is one member's view of the group.
 type Status struct {
+	// Name is the one under which the group knows this member.
+	Name string
+	// StuckIndex is that of a command that this member cannot apply, or zero.
+	StuckIndex uint64
 	// GroupID is chosen at random by the group's first leader. It is zero until then.
 	GroupID uint64
 	// Leader is a member's name, or empty if none is known.
@@ -22,8 +26,9 @@ type MemberStatus struct {
 	Member
 	ID    uint64
 	Voter bool
-	// Live is set if the member was heard from within three election timeouts, and has not diverged.
-	Live bool
+	// Live is set if the member was heard from within three election timeouts, and is neither diverged nor stuck.
+	Live  bool
+	Stuck bool
 	// Diverged is set if the member has committed another history than this one.
 	Diverged     bool
 	AppliedIndex uint64
@@ -31,18 +36,20 @@ type MemberStatus struct {
 
 func (c *core) getStatus() Status {
 	status := Status{
-		IsLeader: c.leaderTerm != 0, Recovering: c.node == nil, Term: c.hard.Term, AppliedIndex: c.applied.Entry.Index,
+		IsLeader: c.leaderTerm != 0, Recovering: c.isRecovering(), Term: c.hard.Term, AppliedIndex: c.applied.Entry.Index,
+		Name: c.self.Name, StuckIndex: c.stuckIndex,
 		BranchTerm: c.applied.getBranchTerm(), GroupID: c.applied.Membership.Group.Nonce, Members: make([]MemberStatus, 0, len(c.applied.Membership.Members)),
 	}
 	for _, record := range c.applied.Membership.Members {
 		member := MemberStatus{Member: record.Member, ID: record.ID, Voter: record.Voter}
 		if record.ID == c.id {
-			member.Live, member.AppliedIndex = true, status.AppliedIndex
+			member.Live, member.AppliedIndex = c.stuckIndex == 0, status.AppliedIndex
 		} else if known := c.findPeer(record.ID); known != nil {
 			member.Diverged = c.isDiverged(record.ID)
 			member.Live = !member.Diverged
 			if known.report != nil {
-				member.AppliedIndex = known.report.AppliedIndex
+				member.Stuck, member.AppliedIndex = known.report.StuckIndex != 0, known.report.AppliedIndex
+				member.Live = member.Live && !member.Stuck
 			}
 		}
 		status.Members = append(status.Members, member)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -57,6 +58,8 @@ type pebbleStorage struct {
 
 	identity  identityRecord
 	lastIndex uint64
+	// visibleIndex is at least the index of the last command that a view or a proposer has seen.
+	visibleIndex atomic.Uint64
 	// staged lists the tables of the snapshot that the core is being offered.
 	staged []string
 }
@@ -229,13 +232,14 @@ func (s *pebbleStorage) applyCommands(commands []*raftpb.Entry, applied appliedS
 	for position, command := range commands {
 		var err error
 		if results[position], err = s.machine.Apply(batch, command.GetIndex(), command.GetData()); err != nil {
-			return nil, errors.Join(fmt.Errorf("command %d: %w", command.GetIndex(), err), batch.Close())
+			return nil, errors.Join(&commandError{index: command.GetIndex(), cause: err}, batch.Close())
 		}
 	}
 	if err := checkApplicationKeys(batch); err != nil {
 		return nil, errors.Join(err, batch.Close())
 	}
 	setRecord(batch, keyApplied, applied)
+	s.visibleIndex.Store(applied.Entry.Index)
 	if err := commitBatch(batch, sync); err != nil {
 		return nil, err
 	}

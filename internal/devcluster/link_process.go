@@ -2,13 +2,19 @@ package devcluster
 
 import (
 	"context"
+	"maps"
 	"net"
 	"net/http"
+	"net/netip"
+	"path/filepath"
 	"sync"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/devcluster/link"
+	"github.com/mipic/haystore/internal/discovery"
+	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/wakeup"
 )
 
 // LinkCommand is the subcommand of "haystore dev" that must call RunLink, with the flags --dir and --rtt.
@@ -37,6 +43,11 @@ func RunLink(ctx context.Context, directory string, roundTrip time.Duration) err
 		}
 		proxies.Go(func() { emulator.Serve(ctx, listener.(*net.TCPListener), site) })
 	}
+	proxies.Go(func() {
+		for ; ctx.Err() == nil; wakeup.Sleep(ctx, time.Second) {
+			_, _ = loadLinkTargets(&emulator, directory) // after a failure the previous targets stay
+		}
+	})
 
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /readyz", func(http.ResponseWriter, *http.Request) {})
@@ -62,16 +73,29 @@ func RunLink(ctx context.Context, directory string, roundTrip time.Duration) err
 	return server.Close()
 }
 
-// loadLinkTargets lets emulator reach the RPC ports in the saved layout, which it returns.
+// loadLinkTargets lets emulator reach the RPC ports in the saved layout, which it returns, and those of the members
+// that have been added to the directories since.
 func loadLinkTargets(emulator *link.Link, directory string) (layout, error) {
 	loaded, err := loadLayout(directory)
 	if err != nil {
 		return layout{}, err
 	}
-	ports := map[uint16]cluster.Site{}
+	ports, memberPorts := map[uint16]cluster.Site{}, map[uint16]cluster.Site{}
 	for _, process := range loaded.Processes {
 		ports[uint16(loaded.BasePort+process.RPCPort)] = process.Site
+		if process.Role != identity.Directory && process.Index > 1 {
+			continue
+		}
+		members, _ := discovery.ReadSavedMembers(filepath.Join(directory, process.getName())) // absent until the process has run
+		for _, site := range Sites {
+			for _, text := range members.Sites[site] {
+				if address, err := netip.ParseAddrPort(text); err == nil && address.Addr().IsLoopback() {
+					memberPorts[address.Port()] = site
+				}
+			}
+		}
 	}
-	emulator.SetTargetPorts(ports)
+	maps.Copy(memberPorts, ports) // a saved address may be from a run with another base port
+	emulator.SetTargetPorts(memberPorts)
 	return loaded, nil
 }

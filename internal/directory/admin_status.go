@@ -22,12 +22,12 @@ func (d *Directory) getMemberStatus(context.Context, rpc.Empty) (rpc.MemberStatu
 func (d *Directory) describeMember() rpc.MemberStatus {
 	group, meta := d.state.Group.GetStatus(), d.state.GetMeta()
 	status := rpc.MemberStatus{
-		Site: d.options.Endpoint.Site, Name: d.options.getMemberName(), Leader: group.Leader, Term: group.Term,
-		Recovering: group.Recovering, Imported: meta.IsImported(), Incarnation: meta.Incarnation,
+		Site: d.options.Endpoint.Site, Name: group.Name, Leader: group.Leader, Term: group.Term,
+		Recovering: group.Recovering, StuckIndex: group.StuckIndex, Imported: meta.IsImported(), Incarnation: meta.Incarnation,
 	}
 	for _, member := range group.Members {
 		status.Members = append(status.Members, rpc.DirectoryMember{
-			Name: member.Name, Address: member.Address, Voter: member.Voter, Live: member.Live, AppliedIndex: member.AppliedIndex,
+			Name: member.Name, Address: member.Address, Voter: member.Voter, Live: member.Live, Stuck: member.Stuck, AppliedIndex: member.AppliedIndex,
 		})
 	}
 	return status

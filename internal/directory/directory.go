@@ -37,11 +37,11 @@ type Options struct {
 	Name string
 	// Endpoint is this member's internal address.
 	Endpoint cluster.Endpoint
-	// Members lists the internal addresses of all members in this site.
-	Members       []string
-	Client        *rpc.Client
-	PeerDirectory *rpc.DirectoryClient
-	Logger        *slog.Logger
+	// Members lists the internal addresses of members in this site: all of them for Bootstrap, and at least one for Open.
+	Members                  []string
+	Client                   *rpc.Client
+	Directory, PeerDirectory *rpc.DirectoryClient
+	Logger                   *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 }
@@ -74,6 +74,9 @@ func Bootstrap(options Options) error {
 	}
 	if len(names) != len(options.Members) || !slices.Contains(names, options.getMemberName()) {
 		return fmt.Errorf("the members are named %q, expected one name for each of %q, including %q", names, options.Members, options.getMemberName())
+	}
+	if !slices.Contains(options.Members, options.Endpoint.Address) {
+		return fmt.Errorf("rpc_address %q is not one of directory_members %q", options.Endpoint.Address, options.Members)
 	}
 	members := make([]consensus.Member, len(names))
 	for index, name := range names {
@@ -119,6 +122,8 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, rpc.GetKeys, d.getKeys)
 	rpc.Handle(server, rpc.SampleNodes, d.sampleNodes)
 	rpc.Handle(server, rpc.DescribeVolume, d.describeVolume)
+	rpc.Handle(server, rpc.GetMembers, d.getMembers)
+	rpc.Handle(server, rpc.ProbeReach, d.probeReach)
 	rpc.Handle(server, rpc.GetMemberStatus, d.getMemberStatus)
 	rpc.Handle(server, rpc.GetMemberBuild, getMemberBuild)
 
@@ -158,8 +163,8 @@ func (d *Directory) Run(ctx context.Context) error {
 	defer loops.Wait()
 	defer cancel(nil)
 	guard := rollback.Guard{
-		State: d.state, MemberName: d.options.getMemberName(), SetPeerCursor: d.leases.SetPeerCursor, Logger: d.options.Logger,
-		Directory: rpc.NewDirectoryClient(d.options.Client, d.options.Endpoint.Site, d.options.Members), PeerDirectory: d.options.PeerDirectory,
+		State: d.state, SetPeerCursor: d.leases.SetPeerCursor, Logger: d.options.Logger,
+		Directory: d.options.Directory, PeerDirectory: d.options.PeerDirectory,
 	}
 	loops.Go(func() { d.leases.Run(ctx) })
 	loops.Go(func() { cancel(guard.Run(ctx)) })

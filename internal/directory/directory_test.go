@@ -20,7 +20,7 @@ func (s *testSite) leaseTombstones(client *rpc.Client, subscription rpc.Subscrip
 	var response rpc.RenewLeaseResponse
 	waittest.WaitUntil(s.t, "a lease is granted", func() bool {
 		request := rpc.RenewLeaseRequest{Session: cluster.NewRandomID[uint64](), Subscribe: []rpc.Subscription{subscription}}
-		response, _ = rpc.RenewLease.Call(context.Background(), client, s.client.Members[len(s.members)-1], request)
+		response, _ = rpc.RenewLease.Call(context.Background(), client, s.client.ListMembers()[len(s.members)-1], request)
 		return response.Granted
 	})
 	for _, update := range response.Updates {
@@ -131,7 +131,7 @@ func TestNodesOfAnotherClusterOrSiteAreRefused(t *testing.T) {
 	siteA, siteB := startCluster(t, newTestConfig(), 1, 0)
 	request := rpc.HeartbeatRequest{Node: cluster.Node{Name: "foreign", Process: 1, Machine: "foreign"}}
 	for _, client := range []*rpc.Client{rpctest.NewCluster(t).NewClient(cluster.SiteA, identity.Node), siteB.client.Client} {
-		_, err := rpc.Heartbeat.Call(t.Context(), client, siteA.client.Members[0], request)
+		_, err := rpc.Heartbeat.Call(t.Context(), client, siteA.client.ListMembers()[0], request)
 		require.Error(t, err)
 	}
 	require.Empty(t, siteA.getStatus().Nodes)
@@ -154,7 +154,7 @@ func TestRebuiltDirectoryWaitsForItsPeerAndAdoptsCopies(t *testing.T) {
 	siteA.isCut.Store(true)
 	siteA.bootstrapDirectory()
 	require.False(t, siteA.getStatus().Directory.Imported)
-	member, client := siteA.client.Members[0], siteA.client.Client
+	member, client := siteA.client.ListMembers()[0], siteA.client.Client
 	_, keysErr := rpc.GetKeys.Call(t.Context(), client, member, rpc.Empty{})
 	_, leaseErr := rpc.RenewLease.Call(t.Context(), client, member, rpc.RenewLeaseRequest{Session: 1})
 	_, allocateErr := rpc.AllocateVolume.Call(t.Context(), client, member, rpc.AllocateVolumeRequest{})

@@ -171,6 +171,7 @@ func (s *testSite) startMember(member *testMember) {
 	options := member.options
 	options.Client, options.Registerer = s.network.NewClient(s.site, identity.Directory), member.registry
 	options.PeerDirectory = rpc.NewDirectoryClient(options.Client, s.site.GetPeer(), s.sites[s.site.GetPeer()].relayAddresses)
+	options.Directory = rpc.NewDirectoryClient(options.Client, s.site, s.addresses)
 	running, err := directory.Open(options)
 	require.NoError(s.t, err)
 	if member.listener == nil {

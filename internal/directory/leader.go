@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -34,6 +35,8 @@ type leader struct {
 	endTerm context.CancelFunc
 	sender  *sitesync.Sender
 	deletes *deleteQueue
+	// heartbeatAt is the time of the last heartbeat from any node, or the start of the term.
+	heartbeatAt atomic.Pointer[time.Time]
 	// upgrades tracks the builds of the processes.
 	upgrades *upgrade.Coordinator
 	auditor  *fleet.Auditor
@@ -59,6 +62,7 @@ func (d *Directory) leadTerm(term context.Context) {
 	}
 	l := d.newLeader(term)
 	l.endTerm = endTerm
+	l.heartbeatAt.Store(new(time.Now()))
 	d.leader.Store(l)
 	defer d.leader.Store(nil)
 	var loops sync.WaitGroup
@@ -70,6 +74,7 @@ func (d *Directory) leadTerm(term context.Context) {
 	loops.Go(l.runWhenUpgraded(l.Scheduler.Run))
 	loops.Go(func() { l.auditor.Run(term) })
 	loops.Go(l.commitDeletes)
+	loops.Go(l.watchReach)
 	loops.Go(l.runWhenUpgraded(l.runCollector))
 	loops.Wait()
 }

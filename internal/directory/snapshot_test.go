@@ -16,7 +16,7 @@ import (
 func TestMemberRefusesNodesWhileItReceivesASnapshot(t *testing.T) {
 	t.Parallel()
 	siteA, _ := startCluster(t, newTestConfig(), 1, 0)
-	client, member := siteA.client.Client, siteA.client.Members[0]
+	client, member := siteA.client.Client, siteA.client.ListMembers()[0]
 	listCodes := func() [3]rpc.Code {
 		_, routesErr := rpc.FollowRoutes.Call(t.Context(), client, member, rpc.FollowRoutesRequest{})
 		_, lookupErr := rpc.LookupNeedle.Call(t.Context(), client, member, cluster.NeedleKey{})

@@ -54,6 +54,7 @@ func (l *leader) runWhenUpgraded(loop func()) func() {
 }
 
 func (l *leader) serveHeartbeat(ctx context.Context, request rpc.HeartbeatRequest) (rpc.HeartbeatResponse, error) {
+	l.heartbeatAt.Store(new(time.Now()))
 	if err := l.upgrades.AdmitNode(request.Node.Name, request.Build); err != nil {
 		return rpc.HeartbeatResponse{}, err
 	}

@@ -139,16 +139,11 @@ func (c Config) Validate() error {
 
 // Validate reports every setting that is out of range.
 func (c DirectoryConfig) Validate() error {
-	errs := []error{c.validateCommon(), validation.AddSection("directory", c.Directory.Validate())}
-	if errs[0] != nil {
-		return errors.Join(errs...)
+	err := c.validateCommon()
+	if err == nil {
+		_, err = c.findRPCAddress()
 	}
-	if address, err := c.findRPCAddress(); err != nil {
-		errs = append(errs, err)
-	} else if !slices.Contains(c.DirectoryMembers, address) {
-		errs = append(errs, fmt.Errorf("rpc_address %q is not one of directory_members %q", address, c.DirectoryMembers))
-	}
-	return errors.Join(errs...)
+	return errors.Join(err, validation.AddSection("directory", c.Directory.Validate()))
 }
 
 // setting is a key and its value, for error messages.

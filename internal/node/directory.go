@@ -7,8 +7,10 @@ import (
 	"log/slog"
 
 	"github.com/mipic/haystore/internal/directory"
+	"github.com/mipic/haystore/internal/discovery"
 	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/vfs"
 )
 
 // BootstrapDirectory prepares an empty data directory as a founding member of a new directory.
@@ -47,12 +49,13 @@ func withDirectoryProcess(config DirectoryConfig, logger *slog.Logger, use func(
 	defer p.close()
 	return use(p, directory.Options{
 		Config: config.Directory, DataDirectory: config.DataDirectory, Name: config.Name, Endpoint: p.endpoint,
-		Members: config.DirectoryMembers, Client: p.client, PeerDirectory: p.peerDirectory, Logger: p.logger, Registerer: p.registry,
+		Members: config.DirectoryMembers, Client: p.client, Directory: p.directory, PeerDirectory: p.peerDirectory,
+		Logger: p.logger, Registerer: p.registry,
 	})
 }
 
 // CallAsDirectory passes use the clients of a directory member's own and peer directory. It binds no port and
-// opens no data, so it works beside the running member.
+// writes no file, so it works beside the running member.
 func CallAsDirectory(config DirectoryConfig, use func(own, peer *rpc.DirectoryClient) error) error {
 	secrets, err := loadSecrets(config.Security, identity.Directory)
 	if err != nil {
@@ -61,5 +64,7 @@ func CallAsDirectory(config DirectoryConfig, use func(own, peer *rpc.DirectoryCl
 	client := rpc.NewClient(rpc.Options{Credentials: secrets.credentials, LinkProxy: config.LinkProxy})
 	defer client.Close()
 	site := secrets.credentials.Identity.Site
-	return use(rpc.NewDirectoryClient(client, site, config.DirectoryMembers), rpc.NewDirectoryClient(client, site.GetPeer(), config.PeerDirectoryMembers))
+	own, peer := rpc.NewDirectoryClient(client, site, config.DirectoryMembers), rpc.NewDirectoryClient(client, site.GetPeer(), config.PeerDirectoryMembers)
+	discovery.Open(discovery.Options{FS: vfs.OS{}, DataDirectory: config.DataDirectory, Directory: own, PeerDirectory: peer, Logger: slog.New(slog.DiscardHandler)})
+	return use(own, peer)
 }

@@ -16,9 +16,11 @@ import (
 
 	"github.com/mipic/haystore/internal/auth"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/discovery"
 	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/panics"
 	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/vfs"
 )
 
 // process holds what a node and a directory member have in common.
@@ -31,6 +33,7 @@ type process struct {
 	server        *rpc.Server
 	directory     *rpc.DirectoryClient
 	peerDirectory *rpc.DirectoryClient
+	members       *discovery.Tracker
 	rpcListener   net.Listener
 	httpListener  net.Listener
 }
@@ -77,6 +80,9 @@ func openProcess(config ProcessConfig, role identity.Role, logger *slog.Logger) 
 		p.close()
 		return nil, fmt.Errorf("data_dir: %w", err)
 	}
+	p.members = discovery.Open(discovery.Options{
+		FS: vfs.OS{}, DataDirectory: config.DataDirectory, Directory: p.directory, PeerDirectory: p.peerDirectory, Logger: p.logger,
+	})
 	return p, nil
 }
 
@@ -122,6 +128,7 @@ func (p *process) listCommonTasks() stage {
 	slog.SetDefault(p.logger) // for package panics
 	p.logger.Debug("serving internal calls", "methods", p.server.ListMethods())
 	return stage{
+		adaptLoop(p.members.Run),
 		adaptLoop(func(ctx context.Context) { p.server.Serve(ctx, p.rpcListener) }),
 		adaptLoop(func(ctx context.Context) { p.secrets.runReloader(ctx, p.logger) }),
 	}

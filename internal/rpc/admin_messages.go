@@ -38,6 +38,8 @@ type MemberStatus struct {
 	Term   uint64 `cbor:"Term"`
 	// Recovering is set until enough other members have reported to this one after its start.
 	Recovering bool `cbor:"Recovering"`
+	// StuckIndex is that of a committed command that this member cannot apply, or zero.
+	StuckIndex uint64 `cbor:"StuckIndex"`
 	// Imported is set once the directory has the other site's state. Until then it serves nothing.
 	Imported    bool                `cbor:"Imported"`
 	Incarnation cluster.Incarnation `cbor:"Incarnation"`
@@ -50,6 +52,7 @@ type DirectoryMember struct {
 	Address      string `cbor:"Address"`
 	Voter        bool   `cbor:"Voter"`
 	Live         bool   `cbor:"Live"`
+	Stuck        bool   `cbor:"Stuck"`
 	AppliedIndex uint64 `cbor:"AppliedIndex"`
 	// Build is zero if the member has not answered the leader.
 	Build cluster.Build `cbor:"Build"`

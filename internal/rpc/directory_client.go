@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,60 +19,104 @@ const (
 	roundBackoff = 150 * time.Millisecond
 )
 
+// GetMembers is served by any member that knows a leader.
+var GetMembers = NewDirectoryMethod[Empty, MemberAddresses]("GetMembers", AllowAll|Brief)
+
+// MemberAddresses lists the members of both directories.
+type MemberAddresses struct {
+	// Sites has the committed membership for the sender's own site, and what the sender has discovered for the other.
+	Sites [2][]string `cbor:"Sites"`
+}
+
 // DirectoryClient finds a member of one site's directory that can serve a call.
 type DirectoryClient struct {
 	Client *Client
-	// Members is read-only.
-	Members []cluster.Endpoint
+	Site   cluster.Site
+
+	members atomic.Pointer[memberList]
+	// hasFailed is set when no member has served a call in its first round.
+	hasFailed atomic.Bool
+}
+
+type memberList struct {
+	endpoints []cluster.Endpoint
 	// leader and follower index the members that last served a LeaderOnly call and any other call.
 	leader, follower atomic.Int32
 }
 
 // NewDirectoryClient returns a client for the members at addresses, which must not be empty.
 func NewDirectoryClient(client *Client, site cluster.Site, addresses []string) *DirectoryClient {
-	directory := &DirectoryClient{Client: client}
-	for _, address := range addresses {
-		directory.Members = append(directory.Members, cluster.Endpoint{Site: site, Address: address})
-	}
-	directory.leader.Store(rand.Int32N(int32(len(addresses))))
-	directory.follower.Store(rand.Int32N(int32(len(addresses))))
+	directory := &DirectoryClient{Client: client, Site: site}
+	directory.members.Store(&memberList{})
+	directory.SetAddresses(addresses)
 	return directory
 }
+
+// SetAddresses replaces the members for later calls, unless addresses is empty.
+func (d *DirectoryClient) SetAddresses(addresses []string) {
+	if len(addresses) == 0 || slices.Equal(addresses, d.ListAddresses()) {
+		return
+	}
+	members := &memberList{}
+	for _, address := range addresses {
+		members.endpoints = append(members.endpoints, cluster.Endpoint{Site: d.Site, Address: address})
+	}
+	members.leader.Store(rand.Int32N(int32(len(addresses))))
+	members.follower.Store(rand.Int32N(int32(len(addresses))))
+	d.members.Store(members)
+}
+
+// ListMembers returns at least one member. The caller must not modify the result.
+func (d *DirectoryClient) ListMembers() []cluster.Endpoint { return d.members.Load().endpoints }
+
+// ListAddresses returns the addresses of ListMembers.
+func (d *DirectoryClient) ListAddresses() (addresses []string) {
+	for _, member := range d.ListMembers() {
+		addresses = append(addresses, member.Address)
+	}
+	return addresses
+}
+
+// TakeFailure reports whether a call has failed at all members since the previous TakeFailure.
+func (d *DirectoryClient) TakeFailure() bool { return d.hasFailed.Swap(false) }
 
 // CallDirectory calls members until one gives an answer other than CodeUnavailable or CodeNotLeader, or ctx
 // ends. Several members may execute the request.
 func (m Method[Request, Response]) CallDirectory(ctx context.Context, directory *DirectoryClient, request Request) (Response, error) {
 	type outcome struct {
-		member   int
+		endpoint cluster.Endpoint
 		response Response
 		err      error
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	preferred := &directory.follower
-	if m.Flags&LeaderOnly != 0 {
-		preferred = &directory.leader
-	}
-	memberCount := len(directory.Members)
-	outcomes := make(chan outcome, memberCount)
-	isPending := make([]bool, memberCount)
-	first := int(preferred.Load())
+	members := directory.members.Load()
+	outcomes := make(chan outcome)
+	var pending []cluster.Endpoint
+	first := int(members.getPreferred(m.Flags).Load())
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var lastErr error
 	for turn := 0; ; {
+		members = directory.members.Load()
+		memberCount := len(members.endpoints)
 		select {
 		case <-timer.C:
-			member := (first + turn) % memberCount
-			turn++
-			if isPending[member] {
+			endpoint := members.endpoints[(first+turn)%memberCount]
+			if turn++; turn > memberCount {
+				directory.hasFailed.Store(true)
+			}
+			if slices.Contains(pending, endpoint) {
 				timer.Reset(getRetryDelay(turn, memberCount))
 				continue
 			}
-			isPending[member] = true
+			pending = append(pending, endpoint)
 			go func() {
-				response, err := m.Call(ctx, directory.Client, directory.Members[member], request)
-				outcomes <- outcome{member, response, err}
+				response, err := m.Call(ctx, directory.Client, endpoint, request)
+				select {
+				case outcomes <- outcome{endpoint, response, err}:
+				case <-ctx.Done():
+				}
 			}()
 			if m.Flags&Batched != 0 {
 				timer.Reset(2 * memberHedgeDelay)
@@ -79,10 +124,10 @@ func (m Method[Request, Response]) CallDirectory(ctx context.Context, directory 
 				timer.Reset(memberHedgeDelay)
 			}
 		case result := <-outcomes:
-			isPending[result.member] = false
+			pending = slices.DeleteFunc(pending, func(endpoint cluster.Endpoint) bool { return endpoint == result.endpoint })
 			code := GetCode(result.err)
 			if code != CodeUnavailable && code != CodeNotLeader {
-				preferred.Store(int32(result.member))
+				members.getPreferred(m.Flags).Store(int32(max(slices.Index(members.endpoints, result.endpoint), 0)))
 				return result.response, result.err
 			}
 			if lastErr == nil || code != CodeNotLeader {
@@ -91,11 +136,19 @@ func (m Method[Request, Response]) CallDirectory(ctx context.Context, directory 
 			timer.Reset(getRetryDelay(turn, memberCount))
 		case <-ctx.Done():
 			// The next call must not begin with a member that may be stalled.
-			preferred.CompareAndSwap(int32(first), int32((first+1)%memberCount))
+			members.getPreferred(m.Flags).CompareAndSwap(int32(first), int32((first+1)%memberCount))
+			directory.hasFailed.Store(true)
 			var none Response
 			return none, fmt.Errorf("%s: no directory member answered: %w", m.Name, errors.Join(context.Cause(ctx), lastErr))
 		}
 	}
+}
+
+func (l *memberList) getPreferred(flags Flags) *atomic.Int32 {
+	if flags&(LeaderOnly|PrefersLeader) != 0 {
+		return &l.leader
+	}
+	return &l.follower
 }
 
 func getRetryDelay(turn, memberCount int) time.Duration {

@@ -30,6 +30,8 @@ const (
 	Brief
 	// LeaderOnly marks calls that only a directory's leader serves.
 	LeaderOnly
+	// PrefersLeader marks calls that any member serves, and that try the last known leader first.
+	PrefersLeader
 	// LongPoll marks calls whose slowness is no reason to try another directory member.
 	LongPoll
 	// Batched marks calls that a directory member may hold back, so another member is tried later than usual.

@@ -13,7 +13,7 @@ var (
 	// DescribeVolume is read from the member's applied state, so its answer may be stale.
 	DescribeVolume = NewDirectoryMethod[cluster.Volume, DescribeVolumeResponse]("DescribeVolume", AllowRemoteDirectory)
 	// DescribeDirectory is read from the member's applied state, so it needs no quorum. The request names the caller.
-	DescribeDirectory = NewDirectoryMethod[cluster.Incarnation, DescribeDirectoryResponse]("DescribeDirectory", AllowRemoteDirectory)
+	DescribeDirectory = NewDirectoryMethod[cluster.Incarnation, DescribeDirectoryResponse]("DescribeDirectory", AllowRemoteDirectory|PrefersLeader)
 	// ForwardPeerReports passes on what the caller's nodes have observed of the receiver's stores.
 	ForwardPeerReports = NewDirectoryMethod[ForwardPeerReportsRequest, Empty]("ForwardPeerReports", AllowRemoteDirectory|LeaderOnly)
 )

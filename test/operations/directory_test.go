@@ -1,7 +1,10 @@
 package operations
 
 import (
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -37,4 +40,72 @@ func TestRunbookRecoverDirectory(t *testing.T) {
 	c.PopulateCluster(6)
 	c.VerifyAllObjects()
 	shell.WaitUntilHealthy()
+}
+
+func countMembers(status admin.Status, site cluster.Site, states ...admin.MemberState) (count int) {
+	for _, member := range status.Sites[site].Directory.Members {
+		if slices.Contains(states, member.State) {
+			count++
+		}
+	}
+	return count
+}
+
+// No file of settings changes, so that in the end none has the address of a running member of site a.
+func TestRunbookMoveAllDirectoryMembers(t *testing.T) {
+	c := harness.StartCluster(t, harness.Options{})
+	shell, firstPort := c.GetShell(), harness.ReservePorts(t)
+	c.PopulateCluster(6)
+	for index, member := range c.Sites[0].Directory {
+		name, address := fmt.Sprint("successor-", index), fmt.Sprint("127.0.0.1:", firstPort+index)
+		seed := shell.WaitUntilHealthy().Sites[0].Directory.Members[4].Address
+		c.MayExit.Store(member.Name, true)
+		shell.RunCommand("admin", "remove-member", member.Name)
+		shell.RunCommand("admin", "add-member", name, address, "--only-site", "a")
+		c.KillProcesses(member)
+		shell.StartServer(c.GetFilePath(name+".log"), "directory", "--config", c.GetConfigPath(member.Name), "--name", fmt.Sprint("host-", index),
+			"--set", "data_dir="+c.GetFilePath(name), "--set", "rpc_listen="+address, "--set", fmt.Sprint("http_listen=127.0.0.1:", firstPort+10+index),
+			"--set", "directory_members="+seed)
+		shell.WaitForStatus(name+" votes", func(status admin.Status) bool {
+			return countMembers(status, cluster.SiteA, admin.MemberLeader, admin.MemberFollower) == 5
+		})
+	}
+	shell.RunCommand("admin", "seal", "--all", "--wait")
+	c.PopulateCluster(6)
+	restarted := slices.Concat(c.ListNodes(), c.Sites[1].Directory)
+	c.KillProcesses(restarted...)
+	c.StartProcesses(restarted...)
+	c.PopulateCluster(6)
+	c.VerifyAllObjects()
+}
+
+var panickingBuild = harness.NewBuggyBuild(harness.Mutation{
+	PathPrefix: "internal/directory/state/",
+	OldText:    "func (c SetDraining) applyTo(t *transaction) error {",
+	NewText:    `func (c SetDraining) applyTo(t *transaction) error { if c.Draining { panic("seeded bug") };`,
+})
+
+func TestRunbookRestoreWritesAfterAFailedCommand(t *testing.T) {
+	c := harness.StartCluster(t, harness.Options{Build: panickingBuild, NodesPerSite: 3, Settings: []string{harness.NoCache}})
+	shell, site := c.GetShell(), c.Sites[0]
+	c.PopulateCluster(6)
+	undeleted := c.UploadObject(site.Nodes[0].URL, 1000)
+	_, err := shell.TryCommand("admin", "drain", site.Nodes[2].Name)
+	require.Error(t, err)
+	shell.WaitForStatus("the members are stuck", func(status admin.Status) bool { return countMembers(status, cluster.SiteA, admin.MemberStuck) == 5 })
+	require.False(t, c.Client.DeleteObject(c.Sites[1].Nodes[0].URL, undeleted).IsAcknowledged())
+
+	// Only the stuck members can grant the leases that the restarted stores need.
+	c.KillProcesses(c.ListProcesses()...)
+	c.StartProcesses(c.ListSiteProcesses(cluster.SiteA)...)
+	c.AuditObjects(time.Minute)
+	c.RequireNoViolations()
+	c.StartProcesses(c.ListSiteProcesses(cluster.SiteB)...)
+
+	c.KillProcesses(site.Directory...)
+	shell.RunCommand("directory", "backup", "--config", c.GetConfigPath(site.Directory[0].Name), "--output", c.GetFilePath("backup.gz"), "--from-disk")
+	c.DestroyProcesses(site.Directory...)
+	c.BootstrapDirectory(cluster.SiteA)
+	c.PopulateCluster(6)
+	c.VerifyAllObjects()
 }

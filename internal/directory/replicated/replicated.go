@@ -16,6 +16,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/panics"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -206,9 +207,17 @@ type machine struct {
 	uncommitted []state.Changes
 }
 
+// ApplyCommand is state.ApplyCommand, with a panic as an error. Every member would have the same one.
+func ApplyCommand(batch *pebble.Batch, entry []byte) (_ state.Result, _ state.Changes, err error) {
+	defer panics.Recover("command", &err)
+	return state.ApplyCommand(batch, entry)
+}
+
 func (m *machine) Apply(batch *pebble.Batch, _ uint64, entry []byte) (any, error) {
-	result, changes, err := state.ApplyCommand(batch, entry)
-	m.uncommitted = append(m.uncommitted, changes)
+	result, changes, err := ApplyCommand(batch, entry)
+	if m.uncommitted = append(m.uncommitted, changes); err != nil {
+		m.uncommitted = nil
+	}
 	return result, err
 }
 
@@ -222,7 +231,9 @@ func (m *machine) HandleCommit(uint64) {
 	s.mutex.Unlock()
 	for _, changes := range m.uncommitted {
 		for _, observer := range observers {
-			observer.HandleChanges(changes)
+			if panics.Catch("command", func() error { observer.HandleChanges(changes); return nil }) != nil {
+				observer.HandleRestore() // it has missed the changes
+			}
 		}
 	}
 	m.uncommitted = nil

@@ -15,7 +15,7 @@ const maxPageBytes = 512 << 10
 // mergeBranch gives the leader all facts of this member, which may hold the last copy of some, and then discards the
 // member's state. The leader refuses the first, empty page unless the member has diverged.
 func (g *Guard) mergeBranch(ctx context.Context, appliedIndex uint64) error {
-	request := rpc.MergeBranchRequest{Member: g.MemberName, Branch: g.State.GetMeta().GetIdentity()}
+	request := rpc.MergeBranchRequest{Member: g.State.Group.GetStatus().Name, Branch: g.State.GetMeta().GetIdentity()}
 	for position := (rpc.ScanPosition{}); ; {
 		if _, err := callDirectory(ctx, rpc.MergeBranch, g.Directory, request); err != nil {
 			return err

@@ -28,7 +28,6 @@ const (
 // Guard is the part of one member that acts on marks. Its exported fields are set before Run.
 type Guard struct {
 	State                    *replicated.State
-	MemberName               string
 	Directory, PeerDirectory *rpc.DirectoryClient
 	// SetPeerCursor gets the position up to which this directory has the other site's tombstones.
 	SetPeerCursor func(rpc.Cursor)
@@ -46,7 +45,7 @@ func (g *Guard) Run(ctx context.Context) error {
 		switch status, found := g.State.Group.GetStatus(), g.State.GetRollback(); {
 		case g.State.GetMeta().IsReplaced:
 			return state.ErrReplaced
-		case status.Leader == "":
+		case status.Leader == "" && status.StuckIndex == 0:
 			err = g.assistRecovery(ctx)
 		case found != nil:
 			_, err = callDirectory(ctx, rpc.ReportRollback, g.Directory, *found)

@@ -57,11 +57,6 @@ func (s Status) checkLink() error {
 	return rpc.Errorf(rpc.CodeLinkDown, "the other site's directory has confirmed nothing for %s: %s", silence, s.Problem)
 }
 
-// AwaitConfirmation returns once the other site has committed the outbox entries below end, or the link is down.
-func (l *Link) AwaitConfirmation(ctx context.Context, end uint64) error {
-	return l.awaitStatus(ctx, func(status Status) bool { return status.ConfirmedEnd >= end })
-}
-
 // AwaitContact returns once the sites have checked each other's marks in this term, or the link is down.
 func (l *Link) AwaitContact(ctx context.Context) error {
 	return l.awaitStatus(ctx, func(status Status) bool { return status.ConfirmedBy.Incarnation != 0 })

@@ -28,7 +28,9 @@ func ImportFacts(ctx context.Context, local *replicated.State, request rpc.PushF
 		request.Facts, err = local.SelectNewFacts(request.Facts)
 	}
 	if err == nil && (isNews || request.Page != nil || !request.Facts.IsEmpty()) {
-		_, err = local.Propose(ctx, state.ImportFacts(request))
+		if _, err = local.Propose(ctx, state.ImportFacts(request)); err == nil {
+			err = local.Group.AwaitAppliedQuorum(ctx)
+		}
 	}
 	if err != nil {
 		return response, added, err

@@ -47,6 +47,14 @@ func NewSender(local *replicated.State, peer *rpc.DirectoryClient, logger *slog.
 	return &Sender{Link: newLink(local.GetMeta().OutboxStart), local: local, peer: peer, logger: logger, signal: wakeup.NewSignal()}
 }
 
+// AwaitConfirmation returns once a quorum in each site has durably applied the outbox entries below end, or the link is down.
+func (s *Sender) AwaitConfirmation(ctx context.Context, end uint64) error {
+	if err := s.local.Group.AwaitAppliedQuorum(ctx); err != nil {
+		return err
+	}
+	return s.awaitStatus(ctx, func(status Status) bool { return status.ConfirmedEnd >= end })
+}
+
 // HandleChanges wakes the sender for new outbox entries.
 func (s *Sender) HandleChanges(state.Changes) { s.signal.Notify() }
 

@@ -108,7 +108,7 @@ func (m *Map) CheckPeerTombstone(needle cluster.NeedleKey) error {
 }
 
 func (m *Map) lookupAt(directory *rpc.DirectoryClient, needle cluster.NeedleKey) (Location, error) {
-	location, err, _ := m.lookups.Do(directory.Members[0].Site.String()+needle.String(), func() (any, error) {
+	location, err, _ := m.lookups.Do(directory.Site.String()+needle.String(), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 		defer cancel()
 		response, err := rpc.LookupNeedle.CallDirectory(ctx, directory, needle)

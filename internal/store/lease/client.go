@@ -66,14 +66,8 @@ func NewClient(options Options) *Client {
 	c := &Client{site: options.Site, logger: options.Logger, wakeup: wakeup.NewSignal(), reportWakeup: wakeup.NewSignal(), granted: make(chan struct{})}
 	c.simulation = options.Simulation
 	c.directories[options.Site], c.directories[options.Site.GetPeer()] = options.Directory, options.PeerDirectory
-	var memberCounts [2]int
-	for site, directory := range c.directories {
-		if directory != nil {
-			memberCounts[site] = len(directory.Members)
-		}
-	}
 	random := rand.New(rand.NewPCG(cluster.NewRandomID[uint64](), cluster.NewRandomID[uint64]()))
-	c.machine = newMachine(options.Site, memberCounts, random)
+	c.machine = newMachine(options.Site, [2]int{}, random)
 
 	factory := promauto.With(options.Registerer)
 	c.renewals = factory.NewCounterVec(prometheus.CounterOpts{
@@ -158,7 +152,7 @@ func (c *Client) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		now := clock.Now()
 		c.mutex.Lock()
-		next, wakeAt := c.machine.beginCall(now)
+		next, wakeAt := c.beginCall(now)
 		current := c.machine.session
 		c.mutex.Unlock()
 		if next != nil {
@@ -173,10 +167,9 @@ func (c *Client) Run(ctx context.Context) {
 
 func (c *Client) performCall(ctx context.Context, next *call) {
 	site := next.session.member.site
-	client, endpoint := c.findMember(next.session.member)
 	callCtx, cancel := context.WithTimeout(ctx, next.timeout)
 	sentAt := time.Now()
-	response, err := rpc.RenewLease.Call(callCtx, client, endpoint, next.request)
+	response, err := rpc.RenewLease.Call(callCtx, c.directories[site].Client, next.session.endpoint, next.request)
 	cancel()
 	if c.simulation != nil {
 		c.simulation.ObserveRenewal(site, sentAt, err)
@@ -230,7 +223,18 @@ func (c *Client) filterUpdates(updates []rpc.TombstoneUpdate) {
 	}
 }
 
-func (c *Client) findMember(target member) (*rpc.Client, cluster.Endpoint) {
-	directory := c.directories[target.site]
-	return directory.Client, directory.Members[target.index]
+// beginCall is that of the machine, for the members that are known now. The caller holds the mutex.
+func (c *Client) beginCall(now clock.Instant) (*call, clock.Instant) {
+	var members [2][]cluster.Endpoint
+	for site, directory := range c.directories {
+		if directory != nil {
+			members[site] = directory.ListMembers()
+		}
+	}
+	c.machine.failover.setMemberCounts([2]int{len(members[0]), len(members[1])})
+	next, wakeAt := c.machine.beginCall(now)
+	if next != nil && next.request.Step == 0 {
+		next.session.endpoint = members[next.session.member.site][next.session.member.index]
+	}
+	return next, wakeAt
 }

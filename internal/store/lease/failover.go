@@ -54,6 +54,13 @@ func newFailover(localSite cluster.Site, memberCounts [2]int, random *rand.Rand)
 	return f
 }
 
+func (f *failover) setMemberCounts(counts [2]int) {
+	if counts != f.memberCounts {
+		f.memberCounts = counts
+		f.shuffleMembers()
+	}
+}
+
 func (f *failover) shuffleMembers() {
 	for site, count := range f.memberCounts {
 		f.orders[site] = f.random.Perm(count)

@@ -60,8 +60,10 @@ type machine struct {
 // sessions. Once one is granted, the directory works again, and the store repeats the step. Only if that fails
 // too does it move. An overload or an election therefore ends no session, and adds only probes to the load.
 type session struct {
-	id       uint64
-	member   member
+	id     uint64
+	member member
+	// endpoint is that of member when the session began. The Client sets it.
+	endpoint cluster.Endpoint
 	nextStep uint64
 	// unsent lists the volumes to subscribe, and ungranted those subscribed since the last grant.
 	unsent, ungranted []*Volume

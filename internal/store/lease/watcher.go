@@ -41,7 +41,7 @@ func (w *watcher) stopWatching() {
 }
 
 func (w *watcher) pollSession(ctx context.Context) {
-	client, endpoint := w.client.findMember(w.session.member)
+	client, endpoint := w.client.directories[w.session.member.site].Client, w.session.endpoint
 	for ctx.Err() == nil {
 		callCtx, cancel := context.WithTimeout(ctx, rpc.MaxLongPoll+minCallTimeout)
 		response, err := rpc.AwaitTombstones.Call(callCtx, client, endpoint, rpc.AwaitTombstonesRequest{Session: w.session.id})

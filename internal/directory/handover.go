@@ -1,0 +1,95 @@
+package directory
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+// Raft replaces only a leader that the other members cannot hear. One that is cut off from the other site, or from its
+// nodes, would stop all writes for good, so it looks for a member that is not.
+
+const (
+	// reachTimeout covers a handshake over the link.
+	reachTimeout = 500 * time.Millisecond
+	// probedNodeCount nodes stand for all.
+	probedNodeCount = 4
+)
+
+// probeReach serves rpc.ProbeReach.
+func (d *Directory) probeReach(ctx context.Context, request rpc.ProbeReachRequest) (rpc.Reach, error) {
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	var reachesPeer, reachesNodes atomic.Bool
+	for _, member := range d.options.PeerDirectory.ListMembers() {
+		calls.Go(func() {
+			if _, err := rpc.GetMemberStatus.Call(ctx, d.options.Client, member, rpc.Empty{}); err == nil {
+				reachesPeer.Store(true)
+			}
+		})
+	}
+	for _, node := range request.Nodes[:min(len(request.Nodes), probedNodeCount)] {
+		calls.Go(func() {
+			if _, err := rpc.Ping.Call(ctx, d.options.Client, node, rpc.Empty{}); err == nil {
+				reachesNodes.Store(true)
+			}
+		})
+	}
+	calls.Wait()
+	return rpc.Reach{Peer: reachesPeer.Load(), Nodes: reachesNodes.Load()}, nil
+}
+
+// watchReach transfers leadership to a member that has reached more than this one twice in a row.
+func (l *leader) watchReach() {
+	var previous []string
+	for l.term.Err() == nil {
+		hearsNodes := time.Since(*l.heartbeatAt.Load()) < 3*rpc.HeartbeatInterval/2
+		var better []string
+		if !hearsNodes || !l.sender.GetStatus().IsUp() {
+			better = l.listBetterMembers()
+		}
+		if index := slices.IndexFunc(better, func(name string) bool { return slices.Contains(previous, name) }); index >= 0 {
+			l.options.Logger.Warn("this member is cut off from the other site or from its nodes; transferring leadership", "successor", better[index])
+			l.state.Group.TransferLeadership(l.term, better[index])
+			better = nil
+		}
+		if previous = better; len(better) == 0 {
+			wakeup.Sleep(l.term, reachTimeout/2)
+		}
+	}
+}
+
+// listBetterMembers returns the voters that reach all that this member reaches, and more.
+func (l *leader) listBetterMembers() (names []string) {
+	ctx, cancel := context.WithTimeout(l.term, 2*reachTimeout)
+	defer cancel()
+	var request rpc.ProbeReachRequest
+	sample, _ := l.sampleNodes(ctx, rpc.SampleNodesRequest{Count: probedNodeCount})
+	for _, node := range sample.Nodes {
+		request.Nodes = append(request.Nodes, node.Endpoint)
+	}
+	status := l.state.Group.GetStatus()
+	reaches := make([]rpc.Reach, len(status.Members))
+	var calls sync.WaitGroup
+	for index, member := range status.Members {
+		if member.Voter && member.Live && member.Name != status.Name {
+			endpoint := cluster.Endpoint{Site: l.options.Endpoint.Site, Address: member.Address}
+			calls.Go(func() { reaches[index], _ = rpc.ProbeReach.Call(ctx, l.options.Client, endpoint, request) })
+		}
+	}
+	own, _ := l.probeReach(ctx, request)
+	calls.Wait()
+	for index, other := range reaches {
+		if other != own && (other.Peer || !own.Peer) && (other.Nodes || !own.Nodes) {
+			names = append(names, status.Members[index].Name)
+		}
+	}
+	return names
+}
