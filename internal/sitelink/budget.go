@@ -168,7 +168,7 @@ func (b *Budget) endRoundLocked(factor float64, needsDrain bool, duration time.D
 	if b.isDraining && b.usedBytes <= b.size/4 {
 		b.isDraining, b.debtBytes = false, b.debtBytes+b.size*3/4 // other nodes may still be draining
 	}
-	b.isDraining = b.isDraining || needsDrain
+	b.isDraining = b.isDraining || needsDrain && b.isLimited
 	b.isUsed, b.isLimited = false, false
 	b.grantPermitsLocked()
 }
@@ -195,5 +195,5 @@ func (e *queueEstimator) recordSample(sample time.Duration, now time.Time) (fact
 	if e.previousSample, e.hasSeenQueue = sample, e.hasSeenQueue || roundTrip > target; !e.hasSeenQueue {
 		return 2, false
 	}
-	return min(max(math.Sqrt(float64(target)/float64(roundTrip)), 0.5), 2), isNewEpoch && roundTrip > target-targetQueueDelay/2
+	return min(max(math.Sqrt(float64(target)/float64(roundTrip)), 0.5), 2), isNewEpoch
 }
