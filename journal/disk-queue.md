@@ -32,6 +32,23 @@ The figures are from `internal/iosched`'s simulation, with a hard disk that serv
 
 At 25 cold reads/s the image p99 is 42 ms alone, 47 ms beside 49 MB/s of rewrites, and 202 ms without pacing.
 
+## On the emulator's drive model
+
+`TestDiskQueueKeepsTheReadLimitsOnTheModelledDrive` gives one modelled drive its part of the production benchmark, for 30 virtual minutes.
+Image read p99 in ms, by requests/s per disk, with one change at a time:
+
+| | 21 | 30 | 75 | 110 |
+|---|---|---|---|---|
+| no background work (10 minutes) | 21.7 | 22.9 | 28.4 | 31.7 |
+| **as built** | 23.5 | 25.3 | 32.5 | 38.8 |
+| no slack for write-back when another transfer takes over | 23.4 | 25.0 | 32.4 | 38.4 |
+| that, and no charge for write-back at all | 24.1 | 26.4 | 38.3 | 49.8 |
+| that, and pieces of 128 KiB; 256 KiB; 1 MiB | 23.5; 23.3; 24.2 | 26.3; 24.6; 25.5 | 38.0; 32.0; 33.5 | 48.8; 38.1; 39.6 |
+| that, and bursts four times as long | 23.3 | 24.9 | 32.0 | 38.2 |
+| that, and no limit on the share | 23.2 | 25.0 | 31.9 | 38.0 |
+
+Only the charge for write-back matters. The other gains are smaller than the noise of a real run, and were dropped.
+
 ## Costs
 
 - An idle disk with several jobs reaches 72% of its sequential rate. Larger transfers would need larger buffers.
