@@ -19,7 +19,7 @@ func BenchmarkOverloadAtCapacity(b *testing.B) {
 func measureOverloadAtCapacity(b *testing.B, retryCount int) {
 	const burstDuration, recoveryTime = 15 * time.Second, 10 * time.Second
 	config := newMixConfig()
-	config.Concurrency, config.PreloadCount, config.MaxInFlight, config.RetryCount = 256, 300, 100_000, retryCount
+	config.Concurrency, config.PreloadCount, config.RetryCount = 256, 300, retryCount
 	c := startBenchCluster(b, harness.ReleaseBuild)
 	normal, excessive := c.newGenerator(config), c.newGenerator(config)
 	capacity := excessive.startLoad("closed loop", 0, baselineDuration, baselineDuration)()

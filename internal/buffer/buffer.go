@@ -11,42 +11,42 @@ type Owner interface {
 	Release()
 }
 
-// PageSharer is an Owner whose pages the kernel may go on referencing after the last Release, as vmsplice does.
-type PageSharer interface {
-	// SharePages reports whether the owner guarantees never to write to the region's physical pages again.
-	SharePages() bool
-}
-
 // Ref is a counted reference to bytes. The zero value is empty and valid. Bytes are read-only once a second
 // reference exists, and must not be used after Release.
 type Ref struct {
 	Bytes []byte
 	Owner Owner // nil for memory that the garbage collector manages
+	// generation is that of a pooled block when Get returned it.
+	generation uint32
 }
 
 // Retain returns an additional reference, which needs its own Release.
 func (r Ref) Retain() Ref {
-	if r.Owner != nil {
+	if r.checkGeneration(); r.Owner != nil {
 		r.Owner.Retain()
 	}
 	return r
 }
 
-// Release drops the reference.
+// checkGeneration panics if the reference's block has been freed since, and so may belong to another user.
+func (r Ref) checkGeneration() {
+	if pooled, isPooled := r.Owner.(*block); isPooled && pooled.generation.Load() != r.generation {
+		panic("buffer: reference is used after the last Release")
+	}
+}
+
+// Release drops the reference. It panics if the buffer has no reference left.
 func (r Ref) Release() {
-	if r.Owner != nil {
+	if r.checkGeneration(); r.Owner != nil {
 		r.Owner.Release()
 	}
 }
 
-// SharePages reports whether the bytes may be spliced into a socket. Call it first, and splice before Release.
-func (r Ref) SharePages() bool {
-	sharer, isSharer := r.Owner.(PageSharer)
-	return isSharer && sharer.SharePages()
-}
-
 // Slice narrows the reference to Bytes[start:end] without changing the count.
-func (r Ref) Slice(start, end int) Ref { return Ref{Bytes: r.Bytes[start:end], Owner: r.Owner} }
+func (r Ref) Slice(start, end int) Ref {
+	r.Bytes = r.Bytes[start:end]
+	return r
+}
 
 // RetainAll adds a reference to each of refs, and returns refs.
 func RetainAll(refs []Ref) []Ref {

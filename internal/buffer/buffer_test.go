@@ -60,6 +60,16 @@ func TestExcessReleasePanics(t *testing.T) {
 	require.Panics(t, data.Release)
 }
 
+func TestSecondReleasePanicsAfterTheBlockIsReused(t *testing.T) {
+	stale := Get(9<<20).Slice(0, 1) // no other test uses this size class
+	stale.Release()
+	reused := Get(9 << 20)
+	require.Same(t, stale.Owner, reused.Owner)
+	require.Panics(t, stale.Release)
+	require.Panics(t, func() { stale.Retain() })
+	require.NotPanics(t, reused.Release)
+}
+
 func TestRefWithoutOwnerNeedsNoCounting(t *testing.T) {
 	require.NotPanics(t, func() {
 		Ref{}.Retain().Release()

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -24,6 +26,8 @@ type block struct {
 	memory     []byte
 	list       *freeList
 	references atomic.Int32
+	// generation counts the times that the block was freed.
+	generation atomic.Uint32
 }
 
 func (b *block) Retain() { b.references.Add(1) }
@@ -31,6 +35,7 @@ func (b *block) Retain() { b.references.Add(1) }
 func (b *block) Release() {
 	switch references := b.references.Add(-1); {
 	case references == 0:
+		b.generation.Add(1)
 		b.list.putBlock(b)
 	case references < 0:
 		panic("buffer: Release without a matching Get or Retain")
@@ -71,7 +76,7 @@ func (l *freeList) getBuffer(size, capacity int, allocate func(capacity int) []b
 		taken = &block{memory: allocate(capacity), list: l}
 	}
 	taken.references.Store(1)
-	return Ref{Bytes: taken.memory[:size], Owner: taken}
+	return Ref{Bytes: taken.memory[:size], Owner: taken, generation: taken.generation.Load()}
 }
 
 func (l *freeList) takeBlock() *block {
@@ -90,6 +95,10 @@ func (l *freeList) takeBlock() *block {
 func (l *freeList) putBlock(free *block) {
 	if size := int64(len(free.memory)); freeBytes.Add(size) > cmp.Or(freeLimit.Load(), maxFreeBytes) {
 		freeBytes.Add(-size)
+		// The pages of a large block would stay resident until long after the next collection.
+		if size >= minContiguousBytes {
+			_ = unix.Madvise(free.memory, unix.MADV_DONTNEED)
+		}
 		return
 	}
 	l.mutex.Lock()

@@ -1,43 +1,74 @@
 package gateway
 
 import (
+	"context"
+	"sync/atomic"
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/mipic/haystore/internal/gateway/writer"
-	"github.com/mipic/haystore/internal/quota"
+	"github.com/mipic/haystore/internal/gateway/httpserver"
+	"github.com/mipic/haystore/internal/limiter"
 	"github.com/mipic/haystore/internal/rpc"
-	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/socket"
 )
 
-// maxImageBytes separates images from clips and parts, which give way to them.
-const maxImageBytes = writer.MaxImageBytes
-
-var (
-	errMemoryExhausted = &rpc.Error{Code: rpc.CodeOverloaded, Message: "memory budget is exhausted"}
-	errAppendsBacklog  = &rpc.Error{Code: rpc.CodeOverloaded, Message: "appends are queueing"}
+const (
+	// cpuTargetDelay is the wait for the CPU above which fewer requests run at once. Beyond it, peers take the node for slow.
+	cpuTargetDelay = 10 * time.Millisecond
+	// minConcurrentRequests keep the CPU busy while some of them wait for other nodes.
+	minConcurrentRequests = 16
+	// A node is busy if minBusyWindows between two heartbeats exceeded cpuTargetDelay. A pause affects fewer.
+	minBusyWindows = 4
 )
 
-// memoryBudget bounds the object bytes that requests hold.
-type memoryBudget struct{ quota.Quota }
-
-func newMemoryBudget(name string, capacity units.Bytes, registerer prometheus.Registerer) *memoryBudget {
-	budget := &memoryBudget{quota.Quota{Limit: int64(capacity)}}
-	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "haystore_gateway_reserved_bytes", Help: "Object bytes that requests in progress hold.",
-		ConstLabels: prometheus.Labels{"budget": name},
-	}, func() float64 { return float64(budget.GetUsed()) })
-	return budget
+// cpuLimiter limits the requests that run at once while they queue for the CPU. That queue lies in sockets and in the
+// scheduler, where it delays appends, link probes and heartbeats too.
+type cpuLimiter struct {
+	*limiter.Limiter
+	maxWait time.Duration
+	// reportedLateWindows is the LateWindowCount of the previous heartbeat.
+	reportedLateWindows atomic.Uint64
 }
 
-// getLimit keeps a quarter for images, so that slow transfers of large objects cannot shut them out.
-func (b *memoryBudget) getLimit(size int) int64 {
-	if size > maxImageBytes {
-		return b.Limit / 4 * 3
+func newCPULimiter(maxWait time.Duration, registerer prometheus.Registerer) *cpuLimiter {
+	options := limiter.Options{Name: "cpu", Capacity: limiter.Unbounded, TargetDelay: cpuTargetDelay, MinLimit: minConcurrentRequests}
+	return &cpuLimiter{Limiter: limiter.NewWithMetrics(options, registerer), maxWait: maxWait}
+}
+
+// admitRequest acquires one unit, unless the wait is too long or the client has gone.
+func (l *cpuLimiter) admitRequest(conn *httpserver.Conn) error {
+	state := conn.GetState()
+	l.RecordDelay(state.InputAge)
+	if state.Peer == socket.PeerConnected && l.TryAcquire(1) {
+		return nil
 	}
-	return b.Limit
+	if state.Peer != socket.PeerConnected && conn.IsClientGone() {
+		return errClientGone
+	}
+	if err := l.Acquire(context.Background(), 1, l.maxWait); err != nil {
+		return err
+	}
+	if conn.IsClientGone() {
+		l.Release(1)
+		return errClientGone
+	}
+	return nil
 }
 
-func (b *memoryBudget) hasRoom(size int) bool { return b.GetUsed()+int64(size) <= b.getLimit(size) }
+// passRequest is admitRequest for a request that mostly waits for its client or the other site, and so holds no unit.
+// Under overload it gets the same share as the others.
+func (l *cpuLimiter) passRequest(conn *httpserver.Conn) error {
+	err := l.admitRequest(conn)
+	if err == nil {
+		l.Release(1)
+	}
+	return err
+}
 
-func (b *memoryBudget) tryReserve(size int) bool { return b.TryAcquireWithin(size, b.getLimit(size)) }
+// reportLoad describes the time since its previous call.
+func (l *cpuLimiter) reportLoad(heartbeat *rpc.HeartbeatRequest) {
+	status := l.GetStatus()
+	heartbeat.IsBusy = status.LateWindowCount-l.reportedLateWindows.Swap(status.LateWindowCount) >= minBusyWindows
+	heartbeat.IsOverloaded = heartbeat.IsBusy && status.WaitingCount > 0
+}

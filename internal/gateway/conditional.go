@@ -9,6 +9,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/objectid"
 )
 
@@ -20,24 +21,21 @@ func appendETag(destination []byte, id objectid.ID) []byte {
 	return append(strconv.AppendInt(destination, id.Size, 16), '"')
 }
 
-// byteRange is the half-open range of an object from start to end.
-type byteRange struct{ start, end int64 }
-
 // evaluateConditions returns the status of a read (200, 206, 304, 412 or 416) and the bytes to send, in the order
 // of RFC 9110, section 13.2.2. Objects have no modification date, so conditions on one are ignored.
-func evaluateConditions(header *fasthttp.RequestHeader, etag []byte, size int64) (status int, selected byteRange) {
+func evaluateConditions(header *fasthttp.RequestHeader, etag []byte, size int64) (status int, selected objects.Range) {
 	if lists := header.PeekAll(fasthttp.HeaderIfMatch); len(lists) > 0 && !matchETag(lists, etag, false) {
-		return fasthttp.StatusPreconditionFailed, byteRange{}
+		return fasthttp.StatusPreconditionFailed, objects.Range{}
 	}
 	if matchETag(header.PeekAll(fasthttp.HeaderIfNoneMatch), etag, true) {
-		return fasthttp.StatusNotModified, byteRange{}
+		return fasthttp.StatusNotModified, objects.Range{}
 	}
 	if ranges := header.Peek(fasthttp.HeaderRange); len(ranges) > 0 && header.IsGet() {
 		if validator := header.Peek(fasthttp.HeaderIfRange); len(validator) == 0 || bytes.Equal(validator, etag) {
 			return selectRange(ranges, size)
 		}
 	}
-	return fasthttp.StatusOK, byteRange{end: size}
+	return fasthttp.StatusOK, objects.Range{End: size}
 }
 
 // matchETag reports whether one of the lists names etag, which contains no comma.
@@ -62,10 +60,10 @@ func trimWhitespace(text []byte) []byte { return bytes.Trim(text, " \t") }
 
 // selectRange applies a Range header. It answers several satisfiable ranges with the whole object, as RFC 9110
 // allows, because each would cost a disk read.
-func selectRange(ranges []byte, size int64) (status int, selected byteRange) {
+func selectRange(ranges []byte, size int64) (status int, selected objects.Range) {
 	unit, members, _ := bytes.Cut(ranges, []byte("="))
 	if !bytes.EqualFold(unit, []byte("bytes")) {
-		return fasthttp.StatusOK, byteRange{end: size}
+		return fasthttp.StatusOK, objects.Range{End: size}
 	}
 	satisfiableCount := 0
 	for member := range bytes.SplitSeq(members, []byte(",")) {
@@ -78,25 +76,25 @@ func selectRange(ranges []byte, size int64) (status int, selected byteRange) {
 		switch {
 		case len(firstText) == 0 && hasLast:
 			if last > 0 {
-				selected = byteRange{max(size-last, 0), size}
+				selected = objects.Range{Start: max(size-last, 0), End: size}
 				satisfiableCount++
 			}
 		case hasFirst && hasHyphen && (len(lastText) == 0 || hasLast && last >= first):
 			if first < size {
-				if selected = (byteRange{first, size}); hasLast {
-					selected.end = min(last, size-1) + 1
+				if selected = (objects.Range{Start: first, End: size}); hasLast {
+					selected.End = min(last, size-1) + 1
 				}
 				satisfiableCount++
 			}
 		default:
-			return fasthttp.StatusRequestedRangeNotSatisfiable, byteRange{}
+			return fasthttp.StatusRequestedRangeNotSatisfiable, objects.Range{}
 		}
 	}
 	switch {
 	case satisfiableCount == 0:
-		return fasthttp.StatusRequestedRangeNotSatisfiable, byteRange{}
+		return fasthttp.StatusRequestedRangeNotSatisfiable, objects.Range{}
 	case satisfiableCount > 1 || size == 0: // Content-Range cannot express the suffix of an empty object
-		return fasthttp.StatusOK, byteRange{end: size}
+		return fasthttp.StatusOK, objects.Range{End: size}
 	}
 	return fasthttp.StatusPartialContent, selected
 }
@@ -113,13 +111,13 @@ func parsePosition(digits []byte) (position int64, isValid bool) {
 }
 
 // appendContentRange appends the value of Content-Range. An empty range gives the form for 416.
-func appendContentRange(destination []byte, selected byteRange, size int64) []byte {
+func appendContentRange(destination []byte, selected objects.Range, size int64) []byte {
 	destination = append(destination, "bytes "...)
-	if selected.end == 0 {
+	if selected.End == 0 {
 		destination = append(destination, '*')
 	} else {
-		destination = append(strconv.AppendInt(destination, selected.start, 10), '-')
-		destination = strconv.AppendInt(destination, selected.end-1, 10)
+		destination = append(strconv.AppendInt(destination, selected.Start, 10), '-')
+		destination = strconv.AppendInt(destination, selected.End-1, 10)
 	}
 	return strconv.AppendInt(append(destination, '/'), size, 10)
 }

@@ -9,33 +9,35 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/valyala/fasthttp"
+
+	"github.com/mipic/haystore/internal/gateway/objects"
 )
 
 var rangeCases = []struct {
 	ranges   string
 	size     int64
 	status   int
-	selected byteRange
+	selected objects.Range
 }{
-	{"bytes=0-0", 10, 206, byteRange{0, 1}},
-	{"bytes=2-", 10, 206, byteRange{2, 10}},
-	{"Bytes=2-99999999999999999999999", 10, 206, byteRange{2, 10}},
-	{"bytes=-3", 10, 206, byteRange{7, 10}},
-	{"bytes=-30", 10, 206, byteRange{0, 10}},
-	{"bytes=, 20-30 ,1-2", 10, 206, byteRange{1, 3}},
-	{"bytes=0-1,4-5", 10, 200, byteRange{0, 10}},
-	{"items=0-1", 10, 200, byteRange{0, 10}},
-	{"bytes=-1", 0, 200, byteRange{}},
-	{"bytes=0-", 0, 416, byteRange{}},
-	{"bytes=10-", 10, 416, byteRange{}},
-	{"bytes=99999999999999999999999-", 10, 416, byteRange{}},
-	{"bytes=-0", 10, 416, byteRange{}},
-	{"bytes=5-4", 10, 416, byteRange{}},
-	{"bytes=", 10, 416, byteRange{}},
-	{"bytes=-", 10, 416, byteRange{}},
-	{"bytes=5", 10, 416, byteRange{}},
-	{"bytes=+1-2", 10, 416, byteRange{}},
-	{"bytes=0-1,x", 10, 416, byteRange{}},
+	{"bytes=0-0", 10, 206, objects.Range{Start: 0, End: 1}},
+	{"bytes=2-", 10, 206, objects.Range{Start: 2, End: 10}},
+	{"Bytes=2-99999999999999999999999", 10, 206, objects.Range{Start: 2, End: 10}},
+	{"bytes=-3", 10, 206, objects.Range{Start: 7, End: 10}},
+	{"bytes=-30", 10, 206, objects.Range{Start: 0, End: 10}},
+	{"bytes=, 20-30 ,1-2", 10, 206, objects.Range{Start: 1, End: 3}},
+	{"bytes=0-1,4-5", 10, 200, objects.Range{Start: 0, End: 10}},
+	{"items=0-1", 10, 200, objects.Range{Start: 0, End: 10}},
+	{"bytes=-1", 0, 200, objects.Range{}},
+	{"bytes=0-", 0, 416, objects.Range{}},
+	{"bytes=10-", 10, 416, objects.Range{}},
+	{"bytes=99999999999999999999999-", 10, 416, objects.Range{}},
+	{"bytes=-0", 10, 416, objects.Range{}},
+	{"bytes=5-4", 10, 416, objects.Range{}},
+	{"bytes=", 10, 416, objects.Range{}},
+	{"bytes=-", 10, 416, objects.Range{}},
+	{"bytes=5", 10, 416, objects.Range{}},
+	{"bytes=+1-2", 10, 416, objects.Range{}},
+	{"bytes=0-1,x", 10, 416, objects.Range{}},
 }
 
 func TestSelectRange(t *testing.T) {
@@ -56,7 +58,7 @@ func FuzzSelectRange(f *testing.F) {
 		if status != http.StatusPartialContent {
 			return
 		}
-		require.True(t, 0 <= selected.start && selected.start < selected.end && selected.end <= int64(size))
+		require.True(t, 0 <= selected.Start && selected.Start < selected.End && selected.End <= int64(size))
 		request, recorder := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
 		request.Header.Set("Range", ranges)
 		http.ServeContent(recorder, request, "", time.Time{}, bytes.NewReader(make([]byte, size)))

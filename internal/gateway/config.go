@@ -13,17 +13,22 @@ import (
 	"github.com/mipic/haystore/internal/validation"
 )
 
-// minMemoryBudget lets one transfer of a large object proceed.
-const minMemoryBudget = 64 * units.MiB
+const (
+	// MinUploadMemory lets one part arrive while another is appended.
+	MinUploadMemory = 44 * units.MiB
+	// MinReadMemory holds the largest needle.
+	MinReadMemory = 22 * units.MiB
+)
 
 // Config holds the gateway's settings.
 type Config struct {
 	MaxObjectSize units.Bytes `toml:"max_object_size"`
-	// UploadMemory and ReadMemory bound the object bytes that requests in progress hold. Further requests get 503.
+	// UploadMemory and ReadMemory bound the object bytes that requests in progress hold in memory.
 	UploadMemory units.Bytes `toml:"upload_memory"`
 	ReadMemory   units.Bytes `toml:"read_memory"`
-	// MaxQueueDelay is how long most requests may wait for the CPU, for a second, before a share of them gets 503.
-	// Zero refuses none.
+	// SpoolSize bounds the bytes of slow transfers in temporary files.
+	SpoolSize units.Bytes `toml:"spool_size"`
+	// MaxQueueDelay is how long a request may wait for the CPU or for earlier appends before it gets 503. Zero refuses none.
 	MaxQueueDelay units.Duration `toml:"max_queue_delay"`
 	// MaxAge is the max-age of successful reads. Above 15s, an HTTP cache can serve an object for more than 60 s
 	// after its delete.
@@ -57,7 +62,8 @@ func DefaultConfig() Config {
 		MaxObjectSize:   4 * units.GiB,
 		UploadMemory:    512 * units.MiB,
 		ReadMemory:      512 * units.MiB,
-		MaxQueueDelay:   units.Duration(250 * time.Millisecond),
+		MaxQueueDelay:   units.Duration(time.Second),
+		SpoolSize:       32 * units.GiB,
 		MaxAge:          units.Duration(10 * time.Second),
 		MaxConnections:  32768,
 		HeaderTimeout:   units.Duration(10 * time.Second),
@@ -77,8 +83,8 @@ func (c Config) UsesTLS() bool { return c.TLSCertificateFile != "" }
 func (c Config) Validate() error {
 	errs := []error{
 		validation.Check(c.MaxObjectSize > 0 && c.MaxObjectSize <= objectid.MaxSize, "max_object_size", c.MaxObjectSize, "more than 0 and less than 1TiB"),
-		validation.CheckMinimum("upload_memory", c.UploadMemory, minMemoryBudget),
-		validation.CheckMinimum("read_memory", c.ReadMemory, minMemoryBudget),
+		validation.CheckMinimum("upload_memory", c.UploadMemory, MinUploadMemory),
+		validation.CheckMinimum("read_memory", c.ReadMemory, MinReadMemory),
 		validation.CheckMinimum("max_connections", c.MaxConnections, 1),
 		validation.CheckPositive("header_timeout", c.HeaderTimeout),
 		validation.CheckPositive("idle_timeout", c.IdleTimeout),

@@ -3,12 +3,10 @@ package gateway
 import (
 	"bytes"
 	"fmt"
-	"io"
 	"net/http"
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,8 +14,6 @@ import (
 	"github.com/mipic/haystore/internal/manifest"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/objectid"
-	"github.com/mipic/haystore/internal/units"
-	"github.com/mipic/haystore/internal/waittest"
 )
 
 var heldLocally = fixtureOptions{holders: []int{0, 1}}
@@ -173,14 +169,15 @@ func TestLargeObject(t *testing.T) {
 	require.True(t, stored.id.IsManifest)
 	require.Equal(t, needle.UpdateChecksum(0, stored.content), stored.id.Checksum)
 	f.requireContent(stored)
-	for _, bounds := range [][2]int{{0, 1}, {manifest.PartSize - 1, manifest.PartSize + 1}, {segmentSize - 7, size - 3}, {size - 1, size}} {
+	for _, bounds := range [][2]int{{0, 1}, {manifest.PartSize - 1, manifest.PartSize + 1}, {4<<20 - 7, size - 3}, {size - 1, size}} {
 		f.requireRange(stored, bounds[0], bounds[1])
 	}
 	for _, method := range []string{http.MethodHead, http.MethodGet} {
 		require.Equal(t, "video/x-custom", f.sendRequest(method, stored.path, nil, "Range", "bytes=0-0").header.Get("Content-Type"))
 	}
 
-	parts, _, err := f.readManifest(t.Context(), stored.id)
+	record, _ := f.stores[0].records.Load(stored.id.Needle)
+	parts, err := manifest.Decode(record.([]byte)[needle.HeaderSize:][:manifest.GetEncodedLength(size)], size, stored.id.Checksum)
 	require.NoError(t, err)
 	f.stores[0].flipByte(parts.Parts[1].Needle, 5<<20)
 	f.requireContent(stored)
@@ -201,30 +198,6 @@ func TestLargeObject(t *testing.T) {
 			{stored.id.Needle, parts.Parts[0].Needle, parts.Parts[1].Needle, parts.Parts[2].Needle}, {stored.id.Needle},
 		}, f.directories[0].deleteBatches)
 	})
-}
-
-// Failure kind 26.
-func TestStalledDownloadsAreBoundedAndTimeOut(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, fixtureOptions{holders: []int{0}, configure: func(config *Config) {
-		config.ReadMemory, config.StallTimeout = 64*units.MiB, units.Duration(2*time.Second)
-	}})
-	clip, image := f.uploadObject(15<<20), f.uploadObject(1000)
-	var stalled []*rawClient
-	for range 3 {
-		client := f.dialGateway()
-		require.NoError(t, client.SetReadBuffer(4096))
-		stalled = append(stalled, client.sendText("GET %s HTTP/1.1\r\nHost: test\r\n\r\n", clip.path))
-		_, err := client.reader.Peek(1)
-		require.NoError(t, err)
-	}
-	f.getObject(clip).requireError(t, http.StatusServiceUnavailable, "overloaded")
-	f.requireContent(image)
-
-	waittest.WaitUntil(t, "the stalled downloads are ended", func() bool { return f.readBudget.GetUsed() == 0 })
-	_, err := io.Copy(io.Discard, stalled[0])
-	require.Error(t, err)
-	f.requireContent(clip)
 }
 
 func TestLocations(t *testing.T) {

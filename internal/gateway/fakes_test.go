@@ -234,11 +234,18 @@ type fakeWriter struct {
 	pause          gate
 	// failingAppend is the number, from 1, of the append that fails.
 	appendCount, failingAppend atomic.Int64
+	// clipQueueDelay is a time.Duration.
+	clipQueueDelay atomic.Int64
+}
+
+func (w *fakeWriter) GetQueueDelay(contentLength int) time.Duration {
+	if contentLength > writer.MaxImageBytes {
+		return time.Duration(w.clipQueueDelay.Load())
+	}
+	return 0
 }
 
 func (*fakeWriter) Run(context.Context) {}
-
-func (*fakeWriter) GetQueueDelay(int) time.Duration { return 0 }
 
 func (w *fakeWriter) Append(ctx context.Context, draft *needle.Draft) (writer.Receipt, error) {
 	count := w.appendCount.Add(1)

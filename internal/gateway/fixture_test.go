@@ -8,9 +8,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -18,6 +18,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/auth"
@@ -89,8 +90,20 @@ func listenOnLoopback(t testing.TB) net.Listener {
 	return listener
 }
 
-// fillBudget adds the whole limit to whatever earlier requests still hold.
-func fillBudget(budget *memoryBudget) { budget.TryAcquireWithin(int(budget.Limit), math.MaxInt64) }
+// getMetric returns the sum of a metric's series that have labelValue, or of all if it is empty.
+func (f *fixture) getMetric(name, labelValue string) (sum int) {
+	families, err := f.options.Registerer.(prometheus.Gatherer).Gather()
+	require.NoError(f.t, err)
+	index := slices.IndexFunc(families, func(family *dto.MetricFamily) bool { return family.GetName() == name })
+	for _, series := range families[index].GetMetric() {
+		if labelValue == "" || series.GetLabel()[0].GetValue() == labelValue {
+			sum += int(series.GetGauge().GetValue() + series.GetCounter().GetValue())
+		}
+	}
+	return sum
+}
+
+func (f *fixture) getUsed(resource string) int { return f.getMetric("haystore_limiter_used", resource) }
 
 func newFixture(t testing.TB, options fixtureOptions) *fixture {
 	f := &fixture{t: t, decodable: &fakeStore{}, remoteStore: &fakeStore{}}
@@ -140,8 +153,11 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 		fallback := http.NewServeMux()
 		fallback.Handle("/metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 		fallback.HandleFunc("/echo", func(w http.ResponseWriter, r *http.Request) { _, _ = io.Copy(w, r.Body) })
+		fallback.HandleFunc("/panic", func(http.ResponseWriter, *http.Request) { panic("injected") })
+		fileSystem := vfs.NewMemory()
+		require.NoError(t, fileSystem.CreateDirectory("/gateway"))
 		return Options{
-			Config: config, FS: vfs.NewMemory(), DataDirectory: "/gateway", Node: store.node, Store: store, Client: client,
+			Config: config, FS: fileSystem, DataDirectory: "/gateway", Node: store.node, Store: store, Client: client,
 			Directory: rpc.NewDirectoryClient(client, site, addresses[site]), PeerDirectory: rpc.NewDirectoryClient(client, site.GetPeer(), addresses[site.GetPeer()]),
 			Peers: &peerstats.Recorder{}, Tokens: auth.NewTokens([]string{writeToken}, []string{adminToken}), Fallback: fallback,
 			Logger: slog.New(slog.NewTextHandler(&f.logs, &slog.HandlerOptions{Level: slog.LevelDebug})), Registerer: registry,
@@ -165,9 +181,12 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 func getDiskID(storeIndex int) cluster.DiskID { return cluster.DiskID(100 + storeIndex) }
 
 func (f *fixture) startGateway(options Options) {
+	if options.Registerer == nil {
+		options.Registerer = prometheus.NewRegistry()
+	}
 	gateway, err := New(options)
 	require.NoError(f.t, err)
-	gateway.writer = f.fakeWriter
+	gateway.writer, gateway.objects.Writer = f.fakeWriter, f.fakeWriter
 	listener := listenOnLoopback(f.t)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -184,8 +203,7 @@ func (f *fixture) startGateway(options Options) {
 
 // checkNoLeaks runs after every test.
 func (f *fixture) checkNoLeaks() {
-	require.Zero(f.t, f.readBudget.GetUsed(), "read budget")
-	require.Zero(f.t, f.uploadBudget.GetUsed(), "upload budget")
+	require.Zero(f.t, f.getUsed(""), "units of all limiters")
 	f.stores[0].pause.setClosed(false)
 	for _, store := range append(f.stores[:], f.remoteStore, f.decodable) {
 		waittest.WaitUntil(f.t, "every buffer is released", func() bool { return store.lentReferences.Load() == 0 })

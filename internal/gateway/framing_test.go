@@ -45,8 +45,7 @@ func TestIgnoredBodyIsNotParsedAsARequest(t *testing.T) {
 // A client that is not told would send its next request on the closed connection.
 func TestSheddingALongBodyAnnouncesTheClose(t *testing.T) {
 	f := newFixture(t, fixtureOptions{})
-	fillBudget(f.uploadBudget)
-	defer f.uploadBudget.Release(int(f.uploadBudget.Limit))
+	defer f.saturateCPU()()
 	for size, isClosed := range map[int]bool{256 << 10: false, 256<<10 + 1: true} {
 		client := f.dialGateway().beginUpload(fmt.Sprint("Content-Length: ", size)).sendText("%s", make([]byte, size))
 		received, err := http.ReadResponse(client.reader, nil)

@@ -1,5 +1,5 @@
-// Package gateway serves the public HTTP API, which docs/api.md describes. It deals with HTTP and with objects;
-// its subpackages deal with needles.
+// Package gateway serves the public HTTP API, which docs/api.md describes. It deals with HTTP, package
+// objects with objects, and the other subpackages with needles.
 package gateway
 
 import (
@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/valyala/fasthttp"
@@ -20,11 +19,11 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway/deletion"
 	"github.com/mipic/haystore/internal/gateway/httpserver"
+	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/gateway/reader"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
 	"github.com/mipic/haystore/internal/gateway/routes"
-	"github.com/mipic/haystore/internal/gateway/writer"
-	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/gateway/spool"
 	"github.com/mipic/haystore/internal/peerstats"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/sitelink"
@@ -35,7 +34,7 @@ import (
 type Options struct {
 	Config Config
 	FS     vfs.FS
-	// DataDirectory holds the gateway's copy of the volume map, and the needles that it has yet to discard.
+	// DataDirectory holds the gateway's copy of the volume map, the needles that it has yet to discard, and the spool.
 	DataDirectory string
 	Node          cluster.Node
 	// Store and IsStoreReady are nil if the process has no store.
@@ -56,8 +55,7 @@ type Options struct {
 
 // needleWriter is the part of writer.Writer that the gateway uses.
 type needleWriter interface {
-	Append(ctx context.Context, draft *needle.Draft) (writer.Receipt, error)
-	GetQueueDelay(contentLength int) time.Duration
+	objects.NeedleWriter
 	Run(ctx context.Context)
 }
 
@@ -72,14 +70,13 @@ type Gateway struct {
 	writer   needleWriter
 	sender   *sitelink.Sender
 	deletion *deletion.Batcher
-	claims   partClaims
+	objects  *objects.Service
 
-	readBudget, uploadBudget *memoryBudget
-	shedder                  shedder
-	traffic                  *traffic
-	fallback                 fasthttp.RequestHandler
-	cacheControl             []byte
-	logLimiter               *rate.Limiter
+	cpu          *cpuLimiter
+	traffic      *traffic
+	fallback     fasthttp.RequestHandler
+	cacheControl []byte
+	logLimiter   *rate.Limiter
 }
 
 // New returns a gateway, which serves from the volume map on its disk until Run has reached the directory.
@@ -90,9 +87,7 @@ func New(options Options) (*Gateway, error) {
 	}
 	g := &Gateway{
 		options:      options,
-		readBudget:   newMemoryBudget("read", config.ReadMemory, options.Registerer),
-		uploadBudget: newMemoryBudget("upload", config.UploadMemory, options.Registerer),
-		shedder:      shedder{maxDelay: config.MaxQueueDelay.Get()},
+		cpu:          newCPULimiter(config.MaxQueueDelay.Get(), options.Registerer),
 		traffic:      newTraffic(options.Registerer),
 		fallback:     fasthttpadaptor.NewFastHTTPHandler(options.Fallback),
 		cacheControl: formatCacheControl(config.MaxAge.Get()),
@@ -101,7 +96,7 @@ func New(options Options) (*Gateway, error) {
 	g.server = httpserver.Options{
 		Handle: g.handleRequest, Admit: g.admitBody, HandleMalformed: g.handleMalformed,
 		MaxConnections: config.MaxConnections, HeaderTimeout: config.HeaderTimeout.Get(), IdleTimeout: config.IdleTimeout.Get(),
-		ShutdownTimeout: config.ShutdownTimeout.Get(), Logger: options.Logger, ZeroCopyMemory: int64(config.ReadMemory) / 2,
+		ShutdownTimeout: config.ShutdownTimeout.Get(), Logger: options.Logger, ReportBodyError: g.logBrokenDownload,
 		Pace: httpserver.Pace{StallTimeout: config.StallTimeout.Get(), MinBytesPerSecond: int64(config.MinTransferRate)},
 	}
 	if config.UsesTLS() {
@@ -122,14 +117,21 @@ func New(options Options) (*Gateway, error) {
 		Link: g.link, LinkBudget: options.LinkBudget, Peers: options.Peers, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	g.openWriter()
+	g.objects = objects.New(objects.Options{
+		UploadMemory: int64(config.UploadMemory), ReadMemory: int64(config.ReadMemory),
+		Reader: g.reader, Writer: g.writer, Deletion: g.deletion, Link: g.link, Client: options.Client,
+		Spool: spool.New(options.FS, options.DataDirectory, int64(config.SpoolSize), options.Registerer), Registerer: options.Registerer,
+	})
 	g.registerGauges()
 	return g, nil
 }
 
+var errMemoryExhausted = &rpc.Error{Code: rpc.CodeOverloaded, Message: "gateway.read_memory is exhausted"}
+
 // RegisterHandlers adds the calls of the directory's collector and of the other site's readers.
 func (g *Gateway) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, rpc.ListPartsInUse, func(ctx context.Context, _ rpc.Empty) (rpc.PartsInUse, error) {
-		parts, err := g.claims.listParts(ctx)
+		parts, err := g.objects.ListPartsInUse(ctx)
 		return rpc.PartsInUse{Process: g.options.Node.Process, Parts: parts}, err
 	})
 	rpc.HandleRead(server, rpc.ReadFromSite, func(ctx context.Context, request rpc.SiteReadRequest) (_ buffer.Ref, isHot bool, _ error) {
@@ -138,10 +140,11 @@ func (g *Gateway) RegisterHandlers(server *rpc.Server) {
 			return buffer.Ref{}, false, err
 		}
 		size := query.LocateRecord().Length
-		if !g.readBudget.tryReserve(size) {
+		memory := g.objects.GetReadMemory(size)
+		if !memory.TryAcquire(size) {
 			return buffer.Ref{}, false, errMemoryExhausted
 		}
-		defer g.readBudget.Release(size)
+		defer memory.Release(size)
 		return g.reader.ReadForPeer(ctx, query)
 	})
 }
@@ -165,6 +168,6 @@ func (g *Gateway) CheckLink() error { return g.link.CheckLink() }
 
 // FillHeartbeat adds the traffic since the previous call.
 func (g *Gateway) FillHeartbeat(request *rpc.HeartbeatRequest) {
-	request.Traffic, request.IsOverloaded = g.traffic.drainReport(), g.shedder.isOverloaded(readStopwatch())
-	request.IsBusy = g.shedder.drainBusyState()
+	request.Traffic = g.traffic.drainReport()
+	g.cpu.reportLoad(request)
 }

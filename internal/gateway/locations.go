@@ -8,7 +8,6 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/gateway/reader"
 	"github.com/mipic/haystore/internal/locations"
 	"github.com/mipic/haystore/internal/rpc"
 )
@@ -23,9 +22,7 @@ func (g *Gateway) serveLocations(request *fasthttp.RequestCtx, idText []byte) er
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
-	var result reader.Result
-	defer result.Release()
-	if err := g.reader.ReadNeedle(ctx, newProbe(id), &result); errors.Is(err, rpc.ErrDeleted) {
+	if err := g.objects.CheckObject(ctx, id); errors.Is(err, rpc.ErrDeleted) {
 		return err
 	}
 	location := g.routes.LocateNeedle(id.Needle)

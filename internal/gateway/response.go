@@ -12,6 +12,8 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/mipic/haystore/internal/gateway/httpserver"
+	"github.com/mipic/haystore/internal/gateway/objects"
+	"github.com/mipic/haystore/internal/limiter"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -42,7 +44,7 @@ var (
 	errRangeNotSatisfiable = &apiError{fasthttp.StatusRequestedRangeNotSatisfiable, "range_not_satisfiable", "Range is malformed or lies outside the object"}
 	errThrottled           = &apiError{fasthttp.StatusTooManyRequests, "throttled", "too many deletes are in progress"}
 	errHeadersTooLarge     = &apiError{fasthttp.StatusRequestHeaderFieldsTooLarge, "headers_too_large", fmt.Sprintf("request line and headers exceed %d bytes", httpserver.MaxHeaderBytes)}
-	errClientGone          = &apiError{statusClientGone, "client_gone", "the client has closed the connection"}
+	errClientGone          = &apiError{statusClientGone, "client_gone", objects.ErrAbandoned.Error()}
 	errOverloaded          = &apiError{fasthttp.StatusServiceUnavailable, "overloaded", "the gateway has too many requests in progress"}
 	errLinkDown            = &apiError{fasthttp.StatusServiceUnavailable, "link_down", "the other site is unreachable, so changes cannot be made durable"}
 	errUnavailable         = &apiError{fasthttp.StatusServiceUnavailable, "unavailable", "the machines that the request needs did not answer"}
@@ -76,6 +78,10 @@ func classifyError(op operation, err error) *apiError {
 	switch code := rpc.GetCode(err); {
 	case code == rpc.CodeDeleted && op != operationUpload:
 		return errNotFound
+	case errors.Is(err, objects.ErrAbandoned):
+		return errClientGone
+	case errors.Is(err, limiter.ErrOverloaded):
+		return errOverloaded
 	case code == rpc.CodeLinkDown:
 		return errLinkDown
 	case code == rpc.CodeOverloaded && op == operationDelete:
@@ -118,6 +124,7 @@ func (g *Gateway) respondError(request *fasthttp.RequestCtx, op operation, err e
 type jsonBody [1][]byte
 
 func (b *jsonBody) ReadPieces() ([][]byte, error) { return b[:], nil }
+func (*jsonBody) TakeBack([][]byte) bool          { return false }
 func (*jsonBody) Close()                          {}
 
 func respondJSON(request *fasthttp.RequestCtx, status int, value any) {
@@ -131,4 +138,11 @@ func respondJSON(request *fasthttp.RequestCtx, status int, value any) {
 	header.Set(fasthttp.HeaderCacheControl, "no-store")
 	header.Set(fasthttp.HeaderXContentTypeOptions, "nosniff")
 	httpserver.SetBody(request, &jsonBody{encoded.Bytes()}, int64(encoded.Len()))
+}
+
+// logBrokenDownload records a failure that came after the response's header.
+func (g *Gateway) logBrokenDownload(err error) {
+	if g.logLimiter.Allow() {
+		g.options.Logger.Warn("resetting the connection of a download", "error", err)
+	}
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway/httpserver"
 	"github.com/mipic/haystore/internal/gateway/routes"
 	"github.com/mipic/haystore/internal/objectid"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/panics"
 )
 
 const (
@@ -78,28 +78,34 @@ func (g *Gateway) handleRequest(request *fasthttp.RequestCtx) {
 	start := readStopwatch()
 	g.link.PollIfOverdue()
 	found, idText := findEndpoint(request)
-	err := g.checkToken(request, found)
-	if err == nil && found.operation != operationOther {
-		err = g.shedLoad(request, start)
-	}
-	if err == nil {
-		err = found.serve(g, request, idText)
+	hasReturned := false
+	err := panics.Catch("request", func() (err error) {
+		err, hasReturned = g.serveEndpoint(request, found, idText), true
+		return err
+	})
+	if !hasReturned {
+		httpserver.ResetResponse(request)
 	}
 	g.finishRequest(request, found.operation, start, err)
 }
 
-// shedLoad refuses a share of the requests while the CPU is overloaded.
-func (g *Gateway) shedLoad(request *fasthttp.RequestCtx, now stopwatch) error {
-	if g.shedder.isSampleDue(now) {
-		g.shedder.recordDelay(httpserver.GetConn(request).GetInputAge(), now)
+func (g *Gateway) serveEndpoint(request *fasthttp.RequestCtx, found *endpoint, idText []byte) (err error) {
+	if err := g.checkToken(request, found); err != nil {
+		return err
 	}
-	if !g.shedder.drawRefusal() {
-		return nil
+	switch conn := httpserver.GetConn(request); found.operation {
+	case operationRead:
+		if err = g.cpu.admitRequest(conn); err == nil {
+			defer g.cpu.Release(1)
+		}
+	case operationDelete:
+		err = g.cpu.passRequest(conn)
+	default: // serveUpload has its own admission, and health checks must not wait
 	}
-	if request.IsPost() {
-		httpserver.RefuseBody(request, 0)
+	if err != nil {
+		return err
 	}
-	return errRequestBacklog
+	return found.serve(g, request, idText)
 }
 
 // admitBody refuses a request before its body arrives, if its headers are reason enough.
@@ -108,11 +114,7 @@ func (g *Gateway) admitBody(request *fasthttp.RequestCtx, isClientWaiting bool) 
 	found, _ := findEndpoint(request)
 	err := g.checkToken(request, found)
 	if err == nil && found.operation == operationUpload {
-		httpserver.GetConn(request).BeginUpload(g.link.CheckLink)
-		// Load is shed later if the body is on its way, because skipping a short one costs less than reconnecting.
-		if _, err = g.prepareUpload(request); !isClientWaiting && rpc.GetCode(err) == rpc.CodeOverloaded {
-			err = nil
-		}
+		err = g.admitUploadBody(request, isClientWaiting)
 	}
 	if err != nil {
 		g.finishRequest(request, found.operation, start, err)

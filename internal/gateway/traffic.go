@@ -87,9 +87,6 @@ func (g *Gateway) registerGauges() {
 		Name: "haystore_gateway_routes", Help: "Volumes in the gateway's copy of the volume map.",
 	}, func() float64 { return float64(g.routes.CountRoutes()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "haystore_gateway_shed_share", Help: "Share of requests that are refused because they queue for the CPU.",
-	}, g.shedder.getRefusedShare)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "haystore_gateway_link_down", Help: "1 while the gateway refuses uploads and deletes because the other site is silent.",
 	}, func() float64 {
 		if g.link.IsLinkDown() {

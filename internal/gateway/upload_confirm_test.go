@@ -74,12 +74,12 @@ func TestPartsAreInUseFromTheirAppendToTheEndOfTheUpload(t *testing.T) {
 	client := f.dialGateway().beginUpload(fmt.Sprint("Content-Length: ", len(content))).sendText("%s", content[1:])
 	waittest.WaitUntil(t, "the first append has begun", func() bool { return f.fakeWriter.appendCount.Load() == 1 })
 	time.AfterFunc(50*time.Millisecond, func() { f.fakeWriter.pause.setClosed(false) })
-	parts, err := f.claims.listParts(t.Context())
+	parts, err := f.objects.ListPartsInUse(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, []cluster.NeedleKey{f.getNeedleKey(0)}, parts)
 
 	f.parseCreated(client.sendText("\x00").readResponse(), content)
-	parts, err = f.claims.listParts(t.Context())
+	parts, err = f.objects.ListPartsInUse(t.Context())
 	require.NoError(t, err)
 	require.Empty(t, parts)
 }

@@ -19,6 +19,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/httpserver"
+	"github.com/mipic/haystore/internal/gateway/writer"
 	"github.com/mipic/haystore/internal/manifest"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/needle/needletest"
@@ -33,7 +35,7 @@ func newChunkedBody(content []byte) io.Reader { return io.MultiReader(bytes.NewR
 func TestSizesAroundBufferAndPartBoundaries(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, heldLocally)
-	for _, size := range []int{0, 1, firstChunkedCapacity, firstChunkedCapacity + 1, manifest.PartSize, manifest.PartSize + 1, 2 * manifest.PartSize} {
+	for _, size := range []int{0, 1, writer.MaxImageBytes, writer.MaxImageBytes + 1, manifest.PartSize, manifest.PartSize + 1, 2 * manifest.PartSize} {
 		content := needletest.GenerateContent(1, size)
 		for _, body := range []io.Reader{newChunkedBody(content), bytes.NewReader(content)} {
 			stored := f.parseCreated(f.sendWithToken(http.MethodPost, objectsPath, body, "Content-Type", "a/b"), content)
@@ -73,10 +75,10 @@ func TestRefusedBodyIsNotParsedAsARequest(t *testing.T) {
 	require.ErrorIs(t, err, io.EOF)
 
 	// Shedding load keeps the connection.
-	fillBudget(f.uploadBudget)
+	release := f.saturateCPU()
 	client = f.dialGateway().beginUpload(fmt.Sprint("Content-Length: ", len(body))).sendText(body)
 	client.readResponse().requireError(t, http.StatusServiceUnavailable, "overloaded")
-	f.uploadBudget.Release(int(f.uploadBudget.Limit))
+	release()
 	f.parseCreated(client.beginUpload("Content-Length: 2").sendText("12").readResponse(), []byte("12"))
 }
 
@@ -119,7 +121,7 @@ func TestBadInputStoresNothing(t *testing.T) {
 		{"Content-Length: 1\r\nContent-Type: " + strings.Repeat("t", 256), "1", 400, "invalid_content_type"},
 		{"Content-Length: 1\r\nContent-Type: a/\x00b", "1", 400, "malformed_request"},
 		{"Content-Length: 1\r\nContent-Type: a/\rb", "1", 400, "malformed_request"},
-		{"Content-Length: 1\r\nX-Padding: " + strings.Repeat("p", 9000), "1", 431, "headers_too_large"},
+		{"Content-Length: 1\r\nX-Padding: " + strings.Repeat("p", httpserver.MaxHeaderBytes), "1", 431, "headers_too_large"},
 	} {
 		client := f.dialGateway().beginUpload(test.lines).sendText("%s", test.body)
 		require.NoError(t, client.CloseWrite())
@@ -220,32 +222,6 @@ func TestFailedLargeUploadDiscardsItsParts(t *testing.T) {
 }
 
 // Failure kind 26.
-func TestUploadMemoryIsBounded(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, fixtureOptions{holders: []int{0}, configure: func(config *Config) { config.UploadMemory = 64 * units.MiB }})
-	holder := f.dialGateway().beginUpload("Content-Length: 16000000").sendText("x")
-	other := f.dialGateway().beginUpload("Content-Length: 16000000").sendText("x")
-	waittest.WaitUntil(t, "both uploads are admitted", func() bool { return f.uploadBudget.GetUsed() > 32_000_000 })
-
-	// The budget has room for one part, which this upload has to reuse.
-	f.requireContent(f.uploadObject(3*manifest.PartSize + 1))
-
-	third := f.dialGateway().beginUpload("Content-Length: 16000000").sendText("x")
-	waittest.WaitUntil(t, "the third upload is admitted", func() bool { return f.uploadBudget.GetUsed() > 48_000_000 })
-	clip := make([]byte, 8<<20)
-	for _, body := range []io.Reader{bytes.NewReader(clip), newChunkedBody(clip)} {
-		f.sendWithToken(http.MethodPost, objectsPath, body).requireError(t, http.StatusServiceUnavailable, "overloaded")
-	}
-	f.requireContent(f.uploadObject(150_000))
-
-	for _, client := range []*rawClient{holder, other, third} {
-		require.NoError(t, client.Close())
-	}
-	waittest.WaitUntil(t, "the budget is free again", func() bool { return f.uploadBudget.GetUsed() == 0 })
-	f.uploadObject(len(clip))
-}
-
-// Failure kind 26.
 func TestSlowClientsTimeOut(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{configure: func(config *Config) {
@@ -316,7 +292,7 @@ func TestShutdownFinishesRequestsInProgress(t *testing.T) {
 	finishing := f.dialGateway().beginUpload("Content-Length: 2").sendText("12")
 	f.dialGateway().beginUpload("Content-Length: 2").sendText("1") // never completes
 	waittest.WaitUntil(t, "both uploads have begun", func() bool {
-		return f.fakeWriter.appendCount.Load() == 1 && f.uploadBudget.GetUsed() > 2*uploadOverhead
+		return f.fakeWriter.appendCount.Load() == 1 && f.getUsed("image_upload_memory") > 32<<10
 	})
 	time.AfterFunc(100*time.Millisecond, func() { f.fakeWriter.pause.setClosed(false) })
 	f.stopGateway()

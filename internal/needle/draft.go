@@ -63,6 +63,15 @@ func (d *Draft) FillContent(reader io.Reader, length int) error {
 	return nil
 }
 
+// ListContent returns the chunks of the content, which alias the draft.
+func (d *Draft) ListContent() (chunks [][]byte) {
+	for index := range d.Header.Layout.CountChunks() {
+		span := d.Header.Layout.LocateChunk(index)
+		chunks = append(chunks, d.record.Bytes[span.Offset:span.End()])
+	}
+	return chunks
+}
+
 // Bind returns the finished record for one position in one volume, which the caller must release. The first
 // call completes the draft's own buffer. A later one, for a hedge or retry, copies it. Calls must not overlap.
 func (d *Draft) Bind(key cluster.NeedleKey, salt uint32) buffer.Ref {

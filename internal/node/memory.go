@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 
+	"github.com/mipic/haystore/internal/gateway"
 	"github.com/mipic/haystore/internal/machine"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/units"
@@ -12,8 +13,9 @@ import (
 const MinMemoryLimit = 256 * units.MiB
 
 const (
-	// minBudget holds three parts of a large object, and minDecodeBudget the fragments of one.
-	minBudget       = 64 * units.MiB
+	// connectionShare is the part of the limit that permits one client connection.
+	connectionShare = 256 * units.KiB
+	// minDecodeBudget holds the fragments of one part.
 	minDecodeBudget = 100 * units.MiB
 )
 
@@ -35,16 +37,19 @@ func (c *Config) fitToMemory() memoryPlan {
 			*setting = min(defaultValue, share)
 		}
 	}
-	budget := max(limit/8, minBudget)
-	lowerDefault(&c.Gateway.UploadMemory, defaults.Gateway.UploadMemory, budget)
-	lowerDefault(&c.Gateway.ReadMemory, defaults.Gateway.ReadMemory, budget)
+	budget := limit / 8
+	lowerDefault(&c.Gateway.UploadMemory, defaults.Gateway.UploadMemory, max(budget, gateway.MinUploadMemory))
+	lowerDefault(&c.Gateway.ReadMemory, defaults.Gateway.ReadMemory, max(budget, gateway.MinReadMemory))
 	lowerDefault(&c.Gateway.Reader.CacheSize, defaults.Gateway.Reader.CacheSize, limit/32)
 	lowerDefault(&c.Jobs.DecodeMemory, defaults.Jobs.DecodeMemory, max(budget, minDecodeBudget))
 	diskShare := limit / units.Bytes(len(c.getDiskPaths()))
-	lowerDefault(&c.Store.MaxPendingReadBytes, defaults.Store.MaxPendingReadBytes, max(diskShare/8, minBudget))
+	lowerDefault(&c.Store.MaxPendingReadBytes, defaults.Store.MaxPendingReadBytes, max(diskShare/8, gateway.MinReadMemory))
 	lowerDefault(&c.Store.MaxPendingAppendBytes, defaults.Store.MaxPendingAppendBytes, max(diskShare/4, rpc.MaxAppendBacklog))
+	if c.Gateway.MaxConnections == defaults.Gateway.MaxConnections {
+		c.Gateway.MaxConnections = min(c.Gateway.MaxConnections, int(limit/connectionShare))
+	}
 	c.Store.CacheSize = c.Store.LimitCacheSize(limit)
-	plan := memoryPlan{heapLimit: limit * 3 / 4, freeBufferLimit: limit / 8}
+	plan := memoryPlan{heapLimit: limit * 3 / 4, freeBufferLimit: limit / 16}
 	if c.EnableStore {
 		plan.heapLimit -= c.Store.CacheSize
 	}

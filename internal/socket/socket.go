@@ -37,8 +37,6 @@ type Conn struct {
 	writeCount int
 	writeErrno syscall.Errno
 	mayWait    bool
-
-	zeroCopy
 }
 
 // Wrap takes over conn, which must be a *net.TCPConn or embed one.
@@ -103,13 +101,7 @@ func (c *Conn) writePieces(pieces [][]byte, mayWait bool) (int, error) {
 // writeVector returns false to wait until the socket is writable.
 func (c *Conn) writeVector(descriptor uintptr) bool {
 	for len(c.unsent) > 0 {
-		var count int
-		var errno syscall.Errno
-		if c.pipe == nil {
-			count, errno = sendVector(descriptor, c.unsent, 0)
-		} else {
-			count, errno = c.spliceOnce(descriptor)
-		}
+		count, errno := sendVector(descriptor, c.unsent)
 		if errno == unix.EAGAIN {
 			return !c.mayWait
 		}
@@ -123,10 +115,10 @@ func (c *Conn) writeVector(descriptor uintptr) bool {
 	return true
 }
 
-func sendVector(descriptor uintptr, vector []unix.Iovec, flags uintptr) (int, syscall.Errno) {
+func sendVector(descriptor uintptr, vector []unix.Iovec) (int, syscall.Errno) {
 	message := unix.Msghdr{Iov: &vector[0]}
 	message.SetIovlen(min(len(vector), maxVectorLength))
-	count, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&message)), flags|unix.MSG_NOSIGNAL)
+	count, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&message)), unix.MSG_NOSIGNAL)
 	return int(count), errno
 }
 

@@ -14,8 +14,8 @@ import (
 const (
 	readsPerUpload        = 8
 	maxRequestsPerGateway = 64
-	// minSplicedSize is the size from which a gateway passes references to its cache's pages to the socket.
-	minSplicedSize = 128 << 10
+	// minPausedSize is the size from which a response can keep referring to the gateway's cache while its client pauses.
+	minPausedSize = 128 << 10
 )
 
 var mediaTypes = []string{
@@ -118,7 +118,7 @@ func (w *workload) sendUpload(random *rand.Rand, gateway string) {
 	if random.IntN(2) == 0 {
 		w.readVariant(random, pickElement(random, w.gateways), object)
 	}
-	if body.Size >= minSplicedSize && random.IntN(2) == 0 { // the body waits in the sockets while the cache wraps
+	if body.Size >= minPausedSize && random.IntN(2) == 0 { // the body waits in the sockets while the cache wraps
 		delay := pickDuration(random, 0, pickElement(random, []float64{10, 80, 80}))
 		w.client.readObject(event{Gateway: gateway, Method: http.MethodGet, ID: object.id, BodyDelay: delay}, "")
 	}

@@ -45,9 +45,10 @@ type Conn struct {
 
 func newConn(accepted net.Conn, owner *listener) *Conn {
 	conn := &Conn{socket: socket.Wrap(accepted), listener: owner}
+	conn.socket.LimitUnsentBytes(maxUnsentBytes)
 	if conn.Conn = conn.socket; conn.usesTLS() {
 		conn.Conn = tls.Server(pacedSocket{conn.socket, conn}, owner.options.TLS)
-		conn.downloadAllowance = owner.options.Pace.newAllowance() // for the handshake
+		conn.downloadAllowance = owner.options.Pace.newDownloadAllowance() // for the handshake
 	}
 	return conn
 }
@@ -69,7 +70,7 @@ func (c *Conn) SetReadDeadline(deadline time.Time) error {
 // BeginUpload puts the rest of the request under the server's Pace. Reads fail with the error of check, which is
 // called before each read and every 200 ms during one.
 func (c *Conn) BeginUpload(check func() error) {
-	c.checkUpload, c.uploadAllowance = check, c.listener.options.Pace.newAllowance()
+	c.checkUpload, c.uploadAllowance = check, c.listener.options.Pace.newUploadAllowance()
 }
 
 func (c *Conn) Read(destination []byte) (int, error) {
@@ -133,9 +134,9 @@ func (c *Conn) readUntil(destination []byte, deadline time.Time) (int, error) {
 	}
 }
 
-// GetInputAge returns how long ago the kernel last received bytes on the connection. At the start of a handler that
-// is the time that the request has spent in the accept queue, the socket and the scheduler.
-func (c *Conn) GetInputAge() time.Duration { return c.socket.GetState().InputAge }
+// GetState returns the kernel's view of the connection. At the start of a handler, its InputAge is the time that the
+// request has spent in the accept queue, the socket and the scheduler.
+func (c *Conn) GetState() socket.State { return c.socket.GetState() }
 
 // ExpectUnreadInput says that the client may still be sending the current request. If the connection is closed
 // after the response, input is discarded for a while first. Otherwise the kernel would answer it with a reset,
@@ -148,12 +149,7 @@ func (c *Conn) Close() error {
 	tcp, isTCP := c.socket.Conn.(*net.TCPConn)
 	if isTCP && c.hasUnreadInput.Swap(false) && tcp.CloseWrite() == nil {
 		_ = tcp.SetReadDeadline(time.Now().Add(lingerTimeout))
-		_, _ = io.Copy(io.Discard, tcp)
-	}
-	// A closed socket would keep spliced pages outside the bound of the listener's pipes.
-	if isTCP && c.socket.HasSpliced() {
-		_ = tcp.CloseWrite()
-		c.awaitAcknowledgement()
+		c.socket.DiscardInput()
 	}
 	return c.socket.Close()
 }

@@ -22,7 +22,7 @@ func (c *Conn) IsClientGone() bool {
 	if state != socket.PeerFinished || c.sentPrefixLength == len(responsePrefix) {
 		return state == socket.PeerReset
 	}
-	c.downloadAllowance = c.listener.options.Pace.newAllowance()
+	c.downloadAllowance = c.listener.options.Pace.newDownloadAllowance()
 	if _, err := c.Conn.Write([]byte{responsePrefix[c.sentPrefixLength]}); err != nil {
 		c.abort()
 		return true

@@ -10,23 +10,29 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/panics"
 )
 
-// progressInterval is how often a blocked write is tried again. The kernel reports a socket as writable only when a
-// third of its buffer, megabytes, has drained, which would hide a slow client's progress for longer than the Pace allows.
-const progressInterval = time.Second
+const (
+	// slowClientDelay is how long a write waits before it first offers its bytes back to the body.
+	slowClientDelay = 20 * time.Millisecond
+	// progressInterval is how often a blocked write is tried again afterwards. The kernel reports a socket as writable only
+	// when much of its buffer has drained, which could hide a slow client's progress for longer than the Pace allows.
+	progressInterval = time.Second
+	// recordBufferSize holds the TLS records of a piece of 64 KiB.
+	recordBufferSize = 80 << 10
 
-// minZeroCopyLength is the length below which a copy costs no more than the further system calls of a splice.
-const minZeroCopyLength = 128 << 10
+	lineEnd = "\r\n"
+)
 
-const lineEnd = "\r\n"
-
-// Body produces a response body. If it is also a buffer.PageSharer, which then refers to the last result of
-// ReadPieces, its pieces may be sent without a copy.
+// Body produces a response body.
 type Body interface {
 	// ReadPieces returns the next bytes, which stay valid until the next call. The caller may modify the list but
 	// not the bytes. An error resets the connection.
 	ReadPieces() ([][]byte, error)
+	// TakeBack is called while the client is slow, with the rest of those bytes. If it returns true, the server stops
+	// using them, and the following results of ReadPieces start with a copy of them.
+	TakeBack(unsent [][]byte) bool
 	// Close is called once, whether or not the body was sent.
 	Close()
 }
@@ -43,6 +49,9 @@ type output struct {
 	bodyLength        int64
 	downloadAllowance allowance
 
+	// records, unless nil, collects the output of TLS.
+	records []byte
+
 	// The fields below are reused so that a response allocates nothing.
 	pending   [][]byte
 	tlsRecord [1][]byte
@@ -55,7 +64,16 @@ func SetBody(request *fasthttp.RequestCtx, body Body, length int64) {
 	conn.body, conn.bodyLength = body, length
 }
 
-// AddField adds a header field to the current response, at a fraction of fasthttp's cost. It cannot be removed again.
+// ResetResponse drops whatever a failed handler has set, and closes the connection after the next response, since the
+// position in the request's body is unknown.
+func ResetResponse(request *fasthttp.RequestCtx) {
+	request.Response.Reset()
+	conn := GetConn(request)
+	conn.fields = conn.fields[:0]
+	request.SetConnectionClose()
+}
+
+// AddField adds a header field to the current response, at a fraction of fasthttp's cost.
 // Nothing is validated, so neither name nor value may come from a client.
 func (c *Conn) AddField(name string, value []byte) {
 	c.fields = append(append(c.fields, name...), ": "...)
@@ -72,14 +90,14 @@ func (c *Conn) Write(source []byte) (int, error) {
 	if c.body != nil {
 		return len(source), nil
 	}
-	c.downloadAllowance = c.listener.options.Pace.newAllowance()
+	c.downloadAllowance = c.listener.options.Pace.newDownloadAllowance()
 	if _, err := c.sendPieces(nil); err != nil {
 		return 0, err
 	}
 	return len(source), nil
 }
 
-// sendPieces sends the collected header and pieces, and returns the total length of pieces.
+// sendPieces sends the collected header and pieces, and returns the length of pieces less what the body took back.
 func (c *Conn) sendPieces(pieces [][]byte) (length int64, err error) {
 	c.pending = c.pending[:0]
 	if len(c.fields) > 0 && len(c.header) > 0 { // fasthttp writes a header at once, and ends it with an empty line
@@ -95,15 +113,19 @@ func (c *Conn) sendPieces(pieces [][]byte) (length int64, err error) {
 			length += int64(len(piece))
 		}
 	}
+	offerBack := func(unsent [][]byte) [][]byte {
+		if c.body == nil || len(unsent) == 0 || !c.body.TakeBack(unsent) {
+			return unsent
+		}
+		for _, piece := range unsent {
+			length -= int64(len(piece))
+		}
+		return nil
+	}
 	if c.usesTLS() {
-		for index := 0; index < len(c.pending) && err == nil; index++ {
-			_, err = c.Conn.Write(c.pending[index])
-		}
+		err = c.writeEncrypted(c.pending, offerBack)
 	} else {
-		if length >= minZeroCopyLength && c.beginZeroCopy() {
-			defer c.socket.EndZeroCopy()
-		}
-		err = c.writeSocket(c.pending)
+		err = c.writeSocket(c.pending, offerBack)
 	}
 	if err != nil {
 		c.abort()
@@ -116,22 +138,25 @@ func (c *Conn) sendPieces(pieces [][]byte) (length int64, err error) {
 	return length, err
 }
 
-func (c *Conn) beginZeroCopy() bool {
-	sharer, isSharer := c.body.(buffer.PageSharer)
-	return isSharer && c.socket.SupportsZeroCopy() && sharer.SharePages() && c.socket.BeginZeroCopy(c.listener.pipes, len(c.header))
-}
-
-// awaitAcknowledgement waits under the Pace until the kernel holds no more output, and otherwise resets the connection.
-func (c *Conn) awaitAcknowledgement() {
-	remaining := c.listener.options.Pace.newAllowance()
-	for held, interval := c.socket.CountUnacknowledged(), time.Millisecond; held > 0; interval = min(2*interval, checkInterval) {
-		time.Sleep(interval)
-		previous := held
-		if held = c.socket.CountUnacknowledged(); !remaining.recordTransfer(previous-held, interval) {
-			c.abort()
-			return
+// writeEncrypted encrypts each piece before it waits for the client, so that no wait refers to a piece in unsent.
+func (c *Conn) writeEncrypted(unsent [][]byte, offerBack func([][]byte) [][]byte) error {
+	records := buffer.Get(recordBufferSize)
+	defer records.Release()
+	for len(unsent) > 0 {
+		c.records = records.Bytes[:0]
+		_, err := c.Conn.Write(unsent[0])
+		c.tlsRecord[0], c.records, unsent = c.records, nil, unsent[1:]
+		if err == nil {
+			err = c.writeSocket(c.tlsRecord[:], func(encrypted [][]byte) [][]byte {
+				unsent = offerBack(unsent)
+				return encrypted
+			})
+		}
+		if err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
 // discardSent returns pieces without their first count bytes. It modifies the list.
@@ -146,24 +171,27 @@ func discardSent(pieces [][]byte, count int) [][]byte {
 	return pieces
 }
 
-// writeSocket writes all of unsent under downloadAllowance. It modifies the list.
-func (c *Conn) writeSocket(unsent [][]byte) error {
+// writeSocket writes all of unsent under downloadAllowance. It modifies the list. While the client is slow, it passes
+// the rest through handleStall.
+func (c *Conn) writeSocket(unsent [][]byte, handleStall func([][]byte) [][]byte) error {
 	count, _ := c.socket.TryWritePieces(unsent) // WritePieces meets any error again
 	c.downloadAllowance.recordTransfer(count, 0)
 	if unsent = discardSent(unsent, count); len(unsent) == 0 {
 		return nil
 	}
 	defer func() { _ = c.socket.SetWriteDeadline(time.Time{}) }()
-	for len(unsent) > 0 {
+	for interval := slowClientDelay; len(unsent) > 0; interval = progressInterval {
 		start := time.Now()
-		_ = c.socket.SetWriteDeadline(start.Add(min(c.downloadAllowance.remaining, progressInterval)))
+		_ = c.socket.SetWriteDeadline(start.Add(min(c.downloadAllowance.remaining, interval)))
 		count, err := c.socket.WritePieces(unsent)
 		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
 		}
-		unsent = discardSent(unsent, count)
 		if !c.downloadAllowance.recordTransfer(count, min(time.Since(start), progressInterval)) {
 			return ErrTooSlow
+		}
+		if unsent = discardSent(unsent, count); len(unsent) > 0 {
+			unsent = handleStall(unsent)
 		}
 	}
 	return nil
@@ -176,8 +204,12 @@ type pacedSocket struct {
 }
 
 func (s pacedSocket) Write(record []byte) (int, error) {
+	if s.owner.records != nil {
+		s.owner.records = append(s.owner.records, record...)
+		return len(record), nil
+	}
 	s.owner.tlsRecord[0] = record
-	if err := s.owner.writeSocket(s.owner.tlsRecord[:]); err != nil {
+	if err := s.owner.writeSocket(s.owner.tlsRecord[:], func(unsent [][]byte) [][]byte { return unsent }); err != nil {
 		return 0, err
 	}
 	return len(record), nil
@@ -193,11 +225,13 @@ func (*bodyStream) Read([]byte) (int, error) { return 0, errors.ErrUnsupported }
 
 // WriteTo writes to the connection that lies behind its argument.
 func (s *bodyStream) WriteTo(io.Writer) (sent int64, err error) {
+	defer panics.Recover("request", &err)
 	conn := (*Conn)(s)
-	conn.downloadAllowance = conn.listener.options.Pace.newAllowance()
+	conn.downloadAllowance = conn.listener.options.Pace.newDownloadAllowance()
 	for sent < conn.bodyLength {
 		pieces, err := conn.body.ReadPieces()
 		if err != nil {
+			conn.listener.options.ReportBodyError(err)
 			conn.abort()
 			return sent, err
 		}

@@ -1,5 +1,5 @@
 // Package httpserver runs fasthttp with what a media gateway needs beyond it: one writev for a response's headers
-// and body pieces or a zero-copy send, timeouts that follow a transfer's progress, a close that lets a refused client
+// and body pieces, timeouts that follow a transfer's progress, a close that lets a refused client
 // read the refusal, and a reloadable certificate.
 package httpserver
 
@@ -20,11 +20,13 @@ import (
 
 const (
 	// MaxHeaderBytes bounds the request line and header fields together.
-	MaxHeaderBytes = 8 << 10
+	MaxHeaderBytes = 32 << 10
+	// maxUnsentBytes bounds the kernel's memory for a slow client, which would otherwise grow to 4 MiB.
+	maxUnsentBytes = 128 << 10
 	acceptBackoff  = 100 * time.Millisecond
 )
 
-// Options configures Serve. Only TLS and ZeroCopyMemory may be left unset.
+// Options configures Serve. Only TLS may be left unset.
 type Options struct {
 	// Handle answers a request, whose body is a stream.
 	Handle fasthttp.RequestHandler
@@ -33,6 +35,8 @@ type Options struct {
 	Admit func(request *fasthttp.RequestCtx, isClientWaiting bool) bool
 	// HandleMalformed answers a request that could not be parsed or did not arrive in time.
 	HandleMalformed func(*fasthttp.RequestCtx, error)
+	// ReportBodyError observes the failure of a Body, for which the connection is reset.
+	ReportBodyError func(error)
 
 	TLS            *tls.Config
 	MaxConnections int
@@ -41,9 +45,7 @@ type Options struct {
 	// ShutdownTimeout is how long requests in progress may take once Serve's context has ended.
 	ShutdownTimeout time.Duration
 	Pace            Pace
-	// ZeroCopyMemory bounds the memory that sockets keep alive by referencing the pages of bodies.
-	ZeroCopyMemory int64
-	Logger         *slog.Logger
+	Logger          *slog.Logger
 }
 
 // Serve answers requests until ctx ends. It closes socketListener, and returns after the last handler.
@@ -74,9 +76,7 @@ func Serve(ctx context.Context, socketListener net.Listener, options Options) er
 	connections := &listener{
 		Listener: socketListener, options: options, stopped: ctx.Done(),
 		slots: make(chan struct{}, options.MaxConnections), open: map[*Conn]struct{}{},
-		pipes: socket.NewPipePool(options.ZeroCopyMemory),
 	}
-	defer connections.pipes.Close()
 	socket.DisableLoopbackPacing(socketListener)
 	defer context.AfterFunc(ctx, func() { _ = socketListener.Close() })()
 	err := server.Serve(connections)
@@ -94,7 +94,6 @@ type listener struct {
 	options Options
 	stopped <-chan struct{}
 	slots   chan struct{}
-	pipes   *socket.PipePool
 
 	mutex sync.Mutex
 	open  map[*Conn]struct{}

@@ -31,17 +31,33 @@ var discardLogger = slog.New(slog.DiscardHandler)
 // content exceeds the socket's buffers, and has more pieces than one writev takes.
 var content = needletest.GenerateContent(1, 12<<20)
 
-type contentBody struct{}
-
-func (contentBody) ReadPieces() ([][]byte, error) {
-	return slices.Collect(slices.Chunk(content, 5000)), nil
+// contentBody takes its bytes back the first three times that they are offered, and then overwrites the ones that it had lent.
+type contentBody struct {
+	unsent     []byte
+	offerCount int
 }
-func (contentBody) Close() {}
+
+func (b *contentBody) ReadPieces() ([][]byte, error) {
+	return slices.Collect(slices.Chunk(b.unsent, 5000)), nil
+}
+
+func (b *contentBody) TakeBack(unsent [][]byte) bool {
+	if b.offerCount++; b.offerCount > 3 {
+		return false
+	}
+	defer clear(b.unsent)
+	b.unsent = bytes.Join(unsent, nil)
+	return true
+}
+
+func (*contentBody) Close() {}
 
 // startServer serves content, and returns its address.
 func startServer(t *testing.T, configure func(*Options)) string {
 	options := Options{
-		Handle:          func(request *fasthttp.RequestCtx) { SetBody(request, contentBody{}, int64(len(content))) },
+		Handle: func(request *fasthttp.RequestCtx) {
+			SetBody(request, &contentBody{unsent: bytes.Clone(content)}, int64(len(content)))
+		},
 		HandleMalformed: func(*fasthttp.RequestCtx, error) {},
 		MaxConnections:  10, HeaderTimeout: time.Minute, IdleTimeout: time.Minute,
 		Pace: Pace{StallTimeout: time.Minute, MinBytesPerSecond: 1}, Logger: discardLogger,
@@ -143,20 +159,21 @@ func TestIdleConnectionOutlivesTheHeaderTimeout(t *testing.T) {
 
 func TestAllowance(t *testing.T) {
 	pace := Pace{StallTimeout: 10 * time.Second, MinBytesPerSecond: 1000}
-	countSeconds := func(initialBytes, bytesPerSecond int) (seconds int) {
-		remaining := pace.newAllowance()
+	countSeconds := func(remaining allowance, initialBytes, bytesPerSecond int) (seconds int) {
 		remaining.recordTransfer(initialBytes, 0)
-		for seconds = 1; seconds < 1000 && remaining.recordTransfer(bytesPerSecond, time.Second); {
+		for seconds = 1; seconds < 10_000 && remaining.recordTransfer(bytesPerSecond, time.Second); {
 			seconds++
 		}
 		return seconds
 	}
-	require.Equal(t, 1000, countSeconds(0, 1000))
-	require.Equal(t, 20, countSeconds(0, 500))
-	require.Equal(t, 10, countSeconds(1<<30, 0), "a fast start earns no longer stall")
+	require.Equal(t, 10_000, countSeconds(pace.newUploadAllowance(), 0, 1000))
+	require.Equal(t, 20, countSeconds(pace.newUploadAllowance(), 0, 500))
+	require.Equal(t, 10, countSeconds(pace.newUploadAllowance(), 1<<30, 0), "a fast start earns an upload no longer stall")
+	require.Equal(t, 110, countSeconds(pace.newDownloadAllowance(), 100_000, 0))
+	require.Equal(t, 3600, countSeconds(pace.newDownloadAllowance(), 1<<30, 0))
 }
 
-// The client needs longer than StallTimeout to drain a third of the socket's buffer, but is far above the minimum rate.
+// The client needs longer than StallTimeout to drain a third of the socket's buffer, but is above the minimum rate.
 func TestSlowDownloadGoesOnAndStalledOneEnds(t *testing.T) {
 	t.Parallel()
 	const stallTimeout = 3 * time.Second
@@ -168,7 +185,7 @@ func TestSlowDownloadGoesOnAndStalledOneEnds(t *testing.T) {
 		for _, bytesPerSecond := range []int64{200_000, 0} {
 			t.Run(fmt.Sprint(scheme, " at ", bytesPerSecond), func(t *testing.T) {
 				t.Parallel()
-				address := startServer(t, func(options *Options) { options.TLS, options.Pace = config, Pace{stallTimeout, 4096} })
+				address := startServer(t, func(options *Options) { options.TLS, options.Pace = config, Pace{stallTimeout, 100_000} })
 				response, err := (&http.Client{Transport: transport}).Get(scheme + "://" + address)
 				require.NoError(t, err)
 				defer response.Body.Close()

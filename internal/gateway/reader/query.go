@@ -28,9 +28,6 @@ func (r *Result) Release() {
 	*r = Result{Pieces: r.Pieces[:0]}
 }
 
-// SharePages reports whether Pieces may be spliced into a socket, as buffer.Ref.SharePages does.
-func (r *Result) SharePages() bool { return r.record.SharePages() }
-
 // LocateRecord returns the span of the record that the query reads.
 func (q Query) LocateRecord() needle.Span {
 	var span needle.Span

@@ -4,9 +4,6 @@
 // and reading it costs no system call. The ring lies outside the Go heap, on huge pages where the kernel has them.
 // It is overwritten in order, except for extents that are still referenced. See journal/record-cache.md.
 //
-// Sockets may reference the ring's pages for any length of time. Once one does, the ring replaces its physical pages
-// instead of overwriting them. See journal/zero-copy.md.
-//
 // A record is the same in every copy of its volume and never changes, so entries need no invalidation. The cache
 // knows nothing of leases and tombstones, and readers verify its bytes like any others.
 package recordcache
@@ -16,7 +13,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -29,13 +25,11 @@ const (
 	maxSkipCount = 64
 	// prefaultLength is the step in which memory is made resident ahead of the cursor.
 	prefaultLength = 16 << 20
-	hugePageSize   = 2 << 20
 )
 
 // Cache is safe for concurrent use.
 type Cache struct {
-	memory         []byte
-	hasSharedPages atomic.Bool
+	memory []byte
 
 	mutex   sync.RWMutex
 	records map[cluster.NeedleKey]buffer.Ref
@@ -48,8 +42,6 @@ type Cache struct {
 	extents []*extent
 	// prefaultEnd is the offset up to which prefaulting has been started.
 	prefaultEnd int
-	// No socket references the pages from cursor to the position unsharedEnd.
-	unsharedEnd int
 }
 
 // extent is one allocation. Its records hold no reference, so it can be reused once readers have none.
@@ -69,17 +61,6 @@ func (e *extent) Release() {
 	}
 }
 
-// SharePages implements buffer.PageSharer. An extent must consist of whole pages to have them replaced.
-func (e *extent) SharePages() bool {
-	if unix.Getpagesize() != buffer.Alignment {
-		return false
-	}
-	if !e.cache.hasSharedPages.Load() {
-		e.cache.hasSharedPages.Store(true)
-	}
-	return true
-}
-
 // New returns a cache of capacity bytes, which become resident as they are first used.
 func New(capacity int) (*Cache, error) {
 	memory, err := unix.Mmap(-1, 0, roundUpLength(capacity), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
@@ -89,7 +70,7 @@ func New(capacity int) (*Cache, error) {
 	// The kernel may refuse either advice without harm.
 	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
 	_ = unix.Madvise(memory, unix.MADV_DONTDUMP)
-	c := &Cache{memory: memory, records: map[cluster.NeedleKey]buffer.Ref{}, unsharedEnd: len(memory)}
+	c := &Cache{memory: memory, records: map[cluster.NeedleKey]buffer.Ref{}}
 	runtime.AddCleanup(c, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
 	return c, nil
 }
@@ -104,7 +85,7 @@ func (c *Cache) GetBuffer(size int) buffer.Ref {
 	length := roundUpLength(size)
 	c.allocationMutex.Lock()
 	defer c.allocationMutex.Unlock()
-	if length > len(c.memory)/4 || !c.makeRoomLocked(length) || !c.replacePagesLocked(length) {
+	if length > len(c.memory)/4 || !c.makeRoomLocked(length) {
 		return buffer.Get(size)
 	}
 	added := &extent{cache: c, position: c.cursor, length: length}
@@ -151,32 +132,6 @@ func (c *Cache) makeRoomLocked(length int) bool {
 		skipCount++
 	}
 	return false
-}
-
-// replacePagesLocked makes sure that no socket references the pages of the length free bytes at the cursor, and
-// reports whether it could. The kernel keeps a discarded page, unchanged, until its last socket has released it.
-func (c *Cache) replacePagesLocked(length int) bool {
-	// The flag is set under a reference, so it must be read after the evictions.
-	if c.cursor+length <= c.unsharedEnd || !c.hasSharedPages.Load() {
-		return true
-	}
-	// Discarding part of a huge page splits it, so go on to its end, unless a referenced extent comes first.
-	capacity := len(c.memory)
-	lapStart := c.cursor - c.cursor%capacity
-	end := c.cursor + length
-	end = min(end+int(-(uintptr(unsafe.Pointer(&c.memory[0]))+uintptr(end-lapStart))%hugePageSize), lapStart+capacity)
-	for len(c.extents) > 0 && c.extents[0].position+capacity < end {
-		if !c.tryEvictOldestLocked() {
-			end = c.extents[0].position + capacity
-		}
-	}
-	pages := c.memory[max(c.cursor, c.unsharedEnd)-lapStart : end-lapStart]
-	if unix.Madvise(pages, unix.MADV_DONTNEED) != nil {
-		return false
-	}
-	_ = unix.Madvise(pages, unix.MADV_POPULATE_WRITE) // saves page faults
-	c.unsharedEnd = end
-	return true
 }
 
 // tryEvictOldestLocked fails if the oldest extent is referenced.

@@ -1,4 +1,4 @@
-package gateway
+package objects
 
 import (
 	"context"
@@ -43,8 +43,9 @@ func (p *partClaims) removeClaims(claims []*partClaim) {
 	}
 }
 
-// listParts returns every part that a store held before the call and that a later manifest may name.
-func (p *partClaims) listParts(ctx context.Context) (parts []cluster.NeedleKey, _ error) {
+// ListPartsInUse returns every part that a store held before the call and that a later manifest may name.
+func (s *Service) ListPartsInUse(ctx context.Context) (parts []cluster.NeedleKey, _ error) {
+	p := &s.claims
 	p.mutex.Lock()
 	claims := slices.Collect(maps.Keys(p.claims))
 	p.mutex.Unlock()

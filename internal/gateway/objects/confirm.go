@@ -1,4 +1,4 @@
-package gateway
+package objects
 
 import (
 	"context"
@@ -8,8 +8,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/gateway/reader"
-	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/manifest"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -20,12 +19,12 @@ var errPartsUnconfirmed = rpc.Errorf(rpc.CodeUnavailable, "the stores did not co
 
 // listUnconfirmedParts returns the indexes of the parts that any of their four write replicas does not confirm now.
 func (w *partWriter) listUnconfirmedParts() (unconfirmed []int, err error) {
-	g := w.upload.gateway
-	ctx, cancel := context.WithTimeout(w.ctx, confirmTimeout)
+	s := w.upload.service
+	ctx, cancel := context.WithTimeout(w.upload.ctx, confirmTimeout)
 	defer cancel()
 	go func() {
 		select {
-		case <-g.link.WatchLink():
+		case <-s.Link.WatchLink():
 			cancel()
 		case <-ctx.Done():
 		}
@@ -45,7 +44,7 @@ func (w *partWriter) listUnconfirmedParts() (unconfirmed []int, err error) {
 			for _, index := range indexes {
 				request.Parts = append(request.Parts, w.manifest.Parts[index].Needle)
 			}
-			response, err := rpc.ConfirmParts.Call(ctx, g.options.Client, store, request)
+			response, err := rpc.ConfirmParts.Call(ctx, s.Client, store, request)
 			if err != nil || len(response.Shards) != len(indexes) {
 				return
 			}
@@ -65,7 +64,7 @@ func (w *partWriter) listUnconfirmedParts() (unconfirmed []int, err error) {
 			unconfirmed = append(unconfirmed, index)
 		}
 	}
-	return unconfirmed, g.link.CheckLink()
+	return unconfirmed, s.Link.CheckLink()
 }
 
 // replaceUnconfirmedParts appends again the parts that have lost a replica since their append, so that a long upload
@@ -75,26 +74,43 @@ func (w *partWriter) replaceUnconfirmedParts() error {
 	if err != nil {
 		return err
 	}
-	g := w.upload.gateway
 	for _, index := range unconfirmed {
-		length, replaced := w.manifest.GetPartLength(index), w.manifest.Parts[index].Needle
-		draft := needle.NewDraft(length, "")
-		for offset := 0; offset < length; offset += segmentSize {
-			span := needle.Span{Offset: offset, Length: min(segmentSize, length-offset)}
-			var result reader.Result
-			if err := g.reader.ReadNeedle(w.ctx, newPartQuery(w.manifest, index, span), &result); err != nil {
-				draft.Release()
-				return err
-			}
-			pieces := net.Buffers(result.Pieces)
-			_ = draft.FillContent(&pieces, span.End()) // the pieces have that length
-			result.Release()
+		replaced := w.manifest.Parts[index].Needle
+		part, err := w.readPart(index)
+		if err != nil {
+			return err
 		}
-		w.startAppend(index, draft)
-		if w.waitForAppends(); w.failure != nil {
-			return w.failure
+		w.startAppend(index, part)
+		if err := w.waitForAppends(0); err != nil {
+			return err
 		}
-		g.deletion.DiscardNeedles(replaced)
+		w.upload.service.Deletion.DiscardNeedles(replaced)
 	}
 	return nil
+}
+
+// readPart reads a stored part back from any copy.
+func (w *partWriter) readPart(index int) (*receivedNeedle, error) {
+	start, length := int64(index)*manifest.PartSize, w.manifest.GetPartLength(index)
+	download := w.upload.service.newDownload()
+	defer download.Close()
+	download.parts = newPartReader(w.upload.ctx, w.manifest, Range{start, start + int64(length)})
+	part, _, err := w.upload.receiveNeedle(&downloadReader{download: download}, length, "")
+	return part, err
+}
+
+// downloadReader adapts a download to io.Reader. It must not be read beyond the download's range.
+type downloadReader struct {
+	download *Download
+	unread   net.Buffers
+}
+
+func (r *downloadReader) Read(destination []byte) (_ int, err error) {
+	if len(r.unread) == 0 {
+		if r.unread, err = r.download.ReadPieces(); err != nil {
+			return 0, err
+		}
+	}
+	count, _ := r.unread.Read(destination) // its only error is the end of these pieces
+	return count, nil
 }

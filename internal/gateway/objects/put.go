@@ -1,0 +1,168 @@
+package objects
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/writer"
+	"github.com/mipic/haystore/internal/manifest"
+	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/panics"
+)
+
+// ErrAbandoned ends an upload whose client can no longer receive an ID.
+var ErrAbandoned = errors.New("the client has closed the connection")
+
+// Content is what a client uploads.
+type Content struct {
+	// Body must return io.EOF only after the last byte of the object.
+	Body io.Reader
+	// MediaType has 1 to needle.MaxMediaTypeLength bytes.
+	MediaType string
+	// VerifyBody may refuse the complete body, given its CRC32C.
+	VerifyBody func(checksum uint32) error
+	// IsAbandoned reports whether the client is certain not to receive a response.
+	IsAbandoned func() bool
+}
+
+// Upload is an admitted request to store one object.
+type Upload struct {
+	service *Service
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	// size is negative if it is unknown.
+	size      int64
+	maxWait   time.Duration
+	admission permit
+
+	content Content
+	// input reads content.Body, and can look ahead for its end.
+	input *bufio.Reader
+	// storedMediaType is empty if mediaCode is set.
+	mediaCode       uint8
+	storedMediaType string
+	// stored lists the needles that are durable.
+	stored []cluster.NeedleKey
+}
+
+// AdmitUpload waits until the link and the disks have room for an object of size bytes, which is negative if unknown.
+// It refuses after maxWait, unless that is zero. The caller must close the upload.
+func (s *Service) AdmitUpload(ctx context.Context, size int64, maxWait time.Duration) (*Upload, error) {
+	if err := s.Link.CheckLink(); err != nil {
+		return nil, err
+	}
+	u := &Upload{service: s, size: size, maxWait: maxWait}
+	u.ctx, u.fail = context.WithCancelCause(ctx)
+	if err := u.acquireAdmission(u.getFirstCapacity()); err != nil {
+		return nil, errors.Join(err, u.Close())
+	}
+	return u, nil
+}
+
+// getFirstCapacity takes an object of unknown size for an image.
+func (u *Upload) getFirstCapacity() int {
+	if u.size < 0 {
+		return writer.MaxImageBytes
+	}
+	return int(min(u.size, manifest.PartSize))
+}
+
+func (u *Upload) acquireAdmission(contentLength int) error {
+	s := u.service
+	appends := s.appends.getLimiter(contentLength)
+	appends.RecordDelay(s.Writer.GetQueueDelay(contentLength) + s.uploadMemory.getLimiter(contentLength).GetStatus().LongestWait)
+	u.admission.release()
+	amount := contentLength + uploadOverhead
+	if err := appends.Acquire(u.ctx, amount, u.maxWait); err != nil {
+		return err
+	}
+	u.admission = permit{appends, amount}
+	return nil
+}
+
+// GetFailure returns an error once the upload cannot succeed, so that a read of its body need not go on.
+func (u *Upload) GetFailure() error { return cmp.Or(u.service.Link.CheckLink(), context.Cause(u.ctx)) }
+
+// Close ends the upload. It may be repeated, and returns nil.
+func (u *Upload) Close() error {
+	u.fail(nil)
+	u.admission.release()
+	return nil
+}
+
+// StoreObject returns the object's ID once it is durable in both sites. After an error nothing of it remains. It may
+// be called once.
+func (u *Upload) StoreObject(content Content) (objectid.ID, error) {
+	u.content, u.input = content, bufio.NewReaderSize(content.Body, 0) // the minimum, so that reads bypass the buffer
+	if u.mediaCode = objectid.FindMediaCode(content.MediaType); u.mediaCode == 0 {
+		u.storedMediaType = content.MediaType
+	}
+	id, err := u.storeNeedles()
+	if err == nil && content.IsAbandoned() {
+		err = ErrAbandoned
+	}
+	if err == nil {
+		return id, nil
+	}
+	if len(u.stored) > 0 {
+		u.service.Deletion.DiscardNeedles(u.stored...)
+	}
+	return objectid.ID{}, err
+}
+
+func (u *Upload) storeNeedles() (objectid.ID, error) {
+	first, hasMore, err := u.receiveNeedle(u.input, u.getFirstCapacity(), u.storedMediaType)
+	defer func() { first.release() }()
+	if hasMore && u.size < 0 {
+		start := first
+		defer start.release()
+		if err := u.acquireAdmission(manifest.PartSize); err != nil {
+			return objectid.ID{}, err
+		}
+		first, hasMore, err = u.receiveNeedle(io.MultiReader(start.drainContent(), u.input), manifest.PartSize, u.storedMediaType)
+	}
+	switch {
+	case err != nil:
+		return objectid.ID{}, err
+	case hasMore:
+		return u.storeParts(first)
+	}
+	return u.commitObject(first.draft)
+}
+
+// commitObject appends the needle that holds the object or its manifest, and signs the ID.
+func (u *Upload) commitObject(draft *needle.Draft) (objectid.ID, error) {
+	header := &draft.Header
+	if err := cmp.Or(u.content.VerifyBody(header.ObjectChecksum), u.checkClient()); err != nil {
+		return objectid.ID{}, err
+	}
+	header.MediaCode = u.mediaCode
+	receipt, err := u.appendNeedle(draft)
+	if err != nil {
+		return objectid.ID{}, err
+	}
+	u.stored = append(u.stored, receipt.Needle)
+	return receipt.Signer.Sign(objectid.ID{
+		Needle: receipt.Needle, IsManifest: header.Kind == needle.KindManifest, Size: header.ObjectSize,
+		Checksum: header.ObjectChecksum, MediaCode: u.mediaCode, MediaTypeLength: uint8(len(u.storedMediaType)),
+	}), nil
+}
+
+func (u *Upload) checkClient() error {
+	if u.content.IsAbandoned() {
+		return ErrAbandoned
+	}
+	return nil
+}
+
+func (u *Upload) appendNeedle(draft *needle.Draft) (_ writer.Receipt, err error) {
+	defer panics.Recover("request", &err)
+	draft.Header.UploadUnixMilli = time.Now().UnixMilli()
+	return u.service.Writer.Append(u.ctx, draft)
+}

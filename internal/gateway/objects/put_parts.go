@@ -1,0 +1,128 @@
+package objects
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/writer"
+	"github.com/mipic/haystore/internal/manifest"
+	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/objectid"
+)
+
+// maxPendingParts are made durable while the next one arrives.
+const maxPendingParts = 2
+
+// appendedPart is the outcome of one part's append.
+type appendedPart struct {
+	index   int
+	receipt writer.Receipt
+	err     error
+}
+
+// partWriter appends the parts of one upload while the next ones arrive.
+type partWriter struct {
+	upload   *Upload
+	manifest manifest.Manifest
+	// stores parallels manifest.Parts.
+	stores       [][2][cluster.ReplicasPerSite]cluster.Endpoint
+	claims       []*partClaim
+	pendingCount int
+	outcomes     chan appendedPart
+}
+
+// storeParts stores a body of more than one part. It returns after every append has ended.
+func (u *Upload) storeParts(first *receivedNeedle) (id objectid.ID, err error) {
+	w := &partWriter{upload: u, outcomes: make(chan appendedPart, maxPendingParts+1)}
+	defer func() {
+		u.fail(err)
+		_ = w.waitForAppends(0) // err has the first failure
+		u.service.claims.removeClaims(w.claims)
+	}()
+	w.addPart(first)
+	if err = w.receiveRemainingParts(); err != nil {
+		return id, err
+	}
+	if err = w.replaceUnconfirmedParts(); err != nil {
+		return id, err
+	}
+
+	encoded := w.manifest.Encode()
+	draft := needle.NewDraft(len(encoded), u.storedMediaType)
+	defer draft.Release()
+	_ = draft.FillContent(bytes.NewReader(encoded), len(encoded)) // a bytes.Reader cannot fail
+	draft.Header.Kind, draft.Header.ObjectSize, draft.Header.ObjectChecksum = needle.KindManifest, w.manifest.Size, w.manifest.ComputeChecksum()
+	if id, err = u.commitObject(draft); err != nil {
+		return id, err
+	}
+	// This check follows the manifest's append, so either it sees a collector's fence or the collector sees the manifest.
+	unconfirmed, err := w.listUnconfirmedParts()
+	if len(unconfirmed) > 0 {
+		return id, cmp.Or(err, errPartsUnconfirmed)
+	}
+	return id, nil
+}
+
+// receiveRemainingParts returns nil once all parts are durable.
+func (w *partWriter) receiveRemainingParts() error {
+	u := w.upload
+	for {
+		capacity := manifest.PartSize
+		if u.size >= 0 {
+			capacity = int(min(u.size-w.manifest.Size, manifest.PartSize))
+		}
+		// Waiting for the memory of its own parts costs an upload less than the spool.
+		maxPending := maxPendingParts
+		if !u.service.uploadMemory.getLimiter(capacity).HasSpare(capacity + uploadOverhead) {
+			maxPending = 0
+		}
+		if err := w.waitForAppends(maxPending); err != nil {
+			return err
+		}
+		part, hasMore, err := u.receiveNeedle(u.input, capacity, "")
+		if err != nil {
+			return err
+		}
+		if w.addPart(part); !hasMore {
+			return w.waitForAppends(0)
+		}
+	}
+}
+
+func (w *partWriter) addPart(part *receivedNeedle) {
+	w.manifest.Parts = append(w.manifest.Parts, manifest.Part{Checksum: part.draft.Header.ObjectChecksum})
+	w.manifest.Size += part.draft.Header.ObjectSize
+	w.stores = append(w.stores, [2][cluster.ReplicasPerSite]cluster.Endpoint{})
+	w.startAppend(len(w.stores)-1, part)
+}
+
+// startAppend releases part when its append ends.
+func (w *partWriter) startAppend(index int, part *receivedNeedle) {
+	w.pendingCount++
+	part.draft.Header.Kind = needle.KindPart
+	claim := w.upload.service.claims.addClaim()
+	w.claims = append(w.claims, claim)
+	go func() {
+		receipt, err := w.upload.appendNeedle(part.draft)
+		part.release()
+		if err != nil {
+			w.upload.fail(err)
+		}
+		claim.key = receipt.Needle
+		close(claim.appended)
+		w.outcomes <- appendedPart{index, receipt, err}
+	}()
+}
+
+// waitForAppends waits until at most maxPending are in flight, and returns the upload's first failure.
+func (w *partWriter) waitForAppends(maxPending int) error {
+	for ; w.pendingCount > maxPending; w.pendingCount-- {
+		if outcome := <-w.outcomes; outcome.err == nil {
+			w.manifest.Parts[outcome.index].Needle, w.stores[outcome.index] = outcome.receipt.Needle, outcome.receipt.Stores
+			w.upload.stored = append(w.upload.stored, outcome.receipt.Needle)
+		}
+	}
+	return context.Cause(w.upload.ctx)
+}

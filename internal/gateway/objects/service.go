@@ -1,0 +1,128 @@
+// Package objects stores, reads and deletes objects, whatever protocol the client speaks. It maps objects to needles,
+// and bounds the memory and the appends that requests use.
+package objects
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/deletion"
+	"github.com/mipic/haystore/internal/gateway/reader"
+	"github.com/mipic/haystore/internal/gateway/remotesite"
+	"github.com/mipic/haystore/internal/gateway/spool"
+	"github.com/mipic/haystore/internal/gateway/writer"
+	"github.com/mipic/haystore/internal/limiter"
+	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+const (
+	// Uploads are limited once their appends would queue for longer than these delays.
+	imageTargetDelay = 500 * time.Millisecond
+	clipTargetDelay  = 2 * time.Second
+	// manifestTimeout bounds the read of the manifest of an object that is being deleted.
+	manifestTimeout = time.Second
+)
+
+// NeedleWriter is the part of writer.Writer that the service uses.
+type NeedleWriter interface {
+	Append(ctx context.Context, draft *needle.Draft) (writer.Receipt, error)
+	GetQueueDelay(contentLength int) time.Duration
+}
+
+// Options are the service's settings and dependencies.
+type Options struct {
+	// UploadMemory and ReadMemory bound the object bytes that requests hold in memory.
+	UploadMemory, ReadMemory int64
+
+	Reader     *reader.Reader
+	Writer     NeedleWriter
+	Deletion   *deletion.Batcher
+	Link       *remotesite.Monitor
+	Client     *rpc.Client
+	Spool      *spool.Spool
+	Registerer prometheus.Registerer
+}
+
+// Service is safe for concurrent use. Every ID that it is given must have a verified MAC.
+type Service struct {
+	Options
+	readMemory, uploadMemory, appends classLimiters
+	claims                            partClaims
+}
+
+// classLimiters keeps images from waiting behind clips and parts.
+type classLimiters struct{ images, clips *limiter.Limiter }
+
+func (c classLimiters) getLimiter(contentLength int) *limiter.Limiter {
+	if contentLength > writer.MaxImageBytes {
+		return c.clips
+	}
+	return c.images
+}
+
+// permit is an amount that a request has acquired. The zero value holds nothing.
+type permit struct {
+	limiter *limiter.Limiter
+	amount  int
+}
+
+// release may be repeated.
+func (p *permit) release() {
+	if p.limiter != nil {
+		p.limiter.Release(p.amount)
+	}
+	*p = permit{}
+}
+
+// New returns a service.
+func New(options Options) *Service {
+	newAppendLimiter := func(name string, targetDelay time.Duration) *limiter.Limiter {
+		return limiter.NewWithMetrics(limiter.Options{Name: name, Capacity: limiter.Unbounded, TargetDelay: targetDelay, MinLimit: writer.MaxImageBytes}, options.Registerer)
+	}
+	return &Service{
+		Options:      options,
+		readMemory:   newMemoryLimiters("read", options.ReadMemory, options.Registerer),
+		uploadMemory: newMemoryLimiters("upload", options.UploadMemory, options.Registerer),
+		appends:      classLimiters{images: newAppendLimiter("image_appends", imageTargetDelay), clips: newAppendLimiter("clip_appends", clipTargetDelay)},
+	}
+}
+
+// newMemoryLimiters gives images a quarter of capacity.
+func newMemoryLimiters(budget string, capacity int64, registerer prometheus.Registerer) classLimiters {
+	memory := classLimiters{
+		images: limiter.NewWithMetrics(limiter.Options{Name: "image_" + budget + "_memory", Capacity: capacity / 4}, registerer),
+		clips:  limiter.NewWithMetrics(limiter.Options{Name: "clip_" + budget + "_memory", Capacity: capacity - capacity/4}, registerer),
+	}
+	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "haystore_gateway_reserved_bytes", Help: "Object bytes that requests in progress hold.", ConstLabels: prometheus.Labels{"budget": budget},
+	}, func() float64 { return float64(memory.images.GetStatus().Used + memory.clips.GetStatus().Used) })
+	return memory
+}
+
+// DeleteObject returns nil once both sites have committed the delete. A repeat is committed too, since the first attempt
+// may have reached only one site.
+func (s *Service) DeleteObject(ctx context.Context, id objectid.ID) error {
+	if err := s.Link.CheckLink(); err != nil {
+		return err
+	}
+	needles := []cluster.NeedleKey{id.Needle}
+	if id.IsManifest {
+		readCtx, cancel := context.WithTimeout(ctx, manifestTimeout)
+		defer cancel()
+		decoded, _, _ := s.readManifest(readCtx, id) // the directory's collector deletes the parts of an unreadable one
+		for _, part := range decoded.Parts {
+			needles = append(needles, part.Needle)
+		}
+	}
+	if err := s.Deletion.DeleteNeedles(ctx, needles...); err != nil {
+		return err
+	}
+	s.Reader.MarkDeleted(id.Needle)
+	return nil
+}

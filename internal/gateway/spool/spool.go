@@ -1,0 +1,158 @@
+// Package spool keeps the bytes of slow transfers in temporary files, so that they hold little memory.
+//
+// A file is unlinked before its first byte is written and is never synced. Its bytes end with its transfer or with the
+// process. Every block is verified when it is read back.
+package spool
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/limiter"
+	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/vfs"
+)
+
+// blockSize is the unit of reads and checksums, and the memory that a file holds.
+const blockSize = 32 << 10
+
+// ErrFull means that the spool has reached its size, or half of the space that would be free without it.
+var ErrFull = errors.New("the spool is full")
+
+// Spool is safe for concurrent use.
+type Spool struct {
+	fileSystem vfs.FS
+	directory  string
+	space      *limiter.Limiter
+	// nameMutex guards the one name under which every file is created.
+	nameMutex sync.Mutex
+}
+
+// New returns a spool of at most capacity bytes in directory.
+func New(fileSystem vfs.FS, directory string, capacity int64, registerer prometheus.Registerer) *Spool {
+	return &Spool{fileSystem: fileSystem, directory: directory, space: limiter.NewWithMetrics(limiter.Options{Name: "spool", Capacity: capacity}, registerer)}
+}
+
+// CreateFile returns an empty file that has room for capacity bytes.
+func (s *Spool) CreateFile(capacity int) (*File, error) {
+	s.nameMutex.Lock()
+	defer s.nameMutex.Unlock()
+	usage, err := s.fileSystem.GetUsage(s.directory)
+	if err != nil {
+		return nil, err
+	}
+	if space := s.space.GetStatus(); space.Used+int64(capacity) > min(space.Limit, usage.AvailableBytes) || !s.space.TryAcquire(capacity) {
+		return nil, ErrFull
+	}
+	file, err := s.openUnlinked()
+	if err != nil {
+		s.space.Release(capacity)
+		return nil, err
+	}
+	return &File{spool: s, file: file, capacity: capacity, block: buffer.Get(blockSize)}, nil
+}
+
+func (s *Spool) openUnlinked() (vfs.File, error) {
+	path := filepath.Join(s.directory, "spool")
+	file, err := s.fileSystem.Open(path, vfs.Create)
+	if errors.Is(err, fs.ErrExist) { // empty, and left by a crash
+		file, err = s.fileSystem.Open(path, vfs.ReadWrite)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := s.fileSystem.Remove(path); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// File is written and then read once, in order, by one goroutine.
+type File struct {
+	spool                      *Spool
+	file                       vfs.File
+	capacity, size, readOffset int
+	checksums                  []uint32
+	block                      buffer.Ref
+	// unread is the rest of the block that Read has fetched.
+	unread []byte
+}
+
+// GetSize returns the number of bytes written.
+func (f *File) GetSize() int { return f.size }
+
+// WritePieces appends pieces.
+func (f *File) WritePieces(pieces ...[]byte) error {
+	if err := f.file.WriteAt(int64(f.size), pieces...); err != nil {
+		return fmt.Errorf("write to the spool: %w", err)
+	}
+	for _, piece := range pieces {
+		for len(piece) > 0 {
+			if f.size%blockSize == 0 {
+				f.checksums = append(f.checksums, 0)
+			}
+			length, checksum := min(len(piece), blockSize-f.size%blockSize), &f.checksums[f.size/blockSize]
+			*checksum = needle.UpdateChecksum(*checksum, piece[:length])
+			f.size, piece = f.size+length, piece[length:]
+		}
+	}
+	return nil
+}
+
+// FillFrom appends from source until that ends or the file has its capacity.
+func (f *File) FillFrom(source io.Reader) error {
+	for length := 0; f.size < f.capacity; {
+		count, readErr := source.Read(f.block.Bytes[length:min(blockSize, f.capacity-f.size)])
+		isEnd := errors.Is(readErr, io.EOF)
+		if readErr != nil && !isEnd {
+			return readErr
+		}
+		if length += count; isEnd || length == min(blockSize, f.capacity-f.size) {
+			if err := f.WritePieces(f.block.Bytes[:length]); err != nil || isEnd {
+				return err
+			}
+			length = 0
+		}
+	}
+	return nil
+}
+
+// ReadBlock returns the next bytes, which stay valid until the next call, or io.EOF.
+func (f *File) ReadBlock() ([]byte, error) {
+	block := f.block.Bytes[:min(blockSize, f.size-f.readOffset)]
+	if len(block) == 0 {
+		return nil, io.EOF
+	}
+	count, err := f.file.ReadAt(block, int64(f.readOffset))
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("read from the spool: %w", err)
+	}
+	if count < len(block) || needle.UpdateChecksum(0, block) != f.checksums[f.readOffset/blockSize] {
+		return nil, fmt.Errorf("%w: spool file differs at offset %d from what was written", needle.ErrCorrupt, f.readOffset)
+	}
+	f.readOffset += len(block)
+	return block, nil
+}
+
+func (f *File) Read(destination []byte) (count int, err error) {
+	if len(f.unread) == 0 {
+		f.unread, err = f.ReadBlock()
+	}
+	count = copy(destination, f.unread)
+	f.unread = f.unread[count:]
+	return count, err
+}
+
+// Close frees the file's space and memory.
+func (f *File) Close() {
+	_ = f.file.Close() // the bytes are no longer needed
+	f.block.Release()
+	f.spool.space.Release(f.capacity)
+}

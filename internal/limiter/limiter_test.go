@@ -1,0 +1,210 @@
+package limiter
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// model is a resource that serves one request at a time, behind an adaptive limiter.
+type model struct {
+	*Limiter
+	// serviceTime is the work of a request, and arrivalTime that of receiving one, even if it is then refused.
+	serviceTime, arrivalTime time.Duration
+	// latency is a delay after the service that does not occupy the resource.
+	latency time.Duration
+	// retryCount refusals are repeated at once.
+	retryCount int
+
+	requests  sync.WaitGroup
+	mutex     sync.Mutex
+	busyUntil time.Time
+	outcome   outcome
+}
+
+type outcome struct {
+	// goodput is the share of the capacity that served requests.
+	goodput      float64
+	refusalCount int
+	latencies    []time.Duration
+}
+
+func (o outcome) getLatency(quantile float64) time.Duration {
+	slices.Sort(o.latencies)
+	return o.latencies[int(quantile*float64(len(o.latencies)-1))]
+}
+
+func runModel(t *testing.T, m *model, options Options, scenario func(*testing.T, *model)) {
+	synctest.Test(t, func(t *testing.T) {
+		options.Capacity = Unbounded
+		m.Limiter = New(options)
+		defer m.requests.Wait()
+		scenario(t, m)
+	})
+}
+
+func runCPUModel(t *testing.T, scenario func(*testing.T, *model)) {
+	m := &model{serviceTime: time.Millisecond, arrivalTime: 10 * time.Microsecond, latency: 5 * time.Millisecond}
+	runModel(t, m, Options{TargetDelay: 10 * time.Millisecond, MinLimit: 16}, scenario)
+}
+
+func runLinkModel(t *testing.T, scenario func(*testing.T, *model)) {
+	runModel(t, &model{serviceTime: 20 * time.Millisecond, latency: 60 * time.Millisecond}, Options{TargetDelay: 500 * time.Millisecond, MinLimit: 1}, scenario)
+}
+
+// addWork returns the time until the resource has finished the work.
+func (m *model) addWork(duration time.Duration) time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	delay := max(time.Until(m.busyUntil), 0) + duration
+	m.busyUntil = time.Now().Add(delay)
+	return delay
+}
+
+func (m *model) sendRequest() {
+	start := time.Now()
+	for range 1 + m.retryCount {
+		m.RecordDelay(m.addWork(m.arrivalTime))
+		err := m.Acquire(context.Background(), 1, time.Second)
+		if err == nil {
+			time.Sleep(m.addWork(m.serviceTime) + m.latency)
+			m.Release(1)
+		}
+		m.mutex.Lock()
+		if err == nil {
+			m.outcome.latencies = append(m.outcome.latencies, time.Since(start))
+		} else {
+			m.outcome.refusalCount++
+		}
+		if m.mutex.Unlock(); err == nil {
+			return
+		}
+	}
+}
+
+// offerLoad takes load as a multiple of the capacity, and returns what ended within duration.
+func (m *model) offerLoad(load float64, duration time.Duration) (result outcome) {
+	for start := time.Now(); time.Since(start) < duration; time.Sleep(time.Duration(float64(m.serviceTime) / load)) {
+		m.requests.Go(m.sendRequest)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	result, m.outcome = m.outcome, outcome{}
+	result.goodput = float64(len(result.latencies)) * float64(m.serviceTime) / float64(duration)
+	return result
+}
+
+func TestOverloadKeepsGoodputAndShortLatency(t *testing.T) {
+	scenario := func(t *testing.T, m *model) {
+		m.offerLoad(3, 5*time.Second)
+		overloaded := m.offerLoad(3, 10*time.Second)
+		require.Greater(t, overloaded.goodput, 0.95)
+		require.Less(t, overloaded.getLatency(0.9), 4*m.options.TargetDelay)
+		m.offerLoad(0.7, 5*time.Second)
+		recovered := m.offerLoad(0.7, time.Second)
+		require.Zero(t, recovered.refusalCount)
+		require.Less(t, recovered.getLatency(1), 2*m.serviceTime+m.latency)
+	}
+	runCPUModel(t, scenario)
+	runLinkModel(t, scenario)
+}
+
+func TestImmediateRetriesDoNotProlongAnOverload(t *testing.T) {
+	runCPUModel(t, func(t *testing.T, m *model) {
+		m.retryCount = 3
+		require.Greater(t, m.offerLoad(3, 15*time.Second).goodput, 0.89)
+		m.offerLoad(0.7, 10*time.Second)
+		require.Zero(t, m.offerLoad(0.7, time.Second).refusalCount)
+	})
+}
+
+func TestPausesAtNormalLoadCauseNoRefusal(t *testing.T) {
+	runCPUModel(t, func(t *testing.T, m *model) {
+		for range 5 {
+			m.addWork(300 * time.Millisecond)
+			require.Zero(t, m.offerLoad(0.7, 2*time.Second).refusalCount)
+		}
+	})
+}
+
+func TestClosedLoopIsNotRefused(t *testing.T) {
+	runCPUModel(t, func(t *testing.T, m *model) {
+		for range 400 {
+			m.requests.Go(func() {
+				for range 20 {
+					m.sendRequest()
+				}
+			})
+		}
+		m.requests.Wait()
+		require.Zero(t, m.outcome.refusalCount)
+	})
+}
+
+// recordWindows reports delay in each of count windows.
+func (m *model) recordWindows(count int, delay time.Duration) int64 {
+	for range count {
+		time.Sleep(Window)
+		m.RecordDelay(delay)
+	}
+	return m.GetStatus().Limit
+}
+
+func TestLimitFollowsTheDelayInBoundedSteps(t *testing.T) {
+	runCPUModel(t, func(t *testing.T, m *model) {
+		require.True(t, m.TryAcquire(1000))
+		require.EqualValues(t, 500, m.recordWindows(1, time.Minute), "one stall only halves the use")
+		require.EqualValues(t, 2000, m.recordWindows(1, 0), "holders that cause no delay must not shut others out")
+		require.EqualValues(t, 2500, m.recordWindows(1, 8*time.Millisecond), "near the target the steps are small")
+		m.Release(1000)
+		require.EqualValues(t, 16, m.recordWindows(10, time.Minute), "a delay with another cause leaves MinLimit")
+		time.Sleep(time.Minute)
+		require.Greater(t, m.recordWindows(1, 0), int64(1e6), "a burst after an idle time meets no old limit")
+	})
+}
+
+func TestOrderOfWaiters(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := New(Options{Capacity: 10})
+		require.True(t, l.TryAcquire(11), "a request above the capacity runs alone")
+		granted := make(chan string, 3)
+		enqueue := func(name string, maxWait time.Duration) {
+			go func() {
+				if l.Acquire(t.Context(), 6, maxWait) == nil {
+					granted <- name
+				}
+			}()
+			synctest.Wait()
+		}
+		enqueue("first", time.Hour)
+		enqueue("second", time.Hour)
+		enqueue("admitted", 0)
+		l.Release(11)
+		require.False(t, l.TryAcquire(1), "a small request must not starve the waiters")
+		for _, expected := range []string{"admitted", "first", "second"} {
+			require.Equal(t, expected, <-granted)
+			l.Release(6)
+		}
+		require.Equal(t, Status{Limit: 10}, l.GetStatus())
+	})
+}
+
+func TestDepartedWaiterLetsTheNextOneIn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := New(Options{Capacity: 10})
+		require.True(t, l.TryAcquireSpare(5))
+		require.False(t, l.TryAcquireSpare(1))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		go func() { _ = l.Acquire(ctx, 6, 0) }()
+		synctest.Wait()
+		require.NoError(t, l.Acquire(t.Context(), 5, time.Minute))
+		require.ErrorIs(t, l.Acquire(t.Context(), 1, time.Second), ErrOverloaded)
+		require.Equal(t, Status{Used: 10, Limit: 10, RefusalCount: 1}, l.GetStatus())
+	})
+}
