@@ -25,3 +25,5 @@ which had only the AVX-512 loop:
 
 The benchmark machine turned out to be of family 25, so an AVX2 loop followed. Its gain on the mix there was 4%, which is
 within the noise ([wake-ups.md](wake-ups.md)). Other processors use the standard library.
+
+[low-level-optimizations](low-level-optimizations.md) has later figures between separate machines, and what was removed because of them.

@@ -54,3 +54,5 @@ hides most of what the two raw calls gained before it. Together the changes gain
 | a raw `preadv2` | not built: `RWF_NOWAIT` may start I/O and block, so it would need a `mincore` or `cachestat` call first |
 | io_uring for appends | not built. It would remove the remaining announcements: `sysmon` still has 9% of node CPU |
 | larger socket reads below TLS; one progress frame for both remote stores | not built; estimated at 1% of the mix each |
+
+[low-level-optimizations](low-level-optimizations.md) has later figures between separate machines, and what was removed because of them.

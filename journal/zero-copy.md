@@ -111,3 +111,5 @@ on four cores, where nginx has one worker per core.
 | `SCHED_BATCH`, to avoid preemption at wake-ups | 0.98 (0.93-1.03) | no gain |
 | `GOMAXPROCS=1` | 0.91 (0.87-0.94) | see [wake-ups.md](wake-ups.md) |
 | the lease's clock without a system call | not built; 1.6% of the profile | Go exposes no fast clock that counts suspension |
+
+[low-level-optimizations](low-level-optimizations.md) has later figures between separate machines, and what was removed because of them.
