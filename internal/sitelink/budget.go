@@ -195,5 +195,8 @@ func (e *queueEstimator) recordSample(sample time.Duration, now time.Time) (fact
 	if e.previousSample, e.hasSeenQueue = sample, e.hasSeenQueue || roundTrip > target; !e.hasSeenQueue {
 		return 2, false
 	}
+	if roundTrip < target-targetQueueDelay*7/8 && sample < target {
+		return 1.25, isNewEpoch // the link is partly idle, as after a burst of uploads
+	}
 	return min(max(math.Sqrt(float64(target)/float64(roundTrip)), 0.5), 2), isNewEpoch
 }
