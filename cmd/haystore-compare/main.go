@@ -67,7 +67,7 @@ func newCommand() *cobra.Command {
 
 		SilenceUsage: true, SilenceErrors: true,
 	}
-	command.AddCommand(newProductionCommand(&o), newDisksCommand())
+	command.AddCommand(newProductionCommand(&o), newDisksCommand(), newLoadCommand())
 	flags := command.PersistentFlags()
 	flags.StringVar(&o.haystorePath, "haystore", "", "haystore `binary` (default: built from the current module)")
 	flags.StringVar(&o.baselinePath, "baseline", "", "an older haystore `binary` to run as well")
