@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -123,6 +124,7 @@ func (s *Status) mergeStatus(other Status) {
 			*own = site
 		}
 	}
+	s.GatewayOutage = cmp.Or(s.GatewayOutage, other.GatewayOutage)
 	s.GatewayLinkDown = s.GatewayLinkDown || other.GatewayLinkDown
 	s.Summary = summarizeStatus(*s)
 }

@@ -17,8 +17,11 @@ import (
 const statusTimeout = 2 * time.Second
 
 func (s *server) serveStatus(r *http.Request) (any, error) {
-	isLinkDown := func() bool { return s.CheckLink != nil && rpc.GetCode(s.CheckLink()) == rpc.CodeLinkDown }
-	isLinkDown() // an idle gateway has no verdict until it has probed
+	checkLink := func() error { return nil }
+	if s.CheckLink != nil {
+		checkLink = s.CheckLink
+	}
+	_ = checkLink() // an idle gateway has no verdict until it has probed
 	status := Status{ReportedBy: s.NodeName}
 	var calls sync.WaitGroup
 	for index := range status.Sites {
@@ -29,7 +32,9 @@ func (s *server) serveStatus(r *http.Request) (any, error) {
 		})
 	}
 	calls.Wait()
-	status.GatewayLinkDown = isLinkDown()
+	if outage := checkLink(); outage != nil {
+		status.GatewayOutage, status.GatewayLinkDown = outage.Error(), rpc.GetCode(outage) == rpc.CodeLinkDown
+	}
 	status.Summary = summarizeStatus(status)
 	return status, nil
 }

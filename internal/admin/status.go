@@ -12,7 +12,9 @@ type Status struct {
 	Summary Summary `json:"summary"`
 	// ReportedBy is the node that answered.
 	ReportedBy string `json:"reported_by"`
-	// GatewayLinkDown is set if a reporting gateway gets no answer from the other site, and so refuses uploads.
+	// GatewayOutage says why a reporting gateway refuses uploads.
+	GatewayOutage string `json:"gateway_outage,omitempty"`
+	// GatewayLinkDown is set if the reason is that nothing in the other site answers it.
 	GatewayLinkDown bool    `json:"gateway_link_down"`
 	Sites           [2]Site `json:"sites"`
 }

@@ -19,7 +19,13 @@ func TestSummary(t *testing.T) {
 		"limited safe up healthy":           func(s *Status) { s.Sites[1].UploadProblem = "no space" },
 		"limited unknown up healthy":        func(s *Status) { s.Sites[1].Directory.Imported, s.Sites[1].UploadProblem = false, "not imported" },
 		"limited unknown unknown unhealthy": func(s *Status) { s.Sites[0].Link.Up, s.Sites[1] = false, Site{Error: "no leader"} },
-		"refused unknown down unhealthy":    func(s *Status) { s.GatewayLinkDown, s.Sites[1] = true, Site{Error: "no answer"} },
+		"refused unknown down unhealthy": func(s *Status) {
+			s.GatewayLinkDown, s.Sites[0].Link.Up, s.Sites[1] = true, false, Site{Error: "no answer"}
+		},
+		"refused safe up healthy":         func(s *Status) { s.GatewayLinkDown, s.GatewayOutage = true, "only this gateway is cut off" },
+		"refused unreadable up healthy":   func(s *Status) { s.GatewayOutage, s.Sites[1].Volumes.Unreadable = "no node answers", 1 },
+		"accepted incomplete up healthy":  func(s *Status) { s.Sites[0].Volumes = Volumes{Incomplete: 1, AtRisk: 1} },
+		"accepted unconfirmed up healthy": func(s *Status) { s.Sites[0].Volumes.Unconfirmed = 1 },
 	} {
 		site := Site{Directory: Directory{Imported: true}, Link: Link{Up: true}}
 		status := Status{Sites: [2]Site{site, site}}

@@ -72,9 +72,17 @@ func joinProblems(sites [2]Site, describe func(Site) string) string {
 
 func getSiteError(site Site) string { return site.Error }
 
+// isLinkCut tells a cut between the sites from one that affects only a reporting gateway.
+func (s Status) isLinkCut() bool {
+	return s.GatewayLinkDown && !s.Sites[0].Link.Up && !s.Sites[1].Link.Up
+}
+
 func evaluateUploads(status Status) Finding {
-	if status.GatewayLinkDown {
+	if status.isLinkCut() {
 		return Finding{"refused", SeverityCritical, "the sites cannot reach each other; deletes are refused too, and reads go on"}
+	}
+	if status.GatewayOutage != "" {
+		return Finding{"refused", SeverityCritical, "by the gateway that answered: " + status.GatewayOutage}
 	}
 	// A site without a leader is also the cause of the other site's problem.
 	problem := cmp.Or(joinProblems(status.Sites, getSiteError), joinProblems(status.Sites, func(site Site) string { return site.UploadProblem }))
@@ -131,7 +139,7 @@ func evaluateLink(status Status) Finding {
 	})
 	siteErrors := joinProblems(status.Sites, getSiteError)
 	switch {
-	case status.GatewayLinkDown || silence != "" && siteErrors == "":
+	case status.isLinkCut() || silence != "" && siteErrors == "":
 		return Finding{"down", SeverityCritical, cmp.Or(silence, "the gateway's probes get no answer")}
 	case siteErrors != "":
 		return Finding{"unknown", SeverityWarning, siteErrors}

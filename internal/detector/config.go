@@ -14,7 +14,7 @@ type Config struct {
 	DownAfter units.Duration `toml:"down_after"`
 	// RepairGrace is how long a node or disk is down before its copies are rebuilt elsewhere.
 	RepairGrace units.Duration `toml:"repair_grace"`
-	// SlowSync is the median sync latency below which no disk is slow, however fast the others are.
+	// SlowSync is the sync latency below which no disk is slow, however fast the others are.
 	SlowSync units.Duration `toml:"slow_sync"`
 	// MassFailurePercent is the share of failing nodes above which repair pauses. Fewer than three failing nodes
 	// never pause it, and neither do nodes whose repair is already due. 100 turns the pause off.

@@ -1,8 +1,9 @@
 // Package detector evaluates the health of one site's nodes and disks. It is a pure state machine of reports and
 // time: it performs no I/O and is not safe for concurrent use.
 //
-// Three kinds of evidence make a fault: missing heartbeats (this file), a disk's own measurements relative to the
-// site's other disks (disks.go), and accusations by several peers (peers.go). Faults drive the states (verdict.go):
+// Heartbeats, the leader's probes and disk errors decide what is lost, and so what is repaired. Slowness is always
+// relative to the rest of the site, for disks (disks.go) and for calls from peers (peers.go), and only steers traffic.
+// Faults drive the states (verdict.go):
 //
 //	Healthy --fault--> Suspect --lost for DownAfter--> Down --RepairGrace--> repair due
 //	   ^                ^   |                            |
@@ -28,20 +29,22 @@ const (
 
 	// silenceTimeout covers two lost heartbeats, or a pause of a second on each side.
 	silenceTimeout = rpc.HeartbeatInterval * 7 / 2
-	// overloadedSilenceTimeout replaces it during an overload, in which a heartbeat waits in the same run queue as
-	// the requests, several times over.
-	overloadedSilenceTimeout = 10 * time.Second
-	// leaderGrace is how long nodes have to reach a new or resumed leader.
-	leaderGrace = 10 * time.Second
+	// confirmationTime is how long peers must find a store slow. It exceeds the reports that one short pause causes.
+	confirmationTime = 1500 * time.Millisecond
+	// gracePeriod replaces a shorter limit whenever a delay has a harmless explanation: an overload, a pause, or a
+	// new leader. What has not answered within it is lost.
+	gracePeriod = 10 * time.Second
 	// maxEvaluationGap is the time between evaluations beyond which the leader itself was paused.
 	maxEvaluationGap = 1250 * time.Millisecond
+	// overloadWindow is how long an overload counts after its end, while lightly used disks and paths catch up.
+	overloadWindow = 5 * time.Second
 
+	// slowFactor makes an outlier: a disk with that multiple of the site's latency, or a store with that many slow
+	// calls for each normal one.
+	slowFactor = 3
+	// minWitnesses is how many machines must report a condition of another node or of the site. One may itself be faulty.
+	minWitnesses        = 2
 	minMassFailureCount = 3
-
-	// A site is busy, or overloaded, while a tenth of its nodes, and at least two, have reported it within overloadWindow.
-	// One node alone may have a faulty CPU.
-	minOverloadedCount = 2
-	overloadWindow     = 5 * time.Second
 )
 
 // Change is a new Health or RepairDue. Disk is zero for the verdict on the node itself.
@@ -63,8 +66,9 @@ type Detector struct {
 
 	evaluatedAt   time.Time
 	isMassFailure bool
-	rates         siteRates
-	baseline      time.Duration
+	// rates is indexed by the reporters' site.
+	rates    [2]reportRate
+	baseline time.Duration
 }
 
 type nodeState struct {
@@ -86,8 +90,11 @@ type nodeState struct {
 	unreachableSince time.Time
 	probeError       error
 
-	accusations []accusation
-	rates       siteRates
+	// isCutOff is what the latest heartbeat reported. connectedAt is when that last was false, or true of most nodes.
+	isCutOff    bool
+	connectedAt time.Time
+	// peers is indexed by the reporters' site.
+	peers [2]peerEvidence
 	// fault belongs to the evaluation in progress.
 	fault fault
 }
@@ -105,7 +112,7 @@ func New(config Config, site cluster.Site, now time.Time) *Detector {
 // RestoreNode adds a node with its committed health and a fresh grace period. A known node is left as it is.
 func (d *Detector) RestoreNode(name string, health cluster.Health, now time.Time) {
 	if d.nodesByName[name] == nil {
-		node := &nodeState{healthTracker: restoreTracker(health, now), name: name, heardAt: now, silentAt: now.Add(leaderGrace)}
+		node := &nodeState{healthTracker: restoreTracker(health, now), name: name, heardAt: now, connectedAt: now, silentAt: now.Add(gracePeriod)}
 		d.nodes, d.nodesByName[name] = append(d.nodes, node), node
 	}
 }
@@ -150,20 +157,20 @@ func (d *Detector) ObserveHeartbeat(heartbeat rpc.HeartbeatRequest, now time.Tim
 	d.RestoreNode(name, cluster.Healthy, now)
 	node := d.nodesByName[name]
 	if node.isSilent(now) || node.process != heartbeat.Node.Process {
-		// The absence explains the accusations, and has the smaller penalty.
-		node.accusations = nil
-		if node.episodeFault == faultAccused {
+		// The absence explains the peers' reports, and has the smaller penalty.
+		node.discardPeerEvidence()
+		if node.episodeFault == faultSeenByPeers {
 			node.episodeFault = faultLost
 		}
 	}
 	if node.isSilent(now) {
 		node.probeError = nil
 	}
-	node.problem = heartbeat.Problem
+	node.problem, node.isCutOff = heartbeat.Problem, heartbeat.IsCutOff
 	node.process, node.isHeard, node.heardAt, node.silentAt = heartbeat.Node.Process, true, now, now.Add(silenceTimeout)
 	// A busy node whose timers are late is overloaded, even if its queue is in internal calls that the gateway does not measure.
 	if heartbeat.IsOverloaded || heartbeat.IsBusy && heartbeat.WasPaused {
-		node.overloadedAt, node.silentAt = now, now.Add(overloadedSilenceTimeout)
+		node.overloadedAt, node.silentAt = now, now.Add(gracePeriod)
 	}
 	if heartbeat.WasPaused {
 		node.pausedAt = now
@@ -184,7 +191,7 @@ func (d *Detector) ObserveHeartbeat(heartbeat rpc.HeartbeatRequest, now time.Tim
 		}
 		disk.observeReport(report, d.baseline, d.config.SlowSync.Get(), now)
 	}
-	d.observeReports(reporterID{site: d.site, machine: cmp.Or(heartbeat.Node.Machine, name)}, heartbeat.Peers, now)
+	d.observeReports(d.site, cmp.Or(heartbeat.Node.Machine, name), heartbeat.Peers, now)
 }
 
 // ObserveProbe records the outcome of a call from the leader to a node's address.
@@ -200,7 +207,7 @@ func (d *Detector) ObserveProbe(name string, err error, now time.Time) {
 // ObservePeerReports records the reports of one node of the other site. Those on its own site are ignored.
 func (d *Detector) ObservePeerReports(site cluster.Site, reporter string, reports []rpc.PeerReport, now time.Time) {
 	if site == d.site.GetPeer() {
-		d.observeReports(reporterID{site: site, machine: reporter}, reports, now)
+		d.observeReports(site, reporter, reports, now)
 	}
 }
 
@@ -216,7 +223,9 @@ func (d *Detector) Evaluate(now time.Time) []Change {
 		d.extendSilenceTimeouts(now.Add(-elapsed))
 	}
 	d.measureBaseline(now, elapsed)
-	d.findFaults(now, elapsed)
+	d.trackIsolation(now)
+	d.findFaults(now)
+	d.decayRates(elapsed)
 
 	shared := &evaluation{Config: d.config, now: now, elapsed: elapsed, isMassFailure: d.isMassFailure}
 	shared.isBusy = d.isSiteWide(now, func(node *nodeState) time.Time { return node.busyAt })
@@ -248,14 +257,14 @@ func (d *Detector) isSiteWide(now time.Time, getReportTime func(*nodeState) time
 			nodeCount++
 		}
 	}
-	return nodeCount >= max(minOverloadedCount, len(d.nodes)/10)
+	return nodeCount >= max(minWitnesses, len(d.nodes)/10)
 }
 
 // extendSilenceTimeouts covers the nodes that an overload reached before they could report it. A node that was
 // silent at the previous evaluation stays so.
 func (d *Detector) extendSilenceTimeouts(previousEvaluation time.Time) {
 	for _, node := range d.nodes {
-		if extended := node.heardAt.Add(overloadedSilenceTimeout); !node.isSilent(previousEvaluation) && extended.After(node.silentAt) {
+		if extended := node.heardAt.Add(gracePeriod); !node.isSilent(previousEvaluation) && extended.After(node.silentAt) {
 			node.silentAt = extended
 		}
 	}
@@ -264,12 +273,30 @@ func (d *Detector) extendSilenceTimeouts(previousEvaluation time.Time) {
 // grantGrace discards the evidence that a pause of the leader has made stale.
 func (d *Detector) grantGrace(now time.Time) {
 	for _, node := range d.nodes {
-		node.isHeard, node.silentAt, node.accusations = false, now.Add(leaderGrace), nil
+		node.isHeard, node.silentAt, node.probeError = false, now.Add(gracePeriod), nil
+	}
+}
+
+// trackIsolation attributes it to the link, or to the other site, if most nodes cannot reach that.
+func (d *Detector) trackIsolation(now time.Time) {
+	cutOffCount, nodeCount := 0, 0
+	for _, node := range d.nodes {
+		if node.isSilent(now) {
+			continue
+		}
+		if nodeCount++; node.isCutOff {
+			cutOffCount++
+		}
+	}
+	for _, node := range d.nodes {
+		if !node.isCutOff || 2*cutOffCount > nodeCount {
+			node.connectedAt = now
+		}
 	}
 }
 
 // findFaults sets each node's fault, and isMassFailure.
-func (d *Detector) findFaults(now time.Time, elapsed time.Duration) {
+func (d *Detector) findFaults(now time.Time) {
 	failingCount, nodeCount := 0, 0
 	for _, node := range d.nodes {
 		node.fault = node.findFault(d.rates, now)
@@ -277,47 +304,50 @@ func (d *Detector) findFaults(now time.Time, elapsed time.Duration) {
 			continue
 		}
 		nodeCount++
-		if node.fault.kind != faultNone {
+		if node.fault.kind != faultNone && node.fault.kind != faultReported {
 			failingCount++
 		}
 	}
 	d.isMassFailure = failingCount >= minMassFailureCount && 100*failingCount > d.config.MassFailurePercent*nodeCount
-
-	factor := getDecayFactor(elapsed, rpc.HeartbeatInterval)
-	d.rates.applyDecay(factor)
-	for _, node := range d.nodes {
-		node.rates.applyDecay(factor)
-	}
 }
 
-func (n *nodeState) findFault(rates siteRates, now time.Time) fault {
+func (n *nodeState) findFault(rates [2]reportRate, now time.Time) fault {
 	if n.isSilent(now) {
-		return fault{faultLost, fmt.Sprintf("no heartbeat for %s", now.Sub(n.heardAt).Round(100*time.Millisecond))}
+		evidence := fmt.Sprintf("no heartbeat for %s", now.Sub(n.heardAt).Round(100*time.Millisecond))
+		if n.problem != "" {
+			evidence += "; the last one reported: " + n.problem
+		}
+		return fault{faultLost, evidence}
 	}
-	if n.probeError != nil && now.Sub(n.unreachableSince) >= overloadedSilenceTimeout {
+	if n.probeError != nil && now.Sub(n.unreachableSince) >= gracePeriod {
 		return fault{faultLost, fmt.Sprintf("sends heartbeats, but does not answer at its address: %v", n.probeError)}
 	}
 	if n.problem != "" {
-		return fault{faultSlow, n.problem}
+		return fault{faultReported, n.problem}
+	}
+	if now.Sub(n.connectedAt) >= gracePeriod {
+		return fault{faultReported, "cannot reach the other site, although most nodes can"}
 	}
 	mountedCount, faultyCount := 0, 0
-	var evidence string
+	var diskFault fault
 	for _, disk := range n.disks {
 		if disk.isMounted {
 			mountedCount++
 			if disk.fault.kind != faultNone {
-				faultyCount, evidence = faultyCount+1, disk.fault.evidence
+				faultyCount, diskFault = faultyCount+1, disk.fault
 			}
 		}
 	}
 	switch faultyCount {
 	case 0:
-		return n.evaluateAccusations(rates, now)
+		return n.evaluatePeerEvidence(rates, now)
 	case mountedCount:
-		// The disks' own verdicts decide on repair.
-		return fault{faultSlow, "every disk is faulty: " + evidence}
+		if diskFault.kind == faultLost {
+			diskFault.kind = faultSlow // the disks' own verdicts decide on repair
+		}
+		return fault{diskFault.kind, "every disk is faulty: " + diskFault.evidence}
 	default:
-		n.accusations = nil // a faulty disk explains them, and the other disks stay in use
+		n.discardPeerEvidence() // a faulty disk explains it, and the other disks stay in use
 		return fault{}
 	}
 }

@@ -75,18 +75,22 @@ func TestSingleSlowDiskIsSuspectAndItsNodeIsNot(t *testing.T) {
 	t.Logf("slowest detection: %s", slowest)
 }
 
+func runNoisyHalfHour(seed uint64) []Change {
+	s := newSimulatedSite(seed, 16, 2)
+	s.maxJitter, s.lossRate, s.pausesPerSecond = 200*time.Millisecond, 0.01, 1.0/60
+	for range 30 {
+		s.callsPerSecond = []float64{1, 3, 10, 20}[s.random.IntN(4)]
+		s.runFor(30 * time.Second)
+		s.overload, s.slowCallRate = s.drawDuration(time.Second), 0.5*s.random.Float64()
+		s.runFor(30 * time.Second)
+		s.overload, s.slowCallRate = 0, 0.02
+	}
+	return s.changes
+}
+
 func TestNoEvictionInThirtyNoisyMinutes(t *testing.T) {
 	for seed := range uint64(30) {
-		s := newSimulatedSite(seed, 16, 2)
-		s.maxJitter, s.lossRate, s.pausesPerSecond = 200*time.Millisecond, 0.01, 1.0/60
-		for range 30 {
-			s.callsPerSecond = []float64{1, 3, 10, 20}[s.random.IntN(4)]
-			s.runFor(30 * time.Second)
-			s.overload, s.slowCallRate = s.drawDuration(time.Second), 0.5*s.random.Float64()
-			s.runFor(30 * time.Second)
-			s.overload, s.slowCallRate = 0, 0.02
-		}
-		require.Empty(t, s.changes, "seed %d", seed)
+		require.Empty(t, runNoisyHalfHour(seed), "seed %d", seed)
 	}
 }
 
@@ -206,7 +210,7 @@ func TestOverloadExcusesLateHeartbeats(t *testing.T) {
 		s.nodes[0].heartbeatAt += time.Minute
 		s.runFor(2 * silenceTimeout)
 		require.Empty(t, s.changes, name)
-		require.LessOrEqual(t, s.runUntilHealth(0, cluster.Suspect), overloadedSilenceTimeout-silenceTimeout, name)
+		require.LessOrEqual(t, s.runUntilHealth(0, cluster.Suspect), gracePeriod-silenceTimeout, name)
 	}
 }
 
@@ -223,7 +227,7 @@ func TestLateTimersOfABusyNodeExcuseItsLateHeartbeat(t *testing.T) {
 
 func TestOverloadReadmitsNoSilentNode(t *testing.T) {
 	s := newSimulatedSite(1, 8, 1)
-	s.nodes[0].isDead = true
+	s.nodes[0].isDead, s.callsPerSecond = true, 0
 	s.runUntilHealth(0, cluster.Suspect)
 	s.nodes[1].isOverloaded, s.nodes[2].isOverloaded = true, true
 	s.runFor(3 * time.Second)
@@ -303,7 +307,7 @@ func TestResumedLeaderGrantsGrace(t *testing.T) {
 	s.leaderPausedUntil = s.elapsed + time.Minute
 	s.runFor(time.Minute - time.Second)
 	s.inFlight, s.nodes[0].isDead = nil, true
-	require.InDelta(t, (time.Second + leaderGrace).Seconds(), s.runUntilHealth(0, cluster.Suspect).Seconds(), 0.5)
+	require.InDelta(t, (time.Second + gracePeriod).Seconds(), s.runUntilHealth(0, cluster.Suspect).Seconds(), 0.5)
 	require.Len(t, s.changes, 1)
 }
 
@@ -321,9 +325,9 @@ func TestNewLeaderStartsFromCommittedHealth(t *testing.T) {
 			require.Equal(t, health, s.getVerdict(index).Health, "node %d", index)
 		}
 	}
-	s.runFor(leaderGrace - time.Second)
+	s.runFor(gracePeriod - time.Second)
 	requireHealth(cluster.Healthy, cluster.Down, cluster.Healthy, cluster.Probation)
-	s.runFor(leaderGrace)
+	s.runFor(gracePeriod)
 	requireHealth(cluster.Suspect, cluster.Down, cluster.Healthy, cluster.Healthy)
 	require.False(t, s.getVerdict(1).RepairDue)
 }

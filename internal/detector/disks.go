@@ -9,16 +9,6 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 )
 
-const (
-	// slowFactor is the multiple of the baseline latency at which a disk is slow.
-	slowFactor = 3
-	// baselineDecayTime lets the medians of lightly used disks catch up once an overload has ended.
-	baselineDecayTime = 5 * time.Second
-	// stalledAfter and hungAfter bound the age of a pending operation. A stalled disk is slow, a hung one lost.
-	stalledAfter = 2 * time.Second
-	hungAfter    = 30 * time.Second
-)
-
 type diskState struct {
 	healthTracker
 	id   cluster.DiskID
@@ -46,7 +36,7 @@ func (d *Detector) measureBaseline(now time.Time, elapsed time.Duration) {
 			latencies = append(latencies, worst)
 		}
 	}
-	decayed := time.Duration(float64(d.baseline) * getDecayFactor(elapsed, baselineDecayTime))
+	decayed := time.Duration(float64(d.baseline) * getDecayFactor(elapsed, overloadWindow))
 	d.baseline = max(decayed, getWorstWithoutOutliers(latencies))
 }
 
@@ -63,34 +53,29 @@ func getWorstWithoutOutliers(values []time.Duration) time.Duration {
 // observeReport stores report and derives the disk's fault from it.
 func (s *diskState) observeReport(report rpc.DiskReport, baseline, slowSync time.Duration, now time.Time) {
 	s.isMounted, s.report = true, report
-	switch limit := max(slowSync, slowFactor*baseline); {
-	case report.SyncLatency < limit:
+	if report.SyncLatency < max(slowSync, slowFactor*baseline) {
 		s.slowSince = time.Time{}
-	case s.slowSince.IsZero() && report.FastestSync >= limit:
-		// The median alone may rest on two syncs of a nearly idle disk, which two pauses have lengthened.
+	} else if s.slowSince.IsZero() {
 		s.slowSince = now
+	}
+	newStallFault := func(kind faultKind) fault {
+		return fault{kind, fmt.Sprintf("disk %s has had an operation pending for %s", report.Path, roundDuration(report.OldestPending))}
 	}
 	switch {
 	case report.Failed:
 		s.fault = fault{faultLost, fmt.Sprintf("disk %s fails with I/O errors", report.Path)}
-	case report.OldestPending >= max(stalledAfter, slowFactor*baseline):
-		s.fault = fault{faultSlow, fmt.Sprintf("disk %s has had an operation pending for %s", report.Path, roundDuration(report.OldestPending))}
-		if report.OldestPending >= hungAfter {
-			s.fault.kind = faultLost
-		}
+	case report.OldestPending >= gracePeriod: // however many other disks hang too
+		s.fault = newStallFault(faultLost)
 	case report.Problem != "":
-		s.fault = fault{faultSlow, report.Problem}
-	case s.isPersistentlySlow(now):
+		s.fault = fault{faultReported, report.Problem}
+	case report.OldestPending >= max(rpc.StallTimeout, slowFactor*baseline):
+		s.fault = newStallFault(faultSlow)
+	case !s.slowSince.IsZero() && now.Sub(s.slowSince) >= rpc.HeartbeatInterval/2: // in two heartbeats
 		s.fault = fault{faultSlow, fmt.Sprintf("disk %s syncs in %s, most disks of the site within %s",
 			report.Path, roundDuration(report.SyncLatency), roundDuration(baseline))}
 	default:
 		s.fault = fault{}
 	}
-}
-
-// isPersistentlySlow reports whether the series of slow reports spans at least two heartbeats.
-func (s *diskState) isPersistentlySlow(now time.Time) bool {
-	return !s.slowSince.IsZero() && now.Sub(s.slowSince) >= rpc.HeartbeatInterval*4/5
 }
 
 func (s *diskState) getFault() fault {

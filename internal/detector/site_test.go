@@ -13,9 +13,8 @@ import (
 const (
 	simulationStep = 50 * time.Millisecond
 	// The stores' rules for SyncLatency, and for probing a disk that looks slow.
-	syncSampleCount   = 5
-	syncWindow        = 3 * time.Second
-	slowProbeLatency  = 50 * time.Millisecond
+	syncSampleCount   = 3
+	slowProbeLatency  = 100 * time.Millisecond
 	slowProbeInterval = time.Second
 	// hedgeDelay is the latency beyond which a caller counts a call as slow.
 	hedgeDelay = 100 * time.Millisecond
@@ -43,6 +42,8 @@ type simulatedSite struct {
 	// slowCallRate is the share of calls to healthy stores that are slow. linkSlowRate is that across the link.
 	slowCallRate, linkSlowRate float64
 	leaderPausedUntil          time.Duration
+	// avoidanceTime is how long a caller makes no call to a partner after a slow one.
+	avoidanceTime time.Duration
 }
 
 type simulatedNode struct {
@@ -55,12 +56,17 @@ type simulatedNode struct {
 	pausedUntil          time.Duration
 	isDead               bool
 	isBusy, isOverloaded bool
+	isCutOff             bool
+	problem              string
 	// wasPaused lasts until the next heartbeat.
 	wasPaused bool
 	// networkDelay slows the calls to this node, which its disks do not show.
 	networkDelay time.Duration
 	// slowPaths has the nodes to which this one's calls are slow.
-	slowPaths map[int]bool
+	slowPaths    map[int]bool
+	avoidedUntil map[int]time.Duration
+	// nextPause begins at the next step.
+	nextPause time.Duration
 }
 
 type simulatedDisk struct {
@@ -89,6 +95,7 @@ func newSimulatedSite(seed uint64, nodeCount, diskCount int) *simulatedSite {
 		node := &simulatedNode{
 			Node:        cluster.Node{Name: name, Machine: name, Process: 1, Endpoint: cluster.Endpoint{Site: site}},
 			heartbeatAt: s.drawDuration(rpc.HeartbeatInterval), calls: map[int]*rpc.PeerReport{}, slowPaths: map[int]bool{},
+			avoidedUntil: map[int]time.Duration{},
 		}
 		// A writer's volumes: its own store and two local partners, or two stores across the link.
 		for offset := range 3 - int(site) {
@@ -137,16 +144,18 @@ func (s *simulatedSite) advanceNode(node *simulatedNode) {
 	if node.isDead || s.elapsed < node.pausedUntil {
 		return
 	}
-	var pause time.Duration
+	pause := node.nextPause
 	if s.drawEvent(s.pausesPerSecond) {
 		pause = s.drawDuration(time.Second)
+	}
+	if node.nextPause = 0; pause > 0 {
 		node.pausedUntil, node.wasPaused = s.elapsed+pause, node.wasPaused || pause > 300*time.Millisecond
 	}
 	for _, disk := range node.disks {
 		s.advanceDisk(disk, pause)
 	}
 	for _, partner := range node.partners {
-		if s.drawEvent(s.callsPerSecond) {
+		if s.drawEvent(s.callsPerSecond) && s.elapsed >= node.avoidedUntil[partner] {
 			s.recordCall(node, partner)
 		}
 	}
@@ -158,7 +167,7 @@ func (s *simulatedSite) advanceNode(node *simulatedNode) {
 
 // advanceDisk runs one sync at a time. A pause of the process lengthens the sync that it interrupts.
 func (s *simulatedSite) advanceDisk(disk *simulatedDisk, pause time.Duration) {
-	isProbeDue := s.elapsed >= disk.busyUntil+slowProbeInterval && disk.getReport(s.elapsed).SyncLatency > slowProbeLatency
+	isProbeDue := s.elapsed >= disk.busyUntil+slowProbeInterval && len(disk.syncs) > 0 && disk.syncs[len(disk.syncs)-1].latency > slowProbeLatency
 	if s.elapsed < disk.busyUntil || pause == 0 && !isProbeDue && !s.drawEvent(2*s.callsPerSecond) {
 		return
 	}
@@ -175,16 +184,7 @@ func (d *simulatedDisk) getReport(now time.Duration) rpc.DiskReport {
 		finished = finished[:len(finished)-1]
 	}
 	if count := len(finished); count >= 3 {
-		report.FastestSync = min(finished[count-1].latency, finished[count-2].latency, finished[count-3].latency)
-	}
-	var latencies []time.Duration
-	for _, sample := range finished[max(len(finished)-syncSampleCount, 0):] {
-		if finished[len(finished)-1].finishedAt-sample.finishedAt <= syncWindow {
-			latencies = append(latencies, sample.latency)
-		}
-	}
-	if slices.Sort(latencies); len(latencies) > 0 {
-		report.SyncLatency = latencies[(len(latencies)-1)/2]
+		report.SyncLatency = min(finished[count-1].latency, finished[count-2].latency, finished[count-3].latency)
 	}
 	return report
 }
@@ -204,12 +204,13 @@ func (s *simulatedSite) recordCall(caller *simulatedNode, partner int) {
 	latency := target.networkDelay + max(target.pausedUntil-s.elapsed, 0) + target.disks[0].delay
 	if target.isDead || caller.slowPaths[partner] || latency > hedgeDelay || s.random.Float64() < slowRate {
 		caller.calls[partner].SlowCount++
+		caller.avoidedUntil[partner] = s.elapsed + s.avoidanceTime
 	}
 }
 
 func (s *simulatedSite) sendHeartbeat(node *simulatedNode) {
 	heartbeat := rpc.HeartbeatRequest{Node: node.Node, IsBusy: node.isBusy, IsOverloaded: node.isOverloaded, WasPaused: node.wasPaused}
-	node.wasPaused = false
+	heartbeat.IsCutOff, heartbeat.Problem, node.wasPaused = node.isCutOff, node.problem, false
 	for _, disk := range node.disks {
 		heartbeat.Disks = append(heartbeat.Disks, disk.getReport(s.elapsed))
 	}

@@ -24,10 +24,12 @@ type faultKind uint8
 
 const (
 	faultNone faultKind = iota
-	// faultAccused is slowness that only peers see. It vanishes with the load, so probation cannot test it.
-	faultAccused
+	// faultSeenByPeers is slowness that only peers see. It vanishes with the load, so probation cannot test it.
+	faultSeenByPeers
 	// faultSlow is slowness that the store measures itself, with or without load.
 	faultSlow
+	// faultReported is a definite problem, which no overload explains.
+	faultReported
 	// faultLost makes the data unreachable. It is the only kind that leads to repair.
 	faultLost
 )
@@ -44,8 +46,8 @@ var probationTimes = [...]time.Duration{
 }
 
 const (
-	// accusedPenalty replaces the penalty of 1 for an episode that had only faultAccused.
-	accusedPenalty = 3
+	// peerFaultPenalty replaces the penalty of 1 for an episode that had only faultSeenByPeers.
+	peerFaultPenalty = 3
 	// penaltyDecayTime of good health takes 1 off the penalty.
 	penaltyDecayTime = 5 * time.Minute
 )
@@ -98,7 +100,7 @@ func (t *healthTracker) advanceHealth(current fault, e *evaluation) bool {
 }
 
 func (t *healthTracker) advanceEviction(current fault, e *evaluation) {
-	if (e.isMassFailure || e.isBusy) && t.Health == cluster.Healthy && current.kind != faultLost {
+	if (e.isMassFailure || e.isBusy) && t.Health == cluster.Healthy && current.kind < faultReported {
 		return // the site is overloaded, and fewer stores would make it worse
 	}
 	if t.Health == cluster.Healthy || t.episodeFault != faultNone {
@@ -109,9 +111,6 @@ func (t *healthTracker) advanceEviction(current fault, e *evaluation) {
 	}
 	health := cluster.Suspect
 	if current.kind == faultLost && (t.Health == cluster.Suspect || t.Health == cluster.Down) {
-		if t.Health == cluster.Down {
-			t.lostFor = max(t.lostFor, e.DownAfter.Get())
-		}
 		if !e.isMassFailure {
 			t.lostFor += e.elapsed
 			t.RepairDue = t.lostFor >= e.DownAfter.Get()+e.RepairGrace.Get()
@@ -126,8 +125,8 @@ func (t *healthTracker) advanceEviction(current fault, e *evaluation) {
 func (t *healthTracker) advanceReadmission(now time.Time) {
 	switch t.Health {
 	case cluster.Suspect, cluster.Down:
-		if t.episodeFault == faultAccused {
-			t.penalty += accusedPenalty
+		if t.episodeFault == faultSeenByPeers {
+			t.penalty += peerFaultPenalty
 		} else if t.episodeFault != faultNone {
 			t.penalty++
 		}

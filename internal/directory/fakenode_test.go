@@ -37,7 +37,8 @@ type fakeNode struct {
 	// isPaused stops the heartbeats, and isUnreachable fails the leader's probes and audits.
 	isPaused, isUnreachable bool
 	// label, if set, replaces disk as the ID that the node reports.
-	label cluster.DiskID
+	label       cluster.DiskID
+	diskProblem string
 	// unreported holds closed and damaged copies.
 	unreported []rpc.CopyReport
 	hotVolumes []rpc.VolumeReadRate
@@ -133,7 +134,7 @@ func (n *fakeNode) startProcess() {
 
 func (n *fakeNode) newHeartbeat() (request rpc.HeartbeatRequest) {
 	n.editLocked(func() {
-		report := rpc.DiskReport{Disk: n.getLabel(), CapacityBytes: fakeCapacityBytes, FreeBytes: fakeCapacityBytes, IsIdle: true}
+		report := rpc.DiskReport{Disk: n.getLabel(), Problem: n.diskProblem, CapacityBytes: fakeCapacityBytes, FreeBytes: fakeCapacityBytes, IsIdle: true}
 		for _, file := range n.disks[n.disk] {
 			report.FreeBytes -= file.SizeBytes
 		}

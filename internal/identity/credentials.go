@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 )
 
 // Credentials are a process's certificate and the authorities that it trusts. They can be replaced while the
@@ -41,6 +42,9 @@ func (c *Credentials) Replace(authorities []byte, pair KeyPair) error {
 
 // NewTLSConfig returns a configuration, for a client or a server, that requires a certificate of the peer.
 func (c *Credentials) NewTLSConfig() *tls.Config { return c.current.Load().Clone() }
+
+// GetExpiry returns when the certificate in use expires.
+func (c *Credentials) GetExpiry() time.Time { return c.current.Load().Certificates[0].Leaf.NotAfter }
 
 func buildTLSConfig(authorities []byte, pair KeyPair) (*tls.Config, Identity, error) {
 	pool := x509.NewCertPool()

@@ -33,6 +33,7 @@ type node struct {
 	heartbeater heartbeater
 	pauses      pauseMonitor
 	linkBudget  *sitelink.Budget
+	siteProbe   siteProbe
 	// store and gateway are nil if their role is off.
 	store   *store.Store
 	jobs    *jobs.Runner
@@ -61,6 +62,8 @@ func runNode(ctx context.Context, config Config, logger *slog.Logger) error {
 		Name: config.Name, Process: cluster.NewRandomID[cluster.ProcessID](), Endpoint: p.endpoint, Machine: config.Machine, Rack: config.Rack,
 	}}
 	n.linkBudget = sitelink.NewBudget(sitelink.RPCNetwork{Client: p.client}.PingNode)
+	n.siteProbe.directory = p.peerDirectory
+	n.heartbeater.reporters = append(n.heartbeater.reporters, n.siteProbe.fillHeartbeat, n.reportCertificates)
 	rpc.Handle(p.server, rpc.Ping, func(context.Context, rpc.Empty) (rpc.Empty, error) { return rpc.Empty{}, nil })
 	if config.EnableGateway {
 		if n.heartbeater.node.URL, err = n.getPublicURL(); err != nil {
@@ -172,5 +175,5 @@ func (n *node) listStages(operatorHandler http.Handler) []stage {
 	if n.store != nil {
 		runStore = stage{adaptLoop(n.store.Run), adaptLoop(n.jobs.Run), adaptLoop(n.pauses.runChecks)}
 	}
-	return []stage{serveHTTP, runGateway, append(n.listCommonTasks(), n.heartbeater.run, adaptLoop(n.runGCTuner)), runStore}
+	return []stage{serveHTTP, runGateway, append(n.listCommonTasks(), n.heartbeater.run, adaptLoop(n.siteProbe.runProbes), adaptLoop(n.runGCTuner)), runStore}
 }

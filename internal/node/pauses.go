@@ -9,11 +9,8 @@ import (
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
-const (
-	pauseCheckInterval = 200 * time.Millisecond
-	// minPause is the lateness of a check that counts as a pause.
-	minPause = 100 * time.Millisecond
-)
+// pauseCheckInterval spaces the checks. One that is late by half of it follows a pause.
+const pauseCheckInterval = 200 * time.Millisecond
 
 // pauseMonitor notices that the process has not run for a while. Peers cannot tell that from lasting slowness, because
 // they avoid the store after its first late answer.
@@ -32,7 +29,7 @@ func (m *pauseMonitor) runChecks(ctx context.Context) {
 }
 
 func (m *pauseMonitor) checkClockLocked(now time.Time) {
-	m.wasPaused = m.wasPaused || !m.checkedAt.IsZero() && now.Sub(m.checkedAt) > pauseCheckInterval+minPause
+	m.wasPaused = m.wasPaused || !m.checkedAt.IsZero() && now.Sub(m.checkedAt) > pauseCheckInterval*3/2
 	m.checkedAt = now
 }
 

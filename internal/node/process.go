@@ -65,7 +65,7 @@ func openProcess(config ProcessConfig, role identity.Role, logger *slog.Logger) 
 	p.registry.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "haystore_certificate_expiry_timestamp_seconds", Help: "When the internal certificate in use expires."},
 		func() float64 {
-			return float64(secrets.credentials.NewTLSConfig().Certificates[0].Leaf.NotAfter.Unix())
+			return float64(secrets.credentials.GetExpiry().Unix())
 		},
 	))
 	p.registerBuildInfo()

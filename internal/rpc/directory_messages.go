@@ -57,6 +57,10 @@ type HeartbeatRequest struct {
 	Problem string `cbor:"Problem,omitempty"`
 	// RefusedDisks lists the configured disks that the store does not use.
 	RefusedDisks []RefusedDisk `cbor:"RefusedDisks,omitempty"`
+	// IsCutOff is set while the node's probes of the other site fail.
+	IsCutOff bool `cbor:"IsCutOff,omitempty"`
+	// Warnings lack their Node.
+	Warnings []Warning `cbor:"Warnings,omitempty"`
 }
 
 // MaxHotVolumes bounds HeartbeatRequest.HotVolumes.
@@ -78,10 +82,8 @@ type DiskReport struct {
 	FreeBytes int64 `cbor:"FreeBytes"`
 	// Failed is set once the disk takes no more writes because of I/O errors.
 	Failed bool `cbor:"Failed"`
-	// SyncLatency is the median of recent write-and-sync times. An idle disk is probed.
+	// SyncLatency is the least of the last three write-and-sync times. An idle disk is probed.
 	SyncLatency time.Duration `cbor:"SyncLatency"`
-	// FastestSync is the least of the last three, however old they are.
-	FastestSync time.Duration `cbor:"FastestSync"`
 	// OldestPending is the age of the oldest unfinished foreground operation.
 	OldestPending time.Duration `cbor:"OldestPending"`
 	// IsIdle is set while the disk has no foreground work.
@@ -231,6 +233,8 @@ type NodeRecord struct {
 	Node    cluster.Node   `cbor:"Node"`
 	Health  cluster.Health `cbor:"Health"`
 	Removed bool           `cbor:"Removed"`
+	// ImpairedDisks lists those of the node's disks that are suspect or down.
+	ImpairedDisks []cluster.DiskID `cbor:"ImpairedDisks,omitempty" since:"2"`
 }
 
 // LookupNeedleResponse is read from the member's applied state, so it needs no quorum: a tombstone is final,

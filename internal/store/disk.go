@@ -188,7 +188,7 @@ func (d *Disk) measureSync(write func() error) error {
 	latency := now.Sub(startedAt)
 	d.health.recordSync(latency, now)
 	d.store.metrics.syncSeconds.Observe(latency.Seconds())
-	if latency > suspectSyncLatency {
+	if latency > suspectLatency {
 		d.monitorWakeup.Notify() // if the disk now goes idle, a probe must soon confirm or replace this sample
 	}
 	return nil
@@ -205,9 +205,7 @@ func (d *Disk) trackPending(operation func() error) error {
 func (d *Disk) RecordError(err error) {
 	if isDiskFault(err) {
 		d.store.metrics.diskErrors.Inc()
-		if d.health.requestProbe() {
-			d.monitorWakeup.Notify()
-		}
+		d.requestProbe()
 	}
 }
 
@@ -215,6 +213,7 @@ func (d *Disk) recordWriteError(err error) {
 	d.RecordError(err)
 	if isOutOfSpace(err) {
 		d.space.availableBytes.Store(0) // until the next refresh
+		d.space.refusesWrites.Store(true)
 	} else if isDiskFault(err) && d.health.recordWriteError(clock.Now()) {
 		d.logger.Error("disk has failed and takes no more writes", "error", err)
 	}
@@ -252,7 +251,7 @@ func (d *Disk) getReport() rpc.DiskReport {
 		Disk: d.ID, Path: d.Path, IsFlash: d.isFlash, ClaimedID: d.claimedID,
 		CapacityBytes: d.space.capacityBytes.Load(), FreeBytes: max(d.space.getFreeBytes(), 0),
 		ReserveBytes: min(d.space.availableBytes.Load(), d.space.reserveBytes.Load()),
-		Failed:       d.health.isFailed(now), SyncLatency: d.health.getSyncLatency(), FastestSync: d.health.getFastestSync(),
+		Failed:       d.health.isFailed(now), SyncLatency: d.health.getSyncLatency(), Problem: d.space.describeProblem(),
 		OldestPending: d.health.getOldestPending(now), IsIdle: d.Scheduler.IsIdle(),
 	}
 }

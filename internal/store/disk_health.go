@@ -7,27 +7,20 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/clock"
+	"github.com/mipic/haystore/internal/rpc"
 )
 
 const (
-	// A disk fails when failureErrorCount write errors fall within failureWindow. It recovers after
-	// recoveryPeriod without one, during which it is probed.
-	failureErrorCount = 3
-	failureWindow     = time.Minute
-	recoveryPeriod    = 10 * time.Minute
+	// sampleCount write errors within recoveryPeriod fail a disk. As many slow syncs in a row make it slow, which is
+	// too many for pauses of the process to lengthen them all.
+	sampleCount = 3
+	// recoveryPeriod without a write error restores a failed disk.
+	recoveryPeriod = 10 * time.Minute
 
-	// The reported sync latency covers the last syncSampleCount samples within syncWindow of the newest.
-	// More samples would delay the detection of a disk that has become slow, and so completes few syncs.
-	syncSampleCount = 5
-	syncWindow      = 3 * time.Second
-	// fastestSyncSampleCount syncs in a row are too many for pauses of the process to lengthen them all.
-	fastestSyncSampleCount = 3
-
-	// An idle disk is probed rarely. One that looks slow or has errors is probed often, because it gets no new
-	// volumes, so that only probes can show its recovery.
-	idleProbeInterval    = 20 * time.Second
-	suspectProbeInterval = time.Second
-	suspectSyncLatency   = 50 * time.Millisecond
+	// An idle disk is probed rarely. After an error, or an operation that takes suspectLatency, it is probed for each
+	// heartbeat: it gets no new volumes, so only probes can show its recovery.
+	idleProbeInterval = 20 * time.Second
+	suspectLatency    = 100 * time.Millisecond
 )
 
 // diskHealth derives a disk's condition from its operations. It performs no I/O, so a hung disk never blocks it.
@@ -38,16 +31,11 @@ type diskHealth struct {
 	pendingSince []clock.Instant
 	freeSlots    []int
 	// syncs and writeErrors are oldest first.
-	syncs       []syncSample
-	writeErrors []clock.Instant
-	failedUntil clock.Instant
-	// needsProbe is set from an error until the next successful sync.
+	syncs                 []time.Duration
+	writeErrors           []clock.Instant
+	syncedAt, failedUntil clock.Instant
+	// needsProbe is set from an error or a slow operation until the next fast sync.
 	needsProbe bool
-}
-
-type syncSample struct {
-	finishedAt clock.Instant
-	latency    time.Duration
 }
 
 // beginOperation returns the slot to pass to endOperation.
@@ -93,39 +81,21 @@ func (h *diskHealth) getOldestPending(now clock.Instant) time.Duration {
 func (h *diskHealth) recordSync(latency time.Duration, now clock.Instant) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.syncs = appendBounded(h.syncs, syncSample{now, latency}, syncSampleCount)
-	h.needsProbe = false
+	h.syncs, h.syncedAt = appendBounded(h.syncs, latency), now
+	h.needsProbe = latency > suspectLatency
 }
 
-// getFastestSync returns zero until there are enough samples.
-func (h *diskHealth) getFastestSync() time.Duration {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if len(h.syncs) < fastestSyncSampleCount {
-		return 0
-	}
-	latest := h.syncs[len(h.syncs)-fastestSyncSampleCount:]
-	return slices.MinFunc(latest, func(left, right syncSample) int { return cmp.Compare(left.latency, right.latency) }).latency
-}
-
-// getSyncLatency returns the lower median, so that one fast probe outweighs one slow one.
+// getSyncLatency returns the fastest of the last syncs, or zero before the first.
 func (h *diskHealth) getSyncLatency() time.Duration {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	latencies := make([]time.Duration, 0, syncSampleCount)
-	for _, sample := range h.syncs {
-		if h.syncs[len(h.syncs)-1].finishedAt.Sub(sample.finishedAt) <= syncWindow {
-			latencies = append(latencies, sample.latency)
-		}
-	}
-	if len(latencies) == 0 {
+	if len(h.syncs) == 0 {
 		return 0
 	}
-	slices.Sort(latencies)
-	return latencies[(len(latencies)-1)/2]
+	return slices.Min(h.syncs)
 }
 
-// requestProbe follows any I/O error. It reports whether it changed the time of the next probe.
+// requestProbe reports whether it changed the time of the next probe.
 func (h *diskHealth) requestProbe() (isChanged bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -137,9 +107,9 @@ func (h *diskHealth) requestProbe() (isChanged bool) {
 func (h *diskHealth) recordWriteError(now clock.Instant) (hasJustFailed bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.writeErrors = appendBounded(h.writeErrors, now, failureErrorCount)
+	h.writeErrors = appendBounded(h.writeErrors, now)
 	wasFailed := now < h.failedUntil
-	if wasFailed || len(h.writeErrors) == failureErrorCount && now.Sub(h.writeErrors[0]) <= failureWindow {
+	if wasFailed || len(h.writeErrors) == sampleCount && now.Sub(h.writeErrors[0]) <= recoveryPeriod {
 		h.failedUntil = now.Add(recoveryPeriod)
 		return !wasFailed
 	}
@@ -154,21 +124,17 @@ func (h *diskHealth) isFailed(now clock.Instant) bool {
 
 // getNextProbeTime returns when a probe is due, given the end of the previous one. Appends postpone it.
 func (h *diskHealth) getNextProbeTime(lastProbeAt clock.Instant) clock.Instant {
-	isSlow := h.getSyncLatency() > suspectSyncLatency
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if len(h.syncs) > 0 {
-		lastProbeAt = max(lastProbeAt, h.syncs[len(h.syncs)-1].finishedAt)
-	}
-	if (isSlow || h.needsProbe) && lastProbeAt >= h.failedUntil {
-		return lastProbeAt.Add(suspectProbeInterval)
+	if lastProbeAt = max(lastProbeAt, h.syncedAt); h.needsProbe && lastProbeAt >= h.failedUntil {
+		return lastProbeAt.Add(rpc.HeartbeatInterval)
 	}
 	return lastProbeAt.Add(idleProbeInterval)
 }
 
-// appendBounded appends value, and drops the first element if values would exceed limit.
-func appendBounded[T any](values []T, value T, limit int) []T {
-	if len(values) == limit {
+// appendBounded appends value, and drops the first element if values would exceed sampleCount.
+func appendBounded[T any](values []T, value T) []T {
+	if len(values) == sampleCount {
 		values = slices.Delete(values, 0, 1)
 	}
 	return append(values, value)

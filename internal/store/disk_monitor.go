@@ -18,6 +18,9 @@ const spaceRefreshInterval = 5 * time.Second
 func (d *Disk) monitorDisk(ctx context.Context) {
 	var lastProbeAt clock.Instant
 	for ctx.Err() == nil {
+		if d.space.refusesWrites.Load() && d.trackPending(d.recreateProbe) == nil {
+			d.space.refusesWrites.Store(false)
+		}
 		d.refreshSpace()
 		if lastProbeAt == 0 || clock.Now() >= d.health.getNextProbeTime(lastProbeAt) {
 			_ = d.measureSync(d.writeProbe) // it records the error
@@ -25,6 +28,20 @@ func (d *Disk) monitorDisk(ctx context.Context) {
 		}
 		d.monitorWakeup.Wait(ctx, min(spaceRefreshInterval, d.health.getNextProbeTime(lastProbeAt).Sub(clock.Now())))
 	}
+}
+
+func (d *Disk) requestProbe() {
+	if d.health.requestProbe() {
+		d.monitorWakeup.Notify()
+	}
+}
+
+// recreateProbe shows that the file system allocates inodes and blocks, which overwriting the probe does not.
+func (d *Disk) recreateProbe() error {
+	if err := d.checkIdentityExists(); err != nil {
+		return err
+	}
+	return vfs.WriteFileAtomically(d.FS, filepath.Join(d.Path, probeFileName), make([]byte, vfs.DirectAlignment))
 }
 
 // checkIdentityExists fails if the disk has been unmounted or wiped under the running process. A file that is created

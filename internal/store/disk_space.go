@@ -1,28 +1,80 @@
 package store
 
 import (
+	"strings"
 	"sync/atomic"
 
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/vfs"
 )
+
+// minFreeInodes covers the files of a few new volumes and their replacements by rename.
+const minFreeInodes = 16
 
 // diskSpace is the file system's last reported usage, less what the store has written since. Jobs allocate
 // their files in advance, so it includes their reservations.
 type diskSpace struct {
 	capacityBytes, availableBytes, reserveBytes atomic.Int64
+	// device identifies the file system. It is zero if unknown.
+	device      atomic.Uint64
+	lacksInodes atomic.Bool
+	// refusesWrites is set from a write that found no space until a new file can be written, as under a quota.
+	refusesWrites atomic.Bool
 }
 
 // getFreeBytes returns the space that appends and incoming copies may use. It is negative within the reserve.
 func (s *diskSpace) getFreeBytes() int64 { return s.availableBytes.Load() - s.reserveBytes.Load() }
 
+// describeProblem says why a disk takes no new files although it has free bytes.
+func (s *diskSpace) describeProblem() string {
+	switch {
+	case s.getFreeBytes() <= 0:
+	case s.lacksInodes.Load():
+		return "the file system has run out of inodes"
+	case s.refusesWrites.Load():
+		return "the file system reports free space, but refuses writes for lack of it; check its quota"
+	}
+	return ""
+}
+
+// divideSharedSpace gives each disk of one file system an equal share of it, so that the directory counts it once.
+// reports parallels disks.
+func divideSharedSpace(disks []*Disk, reports []rpc.DiskReport) (warnings []rpc.Warning) {
+	pathsByDevice := map[uint64][]string{}
+	devices := make([]uint64, len(disks))
+	for index, disk := range disks {
+		if devices[index] = disk.space.device.Load(); devices[index] != 0 {
+			pathsByDevice[devices[index]] = append(pathsByDevice[devices[index]], disk.Path)
+		}
+	}
+	for index, device := range devices {
+		paths, report := pathsByDevice[device], &reports[index]
+		if len(paths) < 2 {
+			continue
+		}
+		report.CapacityBytes /= int64(len(paths))
+		report.FreeBytes /= int64(len(paths))
+		if report.Path == paths[0] {
+			warnings = append(warnings, rpc.Warning{Path: report.Path, Text: "shares its file system with " + strings.Join(paths[1:], ", ")})
+		}
+	}
+	return warnings
+}
+
 func (d *Disk) refreshSpace() {
-	usage, err := d.FS.GetUsage(d.Path)
+	var usage vfs.Usage
+	err := d.trackPending(func() (err error) {
+		usage, err = d.FS.GetUsage(d.Path)
+		return err
+	})
 	if err != nil {
 		d.RecordError(err)
 		return
 	}
 	config := d.store.config
+	d.space.device.Store(usage.Device)
+	d.space.lacksInodes.Store(usage.TotalInodes > 0 && usage.AvailableInodes < minFreeInodes)
 	d.space.capacityBytes.Store(usage.TotalBytes)
 	d.space.reserveBytes.Store(min(int64(config.ReserveFraction*float64(usage.TotalBytes)), int64(config.MaxReserve)))
 	d.space.availableBytes.Store(usage.AvailableBytes)

@@ -235,26 +235,27 @@ func TestDiskHealth(t *testing.T) {
 
 	t.Run("only a burst of errors fails the disk, and an error-free period restores it", func(t *testing.T) {
 		var h diskHealth
-		for _, seconds := range []int{0, 40, 80, 120} {
+		for _, seconds := range []int{0, 400, 800, 1200} {
 			require.False(t, h.recordWriteError(at(seconds)))
 		}
-		require.True(t, h.recordWriteError(at(121)))
-		require.False(t, h.recordWriteError(at(500)))
-		require.True(t, h.isFailed(at(499).Add(recoveryPeriod)))
-		require.False(t, h.isFailed(at(500).Add(recoveryPeriod)))
+		require.True(t, h.recordWriteError(at(1201)))
+		require.False(t, h.recordWriteError(at(1500)))
+		require.True(t, h.isFailed(at(1499).Add(recoveryPeriod)))
+		require.False(t, h.isFailed(at(1500).Add(recoveryPeriod)))
 	})
-	t.Run("a slow disk is probed often until the median recovers", func(t *testing.T) {
+	t.Run("a disk is probed often after a slow sync, and is slow after three", func(t *testing.T) {
 		var h diskHealth
 		h.recordSync(time.Millisecond, at(0))
 		require.Equal(t, at(0).Add(idleProbeInterval), h.getNextProbeTime(at(-5)))
-		for index, latency := range []time.Duration{200, 1, 300} {
+		for index, latency := range []time.Duration{200, 400, 300} {
+			require.Equal(t, time.Millisecond, h.getSyncLatency())
 			h.recordSync(latency*time.Millisecond, at(10+index))
+			require.Equal(t, at(11+index), h.getNextProbeTime(at(0)))
 		}
 		require.Equal(t, 200*time.Millisecond, h.getSyncLatency())
-		require.Equal(t, at(12).Add(suspectProbeInterval), h.getNextProbeTime(at(0)))
 		h.recordSync(time.Millisecond, at(13))
 		require.Equal(t, time.Millisecond, h.getSyncLatency())
-		require.Equal(t, time.Millisecond, h.getFastestSync())
+		require.Equal(t, at(13).Add(idleProbeInterval), h.getNextProbeTime(at(0)))
 	})
 	t.Run("the oldest pending operation is reported", func(t *testing.T) {
 		var h diskHealth

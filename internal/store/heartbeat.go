@@ -14,9 +14,14 @@ func (s *Store) FillHeartbeat(request *rpc.HeartbeatRequest) {
 	request.Node.Disks, request.RefusedDisks = s.node.Disks, s.refusedDisks
 	for _, disk := range s.disks {
 		disk.reporter.beginHeartbeat()
-		request.Disks = append(request.Disks, disk.getReport())
+		report := disk.getReport()
+		if report.OldestPending > suspectLatency {
+			disk.requestProbe() // a disk that only serves reads has no other syncs to report
+		}
+		request.Disks = append(request.Disks, report)
 	}
 	request.Cursor = s.leases.GetMark()
+	request.Warnings = append(request.Warnings, divideSharedSpace(s.disks, request.Disks)...)
 	request.HotVolumes = s.readRates.takeHotVolumes(clock.Now())
 }
 

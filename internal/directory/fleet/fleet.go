@@ -65,6 +65,7 @@ type heartbeat struct {
 	traffic      rpc.TrafficReport
 	jobs         []rpc.JobProgress
 	refusedDisks []rpc.RefusedDisk
+	warnings     []rpc.Warning
 }
 
 type readRate struct {
@@ -162,7 +163,7 @@ func (f *Fleet) describeDisk(topology *replicated.Topology, id cluster.DiskID, n
 	disk.Endpoint, disk.Process, disk.LabelID = node.Node.Endpoint, node.Node.Process, getStoreID(record)
 	disk.IsSettled = disk.Availability == planner.Available && record.InventoryProcess == disk.Process &&
 		f.getSilence(record.Node, now) < responseTimeout
-	disk.isWritable = disk.IsSettled && !disk.Draining && !disk.IsContested && !f.diskReports[id].Failed
+	disk.isWritable = disk.IsSettled && !disk.Draining && !disk.IsContested && !f.diskReports[id].Failed && f.diskReports[id].Problem == ""
 	disk.isHealthy = nodeVerdict.Health == cluster.Healthy && diskVerdict.Health == cluster.Healthy
 	return disk
 }

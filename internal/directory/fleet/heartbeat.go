@@ -68,7 +68,7 @@ func (f *Fleet) IsSilent(name string) bool {
 func (f *Fleet) recordHeartbeat(request rpc.HeartbeatRequest, now time.Time) {
 	name := request.Node.Name
 	f.detector.ObserveHeartbeat(request, now)
-	f.heartbeats[name] = heartbeat{receivedAt: now, traffic: request.Traffic, jobs: request.Jobs, refusedDisks: request.RefusedDisks}
+	f.heartbeats[name] = heartbeat{receivedAt: now, traffic: request.Traffic, jobs: request.Jobs, refusedDisks: request.RefusedDisks, warnings: request.Warnings}
 	for _, report := range request.Disks {
 		f.diskReports[report.Disk] = report
 	}

@@ -26,6 +26,10 @@ func (f *Fleet) FillStatus(request rpc.SiteStatusRequest, status *rpc.SiteStatus
 		for _, name := range slices.Sorted(maps.Keys(topology.Nodes)) {
 			if node := topology.Nodes[name]; !node.Removed && (request.Node == "" || request.Node == name) {
 				status.Nodes = append(status.Nodes, f.describeNode(node, disksByNode[name], request.OmitHealthyDisks, now))
+				for _, warning := range f.heartbeats[name].warnings {
+					warning.Node = name
+					status.Warnings = append(status.Warnings, warning)
+				}
 			}
 		}
 	})

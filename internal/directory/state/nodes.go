@@ -63,6 +63,7 @@ func (c RegisterNode) applyTo(t *transaction) error {
 		node.Removed, node.Health = false, cluster.Healthy
 	}
 	node.Node = c.Node
+	node.ImpairedDisks = t.listImpairedDisks(node)
 	t.putNode(node)
 	return nil
 }
@@ -121,12 +122,32 @@ func (c SetHealth) applyTo(t *transaction) error {
 			t.putNode(node)
 		}
 	}
+	owners := map[string]bool{}
 	for id, health := range c.Disks {
 		if t.getDisk(id) != nil {
 			t.editDisk(id).Health = health
+			owners[t.getDisk(id).Node] = true
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(owners)) {
+		if node := t.getNode(name); node != nil && !slices.Equal(node.ImpairedDisks, t.listImpairedDisks(node)) {
+			node.ImpairedDisks = t.listImpairedDisks(node)
+			t.putNode(node)
 		}
 	}
 	return nil
+}
+
+func (t *transaction) listImpairedDisks(node *Node) (impaired []cluster.DiskID) {
+	if t.meta.ClusterVersion < cluster.Version2 {
+		return nil
+	}
+	for _, id := range node.Node.Disks {
+		if disk := t.getDisk(id); disk != nil && (disk.Health == cluster.Suspect || disk.Health == cluster.Down) {
+			impaired = append(impaired, id)
+		}
+	}
+	return impaired
 }
 
 // SetDraining starts or stops moving a node's copies away.

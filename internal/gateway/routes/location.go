@@ -5,7 +5,8 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 )
 
-// Location says where one needle probably is in this site. Its records are read-only.
+// Location says where one needle probably is in this site. Its records are read-only, and their Health covers
+// the disk that holds the shard.
 type Location struct {
 	// Holders have the needle's bytes: the replicas, or one data fragment. It is empty if none is known.
 	Holders []*rpc.NodeRecord

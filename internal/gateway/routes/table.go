@@ -54,7 +54,7 @@ func newTable() *table {
 func (t *table) setNode(record rpc.NodeRecord) {
 	if previous := t.nodes[record.Node.Name]; previous != nil {
 		for _, disk := range previous.Node.Disks {
-			if t.diskOwners[disk] == previous {
+			if owner := t.diskOwners[disk]; owner != nil && owner.Node.Name == record.Node.Name {
 				delete(t.diskOwners, disk)
 			}
 		}
@@ -67,9 +67,20 @@ func (t *table) setNode(record rpc.NodeRecord) {
 	for _, disk := range record.Node.Disks {
 		// A node that is down keeps listing a disk that has since been moved to another node.
 		if t.diskOwners[disk] == nil || record.Health != cluster.Down {
-			t.diskOwners[disk] = &record
+			t.diskOwners[disk] = addDiskHealth(&record, disk)
 		}
 	}
+}
+
+// addDiskHealth returns the node as a reader of one disk should see it. A disk that is down may only have become read-only,
+// so it makes its node no worse than suspect.
+func addDiskHealth(record *rpc.NodeRecord, disk cluster.DiskID) *rpc.NodeRecord {
+	if record.Health == cluster.Down || !slices.Contains(record.ImpairedDisks, disk) {
+		return record
+	}
+	impaired := *record
+	impaired.Health = cluster.Suspect
+	return &impaired
 }
 
 func (t *table) internDisk(disk cluster.DiskID) diskIndex {

@@ -1,0 +1,33 @@
+package directory_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/waittest"
+)
+
+func TestDiskWithAProblemIsInTheRouteFeedAndGetsNoVolume(t *testing.T) {
+	t.Parallel()
+	site, _ := startCluster(t, newTestConfig(), 1, 3)
+	node := site.nodes[0]
+	awaitImpairedDisks := func(expected ...cluster.DiskID) {
+		waittest.WaitUntil(t, fmt.Sprint("the impaired disks are ", expected), func() bool {
+			return slices.ContainsFunc(mustCall(site, rpc.FollowRoutes, rpc.FollowRoutesRequest{}).Nodes, func(record rpc.NodeRecord) bool {
+				return record.Node.Name == node.node.Name && slices.Equal(record.ImpairedDisks, expected)
+			})
+		})
+	}
+	node.editLocked(func() { node.diskProblem = "no inodes" })
+	awaitImpairedDisks(node.disk)
+	for _, original := range node.openVolume().Originals[0] {
+		require.NotEqual(t, node.disk, original.Disk)
+	}
+	node.editLocked(func() { node.diskProblem = "" })
+	awaitImpairedDisks()
+}

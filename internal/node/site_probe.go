@@ -1,0 +1,46 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+// siteProbe finds out whether this node reaches any node of the other site. Unlike the gateway's link monitor it also runs in
+// an idle or store-only node, and it only informs the detector.
+type siteProbe struct {
+	directory *rpc.DirectoryClient
+	// peer answered the previous probe, unless it is zero.
+	peer     cluster.Endpoint
+	isCutOff atomic.Bool
+}
+
+func (p *siteProbe) runProbes(ctx context.Context) {
+	for ; ctx.Err() == nil; wakeup.Sleep(ctx, rpc.StallTimeout) {
+		p.isCutOff.Store(!p.reachPeer(ctx))
+	}
+}
+
+func (p *siteProbe) reachPeer(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, rpc.StallTimeout)
+	defer cancel()
+	if p.peer.Address == "" {
+		sample, err := rpc.SampleNodes.CallDirectory(ctx, p.directory, rpc.SampleNodesRequest{Count: 1})
+		if err != nil || len(sample.Nodes) == 0 {
+			return false
+		}
+		p.peer = sample.Nodes[0].Endpoint
+	}
+	_, err := rpc.Ping.Call(ctx, p.directory.Client, p.peer, rpc.Empty{})
+	if err != nil {
+		p.peer = cluster.Endpoint{}
+	}
+	return err == nil
+}
+
+func (p *siteProbe) fillHeartbeat(request *rpc.HeartbeatRequest) {
+	request.IsCutOff = p.isCutOff.Load()
+}

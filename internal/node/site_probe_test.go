@@ -1,0 +1,40 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/rpc/rpctest"
+)
+
+func TestSiteProbeMovesToAnotherPeerAndFailsWithoutOne(t *testing.T) {
+	network := rpctest.NewCluster(t)
+	var sampled atomic.Pointer[cluster.Endpoint]
+	startPeer := func() (stop func()) {
+		endpoint, stop := network.StartServer(cluster.SiteB, identity.Node, func(server *rpc.Server) {
+			rpc.Handle(server, rpc.Ping, func(context.Context, rpc.Empty) (rpc.Empty, error) { return rpc.Empty{}, nil })
+		})
+		sampled.Store(&endpoint)
+		return stop
+	}
+	directory, _ := network.StartServer(cluster.SiteB, identity.Directory, func(server *rpc.Server) {
+		rpc.Handle(server, rpc.SampleNodes, func(context.Context, rpc.SampleNodesRequest) (rpc.SampleNodesResponse, error) {
+			return rpc.SampleNodesResponse{Nodes: []cluster.Node{{Endpoint: *sampled.Load()}}}, nil
+		})
+	})
+	probe := siteProbe{directory: rpc.NewDirectoryClient(network.NewClient(cluster.SiteA, identity.Node), cluster.SiteB, []string{directory.Address})}
+	stopPeer := startPeer()
+	require.True(t, probe.reachPeer(t.Context()))
+	stopPeer()
+	for range 2 {
+		require.False(t, probe.reachPeer(t.Context()), "an answer from the directory is not enough")
+	}
+	startPeer()
+	require.True(t, probe.reachPeer(t.Context()))
+}
