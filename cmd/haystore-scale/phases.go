@@ -105,6 +105,9 @@ func (s *shard) runPhase(ctx context.Context, current phase, startAt time.Time) 
 	if current.name == "map" && s.options.index == 0 {
 		result.Events["a new gateway has all routes"] = s.fetchVolumeMap(phaseCtx)
 	}
+	if current.name == "audit" && s.options.index == 0 {
+		s.measureAudits(phaseCtx, result.Events)
+	}
 	for ; phaseCtx.Err() == nil; wakeup.Sleep(phaseCtx, pollInterval) {
 		for _, simulated := range s.nodes {
 			simulated.sampleLease()

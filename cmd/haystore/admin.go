@@ -46,6 +46,7 @@ func newAdminCommand() *cobra.Command {
 		newOperationCommand(flags, rpc.OperationScrub, "Verify the stores that hold the volumes, and repair what is damaged"),
 		newAcceptLossCommand(flags), newAuditCommand(flags), newListCommand(flags),
 		newShowNodeCommand(flags), newDrainCommand(flags), newUndrainCommand(flags), newRemoveNodeCommand(flags),
+		newAddDiskCommand(flags), newRemoveDiskCommand(flags), newRestartCommand(flags), newUnreserveCommand(flags),
 		newSafeToRestartCommand(flags), newAddMemberCommand(flags), newRemoveMemberCommand(flags),
 	)
 	return command
@@ -88,8 +89,8 @@ func (s *adminSession) runInSites(run func(cluster.Site) error) error {
 	return errors.Join(failures[:]...)
 }
 
-// findSite returns the site that has a node or directory member of the name.
-func (s *adminSession) findSite(ctx context.Context, name string) (cluster.Site, error) {
+// findSite returns the site that has the selected node, directory member or rack.
+func (s *adminSession) findSite(ctx context.Context, selection admin.Selection) (cluster.Site, error) {
 	if len(s.sites) == 1 {
 		return s.sites[0], nil
 	}
@@ -97,22 +98,26 @@ func (s *adminSession) findSite(ctx context.Context, name string) (cluster.Site,
 	if err != nil {
 		return 0, err
 	}
+	kind, name := "node or directory member", selection.Name
+	if selection.Rack != "" {
+		kind, name = "rack", selection.Rack
+	}
 	var matches []cluster.Site
 	for index, site := range status.Sites {
 		// Names are unique only within a site, so the one that does not answer may have the intended process.
 		if site.Error != "" {
 			return 0, fmt.Errorf("site %s: %s; set --only-site to say where %q is", site.Name, site.Error, name)
 		}
-		if slices.ContainsFunc(site.Nodes, func(node admin.Node) bool { return node.Name == name }) ||
-			slices.ContainsFunc(site.Directory.Members, func(member admin.Member) bool { return member.Name == name }) {
+		if slices.ContainsFunc(site.Nodes, func(node admin.Node) bool { return isSelected(selection, node) }) ||
+			slices.ContainsFunc(site.Directory.Members, func(member admin.Member) bool { return member.Name == selection.Name }) {
 			matches = append(matches, cluster.Site(index))
 		}
 	}
 	switch len(matches) {
 	case 0:
-		return 0, fmt.Errorf("neither site has a node or directory member named %q", name)
+		return 0, fmt.Errorf("neither site has a %s named %q", kind, name)
 	case 1:
 		return matches[0], nil
 	}
-	return 0, fmt.Errorf("both sites have a process named %q; set --only-site", name)
+	return 0, fmt.Errorf("both sites have a %s named %q; set --only-site", kind, name)
 }

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -179,29 +178,9 @@ func (c *Client) ListShortfalls(ctx context.Context, site cluster.Site) (shortfa
 	}
 }
 
-// CheckRestart asks whether the node or directory member may stop now.
-func (c *Client) CheckRestart(ctx context.Context, site cluster.Site, name string) (RestartCheck, error) {
-	return sendAudited[RestartCheck](ctx, c, site, http.MethodGet, "/restart-checks/"+url.PathEscape(name))
-}
-
 // GetNode returns a node with all its disks.
 func (c *Client) GetNode(ctx context.Context, site cluster.Site, name string) (Node, error) {
 	return sendToSite[Node](ctx, c, site, http.MethodGet, "/nodes/"+url.PathEscape(name), nil)
-}
-
-// SetDraining starts or stops moving a node's copies away.
-func (c *Client) SetDraining(ctx context.Context, site cluster.Site, name string, isDraining, isForced bool) error {
-	method := http.MethodDelete
-	if isDraining {
-		method = http.MethodPut
-	}
-	return c.sendChange(ctx, site, method, "/nodes/"+url.PathEscape(name)+"/drain?force="+strconv.FormatBool(isForced), nil)
-}
-
-// RemoveNode unregisters a node that is drained or down. isForced gives up any last copies on it.
-func (c *Client) RemoveNode(ctx context.Context, site cluster.Site, name string, isForced bool) error {
-	_, err := sendAudited[rpc.Empty](ctx, c, site, http.MethodDelete, "/nodes/"+url.PathEscape(name)+"?force="+strconv.FormatBool(isForced))
-	return err
 }
 
 // AddMember admits a directory member under a new name.

@@ -142,28 +142,12 @@ func auditVolumes(r *http.Request, directory *rpc.DirectoryClient) (_ any, err e
 	return page, err
 }
 
-func checkRestart(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
-	response, err := rpc.CheckRestart.CallDirectory(r.Context(), directory, rpc.NameRequest{Name: r.PathValue("name")})
-	return RestartCheck(response), err
-}
-
 func getNode(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
 	site, err := rpc.GetSiteStatus.CallDirectory(r.Context(), directory, rpc.SiteStatusRequest{Node: r.PathValue("name")})
 	if err != nil {
 		return nil, err
 	}
 	return convertNode(site.Nodes[0]), nil
-}
-
-func isForced(r *http.Request) bool { return r.URL.Query().Get("force") == "true" }
-
-func setDraining(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
-	request := rpc.DrainNodeRequest{Name: r.PathValue("name"), Draining: r.Method == http.MethodPut, Force: isForced(r)}
-	return rpc.DrainNode.CallDirectory(r.Context(), directory, request)
-}
-
-func removeNode(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
-	return rpc.RemoveNode.CallDirectory(r.Context(), directory, rpc.RemoveNodeRequest{Name: r.PathValue("name"), Force: isForced(r)})
 }
 
 func addMember(r *http.Request, directory *rpc.DirectoryClient) (any, error) {

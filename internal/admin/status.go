@@ -162,6 +162,9 @@ type Node struct {
 	HeartbeatAgeSeconds float64 `json:"heartbeat_age_seconds"`
 	Traffic             Traffic `json:"traffic"`
 	Usage
+	// Process changes with each restart. Reserved is set while the node is reserved for one.
+	Process  string `json:"process"`
+	Reserved bool   `json:"reserved"`
 	// Disks omits the healthy ones in a Status.
 	Disks []Disk `json:"disks,omitempty"`
 }
@@ -176,6 +179,7 @@ type Disk struct {
 	Missing            bool    `json:"missing"`
 	Inventoried        bool    `json:"inventoried"`
 	SyncLatencySeconds float64 `json:"sync_latency_seconds"`
+	Draining           bool    `json:"draining"`
 }
 
 func convertSite(site rpc.SiteStatus) Site {
@@ -231,6 +235,7 @@ func convertDirectory(leader rpc.MemberStatus) Directory {
 func convertNode(node rpc.NodeStatus) Node {
 	converted := Node{
 		Name: node.Node.Name, Machine: node.Node.Machine, Rack: node.Node.Rack, URL: node.Node.URL, Verdict: convertVerdict(node.Verdict),
+		Process: node.Node.Process.String(), Reserved: node.Reserved,
 		Draining: node.Draining, HeartbeatAgeSeconds: node.HeartbeatAge.Seconds(), Usage: Usage(node.Usage), Version: node.Build,
 	}
 	// A silent node's last report no longer describes the present.
@@ -246,7 +251,7 @@ func convertNode(node rpc.NodeStatus) Node {
 	for _, disk := range node.Disks {
 		converted.Disks = append(converted.Disks, Disk{
 			ID: disk.Disk.String(), Path: disk.Path, IsFlash: disk.IsFlash, Verdict: convertVerdict(disk.Verdict), Usage: Usage(disk.Usage),
-			Missing: disk.Missing, Inventoried: disk.Inventoried, SyncLatencySeconds: disk.SyncLatency.Seconds(),
+			Missing: disk.Missing, Draining: disk.Draining, Inventoried: disk.Inventoried, SyncLatencySeconds: disk.SyncLatency.Seconds(),
 		})
 	}
 	return converted

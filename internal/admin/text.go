@@ -56,6 +56,9 @@ var siteRows = []struct {
 		counts := map[string]int{}
 		for _, node := range s.Nodes {
 			counts[node.Health]++
+			if node.Reserved {
+				counts["reserved"]++
+			}
 			if node.Draining {
 				counts["draining"]++
 			}
@@ -152,7 +155,11 @@ func (n Node) WriteText(output io.Writer) error {
 	table.AddRow()
 	table.AddRow("DISK", "PATH", "FLASH", "STATE", "COPIES", "STORED", "FREE", "SYNC", "EVIDENCE")
 	for _, disk := range n.Disks {
-		table.AddRow(disk.ID, disk.Path, fmt.Sprint(disk.IsFlash), disk.Health, fmt.Sprint(disk.CopyCount), FormatBytes(disk.StoredBytes), FormatBytes(disk.FreeBytes),
+		state := disk.Health
+		if disk.Draining {
+			state += ", draining"
+		}
+		table.AddRow(disk.ID, disk.Path, fmt.Sprint(disk.IsFlash), state, fmt.Sprint(disk.CopyCount), FormatBytes(disk.StoredBytes), FormatBytes(disk.FreeBytes),
 			FormatSeconds(disk.SyncLatencySeconds), disk.Evidence)
 	}
 	return table.Flush()

@@ -70,7 +70,7 @@ func TestOnlyShardsThatAStoreConfirmsNowCount(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			site, volume, holders := startAuditedSite(t, 4)
-			partner := rpc.NameRequest{Name: holders[1].node.Name}
+			partner := rpc.CheckRestartRequest{Name: holders[1].node.Name}
 			require.True(t, mustCall(site, rpc.CheckRestart, partner).Safe)
 			injectFault(holders[0])
 			shortfalls := site.listShortfalls()

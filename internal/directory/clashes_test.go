@@ -110,3 +110,21 @@ func TestRestartAtAnotherAddressKeepsTheName(t *testing.T) {
 	})
 	require.Len(t, site.getStatus().Nodes, 2)
 }
+
+func TestMovedDiskIsReadAtOnceAndWrittenOnceItsOldNodeIsRemoved(t *testing.T) {
+	t.Parallel()
+	site, volume, holders := startAuditedSite(t, 2)
+	site.addNode()
+	previous, next := holders[0], site.nodes[2]
+	previous.stop()
+	next.restartWith(func() { next.disk = previous.disk })
+	waittest.WaitUntil(t, "the disk is read", func() bool { return next.isRouted(volume.ID) })
+	require.NotEmpty(t, mustCall(site, rpc.Heartbeat, next.newHeartbeat()).ClonedDisks)
+	waittest.WaitUntil(t, "the old node is removed", func() bool {
+		_, err := callSite(site, rpc.RemoveNode, rpc.RemoveNodeRequest{Name: previous.node.Name})
+		return err == nil
+	})
+	require.Empty(t, mustCall(site, rpc.Heartbeat, next.newHeartbeat()).ClonedDisks)
+	site.awaitVolume(volume.ID, "replicated")
+	site.awaitVolume(next.writeVolume().ID, "replicated")
+}

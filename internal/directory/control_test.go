@@ -115,7 +115,7 @@ func TestBriefAbsenceIsAuditedButNotRepaired(t *testing.T) {
 	first, second := absent.writeVolume(), absent.writeVolume()
 	before := site.awaitVolume(first.ID, "replicated")
 	site.awaitVolume(second.ID, "replicated")
-	partner := rpc.NameRequest{Name: first.Originals[0][1].Node}
+	partner := rpc.CheckRestartRequest{Name: first.Originals[0][1].Node}
 	require.True(t, mustCall(site, rpc.CheckRestart, partner).Safe)
 
 	absent.stop()

@@ -111,11 +111,11 @@ func TestLeaderChangesAndRestartsReissueNoID(t *testing.T) {
 	site, _ := startCluster(t, newTestConfig(), 3, 2)
 	ids := map[cluster.VolumeID]bool{site.nodes[0].openVolume().ID: true}
 	leader := site.findLeader()
-	require.True(t, mustCall(site, rpc.CheckRestart, rpc.NameRequest{Name: leader.options.Name}).Safe)
+	require.True(t, mustCall(site, rpc.CheckRestart, rpc.CheckRestartRequest{Name: leader.options.Name}).Safe)
 	leader.stop()
 	ids[site.nodes[0].openVolume().ID] = true
 	waittest.WaitUntil(t, "a second restart is unsafe", func() bool {
-		return !mustCall(site, rpc.CheckRestart, rpc.NameRequest{Name: site.findLeader().options.Name}).Safe
+		return !mustCall(site, rpc.CheckRestart, rpc.CheckRestartRequest{Name: site.findLeader().options.Name}).Safe
 	})
 	site.stopDirectory()
 	for _, member := range site.members {

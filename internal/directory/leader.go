@@ -40,8 +40,8 @@ type leader struct {
 	// upgrades tracks the builds of the processes.
 	upgrades *upgrade.Coordinator
 	auditor  *fleet.Auditor
-	// drainMutex orders the checks and commits of drains.
-	drainMutex sync.Mutex
+	// Each mutex makes a check and its commit atomic.
+	drainMutex, reservationMutex sync.Mutex
 	// placementSemaphore holds an element for each placePairs in progress.
 	placementSemaphore chan struct{}
 	collector          *collector.Collector

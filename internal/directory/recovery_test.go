@@ -119,7 +119,7 @@ func TestVolumeKeepsItsRedundancyUntilAnAbsentOriginalIsAbandoned(t *testing.T) 
 			absent := siteA.restartWithoutLastHolder(volume)
 			siteA.awaitReplicas(volume.ID, 100)
 			require.False(t, siteA.getVolume(volume.ID).IsLengthConfirmed())
-			require.True(t, mustCall(siteA, rpc.CheckRestart, rpc.NameRequest{Name: volume.Originals[0][1].Node}).Safe)
+			require.True(t, mustCall(siteA, rpc.CheckRestart, rpc.CheckRestartRequest{Name: volume.Originals[0][1].Node}).Safe)
 
 			// Only the repair copies still have needles 40 to 99.
 			longest := siteA.listHolders(volume)[1]
@@ -155,7 +155,7 @@ func TestOnlyCompleteHolderOfAProvisionalVolumeIsUnsafeToRestart(t *testing.T) {
 	}
 	siteA.restartWithoutLastHolder(volume)
 	isSafe := func(index int) bool {
-		return mustCall(siteA, rpc.CheckRestart, rpc.NameRequest{Name: volume.Originals[0][index].Node}).Safe
+		return mustCall(siteA, rpc.CheckRestart, rpc.CheckRestartRequest{Name: volume.Originals[0][index].Node}).Safe
 	}
 	<-jobStarted
 	waittest.WaitUntil(t, "the holder of 40 needles is safe to restart", func() bool { return isSafe(0) })

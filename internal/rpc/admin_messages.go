@@ -21,7 +21,7 @@ var (
 	// RemoveNode answers CodeConflict for a node that runs and holds copies, or that may hold a last copy. A new
 	// process may register under the name again.
 	RemoveNode   = NewDirectoryMethod[RemoveNodeRequest, Empty]("RemoveNode", AllowNodes|LeaderOnly)
-	CheckRestart = NewDirectoryMethod[NameRequest, CheckRestartResponse]("CheckRestart", AllowNodes|LeaderOnly)
+	CheckRestart = NewDirectoryMethod[CheckRestartRequest, CheckRestartResponse]("CheckRestart", AllowNodes|LeaderOnly)
 	AuditVolumes = NewDirectoryMethod[PageRequest, AuditVolumesResponse]("AuditVolumes", AllowNodes|LeaderOnly)
 	ListVolumes  = NewDirectoryMethod[ListVolumesRequest, ListVolumesResponse]("ListVolumes", AllowAll|LeaderOnly)
 	// AddDirectoryMember admits a new name. A member that keeps its name needs no call, even with an empty disk.
@@ -148,6 +148,8 @@ type NodeStatus struct {
 	Traffic      TrafficReport `cbor:"Traffic"`
 	Usage
 	Disks []DiskStatus `cbor:"Disks"`
+	// Reserved is set while the node is reserved for a restart.
+	Reserved bool `cbor:"Reserved"`
 }
 
 // Verdict is the detector's judgement of a node or disk.
@@ -177,6 +179,7 @@ type DiskStatus struct {
 	IsFlash     bool          `cbor:"IsFlash,omitempty"`
 	Inventoried bool          `cbor:"Inventoried"`
 	SyncLatency time.Duration `cbor:"SyncLatency"`
+	Draining    bool          `cbor:"Draining"`
 }
 
 // OperationID is chosen at random by the caller.
@@ -230,6 +233,8 @@ type DrainNodeRequest struct {
 	Draining bool   `cbor:"Draining"`
 	// Force allows a drain that leaves the site too few machines.
 	Force bool `cbor:"Force"`
+	// Rack, if set, selects its nodes instead of Name.
+	Rack string `cbor:"Rack"`
 }
 
 // CheckRestartResponse says whether the site keeps all reads, uploads and its directory's quorum without the

@@ -38,6 +38,9 @@ type Disk struct {
 	files   *volume.Disk
 	// mounted is closed once every copy that the disk held at start is in copies or unreadable.
 	mounted chan struct{}
+	// released is closed when the store stops using the disk. taskMutex is read-locked by each task that still does.
+	released  chan struct{}
+	taskMutex sync.RWMutex
 	// lastOpenedAt is the clock.Instant at which the disk, or its latest copy, was opened.
 	lastOpenedAt atomic.Int64
 	// isClone is set while another disk has the same ID. claimedID is that ID, if this store had to derive another.
@@ -73,7 +76,7 @@ func (s *Store) openDisk(fileSystem vfs.FS, path string) (*Disk, error) {
 	d := &Disk{
 		ID: locked.id, Path: path, FS: fileSystem, Scheduler: iosched.New(s.config.Background, s.cpu.GetLoad),
 		store: s, logger: logger, lock: locked.lock, auditPermit: make(chan struct{}, 1),
-		mounted: make(chan struct{}), monitorWakeup: wakeup.NewSignal(),
+		mounted: make(chan struct{}), released: make(chan struct{}), monitorWakeup: wakeup.NewSignal(),
 		copies: map[volume.Name]*Copy{}, unreadable: map[volume.Name]error{},
 	}
 	d.files = d.newVolumeDisk()
@@ -128,14 +131,7 @@ func (d *Disk) AwaitMount(ctx context.Context) error {
 	}
 }
 
-func (d *Disk) isMounted() bool {
-	select {
-	case <-d.mounted:
-		return true
-	default:
-		return false
-	}
-}
+func (d *Disk) isMounted() bool { return isClosed(d.mounted) }
 
 // ListCopies returns the mounted copies in no particular order.
 func (d *Disk) ListCopies() []*Copy {
@@ -160,6 +156,8 @@ func (d *Disk) isUnreadable(name volume.Name) bool {
 // checkWritable returns the reason, other than space, for which the disk takes no writes.
 func (d *Disk) checkWritable() error {
 	switch {
+	case d.isReleased():
+		return rpc.Errorf(rpc.CodeUnavailable, "disk %s was removed", d.Path)
 	case d.isClone.Load():
 		return rpc.Errorf(rpc.CodeConflict, "disk %s has ID %s, which another disk has too", d.Path, cmp.Or(d.claimedID, d.ID))
 	case d.health.isFailed(clock.Now()):

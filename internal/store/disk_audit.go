@@ -22,8 +22,8 @@ var diskEntryNames = []string{
 
 // confirmShards serves rpc.ConfirmShards.
 func (s *Store) confirmShards(ctx context.Context, request rpc.ConfirmShardsRequest) (response rpc.ConfirmShardsResponse, err error) {
-	if request.Process != s.node.Process {
-		return response, rpc.Errorf(rpc.CodeConflict, "the address leads to process %s of node %q, expected process %s", s.node.Process, s.node.Name, request.Process)
+	if err := s.checkProcess(request.Process); err != nil {
+		return response, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, rpc.DiskConfirmationTimeout)
 	defer cancel()

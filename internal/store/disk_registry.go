@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/mipic/haystore/internal/needle"
@@ -17,7 +19,8 @@ import (
 const registryFormatVersion = 1
 
 // diskRegistry remembers, outside the disks, where each was mounted. That tells a new disk from the empty mount
-// point of one that has failed to mount. It is only a guard, so the store runs without it if its file fails.
+// point of one that has failed to mount. It also lists the disks that were added at run time. If its file fails, the
+// store runs with the configured disks.
 type diskRegistry struct {
 	fileSystem vfs.FS
 	// path is empty if nothing is persisted.
@@ -30,6 +33,9 @@ type diskRegistry struct {
 
 type registryEntry struct {
 	MountPoint string `json:"mount_point"`
+	// IsAdded is set for a disk that an operator added at run time, and that the settings do not list.
+	IsAdded bool `json:"added,omitempty"`
+	IsFlash bool `json:"flash,omitempty"`
 }
 
 type registryFile struct {
@@ -112,10 +118,42 @@ func (r *diskRegistry) recordDisk(path string) {
 	if err != nil || r.entries[path].MountPoint == mountPoint {
 		return
 	}
-	r.entries[path] = registryEntry{MountPoint: mountPoint}
+	entry := r.entries[path]
+	entry.MountPoint = mountPoint
+	r.entries[path] = entry
 	if err := r.saveLocked(); err != nil {
 		r.logger.Warn("cannot save the disks' mount points", "path", r.path, "error", err)
 	}
+}
+
+func (r *diskRegistry) setAdded(path string, isAdded, isFlash bool) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	previous := r.entries[path]
+	if previous.IsAdded == isAdded {
+		return nil
+	}
+	r.entries[path] = registryEntry{MountPoint: previous.MountPoint, IsAdded: isAdded, IsFlash: isFlash}
+	err := r.saveLocked()
+	if err != nil {
+		r.entries[path] = previous
+	}
+	return err
+}
+
+func (r *diskRegistry) isFlash(path string) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.entries[path].IsFlash
+}
+
+// listAddedPaths omits the configured paths.
+func (r *diskRegistry) listAddedPaths(configured []string) []string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.entries)), func(path string) bool {
+		return !r.entries[path].IsAdded || slices.Contains(configured, path)
+	})
 }
 
 func (r *diskRegistry) saveLocked() error {

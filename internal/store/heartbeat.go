@@ -11,8 +11,11 @@ import (
 // FillHeartbeat adds the store's disks and reports. It performs no I/O and waits for none. Heartbeats must not
 // overlap.
 func (s *Store) FillHeartbeat(request *rpc.HeartbeatRequest) {
+	s.diskMutex.RLock()
+	disks := s.disks
 	request.Node.Disks, request.RefusedDisks = s.node.Disks, s.refusedDisks
-	for _, disk := range s.disks {
+	s.diskMutex.RUnlock()
+	for _, disk := range disks {
 		disk.reporter.beginHeartbeat()
 		report := disk.getReport()
 		if report.OldestPending > suspectLatency {
@@ -21,13 +24,13 @@ func (s *Store) FillHeartbeat(request *rpc.HeartbeatRequest) {
 		request.Disks = append(request.Disks, report)
 	}
 	request.Cursor = s.leases.GetMark()
-	request.Warnings = append(request.Warnings, divideSharedSpace(s.disks, request.Disks)...)
+	request.Warnings = append(request.Warnings, divideSharedSpace(disks, request.Disks)...)
 	request.HotVolumes = s.readRates.takeHotVolumes(clock.Now())
 }
 
 // HandleHeartbeat passes the directory's reply to each disk's goroutines. It does not block.
 func (s *Store) HandleHeartbeat(request rpc.HeartbeatRequest, response rpc.HeartbeatResponse) {
-	for _, disk := range s.disks {
+	for _, disk := range s.ListDisks() {
 		disk.setContested(slices.Contains(response.ClonedDisks, disk.ID))
 		disk.reporter.setInventoryNeeded(slices.Contains(response.InventoryNeeded, disk.ID))
 	}

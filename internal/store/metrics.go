@@ -58,25 +58,51 @@ func (m *metrics) countRefusal(err error) error {
 	return err
 }
 
-// registerDiskGauges exports the disk's state, labelled with its path.
-func registerDiskGauges(registerer prometheus.Registerer, disk *Disk) {
+// registerDiskGauges exports the state of the disks.
+func (s *Store) registerDiskGauges(registerer prometheus.Registerer) {
+	options := prometheus.GaugeOpts{Name: "haystore_store_refused_disks", Help: "Configured disks that the store could not open."}
+	promauto.With(registerer).NewGaugeFunc(options, func() float64 {
+		s.diskMutex.RLock()
+		defer s.diskMutex.RUnlock()
+		return float64(len(s.refusedDisks))
+	})
 	for _, gauge := range []struct {
 		name, help string
-		getValue   func() float64
+		getValue   func(disk *Disk) float64
 	}{
-		{"haystore_store_disk_capacity_bytes", "Size of the file system.", func() float64 { return float64(disk.getReport().CapacityBytes) }},
-		{"haystore_store_disk_free_bytes", "Free space above the reserve.", func() float64 { return float64(disk.getReport().FreeBytes) }},
-		{"haystore_store_disk_oldest_pending_seconds", "Age of the oldest unfinished operation.", func() float64 { return disk.getReport().OldestPending.Seconds() }},
-		{"haystore_store_disk_copies", "Mounted replicas and fragments.", func() float64 { return float64(len(disk.ListCopies())) }},
-		{"haystore_store_disk_open_volumes", "Copies that take appends.", func() float64 { return float64(disk.openVolumes.GetUsed()) }},
-		{"haystore_store_disk_writable", "0 if the disk has failed or is a clone, otherwise 1.", func() float64 {
+		{"haystore_store_disk_capacity_bytes", "Size of the file system.", func(disk *Disk) float64 { return float64(disk.getReport().CapacityBytes) }},
+		{"haystore_store_disk_free_bytes", "Free space above the reserve.", func(disk *Disk) float64 { return float64(disk.getReport().FreeBytes) }},
+		{"haystore_store_disk_oldest_pending_seconds", "Age of the oldest unfinished operation.", func(disk *Disk) float64 { return disk.getReport().OldestPending.Seconds() }},
+		{"haystore_store_disk_copies", "Mounted replicas and fragments.", func(disk *Disk) float64 { return float64(len(disk.ListCopies())) }},
+		{"haystore_store_disk_open_volumes", "Copies that take appends.", func(disk *Disk) float64 { return float64(disk.openVolumes.GetUsed()) }},
+		{"haystore_store_disk_writable", "0 if the disk has failed or is a clone, otherwise 1.", func(disk *Disk) float64 {
 			if disk.checkWritable() != nil {
 				return 0
 			}
 			return 1
 		}},
 	} {
-		options := prometheus.GaugeOpts{Name: gauge.name, Help: gauge.help, ConstLabels: prometheus.Labels{"disk": disk.Path}}
-		promauto.With(registerer).NewGaugeFunc(options, gauge.getValue)
+		s.RegisterDiskGauge(registerer, gauge.name, gauge.help, gauge.getValue)
+	}
+}
+
+// RegisterDiskGauge exports a value for each disk in use, labelled with its path. registerer may be nil.
+func (s *Store) RegisterDiskGauge(registerer prometheus.Registerer, name, help string, getValue func(*Disk) float64) {
+	if registerer != nil {
+		registerer.MustRegister(diskGauge{s, prometheus.NewDesc(name, help, []string{"disk"}, nil), getValue})
+	}
+}
+
+type diskGauge struct {
+	store       *Store
+	description *prometheus.Desc
+	getValue    func(*Disk) float64
+}
+
+func (g diskGauge) Describe(descriptions chan<- *prometheus.Desc) { descriptions <- g.description }
+
+func (g diskGauge) Collect(values chan<- prometheus.Metric) {
+	for _, disk := range g.store.ListDisks() {
+		values <- prometheus.MustNewConstMetric(g.description, prometheus.GaugeValue, g.getValue(disk), disk.Path)
 	}
 }

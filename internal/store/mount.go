@@ -191,6 +191,9 @@ func (d *Disk) mountCopy(opened *volume.Copy) *Copy {
 	d.copies[held.getName()] = held
 	delete(d.unreadable, held.getName())
 	d.mutex.Unlock()
+	if d.isReleased() { // releaseDisk may have missed this copy
+		d.store.catalog.removeCopy(held)
+	}
 	if err := opened.GetState().CheckComplete(); err != nil {
 		held.MarkDamaged(err)
 	}

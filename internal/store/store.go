@@ -19,13 +19,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
@@ -65,10 +65,19 @@ type Store struct {
 	logger    *slog.Logger
 	metrics   metrics
 	cpu       machine.CPUMeter
-	// disks does not change after Open.
+
+	registry *diskRegistry
+	// flashPaths is a subset of configuredPaths.
+	configuredPaths, flashPaths []string
+	// diskChangeMutex serializes additions and releases of disks.
+	diskChangeMutex sync.Mutex
+	// diskMutex guards node.Disks and the next three fields. They are replaced, never modified.
+	diskMutex    sync.RWMutex
 	disks        []*Disk
 	refusedDisks []rpc.RefusedDisk
-	registry     *diskRegistry
+	// disksChanged is closed when disks is replaced.
+	disksChanged chan struct{}
+
 	// inventoryMutex lets the disks' inventories share one connection to the leader, which serves every store.
 	inventoryMutex sync.Mutex
 
@@ -102,29 +111,28 @@ func Open(options Options) (*Store, error) {
 	s := &Store{
 		config: options.Config, node: options.Node, directory: options.Directory, logger: options.Logger,
 		metrics: newMetrics(options.Registerer), leases: leases,
-		catalog:    catalog{leases: leases},
-		cache:      cache,
-		claims:     newClaimTable(),
-		badNeedles: badNeedleQueue{keys: make(chan cluster.NeedleKey, maxBadNeedles)},
+		catalog:      catalog{leases: leases},
+		cache:        cache,
+		disksChanged: make(chan struct{}),
+		claims:       newClaimTable(),
+		badNeedles:   badNeedleQueue{keys: make(chan cluster.NeedleKey, maxBadNeedles)},
 	}
 	s.readRates.since = clock.Now()
 	s.registry = loadRegistry(options.FS, options.RegistryPath, options.Logger)
-	refusals := s.openDisks(options.FS, options.DiskPaths)
+	for _, path := range options.DiskPaths {
+		s.configuredPaths = append(s.configuredPaths, filepath.Clean(path))
+		if slices.Contains(options.FlashDiskPaths, path) {
+			s.flashPaths = append(s.flashPaths, filepath.Clean(path))
+		}
+	}
+	refusals := s.openDisks(options.FS, slices.Concat(s.configuredPaths, s.registry.listAddedPaths(s.configuredPaths)))
 	if len(s.disks) == 0 {
-		return nil, errors.Join(append([]error{fmt.Errorf("none of the %d disks is usable", len(options.DiskPaths))}, refusals...)...)
+		return nil, errors.Join(append([]error{fmt.Errorf("none of the %d disks is usable", len(refusals))}, refusals...)...)
 	}
 	for _, refusal := range refusals {
 		s.logger.Error("disk refused", "error", refusal)
 	}
-	promauto.With(options.Registerer).NewGauge(prometheus.GaugeOpts{
-		Name: "haystore_store_refused_disks", Help: "Configured disks that the store could not use at start.",
-	}).Set(float64(len(refusals)))
-	s.node.Disks = nil
-	for _, disk := range s.disks {
-		s.node.Disks = append(s.node.Disks, disk.ID)
-		disk.isFlash = slices.Contains(options.FlashDiskPaths, disk.Path)
-		registerDiskGauges(options.Registerer, disk)
-	}
+	s.registerDiskGauges(options.Registerer)
 	return s, nil
 }
 
@@ -136,20 +144,16 @@ func (s *Store) openDisks(fileSystem vfs.FS, paths []string) (refusals []error) 
 		opening.Go(func() { disks[index], errs[index] = s.openDiskWithTimeout(fileSystem, path) })
 	}
 	opening.Wait()
-	for index, disk := range disks {
-		if err := errs[index]; err != nil {
-			refusals = append(refusals, fmt.Errorf("disk %s: %w", paths[index], err))
-			s.refusedDisks = append(s.refusedDisks, rpc.RefusedDisk{Path: paths[index], Reason: err.Error()})
+	var refused []rpc.RefusedDisk
+	for index, err := range errs {
+		if err == nil {
+			s.admitDisk(disks[index])
 			continue
 		}
-		// Either of two disks with one ID may have the later shards, so both are served.
-		if first := s.FindDisk(disk.ID); first != nil {
-			disk.ID, disk.claimedID = disk.ID.DeriveID(s.node.Name+disk.Path), disk.ID
-			first.setContested(true)
-			disk.setContested(true)
-		}
-		s.disks = append(s.disks, disk)
+		refusals = append(refusals, fmt.Errorf("disk %s: %w", paths[index], err))
+		refused = append(refused, rpc.RefusedDisk{Path: paths[index], Reason: err.Error()})
 	}
+	s.refusedDisks = refused
 	return refusals
 }
 
@@ -183,6 +187,8 @@ func (s *Store) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, rpc.ScanParts, s.scanParts)
 	rpc.Handle(server, rpc.ConfirmParts, s.confirmParts)
 	rpc.Handle(server, rpc.ConfirmShards, s.confirmShards)
+	rpc.Handle(server, rpc.OpenDisk, s.addDisk)
+	rpc.Handle(server, rpc.ReleaseDisk, s.releaseDisk)
 	rpc.Handle(server, rpc.SurveyStore, s.surveyStore)
 	rpc.HandleRead(server, rpc.ReadNeedle, s.serveRead)
 	rpc.Handle(server, rpc.ReportBadNeedle, func(_ context.Context, key cluster.NeedleKey) (rpc.Empty, error) {
@@ -197,9 +203,7 @@ func (s *Store) RegisterHandlers(server *rpc.Server) {
 // Run mounts the disks, and then renews leases and sends reports until ctx ends.
 func (s *Store) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	for _, disk := range s.disks {
-		loops.Go(func() { disk.runLoops(ctx) })
-	}
+	loops.Go(func() { s.RunOnEachDisk(ctx, func(ctx context.Context, disk *Disk) { disk.runLoops(ctx) }) })
 	s.leases.Run(ctx)
 	loops.Wait()
 }
@@ -209,7 +213,7 @@ func (s *Store) Run(ctx context.Context) {
 func (s *Store) Close() error {
 	s.claims.closeClaims()
 	var errs []error
-	for _, disk := range s.disks {
+	for _, disk := range s.ListDisks() {
 		errs = append(errs, disk.closeFiles())
 	}
 	return errors.Join(errs...)
@@ -218,7 +222,7 @@ func (s *Store) Close() error {
 // IsReady reports whether the store has mounted its working disks and holds a lease on their volumes.
 func (s *Store) IsReady() bool {
 	if !s.hasStarted.Load() {
-		for _, disk := range s.disks {
+		for _, disk := range s.ListDisks() {
 			if !disk.isMounted() && !disk.getReport().Failed && clock.Now().Sub(clock.Instant(disk.lastOpenedAt.Load())) < hungDiskTimeout {
 				return false
 			}
@@ -232,19 +236,10 @@ func (s *Store) IsReady() bool {
 }
 
 // GetNode returns this process's description, with its disks. The result is read-only.
-func (s *Store) GetNode() cluster.Node { return s.node }
-
-// ListDisks returns the disks that Open accepted. The list is read-only.
-func (s *Store) ListDisks() []*Disk { return s.disks }
-
-// FindDisk returns nil if the store has no such disk.
-func (s *Store) FindDisk(id cluster.DiskID) *Disk {
-	for _, disk := range s.disks {
-		if disk.ID == id {
-			return disk
-		}
-	}
-	return nil
+func (s *Store) GetNode() cluster.Node {
+	s.diskMutex.RLock()
+	defer s.diskMutex.RUnlock()
+	return s.node
 }
 
 // findWritableDisk returns the disk on which a new copy is to be created, after its mount.

@@ -13,7 +13,7 @@ const maxSurveyVolumes = 100
 
 // surveyStore serves rpc.SurveyStore.
 func (s *Store) surveyStore(ctx context.Context, request rpc.PageRequest) (response rpc.SurveyStoreResponse, err error) {
-	for _, disk := range s.disks {
+	for _, disk := range s.ListDisks() {
 		if err := disk.AwaitMount(ctx); err != nil {
 			return response, err
 		}

@@ -40,6 +40,7 @@ type Options struct {
 	NodesPerSite int
 	DisksPerNode int
 	HasFlash     bool
+	RackCount    int
 	VolumeSize   units.Bytes
 	Settings     []string
 	// BasePort replaces the reserved ports.
@@ -77,6 +78,7 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 		BasePort:       cmp.Or(options.BasePort, basePort),
 		DisksPerNode:   options.DisksPerNode,
 		HasFlash:       options.HasFlash,
+		RackCount:      options.RackCount,
 		RoundTrip:      LinkRoundTrip,
 		VolumeSize:     cmp.Or(options.VolumeSize, 64*units.MiB),
 		Assignments:    options.Settings,

@@ -255,7 +255,12 @@ func newDeleteEvent(upload history.Event) history.Event {
 }
 
 func TestEveryRunbookNamesItsTest(t *testing.T) {
-	sources := string(harness.ReadFileContent(t, "runbooks_test.go")) + string(harness.ReadFileContent(t, "rotation_test.go"))
+	paths, err := filepath.Glob("../*/*_test.go")
+	require.NoError(t, err)
+	var sources string
+	for _, path := range paths {
+		sources += string(harness.ReadFileContent(t, path))
+	}
 	for _, section := range strings.Split(string(harness.ReadFileContent(t, "../../docs/operations.md")), "\n## ")[1:] {
 		title, _, _ := strings.Cut(section, "\n")
 		match := regexp.MustCompile("Test: `(\\w+)`").FindStringSubmatch(section)

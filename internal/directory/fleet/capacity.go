@@ -10,18 +10,6 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 )
 
-// ListNodeDisks returns a node's disks, with those that it has lost. It is empty for an unknown or removed node.
-func (f *Fleet) ListNodeDisks(name string) (disks []cluster.DiskID) {
-	f.options.State.ReadTopology(func(topology *replicated.Topology) {
-		for id, disk := range topology.Disks {
-			if disk.Node == name && !topology.Nodes[name].Removed {
-				disks = append(disks, id)
-			}
-		}
-	})
-	return disks
-}
-
 // countOtherMachines counts the machines that have an eligible disk besides the excluded ones.
 func (f *Fleet) countOtherMachines(excluded []cluster.DiskID, isEligible func(cluster.DiskID, Disk) bool) int {
 	machines := map[string]bool{}

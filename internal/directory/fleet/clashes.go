@@ -47,8 +47,8 @@ func (f *Fleet) chooseName(topology *replicated.Topology, node cluster.Node, now
 			delete(f.contenders, node.Process)
 			return name, nil
 		}
-		if !f.heartbeats[name].receivedAt.After(f.contenders[node.Process]) {
-			break // only heartbeats that alternate prove that both processes run
+		if f.heartbeats[name].receivedAt.Sub(f.contenders[node.Process]) < responseTimeout {
+			break // the holder may have ended, and its last heartbeat may have been late
 		}
 	}
 	return "", rpc.Errorf(rpc.CodeConflict, "node name %q is in use by process %s at %s", node.Name, holder.Node.Process, holder.Node.Endpoint.Address)

@@ -148,11 +148,12 @@ func (f *Fleet) describeDisk(topology *replicated.Topology, id cluster.DiskID, n
 	nodeVerdict, _ := f.detector.GetNodeVerdict(record.Node)
 	diskVerdict, hasVerdict := f.detector.GetDiskVerdict(id)
 	disk := Disk{Disk: planner.Disk{
-		Location: placement.Location{Machine: node.Node.Machine, Rack: node.Node.Rack}, Node: record.Node, Draining: node.Draining,
+		Location: placement.Location{Machine: node.Node.Machine, Rack: node.Node.Rack}, Node: record.Node, Draining: node.Draining || record.Draining,
 		IsContested: record.IsContested(), IsAbandoned: record.Abandoned, IsFlash: f.diskReports[id].IsFlash,
 	}}
 	switch {
-	case !exists || record.Detached && (record.Abandoned || !hasVerdict) || nodeVerdict.RepairDue || diskVerdict.RepairDue:
+	case !exists || record.Detached && (record.Abandoned || !hasVerdict) || nodeVerdict.RepairDue || diskVerdict.RepairDue,
+		disk.Draining && diskVerdict.Health == cluster.Down: // a drain does not wait for a hung disk
 		disk.Availability = planner.Lost
 	case record.Detached || nodeVerdict.Health == cluster.Down || diskVerdict.Health == cluster.Down:
 		disk.Availability = planner.Unreachable
@@ -163,7 +164,8 @@ func (f *Fleet) describeDisk(topology *replicated.Topology, id cluster.DiskID, n
 	disk.Endpoint, disk.Process, disk.LabelID = node.Node.Endpoint, node.Node.Process, getStoreID(record)
 	disk.IsSettled = disk.Availability == planner.Available && record.InventoryProcess == disk.Process &&
 		f.getSilence(record.Node, now) < responseTimeout
-	disk.isWritable = disk.IsSettled && !disk.Draining && !disk.IsContested && !f.diskReports[id].Failed && f.diskReports[id].Problem == ""
+	disk.isWritable = disk.IsSettled && !disk.Draining && !disk.IsContested && !node.IsReserved(now) &&
+		!f.diskReports[id].Failed && f.diskReports[id].Problem == ""
 	disk.isHealthy = nodeVerdict.Health == cluster.Healthy && diskVerdict.Health == cluster.Healthy
 	return disk
 }
@@ -212,7 +214,7 @@ func (f *Fleet) countMachines(topology *replicated.Topology, now time.Time) int 
 	machines := map[string]bool{}
 	for _, node := range topology.Nodes {
 		for _, id := range node.Node.Disks {
-			if !machines[node.Node.Machine] && !node.Draining && f.describeDisk(topology, id, now).Availability != planner.Lost {
+			if !machines[node.Node.Machine] && !node.Draining && !topology.Disks[id].Draining && f.describeDisk(topology, id, now).Availability != planner.Lost {
 				machines[node.Node.Machine] = true
 			}
 		}

@@ -39,7 +39,7 @@ func (f *Fleet) describeNode(node state.Node, disks []state.Disk, omitHealthyDis
 	name := node.Node.Name
 	verdict, _ := f.detector.GetNodeVerdict(name)
 	status := rpc.NodeStatus{
-		Node: node.Node, Verdict: convertVerdict(verdict, now), Draining: node.Draining,
+		Node: node.Node, Verdict: convertVerdict(verdict, now), Draining: node.Draining, Reserved: node.IsReserved(now),
 		HeartbeatAge: f.getSilence(name, now), Traffic: f.heartbeats[name].traffic,
 	}
 	for _, disk := range disks {
@@ -60,7 +60,7 @@ func (f *Fleet) describeNode(node state.Node, disks []state.Disk, omitHealthyDis
 		if !omitHealthyDisks || verdict.Health != cluster.Healthy || !isInventoried {
 			status.Disks = append(status.Disks, rpc.DiskStatus{
 				Disk: disk.ID, Path: report.Path, IsFlash: report.IsFlash, Verdict: convertVerdict(verdict, now), Usage: usage,
-				Missing: disk.Detached, Inventoried: isInventoried, SyncLatency: report.SyncLatency,
+				Missing: disk.Detached, Draining: disk.Draining, Inventoried: isInventoried, SyncLatency: report.SyncLatency,
 			})
 		}
 	}

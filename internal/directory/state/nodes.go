@@ -57,7 +57,7 @@ func (c RegisterNode) applyTo(t *transaction) error {
 		t.attachDisk(id, c.Node.Name, c.getClaimedID(id))
 	}
 	if node.Node.Process != c.Node.Process {
-		node.PreviousProcess = node.Node.Process
+		node.PreviousProcess, node.ReservedUntilUnix = node.Node.Process, 0
 	}
 	if node.Removed {
 		node.Removed, node.Health = false, cluster.Healthy

@@ -79,6 +79,8 @@ type Node struct {
 	// Draining nodes take no new copies, and their copies are moved away.
 	Draining    bool   `cbor:"Draining"`
 	FeedVersion uint64 `cbor:"FeedVersion"`
+	// ReservedUntilUnix ends the permission to stop the node. Its restart ends it sooner.
+	ReservedUntilUnix int64 `cbor:"ReservedUntilUnix,omitempty" since:"2"`
 }
 
 // Weights of an open original in Disk.OpenWeight.
@@ -106,6 +108,7 @@ type Disk struct {
 	// attached disks that claim its ID in Claims.
 	ClaimedID cluster.DiskID   `cbor:"ClaimedID,omitempty" since:"2"`
 	Claims    []cluster.DiskID `cbor:"Claims,omitempty" since:"2"`
+	Draining  bool             `cbor:"Draining,omitempty" since:"2"`
 }
 
 // Volume is what a site knows about a volume and stores of it.

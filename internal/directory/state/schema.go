@@ -9,6 +9,7 @@ import (
 // CommandTypes maps the kind that a log entry names to its Command. A kind is part of the stored format and never
 // changes, even if its type is renamed.
 var CommandTypes = map[string]reflect.Type{
+	"AbandonDisk":         reflect.TypeFor[AbandonDisk](),
 	"AbortJob":            reflect.TypeFor[AbortJob](),
 	"AcknowledgeRemovals": reflect.TypeFor[AcknowledgeRemovals](),
 	"BeginEpoch":          reflect.TypeFor[BeginEpoch](),
@@ -27,8 +28,10 @@ var CommandTypes = map[string]reflect.Type{
 	"ReportCopies":        reflect.TypeFor[ReportCopies](),
 	"ReviseVolume":        reflect.TypeFor[ReviseVolume](),
 	"SealVolume":          reflect.TypeFor[SealVolume](),
+	"SetDiskDraining":     reflect.TypeFor[SetDiskDraining](),
 	"SetDraining":         reflect.TypeFor[SetDraining](),
 	"SetHealth":           reflect.TypeFor[SetHealth](),
+	"SetReservation":      reflect.TypeFor[SetReservation](),
 	"StartJob":            reflect.TypeFor[StartJob](),
 	"TrimOutbox":          reflect.TypeFor[TrimOutbox](),
 	"TrimVolume":          reflect.TypeFor[TrimVolume](),

@@ -25,14 +25,10 @@ type metrics struct {
 	decodeSeconds                            prometheus.Histogram
 }
 
-func newMetrics(registerer prometheus.Registerer, disks []*store.Disk) *metrics {
+func newMetrics(registerer prometheus.Registerer, local *store.Store) *metrics {
 	factory := promauto.With(registerer)
-	for _, disk := range disks {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "haystore_disk_predicted_read_seconds", Help: "Time that an image read from the disk would take now.",
-			ConstLabels: prometheus.Labels{"disk": disk.Path},
-		}, func() float64 { return disk.Scheduler.PredictLatency(0).Seconds() })
-	}
+	local.RegisterDiskGauge(registerer, "haystore_disk_predicted_read_seconds", "Time that an image read from the disk would take now.",
+		func(disk *store.Disk) float64 { return disk.Scheduler.PredictLatency(0).Seconds() })
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}

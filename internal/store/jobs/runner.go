@@ -76,7 +76,7 @@ func New(options Options) *Runner {
 	r := &Runner{
 		config: config, store: options.Store, endpoint: options.Store.GetNode().Endpoint, client: options.Client,
 		directories: []*rpc.DirectoryClient{options.Directory}, logger: options.Logger, linkBudget: options.LinkBudget,
-		metrics:  newMetrics(options.Registerer, options.Store.ListDisks()),
+		metrics:  newMetrics(options.Registerer, options.Store),
 		jobSlots: semaphore.NewWeighted(int64(config.MaxJobs)), repairSlots: semaphore.NewWeighted(int64(config.MaxJobs)),
 		reportSlots: semaphore.NewWeighted(maxPendingReports), scrubSlot: semaphore.NewWeighted(1),
 		decodeMemory: semaphore.NewWeighted(int64(config.DecodeMemory)),
@@ -112,9 +112,7 @@ func (r *Runner) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	if r.config.ScrubPeriod > 0 {
-		for _, disk := range r.store.ListDisks() {
-			loops.Go(func() { r.scrubContinuously(ctx, disk) })
-		}
+		loops.Go(func() { r.store.RunOnEachDisk(ctx, r.scrubContinuously) })
 	}
 	r.checkReportedNeedles(ctx)
 }

@@ -41,6 +41,17 @@ func (d Disk) RemoveCopy(id cluster.VolumeID) {
 	d.tracker.removeCopy(id, clock.Now())
 }
 
+// Release ends the subscriptions that only this disk needed. No frame may be taken afterwards.
+func (d Disk) Release() {
+	d.client.mutex.Lock()
+	defer d.client.mutex.Unlock()
+	m := d.tracker.machine
+	m.trackers = slices.DeleteFunc(m.trackers, func(other *tracker) bool { return other == d.tracker })
+	for _, tracked := range d.tracker.volumes {
+		m.releaseVolume(tracked.Volume)
+	}
+}
+
 // GetSignal returns the signal that is notified when TakeChanges may have a result.
 func (d Disk) GetSignal() wakeup.Signal { return d.tracker.changed }
 

@@ -1,0 +1,89 @@
+package fleet
+
+import (
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// This file finds the nodes and disks that an operator's request concerns.
+
+// SelectNodes returns the names of the rack's nodes or, if rack is empty, the given name. It fails if there is no such node.
+func (f *Fleet) SelectNodes(name, rack string) (names []string, err error) {
+	f.options.State.ReadTopology(func(topology *replicated.Topology) {
+		for _, node := range topology.Nodes {
+			if !node.Removed && (rack != "" && node.Node.Rack == rack || rack == "" && node.Node.Name == name) {
+				names = append(names, node.Node.Name)
+			}
+		}
+	})
+	switch slices.Sort(names); {
+	case len(names) > 0:
+		return names, nil
+	case rack != "":
+		return nil, rpc.Errorf(rpc.CodeInvalid, "site %s has no node in rack %q", f.options.Site, rack)
+	}
+	return nil, rpc.Errorf(rpc.CodeInvalid, "site %s has no node named %q", f.options.Site, name)
+}
+
+func (f *Fleet) listDisks(isSelected func(state.Node) bool) (disks []cluster.DiskID) {
+	f.options.State.ReadTopology(func(topology *replicated.Topology) {
+		for id, disk := range topology.Disks {
+			if node, exists := topology.Nodes[disk.Node]; exists && !node.Removed && isSelected(node) {
+				disks = append(disks, id)
+			}
+		}
+	})
+	return disks
+}
+
+// ListNodeDisks returns the nodes' disks, with those that they have lost.
+func (f *Fleet) ListNodeDisks(names ...string) []cluster.DiskID {
+	return f.listDisks(func(node state.Node) bool { return slices.Contains(names, node.Node.Name) })
+}
+
+// ListReservedDisks returns the disks of the nodes that are reserved for a restart.
+func (f *Fleet) ListReservedDisks() []cluster.DiskID {
+	now := time.Now()
+	return f.listDisks(func(node state.Node) bool { return node.IsReserved(now) })
+}
+
+// OmitDetachedDisks reduces ids to the distinct disks that a node has.
+func (f *Fleet) OmitDetachedDisks(ids []cluster.DiskID) []cluster.DiskID {
+	slices.Sort(ids)
+	f.options.State.ReadTopology(func(topology *replicated.Topology) {
+		ids = slices.DeleteFunc(slices.Compact(ids), func(id cluster.DiskID) bool { return topology.Disks[id].Detached })
+	})
+	return ids
+}
+
+// FindNodeDisk returns a node's disk by its ID or, if the node still has it, by its path.
+func (f *Fleet) FindNodeDisk(node, pathOrID string) (found cluster.DiskID, err error) {
+	ids := f.ListNodeDisks(node)
+	f.readSite(func(topology *replicated.Topology, _ time.Time) {
+		for _, id := range ids {
+			report, hasReport := f.diskReports[id]
+			if id.String() == pathOrID || hasReport && !topology.Disks[id].Detached && filepath.Clean(report.Path) == filepath.Clean(pathOrID) {
+				found = id
+			}
+		}
+	})
+	if found == 0 {
+		return 0, rpc.Errorf(rpc.CodeInvalid, "node %q reports no disk %q; name a missing disk by its ID", node, pathOrID)
+	}
+	return found, nil
+}
+
+// IsDiskInUse reports whether a disk works and holds copies.
+func (f *Fleet) IsDiskInUse(id cluster.DiskID) (isInUse bool) {
+	f.options.State.ReadTopology(func(topology *replicated.Topology) {
+		disk := topology.Disks[id]
+		isInUse = !disk.Detached && disk.CopyCount > 0 && (disk.Health == cluster.Healthy || disk.Health == cluster.Probation)
+	})
+	return isInUse
+}
