@@ -111,7 +111,7 @@ func TestRestartAtAnotherAddressKeepsTheName(t *testing.T) {
 	require.Len(t, site.getStatus().Nodes, 2)
 }
 
-func TestMovedDiskIsReadAtOnceAndWrittenOnceItsOldNodeIsRemoved(t *testing.T) {
+func TestMovedDiskIsReadWithoutAVerdictAndWrittenOnceItsOldNodeIsRemoved(t *testing.T) {
 	t.Parallel()
 	site, volume, holders := startAuditedSite(t, 2)
 	site.addNode()

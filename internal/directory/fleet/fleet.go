@@ -155,7 +155,8 @@ func (f *Fleet) describeDisk(topology *replicated.Topology, id cluster.DiskID, n
 	case !exists || record.Detached && (record.Abandoned || !hasVerdict) || nodeVerdict.RepairDue || diskVerdict.RepairDue,
 		disk.Draining && diskVerdict.Health == cluster.Down: // a drain does not wait for a hung disk
 		disk.Availability = planner.Lost
-	case record.Detached || nodeVerdict.Health == cluster.Down || diskVerdict.Health == cluster.Down:
+	case record.Detached || nodeVerdict.Health == cluster.Down || diskVerdict.Health == cluster.Down,
+		f.getSilence(record.Node, now) >= absenceTimeout:
 		disk.Availability = planner.Unreachable
 	}
 	if !exists || record.Detached {

@@ -92,7 +92,7 @@ func (f *Fleet) forgetRemoved(topology *replicated.Topology, now time.Time) {
 			delete(f.diskReports, id)
 		}
 	}
-	maps.DeleteFunc(f.contenders, func(_ cluster.ProcessID, since time.Time) bool { return now.Sub(since) > removalSilence })
+	maps.DeleteFunc(f.contenders, func(_ cluster.ProcessID, since time.Time) bool { return now.Sub(since) > absenceTimeout })
 	maps.DeleteFunc(f.derivedNames, func(_ cluster.ProcessID, name string) bool { return topology.Nodes[name].Removed })
 	maps.DeleteFunc(f.readRates, func(_ cluster.VolumeID, rate readRate) bool { return now.Sub(rate.receivedAt) > readRateLifetime })
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 )
 
-// removalSilence is how long a node has to be silent before it may be removed.
-const removalSilence = 10 * time.Second
+// absenceTimeout is the silence after which a node is unreachable and may be removed, even while a mass failure keeps it from going down.
+const absenceTimeout = 10 * time.Second
 
 // HandleHeartbeat serves rpc.Heartbeat. It commits only a changed registration.
 func (f *Fleet) HandleHeartbeat(ctx context.Context, request rpc.HeartbeatRequest) (response rpc.HeartbeatResponse, err error) {
@@ -62,7 +62,7 @@ func (f *Fleet) HandleHeartbeat(ctx context.Context, request rpc.HeartbeatReques
 func (f *Fleet) IsSilent(name string) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.getSilence(name, time.Now()) >= removalSilence
+	return f.getSilence(name, time.Now()) >= absenceTimeout
 }
 
 func (f *Fleet) recordHeartbeat(request rpc.HeartbeatRequest, now time.Time) {
