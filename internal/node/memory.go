@@ -26,6 +26,8 @@ type memoryPlan struct {
 	heapLimit units.Bytes
 	// freeBufferLimit bounds the pooled buffers that are not in use.
 	freeBufferLimit units.Bytes
+	// idleConnectionLimit bounds the pooled connections that are not in use.
+	idleConnectionLimit units.Bytes
 }
 
 // fitToMemory lowers the defaults of the caches and budgets to their shares of MemoryLimit. It leaves other values as
@@ -49,7 +51,7 @@ func (c *Config) fitToMemory() memoryPlan {
 		c.Gateway.MaxConnections = min(c.Gateway.MaxConnections, int(limit/connectionShare))
 	}
 	c.Store.CacheSize = c.Store.LimitCacheSize(limit)
-	plan := memoryPlan{heapLimit: limit * 3 / 4, freeBufferLimit: limit / 16}
+	plan := memoryPlan{heapLimit: limit * 3 / 4, freeBufferLimit: limit / 16, idleConnectionLimit: limit / 16}
 	if c.EnableStore {
 		plan.heapLimit -= c.Store.CacheSize
 	}

@@ -56,6 +56,7 @@ func runNode(ctx context.Context, config Config, logger *slog.Logger) error {
 	}
 	defer p.close()
 	memory := config.fitToMemory()
+	p.client.LimitIdleMemory(int64(memory.idleConnectionLimit))
 	buffer.SetFreeLimit(int64(memory.freeBufferLimit))
 	n := &node{process: p, config: config, heapLimit: memory.heapLimit, fileSystem: newFileSystem(config)}
 	n.heartbeater = heartbeater{directory: p.directory, logger: p.logger, node: cluster.Node{

@@ -69,6 +69,7 @@ func openProcess(config ProcessConfig, role identity.Role, logger *slog.Logger) 
 		},
 	))
 	p.registerBuildInfo()
+	client.RegisterMetrics(p.registry)
 	p.registry.MustRegister(panics.Counter)
 	if p.rpcListener, err = net.Listen("tcp", config.RPCListen); err != nil {
 		return nil, fmt.Errorf("rpc_listen: %w", err)

@@ -11,7 +11,7 @@ import (
 var (
 	// ConfirmShards asks a store which shards its disks hold now. Without disks it only shows that the address
 	// leads to the process; any other process answers CodeConflict.
-	ConfirmShards = NewNodeMethod[ConfirmShardsRequest, ConfirmShardsResponse]("ConfirmShards", AllowLocalDirectory|Brief)
+	ConfirmShards = NewNodeMethod[ConfirmShardsRequest, ConfirmShardsResponse]("ConfirmShards", AllowLocalDirectory)
 	// ConfirmVolumes audits the called site, and returns those of the volumes that it can read in full.
 	ConfirmVolumes = NewDirectoryMethod[VolumeList, VolumeList]("ConfirmVolumes", AllowRemoteDirectory|LeaderOnly)
 )

@@ -3,6 +3,7 @@ package rpc_test
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,4 +37,38 @@ func BenchmarkReadNeedle(b *testing.B) {
 			})
 		}
 	}
+}
+
+// BenchmarkControlCall times both ends of a small call on the multiplexed connection.
+func BenchmarkControlCall(b *testing.B) {
+	testCluster := rpctest.NewCluster(b)
+	endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Node, registerEcho)
+	client := testCluster.NewClient(cluster.SiteA, identity.Node)
+	for b.Loop() {
+		_, err := echoControl.Call(b.Context(), client, endpoint, "text")
+		require.NoError(b, err)
+	}
+}
+
+// BenchmarkIdleConnection reports the memory of both ends of a pooled connection that has carried an image.
+func BenchmarkIdleConnection(b *testing.B) {
+	getUsedBytes := func() float64 {
+		runtime.GC()
+		var statistics runtime.MemStats
+		runtime.ReadMemStats(&statistics)
+		return float64(statistics.HeapAlloc + statistics.StackInuse)
+	}
+	testCluster, content := rpctest.NewCluster(b), make([]byte, 150<<10)
+	endpoints := startStores(testCluster, b.N, func(server *rpc.Server) {
+		rpc.HandlePayload(server, rpc.ReadNeedle, func(context.Context, rpc.ReadRequest) (rpc.ReadResponse, buffer.Ref, error) {
+			return rpc.ReadResponse{}, buffer.Ref{Bytes: content}, nil
+		})
+	})
+	client, initialBytes := testCluster.NewClient(cluster.SiteA, identity.Node), getUsedBytes()
+	b.ResetTimer()
+	for _, endpoint := range endpoints {
+		_, err := rpc.ReadNeedle.Call(b.Context(), client, endpoint, rpc.ReadRequest{})
+		require.NoError(b, err)
+	}
+	b.ReportMetric((getUsedBytes()-initialBytes)/float64(b.N), "B/connection")
 }

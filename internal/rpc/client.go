@@ -1,29 +1,32 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"time"
+	"sync/atomic"
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/identity"
 )
 
-// Client calls other processes. It dials on demand and closes idle connections. A call has no timeout but that
-// of its context. Cancelling a call closes its connection, and a new one costs a TLS handshake; fanin.go has the
-// exception.
+// Client calls other processes. It dials on demand and closes idle connections. A call has no timeout but that of its
+// context. Cancelling a call interrupts no dial and closes no connection, so a slow peer gets no extra handshakes.
 type Client struct {
 	options Options
-	pool    pool
-	// lifetime ends the calls that have outlasted their callers.
+	peers   peerTable
+	// lifetime ends the dials and reads that have outlasted their calls.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
+
+	handshakeCount, pooledCallCount, multiplexedCallCount atomic.Int64
 }
 
 // NewClient returns a client, which one process shares among its roles.
 func NewClient(options Options) *Client {
-	client := &Client{options: options, pool: pool{peers: map[poolKey]*peerPool{}}}
+	client := &Client{options: options, peers: peerTable{peers: map[peerKey]*peer{}, maxIdleCount: getDescriptorLimit() / 4}}
+	client.LimitIdleMemory(defaultIdleMemory)
 	client.lifetime, client.endLifetime = context.WithCancel(context.Background())
 	return client
 }
@@ -31,10 +34,10 @@ func NewClient(options Options) *Client {
 // GetIdentity returns the identity under which the client calls.
 func (c *Client) GetIdentity() identity.Identity { return c.options.Credentials.Identity }
 
-// Close closes the idle connections and refuses new calls.
+// Close closes the connections, other than those from OpenStream, and refuses new calls.
 func (c *Client) Close() {
-	c.pool.close()
 	c.endLifetime()
+	c.peers.close()
 }
 
 // Call sends a request and waits for the reply. The server may execute the request twice.
@@ -47,125 +50,99 @@ func (m Method[Request, Response]) Call(ctx context.Context, client *Client, end
 // CallPayload is Call for a method whose reply has a payload, which the caller must release.
 func (m Method[Request, Response]) CallPayload(ctx context.Context, client *Client, endpoint cluster.Endpoint, request Request) (Response, buffer.Ref, error) {
 	var response Response
-	reply, _, err := m.send(ctx, client, endpoint, request, false)
-	if err != nil {
-		return response, buffer.Ref{}, err
+	var reply frame
+	call, err := m.encodeRequest(request)
+	if err == nil {
+		reply, err = client.exchangeFrames(ctx, peerKey{endpoint, m.Server}, m.Flags, call)
 	}
-	if response, err = decodeMessage[Response](reply.message); err != nil {
+	if err == nil {
+		response, err = decodeMessage[Response](reply.message)
+	}
+	if err != nil {
 		reply.payload.Release()
-		return response, buffer.Ref{}, err
+		return response, buffer.Ref{}, m.wrapError(endpoint, err)
 	}
 	return response, reply.payload, nil
 }
 
-// OpenStream calls a method served by HandleStream and returns its connection, which the caller must close.
+// OpenStream calls a method served by HandleStream and returns its own connection, which the caller must close.
 // ctx covers only the opening.
-func (m Method[Request, Response]) OpenStream(ctx context.Context, client *Client, endpoint cluster.Endpoint, request Request) (*Stream, error) {
-	_, stream, err := m.send(ctx, client, endpoint, request, true)
-	return stream, err
-}
-
-func (m Method[Request, Response]) send(ctx context.Context, client *Client, endpoint cluster.Endpoint, request Request, detach bool) (frame, *Stream, error) {
-	message, err := encodeMessage(request)
-	if err != nil {
-		return frame{}, nil, err
-	}
-	if err := checkFrameSize(len(message), 0); err != nil {
-		return frame{}, nil, fmt.Errorf("%s request: %w", m.Name, err)
-	}
-	key := poolKey{
-		endpoint:   endpoint,
-		role:       m.Server,
-		isUnpaced:  m.Flags&Unpaced != 0,
-		allowPlain: m.Flags&BulkData != 0 && client.options.PlaintextSiteData && endpoint.Site == client.GetIdentity().Site,
-	}
-	var reply frame
-	var stream *Stream
-	if call := (frame{name: m.Name, message: message}); !detach && client.isFanIn(key) {
-		reply, err = client.exchangeFramesDetached(ctx, key, call)
-	} else {
-		reply, stream, err = client.exchangeFrames(ctx, ctx, key, call, detach)
-	}
-	if err != nil {
-		return frame{}, nil, fmt.Errorf("%s at %s: %w", m.Name, endpoint.Address, err)
-	}
-	return reply, stream, nil
-}
-
-// exchangeFrames performs one call. ctx has to be live for the request to be sent, and connectionCtx interrupts the
-// connection. If detach is set and the call succeeds, it returns the connection.
-func (c *Client) exchangeFrames(ctx, connectionCtx context.Context, key poolKey, request frame, detach bool) (frame, *Stream, error) {
-	if ctx.Err() != nil {
-		return frame{}, nil, context.Cause(ctx)
-	}
-	stream, err := c.pool.beginCall(key)
-	if err != nil {
-		return frame{}, nil, err
-	}
-	var reusable *Stream
-	var turn *dialTurn
-	defer func() {
-		c.pool.endCall(key, reusable)
-		turn.limitTurn(0)
-	}()
-	dials := c.getDialPolicy(key)
-	if stream == nil && dials.turnCount > 0 {
-		if turn, stream, err = c.pool.awaitDialTurn(ctx, key, dials.turnCount); err != nil {
-			reusable = stream
-			return frame{}, nil, err
-		}
-	}
-
-	var reply frame
-	if stream != nil {
-		turn.limitTurn(dials.replyTimeout)
-		if reply, err = performRoundTrip(connectionCtx, stream, request); err != nil && ctx.Err() == nil {
-			// The peer probably restarted while the connection was idle.
-			c.pool.dropIdle(key)
-			stream = nil
-		}
-	}
-	if stream == nil {
-		dialStart := time.Now()
-		if stream, err = c.options.dialStream(ctx, connectionCtx, key); err == nil && ctx.Err() != nil {
-			reusable, err = stream, context.Cause(ctx)
-		} else if err == nil {
-			if turn != nil && dials.replyTimeout == 0 {
-				turn.limitTurn(c.pool.getDialPause(key, dials.turnCount, time.Since(dialStart)))
-				turn = nil
-			}
-			turn.limitTurn(dials.replyTimeout)
-			reply, err = performRoundTrip(connectionCtx, stream, request)
-		}
-	}
-	switch {
-	case err != nil:
-		return frame{}, nil, err
-	case reply.code != CodeOK:
-		reusable = stream
-		return frame{}, nil, &Error{Code: reply.code, Message: string(reply.message)}
-	case detach:
-		return reply, stream, nil
-	default:
-		reusable = stream
-		return reply, nil, nil
-	}
-}
-
-// performRoundTrip closes stream if it returns an error.
-func performRoundTrip(ctx context.Context, stream *Stream, request frame) (frame, error) {
-	stopInterrupt := context.AfterFunc(ctx, func() { _ = stream.Close() })
-	var reply frame
-	err := writeFrame(stream, request)
+func (m Method[Request, Response]) OpenStream(ctx context.Context, client *Client, endpoint cluster.Endpoint, request Request) (stream *Stream, err error) {
+	call, err := m.encodeRequest(request)
 	if err == nil {
-		reply, err = readFrame(stream)
+		stream, err = client.openStream(ctx, peerKey{endpoint, m.Server}, m.Flags, call)
 	}
-	if !stopInterrupt() {
-		reply.payload.Release()
+	if err != nil {
+		return nil, m.wrapError(endpoint, err)
+	}
+	return stream, nil
+}
+
+func (m Method[Request, Response]) encodeRequest(request Request) (frame, error) {
+	message, err := encodeMessage(request)
+	return frame{name: m.Name, message: message}, cmp.Or(err, checkFrameSize(len(message), 0))
+}
+
+func (d Descriptor) wrapError(endpoint cluster.Endpoint, err error) error {
+	return fmt.Errorf("%s at %s: %w", d.Name, endpoint.Address, err)
+}
+
+// callPeer runs attempt, and repeats it once if it failed on a connection that is older than the call: the peer may
+// have restarted since.
+func (c *Client) callPeer(ctx context.Context, key peerKey, attempt func(*peer) (reply frame, isReused bool, err error)) (frame, error) {
+	if ctx.Err() != nil {
 		return frame{}, context.Cause(ctx)
 	}
+	target, err := c.peers.beginCall(key)
 	if err != nil {
-		_ = stream.Close()
+		return frame{}, err
 	}
-	return reply, err
+	defer c.peers.endCall(target)
+	reply, isReused, err := attempt(target)
+	if err != nil && isReused && ctx.Err() == nil {
+		c.peers.dropIdle(target)
+		reply, _, err = attempt(target)
+	}
+	switch {
+	case err != nil && ctx.Err() != nil:
+		return frame{}, context.Cause(ctx)
+	case err != nil:
+		return frame{}, err
+	}
+	return reply, reply.getError()
+}
+
+func (c *Client) exchangeFrames(ctx context.Context, key peerKey, flags Flags, request frame) (frame, error) {
+	return c.callPeer(ctx, key, func(target *peer) (reply frame, isReused bool, err error) {
+		var stream *Stream
+		if flags&BulkData != 0 {
+			if stream, isReused, err = c.acquirePooled(ctx, target); err != nil {
+				return frame{}, false, err
+			}
+		}
+		if stream == nil {
+			return c.callMultiplexed(ctx, target, request)
+		}
+		reply, err = c.callPooled(ctx, target, stream, request)
+		return reply, isReused, err
+	})
+}
+
+func (c *Client) openStream(ctx context.Context, key peerKey, flags Flags, request frame) (stream *Stream, err error) {
+	_, err = c.callPeer(ctx, key, func(target *peer) (reply frame, isReused bool, err error) {
+		stream = nil
+		if flags&(BulkData|Unpaced) == BulkData {
+			stream = c.peers.removeIdle(target)
+		}
+		if isReused = stream != nil; !isReused {
+			if stream, err = c.dialStream(ctx, key, flags); err != nil {
+				return frame{}, false, err
+			}
+		}
+		if reply, _, err = stream.performRoundTrip(ctx, request); err != nil || reply.code != CodeOK {
+			_ = stream.Close()
+		}
+		return reply, isReused, err
+	})
+	return stream, err
 }

@@ -20,7 +20,7 @@ const (
 )
 
 // GetMembers is served by any member that knows a leader.
-var GetMembers = NewDirectoryMethod[Empty, MemberAddresses]("GetMembers", AllowAll|Brief)
+var GetMembers = NewDirectoryMethod[Empty, MemberAddresses]("GetMembers", AllowAll)
 
 // MemberAddresses lists the members of both directories.
 type MemberAddresses struct {

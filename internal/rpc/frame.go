@@ -8,6 +8,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/codec"
 )
 
 // Limits of one frame.
@@ -18,13 +19,6 @@ const (
 	frameHeaderSize = 10
 )
 
-var decodeMode, _ = cbor.DecOptions{
-	MaxArrayElements: MaxMessageBytes,
-	MaxMapPairs:      MaxMessageBytes,
-	// Error texts and paths may hold arbitrary bytes.
-	UTF8: cbor.UTF8DecodeInvalid,
-}.DecMode()
-
 type frame struct {
 	code    Code
 	name    string
@@ -32,13 +26,31 @@ type frame struct {
 	payload buffer.Ref
 }
 
-// writeFrame expects a frame that has passed checkFrameSize. It does not release the payload.
-func writeFrame(stream *Stream, f frame) error {
+// encodeHeader returns all that precedes the message. The frame must have passed checkFrameSize.
+func (f frame) encodeHeader() []byte {
 	header := make([]byte, 0, frameHeaderSize+len(f.name))
 	header = append(header, byte(f.code), byte(len(f.name)))
 	header = binary.LittleEndian.AppendUint32(header, uint32(len(f.message)))
 	header = binary.LittleEndian.AppendUint32(header, uint32(len(f.payload.Bytes)))
-	return stream.WriteBuffers(append(header, f.name...), f.message, f.payload.Bytes)
+	return append(header, f.name...)
+}
+
+func parseFrameLengths(header []byte) (nameLength, messageLength, payloadLength int) {
+	return int(header[1]), int(binary.LittleEndian.Uint32(header[2:])), int(binary.LittleEndian.Uint32(header[6:]))
+}
+
+func newErrorFrame(err error) frame { return frame{code: GetCode(err), message: []byte(err.Error())} }
+
+func (f frame) getError() error {
+	if f.code == CodeOK {
+		return nil
+	}
+	return &Error{Code: f.code, Message: string(f.message)}
+}
+
+// writeFrame does not release the payload.
+func writeFrame(stream *Stream, f frame) error {
+	return stream.WriteBuffers(f.encodeHeader(), f.message, f.payload.Bytes)
 }
 
 func readFrame(reader io.Reader) (frame, error) {
@@ -46,9 +58,7 @@ func readFrame(reader io.Reader) (frame, error) {
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return frame{}, err
 	}
-	nameLength := int(header[1])
-	messageLength := int(binary.LittleEndian.Uint32(header[2:]))
-	payloadLength := int(binary.LittleEndian.Uint32(header[6:]))
+	nameLength, messageLength, payloadLength := parseFrameLengths(header[:])
 	if err := checkFrameSize(messageLength, payloadLength); err != nil {
 		return frame{}, err
 	}
@@ -85,8 +95,8 @@ func encodeMessage[Message any](message Message) ([]byte, error) {
 
 func decodeMessage[Message any](encoded []byte) (Message, error) {
 	var message Message
-	if err := decodeMode.Unmarshal(encoded, &message); err != nil {
-		return message, Errorf(CodeInvalid, "decode %T: %v", message, err)
+	if err := codec.DecodeMessage(encoded, &message); err != nil {
+		return message, Errorf(CodeInvalid, "%v", err)
 	}
 	return message, nil
 }

@@ -9,10 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"slices"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/socket"
@@ -27,53 +24,40 @@ type Options struct {
 	PlaintextSiteData bool
 	// LinkProxy, if set, is the address of an HTTP CONNECT proxy for all connections to the other site.
 	LinkProxy string
+	// Dial, if set, replaces TCP.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
 }
 
 // The ALPN names carry the wire format's version.
 const (
-	protocolEncrypted = "haystore/2"
-	protocolPlain     = "haystore-plain/2"
-	// protocolUrgent is never negotiated. It lets a directory member's handshake pass those of the nodes, which
-	// all dial while an election is needed. It is not authenticated, and grants nothing else.
-	protocolUrgent = "haystore-urgent"
+	protocolEncrypted   = "haystore/2"
+	protocolPlain       = "haystore-plain/2"
+	protocolMultiplexed = "haystore-multiplexed/2"
+)
 
+const (
+	// connectTimeout ends a dial before TCP's backoff delays it by more than a second or two after a partition has healed.
+	connectTimeout = 3 * time.Second
+	// handshakeTimeout is long, because a busy peer that had to repeat handshakes would never catch up.
 	handshakeTimeout = 10 * time.Second
 )
 
 // keepAlive drops a connection to a dead machine after two minutes.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Minute, Interval: 15 * time.Second, Count: 4}
 
-// dialStream connects within ctx, and performs the handshake within handshakeCtx.
-func (o Options) dialStream(ctx, handshakeCtx context.Context, target poolKey) (*Stream, error) {
-	deadline := time.Now().Add(handshakeTimeout)
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	handshakeCtx, cancelHandshake := context.WithDeadline(handshakeCtx, deadline)
-	defer cancelHandshake()
-	self := o.Credentials.Identity
-	address := target.endpoint.Address
-	useProxy := target.endpoint.Site != self.Site && o.LinkProxy != ""
-	if useProxy {
-		address = o.LinkProxy
-	}
-	dialer := net.Dialer{KeepAliveConfig: keepAlive}
-	if target.isUnpaced {
-		dialer.Control = socket.DisablePacing
-	}
-	conn, err := dialer.DialContext(ctx, "tcp", address)
+// dialStream returns a connection that suits calls with flags.
+func (c *Client) dialStream(ctx context.Context, target peerKey, flags Flags) (stream *Stream, err error) {
+	conn, err := c.options.connectSocket(ctx, target, flags)
 	if err != nil {
 		return nil, err
 	}
-	var stream *Stream
-	if useProxy {
-		err = runInterruptibly(ctx, conn, func() error { return requestTunnel(conn, target.endpoint.Address) })
-	}
-	if err == nil {
-		err = runInterruptibly(handshakeCtx, conn, func() (err error) {
-			stream, err = o.handshakeAsClient(conn, target)
-			return err
-		})
-	}
+	c.handshakeCount.Add(1)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	err = runInterruptibly(ctx, conn, func() (err error) {
+		stream, err = c.options.handshakeAsClient(conn, target, flags)
+		return err
+	})
 	if err != nil {
 		_ = conn.Close()
 		return nil, fmt.Errorf("handshake: %w", err)
@@ -81,8 +65,35 @@ func (o Options) dialStream(ctx, handshakeCtx context.Context, target poolKey) (
 	return stream, nil
 }
 
+func (o Options) connectSocket(ctx context.Context, target peerKey, flags Flags) (conn net.Conn, err error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	address := target.endpoint.Address
+	useProxy := target.endpoint.Site != o.Credentials.Identity.Site && o.LinkProxy != ""
+	if useProxy {
+		address = o.LinkProxy
+	}
+	if o.Dial != nil {
+		conn, err = o.Dial(ctx, address)
+	} else {
+		dialer := net.Dialer{KeepAliveConfig: keepAlive}
+		if flags&Unpaced != 0 {
+			dialer.Control = socket.DisablePacing
+		}
+		conn, err = dialer.DialContext(ctx, "tcp", address)
+	}
+	if err != nil || !useProxy {
+		return conn, err
+	}
+	if err := runInterruptibly(ctx, conn, func() error { return requestTunnel(conn, target.endpoint.Address) }); err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
 // runInterruptibly closes conn if ctx ends during step.
-func runInterruptibly(ctx context.Context, conn net.Conn, step func() error) error {
+func runInterruptibly(ctx context.Context, conn io.Closer, step func() error) error {
 	stopInterrupt := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	err := step()
 	if !stopInterrupt() {
@@ -106,17 +117,16 @@ func requestTunnel(conn net.Conn, address string) error {
 	return nil
 }
 
-func (o Options) handshakeAsClient(conn net.Conn, target poolKey) (*Stream, error) {
+func (o Options) handshakeAsClient(conn net.Conn, target peerKey, flags Flags) (*Stream, error) {
 	config := o.Credentials.NewTLSConfig()
 	config.ServerName = identity.Identity{
 		Cluster: o.Credentials.Identity.Cluster, Site: target.endpoint.Site, Role: target.role,
 	}.String()
 	config.NextProtos = []string{protocolEncrypted}
-	if target.allowPlain {
+	if flags&multiplexed != 0 {
+		config.NextProtos = []string{protocolMultiplexed}
+	} else if flags&BulkData != 0 && o.PlaintextSiteData && target.endpoint.Site == o.Credentials.Identity.Site {
 		config.NextProtos = append(config.NextProtos, protocolPlain)
-	}
-	if o.Credentials.Identity.Role == identity.Directory {
-		config.NextProtos = append(config.NextProtos, protocolUrgent)
 	}
 	batcher := &batchingSocket{Conn: socket.Wrap(conn)}
 	encrypted := tls.Client(batcher, config)
@@ -133,27 +143,17 @@ func (o Options) handshakeAsClient(conn net.Conn, target poolKey) (*Stream, erro
 	return newPlainStream(batcher.Conn), nil
 }
 
-func (o Options) handshakeAsServer(conn net.Conn, slots *semaphore.Weighted) (*Stream, identity.Identity, error) {
+func (o Options) handshakeAsServer(conn net.Conn) (*Stream, identity.Identity, error) {
 	config := o.Credentials.NewTLSConfig()
-	config.NextProtos = []string{protocolPlain, protocolEncrypted}
+	config.NextProtos = []string{protocolPlain, protocolEncrypted, protocolMultiplexed}
 	if !o.PlaintextSiteData {
-		config.NextProtos = []string{protocolEncrypted}
+		config.NextProtos = config.NextProtos[1:]
 	}
 	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout))
 	defer func() { _ = conn.SetDeadline(time.Time{}) }()
 	batcher := &batchingSocket{Conn: socket.Wrap(conn)}
-	gate := &gatedConn{Conn: batcher}
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if !slices.Contains(hello.SupportedProtos, protocolUrgent) {
-			gate.slots = slots
-			gate.acquireSlot()
-		}
-		return nil, nil //nolint:nilnil // keeps the configuration
-	}
-	encrypted := tls.Server(gate, config)
-	err := encrypted.Handshake()
-	gate.removeGate()
-	if err != nil {
+	encrypted := tls.Server(batcher, config)
+	if err := encrypted.Handshake(); err != nil {
 		return nil, identity.Identity{}, err
 	}
 	state := encrypted.ConnectionState()

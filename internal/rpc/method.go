@@ -1,8 +1,12 @@
 // Package rpc is the authenticated transport between processes, and the messages that they exchange.
 //
-// A connection carries one call at a time and is pooled between calls, so a large reply never delays a small
-// one. Every connection starts with a mutual TLS handshake. One that carries only BulkData between nodes of a
-// site continues in checksummed plaintext if Options.PlaintextSiteData is set.
+// Every connection starts with a mutual TLS handshake. A client has three kinds of connection to a peer:
+//
+//   - One multiplexed connection carries all control calls, and the BulkData calls that find no idle pooled one.
+//   - A pooled connection carries one BulkData call at a time.
+//   - A Stream from OpenStream belongs to its caller.
+//
+// Within a site, the last two carry BulkData in checksummed plaintext if Options.PlaintextSiteData is set.
 //
 // A request or reply is one frame. Integers are little-endian.
 //
@@ -24,10 +28,10 @@ const (
 	AllowRemoteNode
 	AllowLocalDirectory
 	AllowRemoteDirectory
-	// BulkData marks calls that carry object bytes. It implies Brief.
+	// BulkData marks calls that carry object bytes. Their handlers may not notice a cancellation.
 	BulkData
-	// Brief marks calls whose handlers need not notice a disconnect, which saves a goroutine hand-off.
-	Brief
+	// multiplexed makes dialStream open a multiplexed connection. No method has it.
+	multiplexed
 	// LeaderOnly marks calls that only a directory's leader serves.
 	LeaderOnly
 	// PrefersLeader marks calls that any member serves, and that try the last known leader first.

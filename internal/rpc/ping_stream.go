@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -38,7 +39,7 @@ func (p *PingStream) SendPing() error {
 // PollReply consumes the reply to the oldest unanswered request, and reports whether it had arrived.
 func (p *PingStream) PollReply() (hasReply bool, err error) {
 	// An expired deadline restricts the read to the bytes that TLS has buffered. TLS can resume after that timeout.
-	deadline := time.Unix(1, 0)
+	deadline := expiredDeadline
 	if p.stream.socket.HasInput() {
 		deadline = time.Now().Add(pingIOTimeout)
 	}
@@ -51,9 +52,7 @@ func (p *PingStream) PollReply() (hasReply bool, err error) {
 	}
 	reply, err := readFrame(p.stream)
 	reply.payload.Release()
-	if err == nil && reply.code != CodeOK {
-		err = &Error{Code: reply.code, Message: string(reply.message)}
-	}
+	err = cmp.Or(err, reply.getError())
 	return err == nil, err
 }
 

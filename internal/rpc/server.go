@@ -3,18 +3,14 @@ package rpc
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync"
-	"syscall"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/panics"
 )
 
 const (
@@ -27,21 +23,18 @@ type Server struct {
 	options  Options
 	logger   *slog.Logger
 	handlers map[string]handler
-	// handshakeSlots leaves at least half of the cores to established connections.
-	handshakeSlots *semaphore.Weighted
 }
 
 type handler struct {
 	Descriptor
 	isStream bool
-	// serve answers one request and reports whether the connection can carry another.
-	serve func(ctx context.Context, stream *Stream, message []byte) (reusable bool)
+	// serve answers one request. For a stream it also returns the function that takes over the connection.
+	serve func(ctx context.Context, message []byte) (reply frame, run func(*Stream), err error)
 }
 
 // NewServer returns a server without handlers.
 func NewServer(options Options, logger *slog.Logger) *Server {
-	slots := semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1)))
-	return &Server{options: options, logger: logger, handlers: map[string]handler{}, handshakeSlots: slots}
+	return &Server{options: options, logger: logger, handlers: map[string]handler{}}
 }
 
 // ListMethods returns the registered methods in no particular order.
@@ -53,7 +46,7 @@ func (s *Server) ListMethods() []Descriptor {
 	return methods
 }
 
-// Handle registers a handler. Unless the method is Brief, its context ends when the caller disconnects.
+// Handle registers a handler. Its context ends when the call is cancelled, except on a pooled connection.
 func Handle[Request, Response any](server *Server, method Method[Request, Response], handle func(context.Context, Request) (Response, error)) {
 	HandlePayload(server, method, func(ctx context.Context, request Request) (Response, buffer.Ref, error) {
 		response, err := handle(ctx, request)
@@ -63,20 +56,16 @@ func Handle[Request, Response any](server *Server, method Method[Request, Respon
 
 // HandlePayload registers a handler whose reply has a payload, which the server releases.
 func HandlePayload[Request, Response any](server *Server, method Method[Request, Response], handle func(context.Context, Request) (Response, buffer.Ref, error)) {
-	serve := func(ctx context.Context, stream *Stream, message []byte) bool {
+	serve := func(ctx context.Context, message []byte) (reply frame, _ func(*Stream), err error) {
 		request, err := decodeMessage[Request](message)
 		if err != nil {
-			return writeError(stream, err)
+			return reply, nil, err
 		}
-		response, payload, err := handle(ctx, request)
-		defer payload.Release()
-		if err == nil {
-			message, err = encodeMessage(response)
+		var response Response
+		if response, reply.payload, err = handle(ctx, request); err == nil {
+			reply.message, err = encodeMessage(response)
 		}
-		if err != nil {
-			return writeError(stream, err)
-		}
-		return writeReply(stream, frame{message: message, payload: payload})
+		return reply, nil, err
 	}
 	server.handlers[method.Name] = handler{Descriptor: method.Descriptor, serve: serve}
 }
@@ -84,44 +73,14 @@ func HandlePayload[Request, Response any](server *Server, method Method[Request,
 // HandleStream registers a handler that takes over the connection. If open succeeds, the caller's OpenStream
 // returns, the function that open returned runs, and the connection is closed after it.
 func HandleStream[Request any](server *Server, method Method[Request, Empty], open func(context.Context, Request) (func(*Stream), error)) {
-	serve := func(ctx context.Context, stream *Stream, message []byte) bool {
+	serve := func(ctx context.Context, message []byte) (reply frame, run func(*Stream), err error) {
 		request, err := decodeMessage[Request](message)
-		if err != nil {
-			return writeError(stream, err)
+		if err == nil {
+			run, err = open(ctx, request)
 		}
-		run, err := open(ctx, request)
-		if err != nil {
-			return writeError(stream, err)
-		}
-		if !writeReply(stream, frame{}) {
-			_ = stream.Close() // run still has to release what open acquired
-		}
-		run(stream)
-		return false
+		return reply, run, err
 	}
 	server.handlers[method.Name] = handler{Descriptor: method.Descriptor, isStream: true, serve: serve}
-}
-
-func writeError(stream *Stream, err error) bool {
-	return writeReply(stream, frame{code: GetCode(err), message: []byte(err.Error())})
-}
-
-func writeReply(stream *Stream, reply frame) bool {
-	if err := checkFrameSize(len(reply.message), len(reply.payload.Bytes)); err != nil {
-		return writeError(stream, fmt.Errorf("reply: %w", err))
-	}
-	_ = stream.socket.SetWriteDeadline(time.Now().Add(replyTimeout))
-	err := writeFrame(stream, reply)
-	_ = stream.socket.SetWriteDeadline(time.Time{})
-	return err == nil
-}
-
-// getConnectionLimit leaves a quarter of the process's descriptors to files and to outgoing connections.
-func getConnectionLimit() uint64 {
-	const maxConnections = 1 << 16
-	var limit syscall.Rlimit
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // fails only for an unknown resource
-	return min(limit.Cur/4*3, maxConnections)
 }
 
 // Serve accepts connections until ctx ends. It then closes them and the listener, and waits for the handlers.
@@ -129,21 +88,22 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	var connections sync.WaitGroup
 	defer connections.Wait()
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
-	slots := make(chan struct{}, getConnectionLimit())
+	// The other descriptors are left to files and to outgoing connections.
+	permits := make(chan struct{}, getDescriptorLimit()/2)
 	for {
-		slots <- struct{}{}
+		permits <- struct{}{}
 		socket, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err != nil {
-			<-slots
+			<-permits
 			s.logger.Warn("accept failed", "error", err)
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
 		connections.Go(func() {
-			defer func() { <-slots }()
+			defer func() { <-permits }()
 			s.serveSocket(ctx, socket)
 		})
 	}
@@ -151,51 +111,73 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 
 func (s *Server) serveSocket(ctx context.Context, socket net.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
-	var running sync.WaitGroup
-	defer running.Wait()
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	if tcp, ok := socket.(*net.TCPConn); ok {
 		_ = tcp.SetKeepAliveConfig(keepAlive)
 	}
-	stream, caller, err := s.options.handshakeAsServer(socket, s.handshakeSlots)
+	stream, caller, err := s.options.handshakeAsServer(socket)
 	if err != nil {
 		s.logger.Debug("handshake failed", "peer", socket.RemoteAddr(), "error", err)
 		return
 	}
-	for reusable := true; reusable; {
+	if stream.encrypted != nil && stream.encrypted.ConnectionState().NegotiatedProtocol == protocolMultiplexed {
+		s.serveMultiplexed(ctx, stream, caller)
+	} else {
+		s.serveSequentially(ctx, stream, caller)
+	}
+}
+
+// serveSequentially answers one call at a time, until the connection ends or a stream's handler has used it.
+func (s *Server) serveSequentially(ctx context.Context, stream *Stream, caller identity.Identity) {
+	defer panics.Recover("rpc stream", nil)
+	for {
 		request, err := readFrame(stream)
 		if err != nil {
 			return
 		}
-		request.payload.Release()
-		running.Wait()
-		registered, err := s.findHandler(request.name, caller, stream)
-		switch {
-		case err != nil:
-			reusable = writeError(stream, err)
-		case registered.isStream || registered.Flags&(BulkData|Brief) != 0:
-			reusable = registered.serve(ctx, stream, request.message)
-		default:
-			// This goroutine goes on to read, so that a disconnect cancels the handler.
-			running.Go(func() {
-				if !registered.serve(ctx, stream, request.message) {
-					cancel()
-				}
-			})
+		reply, run := s.dispatchCall(ctx, request, caller, stream)
+		_ = stream.socket.SetWriteDeadline(time.Now().Add(replyTimeout))
+		if writeFrame(stream, reply) != nil {
+			_ = stream.Close() // run still has to release what its handler acquired
+		}
+		_ = stream.socket.SetWriteDeadline(time.Time{})
+		reply.payload.Release()
+		if run != nil {
+			run(stream)
+			return
 		}
 	}
 }
 
-func (s *Server) findHandler(name string, caller identity.Identity, stream *Stream) (handler, error) {
-	registered, exists := s.handlers[name]
+// dispatchCall returns the reply to request. stream is nil for a multiplexed call.
+func (s *Server) dispatchCall(ctx context.Context, request frame, caller identity.Identity, stream *Stream) (frame, func(*Stream)) {
+	request.payload.Release()
+	reply, run, err := s.runHandler(ctx, request, caller, stream)
+	if err == nil {
+		err = checkFrameSize(len(reply.message), len(reply.payload.Bytes))
+	}
+	if err != nil {
+		reply.payload.Release()
+		return newErrorFrame(err), nil
+	}
+	return reply, run
+}
+
+func (s *Server) runHandler(ctx context.Context, request frame, caller identity.Identity, stream *Stream) (reply frame, run func(*Stream), err error) {
+	registered, exists := s.handlers[request.name]
 	switch {
 	case !exists:
-		return handler{}, Errorf(CodeUnavailable, "this process does not serve method %q", name)
+		err = Errorf(CodeUnavailable, "this process does not serve method %q", request.name)
 	case !registered.IsAllowed(s.options.Credentials.Identity, caller):
-		return handler{}, Errorf(CodeDenied, "%s may not call %s", caller, name)
-	case stream.encrypted == nil && registered.Flags&BulkData == 0:
-		return handler{}, Errorf(CodeDenied, "%s needs an encrypted connection", name)
+		err = Errorf(CodeDenied, "%s may not call %s", caller, request.name)
+	case stream == nil && registered.isStream:
+		err = Errorf(CodeInvalid, "%s needs a connection of its own", request.name)
+	case stream != nil && stream.encrypted == nil && registered.Flags&BulkData == 0:
+		err = Errorf(CodeDenied, "%s needs an encrypted connection", request.name)
+	default:
+		defer panics.Recover("rpc "+request.name, &err)
+		return registered.serve(ctx, request.message)
 	}
-	return registered, nil
+	return reply, nil, err
 }

@@ -12,7 +12,7 @@ import (
 // Calls that a node serves. A read returns its bytes as the reply's payload, and the caller verifies them.
 var (
 	// Ping is served by every node, whatever its roles.
-	Ping = NewNodeMethod[Empty, Empty]("Ping", AllowAll|Brief)
+	Ping = NewNodeMethod[Empty, Empty]("Ping", AllowAll)
 	// ReadNeedle reads from any copy on the store, under a lease. CodeDeleted is evidence of a tombstone.
 	ReadNeedle = NewNodeMethod[ReadRequest, ReadResponse]("ReadNeedle", AllowNodes|BulkData)
 	// DecodeNeedle asks a parity holder to reconstruct the range from the other fragments, under its lease.

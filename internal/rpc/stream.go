@@ -3,6 +3,7 @@ package rpc
 import (
 	"bufio"
 	"crypto/tls"
+	"io"
 	"sync"
 	"time"
 
@@ -20,20 +21,25 @@ type Stream struct {
 	// encoder and pieces serve the writes of a plaintext stream.
 	encoder recordEncoder
 	pieces  [][]byte
+	// unreadFrame and interrupted serve performRoundTrip.
+	unreadFrame io.LimitedReader
+	interrupted chan struct{}
 }
+
+var expiredDeadline = time.Unix(1, 0)
 
 // smallReadSize holds a frame's header and a typical message. Longer reads bypass the buffer.
 const smallReadSize = 512
 
 func newPlainStream(conn *socket.Conn) *Stream {
 	records := &recordReader{source: bufio.NewReaderSize(conn, smallReadSize)}
-	return &Stream{socket: conn, reader: bufio.NewReaderSize(records, smallReadSize)}
+	return &Stream{socket: conn, reader: bufio.NewReaderSize(records, smallReadSize), interrupted: make(chan struct{})}
 }
 
 func newEncryptedStream(batcher *batchingSocket, encrypted *tls.Conn) *Stream {
 	return &Stream{
 		socket: batcher.Conn, reader: bufio.NewReaderSize(encrypted, smallReadSize),
-		encrypted: encrypted, batcher: batcher,
+		encrypted: encrypted, batcher: batcher, interrupted: make(chan struct{}),
 	}
 }
 

@@ -7,9 +7,11 @@
 package socket
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
+	"slices"
 	"syscall"
 	"unsafe"
 
@@ -39,15 +41,25 @@ type Conn struct {
 	mayWait    bool
 }
 
-// Wrap takes over conn, which must be a *net.TCPConn or embed one.
+// Wrap takes over conn. If conn has no descriptor, Conn uses its methods, and reports the state of a closed socket.
 func Wrap(conn net.Conn) *Conn {
-	c := &Conn{Conn: conn}
-	c.raw, _ = conn.(syscall.Conn).SyscallConn() // fails only for a nil connection
+	c := &Conn{Conn: conn, raw: noDescriptor{}}
+	if socket, hasDescriptor := conn.(syscall.Conn); hasDescriptor {
+		c.raw, _ = socket.SyscallConn() // fails only for a nil connection
+	}
 	c.tryRead, c.tryWrite = c.readOnce, c.writeVector
 	return c
 }
 
+// noDescriptor is the RawConn of a connection in memory. Only Control is ever called.
+type noDescriptor struct{ syscall.RawConn }
+
+func (noDescriptor) Control(func(uintptr)) error { return errors.ErrUnsupported }
+
 func (c *Conn) Read(destination []byte) (int, error) {
+	if _, isInMemory := c.raw.(noDescriptor); isInMemory {
+		return c.Conn.Read(destination)
+	}
 	if len(destination) == 0 {
 		return 0, nil
 	}
@@ -81,6 +93,9 @@ func (c *Conn) WritePieces(pieces [][]byte) (int, error) { return c.writePieces(
 func (c *Conn) TryWritePieces(pieces [][]byte) (int, error) { return c.writePieces(pieces, false) }
 
 func (c *Conn) writePieces(pieces [][]byte, mayWait bool) (int, error) {
+	if _, isInMemory := c.raw.(noDescriptor); isInMemory {
+		return c.Conn.Write(slices.Concat(pieces...))
+	}
 	c.vector = c.vector[:0]
 	for _, piece := range pieces {
 		if len(piece) > 0 {

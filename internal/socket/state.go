@@ -51,7 +51,19 @@ func (c *Conn) getTCPInfo() unix.TCPInfo {
 }
 
 // HasInput reports whether bytes are waiting to be read, whatever the deadline.
-func (c *Conn) HasInput() bool { return c.getQueueLength(unix.SIOCINQ) > 0 }
+func (c *Conn) HasInput() bool {
+	if inMemory, isInMemory := c.Conn.(interface{ HasInput() bool }); isInMemory {
+		return inMemory.HasInput()
+	}
+	return c.getQueueLength(unix.SIOCINQ) > 0
+}
+
+// SetUnacknowledgedTimeout makes the kernel end the connection once written bytes have been unacknowledged for timeout.
+func (c *Conn) SetUnacknowledgedTimeout(timeout time.Duration) {
+	_ = c.raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	})
+}
 
 // PeerState is what the other end of a connection has done.
 type PeerState uint8

@@ -1,10 +1,12 @@
-// Package rpctest runs real RPC servers and clients on loopback for tests.
+// Package rpctest runs real RPC servers and clients for tests, on loopback or in memory.
 package rpctest
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,9 +20,12 @@ import (
 type Cluster struct {
 	// PlaintextSiteData is passed to later clients and servers.
 	PlaintextSiteData bool
+	// Network is nil for a cluster on loopback.
+	Network *Network
 
-	t         testing.TB
-	authority *identity.Authority
+	t           testing.TB
+	authority   *identity.Authority
+	serverCount atomic.Int64
 }
 
 // NewCluster returns a cluster with a new ID and authority.
@@ -30,13 +35,24 @@ func NewCluster(t testing.TB) *Cluster {
 	return &Cluster{t: t, authority: authority}
 }
 
+// NewMemoryCluster is NewCluster without sockets, which suits testing/synctest.
+func NewMemoryCluster(t testing.TB) *Cluster {
+	c := NewCluster(t)
+	c.Network = &Network{}
+	return c
+}
+
 // NewOptions returns default options with new credentials.
 func (c *Cluster) NewOptions(site cluster.Site, role identity.Role) rpc.Options {
 	pair, err := c.authority.IssueKeyPair(site, role)
 	require.NoError(c.t, err)
 	credentials, err := identity.NewCredentials(c.authority.Certificate, pair)
 	require.NoError(c.t, err)
-	return rpc.Options{Credentials: credentials, PlaintextSiteData: c.PlaintextSiteData}
+	options := rpc.Options{Credentials: credentials, PlaintextSiteData: c.PlaintextSiteData}
+	if c.Network != nil {
+		options.Dial = c.Network.Dial
+	}
+	return options
 }
 
 // NewClient returns a client that is closed when the test ends.
@@ -48,6 +64,10 @@ func (c *Cluster) NewClient(site cluster.Site, role identity.Role) *rpc.Client {
 
 // StartServer serves the handlers that register adds, until stop is called or the test ends.
 func (c *Cluster) StartServer(site cluster.Site, role identity.Role, register func(*rpc.Server)) (endpoint cluster.Endpoint, stop func()) {
+	if c.Network != nil {
+		endpoint = cluster.Endpoint{Site: site, Address: fmt.Sprintf("server-%d:1", c.serverCount.Add(1))}
+		return endpoint, c.ServeListener(c.Network.Listen(endpoint.Address), site, role, register)
+	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(c.t, err)
 	return cluster.Endpoint{Site: site, Address: listener.Addr().String()}, c.ServeListener(listener, site, role, register)

@@ -1,0 +1,216 @@
+package rpc_test
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/needle/needletest"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/rpc/rpctest"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+// These methods answer with their request, after that duration.
+var (
+	sleepInDirectory = rpc.NewDirectoryMethod[time.Duration, time.Duration]("SleepInDirectory", rpc.AllowAll)
+	sleepInStore     = rpc.NewNodeMethod[time.Duration, time.Duration]("SleepInStore", rpc.AllowAll|rpc.BulkData)
+)
+
+func registerSleep(server *rpc.Server) {
+	for _, method := range []rpc.Method[time.Duration, time.Duration]{sleepInDirectory, sleepInStore} {
+		rpc.Handle(server, method, func(ctx context.Context, duration time.Duration) (time.Duration, error) {
+			wakeup.Sleep(ctx, duration)
+			return duration, nil
+		})
+	}
+}
+
+// Each case is named after the journal entry of a collapse in which handshakes kept a slow peer slow.
+func TestSlowPeerGetsFewHandshakes(t *testing.T) {
+	for name, test := range map[string]struct {
+		method                       rpc.Method[time.Duration, time.Duration]
+		callerSite                   cluster.Site
+		callerRole                   identity.Role
+		callCount, maxHandshakeCount int64
+		interval, latency, timeout   time.Duration
+	}{
+		"handshake-storm":   {sleepInDirectory, cluster.SiteA, identity.Node, 100, 1, 200 * time.Millisecond, 15 * time.Second, 2 * time.Second},
+		"allocation-storm":  {sleepInDirectory, cluster.SiteB, identity.Directory, 1000, 1, 0, 2 * time.Second, 1500 * time.Millisecond},
+		"stall-collapse":    {sleepInStore, cluster.SiteA, identity.Node, 300, 3, time.Millisecond, 300 * time.Millisecond, 301 * time.Millisecond},
+		"admission-control": {sleepInStore, cluster.SiteA, identity.Node, 3000, 33, 10 * time.Millisecond, 3 * time.Second, 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				testCluster := rpctest.NewMemoryCluster(t)
+				endpoint, _ := testCluster.StartServer(cluster.SiteA, test.method.Server, registerSleep)
+				client := testCluster.NewClient(test.callerSite, test.callerRole)
+				var calls sync.WaitGroup
+				for range test.callCount {
+					calls.Go(func() {
+						ctx, cancel := context.WithTimeout(t.Context(), test.timeout)
+						defer cancel()
+						start := time.Now()
+						_, err := test.method.Call(ctx, client, endpoint, test.latency)
+						assert.Equal(t, test.latency < test.timeout, err == nil, "%v", err)
+						assert.Equal(t, min(test.latency, test.timeout), time.Since(start), "no call waits for another")
+					})
+					time.Sleep(test.interval)
+				}
+				calls.Wait()
+				reply, err := test.method.Call(t.Context(), client, endpoint, 1)
+				require.NoError(t, err)
+				require.EqualValues(t, 1, reply)
+				require.LessOrEqual(t, testCluster.Network.DialCount.Load(), test.maxHandshakeCount)
+			})
+		})
+	}
+}
+
+func TestCallsThatAreCancelledAtAnyPointKeepTheirConnections(t *testing.T) {
+	content := needletest.GenerateContent(1, 2<<20)
+	method := rpc.NewNodeMethod[int, rpc.Empty]("ReadSuffix", rpc.AllowNodes|rpc.BulkData)
+	for _, isPlaintext := range []bool{false, true} {
+		testCluster := rpctest.NewMemoryCluster(t)
+		testCluster.PlaintextSiteData = isPlaintext
+		var cancelCall atomic.Pointer[context.CancelFunc]
+		endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Node, func(server *rpc.Server) {
+			rpc.HandlePayload(server, method, func(_ context.Context, offset int) (rpc.Empty, buffer.Ref, error) {
+				if offset%2 == 0 {
+					time.AfterFunc(rand.N(time.Millisecond), *cancelCall.Load())
+				}
+				return rpc.Empty{}, buffer.Ref{Bytes: content[offset:]}, nil
+			})
+		})
+		client := testCluster.NewClient(cluster.SiteA, identity.Node)
+		for offset := range 200 {
+			ctx, cancel := context.WithCancel(t.Context())
+			cancelCall.Store(&cancel)
+			_, payload, err := method.CallPayload(ctx, client, endpoint, offset)
+			if err == nil || offset%2 == 1 {
+				require.True(t, bytes.Equal(content[offset:], payload.Bytes), "offset %d: %v", offset, err)
+			}
+			payload.Release()
+			cancel()
+		}
+		require.Equal(t, testCluster.Network.DialCount.Load(), testCluster.Network.OpenCount.Load())
+	}
+}
+
+func startStores(testCluster *rpctest.Cluster, count int, register func(*rpc.Server)) (endpoints []cluster.Endpoint) {
+	for range count {
+		endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Node, register)
+		endpoints = append(endpoints, endpoint)
+	}
+	return endpoints
+}
+
+// The rate is a tenth of a gateway's peak.
+func TestFewReadsFromThreeThousandPeersNeedAHandshake(t *testing.T) {
+	const peerCount, readCount, interval = 3000, 20_000, time.Second / 23
+	var limit syscall.Rlimit
+	if require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)); limit.Cur < 4*peerCount {
+		t.Skipf("RLIMIT_NOFILE is %d, and idle connections get a quarter of it", limit.Cur)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		testCluster := rpctest.NewMemoryCluster(t)
+		endpoints, client := startStores(testCluster, peerCount, registerEcho), testCluster.NewClient(cluster.SiteA, identity.Node)
+		for index := range peerCount + readCount {
+			if index >= peerCount {
+				index = rand.IntN(peerCount)
+			}
+			_, err := echoBulk.Call(t.Context(), client, endpoints[index], "")
+			require.NoError(t, err)
+			time.Sleep(interval)
+		}
+		require.Less(t, testCluster.Network.DialCount.Load(), int64(peerCount+readCount/100))
+		time.Sleep(2 * time.Hour)
+		require.Zero(t, testCluster.Network.OpenCount.Load())
+	})
+}
+
+func TestIdleLimitEvictsTheLeastRecentlyUsedConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		testCluster := rpctest.NewMemoryCluster(t)
+		endpoints, client := startStores(testCluster, 50, registerEcho), testCluster.NewClient(cluster.SiteA, identity.Node)
+		client.LimitIdleMemory(512 << 10)
+		for _, cold := range endpoints {
+			for _, endpoint := range []cluster.Endpoint{cold, endpoints[0]} {
+				_, err := echoBulk.Call(t.Context(), client, endpoint, "")
+				require.NoError(t, err)
+			}
+		}
+		require.EqualValues(t, len(endpoints), testCluster.Network.DialCount.Load())
+		require.LessOrEqual(t, testCluster.Network.OpenCount.Load(), int64(8))
+	})
+}
+
+func TestMultiplexedConnectionOutlastsALongCallAndClosesWhenIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		testCluster := rpctest.NewMemoryCluster(t)
+		endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Directory, registerSleep)
+		_, err := sleepInDirectory.Call(t.Context(), testCluster.NewClient(cluster.SiteA, identity.Node), endpoint, time.Hour)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, testCluster.Network.DialCount.Load())
+		time.Sleep(2 * time.Minute)
+		require.Zero(t, testCluster.Network.OpenCount.Load())
+	})
+}
+
+func TestPingStreamWorksInMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		testCluster := rpctest.NewMemoryCluster(t)
+		endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Node, func(server *rpc.Server) {
+			rpc.Handle(server, rpc.Ping, func(context.Context, rpc.Empty) (rpc.Empty, error) { return rpc.Empty{}, nil })
+		})
+		stream, err := rpc.OpenPingStream(t.Context(), testCluster.NewClient(cluster.SiteB, identity.Node), endpoint)
+		require.NoError(t, err)
+		defer stream.Close()
+		require.NoError(t, stream.SendPing())
+		synctest.Wait()
+		for _, expected := range []bool{true, false} {
+			hasReply, err := stream.PollReply()
+			require.NoError(t, err)
+			require.Equal(t, expected, hasReply)
+		}
+	})
+}
+
+func TestPanicEndsOnlyItsCall(t *testing.T) {
+	testCluster := rpctest.NewMemoryCluster(t)
+	streamMethod := rpc.NewNodeMethod[rpc.Empty, rpc.Empty]("PanicInStream", rpc.AllowAll)
+	methods := []rpc.Method[string, string]{echoControl, echoBulk}
+	endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Node, func(server *rpc.Server) {
+		for _, method := range methods {
+			rpc.Handle(server, method, func(context.Context, string) (string, error) { panic(rpc.ErrDeleted) })
+		}
+		rpc.HandleStream(server, streamMethod, func(context.Context, rpc.Empty) (func(*rpc.Stream), error) {
+			return func(*rpc.Stream) { panic("seeded") }, nil
+		})
+	})
+	client := testCluster.NewClient(cluster.SiteA, identity.Node)
+	stream, err := streamMethod.OpenStream(t.Context(), client, endpoint, rpc.Empty{})
+	require.NoError(t, err)
+	defer stream.Close()
+	_, err = stream.Read(make([]byte, 1))
+	require.Error(t, err)
+	for _, method := range slices.Repeat(methods, 2) {
+		_, err := method.Call(t.Context(), client, endpoint, "")
+		require.ErrorContains(t, err, "panic in rpc "+method.Name)
+		require.Equal(t, rpc.CodeUnavailable, rpc.GetCode(err))
+	}
+	require.EqualValues(t, 3, testCluster.Network.DialCount.Load())
+}
