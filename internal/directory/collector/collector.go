@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/panics"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -121,7 +122,8 @@ func (c *Collector) runPass(ctx context.Context) error {
 	var sweeps errgroup.Group
 	sweeps.SetLimit(maxConcurrentWriters)
 	for _, writers := range groups {
-		sweeps.Go(func() error {
+		sweeps.Go(func() (err error) {
+			defer panics.Recover("collection", &err)
 			s := sweep{site: c.site, writers: writers, nextVolume: next}
 			s.addVolumes(volumesByWriter)
 			deleted, err := s.deleteAbandonedParts(ctx)

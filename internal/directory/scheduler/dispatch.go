@@ -10,6 +10,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/panics"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -130,7 +131,7 @@ func (s *Scheduler) startJob(e *entry, assessed *assessment, placed *jobPlacemen
 	}
 	s.actions.Go(func() { cancel(s.watchJob(ctx, job)) })
 	s.startAction(e, func() func() {
-		err := s.runJob(ctx, job, assessed)
+		err := panics.Catch("job", func() error { return s.runJob(ctx, job, assessed) })
 		cancel(nil)
 		return func() {
 			delete(s.jobs.running, job.record.ID)

@@ -9,6 +9,7 @@ import (
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway/routes"
+	"github.com/mipic/haystore/internal/panics"
 	"github.com/mipic/haystore/internal/peerstats"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/sitelink"
@@ -61,7 +62,7 @@ func (h *hedgedRead) startAttempt(next source, maxLatency time.Duration) {
 			}
 		})
 		ctx, cancel := context.WithTimeout(context.Background(), h.getTimeout())
-		a.err = h.callSource(ctx, h.query, a)
+		a.err = panics.Catch("read", func() error { return h.callSource(ctx, h.query, a) })
 		cancel()
 		stall.Stop()
 		h.recordFailure(a)

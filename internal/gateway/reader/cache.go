@@ -10,6 +10,7 @@ import (
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/panics"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -157,7 +158,10 @@ func (c *cache) runFlight(entry *cacheEntry, isFilled bool) {
 		query = query.narrowToProbe()
 	}
 	sentAt := c.getTime()
-	record, isHot, err := c.fetch(query)
+	record, isHot, err := func() (_ buffer.Ref, _ bool, err error) {
+		defer panics.Recover("read", &err)
+		return c.fetch(query)
+	}()
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

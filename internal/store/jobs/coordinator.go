@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/panics"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store/jobs/source"
 	"github.com/mipic/haystore/internal/wakeup"
@@ -117,7 +118,10 @@ func (r *Runner) buildTargets(ctx context.Context, planned *plan, sources *sourc
 	job := planned.job
 	copies := make([]rpc.CopyReport, len(outputs))
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return produceOutputs(ctx, planned, sources, outputs) })
+	group.Go(func() (err error) {
+		defer panics.Recover("job", &err)
+		return produceOutputs(ctx, planned, sources, outputs)
+	})
 	for position, target := range job.Targets {
 		request := buildRequest{
 			Job: job.ID, Priority: job.Priority, Coordinator: r.endpoint,

@@ -11,6 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/erasure"
 	"github.com/mipic/haystore/internal/hedge"
+	"github.com/mipic/haystore/internal/panics"
 )
 
 const (
@@ -52,7 +53,11 @@ func (g *gathering) requestSpare() {
 	fragment := g.spares[0]
 	g.spares, g.pending = g.spares[1:], append(g.pending, fragment)
 	go func() {
-		data, err := g.read(fragment)
+		var data buffer.Ref
+		err := panics.Catch("decode", func() (err error) {
+			data, err = g.read(fragment)
+			return err
+		})
 		g.arrivals <- arrival{fragment, data, err}
 	}()
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/panics"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/vfs"
@@ -118,6 +119,7 @@ func (r *Runner) scrubDisks(ctx context.Context, _ rpc.Empty) (total rpc.ScrubRe
 
 // scrubCopy verifies a copy and repairs what it can. An error means that the copy could not be examined.
 func (r *Runner) scrubCopy(ctx context.Context, held *store.Copy) (result rpc.ScrubResult, err error) {
+	defer panics.Recover("scrub", &err)
 	if ctx.Err() != nil {
 		return result, context.Cause(ctx)
 	}

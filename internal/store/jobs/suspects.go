@@ -9,6 +9,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/index"
+	"github.com/mipic/haystore/internal/panics"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/volume"
@@ -35,7 +36,10 @@ func (r *Runner) checkReportedNeedles(ctx context.Context) {
 			if !held.IsDamaged() && r.addSuspect(held, key.Sequence) {
 				checks.Go(func() error {
 					for sequences := r.takeSuspects(held); len(sequences) > 0; sequences = r.takeSuspects(held) {
-						r.repairCopy(ctx, held, r.confirmDamage(ctx, held, sequences))
+						func() {
+							defer panics.Recover("scrub", nil)
+							r.repairCopy(ctx, held, r.confirmDamage(ctx, held, sequences))
+						}()
 					}
 					return nil
 				})

@@ -11,6 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/erasure"
 	"github.com/mipic/haystore/internal/index"
+	"github.com/mipic/haystore/internal/panics"
 	"github.com/mipic/haystore/internal/store/jobs/source"
 )
 
@@ -36,7 +37,8 @@ func (r *Runner) decodeSamples(ctx context.Context, planned *plan) error {
 	slices.Sort(offsets)
 	var samples errgroup.Group
 	for _, offset := range slices.Compact(offsets) {
-		samples.Go(func() error {
+		samples.Go(func() (err error) {
+			defer panics.Recover("job", &err)
 			if err := decodeSample(ctx, sources, planned.stripe, index.Extent{Offset: offset, Length: sampleBytes}); err != nil {
 				return fmt.Errorf("trial decode at offset %d: %w", offset, err)
 			}
@@ -55,6 +57,7 @@ func decodeSample(ctx context.Context, sources *source.Set, stripe cluster.Strip
 	)
 	for fragment := range pieces {
 		reads.Go(func() (err error) {
+			defer panics.Recover("job", &err)
 			pieces[fragment], err = sources.ReadFragment(ctx, stripe, fragment, extent)
 			stored[fragment] = pieces[fragment].Bytes
 			return err

@@ -5,6 +5,7 @@ import (
 
 	"github.com/mipic/haystore/internal/index"
 	"github.com/mipic/haystore/internal/iosched"
+	"github.com/mipic/haystore/internal/panics"
 )
 
 // AreaReader produces the bytes of a planned record area from verified records, and reads one batch ahead.
@@ -27,6 +28,7 @@ func (s *Set) OpenArea(ctx context.Context, plan *index.Index, extent index.Exte
 	}
 	go func() {
 		defer close(area.batches)
+		defer panics.Recover("job", &area.err)
 		area.err = s.sendBatches(ctx, plan, extent, area.batches)
 	}()
 	return area

@@ -8,6 +8,7 @@ import (
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/panics"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -125,8 +126,10 @@ func callDetached[Request, Response any](
 	}
 	done := make(chan outcome, 1)
 	go func() {
-		response, payload, err := call(ctx, request)
-		done <- outcome{response, payload, err}
+		var result outcome
+		defer func() { done <- result }()
+		defer panics.Recover("job", &result.err)
+		result.response, result.payload, result.err = call(ctx, request)
 	}()
 	select {
 	case result := <-done:

@@ -8,6 +8,7 @@ import (
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/erasure"
+	"github.com/mipic/haystore/internal/panics"
 )
 
 // reader is one way to obtain the record area of a replica or data fragment: from the file itself, or by decoding
@@ -72,6 +73,7 @@ func (r reader) readRange(ctx context.Context, offset int64, length int) (buffer
 	)
 	for position, input := range r.inputs {
 		reads.Go(func() (err error) {
+			defer panics.Recover("job", &err)
 			pieces[position], err = input.readRange(ctx, offset, length, true)
 			ranges[input.report.Info.Fragment] = pieces[position].Bytes
 			return err
