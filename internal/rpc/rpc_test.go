@@ -8,11 +8,13 @@ import (
 	"net"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
@@ -270,4 +272,30 @@ func TestDirectoryClientFindsTheLeaderPastStalledAndDeadMembers(t *testing.T) {
 	_, err := askLeader.CallDirectory(ctx, directory, rpc.Empty{})
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	require.Less(t, followerCalls.Load(), int32(100), "refused calls must back off")
+}
+
+func TestCallReplacesAMultiplexedConnectionThatLosesEveryPacket(t *testing.T) {
+	testCluster := rpctest.NewCluster(t)
+	endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Node, registerEcho)
+	options, dialled := testCluster.NewOptions(cluster.SiteA, identity.Node), make(chan net.Conn, 2)
+	options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		dialled <- conn
+		return conn, err
+	}
+	client := rpc.NewClient(options)
+	defer client.Close()
+	_, err := echoControl.Call(t.Context(), client, endpoint, "before")
+	require.NoError(t, err)
+
+	raw, err := (<-dialled).(syscall.Conn).SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, raw.Control(func(descriptor uintptr) {
+		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET}}
+		require.NoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll))
+	}))
+	ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second) // before a ping times out
+	defer cancel()
+	_, err = echoControl.Call(ctx, client, endpoint, "after")
+	require.NoError(t, err)
 }
