@@ -17,6 +17,10 @@ linters:
   exclusions:
     presets:
       - std-error-handling
+    rules:
+      # applyTo implements state.Command, whose types are registered by reflection.
+      - linters: [unparam]
+        text: applyTo
 formatters:
   enable:
     - gofmt

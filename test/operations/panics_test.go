@@ -11,8 +11,8 @@ import (
 	"github.com/mipic/haystore/test/harness"
 )
 
-// panickingBuild has a bug in disk reads of 77 KB, in page cache reads of 88 KB, and in every conversion to a stripe.
-var panickingBuild = harness.NewMutatedBuild(
+// panickingStoreBuild has a bug in disk reads of 77 KB, in page cache reads of 88 KB, and in every conversion to a stripe.
+var panickingStoreBuild = harness.NewMutatedBuild(
 	harness.Mutation{
 		PathPrefix: "internal/volume/read.go", OldText: "readCached(destination []byte, fileOffset int64) error {",
 		NewText: `readCached(destination []byte, fileOffset int64) error { if len(destination)/1000 == 77 { panic("seeded") }`,
@@ -26,7 +26,7 @@ var panickingBuild = harness.NewMutatedBuild(
 
 // The harness fails the test if a process exits.
 func TestPanicEndsOnlyItsRequestOrJob(t *testing.T) {
-	c := harness.StartCluster(t, harness.Options{Build: panickingBuild, NodesPerSite: 7, Settings: []string{harness.NoCache, harness.NoRecordCache}})
+	c := harness.StartCluster(t, harness.Options{Build: panickingStoreBuild, NodesPerSite: 7, Settings: []string{harness.NoCache, harness.NoRecordCache}})
 	for _, size := range []int64{77_000, 88_000} {
 		upload := c.UploadObject(c.Sites[0].Nodes[0].URL, size)
 		for _, node := range c.ListNodes() {
