@@ -13,8 +13,6 @@ import (
 const (
 	meanObjectSize = 342_500.0
 	uploadShare    = 1 / 15.25
-	// liveShare of the uploads are not deleted before their conversion.
-	liveShare = 0.78
 	// stripeOverhead is a 4+2 stripe in each site.
 	stripeOverhead = 3
 )
@@ -120,7 +118,7 @@ func (t *testbed) reportDiskWork(r *report, run loadRun) {
 	leastTime := time.Duration(result.ColdReadCount)*diskemulator.MeanPositioningTime + diskemulator.GetTransferTime(result.ColdReadBytes)
 	sequentialBytes := p.minRepairRate * diskSeconds
 	if p.isSteadyState {
-		sequentialBytes += scrubBytesPerSecond*diskSeconds + stripeOverhead*liveShare*float64(uploadedBytes)
+		sequentialBytes += scrubBytesPerSecond*diskSeconds + stripeOverhead*float64(uploadedBytes)
 	}
 	if !p.hasFlash {
 		sequentialBytes += copyCount * float64(uploadedBytes)
@@ -147,8 +145,7 @@ func (t *testbed) reportDiskWork(r *report, run loadRun) {
 	if p.isSteadyState {
 		r.addMinimum("scrub MB/s per disk", (run.end.scrubbedBytes-run.start.scrubbedBytes)/diskSeconds/1e6, minScrubShare*scrubBytesPerSecond/1e6)
 		if p.hasFlash {
-			expectedBytes := stripeOverhead * liveShare * float64(uploadedBytes)
-			r.addMinimum("% of arrivals written to stripes", 100*float64(sumWrites(hard).ByteCount)/expectedBytes, 0)
+			r.addMaximum("hard disk bytes written per byte uploaded", float64(sumWrites(hard).ByteCount)/float64(uploadedBytes), 0)
 		}
 		allowedBytes := stripeOverhead * (float64(uploadedBytes)*maxBacklog.Seconds()/seconds + 2*float64(scaledVolumeSize))
 		r.addMaximum("MB of writes deferred past the end", float64(run.deferredBytes)/1e6, allowedBytes/1e6)

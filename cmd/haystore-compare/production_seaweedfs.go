@@ -98,8 +98,16 @@ func (s *tieredSeaweedFS) loadColdData(ctx context.Context, generator *bench.Gen
 
 func (*tieredSeaweedFS) prepareRun(context.Context, float64) error { return nil }
 
-// limitWriters creates volumes in advance until there are two writable ones for each of nodeCount nodes, as haystore has.
 func (s *tieredSeaweedFS) limitWriters(ctx context.Context, _ *bench.Generator, nodeCount int) error {
+	if err := s.finishMaintenance(ctx); err != nil {
+		return err
+	}
+	return s.createVolumes(ctx, nodeCount)
+}
+
+// createVolumes adds volumes until each of nodeCount nodes has two writable ones, as in haystore. With flash it is
+// one, since ec.encode needs room there for the shards.
+func (s *tieredSeaweedFS) createVolumes(ctx context.Context, nodeCount int) error {
 	body, err := fetchURL(ctx, s.target.masterURL+"/dir/status")
 	if err != nil {
 		return err
@@ -116,6 +124,9 @@ func (s *tieredSeaweedFS) limitWriters(ctx context.Context, _ *bench.Generator, 
 		return err
 	}
 	missingCount := 2 * nodeCount
+	if s.profile.hasFlash {
+		missingCount = nodeCount
+	}
 	for _, layout := range status.Topology.Layouts {
 		if layout.Collection == recentCollection {
 			missingCount -= len(layout.Writables)
@@ -145,7 +156,7 @@ func (s *tieredSeaweedFS) runMaintenance(ctx context.Context) error {
 		})
 	}
 	repeat(s.finishMaintenance)
-	repeat(func(ctx context.Context) error { return s.limitWriters(ctx, nil, s.getNodeCount()) })
+	repeat(func(ctx context.Context) error { return s.createVolumes(ctx, s.getNodeCount()) })
 	for _, disk := range s.disks.listHardDisks() {
 		tasks.Go(func() error { s.scrubDisk(ctx, disk); return nil })
 	}

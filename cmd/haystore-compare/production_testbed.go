@@ -166,17 +166,23 @@ func (t *testbed) finishDeferredWrites(ctx context.Context) (usage diskemulator.
 	return usage, ctx.Err()
 }
 
+// estimateStoredBytes returns what a hard disk will hold in the middle of the next run.
+func (t *testbed) estimateStoredBytes(rate float64, duration time.Duration) float64 {
+	const flashUsedShare = 0.65
+	_, hardBytes := t.disks.listDataFiles(t.disks.listHardDisks()...)
+	newBytes := meanObjectSize * (recentObjectsPerNode*float64(t.getNodeCount()) +
+		rate*float64(t.getDiskCount())*uploadShare*(t.options.warmup+duration/2).Seconds())
+	if t.profile.hasFlash {
+		_, flashBytes := t.disks.listDataFiles(t.disks.flashNames...)
+		newBytes += float64(flashBytes)/copyCount +
+			float64(t.getNodeCount())*(meanObjectSize*refillStepCount*refillObjectsPerNode-flashUsedShare*float64(flashDiskSize)/copyCount)
+	}
+	return (float64(hardBytes) + stripeOverhead*newBytes) / float64(t.getDiskCount())
+}
+
 func (t *testbed) prepareRun(ctx context.Context, rate float64, duration time.Duration) error {
 	if t.profile.isSteadyState {
-		_, storedBytes := t.disks.listDataFiles(t.disks.listHardDisks()...)
-		_, flashBytes := t.disks.listDataFiles(t.disks.flashNames...)
-		// The recent data displaces what the flash disks hold, or else goes to the hard disks itself.
-		recentBytes := float64(flashBytes) / copyCount
-		if !t.profile.hasFlash {
-			recentBytes = meanObjectSize * recentObjectsPerNode * float64(t.getNodeCount())
-		}
-		uploadedBytes := rate * uploadShare * liveShare * meanObjectSize * (t.options.warmup + duration/2).Seconds()
-		if err := t.system.prepareRun(ctx, (float64(storedBytes)+stripeOverhead*recentBytes)/float64(t.getDiskCount())+stripeOverhead*uploadedBytes); err != nil {
+		if err := t.system.prepareRun(ctx, t.estimateStoredBytes(rate, duration)); err != nil {
 			return err
 		}
 	}

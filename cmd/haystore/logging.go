@@ -17,6 +17,8 @@ func openServerLog(output io.Writer, level slog.Level, isJSON bool) (logger *slo
 	if logger = slog.New(slog.NewTextHandler(queue, options)); isJSON {
 		logger = slog.New(slog.NewJSONHandler(queue, options))
 	}
-	queue.ReportDropped = func(lineCount int) { logger.Error("dropped lines while the log's output was blocked", "count", lineCount) }
+	queue.ReportDropped = func(lineCount int) {
+		logger.Error("dropped lines while the log's output was blocked", "count", lineCount)
+	}
 	return logger, queue.Flush
 }
