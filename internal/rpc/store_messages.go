@@ -163,8 +163,8 @@ type JobTarget struct {
 // JobResult parallels Job.Targets. Each copy is durable, read back, verified and mounted.
 type JobResult struct {
 	Copies []CopyReport `cbor:"Copies"`
-	// Unacknowledged has the missing needles that lie beyond every write replica that answered.
-	Unacknowledged NeedleSet `cbor:"Unacknowledged,omitzero"`
+	// SuspectedTail has the missing needles that lie beyond every write replica that answered.
+	SuspectedTail NeedleSet `cbor:"SuspectedTail,omitzero"`
 }
 
 // JobProgress is a running job as its coordinator reports it.

@@ -37,7 +37,7 @@ type VolumeFact struct {
 	IsExact bool `json:"IsExact,omitempty" since:"2"`
 	// Unanswered has the write replicas that may still raise a provisional length.
 	Unanswered WriteReplicaSet `json:"Unanswered,omitempty" since:"2"`
-	// Unacknowledged has the missing needles that lay beyond every write replica that answered a job.
+	// Unacknowledged has the needles that both sites lack, and that lay beyond every write replica that answered.
 	Unacknowledged NeedleSet `json:"Unacknowledged,omitzero" since:"2"`
 	// AcceptedLoss has the needles that an administrator has given up.
 	AcceptedLoss NeedleSet `json:"AcceptedLoss,omitzero" since:"2"`
@@ -129,6 +129,8 @@ type DescribeVolumeResponse struct {
 	// IsGivenUp is set for a write replica whose disk is not expected back.
 	IsGivenUp [cluster.ReplicasPerSite]bool `cbor:"IsGivenUp"`
 	Sources   []JobSource                   `cbor:"Sources"`
+	// HasDetachedCopy is set if Sources lacks a recorded copy, because no node has its disk.
+	HasDetachedCopy bool `cbor:"HasDetachedCopy"`
 }
 
 // ForwardPeerReportsRequest holds the reports since the previous request, by the name of the reporting node.

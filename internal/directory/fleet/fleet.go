@@ -210,12 +210,13 @@ func (f *Fleet) getLiveProcess(node state.Node) cluster.ProcessID {
 	return node.Node.Process
 }
 
-// countMachines counts the machines that have a disk which is neither lost nor draining.
+// countMachines counts the machines that have a disk which is not lost, draining or contested.
 func (f *Fleet) countMachines(topology *replicated.Topology, now time.Time) int {
 	machines := map[string]bool{}
 	for _, node := range topology.Nodes {
 		for _, id := range node.Node.Disks {
-			if !machines[node.Node.Machine] && !node.Draining && !topology.Disks[id].Draining && f.describeDisk(topology, id, now).Availability != planner.Lost {
+			disk := topology.Disks[id]
+			if !machines[node.Node.Machine] && !node.Draining && !disk.Draining && !disk.IsContested() && f.describeDisk(topology, id, now).Availability != planner.Lost {
 				machines[node.Node.Machine] = true
 			}
 		}

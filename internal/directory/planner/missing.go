@@ -29,17 +29,18 @@ func (l *layout) countMissingNeedles(stored state.Copy) uint64 {
 	return l.listMissingNeedles(stored).ToBitmap().GetCardinality()
 }
 
-// countAlarmedNeedles counts the missing needles, except those whose loss is accepted and those that seem never to
+// countAlarmedNeedles counts the shards' missing needles, except those whose loss is accepted and those that seem never to
 // have been acknowledged. The latter do count while a recorded shard may hold them.
-func (l *layout) countAlarmedNeedles() uint32 {
-	if l.missing.IsZero() {
+func (l *layout) countAlarmedNeedles(shards []state.Copy) uint32 {
+	missing := l.listMissingNeedles(shards...)
+	if missing.IsZero() {
 		return 0
 	}
-	alarmed := roaring.AndNot(l.missing.ToBitmap(), l.Volume.AcceptedLoss.ToBitmap())
+	alarmed := roaring.AndNot(missing.ToBitmap(), l.Volume.AcceptedLoss.ToBitmap())
 	if !l.Volume.IsExact {
 		unacknowledged := l.Volume.Unacknowledged.ToBitmap()
-		for _, stored := range l.surplus {
-			unacknowledged.AndNot(l.listRecordedNeedles(stored))
+		for _, stored := range l.Volume.Copies {
+			unacknowledged.AndNot(listRecordedNeedles(l.Volume, stored))
 		}
 		alarmed.AndNot(unacknowledged)
 	}
@@ -47,12 +48,39 @@ func (l *layout) countAlarmedNeedles() uint32 {
 }
 
 // listRecordedNeedles returns the needles that a shard may hold, according to its record.
-func (l *layout) listRecordedNeedles(stored state.Copy) *roaring.Bitmap {
+func listRecordedNeedles(volume *state.Volume, stored state.Copy) *roaring.Bitmap {
+	if stored.HasUnreadTail {
+		return newRange(0, volume.FinalLength)
+	}
 	needles := roaring.AndNot(newRange(stored.GetRange()), stored.Omitted.ToBitmap())
 	if stored.Stripe != nil {
-		needles.Or(listDecodableNeedles(l.Volume, *stored.Stripe, stored.Fragment))
+		needles.Or(listDecodableNeedles(volume, *stored.Stripe, stored.Fragment))
 	}
 	return needles
+}
+
+// PlanTailDismissal returns the command that ends the alarm for needles that seem never to have been acknowledged, or
+// nil. A short write replica may only have been rolled back, so a job of the other site must have missed them too, and
+// no shard in either site's record may hold them.
+func PlanTailDismissal(volume *state.Volume, peer rpc.DescribeVolumeResponse) *state.SealVolume {
+	if volume.IsExact || volume.SuspectedTail.IsZero() || peer.HasDetachedCopy {
+		return nil
+	}
+	peerRecord, omitted := &state.Volume{VolumeFact: volume.VolumeFact}, rpc.NeedleSet{}
+	for _, source := range peer.Sources {
+		peerRecord.RecordShard(source.Report)
+		omitted = omitted.Union(source.Report.Omitted)
+	}
+	tail := roaring.And(volume.SuspectedTail.ToBitmap(), omitted.ToBitmap())
+	for _, record := range []*state.Volume{volume, peerRecord} {
+		for _, stored := range record.Copies {
+			tail.AndNot(listRecordedNeedles(record, stored))
+		}
+	}
+	if tail.AndNot(volume.Unacknowledged.ToBitmap()); tail.IsEmpty() {
+		return nil
+	}
+	return &state.SealVolume{Volume: volume.Volume.ID, FinalLength: new(volume.FinalLength), Unanswered: volume.Unanswered, Unacknowledged: rpc.NewNeedleSet(tail)}
 }
 
 // PlanLossAcceptance returns the command that gives up a volume's missing needles, and any beyond its length. It seals

@@ -13,8 +13,8 @@ const maxClockSkew = 5 * time.Second
 // planRevision returns the command that brings the record up to date, or nil if it is.
 func (l *layout) planRevision() *state.ReviseVolume {
 	volume := l.Volume
-	revision := state.ReviseVolume{Volume: volume.Volume.ID, Revision: volume.Revision, Empty: l.isEmpty, MissingCount: l.countAlarmedNeedles()}
-	isRedundant := l.isFull() && l.isReachable() && revision.MissingCount == 0
+	revision := state.ReviseVolume{Volume: volume.Volume.ID, Revision: volume.Revision, Empty: l.isEmpty}
+	isRedundant := l.isFull() && l.isReachable() && l.countAlarmedNeedles(l.kept) == 0
 	var active []state.Copy
 	for _, stored := range volume.Copies {
 		isRetired := volume.Sealed && !slices.Contains(l.kept, stored) && (isRedundant || l.isUselessToReaders(stored))
@@ -30,6 +30,8 @@ func (l *layout) planRevision() *state.ReviseVolume {
 			active = append(active, stored)
 		}
 	}
+	// An audit may count any shard that is not retired, as soon as its disk returns.
+	revision.MissingCount = l.countAlarmedNeedles(active)
 	latestUnix := l.Now.Add(maxClockSkew).Unix()
 	revision.ClampsTimes = volume.SealedUnix > latestUnix || !volume.Sealed && volume.GetCreatedUnix() > latestUnix
 	if l.mayHaveGarbage(active) {

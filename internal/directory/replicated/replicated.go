@@ -63,6 +63,7 @@ func (t *Topology) DescribeVolume(originals [cluster.ReplicasPerSite]cluster.Ori
 	for _, stored := range volume.Copies {
 		owner, exists := t.FindOwner(stored.Disk)
 		if !exists {
+			response.HasDetachedCopy = true
 			continue
 		}
 		source := rpc.JobSource{Endpoint: owner.Node.Endpoint, Report: volume.GetReport(stored)}

@@ -72,7 +72,7 @@ func (s *Scheduler) runJob(ctx context.Context, job *runningJob, assessed *asses
 	}
 	result, err := rpc.RunJob.Call(ctx, s.options.Client, job.targets[0].Endpoint, s.buildRequest(job, assessed))
 	if err == nil {
-		_, err = local.Propose(s.term, state.CommitJob{Volume: job.volume, Job: job.record.ID, Copies: result.Copies, Unacknowledged: result.Unacknowledged})
+		_, err = local.Propose(s.term, state.CommitJob{Volume: job.volume, Job: job.record.ID, Copies: result.Copies, SuspectedTail: result.SuspectedTail})
 	}
 	if err != nil {
 		// If this fails too, the next examination finds the job without a driver.

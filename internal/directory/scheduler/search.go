@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -34,6 +35,9 @@ func (s *Scheduler) startSearch(e *entry, assessed *assessment) {
 	s.actionCount++
 	s.startAction(e, func() func() {
 		isFound := s.findMissingNeedle(assessed)
+		if !isFound {
+			s.dismissTail(assessed.Volume)
+		}
 		return func() {
 			s.actionCount--
 			limit := maxRepairBackoff
@@ -64,4 +68,13 @@ func (s *Scheduler) findMissingNeedle(assessed *assessment) bool {
 		}
 	}
 	return false
+}
+
+func (s *Scheduler) dismissTail(volume *state.Volume) {
+	peer, _ := s.describeRemotely(volume.Volume)
+	if command := planner.PlanTailDismissal(volume, peer); command != nil {
+		_, err := s.options.State.Propose(s.term, *command) // the next search repeats it
+		s.options.Logger.Warn("missing needles lie beyond every write replica, so they count as unacknowledged",
+			"volume", command.Volume, "count", command.Unacknowledged.ToBitmap().GetCardinality(), "error", err)
+	}
 }

@@ -131,6 +131,8 @@ type Volume struct {
 	MissingCount uint32 `cbor:"MissingCount,omitempty" since:"2"`
 	// ClampedCreatedUnix, unless zero, replaces a time of creation that lay in the future.
 	ClampedCreatedUnix int64 `cbor:"ClampedCreatedUnix,omitempty" since:"2"`
+	// SuspectedTail has the missing needles that lay beyond every write replica that answered a job of this site.
+	SuspectedTail rpc.NeedleSet `cbor:"SuspectedTail,omitzero" since:"2"`
 }
 
 // Copy is a replica or fragment. Its fields are those of rpc.CopyReport.

@@ -82,11 +82,12 @@ func (v *Volume) setFact(fact rpc.VolumeFact) {
 type SealVolume struct {
 	Volume cluster.VolumeID `cbor:"Volume"`
 	// FinalLength is nil if the command seals nothing.
-	FinalLength  *cluster.Sequence   `cbor:"FinalLength"`
-	Fenced       []FencedCopy        `cbor:"Fenced"`
-	IsExact      bool                `cbor:"IsExact,omitempty" since:"2"`
-	Unanswered   rpc.WriteReplicaSet `cbor:"Unanswered,omitempty" since:"2"`
-	AcceptedLoss rpc.NeedleSet       `cbor:"AcceptedLoss,omitzero" since:"2"`
+	FinalLength    *cluster.Sequence   `cbor:"FinalLength"`
+	Fenced         []FencedCopy        `cbor:"Fenced"`
+	IsExact        bool                `cbor:"IsExact,omitempty" since:"2"`
+	Unanswered     rpc.WriteReplicaSet `cbor:"Unanswered,omitempty" since:"2"`
+	AcceptedLoss   rpc.NeedleSet       `cbor:"AcceptedLoss,omitzero" since:"2"`
+	Unacknowledged rpc.NeedleSet       `cbor:"Unacknowledged,omitzero" since:"2"`
 }
 
 // FencedCopy is the needle count of an original in this site that takes no more appends.
@@ -121,7 +122,10 @@ func (c SealVolume) getFact() rpc.VolumeFact {
 	if c.FinalLength == nil {
 		return rpc.VolumeFact{}
 	}
-	return rpc.VolumeFact{Sealed: true, FinalLength: *c.FinalLength, IsExact: c.IsExact, Unanswered: c.Unanswered, AcceptedLoss: c.AcceptedLoss}
+	return rpc.VolumeFact{
+		Sealed: true, FinalLength: *c.FinalLength, IsExact: c.IsExact, Unanswered: c.Unanswered,
+		AcceptedLoss: c.AcceptedLoss, Unacknowledged: c.Unacknowledged,
+	}
 }
 
 func (c SealVolume) closeFencedCopies(volume *Volume) {
@@ -203,8 +207,8 @@ type CommitJob struct {
 	Job    cluster.JobID    `cbor:"Job"`
 	// Copies parallels the job's targets.
 	Copies []rpc.CopyReport `cbor:"Copies"`
-	// Unacknowledged is that of rpc.JobResult.
-	Unacknowledged rpc.NeedleSet `cbor:"Unacknowledged,omitzero" since:"2"`
+	// SuspectedTail is that of rpc.JobResult.
+	SuspectedTail rpc.NeedleSet `cbor:"SuspectedTail,omitzero" since:"2"`
 }
 
 func (c CommitJob) applyTo(t *transaction) error {
@@ -245,7 +249,7 @@ func (c CommitJob) EditVolume(volume *Volume) {
 	for _, report := range c.Copies {
 		volume.addShard(report)
 	}
-	volume.Job, volume.Unacknowledged = nil, volume.Unacknowledged.Union(c.Unacknowledged)
+	volume.Job, volume.SuspectedTail = nil, volume.SuspectedTail.Union(c.SuspectedTail)
 	if job.Compacts {
 		volume.GarbageSinceUnix = job.StartedUnix
 	}

@@ -106,7 +106,7 @@ func (r *Runner) executeJob(ctx context.Context, job rpc.Job, running *runningJo
 	if err == nil && job.Kind == rpc.BuildStripe {
 		err = r.decodeSamples(ctx, planned)
 	}
-	return rpc.JobResult{Copies: copies, Unacknowledged: planned.unacknowledged}, err
+	return rpc.JobResult{Copies: copies, SuspectedTail: planned.suspectedTail}, err
 }
 
 // buildTargets runs the producer and every target until all have finished, or one fails and cancels the others.

@@ -23,9 +23,9 @@ type plan struct {
 	generation uint32
 	// indexes describes the data fragments that the job needs; the others are nil. Replicas use the first.
 	indexes [cluster.DataFragments]*index.Index
-	// missingCount goes into every target's superblock, and unacknowledged into the job's result.
+	// missingCount goes into every target's superblock, and suspectedTail into the job's result.
 	missingCount   uint32
-	unacknowledged rpc.NeedleSet
+	suspectedTail rpc.NeedleSet
 }
 
 func (p *plan) getInfo(target rpc.JobTarget) cluster.CopyInfo {
@@ -111,7 +111,7 @@ func (p *plan) listLengths(ctx context.Context, sources *source.Set) ([]uint32, 
 	if job.MayOmit {
 		lengths, missing, err := surveyNeedles(ctx, job, live, sources)
 		if err == nil {
-			p.missingCount, p.unacknowledged = uint32(missing.GetCardinality()), listUnacknowledged(ctx, missing, sources)
+			p.missingCount, p.suspectedTail = uint32(missing.GetCardinality()), listSuspectedTail(ctx, missing, sources)
 		}
 		return lengths, err
 	}

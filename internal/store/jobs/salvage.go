@@ -27,8 +27,8 @@ func surveyNeedles(ctx context.Context, job rpc.Job, live *roaring.Bitmap, sourc
 	return lengths, missing, nil
 }
 
-// listUnacknowledged returns the missing needles that lie beyond every write replica that answers, if any does.
-func listUnacknowledged(ctx context.Context, missing *roaring.Bitmap, sources *source.Set) rpc.NeedleSet {
+// listSuspectedTail returns the missing needles that lie beyond every write replica that answers, if any does.
+func listSuspectedTail(ctx context.Context, missing *roaring.Bitmap, sources *source.Set) rpc.NeedleSet {
 	if missing.IsEmpty() {
 		return rpc.NeedleSet{}
 	}

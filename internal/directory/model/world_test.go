@@ -1,0 +1,288 @@
+// Package model_test explores every state of one small volume in two sites. The directories' decisions and record
+// changes are the real code of the packages sealing, planner, audit and state. Stores, disks and jobs are modelled.
+package model_test
+
+import (
+	"cmp"
+	"fmt"
+	"math/bits"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+const (
+	maxMachines = 8
+	// A disk ID or copy ID is its machine's number plus a multiple of idStride.
+	idStride   = 100
+	volumeSalt = 7
+	nowUnix    = 1000
+	// originalProcess has run since the volume's creation.
+	originalProcess, restartedProcess cluster.ProcessID = 1, 2
+)
+
+// needleMask has one bit for each sequence number.
+type needleMask uint8
+
+func newPrefixMask(end cluster.Sequence) needleMask { return 1<<end - 1 }
+
+func (m needleMask) toBitmap() *roaring.Bitmap {
+	bitmap := roaring.New()
+	for ; m != 0; m &= m - 1 {
+		bitmap.Add(uint32(bits.TrailingZeros8(uint8(m))))
+	}
+	return bitmap
+}
+
+// file is a shard on a disk. Needle i of a stripe is in fragment i, and all are at the same offset.
+type file struct {
+	id         cluster.CopyID
+	stripe     *cluster.Stripe
+	generation uint32
+	length     cluster.Sequence
+	fragment   uint8
+	// written has the needles of the replica, or of the fragment's whole stripe. corrupt has those with a flipped bit,
+	// which for a fragment spoils every decoding.
+	written, corrupt                                        needleMask
+	isOriginal, isOpen, isDamaged, isUnreadable, hasMissing bool
+}
+
+// stripes interns stripes, so that equal worlds have equal pointers.
+var stripes sync.Map
+
+func internStripe(stripe cluster.Stripe) *cluster.Stripe {
+	interned, _ := stripes.LoadOrStore(stripe, &stripe)
+	return interned.(*cluster.Stripe)
+}
+
+func (f *file) getRange() needleMask {
+	if f.stripe != nil {
+		return newPrefixMask(f.length) & (1 << f.fragment)
+	}
+	return newPrefixMask(f.length)
+}
+
+func (f *file) listIndexed() needleMask { return f.written & f.getRange() }
+
+func (f *file) listIntact() needleMask { return f.listIndexed() &^ f.corrupt }
+
+func (f *file) getReport(disk cluster.DiskID) rpc.CopyReport {
+	if f.isUnreadable {
+		return rpc.CopyReport{Info: cluster.CopyInfo{Copy: f.id}, Disk: disk, Damaged: true}
+	}
+	dropped := f.getRange() &^ f.written
+	stored := state.Copy{
+		ID: f.id, Disk: disk, Original: f.isOriginal, Generation: f.generation, Fragment: f.fragment, Stripe: f.stripe, End: f.length,
+		SizeBytes: 1, DroppedCount: uint32(bits.OnesCount8(uint8(dropped))), Open: f.isOpen, Damaged: f.isDamaged,
+	}
+	report := (&state.Volume{}).GetReport(stored)
+	if report.Info.Salt = volumeSalt; f.hasMissing {
+		report.Info.MissingCount, report.Omitted = 1, rpc.NewNeedleSet(dropped.toBitmap())
+	}
+	return report
+}
+
+// machine is a store with one disk.
+type machine struct {
+	disk       cluster.DiskID
+	files      [6]file
+	fileCount  uint8
+	buildCount uint8
+	// syncedCount is the number of needles that the original process has confirmed to the writer.
+	syncedCount cluster.Sequence
+	// isLost is the directory's verdict on a stopped machine, and isRemoved an administrator's.
+	isStopped, isLost, isRemoved bool
+	hasRestarted                 bool
+	needsInventory, needsReport  bool
+	isContested                  bool
+	// hasForgotten is set once the machine's write replica was lost, rolled back or given up.
+	hasForgotten bool
+}
+
+func (m *machine) getName() string { return strconv.Itoa(int(m.disk % idStride)) }
+
+func (m *machine) listFiles() []file { return m.files[:m.fileCount] }
+
+func (m *machine) findFile(id cluster.CopyID) *file {
+	if index := slices.IndexFunc(m.listFiles(), func(f file) bool { return f.id == id }); index >= 0 {
+		return &m.files[index]
+	}
+	return nil
+}
+
+func (m *machine) addFile(f file) {
+	m.files[m.fileCount] = f
+	m.fileCount++
+}
+
+func (m *machine) removeFile(id cluster.CopyID) {
+	m.fileCount = uint8(len(slices.DeleteFunc(m.listFiles(), func(f file) bool { return f.id == id })))
+}
+
+func (m *machine) isWritable() bool { return !m.isStopped && !m.needsInventory && !m.isContested }
+
+// job is a job whose targets are built, and which has not committed.
+type job struct {
+	kind          rpc.JobKind
+	targets       [cluster.StripeFragments]state.ShardKey
+	outputs       [cluster.StripeFragments]file
+	replaces      [16]cluster.CopyID
+	targetCount   uint8
+	compacts      bool
+	suspectedTail needleMask
+	// isOrphaned is set once a target has restarted or the leader has changed.
+	isOrphaned bool
+}
+
+type site struct {
+	machines     [maxMachines]machine
+	machineCount int
+
+	// These fields are the directory's state.Volume, as a comparable value.
+	fact                         rpc.VolumeFact
+	copies                       [20]state.Copy
+	copyCount                    int
+	generation, missingCount     uint32
+	sealedUnix, garbageSinceUnix int64
+	isEmpty                      bool
+	job                          job
+
+	history planner.History
+}
+
+func (s *site) listMachines() []machine { return s.machines[:s.machineCount] }
+
+// findMachine returns nil for a disk that was replaced.
+func (s *site) findMachine(disk cluster.DiskID) *machine {
+	if m := &s.machines[(disk%idStride-1)%maxMachines]; m.disk == disk {
+		return m
+	}
+	return nil
+}
+
+func (s *site) loadRecord() *state.Volume {
+	volume := &state.Volume{
+		VolumeFact: s.fact, Copies: slices.Clone(s.copies[:s.copyCount]), Generation: s.generation, MissingCount: s.missingCount,
+		SealedUnix: s.sealedUnix, GarbageSinceUnix: s.garbageSinceUnix, Empty: s.isEmpty,
+	}
+	if s.job.targetCount > 0 {
+		volume.Job = &state.Job{Kind: s.job.kind, Replaces: s.job.replaces[:], Compacts: s.job.compacts, StartedUnix: nowUnix}
+		for _, target := range s.job.targets[:s.job.targetCount] {
+			volume.Job.Targets = append(volume.Job.Targets, rpc.JobTarget{Disk: target.Disk, Copy: target.Copy})
+		}
+	}
+	return volume
+}
+
+func (s *site) editRecord(edit func(*state.Volume)) {
+	volume := s.loadRecord()
+	edit(volume)
+	s.fact, s.generation, s.missingCount = volume.VolumeFact, volume.Generation, volume.MissingCount
+	s.sealedUnix, s.garbageSinceUnix, s.isEmpty = volume.SealedUnix, volume.GarbageSinceUnix, volume.Empty
+	slices.SortFunc(volume.Copies, func(left, right state.Copy) int {
+		return cmp.Or(cmp.Compare(left.ID, right.ID), cmp.Compare(left.Disk, right.Disk))
+	})
+	clear(s.copies[:])
+	for index, stored := range volume.Copies {
+		if stored.Stripe != nil {
+			stored.Stripe = internStripe(*stored.Stripe)
+		}
+		s.copies[index] = stored
+	}
+	if s.copyCount = len(volume.Copies); volume.Job == nil {
+		s.job = job{}
+	}
+}
+
+// world is one state. It is comparable.
+type world struct {
+	sites             [2]site
+	acknowledgedCount cluster.Sequence
+	deleted           needleMask
+	isCut             bool
+	faultBudget       int
+	// hasFixedOrder makes the system always take its first enabled step. Faults and returns still come at every point.
+	hasFixedOrder bool
+}
+
+func (w *world) listLiveNeedles() needleMask { return newPrefixMask(w.acknowledgedCount) &^ w.deleted }
+
+// listReachableFiles returns the files that a store in the given site can read.
+func (w *world) listReachableFiles(from cluster.Site) (files []file) {
+	for id := range cluster.Site(2) {
+		for _, m := range w.sites[id].listMachines() {
+			if !m.isStopped && (id == from || !w.isCut) {
+				files = append(files, m.listFiles()...)
+			}
+		}
+	}
+	return slices.DeleteFunc(files, func(f file) bool { return f.isUnreadable })
+}
+
+// listObtainable returns the needles that files supply directly or by decoding.
+func listObtainable(files []file) (needles needleMask) {
+	for _, f := range files {
+		var fragments uint8
+		for _, other := range files {
+			if f.stripe != nil && other.stripe == f.stripe && other.corrupt == 0 {
+				fragments |= 1 << other.fragment
+			}
+		}
+		if needles |= f.listIntact(); bits.OnesCount8(fragments) >= cluster.DataFragments {
+			needles |= f.written
+		}
+	}
+	return needles
+}
+
+// listRedundant returns the needles that running machines hold in two replicas or a whole stripe. Bits that have
+// flipped unnoticed count only if seesCorruption is set.
+func (s *site) listRedundant(seesCorruption bool) (needles needleMask) {
+	var replicated needleMask
+	fragments := map[*cluster.Stripe]uint8{}
+	for _, m := range s.listMachines() {
+		var held needleMask
+		for _, f := range m.listFiles() {
+			if !seesCorruption && !f.isDamaged {
+				f.corrupt = 0
+			}
+			switch {
+			case m.isStopped || f.isUnreadable:
+			case f.stripe == nil:
+				held |= f.listIntact()
+			case f.corrupt == 0:
+				if fragments[f.stripe] |= 1 << f.fragment; bits.OnesCount8(fragments[f.stripe]) == cluster.StripeFragments {
+					needles |= f.written
+				}
+			}
+		}
+		needles, replicated = needles|replicated&held, replicated|held
+	}
+	return needles
+}
+
+func (w *world) String() string {
+	text := fmt.Sprintf("acknowledged %d, deleted %b, cut %t\n", w.acknowledgedCount, w.deleted, w.isCut)
+	for id := range cluster.Site(2) {
+		s := &w.sites[id]
+		text += fmt.Sprintf("site %s: sealed %t, exact %t, length %d, unanswered %04b, missing %d, %+v\n",
+			id, s.fact.Sealed, s.fact.IsExact, s.fact.FinalLength, s.fact.Unanswered, s.missingCount, s.history)
+		for _, stored := range s.copies[:s.copyCount] {
+			text += fmt.Sprintf("  record of copy %d on disk %d: end %d, damaged %t, retired %t\n", stored.ID, stored.Disk, stored.End, stored.Damaged, stored.Retired)
+		}
+		for _, m := range s.listMachines() {
+			for _, f := range m.listFiles() {
+				text += fmt.Sprintf("  file %d on disk %d: stopped %t, fragment %t, length %d, indexed %03b, corrupt %03b, unreadable %t\n",
+					f.id, m.disk, m.isStopped, f.stripe != nil, f.length, f.listIndexed(), f.corrupt, f.isUnreadable)
+			}
+		}
+	}
+	return text
+}
