@@ -20,12 +20,24 @@ groups:
           description: The first line of "haystore status" gives the cause.
       - alert: HaystoreRequestsFailing
         expr: >-
-          sum by (site, operation) (rate(haystore_gateway_requests_total{operation!="other", status="503"}[5m]))
-          / sum by (site, operation) (rate(haystore_gateway_requests_total{operation!="other"}[5m])) > 0.01
-        for: 5m
+          sum by (site, operation) (rate(haystore_gateway_requests_total{operation!="other", status="503"}[1m]))
+          / sum by (site, operation) (rate(haystore_gateway_requests_total{operation!="other"}[1m])) > 0.01
+          and sum by (site, operation) (irate(haystore_gateway_requests_total{status="503"}[1m])) > 0
+        # irate ends the condition with the outage, so that the first page never comes after it.
+        for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value | humanizePercentage }} of {{ $labels.operation }} requests in site {{ $labels.site }} get 503."
+      - alert: HaystoreGatewayFailing
+        expr: >-
+          sum by (site, instance, operation) (rate(haystore_gateway_requests_total{operation!="other", status="503"}[1m]))
+          / sum by (site, instance, operation) (rate(haystore_gateway_requests_total[1m])) > 0.05
+          or haystore_gateway_withdrawn == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} fails requests, or has withdrawn from its load balancer."
+          description: Its log names the peers and disks of the failed requests, and /readyz gives the cause of a withdrawal.
       - alert: HaystoreReadsSlow
         expr: histogram_quantile(0.99, sum by (site, le) (rate(haystore_gateway_request_duration_seconds_bucket{operation="read"}[5m]))) > 0.25
         for: 15m

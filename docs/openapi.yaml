@@ -172,11 +172,25 @@ paths:
     head: *health
   /readyz:
     get: &readiness
-      summary: Check that the process can serve reads
+      summary: Check that the gateway should get reads
       responses:
-        "200": {description: The process is ready.}
-        "503": {description: "It has not reached its directory yet, or its store is not ready."}
+        "200": {description: The gateway is ready.}
+        "503": {description: "It is starting, stopping or isolated, or it is impaired and other gateways are healthy."}
     head: *readiness
+  /readyz/uploads:
+    get: &uploadReadiness
+      summary: Check that the gateway can take uploads and deletes
+      responses:
+        "200": {description: The gateway is ready.}
+        "503": {description: "It is starting or stopping, or the link, its directory or its site's disks take no writes."}
+    head: *uploadReadiness
+  /startupz:
+    get: &startup
+      summary: Check that the node has loaded its volumes and joined its site
+      responses:
+        "200": {description: The node has started.}
+        "503": {description: "It has not reached its directory yet, or its store is not ready."}
+    head: *startup
   /metrics:
     get:
       summary: Read the process's metrics

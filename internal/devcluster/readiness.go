@@ -70,7 +70,7 @@ func retryProbe(ctx context.Context, probe func(context.Context) error) error {
 	}
 }
 
-// WaitUntilReady waits until a started process answers /readyz. It fails at once if the process ends.
+// WaitUntilReady waits until a started process answers /startupz, or else /readyz. It fails at once if the process ends.
 func (c *Cluster) WaitUntilReady(ctx context.Context, name string) error {
 	running, url := c.getChild(name), c.Control.linkURL
 	if name != LinkName {
@@ -83,7 +83,10 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, name string) error {
 		if running.hasExited() {
 			return fmt.Errorf("%w: %w", errProcessExited, running.describeExit(name))
 		}
-		_, err := sendRequest(ctx, http.MethodGet, url+"/readyz", c.adminToken, "")
+		_, err := sendRequest(ctx, http.MethodGet, url+"/startupz", c.adminToken, "")
+		if err != nil {
+			_, err = sendRequest(ctx, http.MethodGet, url+"/readyz", c.adminToken, "")
+		}
 		return err
 	})
 	if err != nil && !errors.Is(err, errProcessExited) {

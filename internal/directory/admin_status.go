@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -57,13 +56,7 @@ func (l *leader) describeSite(request rpc.SiteStatusRequest) rpc.SiteStatus {
 			Striped: meta.VolumeCounts[state.Striped], Empty: meta.VolumeCounts[state.Empty],
 		},
 	}
-	err := cmp.Or(l.checkVersionGate(rpc.AllocateVolume.Name), l.checkWritable())
-	if err == nil {
-		err = l.CheckUploads()
-	}
-	if err != nil {
-		status.UploadProblem = err.Error()
-	}
+	status.UploadProblem = l.getUploadProblem()
 	l.Fleet.FillStatus(request, &status)
 	l.Scheduler.FillStatus(&status)
 	l.upgrades.FillStatus(&status)

@@ -44,6 +44,7 @@ type leader struct {
 	drainMutex, reservationMutex sync.Mutex
 	// placementSemaphore holds an element for each placePairs in progress.
 	placementSemaphore chan struct{}
+	siteCondition      siteConditionCache
 	collector          *collector.Collector
 }
 

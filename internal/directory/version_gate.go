@@ -64,6 +64,7 @@ func (l *leader) serveHeartbeat(ctx context.Context, request rpc.HeartbeatReques
 	version := l.state.GetMeta().ClusterVersion
 	codec.ClearNewerFields(&request, version) // the registration would otherwise always differ from the committed one
 	response, err := l.HandleHeartbeat(ctx, request)
+	response.Site = l.getSiteCondition()
 	if response.ClusterVersion = version; version < cluster.OldestWritableVersion {
 		response.InventoryNeeded = nil
 	}

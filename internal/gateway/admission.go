@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"sync/atomic"
 	"time"
 
@@ -46,7 +45,7 @@ func (l *cpuLimiter) admitRequest(conn *httpserver.Conn) error {
 	if state.Peer != socket.PeerConnected && conn.IsClientGone() {
 		return errClientGone
 	}
-	if err := l.Acquire(context.Background(), 1, l.maxWait); err != nil {
+	if err := l.Acquire(&conn.Trace, 1, l.maxWait); err != nil {
 		return err
 	}
 	if conn.IsClientGone() {

@@ -43,6 +43,10 @@ type Config struct {
 	MinTransferRate units.Bytes    `toml:"min_transfer_rate"`
 	// ShutdownTimeout is how long requests in progress may take after a shutdown has begun.
 	ShutdownTimeout units.Duration `toml:"shutdown_timeout"`
+	// WithdrawDelay is how long a stopping gateway fails its readiness checks before that, if it gets any.
+	WithdrawDelay units.Duration `toml:"withdraw_delay"`
+	// AccessLog logs every request about an object. It is off because that takes about 200 bytes per request.
+	AccessLog bool `toml:"access_log"`
 
 	// RequireSignedURLs refuses reads that have neither a signature nor a token.
 	RequireSignedURLs bool `toml:"require_signed_urls"`
@@ -70,6 +74,7 @@ func DefaultConfig() Config {
 		IdleTimeout:     units.Duration(2 * time.Minute),
 		StallTimeout:    units.Duration(20 * time.Second),
 		MinTransferRate: 4 * units.KiB,
+		WithdrawDelay:   units.Duration(5 * time.Second),
 		ShutdownTimeout: units.Duration(5 * time.Second),
 		Reader:          reader.DefaultConfig(),
 		Writer:          writer.DefaultConfig(),

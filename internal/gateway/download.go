@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"context"
 	"sync"
 
 	"github.com/valyala/fasthttp"
@@ -31,7 +30,7 @@ func (g *Gateway) serveDownload(request *fasthttp.RequestCtx, idText []byte) err
 	if request.IsHead() {
 		read = objects.Range{}
 	}
-	download, err := g.objects.OpenObject(context.Background(), id, read)
+	download, err := g.objects.OpenObject(&httpserver.GetConn(request).Trace, id, read)
 	if err != nil {
 		return err
 	}
@@ -79,7 +78,7 @@ func setValidators(request *fasthttp.RequestCtx, status int, etag, cacheControl 
 
 // respondWithoutContent answers 304, 412 or 416. Each says that the object exists, so each needs a holder's lease.
 func (g *Gateway) respondWithoutContent(request *fasthttp.RequestCtx, id objectid.ID, status int, cacheControl []byte) error {
-	if err := g.objects.CheckObject(context.Background(), id); err != nil {
+	if err := g.objects.CheckObject(&httpserver.GetConn(request).Trace, id); err != nil {
 		return err
 	}
 	switch status {

@@ -35,6 +35,7 @@ func TestObjectsComeBackUnchanged(t *testing.T) {
 						received := f.sendRequest(method, stored.path+".tar.gz?width=1", nil)
 						require.Equal(t, http.StatusOK, received.status)
 						received.header.Del("Date")
+						received.header.Del(requestIDHeader)
 						require.Equal(t, http.Header{
 							"Content-Type": {mediaType}, "Content-Length": {strconv.Itoa(size)}, "Etag": {stored.etag},
 							"Cache-Control": {"must-revalidate, max-age=10"}, "Accept-Ranges": {"bytes"},

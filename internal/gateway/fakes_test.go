@@ -133,6 +133,7 @@ func (s *fakeStore) flipByte(key cluster.NeedleKey, offset int) {
 
 // registerHandlers serves DecodeNeedle from decodable, which stands for the other fragments.
 func (s *fakeStore) registerHandlers(server *rpc.Server, decodable *fakeStore) {
+	rpc.Handle(server, rpc.CheckLease, func(context.Context, cluster.NeedleKey) (rpc.Empty, error) { return rpc.Empty{}, nil })
 	rpc.Handle(server, rpc.Ping, func(ctx context.Context, _ rpc.Empty) (rpc.Empty, error) {
 		return rpc.Empty{}, s.pause.waitUntilOpen(ctx)
 	})

@@ -21,6 +21,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway/httpserver"
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/gateway/reader"
+	"github.com/mipic/haystore/internal/gateway/readiness"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
 	"github.com/mipic/haystore/internal/gateway/routes"
 	"github.com/mipic/haystore/internal/gateway/spool"
@@ -72,6 +73,8 @@ type Gateway struct {
 	deletion *deletion.Batcher
 	objects  *objects.Service
 
+	readiness    *readiness.Monitor
+	withdrawal   withdrawal
 	cpu          *cpuLimiter
 	traffic      *traffic
 	fallback     fasthttp.RequestHandler
@@ -122,6 +125,7 @@ func New(options Options) (*Gateway, error) {
 		Reader: g.reader, Writer: g.writer, Deletion: g.deletion, Link: g.link, Client: options.Client,
 		Spool: spool.New(options.FS, options.DataDirectory, int64(config.SpoolSize), options.Registerer), Registerer: options.Registerer,
 	})
+	g.readiness = g.newReadinessMonitor()
 	g.registerGauges()
 	return g, nil
 }
@@ -130,6 +134,7 @@ var errMemoryExhausted = &rpc.Error{Code: rpc.CodeOverloaded, Message: "gateway.
 
 // RegisterHandlers adds the calls of the directory's collector and of the other site's readers.
 func (g *Gateway) RegisterHandlers(server *rpc.Server) {
+	rpc.Handle(server, rpc.GetCondition, g.getCondition)
 	rpc.Handle(server, rpc.ListPartsInUse, func(ctx context.Context, _ rpc.Empty) (rpc.PartsInUse, error) {
 		parts, err := g.objects.ListPartsInUse(ctx)
 		return rpc.PartsInUse{Process: g.options.Node.Process, Parts: parts}, err
@@ -152,15 +157,21 @@ func (g *Gateway) RegisterHandlers(server *rpc.Server) {
 // Run runs the background loops until ctx ends. Requests need them, so it should end after Serve has returned.
 func (g *Gateway) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	for _, run := range []func(context.Context){g.routes.Run, g.link.Run, g.reader.Run, g.runWriter, g.deletion.Run} {
+	for _, run := range []func(context.Context){g.routes.Run, g.link.Run, g.reader.Run, g.runWriter, g.deletion.Run, g.readiness.Run} {
 		loops.Go(func() { run(ctx) })
 	}
 	loops.Wait()
 }
 
-// Serve answers HTTP requests until ctx ends, and then gives those in progress Config.ShutdownTimeout to finish.
+// Serve answers HTTP requests until ctx ends and the gateway has withdrawn, and then gives those in progress Config.ShutdownTimeout to finish.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
-	return httpserver.Serve(ctx, listener, g.server)
+	serveCtx, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServing()
+	defer context.AfterFunc(ctx, func() {
+		g.withdraw()
+		stopServing()
+	})()
+	return httpserver.Serve(serveCtx, listener, g.server)
 }
 
 // CheckLink starts or prolongs the probes of the other site, and returns the error with which uploads are refused.

@@ -5,8 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
-	"math/rand/v2"
 	"net"
 
 	"github.com/valyala/fasthttp"
@@ -15,12 +13,6 @@ import (
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/limiter"
 	"github.com/mipic/haystore/internal/rpc"
-)
-
-// Failures beyond this rate are counted but not logged, so that an outage cannot fill the disk.
-const (
-	failureLogsPerSecond = 5
-	failureLogBurst      = 50
 )
 
 // statusClientGone appears only in logs and metrics, as in nginx's.
@@ -94,21 +86,11 @@ func classifyError(op operation, err error) *apiError {
 
 func (g *Gateway) respondError(request *fasthttp.RequestCtx, op operation, err error) {
 	classified := classifyError(op, err)
-	requestID := fmt.Sprintf("%016x", rand.Uint64())
-	header := &request.Response.Header
-	header.Set("X-Request-Id", requestID)
-	level := slog.LevelDebug
-	switch classified.status {
+	switch header := &request.Response.Header; classified.status {
 	case fasthttp.StatusUnauthorized:
 		header.Set(fasthttp.HeaderWWWAuthenticate, "Bearer")
 	case fasthttp.StatusTooManyRequests, fasthttp.StatusServiceUnavailable:
 		header.Set(fasthttp.HeaderRetryAfter, "1")
-		if classified.code != "not_ready" {
-			level = slog.LevelWarn
-		}
-	}
-	if logger := g.options.Logger; logger.Enabled(request, level) && g.logLimiter.Allow() {
-		logger.Log(request, level, "request failed", "request_id", requestID, "operation", operationNames[op], "status", classified.status, "error", err)
 	}
 	if request.Request.Header.ContentLength() != 0 {
 		httpserver.GetConn(request).ExpectUnreadInput()
@@ -117,7 +99,7 @@ func (g *Gateway) respondError(request *fasthttp.RequestCtx, op operation, err e
 		Code      string `json:"code"`
 		Message   string `json:"message"`
 		RequestID string `json:"request_id"`
-	}{classified.code, classified.message, requestID})
+	}{classified.code, classified.message, string(assignRequestID(request))})
 }
 
 // jsonBody is an httpserver.Body of one piece.

@@ -45,6 +45,10 @@ var endpoints = []endpoint{
 	{fasthttp.MethodHead, "/healthz", operationOther, false, (*Gateway).serveHealth},
 	{fasthttp.MethodGet, "/readyz", operationOther, false, (*Gateway).serveReadiness},
 	{fasthttp.MethodHead, "/readyz", operationOther, false, (*Gateway).serveReadiness},
+	{fasthttp.MethodGet, "/readyz/uploads", operationOther, false, (*Gateway).serveUploadReadiness},
+	{fasthttp.MethodHead, "/readyz/uploads", operationOther, false, (*Gateway).serveUploadReadiness},
+	{fasthttp.MethodGet, "/startupz", operationOther, false, (*Gateway).serveStartup},
+	{fasthttp.MethodHead, "/startupz", operationOther, false, (*Gateway).serveStartup},
 }
 
 // matchPath returns the part of path that stands for {id}, without a file extension.
@@ -137,7 +141,13 @@ func (g *Gateway) finishRequest(request *fasthttp.RequestCtx, op operation, star
 		g.respondError(request, op, err)
 	}
 	g.addCORSHeaders(request)
-	g.traffic.recordRequest(request, op, start)
+	assignRequestID(request)
+	if g.withdrawal.isStopping.Load() {
+		request.SetConnectionClose()
+	}
+	latency := readStopwatch().getTimeSince(start)
+	g.traffic.recordRequest(request, op, latency)
+	g.logRequest(request, op, latency, err)
 }
 
 func (g *Gateway) checkToken(request *fasthttp.RequestCtx, found *endpoint) error {
@@ -193,19 +203,4 @@ func (g *Gateway) serveFallback(request *fasthttp.RequestCtx) error {
 	}
 	g.fallback(request)
 	return nil
-}
-
-func (g *Gateway) serveHealth(request *fasthttp.RequestCtx, _ []byte) error {
-	respondJSON(request, fasthttp.StatusOK, map[string]string{"status": "ok"})
-	return nil
-}
-
-func (g *Gateway) serveReadiness(request *fasthttp.RequestCtx, _ []byte) error {
-	switch {
-	case !g.routes.IsReady():
-		return &apiError{fasthttp.StatusServiceUnavailable, "not_ready", "the gateway has not reached its directory yet"}
-	case g.options.IsStoreReady != nil && !g.options.IsStoreReady():
-		return &apiError{fasthttp.StatusServiceUnavailable, "not_ready", "the store is loading its volumes or has no lease"}
-	}
-	return g.serveHealth(request, nil)
 }

@@ -84,6 +84,9 @@ func newTraffic(registerer prometheus.Registerer) *traffic {
 func (g *Gateway) registerGauges() {
 	factory := promauto.With(g.options.Registerer)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "haystore_gateway_withdrawn", Help: "1 while the gateway's probes make /readyz answer 503.",
+	}, func() float64 { return float64(min(len(g.readiness.GetReadProblem()), 1)) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "haystore_gateway_routes", Help: "Volumes in the gateway's copy of the volume map.",
 	}, func() float64 { return float64(g.routes.CountRoutes()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
@@ -96,8 +99,7 @@ func (g *Gateway) registerGauges() {
 	})
 }
 
-func (t *traffic) recordRequest(request *fasthttp.RequestCtx, op operation, start stopwatch) {
-	latency := readStopwatch().getTimeSince(start)
+func (t *traffic) recordRequest(request *fasthttp.RequestCtx, op operation, latency time.Duration) {
 	status := slices.Index(countedStatuses[:], request.Response.StatusCode())
 	if status < 0 {
 		status = len(countedStatuses) - 1

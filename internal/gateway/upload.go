@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"context"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -55,7 +54,7 @@ func (g *Gateway) admitUpload(request *fasthttp.RequestCtx, body *requestBody) (
 	if maxWait > 0 {
 		maxWait = max(maxWait-time.Since(start), time.Nanosecond)
 	}
-	return g.objects.AdmitUpload(context.Background(), body.declaredSize, maxWait)
+	return g.objects.AdmitUpload(&httpserver.GetConn(request).Trace, body.declaredSize, maxWait)
 }
 
 // admitUploadBody decides whether the server should wait for an upload's body.

@@ -13,6 +13,8 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"github.com/mipic/haystore/internal/requesttrace"
 )
 
 const (
@@ -118,6 +120,7 @@ func (l *Limiter) Acquire(ctx context.Context, amount int, maxWait time.Duration
 		return nil
 	}
 	w := &waiter{amount: int64(amount), arrivedAt: time.Now(), maxWait: maxWait, granted: make(chan struct{})}
+	defer requesttrace.RecordStage(ctx, w.arrivedAt, func() string { return "wait for " + l.options.Name })
 	queue := &l.unrefusable
 	var expired <-chan time.Time
 	if maxWait != 0 {

@@ -26,8 +26,7 @@ type heartbeater struct {
 	directory *rpc.DirectoryClient
 	logger    *slog.Logger
 	reporters []func(*rpc.HeartbeatRequest)
-	// handleResponse is nil in a node without a store.
-	handleResponse func(rpc.HeartbeatRequest, rpc.HeartbeatResponse)
+	handlers  []func(rpc.HeartbeatRequest, rpc.HeartbeatResponse)
 }
 
 // run returns nil when ctx ends, or an error if the directory keeps refusing a node that it never accepted.
@@ -70,8 +69,11 @@ func (h *heartbeater) sendHeartbeat(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
 	response, err := rpc.Heartbeat.CallDirectory(ctx, h.directory, request)
-	if err == nil && h.handleResponse != nil {
-		h.handleResponse(request, response)
+	if err != nil {
+		return err
 	}
-	return err
+	for _, handleResponse := range h.handlers {
+		handleResponse(request, response)
+	}
+	return nil
 }

@@ -132,7 +132,7 @@ func (n *node) openStore() (err error) {
 	n.store.RegisterHandlers(n.server)
 	n.jobs.RegisterHandlers(n.server)
 	n.heartbeater.reporters = append(n.heartbeater.reporters, n.store.FillHeartbeat, n.jobs.FillHeartbeat, n.pauses.fillHeartbeat)
-	n.heartbeater.handleResponse = n.store.HandleHeartbeat
+	n.heartbeater.handlers = append(n.heartbeater.handlers, n.store.HandleHeartbeat)
 	return nil
 }
 
@@ -158,6 +158,7 @@ func (n *node) openGateway(fallback http.Handler) (err error) {
 		return fmt.Errorf("open gateway: %w", err)
 	}
 	n.gateway.RegisterHandlers(n.server)
+	n.heartbeater.handlers = append(n.heartbeater.handlers, n.gateway.HandleHeartbeat)
 	n.heartbeater.reporters = append(n.heartbeater.reporters, n.gateway.FillHeartbeat, func(request *rpc.HeartbeatRequest) {
 		request.Peers = peers.DrainReports()
 	})

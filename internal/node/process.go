@@ -111,13 +111,15 @@ func (p *process) newOperatorMux(isReady func() bool) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", serveUnknownPath)
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+	serveReadiness := func(w http.ResponseWriter, _ *http.Request) {
 		if !isReady() {
 			auth.WriteError(w, http.StatusServiceUnavailable, "unavailable", "process is not ready")
 			return
 		}
 		fmt.Fprintln(w, "ok")
-	})
+	}
+	mux.HandleFunc("GET /readyz", serveReadiness)
+	mux.HandleFunc("GET /startupz", serveReadiness)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(p.registry, promhttp.HandlerOpts{DisableCompression: true}))
 	for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
 		mux.Handle("GET /debug/pprof/"+path, p.secrets.tokens.RequireAdmin(handler))

@@ -124,6 +124,7 @@ type TrafficReport struct {
 
 // HeartbeatResponse carries the directory's orders.
 type HeartbeatResponse struct {
+	Site           SiteCondition   `cbor:"Site"`
 	ClusterVersion cluster.Version `cbor:"ClusterVersion"`
 	// InventoryNeeded lists the disks whose inventory from this process is not committed. They get no new copies.
 	InventoryNeeded []cluster.DiskID `cbor:"InventoryNeeded"`

@@ -191,6 +191,9 @@ func (s *Store) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, rpc.ReleaseDisk, s.releaseDisk)
 	rpc.Handle(server, rpc.SurveyStore, s.surveyStore)
 	rpc.HandleRead(server, rpc.ReadNeedle, s.serveRead)
+	rpc.Handle(server, rpc.CheckLease, func(ctx context.Context, key cluster.NeedleKey) (rpc.Empty, error) {
+		return rpc.Empty{}, s.CheckLease(ctx, key)
+	})
 	rpc.Handle(server, rpc.ReportBadNeedle, func(_ context.Context, key cluster.NeedleKey) (rpc.Empty, error) {
 		s.ReportBadNeedle(key)
 		return rpc.Empty{}, nil

@@ -144,13 +144,13 @@ func (c *devCluster) signalProcess(p process, signal syscall.Signal) bool {
 }
 
 func checkReady(p process) error {
-	response, err := (&http.Client{Timeout: 5 * time.Second}).Get(p.URL + "/readyz")
+	response, err := (&http.Client{Timeout: 5 * time.Second}).Get(p.URL + "/startupz")
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s: /readyz has status %d", p.Name, response.StatusCode)
+		return fmt.Errorf("%s: /startupz has status %d", p.Name, response.StatusCode)
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/mipic/haystore/internal/requesttrace"
 	"github.com/mipic/haystore/internal/socket"
 )
 
@@ -23,6 +24,10 @@ const (
 
 // Conn is a client's connection. Apart from Close, only the goroutine that serves it may use it.
 type Conn struct {
+	// Trace and Scratch are for the handler of the current request, which then needs no allocation.
+	Trace   requesttrace.Trace
+	Scratch [16]byte
+
 	// Conn is socket, or the TLS connection above it.
 	net.Conn
 	socket   *socket.Conn

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/objectid"
 	"github.com/mipic/haystore/internal/panics"
+	"github.com/mipic/haystore/internal/requesttrace"
 )
 
 // ErrAbandoned ends an upload whose client can no longer receive an ID.
@@ -161,8 +163,9 @@ func (u *Upload) checkClient() error {
 	return nil
 }
 
-func (u *Upload) appendNeedle(draft *needle.Draft) (_ writer.Receipt, err error) {
+func (u *Upload) appendNeedle(draft *needle.Draft) (receipt writer.Receipt, err error) {
 	defer panics.Recover("request", &err)
+	defer requesttrace.RecordStage(u.ctx, time.Now(), func() string { return fmt.Sprintf("append to %v", receipt.Stores) })
 	draft.Header.UploadUnixMilli = time.Now().UnixMilli()
 	return u.service.Writer.Append(u.ctx, draft)
 }

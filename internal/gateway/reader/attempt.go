@@ -40,7 +40,7 @@ func (a *attempt) String() string {
 	case a.isRunning():
 		return fmt.Sprintf("%s: no answer in %v", name, time.Since(a.startedAt).Round(time.Millisecond))
 	case a.err == nil:
-		return name + ": no tombstone"
+		return name + ": answered"
 	}
 	return fmt.Sprintf("%s: %v", name, a.err)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/mipic/haystore/internal/gateway/routes"
 	"github.com/mipic/haystore/internal/peerstats"
+	"github.com/mipic/haystore/internal/requesttrace"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -51,6 +52,7 @@ func (r *Reader) readFromSources(ctx context.Context, query Query, allowed scope
 		location: r.options.Routes.LocateNeedle(query.Needle), outcomes: make(chan *attempt), ended: make(chan struct{}),
 	}
 	defer close(h.ended)
+	defer requesttrace.RecordStage(ctx, time.Now(), h.describeAttempts)
 	h.plan = r.planSources(h.location, allowed)
 	deadline := time.Now().Add(h.getTimeout())
 	timer := time.NewTimer(stallTimeout)
@@ -229,11 +231,15 @@ func (h *hedgedRead) findCause() error {
 	return rpc.ErrNotHeld
 }
 
-// describeFailure wraps cause, and names the volume and each source with its outcome.
 func (h *hedgedRead) describeFailure(cause error) error {
+	return fmt.Errorf("%s: %w", h.describeAttempts(), cause)
+}
+
+// describeAttempts names the volume, and each source with its outcome.
+func (h *hedgedRead) describeAttempts() string {
 	outcomes := make([]string, len(h.attempts))
 	for index, a := range h.attempts {
 		outcomes[index] = a.String()
 	}
-	return fmt.Errorf("read from volume %s: %w (%s)", h.query.Needle.Volume, cause, strings.Join(outcomes, "; "))
+	return fmt.Sprintf("read from volume %s (%s)", h.query.Needle.Volume, strings.Join(outcomes, "; "))
 }

@@ -170,7 +170,7 @@ func TestFailureNamesEachSource(t *testing.T) {
 	runOnSite(t, false, func(t *testing.T, site *fakeSite) {
 		site.first.err, site.second.predicted, site.remote.err = rpc.ErrNoLease, time.Minute, rpc.ErrNotHeld
 		err := site.ReadNeedle(t.Context(), Query{Needle: cluster.NeedleKey{Volume: 7}}, &Result{})
-		for _, expected := range []string{"volume 0000000000000007", "holder first: store has no lease", "holder second: disk would take 1m0s", "directory: no tombstone"} {
+		for _, expected := range []string{"volume 0000000000000007", "holder first: store has no lease", "holder second: disk would take 1m0s", "directory: answered"} {
 			require.ErrorContains(t, err, expected)
 		}
 	})

@@ -1,0 +1,20 @@
+# promtool test rules alerts_test.yaml
+rule_files: [alerts.yaml]
+evaluation_interval: 15s
+tests:
+  - name: one failing gateway of 1,500 is reported
+    interval: 15s
+    input_series:
+      - {series: 'haystore_gateway_requests_total{site="a",instance="others",operation="read",status="200"}', values: 0+1499000x40}
+      - {series: 'haystore_gateway_requests_total{site="a",instance="one",operation="read",status="503"}', values: 0+1000x40}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="HaystoreGatewayFailing",instance="one"}', value: 1}]
+  - name: an outage of 45 s pages nobody after its end
+    interval: 15s
+    input_series:
+      - {series: 'haystore_gateway_requests_total{site="a",instance="one",operation="read",status="200"}', values: 0+1000x80}
+      - {series: 'haystore_gateway_requests_total{site="a",instance="one",operation="read",status="503"}', values: 0+100000x3 300000x76}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[20m])', eval_time: 20m, exp_samples: []}

@@ -1,0 +1,155 @@
+// Package readiness decides what a gateway tells its load balancer.
+//
+// It judges by probes and not by requests, because a gateway that has withdrawn gets none, and would return at once.
+package readiness
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/routes"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
+)
+
+const (
+	probeInterval = time.Second
+	// A gateway withdraws from maxUnreadableShare on, and returns below half of it, after recoveryRoundCount good rounds.
+	maxUnreadableShare = 0.2
+	recoveryRoundCount = 2
+	// One sampled volume is replaced every resampleRoundCount rounds on average, which may cost a handshake.
+	resampleRoundCount = 10
+	// heartbeatTimeout exceeds the interval between heartbeats plus an election.
+	heartbeatTimeout = 3 * time.Second
+)
+
+// Routes is the part of routes.Map that probes use.
+type Routes interface {
+	LocateNeedle(cluster.NeedleKey) routes.Location
+	RefillSample(sample []cluster.VolumeID, size int) []cluster.VolumeID
+}
+
+// Monitor is safe for concurrent use once its exported fields are set.
+type Monitor struct {
+	Endpoint        cluster.Endpoint
+	Routes          Routes
+	CheckLease      func(context.Context, cluster.Endpoint, cluster.NeedleKey) error
+	IsPeerHealthy   func(context.Context, cluster.Endpoint) bool
+	ListRemotePeers func() []cluster.Node
+	IsStarted       func() bool
+	// CountBusyPeriods grows while requests queue for the CPU.
+	CountBusyPeriods func() uint64
+	Logger           *slog.Logger
+
+	// Only Run uses these.
+	sample         []cluster.VolumeID
+	goodRoundCount int
+	wasSlow        bool
+
+	mutex       sync.Mutex
+	isHealthy   bool
+	readProblem string
+	site        rpc.SiteCondition
+	heartbeatAt time.Time
+}
+
+// Run probes until ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		start := time.Now()
+		if !m.IsStarted() {
+			wakeup.Sleep(ctx, probeInterval/10)
+			continue
+		}
+		m.runRound(ctx)
+		wakeup.Sleep(ctx, probeInterval-time.Since(start))
+	}
+}
+
+func (m *Monitor) runRound(ctx context.Context) {
+	if len(m.sample) > 0 && rand.N(resampleRoundCount) == 0 {
+		m.sample = m.sample[1:]
+	}
+	m.sample = m.Routes.RefillSample(m.sample, sampleSize)
+	busyCount := m.CountBusyPeriods()
+	round := m.probeVolumes(ctx)
+	if m.CountBusyPeriods() != busyCount && len(round.responders) > 0 {
+		round = &probeRound{} // load alone never withdraws a gateway
+	}
+	problem, mayWithdraw := m.findProblem(ctx, round)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	switch m.isHealthy = problem == ""; {
+	case ctx.Err() != nil:
+	case mayWithdraw:
+		if m.readProblem == "" {
+			m.Logger.Warn("gateway is not ready", "cause", problem)
+		}
+		m.readProblem, m.goodRoundCount = problem, 0
+	case m.readProblem != "":
+		if m.goodRoundCount++; m.goodRoundCount == recoveryRoundCount {
+			m.Logger.Info("gateway is ready again")
+			m.readProblem = ""
+		}
+	}
+}
+
+// findProblem also reports whether the gateway should withdraw: it reaches no store, or others can take its reads.
+func (m *Monitor) findProblem(ctx context.Context, round *probeRound) (problem string, mayWithdraw bool) {
+	m.mutex.Lock()
+	share, limit := max(float64(m.site.UnreadableShare), float64(round.unreadableCount)/float64(max(round.volumeCount, 1))), maxUnreadableShare
+	if m.readProblem != "" {
+		limit /= 2
+	}
+	m.mutex.Unlock()
+	wasSlow := m.wasSlow // one slow round may be a pause of this process
+	m.wasSlow = round.callCount > 0 && round.slowCount == round.callCount
+	switch {
+	case share >= limit && round.callCount > 0 && len(round.responders) == 0:
+		return "the gateway reaches no other store of its site", true
+	case share >= limit:
+		others := [][]cluster.Node{m.ListRemotePeers(), round.responders}
+		return fmt.Sprintf("the gateway cannot read %.0f%% of the volumes in its site", 100*share),
+			countConcurrently(others, func(gateways []cluster.Node) bool { return m.hasHealthyMajority(ctx, gateways) }) > 0
+	case m.wasSlow && wasSlow:
+		return fmt.Sprintf("every store takes more than %v to answer the gateway", slowLatency), m.hasHealthyMajority(ctx, round.responders)
+	}
+	return "", false
+}
+
+// RecordHeartbeat takes the directory's answer to a heartbeat.
+func (m *Monitor) RecordHeartbeat(site rpc.SiteCondition) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.site, m.heartbeatAt = site, time.Now()
+}
+
+// IsHealthy reports whether the latest round found no problem, even one that the gateway stays ready with.
+func (m *Monitor) IsHealthy() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.isHealthy
+}
+
+// GetReadProblem returns why the gateway should get no reads, or "".
+func (m *Monitor) GetReadProblem() string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.readProblem
+}
+
+// GetWriteProblem returns why the gateway's directory can take no deletes or new volumes, or "".
+func (m *Monitor) GetWriteProblem() string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if time.Since(m.heartbeatAt) > heartbeatTimeout {
+		return cmp.Or(m.site.UploadProblem, "the site's directory does not answer")
+	}
+	return m.site.UploadProblem
+}

@@ -1,0 +1,88 @@
+package readiness
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/routes"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+const (
+	sampleSize   = 16
+	probeTimeout = 500 * time.Millisecond
+	// slowLatency is far above any round trip within a site.
+	slowLatency = 100 * time.Millisecond
+	// probeSequence lies beyond the needles of any volume, and so never has a tombstone.
+	probeSequence = 1 << 23
+)
+
+// probeRound is the outcome of one check of the sampled volumes.
+type probeRound struct {
+	mutex                        sync.Mutex
+	volumeCount, unreadableCount int
+	// The remaining fields concern the calls to other nodes that the directory takes for healthy.
+	callCount, slowCount int
+	responders           []cluster.Node
+}
+
+// probeVolumes asks the holders of each sampled volume for a lease check, which reads no disk.
+func (m *Monitor) probeVolumes(ctx context.Context) *probeRound {
+	round := &probeRound{volumeCount: len(m.sample)}
+	round.unreadableCount = countConcurrently(m.sample, func(volume cluster.VolumeID) bool {
+		key := cluster.NeedleKey{Volume: volume, Sequence: probeSequence}
+		return !isReadable(m.Routes.LocateNeedle(key), func(holder *rpc.NodeRecord) bool { return m.probeHolder(ctx, holder, key, round) })
+	})
+	return round
+}
+
+func isReadable(location routes.Location, probe func(*rpc.NodeRecord) bool) bool {
+	return slices.ContainsFunc(location.Holders, probe) || countConcurrently(location.Fragments[:], probe) >= cluster.DataFragments
+}
+
+func (m *Monitor) probeHolder(ctx context.Context, holder *rpc.NodeRecord, key cluster.NeedleKey, round *probeRound) bool {
+	if holder == nil || holder.Health == cluster.Down {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	start := time.Now()
+	err := m.CheckLease(ctx, holder.Node.Endpoint, key)
+	if holder.Node.Endpoint != m.Endpoint && holder.Health == cluster.Healthy {
+		round.mutex.Lock()
+		defer round.mutex.Unlock()
+		if round.callCount++; time.Since(start) > slowLatency {
+			round.slowCount++
+		}
+		if rpc.GetCode(err) != rpc.CodeUnavailable {
+			round.responders = append(round.responders, holder.Node)
+		}
+	}
+	return err == nil
+}
+
+// hasHealthyMajority reports whether most of gateways state now that they are healthy.
+func (m *Monitor) hasHealthyMajority(ctx context.Context, gateways []cluster.Node) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	gateways = slices.DeleteFunc(slices.Clone(gateways), func(node cluster.Node) bool { return node.URL == "" })
+	return 2*countConcurrently(gateways, func(node cluster.Node) bool { return m.IsPeerHealthy(ctx, node.Endpoint) }) > len(gateways)
+}
+
+func countConcurrently[T any](elements []T, isCounted func(T) bool) int {
+	var count atomic.Int64
+	var calls sync.WaitGroup
+	for _, element := range elements {
+		calls.Go(func() {
+			if isCounted(element) {
+				count.Add(1)
+			}
+		})
+	}
+	calls.Wait()
+	return int(count.Load())
+}

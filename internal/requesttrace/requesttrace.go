@@ -1,0 +1,65 @@
+// Package requesttrace collects the stages of one request, for the log line of a slow or failed one.
+package requesttrace
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	// minStageDuration keeps the stages of a normal read from costing an allocation.
+	minStageDuration = 30 * time.Millisecond
+	maxStageCount    = 16
+)
+
+// Trace is a context that never ends, and that the contexts derived from it find. The zero value is ready to use.
+type Trace struct {
+	mutex  sync.Mutex
+	stages []string
+}
+
+type traceKey struct{}
+
+// Deadline implements context.Context.
+func (*Trace) Deadline() (time.Time, bool) { return time.Time{}, false }
+
+// Done implements context.Context.
+func (*Trace) Done() <-chan struct{} { return nil }
+
+// Err implements context.Context.
+func (*Trace) Err() error { return nil }
+
+// Value implements context.Context.
+func (t *Trace) Value(key any) any {
+	if key == (traceKey{}) {
+		return t
+	}
+	return nil
+}
+
+// RecordStage notes a stage that began at start, if it was slow and ctx has a trace. Only then does it call describe.
+func RecordStage(ctx context.Context, start time.Time, describe func() string) {
+	duration := time.Since(start)
+	if duration < minStageDuration {
+		return
+	}
+	if t, isTraced := ctx.Value(traceKey{}).(*Trace); isTraced {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if len(t.stages) < maxStageCount {
+			t.stages = append(t.stages, fmt.Sprintf("%v %s", duration.Round(time.Millisecond), describe()))
+		}
+	}
+}
+
+// DrainStages returns and forgets the stages.
+func (t *Trace) DrainStages() string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	stages := strings.Join(t.stages, ", ")
+	t.stages = nil
+	return stages
+}

@@ -1,0 +1,117 @@
+package interfaces
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/client"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/test/harness"
+)
+
+// startBalancer runs a shipped configuration with the cluster's addresses, and returns its URL.
+func startBalancer(t *testing.T, c *harness.Cluster, program, fileName string) string {
+	address := fmt.Sprint("127.0.0.1:", harness.ReservePorts(t))
+	replacements := []string{" :8080", " " + address, " 8080", " " + address, "abns@", "abns@" + strings.ReplaceAll(address, ":", "-")}
+	for _, node := range c.ListNodes() {
+		replacements = append(replacements, node.Name+".example:9000", strings.TrimPrefix(node.URL, "http://"))
+	}
+	config, path := strings.NewReplacer(replacements...).Replace(string(harness.ReadFileContent(t, "../../deploy/"+fileName))), c.GetFilePath(fileName)
+	command := exec.Command(program, "-db", "-f", path)
+	if program == "nginx" {
+		config = "daemon off; master_process off; pid nginx.pid; events {} http { access_log off; client_body_temp_path body; " + config + "}"
+		command = exec.Command(program, "-e", "nginx.log", "-p", c.Directory, "-c", path)
+	}
+	require.NoError(t, os.WriteFile(path, []byte(config), 0o600))
+	command.Stderr, command.SysProcAttr = t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	require.NoError(t, command.Start())
+	t.Cleanup(func() {
+		_ = command.Process.Kill()
+		_ = command.Wait()
+	})
+	return "http://" + address
+}
+
+// repeatUntilStopped requires that every call of operate succeeds.
+func repeatUntilStopped(t *testing.T, operate func() error) (stop func()) {
+	var isStopped atomic.Bool
+	var loop sync.WaitGroup
+	loop.Go(func() {
+		for !isStopped.Load() && assert.NoError(t, operate()) {
+			time.Sleep(20 * time.Millisecond)
+		}
+	})
+	return func() {
+		isStopped.Store(true)
+		loop.Wait()
+	}
+}
+
+func waitForHealthStatus(t *testing.T, url string, expected int) {
+	harness.WaitUntil(t, fmt.Sprint(url, " answers ", expected), func() error {
+		response, err := http.Get(url)
+		if err != nil {
+			return err
+		}
+		if response.Body.Close(); response.StatusCode != expected {
+			return fmt.Errorf("status is %d", response.StatusCode)
+		}
+		return nil
+	})
+}
+
+func TestLoadBalancersKeepServing(t *testing.T) {
+	for program, fileName := range map[string]string{"haproxy": "haproxy.cfg", "nginx": "nginx.conf"} {
+		t.Run(program, func(t *testing.T) {
+			findProgram(t, program)
+			c := harness.StartCluster(t, harness.Options{NodesPerSite: 3})
+			url := startBalancer(t, c, program, fileName)
+			id := client.ID(c.UploadObject(url, 150_000).ID)
+			store, err := client.New(client.Options{URLs: []string{url}, Token: c.GetDescription().Token, MaxAttempts: 1, DisableDirectReads: true, DisableHedging: true})
+			require.NoError(t, err)
+			readObject := func() error {
+				_, err := store.Head(t.Context(), id)
+				return err
+			}
+			defer repeatUntilStopped(t, readObject)()
+
+			spare, err := store.Put(t.Context(), strings.NewReader("spare"), "")
+			require.NoError(t, err)
+			c.SetLinkCut([2]bool{true, true})
+			waitForHealthStatus(t, c.Sites[0].Nodes[0].URL+"/readyz/uploads", http.StatusServiceUnavailable)
+			require.ErrorIs(t, store.Delete(t.Context(), spare.ID), client.ErrUnavailable)
+			c.SetLinkCut([2]bool{})
+			c.WaitUntilRecovered()
+			c.UploadObject(url, 1)
+
+			stopUploads := repeatUntilStopped(t, func() error {
+				_, err := store.Put(t.Context(), strings.NewReader("photo"), "")
+				return err
+			})
+			c.RestartSafely(c.Sites[0].Nodes...)
+			stopUploads()
+
+			c.KillProcesses(c.ListSiteProcesses(cluster.SiteA)...)
+			for range 20 {
+				require.NoError(t, readObject())
+			}
+		})
+	}
+}
+
+func TestAlertRulesAndScrapeFile(t *testing.T) {
+	findProgram(t, "promtool")
+	runProgram(t, "promtool", "check", "config", "../../deploy/prometheus.yaml")
+	runProgram(t, "promtool", "test", "rules", "../../deploy/alerts_test.yaml")
+}
