@@ -68,6 +68,20 @@ groups:
         annotations:
           summary: "{{ $value }} volumes of site {{ $labels.site }} may have more objects on a silent node or in an unreadable file."
           description: Start the nodes that "haystore admin audit" names, or remove them if they are lost.
+      - alert: HaystoreErasureOverdue
+        expr: max by (site) (haystore_directory_oldest_unerased_delete_age_seconds / haystore_directory_erase_deadline_seconds) > 0.95
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Deleted objects in site {{ $labels.site }} are about to outlast erase_deadline.
+          description: Check "haystore status" for waiting compactions, and for stopped nodes or read-only disks that keep old copies.
+      - alert: HaystoreRackViolations
+        expr: max by (site) (haystore_directory_rack_violations) > 0
+        for: 12h
+        labels: {severity: warning}
+        annotations:
+          summary: Volumes of site {{ $labels.site }} have had too many copies in one rack for 12 hours.
+          description: The other racks may be full. "haystore admin audit" lists the volumes.
       - alert: HaystoreVolumesAtRisk
         expr: max by (site) (haystore_directory_short_volumes{redundancy="at_risk"}) > 0
         for: 1h

@@ -89,16 +89,17 @@ type Link struct {
 
 // Volumes is rpc.VolumeCounts.
 type Volumes struct {
-	Unsealed    int64 `json:"unsealed"`
-	Replicated  int64 `json:"replicated"`
-	Striped     int64 `json:"striped"`
-	Empty       int64 `json:"empty"`
-	Degraded    int64 `json:"degraded"`
-	AtRisk      int64 `json:"at_risk"`
-	Unreadable  int64 `json:"unreadable"`
-	Surveying   bool  `json:"surveying"`
-	Incomplete  int64 `json:"incomplete"`
-	Unconfirmed int64 `json:"unconfirmed"`
+	Unsealed       int64 `json:"unsealed"`
+	Replicated     int64 `json:"replicated"`
+	Striped        int64 `json:"striped"`
+	Empty          int64 `json:"empty"`
+	Degraded       int64 `json:"degraded"`
+	AtRisk         int64 `json:"at_risk"`
+	Unreadable     int64 `json:"unreadable"`
+	Surveying      bool  `json:"surveying"`
+	Incomplete     int64 `json:"incomplete"`
+	Unconfirmed    int64 `json:"unconfirmed"`
+	RackViolations int64 `json:"rack_violations"`
 }
 
 // Jobs is rpc.JobSummary.

@@ -118,6 +118,7 @@ func evaluateData(sites [2]Site) Finding {
 		{"at risk", SeverityCritical, describeCount(func(v Volumes) int64 { return v.AtRisk }, "with no spare copy there")},
 		{"degraded", SeverityWarning, describeCount(func(v Volumes) int64 { return v.Degraded }, "short of a fragment")},
 		{"unconfirmed", SeverityWarning, describeCount(func(v Volumes) int64 { return v.Unconfirmed }, "sealed without an answer from each write replica")},
+		{"misplaced", SeverityWarning, describeCount(func(v Volumes) int64 { return v.RackViolations }, "with too many copies in one rack")},
 		{"unknown", SeverityWarning, unknown},
 	}, func(finding Finding) bool { return finding.Detail == "" })
 	if len(findings) == 0 {

@@ -39,7 +39,7 @@ type Config struct {
 	ConvertMaxReadRate float64 `toml:"convert_max_read_rate"`
 	// ConvertMinSize is the size below which a volume stays replicated.
 	ConvertMinSize units.Bytes `toml:"convert_min_size"`
-	// CompactGarbageShare is the share of deleted needles at which a volume is rewritten without them.
+	// CompactGarbageShare is the share of deleted bytes at which a volume is rewritten without them.
 	CompactGarbageShare float64 `toml:"compact_garbage_share"`
 	// EraseDeadline bounds how long the bytes of a deleted needle stay on disk, given the capacity for the jobs.
 	EraseDeadline units.Duration `toml:"erase_deadline"`
@@ -60,7 +60,7 @@ func DefaultConfig() Config {
 		VolumeSize:          32 * units.GiB,
 		DeletesPerSecond:    25_000,
 		SealDelay:           units.Duration(5 * time.Second),
-		MaxOpenDuration:     units.Duration(24 * time.Hour),
+		MaxOpenDuration:     units.Duration(7 * 24 * time.Hour),
 		RemovalDelay:        units.Duration(3 * time.Second),
 		FlashFreeShare:      0.25,
 		ConvertAfter:        units.Duration(7 * 24 * time.Hour),

@@ -107,7 +107,7 @@ func (n *fakeNode) startProcess() {
 	stopServer := n.network.ServeListener(listener, n.site, identity.Node, func(server *rpc.Server) {
 		rpc.Handle(server, rpc.FenceCopy, n.fenceCopy)
 		rpc.Handle(server, rpc.ConfirmShards, n.confirmShards)
-		n.registerRemovalHandlers(server)
+		n.registerShardHandlers(server)
 		rpc.Handle(server, rpc.RunJob, n.runJob)
 		rpc.Handle(server, rpc.ScrubDisks, func(context.Context, rpc.Empty) (rpc.ScrubResult, error) {
 			return rpc.ScrubResult{VerifiedBytes: 1}, nil
@@ -166,19 +166,20 @@ func (n *fakeNode) sendHeartbeat(ctx context.Context) {
 }
 
 // editFile changes and reports a copy. The caller holds the mutex.
-func (n *fakeNode) editFile(id cluster.CopyID, edit func(*rpc.CopyReport)) (file rpc.CopyReport, exists bool) {
-	if file, exists = n.disks[n.disk][id]; exists {
+func (n *fakeNode) editFile(id cluster.CopyID, edit func(*rpc.CopyReport)) rpc.CopyReport {
+	file, exists := n.disks[n.disk][id]
+	if exists {
 		edit(&file)
 		n.disks[n.disk][id], n.unreported = file, append(n.unreported, file)
 	}
-	return file, exists
+	return file
 }
 
 func closeFile(file *rpc.CopyReport) { file.Open = false }
 
 func (n *fakeNode) fenceCopy(_ context.Context, request rpc.FenceRequest) (response rpc.FenceResponse, _ error) {
 	n.editLocked(func() {
-		file, _ := n.editFile(request.Original.Copy, closeFile)
+		file := n.editFile(request.Original.Copy, closeFile)
 		if response.NeedleCount = file.End; request.Original.Process == n.node.Process {
 			response.Testimony = rpc.Authoritative
 		} else if request.Original.Disk == n.disk {
@@ -188,7 +189,13 @@ func (n *fakeNode) fenceCopy(_ context.Context, request rpc.FenceRequest) (respo
 	return response, nil
 }
 
-func (n *fakeNode) registerRemovalHandlers(server *rpc.Server) {
+func (n *fakeNode) registerShardHandlers(server *rpc.Server) {
+	rpc.Handle(server, rpc.MeasureGarbage, func(_ context.Context, request rpc.MeasureGarbageRequest) (measured rpc.GarbageMeasurement, _ error) {
+		n.editLocked(func() {
+			measured = statetest.MeasureGarbage(n.disks[n.disk][request.Shard.Copy], request.Garbage.ToBitmap())
+		})
+		return measured, nil
+	})
 	rpc.Handle(server, rpc.VerifyShard, func(context.Context, rpc.ShardAddress) (rpc.Empty, error) { return rpc.Empty{}, nil })
 	rpc.Handle(server, rpc.RemoveShard, func(_ context.Context, request rpc.RemoveShardRequest) (rpc.Empty, error) {
 		n.editLocked(func() { delete(n.disks[n.disk], request.Shard.Copy) })

@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -78,6 +80,8 @@ func (c statusCollector) Collect(collected chan<- prometheus.Metric) {
 		for class, count := range meta.VolumeCounts {
 			sink.sendGauge("volumes", "Volumes by stage.", float64(count), "stage", state.Class(class).String())
 		}
+		sink.sendGauge("oldest_unerased_delete_age_seconds", "Age of the oldest delete whose bytes are still in this site.", l.GetOldestGarbageAge(time.Now()).Seconds())
+		sink.sendGauge("erase_deadline_seconds", "The setting erase_deadline.", d.options.Config.EraseDeadline.Get().Seconds())
 		sink.sendSiteGauges(l.describeSite(rpc.SiteStatusRequest{OmitHealthyDisks: true}))
 	}
 }
@@ -93,6 +97,7 @@ func (s gaugeSink) sendSiteGauges(status rpc.SiteStatus) {
 		s.sendGauge("short_volumes", "Volumes that are short of copies in this site.", float64(count), "redundancy", redundancy)
 	}
 	s.sendGauge("incomplete_volumes", "Volumes with missing needles whose loss is not accepted.", float64(volumes.Incomplete))
+	s.sendGauge("rack_violations", "Volumes whose shards could be spread over more racks.", float64(volumes.RackViolations))
 	s.sendGauge("unconfirmed_volumes", "Volumes that may have more needles on a silent node or in an unreadable file.", float64(volumes.Unconfirmed))
 	for purpose, count := range status.Jobs.RunningCounts {
 		s.sendGauge("running_jobs", "Running jobs by purpose.", float64(count), "purpose", purpose)

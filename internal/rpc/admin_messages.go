@@ -107,6 +107,8 @@ type VolumeCounts struct {
 	// Incomplete volumes have missing needles. Unconfirmed ones may be longer than any shard that has answered.
 	Incomplete  int64 `cbor:"Incomplete"`
 	Unconfirmed int64 `cbor:"Unconfirmed"`
+	// RackViolations counts the volumes whose shards could be spread over more racks.
+	RackViolations int64 `cbor:"RackViolations"`
 }
 
 // JobSummary is the site's background work. The maps are keyed by JobStatus.Purpose.
@@ -277,6 +279,8 @@ type Shortfall struct {
 	MissingCount int `cbor:"MissingCount"`
 	// IsUnconfirmed is set while a write replica that has not answered may hold needles beyond the volume's length.
 	IsUnconfirmed bool `cbor:"IsUnconfirmed"`
+	// ViolatesRackSpread is set if the shards could be spread over more racks.
+	ViolatesRackSpread bool `cbor:"ViolatesRackSpread"`
 }
 
 // ListVolumesRequest asks for a page of volumes from a linearizable read.

@@ -91,4 +91,7 @@ func (c *VolumeCounts) AddShortfall(shortfall Shortfall) {
 	if shortfall.IsUnconfirmed {
 		c.Unconfirmed++
 	}
+	if shortfall.ViolatesRackSpread {
+		c.RackViolations++
+	}
 }

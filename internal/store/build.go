@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/volume"
@@ -55,7 +56,7 @@ func (b *Build) Commit() (*Copy, error) {
 		return nil, b.endBuild(err)
 	}
 	// An inspection for removal that came during the commit has failed, and its repetition finds the copy.
-	held := b.disk.mountCopy(built)
+	held := b.disk.mountBuiltCopy(built, time.Now())
 	return held, b.endBuild(nil)
 }
 

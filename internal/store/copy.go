@@ -2,6 +2,7 @@ package store
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -16,6 +17,8 @@ type Copy struct {
 	*volume.Copy
 	Disk      *Disk
 	isDamaged atomic.Bool
+	// BuiltAt is zero unless a job in this process has built the copy and read it back.
+	BuiltAt time.Time
 }
 
 func (c *Copy) getName() volume.Name {

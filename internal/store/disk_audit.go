@@ -17,7 +17,7 @@ import (
 // diskEntryNames lists what belongs in a disk's directory.
 var diskEntryNames = []string{
 	identityFileName, identityBackupFileName, lockFileName, probeFileName, volumesDirectoryName, lostAndFoundName,
-	ScrubCursorFileName, tombstonefile.Name,
+	ScrubFileName, tombstonefile.Name,
 }
 
 // confirmShards serves rpc.ConfirmShards.

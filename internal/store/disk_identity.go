@@ -26,8 +26,8 @@ const (
 	probeFileName          = "probe"
 	volumesDirectoryName   = "volumes"
 	lostAndFoundName       = "lost+found"
-	// ScrubCursorFileName belongs to package jobs.
-	ScrubCursorFileName = "scrub"
+	// ScrubFileName belongs to package jobs.
+	ScrubFileName = "scrub"
 )
 
 const identityFormatVersion = 1

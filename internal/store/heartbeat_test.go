@@ -46,7 +46,7 @@ func TestStaleReplyDoesNotRepeatTheInventory(t *testing.T) {
 
 func TestUnfinishedBuildIsRemovedAtMount(t *testing.T) {
 	f := startFixture(t)
-	build, _ := f.beginReplica(f.disks[0], 1, 3, 1)
+	build, _ := f.beginReplica(f.disks[0], 1, 3, 0)
 	require.NoError(t, build.Finish())
 	require.Empty(t, f.ListCopies(1))
 	crashed := f.memory.CloneAfterPowerLoss(1, 1)

@@ -183,8 +183,10 @@ func (d *Disk) remountCopy(name volume.Name, opened *volume.Copy) {
 }
 
 // mountCopy makes a copy visible to readers, jobs and reports.
-func (d *Disk) mountCopy(opened *volume.Copy) *Copy {
-	held := &Copy{Copy: opened, Disk: d}
+func (d *Disk) mountCopy(opened *volume.Copy) *Copy { return d.mountBuiltCopy(opened, time.Time{}) }
+
+func (d *Disk) mountBuiltCopy(opened *volume.Copy, builtAt time.Time) *Copy {
+	held := &Copy{Copy: opened, Disk: d, BuiltAt: builtAt}
 	d.store.catalog.addCopy(held)
 	d.tombstones.AddCopy(held.GetInfo().Volume)
 	d.mutex.Lock()

@@ -149,3 +149,15 @@ func TestRemovalOrderDuringACommitLeavesNoFile(t *testing.T) {
 	require.Empty(t, f.listFiles("/disk/volumes"))
 	require.Empty(t, f.ListCopies(1))
 }
+
+func TestGarbageIsMeasuredWithoutDroppedNeedles(t *testing.T) {
+	f := startFixture(t)
+	measured, err := f.measureGarbage(t.Context(), rpc.MeasureGarbageRequest{Shard: f.commitReplica(), Garbage: rpc.NewNeedleSet(roaring.BitmapOf(1, 2))})
+	require.NoError(t, err)
+	getLength := func(sequence cluster.Sequence) int {
+		return len(buildRecord(cluster.NeedleKey{Volume: 1, Sequence: sequence}))
+	}
+	require.EqualValues(t, 1, measured.GarbageCount)
+	require.EqualValues(t, getLength(2), measured.GarbageBytes)
+	require.EqualValues(t, getLength(0)+getLength(2)+getLength(3), measured.TotalBytes)
+}

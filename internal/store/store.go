@@ -200,6 +200,7 @@ func (s *Store) RegisterHandlers(server *rpc.Server) {
 	})
 	rpc.Handle(server, rpc.FenceCopy, s.fenceCopy)
 	rpc.Handle(server, rpc.InspectShard, s.inspectShard)
+	rpc.Handle(server, rpc.MeasureGarbage, s.measureGarbage)
 	rpc.Handle(server, rpc.RemoveShard, s.removeShard)
 }
 

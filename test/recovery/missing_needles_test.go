@@ -8,10 +8,12 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/admin"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/clusterfile"
 	"github.com/mipic/haystore/internal/history"
@@ -116,5 +118,25 @@ func TestVolumeThatWasOpenWhenASiteWasLostIsErased(t *testing.T) {
 			return nil
 		})
 	}
+	c.VerifyAllObjects()
+}
+
+// TestUnacknowledgedTailOfALostSiteRaisesNoAlarm seals a volume provisionally with a needle that only site a has.
+func TestUnacknowledgedTailOfALostSiteRaisesNoAlarm(t *testing.T) {
+	c, _ := startWithOpenVolume(t)
+	for _, node := range c.Sites[1].Nodes {
+		require.NoError(t, c.SignalProcess(node.Name, syscall.SIGSTOP))
+	}
+	tail := c.TryUpload(c.Sites[0].Nodes[0].URL, 20_000)
+	require.False(t, tail.IsAcknowledged())
+	c.KillProcesses(c.ListNodes()...)
+	require.NotEmpty(t, locateContent(t, tail, c.Sites[0].Nodes...))
+	c.StartProcesses(c.Sites[0].Nodes...)
+	c.GetShell().WaitForStatus("site b has the lengths", func(status admin.Status) bool {
+		return status.Sites[1].Volumes.Unconfirmed > 0 && status.Sites[1].Volumes.Unsealed == 0
+	})
+	c.KillProcesses(c.ListNodes()...)
+	c.DestroyProcesses(c.ListSiteProcesses(cluster.SiteA)...)
+	rebuildSiteA(c)
 	c.VerifyAllObjects()
 }

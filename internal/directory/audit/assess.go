@@ -29,11 +29,14 @@ func AssessVolume(volume *state.Volume, getEvidence func(state.Copy) Evidence) *
 	switch {
 	case shortfall != nil:
 		reasons = append(reasons, shortfall.Reason)
-	case volume.MissingCount == 0 && !isUnconfirmed:
+	case volume.MissingCount == 0 && !isUnconfirmed && !volume.ViolatesRackSpread:
 		return nil
 	default:
 		shortfall = new(newShortfall(volume))
 		shortfall.ReadableCount = shortfall.NominalCount
+	}
+	if shortfall.ViolatesRackSpread = volume.ViolatesRackSpread; volume.ViolatesRackSpread {
+		reasons = append(reasons, "too many of its copies are in one rack")
 	}
 	if volume.MissingCount > 0 {
 		reasons = append(reasons, fmt.Sprintf("no job has found a source for %d of its needles", volume.MissingCount))

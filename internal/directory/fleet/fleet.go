@@ -55,8 +55,10 @@ type Fleet struct {
 	// peerReports holds reports about the other site's stores until they are forwarded.
 	peerReports  map[string][]rpc.PeerReport
 	machineCount int
-	candidates   candidates
-	random       *rand.Rand
+	// rackMachineCounts is replaced, never modified.
+	rackMachineCounts map[string]int
+	candidates        candidates
+	random            *rand.Rand
 }
 
 // heartbeat is what the leader keeps of a node's latest heartbeat.
@@ -99,6 +101,7 @@ func New(options Options) *Fleet {
 			}
 		}
 		f.machineCount = f.countMachines(topology, now)
+		f.rackMachineCounts = f.takeSurvey(topology, now).rackMachineCounts
 	})
 	return f
 }
@@ -188,6 +191,7 @@ func (f *Fleet) NewPlannerInput(volume *state.Volume) planner.Input {
 		if f.machineCount < planner.MinStripeMachines {
 			f.machineCount = f.countMachines(topology, now)
 		}
+		input.RackMachineCounts = f.rackMachineCounts
 		input.Now, input.MachineCount, input.ReadRate = now, f.machineCount, f.readRates[volume.Volume.ID].readsPerSecond
 	})
 	return input

@@ -29,15 +29,16 @@ type Listener interface {
 	HandleDiskChange(disk cluster.DiskID)
 	// HandleProcessChange follows the restart, failure or removal of a node.
 	HandleProcessChange(node string)
-	// HandleSiteGrowth follows the arrival of the machine that makes conversion possible.
+	// HandleSiteGrowth follows the arrival of a machine that makes conversion, or a better spread over racks, possible.
 	HandleSiteGrowth()
 }
 
 // survey is what the listener has been told.
 type survey struct {
-	disks        map[cluster.DiskID]planner.Disk
-	processes    map[string]cluster.ProcessID
-	machineCount int
+	disks             map[cluster.DiskID]planner.Disk
+	processes         map[string]cluster.ProcessID
+	machineCount      int
+	rackMachineCounts map[string]int
 }
 
 // watchHealth runs the detector, commits its verdicts so that gateways and the next leader learn them, and
@@ -61,6 +62,7 @@ func (f *Fleet) watchHealth(ctx context.Context, listener Listener) {
 			command = f.listUncommittedVerdicts(topology)
 			f.machineCount = f.countMachines(topology, now)
 			current = f.takeSurvey(topology, now)
+			f.rackMachineCounts = current.rackMachineCounts
 		})
 		for _, change := range changes {
 			f.options.Logger.Info("health changed", "node", change.Node, "disk", change.Disk, "health", change.Health,
@@ -126,6 +128,7 @@ func (f *Fleet) takeSurvey(topology *replicated.Topology, now time.Time) survey 
 	for name, node := range topology.Nodes {
 		current.processes[name] = f.getLiveProcess(node)
 	}
+	current.rackMachineCounts = current.countRackMachines()
 	return current
 }
 
@@ -141,7 +144,8 @@ func (s survey) announceChanges(previous survey, listener Listener) {
 			listener.HandleProcessChange(name)
 		}
 	}
-	if previous.disks != nil && previous.machineCount < planner.MinStripeMachines && s.machineCount >= planner.MinStripeMachines {
+	enablesStripes := previous.machineCount < planner.MinStripeMachines && s.machineCount >= planner.MinStripeMachines
+	if previous.disks != nil && (enablesStripes || s.hasRackGrown(previous)) {
 		listener.HandleSiteGrowth()
 	}
 }

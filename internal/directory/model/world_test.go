@@ -151,6 +151,7 @@ type site struct {
 	copyCount                    int
 	generation, missingCount     uint32
 	sealedUnix, garbageSinceUnix int64
+	retiredGarbageSinceUnix      int64
 	isEmpty                      bool
 	job                          job
 
@@ -170,7 +171,7 @@ func (s *site) findMachine(disk cluster.DiskID) *machine {
 func (s *site) loadRecord() *state.Volume {
 	volume := &state.Volume{
 		VolumeFact: s.fact, Copies: slices.Clone(s.copies[:s.copyCount]), Generation: s.generation, MissingCount: s.missingCount,
-		SealedUnix: s.sealedUnix, GarbageSinceUnix: s.garbageSinceUnix, Empty: s.isEmpty,
+		SealedUnix: s.sealedUnix, GarbageSinceUnix: s.garbageSinceUnix, RetiredGarbageSinceUnix: s.retiredGarbageSinceUnix, Empty: s.isEmpty,
 	}
 	if s.job.targetCount > 0 {
 		volume.Job = &state.Job{Kind: s.job.kind, Replaces: s.job.replaces[:], Compacts: s.job.compacts, StartedUnix: nowUnix}
@@ -186,6 +187,7 @@ func (s *site) editRecord(edit func(*state.Volume)) {
 	edit(volume)
 	s.fact, s.generation, s.missingCount = volume.VolumeFact, volume.Generation, volume.MissingCount
 	s.sealedUnix, s.garbageSinceUnix, s.isEmpty = volume.SealedUnix, volume.GarbageSinceUnix, volume.Empty
+	s.retiredGarbageSinceUnix = volume.RetiredGarbageSinceUnix
 	slices.SortFunc(volume.Copies, func(left, right state.Copy) int {
 		return cmp.Or(cmp.Compare(left.ID, right.ID), cmp.Compare(left.Disk, right.Disk))
 	})

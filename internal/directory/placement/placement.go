@@ -54,6 +54,8 @@ type Request struct {
 	Existing []Location
 	// Replaced lists the disks whose copies the new ones replace, so that they may use their reserve.
 	Replaced []cluster.DiskID
+	// MaxPerRack, unless zero, bounds the copies in the rack of a new one, including Existing.
+	MaxPerRack int
 	// Avoid lists nodes to use only if necessary, the most important to avoid first.
 	Avoid []string
 	// PrefersFlash selects the class of disk to use unless that breaks a rule above.
@@ -156,8 +158,12 @@ func (r *Request) acceptsDisk(disk *Disk, used []Location) bool {
 	if disk.FreeBytes >= 0 && usableBytes < r.SizeBytes {
 		return false
 	}
+	rackCount := 1
 	for _, location := range used {
-		if location.Machine == disk.Machine {
+		if disk.Rack != "" && location.Rack == disk.Rack {
+			rackCount++
+		}
+		if location.Machine == disk.Machine || r.MaxPerRack > 0 && rackCount > r.MaxPerRack {
 			return false
 		}
 	}

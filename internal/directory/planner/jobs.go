@@ -21,13 +21,25 @@ func (l *layout) planJob() (*Job, time.Time) {
 	case l.HasFoundMissing && !l.missing.IsZero():
 		return l.planRewrite(rpc.BuildReplicas, Repair, UrgencyUnreadable), time.Time{}
 	case !l.isReachable():
-		return nil, time.Time{} // the volume is examined again when the disk returns or is lost
+		return l.planDegradedErasure()
 	}
-	job, recheckAt := l.chooseMaintenanceJob(l.getGarbageShare(l.kept))
+	job, recheckAt := l.chooseMaintenanceJob()
 	if job != nil && !l.isSettled() {
 		return nil, l.Now.Add(recheckDelay)
 	}
 	return job, recheckAt
+}
+
+// planDegradedErasure keeps the erase deadline while a holder is unreachable. Other work waits until it returns or is lost.
+func (l *layout) planDegradedErasure() (*Job, time.Time) {
+	eraseAt := l.Policy.GetEraseTime(l.Volume)
+	switch {
+	case eraseAt.IsZero() || l.countGarbage(l.kept) == 0 || l.countCopies(isAvailable) < l.requiredCount:
+		return nil, time.Time{}
+	case l.Now.Before(eraseAt):
+		return nil, eraseAt
+	}
+	return l.planCompaction(UrgencyRequested), time.Time{}
 }
 
 // planRepair restores the nominal number of copies.
@@ -65,16 +77,17 @@ func (l *layout) canRebuildFragments() bool {
 }
 
 // chooseMaintenanceJob returns the most urgent job that is due, or else when the next may be.
-func (l *layout) chooseMaintenanceJob(garbageShare float64) (*Job, time.Time) {
+func (l *layout) chooseMaintenanceJob() (*Job, time.Time) {
+	hasGarbage, measured := l.countGarbage(l.kept) > 0, l.getMeasurement()
 	var eraseAt time.Time
-	if garbageShare > 0 {
+	if hasGarbage {
 		eraseAt = l.Policy.GetEraseTime(l.Volume)
 	}
 	convertAt := l.getConversionTime()
 	isDue := func(at time.Time) bool { return !at.IsZero() && !l.Now.Before(at) }
 	draining := l.filterKept(func(stored state.Copy) bool { return l.Disks[stored.Disk].Draining })
 	moving := l.filterKept(func(stored state.Copy) bool { return stored.Disk == l.MoveFrom })
-	isOnFlash, mustErase := len(l.listFlashShards()) > 0, garbageShare > 0 && (l.ForceCompact || isDue(eraseAt))
+	isOnFlash, mustErase := len(l.listFlashShards()) > 0, hasGarbage && (l.ForceCompact || isDue(eraseAt))
 	switch {
 	case l.ForceConvert && isDue(convertAt):
 		return l.planRewrite(rpc.BuildStripe, Convert, UrgencyRequested), time.Time{}
@@ -84,23 +97,16 @@ func (l *layout) chooseMaintenanceJob(garbageShare float64) (*Job, time.Time) {
 		return l.planCompaction(UrgencyRequested), time.Time{}
 	case len(draining) > 0:
 		return l.planMove(draining, Drain, UrgencyRequested), time.Time{}
+	case l.violatesRackSpread() && l.Volume.MissingCount == 0:
+		return l.planSpread(), time.Time{}
 	case isDue(convertAt):
 		return l.planRewrite(rpc.BuildStripe, Convert, UrgencyRoutine), time.Time{}
-	case garbageShare >= l.Policy.CompactGarbageShare && !isOnFlash: // the demotion will compact it
+	case l.isWorthCompacting(measured.GarbageBytes, measured.TotalBytes) && !isOnFlash: // the demotion will compact it
 		return l.planCompaction(UrgencyRoutine), time.Time{}
 	case len(moving) > 0 && l.Volume.MissingCount == 0:
-		return l.planMove(moving, Rebalance, UrgencyRebalance), time.Time{}
+		return l.planRebalance(moving), time.Time{}
 	}
 	return nil, GetEarliest(eraseAt, convertAt)
-}
-
-// GetEraseTime returns when to start erasing a volume's deleted needles, or zero if it has none. A tenth of the deadline
-// is left for the job to get its turn and run.
-func (p Policy) GetEraseTime(volume *state.Volume) time.Time {
-	if volume.GarbageSinceUnix == 0 {
-		return time.Time{}
-	}
-	return time.Unix(volume.GarbageSinceUnix, 0).Add(p.EraseDeadline - p.EraseDeadline/10)
 }
 
 // GetEarliest returns the earlier of two times, of which a zero one means never.
@@ -185,7 +191,7 @@ func (l *layout) newJob(kind rpc.JobKind, purpose Purpose, urgency Urgency, stay
 	job.Placement.SizeBytes, job.Placement.IsReplicated = l.getSizeBytes(), kind == rpc.BuildReplicas
 	if kind != rpc.RebuildFragments {
 		job.MayOmit = l.LacksSource || !l.missing.IsZero()
-		job.Placement.SizeBytes -= int64(float64(job.Placement.SizeBytes) * l.getGarbageShare(l.kept))
+		job.Placement.SizeBytes = max(job.Placement.SizeBytes-l.getMeasurement().GarbageBytes, 0)
 	}
 	if kind != rpc.BuildReplicas {
 		job.Placement.SizeBytes /= cluster.DataFragments

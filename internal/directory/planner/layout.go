@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/RoaringBitmap/roaring/v2"
-
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/audit"
 	"github.com/mipic/haystore/internal/directory/state"
@@ -119,34 +117,4 @@ func (l *layout) getSizeBytes() (sizeBytes int64) {
 		sizeBytes = max(sizeBytes, stored.SizeBytes)
 	}
 	return sizeBytes
-}
-
-// countGarbage returns how many needles a copy stores, and how many of those are deleted or beyond an exact length.
-func (l *layout) countGarbage(stored state.Copy) (garbageCount, storedCount int64) {
-	start, end := stored.GetRange()
-	storedCount = int64(end-start) - int64(stored.DroppedCount)
-	if l.Volume.IsExact {
-		end = max(start, min(end, l.Volume.FinalLength))
-	}
-	absent := l.Tombstones
-	if !stored.Omitted.IsZero() {
-		absent = roaring.Or(absent, stored.Omitted.ToBitmap())
-	}
-	liveCount := int64(end-start) - int64(countBelow(absent, end)-countBelow(absent, start))
-	return max(storedCount-liveCount, 0), storedCount
-}
-
-// getGarbageShare returns the share of deleted needles in the stripe, or in the replica that has most.
-func (l *layout) getGarbageShare(shards []state.Copy) float64 {
-	var worstShare float64
-	var garbageTotal, storedTotal int64
-	for _, stored := range shards {
-		garbageCount, storedCount := l.countGarbage(stored)
-		worstShare = max(worstShare, float64(garbageCount)/float64(max(storedCount, 1)))
-		garbageTotal, storedTotal = garbageTotal+garbageCount, storedTotal+storedCount
-	}
-	if l.stripe == nil {
-		return worstShare
-	}
-	return float64(garbageTotal) / float64(max(storedTotal, 1))
 }

@@ -66,7 +66,9 @@ type Input struct {
 	Disks      map[cluster.DiskID]Disk
 	// MachineCount counts the site's machines that are neither lost nor draining.
 	MachineCount int
-	ReadRate     float64
+	// RackMachineCounts counts the machines of each labelled rack that can take shards now. It is read-only.
+	RackMachineCounts map[string]int
+	ReadRate          float64
 	History
 	// RepairsHeldUntil lets a rebuilt directory adopt the copies that exist before it builds new ones.
 	RepairsHeldUntil time.Time
@@ -82,6 +84,8 @@ type Decision struct {
 	Revise  *state.ReviseVolume
 	Removal *Removal
 	Job     *Job
+	// Measure lists the shards whose garbage should be counted in bytes before a job starts.
+	Measure []state.Copy
 	// Missing has the live needles that the site lacks, whether or not they raise an alarm.
 	Missing rpc.NeedleSet
 	// HasSurplus is set if an available disk has a shard that is not part of the volume's redundancy.
@@ -130,11 +134,12 @@ const (
 	Convert   Purpose = "convert"
 	Compact   Purpose = "compact"
 	Rebalance Purpose = "rebalance"
+	Spread    Purpose = "spread"
 	Demote    Purpose = "demote"
 )
 
 // Purposes lists all purposes.
-var Purposes = []Purpose{Repair, Drain, Convert, Compact, Rebalance, Demote}
+var Purposes = []Purpose{Repair, Drain, Convert, Compact, Rebalance, Demote, Spread}
 
 // Job is a job whose targets have no disks yet.
 type Job struct {
@@ -171,8 +176,9 @@ func Decide(input Input) Decision {
 		return decision
 	}
 	decision.HasSurplus = slices.ContainsFunc(l.surplus, func(stored state.Copy) bool { return isAvailable(l.Disks[stored.Disk]) })
-	decision.IsCompact = l.isFull() && l.getGarbageShare(l.kept) == 0 && !decision.HasSurplus
+	decision.IsCompact = l.isFull() && l.countGarbage(l.kept) == 0 && !decision.HasSurplus
 	decision.Job, decision.RecheckAt = l.planJob()
+	decision.Measure = l.listShardsToMeasure()
 	var isPostponed bool
 	if decision.Removal, isPostponed = l.planRemoval(); isPostponed {
 		decision.RecheckAt = GetEarliest(decision.RecheckAt, input.Now.Add(recheckDelay))

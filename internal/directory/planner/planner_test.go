@@ -106,6 +106,14 @@ func (s *site) takeStep() (decision planner.Decision, hasActed bool) {
 		s.machine.MustApply(*decision.Revise)
 		return decision, true
 	}
+	if decision.Measure != nil {
+		command := state.RecordGarbage{Volume: s.id, Revision: s.input.Volume.Revision}
+		for _, stored := range decision.Measure {
+			command.Garbage = command.Garbage.Add(statetest.MeasureGarbage(s.input.Volume.GetReport(stored), s.input.Tombstones))
+		}
+		s.machine.MustApply(command)
+		return decision, true
+	}
 	if decision.Removal != nil {
 		for _, stored := range decision.Removal.Candidates {
 			s.machine.MustApply(state.UpdateShard{Volume: s.id, Shard: stored.GetKey(), Process: cluster.ProcessID(stored.Disk), IsRemoved: true})
@@ -119,7 +127,7 @@ func (s *site) runJob(plan *planner.Job) bool {
 	var candidates []placement.Disk
 	for id := cluster.DiskID(1); int(id) <= len(s.input.Disks); id++ {
 		if disk := s.input.Disks[id]; disk.IsSettled && !disk.Draining && id != s.input.MoveFrom {
-			candidates = append(candidates, placement.Disk{ID: id, Node: disk.Node, Machine: disk.Machine, IsFlash: disk.IsFlash, FreeBytes: -1})
+			candidates = append(candidates, placement.Disk{ID: id, Node: disk.Node, Machine: disk.Machine, Rack: disk.Rack, IsFlash: disk.IsFlash, FreeBytes: -1})
 		}
 	}
 	plan.Placement.Count = len(plan.Targets)
@@ -154,7 +162,7 @@ func (s *site) runUntilStable() (jobs []string) {
 		if !hasActed {
 			return jobs
 		}
-		if job := decision.Job; decision.Revise == nil && decision.Removal == nil {
+		if job := decision.Job; decision.Revise == nil && decision.Measure == nil && decision.Removal == nil {
 			jobs = append(jobs, fmt.Sprintf("%s %s %d", job.Purpose, []string{"replicas", "stripe", "fragments"}[job.Kind], len(job.Targets)))
 		}
 	}
@@ -223,8 +231,8 @@ func TestTimesFromAClockThatWasAheadPostponeNothing(t *testing.T) {
 	s.requireJobs()
 	s.advanceTime(-1000 * day)
 	s.requireJobs()
-	require.Equal(t, s.machine.Now.Add(7*day), s.decideNext().RecheckAt)
-	require.Equal(t, s.machine.Now.Add(27*day), s.input.Policy.GetEraseTime(s.getVolume()))
+	require.Equal(t, s.machine.Now.Unix(), s.getVolume().SealedUnix)
+	require.Equal(t, s.machine.Now.Unix(), s.getVolume().GarbageSinceUnix)
 
 	s.id = s.machine.MustApply(state.CreateVolume{Volume: cluster.Volume{CreatedUnix: s.machine.Now.Add(day).Unix()}}).Volume
 	s.requireJobs()
@@ -255,7 +263,7 @@ func TestGarbageIsErasedByShareOrDeadline(t *testing.T) {
 		s.requireJobs(expected)
 		s.input.Tombstones.Add(51)
 		s.requireJobs()
-		require.Equal(t, s.machine.Now.Add(27*day), s.decideNext().RecheckAt)
+		require.WithinRange(t, s.decideNext().RecheckAt, s.machine.Now, s.machine.Now.Add(27*day))
 		s.advanceTime(27 * day)
 		s.requireJobs(expected)
 		require.Zero(t, s.decideNext().RecheckAt)
@@ -414,6 +422,10 @@ func TestFullSiteCompactsWithinItsReserve(t *testing.T) {
 	var disks []placement.Disk
 	for id := cluster.DiskID(1); id <= 3; id++ {
 		disks = append(disks, placement.Disk{ID: id, Node: s.input.Disks[id].Node, Machine: s.input.Disks[id].Machine, ReserveBytes: 11 << 20})
+	}
+	for s.decideNext().Job == nil {
+		_, hasActed := s.takeStep()
+		require.True(t, hasActed)
 	}
 	request := s.decideNext().Job.Placement
 	request.Count = len(disks)

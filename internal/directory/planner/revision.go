@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/state"
 )
 
@@ -15,7 +16,7 @@ func (l *layout) planRevision() *state.ReviseVolume {
 	volume := l.Volume
 	revision := state.ReviseVolume{Volume: volume.Volume.ID, Revision: volume.Revision, Empty: l.isEmpty}
 	isRedundant := l.isFull() && l.isReachable() && l.countAlarmedNeedles(l.kept) == 0
-	var active []state.Copy
+	var active, retired []state.Copy
 	for _, stored := range volume.Copies {
 		isRetired := volume.Sealed && !slices.Contains(l.kept, stored) && (isRedundant || l.isUselessToReaders(stored))
 		switch {
@@ -26,7 +27,9 @@ func (l *layout) planRevision() *state.ReviseVolume {
 		case !isRetired && stored.Retired:
 			revision.Adopt = append(revision.Adopt, stored.GetKey())
 		}
-		if !isRetired {
+		if isRetired {
+			retired = append(retired, stored)
+		} else {
 			active = append(active, stored)
 		}
 	}
@@ -34,13 +37,24 @@ func (l *layout) planRevision() *state.ReviseVolume {
 	revision.MissingCount = l.countAlarmedNeedles(active)
 	latestUnix := l.Now.Add(maxClockSkew).Unix()
 	revision.ClampsTimes = volume.SealedUnix > latestUnix || !volume.Sealed && volume.GetCreatedUnix() > latestUnix
-	if l.mayHaveGarbage(active) {
-		if revision.GarbageSinceUnix = volume.GarbageSinceUnix; revision.GarbageSinceUnix == 0 || revision.GarbageSinceUnix > latestUnix {
-			revision.GarbageSinceUnix = l.Now.Unix()
+	getGarbageTime := func(shards []state.Copy, sinceUnix int64) int64 {
+		switch {
+		case !l.mayHaveGarbage(shards):
+			return 0
+		case sinceUnix == 0 || sinceUnix > latestUnix:
+			return l.Now.Unix()
 		}
+		return sinceUnix
 	}
+	revision.GarbageSinceUnix = getGarbageTime(active, volume.GarbageSinceUnix)
+	if len(revision.Adopt) > 0 {
+		revision.GarbageSinceUnix = getGarbageTime(active, volume.GetOldestGarbageUnix())
+	}
+	revision.RetiredGarbageSinceUnix = getGarbageTime(retired, volume.GetOldestGarbageUnix())
+	revision.ViolatesRackSpread = l.violatesRackSpread()
 	if len(revision.Forget)+len(revision.Retire)+len(revision.Adopt) == 0 && !revision.ClampsTimes && revision.Empty == volume.Empty &&
-		revision.MissingCount == volume.MissingCount && revision.GarbageSinceUnix == volume.GarbageSinceUnix {
+		revision.MissingCount == volume.MissingCount && revision.GarbageSinceUnix == volume.GarbageSinceUnix &&
+		revision.RetiredGarbageSinceUnix == volume.RetiredGarbageSinceUnix && revision.ViolatesRackSpread == volume.ViolatesRackSpread {
 		return nil
 	}
 	return &revision
@@ -56,6 +70,9 @@ func (l *layout) isUselessToReaders(stored state.Copy) bool {
 }
 
 func (l *layout) mayHaveGarbage(shards []state.Copy) bool {
-	isOpen := func(stored state.Copy) bool { return stored.Open }
-	return l.getGarbageShare(shards) > 0 || !l.Tombstones.IsEmpty() && slices.ContainsFunc(shards, isOpen)
+	// The record has no count for an open shard, or for parity whose data fragments may be gone.
+	isUncounted := func(stored state.Copy) bool {
+		return stored.Open || stored.HasUnreadTail || stored.Fragment >= cluster.DataFragments && !stored.IsInLayout(l.stripe)
+	}
+	return l.countGarbage(shards) > 0 || !l.Tombstones.IsEmpty() && slices.ContainsFunc(shards, isUncounted)
 }

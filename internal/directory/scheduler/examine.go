@@ -92,6 +92,7 @@ func (s *Scheduler) assessVolume(view state.View, e *entry) (*assessment, error)
 
 func (s *Scheduler) recordAssessment(assessed *assessment) {
 	created := assessed.Volume.Volume
+	s.garbageAges.recordVolume(assessed.Volume)
 	if assessed.Shortfall != nil {
 		s.shortfalls[created.ID] = *assessed.Shortfall
 	} else {
@@ -119,6 +120,9 @@ func (s *Scheduler) startWork(e *entry, assessed *assessment) time.Time {
 	isDue := func(at time.Time) bool { return !at.IsZero() && !now.Before(at) }
 	command, recoverAt, removeAt, searchAt := e.chooseCommand(assessed), s.scheduleRecovery(e, assessed), s.scheduleRemoval(e, assessed), e.scheduleSearch(assessed)
 	nextAt := planner.GetEarliest(planner.GetEarliest(assessed.RecheckAt, recoverAt), planner.GetEarliest(removeAt, searchAt))
+	if assessed.Measure != nil {
+		nextAt = planner.GetEarliest(nextAt, e.measureAt)
+	}
 	switch {
 	case isDue(recoverAt):
 		s.startRecovery(e, volume)
@@ -130,6 +134,8 @@ func (s *Scheduler) startWork(e *entry, assessed *assessment) time.Time {
 		s.startSearch(e, assessed)
 	case isDue(removeAt):
 		s.startRemoval(e, assessed)
+	case assessed.Measure != nil && !now.Before(e.measureAt):
+		s.startMeasurement(e, assessed)
 	case assessed.Job == nil:
 		e.clearFailures()
 	case !removeAt.IsZero() && e.removal.attemptCount == 0 && !assessed.isRepairDue():

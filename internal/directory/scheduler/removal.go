@@ -86,7 +86,7 @@ func (a *removalAttempt) removeShards(ctx context.Context) (obstacle string, err
 	proof, inspections, inspectErr := a.proveRemoval(ctx)
 	if unverified := a.listUnverified(proof); len(unverified) > 0 {
 		if err := a.callHolders(unverified, func(stored state.Copy, disk fleet.Disk) error {
-			_, err := rpc.VerifyShard.Call(ctx, a.options.Client, disk.Endpoint, a.getAddress(stored, disk))
+			_, err := rpc.VerifyShard.Call(ctx, a.options.Client, disk.Endpoint, a.assessed.getAddress(stored, disk))
 			return err
 		}); err != nil {
 			return "", err
@@ -99,7 +99,7 @@ func (a *removalAttempt) removeShards(ctx context.Context) (obstacle string, err
 	err = a.callHolders(proof.Removable, func(stored state.Copy, disk fleet.Disk) error {
 		ctx, cancel := context.WithTimeout(ctx, shardCallTimeout)
 		defer cancel()
-		request := rpc.RemoveShardRequest{Shard: a.getAddress(stored, disk), Permit: inspections[stored.GetKey()].Permit}
+		request := rpc.RemoveShardRequest{Shard: a.assessed.getAddress(stored, disk), Permit: inspections[stored.GetKey()].Permit}
 		if _, err := rpc.RemoveShard.Call(ctx, a.options.Client, disk.Endpoint, request); err != nil {
 			return err
 		}
@@ -131,7 +131,7 @@ func (a *removalAttempt) inspectShards(ctx context.Context, shards []state.Copy,
 	var mutex sync.Mutex
 	return a.callHolders(shards, func(stored state.Copy, disk fleet.Disk) error {
 		request := template
-		request.Shard = a.getAddress(stored, disk)
+		request.Shard = a.assessed.getAddress(stored, disk)
 		inspection, err := rpc.InspectShard.Call(ctx, a.options.Client, disk.Endpoint, request)
 		if err != nil {
 			return err
@@ -152,17 +152,17 @@ func (a *removalAttempt) recordShard(stored state.Copy, disk fleet.Disk, report 
 	return err
 }
 
-func (a *removalAttempt) getAddress(stored state.Copy, disk fleet.Disk) rpc.ShardAddress {
-	return rpc.ShardAddress{Disk: disk.LabelID, Volume: a.assessed.Volume.Volume.ID, Copy: stored.ID}
+func (a *assessment) getAddress(stored state.Copy, disk fleet.Disk) rpc.ShardAddress {
+	return rpc.ShardAddress{Disk: disk.LabelID, Volume: a.Volume.Volume.ID, Copy: stored.ID}
 }
 
 // callHolders runs call for all shards at once.
-func (a *removalAttempt) callHolders(shards []state.Copy, call func(state.Copy, fleet.Disk) error) error {
+func (s *Scheduler) callHolders(shards []state.Copy, call func(state.Copy, fleet.Disk) error) error {
 	errs := make([]error, len(shards))
 	var calls sync.WaitGroup
 	for index, stored := range shards {
 		calls.Go(func() {
-			disk := a.options.Fleet.GetDisk(stored.Disk)
+			disk := s.options.Fleet.GetDisk(stored.Disk)
 			if err := call(stored, disk); err != nil {
 				errs[index] = fmt.Errorf("copy %s on node %s: %w", stored.ID, disk.Node, err)
 			}

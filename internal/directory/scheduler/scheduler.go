@@ -81,6 +81,7 @@ type Scheduler struct {
 	jobs                      jobTable
 	rebalancer                rebalancer
 	operations                map[rpc.OperationID]*operation
+	garbageAges               garbageAges
 }
 
 // entry is a volume with work ahead.
@@ -99,7 +100,7 @@ type entry struct {
 	urgency planner.Urgency
 	queued  *list.Element
 
-	commandRetryAt time.Time
+	commandRetryAt, measureAt time.Time
 	// failureCount counts the consecutive failures of jobs.
 	failureCount    int
 	lastFailure     string
@@ -126,12 +127,13 @@ type entry struct {
 func New(term context.Context, options Options) *Scheduler {
 	return &Scheduler{
 		options: options, inbox: newInbox(), term: term,
-		entries:    map[cluster.VolumeID]*entry{},
-		writers:    map[string]map[cluster.VolumeID]struct{}{},
-		shortfalls: map[cluster.VolumeID]rpc.Shortfall{},
-		jobs:       newJobTable(),
-		rebalancer: rebalancer{cursors: map[cluster.DiskID]cluster.VolumeID{}, moves: map[cluster.DiskID]*entry{}},
-		operations: map[rpc.OperationID]*operation{},
+		entries:     map[cluster.VolumeID]*entry{},
+		writers:     map[string]map[cluster.VolumeID]struct{}{},
+		shortfalls:  map[cluster.VolumeID]rpc.Shortfall{},
+		jobs:        newJobTable(),
+		garbageAges: newGarbageAges(options.Policy.EraseDeadline),
+		rebalancer:  rebalancer{cursors: map[cluster.DiskID]cluster.VolumeID{}, moves: map[cluster.DiskID]*entry{}},
+		operations:  map[rpc.OperationID]*operation{},
 	}
 }
 

@@ -135,7 +135,7 @@ func (v *Volume) GetRoute() cluster.Route {
 
 // needsAttention reports whether the record alone shows that the leader has work to do or to watch.
 func (v *Volume) needsAttention() bool {
-	if !v.IsLengthConfirmed() || v.MissingCount > 0 || v.Job != nil ||
+	if !v.IsLengthConfirmed() || v.MissingCount > 0 || v.ViolatesRackSpread || v.Job != nil ||
 		slices.ContainsFunc(v.Copies, func(c Copy) bool { return c.Open || !v.IsComplete(c) }) {
 		return true
 	}

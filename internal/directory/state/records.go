@@ -133,6 +133,12 @@ type Volume struct {
 	ClampedCreatedUnix int64 `cbor:"ClampedCreatedUnix,omitempty" since:"2"`
 	// SuspectedTail has the missing needles that lay beyond every write replica that answered a job of this site.
 	SuspectedTail rpc.NeedleSet `cbor:"SuspectedTail,omitzero" since:"2"`
+	// ViolatesRackSpread is set while a shard should move to a rack that has fewer of them.
+	ViolatesRackSpread bool `cbor:"ViolatesRackSpread,omitempty" since:"2"`
+	// RetiredGarbageSinceUnix is GarbageSinceUnix for the retired shards.
+	RetiredGarbageSinceUnix int64 `cbor:"RetiredGarbageSinceUnix,omitempty" since:"2"`
+	// Garbage is the latest measurement since the last compaction, or zero.
+	Garbage rpc.GarbageMeasurement `cbor:"Garbage,omitzero" since:"2"`
 }
 
 // Copy is a replica or fragment. Its fields are those of rpc.CopyReport.

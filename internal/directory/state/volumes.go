@@ -146,10 +146,12 @@ type ReviseVolume struct {
 	Retire []ShardKey `cbor:"Retire,omitempty"`
 	Adopt  []ShardKey `cbor:"Adopt,omitempty"`
 	Forget []ShardKey `cbor:"Forget,omitempty"`
-	// Empty, GarbageSinceUnix and MissingCount replace the volume's fields.
-	Empty            bool   `cbor:"Empty"`
-	GarbageSinceUnix int64  `cbor:"GarbageSinceUnix"`
-	MissingCount     uint32 `cbor:"MissingCount"`
+	// These five replace the volume's fields.
+	Empty                   bool   `cbor:"Empty"`
+	GarbageSinceUnix        int64  `cbor:"GarbageSinceUnix"`
+	MissingCount            uint32 `cbor:"MissingCount"`
+	ViolatesRackSpread      bool   `cbor:"ViolatesRackSpread,omitempty"`
+	RetiredGarbageSinceUnix int64  `cbor:"RetiredGarbageSinceUnix,omitempty"`
 	// ClampsTimes moves a time of creation or sealing from the future to the present.
 	ClampsTimes bool `cbor:"ClampsTimes,omitempty"`
 }
@@ -176,6 +178,7 @@ func (c ReviseVolume) EditVolume(volume *Volume, nowUnix int64) {
 		volume.Copies[index].Retired = slices.Contains(c.Retire, stored.GetKey()) || stored.Retired && !slices.Contains(c.Adopt, stored.GetKey())
 	}
 	volume.Empty, volume.GarbageSinceUnix, volume.MissingCount = c.Empty, c.GarbageSinceUnix, c.MissingCount
+	volume.ViolatesRackSpread, volume.RetiredGarbageSinceUnix = c.ViolatesRackSpread, c.RetiredGarbageSinceUnix
 	if c.ClampsTimes {
 		volume.SealedUnix, volume.ClampedCreatedUnix = min(volume.SealedUnix, nowUnix), min(volume.GetCreatedUnix(), nowUnix)
 	}
@@ -250,8 +253,11 @@ func (c CommitJob) EditVolume(volume *Volume) {
 		volume.addShard(report)
 	}
 	volume.Job, volume.SuspectedTail = nil, volume.SuspectedTail.Union(c.SuspectedTail)
+	if slices.ContainsFunc(volume.Copies, func(stored Copy) bool { return stored.Retired }) {
+		volume.RetiredGarbageSinceUnix = volume.GetOldestGarbageUnix()
+	}
 	if job.Compacts {
-		volume.GarbageSinceUnix = job.StartedUnix
+		volume.GarbageSinceUnix, volume.Garbage = job.StartedUnix, rpc.GarbageMeasurement{}
 	}
 }
 

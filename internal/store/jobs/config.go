@@ -16,7 +16,7 @@ type Config struct {
 	SourceTimeout units.Duration `toml:"source_timeout"`
 	// StallTimeout ends a job that makes no progress, and a build whose coordinator does not answer.
 	StallTimeout units.Duration `toml:"stall_timeout"`
-	// ScrubPeriod is the time in which every copy is verified once. Zero turns continuous scrubbing off.
+	// ScrubPeriod is the time from the build or verification of a copy to its next one. Zero turns continuous scrubbing off.
 	ScrubPeriod units.Duration `toml:"scrub_period"`
 	// RepairTimeout is how long a bad needle's other copies may be unreachable before its copy counts as damaged.
 	RepairTimeout units.Duration `toml:"repair_timeout"`
@@ -32,7 +32,7 @@ func DefaultConfig() Config {
 		MaxJobs:          4,
 		SourceTimeout:    units.Duration(15 * time.Second),
 		StallTimeout:     units.Duration(time.Minute),
-		ScrubPeriod:      units.Duration(14 * 24 * time.Hour),
+		ScrubPeriod:      units.Duration(30 * 24 * time.Hour),
 		RepairTimeout:    units.Duration(2 * time.Minute),
 		DecodeMemory:     256 * units.MiB,
 		DecodeHedgeDelay: units.Duration(10 * time.Millisecond),

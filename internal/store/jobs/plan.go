@@ -24,7 +24,7 @@ type plan struct {
 	// indexes describes the data fragments that the job needs; the others are nil. Replicas use the first.
 	indexes [cluster.DataFragments]*index.Index
 	// missingCount goes into every target's superblock, and suspectedTail into the job's result.
-	missingCount   uint32
+	missingCount  uint32
 	suspectedTail rpc.NeedleSet
 }
 

@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/panics"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store"
@@ -22,68 +22,76 @@ import (
 // maxScrubSleep bounds how long scrubbing ignores a change in what a disk holds.
 const maxScrubSleep = 10 * time.Minute
 
-// minCursorSaveInterval spares small copies the two syncs of a save, which hold a hard disk's reads for 60 ms.
-const minCursorSaveInterval = 5 * time.Minute
+// minScrubSaveInterval spares small copies the two syncs of a save, which hold a hard disk's reads for 60 ms.
+const minScrubSaveInterval = 5 * time.Minute
 
-// scrubContinuously verifies one copy at a time, and spaces them so that a pass over the disk takes ScrubPeriod.
+// scrubContinuously verifies each shard ScrubPeriod after it was built or last verified, one at a time.
 func (r *Runner) scrubContinuously(ctx context.Context, disk *store.Disk) {
 	if disk.AwaitMount(ctx) != nil {
 		return
 	}
-	path, period := filepath.Join(disk.Path, scrubCursorFile), r.config.ScrubPeriod.Get()
-	cursor := r.loadScrubCursor(disk, path)
+	path, period := filepath.Join(disk.Path, store.ScrubFileName), r.config.ScrubPeriod.Get()
+	times := r.loadScrubTimes(disk, path)
+	saved, savedAt := maps.Clone(times), time.Time{}
+	saveTimes := func() {
+		if !maps.Equal(times, saved) {
+			saved, savedAt = maps.Clone(times), time.Now()
+			if err := vfs.WriteFileAtomically(disk.FS, path, times.encode()); err != nil {
+				r.logger.Warn("cannot save the times of scrubbing", "disk", disk.Path, "error", err)
+			}
+		}
+	}
 	// The first sleep keeps scrubbing out of the way of a start, when caches are cold and repairs are due.
 	longestSleep := min(maxScrubSleep, period/10)
-	var savedAt time.Time
 	for sleep := longestSleep; ; {
 		if wakeup.Sleep(ctx, sleep); ctx.Err() != nil {
 			return
 		}
-		next, totalBytes := findNextCopy(disk.ListCopies(), cursor.copy)
-		if sleep = min(cursor.computeDelay(time.Now(), period, totalBytes), longestSleep); next == nil {
-			sleep = longestSleep
+		var oldest *store.Copy
+		var totalBytes int64
+		times, oldest, totalBytes = times.surveyShards(disk.ListCopies(), time.Now(), period)
+		if sleep = longestSleep; oldest != nil {
+			sleep = min(sleep, time.Until(time.UnixMilli(times[oldest.GetInfo().Copy]).Add(period)))
 		}
-		if sleep > 0 {
-			continue
+		if sleep <= 0 && oldest != nil {
+			startedAt := time.Now()
+			if _, err := r.scrubCopy(ctx, oldest); ctx.Err() != nil {
+				return
+			} else if err != nil {
+				r.logger.Warn("scrub step failed", "disk", disk.Path, "copy", oldest.GetInfo().Copy, "error", err)
+			}
+			times[oldest.GetInfo().Copy] = startedAt.UnixMilli()
+			r.metrics.scrubPasses.Add(float64(oldest.GetState().SizeBytes) / float64(max(totalBytes, 1)))
 		}
-		if next.GetInfo().Copy <= cursor.copy {
-			r.metrics.scrubPasses.Inc()
-		}
-		cursor = scrubCursor{copy: next.GetInfo().Copy, sizeBytes: next.GetState().SizeBytes, startedAt: time.Now()}
-		_, err := r.scrubCopy(ctx, next)
-		if ctx.Err() != nil {
-			return
-		}
-		if time.Since(savedAt) >= minCursorSaveInterval {
-			err, savedAt = errors.Join(err, vfs.WriteFileAtomically(disk.FS, path, cursor.encode())), time.Now()
-		}
-		if err != nil {
-			r.logger.Warn("scrub step failed", "disk", disk.Path, "copy", cursor.copy, "error", err)
+		if time.Since(savedAt) >= min(minScrubSaveInterval, period) {
+			saveTimes()
 		}
 	}
 }
 
-func (r *Runner) loadScrubCursor(disk *store.Disk, path string) (cursor scrubCursor) {
+func (r *Runner) loadScrubTimes(disk *store.Disk, path string) (times scrubTimes) {
 	encoded, err := vfs.ReadFile(disk.FS, path)
 	if err == nil {
-		cursor, err = parseScrubCursor(encoded)
+		times, err = parseScrubTimes(encoded)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		r.logger.Warn("scrubbing starts a new pass", "disk", disk.Path, "error", err)
 	}
-	return cursor
+	return times
 }
 
-// findNextCopy returns the copy whose ID follows previous in cyclic order, or nil if there are no copies.
-func findNextCopy(copies []*store.Copy, previous cluster.CopyID) (next *store.Copy, totalBytes int64) {
-	for _, held := range copies {
+// surveyShards returns the times of exactly the given shards, and the one with the oldest, or nil.
+func (t scrubTimes) surveyShards(shards []*store.Copy, now time.Time, period time.Duration) (current scrubTimes, oldest *store.Copy, totalBytes int64) {
+	current = make(scrubTimes, len(shards))
+	for _, held := range shards {
+		id := held.GetInfo().Copy
 		totalBytes += held.GetState().SizeBytes
-		// Unsigned wraparound puts the IDs up to previous last.
-		if next == nil || held.GetInfo().Copy-previous-1 < next.GetInfo().Copy-previous-1 {
-			next = held
+		current[id] = t.getVerificationTime(id, held.BuiltAt, now, period).UnixMilli()
+		if oldest == nil || current[id] < current[oldest.GetInfo().Copy] {
+			oldest = held
 		}
 	}
-	return next, totalBytes
+	return current, oldest, totalBytes
 }
 
 // scrubDisks serves rpc.ScrubDisks. Concurrent calls take turns.

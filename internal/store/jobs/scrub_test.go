@@ -3,6 +3,7 @@ package jobs
 import (
 	"bytes"
 	"encoding/hex"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -11,7 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/jobs/source"
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/vfs"
@@ -161,7 +164,7 @@ func TestRepairRetriesUntilItsTimeout(t *testing.T) {
 	c.requireScrub(corrupt, 0, 1)
 }
 
-func TestContinuousScrubRepairsColdDataAndKeepsItsCursor(t *testing.T) {
+func TestContinuousScrubRepairsColdDataAndKeepsItsTimes(t *testing.T) {
 	c := newTestCluster(t)
 	c.generateRecords(30, 20_000)
 	c.addReplica(siteA)
@@ -173,30 +176,48 @@ func TestContinuousScrubRepairsColdDataAndKeepsItsCursor(t *testing.T) {
 
 	c.config.ScrubPeriod = DefaultConfig().ScrubPeriod
 	restarted := c.restartNode(corrupt)
-	cursor := restarted.runner.loadScrubCursor(restarted.getDisk(), diskPath+"/"+scrubCursorFile)
-	require.Equal(t, restarted.getCopy().GetInfo().Copy, cursor.copy)
-	require.Greater(t, cursor.computeDelay(time.Now(), c.config.ScrubPeriod.Get(), cursor.sizeBytes), 13*24*time.Hour)
+	times := restarted.runner.loadScrubTimes(restarted.getDisk(), diskPath+"/"+store.ScrubFileName)
+	require.Contains(t, times, restarted.getCopy().GetInfo().Copy)
 }
 
-func TestScrubDelayIsTheCopysShareOfThePeriod(t *testing.T) {
-	start := time.Unix(1_800_000_000, 0)
-	cursor := scrubCursor{sizeBytes: 10, startedAt: start}
-	require.Equal(t, 9*time.Hour, cursor.computeDelay(start.Add(time.Hour), 100*time.Hour, 100))
-	require.Equal(t, 100*time.Hour, cursor.computeDelay(start, 100*time.Hour, 0))
-	require.Zero(t, cursor.computeDelay(start.Add(-time.Hour), 100*time.Hour, 100))
-	require.Zero(t, scrubCursor{}.computeDelay(start, 100*time.Hour, 100))
+func TestRewriteCountsAsAScrubAcrossRestarts(t *testing.T) {
+	c := newTestCluster(t)
+	c.generateRecords(5, 1000)
+	c.addReplica(siteA)
+	target, period := c.addNodes(siteA, 1)[0], c.config.ScrubPeriod.Get()
+	startedAt := time.Now()
+	require.NoError(t, c.runJob(c.newJob(rpc.BuildReplicas, target)))
+	times, _, _ := scrubTimes{}.surveyShards(target.getDisk().ListCopies(), time.Now(), period)
+	restarted := c.restartNode(target)
+	times, _, _ = times.surveyShards(restarted.getDisk().ListCopies(), time.Now().Add(period/2), period)
+	require.WithinRange(t, time.UnixMilli(times[restarted.getCopy().GetInfo().Copy]), startedAt.Add(-time.Millisecond), time.Now())
 }
 
-func TestScrubCursorFormatIsPinned(t *testing.T) {
-	encoded := scrubCursor{copy: 0x1122, sizeBytes: 0x3344, startedAt: time.UnixMilli(0x5566)}.encode()
-	require.Equal(t, "485343012211000000000000443300000000000066550000000000001797d971", hex.EncodeToString(encoded))
+func TestShardsWithoutACredibleTimeFallDueEvenly(t *testing.T) {
+	const day, dayCount = 24 * time.Hour, 30
+	now, random := time.Unix(1_800_000_000, 0), rand.New(rand.NewPCG(1, 1))
+	var countsByAge [dayCount]int
+	for range 1000 * dayCount {
+		id := cluster.CopyID(random.Uint64())
+		fromWrongClock := scrubTimes{id: now.Add(day).UnixMilli()}
+		countsByAge[now.Sub(fromWrongClock.getVerificationTime(id, time.Time{}, now, dayCount*day))/day]++
+	}
+	for _, count := range countsByAge {
+		require.InEpsilon(t, 1000, count, 0.15)
+	}
 }
 
-func FuzzParseScrubCursor(f *testing.F) {
-	f.Add(scrubCursor{copy: 1, sizeBytes: 2, startedAt: time.UnixMilli(3)}.encode())
+func TestScrubFileFormatIsPinned(t *testing.T) {
+	require.Equal(t, "4853430222110000000000006655000000000000be053c69", hex.EncodeToString(scrubTimes{0x1122: 0x5566}.encode()))
+}
+
+func FuzzParseScrubTimes(f *testing.F) {
+	f.Add(scrubTimes{1: 2, 3: 4}.encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if cursor, err := parseScrubCursor(encoded); err == nil {
-			require.Equal(t, encoded, cursor.encode())
+		if times, err := parseScrubTimes(encoded); err == nil {
+			parsed, err := parseScrubTimes(times.encode())
+			require.NoError(t, err)
+			require.Equal(t, times, parsed)
 		}
 	})
 }

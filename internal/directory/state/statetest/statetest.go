@@ -4,6 +4,7 @@ package statetest
 import (
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -128,9 +129,20 @@ func (m *Machine) SendOutbox(receiver *Machine) {
 	m.MustApply(state.TrimOutbox{Peer: receiver.MustGetMeta().Incarnation, End: end})
 }
 
+const needleBytes = 1 << 20
+
+// MeasureGarbage answers rpc.MeasureGarbage for a shard whose needles are of equal size.
+func MeasureGarbage(shard rpc.CopyReport, garbage *roaring.Bitmap) rpc.GarbageMeasurement {
+	start, droppedCount := shard.Info.Stripe.Bounds[shard.Info.Fragment], int64(shard.DroppedCount)
+	garbageCount := int64(garbage.CardinalityInRange(uint64(start), uint64(shard.End))) - droppedCount
+	return rpc.GarbageMeasurement{
+		GarbageCount: garbageCount, GarbageBytes: garbageCount * needleBytes,
+		TotalBytes: (int64(shard.End-start) - droppedCount) * needleBytes, MaxRecordBytes: needleBytes,
+	}
+}
+
 // NewJobOutput returns the copies that a job builds. countDropped counts the tombstones in a range.
 func NewJobOutput(job rpc.Job, countDropped func(start, end cluster.Sequence) uint32) (copies []rpc.CopyReport) {
-	const needleBytes = 1 << 20
 	stripe := cluster.Stripe{ID: job.ID}
 	for index := range stripe.Bounds {
 		stripe.Bounds[index] = job.NeedleCount * cluster.Sequence(index) / cluster.DataFragments

@@ -1,0 +1,95 @@
+package planner
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// measurementTolerance is the share of a volume's bytes that may have become garbage without a new measurement.
+const measurementTolerance = 0.01
+
+// GetEraseTime returns when to start erasing a volume's deleted needles, or zero if it has none. Each volume has a fixed
+// phase in a cycle of nine tenths of the deadline, so a burst of deletes causes an even rate of rewrites. The last
+// tenth is left for the job to get its turn and run.
+func (p Policy) GetEraseTime(volume *state.Volume) time.Time {
+	if volume.GarbageSinceUnix == 0 {
+		return time.Time{}
+	}
+	// Like the stored time, the result is in whole seconds, so a job never starts before its own phase.
+	since, cycle := time.Unix(volume.GarbageSinceUnix, 0), (p.EraseDeadline - p.EraseDeadline/10).Truncate(time.Second)
+	// Fibonacci hashing spaces consecutive IDs evenly.
+	phase, _ := bits.Mul64(uint64(volume.Volume.ID)*0x9e3779b97f4a7c15, uint64(cycle))
+	offset := time.Duration(phase).Truncate(time.Second)
+	return since.Add(-offset).Truncate(cycle).Add(cycle).Add(offset)
+}
+
+// ListGarbage returns the needles that a rewrite drops.
+func ListGarbage(volume *state.Volume, tombstones *roaring.Bitmap) *roaring.Bitmap {
+	garbage := tombstones.Clone()
+	if volume.IsExact {
+		garbage.AddRange(uint64(volume.FinalLength), cluster.MaxNeedleCount)
+	}
+	return garbage
+}
+
+// countShardGarbage returns how many needles of ListGarbage a shard stores.
+func (l *layout) countShardGarbage(stored state.Copy) int64 {
+	start, end := stored.GetRange()
+	storedCount := int64(end-start) - int64(stored.DroppedCount)
+	if l.Volume.IsExact {
+		end = max(start, min(end, l.Volume.FinalLength))
+	}
+	absent := l.Tombstones
+	if !stored.Omitted.IsZero() {
+		absent = roaring.Or(absent, stored.Omitted.ToBitmap())
+	}
+	liveCount := int64(end-start) - int64(countBelow(absent, end)-countBelow(absent, start))
+	return max(storedCount-liveCount, 0)
+}
+
+// countGarbage counts the garbage needles in all fragments, or in the replica that has most.
+func (l *layout) countGarbage(shards []state.Copy) (count int64) {
+	for _, stored := range shards {
+		if stored.Stripe != nil {
+			count += l.countShardGarbage(stored)
+		} else {
+			count = max(count, l.countShardGarbage(stored))
+		}
+	}
+	return count
+}
+
+// getMeasurement returns what is known about the bytes of the kept shards.
+func (l *layout) getMeasurement() rpc.GarbageMeasurement {
+	// A greater count is that of a replica which a repair or move has replaced.
+	if measured := l.Volume.Garbage; measured.GarbageCount > 0 && measured.GarbageCount <= l.countGarbage(l.kept) {
+		return measured
+	}
+	return rpc.GarbageMeasurement{TotalBytes: l.getSizeBytes(), MaxRecordBytes: needle.MaxContentLength}
+}
+
+func (l *layout) isWorthCompacting(garbageBytes, totalBytes int64) bool {
+	return garbageBytes > 0 && float64(garbageBytes)/float64(max(totalBytes, 1)) >= l.Policy.CompactGarbageShare
+}
+
+// listShardsToMeasure returns the data fragments or the replica with most garbage, once the deletes since the last
+// measurement may have made a compaction worthwhile. The directory knows no needle's size.
+func (l *layout) listShardsToMeasure() []state.Copy {
+	measured, garbageCount := l.getMeasurement(), l.countGarbage(l.kept)
+	maxNewBytes := (garbageCount - measured.GarbageCount) * measured.MaxRecordBytes
+	switch {
+	case !l.isFull() || !l.isSettled() || float64(maxNewBytes) < max(measurementTolerance*float64(measured.TotalBytes), 1) ||
+		!l.isWorthCompacting(measured.GarbageBytes+maxNewBytes, measured.TotalBytes):
+		return nil
+	case l.stripe != nil:
+		return l.filterKept(func(stored state.Copy) bool { return stored.Fragment < cluster.DataFragments })
+	}
+	return l.filterKept(func(stored state.Copy) bool { return l.countShardGarbage(stored) == garbageCount })[:1]
+}

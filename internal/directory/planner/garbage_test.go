@@ -1,0 +1,60 @@
+package planner_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+func TestCompactionFollowsBytesAndNotCounts(t *testing.T) {
+	for _, test := range []struct {
+		deletedCount, garbageMiB int64
+		expected                 []string
+	}{{2, 30, []string{"compact replicas 2"}}, {90, 5, nil}} {
+		s := newSite(t, 2, true)
+		s.input.Tombstones.AddRange(0, uint64(test.deletedCount))
+		require.Len(t, s.decideNext().Measure, 1)
+		measured := rpc.GarbageMeasurement{GarbageCount: test.deletedCount, GarbageBytes: test.garbageMiB << 20, TotalBytes: 100 << 20, MaxRecordBytes: 15 << 20}
+		s.machine.MustApply(state.RecordGarbage{Volume: s.id, Revision: s.getVolume().Revision, Garbage: measured})
+		s.requireJobs(test.expected...)
+	}
+}
+
+func TestErasuresAfterABurstOfDeletesAreSpreadEvenly(t *testing.T) {
+	const cycleDays, volumesPerDay = 27, 1000
+	policy, start := planner.Policy{EraseDeadline: 30 * day}, time.Unix(1_800_000_000, 0)
+	var countsByDay [cycleDays]int
+	for counter := range uint64(cycleDays * volumesPerDay) {
+		volume := state.Volume{GarbageSinceUnix: start.Unix()}
+		volume.Volume.ID = cluster.NewVolumeID(12345, counter)
+		eraseAt := policy.GetEraseTime(&volume)
+		countsByDay[eraseAt.Sub(start)/day]++
+		// A delete during the rewrite, which may start in the same second, waits for the next cycle.
+		volume.GarbageSinceUnix = eraseAt.Unix()
+		require.Equal(t, cycleDays*day, policy.GetEraseTime(&volume).Sub(eraseAt))
+	}
+	for _, count := range countsByDay {
+		require.InEpsilon(t, volumesPerDay, count, 0.01)
+	}
+}
+
+func TestDeadlineHoldsWhileAHolderIsUnreachable(t *testing.T) {
+	s := newSite(t, 3, true)
+	deletedUnix := s.machine.Now.Unix()
+	s.setAvailability(0, planner.Unreachable)
+	s.input.Tombstones.Add(0)
+	s.requireJobs()
+	s.advanceTime(27 * day)
+	s.requireJobs("compact replicas 2")
+	require.Equal(t, deletedUnix, s.getVolume().GetOldestGarbageUnix(), "the unreachable disk still has the bytes")
+
+	s.editDisk(1, func(disk *planner.Disk) { disk.Availability = planner.Available })
+	s.requireJobs()
+	require.Zero(t, s.getVolume().GetOldestGarbageUnix())
+}

@@ -1,0 +1,45 @@
+package planner_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/planner"
+)
+
+// labelRacks puts the volume's holders in the rack "first", and the other disks in "second".
+func (s *site) labelRacks() {
+	s.input.RackMachineCounts = map[string]int{"first": len(s.getVolume().Copies), "second": len(s.input.Disks) - len(s.getVolume().Copies)}
+	for id := range s.input.Disks {
+		s.editDisk(id, func(disk *planner.Disk) { disk.Rack = "second" })
+	}
+	for _, stored := range s.getVolume().Copies {
+		s.editDisk(stored.Disk, func(disk *planner.Disk) { disk.Rack = "first" })
+	}
+}
+
+func TestRackViolationIsRecordedAndRepaired(t *testing.T) {
+	s := newSite(t, 3, true)
+	s.labelRacks()
+	s.takeStep()
+	require.Contains(t, s.decideNext().Shortfall.Reason, "one rack")
+	attention, err := s.machine.ListAttentionIDs(0, 10)
+	require.NoError(t, err)
+	require.Equal(t, []cluster.VolumeID{s.id}, attention, "a new leader starts from this index")
+	s.requireJobs("spread replicas 1")
+	require.Nil(t, s.decideNext().Shortfall)
+
+	s.input.MoveFrom = 3
+	s.requireJobs()
+}
+
+func TestStripeIsSpreadAsFarAsTheRacksAllow(t *testing.T) {
+	for diskCount, expectedMoveCount := range map[int]int{7: 1, 12: 3} {
+		s := newStripedSite(t, diskCount)
+		s.labelRacks()
+		require.Len(t, s.runUntilStable(), expectedMoveCount)
+		require.Nil(t, s.decideNext().Shortfall)
+	}
+}

@@ -1,0 +1,27 @@
+package store
+
+import (
+	"context"
+
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// measureGarbage serves rpc.MeasureGarbage.
+func (s *Store) measureGarbage(ctx context.Context, request rpc.MeasureGarbageRequest) (measured rpc.GarbageMeasurement, err error) {
+	disk, name, err := s.locateShard(ctx, request.Shard)
+	if err != nil {
+		return measured, err
+	}
+	held, garbage := disk.findCopy(name), request.Garbage.ToBitmap()
+	if held == nil {
+		return measured, rpc.ErrNotHeld
+	}
+	for sequence, extent := range held.GetIndex().IterateFrom(0) {
+		record := rpc.GarbageMeasurement{TotalBytes: extent.Length, MaxRecordBytes: extent.Length}
+		if extent.Length > 0 && garbage.Contains(uint32(sequence)) {
+			record.GarbageCount, record.GarbageBytes = 1, extent.Length
+		}
+		measured = measured.Add(record)
+	}
+	return measured, nil
+}
