@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// targetQueueDelay is how much reads and repairs may add to the round trip of uploads.
-	targetQueueDelay   = 10 * time.Millisecond
 	initialBudgetBytes = 1 << 20
 	// minBudgetRate, in bytes per second, remains for a node while uploads fill the link.
 	minBudgetRate = 256 << 10
@@ -140,7 +138,7 @@ func (b *Budget) runPings(target cluster.Endpoint) {
 		if isSample {
 			factor, needsDrain = estimator.recordSample(time.Since(start), time.Now())
 		}
-		time.Sleep(targetQueueDelay - time.Since(start))
+		time.Sleep(minTargetDelay - time.Since(start))
 
 		b.mutex.Lock()
 		if b.isUsed {
@@ -191,12 +189,9 @@ func (e *queueEstimator) recordSample(sample time.Duration, now time.Time) (fact
 	}
 	// One slow ping may be due to a lost packet or a handshake.
 	roundTrip := min(sample, e.previousSample)
-	target := min(e.base.value, slices.Min(e.previousBases[:])) + targetQueueDelay
+	target := (&baseRoundTrip{value: min(e.base.value, slices.Min(e.previousBases[:]))}).getTarget()
 	if e.previousSample, e.hasSeenQueue = sample, e.hasSeenQueue || roundTrip > target; !e.hasSeenQueue {
 		return 2, false
-	}
-	if roundTrip < target-targetQueueDelay*7/8 && sample < target {
-		return 1.25, isNewEpoch // the link is partly idle, as after a burst of uploads
 	}
 	return min(max(math.Sqrt(float64(target)/float64(roundTrip)), 0.5), 2), isNewEpoch
 }

@@ -66,7 +66,7 @@ func TestRepairsUseOnlyWhatUploadsLeave(t *testing.T) {
 		}
 		share, delay := measurePhase()
 		require.Greater(t, share, 0.85)
-		require.Less(t, delay, 3*targetQueueDelay)
+		require.Less(t, delay, testRoundTrip*2/3)
 
 		// The uploads keep a queue of one round trip, and let it drain at the start of each epoch, as a Sender does.
 		for range 30 {

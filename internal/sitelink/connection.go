@@ -153,6 +153,7 @@ func (c *connection) completeFrame(reply byte) (advanced *Stream, deliveredCount
 		s.metrics.lostPackets.Add(float64(lossCount))
 	}
 	s.options.OnRoundTrip(frame.sentAt)
+	s.window.limitBurst(now.Sub(frame.sentAt), s.countInFlightBytesLocked())
 	s.window.recordReply(frame.sentAt, now, frame.byteCount, lossCount)
 	if m := frame.message; m != nil {
 		session.inFlightBytes[m.stream.options.Class] -= frame.byteCount

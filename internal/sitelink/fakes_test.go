@@ -119,7 +119,7 @@ func (l *fakeLink) JoinSession(ctx context.Context, endpoint cluster.Endpoint, s
 
 type fakeWrite struct {
 	content []byte
-	arrival time.Time
+	arrived chan struct{}
 }
 
 type fakeConn struct {
@@ -145,7 +145,7 @@ func (c *fakeConn) Read(destination []byte) (int, error) {
 		select {
 		case <-c.closed:
 			return 0, io.EOF
-		case <-time.After(time.Until(write.arrival)):
+		case <-write.arrived:
 			c.unread = write.content
 		}
 	}
@@ -155,31 +155,34 @@ func (c *fakeConn) Read(destination []byte) (int, error) {
 }
 
 func (c *fakeConn) WriteBuffers(buffers ...[]byte) error {
-	l, write := c.link, fakeWrite{content: slices.Concat(buffers...), arrival: time.Now()}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	isLost := l.random.Float64() > math.Pow(1-l.lossShare, float64(len(write.content)/l.packetSize+1))
+	write := fakeWrite{slices.Concat(buffers...), make(chan struct{})}
 	if c.relay != nil {
-		l.sentBytes += len(write.content)
-		if l.bytesPerSecond > 0 && time.Until(l.idleAt) > l.maxQueueDelay {
-			isLost, l.dropCount = true, l.dropCount+1
-			time.AfterFunc(3*l.roundTrip, func() { l.runLocked(func() { l.queueBytesLocked(len(write.content)) }) })
-		} else if l.bytesPerSecond > 0 {
-			write.arrival = l.queueBytesLocked(len(write.content))
-		}
-		write.arrival = write.arrival.Add(c.relay.extraDelay)
+		c.link.runLocked(func() { c.link.sentBytes += len(write.content) })
 	}
-	if write.arrival = write.arrival.Add(l.roundTrip / 2); isLost {
-		write.arrival, c.lossCount = write.arrival.Add(3*l.roundTrip), c.lossCount+1
-	}
+	c.transmitWrite(write)
 	c.peer.input <- write
 	return nil
 }
 
-// queueBytesLocked returns when the bytes have left the queue.
-func (l *fakeLink) queueBytesLocked(byteCount int) time.Time {
-	l.idleAt = time.Now().Add(max(time.Until(l.idleAt), 0) + time.Duration(float64(byteCount)/l.bytesPerSecond*float64(time.Second)))
-	return l.idleAt
+func (c *fakeConn) transmitWrite(write fakeWrite) {
+	l := c.link
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delay, isLimited := l.roundTrip/2, c.relay != nil && l.bytesPerSecond > 0
+	isLost := l.random.Float64() > math.Pow(1-l.lossShare, float64(len(write.content)/l.packetSize+1))
+	if isLost || isLimited && time.Until(l.idleAt) > l.maxQueueDelay {
+		c.lossCount, l.dropCount = c.lossCount+1, l.dropCount+1
+		time.AfterFunc(3*l.roundTrip, func() { c.transmitWrite(write) })
+		return
+	}
+	if isLimited {
+		queueDelay := max(time.Until(l.idleAt), 0) + time.Duration(float64(len(write.content))/l.bytesPerSecond*float64(time.Second))
+		l.idleAt, delay = time.Now().Add(queueDelay), delay+queueDelay
+	}
+	if c.relay != nil {
+		delay += c.relay.extraDelay
+	}
+	time.AfterFunc(delay, func() { close(write.arrived) })
 }
 
 func (c *fakeConn) GetSendState() socket.SendState {

@@ -110,12 +110,10 @@ func (s *Sender) dispatchLocked(now time.Time) {
 func (s *Sender) sendNextFrameLocked(class Class, now time.Time) (isSent bool) {
 	var next *message
 	var carrier *connection
-	inFlightBytes := 0
 	for _, session := range s.sessions {
 		if !session.isUsable() {
-			continue // its frames have probably left the link
+			continue
 		}
-		inFlightBytes += session.inFlightBytes[Interactive] + session.inFlightBytes[Bulk]
 		queue := &session.queues[class]
 		if m := queue.peekMessage(); m == nil || next != nil && next.serial < m.serial {
 			continue
@@ -128,7 +126,7 @@ func (s *Sender) sendNextFrameLocked(class Class, now time.Time) (isSent bool) {
 	if next == nil {
 		return false
 	}
-	if float64(inFlightBytes) >= s.window.size {
+	if float64(s.countInFlightBytesLocked()) >= s.window.size {
 		s.window.limitedAt = now
 		return false
 	}
@@ -137,7 +135,8 @@ func (s *Sender) sendNextFrameLocked(class Class, now time.Time) (isSent bool) {
 	}
 	// A frame of many pieces saves system calls. But one lost packet delays them all, and a small window needs small steps.
 	maxCount := min(max(min(carrier.getRoom(now), int(s.window.size)/16)/maxPieceBytes, 1), maxPiecesPerFrame)
-	if next.layout.hasParity || next.isRefused {
+	// A queue may serve each connection in turn, so an image then uses many.
+	if next.layout.hasParity || next.isRefused || class == Interactive && s.window.base.isRaised(s.window.previous.minRoundTrip) {
 		maxCount = 1
 	}
 	queue := &carrier.session.queues[class]
@@ -152,6 +151,16 @@ func (s *Sender) sendNextFrameLocked(class Class, now time.Time) (isSent bool) {
 		s.interactiveLead = min(s.interactiveLead, interactiveBurstBytes) + byteCount
 	}
 	return true
+}
+
+// countInFlightBytesLocked leaves out a silent relay's frames, which have probably left the link.
+func (s *Sender) countInFlightBytesLocked() (byteCount int) {
+	for _, session := range s.sessions {
+		if session.isUsable() {
+			byteCount += session.inFlightBytes[Interactive] + session.inFlightBytes[Bulk]
+		}
+	}
+	return byteCount
 }
 
 // routeStreamsLocked follows a change of the sessions.

@@ -9,6 +9,8 @@ const (
 	packetBytes = 1448
 	// initialWindowBytes lets a clip leave at once. The connections' own windows bound the first burst.
 	initialWindowBytes = 6 << 20
+	// burstWindowBytes is what a window returns to while it is not in use, and the least that a mere queue reduces it to.
+	burstWindowBytes = initialWindowBytes / 4
 	// cubicScale and cubicDecrease are C and beta of RFC 9438.
 	cubicScale    = 0.4 * packetBytes
 	cubicDecrease = 0.7
@@ -18,6 +20,8 @@ const (
 	maxQueueDelay = 250 * time.Millisecond
 	// minRoundsWithoutQueue precede exponential growth, which would otherwise take other flows' share after each drain.
 	minRoundsWithoutQueue = 6
+	minRaisedReplies      = 16
+	minTargetDelay        = 10 * time.Millisecond
 	// epochLength is how long a base round trip stays valid.
 	epochLength = 5 * time.Second
 
@@ -47,6 +51,9 @@ func (b *baseRoundTrip) isRaised(roundTrip time.Duration) bool {
 	return roundTrip > b.value+b.value/8+2*time.Millisecond
 }
 
+// getTarget returns the round trip up to which reads and repairs may fill the queue.
+func (b *baseRoundTrip) getTarget() time.Duration { return b.value + max(b.value/3, minTargetDelay) }
+
 // round collects the replies of one round trip.
 type round struct {
 	startedAt            time.Time
@@ -69,6 +76,8 @@ type congestionWindow struct {
 	base               baseRoundTrip
 	current, previous  round
 	roundsWithoutQueue int
+	// raisedReplyCount replies in a row have shown a queue.
+	raisedReplyCount int
 	// smoothedRoundTrip and deviation follow RFC 6298.
 	smoothedRoundTrip, deviation time.Duration
 }
@@ -89,6 +98,18 @@ func (w *congestionWindow) getPacingTime(byteCount int) time.Duration {
 
 // isSaturated tells a full link from one that limits only the bursts.
 func (w *congestionWindow) isSaturated() bool { return w.limitedShare > 0.5 }
+
+// limitBurst ends the growth of the bytes in flight once they have built a queue, as HyStart does for slow start. The
+// connections would otherwise double them in the next round trip, and overflow it.
+func (w *congestionWindow) limitBurst(roundTrip time.Duration, inFlightBytes int) {
+	if w.raisedReplyCount++; roundTrip <= w.base.getTarget() {
+		w.raisedReplyCount = 0
+	}
+	if w.raisedReplyCount == minRaisedReplies && inFlightBytes > burstWindowBytes/2 && !w.isSaturated() {
+		w.size = min(w.size, max(float64(inFlightBytes), burstWindowBytes))
+		w.peakSize, w.decreasedAt, w.roundsWithoutQueue = w.size, w.current.startedAt, 0
+	}
+}
 
 // recordReply takes the reply to a frame of byteCount bytes, of which lossCount packets were retransmitted.
 func (w *congestionWindow) recordReply(sentAt, now time.Time, byteCount, lossCount int) {
@@ -118,7 +139,7 @@ func (w *congestionWindow) recordRoundTrip(roundTrip time.Duration, now time.Tim
 		w.decreaseSize(w.size, now)
 		w.size, w.current.startedAt = w.size/2, now
 	default:
-		w.size = max(w.size, min(2*w.size, initialWindowBytes))
+		w.size = max(w.size, min(2*w.size, burstWindowBytes))
 	}
 }
 
@@ -141,7 +162,8 @@ func (w *congestionWindow) adjustSize(now time.Time) {
 	if w.limitedShare *= 1 - weight; isLimited {
 		w.limitedShare += min(weight, 4*w.smoothedRoundTrip.Seconds()/epochLength.Seconds())
 	}
-	if w.roundsWithoutQueue++; w.base.isRaised(w.current.minRoundTrip) {
+	// The queue that Budgets keep does not count, since they give way.
+	if w.roundsWithoutQueue++; w.current.minRoundTrip > w.base.getTarget() {
 		w.roundsWithoutQueue = 0
 	}
 	switch {

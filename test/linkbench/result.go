@@ -8,7 +8,7 @@ import (
 )
 
 // maxRefusalLatency separates an early refusal from a failure.
-const maxRefusalLatency = time.Second
+const maxRefusalLatency = 2 * time.Second
 
 const tableHeader = "| case | binary | uploads | refused | failed | image p50, p99, max | clip p50, max | link bytes | CPU ms | notes |\n" +
 	"|---|---|---|---|---|---|---|---|---|---|"
