@@ -22,6 +22,9 @@ import (
 )
 
 const (
+	// hardDiskType is a tag other than "hdd", with which ec.encode would put the shards on flash too.
+	hardDiskType     = "hard"
+	flashDiskType    = "ssd"
 	coldCollection   = "cold"
 	recentCollection = "recent"
 	// coldVolumesPerDisk spreads the data shards of the cold volumes evenly over the disks.
@@ -33,22 +36,21 @@ const (
 // moves full volumes into 10+4 stripes on the hard disks.
 type tieredSeaweedFS struct {
 	*testbed
-	target *seaweedTarget
-	// uploadDiskType is "ssd" or "hdd".
+	target         *seaweedTarget
 	uploadDiskType string
 	scrubbedBytes  atomic.Int64
 }
 
 func startTieredSeaweedFS(ctx context.Context, t *testbed) (_ storageSystem, err error) {
-	s := &tieredSeaweedFS{testbed: t, uploadDiskType: "hdd"}
+	s := &tieredSeaweedFS{testbed: t, uploadDiskType: hardDiskType}
 	var volumeArguments [][]string
 	for node, names := range t.disks.hardNames {
-		paths, types := t.disks.listMountPoints(names...), slices.Repeat([]string{"hdd"}, len(names))
+		paths, types := t.disks.listMountPoints(names...), slices.Repeat([]string{hardDiskType}, len(names))
 		// By default a server copies no shard from a loopback address, where all of these listen.
 		arguments := []string{"-max=1000", "-volume.allowUntrustedRemoteEndpoints"}
 		if t.profile.hasFlash {
 			flash := t.disks.GetMountPoint(t.disks.flashNames[node])
-			paths, types, arguments, s.uploadDiskType = append(paths, flash), append(types, "ssd"), append(arguments, "-dir.idx="+flash), "ssd"
+			paths, types, arguments, s.uploadDiskType = append(paths, flash), append(types, flashDiskType), append(arguments, "-dir.idx="+flash), flashDiskType
 		}
 		volumeArguments = append(volumeArguments, slices.Concat(arguments, []string{"-dir=" + strings.Join(paths, ","), "-disk=" + strings.Join(types, ",")}, t.options.peerArguments))
 	}
@@ -57,7 +59,7 @@ func startTieredSeaweedFS(ctx context.Context, t *testbed) (_ storageSystem, err
 		return nil, err
 	}
 	if t.profile.coldFraction > 0 {
-		s.selectCollection(coldCollection, "hdd")
+		s.selectCollection(coldCollection, hardDiskType)
 		return s, t.deployment.waitUntilReady(ctx, func() error { return s.target.growVolumes(ctx, coldVolumesPerDisk*t.getDiskCount()) })
 	}
 	s.selectCollection(recentCollection, s.uploadDiskType)
@@ -75,7 +77,7 @@ func (s *tieredSeaweedFS) getNodePID(node int) int { return s.target.volumePIDs[
 
 func (s *tieredSeaweedFS) encodeVolumes(ctx context.Context, selection string) error {
 	command := s.deployment.buildCommand(ctx, s.options.peerPath, "-logtostderr", "shell", s.options.getMasterFlag())
-	command.Stdin, command.Stdout = strings.NewReader("lock\nec.encode -diskType=hdd -shardReplicaPlacement=000 "+selection+"\nunlock\n"), s.deployment.log
+	command.Stdin, command.Stdout = strings.NewReader("lock\nec.encode -diskType="+hardDiskType+" -shardReplicaPlacement=000 "+selection+"\nunlock\n"), s.deployment.log
 	if err := command.Run(); err != nil {
 		return fmt.Errorf("ec.encode %s: %w", selection, err)
 	}

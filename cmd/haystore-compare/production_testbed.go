@@ -141,7 +141,7 @@ func (t *testbed) loadRecentData(ctx context.Context) error {
 	// So fast a load makes too many volumes leave the flash disks. A slower one refills them.
 	for step := 0; step < refillStepCount && t.profile.hasFlash; step++ {
 		wakeup.Sleep(ctx, refillInterval)
-		if err := t.generator.Preload(ctx, refillObjectsPerNode*nodeCount); err != nil {
+		if err := errors.Join(t.system.limitWriters(ctx, t.generator, nodeCount), t.generator.Preload(ctx, refillObjectsPerNode*nodeCount)); err != nil {
 			return err
 		}
 	}

@@ -19,8 +19,8 @@ import (
 
 const (
 	peerName = "seaweedfs"
-	// rackCount racks with replication 030 give four copies. SeaweedFS's data-center codes cannot express 2+2.
-	rackCount      = 4
+	// replication gives four copies in four racks. SeaweedFS's data-center codes cannot express 2+2.
+	serversPerRack = 2
 	replication    = "030"
 	assignCount    = 16
 	grpcPortOffset = 100
@@ -52,8 +52,10 @@ func (o *options) getMasterFlag() string {
 
 // startSeaweedServers starts a master and a volume server for each element of volumeArguments, and waits until all have joined.
 func (o *options) startSeaweedServers(ctx context.Context, d *deployment, masterArguments []string, volumeArguments [][]string) (*seaweedTarget, error) {
+	// The benchmark creates the volumes in advance.
+	environment := append([]string{"WEED_MASTER_VOLUME_GROWTH_DISABLE=true"}, o.peerEnvironment...)
 	startWeed := func(role string, port int, arguments []string) (url string, pid int, err error) {
-		pid, err = d.startProcess(syscall.SIGKILL, o.peerEnvironment, append([]string{
+		pid, err = d.startProcess(syscall.SIGKILL, environment, append([]string{
 			o.peerPath, "-logtostderr", role, "-ip=127.0.0.1", "-ip.bind=127.0.0.1",
 			fmt.Sprint("-port=", port), fmt.Sprint("-port.grpc=", port+grpcPortOffset),
 		}, arguments...)...)
@@ -69,7 +71,7 @@ func (o *options) startSeaweedServers(ctx context.Context, d *deployment, master
 	target := &seaweedTarget{masterURL: masterURL, assignments: make(chan assignment, 64)}
 	for index, arguments := range volumeArguments {
 		url, pid, err := startWeed("volume", o.basePort+1+index, slices.Concat(
-			[]string{o.getMasterFlag(), fmt.Sprint("-rack=", index%rackCount), "-index=memory", "-hasSlowRead=false", "-readBufferSizeMB=1"}, arguments))
+			[]string{o.getMasterFlag(), fmt.Sprint("-rack=", index/serversPerRack), "-index=memory", "-hasSlowRead=false", "-readBufferSizeMB=1"}, arguments))
 		if err != nil {
 			return nil, err
 		}
