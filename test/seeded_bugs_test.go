@@ -31,7 +31,7 @@ func TestCheckerFindsSeededBugs(t *testing.T) {
 			expected: []history.Promise{history.PartitionSafety},
 		},
 		"skip the sync": {
-			bug:      harness.Mutation{PathPrefix: "internal/volume/append.go", OldText: "err := a.file.Sync()", NewText: "err := error(nil)"},
+			bug:      harness.Mutation{PathPrefix: "internal/volume/extents.go", OldText: "return a.file.Sync()", NewText: "return nil"},
 			scenario: func(c *harness.Cluster) { losePowerEverywhere(c, lostDataAuditTimeout) },
 			expected: []history.Promise{history.Durability, history.ReadCorrectness},
 		},

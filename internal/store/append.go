@@ -179,7 +179,18 @@ func (a *appender) commitBatches(held *Copy) error {
 			return err
 		}
 		a.observe(durableCount, nil)
+		if held.NeedsExtent() && a.isQueueEmpty() {
+			if err := a.disk.trackWrite(held.AddExtent); err != nil {
+				return addErrorCode(err)
+			}
+		}
 	}
+}
+
+func (a *appender) isQueueEmpty() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return len(a.queue) == 0
 }
 
 // awaitBatch moves at least one record from the queue to batch.

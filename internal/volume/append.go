@@ -17,6 +17,10 @@ type appender struct {
 	file              vfs.File
 	index             *index.Builder
 	partsAndManifests []cluster.Sequence
+	// writtenBytes is the length of the record area and of the zeros after it.
+	writtenBytes int64
+	// needsExtents is set if the last append was one that extents speed up.
+	needsExtents bool
 	// failure is the first failed append. The file is never written or synced again after it: the kernel marks
 	// pages clean when their writeback fails, so a later sync would succeed without making them durable.
 	failure error
@@ -83,7 +87,7 @@ func (c *Copy) Append(records []buffer.Ref) error {
 	}
 	appended := &contents{index: a.index.TakeSnapshot(), partsAndManifests: a.partsAndManifests, hasKinds: true, intactEnd: a.index.GetEnd(), isOpen: true}
 	c.contents.Store(appended)
-	if a.index.GetAreaBytes()-a.checkpointedBytes >= c.disk.options.CheckpointBytes {
+	if a.index.GetAreaBytes()-a.checkpointedBytes >= c.disk.getCheckpointBytes() {
 		c.startCheckpoint(appended)
 	}
 	return nil
@@ -108,10 +112,7 @@ func (c *Copy) writeRecords(records []buffer.Ref) error {
 	blocks := getBuffer(int(index.RoundUpToBlock(end) - start))
 	defer blocks.Release()
 	assembleBlocks(blocks.Bytes, records, positions)
-	if err := a.file.WriteAt(areaOffset+start, blocks.Bytes); err != nil {
-		return err
-	}
-	if err := a.file.Sync(); err != nil || cache == nil {
+	if err := c.writeBlocks(start, blocks.Bytes); err != nil || cache == nil {
 		return err
 	}
 	for number, position := range positions {

@@ -29,6 +29,7 @@ type promises struct {
 type scenario struct {
 	info        cluster.CopyInfo
 	recordCache RecordCache
+	hasExtents  bool
 	run         func(t *testing.T, disk *Disk, promised *promises) (*Copy, error)
 	check       func(t *testing.T, c *Copy, promised promises)
 }
@@ -54,6 +55,11 @@ func listScenarios() map[string]scenario {
 					}
 					c.appender.checkpoint.Wait() // makes the order of operations repeatable
 					promised.acknowledgedCount = end
+					if end == 5 && c.appender.needsExtents {
+						if err := c.AddExtent(); err != nil {
+							return c, errors.Join(err, c.EndAppends())
+						}
+					}
 				}
 				return c, c.EndAppends()
 			},
@@ -93,11 +99,18 @@ func listScenarios() map[string]scenario {
 	direct := scenarios["original"]
 	direct.recordCache = discardingCache{}
 	scenarios["original with direct appends"] = direct
+	direct.hasExtents = true
+	scenarios["original with extents"] = direct
 	return scenarios
 }
 
 func (s scenario) runAndRemove(t *testing.T, fileSystem vfs.FS, promised *promises) {
-	c, err := s.run(t, NewDisk(fileSystem, testDirectory, Options{CheckpointBytes: 60_000, RecordCache: s.recordCache}), promised)
+	disk := NewDisk(fileSystem, testDirectory, Options{CheckpointBytes: 60_000, RecordCache: s.recordCache})
+	if s.hasExtents {
+		disk.options.CheckpointBytes /= slowCheckpointFactor
+		makeCommitsSlow(disk)
+	}
+	c, err := s.run(t, disk, promised)
 	if err == nil {
 		promised.isCreated, promised.isRemoveStarted = true, true
 		promised.isRemoved = c.Remove() == nil
@@ -317,7 +330,11 @@ func TestRandomAppendsSurviveRandomPowerLoss(t *testing.T) {
 			return nil
 		}
 		options := Options{CheckpointBytes: rapid.Int64Range(1, 100_000).Draw(r, "checkpointBytes")}
-		c, err := NewDisk(vfs.WithHook(memory, advance), testDirectory, options).CreateOriginal(s.info)
+		disk := NewDisk(vfs.WithHook(memory, advance), testDirectory, options)
+		if rapid.Bool().Draw(r, "hasExtents") {
+			makeCommitsSlow(disk)
+		}
+		c, err := disk.CreateOriginal(s.info)
 		require.NoError(r, err)
 		count, promised.isCreated = 0, true
 		for batch := range slices.Chunk(records, rapid.IntRange(1, 40).Draw(r, "batchLength")) {

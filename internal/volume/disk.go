@@ -68,7 +68,7 @@ type Options struct {
 	// Logger reports recoveries and failures that no caller sees. Nil discards them.
 	Logger *slog.Logger
 	// CheckpointBytes is the length of the appends between two checkpoints of an original. Recovery reads at most
-	// twice as much plus two batches. The default is 32 MiB.
+	// twice as much plus two batches. The default is 32 MiB. A hard disk multiplies it by slowCheckpointFactor.
 	CheckpointBytes int64
 	// Handles holds the descriptors kept for reads. By default the disk has its own cache of 1024.
 	Handles *HandleCache
@@ -86,6 +86,7 @@ type Disk struct {
 	fileSystem vfs.FS
 	directory  string
 	options    Options
+	commits    commitMeter
 }
 
 // NewDisk returns the disk in an existing directory, without reading it.
@@ -93,7 +94,7 @@ func NewDisk(fileSystem vfs.FS, directory string, options Options) *Disk {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.CheckpointBytes = cmp.Or(options.CheckpointBytes, defaultCheckpointBytes)
 	options.Handles = cmp.Or(options.Handles, NewHandleCache(defaultMaxOpenFiles))
-	return &Disk{fileSystem: fileSystem, directory: directory, options: options}
+	return &Disk{fileSystem: fileSystem, directory: directory, options: options, commits: commitMeter{slowTime: slowCommitTime}}
 }
 
 func (d *Disk) getPath(name Name, suffix string) string {

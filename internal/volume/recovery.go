@@ -13,7 +13,7 @@ import (
 
 // Open mounts a shard, which never takes appends again. It normally reads only the index file, and keeps no
 // descriptor. It also scans whatever a write replica has beyond its index, and without a usable index file it scans
-// everything. Damage never makes it fail, and it needs no write to succeed. It never cuts off a nonzero byte.
+// everything. Damage never makes it fail, and it needs no write to succeed. It never truncates the file.
 func (d *Disk) Open(name Name) (*Copy, error) {
 	c := &Copy{disk: d}
 	if err := c.load(name); err != nil {
@@ -46,7 +46,7 @@ func (c *Copy) load(name Name) error {
 	loaded.isIncomplete = c.super.isParity() && s.limit < c.super.areaBytes+c.super.trailerBytes
 	hasUnindexedBytes := c.super.info.Original && s.limit > index.RoundUpToBlock(loaded.index.GetAreaBytes())
 	if !hasIndexFile || loaded.isOpen || hasUnindexedBytes {
-		if loaded, err = c.recoverContents(loaded, s); err != nil {
+		if loaded, err = c.recoverContents(loaded, s, hasIndexFile && !loaded.isOpen); err != nil {
 			return err
 		}
 	}
@@ -114,7 +114,7 @@ func (c *contents) markMissingNeedles(storedBytes int64) {
 }
 
 // recoverContents scans the records that checkpoint does not cover, and saves the result if it is final.
-func (c *Copy) recoverContents(checkpoint *contents, s *scanner) (recovered *contents, err error) {
+func (c *Copy) recoverContents(checkpoint *contents, s *scanner, isSavedAsFinal bool) (recovered *contents, err error) {
 	var saveErr error
 	isWritable := !c.disk.options.ReadOnly
 	if c.super.info.Original && isWritable {
@@ -127,7 +127,8 @@ func (c *Copy) recoverContents(checkpoint *contents, s *scanner) (recovered *con
 			return nil, err
 		}
 	}
-	if saveErr == nil && isWritable && !recovered.isIncomplete {
+	isUnchanged := isSavedAsFinal && recovered.index.GetEnd() == checkpoint.index.GetEnd()
+	if saveErr == nil && isWritable && !recovered.isIncomplete && !isUnchanged {
 		saveErr = c.writeIndexFile(recovered)
 	}
 	// A full or read-only disk still serves. The next mount repeats the scan.
