@@ -86,6 +86,7 @@ type Disk struct {
 	fileSystem vfs.FS
 	directory  string
 	options    Options
+	journal    *Journal
 	commits    commitMeter
 }
 
