@@ -28,11 +28,6 @@ type appender struct {
 	checkpointedBytes int64
 	// checkpoint counts the checkpoint being written in the background, of which there is at most one.
 	checkpoint sync.WaitGroup
-
-	// These serve a disk with a journal. syncMutex guards syncErr.
-	unsyncedBytes int
-	syncMutex     sync.Mutex
-	syncErr       error
 }
 
 // CreateOriginal durably creates an empty original, which takes appends until EndAppends. It fails with
@@ -42,7 +37,7 @@ func (d *Disk) CreateOriginal(info cluster.CopyInfo) (*Copy, error) {
 		return nil, fmt.Errorf("copy %s is not an original, so it needs a Builder", info.Copy)
 	}
 	var flags vfs.OpenFlags
-	if d.options.RecordCache != nil && d.journal == nil {
+	if d.options.RecordCache != nil {
 		flags = vfs.Direct
 	}
 	c, file, err := d.createPartialFile(info, flags)
@@ -159,9 +154,6 @@ func (c *Copy) startCheckpoint(durable *contents) {
 	a.checkpoint.Wait()
 	a.checkpointedBytes = durable.index.GetAreaBytes()
 	a.checkpoint.Go(func() {
-		if c.disk.journal != nil && a.syncDataFile() != nil {
-			return
-		}
 		if err := c.writeIndexFile(durable); err != nil {
 			c.disk.options.Logger.Warn("checkpoint failed", "copy", c.getName(), "error", err)
 		}
@@ -189,11 +181,6 @@ func (c *Copy) endAppendsLocked() error {
 		final.index = a.index.Finish()
 	}
 	c.contents.Store(&final)
-	if c.disk.journal != nil {
-		if err := a.syncDataFile(); err != nil {
-			return errors.Join(err, a.file.Close())
-		}
-	}
 	// The truncation only frees space, so it needs no sync.
 	return errors.Join(a.file.Truncate(c.GetState().SizeBytes), a.file.Close(), c.writeIndexFile(&final))
 }

@@ -86,7 +86,6 @@ type Disk struct {
 	fileSystem vfs.FS
 	directory  string
 	options    Options
-	journal    *Journal
 	commits    commitMeter
 }
 

@@ -56,9 +56,6 @@ func (a *appender) syncFile() error { return a.file.Sync() }
 
 // writeBlocks durably writes whole blocks at offset in the record area, after everything appended so far.
 func (c *Copy) writeBlocks(offset int64, blocks []byte) error {
-	if c.disk.journal != nil {
-		return c.writeJournaled(offset, blocks)
-	}
 	a := c.appender
 	a.needsExtents = len(blocks) <= maxZeroedAppendBytes && c.disk.commits.areCommitsSlow()
 	if offset+int64(len(blocks)) > a.writtenBytes {
