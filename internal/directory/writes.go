@@ -87,6 +87,9 @@ func (l *leader) placePairs(ctx context.Context, request rpc.AllocateVolumeReque
 
 func (l *leader) placePair(ctx context.Context, site cluster.Site, request rpc.AllocateVolumeRequest) (rpc.PlaceOriginalsResponse, error) {
 	part := rpc.PlaceOriginalsRequest{Spare: request.Spare, Avoid: request.Avoid[site]}
+	if request.ForImages && !request.Spare {
+		part.ImageWriter = l.options.Endpoint.Site.String() + "/" + request.WriterNode
+	}
 	if site == l.options.Endpoint.Site {
 		if request.Spare {
 			return l.PlaceOriginals(part, "")

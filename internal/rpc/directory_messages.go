@@ -170,6 +170,8 @@ type AllocateVolumeRequest struct {
 	WriterProcess cluster.ProcessID `cbor:"WriterProcess"`
 	// Spare marks a volume that mostly takes hedged appends. Any other prefers the writer's own store.
 	Spare bool `cbor:"Spare"`
+	// ForImages marks a volume that takes many small appends.
+	ForImages bool `cbor:"ForImages"`
 	// Avoid lists node names by site, most important first. Trailing names are ignored if too few others remain.
 	Avoid [2][]string `cbor:"Avoid"`
 }

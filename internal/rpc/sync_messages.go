@@ -110,6 +110,9 @@ type PushFactsResponse struct {
 
 // PlaceOriginalsRequest is the receiver's part of an AllocateVolumeRequest.
 type PlaceOriginalsRequest struct {
+	// ImageWriter identifies the gateway if this is its primary volume for images.
+	ImageWriter string `cbor:"ImageWriter"`
+
 	Spare bool     `cbor:"Spare"`
 	Avoid []string `cbor:"Avoid"`
 }

@@ -59,6 +59,7 @@ type Fleet struct {
 	rackMachineCounts map[string]int
 	candidates        candidates
 	random            *rand.Rand
+	imageVolumes      imageVolumes
 }
 
 // heartbeat is what the leader keeps of a node's latest heartbeat.

@@ -122,7 +122,7 @@ func (f *Fleet) ChooseTargets(request placement.Request) (targets []Target) {
 func (f *Fleet) PlaceOriginals(request rpc.PlaceOriginalsRequest, preferredNode string) (response rpc.PlaceOriginalsResponse, err error) {
 	f.readSite(func(topology *replicated.Topology, now time.Time) {
 		var targets []Target
-		if targets, err = f.chooseOriginals(topology, request.Avoid, preferredNode, now); err != nil {
+		if targets, err = f.chooseOriginals(topology, request, preferredNode, now); err != nil {
 			return
 		}
 		for index, target := range targets {
@@ -139,23 +139,32 @@ func (f *Fleet) PlaceOriginals(request rpc.PlaceOriginalsRequest, preferredNode 
 
 // CheckUploads returns why the site cannot place a new volume.
 func (f *Fleet) CheckUploads() (err error) {
-	f.readSite(func(topology *replicated.Topology, now time.Time) { _, err = f.chooseOriginals(topology, nil, "", now) })
+	f.readSite(func(topology *replicated.Topology, now time.Time) {
+		_, err = f.chooseOriginals(topology, rpc.PlaceOriginalsRequest{}, "", now)
+	})
 	return err
 }
 
-func (f *Fleet) chooseOriginals(topology *replicated.Topology, avoid []string, preferredNode string, now time.Time) ([]Target, error) {
+func (f *Fleet) chooseOriginals(topology *replicated.Topology, pair rpc.PlaceOriginalsRequest, preferredNode string, now time.Time) ([]Target, error) {
 	if !topology.Meta.IsImported() {
 		return nil, state.ErrNotImported
 	}
 	request := placement.Request{
 		Count: cluster.ReplicasPerSite, IsReplicated: true,
-		SizeBytes: min(f.options.VolumeBytes, maxRequiredBytes), Avoid: avoid, Prefer: []string{preferredNode},
+		SizeBytes: min(f.options.VolumeBytes, maxRequiredBytes), Avoid: pair.Avoid, Prefer: []string{preferredNode},
 	}
 	f.preferFlash(&request, topology, now)
+	if pair.ImageWriter != "" {
+		f.imageVolumes.replaceVolume(pair.ImageWriter, nil)
+		request.GetLoad = f.imageVolumes.getLoad
+	}
 	targets := f.chooseTargets(topology, request, now)
 	if len(targets) < request.Count {
 		return nil, rpc.Errorf(rpc.CodeNoSpace, "site %s has %d machines with a responding store and %d free bytes, expected at least %d",
 			f.options.Site, len(targets), request.SizeBytes, request.Count)
+	}
+	if pair.ImageWriter != "" {
+		f.imageVolumes.replaceVolume(pair.ImageWriter, targets)
 	}
 	return targets, nil
 }
