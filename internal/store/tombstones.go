@@ -14,8 +14,11 @@ import (
 const (
 	// minSaveInterval batches the writes of a stream of deletes. They go to the page cache, and cost no seek.
 	minSaveInterval = time.Second
-	// tombstoneSyncDelay separates a written tombstone from its sync, and so two syncs.
-	tombstoneSyncDelay = 5 * time.Second
+	// A written tombstone is synced after syncDelayFactor times the duration of the previous sync, within these bounds.
+	// At the minimum, the syncs would take a hard disk 0.7% of its time.
+	syncDelayFactor = 1000
+	minSyncDelay    = 5 * time.Second
+	maxSyncDelay    = 30 * time.Second
 	// cursorSaveInterval spaces the frames that only advance the cursor.
 	cursorSaveInterval = 10 * time.Minute
 	saveBackoff        = 30 * time.Second
@@ -30,7 +33,8 @@ type tombstoneSaver struct {
 	savedCursor rpc.Cursor
 	savedAt     time.Time
 	// syncAt is zero unless the file has unsynced tombstones.
-	syncAt time.Time
+	syncAt           time.Time
+	lastSyncDuration time.Duration
 	// hasFailed is set while the file may lack a frame.
 	hasFailed bool
 }
@@ -56,7 +60,9 @@ func (s *tombstoneSaver) saveChanges(ctx context.Context) {
 		isFinal = ctx.Err() != nil
 		hasWritten, err := s.writeFrame(time.Now(), isFinal)
 		if err == nil && !s.syncAt.IsZero() && (isFinal || !time.Now().Before(s.syncAt)) {
-			s.syncAt, err = time.Time{}, s.file.Sync()
+			startedAt := time.Now()
+			err = s.file.Sync()
+			s.syncAt, s.lastSyncDuration = time.Time{}, time.Since(startedAt)
 		}
 		if err != nil && !s.hasFailed {
 			s.disk.logger.Warn("cannot save tombstones", "error", err)
@@ -92,7 +98,7 @@ func (s *tombstoneSaver) writeFrame(now time.Time, isFinal bool) (hasWritten boo
 		return true, s.file.Rewrite(s.GetSnapshot())
 	}
 	if s.syncAt.IsZero() && slices.ContainsFunc(frame.Entries, func(entry tombstonefile.Entry) bool { return entry.Tombstones != nil }) {
-		s.syncAt = now.Add(tombstoneSyncDelay)
+		s.syncAt = now.Add(min(max(syncDelayFactor*s.lastSyncDuration, minSyncDelay), maxSyncDelay))
 	}
 	return true, s.file.Append(frame)
 }
