@@ -118,9 +118,7 @@ func (m Method[Request, Response]) CallDirectory(ctx context.Context, directory 
 				case <-ctx.Done():
 				}
 			}()
-			if m.Flags&Batched != 0 {
-				timer.Reset(2 * memberHedgeDelay)
-			} else if m.Flags&LongPoll == 0 {
+			if m.Flags&LongPoll == 0 {
 				timer.Reset(memberHedgeDelay)
 			}
 		case result := <-outcomes:

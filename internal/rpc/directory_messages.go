@@ -14,7 +14,7 @@ var (
 	ReportCopies    = NewDirectoryMethod[ReportCopiesRequest, Empty]("ReportCopies", AllowLocalNode|LeaderOnly)
 	AllocateVolume  = NewDirectoryMethod[AllocateVolumeRequest, AllocateVolumeResponse]("AllocateVolume", AllowLocalNode|LeaderOnly)
 	SealVolume      = NewDirectoryMethod[SealVolumeRequest, Empty]("SealVolume", AllowLocalNode|LeaderOnly)
-	DeleteNeedles   = NewDirectoryMethod[DeleteNeedlesRequest, DeleteNeedlesResponse]("DeleteNeedles", AllowLocalNode|LeaderOnly|Batched)
+	DeleteNeedles   = NewDirectoryMethod[DeleteNeedlesRequest, Empty]("DeleteNeedles", AllowLocalNode|LeaderOnly)
 	FollowRoutes    = NewDirectoryMethod[FollowRoutesRequest, FollowRoutesResponse]("FollowRoutes", AllowLocalNode|LongPoll)
 	LookupNeedle    = NewDirectoryMethod[cluster.NeedleKey, LookupNeedleResponse]("LookupNeedle", AllowAll)
 	GetKeys         = NewDirectoryMethod[Empty, GetKeysResponse]("GetKeys", AllowAll)
@@ -201,12 +201,6 @@ const MaxDeleteBatch = 1 << 17
 // which takes a round trip over the link even for a repeat. A throttled request gets CodeOverloaded.
 type DeleteNeedlesRequest struct {
 	Needles []cluster.NeedleKey `cbor:"Needles"`
-}
-
-// DeleteNeedlesResponse confirms the tombstones.
-type DeleteNeedlesResponse struct {
-	// IsBusy asks the gateway to collect deletes for longer, because the leader gets many calls.
-	IsBusy bool `cbor:"IsBusy,omitempty"`
 }
 
 // Cursor is a position in one directory's history. A cursor of another incarnation counts as zero.

@@ -38,8 +38,6 @@ const (
 	PrefersLeader
 	// LongPoll marks calls whose slowness is no reason to try another directory member.
 	LongPoll
-	// Batched marks calls that a directory member may hold back, so another member is tried later than usual.
-	Batched
 	// Unpaced marks streams whose owner does its own pacing, and needs the kernel to send a whole window at once.
 	Unpaced
 

@@ -27,7 +27,8 @@ const (
 	baseTimeout       = 2 * time.Second
 	minBytesPerSecond = 256 << 10
 
-	maxPushesInFlight = 8
+	// maxPushesInFlight covers a record every 5 ms over a round trip of 160 ms.
+	maxPushesInFlight = 32
 	// maxPushBytes bounds how long one import occupies the receiver's Raft goroutine. One outbox entry may exceed it.
 	maxPushBytes = 128 << 10
 	maxPageBytes = 512 << 10

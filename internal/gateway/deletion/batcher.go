@@ -16,16 +16,12 @@ import (
 )
 
 const (
-	// senderCount calls may be in flight, so that a delete rarely waits for an earlier round trip.
-	senderCount = 3
-	// callInterval separates two calls, so that the first deletes of a burst do not occupy every sender.
+	// callInterval separates two calls. They overlap, so that no delete waits for an earlier one's round trip.
 	callInterval = 5 * time.Millisecond
-	// busyCallInterval applies instead after a call that was throttled or found the leader busy. A call costs the
-	// leader ten times as much as a needle, and each gateway of a large site sees too few deletes to batch them.
-	busyCallInterval = 250 * time.Millisecond
 	// commitTimeout outlasts the election of a directory leader.
 	commitTimeout = 5 * time.Second
-	retryDelay    = 100 * time.Millisecond
+	// retryDelay follows a call that was refused.
+	retryDelay = 100 * time.Millisecond
 	// orphanDelay is how long orphans accumulate, and the delay before a retry.
 	orphanDelay = time.Second
 	// flushTimeout bounds the delay of a shutdown.
@@ -46,7 +42,7 @@ type Batcher struct {
 	directory     *rpc.DirectoryClient
 	link          *remotesite.Monitor
 	logger        *slog.Logger
-	isLeaderBusy  atomic.Bool
+	isThrottled   atomic.Bool
 	batchQueued   wakeup.Signal
 	orphansQueued wakeup.Signal
 	// file is nil without LoadOrphans. orphansChanged wakes its writer.
@@ -133,27 +129,20 @@ func (b *Batcher) Run(ctx context.Context) {
 func (b *Batcher) sendBatches(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	var sentAt time.Time
-	for slots := make(chan struct{}, senderCount); ctx.Err() == nil; wakeup.Sleep(ctx, callInterval) {
-		slots <- struct{}{}
-		b.batchQueued.WaitIndefinitely(ctx)
-		if b.isLeaderBusy.Load() {
-			wakeup.Sleep(ctx, busyCallInterval-time.Since(sentAt))
+	for ; ctx.Err() == nil; wakeup.Sleep(ctx, callInterval) {
+		if b.batchQueued.WaitIndefinitely(ctx); b.isThrottled.Swap(false) {
+			wakeup.Sleep(ctx, retryDelay)
 		}
 		b.mutex.Lock()
 		sent := b.next
 		b.next = nil
 		b.mutex.Unlock()
 		if sent != nil {
-			sentAt = time.Now()
-		}
-		calls.Go(func() {
-			if sent != nil {
+			calls.Go(func() {
 				sent.err = b.commitTombstones(ctx, sent.needles)
 				close(sent.done)
-			}
-			<-slots
-		})
+			})
+		}
 	}
 }
 
@@ -178,8 +167,8 @@ func (b *Batcher) commitTombstones(ctx context.Context, needles []cluster.Needle
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	for {
-		response, err := rpc.DeleteNeedles.CallDirectory(ctx, b.directory, rpc.DeleteNeedlesRequest{Needles: needles})
-		b.isLeaderBusy.Store(response.IsBusy || rpc.GetCode(err) == rpc.CodeOverloaded)
+		_, err := rpc.DeleteNeedles.CallDirectory(ctx, b.directory, rpc.DeleteNeedlesRequest{Needles: needles})
+		b.isThrottled.Store(rpc.GetCode(err) == rpc.CodeOverloaded)
 		// While the other site's nodes answer, its directory is probably only electing a leader.
 		if rpc.GetCode(err) != rpc.CodeLinkDown || b.link.CheckLink() != nil {
 			return err

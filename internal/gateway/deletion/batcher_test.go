@@ -43,14 +43,14 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
-func (f *fixture) serveDelete(ctx context.Context, request rpc.DeleteNeedlesRequest) (rpc.DeleteNeedlesResponse, error) {
+func (f *fixture) serveDelete(ctx context.Context, request rpc.DeleteNeedlesRequest) (rpc.Empty, error) {
 	answer := make(chan error, 1)
 	f.calls <- directoryCall{request.Needles, answer}
 	select {
 	case err := <-answer:
-		return rpc.DeleteNeedlesResponse{}, err
+		return rpc.Empty{}, err
 	case <-ctx.Done():
-		return rpc.DeleteNeedlesResponse{}, ctx.Err()
+		return rpc.Empty{}, ctx.Err()
 	}
 }
 
@@ -123,8 +123,8 @@ func TestThrottledGatewaySpacesItsCalls(t *testing.T) {
 		f.receiveCall().answer <- answer
 		require.Equal(t, answer == nil, deleting.Wait() == nil)
 	}
-	require.GreaterOrEqual(t, time.Since(startedAt), busyCallInterval)
-	require.False(t, f.isLeaderBusy.Load())
+	require.GreaterOrEqual(t, time.Since(startedAt), retryDelay)
+	require.False(t, f.isThrottled.Load())
 }
 
 func TestFullQueueRefusesAllNeedlesOfADelete(t *testing.T) {
