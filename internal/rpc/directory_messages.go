@@ -28,6 +28,8 @@ const (
 	HeartbeatInterval = time.Second
 	// LeaseDuration counts from when the RenewLease request was first sent.
 	LeaseDuration = 40 * time.Second
+	// PushInterval is the least time between two pushes to a session, and between the renewals that they cause.
+	PushInterval = 250 * time.Millisecond
 	// MaxLongPoll bounds how long FollowRoutes and AwaitTombstones wait for a change.
 	MaxLongPoll = 20 * time.Second
 )

@@ -261,8 +261,7 @@ func (t *Table) AwaitTombstones(ctx context.Context, request rpc.AwaitTombstones
 			t.mutex.Unlock()
 			return rpc.AwaitTombstonesResponse{}, newUnknownSessionError(request.Session)
 		}
-		pushInterval := min(max(time.Duration(len(t.sessions))*pushIntervalPerSession, minPushInterval), maxPushInterval)
-		response, delay := current.takePush(time.Now(), pushInterval)
+		response, delay := current.takePush(time.Now())
 		t.mutex.Unlock()
 		if response.Changed {
 			return response, nil

@@ -27,11 +27,6 @@ const (
 	// maxSessions leaves room for every store of both sites, and for the sessions that they have abandoned.
 	maxSessions    = 1 << 14
 	sessionTimeout = rpc.LeaseDuration + rpc.MaxLongPoll
-	expiryInterval = 10 * time.Second
-	// The least time between two updates of a session grows with the member's sessions, which bounds its calls.
-	pushIntervalPerSession = time.Millisecond
-	minPushInterval        = 200 * time.Millisecond
-	maxPushInterval        = time.Second
 	// maxRecentUpdates bounds the updates that a session holds in memory, and maxRecentBitmapBytes each of them.
 	maxRecentUpdates     = 1024
 	maxRecentBitmapBytes = 1024
@@ -123,12 +118,12 @@ func (s *session) markRecentPending() {
 }
 
 // takePush returns the answer to AwaitTombstones if one is due. Otherwise delay is positive if one will be.
-func (s *session) takePush(now time.Time, interval time.Duration) (_ rpc.AwaitTombstonesResponse, delay time.Duration) {
+func (s *session) takePush(now time.Time) (_ rpc.AwaitTombstonesResponse, delay time.Duration) {
 	needsStep := len(s.queued)+len(s.pending) > 0 || len(s.recent) > maxRecentUpdates/2
 	if !needsStep && len(s.recent) == s.pushedCount {
 		return rpc.AwaitTombstonesResponse{}, 0
 	}
-	if delay = interval - now.Sub(s.pushedAt); delay > 0 {
+	if delay = rpc.PushInterval - now.Sub(s.pushedAt); delay > 0 {
 		return rpc.AwaitTombstonesResponse{}, delay
 	}
 	response := rpc.AwaitTombstonesResponse{Changed: true}
@@ -174,10 +169,10 @@ func (t *Table) HandleRestore() {
 
 // Run wakes the sessions that have updates and ends idle ones, until ctx ends.
 func (t *Table) Run(ctx context.Context) {
-	for expiredAt := time.Now(); ctx.Err() == nil; t.signal.Wait(ctx, expiryInterval) {
+	for expiredAt := time.Now(); ctx.Err() == nil; t.signal.Wait(ctx, rpc.MaxLongPoll) {
 		t.mutex.Lock()
 		t.drainInbox()
-		if now := time.Now(); now.Sub(expiredAt) >= expiryInterval {
+		if now := time.Now(); now.Sub(expiredAt) >= rpc.MaxLongPoll {
 			t.expireSessions(now)
 			expiredAt = now
 		}

@@ -22,8 +22,6 @@ const (
 	// election, and the gateway tries other holders meanwhile.
 	maxFirstLeaseWait = 2 * time.Second
 	firstLeaseWindow  = 5 * time.Second
-	// watchBackoff follows a failed AwaitTombstones call.
-	watchBackoff = 500 * time.Millisecond
 )
 
 // Options are the dependencies of a Client.

@@ -18,9 +18,7 @@ import (
 
 const (
 	renewalInterval = rpc.LeaseDuration / 5
-	// minSignalInterval limits the renewals that a stream of deletes causes.
-	minSignalInterval = 200 * time.Millisecond
-	// maxPageSize bounds the subscriptions, and the cancellations, in one request.
+	// maxPageSize bounds the subscriptions, the cancellations and the reported tombstones in one request.
 	maxPageSize = 4096
 	// minCostlyVolumeCount is the size from which a store repeats a failed step before it gives up its session.
 	minCostlyVolumeCount = 1024
@@ -124,7 +122,7 @@ func (m *machine) releaseVolume(volume *Volume) {
 // signalChange brings the next renewal of the session forward, within the rate limit.
 func (m *machine) signalChange(signalled *session) {
 	if signalled == m.session && !m.isSuspended() {
-		m.nextCallAt = min(m.nextCallAt, m.lastSentAt.Add(minSignalInterval))
+		m.nextCallAt = min(m.nextCallAt, m.lastSentAt.Add(rpc.PushInterval))
 	}
 }
 

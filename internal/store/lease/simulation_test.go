@@ -471,5 +471,5 @@ func TestSignalsAreRateLimited(t *testing.T) {
 	s.runFor(10*time.Second, func() { s.machine.signalChange(s.machine.session) })
 	renewalCount := s.machine.session.nextStep - firstStep
 	require.Greater(t, renewalCount, uint64(20))
-	require.LessOrEqual(t, renewalCount, uint64(10*time.Second/minSignalInterval)+1)
+	require.LessOrEqual(t, renewalCount, uint64(10*time.Second/rpc.PushInterval)+1)
 }

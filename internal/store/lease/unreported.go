@@ -2,7 +2,6 @@ package lease
 
 import (
 	"context"
-	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -13,13 +12,6 @@ import (
 
 // A restored directory lacks the tombstones that only an absent disk held. A store finds them when a directory that is
 // new to a volume sends its whole set, and deletes those needles again. That is always safe, because a tombstone is final.
-
-const (
-	// maxReportLength bounds the needles in one DeleteNeedles call.
-	maxReportLength = 4096
-	reportTimeout   = 10 * time.Second
-	reportBackoff   = 2 * time.Second
-)
 
 // advanceCursor records that the volume has reached a cursor by receiving some tombstones. These are all that the
 // directory has if the previous cursor is of another incarnation.
@@ -41,7 +33,7 @@ func (m *machine) queueUnreported(volume *Volume, tombstones *roaring.Bitmap) {
 func (m *machine) listUnreported() (needles []cluster.NeedleKey) {
 	for id, tombstones := range m.unreported {
 		for sequence := range roaring.Values(tombstones) {
-			if needles = append(needles, cluster.NeedleKey{Volume: id, Sequence: cluster.Sequence(sequence)}); len(needles) == maxReportLength {
+			if needles = append(needles, cluster.NeedleKey{Volume: id, Sequence: cluster.Sequence(sequence)}); len(needles) == maxPageSize {
 				return needles
 			}
 		}
@@ -69,12 +61,12 @@ func (c *Client) reportTombstones(ctx context.Context) {
 			c.reportWakeup.WaitIndefinitely(ctx)
 			continue
 		}
-		callCtx, cancel := context.WithTimeout(ctx, reportTimeout)
+		callCtx, cancel := context.WithTimeout(ctx, maxCallTimeout)
 		_, err := rpc.DeleteNeedles.CallDirectory(callCtx, c.directories[c.site], rpc.DeleteNeedlesRequest{Needles: needles})
 		cancel()
 		if err != nil {
 			c.logger.Debug("cannot report tombstones that a directory lacks", "error", err)
-			wakeup.Sleep(ctx, reportBackoff)
+			wakeup.Sleep(ctx, maxBackoff)
 			continue
 		}
 		c.logger.Info("reported tombstones that a directory lacked", "needle_count", len(needles))

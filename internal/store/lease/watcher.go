@@ -52,7 +52,7 @@ func (w *watcher) pollSession(ctx context.Context) {
 		// After an error too: the renewal finds out whether the member or the session is gone.
 		w.awaitRenewal(ctx)
 		if err != nil {
-			wakeup.Sleep(ctx, watchBackoff)
+			wakeup.Sleep(ctx, maxBackoff)
 		}
 	}
 }
