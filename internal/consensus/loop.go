@@ -50,7 +50,11 @@ func (g *Group) runLoop(ctx context.Context, isFinished func() bool) error {
 	tickAt := time.Now().Add(rand.N(interval))
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	watchdog := time.AfterFunc(stallTicks*interval, g.publishStop)
+	watchdog := time.AfterFunc(stallTicks*interval, func() {
+		if len(g.GetStatus().Members) > 1 { // otherwise nobody can take over
+			g.publishStop()
+		}
+	})
 	defer watchdog.Stop()
 	for {
 		if err := g.core.flush(); err != nil {
