@@ -25,3 +25,23 @@ wait for their answers are slower than before.
 Two mistakes showed in the next profile, and their fixes have no measurement of their own. The first deletes after each
 batch overlapped nothing and were committed alone, so an overlap is now remembered for a second. And a delete that
 waited for 300 ms was hedged to every follower, whose refusals took 6% of the members' CPU time.
+
+## Replaced by one group commit
+
+That price was too high: two clients were each slower than one. The rules above, and the leader's busy signal to the gateways, are
+gone. A gateway starts a call at most every 5 ms, and the leader a record at most every 5 ms.
+
+`BenchmarkDeleteLatency` at a round trip of 60 ms, median in ms. These are single runs on a shared 32-core machine.
+
+| design | load average | 1 client | 2 | 16 | 256 |
+|---|---|---|---|---|---|
+| 200 ms between small records | 106 | 78 | 200 | 199 | 279 |
+| group commit, one call in flight per gateway | 128 | 79 | 82 | 84 | 180 |
+| group commit, overlapping calls (chosen) | 135 | 77 | 74 | 83 | 84 |
+| the same | about 35 | 71 | 71 | 73 | 84 |
+
+One call in flight was the plan. It looks good while the clients move in step, but a delete that misses a call waits for
+that call's whole round trip. With 256 clients the benchmark also reconnects, because its client keeps 16 idle connections.
+
+The CPU time that the spacing saved is spent again, and has not been measured since. Neither has the rate at the design size: one attempt with
+2 x 1,500 simulated nodes ran at a load average of 90 to 185, where even heartbeats timed out, and confirmed 1,535 of 20,000 deletes/s.
