@@ -3,10 +3,7 @@
 # Usage: large-cluster-faults.sh HAYSTORE DIR, while "haystore dev --dir DIR --nodes-per-site 500 --racks 20" runs.
 set -u
 haystore=$1 directory=$2 rate=${RATE:-400} seconds=${PHASE_SECONDS:-12} rack_count=20
-# Requests enter through a quarter of the gateways. Each one that uploads keeps about eight connections over the link,
-# and the emulator needs two file descriptors for each.
-entry=$directory/entry.json entry_count=125
-jq ".sites[].nodes |= .[:$entry_count]" "$directory/cluster.json" >"$entry"
+entry=$directory/cluster.json
 
 list_nodes() { # SITE STRIDE OFFSET: prints the name and process ID of every STRIDEth node
 	jq -r ".sites[] | select(.name == \"$1\") | .nodes | to_entries[] | select(.key % $2 == $3) | \"\(.value.name) \(.value.pid)\"" \
@@ -20,7 +17,7 @@ restart_nodes() { xargs -P 25 -n 1 "$haystore" dev restart --dir "$directory" >/
 # run_phase TITLE EXCLUDED_NODES FAULT...: runs FAULT as the measurement begins. Clients avoid the excluded nodes, as a
 # load balancer would.
 run_phase() {
-	local title=$1 excluded=$(awk -F- "\$3 != \"\" && \$3 < $entry_count" <<<"$2") start=$(($(date +%s) + 4))
+	local title=$1 excluded=$2 start=$(($(date +%s) + 4))
 	shift 2
 	echo "== $title (load average $(cut -d' ' -f1 /proc/loadavg))"
 	(sleep 6 && "$@") &

@@ -117,12 +117,14 @@ func (f *linkFlags) updateLink(command *cobra.Command, change func(*link.Conditi
 // newDevRunLinkCommand is the link process itself, which "haystore dev" starts.
 func newDevRunLinkCommand(directory *string) *cobra.Command {
 	var roundTrip time.Duration
+	var shard int
 	command := &cobra.Command{
 		Use: devcluster.LinkCommand, Hidden: true, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return devcluster.RunLink(command.Context(), *directory, roundTrip)
+			return devcluster.RunLink(command.Context(), *directory, shard, roundTrip)
 		},
 	}
+	command.Flags().IntVar(&shard, "shard", 0, "index of this process among those of a large link")
 	command.Flags().DurationVar(&roundTrip, "rtt", 0, "round-trip time")
 	return command
 }

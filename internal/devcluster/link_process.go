@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"net"
 	"net/http"
@@ -17,14 +18,14 @@ import (
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
-// LinkCommand is the subcommand of "haystore dev" that must call RunLink, with the flags --dir and --rtt.
+// LinkCommand is the subcommand of "haystore dev" that must call RunLink, with the flags --dir, --shard and --rtt.
 const LinkCommand = "run-link"
 
-// RunLink is the link process of the cluster in directory. It returns when ctx ends.
-func RunLink(ctx context.Context, directory string, roundTrip time.Duration) error {
-	var emulator link.Link
-	emulator.SetConditions(link.Conditions{RoundTrip: roundTrip})
-	loaded, err := loadLinkTargets(&emulator, directory)
+// RunLink runs one shard of the link of the cluster in directory. It returns when ctx ends or another shard fails.
+func RunLink(ctx context.Context, directory string, shard int, roundTrip time.Duration) error {
+	shards := linkShards{conditions: link.Conditions{RoundTrip: roundTrip}}
+	emulator := &shards.emulator
+	loaded, err := loadLinkTargets(emulator, directory)
 	if err != nil {
 		return err
 	}
@@ -34,10 +35,16 @@ func RunLink(ctx context.Context, directory string, roundTrip time.Duration) err
 	}
 	var proxies sync.WaitGroup
 	defer proxies.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	parent := ctx
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if shard == 0 {
+		if err := shards.startMissingShards(ctx, loaded, directory, adminToken, cancel); err != nil {
+			return errors.Join(err, context.Cause(ctx))
+		}
+	}
 	for _, site := range Sites {
-		listener, err := net.Listen("tcp", loaded.getAddress(loaded.LinkProxyPorts[site]))
+		listener, err := net.Listen("tcp", loaded.getLinkAddress(shard, loaded.LinkProxyPorts[site]))
 		if err != nil {
 			return err
 		}
@@ -45,32 +52,29 @@ func RunLink(ctx context.Context, directory string, roundTrip time.Duration) err
 	}
 	proxies.Go(func() {
 		for ; ctx.Err() == nil; wakeup.Sleep(ctx, time.Second) {
-			_, _ = loadLinkTargets(&emulator, directory) // after a failure the previous targets stay
+			_, _ = loadLinkTargets(emulator, directory) // after a failure the previous targets stay
 		}
 	})
 
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /readyz", func(http.ResponseWriter, *http.Request) {})
-	mux.Handle("POST /status", newControlHandler(func(context.Context, struct{}) (link.Status, error) {
-		return emulator.GetStatus(), nil
-	}))
-	mux.Handle("POST /conditions", newControlHandler(func(_ context.Context, conditions link.Conditions) (link.Status, error) {
-		if err := conditions.Validate(); err != nil {
-			return link.Status{}, err
-		}
-		emulator.SetConditions(conditions)
-		return emulator.GetStatus(), nil
-	}))
+	mux.Handle("POST /status", newControlHandler(shards.getStatus))
+	mux.Handle("POST /conditions", newControlHandler(shards.setConditions))
 	mux.Handle("POST /reload", newControlHandler(func(context.Context, struct{}) (struct{}, error) {
-		_, err := loadLinkTargets(&emulator, directory)
+		extended, err := loadLinkTargets(emulator, directory)
+		if err == nil && shard == 0 {
+			err = shards.startMissingShards(ctx, extended, directory, adminToken, cancel)
+		}
 		return struct{}{}, err
 	}))
-	server, err := startControlServer(loaded.getAddress(loaded.LinkControlPort), adminToken, mux)
+	server, err := startControlServer(loaded.getLinkAddress(shard, loaded.LinkControlPort), adminToken, mux)
 	if err != nil {
 		return err
 	}
-	<-ctx.Done()
-	return server.Close()
+	if <-ctx.Done(); parent.Err() == nil {
+		err = context.Cause(ctx)
+	}
+	return errors.Join(err, server.Close())
 }
 
 // loadLinkTargets lets emulator reach the RPC ports in the saved layout, which it returns, and those of the members

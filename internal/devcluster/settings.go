@@ -57,7 +57,7 @@ func (c *Cluster) buildProcessConfig(process processLayout) node.ProcessConfig {
 		RPCListen:            c.layout.getAddress(process.RPCPort),
 		DirectoryMembers:     c.listMemberAddresses(process.Site),
 		PeerDirectoryMembers: c.listMemberAddresses(process.Site.GetPeer()),
-		LinkProxy:            c.layout.getAddress(c.layout.LinkProxyPorts[process.Site]),
+		LinkProxy:            c.layout.getLinkAddress(process.Index/nodesPerLinkShard, c.layout.LinkProxyPorts[process.Site]),
 		Security:             provision.GetSecurityConfig(c.getPath(secretsDirectoryName), process.Site, process.Role),
 	}
 }
