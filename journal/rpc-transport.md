@@ -29,3 +29,5 @@ therefore let the loser finish.
 
 Object bytes within a site are plaintext by default, since encryption more than triples the cost of a hop. The
 handshake still authenticates both ends. `security.encrypt_site_data` turns encryption on.
+
+[multiplexing.md](multiplexing.md) replaced the last two paragraphs.

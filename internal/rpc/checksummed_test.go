@@ -77,6 +77,6 @@ func FuzzRecordReader(f *testing.F) {
 	f.Add(encodeRecords([]byte("first"), []byte("second")))
 	f.Fuzz(func(t *testing.T, wire []byte) {
 		received, _ := decodeRecords(wire)
-		require.True(t, bytes.HasPrefix([]byte("firstsecond"), received))
+		require.Contains(t, []string{"", "first", "firstsecond"}, string(received))
 	})
 }

@@ -19,7 +19,7 @@ import (
 type Options struct {
 	Credentials *identity.Credentials
 	// PlaintextSiteData sends object bytes between nodes of one site with checksums instead of TLS, if both ends set it.
-	// That more than halves the CPU time of a hop. It is off by default, because the connection is then neither private
+	// That halves the CPU time of a hop. It is off by default, because the connection is then neither private
 	// nor authenticated after its handshake; turn it on only in a trusted network. See journal/rpc-transport.md.
 	PlaintextSiteData bool
 	// LinkProxy, if set, is the address of an HTTP CONNECT proxy for all connections to the other site.

@@ -51,7 +51,7 @@ type idleStream struct {
 	since  time.Time
 }
 
-// peerTable keeps the books of a client's connections.
+// peerTable tracks a client's connections.
 type peerTable struct {
 	mutex sync.Mutex
 	peers map[peerKey]*peer

@@ -95,13 +95,12 @@ func (c *Checker) awaitHash(ctx context.Context, id uint64) ([sha256.Size]byte, 
 
 // Run compares ranges until term ends. It continues the pass of the previous leader.
 func (c *Checker) Run(term context.Context) {
-	for delay := rangeInterval; term.Err() == nil; wakeup.Sleep(term, delay) {
-		err := c.compareNextRange(term)
+	for term.Err() == nil {
+		delay, err := rangeInterval, c.compareNextRange(term)
 		if latest, _ := c.getLatest(); err == nil && latest.Next == nil {
 			delay = passInterval
-		} else {
-			delay = rangeInterval
 		}
+		wakeup.Sleep(term, delay)
 	}
 }
 
