@@ -79,7 +79,7 @@ func TestListingHasExactlyTheLiveObjects(t *testing.T) {
 	require.Contains(t, listObjectIDs(c, "--since", boundary), newer.ID)
 	require.NotContains(t, listObjectIDs(c, "--since", boundary), large.ID)
 	require.Equal(t, older, listObjectIDs(c, "--before", boundary))
-	require.Empty(t, listObjectIDs(c, "--since", "-2h"))
+	require.Empty(t, listObjectIDs(c, "--since", time.Now().Add(2*time.Hour).Format(time.RFC3339)))
 	require.Empty(t, listObjectIDs(c, "--before", "2h"))
 	require.Contains(t, shell.RunCommand("admin", "list"), newer.ID+",5,")
 
