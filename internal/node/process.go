@@ -71,6 +71,7 @@ func openProcess(config ProcessConfig, role identity.Role, logger *slog.Logger) 
 	p.registerBuildInfo()
 	client.RegisterMetrics(p.registry)
 	p.registry.MustRegister(panics.Counter)
+	panics.Counter.WithLabelValues("job") // exports the metric before the first panic
 	if p.rpcListener, err = net.Listen("tcp", config.RPCListen); err != nil {
 		return nil, fmt.Errorf("rpc_listen: %w", err)
 	}

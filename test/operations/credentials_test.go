@@ -42,7 +42,7 @@ func issueCertificate(c *harness.Cluster, authority *identity.Authority, site cl
 // newClientTLSConfig accepts any server and always presents certificate, so that a refusal is the server's.
 func newClientTLSConfig(certificate *tls.Certificate) *tls.Config {
 	return &tls.Config{
-		InsecureSkipVerify: true, NextProtos: []string{"haystore/1"},
+		InsecureSkipVerify: true, NextProtos: []string{"haystore/2"},
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate, nil },
 	}
 }

@@ -120,6 +120,7 @@ func (c *Checker) compareNextRange(ctx context.Context) error {
 	defer calls.Wait()
 	group := c.state.Group.GetStatus()
 	for _, member := range group.Members {
+		c.comparisons.WithLabelValues(member.Name, "different") // exports zero
 		if member.Name == group.Leader || !member.Live {
 			continue
 		}
