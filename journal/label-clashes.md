@@ -25,7 +25,8 @@ lost both reports its shards under a new ID. The checksum is an extra JSON field
 - That one heartbeat of a name's holder after the newcomer's first proves a clash. On a loaded machine, a test of a plain restart at a new address
   then failed, most likely because the dead process's last heartbeat arrived late. The holder must now be heard 3 s after the newcomer.
 - That a moved disk would be read at once. Its shards duplicate those recorded on the dead node, so they stay out of the routes until that node is
-  unreachable, which during a mass failure never happened. A node that has been silent for 10 s is now unreachable whatever the detector says.
+  unreachable, which during a mass failure never happened. A contested disk is now unreachable once its node has been silent for 10 s. Applying that to
+  every disk was tried first: after a site's restart, the scheduler then rescanned all disks and kept 44,000 stale shortfalls of 2 million volumes.
 
 ## Unmounted disks
 

@@ -101,10 +101,11 @@ func (t *tableWriter) writeTopology(m model, site cluster.Site, nodes []cluster.
 	copies := m.listDiskCopies(site, 0, m.NodeCount*m.DisksPerNode)
 	disks := make([]state.Disk, len(copies))
 	t.writeRecords(len(disks), disksPerTable, func(writer state.BulkWriter, index int) (err error) {
-		disks[index] = state.Disk{ID: getDiskID(site, index), Node: nodes[index/m.DisksPerNode].Name, InventoryProcess: preloadedProcess}
+		disks[index] = state.Disk{ID: getDiskID(site, index), Node: nodes[index/m.DisksPerNode].Name, InventoryProcess: preloadedProcess, HasHashSum: true}
 		for _, ref := range copies[index] {
 			stored := m.buildCopy(site, ref)
 			disks[index].CopyCount++
+			disks[index].HashSum += rpc.HashCopy(m.buildVolume(int(ref.volumeIndex)).GetReport(stored))
 			disks[index].StoredBytes += stored.SizeBytes
 			err = errors.Join(err, writer.WriteDiskCopy(getVolumeID(int(ref.volumeIndex)), stored))
 		}

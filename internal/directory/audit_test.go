@@ -26,7 +26,10 @@ func (n *fakeNode) confirmShards(_ context.Context, request rpc.ConfirmShardsReq
 		}
 		for _, recorded := range request.Disks {
 			assert.Equal(n.t, n.getLabel(), recorded.Disk)
-			response.Disks = append(response.Disks, rpc.NewDiskConfirmation(slices.Collect(maps.Values(n.disks[n.disk])), recorded.Digest, nil))
+			response.Disks = append(response.Disks, rpc.NewDiskConfirmation(slices.Collect(maps.Values(n.disks[n.disk])), recorded, nil))
+			if recorded.Digest != nil {
+				n.digestCount++
+			}
 		}
 	})
 	return response, err
@@ -92,6 +95,18 @@ func TestAuditNoticesTheLossOfAShardThatIsNewerThanThePreviousAudit(t *testing.T
 	lost := later.Originals[0][0]
 	holders[0].editLocked(func() { delete(site.disks[lost.Disk], lost.Copy) })
 	require.Len(t, site.listShortfalls(), 1)
+}
+
+func TestAuditScansNoRecordsOfDisksThatMatch(t *testing.T) {
+	t.Parallel()
+	site, volume, holders := startAuditedSite(t, 2)
+	site.deleteRange(volume.ID, 0, 50)
+	site.runOperation(rpc.OperationCompact)
+	site.awaitVolume(volume.ID, "replicated")
+	site.awaitVolume(holders[0].writeVolume().ID, "replicated")
+	holders[0].editLocked(func() { holders[0].digestCount, holders[1].digestCount = 0, 0 })
+	require.Empty(t, site.listShortfalls())
+	holders[0].editLocked(func() { assert.Zero(t, holders[0].digestCount+holders[1].digestCount) })
 }
 
 func TestNodeThatAcceptsNoCallIsRepaired(t *testing.T) {

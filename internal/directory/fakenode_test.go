@@ -39,6 +39,8 @@ type fakeNode struct {
 	// label, if set, replaces disk as the ID that the node reports.
 	label       cluster.DiskID
 	diskProblem string
+	// digestCount counts the audits for which the leader scanned the disk's records.
+	digestCount int
 	// unreported holds closed and damaged copies.
 	unreported []rpc.CopyReport
 	hotVolumes []rpc.VolumeReadRate

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"math"
 	"strings"
 	"time"
 
@@ -31,10 +32,12 @@ type ConfirmShardsRequest struct {
 	Disks   []RecordedDisk    `cbor:"Disks"`
 }
 
-// RecordedDisk is the digest of the shards that the directory records on a disk.
+// RecordedDisk summarizes the shards that the directory records on a disk.
 type RecordedDisk struct {
-	Disk   cluster.DiskID  `cbor:"Disk"`
-	Digest InventoryDigest `cbor:"Digest"`
+	Disk cluster.DiskID `cbor:"Disk"`
+	// HashSum is the sum of HashCopy over the shards. It applies if Digest is nil.
+	HashSum uint64           `cbor:"HashSum"`
+	Digest  *InventoryDigest `cbor:"Digest,omitempty"`
 }
 
 // ConfirmShardsResponse parallels ConfirmShardsRequest.Disks.
@@ -46,6 +49,8 @@ type ConfirmShardsResponse struct {
 type DiskConfirmation struct {
 	// Problem, if set, says why none of the disk's shards is confirmed.
 	Problem string `cbor:"Problem"`
+	// NeedsDigest is set if the request had none, and its HashSum differs.
+	NeedsDigest bool `cbor:"NeedsDigest"`
 	// Copies omits the buckets in Unchanged, which equal those of the request's digest.
 	Unchanged BucketSet    `cbor:"Unchanged"`
 	Copies    []CopyReport `cbor:"Copies"`
@@ -55,9 +60,21 @@ type DiskConfirmation struct {
 }
 
 // NewDiskConfirmation reduces a complete inventory to its difference from the records.
-func NewDiskConfirmation(inventory []CopyReport, recorded InventoryDigest, otherFiles []string) DiskConfirmation {
-	difference := ReportCopiesRequest{Copies: inventory}.omitCommitted(recorded)
-	confirmation := DiskConfirmation{Unchanged: difference.Unchanged, Copies: difference.Copies, OtherFileCount: len(otherFiles)}
+func NewDiskConfirmation(inventory []CopyReport, recorded RecordedDisk, otherFiles []string) DiskConfirmation {
+	confirmation := DiskConfirmation{OtherFileCount: len(otherFiles)}
+	var hashSum uint64
+	for _, report := range inventory {
+		hashSum += HashCopy(report)
+	}
+	switch {
+	case recorded.Digest != nil:
+		difference := ReportCopiesRequest{Copies: inventory}.omitCommitted(*recorded.Digest)
+		confirmation.Unchanged, confirmation.Copies = difference.Unchanged, difference.Copies
+	case hashSum == recorded.HashSum:
+		confirmation.Unchanged = math.MaxUint64
+	default:
+		confirmation.NeedsDigest = true
+	}
 	for _, name := range otherFiles[:min(len(otherFiles), MaxNamedFiles)] {
 		confirmation.OtherFiles = append(confirmation.OtherFiles, strings.ToValidUTF8(name, "?")) // CBOR text must be UTF-8
 	}

@@ -29,8 +29,14 @@ func getBucket(id cluster.CopyID) int { return int(id % cluster.CopyID(len(Inven
 // ContainsCopy reports whether the copy's bucket is in the set.
 func (s BucketSet) ContainsCopy(id cluster.CopyID) bool { return s>>getBucket(id)&1 != 0 }
 
-// AddCopy hashes the copy's identifiers and the fields that can change. An open copy has no length yet.
+// AddCopy adds the copy's hash to its bucket.
 func (d *InventoryDigest) AddCopy(report CopyReport) {
+	d[getBucket(report.Info.Copy)] += HashCopy(report)
+}
+
+// HashCopy hashes the copy's identifiers and the fields that can change. An open copy has no length yet.
+// The directory stores sums of these hashes, so the function is part of its format.
+func HashCopy(report CopyReport) uint64 {
 	fields := [...]uint64{uint64(report.Info.Volume), uint64(report.Info.Copy), 0, 0, 0}
 	if !report.Open {
 		fields[2], fields[3] = uint64(report.End)+1, uint64(report.SizeBytes)
@@ -44,7 +50,7 @@ func (d *InventoryDigest) AddCopy(report CopyReport) {
 	}
 	hash := fnv.New64a()
 	_, _ = hash.Write(encoded) // documented never to fail
-	d[getBucket(report.Info.Copy)] += hash.Sum64()
+	return hash.Sum64()
 }
 
 // omitCommitted returns a complete inventory without the buckets that equal those of committed.

@@ -59,7 +59,7 @@ func (s *Store) confirmDisk(ctx context.Context, expected rpc.RecordedDisk) rpc.
 	confirmations := make(chan rpc.DiskConfirmation, 1)
 	go func() {
 		defer func() { <-disk.auditPermit }()
-		confirmations <- disk.checkFiles(expected.Digest)
+		confirmations <- disk.checkFiles(expected)
 	}()
 	select {
 	case confirmation := <-confirmations:
@@ -70,7 +70,7 @@ func (s *Store) confirmDisk(ctx context.Context, expected rpc.RecordedDisk) rpc.
 }
 
 // checkFiles compares the disk's directory with the mounted copies, and those with the site's records.
-func (d *Disk) checkFiles(recorded rpc.InventoryDigest) rpc.DiskConfirmation {
+func (d *Disk) checkFiles(recorded rpc.RecordedDisk) rpc.DiskConfirmation {
 	otherFiles, err := d.listOtherFiles()
 	if err != nil {
 		d.RecordError(err)

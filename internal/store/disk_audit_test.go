@@ -15,7 +15,7 @@ import (
 func startAuditFixture(t *testing.T) (*fixture, *original, func() rpc.DiskConfirmation) {
 	f := startFixture(t)
 	o := f.createOriginal(1, 3)
-	recorded := rpc.RecordedDisk{Disk: f.getDiskReport().Disk}
+	recorded := rpc.RecordedDisk{Disk: f.getDiskReport().Disk, Digest: &rpc.InventoryDigest{}}
 	recorded.Digest.AddCopy(o.closeAndAwaitReport())
 	f.waitUntilReady()
 	auditDisk := func() rpc.DiskConfirmation {

@@ -18,7 +18,7 @@ import (
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
-// Auditor asks every store to confirm the shards that the records place on it. It compares one digest per disk, so
+// Auditor asks every store to confirm the shards that the records place on it. It compares one hash per disk, so
 // the work grows with the disks and with what is wrong, not with the volumes. It is safe for concurrent use.
 type Auditor struct {
 	fleet *Fleet
@@ -31,9 +31,6 @@ type Auditor struct {
 	// next has not begun, so all callers until then can share it.
 	next   *auditRound
 	latest *Audit
-	// digests caches the digests of the records. Those of changedDisks are dropped when a round begins.
-	digests      map[cluster.DiskID]*rpc.InventoryDigest
-	changedDisks map[cluster.DiskID]struct{}
 }
 
 type auditRound struct {
@@ -46,21 +43,8 @@ type auditRound struct {
 func NewAuditor(fleet *Fleet, listShortfalls func() []rpc.Shortfall) *Auditor {
 	return &Auditor{
 		fleet: fleet, listShortfalls: listShortfalls, signal: wakeup.NewSignal(), scanPermits: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
-		digests: map[cluster.DiskID]*rpc.InventoryDigest{}, changedDisks: map[cluster.DiskID]struct{}{},
 	}
 }
-
-// HandleChanges implements replicated.Observer. A change of a volume also changes each of its disks.
-func (a *Auditor) HandleChanges(changes state.Changes) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	for _, disk := range changes.Disks {
-		a.changedDisks[disk.ID] = struct{}{}
-	}
-}
-
-// HandleRestore implements replicated.Observer. A leader receives no snapshot.
-func (a *Auditor) HandleRestore() {}
 
 // RunAudit returns evidence that was all gathered after the call began.
 func (a *Auditor) RunAudit(ctx context.Context) (*Audit, error) {
@@ -90,9 +74,8 @@ func (a *Auditor) ContinueAudit(ctx context.Context) (*Audit, error) {
 	return latest, nil
 }
 
-// Run serves RunAudit until ctx ends. A round outlives its callers, so a retry finds its digests cached.
+// Run serves RunAudit until ctx ends.
 func (a *Auditor) Run(ctx context.Context) {
-	defer a.fleet.options.State.AddObserver(a)()
 	for ; ctx.Err() == nil; a.signal.WaitIndefinitely(ctx) {
 		a.mutex.Lock()
 		round := a.next
@@ -130,7 +113,6 @@ func (a *Auditor) gatherEvidence(ctx context.Context) (*Audit, error) {
 			result.disks[id] = evidence
 		}
 	})
-	a.dropChangedDigests()
 	err := local.View(func(view state.View) error {
 		err := visitStores(stores, func(node cluster.Node) error { return a.auditStore(ctx, view, node, disksByNode[node.Name], result) })
 		if err != nil {
@@ -144,52 +126,39 @@ func (a *Auditor) gatherEvidence(ctx context.Context) (*Audit, error) {
 	return result, nil
 }
 
-func (a *Auditor) dropChangedDigests() {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	for id := range a.changedDisks {
-		delete(a.digests, id)
-	}
-	clear(a.changedDisks)
-}
-
-func (a *Auditor) getDigest(view state.View, id cluster.DiskID) (rpc.InventoryDigest, error) {
-	a.mutex.Lock()
-	cached := a.digests[id]
-	a.mutex.Unlock()
-	if cached != nil {
-		return *cached, nil
-	}
+func (a *Auditor) digestDisk(view state.View, id cluster.DiskID) (*rpc.InventoryDigest, error) {
 	// Scans on all cores would delay heartbeats and commits.
 	a.scanPermits <- struct{}{}
-	digest, err := digestRecords(view, id)
-	<-a.scanPermits
-	if err == nil {
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
-		a.digests[id] = &digest
-	}
-	return digest, err
+	defer func() { <-a.scanPermits }()
+	digest, err := view.DigestDisk(id)
+	return &digest, err
 }
 
-// auditStore returns only errors of the state's storage.
+// auditStore calls the store again, with digests, for the disks whose hash sums differ. It returns only errors of the state's storage.
 func (a *Auditor) auditStore(ctx context.Context, view state.View, node cluster.Node, disks []state.Disk, result *Audit) (err error) {
 	if len(disks) == 0 {
 		return nil
 	}
 	recorded := make([]rpc.RecordedDisk, len(disks))
 	for index, disk := range disks {
-		recorded[index].Disk = getStoreID(disk)
-		if recorded[index].Digest, err = a.getDigest(view, disk.ID); err != nil {
-			return err
+		recorded[index] = rpc.RecordedDisk{Disk: getStoreID(disk), HashSum: disk.HashSum}
+		if !disk.HasHashSum {
+			if recorded[index].Digest, err = a.digestDisk(view, disk.ID); err != nil {
+				return err
+			}
 		}
 	}
+	var differing []state.Disk
 	confirmations, callErr := a.fleet.confirmShards(ctx, node, recorded)
 	for index, disk := range disks {
 		var findings diskFindings
 		switch {
 		case callErr != nil:
 			findings.problem = fmt.Sprintf("is unreachable: %v", callErr)
+		case confirmations[index].NeedsDigest && disk.HasHashSum:
+			disk.HasHashSum = false
+			differing = append(differing, disk)
+			continue
 		case confirmations[index].Problem != "":
 			findings.problem = "is unconfirmed: " + confirmations[index].Problem
 		default:
@@ -199,7 +168,7 @@ func (a *Auditor) auditStore(ctx context.Context, view state.View, node cluster.
 		}
 		result.addFindings(disk.ID, findings)
 	}
-	return nil
+	return a.auditStore(ctx, view, node, differing, result)
 }
 
 // diskFindings is how one disk differs from its records.

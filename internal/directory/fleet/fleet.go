@@ -160,7 +160,7 @@ func (f *Fleet) describeDisk(topology *replicated.Topology, id cluster.DiskID, n
 		disk.Draining && diskVerdict.Health == cluster.Down: // a drain does not wait for a hung disk
 		disk.Availability = planner.Lost
 	case record.Detached || nodeVerdict.Health == cluster.Down || diskVerdict.Health == cluster.Down,
-		f.getSilence(record.Node, now) >= absenceTimeout:
+		disk.IsContested && f.getSilence(record.Node, now) >= absenceTimeout: // so that the other claimant's shards are routed
 		disk.Availability = planner.Unreachable
 	}
 	if !exists || record.Detached {

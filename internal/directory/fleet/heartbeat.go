@@ -11,7 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 )
 
-// absenceTimeout is the silence after which a node is unreachable and may be removed, even while a mass failure keeps it from going down.
+// absenceTimeout is the silence after which a node counts as absent, even while a mass failure keeps it from going down.
 const absenceTimeout = 10 * time.Second
 
 // HandleHeartbeat serves rpc.Heartbeat. It commits only a changed registration.

@@ -27,19 +27,8 @@ func (f *Fleet) DigestInventory(_ context.Context, request rpc.DigestInventoryRe
 		return digest, err
 	}
 	err = f.options.State.View(func(view state.View) error {
-		digest, err = digestRecords(view, request.Disk)
+		digest, err = view.DigestDisk(request.Disk)
 		return err
-	})
-	return digest, err
-}
-
-func digestRecords(view state.View, disk cluster.DiskID) (digest rpc.InventoryDigest, err error) {
-	err = view.ScanDiskCopies(disk, 0, func(key state.CopyKey, summary state.CopySummary) bool {
-		digest.AddCopy(rpc.CopyReport{
-			Info: cluster.CopyInfo{Volume: key.Volume, Copy: key.Copy},
-			End:  summary.End, SizeBytes: summary.SizeBytes, Open: summary.Open, Damaged: summary.Damaged,
-		})
-		return true
 	})
 	return digest, err
 }

@@ -44,6 +44,7 @@ func (c ReportCopies) applyTo(t *transaction) error {
 	}
 	if c.CompletesInventory {
 		t.editDisk(c.Disk).InventoryProcess = c.Process
+		t.initializeHashSum(t.editDisk(c.Disk))
 	}
 	return nil
 }

@@ -109,6 +109,9 @@ type Disk struct {
 	ClaimedID cluster.DiskID   `cbor:"ClaimedID,omitempty" since:"2"`
 	Claims    []cluster.DiskID `cbor:"Claims,omitempty" since:"2"`
 	Draining  bool             `cbor:"Draining,omitempty" since:"2"`
+	// HashSum is the sum of rpc.HashCopy over the recorded shards. It is kept from the first inventory that sets HasHashSum.
+	HashSum    uint64 `cbor:"HashSum,omitempty" since:"2"`
+	HasHashSum bool   `cbor:"HasHashSum,omitempty" since:"2"`
 }
 
 // Volume is what a site knows about a volume and stores of it.

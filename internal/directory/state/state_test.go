@@ -233,6 +233,9 @@ func TestDiskMovesAndDisappears(t *testing.T) {
 	f.siteA.MustApply(state.RegisterNode{Node: cluster.Node{Name: "two", Process: 12, Disks: []cluster.DiskID{4}}})
 	disks, err := f.siteA.ListDisks()
 	require.NoError(t, err)
+	for index := range disks {
+		disks[index].HashSum, disks[index].HasHashSum = 0, false // TestFormatIsPinned covers them
+	}
 	require.Equal(t, []state.Disk{
 		{ID: 1, Node: "three", CopyCount: 1, OpenWeight: state.ActiveWeight},
 		{ID: 2, Node: "two", Detached: true, Abandoned: true, CopyCount: 1, OpenWeight: state.ActiveWeight},
@@ -254,7 +257,7 @@ func TestDiskThatWasDetachedEarlierIsAbandoned(t *testing.T) {
 		f.siteA.MustApply(command)
 		disks, err := f.siteA.ListDisks()
 		require.NoError(t, err)
-		require.Equal(t, []state.Disk{{ID: 1, Node: "one", Detached: true, Abandoned: true}, {ID: 2, Node: "two", Detached: true}}, disks[:2], name)
+		require.Equal(t, []state.Disk{{ID: 1, Node: "one", Detached: true, Abandoned: true, HasHashSum: true}, {ID: 2, Node: "two", Detached: true, HasHashSum: true}}, disks[:2], name)
 	}
 }
 

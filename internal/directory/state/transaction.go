@@ -173,7 +173,10 @@ func (t *transaction) putVolume(previous, volume *Volume) {
 
 func (t *transaction) addDiskTotals(volume *Volume, sign int64) {
 	for _, stored := range volume.Copies {
-		disk := t.editDisk(stored.Disk) // for a retired shard too, so that observers learn of the change
+		disk := t.editDisk(stored.Disk)
+		if disk.HasHashSum {
+			disk.HashSum += uint64(sign) * rpc.HashCopy(volume.GetReport(stored))
+		}
 		if stored.Retired {
 			continue
 		}

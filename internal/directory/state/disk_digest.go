@@ -1,0 +1,30 @@
+package state
+
+import (
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// DigestDisk scans the shards that are recorded on a disk.
+func (v View) DigestDisk(disk cluster.DiskID) (digest rpc.InventoryDigest, err error) {
+	err = v.ScanDiskCopies(disk, 0, func(key CopyKey, summary CopySummary) bool {
+		digest.AddCopy(rpc.CopyReport{
+			Info: cluster.CopyInfo{Volume: key.Volume, Copy: key.Copy},
+			End:  summary.End, SizeBytes: summary.SizeBytes, Open: summary.Open, Damaged: summary.Damaged,
+		})
+		return true
+	})
+	return digest, err
+}
+
+func (t *transaction) initializeHashSum(disk *Disk) {
+	if disk.HasHashSum || t.isVersion1() {
+		return
+	}
+	digest, err := t.view.DigestDisk(disk.ID)
+	t.recordError(err)
+	disk.HasHashSum = true
+	for _, bucket := range digest {
+		disk.HashSum += bucket
+	}
+}
