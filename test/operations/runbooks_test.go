@@ -263,7 +263,7 @@ func TestEveryRunbookNamesItsTest(t *testing.T) {
 	}
 	for _, section := range strings.Split(string(harness.ReadFileContent(t, "../../docs/operations.md")), "\n## ")[1:] {
 		title, _, _ := strings.Cut(section, "\n")
-		match := regexp.MustCompile("Test: `(\\w+)`").FindStringSubmatch(section)
+		match := regexp.MustCompile("Tests?:\\s`(\\w+)`").FindStringSubmatch(section)
 		require.True(t, match != nil && strings.Contains(sources, "func "+match[1]+"("), "section %q names no existing test", title)
 	}
 }
