@@ -3,6 +3,7 @@ package upgrade
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -32,6 +33,10 @@ func waitForObstacle(c *harness.Cluster, site cluster.Site, version cluster.Vers
 	})
 }
 
+func hasComparison(metrics, result string) bool {
+	return regexp.MustCompile(`state_comparisons_total\{.*result="` + result + `"\} [1-9]`).MatchString(metrics)
+}
+
 // waitForComparison returns the metrics of a site's members once they count a state comparison with result.
 func waitForComparison(c *harness.Cluster, site cluster.Site, result string) (metrics string) {
 	harness.WaitUntil(c.T, "the leader has compared the members' states", func() error {
@@ -39,7 +44,7 @@ func waitForComparison(c *harness.Cluster, site cluster.Site, result string) (me
 		for _, member := range c.Sites[site].Directory {
 			all = append(all, c.FetchAsAdmin(member.URL+"/metrics")...)
 		}
-		if metrics = string(all); !strings.Contains(metrics, `result="`+result) {
+		if metrics = string(all); !hasComparison(metrics, result) {
 			return fmt.Errorf("no comparison has the result %q", result)
 		}
 		return nil
@@ -49,6 +54,6 @@ func waitForComparison(c *harness.Cluster, site cluster.Site, result string) (me
 
 func requireEqualStates(c *harness.Cluster) {
 	for site := range cluster.Site(2) {
-		require.Zero(c.T, strings.Count(waitForComparison(c, site, "equal"), `result="different"`), "members of site %s have diverged", site)
+		require.False(c.T, hasComparison(waitForComparison(c, site, "equal"), "different"), "members of site %s have diverged", site)
 	}
 }
