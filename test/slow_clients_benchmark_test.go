@@ -116,16 +116,20 @@ func BenchmarkSlowClients(b *testing.B) {
 			return err
 		})
 	}
-	loaded := generator.startLoad("with slow clients", mixRate, 0, transferTime-time.Since(start))()
+	// The transfers' first and last seconds move 4 GB each between the gateway and the stores.
+	summaries := map[string]bench.Summary{"before": healthy}
+	summaries["at-start"] = generator.startLoad("start", mixRate, 0, 2*baselineDuration)()
+	summaries["meanwhile"] = generator.startLoad("meanwhile", mixRate, 0, transferTime-time.Second-time.Since(start))()
+	summaries["at-end"] = generator.startLoad("end", mixRate, 0, 2*baselineDuration)()
 	if err := transfers.Wait(); err != nil {
 		b.Log("first failure:", err)
 	}
 	b.ReportMetric(time.Since(start).Seconds(), "s-to-last-transfer")
 	b.ReportMetric(float64(failureCount.Load()), "failed-slow-transfers")
-	b.ReportMetric(float64(loaded.MissCount), "failed-other-requests")
-	for name, class := range map[string]bench.Class{"read": bench.ImageRead, "upload": bench.ImageUpload} {
-		b.ReportMetric(float64(healthy.Classes[class].P99), name+"-p99-ms-before")
-		b.ReportMetric(float64(loaded.Classes[class].P99), name+"-p99-ms")
+	for phase, summary := range summaries {
+		b.ReportMetric(float64(summary.MissCount), "failed-"+phase)
+		b.ReportMetric(float64(summary.Classes[bench.ImageRead].P99), "read-p99-ms-"+phase)
+		b.ReportMetric(float64(summary.Classes[bench.ImageUpload].P99), "upload-p99-ms-"+phase)
 	}
 	b.ReportMetric(c.readProcessCounter("status", "VmHWM")[0]/1024, "gateway-MiB")
 }
