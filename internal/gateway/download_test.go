@@ -103,6 +103,16 @@ func TestDiskReadsPerRequest(t *testing.T) {
 	}), "a stored media type far from the range has its own read")
 }
 
+func TestIDOfANewerFormatIsRetryable(t *testing.T) {
+	f := newFixture(t, fixtureOptions{})
+	volume, rest, _ := strings.Cut(f.uploadObject(10).id.String(), "-")
+	version15 := objectsPath + "/" + volume + "-6" + rest[1:]
+	for _, path := range []string{version15, version15 + "aaaaaaa"} {
+		f.sendRequest(http.MethodGet, path, nil).requireError(t, http.StatusServiceUnavailable, "unavailable")
+		f.sendWithToken(http.MethodDelete, path, nil).requireError(t, http.StatusServiceUnavailable, "unavailable")
+	}
+}
+
 func TestNotFoundNeedsEvidence(t *testing.T) {
 	f := newFixture(t, fixtureOptions{})
 	stored := f.uploadObject(10)
