@@ -45,6 +45,7 @@ paths:
                   message: {type: string}
                   request_id: {type: string}
         "401": *error
+        "403": *error
         "408": {description: The body arrived too slowly., content: *errorContent}
         "413": *error
         "503": &retryable
@@ -114,6 +115,7 @@ paths:
       responses:
         "204": {description: "Both sites have committed the delete, now or earlier."}
         "401": *error
+        "403": *error
         "404": *error
         "412": *error
         "429": *retryable
@@ -162,6 +164,7 @@ paths:
                   expires: {type: integer, format: int64}
         "400": *error
         "401": *error
+        "403": *error
         "404": *error
         "503": *retryable
   /healthz:

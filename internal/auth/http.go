@@ -8,12 +8,12 @@ import (
 // RequireAdmin passes on only requests that carry an admin token.
 func (t *Tokens) RequireAdmin(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch t.GetLevel([]byte(r.Header.Get("Authorization"))) {
-		case LevelAdmin:
+		switch grant := t.GetGrant([]byte(r.Header.Get("Authorization"))); {
+		case grant.Permits(ScopeAdmin):
 			next.ServeHTTP(w, r)
-		case LevelWrite:
+		case grant != Grant{}:
 			WriteError(w, http.StatusForbidden, "forbidden", "this endpoint needs an admin token")
-		case LevelNone:
+		default:
 			w.Header().Set("WWW-Authenticate", "Bearer")
 			WriteError(w, http.StatusUnauthorized, "unauthorized", "bearer token is missing or unknown")
 		}

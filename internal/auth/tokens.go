@@ -3,85 +3,94 @@ package auth
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
-	"regexp"
-	"strings"
 	"sync/atomic"
 )
 
-// Level is what a token permits. A higher level includes the lower ones.
-type Level uint8
+// Scope is a set of permitted operations.
+type Scope uint8
 
-// The levels.
+// The operations.
 const (
-	// LevelNone is the level of a missing or unknown token.
-	LevelNone Level = iota
-	// LevelWrite permits uploads and deletes.
-	LevelWrite
-	// LevelAdmin also permits administration.
-	LevelAdmin
+	ScopeUpload Scope = 1 << iota
+	ScopeDelete
+	// ScopeSign permits signed read URLs, and together with ScopeUpload signed upload URLs.
+	ScopeSign
+	// ScopeRead permits reads where they need a signature.
+	ScopeRead
+	ScopeAdmin
+
+	// DefaultScopes are those of a token without a list.
+	DefaultScopes = ScopeUpload | ScopeDelete | ScopeSign | ScopeRead
 )
 
-const minTokenLength = 16
+// scopeNames has the name of each bit that a token file may list.
+var scopeNames = []string{"upload", "delete", "sign", "read"}
 
 // GenerateToken returns a new token with 130 random bits.
 func GenerateToken() string { return rand.Text() }
 
+// Grant is what a token stands for. It is zero for a missing or unknown token.
+type Grant struct {
+	// Name identifies the token in logs, and does not reveal it.
+	Name   string
+	Scopes Scope
+}
+
+// Permits reports whether the grant has all of required.
+func (g Grant) Permits(required Scope) bool { return g.Scopes&required == required }
+
+// Token is one line of a token file.
+type Token struct {
+	Secret string
+	Grant
+}
+
+func newToken(secret string) Token {
+	digest := sha256.Sum256([]byte(secret))
+	return Token{secret, Grant{fmt.Sprintf("sha256-%x", digest[:4]), DefaultScopes}}
+}
+
 // Tokens is the set of accepted tokens. It can be replaced while requests are served.
 type Tokens struct {
-	// levels is keyed by digest, so that the time of a lookup says nothing about a token.
-	levels atomic.Pointer[map[[sha256.Size]byte]Level]
+	// grants is keyed by digest, so that the time of a lookup says nothing about a token.
+	grants atomic.Pointer[map[[sha256.Size]byte]Grant]
 	// URLSecrets sign and verify URLs.
 	URLSecrets URLSecrets
 }
 
-// NewTokens returns a set of write tokens and admin tokens.
+// NewTokens returns a set of unnamed write tokens and admin tokens.
 func NewTokens(write, admin []string) *Tokens {
+	var lists [2][]Token
+	for index, secrets := range [][]string{write, admin} {
+		for _, secret := range secrets {
+			lists[index] = append(lists[index], newToken(secret))
+		}
+	}
 	tokens := &Tokens{}
-	tokens.Replace(write, admin)
+	tokens.Replace(lists[0], lists[1])
 	return tokens
 }
 
 // Replace installs new tokens in place of all current ones.
-func (t *Tokens) Replace(write, admin []string) {
-	levels := map[[sha256.Size]byte]Level{}
+func (t *Tokens) Replace(write, admin []Token) {
+	grants := map[[sha256.Size]byte]Grant{}
 	for _, token := range write {
-		levels[sha256.Sum256([]byte(token))] = LevelWrite
+		grants[sha256.Sum256([]byte(token.Secret))] = token.Grant
 	}
 	for _, token := range admin {
-		levels[sha256.Sum256([]byte(token))] = LevelAdmin
+		grants[sha256.Sum256([]byte(token.Secret))] = Grant{token.Name, token.Scopes | ScopeAdmin}
 	}
-	t.levels.Store(&levels)
+	t.grants.Store(&grants)
 }
 
-// GetLevel returns the level of the token in the value of an Authorization header.
-func (t *Tokens) GetLevel(authorization []byte) Level {
+// GetGrant returns the grant of the token in the value of an Authorization header.
+func (t *Tokens) GetGrant(authorization []byte) Grant {
 	scheme, token, _ := bytes.Cut(authorization, []byte(" "))
 	if !bytes.EqualFold(scheme, []byte("Bearer")) {
-		return LevelNone
+		return Grant{}
 	}
-	return (*t.levels.Load())[sha256.Sum256(bytes.TrimSpace(token))]
-}
-
-// mistypedToken matches a token in quotes or brackets, after a name, before a separator, or in a list on one line.
-var mistypedToken = regexp.MustCompile(`^["'` + "`" + `<\[].*["'` + "`" + `>\]]$|^(?i:\w*(token|secret)s?[=:])|[,;]$|^[^,;]{16,}[,;][^,;]{16}`)
-
-// ParseTokenFile returns the tokens in a file with one per line. Blank lines and lines that start with "#" are
-// ignored. With an error, which never quotes a token, it still returns the valid lines.
-func ParseTokenFile(content []byte) (tokens []string, err error) {
-	for index, line := range strings.Split(strings.TrimPrefix(string(content), "\ufeff"), "\n") {
-		switch token := strings.TrimSpace(line); {
-		case token == "" || token[0] == '#':
-		case mistypedToken.MatchString(token):
-			err = cmp.Or(err, fmt.Errorf("line %d: write one token on each line, without a name, quotes, commas or semicolons", index+1))
-		case len(token) < minTokenLength || strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }):
-			err = cmp.Or(err, fmt.Errorf("line %d: a token needs at least %d printable ASCII characters and no spaces", index+1, minTokenLength))
-		default:
-			tokens = append(tokens, token)
-		}
-	}
-	return tokens, err
+	return (*t.grants.Load())[sha256.Sum256(bytes.TrimSpace(token))]
 }

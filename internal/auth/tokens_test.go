@@ -6,24 +6,24 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestGetLevel(t *testing.T) {
+func TestGetGrant(t *testing.T) {
 	tokens := NewTokens([]string{"write-token"}, []string{"admin-token"})
-	for header, expected := range map[string]Level{
-		"Bearer write-token": LevelWrite, "bearer  admin-token": LevelAdmin,
-		"": LevelNone, "Bearer": LevelNone, "Bearer ": LevelNone, "Basic write-token": LevelNone,
-		"write-token": LevelNone, "Bearer WRITE-TOKEN": LevelNone,
+	for header, expected := range map[string]Scope{
+		"Bearer write-token": DefaultScopes, "bearer  admin-token": DefaultScopes | ScopeAdmin,
+		"": 0, "Bearer": 0, "Bearer ": 0, "Basic write-token": 0,
+		"write-token": 0, "Bearer WRITE-TOKEN": 0,
 	} {
-		require.Equal(t, expected, tokens.GetLevel([]byte(header)), "header %q", header)
+		require.Equal(t, expected, tokens.GetGrant([]byte(header)).Scopes, "header %q", header)
 	}
-	tokens.Replace([]string{"new-token"}, nil)
-	require.Equal(t, LevelNone, tokens.GetLevel([]byte("Bearer write-token")))
+	tokens.Replace([]Token{newToken("new-token")}, nil)
+	require.Zero(t, tokens.GetGrant([]byte("Bearer write-token")))
 }
 
 func TestParseTokenFile(t *testing.T) {
 	first, second := GenerateToken(), GenerateToken()
 	tokens, err := ParseTokenFile([]byte("\ufeff# rotated\r\n" + first + " \r\n\r\n" + second))
 	require.NoError(t, err)
-	require.Equal(t, []string{first, second}, tokens)
+	require.Equal(t, []Token{newToken(first), newToken(second)}, tokens)
 
 	_, err = ParseTokenFile([]byte(first + "\nhunter2\n"))
 	require.ErrorContains(t, err, "line 2")
@@ -31,6 +31,30 @@ func TestParseTokenFile(t *testing.T) {
 	for _, line := range []string{`"` + first + `"`, "'" + first + "'", first + "," + second, first + ";", "HAYSTORE_TOKEN=" + first} {
 		tokens, err = ParseTokenFile([]byte(second + "\n" + line))
 		require.ErrorContains(t, err, "line 2: write one token on each line")
-		require.Equal(t, []string{second}, tokens)
+		require.Equal(t, []Token{newToken(second)}, tokens)
 	}
+}
+
+func TestTokenAttributes(t *testing.T) {
+	secret := GenerateToken()
+	tokens, err := ParseTokenFile([]byte(secret + "\tScopes=Upload,sign name=resizer # since May\r\n"))
+	require.NoError(t, err)
+	require.Equal(t, []Token{{secret, Grant{"resizer", ScopeUpload | ScopeSign}}}, tokens)
+	for _, mistake := range []string{"scope=upload", "scopes=", "scopes=upload, sign", "scopes=admin", "scopes = upload", secret} {
+		tokens, err := ParseTokenFile([]byte(secret + " " + mistake))
+		require.ErrorContains(t, err, "line 1")
+		require.NotContains(t, err.Error(), secret)
+		require.Empty(t, tokens, "a mistyped restriction must not leave every scope")
+	}
+}
+
+func FuzzParseTokenFile(f *testing.F) {
+	f.Add("0123456789abcdef name=a scopes=read\n")
+	f.Fuzz(func(t *testing.T, content string) {
+		tokens, _ := ParseTokenFile([]byte(content))
+		for _, token := range tokens {
+			require.GreaterOrEqual(t, len(token.Secret), minTokenLength)
+			require.False(t, token.Permits(ScopeAdmin))
+		}
+	})
 }

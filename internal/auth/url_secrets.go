@@ -7,11 +7,11 @@ const DerivedURLSecret = "derived-from-cluster-key"
 
 // URLSecrets are the secrets of signed URLs. The first signs, and all verify. The zero value has only the derived one.
 type URLSecrets struct {
-	lines atomic.Pointer[[]string]
+	lines atomic.Pointer[[]Token]
 }
 
 // Replace installs the lines of a secret file in place of all current secrets.
-func (s *URLSecrets) Replace(lines []string) { s.lines.Store(&lines) }
+func (s *URLSecrets) Replace(lines []Token) { s.lines.Store(&lines) }
 
 // ListSecrets returns the current secrets, given the derived one.
 func (s *URLSecrets) ListSecrets(derived []byte) [][]byte {
@@ -21,8 +21,8 @@ func (s *URLSecrets) ListSecrets(derived []byte) [][]byte {
 	}
 	secrets := make([][]byte, len(*lines))
 	for index, line := range *lines {
-		if secrets[index] = derived; line != DerivedURLSecret {
-			secrets[index] = []byte(line)
+		if secrets[index] = derived; line.Secret != DerivedURLSecret {
+			secrets[index] = []byte(line.Secret)
 		}
 	}
 	return secrets

@@ -162,8 +162,11 @@ func readFirstToken(path string) (string, error) {
 		return "", err
 	}
 	tokens, err := auth.ParseTokenFile(content)
+	if len(tokens) == 0 {
+		err = cmp.Or(err, errors.New("file has no token"))
+	}
 	if err != nil {
 		return "", fmt.Errorf("%s: %w", path, err)
 	}
-	return tokens[0], nil
+	return tokens[0].Secret, nil
 }

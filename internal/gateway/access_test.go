@@ -154,7 +154,9 @@ func TestURLSecretRotation(t *testing.T) {
 	f := newFixture(t, fixtureOptions{configure: requireSignedURLs})
 	stored := f.uploadObject(10)
 	rotateAndSign := func(lines ...string) object {
-		f.options.Tokens.URLSecrets.Replace(lines)
+		secrets, err := auth.ParseTokenFile([]byte(strings.Join(lines, "\n")))
+		require.NoError(t, err)
+		f.options.Tokens.URLSecrets.Replace(secrets)
 		return object{path: f.sendWithToken(http.MethodPost, stored.path+"/signed-url", nil).getField(t, "url"), content: stored.content}
 	}
 	secret := auth.GenerateToken()
@@ -163,4 +165,37 @@ func TestURLSecretRotation(t *testing.T) {
 	rotateAndSign(secret)
 	f.requireContent(current)
 	f.sendRequest(http.MethodGet, previous.path, nil).requireError(t, http.StatusForbidden, "invalid_signature")
+}
+
+func TestScopedTokenPermitsOnlyItsOperations(t *testing.T) {
+	f := newFixture(t, fixtureOptions{configure: requireSignedURLs})
+	stored, spare := f.uploadObject(10), f.uploadObject(10)
+	requests := map[auth.Scope][2]string{
+		auth.ScopeUpload: {http.MethodPost, objectsPath}, auth.ScopeDelete: {http.MethodDelete, spare.path},
+		auth.ScopeSign: {http.MethodPost, stored.path + "/signed-url"}, auth.ScopeRead: {http.MethodGet, stored.path},
+	}
+	for granted := range requests {
+		f.options.Tokens.Replace([]auth.Token{{Secret: writeToken, Grant: auth.Grant{Name: "scoped", Scopes: granted}}}, nil)
+		for required, request := range requests {
+			if received := f.sendWithToken(request[0], request[1], nil); granted == required {
+				require.Less(t, received.status, 300)
+			} else {
+				received.requireError(t, http.StatusForbidden, "forbidden")
+			}
+		}
+	}
+}
+
+func TestOnlyASingleMediaTypeKeepsItsOrigin(t *testing.T) {
+	for mediaType, expected := range map[string][]byte{
+		"video/webm;codecs=vp8,opus": playerPolicy, "video/webm;a=b,text/html": documentPolicy, "video/x+xml": documentPolicy, "text/html": documentPolicy,
+	} {
+		require.Equal(t, expected, selectSecurityPolicy([]byte(mediaType)), mediaType)
+	}
+}
+
+func TestMaxAgeThatOutlastsADeleteIsRefused(t *testing.T) {
+	config := DefaultConfig()
+	config.MaxAge = maxMaxAge + 1
+	require.ErrorContains(t, config.Validate(), "purged_cache_max_age")
 }

@@ -20,6 +20,9 @@ const (
 	MinReadMemory = 22 * units.MiB
 )
 
+// maxMaxAge, the lease and the gateway cache's validity add up to less than the 60 s in which a delete takes effect.
+const maxMaxAge = units.Duration(15 * time.Second)
+
 // Config holds the gateway's settings.
 type Config struct {
 	MaxObjectSize units.Bytes `toml:"max_object_size"`
@@ -30,9 +33,11 @@ type Config struct {
 	SpoolSize units.Bytes `toml:"spool_size"`
 	// MaxQueueDelay is how long a request may wait for the CPU or for earlier appends before it gets 503. Zero refuses none.
 	MaxQueueDelay units.Duration `toml:"max_queue_delay"`
-	// MaxAge is the max-age of successful reads. Above 15s, an HTTP cache can serve an object for more than 60 s
-	// after its delete.
+	// MaxAge is the max-age of successful reads.
 	MaxAge units.Duration `toml:"max_age"`
+	// PurgedCacheMaxAge, unless zero, is their s-maxage. It raises a CDN's hit rate, and is off because deletes then
+	// reach the CDN only if the operator purges it.
+	PurgedCacheMaxAge units.Duration `toml:"purged_cache_max_age"`
 
 	// MaxConnections bounds the open client connections. Further ones wait in the kernel's accept queue.
 	MaxConnections int            `toml:"max_connections"`
@@ -90,6 +95,8 @@ func (c Config) Validate() error {
 		validation.Check(c.MaxObjectSize > 0 && c.MaxObjectSize <= objectid.MaxSize, "max_object_size", c.MaxObjectSize, "more than 0 and less than 1TiB"),
 		validation.CheckMinimum("upload_memory", c.UploadMemory, MinUploadMemory),
 		validation.CheckMinimum("read_memory", c.ReadMemory, MinReadMemory),
+		validation.Check(c.MaxAge <= maxMaxAge, "max_age", c.MaxAge,
+			"at most 15s, or caches would serve deleted objects for more than 60 s; for a CDN that you purge, set purged_cache_max_age"),
 		validation.CheckMinimum("max_connections", c.MaxConnections, 1),
 		validation.CheckPositive("header_timeout", c.HeaderTimeout),
 		validation.CheckPositive("idle_timeout", c.IdleTimeout),

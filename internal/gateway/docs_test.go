@@ -97,6 +97,6 @@ func TestOpenAPIListsExactlyTheEndpoints(t *testing.T) {
 	for _, served := range endpoints {
 		specified, isSpecified := operations[served.method+" "+served.path]
 		require.True(t, isSpecified, "%s %s", served.method, served.path)
-		require.Equal(t, served.needsToken, len(specified.Security) == 1, "%s %s", served.method, served.path)
+		require.Equal(t, served.scope != 0, len(specified.Security) == 1, "%s %s", served.method, served.path)
 	}
 }

@@ -63,7 +63,8 @@ var (
 // without one. A list of types or a "+xml" suffix could make a browser render a document instead.
 func selectSecurityPolicy(mediaType []byte) []byte {
 	isPlayable := bytes.HasPrefix(mediaType, []byte("video/")) || bytes.HasPrefix(mediaType, []byte("audio/"))
-	if isPlayable && !bytes.ContainsAny(mediaType, ",+") {
+	// Browsers split the field at commas, and take the last piece that is a type. "codecs=vp8,opus" has no second one.
+	if isPlayable && bytes.Count(mediaType, []byte("/")) == 1 && !bytes.Contains(mediaType, []byte("+")) {
 		return playerPolicy
 	}
 	return documentPolicy

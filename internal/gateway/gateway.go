@@ -93,7 +93,7 @@ func New(options Options) (*Gateway, error) {
 		cpu:          newCPULimiter(config.MaxQueueDelay.Get(), options.Registerer),
 		traffic:      newTraffic(options.Registerer),
 		fallback:     fasthttpadaptor.NewFastHTTPHandler(options.Fallback),
-		cacheControl: formatCacheControl(config.MaxAge.Get()),
+		cacheControl: formatPublicCacheControl(config.MaxAge.Get(), config.PurgedCacheMaxAge.Get()),
 		logLimiter:   rate.NewLimiter(failureLogsPerSecond, failureLogBurst),
 	}
 	g.server = httpserver.Options{

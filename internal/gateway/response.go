@@ -29,6 +29,7 @@ func (e *apiError) Error() string { return e.message }
 
 var (
 	errUnauthorized        = &apiError{fasthttp.StatusUnauthorized, "unauthorized", "bearer token is missing or unknown"}
+	errForbidden           = &apiError{fasthttp.StatusForbidden, "forbidden", "the token's scopes do not include this operation"}
 	errNotFound            = &apiError{fasthttp.StatusNotFound, "not_found", "the object is deleted, or its ID was never issued"}
 	errMethodNotAllowed    = &apiError{fasthttp.StatusMethodNotAllowed, "method_not_allowed", "the path does not support the method"}
 	errRequestTimeout      = &apiError{fasthttp.StatusRequestTimeout, "request_timeout", "the request arrived too slowly"}

@@ -26,29 +26,30 @@ const (
 type endpoint struct {
 	method string
 	// path is as in docs/openapi.yaml.
-	path       string
-	operation  operation
-	needsToken bool
+	path      string
+	operation operation
+	// scope is zero if the endpoint needs no token.
+	scope auth.Scope
 	// serve receives the text in place of {id}. It sets a response or returns an error, never both.
 	serve func(g *Gateway, request *fasthttp.RequestCtx, idText []byte) error
 }
 
 // endpoints is searched in order, so the busiest comes first.
 var endpoints = []endpoint{
-	{fasthttp.MethodGet, objectsPath + "/{id}", operationRead, false, (*Gateway).serveDownload},
-	{fasthttp.MethodHead, objectsPath + "/{id}", operationRead, false, (*Gateway).serveDownload},
-	{fasthttp.MethodPost, objectsPath, operationUpload, true, (*Gateway).serveUpload},
-	{fasthttp.MethodDelete, objectsPath + "/{id}", operationDelete, true, (*Gateway).serveDelete},
-	{fasthttp.MethodGet, objectsPath + "/{id}/locations", operationOther, false, (*Gateway).serveLocations},
-	{fasthttp.MethodPost, objectsPath + "/{id}/signed-url", operationOther, true, (*Gateway).serveSignedURL},
-	{fasthttp.MethodGet, "/healthz", operationOther, false, (*Gateway).serveHealth},
-	{fasthttp.MethodHead, "/healthz", operationOther, false, (*Gateway).serveHealth},
-	{fasthttp.MethodGet, "/readyz", operationOther, false, (*Gateway).serveReadiness},
-	{fasthttp.MethodHead, "/readyz", operationOther, false, (*Gateway).serveReadiness},
-	{fasthttp.MethodGet, "/readyz/uploads", operationOther, false, (*Gateway).serveUploadReadiness},
-	{fasthttp.MethodHead, "/readyz/uploads", operationOther, false, (*Gateway).serveUploadReadiness},
-	{fasthttp.MethodGet, "/startupz", operationOther, false, (*Gateway).serveStartup},
-	{fasthttp.MethodHead, "/startupz", operationOther, false, (*Gateway).serveStartup},
+	{fasthttp.MethodGet, objectsPath + "/{id}", operationRead, 0, (*Gateway).serveDownload},
+	{fasthttp.MethodHead, objectsPath + "/{id}", operationRead, 0, (*Gateway).serveDownload},
+	{fasthttp.MethodPost, objectsPath, operationUpload, auth.ScopeUpload, (*Gateway).serveUpload},
+	{fasthttp.MethodDelete, objectsPath + "/{id}", operationDelete, auth.ScopeDelete, (*Gateway).serveDelete},
+	{fasthttp.MethodGet, objectsPath + "/{id}/locations", operationOther, 0, (*Gateway).serveLocations},
+	{fasthttp.MethodPost, objectsPath + "/{id}/signed-url", operationOther, auth.ScopeSign, (*Gateway).serveSignedURL},
+	{fasthttp.MethodGet, "/healthz", operationOther, 0, (*Gateway).serveHealth},
+	{fasthttp.MethodHead, "/healthz", operationOther, 0, (*Gateway).serveHealth},
+	{fasthttp.MethodGet, "/readyz", operationOther, 0, (*Gateway).serveReadiness},
+	{fasthttp.MethodHead, "/readyz", operationOther, 0, (*Gateway).serveReadiness},
+	{fasthttp.MethodGet, "/readyz/uploads", operationOther, 0, (*Gateway).serveUploadReadiness},
+	{fasthttp.MethodHead, "/readyz/uploads", operationOther, 0, (*Gateway).serveUploadReadiness},
+	{fasthttp.MethodGet, "/startupz", operationOther, 0, (*Gateway).serveStartup},
+	{fasthttp.MethodHead, "/startupz", operationOther, 0, (*Gateway).serveStartup},
 }
 
 // matchPath returns the part of path that stands for {id}, without a file extension.
@@ -94,7 +95,7 @@ func (g *Gateway) handleRequest(request *fasthttp.RequestCtx) {
 }
 
 func (g *Gateway) serveEndpoint(request *fasthttp.RequestCtx, found *endpoint, idText []byte) (err error) {
-	if err := g.checkToken(request, found); err != nil {
+	if err := g.checkToken(request, found.scope); err != nil {
 		return err
 	}
 	switch conn := httpserver.GetConn(request); found.operation {
@@ -116,7 +117,7 @@ func (g *Gateway) serveEndpoint(request *fasthttp.RequestCtx, found *endpoint, i
 func (g *Gateway) admitBody(request *fasthttp.RequestCtx, isClientWaiting bool) bool {
 	start := readStopwatch()
 	found, _ := findEndpoint(request)
-	err := g.checkToken(request, found)
+	err := g.checkToken(request, found.scope)
 	if err == nil && found.operation == operationUpload {
 		err = g.admitUploadBody(request, isClientWaiting)
 	}
@@ -150,15 +151,21 @@ func (g *Gateway) finishRequest(request *fasthttp.RequestCtx, op operation, star
 	g.logRequest(request, op, latency, err)
 }
 
-func (g *Gateway) checkToken(request *fasthttp.RequestCtx, found *endpoint) error {
-	if found.needsToken && !g.hasToken(request) {
+func (g *Gateway) checkToken(request *fasthttp.RequestCtx, required auth.Scope) error {
+	if required == 0 {
+		return nil
+	}
+	switch grant := g.getGrant(request); {
+	case grant == auth.Grant{}:
 		return errUnauthorized
+	case !grant.Permits(required):
+		return errForbidden
 	}
 	return nil
 }
 
-func (g *Gateway) hasToken(request *fasthttp.RequestCtx) bool {
-	return g.options.Tokens.GetLevel(request.Request.Header.Peek(fasthttp.HeaderAuthorization)) >= auth.LevelWrite
+func (g *Gateway) getGrant(request *fasthttp.RequestCtx) auth.Grant {
+	return g.options.Tokens.GetGrant(request.Request.Header.Peek(fasthttp.HeaderAuthorization))
 }
 
 // verifyID returns errNotFound only with evidence that the ID was never issued.

@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/mipic/haystore/internal/auth"
 	"github.com/mipic/haystore/internal/objectid"
 )
 
@@ -32,6 +34,14 @@ func formatCacheControl(maxAge time.Duration) []byte {
 	return fmt.Appendf(nil, "must-revalidate, max-age=%d", maxAge/time.Second)
 }
 
+// formatPublicCacheControl is for reads that need no signature.
+func formatPublicCacheControl(maxAge, sharedMaxAge time.Duration) []byte {
+	if sharedMaxAge == 0 {
+		return formatCacheControl(maxAge)
+	}
+	return fmt.Appendf(formatCacheControl(maxAge), ", s-maxage=%d", sharedMaxAge/time.Second)
+}
+
 // computeSignature covers the texts as they appear in the URL. IDs have a fixed length.
 func computeSignature(secret, idText, expiresText []byte) []byte {
 	mac := hmac.New(sha256.New, secret)
@@ -44,15 +54,19 @@ func computeSignature(secret, idText, expiresText []byte) []byte {
 func (g *Gateway) authorizeRead(request *fasthttp.RequestCtx, idText []byte) (_ objectid.ID, cacheControl []byte, _ error) {
 	query := request.QueryArgs()
 	isSigned := query.Has("signature")
-	if g.options.Config.RequireSignedURLs && !isSigned && !g.hasToken(request) {
-		return objectid.ID{}, nil, errSignatureRequired
+	if g.options.Config.RequireSignedURLs && !isSigned {
+		if err := g.checkToken(request, auth.ScopeRead); errors.Is(err, errUnauthorized) {
+			return objectid.ID{}, nil, errSignatureRequired
+		} else if err != nil {
+			return objectid.ID{}, nil, err
+		}
 	}
 	id, key, err := g.verifyID(idText)
 	switch {
 	case err != nil:
 		return id, nil, err
 	case !isSigned && g.options.Config.RequireSignedURLs:
-		return id, append([]byte("private, "), g.cacheControl...), nil
+		return id, append([]byte("private, "), formatCacheControl(g.options.Config.MaxAge.Get())...), nil
 	case !isSigned:
 		return id, g.cacheControl, nil
 	}

@@ -72,7 +72,7 @@ func (s *secrets) reloadFiles() error {
 }
 
 func (s *secrets) installTokens() (failures error) {
-	parseFile := func(key, path string) []string {
+	parseFile := func(key, path string) []auth.Token {
 		tokens, err := auth.ParseTokenFile(s.loaded[path])
 		if err != nil {
 			failures = errors.Join(failures, fmt.Errorf("security.%s %s: %w", key, path, err))

@@ -34,12 +34,12 @@ func TestRemovedTokenIsRevokedWhateverElseIsWrong(t *testing.T) {
 		writeFiles(secretFiles{"authority": authority.Certificate, "certificate": pair.Certificate, "key": pair.PrivateKey, "tokens": []byte(token), "admin": nil})
 		loaded, err := loadSecrets(SecurityConfig{AuthorityFile: "authority", CertificateFile: "certificate", KeyFile: "key", TokenFile: "tokens", AdminTokenFile: "admin"}, identity.Node)
 		require.NoError(t, err)
-		require.Equal(t, auth.LevelWrite, loaded.tokens.GetLevel([]byte("Bearer "+token)))
+		require.NotZero(t, loaded.tokens.GetGrant([]byte("Bearer "+token)))
 
 		require.NoError(t, os.Remove("tokens"))
 		writeFiles(changes)
 		require.Equal(t, name == "no other token", loaded.reloadFiles() == nil, name)
-		require.Equal(t, auth.LevelNone, loaded.tokens.GetLevel([]byte("Bearer "+token)), name)
+		require.Zero(t, loaded.tokens.GetGrant([]byte("Bearer "+token)), name)
 	}
 }
 

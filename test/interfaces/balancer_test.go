@@ -21,9 +21,9 @@ import (
 )
 
 // startBalancer runs a shipped configuration with the cluster's addresses, and returns its URL.
-func startBalancer(t *testing.T, c *harness.Cluster, program, fileName string) string {
+func startBalancer(t *testing.T, c *harness.Cluster, program, fileName string, replacements ...string) string {
 	address := fmt.Sprint("127.0.0.1:", harness.ReservePorts(t))
-	replacements := []string{" :8080", " " + address, " 8080", " " + address, "abns@", "abns@" + strings.ReplaceAll(address, ":", "-")}
+	replacements = append(replacements, " :8080", " "+address, " 8080", " "+address, "abns@", "abns@"+strings.ReplaceAll(address, ":", "-"))
 	for _, node := range c.ListNodes() {
 		replacements = append(replacements, node.Name+".example:9000", strings.TrimPrefix(node.URL, "http://"))
 	}
@@ -58,7 +58,7 @@ func repeatUntilStopped(t *testing.T, operate func() error) (stop func()) {
 	}
 }
 
-func waitForHealthStatus(t *testing.T, url string, expected int) {
+func waitForStatusCode(t *testing.T, url string, expected int) {
 	harness.WaitUntil(t, fmt.Sprint(url, " answers ", expected), func() error {
 		response, err := http.Get(url)
 		if err != nil {
@@ -89,7 +89,7 @@ func TestLoadBalancersKeepServing(t *testing.T) {
 			spare, err := store.Put(t.Context(), strings.NewReader("spare"), "")
 			require.NoError(t, err)
 			c.SetLinkCut([2]bool{true, true})
-			waitForHealthStatus(t, c.Sites[0].Nodes[0].URL+"/readyz/uploads", http.StatusServiceUnavailable)
+			waitForStatusCode(t, c.Sites[0].Nodes[0].URL+"/readyz/uploads", http.StatusServiceUnavailable)
 			require.ErrorIs(t, store.Delete(t.Context(), spare.ID), client.ErrUnavailable)
 			c.SetLinkCut([2]bool{})
 			c.WaitUntilRecovered()
@@ -114,4 +114,24 @@ func TestAlertRulesAndScrapeFile(t *testing.T) {
 	findProgram(t, "promtool")
 	runProgram(t, "promtool", "check", "config", "../../deploy/prometheus.yaml")
 	runProgram(t, "promtool", "test", "rules", "../../deploy/alerts_test.yaml")
+}
+
+func TestPurgedCacheForgetsADeletedObject(t *testing.T) {
+	findProgram(t, "nginx")
+	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: []string{"gateway.max_age=0s", "gateway.purged_cache_max_age=24h"}})
+	purgeAddress := fmt.Sprint("127.0.0.1:", harness.ReservePorts(t))
+	url := startBalancer(t, c, "nginx", "cdn-nginx.conf", "127.0.0.1:8081", purgeAddress, "/var/cache/nginx", c.Directory)
+	upload := c.UploadObject(c.Sites[0].Nodes[0].URL, 1000)
+	path := "/v1/objects/" + upload.ID
+	waitForStatusCode(t, url+path, http.StatusOK)
+	response, err := http.Get(url + path + ".jpg?width=1")
+	require.NoError(t, err)
+	response.Body.Close()
+	require.Equal(t, "HIT", response.Header.Get("X-Cache"))
+	require.Equal(t, "must-revalidate, max-age=0", response.Header.Get("Cache-Control"))
+
+	c.DeleteObject(c.Sites[0].Nodes[0].URL, upload)
+	for _, target := range []string{"http://" + purgeAddress + path, url + path, url + path + ".png"} {
+		waitForStatusCode(t, target, http.StatusNotFound)
+	}
 }

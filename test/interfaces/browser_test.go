@@ -12,6 +12,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -54,10 +55,13 @@ func checkChromium(t *testing.T, a application) {
 
 	var picture bytes.Buffer
 	require.NoError(t, png.Encode(&picture, image.NewGray(image.Rect(0, 0, 64, 48))))
+	recordingPath := filepath.Join(t.TempDir(), "recording.webm")
+	runProgram(t, "ffmpeg", "-nostdin", "-filter_complex", "color=d=2;sine=d=2", "-c:v", "libvpx", "-c:a", "libopus", recordingPath)
 	parameters := url.Values{
 		"gateway": {a.url}, "token": {a.token},
-		"image": {a.remoteURL + a.uploadContent(t, "image/png", picture.Bytes()) + ".png"},
-		"video": {a.remoteURL + a.uploadContent(t, "video/mp4", encodeVideo(t))},
+		"image":     {a.remoteURL + a.uploadContent(t, "image/png", picture.Bytes()) + ".png"},
+		"video":     {a.remoteURL + a.uploadContent(t, "video/mp4", encodeVideo(t))},
+		"recording": {a.remoteURL + a.uploadContent(t, "video/webm;codecs=vp8,opus", harness.ReadFileContent(t, recordingPath))},
 		"document": {
 			a.remoteURL + a.uploadContent(t, "text/html", formatDocument(htmlTemplate, "html")),
 			a.remoteURL + a.uploadContent(t, "image/svg+xml", formatDocument(svgTemplate, "svg")),
@@ -78,7 +82,7 @@ func checkChromium(t *testing.T, a application) {
 	select {
 	case result := <-results:
 		require.JSONEq(t, `{
-			"imageSize": [64, 48], "videoSeconds": 40, "playerSeconds": 40, "colors": ["blue", "red"],
+			"imageSize": [64, 48], "videoSeconds": 40, "playerSeconds": [40, 2], "colors": ["blue", "red"],
 			"range": "206 bytes 0-4/11 hello", "deleteStatus": 204, "statusAfterDelete": 404
 		}`, result)
 	case <-time.After(harness.ConvergenceTimeout):

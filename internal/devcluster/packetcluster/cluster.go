@@ -197,7 +197,7 @@ func (c *Cluster) startSite(site cluster.Site) error {
 	}
 	tokens, err := auth.ParseTokenFile(content)
 	if err == nil {
-		c.Tokens[site] = tokens[0]
+		c.Tokens[site] = tokens[0].Secret
 	}
 	return err
 }
