@@ -15,8 +15,9 @@ import (
 // when its I/O fails with volume.ErrClosed. Only the store appends to it, closes it and removes it.
 type Copy struct {
 	*volume.Copy
-	Disk      *Disk
-	isDamaged atomic.Bool
+	Disk        *Disk
+	isDamaged   atomic.Bool
+	repairCount atomic.Int32
 	// BuiltAt is zero unless a job in this process has built the copy and read it back.
 	BuiltAt time.Time
 }
@@ -59,6 +60,18 @@ func (c *Copy) MarkDamaged(cause error) {
 	c.Disk.logger.Error("copy is damaged", "volume", name.Volume, "copy", name.Copy, "error", cause)
 	c.Disk.store.catalog.demoteCopy(c)
 	c.Disk.reporter.queueChange(c)
+}
+
+// BeginRepair makes audits count the shard as damaged until endRepair is called.
+func (c *Copy) BeginRepair() (endRepair func()) {
+	c.repairCount.Add(1)
+	return func() { c.repairCount.Add(-1) }
+}
+
+// NeedsNeedle is false for a deleted needle of a replica. In a data fragment it is still an input of every decoding.
+func (c *Copy) NeedsNeedle(sequence cluster.Sequence) bool {
+	info := c.GetInfo()
+	return info.Form != cluster.Replica || !c.Disk.store.IsDeleted(cluster.NeedleKey{Volume: info.Volume, Sequence: sequence})
 }
 
 // ListCopies returns the store's copies of a volume in the order in which reads try them. The list is read-only.

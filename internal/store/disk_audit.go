@@ -82,7 +82,19 @@ func (d *Disk) checkFiles(recorded rpc.RecordedDisk) rpc.DiskConfirmation {
 			held.MarkDamaged(err)
 		}
 	}
-	return rpc.NewDiskConfirmation(d.listInventory(), recorded, otherFiles)
+	inventory := d.listInventory()
+	for index, report := range inventory {
+		// The record gets no such report, because it never forgets damage and the repair in place may succeed.
+		if held := d.findCopy(volume.Name{Volume: report.Info.Volume, Copy: report.Info.Copy}); held != nil && held.awaitsRepair() {
+			inventory[index].Damaged = true
+		}
+	}
+	return rpc.NewDiskConfirmation(inventory, recorded, otherFiles)
+}
+
+// awaitsRepair reports whether the shard has known damage that has not been patched yet.
+func (c *Copy) awaitsRepair() bool {
+	return c.repairCount.Load() > 0 || slices.ContainsFunc(c.ListBadNeedles(), c.NeedsNeedle)
 }
 
 // checkFileSize detects a data file that was removed or truncated under the running store.

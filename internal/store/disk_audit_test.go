@@ -44,6 +44,27 @@ func TestAuditFindsAFileThatChangedUnderTheRunningStore(t *testing.T) {
 	}
 }
 
+func TestAuditDoesNotCountAShardThatWasShortAtTheMount(t *testing.T) {
+	f, o, auditDisk := startAuditFixture(t)
+	contents, err := vfs.ReadFile(f.memory, o.getPath(volume.DataSuffix))
+	require.NoError(t, err)
+	require.NoError(t, vfs.WriteFileAtomically(f.memory, o.getPath(volume.DataSuffix), contents[:4096]))
+	f.restartAfterPowerLoss()
+	f.waitUntilReady()
+	reports := auditDisk().Copies
+	require.Len(t, reports, 1)
+	require.True(t, reports[0].Damaged)
+	require.False(t, f.ListCopies(1)[0].IsDamaged(), "it can still be patched")
+}
+
+func TestAuditDoesNotCountAShardDuringItsRepair(t *testing.T) {
+	f, _, auditDisk := startAuditFixture(t)
+	endRepair := f.ListCopies(1)[0].BeginRepair()
+	require.True(t, auditDisk().Copies[0].Damaged)
+	endRepair()
+	require.Empty(t, auditDisk().Copies)
+}
+
 func TestAuditListsForeignFiles(t *testing.T) {
 	f, _, auditDisk := startAuditFixture(t)
 	f.writeFile("/disk", "notes\xff", "")

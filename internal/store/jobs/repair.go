@@ -45,6 +45,9 @@ func (r *Runner) repairCopy(ctx context.Context, held *store.Copy, found damage)
 		r.markDamaged(held, fmt.Errorf("%d parts are bad, and at most %d are repaired in place", found.countParts(), maxPatches))
 		return 0
 	}
+	if found.countParts() > 0 {
+		defer held.BeginRepair()()
+	}
 	attempt := repair{Runner: r, held: held, remaining: found}
 	timeout := r.config.RepairTimeout.Get()
 	for start, delay := time.Now(), timeout/64; attempt.remaining.countParts() > 0; delay *= 2 {
@@ -115,11 +118,8 @@ func (p *repair) patchParts(ctx context.Context, sources *source.Set) (err error
 		p.metrics.repairs.WithLabelValues(label).Inc()
 		return true
 	}
-	info := p.held.GetInfo()
 	p.remaining.needles = slices.DeleteFunc(p.remaining.needles, func(sequence cluster.Sequence) bool {
-		// Nothing reads a deleted needle of a replica. In a data fragment it is still an input of every decoding.
-		isUnneeded := info.Form == cluster.Replica && p.store.IsDeleted(cluster.NeedleKey{Volume: info.Volume, Sequence: sequence})
-		return tryPatch("needle", func() error { return p.patchNeedle(ctx, sources, sequence) }) || isUnneeded
+		return tryPatch("needle", func() error { return p.patchNeedle(ctx, sources, sequence) }) || !p.held.NeedsNeedle(sequence)
 	})
 	p.remaining.parityRanges = slices.DeleteFunc(p.remaining.parityRanges, func(blocks index.Extent) bool {
 		return tryPatch("parity", func() error { return p.patchParity(ctx, sources, blocks) })
