@@ -9,10 +9,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/collector"
+	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/rpc"
@@ -92,7 +92,7 @@ func (s collectedSite) ListVolumes(ctx context.Context, start cluster.VolumeID) 
 	return volumesByWriter, cluster.NewVolumeID(meta.Incarnation, meta.VolumeCounter), err
 }
 
-func (s collectedSite) GetVolume(id cluster.VolumeID) (found collector.Volume, err error) {
+func (s collectedSite) GetVolume(ctx context.Context, id cluster.VolumeID) (found collector.Volume, err error) {
 	var volume *state.Volume
 	err = s.leader.state.View(func(view state.View) error {
 		if volume, err = view.GetVolume(id); err != nil {
@@ -105,12 +105,7 @@ func (s collectedSite) GetVolume(id cluster.VolumeID) (found collector.Volume, e
 		return found, errors.Join(fmt.Errorf("cannot read the record of volume %s", id), err)
 	}
 	found.Volume, found.Length, found.IsLengthConfirmed = volume.Volume, volume.FinalLength, volume.Sealed && !volume.MayBeLonger()
-	found.Lost = volume.AcceptedLoss.Union(volume.Unacknowledged).ToBitmap()
-	for _, shard := range volume.Copies {
-		held := roaring.New()
-		held.AddRange(0, uint64(shard.End))
-		found.Lost.AndNot(roaring.AndNot(held, shard.Omitted.ToBitmap()))
-	}
+	found.Lost = planner.ListForfeitedNeedles(volume)
 	s.leader.state.ReadTopology(func(topology *replicated.Topology) {
 		for _, shard := range volume.Copies {
 			if owner, exists := topology.FindOwner(shard.Disk); exists && owner.Health != cluster.Down {
@@ -118,7 +113,31 @@ func (s collectedSite) GetVolume(id cluster.VolumeID) (found collector.Volume, e
 			}
 		}
 	})
-	return found, nil
+	return found, s.checkGivenUpReplicas(ctx, volume)
+}
+
+// checkGivenUpReplicas fails for half an erase deadline after a provisional seal if a write replica has been given up.
+// Its disk may return with a manifest that the others have lost, and a tombstone cannot be taken back.
+func (s collectedSite) checkGivenUpReplicas(ctx context.Context, volume *state.Volume) error {
+	options := s.leader.options
+	trustedAt := time.Unix(volume.SealedUnix, 0).Add(options.Config.EraseDeadline.Get() / 2)
+	if !volume.Sealed || volume.IsExact || time.Now().After(trustedAt) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, collectionPollTimeout)
+	defer cancel()
+	remote, err := rpc.DescribeVolume.CallDirectory(ctx, options.PeerDirectory, volume.Volume)
+	if err != nil {
+		return fmt.Errorf("describe volume %s: %w", volume.Volume.ID, err)
+	}
+	var local rpc.DescribeVolumeResponse
+	s.leader.state.ReadTopology(func(topology *replicated.Topology) {
+		local = topology.DescribeVolume(volume.Volume.Originals[options.Endpoint.Site], nil)
+	})
+	if slices.Contains(local.IsGivenUp[:], true) || slices.Contains(remote.IsGivenUp[:], true) {
+		return fmt.Errorf("volume %s may have further manifests on a replaced disk, which is awaited until %s", volume.Volume.ID, trustedAt.Format(time.RFC3339))
+	}
+	return nil
 }
 
 func (s collectedSite) ScanParts(ctx context.Context, store cluster.Endpoint, request rpc.ScanPartsRequest) (rpc.ScanPartsResponse, error) {

@@ -66,6 +66,17 @@ func TestLargeObjectIsDeletedWithoutItsManifest(t *testing.T) {
 	require.True(t, f.directories[1].tombstones.hasNeedle(stored.id.Needle))
 }
 
+func TestTombstoneOfAPartIsNoEvidenceOfADelete(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, heldLocally)
+	stored := f.uploadObject(manifest.PartSize + 1)
+	for _, store := range f.fakeWriter.stores {
+		store.tombstones.addNeedle(f.getNeedleKey(0))
+		store.tombstones.addNeedle(f.getNeedleKey(1))
+	}
+	f.getObject(stored).requireError(t, http.StatusServiceUnavailable, "unavailable")
+}
+
 func TestPartsAreInUseFromTheirAppendToTheEndOfTheUpload(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, heldLocally)

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -68,6 +71,32 @@ func TestCompactionErasesAbandonedPartsAndSparesOthers(t *testing.T) {
 	for _, site := range c.Sites {
 		require.True(t, bytes.Equal(inProgress.content, c.FetchAsAdmin(site.Nodes[2].URL+location)))
 	}
+	c.AuditObjects(harness.ConvergenceTimeout)
+	c.RequireNoViolations()
+}
+
+func TestPartsOutlastTheReplacementOfTheOnlyDiskWithTheirManifest(t *testing.T) {
+	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: []string{harness.NoCache, "gateway.writer.volume_idle_timeout=1h"}})
+	nodes := c.ListNodes()
+	volumeID, _, _ := strings.Cut(c.UploadObject(nodes[0].URL, 17<<20).ID, "-")
+	c.KillProcesses(nodes...)
+	for _, node := range nodes[1:] {
+		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "disk", "volumes", volumeID+"*"))
+		require.NoError(t, err)
+		require.NotEmpty(t, paths)
+		for _, path := range paths {
+			require.NoError(t, os.Remove(path))
+		}
+	}
+	intact := nodes[0]
+	require.NoError(t, os.Rename(intact.DataDirectory, intact.DataDirectory+".intact"))
+	c.StartProcesses(nodes...)
+	c.GetShell().RunCommand("admin", "audit", "--wait")
+	require.Contains(t, c.GetShell().RunCommand("admin", "compact", "--all", "--wait"), "on a replaced disk")
+
+	c.KillProcesses(intact)
+	require.NoError(t, errors.Join(os.RemoveAll(intact.DataDirectory), os.Rename(intact.DataDirectory+".intact", intact.DataDirectory)))
+	c.StartProcesses(intact)
 	c.AuditObjects(harness.ConvergenceTimeout)
 	c.RequireNoViolations()
 }

@@ -48,7 +48,7 @@ type Site interface {
 	// ListVolumes returns, by writer, the volumes that this site allocated before the call. Given the next of an earlier
 	// call as start, it returns only newer ones.
 	ListVolumes(ctx context.Context, start cluster.VolumeID) (_ map[cluster.ProcessID][]cluster.VolumeID, next cluster.VolumeID, _ error)
-	GetVolume(id cluster.VolumeID) (Volume, error)
+	GetVolume(ctx context.Context, id cluster.VolumeID) (Volume, error)
 	ScanParts(ctx context.Context, store cluster.Endpoint, request rpc.ScanPartsRequest) (rpc.ScanPartsResponse, error)
 	// ListPartsInUse asks the volume's writer. isGone means that the directory takes it for dead, perhaps wrongly.
 	ListPartsInUse(ctx context.Context, volume cluster.Volume) (parts []cluster.NeedleKey, isGone bool, _ error)

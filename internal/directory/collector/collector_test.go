@@ -83,7 +83,7 @@ func (s *fakeSite) ListVolumes(_ context.Context, start cluster.VolumeID) (map[c
 	return volumesByWriter, cluster.VolumeID(len(s.volumes) + 1), nil
 }
 
-func (s *fakeSite) GetVolume(id cluster.VolumeID) (Volume, error) {
+func (s *fakeSite) GetVolume(_ context.Context, id cluster.VolumeID) (Volume, error) {
 	defer s.beginCall()()
 	volume := Volume{Volume: cluster.Volume{ID: id, WriterProcess: s.volumes[id-1].writer}, Tombstones: roaring.New(), Lost: roaring.BitmapOf(s.volumes[id-1].lost...),
 		Holders: make([]cluster.Endpoint, 1)}

@@ -98,7 +98,7 @@ func (s *sweep) listUnnamedParts(ctx context.Context) (partSet, error) {
 	parts := partSet{}
 	var named []cluster.NeedleKey
 	for _, id := range s.volumes {
-		volume, err := s.site.GetVolume(id)
+		volume, err := s.site.GetVolume(ctx, id)
 		if err != nil {
 			return nil, err
 		}

@@ -2,7 +2,9 @@ package objects
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/mipic/haystore/internal/gateway/reader"
@@ -10,11 +12,15 @@ import (
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/objectid"
 	"github.com/mipic/haystore/internal/panics"
+	"github.com/mipic/haystore/internal/rpc"
 )
 
 // segmentSize is the unit in which parts are read. It divides manifest.PartSize, and is a multiple of the chunk
 // size. A download holds two segments: one that is being sent, and the next.
 const segmentSize = 4 << 20
+
+// errPartDeleted is retryable, because only the manifest's tombstone is evidence that its object was deleted.
+var errPartDeleted = rpc.Errorf(rpc.CodeUnavailable, "a part of the object has a tombstone, but its manifest has none")
 
 // readManifest returns a large object's parts, and its media type if the needle stores it.
 func (s *Service) readManifest(ctx context.Context, id objectid.ID) (manifest.Manifest, []byte, error) {
@@ -74,7 +80,10 @@ func (d *Download) openParts(ctx context.Context, id objectid.ID, selected Range
 	if err := d.startSegments(readMemoryTimeout); err != nil {
 		return err
 	}
-	return d.parts.next.waitForRead()
+	if err := d.parts.next.waitForRead(); !errors.Is(err, rpc.ErrDeleted) {
+		return err
+	}
+	return cmp.Or(d.service.CheckObject(ctx, id), errPartDeleted)
 }
 
 // startSegments takes the memory of two segments, and starts to read the first.

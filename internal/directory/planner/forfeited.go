@@ -1,0 +1,18 @@
+package planner
+
+import (
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/mipic/haystore/internal/directory/state"
+)
+
+// ListForfeitedNeedles returns the needles that no shard is recorded to hold, and that count as unacknowledged or whose
+// loss is accepted.
+func ListForfeitedNeedles(volume *state.Volume) *roaring.Bitmap {
+	forfeited := volume.AcceptedLoss.Union(volume.Unacknowledged).ToBitmap()
+	for _, stored := range volume.Copies {
+		stored.HasUnreadTail = false // an acceptance covers what cannot be read
+		forfeited.AndNot(listRecordedNeedles(volume, stored))
+	}
+	return forfeited
+}
