@@ -60,6 +60,17 @@ The last three findings came from such searches.
 The old rules are not in the tree any more. The test restates them on top of the new code, and the model finds each row of
 the first table.
 
+## What the model missed
+
+An independent reading, with scripts against a running cluster, found four faults in parts that the model leaves out.
+
+| fault | fix |
+|---|---|
+| a length from cluster version 1 stayed below a recorded replica, which was then never removed | any revision raises it |
+| the first pass of a job that may omit needles showed no progress, so the watchdog ended it on a full volume | it counts as progress |
+| an accepted loss silenced a second loss of the restored needle | restoring it ends the acceptance, under a new epoch |
+| old parity was kept for a needle that its stripe never had | parity counts only through the data fragments' records |
+
 ## What remains
 
 An exact length from a fence may include unacknowledged needles. If their only holder is lost before the repair, the alarm is false,

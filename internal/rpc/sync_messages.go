@@ -41,6 +41,8 @@ type VolumeFact struct {
 	Unacknowledged NeedleSet `json:"Unacknowledged,omitzero" since:"2"`
 	// AcceptedLoss has the needles that an administrator has given up.
 	AcceptedLoss NeedleSet `json:"AcceptedLoss,omitzero" since:"2"`
+	// LossEpoch rises when restored needles leave those two sets, so that a second loss raises an alarm.
+	LossEpoch uint32 `json:"LossEpoch,omitempty" since:"2"`
 }
 
 // TombstoneSet is a set of deleted needles of one volume, in the portable Roaring format.

@@ -25,7 +25,11 @@ func (f VolumeFact) Merge(other VolumeFact) VolumeFact {
 	default:
 		f.FinalLength, f.Unanswered = max(f.FinalLength, other.FinalLength), f.Unanswered&other.Unanswered
 	}
-	f.Unacknowledged, f.AcceptedLoss = f.Unacknowledged.Union(other.Unacknowledged), f.AcceptedLoss.Union(other.AcceptedLoss)
+	if other.LossEpoch > f.LossEpoch {
+		f.Unacknowledged, f.AcceptedLoss, f.LossEpoch = other.Unacknowledged, other.AcceptedLoss, other.LossEpoch
+	} else if other.LossEpoch == f.LossEpoch {
+		f.Unacknowledged, f.AcceptedLoss = f.Unacknowledged.Union(other.Unacknowledged), f.AcceptedLoss.Union(other.AcceptedLoss)
+	}
 	return f
 }
 

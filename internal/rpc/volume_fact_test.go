@@ -18,7 +18,7 @@ func TestVolumeFactsMergeInAnyOrder(t *testing.T) {
 		facts = append(facts, rpc.VolumeFact{Sealed: true, IsExact: true, FinalLength: length})
 		for unanswered := range rpc.WriteReplicaSet(4) {
 			accepted := rpc.NewNeedleSet(roaring.BitmapOf(uint32(unanswered)))
-			facts = append(facts, rpc.VolumeFact{Sealed: true, FinalLength: length, Unanswered: unanswered, AcceptedLoss: accepted})
+			facts = append(facts, rpc.VolumeFact{Sealed: true, FinalLength: length, Unanswered: unanswered, AcceptedLoss: accepted, LossEpoch: uint32(length % 2)})
 		}
 	}
 	for _, first := range facts {

@@ -47,6 +47,17 @@ func (l *layout) countAlarmedNeedles(shards []state.Copy) uint32 {
 	return uint32(alarmed.GetCardinality())
 }
 
+// listRestoredNeedles returns the needles that were given up or dismissed, and now have their full redundancy.
+func (l *layout) listRestoredNeedles() rpc.NeedleSet {
+	lost := l.Volume.AcceptedLoss.Union(l.Volume.Unacknowledged).Union(l.Volume.SuspectedTail)
+	if lost.IsZero() || l.isEmpty || !l.isFull() || !l.isSettled() {
+		return rpc.NeedleSet{}
+	}
+	restored := roaring.And(lost.ToBitmap(), newRange(0, l.Volume.FinalLength))
+	restored.AndNot(roaring.Or(l.missing.ToBitmap(), l.Tombstones))
+	return rpc.NewNeedleSet(restored)
+}
+
 // listRecordedNeedles returns the needles that a shard may hold, according to its record.
 func listRecordedNeedles(volume *state.Volume, stored state.Copy) *roaring.Bitmap {
 	if stored.HasUnreadTail {

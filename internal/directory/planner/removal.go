@@ -80,6 +80,9 @@ func listNeededNeedles(volume *state.Volume, tombstones *roaring.Bitmap, inspect
 	needed := newRange(0, cluster.MaxNeedleCount)
 	needed.AndNot(inspection.Excluded.ToBitmap())
 	if report := inspection.Report; report != nil && report.Info.Form != cluster.Replica {
+		if report.Info.Form == cluster.ParityFragment {
+			needed.Clear() // its store cannot tell which needles the stripe omits
+		}
 		needed.Or(listDecodableNeedles(volume, report.Info.Stripe, report.Info.Fragment))
 	}
 	// An accepted loss does not extend to a needle that turns out to exist.

@@ -52,6 +52,12 @@ func (l *layout) planRevision() *state.ReviseVolume {
 	}
 	revision.RetiredGarbageSinceUnix = getGarbageTime(retired, volume.GetOldestGarbageUnix())
 	revision.ViolatesRackSpread = l.violatesRackSpread()
+	revision.Restored = l.listRestoredNeedles()
+	// Cluster version 1 recorded shards beyond the length. Any revision raises the length to theirs.
+	isLonger := func(stored state.Copy) bool { return stored.GetVolumeLength() > volume.FinalLength }
+	if !revision.Restored.IsZero() || volume.Sealed && !volume.IsExact && slices.ContainsFunc(volume.Copies, isLonger) {
+		return &revision
+	}
 	if len(revision.Forget)+len(revision.Retire)+len(revision.Adopt) == 0 && !revision.ClampsTimes && revision.Empty == volume.Empty &&
 		revision.MissingCount == volume.MissingCount && revision.GarbageSinceUnix == volume.GarbageSinceUnix &&
 		revision.RetiredGarbageSinceUnix == volume.RetiredGarbageSinceUnix && revision.ViolatesRackSpread == volume.ViolatesRackSpread {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
 )
@@ -152,6 +154,8 @@ type ReviseVolume struct {
 	MissingCount            uint32 `cbor:"MissingCount"`
 	ViolatesRackSpread      bool   `cbor:"ViolatesRackSpread,omitempty"`
 	RetiredGarbageSinceUnix int64  `cbor:"RetiredGarbageSinceUnix,omitempty"`
+	// Restored has needles that were given up or dismissed, and that the site holds again.
+	Restored rpc.NeedleSet `cbor:"Restored,omitzero"`
 	// ClampsTimes moves a time of creation or sealing from the future to the present.
 	ClampsTimes bool `cbor:"ClampsTimes,omitempty"`
 }
@@ -167,7 +171,7 @@ func (c ReviseVolume) applyTo(t *transaction) error {
 			return newConflict("disk %s has returned with copy %s", key.Disk, key.Copy)
 		}
 	}
-	t.updateVolume(volume, func(volume *Volume) { c.EditVolume(volume, t.nowUnix) })
+	t.editVolume(volume, volume.VolumeFact, func(volume *Volume) { c.EditVolume(volume, t.nowUnix) })
 	return nil
 }
 
@@ -179,6 +183,13 @@ func (c ReviseVolume) EditVolume(volume *Volume, nowUnix int64) {
 	}
 	volume.Empty, volume.GarbageSinceUnix, volume.MissingCount = c.Empty, c.GarbageSinceUnix, c.MissingCount
 	volume.ViolatesRackSpread, volume.RetiredGarbageSinceUnix = c.ViolatesRackSpread, c.RetiredGarbageSinceUnix
+	if !c.Restored.IsZero() {
+		for _, set := range []*rpc.NeedleSet{&volume.AcceptedLoss, &volume.Unacknowledged, &volume.SuspectedTail} {
+			*set = rpc.NewNeedleSet(roaring.AndNot(set.ToBitmap(), c.Restored.ToBitmap()))
+		}
+		volume.LossEpoch++
+	}
+	volume.setFact(volume.VolumeFact)
 	if c.ClampsTimes {
 		volume.SealedUnix, volume.ClampedCreatedUnix = min(volume.SealedUnix, nowUnix), min(volume.GetCreatedUnix(), nowUnix)
 	}

@@ -3,6 +3,7 @@ package jobs
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +20,8 @@ type runningJob struct {
 	ended <-chan struct{}
 	// outputs parallels the job's targets. It is empty until the job is planned.
 	outputs []*output
+	// surveyedBytes counts what a job that may omit needles reads before it is planned.
+	surveyedBytes atomic.Int64
 }
 
 func sumProgress(outputs []*output) (doneBytes, totalBytes int64) {
@@ -89,7 +92,7 @@ func (r *Runner) executeJob(ctx context.Context, job rpc.Job, running *runningJo
 	sources := r.newSourceSet(source.Options{
 		Volume: job.Volume, Salt: job.Salt, Priority: job.Priority, Holders: holders, ReportBadNeedle: r.reportBadNeedle,
 	})
-	planned, err := makePlan(ctx, job, sources)
+	planned, err := makePlan(ctx, job, sources, &running.surveyedBytes)
 	if err != nil {
 		return rpc.JobResult{}, fmt.Errorf("plan: %w", err)
 	}

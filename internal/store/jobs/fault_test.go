@@ -249,7 +249,7 @@ func TestTrialDecodeDetectsMismatchedFragments(t *testing.T) {
 	require.NoError(t, c.runJob(job))
 	runner := holders[0].runner
 	sources := runner.newSourceSet(source.Options{Volume: testVolume, Salt: testSalt, Holders: []cluster.Endpoint{job.Sources[0].Endpoint}})
-	planned, err := makePlan(t.Context(), job, sources)
+	planned, err := makePlan(t.Context(), job, sources, new(atomic.Int64))
 	require.NoError(t, err)
 	require.NoError(t, runner.decodeSamples(t.Context(), planned))
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -72,12 +73,12 @@ func validateJob(job rpc.Job, site cluster.Site) error {
 	return nil
 }
 
-func makePlan(ctx context.Context, job rpc.Job, sources *source.Set) (*plan, error) {
+func makePlan(ctx context.Context, job rpc.Job, sources *source.Set, surveyedBytes *atomic.Int64) (*plan, error) {
 	if job.Kind == rpc.RebuildFragments {
 		return planRebuild(ctx, job, sources)
 	}
 	planned := &plan{job: job, generation: job.Generation}
-	lengths, err := planned.listLengths(ctx, sources)
+	lengths, err := planned.listLengths(ctx, sources, surveyedBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +100,7 @@ func makePlan(ctx context.Context, job rpc.Job, sources *source.Set) (*plan, err
 }
 
 // listLengths returns the record length of each needle, or zero if it is deleted or missing.
-func (p *plan) listLengths(ctx context.Context, sources *source.Set) ([]uint32, error) {
+func (p *plan) listLengths(ctx context.Context, sources *source.Set, surveyedBytes *atomic.Int64) ([]uint32, error) {
 	job := p.job
 	tombstones, err := rpc.DecodeBitmap(job.Tombstones)
 	if err != nil {
@@ -109,7 +110,7 @@ func (p *plan) listLengths(ctx context.Context, sources *source.Set) ([]uint32, 
 	live.AddRange(0, uint64(job.NeedleCount))
 	live.AndNot(tombstones)
 	if job.MayOmit {
-		lengths, missing, err := surveyNeedles(ctx, job, live, sources)
+		lengths, missing, err := surveyNeedles(ctx, job, live, sources, surveyedBytes)
 		if err == nil {
 			p.missingCount, p.suspectedTail = uint32(missing.GetCardinality()), listSuspectedTail(ctx, missing, sources)
 		}

@@ -123,7 +123,8 @@ func (r *Runner) FillHeartbeat(request *rpc.HeartbeatRequest) {
 	defer r.mutex.Unlock()
 	for id, running := range r.jobs {
 		doneBytes, totalBytes := sumProgress(running.outputs)
-		request.Jobs = append(request.Jobs, rpc.JobProgress{ID: id, DoneBytes: doneBytes, TotalBytes: totalBytes})
+		surveyedBytes := running.surveyedBytes.Load()
+		request.Jobs = append(request.Jobs, rpc.JobProgress{ID: id, DoneBytes: surveyedBytes + doneBytes, TotalBytes: surveyedBytes + totalBytes})
 	}
 }
 

@@ -2,6 +2,7 @@ package jobs
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -12,10 +13,13 @@ import (
 
 // surveyNeedles plans a job that may omit needles. It reads every live needle first, and returns the record length of
 // those that verify, and the set of the others.
-func surveyNeedles(ctx context.Context, job rpc.Job, live *roaring.Bitmap, sources *source.Set) (lengths []uint32, missing *roaring.Bitmap, err error) {
+func surveyNeedles(
+	ctx context.Context, job rpc.Job, live *roaring.Bitmap, sources *source.Set, surveyedBytes *atomic.Int64,
+) (lengths []uint32, missing *roaring.Bitmap, err error) {
 	lengths, missing = make([]uint32, job.NeedleCount), live.Clone()
 	if err := sources.VisitIntactNeedles(ctx, live, func(sequence cluster.Sequence, length int64) bool {
 		lengths[sequence] = uint32(length)
+		surveyedBytes.Add(length)
 		missing.Remove(uint32(sequence))
 		return true
 	}); err != nil {

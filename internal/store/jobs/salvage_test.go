@@ -7,6 +7,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/vfs"
 )
 
 func (c *testCluster) newOmittingJob(kind rpc.JobKind, targets ...*testNode) rpc.Job {
@@ -76,4 +77,21 @@ func TestVerificationMarksAShardWithALostNeedleDamaged(t *testing.T) {
 	_, err := rpc.VerifyShard.Call(t.Context(), c.caller, holder.endpoint, shard)
 	require.NoError(t, err)
 	require.True(t, holder.getCopy().IsDamaged())
+}
+
+// The directory ends a job whose progress stands still, and the first pass over a full volume takes long.
+func TestFirstPassOfAnOmittingJobCountsAsProgress(t *testing.T) {
+	c := newTestCluster(t)
+	c.generateRecords(12, 5000)
+	c.addReplica(cluster.SiteA)
+	target := c.addNodes(cluster.SiteA, 1)[0]
+	hung, resume := target.hangDisk(vfs.OpOpen)
+	ended, job := make(chan error), c.newOmittingJob(rpc.BuildReplicas, target)
+	go func() { ended <- c.runJob(job) }()
+	<-hung
+	var heartbeat rpc.HeartbeatRequest
+	target.runner.FillHeartbeat(&heartbeat)
+	resume()
+	require.NoError(t, <-ended)
+	require.EqualValues(t, c.sumRecordBytes(), heartbeat.Jobs[0].DoneBytes)
 }

@@ -1,0 +1,42 @@
+package planner_test
+
+import (
+	"testing"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+func TestLengthOfClusterVersion1RisesToItsLongestShard(t *testing.T) {
+	s := newSite(t, 2, true)
+	s.decideNext()
+	volume := s.input.Volume
+	volume.IsExact, volume.FinalLength = false, needleCount-1
+	planner.Decide(s.input).Revise.EditVolume(volume, 0)
+	require.EqualValues(t, needleCount, volume.FinalLength)
+}
+
+func TestAcceptedLossEndsInBothSitesWhenTheNeedleIsRestored(t *testing.T) {
+	s := newSite(t, 2, true)
+	s.machine.MustApply(state.SealVolume{Volume: s.id, FinalLength: new(cluster.Sequence), AcceptedLoss: rpc.NewNeedleSet(roaring.BitmapOf(5, needleCount))})
+	peerFact := s.getVolume().VolumeFact
+	s.requireJobs()
+	require.Equal(t, []uint32{needleCount}, peerFact.Merge(s.getVolume().VolumeFact).AcceptedLoss.ToBitmap().ToArray())
+}
+
+func TestParityIsNotKeptForANeedleThatItsStripeOmits(t *testing.T) {
+	stripe := &cluster.Stripe{ID: 1, Bounds: [...]cluster.Sequence{0, 1, 1, 1, 1}}
+	parity := state.Copy{ID: 2, Stripe: stripe, Fragment: cluster.DataFragments}
+	volume := &state.Volume{Copies: []state.Copy{{ID: 1, Stripe: stripe}, parity}}
+	beyondStripe := rpc.NewNeedleSet(roaring.Flip(roaring.New(), 1, cluster.MaxNeedleCount))
+	inspections := planner.Inspections{parity.GetKey(): {Report: new(volume.GetReport(parity)), Excluded: beyondStripe}}
+	removal := planner.Removal{Candidates: []state.Copy{parity}}
+	require.Empty(t, planner.ProveRemoval(volume, roaring.New(), removal, inspections).Removable)
+	volume.Copies[0].Omitted = rpc.NewNeedleSet(roaring.BitmapOf(0))
+	require.Len(t, planner.ProveRemoval(volume, roaring.New(), removal, inspections).Removable, 1)
+}
