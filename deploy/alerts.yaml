@@ -95,6 +95,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Stripes of site {{ $labels.site }} have lacked a fragment for 12 hours.
+      - alert: HaystoreDeleteRateHigh
+        expr: >-
+          sum(rate(haystore_directory_deleted_needles_total[2m]))
+          > 100 + 5 * (sum(rate(haystore_directory_deleted_needles_total[1d] offset 10m)) or vector(0))
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanize }} objects a second are being deleted, over five times the usual rate."
+          description: The gateways' logs name the token. Revoke it, and see docs/deletes.md before trash_retention ends.
       - alert: HaystoreMassFailure
         expr: max by (site) (haystore_directory_mass_failure) == 1
         for: 1m

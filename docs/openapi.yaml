@@ -167,6 +167,39 @@ paths:
         "403": *error
         "404": *error
         "503": *retryable
+  /v1/deletes:
+    post:
+      summary: Delete up to 1,000 objects
+      security: [{token: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [ids]
+              properties:
+                ids: {type: array, maxItems: 1000, items: {type: string}}
+      responses:
+        "200":
+          description: For each ID, in order, the status that a single DELETE would have had.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results]
+                properties:
+                  results:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, status]
+                      properties: {id: {type: string}, status: {type: integer}}
+        "400": *error
+        "401": *error
+        "403": *error
+        "413": *error
+        "503": *retryable
   /healthz:
     get: &health
       summary: Check that the process is alive

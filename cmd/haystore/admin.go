@@ -45,6 +45,7 @@ func newAdminCommand() *cobra.Command {
 		newOperationCommand(flags, rpc.OperationCompact, "Rewrite sealed volumes without their deleted objects"),
 		newOperationCommand(flags, rpc.OperationScrub, "Verify the stores that hold the volumes, and repair what is damaged"),
 		newAcceptLossCommand(flags), newAuditCommand(flags), newListCommand(flags),
+		newRecoverObjectsCommand(flags), newTakedownCommand(flags), newErasureStatusCommand(flags),
 		newShowNodeCommand(flags), newDrainCommand(flags), newUndrainCommand(flags), newRemoveNodeCommand(flags),
 		newAddDiskCommand(flags), newRemoveDiskCommand(flags), newRestartCommand(flags), newUnreserveCommand(flags),
 		newSafeToRestartCommand(flags), newAddMemberCommand(flags), newRemoveMemberCommand(flags),

@@ -36,7 +36,9 @@ type Client struct {
 
 // NewClient returns a client for a cluster with at least one node.
 func NewClient(description *clusterfile.Cluster) *Client {
-	c := &Client{http: &http.Client{CheckRedirect: validation.CheckRedirect}, token: description.AdminToken}
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
+	c := &Client{http: &http.Client{Transport: transport, CheckRedirect: validation.CheckRedirect}, token: description.AdminToken}
 	for _, site := range description.Sites {
 		if len(site.Nodes) == 0 {
 			continue

@@ -30,8 +30,10 @@ type Options struct {
 	Directory, PeerDirectory *rpc.DirectoryClient
 	// CheckLink starts the gateway's probes of the other site and returns their verdict. It is nil without a gateway.
 	CheckLink func() error
-	Tokens    *auth.Tokens
-	Logger    *slog.Logger
+	// Trash is nil without a gateway.
+	Trash  Trash
+	Tokens *auth.Tokens
+	Logger *slog.Logger
 }
 
 type server struct {
@@ -50,6 +52,10 @@ type endpoint struct {
 var endpoints = []endpoint{
 	{"GET " + apiPath + "/status", statusTimeout, (*server).serveStatus},
 	{"GET " + apiPath + "/objects", listTimeout, (*server).serveObjects},
+	{"POST " + apiPath + "/takedowns", auditTimeout, bindTrash(Trash.TakeDownObjects)},
+	{"POST " + apiPath + "/erasure-checks", erasureTimeout, bindTrash(Trash.CheckErasure)},
+	{"POST " + apiPath + "/recoveries", recoverTimeout, bindTrash(Trash.RecoverObjects)},
+	{"POST " + sitePath + "/nodes/{name}/delete-searches", callTimeout, bindSite(listDeletes)},
 	{"PUT " + sitePath + "/operations/{id}", callTimeout, bindSite(startOperation)},
 	{"GET " + sitePath + "/operations/{id}", callTimeout, bindSite(getOperation)},
 	{"GET " + sitePath + "/audit", auditTimeout, bindSite(auditVolumes)},
@@ -91,7 +97,8 @@ func (s *server) serveEndpoint(e endpoint, w http.ResponseWriter, r *http.Reques
 	defer cancel()
 	result, err := e.serve(s, r.WithContext(ctx))
 	if r.Method != http.MethodGet {
-		s.Logger.Info("admin request", "method", r.Method, "path", r.URL.EscapedPath(), "client", r.RemoteAddr, "error", err)
+		s.Logger.Info("admin request", "method", r.Method, "path", r.URL.EscapedPath(), "token", s.Tokens.GetGrant([]byte(r.Header.Get("Authorization"))).Name,
+			"client", r.RemoteAddr, "error", err)
 	}
 	if err != nil {
 		status, code := classifyError(err)
@@ -135,7 +142,7 @@ func bindSite(serve func(*http.Request, *rpc.DirectoryClient) (any, error)) func
 }
 
 func decodeBody[T any](r *http.Request) (body T, err error) {
-	const maxBodyBytes = 4096
+	const maxBodyBytes = 64 << 10
 	decoder := json.NewDecoder(http.MaxBytesReader(nil, r.Body, maxBodyBytes))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&body); err != nil {

@@ -134,6 +134,7 @@ func (c *Cluster) newHandler(gateway *Gateway) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /v1/objects", requireToken(c.handleUpload))
 	mux.HandleFunc("DELETE /v1/objects/{id}", requireToken(c.handleDelete))
+	mux.HandleFunc("POST /v1/deletes", requireToken(c.handleBatchDelete))
 	mux.HandleFunc(readPattern, func(w http.ResponseWriter, r *http.Request) {
 		gateway.ReadCount.Add(1)
 		c.handleRead(w, r)
@@ -182,14 +183,31 @@ func (c *Cluster) handleRead(w http.ResponseWriter, r *http.Request) {
 }
 
 func (c *Cluster) handleDelete(w http.ResponseWriter, r *http.Request) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if _, isIssued := c.objects[r.PathValue("id")]; !isIssued {
-		WriteError(w, http.StatusNotFound)
+	if status := c.deleteObject(r.PathValue("id")); status != http.StatusNoContent {
+		WriteError(w, status)
 		return
 	}
-	c.objects[r.PathValue("id")] = nil
 	w.WriteHeader(http.StatusNoContent)
+}
+
+func (c *Cluster) handleBatchDelete(w http.ResponseWriter, r *http.Request) {
+	var batch struct{ IDs []string }
+	_ = json.NewDecoder(r.Body).Decode(&batch)
+	var results []map[string]any
+	for _, id := range batch.IDs {
+		results = append(results, map[string]any{"id": id, "status": c.deleteObject(id)})
+	}
+	writeJSON(w, http.StatusOK, map[string]any{"results": results})
+}
+
+func (c *Cluster) deleteObject(id string) (status int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if _, isIssued := c.objects[id]; !isIssued {
+		return http.StatusNotFound
+	}
+	c.objects[id] = nil
+	return http.StatusNoContent
 }
 
 // WriteError sends an error in the API's format.

@@ -25,6 +25,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway/remotesite"
 	"github.com/mipic/haystore/internal/gateway/routes"
 	"github.com/mipic/haystore/internal/gateway/spool"
+	"github.com/mipic/haystore/internal/gateway/trash"
 	"github.com/mipic/haystore/internal/peerstats"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/sitelink"
@@ -65,13 +66,14 @@ type Gateway struct {
 	options Options
 	server  httpserver.Options
 
-	routes   *routes.Map
-	link     *remotesite.Monitor
-	reader   *reader.Reader
-	writer   needleWriter
-	sender   *sitelink.Sender
-	deletion *deletion.Batcher
-	objects  *objects.Service
+	routes    *routes.Map
+	link      *remotesite.Monitor
+	reader    *reader.Reader
+	writer    needleWriter
+	sender    *sitelink.Sender
+	deletion  *deletion.Batcher
+	objects   *objects.Service
+	deleteLog *trash.Log
 
 	readiness    *readiness.Monitor
 	withdrawal   withdrawal
@@ -125,6 +127,7 @@ func New(options Options) (*Gateway, error) {
 		Reader: g.reader, Writer: g.writer, Deletion: g.deletion, Link: g.link, Client: options.Client,
 		Spool: spool.New(options.FS, options.DataDirectory, int64(config.SpoolSize), options.Registerer), Registerer: options.Registerer,
 	})
+	g.deleteLog = trash.NewLog(options.FS, options.DataDirectory, options.Logger)
 	g.readiness = g.newReadinessMonitor()
 	g.registerGauges()
 	return g, nil
@@ -135,6 +138,7 @@ var errMemoryExhausted = &rpc.Error{Code: rpc.CodeOverloaded, Message: "gateway.
 // RegisterHandlers adds the calls of the directory's collector and of the other site's readers.
 func (g *Gateway) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, rpc.GetCondition, g.getCondition)
+	rpc.Handle(server, rpc.ListDeletes, g.listDeletes)
 	rpc.Handle(server, rpc.ListPartsInUse, func(ctx context.Context, _ rpc.Empty) (rpc.PartsInUse, error) {
 		parts, err := g.objects.ListPartsInUse(ctx)
 		return rpc.PartsInUse{Process: g.options.Node.Process, Parts: parts}, err
@@ -161,6 +165,7 @@ func (g *Gateway) Run(ctx context.Context) {
 		loops.Go(func() { run(ctx) })
 	}
 	loops.Wait()
+	g.deleteLog.Flush()
 }
 
 // Serve answers HTTP requests until ctx ends and the gateway has withdrawn, and then gives those in progress Config.ShutdownTimeout to finish.

@@ -40,6 +40,7 @@ var endpoints = []endpoint{
 	{fasthttp.MethodHead, objectsPath + "/{id}", operationRead, 0, (*Gateway).serveDownload},
 	{fasthttp.MethodPost, objectsPath, operationUpload, auth.ScopeUpload, (*Gateway).serveUpload},
 	{fasthttp.MethodDelete, objectsPath + "/{id}", operationDelete, auth.ScopeDelete, (*Gateway).serveDelete},
+	{fasthttp.MethodPost, "/v1/deletes", operationDelete, auth.ScopeDelete, (*Gateway).serveBatchDelete},
 	{fasthttp.MethodGet, objectsPath + "/{id}/locations", operationOther, 0, (*Gateway).serveLocations},
 	{fasthttp.MethodPost, objectsPath + "/{id}/signed-url", operationOther, auth.ScopeSign, (*Gateway).serveSignedURL},
 	{fasthttp.MethodGet, "/healthz", operationOther, 0, (*Gateway).serveHealth},

@@ -89,6 +89,7 @@ func runNode(ctx context.Context, config Config, logger *slog.Logger) error {
 			return err
 		}
 		adminOptions.CheckLink = n.gateway.CheckLink
+		adminOptions.Trash = n.gateway.NewTrashService()
 	}
 	admin.RegisterHandlers(operatorMux, adminOptions)
 	p.logger.Info("node started", "site", p.endpoint.Site, "http", p.httpListener.Addr(), "rpc", p.endpoint.Address)

@@ -191,6 +191,8 @@ func (s *Store) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, rpc.ReleaseDisk, s.releaseDisk)
 	rpc.Handle(server, rpc.SurveyStore, s.surveyStore)
 	rpc.HandleRead(server, rpc.ReadNeedle, s.serveRead)
+	rpc.HandleRead(server, rpc.ReadDeletedNeedle, s.readDeletedNeedle)
+	rpc.Handle(server, rpc.FindStoredNeedles, s.findStoredNeedles)
 	rpc.Handle(server, rpc.CheckLease, func(ctx context.Context, key cluster.NeedleKey) (rpc.Empty, error) {
 		return rpc.Empty{}, s.CheckLease(ctx, key)
 	})

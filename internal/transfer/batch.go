@@ -138,18 +138,3 @@ func (s *batchState) formatDetails() (details string) {
 	}
 	return details
 }
-
-// DeleteObjects deletes the object of every entry.
-func (b Batch) DeleteObjects(ctx context.Context, entries []Entry) error {
-	var tasks []task
-	isListed := map[client.ID]bool{}
-	for _, entry := range entries {
-		if !isListed[entry.ID] {
-			isListed[entry.ID] = true
-			tasks = append(tasks, task{name: string(entry.ID), execute: func(ctx context.Context, _ func(int)) error {
-				return b.Client.Delete(ctx, entry.ID)
-			}})
-		}
-	}
-	return b.runTasks(ctx, "deleted", tasks)
-}

@@ -52,8 +52,8 @@ func (s *Service) newDownload() *Download {
 	return d
 }
 
-// newProbe returns the query that only checks whether the object exists. Callers add the fields to read.
-func newProbe(id objectid.ID) reader.Query {
+// NewProbe returns the query that only checks whether the object exists. Callers add the fields to read.
+func NewProbe(id objectid.ID) reader.Query {
 	query := reader.Query{Needle: id.Needle, Layout: needle.Layout{MediaTypeLength: int(id.MediaTypeLength)}}
 	if id.IsManifest {
 		query.Layout.ContentLength = manifest.GetEncodedLength(id.Size)
@@ -67,7 +67,7 @@ func newProbe(id objectid.ID) reader.Query {
 func (s *Service) CheckObject(ctx context.Context, id objectid.ID) error {
 	d := s.newDownload()
 	defer d.Close()
-	return s.Reader.ReadNeedle(ctx, newProbe(id), &d.result)
+	return s.Reader.ReadNeedle(ctx, NewProbe(id), &d.result)
 }
 
 // OpenObject reads and verifies the selected bytes, or the first of them if the object has parts. With an empty range
@@ -83,7 +83,7 @@ func (s *Service) OpenObject(ctx context.Context, id objectid.ID, selected Range
 
 func (d *Download) readStart(ctx context.Context, id objectid.ID, selected Range) (err error) {
 	defer panics.Recover("request", &err)
-	query := newProbe(id)
+	query := NewProbe(id)
 	query.WithMediaType = id.MediaCode == 0
 	switch {
 	case selected.Start == selected.End:

@@ -24,7 +24,7 @@ var errPartDeleted = rpc.Errorf(rpc.CodeUnavailable, "a part of the object has a
 
 // readManifest returns a large object's parts, and its media type if the needle stores it.
 func (s *Service) readManifest(ctx context.Context, id objectid.ID) (manifest.Manifest, []byte, error) {
-	query := newProbe(id)
+	query := NewProbe(id)
 	query.Content, query.WithContent, query.WithMediaType = needle.Span{Length: query.Layout.ContentLength}, true, true
 	var result reader.Result
 	if err := s.Reader.ReadNeedle(ctx, query, &result); err != nil {

@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway/deletion"
 	"github.com/mipic/haystore/internal/gateway/reader"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
@@ -17,7 +16,6 @@ import (
 	"github.com/mipic/haystore/internal/gateway/writer"
 	"github.com/mipic/haystore/internal/limiter"
 	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/objectid"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -103,26 +101,4 @@ func newMemoryLimiters(budget string, capacity int64, registerer prometheus.Regi
 		Name: "haystore_gateway_reserved_bytes", Help: "Object bytes that requests in progress hold.", ConstLabels: prometheus.Labels{"budget": budget},
 	}, func() float64 { return float64(memory.images.GetStatus().Used + memory.clips.GetStatus().Used) })
 	return memory
-}
-
-// DeleteObject returns nil once both sites have committed the delete. A repeat is committed too, since the first attempt
-// may have reached only one site.
-func (s *Service) DeleteObject(ctx context.Context, id objectid.ID) error {
-	if err := s.Link.CheckLink(); err != nil {
-		return err
-	}
-	needles := []cluster.NeedleKey{id.Needle}
-	if id.IsManifest {
-		readCtx, cancel := context.WithTimeout(ctx, manifestTimeout)
-		defer cancel()
-		decoded, _, _ := s.readManifest(readCtx, id) // the directory's collector deletes the parts of an unreadable one
-		for _, part := range decoded.Parts {
-			needles = append(needles, part.Needle)
-		}
-	}
-	if err := s.Deletion.DeleteNeedles(ctx, needles...); err != nil {
-		return err
-	}
-	s.Reader.MarkDeleted(id.Needle)
-	return nil
 }

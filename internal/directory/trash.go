@@ -1,0 +1,54 @@
+package directory
+
+import (
+	"context"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/collector"
+	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// takeDownNeedles leaves the tombstones in the outbox, from which the other site gets them when it returns.
+func (l *leader) takeDownNeedles(ctx context.Context, request rpc.DeleteNeedlesRequest) (rpc.TakeDownResponse, error) {
+	outboxEnd, err := l.commitTombstones(request.Needles)
+	return rpc.TakeDownResponse{IsInBothSites: err == nil && l.sender.AwaitConfirmation(ctx, outboxEnd) == nil}, err
+}
+
+func (l *leader) locateDeleted(ctx context.Context, request rpc.VolumeNeedles) (response rpc.LocateDeletedResponse, err error) {
+	if _, err := l.state.AwaitImportedBarrier(ctx); err != nil {
+		return response, err
+	}
+	var volume *state.Volume
+	err = l.state.View(func(view state.View) error {
+		tombstones, err := view.GetTombstones(request.Volume, 0)
+		if err == nil {
+			response.Deleted = rpc.NewNeedleSet(roaring.And(tombstones, request.Needles.ToBitmap()))
+			volume, err = view.GetVolume(request.Volume)
+		}
+		return err
+	})
+	if volume != nil {
+		l.state.ReadTopology(func(topology *replicated.Topology) {
+			described := topology.DescribeVolume(volume.Volume.Originals[l.options.Endpoint.Site], volume)
+			response.Shards, response.HasOtherFiles = described.Sources, described.HasDetachedCopy || volume.Job != nil
+		})
+	}
+	return response, err
+}
+
+func (l *leader) listWriterVolumes(ctx context.Context, request rpc.VolumeIDList) (response rpc.WriterVolumes, _ error) {
+	volumesByWriter, _, err := collectedSite{l}.ListVolumes(ctx, 0)
+	for _, volumes := range volumesByWriter {
+		if slices.ContainsFunc(volumes, func(volume cluster.VolumeID) bool { return slices.Contains(request.Volumes, volume) }) {
+			response.Volumes = append(response.Volumes, volumes...)
+		}
+	}
+	hasUnnamedParts, scanError := collector.HasUnnamedParts(ctx, collectedSite{l}, response.Volumes)
+	response.MayHaveUnnamedParts = hasUnnamedParts || scanError != nil
+	return response, err
+}

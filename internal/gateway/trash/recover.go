@@ -1,0 +1,126 @@
+package trash
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/mipic/haystore/internal/gateway/objects"
+	"github.com/mipic/haystore/internal/gateway/reader"
+	"github.com/mipic/haystore/internal/manifest"
+	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+const readTimeout = 20 * time.Second
+
+var errErased = errors.New("its bytes have been erased")
+
+// RecoverObjects stores deleted objects again under new IDs. The old IDs stay deleted.
+func (s *Service) RecoverObjects(ctx context.Context, texts []string) ([]rpc.ObjectOutcome, error) {
+	outcomes, verified, err := s.verifyIDs(texts)
+	for _, id := range verified {
+		// A failure must not hide the new IDs of earlier objects.
+		if err := s.recoverObject(ctx, id); err != nil {
+			id.outcome.State, id.outcome.Detail = rpc.ObjectRefused, err.Error()
+		}
+	}
+	return outcomes, err
+}
+
+func (s *Service) recoverObject(ctx context.Context, id verifiedID) error {
+	sequence, mark := uint32(id.Needle.Sequence), uint32(id.Needle.GetTakedownMark().Sequence)
+	switch located, err := s.locateDeleted(ctx, id.Needle.Volume, roaring.BitmapOf(sequence, mark)); {
+	case err != nil:
+		return err
+	case located.Deleted.ToBitmap().Contains(mark):
+		return errors.New("it was taken down")
+	case !located.Deleted.ToBitmap().Contains(sequence):
+		id.outcome.State = rpc.ObjectLive
+		return nil
+	}
+	memory := s.Objects.GetReadMemory(int(min(id.Size, manifest.PartSize)))
+	if err := memory.Acquire(ctx, int(min(id.Size, manifest.PartSize)), 0); err != nil {
+		return err
+	}
+	defer memory.Release(int(min(id.Size, manifest.PartSize)))
+	content, err := s.openDeleted(ctx, id.ID)
+	if err != nil {
+		return err
+	}
+	upload, err := s.Objects.AdmitUpload(ctx, id.Size, 0)
+	if err != nil {
+		return err
+	}
+	defer upload.Close()
+	recovered, err := upload.StoreObject(content)
+	id.outcome.State, id.outcome.Detail = rpc.ObjectRecovered, recovered.String()
+	return err
+}
+
+func (s *Service) openDeleted(ctx context.Context, id objectid.ID) (objects.Content, error) {
+	data, mediaType, err := s.readDeleted(ctx, objects.NewProbe(id))
+	content := objects.Content{
+		Body: bytes.NewReader(data), MediaType: cmp.Or(mediaType, objectid.GetMediaType(id.MediaCode)),
+		IsAbandoned: func() bool { return ctx.Err() != nil },
+		VerifyBody: func(checksum uint32) error {
+			if checksum != id.Checksum {
+				return fmt.Errorf("%w: content has checksum %08x, ID has %08x", needle.ErrCorrupt, checksum, id.Checksum)
+			}
+			return nil
+		},
+	}
+	if err == nil && id.IsManifest {
+		parts := &deletedParts{service: s, ctx: ctx}
+		parts.manifest, err = manifest.Decode(data, id.Size, id.Checksum)
+		content.Body = parts
+	}
+	return content, err
+}
+
+// readDeleted returns a whole needle from the first shard, in either site, that has it intact.
+func (s *Service) readDeleted(ctx context.Context, query reader.Query) (content []byte, mediaType string, _ error) {
+	located, failure := s.locateDeleted(ctx, query.Needle.Volume, roaring.New())
+	for _, shard := range located.Shards {
+		callCtx, cancel := context.WithTimeout(ctx, readTimeout)
+		content, mediaType, err := reader.ReadDeleted(callCtx, s.Directory.Client, shard.Endpoint, query)
+		if cancel(); err == nil {
+			return content, mediaType, nil
+		} else if !errors.Is(err, rpc.ErrNotHeld) {
+			failure = err
+		}
+	}
+	return nil, "", cmp.Or(failure, errErased)
+}
+
+// deletedParts streams the parts of a deleted large object.
+type deletedParts struct {
+	service   *Service
+	ctx       context.Context
+	manifest  manifest.Manifest
+	nextIndex int
+	current   bytes.Reader
+}
+
+func (p *deletedParts) Read(destination []byte) (int, error) {
+	if p.current.Len() == 0 {
+		if p.nextIndex == len(p.manifest.Parts) {
+			return 0, io.EOF
+		}
+		part, layout := p.manifest.Parts[p.nextIndex], needle.Layout{ContentLength: p.manifest.GetPartLength(p.nextIndex)}
+		content, _, err := p.service.readDeleted(p.ctx, reader.Query{Needle: part.Needle, Layout: layout, Checksum: part.Checksum, HasChecksum: true})
+		if err != nil {
+			return 0, fmt.Errorf("part %d: %w", p.nextIndex, err)
+		}
+		p.nextIndex++
+		p.current.Reset(content)
+	}
+	return p.current.Read(destination)
+}

@@ -1,0 +1,83 @@
+// Package trash deals with deleted objects: their log, takedowns, recovery and the proof of erasure.
+package trash
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/objects"
+	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// ErrNeverIssued is evidence that an ID is not the cluster's.
+var ErrNeverIssued = errors.New("the ID was never issued")
+
+// Service serves the administrative requests about deleted objects.
+type Service struct {
+	Directory, PeerDirectory *rpc.DirectoryClient
+	Objects                  *objects.Service
+	// VerifyID fails with ErrNeverIssued, or with an error that proves nothing.
+	VerifyID func(text string) (objectid.ID, error)
+}
+
+// verifiedID is an issued ID and its place in the response.
+type verifiedID struct {
+	objectid.ID
+	outcome *rpc.ObjectOutcome
+}
+
+func (s *Service) verifyIDs(texts []string) (outcomes []rpc.ObjectOutcome, verified []verifiedID, _ error) {
+	outcomes = make([]rpc.ObjectOutcome, len(texts))
+	for index, text := range texts {
+		outcomes[index] = rpc.ObjectOutcome{ID: text, State: rpc.ObjectNeverIssued}
+		if id, err := s.VerifyID(text); err == nil {
+			verified = append(verified, verifiedID{id, &outcomes[index]})
+		} else if !errors.Is(err, ErrNeverIssued) {
+			return nil, nil, err
+		}
+	}
+	return outcomes, verified, nil
+}
+
+// TakeDownObjects deletes objects in this site whatever the state of the other, and bars their recovery.
+func (s *Service) TakeDownObjects(ctx context.Context, texts []string) ([]rpc.ObjectOutcome, error) {
+	outcomes, verified, err := s.verifyIDs(texts)
+	if len(verified) == 0 {
+		return outcomes, err
+	}
+	var ids []objectid.ID
+	var marks []cluster.NeedleKey
+	for _, id := range verified {
+		ids, marks = append(ids, id.ID), append(marks, id.Needle.GetTakedownMark())
+	}
+	response, err := rpc.TakeDownNeedles.CallDirectory(ctx, s.Directory, rpc.DeleteNeedlesRequest{Needles: append(s.Objects.ListNeedles(ctx, ids), marks...)})
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range verified {
+		s.Objects.Reader.MarkDeleted(id.Needle)
+		if id.outcome.State = rpc.ObjectDeleted; !response.IsInBothSites {
+			id.outcome.State = rpc.ObjectPending
+			id.outcome.Detail = fmt.Sprintf("deleted in site %s; site %s has not confirmed it", s.Directory.Site, s.PeerDirectory.Site)
+		}
+	}
+	return outcomes, nil
+}
+
+// locateDeleted returns the union of both sites' records, this site's shards first.
+func (s *Service) locateDeleted(ctx context.Context, volume cluster.VolumeID, sequences *roaring.Bitmap) (merged rpc.LocateDeletedResponse, _ error) {
+	for _, directory := range []*rpc.DirectoryClient{s.Directory, s.PeerDirectory} {
+		response, err := rpc.LocateDeleted.CallDirectory(ctx, directory, rpc.VolumeNeedles{Volume: volume, Needles: rpc.NewNeedleSet(sequences)})
+		if err != nil {
+			return merged, fmt.Errorf("directory of site %s: %w", directory.Site, err)
+		}
+		merged.Deleted, merged.Shards = merged.Deleted.Union(response.Deleted), append(merged.Shards, response.Shards...)
+		merged.HasOtherFiles = merged.HasOtherFiles || response.HasOtherFiles
+	}
+	return merged, nil
+}

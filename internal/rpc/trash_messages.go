@@ -1,0 +1,93 @@
+package rpc
+
+import "github.com/mipic/haystore/internal/cluster"
+
+// Calls about deleted objects.
+var (
+	// TakeDownNeedles is DeleteNeedles that commits in this site even while the other does not answer.
+	TakeDownNeedles = NewDirectoryMethod[DeleteNeedlesRequest, TakeDownResponse]("TakeDownNeedles", AllowLocalNode|LeaderOnly)
+	// LocateDeleted says which of the needles are deleted, and which stores may still have their bytes.
+	LocateDeleted = NewDirectoryMethod[VolumeNeedles, LocateDeletedResponse]("LocateDeleted", AllowNodes|LeaderOnly)
+	// ListWriterVolumes returns every volume of the processes that wrote the given ones, which are this site's.
+	ListWriterVolumes = NewDirectoryMethod[VolumeIDList, WriterVolumes]("ListWriterVolumes", AllowNodes|LeaderOnly)
+	// FindStoredNeedles says for which of the needles any file of the store may have bytes.
+	FindStoredNeedles = NewNodeMethod[VolumeNeedles, StoredNeedles]("FindStoredNeedles", AllowNodes)
+	// ReadDeletedNeedle is ReadNeedle without the lease and the tombstone.
+	ReadDeletedNeedle = NewNodeMethod[ReadRequest, ReadResponse]("ReadDeletedNeedle", AllowNodes|BulkData)
+	// ListDeletes returns a page of a gateway's delete log.
+	ListDeletes = NewNodeMethod[ListDeletesRequest, ListDeletesResponse]("ListDeletes", AllowNodes)
+)
+
+// TakeDownResponse means that this site has committed the tombstones.
+type TakeDownResponse struct {
+	IsInBothSites bool `cbor:"IsInBothSites"`
+}
+
+// VolumeNeedles names needles of one volume.
+type VolumeNeedles struct {
+	Volume  cluster.VolumeID `cbor:"Volume"`
+	Needles NeedleSet        `cbor:"Needles"`
+}
+
+// VolumeIDList names volumes.
+type VolumeIDList struct {
+	Volumes []cluster.VolumeID `cbor:"Volumes"`
+}
+
+// WriterVolumes lists all volumes of some writer processes.
+type WriterVolumes struct {
+	Volumes []cluster.VolumeID `cbor:"Volumes"`
+	// MayHaveUnnamedParts is set unless a live manifest names each of their live parts.
+	MayHaveUnnamedParts bool `cbor:"MayHaveUnnamedParts"`
+}
+
+// LocateDeletedResponse is one site's record of a volume.
+type LocateDeletedResponse struct {
+	Deleted NeedleSet `cbor:"Deleted"`
+	// Shards includes the retired ones.
+	Shards []JobSource `cbor:"Shards"`
+	// HasOtherFiles is set if a job is writing shards, or if no node has the disk of one.
+	HasOtherFiles bool `cbor:"HasOtherFiles"`
+}
+
+// StoredNeedles describes a store's shards of one volume.
+type StoredNeedles struct {
+	Shards  []cluster.CopyID `cbor:"Shards"`
+	Needles NeedleSet        `cbor:"Needles"`
+	// HasDeletedParts is set if a shard may have a deleted part of any large object.
+	HasDeletedParts bool `cbor:"HasDeletedParts"`
+}
+
+// ListDeletesRequest selects the deletes from SinceUnixMilli up to, and excluding, BeforeUnixMilli.
+type ListDeletesRequest struct {
+	SinceUnixMilli  int64 `json:"since_unix_milli"`
+	BeforeUnixMilli int64 `json:"before_unix_milli"`
+	// TokenName, unless empty, selects the deletes by one token.
+	TokenName string `json:"token_name"`
+	Cursor    string `json:"cursor"`
+}
+
+// ListDeletesResponse is the last page if Next is empty.
+type ListDeletesResponse struct {
+	IDs  []string `json:"ids"`
+	Next string   `json:"next"`
+}
+
+// ObjectOutcome is the result of an administrative request for one object.
+type ObjectOutcome struct {
+	ID    string `json:"id"`
+	State string `json:"state"`
+	// Detail explains State, or is the new ID of a recovered object.
+	Detail string `json:"detail,omitempty"`
+}
+
+// The values of ObjectOutcome.State.
+const (
+	ObjectNeverIssued = "never_issued"
+	ObjectLive        = "live"
+	ObjectPending     = "pending"
+	ObjectDeleted     = "deleted"
+	ObjectErased      = "erased"
+	ObjectRecovered   = "recovered"
+	ObjectRefused     = "refused"
+)

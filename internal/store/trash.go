@@ -1,0 +1,56 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/index"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// readDeletedNeedle serves rpc.ReadDeletedNeedle.
+func (s *Store) readDeletedNeedle(ctx context.Context, request rpc.ReadRequest) (data buffer.Ref, isHot bool, err error) {
+	held := s.catalog.findVolume(request.Needle.Volume)
+	if held == nil {
+		return data, false, rpc.ErrNotHeld
+	}
+	data, err = held.readCopies(request, func(c *Copy, request rpc.ReadRequest) (buffer.Ref, error) { return c.readFromDisk(ctx, request) })
+	return data, false, err
+}
+
+// findStoredNeedles serves rpc.FindStoredNeedles. A damaged needle counts, since most of its bytes are still there.
+func (s *Store) findStoredNeedles(_ context.Context, request rpc.VolumeNeedles) (response rpc.StoredNeedles, _ error) {
+	stored := roaring.New()
+	for _, shard := range s.ListCopies(request.Volume) {
+		indexes := []*index.Index{shard.GetIndex()}
+		largeNeedles, hasKinds := shard.ListPartsAndManifests()
+		if shard.GetInfo().Form == cluster.ParityFragment {
+			stripeIndexes, err := shard.LoadStripeIndexes()
+			if err != nil {
+				continue
+			}
+			indexes, hasKinds = stripeIndexes[:], false
+		}
+		if shard.GetState().IsIncomplete {
+			continue // the caller takes a shard that is not listed to have every needle
+		}
+		response.Shards = append(response.Shards, shard.GetInfo().Copy)
+		for _, needles := range indexes {
+			for sequence, extent := range needles.IterateFrom(0) {
+				if extent.Length == 0 {
+					continue
+				}
+				stored.Add(uint32(sequence))
+				if _, isListed := slices.BinarySearch(largeNeedles, sequence); isListed || !hasKinds {
+					response.HasDeletedParts = response.HasDeletedParts || s.IsDeleted(cluster.NeedleKey{Volume: request.Volume, Sequence: sequence})
+				}
+			}
+		}
+	}
+	response.Needles = rpc.NewNeedleSet(roaring.And(stored, request.Needles.ToBitmap()))
+	return response, nil
+}
