@@ -141,7 +141,7 @@ func (s *tieredSeaweedFS) createVolumes(ctx context.Context, nodeCount int) erro
 }
 
 func (s *tieredSeaweedFS) finishMaintenance(ctx context.Context) error {
-	return s.encodeVolumes(ctx, "-collection="+recentCollection+" -sourceDiskType="+s.uploadDiskType+" -fullPercent=99 -quietFor=3s")
+	return s.encodeVolumes(ctx, "-collection="+recentCollection+" -sourceDiskType="+s.uploadDiskType+" -fullPercent=99 -quietFor=6s")
 }
 
 func (s *tieredSeaweedFS) runMaintenance(ctx context.Context) error {

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/mipic/haystore/internal/bench"
 	"github.com/mipic/haystore/internal/cluster"
@@ -23,7 +24,9 @@ const (
 	serversPerRack = 2
 	replication    = "030"
 	assignCount    = 16
-	grpcPortOffset = 100
+	// assignmentLifetime keeps uploads away from a volume that has filled and is being encoded.
+	assignmentLifetime = time.Second
+	grpcPortOffset     = 100
 )
 
 // defaultPeerEnvironment trades memory for fewer collections; see journal/benchmark-method.md.
@@ -119,6 +122,7 @@ type assignment struct {
 	Address   string `json:"url"`
 	Count     int    `json:"count"`
 	usedCount int
+	expiry    time.Time
 }
 
 func (t *seaweedTarget) checkTopology(ctx context.Context) error {
@@ -151,7 +155,11 @@ func (t *seaweedTarget) takeFileID(servers bench.Servers) (fileID, url string, e
 	select {
 	case batch = <-t.assignments:
 	default:
-		request := bench.Request{Method: http.MethodGet, Path: "/dir/assign?count=" + strconv.Itoa(assignCount) + t.layoutQuery}
+	}
+	if time.Now().After(batch.expiry) {
+		batch = assignment{expiry: time.Now().Add(assignmentLifetime)}
+		// Without dataSize, the master reserves 1 MiB for each ID, and a few batches make a small volume count as full.
+		request := bench.Request{Method: http.MethodGet, Path: "/dir/assign?dataSize=1&count=" + strconv.Itoa(assignCount) + t.layoutQuery}
 		if err := callServer(servers, t.masterURL, request, &batch); err != nil {
 			return "", "", fmt.Errorf("assign: %w", err)
 		}

@@ -99,7 +99,7 @@ func (s *Server) fetchBody(request Request) ([]byte, error) {
 		return &body, nil
 	})
 	if err == nil && status/100 != 2 {
-		err = StatusError(status)
+		err = fmt.Errorf("%w: %.300q", StatusError(status), body)
 	}
 	return body, err
 }
