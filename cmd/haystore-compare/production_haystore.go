@@ -26,10 +26,6 @@ type haystoreSystem struct {
 	*testbed
 	binary  string
 	cluster *clusterfile.Cluster
-	// flashScrubBytes estimates the bytes that were scrubbed on flash until countedAt.
-	scrubPeriod     time.Duration
-	flashScrubBytes float64
-	countedAt       time.Time
 }
 
 func supportsFlash(ctx context.Context, binary string) bool {
@@ -153,14 +149,14 @@ func (s *haystoreSystem) loadColdData(ctx context.Context, generator *bench.Gene
 	return nil
 }
 
-func (s *haystoreSystem) prepareRun(ctx context.Context, meanStoredBytes float64) error {
-	s.scrubPeriod = time.Duration(meanStoredBytes / scrubBytesPerSecond * float64(time.Second))
+func (s *haystoreSystem) prepareRun(ctx context.Context, scrubbedBytes float64) error {
+	period := time.Duration(scrubbedBytes / scrubBytesPerSecond * float64(time.Second))
 	return s.restartNodes(ctx, func(_ int, settings map[string]any) {
 		jobs := map[string]any{}
 		if existing, exists := settings["jobs"].(map[string]any); exists {
 			maps.Copy(jobs, existing)
 		}
-		jobs["scrub_period"], settings["jobs"] = s.scrubPeriod.String(), jobs
+		jobs["scrub_period"], settings["jobs"] = period.String(), jobs
 	})
 }
 
@@ -172,22 +168,17 @@ func (s *haystoreSystem) limitWriters(_ context.Context, generator *bench.Genera
 func (*haystoreSystem) runMaintenance(context.Context) error    { return nil }
 func (*haystoreSystem) finishMaintenance(context.Context) error { return nil }
 
-// countScrubbedBytes deducts the flash disks from the nodes' counters, on the assumption that they keep their period.
-func (s *haystoreSystem) countScrubbedBytes() (byteCount float64) {
-	if s.scrubPeriod == 0 {
-		return 0
-	}
+func (s *haystoreSystem) countScrubbedBytes() (byteCount float64, err error) {
 	for _, node := range s.listNodes() {
-		value, _ := bench.ReadMetric(node.URL, s.cluster.AdminToken, "haystore_scrub_bytes_total") // a failure lowers the rate
-		byteCount += value
-	}
-	if s.profile.hasFlash {
-		healthyDisks := slices.Delete(slices.Clone(s.disks.flashNames), faultyNode, faultyNode+1)
-		_, storedBytes := s.disks.listDataFiles(healthyDisks...)
-		if !s.countedAt.IsZero() {
-			s.flashScrubBytes += float64(storedBytes) * float64(len(s.disks.flashNames)) / float64(len(healthyDisks)) * float64(time.Since(s.countedAt)) / float64(s.scrubPeriod)
+		totalBytes, err := bench.ReadMetric(node.URL, s.cluster.AdminToken, "haystore_scrub_bytes_total")
+		flashBytes := 0.0
+		if err == nil && s.profile.hasFlash {
+			flashBytes, err = bench.ReadMetric(node.URL, s.cluster.AdminToken, "haystore_scrub_flash_bytes_total")
 		}
-		s.countedAt = time.Now()
+		if err != nil {
+			return 0, err
+		}
+		byteCount += totalBytes - flashBytes
 	}
-	return byteCount - s.flashScrubBytes
+	return byteCount, nil
 }

@@ -182,6 +182,6 @@ func (s *tieredSeaweedFS) scrubDisk(ctx context.Context, disk string) {
 	}
 }
 
-func (s *tieredSeaweedFS) countScrubbedBytes() float64 {
-	return float64(s.scrubbedBytes.Load())
+func (s *tieredSeaweedFS) countScrubbedBytes() (float64, error) {
+	return float64(s.scrubbedBytes.Load()), nil
 }

@@ -34,8 +34,8 @@ type storageSystem interface {
 	getNodePID(node int) int
 	// loadColdData has generator upload objectCount objects, erasure-codes them onto the hard disks and marks them cold.
 	loadColdData(ctx context.Context, generator *bench.Generator, objectCount int) error
-	// prepareRun leaves the system scrubbing at scrubBytesPerSecond while each hard disk holds meanStoredBytes.
-	prepareRun(ctx context.Context, meanStoredBytes float64) error
+	// prepareRun leaves the system scrubbing at scrubBytesPerSecond if a pass over a hard disk has scrubbedBytes.
+	prepareRun(ctx context.Context, scrubbedBytes float64) error
 	// limitWriters directs uploads to the open volumes of nodeCount nodes.
 	limitWriters(ctx context.Context, generator *bench.Generator, nodeCount int) error
 	// runMaintenance does, until ctx ends, the background work that the system does not start by itself.
@@ -43,7 +43,7 @@ type storageSystem interface {
 	// finishMaintenance completes the conversions that runMaintenance has left.
 	finishMaintenance(ctx context.Context) error
 	// countScrubbedBytes returns a counter of the bytes verified on hard disks.
-	countScrubbedBytes() float64
+	countScrubbedBytes() (float64, error)
 }
 
 // testbed is one system on its emulated disks, with cold data.
@@ -166,23 +166,25 @@ func (t *testbed) finishDeferredWrites(ctx context.Context) (usage diskemulator.
 	return usage, ctx.Err()
 }
 
-// estimateStoredBytes returns what a hard disk will hold in the middle of the next run.
-func (t *testbed) estimateStoredBytes(rate float64, duration time.Duration) float64 {
+// estimateScrubbedBytes returns what is due for scrubbing on a hard disk in the middle of the next run. A shard is
+// first due one period after it was built.
+func (t *testbed) estimateScrubbedBytes(rate float64, duration time.Duration) float64 {
 	const flashUsedShare = 0.65
 	_, hardBytes := t.disks.listDataFiles(t.disks.listHardDisks()...)
-	newBytes := meanObjectSize * (recentObjectsPerNode*float64(t.getNodeCount()) +
-		rate*float64(t.getDiskCount())*uploadShare*(t.options.warmup+duration/2).Seconds())
+	newBytes := meanObjectSize * recentObjectsPerNode * float64(t.getNodeCount())
 	if t.profile.hasFlash {
 		_, flashBytes := t.disks.listDataFiles(t.disks.flashNames...)
 		newBytes += float64(flashBytes)/copyCount +
 			float64(t.getNodeCount())*(meanObjectSize*refillStepCount*refillObjectsPerNode-flashUsedShare*float64(flashDiskSize)/copyCount)
 	}
-	return (float64(hardBytes) + stripeOverhead*newBytes) / float64(t.getDiskCount())
+	initialBytes := (float64(hardBytes) + stripeOverhead*newBytes) / float64(t.getDiskCount())
+	dueSeconds := max(0, (t.options.warmup+duration/2).Seconds()-initialBytes/scrubBytesPerSecond)
+	return initialBytes + dueSeconds*rate*uploadShare*meanObjectSize*stripeOverhead
 }
 
 func (t *testbed) prepareRun(ctx context.Context, rate float64, duration time.Duration) error {
 	if t.profile.isSteadyState {
-		if err := t.system.prepareRun(ctx, t.estimateStoredBytes(rate, duration)); err != nil {
+		if err := t.system.prepareRun(ctx, t.estimateScrubbedBytes(rate, duration)); err != nil {
 			return err
 		}
 	}
@@ -201,7 +203,11 @@ type counters struct {
 func (t *testbed) readCounters(ctx context.Context) (counters, error) {
 	hard, hardErr := t.disks.sumUsage(t.disks.listHardDisks())
 	flash, flashErr := t.disks.sumUsage(t.disks.flashNames)
-	return counters{hard, flash, t.system.countScrubbedBytes()}, errors.Join(hardErr, flashErr)
+	if !t.profile.isSteadyState {
+		return counters{hard: hard, flash: flash}, errors.Join(hardErr, flashErr)
+	}
+	scrubbedBytes, scrubErr := t.system.countScrubbedBytes()
+	return counters{hard, flash, scrubbedBytes}, errors.Join(hardErr, flashErr, scrubErr)
 }
 
 // measureRate runs the profile at rate requests per second and hard disk.

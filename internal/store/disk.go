@@ -28,14 +28,14 @@ import (
 type Disk struct {
 	ID        cluster.DiskID
 	Path      string
+	IsFlash   bool
 	FS        vfs.FS
 	Scheduler *iosched.Scheduler
 
-	isFlash bool
-	store   *Store
-	logger  *slog.Logger
-	lock    io.Closer
-	files   *volume.Disk
+	store  *Store
+	logger *slog.Logger
+	lock   io.Closer
+	files  *volume.Disk
 	// mounted is closed once every copy that the disk held at start is in copies or unreadable.
 	mounted chan struct{}
 	// released is closed when the store stops using the disk. taskMutex is read-locked by each task that still does.
@@ -246,7 +246,7 @@ func addErrorCode(err error) error {
 func (d *Disk) getReport() rpc.DiskReport {
 	now := clock.Now()
 	return rpc.DiskReport{
-		Disk: d.ID, Path: d.Path, IsFlash: d.isFlash, ClaimedID: d.claimedID,
+		Disk: d.ID, Path: d.Path, IsFlash: d.IsFlash, ClaimedID: d.claimedID,
 		CapacityBytes: d.space.capacityBytes.Load(), FreeBytes: max(d.space.getFreeBytes(), 0),
 		ReserveBytes: min(d.space.availableBytes.Load(), d.space.reserveBytes.Load()),
 		Failed:       d.health.isFailed(now), SyncLatency: d.health.getSyncLatency(), Problem: d.space.describeProblem(),

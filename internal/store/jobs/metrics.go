@@ -20,6 +20,7 @@ var kindLabels = [...]string{
 type metrics struct {
 	jobs, sourceBytes, repairs, decodes      *prometheus.CounterVec
 	writtenBytes, scrubbedBytes, scrubPasses prometheus.Counter
+	scrubbedFlashBytes                       prometheus.Counter
 	damagedCopies, decodeBytes, decodeHedges prometheus.Counter
 	runningJobs                              prometheus.Gauge
 	decodeSeconds                            prometheus.Histogram
@@ -36,10 +37,12 @@ func newMetrics(registerer prometheus.Registerer, local *store.Store) *metrics {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, labels)
 	}
 	return &metrics{
-		jobs:          newCounterVec("haystore_jobs_total", "Jobs that this store coordinated.", "kind", "outcome"),
-		runningJobs:   factory.NewGauge(prometheus.GaugeOpts{Name: "haystore_jobs_running", Help: "Jobs that this store is coordinating or has queued."}),
-		sourceBytes:   newCounterVec("haystore_job_source_bytes_total", "Bytes that jobs and needle repairs read, by the location of the source.", "source"),
-		writtenBytes:  newCounter("haystore_job_written_bytes_total", "Bytes that jobs wrote to this store."),
+		jobs:               newCounterVec("haystore_jobs_total", "Jobs that this store coordinated.", "kind", "outcome"),
+		runningJobs:        factory.NewGauge(prometheus.GaugeOpts{Name: "haystore_jobs_running", Help: "Jobs that this store is coordinating or has queued."}),
+		sourceBytes:        newCounterVec("haystore_job_source_bytes_total", "Bytes that jobs and needle repairs read, by the location of the source.", "source"),
+		writtenBytes:       newCounter("haystore_job_written_bytes_total", "Bytes that jobs wrote to this store."),
+		scrubbedFlashBytes: newCounter("haystore_scrub_flash_bytes_total", "The part of the scrubbed bytes that is in the flash tier."),
+
 		scrubbedBytes: newCounter("haystore_scrub_bytes_total", "Bytes that scrubbing verified."),
 		scrubPasses:   newCounter("haystore_scrub_passes_total", "Completed passes of continuous scrubbing over one disk."),
 		repairs:       newCounterVec("haystore_repairs_in_place_total", "Damage that was repaired without rebuilding its copy.", "part"),

@@ -131,7 +131,12 @@ func (r *Runner) scrubCopy(ctx context.Context, held *store.Copy) (result rpc.Sc
 	if ctx.Err() != nil {
 		return result, context.Cause(ctx)
 	}
-	report, err := held.Verify(ctx, newPacer(held.Disk, rpc.PriorityScrub, func(byteCount int) { r.metrics.scrubbedBytes.Add(float64(byteCount)) }))
+	report, err := held.Verify(ctx, newPacer(held.Disk, rpc.PriorityScrub, func(byteCount int) {
+		r.metrics.scrubbedBytes.Add(float64(byteCount))
+		if held.Disk.IsFlash {
+			r.metrics.scrubbedFlashBytes.Add(float64(byteCount))
+		}
+	}))
 	held.Disk.RecordError(err)
 	result.VerifiedBytes = report.VerifiedBytes
 	switch {
