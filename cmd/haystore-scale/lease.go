@@ -50,7 +50,7 @@ func (n *simulatedNode) ObserveUpdates(updates []rpc.TombstoneUpdate) {
 // sampleLease records the age of the node's oldest lease, from its first grant on.
 func (n *simulatedNode) sampleLease() {
 	const resolution = 100 * time.Millisecond
-	now := clock.Now()
+	now := (clock.Clock{}).Now()
 	remaining := resolution * time.Duration(sort.Search(int(rpc.LeaseDuration/resolution), func(step int) bool {
 		return n.lastVolume.CheckNeedle(0, now.Add(time.Duration(step)*resolution)) != nil
 	}))

@@ -53,7 +53,7 @@ func preloadMember(m model, settings node.DirectoryConfig) (err error) {
 	var site cluster.Site
 	err = node.CallAsDirectory(settings, func(own, _ *rpc.DirectoryClient) error {
 		site = own.Site
-		return node.BootstrapDirectory(settings)
+		return node.BootstrapDirectory(node.NewSystemEnvironment(), settings)
 	})
 	if err != nil {
 		return err

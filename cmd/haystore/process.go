@@ -24,7 +24,7 @@ func newNodeCommand() *cobra.Command {
 	settings := node.DefaultConfig()
 	command := &cobra.Command{Use: "node", Short: "Run a gateway and a store", Long: "Run a gateway and a store.\n" + settingsHelp}
 	return bindSettings(command, &settings, func(ctx context.Context, logger *slog.Logger) error {
-		return node.Run(ctx, settings, logger)
+		return node.Run(ctx, newEnvironment(), settings, logger)
 	})
 }
 
@@ -45,14 +45,14 @@ founding members with empty disks can outvote those that hold the data.`,
 	}
 	command.AddCommand(newBackupCommand(), newRestoreCommand(), newDirectoryRecoverCommand())
 	command.AddCommand(bindSettings(bootstrap, &settings, func(context.Context, *slog.Logger) error {
-		if err := node.BootstrapDirectory(settings); err != nil {
+		if err := node.BootstrapDirectory(newEnvironment(), settings); err != nil {
 			return err
 		}
 		fmt.Fprintf(bootstrap.OutOrStdout(), "Prepared %s. Start the member with \"haystore directory\".\n", settings.DataDirectory)
 		return nil
 	}))
 	return bindSettings(command, &settings, func(ctx context.Context, logger *slog.Logger) error {
-		return node.RunDirectory(ctx, settings, logger)
+		return node.RunDirectory(ctx, newEnvironment(), settings, logger)
 	})
 }
 

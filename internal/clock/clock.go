@@ -1,4 +1,5 @@
-// Package clock provides the time source for leases and cache entries.
+// Package clock provides the two clocks that can differ from Go's monotonic one, which all timeouts use: one that counts
+// suspension, for leases and cache entries, and the wall clock, for stored timestamps.
 package clock
 
 import (
@@ -12,8 +13,25 @@ import (
 // Instants of different machines are not comparable.
 type Instant int64
 
-// Now reads the clock. It costs a system call, because Go's own monotonic clock stops during suspension.
-func Now() Instant {
+// Clock reads a machine's clocks. A nil field stands for the operating system's.
+type Clock struct {
+	ReadInstant  func() Instant
+	ReadWallTime func() time.Time
+}
+
+// GetWallTime returns the time for a timestamp, or for the comparison with one.
+func (c Clock) GetWallTime() time.Time {
+	if c.ReadWallTime != nil {
+		return c.ReadWallTime()
+	}
+	return time.Now()
+}
+
+// Now costs a system call, because Go's own monotonic clock stops during suspension.
+func (c Clock) Now() Instant {
+	if c.ReadInstant != nil {
+		return c.ReadInstant()
+	}
 	var now unix.Timespec
 	// unix.ClockGettime would wake the runtime's monitor thread; see journal/wake-ups.md.
 	unix.RawSyscallNoError(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0)

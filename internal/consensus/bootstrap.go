@@ -15,13 +15,13 @@ import (
 var ErrAlreadyInitialized = errors.New("data directory already holds a member")
 
 // Bootstrap creates the member called name of a new group. It is run once for each of members, with the same
-// names in any order, before the first Open.
-func Bootstrap(dataDirectory, name string, members []Member) (err error) {
+// names in any order, before the first Open. fs is as in Options.
+func Bootstrap(fs vfs.FS, dataDirectory, name string, members []Member) (err error) {
 	id, applied, err := planBootstrap(name, members)
 	if err != nil {
 		return err
 	}
-	storage, err := openStorage(vfs.Default, dataDirectory, DefaultConfig(), slog.New(slog.DiscardHandler))
+	storage, err := openStorage(cmp.Or(fs, vfs.Default), dataDirectory, DefaultConfig(), slog.New(slog.DiscardHandler))
 	if err != nil {
 		return err
 	}

@@ -94,7 +94,7 @@ func TestFullDiskEndsTheProcessAndLosesNothing(t *testing.T) {
 	}
 	t.Parallel()
 	dataDirectory := t.TempDir()
-	require.NoError(t, consensus.Bootstrap(dataDirectory, soleMember.Name, []consensus.Member{soleMember}))
+	require.NoError(t, consensus.Bootstrap(nil, dataDirectory, soleMember.Name, []consensus.Member{soleMember}))
 	acknowledged := runUntilDiskIsFull(t, dataDirectory, ".log")
 	require.Len(t, acknowledged, 10)
 

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,7 +59,9 @@ type NewCollector = func() pebble.BlockPropertyCollector
 
 // Options are the arguments of Open.
 type Options struct {
-	Config        Config
+	Config Config
+	// FS holds DataDirectory. It defaults to that of the operating system.
+	FS            vfs.FS
 	DataDirectory string
 	// Self has the address at which the other members reach this one.
 	Self Member
@@ -122,7 +125,7 @@ func Open(options Options) (*Group, error) {
 	if err := errors.Join(options.Config.Validate(), options.Self.validate()); err != nil {
 		return nil, err
 	}
-	fs := exitOnFullDisk(vfs.Default, options.DataDirectory, options.Logger)
+	fs := exitOnFullDisk(cmp.Or(options.FS, vfs.Default), options.DataDirectory, options.Logger)
 	storage, err := openStorage(fs, options.DataDirectory, options.Config, options.Logger, options.Collectors...)
 	if err != nil {
 		return nil, err

@@ -366,10 +366,10 @@ func TestDiskOfEarlierGroupIsRefused(t *testing.T) {
 	}
 	first := g.Members[0]
 	earlierDisk := copyDirectory(t, first.DataDirectory)
-	require.ErrorIs(t, consensus.Bootstrap(first.DataDirectory, first.Name, members), consensus.ErrAlreadyInitialized)
+	require.ErrorIs(t, consensus.Bootstrap(nil, first.DataDirectory, first.Name, members), consensus.ErrAlreadyInitialized)
 	for _, member := range g.Members {
 		member.WipeDisk()
-		require.NoError(t, consensus.Bootstrap(member.DataDirectory, member.Name, members))
+		require.NoError(t, consensus.Bootstrap(nil, member.DataDirectory, member.Name, members))
 		member.Start()
 	}
 	formGroup("later")
@@ -429,7 +429,7 @@ func TestBootstrapRejectsInvalidMembers(t *testing.T) {
 		{{Name: "a", Address: "1"}, {Name: "a", Address: "2"}},
 		{{Name: "a", Address: "1"}, {Name: "b", Address: "1"}},
 	} {
-		require.Error(t, consensus.Bootstrap(t.TempDir(), "a", members), "%v", members)
+		require.Error(t, consensus.Bootstrap(nil, t.TempDir(), "a", members), "%v", members)
 	}
 }
 

@@ -13,7 +13,7 @@ func TestPreloaderNeedsABootstrappedDirectoryAndReleasesIt(t *testing.T) {
 	dataDirectory := t.TempDir()
 	_, err := consensus.OpenPreloader(dataDirectory)
 	require.ErrorContains(t, err, "not bootstrapped")
-	require.NoError(t, consensus.Bootstrap(dataDirectory, soleMember.Name, []consensus.Member{soleMember}))
+	require.NoError(t, consensus.Bootstrap(nil, dataDirectory, soleMember.Name, []consensus.Member{soleMember}))
 
 	preloader, err := consensus.OpenPreloader(dataDirectory)
 	require.NoError(t, err)

@@ -116,7 +116,7 @@ func (c *Cluster) bootstrapCluster() error {
 			if err != nil {
 				return err
 			}
-			return node.BootstrapDirectory(settings)
+			return node.BootstrapDirectory(node.NewSystemEnvironment(), settings)
 		})
 	}
 	if err := bootstraps.Wait(); err != nil {

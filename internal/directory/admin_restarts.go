@@ -41,7 +41,7 @@ func (l *leader) reserveNodes(ctx context.Context, nodes []string, duration time
 	defer l.reservationMutex.Unlock()
 	reasons, err := l.listNodeObstacles(ctx, nodes)
 	if err == nil && len(reasons) == 0 {
-		_, err = l.state.Propose(ctx, state.SetReservation{Nodes: nodes, UntilUnix: time.Now().Add(duration).Unix() + 1})
+		_, err = l.state.Propose(ctx, state.SetReservation{Nodes: nodes, UntilUnix: l.options.Clock.GetWallTime().Add(duration).Unix() + 1})
 	}
 	return reasons, err
 }

@@ -17,8 +17,10 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/leases"
@@ -31,7 +33,10 @@ import (
 
 // Options are the settings and dependencies of a member.
 type Options struct {
-	Config        Config
+	Config Config
+	Clock  clock.Clock
+	// FS holds DataDirectory. It defaults to that of the operating system.
+	FS            vfs.FS
 	DataDirectory string
 	// Name is one of Config.MemberNames, if those are set.
 	Name string
@@ -82,7 +87,7 @@ func Bootstrap(options Options) error {
 	for index, name := range names {
 		members[index] = consensus.Member{Name: name, Address: options.Members[index]}
 	}
-	return consensus.Bootstrap(options.DataDirectory, options.getMemberName(), members)
+	return consensus.Bootstrap(options.FS, options.DataDirectory, options.getMemberName(), members)
 }
 
 // Open loads a member. With an empty data directory it joins the existing group, and never creates one.
@@ -91,7 +96,7 @@ func Open(options Options) (*Directory, error) {
 		return nil, err
 	}
 	local, err := replicated.Open(consensus.Options{
-		Config: options.Config.Consensus, DataDirectory: options.DataDirectory,
+		Config: options.Config.Consensus, FS: options.FS, DataDirectory: options.DataDirectory,
 		Self: consensus.Member{Name: options.getMemberName(), Address: options.Endpoint.Address}, Seeds: options.Members,
 		Client: options.Client, Logger: options.Logger, Registerer: options.Registerer,
 	})
@@ -101,6 +106,7 @@ func Open(options Options) (*Directory, error) {
 	if local.GetMeta().IsReplaced {
 		return nil, errors.Join(state.ErrReplaced, local.Group.Close())
 	}
+	local.Clock = options.Clock
 	d := &Directory{options: options, state: local, leases: leases.NewTable(local), feed: newRouteFeed(local)}
 	d.metrics = newMetrics(d)
 	d.checker = statecheck.NewChecker(local, options.Client, options.Logger, options.Registerer)

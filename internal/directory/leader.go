@@ -96,13 +96,13 @@ func (d *Directory) newLeader(term context.Context) *leader {
 		sender:  sitesync.NewSender(d.state, options.PeerDirectory, options.Logger),
 		deletes: newDeleteQueue(config.DeletesPerSecond),
 		Fleet: fleet.New(fleet.Options{
-			Site: options.Endpoint.Site, Detector: config.Detector, VolumeBytes: int64(config.VolumeSize),
+			Clock: d.options.Clock, Site: options.Endpoint.Site, Detector: config.Detector, VolumeBytes: int64(config.VolumeSize),
 			State: d.state, Client: options.Client, Peer: options.PeerDirectory, Logger: options.Logger,
 		}),
 	}
 	l.upgrades = d.newUpgradeCoordinator()
 	l.Scheduler = scheduler.New(term, scheduler.Options{
-		Site: options.Endpoint.Site,
+		Clock: d.options.Clock, Site: options.Endpoint.Site,
 		Policy: planner.Policy{
 			ConvertAfter: config.ConvertAfter.Get(), ConvertMaxReadRate: config.ConvertMaxReadRate, ConvertMinBytes: int64(config.ConvertMinSize),
 			CompactGarbageShare: config.CompactGarbageShare, EraseDeadline: config.EraseDeadline.Get(),

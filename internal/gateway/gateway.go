@@ -16,6 +16,7 @@ import (
 
 	"github.com/mipic/haystore/internal/auth"
 	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway/deletion"
 	"github.com/mipic/haystore/internal/gateway/httpserver"
@@ -35,6 +36,7 @@ import (
 // Options are the gateway's settings and dependencies.
 type Options struct {
 	Config Config
+	Clock  clock.Clock
 	FS     vfs.FS
 	// DataDirectory holds the gateway's copy of the volume map, the needles that it has yet to discard, and the spool.
 	DataDirectory string
@@ -118,12 +120,12 @@ func New(options Options) (*Gateway, error) {
 	g.deletion = deletion.NewBatcher(options.Directory, g.link, options.Logger)
 	g.deletion.LoadOrphans(options.FS, options.DataDirectory)
 	g.reader = reader.New(reader.Options{
-		Config: config.Reader, Node: options.Node, Store: options.Store, Client: options.Client, Routes: g.routes,
+		Config: config.Reader, Clock: options.Clock, Node: options.Node, Store: options.Store, Client: options.Client, Routes: g.routes,
 		Link: g.link, LinkBudget: options.LinkBudget, Peers: options.Peers, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	g.openWriter()
 	g.objects = objects.New(objects.Options{
-		UploadMemory: int64(config.UploadMemory), ReadMemory: int64(config.ReadMemory),
+		Clock: options.Clock, UploadMemory: int64(config.UploadMemory), ReadMemory: int64(config.ReadMemory),
 		Reader: g.reader, Writer: g.writer, Deletion: g.deletion, Link: g.link, Client: options.Client,
 		Spool: spool.New(options.FS, options.DataDirectory, int64(config.SpoolSize), options.Registerer), Registerer: options.Registerer,
 	})

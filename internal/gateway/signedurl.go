@@ -77,7 +77,7 @@ func (g *Gateway) authorizeRead(request *fasthttp.RequestCtx, idText []byte) (_ 
 		return id, nil, errBadSignature
 	}
 	expires, _ := parsePosition(expiresText) // serveSignedURL wrote it
-	remaining := time.Until(time.Unix(expires, 0))
+	remaining := time.Unix(expires, 0).Sub(g.options.Clock.GetWallTime())
 	if remaining <= 0 {
 		return id, nil, errExpiredSignature
 	}
@@ -100,7 +100,7 @@ func (g *Gateway) serveSignedURL(request *fasthttp.RequestCtx, idText []byte) er
 	if len(secrets) == 0 {
 		return errNoURLSecret
 	}
-	expires := time.Now().Unix() + lifetime
+	expires := g.options.Clock.GetWallTime().Unix() + lifetime
 	signature := computeSignature(secrets[0], idText, strconv.AppendInt(nil, expires, 10))
 	respondJSON(request, fasthttp.StatusOK, struct {
 		URL     string `json:"url"`

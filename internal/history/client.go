@@ -21,7 +21,7 @@ const (
 type Client struct {
 	Recorder  *Recorder
 	token     string
-	transport *http.Transport
+	Transport *http.Transport
 }
 
 // NewClient returns a client that uploads and deletes with token.
@@ -30,7 +30,7 @@ func NewClient(recorder *Recorder, token string) *Client {
 }
 
 // Close closes the idle connections.
-func (c *Client) Close() { c.transport.CloseIdleConnections() }
+func (c *Client) Close() { c.Transport.CloseIdleConnections() }
 
 // IsAcknowledged reports whether an upload or a delete succeeded.
 func (e Event) IsAcknowledged() bool {
@@ -115,7 +115,7 @@ func (c *Client) sendRequest(event *Event, method string, objectBytes int64, pre
 }
 
 func (c *Client) receiveReply(request *http.Request) (Reply, error) {
-	response, err := c.transport.RoundTrip(request)
+	response, err := c.Transport.RoundTrip(request)
 	if err != nil {
 		return Reply{}, err
 	}

@@ -26,6 +26,8 @@ type Load struct {
 	RequestsPerSecond int
 	// MaxLiveBytes bounds the objects that are not deleted. Beyond it, deletes take the place of uploads.
 	MaxLiveBytes int64
+	// PickSize, if set, replaces the default distribution of sizes.
+	PickSize func(*rand.Rand) int64
 }
 
 // loadRun is the state of one RunLoad call.
@@ -44,6 +46,9 @@ type loadRun struct {
 // RunLoad sends requests until ctx ends, and then waits for their replies. It also reads and deletes the objects
 // in the client's earlier events.
 func (c *Client) RunLoad(ctx context.Context, load Load) {
+	if load.PickSize == nil {
+		load.PickSize = pickSize
+	}
 	run := &loadRun{Load: load, client: c, random: rand.New(rand.NewPCG(load.Seed, 0)), pendingCounts: map[string]int{}}
 	run.adoptObjects(c.Recorder.getSnapshot())
 	var requests sync.WaitGroup
@@ -90,7 +95,7 @@ func (r *loadRun) planRequest(url, otherSiteURL string) (send func()) {
 	percentile := r.random.IntN(100)
 	switch {
 	case len(r.live) == 0 || percentile < 25 && r.liveBytes < r.MaxLiveBytes:
-		content := Content{Seed: r.random.Uint64(), Size: pickSize(r.random)}
+		content := Content{Seed: r.random.Uint64(), Size: r.PickSize(r.random)}
 		return func() { r.uploadAndRead(url, otherSiteURL, content) }
 	case percentile < 33 && (len(r.live) > minLiveCount || r.liveBytes >= r.MaxLiveBytes):
 		index := r.pickLiveIndex()

@@ -14,15 +14,15 @@ import (
 )
 
 // BootstrapDirectory prepares an empty data directory as a founding member of a new directory.
-func BootstrapDirectory(config DirectoryConfig) error {
-	return withDirectoryProcess(config, slog.New(slog.DiscardHandler), func(_ *process, options directory.Options) error {
+func BootstrapDirectory(environment Environment, config DirectoryConfig) error {
+	return withDirectoryProcess(environment, config, slog.New(slog.DiscardHandler), func(_ *process, options directory.Options) error {
 		return directory.Bootstrap(options)
 	})
 }
 
 // RunDirectory runs a directory member until ctx ends or its storage fails.
-func RunDirectory(ctx context.Context, config DirectoryConfig, logger *slog.Logger) error {
-	return withDirectoryProcess(config, logger, func(p *process, options directory.Options) error {
+func RunDirectory(ctx context.Context, environment Environment, config DirectoryConfig, logger *slog.Logger) error {
+	return withDirectoryProcess(environment, config, logger, func(p *process, options directory.Options) error {
 		member, err := directory.Open(options)
 		if err != nil {
 			return fmt.Errorf("open directory: %w", err)
@@ -38,11 +38,11 @@ func RunDirectory(ctx context.Context, config DirectoryConfig, logger *slog.Logg
 	})
 }
 
-func withDirectoryProcess(config DirectoryConfig, logger *slog.Logger, use func(*process, directory.Options) error) error {
+func withDirectoryProcess(environment Environment, config DirectoryConfig, logger *slog.Logger, use func(*process, directory.Options) error) error {
 	if err := config.Validate(); err != nil {
 		return err
 	}
-	p, err := openProcess(config.ProcessConfig, identity.Directory, logger)
+	p, err := openProcess(environment, config.ProcessConfig, identity.Directory, logger)
 	if err != nil {
 		return err
 	}
@@ -50,14 +50,14 @@ func withDirectoryProcess(config DirectoryConfig, logger *slog.Logger, use func(
 	return use(p, directory.Options{
 		Config: config.Directory, DataDirectory: config.DataDirectory, Name: config.Name, Endpoint: p.endpoint,
 		Members: config.DirectoryMembers, Client: p.client, Directory: p.directory, PeerDirectory: p.peerDirectory,
-		Logger: p.logger, Registerer: p.registry,
+		Clock: p.Clock, FS: p.DatabaseFS, Logger: p.logger, Registerer: p.registry,
 	})
 }
 
 // CallAsDirectory passes use the clients of a directory member's own and peer directory. It binds no port and
 // writes no file, so it works beside the running member.
 func CallAsDirectory(config DirectoryConfig, use func(own, peer *rpc.DirectoryClient) error) error {
-	secrets, err := loadSecrets(config.Security, identity.Directory)
+	secrets, err := loadSecrets(vfs.OS{}, config.Security, identity.Directory)
 	if err != nil {
 		return err
 	}

@@ -21,7 +21,6 @@ import (
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/jobs"
 	"github.com/mipic/haystore/internal/units"
-	"github.com/mipic/haystore/internal/vfs"
 )
 
 // node is a process with a gateway, a store or both.
@@ -29,7 +28,6 @@ type node struct {
 	*process
 	config      Config
 	heapLimit   units.Bytes
-	fileSystem  vfs.FS
 	heartbeater heartbeater
 	pauses      pauseMonitor
 	linkBudget  *sitelink.Budget
@@ -41,16 +39,16 @@ type node struct {
 }
 
 // Run runs a node until ctx ends, and then shuts it down gracefully.
-func Run(ctx context.Context, config Config, logger *slog.Logger) error {
+func Run(ctx context.Context, environment Environment, config Config, logger *slog.Logger) error {
 	timeout := config.Gateway.ShutdownTimeout.Get() + shutdownTimeout
-	return runWithShutdownTimeout(ctx, timeout, func() error { return runNode(ctx, config, logger) })
+	return runWithShutdownTimeout(ctx, timeout, func() error { return runNode(ctx, environment, config, logger) })
 }
 
-func runNode(ctx context.Context, config Config, logger *slog.Logger) error {
+func runNode(ctx context.Context, environment Environment, config Config, logger *slog.Logger) error {
 	if err := config.Validate(); err != nil {
 		return err
 	}
-	p, err := openProcess(config.ProcessConfig, identity.Node, logger)
+	p, err := openProcess(environment, config.ProcessConfig, identity.Node, logger)
 	if err != nil {
 		return err
 	}
@@ -58,7 +56,7 @@ func runNode(ctx context.Context, config Config, logger *slog.Logger) error {
 	memory := config.fitToMemory()
 	p.client.LimitIdleMemory(int64(memory.idleConnectionLimit))
 	buffer.SetFreeLimit(int64(memory.freeBufferLimit))
-	n := &node{process: p, config: config, heapLimit: memory.heapLimit, fileSystem: newFileSystem(config)}
+	n := &node{process: p, config: config, heapLimit: memory.heapLimit}
 	n.heartbeater = heartbeater{directory: p.directory, logger: p.logger, node: cluster.Node{
 		Name: config.Name, Process: cluster.NewRandomID[cluster.ProcessID](), Endpoint: p.endpoint, Machine: config.Machine, Rack: config.Rack,
 	}}
@@ -115,19 +113,19 @@ func (n *node) getPublicURL() (string, error) {
 func (n *node) isStoreReady() bool { return n.store == nil || n.store.IsReady() }
 
 func (n *node) openStore() (err error) {
-	if err := createDefaultDisk(n.fileSystem, n.config); err != nil {
+	if err := createDefaultDisk(n.FS, n.config); err != nil {
 		return fmt.Errorf("create the default disk: %w", err)
 	}
 	n.store, err = store.Open(store.Options{
-		RegistryPath: filepath.Join(n.config.DataDirectory, diskRegistryFileName),
-		Config:       n.config.Store, FS: n.fileSystem, DiskPaths: n.config.getDiskPaths(), FlashDiskPaths: n.config.FlashDisks, Node: n.heartbeater.node,
+		Clock: n.Clock, GetCPULoad: n.GetCPULoad, RegistryPath: filepath.Join(n.config.DataDirectory, diskRegistryFileName),
+		Config: n.config.Store, FS: n.FS, DiskPaths: n.config.getDiskPaths(), FlashDiskPaths: n.config.FlashDisks, Node: n.heartbeater.node,
 		Directory: n.directory, PeerDirectory: n.peerDirectory, Logger: n.logger, Registerer: n.registry,
 	})
 	if err != nil {
 		return fmt.Errorf("open store: %w", err)
 	}
 	n.jobs = jobs.New(jobs.Options{
-		Config: n.config.Jobs, Store: n.store, Client: n.client, LinkBudget: n.linkBudget,
+		Config: n.config.Jobs, Clock: n.Clock, Store: n.store, Client: n.client, LinkBudget: n.linkBudget,
 		Directory: n.directory, PeerDirectory: n.peerDirectory, Logger: n.logger, Registerer: n.registry,
 	})
 	n.store.RegisterHandlers(n.server)
@@ -148,9 +146,9 @@ func (n *node) registerReplication() {
 func (n *node) openGateway(fallback http.Handler) (err error) {
 	peers := &peerstats.Recorder{DisableHistory: !n.config.Gateway.Reader.PeerHistory}
 	options := gateway.Options{
-		Config: n.config.Gateway, FS: n.fileSystem, DataDirectory: filepath.Join(n.config.DataDirectory, gatewayDirectoryName), Node: n.heartbeater.node,
+		Config: n.config.Gateway, FS: n.FS, DataDirectory: filepath.Join(n.config.DataDirectory, gatewayDirectoryName), Node: n.heartbeater.node,
 		Client: n.client, LinkBudget: n.linkBudget, Directory: n.directory, PeerDirectory: n.peerDirectory, Peers: peers, Tokens: n.secrets.tokens,
-		Fallback: fallback, IsStoreReady: n.isStoreReady, Logger: n.logger, Registerer: n.registry,
+		Clock: n.Clock, Fallback: fallback, IsStoreReady: n.isStoreReady, Logger: n.logger, Registerer: n.registry,
 	}
 	if n.store != nil {
 		options.Store = n.store

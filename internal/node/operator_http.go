@@ -25,7 +25,7 @@ func (n *node) splitAdminListener(operatorHandler http.Handler) (public http.Han
 	if n.config.AdminListen == "" {
 		return operatorHandler, nil, nil
 	}
-	listener, err := net.Listen("tcp", n.config.AdminListen)
+	listener, err := n.Listen("tcp", n.config.AdminListen)
 	if err != nil {
 		return nil, nil, fmt.Errorf("admin_listen: %w", err)
 	}

@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"os"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -25,6 +25,7 @@ import (
 
 // process holds what a node and a directory member have in common.
 type process struct {
+	Environment
 	logger        *slog.Logger
 	secrets       *secrets
 	registry      *prometheus.Registry
@@ -39,8 +40,8 @@ type process struct {
 }
 
 // openProcess loads the secrets and binds the ports, so that a wrong setting fails before any data is touched.
-func openProcess(config ProcessConfig, role identity.Role, logger *slog.Logger) (*process, error) {
-	secrets, err := loadSecrets(config.Security, role)
+func openProcess(environment Environment, config ProcessConfig, role identity.Role, logger *slog.Logger) (*process, error) {
+	secrets, err := loadSecrets(environment.FS, config.Security, role)
 	if err != nil {
 		return nil, err
 	}
@@ -50,8 +51,10 @@ func openProcess(config ProcessConfig, role identity.Role, logger *slog.Logger) 
 	}
 	site := secrets.credentials.Identity.Site
 	options := config.newRPCOptions(secrets)
+	options.Dial = environment.Dial
 	client := rpc.NewClient(options)
 	p := &process{
+		Environment:   environment,
 		logger:        logger.With("name", config.Name),
 		secrets:       secrets,
 		registry:      prometheus.NewRegistry(),
@@ -72,18 +75,21 @@ func openProcess(config ProcessConfig, role identity.Role, logger *slog.Logger) 
 	client.RegisterMetrics(p.registry)
 	p.registry.MustRegister(panics.Counter)
 	panics.Counter.WithLabelValues("job") // exports the metric before the first panic
-	if p.rpcListener, err = net.Listen("tcp", config.RPCListen); err != nil {
+	if p.rpcListener, err = p.Listen("tcp", config.RPCListen); err != nil {
 		return nil, fmt.Errorf("rpc_listen: %w", err)
 	}
-	if p.httpListener, err = net.Listen("tcp", config.HTTPListen); err != nil {
+	if p.httpListener, err = p.Listen("tcp", config.HTTPListen); err != nil {
 		return nil, errors.Join(fmt.Errorf("http_listen: %w", err), p.rpcListener.Close())
 	}
-	if err := os.MkdirAll(config.DataDirectory, 0o700); err != nil {
+	if _, err = p.FS.ListDirectory(config.DataDirectory); errors.Is(err, fs.ErrNotExist) {
+		err = vfs.CreateDirectories(p.FS, config.DataDirectory)
+	}
+	if err != nil {
 		p.close()
 		return nil, fmt.Errorf("data_dir: %w", err)
 	}
 	p.members = discovery.Open(discovery.Options{
-		FS: vfs.OS{}, DataDirectory: config.DataDirectory, Directory: p.directory, PeerDirectory: p.peerDirectory, Logger: p.logger,
+		FS: p.FS, DataDirectory: config.DataDirectory, Directory: p.directory, PeerDirectory: p.peerDirectory, Logger: p.logger,
 	})
 	return p, nil
 }
@@ -94,7 +100,7 @@ func (c ProcessConfig) newRPCOptions(loaded *secrets) rpc.Options {
 
 // LoadRPCOptions returns the options with which a tool calls as a node that has these settings.
 func (c ProcessConfig) LoadRPCOptions() (rpc.Options, error) {
-	loaded, err := loadSecrets(c.Security, identity.Node)
+	loaded, err := loadSecrets(vfs.OS{}, c.Security, identity.Node)
 	if err != nil {
 		return rpc.Options{}, err
 	}

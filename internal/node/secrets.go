@@ -9,11 +9,11 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
-	"os"
 	"time"
 
 	"github.com/mipic/haystore/internal/auth"
 	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
@@ -26,6 +26,7 @@ const (
 
 // secrets are a process's credentials and tokens, kept equal to their files.
 type secrets struct {
+	fileSystem  vfs.FS
 	config      SecurityConfig
 	credentials *identity.Credentials
 	tokens      *auth.Tokens
@@ -36,8 +37,8 @@ type secrets struct {
 // secretFiles maps paths to contents. An unreadable file is empty.
 type secretFiles map[string][]byte
 
-func loadSecrets(config SecurityConfig, role identity.Role) (*secrets, error) {
-	s := &secrets{config: config, tokens: auth.NewTokens(nil, nil)}
+func loadSecrets(fileSystem vfs.FS, config SecurityConfig, role identity.Role) (*secrets, error) {
+	s := &secrets{fileSystem: fileSystem, config: config, tokens: auth.NewTokens(nil, nil)}
 	if err := s.reloadFiles(); err != nil {
 		return nil, err
 	}
@@ -51,7 +52,7 @@ func loadSecrets(config SecurityConfig, role identity.Role) (*secrets, error) {
 func (s *secrets) readFiles() (secretFiles, error) {
 	files, errs := secretFiles{}, []error(nil)
 	for _, file := range s.config.listFiles() {
-		content, err := os.ReadFile(file.path)
+		content, err := vfs.ReadFile(s.fileSystem, file.path)
 		if err != nil {
 			errs = append(errs, fmt.Errorf("%s: %w", file.key, err))
 			if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {

@@ -11,6 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/auth"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/vfs"
 )
 
 func TestRemovedTokenIsRevokedWhateverElseIsWrong(t *testing.T) {
@@ -32,7 +33,7 @@ func TestRemovedTokenIsRevokedWhateverElseIsWrong(t *testing.T) {
 		"invalid certificate": {"tokens": []byte(auth.GenerateToken()), "certificate": nil},
 	} {
 		writeFiles(secretFiles{"authority": authority.Certificate, "certificate": pair.Certificate, "key": pair.PrivateKey, "tokens": []byte(token), "admin": nil})
-		loaded, err := loadSecrets(SecurityConfig{AuthorityFile: "authority", CertificateFile: "certificate", KeyFile: "key", TokenFile: "tokens", AdminTokenFile: "admin"}, identity.Node)
+		loaded, err := loadSecrets(vfs.OS{}, SecurityConfig{AuthorityFile: "authority", CertificateFile: "certificate", KeyFile: "key", TokenFile: "tokens", AdminTokenFile: "admin"}, identity.Node)
 		require.NoError(t, err)
 		require.NotZero(t, loaded.tokens.GetGrant([]byte("Bearer "+token)))
 

@@ -24,8 +24,28 @@ type Options struct {
 	PlaintextSiteData bool
 	// LinkProxy, if set, is the address of an HTTP CONNECT proxy for all connections to the other site.
 	LinkProxy string
-	// Dial, if set, replaces TCP.
-	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// Dial defaults to DialTCP.
+	Dial DialFunc
+}
+
+// DialTarget describes a connection to open.
+type DialTarget struct {
+	// Address is PeerAddress, or the link proxy that leads there.
+	Address, PeerAddress string
+	// IsUnpaced is set for a method with the flag Unpaced.
+	IsUnpaced bool
+}
+
+// DialFunc opens a connection.
+type DialFunc func(context.Context, DialTarget) (net.Conn, error)
+
+// DialTCP is the DialFunc of the operating system.
+func DialTCP(ctx context.Context, target DialTarget) (net.Conn, error) {
+	dialer := net.Dialer{KeepAliveConfig: keepAlive}
+	if target.IsUnpaced {
+		dialer.Control = socket.DisablePacing
+	}
+	return dialer.DialContext(ctx, "tcp", target.Address)
 }
 
 // The ALPN names carry the wire format's version.
@@ -73,15 +93,10 @@ func (o Options) connectSocket(ctx context.Context, target peerKey, flags Flags)
 	if useProxy {
 		address = o.LinkProxy
 	}
-	if o.Dial != nil {
-		conn, err = o.Dial(ctx, address)
-	} else {
-		dialer := net.Dialer{KeepAliveConfig: keepAlive}
-		if flags&Unpaced != 0 {
-			dialer.Control = socket.DisablePacing
-		}
-		conn, err = dialer.DialContext(ctx, "tcp", address)
+	if o.Dial == nil {
+		o.Dial = DialTCP
 	}
+	conn, err = o.Dial(ctx, DialTarget{Address: address, PeerAddress: target.endpoint.Address, IsUnpaced: flags&Unpaced != 0})
 	if err != nil || !useProxy {
 		return conn, err
 	}

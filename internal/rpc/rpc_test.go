@@ -278,8 +278,8 @@ func TestCallReplacesAMultiplexedConnectionThatLosesEveryPacket(t *testing.T) {
 	testCluster := rpctest.NewCluster(t)
 	endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Node, registerEcho)
 	options, dialled := testCluster.NewOptions(cluster.SiteA, identity.Node), make(chan net.Conn, 2)
-	options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	options.Dial = func(ctx context.Context, target rpc.DialTarget) (net.Conn, error) {
+		conn, err := rpc.DialTCP(ctx, target)
 		dialled <- conn
 		return conn, err
 	}

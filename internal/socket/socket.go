@@ -13,6 +13,7 @@ import (
 	"os"
 	"slices"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -26,6 +27,8 @@ const maxVectorLength = 1024
 type Conn struct {
 	net.Conn
 	raw syscall.RawConn
+	// emulated is nil for a socket of the kernel.
+	emulated Emulated
 
 	// The callbacks are bound once, and take their arguments from the fields beside them.
 	tryRead     func(descriptor uintptr) bool
@@ -41,12 +44,20 @@ type Conn struct {
 	mayWait    bool
 }
 
-// Wrap takes over conn. If conn has no descriptor, Conn uses its methods, and reports the state of a closed socket.
+// Emulated is a connection in memory that answers the queries of Conn in place of the kernel.
+type Emulated interface {
+	HasInput() bool
+	GetState() State
+	SetUnacknowledgedTimeout(timeout time.Duration)
+}
+
+// Wrap takes over conn. If conn has no descriptor, Conn uses its methods.
 func Wrap(conn net.Conn) *Conn {
 	c := &Conn{Conn: conn, raw: noDescriptor{}}
 	if socket, hasDescriptor := conn.(syscall.Conn); hasDescriptor {
 		c.raw, _ = socket.SyscallConn() // fails only for a nil connection
 	}
+	c.emulated, _ = conn.(Emulated)
 	c.tryRead, c.tryWrite = c.readOnce, c.writeVector
 	return c
 }

@@ -52,14 +52,18 @@ func (c *Conn) getTCPInfo() unix.TCPInfo {
 
 // HasInput reports whether bytes are waiting to be read, whatever the deadline.
 func (c *Conn) HasInput() bool {
-	if inMemory, isInMemory := c.Conn.(interface{ HasInput() bool }); isInMemory {
-		return inMemory.HasInput()
+	if c.emulated != nil {
+		return c.emulated.HasInput()
 	}
 	return c.getQueueLength(unix.SIOCINQ) > 0
 }
 
 // SetUnacknowledgedTimeout makes the kernel end the connection once written bytes have been unacknowledged for timeout.
 func (c *Conn) SetUnacknowledgedTimeout(timeout time.Duration) {
+	if c.emulated != nil {
+		c.emulated.SetUnacknowledgedTimeout(timeout)
+		return
+	}
 	_ = c.raw.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 	})
@@ -86,6 +90,9 @@ type State struct {
 
 // GetState may be called by any goroutine.
 func (c *Conn) GetState() State {
+	if c.emulated != nil {
+		return c.emulated.GetState()
+	}
 	info := c.getTCPInfo()
 	state := State{InputAge: time.Duration(info.Last_data_recv) * time.Millisecond}
 	switch info.State {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/volume"
@@ -56,7 +55,7 @@ func (b *Build) Commit() (*Copy, error) {
 		return nil, b.endBuild(err)
 	}
 	// An inspection for removal that came during the commit has failed, and its repetition finds the copy.
-	held := b.disk.mountBuiltCopy(built, time.Now())
+	held := b.disk.mountBuiltCopy(built, b.disk.store.clock.GetWallTime())
 	return held, b.endBuild(nil)
 }
 

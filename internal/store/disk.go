@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/iosched"
 	"github.com/mipic/haystore/internal/quota"
@@ -74,7 +73,7 @@ func (s *Store) openDisk(fileSystem vfs.FS, path string) (*Disk, error) {
 	}
 	logger := s.logger.With("disk", path)
 	d := &Disk{
-		ID: locked.id, Path: path, FS: fileSystem, Scheduler: iosched.New(s.config.Background, s.cpu.GetLoad),
+		ID: locked.id, Path: path, FS: fileSystem, Scheduler: iosched.New(s.config.Background, s.getCPULoad),
 		store: s, logger: logger, lock: locked.lock, auditPermit: make(chan struct{}, 1),
 		mounted: make(chan struct{}), released: make(chan struct{}), monitorWakeup: wakeup.NewSignal(),
 		copies: map[volume.Name]*Copy{}, unreadable: map[volume.Name]error{},
@@ -92,7 +91,7 @@ func (s *Store) openDisk(fileSystem vfs.FS, path string) (*Disk, error) {
 	}
 	s.registry.recordDisk(path)
 	d.refreshSpace()
-	d.lastOpenedAt.Store(int64(clock.Now()))
+	d.lastOpenedAt.Store(int64(d.store.clock.Now()))
 	return d, nil
 }
 
@@ -160,7 +159,7 @@ func (d *Disk) checkWritable() error {
 		return rpc.Errorf(rpc.CodeUnavailable, "disk %s was removed", d.Path)
 	case d.isClone.Load():
 		return rpc.Errorf(rpc.CodeConflict, "disk %s has ID %s, which another disk has too", d.Path, cmp.Or(d.claimedID, d.ID))
-	case d.health.isFailed(clock.Now()):
+	case d.health.isFailed(d.store.clock.Now()):
 		return rpc.Errorf(rpc.CodeUnavailable, "disk %s has failed", d.Path)
 	}
 	return nil
@@ -176,13 +175,13 @@ func (d *Disk) trackWrite(write func() error) error {
 
 // measureSync runs a write that ends with one sync, and records its latency or its error.
 func (d *Disk) measureSync(write func() error) error {
-	startedAt := clock.Now()
+	startedAt := d.store.clock.Now()
 	err := d.trackPending(write)
 	if err != nil {
 		d.recordWriteError(err)
 		return err
 	}
-	now := clock.Now()
+	now := d.store.clock.Now()
 	latency := now.Sub(startedAt)
 	d.health.recordSync(latency, now)
 	d.store.metrics.syncSeconds.Observe(latency.Seconds())
@@ -194,7 +193,7 @@ func (d *Disk) measureSync(write func() error) error {
 
 // trackPending makes the age of operation visible in heartbeats while it runs.
 func (d *Disk) trackPending(operation func() error) error {
-	defer d.health.endOperation(d.health.beginOperation(clock.Now()))
+	defer d.health.endOperation(d.health.beginOperation(d.store.clock.Now()))
 	return operation()
 }
 
@@ -212,7 +211,7 @@ func (d *Disk) recordWriteError(err error) {
 	if isOutOfSpace(err) {
 		d.space.availableBytes.Store(0) // until the next refresh
 		d.space.refusesWrites.Store(true)
-	} else if isDiskFault(err) && d.health.recordWriteError(clock.Now()) {
+	} else if isDiskFault(err) && d.health.recordWriteError(d.store.clock.Now()) {
 		d.logger.Error("disk has failed and takes no more writes", "error", err)
 	}
 }
@@ -244,7 +243,7 @@ func addErrorCode(err error) error {
 
 // getReport performs no I/O.
 func (d *Disk) getReport() rpc.DiskReport {
-	now := clock.Now()
+	now := d.store.clock.Now()
 	return rpc.DiskReport{
 		Disk: d.ID, Path: d.Path, IsFlash: d.IsFlash, ClaimedID: d.claimedID,
 		CapacityBytes: d.space.capacityBytes.Load(), FreeBytes: max(d.space.getFreeBytes(), 0),

@@ -22,11 +22,11 @@ func (d *Disk) monitorDisk(ctx context.Context) {
 			d.space.refusesWrites.Store(false)
 		}
 		d.refreshSpace()
-		if lastProbeAt == 0 || clock.Now() >= d.health.getNextProbeTime(lastProbeAt) {
+		if lastProbeAt == 0 || d.store.clock.Now() >= d.health.getNextProbeTime(lastProbeAt) {
 			_ = d.measureSync(d.writeProbe) // it records the error
-			lastProbeAt = clock.Now()
+			lastProbeAt = d.store.clock.Now()
 		}
-		d.monitorWakeup.Wait(ctx, min(spaceRefreshInterval, d.health.getNextProbeTime(lastProbeAt).Sub(clock.Now())))
+		d.monitorWakeup.Wait(ctx, min(spaceRefreshInterval, d.health.getNextProbeTime(lastProbeAt).Sub(d.store.clock.Now())))
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
@@ -82,7 +81,7 @@ func TestSlowReadsStartProbes(t *testing.T) {
 	var reading sync.WaitGroup
 	reading.Go(func() { _ = f.readNeedle(1, 0) })
 	f.waitUntil("a probe is due", func() bool {
-		return f.getDiskReport().OldestPending > suspectLatency && f.ListDisks()[0].health.getNextProbeTime(clock.Now()) <= clock.Now().Add(rpc.HeartbeatInterval)
+		return f.getDiskReport().OldestPending > suspectLatency && f.ListDisks()[0].health.getNextProbeTime(f.clock.Now()) <= f.clock.Now().Add(rpc.HeartbeatInterval)
 	})
 	stalled.resume()
 	reading.Wait()

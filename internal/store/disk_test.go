@@ -285,7 +285,7 @@ func TestLongScanDoesNotLookLikeAHungDisk(t *testing.T) {
 	f.setHook(func(operation vfs.Operation) error {
 		if operation.Kind == vfs.OpRead && operation.Path == o.getPath(volume.DataSuffix) && operation.Offset > 0 {
 			select {
-			case reads <- clock.Now():
+			case reads <- clock.Clock{}.Now():
 				<-resumed
 			case <-t.Context().Done():
 			}
@@ -298,7 +298,7 @@ func TestLongScanDoesNotLookLikeAHungDisk(t *testing.T) {
 	firstReadAt := <-reads
 	resumed <- struct{}{}
 	<-reads
-	now := clock.Now()
+	now := clock.Clock{}.Now()
 	require.Less(t, f.disks[0].health.getOldestPending(now), now.Sub(firstReadAt))
 	require.Positive(t, f.getDiskReport().OldestPending)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -25,7 +24,7 @@ func (s *Store) FillHeartbeat(request *rpc.HeartbeatRequest) {
 	}
 	request.Cursor = s.leases.GetMark()
 	request.Warnings = append(request.Warnings, divideSharedSpace(disks, request.Disks)...)
-	request.HotVolumes = s.readRates.takeHotVolumes(clock.Now())
+	request.HotVolumes = s.readRates.takeHotVolumes(s.clock.Now())
 }
 
 // HandleHeartbeat passes the directory's reply to each disk's goroutines. It does not block.

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/machine"
 	"github.com/mipic/haystore/internal/volume"
@@ -66,7 +65,7 @@ func (d *Disk) mountCopies(ctx context.Context) error {
 
 // recordMountProgress keeps the scan for a lost index from looking like a hung disk, all of whose copies the
 // directory would rebuild.
-func (d *Disk) recordMountProgress() { d.health.setMountProgress(clock.Now()) }
+func (d *Disk) recordMountProgress() { d.health.setMountProgress(d.store.clock.Now()) }
 
 // recordScanProgress ignores the scans of retryUnreadFiles, which follow the mount.
 func (d *Disk) recordScanProgress() {
@@ -96,7 +95,7 @@ func (d *Disk) openCopies(ctx context.Context) error {
 func (d *Disk) openCopy(name volume.Name) error {
 	opened, err := d.files.Open(name)
 	d.recordMountProgress()
-	d.lastOpenedAt.Store(int64(clock.Now()))
+	d.lastOpenedAt.Store(int64(d.store.clock.Now()))
 	switch {
 	case err == nil:
 		d.mountCopy(opened)

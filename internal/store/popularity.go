@@ -44,5 +44,5 @@ func (p *popularity) recordRead(request rpc.ReadRequest, now clock.Instant) (isH
 
 // RecordRemoteRead counts a read by another node, and reports whether that node should cache the needle.
 func (s *Store) RecordRemoteRead(request rpc.ReadRequest) (isHot bool) {
-	return s.popularity.recordRead(request, clock.Now())
+	return s.popularity.recordRead(request, s.clock.Now())
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/mipic/haystore/internal/buffer"
-	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/volume"
@@ -106,7 +105,7 @@ func (v *heldVolume) readCopies(request rpc.ReadRequest, read func(*Copy, rpc.Re
 // finishRead checks the lease and the tombstone after the read, during which the disk or the whole process may
 // have stalled for longer than a lease.
 func (s *Store) finishRead(held *heldVolume, request rpc.ReadRequest, data buffer.Ref) (buffer.Ref, error) {
-	if err := held.lease.CheckNeedle(request.Needle.Sequence, clock.Now()); err != nil {
+	if err := held.lease.CheckNeedle(request.Needle.Sequence, s.clock.Now()); err != nil {
 		data.Release()
 		return buffer.Ref{}, err
 	}

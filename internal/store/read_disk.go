@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/buffer"
-	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/iosched"
 	"github.com/mipic/haystore/internal/rpc"
 )
@@ -61,7 +60,7 @@ func (c *Copy) readThroughQueue(ctx context.Context, offset int64, length int, m
 		}
 		return buffer.Ref{}, rpc.BusyError(latency)
 	}
-	defer d.health.endOperation(d.health.beginOperation(clock.Now()))
+	defer d.health.endOperation(d.health.beginOperation(d.store.clock.Now()))
 	bypassesCache := length > iosched.MaxImageBytes && rand.Float64() > getAdmissionProbability(length)
 	return c.ReadRangePaced(ctx, offset, length, d.Scheduler.ReadForeground, bypassesCache)
 }

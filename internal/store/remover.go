@@ -88,7 +88,7 @@ func (s *Store) inspectShard(ctx context.Context, request rpc.InspectShardReques
 		inspection.Excluded = rpc.NewNeedleSet(roaring.Flip(roaring.New(), 0, cluster.MaxNeedleCount))
 	}
 	if request.IsCandidate {
-		inspection.Permit = disk.removalPermits.issuePermit(name, clock.Now())
+		inspection.Permit = disk.removalPermits.issuePermit(name, s.clock.Now())
 	}
 	return inspection, context.Cause(ctx)
 }
@@ -139,7 +139,7 @@ func (s *Store) removeShard(ctx context.Context, request rpc.RemoveShardRequest)
 		return rpc.Empty{}, rpc.Errorf(rpc.CodeConflict, "disk %s has a clone, or copy %s has a newer format", disk.ID, name.Copy)
 	}
 	var held *Copy
-	if !disk.removalPermits.redeemPermit(name, request.Permit, clock.Now(), func() {
+	if !disk.removalPermits.redeemPermit(name, request.Permit, s.clock.Now(), func() {
 		held = disk.unmountCopy(name)
 		disk.mutex.Lock()
 		defer disk.mutex.Unlock()

@@ -7,7 +7,6 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/rpc"
@@ -79,7 +78,7 @@ func TestRemovalNeedsThePermitOfTheLatestInspection(t *testing.T) {
 		requireRefusal(permit)
 	}
 	name := volume.Name{Volume: shard.Volume, Copy: shard.Copy}
-	requireRefusal(f.disks[0].removalPermits.issuePermit(name, clock.Now().Add(-rpc.RemovalPermitLifetime)))
+	requireRefusal(f.disks[0].removalPermits.issuePermit(name, f.clock.Now().Add(-rpc.RemovalPermitLifetime)))
 }
 
 func TestInspectionReadsTheNeedlesToCheck(t *testing.T) {

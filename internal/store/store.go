@@ -29,7 +29,6 @@ import (
 
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/machine"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store/lease"
 	"github.com/mipic/haystore/internal/store/recordcache"
@@ -42,9 +41,12 @@ const hungDiskTimeout = 20 * time.Second
 
 // Options are the settings and dependencies of a Store.
 type Options struct {
-	Config    Config
-	FS        vfs.FS
-	DiskPaths []string
+	Config Config
+	Clock  clock.Clock
+	// GetCPULoad returns the busy share of the machine's cores. If it is nil, they count as idle.
+	GetCPULoad func() float64
+	FS         vfs.FS
+	DiskPaths  []string
 	// FlashDiskPaths is the subset of DiskPaths that belongs to the flash tier.
 	FlashDiskPaths []string
 	// RegistryPath is a file outside the disks that remembers their mount points. It may be empty.
@@ -59,12 +61,13 @@ type Options struct {
 
 // Store is safe for concurrent use.
 type Store struct {
-	config    Config
-	node      cluster.Node
-	directory *rpc.DirectoryClient
-	logger    *slog.Logger
-	metrics   metrics
-	cpu       machine.CPUMeter
+	config     Config
+	node       cluster.Node
+	directory  *rpc.DirectoryClient
+	logger     *slog.Logger
+	metrics    metrics
+	clock      clock.Clock
+	getCPULoad func() float64
 
 	registry *diskRegistry
 	// flashPaths is a subset of configuredPaths.
@@ -106,18 +109,21 @@ func Open(options Options) (*Store, error) {
 	}
 	leases := lease.NewClient(lease.Options{
 		Site: options.Directory.Client.GetIdentity().Site, Directory: options.Directory, PeerDirectory: options.PeerDirectory,
-		Logger: options.Logger, Registerer: options.Registerer,
+		Clock: options.Clock, Logger: options.Logger, Registerer: options.Registerer,
 	})
+	if options.GetCPULoad == nil {
+		options.GetCPULoad = func() float64 { return 0 }
+	}
 	s := &Store{
 		config: options.Config, node: options.Node, directory: options.Directory, logger: options.Logger,
-		metrics: newMetrics(options.Registerer), leases: leases,
+		metrics: newMetrics(options.Registerer), leases: leases, clock: options.Clock, getCPULoad: options.GetCPULoad,
 		catalog:      catalog{leases: leases},
 		cache:        cache,
 		disksChanged: make(chan struct{}),
 		claims:       newClaimTable(),
 		badNeedles:   badNeedleQueue{keys: make(chan cluster.NeedleKey, maxBadNeedles)},
 	}
-	s.readRates.since = clock.Now()
+	s.readRates.since = s.clock.Now()
 	s.registry = loadRegistry(options.FS, options.RegistryPath, options.Logger)
 	for _, path := range options.DiskPaths {
 		s.configuredPaths = append(s.configuredPaths, filepath.Clean(path))
@@ -229,7 +235,7 @@ func (s *Store) Close() error {
 func (s *Store) IsReady() bool {
 	if !s.hasStarted.Load() {
 		for _, disk := range s.ListDisks() {
-			if !disk.isMounted() && !disk.getReport().Failed && clock.Now().Sub(clock.Instant(disk.lastOpenedAt.Load())) < hungDiskTimeout {
+			if !disk.isMounted() && !disk.getReport().Failed && s.clock.Now().Sub(clock.Instant(disk.lastOpenedAt.Load())) < hungDiskTimeout {
 				return false
 			}
 		}

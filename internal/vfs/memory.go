@@ -50,6 +50,20 @@ func (m *Memory) SetCapacity(capacityBytes int64) {
 	m.capacity = capacityBytes
 }
 
+// ReleaseLocks is the end of the processes that hold locks.
+func (m *Memory) ReleaseLocks() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.root.releaseLocks()
+}
+
+func (i *inode) releaseLocks() {
+	i.isLocked = false
+	for _, child := range i.entries {
+		child.releaseLocks()
+	}
+}
+
 // CloneAfterPowerLoss returns the file system as it would be after a power loss now, with no open files or locks.
 // Each unsynced 512-byte sector, file length and directory change survives independently with survivalProbability,
 // as drawn from seed: 0 keeps only what was synced, and 1 is the crash of a process. m is unaffected.

@@ -64,10 +64,11 @@ func (s sparseBytes) mergeSectors(newer sparseBytes, isKept func() bool) sparseB
 	merged := s.clone()
 	merged.size = max(s.size, newer.size)
 	for number := range max(len(s.pages), len(newer.pages)) {
-		mixed, newerPage := *s.getPage(number), newer.getPage(number)
-		if mixed == *newerPage {
+		olderPage, newerPage := s.getPage(number), newer.getPage(number)
+		if olderPage == newerPage || *olderPage == *newerPage {
 			continue
 		}
+		mixed := *olderPage
 		for start := 0; start < pageSize; start += sectorSize {
 			if int64(number*pageSize+start) < newer.size && isKept() {
 				copy(mixed[start:start+sectorSize], newerPage[start:])

@@ -27,12 +27,6 @@ const (
 // trapStepCount counts the operations on unfinished copies since the trap was set.
 var trapStepCount atomic.Int64
 
-// NewFileSystem returns the operating system's file system with the plan's faults.
-func NewFileSystem() vfs.FS { return vfs.WithHook(volatileFS{vfs.OS{}}, injectDiskFault) }
-
-// NewDurableFileSystem is NewFileSystem without the undo records for a power loss, which cost a read per write.
-func NewDurableFileSystem() vfs.FS { return vfs.WithHook(vfs.OS{}, injectDiskFault) }
-
 func injectDiskFault(operation vfs.Operation) error {
 	plan := getPlan()
 	if plan.Trap != "" && isUnfinishedCopy(operation.Path) && trapStepCount.Add(1) == plan.TrapStep {

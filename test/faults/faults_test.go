@@ -21,7 +21,7 @@ func TestWallClockShiftLeavesMonotonicReading(t *testing.T) {
 }
 
 func TestPowerLossUndoesOnlyUnsyncedWrites(t *testing.T) {
-	fileSystem, oldPath := NewFileSystem(), filepath.Join(t.TempDir(), "old")
+	fileSystem, oldPath := NewEnvironment().FS, filepath.Join(t.TempDir(), "old")
 	file, err := fileSystem.Open(oldPath, vfs.Create)
 	require.NoError(t, err)
 	require.NoError(t, file.WriteAt(0, []byte("synced")))

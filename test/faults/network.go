@@ -8,21 +8,17 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/mipic/haystore/internal/rpc"
 )
 
-// DialFunc has the signature of net.Dialer.DialContext.
-type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
-
-// WrapDial subjects the connections to the process at peerAddress, which may lead through a proxy, to the plan.
-// A blocked direction stalls silently.
-func WrapDial(dial DialFunc, peerAddress string) DialFunc {
-	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		connection, err := dial(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		return &faultySocket{Conn: connection, address: peerAddress}, nil
+// dialWithFaults subjects a connection to the plan. A blocked direction stalls silently.
+func dialWithFaults(ctx context.Context, target rpc.DialTarget) (net.Conn, error) {
+	connection, err := rpc.DialTCP(ctx, target)
+	if err != nil {
+		return nil, err
 	}
+	return &faultySocket{Conn: connection, address: target.PeerAddress}, nil
 }
 
 type faultySocket struct {

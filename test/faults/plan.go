@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-	"unsafe"
 )
 
 // PlanVariable names the environment variable with the path of a process's plan.
@@ -91,17 +90,4 @@ func loadPlan(path string) {
 		trapStepCount.Store(0)
 	}
 	currentPlan.Store(&plan)
-}
-
-// GetSuspendedTime returns how far the lease clock has jumped ahead.
-func GetSuspendedTime() time.Duration { return getPlan().SuspendedTime }
-
-// GetTime replaces time.Now. As after a real step of the wall clock, the monotonic reading is unchanged.
-func GetTime() time.Time { return shiftWallClock(time.Now(), getPlan().WallClockOffset) }
-
-// shiftWallClock edits the representation of time.Time, whose first word holds the wall clock's seconds above
-// 30 bits of nanoseconds. No exported function changes one reading without the other.
-func shiftWallClock(now time.Time, offset time.Duration) time.Time {
-	*(*uint64)(unsafe.Pointer(&now)) += uint64(offset/time.Second) << 30
-	return now
 }

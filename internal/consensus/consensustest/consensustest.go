@@ -66,7 +66,7 @@ func StartCluster[Machine consensus.StateMachine](t testing.TB, memberCount int,
 		c.Members, members = append(c.Members, member), append(members, member.Member)
 	}
 	for _, member := range c.Members {
-		require.NoError(t, consensus.Bootstrap(member.DataDirectory, member.Name, members))
+		require.NoError(t, consensus.Bootstrap(nil, member.DataDirectory, member.Name, members))
 	}
 	for _, member := range c.Members {
 		member.Start()

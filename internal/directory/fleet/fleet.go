@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/detector"
 	"github.com/mipic/haystore/internal/directory/placement"
@@ -28,6 +29,7 @@ const (
 
 // Options are the settings and dependencies of a Fleet.
 type Options struct {
+	Clock       clock.Clock
 	Site        cluster.Site
 	Detector    detector.Config
 	VolumeBytes int64
@@ -123,7 +125,7 @@ func (f *Fleet) Run(ctx context.Context, listener Listener) {
 func (f *Fleet) readSite(read func(topology *replicated.Topology, now time.Time)) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.options.State.ReadTopology(func(topology *replicated.Topology) { read(topology, time.Now()) })
+	f.options.State.ReadTopology(func(topology *replicated.Topology) { read(topology, f.options.Clock.GetWallTime()) })
 }
 
 // getSilence counts from the start of the term for a node that has not reported since.

@@ -49,7 +49,7 @@ func (f *Fleet) ListNodeDisks(names ...string) []cluster.DiskID {
 
 // ListReservedDisks returns the disks of the nodes that are reserved for a restart.
 func (f *Fleet) ListReservedDisks() []cluster.DiskID {
-	now := time.Now()
+	now := f.options.Clock.GetWallTime()
 	return f.listDisks(func(node state.Node) bool { return node.IsReserved(now) })
 }
 

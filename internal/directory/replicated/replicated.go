@@ -9,10 +9,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/state"
@@ -89,6 +89,8 @@ func (t *Topology) isGivenUp(original cluster.Original) bool {
 
 // State is one member's replica of the directory.
 type State struct {
+	// Clock gives the commands their times. It is set before the first proposal.
+	Clock clock.Clock
 	Group *consensus.Group
 	// HistorySignal is notified when a rollback was found, or a request waits for SetVerified.
 	HistorySignal wakeup.Signal
@@ -126,7 +128,7 @@ func (s *State) AddObserver(observer Observer) (remove func()) {
 
 // Propose commits a command. It returns a rejection as an error.
 func (s *State) Propose(ctx context.Context, command state.Command) (state.Result, error) {
-	entry, err := state.EncodeCommandAt(cmp.Or(s.GetMeta().ClusterVersion, cluster.OldestWritableVersion), command, time.Now())
+	entry, err := state.EncodeCommandAt(cmp.Or(s.GetMeta().ClusterVersion, cluster.OldestWritableVersion), command, s.Clock.GetWallTime())
 	if err != nil {
 		return state.Result{}, err
 	}

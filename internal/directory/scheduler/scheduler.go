@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/fleet"
 	"github.com/mipic/haystore/internal/directory/planner"
@@ -36,6 +37,7 @@ const (
 
 // Options are the settings and dependencies of a Scheduler. The directory's Config explains the settings.
 type Options struct {
+	Clock              clock.Clock
 	Site               cluster.Site
 	Policy             planner.Policy
 	SealDelay          time.Duration
@@ -165,7 +167,7 @@ func (s *Scheduler) Run() {
 }
 
 func (s *Scheduler) runRound(view state.View) error {
-	now := time.Now()
+	now := s.options.Clock.GetWallTime()
 	s.drainInbox(now)
 	for count := 0; count < maxExamined && len(s.timers) > 0 && !s.timers[0].dueAt.After(now) && s.actionCount < maxActions; count++ {
 		if err := s.examineVolume(view, s.timers[0].volume); err != nil {

@@ -166,6 +166,6 @@ func (u *Upload) checkClient() error {
 func (u *Upload) appendNeedle(draft *needle.Draft) (receipt writer.Receipt, err error) {
 	defer panics.Recover("request", &err)
 	defer requesttrace.RecordStage(u.ctx, time.Now(), func() string { return fmt.Sprintf("append to %v", receipt.Stores) })
-	draft.Header.UploadUnixMilli = time.Now().UnixMilli()
+	draft.Header.UploadUnixMilli = u.service.Clock.GetWallTime().UnixMilli()
 	return u.service.Writer.Append(u.ctx, draft)
 }

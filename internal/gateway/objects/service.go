@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/gateway/deletion"
 	"github.com/mipic/haystore/internal/gateway/reader"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
@@ -38,6 +39,7 @@ type Options struct {
 	// UploadMemory and ReadMemory bound the object bytes that requests hold in memory.
 	UploadMemory, ReadMemory int64
 
+	Clock      clock.Clock
 	Reader     *reader.Reader
 	Writer     NeedleWriter
 	Deletion   *deletion.Batcher

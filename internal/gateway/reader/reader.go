@@ -54,6 +54,7 @@ type Link interface {
 // Options are the reader's settings and dependencies.
 type Options struct {
 	Config Config
+	Clock  clock.Clock
 	Node   cluster.Node
 	// Store is nil if the process has no store.
 	Store      rpc.LocalStore
@@ -87,7 +88,7 @@ func New(options Options) *Reader {
 	}
 	r.callSource = r.sendCall
 	r.cache = &cache{
-		capacity: int64(options.Config.CacheSize), getTime: clock.Now, entries: map[cluster.NeedleKey]*cacheEntry{},
+		capacity: int64(options.Config.CacheSize), getTime: options.Clock.Now, entries: map[cluster.NeedleKey]*cacheEntry{},
 		fetch: func(query Query) (buffer.Ref, bool, error) {
 			var result Result
 			err := r.noteDeletion(query.Needle, r.readFromSources(context.Background(), query, scope{withRemote: true}, &result))

@@ -10,6 +10,9 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/socket"
 )
 
 // pipeCapacity stands for the socket buffers of one direction.
@@ -32,8 +35,8 @@ func (n *Network) Listen(address string) net.Listener {
 }
 
 // Dial is an rpc.Options.Dial.
-func (n *Network) Dial(ctx context.Context, address string) (net.Conn, error) {
-	found, _ := n.listeners.Load(address)
+func (n *Network) Dial(ctx context.Context, target rpc.DialTarget) (net.Conn, error) {
+	found, _ := n.listeners.Load(target.Address)
 	listener, exists := found.(*memoryListener)
 	if !exists || listener.lifetime.Err() != nil {
 		return nil, syscall.ECONNREFUSED
@@ -142,7 +145,19 @@ func (c *memoryConn) Write(source []byte) (count int, err error) {
 	return count, nil
 }
 
-// HasInput serves socket.Conn.HasInput.
+var _ socket.Emulated = (*memoryConn)(nil)
+
+func (c *memoryConn) SetUnacknowledgedTimeout(time.Duration) {}
+
+func (c *memoryConn) GetState() (state socket.State) {
+	c.changed.L.Lock()
+	defer c.changed.L.Unlock()
+	if c.isClosed || c.peer.isClosed {
+		state.Peer = socket.PeerReset
+	}
+	return state
+}
+
 func (c *memoryConn) HasInput() bool {
 	c.changed.L.Lock()
 	defer c.changed.L.Unlock()

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/hedge"
 	"github.com/mipic/haystore/internal/rpc"
@@ -38,6 +39,7 @@ const (
 
 // Options are the settings and dependencies of a Runner.
 type Options struct {
+	Clock clock.Clock
 	// Config must be valid.
 	Config     Config
 	Store      *store.Store
@@ -51,6 +53,7 @@ type Options struct {
 
 // Runner is safe for concurrent use.
 type Runner struct {
+	clock      clock.Clock
 	config     Config
 	store      *store.Store
 	endpoint   cluster.Endpoint
@@ -74,7 +77,7 @@ type Runner struct {
 func New(options Options) *Runner {
 	config := options.Config
 	r := &Runner{
-		config: config, store: options.Store, endpoint: options.Store.GetNode().Endpoint, client: options.Client,
+		clock: options.Clock, config: config, store: options.Store, endpoint: options.Store.GetNode().Endpoint, client: options.Client,
 		directories: []*rpc.DirectoryClient{options.Directory}, logger: options.Logger, linkBudget: options.LinkBudget,
 		metrics:  newMetrics(options.Registerer, options.Store),
 		jobSlots: semaphore.NewWeighted(int64(config.MaxJobs)), repairSlots: semaphore.NewWeighted(int64(config.MaxJobs)),

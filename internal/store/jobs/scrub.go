@@ -49,18 +49,18 @@ func (r *Runner) scrubContinuously(ctx context.Context, disk *store.Disk) {
 		}
 		var oldest *store.Copy
 		var totalBytes int64
-		times, oldest, totalBytes = times.surveyShards(disk.ListCopies(), time.Now(), period)
+		now := r.clock.GetWallTime()
+		times, oldest, totalBytes = times.surveyShards(disk.ListCopies(), now, period)
 		if sleep = longestSleep; oldest != nil {
-			sleep = min(sleep, time.Until(time.UnixMilli(times[oldest.GetInfo().Copy]).Add(period)))
+			sleep = min(sleep, time.UnixMilli(times[oldest.GetInfo().Copy]).Add(period).Sub(now))
 		}
 		if sleep <= 0 && oldest != nil {
-			startedAt := time.Now()
 			if _, err := r.scrubCopy(ctx, oldest); ctx.Err() != nil {
 				return
 			} else if err != nil {
 				r.logger.Warn("scrub step failed", "disk", disk.Path, "copy", oldest.GetInfo().Copy, "error", err)
 			}
-			times[oldest.GetInfo().Copy] = startedAt.UnixMilli()
+			times[oldest.GetInfo().Copy] = now.UnixMilli()
 			r.metrics.scrubPasses.Add(float64(oldest.GetState().SizeBytes) / float64(max(totalBytes, 1)))
 		}
 		if time.Since(savedAt) >= min(minScrubSaveInterval, period) {

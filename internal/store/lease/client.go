@@ -26,7 +26,8 @@ const (
 
 // Options are the dependencies of a Client.
 type Options struct {
-	Site cluster.Site
+	Clock clock.Clock
+	Site  cluster.Site
 	// Directory is in Site. PeerDirectory may be nil.
 	Directory, PeerDirectory *rpc.DirectoryClient
 	Logger                   *slog.Logger
@@ -43,6 +44,7 @@ type Simulation interface {
 
 // Client keeps leases on the volumes that its users have acquired. It is safe for concurrent use.
 type Client struct {
+	clock       clock.Clock
 	site        cluster.Site
 	directories [2]*rpc.DirectoryClient
 	logger      *slog.Logger
@@ -62,7 +64,7 @@ type Client struct {
 // NewClient returns a client, which gets no lease before Run.
 func NewClient(options Options) *Client {
 	c := &Client{site: options.Site, logger: options.Logger, wakeup: wakeup.NewSignal(), reportWakeup: wakeup.NewSignal(), granted: make(chan struct{})}
-	c.simulation = options.Simulation
+	c.clock, c.simulation = options.Clock, options.Simulation
 	c.directories[options.Site], c.directories[options.Site.GetPeer()] = options.Directory, options.PeerDirectory
 	random := rand.New(rand.NewPCG(cluster.NewRandomID[uint64](), cluster.NewRandomID[uint64]()))
 	c.machine = newMachine(options.Site, [2]int{}, random)
@@ -82,7 +84,7 @@ func (c *Client) AcquireVolume(id cluster.VolumeID) *Volume {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	defer c.wakeup.Notify()
-	return c.machine.acquireVolume(id, clock.Now())
+	return c.machine.acquireVolume(id, c.clock.Now())
 }
 
 // ReleaseVolume ends one acquisition. The volume stays safe to use, but may lose its lease.
@@ -110,15 +112,15 @@ func (c *Client) GetMark() rpc.Cursor {
 func (c *Client) GetRemainingTime() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return max(c.expiry.Sub(clock.Now()), 0)
+	return max(c.expiry.Sub(c.clock.Now()), 0)
 }
 
 // AwaitNeedle is volume.CheckNeedle at the current time, after a brief wait for a new volume's first lease.
 func (c *Client) AwaitNeedle(ctx context.Context, volume *Volume, sequence cluster.Sequence) error {
-	now := clock.Now()
+	now := c.clock.Now()
 	if volume.expiry.Load() == nil && now.Sub(volume.acquiredAt) < firstLeaseWindow && !volume.IsDeleted(sequence) {
 		c.awaitFirstLease(ctx, volume)
-		now = clock.Now()
+		now = c.clock.Now()
 	}
 	return volume.CheckNeedle(sequence, now)
 }
@@ -148,7 +150,7 @@ func (c *Client) Run(ctx context.Context) {
 	watcher := watcher{client: c, renewed: wakeup.NewSignal()}
 	defer watcher.stopWatching()
 	for ctx.Err() == nil {
-		now := clock.Now()
+		now := c.clock.Now()
 		c.mutex.Lock()
 		next, wakeAt := c.beginCall(now)
 		current := c.machine.session
@@ -183,7 +185,7 @@ func (c *Client) performCall(ctx context.Context, next *call) {
 	switch {
 	case err != nil:
 		result = "failed"
-		c.machine.failCall(next, err, clock.Now())
+		c.machine.failCall(next, err, c.clock.Now())
 	case response.Granted:
 		result = "granted"
 		close(c.granted)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/store/tombstonefile"
 	"github.com/mipic/haystore/internal/wakeup"
@@ -23,14 +22,14 @@ func (c *Client) AddDisk(contents tombstonefile.Contents) Disk {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	defer c.wakeup.Notify()
-	return Disk{client: c, tracker: c.machine.addTracker(contents, clock.Now())}
+	return Disk{client: c, tracker: c.machine.addTracker(contents, c.clock.Now())}
 }
 
 // AddCopy keeps the volume's tombstones in the file until a matching RemoveCopy.
 func (d Disk) AddCopy(id cluster.VolumeID) {
 	d.client.mutex.Lock()
 	defer d.client.mutex.Unlock()
-	d.tracker.addCopy(id, clock.Now())
+	d.tracker.addCopy(id, d.client.clock.Now())
 	d.tracker.changed.Notify()
 }
 
@@ -38,7 +37,7 @@ func (d Disk) AddCopy(id cluster.VolumeID) {
 func (d Disk) RemoveCopy(id cluster.VolumeID) {
 	d.client.mutex.Lock()
 	defer d.client.mutex.Unlock()
-	d.tracker.removeCopy(id, clock.Now())
+	d.tracker.removeCopy(id, d.client.clock.Now())
 }
 
 // Release ends the subscriptions that only this disk needed. No frame may be taken afterwards.

@@ -15,8 +15,8 @@ func TestPushAddsTombstonesButNoCursorOrLease(t *testing.T) {
 	w := watcher{client: NewClient(Options{Logger: slog.New(slog.DiscardHandler)})}
 	volume, encoded := w.client.AcquireVolume(1), rpc.EncodeBitmap(roaring.BitmapOf(7))
 	require.True(t, w.addPushed([]rpc.TombstoneUpdate{{Volume: 1, Cursor: rpc.Cursor{Version: 5}, Bitmap: encoded}, {Volume: 2, Bitmap: encoded}}))
-	require.ErrorIs(t, volume.CheckNeedle(7, clock.Now()), rpc.ErrDeleted)
-	require.ErrorIs(t, volume.CheckNeedle(8, clock.Now()), rpc.ErrNoLease)
+	require.ErrorIs(t, volume.CheckNeedle(7, clock.Clock{}.Now()), rpc.ErrDeleted)
+	require.ErrorIs(t, volume.CheckNeedle(8, clock.Clock{}.Now()), rpc.ErrNoLease)
 	require.Zero(t, volume.cursors)
 
 	require.False(t, w.addPushed(nil), "a change without updates calls for a renewal")

@@ -1,5 +1,0 @@
-package node
-
-import "github.com/mipic/haystore/internal/vfs"
-
-func newFileSystem(Config) vfs.FS { return vfs.OS{} }
