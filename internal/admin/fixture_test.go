@@ -65,17 +65,22 @@ func serveLargeSite(site cluster.Site, server *rpc.Server) {
 	}
 	for index := range 500 {
 		status.Nodes = append(status.Nodes, rpc.NodeStatus{
-			Node: cluster.Node{Name: fmt.Sprintf("%s-node-%d", site, index)}, Draining: index == 7, Usage: rpc.Usage{StoredBytes: 14 << 40, FreeBytes: 6 << 40},
+			Node:     cluster.Node{Name: fmt.Sprintf("%s-node-%d", site, index), Rack: fmt.Sprint("r", index/40)},
+			Draining: index == 7, Usage: rpc.Usage{StoredBytes: 14 << 40, FreeBytes: 6 << 40},
 			Traffic: rpc.TrafficReport{Interval: time.Second, Reads: uint32(100 + index*37%250), Uploads: 17, ReadP99: 12 * time.Millisecond},
 		})
 	}
 	if site == cluster.SiteB {
 		for index := 200; index < 240; index++ {
 			node := &status.Nodes[index]
-			node.Verdict, node.HeartbeatAge = rpc.Verdict{Health: cluster.Down, Evidence: "no heartbeat", HealthAge: time.Minute}, time.Minute
+			node.Verdict, node.HeartbeatAge = rpc.Verdict{Health: cluster.Down, Evidence: "no heartbeat", HealthAge: time.Minute, RepairDelay: 9 * time.Minute}, time.Minute
 		}
 		status.Nodes[3].Disks = []rpc.DiskStatus{{Path: injectedText, Verdict: rpc.Verdict{Health: cluster.Suspect, Evidence: injectedText}}}
 		status.Volumes.Degraded = 31_000
+		status.Operations = []rpc.Operation{
+			{Kind: rpc.OperationDrain, Subject: "b-node-7", TotalCount: 80, DoneCount: 67, Age: time.Hour},
+			{Kind: rpc.OperationConvert, TotalCount: 5, DoneCount: 4, FailedCount: 1, Finished: true, Age: time.Minute, Problems: []string{"no machine has room"}},
+		}
 		status.Jobs = rpc.JobSummary{
 			RunningCounts: map[string]int{"repair": 1}, BacklogCounts: map[string]int{"repair": 30_999}, LastFailure: injectedText, FailedCount: 1,
 			Running: []rpc.JobStatus{{Volume: 1, Purpose: "repair", Age: time.Minute, DoneBytes: 3 << 30, TotalBytes: 8 << 30}},

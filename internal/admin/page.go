@@ -16,21 +16,19 @@ var pageFiles embed.FS
 // registerPage serves the status page's files. They need no token, because a browser cannot send one when it
 // navigates, and they hold no data: the script asks for the token and calls the API.
 func registerPage(mux *http.ServeMux) {
-	for path, file := range map[string]struct{ name, mediaType string }{
-		"/status":            {"index.html", "text/html; charset=utf-8"},
-		"/status/script.js":  {"script.js", "text/javascript; charset=utf-8"},
-		"/status/styles.css": {"styles.css", "text/css; charset=utf-8"},
-		"/status/icon.svg":   {"icon.svg", "image/svg+xml"},
-	} {
-		mux.HandleFunc("GET "+path, func(w http.ResponseWriter, _ *http.Request) {
-			header := w.Header()
-			header.Set("Content-Type", file.mediaType)
-			header.Set("Content-Security-Policy", pagePolicy)
-			header.Set("X-Content-Type-Options", "nosniff")
-			header.Set("Referrer-Policy", "no-referrer")
-			header.Set("Cache-Control", "no-cache")
-			content, _ := pageFiles.ReadFile("page/" + file.name) // a test loads every file
-			_, _ = w.Write(content)
-		})
-	}
+	mux.HandleFunc("GET /status", func(w http.ResponseWriter, r *http.Request) { servePageFile(w, r, "index.html") })
+	mux.HandleFunc("GET /status/{name}", func(w http.ResponseWriter, r *http.Request) { servePageFile(w, r, r.PathValue("name")) })
+	mux.HandleFunc("GET /status/{$}", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Location", "../status") // relative, so that it works below a proxy's prefix
+		w.WriteHeader(http.StatusFound)
+	})
+}
+
+func servePageFile(w http.ResponseWriter, r *http.Request, name string) {
+	header := w.Header()
+	header.Set("Content-Security-Policy", pagePolicy)
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Referrer-Policy", "no-referrer")
+	header.Set("Cache-Control", "no-cache")
+	http.ServeFileFS(w, r, pageFiles, "page/"+name)
 }

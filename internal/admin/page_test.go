@@ -1,79 +1,185 @@
 package admin
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
+	"errors"
 	"flag"
+	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
-var screenshotFlag = flag.String("screenshot", "", "save a picture of the status page with 1,000 nodes at this absolute path")
+var screenshotFlag = flag.String("screenshots", "", "save pictures of the status page with 1,000 nodes in this directory")
 
-// loadPage returns the document once its script has run in Chromium, and what the browser logged.
-func loadPage(t *testing.T, url string, extraArguments ...string) (document, log string) {
-	var browser string
-	for _, name := range []string{"google-chrome", "chromium-browser", "chromium"} {
-		if path, err := exec.LookPath(name); err == nil {
-			browser = path
+// tab is a page in Chromium. A script error or a violation of the content security policy fails the test.
+type tab struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+func openTab(t *testing.T, url string) tab {
+	browser, err := exec.LookPath("chromium")
+	if err != nil {
+		require.NotEqual(t, "true", os.Getenv("CI"), err)
+		t.Skip(err)
+	}
+	ctx, stopBrowser := chromedp.NewExecAllocator(t.Context(), append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(browser),
+		chromedp.Flag("no-proxy-server", true), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))...)
+	t.Cleanup(stopBrowser)
+	ctx, closeTab := chromedp.NewContext(ctx)
+	t.Cleanup(closeTab)
+	page := tab{t, ctx}
+	page.runActions(chromedp.EmulateViewport(1280, 1000))
+	var listener sync.WaitGroup
+	t.Cleanup(listener.Wait)
+	messages := chromedp.Console(ctx)
+	listener.Go(func() {
+		for message, err := range messages {
+			if err == nil && !strings.Contains(message.Text, "Failed to load resource") && !strings.HasPrefix(message.Text, "[DOM]") {
+				t.Errorf("the browser logged %q", message.Text)
+			}
 		}
+	})
+	page.runActions(chromedp.Navigate(url))
+	return page
+}
+
+func (p tab) runActions(actions ...chromedp.Action[chromedp.Void]) {
+	p.t.Helper()
+	require.NoError(p.t, chromedp.Do(p.ctx, actions...))
+}
+
+func (p tab) evaluateScript(expression string) string {
+	p.t.Helper()
+	result, err := chromedp.Run(p.ctx, chromedp.Evaluate[string]("String(("+expression+"))"))
+	require.NoError(p.t, err)
+	return result
+}
+
+func (p tab) waitForText(pattern string) {
+	p.t.Helper()
+	require.EventuallyWithT(p.t, func(attempt *assert.CollectT) {
+		text, _ := chromedp.Run(p.ctx, chromedp.Evaluate[string]("document.body.innerText"))
+		assert.Regexp(attempt, pattern, text)
+	}, time.Minute, 50*time.Millisecond)
+}
+
+func (p tab) saveScreenshot(name string) {
+	if *screenshotFlag != "" {
+		picture, err := chromedp.Run(p.ctx, chromedp.CaptureScreenshot())
+		require.NoError(p.t, err)
+		require.NoError(p.t, os.WriteFile(filepath.Join(*screenshotFlag, name+".png"), picture, 0o600))
 	}
-	if browser == "" {
-		require.NotEqual(t, "true", os.Getenv("CI"), "Chromium is not on PATH")
-		t.Skip("Chromium is not on PATH")
-	}
-	// The browser's child processes may write to the profile after it has exited, which would fail t.TempDir's cleanup.
-	profile, err := os.MkdirTemp("", "haystore-chromium-") //nolint:usetesting // see above
+}
+
+// startEditingProxy forwards to a node with two large sites, and applies the stored function to each status.
+func startEditingProxy(t *testing.T) (*httptest.Server, *atomic.Pointer[func(*Status)]) {
+	target, err := url.Parse(startNode(t, serveLargeSite))
 	require.NoError(t, err)
-	defer os.RemoveAll(profile)
-	arguments := []string{
-		"--headless", "--disable-gpu", "--disable-dev-shm-usage", "--no-first-run", "--user-data-dir=" + profile, "--enable-logging=stderr",
-		"--disable-background-networking", "--disable-component-update", "--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-		"--window-size=1280,1000", "--virtual-time-budget=1500", "--dump-dom",
+	var editStatus atomic.Pointer[func(*Status)]
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ModifyResponse = func(response *http.Response) error {
+		edit := editStatus.Load()
+		if edit == nil || response.Request.URL.Path != apiPath+"/status" {
+			return nil
+		}
+		var status Status
+		if err := errors.Join(json.NewDecoder(response.Body).Decode(&status), response.Body.Close()); err != nil {
+			return err
+		}
+		(*edit)(&status)
+		status.Summary = summarizeStatus(status)
+		body, err := json.Marshal(status)
+		response.Body = io.NopCloser(bytes.NewReader(body))
+		response.Header.Del("Content-Length")
+		return err
 	}
-	if os.Geteuid() == 0 {
-		arguments = append(arguments, "--no-sandbox")
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	var output, messages strings.Builder
-	command := exec.CommandContext(ctx, browser, append(append(arguments, extraArguments...), url)...)
-	command.Stdout, command.Stderr, command.WaitDelay = &output, &messages, 10*time.Second
-	require.NoError(t, command.Run(), messages.String())
-	return output.String(), messages.String()
+	server := httptest.NewServer(proxy)
+	t.Cleanup(server.Close)
+	return server, &editStatus
 }
 
 func TestPageDrawsThousandNodes(t *testing.T) {
-	var arguments []string
-	if *screenshotFlag != "" {
-		arguments = []string{"--screenshot=" + *screenshotFlag}
+	page := openTab(t, startNode(t, serveLargeSite)+"/status/#token="+adminToken)
+	for _, pattern := range []string{
+		"Degraded", "30,999 repair", "round trip 21 ms", "p99 12 ms", "no heartbeat", "<img id=injected", "directory leader",
+		`drain b-node-7\s+running\s.*67 of 80 shards`, `convert --all\s+failed\s.*4 of 5 volumes\s+no machine has room`,
+		`rack r5\s+down\s.*repair starts at \d.*, in 9 min\s+all 40 nodes`,
+	} {
+		page.waitForText("(?i)" + pattern)
 	}
-	document, log := loadPage(t, startNode(t, serveLargeSite)+"/status#token="+adminToken, arguments...)
-	require.NotContains(t, log, ":CONSOLE", "no script error and no violation of the policy")
-	for class, expectedCount := range map[string]int{"node healthy": 957, "node down": 40, "node suspect": 1, "node draining": 2, "member leader": 2} {
-		require.Equal(t, expectedCount, strings.Count(document, `class="`+class+`"`), class)
+	for selector, expectedCount := range map[string]string{
+		".nodes .healthy": "957", ".nodes .down": "40", ".nodes .suspect": "1", ".nodes .draining": "2", ".members .leader": "2", "#injected": "0",
+	} {
+		require.Equal(t, expectedCount, page.evaluateScript(fmt.Sprintf("document.querySelectorAll(%q).length", selector)), selector)
 	}
-	for _, expected := range []string{"<strong>degraded</strong>", "30,999 repair", "round trip 21 ms", "p99 12 ms", "<td>no heartbeat</td>", "<td>&lt;img id=injected"} {
-		require.True(t, strings.Contains(document, expected), "page lacks %q", expected)
-	}
-	require.False(t, strings.Contains(document, `<img id="injected"`), "text became an element")
+	page.saveScreenshot("wide")
+	page.runActions(chromedp.EmulateViewport(390, 2400))
+	page.saveScreenshot("narrow")
+	require.Empty(t, page.evaluateScript(`[...document.querySelectorAll("body *")].filter((e) => e.getBoundingClientRect().right > 390).map((e) => e.tagName)`))
 }
 
-func TestPageShowsNothingWithoutAdminToken(t *testing.T) {
+func TestPageSignsInAndOutByKeyboard(t *testing.T) {
 	url := startNode(t, serveLargeSite) + "/status"
-	for fragment, expectedMessage := range map[string]string{"": "", "#token=" + writeToken: "This is not an admin token."} {
-		document, _ := loadPage(t, url+fragment)
-		require.Contains(t, document, `<form id="login" class="card">`)
-		require.Contains(t, document, `role="alert">`+expectedMessage+"</p>")
-		require.Contains(t, document, `<main id="status"></main>`)
+	page := openTab(t, url)
+	page.waitForText(`^haystore\s+Admin token\s+Show status\s*$`)
+	for fragment, expectedMessage := range map[string]string{"#token=%E0%A4%A": "printable ASCII", "#token=" + writeToken: "not an admin token"} {
+		page.runActions(chromedp.Navigate("about:blank"), chromedp.Navigate(url+fragment))
+		page.waitForText(expectedMessage)
+		require.Empty(t, page.evaluateScript(`document.querySelector("main").innerHTML`))
 	}
+	page.runActions(chromedp.KeyEvent(" Bearer " + adminToken + kb.Enter))
+	page.waitForText("Site a")
+	page.runActions(chromedp.KeyEvent(kb.Tab + kb.ArrowRight + kb.ArrowRight))
+	page.waitForText("a-node-2 in rack r0: healthy")
+	page.evaluateScript(`document.getElementById("sign-out").focus()`)
+	page.runActions(chromedp.KeyEvent(kb.Enter))
+	page.waitForText(`^haystore\s+Admin token\s+Show status\s*$`)
+	require.Equal(t, "0", page.evaluateScript("sessionStorage.length"))
+}
+
+func TestPageKeepsItsStateThroughRefreshesAndOutages(t *testing.T) {
+	server, editStatus := startEditingProxy(t)
+	page := openTab(t, server.URL+"/status#token="+adminToken)
+	page.waitForText("Site a")
+	const describeView = `[document.activeElement.value, getSelection(), Math.round(getSelection().getRangeAt(0).getBoundingClientRect().top / 10)]`
+	page.evaluateScript(`document.querySelector("[value=a-node-9]").focus(), scrollTo(0, 1400),
+		getSelection().selectAllChildren(document.querySelector("[data-key='b b-node-230']").cells[1])`)
+	expectedView := page.evaluateScript(describeView)
+	require.Contains(t, expectedView, "a-node-9,b-node-230,")
+	editStatus.Store(new(func(s *Status) { s.Sites[0].Nodes[1].Health = "down" }))
+	page.waitForText(`a-node-1\s+down`)
+	require.Equal(t, expectedView, page.evaluateScript(describeView))
+
+	editStatus.Store(new(func(s *Status) {
+		s.Sites[0].Nodes[2].URL, s.Sites[0].Nodes[3].URL = "https://node-2.example:9000", "javascript:alert(1)//"
+		s.GatewayLinkDown, s.Sites[0].Link.Up, s.Sites[1] = true, false, Site{Name: "b", Error: "no directory member answers"}
+	}))
+	page.waitForText(`(?is)Processes\s+unknown.*Site b.*unknown no directory member answers. Below is its state at \d.* ago.*7,820/s`)
+	page.saveScreenshot("cut")
+
+	server.Close()
+	page.waitForText(`This node does not answer .*\s+Below is the status at \d.* s ago`)
+	require.Equal(t, "https://node-2.example:9000/status", page.evaluateScript("[...document.links]"))
 }
 
 func TestPageFilesAreLocalAndUnderPolicy(t *testing.T) {

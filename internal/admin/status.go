@@ -39,6 +39,8 @@ type Site struct {
 	Usage
 	Nodes    []Node    `json:"nodes"`
 	Warnings []Warning `json:"warnings,omitempty"`
+	// Operations has the running and failed ones first, and otherwise the newest.
+	Operations []OperationProgress `json:"operations"`
 }
 
 // Warning is rpc.Warning.
@@ -146,6 +148,8 @@ type Verdict struct {
 	Evidence         string  `json:"evidence,omitempty"`
 	HealthAgeSeconds float64 `json:"health_age_seconds"`
 	RepairDue        bool    `json:"repair_due"`
+	// RepairDelaySeconds is the time until repair starts, if the node or disk does not return.
+	RepairDelaySeconds float64 `json:"repair_delay_seconds,omitempty"`
 }
 
 // IsHealthy reports whether the node or disk takes new volumes.
@@ -196,7 +200,7 @@ func convertSite(site rpc.SiteStatus) Site {
 			Running: jobs.RunningCounts, Backlog: jobs.BacklogCounts, Oldest: []Job{},
 			Completed: jobs.CompletedCount, Failed: jobs.FailedCount, LastFailure: jobs.LastFailure,
 		},
-		Nodes: []Node{}, ClusterVersion: site.Versions,
+		Nodes: []Node{}, ClusterVersion: site.Versions, Operations: convertOperations(site.Operations),
 	}
 	for _, job := range jobs.Running {
 		converted.Jobs.Oldest = append(converted.Jobs.Oldest, Job{
@@ -259,5 +263,8 @@ func convertNode(node rpc.NodeStatus) Node {
 }
 
 func convertVerdict(verdict rpc.Verdict) Verdict {
-	return Verdict{Health: verdict.Health.String(), Evidence: verdict.Evidence, HealthAgeSeconds: verdict.HealthAge.Seconds(), RepairDue: verdict.RepairDue}
+	return Verdict{
+		Health: verdict.Health.String(), Evidence: verdict.Evidence, HealthAgeSeconds: verdict.HealthAge.Seconds(),
+		RepairDue: verdict.RepairDue, RepairDelaySeconds: verdict.RepairDelay.Seconds(),
+	}
 }

@@ -19,7 +19,7 @@ func TestSummary(t *testing.T) {
 		"limited safe up healthy":           func(s *Status) { s.Sites[1].UploadProblem = "no space" },
 		"limited unknown up healthy":        func(s *Status) { s.Sites[1].Directory.Imported, s.Sites[1].UploadProblem = false, "not imported" },
 		"limited unknown unknown unhealthy": func(s *Status) { s.Sites[0].Link.Up, s.Sites[1] = false, Site{Error: "no leader"} },
-		"refused unknown down unhealthy": func(s *Status) {
+		"refused unknown down unknown": func(s *Status) {
 			s.GatewayLinkDown, s.Sites[0].Link.Up, s.Sites[1] = true, false, Site{Error: "no answer"}
 		},
 		"refused safe up healthy":         func(s *Status) { s.GatewayLinkDown, s.GatewayOutage = true, "only this gateway is cut off" },
@@ -43,7 +43,7 @@ func TestTextOfThousandNodesFitsOneScreen(t *testing.T) {
 	t.Log("\n" + text.String())
 	require.LessOrEqual(t, strings.Count(text.String(), "\n"), 40)
 	require.NotContains(t, text.String(), "\x1b")
-	for _, expected := range []string{"DEGRADED", "40 down", "30999 repair", "b-node-200", "no heartbeat", "and 26 more"} {
+	for _, expected := range []string{"DEGRADED", "40 down", "30999 repair", "b-node-200", "no heartbeat", "and 30 more", "rack r5 of site b is down, and its repair starts in 9m", "67 of 80 shards"} {
 		require.Contains(t, text.String(), expected)
 	}
 	require.EqualValues(t, 460*17, status.Sites[1].Traffic.UploadsPerSecond, "the last reports of silent nodes do not count")

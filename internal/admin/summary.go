@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -19,10 +20,12 @@ type Summary struct {
 	Data Finding `json:"data"`
 	// Link is "up", "down" or "unknown".
 	Link Finding `json:"link"`
-	// Processes is "healthy" or "unhealthy".
+	// Processes is "healthy", "unhealthy" or "unknown" (behind a cut).
 	Processes Finding `json:"processes"`
 	// Unhealthy lists the nodes, disks and directory members that are not healthy, worst first.
 	Unhealthy []UnhealthyPart `json:"unhealthy"`
+	// DeadRacks lists the racks of several nodes of which all are down.
+	DeadRacks []UnhealthyPart `json:"dead_racks"`
 	// Warnings lists conditions that need an operator, although their nodes and disks stay in use.
 	Warnings []UnhealthyPart `json:"warnings"`
 }
@@ -53,9 +56,9 @@ type UnhealthyPart struct {
 }
 
 func summarizeStatus(status Status) Summary {
-	summary := Summary{Uploads: evaluateUploads(status), Data: evaluateData(status.Sites), Link: evaluateLink(status), Unhealthy: listUnhealthyParts(status.Sites)}
-	summary.Processes = evaluateProcesses(status.Sites, summary.Unhealthy)
-	summary.Warnings = listWarnings(status.Sites)
+	summary := Summary{Uploads: evaluateUploads(status), Data: evaluateData(status.Sites), Link: evaluateLink(status), Unhealthy: listUnhealthyParts(status)}
+	summary.DeadRacks, summary.Warnings = listDeadRacks(status.Sites), listWarnings(status.Sites)
+	summary.Processes = evaluateProcesses(status, summary)
 	return summary
 }
 
@@ -75,6 +78,11 @@ func getSiteError(site Site) string { return site.Error }
 // isLinkCut tells a cut between the sites from one that affects only a reporting gateway.
 func (s Status) isLinkCut() bool {
 	return s.GatewayLinkDown && !s.Sites[0].Link.Up && !s.Sites[1].Link.Up
+}
+
+// isBehindCut is true for a site that may well be healthy, although nothing in it answers.
+func (s Status) isBehindCut(site Site) bool {
+	return s.isLinkCut() && site.Error != "" && countReachable(site.Directory.Members) == 0
 }
 
 func evaluateUploads(status Status) Finding {
@@ -148,9 +156,12 @@ func evaluateLink(status Status) Finding {
 	return Finding{"up", SeverityOK, "round trip " + FormatSeconds(min(status.Sites[0].Link.RoundTripSeconds, status.Sites[1].Link.RoundTripSeconds))}
 }
 
-func listUnhealthyParts(sites [2]Site) []UnhealthyPart {
+func listUnhealthyParts(status Status) []UnhealthyPart {
 	parts := []UnhealthyPart{}
-	for _, site := range sites {
+	for _, site := range status.Sites {
+		if status.isBehindCut(site) {
+			continue
+		}
 		for _, member := range site.Directory.Members {
 			if member.State != MemberLeader && member.State != MemberFollower {
 				parts = append(parts, UnhealthyPart{Site: site.Name, Name: member.Name, Verdict: Verdict{Health: string(member.State), Evidence: "directory member at " + member.Address}})
@@ -174,6 +185,25 @@ func listUnhealthyParts(sites [2]Site) []UnhealthyPart {
 	return parts
 }
 
+func listDeadRacks(sites [2]Site) []UnhealthyPart {
+	parts := []UnhealthyPart{}
+	for _, site := range sites {
+		racks := map[string][]Verdict{}
+		for _, node := range site.Nodes {
+			racks[node.Rack] = append(racks[node.Rack], node.Verdict)
+		}
+		for _, rack := range slices.Sorted(maps.Keys(racks)) {
+			verdicts := racks[rack]
+			if rack != "" && len(verdicts) > 1 && !slices.ContainsFunc(verdicts, func(v Verdict) bool { return v.Health != cluster.Down.String() }) {
+				earliest := slices.MinFunc(verdicts, func(left, right Verdict) int { return cmp.Compare(left.RepairDelaySeconds, right.RepairDelaySeconds) })
+				earliest.Evidence = fmt.Sprintf("all %d nodes are down", len(verdicts))
+				parts = append(parts, UnhealthyPart{Site: site.Name, Name: "rack " + rack, Verdict: earliest})
+			}
+		}
+	}
+	return parts
+}
+
 func listWarnings(sites [2]Site) []UnhealthyPart {
 	parts := []UnhealthyPart{}
 	for _, site := range sites {
@@ -187,18 +217,26 @@ func listWarnings(sites [2]Site) []UnhealthyPart {
 	return parts
 }
 
-func evaluateProcesses(sites [2]Site, unhealthy []UnhealthyPart) Finding {
+func evaluateProcesses(status Status, summary Summary) Finding {
+	sites, unhealthy := status.Sites, summary.Unhealthy
+	if index := slices.IndexFunc(sites[:], status.isBehindCut); index >= 0 && sites[1-index].Error == "" && len(unhealthy) == 0 {
+		return Finding{"unknown", SeverityWarning, fmt.Sprintf("site %s cannot be reached from here; site %s is healthy", sites[index].Name, sites[1-index].Name)}
+	}
 	massFailure := joinProblems(sites, func(site Site) string {
 		if site.MassFailure {
 			return "mass failure, so repair is paused"
 		}
 		return ""
 	})
+	var racks strings.Builder
+	for _, rack := range summary.DeadRacks {
+		fmt.Fprintf(&racks, "; %s of site %s is down, and its repair %s", rack.Name, rack.Site, cmp.Or(rack.describeRepair(), "is paused"))
+	}
 	if problem := cmp.Or(joinProblems(sites, getSiteError), massFailure); problem != "" {
-		return Finding{"unhealthy", SeverityCritical, problem}
+		return Finding{"unhealthy", SeverityCritical, problem + racks.String()}
 	}
 	if len(unhealthy) > 0 {
-		return Finding{"unhealthy", SeverityWarning, describeUnhealthyParts(unhealthy)}
+		return Finding{"unhealthy", SeverityWarning, describeUnhealthyParts(unhealthy) + racks.String()}
 	}
 	return Finding{"healthy", SeverityOK, fmt.Sprintf("%d nodes and %d directory members",
 		len(sites[0].Nodes)+len(sites[1].Nodes), len(sites[0].Directory.Members)+len(sites[1].Directory.Members))}

@@ -13,8 +13,9 @@ import (
 
 // The text of a status fits one screen, however large the cluster is.
 const (
-	maxPrintedUnhealthyParts = 15
+	maxPrintedUnhealthyParts = 11
 	maxPrintedJobs           = 3
+	maxPrintedOperations     = 3
 )
 
 // WriteText prints the status for a terminal.
@@ -44,6 +45,7 @@ func (s Status) WriteText(output io.Writer) error {
 	}
 	addUpgradeObstacles(table, s.Sites)
 	addUnhealthyParts(table, slices.Concat(s.Summary.Unhealthy, s.Summary.Warnings))
+	addOperations(table, s.Sites)
 	addJobs(table, s.Sites)
 	return table.Flush()
 }
@@ -110,9 +112,9 @@ func addUnhealthyParts(table Table, parts []UnhealthyPart) {
 		return
 	}
 	table.AddRow()
-	table.AddRow("SITE", "UNHEALTHY", "STATE", "FOR", "EVIDENCE")
+	table.AddRow("SITE", "UNHEALTHY", "STATE", "FOR", "REPAIR", "EVIDENCE")
 	for _, part := range parts[:min(len(parts), maxPrintedUnhealthyParts)] {
-		table.AddRow(part.Site, part.formatName(), part.Health, part.formatAge(), part.Evidence)
+		table.AddRow(part.Site, part.formatName(), part.Health, part.formatAge(), cmp.Or(part.describeRepair(), "-"), part.Evidence)
 	}
 	if omitted := len(parts) - maxPrintedUnhealthyParts; omitted > 0 {
 		table.AddRow(fmt.Sprintf("and %d more, which --json lists", omitted))
@@ -124,6 +126,28 @@ func (v Verdict) formatAge() string {
 		return "-"
 	}
 	return FormatSeconds(v.HealthAgeSeconds)
+}
+
+func (v Verdict) describeRepair() string {
+	switch {
+	case v.RepairDue:
+		return "has started"
+	case v.RepairDelaySeconds > 0:
+		return "starts in " + FormatSeconds(v.RepairDelaySeconds)
+	}
+	return ""
+}
+
+func addOperations(table Table, sites [2]Site) {
+	if len(sites[0].Operations)+len(sites[1].Operations) > 0 {
+		table.AddRow()
+		table.AddRow("SITE", "OPERATION", "STATE", "DONE", "PROBLEM")
+	}
+	for _, site := range sites {
+		for _, o := range site.Operations[:min(len(site.Operations), maxPrintedOperations)] {
+			table.AddRow(site.Name, o.Name, o.State, fmt.Sprintf("%d of %d %s", o.Done, o.Total, o.Unit), o.Problem)
+		}
+	}
 }
 
 func addJobs(table Table, sites [2]Site) {

@@ -13,6 +13,8 @@ type Verdict struct {
 	Health cluster.Health
 	// RepairDue is set once the node or disk has been down for the repair grace.
 	RepairDue bool
+	// RepairDelay is the time until then, or zero if none is counting down.
+	RepairDelay time.Duration
 	// Evidence explains the latest change to an operator.
 	Evidence string
 	// Since is when Health last changed.
@@ -88,6 +90,7 @@ type evaluation struct {
 // advanceHealth takes the current fault, and reports whether Health or RepairDue changed.
 func (t *healthTracker) advanceHealth(current fault, e *evaluation) bool {
 	before := t.Verdict
+	t.RepairDelay = 0
 	if current.kind != faultLost {
 		t.lostFor, t.RepairDue = 0, false
 	}
@@ -113,7 +116,8 @@ func (t *healthTracker) advanceEviction(current fault, e *evaluation) {
 	if current.kind == faultLost && (t.Health == cluster.Suspect || t.Health == cluster.Down) {
 		if !e.isMassFailure {
 			t.lostFor += e.elapsed
-			t.RepairDue = t.lostFor >= e.DownAfter.Get()+e.RepairGrace.Get()
+			t.RepairDelay = max(e.DownAfter.Get()+e.RepairGrace.Get()-t.lostFor, 0)
+			t.RepairDue = t.RepairDelay == 0
 		}
 		if t.Health == cluster.Down || !e.isMassFailure && t.lostFor >= e.DownAfter.Get() {
 			health = cluster.Down

@@ -14,6 +14,7 @@ import (
 func (l *leader) drainDisk(ctx context.Context, request rpc.DrainDiskRequest) (rpc.Empty, error) {
 	l.drainMutex.Lock()
 	defer l.drainMutex.Unlock()
+	defer l.UpdateDrains()
 	id, err := l.FindNodeDisk(request.Node, request.Disk)
 	if err == nil && request.Draining && !request.Force {
 		err = l.checkDrain([]cluster.DiskID{id})

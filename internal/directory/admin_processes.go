@@ -17,6 +17,7 @@ func (l *leader) newUnknownNameError(kind, name string) error {
 func (l *leader) drainNode(ctx context.Context, request rpc.DrainNodeRequest) (rpc.Empty, error) {
 	l.drainMutex.Lock()
 	defer l.drainMutex.Unlock()
+	defer l.UpdateDrains()
 	nodes, err := l.SelectNodes(request.Name, request.Rack)
 	if err == nil && request.Draining && !request.Force {
 		err = l.checkDrain(l.ListNodeDisks(nodes...))

@@ -131,7 +131,7 @@ func TestTelemetryCountsRequestsAndHoldsNoSecrets(t *testing.T) {
 	var first, second rpc.HeartbeatRequest
 	f.FillHeartbeat(&first)
 	f.FillHeartbeat(&second)
-	require.Equal(t, [3]uint32{2, 1, 1}, [3]uint32{first.Traffic.Reads, first.Traffic.Uploads, first.Traffic.Errors})
+	require.Equal(t, [3]uint32{1, 1, 1}, [3]uint32{first.Traffic.Reads, first.Traffic.Uploads, first.Traffic.Errors}, "a refused read is only an error")
 	require.Positive(t, first.Traffic.ReadP99)
 	require.Equal(t, rpc.TrafficReport{Interval: second.Traffic.Interval}, second.Traffic)
 }

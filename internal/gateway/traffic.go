@@ -156,6 +156,7 @@ func (t *traffic) Collect(metrics chan<- prometheus.Metric) {
 }
 
 // drainReport returns the traffic since the previous call. Errors are the 429 and 5xx responses about objects.
+// A refused request is no traffic, whereas 404 is an answer.
 func (t *traffic) drainReport() (report rpc.TrafficReport) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -167,13 +168,17 @@ func (t *traffic) drainReport() (report rpc.TrafficReport) {
 		for counter := range recent {
 			recent[counter] -= t.reported[op][counter]
 		}
+		var responseCount uint32
 		for index, status := range countedStatuses {
-			counts[op] += uint32(recent[statusCounters+index])
-			if status == fasthttp.StatusTooManyRequests || status >= fasthttp.StatusInternalServerError {
-				report.Errors += uint32(recent[statusCounters+index])
+			count := uint32(recent[statusCounters+index])
+			responseCount += count
+			if status < fasthttp.StatusBadRequest || status == fasthttp.StatusNotFound {
+				counts[op] += count
+			} else if status == fasthttp.StatusTooManyRequests || status >= fasthttp.StatusInternalServerError {
+				report.Errors += count
 			}
 		}
-		p99[op] = interpolateLatency(recent[bucketCounters:latencyCounter], 0.99*float64(counts[op]))
+		p99[op] = interpolateLatency(recent[bucketCounters:latencyCounter], 0.99*float64(responseCount))
 	}
 	report.Interval = now.getTimeSince(t.reportedAt)
 	report.Reads, report.Uploads, report.Deletes = counts[operationRead], counts[operationUpload], counts[operationDelete]

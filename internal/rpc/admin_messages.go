@@ -80,6 +80,8 @@ type SiteStatus struct {
 	// Nodes is sorted by name and excludes removed nodes.
 	Nodes    []NodeStatus `cbor:"Nodes"`
 	Warnings []Warning    `cbor:"Warnings"`
+	// Operations has the running and recent ones, including drains.
+	Operations []Operation `cbor:"Operations"`
 }
 
 // LinkStatus is the state of this site's pushes to the other directory.
@@ -161,6 +163,8 @@ type Verdict struct {
 	Evidence  string        `cbor:"Evidence"`
 	HealthAge time.Duration `cbor:"HealthAge"`
 	RepairDue bool          `cbor:"RepairDue"`
+	// RepairDelay is the time until RepairDue, or zero if none is counting down.
+	RepairDelay time.Duration `cbor:"RepairDelay,omitempty"`
 }
 
 // Usage is the content of a disk or node. CapacityBytes and FreeBytes are zero until it has reported to the leader.
@@ -200,6 +204,8 @@ const (
 	OperationScrub OperationKind = "scrub"
 	// OperationAcceptLoss gives up missing needles, and those that only a silent write replica may have.
 	OperationAcceptLoss OperationKind = "accept-loss"
+	// OperationDrain occurs only in a SiteStatus. It counts shards.
+	OperationDrain OperationKind = "drain"
 )
 
 // StartOperationRequest names one volume or, if Volume is nil, all that exist.
@@ -209,7 +215,7 @@ type StartOperationRequest struct {
 	Volume *cluster.VolumeID `cbor:"Volume"`
 }
 
-// Operation is the progress of an operation. It is kept for ten minutes after its end.
+// Operation is the progress of an operation. It is kept for ten minutes after its end, or for a day if it failed.
 type Operation struct {
 	ID   OperationID   `cbor:"ID"`
 	Kind OperationKind `cbor:"Kind"`
@@ -222,6 +228,10 @@ type Operation struct {
 	// Problems explains the first few that were skipped or failed.
 	Problems []string    `cbor:"Problems"`
 	Scrub    ScrubResult `cbor:"Scrub"`
+	// Subject names the volume, node or disk, and is empty for all volumes. Age counts from the start.
+	Subject   string        `cbor:"Subject"`
+	Age       time.Duration `cbor:"Age"`
+	Cancelled bool          `cbor:"Cancelled"`
 }
 
 // NameRequest names a node or directory member.

@@ -91,6 +91,11 @@ func TestRunbookAddAndRemoveNodes(t *testing.T) {
 	shell.RunCommand("admin", "undrain", removedNode.Name)
 	shell.WaitForStatus("the drain has ended", func(status admin.Status) bool { return !status.Sites[0].Nodes[1].Draining })
 	shell.RunCommand("admin", "drain", removedNode.Name, "--wait")
+	shell.WaitForStatus("the drain is done", func(status admin.Status) bool {
+		return slices.ContainsFunc(status.Sites[0].Operations, func(o admin.OperationProgress) bool {
+			return o.Name == "drain "+removedNode.Name && o.State == "done" && o.Done == o.Total
+		})
+	})
 	c.StopProcess(removedNode.Name, syscall.SIGTERM)
 	shell.RunCommand("admin", "remove-node", removedNode.Name)
 	c.DestroyProcesses(removedNode)

@@ -50,6 +50,7 @@ type Fleet struct {
 	heartbeats  map[string]heartbeat
 	diskReports map[cluster.DiskID]rpc.DiskReport
 	readRates   map[cluster.VolumeID]readRate
+	drains      map[drainSubject]*drain
 	// contenders has the time at which each process first asked for a name that is taken.
 	contenders map[cluster.ProcessID]time.Time
 	// derivedNames has the processes that are not registered under their own names.
@@ -85,6 +86,7 @@ func New(options Options) *Fleet {
 		options: options, startedAt: now,
 		detector:     detector.New(options.Detector, options.Site, now),
 		heartbeats:   map[string]heartbeat{},
+		drains:       map[drainSubject]*drain{},
 		diskReports:  map[cluster.DiskID]rpc.DiskReport{},
 		readRates:    map[cluster.VolumeID]readRate{},
 		contenders:   map[cluster.ProcessID]time.Time{},

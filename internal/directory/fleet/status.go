@@ -15,6 +15,7 @@ import (
 
 // FillStatus sets the fields of status that concern nodes.
 func (f *Fleet) FillStatus(request rpc.SiteStatusRequest, status *rpc.SiteStatus) {
+	status.Operations = append(status.Operations, f.UpdateDrains()...)
 	f.readSite(func(topology *replicated.Topology, now time.Time) {
 		status.MassFailure = f.detector.IsMassFailure()
 		disksByNode := map[string][]state.Disk{}
@@ -76,7 +77,7 @@ func (f *Fleet) describeNode(node state.Node, disks []state.Disk, omitHealthyDis
 }
 
 func convertVerdict(verdict detector.Verdict, now time.Time) rpc.Verdict {
-	converted := rpc.Verdict{Health: verdict.Health, Evidence: verdict.Evidence, RepairDue: verdict.RepairDue}
+	converted := rpc.Verdict{Health: verdict.Health, Evidence: verdict.Evidence, RepairDue: verdict.RepairDue, RepairDelay: verdict.RepairDelay}
 	if !verdict.Since.IsZero() {
 		converted.HealthAge = now.Sub(verdict.Since)
 	}

@@ -20,6 +20,7 @@ const (
 	maxScrubbingStores     = 64
 	operationRecheckDelay  = 2 * time.Second
 	operationRetention     = 10 * time.Minute
+	failureRetention       = 24 * time.Hour
 	// An operation gives up on a volume after maxJobFailures in a row, or after blockedTimeout without a prospect.
 	maxJobFailures = 5
 	blockedTimeout = 30 * time.Second
@@ -30,6 +31,7 @@ type operation struct {
 	progress     rpc.Operation
 	pendingCount int
 	isEnumerated bool
+	startedAt    time.Time
 	// endedAt is set once no volume is pending.
 	endedAt time.Time
 }
@@ -80,7 +82,10 @@ func (s *Scheduler) addOperation(request rpc.StartOperationRequest, volume *stat
 	if runningCount >= maxOperations {
 		return rpc.Errorf(rpc.CodeOverloaded, "%d operations are running", runningCount)
 	}
-	added := &operation{progress: rpc.Operation{ID: request.ID, Kind: request.Kind}}
+	added := &operation{progress: rpc.Operation{ID: request.ID, Kind: request.Kind}, startedAt: time.Now()}
+	if volume != nil {
+		added.progress.Subject = volume.Volume.ID.String()
+	}
 	s.operations[request.ID] = added
 	switch {
 	case request.Kind == rpc.OperationScrub:
@@ -107,9 +112,13 @@ func (s *Scheduler) GetOperation(_ context.Context, id rpc.OperationID) (rpc.Ope
 	if found == nil {
 		return rpc.Operation{}, rpc.Errorf(rpc.CodeConflict, "this leader has no operation %016x", uint64(id))
 	}
-	progress := found.progress
-	progress.Problems = slices.Clone(progress.Problems)
-	return progress, nil
+	return found.getProgress(), nil
+}
+
+func (o *operation) getProgress() rpc.Operation {
+	progress := o.progress
+	progress.Problems, progress.Age = slices.Clone(progress.Problems), time.Since(o.startedAt)
+	return progress
 }
 
 func (s *Scheduler) expireOperations(now time.Time) {
@@ -117,7 +126,11 @@ func (s *Scheduler) expireOperations(now time.Time) {
 		if o.endedAt.IsZero() && o.isEnumerated && o.pendingCount == 0 {
 			o.endedAt, o.progress.Finished = now, true
 		}
-		return !o.endedAt.IsZero() && now.Sub(o.endedAt) > operationRetention
+		retention := operationRetention
+		if o.progress.FailedCount > 0 {
+			retention = failureRetention
+		}
+		return !o.endedAt.IsZero() && now.Sub(o.endedAt) > retention
 	})
 }
 

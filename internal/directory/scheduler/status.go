@@ -39,6 +39,9 @@ func (s *Scheduler) FillStatus(status *rpc.SiteStatus) {
 		}
 	}
 	status.Jobs = summary
+	for _, o := range s.operations {
+		status.Operations = append(status.Operations, o.getProgress())
+	}
 }
 
 // ListShortfalls returns up to limit of the volumes from start on that are short of copies.
