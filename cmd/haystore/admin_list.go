@@ -1,9 +1,7 @@
 package main
 
 import (
-	"bufio"
 	"context"
-	"encoding/json"
 	"fmt"
 	"strings"
 	"time"
@@ -11,15 +9,21 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mipic/haystore/internal/admin"
+	"github.com/mipic/haystore/internal/inventory"
+	"github.com/mipic/haystore/internal/validation"
 )
 
 // timeFlag takes a time, a date in UTC, or a duration before now.
-type timeFlag struct{ *time.Time }
+type timeFlag struct {
+	*time.Time
+	text string
+}
 
-func (timeFlag) Type() string   { return "time" }
-func (timeFlag) String() string { return "" }
+func (*timeFlag) Type() string     { return "time" }
+func (f *timeFlag) String() string { return f.text }
 
-func (f timeFlag) Set(text string) (err error) {
+func (f *timeFlag) Set(text string) (err error) {
+	f.text = text
 	if age, err := time.ParseDuration(text); err == nil {
 		if strings.ContainsAny(text, "+-") {
 			return fmt.Errorf("an age has no sign; for that long ago, write %s", text[1:])
@@ -35,46 +39,72 @@ func (f timeFlag) Set(text string) (err error) {
 	return fmt.Errorf("expected a time like %s, a date, or an age like 90m", time.Now().UTC().Format(time.RFC3339))
 }
 
+// scanFlags are shared by list and export.
+type scanFlags struct {
+	filter      admin.ObjectFilter
+	partition   inventory.Partition
+	parallelism int
+}
+
+func (f *scanFlags) register(command *cobra.Command, defaultParallelism int) {
+	flags := command.Flags()
+	f.partition = inventory.Partition{Number: 1, Count: 1}
+	flags.Var(&timeFlag{Time: &f.filter.Since}, "since", "only objects uploaded at or after this time (RFC 3339), UTC date or age (such as 24h)")
+	flags.Var(&timeFlag{Time: &f.filter.Before}, "before", "only objects uploaded before this time, date or age")
+	flags.Var(&f.partition, "partition", "only the I-th of N disjoint sets of volumes")
+	flags.IntVarP(&f.parallelism, "parallel", "p", defaultParallelism, "volumes to read at once")
+}
+
+func (f *scanFlags) newScan(session *adminSession) (*inventory.Scan, error) {
+	scan := &inventory.Scan{Source: session.client, Filter: f.filter, Partition: f.partition, Parallelism: f.parallelism}
+	return scan, validation.CheckRange("--parallel", f.parallelism, 0, inventory.MaxParallelism)
+}
+
+// describeSelection returns the flags that decide the content of a list.
+func describeSelection(command *cobra.Command) string {
+	var arguments []string
+	for _, name := range []string{"since", "before", "partition", "json"} {
+		if flag := command.Flags().Lookup(name); flag != nil && flag.Value.String() != flag.DefValue {
+			arguments = append(arguments, "--"+name+"="+flag.Value.String())
+		}
+	}
+	return strings.Join(arguments, " ")
+}
+
 func newListCommand(flags *adminFlags) *cobra.Command {
 	var (
-		filter     admin.ObjectFilter
-		cursor     string
-		printsJSON bool
+		options            scanFlags
+		format             inventory.Format
+		cursor, outputPath string
 	)
 	command := &cobra.Command{
 		Use:   "list",
 		Short: "List the live objects with their sizes and upload times",
-		Long: `List the live objects as CSV, which "haystore get" and "haystore delete" accept.
+		Long: `List the live objects in no particular order, as CSV, which "haystore get" and "haystore delete" accept.
 
-Each object costs one background disk read. An upload in progress, and a duplicate that a hedge or a failure left, can be
-listed for some seconds: use --before 5m to leave them out.`,
+The stores read the objects' headers in the background, by default from as many volumes at once as the site has disks.
+An upload in progress, and a duplicate that a hedge or a failure left, can be listed for some seconds: use --before 5m to
+leave them out.`,
 		Args: cobra.NoArgs,
 	}
-	command.Flags().Var(timeFlag{&filter.Since}, "since", "only objects uploaded at or after this time (RFC 3339), UTC date or age (such as 24h)")
-	command.Flags().Var(timeFlag{&filter.Before}, "before", "only objects uploaded before this time, date or age")
+	options.register(command, 0)
+	command.Flags().StringVarP(&outputPath, "output", "o", "", "write to this `file`, which appears when it is complete; until then the same command continues it")
 	command.Flags().StringVar(&cursor, "cursor", "", "continue an interrupted listing from the `position` in its error message")
-	command.Flags().BoolVar(&printsJSON, "json", false, "print one JSON object per line")
+	command.Flags().BoolVar(&format.IsJSON, "json", false, "print one JSON object per line")
+	command.MarkFlagsMutuallyExclusive("output", "cursor")
 	return flags.bindSession(command, func(ctx context.Context, session *adminSession, _ []string) error {
-		output := bufio.NewWriter(session.output)
-		if !printsJSON && cursor == "" {
-			fmt.Fprintln(output, "id,size,uploaded_at")
+		scan, err := options.newScan(session)
+		if err == nil && cursor != "" {
+			err = scan.Cursor.UnmarshalText([]byte(cursor))
 		}
-		err := session.client.ListObjects(ctx, filter, cursor, func(page admin.ObjectPage) error {
-			for _, object := range page.Objects {
-				if printsJSON {
-					_ = json.NewEncoder(output).Encode(object) // Flush reports a failed write
-				} else {
-					fmt.Fprintf(output, "%s,%d,%s\n", object.ID, object.Size, object.UploadedAt.Format("2006-01-02T15:04:05.000Z07:00"))
-				}
-			}
-			if err := output.Flush(); err != nil {
-				return err
-			}
-			cursor = page.Next
-			return nil
-		})
-		if err != nil && cursor != "" {
-			return fmt.Errorf("the listing is incomplete; continue it with --cursor %s: %w", cursor, err)
+		if err != nil {
+			return err
+		}
+		if outputPath != "" && outputPath != "-" {
+			return inventory.ListFile{Path: outputPath, Format: format, Arguments: describeSelection(command)}.WriteList(ctx, scan)
+		}
+		if err = format.WriteStream(ctx, scan, session.output); err != nil && !scan.Cursor.IsZero() {
+			return fmt.Errorf("the listing is incomplete; continue it with --cursor %s: %w", scan.Cursor, err)
 		}
 		return err
 	})

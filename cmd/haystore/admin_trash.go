@@ -89,8 +89,8 @@ func newRecoverObjectsCommand(flags *adminFlags) *cobra.Command {
 		Long: `Store deleted objects again, and print CSV with the columns old_id and new_id. The old IDs stay deleted. Keep the
 output: each run makes new copies.`,
 	}
-	command.Flags().Var(timeFlag{&since}, "since", "the objects deleted at or after this time (RFC 3339), UTC date or age (such as 2h)")
-	command.Flags().Var(timeFlag{&before}, "before", "with --since: only objects deleted before this time, date or age")
+	command.Flags().Var(&timeFlag{Time: &since}, "since", "the objects deleted at or after this time (RFC 3339), UTC date or age (such as 2h)")
+	command.Flags().Var(&timeFlag{Time: &before}, "before", "with --since: only objects deleted before this time, date or age")
 	command.Flags().StringVar(&tokenName, "deleted-by", "", "with --since: only objects deleted by the token of this `name`")
 	command.Flags().BoolVarP(&isDryRun, "dry-run", "n", false, "print the old IDs, and store nothing")
 	return flags.bindSession(command, func(ctx context.Context, session *adminSession, arguments []string) error {

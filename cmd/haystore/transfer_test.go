@@ -299,6 +299,6 @@ func TestDeleteTrustsOnlyAGatewaysConfirmation(t *testing.T) {
 
 func TestListRefusesATimeThatWouldMatchEverything(t *testing.T) {
 	for _, text := range []string{"-720h", "+1h", "0001-01-01", ""} {
-		require.Error(t, timeFlag{new(time.Time)}.Set(text), text)
+		require.Error(t, (&timeFlag{Time: new(time.Time)}).Set(text), text)
 	}
 }

@@ -199,29 +199,3 @@ func (c *Client) sendChange(ctx context.Context, site cluster.Site, method, path
 	_, err := sendToSite[rpc.Empty](ctx, c, site, method, path, body)
 	return err
 }
-
-// ListObjects passes each page from cursor on to handle, and retries transient errors.
-func (c *Client) ListObjects(ctx context.Context, filter ObjectFilter, cursor string, handle func(ObjectPage) error) error {
-	query := url.Values{}
-	for key, bound := range map[string]time.Time{"since": filter.Since, "before": filter.Before} {
-		if !bound.IsZero() {
-			query.Set(key, bound.Format(time.RFC3339Nano))
-		}
-	}
-	for {
-		if cursor != "" {
-			query.Set("cursor", cursor)
-		}
-		var page ObjectPage
-		err := PollUntil(ctx, func() (_ bool, err error) {
-			page, err = send[ObjectPage](ctx, c, c.groups, request{method: http.MethodGet, path: "/objects?" + query.Encode(), timeout: listTimeout})
-			return true, err
-		})
-		if err != nil {
-			return err
-		}
-		if err, cursor = handle(page), page.Next; err != nil || cursor == "" {
-			return err
-		}
-	}
-}

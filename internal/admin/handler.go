@@ -56,6 +56,8 @@ var endpoints = []endpoint{
 	{"POST " + apiPath + "/erasure-checks", erasureTimeout, bindTrash(Trash.CheckErasure)},
 	{"POST " + apiPath + "/recoveries", recoverTimeout, bindTrash(Trash.RecoverObjects)},
 	{"POST " + sitePath + "/nodes/{name}/delete-searches", callTimeout, bindSite(listDeletes)},
+	{"GET " + apiPath + "/volumes", listTimeout, (*server).serveVolumes},
+	{"GET " + apiPath + "/volumes/{volume}/objects", listTimeout, (*server).serveObjects},
 	{"PUT " + sitePath + "/operations/{id}", callTimeout, bindSite(startOperation)},
 	{"GET " + sitePath + "/operations/{id}", callTimeout, bindSite(getOperation)},
 	{"GET " + sitePath + "/audit", auditTimeout, bindSite(auditVolumes)},

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -53,8 +54,10 @@ type ObjectPage struct {
 type lister struct {
 	*server
 	ObjectFilter
-	limit   int
-	signers map[cluster.Incarnation]*objectid.Signer
+	limit int
+	// isSingleVolume ends the listing with the volume at which it starts.
+	isSingleVolume bool
+	signers        map[cluster.Incarnation]*objectid.Signer
 	// isLive remembers which holders answered, so that a dead one delays a page only once.
 	isLive  map[cluster.Endpoint]bool
 	objects []Object
@@ -66,6 +69,13 @@ func (s *server) serveObjects(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if text := r.PathValue("volume"); text != "" {
+		volume, err := parseVolume(text)
+		if err != nil || position.Volume != 0 && position.Volume != volume {
+			return nil, rpc.Errorf(rpc.CodeInvalid, "volume is %q, expected a volume ID that matches the cursor", text)
+		}
+		position.Volume, l.isSingleVolume = volume, true
+	}
 	next, err := l.fillPage(r.Context(), position)
 	if err != nil {
 		// The code of a store's error says nothing about this request.
@@ -73,9 +83,25 @@ func (s *server) serveObjects(r *http.Request) (any, error) {
 	}
 	page := ObjectPage{Objects: l.objects}
 	if next != nil {
-		page.Next = fmt.Sprintf("%s.%d", next.Volume, next.Sequence)
+		page.Next = FormatPosition(*next)
 	}
 	return page, nil
+}
+
+// FormatPosition returns the cursor of a listing that continues at position.
+func FormatPosition(position cluster.NeedleKey) string {
+	return fmt.Sprintf("%s.%d", position.Volume, position.Sequence)
+}
+
+// ParsePosition is the inverse of FormatPosition. A volume ID alone means the start of that volume.
+func ParsePosition(cursor string) (cluster.NeedleKey, error) {
+	volumeText, sequenceText, hasSequence := strings.Cut(cursor, ".")
+	if !hasSequence {
+		sequenceText = "0"
+	}
+	volume, volumeErr := parseVolume(volumeText)
+	sequence, sequenceErr := strconv.ParseUint(sequenceText, 10, 32)
+	return cluster.NeedleKey{Volume: volume, Sequence: cluster.Sequence(sequence)}, errors.Join(volumeErr, sequenceErr)
 }
 
 func (l *lister) parseQuery(query url.Values) (position cluster.NeedleKey, err error) {
@@ -93,10 +119,7 @@ func (l *lister) parseQuery(query url.Values) (position cluster.NeedleKey, err e
 			}
 		case "cursor":
 			expected = `the "next" of a page`
-			volumeText, sequenceText, _ := strings.Cut(value, ".")
-			volume, volumeErr := parseVolume(volumeText)
-			sequence, sequenceErr := strconv.ParseUint(sequenceText, 10, 32)
-			position, err = cluster.NeedleKey{Volume: volume, Sequence: cluster.Sequence(sequence)}, errors.Join(volumeErr, sequenceErr)
+			position, err = ParsePosition(value)
 		default:
 			return position, rpc.Errorf(rpc.CodeInvalid, "parameter %q is unknown, expected since, before, limit or cursor", key)
 		}
@@ -140,9 +163,15 @@ func (l *lister) listVolumes(ctx context.Context, start cluster.VolumeID) (rpc.L
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	request := rpc.ListVolumesRequest{PageRequest: rpc.PageRequest{Start: start, Limit: volumesPerCall}, IncludeTombstones: true}
+	if l.isSingleVolume {
+		request.Limit = 1
+	}
 	page, err := rpc.ListVolumes.CallDirectory(ctx, l.Directory, request)
 	if err != nil {
 		return page, err
+	}
+	if l.isSingleVolume {
+		page.Volumes, page.More = slices.DeleteFunc(page.Volumes, func(volume rpc.VolumeStatus) bool { return volume.Volume.ID != start }), false
 	}
 	response, err := rpc.GetKeys.CallDirectory(ctx, l.Directory, rpc.Empty{})
 	l.signers = map[cluster.Incarnation]*objectid.Signer{}

@@ -9,6 +9,9 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 )
 
+// maxScannedVolumes bounds the records that one page of a filtered listing reads.
+const maxScannedVolumes = 50_000
+
 func getPageLimit(request rpc.PageRequest) int {
 	if request.Limit <= 0 {
 		return maxPageVolumes
@@ -22,7 +25,13 @@ func (l *leader) listVolumes(ctx context.Context, request rpc.ListVolumesRequest
 	}
 	limit, byteCount := getPageLimit(request.PageRequest), 0
 	err = l.state.View(func(view state.View) error {
-		ids, err := view.ListVolumeIDs(request.Start, limit+1)
+		var ids []cluster.VolumeID
+		if request.WrittenDuring == nil {
+			ids, err = view.ListVolumeIDs(request.Start, limit+1)
+		} else {
+			ids, response.PageEnd, err = view.ListWrittenVolumeIDs(*request.WrittenDuring, request.Start, limit, maxScannedVolumes)
+			response.DiskCount = l.countDisks()
+		}
 		if err != nil {
 			return err
 		}
@@ -41,6 +50,17 @@ func (l *leader) listVolumes(ctx context.Context, request rpc.ListVolumesRequest
 		return nil
 	})
 	return response, err
+}
+
+func (l *leader) countDisks() (diskCount int) {
+	l.state.ReadTopology(func(topology *replicated.Topology) {
+		for _, disk := range topology.Disks {
+			if !disk.Detached {
+				diskCount++
+			}
+		}
+	})
+	return diskCount
 }
 
 func (l *leader) readVolumeStatus(view state.View, id cluster.VolumeID, includeTombstones bool) (rpc.VolumeStatus, error) {

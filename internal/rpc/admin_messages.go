@@ -297,12 +297,22 @@ type Shortfall struct {
 type ListVolumesRequest struct {
 	PageRequest
 	IncludeTombstones bool `cbor:"IncludeTombstones"`
+	// WrittenDuring, if set, omits the empty volumes and those that were not open during that period.
+	WrittenDuring *Period `cbor:"WrittenDuring,omitempty"`
+}
+
+// Period includes both of its ends.
+type Period struct {
+	StartUnix int64 `cbor:"StartUnix"`
+	EndUnix   int64 `cbor:"EndUnix"`
 }
 
 // ListVolumesResponse may have fewer volumes than the limit even if More is set.
 type ListVolumesResponse struct {
 	Volumes []VolumeStatus `cbor:"Volumes"`
 	PageEnd
+	// DiskCount counts the disks of the site's nodes. It is set only with WrittenDuring.
+	DiskCount int `cbor:"DiskCount,omitempty"`
 }
 
 // VolumeStatus is a volume and its copies in this site.

@@ -78,7 +78,7 @@ func TestListingHasExactlyTheLiveObjects(t *testing.T) {
 	newer := c.UploadObject(url, 5)
 	require.Contains(t, listObjectIDs(c, "--since", boundary), newer.ID)
 	require.NotContains(t, listObjectIDs(c, "--since", boundary), large.ID)
-	require.Equal(t, older, listObjectIDs(c, "--before", boundary))
+	require.ElementsMatch(t, older, listObjectIDs(c, "--before", boundary))
 	require.Empty(t, listObjectIDs(c, "--since", time.Now().Add(2*time.Hour).Format(time.RFC3339)))
 	require.Empty(t, listObjectIDs(c, "--before", "2h"))
 	require.Contains(t, shell.RunCommand("admin", "list"), newer.ID+",5,")

@@ -4,14 +4,15 @@ import (
 	"context"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store/jobs/source"
 )
 
 // headerPageDuration ends a page early, so that a busy disk shortens pages rather than makes calls time out.
-const headerPageDuration = 2 * time.Second
+const headerPageDuration = time.Second
 
-// readHeaders serves rpc.ReadHeaders. Each header costs one small read, which waits for its turn on the disk.
+// readHeaders serves rpc.ReadHeaders. Its reads wait for their turn on the disks.
 func (r *Runner) readHeaders(ctx context.Context, request rpc.ReadHeadersRequest) (response rpc.ReadHeadersResponse, err error) {
 	tombstones, err := rpc.DecodeBitmap(request.Tombstones)
 	if err != nil {
@@ -27,23 +28,26 @@ func (r *Runner) readHeaders(ctx context.Context, request rpc.ReadHeadersRequest
 	}
 	// A missing needle fails the listing only while it raises an alarm.
 	dispensable := request.Volume.AcceptedLoss.Union(request.Volume.Unacknowledged).ToBitmap()
-	start := time.Now()
-	for sequence := request.Start; sequence < end; sequence++ {
-		if tombstones.Contains(uint32(sequence)) {
-			continue
-		}
-		if count := len(response.Headers); count > 0 && (count >= request.Limit || time.Since(start) > headerPageDuration) {
+	var pending []cluster.Sequence
+	for sequence := request.Start; sequence < end && !response.More; sequence++ {
+		switch {
+		case tombstones.Contains(uint32(sequence)):
+		case len(pending) < max(request.Limit, 1):
+			pending = append(pending, sequence)
+		default:
 			response.Next, response.More = sequence, true
+		}
+	}
+	for start := time.Now(); len(pending) > 0; {
+		if len(response.Headers) > 0 && time.Since(start) >= headerPageDuration {
+			response.Next, response.More = pending[0], true
 			break
 		}
-		header, err := sources.ReadHeader(ctx, sequence)
-		if rpc.GetCode(err) == rpc.CodeCorrupt && dispensable.Contains(uint32(sequence)) {
-			continue
-		}
-		if err != nil {
+		headers, err := sources.ReadHeaders(ctx, pending)
+		if err != nil && (rpc.GetCode(err) != rpc.CodeCorrupt || !dispensable.Contains(uint32(pending[0]))) {
 			return response, err
 		}
-		response.Headers = append(response.Headers, header)
+		response.Headers, pending = append(response.Headers, headers...), pending[max(len(headers), 1):]
 	}
 	return response, nil
 }

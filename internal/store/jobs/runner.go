@@ -108,6 +108,7 @@ func (r *Runner) RegisterHandlers(server *rpc.Server) {
 	rpc.HandlePayload(server, source.ListCopies, copies.ListCopies)
 	rpc.HandlePayload(server, source.ReadIndex, copies.ReadIndex)
 	rpc.HandlePayload(server, source.ReadCopy, copies.ReadCopy)
+	rpc.HandlePayload(server, source.ReadCopyHeaders, copies.ReadCopyHeaders)
 }
 
 // Run scrubs the disks and repairs reported needles until ctx ends.

@@ -3,34 +3,57 @@ package source
 import (
 	"context"
 
+	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
-// ReadHeader returns the verified header of one needle, without reading its content.
-func (s *Set) ReadHeader(ctx context.Context, sequence cluster.Sequence) (needle.Header, error) {
-	key := s.getKey(sequence)
-	for candidate := range s.iterateReaders(ctx, sequence, sequence) {
-		table, err := candidate.loadTable(ctx)
+// ReadHeaders returns the verified headers of a nonempty prefix of sequences, which ascend.
+func (s *Set) ReadHeaders(ctx context.Context, sequences []cluster.Sequence) (headers []needle.Header, err error) {
+	for candidate := range s.iterateReaders(ctx, sequences[0], sequences[0]) {
+		data, err := candidate.readHeaders(ctx, sequences)
 		if err != nil {
 			continue
 		}
-		extent := table.locateNeedle(sequence)
-		if extent.Length == 0 {
-			continue
+		for index := range min(len(data.Bytes)/needle.HeaderSize, len(sequences)) {
+			header, err := needle.ParseHeader(data.Bytes[index*needle.HeaderSize:][:needle.HeaderSize], s.options.Salt)
+			if err != nil || header.Key != s.getKey(sequences[index]) {
+				break
+			}
+			headers = append(headers, header)
 		}
-		data, err := candidate.readRange(ctx, extent.Offset, needle.HeaderSize)
-		if err != nil {
-			continue
-		}
-		header, err := needle.ParseHeader(data.Bytes, s.options.Salt)
-		data.Release()
-		if err == nil && header.Key == key {
-			return header, nil
+		if data.Release(); len(headers) > 0 {
+			return headers, nil
 		}
 	}
-	return needle.Header{}, s.newMissingError(ctx, "the header of needle "+key.String())
+	return nil, s.newMissingError(ctx, "the header of needle "+s.getKey(sequences[0]).String())
+}
+
+// readHeaders returns the bytes of the headers of a prefix of sequences. A decoding reader returns at most one.
+func (r reader) readHeaders(ctx context.Context, sequences []cluster.Sequence) (buffer.Ref, error) {
+	table, err := r.loadTable(ctx)
+	if err != nil {
+		return buffer.Ref{}, err
+	}
+	var offsets []int64
+	for _, sequence := range sequences {
+		extent := table.locateNeedle(sequence)
+		if extent.Length == 0 {
+			break
+		}
+		offsets = append(offsets, extent.Offset)
+	}
+	switch {
+	case len(offsets) == 0:
+		return buffer.Ref{}, nil
+	case !r.isDirect():
+		return r.readRange(ctx, offsets[0], needle.HeaderSize)
+	}
+	held, options := r.inputs[0], r.inputs[0].holder.options
+	request := HeadersRequest{Volume: options.Volume, Copy: held.report.Info.Copy, Offsets: offsets, Priority: options.Priority}
+	_, data, err := callHolder(ctx, held.holder, options.Timeout, ReadCopyHeaders, options.Local.ReadCopyHeaders, request)
+	return data, err
 }
 
 // FindEnd returns the length of the longest copy in the site, for a volume that has no final length. It fails

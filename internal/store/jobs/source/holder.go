@@ -22,6 +22,8 @@ var (
 	// ReadCopy returns a range of a record area as its payload, or a nonempty prefix of it if the disk's scheduler
 	// would make the caller wait long for the whole. Parity is verified, and the caller verifies records.
 	ReadCopy = rpc.NewNodeMethod[RangeRequest, RangeResponse]("ReadCopy", rpc.AllowNodes|rpc.BulkData)
+	// ReadCopyHeaders returns the unverified headers at a nonempty prefix of the offsets as its payload.
+	ReadCopyHeaders = rpc.NewNodeMethod[HeadersRequest, rpc.Empty]("ReadCopyHeaders", rpc.AllowNodes|rpc.BulkData)
 )
 
 // IndexRequest names the index of a replica or data fragment, or one of the four that a parity fragment keeps.
@@ -56,11 +58,20 @@ type RangeResponse struct {
 	Checksum uint32 `cbor:"Checksum"`
 }
 
+// HeadersRequest names records of a copy by their ascending offsets in its record area.
+type HeadersRequest struct {
+	Volume   cluster.VolumeID `cbor:"Volume"`
+	Copy     cluster.CopyID   `cbor:"Copy"`
+	Offsets  []int64          `cbor:"Offsets"`
+	Priority rpc.JobPriority  `cbor:"Priority"`
+}
+
 // LocalStore serves the same calls within the process.
 type LocalStore interface {
 	ListCopies(context.Context, cluster.VolumeID) ([]rpc.CopyReport, buffer.Ref, error)
 	ReadIndex(context.Context, IndexRequest) (IndexResponse, buffer.Ref, error)
 	ReadCopy(context.Context, RangeRequest) (RangeResponse, buffer.Ref, error)
+	ReadCopyHeaders(context.Context, HeadersRequest) (rpc.Empty, buffer.Ref, error)
 }
 
 // Distance orders holders by the cost of reading from them.

@@ -1,0 +1,31 @@
+package state
+
+import (
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// volumeTimes is the part of a Volume that says when it took appends. It decodes much faster than the whole.
+type volumeTimes struct {
+	Volume struct {
+		CreatedUnix int64 `cbor:"CreatedUnix"`
+	} `cbor:"Volume"`
+	Sealed     bool  `cbor:"Sealed"`
+	SealedUnix int64 `cbor:"SealedUnix"`
+	Empty      bool  `cbor:"Empty"`
+}
+
+// ListWrittenVolumeIDs returns up to limit volumes from start on that were open during period and are not empty.
+// It reads at most scanLimit records.
+func (v View) ListWrittenVolumeIDs(period rpc.Period, start cluster.VolumeID, limit, scanLimit int) (ids []cluster.VolumeID, end rpc.PageEnd, err error) {
+	err = scanRecords(v, makeKey(prefixVolume, uint64(start)), func(key []byte, times volumeTimes) bool {
+		id := cluster.VolumeID(getKeyPart(key, 0))
+		if scanLimit--; scanLimit < 0 || len(ids) == limit {
+			end = rpc.PageEnd{Next: id, More: true}
+		} else if !times.Empty && times.Volume.CreatedUnix <= period.EndUnix && (!times.Sealed || times.SealedUnix >= period.StartUnix) {
+			ids = append(ids, id)
+		}
+		return !end.More
+	})
+	return ids, end, err
+}

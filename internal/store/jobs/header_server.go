@@ -1,0 +1,59 @@
+package jobs
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/iosched"
+	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/store/jobs/source"
+)
+
+// A read of one header continues to the later ones that are at most this far from it, which is faster than another request.
+const (
+	hardDiskHeaderSpan = iosched.SeekEquivalentBytes
+	flashHeaderSpan    = 32 << 10
+)
+
+// ReadCopyHeaders ends early after headerPageDuration, and before a range that it cannot read.
+func (c copyServer) ReadCopyHeaders(ctx context.Context, request source.HeadersRequest) (_ rpc.Empty, headers buffer.Ref, _ error) {
+	held, offsets := c.store.FindCopy(request.Volume, request.Copy), request.Offsets
+	switch {
+	case held == nil:
+		return rpc.Empty{}, headers, rpc.ErrNotHeld
+	case len(offsets) == 0 || offsets[0] < 0 || !slices.IsSorted(offsets):
+		return rpc.Empty{}, headers, rpc.Errorf(rpc.CodeInvalid, "request has %d offsets, expected at least one, ascending from 0", len(offsets))
+	}
+	maxSpan := int64(hardDiskHeaderSpan)
+	if held.Disk.IsFlash {
+		maxSpan = flashHeaderSpan
+	}
+	for start := time.Now(); len(offsets) > 0 && time.Since(start) < headerPageDuration; {
+		count := 1
+		for count < len(offsets) && offsets[count]-offsets[0] <= maxSpan {
+			count++
+		}
+		_, span, err := c.ReadCopy(ctx, source.RangeRequest{
+			Volume: request.Volume, Copy: request.Copy, Priority: request.Priority,
+			Offset: offsets[0], Length: int(offsets[count-1]-offsets[0]) + needle.HeaderSize,
+		})
+		switch {
+		case rpc.GetCode(err) == rpc.CodeCorrupt && maxSpan > 0:
+			maxSpan = 0 // the bad sector may lie between the headers
+			continue
+		case err != nil && len(headers.Bytes) == 0:
+			return rpc.Empty{}, headers, err
+		case err != nil:
+			return rpc.Empty{}, headers, nil
+		}
+		for _, offset := range offsets[:count] {
+			headers.Bytes = append(headers.Bytes, span.Bytes[offset-offsets[0]:][:needle.HeaderSize]...)
+		}
+		span.Release()
+		offsets = offsets[count:]
+	}
+	return rpc.Empty{}, headers, nil
+}

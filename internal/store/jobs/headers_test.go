@@ -1,0 +1,71 @@
+package jobs
+
+import (
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/vfs"
+)
+
+const headerTestContentBytes = 100_000
+
+func (c *testCluster) addReplicaOfImages(count int) *testNode {
+	for range count {
+		c.addRecord(headerTestContentBytes)
+	}
+	return c.addReplica(cluster.SiteA)
+}
+
+func (c *testCluster) requireAllHeaders(holder *testNode) {
+	request := rpc.ReadHeadersRequest{
+		Volume:  rpc.VolumeFact{Volume: cluster.Volume{ID: testVolume, Salt: testSalt}, Sealed: true, FinalLength: cluster.Sequence(len(c.records))},
+		Holders: []cluster.Endpoint{holder.endpoint}, Limit: 30,
+	}
+	sequence := 0
+	for hasMore := true; hasMore; {
+		response, err := rpc.ReadHeaders.Call(c.t.Context(), c.gateway, holder.endpoint, request)
+		require.NoError(c.t, err)
+		for _, header := range response.Headers {
+			require.Equal(c.t, getKey(sequence), header.Key)
+			sequence++
+		}
+		request.Start, hasMore = response.Next, response.More
+	}
+	require.Len(c.t, c.records, sequence)
+}
+
+func TestNeighbouringHeadersShareARead(t *testing.T) {
+	c := newTestCluster(t)
+	holder := c.addReplicaOfImages(40)
+	var readCount atomic.Int64
+	holder.setHook(func(operation vfs.Operation) error {
+		if operation.Kind == vfs.OpRead && strings.HasPrefix(operation.Path, volumesPath) {
+			readCount.Add(1)
+		}
+		return nil
+	})
+	c.requireAllHeaders(holder)
+	require.LessOrEqual(t, readCount.Load(), int64(10))
+}
+
+func TestBadSectorBetweenHeadersHidesNone(t *testing.T) {
+	const badOffset = headerTestContentBytes * 3 / 2
+	c := newTestCluster(t)
+	holder := c.addReplicaOfImages(5)
+	var failureCount atomic.Int64
+	holder.setHook(func(operation vfs.Operation) error {
+		if operation.Kind == vfs.OpRead && operation.Offset <= badOffset && badOffset < operation.Offset+operation.Length {
+			failureCount.Add(1)
+			return syscall.EIO
+		}
+		return nil
+	})
+	c.requireAllHeaders(holder)
+	require.Positive(t, failureCount.Load())
+}
