@@ -24,7 +24,11 @@ const maxBufferedSize = 8 << 20
 // A body that implements io.ReaderAt and io.Seeker, such as a file, is streamed and can always be retried. Any other
 // body can be retried until more than 8 MiB of it have been read. If an acknowledgement is lost, the retry leaves a
 // second object whose ID is never returned.
-func (c *Client) Put(ctx context.Context, body io.Reader, contentType string) (Info, error) {
+func (c *Client) Put(ctx context.Context, body io.Reader, contentType string, options ...PutOption) (Info, error) {
+	path, err := getUploadPath(options)
+	if err != nil {
+		return Info{}, err
+	}
 	if strings.ContainsFunc(contentType, unicode.IsControl) {
 		return Info{}, fmt.Errorf("content type %q contains a control character", contentType)
 	}
@@ -36,7 +40,7 @@ func (c *Client) Put(ctx context.Context, body io.Reader, contentType string) (I
 	call := &call{client: c, isWrite: true}
 	err = call.retry(ctx, func(gateway gateway) error {
 		content := source.openAttempt()
-		err := call.recordOutcome(gateway, c.sendUpload(ctx, gateway, content, &info))
+		err := call.recordOutcome(gateway, c.sendUpload(ctx, gateway, path, content, &info))
 		if isReplayable := content.detachStream(); err != nil && !isReplayable && isRetryable(err) {
 			return finalError{fmt.Errorf("%w, and the stream cannot be replayed: %w", ErrUnavailable, err)}
 		}
@@ -49,8 +53,8 @@ func (c *Client) Put(ctx context.Context, body io.Reader, contentType string) (I
 }
 
 // sendUpload makes one attempt, and fills in info.
-func (c *Client) sendUpload(ctx context.Context, gateway gateway, content *uploadAttempt, info *Info) error {
-	upload := request{method: http.MethodPost, path: objectsPath, contentType: info.ContentType, body: content, size: content.source.getSize()}
+func (c *Client) sendUpload(ctx context.Context, gateway gateway, path string, content *uploadAttempt, info *Info) error {
+	upload := request{method: http.MethodPost, path: path, contentType: info.ContentType, body: content, size: content.source.getSize()}
 	var reply struct {
 		ID   ID
 		ETag string

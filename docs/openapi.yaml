@@ -10,6 +10,7 @@ paths:
       summary: Store an object on two machines in each site
       security: [token: []]
       parameters:
+        - {name: ttl, in: query, description: Seconds after which the object expires., schema: {type: integer, minimum: 1, maximum: 316224000}}
         - {name: Content-Digest, in: header, description: "sha-256, sha-512, crc32c or md5 (RFC 9530)", schema: {type: string}}
         - {name: Repr-Digest, in: header, description: "as Content-Digest", schema: {type: string}}
         - {name: Content-MD5, in: header, description: "the body's MD5 in base64", schema: {type: string}}
@@ -31,6 +32,7 @@ paths:
                   id: {type: string, maxLength: 64}
                   size: {type: integer, format: int64}
                   etag: {type: string}
+                  expires: {type: integer, format: int64, description: "Unix seconds; only with ttl"}
         "400": &error
           description: The request is refused, and repeating it does not help.
           headers:

@@ -96,6 +96,7 @@ func newHistoryRecordCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.DurationVar(&duration, "duration", time.Minute, "how long to send requests")
 	flags.IntVar(&load.RequestsPerSecond, "rate", 200, "requests per second")
+	flags.Uint64Var(&load.ExpiringPercent, "expiring-percent", 0, "share of the uploads that expire within a minute")
 	flags.Uint64Var(&load.Seed, "seed", 0, "seed of the requests, different on each machine (default: random)")
 	flags.Var(&maxLiveBytes, "max-live-size", "total size of the objects beyond which deletes replace uploads")
 	return command

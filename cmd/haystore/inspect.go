@@ -76,6 +76,9 @@ func describeID(output io.Writer, id objectid.ID) error {
 	fmt.Fprintf(table, "crc32c\t%08x\n", id.Checksum)
 	fmt.Fprintf(table, "media type\t%s\n", describeMediaType(id.MediaCode, int(id.MediaTypeLength)))
 	fmt.Fprintf(table, "manifest\t%t\n", id.IsManifest)
+	if id.ExpiresUnix != 0 {
+		fmt.Fprintf(table, "expires\t%s\n", time.Unix(int64(id.ExpiresUnix), 0).UTC().Format(time.RFC3339))
+	}
 	return table.Flush()
 }
 

@@ -7,6 +7,7 @@ import (
 	"os/signal"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,6 +18,7 @@ import (
 type putOptions struct {
 	transferFlags
 	manifestPath, contentType string
+	ttl                       time.Duration
 }
 
 func newPutCommand() *cobra.Command {
@@ -35,6 +37,7 @@ func newPutCommand() *cobra.Command {
 	options.register(command, defaultWriteParallelism)
 	command.Flags().StringVarP(&options.manifestPath, "manifest", "m", "", "append to this manifest `file`, and resume from it")
 	command.Flags().StringVarP(&options.contentType, "content-type", "t", "", "media `type` (default: from each file's extension)")
+	command.Flags().DurationVar(&options.ttl, "ttl", 0, "let the objects expire after this `duration`, such as 24h")
 	return command
 }
 
@@ -47,6 +50,7 @@ func (o *putOptions) runPut(command *cobra.Command, paths []string) error {
 	if err != nil {
 		return err
 	}
+	batch.TTL = o.ttl
 	printID := func(id client.ID, err error) error {
 		if err == nil {
 			_, err = fmt.Fprintln(command.OutOrStdout(), id)

@@ -195,12 +195,13 @@ func (l *lister) addObjects(ctx context.Context, volume rpc.VolumeStatus, start 
 	response, err := l.readHeaders(ctx, volume, start, l.limit-len(l.objects))
 	for _, header := range response.Headers {
 		uploadedAt := time.UnixMilli(header.UploadUnixMilli).UTC()
-		if header.Kind == needle.KindPart || uploadedAt.Before(l.Since) || !l.Before.IsZero() && !uploadedAt.Before(l.Before) {
+		isExpired := header.ExpiresUnix != 0 && int64(header.ExpiresUnix) <= time.Now().Unix()
+		if header.Kind == needle.KindPart || isExpired || uploadedAt.Before(l.Since) || !l.Before.IsZero() && !uploadedAt.Before(l.Before) {
 			continue
 		}
 		id := signer.Sign(objectid.ID{
 			Needle: header.Key, IsManifest: header.Kind == needle.KindManifest, Size: header.ObjectSize, Checksum: header.ObjectChecksum,
-			MediaCode: header.MediaCode, MediaTypeLength: uint8(header.Layout.MediaTypeLength),
+			MediaCode: header.MediaCode, MediaTypeLength: uint8(header.Layout.MediaTypeLength), ExpiresUnix: header.ExpiresUnix,
 		})
 		l.objects = append(l.objects, Object{ID: id.String(), Size: id.Size, UploadedAt: uploadedAt})
 	}

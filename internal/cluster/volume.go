@@ -20,6 +20,8 @@ type Volume struct {
 	Originals [2][ReplicasPerSite]Original `json:"Originals"`
 	// CreatedUnix is a wall-clock time in seconds. It drives policy and display, never safety.
 	CreatedUnix int64 `json:"CreatedUnix"`
+	// ExpiresUnix, unless zero, is when all its objects have expired.
+	ExpiresUnix uint32 `json:"ExpiresUnix,omitempty" since:"2"`
 }
 
 // Original is a replica that receives the writer's appends.

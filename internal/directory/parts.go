@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/collector"
 	"github.com/mipic/haystore/internal/directory/planner"

@@ -54,7 +54,8 @@ func (l *leader) runWhenUpgraded(loop func()) func() {
 }
 
 func (l *leader) serveHeartbeat(ctx context.Context, request rpc.HeartbeatRequest) (rpc.HeartbeatResponse, error) {
-	l.heartbeatAt.Store(new(time.Now()))
+	receivedAt := time.Now()
+	l.heartbeatAt.Store(&receivedAt)
 	if err := l.upgrades.AdmitNode(request.Node.Name, request.Build); err != nil {
 		return rpc.HeartbeatResponse{}, err
 	}
@@ -64,6 +65,8 @@ func (l *leader) serveHeartbeat(ctx context.Context, request rpc.HeartbeatReques
 	version := l.state.GetMeta().ClusterVersion
 	codec.ClearNewerFields(&request, version) // the registration would otherwise always differ from the committed one
 	response, err := l.HandleHeartbeat(ctx, request)
+	l.Clock.RecordHeartbeat(request, receivedAt)
+	response.SiteUnixMilli = l.Clock.GetUnixMilli(time.Now())
 	response.Site = l.getSiteCondition()
 	if response.ClusterVersion = version; version < cluster.OldestWritableVersion {
 		response.InventoryNeeded = nil

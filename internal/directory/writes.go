@@ -24,6 +24,7 @@ const (
 func (l *leader) allocateVolume(ctx context.Context, request rpc.AllocateVolumeRequest) (response rpc.AllocateVolumeResponse, err error) {
 	volume := cluster.Volume{
 		Salt: rand.Uint32(), WriterNode: request.WriterNode, WriterProcess: request.WriterProcess, CreatedUnix: l.options.Clock.GetWallTime().Unix(),
+		ExpiresUnix: request.ExpiresUnix,
 	}
 	pairs, err := l.placePairs(ctx, request)
 	if err != nil {

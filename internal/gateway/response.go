@@ -30,7 +30,7 @@ func (e *apiError) Error() string { return e.message }
 var (
 	errUnauthorized        = &apiError{fasthttp.StatusUnauthorized, "unauthorized", "bearer token is missing or unknown"}
 	errForbidden           = &apiError{fasthttp.StatusForbidden, "forbidden", "the token's scopes do not include this operation"}
-	errNotFound            = &apiError{fasthttp.StatusNotFound, "not_found", "the object is deleted, or its ID was never issued"}
+	errNotFound            = &apiError{fasthttp.StatusNotFound, "not_found", "the object is deleted or expired, or its ID was never issued"}
 	errMethodNotAllowed    = &apiError{fasthttp.StatusMethodNotAllowed, "method_not_allowed", "the path does not support the method"}
 	errRequestTimeout      = &apiError{fasthttp.StatusRequestTimeout, "request_timeout", "the request arrived too slowly"}
 	errPreconditionFailed  = &apiError{fasthttp.StatusPreconditionFailed, "precondition_failed", "the object's ETag does not satisfy If-Match or If-None-Match"}
@@ -73,6 +73,10 @@ func classifyError(op operation, err error) *apiError {
 		return errNotFound
 	case errors.Is(err, objects.ErrAbandoned):
 		return errClientGone
+	case errors.Is(err, objects.ErrClockUnconfirmed):
+		return errClockUnconfirmed
+	case errors.Is(err, objects.ErrExpiredDuringUpload):
+		return errExpiredDuringUpload
 	case errors.Is(err, limiter.ErrOverloaded):
 		return errOverloaded
 	case code == rpc.CodeLinkDown:

@@ -42,7 +42,7 @@ func formatPublicCacheControl(maxAge, sharedMaxAge time.Duration) []byte {
 	return fmt.Appendf(formatCacheControl(maxAge), ", s-maxage=%d", sharedMaxAge/time.Second)
 }
 
-// computeSignature covers the texts as they appear in the URL. IDs have a fixed length.
+// computeSignature covers the texts as they appear in the URL. An ID's version fixes its length.
 func computeSignature(secret, idText, expiresText []byte) []byte {
 	mac := hmac.New(sha256.New, secret)
 	mac.Write(idText)
@@ -62,13 +62,20 @@ func (g *Gateway) authorizeRead(request *fasthttp.RequestCtx, idText []byte) (_ 
 		}
 	}
 	id, key, err := g.verifyID(idText)
+	maxAge, publicControl := g.options.Config.MaxAge.Get(), g.cacheControl
+	if err == nil && id.ExpiresUnix != 0 {
+		var lifetime time.Duration
+		lifetime, err = g.objects.ExpiryClock.GetRemainingLifetime(id)
+		maxAge = min(maxAge, lifetime)
+		publicControl = formatPublicCacheControl(maxAge, min(g.options.Config.PurgedCacheMaxAge.Get(), lifetime))
+	}
 	switch {
 	case err != nil:
 		return id, nil, err
 	case !isSigned && g.options.Config.RequireSignedURLs:
-		return id, append([]byte("private, "), formatCacheControl(g.options.Config.MaxAge.Get())...), nil
+		return id, append([]byte("private, "), formatCacheControl(maxAge)...), nil
 	case !isSigned:
-		return id, g.cacheControl, nil
+		return id, publicControl, nil
 	}
 	expiresText := query.Peek("expires")
 	if !slices.ContainsFunc(g.options.Tokens.URLSecrets.ListSecrets(key.URLSecret[:]), func(secret []byte) bool {
@@ -81,7 +88,7 @@ func (g *Gateway) authorizeRead(request *fasthttp.RequestCtx, idText []byte) (_ 
 	if remaining <= 0 {
 		return id, nil, errExpiredSignature
 	}
-	return id, formatCacheControl(min(g.options.Config.MaxAge.Get(), remaining)), nil
+	return id, formatCacheControl(min(maxAge, remaining)), nil
 }
 
 func (g *Gateway) serveSignedURL(request *fasthttp.RequestCtx, idText []byte) error {

@@ -34,6 +34,13 @@ func (g *Gateway) parseUpload(request *fasthttp.RequestCtx) (*requestBody, objec
 	if length := len(content.MediaType); length > needle.MaxMediaTypeLength {
 		return body, content, newBadRequest("invalid_content_type", "Content-Type has %d bytes, the limit is %d", length, needle.MaxMediaTypeLength)
 	}
+	ttl, err := parseTTL(request.QueryArgs(), "ttl")
+	if content.TTL = ttl; ttl != 0 {
+		_, err = g.objects.ExpiryClock.GetTime()
+	}
+	if err != nil {
+		return body, content, err
+	}
 	digests, err := newDigestChecker(header)
 	if len(digests) > 0 {
 		body.observer = digests
@@ -99,9 +106,10 @@ func (g *Gateway) serveUpload(request *fasthttp.RequestCtx, _ []byte) (err error
 	body.conn.AddField(fasthttp.HeaderETag, etag)
 	g.traffic.recordBytes(request, operationUpload, id.Size)
 	respondJSON(request, fasthttp.StatusCreated, struct {
-		ID   string `json:"id"`
-		Size int64  `json:"size"`
-		ETag string `json:"etag"`
-	}{idText, id.Size, string(etag)})
+		ID      string `json:"id"`
+		Size    int64  `json:"size"`
+		ETag    string `json:"etag"`
+		Expires uint32 `json:"expires,omitempty"`
+	}{idText, id.Size, string(etag), id.ExpiresUnix})
 	return nil
 }

@@ -92,6 +92,7 @@ func (c *checker) checkRefusal(event Event) {
 }
 
 func (c *checker) checkWrite(event Event) {
+	c.checkExpiry(event)
 	c.checkRefusal(event)
 	if event.Reply != (Reply{}) && !event.IsAcknowledged() && !event.Reply.isRetryable() {
 		c.report(Protocol, event, "expected an acknowledgement or a retryable error")
@@ -127,13 +128,14 @@ func (c *checker) checkRead(event Event) {
 		return
 	case reply.isServed():
 		c.checkContent(event, target.upload)
+		c.checkUnexpired(event, target.upload)
 		// A downstream cache may serve the reply for its max-age.
 		staleUntil := event.Start.Add(parseMaxAge(reply.CacheControl) - c.clockSkew)
 		if !target.deleteEnd.IsZero() && staleUntil.Sub(target.deleteEnd) > DeleteVisibilityLimit {
 			c.report(DeleteFinality, event, "visible until %s after its delete was acknowledged", staleUntil.Sub(target.deleteEnd))
 		}
 	case reply.Status == http.StatusNotFound:
-		if target.deleteStart.IsZero() || event.End.Add(c.clockSkew).Before(target.deleteStart) {
+		if end := event.End.Add(c.clockSkew); (target.deleteStart.IsZero() || end.Before(target.deleteStart)) && !target.upload.isExpiredAt(end) {
 			c.report(ReadCorrectness, event, "not found before any delete was sent")
 		}
 	case !reply.isRetryable():

@@ -42,6 +42,9 @@ func (c *Client) UploadObject(url string, content Content) Event {
 	event := Event{Kind: Upload, URL: url, Content: content}
 	c.sendRequest(&event, http.MethodPost, content.Size, func(request *http.Request) {
 		request.Header.Set("Content-Type", content.GetType())
+		if content.TTLSeconds != 0 {
+			request.URL.RawQuery = fmt.Sprint("ttl=", content.TTLSeconds)
+		}
 		if content.Size > 0 {
 			request.Body = io.NopCloser(content.NewReader(0, content.Size))
 		}
@@ -49,9 +52,12 @@ func (c *Client) UploadObject(url string, content Content) Event {
 			request.ContentLength = content.Size
 		}
 	})
-	var body struct{ ID string }
+	var body struct {
+		ID      string
+		Expires int64
+	}
 	if event.Reply.Status == http.StatusCreated && json.Unmarshal([]byte(event.Reply.Message), &body) == nil {
-		event.ID, event.Reply.Message = body.ID, ""
+		event.ID, event.ExpiresUnix, event.Reply.Message = body.ID, body.Expires, ""
 		event.Reply.BodyBytes, event.Reply.Digest = content.Size, content.computeDigest(0, content.Size)
 	}
 	c.Recorder.Record(event)

@@ -12,6 +12,8 @@ import (
 type Content struct {
 	Seed uint64 `json:"seed"`
 	Size int64  `json:"size"`
+	// TTLSeconds is zero for a permanent object.
+	TTLSeconds int64 `json:"ttl,omitempty"`
 }
 
 var contentTypes = [...]string{"image/jpeg", "video/mp4", "image/webp", "application/x-history; variant=1"}

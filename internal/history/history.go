@@ -48,6 +48,8 @@ type Event struct {
 	ID  string `json:"id,omitempty"`
 	// Content is what an upload sent.
 	Content Content `json:"content,omitzero"`
+	// ExpiresUnix is the expiry that an upload was given, or zero.
+	ExpiresUnix int64 `json:"expires,omitempty"`
 	// Range is what a read asked for, or zero for the whole object.
 	Range Range `json:"range,omitzero"`
 	// IsConditional marks a read with the upload's ETag in If-None-Match.

@@ -28,6 +28,8 @@ type Load struct {
 	MaxLiveBytes int64
 	// PickSize, if set, replaces the default distribution of sizes.
 	PickSize func(*rand.Rand) int64
+	// ExpiringPercent of the uploads get a TTL of up to a minute.
+	ExpiringPercent uint64
 }
 
 // loadRun is the state of one RunLoad call.
@@ -96,6 +98,9 @@ func (r *loadRun) planRequest(url, otherSiteURL string) (send func()) {
 	switch {
 	case len(r.live) == 0 || percentile < 25 && r.liveBytes < r.MaxLiveBytes:
 		content := Content{Seed: r.random.Uint64(), Size: r.PickSize(r.random)}
+		if content.Seed%100 < r.ExpiringPercent {
+			content.TTLSeconds = 1 + int64(content.Seed/100%60)
+		}
 		return func() { r.uploadAndRead(url, otherSiteURL, content) }
 	case percentile < 33 && (len(r.live) > minLiveCount || r.liveBytes >= r.MaxLiveBytes):
 		index := r.pickLiveIndex()

@@ -43,13 +43,13 @@ func getEarlier(current, candidate time.Time) time.Time {
 	return current
 }
 
-// SplitUploads returns the acknowledged uploads for which no delete was ever sent, and the others.
+// SplitUploads returns the acknowledged uploads that neither expire nor were ever sent a delete, and the others.
 func SplitUploads(events []Event) (live, deleted []Event) {
 	objects, _ := indexObjects(events)
 	for _, event := range events {
 		switch {
 		case event.Kind != Upload || !event.IsAcknowledged():
-		case objects[event.ID].deleteStart.IsZero():
+		case objects[event.ID].deleteStart.IsZero() && event.ExpiresUnix == 0:
 			live = append(live, event)
 		default:
 			deleted = append(deleted, event)

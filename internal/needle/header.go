@@ -34,12 +34,17 @@ type Header struct {
 	ObjectSize      int64  `cbor:"ObjectSize"`
 	ObjectChecksum  uint32 `cbor:"ObjectChecksum"`
 	UploadUnixMilli int64  `cbor:"UploadUnixMilli"`
+	// ExpiresUnix is when the object expires, or zero for never.
+	ExpiresUnix uint32 `cbor:"ExpiresUnix,omitempty"`
 }
 
 const (
-	magic          = "NDL"
-	formatVersion  = 1
-	headerSumStart = HeaderSize - SumSize
+	magic         = "NDL"
+	formatVersion = 1
+	// expiringVersion has the low byte of the expiry at offset 7, and the others above the object size.
+	expiringVersion = 2
+	objectSizeBits  = 40
+	headerSumStart  = HeaderSize - SumSize
 )
 
 var endian = binary.LittleEndian
@@ -47,11 +52,14 @@ var endian = binary.LittleEndian
 func (h Header) encode(record []byte, salt uint32) {
 	copy(record, magic)
 	record[3], record[4], record[5] = formatVersion, byte(h.Kind), h.MediaCode
-	record[6], record[7] = byte(h.Layout.MediaTypeLength), 0
+	record[6], record[7] = byte(h.Layout.MediaTypeLength), byte(h.ExpiresUnix)
+	if h.ExpiresUnix != 0 {
+		record[3] = expiringVersion
+	}
 	endian.PutUint64(record[8:], uint64(h.Key.Volume))
 	endian.PutUint32(record[16:], uint32(h.Key.Sequence))
 	endian.PutUint32(record[20:], uint32(h.Layout.ContentLength))
-	endian.PutUint64(record[24:], uint64(h.ObjectSize))
+	endian.PutUint64(record[24:], uint64(h.ObjectSize)|uint64(h.ExpiresUnix>>8)<<objectSizeBits)
 	endian.PutUint32(record[32:], h.ObjectChecksum)
 	endian.PutUint64(record[36:], uint64(h.UploadUnixMilli))
 	endian.PutUint32(record[headerSumStart:], UpdateChecksum(salt, record[:headerSumStart]))
@@ -68,8 +76,8 @@ func ParseHeader(record []byte, salt uint32) (Header, error) {
 	if UpdateChecksum(salt, record[:headerSumStart]) != endian.Uint32(record[headerSumStart:]) {
 		return Header{}, fmt.Errorf("%w: header checksum mismatch", ErrCorrupt)
 	}
-	if record[3] != formatVersion {
-		return Header{}, fmt.Errorf("needle has format version %d, this build reads version %d", record[3], formatVersion)
+	if record[3] != formatVersion && record[3] != expiringVersion {
+		return Header{}, fmt.Errorf("needle has format version %d, this build reads up to version %d", record[3], expiringVersion)
 	}
 	header := Header{
 		Key: cluster.NeedleKey{
@@ -82,6 +90,10 @@ func ParseHeader(record []byte, salt uint32) (Header, error) {
 		ObjectSize:      int64(endian.Uint64(record[24:])),
 		ObjectChecksum:  endian.Uint32(record[32:]),
 		UploadUnixMilli: int64(endian.Uint64(record[36:])),
+	}
+	if record[3] == expiringVersion {
+		header.ExpiresUnix = uint32(header.ObjectSize>>objectSizeBits)<<8 | uint32(record[7])
+		header.ObjectSize &= 1<<objectSizeBits - 1
 	}
 	if header.Kind > KindPart || header.Layout.ContentLength > MaxContentLength {
 		return Header{}, fmt.Errorf("%w: header has kind %d and content length %d", ErrCorrupt, header.Kind, header.Layout.ContentLength)

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
@@ -23,6 +24,7 @@ const (
 // heartbeater reports a node's roles to the directory and passes the orders back.
 type heartbeater struct {
 	node      cluster.Node
+	clock     clock.Clock
 	directory *rpc.DirectoryClient
 	logger    *slog.Logger
 	reporters []func(*rpc.HeartbeatRequest)
@@ -62,7 +64,7 @@ func (h *heartbeater) run(ctx context.Context) error {
 }
 
 func (h *heartbeater) sendHeartbeat(ctx context.Context) error {
-	request := rpc.HeartbeatRequest{Node: h.node, Build: cluster.GetBuild()}
+	request := rpc.HeartbeatRequest{Node: h.node, Build: cluster.GetBuild(), UnixMilli: h.clock.GetWallTime().UnixMilli()}
 	for _, fillReport := range h.reporters {
 		fillReport(&request)
 	}

@@ -57,7 +57,7 @@ func runNode(ctx context.Context, environment Environment, config Config, logger
 	p.client.LimitIdleMemory(int64(memory.idleConnectionLimit))
 	buffer.SetFreeLimit(int64(memory.freeBufferLimit))
 	n := &node{process: p, config: config, heapLimit: memory.heapLimit}
-	n.heartbeater = heartbeater{directory: p.directory, logger: p.logger, node: cluster.Node{
+	n.heartbeater = heartbeater{clock: p.Clock, directory: p.directory, logger: p.logger, node: cluster.Node{
 		Name: config.Name, Process: cluster.NewRandomID[cluster.ProcessID](), Endpoint: p.endpoint, Machine: config.Machine, Rack: config.Rack,
 	}}
 	n.linkBudget = sitelink.NewBudget(sitelink.RPCNetwork{Client: p.client}.PingNode)

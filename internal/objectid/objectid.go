@@ -11,6 +11,9 @@
 //	 14     1   media-type code, or the length of the stored media type
 //	 15    10   HMAC-SHA256 of the volume ID and bytes 0 to 14, truncated, under the key that the volume ID names
 //
+// An ID of an expiring object has version 2 and 47 characters of base32. It has the expiry, in 4 bytes of Unix seconds,
+// before the MAC, which covers it.
+//
 // Each ID has exactly one spelling.
 package objectid
 
@@ -29,21 +32,23 @@ import (
 )
 
 const (
-	// Length is the number of characters in an ID.
+	// Length is the number of characters in an ID without an expiry.
 	Length = volumeLength + 1 + 40
-	// MaxLength bounds the IDs of every format version.
+	// MaxLength bounds the IDs of every format version. An ID with an expiry has this length.
 	MaxLength = 64
 	// MaxSize is the largest object size that an ID can hold.
 	MaxSize = 1<<40 - 1
 
-	formatVersion       = 1
+	permanentVersion    = 1
+	expiringVersion     = 2
 	flagStoredMediaType = 1 << 0
 	flagManifest        = 1 << 1
 
-	volumeLength = 16
-	macSize      = 10
-	signedSize   = 8 + 15
-	binarySize   = signedSize + macSize
+	volumeLength  = 16
+	macSize       = 10
+	expiryOffset  = 8 + 15
+	expirySize    = 4
+	maxBinarySize = expiryOffset + expirySize + macSize
 )
 
 // ErrMalformed reports text that no version of the store has issued as an ID.
@@ -66,13 +71,26 @@ type ID struct {
 	// Exactly one of MediaCode and MediaTypeLength is nonzero.
 	MediaCode       uint8
 	MediaTypeLength uint8
-	MAC             [macSize]byte
+	// ExpiresUnix is when the object expires, or zero for never.
+	ExpiresUnix uint32
+	MAC         [macSize]byte
 }
 
-func (id ID) encode() (encoded [binarySize]byte) {
+func (id ID) getSignedSize() int {
+	if id.ExpiresUnix != 0 {
+		return expiryOffset + expirySize
+	}
+	return expiryOffset
+}
+
+func (id ID) encode() (encoded [maxBinarySize]byte) {
 	binary.BigEndian.PutUint64(encoded[:], uint64(id.Needle.Volume))
 	rest := encoded[8:]
-	rest[0], rest[14] = formatVersion<<4, id.MediaCode
+	rest[0], rest[14] = permanentVersion<<4, id.MediaCode
+	if id.ExpiresUnix != 0 {
+		rest[0] = expiringVersion << 4
+		binary.BigEndian.PutUint32(encoded[expiryOffset:], id.ExpiresUnix)
+	}
 	if id.MediaCode == 0 {
 		rest[0] |= flagStoredMediaType
 		rest[14] = id.MediaTypeLength
@@ -84,7 +102,7 @@ func (id ID) encode() (encoded [binarySize]byte) {
 	rest[5] = byte(id.Size >> 32)
 	binary.BigEndian.PutUint32(rest[6:], uint32(id.Size))
 	binary.BigEndian.PutUint32(rest[10:], id.Checksum)
-	copy(encoded[signedSize:], id.MAC[:])
+	copy(encoded[id.getSignedSize():], id.MAC[:])
 	return encoded
 }
 
@@ -92,7 +110,7 @@ func (id ID) encode() (encoded [binarySize]byte) {
 func (id ID) AppendTo(destination []byte) []byte {
 	encoded := id.encode()
 	destination = append(hex.AppendEncode(destination, encoded[:8]), '-')
-	return encoding.AppendEncode(destination, encoded[8:])
+	return encoding.AppendEncode(destination, encoded[8:id.getSignedSize()+macSize])
 }
 
 func (id ID) String() string { return string(id.AppendTo(make([]byte, 0, Length))) }
@@ -130,14 +148,14 @@ func decodeDigits[Text string | []byte](destination []byte, text Text, values *d
 
 // Parse decodes an ID without verifying its MAC. With ErrNewerVersion it returns the volume, which every version has.
 func Parse[Text string | []byte](text Text) (ID, error) {
-	var decoded [binarySize + (MaxLength-Length)*5/8]byte
+	var decoded [maxBinarySize]byte
 	rest := decoded[8:]
 	if len(text) < Length || len(text) > MaxLength || text[volumeLength] != '-' ||
 		!decodeDigits(decoded[:8], text[:volumeLength], &hexValues, 4) || !decodeDigits(rest, text[volumeLength+1:], &base32Values, 5) {
 		return ID{}, ErrMalformed
 	}
 	volume := cluster.VolumeID(binary.BigEndian.Uint64(decoded[:]))
-	if rest[0]>>4 > formatVersion {
+	if rest[0]>>4 > expiringVersion {
 		return ID{Needle: cluster.NeedleKey{Volume: volume}}, ErrNewerVersion
 	}
 	id := ID{
@@ -145,14 +163,20 @@ func Parse[Text string | []byte](text Text) (ID, error) {
 		IsManifest: rest[0]&flagManifest != 0,
 		Size:       int64(rest[5])<<32 | int64(binary.BigEndian.Uint32(rest[6:])),
 		Checksum:   binary.BigEndian.Uint32(rest[10:]),
-		MAC:        [macSize]byte(decoded[signedSize:]),
 	}
 	if rest[0]&flagStoredMediaType != 0 {
 		id.MediaTypeLength = rest[14]
 	} else {
 		id.MediaCode = rest[14]
 	}
-	if len(text) != Length || id.encode() != [binarySize]byte(decoded[:]) { // version 0, or flags that no ID has
+	isCanonical := len(text) == Length
+	if rest[0]>>4 == expiringVersion {
+		const paddingMask = 0b111
+		id.ExpiresUnix = binary.BigEndian.Uint32(decoded[expiryOffset:])
+		isCanonical = len(text) == MaxLength && base32Values[text[MaxLength-1]]&paddingMask == 0
+	}
+	id.MAC = [macSize]byte(decoded[id.getSignedSize():])
+	if !isCanonical || id.encode() != decoded { // version 0, or fields that no ID has
 		return ID{}, ErrMalformed
 	}
 	return id, nil
@@ -166,7 +190,7 @@ type Signer struct {
 // macState keeps the scratch space beside the hash, so that a MAC allocates nothing.
 type macState struct {
 	hash    hash.Hash
-	encoded [binarySize]byte
+	encoded [maxBinarySize]byte
 	digest  [sha256.Size]byte
 }
 
@@ -180,7 +204,7 @@ func (s *Signer) Sign(id ID) ID {
 	state := s.states.Get().(*macState)
 	state.encoded = id.encode()
 	state.hash.Reset()
-	state.hash.Write(state.encoded[:signedSize])
+	state.hash.Write(state.encoded[:id.getSignedSize()])
 	copy(id.MAC[:], state.hash.Sum(state.digest[:0]))
 	s.states.Put(state)
 	return id

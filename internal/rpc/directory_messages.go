@@ -30,6 +30,8 @@ const (
 	LeaseDuration = 40 * time.Second
 	// PushInterval is the least time between two pushes to a session, and between the renewals that they cause.
 	PushInterval = 250 * time.Millisecond
+	// ClockTolerance is how far two wall clocks may differ and still agree. It exceeds the timeout of a heartbeat.
+	ClockTolerance = 5 * time.Second
 	// MaxLongPoll bounds how long FollowRoutes and AwaitTombstones wait for a change.
 	MaxLongPoll = 20 * time.Second
 )
@@ -63,6 +65,8 @@ type HeartbeatRequest struct {
 	IsCutOff bool `cbor:"IsCutOff,omitempty"`
 	// Warnings lack their Node.
 	Warnings []Warning `cbor:"Warnings,omitempty"`
+	// UnixMilli is the node's wall clock.
+	UnixMilli int64 `cbor:"UnixMilli"`
 }
 
 // MaxHotVolumes bounds HeartbeatRequest.HotVolumes.
@@ -132,6 +136,8 @@ type HeartbeatResponse struct {
 	InventoryNeeded []cluster.DiskID `cbor:"InventoryNeeded"`
 	// ClonedDisks lists the disks whose ID another disk has too. They are read, but not changed.
 	ClonedDisks []cluster.DiskID `cbor:"ClonedDisks"`
+	// SiteUnixMilli is the time on which most of the site's machines agree, or zero.
+	SiteUnixMilli int64 `cbor:"SiteUnixMilli"`
 }
 
 // ReportCopiesRequest reports copies on one disk: all of them once per mount, and afterwards those that were
@@ -176,6 +182,8 @@ type AllocateVolumeRequest struct {
 	ForImages bool `cbor:"ForImages"`
 	// Avoid lists node names by site, most important first. Trailing names are ignored if too few others remain.
 	Avoid [2][]string `cbor:"Avoid"`
+	// ExpiresUnix is that of cluster.Volume.
+	ExpiresUnix uint32 `cbor:"ExpiresUnix,omitempty"`
 }
 
 // AllocateVolumeResponse is sent once both directories have committed the volume and its key.

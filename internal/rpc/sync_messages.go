@@ -43,6 +43,8 @@ type VolumeFact struct {
 	AcceptedLoss NeedleSet `json:"AcceptedLoss,omitzero" since:"2"`
 	// LossEpoch rises when restored needles leave those two sets, so that a second loss raises an alarm.
 	LossEpoch uint32 `json:"LossEpoch,omitempty" since:"2"`
+	// ExpiryVotes has one bit for each site that has seen Volume.ExpiresUnix pass.
+	ExpiryVotes uint8 `json:"ExpiryVotes,omitempty" since:"2"`
 }
 
 // TombstoneSet is a set of deleted needles of one volume, in the portable Roaring format.

@@ -30,7 +30,19 @@ func (f VolumeFact) Merge(other VolumeFact) VolumeFact {
 	} else if other.LossEpoch == f.LossEpoch {
 		f.Unacknowledged, f.AcceptedLoss = f.Unacknowledged.Union(other.Unacknowledged), f.AcceptedLoss.Union(other.AcceptedLoss)
 	}
+	// An expired volume has no needle to keep.
+	if f.ExpiryVotes |= other.ExpiryVotes; f.IsExpired() {
+		f.Sealed, f.IsExact, f.FinalLength, f.Unanswered = true, true, 0, 0
+	}
 	return f
+}
+
+// HasExpiryVote reports whether a site has seen the volume's expiry pass.
+func (f VolumeFact) HasExpiryVote(site cluster.Site) bool { return f.ExpiryVotes&(1<<site) != 0 }
+
+// IsExpired reports whether both sites have.
+func (f VolumeFact) IsExpired() bool {
+	return f.Volume.ExpiresUnix != 0 && f.HasExpiryVote(cluster.SiteA) && f.HasExpiryVote(cluster.SiteB)
 }
 
 // IsLengthConfirmed reports whether the length is exact, or every write replica has answered or was given up.

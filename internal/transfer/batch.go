@@ -39,6 +39,8 @@ type Batch struct {
 	// Messages gets each failure, and a summary if there is more than one task.
 	Messages      io.Writer
 	ShowsProgress bool
+	// TTL, unless zero, is the lifetime of the uploaded objects.
+	TTL time.Duration
 }
 
 // task is the transfer of one object. It reports the bytes that it moves to addBytes.

@@ -39,10 +39,10 @@ func (b Batch) uploadContent(ctx context.Context, input io.Reader, contentType s
 	file, _ := input.(*os.File)
 	before, err := file.Stat()
 	if err != nil || !before.Mode().IsRegular() {
-		info, err := b.Client.Put(callContext, interruptibleStream{ctx, input}, contentType)
+		info, err := b.Client.Put(callContext, interruptibleStream{ctx, input}, contentType, client.WithTTL(b.TTL))
 		return info.ID, err
 	}
-	info, err := b.Client.Put(callContext, interruptibleFile{file, ctx, addBytes}, contentType)
+	info, err := b.Client.Put(callContext, interruptibleFile{file, ctx, addBytes}, contentType, client.WithTTL(b.TTL))
 	if err != nil {
 		return "", err
 	}

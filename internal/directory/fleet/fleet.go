@@ -63,6 +63,8 @@ type Fleet struct {
 	candidates        candidates
 	random            *rand.Rand
 	imageVolumes      imageVolumes
+	// Clock has its own lock.
+	Clock SiteClock
 }
 
 // heartbeat is what the leader keeps of a node's latest heartbeat.

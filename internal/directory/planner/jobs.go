@@ -124,7 +124,7 @@ func (l *layout) getConversionTime() time.Time {
 		return time.Time{}
 	case l.ForceConvert:
 		return l.Now
-	case l.getSizeBytes() < l.Policy.ConvertMinBytes || l.Volume.MissingCount > 0:
+	case l.getSizeBytes() < l.Policy.ConvertMinBytes || l.Volume.MissingCount > 0 || l.expiresWithin(l.Policy.ConvertAfter):
 		return time.Time{}
 	}
 	dueAt := time.Unix(l.Volume.SealedUnix, 0).Add(l.Policy.ConvertAfter)
@@ -132,6 +132,11 @@ func (l *layout) getConversionTime() time.Time {
 		return l.Now.Add(hotRecheckDelay)
 	}
 	return dueAt
+}
+
+func (l *layout) expiresWithin(duration time.Duration) bool {
+	expiresUnix := l.Volume.Volume.ExpiresUnix
+	return expiresUnix != 0 && int64(expiresUnix) <= l.Now.Add(duration).Unix()
 }
 
 func (l *layout) filterKept(include func(state.Copy) bool) []state.Copy {

@@ -120,6 +120,11 @@ func (s *Scheduler) startWork(e *entry, assessed *assessment) time.Time {
 	isDue := func(at time.Time) bool { return !at.IsZero() && !now.Before(at) }
 	command, recoverAt, removeAt, searchAt := e.chooseCommand(assessed), s.scheduleRecovery(e, assessed), s.scheduleRemoval(e, assessed), e.scheduleSearch(assessed)
 	nextAt := planner.GetEarliest(planner.GetEarliest(assessed.RecheckAt, recoverAt), planner.GetEarliest(removeAt, searchAt))
+	if voteAt := s.getExpiryVoteTime(assessed); isDue(voteAt) {
+		command = state.VoteForExpiry{Volume: e.volume}
+	} else {
+		nextAt = planner.GetEarliest(nextAt, voteAt)
+	}
 	if assessed.Measure != nil {
 		nextAt = planner.GetEarliest(nextAt, e.measureAt)
 	}

@@ -37,6 +37,7 @@ var CommandTypes = map[string]reflect.Type{
 	"TrimOutbox":          reflect.TypeFor[TrimOutbox](),
 	"TrimVolume":          reflect.TypeFor[TrimVolume](),
 	"UpdateShard":         reflect.TypeFor[UpdateShard](),
+	"VoteForExpiry":       reflect.TypeFor[VoteForExpiry](),
 }
 
 // RecordTypes lists the values that are stored as CBOR, for the tests that pin their format.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -31,6 +32,10 @@ type Content struct {
 	VerifyBody func(checksum uint32) error
 	// IsAbandoned reports whether the client is certain not to receive a response.
 	IsAbandoned func() bool
+	// TTL is the lifetime of the object, at most MaxTTL, or zero for a permanent one.
+	TTL time.Duration
+	// ExpiresUnix, unless zero, replaces TTL by a fixed time.
+	ExpiresUnix uint32
 }
 
 // Upload is an admitted request to store one object.
@@ -50,7 +55,8 @@ type Upload struct {
 	mediaCode       uint8
 	storedMediaType string
 	// stored lists the needles that are durable.
-	stored []cluster.NeedleKey
+	stored      []cluster.NeedleKey
+	expiresUnix atomic.Uint32
 }
 
 // AdmitUpload waits until the link and the disks have room for an object of size bytes, which is negative if unknown.
@@ -152,7 +158,7 @@ func (u *Upload) commitObject(draft *needle.Draft) (objectid.ID, error) {
 	u.stored = append(u.stored, receipt.Needle)
 	return receipt.Signer.Sign(objectid.ID{
 		Needle: receipt.Needle, IsManifest: header.Kind == needle.KindManifest, Size: header.ObjectSize,
-		Checksum: header.ObjectChecksum, MediaCode: u.mediaCode, MediaTypeLength: uint8(len(u.storedMediaType)),
+		Checksum: header.ObjectChecksum, MediaCode: u.mediaCode, MediaTypeLength: uint8(len(u.storedMediaType)), ExpiresUnix: header.ExpiresUnix,
 	}), nil
 }
 
@@ -166,6 +172,9 @@ func (u *Upload) checkClient() error {
 func (u *Upload) appendNeedle(draft *needle.Draft) (receipt writer.Receipt, err error) {
 	defer panics.Recover("request", &err)
 	defer requesttrace.RecordStage(u.ctx, time.Now(), func() string { return fmt.Sprintf("append to %v", receipt.Stores) })
+	if draft.Header.ExpiresUnix, err = u.getExpiry(); err != nil {
+		return receipt, err
+	}
 	draft.Header.UploadUnixMilli = u.service.Clock.GetWallTime().UnixMilli()
 	return u.service.Writer.Append(u.ctx, draft)
 }

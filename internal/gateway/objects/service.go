@@ -54,6 +54,8 @@ type Service struct {
 	Options
 	readMemory, uploadMemory, appends classLimiters
 	claims                            partClaims
+	// ExpiryClock decides whether an object has expired. The callers of the reading methods must ask it first.
+	ExpiryClock ExpiryClock
 }
 
 // classLimiters keeps images from waiting behind clips and parts.
@@ -87,6 +89,7 @@ func New(options Options) *Service {
 	}
 	return &Service{
 		Options:      options,
+		ExpiryClock:  ExpiryClock{local: options.Clock},
 		readMemory:   newMemoryLimiters("read", options.ReadMemory, options.Registerer),
 		uploadMemory: newMemoryLimiters("upload", options.UploadMemory, options.Registerer),
 		appends:      classLimiters{images: newAppendLimiter("image_appends", imageTargetDelay), clips: newAppendLimiter("clip_appends", clipTargetDelay)},

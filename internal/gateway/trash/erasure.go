@@ -59,7 +59,7 @@ func (s *Service) checkVolume(ctx context.Context, volume cluster.VolumeID, ids 
 	}
 	for _, id := range ids {
 		switch sequence, outcome := uint32(id.Needle.Sequence), id.outcome; {
-		case !found.deleted.Contains(sequence):
+		case !found.deleted.Contains(sequence) && !s.Objects.ExpiryClock.IsExpired(id.ID):
 			outcome.State = rpc.ObjectLive
 		case found.stored.Contains(sequence):
 			outcome.State, outcome.Detail = rpc.ObjectPending, "deleted, but its bytes are still on a disk"

@@ -42,6 +42,8 @@ func (s *Service) recoverObject(ctx context.Context, id verifiedID) error {
 		return err
 	case located.Deleted.ToBitmap().Contains(mark):
 		return errors.New("it was taken down")
+	case s.Objects.ExpiryClock.IsExpired(id.ID):
+		return errors.New("it has expired")
 	case !located.Deleted.ToBitmap().Contains(sequence):
 		id.outcome.State = rpc.ObjectLive
 		return nil
@@ -69,6 +71,7 @@ func (s *Service) openDeleted(ctx context.Context, id objectid.ID) (objects.Cont
 	data, mediaType, err := s.readDeleted(ctx, objects.NewProbe(id))
 	content := objects.Content{
 		Body: bytes.NewReader(data), MediaType: cmp.Or(mediaType, objectid.GetMediaType(id.MediaCode)),
+		ExpiresUnix: id.ExpiresUnix,
 		IsAbandoned: func() bool { return ctx.Err() != nil },
 		VerifyBody: func(checksum uint32) error {
 			if checksum != id.Checksum {

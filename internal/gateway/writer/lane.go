@@ -22,6 +22,8 @@ const (
 // lane holds the open volumes of one size class.
 type lane struct {
 	*Writer
+	// expiresUnix is that of the volumes.
+	expiresUnix      uint32
 	class            sitelink.Class
 	hedging          hedge.Policy
 	needsMaintenance wakeup.Signal

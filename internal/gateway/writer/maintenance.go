@@ -121,6 +121,7 @@ func (m *maintainer) planAllocation(now time.Time) (request rpc.AllocateVolumeRe
 	}
 	self := m.options.Node
 	request = rpc.AllocateVolumeRequest{WriterNode: self.Name, WriterProcess: self.Process, ForImages: m.lane == m.images, Spare: len(volumes) > 0 && !volumes[0].isSpare}
+	request.ExpiresUnix = m.expiresUnix
 	// Avoid is ordered by importance. Noise can impair every store of a small site, so those come last.
 	avoided := slices.Concat(lateStores, m.failedStores)
 	for _, volume := range volumes {

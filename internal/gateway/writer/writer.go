@@ -66,6 +66,7 @@ type Writer struct {
 	options       Options
 	metrics       *metrics
 	images, clips *lane
+	expiring      expiringLanes
 
 	// seals counts the calls in progress, which end with sealCtx.
 	seals       sync.WaitGroup
@@ -97,6 +98,7 @@ func (w *Writer) Run(ctx context.Context) {
 		loops.Go(func() { (&maintainer{lane: l}).runMaintenance(ctx) })
 	}
 	loops.Wait()
+	w.expiring.stopLanes()
 	defer time.AfterFunc(shutdownSealTimeout, w.cancelSeals).Stop()
 	w.seals.Wait()
 }
@@ -120,7 +122,13 @@ func (w *Writer) Append(ctx context.Context, draft *needle.Draft) (Receipt, erro
 		return Receipt{}, err
 	}
 	now := time.Now()
-	u := &upload{lane: w.getLane(draft.Header.Layout.ContentLength), draft: draft, changed: wakeup.NewSignal(), startedAt: now, progressAt: now}
+	target := w.getLane(draft.Header.Layout.ContentLength)
+	if draft.Header.ExpiresUnix != 0 {
+		if target = w.expiring.chooseLane(target, draft.Header.ExpiresUnix, now); target == nil {
+			return Receipt{}, errStopped
+		}
+	}
+	u := &upload{lane: target, draft: draft, changed: wakeup.NewSignal(), startedAt: now, progressAt: now}
 	winner, err := u.waitForWinner(ctx)
 	receipt, orphans := u.recordOutcome(winner)
 	if len(orphans) > 0 && err == nil && draft.Header.Kind == needle.KindManifest {

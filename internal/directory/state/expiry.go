@@ -1,0 +1,21 @@
+package state
+
+import (
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// VoteForExpiry records that most clocks of this site have passed a volume's expiry. With the other site's vote, the
+// volume gets the exact length 0.
+type VoteForExpiry struct {
+	Volume cluster.VolumeID `cbor:"Volume"`
+}
+
+func (c VoteForExpiry) applyTo(t *transaction) error {
+	volume, err := t.requireVolume(c.Volume)
+	if err == nil {
+		vote := rpc.VolumeFact{ExpiryVotes: 1 << t.meta.Incarnation.GetSite()}
+		t.editVolume(volume, volume.VolumeFact, func(volume *Volume) { volume.MergeFact(vote, t.nowUnix) })
+	}
+	return err
+}

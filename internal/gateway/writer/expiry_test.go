@@ -1,0 +1,42 @@
+package writer
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/needle"
+)
+
+func TestNoObjectOutlivesItsVolumeAndLanesAreBounded(t *testing.T) {
+	runWithWriter(t, func(t *testing.T, f *fixture) {
+		random := rand.New(rand.NewPCG(1, 1))
+		for range 2000 {
+			time.Sleep(time.Duration(random.IntN(1000)) * time.Millisecond)
+			ttlSeconds, hadRoom := uint32(math.Exp2(28*random.Float64())), len(f.expiring.lanes) < maxExpiringLanes
+			expiresUnix := uint32(time.Now().Unix()) + ttlSeconds
+			chosen := f.expiring.chooseLane(f.images, expiresUnix, time.Now())
+			require.GreaterOrEqual(t, chosen.expiresUnix, expiresUnix)
+			require.True(t, !hadRoom || chosen.expiresUnix-expiresUnix < max(ttlSeconds/2, minExpiryStep))
+		}
+		require.Len(t, f.expiring.lanes, maxExpiringLanes)
+	})
+}
+
+func TestObjectsThatExpireTogetherShareVolumes(t *testing.T) {
+	runWithWriter(t, func(t *testing.T, f *fixture) {
+		for range 24 * 6 {
+			draft := needle.NewDraft(0, "")
+			draft.Header.ExpiresUnix = uint32(time.Now().Add(24 * time.Hour).Unix())
+			_, err := f.Append(t.Context(), draft)
+			require.NoError(t, err)
+			f.runLocked(func() { require.GreaterOrEqual(t, f.requests[len(f.requests)-1].ExpiresUnix, draft.Header.ExpiresUnix) })
+			draft.Release()
+			time.Sleep(10 * time.Minute)
+		}
+		f.runLocked(func() { require.LessOrEqual(t, len(f.requests), 8, "a primary and a spare for each 9.1 hours") })
+	})
+}

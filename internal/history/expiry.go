@@ -1,0 +1,28 @@
+package history
+
+import "time"
+
+// ExpiryVisibilityLimit is how long after its expiry an object may be served, by a gateway whose clock is behind.
+const ExpiryVisibilityLimit = 5 * time.Second
+
+func (e Event) isExpiredAt(at time.Time) bool {
+	return e.ExpiresUnix != 0 && at.Unix() >= e.ExpiresUnix
+}
+
+// checkExpiry compares the expiry of an acknowledged upload with its TTL.
+func (c *checker) checkExpiry(event Event) {
+	if event.Kind != Upload || !event.IsAcknowledged() || event.Content.TTLSeconds == 0 && event.ExpiresUnix == 0 {
+		return
+	}
+	origin := time.Unix(event.ExpiresUnix-event.Content.TTLSeconds, 0)
+	if event.Content.TTLSeconds == 0 || origin.Before(event.Start.Add(-c.clockSkew-ExpiryVisibilityLimit)) || origin.After(event.End.Add(c.clockSkew+time.Second)) {
+		c.report(Protocol, event, "expiry is %d for a TTL of %d s", event.ExpiresUnix, event.Content.TTLSeconds)
+	}
+}
+
+// checkUnexpired includes the time for which a cache may serve the reply.
+func (c *checker) checkUnexpired(read, upload Event) {
+	if upload.isExpiredAt(read.Start.Add(parseMaxAge(read.Reply.CacheControl) - c.clockSkew - ExpiryVisibilityLimit)) {
+		c.report(DeleteFinality, read, "visible after its expiry at %d", upload.ExpiresUnix)
+	}
+}

@@ -1,0 +1,34 @@
+package history
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCheckerFindsEarlyLateAndMissingExpiry(t *testing.T) {
+	served, notFound := Reply{Status: http.StatusNotModified, CacheControl: "max-age=10"}, Reply{Status: http.StatusNotFound}
+	for _, test := range []struct {
+		expiresUnix, readUnix int64
+		reply                 Reply
+		expected              []Promise
+	}{
+		{1100, 1090, served, nil},
+		{1100, 1100, notFound, nil},
+		{1100, 1099, notFound, []Promise{ReadCorrectness}},
+		{1100, 1099, served, []Promise{DeleteFinality}},
+		{0, 1099, served, []Promise{Protocol}},
+	} {
+		uploadedAt, readAt := time.Unix(1000, 0), time.Unix(test.readUnix, 0)
+		var found []Promise
+		for _, violation := range Check([]Event{
+			{Kind: Upload, ID: "id", Start: uploadedAt, End: uploadedAt, Content: Content{TTLSeconds: 100}, ExpiresUnix: test.expiresUnix},
+			{Kind: Get, ID: "id", Start: readAt, End: readAt, IsConditional: true, Reply: test.reply},
+		}, 0) {
+			found = append(found, violation.Promise)
+		}
+		require.Equal(t, test.expected, found, "%+v", test)
+	}
+}
