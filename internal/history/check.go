@@ -142,7 +142,7 @@ func (c *checker) checkRead(event Event) {
 		c.report(ReadCorrectness, event, "expected the object, not-found or a retryable error")
 	}
 	switch {
-	case event.IsAudit && !target.deleteEnd.IsZero() && reply.Status != http.StatusNotFound:
+	case event.IsAudit && !target.deleteEnd.IsZero() && !event.End.Add(c.clockSkew).Before(target.deleteStart) && reply.Status != http.StatusNotFound:
 		c.report(DeleteFinality, event, "audit expected not-found")
 	case event.IsAudit && reply.isRetryable():
 		c.report(Durability, event, "audit could not read the object")
