@@ -9,6 +9,8 @@ import (
 	"syscall"
 )
 
+const linkNiceness = -15
+
 // GetLogPath returns the file that holds the output of all runs of a process.
 func (c *Cluster) GetLogPath(name string) string {
 	return filepath.Join(c.getPath(logDirectoryName), name+".log")
@@ -58,6 +60,11 @@ func (c *Cluster) StartProcess(name string) error {
 	})
 	if err != nil {
 		return fmt.Errorf("start %s: %w", name, err)
+	}
+	if name == LinkName {
+		// One process carries the traffic of all others. With an equal share of a busy CPU it would stall for seconds, which
+		// every gateway rightly takes for a cut. Only a privileged user may raise its priority.
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, command.Process.Pid, linkNiceness)
 	}
 	c.children[name] = started
 	return c.publishDescription()
