@@ -1,0 +1,66 @@
+package test
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/devcluster/packetcluster"
+	"github.com/mipic/haystore/internal/devcluster/packetlink"
+	"github.com/mipic/haystore/internal/history"
+	"github.com/mipic/haystore/internal/needle/needletest"
+	"github.com/mipic/haystore/test/harness"
+)
+
+func TestUploadsSurviveLostPacketsAndAreRefusedDuringACut(t *testing.T) {
+	executable := harness.ReleaseBuild.GetExecutable(t)
+	conditions := packetlink.Conditions{RoundTrip: 60 * time.Millisecond, LossPercent: 1}
+	link, err := packetlink.Open(conditions)
+	if errors.Is(err, packetlink.ErrUnsupported) {
+		t.Skip(err)
+	}
+	require.NoError(t, err)
+	defer link.Close()
+	directory, err := os.MkdirTemp("", "haystore-packet-link-") //nolint:usetesting // the unprivileged user cannot enter t.TempDir
+	require.NoError(t, err)
+	defer os.RemoveAll(directory)
+	c, err := packetcluster.Deploy(t.Context(), link, packetcluster.Options{Executable: executable, Directory: directory, NodesPerSite: 3})
+	require.NoError(t, err)
+	defer c.Stop()
+	gateway, reader := c.Nodes[cluster.SiteA][0], c.Nodes[cluster.SiteB][2]
+
+	// This is six times what one connection carries over this link.
+	var uploads sync.WaitGroup
+	for index := range 100 {
+		if index == 50 {
+			require.NoError(t, c.Nodes[cluster.SiteB][0].Process.Kill())
+		}
+		uploads.Go(func() {
+			content := needletest.GenerateContent(uint64(index), 3000*index+index%25/24*(2<<20))
+			if id, err := c.UploadObject(t.Context(), cluster.SiteA, gateway, content); assert.NoError(t, err) {
+				received, err := c.SendRequest(t.Context(), cluster.SiteB, http.MethodGet, reader.URL+"/v1/objects/"+id, nil)
+				assert.True(t, bytes.Equal(content, received), "read of upload %d: %v", index, err)
+			}
+		})
+		time.Sleep(100 * time.Millisecond)
+	}
+	uploads.Wait()
+
+	for _, cut := range [][2]bool{{true, true}, {false, true}} {
+		link.SetConditions(packetlink.Conditions{RoundTrip: conditions.RoundTrip, CutFrom: cut})
+		start := time.Now()
+		_, err = c.UploadObject(t.Context(), cluster.SiteA, gateway, []byte("refused"))
+		require.ErrorContains(t, err, "link_down")
+		require.Less(t, time.Since(start), history.RefusalLimit)
+		link.SetConditions(conditions)
+		require.NoError(t, c.UploadWithRetries(t.Context(), cluster.SiteA, gateway, []byte("accepted")))
+	}
+}
