@@ -97,6 +97,7 @@ func (l *leader) placePair(ctx context.Context, site cluster.Site, request rpc.A
 		}
 		return l.PlaceOriginals(part, request.WriterNode)
 	}
+	part.PreferredNode = request.RemoteNode
 	ctx, cancel := context.WithTimeout(ctx, sitesync.LinkTimeout)
 	defer cancel()
 	pair, err := rpc.PlaceOriginals.CallDirectory(ctx, l.options.PeerDirectory, part)
@@ -107,7 +108,7 @@ func (l *leader) placePair(ctx context.Context, site cluster.Site, request rpc.A
 }
 
 func (l *leader) placeOriginals(_ context.Context, request rpc.PlaceOriginalsRequest) (rpc.PlaceOriginalsResponse, error) {
-	return l.PlaceOriginals(request, "")
+	return l.PlaceOriginals(request, request.PreferredNode)
 }
 
 // sealVolume needs no confirmation: the other site learns the length through the outbox, or recovers a longer one.

@@ -180,6 +180,8 @@ type AllocateVolumeRequest struct {
 	Spare bool `cbor:"Spare"`
 	// ForImages marks a volume that takes many small appends.
 	ForImages bool `cbor:"ForImages"`
+	// RemoteNode, unless empty, is the preferred store in the other site.
+	RemoteNode string `cbor:"RemoteNode"`
 	// Avoid lists node names by site, most important first. Trailing names are ignored if too few others remain.
 	Avoid [2][]string `cbor:"Avoid"`
 	// ExpiresUnix is that of cluster.Volume.

@@ -116,6 +116,8 @@ type PushFactsResponse struct {
 type PlaceOriginalsRequest struct {
 	// ImageWriter identifies the gateway if this is its primary volume for images.
 	ImageWriter string `cbor:"ImageWriter"`
+	// PreferredNode may be empty.
+	PreferredNode string `cbor:"PreferredNode"`
 
 	Spare bool     `cbor:"Spare"`
 	Avoid []string `cbor:"Avoid"`

@@ -9,6 +9,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
 )
 
 const (
@@ -33,7 +34,10 @@ type Budget struct {
 	usedBytes float64
 	// debtBytes counts as used, and falls by size in each round trip. It spaces out transfers that exceed size.
 	debtBytes float64
-	waiters   [classCount][]*Permit
+	// Bulk transfers are spread over transferTime, the smoothed time that one takes, so that they build no bursts.
+	transferTime time.Duration
+	nextStartAt  time.Time
+	waiters      [classCount][]*Permit
 	// nextClass has the next turn.
 	nextClass Class
 	// The flags describe the current round.
@@ -49,6 +53,7 @@ type Permit struct {
 	budget    *Budget
 	byteCount float64
 	granted   chan struct{}
+	startAt   time.Time
 }
 
 // NewBudget takes a function that makes one round trip to a node.
@@ -75,6 +80,7 @@ func (b *Budget) Acquire(ctx context.Context, source cluster.Endpoint, byteCount
 			return nil, context.Cause(ctx)
 		}
 	}
+	wakeup.Sleep(ctx, time.Until(permit.startAt))
 	return permit, nil
 }
 
@@ -83,6 +89,7 @@ func (p *Permit) Release() {
 	if b := p.budget; b != nil {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
+		b.transferTime += (max(time.Since(p.startAt), 0) - b.transferTime) / 8
 		b.usedBytes, b.debtBytes = b.usedBytes-p.byteCount, b.debtBytes+max(p.byteCount-b.size, 0)
 		b.grantPermitsLocked()
 	}
@@ -118,10 +125,20 @@ func (b *Budget) grantPermitsLocked() {
 		}
 		if waiters := b.waiters[b.nextClass]; len(waiters) > 0 {
 			b.usedBytes, b.waiters[b.nextClass] = b.usedBytes+waiters[0].byteCount, waiters[1:]
+			waiters[0].startAt = b.scheduleStartLocked(waiters[0].byteCount)
 			close(waiters[0].granted)
 		}
 		b.nextClass = (b.nextClass + 1) % classCount
 	}
+}
+
+func (b *Budget) scheduleStartLocked(byteCount float64) time.Time {
+	startAt := time.Now()
+	if b.nextClass == Bulk {
+		startAt = startAt.Add(max(b.nextStartAt.Sub(startAt), 0))
+		b.nextStartAt = startAt.Add(time.Duration(pacedShare * float64(min(b.transferTime, maxReadWait)) * min(byteCount/b.size, 1)))
+	}
+	return startAt
 }
 
 // runPings returns once the budget has been unused for an epoch.
@@ -189,7 +206,7 @@ func (e *queueEstimator) recordSample(sample time.Duration, now time.Time) (fact
 	}
 	// One slow ping may be due to a lost packet or a handshake.
 	roundTrip := min(sample, e.previousSample)
-	target := (&baseRoundTrip{value: min(e.base.value, slices.Min(e.previousBases[:]))}).getTarget()
+	target := min(e.base.value, slices.Min(e.previousBases[:])) + e.base.getTargetDelay()
 	if e.previousSample, e.hasSeenQueue = sample, e.hasSeenQueue || roundTrip > target; !e.hasSeenQueue {
 		return 2, false
 	}

@@ -1,6 +1,7 @@
 package sitelink
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -16,8 +17,10 @@ type connection struct {
 	session *session
 	conn    Conn
 	// state is as of the latest reply.
-	state      socket.SendState
-	lastSentAt time.Time
+	state socket.SendState
+	// suspectedLossCount, unless zero, is the LossCount that shows an interactive frame to have lost a packet.
+	suspectedLossCount int
+	lastSentAt         time.Time
 	// inFlight holds the frames that await their reply, and unwritten those of them that writeFrames has yet to take.
 	inFlight      []sentFrame
 	inFlightBytes int
@@ -38,6 +41,8 @@ type sentFrame struct {
 	sentAt    time.Time
 	// isUrgent marks the first transmission of a piece of a message with parity.
 	isUrgent, isRepeated bool
+	// isDelayed means that the frame has waited for its own connection, so its round trip is not that of the link.
+	isDelayed bool
 }
 
 // getRoom returns how many more bytes the kernel would send without waiting for an acknowledgement.
@@ -56,7 +61,7 @@ func (c *connection) sendPiecesLocked(m *message, pieces pieceRange, now time.Ti
 	c.session.sender.metrics.countSentBytes(byteCount, m.hasRepeats || pieces.first >= m.layout.getDataCount())
 	c.sendFrameLocked(
 		outboundFrame{frameHeader{kind: frameData, streamID: m.streamID, messageIndex: m.index, layout: m.layout, pieces: pieces}, content},
-		sentFrame{message: m, pieces: pieces, byteCount: byteCount, sentAt: now, isUrgent: m.layout.hasParity && !m.hasRepeats},
+		sentFrame{message: m, pieces: pieces, byteCount: byteCount, sentAt: now, isUrgent: m.layout.hasParity && !m.hasRepeats, isDelayed: c.getRoom(now) < 0},
 	)
 	return byteCount
 }
@@ -139,6 +144,7 @@ func (c *connection) completeFrame(reply byte) (advanced *Stream, deliveredCount
 	}
 	frame, now := c.inFlight[0], time.Now()
 	lossCount := max(state.LossCount-c.state.LossCount, 0)
+	c.recordLossesLocked(frame, state, now)
 	c.inFlight, c.inFlightBytes, c.state = slices.Delete(c.inFlight, 0, 1), c.inFlightBytes-frame.byteCount, state
 	session.frameCount--
 	session.waitingSince, session.pingedAt, session.isSilent = now, time.Time{}, false
@@ -149,11 +155,15 @@ func (c *connection) completeFrame(reply byte) (advanced *Stream, deliveredCount
 		s.scheduleCheckLocked(now.Add(s.window.getReplyTimeout()))
 	}
 	if lossCount > 0 {
-		s.lossAt = now
-		s.metrics.lostPackets.Add(float64(lossCount))
+		for index := range c.inFlight {
+			c.inFlight[index].isDelayed = true
+		}
 	}
 	s.options.OnRoundTrip(frame.sentAt)
-	s.window.limitBurst(now.Sub(frame.sentAt), s.countInFlightBytesLocked())
+	if lossCount == 0 && !frame.isDelayed {
+		s.window.smoothRoundTrip(now.Sub(frame.sentAt))
+		s.window.limitBurst(now.Sub(frame.sentAt), s.countInFlightBytesLocked())
+	}
 	s.window.recordReply(frame.sentAt, now, frame.byteCount, lossCount)
 	if m := frame.message; m != nil {
 		session.inFlightBytes[m.stream.options.Class] -= frame.byteCount
@@ -168,16 +178,33 @@ func (c *connection) completeFrame(reply byte) (advanced *Stream, deliveredCount
 	return advanced, deliveredCount, nil
 }
 
+// recordLossesLocked turns parity on. The losses of clips do not, since their own bursts may cause them. Nor does a
+// needless retransmission, which the kernel takes back a round trip later.
+func (c *connection) recordLossesLocked(frame sentFrame, state socket.SendState, now time.Time) {
+	s, lossCount := c.session.sender, max(state.LossCount-c.state.LossCount, 0)
+	s.metrics.lostPackets.Add(float64(lossCount))
+	switch {
+	case frame.message == nil:
+		if c.suspectedLossCount > 0 && state.LossCount >= c.suspectedLossCount {
+			s.lossAt = now
+		}
+		c.suspectedLossCount = 0
+	case lossCount > 0 && frame.message.stream.options.Class == Interactive && now.Sub(s.lossAt) > lossMemory/10:
+		c.suspectedLossCount = c.state.LossCount + 1
+		c.sendFrameLocked(outboundFrame{header: frameHeader{kind: framePing}}, sentFrame{sentAt: now})
+	}
+}
+
 func (s *session) recordOutcomeLocked(frame sentFrame, isAccepted bool, now time.Time) {
 	m := frame.message
 	queue := &s.queues[m.stream.options.Class]
 	if !isAccepted {
-		m.isRefused = true
+		m.refusedAt = cmp.Or(m.refusedAt, now)
 		queue.addPieces(m, frame.pieces, now)
 		return
 	}
-	if m.isRefused {
-		m.isRefused, queue.pausedUntil = false, time.Time{}
+	if m.isRefused() {
+		m.refusedAt, queue.pausedUntil = time.Time{}, time.Time{}
 	}
 	m.accepted.addRange(frame.pieces)
 	m.isDelivered = m.accepted.count >= m.layout.getDataCount()

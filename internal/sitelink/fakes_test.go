@@ -132,6 +132,8 @@ type fakeConn struct {
 	closed    chan struct{}
 	close     func()
 	lossCount int
+	// isStuck loses every write.
+	isStuck bool
 }
 
 func (c *fakeConn) Read(destination []byte) (int, error) {
@@ -170,6 +172,9 @@ func (c *fakeConn) transmitWrite(write fakeWrite) {
 	defer l.mutex.Unlock()
 	delay, isLimited := l.roundTrip/2, c.relay != nil && l.bytesPerSecond > 0
 	isLost := l.random.Float64() > math.Pow(1-l.lossShare, float64(len(write.content)/l.packetSize+1))
+	if c.isStuck {
+		return
+	}
 	if isLost || isLimited && time.Until(l.idleAt) > l.maxQueueDelay {
 		c.lossCount, l.dropCount = c.lossCount+1, l.dropCount+1
 		time.AfterFunc(3*l.roundTrip, func() { c.transmitWrite(write) })
@@ -188,7 +193,7 @@ func (c *fakeConn) transmitWrite(write fakeWrite) {
 func (c *fakeConn) GetSendState() socket.SendState {
 	c.link.mutex.Lock()
 	defer c.link.mutex.Unlock()
-	return socket.SendState{WindowBytes: 10 * c.link.packetSize, IdleWindowBytes: 10 * c.link.packetSize, LossCount: c.lossCount}
+	return socket.SendState{WindowBytes: 10 * c.link.packetSize, IdleWindowBytes: 10 * c.link.packetSize, LossCount: c.lossCount, IsBackingOff: c.isStuck}
 }
 
 func (c *fakeConn) Close() error {
@@ -255,8 +260,8 @@ func (l *fakeLink) startSender(listPeers func() []cluster.Node) *Sender {
 	return s
 }
 
-func (l *fakeLink) getRelay(s *Sender, index int) *fakeRelay {
-	return l.findRelay(s.getSessions()[index].relay.Endpoint)
+func (l *fakeLink) getFirstRelay(s *Sender) *fakeRelay {
+	return l.findRelay(s.getSessions()[0].relay.Endpoint)
 }
 
 // testStream measures the time until each message is confirmed.

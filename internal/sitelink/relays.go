@@ -17,8 +17,8 @@ const (
 	surveyInterval = time.Second
 	// idleSurveyInterval spreads the sessions of idle gateways, which all find the same few peers while a site starts.
 	idleSurveyInterval = 20 * time.Second
-	// maxLostSurveys in a row replace a relay. A single one may be due to a lost packet.
-	maxLostSurveys = 3
+	// maxLostSurveys in a row replace a relay. Fewer may be due to lost packets or a burst of load.
+	maxLostSurveys = 5
 )
 
 // candidate is a peer's answer to a survey.

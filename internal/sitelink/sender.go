@@ -14,7 +14,7 @@ import (
 
 const (
 	// lossMemory is how long messages get parity after a lost packet.
-	lossMemory = time.Minute
+	lossMemory = 20 * time.Second
 	// interactiveBurstBytes is how far interactive messages may get ahead of bulk messages that wait.
 	interactiveBurstBytes = 2 << 20
 	// pacingBurst exceeds the resolution of timers.
@@ -81,6 +81,14 @@ func (s *Sender) EstimateQueueDelay(class Class) time.Duration {
 	return time.Duration(float64(s.window.smoothedRoundTrip) * float64(queuedBytes) / float64(max(inFlightBytes, maxPieceBytes)))
 }
 
+// GetRelayName returns the node that is the relay with that index, or "".
+func (s *Sender) GetRelayName(index int) string {
+	if session := s.getSessions()[index]; session != nil {
+		return session.relay.Name
+	}
+	return ""
+}
+
 // GetProgressTime returns when a relay last accepted bytes of class.
 func (s *Sender) GetProgressTime(class Class) time.Time {
 	s.mutex.Lock()
@@ -126,21 +134,24 @@ func (s *Sender) sendNextFrameLocked(class Class, now time.Time) (isSent bool) {
 	if next == nil {
 		return false
 	}
+	// Unless the link is full, an image does not wait for a clip that has taken the window.
+	mayBurst := class == Interactive && !s.window.isSaturated()
 	if float64(s.countInFlightBytesLocked()) >= s.window.size {
-		s.window.limitedAt = now
-		return false
+		if s.window.limitedAt = now; !mayBurst || float64(s.countInFlightBytesLocked()) >= 1.5*s.window.size {
+			return false
+		}
 	}
-	if (class == Bulk || s.window.isSaturated()) && !s.isDueLocked(s.pacedUntil, now) {
+	if !mayBurst && !s.isDueLocked(s.pacedUntil, now) {
 		return false
 	}
 	// A frame of many pieces saves system calls. But one lost packet delays them all, and a small window needs small steps.
 	maxCount := min(max(min(carrier.getRoom(now), int(s.window.size)/16)/maxPieceBytes, 1), maxPiecesPerFrame)
 	// A queue may serve each connection in turn, so an image then uses many.
-	if next.layout.hasParity || next.isRefused || class == Interactive && s.window.base.isRaised(s.window.previous.minRoundTrip) {
+	if next.layout.hasParity || next.isRefused() || class == Interactive && s.window.base.isRaised(s.window.previous.minRoundTrip) {
 		maxCount = 1
 	}
 	queue := &carrier.session.queues[class]
-	if next.isRefused {
+	if next.isRefused() {
 		queue.pausedUntil = now.Add(s.window.getReplyTimeout())
 	}
 	byteCount := carrier.sendPiecesLocked(next, queue.takePieces(maxCount), now)

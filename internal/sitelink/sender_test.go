@@ -65,7 +65,7 @@ func TestStatusSurvivesALostPacket(t *testing.T) {
 	runWithSender(t, func(t *testing.T, l *fakeLink, s *Sender) {
 		l.runLocked(func() { l.lossShare = 0.03 })
 		images := openTestStream(s, Interactive)
-		images.sendMessages(2000, 100, time.Second)
+		images.sendMessages(2000, 100, 100*time.Millisecond)
 		require.Equal(t, testRoundTrip, images.getLatency(0, 0.99))
 	})
 }
@@ -76,7 +76,7 @@ func TestStreamOutlivesItsRelay(t *testing.T) {
 	}{"dead": {0, 2 * testRoundTrip}, "paused": {time.Hour, 5 * testRoundTrip}, "slow": {200 * time.Millisecond, 5 * testRoundTrip}} {
 		t.Run(name, func(t *testing.T) {
 			runWithSender(t, func(t *testing.T, l *fakeLink, s *Sender) {
-				images, victim := openTestStream(s, Interactive), l.getRelay(s, 0)
+				images, victim := openTestStream(s, Interactive), l.getFirstRelay(s)
 				images.sendMessages(20, 30_000, 25*time.Millisecond)
 				if l.runLocked(func() { victim.extraDelay = test.extraDelay }); test.extraDelay == 0 {
 					l.killRelay(victim)
@@ -85,7 +85,7 @@ func TestStreamOutlivesItsRelay(t *testing.T) {
 				time.Sleep(time.Second)
 				require.LessOrEqual(t, images.getLatency(0, 1), test.maxLatency)
 				require.Equal(t, testRoundTrip, images.getLatency(0, 0.95))
-				require.NotSame(t, victim, l.getRelay(s, 0))
+				require.NotSame(t, victim, l.getFirstRelay(s))
 				s.mutex.Lock()
 				defer s.mutex.Unlock()
 				require.Same(t, s.sessions[0], images.session, "the stream returns to its own relay index")
@@ -103,6 +103,38 @@ func TestStreamOutlivesACut(t *testing.T) {
 		l.runLocked(func() { l.roundTrip = testRoundTrip })
 		time.Sleep(4 * time.Second)
 		require.Equal(t, 10, images.countConfirmed())
+	})
+}
+
+func TestStuckConnectionsStopNoStream(t *testing.T) {
+	for _, direction := range []string{"frames", "replies"} {
+		t.Run(direction, func(t *testing.T) {
+			runWithSender(t, func(t *testing.T, l *fakeLink, s *Sender) {
+				images := openTestStream(s, Interactive)
+				time.Sleep(time.Second)
+				for _, session := range s.getSessions() {
+					for _, c := range session.connections[:3] {
+						stuck := c.conn.(*fakeConn)
+						l.runLocked(func() { stuck.isStuck, stuck.peer.isStuck = direction == "frames", direction == "replies" })
+					}
+				}
+				images.sendMessages(1, 1000, 2*time.Second)
+				require.Equal(t, 1, images.countConfirmed())
+			})
+		})
+	}
+}
+
+func TestFirstClipDoesNotOverflowTheQueue(t *testing.T) {
+	runWithSender(t, func(t *testing.T, l *fakeLink, s *Sender) {
+		clips := openTestStream(s, Bulk)
+		time.Sleep(time.Second)
+		l.runLocked(func() { l.bytesPerSecond, l.maxQueueDelay = 25e6, 100*time.Millisecond })
+		clips.sendMessages(1, 4*clipBytes, 2*testRoundTrip)
+		l.runLocked(func() { l.packetSize *= 4 }) // the connections' windows have grown
+		time.Sleep(time.Second)
+		require.Equal(t, 1, clips.countConfirmed())
+		l.runLocked(func() { require.Zero(t, l.dropCount) })
 	})
 }
 
@@ -132,7 +164,7 @@ func TestPoolWithLargePacketsStartsSmallAndGrowsOnDemand(t *testing.T) {
 		l := newFakeLink(t, 2)
 		l.packetSize = 60_000
 		s := l.startSender(l.listPeers)
-		relay := l.getRelay(s, 0)
+		relay := l.getFirstRelay(s)
 		l.runLocked(func() { require.Len(t, relay.conns, minConnections) })
 		openTestStream(s, Bulk).sendMessages(1, 4*clipBytes, time.Second)
 		l.runLocked(func() { require.Greater(t, len(relay.conns), minConnections) })
@@ -141,8 +173,9 @@ func TestPoolWithLargePacketsStartsSmallAndGrowsOnDemand(t *testing.T) {
 
 func TestRelayWithoutMemoryHoldsBackOnlyClips(t *testing.T) {
 	runWithSender(t, func(t *testing.T, l *fakeLink, s *Sender) {
-		relay := l.getRelay(s, 0)
-		l.runLocked(func() { relay.freeBytes = clipBytes / 2 })
+		for _, relay := range l.relays {
+			l.runLocked(func() { relay.freeBytes = clipBytes / 2 })
+		}
 		clips, images := openTestStream(s, Bulk), openTestStream(s, Interactive)
 		clips.sendMessages(3, clipBytes, 0)
 		images.sendMessages(20, 1000, 100*time.Millisecond)
@@ -150,8 +183,9 @@ func TestRelayWithoutMemoryHoldsBackOnlyClips(t *testing.T) {
 		require.Zero(t, clips.countConfirmed())
 		l.runLocked(func() {
 			require.Less(t, l.sentBytes, clipBytes, "a refused message is offered one piece at a time")
-			relay.freeBytes += clipBytes
 		})
+		second := l.findRelay(s.getSessions()[1].relay.Endpoint)
+		l.runLocked(func() { second.freeBytes += clipBytes })
 		time.Sleep(2 * time.Second)
 		require.Equal(t, 3, clips.countConfirmed())
 	})
@@ -222,7 +256,7 @@ func (c *referenceCount) Release() { c.Add(-1) }
 
 func TestClosedStreamReleasesItsMemoryAtBothEnds(t *testing.T) {
 	runWithSender(t, func(t *testing.T, l *fakeLink, s *Sender) {
-		relay, clips := l.getRelay(s, 0), openTestStream(s, Bulk)
+		relay, clips := l.getFirstRelay(s), openTestStream(s, Bulk)
 		l.runLocked(func() { relay.freeBytes = 2 * clipBytes })
 		var references referenceCount
 		message := buffer.Ref{Bytes: getPattern()[:clipBytes], Owner: &references}

@@ -60,9 +60,11 @@ type message struct {
 	isDelivered  bool
 	// hasRepeats is set once an overdue piece has been queued again.
 	hasRepeats bool
-	// isRefused is set from the relay's refusal of a frame until it accepts one.
-	isRefused bool
+	// refusedAt is set from the relay's first refusal of a frame until it accepts one.
+	refusedAt time.Time
 }
+
+func (m *message) isRefused() bool { return !m.refusedAt.IsZero() }
 
 func (m *message) isPending() bool { return !m.isDelivered && m.streamID == m.stream.id }
 
@@ -154,12 +156,16 @@ func (t *Stream) queueMessageLocked(data buffer.Ref, now time.Time) *message {
 	return m
 }
 
-// routeLocked moves the stream off a relay that has failed or is silent. It returns to the preferred relay only
+// routeLocked moves the stream off a relay that has failed, is silent or has no memory. It returns to the preferred relay only
 // while it has nothing to send again.
 func (t *Stream) routeLocked(now time.Time) {
 	preferred, other := t.sender.sessions[t.options.RelayIndex], t.sender.sessions[1-t.options.RelayIndex]
 	target := t.session
 	switch {
+	case t.isBlockedLocked(now) && preferred.isUsable() && other.isUsable():
+		if target = other; t.session == other {
+			target = preferred
+		}
 	case t.session.isUsable():
 		if len(t.unconfirmed) == 0 && preferred.isUsable() && now.Sub(preferred.silentAt) > sessionTimeout {
 			target = preferred
@@ -181,8 +187,15 @@ func (t *Stream) routeLocked(now time.Time) {
 	t.queueMessageLocked(buffer.Ref{Bytes: t.options.Header}, now)
 	for position, previous := range t.unconfirmed {
 		previous.parity.Release()
-		t.unconfirmed[position] = t.queueMessageLocked(previous.data, now)
+		if t.unconfirmed[position] = t.queueMessageLocked(previous.data, now); previous.isRefused() {
+			t.unconfirmed[position].refusedAt = now
+		}
 	}
+}
+
+// isBlockedLocked reports whether other streams hold the relay's memory, as those of a paused gateway do.
+func (t *Stream) isBlockedLocked(now time.Time) bool {
+	return len(t.unconfirmed) > 0 && t.unconfirmed[0].isRefused() && now.Sub(t.unconfirmed[0].refusedAt) > burstDuration
 }
 
 func (t *Stream) leaveSessionLocked(kind frameKind, now time.Time) {

@@ -15,13 +15,17 @@ const (
 	cubicScale    = 0.4 * packetBytes
 	cubicDecrease = 0.7
 	// A share of lost packets above maxRandomLoss is congestion even if the link's queue is too short to measure.
-	maxRandomLoss = 0.05
+	maxRandomLoss     = 0.05
+	lossSamplePackets = 10_000
 	// maxQueueDelay is congestion even without loss. A longer queue would make the link seem down.
 	maxQueueDelay = 250 * time.Millisecond
-	// minRoundsWithoutQueue precede exponential growth, which would otherwise take other flows' share after each drain.
-	minRoundsWithoutQueue = 6
-	minRaisedReplies      = 16
-	minTargetDelay        = 10 * time.Millisecond
+	// A window grows by up to maxGrowth per round, which it reaches after growthRampRounds without a queue.
+	maxGrowth        = 0.25
+	growthRampRounds = 24
+	minRaisedReplies = 16
+	minTargetDelay   = 10 * time.Millisecond
+	// pacedShare is the part of a round trip over which a window is sent.
+	pacedShare = 0.8
 	// epochLength is how long a base round trip stays valid.
 	epochLength = 5 * time.Second
 
@@ -51,8 +55,8 @@ func (b *baseRoundTrip) isRaised(roundTrip time.Duration) bool {
 	return roundTrip > b.value+b.value/8+2*time.Millisecond
 }
 
-// getTarget returns the round trip up to which reads and repairs may fill the queue.
-func (b *baseRoundTrip) getTarget() time.Duration { return b.value + max(b.value/3, minTargetDelay) }
+// getTargetDelay returns the queue that reads and repairs may keep.
+func (b *baseRoundTrip) getTargetDelay() time.Duration { return max(b.value/5, minTargetDelay) }
 
 // round collects the replies of one round trip.
 type round struct {
@@ -73,7 +77,11 @@ type congestionWindow struct {
 	// limitedShare is the share of the recent time in which it did.
 	limitedShare float64
 
-	base               baseRoundTrip
+	base baseRoundTrip
+	// randomLossShare is the share of lost packets in recent rounds without a queue.
+	randomLossShare float64
+	// bufferDelay estimates the queue at which the link drops packets.
+	bufferDelay        time.Duration
 	current, previous  round
 	roundsWithoutQueue int
 	// raisedReplyCount replies in a row have shown a queue.
@@ -83,7 +91,7 @@ type congestionWindow struct {
 }
 
 func newCongestionWindow() congestionWindow {
-	return congestionWindow{size: initialWindowBytes, base: baseRoundTrip{value: noRoundTrip}, current: round{minRoundTrip: noRoundTrip}}
+	return congestionWindow{size: initialWindowBytes, bufferDelay: maxQueueDelay, base: baseRoundTrip{value: noRoundTrip}, current: round{minRoundTrip: noRoundTrip}}
 }
 
 // getReplyTimeout returns the time after which the reply to a frame is overdue.
@@ -93,7 +101,12 @@ func (w *congestionWindow) getReplyTimeout() time.Duration {
 
 // getPacingTime spreads a window over most of a round trip, so that it builds no queue in front of other traffic.
 func (w *congestionWindow) getPacingTime(byteCount int) time.Duration {
-	return time.Duration(0.8 * float64(min(w.smoothedRoundTrip, w.previous.minRoundTrip)) * float64(byteCount) / max(w.size, maxPieceBytes))
+	return time.Duration(pacedShare * float64(min(w.smoothedRoundTrip, w.previous.minRoundTrip)) * float64(byteCount) / max(w.size, maxPieceBytes))
+}
+
+// hasQueue overlooks the queue that Budgets keep, since they give way, unless the link's buffer is hardly longer.
+func (w *congestionWindow) hasQueue(roundTrip time.Duration) bool {
+	return w.base.isRaised(roundTrip) && roundTrip-w.base.value > min(2*w.base.getTargetDelay(), w.bufferDelay/3)
 }
 
 // isSaturated tells a full link from one that limits only the bursts.
@@ -102,7 +115,7 @@ func (w *congestionWindow) isSaturated() bool { return w.limitedShare > 0.5 }
 // limitBurst ends the growth of the bytes in flight once they have built a queue, as HyStart does for slow start. The
 // connections would otherwise double them in the next round trip, and overflow it.
 func (w *congestionWindow) limitBurst(roundTrip time.Duration, inFlightBytes int) {
-	if w.raisedReplyCount++; roundTrip <= w.base.getTarget() {
+	if w.raisedReplyCount++; !w.hasQueue(roundTrip) {
 		w.raisedReplyCount = 0
 	}
 	if w.raisedReplyCount == minRaisedReplies && inFlightBytes > burstWindowBytes/2 && !w.isSaturated() {
@@ -125,12 +138,15 @@ func (w *congestionWindow) recordReply(sentAt, now time.Time, byteCount, lossCou
 	}
 }
 
-func (w *congestionWindow) recordRoundTrip(roundTrip time.Duration, now time.Time) {
+func (w *congestionWindow) smoothRoundTrip(roundTrip time.Duration) {
 	if w.smoothedRoundTrip == 0 {
 		w.smoothedRoundTrip = roundTrip
 	}
 	w.deviation += ((roundTrip - w.smoothedRoundTrip).Abs() - w.deviation) / 16
 	w.smoothedRoundTrip += (roundTrip - w.smoothedRoundTrip) / 16
+}
+
+func (w *congestionWindow) recordRoundTrip(roundTrip time.Duration, now time.Time) {
 	w.current.minRoundTrip = min(w.current.minRoundTrip, roundTrip)
 	switch {
 	case !w.base.recordSample(roundTrip, now):
@@ -149,10 +165,16 @@ func (w *congestionWindow) isLossHigh() bool {
 	return float64(lostBytes) > maxRandomLoss*float64(w.current.byteCount+w.previous.byteCount)
 }
 
+// isLossRandom reports whether the round's losses are within three standard deviations of those without a queue.
+func (w *congestionWindow) isLossRandom() bool {
+	expected := w.randomLossShare * float64(w.current.byteCount) / packetBytes
+	return float64(w.current.lossCount) < expected+3*math.Sqrt(expected)
+}
+
 // isCongested looks at two rounds, because all frames of a short one may have been delayed by random losses.
 func (w *congestionWindow) isCongested() bool {
 	roundTrip := min(w.current.minRoundTrip, w.previous.minRoundTrip)
-	return w.current.lossCount > 0 && (w.isLossHigh() || w.base.isRaised(roundTrip)) ||
+	return w.current.lossCount > 0 && (w.isLossHigh() || w.base.isRaised(roundTrip) && !w.isLossRandom()) ||
 		w.current.startedAt.After(w.decreasedAt) && roundTrip > w.base.value+maxQueueDelay
 }
 
@@ -162,21 +184,31 @@ func (w *congestionWindow) adjustSize(now time.Time) {
 	if w.limitedShare *= 1 - weight; isLimited {
 		w.limitedShare += min(weight, 4*w.smoothedRoundTrip.Seconds()/epochLength.Seconds())
 	}
-	// The queue that Budgets keep does not count, since they give way.
-	if w.roundsWithoutQueue++; w.current.minRoundTrip > w.base.getTarget() {
+	if w.roundsWithoutQueue++; w.hasQueue(w.current.minRoundTrip) {
 		w.roundsWithoutQueue = 0
+	}
+	if !w.base.isRaised(max(w.current.minRoundTrip, w.previous.minRoundTrip)) && !w.isLossHigh() {
+		packetCount := float64(w.current.byteCount) / packetBytes
+		w.randomLossShare = (w.randomLossShare*lossSamplePackets + float64(w.current.lossCount)) / (lossSamplePackets + packetCount)
 	}
 	switch {
 	case w.isCongested():
+		w.bufferDelay = (w.bufferDelay + min(w.current.minRoundTrip-w.base.value, maxQueueDelay)) / 2
 		if w.decreaseSize(w.getUsedSize(now), now); w.isLossHigh() {
 			w.limitedShare = 1
 		}
 	case !isLimited:
-	case w.roundsWithoutQueue > minRoundsWithoutQueue:
-		w.size = max(w.size*1.25, min(w.getCubicSize(now), 4*w.size))
 	default:
-		w.size = max(w.size+packetBytes/2, min(w.getCubicSize(now), 4*w.size))
+		w.size = max(w.size*w.getGrowthFactor()+packetBytes/2, min(w.getCubicSize(now), 4*w.size))
 	}
+}
+
+// getGrowthFactor rises slowly on a full link, where fast growth would take other flows' share after each drain.
+func (w *congestionWindow) getGrowthFactor() float64 {
+	if w.roundsWithoutQueue > 0 && !w.isSaturated() {
+		return 1 + maxGrowth
+	}
+	return 1 + maxGrowth*math.Pow(min(float64(w.roundsWithoutQueue)/growthRampRounds, 1), 3)
 }
 
 // getUsedSize returns the size from which a decrease starts. It is lower for a window that was not in use, or that is
@@ -185,7 +217,7 @@ func (w *congestionWindow) getUsedSize(now time.Time) float64 {
 	switch {
 	case w.isLossHigh():
 		bytesPerSecond := float64(w.current.byteCount+w.previous.byteCount) / now.Sub(w.previous.startedAt).Seconds()
-		return min(w.size, max(2*bytesPerSecond*w.smoothedRoundTrip.Seconds(), w.size/32))
+		return min(w.size, max(2*bytesPerSecond*w.smoothedRoundTrip.Seconds(), w.size/8))
 	case w.limitedAt.Before(w.previous.startedAt):
 		return w.size / 2
 	}

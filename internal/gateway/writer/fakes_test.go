@@ -58,6 +58,7 @@ type fixture struct {
 	// The link carries one record at a time, in transferTime.
 	transferTime time.Duration
 	linkIdleAt   time.Time
+	isLinkStuck  bool
 
 	requests    []rpc.AllocateVolumeRequest
 	routes      []replication.Route
@@ -119,11 +120,16 @@ func (f *fixture) GetOutage() (err error) {
 	return err
 }
 
+func (f *fixture) GetRelayName(index int) string                   { return fmt.Sprint("relay", index) }
 func (f *fixture) CheckLink() error                                { return f.GetOutage() }
 func (f *fixture) EstimateQueueDelay(sitelink.Class) time.Duration { return 0 }
 
 func (f *fixture) GetProgressTime(sitelink.Class) (progressAt time.Time) {
-	f.runLocked(func() { progressAt = f.linkIdleAt.Add(-max(time.Until(f.linkIdleAt), 0)) })
+	f.runLocked(func() {
+		if !f.isLinkStuck {
+			progressAt = f.linkIdleAt.Add(-max(time.Until(f.linkIdleAt), 0))
+		}
+	})
 	return progressAt
 }
 

@@ -125,6 +125,9 @@ func TestHedgeDelayFollowsTheUsualStoreTimeAndTheSize(t *testing.T) {
 	runWithWriter(t, func(t *testing.T, f *fixture) {
 		f.setFault(storeFault{extraDelay: 150 * time.Millisecond}, "*")
 		f.appendImages(50, time.Second)
+		for _, report := range f.options.Peers.DrainReports() {
+			require.Zero(t, report.SlowCount, "a hedge that loses blames nobody")
+		}
 		f.runLocked(func() { clear(f.isDeleted) })
 		f.appendImages(100, time.Second)
 		for range 3 {

@@ -88,9 +88,6 @@ func (l *lane) chooseVolume(now time.Time, isEligible func(volumeStatus) bool) *
 func (l *lane) markUsed(now time.Time) (volumeAdded <-chan struct{}, lastCommittedAt time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if now.Sub(l.lastUsedAt) > maintenanceInterval {
-		l.needsMaintenance.Notify()
-	}
 	l.lastUsedAt = now
 	return l.volumeAdded, l.lastCommittedAt
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/mipic/haystore/internal/peerstats"
 	"github.com/mipic/haystore/internal/replication"
 	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/sitelink"
 )
 
 const (
@@ -106,12 +107,8 @@ func (m *maintainer) planAllocation(now time.Time) (request rpc.AllocateVolumeRe
 	all := m.listVolumes()
 	var lateStores []cluster.Node
 	for _, volume := range all {
-		isShared := func(store cluster.Node) bool {
-			return !slices.ContainsFunc(all, func(other volumeStatus) bool { return !other.hasAnyStore([]cluster.Node{store}) })
-		}
-		unconfirmed := volume.listStores(volume.Oldest.Unconfirmed)
-		if m.isStalled(volume, now) || m.getOverdueTime(volume.Oldest, now) > stallTimeout && slices.ContainsFunc(unconfirmed, isShared) {
-			lateStores = append(lateStores, unconfirmed...)
+		if m.isStalled(volume, now) {
+			lateStores = append(lateStores, volume.listStores(volume.Oldest.Unconfirmed)...)
 		}
 	}
 	volumes := slices.DeleteFunc(slices.Clone(all), func(volume volumeStatus) bool { return volume.IsNearlyFull })
@@ -122,6 +119,10 @@ func (m *maintainer) planAllocation(now time.Time) (request rpc.AllocateVolumeRe
 	self := m.options.Node
 	request = rpc.AllocateVolumeRequest{WriterNode: self.Name, WriterProcess: self.Process, ForImages: m.lane == m.images, Spare: len(volumes) > 0 && !volumes[0].isSpare}
 	request.ExpiresUnix = m.expiresUnix
+	if !request.Spare && m.class == sitelink.Bulk {
+		// A relay that holds a replica saves one transfer of each clip. Images are placed to balance the disks' syncs.
+		request.RemoteNode = m.options.Transport.GetRelayName(int(m.class))
+	}
 	// Avoid is ordered by importance. Noise can impair every store of a small site, so those come last.
 	avoided := slices.Concat(lateStores, m.failedStores)
 	for _, volume := range volumes {

@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/peerstats"
 )
 
 const usualLatency = roundTrip + syncTime
@@ -63,6 +65,7 @@ func TestLanesHaveSeparateVolumesAndRelaysAndSealWhenIdle(t *testing.T) {
 		for index, expected := range []int{0, 1, 1, 0} {
 			require.Equal(t, expected, f.routes[index].RelayIndex)
 		}
+		require.Equal(t, "relay1", f.requests[2].RemoteNode)
 		time.Sleep(2 * time.Minute)
 		f.assertVolumeCounts(4, 4)
 		f.appendDurably(1)
@@ -75,6 +78,32 @@ func TestFailedStoreIsAvoided(t *testing.T) {
 		f.setFault(storeFault{isFailing: true}, "a0")
 		require.Zero(t, countSlowerThan(f.appendImages(1000, 20*time.Millisecond), 2*usualLatency))
 		f.assertVolumeCounts(3, 1)
+	})
+}
+
+func TestNewVolumeAvoidsImpairedPeersAndForgetsOldFailures(t *testing.T) {
+	runWithWriter(t, func(t *testing.T, f *fixture) {
+		f.options.Peers.DisableHistory = false
+		f.setFault(storeFault{isFailing: true}, "a0")
+		f.openBothVolumes()
+		time.Sleep(time.Hour)
+		f.options.Peers.RecordStatus(&cluster.Node{Name: "b0", Endpoint: cluster.Endpoint{Site: cluster.SiteB, Address: "b0"}}, peerstats.Slow)
+		f.runLocked(func() { f.requests = nil })
+		f.appendDurably(1)
+		f.runLocked(func() { require.Equal(t, [2][]string{nil, {"b0"}}, f.requests[0].Avoid) })
+	})
+}
+
+// journal/allocation-storm.md
+func TestNoVolumeIsAllocatedDuringAnOutage(t *testing.T) {
+	runWithWriter(t, func(t *testing.T, f *fixture) {
+		f.openBothVolumes()
+		f.setFault(storeFault{isPaused: true}, "*")
+		time.AfterFunc(stallTimeout, func() { f.runLocked(func() { f.outage = errors.New("link is down"); close(f.outageBegan) }) })
+		_, err := f.tryAppend(1)
+		require.Error(t, err)
+		time.Sleep(time.Minute)
+		f.assertVolumeCounts(2, 0)
 	})
 }
 
@@ -145,10 +174,28 @@ func TestAppendTimesOutWithoutProgress(t *testing.T) {
 	runWithWriter(t, func(t *testing.T, f *fixture) {
 		f.openBothVolumes()
 		f.setFault(storeFault{isPaused: true}, "*")
-		time.AfterFunc(progressTimeout/2, func() { f.runLocked(func() { require.Len(t, f.routes, maxVolumesPerLane) }) })
+		time.AfterFunc(progressTimeout/2, func() { f.runLocked(func() { assert.Len(t, f.routes, maxVolumesPerLane) }) })
 		start := time.Now()
 		_, err := f.tryAppend(1)
 		require.Error(t, err)
 		require.InDelta(t, 2*progressTimeout, time.Since(start), float64(progressTimeout))
+	})
+}
+
+func TestAppendTimesOutIfNoRelayTakesIt(t *testing.T) {
+	runWithWriter(t, func(t *testing.T, f *fixture) {
+		f.transferTime, f.isLinkStuck = 2*progressTimeout, true
+		_, err := f.tryAppend(1)
+		require.Same(t, errAppendTimeout, err)
+	})
+}
+
+func TestQueueDelayCoversVolumesWithoutRoom(t *testing.T) {
+	runWithWriter(t, func(t *testing.T, f *fixture) {
+		f.volumeBytes = 1
+		time.AfterFunc(3*roundTrip, func() { f.runLocked(func() { f.directoryErr = errors.New("injected failure") }) })
+		f.setFault(storeFault{extraDelay: 10 * time.Second}, "*")
+		time.AfterFunc(4*time.Second, func() { assert.Greater(t, f.GetQueueDelay(1), 3*time.Second) })
+		f.appendDurably(1)
 	})
 }
