@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -24,6 +26,7 @@ type virtualFleet struct {
 	// Hosts with darkPrefix never answer, and those with refusingPrefix answer 503.
 	darkPrefix, refusingPrefix atomic.Value
 	nearestCount, refusedCount atomic.Int64
+	store                      *client.Client
 }
 
 func (f *virtualFleet) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -36,6 +39,15 @@ func (f *virtualFleet) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	time.Sleep(5 * time.Millisecond)
 	response := &http.Response{StatusCode: http.StatusOK, Header: http.Header{}, Body: http.NoBody}
+	if r.Method == http.MethodGet {
+		response.ContentLength, response.Body = 1, io.NopCloser(readerFunc(func(buffer []byte) (int, error) {
+			if hasPrefix(&f.darkPrefix) {
+				<-r.Context().Done()
+				return 0, context.Cause(r.Context())
+			}
+			return copy(buffer, "x"), io.EOF
+		}))
+	}
 	switch isRead := !strings.HasSuffix(r.URL.Path, "/readyz"); {
 	case hasPrefix(&f.refusingPrefix):
 		response.StatusCode, response.Header["Retry-After"] = http.StatusServiceUnavailable, []string{"1"}
@@ -47,6 +59,10 @@ func (f *virtualFleet) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	return response, nil
 }
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(buffer []byte) (int, error) { return f(buffer) }
 
 // runOnFleet gives test a function that loads a screen every 100 ms for a duration, and returns the longest wait.
 func runOnFleet(t *testing.T, gatewayCount int, test func(t *testing.T, fleet *virtualFleet, loadScreens func(time.Duration) time.Duration)) {
@@ -60,6 +76,7 @@ func runOnFleet(t *testing.T, gatewayCount int, test func(t *testing.T, fleet *v
 		}
 		store, err := client.New(options)
 		require.NoError(t, err)
+		fleet.store = store
 		test(t, fleet, func(duration time.Duration) (longest time.Duration) {
 			for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
 				var reads sync.WaitGroup
@@ -107,4 +124,19 @@ func TestRefusingGatewaysAreAvoided(t *testing.T) {
 			require.Less(t, fleet.refusedCount.Load(), int64(100), "of 11,000 reads")
 		})
 	}
+}
+
+func TestDownloadMovesWhenItsSiteGoesDark(t *testing.T) {
+	runOnFleet(t, 4, func(t *testing.T, fleet *virtualFleet, loadScreens func(time.Duration) time.Duration) {
+		reader, err := fleet.store.Get(t.Context(), client.ID(fakegateway.FormatID(0, []byte("x"))))
+		require.NoError(t, err)
+		defer reader.Close()
+		fleet.darkPrefix.Store("a")
+		go loadScreens(time.Second)
+		start := time.Now()
+		content, err := io.ReadAll(reader)
+		require.NoError(t, err)
+		require.Equal(t, "x", string(content))
+		require.Less(t, time.Since(start), 500*time.Millisecond)
+	})
 }

@@ -14,7 +14,10 @@ import (
 // trip, and keeps a refusal from being lost in the reset of a half-written connection.
 const expectContinueSize = 1 << 20
 
-var errStalled = errors.New("no progress within StallTimeout")
+var (
+	errStalled  = errors.New("no progress within StallTimeout")
+	errSiteDown = errors.New("the gateway's site has stopped answering")
+)
 
 // request is one attempt's HTTP request.
 type request struct {
@@ -59,7 +62,10 @@ func (c *Client) sendRequest(ctx context.Context, gateway gateway, r request) (*
 		}
 		return nil, fmt.Errorf("%s %s: %w", r.method, gateway.url, err)
 	}
-	response.Body = &responseBody{response.Body, timer, cancel}
+	body := &responseBody{source: response.Body, timer: timer, cancel: cancel}
+	if response.Body = body; r.method == http.MethodGet && gateway.site == nearestSite {
+		body.stopWatchingSite = c.nearest.callWhenDown(func() { cancel(errSiteDown) })
+	}
 	if response.StatusCode/100 != 2 {
 		defer response.Body.Close()
 		return nil, readFailure(gateway, r.method, response)
@@ -91,6 +97,8 @@ type responseBody struct {
 	source io.ReadCloser
 	timer  stallTimer
 	cancel context.CancelCauseFunc
+	// stopWatchingSite is nil unless the download could continue in the other site.
+	stopWatchingSite func() bool
 }
 
 func (b *responseBody) Read(buffer []byte) (int, error) {
@@ -101,5 +109,8 @@ func (b *responseBody) Read(buffer []byte) (int, error) {
 
 func (b *responseBody) Close() error {
 	defer b.cancel(nil)
+	if b.stopWatchingSite != nil {
+		b.stopWatchingSite()
+	}
 	return b.source.Close()
 }

@@ -26,6 +26,19 @@ type siteHealth struct {
 	unansweredSince       time.Time
 	isDown                bool
 	probedAt, recoveredAt time.Time
+	// uptime ends when the site next goes down.
+	uptime    context.Context
+	endUptime context.CancelFunc
+}
+
+// callWhenDown calls abort when the site next goes down, unless stop is called first.
+func (h *siteHealth) callWhenDown(abort func()) (stop func() bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.uptime == nil || h.uptime.Err() != nil {
+		h.uptime, h.endUptime = context.WithCancel(context.Background())
+	}
+	return context.AfterFunc(h.uptime, abort)
 }
 
 func (h *siteHealth) recordSuccess() {
@@ -48,7 +61,12 @@ func (h *siteHealth) recordUnanswered() {
 func (h *siteHealth) getShare(hedgeDelay time.Duration) (share float64, needsProbe bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.isDown = h.isDown || h.unansweredCount >= minUnansweredCount && time.Since(h.unansweredSince) >= siteTimeout+hedgeDelay; !h.isDown {
+	if !h.isDown && h.unansweredCount >= minUnansweredCount && time.Since(h.unansweredSince) >= siteTimeout+hedgeDelay {
+		if h.isDown = true; h.uptime != nil {
+			h.endUptime()
+		}
+	}
+	if !h.isDown {
 		return min(1, float64(max(time.Since(h.recoveredAt), 1))/float64(rampDuration)), false
 	}
 	if needsProbe = time.Since(h.probedAt) >= probeInterval; needsProbe {
