@@ -226,12 +226,16 @@ func TestLateTimersOfABusyNodeExcuseItsLateHeartbeat(t *testing.T) {
 }
 
 func TestOverloadReadmitsNoSilentNode(t *testing.T) {
-	s := newSimulatedSite(1, 8, 1)
-	s.nodes[0].isDead, s.callsPerSecond = true, 0
-	s.runUntilHealth(0, cluster.Suspect)
-	s.nodes[1].isOverloaded, s.nodes[2].isOverloaded = true, true
-	s.runFor(3 * time.Second)
-	require.Equal(t, cluster.Suspect, s.getVerdict(0).Health)
+	for _, isIdle := range []bool{false, true} {
+		s := newSimulatedSite(1, 8, 1)
+		if s.nodes[0].isDead = true; isIdle {
+			s.callsPerSecond = 0
+		}
+		s.runUntilHealth(0, cluster.Suspect)
+		s.nodes[1].isOverloaded, s.nodes[2].isOverloaded = true, true
+		s.runFor(3 * time.Second)
+		require.Equal(t, cluster.Suspect, s.getVerdict(0).Health)
+	}
 }
 
 func TestRemoteReportersAloneEvict(t *testing.T) {

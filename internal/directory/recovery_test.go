@@ -70,7 +70,7 @@ func (s *testSite) awaitConfirmedLength(id cluster.VolumeID) {
 	waittest.WaitUntil(s.t, "the length is confirmed", func() bool { return s.getVolume(id).IsLengthConfirmed() })
 }
 
-// awaitReplicas waits until two running nodes of each site hold needleCount needles.
+// awaitReplicas waits until two running nodes of each site hold needleCount needles, and the audit counts them.
 func (c *testCluster) awaitReplicas(id cluster.VolumeID, needleCount cluster.Sequence) {
 	for _, site := range c.sites {
 		waittest.WaitUntil(c.t, fmt.Sprintf("site %s has two replicas of %d needles", site.site, needleCount), func() bool {
@@ -80,7 +80,10 @@ func (c *testCluster) awaitReplicas(id cluster.VolumeID, needleCount cluster.Seq
 					disks[file.Disk] = true
 				}
 			}
-			return len(disks) >= 2 && site.getVolume(id).Sealed
+			lacksShards := func(shortfall rpc.Shortfall) bool {
+				return shortfall.ReadableCount < shortfall.NominalCount || shortfall.MissingCount > 0
+			}
+			return len(disks) >= 2 && site.getVolume(id).Sealed && !slices.ContainsFunc(site.listShortfalls(), lacksShards)
 		})
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
+	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -213,4 +215,20 @@ func TestPanicEndsOnlyItsCall(t *testing.T) {
 		require.Equal(t, rpc.CodeUnavailable, rpc.GetCode(err))
 	}
 	require.EqualValues(t, 3, testCluster.Network.DialCount.Load())
+}
+
+func TestStalledHandshakesDoNotBlockOthers(t *testing.T) {
+	testCluster := rpctest.NewCluster(t)
+	endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Node, registerEcho)
+	for range 2 * runtime.GOMAXPROCS(0) {
+		conn, err := net.Dial("tcp", endpoint.Address)
+		require.NoError(t, err)
+		defer conn.Close()
+		_, err = conn.Write([]byte{22, 3, 1}) // part of a handshake record's header
+		require.NoError(t, err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second) // before the stalled handshakes time out
+	defer cancel()
+	_, err := echoControl.Call(ctx, testCluster.NewClient(cluster.SiteA, identity.Node), endpoint, "text")
+	require.NoError(t, err)
 }

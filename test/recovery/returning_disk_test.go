@@ -100,6 +100,12 @@ func TestDeadMachineAfterRestartOfEveryProcess(t *testing.T) {
 	for _, node := range c.Sites[0].Nodes {
 		shell.RunCommand("admin", "safe-to-restart", node.Name, "--wait")
 	}
+	shell.WaitForStatus("every volume has all its shards", func(status admin.Status) bool {
+		return !slices.ContainsFunc(status.Sites[:], func(site admin.Site) bool {
+			counts := site.Volumes
+			return counts.Surveying || counts.Degraded+counts.AtRisk+counts.Unreadable+counts.Incomplete > 0
+		})
+	})
 	shell.RequireRefusal("may have more needles on "+dead.Name, "admin", "audit")
 	c.AuditObjects(harness.ConvergenceTimeout)
 
