@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -155,7 +156,7 @@ func (r *restore) surveyStore(ctx context.Context, store Store) error {
 				facts.Tombstones = append(facts.Tombstones, rpc.TombstoneSet{Volume: volume.ID, Bitmap: volume.Tombstones})
 			}
 			if known := r.surveyed[volume.ID]; !volume.IsRemoved && (!known.IsIntact || volume.NeedleCount > known.NeedleCount) {
-				volume.Tombstones = nil
+				volume.Tombstones, volume.Salt = nil, cmp.Or(volume.Salt, known.Salt)
 				r.surveyed[volume.ID] = volume
 			}
 		}
@@ -190,8 +191,9 @@ func (r *restore) importVolumes(ctx context.Context) (volumeCount int, err error
 			if _, hasKey := (state.Meta{Keys: r.header.Keys}).FindKey(id.GetIncarnation()); !hasKey {
 				return 0, fmt.Errorf("volume %s is of a directory that was bootstrapped after this backup, which lacks its key: use a newer backup", id)
 			}
-			if found := r.surveyed[id]; found.IsIntact {
-				facts.Volumes = append(facts.Volumes, r.sealVolume(rpc.VolumeFact{Volume: cluster.Volume{ID: id, Salt: found.Salt}}))
+			// A damaged shard is still a source, and its report raises the length.
+			if found := r.surveyed[id]; found.IsIntact || found.Salt != 0 {
+				facts.Volumes = append(facts.Volumes, rpc.VolumeFact{Volume: cluster.Volume{ID: id, Salt: found.Salt}, Sealed: true, FinalLength: found.NeedleCount})
 			}
 		}
 		if err := r.importer.pushFacts(ctx, facts); err != nil {

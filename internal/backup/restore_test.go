@@ -25,13 +25,30 @@ func TestRestoreImportsAPageThatExceedsOneCommand(t *testing.T) {
 	for range 23_000 {
 		deleted.Add(random.Uint32N(230_000))
 	}
-	var page, imported rpc.Facts
+	var page rpc.Facts
 	for id, bitmap := cluster.VolumeID(1), rpc.EncodeBitmap(deleted); len(page.Tombstones)*len(bitmap) <= consensus.MaxCommandBytes; id++ {
 		page.Volumes = append(page.Volumes, rpc.VolumeFact{Volume: cluster.Volume{ID: id}, Sealed: true, FinalLength: 230_000})
 		page.Tombstones = append(page.Tombstones, rpc.TombstoneSet{Volume: id, Bitmap: bitmap})
 	}
+	require.Equal(t, page, restorePage(t, page))
+}
 
+var backupKey = cluster.GenerateKey(cluster.SiteA)
+
+func TestRestoreImportsANewerVolumeWhoseShardsAreAllDamaged(t *testing.T) {
+	id := cluster.NewVolumeID(backupKey.GetIncarnation(), 0)
+	imported := restorePage(t, rpc.Facts{}, rpc.SurveyedVolume{ID: id, Salt: 7}, rpc.SurveyedVolume{ID: id})
+	require.Equal(t, []rpc.VolumeFact{{Volume: cluster.Volume{ID: id, Salt: 7}, Sealed: true}}, imported.Volumes)
+}
+
+// restorePage restores a backup of one page, with one store, and returns what the new directory has received.
+func restorePage(t *testing.T, page rpc.Facts, surveyed ...rpc.SurveyedVolume) (imported rpc.Facts) {
 	network := rpctest.NewCluster(t)
+	store, _ := network.StartServer(cluster.SiteA, identity.Node, func(server *rpc.Server) {
+		rpc.Handle(server, rpc.SurveyStore, func(context.Context, rpc.PageRequest) (rpc.SurveyStoreResponse, error) {
+			return rpc.SurveyStoreResponse{Volumes: surveyed}, nil
+		})
+	})
 	client := network.NewClient(cluster.SiteB, identity.Directory)
 	lost, stopLost := network.StartServer(cluster.SiteB, identity.Directory, func(*rpc.Server) {})
 	stopLost()
@@ -55,7 +72,8 @@ func TestRestoreImportsAPageThatExceedsOneCommand(t *testing.T) {
 		})
 	})
 	var file bytes.Buffer
-	require.NoError(t, writeFile(&file, Header{Cluster: client.GetIdentity().Cluster}, func(writePage func(rpc.Facts) error) error { return writePage(page) }))
+	header := Header{Cluster: client.GetIdentity().Cluster, Keys: []cluster.Key{backupKey}, Stores: []Store{{Name: "a-0", Endpoint: store}}}
+	require.NoError(t, writeFile(&file, header, func(writePage func(rpc.Facts) error) error { return writePage(page) }))
 
 	_, err := Restore(t.Context(), RestoreOptions{
 		Lost:   rpc.NewDirectoryClient(client, cluster.SiteB, []string{lost.Address}),
@@ -66,5 +84,5 @@ func TestRestoreImportsAPageThatExceedsOneCommand(t *testing.T) {
 	mutex.Lock()
 	defer mutex.Unlock()
 	require.True(t, position.Complete)
-	require.Equal(t, page, imported)
+	return imported
 }

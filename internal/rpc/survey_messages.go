@@ -41,7 +41,7 @@ type SurveyedVolume struct {
 	ID cluster.VolumeID `cbor:"ID"`
 	// IsRemoved is set if the store has only tombstones, and no copy.
 	IsRemoved bool `cbor:"IsRemoved"`
-	// IsIntact is false if all the store's copies are damaged. Salt and NeedleCount are zero then.
+	// IsIntact is false if all the store's copies are damaged. NeedleCount is zero then, and Salt if none has it.
 	IsIntact bool   `cbor:"IsIntact"`
 	Salt     uint32 `cbor:"Salt"`
 	// NeedleCount covers every needle that the store has acknowledged or will acknowledge.

@@ -45,6 +45,8 @@ func (s *Store) surveyVolume(id cluster.VolumeID) rpc.SurveyedVolume {
 		}
 		if !stored.IsDamaged() {
 			surveyed.IsIntact, surveyed.Salt, surveyed.NeedleCount = true, info.Salt, max(surveyed.NeedleCount, needleCount)
+		} else if surveyed.Salt == 0 {
+			surveyed.Salt = info.Salt
 		}
 	}
 	if tombstones := s.leases.GetTombstones(id); !tombstones.IsEmpty() {

@@ -1,0 +1,17 @@
+package store
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+func TestSurveyHasTheSaltOfADamagedShard(t *testing.T) {
+	f := startFixture(t)
+	o := f.createOriginal(1, 2)
+	f.ListCopies(1)[0].MarkDamaged(errors.New("injected damage"))
+	require.Equal(t, rpc.SurveyedVolume{ID: 1, Salt: o.request.Salt}, f.surveyVolume(1))
+}
