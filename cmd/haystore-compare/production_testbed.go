@@ -90,7 +90,7 @@ func (t *testbed) start(ctx context.Context, seed uint64) (err error) {
 	}
 	workload := t.profile.buildWorkload(seed)
 	if t.systemName == peerName {
-		workload.Route = bench.RouteDirect
+		workload.Route, t.profile.maxFlashAmplification = bench.RouteDirect, 0
 		t.system, err = startTieredSeaweedFS(ctx, t)
 	} else {
 		t.system, err = startHaystoreOnDisks(ctx, t, binary, arguments)

@@ -177,7 +177,18 @@ func (t *seaweedTarget) takeFileID(servers bench.Servers) (fileID, url string, e
 	return fileID, "http://" + batch.Address, nil
 }
 
-func (t *seaweedTarget) Upload(servers bench.Servers, payload bench.Payload) (bench.Reference, error) {
+// Upload takes another file ID if a volume refuses the write, which one that has just filled does.
+func (t *seaweedTarget) Upload(servers bench.Servers, payload bench.Payload) (object bench.Reference, err error) {
+	const maxAttemptCount = 3
+	for range maxAttemptCount {
+		if object, err = t.tryUpload(servers, payload); !errors.Is(err, bench.StatusError(http.StatusInternalServerError)) {
+			break
+		}
+	}
+	return object, err
+}
+
+func (t *seaweedTarget) tryUpload(servers bench.Servers, payload bench.Payload) (bench.Reference, error) {
 	fileID, url, err := t.takeFileID(servers)
 	if err != nil {
 		return bench.Reference{}, err
