@@ -27,6 +27,15 @@ the same second, each day gets 1,000 rewrites to within 1%.
 For bytes, sizes in the tombstones would count a repeated delete twice, and enlarge state that is never trimmed. Reports from the stores would
 need a commit for each. The leader instead asks for a measurement only when the largest needle's size says that the threshold may have been crossed.
 
+## Trash
+
+`trash_retention` needs each delete's age. A snapshot of the tombstones in the volume's record would be rewritten with every change of that record.
+Each tombstone entry has its time in its key instead, and a fold merges only entries of similar age. That leaves two to four entries for each
+doubling of the age, up to 30 days.
+
+If the monthly rewrite dropped trash too, one mistaken delete in nine could not be undone for the full 72 hours. It keeps the trash, so the cycle shrinks
+from 27 to 24 days, and the figures above rise by an eighth.
+
 ## Small volumes
 
 3,000 gateways with four open volumes each seal 4.4 million a year if `max_open_duration` is a day. A due erasure now seals a volume by

@@ -7,6 +7,7 @@ import (
 
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/detector"
+	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/validation"
 )
@@ -43,6 +44,8 @@ type Config struct {
 	CompactGarbageShare float64 `toml:"compact_garbage_share"`
 	// EraseDeadline bounds how long the bytes of a deleted needle stay on disk, given the capacity for the jobs.
 	EraseDeadline units.Duration `toml:"erase_deadline"`
+	// TrashRetention is the least time for which the bytes of a deleted needle stay, if EraseDeadline leaves room for it.
+	TrashRetention units.Duration `toml:"trash_retention"`
 	// RebalanceTolerance is how far a disk's used share may lie from the site's mean before copies are moved.
 	// Zero turns rebalancing off.
 	RebalanceTolerance float64 `toml:"rebalance_tolerance"`
@@ -68,6 +71,7 @@ func DefaultConfig() Config {
 		ConvertMinSize:      64 * units.MiB,
 		CompactGarbageShare: 0.2,
 		EraseDeadline:       units.Duration(30 * 24 * time.Hour),
+		TrashRetention:      units.Duration(72 * time.Hour),
 		RebalanceTolerance:  0.1,
 		JobsPerNode:         4,
 		Consensus:           consensus.DefaultConfig(),
@@ -86,6 +90,7 @@ func (c Config) Validate() error {
 		validation.CheckMinimum("convert_max_read_rate", c.ConvertMaxReadRate, 0),
 		validation.Check(c.CompactGarbageShare > 0 && c.CompactGarbageShare <= 1, "compact_garbage_share", c.CompactGarbageShare, "more than 0 and at most 1"),
 		validation.CheckPositive("erase_deadline", c.EraseDeadline),
+		validation.CheckRange("trash_retention", c.TrashRetention, 0, units.Duration(state.MaxTrashRetention)),
 		validation.Check(c.RebalanceTolerance >= 0 && c.RebalanceTolerance < 1, "rebalance_tolerance", c.RebalanceTolerance, "at least 0 and less than 1"),
 		validation.CheckMinimum("jobs_per_node", c.JobsPerNode, 1),
 		validation.AddSection("consensus", c.Consensus.Validate()),

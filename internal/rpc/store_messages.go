@@ -142,6 +142,8 @@ type Job struct {
 	MayOmit bool `cbor:"MayOmit"`
 	// Stripe is the stripe that RebuildFragments restores.
 	Stripe cluster.JobID `cbor:"Stripe"`
+	// Trash has deleted needles that are not in Tombstones. The job copies those that exist, and misses none.
+	Trash NeedleSet `cbor:"Trash,omitzero"`
 }
 
 // JobSource is an existing copy.

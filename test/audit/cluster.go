@@ -22,7 +22,7 @@ var devSettings = []string{
 	"directory.convert_after=10s", "directory.convert_min_size=512KiB", "directory.compact_garbage_share=0.4",
 	"directory.erase_deadline=" + eraseDeadline.String(), "directory.max_open_duration=1m", "directory.detector.down_after=3s",
 	"directory.detector.repair_grace=8s", "directory.consensus.log_size=1MiB", "jobs.scrub_period=2m",
-	"gateway.writer.volume_idle_timeout=15s", "store.cache_size=64MiB",
+	"gateway.writer.volume_idle_timeout=15s", "store.cache_size=64MiB", "directory.trash_retention=12s",
 }
 
 // process is a node or directory member in cluster.json.

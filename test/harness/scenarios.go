@@ -29,6 +29,7 @@ var EagerJobs = []string{
 	"directory.convert_min_size=128KiB",
 	"directory.convert_max_read_rate=1000000",
 	"directory.compact_garbage_share=0.1",
+	"directory.trash_retention=0s",
 	"jobs.scrub_period=20s",
 }
 

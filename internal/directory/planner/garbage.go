@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math"
 	"math/bits"
 	"time"
 
@@ -15,15 +16,47 @@ import (
 // measurementTolerance is the share of a volume's bytes that may have become garbage without a new measurement.
 const measurementTolerance = 0.01
 
+// trashChecksPerRetention is how often a volume is examined for trash that has become garbage.
+const trashChecksPerRetention = 16
+
+// GetRetention limits TrashRetention to what leaves time for the erasure.
+func (p Policy) GetRetention() time.Duration { return min(p.TrashRetention, p.EraseDeadline/2) }
+
+// getEraseCycle leaves a tenth of the deadline for a job to get its turn and run. Merged tombstones may stay trash for
+// another half of the retention, and then at least a twentieth is left.
+func (p Policy) getEraseCycle() time.Duration {
+	retention := p.GetRetention()
+	margin := max(p.EraseDeadline/10, p.EraseDeadline/20+retention/2)
+	return (p.EraseDeadline - retention - margin).Truncate(time.Second)
+}
+
+// GetTrashSinceUnix returns the time from which deletes belong in Input.Trash.
+func (i *Input) GetTrashSinceUnix() int64 {
+	if i.ForceCompact || i.Policy.GetRetention() == 0 {
+		return math.MaxInt64
+	}
+	return i.Now.Add(-i.Policy.GetRetention()).Unix()
+}
+
+// HasTrash reports whether Trash has an element.
+func (i *Input) HasTrash() bool { return i.Trash != nil && !i.Trash.IsEmpty() }
+
+// ListErasable returns the deleted needles that a job drops. The result is read-only.
+func (i *Input) ListErasable() *roaring.Bitmap {
+	if !i.HasTrash() {
+		return i.Tombstones
+	}
+	return roaring.AndNot(i.Tombstones, i.Trash)
+}
+
 // GetEraseTime returns when to start erasing a volume's deleted needles, or zero if it has none. Each volume has a fixed
-// phase in a cycle of nine tenths of the deadline, so a burst of deletes causes an even rate of rewrites. The last
-// tenth is left for the job to get its turn and run.
+// phase in the cycle, so a burst of deletes causes an even rate of rewrites.
 func (p Policy) GetEraseTime(volume *state.Volume) time.Time {
 	if volume.GarbageSinceUnix == 0 {
 		return time.Time{}
 	}
 	// Like the stored time, the result is in whole seconds, so a job never starts before its own phase.
-	since, cycle := time.Unix(volume.GarbageSinceUnix, 0), (p.EraseDeadline - p.EraseDeadline/10).Truncate(time.Second)
+	since, cycle := time.Unix(volume.GarbageSinceUnix, 0).Add(p.GetRetention()), p.getEraseCycle()
 	// Fibonacci hashing spaces consecutive IDs evenly.
 	phase, _ := bits.Mul64(uint64(volume.Volume.ID)*0x9e3779b97f4a7c15, uint64(cycle))
 	offset := time.Duration(phase).Truncate(time.Second)
@@ -40,13 +73,13 @@ func ListGarbage(volume *state.Volume, tombstones *roaring.Bitmap) *roaring.Bitm
 }
 
 // countShardGarbage returns how many needles of ListGarbage a shard stores.
-func (l *layout) countShardGarbage(stored state.Copy) int64 {
+func (l *layout) countShardGarbage(stored state.Copy, deleted *roaring.Bitmap) int64 {
 	start, end := stored.GetRange()
 	storedCount := int64(end-start) - int64(stored.DroppedCount)
 	if l.Volume.IsExact {
 		end = max(start, min(end, l.Volume.FinalLength))
 	}
-	absent := l.Tombstones
+	absent := deleted
 	if !stored.Omitted.IsZero() {
 		absent = roaring.Or(absent, stored.Omitted.ToBitmap())
 	}
@@ -55,12 +88,12 @@ func (l *layout) countShardGarbage(stored state.Copy) int64 {
 }
 
 // countGarbage counts the garbage needles in all fragments, or in the replica that has most.
-func (l *layout) countGarbage(shards []state.Copy) (count int64) {
+func (l *layout) countGarbage(shards []state.Copy, deleted *roaring.Bitmap) (count int64) {
 	for _, stored := range shards {
 		if stored.Stripe != nil {
-			count += l.countShardGarbage(stored)
+			count += l.countShardGarbage(stored, deleted)
 		} else {
-			count = max(count, l.countShardGarbage(stored))
+			count = max(count, l.countShardGarbage(stored, deleted))
 		}
 	}
 	return count
@@ -69,7 +102,7 @@ func (l *layout) countGarbage(shards []state.Copy) (count int64) {
 // getMeasurement returns what is known about the bytes of the kept shards.
 func (l *layout) getMeasurement() rpc.GarbageMeasurement {
 	// A greater count is that of a replica which a repair or move has replaced.
-	if measured := l.Volume.Garbage; measured.GarbageCount > 0 && measured.GarbageCount <= l.countGarbage(l.kept) {
+	if measured := l.Volume.Garbage; measured.GarbageCount > 0 && measured.GarbageCount <= l.countGarbage(l.kept, l.erasable) {
 		return measured
 	}
 	return rpc.GarbageMeasurement{TotalBytes: l.getSizeBytes(), MaxRecordBytes: needle.MaxContentLength}
@@ -82,7 +115,7 @@ func (l *layout) isWorthCompacting(garbageBytes, totalBytes int64) bool {
 // listShardsToMeasure returns the data fragments or the replica with most garbage, once the deletes since the last
 // measurement may have made a compaction worthwhile. The directory knows no needle's size.
 func (l *layout) listShardsToMeasure() []state.Copy {
-	measured, garbageCount := l.getMeasurement(), l.countGarbage(l.kept)
+	measured, garbageCount := l.getMeasurement(), l.countGarbage(l.kept, l.erasable)
 	maxNewBytes := (garbageCount - measured.GarbageCount) * measured.MaxRecordBytes
 	switch {
 	case !l.isFull() || !l.isSettled() || float64(maxNewBytes) < max(measurementTolerance*float64(measured.TotalBytes), 1) ||
@@ -91,5 +124,5 @@ func (l *layout) listShardsToMeasure() []state.Copy {
 	case l.stripe != nil:
 		return l.filterKept(func(stored state.Copy) bool { return stored.Fragment < cluster.DataFragments })
 	}
-	return l.filterKept(func(stored state.Copy) bool { return l.countShardGarbage(stored) == garbageCount })[:1]
+	return l.filterKept(func(stored state.Copy) bool { return l.countShardGarbage(stored, l.erasable) == garbageCount })[:1]
 }

@@ -58,3 +58,19 @@ func TestDeadlineHoldsWhileAHolderIsUnreachable(t *testing.T) {
 	s.requireJobs()
 	require.Zero(t, s.getVolume().GetOldestGarbageUnix())
 }
+
+func TestNoRetentionPostponesErasureBeyondTheDeadline(t *testing.T) {
+	since := time.Unix(1_800_000_000, 0)
+	for _, retention := range []time.Duration{0, 3 * day, 7 * day, 15 * day, 30 * day} {
+		policy := planner.Policy{EraseDeadline: 30 * day, TrashRetention: retention}
+		// A merged tombstone is up to half of the retention older than its recorded time.
+		deletedAt := since.Add(-policy.GetRetention() / 2)
+		for id := range cluster.VolumeID(1000) {
+			volume := state.Volume{GarbageSinceUnix: since.Unix()}
+			volume.Volume.ID = id
+			eraseAt := policy.GetEraseTime(&volume)
+			require.GreaterOrEqual(t, eraseAt.Sub(since), min(retention, 15*day))
+			require.LessOrEqual(t, eraseAt.Sub(deletedAt), 29*day)
+		}
+	}
+}

@@ -34,7 +34,7 @@ func (l *layout) planJob() (*Job, time.Time) {
 func (l *layout) planDegradedErasure() (*Job, time.Time) {
 	eraseAt := l.Policy.GetEraseTime(l.Volume)
 	switch {
-	case eraseAt.IsZero() || l.countGarbage(l.kept) == 0 || l.countCopies(isAvailable) < l.requiredCount:
+	case eraseAt.IsZero() || l.countGarbage(l.kept, l.erasable) == 0 || l.countCopies(isAvailable) < l.requiredCount:
 		return nil, time.Time{}
 	case l.Now.Before(eraseAt):
 		return nil, eraseAt
@@ -78,7 +78,7 @@ func (l *layout) canRebuildFragments() bool {
 
 // chooseMaintenanceJob returns the most urgent job that is due, or else when the next may be.
 func (l *layout) chooseMaintenanceJob() (*Job, time.Time) {
-	hasGarbage, measured := l.countGarbage(l.kept) > 0, l.getMeasurement()
+	hasGarbage, measured := l.countGarbage(l.kept, l.erasable) > 0, l.getMeasurement()
 	var eraseAt time.Time
 	if hasGarbage {
 		eraseAt = l.Policy.GetEraseTime(l.Volume)

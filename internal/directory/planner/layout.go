@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/audit"
 	"github.com/mipic/haystore/internal/directory/state"
@@ -18,18 +20,20 @@ type layout struct {
 	nominalCount, requiredCount int
 	// kept holds complete copies that are not lost, on distinct machines, at most one for each fragment and copy ID.
 	kept, surplus []state.Copy
-	// isEmpty is set if the volume has no live needle, so that all its copies are surplus.
+	// isEmpty is set if the volume has no live needle and no trash, so that all its copies are surplus.
 	isEmpty bool
 	// missing has the live needles that a kept copy omits.
 	missing rpc.NeedleSet
+	// erasable is Input.ListErasable.
+	erasable *roaring.Bitmap
 }
 
 func newLayout(input *Input) *layout {
-	l := &layout{Input: input, stripe: input.Volume.FindStripe(), nominalCount: cluster.ReplicasPerSite, requiredCount: 1}
+	l := &layout{Input: input, stripe: input.Volume.FindStripe(), nominalCount: cluster.ReplicasPerSite, requiredCount: 1, erasable: input.ListErasable()}
 	if l.stripe != nil {
 		l.nominalCount, l.requiredCount = cluster.StripeFragments, cluster.DataFragments
 	}
-	if volume := input.Volume; volume.Sealed && (volume.Empty || countBelow(input.Tombstones, volume.FinalLength) == uint64(volume.FinalLength)) {
+	if volume := input.Volume; volume.Sealed && (volume.Empty || countBelow(l.erasable, volume.FinalLength) == uint64(volume.FinalLength)) {
 		l.isEmpty, l.nominalCount = true, 0
 	}
 	for _, stored := range slices.SortedStableFunc(slices.Values(input.Volume.Copies), l.compareCopies) {

@@ -29,6 +29,7 @@ type Policy struct {
 	ConvertMinBytes     int64
 	CompactGarbageShare float64
 	EraseDeadline       time.Duration
+	TrashRetention      time.Duration
 }
 
 // Availability says whether a disk's copies can be counted on.
@@ -63,7 +64,9 @@ type Input struct {
 	Now        time.Time
 	Volume     *state.Volume
 	Tombstones *roaring.Bitmap
-	Disks      map[cluster.DiskID]Disk
+	// Trash has the tombstones whose needles must still be kept. It may be nil.
+	Trash *roaring.Bitmap
+	Disks map[cluster.DiskID]Disk
 	// MachineCount counts the site's machines that are neither lost nor draining.
 	MachineCount int
 	// RackMachineCounts counts the machines of each labelled rack that can take shards now. It is read-only.
@@ -176,9 +179,12 @@ func Decide(input Input) Decision {
 		return decision
 	}
 	decision.HasSurplus = slices.ContainsFunc(l.surplus, func(stored state.Copy) bool { return isAvailable(l.Disks[stored.Disk]) })
-	decision.IsCompact = l.isFull() && l.countGarbage(l.kept) == 0 && !decision.HasSurplus
+	decision.IsCompact = l.isFull() && l.countGarbage(l.kept, l.Tombstones) == 0 && !decision.HasSurplus
 	decision.Job, decision.RecheckAt = l.planJob()
 	decision.Measure = l.listShardsToMeasure()
+	if input.HasTrash() {
+		decision.RecheckAt = GetEarliest(decision.RecheckAt, input.Now.Add(max(input.Policy.GetRetention()/trashChecksPerRetention, time.Second)))
+	}
 	var isPostponed bool
 	if decision.Removal, isPostponed = l.planRemoval(); isPostponed {
 		decision.RecheckAt = GetEarliest(decision.RecheckAt, input.Now.Add(recheckDelay))

@@ -80,5 +80,5 @@ func (l *layout) mayHaveGarbage(shards []state.Copy) bool {
 	isUncounted := func(stored state.Copy) bool {
 		return stored.Open || stored.HasUnreadTail || stored.Fragment >= cluster.DataFragments && !stored.IsInLayout(l.stripe)
 	}
-	return l.countGarbage(shards) > 0 || !l.Tombstones.IsEmpty() && slices.ContainsFunc(shards, isUncounted)
+	return l.countGarbage(shards, l.Tombstones) > 0 || !l.Tombstones.IsEmpty() && slices.ContainsFunc(shards, isUncounted)
 }

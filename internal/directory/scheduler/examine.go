@@ -77,11 +77,11 @@ func (s *Scheduler) assessVolume(view state.View, e *entry) (*assessment, error)
 		return nil, err
 	}
 	input := s.options.Fleet.NewPlannerInput(volume)
-	if input.Tombstones, err = view.GetTombstones(e.volume, 0); err != nil {
-		return nil, err
-	}
 	input.Policy, input.History, input.MoveFrom = s.options.Policy, e.history, e.moveFrom
 	input.ForceConvert, input.ForceCompact = e.hasOperation(rpc.OperationConvert), e.needsCompaction()
+	if input.Tombstones, input.Trash, err = view.GetTrash(e.volume, input.GetTrashSinceUnix()); err != nil {
+		return nil, err
+	}
 	// A time in the future would come from a wrong clock.
 	if rebuiltAt := time.Unix(s.options.State.GetMeta().RebuiltUnix, 0); !rebuiltAt.After(input.Now) {
 		input.RepairsHeldUntil = rebuiltAt.Add(s.options.AdoptionDelay)

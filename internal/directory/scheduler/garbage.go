@@ -32,7 +32,7 @@ func (s *Scheduler) startMeasurement(e *entry, assessed *assessment) {
 func (s *Scheduler) measureGarbage(assessed *assessment) error {
 	ctx, cancel := context.WithTimeout(s.term, measurementTimeout)
 	defer cancel()
-	garbage := rpc.NewNeedleSet(planner.ListGarbage(assessed.Volume, assessed.Tombstones))
+	garbage := rpc.NewNeedleSet(planner.ListGarbage(assessed.Volume, assessed.ListErasable()))
 	command := state.RecordGarbage{Volume: assessed.Volume.Volume.ID, Revision: assessed.Volume.Revision}
 	var mutex sync.Mutex
 	err := s.callHolders(assessed.Measure, func(stored state.Copy, disk fleet.Disk) error {

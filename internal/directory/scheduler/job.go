@@ -40,6 +40,9 @@ func newRunningJob(assessed *assessment, placed *jobPlacement) *runningJob {
 	record := state.Job{
 		ID: cluster.NewRandomID[cluster.JobID](), Kind: plan.Kind, Generation: plan.Generation, NeedleCount: plan.NeedleCount, Compacts: plan.Compacts,
 	}
+	if assessed.HasTrash() {
+		record.TrashSinceUnix = max(assessed.GetTrashSinceUnix(), assessed.Volume.GarbageSinceUnix)
+	}
 	for index, target := range placed.targets {
 		record.Replaces = append(record.Replaces, plan.Targets[index].Replaces...)
 		record.Targets = append(record.Targets, rpc.JobTarget{
@@ -90,8 +93,11 @@ func (s *Scheduler) buildRequest(job *runningJob, assessed *assessment) rpc.Job 
 	request := rpc.Job{
 		ID: record.ID, Kind: record.Kind, Priority: assessed.Job.Urgency.GetPriority(),
 		Volume: job.volume, Salt: volume.Volume.Salt, NeedleCount: record.NeedleCount, Generation: record.Generation,
-		Tombstones: rpc.EncodeBitmap(assessed.Tombstones), Targets: record.Targets,
+		Tombstones: rpc.EncodeBitmap(assessed.ListErasable()), Targets: record.Targets,
 		Sources: sources, MayOmit: job.plan.MayOmit && (hasBothSites || len(sources) > 0),
+	}
+	if assessed.HasTrash() {
+		request.Trash = rpc.NewNeedleSet(assessed.Trash)
 	}
 	if record.Kind == rpc.RebuildFragments {
 		request.Stripe = volume.FindStripe().ID

@@ -10,7 +10,7 @@
 //	a volume              empty: the volume is unsealed, has a job, or lacks its nominal copies
 //	c disk volume copy    end (4) | size (8) | flags (1): the copies by disk
 //	f version             FeedEntry: the latest route of a volume or record of a node
-//	t volume version      Roaring bitmap: tombstones
+//	t volume version time Roaring bitmap: tombstones
 //	e version             version (8): the last one before the epoch that starts at the key's version
 //	o sequence            rpc.Facts that the other site has not confirmed
 //	r disk volume copy    only in cluster version 1: a removal order that is not acknowledged

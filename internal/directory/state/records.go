@@ -176,6 +176,8 @@ type Job struct {
 	// Compacts is set if no copy that remains holds a needle that was deleted before the job started.
 	Compacts    bool  `cbor:"Compacts"`
 	StartedUnix int64 `cbor:"StartedUnix"`
+	// TrashSinceUnix, unless zero, is the time from which the job keeps deleted needles.
+	TrashSinceUnix int64 `cbor:"TrashSinceUnix,omitempty" since:"2"`
 }
 
 // FeedEntry has one of its fields set.

@@ -13,7 +13,7 @@ import (
 )
 
 // A volume's tombstones are the union of its entries. A delete adds one small entry without reading anything.
-// One in 2^foldBits of them first folds the earlier entries into one; see journal/directory-tombstones.md.
+// One in 2^foldBits of them first folds the earlier entries; see journal/directory-tombstones.md.
 const foldBits = 6
 
 // DeleteNeedles adds tombstones as one record and sends them to the other site, even if they exist.
@@ -51,7 +51,11 @@ func (t *transaction) addTombstones(set rpc.TombstoneSet) {
 	if mixBits(version)>>(64-foldBits) == 0 {
 		t.foldTombstones(set.Volume)
 	}
-	t.setValue(makeKey(prefixTombstone, uint64(set.Volume), version), set.Bitmap)
+	key := makeKey(prefixTombstone, uint64(set.Volume), version, uint64(t.nowUnix))
+	if t.isVersion1() {
+		key = key[:undatedTombstoneKeyLength]
+	}
+	t.setValue(key, set.Bitmap)
 	t.changes.Tombstones = append(t.changes.Tombstones, set)
 }
 
@@ -61,23 +65,32 @@ func mixBits(value uint64) uint64 {
 	return (value ^ value>>27) * 0x94d049bb133111eb
 }
 
-// foldTombstones replaces a volume's entries by their union, under the version of the last. A subscriber that
-// is current has a cursor at or above that version, so the fold sends it nothing.
+// foldTombstones replaces each run of a volume's entries of similar age by their union, under the key of the last. A
+// subscriber that is current has a cursor at or above that version, so the fold sends it nothing.
 func (t *transaction) foldTombstones(volume cluster.VolumeID) {
-	var keys [][]byte
-	union := roaring.New()
+	var keys, values [][]byte
+	foldRun := func() {
+		if len(keys) > 1 {
+			union := roaring.New()
+			for _, value := range values {
+				t.recordError(mergeBitmap(union, value))
+			}
+			for _, key := range keys[:len(keys)-1] {
+				t.deleteKey(key)
+			}
+			t.setValue(keys[len(keys)-1], rpc.EncodeBitmap(union))
+		}
+		keys, values = nil, nil
+	}
 	prefix := makeKey(prefixTombstone, uint64(volume))
 	t.recordError(t.view.scanKeys(prefix, prefix, func(key, value []byte) (bool, error) {
-		keys = append(keys, slices.Clone(key))
-		return true, mergeBitmap(union, value)
+		if len(keys) > 0 && !canFoldTogether(getDeleteUnix(keys[0]), getDeleteUnix(key), t.nowUnix) {
+			foldRun()
+		}
+		keys, values = append(keys, slices.Clone(key)), append(values, slices.Clone(value))
+		return true, nil
 	}))
-	if len(keys) < 2 {
-		return
-	}
-	for _, key := range keys[:len(keys)-1] {
-		t.deleteKey(key)
-	}
-	t.setValue(keys[len(keys)-1], rpc.EncodeBitmap(union))
+	foldRun()
 }
 
 // GetTombstones returns at least the volume's tombstones that were committed after a version.

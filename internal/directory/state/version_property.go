@@ -23,8 +23,7 @@ func newVersionFilter(afterVersion uint64) pebble.BlockPropertyFilter {
 type versionMapper struct{}
 
 func (versionMapper) MapPointKey(key sstable.InternalKey, _ []byte) (sstable.BlockInterval, error) {
-	const tombstoneKeyLength = 1 + 8 + 8
-	if len(key.UserKey) != tombstoneKeyLength || key.UserKey[0] != prefixTombstone {
+	if len(key.UserKey) < undatedTombstoneKeyLength || key.UserKey[0] != prefixTombstone {
 		return sstable.BlockInterval{}, nil
 	}
 	version := getKeyPart(key.UserKey, 1)

@@ -268,7 +268,7 @@ func (c CommitJob) EditVolume(volume *Volume) {
 		volume.RetiredGarbageSinceUnix = volume.GetOldestGarbageUnix()
 	}
 	if job.Compacts {
-		volume.GarbageSinceUnix, volume.Garbage = job.StartedUnix, rpc.GarbageMeasurement{}
+		volume.GarbageSinceUnix, volume.Garbage = cmp.Or(job.TrashSinceUnix, job.StartedUnix), rpc.GarbageMeasurement{}
 	}
 }
 

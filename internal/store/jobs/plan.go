@@ -106,18 +106,24 @@ func (p *plan) listLengths(ctx context.Context, sources *source.Set, surveyedByt
 	if err != nil {
 		return nil, rpc.Errorf(rpc.CodeInvalid, "job %s has invalid tombstones: %v", job.ID, err)
 	}
-	live := roaring.New()
-	live.AddRange(0, uint64(job.NeedleCount))
-	live.AndNot(tombstones)
+	kept := roaring.New()
+	kept.AddRange(0, uint64(job.NeedleCount))
+	kept.AndNot(tombstones)
+	// Trash that this site has erased must not come back from the other one.
+	for sequence := range roaring.Values(job.Trash.ToBitmap()) {
+		if sources.LookUpLength(ctx, cluster.Sequence(sequence), source.SameSite) == 0 {
+			kept.Remove(sequence)
+		}
+	}
 	if job.MayOmit {
-		lengths, missing, err := surveyNeedles(ctx, job, live, sources, surveyedBytes)
+		lengths, missing, err := surveyNeedles(ctx, job, kept, sources, surveyedBytes)
 		if err == nil {
 			p.missingCount, p.suspectedTail = uint32(missing.GetCardinality()), listSuspectedTail(ctx, missing, sources)
 		}
 		return lengths, err
 	}
 	lengths := make([]uint32, job.NeedleCount)
-	for sequence := range roaring.Values(live) {
+	for sequence := range roaring.Values(kept) {
 		length, err := sources.FindLength(ctx, cluster.Sequence(sequence))
 		if err != nil {
 			return nil, err

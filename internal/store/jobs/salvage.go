@@ -11,13 +11,14 @@ import (
 	"github.com/mipic/haystore/internal/store/jobs/source"
 )
 
-// surveyNeedles plans a job that may omit needles. It reads every live needle first, and returns the record length of
-// those that verify, and the set of the others.
+// surveyNeedles plans a job that may omit needles. It reads every kept needle first, and returns the record length of
+// those that verify, and the live ones among the others.
 func surveyNeedles(
-	ctx context.Context, job rpc.Job, live *roaring.Bitmap, sources *source.Set, surveyedBytes *atomic.Int64,
+	ctx context.Context, job rpc.Job, kept *roaring.Bitmap, sources *source.Set, surveyedBytes *atomic.Int64,
 ) (lengths []uint32, missing *roaring.Bitmap, err error) {
+	live := roaring.AndNot(kept, job.Trash.ToBitmap())
 	lengths, missing = make([]uint32, job.NeedleCount), live.Clone()
-	if err := sources.VisitIntactNeedles(ctx, live, func(sequence cluster.Sequence, length int64) bool {
+	if err := sources.VisitIntactNeedles(ctx, kept, func(sequence cluster.Sequence, length int64) bool {
 		lengths[sequence] = uint32(length)
 		surveyedBytes.Add(length)
 		missing.Remove(uint32(sequence))

@@ -3,6 +3,7 @@ package jobs
 import (
 	"testing"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -94,4 +95,19 @@ func TestFirstPassOfAnOmittingJobCountsAsProgress(t *testing.T) {
 	resume()
 	require.NoError(t, <-ended)
 	require.EqualValues(t, c.sumRecordBytes(), heartbeat.Jobs[0].DoneBytes)
+}
+
+func TestJobKeepsTheTrashOfItsOwnSiteAndMissesNone(t *testing.T) {
+	c := newTestCluster(t)
+	c.generateRecords(12, 5000)
+	c.addOriginal(cluster.SiteA, 11)
+	c.addReplica(cluster.SiteB)
+	for _, mayOmit := range []bool{false, true} {
+		target := c.addNodes(cluster.SiteA, 1)[0]
+		job := c.newJob(rpc.BuildReplicas, target)
+		job.MayOmit, job.Trash = mayOmit, rpc.NewNeedleSet(roaring.BitmapOf(3, 11))
+		require.NoError(t, c.runJob(job))
+		c.requireNeedles(target.getCopy(), 11)
+		require.Zero(t, target.getCopy().GetInfo().MissingCount)
+	}
 }

@@ -39,16 +39,16 @@ func (s *Set) FindLength(ctx context.Context, sequence cluster.Sequence) (int64,
 		if attempt > 0 {
 			s.forgetFailures()
 		}
-		if length := s.lookUpLength(ctx, sequence); length > 0 {
+		if length := s.LookUpLength(ctx, sequence, OtherSite); length > 0 {
 			return length, nil
 		}
 	}
 	return 0, s.newMissingError(ctx, "needle "+s.getKey(sequence).String())
 }
 
-// lookUpLength returns zero if no index that it can load has the needle.
-func (s *Set) lookUpLength(ctx context.Context, sequence cluster.Sequence) int64 {
-	for candidate := range s.iterateReaders(ctx, sequence, sequence) {
+// LookUpLength returns zero if no index that it can load, up to maxDistance, has the needle.
+func (s *Set) LookUpLength(ctx context.Context, sequence cluster.Sequence, maxDistance Distance) int64 {
+	for candidate := range s.iterateReadersWithin(ctx, sequence, sequence, maxDistance) {
 		if table, err := candidate.loadTable(ctx); err == nil {
 			if length := table.locateNeedle(sequence).Length; length > 0 {
 				return length

@@ -139,8 +139,12 @@ func listReaders(copies, stripeCopies []*heldCopy) []reader {
 
 // iterateReaders yields, in order of preference, the readers that cover any sequence number from first to last.
 func (s *Set) iterateReaders(ctx context.Context, first, last cluster.Sequence) iter.Seq[reader] {
+	return s.iterateReadersWithin(ctx, first, last, OtherSite)
+}
+
+func (s *Set) iterateReadersWithin(ctx context.Context, first, last cluster.Sequence, maxDistance Distance) iter.Seq[reader] {
 	return func(yield func(reader) bool) {
-		for distance := range OtherSite + 1 {
+		for distance := range maxDistance + 1 {
 			for _, candidate := range s.loadTier(ctx, distance).readers {
 				if candidate.first <= last && first < candidate.end && !yield(candidate) {
 					return

@@ -17,7 +17,7 @@ func (s *Set) VisitIntactNeedles(ctx context.Context, needles *roaring.Bitmap, v
 		var batch []slot
 		for batchBytes := int64(0); iterator.HasNext() && batchBytes < iosched.MaxRequestBytes && ctx.Err() == nil; {
 			sequence := cluster.Sequence(iterator.Next())
-			if length := s.lookUpLength(ctx, sequence); length > 0 {
+			if length := s.LookUpLength(ctx, sequence, OtherSite); length > 0 {
 				batch, batchBytes = append(batch, slot{sequence: sequence, length: length}), batchBytes+length
 			}
 		}

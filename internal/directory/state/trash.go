@@ -1,0 +1,46 @@
+package state
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+const (
+	// undatedTombstoneKeyLength is that of an entry from cluster version 1.
+	undatedTombstoneKeyLength = 1 + 8 + 8
+	// MaxTrashRetention is the age from which tombstones lose their separate times.
+	MaxTrashRetention = 30 * 24 * time.Hour
+)
+
+func getDeleteUnix(key []byte) int64 {
+	if len(key) == undatedTombstoneKeyLength {
+		return 0
+	}
+	return int64(getKeyPart(key, 2))
+}
+
+// canFoldTogether reports whether two entries lie in one aligned interval that is at most half as long as they are old.
+// The intervals nest, so any number of folds makes a delete look at most a third younger, and never older.
+func canFoldTogether(firstUnix, laterUnix, nowUnix int64) bool {
+	age := nowUnix - max(firstUnix, laterUnix)
+	intervalBits := max(bits.Len64(uint64(max(age, 0)))-2, 0)
+	return age > int64(MaxTrashRetention/time.Second) || firstUnix>>intervalBits == laterUnix>>intervalBits
+}
+
+// GetTrash returns a volume's tombstones, and those among them that were first committed at or after sinceUnix.
+func (v View) GetTrash(volume cluster.VolumeID, sinceUnix int64) (tombstones, trash *roaring.Bitmap, err error) {
+	older, trash := roaring.New(), roaring.New()
+	prefix := makeKey(prefixTombstone, uint64(volume))
+	err = v.scanKeys(prefix, prefix, func(key, value []byte) (bool, error) {
+		if getDeleteUnix(key) < sinceUnix {
+			return true, mergeBitmap(older, value)
+		}
+		return true, mergeBitmap(trash, value)
+	})
+	trash.AndNot(older)
+	return roaring.Or(older, trash), trash, err
+}

@@ -1,0 +1,52 @@
+package recovery
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/history"
+	"github.com/mipic/haystore/test/harness"
+)
+
+func TestDeletedBytesOutlastRepairAndConversionUntilAnAdminCompacts(t *testing.T) {
+	options := harness.ConversionOptions
+	options.Settings = slices.Concat(options.Settings, []string{"directory.trash_retention=72h", "directory.convert_after=1h"})
+	c := harness.StartCluster(t, options)
+	shell, writer := c.GetShell(), c.Sites[0].Nodes[0]
+	deleted := c.UploadObject(writer.URL, 20_000)
+	c.DeleteObject(writer.URL, deleted)
+	shell.RunCommand("admin", "seal", "--all", "--wait")
+	c.DestroyProcesses(writer)
+	c.StartProcesses(writer)
+	shell.RunCommand("admin", "audit", "--wait")
+	require.GreaterOrEqual(t, len(locateContent(t, deleted, c.Sites[0].Nodes...)), 2)
+	shell.ConvertAll()
+	shell.RunCommand("admin", "recover", deleted.ID)
+	shell.RunCommand("admin", "compact", "--all", "--wait")
+	shell.RunCommand("admin", "erasure-status", deleted.ID)
+}
+
+func TestDeletedBytesAreErasedAfterTheirRetention(t *testing.T) {
+	const retention = 12 * time.Second
+	c, uploads := startWithOpenVolume(t, fmt.Sprint("directory.trash_retention=", retention))
+	// The first volume is compacted, and the second becomes empty.
+	deleted := []history.Event{uploads[0], uploads[1], uploads[2], c.UploadObject(c.Sites[1].Nodes[0].URL, 20_000)}
+	c.GetShell().RunCommand("admin", "seal", "--all", "--wait")
+	deletedAt := time.Now()
+	for _, upload := range deleted {
+		c.DeleteObject(c.Sites[0].Nodes[0].URL, upload)
+	}
+	harness.WaitUntil(t, "the deleted objects have left every disk", func() error {
+		remaining := slices.DeleteFunc(slices.Clone(deleted), func(upload history.Event) bool { return len(locateContent(t, upload, c.ListNodes()...)) == 0 })
+		require.True(t, len(remaining) == len(deleted) || time.Since(deletedAt) > retention, "an object was erased early")
+		if len(remaining) > 0 {
+			return fmt.Errorf("%d remain", len(remaining))
+		}
+		return nil
+	})
+	c.VerifyAllObjects()
+}
