@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/mipic/haystore/internal/diskemulator"
+	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
@@ -34,13 +35,14 @@ type diskArray struct {
 	emulator   *exec.Cmd
 }
 
-func startDiskArray(d *deployment, nodeCount, disksPerNode int, hasFlash bool) (*diskArray, error) {
+// startDiskArray omits the flash disks if flashSize is zero.
+func startDiskArray(d *deployment, nodeCount, disksPerNode int, flashSize units.Bytes) (*diskArray, error) {
 	a := &diskArray{Directory: diskemulator.Directory(filepath.Join(d.directory, "disks")), hardNames: make([][]string, nodeCount)}
 	for node := range nodeCount {
 		for disk := range disksPerNode {
 			a.hardNames[node] = append(a.hardNames[node], fmt.Sprintf("node-%d-hard-%d", node, disk))
 		}
-		if hasFlash {
+		if flashSize > 0 {
 			a.flashNames = append(a.flashNames, fmt.Sprintf("node-%d-flash", node))
 		}
 	}
@@ -50,7 +52,7 @@ func startDiskArray(d *deployment, nodeCount, disksPerNode int, hasFlash bool) (
 	}
 	// The emulator stands in for hardware, so it should not wait for a core.
 	a.emulator = exec.Command("nice", "-n", "-15", executable, "disks", string(a.Directory), "--hard", strings.Join(a.listHardDisks(), ","),
-		"--flash", strings.Join(a.flashNames, ","), "--flash-size", flashDiskSize.String())
+		"--flash", strings.Join(a.flashNames, ","), "--flash-size", flashSize.String())
 	a.emulator.Stderr, a.emulator.SysProcAttr = d.log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM, Setpgid: true}
 	output, err := a.emulator.StdoutPipe()
 	if err != nil {
@@ -127,7 +129,7 @@ func (a *diskArray) fillDisk(name string) error {
 		return err
 	}
 	defer file.Close()
-	if err := unix.Fallocate(int(file.Fd()), 0, 0, int64(flashDiskSize)); err != unix.ENOSPC {
+	if err := unix.Fallocate(int(file.Fd()), 0, 0, int64(peerFlashDiskSize)); err != unix.ENOSPC {
 		return fmt.Errorf("allocation of the whole of disk %s returned %w, expected ENOSPC", name, err)
 	}
 	return nil

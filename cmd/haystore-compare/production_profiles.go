@@ -13,6 +13,8 @@ const (
 	scaledVolumeSize   = 128 * units.MiB
 	unfilledVolumeSize = 4 * units.GiB
 	flashDiskSize      = 2 * units.GiB
+	// peerFlashDiskSize is larger, because SeaweedFS places volumes and new shards without regard to free space.
+	peerFlashDiskSize = 8 * units.GiB
 	// nodeMemory includes the page cache.
 	nodeMemory = units.GiB
 	// scrubBytesPerSecond verifies a full 20 TB disk in 14 days.

@@ -29,7 +29,9 @@ const (
 	recentCollection = "recent"
 	// coldVolumesPerDisk spreads the data shards of the cold volumes evenly over the disks.
 	coldVolumesPerDisk = 4
-	scrubReadSize      = 512 << 10
+	// heartbeatInterval is the time in which the master learns the volumes' sizes.
+	heartbeatInterval = 5 * time.Second
+	scrubReadSize     = 512 << 10
 )
 
 // tieredSeaweedFS is SeaweedFS with its own tiering: uploads go to flash if there is any, and its ec.encode command
@@ -85,7 +87,6 @@ func (s *tieredSeaweedFS) encodeVolumes(ctx context.Context, selection string) e
 }
 
 func (s *tieredSeaweedFS) loadColdData(ctx context.Context, generator *bench.Generator, objectCount int) error {
-	const heartbeatInterval = 5 * time.Second // in which the master learns the volumes' sizes
 	if err := generator.Preload(ctx, objectCount); err != nil {
 		return err
 	}
@@ -101,6 +102,9 @@ func (s *tieredSeaweedFS) loadColdData(ctx context.Context, generator *bench.Gen
 func (*tieredSeaweedFS) prepareRun(context.Context, float64) error { return nil }
 
 func (s *tieredSeaweedFS) limitWriters(ctx context.Context, _ *bench.Generator, nodeCount int) error {
+	if nodeCount < s.getNodeCount() {
+		wakeup.Sleep(ctx, heartbeatInterval/2)
+	}
 	if err := s.finishMaintenance(ctx); err != nil {
 		return err
 	}

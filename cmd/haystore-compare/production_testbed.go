@@ -69,6 +69,16 @@ func (t *testbed) getLoadedDiskCount() int {
 	return t.getDiskCount()
 }
 
+func (t *testbed) getFlashSize() units.Bytes {
+	switch {
+	case !t.profile.hasFlash:
+		return 0
+	case t.systemName == peerName:
+		return peerFlashDiskSize
+	}
+	return flashDiskSize
+}
+
 func (t *testbed) start(ctx context.Context, seed uint64) (err error) {
 	o, d := t.options, t.deployment
 	binary, arguments := o.haystorePath, o.haystoreArguments
@@ -79,7 +89,7 @@ func (t *testbed) start(ctx context.Context, seed uint64) (err error) {
 		fmt.Fprintf(o.progress, "%s has no flash tier, and runs on the hard disks alone\n", t.systemName)
 		t.profile.hasFlash = false
 	}
-	if t.disks, err = startDiskArray(d, t.getNodeCount(), t.profile.disksPerNode, t.profile.hasFlash); err != nil {
+	if t.disks, err = startDiskArray(d, t.getNodeCount(), t.profile.disksPerNode, t.getFlashSize()); err != nil {
 		return err
 	}
 	if err := t.disks.setAllStates(diskemulator.Untimed); err != nil {
