@@ -9,7 +9,6 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
-	"github.com/mipic/haystore/internal/wakeup"
 )
 
 const (
@@ -34,10 +33,7 @@ type Budget struct {
 	usedBytes float64
 	// debtBytes counts as used, and falls by size in each round trip. It spaces out transfers that exceed size.
 	debtBytes float64
-	// Bulk transfers are spread over transferTime, the smoothed time that one takes, so that they build no bursts.
-	transferTime time.Duration
-	nextStartAt  time.Time
-	waiters      [classCount][]*Permit
+	waiters   [classCount][]*Permit
 	// nextClass has the next turn.
 	nextClass Class
 	// The flags describe the current round.
@@ -53,7 +49,6 @@ type Permit struct {
 	budget    *Budget
 	byteCount float64
 	granted   chan struct{}
-	startAt   time.Time
 }
 
 // NewBudget takes a function that makes one round trip to a node.
@@ -80,7 +75,6 @@ func (b *Budget) Acquire(ctx context.Context, source cluster.Endpoint, byteCount
 			return nil, context.Cause(ctx)
 		}
 	}
-	wakeup.Sleep(ctx, time.Until(permit.startAt))
 	return permit, nil
 }
 
@@ -89,7 +83,6 @@ func (p *Permit) Release() {
 	if b := p.budget; b != nil {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		b.transferTime += (max(time.Since(p.startAt), 0) - b.transferTime) / 8
 		b.usedBytes, b.debtBytes = b.usedBytes-p.byteCount, b.debtBytes+max(p.byteCount-b.size, 0)
 		b.grantPermitsLocked()
 	}
@@ -125,20 +118,10 @@ func (b *Budget) grantPermitsLocked() {
 		}
 		if waiters := b.waiters[b.nextClass]; len(waiters) > 0 {
 			b.usedBytes, b.waiters[b.nextClass] = b.usedBytes+waiters[0].byteCount, waiters[1:]
-			waiters[0].startAt = b.scheduleStartLocked(waiters[0].byteCount)
 			close(waiters[0].granted)
 		}
 		b.nextClass = (b.nextClass + 1) % classCount
 	}
-}
-
-func (b *Budget) scheduleStartLocked(byteCount float64) time.Time {
-	startAt := time.Now()
-	if b.nextClass == Bulk {
-		startAt = startAt.Add(max(b.nextStartAt.Sub(startAt), 0))
-		b.nextStartAt = startAt.Add(time.Duration(pacedShare * float64(min(b.transferTime, maxReadWait)) * min(byteCount/b.size, 1)))
-	}
-	return startAt
 }
 
 // runPings returns once the budget has been unused for an epoch.

@@ -72,6 +72,9 @@ type congestionWindow struct {
 	// peakSize was the size before the decrease at decreasedAt.
 	peakSize    float64
 	decreasedAt time.Time
+	congestedAt time.Time
+	// sizeAfterDrain is zero except during a drain.
+	sizeAfterDrain float64
 	// limitedAt is when the window last held back a frame.
 	limitedAt time.Time
 	// limitedShare is the share of the recent time in which it did.
@@ -151,9 +154,12 @@ func (w *congestionWindow) recordRoundTrip(roundTrip time.Duration, now time.Tim
 	switch {
 	case !w.base.recordSample(roundTrip, now):
 	case w.isSaturated():
-		// The queue drains for one round, after which the size follows the CUBIC function again.
-		w.decreaseSize(w.size, now)
-		w.size, w.current.startedAt = w.size/2, now
+		// The queue drains for one round. A link that has dropped packets also gets a decrease, since the burst after the
+		// drain is at other flows' expense.
+		if now.Sub(w.congestedAt) < epochLength {
+			w.decreaseSize(w.size, now)
+		}
+		w.sizeAfterDrain, w.size, w.current.startedAt = w.size, w.size/2, now
 	default:
 		w.size = max(w.size, min(2*w.size, burstWindowBytes))
 	}
@@ -184,18 +190,20 @@ func (w *congestionWindow) adjustSize(now time.Time) {
 	if w.limitedShare *= 1 - weight; isLimited {
 		w.limitedShare += min(weight, 4*w.smoothedRoundTrip.Seconds()/epochLength.Seconds())
 	}
-	if w.roundsWithoutQueue++; w.hasQueue(w.current.minRoundTrip) {
+	if w.roundsWithoutQueue = min(w.roundsWithoutQueue+1, growthRampRounds); w.hasQueue(w.current.minRoundTrip) {
 		w.roundsWithoutQueue = 0
 	}
 	if !w.base.isRaised(max(w.current.minRoundTrip, w.previous.minRoundTrip)) && !w.isLossHigh() {
 		packetCount := float64(w.current.byteCount) / packetBytes
 		w.randomLossShare = (w.randomLossShare*lossSamplePackets + float64(w.current.lossCount)) / (lossSamplePackets + packetCount)
 	}
+	w.size, w.sizeAfterDrain = max(w.size, w.sizeAfterDrain), 0
 	switch {
 	case w.isCongested():
+		w.congestedAt = now
 		w.bufferDelay = (w.bufferDelay + min(w.current.minRoundTrip-w.base.value, maxQueueDelay)) / 2
 		if w.decreaseSize(w.getUsedSize(now), now); w.isLossHigh() {
-			w.limitedShare = 1
+			w.limitedShare += (1 - w.limitedShare) / 3 // one overflow may be a burst, but two mean a full link
 		}
 	case !isLimited:
 	default:
@@ -205,10 +213,12 @@ func (w *congestionWindow) adjustSize(now time.Time) {
 
 // getGrowthFactor rises slowly on a full link, where fast growth would take other flows' share after each drain.
 func (w *congestionWindow) getGrowthFactor() float64 {
-	if w.roundsWithoutQueue > 0 && !w.isSaturated() {
+	if w.hasQueue(w.current.minRoundTrip) {
+		return 1
+	} else if !w.isSaturated() {
 		return 1 + maxGrowth
 	}
-	return 1 + maxGrowth*math.Pow(min(float64(w.roundsWithoutQueue)/growthRampRounds, 1), 3)
+	return 1 + maxGrowth*math.Pow(float64(w.roundsWithoutQueue)/growthRampRounds, 3)
 }
 
 // getUsedSize returns the size from which a decrease starts. It is lower for a window that was not in use, or that is
@@ -217,7 +227,7 @@ func (w *congestionWindow) getUsedSize(now time.Time) float64 {
 	switch {
 	case w.isLossHigh():
 		bytesPerSecond := float64(w.current.byteCount+w.previous.byteCount) / now.Sub(w.previous.startedAt).Seconds()
-		return min(w.size, max(2*bytesPerSecond*w.smoothedRoundTrip.Seconds(), w.size/8))
+		return min(w.size, max(2*bytesPerSecond*w.smoothedRoundTrip.Seconds(), w.size/8, min(w.size*cubicDecrease, burstWindowBytes/2)))
 	case w.limitedAt.Before(w.previous.startedAt):
 		return w.size / 2
 	}
