@@ -24,7 +24,7 @@ func (l *leader) getSiteCondition() rpc.SiteCondition {
 		return cache.condition
 	}
 	cache.evaluatedAt, cache.condition.UploadProblem = time.Now(), l.getUploadProblem()
-	if unreadableCount, isKnown := l.Scheduler.EstimateUnreadableCount(); isKnown {
+	if unreadableCount, isKnown := l.EstimateUnreadableCount(); isKnown {
 		counts := l.state.GetMeta().VolumeCounts
 		cache.condition.UnreadableShare = float32(unreadableCount) / float32(max(counts[state.Unsealed]+counts[state.Replicated]+counts[state.Striped], 1))
 	}
