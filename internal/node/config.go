@@ -14,7 +14,7 @@ import (
 	"github.com/mipic/haystore/internal/directory"
 	"github.com/mipic/haystore/internal/gateway"
 	"github.com/mipic/haystore/internal/store"
-	"github.com/mipic/haystore/internal/store/jobs"
+	"github.com/mipic/haystore/internal/store/services"
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/validation"
 )
@@ -72,10 +72,10 @@ type Config struct {
 	EnableGateway bool     `toml:"enable_gateway"`
 	EnableStore   bool     `toml:"enable_store"`
 	// MemoryLimit is the memory that the node may use, page cache included. Zero is that of the machine or cgroup.
-	MemoryLimit units.Bytes    `toml:"memory_limit"`
-	Gateway     gateway.Config `toml:"gateway"`
-	Store       store.Config   `toml:"store"`
-	Jobs        jobs.Config    `toml:"jobs"`
+	MemoryLimit units.Bytes     `toml:"memory_limit"`
+	Gateway     gateway.Config  `toml:"gateway"`
+	Store       store.Config    `toml:"store"`
+	Jobs        services.Config `toml:"jobs"`
 }
 
 // DirectoryConfig holds the settings of a directory member, whose RPCAddress is one of DirectoryMembers.
@@ -89,7 +89,7 @@ func DefaultConfig() Config {
 	return Config{
 		ProcessConfig: ProcessConfig{Name: getHostName(), HTTPListen: "127.0.0.1:9000", RPCListen: ":9001", Security: SecurityConfig{EncryptSiteData: true}},
 		Machine:       getHostName(), EnableGateway: true, EnableStore: true,
-		Gateway: gateway.DefaultConfig(), Store: store.DefaultConfig(), Jobs: jobs.DefaultConfig(),
+		Gateway: gateway.DefaultConfig(), Store: store.DefaultConfig(), Jobs: services.DefaultConfig(),
 	}
 }
 

@@ -19,7 +19,7 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/sitelink"
 	"github.com/mipic/haystore/internal/store"
-	"github.com/mipic/haystore/internal/store/jobs"
+	"github.com/mipic/haystore/internal/store/services"
 	"github.com/mipic/haystore/internal/units"
 )
 
@@ -33,9 +33,9 @@ type node struct {
 	linkBudget  *sitelink.Budget
 	siteProbe   siteProbe
 	// store and gateway are nil if their role is off.
-	store   *store.Store
-	jobs    *jobs.Runner
-	gateway *gateway.Gateway
+	store    *store.Store
+	services *services.Services
+	gateway  *gateway.Gateway
 }
 
 // Run runs a node until ctx ends, and then shuts it down gracefully.
@@ -124,13 +124,13 @@ func (n *node) openStore() (err error) {
 	if err != nil {
 		return fmt.Errorf("open store: %w", err)
 	}
-	n.jobs = jobs.New(jobs.Options{
+	n.services = services.New(services.Options{
 		Config: n.config.Jobs, Clock: n.Clock, Store: n.store, Client: n.client, LinkBudget: n.linkBudget,
 		Directory: n.directory, PeerDirectory: n.peerDirectory, Logger: n.logger, Registerer: n.registry,
 	})
 	n.store.RegisterHandlers(n.server)
-	n.jobs.RegisterHandlers(n.server)
-	n.heartbeater.reporters = append(n.heartbeater.reporters, n.store.FillHeartbeat, n.jobs.FillHeartbeat, n.pauses.fillHeartbeat)
+	n.services.RegisterHandlers(n.server)
+	n.heartbeater.reporters = append(n.heartbeater.reporters, n.store.FillHeartbeat, n.services.Jobs.FillHeartbeat, n.pauses.fillHeartbeat)
 	n.heartbeater.handlers = append(n.heartbeater.handlers, n.store.HandleHeartbeat)
 	return nil
 }
@@ -174,7 +174,7 @@ func (n *node) listStages(operatorHandler http.Handler) []stage {
 		runGateway = stage{adaptLoop(n.gateway.Run)}
 	}
 	if n.store != nil {
-		runStore = stage{adaptLoop(n.store.Run), adaptLoop(n.jobs.Run), adaptLoop(n.pauses.runChecks)}
+		runStore = stage{adaptLoop(n.store.Run), adaptLoop(n.services.Scrubber.Run), adaptLoop(n.pauses.runChecks)}
 	}
 	return []stage{serveHTTP, runGateway, append(n.listCommonTasks(), n.heartbeater.run, adaptLoop(n.siteProbe.runProbes), adaptLoop(n.runGCTuner)), runStore}
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/panics"
 	"github.com/mipic/haystore/internal/rpc"
-	"github.com/mipic/haystore/internal/store/jobs/source"
+	"github.com/mipic/haystore/internal/store/source"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
@@ -89,8 +89,8 @@ func (r *Runner) executeJob(ctx context.Context, job rpc.Job, running *runningJo
 	for _, existing := range job.Sources {
 		holders = append(holders, existing.Endpoint)
 	}
-	sources := r.newSourceSet(source.Options{
-		Volume: job.Volume, Salt: job.Salt, Priority: job.Priority, Holders: holders, ReportBadNeedle: r.reportBadNeedle,
+	sources := r.sources.OpenSet(source.Options{
+		Volume: job.Volume, Salt: job.Salt, Priority: job.Priority, Holders: holders, ReportBadNeedle: r.sources.ReportBadNeedle,
 	})
 	planned, err := makePlan(ctx, job, sources, &running.surveyedBytes)
 	if err != nil {
@@ -107,7 +107,7 @@ func (r *Runner) executeJob(ctx context.Context, job rpc.Job, running *runningJo
 
 	copies, err := r.buildTargets(ctx, planned, sources, outputs)
 	if err == nil && job.Kind == rpc.BuildStripe {
-		err = r.decodeSamples(ctx, planned)
+		err = DecodeSamples(ctx, r.sources, planned.job, planned.stripe, planned.indexes)
 	}
 	return rpc.JobResult{Copies: copies, SuspectedTail: planned.suspectedTail}, err
 }
@@ -126,7 +126,7 @@ func (r *Runner) buildTargets(ctx context.Context, planned *plan, sources *sourc
 		return produceOutputs(ctx, planned, sources, outputs)
 	})
 	for position, target := range job.Targets {
-		request := buildRequest{
+		request := BuildRequest{
 			Job: job.ID, Priority: job.Priority, Coordinator: r.endpoint,
 			Process: target.Process, Disk: target.Disk, Info: outputs[position].info,
 		}
@@ -135,7 +135,7 @@ func (r *Runner) buildTargets(ctx context.Context, planned *plan, sources *sourc
 		}
 		// A target in this process is called through its socket too, so that its hung disk cannot hang the job.
 		group.Go(func() (err error) {
-			copies[position], err = buildCopy.Call(ctx, r.client, target.Endpoint, request)
+			copies[position], err = BuildCopy.Call(ctx, r.client, target.Endpoint, request)
 			return err
 		})
 	}
@@ -144,7 +144,7 @@ func (r *Runner) buildTargets(ctx context.Context, planned *plan, sources *sourc
 
 // cancelWhenStalled watches the sum of the targets' progress. One stalled target soon stops all the others.
 func (r *Runner) cancelWhenStalled(ctx context.Context, cancel context.CancelCauseFunc, outputs []*output) {
-	timeout := r.config.StallTimeout.Get()
+	timeout := r.stallTimeout
 	lastBytes, changedAt := int64(0), time.Now()
 	for ctx.Err() == nil {
 		wakeup.Sleep(ctx, r.getReportInterval())

@@ -6,11 +6,8 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
-	"github.com/mipic/haystore/internal/store/jobs/source"
+	"github.com/mipic/haystore/internal/store/source"
 )
-
-// headerPageDuration ends a page early, so that a busy disk shortens pages rather than makes calls time out.
-const headerPageDuration = time.Second
 
 // readHeaders serves rpc.ReadHeaders. Its reads wait for their turn on the disks.
 func (r *Runner) readHeaders(ctx context.Context, request rpc.ReadHeadersRequest) (response rpc.ReadHeadersResponse, err error) {
@@ -19,7 +16,7 @@ func (r *Runner) readHeaders(ctx context.Context, request rpc.ReadHeadersRequest
 		return response, rpc.Errorf(rpc.CodeInvalid, "request has invalid tombstones: %v", err)
 	}
 	volume := request.Volume.Volume
-	sources := r.newSourceSet(source.Options{Volume: volume.ID, Salt: volume.Salt, Priority: rpc.PriorityRewrite, Holders: request.Holders})
+	sources := r.sources.OpenSet(source.Options{Volume: volume.ID, Salt: volume.Salt, Priority: rpc.PriorityRewrite, Holders: request.Holders})
 	end := request.Volume.FinalLength
 	if !request.Volume.Sealed {
 		if end, err = sources.FindEnd(ctx); err != nil {
@@ -39,7 +36,7 @@ func (r *Runner) readHeaders(ctx context.Context, request rpc.ReadHeadersRequest
 		}
 	}
 	for start := time.Now(); len(pending) > 0; {
-		if len(response.Headers) > 0 && time.Since(start) >= headerPageDuration {
+		if len(response.Headers) > 0 && time.Since(start) >= source.HeaderPageDuration {
 			response.Next, response.More = pending[0], true
 			break
 		}

@@ -1,25 +1,22 @@
 package jobs
 
 import (
-	"time"
-
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
 // Calls between the stores of a site. Those that read sources are in package source.
 var (
-	// buildCopy makes a target build one copy from the coordinator's output. A disconnect aborts the build.
-	buildCopy = rpc.NewNodeMethod[buildRequest, rpc.CopyReport]("BuildCopy", rpc.AllowLocalNode)
+	// BuildCopy makes a target build one copy from the coordinator's output. A disconnect aborts the build.
+	BuildCopy = rpc.NewNodeMethod[BuildRequest, rpc.CopyReport]("BuildCopy", rpc.AllowLocalNode)
 	// pullOutput waits for the next window of a target's record area and returns it as the payload.
 	pullOutput = rpc.NewNodeMethod[pullRequest, pullResponse]("PullOutput", rpc.AllowLocalNode|rpc.BulkData)
 	// reportBuild tells the coordinator how far a target is, and tells the target that the job still runs.
 	reportBuild = rpc.NewNodeMethod[buildProgress, rpc.Empty]("ReportBuild", rpc.AllowLocalNode|rpc.BulkData)
-	// readFragment is the foreground read of a degraded read. It returns unverified bytes as the payload.
-	readFragment = rpc.NewNodeMethod[fragmentRequest, rpc.ReadResponse]("ReadFragment", rpc.AllowLocalNode|rpc.BulkData)
 )
 
-type buildRequest struct {
+// BuildRequest describes the shard that a target builds.
+type BuildRequest struct {
 	Job         cluster.JobID     `cbor:"Job"`
 	Priority    rpc.JobPriority   `cbor:"Priority"`
 	Coordinator cluster.Endpoint  `cbor:"Coordinator"`
@@ -46,14 +43,4 @@ type buildProgress struct {
 	Copy cluster.CopyID `cbor:"Copy"`
 	// DoneBytes counts the bytes written and the bytes read back.
 	DoneBytes int64 `cbor:"DoneBytes"`
-}
-
-// fragmentRequest names a range of a fragment's record area. Bytes past the end of the area read as zeros.
-type fragmentRequest struct {
-	Volume   cluster.VolumeID `cbor:"Volume"`
-	Stripe   cluster.JobID    `cbor:"Stripe"`
-	Fragment int              `cbor:"Fragment"`
-	Offset   int64            `cbor:"Offset"`
-	Length   int              `cbor:"Length"`
-	MaxWait  time.Duration    `cbor:"MaxWait"`
 }

@@ -9,10 +9,11 @@ import (
 	"github.com/mipic/haystore/internal/iosched"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/store/source"
 )
 
 // outputDepth windows wait for a target, which is as much as it writes at once.
-const outputDepth = iosched.MaxRequestBytes / windowBytes
+const outputDepth = iosched.MaxRequestBytes / source.WindowBytes
 
 // output is the coordinator's end of one target.
 type output struct {

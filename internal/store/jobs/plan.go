@@ -12,7 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/erasure"
 	"github.com/mipic/haystore/internal/index"
 	"github.com/mipic/haystore/internal/rpc"
-	"github.com/mipic/haystore/internal/store/jobs/source"
+	"github.com/mipic/haystore/internal/store/source"
 )
 
 // plan fixes the offset of every record before any is read. Targets can therefore reserve their exact size, and

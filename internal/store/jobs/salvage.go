@@ -8,7 +8,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
-	"github.com/mipic/haystore/internal/store/jobs/source"
+	"github.com/mipic/haystore/internal/store/source"
 )
 
 // surveyNeedles plans a job that may omit needles. It reads every kept needle first, and returns the record length of
@@ -48,23 +48,10 @@ func listSuspectedTail(ctx context.Context, missing *roaring.Bitmap, sources *so
 
 // findNeedle serves rpc.FindNeedle.
 func (r *Runner) findNeedle(ctx context.Context, request rpc.FindNeedleRequest) (response rpc.FindNeedleResponse, err error) {
-	sources := r.newSourceSet(source.Options{Volume: request.Volume, Salt: request.Salt, Priority: rpc.PriorityRepair, Holders: request.Holders})
+	sources := r.sources.OpenSet(source.Options{Volume: request.Volume, Salt: request.Salt, Priority: rpc.PriorityRepair, Holders: request.Holders})
 	err = sources.VisitIntactNeedles(ctx, request.Needles.ToBitmap(), func(cluster.Sequence, int64) bool {
 		response.IsFound = true
 		return false
 	})
 	return response, err
-}
-
-// verifyShard serves rpc.VerifyShard.
-func (r *Runner) verifyShard(ctx context.Context, shard rpc.ShardAddress) (rpc.Empty, error) {
-	for _, held := range r.store.ListCopies(shard.Volume) {
-		if held.GetInfo().Copy == shard.Copy && held.Disk.ID == shard.Disk {
-			if _, err := r.scrubCopy(ctx, held); err != nil {
-				return rpc.Empty{}, err
-			}
-			return rpc.Empty{}, context.Cause(ctx) // a cancelled repair leaves bad needles unmarked
-		}
-	}
-	return rpc.Empty{}, rpc.ErrNotHeld
 }

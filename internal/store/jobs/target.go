@@ -17,7 +17,7 @@ import (
 
 // serveBuild builds one copy. The store admits a copy ID once per process, and the request names the process, so
 // a repeated or late request builds nothing.
-func (r *Runner) serveBuild(ctx context.Context, request buildRequest) (rpc.CopyReport, error) {
+func (r *Runner) serveBuild(ctx context.Context, request BuildRequest) (rpc.CopyReport, error) {
 	disk := r.store.FindDisk(request.Disk)
 	if process := r.store.GetNode().Process; request.Process != process || disk == nil {
 		return rpc.CopyReport{}, rpc.Errorf(rpc.CodeConflict, "copy %s is for disk %s of process %s, but this is process %s",
@@ -36,7 +36,7 @@ func (r *Runner) serveBuild(ctx context.Context, request buildRequest) (rpc.Copy
 	go func() { cancel(r.reportProgress(ctx, request, &doneBytes)) }()
 
 	areaBytes := getAreaBytes(indexes)
-	pacer := newPacer(disk, request.Priority, func(byteCount int) { doneBytes.Add(int64(byteCount)) })
+	pacer := disk.NewPacer(request.Priority, func(byteCount int) { doneBytes.Add(int64(byteCount)) })
 	build, err := r.store.BeginBuild(ctx, request.Disk, request.Info, areaBytes, pacer)
 	if err != nil {
 		return rpc.CopyReport{}, err
@@ -55,7 +55,7 @@ func (r *Runner) serveBuild(ctx context.Context, request buildRequest) (rpc.Copy
 }
 
 // receiveArea pulls the record area into destination. It goes on pulling while a write waits for the disk.
-func (r *Runner) receiveArea(ctx context.Context, request buildRequest, areaBytes int64, destination io.Writer) error {
+func (r *Runner) receiveArea(ctx context.Context, request BuildRequest, areaBytes int64, destination io.Writer) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	received := make(chan buffer.Ref, outputDepth)
@@ -84,7 +84,7 @@ func (r *Runner) receiveArea(ctx context.Context, request buildRequest, areaByte
 	return context.Cause(ctx)
 }
 
-func (r *Runner) pullPiece(ctx context.Context, build buildRequest, offset int64) (data buffer.Ref, err error) {
+func (r *Runner) pullPiece(ctx context.Context, build BuildRequest, offset int64) (data buffer.Ref, err error) {
 	request := pullRequest{Job: build.Job, Copy: build.Info.Copy, Offset: offset}
 	var response pullResponse
 	if build.Coordinator == r.endpoint {
@@ -100,15 +100,15 @@ func (r *Runner) pullPiece(ctx context.Context, build buildRequest, offset int64
 }
 
 func (r *Runner) getReportInterval() time.Duration {
-	return min(rpc.HeartbeatInterval, r.config.StallTimeout.Get()/10)
+	return min(rpc.HeartbeatInterval, r.stallTimeout/10)
 }
 
 // reportProgress returns when ctx ends, the job has ended, or the coordinator has been silent for too long. A
 // paused coordinator keeps its connections open, so a disconnect alone would not free the reserved space.
-func (r *Runner) reportProgress(ctx context.Context, request buildRequest, doneBytes *atomic.Int64) error {
+func (r *Runner) reportProgress(ctx context.Context, request BuildRequest, doneBytes *atomic.Int64) error {
 	for {
 		wakeup.Sleep(ctx, r.getReportInterval())
-		callCtx, cancel := context.WithTimeout(ctx, r.config.StallTimeout.Get())
+		callCtx, cancel := context.WithTimeout(ctx, r.stallTimeout)
 		_, err := reportBuild.Call(callCtx, r.client, request.Coordinator, buildProgress{Job: request.Job, Copy: request.Info.Copy, DoneBytes: doneBytes.Load()})
 		cancel()
 		if err != nil {

@@ -12,26 +12,27 @@ import (
 	"github.com/mipic/haystore/internal/erasure"
 	"github.com/mipic/haystore/internal/index"
 	"github.com/mipic/haystore/internal/panics"
-	"github.com/mipic/haystore/internal/store/jobs/source"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/store/source"
+	"github.com/mipic/haystore/internal/volume"
 )
 
 const sampleBytes = 32 << 10
 
-// decodeSamples is the trial decode of a new stripe. Each target has already read its whole file back and verified
+// DecodeSamples is the trial decode of a new stripe. Each target has already read its whole file back and verified
 // it, so what remains to prove is that the files fit together. The samples are the start of the stripe and the end
 // of each data fragment, where its zero extension begins.
-func (r *Runner) decodeSamples(ctx context.Context, planned *plan) error {
-	job := planned.job
+func DecodeSamples(ctx context.Context, opener *source.Opener, job rpc.Job, stripe cluster.Stripe, indexes volume.StripeIndexes) error {
 	options := source.Options{Volume: job.Volume, Salt: job.Salt, Priority: job.Priority}
 	var built []cluster.CopyID
 	for _, target := range job.Targets {
 		options.Holders, built = append(options.Holders, target.Endpoint), append(built, target.Copy)
 	}
 	options.IsUsable = func(info cluster.CopyInfo) bool { return slices.Contains(built, info.Copy) }
-	sources := r.newSourceSet(options)
+	sources := opener.OpenSet(options)
 
 	offsets := []int64{0}
-	for _, kept := range planned.indexes {
+	for _, kept := range indexes {
 		offsets = append(offsets, max(kept.GetAreaBytes()-sampleBytes/2, 0))
 	}
 	slices.Sort(offsets)
@@ -39,7 +40,7 @@ func (r *Runner) decodeSamples(ctx context.Context, planned *plan) error {
 	for _, offset := range slices.Compact(offsets) {
 		samples.Go(func() (err error) {
 			defer panics.Recover("job", &err)
-			if err := decodeSample(ctx, sources, planned.stripe, index.Extent{Offset: offset, Length: sampleBytes}); err != nil {
+			if err := decodeSample(ctx, sources, stripe, index.Extent{Offset: offset, Length: sampleBytes}); err != nil {
 				return fmt.Errorf("trial decode at offset %d: %w", offset, err)
 			}
 			return nil
@@ -51,7 +52,7 @@ func (r *Runner) decodeSamples(ctx context.Context, planned *plan) error {
 // decodeSample decodes a range of each data fragment from two others and both parities, as they are on the disks.
 func decodeSample(ctx context.Context, sources *source.Set, stripe cluster.Stripe, extent index.Extent) error {
 	var (
-		pieces window
+		pieces source.Window
 		stored erasure.Ranges
 		reads  errgroup.Group
 	)
@@ -64,7 +65,7 @@ func decodeSample(ctx context.Context, sources *source.Set, stripe cluster.Strip
 		})
 	}
 	err := reads.Wait()
-	defer pieces.release()
+	defer pieces.Release()
 	decoded := make([]byte, extent.Length)
 	for fragment := 0; fragment < cluster.DataFragments && err == nil; fragment++ {
 		inputs := stored

@@ -1,4 +1,4 @@
-package jobs
+package services
 
 import (
 	"context"
@@ -16,7 +16,7 @@ import (
 	"github.com/mipic/haystore/internal/index"
 	"github.com/mipic/haystore/internal/iosched"
 	"github.com/mipic/haystore/internal/rpc"
-	"github.com/mipic/haystore/internal/store/jobs/source"
+	"github.com/mipic/haystore/internal/store/jobs"
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/waittest"
@@ -186,7 +186,7 @@ func (c *testCluster) startBlockedConversion(ctx context.Context) (holders []*te
 		waittest.WaitUntil(c.t, "the build has started", func() bool { return slices.ContainsFunc(holder.listFiles(), isPartial) })
 	}
 	var heartbeat rpc.HeartbeatRequest
-	holders[0].runner.FillHeartbeat(&heartbeat)
+	holders[0].services.Jobs.FillHeartbeat(&heartbeat)
 	require.Len(c.t, heartbeat.Jobs, 1)
 	require.Equal(c.t, job.ID, heartbeat.Jobs[0].ID)
 	require.Greater(c.t, int(heartbeat.Jobs[0].TotalBytes), c.sumRecordBytes())
@@ -231,7 +231,7 @@ func TestTargetAbandonsAPausedCoordinator(t *testing.T) {
 	c.config.StallTimeout = units.Duration(200 * time.Millisecond)
 	target, planned := c.addNodes(siteA, 1)[0], index.NewBuilder(0)
 	require.NoError(t, planned.Append(1024))
-	_, err := buildCopy.Call(t.Context(), c.gateway, target.endpoint, buildRequest{
+	_, err := jobs.BuildCopy.Call(t.Context(), c.gateway, target.endpoint, jobs.BuildRequest{
 		Job: 1, Coordinator: c.newPausedEndpoint(), Process: target.store.GetNode().Process, Disk: target.getDisk().ID,
 		Info: cluster.CopyInfo{Volume: testVolume, Copy: 2}, Indexes: [][]byte{planned.Finish().AppendTo(nil)},
 	})
@@ -247,24 +247,26 @@ func TestTrialDecodeDetectsMismatchedFragments(t *testing.T) {
 	holders := c.addNodes(siteA, 6)
 	job := c.newJob(rpc.BuildStripe, holders...)
 	require.NoError(t, c.runJob(job))
-	runner := holders[0].runner
-	sources := runner.newSourceSet(source.Options{Volume: testVolume, Salt: testSalt, Holders: []cluster.Endpoint{job.Sources[0].Endpoint}})
-	planned, err := makePlan(t.Context(), job, sources, new(atomic.Int64))
+	parity := holders[4].getCopy()
+	indexes, err := parity.LoadStripeIndexes()
 	require.NoError(t, err)
-	require.NoError(t, runner.decodeSamples(t.Context(), planned))
+	decodeSamples := func() error {
+		return jobs.DecodeSamples(t.Context(), holders[0].services.Sources, job, parity.GetInfo().Stripe, indexes)
+	}
+	require.NoError(t, decodeSamples())
 
 	for _, fragment := range []int{4, 5} {
 		original, info := holders[fragment].getCopy(), holders[fragment].getCopy().GetInfo()
 		info.Copy = cluster.NewRandomID[cluster.CopyID]()
 		build, err := holders[fragment].store.BeginBuild(t.Context(), original.Disk.ID, info, 0, nil)
 		require.NoError(t, err)
-		build.SetIndexes(planned.indexes[:]...)
+		build.SetIndexes(indexes[:]...)
 		_, err = build.Write(make([]byte, original.GetState().AreaBytes))
 		require.NoError(t, err)
 		_, err = build.Commit()
 		require.NoError(t, err)
 		job.Targets[fragment].Copy = info.Copy
-		require.ErrorContains(t, runner.decodeSamples(t.Context(), planned), "trial decode")
+		require.ErrorContains(t, decodeSamples(), "trial decode")
 		job.Targets[fragment].Copy = original.GetInfo().Copy
 	}
 }

@@ -1,4 +1,4 @@
-package jobs
+package services
 
 import (
 	"bytes"
@@ -104,7 +104,7 @@ func TestDecodeHedgesASlowHolderOnce(t *testing.T) {
 			require.NoError(t, c.decodeNeedle(holders[4], []*testNode{nil, holders[1], holders[2], holders[3], holders[4], nil}, 0))
 			holders[slow].hangDisk(vfs.OpRead)
 			require.NoError(t, c.decodeNeedle(holders[4], holders, 0))
-			require.Equal(t, 1, readCounter(t, holders[4].runner.metrics.decodeHedges))
+			require.Equal(t, 1, holders[4].readCounter("haystore_decode_hedges_total", ""))
 		})
 	}
 }
@@ -162,7 +162,8 @@ func TestDecodeRefusals(t *testing.T) {
 	}
 	require.ErrorIs(t, c.sendDecode(parity, rpc.DecodeRequest{Read: rpc.ReadRequest{Needle: getKey(40), Length: 1}}), rpc.ErrNotHeld)
 
-	require.True(t, parity.runner.decodeMemory.TryAcquire(int64(c.config.DecodeMemory)))
+	c.config.DecodeMemory = 1
+	parity = c.restartNode(parity)
 	require.Equal(t, rpc.CodeOverloaded, rpc.GetCode(c.decodeNeedle(parity, holders, 0)))
 
 	c.mutex.Lock()

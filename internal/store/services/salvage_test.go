@@ -1,4 +1,4 @@
-package jobs
+package services
 
 import (
 	"testing"
@@ -91,7 +91,7 @@ func TestFirstPassOfAnOmittingJobCountsAsProgress(t *testing.T) {
 	go func() { ended <- c.runJob(job) }()
 	<-hung
 	var heartbeat rpc.HeartbeatRequest
-	target.runner.FillHeartbeat(&heartbeat)
+	target.services.Jobs.FillHeartbeat(&heartbeat)
 	resume()
 	require.NoError(t, <-ended)
 	require.EqualValues(t, c.sumRecordBytes(), heartbeat.Jobs[0].DoneBytes)

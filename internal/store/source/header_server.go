@@ -1,4 +1,4 @@
-package jobs
+package source
 
 import (
 	"context"
@@ -9,8 +9,10 @@ import (
 	"github.com/mipic/haystore/internal/iosched"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/rpc"
-	"github.com/mipic/haystore/internal/store/jobs/source"
 )
+
+// HeaderPageDuration ends a page early, so that a busy disk shortens pages rather than makes calls time out.
+const HeaderPageDuration = time.Second
 
 // A read of one header continues to the later ones that are at most this far from it, which is faster than another request.
 const (
@@ -18,8 +20,8 @@ const (
 	flashHeaderSpan    = 32 << 10
 )
 
-// ReadCopyHeaders ends early after headerPageDuration, and before a range that it cannot read.
-func (c copyServer) ReadCopyHeaders(ctx context.Context, request source.HeadersRequest) (_ rpc.Empty, headers buffer.Ref, _ error) {
+// ReadCopyHeaders ends early after HeaderPageDuration, and before a range that it cannot read.
+func (c copyServer) ReadCopyHeaders(ctx context.Context, request HeadersRequest) (_ rpc.Empty, headers buffer.Ref, _ error) {
 	held, offsets := c.store.FindCopy(request.Volume, request.Copy), request.Offsets
 	switch {
 	case held == nil:
@@ -31,12 +33,12 @@ func (c copyServer) ReadCopyHeaders(ctx context.Context, request source.HeadersR
 	if held.Disk.IsFlash {
 		maxSpan = flashHeaderSpan
 	}
-	for start := time.Now(); len(offsets) > 0 && time.Since(start) < headerPageDuration; {
+	for start := time.Now(); len(offsets) > 0 && time.Since(start) < HeaderPageDuration; {
 		count := 1
 		for count < len(offsets) && offsets[count]-offsets[0] <= maxSpan {
 			count++
 		}
-		_, span, err := c.ReadCopy(ctx, source.RangeRequest{
+		_, span, err := c.ReadCopy(ctx, RangeRequest{
 			Volume: request.Volume, Copy: request.Copy, Priority: request.Priority,
 			Offset: offsets[0], Length: int(offsets[count-1]-offsets[0]) + needle.HeaderSize,
 		})

@@ -1,4 +1,4 @@
-package jobs
+package reconstruction
 
 import (
 	"cmp"
@@ -25,8 +25,9 @@ const (
 	decodeBufferCount = cluster.StripeFragments
 	minDecodeBytes    = 32 << 10
 	// maxDecodeBytes exceeds the length of the largest record.
-	maxDecodeBytes  = needle.MaxContentLength + needle.ChunkSize
-	minDecodeMemory = units.Bytes(decodeBufferCount * maxDecodeBytes)
+	maxDecodeBytes = needle.MaxContentLength + needle.ChunkSize
+	// MinMemory admits a read of the largest record.
+	MinMemory = units.Bytes(decodeBufferCount * maxDecodeBytes)
 	// maxReportedNeedles bounds the reports that one corrupt range causes.
 	maxReportedNeedles = 8
 )
@@ -35,7 +36,7 @@ var errDecodeOverloaded = rpc.Errorf(rpc.CodeOverloaded, "degraded reads have re
 
 // degradedRead is one DecodeNeedle call on one of this store's parity fragments.
 type degradedRead struct {
-	*Runner
+	*Decoder
 	request rpc.DecodeRequest
 	parity  *store.Copy
 	indexes volume.StripeIndexes
@@ -45,39 +46,39 @@ type degradedRead struct {
 }
 
 // serveDecode serves rpc.DecodeNeedle.
-func (r *Runner) serveDecode(ctx context.Context, request rpc.DecodeRequest) (data buffer.Ref, isHot bool, err error) {
+func (d *Decoder) serveDecode(ctx context.Context, request rpc.DecodeRequest) (data buffer.Ref, isHot bool, err error) {
 	start := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, decodeTimeout)
 	defer cancel()
 	key := request.Read.Needle
-	if err = r.store.CheckLease(ctx, key); err == nil && request.Read.Length != 0 {
-		if data, err = r.decodeFromAnyStripe(ctx, request); err == nil {
+	if err = d.Store.CheckLease(ctx, key); err == nil && request.Read.Length != 0 {
+		if data, err = d.decodeFromAnyStripe(ctx, request); err == nil {
 			// The lease may have expired, or the needle been deleted, during the reads.
-			err = r.store.CheckLease(ctx, key)
+			err = d.Store.CheckLease(ctx, key)
 		}
 	}
-	r.metrics.decodes.WithLabelValues(getOutcomeLabel(err)).Inc()
+	d.metrics.decodes.WithLabelValues(store.GetOutcomeLabel(err)).Inc()
 	if err != nil {
 		data.Release()
 		return buffer.Ref{}, false, err
 	}
-	r.metrics.decodeSeconds.Observe(time.Since(start).Seconds())
-	return data, r.store.RecordRemoteRead(request.Read), nil
+	d.metrics.decodeSeconds.Observe(time.Since(start).Seconds())
+	return data, d.Store.RecordRemoteRead(request.Read), nil
 }
 
 // decodeFromAnyStripe tries each parity fragment of the volume: during a rewrite the store may hold two stripes'.
-func (r *Runner) decodeFromAnyStripe(ctx context.Context, request rpc.DecodeRequest) (data buffer.Ref, err error) {
+func (d *Decoder) decodeFromAnyStripe(ctx context.Context, request rpc.DecodeRequest) (data buffer.Ref, err error) {
 	memoryBytes := decodeBufferCount * min(max(int64(request.Read.Length), minDecodeBytes), maxDecodeBytes)
-	if !r.decodeMemory.TryAcquire(memoryBytes) {
+	if !d.memory.TryAcquire(memoryBytes) {
 		return data, errDecodeOverloaded
 	}
-	defer r.decodeMemory.Release(memoryBytes)
+	defer d.memory.Release(memoryBytes)
 	err = rpc.ErrNotHeld
-	for _, held := range r.store.ListCopies(request.Read.Needle.Volume) {
+	for _, held := range d.Store.ListCopies(request.Read.Needle.Volume) {
 		if held.GetInfo().Form != cluster.ParityFragment {
 			continue
 		}
-		read := degradedRead{Runner: r, request: request, parity: held}
+		read := degradedRead{Decoder: d, request: request, parity: held}
 		if err = read.locateRange(); err == nil {
 			if data, err = read.decodeRange(ctx); err == nil {
 				break
@@ -90,10 +91,10 @@ func (r *Runner) decodeFromAnyStripe(ctx context.Context, request rpc.DecodeRequ
 func (d *degradedRead) locateRange() (err error) {
 	read := d.request.Read
 	if d.indexes, err = d.parity.LoadStripeIndexes(); err != nil {
-		if isDamage(err) {
-			d.store.ReportBadNeedle(read.Needle)
+		if store.IsDamage(err) {
+			d.Store.ReportBadNeedle(read.Needle)
 		}
-		return classifyReadError(d.parity, err)
+		return d.parity.ClassifyReadError(err)
 	}
 	d.lost = d.parity.GetInfo().Stripe.FindFragment(read.Needle.Sequence)
 	record, _ := d.indexes[d.lost].Locate(read.Needle.Sequence)
@@ -108,7 +109,7 @@ func (d *degradedRead) locateRange() (err error) {
 }
 
 func (d *degradedRead) decodeRange(ctx context.Context) (buffer.Ref, error) {
-	gathered := newGathering(d.rankFragments(), &d.decodeHedges, func(fragment int) (buffer.Ref, error) { return d.readRange(ctx, fragment) })
+	gathered := newGathering(d.rankFragments(), &d.hedges, func(fragment int) (buffer.Ref, error) { return d.readRange(ctx, fragment) })
 	defer d.endGathering(gathered)
 
 	output := buffer.Get(int(d.extent.Length))
@@ -167,7 +168,7 @@ func (d *degradedRead) readRange(ctx context.Context, fragment int) (data buffer
 		data, err = d.parity.ReadForeground(ctx, d.extent.Offset, length, maxWait)
 	} else {
 		request := fragmentRequest{Volume: info.Volume, Stripe: info.Stripe.ID, Fragment: fragment, Offset: d.extent.Offset, Length: length, MaxWait: maxWait}
-		data, _, err = rpc.CallRead(ctx, d.client, readFragment, d.request.Holders[fragment], request)
+		data, _, err = rpc.CallRead(ctx, d.Client, readFragment, d.request.Holders[fragment], request)
 	}
 	if !errors.Is(err, rpc.ErrBusy) {
 		d.metrics.decodeBytes.Add(float64(length))
@@ -217,10 +218,10 @@ func (d *degradedRead) verifyRange(data []byte) error {
 func (d *degradedRead) reportBadFragment(fragment int) {
 	holder, key := d.request.Holders[fragment], d.request.Read.Needle
 	if fragment == int(d.parity.GetInfo().Fragment) {
-		holder = d.endpoint
+		holder = d.Store.GetNode().Endpoint
 	}
 	if fragment >= cluster.DataFragments {
-		d.reportBadNeedle(holder, key)
+		d.Sources.ReportBadNeedle(holder, key)
 		return
 	}
 	reportCount := 0
@@ -229,7 +230,7 @@ func (d *degradedRead) reportBadFragment(fragment int) {
 			return
 		}
 		if record.Length > 0 {
-			d.reportBadNeedle(holder, cluster.NeedleKey{Volume: key.Volume, Sequence: sequence})
+			d.Sources.ReportBadNeedle(holder, cluster.NeedleKey{Volume: key.Volume, Sequence: sequence})
 			reportCount++
 		}
 	}
@@ -237,17 +238,17 @@ func (d *degradedRead) reportBadFragment(fragment int) {
 
 // endGathering releases the ranges. The garbage collector takes those that are still to arrive.
 func (d *degradedRead) endGathering(gathered *gathering) {
-	gathered.pieces.release()
+	gathered.pieces.Release()
 	if gathered.isHedged {
 		d.metrics.decodeHedges.Inc()
 	} else if len(gathered.arrived) >= cluster.DataFragments {
-		d.decodeHedges.RecordLatency(time.Since(gathered.start))
+		d.hedges.RecordLatency(time.Since(gathered.start))
 	}
 }
 
 // serveFragment needs no lease: the parity holder that calls it answers under its own.
-func (r *Runner) serveFragment(ctx context.Context, request fragmentRequest) (_ buffer.Ref, isHot bool, _ error) {
-	for _, held := range r.store.ListCopies(request.Volume) {
+func (d *Decoder) serveFragment(ctx context.Context, request fragmentRequest) (_ buffer.Ref, isHot bool, _ error) {
+	for _, held := range d.Store.ListCopies(request.Volume) {
 		if info := held.GetInfo(); info.Form != cluster.Replica && info.Stripe.ID == request.Stripe && int(info.Fragment) == request.Fragment {
 			data, err := held.ReadForeground(ctx, request.Offset, request.Length, request.MaxWait)
 			return data, false, err

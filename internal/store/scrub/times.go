@@ -1,4 +1,4 @@
-package jobs
+package scrub
 
 import (
 	"encoding/binary"

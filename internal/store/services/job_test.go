@@ -1,4 +1,4 @@
-package jobs
+package services
 
 import (
 	"bytes"
@@ -13,7 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/rpc"
-	"github.com/mipic/haystore/internal/store/jobs/source"
+	"github.com/mipic/haystore/internal/store/source"
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/waittest"
@@ -303,7 +303,7 @@ func TestEveryCallRefusesUnauthorizedCallers(t *testing.T) {
 	c := newTestCluster(t)
 	n := c.addNodes(siteA, 1)[0]
 	server := rpc.NewServer(c.rpc.NewOptions(siteA, c.gateway.GetIdentity().Role), nil)
-	n.runner.RegisterHandlers(server)
+	n.services.RegisterHandlers(server)
 	remoteDirectory := c.rpc.NewClient(siteB, c.caller.GetIdentity().Role)
 	for _, descriptor := range server.ListMethods() {
 		_, err := rpc.Method[rpc.Empty, rpc.Empty]{Descriptor: descriptor}.Call(t.Context(), remoteDirectory, n.endpoint, rpc.Empty{})

@@ -1,9 +1,8 @@
-package jobs
+package source
 
 import (
 	"context"
 	"errors"
-	"syscall"
 	"time"
 
 	"github.com/mipic/haystore/internal/buffer"
@@ -12,7 +11,6 @@ import (
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store"
-	"github.com/mipic/haystore/internal/store/jobs/source"
 	"github.com/mipic/haystore/internal/volume"
 )
 
@@ -22,7 +20,7 @@ const (
 	maxTurnTimeout = time.Minute
 )
 
-// copyServer serves a store's copies as sources. It implements source.LocalStore.
+// copyServer serves a store's copies as sources. It implements LocalStore.
 type copyServer struct {
 	store *store.Store
 }
@@ -44,7 +42,7 @@ func (c copyServer) ListCopies(ctx context.Context, id cluster.VolumeID) (report
 	return reports, buffer.Ref{}, nil
 }
 
-func (c copyServer) ReadIndex(_ context.Context, request source.IndexRequest) (response source.IndexResponse, _ buffer.Ref, _ error) {
+func (c copyServer) ReadIndex(_ context.Context, request IndexRequest) (response IndexResponse, _ buffer.Ref, _ error) {
 	held := c.store.FindCopy(request.Volume, request.Copy)
 	switch {
 	case held == nil:
@@ -58,20 +56,20 @@ func (c copyServer) ReadIndex(_ context.Context, request source.IndexRequest) (r
 	}
 	indexes, err := held.LoadStripeIndexes()
 	if err != nil {
-		return response, buffer.Ref{}, classifyReadError(held, err)
+		return response, buffer.Ref{}, held.ClassifyReadError(err)
 	}
 	return response, buffer.Ref{Bytes: indexes[request.Fragment].AppendTo(nil)}, nil
 }
 
 // ReadCopy makes exactly one transfer on the disk, so its duration tells a stalled store from a busy one.
-func (c copyServer) ReadCopy(ctx context.Context, request source.RangeRequest) (response source.RangeResponse, data buffer.Ref, err error) {
+func (c copyServer) ReadCopy(ctx context.Context, request RangeRequest) (response RangeResponse, data buffer.Ref, err error) {
 	held := c.store.FindCopy(request.Volume, request.Copy)
 	if held == nil {
 		return response, data, rpc.ErrNotHeld
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxTurnTimeout)
 	defer cancel()
-	length, pacer := min(request.Length, iosched.MaxRequestBytes), newPacer(held.Disk, request.Priority, nil)
+	length, pacer := min(request.Length, iosched.MaxRequestBytes), held.Disk.NewPacer(request.Priority, nil)
 	data, err = held.ReadRangeUncached(ctx, request.Offset, length, pacer)
 	if request.IsDecodeInput && errors.Is(err, volume.ErrCorrupt) {
 		data, err = held.ReadRangePaced(ctx, request.Offset, length, pacer, true)
@@ -79,24 +77,5 @@ func (c copyServer) ReadCopy(ctx context.Context, request source.RangeRequest) (
 	if held.GetInfo().Form == cluster.ParityFragment {
 		response.Checksum = needle.UpdateChecksum(0, data.Bytes)
 	}
-	return response, data, classifyReadError(held, err)
-}
-
-// isDamage tells lost bytes from a failure to look at them.
-func isDamage(err error) bool {
-	return errors.Is(err, volume.ErrCorrupt) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOENT)
-}
-
-// classifyReadError records the error of a read from held, and gives it the code that callers act on.
-func classifyReadError(held *store.Copy, err error) error {
-	held.Disk.RecordError(err)
-	switch {
-	case errors.Is(err, volume.ErrClosed):
-		return rpc.ErrNotHeld
-	case errors.Is(err, volume.ErrOutOfRange):
-		return rpc.Errorf(rpc.CodeInvalid, "%v", err)
-	case isDamage(err):
-		return rpc.Errorf(rpc.CodeCorrupt, "%v", err)
-	}
-	return err
+	return response, data, held.ClassifyReadError(err)
 }

@@ -1,4 +1,4 @@
-package jobs
+package reconstruction
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/erasure"
 	"github.com/mipic/haystore/internal/hedge"
 	"github.com/mipic/haystore/internal/panics"
+	"github.com/mipic/haystore/internal/store/source"
 )
 
 const (
@@ -34,7 +35,7 @@ type gathering struct {
 
 	// arrived lists the fragments in pieces, in order of arrival.
 	arrived  []int
-	pieces   window
+	pieces   source.Window
 	errs     []error
 	isHedged bool
 }

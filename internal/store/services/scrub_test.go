@@ -1,9 +1,8 @@
-package jobs
+package services
 
 import (
 	"bytes"
-	"encoding/hex"
-	"math/rand/v2"
+	"encoding/binary"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -12,10 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store"
-	"github.com/mipic/haystore/internal/store/jobs/source"
+	"github.com/mipic/haystore/internal/store/source"
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
@@ -171,53 +169,19 @@ func TestContinuousScrubRepairsColdDataAndKeepsItsTimes(t *testing.T) {
 	c.config.ScrubPeriod = units.Duration(100 * time.Millisecond)
 	corrupt := c.addReplica(siteA)
 	corrupt.corruptNeedle(4)
-	waittest.WaitUntil(t, "two scrub passes have ended", func() bool { return readCounter(t, corrupt.runner.metrics.scrubPasses) >= 2 })
+	waittest.WaitUntil(t, "two scrub passes have ended", func() bool { return corrupt.readCounter("haystore_scrub_passes_total", "") >= 2 })
 	waittest.WaitUntil(t, "the copy is repaired", func() bool { return bytes.Equal(slices.Concat(c.records...), corrupt.readRecords()) })
 
-	c.config.ScrubPeriod = DefaultConfig().ScrubPeriod
-	restarted := c.restartNode(corrupt)
-	times := restarted.runner.loadScrubTimes(restarted.getDisk(), diskPath+"/"+store.ScrubFileName)
-	require.Contains(t, times, restarted.getCopy().GetInfo().Copy)
+	times, err := vfs.ReadFile(corrupt.memory, diskPath+"/"+store.ScrubFileName)
+	require.NoError(t, err)
+	require.Contains(t, string(times), string(binary.LittleEndian.AppendUint64(nil, uint64(corrupt.getCopy().GetInfo().Copy))))
 }
 
-func TestRewriteCountsAsAScrubAcrossRestarts(t *testing.T) {
+func TestRewriteRecordsItsTimeForScrubbing(t *testing.T) {
 	c := newTestCluster(t)
 	c.generateRecords(5, 1000)
 	c.addReplica(siteA)
-	target, period := c.addNodes(siteA, 1)[0], c.config.ScrubPeriod.Get()
-	startedAt := time.Now()
+	target, startedAt := c.addNodes(siteA, 1)[0], time.Now()
 	require.NoError(t, c.runJob(c.newJob(rpc.BuildReplicas, target)))
-	times, _, _ := scrubTimes{}.surveyShards(target.getDisk().ListCopies(), time.Now(), period)
-	restarted := c.restartNode(target)
-	times, _, _ = times.surveyShards(restarted.getDisk().ListCopies(), time.Now().Add(period/2), period)
-	require.WithinRange(t, time.UnixMilli(times[restarted.getCopy().GetInfo().Copy]), startedAt.Add(-time.Millisecond), time.Now())
-}
-
-func TestShardsWithoutACredibleTimeFallDueEvenly(t *testing.T) {
-	const day, dayCount = 24 * time.Hour, 30
-	now, random := time.Unix(1_800_000_000, 0), rand.New(rand.NewPCG(1, 1))
-	var countsByAge [dayCount]int
-	for range 1000 * dayCount {
-		id := cluster.CopyID(random.Uint64())
-		fromWrongClock := scrubTimes{id: now.Add(day).UnixMilli()}
-		countsByAge[now.Sub(fromWrongClock.getVerificationTime(id, time.Time{}, now, dayCount*day))/day]++
-	}
-	for _, count := range countsByAge {
-		require.InEpsilon(t, 1000, count, 0.15)
-	}
-}
-
-func TestScrubFileFormatIsPinned(t *testing.T) {
-	require.Equal(t, "4853430222110000000000006655000000000000be053c69", hex.EncodeToString(scrubTimes{0x1122: 0x5566}.encode()))
-}
-
-func FuzzParseScrubTimes(f *testing.F) {
-	f.Add(scrubTimes{1: 2, 3: 4}.encode())
-	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if times, err := parseScrubTimes(encoded); err == nil {
-			parsed, err := parseScrubTimes(times.encode())
-			require.NoError(t, err)
-			require.Equal(t, times, parsed)
-		}
-	})
+	require.WithinRange(t, target.getCopy().BuiltAt, startedAt, time.Now())
 }

@@ -1,4 +1,4 @@
-package jobs
+package scrub
 
 import (
 	"context"
@@ -25,19 +25,19 @@ const maxScrubSleep = 10 * time.Minute
 // minScrubSaveInterval spares small copies the two syncs of a save, which hold a hard disk's reads for 60 ms.
 const minScrubSaveInterval = 5 * time.Minute
 
-// scrubContinuously verifies each shard ScrubPeriod after it was built or last verified, one at a time.
-func (r *Runner) scrubContinuously(ctx context.Context, disk *store.Disk) {
+// scrubContinuously verifies each shard Period after it was built or last verified, one at a time.
+func (s *Scrubber) scrubContinuously(ctx context.Context, disk *store.Disk) {
 	if disk.AwaitMount(ctx) != nil {
 		return
 	}
-	path, period := filepath.Join(disk.Path, store.ScrubFileName), r.config.ScrubPeriod.Get()
-	times := r.loadScrubTimes(disk, path)
+	path, period := filepath.Join(disk.Path, store.ScrubFileName), s.Period
+	times := s.loadScrubTimes(disk, path)
 	saved, savedAt := maps.Clone(times), time.Time{}
 	saveTimes := func() {
 		if !maps.Equal(times, saved) {
 			saved, savedAt = maps.Clone(times), time.Now()
 			if err := vfs.WriteFileAtomically(disk.FS, path, times.encode()); err != nil {
-				r.logger.Warn("cannot save the times of scrubbing", "disk", disk.Path, "error", err)
+				s.Logger.Warn("cannot save the times of scrubbing", "disk", disk.Path, "error", err)
 			}
 		}
 	}
@@ -49,19 +49,19 @@ func (r *Runner) scrubContinuously(ctx context.Context, disk *store.Disk) {
 		}
 		var oldest *store.Copy
 		var totalBytes int64
-		now := r.clock.GetWallTime()
+		now := s.Clock.GetWallTime()
 		times, oldest, totalBytes = times.surveyShards(disk.ListCopies(), now, period)
 		if sleep = longestSleep; oldest != nil {
 			sleep = min(sleep, time.UnixMilli(times[oldest.GetInfo().Copy]).Add(period).Sub(now))
 		}
 		if sleep <= 0 && oldest != nil {
-			if _, err := r.scrubCopy(ctx, oldest); ctx.Err() != nil {
+			if _, err := s.scrubCopy(ctx, oldest); ctx.Err() != nil {
 				return
 			} else if err != nil {
-				r.logger.Warn("scrub step failed", "disk", disk.Path, "copy", oldest.GetInfo().Copy, "error", err)
+				s.Logger.Warn("scrub step failed", "disk", disk.Path, "copy", oldest.GetInfo().Copy, "error", err)
 			}
 			times[oldest.GetInfo().Copy] = now.UnixMilli()
-			r.metrics.scrubPasses.Add(float64(oldest.GetState().SizeBytes) / float64(max(totalBytes, 1)))
+			s.metrics.scrubPasses.Add(float64(oldest.GetState().SizeBytes) / float64(max(totalBytes, 1)))
 		}
 		if time.Since(savedAt) >= min(minScrubSaveInterval, period) {
 			saveTimes()
@@ -69,13 +69,13 @@ func (r *Runner) scrubContinuously(ctx context.Context, disk *store.Disk) {
 	}
 }
 
-func (r *Runner) loadScrubTimes(disk *store.Disk, path string) (times scrubTimes) {
+func (s *Scrubber) loadScrubTimes(disk *store.Disk, path string) (times scrubTimes) {
 	encoded, err := vfs.ReadFile(disk.FS, path)
 	if err == nil {
 		times, err = parseScrubTimes(encoded)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		r.logger.Warn("scrubbing starts a new pass", "disk", disk.Path, "error", err)
+		s.Logger.Warn("scrubbing starts a new pass", "disk", disk.Path, "error", err)
 	}
 	return times
 }
@@ -95,20 +95,20 @@ func (t scrubTimes) surveyShards(shards []*store.Copy, now time.Time, period tim
 }
 
 // scrubDisks serves rpc.ScrubDisks. Concurrent calls take turns.
-func (r *Runner) scrubDisks(ctx context.Context, _ rpc.Empty) (total rpc.ScrubResult, _ error) {
-	if err := r.scrubSlot.Acquire(ctx, 1); err != nil {
+func (s *Scrubber) scrubDisks(ctx context.Context, _ rpc.Empty) (total rpc.ScrubResult, _ error) {
+	if err := s.scrubSlot.Acquire(ctx, 1); err != nil {
 		return total, err
 	}
-	defer r.scrubSlot.Release(1)
+	defer s.scrubSlot.Release(1)
 	var (
 		disks errgroup.Group
 		mutex sync.Mutex
 	)
-	for _, disk := range r.store.ListDisks() {
+	for _, disk := range s.Store.ListDisks() {
 		disks.Go(func() error {
 			firstErr := disk.AwaitMount(ctx)
 			for _, held := range disk.ListCopies() {
-				result, err := r.scrubCopy(ctx, held)
+				result, err := s.scrubCopy(ctx, held)
 				if firstErr == nil {
 					firstErr = err
 				}
@@ -126,15 +126,15 @@ func (r *Runner) scrubDisks(ctx context.Context, _ rpc.Empty) (total rpc.ScrubRe
 }
 
 // scrubCopy verifies a copy and repairs what it can. An error means that the copy could not be examined.
-func (r *Runner) scrubCopy(ctx context.Context, held *store.Copy) (result rpc.ScrubResult, err error) {
+func (s *Scrubber) scrubCopy(ctx context.Context, held *store.Copy) (result rpc.ScrubResult, err error) {
 	defer panics.Recover("scrub", &err)
 	if ctx.Err() != nil {
 		return result, context.Cause(ctx)
 	}
-	report, err := held.Verify(ctx, newPacer(held.Disk, rpc.PriorityScrub, func(byteCount int) {
-		r.metrics.scrubbedBytes.Add(float64(byteCount))
+	report, err := held.Verify(ctx, held.Disk.NewPacer(rpc.PriorityScrub, func(byteCount int) {
+		s.metrics.scrubbedBytes.Add(float64(byteCount))
 		if held.Disk.IsFlash {
-			r.metrics.scrubbedFlashBytes.Add(float64(byteCount))
+			s.metrics.scrubbedFlashBytes.Add(float64(byteCount))
 		}
 	}))
 	held.Disk.RecordError(err)
@@ -142,19 +142,32 @@ func (r *Runner) scrubCopy(ctx context.Context, held *store.Copy) (result rpc.Sc
 	switch {
 	case errors.Is(err, volume.ErrClosed):
 		return result, nil
-	case isDamage(err):
-		r.markDamaged(held, err)
+	case store.IsDamage(err):
+		s.markDamaged(held, err)
 	case err != nil:
 		return result, err
 	default:
 		if report.MetadataErr != nil {
-			r.metrics.repairs.WithLabelValues("metadata").Inc()
-			r.logger.Warn("rewrote damaged metadata", "copy", held.GetInfo().Copy, "damage", report.MetadataErr)
+			s.metrics.repairs.WithLabelValues("metadata").Inc()
+			s.Logger.Warn("rewrote damaged metadata", "copy", held.GetInfo().Copy, "damage", report.MetadataErr)
 		}
-		result.RepairedNeedles = r.repairCopy(ctx, held, damage{needles: report.BadNeedles, parityRanges: report.BadRanges})
+		result.RepairedNeedles = s.RepairCopy(ctx, held, Damage{Needles: report.BadNeedles, ParityRanges: report.BadRanges})
 	}
 	if held.IsDamaged() {
 		result.DamagedCopies = 1
 	}
 	return result, nil
+}
+
+// verifyShard serves rpc.VerifyShard.
+func (s *Scrubber) verifyShard(ctx context.Context, shard rpc.ShardAddress) (rpc.Empty, error) {
+	for _, held := range s.Store.ListCopies(shard.Volume) {
+		if held.GetInfo().Copy == shard.Copy && held.Disk.ID == shard.Disk {
+			if _, err := s.scrubCopy(ctx, held); err != nil {
+				return rpc.Empty{}, err
+			}
+			return rpc.Empty{}, context.Cause(ctx) // a cancelled repair leaves bad needles unmarked
+		}
+	}
+	return rpc.Empty{}, rpc.ErrNotHeld
 }

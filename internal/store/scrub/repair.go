@@ -1,4 +1,4 @@
-package jobs
+package scrub
 
 import (
 	"cmp"
@@ -12,7 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/index"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store"
-	"github.com/mipic/haystore/internal/store/jobs/source"
+	"github.com/mipic/haystore/internal/store/source"
 	"github.com/mipic/haystore/internal/volume"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -20,57 +20,57 @@ import (
 // maxPatches is the amount of damage above which a sequential rebuild beats a seek and a sync for each patch.
 const maxPatches = 4096
 
-// damage lists the bad parts of one copy.
-type damage struct {
-	// needles is ascending.
-	needles      []cluster.Sequence
-	parityRanges []index.Extent
+// Damage lists the bad parts of one copy.
+type Damage struct {
+	// Needles is ascending.
+	Needles      []cluster.Sequence
+	ParityRanges []index.Extent
 }
 
-func (d damage) countParts() int { return len(d.needles) + len(d.parityRanges) }
+func (d Damage) countParts() int { return len(d.Needles) + len(d.ParityRanges) }
 
 // repair is the in-place repair of one copy.
 type repair struct {
-	*Runner
+	*Scrubber
 	held *store.Copy
 	// remaining shrinks as parts are patched.
-	remaining     damage
+	remaining     Damage
 	repairedCount int
 }
 
-// repairCopy patches a copy from the others of its volume, and returns the number of parts that it patched. It marks
+// RepairCopy patches a copy from the others of its volume, and returns the number of parts that it patched. It marks
 // the copy damaged if a part exists nowhere, cannot be written, or stays unreachable for RepairTimeout.
-func (r *Runner) repairCopy(ctx context.Context, held *store.Copy, found damage) int {
+func (s *Scrubber) RepairCopy(ctx context.Context, held *store.Copy, found Damage) int {
 	if found.countParts() > maxPatches {
-		r.markDamaged(held, fmt.Errorf("%d parts are bad, and at most %d are repaired in place", found.countParts(), maxPatches))
+		s.markDamaged(held, fmt.Errorf("%d parts are bad, and at most %d are repaired in place", found.countParts(), maxPatches))
 		return 0
 	}
 	if found.countParts() > 0 {
 		defer held.BeginRepair()()
 	}
-	attempt := repair{Runner: r, held: held, remaining: found}
-	timeout := r.config.RepairTimeout.Get()
+	attempt := repair{Scrubber: s, held: held, remaining: found}
+	timeout := s.RepairTimeout
 	for start, delay := time.Now(), timeout/64; attempt.remaining.countParts() > 0; delay *= 2 {
 		err := attempt.tryBothSites(ctx)
 		if err == nil || ctx.Err() != nil || errors.Is(err, volume.ErrClosed) {
 			break
 		}
 		if rpc.GetCode(err) == rpc.CodeCorrupt || time.Since(start) > timeout {
-			r.markDamaged(held, err)
+			s.markDamaged(held, err)
 			break
 		}
 		wakeup.Sleep(ctx, delay)
 	}
 	if attempt.repairedCount > 0 {
 		info := held.GetInfo()
-		r.logger.Warn("repaired a copy in place", "volume", info.Volume, "copy", info.Copy, "disk", held.Disk.Path, "parts", attempt.repairedCount)
+		s.Logger.Warn("repaired a copy in place", "volume", info.Volume, "copy", info.Copy, "disk", held.Disk.Path, "parts", attempt.repairedCount)
 	}
 	return attempt.repairedCount
 }
 
-func (r *Runner) markDamaged(held *store.Copy, cause error) {
+func (s *Scrubber) markDamaged(held *store.Copy, cause error) {
 	if !held.IsDamaged() {
-		r.metrics.damagedCopies.Inc()
+		s.metrics.damagedCopies.Inc()
 		held.MarkDamaged(cause)
 	}
 }
@@ -80,14 +80,14 @@ func (r *Runner) markDamaged(held *store.Copy, cause error) {
 func (p *repair) tryBothSites(ctx context.Context) error {
 	info := p.held.GetInfo()
 	options := source.Options{
-		Volume: info.Volume, Salt: info.Salt, Priority: rpc.PriorityRepair, Holders: []cluster.Endpoint{p.endpoint},
+		Volume: info.Volume, Salt: info.Salt, Priority: rpc.PriorityRepair, Holders: []cluster.Endpoint{p.Store.GetNode().Endpoint},
 		IsUsable: func(other cluster.CopyInfo) bool { return other.Copy != info.Copy },
 	}
 	var lookupErr, patchErr error
-	for _, directory := range p.directories {
+	for _, directory := range p.Directories {
 		holders, err := p.findHolders(ctx, directory)
 		options.Holders, lookupErr = append(options.Holders, holders...), cmp.Or(lookupErr, err)
-		if patchErr = p.patchParts(ctx, p.newSourceSet(options)); patchErr == nil || errors.Is(patchErr, volume.ErrClosed) {
+		if patchErr = p.patchParts(ctx, p.Sources.OpenSet(options)); patchErr == nil || errors.Is(patchErr, volume.ErrClosed) {
 			return patchErr
 		}
 	}
@@ -95,7 +95,7 @@ func (p *repair) tryBothSites(ctx context.Context) error {
 }
 
 func (p *repair) findHolders(ctx context.Context, directory *rpc.DirectoryClient) (holders []cluster.Endpoint, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, p.config.SourceTimeout.Get()/5)
+	ctx, cancel := context.WithTimeout(ctx, p.Sources.Timeout/5)
 	defer cancel()
 	response, err := rpc.LookupNeedle.CallDirectory(ctx, directory, cluster.NeedleKey{Volume: p.held.GetInfo().Volume})
 	for _, record := range response.Nodes {
@@ -118,10 +118,10 @@ func (p *repair) patchParts(ctx context.Context, sources *source.Set) (err error
 		p.metrics.repairs.WithLabelValues(label).Inc()
 		return true
 	}
-	p.remaining.needles = slices.DeleteFunc(p.remaining.needles, func(sequence cluster.Sequence) bool {
+	p.remaining.Needles = slices.DeleteFunc(p.remaining.Needles, func(sequence cluster.Sequence) bool {
 		return tryPatch("needle", func() error { return p.patchNeedle(ctx, sources, sequence) }) || !p.held.NeedsNeedle(sequence)
 	})
-	p.remaining.parityRanges = slices.DeleteFunc(p.remaining.parityRanges, func(blocks index.Extent) bool {
+	p.remaining.ParityRanges = slices.DeleteFunc(p.remaining.ParityRanges, func(blocks index.Extent) bool {
 		return tryPatch("parity", func() error { return p.patchParity(ctx, sources, blocks) })
 	})
 	if p.remaining.countParts() == 0 {
@@ -146,9 +146,9 @@ func (p *repair) patchParity(ctx context.Context, sources *source.Set, blocks in
 		return err
 	}
 	if err != nil {
-		return classifyReadError(p.held, err)
+		return p.held.ClassifyReadError(err)
 	}
-	return produceWindows(ctx, sources, indexes, blocks, func(offset int64, produced window) error {
+	return source.ProduceWindows(ctx, sources, indexes, blocks, func(offset int64, produced source.Window) error {
 		return p.writePatch(ctx, func() error { return p.held.PatchRange(offset, produced[p.held.GetInfo().Fragment].Bytes) })
 	})
 }

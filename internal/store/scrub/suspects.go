@@ -1,4 +1,4 @@
-package jobs
+package scrub
 
 import (
 	"context"
@@ -23,22 +23,22 @@ const (
 
 // checkReportedNeedles verifies and repairs the needles that readers and recovery report, until ctx ends. Each
 // copy has one goroutine, so one whose peers are unreachable delays no other.
-func (r *Runner) checkReportedNeedles(ctx context.Context) {
+func (s *Scrubber) checkReportedNeedles(ctx context.Context) {
 	var checks errgroup.Group
 	checks.SetLimit(maxSuspectCopies)
 	defer func() { _ = checks.Wait() }() // the checks return no errors
 	for {
-		key, err := r.store.TakeBadNeedle(ctx)
+		key, err := s.Store.TakeBadNeedle(ctx)
 		if err != nil {
 			return
 		}
-		for _, held := range r.store.ListCopies(key.Volume) {
-			if !held.IsDamaged() && r.addSuspect(held, key.Sequence) {
+		for _, held := range s.Store.ListCopies(key.Volume) {
+			if !held.IsDamaged() && s.addSuspect(held, key.Sequence) {
 				checks.Go(func() error {
-					for sequences := r.takeSuspects(held); len(sequences) > 0; sequences = r.takeSuspects(held) {
+					for sequences := s.takeSuspects(held); len(sequences) > 0; sequences = s.takeSuspects(held) {
 						func() {
 							defer panics.Recover("scrub", nil)
-							r.repairCopy(ctx, held, r.confirmDamage(ctx, held, sequences))
+							s.RepairCopy(ctx, held, s.confirmDamage(ctx, held, sequences))
 						}()
 					}
 					return nil
@@ -49,56 +49,56 @@ func (r *Runner) checkReportedNeedles(ctx context.Context) {
 }
 
 // addSuspect reports whether the copy needs a goroutine.
-func (r *Runner) addSuspect(held *store.Copy, sequence cluster.Sequence) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	sequences, hasGoroutine := r.suspects[held]
+func (s *Scrubber) addSuspect(held *store.Copy, sequence cluster.Sequence) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	sequences, hasGoroutine := s.suspects[held]
 	if len(sequences) < maxSuspectNeedles && !slices.Contains(sequences, sequence) {
-		r.suspects[held] = append(sequences, sequence)
+		s.suspects[held] = append(sequences, sequence)
 	}
 	return !hasGoroutine
 }
 
 // takeSuspects returns nothing when the copy's goroutine has to end.
-func (r *Runner) takeSuspects(held *store.Copy) []cluster.Sequence {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	sequences := r.suspects[held]
-	if r.suspects[held] = nil; len(sequences) == 0 {
-		delete(r.suspects, held)
+func (s *Scrubber) takeSuspects(held *store.Copy) []cluster.Sequence {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	sequences := s.suspects[held]
+	if s.suspects[held] = nil; len(sequences) == 0 {
+		delete(s.suspects, held)
 	}
 	return sequences
 }
 
 // confirmDamage reads the needles from the disk, since a report may be due to the network or the reader's memory.
-func (r *Runner) confirmDamage(ctx context.Context, held *store.Copy, sequences []cluster.Sequence) (confirmed damage) {
-	pacer := newPacer(held.Disk, rpc.PriorityRepair, nil)
+func (s *Scrubber) confirmDamage(ctx context.Context, held *store.Copy, sequences []cluster.Sequence) (confirmed Damage) {
+	pacer := held.Disk.NewPacer(rpc.PriorityRepair, nil)
 	if held.GetInfo().Form == cluster.ParityFragment {
-		return r.confirmParityDamage(ctx, held, sequences, pacer)
+		return s.confirmParityDamage(ctx, held, sequences, pacer)
 	}
 	// Needles that recovery could not delimit can be patched only in order, so all of them are always included.
-	confirmed.needles = held.ListBadNeedles()
+	confirmed.Needles = held.ListBadNeedles()
 	for _, sequence := range sequences {
 		run, err := held.ReadRun(ctx, sequence, sequence+1, 0, pacer)
 		if err == nil {
 			_, err = run.GetRecord(sequence)
 			run.Data.Release()
 		}
-		if isDamage(err) {
-			confirmed.needles = append(confirmed.needles, sequence)
+		if store.IsDamage(err) {
+			confirmed.Needles = append(confirmed.Needles, sequence)
 		}
 	}
-	slices.Sort(confirmed.needles)
-	confirmed.needles = slices.Compact(confirmed.needles)
+	slices.Sort(confirmed.Needles)
+	confirmed.Needles = slices.Compact(confirmed.Needles)
 	return confirmed
 }
 
 // confirmParityDamage checks the blocks from which the needles would be decoded.
-func (r *Runner) confirmParityDamage(ctx context.Context, held *store.Copy, sequences []cluster.Sequence, pacer volume.Pacer) (confirmed damage) {
+func (s *Scrubber) confirmParityDamage(ctx context.Context, held *store.Copy, sequences []cluster.Sequence, pacer volume.Pacer) (confirmed Damage) {
 	indexes, err := held.LoadStripeIndexes()
 	if err != nil {
 		if errors.Is(err, volume.ErrCorrupt) {
-			r.markDamaged(held, err)
+			s.markDamaged(held, err)
 		}
 		return confirmed
 	}
@@ -109,8 +109,8 @@ func (r *Runner) confirmParityDamage(ctx context.Context, held *store.Copy, sequ
 		blocks.Length = min((record.End()+blockSize-1)/blockSize*blockSize, held.GetState().AreaBytes) - blocks.Offset
 		data, err := held.ReadRangeUncached(ctx, blocks.Offset, int(blocks.Length), pacer)
 		data.Release()
-		if isDamage(err) && !slices.Contains(confirmed.parityRanges, blocks) {
-			confirmed.parityRanges = append(confirmed.parityRanges, blocks)
+		if store.IsDamage(err) && !slices.Contains(confirmed.ParityRanges, blocks) {
+			confirmed.ParityRanges = append(confirmed.ParityRanges, blocks)
 		}
 	}
 	return confirmed

@@ -1,9 +1,10 @@
-package jobs
+package services
 
 import (
 	"errors"
 	"time"
 
+	"github.com/mipic/haystore/internal/store/reconstruction"
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/validation"
 )
@@ -46,6 +47,6 @@ func (c Config) Validate() error {
 		validation.CheckPositive("source_timeout", c.SourceTimeout),
 		validation.Check(c.StallTimeout > c.SourceTimeout, "stall_timeout", c.StallTimeout, "more than source_timeout, which is "+c.SourceTimeout.String()),
 		validation.CheckPositive("repair_timeout", c.RepairTimeout),
-		validation.CheckMinimum("decode_memory", c.DecodeMemory, minDecodeMemory),
+		validation.CheckMinimum("decode_memory", c.DecodeMemory, reconstruction.MinMemory),
 	)
 }

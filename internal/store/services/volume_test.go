@@ -1,4 +1,4 @@
-package jobs
+package services
 
 import (
 	"bytes"
@@ -13,7 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/needle/needletest"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store"
-	"github.com/mipic/haystore/internal/store/jobs/source"
+	"github.com/mipic/haystore/internal/store/source"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
 	"github.com/mipic/haystore/internal/waittest"
@@ -136,7 +136,7 @@ func (c *testCluster) requireNeedles(held *store.Copy, dropped ...int) {
 }
 
 func (n *testNode) countSourceBytes(distance source.Distance) int {
-	return readCounter(n.t, n.runner.metrics.sourceBytes.WithLabelValues(distance.String()))
+	return n.readCounter("haystore_job_source_bytes_total", distance.String())
 }
 
 func (c *testCluster) sumRecordBytes(dropped ...int) (total int) {

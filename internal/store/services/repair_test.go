@@ -1,4 +1,4 @@
-package jobs
+package services
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/store/scrub"
 	"github.com/mipic/haystore/internal/units"
 )
 
@@ -22,13 +23,13 @@ func TestRepairOfARemovedFragmentIsNotRetried(t *testing.T) {
 			held := holder.getCopy()
 			report, err := held.Verify(t.Context(), nil)
 			require.NoError(t, err)
-			found := damage{needles: report.BadNeedles, parityRanges: report.BadRanges}
-			require.Equal(t, 1, found.countParts())
+			found := scrub.Damage{Needles: report.BadNeedles, ParityRanges: report.BadRanges}
+			require.Equal(t, 1, len(found.Needles)+len(found.ParityRanges))
 			holder.removeCopy(held.GetInfo().Copy)
 
 			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 			defer cancel()
-			require.Zero(t, holder.runner.repairCopy(ctx, held, found))
+			require.Zero(t, holder.services.Scrubber.RepairCopy(ctx, held, found))
 			require.NoError(t, ctx.Err())
 		})
 	}

@@ -1,4 +1,4 @@
-package jobs
+package services
 
 import (
 	"context"
@@ -13,7 +13,6 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/prometheus/client_golang/prometheus"
-	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -129,7 +128,8 @@ type testNode struct {
 	hook      atomic.Pointer[vfs.Hook]
 	endpoint  cluster.Endpoint
 	store     *store.Store
-	runner    *Runner
+	services  *Services
+	registry  *prometheus.Registry
 	stop      func()
 	isStopped atomic.Bool
 	// caller acts as the directory of the node's site.
@@ -146,7 +146,7 @@ func (c *testCluster) addNodes(site cluster.Site, count int) (nodes []*testNode)
 func (c *testCluster) startNode(site cluster.Site, memory *vfs.Memory) *testNode {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(c.t, err)
-	n := &testNode{t: c.t, memory: memory, endpoint: cluster.Endpoint{Site: site, Address: listener.Addr().String()}}
+	n := &testNode{t: c.t, memory: memory, registry: prometheus.NewRegistry(), endpoint: cluster.Endpoint{Site: site, Address: listener.Addr().String()}}
 	n.caller = c.rpc.NewClient(site, identity.Directory)
 	client, logger := c.rpc.NewClient(site, identity.Node), slog.New(slog.DiscardHandler)
 	directory := rpc.NewDirectoryClient(client, site, []string{c.directories[site].Address})
@@ -160,18 +160,18 @@ func (c *testCluster) startNode(site cluster.Site, memory *vfs.Memory) *testNode
 		Directory: directory, PeerDirectory: peerDirectory, Logger: logger, Registerer: prometheus.NewRegistry(),
 	})
 	require.NoError(c.t, err)
-	n.runner = New(Options{
+	n.services = New(Options{
 		Config: c.config, Store: n.store, Client: client, Directory: directory, PeerDirectory: peerDirectory,
-		Logger: logger, Registerer: prometheus.NewRegistry(),
+		Logger: logger, Registerer: n.registry,
 	})
 	stopServer := c.rpc.ServeListener(listener, site, identity.Node, func(server *rpc.Server) {
 		n.store.RegisterHandlers(server)
-		n.runner.RegisterHandlers(server)
+		n.services.RegisterHandlers(server)
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var loops sync.WaitGroup
 	loops.Go(func() { n.store.Run(ctx) })
-	loops.Go(func() { n.runner.Run(ctx) })
+	loops.Go(func() { n.services.Scrubber.Run(ctx) })
 	n.stop = sync.OnceFunc(func() {
 		n.isStopped.Store(true)
 		cancel()
@@ -276,7 +276,6 @@ func (n *testNode) flipAreaByte(offset int64) {
 	n.flipFileByte(n.getPath(volume.DataSuffix), superblockBytes+offset)
 }
 
-// corruptNeedle flips the first byte of a needle's content.
 // readRecords returns the record area without the padding between records.
 func (n *testNode) readRecords() (records []byte) {
 	area := n.readArea()
@@ -286,6 +285,7 @@ func (n *testNode) readRecords() (records []byte) {
 	return records
 }
 
+// corruptNeedle flips the first byte of a needle's content.
 func (n *testNode) corruptNeedle(sequence int) {
 	extent, _ := n.getCopy().GetIndex().Locate(cluster.Sequence(sequence))
 	require.Positive(n.t, extent.Length)
@@ -308,8 +308,16 @@ func getKey(sequence int) cluster.NeedleKey {
 	return cluster.NeedleKey{Volume: testVolume, Sequence: cluster.Sequence(sequence)}
 }
 
-func readCounter(t *testing.T, counter prometheus.Counter) int {
-	var metric dto.Metric
-	require.NoError(t, counter.Write(&metric))
-	return int(metric.GetCounter().GetValue())
+// readCounter sums the series of a counter that have no label or the given value.
+func (n *testNode) readCounter(name, labelValue string) (total int) {
+	families, err := n.registry.Gather()
+	require.NoError(n.t, err)
+	for _, family := range families {
+		for _, series := range family.GetMetric() {
+			if labels := series.GetLabel(); family.GetName() == name && (len(labels) == 0 || labels[0].GetValue() == labelValue) {
+				total += int(series.GetCounter().GetValue())
+			}
+		}
+	}
+	return total
 }

@@ -1,0 +1,62 @@
+// Package reconstruction serves degraded reads: the holder of a parity fragment decodes a needle from three other
+// fragments and its own.
+package reconstruction
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/hedge"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/store"
+	"github.com/mipic/haystore/internal/store/source"
+	"github.com/mipic/haystore/internal/units"
+)
+
+// readFragment is the foreground read of a degraded read. It returns unverified bytes as the payload.
+var readFragment = rpc.NewNodeMethod[fragmentRequest, rpc.ReadResponse]("ReadFragment", rpc.AllowLocalNode|rpc.BulkData)
+
+// fragmentRequest names a range of a fragment's record area. Bytes past the end of the area read as zeros.
+type fragmentRequest struct {
+	Volume   cluster.VolumeID `cbor:"Volume"`
+	Stripe   cluster.JobID    `cbor:"Stripe"`
+	Fragment int              `cbor:"Fragment"`
+	Offset   int64            `cbor:"Offset"`
+	Length   int              `cbor:"Length"`
+	MaxWait  time.Duration    `cbor:"MaxWait"`
+}
+
+// Options are the settings and dependencies of a Decoder. services.Config describes the settings.
+type Options struct {
+	Memory     units.Bytes
+	HedgeDelay time.Duration
+	Store      *store.Store
+	Sources    *source.Opener
+	Client     *rpc.Client
+	Registerer prometheus.Registerer
+}
+
+// Decoder is safe for concurrent use.
+type Decoder struct {
+	Options
+	metrics *metrics
+	memory  *semaphore.Weighted
+	hedges  hedge.Policy
+}
+
+// NewDecoder returns the decoder of a store.
+func NewDecoder(options Options) *Decoder {
+	return &Decoder{
+		Options: options, metrics: newMetrics(options.Registerer), memory: semaphore.NewWeighted(int64(options.Memory)),
+		hedges: hedge.Policy{MinDelay: options.HedgeDelay, Percent: hedgePercent, Burst: hedgeBurst},
+	}
+}
+
+// RegisterHandlers makes server serve DecodeNeedle, and this store's fragments to other decoders.
+func (d *Decoder) RegisterHandlers(server *rpc.Server) {
+	rpc.HandleRead(server, rpc.DecodeNeedle, d.serveDecode)
+	rpc.HandleRead(server, readFragment, d.serveFragment)
+}

@@ -1,0 +1,35 @@
+package scrub
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	scrubbedBytes      prometheus.Counter
+	scrubbedFlashBytes prometheus.Counter
+	scrubPasses        prometheus.Counter
+	repairs            *prometheus.CounterVec
+	damagedCopies      prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	return &metrics{
+		scrubbedBytes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "haystore_scrub_bytes_total", Help: "Bytes that scrubbing verified.",
+		}),
+		scrubbedFlashBytes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "haystore_scrub_flash_bytes_total", Help: "The part of the scrubbed bytes that is in the flash tier.",
+		}),
+		scrubPasses: factory.NewCounter(prometheus.CounterOpts{
+			Name: "haystore_scrub_passes_total", Help: "Completed passes of continuous scrubbing over one disk.",
+		}),
+		repairs: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "haystore_repairs_in_place_total", Help: "Damage that was repaired without rebuilding its copy.",
+		}, []string{"part"}),
+		damagedCopies: factory.NewCounter(prometheus.CounterOpts{
+			Name: "haystore_damaged_copies_total", Help: "Copies that could not be repaired in place.",
+		}),
+	}
+}

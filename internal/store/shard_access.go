@@ -1,0 +1,62 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/volume"
+)
+
+// IsDamage tells lost bytes from a failure to look at them.
+func IsDamage(err error) bool {
+	return errors.Is(err, volume.ErrCorrupt) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOENT)
+}
+
+// ClassifyReadError records the error of a read, and gives it the code that callers act on.
+func (c *Copy) ClassifyReadError(err error) error {
+	c.Disk.RecordError(err)
+	switch {
+	case errors.Is(err, volume.ErrClosed):
+		return rpc.ErrNotHeld
+	case errors.Is(err, volume.ErrOutOfRange):
+		return rpc.Errorf(rpc.CodeInvalid, "%v", err)
+	case IsDamage(err):
+		return rpc.Errorf(rpc.CodeCorrupt, "%v", err)
+	}
+	return err
+}
+
+// NewPacer returns the pacer of one priority. countBytes observes each finished transfer and may be nil.
+func (d *Disk) NewPacer(priority rpc.JobPriority, countBytes func(int)) volume.Pacer {
+	return func(ctx context.Context, length int, transfer func(start, end int) error) error {
+		return d.Scheduler.Transfer(ctx, priority, length, func(start, end int) error {
+			if countBytes != nil {
+				defer countBytes(end - start)
+			}
+			return transfer(start, end)
+		})
+	}
+}
+
+// GetOutcomeLabel returns the metric label for the result of a job or decode.
+func GetOutcomeLabel(err error) string {
+	if errors.Is(err, context.Canceled) {
+		return "cancelled"
+	}
+	switch rpc.GetCode(err) {
+	case rpc.CodeOK:
+		return "ok"
+	case rpc.CodeDeleted:
+		return "deleted"
+	case rpc.CodeCorrupt:
+		return "corrupt"
+	case rpc.CodeNoSpace:
+		return "no_space"
+	case rpc.CodeOverloaded, rpc.CodeBusy:
+		return "overloaded"
+	default:
+		return "failed"
+	}
+}
