@@ -13,7 +13,7 @@ All but the fifth were reproduced on real processes, and that one in a package t
 | 1 | All nodes crash. Three write replicas lose a manifest, and the fourth node starts with an empty disk. Its own disk returns later. | An acknowledged clip is destroyed, and answers 404. | The collector trusted a provisional length once the last write replica was given up. A length can rise again, but a tombstone stays. | It waits half an erase deadline for that disk. A part's tombstone alone gives 503. |
 | 2 | Three replicas are truncated while their nodes are stopped. The fourth node is down. | The audit counts the three, and `remove-node` gives up the last copy. | A shard counted until its repair in place had timed out. | A store confirms no shard with known damage. |
 | 3 | A volume of `973e8bc` has a replica beyond its length, as after a writer's crash. Upgrade, delete, compact. | The old replicas and the deleted object stay for good. | Only a changed report raised the length. | Any revision raises it. |
-| 4 | A stripe omits an unacknowledged needle, and is compacted. | Its parity stays for good, with no alarm. | Parity counted as holding its whole range. | Omitted needles are excluded. A fragment that returns after its stripe is gone needed a second fix. |
+| 4 | A stripe omits an unacknowledged needle, and is compacted. | Its parity stays for good, with no alarm. | Parity counted as holding its whole range. | Omitted needles are excluded. |
 | 5 | A job that may omit needles reads a full volume first. | The leader would end it after 10 minutes, every time. | That pass reported no progress. | It does. |
 | 6 | `accept-loss`; a disk returns and all is restored; all copies are lost again. | The audit passes. | An acceptance never ended. | Restored needles leave the accepted set. |
 | 7 | The stripe of 4. | The collector never finishes that writer's volumes. | It took each fragment for holding every lower sequence number. | It uses the planner's rule. |
@@ -40,6 +40,8 @@ Raft's branch and takeover rules and the parser of ID lists were only read. Clon
   acknowledged object. It then answers 503.
 - While it waits for a given-up disk, the collector leaves that writer's abandoned parts alone, so they can outlast `erase_deadline`.
 - An exact length can include an unacknowledged needle. If its holders are then lost, the alarm needs `accept-loss`.
+- A fragment that returns after the rest of the stripe of 4 is gone stays, with an alarm, until `accept-loss`. Assuming that its stripe omitted
+  the dismissed needles was tried and reverted, because that is no proof.
 - After `accept-loss`, needles that return in one site raise no alarm in the other until the first site has repaired them.
 - From reading only: a site that is rebuilt under new node names never gives up its old write replicas, so a provisional volume stays
   unconfirmed until `accept-loss`.

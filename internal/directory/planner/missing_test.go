@@ -40,13 +40,3 @@ func TestParityIsNotKeptForANeedleThatItsStripeOmits(t *testing.T) {
 	volume.Copies[0].Omitted = rpc.NewNeedleSet(roaring.BitmapOf(0))
 	require.Len(t, planner.ProveRemoval(volume, roaring.New(), removal, inspections).Removable, 1)
 }
-
-func TestLateFragmentIsNotKeptForADismissedNeedle(t *testing.T) {
-	parity := state.Copy{ID: 2, Stripe: &cluster.Stripe{ID: 1, Bounds: [...]cluster.Sequence{0, 1, 1, 1, 1}}, Fragment: cluster.DataFragments}
-	volume := &state.Volume{VolumeFact: rpc.VolumeFact{Unacknowledged: rpc.NewNeedleSet(roaring.BitmapOf(0))}, Copies: []state.Copy{parity}}
-	report := volume.GetReport(parity)
-	removal, inspections := planner.Removal{Candidates: volume.Copies}, planner.Inspections{parity.GetKey(): {Report: &report}}
-	require.Empty(t, planner.ProveRemoval(volume, roaring.New(), removal, inspections).Removable, "its stripe has the needle")
-	report.Info.MissingCount = 1
-	require.Len(t, planner.ProveRemoval(volume, roaring.New(), removal, inspections).Removable, 1)
-}

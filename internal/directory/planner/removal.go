@@ -84,10 +84,6 @@ func listNeededNeedles(volume *state.Volume, tombstones *roaring.Bitmap, inspect
 			needed.Clear() // its store cannot tell which needles the stripe omits
 		}
 		needed.Or(listDecodableNeedles(volume, report.Info.Stripe, report.Info.Fragment))
-		// Which needles a stripe omits is forgotten with its data fragments. The dismissed ones are taken to be among them.
-		if report.Info.MissingCount > 0 {
-			needed.AndNot(volume.Unacknowledged.ToBitmap())
-		}
 	}
 	// An accepted loss does not extend to a needle that turns out to exist.
 	needed.AndNot(volume.AcceptedLoss.ToBitmap())
