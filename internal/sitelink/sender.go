@@ -146,9 +146,11 @@ func (s *Sender) sendNextFrameLocked(class Class, now time.Time) (isSent bool) {
 	}
 	// A frame of many pieces saves system calls. But one lost packet delays them all, and a small window needs small steps.
 	maxCount := min(max(min(carrier.getRoom(now), int(s.window.size)/16)/maxPieceBytes, 1), maxPiecesPerFrame)
-	// A queue may serve each connection in turn, so an image then uses many.
-	if next.layout.hasParity || next.isRefused() || class == Interactive && s.window.base.isRaised(s.window.previous.minRoundTrip) {
+	if next.layout.hasParity || next.isRefused() {
 		maxCount = 1
+	} else if class == Interactive && s.window.previous.minRoundTrip > s.window.base.value+minTargetDelay*3/4 {
+		// A queue may serve each connection in turn, so an image then uses several.
+		maxCount = min(maxCount, next.layout.getDataCount()/minConnections+1)
 	}
 	queue := &carrier.session.queues[class]
 	if next.isRefused() {
