@@ -61,7 +61,7 @@ func (c *Client) findLiveNode(ctx context.Context, group *nodeGroup) (int, error
 	outcomes := make(chan outcome, len(group.urls))
 	first := int(group.preferred.Load())
 	for startedCount, failedCount := 0, 0; ; {
-		if startedCount < len(group.urls) && ctx.Err() == nil {
+		if startedCount == 0 || startedCount < len(group.urls) && ctx.Err() == nil { // only an outcome ends the loop
 			index := (first + startedCount) % len(group.urls)
 			startedCount++
 			go func() { outcomes <- outcome{index, c.probeNode(ctx, group.urls[index])} }()
