@@ -21,7 +21,7 @@ const (
 )
 
 func (g *Gateway) serveDelete(request *fasthttp.RequestCtx, idText []byte) error {
-	id, _, err := g.verifyID(idText)
+	id, _, err := g.verifyIDUnless(idText, g.link.WatchLink())
 	if err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func (g *Gateway) serveBatchDelete(request *fasthttp.RequestCtx, _ []byte) error
 	var ids []objectid.ID
 	for index, text := range batch.IDs {
 		idText, _, _ := strings.Cut(text, ".")
-		id, _, err := g.verifyID([]byte(idText))
+		id, _, err := g.verifyIDUnless([]byte(idText), g.link.WatchLink())
 		if results[index] = (deleteResult{text, getDeleteStatus(err)}); err == nil {
 			ids = append(ids, id)
 		}

@@ -170,12 +170,15 @@ func (g *Gateway) getGrant(request *fasthttp.RequestCtx) auth.Grant {
 }
 
 // verifyID returns errNotFound only with evidence that the ID was never issued.
-func (g *Gateway) verifyID(idText []byte) (objectid.ID, *routes.Key, error) {
+func (g *Gateway) verifyID(idText []byte) (objectid.ID, *routes.Key, error) { return g.verifyIDUnless(idText, nil) }
+
+// verifyIDUnless suits a delete, which must be refused soon after a link cut even if its key is unknown.
+func (g *Gateway) verifyIDUnless(idText []byte, linkDown <-chan struct{}) (objectid.ID, *routes.Key, error) {
 	id, parseErr := objectid.Parse(idText)
 	if errors.Is(parseErr, objectid.ErrMalformed) {
 		return id, nil, errNotFound
 	}
-	key, err := g.routes.FindKey(id.Needle.Volume)
+	key, err := g.routes.FindKeyUnless(id.Needle.Volume, linkDown)
 	if err = cmp.Or(err, parseErr); errors.Is(err, routes.ErrUnknownKey) || err == nil && !key.Signer.Verify(id) {
 		return id, nil, errNotFound
 	}

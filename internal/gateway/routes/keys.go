@@ -80,12 +80,19 @@ func (k *keyring) addKeys(sources []cluster.Key) {
 }
 
 // FindKey returns the key of a volume's IDs, or ErrUnknownKey. Any other error proves nothing.
-func (m *Map) FindKey(volume cluster.VolumeID) (*Key, error) {
+func (m *Map) FindKey(volume cluster.VolumeID) (*Key, error) { return m.FindKeyUnless(volume, nil) }
+
+// FindKeyUnless is FindKey, but stops waiting for the directories once linkDown is closed.
+func (m *Map) FindKeyUnless(volume cluster.VolumeID, linkDown <-chan struct{}) (*Key, error) {
 	if key := m.keyring.findKey(volume.GetIncarnation()); key != nil {
 		return key, nil
 	}
 	fetch := m.joinKeyFetch()
-	<-fetch.done
+	select {
+ case <-fetch.done:
+ case <-linkDown:
+ return nil, rpc.Errorf(rpc.CodeLinkDown, "fetch keys: the other site is unreachable")
+}
 	if key := m.keyring.findKey(volume.GetIncarnation()); key != nil {
 		return key, nil
 	}

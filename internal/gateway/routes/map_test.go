@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"log/slog"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -239,4 +240,18 @@ func BenchmarkOpen(b *testing.B) {
 	b.ReportMetric(float64(memory.HeapAlloc)/1e6, "heap-MB")
 	b.ReportMetric(float64(m.file.size)/1e6, "file-MB")
 	require.Equal(b, volumeCount, m.CountRoutes())
+}
+
+func TestLinkCutEndsTheWaitForAKey(t *testing.T) {
+	linkDown := make(chan struct{})
+	cutLink := sync.OnceFunc(func() { close(linkDown) })
+	m := Open(newOptions(t, func(server *rpc.Server) {
+		rpc.Handle(server, rpc.GetKeys, func(ctx context.Context, _ rpc.Empty) (rpc.GetKeysResponse, error) {
+			cutLink()
+			<-ctx.Done()
+			return rpc.GetKeysResponse{}, ctx.Err()
+		})
+	}))
+	_, err := m.FindKeyUnless(cluster.NewVolumeID(testKey.GetIncarnation(), 1), linkDown)
+	require.Equal(t, rpc.CodeLinkDown, rpc.GetCode(err))
 }
