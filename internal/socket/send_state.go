@@ -23,6 +23,9 @@ type SendState struct {
 
 // GetSendState returns zeros if the socket is closed. Any goroutine may call it.
 func (c *Conn) GetSendState() SendState {
+	if c.emulated != nil {
+		return c.emulated.GetSendState()
+	}
 	info := c.getTCPInfo()
 	return SendState{
 		WindowBytes:     int(info.Snd_cwnd) * int(info.Snd_mss),

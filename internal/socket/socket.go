@@ -48,6 +48,7 @@ type Conn struct {
 type Emulated interface {
 	HasInput() bool
 	GetState() State
+	GetSendState() SendState
 	SetUnacknowledgedTimeout(timeout time.Duration)
 }
 

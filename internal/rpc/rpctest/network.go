@@ -149,6 +149,8 @@ var _ socket.Emulated = (*memoryConn)(nil)
 
 func (c *memoryConn) SetUnacknowledgedTimeout(time.Duration) {}
 
+func (c *memoryConn) GetSendState() socket.SendState { return socket.SendState{} }
+
 func (c *memoryConn) GetState() (state socket.State) {
 	c.changed.L.Lock()
 	defer c.changed.L.Unlock()

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/mipic/haystore/test/overlay"
+)
+
+// hasSeededBugs is true in a build with addSeededBugs.
+const hasSeededBugs = false
+
+// bugVariable is the environment variable that turns one seeded bug on.
+const bugVariable = "SEEDED_BUG"
+
+func replaceText(path, oldText, newText string) overlay.Mutation {
+	return overlay.Mutation{PathPrefix: "internal/" + path, OldText: oldText, NewText: newText}
+}
+
+// seededBugs are faults that the simulator must find. BUG stands for the condition that the bug is on, so that one build has all.
+var seededBugs = map[string][]overlay.Mutation{
+	"acknowledge-one-site": {replaceText("replication/log.go", "l.getDurableCountLocked(cluster.SiteB))",
+		"l.getDurableCountLocked(map[bool]cluster.Site{false: cluster.SiteB, true: cluster.SiteA}[BUG]))")},
+	"skip-sync":           {replaceText("volume/extents.go", "return a.file.Sync()", "if BUG { return nil }; return a.file.Sync()")},
+	"lease-never-expires": {replaceText("store/lease/volume.go", "now < clock.Instant(expiry.Load())", "(BUG || now < clock.Instant(expiry.Load()))")},
+
+	"old-disk-truncates": {replaceText("directory/sealing/sealing.go", "r.Responses[0].Testimony == rpc.Authoritative",
+		"(BUG && r.isFenced() || r.Responses[0].Testimony == rpc.Authoritative)")},
+	"remove-damaged-shard": {
+		replaceText("directory/planner/removal.go", "stored.IsBlank()", "(BUG && stored.Damaged || stored.IsBlank())"),
+		replaceText("directory/planner/removal.go", "; !uncovered.IsEmpty() {", "; !BUG && !uncovered.IsEmpty() {"),
+	},
+	"remove-returning-shard": {
+		replaceText("directory/planner/removal.go", "needed.AndNot(tombstones)", "needed.AndNot(tombstones); if BUG { needed.Clear() }"),
+	},
+	"bad-needle-blocks-repair": {replaceText("directory/planner/jobs.go", "job.MayOmit = l.LacksSource", "job.MayOmit = !BUG && l.LacksSource")},
+	"unsealable-after-site-loss": {
+		replaceText("directory/replicated/replicated.go", "return hasRegisteredWithoutDisk", "return !BUG && hasRegisteredWithoutDisk"),
+	},
+	"audit-trusts-records": {replaceText("directory/fleet/audit.go", "return evidence\n",
+		`if BUG && evidence.Problem == "is unreachable" { evidence.Problem = "" }; return evidence`+"\n")},
+	"ignore-directory-rollback": {replaceText("directory/replicated/marks.go", "s.rollback.Store(found)", "if BUG { return nil }; s.rollback.Store(found)")},
+}
+
+func listBugNames() []string { return slices.Sorted(maps.Keys(seededBugs)) }
+
+const bugSource = `package %s
+
+import "os"
+
+var seededBug = os.Getenv(%q)
+`
+
+func addSeededBugs(files overlay.Files, moduleDirectory string, sources map[string]string) error {
+	mutations := []overlay.Mutation{{PathPrefix: "test/simulator/bugs.go", OldText: "hasSeededBugs = false\n", NewText: "hasSeededBugs = true\n"}}
+	for _, name := range listBugNames() {
+		for _, mutation := range seededBugs[name] {
+			mutation.NewText = strings.ReplaceAll(mutation.NewText, "BUG", fmt.Sprintf("(seededBug == %q)", name))
+			mutations = append(mutations, mutation)
+			directory := filepath.Join(moduleDirectory, filepath.Dir(mutation.PathPrefix))
+			files[filepath.Join(directory, "seeded_bug.go")] = fmt.Sprintf(bugSource, filepath.Base(directory), bugVariable)
+		}
+	}
+	return files.AddMutations(moduleDirectory, sources, mutations)
+}

@@ -1,0 +1,181 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/mipic/haystore/internal/admin"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/history"
+	"github.com/mipic/haystore/internal/panics"
+	"github.com/mipic/haystore/internal/vfs"
+)
+
+// convergenceTimeout exceeds repair_grace and the longest backoff of a job.
+const convergenceTimeout = 20 * time.Minute
+
+// monitorStatus checks each answer "safe" against the disks, unless a fault changed something during the request.
+func (s *simulation) monitorStatus() {
+	for ; ; time.Sleep(drawDuration(time.Second, 20*time.Second)) {
+		requestedAt := time.Now()
+		status, err := s.admin.GetStatus(context.Background())
+		if err != nil {
+			continue
+		}
+		s.status, s.statusRequestedAt = status, requestedAt
+		s.logf("status: data %v, processes %v", status.Summary.Data, status.Summary.Processes)
+		if status.Summary.Data.State != "safe" || !s.changedAt.Before(requestedAt) {
+			continue
+		}
+		s.safeCount++
+		if err := s.checkRedundant(true); err != nil {
+			s.failf(`the status is "safe", but %v`, err)
+		}
+	}
+}
+
+func (s *simulation) waitForCondition(condition string, check func() error) {
+	var err error
+	if !waitUntil(convergenceTimeout, 5*time.Second, func() bool { err = check(); return err == nil }) {
+		s.failf("waited %s until %s: %v", convergenceTimeout, condition, err)
+	}
+	s.logf("now %s", condition)
+}
+
+func (s *simulation) requireNoViolations() {
+	if violations := history.Check(s.getEvents(), 0); len(violations) > 0 {
+		s.failf("the history has %d violations, the first being %s", len(violations), violations[0])
+	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(panics.Counter)
+	families, err := registry.Gather()
+	s.requireNoError(err)
+	for _, metric := range families[0].GetMetric() {
+		if metric.GetCounter().GetValue() > 0 {
+			s.failf("a process recovered from a panic in %s", metric.GetLabel()[0].GetValue())
+		}
+	}
+}
+
+// requireConvergence follows the last fault.
+func (s *simulation) requireConvergence() {
+	go func() {
+		for ; ; time.Sleep(10 * time.Second) {
+			s.followRunbooks()
+		}
+	}()
+	s.waitForCondition("every delete is acknowledged", s.repeatDeletes)
+	if s.hasCorruption {
+		s.waitForCondition("a scrub has finished", s.scrubAllDisks)
+	}
+	s.waitForCondition("the cluster has converged", func() error {
+		for _, check := range []func() error{s.checkHealth, s.checkBacklog, func() error { return s.checkRedundant(false) }, s.checkSurplus, s.checkErasure} {
+			if err := check(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	s.client.RunAudit(ctx, s.getEvents(), s.listGatewayURLs())
+	for _, m := range s.listNodes(bothSites...) {
+		var upload history.Event
+		if !waitUntil(time.Minute, time.Second, func() bool {
+			upload = s.client.UploadObject(m.getURL(), history.Content{Seed: rand.Uint64(), Size: 100})
+			return upload.IsAcknowledged() && s.client.DeleteObject(m.getURL(), upload).IsAcknowledged()
+		}) {
+			s.failf("%s accepts no upload or no delete after convergence: %s", m, upload)
+		}
+	}
+	s.requireNoViolations()
+}
+
+// checkProcesses accepts probation, which ends only after up to an hour, and the records of replaced disks.
+func (s *simulation) checkProcesses() error {
+	for _, m := range s.machines {
+		if m.process == nil {
+			return fmt.Errorf("%s has exited: %w", m, m.lastError)
+		}
+	}
+	if !s.statusRequestedAt.After(s.changedAt) {
+		return errors.New("no node has answered a status request")
+	}
+	for _, part := range s.status.Summary.Unhealthy {
+		isGone := strings.Contains(part.Evidence, "disk was replaced") || strings.Contains(part.Evidence, "no longer reports this disk")
+		if !isGone && part.Health != cluster.Probation.String() {
+			return fmt.Errorf("unhealthy: %+v", part)
+		}
+	}
+	for _, m := range s.listNodes(bothSites...) {
+		if needsRestart(m, s.status.Sites[m.site].Nodes) {
+			return fmt.Errorf("the status lacks %s: %s", m, s.status.Sites[m.site].Error)
+		}
+	}
+	return nil
+}
+
+func (s *simulation) checkHealth() error {
+	if err := s.checkProcesses(); err != nil {
+		return err
+	}
+	for _, finding := range []admin.Finding{s.status.Summary.Link, s.status.Summary.Uploads, s.status.Summary.Data} {
+		if finding.Severity != admin.SeverityOK {
+			return fmt.Errorf("the status is %q: %s", finding.State, finding.Detail)
+		}
+	}
+	return nil
+}
+
+func (s *simulation) checkBacklog() error {
+	for _, site := range s.status.Sites {
+		jobCount := 0
+		for _, counts := range []map[string]int{site.Jobs.Running, site.Jobs.Backlog} {
+			for _, count := range counts {
+				jobCount += count
+			}
+		}
+		if jobCount > 0 {
+			return fmt.Errorf("site %s has jobs: %+v", site.Name, site.Jobs)
+		}
+	}
+	return nil
+}
+
+// checkSurplus finds partial files, and more shards than a volume needs.
+func (s *simulation) checkSurplus() error {
+	return s.checkFiles(func(m *machine, _ *disk, path string) error {
+		id, isShard := findVolume(path)
+		if !isShard {
+			return nil
+		}
+		if strings.HasSuffix(path, vfs.PartialSuffix) {
+			return errors.New("partial file remains")
+		}
+		shards := filterShards(s.listShards(id), func(h shard) bool { return h.machine.site == m.site })
+		replicaCount := len(filterShards(shards, func(h shard) bool { return h.Form == cluster.Replica }))
+		if replicaCount > cluster.ReplicasPerSite || len(shards) > cluster.StripeFragments || replicaCount > 0 && replicaCount < len(shards) {
+			return fmt.Errorf("surplus shards remain: %v", shards)
+		}
+		return nil
+	})
+}
+
+func (s *simulation) checkFiles(check func(m *machine, mounted *disk, path string) error) error {
+	for _, m := range s.listNodes(bothSites...) {
+		for name, mounted := range m.disks {
+			for _, path := range mounted.listFiles("/") {
+				if err := check(m, mounted, path); err != nil {
+					return fmt.Errorf("/%s%s on %s: %w", name, path, m, err)
+				}
+			}
+		}
+	}
+	return nil
+}

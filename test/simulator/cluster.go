@@ -1,0 +1,161 @@
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/node"
+	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/test/simulator/virtual"
+)
+
+const (
+	membersPerSite = 5
+	secretsMount   = "secrets"
+	writeToken     = "SIMULATEDWRITETOKEN0123456"
+	adminToken     = "SIMULATEDADMINTOKEN0123456"
+	flashSyncTime  = 500 * time.Microsecond
+	maxClockStep   = 40 * 24 * time.Hour
+)
+
+var bothSites = []cluster.Site{cluster.SiteA, cluster.SiteB}
+
+// layout is the hardware and the settings that a seed selects. All timeouts keep their defaults; only sizes, and
+// policies that count in days, are scaled down so that every job runs within minutes.
+type layout struct {
+	nodesPerSite, disksPerNode, rackCount int
+	hasFlashTier                          bool
+	syncTime                              time.Duration
+	volumeSize, recordCacheSize           units.Bytes
+	convertAfter, eraseDeadline           time.Duration
+}
+
+func drawLayout() layout {
+	drawn := layout{
+		nodesPerSite: pickElement([]int{3, 3, 4, 4, 5, 7, 8}), disksPerNode: pickElement([]int{1, 1, 2}), rackCount: pickElement([]int{0, 0, 0, 4}),
+		syncTime:   pickElement([]time.Duration{flashSyncTime, 3 * time.Millisecond, 5 * time.Millisecond, 20 * time.Millisecond}),
+		volumeSize: pickElement([]units.Bytes{64 * units.KiB, 256 * units.KiB, 32 * units.MiB}), recordCacheSize: pickElement([]units.Bytes{0, 0, 64 * units.MiB}),
+		convertAfter: drawDuration(5*time.Second, 5*time.Minute), eraseDeadline: drawDuration(40*time.Second, 3*time.Minute),
+	}
+	drawn.hasFlashTier = drawn.disksPerNode > 1 && rand.N(2) == 0
+	return drawn
+}
+
+func (l layout) getTrashRetention() time.Duration { return l.eraseDeadline / 4 }
+
+func (s *simulation) createMachines() {
+	for _, site := range bothSites {
+		for index := range s.layout.nodesPerSite {
+			added := s.addMachine(site, fmt.Sprintf("%s-node%d", site, index))
+			if s.layout.rackCount > 0 {
+				added.rack = fmt.Sprint("rack", index%s.layout.rackCount)
+			}
+			for range s.layout.disksPerNode {
+				added.attachDisk(newDisk(s.layout.syncTime))
+			}
+		}
+		for index := range membersPerSite {
+			s.addMachine(site, fmt.Sprintf("%s-member%d", site, index)).database = pebblevfs.NewCrashableMem()
+		}
+	}
+}
+
+func (s *simulation) addMachine(site cluster.Site, name string) *machine {
+	added := &machine{simulation: s, name: name, site: site, host: s.network.AddHost(int(site)), disks: map[string]*disk{dataMount: newDisk(flashSyncTime)}}
+	s.machines = append(s.machines, added)
+	s.logf("%s has the address %s", added, added.host.Address)
+	return added
+}
+
+func (s *simulation) listMachines(isListed func(*machine) bool) []*machine {
+	return slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return !isListed(m) })
+}
+
+func (s *simulation) listNodes(sites ...cluster.Site) []*machine {
+	return s.listMachines(func(m *machine) bool { return m.isNode() && slices.Contains(sites, m.site) })
+}
+
+func (s *simulation) listMembers(site cluster.Site) []*machine {
+	return s.listMachines(func(m *machine) bool { return !m.isNode() && m.site == site })
+}
+
+func mapMachines(machines []*machine, getText func(*machine) string) (texts []string) {
+	for _, m := range machines {
+		texts = append(texts, getText(m))
+	}
+	return texts
+}
+
+func (s *simulation) bootstrapDirectory(site cluster.Site) {
+	for _, member := range s.listMembers(site) {
+		environment := member.newEnvironment()
+		// No device, so that no time passes and no other fault intervenes.
+		environment.DatabaseFS, environment.FS = member.database, mountTable{secretsMount: {s.secrets, &disk{}}}
+		s.requireNoError(node.BootstrapDirectory(environment, s.getDirectoryConfig(member)))
+	}
+}
+
+// createSecrets issues certificates that are valid at every simulated wall-clock time.
+func (s *simulation) createSecrets() {
+	virtual.MainProcess.SetWallClockOffset(-10 * maxClockStep)
+	defer virtual.MainProcess.SetWallClockOffset(0)
+	authority, err := identity.NewAuthority(identity.NewClusterID())
+	s.requireNoError(err)
+	files := map[string][]byte{"authority": authority.Certificate, "tokens": []byte(writeToken), "admin-tokens": []byte(adminToken)}
+	for _, site := range bothSites {
+		for _, role := range []identity.Role{identity.Node, identity.Directory} {
+			pair, err := authority.IssueKeyPair(site, role)
+			s.requireNoError(err)
+			files[fmt.Sprintf("%s-%s.crt", site, role)], files[fmt.Sprintf("%s-%s.key", site, role)] = pair.Certificate, pair.PrivateKey
+		}
+	}
+	s.secrets = vfs.NewMemory()
+	for name, content := range files {
+		s.requireNoError(vfs.WriteFileAtomically(s.secrets, "/"+name, content))
+	}
+}
+
+func (s *simulation) getProcessConfig(m *machine, role identity.Role) node.ProcessConfig {
+	const directory = "/" + secretsMount + "/"
+	getRPCAddress := func(member *machine) string { return member.getAddress(rpcPort) }
+	keyPairPath := fmt.Sprintf("%s%s-%s", directory, m.site, role)
+	return node.ProcessConfig{
+		Name: m.name, DataDirectory: "/" + dataMount, HTTPListen: m.getAddress(httpPort), RPCListen: getRPCAddress(m),
+		DirectoryMembers: mapMachines(s.listMembers(m.site), getRPCAddress), PeerDirectoryMembers: mapMachines(s.listMembers(m.site.GetPeer()), getRPCAddress),
+		Security: node.SecurityConfig{
+			AuthorityFile: directory + "authority", CertificateFile: keyPairPath + ".crt", KeyFile: keyPairPath + ".key",
+			TokenFile: directory + "tokens", AdminTokenFile: directory + "admin-tokens", EncryptSiteData: true, AllowPlainHTTP: true,
+		},
+	}
+}
+
+func (s *simulation) getNodeConfig(m *machine) node.Config {
+	config := node.DefaultConfig()
+	config.ProcessConfig, config.Machine, config.Rack = s.getProcessConfig(m, identity.Node), m.name, m.rack
+	config.MemoryLimit, config.Store.CacheSize = 4*units.GiB, s.layout.recordCacheSize
+	for _, name := range m.listStoreMounts() {
+		config.Disks = append(config.Disks, "/"+name)
+	}
+	if s.layout.hasFlashTier && len(config.Disks) > 1 {
+		config.FlashDisks, config.Disks = config.Disks[:1], config.Disks[1:]
+	}
+	return config
+}
+
+func (s *simulation) getDirectoryConfig(m *machine) node.DirectoryConfig {
+	config := node.DefaultDirectoryConfig()
+	config.ProcessConfig = s.getProcessConfig(m, identity.Directory)
+	settings := &config.Directory
+	settings.MemberNames = mapMachines(s.listMembers(m.site), (*machine).String)
+	settings.VolumeSize, settings.ConvertMinSize = s.layout.volumeSize, 16*units.KiB
+	settings.TrashRetention = units.Duration(s.layout.getTrashRetention())
+	settings.ConvertAfter, settings.EraseDeadline = units.Duration(s.layout.convertAfter), units.Duration(s.layout.eraseDeadline)
+	return config
+}

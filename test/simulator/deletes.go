@@ -1,0 +1,86 @@
+package main
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/mipic/haystore/internal/history"
+	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// The events in this file are the requests about deletes that the steady load does not send.
+
+func (s *simulation) pickGatewayURL() string {
+	return pickElement(s.listNodes(pickElement(bothSites))[:s.layout.nodesPerSite]).getURL()
+}
+
+func deleteBatch(f *fault) {
+	live, _ := history.SplitUploads(f.getEvents())
+	f.client.DeleteBatch(f.pickGatewayURL(), pickElements(live, 1+rand.N(10)))
+}
+
+// takeDownObject counts as a delete whose outcome is unknown, which is repeated at the end.
+func takeDownObject(f *fault) {
+	live, _ := history.SplitUploads(f.getEvents())
+	for _, upload := range pickElements(live, 1) {
+		f.client.Recorder.Record(history.Event{Kind: history.Delete, URL: upload.URL, ID: upload.ID, Start: time.Now(), End: time.Now()})
+		outcomes, err := f.admin.TakeDownObjects(f.faultPhase, []string{upload.ID})
+		f.recordChange("takes down %v: error %v", outcomes, err)
+	}
+}
+
+// recoverObject deletes an object, stores it again from the trash, and checks and deletes the new one.
+func recoverObject(f *fault) {
+	live, _ := history.SplitUploads(f.getEvents())
+	for _, upload := range pickElements(live, 1) {
+		deletion := f.client.DeleteObject(f.pickGatewayURL(), upload)
+		time.Sleep(rand.N(f.layout.getTrashRetention()))
+		// An operator's compaction and a leader's wrong clock may erase the trash early.
+		isProtected := !slices.Contains(f.kinds, "operation") && !slices.Contains(f.kinds, "clock-step")
+		id, shards := f.findShards(upload.ID)
+		if isProtected && time.Since(deletion.Start) < f.layout.getTrashRetention() && !f.lossyVolumes[id.Needle.Volume.String()] && !isRecoverable(shards, id.Needle.Sequence) {
+			f.failf("%s has left the trash after %s: %v", upload.ID, time.Since(deletion.Start), shards)
+		}
+		f.copiedIDs[upload.ID] = true
+		outcomes, err := f.admin.RecoverObjects(f.faultPhase, []string{upload.ID})
+		if f.recordChange("recovers %v: error %v", outcomes, err); err != nil || outcomes[0].State != rpc.ObjectRecovered {
+			return
+		}
+		upload.ID = outcomes[0].Detail
+		f.copiedIDs[upload.ID] = true
+		f.client.Recorder.Record(upload)
+		f.client.GetObject(f.pickGatewayURL(), upload)
+		f.client.DeleteObject(f.pickGatewayURL(), upload)
+	}
+}
+
+func (s *simulation) findShards(idText string) (objectid.ID, []shard) {
+	id, err := objectid.Parse(idText)
+	s.requireNoError(err)
+	return id, s.listShards(id.Needle.Volume)
+}
+
+// checkErasureStatus compares each answer "erased" with the disks of the nodes that the status lists.
+func checkErasureStatus(f *fault) {
+	var ids []string
+	for _, event := range f.getEvents() {
+		if event.Kind == history.Delete && event.Reply.Status == http.StatusNoContent {
+			ids = append(ids, event.ID)
+		}
+	}
+	requestedAt := time.Now()
+	outcomes, _ := f.admin.CheckErasure(f.faultPhase, pickElements(ids, 50)) // a failure claims nothing
+	status, err := f.admin.GetStatus(f.faultPhase)
+	for _, outcome := range outcomes {
+		id, shards := f.findShards(outcome.ID)
+		remaining := filterShards(shards, func(h shard) bool {
+			return h.machine != nil && h.machine.process != nil && !h.disk.isClone && !needsRestart(h.machine, status.Sites[h.machine.site].Nodes) && slices.Contains(h.intactNeedles, id.Needle.Sequence)
+		})
+		if err == nil && outcome.State == rpc.ObjectErased && len(remaining) > 0 && f.changedAt.Before(requestedAt) {
+			f.failf(`%s is "erased", but in %v`, outcome.ID, remaining)
+		}
+	}
+}

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/mipic/haystore/internal/history"
+	"github.com/mipic/haystore/internal/vfs"
+)
+
+// checkErasure searches every file of every node for the first eight bytes of each object whose delete was acknowledged.
+func (s *simulation) checkErasure() error {
+	uploads, deletedIDs := map[string]history.Event{}, map[uint64]string{}
+	// filter spares most offsets the lookup in deletedIDs.
+	var filter [1 << 16]bool
+	for _, event := range s.getEvents() {
+		var prefix [8]byte
+		if event.Kind == history.Upload {
+			uploads[event.ID] = event
+		} else if event.IsAcknowledged() {
+			_, _ = io.ReadFull(uploads[event.ID].Content.NewReader(0, int64(len(prefix))), prefix[:]) // the reader cannot fail
+			value := binary.LittleEndian.Uint64(prefix[:])
+			deletedIDs[value], filter[uint16(value)] = event.ID, true
+		}
+	}
+	return s.checkFiles(func(_ *machine, mounted *disk, path string) error {
+		content, err := vfs.ReadFile(mounted.files, path)
+		for ; len(content) >= 8; content = content[1:] {
+			if value := binary.LittleEndian.Uint64(content); filter[uint16(value)] && value != 0 && deletedIDs[value] != "" && !s.mayBeDuplicate(uploads[deletedIDs[value]], path) {
+				return fmt.Errorf("deleted object %s is not erased", deletedIDs[value])
+			}
+		}
+		return err
+	})
+}
+
+// mayBeDuplicate reports whether the documented exception applies: the upload may have been hedged to the volume of
+// path, by a gateway that lost its record of that.
+func (s *simulation) mayBeDuplicate(upload history.Event, path string) bool {
+	id, isShard := findVolume(path)
+	return isShard && !strings.HasPrefix(upload.ID, id.String()) &&
+		(s.copiedIDs[upload.ID] || slices.ContainsFunc(s.machines, func(m *machine) bool { return m.getURL() == upload.URL && m.mayHaveLostDiscards }))
+}

@@ -1,0 +1,106 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/mipic/haystore/internal/admin"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/history"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// This file has all that an operator does after the last fault.
+
+// operatorDelay is how long the system is left to itself first.
+const operatorDelay = time.Minute
+
+// followRunbooks acts on what the status shows.
+func (s *simulation) followRunbooks() {
+	if s.statusRequestedAt.Sub(s.changedAt) < operatorDelay {
+		return
+	}
+	for _, site := range bothSites {
+		status := s.status.Sites[site]
+		for _, listed := range status.Nodes {
+			isRunning := slices.ContainsFunc(s.machines, func(m *machine) bool { return m.getURL() == listed.URL })
+			if !isRunning { // a discarded clone
+				s.logf("operator removes %s: error %v", listed.Name, s.admin.Remove(context.Background(), site, admin.Selection{Name: listed.Name}, false))
+			} else if listed.Draining { // the request took effect after its timeout
+				s.cancelDrain(site, listed.Name)
+			}
+		}
+		for _, m := range s.listNodes(site) {
+			if status.Error == "" && needsRestart(m, status.Nodes) {
+				s.logf("operator restarts %s", m)
+				m.restartProcess()
+			}
+		}
+		s.acceptLosses(site)
+	}
+}
+
+// needsRestart reports whether a node was removed while it ran, or has refused a disk that was faulty at its start.
+func needsRestart(m *machine, nodes []admin.Node) bool {
+	index := slices.IndexFunc(nodes, func(listed admin.Node) bool { return listed.Name == m.name })
+	return index < 0 || slices.ContainsFunc(nodes[index].Disks, func(listed admin.Disk) bool { return strings.Contains(listed.Evidence, "refuses this disk") })
+}
+
+func (s *simulation) cancelDrain(site cluster.Site, name string) {
+	s.logf("operator undrains %s: error %v", name, s.admin.SetDraining(context.Background(), site, admin.Selection{Name: name}, false, false))
+}
+
+// acceptLosses ends the alarms of volumes in which faults have destroyed needles. None of those was acknowledged and
+// live, but only the oracle knows that.
+func (s *simulation) acceptLosses(site cluster.Site) {
+	shortfalls, _ := s.admin.ListShortfalls(context.Background(), site) // repeated after a failure
+	for _, shortfall := range shortfalls {
+		if s.lossyVolumes[shortfall.Volume] && s.checkRedundant(false) == nil {
+			s.logf("operator accepts the loss in %+v: error %v", shortfall, s.runOperation(site, admin.OperationRequest{Kind: rpc.OperationAcceptLoss, Volume: shortfall.Volume}))
+		}
+	}
+}
+
+func (s *simulation) runOperation(site cluster.Site, request admin.OperationRequest) error {
+	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Minute)
+	defer cancel()
+	var progress admin.Operation
+	err := s.admin.RunOperation(ctx, site, request, func(latest admin.Operation) bool {
+		progress = latest
+		return progress.Finished
+	})
+	if err == nil && progress.Failed > 0 {
+		return fmt.Errorf("%s failed: %q", request.Kind, progress.Problems)
+	}
+	return err
+}
+
+// scrubAllDisks stands in for the monthly scrub.
+func (s *simulation) scrubAllDisks() error {
+	if err := s.checkProcesses(); err != nil {
+		return err
+	}
+	request := admin.OperationRequest{Kind: rpc.OperationScrub}
+	return errors.Join(s.runOperation(cluster.SiteA, request), s.runOperation(cluster.SiteB, request))
+}
+
+// repeatDeletes does what an application does with the deletes whose outcome is unknown.
+func (s *simulation) repeatDeletes() (err error) {
+	events, isDone := s.getEvents(), map[string]bool{}
+	for _, event := range events {
+		isDone[event.ID] = isDone[event.ID] || event.Kind == history.Delete && event.IsAcknowledged()
+	}
+	for _, event := range events {
+		if event.Kind == history.Delete && !isDone[event.ID] {
+			if event = s.client.DeleteObject(event.URL, event); !event.IsAcknowledged() {
+				return errors.New(event.String())
+			}
+			isDone[event.ID] = true
+		}
+	}
+	return nil
+}

@@ -1,0 +1,188 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/history"
+	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/volume"
+)
+
+// The oracle reads the disks directly, in no simulated time. It keeps the faults within the failure model, and
+// checks what the directories report.
+
+const volumesDirectory = "/volumes"
+
+// shard is what one data file holds.
+type shard struct {
+	cluster.CopyInfo
+	intactNeedles []cluster.Sequence
+	// isIntact is set if the file has no damage at all.
+	isIntact bool
+	// machine is nil on a detached disk.
+	machine *machine
+	disk    *disk
+}
+
+func (h shard) String() string {
+	return fmt.Sprintf("{%s on %v: %v %d of stripe %v, intact %t, needles %v}", h.Copy, h.machine, h.Form, h.Fragment, h.Stripe.ID, h.isIntact, h.intactNeedles)
+}
+
+func (d *disk) scanVolume(id cluster.VolumeID) []shard {
+	shards, isCached := d.scans[id]
+	if isCached {
+		return shards
+	}
+	fileNames, _ := d.files.ListDirectory(volumesDirectory) // an empty disk has no such directory
+	for _, fileName := range fileNames {
+		if name, suffix, _ := volume.ParseFileName(fileName); name.Volume == id && suffix == volume.DataSuffix {
+			shards = append(shards, d.scanShard(name))
+		}
+	}
+	d.scans[id] = shards
+	return shards
+}
+
+func (d *disk) scanShard(name volume.Name) shard {
+	opened, err := volume.NewDisk(d.files, volumesDirectory, volume.Options{ReadOnly: true}).Open(name)
+	if err != nil {
+		return shard{CopyInfo: cluster.CopyInfo{Volume: name.Volume, Copy: name.Copy}, disk: d}
+	}
+	defer opened.Close()
+	report, err := opened.Verify(context.Background(), nil)
+	scanned := shard{CopyInfo: opened.GetInfo(), disk: d, isIntact: err == nil && len(report.BadNeedles)+len(report.BadRanges) == 0}
+	for state, sequence := opened.GetState(), opened.GetState().First; sequence < state.End; sequence++ {
+		if record, err := opened.ReadNeedle(sequence, 0, 0); err == nil {
+			record.Release()
+			if !slices.Contains(report.BadNeedles, sequence) {
+				scanned.intactNeedles = append(scanned.intactNeedles, sequence)
+			}
+		}
+	}
+	return scanned
+}
+
+// listShards covers all disks, including the detached ones.
+func (s *simulation) listShards(id cluster.VolumeID) (shards []shard) {
+	for _, m := range s.machines {
+		for _, name := range m.listStoreMounts() {
+			for _, found := range m.disks[name].scanVolume(id) {
+				found.machine = m
+				shards = append(shards, found)
+			}
+		}
+	}
+	for _, detached := range s.detachedDisks {
+		shards = append(shards, detached.scanVolume(id)...)
+	}
+	return shards
+}
+
+func filterShards(shards []shard, isKept func(shard) bool) []shard {
+	return slices.DeleteFunc(slices.Clone(shards), func(h shard) bool { return !isKept(h) })
+}
+
+// listLiveNeedles returns the acknowledged uploads for which no delete has been sent.
+func (s *simulation) listLiveNeedles() map[cluster.VolumeID][]cluster.Sequence {
+	needles := map[cluster.VolumeID][]cluster.Sequence{}
+	live, _ := history.SplitUploads(s.getEvents())
+	for _, upload := range live {
+		id, err := objectid.Parse(upload.ID)
+		s.requireNoError(err)
+		needles[id.Needle.Volume] = append(needles[id.Needle.Volume], id.Needle.Sequence)
+	}
+	return needles
+}
+
+// checkNeedles fails for the first live needle whose shards, of those that isCounted accepts, do not suffice.
+func (s *simulation) checkNeedles(isCounted func(shard) bool, isSufficient func([]shard, cluster.Sequence) bool) error {
+	needles := s.listLiveNeedles()
+	for _, id := range slices.Sorted(maps.Keys(needles)) {
+		shards := filterShards(s.listShards(id), isCounted)
+		for _, sequence := range needles[id] {
+			if !isSufficient(shards, sequence) {
+				return fmt.Errorf("needle %d of volume %s, whose shards are %v", sequence, id, s.listShards(id))
+			}
+		}
+	}
+	return nil
+}
+
+// checkRecoverable requires one intact replica or four intact fragments of each live needle. A clone does not count,
+// because the operator may discard it.
+func (s *simulation) checkRecoverable() error {
+	return s.checkNeedles(func(h shard) bool { return !h.disk.isClone }, isRecoverable)
+}
+
+func isRecoverable(shards []shard, sequence cluster.Sequence) bool {
+	return slices.ContainsFunc(shards, func(h shard) bool { return h.Form == cluster.Replica && slices.Contains(h.intactNeedles, sequence) }) ||
+		countFragments(filterShards(shards, func(h shard) bool { return h.isIntact && h.MissingCount == 0 && h.coversNeedle(sequence) })) >= cluster.DataFragments
+}
+
+// countRecoverableNeedles includes those that are deleted or unacknowledged.
+func (s *simulation) countRecoverableNeedles(id cluster.VolumeID) int {
+	shards, recoverable := filterShards(s.listShards(id), func(h shard) bool { return !h.disk.isClone }), map[cluster.Sequence]bool{}
+	for _, h := range shards {
+		for _, sequence := range h.intactNeedles {
+			if !recoverable[sequence] && isRecoverable(shards, sequence) {
+				recoverable[sequence] = true
+			}
+		}
+	}
+	return len(recoverable)
+}
+
+// coversNeedle reports whether the shard is the replica or fragment that the needle's redundancy needs.
+func (h shard) coversNeedle(sequence cluster.Sequence) bool {
+	if h.Form == cluster.Replica || h.Stripe.FindFragment(sequence) == int(h.Fragment) {
+		return slices.Contains(h.intactNeedles, sequence)
+	}
+	return h.isIntact && sequence < h.Stripe.Bounds[cluster.DataFragments]
+}
+
+// countFragments returns the greatest number of distinct fragments of one stripe on distinct machines.
+func countFragments(shards []shard) (count int) {
+	for _, first := range shards {
+		stripe := filterShards(shards, func(h shard) bool { return h.Form != cluster.Replica && h.Stripe == first.Stripe })
+		count = max(count, min(countMachines(stripe), countDistinct(stripe, func(h shard) uint8 { return h.Fragment })))
+	}
+	return count
+}
+
+func countMachines(shards []shard) int {
+	return countDistinct(shards, func(h shard) *machine { return h.machine })
+}
+
+func countDistinct[Key comparable](shards []shard, getKey func(shard) Key) int {
+	keys := map[Key]bool{}
+	for _, h := range shards {
+		keys[getKey(h)] = true
+	}
+	return len(keys)
+}
+
+func isRedundant(shards []shard, sequence cluster.Sequence) bool {
+	shards = filterShards(shards, func(h shard) bool { return h.coversNeedle(sequence) })
+	replicas := filterShards(shards, func(h shard) bool { return h.Form == cluster.Replica })
+	return countMachines(replicas) >= cluster.ReplicasPerSite || countFragments(shards) == cluster.StripeFragments
+}
+
+// checkRedundant requires full redundancy of each live needle on the running machines of each site. With
+// excusesCorruption, it skips a volume in a site where that has been damaged silently.
+func (s *simulation) checkRedundant(excusesCorruption bool) error {
+	for _, site := range bothSites {
+		isCounted := func(h shard) bool { return h.machine != nil && h.machine.site == site && h.machine.process != nil }
+		err := s.checkNeedles(isCounted, func(shards []shard, sequence cluster.Sequence) bool {
+			return isRedundant(shards, sequence) ||
+				excusesCorruption && slices.ContainsFunc(shards, func(h shard) bool { return h.disk.corruptVolumes[h.Volume] })
+		})
+		if err != nil {
+			return fmt.Errorf("site %s lacks redundancy for %w", site, err)
+		}
+	}
+	return nil
+}

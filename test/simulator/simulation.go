@@ -1,0 +1,172 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"hash/fnv"
+	"io"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"runtime/pprof"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/admin"
+	"github.com/mipic/haystore/internal/clusterfile"
+	"github.com/mipic/haystore/internal/history"
+	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/test/simulator/network"
+)
+
+// warmUpTime lets the load store some objects before the first fault.
+const warmUpTime = 15 * time.Second
+
+// simulation is the run of one seed. It needs no locks; see package virtual.
+type simulation struct {
+	options   options
+	layout    layout
+	startedAt time.Time
+	// log is written also when it is discarded, so that -v changes nothing in the run.
+	log    io.Writer
+	logger *slog.Logger
+
+	network  network.Network
+	secrets  *vfs.Memory
+	machines []*machine
+	// detachedDisks are in no machine, and will return.
+	detachedDisks []*disk
+	mountCount    int
+
+	client *history.Client
+	admin  *admin.Client
+	// status is the latest answer to "haystore status", which was requested at statusRequestedAt.
+	status            admin.Status
+	statusRequestedAt time.Time
+	safeCount         int
+
+	injector
+}
+
+func newSimulation(o options) *simulation {
+	s := &simulation{options: o, layout: drawLayout(), startedAt: time.Now(), log: io.Discard}
+	if o.isVerbose {
+		s.log = os.Stderr
+	}
+	s.logger = slog.New(slog.NewTextHandler(s.log, &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey {
+			attribute.Value = slog.StringValue(s.formatTime()) // the process's wall clock may be wrong
+		}
+		return attribute
+	}}))
+	s.logf("layout %+v", s.layout)
+	s.lossyVolumes, s.copiedIDs = map[string]bool{}, map[string]bool{}
+	s.network.LinkDelay = 10 * time.Millisecond
+	s.createSecrets()
+	s.createMachines()
+	dial := s.network.AddHost(network.NoSite).Dial
+	s.client = history.NewClient(&history.Recorder{}, writeToken)
+	s.client.Transport.DialContext = dial
+	http.DefaultTransport = &http.Transport{DialContext: dial} // for admin.Client
+	description := &clusterfile.Cluster{AdminToken: adminToken}
+	for _, site := range bothSites {
+		described := clusterfile.Site{Name: site.String()}
+		for _, m := range s.listNodes(site) {
+			described.Nodes = append(described.Nodes, clusterfile.Process{Name: m.name, URL: m.getURL()})
+		}
+		description.Sites = append(description.Sites, described)
+		s.bootstrapDirectory(site)
+	}
+	s.admin = admin.NewClient(description)
+	return s
+}
+
+func (s *simulation) runScenario() {
+	for _, m := range s.machines {
+		m.startProcess()
+	}
+	go s.monitorStatus()
+	s.waitForCondition("the cluster starts", s.checkHealth)
+	s.kinds = drawKinds(s.options.kinds)
+	stopLoad := s.startLoad()
+	time.Sleep(warmUpTime)
+	s.injectFaults()
+	s.logf("all faults have ended")
+	stopLoad()
+	s.requireNoViolations()
+	s.requireConvergence()
+}
+
+func (s *simulation) listGatewayURLs() (sites [][]string) {
+	for _, site := range bothSites {
+		sites = append(sites, mapMachines(s.listNodes(site), (*machine).getURL))
+	}
+	return sites
+}
+
+func (s *simulation) startLoad() (stop func()) {
+	load := history.Load{Sites: s.listGatewayURLs(), Seed: rand.Uint64(), RequestsPerSecond: pickElement([]int{3, 5, 10}), MaxLiveBytes: 2 << 20}
+	for index, urls := range load.Sites {
+		load.Sites[index] = pickElements(urls, 1+rand.N(3)) // few writers, so that volumes have many needles
+	}
+	if !slices.Contains(s.kinds, "clock-step") && drawChance(0.3) { // expiry relies on most clocks of a site
+		load.ExpiringPercent = 20
+	}
+	load.PickSize = func(random *rand.Rand) int64 { return int64(math.Exp2(6 + 9*random.Float64())) }
+	ctx, cancel := context.WithCancel(context.Background())
+	var driver sync.WaitGroup
+	driver.Go(func() { s.client.RunLoad(ctx, load) })
+	return func() { cancel(); driver.Wait() }
+}
+
+func (s *simulation) getEvents() []history.Event {
+	events, _ := s.client.Recorder.GetEvents() // fails only with a file
+	return events
+}
+
+func (s *simulation) formatTime() string {
+	return s.startedAt.Add(time.Since(s.startedAt)).Format("15:04:05.000")
+}
+
+func (s *simulation) logf(format string, arguments ...any) {
+	fmt.Fprintf(s.log, "time=%s SIMULATOR %s\n", s.formatTime(), fmt.Sprintf(format, arguments...))
+}
+
+// failf ends the run.
+func (s *simulation) failf(format string, arguments ...any) {
+	fmt.Printf("at %s: %s\n", s.formatTime(), fmt.Sprintf(format, arguments...))
+	s.exit(1)
+}
+
+func (s *simulation) requireNoError(err error) {
+	if err != nil {
+		s.failf("%v", err)
+	}
+}
+
+// exit prints the summary. Its digest covers every request with its times, and the number of the scheduler's choices.
+func (s *simulation) exit(code int) {
+	events, digest := s.getEvents(), fnv.New64a()
+	_ = json.NewEncoder(digest).Encode(events) // a hash takes any input
+	for _, event := range events {
+		s.logf("request %s", event)
+	}
+	fmt.Printf("simulated %.0f s, %d faults, %d checks of \"safe\", digest %016x; %s\n",
+		time.Since(s.startedAt).Seconds(), s.faultCount, s.safeCount, digest.Sum64()^rand.Uint64(), history.SummarizeEvents(events))
+	pprof.StopCPUProfile()
+	os.Exit(code)
+}
+
+// waitUntil reports whether isDone returned true within timeout.
+func waitUntil(timeout, interval time.Duration, isDone func() bool) bool {
+	for deadline := time.Now().Add(timeout); !isDone(); time.Sleep(interval) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}
