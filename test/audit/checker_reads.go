@@ -136,7 +136,7 @@ func (c *checker) checkAnswer(e event, object *objectState) {
 		headers["Content-Type"] = cmp.Or(object.content.MediaType, "application/octet-stream")
 		headers["X-Content-Type-Options"] = "nosniff"
 		headers["Content-Security-Policy"] = "sandbox"
-		if object.content.MediaType == "video/mp4" { // the workload's only plain audio or video type
+		if strings.HasPrefix(object.content.MediaType, "video/mp4") { // the workload's only audio or video type
 			headers["Content-Security-Policy"] = "sandbox allow-same-origin"
 		}
 		if e.Method != http.MethodHead {
