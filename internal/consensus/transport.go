@@ -12,7 +12,7 @@ import (
 
 // The names of the methods carry the protocol's version.
 var (
-	deliverMethod  = rpc.NewDirectoryMethod[[]*envelope, rpc.Empty]("Consensus1.Deliver", rpc.AllowLocalDirectory)
+	deliverMethod  = rpc.NewDirectoryMethod[[]*envelope, rpc.Empty]("Consensus1.Deliver", rpc.AllowLocalDirectory|rpc.Frequent)
 	snapshotMethod = rpc.NewDirectoryMethod[*envelope, rpc.Empty]("Consensus1.Snapshot", rpc.AllowLocalDirectory)
 )
 

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
@@ -23,16 +24,21 @@ const (
 	maxQueuedRecords = 64
 	// commitInterval bounds the rate of records that are not full. See journal/delete-spacing.md.
 	commitInterval = 5 * time.Millisecond
+	// A call costs the leader far more than a needle in it. For a second after the calls have exceeded busyCallRate, it
+	// asks each gateway to keep to its share of maxCallRate.
+	busyCallRate = 2500
+	maxCallRate  = 4000
 )
 
 // deleteQueue merges the requests that arrive during one commit into the next. Each gateway of a large site sees
 // too few deletes to batch them, and a record costs several times as much as a tombstone.
 type deleteQueue struct {
-	limiter *rate.Limiter
-	signal  wakeup.Signal
+	limiter, callLimiter *rate.Limiter
+	signal               wakeup.Signal
 
-	mutex   sync.Mutex
-	records []*deleteRecord
+	mutex     sync.Mutex
+	records   []*deleteRecord
+	busyUntil time.Time
 }
 
 // deleteRecord is one DeleteNeedles command. err is valid once done is closed.
@@ -43,7 +49,23 @@ type deleteRecord struct {
 }
 
 func newDeleteQueue(needlesPerSecond int) *deleteQueue {
-	return &deleteQueue{limiter: rate.NewLimiter(rate.Limit(needlesPerSecond), rpc.MaxDeleteBatch), signal: wakeup.NewSignal()}
+	return &deleteQueue{
+		limiter: rate.NewLimiter(rate.Limit(needlesPerSecond), rpc.MaxDeleteBatch), callLimiter: rate.NewLimiter(busyCallRate, busyCallRate/10),
+		signal: wakeup.NewSignal(),
+	}
+}
+
+// recordCall returns rpc.DeleteNeedlesResponse.CallInterval.
+func (q *deleteQueue) recordCall(now time.Time, nodeCount int) time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !q.callLimiter.AllowN(now, 1) {
+		q.busyUntil = now.Add(time.Second)
+	}
+	if now.After(q.busyUntil) {
+		return 0
+	}
+	return time.Duration(nodeCount) * time.Second / maxCallRate
 }
 
 func (q *deleteQueue) addRequest(needles []cluster.NeedleKey) (*deleteRecord, error) {
@@ -76,22 +98,25 @@ func (q *deleteQueue) takeRecord() (_ *deleteRecord, hasMore bool) {
 	return record, len(q.records) > 0
 }
 
-func (l *leader) deleteNeedles(ctx context.Context, request rpc.DeleteNeedlesRequest) (rpc.Empty, error) {
+func (l *leader) deleteNeedles(ctx context.Context, request rpc.DeleteNeedlesRequest) (response rpc.DeleteNeedlesResponse, _ error) {
 	if count := len(request.Needles); count == 0 || count > rpc.MaxDeleteBatch {
-		return rpc.Empty{}, rpc.Errorf(rpc.CodeInvalid, "request has %d needles, expected 1 to %d", count, rpc.MaxDeleteBatch)
+		return response, rpc.Errorf(rpc.CodeInvalid, "request has %d needles, expected 1 to %d", count, rpc.MaxDeleteBatch)
 	}
 	if err := l.checkWritable(); err != nil {
-		return rpc.Empty{}, err
+		return response, err
 	}
+	l.state.ReadTopology(func(topology *replicated.Topology) {
+		response.CallInterval = l.deletes.recordCall(time.Now(), len(topology.Nodes))
+	})
 	record, err := l.deletes.addRequest(request.Needles)
 	if err != nil {
-		return rpc.Empty{}, err
+		return response, err
 	}
 	select {
 	case <-record.done:
-		return rpc.Empty{}, record.err
+		return response, record.err
 	case <-ctx.Done():
-		return rpc.Empty{}, context.Cause(ctx)
+		return response, context.Cause(ctx)
 	}
 }
 

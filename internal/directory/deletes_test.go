@@ -2,6 +2,7 @@ package directory
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,4 +28,18 @@ func TestDeleteQueueMergesRequestsButNeverSplitsOne(t *testing.T) {
 		_, err = queue.addRequest(make([]cluster.NeedleKey, maxMergedNeedles/2+1))
 	}
 	require.Equal(t, rpc.CodeOverloaded, rpc.GetCode(err))
+}
+
+func TestGatewaysArePacedOnlyWhileTheirCallsAreTooMany(t *testing.T) {
+	queue, now := newDeleteQueue(1), time.Unix(0, 0)
+	sendCalls := func(callsPerSecond time.Duration) (interval time.Duration) {
+		for range 2 * callsPerSecond {
+			now = now.Add(time.Second / callsPerSecond)
+			interval = queue.recordCall(now, 1000)
+		}
+		return interval
+	}
+	require.Zero(t, sendCalls(2000))
+	require.Equal(t, 250*time.Millisecond, sendCalls(maxCallRate))
+	require.Zero(t, sendCalls(2000))
 }

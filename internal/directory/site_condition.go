@@ -9,26 +9,35 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 )
 
-// siteConditionCache lets all heartbeats of a moment share one evaluation.
+// siteConditionCache lets all heartbeats of a moment share one evaluation, for which only one of them waits.
 type siteConditionCache struct {
-	mutex       sync.Mutex
-	condition   rpc.SiteCondition
-	evaluatedAt time.Time
+	mutex        sync.Mutex
+	condition    rpc.SiteCondition
+	evaluatedAt  time.Time
+	isEvaluating bool
 }
 
 func (l *leader) getSiteCondition() rpc.SiteCondition {
 	cache := &l.siteCondition
 	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	if time.Since(cache.evaluatedAt) < rpc.HeartbeatInterval/4 {
-		return cache.condition
+	condition := cache.condition
+	isDue := !cache.isEvaluating && time.Since(cache.evaluatedAt) >= rpc.HeartbeatInterval/4
+	cache.isEvaluating = cache.isEvaluating || isDue
+	cache.mutex.Unlock()
+	if !isDue {
+		return condition
 	}
-	cache.evaluatedAt, cache.condition.UploadProblem = time.Now(), l.getUploadProblem()
+	defer func() {
+		cache.mutex.Lock()
+		defer cache.mutex.Unlock()
+		cache.condition, cache.evaluatedAt, cache.isEvaluating = condition, time.Now(), false
+	}()
+	condition.UploadProblem = l.getUploadProblem()
 	if unreadableCount, isKnown := l.EstimateUnreadableCount(); isKnown {
 		counts := l.state.GetMeta().VolumeCounts
-		cache.condition.UnreadableShare = float32(unreadableCount) / float32(max(counts[state.Unsealed]+counts[state.Replicated]+counts[state.Striped], 1))
+		condition.UnreadableShare = float32(unreadableCount) / float32(max(counts[state.Unsealed]+counts[state.Replicated]+counts[state.Striped], 1))
 	}
-	return cache.condition
+	return condition
 }
 
 func (l *leader) getUploadProblem() string {

@@ -210,7 +210,7 @@ func (d *fakeDirectory) registerHandlers(server *rpc.Server, deleteEverywhere fu
 	rpc.Handle(server, rpc.SampleNodes, func(ctx context.Context, _ rpc.SampleNodesRequest) (rpc.SampleNodesResponse, error) {
 		return rpc.SampleNodesResponse{Nodes: []cluster.Node{d.gateway}}, d.link.waitUntilOpen(ctx)
 	})
-	rpc.Handle(server, rpc.DeleteNeedles, func(_ context.Context, request rpc.DeleteNeedlesRequest) (_ rpc.Empty, err error) {
+	rpc.Handle(server, rpc.DeleteNeedles, func(_ context.Context, request rpc.DeleteNeedlesRequest) (_ rpc.DeleteNeedlesResponse, err error) {
 		d.withLock(func() {
 			if err = d.deleteFailure; err == nil {
 				d.deleteBatches = append(d.deleteBatches, request.Needles)
@@ -219,7 +219,7 @@ func (d *fakeDirectory) registerHandlers(server *rpc.Server, deleteEverywhere fu
 				}
 			}
 		})
-		return rpc.Empty{}, err
+		return rpc.DeleteNeedlesResponse{}, err
 	})
 }
 

@@ -119,6 +119,8 @@ func (c *Client) exchangeFrames(ctx context.Context, key peerKey, flags Flags, r
 			if stream, isReused, err = c.acquirePooled(ctx, target); err != nil {
 				return frame{}, false, err
 			}
+		} else if flags&Frequent != 0 {
+			return c.callFrequent(ctx, target, request)
 		}
 		if stream == nil {
 			return c.callMultiplexed(ctx, target, request)

@@ -10,11 +10,11 @@ import (
 // answer CodeNotLeader. A directory that has not imported its peer's state answers CodeUnavailable to every
 // call that grants, allocates or proves an absence.
 var (
-	Heartbeat       = NewDirectoryMethod[HeartbeatRequest, HeartbeatResponse]("Heartbeat", AllowLocalNode|LeaderOnly)
+	Heartbeat       = NewDirectoryMethod[HeartbeatRequest, HeartbeatResponse]("Heartbeat", AllowLocalNode|LeaderOnly|Frequent)
 	ReportCopies    = NewDirectoryMethod[ReportCopiesRequest, Empty]("ReportCopies", AllowLocalNode|LeaderOnly)
 	AllocateVolume  = NewDirectoryMethod[AllocateVolumeRequest, AllocateVolumeResponse]("AllocateVolume", AllowLocalNode|LeaderOnly)
 	SealVolume      = NewDirectoryMethod[SealVolumeRequest, Empty]("SealVolume", AllowLocalNode|LeaderOnly)
-	DeleteNeedles   = NewDirectoryMethod[DeleteNeedlesRequest, Empty]("DeleteNeedles", AllowLocalNode|LeaderOnly)
+	DeleteNeedles   = NewDirectoryMethod[DeleteNeedlesRequest, DeleteNeedlesResponse]("DeleteNeedles", AllowLocalNode|LeaderOnly|Frequent)
 	FollowRoutes    = NewDirectoryMethod[FollowRoutesRequest, FollowRoutesResponse]("FollowRoutes", AllowLocalNode|LongPoll)
 	LookupNeedle    = NewDirectoryMethod[cluster.NeedleKey, LookupNeedleResponse]("LookupNeedle", AllowAll)
 	GetKeys         = NewDirectoryMethod[Empty, GetKeysResponse]("GetKeys", AllowAll)
@@ -213,6 +213,12 @@ const MaxDeleteBatch = 1 << 17
 // which takes a round trip over the link even for a repeat. A throttled request gets CodeOverloaded.
 type DeleteNeedlesRequest struct {
 	Needles []cluster.NeedleKey `cbor:"Needles"`
+}
+
+// DeleteNeedlesResponse paces the caller.
+type DeleteNeedlesResponse struct {
+	// CallInterval is the least time between the starts of two calls. It is zero unless the leader gets too many.
+	CallInterval time.Duration `cbor:"CallInterval,omitempty"`
 }
 
 // Cursor is a position in one directory's history. A cursor of another incarnation counts as zero.

@@ -2,8 +2,8 @@
 //
 // Every connection starts with a mutual TLS handshake. A client has three kinds of connection to a peer:
 //
-//   - One multiplexed connection carries all control calls, and the BulkData calls that find no idle pooled one.
-//   - A pooled connection carries one BulkData call at a time.
+//   - One multiplexed connection carries the control calls, and any call that finds no idle pooled one.
+//   - A pooled connection carries one BulkData or Frequent call at a time.
 //   - A Stream from OpenStream belongs to its caller.
 //
 // Within a site, the last two carry BulkData in checksummed plaintext if Options.PlaintextSiteData is set.
@@ -40,6 +40,10 @@ const (
 	LongPoll
 	// Unpaced marks streams whose owner does its own pacing, and needs the kernel to send a whole window at once.
 	Unpaced
+	// Frequent marks control calls that use the peer's one pooled connection while it is idle, which takes a fraction of
+	// the CPU time and packets of HTTP/2. Their handlers must end without a cancellation. Only directories serve them,
+	// because a node's pooled connections may be plaintext.
+	Frequent
 
 	AllowNodes       = AllowLocalNode | AllowRemoteNode
 	AllowDirectories = AllowLocalDirectory | AllowRemoteDirectory

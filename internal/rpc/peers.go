@@ -116,6 +116,25 @@ func (t *peerTable) takeIdle(target *peer) (stream *Stream, mustDial, hasMultipl
 	return nil, mustDial, target.multiplexed != nil
 }
 
+// takeNewestIdle is takeIdle without dialling.
+func (t *peerTable) takeNewestIdle(target *peer) *Stream {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(target.idle) == 0 {
+		return nil
+	}
+	return t.unlinkIdleLocked(target, len(target.idle)-1)
+}
+
+// reserveOnlyPooled reports whether the pool is empty, in which case the caller has to dial and call releasePooled.
+func (t *peerTable) reserveOnlyPooled(target *peer) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	isEmpty := target.pooledCount == 0
+	target.pooledCount = max(target.pooledCount, 1)
+	return isEmpty
+}
+
 // removeIdle takes a connection out of the pool for good. It returns nil if none is idle.
 func (t *peerTable) removeIdle(target *peer) *Stream {
 	t.mutex.Lock()

@@ -41,11 +41,11 @@ func (f *fakeDirectory) registerHandlers(server *rpc.Server) {
 	rpc.Handle(server, rpc.RenewLease, f.renewLease)
 	rpc.Handle(server, rpc.AwaitTombstones, f.awaitTombstones)
 	rpc.Handle(server, rpc.ReportCopies, f.reportCopies)
-	rpc.Handle(server, rpc.DeleteNeedles, func(_ context.Context, request rpc.DeleteNeedlesRequest) (rpc.Empty, error) {
+	rpc.Handle(server, rpc.DeleteNeedles, func(_ context.Context, request rpc.DeleteNeedlesRequest) (rpc.DeleteNeedlesResponse, error) {
 		for _, key := range request.Needles {
 			f.deleteNeedles(key.Volume, uint32(key.Sequence))
 		}
-		return rpc.Empty{}, nil
+		return rpc.DeleteNeedlesResponse{}, nil
 	})
 }
 

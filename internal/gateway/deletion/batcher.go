@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -16,8 +15,6 @@ import (
 )
 
 const (
-	// callInterval separates two calls. They overlap, so that no delete waits for an earlier one's round trip.
-	callInterval = 5 * time.Millisecond
 	// commitTimeout outlasts the election of a directory leader.
 	commitTimeout = 5 * time.Second
 	// retryDelay follows a call that was refused.
@@ -42,7 +39,7 @@ type Batcher struct {
 	directory     *rpc.DirectoryClient
 	link          *remotesite.Monitor
 	logger        *slog.Logger
-	isThrottled   atomic.Bool
+	pacer         pacer
 	batchQueued   wakeup.Signal
 	orphansQueued wakeup.Signal
 	// file is nil without LoadOrphans. orphansChanged wakes its writer.
@@ -129,21 +126,31 @@ func (b *Batcher) Run(ctx context.Context) {
 func (b *Batcher) sendBatches(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for ; ctx.Err() == nil; wakeup.Sleep(ctx, callInterval) {
-		if b.batchQueued.WaitIndefinitely(ctx); b.isThrottled.Swap(false) {
-			wakeup.Sleep(ctx, retryDelay)
-		}
-		b.mutex.Lock()
-		sent := b.next
-		b.next = nil
-		b.mutex.Unlock()
-		if sent != nil {
+	for ; ctx.Err() == nil; wakeup.Sleep(ctx, minCallInterval) {
+		b.batchQueued.WaitIndefinitely(ctx)
+		now := time.Now()
+		if sent := b.takeBatch(now); sent != nil {
 			calls.Go(func() {
 				sent.err = b.commitTombstones(ctx, sent.needles)
+				b.pacer.endCall(now)
 				close(sent.done)
 			})
 		}
 	}
+}
+
+// takeBatch returns nil if no batch waits, or if it has to wait longer.
+func (b *Batcher) takeBatch(now time.Time) (taken *batch) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	switch {
+	case b.next == nil:
+	case b.pacer.tryStartCall(now):
+		taken, b.next = b.next, nil
+	default:
+		b.batchQueued.Notify()
+	}
+	return taken
 }
 
 func (b *Batcher) sendOrphans(ctx context.Context) {
@@ -167,8 +174,8 @@ func (b *Batcher) commitTombstones(ctx context.Context, needles []cluster.Needle
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	for {
-		_, err := rpc.DeleteNeedles.CallDirectory(ctx, b.directory, rpc.DeleteNeedlesRequest{Needles: needles})
-		b.isThrottled.Store(rpc.GetCode(err) == rpc.CodeOverloaded)
+		response, err := rpc.DeleteNeedles.CallDirectory(ctx, b.directory, rpc.DeleteNeedlesRequest{Needles: needles})
+		b.pacer.recordAnswer(response, err, time.Now())
 		// While the other site's nodes answer, its directory is probably only electing a leader.
 		if rpc.GetCode(err) != rpc.CodeLinkDown || b.link.CheckLink() != nil {
 			return err

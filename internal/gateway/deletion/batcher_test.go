@@ -43,14 +43,14 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
-func (f *fixture) serveDelete(ctx context.Context, request rpc.DeleteNeedlesRequest) (rpc.Empty, error) {
+func (f *fixture) serveDelete(ctx context.Context, request rpc.DeleteNeedlesRequest) (rpc.DeleteNeedlesResponse, error) {
 	answer := make(chan error, 1)
 	f.calls <- directoryCall{request.Needles, answer}
 	select {
 	case err := <-answer:
-		return rpc.Empty{}, err
+		return rpc.DeleteNeedlesResponse{}, err
 	case <-ctx.Done():
-		return rpc.Empty{}, ctx.Err()
+		return rpc.DeleteNeedlesResponse{}, ctx.Err()
 	}
 }
 
@@ -124,7 +124,7 @@ func TestThrottledGatewaySpacesItsCalls(t *testing.T) {
 		require.Equal(t, answer == nil, deleting.Wait() == nil)
 	}
 	require.GreaterOrEqual(t, time.Since(startedAt), retryDelay)
-	require.False(t, f.isThrottled.Load())
+	require.True(t, f.pacer.tryStartCall(time.Now()))
 }
 
 func TestFullQueueRefusesAllNeedlesOfADelete(t *testing.T) {
