@@ -77,7 +77,7 @@ func (f *Fleet) listCandidates(topology *replicated.Topology, now time.Time) []p
 			}
 			// An open volume loads both the disk and what the node's disks share.
 			cache.disks = append(cache.disks, placement.Disk{
-				ID: id, Node: disk.Node, Machine: disk.Machine, Rack: disk.Rack, IsFlash: disk.IsFlash,
+				ID: id, Node: disk.Node, Machine: disk.Machine, Rack: disk.Rack, IsFlash: disk.IsFlash, NodeDiskCount: len(node.Node.Disks),
 				FreeBytes: freeBytes, ReserveBytes: f.diskReports[id].ReserveBytes,
 				Load: (getLoad(id) + meanLoad) / 2, Degraded: !disk.isHealthy, IsIdle: f.diskReports[id].IsIdle,
 			})

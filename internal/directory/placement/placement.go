@@ -38,6 +38,8 @@ type Disk struct {
 	// IsIdle marks a disk without foreground work.
 	IsIdle  bool
 	IsFlash bool
+	// NodeDiskCount includes the disks that take no copies now.
+	NodeDiskCount int
 }
 
 // Location is the machine and rack of an existing copy.

@@ -102,7 +102,7 @@ func (s *Scheduler) dispatchJob(view state.View, e *entry) (isRefused bool, err 
 		s.inbox.signal.Notify()
 		return false, nil
 	}
-	placed := s.placeJob(e, assessed)
+	placed := s.placeJob(e.moveFrom, assessed, s.options.Fleet.ChooseTargets)
 	if placed == nil {
 		if assessed.Job.Purpose == planner.Rebalance { // the rebalancer proposes another volume next time
 			s.rebalancer.endMove(e)

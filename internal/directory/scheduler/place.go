@@ -19,6 +19,8 @@ const (
 	// takes six slots but mostly waits for one disk, so the plain limit leaves half of the disks' time unused. On a busy
 	// disk, more jobs would only wait longer for their turns.
 	idleStripeFactor = 3
+	// A node has that limit on new stripes once for each disksPerStripeLimit disks, because erasure rewrites them all every month.
+	disksPerStripeLimit = 6
 )
 
 // slot counts the jobs of one class on one node. Repairs have their own, so they never wait for a rewrite.
@@ -100,14 +102,18 @@ func (l jobLoad) chooseSource(assessed *assessment, slotLimit int64) *jobPlaceme
 }
 
 func getTargetLimit(kind rpc.JobKind, disk *placement.Disk, slotLimit int64) int64 {
-	if kind == rpc.BuildStripe && disk.IsIdle {
-		return idleStripeFactor * slotLimit
+	if kind != rpc.BuildStripe {
+		return slotLimit
 	}
-	return slotLimit
+	factor := max(disk.NodeDiskCount/disksPerStripeLimit, 1)
+	if disk.IsIdle {
+		factor = max(factor, idleStripeFactor)
+	}
+	return int64(factor) * slotLimit
 }
 
 // placeJob chooses the source and the targets whose disks have the least work, or returns nil if the job cannot start now.
-func (s *Scheduler) placeJob(e *entry, assessed *assessment) *jobPlacement {
+func (s *Scheduler) placeJob(moveFrom cluster.DiskID, assessed *assessment, chooseTargets func(placement.Request) []fleet.Target) *jobPlacement {
 	job, load, slotLimit, isRepair := assessed.Job, s.jobs.load, int64(s.options.JobsPerNode), assessed.isRepairDue()
 	placed := load.chooseSource(assessed, slotLimit)
 	if placed == nil {
@@ -126,7 +132,7 @@ func (s *Scheduler) placeJob(e *entry, assessed *assessment) *jobPlacement {
 		return float64(load.diskBytes[disk.ID]+placed.diskBytes[disk.ID]) / float64(targetBytes)
 	}
 	request.IsEligible = func(disk *placement.Disk) bool {
-		if job.Purpose == planner.Rebalance && !s.rebalancer.balance.IsUsefulMove(e.moveFrom, disk.ID, request.SizeBytes) {
+		if job.Purpose == planner.Rebalance && !s.rebalancer.balance.IsUsefulMove(moveFrom, disk.ID, request.SizeBytes) {
 			return false
 		}
 		if disk.IsFlash && !job.MayUseFlash {
@@ -135,7 +141,7 @@ func (s *Scheduler) placeJob(e *entry, assessed *assessment) *jobPlacement {
 		canWait := job.Urgency > planner.UrgencyRequested
 		return (!canWait || !disk.Degraded) && load.slotCounts[slot{node: disk.Node, isRepair: isRepair}] < getTargetLimit(job.Kind, disk, slotLimit)
 	}
-	if placed.targets = s.options.Fleet.ChooseTargets(request); len(placed.targets) < job.MinTargetCount {
+	if placed.targets = chooseTargets(request); len(placed.targets) < job.MinTargetCount {
 		return nil
 	}
 	for _, target := range placed.targets {

@@ -22,10 +22,15 @@ const (
 	warningRecoveryCount = 7
 )
 
+// getSealDeadline returns when an open volume is sealed for its age, or to erase its deleted needles.
+func (s *Scheduler) getSealDeadline(volume *state.Volume) time.Time {
+	return planner.GetEarliest(time.Unix(volume.GetCreatedUnix()+1, 0).Add(s.options.MaxOpenDuration), s.options.Policy.GetEraseTime(volume))
+}
+
 // scheduleRecovery returns when the volume needs seal recovery, or zero for never.
 func (s *Scheduler) scheduleRecovery(e *entry, assessed *assessment) time.Time {
 	volume, now := assessed.Volume, assessed.Now
-	deadline := planner.GetEarliest(time.Unix(volume.GetCreatedUnix()+1, 0).Add(s.options.MaxOpenDuration), s.options.Policy.GetEraseTime(volume))
+	deadline := s.getSealDeadline(volume)
 	need := sealing.AssessVolume(volume, sealing.Situation{
 		IsWriterGone: !volume.Sealed && s.options.Fleet.IsWriterGone(volume.Volume),
 		IsReachable:  func(id cluster.DiskID) bool { return assessed.Disks[id].Availability == planner.Available },

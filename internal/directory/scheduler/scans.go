@@ -10,9 +10,11 @@ import (
 )
 
 const (
-	// The sweep examines sweepBatch volumes a second, so it covers 10 million in under six hours.
-	sweepBatch    = 500
-	sweepInterval = time.Hour
+	// The sweep examines at least minSweepBatch volumes a second, and enough to cover all within maxSweepDuration. An
+	// erasure that only the sweep finds may be late by two passes, and has a tenth of its deadline to spare.
+	minSweepBatch    = 500
+	maxSweepDuration = 8 * time.Hour
+	sweepInterval    = time.Hour
 	// timerHorizon is how far ahead a timer is kept. The sweep finds the volume again before a later one is due,
 	// or, in the largest sites, a few hours after.
 	timerHorizon = 2 * sweepInterval
@@ -62,7 +64,7 @@ func (s *scans) addDiskScan(disk cluster.DiskID) {
 func (s *Scheduler) startScans() {
 	s.scans.queue = append(s.scans.queue, &scan{list: state.View.ListAttentionIDs})
 	// A random start keeps frequent elections from starving the same volumes.
-	if meta := s.options.State.GetMeta(); meta.VolumeCounter > sweepBatch {
+	if meta := s.options.State.GetMeta(); meta.VolumeCounter > minSweepBatch {
 		start := cluster.NewVolumeID(meta.Keys[rand.N(len(meta.Keys))].GetIncarnation(), rand.N(meta.VolumeCounter))
 		s.scans.sweep = sweep{next: start, isPartial: true}
 	}
@@ -107,6 +109,11 @@ func (s *Scheduler) advanceSweep(view state.View, now time.Time) error {
 	if pass.next == 0 {
 		pass.startAt = now
 	}
+	var volumeCount int64
+	for _, count := range s.options.State.GetMeta().VolumeCounts {
+		volumeCount += count
+	}
+	sweepBatch := getSweepBatch(volumeCount)
 	ids, err := view.ListVolumeIDs(pass.next, sweepBatch)
 	if err != nil {
 		return err
@@ -126,4 +133,8 @@ func (s *Scheduler) advanceSweep(view state.View, now time.Time) error {
 		*pass = sweep{stepAt: pass.startAt.Add(sweepInterval)}
 	}
 	return nil
+}
+
+func getSweepBatch(volumeCount int64) int {
+	return max(int(volumeCount/int64(maxSweepDuration/time.Second)), minSweepBatch)
 }
