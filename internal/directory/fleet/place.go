@@ -28,7 +28,9 @@ const (
 
 // candidates caches the disks that may take new copies.
 type candidates struct {
-	disks    []placement.Disk // sorted by Node
+	disks []placement.Disk // sorted by Node
+	// nodes indexes disks, or is nil.
+	nodes    placement.NodeIndex
 	listedAt time.Time
 	// Of the storeCount nodes that have disks, flashNodeCount have reported a flash disk, writable or not.
 	storeCount, flashNodeCount int
@@ -56,6 +58,7 @@ func (f *Fleet) listCandidates(topology *replicated.Topology, now time.Time) []p
 		return float64(topology.Disks[id].OpenWeight+reserved[id]) / state.ActiveWeight
 	}
 	cache.disks, cache.listedAt, cache.storeCount, cache.flashNodeCount = cache.disks[:0], now, 0, 0
+	cache.nodes = nil
 	for _, name := range slices.Sorted(maps.Keys(topology.Nodes)) {
 		node := topology.Nodes[name]
 		cache.storeCount += min(len(node.Node.Disks), 1)
@@ -94,13 +97,19 @@ type Target struct {
 
 func (f *Fleet) chooseTargets(topology *replicated.Topology, request placement.Request, now time.Time) (targets []Target) {
 	for attempt := 1; ; attempt++ {
-		chosen := placement.ChooseDisks(f.listCandidates(topology, now), request, f.random)
+		disks := f.listCandidates(topology, now)
+		if request.IsReplicated && f.candidates.nodes == nil {
+			f.candidates.nodes = placement.NewNodeIndex(disks)
+		}
+		request.Nodes = f.candidates.nodes
+		chosen := placement.ChooseDisks(disks, request, f.random)
 		targets = targets[:0]
 		for _, candidate := range chosen {
 			if disk := f.describeDisk(topology, candidate.ID, now); disk.isWritable && disk.Machine == candidate.Machine {
 				targets = append(targets, Target{ID: candidate.ID, Disk: disk})
 			} else {
 				f.candidates.disks = slices.DeleteFunc(f.candidates.disks, func(cached placement.Disk) bool { return cached.ID == candidate.ID })
+				f.candidates.nodes = nil
 			}
 		}
 		if len(targets) == len(chosen) {

@@ -1,9 +1,9 @@
 package placement
 
 import (
-	"iter"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -20,38 +20,37 @@ const (
 // arePartners depends only on the two names, so no change to other machines alters it. The partners at a lower share
 // are a subset of those at a higher one.
 func arePartners(first, second string, share float64) bool {
-	return float64(xxhash.Sum64String(min(first, second)+"/"+max(first, second))) <= share*math.MaxUint64
+	pair := append(append(append(make([]byte, 0, 256), min(first, second)...), '/'), max(first, second)...)
+	return float64(xxhash.Sum64(pair)) <= share*math.MaxUint64
 }
 
-// listPartnerDisks returns the disks, which are sorted by Node, of machine's partners.
-func listPartnerDisks(disks []Disk, machine string) []Disk {
-	nodeCount := 0
-	for range splitByNode(disks) {
-		nodeCount++
+// NodeIndex groups a list of disks by node. A search for partners visits every node, and would otherwise miss the
+// processor's cache several times for each.
+type NodeIndex []indexedNode
+
+type indexedNode struct {
+	machine string
+	disks   []Disk
+}
+
+// NewNodeIndex refers to disks, which are sorted by Node. It is valid until one is added or removed.
+func NewNodeIndex(disks []Disk) (nodes NodeIndex) {
+	for start, end := 0, 0; start < len(disks); start = end {
+		for end < len(disks) && disks[end].Node == disks[start].Node {
+			end++
+		}
+		nodes = append(nodes, indexedNode{machine: strings.Clone(disks[start].Machine), disks: disks[start:end]}) // the clones are adjacent
 	}
-	share := max(partnerShare, minPartnerCount/float64(max(nodeCount-1, 1)))
+	return nodes
+}
+
+func (n NodeIndex) listPartnerDisks(machine string) []Disk {
+	share := max(partnerShare, minPartnerCount/float64(max(len(n)-1, 1)))
 	var partners [][]Disk
-	for nodeDisks := range splitByNode(disks) {
-		if arePartners(machine, nodeDisks[0].Machine, share) {
-			partners = append(partners, nodeDisks)
+	for _, node := range n {
+		if arePartners(machine, node.machine, share) {
+			partners = append(partners, node.disks)
 		}
 	}
 	return slices.Concat(partners...)
-}
-
-// splitByNode yields the disks of each node. It reads only two disks of a node that has as many as the previous one.
-func splitByNode(disks []Disk) iter.Seq[[]Disk] {
-	return func(yield func([]Disk) bool) {
-		for rest, count := disks, 1; len(rest) > 0; rest = rest[count:] {
-			if count > len(rest) || rest[count-1].Node != rest[0].Node {
-				count = 1
-			}
-			for count < len(rest) && rest[count].Node == rest[0].Node {
-				count++
-			}
-			if !yield(rest[:count]) {
-				return
-			}
-		}
-	}
 }

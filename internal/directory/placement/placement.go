@@ -71,6 +71,8 @@ type Request struct {
 	GetLoad func(*Disk) float64
 	// IsEligible, if set, filters the disks.
 	IsEligible func(*Disk) bool
+	// Nodes, if set, indexes the disks to choose from.
+	Nodes NodeIndex
 }
 
 // rank orders the disks for one copy. Lower is better, and earlier fields dominate.
@@ -91,6 +93,9 @@ func (r rank) compareViolations(other rank) int {
 // ChooseDisks returns request.Count disks on machines that differ from each other and from request.Existing,
 // or fewer if there are not enough. disks must be sorted by Node.
 func ChooseDisks(disks []Disk, request Request, random *rand.Rand) []Disk {
+	if request.IsReplicated && request.Nodes == nil {
+		request.Nodes = NewNodeIndex(disks)
+	}
 	sample := sampleDisks(disks, request.Prefer, random)
 	meanFreeBytes := getMeanFreeBytes(sample, request.PrefersFlash)
 	used := slices.Clone(request.Existing)
@@ -98,7 +103,7 @@ func ChooseDisks(disks []Disk, request Request, random *rand.Rand) []Disk {
 	for len(chosen) < request.Count {
 		candidates := sample
 		if request.IsReplicated && len(used) > 0 {
-			candidates = listPartnerDisks(disks, used[0].Machine)
+			candidates = request.Nodes.listPartnerDisks(used[0].Machine)
 		}
 		best, bestRank := request.findBestDisk(candidates, len(chosen), used, meanFreeBytes, random)
 		if len(candidates) != len(disks) && (best == nil || bestRank.compareViolations(rank{}) > 0) {
