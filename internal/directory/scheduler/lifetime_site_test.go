@@ -1,0 +1,249 @@
+package scheduler
+
+import (
+	"container/heap"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/fleet"
+	"github.com/mipic/haystore/internal/directory/placement"
+	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/directory/state/statetest"
+)
+
+const (
+	hardDisksPerNode = 12
+	hardDiskBytes    = 20e12
+	flashDiskBytes   = 4e12
+	// A rack is added whenever the hard disks are fuller than maxFill.
+	maxFill            = 0.9
+	yearlyFailureShare = 0.02
+	// lifetimeProcess stands for every process. Restarts act only by ending volumes and jobs.
+	lifetimeProcess cluster.ProcessID = 1 << 62
+	restartInterval                   = 7 * day
+	// siteRestartDuration is the time in which all racks restart, one after another. The other site follows.
+	siteRestartDuration = time.Hour
+)
+
+var lifetimeStart = time.Unix(1_800_000_000, 0)
+
+type lifetimeSite struct {
+	*Scheduler
+	lifetimeConfig
+	t       *testing.T
+	random  *rand.Rand
+	now     time.Time
+	events  eventHeap
+	machine *statetest.Machine
+	totals  lifetimeTotals
+
+	nodes             []cluster.Node
+	rackMachineCounts map[string]int
+	disks             map[cluster.DiskID]*lifetimeDisk
+	// candidates has the working disks, sorted by node.
+	candidates []placement.Disk
+	volumes    map[cluster.VolumeID]*lifetimeVolume
+	laneCount  int
+	backlogs   [planner.UrgencyCount][]*lifetimeVolume
+}
+
+type lifetimeDisk struct {
+	planner.Disk
+	nodeIndex, candidateIndex int
+	capacityBytes             int64
+	failedAt                  time.Time
+	shardCounts               map[cluster.VolumeID]int64
+}
+
+func newLifetimeSite(t *testing.T, config lifetimeConfig) *lifetimeSite {
+	s := &lifetimeSite{
+		Scheduler: New(t.Context(), Options{
+			Policy:          planner.Policy{ConvertAfter: 7 * day, ConvertMinBytes: 64 << 20, CompactGarbageShare: 0.2, EraseDeadline: eraseDeadline},
+			MaxOpenDuration: 7 * day, RebalanceTolerance: 0.1, FlashFreeShare: 0.25, JobsPerNode: config.jobsPerNode,
+		}),
+		lifetimeConfig: config, t: t, random: rand.New(rand.NewPCG(1, 1)), now: lifetimeStart,
+		rackMachineCounts: map[string]int{}, disks: map[cluster.DiskID]*lifetimeDisk{}, volumes: map[cluster.VolumeID]*lifetimeVolume{},
+	}
+	s.machine, _ = statetest.NewPair(t)
+	s.addNodes(config.nodeCount)
+	s.repeatEvent(func() time.Duration { return day }, s.growSite)
+	s.repeatEvent(func() time.Duration { return 6 * time.Hour }, s.chooseMoves)
+	s.repeatEvent(func() time.Duration {
+		return time.Duration(s.random.ExpFloat64() * float64(year) / yearlyFailureShare / float64(len(s.candidates)))
+	}, s.replaceRandomDisk)
+	return s
+}
+
+func (s *lifetimeSite) getRackSize() int { return max(s.nodeCount/75, 2) }
+
+func (s *lifetimeSite) addNodes(count int) {
+	for range count {
+		index := len(s.nodes)
+		name, rack := fmt.Sprintf("a-node-%05d", index), fmt.Sprint("rack-", index/s.getRackSize())
+		s.nodes = append(s.nodes, cluster.Node{Name: name, Machine: name, Rack: rack, Process: lifetimeProcess})
+		s.rackMachineCounts[rack]++
+		for position := range 1 + hardDisksPerNode {
+			s.candidates = append(s.candidates, placement.Disk{Node: name, Machine: name, Rack: rack, IsFlash: position == 0, NodeDiskCount: 1 + hardDisksPerNode})
+			s.installDisk(index, len(s.candidates)-1)
+		}
+		s.registerNode(s.nodes[index])
+	}
+	s.addGateways()
+}
+
+func (s *lifetimeSite) installDisk(nodeIndex, candidateIndex int) {
+	candidate := &s.candidates[candidateIndex]
+	candidate.ID, candidate.FreeBytes = cluster.DiskID(s.random.Uint64()), hardDiskBytes/s.sampleFactor
+	if candidate.IsFlash {
+		candidate.FreeBytes = max(flashDiskBytes/s.sampleFactor, 4*fullVolumeBytes)
+	}
+	s.nodes[nodeIndex].Disks = append(s.nodes[nodeIndex].Disks, candidate.ID)
+	s.disks[candidate.ID] = &lifetimeDisk{
+		Disk: planner.Disk{
+			Location: placement.Location{Machine: candidate.Machine, Rack: candidate.Rack}, Node: candidate.Node, IsFlash: candidate.IsFlash, IsSettled: true,
+		},
+		nodeIndex: nodeIndex, candidateIndex: candidateIndex, capacityBytes: candidate.FreeBytes, shardCounts: map[cluster.VolumeID]int64{},
+	}
+}
+
+func (s *lifetimeSite) registerNode(node cluster.Node) {
+	s.machine.MustApply(state.RegisterNode{Node: node, HasMoved: true}) // which spares a scan of all disks
+	for _, disk := range node.Disks {
+		s.machine.MustApply(state.ReportCopies{Process: lifetimeProcess, Disk: disk, CompletesInventory: true})
+	}
+}
+
+func (s *lifetimeSite) replaceRandomDisk() {
+	id := s.candidates[s.random.IntN(len(s.candidates))].ID
+	failed := s.disks[id]
+	failed.Availability, failed.IsAbandoned, failed.IsSettled, failed.failedAt = planner.Lost, true, false, s.now
+	node := &s.nodes[failed.nodeIndex]
+	node.Disks = slices.DeleteFunc(node.Disks, func(other cluster.DiskID) bool { return other == id })
+	s.installDisk(failed.nodeIndex, failed.candidateIndex)
+	s.registerNode(*node)
+	s.totals.failedDisks++
+	for _, v := range s.listDiskVolumes(id) {
+		s.replaceOpenVolume(v, "failure")
+		s.examineRecord(v)
+	}
+}
+
+// listDiskVolumes returns the oldest first.
+func (s *lifetimeSite) listDiskVolumes(disk cluster.DiskID) (volumes []*lifetimeVolume) {
+	for id := range maps.Keys(s.disks[disk].shardCounts) {
+		volumes = append(volumes, s.volumes[id])
+	}
+	slices.SortFunc(volumes, func(left, right *lifetimeVolume) int { return left.index - right.index })
+	return volumes
+}
+
+func (s *lifetimeSite) addUsage(id cluster.DiskID, byteCount int64, load float64) {
+	if disk := s.disks[id]; disk.Availability == planner.Available {
+		s.candidates[disk.candidateIndex].FreeBytes -= byteCount
+		s.candidates[disk.candidateIndex].Load += load
+	}
+}
+
+func (s *lifetimeSite) chooseTargets(request placement.Request) (targets []fleet.Target) {
+	for _, chosen := range placement.ChooseDisks(s.candidates, request, s.random) {
+		targets = append(targets, fleet.Target{ID: chosen.ID, Disk: fleet.Disk{Disk: s.disks[chosen.ID].Disk, Process: lifetimeProcess}})
+	}
+	return targets
+}
+
+// getRestartTime returns the next restart of a node of this site or, with a siteIndex of 1, of the other.
+func (s *lifetimeSite) getRestartTime(siteIndex, nodeIndex int) time.Time {
+	rackOffset := siteRestartDuration * time.Duration(nodeIndex/s.getRackSize()) / time.Duration(len(s.rackMachineCounts))
+	offset := time.Duration(siteIndex)*siteRestartDuration + rackOffset
+	return s.now.Add(-offset).Truncate(restartInterval).Add(restartInterval + offset)
+}
+
+func (s *lifetimeSite) listHardDiskUsage() map[cluster.DiskID]planner.DiskUsage {
+	usage := make(map[cluster.DiskID]planner.DiskUsage, len(s.candidates))
+	for _, candidate := range s.candidates {
+		if capacityBytes := hardDiskBytes / s.sampleFactor; !candidate.IsFlash {
+			usage[candidate.ID] = planner.DiskUsage{StoredBytes: capacityBytes - candidate.FreeBytes, CapacityBytes: capacityBytes}
+		}
+	}
+	return usage
+}
+
+func (s *lifetimeSite) growSite() {
+	var storedBytes, capacityBytes float64
+	for _, usage := range s.listHardDiskUsage() {
+		storedBytes, capacityBytes = storedBytes+float64(usage.StoredBytes), capacityBytes+float64(usage.CapacityBytes)
+	}
+	s.totals.nodeDays += float64(len(s.nodes))
+	if s.totals.hardDiskByteDays += storedBytes; storedBytes > maxFill*capacityBytes {
+		s.addNodes(s.getRackSize())
+	}
+}
+
+// chooseMoves stands for Scheduler.proposeMoves.
+func (s *lifetimeSite) chooseMoves() {
+	s.rebalancer.balance = planner.NewBalance(s.listHardDiskUsage(), s.options.RebalanceTolerance)
+	sources := s.rebalancer.balance.ListSources()
+	for _, disk := range sources[:min(len(sources), maxProposedMoves)] {
+		if volumes := s.listDiskVolumes(disk); len(volumes) > 0 {
+			v := volumes[s.random.IntN(len(volumes))]
+			v.moveFrom = disk
+			s.examineRecord(v)
+			v.moveFrom = 0
+		}
+	}
+}
+
+// demoteExcess stands for Scheduler.proposeDemotions.
+func (s *lifetimeSite) demoteExcess(id cluster.DiskID) {
+	disk := s.disks[id]
+	excessBytes := int64(s.options.FlashFreeShare*float64(disk.capacityBytes)) - s.candidates[disk.candidateIndex].FreeBytes
+	for _, v := range s.listDiskVolumes(id) {
+		if v.Sealed && excessBytes > 0 {
+			v.isLeavingFlash, excessBytes = true, excessBytes-sumShardBytes(v.Volume, id)
+			s.scheduleExamination(v, s.now)
+		}
+	}
+}
+
+type event struct {
+	at  time.Time
+	run func()
+}
+
+func (s *lifetimeSite) scheduleEvent(at time.Time, run func()) { heap.Push(&s.events, event{at, run}) }
+
+func (s *lifetimeSite) repeatEvent(drawDelay func() time.Duration, run func()) {
+	s.scheduleEvent(s.now.Add(drawDelay()), func() {
+		run()
+		s.repeatEvent(drawDelay, run)
+	})
+}
+
+func (s *lifetimeSite) runEvents(end time.Time) {
+	for !s.events[0].at.After(end) {
+		next := heap.Pop(&s.events).(event)
+		s.now = next.at
+		next.run()
+	}
+	s.now = end
+}
+
+// eventHeap implements heap.Interface, earliest first.
+type eventHeap []event
+
+func (h eventHeap) Len() int                  { return len(h) }
+func (h eventHeap) Less(left, right int) bool { return h[left].at.Before(h[right].at) }
+func (h eventHeap) Swap(left, right int)      { h[left], h[right] = h[right], h[left] }
+func (h *eventHeap) Push(element any)         { *h = append(*h, element.(event)) }
+
+func (h *eventHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}

@@ -1,0 +1,163 @@
+package scheduler
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/state"
+)
+
+// The lifetime simulation runs one site through years of uploads, deletes, restarts and disk failures. The planner, the job
+// limits, the placement and the state's commands are the real ones. docs/scaling.md has the model and the results.
+
+var (
+	lifetimeNodeCount    = flag.Int("lifetime.nodes", 0, "initial nodes of TestLifetime, which is skipped with 0")
+	lifetimeSampleFactor = flag.Int64("lifetime.sample", 16, "real volumes that each simulated one stands for")
+	lifetimeDailyBytes   = flag.Float64("lifetime.daily-bytes", 0.1e15, "uploads of a fleet that starts with 1,500 nodes in each site")
+	lifetimeJobsPerNode  = flag.Int("lifetime.jobs-per-node", 4, "directory.jobs_per_node")
+)
+
+const (
+	day            = 24 * time.Hour
+	year           = 365 * day
+	fleetNodeCount = 1500
+	eraseDeadline  = 30 * day
+)
+
+type lifetimeConfig struct {
+	nodeCount int
+	// sampleFactor divides the gateways, the uploads and the capacity of each disk. A job occupies its slots that many times
+	// longer than it runs, so the slots are as busy as in the real site.
+	sampleFactor int64
+	dailyBytes   float64
+	jobsPerNode  int
+}
+
+// lifetimeTotals accumulate between two reports.
+type lifetimeTotals struct {
+	// transferBytes covers the hard disks, by purpose.
+	transferBytes                     map[planner.Purpose]int64
+	flashWriteBytes, networkBytes     int64
+	nodeDays, hardDiskByteDays        float64
+	sealCounts                        map[string]int
+	maxEraseAge, maxWait, maxRebuild  time.Duration
+	jobCount, abortCount, failedDisks int
+}
+
+// lifetimeReport has the figures that have a target.
+type lifetimeReport struct {
+	fullDiskTimeShare, coldStripedShare float64
+	maxEraseAge, maxWait                time.Duration
+}
+
+func (r lifetimeReport) listMisses() (misses []string) {
+	for miss, isMet := range map[string]bool{
+		"disk time": r.fullDiskTimeShare <= 0.25, "stripes": r.coldStripedShare >= 0.99,
+		"erase deadline": r.maxEraseAge <= eraseDeadline, "backlog": r.maxWait <= eraseDeadline/10,
+	} {
+		if !isMet {
+			misses = append(misses, miss)
+		}
+	}
+	return misses
+}
+
+// runPeriod logs the period's figures, scaled to the whole fleet.
+func (s *lifetimeSite) runPeriod(duration time.Duration) lifetimeReport {
+	s.totals = lifetimeTotals{transferBytes: map[planner.Purpose]int64{}, sealCounts: map[string]int{}}
+	s.runEvents(s.now.Add(duration))
+	var classCounts [state.ClassCount]float64
+	var liveBytes, coldBytes, coldStripedBytes, shardCount, recordBytes, tombstoneCount float64
+	for _, v := range s.volumes {
+		s.chargeScrubs(v)
+		s.observeDelays(v)
+		classCounts[v.GetClass()]++
+		route, deletedCount := v.GetRoute(), v.countDeletes(s.now)
+		encoded, err := cbor.Marshal([]any{v.Volume, state.FeedEntry{Route: &route}})
+		require.NoError(s.t, err)
+		sizeBytes := float64(v.FinalLength-deletedCount) * float64(v.lane.needleBytes)
+		liveBytes, shardCount, recordBytes = liveBytes+sizeBytes, shardCount+float64(len(v.Copies)), recordBytes+float64(len(encoded))
+		tombstoneCount += float64(deletedCount)
+		if v.Sealed && s.now.Sub(time.Unix(v.SealedUnix, 0)) > s.options.Policy.ConvertAfter {
+			if coldBytes += sizeBytes; v.GetClass() == state.Striped {
+				coldStripedBytes += sizeBytes
+			}
+		}
+	}
+	totals, sampleFactor, nodeCount := s.totals, float64(s.sampleFactor), float64(len(s.nodes))
+	fleetFactor, yearlyNodeFactor := sampleFactor*fleetNodeCount/float64(s.nodeCount), sampleFactor*365/totals.nodeDays
+	meanFill := totals.hardDiskByteDays * sampleFactor / (totals.nodeDays * hardDisksPerNode * hardDiskBytes)
+	var yearlyBytes, fullDiskBytes float64
+	var details strings.Builder
+	for _, purpose := range append([]planner.Purpose{scrubPurpose}, planner.Purposes...) {
+		byteCount := float64(totals.transferBytes[purpose]) * yearlyNodeFactor / hardDisksPerNode
+		yearlyBytes += byteCount
+		fmt.Fprintf(&details, " %s %.1f", purpose, byteCount/1e12)
+		if purpose == scrubPurpose || purpose == planner.Compact || purpose == planner.Repair { // the others follow the uploads
+			byteCount /= meanFill
+		}
+		fullDiskBytes += byteCount
+	}
+	report := lifetimeReport{
+		fullDiskTimeShare: fullDiskBytes / backgroundBytesPerDiskSecond / year.Seconds(),
+		coldStripedShare:  coldStripedBytes / coldBytes, maxEraseAge: totals.maxEraseAge, maxWait: totals.maxWait,
+	}
+	getMillions := func(count int) float64 { return float64(count) * fleetFactor / 1e6 }
+	s.t.Logf(`day %d: %.0f nodes, %.0f PB live, %.2f%% of cold bytes in stripes
+hard disk: %.0f%% full on average, %.0f TB a year:%s; if full, %.0f TB and %.1f%% of its time
+node: %.2f TB a day to flash, at most %.2f Gbit/s for jobs, %.0f shards
+oldest unerased delete %.1f days; longest wait of a job %.1f hours; %d disks failed, slowest rebuild %.1f hours
+millions: %.1f jobs, %.2f aborted; sealed %.2f full, %.2f by restart, %.2f by age or erasure; now %.2f replicated, %.2f striped, %.2f empty
+directory: %.1f GB of volume records and routes, %.0f billion tombstones`,
+		s.now.Sub(lifetimeStart)/day, nodeCount*fleetFactor/sampleFactor, liveBytes*fleetFactor/1e15, 100*report.coldStripedShare,
+		100*meanFill, yearlyBytes/1e12, &details, fullDiskBytes/1e12, 100*report.fullDiskTimeShare,
+		float64(totals.flashWriteBytes)*yearlyNodeFactor/365e12, float64(totals.networkBytes)*yearlyNodeFactor*8/1e9/year.Seconds(), shardCount*sampleFactor/nodeCount,
+		totals.maxEraseAge.Hours()/24, totals.maxWait.Hours(), totals.failedDisks, totals.maxRebuild.Hours(),
+		getMillions(totals.jobCount), getMillions(totals.abortCount),
+		getMillions(totals.sealCounts["full"]), getMillions(totals.sealCounts["restart"]), getMillions(totals.sealCounts["deadline"]),
+		classCounts[state.Replicated]*fleetFactor/1e6, classCounts[state.Striped]*fleetFactor/1e6, classCounts[state.Empty]*fleetFactor/1e6,
+		recordBytes*fleetFactor/1e9, tombstoneCount*fleetFactor/1e9)
+	return report
+}
+
+// observeDelays must be called before a volume's job starts, and before its garbage is erased.
+func (s *lifetimeSite) observeDelays(v *lifetimeVolume) {
+	s.totals.maxEraseAge = max(s.totals.maxEraseAge, s.now.Sub(cmp.Or(v.oldestDeleteAt, s.now)))
+	s.totals.maxWait = max(s.totals.maxWait, s.now.Sub(cmp.Or(v.queuedAt, s.now)))
+}
+
+func TestLifetime(t *testing.T) {
+	if *lifetimeNodeCount == 0 {
+		t.Skip("takes many minutes; set -lifetime.nodes")
+	}
+	site := newLifetimeSite(t, lifetimeConfig{*lifetimeNodeCount, *lifetimeSampleFactor, *lifetimeDailyBytes, *lifetimeJobsPerNode})
+	for range 5 {
+		if misses := site.runPeriod(year).listMisses(); misses != nil {
+			t.Error("missed targets:", misses)
+		}
+	}
+}
+
+func TestBackgroundWorkMeetsItsTargetsForFourMonths(t *testing.T) {
+	t.Parallel()
+	site := newLifetimeSite(t, lifetimeConfig{nodeCount: 24, sampleFactor: 16, dailyBytes: 0.5e15, jobsPerNode: 4})
+	site.scheduleEvent(site.now.Add(50*day), site.replaceRandomDisk)
+	require.Empty(t, site.runPeriod(120*day).listMisses())
+	require.Positive(t, site.totals.transferBytes[planner.Repair])
+	require.Positive(t, site.totals.transferBytes[planner.Demote])
+}
+
+func TestLifetimeReportShowsASiteThatStopsItsJobs(t *testing.T) {
+	t.Parallel()
+	site := newLifetimeSite(t, lifetimeConfig{nodeCount: 24, sampleFactor: 16, dailyBytes: 0.1e15, jobsPerNode: 4})
+	site.scheduleEvent(site.now.Add(20*day), func() { site.options.JobsPerNode = 0 })
+	require.ElementsMatch(t, []string{"stripes", "erase deadline", "backlog"}, site.runPeriod(60*day).listMisses())
+}

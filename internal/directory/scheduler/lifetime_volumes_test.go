@@ -1,0 +1,222 @@
+package scheduler
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/placement"
+	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/state"
+)
+
+const (
+	fullVolumeBytes = 32 << 30
+	// spareShare of a lane's uploads win their hedge, and so land in its spare volume.
+	spareShare = 0.01
+	// By an age of d days, deletedShare * (1 - 1/sqrt(1+d)) of the objects are deleted: two thirds of those within a week.
+	deletedShare = 0.25
+	// One in mirrorInterval volumes also passes through the whole state machine, which is a hundred times slower.
+	mirrorInterval = 101
+)
+
+// lifetimeLane is one of a gateway's four sequences of open volumes.
+type lifetimeLane struct {
+	siteIndex, nodeIndex int
+	isSpare              bool
+	needleBytes          int64
+	// byteShare is of the gateway's uploads.
+	byteShare float64
+}
+
+type lifetimeVolume struct {
+	*state.Volume
+	index int
+	lane  *lifetimeLane
+	// dither, from 0 to 1, rounds counts at random.
+	dither                float64
+	isLeavingFlash        bool
+	moveFrom              cluster.DiskID
+	examineAt, verifiedAt time.Time
+	queuedAt              time.Time
+	queuedUrgency         planner.Urgency
+	// oldestDeleteAt is the time of the first delete that no rewrite has erased. It may lie in the future.
+	oldestDeleteAt time.Time
+}
+
+// countDeletes counts ages from the sealing, so more deletes follow the conversion than really would.
+func (v *lifetimeVolume) countDeletes(now time.Time) cluster.Sequence {
+	if !v.Sealed {
+		return 0
+	}
+	ageDays := float64(now.Unix()-v.SealedUnix) / day.Seconds()
+	return cluster.Sequence(float64(v.FinalLength)*deletedShare*(1-1/math.Sqrt(1+ageDays)) + v.dither)
+}
+
+// getDeleteTime returns when countDeletes exceeds count, or zero if that is not within a century.
+func (v *lifetimeVolume) getDeleteTime(count cluster.Sequence) time.Time {
+	remainder := 1 - (float64(count+1)-v.dither)/(float64(v.FinalLength)*deletedShare)
+	if remainder < 0.005 {
+		return time.Time{}
+	}
+	return time.Unix(v.SealedUnix+1+int64((1/(remainder*remainder)-1)*day.Seconds()), 0)
+}
+
+// countErased returns how many of the deletes no shard holds any more. The volume must have no surplus shard.
+func (v *lifetimeVolume) countErased() cluster.Sequence {
+	count := v.FinalLength
+	for _, stored := range v.Copies {
+		if stored.Stripe == nil || stored.Fragment >= cluster.DataFragments { // simulated parity counts for its whole stripe
+			count = min(count, cluster.Sequence(stored.DroppedCount))
+		}
+	}
+	return count
+}
+
+func (v *lifetimeVolume) listTombstones(now time.Time) *roaring.Bitmap {
+	tombstones := roaring.New()
+	tombstones.AddRange(0, uint64(v.countDeletes(now)))
+	return tombstones
+}
+
+// addGateways keeps one for each sampleFactor nodes of both sites. They share the uploads evenly.
+func (s *lifetimeSite) addGateways() {
+	for ; int64(s.laneCount/4)*s.sampleFactor < int64(2*len(s.nodes)); s.laneCount += 4 {
+		siteIndex, nodeIndex := s.laneCount/4%2, s.random.IntN(len(s.nodes))
+		for _, class := range []lifetimeLane{{needleBytes: 150e3, byteShare: 0.416}, {needleBytes: 4e6, byteShare: 0.584}} {
+			for _, share := range []float64{1 - spareShare, spareShare} {
+				lane := &lifetimeLane{siteIndex, nodeIndex, share == spareShare, class.needleBytes, class.byteShare * share}
+				s.scheduleEvent(s.now, func() { s.openVolume(lane) })
+			}
+		}
+	}
+}
+
+func (s *lifetimeSite) getBytesPerSecond(lane *lifetimeLane) float64 {
+	siteRate := s.dailyBytes / day.Seconds() * float64(s.nodeCount) / fleetNodeCount / float64(s.sampleFactor)
+	return siteRate * lane.byteShare / float64(s.laneCount/4)
+}
+
+// openVolume also schedules the volume's end, by the first of the writer's and the directory's causes.
+func (s *lifetimeSite) openVolume(lane *lifetimeLane) {
+	v := &lifetimeVolume{Volume: &state.Volume{}, index: len(s.volumes), lane: lane, dither: s.random.Float64(), verifiedAt: s.now}
+	created := &v.Volume.Volume
+	*created = cluster.Volume{
+		ID: cluster.VolumeID(v.index + 1), Salt: s.random.Uint32(), CreatedUnix: s.now.Unix(),
+		WriterNode: s.nodes[lane.nodeIndex].Name, WriterProcess: lifetimeProcess,
+	}
+	request := placement.Request{Count: cluster.ReplicasPerSite, IsReplicated: true, PrefersFlash: true, SizeBytes: 1 << 30}
+	request.IsEligible = func(disk *placement.Disk) bool { return disk.FreeBytes > 0 }
+	if lane.siteIndex == 0 && !lane.isSpare {
+		request.Prefer = []string{created.WriterNode}
+	}
+	restartAt := s.getRestartTime(lane.siteIndex, lane.nodeIndex)
+	for position, target := range s.chooseTargets(request) {
+		original := cluster.Original{Copy: cluster.CopyID(s.random.Uint64()), Disk: target.ID, Node: target.Node, Process: lifetimeProcess}
+		created.Originals[0][position], created.Originals[1][position] = original, original
+		v.Copies = append(v.Copies, state.Copy{ID: original.Copy, Disk: target.ID, Original: true, Open: true})
+		remoteIndex := s.random.IntN(len(s.nodes))
+		if lane.siteIndex == 1 && !lane.isSpare && position == 0 {
+			remoteIndex = lane.nodeIndex
+		}
+		restartAt = planner.GetEarliest(restartAt, planner.GetEarliest(s.getRestartTime(0, s.disks[target.ID].nodeIndex), s.getRestartTime(1, remoteIndex)))
+	}
+	if v.index%mirrorInterval == 0 {
+		v.Volume = s.machine.MustGetVolume(s.machine.MustApply(state.CreateVolume{Volume: *created}).Volume)
+	}
+	s.volumes[v.getID()] = v
+	s.addShards(v, 1)
+
+	withDelete := *v.Volume
+	withDelete.GarbageSinceUnix = s.now.Unix()
+	endAt, cause := restartAt, "restart"
+	if deadline := s.getSealDeadline(&withDelete); deadline.Before(endAt) {
+		endAt, cause = deadline, "deadline"
+	}
+	if seconds := fullVolumeBytes / s.getBytesPerSecond(lane); seconds < endAt.Sub(s.now).Seconds() {
+		endAt, cause = s.now.Add(time.Duration(seconds)*time.Second), "full"
+	}
+	s.scheduleEvent(endAt, func() { s.replaceOpenVolume(v, cause) })
+}
+
+func (v *lifetimeVolume) getID() cluster.VolumeID { return v.Volume.Volume.ID }
+
+func (s *lifetimeSite) replaceOpenVolume(v *lifetimeVolume, cause string) {
+	if v.Sealed {
+		return
+	}
+	s.totals.sealCounts[cause]++
+	length := cluster.Sequence(float64(s.now.Unix()-v.GetCreatedUnix())*s.getBytesPerSecond(v.lane)/float64(v.lane.needleBytes) + v.dither)
+	s.applyCommand(v, state.SealVolume{Volume: v.getID(), FinalLength: &length, IsExact: true})
+	for _, stored := range slices.Clone(v.Copies) {
+		if s.disks[stored.Disk].Availability == planner.Available {
+			report := v.GetReport(stored)
+			report.Open, report.End, report.SizeBytes = false, length, int64(length)*v.lane.needleBytes
+			s.applyCommand(v, state.UpdateShard{Volume: v.getID(), Shard: stored.GetKey(), Process: lifetimeProcess, Report: &report})
+			if s.disks[stored.Disk].IsFlash {
+				s.totals.flashWriteBytes += report.SizeBytes
+				s.demoteExcess(stored.Disk)
+			}
+		}
+	}
+	v.oldestDeleteAt = v.getDeleteTime(0)
+	s.examineRecord(v)
+	s.openVolume(v.lane)
+}
+
+// addShards adds a volume's shards to their disks if sign is 1, and removes them if it is -1.
+func (s *lifetimeSite) addShards(v *lifetimeVolume, sign int64) {
+	for _, stored := range v.Copies {
+		var load float64
+		if stored.Open {
+			load = float64(sign*state.GetOpenWeight(v.lane.isSpare)) / state.ActiveWeight
+		}
+		s.addUsage(stored.Disk, sign*stored.SizeBytes, load)
+		addToCounter(s.disks[stored.Disk].shardCounts, v.getID(), sign)
+	}
+}
+
+// applyCommand makes the commands' edits to a record in memory, and compares a mirrored one with the state machine's.
+func (s *lifetimeSite) applyCommand(v *lifetimeVolume, commands ...state.Command) {
+	s.addShards(v, -1)
+	defer s.addShards(v, 1)
+	for _, command := range commands {
+		editRecord(v.Volume, command, s.now.Unix())
+		if v.index%mirrorInterval == 0 {
+			s.machine.Now = s.now
+			s.machine.MustApply(command)
+			stored := s.machine.MustGetVolume(v.getID())
+			if v.Revision, v.FeedVersion = stored.Revision, stored.FeedVersion; len(v.Copies) == 0 {
+				v.Copies = nil
+			}
+			require.Equal(s.t, stored, v.Volume, "after %+v", command)
+		}
+	}
+}
+
+func editRecord(volume *state.Volume, command state.Command, nowUnix int64) {
+	switch c := command.(type) {
+	case state.SealVolume:
+		c.EditVolume(volume, nowUnix)
+	case state.ReviseVolume:
+		c.EditVolume(volume, nowUnix)
+	case state.CommitJob:
+		c.EditVolume(volume)
+	case state.AbortJob:
+		c.EditVolume(volume)
+	case state.StartJob:
+		volume.Job, c.Job.StartedUnix = &c.Job, nowUnix
+	case state.RecordGarbage:
+		volume.Garbage = c.Garbage
+	case state.UpdateShard:
+		if c.IsRemoved {
+			volume.ForgetShards(c.Shard)
+		} else {
+			volume.RecordShard(*c.Report)
+		}
+	}
+}
