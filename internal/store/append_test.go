@@ -78,7 +78,7 @@ func TestOriginalIsCreatedOnceAndOnlyInTheNamedProcess(t *testing.T) {
 	o.sendRecords(1)
 	require.NoError(t, o.awaitOutcome(), "the repeated request must not disturb the first")
 
-	f.removeCopy(o.getRemovalOrder())
+	f.inspectAndRemove(o.getRemovalOrder())
 	require.Equal(t, rpc.CodeConflict, rpc.GetCode(repeated.openSink(t.Context())))
 
 	f.restartAfterPowerLoss()

@@ -136,7 +136,7 @@ func TestUnreadableCopyIsReportedAsDamaged(t *testing.T) {
 	require.NoError(t, f.readNeedle(2, 0))
 
 	require.Len(t, f.listFiles("/disk/volumes"), 4, "only an order removes it")
-	f.removeCopy(broken.getRemovalOrder())
+	f.inspectAndRemove(broken.getRemovalOrder())
 	require.Len(t, f.listFiles("/disk/volumes"), 2)
 }
 
@@ -212,7 +212,7 @@ func TestFullDiskKeepsItsReserveForCompactionAndRecovers(t *testing.T) {
 	require.Equal(t, rpc.CodeNoSpace, rpc.GetCode(f.assignOriginal(3).openSink(t.Context())))
 	_, err = compaction.Commit()
 	require.NoError(t, err)
-	f.removeCopy(o.getRemovalOrder())
+	f.inspectAndRemove(o.getRemovalOrder())
 
 	require.Greater(t, f.getDiskReport().FreeBytes, int64(5<<20))
 	f.createOriginal(4, 10)

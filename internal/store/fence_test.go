@@ -99,7 +99,7 @@ func TestFenceDuringCreationFailsTheOpen(t *testing.T) {
 func TestCountOfARunningProcessIsExactWhateverBecameOfTheFile(t *testing.T) {
 	f := startFixture(t)
 	removed, damaged := f.createOriginal(1, 3), f.createOriginal(2, 3)
-	f.removeCopy(removed.getRemovalOrder())
+	f.inspectAndRemove(removed.getRemovalOrder())
 	f.FindCopy(2, damaged.request.Original.Copy).MarkDamaged(errors.New("test"))
 	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Authoritative, NeedleCount: 3}, removed.fenceCopy())
 	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Authoritative, NeedleCount: 3}, damaged.fenceCopy())

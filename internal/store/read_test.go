@@ -185,7 +185,7 @@ func TestReadsSucceedThroughoutACompactionSwitch(t *testing.T) {
 		build, order := f.beginReplica(f.disks[0], 1, 2, 1)
 		_, err := build.Commit()
 		require.NoError(t, err)
-		f.removeCopy(replaced)
+		f.inspectAndRemove(replaced)
 		replaced = order
 	}
 	isDone.Store(true)
@@ -202,7 +202,7 @@ func TestReadFindsACopyThatWasAddedWhileItsOnlyCopyWasRemoved(t *testing.T) {
 			build, _ := f.beginReplica(f.disks[0], 1, 2, 1)
 			_, err := build.Commit()
 			require.NoError(t, err)
-			f.removeCopy(replaced)
+			f.inspectAndRemove(replaced)
 		})
 		return held.readFromDisk(t.Context(), request)
 	})

@@ -22,7 +22,7 @@ func (f *fixture) tryRemoval(shard rpc.ShardAddress) error {
 	return err
 }
 
-func (f *fixture) removeCopy(shard rpc.ShardAddress) {
+func (f *fixture) inspectAndRemove(shard rpc.ShardAddress) {
 	f.waitUntil("the removal succeeds", func() bool { return f.tryRemoval(shard) == nil })
 }
 
@@ -46,7 +46,7 @@ func TestRemovalSucceedsOnlyOnceDurable(t *testing.T) {
 	f.failOperations(vfs.OpSyncDirectory, "/volumes")
 	require.Error(t, f.tryRemoval(shard))
 	f.stallOperations(vfs.OpSyncDirectory, "/volumes").resume()
-	f.removeCopy(shard)
+	f.inspectAndRemove(shard)
 
 	f.restartAfterPowerLoss()
 	inventory := f.fetchInventory()
@@ -110,7 +110,7 @@ func TestFileThatDoesNotOpenMayHoldAnyNeedle(t *testing.T) {
 func TestRemovalOrderPreventsALateCreation(t *testing.T) {
 	f := startFixture(t)
 	o := f.assignOriginal(1)
-	f.removeCopy(o.getRemovalOrder())
+	f.inspectAndRemove(o.getRemovalOrder())
 	require.Equal(t, rpc.CodeConflict, rpc.GetCode(o.openSink(t.Context())))
 	_, err := f.BeginBuild(t.Context(), f.disks[0].ID, cluster.CopyInfo{Volume: 1, Copy: o.request.Original.Copy}, 0, nil)
 	require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
@@ -124,7 +124,7 @@ func TestRemovalOrderCancelsABuild(t *testing.T) {
 	require.Error(t, f.tryRemoval(order))
 	_, err := build.Commit()
 	require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
-	f.removeCopy(order)
+	f.inspectAndRemove(order)
 	require.Empty(t, f.listFiles("/disk/volumes"))
 }
 
@@ -144,7 +144,7 @@ func TestRemovalOrderDuringACommitLeavesNoFile(t *testing.T) {
 
 	stalled.resume()
 	require.NoError(t, <-committed)
-	f.removeCopy(order)
+	f.inspectAndRemove(order)
 	require.Empty(t, f.listFiles("/disk/volumes"))
 	require.Empty(t, f.ListCopies(1))
 }

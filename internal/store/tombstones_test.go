@@ -108,11 +108,11 @@ func TestSurveyHasTheTombstonesOfAnEmptiedVolumeAfterARestart(t *testing.T) {
 	f := startFixture(t)
 	emptied, moved := f.createOriginal(1, 2), f.createOriginal(2, 2)
 	f.deleteAndWait(2, 1)
-	f.removeCopy(moved.getRemovalOrder())
+	f.inspectAndRemove(moved.getRemovalOrder())
 	// The order overtakes the tombstones that caused it.
 	f.directories[cluster.SiteA].setDown(true)
 	f.directories[cluster.SiteA].deleteNeedles(1, 0, 1)
-	f.removeCopy(emptied.getRemovalOrder())
+	f.inspectAndRemove(emptied.getRemovalOrder())
 	f.directories[cluster.SiteA].setDown(false)
 	f.waitUntil("only the emptied volume is saved", func() bool {
 		saved := loadSavedTombstones(f.memory)
