@@ -24,8 +24,8 @@ func newRackedSite(machineCount, disksPerMachine int) (disks []Disk) {
 	return disks
 }
 
-func choosePair(t testing.TB, disks []Disk, random *rand.Rand) [2]string {
-	chosen := ChooseDisks(disks, Request{Count: 2, IsReplicated: true}, random)
+func choosePair(t testing.TB, disks []Disk, nodes NodeIndex, random *rand.Rand) [2]string {
+	chosen := ChooseDisks(disks, Request{Count: 2, IsReplicated: true, Nodes: nodes}, random)
 	require.Len(t, chosen, 2)
 	require.NotEqual(t, chosen[0].Rack, chosen[1].Rack)
 	require.False(t, chosen[0].Degraded || chosen[1].Degraded)
@@ -36,10 +36,12 @@ func choosePair(t testing.TB, disks []Disk, random *rand.Rand) [2]string {
 func TestTwoFailedMachinesRarelyShareAVolume(t *testing.T) {
 	const machineCount = 1500
 	disks, random, pairs := newRackedSite(machineCount, 1), newRandom(), map[[2]string]bool{}
+	nodes := NewNodeIndex(disks)
 	for index := range *volumeCountFlag {
 		// The site grows by half, and 5% of it is unhealthy at any time.
 		disks[random.IntN(machineCount)].Degraded = random.IntN(20) == 0
-		pairs[choosePair(t, disks[:min(1000+index/10, machineCount)], random)] = true
+		size := min(1000+index/10, machineCount)
+		pairs[choosePair(t, disks[:size], nodes[:size], random)] = true
 	}
 	partnerCounts := map[string]int{}
 	for pair := range pairs {
@@ -61,7 +63,7 @@ func TestAnyTwoHealthyMachinesTakeAVolume(t *testing.T) {
 	for index := range disks {
 		disks[index].Degraded = index != 0 && index != other
 	}
-	require.Equal(t, [2]string{disks[0].Machine, disks[other].Machine}, choosePair(t, disks, newRandom()))
+	require.Equal(t, [2]string{disks[0].Machine, disks[other].Machine}, choosePair(t, disks, nil, newRandom()))
 }
 
 func TestRepairChoosesAPartnerOfTheSurvivor(t *testing.T) {
@@ -75,6 +77,6 @@ func TestRepairChoosesAPartnerOfTheSurvivor(t *testing.T) {
 func BenchmarkChoosePartners(b *testing.B) {
 	disks, random := newRackedSite(1500, 13), newRandom()
 	for b.Loop() {
-		choosePair(b, disks, random)
+		choosePair(b, disks, nil, random)
 	}
 }

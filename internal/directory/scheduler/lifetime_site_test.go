@@ -48,6 +48,7 @@ type lifetimeSite struct {
 	disks             map[cluster.DiskID]*lifetimeDisk
 	// candidates has the working disks, sorted by node.
 	candidates []placement.Disk
+	nodeIndex  placement.NodeIndex
 	volumes    map[cluster.VolumeID]*lifetimeVolume
 	laneCount  int
 	backlogs   [planner.UrgencyCount][]*lifetimeVolume
@@ -94,6 +95,7 @@ func (s *lifetimeSite) addNodes(count int) {
 		}
 		s.registerNode(s.nodes[index])
 	}
+	s.nodeIndex = placement.NewNodeIndex(s.candidates)
 	s.addGateways()
 }
 
@@ -151,6 +153,7 @@ func (s *lifetimeSite) addUsage(id cluster.DiskID, byteCount int64, load float64
 }
 
 func (s *lifetimeSite) chooseTargets(request placement.Request) (targets []fleet.Target) {
+	request.Nodes = s.nodeIndex
 	for _, chosen := range placement.ChooseDisks(s.candidates, request, s.random) {
 		targets = append(targets, fleet.Target{ID: chosen.ID, Disk: fleet.Disk{Disk: s.disks[chosen.ID].Disk, Process: lifetimeProcess}})
 	}
