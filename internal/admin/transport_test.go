@@ -2,18 +2,18 @@ package admin
 
 import (
 	"context"
-	"net/http"
-	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/clusterfile"
 )
 
-func TestSearchForALiveNodeEndsWithACancelledContext(t *testing.T) {
-	node := httptest.NewServer(http.NotFoundHandler())
-	defer node.Close()
+func TestRequestWithAnEndedContextReturns(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := (&Client{http: node.Client()}).findLiveNode(ctx, &nodeGroup{urls: []string{node.URL, node.URL}})
+	client := NewClient(&clusterfile.Cluster{Sites: []clusterfile.Site{{Nodes: []clusterfile.Process{{URL: "http://127.0.0.1:0"}}}}})
+	_, err := client.GetNode(ctx, cluster.SiteA, "node")
 	require.ErrorIs(t, err, context.Canceled)
 }
