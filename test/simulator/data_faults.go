@@ -226,6 +226,7 @@ func detachDisks(f *fault) {
 			return func() {}
 		}
 		defer m.keepStopped((*machine).cutPower)()
+		detached.wasGivenUp = true
 		m.disks[name], f.detachedDisks = newDisk(f.layout.syncTime), append(f.detachedDisks, detached)
 		return func() {
 			if drawChance(0.3) {

@@ -112,5 +112,7 @@ func loseSite(f *fault) {
 }
 
 func (s *simulation) checkRecoverableWithout(site cluster.Site) error {
-	return s.checkNeedles(func(h shard) bool { return !h.disk.isClone && (h.machine == nil || h.machine.site != site) }, isRecoverable)
+	return s.checkNeedles(func(shards []shard, sequence cluster.Sequence) bool {
+		return isRecoverable(filterShards(shards, func(h shard) bool { return h.machine == nil || h.machine.site != site }), sequence)
+	})
 }

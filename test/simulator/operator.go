@@ -28,7 +28,7 @@ func (s *simulation) followRunbooks() {
 		status := s.status.Sites[site]
 		for _, listed := range status.Nodes {
 			isRunning := slices.ContainsFunc(s.machines, func(m *machine) bool { return m.getURL() == listed.URL })
-			if !isRunning { // a discarded clone
+			if !isRunning || strings.Contains(listed.Name, "@") && listed.Health == cluster.Down.String() { // left by a clone
 				s.logf("operator removes %s: error %v", listed.Name, s.admin.Remove(context.Background(), site, admin.Selection{Name: listed.Name}, false))
 			} else if listed.Draining { // the request took effect after its timeout
 				s.cancelDrain(site, listed.Name)

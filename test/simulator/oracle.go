@@ -98,14 +98,14 @@ func (s *simulation) listLiveNeedles() map[cluster.VolumeID][]cluster.Sequence {
 	return needles
 }
 
-// checkNeedles fails for the first live needle whose shards, of those that isCounted accepts, do not suffice.
-func (s *simulation) checkNeedles(isCounted func(shard) bool, isSufficient func([]shard, cluster.Sequence) bool) error {
+// checkNeedles fails for the first live needle whose volume's shards do not suffice.
+func (s *simulation) checkNeedles(isSufficient func([]shard, cluster.Sequence) bool) error {
 	needles := s.listLiveNeedles()
 	for _, id := range slices.Sorted(maps.Keys(needles)) {
-		shards := filterShards(s.listShards(id), isCounted)
+		shards := s.listShards(id)
 		for _, sequence := range needles[id] {
 			if !isSufficient(shards, sequence) {
-				return fmt.Errorf("needle %d of volume %s, whose shards are %v", sequence, id, s.listShards(id))
+				return fmt.Errorf("needle %d of volume %s, whose shards are %v", sequence, id, shards)
 			}
 		}
 	}
@@ -115,17 +115,18 @@ func (s *simulation) checkNeedles(isCounted func(shard) bool, isSufficient func(
 // checkRecoverable requires one intact replica or four intact fragments of each live needle. A clone does not count,
 // because the operator may discard it.
 func (s *simulation) checkRecoverable() error {
-	return s.checkNeedles(func(h shard) bool { return !h.disk.isClone }, isRecoverable)
+	return s.checkNeedles(isRecoverable)
 }
 
 func isRecoverable(shards []shard, sequence cluster.Sequence) bool {
+	shards = filterShards(shards, func(h shard) bool { return !h.disk.isClone })
 	return slices.ContainsFunc(shards, func(h shard) bool { return h.Form == cluster.Replica && slices.Contains(h.intactNeedles, sequence) }) ||
 		countFragments(filterShards(shards, func(h shard) bool { return h.isIntact && h.MissingCount == 0 && h.coversNeedle(sequence) })) >= cluster.DataFragments
 }
 
 // countRecoverableNeedles includes those that are deleted or unacknowledged.
 func (s *simulation) countRecoverableNeedles(id cluster.VolumeID) int {
-	shards, recoverable := filterShards(s.listShards(id), func(h shard) bool { return !h.disk.isClone }), map[cluster.Sequence]bool{}
+	shards, recoverable := s.listShards(id), map[cluster.Sequence]bool{}
 	for _, h := range shards {
 		for _, sequence := range h.intactNeedles {
 			if !recoverable[sequence] && isRecoverable(shards, sequence) {
@@ -171,18 +172,25 @@ func isRedundant(shards []shard, sequence cluster.Sequence) bool {
 	return countMachines(replicas) >= cluster.ReplicasPerSite || countFragments(shards) == cluster.StripeFragments
 }
 
-// checkRedundant requires full redundancy of each live needle on the running machines of each site. With
-// excusesCorruption, it skips a volume in a site where that has been damaged silently.
-func (s *simulation) checkRedundant(excusesCorruption bool) error {
+// checkRedundant requires full redundancy of each live needle on the running machines of each site. With isAudit, it
+// makes the audit's two documented exceptions: silent damage, and needles that exist only on disks that were given up.
+func (s *simulation) checkRedundant(isAudit bool) error {
 	for _, site := range bothSites {
-		isCounted := func(h shard) bool { return h.machine != nil && h.machine.site == site && h.machine.process != nil }
-		err := s.checkNeedles(isCounted, func(shards []shard, sequence cluster.Sequence) bool {
-			return isRedundant(shards, sequence) ||
-				excusesCorruption && slices.ContainsFunc(shards, func(h shard) bool { return h.disk.corruptVolumes[h.Volume] })
+		err := s.checkNeedles(func(shards []shard, sequence cluster.Sequence) bool {
+			local := filterShards(shards, func(h shard) bool { return h.machine != nil && h.machine.site == site && h.machine.process != nil })
+			isCorrupt := func(h shard) bool { return h.disk.corruptVolumes[h.Volume] }
+			isAwaited := func(h shard) bool { return !h.disk.wasGivenUp }
+			return isRedundant(local, sequence) || isAudit &&
+				(slices.ContainsFunc(local, isCorrupt) || isRecoverable(shards, sequence) && !isRecoverable(filterShards(shards, isAwaited), sequence) && !hasBuiltShard(shards, sequence))
 		})
 		if err != nil {
 			return fmt.Errorf("site %s lacks redundancy for %w", site, err)
 		}
 	}
 	return nil
+}
+
+// hasBuiltShard reports whether a job has copied the needle, so that a directory must know of it.
+func hasBuiltShard(shards []shard, sequence cluster.Sequence) bool {
+	return slices.ContainsFunc(shards, func(h shard) bool { return !h.Original && slices.Contains(h.intactNeedles, sequence) })
 }
