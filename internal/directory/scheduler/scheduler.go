@@ -207,7 +207,10 @@ func (s *Scheduler) getEntry(id cluster.VolumeID) *entry {
 
 // scheduleEntry makes sure that the volume is examined at dueAt or earlier.
 func (s *Scheduler) scheduleEntry(e *entry, dueAt time.Time) {
-	switch {
+	// A time that derives from a stored one has no monotonic reading. A step of the wall clock would move it, and with it
+	// break the order of the heap.
+	now := s.options.Clock.GetWallTime()
+	switch dueAt = now.Add(dueAt.Sub(now)); {
 	case e.heapIndex < 0:
 		e.dueAt = dueAt
 		heap.Push(&s.timers, e)
