@@ -97,3 +97,7 @@ func (c Config) Validate() error {
 		validation.AddSection("detector", c.Detector.Validate()),
 	)
 }
+
+func (c Config) getAdoptionDelay() time.Duration {
+	return min(c.Detector.RepairGrace.Get(), maxAdoptionDelay)
+}

@@ -109,7 +109,7 @@ func (d *Directory) newLeader(term context.Context) *leader {
 		},
 		SealDelay: config.SealDelay.Get(), RemovalDelay: config.RemovalDelay.Get(), MaxOpenDuration: config.MaxOpenDuration.Get(),
 		RebalanceTolerance: config.RebalanceTolerance, FlashFreeShare: config.FlashFreeShare, JobsPerNode: config.JobsPerNode,
-		AdoptionDelay: min(config.Detector.RepairGrace.Get(), maxAdoptionDelay),
+		AdoptionDelay: config.getAdoptionDelay(),
 		State:         d.state, Fleet: l.Fleet, Client: options.Client, Peer: options.PeerDirectory, Logger: options.Logger,
 		IsLinkUp:     func() bool { return l.sender.GetStatus().IsUp() },
 		FinishedJobs: d.metrics.finishedJobs, Recoveries: d.metrics.recoveries,

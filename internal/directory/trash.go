@@ -3,6 +3,7 @@ package directory
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -35,10 +36,22 @@ func (l *leader) locateDeleted(ctx context.Context, request rpc.VolumeNeedles) (
 	if volume != nil {
 		l.state.ReadTopology(func(topology *replicated.Topology) {
 			described := topology.DescribeVolume(volume.Volume.Originals[l.options.Endpoint.Site], volume)
-			response.Shards, response.HasOtherFiles = described.Sources, described.HasDetachedCopy || volume.Job != nil
+			response.Shards, response.HasOtherFiles = described.Sources, described.HasDetachedCopy || volume.Job != nil || l.awaitsInventories(topology)
 		})
 	}
 	return response, err
+}
+
+// awaitsInventories reports whether a disk may have shards that the records lack.
+func (l *leader) awaitsInventories(topology *replicated.Topology) bool {
+	for _, node := range topology.Nodes {
+		if slices.ContainsFunc(node.Node.Disks, func(id cluster.DiskID) bool { return topology.Disks[id].InventoryProcess != node.Node.Process }) {
+			return true
+		}
+	}
+	// A rebuilt directory does not even know the nodes. A negative age would come from a wrong clock.
+	age := l.options.Clock.GetWallTime().Sub(time.Unix(topology.Meta.RebuiltUnix, 0))
+	return age >= 0 && age < l.options.Config.getAdoptionDelay()
 }
 
 func (l *leader) listWriterVolumes(ctx context.Context, request rpc.VolumeIDList) (response rpc.WriterVolumes, _ error) {

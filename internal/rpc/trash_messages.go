@@ -46,7 +46,7 @@ type LocateDeletedResponse struct {
 	Deleted NeedleSet `cbor:"Deleted"`
 	// Shards includes the retired ones.
 	Shards []JobSource `cbor:"Shards"`
-	// HasOtherFiles is set if a job is writing shards, or if no node has the disk of one.
+	// HasOtherFiles is set if a job is writing shards, no node has the disk of one, or a disk has yet to report its shards.
 	HasOtherFiles bool `cbor:"HasOtherFiles"`
 }
 

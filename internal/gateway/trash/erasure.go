@@ -108,7 +108,7 @@ func (s *Service) findRemains(ctx context.Context, volume cluster.VolumeID, sequ
 	located, err := s.locateDeleted(ctx, volume, sequences)
 	found := remains{deleted: located.Deleted.ToBitmap(), stored: roaring.New()}
 	if located.HasOtherFiles {
-		found.obstacle = "a job is rewriting its volume, or a disk with a copy is detached"
+		found.obstacle = "a job is rewriting its volume, a disk with a copy is detached, or a disk has yet to report its files"
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()

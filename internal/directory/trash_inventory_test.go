@@ -1,0 +1,29 @@
+package directory_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/units"
+)
+
+func TestRebuiltDirectoryProvesNoErasureBeforeTheInventories(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig()
+	config.Detector.RepairGrace = units.Duration(time.Hour)
+	siteA, _ := startCluster(t, config, 1, 2)
+	request := rpc.VolumeNeedles{Volume: siteA.nodes[0].writeVolume().ID}
+	require.False(t, mustCall(siteA, rpc.LocateDeleted, request).HasOtherFiles)
+
+	siteA.stopDirectory()
+	for _, node := range siteA.nodes {
+		node.stop()
+	}
+	siteA.bootstrapDirectory()
+	located := mustCall(siteA, rpc.LocateDeleted, request)
+	require.Empty(t, located.Shards)
+	require.True(t, located.HasOtherFiles)
+}
