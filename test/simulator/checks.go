@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,7 +16,9 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/history"
 	"github.com/mipic/haystore/internal/panics"
+	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/volume"
 )
 
 // convergenceTimeout exceeds repair_grace and the longest backoff of a job.
@@ -36,6 +40,25 @@ func (s *simulation) monitorStatus() {
 		s.safeCount++
 		if err := s.checkRedundant(true); err != nil {
 			s.failf(`the status is "safe", but %v`, err)
+		}
+	}
+}
+
+// checkRemoval requires that each live needle in a data file that is about to be removed has full redundancy in its site
+// without it. A fault that follows the directory's proof excuses that.
+func (s *simulation) checkRemoval(m *machine, mounted *disk, path string) {
+	name, suffix, _ := volume.ParseFileName(filepath.Base(path))
+	if suffix != volume.DataSuffix || time.Since(s.damagedAt) < 2*rpc.RemovalPermitLifetime {
+		return
+	}
+	isRemoved := func(h shard) bool { return h.disk == mounted && h.Copy == name.Copy }
+	shards := s.listShards(name.Volume)
+	remaining := filterShards(shards, func(h shard) bool { return h.machine != nil && h.machine.site == m.site && !isRemoved(h) })
+	for _, removed := range filterShards(shards, isRemoved) {
+		for _, sequence := range s.listLiveNeedles()[name.Volume] {
+			if slices.Contains(removed.intactNeedles, sequence) && !isRedundant(remaining, sequence) {
+				s.failf("%s removes %s, although its site lacks redundancy for needle %d: %v", m, path, sequence, shards)
+			}
 		}
 	}
 }

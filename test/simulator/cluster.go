@@ -22,6 +22,7 @@ const (
 	writeToken     = "SIMULATEDWRITETOKEN0123456"
 	adminToken     = "SIMULATEDADMINTOKEN0123456"
 	flashSyncTime  = 500 * time.Microsecond
+	linkDelay      = 10 * time.Millisecond
 	maxClockStep   = 40 * 24 * time.Hour
 )
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -17,6 +18,11 @@ import (
 // tryReplaceFiles gives target other files, unless a live needle would then be unrecoverable.
 func (f *fault) tryReplaceFiles(target *disk, files *vfs.Memory) bool {
 	defer f.watchForLosses(target)()
+	// A disk whose predecessor returns in its place is awaited for ever, so its open volumes need accept-loss.
+	if identity, err := vfs.ReadFile(files, identityPath); err == nil {
+		current, _ := vfs.ReadFile(target.files, identityPath) // an empty disk has none
+		f.hasVanishedDisk = f.hasVanishedDisk || !bytes.Equal(identity, current)
+	}
 	previous, scans := target.files, target.scans
 	target.setFiles(files)
 	if f.checkRecoverable() != nil {
@@ -28,6 +34,7 @@ func (f *fault) tryReplaceFiles(target *disk, files *vfs.Memory) bool {
 
 // watchForLosses returns a function that adds to lossyVolumes those volumes of target that have lost a needle meanwhile.
 func (s *simulation) watchForLosses(target *disk) (compare func()) {
+	s.damagedAt = time.Now()
 	needleCounts := map[cluster.VolumeID]int{}
 	for _, path := range target.listFiles(volumesDirectory) {
 		if id, isShard := findVolume(path); isShard {
@@ -226,7 +233,7 @@ func detachDisks(f *fault) {
 			return func() {}
 		}
 		defer m.keepStopped((*machine).cutPower)()
-		detached.wasGivenUp = true
+		detached.wasGivenUp, f.damagedAt = true, time.Now()
 		m.disks[name], f.detachedDisks = newDisk(f.layout.syncTime), append(f.detachedDisks, detached)
 		return func() {
 			if drawChance(0.3) {
@@ -260,6 +267,7 @@ func cloneDisk(f *fault) {
 	f.waitForCondition("no needle depends on the clone", f.checkRecoverable)
 	release := holder.keepStopped((*machine).killProcess)
 	delete(holder.disks, name)
+	f.damagedAt, f.hasVanishedDisk = time.Now(), true
 	f.recordChange("discards the clone")
 	if !isSecondProcess {
 		release()

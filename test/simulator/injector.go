@@ -89,12 +89,16 @@ type injector struct {
 	faultCount, activeCount int
 	// changedAt is when a fault last did something.
 	changedAt time.Time
+	// damagedAt is when one last destroyed or detached data.
+	damagedAt time.Time
 	// focus is the volume whose holders get most faults, so that they compound.
 	focus cluster.VolumeID
 	// trap, if set, sees each operation on a node's disk, and returns true to delay it until the next fault has begun.
 	trap func(*machine, vfs.Operation) bool
 
 	hasCorruption bool
+	// hasVanishedDisk is set once a disk is gone for good that no directory need know to be replaced.
+	hasVanishedDisk bool
 	// lossyVolumes have had a file damaged, or have lost all four write replicas or the last copy of some needle.
 	lossyVolumes map[string]bool
 	// isDirectoryDamaged is set from a member's loss of data until its directory has recovered.
@@ -126,7 +130,7 @@ func drawKinds(list string) []string {
 
 // injectFaults returns when the last fault has ended.
 func (s *simulation) injectFaults() {
-	maxActiveCount, maxGap := 2+rand.N(5), drawDuration(10*time.Second, time.Minute)
+	maxActiveCount, maxGap := 2+rand.N(5), drawDuration(10*time.Second, 2*time.Minute)
 	s.logf("up to %d faults at once, of the kinds %v", maxActiveCount, s.kinds)
 	var cancel context.CancelFunc
 	s.faultPhase, cancel = context.WithTimeout(context.Background(), s.options.duration)

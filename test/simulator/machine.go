@@ -88,6 +88,9 @@ func (m *machine) newEnvironment() node.Environment {
 	for name, mounted := range m.disks {
 		mounts[name] = mount{vfs.WithHook(mounted.files, func(operation vfs.Operation) error {
 			s.observeOperation(m, operation)
+			if operation.Kind == vfs.OpRemove {
+				s.checkRemoval(m, mounted, operation.Path)
+			}
 			return mounted.runOperation(operation)
 		}), mounted}
 	}

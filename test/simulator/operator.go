@@ -29,9 +29,14 @@ func (s *simulation) followRunbooks() {
 		for _, listed := range status.Nodes {
 			isRunning := slices.ContainsFunc(s.machines, func(m *machine) bool { return m.getURL() == listed.URL })
 			if !isRunning || strings.Contains(listed.Name, "@") && listed.Health == cluster.Down.String() { // left by a clone
-				s.logf("operator removes %s: error %v", listed.Name, s.admin.Remove(context.Background(), site, admin.Selection{Name: listed.Name}, false))
+				s.removeSelection(site, admin.Selection{Name: listed.Name})
 			} else if listed.Draining { // the request took effect after its timeout
 				s.cancelDrain(site, listed.Name)
+			}
+			for _, missing := range listed.Disks {
+				if strings.Contains(missing.Evidence, "no longer reports this disk") {
+					s.removeSelection(site, admin.Selection{Name: listed.Name, Disk: missing.ID})
+				}
 			}
 		}
 		for _, m := range s.listNodes(site) {
@@ -50,6 +55,10 @@ func needsRestart(m *machine, nodes []admin.Node) bool {
 	return index < 0 || slices.ContainsFunc(nodes[index].Disks, func(listed admin.Disk) bool { return strings.Contains(listed.Evidence, "refuses this disk") })
 }
 
+func (s *simulation) removeSelection(site cluster.Site, selection admin.Selection) {
+	s.logf("operator removes %v: error %v", selection, s.admin.Remove(context.Background(), site, selection, false))
+}
+
 func (s *simulation) cancelDrain(site cluster.Site, name string) {
 	s.logf("operator undrains %s: error %v", name, s.admin.SetDraining(context.Background(), site, admin.Selection{Name: name}, false, false))
 }
@@ -59,7 +68,7 @@ func (s *simulation) cancelDrain(site cluster.Site, name string) {
 func (s *simulation) acceptLosses(site cluster.Site) {
 	shortfalls, _ := s.admin.ListShortfalls(context.Background(), site) // repeated after a failure
 	for _, shortfall := range shortfalls {
-		if s.lossyVolumes[shortfall.Volume] && s.checkRedundant(false) == nil {
+		if (shortfall.Unconfirmed && s.hasVanishedDisk || s.lossyVolumes[shortfall.Volume]) && s.checkRedundant(false) == nil {
 			s.logf("operator accepts the loss in %+v: error %v", shortfall, s.runOperation(site, admin.OperationRequest{Kind: rpc.OperationAcceptLoss, Volume: shortfall.Volume}))
 		}
 	}

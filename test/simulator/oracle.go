@@ -15,7 +15,10 @@ import (
 // The oracle reads the disks directly, in no simulated time. It keeps the faults within the failure model, and
 // checks what the directories report.
 
-const volumesDirectory = "/volumes"
+const (
+	volumesDirectory = "/volumes"
+	identityPath     = "/identity.json"
+)
 
 // shard is what one data file holds.
 type shard struct {

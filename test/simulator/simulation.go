@@ -13,6 +13,7 @@ import (
 	"os"
 	"runtime/pprof"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -61,11 +62,14 @@ func newSimulation(o options) *simulation {
 		if attribute.Key == slog.TimeKey {
 			attribute.Value = slog.StringValue(s.formatTime()) // the process's wall clock may be wrong
 		}
+		if attribute.Key == slog.MessageKey && strings.Contains(attribute.Value.String(), "state differs") {
+			s.failf("%s", attribute.Value)
+		}
 		return attribute
 	}}))
 	s.logf("layout %+v", s.layout)
 	s.lossyVolumes, s.copiedIDs = map[string]bool{}, map[string]bool{}
-	s.network.LinkDelay = 10 * time.Millisecond
+	s.network.LinkDelay = linkDelay
 	s.createSecrets()
 	s.createMachines()
 	dial := s.network.AddHost(network.NoSite).Dial
@@ -90,6 +94,7 @@ func (s *simulation) runScenario() {
 		m.startProcess()
 	}
 	go s.monitorStatus()
+	go s.monitorAvailability()
 	s.waitForCondition("the cluster starts", s.checkHealth)
 	s.kinds = drawKinds(s.options.kinds)
 	stopLoad := s.startLoad()

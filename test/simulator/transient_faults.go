@@ -20,6 +20,7 @@ func stopMachine(stop func(*machine)) machineFault {
 // stepClocks moves the wall clock and later moves it back. It may also advance the lease clock, as a suspension does.
 func stepClocks(m *machine) func() {
 	step := drawDuration(time.Second, maxClockStep) * pickElement([]time.Duration{-1, 1})
+	m.simulation.logf("clock of %s steps by %s", m, step)
 	m.stepWallClock(step)
 	if drawChance(0.3) {
 		m.suspendedTime += rand.N(2 * time.Minute)

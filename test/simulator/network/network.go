@@ -43,6 +43,9 @@ func (n *Network) AddCut(isCut func(sender, receiver *Host) bool) (heal func()) 
 	return func() { n.cuts = slices.DeleteFunc(n.cuts, func(other *cut) bool { return other == added }) }
 }
 
+// HasCuts reports whether any cut is in force.
+func (n *Network) HasCuts() bool { return len(n.cuts) > 0 }
+
 // NoSite is the site of a host that is close to all others and never cut off.
 const NoSite = -1
 
