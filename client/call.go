@@ -23,6 +23,8 @@ type call struct {
 	holders  []string // in the nearest site
 	usedURLs []string
 	isWrite  bool
+	// pinnedSite, if set, may have stored the upload, and so is the one site that knows its idempotency key.
+	pinnedSite *int
 	// notBefore is when each site may be tried again, as its Retry-After demands.
 	notBefore    [siteCount]time.Time
 	failureCount int
@@ -32,6 +34,10 @@ type call struct {
 // use up the attempts. It takes the other site if only that one is healthy, or may be tried sooner.
 func (c *call) pickGateway() gateway {
 	gateways := c.client.gateways
+	if c.pinnedSite != nil && 2*len(c.usedURLs) < c.client.options.MaxAttempts {
+		pinned, _ := gateways.pickInSite(*c.pinnedSite, c.isWrite, nil, c.usedURLs)
+		return c.markUsed(pinned)
+	}
 	preferred, isPreferredHealthy := gateways.pickInSite(nearestSite, c.isWrite, c.holders, c.usedURLs)
 	if len(gateways.urls[fallbackSite]) == 0 {
 		return c.markUsed(preferred)

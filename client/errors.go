@@ -19,6 +19,8 @@ var (
 	ErrUnavailable = errors.New("cluster unavailable")
 	// ErrUnauthorized means that the token is missing or does not permit the call.
 	ErrUnauthorized = errors.New("unauthorized")
+	// ErrConflict means that an idempotency key or an upload URL was used for another object.
+	ErrConflict = errors.New("idempotency key or upload URL is already used")
 	// ErrTooLarge means that the upload exceeds the cluster's size limit.
 	ErrTooLarge = errors.New("object too large")
 	// ErrChecksum means that bytes changed on the way. Discard what was read.
@@ -32,6 +34,8 @@ var (
 var errForeignNotFound = errors.New("is it the base URL of a haystore gateway?")
 
 var errorsByStatus = map[int]error{
+	http.StatusConflict:                     ErrConflict,
+	http.StatusUnprocessableEntity:          ErrConflict,
 	http.StatusNotFound:                     ErrNotFound,
 	http.StatusUnauthorized:                 ErrUnauthorized,
 	http.StatusForbidden:                    ErrUnauthorized,

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"hash"
@@ -22,10 +23,10 @@ const maxBufferedSize = 8 << 20
 // that were read. An empty contentType means application/octet-stream.
 //
 // A body that implements io.ReaderAt and io.Seeker, such as a file, is streamed and can always be retried. Any other
-// body can be retried until more than 8 MiB of it have been read. If an acknowledgement is lost, the retry leaves a
-// second object whose ID is never returned.
+// body can be retried until more than 8 MiB of it have been read. All attempts have one idempotency key, so a retry
+// after a lost acknowledgement stores no second object.
 func (c *Client) Put(ctx context.Context, body io.Reader, contentType string, options ...PutOption) (Info, error) {
-	path, err := getUploadPath(options)
+	settings, err := applyPutOptions(objectsPath, options)
 	if err != nil {
 		return Info{}, err
 	}
@@ -40,7 +41,12 @@ func (c *Client) Put(ctx context.Context, body io.Reader, contentType string, op
 	call := &call{client: c, isWrite: true}
 	err = call.retry(ctx, func(gateway gateway) error {
 		content := source.openAttempt()
-		err := call.recordOutcome(gateway, c.sendUpload(ctx, gateway, path, content, &info))
+		err := call.recordOutcome(gateway, c.sendUpload(ctx, gateway, &settings, content, &info))
+		// Only the gateway's own refusal, or an incomplete body, proves that nothing was stored.
+		status, _ := errors.AsType[*StatusError](err)
+		if sentBytes, _, _ := content.getProgress(); (status == nil || status.Code == "") && sentBytes >= source.getSize() {
+			call.pinnedSite = cmp.Or(call.pinnedSite, &gateway.site)
+		}
 		if isReplayable := content.detachStream(); err != nil && !isReplayable && isRetryable(err) {
 			return finalError{fmt.Errorf("%w, and the stream cannot be replayed: %w", ErrUnavailable, err)}
 		}
@@ -53,8 +59,9 @@ func (c *Client) Put(ctx context.Context, body io.Reader, contentType string, op
 }
 
 // sendUpload makes one attempt, and fills in info.
-func (c *Client) sendUpload(ctx context.Context, gateway gateway, path string, content *uploadAttempt, info *Info) error {
-	upload := request{method: http.MethodPost, path: path, contentType: info.ContentType, body: content, size: content.source.getSize()}
+func (c *Client) sendUpload(ctx context.Context, gateway gateway, settings *putSettings, content *uploadAttempt, info *Info) error {
+	upload := request{method: http.MethodPost, path: settings.path, contentType: info.ContentType, body: content, size: content.source.getSize()}
+	upload.header = http.Header{"Idempotency-Key": {settings.idempotencyKey}}
 	var reply struct {
 		ID   ID
 		ETag string
@@ -73,6 +80,7 @@ func (c *Client) sendUpload(ctx context.Context, gateway gateway, path string, c
 	}
 	if err := reply.ID.checkContent(size, checksum); err != nil {
 		// The object is corrupt, and its ID will not reach the caller, so only this call can delete it.
+		settings.idempotencyKey = rand.Text() // the old one belongs to that object
 		return fmt.Errorf("upload to %s: %w", gateway.url, errors.Join(err, c.Delete(ctx, reply.ID)))
 	}
 	info.ID, info.Size, info.ETag = reply.ID, size, reply.ETag

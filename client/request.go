@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"time"
@@ -27,6 +28,7 @@ type request struct {
 	body         io.Reader
 	size         int64 // of body; -1 if unknown
 	isAnonymous  bool
+	header       http.Header
 }
 
 // sendRequest returns a 2xx response or an error. The stall timer runs only while the client waits for the gateway,
@@ -40,6 +42,7 @@ func (c *Client) sendRequest(ctx context.Context, gateway gateway, r request) (*
 		cancel(nil)
 		return nil, err
 	}
+	maps.Copy(httpRequest.Header, r.header)
 	for name, value := range map[string]string{"Range": r.byteRange, "Content-Type": r.contentType} {
 		if value != "" {
 			httpRequest.Header.Set(name, value)

@@ -11,6 +11,7 @@ paths:
       security: [token: []]
       parameters:
         - {name: ttl, in: query, description: Seconds after which the object expires., schema: {type: integer, minimum: 1, maximum: 316224000}}
+        - {name: Idempotency-Key, in: header, description: "A repeat within an hour, in the same site, returns the first ID.", schema: {type: string, maxLength: 255}}
         - {name: Content-Digest, in: header, description: "sha-256, sha-512, crc32c or md5 (RFC 9530)", schema: {type: string}}
         - {name: Repr-Digest, in: header, description: "as Content-Digest", schema: {type: string}}
         - {name: Content-MD5, in: header, description: "the body's MD5 in base64", schema: {type: string}}
@@ -50,6 +51,7 @@ paths:
         "403": *error
         "408": {description: The body arrived too slowly., content: *errorContent}
         "413": *error
+        "422": *error
         "503": &retryable
           description: The request may be repeated.
           headers:
@@ -202,6 +204,86 @@ paths:
         "403": *error
         "413": *error
         "503": *retryable
+  /v1/upload-urls:
+    post:
+      operationId: createUploadURL
+      summary: Sign a path that takes one object without a token
+      security: [token: []]
+      parameters:
+        - {name: max_size, in: query, required: true, schema: {type: integer, format: int64}}
+        - {name: ttl, in: query, description: Seconds for which the path is valid., schema: {type: integer, minimum: 1, maximum: 604800, default: 300}}
+        - {name: object_ttl, in: query, description: Seconds after which the object expires., schema: {type: integer, minimum: 1}}
+        - {name: content_type, in: query, description: The only permitted type., schema: {type: string}}
+      responses:
+        "200":
+          description: The path, for any gateway.
+          content:
+            application/json:
+              schema: {type: object, required: [url, expires], properties: {url: {type: string}, expires: {type: integer, format: int64}}}
+        "400": *error
+        "401": *error
+        "403": *error
+        "503": *retryable
+  /v1/uploads:
+    post:
+      operationId: createUpload
+      summary: Create a tus upload or, on a signed path without Tus-Resumable, store the body as POST /v1/objects does
+      security: [token: [], {}]
+      parameters:
+        - {name: signature, in: query, description: "With the other parameters of a signed path, replaces the token.", schema: {type: string}}
+        - {name: ttl, in: query, description: "With a token: seconds after which the object expires.", schema: {type: integer, minimum: 1}}
+        - {name: Tus-Resumable, in: header, schema: {type: string, enum: [1.0.0]}}
+        - {name: Upload-Length, in: header, schema: {type: integer, format: int64}}
+        - {name: Upload-Metadata, in: header, description: The key filetype gives the Content-Type., schema: {type: string, maxLength: 2048}}
+      requestBody:
+        content:
+          "*/*": {}
+      responses:
+        "201": {description: "Location is the upload, or the stored object.", headers: {Location: {required: true, schema: {type: string}}}}
+        "400": *error
+        "401": *error
+        "403": *error
+        "409": *error
+        "412": *error
+        "413": *error
+        "503": *retryable
+  /v1/uploads/{id}:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string}}
+      - {name: Tus-Resumable, in: header, required: true, schema: {type: string, enum: [1.0.0]}}
+    head:
+      operationId: getUploadOffset
+      summary: Get the progress of an upload
+      responses:
+        "200": &progress
+          description: The bytes before Upload-Offset are durable.
+          headers:
+            Upload-Offset: {required: true, schema: {type: integer, format: int64}}
+            Upload-Length: {required: true, schema: {type: integer, format: int64}}
+            Upload-Expires: {required: true, schema: {type: string}}
+            Haystore-Object-Id: {description: Set once the upload is complete., schema: {type: string}}
+        "404": {description: "The upload is unknown, expired or terminated."}
+        "412": {description: Tus-Resumable is missing or has another version.}
+        "503": {description: The request may be repeated.}
+    patch:
+      operationId: appendToUpload
+      summary: Continue an upload
+      parameters:
+        - {name: Upload-Offset, in: header, required: true, schema: {type: integer, format: int64}}
+      requestBody:
+        content:
+          application/offset+octet-stream: {}
+      responses: &appended {"204": *progress, "400": *error, "404": *error, "409": *error, "412": *error, "413": *error, "415": *error, "503": *retryable}
+    post:
+      operationId: overrideUploadMethod
+      summary: Act as the method in X-HTTP-Method-Override
+      parameters:
+        - {name: X-HTTP-Method-Override, in: header, required: true, schema: {type: string, enum: [PATCH, DELETE]}}
+      responses: *appended
+    delete:
+      operationId: terminateUpload
+      summary: End an unfinished upload and delete its bytes
+      responses: {"204": {description: The upload has ended.}, "404": *error, "409": *error, "412": *error, "503": *retryable}
   /healthz:
     get: &health
       summary: Check that the process is alive

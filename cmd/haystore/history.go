@@ -96,6 +96,8 @@ func newHistoryRecordCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.DurationVar(&duration, "duration", time.Minute, "how long to send requests")
 	flags.IntVar(&load.RequestsPerSecond, "rate", 200, "requests per second")
+	flags.Uint64Var(&load.RepeatedPercent, "repeated-percent", 0, "share of the uploads that are repeated with an idempotency key")
+	flags.Uint64Var(&load.ResumablePercent, "resumable-percent", 0, "share of the uploads that are resumed in the other site")
 	flags.Uint64Var(&load.ExpiringPercent, "expiring-percent", 0, "share of the uploads that expire within a minute")
 	flags.Uint64Var(&load.Seed, "seed", 0, "seed of the requests, different on each machine (default: random)")
 	flags.Var(&maxLiveBytes, "max-live-size", "total size of the objects beyond which deletes replace uploads")

@@ -34,6 +34,7 @@ func newRootCommand() *cobra.Command {
 		newPutCommand(),
 		newGetCommand(),
 		newDeleteCommand(),
+		newSignCommand(),
 		newDevCommand(),
 		newInitCommand(),
 		newNodeCommand(),

@@ -18,6 +18,8 @@ import (
 type putOptions struct {
 	transferFlags
 	manifestPath, contentType string
+	idempotencyKey, uploadURL string
+	isResumable               bool
 	ttl                       time.Duration
 }
 
@@ -38,6 +40,9 @@ func newPutCommand() *cobra.Command {
 	command.Flags().StringVarP(&options.manifestPath, "manifest", "m", "", "append to this manifest `file`, and resume from it")
 	command.Flags().StringVarP(&options.contentType, "content-type", "t", "", "media `type` (default: from each file's extension)")
 	command.Flags().DurationVar(&options.ttl, "ttl", 0, "let the objects expire after this `duration`, such as 24h")
+	command.Flags().StringVar(&options.idempotencyKey, "idempotency-key", "", "for one file: a repeat with this `key` within an hour prints the same ID")
+	command.Flags().StringVar(&options.uploadURL, "upload-url", "", "for one file: a signed upload `path`, instead of a token")
+	command.Flags().BoolVar(&options.isResumable, "resumable", false, "after a failure, continue a file from its last stored byte")
 	return command
 }
 
@@ -50,7 +55,8 @@ func (o *putOptions) runPut(command *cobra.Command, paths []string) error {
 	if err != nil {
 		return err
 	}
-	batch.TTL = o.ttl
+	batch.IsResumable = o.isResumable
+	batch.PutOptions = []client.PutOption{client.WithTTL(o.ttl), client.WithIdempotencyKey(o.idempotencyKey), client.WithUploadURL(o.uploadURL)}
 	printID := func(id client.ID, err error) error {
 		if err == nil {
 			_, err = fmt.Fprintln(command.OutOrStdout(), id)
@@ -74,6 +80,9 @@ func (o *putOptions) runPut(command *cobra.Command, paths []string) error {
 		}
 	}
 
+	if o.idempotencyKey != "" || o.uploadURL != "" {
+		return errors.New("--idempotency-key and --upload-url take one file or standard input, and no --manifest")
+	}
 	var manifest *transfer.Manifest
 	if o.manifestPath != "" {
 		manifest, err = transfer.OpenManifest(o.manifestPath)

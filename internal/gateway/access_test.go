@@ -12,6 +12,7 @@ import (
 
 	"github.com/mipic/haystore/internal/auth"
 	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/signedurl"
 )
 
 func requireSignedURLs(config *Config) { config.RequireSignedURLs = true }
@@ -59,7 +60,7 @@ func TestSignedURLs(t *testing.T) {
 	require.NoError(t, err)
 	getExpiringIn := func(lifetime time.Duration) response {
 		expires := strconv.AppendInt(nil, time.Now().Add(lifetime).Unix(), 10)
-		return f.sendRequest(http.MethodGet, fmt.Sprintf("%s?expires=%s&signature=%s", stored.path, expires, computeSignature(key.URLSecret[:], []byte(stored.id.String()), expires)), nil)
+		return f.sendRequest(http.MethodGet, fmt.Sprintf("%s?expires=%s&signature=%s", stored.path, expires, signedurl.ComputeSignature(key.URLSecret[:], []byte(stored.id.String()), expires)), nil)
 	}
 	getExpiringIn(-time.Second).requireError(t, http.StatusForbidden, "expired_signature")
 	require.Regexp(t, `^must-revalidate, max-age=[0-8]$`, getExpiringIn(8*time.Second).header.Get("Cache-Control"))

@@ -2,24 +2,13 @@ package gateway
 
 import (
 	"bytes"
-	"encoding/binary"
-	"encoding/hex"
 	"math"
 	"strconv"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/mipic/haystore/internal/gateway/objects"
-	"github.com/mipic/haystore/internal/objectid"
 )
-
-// appendETag appends the object's strong entity tag: its CRC32C and size in hexadecimal.
-func appendETag(destination []byte, id objectid.ID) []byte {
-	var checksum [4]byte
-	binary.BigEndian.PutUint32(checksum[:], id.Checksum)
-	destination = append(hex.AppendEncode(append(destination, '"'), checksum[:]), '-')
-	return append(strconv.AppendInt(destination, id.Size, 16), '"')
-}
 
 // evaluateConditions returns the status of a read (200, 206, 304, 412 or 416) and the bytes to send, in the order
 // of RFC 9110, section 13.2.2. Objects have no modification date, so conditions on one are ignored.

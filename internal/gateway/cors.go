@@ -23,7 +23,8 @@ func (g *Gateway) addCORSHeaders(request *fasthttp.RequestCtx) {
 		origin = origins[index]
 	}
 	header.Set(fasthttp.HeaderAccessControlAllowOrigin, origin)
-	header.Set(fasthttp.HeaderAccessControlExposeHeaders, "Accept-Ranges, Content-Range, ETag, Location, Retry-After, X-Request-Id")
+	header.Set(fasthttp.HeaderAccessControlExposeHeaders, "Accept-Ranges, Content-Range, ETag, Location, Retry-After, X-Request-Id, "+
+		"Haystore-Idempotency, Haystore-Object-Id, Tus-Extension, Tus-Max-Size, Tus-Resumable, Tus-Version, Upload-Expires, Upload-Length, Upload-Metadata, Upload-Offset")
 }
 
 // servePreflight answers OPTIONS. Browsers ignore it unless addCORSHeaders accepts the origin.
@@ -32,7 +33,8 @@ func (g *Gateway) servePreflight(request *fasthttp.RequestCtx, methods string) {
 	header.SetStatusCode(fasthttp.StatusNoContent)
 	if len(g.options.Config.CORSOrigins) > 0 {
 		header.Set(fasthttp.HeaderAccessControlAllowMethods, methods)
-		header.Set(fasthttp.HeaderAccessControlAllowHeaders, "Authorization, Content-Digest, Content-MD5, Content-Type, Digest, If-Match, If-None-Match, If-Range, Range, Repr-Digest")
+		header.Set(fasthttp.HeaderAccessControlAllowHeaders, "Authorization, Content-Digest, Content-MD5, Content-Type, Digest, If-Match, If-None-Match, If-Range, Range, Repr-Digest, "+
+			"Idempotency-Key, Tus-Resumable, Upload-Length, Upload-Metadata, Upload-Offset, X-HTTP-Method-Override, X-Request-Id")
 		header.Set(fasthttp.HeaderAccessControlMaxAge, "3600")
 	}
 }

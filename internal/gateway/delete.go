@@ -26,7 +26,7 @@ func (g *Gateway) serveDelete(request *fasthttp.RequestCtx, idText []byte) error
 		return err
 	}
 	// A condition that would answer a read with 304 or 412 stops a delete (RFC 9110, section 13.2.2).
-	status, _ := evaluateConditions(&request.Request.Header, appendETag(nil, id), id.Size)
+	status, _ := evaluateConditions(&request.Request.Header, id.AppendETag(nil), id.Size)
 	if status != fasthttp.StatusOK {
 		return errPreconditionFailed
 	}

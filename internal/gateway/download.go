@@ -21,7 +21,7 @@ func (g *Gateway) serveDownload(request *fasthttp.RequestCtx, idText []byte) err
 	}
 	scratch := headerScratch.Get().(*[64]byte)
 	defer headerScratch.Put(scratch)
-	etag := appendETag(scratch[:0], id)
+	etag := id.AppendETag(scratch[:0])
 	status, selected := evaluateConditions(&request.Request.Header, etag, id.Size)
 	if status != fasthttp.StatusOK && status != fasthttp.StatusPartialContent {
 		return g.respondWithoutContent(request, id, status, cacheControl)
@@ -89,6 +89,6 @@ func (g *Gateway) respondWithoutContent(request *fasthttp.RequestCtx, id objecti
 		request.Response.Header.SetBytesV(fasthttp.HeaderContentRange, appendContentRange(nil, objects.Range{}, id.Size))
 		return errRangeNotSatisfiable
 	}
-	setValidators(request, status, appendETag(nil, id), cacheControl)
+	setValidators(request, status, id.AppendETag(nil), cacheControl)
 	return nil
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway/writer"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/register"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -75,6 +77,8 @@ type fakeStore struct {
 	// ConfirmParts answers with shardID for every part outside unconfirmed.
 	shardID     atomic.Uint64
 	unconfirmed needleSet
+	// registers is nil for a node that serves none.
+	registers atomic.Pointer[register.Table]
 	// isCold makes TryReadNeedle miss. failure, if set, is the answer to every read.
 	isCold, isHot atomic.Bool
 	failure       atomic.Pointer[rpc.Error]
@@ -145,6 +149,12 @@ func (s *fakeStore) registerHandlers(server *rpc.Server, decodable *fakeStore) {
 		s.decodeCount.Add(1)
 		record, err := decodable.ReadNeedle(ctx, request.Read)
 		return record, s.isHot.Load(), err
+	})
+	rpc.Handle(server, rpc.AccessRegister, func(ctx context.Context, request rpc.RegisterRequest) (rpc.RegisterState, error) {
+		if table := s.registers.Load(); table != nil {
+			return table.ServeRequest(ctx, request)
+		}
+		return rpc.RegisterState{}, errors.New("injected failure")
 	})
 	rpc.Handle(server, rpc.ConfirmParts, func(_ context.Context, request rpc.PartList) (rpc.ConfirmPartsResponse, error) {
 		response := rpc.ConfirmPartsResponse{Shards: make([]cluster.CopyID, len(request.Parts))}

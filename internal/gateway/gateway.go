@@ -28,6 +28,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway/spool"
 	"github.com/mipic/haystore/internal/gateway/trash"
 	"github.com/mipic/haystore/internal/peerstats"
+	"github.com/mipic/haystore/internal/register"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/sitelink"
 	"github.com/mipic/haystore/internal/vfs"
@@ -126,7 +127,7 @@ func New(options Options) (*Gateway, error) {
 	g.openWriter()
 	g.objects = objects.New(objects.Options{
 		Clock: options.Clock, UploadMemory: int64(config.UploadMemory), ReadMemory: int64(config.ReadMemory),
-		Reader: g.reader, Writer: g.writer, Deletion: g.deletion, Link: g.link, Client: options.Client,
+		Reader: g.reader, Writer: g.writer, Deletion: g.deletion, Link: g.link, Client: options.Client, ListNodes: g.routes.ListNodes,
 		Spool: spool.New(options.FS, options.DataDirectory, int64(config.SpoolSize), options.Registerer), Registerer: options.Registerer,
 	})
 	g.deleteLog = trash.NewLog(options.FS, options.DataDirectory, options.Logger)
@@ -141,6 +142,9 @@ var errMemoryExhausted = &rpc.Error{Code: rpc.CodeOverloaded, Message: "gateway.
 func (g *Gateway) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, rpc.GetCondition, g.getCondition)
 	rpc.Handle(server, rpc.ListDeletes, g.listDeletes)
+	rpc.Handle(server, rpc.LocateRegister, func(_ context.Context, key rpc.RegisterKey) (rpc.RegisterHolders, error) {
+		return rpc.RegisterHolders{Endpoints: register.ChooseHolders(key, g.routes.ListNodes())}, nil
+	})
 	rpc.Handle(server, rpc.ListPartsInUse, func(ctx context.Context, _ rpc.Empty) (rpc.PartsInUse, error) {
 		parts, err := g.objects.ListPartsInUse(ctx)
 		return rpc.PartsInUse{Process: g.options.Node.Process, Parts: parts}, err

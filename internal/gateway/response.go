@@ -68,6 +68,9 @@ func classifyError(op operation, err error) *apiError {
 	if classified, isClassified := errors.AsType[*apiError](err); isClassified {
 		return classified
 	}
+	if classified := classifyUploadError(err); classified != nil {
+		return classified
+	}
 	switch code := rpc.GetCode(err); {
 	case code == rpc.CodeDeleted && op != operationUpload:
 		return errNotFound

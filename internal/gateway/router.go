@@ -14,6 +14,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway/routes"
 	"github.com/mipic/haystore/internal/objectid"
 	"github.com/mipic/haystore/internal/panics"
+	"github.com/mipic/haystore/internal/signedurl"
 )
 
 const (
@@ -43,6 +44,12 @@ var endpoints = []endpoint{
 	{fasthttp.MethodPost, "/v1/deletes", operationDelete, auth.ScopeDelete, (*Gateway).serveBatchDelete},
 	{fasthttp.MethodGet, objectsPath + "/{id}/locations", operationOther, 0, (*Gateway).serveLocations},
 	{fasthttp.MethodPost, objectsPath + "/{id}/signed-url", operationOther, auth.ScopeSign, (*Gateway).serveSignedURL},
+	{fasthttp.MethodPost, "/v1/upload-urls", operationOther, auth.ScopeSign, (*Gateway).serveUploadURL},
+	{fasthttp.MethodPost, signedurl.UploadsPath, operationUpload, 0, (*Gateway).serveUploadCreation},
+	{fasthttp.MethodPatch, signedurl.UploadsPath + "/{id}", operationUpload, 0, (*Gateway).serveResumableUpload},
+	{fasthttp.MethodHead, signedurl.UploadsPath + "/{id}", operationUpload, 0, (*Gateway).serveResumableUpload},
+	{fasthttp.MethodDelete, signedurl.UploadsPath + "/{id}", operationUpload, 0, (*Gateway).serveResumableUpload},
+	{fasthttp.MethodPost, signedurl.UploadsPath + "/{id}", operationUpload, 0, (*Gateway).serveResumableUpload},
 	{fasthttp.MethodGet, "/healthz", operationOther, 0, (*Gateway).serveHealth},
 	{fasthttp.MethodHead, "/healthz", operationOther, 0, (*Gateway).serveHealth},
 	{fasthttp.MethodGet, "/readyz", operationOther, 0, (*Gateway).serveReadiness},
@@ -143,6 +150,9 @@ func (g *Gateway) finishRequest(request *fasthttp.RequestCtx, op operation, star
 		g.respondError(request, op, err)
 	}
 	g.addCORSHeaders(request)
+	if op != operationRead {
+		g.addTusHeaders(request)
+	}
 	assignRequestID(request)
 	if g.withdrawal.isStopping.Load() {
 		request.SetConnectionClose()
@@ -170,7 +180,9 @@ func (g *Gateway) getGrant(request *fasthttp.RequestCtx) auth.Grant {
 }
 
 // verifyID returns errNotFound only with evidence that the ID was never issued.
-func (g *Gateway) verifyID(idText []byte) (objectid.ID, *routes.Key, error) { return g.verifyIDUnless(idText, nil) }
+func (g *Gateway) verifyID(idText []byte) (objectid.ID, *routes.Key, error) {
+	return g.verifyIDUnless(idText, nil)
+}
 
 // verifyIDUnless suits a delete, which must be refused soon after a link cut even if its key is unknown.
 func (g *Gateway) verifyIDUnless(idText []byte, linkDown <-chan struct{}) (objectid.ID, *routes.Key, error) {

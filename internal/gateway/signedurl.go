@@ -2,25 +2,19 @@ package gateway
 
 import (
 	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/mipic/haystore/internal/auth"
 	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/signedurl"
 )
 
-const (
-	defaultURLLifetime = 5 * time.Minute
-	maxURLLifetime     = 7 * 24 * time.Hour
-	signatureSize      = 16
-)
+const defaultURLLifetime = 5 * time.Minute
 
 var (
 	errSignatureRequired = &apiError{fasthttp.StatusUnauthorized, "unauthorized", "reads need a signed URL or a bearer token"}
@@ -40,14 +34,6 @@ func formatPublicCacheControl(maxAge, sharedMaxAge time.Duration) []byte {
 		return formatCacheControl(maxAge)
 	}
 	return fmt.Appendf(formatCacheControl(maxAge), ", s-maxage=%d", sharedMaxAge/time.Second)
-}
-
-// computeSignature covers the texts as they appear in the URL. An ID's version fixes its length.
-func computeSignature(secret, idText, expiresText []byte) []byte {
-	mac := hmac.New(sha256.New, secret)
-	mac.Write(idText)
-	mac.Write(expiresText)
-	return base64.RawURLEncoding.AppendEncode(nil, mac.Sum(nil)[:signatureSize])
 }
 
 // authorizeRead verifies the ID and any signature, and returns the Cache-Control of a successful response.
@@ -79,7 +65,7 @@ func (g *Gateway) authorizeRead(request *fasthttp.RequestCtx, idText []byte) (_ 
 	}
 	expiresText := query.Peek("expires")
 	if !slices.ContainsFunc(g.options.Tokens.URLSecrets.ListSecrets(key.URLSecret[:]), func(secret []byte) bool {
-		return hmac.Equal(query.Peek("signature"), computeSignature(secret, idText, expiresText))
+		return hmac.Equal(query.Peek("signature"), signedurl.ComputeSignature(secret, idText, expiresText))
 	}) {
 		return id, nil, errBadSignature
 	}
@@ -96,22 +82,33 @@ func (g *Gateway) serveSignedURL(request *fasthttp.RequestCtx, idText []byte) er
 	if err != nil {
 		return err
 	}
-	lifetime := int64(defaultURLLifetime / time.Second)
-	if query := request.QueryArgs(); query.Has("ttl") {
-		const limit = int64(maxURLLifetime / time.Second)
-		if lifetime, _ = parsePosition(query.Peek("ttl")); lifetime < 1 || lifetime > limit {
-			return newBadRequest("invalid_ttl", "ttl must be a number of seconds from 1 to %d", limit)
-		}
+	expires, err := g.parseURLExpiry(request.QueryArgs())
+	if err != nil {
+		return err
 	}
 	secrets := g.options.Tokens.URLSecrets.ListSecrets(key.URLSecret[:])
 	if len(secrets) == 0 {
 		return errNoURLSecret
 	}
-	expires := g.options.Clock.GetWallTime().Unix() + lifetime
-	signature := computeSignature(secrets[0], idText, strconv.AppendInt(nil, expires, 10))
+	respondWithURL(request, signedurl.SignRead(secrets[0], string(idText), expires), expires)
+	return nil
+}
+
+// parseURLExpiry returns the Unix time at which a URL that is signed now expires.
+func (g *Gateway) parseURLExpiry(query *fasthttp.Args) (int64, error) {
+	lifetime := int64(defaultURLLifetime / time.Second)
+	if query.Has("ttl") {
+		const limit = int64(signedurl.MaxLifetime / time.Second)
+		if lifetime, _ = parsePosition(query.Peek("ttl")); lifetime < 1 || lifetime > limit {
+			return 0, newBadRequest("invalid_ttl", "ttl must be a number of seconds from 1 to %d", limit)
+		}
+	}
+	return g.options.Clock.GetWallTime().Unix() + lifetime, nil
+}
+
+func respondWithURL(request *fasthttp.RequestCtx, path string, expiresUnix int64) {
 	respondJSON(request, fasthttp.StatusOK, struct {
 		URL     string `json:"url"`
 		Expires int64  `json:"expires"`
-	}{fmt.Sprintf("%s/%s?expires=%d&signature=%s", objectsPath, idText, expires, signature), expires})
-	return nil
+	}{path, expiresUnix})
 }

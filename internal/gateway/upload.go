@@ -8,7 +8,6 @@ import (
 
 	"github.com/mipic/haystore/internal/gateway/httpserver"
 	"github.com/mipic/haystore/internal/gateway/objects"
-	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/panics"
 )
 
@@ -18,35 +17,41 @@ const defaultMediaType = "application/octet-stream"
 // it if the handler never runs.
 type admittedUploadKey struct{}
 
-// parseUpload makes every check of the request that needs no body.
-func (g *Gateway) parseUpload(request *fasthttp.RequestCtx) (*requestBody, objects.Content, error) {
+// parsedUpload is a request whose body is a whole object.
+type parsedUpload struct {
+	terms   uploadTerms
+	body    *requestBody
+	content objects.Content
+}
+
+// parseUpload makes every check of the request that needs no body. The result's body is set even after an error.
+func (g *Gateway) parseUpload(request *fasthttp.RequestCtx) (parsed parsedUpload, err error) {
 	header := &request.Request.Header
-	body := newRequestBody(request, int64(g.options.Config.MaxObjectSize))
-	// fasthttp has refused control characters in the media type.
-	content := objects.Content{Body: body, MediaType: cmp.Or(string(header.ContentType()), defaultMediaType), IsAbandoned: body.conn.IsClientGone}
-	if err := body.checkLimit(); err != nil {
-		return body, content, err
+	parsed.terms, err = g.authorizeUpload(request)
+	parsed.body = newRequestBody(request, parsed.terms.maxSize)
+	if err = cmp.Or(err, parsed.body.checkLimit()); err != nil {
+		return parsed, err
 	}
 	if err := checkBodyIsWhole(header); err != nil {
 		request.SetConnectionClose()
-		return body, content, err
+		return parsed, err
 	}
-	if length := len(content.MediaType); length > needle.MaxMediaTypeLength {
-		return body, content, newBadRequest("invalid_content_type", "Content-Type has %d bytes, the limit is %d", length, needle.MaxMediaTypeLength)
-	}
-	ttl, err := parseTTL(request.QueryArgs(), "ttl")
-	if content.TTL = ttl; ttl != 0 {
+	mediaType, err := parsed.terms.selectMediaType(string(header.ContentType()))
+	if err == nil && parsed.terms.ttl != 0 {
 		_, err = g.objects.ExpiryClock.GetTime()
 	}
 	if err != nil {
-		return body, content, err
+		return parsed, err
 	}
 	digests, err := newDigestChecker(header)
 	if len(digests) > 0 {
-		body.observer = digests
+		parsed.body.observer = digests
 	}
-	content.VerifyBody = func(checksum uint32) error { return digests.verifyDigests(header, checksum) }
-	return body, content, cmp.Or(err, g.link.CheckLink())
+	parsed.content = objects.Content{
+		Body: parsed.body, MediaType: mediaType, TTL: parsed.terms.ttl, IsAbandoned: parsed.body.conn.IsClientGone,
+		VerifyBody: func(checksum uint32) error { return digests.verifyDigests(header, checksum) },
+	}
+	return parsed, cmp.Or(err, g.link.CheckLink())
 }
 
 // admitUpload waits for the CPU and for the appends, together for at most Config.MaxQueueDelay.
@@ -68,12 +73,15 @@ func (g *Gateway) admitUpload(request *fasthttp.RequestCtx, body *requestBody) (
 func (g *Gateway) admitUploadBody(request *fasthttp.RequestCtx, isClientWaiting bool) (err error) {
 	defer panics.Recover("request", &err)
 	httpserver.GetConn(request).BeginUpload(g.link.CheckLink)
-	body, _, err := g.parseUpload(request)
+	if !isPlainUpload(request) {
+		return nil
+	}
+	parsed, err := g.parseUpload(request)
 	// Load is refused later if the body is on its way, because skipping a short one costs less than reconnecting.
 	if err != nil || !isClientWaiting {
 		return err
 	}
-	upload, err := g.admitUpload(request, body)
+	upload, err := g.admitUpload(request, parsed.body)
 	if err == nil {
 		request.SetUserValue(admittedUploadKey{}, upload)
 	}
@@ -81,7 +89,8 @@ func (g *Gateway) admitUploadBody(request *fasthttp.RequestCtx, isClientWaiting 
 }
 
 func (g *Gateway) serveUpload(request *fasthttp.RequestCtx, _ []byte) (err error) {
-	body, content, err := g.parseUpload(request)
+	parsed, err := g.parseUpload(request)
+	body := parsed.body
 	defer func() {
 		if err != nil {
 			httpserver.RefuseBody(request, body.size)
@@ -96,12 +105,12 @@ func (g *Gateway) serveUpload(request *fasthttp.RequestCtx, _ []byte) (err error
 	}
 	defer upload.Close()
 	body.conn.BeginUpload(upload.GetFailure)
-	id, err := upload.StoreObject(content)
+	id, err := g.storeOnce(request, upload, parsed)
 	body.conn.BeginUpload(g.link.CheckLink) // for skipping the rest of a refused body
 	if err != nil {
 		return err
 	}
-	idText, etag := id.String(), appendETag(nil, id)
+	idText, etag := id.String(), id.AppendETag(nil)
 	request.Response.Header.Set(fasthttp.HeaderLocation, objectsPath+"/"+idText)
 	body.conn.AddField(fasthttp.HeaderETag, etag)
 	g.traffic.recordBytes(request, operationUpload, id.Size)

@@ -63,6 +63,8 @@ func Check(events []Event, clockSkew time.Duration) []Violation {
 		switch event.Kind {
 		case Upload, Delete:
 			c.checkWrite(event)
+		case Repeat:
+			c.checkRepeat(event)
 		case Get, Head:
 			c.checkRead(event)
 		}

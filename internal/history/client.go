@@ -39,9 +39,17 @@ func (e Event) IsAcknowledged() bool {
 
 // UploadObject sends content to the gateway at url, with chunked encoding for one seed in three.
 func (c *Client) UploadObject(url string, content Content) Event {
-	event := Event{Kind: Upload, URL: url, Content: content}
+	return c.sendUpload(Event{Kind: Upload, URL: url, Content: content}, "")
+}
+
+// sendUpload sends no idempotency key if key is empty.
+func (c *Client) sendUpload(event Event, key string) Event {
+	content := event.Content
 	c.sendRequest(&event, http.MethodPost, content.Size, func(request *http.Request) {
 		request.Header.Set("Content-Type", content.GetType())
+		if key != "" {
+			request.Header.Set("Idempotency-Key", key)
+		}
 		if content.TTLSeconds != 0 {
 			request.URL.RawQuery = fmt.Sprint("ttl=", content.TTLSeconds)
 		}
@@ -108,7 +116,7 @@ func (c *Client) sendRequest(event *Event, method string, objectBytes int64, pre
 	event.Start = time.Now()
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(event.URL+"/v1/objects/"+event.ID, "/"), nil)
 	if err == nil {
-		if event.Kind == Upload || event.Kind == Delete {
+		if event.Kind == Upload || event.Kind == Repeat || event.Kind == Delete {
 			request.Header.Set("Authorization", "Bearer "+c.token)
 		}
 		prepare(request)
@@ -133,6 +141,7 @@ func (c *Client) receiveReply(request *http.Request) (Reply, error) {
 		ContentRange:  response.Header.Get("Content-Range"),
 		ContentLength: response.ContentLength,
 		CacheControl:  response.Header.Get("Cache-Control"),
+		IsUnrecorded:  response.Header.Get("Haystore-Idempotency") != "",
 		RetryAfter:    response.Header.Get("Retry-After"),
 	}
 	if reply.Status == http.StatusOK || reply.Status == http.StatusPartialContent {

@@ -26,6 +26,8 @@ type Kind string
 // The kinds of event.
 const (
 	Upload Kind = "upload"
+	// Repeat is an upload with the idempotency key of an acknowledged one.
+	Repeat Kind = "repeat"
 	Get    Kind = "get"
 	Head   Kind = "head"
 	// Delete is recorded twice: without a reply before the request is sent, and again when it ends.
@@ -48,6 +50,8 @@ type Event struct {
 	ID  string `json:"id,omitempty"`
 	// Content is what an upload sent.
 	Content Content `json:"content,omitzero"`
+	// FirstID is the ID of the upload that a Repeat repeats.
+	FirstID string `json:"first_id,omitempty"`
 	// ExpiresUnix is the expiry that an upload was given, or zero.
 	ExpiresUnix int64 `json:"expires,omitempty"`
 	// Range is what a read asked for, or zero for the whole object.
@@ -79,6 +83,8 @@ type Reply struct {
 	ContentLength int64  `json:"content_length,omitempty"`
 	CacheControl  string `json:"cache_control,omitempty"`
 	RetryAfter    string `json:"retry_after,omitempty"`
+	// IsUnrecorded means that the gateway could not record the idempotency key.
+	IsUnrecorded bool `json:"unrecorded,omitempty"`
 	// BodyBytes and Digest describe the body that a read received, or that an acknowledged upload sent.
 	BodyBytes int64  `json:"body_bytes,omitempty"`
 	Digest    uint64 `json:"digest,omitempty"`

@@ -30,6 +30,9 @@ type Load struct {
 	PickSize func(*rand.Rand) int64
 	// ExpiringPercent of the uploads get a TTL of up to a minute.
 	ExpiringPercent uint64
+	// RepeatedPercent of the uploads have an idempotency key, and are repeated at the next gateway of the site.
+	// ResumablePercent begin by tus in the other site, and are completed in this one.
+	RepeatedPercent, ResumablePercent uint64
 }
 
 // loadRun is the state of one RunLoad call.
@@ -120,7 +123,7 @@ func (r *loadRun) planRequest(url, otherSiteURL string) (send func()) {
 }
 
 func (r *loadRun) uploadAndRead(url, otherSiteURL string, content Content) {
-	upload := r.client.UploadObject(url, content)
+	upload := r.uploadObject(url, otherSiteURL, content)
 	if !upload.IsAcknowledged() {
 		return
 	}

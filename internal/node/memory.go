@@ -24,6 +24,8 @@ const (
 type memoryPlan struct {
 	// heapLimit is the soft limit of the Go runtime, which holds everything but the record cache.
 	heapLimit units.Bytes
+	// registerLimit bounds the idempotency keys and resumable uploads that the node remembers.
+	registerLimit units.Bytes
 	// freeBufferLimit bounds the pooled buffers that are not in use.
 	freeBufferLimit units.Bytes
 	// idleConnectionLimit bounds the pooled connections that are not in use.
@@ -51,7 +53,7 @@ func (c *Config) fitToMemory() memoryPlan {
 		c.Gateway.MaxConnections = min(c.Gateway.MaxConnections, int(limit/connectionShare))
 	}
 	c.Store.CacheSize = c.Store.LimitCacheSize(limit)
-	plan := memoryPlan{heapLimit: limit * 3 / 4, freeBufferLimit: limit / 16, idleConnectionLimit: limit / 16}
+	plan := memoryPlan{registerLimit: min(limit/32, units.GiB), heapLimit: limit * 3 / 4, freeBufferLimit: limit / 16, idleConnectionLimit: limit / 16}
 	if c.EnableStore {
 		plan.heapLimit -= c.Store.CacheSize
 	}

@@ -76,6 +76,7 @@ func runNode(ctx context.Context, environment Environment, config Config, logger
 		defer n.store.Close()
 	}
 	n.registerReplication()
+	defer n.openRegisters(memory.registerLimit)()
 	operatorMux := p.newOperatorMux(n.isStoreReady)
 	publicHandler, serveAdmin, err := n.splitAdminListener(operatorMux)
 	if err != nil {

@@ -25,6 +25,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"hash"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -114,6 +115,14 @@ func (id ID) AppendTo(destination []byte) []byte {
 }
 
 func (id ID) String() string { return string(id.AppendTo(make([]byte, 0, Length))) }
+
+// AppendETag appends the object's strong entity tag: its CRC32C and size in hexadecimal.
+func (id ID) AppendETag(destination []byte) []byte {
+	var checksum [4]byte
+	binary.BigEndian.PutUint32(checksum[:], id.Checksum)
+	destination = append(hex.AppendEncode(append(destination, '"'), checksum[:]), '-')
+	return append(strconv.AppendInt(destination, id.Size, 16), '"')
+}
 
 // digitValues maps the characters of an alphabet to their indexes, and all others to invalidDigit.
 type digitValues [256]byte

@@ -39,8 +39,10 @@ type Batch struct {
 	// Messages gets each failure, and a summary if there is more than one task.
 	Messages      io.Writer
 	ShowsProgress bool
-	// TTL, unless zero, is the lifetime of the uploaded objects.
-	TTL time.Duration
+	// PutOptions apply to every upload.
+	PutOptions []client.PutOption
+	// IsResumable makes the upload of a file continue after a failure instead of starting again.
+	IsResumable bool
 }
 
 // task is the transfer of one object. It reports the bytes that it moves to addBytes.

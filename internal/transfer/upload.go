@@ -39,10 +39,14 @@ func (b Batch) uploadContent(ctx context.Context, input io.Reader, contentType s
 	file, _ := input.(*os.File)
 	before, err := file.Stat()
 	if err != nil || !before.Mode().IsRegular() {
-		info, err := b.Client.Put(callContext, interruptibleStream{ctx, input}, contentType, client.WithTTL(b.TTL))
+		info, err := b.Client.Put(callContext, interruptibleStream{ctx, input}, contentType, b.PutOptions...)
 		return info.ID, err
 	}
-	info, err := b.Client.Put(callContext, interruptibleFile{file, ctx, addBytes}, contentType, client.WithTTL(b.TTL))
+	put := b.Client.Put
+	if b.IsResumable {
+		put = b.Client.PutResumable
+	}
+	info, err := put(callContext, interruptibleFile{file, ctx, addBytes}, contentType, b.PutOptions...)
 	if err != nil {
 		return "", err
 	}

@@ -27,7 +27,6 @@ var applicationPage []byte
 
 // checkChromium opens a page on another origin that uses the store as a web app would, and posts what it saw.
 func checkChromium(t *testing.T, a application) {
-	chromium := findProgram(t, "chromium")
 	results := make(chan string, 1)
 	var beacons sync.Map
 	mux := http.NewServeMux()
@@ -70,15 +69,7 @@ func checkChromium(t *testing.T, a application) {
 			"/control",
 		},
 	}
-	arguments := []string{
-		"--headless", "--disable-gpu", "--disable-dev-shm-usage", "--no-first-run", "--user-data-dir=" + t.TempDir(),
-		"--disable-background-networking", "--disable-component-update", "--disable-sync", "--no-proxy-server",
-		"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-	}
-	if os.Geteuid() == 0 {
-		arguments = append(arguments, "--no-sandbox")
-	}
-	startProgram(t, chromium, append(arguments, server.URL+"/?"+parameters.Encode())...)
+	startChromium(t, server.URL+"/?"+parameters.Encode())
 	select {
 	case result := <-results:
 		require.JSONEq(t, `{
@@ -93,4 +84,16 @@ func checkChromium(t *testing.T, a application) {
 		names = append(names, name.(string))
 	}
 	require.ElementsMatch(t, []string{"control-rendered", "control-script", "html-rendered", "svg-rendered", "list-rendered"}, names)
+}
+
+func startChromium(t *testing.T, pageURL string) {
+	arguments := []string{
+		"--headless", "--disable-gpu", "--disable-dev-shm-usage", "--no-first-run", "--user-data-dir=" + t.TempDir(),
+		"--disable-background-networking", "--disable-component-update", "--disable-sync", "--no-proxy-server",
+		"--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+	}
+	if os.Geteuid() == 0 {
+		arguments = append(arguments, "--no-sandbox")
+	}
+	startProgram(t, findProgram(t, "chromium"), append(arguments, pageURL)...)
 }

@@ -2,7 +2,6 @@ package objects
 
 import (
 	"context"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -92,25 +91,9 @@ func (w *partWriter) replaceUnconfirmedParts() error {
 // readPart reads a stored part back from any copy.
 func (w *partWriter) readPart(index int) (*receivedNeedle, error) {
 	start, length := int64(index)*manifest.PartSize, w.manifest.GetPartLength(index)
-	download := w.upload.service.newDownload()
-	defer download.Close()
-	download.parts = newPartReader(w.upload.ctx, w.manifest, Range{start, start + int64(length)})
-	part, _, err := w.upload.receiveNeedle(&downloadReader{download: download}, length, "")
+	content := &ContentReader{download: w.upload.service.newDownload(), remainingBytes: int64(length)}
+	defer content.Close()
+	content.download.parts = newPartReader(w.upload.ctx, w.manifest, Range{start, start + int64(length)})
+	part, _, err := w.upload.receiveNeedle(content, length, "")
 	return part, err
-}
-
-// downloadReader adapts a download to io.Reader. It must not be read beyond the download's range.
-type downloadReader struct {
-	download *Download
-	unread   net.Buffers
-}
-
-func (r *downloadReader) Read(destination []byte) (_ int, err error) {
-	if len(r.unread) == 0 {
-		if r.unread, err = r.download.ReadPieces(); err != nil {
-			return 0, err
-		}
-	}
-	count, _ := r.unread.Read(destination) // its only error is the end of these pieces
-	return count, nil
 }

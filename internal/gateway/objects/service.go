@@ -39,12 +39,14 @@ type Options struct {
 	// UploadMemory and ReadMemory bound the object bytes that requests hold in memory.
 	UploadMemory, ReadMemory int64
 
-	Clock      clock.Clock
-	Reader     *reader.Reader
-	Writer     NeedleWriter
-	Deletion   *deletion.Batcher
-	Link       *remotesite.Monitor
-	Client     *rpc.Client
+	Clock    clock.Clock
+	Reader   *reader.Reader
+	Writer   NeedleWriter
+	Deletion *deletion.Batcher
+	Link     *remotesite.Monitor
+	Client   *rpc.Client
+	// ListNodes returns the nodes of the gateway's site.
+	ListNodes  func() []*rpc.NodeRecord
 	Spool      *spool.Spool
 	Registerer prometheus.Registerer
 }

@@ -88,6 +88,16 @@ func (m *Map) CountRoutes() int {
 	return m.table.routeCount
 }
 
+// ListNodes returns the site's nodes in no particular order. The records are read-only.
+func (m *Map) ListNodes() []*rpc.NodeRecord {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return slices.AppendSeq(make([]*rpc.NodeRecord, 0, len(m.table.nodes)), maps.Values(m.table.nodes))
+}
+
+// ListKeys returns the keys of both sites. The result is read-only.
+func (m *Map) ListKeys() []*Key { return m.keyring.listKeys() }
+
 // LocateNeedle answers from memory.
 func (m *Map) LocateNeedle(needle cluster.NeedleKey) Location {
 	m.mutex.RLock()

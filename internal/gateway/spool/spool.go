@@ -106,17 +106,15 @@ func (f *File) WritePieces(pieces ...[]byte) error {
 	return nil
 }
 
-// FillFrom appends from source until that ends or the file has its capacity.
+// FillFrom appends from source until that ends or the file has its capacity. It keeps the bytes before an error.
 func (f *File) FillFrom(source io.Reader) error {
 	for length := 0; f.size < f.capacity; {
 		count, readErr := source.Read(f.block.Bytes[length:min(blockSize, f.capacity-f.size)])
-		isEnd := errors.Is(readErr, io.EOF)
-		if readErr != nil && !isEnd {
-			return readErr
-		}
-		if length += count; isEnd || length == min(blockSize, f.capacity-f.size) {
-			if err := f.WritePieces(f.block.Bytes[:length]); err != nil || isEnd {
+		if length += count; readErr != nil || length == min(blockSize, f.capacity-f.size) {
+			if err := f.WritePieces(f.block.Bytes[:length]); err != nil || errors.Is(readErr, io.EOF) {
 				return err
+			} else if readErr != nil {
+				return readErr
 			}
 			length = 0
 		}

@@ -1,0 +1,105 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/mipic/haystore/internal/signedurl"
+)
+
+// resumableUpload is the client's side of one tus upload.
+type resumableUpload struct {
+	client  *Client
+	content *io.SectionReader
+	// path is empty until the upload is created, and id until it is complete.
+	path   string
+	offset int64
+	id     ID
+}
+
+// PutResumable is Put for an unreliable network: after a failure it continues from the last stored byte, at any gateway.
+// Options.MaxAttempts bounds only the attempts without progress. body must be a file or similar, or shorter than 8 MiB.
+// WithIdempotencyKey has no effect, since the upload yields one object anyway.
+func (c *Client) PutResumable(ctx context.Context, body io.Reader, contentType string, options ...PutOption) (Info, error) {
+	settings, err := applyPutOptions(signedurl.UploadsPath, options)
+	if err != nil {
+		return Info{}, err
+	}
+	source, err := newUploadSource(body)
+	if err != nil || source.stream != nil {
+		return Info{}, fmt.Errorf("read upload body: %w", cmp.Or(err, errors.New("a long stream cannot be resumed")))
+	}
+	info := Info{Size: source.getSize(), ContentType: cmp.Or(contentType, "application/octet-stream")}
+	creation := request{method: http.MethodPost, path: settings.path, header: http.Header{
+		"Upload-Length": {fmt.Sprint(info.Size)}, "Upload-Metadata": {"filetype " + base64.StdEncoding.EncodeToString([]byte(info.ContentType))},
+	}}
+	u, call := &resumableUpload{client: c, content: source.replayable}, &call{client: c, isWrite: true}
+	err = call.retry(ctx, func(gateway gateway) error {
+		first, previousOffset := creation, u.offset
+		if u.path != "" {
+			first = request{method: http.MethodHead, path: u.path, header: http.Header{}}
+		}
+		err := u.sendRequest(ctx, gateway, first)
+		if u.offset > previousOffset {
+			call.failureCount = 0
+		}
+		if err == nil && u.id == "" {
+			err = u.sendRest(ctx, gateway)
+		}
+		return call.recordOutcome(gateway, err)
+	})
+	if err != nil {
+		return Info{}, err
+	}
+	checksum := newChecksum()
+	_, err = io.Copy(checksum, u.content)
+	if err = cmp.Or(err, u.id.checkContent(info.Size, checksum.Sum32())); err != nil {
+		return Info{}, errors.Join(fmt.Errorf("verify the upload: %w", err), c.Delete(ctx, u.id))
+	}
+	decoded, _ := u.id.decode() // checkContent has decoded it
+	info.ID, info.ETag = u.id, string(decoded.AppendETag(nil))
+	return info, nil
+}
+
+func (u *resumableUpload) sendRest(ctx context.Context, gateway gateway) error {
+	size := u.content.Size() - u.offset
+	rest := uploadSource{replayable: io.NewSectionReader(u.content, u.offset, size)}.openAttempt()
+	err := u.sendRequest(ctx, gateway, request{
+		method: http.MethodPatch, path: u.path, contentType: "application/offset+octet-stream", body: rest, size: size,
+		header: http.Header{"Upload-Offset": {fmt.Sprint(u.offset)}},
+	})
+	switch _, _, readError := rest.getProgress(); {
+	case readError != nil:
+		return finalError{fmt.Errorf("read upload body: %w", readError)}
+	case err == nil && u.id == "":
+		return fmt.Errorf("%s took the last byte, but returned no ID", gateway.url)
+	}
+	if status, isStatus := errors.AsType[*StatusError](err); isStatus && status.Code == "upload_conflict" {
+		return errors.New(err.Error()) // retryable: an earlier attempt has moved the offset
+	}
+	return err
+}
+
+// sendRequest records the progress that the response reports.
+func (u *resumableUpload) sendRequest(ctx context.Context, gateway gateway, r request) error {
+	r.header.Set("Tus-Resumable", "1.0.0")
+	response, err := u.client.sendRequest(ctx, gateway, r)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	path := cmp.Or(u.path, response.Header.Get("Location"))
+	offset, err := strconv.ParseInt(response.Header.Get("Upload-Offset"), 10, 64)
+	if err != nil || offset < 0 || offset > u.content.Size() || !strings.HasPrefix(path, signedurl.UploadsPath+"/") {
+		return fmt.Errorf("%s returned no valid Location or Upload-Offset; is it a haystore gateway?", gateway.url)
+	}
+	u.path, u.offset, u.id = path, offset, ID(response.Header.Get("Haystore-Object-Id"))
+	return nil
+}

@@ -1,0 +1,271 @@
+// Package resumable lets an upload continue after an interruption, at any gateway of either site.
+//
+// An upload's state is in a register. The bytes received so far are chunks: expiring objects, each of which names its
+// predecessor in place of a media type. The gateway that receives the last byte copies them into one ordinary object.
+// See journal/upload-registers.md.
+package resumable
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/mipic/haystore/internal/gateway/objects"
+	"github.com/mipic/haystore/internal/manifest"
+	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/register"
+)
+
+const (
+	// Lifetime is the time from an upload's creation until it and its chunks expire.
+	Lifetime = 24 * time.Hour
+	// maxChunkCount bounds the reads that complete an upload.
+	maxChunkCount   = 10_000
+	chunkTypePrefix = "application/x-haystore-chunk;previous="
+)
+
+// The failures that a client causes.
+var (
+	ErrNotFound      = errors.New("the upload is unknown, expired or terminated")
+	ErrComplete      = errors.New("the upload is complete, so only its object can be deleted")
+	ErrTooManyChunks = fmt.Errorf("an upload may take at most %d requests", maxChunkCount)
+)
+
+// State is the value of an upload's register.
+type State struct {
+	Length    int64         `cbor:"1,keyasint"`
+	MediaType string        `cbor:"2,keyasint"`
+	ObjectTTL time.Duration `cbor:"3,keyasint,omitempty"`
+	// Metadata is the client's, and opaque.
+	Metadata string `cbor:"4,keyasint,omitempty"`
+	// Slot takes the finished object.
+	Slot objects.Slot `cbor:"5,keyasint"`
+
+	// ExpiresUnix is zero once the upload is terminated.
+	ExpiresUnix int64 `cbor:"6,keyasint"`
+	// Offset bytes are durable, in ChunkCount chunks that end with LastChunk or in the object ObjectID.
+	Offset     int64  `cbor:"7,keyasint"`
+	ChunkCount int    `cbor:"8,keyasint,omitempty"`
+	LastChunk  string `cbor:"9,keyasint,omitempty"`
+	ObjectID   string `cbor:"10,keyasint,omitempty"`
+}
+
+// Upload is one request's view of a resumable upload.
+type Upload struct {
+	State
+	// ID is unguessable, and permits every operation on the upload.
+	ID string
+
+	objects  *objects.Service
+	register register.Register
+}
+
+// Create starts an upload in the gateway's site. It takes the fields of initial up to Slot, which may be zero.
+func Create(ctx context.Context, service *objects.Service, initial State) (*Upload, error) {
+	now, err := service.ExpiryClock.GetTime()
+	if err != nil {
+		return nil, err
+	}
+	name := objects.RegisterName{Site: service.Client.GetIdentity().Site}
+	_, _ = rand.Read(name.Key[:]) // documented never to fail
+	u := &Upload{State: initial, ID: fmt.Sprintf("%s%x", name.Site, name.Key), objects: service}
+	u.ExpiresUnix = now.Add(Lifetime).Unix()
+	if u.Slot == (objects.Slot{}) {
+		u.Slot = objects.Slot{Name: objects.RegisterName{Site: name.Site, Key: objects.DeriveRegisterKey("resumable", name.Key[:])}, Lifetime: Lifetime}
+	} else if err := service.CountSlotUpload(ctx, u.Slot); err != nil {
+		return nil, err
+	}
+	if u.register, err = service.OpenRegister(ctx, name, Lifetime); err != nil {
+		return nil, err
+	}
+	encoded := objects.EncodeRecord(u.State)
+	if _, err = u.register.UpdateValue(ctx, encoded, func([]byte, bool) ([]byte, error) { return encoded, nil }); err == nil && u.Length == 0 {
+		err = u.completeObject(ctx, strings.NewReader(""))
+	}
+	return u, err
+}
+
+// Open returns the upload with the given ID.
+func Open(ctx context.Context, service *objects.Service, id string) (*Upload, error) {
+	var name objects.RegisterName
+	if len(id) != 1+hex.EncodedLen(len(name.Key)) || name.Site.UnmarshalText([]byte(id[:1])) != nil {
+		return nil, ErrNotFound
+	}
+	if _, err := hex.Decode(name.Key[:], []byte(id[1:])); err != nil {
+		return nil, ErrNotFound
+	}
+	now, err := service.ExpiryClock.GetTime()
+	if err != nil {
+		return nil, err
+	}
+	u := &Upload{ID: id, objects: service}
+	if u.register, err = service.OpenRegister(ctx, name, Lifetime); err != nil {
+		return nil, err
+	}
+	if u.State, err = objects.DecodeRecord[State](u.register.ReadValue(ctx)); err == nil && now.Unix() >= u.ExpiresUnix {
+		err = ErrNotFound
+	}
+	return u, err
+}
+
+// updateState applies change to the latest state of a live upload.
+func (u *Upload) updateState(ctx context.Context, change func(*State) error) error {
+	updated, err := objects.DecodeRecord[State](u.register.UpdateValue(ctx, nil, func(current []byte, _ bool) ([]byte, error) {
+		state, err := objects.DecodeRecord[State](current, nil)
+		if err != nil || state.ExpiresUnix == 0 {
+			return nil, cmp.Or(err, ErrNotFound)
+		}
+		err = change(&state)
+		return objects.EncodeRecord(state), err
+	}))
+	if err == nil {
+		u.State = updated
+	}
+	return err
+}
+
+// AppendBytes continues the upload at its offset with body, which must fail rather than exceed the upload's length. It
+// keeps what has arrived even if body fails, and completes the object with its last byte.
+func (u *Upload) AppendBytes(ctx context.Context, body io.Reader) error {
+	for u.ObjectID == "" {
+		if hasMore, err := u.appendChunk(ctx, body); !hasMore {
+			return err
+		}
+	}
+	return nil
+}
+
+// appendChunk receives into the spool, because only the end of the bytes tells whether they need a chunk of their own.
+func (u *Upload) appendChunk(ctx context.Context, body io.Reader) (hasMore bool, _ error) {
+	capacity := int(min(u.Length-u.Offset, manifest.PartSize))
+	file, err := u.objects.Spool.CreateFile(capacity)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	bodyErr := file.FillFrom(body)
+	end := u.Offset + int64(file.GetSize())
+	switch {
+	case end == u.Length:
+		if _, err := io.Copy(io.Discard, body); err != nil {
+			return false, err
+		}
+		return false, u.completeObject(ctx, file)
+	case end == u.Offset:
+		return false, bodyErr
+	case u.ChunkCount >= maxChunkCount:
+		return false, ErrTooManyChunks
+	}
+	chunk, err := u.storeObject(ctx, end-u.Offset, objects.Content{Body: file, MediaType: chunkTypePrefix + u.LastChunk, ExpiresUnix: uint32(u.ExpiresUnix)}, nil)
+	if err != nil {
+		return false, err
+	}
+	// A stalled request may overlap with the client's next one. Both have the same bytes, so the longer chain counts.
+	advanced := u.State
+	advanced.Offset, advanced.ChunkCount, advanced.LastChunk = end, u.ChunkCount+1, chunk.String()
+	err = u.updateState(ctx, func(state *State) error {
+		if state.Offset < end {
+			*state = advanced
+		}
+		return nil
+	})
+	if errors.Is(err, ErrNotFound) || u.ObjectID != "" {
+		u.objects.Deletion.DiscardNeedles(chunk.Needle)
+	} else if err == nil {
+		u.State = advanced
+	}
+	err = cmp.Or(err, bodyErr)
+	return err == nil && file.GetSize() == capacity, err
+}
+
+// storeObject never refuses for load, since the client has already sent the bytes.
+func (u *Upload) storeObject(ctx context.Context, size int64, content objects.Content, slot *objects.Slot) (objectid.ID, error) {
+	upload, err := u.objects.AdmitUpload(ctx, size, 0)
+	if err != nil {
+		return objectid.ID{}, err
+	}
+	defer upload.Close()
+	// A client that has gone can still ask for the result.
+	content.VerifyBody, content.IsAbandoned = func(uint32) error { return nil }, func() bool { return false }
+	id, err := upload.StoreObject(content)
+	if err == nil && slot != nil {
+		id, _, err = upload.FillSlot(*slot, id)
+	}
+	return id, err
+}
+
+// completeObject stores the chunks followed by rest.
+func (u *Upload) completeObject(ctx context.Context, rest io.Reader) error {
+	chunks, err := u.listChunks(ctx, u.LastChunk)
+	if err != nil {
+		return err
+	}
+	received := u.objects.NewContentReader(ctx, chunks...)
+	defer received.Close()
+	id, err := u.storeObject(ctx, u.Length, objects.Content{Body: io.MultiReader(received, rest), MediaType: u.MediaType, TTL: u.ObjectTTL}, &u.Slot)
+	if err != nil {
+		return err
+	}
+	ownLastChunk := u.LastChunk
+	err = u.updateState(ctx, func(state *State) error {
+		state.Offset, state.ObjectID = state.Length, cmp.Or(state.ObjectID, id.String())
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if u.LastChunk != ownLastChunk {
+		overlapping, _ := u.listChunks(ctx, u.LastChunk) // the rest expire
+		chunks = append(chunks, overlapping...)
+	}
+	u.discardChunks(chunks)
+	return nil
+}
+
+// listChunks returns the chain that ends with last, in the order of its bytes. After an error it returns part of it.
+func (u *Upload) listChunks(ctx context.Context, last string) (chunks []objectid.ID, _ error) {
+	for last != "" {
+		id, err := objectid.Parse(last)
+		if err != nil {
+			return chunks, err
+		}
+		chunks = append(chunks, id)
+		download, err := u.objects.OpenObject(ctx, id, objects.Range{})
+		if err != nil {
+			return chunks, err
+		}
+		last = strings.TrimPrefix(string(download.MediaType), chunkTypePrefix)
+		download.Close()
+	}
+	slices.Reverse(chunks)
+	return chunks, nil
+}
+
+func (u *Upload) discardChunks(chunks []objectid.ID) {
+	for _, chunk := range chunks {
+		u.objects.Deletion.DiscardNeedles(chunk.Needle)
+	}
+}
+
+// Terminate ends an unfinished upload and deletes its chunks.
+func (u *Upload) Terminate(ctx context.Context) error {
+	err := u.updateState(ctx, func(state *State) error {
+		if state.ObjectID != "" {
+			return ErrComplete
+		}
+		state.ExpiresUnix = 0
+		return nil
+	})
+	if err == nil {
+		chunks, _ := u.listChunks(ctx, u.LastChunk) // the rest expire
+		u.discardChunks(chunks)
+	}
+	return err
+}
