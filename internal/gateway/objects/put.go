@@ -147,6 +147,9 @@ func (u *Upload) storeNeedles() (objectid.ID, error) {
 // commitObject appends the needle that holds the object or its manifest, and signs the ID.
 func (u *Upload) commitObject(draft *needle.Draft) (objectid.ID, error) {
 	header := &draft.Header
+	if u.size >= 0 && header.ObjectSize != u.size {
+		return objectid.ID{}, fmt.Errorf("body has %d bytes, expected %d", header.ObjectSize, u.size)
+	}
 	if err := cmp.Or(u.content.VerifyBody(header.ObjectChecksum), u.checkClient()); err != nil {
 		return objectid.ID{}, err
 	}

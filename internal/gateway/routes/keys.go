@@ -89,10 +89,10 @@ func (m *Map) FindKeyUnless(volume cluster.VolumeID, linkDown <-chan struct{}) (
 	}
 	fetch := m.joinKeyFetch()
 	select {
- case <-fetch.done:
- case <-linkDown:
- return nil, rpc.Errorf(rpc.CodeLinkDown, "fetch keys: the other site is unreachable")
-}
+	case <-fetch.done:
+	case <-linkDown:
+		return nil, rpc.Errorf(rpc.CodeLinkDown, "fetch keys: the other site is unreachable")
+	}
 	if key := m.keyring.findKey(volume.GetIncarnation()); key != nil {
 		return key, nil
 	}
