@@ -12,8 +12,7 @@ import (
 func (g *Gateway) openWriter() {
 	options := g.options
 	g.sender = sitelink.NewSender(sitelink.Options{
-		Network:   sitelink.UDPNetwork{RPCNetwork: sitelink.RPCNetwork{Client: options.Client}, Credentials: options.Client.GetCredentials()},
-		ListPeers: g.link.ListPeers, OnRoundTrip: g.link.RecordRoundTrip,
+		Network: sitelink.RPCNetwork{Client: options.Client}, ListPeers: g.link.ListPeers, OnRoundTrip: g.link.RecordRoundTrip,
 		Logger: options.Logger, Registerer: options.Registerer,
 	})
 	connector := replication.Connector{

@@ -45,11 +45,7 @@ func RegisterHandlers(rpcServer *rpc.Server, options Options, memoryBytes int) {
 		Options: options, storeMemory: newMemoryBudget(memoryBytes / 2), relayMemory: newMemoryBudget(memoryBytes / 2),
 		replicas: map[cluster.CopyID]*replica{},
 	}
-	receiver := sitelink.NewReceiver(s.acceptRelay, options.Logger)
-	receiver.RegisterHandlers(rpcServer)
-	if err := receiver.ListenUDP(options.Node.Endpoint.Address, options.Client.GetCredentials()); err != nil {
-		options.Logger.Warn("cannot listen on UDP; the other site will use TCP", "error", err)
-	}
+	sitelink.NewReceiver(s.acceptRelay, options.Logger).RegisterHandlers(rpcServer)
 	if options.Store != nil {
 		rpc.HandleStream(rpcServer, openAppend, s.acceptStream)
 	}

@@ -183,9 +183,6 @@ func (c *connection) completeFrame(reply byte) (advanced *Stream, deliveredCount
 func (c *connection) recordLossesLocked(frame sentFrame, state socket.SendState, now time.Time) {
 	s, lossCount := c.session.sender, max(state.LossCount-c.state.LossCount, 0)
 	s.metrics.lostPackets.Add(float64(lossCount))
-	if _, hasOwnParity := c.conn.(*udpConn); hasOwnParity {
-		return
-	}
 	switch {
 	case frame.message == nil:
 		if c.suspectedLossCount > 0 && state.LossCount >= c.suspectedLossCount {
