@@ -1,7 +1,9 @@
 package sitelink
 
 import (
+	"cmp"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -145,7 +147,8 @@ func (s *Sender) sendNextFrameLocked(class Class, now time.Time) (isSent bool) {
 		return false
 	}
 	// A frame of many pieces saves system calls. But one lost packet delays them all, and a small window needs small steps.
-	maxCount := min(max(min(carrier.getRoom(now), int(s.window.size)/16)/maxPieceBytes, 1), maxPiecesPerFrame)
+	maxBytes := min(carrier.getRoom(now), int(s.window.size)/maxPiecesPerFrame, cmp.Or(carrier.state.ReceiveWindowBytes, math.MaxInt))
+	maxCount := min(max((maxBytes-packetBytes/2)/maxPieceBytes, 1), maxPiecesPerFrame) // leaves room for the headers
 	if next.layout.hasParity || next.isRefused() {
 		maxCount = 1
 	} else if class == Interactive && s.window.previous.minRoundTrip > s.window.base.value+minTargetDelay*3/4 {

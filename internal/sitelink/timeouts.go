@@ -57,7 +57,7 @@ func (s *Sender) checkTimeouts() {
 }
 
 // repeatOverduePiecesLocked covers the messages that have lost more pieces than they have parity: TCP takes three round
-// trips or more to retransmit the last packet of a frame. Any other frame is repeated only when its connection has
+// trips or more to retransmit the last packet of a frame, and two for the others. Any other frame is repeated only when its connection has
 // lost a retransmission too.
 func (s *Sender) repeatOverduePiecesLocked(session *session, now time.Time) {
 	timeout := s.window.getReplyTimeout()
@@ -67,7 +67,7 @@ func (s *Sender) repeatOverduePiecesLocked(session *session, now time.Time) {
 			if f.message == nil || f.isRepeated || !f.message.isPending() {
 				continue
 			}
-			if f.isUrgent && s.isDueLocked(f.sentAt.Add(timeout), now) || now.Sub(f.sentAt) > timeout+backoffTimeout && c.conn.GetSendState().IsBackingOff {
+			if f.isUrgent && s.isDueLocked(f.sentAt.Add(timeout+s.window.smoothedRoundTrip), now) || now.Sub(f.sentAt) > timeout+backoffTimeout && c.conn.GetSendState().IsBackingOff {
 				f.isRepeated, f.message.hasRepeats = true, true
 				session.queues[f.message.stream.options.Class].addPieces(f.message, f.pieces, now)
 			}

@@ -15,6 +15,8 @@ type SendState struct {
 	// WindowBytes can be sent in one round trip. It falls to IdleWindowBytes after IdleTimeout without a send.
 	WindowBytes, IdleWindowBytes int
 	IdleTimeout                  time.Duration
+	// ReceiveWindowBytes is the peer's window, or zero before Linux 5.4.
+	ReceiveWindowBytes int
 	// LossCount is the number of retransmitted packets, without those that the peer reported as duplicates.
 	LossCount int
 	// IsBackingOff is set while the retransmission timer has expired twice in a row.
@@ -28,11 +30,12 @@ func (c *Conn) GetSendState() SendState {
 	}
 	info := c.getTCPInfo()
 	return SendState{
-		WindowBytes:     int(info.Snd_cwnd) * int(info.Snd_mss),
-		IdleWindowBytes: min(int(info.Snd_cwnd), initialWindowPackets) * int(info.Snd_mss),
-		IdleTimeout:     time.Duration(info.Rto) * time.Microsecond,
-		LossCount:       int(info.Total_retrans) - int(info.Dsack_dups),
-		IsBackingOff:    info.Backoff > 1,
+		WindowBytes:        int(info.Snd_cwnd) * int(info.Snd_mss),
+		IdleWindowBytes:    min(int(info.Snd_cwnd), initialWindowPackets) * int(info.Snd_mss),
+		IdleTimeout:        time.Duration(info.Rto) * time.Microsecond,
+		ReceiveWindowBytes: int(info.Snd_wnd),
+		LossCount:          int(info.Total_retrans) - int(info.Dsack_dups),
+		IsBackingOff:       info.Backoff > 1,
 	}
 }
 
