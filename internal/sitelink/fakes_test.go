@@ -176,7 +176,9 @@ func (c *fakeConn) transmitWrite(write fakeWrite) {
 		return
 	}
 	if isLost || isLimited && time.Until(l.idleAt) > l.maxQueueDelay {
-		c.lossCount, l.dropCount = c.lossCount+1, l.dropCount+1
+		if c.lossCount, l.dropCount = c.lossCount+1, l.dropCount+1; !isLost {
+			c.lossCount += len(write.content) / l.packetSize // a full queue drops every packet of the write
+		}
 		time.AfterFunc(3*l.roundTrip, func() { c.transmitWrite(write) })
 		return
 	}
