@@ -120,7 +120,7 @@ func (s collectedSite) GetVolume(ctx context.Context, id cluster.VolumeID) (foun
 func (s collectedSite) checkGivenUpReplicas(ctx context.Context, volume *state.Volume) error {
 	options := s.leader.options
 	trustedAt := time.Unix(volume.SealedUnix, 0).Add(options.Config.EraseDeadline.Get() / 2)
-	if !volume.Sealed || volume.IsExact || time.Now().After(trustedAt) {
+	if !volume.Sealed || volume.IsExact || options.Clock.GetWallTime().After(trustedAt) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, collectionPollTimeout)

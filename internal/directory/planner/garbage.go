@@ -38,6 +38,15 @@ func (i *Input) GetTrashSinceUnix() int64 {
 	return i.Now.Add(-i.Policy.GetRetention()).Unix()
 }
 
+// GetLatestTrashUnix returns the time up to which they do. A delete in the future comes from a wrong clock, and is kept
+// only as long as the volume's oldest garbage would be.
+func (i *Input) GetLatestTrashUnix() int64 {
+	if oldestUnix := i.Volume.GarbageSinceUnix; oldestUnix == 0 || oldestUnix >= i.GetTrashSinceUnix() {
+		return math.MaxInt64
+	}
+	return i.Now.Add(i.Policy.GetRetention() / 2).Unix()
+}
+
 // HasTrash reports whether Trash has an element.
 func (i *Input) HasTrash() bool { return i.Trash != nil && !i.Trash.IsEmpty() }
 

@@ -31,12 +31,12 @@ func canFoldTogether(firstUnix, laterUnix, nowUnix int64) bool {
 	return age > int64(MaxTrashRetention/time.Second) || firstUnix>>intervalBits == laterUnix>>intervalBits
 }
 
-// GetTrash returns a volume's tombstones, and those among them that were first committed at or after sinceUnix.
-func (v View) GetTrash(volume cluster.VolumeID, sinceUnix int64) (tombstones, trash *roaring.Bitmap, err error) {
+// GetTrash returns a volume's tombstones, and those among them that were first committed from sinceUnix to latestUnix.
+func (v View) GetTrash(volume cluster.VolumeID, sinceUnix, latestUnix int64) (tombstones, trash *roaring.Bitmap, err error) {
 	older, trash := roaring.New(), roaring.New()
 	prefix := makeKey(prefixTombstone, uint64(volume))
 	err = v.scanKeys(prefix, prefix, func(key, value []byte) (bool, error) {
-		if getDeleteUnix(key) < sinceUnix {
+		if deleteUnix := getDeleteUnix(key); deleteUnix < sinceUnix || deleteUnix > latestUnix {
 			return true, mergeBitmap(older, value)
 		}
 		return true, mergeBitmap(trash, value)

@@ -21,7 +21,7 @@ func TestFoldsKeepTheAgeOfDeletesWithinAThird(t *testing.T) {
 		machine.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{{}, {Sequence: sequence}}))
 	}
 	for _, youngCount := range []uint64{1, 10, 432, 4000} {
-		tombstones, trash, err := machine.GetTrash(0, machine.Now.Add(-time.Duration(youngCount)*interval).Unix()+1)
+		tombstones, trash, err := machine.GetTrash(0, machine.Now.Add(-time.Duration(youngCount)*interval).Unix()+1, machine.Now.Unix())
 		require.NoError(t, err)
 		require.EqualValues(t, deleteCount, tombstones.GetCardinality())
 		require.Equal(t, youngCount, trash.CardinalityInRange(deleteCount-youngCount, deleteCount))
