@@ -143,6 +143,8 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	handleAsLeader(d, server, rpc.SealVolume, (*leader).sealVolume)
 	handleAsLeader(d, server, rpc.DeleteNeedles, (*leader).deleteNeedles)
 	handleAsLeader(d, server, rpc.TakeDownNeedles, (*leader).takeDownNeedles)
+	handleAsLeader(d, server, rpc.GetSiteTime, (*leader).getSiteTime)
+	handleAsLeader(d, server, rpc.ListConcurrentVolumes, (*leader).listConcurrentVolumes)
 	handleAsLeader(d, server, rpc.LocateDeleted, (*leader).locateDeleted)
 	handleAsLeader(d, server, rpc.ListWriterVolumes, (*leader).listWriterVolumes)
 	handleAsLeader(d, server, rpc.PushFacts, (*leader).importFacts)

@@ -32,9 +32,10 @@ type leader struct {
 	*scheduler.Scheduler
 	term context.Context
 	// endTerm makes the member start over with a new leader value, if it still leads.
-	endTerm context.CancelFunc
-	sender  *sitesync.Sender
-	deletes *deleteQueue
+	endTerm     context.CancelFunc
+	sender      *sitesync.Sender
+	deletes     *deleteQueue
+	writerIndex writerIndex
 	// heartbeatAt is the time of the last heartbeat from any node, or the start of the term.
 	heartbeatAt atomic.Pointer[time.Time]
 	// upgrades tracks the builds of the processes.

@@ -74,6 +74,10 @@ func (l *leader) serveHeartbeat(ctx context.Context, request rpc.HeartbeatReques
 	return response, err
 }
 
+func (l *leader) getSiteTime(context.Context, rpc.Empty) (int64, error) {
+	return l.Clock.GetUnixMilli(time.Now()), nil
+}
+
 func (l *leader) getSiteVersions(context.Context, rpc.Empty) (rpc.SiteVersions, error) {
 	return l.upgrades.GetVersions(), nil
 }

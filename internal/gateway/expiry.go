@@ -1,11 +1,14 @@
 package gateway
 
 import (
+	"context"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"github.com/mipic/haystore/internal/gateway/objects"
+	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/wakeup"
 )
 
 var (
@@ -24,4 +27,18 @@ func parseTTL(query *fasthttp.Args, name string) (time.Duration, error) {
 		return 0, newBadRequest("invalid_ttl", "%s must be one number of seconds from 1 to %d", name, limit)
 	}
 	return time.Duration(seconds) * time.Second, nil
+}
+
+// peerTimeInterval leaves the gateway's own directory time to answer first.
+const peerTimeInterval = 3 * rpc.HeartbeatInterval
+
+// fetchPeerTime asks the other site for the time until the gateway has one, so that reads need only either directory.
+func (g *Gateway) fetchPeerTime(ctx context.Context) {
+	for wakeup.Sleep(ctx, peerTimeInterval); ctx.Err() == nil && !g.objects.ExpiryClock.HasSiteTime(); wakeup.Sleep(ctx, peerTimeInterval) {
+		callCtx, cancel := context.WithTimeout(ctx, peerTimeInterval)
+		unixMilli, err := rpc.GetSiteTime.CallDirectory(callCtx, g.options.PeerDirectory, rpc.Empty{})
+		if cancel(); err == nil {
+			g.objects.ExpiryClock.RecordSiteTime(unixMilli)
+		}
+	}
 }

@@ -170,6 +170,7 @@ func (g *Gateway) Run(ctx context.Context) {
 	for _, run := range []func(context.Context){g.routes.Run, g.link.Run, g.reader.Run, g.runWriter, g.deletion.Run, g.readiness.Run} {
 		loops.Go(func() { run(ctx) })
 	}
+	loops.Go(func() { g.fetchPeerTime(ctx) })
 	loops.Wait()
 	g.deleteLog.Flush()
 }

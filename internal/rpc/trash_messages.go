@@ -10,8 +10,10 @@ var (
 	LocateDeleted = NewDirectoryMethod[VolumeNeedles, LocateDeletedResponse]("LocateDeleted", AllowNodes|LeaderOnly)
 	// ListWriterVolumes returns every volume of the processes that wrote the given ones, which are this site's.
 	ListWriterVolumes = NewDirectoryMethod[VolumeIDList, WriterVolumes]("ListWriterVolumes", AllowNodes|LeaderOnly)
+	// ListConcurrentVolumes returns the other volumes that the writer of one of this site's had open at about the same time.
+	ListConcurrentVolumes = NewDirectoryMethod[cluster.VolumeID, VolumeIDList]("ListConcurrentVolumes", AllowNodes|LeaderOnly)
 	// FindStoredNeedles says for which of the needles any file of the store may have bytes.
-	FindStoredNeedles = NewNodeMethod[VolumeNeedles, StoredNeedles]("FindStoredNeedles", AllowNodes)
+	FindStoredNeedles = NewNodeMethod[FindStoredNeedlesRequest, StoredNeedles]("FindStoredNeedles", AllowNodes)
 	// ReadDeletedNeedle is ReadNeedle without the lease and the tombstone.
 	ReadDeletedNeedle = NewNodeMethod[ReadRequest, ReadResponse]("ReadDeletedNeedle", AllowNodes|BulkData)
 	// ListDeletes returns a page of a gateway's delete log.
@@ -50,10 +52,25 @@ type LocateDeletedResponse struct {
 	HasOtherFiles bool `cbor:"HasOtherFiles"`
 }
 
+// ContentKey identifies the duplicates that the hedges and retries of one append have left in other volumes.
+type ContentKey struct {
+	RecordLength int64  `cbor:"RecordLength"`
+	Checksum     uint32 `cbor:"Checksum"`
+}
+
+// FindStoredNeedlesRequest names needles of one volume, and contents to look for among its deleted needles.
+type FindStoredNeedlesRequest struct {
+	Volume   cluster.VolumeID `cbor:"Volume"`
+	Needles  NeedleSet        `cbor:"Needles"`
+	Contents []ContentKey     `cbor:"Contents"`
+}
+
 // StoredNeedles describes a store's shards of one volume.
 type StoredNeedles struct {
 	Shards  []cluster.CopyID `cbor:"Shards"`
 	Needles NeedleSet        `cbor:"Needles"`
+	// Contents has those of the request that a deleted needle may have.
+	Contents []ContentKey `cbor:"Contents"`
 	// HasDeletedParts is set if a shard may have a deleted part of any large object.
 	HasDeletedParts bool `cbor:"HasDeletedParts"`
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/index"
+	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -23,7 +24,7 @@ func (s *Store) readDeletedNeedle(ctx context.Context, request rpc.ReadRequest) 
 }
 
 // findStoredNeedles serves rpc.FindStoredNeedles. A damaged needle counts, since most of its bytes are still there.
-func (s *Store) findStoredNeedles(_ context.Context, request rpc.VolumeNeedles) (response rpc.StoredNeedles, _ error) {
+func (s *Store) findStoredNeedles(ctx context.Context, request rpc.FindStoredNeedlesRequest) (response rpc.StoredNeedles, _ error) {
 	stored := roaring.New()
 	for _, shard := range s.ListCopies(request.Volume) {
 		indexes := []*index.Index{shard.GetIndex()}
@@ -39,6 +40,7 @@ func (s *Store) findStoredNeedles(_ context.Context, request rpc.VolumeNeedles) 
 			continue // the caller takes a shard that is not listed to have every needle
 		}
 		response.Shards = append(response.Shards, shard.GetInfo().Copy)
+		response.Contents = append(response.Contents, shard.findDeletedContents(ctx, request.Contents)...)
 		for _, needles := range indexes {
 			for sequence, extent := range needles.IterateFrom(0) {
 				if extent.Length == 0 {
@@ -53,4 +55,25 @@ func (s *Store) findStoredNeedles(_ context.Context, request rpc.VolumeNeedles) 
 	}
 	response.Needles = rpc.NewNeedleSet(roaring.And(stored, request.Needles.ToBitmap()))
 	return response, nil
+}
+
+// findDeletedContents reads the header of each deleted needle that has the length of one of contents.
+func (c *Copy) findDeletedContents(ctx context.Context, contents []rpc.ContentKey) (found []rpc.ContentKey) {
+	info := c.GetInfo()
+	for sequence, extent := range c.GetIndex().IterateFrom(0) {
+		key := cluster.NeedleKey{Volume: info.Volume, Sequence: sequence}
+		if !c.Disk.store.IsDeleted(key) {
+			continue
+		}
+		for _, content := range contents {
+			if content.RecordLength != extent.Length {
+				continue
+			}
+			encoded, _ := c.readRecordStart(ctx, sequence, needle.HeaderSize) // an unread header fails to parse
+			if header, err := needle.ParseHeader(encoded, info.Salt); err != nil || header.ObjectChecksum == content.Checksum {
+				found = append(found, content)
+			}
+		}
+	}
+	return found
 }

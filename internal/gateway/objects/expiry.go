@@ -39,6 +39,9 @@ func (c *ExpiryClock) RecordSiteTime(unixMilli int64) {
 	}
 }
 
+// HasSiteTime reports whether RecordSiteTime has been given a time.
+func (c *ExpiryClock) HasSiteTime() bool { return c.latest.Load() != nil }
+
 // GetTime returns the earlier of the two times if they agree, so that no single clock hides an object. The site's time
 // advances by the monotonic clock, and so outlasts an outage of the directory.
 func (c *ExpiryClock) GetTime() (time.Time, error) {

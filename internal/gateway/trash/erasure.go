@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -22,6 +23,7 @@ const (
 type remains struct {
 	deleted, stored *roaring.Bitmap
 	hasDeletedParts bool
+	contents        []rpc.ContentKey
 	// obstacle describes a file that could not be examined, and so may have any needle.
 	obstacle string
 }
@@ -69,6 +71,40 @@ func (s *Service) checkVolume(ctx context.Context, volume cluster.VolumeID, ids 
 			outcome.State = rpc.ObjectErased
 		}
 	}
+	return s.checkDuplicates(ctx, volume, slices.DeleteFunc(ids, func(id verifiedID) bool { return id.IsManifest || id.outcome.State != rpc.ObjectErased }))
+}
+
+// checkDuplicates looks for the losing attempts of hedged or repeated appends. They are deleted at once, but erased only
+// with their own volumes.
+func (s *Service) checkDuplicates(ctx context.Context, volume cluster.VolumeID, erased []verifiedID) error {
+	if len(erased) == 0 {
+		return nil
+	}
+	directory := s.Directory
+	if volume.GetIncarnation().GetSite() != directory.Site {
+		directory = s.PeerDirectory
+	}
+	concurrent, err := rpc.ListConcurrentVolumes.CallDirectory(ctx, directory, volume)
+	if err != nil {
+		return fmt.Errorf("directory of site %s: %w", directory.Site, err)
+	}
+	contents := make([]rpc.ContentKey, len(erased))
+	for index, id := range erased {
+		contents[index] = rpc.ContentKey{RecordLength: int64(objects.NewProbe(id.ID).Layout.GetRecordLength()), Checksum: id.Checksum}
+	}
+	for _, other := range concurrent.Volumes {
+		found, err := s.findRemains(ctx, other, roaring.New(), contents...)
+		if err != nil {
+			return err
+		}
+		for index, id := range erased {
+			if slices.Contains(found.contents, contents[index]) {
+				id.outcome.State, id.outcome.Detail = rpc.ObjectPending, fmt.Sprintf("volume %s has a deleted duplicate of it", other)
+			} else if found.obstacle != "" {
+				id.outcome.State, id.outcome.Detail = rpc.ObjectPending, fmt.Sprintf("volume %s may have a duplicate of it: %s", other, found.obstacle)
+			}
+		}
+	}
 	return nil
 }
 
@@ -104,7 +140,7 @@ func (s *Service) checkParts(ctx context.Context, manifests []verifiedID) error 
 	return nil
 }
 
-func (s *Service) findRemains(ctx context.Context, volume cluster.VolumeID, sequences *roaring.Bitmap) (remains, error) {
+func (s *Service) findRemains(ctx context.Context, volume cluster.VolumeID, sequences *roaring.Bitmap, contents ...rpc.ContentKey) (remains, error) {
 	located, err := s.locateDeleted(ctx, volume, sequences)
 	found := remains{deleted: located.Deleted.ToBitmap(), stored: roaring.New()}
 	if located.HasOtherFiles {
@@ -112,13 +148,15 @@ func (s *Service) findRemains(ctx context.Context, volume cluster.VolumeID, sequ
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
+	request := rpc.FindStoredNeedlesRequest{Volume: volume, Needles: rpc.NewNeedleSet(sequences), Contents: contents}
 	for _, shard := range located.Shards {
-		stored, _ := rpc.FindStoredNeedles.Call(ctx, s.Directory.Client, shard.Endpoint, rpc.VolumeNeedles{Volume: volume, Needles: rpc.NewNeedleSet(sequences)})
+		stored, _ := rpc.FindStoredNeedles.Call(ctx, s.Directory.Client, shard.Endpoint, request)
 		if !slices.Contains(stored.Shards, shard.Report.Info.Copy) {
 			found.obstacle = fmt.Sprintf("store %s in site %s did not confirm copy %s", shard.Endpoint.Address, shard.Endpoint.Site, shard.Report.Info.Copy)
 			break
 		}
 		found.stored.Or(stored.Needles.ToBitmap())
+		found.contents = append(found.contents, stored.Contents...)
 		found.hasDeletedParts = found.hasDeletedParts || stored.HasDeletedParts
 	}
 	return found, err

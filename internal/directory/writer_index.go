@@ -1,0 +1,64 @@
+package directory
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/rpc"
+)
+
+// concurrencyMarginSeconds exceeds the duration of an append, and the usual difference between two leaders' clocks.
+const concurrencyMarginSeconds = 600
+
+// writerIndex lists this site's volumes by writer. Only its first use in a term reads every record.
+type writerIndex struct {
+	mutex   sync.Mutex
+	volumes map[cluster.ProcessID][]cluster.VolumeID
+	next    cluster.VolumeID
+}
+
+// listVolumesOfWriter returns a read-only list.
+func (l *leader) listVolumesOfWriter(writer cluster.ProcessID) ([]cluster.VolumeID, error) {
+	index := &l.writerIndex
+	index.mutex.Lock()
+	defer index.mutex.Unlock()
+	// The scan outlives the request, so that a retry finds its result.
+	added, next, err := collectedSite{l}.ListVolumes(l.term, index.next)
+	if err != nil {
+		return nil, err
+	}
+	if index.volumes == nil {
+		index.volumes = map[cluster.ProcessID][]cluster.VolumeID{}
+	}
+	for process, ids := range added {
+		ids = append(ids, index.volumes[process]...)
+		slices.Sort(ids)
+		index.volumes[process] = slices.Compact(ids)
+	}
+	index.next = next
+	return index.volumes[writer], nil
+}
+
+func (l *leader) listConcurrentVolumes(_ context.Context, id cluster.VolumeID) (response rpc.VolumeIDList, _ error) {
+	volume, err := l.state.GetVolume(id)
+	if volume == nil || err != nil {
+		return response, err
+	}
+	endsBefore := func(earlier, later *state.Volume) bool {
+		return earlier.Sealed && earlier.SealedUnix+concurrencyMarginSeconds < later.GetCreatedUnix()
+	}
+	ids, err := l.listVolumesOfWriter(volume.Volume.WriterProcess)
+	for _, otherID := range ids {
+		other, err := l.state.GetVolume(otherID)
+		if err != nil {
+			return response, err
+		}
+		if otherID != id && !endsBefore(other, volume) && !endsBefore(volume, other) {
+			response.Volumes = append(response.Volumes, otherID)
+		}
+	}
+	return response, err
+}
