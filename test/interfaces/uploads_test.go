@@ -251,3 +251,24 @@ func TestRepeatedAndResumedUploadsKeepThePromisesWhileNodesFail(t *testing.T) {
 	require.True(t, slices.ContainsFunc(c.GetEvents(), func(e history.Event) bool { return e.Kind == history.Repeat && e.ID == e.FirstID }))
 	require.True(t, slices.ContainsFunc(c.GetEvents(), func(e history.Event) bool { return e.Kind == history.Upload && e.Reply.Status == http.StatusNoContent }))
 }
+
+func TestTerminationDuringTheLastPatchLeavesNoObject(t *testing.T) {
+	c := harness.StartCluster(t, harness.Options{})
+	gateway, content, start := tusClient{t, c.Sites[0].Nodes[0].URL}, make([]byte, 15<<20), time.Now()
+	upload := gateway.createUpload("/v1/uploads", len(content), "Authorization", "Bearer "+c.GetDescription().Token).header.Get("Location")
+	source, body := io.Pipe()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPatch, gateway.url+upload, source)
+	require.NoError(t, err)
+	request.Header = http.Header{"Tus-Resumable": {"1.0.0"}, "Content-Type": {"application/offset+octet-stream"}, "Upload-Offset": {"0"}}
+	go func() {
+		defer body.Close()
+		_, _ = body.Write(content[1:]) // exceeds the socket buffers, so the gateway has opened the upload by now
+		gateway.sendRequest(http.MethodDelete, upload, nil)
+		_, _ = body.Write(content[:1])
+	}()
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusNotFound, response.StatusCode)
+	require.Zero(t, countObjectsSince(c, start))
+}

@@ -55,6 +55,8 @@ type State struct {
 	ChunkCount int    `cbor:"8,keyasint,omitempty"`
 	LastChunk  string `cbor:"9,keyasint,omitempty"`
 	ObjectID   string `cbor:"10,keyasint,omitempty"`
+	// IsCompleting bars a termination, which would leave an object whose ID nobody gets.
+	IsCompleting bool `cbor:"11,keyasint,omitempty"`
 }
 
 // Upload is one request's view of a resumable upload.
@@ -172,7 +174,7 @@ func (u *Upload) appendChunk(ctx context.Context, body io.Reader) (hasMore bool,
 	advanced.Offset, advanced.ChunkCount, advanced.LastChunk = end, u.ChunkCount+1, chunk.String()
 	err = u.updateState(ctx, func(state *State) error {
 		if state.Offset < end {
-			*state = advanced
+			state.Offset, state.ChunkCount, state.LastChunk = advanced.Offset, advanced.ChunkCount, advanced.LastChunk
 		}
 		return nil
 	})
@@ -193,7 +195,16 @@ func (u *Upload) storeObject(ctx context.Context, size int64, content objects.Co
 	}
 	defer upload.Close()
 	// A client that has gone can still ask for the result.
-	content.VerifyBody, content.IsAbandoned = func(uint32) error { return nil }, func() bool { return false }
+	content.IsAbandoned = func() bool { return false }
+	content.VerifyBody = func(uint32) error {
+		if slot == nil {
+			return nil
+		}
+		return u.updateState(ctx, func(state *State) error {
+			state.IsCompleting = true
+			return nil
+		})
+	}
 	id, err := upload.StoreObject(content)
 	if err == nil && slot != nil {
 		id, _, err = upload.FillSlot(*slot, id)
@@ -203,7 +214,8 @@ func (u *Upload) storeObject(ctx context.Context, size int64, content objects.Co
 
 // completeObject stores the chunks followed by rest.
 func (u *Upload) completeObject(ctx context.Context, rest io.Reader) error {
-	chunks, err := u.listChunks(ctx, u.LastChunk)
+	ownLastChunk := u.LastChunk
+	chunks, err := u.listChunks(ctx, ownLastChunk)
 	if err != nil {
 		return err
 	}
@@ -213,7 +225,6 @@ func (u *Upload) completeObject(ctx context.Context, rest io.Reader) error {
 	if err != nil {
 		return err
 	}
-	ownLastChunk := u.LastChunk
 	err = u.updateState(ctx, func(state *State) error {
 		state.Offset, state.ObjectID = state.Length, cmp.Or(state.ObjectID, id.String())
 		return nil
@@ -257,7 +268,7 @@ func (u *Upload) discardChunks(chunks []objectid.ID) {
 // Terminate ends an unfinished upload and deletes its chunks.
 func (u *Upload) Terminate(ctx context.Context) error {
 	err := u.updateState(ctx, func(state *State) error {
-		if state.ObjectID != "" {
+		if state.IsCompleting {
 			return ErrComplete
 		}
 		state.ExpiresUnix = 0
