@@ -16,11 +16,12 @@ func (s *simulation) checkErasure() error {
 	uploads, deletedIDs := map[string]history.Event{}, map[uint64]string{}
 	// filter spares most offsets the lookup in deletedIDs.
 	var filter [1 << 16]bool
+	s.markRepeatedUploads()
 	for _, event := range s.getEvents() {
 		var prefix [8]byte
 		if event.Kind == history.Upload {
 			uploads[event.ID] = event
-		} else if event.IsAcknowledged() {
+		} else if event.Kind == history.Delete && event.IsAcknowledged() {
 			_, _ = io.ReadFull(uploads[event.ID].Content.NewReader(0, int64(len(prefix))), prefix[:]) // the reader cannot fail
 			value := binary.LittleEndian.Uint64(prefix[:])
 			deletedIDs[value], filter[uint16(value)] = event.ID, true
@@ -43,4 +44,16 @@ func (s *simulation) mayBeDuplicate(upload history.Event, path string) bool {
 	id, isShard := findVolume(path)
 	return isShard && !strings.HasPrefix(upload.ID, id.String()) &&
 		(s.copiedIDs[upload.ID] || slices.ContainsFunc(s.machines, func(m *machine) bool { return m.getURL() == upload.URL && m.mayHaveLostDiscards }))
+}
+
+// markRepeatedUploads adds to copiedIDs the objects whose content was also sent in a request that had another outcome.
+func (s *simulation) markRepeatedUploads() {
+	firstIDs := map[history.Content]string{}
+	for _, event := range s.getEvents() {
+		if firstID, wasSent := firstIDs[event.Content]; !wasSent {
+			firstIDs[event.Content] = event.ID
+		} else if firstID != event.ID && event.Content != (history.Content{}) {
+			s.copiedIDs[firstID], s.copiedIDs[event.ID] = true, true
+		}
+	}
 }

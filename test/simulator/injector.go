@@ -194,6 +194,9 @@ func (s *simulation) awaitDiskOperation() (trapped *machine) {
 }
 
 func (s *simulation) observeOperation(m *machine, operation vfs.Operation) {
+	if (operation.Kind == vfs.OpRename || operation.Kind == vfs.OpRemove) && strings.Contains(operation.Path, volume.DataSuffix) {
+		s.logf("%s: %s %s", m, operation.Kind, operation.Path)
+	}
 	if s.trap != nil && s.trap(m, operation) {
 		time.Sleep(time.Microsecond)
 	}

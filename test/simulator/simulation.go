@@ -121,6 +121,9 @@ func (s *simulation) startLoad() (stop func()) {
 	if !slices.Contains(s.kinds, "clock-step") && drawChance(0.3) { // expiry relies on most clocks of a site
 		load.ExpiringPercent = 20
 	}
+	if drawChance(0.5) {
+		load.RepeatedPercent, load.ResumablePercent = 15, 10
+	}
 	load.PickSize = func(random *rand.Rand) int64 { return int64(math.Exp2(6 + 9*random.Float64())) }
 	ctx, cancel := context.WithCancel(context.Background())
 	var driver sync.WaitGroup
