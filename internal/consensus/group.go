@@ -113,6 +113,9 @@ type Group struct {
 	// Owned by Run's goroutine.
 	core       *core
 	isStopping bool
+	// isHandingOver is set while a slow leader awaits its successor.
+	isHandingOver bool
+	appendMeter   appendMeter
 	// completedRead is closed once the status is published, so that GetStatus is current after a read barrier.
 	completedRead chan struct{}
 	// transfers cancels the outgoing snapshot of each ID.

@@ -445,3 +445,15 @@ func TestBlockedLeaderEndsItsTerm(t *testing.T) {
 	require.ErrorContains(t, err, "term as leader has ended")
 	require.Empty(t, leader.Group.GetStatus().Leader)
 }
+
+func TestSlowLeaderHandsOver(t *testing.T) {
+	leader := startGroup(t, 3).AwaitLeader()
+	term, err := leader.Group.AwaitLeadership(t.Context())
+	require.NoError(t, err)
+	// Too short a stall for an election.
+	leader.SyncDelay.Store(int64(consensustest.NewConfig().ElectionTimeout.Get() * 6 / 10))
+	for count := 0; count < 20 && term.Err() == nil; count++ {
+		_, _ = leader.Group.Propose(term, []byte("key=value")) // fails during the handover
+	}
+	require.Error(t, term.Err())
+}

@@ -57,7 +57,7 @@ func (g *Group) runLoop(ctx context.Context, isFinished func() bool) error {
 	})
 	defer watchdog.Stop()
 	for {
-		if err := g.core.flush(); err != nil {
+		if err := g.flushCore(); err != nil {
 			return err
 		}
 		watchdog.Reset(stallTicks * interval)

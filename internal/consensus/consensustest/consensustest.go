@@ -8,9 +8,12 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -47,6 +50,8 @@ type Cluster[Machine consensus.StateMachine] struct {
 type Member[Machine consensus.StateMachine] struct {
 	consensus.Member
 	DataDirectory string
+	// SyncDelay is a time.Duration that is added to each sync.
+	SyncDelay atomic.Int64
 	// Group and Machine belong to the latest Start.
 	Group   *consensus.Group
 	Machine Machine
@@ -121,6 +126,12 @@ func (m *Member[Machine]) Start() {
 	}
 	m.Machine = c.newMachine()
 	group, err := consensus.Open(consensus.Options{
+		FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
+				time.Sleep(time.Duration(m.SyncDelay.Load()))
+			}
+			return nil
+		})),
 		Config: c.config, DataDirectory: m.DataDirectory, Self: m.Member, Seeds: seeds, StateMachine: m.Machine,
 		Client: c.Network.NewClient(cluster.SiteA, identity.Directory),
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("member", m.Name),
