@@ -132,7 +132,7 @@ type Volume struct {
 	FeedVersion      uint64 `cbor:"FeedVersion"`
 	// MissingCount is the number of missing needles that raise an alarm.
 	MissingCount uint32 `cbor:"MissingCount,omitempty" since:"2"`
-	// ClampedCreatedUnix, unless zero, replaces a time of creation that lay in the future.
+	// ClampedCreatedUnix, unless zero, replaces a time of creation that lay in the future, or is the other site's.
 	ClampedCreatedUnix int64 `cbor:"ClampedCreatedUnix,omitempty" since:"2"`
 	// SuspectedTail has the missing needles that lay beyond every write replica that answered a job of this site.
 	SuspectedTail rpc.NeedleSet `cbor:"SuspectedTail,omitzero" since:"2"`

@@ -134,3 +134,11 @@ func TestReissuedVolumeIDIsRefused(t *testing.T) {
 	require.EqualValues(t, 100, f.siteB.MustGetVolume(id).FinalLength)
 	requireConflict(t, result)
 }
+
+func TestAgeOfTheOtherSitesVolumeCountsOnTheOwnClock(t *testing.T) {
+	f := newFixture(t)
+	f.siteB.Now = f.siteA.Now.AddDate(0, 1, 0)
+	id := f.createVolume()
+	f.siteA.SendOutbox(f.siteB)
+	require.Equal(t, f.siteB.Now.Unix(), f.siteB.MustGetVolume(id).GetCreatedUnix())
+}

@@ -42,6 +42,9 @@ func (t *transaction) mergeVolumeFact(fact rpc.VolumeFact) {
 	volume := &Volume{VolumeFact: fact}
 	if fact.Sealed {
 		volume.SealedUnix = t.nowUnix
+	} else if !t.isVersion1() && fact.Volume.ID.GetIncarnation().GetSite() != t.meta.Incarnation.GetSite() {
+		// If the other site's clock is far behind, its time would make this site seal each new volume at once.
+		volume.ClampedCreatedUnix = t.nowUnix
 	}
 	for _, original := range fact.Volume.Originals[t.meta.Incarnation.GetSite()] {
 		// No other process creates the original. One that predates this directory is adopted from an inventory.
