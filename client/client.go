@@ -25,7 +25,7 @@ import (
 
 const (
 	objectsPath      = "/v1/objects"
-	maxReplySize     = 64 << 10
+	maxReplySize     = MaxDeleteBatch << 10
 	locationLifetime = 30 * time.Second
 	lookupTimeout    = time.Second
 )

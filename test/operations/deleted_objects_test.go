@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -43,10 +44,10 @@ func TestRunbookDeletedObjects(t *testing.T) {
 		return false
 	}
 	image, clip, illegal, live := putObject(1000), putObject(17<<20), putObject(1000), putObject(1000)
-	errs := store.DeleteBatch(ctx, []client.ID{image, client.ID(fakegateway.FormatID(1, nil)), clip})
-	require.NoError(t, errs[0])
-	require.ErrorIs(t, errs[1], client.ErrNotFound)
-	require.NoError(t, errs[2])
+	errs := store.DeleteBatch(ctx, append(slices.Repeat([]client.ID{image}, client.MaxDeleteBatch), client.ID(fakegateway.FormatID(1, nil)), clip))
+	require.NoError(t, errors.Join(errs[:client.MaxDeleteBatch]...))
+	require.ErrorIs(t, errs[client.MaxDeleteBatch], client.ErrNotFound)
+	require.NoError(t, errs[client.MaxDeleteBatch+1])
 
 	c.SetLinkCut([2]bool{true, true})
 	require.Contains(t, shell.RunCommand("admin", "takedown", string(illegal), "--url", c.Sites[0].Nodes[0].URL, "--token", c.GetDescription().AdminToken), ",pending,")
