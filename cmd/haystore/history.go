@@ -32,14 +32,16 @@ func newHistoryCommand() *cobra.Command {
 
 // recordingFlags are the flags of the commands that write a history file.
 type recordingFlags struct {
-	connection connectionFlags
-	outputPath string
+	connection     connectionFlags
+	outputPath     string
+	requestTimeout time.Duration
 }
 
 func (f *recordingFlags) register(command *cobra.Command) {
 	f.connection.register(command)
 	command.Flags().StringVar(&f.outputPath, "output", "", "history `file` to create")
 	_ = command.MarkFlagRequired("output")
+	command.Flags().DurationVar(&f.requestTimeout, "request-timeout", 100*time.Second, "keep it above the longest pause of a gateway, so that late replies are checked")
 }
 
 // recordRequests calls send with a client that records to the output file, and with the URLs of each site.
@@ -60,6 +62,7 @@ func (f *recordingFlags) recordRequests(command *cobra.Command, send func(*histo
 	}
 	client := history.NewClient(&history.Recorder{File: file}, cluster.Token)
 	defer client.Close()
+	client.Timeout = f.requestTimeout
 	send(client, sites)
 	events, err := client.Recorder.GetEvents()
 	fmt.Fprintln(command.OutOrStdout(), history.SummarizeEvents(events))
@@ -100,6 +103,7 @@ func newHistoryRecordCommand() *cobra.Command {
 	flags.Uint64Var(&load.ResumablePercent, "resumable-percent", 0, "share of the uploads that are resumed in the other site")
 	flags.Uint64Var(&load.ExpiringPercent, "expiring-percent", 0, "share of the uploads that expire within a minute")
 	flags.Uint64Var(&load.Seed, "seed", 0, "seed of the requests, different on each machine (default: random)")
+	flags.BoolVar(&load.HasEdgeCases, "edge-cases", true, "also send unusual requests, forged IDs and reads that pause")
 	flags.Var(&maxLiveBytes, "max-live-size", "total size of the objects beyond which deletes replace uploads")
 	return command
 }
@@ -108,6 +112,7 @@ func newHistoryAuditCommand() *cobra.Command {
 	var (
 		recording    recordingFlags
 		retryTimeout time.Duration
+		skipsWait    bool
 	)
 	command := &cobra.Command{
 		Use:   "audit FILE...",
@@ -118,6 +123,9 @@ func newHistoryAuditCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if !skipsWait {
+				history.WaitForDeleteLimit(command.Context(), events)
+			}
 			ctx, cancel := context.WithTimeout(command.Context(), retryTimeout)
 			defer cancel()
 			return recording.recordRequests(command, func(client *history.Client, sites [][]string) { client.RunAudit(ctx, events, sites) })
@@ -125,6 +133,7 @@ func newHistoryAuditCommand() *cobra.Command {
 	}
 	recording.register(command)
 	command.Flags().DurationVar(&retryTimeout, "retry-timeout", 5*time.Minute, "time after which failed reads are no longer repeated")
+	command.Flags().BoolVar(&skipsWait, "no-wait", false, "do not wait until the last delete is 60 s old")
 	return command
 }
 
@@ -158,6 +167,9 @@ func newHistoryCheckCommand() *cobra.Command {
 			}
 			if len(violations) > 0 {
 				return fmt.Errorf("history has %d violations", len(violations))
+			}
+			if !history.HasSuccessfulRead(events) {
+				return errors.New("history has no successful read")
 			}
 			fmt.Fprintln(output, "no violations")
 			return nil

@@ -36,11 +36,28 @@ func (c *Client) auditObject(retryCtx context.Context, target *object, urls []st
 	for {
 		read := c.sendRead(Event{Kind: Get, URL: urls[rand.IntN(len(urls))]}, target.upload)
 		isDeletePending := !target.deleteEnd.IsZero() && read.Reply.Status != http.StatusNotFound
-		read.IsAudit = retryCtx.Err() != nil || !read.Reply.isRetryable() && !isDeletePending
+		read.IsAudit = retryCtx.Err() != nil || !read.Reply.hasFailed() && !isDeletePending
 		c.Recorder.Record(read)
 		if read.IsAudit {
 			return
 		}
 		time.Sleep(auditRetryDelay)
 	}
+}
+
+// WaitForDeleteLimit returns when every acknowledged delete in events is older than DeleteVisibilityLimit, or ctx ends.
+// An audit after it may find no deleted object, even at its first attempt.
+func WaitForDeleteLimit(ctx context.Context, events []Event) {
+	_, lastDeletedAt := ListDeleted(events)
+	sleepUntilDone(ctx.Done(), time.Until(lastDeletedAt.Add(DeleteVisibilityLimit)))
+}
+
+// sleepUntilDone returns the time slept, which is less than duration if done is closed first.
+func sleepUntilDone(done <-chan struct{}, duration time.Duration) time.Duration {
+	start := time.Now()
+	select {
+	case <-done:
+	case <-time.After(duration):
+	}
+	return time.Since(start)
 }

@@ -1,12 +1,11 @@
 package history
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"regexp"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 )
 
@@ -42,6 +41,7 @@ type checker struct {
 	clockSkew  time.Duration
 	objects    map[string]*object
 	intervals  []Event
+	exits      []Event
 	violations []Violation
 }
 
@@ -57,6 +57,8 @@ func Check(events []Event, clockSkew time.Duration) []Violation {
 		if event.Kind == Partition || event.Kind == Availability {
 			event.Start, event.End = event.Start.Add(clockSkew), event.End.Add(-clockSkew)
 			c.intervals = append(c.intervals, event)
+		} else if event.Kind.isExit() {
+			c.exits = append(c.exits, event)
 		}
 	}
 	for _, event := range events {
@@ -67,6 +69,8 @@ func Check(events []Event, clockSkew time.Duration) []Violation {
 			c.checkRepeat(event)
 		case Get, Head:
 			c.checkRead(event)
+		case ForgedGet, ForgedDelete:
+			c.checkForgedRequest(event)
 		}
 	}
 	return c.violations
@@ -80,20 +84,57 @@ func (r Reply) isRefusal() bool {
 	return r.Status == http.StatusServiceUnavailable || r.Status == http.StatusTooManyRequests
 }
 
-// isRetryable includes a broken connection, which is all that a client sees of a dead gateway.
-func (r Reply) isRetryable() bool { return r.isRefusal() || r.TransportError != "" }
+// hasFailed includes a broken connection, which is all that a client sees of a dead gateway.
+func (r Reply) hasFailed() bool { return r.isRefusal() || r.TransportError != "" }
 
-func (r Reply) isServed() bool {
-	return r.Status == http.StatusOK || r.Status == http.StatusPartialContent || r.Status == http.StatusNotModified
+// isRetryable excludes a permanent error whose body was interrupted.
+func (r Reply) isRetryable() bool {
+	return r.isRefusal() || r.TransportError != "" && r.Status < http.StatusMultipleChoices
 }
 
 func (c *checker) checkRefusal(event Event) {
-	if reply := event.Reply; reply.isRefusal() && (reply.RetryAfter == "" || !strings.Contains(reply.CacheControl, "no-store")) {
+	var body struct{ Code, Message string }
+	switch reply := event.Reply; {
+	case !reply.isRefusal():
+	case reply.RetryAfter == "" || reply.CacheControl != "no-store":
 		c.report(Protocol, event, "retryable error lacks Retry-After or Cache-Control: no-store")
+	case event.Kind == Head || reply.TransportError != "":
+	case json.Unmarshal([]byte(reply.Message), &body) != nil || body.Code == "" || body.Message == "":
+		c.report(Protocol, event, "retryable error is not JSON with code and message")
+	}
+}
+
+func (c *checker) checkForgedRequest(event Event) {
+	c.checkRefusal(event)
+	if reply := event.Reply; reply.Status != 0 && reply.Status != http.StatusNotFound && !reply.isRefusal() {
+		c.report(ReadCorrectness, event, "expected not-found for an ID that was never issued")
+	}
+}
+
+const maxIDLength = 64
+
+var idPattern = regexp.MustCompile(`^\w+-[\w-]+$`)
+
+func (c *checker) checkUploadReply(upload Event) {
+	reply, size := upload.Reply, upload.Content.Size
+	if upload.ID == "" || reply.Status != http.StatusCreated {
+		return
+	}
+	if !idPattern.MatchString(upload.ID) || len(upload.ID) > maxIDLength {
+		c.report(Protocol, upload, "ID is not URL-safe VOLUME-REST of at most %d characters", maxIDLength)
+	}
+	var body struct {
+		Size int64
+		ETag string
+	}
+	etag := fmt.Sprintf(`"%08x-%x"`, reply.Checksum, size)
+	if json.Unmarshal([]byte(reply.Message), &body) != nil || body.Size != size || body.ETag != etag || reply.ETag != etag || reply.Location != "/v1/objects/"+upload.ID {
+		c.report(Protocol, upload, "expected size %d, ETag %s and its Location; headers have %s and %q", size, etag, reply.ETag, reply.Location)
 	}
 }
 
 func (c *checker) checkWrite(event Event) {
+	c.checkUploadReply(event)
 	c.checkExpiry(event)
 	c.checkRefusal(event)
 	if event.Reply != (Reply{}) && !event.IsAcknowledged() && !event.Reply.isRetryable() {
@@ -121,87 +162,9 @@ func isWithin(event, interval Event) bool {
 	return event.Start.After(interval.Start) && event.End.Before(interval.End)
 }
 
-func (c *checker) checkRead(event Event) {
-	c.checkRefusal(event)
-	target, reply := c.objects[event.ID], event.Reply
-	switch {
-	case target == nil:
-		c.report(Protocol, event, "history has no upload with this ID")
-		return
-	case reply.isServed():
-		c.checkContent(event, target.upload)
-		c.checkUnexpired(event, target.upload)
-		// A downstream cache may serve the reply for its max-age.
-		staleUntil := event.Start.Add(parseMaxAge(reply.CacheControl) - c.clockSkew)
-		if !target.deleteEnd.IsZero() && staleUntil.Sub(target.deleteEnd) > DeleteVisibilityLimit {
-			c.report(DeleteFinality, event, "visible until %s after its delete was acknowledged", staleUntil.Sub(target.deleteEnd))
-		}
-	case reply.Status == http.StatusNotFound:
-		if end := event.End.Add(c.clockSkew); (target.deleteStart.IsZero() || end.Before(target.deleteStart)) && !target.upload.isExpiredAt(end) {
-			c.report(ReadCorrectness, event, "not found before any delete was sent")
-		}
-	case !reply.isRetryable():
-		c.report(ReadCorrectness, event, "expected the object, not-found or a retryable error")
-	}
-	switch {
-	case event.IsAudit && !target.deleteEnd.IsZero() && !event.End.Add(c.clockSkew).Before(target.deleteStart) && reply.Status != http.StatusNotFound:
-		c.report(DeleteFinality, event, "audit expected not-found")
-	case event.IsAudit && reply.isRetryable():
-		c.report(Durability, event, "audit could not read the object")
-	case reply.isRetryable() && c.isAvailabilityPromised(event):
-		c.report(PartitionSafety, event, "read failed although its site was able to serve it")
-	}
-}
-
-func (c *checker) isAvailabilityPromised(read Event) bool {
-	return slices.ContainsFunc(c.intervals, func(interval Event) bool {
-		// A read that hangs beyond the interval counts too, unless it began near the end.
-		hasStarted := read.Start.After(interval.Start) && read.Start.Add(RefusalLimit).Before(interval.End)
-		return interval.Kind == Availability && (hasStarted || isWithin(read, interval)) && !slices.Contains(interval.ExemptURLs, read.URL)
+// HasSuccessfulRead reports whether any object was read back. A history without one passes Check but proves nothing.
+func HasSuccessfulRead(events []Event) bool {
+	return slices.ContainsFunc(events, func(event Event) bool {
+		return event.Kind == Get && event.Reply.Status == http.StatusOK && !event.Reply.hasFailed()
 	})
-}
-
-// checkContent compares a served read with the upload. Of an interrupted body, it compares what arrived.
-func (c *checker) checkContent(event, upload Event) {
-	reply, content := event.Reply, upload.Content
-	expected := Reply{Status: http.StatusOK, ETag: upload.Reply.ETag, ContentType: content.GetType(), ContentLength: content.Size}
-	if event.IsConditional {
-		if reply.Status != http.StatusNotModified || reply.ETag != expected.ETag {
-			c.report(ReadCorrectness, event, "ETag is %s, expected 304 with %s", reply.ETag, expected.ETag)
-		}
-		return
-	}
-	if requested := event.Range; requested.Length > 0 {
-		expected.Status, expected.ContentLength = http.StatusPartialContent, requested.Length
-		expected.ContentRange = fmt.Sprintf("bytes %d-%d/%d", requested.Offset, requested.Offset+requested.Length-1, content.Size)
-	}
-	headers := Reply{Status: reply.Status, ETag: reply.ETag, ContentType: reply.ContentType, ContentLength: reply.ContentLength, ContentRange: reply.ContentRange}
-	if headers != expected {
-		c.report(ReadCorrectness, event, "headers are %+v, expected %+v", headers, expected)
-		return
-	}
-	if event.Kind == Head {
-		return
-	}
-	expectedDigest := upload.Reply.Digest
-	if event.Range.Offset != 0 || reply.BodyBytes != content.Size {
-		expectedDigest = content.computeDigest(event.Range.Offset, reply.BodyBytes)
-	}
-	if reply.Digest != expectedDigest {
-		c.report(ReadCorrectness, event, "the %d bytes received differ from the upload", reply.BodyBytes)
-	}
-	if reply.BodyBytes != expected.ContentLength && reply.TransportError == "" {
-		c.report(ReadCorrectness, event, "body ended without an error after %d of %d bytes", reply.BodyBytes, expected.ContentLength)
-	}
-}
-
-var maxAgePattern = regexp.MustCompile(`max-age=(\d+)`)
-
-func parseMaxAge(cacheControl string) time.Duration {
-	match := maxAgePattern.FindStringSubmatch(cacheControl)
-	if match == nil {
-		return 0
-	}
-	seconds, _ := strconv.ParseInt(match[1], 10, 32) // saturates on overflow
-	return time.Duration(seconds) * time.Second
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -8,24 +9,38 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const testID = "volume-object"
+
 var (
+	testETag    = fmt.Sprintf(`"%08x-3e8"`, testContent.computeChecksum())
 	origin      = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	testContent = Content{Seed: 4, Size: 1000}
-	refusal     = Reply{Status: 503, RetryAfter: "1", CacheControl: "no-store"}
+	refusal     = Reply{Status: 503, RetryAfter: "1", CacheControl: "no-store", Message: `{"code":"unavailable","message":"no store answered"}`}
 )
 
 func newEvent(kind Kind, startSeconds, endSeconds float64, reply Reply) Event {
 	return Event{
-		Kind: kind, URL: "gateway", ID: "id", Reply: reply,
+		Kind: kind, URL: "gateway", ID: testID, Reply: reply,
 		Start: origin.Add(time.Duration(startSeconds * float64(time.Second))),
 		End:   origin.Add(time.Duration(endSeconds * float64(time.Second))),
 	}
 }
 
-func newUpload(startSeconds, endSeconds float64) Event {
-	upload := newEvent(Upload, startSeconds, endSeconds, Reply{Status: 201, ETag: `"tag"`, Digest: testContent.computeDigest(0, 1000)})
-	upload.Content = testContent
+func newUploadWithID(id string, startSeconds, endSeconds float64) Event {
+	upload := newEvent(Upload, startSeconds, endSeconds, Reply{
+		Status: 201, ETag: testETag, Location: "/v1/objects/" + id, Message: fmt.Sprintf(`{"size":1000,"etag":%q}`, testETag),
+		Digest: testContent.computeDigest(0, 1000), Checksum: testContent.computeChecksum(),
+	})
+	upload.ID, upload.Content = id, testContent
 	return upload
+}
+
+func newUpload(startSeconds, endSeconds float64) Event {
+	return newUploadWithID(testID, startSeconds, endSeconds)
+}
+
+func newOtherUpload(startSeconds, endSeconds float64) Event {
+	return newUploadWithID("volume-other", startSeconds, endSeconds)
 }
 
 func newRefusedUpload(startSeconds, endSeconds float64) Event {
@@ -34,8 +49,8 @@ func newRefusedUpload(startSeconds, endSeconds float64) Event {
 
 func newCorrectRead(seconds float64) Event {
 	return newEvent(Get, seconds, seconds, Reply{
-		Status: 200, ETag: `"tag"`, ContentType: "image/jpeg", ContentLength: 1000, CacheControl: "public, max-age=10",
-		BodyBytes: 1000, Digest: testContent.computeDigest(0, 1000),
+		Status: 200, ETag: testETag, ContentType: "image/jpeg", ContentLength: 1000, CacheControl: "public, max-age=10",
+		TypeOptions: "nosniff", SecurityPolicy: "sandbox", BodyBytes: 1000, Digest: testContent.computeDigest(0, 1000),
 	})
 }
 
@@ -83,13 +98,13 @@ func TestCheckFindsEachKindOfViolation(t *testing.T) {
 		"audit cannot read":            {[]Event{modifyEvent(newEvent(Get, 5, 6, refusal), markAsAudit)}, Durability},
 		"delete of issued ID is 404":   {[]Event{newEvent(Delete, 5, 6, notFound)}, Protocol},
 		"refusal without Retry-After":  {[]Event{newEvent(Get, 5, 6, Reply{Status: 503})}, Protocol},
-		"prompt refusals":              {[]Event{partition, newRefusedUpload(15, 21.9), newRefusedUpload(25, 26.9), newUpload(29, 33)}, ""},
-		"upload during partition":      {[]Event{partition, newUpload(21, 22)}, PartitionSafety},
+		"prompt refusals":              {[]Event{partition, newRefusedUpload(15, 21.9), newRefusedUpload(25, 26.9), newOtherUpload(29, 33)}, ""},
+		"upload during partition":      {[]Event{partition, newOtherUpload(21, 22)}, PartitionSafety},
 		"delete during partition":      {[]Event{partition, newEvent(Delete, 21, 22, Reply{Status: 204})}, PartitionSafety},
 		"late refusal":                 {[]Event{partition, newRefusedUpload(21, 23.1)}, PartitionSafety},
 		"late refusal of earlier send": {[]Event{partition, newRefusedUpload(19, 22.1)}, PartitionSafety},
-		"upload waits for healing":     {[]Event{partition, newUpload(21, 31)}, PartitionSafety},
-		"paused gateway":               {[]Event{modifyEvent(partition, func(e *Event) { e.ExemptURLs = []string{"gateway"} }), newUpload(21, 31)}, ""},
+		"upload waits for healing":     {[]Event{partition, newOtherUpload(21, 31)}, PartitionSafety},
+		"paused gateway":               {[]Event{modifyEvent(partition, func(e *Event) { e.ExemptURLs = []string{"gateway"} }), newOtherUpload(21, 31)}, ""},
 		"read refused":                 {[]Event{newEvent(Availability, 20, 30, Reply{}), newEvent(Get, 29, 29.5, refusal)}, PartitionSafety},
 		"read hangs":                   {[]Event{newEvent(Availability, 20, 30, Reply{}), newEvent(Get, 21, 36, Reply{TransportError: "timeout"})}, PartitionSafety},
 	} {

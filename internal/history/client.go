@@ -5,13 +5,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"strings"
 	"time"
 )
 
 const (
-	maxMessageBytes = 1024
+	maxMessageBytes = 64 << 10
 	// requestTimeout is extended by a second for every minTransferRate bytes of the object.
 	requestTimeout  = 15 * time.Second
 	minTransferRate = 2 << 20
@@ -22,11 +23,13 @@ type Client struct {
 	Recorder  *Recorder
 	token     string
 	Transport *http.Transport
+	// Timeout limits a request for a small object.
+	Timeout time.Duration
 }
 
 // NewClient returns a client that uploads and deletes with token.
 func NewClient(recorder *Recorder, token string) *Client {
-	return &Client{recorder, token, &http.Transport{MaxIdleConnsPerHost: 16, IdleConnTimeout: 30 * time.Second, DisableCompression: true}}
+	return &Client{recorder, token, &http.Transport{MaxIdleConnsPerHost: 16, IdleConnTimeout: 30 * time.Second, ExpectContinueTimeout: 5 * time.Second, DisableCompression: true}, requestTimeout}
 }
 
 // Close closes the idle connections.
@@ -46,9 +49,14 @@ func (c *Client) UploadObject(url string, content Content) Event {
 func (c *Client) sendUpload(event Event, key string) Event {
 	content := event.Content
 	c.sendRequest(&event, http.MethodPost, content.Size, func(request *http.Request) {
-		request.Header.Set("Content-Type", content.GetType())
+		if mediaType := content.GetType(); mediaType != "" {
+			request.Header.Set("Content-Type", mediaType)
+		}
 		if key != "" {
 			request.Header.Set("Idempotency-Key", key)
+		}
+		if content.ExpectsContinue {
+			request.Header.Set("Expect", "100-continue")
 		}
 		if content.TTLSeconds != 0 {
 			request.URL.RawQuery = fmt.Sprint("ttl=", content.TTLSeconds)
@@ -65,7 +73,7 @@ func (c *Client) sendUpload(event Event, key string) Event {
 		Expires int64
 	}
 	if event.Reply.Status == http.StatusCreated && json.Unmarshal([]byte(event.Reply.Message), &body) == nil {
-		event.ID, event.ExpiresUnix, event.Reply.Message = body.ID, body.Expires, ""
+		event.ID, event.ExpiresUnix, event.Reply.Checksum = body.ID, body.Expires, content.computeChecksum()
 		event.Reply.BodyBytes, event.Reply.Digest = content.Size, content.computeDigest(0, content.Size)
 	}
 	c.Recorder.Record(event)
@@ -87,14 +95,33 @@ func (c *Client) ReadObject(event, upload Event) Event {
 func (c *Client) sendRead(event, upload Event) Event {
 	event.ID = upload.ID
 	c.sendRequest(&event, strings.ToUpper(string(event.Kind)), upload.Content.Size, func(request *http.Request) {
-		if event.Range.Length > 0 {
-			request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", event.Range.Offset, event.Range.Offset+event.Range.Length-1))
-		}
-		if event.IsConditional {
-			request.Header.Set("If-None-Match", upload.Reply.ETag)
+		for name, value := range event.getRequestHeaders(upload.Reply.ETag) {
+			request.Header.Set(name, value)
 		}
 	})
 	return event
+}
+
+// getRequestHeaders returns the headers of a read of the object with etag.
+func (e Event) getRequestHeaders(etag string) map[string]string {
+	headers := map[string]string{}
+	maps.Copy(headers, e.Headers)
+	if e.Range.Length > 0 {
+		headers["Range"] = fmt.Sprintf("bytes=%d-%d", e.Range.Offset, e.Range.Offset+e.Range.Length-1)
+	}
+	if e.IsConditional {
+		headers["If-None-Match"] = etag
+	}
+	return headers
+}
+
+func (c *Client) sendForgedRequest(event Event) {
+	method := http.MethodGet
+	if event.Kind == ForgedDelete {
+		method = http.MethodDelete
+	}
+	c.sendRequest(&event, method, 0, func(*http.Request) {})
+	c.Recorder.Record(event)
 }
 
 // DeleteObject records the request durably before it sends it, because even an unanswered delete may take effect.
@@ -111,40 +138,46 @@ func (c *Client) DeleteObject(url string, upload Event) Event {
 
 // sendRequest fills in the times and the reply of event.
 func (c *Client) sendRequest(event *Event, method string, objectBytes int64, prepare func(*http.Request)) {
-	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout+time.Duration(objectBytes/minTransferRate)*time.Second)
+	ctx, cancel := context.WithTimeout(context.Background(), c.Timeout+event.BodyDelay+time.Duration(objectBytes/minTransferRate)*time.Second)
 	defer cancel()
 	event.Start = time.Now()
-	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(event.URL+"/v1/objects/"+event.ID, "/"), nil)
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(event.URL+"/v1/objects/"+event.ID+event.Extension, "/"), nil)
 	if err == nil {
-		if event.Kind == Upload || event.Kind == Repeat || event.Kind == Delete {
+		if method == http.MethodPost || method == http.MethodDelete {
 			request.Header.Set("Authorization", "Bearer "+c.token)
 		}
 		prepare(request)
-		event.Reply, err = c.receiveReply(request)
+		event.Reply, err = c.receiveReply(request, event)
 	}
 	event.End = time.Now()
 	if err != nil {
-		event.Reply.TransportError = err.Error()
+		event.Reply.TransportError, event.Reply.IsTimeout = err.Error(), ctx.Err() != nil
 	}
 }
 
-func (c *Client) receiveReply(request *http.Request) (Reply, error) {
+func (c *Client) receiveReply(request *http.Request, event *Event) (Reply, error) {
 	response, err := c.Transport.RoundTrip(request)
 	if err != nil {
 		return Reply{}, err
 	}
 	defer response.Body.Close()
 	reply := Reply{
-		Status:        response.StatusCode,
-		ETag:          response.Header.Get("ETag"),
-		ContentType:   response.Header.Get("Content-Type"),
-		ContentRange:  response.Header.Get("Content-Range"),
-		ContentLength: response.ContentLength,
-		CacheControl:  response.Header.Get("Cache-Control"),
-		IsUnrecorded:  response.Header.Get("Haystore-Idempotency") != "",
-		RetryAfter:    response.Header.Get("Retry-After"),
+		Status:         response.StatusCode,
+		ETag:           response.Header.Get("ETag"),
+		ContentType:    response.Header.Get("Content-Type"),
+		ContentRange:   response.Header.Get("Content-Range"),
+		ContentLength:  response.ContentLength,
+		CacheControl:   response.Header.Get("Cache-Control"),
+		RetryAfter:     response.Header.Get("Retry-After"),
+		IsUnrecorded:   response.Header.Get("Haystore-Idempotency") != "",
+		Location:       response.Header.Get("Location"),
+		TypeOptions:    response.Header.Get("X-Content-Type-Options"),
+		SecurityPolicy: response.Header.Get("Content-Security-Policy"),
 	}
 	if reply.Status == http.StatusOK || reply.Status == http.StatusPartialContent {
+		if event.BodyDelay > 0 {
+			event.BodyDelay = sleepUntilDone(event.resumeBody, event.BodyDelay)
+		}
 		reply.Digest, reply.BodyBytes, err = computeDigest(response.Body)
 		return reply, err
 	}

@@ -1,10 +1,12 @@
 package history
 
 import (
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
+	"hash/crc32"
 	"io"
 )
 
@@ -14,12 +16,24 @@ type Content struct {
 	Size int64  `json:"size"`
 	// TTLSeconds is zero for a permanent object.
 	TTLSeconds int64 `json:"ttl,omitempty"`
+	// MediaType, if set, replaces the type that Seed selects.
+	MediaType string `json:"media_type,omitempty"`
+	// ExpectsContinue makes the upload wait for 100 Continue.
+	ExpectsContinue bool `json:"expects_continue,omitempty"`
 }
+
+// NoMediaType is the MediaType of an upload without a Content-Type header.
+const NoMediaType = "none"
 
 var contentTypes = [...]string{"image/jpeg", "video/mp4", "image/webp", "application/x-history; variant=1"}
 
 // GetType returns the Content-Type with which the object is uploaded.
-func (c Content) GetType() string { return contentTypes[c.Seed%uint64(len(contentTypes))] }
+func (c Content) GetType() string {
+	if c.MediaType == NoMediaType {
+		return ""
+	}
+	return cmp.Or(c.MediaType, contentTypes[c.Seed%uint64(len(contentTypes))])
+}
 
 // NewReader returns length bytes of the content from offset.
 func (c Content) NewReader(offset, length int64) io.Reader {
@@ -36,6 +50,12 @@ func (c Content) NewReader(offset, length int64) io.Reader {
 func (c Content) computeDigest(offset, length int64) uint64 {
 	digest, _, _ := computeDigest(c.NewReader(offset, length)) // the reader cannot fail
 	return digest
+}
+
+func (c Content) computeChecksum() uint32 {
+	checksum := crc32.New(crc32.MakeTable(crc32.Castagnoli))
+	_, _ = io.Copy(checksum, c.NewReader(0, c.Size)) // neither side can fail
+	return checksum.Sum32()
 }
 
 // computeDigest uses SHA-256, so that it cannot share a weakness with the store's CRC32C.

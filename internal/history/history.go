@@ -6,6 +6,7 @@ package history
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,7 +19,7 @@ import (
 )
 
 // formatVersion is in every line of a history file.
-const formatVersion = 1
+const formatVersion = 2
 
 // Kind is the type of an event.
 type Kind string
@@ -36,7 +37,19 @@ const (
 	Partition Kind = "partition"
 	// Availability is an interval in which no fault excuses a failed read.
 	Availability Kind = "availability"
+	// ForgedGet and ForgedDelete are requests for an ID that was never issued.
+	ForgedGet    Kind = "forged_get"
+	ForgedDelete Kind = "forged_delete"
+	// Shutdown, Crash and DataLoss are intervals in which the gateway at URL exited: gracefully, by SIGKILL, or with the
+	// loss of data that it had written.
+	Shutdown Kind = "shutdown"
+	Crash    Kind = "crash"
+	DataLoss Kind = "data_loss"
+	// ClockStep is an interval in which the wall clock of the gateway at URL was wrong.
+	ClockStep Kind = "clock_step"
 )
+
+func (k Kind) isExit() bool { return k == Shutdown || k == Crash || k == DataLoss }
 
 // Event is a request with its reply, or an interval that the fault injector declares.
 type Event struct {
@@ -58,6 +71,12 @@ type Event struct {
 	Range Range `json:"range,omitzero"`
 	// IsConditional marks a read with the upload's ETag in If-None-Match.
 	IsConditional bool `json:"conditional,omitempty"`
+	// Headers are further request headers, and Extension follows the ID in the path.
+	Headers   map[string]string `json:"headers,omitempty"`
+	Extension string            `json:"extension,omitempty"`
+	// BodyDelay is the client's pause between the header and the body of the reply. Closing resumeBody ends it early.
+	BodyDelay  time.Duration `json:"body_delay,omitempty"`
+	resumeBody <-chan struct{}
 	// IsAudit marks the last attempt of an audit, for which a retryable error is not enough.
 	IsAudit bool  `json:"audit,omitempty"`
 	Reply   Reply `json:"reply,omitzero"`
@@ -75,19 +94,26 @@ type Reply struct {
 	Status int `json:"status,omitempty"`
 	// TransportError is set if the response or its body did not arrive in full.
 	TransportError string `json:"transport_error,omitempty"`
-	// Message is the body of an error response.
-	Message       string `json:"message,omitempty"`
-	ETag          string `json:"etag,omitempty"`
-	ContentType   string `json:"content_type,omitempty"`
-	ContentRange  string `json:"content_range,omitempty"`
-	ContentLength int64  `json:"content_length,omitempty"`
-	CacheControl  string `json:"cache_control,omitempty"`
-	RetryAfter    string `json:"retry_after,omitempty"`
+	// IsTimeout means that the client ended the request.
+	IsTimeout bool `json:"timeout,omitempty"`
+	// Message is the body of a response that holds no object.
+	Message        string `json:"message,omitempty"`
+	ETag           string `json:"etag,omitempty"`
+	ContentType    string `json:"content_type,omitempty"`
+	ContentRange   string `json:"content_range,omitempty"`
+	ContentLength  int64  `json:"content_length,omitempty"`
+	CacheControl   string `json:"cache_control,omitempty"`
+	RetryAfter     string `json:"retry_after,omitempty"`
+	Location       string `json:"location,omitempty"`
+	TypeOptions    string `json:"type_options,omitempty"`
+	SecurityPolicy string `json:"security_policy,omitempty"`
 	// IsUnrecorded means that the gateway could not record the idempotency key.
 	IsUnrecorded bool `json:"unrecorded,omitempty"`
 	// BodyBytes and Digest describe the body that a read received, or that an acknowledged upload sent.
 	BodyBytes int64  `json:"body_bytes,omitempty"`
 	Digest    uint64 `json:"digest,omitempty"`
+	// Checksum is the CRC32C of the body that an acknowledged upload sent.
+	Checksum uint32 `json:"checksum,omitempty"`
 }
 
 func (e Event) String() string {
@@ -145,7 +171,8 @@ func (r *Recorder) getSnapshot() []Event {
 	return slices.Clip(r.events)
 }
 
-// LoadFiles merges history files. It ignores a last line without a newline, which a crash of the recorder leaves.
+// LoadFiles merges history files. It ignores a last line without a newline, which a crash of the recorder leaves,
+// and everything from a line with zero bytes on, which a power loss leaves after the last sync.
 func LoadFiles(paths ...string) ([]Event, error) {
 	var events []Event
 	for _, path := range paths {
@@ -163,10 +190,15 @@ func LoadFiles(paths ...string) ([]Event, error) {
 }
 
 func appendEvents(events []Event, reader *bufio.Reader) ([]Event, error) {
+	tornLineNumber := 0
 	for lineNumber := 1; ; lineNumber++ {
 		line, err := reader.ReadBytes('\n')
 		if errors.Is(err, io.EOF) {
 			return events, nil
+		}
+		if err == nil && bytes.IndexByte(line, 0) >= 0 {
+			tornLineNumber = lineNumber
+			continue
 		}
 		var decoded versionedEvent
 		if err == nil {
@@ -178,7 +210,11 @@ func appendEvents(events []Event, reader *bufio.Reader) ([]Event, error) {
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", lineNumber, err)
 		}
-		events = append(events, decoded.Event)
+		if tornLineNumber == 0 {
+			events = append(events, decoded.Event)
+		} else if decoded.Kind == Delete {
+			return nil, fmt.Errorf("line %d is corrupt, although a later delete was synced", tornLineNumber)
+		}
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const pinnedLine = `{"version":1,"kind":"upload","start":"2027-01-01T00:00:01Z","end":"2027-01-01T00:00:02Z","url":"gateway","id":"id",` +
+const pinnedLine = `{"version":2,"kind":"upload","start":"2027-01-01T00:00:01Z","end":"2027-01-01T00:00:02Z","url":"gateway","id":"volume-object",` +
 	`"content":{"seed":4,"size":1000},"reply":{"status":201,"etag":"\"tag\"","digest":14523856875412897927}}` + "\n"
 
 func TestFilesOfSeveralMachinesMerge(t *testing.T) {
@@ -26,11 +26,21 @@ func TestFilesOfSeveralMachinesMerge(t *testing.T) {
 
 	events, err := LoadFiles(first, second)
 	require.NoError(t, err)
-	require.Equal(t, []Event{newRefusedUpload(0, 1), newUpload(1, 2), newCorrectRead(3)}, events)
+	pinned := modifyEvent(newUpload(1, 2), func(e *Event) { e.Reply = Reply{Status: 201, ETag: `"tag"`, Digest: e.Reply.Digest} })
+	require.Equal(t, []Event{newRefusedUpload(0, 1), pinned, newCorrectRead(3)}, events)
 
-	require.NoError(t, os.WriteFile(first, []byte(`{"version":2}`+"\n"), 0o600))
+	require.NoError(t, os.WriteFile(first, []byte(`{"version":1}`+"\n"), 0o600))
 	_, err = LoadFiles(first)
-	require.ErrorContains(t, err, "line 1: format version is 2")
+	require.ErrorContains(t, err, "line 1: format version is 1")
+}
+
+func TestFileMayBeTornOnlyAfterItsLastSync(t *testing.T) {
+	const torn = pinnedLine + "{\x00\x00\n" + pinnedLine
+	events, err := appendEvents(nil, bufio.NewReader(bytes.NewBufferString(torn)))
+	require.NoError(t, err)
+	require.Len(t, events, 1)
+	_, err = appendEvents(nil, bufio.NewReader(bytes.NewBufferString(torn+`{"version":2,"kind":"delete"}`+"\n")))
+	require.ErrorContains(t, err, "line 2 is corrupt")
 }
 
 func TestContentRangeMatchesWholeContent(t *testing.T) {

@@ -28,6 +28,9 @@ type Load struct {
 	MaxLiveBytes int64
 	// PickSize, if set, replaces the default distribution of sizes.
 	PickSize func(*rand.Rand) int64
+	// HasEdgeCases adds boundary sizes, unusual media types, every form of range and precondition, forged IDs, a read
+	// after each delete, and clients that pause for up to 80 s before they read a body.
+	HasEdgeCases bool
 	// ExpiringPercent of the uploads get a TTL of up to a minute.
 	ExpiringPercent uint64
 	// RepeatedPercent of the uploads have an idempotency key, and are repeated at the next gateway of the site.
@@ -40,6 +43,9 @@ type loadRun struct {
 	Load
 	client *Client
 	random *rand.Rand
+	// done is closed when the load ends.
+	done     <-chan struct{}
+	requests sync.WaitGroup
 
 	mutex         sync.Mutex
 	pendingCounts map[string]int
@@ -53,11 +59,13 @@ type loadRun struct {
 func (c *Client) RunLoad(ctx context.Context, load Load) {
 	if load.PickSize == nil {
 		load.PickSize = pickSize
+		if load.HasEdgeCases {
+			load.PickSize = pickEdgeCaseSize
+		}
 	}
-	run := &loadRun{Load: load, client: c, random: rand.New(rand.NewPCG(load.Seed, 0)), pendingCounts: map[string]int{}}
+	run := &loadRun{Load: load, client: c, done: ctx.Done(), random: rand.New(rand.NewPCG(load.Seed, 0)), pendingCounts: map[string]int{}}
 	run.adoptObjects(c.Recorder.getSnapshot())
-	var requests sync.WaitGroup
-	defer requests.Wait()
+	defer run.requests.Wait()
 	ticker := time.NewTicker(time.Second / time.Duration(load.RequestsPerSecond))
 	defer ticker.Stop()
 	for {
@@ -65,7 +73,7 @@ func (c *Client) RunLoad(ctx context.Context, load Load) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			run.startRequest(&requests)
+			run.startRequest()
 		}
 	}
 }
@@ -77,7 +85,7 @@ func (r *loadRun) adoptObjects(events []Event) {
 	}
 }
 
-func (r *loadRun) startRequest(requests *sync.WaitGroup) {
+func (r *loadRun) startRequest() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	site := r.random.IntN(len(r.Sites))
@@ -87,7 +95,7 @@ func (r *loadRun) startRequest(requests *sync.WaitGroup) {
 	}
 	send := r.planRequest(url, pickElement(r.random, r.Sites[(site+1)%len(r.Sites)]))
 	r.pendingCounts[url]++
-	requests.Go(func() {
+	r.requests.Go(func() {
 		send()
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -104,13 +112,20 @@ func (r *loadRun) planRequest(url, otherSiteURL string) (send func()) {
 		if content.Seed%100 < r.ExpiringPercent {
 			content.TTLSeconds = 1 + int64(content.Seed/100%60)
 		}
-		return func() { r.uploadAndRead(url, otherSiteURL, content) }
+		if r.HasEdgeCases {
+			content.MediaType, content.ExpectsContinue = pickElement(r.random, edgeCaseTypes), r.drawEdgeCase(8)
+		}
+		bodyDelay := r.pickBodyDelay(content)
+		return func() { r.uploadAndRead(url, otherSiteURL, content, bodyDelay) }
 	case percentile < 33 && (len(r.live) > minLiveCount || r.liveBytes >= r.MaxLiveBytes):
 		index := r.pickLiveIndex()
 		upload := r.live[index]
 		r.live[index], r.live = r.live[len(r.live)-1], r.live[:len(r.live)-1]
 		r.liveBytes -= upload.Content.Size
 		r.deleted = append(r.deleted, upload)
+		if r.HasEdgeCases {
+			return r.planCachedDelete(url, upload)
+		}
 		return func() { r.client.DeleteObject(url, upload) }
 	case percentile < 35 && len(r.deleted) > 0:
 		upload := pickElement(r.random, r.deleted)
@@ -122,7 +137,7 @@ func (r *loadRun) planRequest(url, otherSiteURL string) (send func()) {
 	}
 }
 
-func (r *loadRun) uploadAndRead(url, otherSiteURL string, content Content) {
+func (r *loadRun) uploadAndRead(url, otherSiteURL string, content Content, bodyDelay time.Duration) {
 	upload := r.uploadObject(url, otherSiteURL, content)
 	if !upload.IsAcknowledged() {
 		return
@@ -132,6 +147,11 @@ func (r *loadRun) uploadAndRead(url, otherSiteURL string, content Content) {
 	r.liveBytes += content.Size
 	isResponsive := r.pendingCounts[otherSiteURL] < maxPendingPerGateway
 	r.mutex.Unlock()
+	if bodyDelay > 0 {
+		r.requests.Go(func() {
+			r.client.ReadObject(Event{Kind: Get, URL: url, BodyDelay: bodyDelay, resumeBody: r.done}, upload)
+		})
+	}
 	if isResponsive {
 		r.client.GetObject(otherSiteURL, upload)
 	}
@@ -140,6 +160,10 @@ func (r *loadRun) uploadAndRead(url, otherSiteURL string, content Content) {
 func (r *loadRun) planRead(url string, upload Event) (send func()) {
 	read := Event{Kind: Get, URL: url}
 	switch percentile, size := r.random.IntN(100), upload.Content.Size; {
+	case r.drawEdgeCase(30):
+		return r.planForgedRequest(url, upload)
+	case r.HasEdgeCases:
+		read = pickEdgeCaseRead(r.random, url, upload)
 	case percentile < 5:
 		read.Kind = Head
 	case percentile < 10:

@@ -9,6 +9,8 @@ type object struct {
 	upload Event
 	// deleteStart is when the first delete was sent, and deleteEnd when one was first acknowledged.
 	deleteStart, deleteEnd time.Time
+	// deleteURL is the gateway that acknowledged at deleteEnd.
+	deleteURL string
 }
 
 // indexObjects returns the acknowledged uploads by ID, and the uploads that were given an ID already in use.
@@ -20,15 +22,15 @@ func indexObjects(events []Event) (objects map[string]*object, duplicates []Even
 		}
 		if known := objects[event.ID]; known == nil {
 			objects[event.ID] = &object{upload: event}
-		} else if known.upload.Content != event.Content {
+		} else if known.upload.Content != event.Content || !known.upload.Start.Equal(event.Start) {
 			duplicates = append(duplicates, event)
 		}
 	}
 	for _, event := range events {
 		if target := objects[event.ID]; target != nil && event.Kind == Delete {
 			target.deleteStart = getEarlier(target.deleteStart, event.Start)
-			if event.IsAcknowledged() {
-				target.deleteEnd = getEarlier(target.deleteEnd, event.End)
+			if event.IsAcknowledged() && getEarlier(target.deleteEnd, event.End).Equal(event.End) {
+				target.deleteEnd, target.deleteURL = event.End, event.URL
 			}
 		}
 	}
@@ -56,4 +58,18 @@ func SplitUploads(events []Event) (live, deleted []Event) {
 		}
 	}
 	return live, deleted
+}
+
+// ListDeleted returns the uploads whose delete was acknowledged, and the time of the last acknowledgement.
+func ListDeleted(events []Event) (uploads []Event, lastDeletedAt time.Time) {
+	objects, _ := indexObjects(events)
+	for _, target := range objects {
+		if !target.deleteEnd.IsZero() {
+			uploads = append(uploads, target.upload)
+		}
+		if target.deleteEnd.After(lastDeletedAt) {
+			lastDeletedAt = target.deleteEnd
+		}
+	}
+	return uploads, lastDeletedAt
 }

@@ -43,6 +43,8 @@ type Options struct {
 	RackCount    int
 	VolumeSize   units.Bytes
 	Settings     []string
+	// HasEdgeCases is passed to the load of StartLoad.
+	HasEdgeCases bool
 	// BasePort replaces the reserved ports.
 	BasePort int
 	// Prepare may fill the cluster's directory before the start.
@@ -59,8 +61,9 @@ type Cluster struct {
 	// LastSeed makes the content of every upload unique.
 	LastSeed atomic.Uint64
 	// MayExit holds the names of the processes that may currently end by themselves.
-	MayExit sync.Map
-	plans   map[string]faults.Plan
+	MayExit      sync.Map
+	plans        map[string]faults.Plan
+	hasEdgeCases bool
 }
 
 // StartCluster returns once both sites accept uploads. The cluster is killed when the test ends.
@@ -69,7 +72,7 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 	if options.Prepare != nil {
 		options.Prepare(directory)
 	}
-	c := &Cluster{T: t, Directory: directory, plans: map[string]faults.Plan{}}
+	c := &Cluster{T: t, Directory: directory, plans: map[string]faults.Plan{}, hasEdgeCases: options.HasEdgeCases}
 	var err error
 	c.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{
 		Directory:      directory,
@@ -134,6 +137,7 @@ func (c *Cluster) ListLiveURLs() [][]string {
 }
 
 func (c *Cluster) KillProcesses(processes ...clusterfile.Process) {
+	defer c.BeginFault(history.Crash, processes...)()
 	var kills sync.WaitGroup
 	for _, process := range processes {
 		kills.Go(func() { c.StopProcess(process.Name, syscall.SIGKILL) })
@@ -175,6 +179,7 @@ func (c *Cluster) UpdatePlan(process clusterfile.Process, change func(*faults.Pl
 
 // CutPower ends processes of FaultsBuild. A node loses its unsynced writes.
 func (c *Cluster) CutPower(processes ...clusterfile.Process) {
+	defer c.BeginFault(history.DataLoss, processes...)()
 	for _, process := range processes {
 		c.MayExit.Store(process.Name, true)
 		c.UpdatePlan(process, func(plan *faults.Plan) { plan.IsPowerLost = true })
@@ -233,10 +238,21 @@ func (c *Cluster) BeginInterval(kind history.Kind) (end func(exempt ...clusterfi
 	}
 }
 
+// BeginFault returns a function that records a fault of each of processes, from now until its call.
+func (c *Cluster) BeginFault(kind history.Kind, processes ...clusterfile.Process) (end func()) {
+	start := time.Now()
+	return func() {
+		for _, process := range processes {
+			c.Client.Recorder.Record(history.Event{Kind: kind, Start: start, End: time.Now(), URL: process.URL})
+		}
+	}
+}
+
 // StartLoad sends requests to the gateways that are running now, until stop is called.
 func (c *Cluster) StartLoad(requestsPerSecond int) (stop func()) {
 	load := history.Load{
 		Sites: c.ListLiveURLs(), Seed: *SeedFlag<<32 + c.LastSeed.Add(1), RequestsPerSecond: requestsPerSecond, MaxLiveBytes: 256 << 20,
+		HasEdgeCases: c.hasEdgeCases,
 	}
 	ctx, cancel := context.WithCancel(c.T.Context())
 	var driver sync.WaitGroup

@@ -74,47 +74,56 @@ func (c *Cluster) listCopies() (copies map[siteVolume][]copyFile, partialFiles [
 // number of stripes.
 func (c *Cluster) WaitUntilRedundant() (stripeCount int) {
 	c.T.Helper()
+	verified := map[string]bool{}
+	WaitUntil(c.T, "the disks hold full redundancy and no partial file", func() (err error) {
+		stripeCount, err = c.checkRedundancy(verified)
+		return err
+	})
+	return stripeCount
+}
+
+func (c *Cluster) parseID(upload history.Event) objectid.ID {
+	id, err := objectid.Parse(upload.ID)
+	require.NoError(c.T, err)
+	return id
+}
+
+// checkRedundancy skips the sets of copies in verified, and adds those that it finds intact.
+func (c *Cluster) checkRedundancy(verified map[string]bool) (stripeCount int, err error) {
 	liveNeedles := map[cluster.VolumeID][]cluster.Sequence{}
 	live, _ := history.SplitUploads(c.GetEvents())
 	for _, upload := range live {
-		id, err := objectid.Parse(upload.ID)
-		require.NoError(c.T, err)
-		liveNeedles[id.Needle.Volume] = append(liveNeedles[id.Needle.Volume], id.Needle.Sequence)
+		needle := c.parseID(upload).Needle
+		liveNeedles[needle.Volume] = append(liveNeedles[needle.Volume], needle.Sequence)
 	}
-	// verified lets a later pass skip the sets of copies that have not changed.
-	verified := map[string]bool{}
-	WaitUntil(c.T, "the disks hold full redundancy and no partial file", func() error {
-		copies, partialFiles, err := c.listCopies()
-		if err != nil {
-			return err
-		}
-		for id := range liveNeedles {
-			for _, site := range c.Sites {
-				if key := (siteVolume{site.Name, id}); copies[key] == nil {
-					return fmt.Errorf("site %s has no copy of volume %s", site.Name, id)
-				}
+	copies, partialFiles, err := c.listCopies()
+	if err != nil {
+		return 0, err
+	}
+	for id := range liveNeedles {
+		for _, site := range c.Sites {
+			if key := (siteVolume{site.Name, id}); copies[key] == nil {
+				return 0, fmt.Errorf("site %s has no copy of volume %s", site.Name, id)
 			}
 		}
-		var failures []error
-		stripeCount = 0
-		for key, files := range copies {
-			if fingerprint := fmt.Sprint(files); !verified[fingerprint] {
-				if err := verifyCopies(c.T.Context(), files, liveNeedles[key.volume]); err != nil {
-					failures = append(failures, fmt.Errorf("volume %s in site %s: %w", key.volume, key.site, err))
-					continue
-				}
-				verified[fingerprint] = true
+	}
+	var failures []error
+	for key, files := range copies {
+		if fingerprint := fmt.Sprint(files); !verified[fingerprint] {
+			if err := verifyCopies(c.T.Context(), files, liveNeedles[key.volume]); err != nil {
+				failures = append(failures, fmt.Errorf("volume %s in site %s: %w", key.volume, key.site, err))
+				continue
 			}
-			if len(files) == cluster.StripeFragments {
-				stripeCount++
-			}
+			verified[fingerprint] = true
 		}
-		if len(partialFiles) > 0 {
-			failures = append(failures, fmt.Errorf("partial files: %v", partialFiles))
+		if len(files) == cluster.StripeFragments {
+			stripeCount++
 		}
-		return errors.Join(failures[:min(len(failures), 10)]...)
-	})
-	return stripeCount
+	}
+	if len(partialFiles) > 0 {
+		failures = append(failures, fmt.Errorf("partial files: %v", partialFiles))
+	}
+	return stripeCount, errors.Join(failures[:min(len(failures), 10)]...)
 }
 
 // verifyCopies checks one site's copies of a volume.

@@ -129,6 +129,7 @@ func (s Shell) ConvertAll() {
 
 // DestroyProcesses kills processes and removes their data.
 func (c *Cluster) DestroyProcesses(processes ...clusterfile.Process) {
+	defer c.BeginFault(history.DataLoss, processes...)()
 	c.KillProcesses(processes...)
 	for _, process := range processes {
 		require.NoError(c.T, os.RemoveAll(process.DataDirectory))
@@ -144,7 +145,9 @@ func (c *Cluster) BootstrapDirectory(site cluster.Site) {
 
 // RestartProcess stops a process gracefully, starts it, and waits until it is ready.
 func (c *Cluster) RestartProcess(process clusterfile.Process) {
+	endShutdown := c.BeginFault(history.Shutdown, process)
 	c.StopProcess(process.Name, syscall.SIGTERM)
+	endShutdown()
 	c.StartProcesses(process)
 	require.NoError(c.T, c.WaitUntilReady(c.T.Context(), process.Name))
 }

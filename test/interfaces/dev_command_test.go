@@ -164,7 +164,7 @@ func TestDevControlsAndResumes(t *testing.T) {
 	session.basePort = harness.ReservePorts(t) // every process returns at a new address
 	session.startDev()
 	require.Len(t, session.loadDescription().Sites[1].Nodes, 3)
-	session.requireSuccess("history", "audit", "--cluster", directory, "--output", audit, load)
+	session.requireSuccess("history", "audit", "--no-wait", "--cluster", directory, "--output", audit, load)
 	require.Contains(t, session.requireSuccess("history", "check", load, audit), "no violations")
 	session.requireFailure(string(history.PartitionSafety), "history", "check", "--partition", "0,9000000000", load, audit)
 }

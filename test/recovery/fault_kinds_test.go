@@ -98,7 +98,7 @@ func applyToMembers(inject targetFunc) injectFunc {
 
 func damageStore(inject targetFunc) injectFunc {
 	return func(f *faultInjector) func() {
-		if f.damagedStoreCount == maxDamagedStores {
+		if f.damagedStoreCount == f.maxDamagedStores {
 			return nil
 		}
 		f.damagedStoreCount++
@@ -119,17 +119,23 @@ func damageMember(inject targetFunc) injectFunc {
 
 func killProcess(f *faultInjector, target clusterfile.Process) func() {
 	f.KillProcesses(target)
-	return func() { f.StartProcesses(target) }
+	return func() { f.restartAndProbe(target) }
 }
 
 func losePower(f *faultInjector, target clusterfile.Process) func() {
 	f.CutPower(target)
-	return func() { f.StartProcesses(target) }
+	return func() { f.restartAndProbe(target) }
 }
 
 func pauseProcess(f *faultInjector, target clusterfile.Process) func() {
 	require.NoError(f.T, f.SignalProcess(target.Name, syscall.SIGSTOP))
-	return func() { require.NoError(f.T, f.SignalProcess(target.Name, syscall.SIGCONT)) }
+	return func() {
+		if f.isSoak { // the reads wait in the sockets, and are served the moment the gateway resumes
+			f.startProbe(target, func() bool { return true })
+			time.Sleep(300 * time.Millisecond)
+		}
+		require.NoError(f.T, f.SignalProcess(target.Name, syscall.SIGCONT))
+	}
 }
 
 // slowProcess lets the target run for a tenth of the time.
@@ -165,7 +171,7 @@ func failDisk(f *faultInjector, target clusterfile.Process) func() {
 	return func() {
 		f.KillProcesses(target)
 		f.UpdatePlan(target, func(plan *faults.Plan) { plan.DiskErrorRate = 0 })
-		f.StartProcesses(target)
+		f.restartAndProbe(target)
 	}
 }
 
@@ -173,12 +179,14 @@ func failDisk(f *faultInjector, target clusterfile.Process) func() {
 func interruptJob(f *faultInjector, target clusterfile.Process) func() {
 	action := []faults.TrapAction{faults.TrapPowerLoss, faults.TrapPause, faults.TrapDiskFull}[f.random.IntN(3)]
 	f.MayExit.Store(target.Name, true)
+	endDataLoss := f.BeginFault(history.DataLoss, target)
 	f.UpdatePlan(target, func(plan *faults.Plan) { plan.Trap, plan.TrapStep = action, 1+f.random.Int64N(12) })
 	return func() {
 		f.UpdatePlan(target, func(plan *faults.Plan) { plan.Trap = "" })
 		if action == faults.TrapPowerLoss {
 			f.KillProcesses(target)
-			f.StartProcesses(target)
+			endDataLoss()
+			f.restartAndProbe(target)
 			return
 		}
 		time.Sleep(4 * faults.PollInterval) // the trap may trigger until the process has read its plan
@@ -190,11 +198,15 @@ func interruptJob(f *faultInjector, target clusterfile.Process) func() {
 // stepClocks moves the wall clock by up to 40 days and back, and the lease clock ahead as a suspension does.
 func stepClocks(f *faultInjector, target clusterfile.Process) func() {
 	const maxOffset = 40 * 24 * time.Hour
+	endStep := f.BeginFault(history.ClockStep, target)
 	f.UpdatePlan(target, func(plan *faults.Plan) {
 		plan.WallClockOffset = f.pickDuration(-maxOffset, maxOffset)
 		plan.SuspendedTime += f.pickDuration(0, 2*time.Minute)
 	})
-	return func() { f.UpdatePlan(target, func(plan *faults.Plan) { plan.WallClockOffset = 0 }) }
+	return func() {
+		f.UpdatePlan(target, func(plan *faults.Plan) { plan.WallClockOffset = 0 })
+		endStep()
+	}
 }
 
 // isolateProcess drops what the target sends, what it receives, or both.
@@ -264,14 +276,13 @@ func loseSite(f *faultInjector) func() {
 	f.KillProcesses(processes...)
 	return func() {
 		healLink()
-		f.StartProcesses(processes...)
+		f.restartAndProbe(processes...)
 	}
 }
 
 func wipeData(f *faultInjector, target clusterfile.Process) func() {
-	f.KillProcesses(target)
-	require.NoError(f.T, os.RemoveAll(target.DataDirectory))
-	return func() { f.StartProcesses(target) }
+	f.DestroyProcesses(target)
+	return func() { f.restartAndProbe(target) }
 }
 
 // rollBackData returns the target's disk, at the end of the round, to its state at the start.
@@ -291,7 +302,7 @@ func cloneStore(f *faultInjector, target clusterfile.Process) func() {
 	if sources == nil {
 		return nil
 	}
-	f.KillProcesses(target)
+	f.DestroyProcesses(target)
 	f.CopyData(sources[0], target.DataDirectory)
 	f.MayExit.Store(target.Name, true) // refusing the clone is correct
 	require.NoError(f.T, f.StartProcess(target.Name))
@@ -300,41 +311,47 @@ func cloneStore(f *faultInjector, target clusterfile.Process) func() {
 
 // flipBits corrupts about a third of the target's data and index files while it runs.
 func flipBits(f *faultInjector, target clusterfile.Process) func() {
-	random := rand.New(rand.NewPCG(f.random.Uint64(), 0)) // the number of files must not affect later faults
-	paths, _ := harness.ListFiles(target)                 // a store that is still starting has none
+	random := f.forkRandom()
+	paths, _ := harness.ListFiles(target) // a store that is still starting has none
 	for _, path := range paths {
 		if (strings.HasSuffix(path, volume.DataSuffix) || strings.HasSuffix(path, volume.IndexSuffix)) && random.IntN(3) == 0 {
-			if err := flipBit(path, random); !errors.Is(err, fs.ErrNotExist) {
-				require.NoError(f.T, err)
-			}
+			f.flipBit(path, random, random.Int64N)
 		}
 	}
 	return func() {}
 }
 
-func flipBit(path string, random *rand.Rand) error {
+// flipBit ignores a file that is empty or has been removed.
+func (f *faultInjector) flipBit(path string, random *rand.Rand, pickOffset func(size int64) int64) {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
-	if err != nil {
-		return err
+	if errors.Is(err, fs.ErrNotExist) {
+		return
 	}
+	require.NoError(f.T, err)
 	defer file.Close()
 	info, err := file.Stat()
-	if err != nil || info.Size() == 0 {
-		return err
+	require.NoError(f.T, err)
+	if info.Size() == 0 {
+		return
 	}
-	offset, value := random.Int64N(info.Size()), make([]byte, 1)
-	if _, err := file.ReadAt(value, offset); err != nil {
-		return err
+	offset, value := pickOffset(info.Size()), make([]byte, 1)
+	if _, err = file.ReadAt(value, offset); err == nil {
+		_, err = file.WriteAt([]byte{value[0] ^ 1<<random.IntN(8)}, offset)
 	}
-	_, err = file.WriteAt([]byte{value[0] ^ 1<<random.IntN(8)}, offset)
-	return err
+	require.NoError(f.T, err)
 }
 
 func TestGuaranteesListEveryFault(t *testing.T) {
 	page := string(harness.ReadFileContent(t, "../../docs/guarantees.md"))
-	for _, kind := range faultKinds {
-		if !strings.Contains(page, "`"+kind.name+"`") {
-			t.Errorf("docs/guarantees.md does not list the fault %s", kind.name)
+	requireListed := func(name string) {
+		if !strings.Contains(page, "`"+name+"`") {
+			t.Errorf("docs/guarantees.md does not list the fault %s", name)
 		}
+	}
+	for _, kind := range soakProfile.kinds {
+		requireListed(kind.name)
+	}
+	for _, fault := range exclusiveFaults {
+		requireListed(fault.name)
 	}
 }

@@ -49,7 +49,7 @@ func recoverObject(f *fault) {
 		if f.recordChange("recovers %v: error %v", outcomes, err); err != nil || outcomes[0].State != rpc.ObjectRecovered {
 			return
 		}
-		upload.ID = outcomes[0].Detail
+		upload.ID, upload.Reply.Location = outcomes[0].Detail, "/v1/objects/"+outcomes[0].Detail
 		f.copiedIDs[upload.ID] = true
 		f.client.Recorder.Record(upload)
 		f.client.GetObject(f.pickGatewayURL(), upload)

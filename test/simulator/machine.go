@@ -14,6 +14,7 @@ import (
 
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/history"
 	"github.com/mipic/haystore/internal/node"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/vfs"
@@ -140,6 +141,7 @@ func (m *machine) killProcess() {
 	if m.process == nil {
 		return
 	}
+	m.simulation.client.Recorder.Record(history.Event{Kind: history.Crash, URL: m.getURL(), Start: time.Now(), End: time.Now()})
 	m.process.pauseCount++
 	m.process.SetPaused(true)
 	m.process, m.simulation.changedAt = nil, time.Now()
