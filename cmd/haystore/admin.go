@@ -11,13 +11,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mipic/haystore/internal/admin"
+	"github.com/mipic/haystore/internal/cli"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
 // adminFlags are the flags that all admin commands share.
 type adminFlags struct {
-	connection connectionFlags
+	connection cli.ConnectionFlags
 	onlySite   string
 }
 
@@ -32,12 +33,12 @@ type adminSession struct {
 
 func newAdminCommand() *cobra.Command {
 	flags := &adminFlags{}
-	command := requireKnownSubcommand(&cobra.Command{
+	command := cli.RequireKnownSubcommand(&cobra.Command{
 		Use:   "admin",
 		Short: "Seal, convert, compact, scrub, drain, audit and list",
 		Long:  "Operate a cluster with the admin token. docs/operations.md has the runbooks.",
 	})
-	flags.connection.register(command)
+	flags.connection.RegisterFlags(command)
 	command.PersistentFlags().StringVar(&flags.onlySite, "only-site", "", "act in this `site` (a or b) only, and look for names there")
 	command.AddCommand(
 		newOperationCommand(flags, rpc.OperationSeal, "Close open volumes to appends"),
@@ -56,7 +57,7 @@ func newAdminCommand() *cobra.Command {
 // bindSession makes command open a session and call run.
 func (f *adminFlags) bindSession(command *cobra.Command, run func(ctx context.Context, session *adminSession, arguments []string) error) *cobra.Command {
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		description, err := f.connection.loadCluster()
+		description, err := f.connection.LoadCluster()
 		if err != nil {
 			return err
 		}

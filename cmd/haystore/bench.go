@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mipic/haystore/internal/bench"
+	"github.com/mipic/haystore/internal/cli"
 	"github.com/mipic/haystore/internal/clusterfile"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -17,7 +18,7 @@ import (
 const defaultSearchRate = 1000
 
 type benchOptions struct {
-	connection    connectionFlags
+	connection    cli.ConnectionFlags
 	config        bench.Config
 	rate          float64
 	isSearch      bool
@@ -43,7 +44,7 @@ func newBenchCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return options.runBenchmark(command) },
 	}
-	options.connection.register(command)
+	options.connection.RegisterFlags(command)
 	options.registerFlags(command)
 	command.AddCommand(&cobra.Command{
 		Use:   "merge FILE...",
@@ -89,7 +90,7 @@ func (o *benchOptions) registerFlags(command *cobra.Command) {
 
 func (o *benchOptions) runBenchmark(command *cobra.Command) error {
 	ctx := command.Context()
-	cluster, err := o.connection.loadCluster()
+	cluster, err := o.connection.LoadCluster()
 	if err != nil {
 		return err
 	}

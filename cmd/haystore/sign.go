@@ -11,6 +11,7 @@ import (
 
 	"github.com/mipic/haystore/client"
 	"github.com/mipic/haystore/internal/auth"
+	"github.com/mipic/haystore/internal/cli"
 	"github.com/mipic/haystore/internal/units"
 )
 
@@ -39,7 +40,7 @@ func newSignCommand() *cobra.Command {
 		},
 	}
 	options.parallelism = 1
-	options.connection.register(command)
+	options.connection.RegisterFlags(command)
 	flags := command.Flags()
 	flags.DurationVar(&options.ttl, "ttl", 5*time.Minute, "lifetime of the path")
 	flags.StringVar(&options.secretPath, "secret-file", "", "sign with the first secret in this `file`, instead of asking a gateway")

@@ -7,11 +7,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mipic/haystore/internal/admin"
+	"github.com/mipic/haystore/internal/cli"
 )
 
 func newStatusCommand() *cobra.Command {
 	var (
-		connection connectionFlags
+		connection cli.ConnectionFlags
 		printsJSON bool
 	)
 	command := &cobra.Command{
@@ -22,7 +23,7 @@ func newStatusCommand() *cobra.Command {
 The exit code is 0 whenever a node answered, whatever it reported.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			description, err := connection.loadCluster()
+			description, err := connection.LoadCluster()
 			if err != nil {
 				return err
 			}
@@ -36,7 +37,7 @@ The exit code is 0 whenever a node answered, whatever it reported.`,
 			return status.WriteText(command.OutOrStdout())
 		},
 	}
-	connection.register(command)
+	connection.RegisterFlags(command)
 	command.Flags().BoolVar(&printsJSON, "json", false, "print everything, as JSON")
 	return command
 }

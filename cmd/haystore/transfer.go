@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/mipic/haystore/client"
+	"github.com/mipic/haystore/internal/cli"
 	"github.com/mipic/haystore/internal/transfer"
 )
 
@@ -22,12 +23,12 @@ const (
 
 // transferFlags are shared by put, get and delete.
 type transferFlags struct {
-	connection  connectionFlags
+	connection  cli.ConnectionFlags
 	parallelism int
 }
 
 func (f *transferFlags) register(command *cobra.Command, defaultParallelism int) {
-	f.connection.register(command)
+	f.connection.RegisterFlags(command)
 	command.Flags().IntVarP(&f.parallelism, "parallel", "p", defaultParallelism, "most objects in flight")
 }
 
@@ -35,7 +36,7 @@ func (f *transferFlags) createBatch(command *cobra.Command) (transfer.Batch, err
 	if f.parallelism < 1 {
 		return transfer.Batch{}, fmt.Errorf("--parallel is %d, expected at least 1", f.parallelism)
 	}
-	cluster, err := f.connection.loadCluster()
+	cluster, err := f.connection.LoadCluster()
 	if err != nil {
 		return transfer.Batch{}, err
 	}

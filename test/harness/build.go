@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -22,13 +23,16 @@ type Build struct {
 	// environment, if set, names the function of package faults that makes the environment of each process.
 	environment string
 	mutations   []Mutation
-	once        sync.Once
-	path        string
-	err         error
+	// program, if set, names another directory under cmd than haystore.
+	program string
+	once    sync.Once
+	path    string
+	err     error
 }
 
 var (
 	ReleaseBuild = &Build{}
+	LabBuild     = &Build{program: "haystore-lab"}
 	FaultsBuild  = &Build{environment: "NewEnvironment"}
 	// DelaysBuild is FaultsBuild without power loss. It costs as little CPU as ReleaseBuild, so it suits benchmarks.
 	DelaysBuild = &Build{environment: "NewDurableEnvironment"}
@@ -60,8 +64,9 @@ func (b *Build) compileBinary() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	executable := filepath.Join(outputDirectory, "haystore")
-	command := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-overlay", overlayPath, "-o", executable, filepath.Join(moduleDirectory, "cmd/haystore"))
+	program := cmp.Or(b.program, "haystore")
+	executable := filepath.Join(outputDirectory, program)
+	command := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-overlay", overlayPath, "-o", executable, filepath.Join(moduleDirectory, "cmd", program))
 	command.Env = append(os.Environ(), "CGO_ENABLED=0") // as released; with cgo, Pebble uses C for memory and zstd
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)

@@ -149,10 +149,11 @@ func TestDevControlsAndResumes(t *testing.T) {
 	session.requireFailure(`no process "c-node-0"`, "dev", "restart", "--dir", directory, "c-node-0")
 	require.Contains(t, session.requireSuccess("dev", "add-nodes", "--dir", directory), "a-node-2, b-node-2")
 
+	lab := devSession{t: t, executable: harness.LabBuild.GetExecutable(t)}
 	load, audit := filepath.Join(directory, "load.jsonl"), filepath.Join(directory, "audit.jsonl")
 	harness.WaitUntil(t, "a recorded load has uploaded objects", func() error {
 		require.NoError(t, os.RemoveAll(load))
-		if summary := session.requireSuccess("history", "record", "--cluster", directory, "--output", load, "--duration", "2s", "--rate", "50"); !strings.Contains(summary, "get 200") {
+		if summary := lab.requireSuccess("history", "record", "--cluster", directory, "--output", load, "--duration", "2s", "--rate", "50"); !strings.Contains(summary, "get 200") {
 			return fmt.Errorf("history has %s", summary)
 		}
 		return nil
@@ -164,9 +165,9 @@ func TestDevControlsAndResumes(t *testing.T) {
 	session.basePort = harness.ReservePorts(t) // every process returns at a new address
 	session.startDev()
 	require.Len(t, session.loadDescription().Sites[1].Nodes, 3)
-	session.requireSuccess("history", "audit", "--no-wait", "--cluster", directory, "--output", audit, load)
-	require.Contains(t, session.requireSuccess("history", "check", load, audit), "no violations")
-	session.requireFailure(string(history.PartitionSafety), "history", "check", "--partition", "0,9000000000", load, audit)
+	lab.requireSuccess("history", "audit", "--no-wait", "--cluster", directory, "--output", audit, load)
+	require.Contains(t, lab.requireSuccess("history", "check", load, audit), "no violations")
+	lab.requireFailure(string(history.PartitionSafety), "history", "check", "--partition", "0,9000000000", load, audit)
 }
 
 func TestDevExplainsWhyItCannotStart(t *testing.T) {

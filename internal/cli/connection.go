@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"cmp"
@@ -15,16 +15,16 @@ import (
 	"github.com/mipic/haystore/internal/validation"
 )
 
-// connectionFlags are the flags with which every client command finds a cluster.
-type connectionFlags struct {
+// ConnectionFlags are the flags with which every client command finds a cluster.
+type ConnectionFlags struct {
 	urls, fallbackURLs []string
 	token              string
 	clusterPath, site  string
 	authorityPath      string
 }
 
-// register adds the flags to command and its subcommands.
-func (f *connectionFlags) register(command *cobra.Command) {
+// RegisterFlags adds the flags to command and its subcommands.
+func (f *ConnectionFlags) RegisterFlags(command *cobra.Command) {
 	flags := command.PersistentFlags()
 	flags.StringSliceVar(&f.urls, "url", nil, "gateway `URLs` of the nearest site, comma-separated ($HAYSTORE_URL)")
 	flags.StringSliceVar(&f.fallbackURLs, "fallback-url", nil, "gateway `URLs` of the other site")
@@ -34,9 +34,9 @@ func (f *connectionFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.site, "site", "", "with --cluster: the nearest site (default: the first)")
 }
 
-// loadCluster returns the cluster that the flags describe. The nearest site is first and has at least one node.
+// LoadCluster returns the cluster that the flags describe. The nearest site is first and has at least one node.
 // With --url, nodes have only a URL and a name (its host). An explicit token replaces both tokens.
-func (f *connectionFlags) loadCluster() (cluster *clusterfile.Cluster, err error) {
+func (f *ConnectionFlags) LoadCluster() (cluster *clusterfile.Cluster, err error) {
 	if err := trustAuthority(cmp.Or(f.authorityPath, os.Getenv("HAYSTORE_CA_FILE"))); err != nil {
 		return nil, fmt.Errorf("--ca-file: %w", err)
 	}

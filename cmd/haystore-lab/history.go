@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/mipic/haystore/internal/cli"
 	"github.com/mipic/haystore/internal/history"
 	"github.com/mipic/haystore/internal/units"
 )
@@ -19,12 +20,12 @@ import (
 const maxPrintedViolations = 50
 
 func newHistoryCommand() *cobra.Command {
-	command := requireKnownSubcommand(&cobra.Command{
+	command := cli.RequireKnownSubcommand(&cobra.Command{
 		Use:   "history",
 		Short: "Record client requests under faults and check them against the promises",
-		Example: `  haystore history record --cluster DIR --output load.jsonl --duration 10m   # while you inject faults
-  haystore history audit --cluster DIR --output audit.jsonl load.jsonl       # after the last fault
-  haystore history check load.jsonl audit.jsonl`,
+		Example: `  haystore-lab history record --cluster DIR --output load.jsonl --duration 10m   # while you inject faults
+  haystore-lab history audit --cluster DIR --output audit.jsonl load.jsonl       # after the last fault
+  haystore-lab history check load.jsonl audit.jsonl`,
 	})
 	command.AddCommand(newHistoryRecordCommand(), newHistoryAuditCommand(), newHistoryCheckCommand())
 	return command
@@ -32,13 +33,13 @@ func newHistoryCommand() *cobra.Command {
 
 // recordingFlags are the flags of the commands that write a history file.
 type recordingFlags struct {
-	connection     connectionFlags
+	connection     cli.ConnectionFlags
 	outputPath     string
 	requestTimeout time.Duration
 }
 
 func (f *recordingFlags) register(command *cobra.Command) {
-	f.connection.register(command)
+	f.connection.RegisterFlags(command)
 	command.Flags().StringVar(&f.outputPath, "output", "", "history `file` to create")
 	_ = command.MarkFlagRequired("output")
 	command.Flags().DurationVar(&f.requestTimeout, "request-timeout", 100*time.Second, "keep it above the longest pause of a gateway, so that late replies are checked")
@@ -46,7 +47,7 @@ func (f *recordingFlags) register(command *cobra.Command) {
 
 // recordRequests calls send with a client that records to the output file, and with the URLs of each site.
 func (f *recordingFlags) recordRequests(command *cobra.Command, send func(*history.Client, [][]string)) error {
-	cluster, err := f.connection.loadCluster()
+	cluster, err := f.connection.LoadCluster()
 	if err != nil {
 		return err
 	}
