@@ -11,7 +11,6 @@ import (
 
 	"github.com/mipic/haystore/client"
 	"github.com/mipic/haystore/internal/auth"
-	"github.com/mipic/haystore/internal/cli"
 	"github.com/mipic/haystore/internal/units"
 )
 

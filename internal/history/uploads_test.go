@@ -7,11 +7,11 @@ import (
 )
 
 func TestRepeatMustReturnTheFirstID(t *testing.T) {
-	first := Event{Kind: Upload, ID: "first", Reply: Reply{Status: 201}}
+	first := newUpload(0, 1)
 	countViolations := func(id string, reply Reply) int {
-		return len(Check([]Event{first, {Kind: Repeat, FirstID: first.ID, ID: id, Reply: reply}}, 0))
+		return len(Check([]Event{first, {Kind: Repeat, End: first.End, FirstID: first.ID, ID: id, Reply: reply}}, 0))
 	}
-	require.Zero(t, countViolations("first", Reply{Status: 201}))
+	require.Zero(t, countViolations(first.ID, Reply{Status: 201}))
 	require.Zero(t, countViolations("second", Reply{Status: 201, IsUnrecorded: true}))
 	require.Equal(t, 1, countViolations("second", Reply{Status: 201}))
 	require.Equal(t, 1, countViolations("", Reply{Status: 422}))
