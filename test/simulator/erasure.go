@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 
 	"github.com/mipic/haystore/internal/history"
 	"github.com/mipic/haystore/internal/vfs"
@@ -30,7 +29,7 @@ func (s *simulation) checkErasure() error {
 	return s.checkFiles(func(_ *machine, mounted *disk, path string) error {
 		content, err := vfs.ReadFile(mounted.files, path)
 		for ; len(content) >= 8; content = content[1:] {
-			if value := binary.LittleEndian.Uint64(content); filter[uint16(value)] && value != 0 && deletedIDs[value] != "" && !s.mayBeDuplicate(uploads[deletedIDs[value]], path) {
+			if value := binary.LittleEndian.Uint64(content); filter[uint16(value)] && value != 0 && deletedIDs[value] != "" && !s.mayBeDuplicate(uploads[deletedIDs[value]]) {
 				return fmt.Errorf("deleted object %s is not erased", deletedIDs[value])
 			}
 		}
@@ -38,11 +37,11 @@ func (s *simulation) checkErasure() error {
 	})
 }
 
-// mayBeDuplicate reports whether the documented exception applies: the upload may have been hedged to the volume of
-// path, by a gateway that lost its record of that.
-func (s *simulation) mayBeDuplicate(upload history.Event, path string) bool {
-	id, isShard := findVolume(path)
-	return isShard && !strings.HasPrefix(upload.ID, id.String()) &&
+// mayBeDuplicate reports whether the object's own needle is erased, and its content may have been stored twice: by a
+// second request, or by a gateway that hedged the upload and lost its record of that.
+func (s *simulation) mayBeDuplicate(upload history.Event) bool {
+	id, shards := s.findShards(upload.ID)
+	return !slices.ContainsFunc(shards, func(h shard) bool { return slices.Contains(h.intactNeedles, id.Needle.Sequence) }) &&
 		(s.copiedIDs[upload.ID] || slices.ContainsFunc(s.machines, func(m *machine) bool { return m.getURL() == upload.URL && m.mayHaveLostDiscards }))
 }
 
