@@ -55,8 +55,14 @@ func (s *simulation) checkRemoval(m *machine, mounted *disk, path string) {
 	shards := s.listShards(name.Volume)
 	remaining := filterShards(shards, func(h shard) bool { return h.machine != nil && h.machine.site == m.site && !isRemoved(h) })
 	for _, removed := range filterShards(shards, isRemoved) {
+		if mounted.failureCount > 0 && !removed.Original {
+			continue // a job discards its output after a failed sync
+		}
 		for _, sequence := range s.listLiveNeedles()[name.Volume] {
-			if slices.Contains(removed.intactNeedles, sequence) && !isRedundant(remaining, sequence) {
+			isTwin := func(h shard) bool {
+				return h.Form != cluster.Replica && h.Stripe == removed.Stripe && h.Fragment == removed.Fragment && h.coversNeedle(sequence)
+			}
+			if slices.Contains(removed.intactNeedles, sequence) && !isRedundant(remaining, sequence) && !slices.ContainsFunc(remaining, isTwin) {
 				s.failf("%s removes %s, although its site lacks redundancy for needle %d: %v", m, path, sequence, shards)
 			}
 		}

@@ -68,7 +68,7 @@ func (s *simulation) cancelDrain(site cluster.Site, name string) {
 func (s *simulation) acceptLosses(site cluster.Site) {
 	shortfalls, _ := s.admin.ListShortfalls(context.Background(), site) // repeated after a failure
 	for _, shortfall := range shortfalls {
-		if (shortfall.Unconfirmed && s.hasVanishedDisk || s.lossyVolumes[shortfall.Volume]) && s.checkRedundant(false) == nil {
+		if (shortfall.Unconfirmed && (s.hasVanishedDisk || shortfall.Readable == 0) || s.lossyVolumes[shortfall.Volume]) && s.checkRedundant(false) == nil {
 			s.logf("operator accepts the loss in %+v: error %v", shortfall, s.runOperation(site, admin.OperationRequest{Kind: rpc.OperationAcceptLoss, Volume: shortfall.Volume}))
 		}
 	}

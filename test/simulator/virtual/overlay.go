@@ -30,11 +30,12 @@ var runtimeCalls = []overlay.Mutation{
 	replaceText("proc.go", "// Poll network.\n", "if gp := dequeueSimulated(); gp != nil { return gp, false, false }\n"),
 	replaceText("synctest.go", "if wasRunning == isRunning &&", "if trackSimulatedStatus(gp, newval, !isRunning); wasRunning == isRunning &&"),
 	insertAfter("time.go", "type timer struct {", "simulatedProcess int32"),
-	replaceText("time.go", "t.rand = cheaprand()", "t.rand, t.simulatedProcess = rand32(), getg().simulatedProcess"),
+	replaceText("time.go", "t.rand = cheaprand()", "t.rand, t.simulatedProcess = uint32(drawSimulatedRandom()), getg().simulatedProcess"),
 	insertAfter("time.go", "gp.bubble = bubble", "; gp.simulatedProcess = t.simulatedProcess"),
 	replaceText("time.go", "return sec, nsec, 0", "return readSimulatedTime(bubble.now)"),
-	insertAfter("rand.go", "func rand() uint64 {", "if getg().bubble != nil { return drawSimulatedRandom() }"),
+	insertAfter("rand.go", "func rand() uint64 {", "if getg().bubble != nil { return peekSimulatedRandom() }"),
 	replaceText("rand.go", "globalRand.state.Init(*seed)", "globalRand.state.Init([32]byte{})"),
+	{PathPrefix: "math/rand/", OldText: "linkname runtime_rand runtime.rand", NewText: "linkname runtime_rand runtime.drawSimulatedRandom"},
 	replaceText("select.go", "cheaprandn(", "drawSelectIndex("),
 	insertAfter("sema.go", "func internal_sync_nanotime() int64 {", "if bubble := getg().bubble; bubble != nil { return bubble.now }"),
 	// Growing the stacks of short-lived goroutines would take a tenth of the time.
@@ -46,7 +47,7 @@ var runtimeCalls = []overlay.Mutation{
 // AddRuntime adds the changed runtime of the Go installation at goRoot to files.
 func AddRuntime(files overlay.Files, goRoot string) error {
 	root := filepath.Join(goRoot, "src")
-	sources, err := overlay.ReadSources(root, "runtime")
+	sources, err := overlay.ReadSources(root, "runtime", "math/rand")
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,8 @@
 
 package runtime
 
+import _ "unsafe" // for go:linkname
+
 // simulation schedules the goroutines of the one synctest bubble. It relies on GOMAXPROCS=1 in place of a lock.
 var simulation struct {
 	randomState uint64
@@ -55,9 +57,20 @@ func SetSimulatedProcessPaused(process int32, isPaused bool) {
 
 // drawSimulatedRandom is SplitMix64.
 //
-//go:nosplit
+//go:linkname drawSimulatedRandom
 func drawSimulatedRandom() uint64 {
+	if getg().bubble == nil && getg() != getg().m.g0 {
+		return rand()
+	}
 	simulation.randomState += 0x9e3779b97f4a7c15
+	return peekSimulatedRandom()
+}
+
+// peekSimulatedRandom seeds maps and threads. It consumes nothing, because their number depends on the garbage
+// collector, which empties weak caches.
+//
+//go:nosplit
+func peekSimulatedRandom() uint64 {
 	value := simulation.randomState
 	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
 	value = (value ^ value>>27) * 0x94d049bb133111eb
@@ -68,7 +81,7 @@ func drawSelectIndex(caseCount uint32) uint32 {
 	if getg().bubble == nil {
 		return cheaprandn(caseCount)
 	}
-	return randn(caseCount)
+	return uint32(drawSimulatedRandom() % uint64(caseCount))
 }
 
 func readSimulatedTime(now int64) (seconds int64, nanoseconds int32, monotonic int64) {
