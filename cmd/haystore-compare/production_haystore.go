@@ -146,7 +146,11 @@ func (s *haystoreSystem) loadColdData(ctx context.Context, generator *bench.Gene
 		}
 	}
 	generator.MarkCold(func(url string, object bench.Reference) string { return disks[nodeVolume{url, object.Key.Volume}] })
-	return nil
+	if s.profile.isSteadyState {
+		return nil
+	}
+	// No prepareRun follows that would empty the record caches.
+	return s.restartNodes(ctx, func(int, map[string]any) {})
 }
 
 func (s *haystoreSystem) prepareRun(ctx context.Context, scrubbedBytes float64) error {

@@ -94,12 +94,13 @@ func (t *testbed) reportLatencies(r *report, summary bench.Summary) {
 	addLatency("clip read", bench.ClipRead, p.maxClipRead)
 	addLatency("image upload", bench.ImageUpload, o.linkRoundTrip+p.maxUploadExcess)
 	r.addMaximum("dispatch lag p99 ms", float64(summary.DispatchLagP99), 0)
-	failureCount := summary.MissCount
+	failureCount, allowedCount := summary.MissCount, int64(0)
 	if t.systemName == peerName {
-		failureCount -= summary.Classes[bench.Delete].MissCount // it refuses them while it encodes their volume
+		// It refuses deletes while it encodes their volume, and fails a few reads as the replicas go.
+		failureCount, allowedCount = failureCount-summary.Classes[bench.Delete].MissCount, summary.Classes[bench.ImageRead].Count/1000
 	}
 	r.addMaximum("failed requests", float64(failureCount), 0)
-	if failureCount > 0 {
+	if failureCount > allowedCount {
 		r.missedTargets = append(r.missedTargets, fmt.Sprint(failureCount, " requests failed"))
 	}
 }

@@ -52,7 +52,9 @@ func startTieredSeaweedFS(ctx context.Context, t *testbed) (_ storageSystem, err
 		arguments := []string{"-max=1000", "-volume.allowUntrustedRemoteEndpoints"}
 		if t.profile.hasFlash {
 			flash := t.disks.GetMountPoint(t.disks.flashNames[node])
-			paths, types, arguments, s.uploadDiskType = append(paths, flash), append(types, flashDiskType), append(arguments, "-dir.idx="+flash), flashDiskType
+			// Flash comes first, because a server puts a shard that is sent to its first disk on any of them.
+			paths, types = slices.Insert(paths, 0, flash), slices.Insert(types, 0, flashDiskType)
+			arguments, s.uploadDiskType = append(arguments, "-dir.idx="+flash), flashDiskType
 		}
 		volumeArguments = append(volumeArguments, slices.Concat(arguments, []string{"-dir=" + strings.Join(paths, ","), "-disk=" + strings.Join(types, ",")}, t.options.peerArguments))
 	}

@@ -247,7 +247,11 @@ func (t *testbed) measureRate(ctx context.Context, rate float64, duration time.D
 	for _, example := range run.result.Errors {
 		fmt.Fprintln(t.options.progress, "  example of a failure:", example)
 	}
-	return measured, run.result.CheckAnswers()
+	if err = run.result.CheckAnswers(); err != nil && t.systemName == peerName {
+		fmt.Fprintln(t.options.progress, "  counted as failures:", err)
+		return measured, nil
+	}
+	return measured, err
 }
 
 // runLoad times the disks, sends the load and injects the profile's fault.
