@@ -36,7 +36,7 @@ this member, which must be stopped. That disk may be old, so such a backup never
 	return bindSettings(command, &settings, func(ctx context.Context, _ *slog.Logger) error {
 		return node.CallAsDirectory(settings, func(own, peer *rpc.DirectoryClient) error {
 			source, save := "the running directory", func(output io.Writer) (backup.Totals, error) { return backup.Save(ctx, own, peer, output) }
-			if *isFromDisk || !hasLeader(ctx, own) {
+			if *isFromDisk || !isServing(ctx, own) {
 				if _, err := os.Lstat(*path); err == nil {
 					return fmt.Errorf("%s exists, and may be newer than a stopped member's disk; wait for a leader, or choose another --output", *path)
 				}
@@ -57,6 +57,14 @@ this member, which must be stopped. That disk may be old, so such a backup never
 			return nil
 		})
 	})
+}
+
+// isServing needs a linearizable read, because a leader that has just lost its quorum still reports its status.
+func isServing(ctx context.Context, directory *rpc.DirectoryClient) bool {
+	ctx, cancel := context.WithTimeout(ctx, leaderProbeTimeout)
+	defer cancel()
+	_, err := rpc.GetKeys.CallDirectory(ctx, directory, rpc.Empty{})
+	return err == nil
 }
 
 func printUnlistedSite(output io.Writer, totals backup.Totals) {

@@ -39,7 +39,7 @@ func awaitSavedTombstone(c *harness.Cluster, upload history.Event) {
 }
 
 func TestDeletesSurviveTheLossOfBothDirectoriesAndEveryProcess(t *testing.T) {
-	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: []string{harness.NoCache}})
+	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: []string{harness.NoCache, "directory.trash_retention=0s"}})
 	shell, url, nodes := c.GetShell(), c.Sites[0].Nodes[0].URL, c.ListNodes()
 	backupPath, configPath := c.GetFilePath("backup.gz"), c.GetConfigPath("b-directory-0")
 	c.UploadObject(url, 1000)
