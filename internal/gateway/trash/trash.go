@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -13,6 +14,9 @@ import (
 	"github.com/mipic/haystore/internal/objectid"
 	"github.com/mipic/haystore/internal/rpc"
 )
+
+// directoryTimeout outlasts an election, and ends a request soon when a site is unreachable.
+const directoryTimeout = 5 * time.Second
 
 // ErrNeverIssued is evidence that an ID is not the cluster's.
 var ErrNeverIssued = errors.New("the ID was never issued")
@@ -72,8 +76,9 @@ func (s *Service) TakeDownObjects(ctx context.Context, texts []string) ([]rpc.Ob
 // locateDeleted returns the union of both sites' records, this site's shards first.
 func (s *Service) locateDeleted(ctx context.Context, volume cluster.VolumeID, sequences *roaring.Bitmap) (merged rpc.LocateDeletedResponse, _ error) {
 	for _, directory := range []*rpc.DirectoryClient{s.Directory, s.PeerDirectory} {
-		response, err := rpc.LocateDeleted.CallDirectory(ctx, directory, rpc.VolumeNeedles{Volume: volume, Needles: rpc.NewNeedleSet(sequences)})
-		if err != nil {
+		callCtx, cancel := context.WithTimeout(ctx, directoryTimeout)
+		response, err := rpc.LocateDeleted.CallDirectory(callCtx, directory, rpc.VolumeNeedles{Volume: volume, Needles: rpc.NewNeedleSet(sequences)})
+		if cancel(); err != nil {
 			return merged, fmt.Errorf("directory of site %s: %w", directory.Site, err)
 		}
 		merged.Deleted, merged.Shards = merged.Deleted.Union(response.Deleted), append(merged.Shards, response.Shards...)
