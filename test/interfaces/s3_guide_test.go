@@ -1,0 +1,60 @@
+package interfaces
+
+import (
+	"encoding/csv"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/test/harness"
+)
+
+// TestS3GuideCopiesObjectsBothWays runs the two scripts of docs/s3.md against rclone's own S3 server.
+func TestS3GuideCopiesObjectsBothWays(t *testing.T) {
+	if usage, _ := exec.Command("rclone", "serve", "s3", "--help").Output(); !strings.Contains(string(usage), "--auth-key") {
+		t.Skip(`no rclone with "serve s3" is installed`)
+	}
+	scripts := regexp.MustCompile("(?s)```bash\n(.*?)```").FindAllStringSubmatch(string(harness.ReadFileContent(t, "../../docs/s3.md")), -1)
+	require.Len(t, scripts, 2)
+	importScript, exportScript := scripts[0][1], scripts[1][1]
+
+	c := harness.StartCluster(t, harness.Options{})
+	workDirectory, address := t.TempDir(), fmt.Sprint("127.0.0.1:", harness.ReservePorts(t))
+	require.NoError(t, os.Symlink(harness.ReleaseBuild.GetExecutable(t), filepath.Join(workDirectory, "haystore")))
+	startProgram(t, "rclone", "serve", "s3", "--config", os.DevNull, "--addr", address, "--auth-key", "user,secret", t.TempDir())
+	runScript := func(script string) string {
+		output, _ := runProgram(t, "env", "--ignore-environment", "--chdir", workDirectory, "PATH="+workDirectory+":"+os.Getenv("PATH"),
+			"HAYSTORE_URL="+c.Sites[0].Nodes[0].URL, "HAYSTORE_TOKEN="+c.GetDescription().Token, "RCLONE_CONFIG="+os.DevNull,
+			"RCLONE_CONFIG_S3_TYPE=s3", "RCLONE_CONFIG_S3_PROVIDER=Rclone", "RCLONE_CONFIG_S3_ENDPOINT=http://"+address,
+			"RCLONE_CONFIG_S3_ACCESS_KEY_ID=user", "RCLONE_CONFIG_S3_SECRET_ACCESS_KEY=secret", "bash", "-ec", script)
+		return output
+	}
+
+	// Each object's content is its key. rclone retries until the server listens.
+	contentTypes := map[string]string{"cat.jpg": "image/jpeg", "cat, dog": "image/webp", "clips/1": `video/mp4; codecs="avc1, mp4a"`}
+	runScript("rclone mkdir s3:photos --retries 30 --retries-sleep 1s")
+	for key, contentType := range contentTypes {
+		runScript(fmt.Sprintf("printf '%s' | rclone rcat 's3:photos/2027/%[1]s' --header-upload 'Content-Type: %s'", key, contentType))
+	}
+	runScript(importScript)
+	runScript(importScript)
+	rows, err := csv.NewReader(strings.NewReader(runScript("tail -n +2 imported.csv"))).ReadAll()
+	require.NoError(t, err)
+	require.Len(t, rows, len(contentTypes), "the second import uploads nothing")
+
+	deletedID := runScript("haystore put listing.json | tee ids.txt")
+	runScript("haystore delete ids.txt; tail -n +2 imported.csv | grep -o '[^,]*$' >> ids.txt")
+	runScript(exportScript)
+	require.Equal(t, deletedID, runScript("cat skipped.txt"))
+	for _, row := range rows {
+		key := strings.TrimPrefix(row[0], "staging/")
+		require.Equal(t, key, runScript("rclone cat s3:archive/"+row[1]))
+		require.Equal(t, contentTypes[key]+"\n", runScript("rclone lsf --format m s3:archive/"+row[1]))
+	}
+}
