@@ -5,7 +5,7 @@
 Conversion and compaction used 42% and 38% of an idle disk, against a target of 80%. Repair was 1.2 to 2.6 times as fast
 with 32 stores as with 8, against 3. The suspects were phases that do not overlap, and fixed scheduling delays.
 
-The figures below come from the capped machines of [background-work.md](../docs/background-work.md#figures). They are MiB/s
+The figures below come from the capped machines of [past-measurements.md](past-measurements.md#separate-machines). They are MiB/s
 read per disk, of a limit of 150. Reads are the limit there: a rewrite reads 2.5 bytes for each 1.5 that it writes.
 
 ## Causes and steps

@@ -341,11 +341,11 @@ func (f *faultInjector) flipBit(path string, random *rand.Rand, pickOffset func(
 	require.NoError(f.T, err)
 }
 
-func TestGuaranteesListEveryFault(t *testing.T) {
-	page := string(harness.ReadFileContent(t, "../../docs/guarantees.md"))
+func TestManualListsEveryFault(t *testing.T) {
+	page := string(harness.ReadFileContent(t, "../../docs/testing.md"))
 	requireListed := func(name string) {
 		if !strings.Contains(page, "`"+name+"`") {
-			t.Errorf("docs/guarantees.md does not list the fault %s", name)
+			t.Errorf("docs/testing.md does not list the fault %s", name)
 		}
 	}
 	for _, kind := range soakProfile.kinds {
