@@ -79,6 +79,7 @@ func BenchmarkStoreFault(b *testing.B) {
 				b.Log("the target did not become suspect")
 			}
 			c.reportLogEvents(start, `reason=(slow|failed)`, "abandoned-volumes")
+			_ = c.SignalProcess(target.Name, syscall.SIGCONT) // a paused node would never serve its metrics
 			b.ReportMetric(c.sumMetric("haystore_writer_hedges_total"), "append-hedges")
 		})
 	}

@@ -146,7 +146,9 @@ func TestRunbookReplaceDirectoryMember(t *testing.T) {
 	shell.RunCommand("admin", "add-member", "successor", address, "--only-site", "a")
 	shell.StartServer(c.GetFilePath("successor.log"), "directory", "--config", c.GetConfigPath(members[1].Name), "--name", "successor")
 	shell.WaitForStatus("the successor votes", func(status admin.Status) bool {
-		return slices.Contains(status.Sites[0].Directory.Members, admin.Member{Name: "successor", Address: address, State: admin.MemberFollower})
+		return slices.ContainsFunc(status.Sites[0].Directory.Members, func(member admin.Member) bool {
+			return member.Name == "successor" && member.Address == address && member.State == admin.MemberFollower
+		})
 	})
 
 	// The quorum now needs both replacements.
