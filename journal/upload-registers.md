@@ -1,0 +1,46 @@
+# State for idempotency keys, upload URLs and tus
+
+## Problem
+
+All three need a little state that any gateway can find and change atomically, for hours, at up to 50,000 uploads a second. It must survive the
+loss of a node, and must not be a row per object in the directory.
+
+| option | verdict |
+|---|---|
+| derive the ID from the key | an ID names a volume and a position, which only the writer knows |
+| forward the upload to the key's owner | a second hop for every byte, and the owner's death needs agreement anyway |
+| a primary and a backup | a paused primary gives two IDs |
+| **Paxos per key on three nodes, chosen by hash** | built; the others were not |
+
+## The protocol
+
+The gateway stores the object first and then proposes its ID. A lock taken before the body would need a timeout, and a slow phone would outlast any. The price is
+that a repeat crosses the link once more.
+
+Two phases cost six calls per upload. An unused register therefore takes its value in one round if all three holders accept it, as in Fast Paxos.
+With a majority instead of all three, the agreement test fails at once.
+
+Holders keep their votes in memory, so a crash erases them. Deleting a duplicate is destructive, and three rules keep it safe:
+
+- A restarted holder is silent for as long as an operation can last, so it never votes twice in one.
+- Two gateways whose lists of nodes differ can have disjoint majorities, and each could lose to the other. If their proposals overlap, neither object is deleted.
+- The ID of a deleted duplicate can remain on one holder. An ID that no majority has is returned only if it has no tombstone.
+
+Without a majority, an upload with a key still succeeds. The Go client always sends one, and two dead nodes must not fail every retry of some uploads.
+
+## Resumable uploads
+
+tusd was not tried: its handler is for `net/http`, and wants a lock per upload that a stalled request at another gateway would hold.
+
+Chunks are expiring objects, so abandoned bytes need no collector. Each names its predecessor, which keeps the register small, and lets a stalled request and
+the client's next one overlap without a lock: each extends its own chain, and the longer counts. The last request copies the chain into one object. An upload
+of up to 16 MiB in one request is written once.
+
+**Wrong guesses.**
+
+- That a signed URL could name its tus upload. A second creation with another file of the same length would then continue the first one's bytes. Each creation
+  now has its own register, and they compete for the URL's.
+- That a client sends only the missing bytes. After a broken connection, about a whole further body crossed the test's proxy from Chromium, which probably repeats
+  the `PATCH` by itself. The test now checks the offset at which the upload continues.
+
+tus-js-client 4.3.1 completed a 4 MB upload in Node and in Chromium through a stall of two minutes and a change to the other site.
