@@ -56,6 +56,7 @@ func (b *Build) Commit() (*Copy, error) {
 	}
 	// An inspection for removal that came during the commit has failed, and its repetition finds the copy.
 	held := b.disk.mountBuiltCopy(built, b.disk.store.clock.GetWallTime())
+	b.disk.reporter.queueBuiltShard(held)
 	return held, b.endBuild(nil)
 }
 

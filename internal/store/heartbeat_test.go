@@ -55,3 +55,19 @@ func TestUnfinishedBuildIsRemovedAtMount(t *testing.T) {
 	require.Empty(t, f.fetchInventory())
 	require.Empty(t, f.listFiles("/disk/volumes"))
 }
+
+// A rebuilt directory does not know the job, so nothing else would ever account for its output.
+func TestShardBuiltAfterASecondInventoryIsReported(t *testing.T) {
+	f := newFixture(t, "/disk")
+	f.startStore()
+	reporter := &f.disks[0].reporter
+	for range 2 {
+		f.exchangeHeartbeat(rpc.HeartbeatResponse{InventoryNeeded: f.node.Disks})
+		f.waitUntil("the inventory is committed", func() bool {
+			reporter.mutex.Lock()
+			defer reporter.mutex.Unlock()
+			return !reporter.needsInventory
+		})
+	}
+	require.NotZero(t, f.awaitReport(f.commitReplica().Copy).End)
+}

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,7 +30,21 @@ type reporter struct {
 	needsInventory bool
 	// isRequestStale is set if an inventory was committed after the current heartbeat was filled, so that the
 	// reply may ask for the one that was just sent.
-	isRequestStale bool
+	isRequestStale   bool
+	hasSentInventory bool
+	// mayHaveUnknownJobs is set once a directory has asked for a second inventory. It was rebuilt or rolled back, so it may
+	// not know the jobs that still write to the disk.
+	mayHaveUnknownJobs bool
+}
+
+// queueBuiltShard reports a job's output, unless the directory is sure to learn of it from the job.
+func (r *reporter) queueBuiltShard(built *Copy) {
+	r.mutex.Lock()
+	mayBeUnknown := r.mayHaveUnknownJobs
+	r.mutex.Unlock()
+	if mayBeUnknown {
+		r.queueChange(built)
+	}
 }
 
 func (r *reporter) queueChange(changed *Copy) {
@@ -58,6 +74,7 @@ func (r *reporter) sendReports(ctx context.Context) {
 		r.mutex.Lock()
 		changed, isInventory := r.changed, r.needsInventory
 		r.changed = map[*Copy]struct{}{}
+		r.mayHaveUnknownJobs = r.mayHaveUnknownJobs || isInventory && r.hasSentInventory
 		r.mutex.Unlock()
 		if len(changed) == 0 && !isInventory {
 			r.wakeup.WaitIndefinitely(ctx)
@@ -71,7 +88,7 @@ func (r *reporter) sendReports(ctx context.Context) {
 		if wasFailing = err != nil; wasFailing {
 			maps.Copy(r.changed, changed)
 		} else if isInventory {
-			r.needsInventory, r.isRequestStale = false, true
+			r.needsInventory, r.isRequestStale, r.hasSentInventory = false, true, true
 		}
 		r.mutex.Unlock()
 		if wasFailing {
@@ -96,6 +113,8 @@ func (r *reporter) sendReport(ctx context.Context, changed map[*Copy]struct{}, i
 		if len(request.Copies) == 0 {
 			return nil
 		}
+		// The order of a map with pointer keys would depend on addresses, which a simulation cannot replay.
+		slices.SortFunc(request.Copies, func(left, right rpc.CopyReport) int { return cmp.Compare(left.Info.Copy, right.Info.Copy) })
 	}
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
