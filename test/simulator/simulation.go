@@ -124,6 +124,7 @@ func (s *simulation) startLoad() (stop func()) {
 	if drawChance(0.5) {
 		load.RepeatedPercent, load.ResumablePercent = 15, 10
 	}
+	load.HasEdgeCases = drawChance(0.5)
 	load.PickSize = func(random *rand.Rand) int64 { return int64(math.Exp2(6 + 9*random.Float64())) }
 	ctx, cancel := context.WithCancel(context.Background())
 	var driver sync.WaitGroup
