@@ -123,7 +123,7 @@ func (c *Cluster) bootstrapCluster() error {
 		return fmt.Errorf("bootstrap directory: %w", err)
 	}
 	c.layout.IsBootstrapped = true
-	return nil
+	return c.writeSettings(c.layout.Processes) // security.url_secret_file is set only once that file exists
 }
 
 func (c *Cluster) writeSettings(processes []processLayout) error {

@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -157,10 +156,9 @@ func (c tusClient) sendBytes(path string, offset int, body []byte, headers ...st
 }
 
 func TestSignedAndResumableUploads(t *testing.T) {
-	const secret = "secret-of-the-upload-tests-0123456789"
-	secretPath := filepath.Join(t.TempDir(), "url-secrets")
-	require.NoError(t, os.WriteFile(secretPath, []byte(secret+"\n"), 0o600))
-	c := harness.StartCluster(t, harness.Options{Settings: []string{"security.url_secret_file=" + secretPath, "gateway.stall_timeout=1s"}})
+	c := harness.StartCluster(t, harness.Options{Settings: []string{"gateway.stall_timeout=1s"}})
+	secretPath := c.GetFilePath("secrets/site-a/node/url-secrets")
+	secret := strings.TrimSpace(string(harness.ReadFileContent(t, secretPath)))
 	a, b, shell := tusClient{t, c.Sites[0].Nodes[0].URL}, tusClient{t, c.Sites[1].Nodes[1].URL}, c.GetShell()
 	content, start, objectCount := needletest.GenerateContent(1, 20<<20), time.Now(), 0
 	sign := func(arguments ...string) string {
