@@ -7,7 +7,7 @@ import (
 )
 
 // Version is a cluster version: a set of formats and behaviours. The directories commit one once every process of
-// both sites supports it, and nothing that belongs to it is used before. docs/upgrades.md has the rules.
+// both sites supports it, and nothing that belongs to it is used before. docs/formats.md has the rules.
 type Version uint8
 
 // The cluster versions.
