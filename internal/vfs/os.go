@@ -77,7 +77,7 @@ func (OS) SyncDirectory(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(directory.call("fsync", unix.Fsync), directory.Close())
+	return errors.Join(directory.callBlocking("fsync", unix.Fsync), directory.Close())
 }
 
 // Lock implements FS.
@@ -150,9 +150,17 @@ func (f *osFile) call(operation string, systemCall func(descriptor int) error) e
 	return wrapError(operation, f.path, retryInterrupted(func() error { return systemCall(f.descriptor) }))
 }
 
+// callBlocking is call for a system call that may wait for a disk. In a lightly loaded process, the calling thread may be
+// the one that polled the network, and the Go runtime appoints another only after 10 ms, in which no request is noticed.
+// A new goroutine wakes a thread, which then polls. See journal/production-benchmark.md.
+func (f *osFile) callBlocking(operation string, systemCall func(descriptor int) error) error {
+	go func() {}()
+	return f.call(operation, systemCall)
+}
+
 func (f *osFile) ReadAt(destination []byte, offset int64) (int, error) {
 	total := 0
-	err := f.call("read", func(descriptor int) error {
+	err := f.callBlocking("read", func(descriptor int) error {
 		for total < len(destination) {
 			count, err := unix.Pread(descriptor, destination[total:], offset+int64(total))
 			// A direct read is short only at the end of the file, where its unaligned continuation may be refused.
@@ -193,7 +201,7 @@ func (f *osFile) TryReadAt(destination []byte, offset int64) error {
 }
 
 func (f *osFile) WriteAt(offset int64, pieces ...[]byte) error {
-	return f.call("write", func(descriptor int) error {
+	return f.callBlocking("write", func(descriptor int) error {
 		for pieces = skipBytes(pieces, 0); len(pieces) > 0; {
 			count, err := unix.Pwritev(descriptor, pieces[:min(len(pieces), maxVectorLength)], offset)
 			if err != nil {
@@ -223,7 +231,7 @@ func skipBytes(pieces [][]byte, count int) [][]byte {
 	return pieces
 }
 
-func (f *osFile) Sync() error { return f.call("fdatasync", unix.Fdatasync) }
+func (f *osFile) Sync() error { return f.callBlocking("fdatasync", unix.Fdatasync) }
 
 func (f *osFile) Allocate(offset, length int64) error {
 	err := f.call("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, offset, length) })
