@@ -23,6 +23,7 @@ import (
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/consensus"
+	"github.com/mipic/haystore/internal/directory/fleet"
 	"github.com/mipic/haystore/internal/directory/leases"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/rollback"
@@ -67,6 +68,8 @@ type Directory struct {
 	metrics *metrics
 	// checker compares the members' states.
 	checker *statecheck.Checker
+	// siteTime and peerTime follow the clocks of this site's machines, and of the other site's.
+	siteTime, peerTime fleet.PolledClock
 	// leader is set while this member leads.
 	leader atomic.Pointer[leader]
 }
@@ -106,8 +109,8 @@ func Open(options Options) (*Directory, error) {
 	if local.GetMeta().IsReplaced {
 		return nil, errors.Join(state.ErrReplaced, local.Group.Close())
 	}
-	local.Clock = options.Clock
 	d := &Directory{options: options, state: local, leases: leases.NewTable(local), feed: newRouteFeed(local)}
+	local.Clock, local.GetClockCorrection = options.Clock, d.siteTime.GetCorrection
 	d.metrics = newMetrics(d)
 	d.checker = statecheck.NewChecker(local, options.Client, options.Logger, options.Registerer)
 	d.leases.HandleChanges(state.Changes{Meta: local.GetMeta()}) // grants have a cursor before the first command
@@ -183,6 +186,8 @@ func (d *Directory) Run(ctx context.Context) error {
 	}
 	loops.Go(func() { d.leases.Run(ctx) })
 	loops.Go(func() { cancel(guard.Run(ctx)) })
+	loops.Go(func() { d.siteTime.Run(ctx, d.options.Directory) })
+	loops.Go(func() { d.peerTime.Run(ctx, d.options.PeerDirectory) })
 	loops.Go(func() { d.feed.publishBatches(ctx) })
 	loops.Go(func() {
 		for ctx.Err() == nil {

@@ -38,7 +38,7 @@ func (g *Gateway) fetchPeerTime(ctx context.Context) {
 		callCtx, cancel := context.WithTimeout(ctx, peerTimeInterval)
 		unixMilli, err := rpc.GetSiteTime.CallDirectory(callCtx, g.options.PeerDirectory, rpc.Empty{})
 		if cancel(); err == nil {
-			g.objects.ExpiryClock.RecordSiteTime(unixMilli)
+			g.objects.ExpiryClock.RecordSiteTime(unixMilli, 0)
 		}
 	}
 }

@@ -39,7 +39,7 @@ func (g *Gateway) newReadinessMonitor() *readiness.Monitor {
 // HandleHeartbeat takes the directory's answer to a heartbeat.
 func (g *Gateway) HandleHeartbeat(_ rpc.HeartbeatRequest, response rpc.HeartbeatResponse) {
 	g.readiness.RecordHeartbeat(response.Site)
-	g.objects.ExpiryClock.RecordSiteTime(response.SiteUnixMilli)
+	g.objects.ExpiryClock.RecordSiteTime(response.SiteUnixMilli, response.PeerUnixMilli)
 }
 
 func (g *Gateway) getCondition(context.Context, rpc.Empty) (rpc.GatewayCondition, error) {

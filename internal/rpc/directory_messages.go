@@ -138,6 +138,8 @@ type HeartbeatResponse struct {
 	ClonedDisks []cluster.DiskID `cbor:"ClonedDisks"`
 	// SiteUnixMilli is the time on which most of the site's machines agree, or zero.
 	SiteUnixMilli int64 `cbor:"SiteUnixMilli"`
+	// PeerUnixMilli is the same for the other site. It is also zero while that site is dark.
+	PeerUnixMilli int64 `cbor:"PeerUnixMilli"`
 }
 
 // ReportCopiesRequest reports copies on one disk: all of them once per mount, and afterwards those that were

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"errors"
 	"net/http"
 	"testing"
 
@@ -15,10 +14,5 @@ func TestGatewayThatRestartsWithoutItsDirectoryServesExpiringObjects(t *testing.
 	c.KillProcesses(c.Sites[0].Directory...)
 	c.KillProcesses(gateway)
 	c.StartProcesses(gateway)
-	harness.WaitUntil(t, "the object is served", func() error {
-		if read := c.Client.GetObject(gateway.URL, upload); read.Reply.Status != http.StatusOK {
-			return errors.New(read.String())
-		}
-		return nil
-	})
+	waitUntilReadStatus(c, gateway.URL, upload, http.StatusOK)
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/mipic/haystore/internal/clusterfile"
 	"github.com/mipic/haystore/internal/history"
 	"github.com/mipic/haystore/internal/objectid"
-	"github.com/mipic/haystore/test/faults"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -90,16 +89,11 @@ func TestExpiredObjectsAreNotFoundAndTheirVolumesAreRemoved(t *testing.T) {
 
 func TestWrongClocksNeitherHideNorDestroyAnExpiringObject(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{Build: harness.FaultsBuild, Settings: []string{harness.NoCache}})
-	setClockOffset := func(offset time.Duration, processes ...clusterfile.Process) {
-		for _, process := range processes {
-			c.UpdatePlan(process, func(plan *faults.Plan) { plan.WallClockOffset = offset })
-		}
-	}
 	wrong, correct := c.Sites[1].Nodes[0], c.Sites[1].Nodes[1]
 	upload := uploadWithTTL(c, wrong.URL, 1000, 3600)
 	// All of site a is ahead, and in site b one node and the directory.
 	ahead := slices.Concat(c.ListSiteProcesses(cluster.SiteA), c.Sites[1].Directory, []clusterfile.Process{wrong})
-	setClockOffset(48*time.Hour, ahead...)
+	setClockOffset(c, 48*time.Hour, ahead...)
 	harness.WaitUntil(t, "the gateway notices its clock", func() error {
 		if read := c.Client.GetObject(wrong.URL, upload); !strings.Contains(read.Reply.Message, "clock_unconfirmed") {
 			return errors.New(read.String())

@@ -35,7 +35,7 @@ func (i *Input) GetTrashSinceUnix() int64 {
 	if i.ForceCompact || i.Policy.GetRetention() == 0 {
 		return math.MaxInt64
 	}
-	return i.Now.Add(-i.Policy.GetRetention()).Unix()
+	return i.Now.Add(i.ClockCorrection - i.Policy.GetRetention()).Unix()
 }
 
 // GetLatestTrashUnix returns the time up to which they do. A delete in the future comes from a wrong clock, and is kept
@@ -44,7 +44,7 @@ func (i *Input) GetLatestTrashUnix() int64 {
 	if oldestUnix := i.Volume.GarbageSinceUnix; oldestUnix == 0 || oldestUnix >= i.GetTrashSinceUnix() {
 		return math.MaxInt64
 	}
-	return i.Now.Add(i.Policy.GetRetention() / 2).Unix()
+	return i.Now.Add(i.ClockCorrection + i.Policy.GetRetention()/2).Unix()
 }
 
 // HasTrash reports whether Trash has an element.

@@ -64,6 +64,8 @@ type Input struct {
 	Now        time.Time
 	Volume     *state.Volume
 	Tombstones *roaring.Bitmap
+	// ClockCorrection is added to Now for the trash retention, which one wrong clock must not end.
+	ClockCorrection time.Duration
 	// Trash has the tombstones whose needles must still be kept. It may be nil.
 	Trash *roaring.Bitmap
 	Disks map[cluster.DiskID]Disk

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -91,7 +92,9 @@ func (t *Topology) isGivenUp(original cluster.Original) bool {
 type State struct {
 	// Clock gives the commands their times. It is set before the first proposal.
 	Clock clock.Clock
-	Group *consensus.Group
+	// GetClockCorrection returns what to add to a reading of Clock for the start and the end of the trash retention.
+	GetClockCorrection func(wallTime time.Time) time.Duration
+	Group              *consensus.Group
 	// HistorySignal is notified when a rollback was found, or a request waits for SetVerified.
 	HistorySignal wakeup.Signal
 	rollback      atomic.Pointer[rpc.Rollback]
@@ -107,6 +110,7 @@ func Open(options consensus.Options) (*State, error) {
 	s := &State{HistorySignal: wakeup.NewSignal()}
 	s.verification.Store(&verification{superseded: make(chan struct{})})
 	options.StateMachine, options.Collectors = &machine{state: s}, []consensus.NewCollector{state.NewVersionCollector}
+	s.GetClockCorrection = func(time.Time) time.Duration { return 0 }
 	var err error
 	if s.Group, err = consensus.Open(options); err != nil {
 		return nil, err
@@ -128,7 +132,7 @@ func (s *State) AddObserver(observer Observer) (remove func()) {
 
 // Propose commits a command. It returns a rejection as an error.
 func (s *State) Propose(ctx context.Context, command state.Command) (state.Result, error) {
-	entry, err := state.EncodeCommandAt(cmp.Or(s.GetMeta().ClusterVersion, cluster.OldestWritableVersion), command, s.Clock.GetWallTime())
+	entry, err := state.EncodeCommandAt(cmp.Or(s.GetMeta().ClusterVersion, cluster.OldestWritableVersion), command, s.getCommandTime(command))
 	if err != nil {
 		return state.Result{}, err
 	}
@@ -138,6 +142,17 @@ func (s *State) Propose(ctx context.Context, command state.Command) (state.Resul
 	}
 	result := applied.(state.Result)
 	return result, result.Rejection
+}
+
+// getCommandTime leaves other commands on the leader's own clock, with which the leader compares their times.
+func (s *State) getCommandTime(command state.Command) time.Time {
+	now := s.Clock.GetWallTime()
+	deleted, _ := command.(state.DeleteNeedles)
+	imported, _ := command.(state.ImportFacts)
+	if len(deleted.Tombstones)+len(imported.Facts.Tombstones) > 0 {
+		return now.Add(s.GetClockCorrection(now))
+	}
+	return now
 }
 
 // View calls read with a snapshot of the applied state.

@@ -16,41 +16,60 @@ const MaxTTL = 10 * 366 * 24 * time.Hour
 
 var (
 	// ErrClockUnconfirmed refuses a request for an expiring object.
-	ErrClockUnconfirmed = errors.New("the other machines of the site have not confirmed this gateway's clock")
+	ErrClockUnconfirmed = errors.New("the other machines have not confirmed this gateway's clock")
 	// ErrExpiredDuringUpload ends an upload whose parts took longer than its TTL.
 	ErrExpiredDuringUpload = errors.New("the object expired before its upload ended")
 )
 
-// ExpiryClock checks the gateway's wall clock against the site's time. It is safe for concurrent use.
+// ExpiryClock checks the gateway's wall clock against the times of both sites. It is safe for concurrent use.
 type ExpiryClock struct {
 	local  clock.Clock
 	latest atomic.Pointer[siteTime]
+	// agreed is the last time on which the sites agreed. Once they differ or one is dark, it shows whether this site's
+	// clocks have stepped.
+	agreed atomic.Pointer[siteTime]
 }
 
 type siteTime struct {
 	reported   time.Time
 	receivedAt time.Time
+	// peerLead is how far the other site is ahead. It is zero within rpc.ClockTolerance, and while that site is dark.
+	peerLead time.Duration
 }
 
-// RecordSiteTime takes rpc.HeartbeatResponse.SiteUnixMilli.
-func (c *ExpiryClock) RecordSiteTime(unixMilli int64) {
-	if unixMilli != 0 {
-		c.latest.Store(&siteTime{reported: time.UnixMilli(unixMilli), receivedAt: time.Now()})
+// getTime advances by the monotonic clock, and so outlasts an outage of either directory.
+func (s *siteTime) getTime() time.Time { return s.reported.Add(time.Since(s.receivedAt)) }
+
+// RecordSiteTime takes SiteUnixMilli and PeerUnixMilli of rpc.HeartbeatResponse.
+func (c *ExpiryClock) RecordSiteTime(siteUnixMilli, peerUnixMilli int64) {
+	if siteUnixMilli == 0 {
+		return
 	}
+	latest := &siteTime{reported: time.UnixMilli(siteUnixMilli), receivedAt: time.Now()}
+	switch peerLead := time.UnixMilli(peerUnixMilli).Sub(latest.reported); {
+	case peerUnixMilli == 0:
+	case peerLead.Abs() > rpc.ClockTolerance:
+		latest.peerLead = peerLead
+	default:
+		c.agreed.Store(latest)
+	}
+	c.latest.Store(latest)
 }
 
 // HasSiteTime reports whether RecordSiteTime has been given a time.
 func (c *ExpiryClock) HasSiteTime() bool { return c.latest.Load() != nil }
 
-// GetTime returns the earlier of the two times if they agree, so that no single clock hides an object. The site's time
-// advances by the monotonic clock, and so outlasts an outage of the directory.
-func (c *ExpiryClock) GetTime() (time.Time, error) {
-	latest, now := c.latest.Load(), c.local.GetWallTime()
-	if latest == nil {
+// GetTime returns the earlier of the gateway's and the site's time if they agree, so that no single clock hides an object.
+func (c *ExpiryClock) GetTime() (time.Time, error) { return c.confirmTime(c.latest.Load()) }
+
+func (c *ExpiryClock) confirmTime(latest *siteTime) (time.Time, error) {
+	agreed, now := c.agreed.Load(), c.local.GetWallTime()
+	if latest == nil || agreed == nil && latest.peerLead != 0 {
 		return time.Time{}, ErrClockUnconfirmed
 	}
-	lead := now.Sub(latest.reported.Add(time.Since(latest.receivedAt)))
-	if lead.Abs() > rpc.ClockTolerance {
+	siteNow := latest.getTime()
+	lead := now.Sub(siteNow)
+	if lead.Abs() > rpc.ClockTolerance || agreed != nil && siteNow.Sub(agreed.getTime()).Abs() > rpc.ClockTolerance {
 		return time.Time{}, ErrClockUnconfirmed
 	}
 	return now.Add(-max(lead, 0)), nil
@@ -58,9 +77,14 @@ func (c *ExpiryClock) GetTime() (time.Time, error) {
 
 // GetRemainingLifetime returns rpc.ErrDeleted once an object with an expiry has expired.
 func (c *ExpiryClock) GetRemainingLifetime(id objectid.ID) (time.Duration, error) {
-	now, err := c.GetTime()
+	latest := c.latest.Load()
+	now, err := c.confirmTime(latest)
 	remaining := time.Unix(int64(id.ExpiresUnix), 0).Sub(now)
-	if err == nil && remaining <= 0 {
+	switch {
+	case err != nil || remaining > 0:
+	case remaining > latest.peerLead: // NTP slews the monotonic clock too, so agreed does not show a gradual error
+		err = ErrClockUnconfirmed
+	default:
 		err = rpc.ErrDeleted
 	}
 	return remaining, err
