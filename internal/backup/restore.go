@@ -155,9 +155,8 @@ func (r *restore) surveyStore(ctx context.Context, store Store) error {
 			if volume.Tombstones != nil {
 				facts.Tombstones = append(facts.Tombstones, rpc.TombstoneSet{Volume: volume.ID, Bitmap: volume.Tombstones})
 			}
-			if known := r.surveyed[volume.ID]; !volume.IsRemoved && (!known.IsIntact || volume.NeedleCount > known.NeedleCount) {
-				volume.Tombstones, volume.Salt = nil, cmp.Or(volume.Salt, known.Salt)
-				r.surveyed[volume.ID] = volume
+			if !volume.IsRemoved {
+				r.surveyed[volume.ID] = mergeSurveys(r.surveyed[volume.ID], volume)
 			}
 		}
 		r.mutex.Unlock()
@@ -167,6 +166,17 @@ func (r *restore) surveyStore(ctx context.Context, store Store) error {
 		end = page.PageEnd
 	}
 	return nil
+}
+
+// mergeSurveys prefers the longest intact copy, and drops the tombstones.
+func mergeSurveys(known, found rpc.SurveyedVolume) rpc.SurveyedVolume {
+	merged := known
+	if !known.IsIntact || found.NeedleCount > known.NeedleCount {
+		merged = found
+		merged.Tombstones, merged.Salt = nil, cmp.Or(found.Salt, known.Salt)
+	}
+	merged.ExpiresUnix = max(known.ExpiresUnix, found.ExpiresUnix)
+	return merged
 }
 
 // importVolumes imports the backup, and then the volumes that were created after it.
@@ -193,7 +203,8 @@ func (r *restore) importVolumes(ctx context.Context) (volumeCount int, err error
 			}
 			// A damaged shard is still a source, and its report raises the length.
 			if found := r.surveyed[id]; found.IsIntact || found.Salt != 0 {
-				facts.Volumes = append(facts.Volumes, rpc.VolumeFact{Volume: cluster.Volume{ID: id, Salt: found.Salt}, Sealed: true, FinalLength: found.NeedleCount})
+				volume := cluster.Volume{ID: id, Salt: found.Salt, ExpiresUnix: found.ExpiresUnix}
+				facts.Volumes = append(facts.Volumes, rpc.VolumeFact{Volume: volume, Sealed: true, FinalLength: found.NeedleCount})
 			}
 		}
 		if err := r.importer.pushFacts(ctx, facts); err != nil {

@@ -76,6 +76,8 @@ type CopyInfo struct {
 	Stripe   Stripe `cbor:"Stripe"`
 	// MissingCount is the number of live needles for which the job that built the shard found no source.
 	MissingCount uint32 `cbor:"MissingCount,omitempty" since:"2"`
+	// ExpiresUnix is that of Volume, for the restore of an older backup. Only the stores keep it per copy.
+	ExpiresUnix uint32 `cbor:"ExpiresUnix,omitempty" since:"2"`
 }
 
 // Route tells a gateway which disks of one site hold a volume. It is a hint and may be stale.

@@ -35,7 +35,9 @@ type connectedReplicas struct {
 func (c Connector) OpenReplicas(log *Log, route Route) Replicas {
 	getTarget := func(site cluster.Site, position int) target {
 		volume := log.Volume
-		return target{route.Endpoints[site][position], rpc.OpenAppendRequest{Volume: volume.ID, Salt: volume.Salt, Original: volume.Originals[site][position]}}
+		return target{route.Endpoints[site][position], rpc.OpenAppendRequest{
+			Volume: volume.ID, Salt: volume.Salt, Original: volume.Originals[site][position], ExpiresUnix: volume.ExpiresUnix,
+		}}
 	}
 	site, replicas := c.Node.Endpoint.Site, &connectedReplicas{}
 	var request relayRequest

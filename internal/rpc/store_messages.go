@@ -128,6 +128,8 @@ type Job struct {
 	Priority JobPriority      `cbor:"Priority"`
 	Volume   cluster.VolumeID `cbor:"Volume"`
 	Salt     uint32           `cbor:"Salt"`
+	// ExpiresUnix is that of cluster.Volume.
+	ExpiresUnix uint32 `cbor:"ExpiresUnix,omitempty"`
 	// NeedleCount is the volume's length, exact or provisional.
 	NeedleCount cluster.Sequence `cbor:"NeedleCount"`
 	Generation  uint32           `cbor:"Generation"`
@@ -188,6 +190,8 @@ type OpenAppendRequest struct {
 	Volume   cluster.VolumeID `cbor:"Volume"`
 	Salt     uint32           `cbor:"Salt"`
 	Original cluster.Original `cbor:"Original"`
+	// ExpiresUnix is that of cluster.Volume.
+	ExpiresUnix uint32 `cbor:"ExpiresUnix,omitempty"`
 }
 
 // AppendSink takes the records of one volume in sequence order, from one goroutine.

@@ -44,6 +44,8 @@ type SurveyedVolume struct {
 	// IsIntact is false if all the store's copies are damaged. NeedleCount is zero then, and Salt if none has it.
 	IsIntact bool   `cbor:"IsIntact"`
 	Salt     uint32 `cbor:"Salt"`
+	// ExpiresUnix is that of cluster.Volume, or zero if no superblock is left.
+	ExpiresUnix uint32 `cbor:"ExpiresUnix,omitempty"`
 	// NeedleCount covers every needle that the store has acknowledged or will acknowledge.
 	NeedleCount cluster.Sequence `cbor:"NeedleCount"`
 	// Tombstones are all that the store knows, in the portable Roaring format.

@@ -45,7 +45,7 @@ func (s *Store) OpenAppend(ctx context.Context, request rpc.OpenAppendRequest, o
 	if original.Process != s.node.Process {
 		return nil, rpc.Errorf(rpc.CodeConflict, "copy %s belongs to process %s, this is process %s", original.Copy, original.Process, s.node.Process)
 	}
-	info := cluster.CopyInfo{Volume: request.Volume, Copy: original.Copy, Salt: request.Salt, Form: cluster.Replica, Original: true}
+	info := cluster.CopyInfo{Volume: request.Volume, Copy: original.Copy, Salt: request.Salt, Form: cluster.Replica, Original: true, ExpiresUnix: request.ExpiresUnix}
 	disk, err := s.findWritableDisk(ctx, original.Disk, info)
 	if err != nil {
 		return nil, err

@@ -34,6 +34,7 @@ func (s *Store) surveyVolume(id cluster.VolumeID) rpc.SurveyedVolume {
 	surveyed := rpc.SurveyedVolume{ID: id, IsRemoved: len(copies) == 0}
 	for _, stored := range copies {
 		info := stored.GetInfo()
+		surveyed.ExpiresUnix = max(surveyed.ExpiresUnix, info.ExpiresUnix)
 		var needleCount cluster.Sequence
 		switch {
 		case info.Original:

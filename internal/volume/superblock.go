@@ -29,7 +29,8 @@ import (
 //	 68     8   length of the record area |
 //	 76     8   length of the trailer    /
 //	 84     4   number of missing needles; zero in version 1
-//	 88    36   zero
+//	 88     4   expiry of the volume in Unix seconds, or zero
+//	 92    32   zero
 //	124     4   CRC32C of bytes 0 to 123
 const (
 	superblockMagic   = "HSV"
@@ -112,6 +113,7 @@ func (s superblock) encode() []byte {
 	endian.PutUint64(encoded[68:], uint64(s.areaBytes))
 	endian.PutUint64(encoded[76:], uint64(s.trailerBytes))
 	endian.PutUint32(encoded[84:], s.info.MissingCount)
+	endian.PutUint32(encoded[88:], s.info.ExpiresUnix)
 	return appendChecksum(encoded[:superblockSize-checksumSize])
 }
 
@@ -131,6 +133,7 @@ func parseSuperblock(data []byte) (superblock, error) {
 			Salt:         endian.Uint32(encoded[24:]),
 			Generation:   endian.Uint32(encoded[28:]),
 			MissingCount: endian.Uint32(encoded[84:]),
+			ExpiresUnix:  endian.Uint32(encoded[88:]),
 			Stripe:       cluster.Stripe{ID: cluster.JobID(endian.Uint64(encoded[32:]))},
 		},
 		version:      encoded[3],

@@ -92,7 +92,7 @@ func (s *Scheduler) buildRequest(job *runningJob, assessed *assessment) rpc.Job 
 	}
 	request := rpc.Job{
 		ID: record.ID, Kind: record.Kind, Priority: assessed.Job.Urgency.GetPriority(),
-		Volume: job.volume, Salt: volume.Volume.Salt, NeedleCount: record.NeedleCount, Generation: record.Generation,
+		Volume: job.volume, Salt: volume.Volume.Salt, ExpiresUnix: volume.Volume.ExpiresUnix, NeedleCount: record.NeedleCount, Generation: record.Generation,
 		Tombstones: rpc.EncodeBitmap(assessed.ListErasable()), Targets: record.Targets,
 		Sources: sources, MayOmit: job.plan.MayOmit && (hasBothSites || len(sources) > 0),
 	}

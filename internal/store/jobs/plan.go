@@ -30,7 +30,9 @@ type plan struct {
 }
 
 func (p *plan) getInfo(target rpc.JobTarget) cluster.CopyInfo {
-	info := cluster.CopyInfo{Volume: p.job.Volume, Copy: target.Copy, Salt: p.job.Salt, Generation: p.generation, MissingCount: p.missingCount}
+	info := cluster.CopyInfo{
+		Volume: p.job.Volume, Copy: target.Copy, Salt: p.job.Salt, Generation: p.generation, MissingCount: p.missingCount, ExpiresUnix: p.job.ExpiresUnix,
+	}
 	if p.job.Kind != rpc.BuildReplicas {
 		info.Form, info.Fragment, info.Stripe = cluster.DataFragment, target.Fragment, p.stripe
 		if target.Fragment >= cluster.DataFragments {
