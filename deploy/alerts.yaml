@@ -75,6 +75,13 @@ groups:
         annotations:
           summary: Deleted objects in site {{ $labels.site }} are about to outlast erase_deadline.
           description: Check "haystore status" for waiting compactions, and for stopped nodes or read-only disks that keep old copies.
+      - alert: HaystorePartCollectionBlocked
+        expr: max by (site) (haystore_directory_part_collection_blocked_seconds / haystore_directory_erase_deadline_seconds) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Abandoned parts in site {{ $labels.site }} cannot be collected, and may outlast erase_deadline.
+          description: The leader's log names the volume, under "not searched for abandoned parts". Start its nodes, or use "haystore admin accept-loss".
       - alert: HaystoreRackViolations
         expr: max by (site) (haystore_directory_rack_violations) > 0
         for: 12h

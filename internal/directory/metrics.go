@@ -81,6 +81,7 @@ func (c statusCollector) Collect(collected chan<- prometheus.Metric) {
 			sink.sendGauge("volumes", "Volumes by stage.", float64(count), "stage", state.Class(class).String())
 		}
 		sink.sendGauge("oldest_unerased_delete_age_seconds", "Age of the oldest delete whose bytes are still in this site.", l.GetOldestGarbageAge(time.Now()).Seconds())
+		sink.sendGauge("part_collection_blocked_seconds", "Longest time for which the search for one writer's abandoned parts has failed.", l.collector.GetBlockedDuration().Seconds())
 		sink.sendGauge("erase_deadline_seconds", "The setting erase_deadline.", d.options.Config.EraseDeadline.Get().Seconds())
 		sink.sendSiteGauges(l.describeSite(rpc.SiteStatusRequest{OmitHealthyDisks: true}))
 	}

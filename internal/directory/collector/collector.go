@@ -66,12 +66,17 @@ type Collector struct {
 	// Passes are numbered from the random firstPass on, so that another leader's numbers match none.
 	firstPass, nextPass, unfinishedPass uint64
 	lastErr                             error
+	// failingSince has the first of the consecutive failures of each writer's sweep.
+	failingSince map[cluster.ProcessID]time.Time
 }
 
 // New returns a collector, which works while Run runs.
 func New(site Site, logger *slog.Logger) *Collector {
 	first := 1 + rand.Uint64N(1<<63)
-	return &Collector{site: site, logger: logger, isRequested: wakeup.NewSignal(), firstPass: first, nextPass: first, unfinishedPass: first}
+	return &Collector{
+		site: site, logger: logger, isRequested: wakeup.NewSignal(), firstPass: first, nextPass: first, unfinishedPass: first,
+		failingSince: map[cluster.ProcessID]time.Time{},
+	}
 }
 
 // Run starts a pass on request, and otherwise interval after the previous one, until ctx ends.
@@ -123,6 +128,7 @@ func (c *Collector) runPass(ctx context.Context) error {
 	sweeps.SetLimit(maxConcurrentWriters)
 	for _, writers := range groups {
 		sweeps.Go(func() (err error) {
+			defer func() { c.recordSweep(writers[0], err) }()
 			defer panics.Recover("collection", &err)
 			s := sweep{site: c.site, writers: writers, nextVolume: next}
 			s.addVolumes(volumesByWriter)
@@ -137,4 +143,24 @@ func (c *Collector) runPass(ctx context.Context) error {
 		})
 	}
 	return sweeps.Wait()
+}
+
+func (c *Collector) recordSweep(writer cluster.ProcessID, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err == nil {
+		delete(c.failingSince, writer)
+	} else if c.failingSince[writer].IsZero() {
+		c.failingSince[writer] = time.Now()
+	}
+}
+
+// GetBlockedDuration returns the longest time for which every sweep of one writer has failed.
+func (c *Collector) GetBlockedDuration() (longest time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, since := range c.failingSince {
+		longest = max(longest, time.Since(since))
+	}
+	return longest
 }

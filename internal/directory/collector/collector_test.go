@@ -245,3 +245,23 @@ func TestRequestedPassStartsAfterTheRequest(t *testing.T) {
 		require.True(t, c.PollPass(second).IsFinished)
 	})
 }
+
+func TestBlockedDurationCountsConsecutiveFailuresOfOneWriter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		site := newFakeSite()
+		site.appendNeedle(1)
+		site.appendNeedle(2)
+		collector := New(site, slog.New(slog.DiscardHandler))
+		for _, step := range []struct {
+			blockedWriter cluster.ProcessID
+			expected      time.Duration
+		}{{1, time.Hour}, {1, 2 * time.Hour}, {2, time.Hour}, {0, 0}} {
+			for _, volume := range site.volumes {
+				volume.hasRestarted = volume.writer == step.blockedWriter
+			}
+			require.Equal(t, step.blockedWriter != 0, collector.runPass(t.Context()) != nil)
+			time.Sleep(time.Hour)
+			require.Equal(t, step.expected, collector.GetBlockedDuration())
+		}
+	})
+}
