@@ -21,6 +21,8 @@ const (
 	retryDelay = 100 * time.Millisecond
 	// orphanDelay is how long orphans accumulate, and the delay before a retry.
 	orphanDelay = time.Second
+	// orphanSyncTimeout exceeds the sync of a healthy hard disk, and orphanSaveTimeout bounds the delay of an upload.
+	orphanSyncTimeout, orphanSaveTimeout = 50 * time.Millisecond, time.Second
 	// flushTimeout bounds the delay of a shutdown.
 	flushTimeout = 2 * time.Second
 )
@@ -51,12 +53,14 @@ type Batcher struct {
 	orphans []cluster.NeedleKey
 	// savedCount of the orphans are at the start of the file.
 	savedCount int
+	// nextSync is closed once the other orphans are durable. It stays open if their write fails.
+	nextSync chan struct{}
 }
 
 // NewBatcher returns a batcher that calls the gateway's own directory.
 func NewBatcher(directory *rpc.DirectoryClient, link *remotesite.Monitor, logger *slog.Logger) *Batcher {
 	return &Batcher{
-		directory: directory, link: link, logger: logger,
+		directory: directory, link: link, logger: logger, nextSync: make(chan struct{}),
 		batchQueued: wakeup.NewSignal(), orphansQueued: wakeup.NewSignal(), orphansChanged: wakeup.NewSignal(),
 	}
 }
@@ -93,16 +97,37 @@ func (b *Batcher) DeleteNeedles(ctx context.Context, needles ...cluster.NeedleKe
 
 // DiscardNeedles deletes, in the background, needles for which no ID was issued. If the queue is full or the
 // machine is lost they keep their space, and nothing else is lost.
-func (b *Batcher) DiscardNeedles(needles ...cluster.NeedleKey) {
+func (b *Batcher) DiscardNeedles(needles ...cluster.NeedleKey) { b.queueOrphans(needles) }
+
+// DiscardNeedlesDurably also waits, for at most orphanSaveTimeout, until a power loss would not leave the needles live.
+// A slow local disk is a common cause of a hedge, so after orphanSyncTimeout a commit of the tombstones races the sync.
+func (b *Batcher) DiscardNeedlesDurably(ctx context.Context, needles ...cluster.NeedleKey) {
+	synced := b.queueOrphans(needles)
+	ctx, cancel := context.WithTimeout(ctx, orphanSaveTimeout)
+	defer cancel()
+	defer time.AfterFunc(orphanSyncTimeout, func() {
+		if b.DeleteNeedles(ctx, needles...) == nil {
+			cancel()
+		}
+	}).Stop()
+	select {
+	case <-synced:
+	case <-ctx.Done():
+	}
+}
+
+// queueOrphans returns nil if the queue is full.
+func (b *Batcher) queueOrphans(needles []cluster.NeedleKey) (synced <-chan struct{}) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if len(b.orphans)+len(needles) > rpc.MaxDeleteBatch {
 		b.logger.Warn("orphan queue is full; needles keep their space", "needle_count", len(needles))
-		return
+		return nil
 	}
 	b.orphans = append(b.orphans, needles...)
 	b.orphansQueued.Notify()
 	b.orphansChanged.Notify()
+	return b.nextSync
 }
 
 // Run sends batches until ctx ends, and then the remaining orphans.

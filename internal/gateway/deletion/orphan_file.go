@@ -25,12 +25,14 @@ const (
 var endian = binary.LittleEndian
 
 // orphanFile mirrors the orphan queue, so that the next process deletes what this one could not. A needle without an
-// ID never gets one, so every valid record is safe to delete, however old, torn or copied the file is. The file is
-// never synced, and no upload waits for it; see journal/orphans.md.
+// ID never gets one, so every valid record is safe to delete, however old, torn or copied the file is. See
+// journal/orphans.md.
 type orphanFile struct {
 	fileSystem vfs.FS
 	path       string
 	salt       uint32
+	// isEmpty is set while the file durably exists and has no record that is still needed.
+	isEmpty bool
 }
 
 // LoadOrphans queues the orphans that earlier processes left in directory, and makes Run keep the queue there.
@@ -70,21 +72,21 @@ func parseOrphans(encoded []byte, salt uint32) (orphans []cluster.NeedleKey) {
 	return orphans
 }
 
-// writeRecords replaces the records from firstIndex on.
+// writeRecords replaces the records from firstIndex on, and makes orphans durable.
 func (f *orphanFile) writeRecords(firstIndex int, orphans []cluster.NeedleKey) error {
-	file, err := f.fileSystem.Open(f.path, vfs.ReadWrite)
-	if errors.Is(err, fs.ErrNotExist) {
-		file, err = f.fileSystem.Open(f.path, vfs.Create)
+	encoded, wasEmpty := encodeOrphans(orphans, f.salt), f.isEmpty
+	if f.isEmpty = false; firstIndex == 0 && len(orphans) > 0 && !wasEmpty {
+		return vfs.WriteFileAtomically(f.fileSystem, f.path, encoded) // a torn overwrite could lose a synced record
 	}
+	file, err := f.fileSystem.Open(f.path, vfs.ReadWrite)
 	if err != nil {
 		return err
 	}
-	encoded := encodeOrphans(orphans, f.salt)
-	if firstIndex == 0 && len(orphans) == 0 {
-		encoded = make([]byte, 1) // not a record; ext4 would flush a file that is closed after a truncation to zero
-	}
-	if err = file.WriteAt(int64(firstIndex*orphanRecordSize), encoded); err == nil && firstIndex == 0 {
-		err = file.Truncate(int64(len(encoded)))
+	if len(orphans) > 0 {
+		err = errors.Join(file.WriteAt(int64(firstIndex*orphanRecordSize), encoded), file.Sync())
+	} else if firstIndex == 0 {
+		err = file.Truncate(1) // not a record; ext4 would flush a file that is closed after a truncation to zero
+		f.isEmpty = err == nil
 	}
 	return errors.Join(err, file.Close())
 }
@@ -98,8 +100,8 @@ func (b *Batcher) mirrorOrphans(ctx context.Context) {
 			return
 		}
 		b.mutex.Lock()
-		firstIndex, unsaved := b.savedCount, slices.Clone(b.orphans[b.savedCount:])
-		b.savedCount = len(b.orphans)
+		firstIndex, unsaved, synced := b.savedCount, slices.Clone(b.orphans[b.savedCount:]), b.nextSync
+		b.savedCount, b.nextSync = len(b.orphans), make(chan struct{})
 		b.mutex.Unlock()
 		if err := b.file.writeRecords(firstIndex, unsaved); err != nil {
 			b.logger.Debug("cannot save orphans", "error", err)
@@ -107,6 +109,8 @@ func (b *Batcher) mirrorOrphans(ctx context.Context) {
 			b.savedCount = 0
 			b.mutex.Unlock()
 			wakeup.Sleep(ctx, orphanFileBackoff)
+			continue
 		}
+		close(synced)
 	}
 }

@@ -37,6 +37,56 @@ func TestOrphansSurviveACrashUntilTheyAreCommitted(t *testing.T) {
 	waitUntilReplayed(nil)
 }
 
+func TestDurablyDiscardedNeedlesSurviveAPowerLoss(t *testing.T) {
+	f, memory := newFixture(t), vfs.NewMemory()
+	f.LoadOrphans(memory, "/")
+	f.startLoop(f.mirrorOrphans)
+	for index, orphan := range sampleOrphans {
+		f.DiscardNeedlesDurably(t.Context(), orphan)
+		require.Equal(t, sampleOrphans[:index+1], readOrphansAfterPowerLoss(f.file, memory.CloneAfterPowerLoss(0, 0)))
+	}
+}
+
+func readOrphansAfterPowerLoss(file *orphanFile, survivor vfs.FS) []cluster.NeedleKey {
+	encoded, _ := vfs.ReadFile(survivor, file.path) // a missing file has no records
+	return parseOrphans(encoded, file.salt)
+}
+
+func TestPowerLossDuringARewriteKeepsTheQueuedOrphans(t *testing.T) {
+	memory, keys := vfs.NewMemory(), make([]cluster.NeedleKey, 200)
+	for index := range keys {
+		keys[index].Sequence = cluster.Sequence(index)
+	}
+	file, expected := &orphanFile{path: "/orphans"}, keys[:0]
+	checkPowerLoss := func(vfs.Operation) error {
+		for seed := range uint64(8) {
+			require.Subset(t, readOrphansAfterPowerLoss(file, memory.CloneAfterPowerLoss(seed, 0.5)), expected)
+		}
+		return nil
+	}
+	file.fileSystem = vfs.WithHook(memory, checkPowerLoss)
+	savedEnd := 0
+	for _, queue := range []struct{ start, end int }{{0, 100}, {40, 120}, {120, 120}, {120, 180}, {150, 200}} {
+		expected = keys[queue.start:savedEnd]
+		require.NoError(t, file.writeRecords(0, keys[queue.start:queue.end]))
+		expected, savedEnd = keys[queue.start:queue.end], queue.end
+		require.NoError(t, checkPowerLoss(vfs.Operation{}))
+	}
+}
+
+func TestDurableDiscardCommitsTheTombstoneIfTheDiskStalls(t *testing.T) {
+	f, returned := newFixture(t), make(chan struct{})
+	f.startLoop(f.sendBatches) // nothing writes the file, or sends the queue
+	go func() {
+		f.DiscardNeedlesDurably(t.Context(), sampleOrphans...)
+		close(returned)
+	}()
+	call := f.receiveCall()
+	require.Equal(t, sampleOrphans, call.needles)
+	call.answer <- nil
+	<-returned
+}
+
 func TestOrphanRecordsArePinnedAndVerifiedSingly(t *testing.T) {
 	encoded := encodeOrphans(sampleOrphans, computeOrphanSalt("c1"))
 	require.Equal(t, "0100000000000000020000001e0b8644", hex.EncodeToString(encoded[:orphanRecordSize]))

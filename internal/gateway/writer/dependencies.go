@@ -27,6 +27,7 @@ type Transport interface {
 type Deleter interface {
 	DeleteNeedles(ctx context.Context, needles ...cluster.NeedleKey) error
 	DiscardNeedles(needles ...cluster.NeedleKey)
+	DiscardNeedlesDurably(ctx context.Context, needles ...cluster.NeedleKey)
 }
 
 // Directory has the calls of the same names.

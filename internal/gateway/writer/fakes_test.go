@@ -140,6 +140,10 @@ func (f *fixture) DeleteNeedles(_ context.Context, needles ...cluster.NeedleKey)
 
 func (f *fixture) DiscardNeedles(needles ...cluster.NeedleKey) { f.markNeedles(needles, false) }
 
+func (f *fixture) DiscardNeedlesDurably(_ context.Context, needles ...cluster.NeedleKey) {
+	f.DiscardNeedles(needles...)
+}
+
 func (f *fixture) markNeedles(needles []cluster.NeedleKey, isDeleted bool) {
 	for _, key := range needles {
 		f.runLocked(func() { f.isDeleted[key] = isDeleted })

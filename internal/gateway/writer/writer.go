@@ -139,7 +139,9 @@ func (w *Writer) Append(ctx context.Context, draft *needle.Draft) (Receipt, erro
 		}
 		receipt, orphans = Receipt{}, append(orphans, receipt.Needle)
 	}
-	if len(orphans) > 0 {
+	if len(orphans) > 0 && err == nil {
+		w.options.Deletion.DiscardNeedlesDurably(ctx, orphans...) // a live duplicate would outlast the object's delete
+	} else if len(orphans) > 0 {
 		w.options.Deletion.DiscardNeedles(orphans...)
 	}
 	return receipt, err
