@@ -48,6 +48,7 @@ type fakeNode struct {
 	interceptJob func(context.Context) error
 	// failsRebuilds makes RebuildFragments fail as it does while a source is silent.
 	failsRebuilds bool
+	orphanVolumes []cluster.VolumeID
 }
 
 func (s *testSite) addNode() {
@@ -109,6 +110,7 @@ func (n *fakeNode) startProcess() {
 	stopServer := n.network.ServeListener(listener, n.site, identity.Node, func(server *rpc.Server) {
 		rpc.Handle(server, rpc.FenceCopy, n.fenceCopy)
 		rpc.Handle(server, rpc.ConfirmShards, n.confirmShards)
+		rpc.Handle(server, rpc.ListOrphanVolumes, n.listOrphanVolumes)
 		n.registerShardHandlers(server)
 		rpc.Handle(server, rpc.RunJob, n.runJob)
 		rpc.Handle(server, rpc.ScrubDisks, func(context.Context, rpc.Empty) (rpc.ScrubResult, error) {

@@ -4,14 +4,18 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
 // concurrencyMarginSeconds exceeds the duration of an append, and the usual difference between two leaders' clocks.
 const concurrencyMarginSeconds = 600
+
+const orphanListTimeout = 2 * time.Second
 
 // writerIndex lists this site's volumes by writer. Only its first use in a term reads every record.
 type writerIndex struct {
@@ -42,7 +46,7 @@ func (l *leader) listVolumesOfWriter(writer cluster.ProcessID) ([]cluster.Volume
 	return index.volumes[writer], nil
 }
 
-func (l *leader) listConcurrentVolumes(_ context.Context, id cluster.VolumeID) (response rpc.VolumeIDList, _ error) {
+func (l *leader) listConcurrentVolumes(ctx context.Context, id cluster.VolumeID) (response rpc.ConcurrentVolumes, _ error) {
 	volume, err := l.state.GetVolume(id)
 	if volume == nil || err != nil {
 		return response, err
@@ -60,5 +64,21 @@ func (l *leader) listConcurrentVolumes(_ context.Context, id cluster.VolumeID) (
 			response.Volumes = append(response.Volumes, otherID)
 		}
 	}
+	if len(response.Volumes) > 0 && l.mayHaveQueuedOrphans(ctx, volume.Volume.WriterNode, response.Volumes) {
+		response.PendingNode = volume.Volume.WriterNode
+	}
 	return response, err
+}
+
+// mayHaveQueuedOrphans is false for a gateway that will never run again, since its queue is lost.
+func (l *leader) mayHaveQueuedOrphans(ctx context.Context, nodeName string, volumes []cluster.VolumeID) bool {
+	var writer state.Node
+	l.state.ReadTopology(func(topology *replicated.Topology) { writer = topology.Nodes[nodeName] })
+	if writer.Removed || writer.Node.URL == "" {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, orphanListTimeout)
+	defer cancel()
+	queued, err := rpc.ListOrphanVolumes.Call(ctx, l.options.Client, writer.Node.Endpoint, rpc.Empty{})
+	return err != nil || slices.ContainsFunc(queued.Volumes, func(id cluster.VolumeID) bool { return slices.Contains(volumes, id) })
 }

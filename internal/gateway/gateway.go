@@ -145,6 +145,7 @@ func (g *Gateway) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, rpc.LocateRegister, func(_ context.Context, key rpc.RegisterKey) (rpc.RegisterHolders, error) {
 		return rpc.RegisterHolders{Endpoints: register.ChooseHolders(key, g.routes.ListNodes())}, nil
 	})
+	rpc.Handle(server, rpc.ListOrphanVolumes, g.deletion.ListOrphanVolumes)
 	rpc.Handle(server, rpc.ListPartsInUse, func(ctx context.Context, _ rpc.Empty) (rpc.PartsInUse, error) {
 		parts, err := g.objects.ListPartsInUse(ctx)
 		return rpc.PartsInUse{Process: g.options.Node.Process, Parts: parts}, err

@@ -11,7 +11,9 @@ var (
 	// ListWriterVolumes returns every volume of the processes that wrote the given ones, which are this site's.
 	ListWriterVolumes = NewDirectoryMethod[VolumeIDList, WriterVolumes]("ListWriterVolumes", AllowNodes|LeaderOnly)
 	// ListConcurrentVolumes returns the other volumes that the writer of one of this site's had open at about the same time.
-	ListConcurrentVolumes = NewDirectoryMethod[cluster.VolumeID, VolumeIDList]("ListConcurrentVolumes", AllowNodes|LeaderOnly)
+	ListConcurrentVolumes = NewDirectoryMethod[cluster.VolumeID, ConcurrentVolumes]("ListConcurrentVolumes", AllowNodes|LeaderOnly)
+	// ListOrphanVolumes asks a gateway for the volumes of the needles without an ID whose tombstones it has yet to commit.
+	ListOrphanVolumes = NewNodeMethod[Empty, VolumeIDList]("ListOrphanVolumes", AllowLocalDirectory)
 	// FindStoredNeedles says for which of the needles any file of the store may have bytes.
 	FindStoredNeedles = NewNodeMethod[FindStoredNeedlesRequest, StoredNeedles]("FindStoredNeedles", AllowNodes)
 	// ReadDeletedNeedle is ReadNeedle without the lease and the tombstone.
@@ -34,6 +36,13 @@ type VolumeNeedles struct {
 // VolumeIDList names volumes.
 type VolumeIDList struct {
 	Volumes []cluster.VolumeID `cbor:"Volumes"`
+}
+
+// ConcurrentVolumes lists the volumes that may have duplicates of another's needles.
+type ConcurrentVolumes struct {
+	Volumes []cluster.VolumeID `cbor:"Volumes"`
+	// PendingNode names their writer, unless it has confirmed that each duplicate in them has a tombstone.
+	PendingNode string `cbor:"PendingNode"`
 }
 
 // WriterVolumes lists all volumes of some writer processes.

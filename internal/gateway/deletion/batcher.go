@@ -130,6 +130,18 @@ func (b *Batcher) queueOrphans(needles []cluster.NeedleKey) (synced <-chan struc
 	return b.nextSync
 }
 
+// ListOrphanVolumes serves rpc.ListOrphanVolumes.
+func (b *Batcher) ListOrphanVolumes(context.Context, rpc.Empty) (rpc.VolumeIDList, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	var volumes []cluster.VolumeID
+	for _, orphan := range b.orphans {
+		volumes = append(volumes, orphan.Volume)
+	}
+	slices.Sort(volumes)
+	return rpc.VolumeIDList{Volumes: slices.Compact(volumes)}, nil
+}
+
 // Run sends batches until ctx ends, and then the remaining orphans.
 func (b *Batcher) Run(ctx context.Context) {
 	var senders sync.WaitGroup

@@ -91,6 +91,9 @@ func (s *Service) checkDuplicates(ctx context.Context, volume cluster.VolumeID, 
 	contents := make([]rpc.ContentKey, len(erased))
 	for index, id := range erased {
 		contents[index] = rpc.ContentKey{RecordLength: int64(objects.NewProbe(id.ID).Layout.GetRecordLength()), Checksum: id.Checksum}
+		if concurrent.PendingNode != "" {
+			id.outcome.State, id.outcome.Detail = rpc.ObjectPending, fmt.Sprintf("gateway %s may have yet to delete a duplicate of it", concurrent.PendingNode)
+		}
 	}
 	for _, other := range concurrent.Volumes {
 		found, err := s.findRemains(ctx, other, roaring.New(), contents...)
