@@ -18,3 +18,14 @@ tests:
       - {series: 'haystore_gateway_requests_total{site="a",instance="one",operation="read",status="503"}', values: 0+100000x3 300000x76}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[20m])', eval_time: 20m, exp_samples: []}
+  - name: a search for abandoned parts that stays blocked is reported
+    interval: 1m
+    input_series:
+      - {series: 'haystore_directory_erase_deadline_seconds{site="a"}', values: 2592000x20}
+      - {series: 'haystore_directory_erase_deadline_seconds{site="b"}', values: 2592000x20}
+      - {series: 'haystore_directory_part_collection_blocked_seconds{site="a"}', values: 172800+60x20}
+      - {series: 'haystore_directory_part_collection_blocked_seconds{site="b"}', values: 86400+60x20}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{alertname="HaystorePartCollectionBlocked",site="a"}', value: 1}]

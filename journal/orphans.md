@@ -21,12 +21,16 @@ it in the ID, or fix the winner in advance.
 | send the tombstone at once | up to five times the directory's commits under overload, and no help while it is unreachable |
 | **mirror the queue to a local file** | chosen; no latency, and covers kills, panics and the out-of-memory killer |
 
-None of the rejected options was built. The file is written by its own goroutine and never synced, because a slow local
+None of the rejected options was built. At first the file was never synced, because a slow local
 disk is a common cause of the hedge. A record says that a needle will never have an ID, which stays true, so an old, torn
 or cloned file is harmless.
 
+That left a duplicate for good after a power loss, so an upload with a loser now waits for the file's sync. After 50 ms a commit of the
+tombstone races the sync, and after a second the upload is acknowledged without either, since a refusal would leave two needles in place of one.
+Other uploads wait for nothing. The cost to the tail on hard disks has not been measured.
+
 ## What remains
 
-- A power loss before the kernel's writeback, a machine that never returns, or a kill in the moment before the write.
+- A machine or `data_dir` that never returns, or a power loss while the disk and the directories both stall.
 
 [part-collection](part-collection.md) covers the parts of a large upload that was in progress at the crash.
