@@ -1,6 +1,6 @@
 #!/bin/bash
-# Runs haystore-scale at a small size on one machine, without link latency. docs/scaling.md has the full size, for
-# which each of these processes gets a machine. BIN holds haystore and haystore-scale.
+# Runs "haystore-lab scale" at a small size on one machine, without link latency. docs/scaling.md has the full size, for
+# which each of these processes gets a machine. BIN holds haystore and haystore-lab.
 set -euo pipefail
 if [ $# -lt 3 ]; then
 	echo "usage: $0 BIN NEW_DIRECTORY BASE_PORT [PHASE...]" >&2
@@ -22,7 +22,7 @@ for site in a b; do
 		port=$((first_ports[$site] + index))
 		settings=(--config "$directory/site-$site/directory/directory.toml" --set "name=$site-directory-$index" --set "data_dir=$directory/$site$index"
 			--set "rpc_listen=127.0.0.1:$port" --set "http_listen=127.0.0.1:$((port + 5))")
-		"$bin/haystore-scale" preload "${model[@]}" "${settings[@]}"
+		"$bin/haystore-lab" scale preload "${model[@]}" "${settings[@]}"
 		"$bin/haystore" directory "${settings[@]}" 2>"$directory/$site$index.log" &
 	done
 done
@@ -30,9 +30,9 @@ done
 start_time=$(($(date +%s) + 10))
 shard_ids=()
 for site in a b; do
-	"$bin/haystore-scale" nodes "${model[@]}" --config "$directory/site-$site/node/node.toml" --start-at "$start_time" \
+	"$bin/haystore-lab" scale nodes "${model[@]}" --config "$directory/site-$site/node/node.toml" --start-at "$start_time" \
 		--member-urls "$(list_addresses http:// $((first_ports[$site] + 5)))" --output "$directory/$site.json" "$@" >"$directory/$site.log" &
 	shard_ids+=($!)
 done
 wait "${shard_ids[@]}"
-"$bin/haystore-scale" report "$directory"/{a,b}.json
+"$bin/haystore-lab" scale report "$directory"/{a,b}.json

@@ -6,12 +6,13 @@ import (
 
 	"github.com/mipic/haystore/internal/cli"
 	"github.com/mipic/haystore/internal/lab/linkbench"
+	"github.com/mipic/haystore/internal/lab/scale"
 )
 
 func main() { cli.RunRootCommand(newRootCommand()) }
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "haystore-lab", Short: "Test and measure haystore", SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(newHistoryCommand(), newScreensCommand(), linkbench.NewCommand())
+	root.AddCommand(newHistoryCommand(), newScreensCommand(), linkbench.NewCommand(), scale.NewCommand())
 	return root
 }

@@ -32,7 +32,7 @@ type Options struct {
 	Directory, PeerDirectory *rpc.DirectoryClient
 	Logger                   *slog.Logger
 	Registerer               prometheus.Registerer
-	// Simulation is nil except in haystore-scale.
+	// Simulation is nil except in "haystore-lab scale".
 	Simulation Simulation
 }
 

@@ -1,4 +1,4 @@
-package main
+package scale
 
 import (
 	"log/slog"

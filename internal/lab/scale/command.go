@@ -1,34 +1,23 @@
-// Command haystore-scale measures the directory at the size of a large fleet. It preloads real members with a
+// Package scale measures the directory at the size of a large fleet. It preloads real members with a
 // generated state, and drives them over real sockets from simulated nodes. Its processes share only their arguments
 // and the wall clock, so each may run on another machine. See docs/scaling.md.
-package main
+package scale
 
 import (
-	"context"
 	"fmt"
-	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"github.com/mipic/haystore/internal/cli"
 	"github.com/mipic/haystore/internal/config"
 	"github.com/mipic/haystore/internal/node"
 )
 
-func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := newRootCommand().ExecuteContext(ctx)
-	stop()
-	if err != nil {
-		os.Exit(1)
-	}
-}
-
-func newRootCommand() *cobra.Command {
+// NewCommand returns "haystore-lab scale".
+func NewCommand() *cobra.Command {
 	var m model
 	root := &cobra.Command{
-		Use: "haystore-scale", Short: "Measure two real directories under a large simulated fleet", SilenceUsage: true,
+		Use: "scale", Short: "Measure two real directories under a large simulated fleet",
 		PersistentPreRunE: func(*cobra.Command, []string) error { return m.validate() },
 	}
 	flags := root.PersistentFlags()
@@ -42,7 +31,7 @@ func newRootCommand() *cobra.Command {
 			return printMergedReport(command.OutOrStdout(), paths)
 		},
 	})
-	return root
+	return cli.RequireKnownSubcommand(root)
 }
 
 func registerSources(command *cobra.Command, sources *config.Sources) {
