@@ -8,7 +8,8 @@ import (
 
 // Calls about registers, which package register describes. Every node serves AccessRegister.
 var (
-	AccessRegister = NewNodeMethod[RegisterRequest, RegisterState]("AccessRegister", AllowNodes)
+	// AccessRegister goes to random nodes, so it shares the connections that reads already keep to them.
+	AccessRegister = NewNodeMethod[RegisterRequest, RegisterState]("AccessRegister", AllowNodes|BulkData)
 	// LocateRegister asks a gateway for the holders of a register in its own site.
 	LocateRegister = NewNodeMethod[RegisterKey, RegisterHolders]("LocateRegister", AllowRemoteNode)
 )
