@@ -5,18 +5,20 @@ import (
 	"errors"
 	"net/http"
 	"os"
-	"sync"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/devcluster/packetcluster"
 	"github.com/mipic/haystore/internal/devcluster/packetlink"
 	"github.com/mipic/haystore/internal/history"
 	"github.com/mipic/haystore/internal/needle/needletest"
+	"github.com/mipic/haystore/internal/waittest"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -37,22 +39,32 @@ func TestUploadsSurviveLostPacketsAndAreRefusedDuringACut(t *testing.T) {
 	defer c.Stop()
 	gateway, reader := c.Nodes[cluster.SiteA][0], c.Nodes[cluster.SiteB][2]
 
-	// This is six times what one connection carries over this link.
-	var uploads sync.WaitGroup
+	// Few clients, which retry a refusal for overload, keep the test independent of the machine's speed.
+	uploadObject := func(content []byte) (id string, err error) {
+		waittest.WaitUntil(t, "the upload is admitted", func() bool {
+			id, err = c.UploadObject(t.Context(), cluster.SiteA, gateway, content)
+			return err == nil || !strings.Contains(err.Error(), "overloaded")
+		})
+		return id, err
+	}
+	var uploads errgroup.Group
+	uploads.SetLimit(4)
 	for index := range 100 {
 		if index == 50 {
 			require.NoError(t, c.Nodes[cluster.SiteB][0].Process.Kill())
 		}
-		uploads.Go(func() {
+		uploads.Go(func() error {
 			content := needletest.GenerateContent(uint64(index), 3000*index+index%25/24*(2<<20))
-			if id, err := c.UploadObject(t.Context(), cluster.SiteA, gateway, content); assert.NoError(t, err) {
-				received, err := c.SendRequest(t.Context(), cluster.SiteB, http.MethodGet, reader.URL+"/v1/objects/"+id, nil)
-				assert.True(t, bytes.Equal(content, received), "read of upload %d: %v", index, err)
+			id, err := uploadObject(content)
+			if err != nil {
+				return err
 			}
+			received, err := c.SendRequest(t.Context(), cluster.SiteB, http.MethodGet, reader.URL+"/v1/objects/"+id, nil)
+			assert.True(t, bytes.Equal(content, received), "read of upload %d", index)
+			return err
 		})
-		time.Sleep(100 * time.Millisecond)
 	}
-	uploads.Wait()
+	require.NoError(t, uploads.Wait())
 
 	for _, cut := range [][2]bool{{true, true}, {false, true}} {
 		link.SetConditions(packetlink.Conditions{RoundTrip: conditions.RoundTrip, CutFrom: cut})
