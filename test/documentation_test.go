@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
-	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -81,14 +81,41 @@ func loadPages(t *testing.T, patterns ...string) map[string]string {
 	return pages
 }
 
-func TestGuaranteesNameExistingTests(t *testing.T) {
-	page, err := os.ReadFile("../docs/guarantees.md")
-	require.NoError(t, err)
+func TestManualNamesExistingTests(t *testing.T) {
 	listing, err := exec.Command("grep", "-rho", "--include=*_test.go", `^func Test\w*(`, "..").Output()
 	require.NoError(t, err)
-	for _, match := range regexp.MustCompile("`(Test\\w+)`").FindAllSubmatch(page, -1) {
-		if !bytes.Contains(listing, fmt.Appendf(nil, " %s(", match[1])) {
-			t.Errorf("docs/guarantees.md names %s, which does not exist", match[1])
+	for path, page := range loadPages(t, "docs/*.md") {
+		for _, match := range regexp.MustCompile("`(Test\\w+)`").FindAllStringSubmatch(page, -1) {
+			assert.True(t, bytes.Contains(listing, fmt.Appendf(nil, " %s(", match[1])), "%s names %s, which does not exist", path, match[1])
 		}
+	}
+}
+
+// listAnchors returns the fragment identifier of each heading of a Markdown page.
+func listAnchors(page string) (anchors []string) {
+	for _, match := range regexp.MustCompile(`(?m)^#+ (.*)`).FindAllStringSubmatch(page, -1) {
+		anchors = append(anchors, strings.ReplaceAll(regexp.MustCompile(`[^\w -]`).ReplaceAllString(strings.ToLower(match[1]), ""), " ", "-"))
+	}
+	return anchors
+}
+
+func TestManualLinksResolve(t *testing.T) {
+	for path, page := range loadPages(t, "docs/*.md", "*.md") {
+		for _, match := range regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]*))?\)`).FindAllStringSubmatch(page, -1) {
+			target, anchor := path, match[2]
+			if match[1] != "" {
+				target = filepath.Join(filepath.Dir(path), match[1])
+			}
+			if assert.FileExists(t, target, "link in %s", path) && anchor != "" {
+				assert.Contains(t, listAnchors(string(harness.ReadFileContent(t, target))), anchor, "link from %s to %s", path, target)
+			}
+		}
+	}
+}
+
+func TestManualIndexListsEveryPage(t *testing.T) {
+	index := string(harness.ReadFileContent(t, "../docs/README.md"))
+	for path := range loadPages(t, "docs/[a-z]*.md") {
+		assert.True(t, strings.Contains(index, "("+filepath.Base(path)+")"), "docs/README.md has no link to %s", path)
 	}
 }
