@@ -13,6 +13,9 @@ const BuildTag = "virtual"
 //go:embed testdata/runtime.go
 var runtimeSource string
 
+//go:embed testdata/context.go
+var contextSource string
+
 func replaceText(file, oldText, newText string) overlay.Mutation {
 	return overlay.Mutation{PathPrefix: "runtime/" + file, OldText: oldText, NewText: newText}
 }
@@ -22,7 +25,7 @@ func insertAfter(file, anchor, text string) overlay.Mutation {
 	return replaceText(file, anchor, anchor+text)
 }
 
-// runtimeCalls connect the runtime to runtimeSource.
+// runtimeCalls connect the standard library to runtimeSource and contextSource.
 var runtimeCalls = []overlay.Mutation{
 	insertAfter("runtime2.go", "bubble  *synctestBubble", "; simulatedProcess int32"),
 	insertAfter("proc.go", "newg.bubble = callergp.bubble", "; newg.simulatedProcess = callergp.simulatedProcess"),
@@ -36,6 +39,10 @@ var runtimeCalls = []overlay.Mutation{
 	insertAfter("rand.go", "func rand() uint64 {", "if getg().bubble != nil { return peekSimulatedRandom() }"),
 	replaceText("rand.go", "globalRand.state.Init(*seed)", "globalRand.state.Init([32]byte{})"),
 	{PathPrefix: "math/rand/", OldText: "linkname runtime_rand runtime.rand", NewText: "linkname runtime_rand runtime.drawSimulatedRandom"},
+	replaceText("time.go", "if gp.preemptStop {", "if gp.preemptStop && gp.bubble == nil {"),
+	{PathPrefix: "context/", OldText: "map[canceler]struct{}", NewText: "map[canceler]uint64"},
+	{PathPrefix: "context/", OldText: "p.children[child] = struct{}{}", NewText: "p.children[child] = assignChildNumber()"},
+	{PathPrefix: "context/", OldText: "for child := range c.children", NewText: "for _, child := range sortChildren(c.children)"},
 	replaceText("select.go", "cheaprandn(", "drawSelectIndex("),
 	insertAfter("sema.go", "func internal_sync_nanotime() int64 {", "if bubble := getg().bubble; bubble != nil { return bubble.now }"),
 	// Growing the stacks of short-lived goroutines would take a tenth of the time.
@@ -47,10 +54,11 @@ var runtimeCalls = []overlay.Mutation{
 // AddRuntime adds the changed runtime of the Go installation at goRoot to files.
 func AddRuntime(files overlay.Files, goRoot string) error {
 	root := filepath.Join(goRoot, "src")
-	sources, err := overlay.ReadSources(root, "runtime", "math/rand")
+	sources, err := overlay.ReadSources(root, "runtime", "math/rand", "context")
 	if err != nil {
 		return err
 	}
 	files[filepath.Join(root, "runtime/simulation.go")] = runtimeSource
+	files[filepath.Join(root, "context/simulation.go")] = contextSource
 	return files.AddMutations(root, sources, runtimeCalls)
 }

@@ -5,7 +5,7 @@
 //
 //   - The next goroutine is drawn from the seed, and only when the previous one has blocked. So state that is used only
 //     inside Run needs no lock.
-//   - math/rand, select, map iteration and simultaneous timers follow the seed, and sync.Pool drops nothing.
+//   - math/rand, select, map iteration, cancellations and simultaneous timers follow the seed, and sync.Pool drops nothing.
 //   - Time advances while goroutines wait for a mutex.
 //   - Goroutines and timers belong to their creator's process, which can be paused and has its own wall clock.
 package virtual
