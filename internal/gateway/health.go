@@ -16,8 +16,8 @@ import (
 // withdrawal lets a load balancer notice that the gateway is stopping before its listener closes.
 type withdrawal struct {
 	isStopping atomic.Bool
-	// polledAt is the stopwatch reading of the latest readiness check that succeeded, or zero.
-	polledAt atomic.Int64
+	// polledAt is the time of the latest readiness check that succeeded, or nil.
+	polledAt atomic.Pointer[time.Time]
 }
 
 func (g *Gateway) newReadinessMonitor() *readiness.Monitor {
@@ -49,8 +49,8 @@ func (g *Gateway) getCondition(context.Context, rpc.Empty) (rpc.GatewayCondition
 // withdraw fails the readiness checks, and returns after Config.WithdrawDelay if a balancer has been making them.
 func (g *Gateway) withdraw() {
 	g.withdrawal.isStopping.Store(true)
-	delay, polledAt := g.options.Config.WithdrawDelay.Get(), stopwatch(g.withdrawal.polledAt.Load())
-	if polledAt != 0 && readStopwatch().getTimeSince(polledAt) < delay {
+	delay, polledAt := g.options.Config.WithdrawDelay.Get(), g.withdrawal.polledAt.Load()
+	if polledAt != nil && time.Since(*polledAt) < delay {
 		time.Sleep(delay)
 	}
 }
@@ -88,7 +88,7 @@ func (g *Gateway) respondReadiness(request *fasthttp.RequestCtx, problem string)
 	if problem = cmp.Or(g.getStartupProblem(), problem); g.withdrawal.isStopping.Load() {
 		problem = "the gateway is stopping"
 	} else if problem == "" {
-		g.withdrawal.polledAt.Store(int64(readStopwatch()))
+		g.withdrawal.polledAt.Store(new(time.Now()))
 	}
 	return respondHealth(request, problem)
 }

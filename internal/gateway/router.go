@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/valyala/fasthttp"
 
@@ -88,7 +89,7 @@ func findEndpoint(request *fasthttp.RequestCtx) (found *endpoint, idText []byte)
 }
 
 func (g *Gateway) handleRequest(request *fasthttp.RequestCtx) {
-	start := readStopwatch()
+	start := time.Now()
 	g.link.PollIfOverdue()
 	found, idText := findEndpoint(request)
 	hasReturned := false
@@ -123,7 +124,7 @@ func (g *Gateway) serveEndpoint(request *fasthttp.RequestCtx, found *endpoint, i
 
 // admitBody refuses a request before its body arrives, if its headers are reason enough.
 func (g *Gateway) admitBody(request *fasthttp.RequestCtx, isClientWaiting bool) bool {
-	start := readStopwatch()
+	start := time.Now()
 	found, _ := findEndpoint(request)
 	err := g.checkToken(request, found.scope)
 	if err == nil && found.operation == operationUpload {
@@ -142,10 +143,10 @@ func (g *Gateway) handleMalformed(request *fasthttp.RequestCtx, cause error) {
 	if conn.GetUploadError() != nil {
 		op = operationUpload
 	}
-	g.finishRequest(request, op, readStopwatch(), classifyInputError(conn, cause))
+	g.finishRequest(request, op, time.Now(), classifyInputError(conn, cause))
 }
 
-func (g *Gateway) finishRequest(request *fasthttp.RequestCtx, op operation, start stopwatch, err error) {
+func (g *Gateway) finishRequest(request *fasthttp.RequestCtx, op operation, start time.Time, err error) {
 	if err != nil {
 		g.respondError(request, op, err)
 	}
@@ -157,7 +158,7 @@ func (g *Gateway) finishRequest(request *fasthttp.RequestCtx, op operation, star
 	if g.withdrawal.isStopping.Load() {
 		request.SetConnectionClose()
 	}
-	latency := readStopwatch().getTimeSince(start)
+	latency := time.Since(start)
 	g.traffic.recordRequest(request, op, latency)
 	g.logRequest(request, op, latency, err)
 }

@@ -15,15 +15,6 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 )
 
-// stopwatch is a reading of the monotonic clock, which costs half as much as time.Now.
-type stopwatch time.Duration
-
-var processStart = time.Now()
-
-func readStopwatch() stopwatch { return stopwatch(time.Since(processStart)) }
-
-func (s stopwatch) getTimeSince(earlier stopwatch) time.Duration { return time.Duration(s - earlier) }
-
 type operation int
 
 const (
@@ -65,7 +56,7 @@ type traffic struct {
 
 	mutex      sync.Mutex
 	reported   counterTotals
-	reportedAt stopwatch
+	reportedAt time.Time
 }
 
 func newTraffic(registerer prometheus.Registerer) *traffic {
@@ -73,7 +64,7 @@ func newTraffic(registerer prometheus.Registerer) *traffic {
 		requests:   prometheus.NewDesc("haystore_gateway_requests_total", "HTTP requests answered.", []string{"operation", "status"}, nil),
 		latencies:  prometheus.NewDesc("haystore_gateway_request_duration_seconds", "Time from a request's headers to its response's.", []string{"operation"}, nil),
 		bytes:      prometheus.NewDesc("haystore_gateway_object_bytes_total", "Object bytes of successful reads and uploads.", []string{"operation"}, nil),
-		reportedAt: readStopwatch(),
+		reportedAt: time.Now(),
 	}
 	if registerer != nil {
 		registerer.MustRegister(t)
@@ -160,7 +151,7 @@ func (t *traffic) Collect(metrics chan<- prometheus.Metric) {
 func (t *traffic) drainReport() (report rpc.TrafficReport) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	totals, now := t.sumShards(), readStopwatch()
+	totals, now := t.sumShards(), time.Now()
 	var counts [operationOther]uint32
 	var p99 [operationOther]time.Duration
 	for op := range operationOther {
@@ -180,7 +171,7 @@ func (t *traffic) drainReport() (report rpc.TrafficReport) {
 		}
 		p99[op] = interpolateLatency(recent[bucketCounters:latencyCounter], 0.99*float64(responseCount))
 	}
-	report.Interval = now.getTimeSince(t.reportedAt)
+	report.Interval = now.Sub(t.reportedAt)
 	report.Reads, report.Uploads, report.Deletes = counts[operationRead], counts[operationUpload], counts[operationDelete]
 	report.ReadP99, report.UploadP99 = p99[operationRead], p99[operationUpload]
 	t.reported, t.reportedAt = totals, now

@@ -141,3 +141,13 @@ func FuzzParseRegistry(f *testing.F) {
 		require.Equal(t, err == nil, entries != nil)
 	})
 }
+
+// A process may end before it has synced the first identity file's entry, and the next one lose power during the second file.
+func TestInterruptedFormatIsRepeated(t *testing.T) {
+	for _, name := range identityFileNames {
+		f := newFixture(t, "/disk")
+		f.writeFile("/disk", name+vfs.PartialSuffix, "")
+		f.startStore()
+		f.waitUntilReady()
+	}
+}
