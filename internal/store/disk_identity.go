@@ -119,7 +119,7 @@ func readDiskLabel(fileSystem vfs.FS, path string, owner identity.Identity) (lab
 		return label, nil
 	}
 	for _, name := range names {
-		if name != lockFileName && name != identityFileName+vfs.PartialSuffix && name != lostAndFoundName {
+		if name != lockFileName && name != identityFileName+vfs.PartialSuffix && name != identityBackupFileName+vfs.PartialSuffix && name != lostAndFoundName {
 			return label, fmt.Errorf("directory contains %q but no intact %s; only an empty directory is formatted", name, identityFileName)
 		}
 	}
