@@ -99,6 +99,7 @@ func (s *simulation) requireConvergence() {
 			s.followRunbooks()
 		}
 	}()
+	s.waitForCondition("every process runs", s.checkRunning)
 	s.waitForCondition("every delete is acknowledged", s.repeatDeletes)
 	if s.hasCorruption {
 		s.waitForCondition("a scrub has finished", s.scrubAllDisks)
@@ -126,12 +127,19 @@ func (s *simulation) requireConvergence() {
 	s.requireNoViolations()
 }
 
-// checkProcesses accepts probation, which ends only after up to an hour, and the records of replaced disks.
-func (s *simulation) checkProcesses() error {
+func (s *simulation) checkRunning() error {
 	for _, m := range s.machines {
 		if m.process == nil {
 			return fmt.Errorf("%s has exited: %w", m, m.lastError)
 		}
+	}
+	return nil
+}
+
+// checkProcesses accepts probation, which ends only after up to an hour, and the records of replaced disks.
+func (s *simulation) checkProcesses() error {
+	if err := s.checkRunning(); err != nil {
+		return err
 	}
 	if !s.statusRequestedAt.After(s.changedAt) {
 		return errors.New("no node has answered a status request")

@@ -1,0 +1,98 @@
+package main
+
+import (
+	"flag"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/test/harness"
+)
+
+var allBugsFlag = flag.Bool("all-bugs", false, "also search for the seeded bugs that take minutes to find")
+
+func buildForTest(t *testing.T, withSeededBugs bool) (executable string) {
+	if testing.Short() {
+		t.Skip("compiles the standard library")
+	}
+	executable = filepath.Join(t.TempDir(), "simulator")
+	require.NoError(t, buildSimulator(executable, withSeededBugs))
+	return executable
+}
+
+func getTestOptions() options { return options{duration: time.Minute, realTimeout: time.Hour} }
+
+// A seed's outcome depends only on the sources, so a failure here repeats with "go run ./test/simulator -duration 1m -seed N -v".
+func TestSimulatedClusterKeepsItsPromises(t *testing.T) {
+	o, report := getTestOptions(), &strings.Builder{}
+	o.seed, o.count, o.jobCount = 1, 8, 2
+	err := runSeeds(buildForTest(t, false), o, report)
+	t.Log(report)
+	require.NoError(t, err)
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	executable, o := buildForTest(t, false), getTestOptions()
+	o.kinds, o.duration = "power-loss,pause,partition,bit-flip,lost-disk,rollback-members", 30*time.Second
+	getSummary := func(seed uint64) string {
+		output, err := runChild(executable, o, seed)
+		require.NoError(t, err, output)
+		_, summary, _ := strings.Cut(output, "of CPU")
+		return summary
+	}
+	first := getSummary(1)
+	require.Equal(t, first, getSummary(1))
+	require.NotEqual(t, first, getSummary(2))
+}
+
+func TestSimulatorFindsSeededBugs(t *testing.T) {
+	const maxSeedCount = 200
+	executable := buildForTest(t, true)
+	for name, search := range bugSearches {
+		t.Run(name, func(t *testing.T) {
+			if search.isSlow && !*allBugsFlag {
+				t.Skip("needs -all-bugs")
+			}
+			t.Parallel()
+			o := getTestOptions()
+			o.bug, o.kinds, o.duration = name, search.kinds, 2*time.Minute
+			for seed := range uint64(maxSeedCount) {
+				if output, err := runChild(executable, o, seed); err != nil {
+					t.Logf("seed %d, %s", seed, output)
+					require.Regexp(t, search.expected, output)
+					return
+				}
+			}
+			t.Fatalf("all %d seeds passed", maxSeedCount)
+		})
+	}
+}
+
+const lostData = "lacks redundancy|P1|P2|incomplete|unreadable"
+
+var bugSearches = map[string]struct {
+	kinds, expected string
+	isSlow          bool
+}{
+	"acknowledge-one-site":       {"cut-link", "lacks redundancy|P4", false},
+	"audit-trusts-records":       {"kill", `the status is "safe"`, false},
+	"old-disk-truncates":         {"torn-tail,rollback-disk", lostData, false},
+	"skip-sync":                  {"power-loss", lostData, true},
+	"lease-never-expires":        {"cut-from-directory", "P3", true},
+	"remove-damaged-shard":       {"last-copy,bit-flip,operation", lostData, true},
+	"remove-returning-shard":     {"last-copy,late-return,bit-flip", lostData, true},
+	"bad-needle-blocks-repair":   {"last-copy,bit-flip,cut-link", "until the cluster has converged", true},
+	"unsealable-after-site-loss": {"lost-site,dark-site", "unconfirmed", true},
+	"ignore-directory-rollback":  {"rollback-members", lostData + "|P3|accepts no upload|waited|unavailable", true},
+}
+
+func TestDocumentationListsEveryFaultAndBug(t *testing.T) {
+	page := string(harness.ReadFileContent(t, "../../docs/simulator.md"))
+	kinds, _ := parseKinds("")
+	for _, name := range append(kinds, listBugNames()...) {
+		require.True(t, strings.Contains(page, "`"+name+"`"), "docs/simulator.md does not list %s", name)
+	}
+}
