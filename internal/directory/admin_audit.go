@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// statusAuditTimeout keeps a status within the time for which the admin API waits.
+	// statusAuditTimeout keeps a status call within the admin API's timeout.
 	statusAuditTimeout = 1200 * time.Millisecond
 	// peerAuditTimeout covers two rounds of the other site's auditor.
 	peerAuditTimeout = 8 * time.Second

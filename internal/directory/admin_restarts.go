@@ -82,7 +82,7 @@ func (l *leader) releaseRestart(ctx context.Context, request rpc.CheckRestartReq
 }
 
 // listMemberObstacles requires a majority of the others. It keeps the group working, and is also what the
-// restarted member has to hear from before it takes part again.
+// restarted member needs responses from before it votes again.
 func listMemberObstacles(members []consensus.MemberStatus, name string) []string {
 	voterCount, liveCount := 0, 0
 	for _, member := range members {

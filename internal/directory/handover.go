@@ -12,13 +12,13 @@ import (
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
-// Raft replaces only a leader that the other members cannot hear. One that is cut off from the other site, or from its
-// nodes, would stop all writes for good, so it looks for a member that is not.
+// Raft replaces only a leader that the other members cannot reach. One that is cut off from the other site, or from its
+// nodes, would block all writes indefinitely, so it transfers leadership to a member that reaches them.
 
 const (
 	// reachTimeout covers a handshake over the link.
 	reachTimeout = 500 * time.Millisecond
-	// probedNodeCount nodes stand for all.
+	// probedNodeCount is the size of the sample of nodes that a probe calls.
 	probedNodeCount = 4
 )
 

@@ -82,7 +82,7 @@ func (d *Directory) sampleNodes(_ context.Context, request rpc.SampleNodesReques
 
 	var response rpc.SampleNodesResponse
 	for _, chosen := range candidates {
-		// A node that is not healthy is better than none, but no better.
+		// Unhealthy nodes are only a fallback for healthy ones.
 		if len(response.Nodes) >= request.Count || chosen.rank >= rankUnhealthy && candidates[0].rank < rankUnhealthy {
 			break
 		}

@@ -116,7 +116,7 @@ func (s collectedSite) GetVolume(ctx context.Context, id cluster.VolumeID) (foun
 }
 
 // checkGivenUpReplicas fails for half an erase deadline after a provisional seal if a write replica has been given up.
-// Its disk may return with a manifest that the others have lost, and a tombstone cannot be taken back.
+// Its disk may return with a manifest that the others have lost, and a tombstone is irreversible.
 func (s collectedSite) checkGivenUpReplicas(ctx context.Context, volume *state.Volume) error {
 	options := s.leader.options
 	trustedAt := time.Unix(volume.SealedUnix, 0).Add(options.Config.EraseDeadline.Get() / 2)

@@ -9,7 +9,7 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 )
 
-// siteConditionCache lets all heartbeats of a moment share one evaluation, for which only one of them waits.
+// siteConditionCache lets heartbeats share a recent evaluation. Only the one that refreshes it blocks.
 type siteConditionCache struct {
 	mutex        sync.Mutex
 	condition    rpc.SiteCondition

@@ -66,7 +66,7 @@ func (l *leader) serveHeartbeat(ctx context.Context, request rpc.HeartbeatReques
 	codec.ClearNewerFields(&request, version) // the registration would otherwise always differ from the committed one
 	response, err := l.HandleHeartbeat(ctx, request)
 	l.Clock.RecordHeartbeat(request, receivedAt)
-	if now := time.Now(); l.peerTime.HasPolled() { // until then, a gateway would take the other site for dark
+	if now := time.Now(); l.peerTime.HasPolled() { // until then, a gateway would consider the other site unreachable
 		response.SiteUnixMilli, response.PeerUnixMilli = l.Clock.GetUnixMilli(now), l.peerTime.GetUnixMilli(now)
 	}
 	response.Site = l.getSiteCondition()

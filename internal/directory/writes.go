@@ -15,7 +15,7 @@ const (
 	// maxConcurrentPlacements bounds the connections to the other site's leader. After a site's restart all gateways
 	// allocate at once, and a handshake for each would stall both leaders. See journal/allocation-storm.md.
 	maxConcurrentPlacements = 64
-	// placementQueueTimeout leaves a gateway's call the time to complete, so that no volume is created in vain.
+	// placementQueueTimeout leaves a gateway's call the time to complete, so that no volume is created after the call has timed out.
 	placementQueueTimeout = 2 * time.Second
 	// maxFallbackVolumeBytes ends a volume that found no flash disk early, so that its writer soon returns to flash.
 	maxFallbackVolumeBytes = 1 << 30

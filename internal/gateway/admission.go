@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// cpuTargetDelay is the wait for the CPU above which fewer requests run at once. Beyond it, peers take the node for slow.
+	// cpuTargetDelay is the wait for the CPU above which fewer requests run at once. Beyond it, peers report the node as slow.
 	cpuTargetDelay = 10 * time.Millisecond
 	// minConcurrentRequests keep the CPU busy while some of them wait for other nodes.
 	minConcurrentRequests = 16

@@ -36,7 +36,7 @@ type digest struct {
 }
 
 // parseDigests returns the members of the digest headers that have a supported algorithm. A header without any is
-// refused, since its sender believes that the body is checked.
+// refused, since its sender expects the body to be verified.
 func parseDigests(header *fasthttp.RequestHeader) (digests []digest, err error) {
 	for _, format := range digestHeaders {
 		fields, previousCount := header.PeekAll(format.name), len(digests)

@@ -122,7 +122,7 @@ func (g *Gateway) serveEndpoint(request *fasthttp.RequestCtx, found *endpoint, i
 	return found.serve(g, request, idText)
 }
 
-// admitBody refuses a request before its body arrives, if its headers are reason enough.
+// admitBody refuses a request before its body arrives, if the refusal depends only on its headers.
 func (g *Gateway) admitBody(request *fasthttp.RequestCtx, isClientWaiting bool) bool {
 	start := time.Now()
 	found, _ := findEndpoint(request)

@@ -128,7 +128,7 @@ func (a *appender) releaseLocked(records []buffer.Ref) {
 	clear(records)
 }
 
-// serveCopy creates the copy, appends until the first failure, and closes the copy for good.
+// serveCopy creates the copy, appends until the first failure, and closes the copy permanently.
 func (a *appender) serveCopy(created chan<- error) {
 	held, err := a.createCopy()
 	if err != nil {

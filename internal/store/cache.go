@@ -49,7 +49,7 @@ func (s *Store) readFromMemory(held *heldVolume, request rpc.ReadRequest) (buffe
 	return held.readCopies(request, (*Copy).readCached)
 }
 
-// tryReadAndPromote is TryReadNeedle that sometimes reads a whole record, if that is little more, and caches it.
+// tryReadAndPromote is TryReadNeedle that sometimes reads a whole record, if that adds few bytes, and caches it.
 func (c *Copy) tryReadAndPromote(request rpc.ReadRequest) (buffer.Ref, error) {
 	cache, sequence := c.Disk.store.cache, request.Needle.Sequence
 	if cache == nil || rand.N(promotionPeriod) != 0 {

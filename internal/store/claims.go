@@ -16,7 +16,7 @@ const maxEndedClaims = 1 << 14
 // the process.
 //
 // For a volume as old as that of a forgotten claim, the store acts like a restarted one: it creates no original, and
-// testifies only from its files. It does admit builds, because a late one costs only space.
+// answers a fence only from its files. It does admit builds, because a late one costs only space.
 type claimTable struct {
 	mutex  sync.Mutex
 	claims map[cluster.CopyID]claim

@@ -84,7 +84,7 @@ func (d *Disk) checkFiles(recorded rpc.RecordedDisk) rpc.DiskConfirmation {
 	}
 	inventory := d.listInventory()
 	for index, report := range inventory {
-		// The record gets no such report, because it never forgets damage and the repair in place may succeed.
+		// This report is not committed, because a recorded damage flag is permanent and the repair in place may succeed.
 		if held := d.findCopy(volume.Name{Volume: report.Info.Volume, Copy: report.Info.Copy}); held != nil && held.awaitsRepair() {
 			inventory[index].Damaged = true
 		}

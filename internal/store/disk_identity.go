@@ -26,7 +26,7 @@ const (
 	probeFileName          = "probe"
 	volumesDirectoryName   = "volumes"
 	lostAndFoundName       = "lost+found"
-	// ScrubFileName belongs to package jobs.
+	// ScrubFileName belongs to package scrub.
 	ScrubFileName = "scrub"
 )
 
@@ -77,7 +77,7 @@ func parseDiskIdentity(encoded []byte, owner identity.Identity) (cluster.DiskID,
 	return cluster.DiskID(id), nil
 }
 
-// diskLabel is what a directory's identity files say.
+// diskLabel is the parsed content of a directory's identity files.
 type diskLabel struct {
 	// id is zero if the directory is empty, or if no identity file is intact.
 	id      cluster.DiskID

@@ -87,7 +87,7 @@ func (d *Disk) takeSpace(byteCount int64, mayUseReserve bool) error {
 		getUsableBytes = d.space.availableBytes.Load
 	}
 	if getUsableBytes() < byteCount {
-		d.refreshSpace() // the estimate does not know of space that was freed
+		d.refreshSpace() // the estimate excludes space that was freed since the last refresh
 	}
 	if usableBytes := getUsableBytes(); usableBytes < byteCount {
 		return rpc.Errorf(rpc.CodeNoSpace, "disk %s has %s free for a write of %s", d.Path, units.Bytes(max(usableBytes, 0)), units.Bytes(byteCount))

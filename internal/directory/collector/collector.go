@@ -50,7 +50,7 @@ type Site interface {
 	ListVolumes(ctx context.Context, start cluster.VolumeID) (_ map[cluster.ProcessID][]cluster.VolumeID, next cluster.VolumeID, _ error)
 	GetVolume(ctx context.Context, id cluster.VolumeID) (Volume, error)
 	ScanParts(ctx context.Context, store cluster.Endpoint, request rpc.ScanPartsRequest) (rpc.ScanPartsResponse, error)
-	// ListPartsInUse asks the volume's writer. isGone means that the directory takes it for dead, perhaps wrongly.
+	// ListPartsInUse asks the volume's writer. isGone means that the directory considers it dead, which may be wrong.
 	ListPartsInUse(ctx context.Context, volume cluster.Volume) (parts []cluster.NeedleKey, isGone bool, _ error)
 	// DeleteNeedles returns once both sites have committed the tombstones.
 	DeleteNeedles(ctx context.Context, needles []cluster.NeedleKey) error

@@ -33,7 +33,7 @@ func (f *Fleet) chooseName(topology *replicated.Topology, node cluster.Node, now
 		return exists && !known.Removed
 	}
 	if isTaken(names[0]) && isTaken(names[1]) && topology.Nodes[node.Name].Node.Endpoint != node.Endpoint {
-		names = names[1:] // a restart does not settle a known clash
+		names = names[1:] // a restart does not resolve a recorded name conflict
 	}
 	if _, isWaiting := f.contenders[node.Process]; !isWaiting {
 		f.contenders[node.Process] = now

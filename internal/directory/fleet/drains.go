@@ -24,7 +24,7 @@ type drain struct {
 }
 
 // UpdateDrains compares the drains with the topology, and returns their progress. The total of a drain is the most
-// shards that a call has found, so one has to follow its start.
+// shards that a call has found, so a call must follow the start of each drain.
 func (f *Fleet) UpdateDrains() (operations []rpc.Operation) {
 	f.readSite(func(topology *replicated.Topology, now time.Time) {
 		shardCounts, draining := map[drainSubject]int{}, map[drainSubject]bool{}

@@ -33,7 +33,7 @@ type Listener interface {
 	HandleSiteGrowth()
 }
 
-// survey is what the listener has been told.
+// survey is the state that was last reported to the listener.
 type survey struct {
 	disks             map[cluster.DiskID]planner.Disk
 	processes         map[string]cluster.ProcessID

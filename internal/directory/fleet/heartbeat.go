@@ -73,7 +73,7 @@ func (f *Fleet) recordHeartbeat(request rpc.HeartbeatRequest, now time.Time) {
 		f.diskReports[report.Disk] = report
 	}
 	for _, reported := range request.HotVolumes[:min(len(request.HotVolumes), rpc.MaxHotVolumes)] {
-		// Both replicas report, and the busier one counts until its report is half expired.
+		// Both replicas report, and the higher rate is kept for half of readRateLifetime.
 		rate := float64(reported.ReadsPerSecond)
 		if known := f.readRates[reported.Volume]; rate >= known.readsPerSecond || now.Sub(known.receivedAt) > readRateLifetime/2 {
 			f.readRates[reported.Volume] = readRate{readsPerSecond: rate, receivedAt: now}

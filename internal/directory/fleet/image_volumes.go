@@ -5,11 +5,11 @@ import (
 	"github.com/mipic/haystore/internal/directory/placement"
 )
 
-// imageVolumeLoad outweighs the spare volumes and the volumes for clips that a disk usually has.
+// imageVolumeLoad exceeds the load of the spare volumes and the volumes for clips that a disk usually has.
 const imageVolumeLoad = 2
 
 // imageVolumes remembers the disks of each gateway's primary volume for images, which takes most of its appends.
-// A hard disk seeks between two such volumes, so they avoid each other. A new leader starts without this knowledge.
+// A hard disk seeks between two such volumes, so placement separates them. A new leader starts with no entries.
 type imageVolumes struct {
 	targetsByWriter map[string][]Target
 	countsByDisk    map[cluster.DiskID]int

@@ -44,7 +44,7 @@ func (f *Fleet) confirmShards(ctx context.Context, node cluster.Node, disks []rp
 	return response.Disks, err
 }
 
-// probeStores calls each store at the address that readers use, about which its heartbeats prove nothing.
+// probeStores calls each store at the address that readers use. A heartbeat does not show that it is reachable.
 func (f *Fleet) probeStores(ctx context.Context) {
 	for ; ctx.Err() == nil; wakeup.Sleep(ctx, responseTimeout) {
 		var stores []cluster.Node

@@ -195,7 +195,7 @@ func (t *Table) sendPending(current *session) (rpc.RenewLeaseResponse, error) {
 		t.endSession(current)
 		return rpc.RenewLeaseResponse{}, err
 	}
-	// What did not fit has an earlier cursor than any mark that was made in the meantime.
+	// A volume that did not fit in the page has an earlier cursor than any that was added to pending meanwhile.
 	maps.Copy(current.pending, pending)
 	if len(pending) > 0 {
 		return rpc.RenewLeaseResponse{Updates: updates}, nil

@@ -54,8 +54,8 @@ type Table struct {
 	signal wakeup.Signal
 	// readSlots leaves half of the cores to Raft and to the renewals of current sessions.
 	readSlots *semaphore.Weighted
-	// coldSlots bounds the sessions without cursors that hold or await a read slot, so that a store which has a lease
-	// to lose does not wait behind hundreds that have none.
+	// coldSlots bounds the sessions without cursors that hold or await a read slot, so that a store whose lease may
+	// expire does not wait behind hundreds that have no lease yet.
 	coldSlots *semaphore.Weighted
 	// peerCursor holds for every read barrier that begins after it was loaded. It is nil until it is known.
 	peerCursor atomic.Pointer[rpc.Cursor]

@@ -11,7 +11,7 @@ import (
 func ListForfeitedNeedles(volume *state.Volume) *roaring.Bitmap {
 	forfeited := volume.AcceptedLoss.Union(volume.Unacknowledged).ToBitmap()
 	for _, stored := range volume.Copies {
-		stored.HasUnreadTail = false // an acceptance covers what cannot be read
+		stored.HasUnreadTail = false // an accepted loss covers the unreadable needles
 		forfeited.AndNot(listRecordedNeedles(volume, stored))
 	}
 	return forfeited

@@ -11,7 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 )
 
-// Removal proposes to remove surplus shards. The record only suggests it; ProveRemoval decides, from inspections.
+// Removal proposes to remove surplus shards. It is derived from the record; ProveRemoval decides, from inspections.
 //
 // The candidates must be inspected before the witnesses. Each inspection cancels the shard's earlier permit, so of two
 // removals that rely on each other's candidate, at most one keeps its permit, even if two leaders run them.

@@ -25,7 +25,7 @@ func (s *State) CheckCursor(ctx context.Context, cursor rpc.Cursor, holder strin
 func (s *State) CheckPeerMarks(ctx context.Context, peer rpc.PeerIdentity) error {
 	return s.checkMarks(ctx, func(meta state.Meta) (found *rpc.Rollback, err error) {
 		if _, refusal := meta.CheckPeer(peer); refusal != nil {
-			return nil, nil //nolint:nilerr // a directory that is out of date itself proves nothing
+			return nil, nil //nolint:nilerr // the marks of an outdated peer are no evidence of a rollback
 		}
 		found = meta.CompareIncarnations(peer)
 		for _, version := range []uint64{peer.Marks.Imported, peer.Marks.Confirmed} {

@@ -38,7 +38,7 @@ type Guard struct {
 	polledAt time.Time
 }
 
-// Run returns nil when ctx ends, and state.ErrReplaced once the member has to stop for good.
+// Run returns nil when ctx ends, and state.ErrReplaced once the member has to stop permanently.
 func (g *Guard) Run(ctx context.Context) error {
 	for ; ctx.Err() == nil; g.State.HistorySignal.Wait(ctx, stepInterval) {
 		var err error
@@ -109,7 +109,7 @@ func (g *Guard) verifyHistory(ctx context.Context) error {
 	return nil
 }
 
-// assistRecovery takes the steps that can give a member without a leader one.
+// assistRecovery runs the recovery steps that can let a leaderless member find or elect a leader.
 func (g *Guard) assistRecovery(ctx context.Context) error {
 	// The other site's marks reveal whatever a bare quorum has lost, and its state restores that.
 	if g.fetchPeer(ctx, stepInterval) == nil && g.peer.Identity.IsImported {

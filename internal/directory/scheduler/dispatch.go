@@ -123,7 +123,7 @@ func (s *Scheduler) startJob(e *entry, assessed *assessment, placed *jobPlacemen
 	if job.purpose == planner.Rebalance {
 		s.rebalancer.recordMove(job, e.moveFrom, assessed.Job.Placement.SizeBytes)
 	}
-	// Operations that arrive later may concern deletes that this job does not know.
+	// Operations that arrive later may cover deletes that were committed after this job started.
 	servedOperations := slices.Clone(e.operations)
 	ctx, cancel := context.WithCancelCause(s.term)
 	if job.purpose != planner.Repair {

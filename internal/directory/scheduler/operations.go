@@ -21,7 +21,7 @@ const (
 	operationRecheckDelay  = 2 * time.Second
 	operationRetention     = 10 * time.Minute
 	failureRetention       = 24 * time.Hour
-	// An operation gives up on a volume after maxJobFailures in a row, or after blockedTimeout without a prospect.
+	// An operation fails for a volume after maxJobFailures consecutive job failures, or blockedTimeout after entry.blockedAt.
 	maxJobFailures = 5
 	blockedTimeout = 30 * time.Second
 )
@@ -242,7 +242,8 @@ func explainBlockage(e *entry, assessed *assessment) string {
 	return "one of its stores does not respond"
 }
 
-// creditOperations lets a compaction end although deletes go on, and gives up after repeated failures.
+// creditOperations applies a job's result to its operations. One compaction suffices even if deletes continue, and
+// maxJobFailures consecutive failures fail the operation for the volume.
 func (s *Scheduler) creditOperations(e *entry, served []*operation, job *runningJob, err error) {
 	e.blockedAt = time.Time{}
 	if e.failureCount >= maxJobFailures {

@@ -12,7 +12,7 @@ const (
 	// The balance is computed every rebalanceInterval, and followUpDelay after a move has completed.
 	rebalanceInterval = 2 * time.Second
 	followUpDelay     = 100 * time.Millisecond
-	// maxProposedMoves bounds the moves that one look at the balance adds.
+	// maxProposedMoves bounds the moves that one computation of the balance proposes.
 	maxProposedMoves = 64
 )
 

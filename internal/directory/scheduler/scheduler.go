@@ -53,7 +53,7 @@ type Options struct {
 	Fleet  *fleet.Fleet
 	Client *rpc.Client
 	Peer   *rpc.DirectoryClient
-	// IsLinkUp spares calls that would only time out.
+	// Calls to the other site are skipped while IsLinkUp returns false, because they would time out.
 	IsLinkUp func() bool
 	Logger   *slog.Logger
 	// FinishedJobs has the labels purpose and result, and Recoveries the label result.
@@ -86,7 +86,7 @@ type Scheduler struct {
 	garbageAges               garbageAges
 }
 
-// entry is a volume with work ahead.
+// entry is a volume with pending work.
 type entry struct {
 	volume cluster.VolumeID
 	// dueAt is the time of the next examination. heapIndex is -1 if there is none.
@@ -121,7 +121,7 @@ type entry struct {
 	operations []*operation
 	// compacted lists the operations whose compaction has run, and which wait for the removal of the replaced copies.
 	compacted []*operation
-	// blockedAt is since when the operations have had nothing to wait for that is sure to happen.
+	// blockedAt is when the operations became blocked: no work that would advance them is certain to start.
 	blockedAt time.Time
 }
 

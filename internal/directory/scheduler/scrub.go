@@ -40,7 +40,7 @@ func (s *Scheduler) startScrub(o *operation, volume *state.Volume) {
 	}()
 }
 
-// scrubStore has no timeout, because a full store takes hours, but gives up on one that is down.
+// scrubStore has no timeout, because a full store takes hours, but fails once the store is down.
 func (s *Scheduler) scrubStore(store cluster.Node) (rpc.ScrubResult, error) {
 	ctx, cancel := context.WithCancelCause(s.term)
 	defer cancel(nil)

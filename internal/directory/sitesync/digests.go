@@ -21,7 +21,7 @@ const (
 	maxDigestTombstones = 1 << 21
 )
 
-// compareTombstones makes passes until ctx ends. It starts at a random volume, so that frequent elections spare none.
+// compareTombstones makes passes until ctx ends. It starts at a random volume, so that frequent elections starve no volume.
 func (s *Sender) compareTombstones(ctx context.Context, peer rpc.PeerIdentity) {
 	meta := s.local.GetMeta()
 	start := cluster.NewVolumeID(meta.Keys[rand.N(len(meta.Keys))].GetIncarnation(), rand.N(meta.VolumeCounter+1))
@@ -60,7 +60,7 @@ func (s *Sender) comparePage(ctx context.Context, peer rpc.PeerIdentity, start c
 	return next, err
 }
 
-// readDigests omits the volumes without tombstones, of which the other site can lack none.
+// readDigests omits the volumes without tombstones, because there is nothing to send for them.
 func readDigests(view state.View, start cluster.VolumeID) (digests []rpc.TombstoneDigest, next cluster.VolumeID, _ error) {
 	ids, err := view.ListVolumeIDs(start, maxDigestVolumes+1)
 	if err != nil {

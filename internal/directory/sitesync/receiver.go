@@ -15,7 +15,7 @@ import (
 	"github.com/mipic/haystore/internal/rpc"
 )
 
-// ImportFacts serves rpc.PushFacts, and returns the facts that it committed. A request without news costs no commit.
+// ImportFacts serves rpc.PushFacts, and returns the facts that it committed. A request without new facts causes no commit.
 func ImportFacts(ctx context.Context, local *replicated.State, request rpc.PushFactsRequest) (response rpc.PushFactsResponse, added rpc.Facts, err error) {
 	isNews, err := local.GetMeta().CheckPeer(request.Sender)
 	if err == nil {

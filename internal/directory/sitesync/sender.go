@@ -43,7 +43,7 @@ type Sender struct {
 	signal wakeup.Signal
 }
 
-// NewSender returns a sender, which assumes that the link is up until it has had time to tell.
+// NewSender returns a sender, which assumes that the link is up for the first LinkTimeout.
 func NewSender(local *replicated.State, peer *rpc.DirectoryClient, logger *slog.Logger) *Sender {
 	return &Sender{Link: newLink(local.GetMeta().OutboxStart), local: local, peer: peer, logger: logger, signal: wakeup.NewSignal()}
 }

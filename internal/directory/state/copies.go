@@ -90,7 +90,7 @@ func (v *Volume) ForgetShards(keys ...ShardKey) {
 	v.Copies = slices.DeleteFunc(v.Copies, func(stored Copy) bool { return slices.Contains(keys, stored.GetKey()) })
 }
 
-// mergeReport tolerates reordered reports: a copy never reopens, and damage is never forgotten.
+// mergeReport tolerates reordered reports: a copy never reopens, and a damage flag is never cleared.
 func (c *Copy) mergeReport(report rpc.CopyReport) {
 	isTruncatedFragment := c.Stripe != nil && report.End < c.End
 	c.Damaged, c.HasUnreadTail = c.Damaged || report.Damaged || isTruncatedFragment, report.HasUnreadTail

@@ -84,7 +84,7 @@ func (c Reincarnate) applyTo(t *transaction) error {
 	return nil
 }
 
-// MarkReplaced stops the directory for good.
+// MarkReplaced stops the directory permanently.
 type MarkReplaced struct {
 	Incarnation cluster.Incarnation `cbor:"Incarnation"`
 }

@@ -169,7 +169,7 @@ func (c SetDraining) applyTo(t *transaction) error {
 // RemoveNode removes a node that is drained or dead. Its remaining copies are rebuilt elsewhere without delay.
 type RemoveNode struct {
 	Node string `cbor:"Node"`
-	// IsSilent stands in for the verdict Down, which a mass failure suspends.
+	// IsSilent substitutes for the health Down, which the detector does not assign during a mass failure.
 	IsSilent bool `cbor:"IsSilent"`
 }
 

@@ -79,7 +79,7 @@ type Node struct {
 	// Draining nodes take no new copies, and their copies are moved away.
 	Draining    bool   `cbor:"Draining"`
 	FeedVersion uint64 `cbor:"FeedVersion"`
-	// ReservedUntilUnix ends the permission to stop the node. Its restart ends it sooner.
+	// ReservedUntilUnix is when the permission to stop the node expires. A restart of the node clears it.
 	ReservedUntilUnix int64 `cbor:"ReservedUntilUnix,omitempty" since:"2"`
 }
 

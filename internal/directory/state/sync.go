@@ -46,7 +46,7 @@ func (m Meta) CheckPeer(peer rpc.PeerIdentity) (isNews bool, err error) {
 		}
 		isNews = isNews || !exists
 	}
-	// A replaced directory gains nothing by taking a new incarnation.
+	// A replaced directory is still refused after it takes a new incarnation.
 	hasSuccessor := m.HasKey(peer.Origin) && peer.Origin != m.GetIdentity().PeerOrigin
 	if (m.HasKey(peer.Incarnation) || hasSuccessor) && peer.Incarnation != m.Peer {
 		return false, newConflict("directory %#x has been replaced by %#x", peer.Incarnation, m.Peer)

@@ -59,7 +59,7 @@ func (t *transaction) addTombstones(set rpc.TombstoneSet) {
 	t.changes.Tombstones = append(t.changes.Tombstones, set)
 }
 
-// mixBits is the finalizer of SplitMix64. It keeps a periodic workload from sparing one volume every fold.
+// mixBits is the finalizer of SplitMix64. Without it, a periodic workload could leave one volume never folded.
 func mixBits(value uint64) uint64 {
 	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
 	return (value ^ value>>27) * 0x94d049bb133111eb

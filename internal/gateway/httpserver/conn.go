@@ -91,7 +91,7 @@ func (c *Conn) Read(destination []byte) (int, error) {
 		}
 		start := time.Now()
 		count, err := c.readUntil(destination, start.Add(min(c.uploadAllowance.remaining, checkInterval)))
-		// Time beyond the read's deadline is a pause of this process, for which the client is not charged.
+		// Time beyond the read's deadline is a pause of this process, and is not deducted from uploadAllowance.
 		if !c.uploadAllowance.recordTransfer(count, min(time.Since(start), checkInterval)) {
 			c.uploadErr = ErrTooSlow
 		}

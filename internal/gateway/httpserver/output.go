@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// slowClientDelay is how long a write waits before it first offers its bytes back to the body.
+	// slowClientDelay is how long a write waits before its first call of Body.TakeBack.
 	slowClientDelay = 20 * time.Millisecond
 	// progressInterval is how often a blocked write is tried again afterwards. The kernel reports a socket as writable only
 	// when much of its buffer has drained, which could hide a slow client's progress for longer than the Pace allows.
@@ -174,7 +174,7 @@ func discardSent(pieces [][]byte, count int) [][]byte {
 // writeSocket writes all of unsent under downloadAllowance. It modifies the list. While the client is slow, it passes
 // the rest through handleStall.
 func (c *Conn) writeSocket(unsent [][]byte, handleStall func([][]byte) [][]byte) error {
-	count, _ := c.socket.TryWritePieces(unsent) // WritePieces meets any error again
+	count, _ := c.socket.TryWritePieces(unsent) // WritePieces returns any error again
 	c.downloadAllowance.recordTransfer(count, 0)
 	if unsent = discardSent(unsent, count); len(unsent) == 0 {
 		return nil
@@ -223,7 +223,7 @@ func (*bodyStream) SupportsBodyWriteTo() bool { return true }
 
 func (*bodyStream) Read([]byte) (int, error) { return 0, errors.ErrUnsupported }
 
-// WriteTo writes to the connection that lies behind its argument.
+// WriteTo writes to the connection that its argument wraps.
 func (s *bodyStream) WriteTo(io.Writer) (sent int64, err error) {
 	defer panics.Recover("request", &err)
 	conn := (*Conn)(s)

@@ -73,7 +73,7 @@ func (s *Service) AdmitUpload(ctx context.Context, size int64, maxWait time.Dura
 	return u, nil
 }
 
-// getFirstCapacity takes an object of unknown size for an image.
+// getFirstCapacity assumes that an object of unknown size is an image.
 func (u *Upload) getFirstCapacity() int {
 	if u.size < 0 {
 		return writer.MaxImageBytes

@@ -73,7 +73,7 @@ func (w *partWriter) receiveRemainingParts() error {
 		if u.size >= 0 {
 			capacity = int(min(u.size-w.manifest.Size, manifest.PartSize))
 		}
-		// Waiting for the memory of its own parts costs an upload less than the spool.
+		// Waiting until the upload's earlier parts release their memory is faster than spooling.
 		maxPending := maxPendingParts
 		if !u.service.uploadMemory.getLimiter(capacity).HasSpare(capacity + uploadOverhead) {
 			maxPending = 0

@@ -74,7 +74,7 @@ func (h *hedgedRead) startAttempt(next source, maxLatency time.Duration) {
 	}()
 }
 
-// recordFailure blames a node for a failed transport. An error reply costs little, and concerns one disk or another node.
+// recordFailure marks a node as failed after a transport error. An error reply is fast, and concerns one disk or another node.
 func (r *Reader) recordFailure(a *attempt) {
 	if _, isReply := errors.AsType[*rpc.Error](a.err); a.err == nil || isReply || a.kind == kindLocal || a.kind.isDirectory() {
 		return

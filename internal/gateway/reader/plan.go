@@ -17,7 +17,7 @@ const remoteAttempts = 2
 // A source's cost is the latency that a read accepts in order to avoid it. That of a healthy holder is zero until it
 // has stated its own.
 const (
-	// degradedCost weighs four seeks, or bytes on the link. The degraded path that is not preferred costs half more.
+	// degradedCost accounts for four seeks, or bytes on the link. The degraded path that is not preferred costs 50% more.
 	degradedCost = 50 * time.Millisecond
 	slowCost     = 2 * degradedCost
 	// lookupCost is that of a directory, which has no bytes, but may have a tombstone or a newer route.
@@ -49,7 +49,7 @@ type source struct {
 	// node is nil for a directory.
 	node *cluster.Node
 	cost time.Duration
-	// isFaulty means that the detector or a failed call blames the source, and not the load.
+	// isFaulty means that the detector or a failed call indicates a fault of the source, as opposed to overload.
 	isFaulty bool
 	// hasRefused means that cost is the source's own prediction.
 	hasRefused bool

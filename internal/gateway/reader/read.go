@@ -19,7 +19,7 @@ const (
 	idleDiskLatency = 18 * time.Millisecond
 	// maxQueueLatency is the longest disk queue that a read joins. A longer one would add no throughput.
 	maxQueueLatency = 2 * time.Second
-	// stallTimeout beyond its expected latency makes a silent source faulty.
+	// A source is faulty if it has not answered stallTimeout after its expected latency.
 	stallTimeout = 500 * time.Millisecond
 	readTimeout  = 8 * time.Second
 	// transferTimePerByte is that of a hard disk which also serves images.
@@ -100,7 +100,7 @@ func (h *hedgedRead) getWaitTime() time.Duration {
 	return degradedCost
 }
 
-// callNextSource calls the cheapest source that is due and affordable, if there is one.
+// callNextSource calls the cheapest source that is due and within the hedge budget, if there is one.
 func (h *hedgedRead) callNextSource() {
 	elapsed, isWaiting := h.getElapsedTime()
 	for index, next := range h.plan {
@@ -111,7 +111,7 @@ func (h *hedgedRead) callNextSource() {
 			continue
 		}
 		h.plan = slices.Delete(h.plan, index, index+1)
-		// The call is worth its disk time only if it beats the alternative. The store knows its queue, and decides.
+		// The store refuses the call if its queue predicts a higher latency than the alternative source's cost.
 		maxLatency := h.getMaxLatency(next)
 		alternative := slices.IndexFunc(h.plan[index:], func(s source) bool { return !s.kind.isDirectory() && !s.isFaulty })
 		switch {
@@ -140,8 +140,8 @@ func (h *hedgedRead) isOptional(next source) bool {
 	}))
 }
 
-// chargeBudget reports whether next may be called. Work that a working holder would make needless is paid from the
-// hedge budget, so that load never causes more load. Failover is free.
+// chargeBudget reports whether next may be called. A call that is redundant if a holder works is charged to the
+// hedge budget, so that load never causes more load. Failover is not charged.
 func (h *hedgedRead) chargeBudget(next source) bool {
 	isDuplicate := slices.ContainsFunc(h.attempts, func(a *attempt) bool {
 		return a.isRunning() && !a.kind.isDirectory() && !a.isFaulty && time.Now().Before(a.stallsAt)
@@ -221,7 +221,7 @@ func (h *hedgedRead) recordWinner(winner *attempt) {
 	}
 }
 
-// findCause returns the last failure that says more than rpc.ErrNotHeld. No attempt may be running.
+// findCause returns the last failure that is more specific than rpc.ErrNotHeld. No attempt may be running.
 func (h *hedgedRead) findCause() error {
 	for _, failed := range slices.Backward(h.attempts) {
 		if !failed.kind.isDirectory() && rpc.GetCode(failed.err) != rpc.CodeNotHeld {

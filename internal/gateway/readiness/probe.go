@@ -25,7 +25,7 @@ const (
 type probeRound struct {
 	mutex                        sync.Mutex
 	volumeCount, unreadableCount int
-	// The remaining fields concern the calls to other nodes that the directory takes for healthy.
+	// The remaining fields concern the calls to other nodes that the directory considers healthy.
 	callCount, slowCount int
 	responders           []cluster.Node
 }

@@ -45,7 +45,7 @@ type Monitor struct {
 	lastAnsweredAt, directoryAnsweredAt atomic.Int64
 	// down is closed during an outage, and replaced afterwards.
 	down atomic.Pointer[chan struct{}]
-	// peers has those that failed at the end. Neither it nor probers is modified in place.
+	// peers is ordered with the failed nodes last. Neither it nor probers is modified in place.
 	peers   atomic.Pointer[[]cluster.Node]
 	probers atomic.Pointer[[]*prober]
 	// failures maps the name of a peer to the timestamp of its last failure.

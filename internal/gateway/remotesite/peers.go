@@ -19,7 +19,7 @@ const (
 	maxResampleInterval = 5 * time.Minute
 )
 
-// ListPeers returns a few nodes of the other site, those that have failed last. The result is read-only.
+// ListPeers returns a few nodes of the other site, with the failed ones at the end. The result is read-only.
 func (m *Monitor) ListPeers() []cluster.Node {
 	sample := *m.peers.Load()
 	return sample[:min(len(sample), peerCount)]
@@ -103,7 +103,7 @@ func (p *prober) isForPeer(peer cluster.Node) bool {
 	return p.peer.Name == peer.Name && p.peer.Endpoint == peer.Endpoint
 }
 
-// stopUnlistedProbers spares one connected prober for each peer that has no connection yet.
+// stopUnlistedProbers keeps one connected prober for each peer that has no connection yet.
 func (m *Monitor) stopUnlistedProbers() {
 	var kept []*prober
 	missingCount := len(m.ListPeers())

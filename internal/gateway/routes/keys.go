@@ -44,7 +44,7 @@ type keyring struct {
 	keys atomic.Pointer[[]*Key]
 
 	mutex sync.Mutex
-	// nextFetch has not been sent yet. A call in flight proves nothing to a request that arrived after it.
+	// nextFetch has not been sent yet. A call in flight may miss a key that a later request needs.
 	nextFetch  *keyFetch
 	isFetching bool
 }

@@ -78,7 +78,7 @@ func Open(options Options) *Map {
 	return m
 }
 
-// IsReady reports whether the map has ever heard from the directory.
+// IsReady reports whether the map has ever applied a response of the directory.
 func (m *Map) IsReady() bool { return len(m.keyring.listKeys()) > 0 }
 
 // CountRoutes returns the number of volumes that have a route.

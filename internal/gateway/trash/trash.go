@@ -29,7 +29,7 @@ type Service struct {
 	VerifyID func(text string) (objectid.ID, error)
 }
 
-// verifiedID is an issued ID and its place in the response.
+// verifiedID is an issued ID and its index in the response.
 type verifiedID struct {
 	objectid.ID
 	outcome *rpc.ObjectOutcome

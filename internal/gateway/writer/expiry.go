@@ -14,7 +14,7 @@ const (
 	// A volume outlives an object by less than half of its TTL, within these bounds in seconds (12 days).
 	minExpiryStep, maxExpiryStep = 1 << 3, 1 << 20
 	maxExpiringLanes             = 32
-	// laneEvictionIdleTime is how long a lane must be unused before another expiry may take its place.
+	// laneEvictionIdleTime is how long a lane must be unused before a lane for another expiry may evict it.
 	laneEvictionIdleTime = time.Minute
 )
 

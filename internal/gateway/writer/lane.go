@@ -57,7 +57,7 @@ func (l *lane) listVolumes() []volumeStatus {
 }
 
 // getOverdueTime is positive once an entry has taken twice as long as the policy expects. A hedge crosses the link
-// again and costs four appends and a tombstone, so it pays only if the stores are far from their usual time.
+// again and costs four appends and a tombstone, so it is useful only far above the stores' usual latency.
 func (l *lane) getOverdueTime(entry replication.EntryStatus, now time.Time) time.Duration {
 	return getStoreTime(entry, now) - 2*l.hedging.GetDelay()*time.Duration(getCost(entry))
 }

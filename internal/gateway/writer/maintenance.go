@@ -18,7 +18,7 @@ const (
 	// minAllocationBackoff with each that fails, or whose replicas cannot be created.
 	maintenanceInterval  = time.Second
 	minAllocationBackoff = 25 * time.Millisecond
-	// stallTimeout is how long a volume may be overdue without a commit before its uploads leave it at any cost.
+	// stallTimeout is how long a volume may be overdue without a commit before its uploads are hedged regardless of the budget.
 	stallTimeout      = 250 * time.Millisecond
 	maxVolumesPerLane = 5
 )
@@ -72,7 +72,7 @@ func (m *maintainer) runMaintenance(ctx context.Context) {
 	}
 }
 
-// closeExpiredVolumes does not hold an outage against a volume: it is suspended, and gets time to catch up.
+// closeExpiredVolumes does not count a link outage as a stall: the volume is suspended, and gets time to catch up.
 func (m *maintainer) closeExpiredVolumes(now time.Time, laneIdleTime time.Duration) {
 	idleTimeout := m.options.Config.VolumeIdleTimeout.Get()
 	for _, volume := range m.listVolumes() {

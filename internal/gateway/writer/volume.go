@@ -47,7 +47,7 @@ func (v *openVolume) getStatus() volumeStatus { return volumeStatus{v, v.log.Get
 
 func (v volumeStatus) isOpening() bool { return v.Unopened != replication.ReplicaSet{} }
 
-// getStallTime returns how long the stores have owed an answer without committing anything. A volume that works through
+// getStallTime returns how long a response has been pending without any commit. A volume that works through
 // a backlog is not stalled: under overload every volume has one, and replacing them would only add work.
 func (v volumeStatus) getStallTime(now time.Time) time.Duration {
 	return min(getStoreTime(v.Oldest, now), now.Sub(v.LastCommitted.CommittedAt))

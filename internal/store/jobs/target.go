@@ -41,7 +41,7 @@ func (r *Runner) serveBuild(ctx context.Context, request BuildRequest) (rpc.Copy
 	if err != nil {
 		return rpc.CopyReport{}, err
 	}
-	defer func() { _ = build.Abort() }() // the next mount removes a file that this cannot
+	defer func() { _ = build.Abort() }() // if this fails, the next mount removes the file
 	build.SetIndexes(indexes...)
 	if err := r.receiveArea(ctx, request, areaBytes, build); err != nil {
 		disk.RecordError(err)
