@@ -51,7 +51,7 @@ func (s *Scheduler) chargePieceLocked(piece *request, byteCount int, isCPUBusy b
 		}
 	}
 
-	// The share protects the processor and the network, so seeks are free. While the cores are busy, a fast disk
+	// The share limits CPU and network use, so seeks are not charged. While the cores are busy, a fast disk
 	// gets no more bytes than a hard disk.
 	charge := hardDiskPieceTime * time.Duration(byteCount) / PieceBytes
 	if !isCPUBusy {

@@ -65,7 +65,8 @@ type Scheduler struct {
 type request struct {
 	class  class
 	length int
-	// rank orders the queue. It spaces the classes in transfers, where deadline does in seeks.
+	// deadline is when the request may run despite foreground work. rank orders the queue: it is the same wait,
+	// counted in whole transfers instead of seeks.
 	deadline, rank time.Duration
 	// startedAt and needsSeek describe the latest piece.
 	startedAt time.Duration
@@ -124,7 +125,11 @@ func (s *Scheduler) addRequest(queue *[]*request, own *request) {
 	defer s.mutex.Unlock()
 	now, index := s.getTime(), len(*queue)
 	own.deadline = now + s.getMaxWaitLocked(own.class)
-	own.rank = now + s.getMaxWaitLocked(own.class)*(1+MaxRequestBytes/SeekEquivalentBytes)
+	rankOffset := s.getMaxWaitLocked(own.class)
+	if own.class == criticalClass { // negative, so that this class gets more than half of the background bytes
+		rankOffset = -2 * s.getMaxWaitLocked(repairClass)
+	}
+	own.rank = now + rankOffset*(1+MaxRequestBytes/SeekEquivalentBytes)
 	for index > 1 && (*queue)[index-1].rank > own.rank {
 		index--
 	}

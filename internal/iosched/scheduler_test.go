@@ -49,7 +49,14 @@ func TestUrgentWorkGoesFirstAndNothingStarves(t *testing.T) {
 	for _, readsPerSecond := range []float64{0, 55} {
 		result := runWorkload(t, workload{disk: hardDisk, readsPerSecond: readsPerSecond, priorities: all})
 		require.Greater(t, result.megabytesPerSecond[rpc.PriorityCritical], result.megabytesPerSecond[rpc.PriorityScrub])
-		require.Greater(t, result.megabytesPerSecond[rpc.PriorityScrub], 0.1)
+		var totalRate float64
+		for _, priority := range all {
+			require.Greater(t, result.megabytesPerSecond[priority], 0.1, "priority %d", priority)
+			totalRate += result.megabytesPerSecond[priority]
+		}
+		if readsPerSecond == 0 {
+			require.Greater(t, result.megabytesPerSecond[rpc.PriorityCritical], totalRate/2)
+		}
 		require.Less(t, result.clipP99, time.Second)
 	}
 }
@@ -120,6 +127,17 @@ func TestCancelledTransferLeavesTheQueue(t *testing.T) {
 		require.ErrorIs(t, scheduler.Transfer(ctx, rpc.PriorityScrub, 1, sleepFor(0)), context.DeadlineExceeded)
 		write.End()
 		require.NoError(t, scheduler.Transfer(t.Context(), rpc.PriorityScrub, 1, sleepFor(0)))
+	})
+}
+
+func TestRepairProgressesWhileAForegroundWriteIsAlwaysPending(t *testing.T) {
+	runOnHardDisk(t, func(t *testing.T, scheduler *Scheduler) {
+		defer scheduler.BeginWrite().End()
+		start := time.Now()
+		for range 100 {
+			require.NoError(t, scheduler.Transfer(t.Context(), rpc.PriorityRepair, PieceBytes, sleepFor(10*time.Millisecond)))
+		}
+		require.InDelta(t, 0.05, 1/time.Since(start).Seconds(), 0.005, "share of the time, at one piece per 16 seeks")
 	})
 }
 
