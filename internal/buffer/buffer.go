@@ -48,14 +48,6 @@ func (r Ref) Slice(start, end int) Ref {
 	return r
 }
 
-// RetainAll adds a reference to each of refs, and returns refs.
-func RetainAll(refs []Ref) []Ref {
-	for _, ref := range refs {
-		ref.Retain()
-	}
-	return refs
-}
-
 // ReleaseAll drops a reference to each of refs, and returns the list emptied for reuse.
 func ReleaseAll(refs []Ref) []Ref {
 	for _, ref := range refs {
