@@ -36,3 +36,12 @@ func TestOnlySuccessesRefillTheBudget(t *testing.T) {
 	require.False(t, policy.TakeTokens(2))
 	require.True(t, policy.TakeTokens(1))
 }
+
+func TestSuccessesDoNotRaiseTheBurst(t *testing.T) {
+	policy := Policy{MinDelay: time.Millisecond, Percent: 5, Burst: 20}
+	for range 1000 {
+		policy.RecordLatency(0)
+	}
+	require.True(t, policy.TakeTokens(20))
+	require.False(t, policy.TakeTokens(1))
+}

@@ -220,6 +220,50 @@ func (d *collectingDestination) writeRecord(record buffer.Ref) {
 	record.Release()
 }
 
+// referenceCount is a buffer.Owner.
+type referenceCount struct{ atomic.Int32 }
+
+func (c *referenceCount) Retain()  { c.Add(1) }
+func (c *referenceCount) Release() { c.Add(-1) }
+
+func TestClosedLogReleasesItsUnconfirmedRecords(t *testing.T) {
+	for _, relayCount := range []int{0, 2} {
+		t.Run(fmt.Sprint(relayCount, " relays"), func(t *testing.T) {
+			f := newFixture(t, 1<<20)
+			f.openLog(f.nodes[4:][:relayCount]...)
+			var references referenceCount
+			sendRecord := func(sequence cluster.Sequence) {
+				record := needletest.BuildRecord(cluster.NeedleKey{Volume: 1, Sequence: sequence}, testSalt, make([]byte, 2<<20))
+				f.log.replicas.SendRecord(buffer.Ref{Bytes: record, Owner: &references}.Retain())
+			}
+			const backlogCount = 16
+			for sequence := range cluster.Sequence(backlogCount) {
+				sendRecord(sequence)
+			}
+			for _, store := range f.nodes[:2+relayCount] {
+				store.waitForRecords(1)
+			}
+			require.Positive(t, references.Load())
+			f.log.Close()
+			sendRecord(backlogCount)
+			waittest.WaitUntil(t, "every reference is released", func() bool { return references.Load() == 0 })
+		})
+	}
+}
+
+func TestTruncatedRecordOrOneOfAnotherVolumeIsRefused(t *testing.T) {
+	requireRefusal := func(input []byte, salt uint32) {
+		in, collected := &inboundStream{ctx: t.Context(), memory: reservation{budget: newMemoryBudget(1 << 40)}}, &collectingDestination{}
+		require.NotErrorIs(t, in.receiveRecords(io.NopCloser(bytes.NewReader(input)), salt, collected), errFinished)
+		require.Empty(t, collected.frames, "%d bytes with salt %d", len(input), salt)
+	}
+	frame := append([]byte{frameRecord}, needletest.BuildRecord(cluster.NeedleKey{Volume: 1}, testSalt, make([]byte, 10))...)
+	for length := range frame {
+		requireRefusal(frame[:length], testSalt)
+	}
+	requireRefusal(frame, testSalt+1)
+}
+
 func FuzzReceiveRecords(f *testing.F) {
 	frame := append([]byte{frameRecord}, needletest.BuildRecord(cluster.NeedleKey{Volume: 1}, testSalt, make([]byte, 600))...)
 	f.Add(slices.Concat(frame, frame, []byte{frameFinish}))

@@ -2,6 +2,7 @@ package reader
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -174,4 +175,24 @@ func TestFailureNamesEachSource(t *testing.T) {
 			require.ErrorContains(t, err, expected)
 		}
 	})
+}
+
+func TestSlowOrFailedHolderIsAvoidedAndTriedAgainLater(t *testing.T) {
+	for name, injectFault := range map[string]func(*fakeSource){
+		"slow":   func(holder *fakeSource) { holder.latency = 200 * time.Millisecond },
+		"failed": func(holder *fakeSource) { holder.err = io.ErrUnexpectedEOF },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnSite(t, false, func(t *testing.T, site *fakeSite) {
+				injectFault(&site.first)
+				site.runReads(t, 100, 10*time.Millisecond)
+				require.Positive(t, site.first.readCount.Swap(0))
+				site.runReads(t, 100, time.Millisecond)
+				require.Zero(t, site.first.readCount.Load())
+				time.Sleep(10 * time.Second)
+				site.runReads(t, 100, time.Millisecond)
+				require.Positive(t, site.first.readCount.Load())
+			})
+		})
+	}
 }

@@ -2,6 +2,7 @@ package scrub
 
 import (
 	"encoding/hex"
+	"log/slog"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/store"
+	"github.com/mipic/haystore/internal/vfs"
 )
 
 func TestBuildCountsAsAScrubAcrossRestarts(t *testing.T) {
@@ -45,4 +48,14 @@ func FuzzParseScrubTimes(f *testing.F) {
 			require.Equal(t, times, parsed)
 		}
 	})
+}
+
+func TestSavedTimesAreLoadedUnlessDamaged(t *testing.T) {
+	scrubber, disk := NewScrubber(Options{Logger: slog.New(slog.DiscardHandler)}), &store.Disk{FS: vfs.NewMemory()}
+	const path = "/" + store.ScrubFileName
+	saved := scrubTimes{1: 2, 3: 4}
+	require.NoError(t, vfs.WriteFileAtomically(disk.FS, path, saved.encode()))
+	require.Equal(t, saved, scrubber.loadScrubTimes(disk, path))
+	require.NoError(t, vfs.WriteFileAtomically(disk.FS, path, saved.encode()[:scrubEntrySize]))
+	require.Empty(t, scrubber.loadScrubTimes(disk, path))
 }
