@@ -21,7 +21,7 @@ const (
 	snapshotInstallTimeout = 5 * time.Minute
 )
 
-// sendSnapshot implements network. While a transfer to the same ID is running, its outcome stands for both.
+// sendSnapshot implements network. While a transfer to the same ID is running, its outcome is reported for both.
 func (g *Group) sendSnapshot(address string, outgoing *envelope) {
 	id := outgoing.Raft.message.GetTo()
 	if g.transfers[id] != nil {

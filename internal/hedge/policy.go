@@ -1,5 +1,5 @@
 // Package hedge decides when to send a second request for an overdue one, within a budget that keeps those requests
-// from feeding an overload.
+// from amplifying an overload.
 package hedge
 
 import (
@@ -14,7 +14,7 @@ const (
 	stepSize = 0.1
 )
 
-// Policy says when a request is overdue, and whether a second one is affordable. It is safe for concurrent use.
+// Policy says when a request is overdue, and whether the budget allows a second one. It is safe for concurrent use.
 // Set the exported fields before the first call.
 type Policy struct {
 	// MinDelay is the least delay, and the initial one. It must be positive.

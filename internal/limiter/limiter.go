@@ -95,7 +95,7 @@ func (l *Limiter) TryAcquire(amount int) bool {
 }
 
 // HasSpare reports whether half of the capacity stays free after amount more units. Holders that may be slow keep
-// within that half, and so leave the other to the rest.
+// within half of the capacity, so that the other half stays available to other requests.
 func (l *Limiter) HasSpare(amount int) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

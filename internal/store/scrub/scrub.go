@@ -22,7 +22,7 @@ import (
 // maxScrubSleep bounds how long scrubbing ignores a change in what a disk holds.
 const maxScrubSleep = 10 * time.Minute
 
-// minScrubSaveInterval spares small copies the two syncs of a save, which hold a hard disk's reads for 60 ms.
+// minScrubSaveInterval avoids a save after each small copy. Its two syncs delay a hard disk's reads by 60 ms.
 const minScrubSaveInterval = 5 * time.Minute
 
 // scrubContinuously verifies each shard Period after it was built or last verified, one at a time.

@@ -9,7 +9,7 @@ import (
 	"github.com/mipic/haystore/internal/sitelink"
 )
 
-// remotePieceBytes is worth a seek at the holder, and delays other traffic on a link of 1 Gbit/s by 4 ms.
+// remotePieceBytes amortizes a seek at the holder, and delays other traffic on a link of 1 Gbit/s by 4 ms.
 const remotePieceBytes = 512 << 10
 
 // readAcrossLink reads the pieces of a range concurrently, as far as the link's budget allows. One TCP connection

@@ -16,7 +16,7 @@ import (
 
 const (
 	mountTimeout = time.Second
-	// maxTurnTimeout ends a read whose caller has long given up, since BulkData handlers do not notice that.
+	// maxTurnTimeout ends a read whose caller has timed out, since BulkData handlers do not notice that.
 	maxTurnTimeout = time.Minute
 )
 

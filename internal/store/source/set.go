@@ -164,7 +164,7 @@ func (s *Set) FindFailure() error {
 	return nil
 }
 
-// forgetFailures gives the holders that did not answer another chance.
+// forgetFailures clears the holders' failures, so that they are called again.
 func (s *Set) forgetFailures() {
 	for _, candidate := range s.holders {
 		if candidate.failure.Swap(nil) != nil {

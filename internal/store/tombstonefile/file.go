@@ -95,7 +95,7 @@ func (f *File) closeAfterError(err error) error {
 // Close releases the descriptor.
 func (f *File) Close() {
 	if f.file != nil {
-		_ = f.file.Close() // only Sync promises anything
+		_ = f.file.Close() // only Sync guarantees durability
 		f.file = nil
 	}
 }
