@@ -45,6 +45,7 @@ requests afterwards, with twice the usual CPU time per request; the cause is not
 
 **90% at 3x, and a full recovery within 10 s under retries.** A refusal costs 50 to 80 µs, spread over reading the request, parking it, writing the
 response and the new connection that a waiting request causes. At 3x there are two per success, and with retries over ten. A longer wait means fewer
-retries, but leaves a backlog that the spare 30% of the capacity has to work off. One second is a compromise that also outlasts a pause of 300 ms.
+retries, but leaves a backlog that the spare 30% of the capacity has to work off. One second is a compromise that also outlasts a pause of 900 ms
+in the model, since the newest request goes first only after a refusal ([review](recovery-review.md#the-other-changed-tests)). The runs above predate that rule.
 
 The gateway cannot tell a retry from a first attempt. With a header that marks retries it could serve first attempts first; that was not tried.

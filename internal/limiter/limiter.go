@@ -51,6 +51,7 @@ type Limiter struct {
 	// unrefusable holds the waiters without a deadline, and queue the others. Both are in order of arrival.
 	unrefusable, queue list.List
 	window             window
+	lastRefusalAt      time.Time
 }
 
 // Status is a snapshot of a limiter.
@@ -146,6 +147,7 @@ func (l *Limiter) Acquire(ctx context.Context, amount int, maxWait time.Duration
 	queue.Remove(element)
 	if errors.Is(err, ErrOverloaded) {
 		l.status.RefusalCount++
+		l.lastRefusalAt = time.Now()
 	}
 	l.grantWaitersLocked() // a smaller request may have waited behind this one
 	return err
@@ -173,8 +175,9 @@ func (l *Limiter) grantWaitersLocked() {
 		queue, next := &l.unrefusable, l.unrefusable.Front()
 		if next == nil {
 			queue, next = &l.queue, l.queue.Front()
-			// A burst drains in order. A queue that is about to refuse would otherwise delay every request until its deadline.
-			if oldest := next.Value.(*waiter); time.Since(oldest.arrivedAt) > oldest.maxWait/2 {
+			// A burst or the backlog of a pause drains in order. A queue that is refusing would otherwise delay every
+			// request until its deadline.
+			if oldest := next.Value.(*waiter); time.Since(oldest.arrivedAt) > oldest.maxWait/2 && time.Since(l.lastRefusalAt) < oldest.maxWait {
 				next = queue.Back()
 			}
 		}

@@ -132,6 +132,15 @@ func TestPausesAtNormalLoadCauseNoRefusal(t *testing.T) {
 	})
 }
 
+func TestBacklogOfOneLongPauseCausesAlmostNoRefusal(t *testing.T) {
+	runCPUModel(t, func(t *testing.T, m *model) {
+		m.offerLoad(0.7, time.Second)
+		m.addWork(900 * time.Millisecond)
+		requestCount := 0.7 * float64(5*time.Second/m.serviceTime)
+		require.LessOrEqual(t, float64(m.offerLoad(0.7, 5*time.Second).refusalCount)/requestCount, 0.002)
+	})
+}
+
 func TestClosedLoopIsNotRefused(t *testing.T) {
 	runCPUModel(t, func(t *testing.T, m *model) {
 		for range 400 {
