@@ -109,6 +109,21 @@ func TestDownloadBehindTheMinimumRateEnds(t *testing.T) {
 	require.Error(t, err)
 }
 
+// Failure kind 26.
+func TestReadMemoryIsBoundedWithoutASpool(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{holders: []int{0}, configure: func(config *Config) { config.ReadMemory, config.SpoolSize = 64*units.MiB, 0 }})
+	clip, image := f.uploadObject(15<<20), f.uploadObject(1000)
+	stalled := []*rawClient{f.startStalledDownload(clip), f.startStalledDownload(clip), f.startStalledDownload(clip)}
+	f.getObject(clip).requireError(t, http.StatusServiceUnavailable, "overloaded")
+	f.requireContent(image)
+	for _, client := range stalled {
+		require.NoError(t, client.Close())
+	}
+	waittest.WaitUntil(t, "the memory is released", func() bool { return f.getUsed("clip_read_memory") == 0 })
+	f.requireContent(clip)
+}
+
 func TestOrdinaryCookiesFit(t *testing.T) {
 	f := newFixture(t, heldLocally)
 	require.Equal(t, http.StatusOK, f.getObject(f.uploadObject(1), "Cookie", strings.Repeat("name="+strings.Repeat("x", 4000)+"; ", 7)).status)
