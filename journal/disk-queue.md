@@ -54,4 +54,5 @@ Only the charge for write-back matters. The other gains are smaller than the noi
 - An idle disk with several jobs reaches 72% of its sequential rate. Larger transfers would need larger buffers.
 - A cloud volume with a limit on requests is no longer recognized. That guess also took a saturated SSD for one. `max_iops` states the
   limit instead. It is off by default because physical disks have none.
+- On a saturated disk a repair gets one piece per 16 seeks. With pieces of 10 ms that is 5% of the time; it was 10%.
 - A read from the disk now allocates three small closures. Reads from memory still allocate nothing.

@@ -50,7 +50,7 @@ Raft's branch and takeover rules and the parser of ID lists were only read. Clon
 
 The changes since `973e8bc` to the process tests and to the tests of consensus, the detector, the directory, the store, volumes and RPC were
 read line by line. The rewritten tests of the writer and of replication were compared mostly by name. Those of the read path, the disk queue and load
-shedding were not compared.
+shedding were not compared. The next section covers them.
 
 | test | finding | action |
 |---|---|---|
@@ -58,5 +58,35 @@ shedding were not compared.
 | `TestOverloadReadmitsNoSilentNode` | had lost its traffic | runs with and without |
 | `TestStalledHandshakesDoNotBlockOthers` | deleted without a replacement | restored |
 | `TestRefusedOpenClosesTheOtherCopy` | deleted; a remote replica can now stay open for a minute, waiting for another relay | left, since a fence closes it |
-| `TestExcessiveBacklogEndsTheStreamAndReleasesItsRecords` | the log's bound is tested, but not the release of its buffers | left |
+| `TestExcessiveBacklogEndsTheStreamAndReleasesItsRecords` | the log's bound is tested, but not the release of its buffers | restored; see below |
 | `TestJobIsPacedOnBothDisks`, `TestReadsDoNotAllocate` | allow the disk queue's piece size, and its three allocations per disk read | left, as designed |
+
+## The other changed tests
+
+A second model that wrote none of the changes read the remaining deleted and changed tests, and put their old limits back where the behaviour still
+exists. Two of those limits failed, so the rewritten tests had hidden two regressions. Both fixes were measured only in the tests' models, on virtual time.
+
+| old limit | rewritten test | result under the old limit | fix |
+|---|---|---|---|
+| A pause of 900 ms at 70% load refuses at most 0.2% of the next 5 s of requests. | a pause of 300 ms | 11.9% were refused: the queue served the newest first, and the oldest timed out. | That order now needs a recent refusal. `TestBacklogOfOneLongPauseCausesAlmostNoRefusal` passes. |
+| Critical repairs get over half of a disk that all four priorities use. | more than scrubbing | 39% of the bytes, against 34% for other repairs | They rank earlier, and get 53%. |
+
+| tests | verdict |
+|---|---|
+| reader: plan and steering | Replaced by `read_test.go`, which runs whole reads. The later retry of a slow or failed holder had no check: restored. Ranks and the queue limit per holder no longer exist. |
+| reader: cache | Sound. Holders now mark hot needles; the tests of age and failure keep their limits. |
+| hedge budget | Nothing checked that successes do not raise the burst: restored. |
+| shedder and append queue | Replaced by the limiter's models, with goodput above 95%. Latency under overload is now bounded at p90, not at its maximum, as the order of waiters requires. For the pause, see above. |
+| gateway: memory | Uploads are sound. The 503 for a download when memory is exhausted had no check: restored, without a spool. |
+| gateway: failover and queueing | Sound. The overload flag is gone, and the hedge budget's tests bound degraded reads. An idle disk now predicts one seek. |
+| link monitor | Sound, and it now tells dead nodes from a dead link. |
+| disk queue and read queue | The image p99 keeps its bound of 1.2 times the quiet one. The repairs' minimum share had no check. It has one again, but at 5% where it was 10% ([costs](disk-queue.md#costs)). Rate-limited disks are no longer detected. For priorities, see above. |
+| jobs and decoding | Sound. The list of slow holders and the pause between pulls went with their tests. |
+| scrubbing | Nothing loaded the saved times any more: restored. |
+| writer | Sound. The test of seals under failures has more appends, adds a paused store and checks every needle. Its stores are now fakes, so broken connections are left to replication's tests. |
+| replication | The release of unconfirmed records, and the refusal of truncated records and those of another volume, had no check: restored. |
+| RPC | Sound. The new bounds on handshakes are tighter, and the plaintext test has one more case. |
+| detector | Sound. The merged constants are both still 10 s, and the seeds and noise are the same. |
+| runbooks | Sound. The rolling restart keeps its load and its order. A replaced disk now needs its directory, and the member's removal waits for a leader. |
+| restore | Sound. It turns off the trash retention, which did not exist before. |
+| admin | Stricter: it drives the page in a browser. The health of processes in an unreachable site is now "unknown". |
