@@ -1,8 +1,11 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/planner"
@@ -27,6 +30,8 @@ func (s *lifetimeSite) assessRecord(v *lifetimeVolume) *assessment {
 		Policy: s.options.Policy, Now: s.now, Volume: v.Volume, Tombstones: v.listTombstones(s.now), Disks: map[cluster.DiskID]planner.Disk{},
 		MachineCount: len(s.nodes), RackMachineCounts: s.rackMachineCounts, MoveFrom: v.moveFrom, IsLeavingFlash: v.isLeavingFlash,
 	}
+	input.Trash = roaring.New()
+	input.Trash.AddRange(uint64(v.countDeletes(s.now.Add(-trashRetention))), uint64(v.countDeletes(s.now)))
 	for _, stored := range v.Copies {
 		input.Disks[stored.Disk] = s.disks[stored.Disk].Disk
 	}
@@ -67,7 +72,7 @@ func (s *lifetimeSite) examineRecord(v *lifetimeVolume) {
 
 func (v *lifetimeVolume) measureGarbage(assessed *assessment) (measured rpc.GarbageMeasurement) {
 	for _, stored := range assessed.Measure {
-		measured = measured.Add(statetest.MeasureGarbage(v.GetReport(stored), assessed.Tombstones))
+		measured = measured.Add(statetest.MeasureGarbage(v.GetReport(stored), assessed.ListErasable()))
 	}
 	for _, byteCount := range []*int64{&measured.GarbageBytes, &measured.TotalBytes, &measured.MaxRecordBytes} {
 		*byteCount = *byteCount * v.lane.needleBytes / statetestNeedleBytes
@@ -78,6 +83,10 @@ func (v *lifetimeVolume) measureGarbage(assessed *assessment) (measured rpc.Garb
 // getExaminationTime returns the earlier of the next delete and the planner's timer.
 func (s *lifetimeSite) getExaminationTime(v *lifetimeVolume, assessed *assessment) time.Time {
 	deleteAt, recheckAt := v.getDeleteTime(v.countDeletes(s.now)), assessed.RecheckAt
+	if withoutTrash := assessed.Input; assessed.HasTrash() { // the periodic checks of trash are skipped, like the deletes below
+		withoutTrash.Trash = nil
+		recheckAt = cmp.Or(planner.Decide(withoutTrash).RecheckAt, recheckAt)
+	}
 	if recheckAt.Sub(s.now) >= timerHorizon { // so that only a delete or the sweep finds it
 		volumeCount := int64(len(s.volumes)) * s.sampleFactor * fleetNodeCount / int64(s.nodeCount)
 		passDuration := time.Duration(volumeCount/int64(getSweepBatch(volumeCount))) * time.Second
@@ -150,7 +159,7 @@ func (s *lifetimeSite) tryJob(v *lifetimeVolume, assessed *assessment) (isStarte
 		s.jobs.load.addJob(placed, -1)
 		s.dispatchBacklogs()
 	})
-	deletedCount := v.countDeletes(s.now)
+	deletedCount := v.countDeletes(s.now.Add(-trashRetention))
 	s.scheduleEvent(s.now.Add(duration), func() { s.finishJob(v, job, deletedCount, restartAt.Before(s.now)) })
 	return true
 }

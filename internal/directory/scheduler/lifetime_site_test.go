@@ -65,7 +65,9 @@ type lifetimeDisk struct {
 func newLifetimeSite(t *testing.T, config lifetimeConfig) *lifetimeSite {
 	s := &lifetimeSite{
 		Scheduler: New(t.Context(), Options{
-			Policy:          planner.Policy{ConvertAfter: 7 * day, ConvertMinBytes: 64 << 20, CompactGarbageShare: 0.2, EraseDeadline: eraseDeadline},
+			Policy: planner.Policy{
+				ConvertAfter: 7 * day, ConvertMinBytes: 64 << 20, CompactGarbageShare: 0.2, EraseDeadline: eraseDeadline, TrashRetention: trashRetention,
+			},
 			MaxOpenDuration: 7 * day, RebalanceTolerance: 0.1, FlashFreeShare: 0.25, JobsPerNode: config.jobsPerNode,
 		}),
 		lifetimeConfig: config, t: t, random: rand.New(rand.NewPCG(1, 1)), now: lifetimeStart,

@@ -29,6 +29,7 @@ const (
 	day            = 24 * time.Hour
 	year           = 365 * day
 	fleetNodeCount = 1500
+	trashRetention = 3 * day
 	eraseDeadline  = 30 * day
 )
 

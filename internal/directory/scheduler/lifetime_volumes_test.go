@@ -50,7 +50,7 @@ type lifetimeVolume struct {
 
 // countDeletes counts ages from the sealing, so more deletes follow the conversion than really would.
 func (v *lifetimeVolume) countDeletes(now time.Time) cluster.Sequence {
-	if !v.Sealed {
+	if !v.Sealed || now.Unix() < v.SealedUnix {
 		return 0
 	}
 	ageDays := float64(now.Unix()-v.SealedUnix) / day.Seconds()
