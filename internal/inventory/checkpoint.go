@@ -143,8 +143,7 @@ func runWithCheckpoints(ctx context.Context, scan *Scan, save func() error) erro
 		case <-time.After(checkpointInterval):
 			if err := save(); err != nil {
 				cancel()
-				<-result
-				return err
+				return errors.Join(err, <-result)
 			}
 		}
 	}

@@ -15,8 +15,10 @@ import (
 
 var volumeCountFlag = flag.Int("volumes", 70_000, "replicated volumes that the test of two failed machines places")
 
+const machineCount = 1500
+
 // newRackedSite returns disks in racks of 20 machines, sorted by Node.
-func newRackedSite(machineCount, disksPerMachine int) (disks []Disk) {
+func newRackedSite(disksPerMachine int) (disks []Disk) {
 	for index := range machineCount * disksPerMachine {
 		name := fmt.Sprintf("host-%04d", index/disksPerMachine)
 		disks = append(disks, Disk{ID: cluster.DiskID(index), Node: name, Machine: name, Rack: fmt.Sprint(index / disksPerMachine / 20), FreeBytes: 1000})
@@ -34,8 +36,7 @@ func choosePair(t testing.TB, disks []Disk, nodes NodeIndex, random *rand.Rand) 
 
 // Without partners, 70,000 volumes cover 6% of the pairs, and a million 59%.
 func TestTwoFailedMachinesRarelyShareAVolume(t *testing.T) {
-	const machineCount = 1500
-	disks, random, pairs := newRackedSite(machineCount, 1), newRandom(), map[[2]string]bool{}
+	disks, random, pairs := newRackedSite(1), newRandom(), map[[2]string]bool{}
 	nodes := NewNodeIndex(disks)
 	for index := range *volumeCountFlag {
 		// The site grows by half, and 5% of it is unhealthy at any time.
@@ -56,7 +57,7 @@ func TestTwoFailedMachinesRarelyShareAVolume(t *testing.T) {
 }
 
 func TestAnyTwoHealthyMachinesTakeAVolume(t *testing.T) {
-	disks := newRackedSite(1500, 1)
+	disks := newRackedSite(1)
 	other := slices.IndexFunc(disks, func(disk Disk) bool {
 		return disk.Rack != disks[0].Rack && !arePartners(disk.Machine, disks[0].Machine, partnerShare)
 	})
@@ -67,7 +68,7 @@ func TestAnyTwoHealthyMachinesTakeAVolume(t *testing.T) {
 }
 
 func TestRepairChoosesAPartnerOfTheSurvivor(t *testing.T) {
-	disks, random := newRackedSite(1500, 2), newRandom()
+	disks, random := newRackedSite(2), newRandom()
 	for _, survivor := range disks[:100] {
 		request := Request{Count: 1, IsReplicated: true, Existing: []Location{{Machine: survivor.Machine, Rack: survivor.Rack}}}
 		require.True(t, arePartners(survivor.Machine, ChooseDisks(disks, request, random)[0].Machine, partnerShare))
@@ -75,7 +76,7 @@ func TestRepairChoosesAPartnerOfTheSurvivor(t *testing.T) {
 }
 
 func BenchmarkChoosePartners(b *testing.B) {
-	disks, random := newRackedSite(1500, 13), newRandom()
+	disks, random := newRackedSite(13), newRandom()
 	for b.Loop() {
 		choosePair(b, disks, nil, random)
 	}
