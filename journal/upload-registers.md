@@ -44,3 +44,15 @@ of up to 16 MiB in one request is written once.
   the `PATCH` by itself. The test now checks the offset at which the upload continues.
 
 tus-js-client 4.3.1 completed a 4 MB upload in Node and in Chromium through a stall of two minutes and a change to the other site.
+
+## Cost
+
+The production mix ran at 800 requests/s on local clusters of 2 x 4 nodes, with and without a key on every upload. The machines were noisy, and the pairs ranged from a
+gain to a loss of over 20%. On the two fastest, the CPU time per request in µs was:
+
+| without keys | 944 | 973 | 975 | 887 | 915 | 918 |
+|---|---|---|---|---|---|---|
+| with keys | 1,005 | 964 | 1,004 | 950 | 1,005 | 1,039 |
+
+That is about 6%, against a target of 3%. The upload p50 rose by 0.2 to 0.4 ms. The calls have since moved from control connections to those of reads, so that a gateway needs no
+second connection to every node. The effect of that was not measured.
