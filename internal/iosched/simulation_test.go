@@ -61,7 +61,7 @@ func runWorkload(t *testing.T, load workload) (result measurements) {
 			running    sync.WaitGroup
 		)
 		seeks, arrivals := rand.New(rand.NewPCG(1, 1)), rand.New(rand.NewPCG(1, 2))
-		access := func(stream *int, byteCount int) error {
+		access := func(stream *int, byteCount int) {
 			mutex.Lock()
 			wait := max(time.Until(freeAt), 0) + load.disk.getTransferTime(byteCount)
 			if stream != lastStream {
@@ -71,14 +71,13 @@ func runWorkload(t *testing.T, load workload) (result measurements) {
 			*stream += byteCount
 			mutex.Unlock()
 			time.Sleep(wait)
-			return nil
 		}
 		jobs := slices.Repeat(load.priorities, 2)
 		jobBytes := make([]int, len(jobs))
 		for index, priority := range jobs {
 			running.Go(func() {
 				for ctx.Err() == nil {
-					_ = scheduler.Transfer(ctx, priority, MaxRequestBytes, func(start, end int) error { return access(&jobBytes[index], end-start) })
+					_ = scheduler.Transfer(ctx, priority, MaxRequestBytes, func(start, end int) error { access(&jobBytes[index], end-start); return nil })
 				}
 			})
 		}
@@ -89,7 +88,7 @@ func runWorkload(t *testing.T, load workload) (result measurements) {
 				if count%20 == 0 {
 					length = clipBytes
 				}
-				_ = scheduler.ReadForeground(t.Context(), length, func(start, end int) error { return access(stream, end-start) })
+				_ = scheduler.ReadForeground(t.Context(), length, func(start, end int) error { access(stream, end-start); return nil })
 				mutex.Lock()
 				defer mutex.Unlock()
 				latencies[length] = append(latencies[length], time.Since(startTime))
