@@ -8,6 +8,9 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | **Design** | |
 | [design](design.md) | What does the system start from, and which designs were rejected? |
 | [rpc-transport](rpc-transport.md) | How do object bytes travel between processes at the least CPU? |
+| [cluster-versions](cluster-versions.md) | How do builds of two releases run together, and when can they roll back? |
+| [multiplexing](multiplexing.md) | Why do control calls share one connection? |
+| [link-transport](link-transport.md) | How do uploads keep their latency on a link that loses packets? |
 | **Gateway** | |
 | [http-server](http-server.md) | Which HTTP server sends a verified needle most cheaply? |
 | [admission-control](admission-control.md) | What keeps goodput up under overload? |
@@ -19,6 +22,11 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | [stall-collapse](stall-collapse.md) | Why did a stall of 100 ms become seconds of overload at 70% load? |
 | [orphans](orphans.md) | How is the losing copy of a hedged upload erased after a crash? |
 | [volume-map](volume-map.md) | How does a gateway hold the routes of 10 million volumes? |
+| [read-policy](read-policy.md) | How does one loop choose and hedge the sources of a read? |
+| [writer-policy](writer-policy.md) | When is an append overdue? |
+| [limiter](limiter.md) | How does one type of limiter serve every resource? |
+| [upload-registers](upload-registers.md) | Where do idempotency keys and resumable uploads keep their state? |
+| [dark-site](dark-site.md) | What does an app see when its site drops every packet? |
 | **Store** | |
 | [volume-files](volume-files.md) | How are a copy's files laid out, indexed and recovered? |
 | [volume-io](volume-io.md) | Should appends and reads be buffered, direct or mapped? |
@@ -31,6 +39,10 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | [job-throughput](job-throughput.md) | What kept conversions and repairs from using idle disks? |
 | [background-pacing](background-pacing.md) | How do jobs use an idle disk fully and yield to reads? |
 | [degraded-goodput](degraded-goodput.md) | What do a paused node and background work cost at the peak? |
+| [damaged-files](damaged-files.md) | What does a damaged file still serve? |
+| [hard-disk-writes](hard-disk-writes.md) | Does a journal or a zeroed extent make appends cheaper on hard disks? |
+| [disk-queue](disk-queue.md) | In which order does a disk serve reads, appends and jobs? |
+| [background-budget](background-budget.md) | How much disk time do erasure and scrubbing take? |
 | **Directory** | |
 | [consensus-recovery](consensus-recovery.md) | How does Raft stay safe when a member's disk was rolled back? |
 | [consensus-storage](consensus-storage.md) | Where do the log, the state and the snapshots live? |
@@ -45,6 +57,16 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | [handshake-storm](handshake-storm.md) | Why did a restart of all nodes keep the directory down? |
 | [scaling-runs](scaling-runs.md) | How does goodput scale on separate machines, and does P4 hold at 1,000 nodes? |
 | [allocation-storm](allocation-storm.md) | Why did the directories not recover when all gateways opened volumes at once? |
+| [recovery-rules](recovery-rules.md) | What proves a volume's length, and that a shard may be removed? |
+| [fresh-audits](fresh-audits.md) | When may the status say "safe"? |
+| [label-clashes](label-clashes.md) | What happens to two disks with one ID? |
+| [directory-rollback](directory-rollback.md) | How does a directory notice that it has lost committed state? |
+| [directory-failover](directory-failover.md) | How soon do writes resume after a leader's fault? |
+| [detector-simplification](detector-simplification.md) | Which of the detector's rules are needed? |
+| [partners](partners.md) | Which machines should share volumes? |
+| [part-collection](part-collection.md) | How are the parts of abandoned uploads found? |
+| [expiry](expiry.md) | How do objects expire without a tombstone each? |
+| [deleted-objects](deleted-objects.md) | How are deleted objects recovered, taken down and proved erased? |
 | **Speed** | |
 | [baseline](baseline.md) | Which commit and figures is later speed work measured against? |
 | [memory-limit](memory-limit.md) | How does a node stay within a small machine's memory? |
@@ -54,13 +76,19 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | [wake-ups](wake-ups.md) | Why did context switches lead every profile, and what removed them? |
 | [tail-at-peak](tail-at-peak.md) | What ends the search for the main number, and what else was tried on the upload path? |
 | [delete-spacing](delete-spacing.md) | Why are overlapping deletes committed only a few times a second? |
+| [low-level-optimizations](low-level-optimizations.md) | Do splicing, raw system calls and assembly pay between separate machines? |
+| [past-measurements](past-measurements.md) | Which figures did earlier builds have? |
 | **Tools** | |
 | [operator-interface](operator-interface.md) | How do status, listing and restore work while parts are down? |
 | [bulk-transfers](bulk-transfers.md) | How do `put`, `get` and `delete` handle 100,000 files and resume? |
 | [benchmark-method](benchmark-method.md) | How does the load generator verify every byte and stay cheap? |
 | [link-emulator](link-emulator.md) | How is the link between the sites emulated without root? |
+| [status-page](status-page.md) | How does the status page refresh without losing its state? |
 | **Verification** | |
 | [fault-harness](fault-harness.md) | How do faults get into real processes, and does the checker find bugs? |
 | [power-loss](power-loss.md) | What did power loss on separate machines show? |
 | [assumption-audit](assumption-audit.md) | Do the libraries and system calls behave as the code assumes? |
 | [audit](audit.md) | Does an independent black-box check confirm the promises? |
+| [one-checker](one-checker.md) | Which rules does the merged checker have? |
+| [recovery-review](recovery-review.md) | What did an independent reading of the recovery code find? |
+| [feature-review](feature-review.md) | What did one of expiry, trash and uploads find? |

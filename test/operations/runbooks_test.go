@@ -141,7 +141,9 @@ func TestRunbookReplaceDirectoryMember(t *testing.T) {
 	address, err := c.GetRPCAddress(members[1].Name)
 	require.NoError(t, err)
 	c.DestroyProcesses(members[1])
-	shell.WaitForStatus("a leader misses the member", func(status admin.Status) bool { return status.Sites[0].Error == "" && len(status.Summary.Unhealthy) == 1 })
+	shell.WaitForStatus("a leader misses the member", func(status admin.Status) bool {
+		return status.Sites[0].Error == "" && len(status.Summary.Unhealthy) == 1
+	})
 	shell.RunCommand("admin", "remove-member", members[1].Name)
 	shell.RunCommand("admin", "add-member", "successor", address, "--only-site", "a")
 	shell.StartServer(c.GetFilePath("successor.log"), "directory", "--config", c.GetConfigPath(members[1].Name), "--name", "successor")
