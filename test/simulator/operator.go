@@ -34,7 +34,7 @@ func (s *simulation) followRunbooks() {
 				s.cancelDrain(site, listed.Name)
 			}
 			for _, missing := range listed.Disks {
-				if strings.Contains(missing.Evidence, "no longer reports this disk") {
+				if missing.Missing && missing.CopyCount > 0 {
 					s.removeSelection(site, admin.Selection{Name: listed.Name, Disk: missing.ID})
 				}
 			}
@@ -68,6 +68,7 @@ func (s *simulation) cancelDrain(site cluster.Site, name string) {
 func (s *simulation) acceptLosses(site cluster.Site) {
 	shortfalls, _ := s.admin.ListShortfalls(context.Background(), site) // repeated after a failure
 	for _, shortfall := range shortfalls {
+		s.logf("audit lists %+v", shortfall)
 		if (shortfall.Unconfirmed && (s.hasVanishedDisk || shortfall.Readable == 0) || s.lossyVolumes[shortfall.Volume]) && s.checkRedundant(false) == nil {
 			s.logf("operator accepts the loss in %+v: error %v", shortfall, s.runOperation(site, admin.OperationRequest{Kind: rpc.OperationAcceptLoss, Volume: shortfall.Volume}))
 		}
