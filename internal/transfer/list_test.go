@@ -112,7 +112,7 @@ func TestReadListRefusesAmbiguousRows(t *testing.T) {
 }
 
 func TestReadListTakesOnlyTheNamedColumn(t *testing.T) {
-	for _, separator := range strings.Split(separators, "") {
+	for separator := range strings.SplitSeq(separators, "") {
 		text := "id,duplicate_of\n$1,http://host/v1/objects/$2\n$2,\n"
 		requireEntries(t, expandIDs(strings.ReplaceAll(text, ",", separator)), "", "")
 	}
