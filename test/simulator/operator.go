@@ -34,7 +34,7 @@ func (s *simulation) followRunbooks() {
 				s.cancelDrain(site, listed.Name)
 			}
 			for _, missing := range listed.Disks {
-				if missing.Missing && missing.CopyCount > 0 {
+				if missing.Missing && !strings.Contains(missing.Evidence, "refuses this disk") {
 					s.removeSelection(site, admin.Selection{Name: listed.Name, Disk: missing.ID})
 				}
 			}

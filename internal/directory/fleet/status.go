@@ -20,7 +20,7 @@ func (f *Fleet) FillStatus(request rpc.SiteStatusRequest, status *rpc.SiteStatus
 		status.MassFailure = f.detector.IsMassFailure()
 		disksByNode := map[string][]state.Disk{}
 		for _, disk := range topology.Disks {
-			if !disk.Detached || disk.CopyCount > 0 {
+			if !disk.Abandoned || disk.CopyCount > 0 { // a missing disk without shards can still keep volumes unconfirmed
 				disksByNode[disk.Node] = append(disksByNode[disk.Node], disk)
 			}
 		}
