@@ -40,7 +40,7 @@ additions: a fault that damages all holders but one, and a check at the moment o
 
 ## Findings
 
-About 7,700 seeds ran during development, on changing sources. None lost an acknowledged object or served wrong bytes.
+About 8,100 seeds ran during development, on changing sources. None lost an acknowledged object or served wrong bytes.
 
 | finding | fix |
 |---|---|
@@ -52,10 +52,11 @@ About 7,700 seeds ran during development, on changing sources. None lost an ackn
 | A leader's clock that was 39 days behind made the other site seal every new volume. | A site counts a volume's age on its own clock. |
 | A leader with a slow disk kept leading, and uploads failed. | It hands over after three slow appends. |
 | A job that outlived its directory's rollback left a shard that no record named. The cause was inferred from the log, not replayed. | After a second inventory, a store reports what it builds. |
+| The status hid a missing disk without active shards, although it kept a volume unconfirmed. | It is listed until it is removed. |
 | In one seed, which predates exact replay, a node refused connections for good. Its log was lost. | Unexplained. Reading the code found one way: a crash and a power loss during a format left a partial file for which the disk was refused. That is fixed. |
 
 The largest batch, 4,545 seeds, had 49 failures: 42 of erasure after a member's clock had been stepped, one each of the clock that was behind, the slow leader and the unnamed shard, and four mistakes of the checks. The results of the
-rest of its 10,032 seeds were lost with their machines. Of 64 runs with 20 minutes of faults, one failed, again in erasure after a clock step.
+rest of its 10,032 seeds were lost with their machines. Of 64 runs with 20 minutes of faults, one failed, again in erasure after a clock step. The last batch, 300 seeds with all earlier fixes, had one failure, the hidden disk.
 
 Most early failures were the simulator's own: it did not know an exception of the documents, or a step that the runbooks leave to the operator.
 
