@@ -56,7 +56,7 @@ About 8,100 seeds ran during development, on changing sources. None lost an ackn
 | In one seed, which predates exact replay, a node refused connections for good. Its log was lost. | Unexplained. Reading the code found one way: a crash and a power loss during a format left a partial file for which the disk was refused. That is fixed. |
 
 The largest batch, 4,545 seeds, had 49 failures: 42 of erasure after a member's clock had been stepped, one each of the clock that was behind, the slow leader and the unnamed shard, and four mistakes of the checks. The results of the
-rest of its 10,032 seeds were lost with their machines. Of 64 runs with 20 minutes of faults, one failed, again in erasure after a clock step. The last batch, 300 seeds with all earlier fixes, had one failure, the hidden disk.
+rest of its 10,032 seeds were lost with their machines. Of 64 runs with 20 minutes of faults, one failed, again in erasure after a clock step. The last batch, 300 seeds with all earlier fixes, had two failures: the hidden disk, and a repeated upload's duplicate whose gateway lost its `data_dir` 0.2 s later, a documented exception that the check does not know.
 
 Most early failures were the simulator's own: it did not know an exception of the documents, or a step that the runbooks leave to the operator.
 
