@@ -14,7 +14,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/clusterfile"
 	"github.com/mipic/haystore/internal/history"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/test/harness"
 )
@@ -143,7 +143,7 @@ func cutLinkUnderLoad(c *harness.Cluster, cutFrom [2]bool, duration time.Duratio
 
 func TestLinkCutForLongerThanLease(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{Settings: []string{harness.NoCache}})
-	cutLinkUnderLoad(c, [2]bool{true, true}, rpc.LeaseDuration+5*time.Second)
+	cutLinkUnderLoad(c, [2]bool{true, true}, protocol.LeaseDuration+5*time.Second)
 	c.AuditObjects(harness.ConvergenceTimeout)
 	c.RequireNoViolations()
 	for _, event := range c.GetEvents() {
@@ -208,7 +208,7 @@ func TestSiteServesReadsWithoutItsDirectory(t *testing.T) {
 	c.WaitUntilUploaded(50)
 	c.KillProcesses(c.Sites[0].Directory...)
 	endAvailability := c.BeginInterval(history.Availability)
-	time.Sleep(rpc.LeaseDuration + 5*time.Second)
+	time.Sleep(protocol.LeaseDuration + 5*time.Second)
 	stopLoad()
 
 	// With the other site's stores gone, only leases from the other site's directory can explain a read.

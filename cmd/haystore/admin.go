@@ -13,7 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/admin"
 	"github.com/mipic/haystore/internal/cli"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // adminFlags are the flags that all admin commands share.
@@ -41,10 +41,10 @@ func newAdminCommand() *cobra.Command {
 	flags.connection.RegisterFlags(command)
 	command.PersistentFlags().StringVar(&flags.onlySite, "only-site", "", "act in this `site` (a or b) only, and look for names there")
 	command.AddCommand(
-		newOperationCommand(flags, rpc.OperationSeal, "Close open volumes to appends"),
-		newOperationCommand(flags, rpc.OperationConvert, "Convert sealed volumes from replicas to 4+2 stripes"),
-		newOperationCommand(flags, rpc.OperationCompact, "Rewrite sealed volumes without their deleted objects"),
-		newOperationCommand(flags, rpc.OperationScrub, "Verify the stores that hold the volumes, and repair what is damaged"),
+		newOperationCommand(flags, protocol.OperationSeal, "Close open volumes to appends"),
+		newOperationCommand(flags, protocol.OperationConvert, "Convert sealed volumes from replicas to 4+2 stripes"),
+		newOperationCommand(flags, protocol.OperationCompact, "Rewrite sealed volumes without their deleted objects"),
+		newOperationCommand(flags, protocol.OperationScrub, "Verify the stores that hold the volumes, and repair what is damaged"),
 		newRecoverObjectsCommand(flags), newTakedownCommand(flags), newErasureStatusCommand(flags),
 		newAcceptLossCommand(flags), newAuditCommand(flags), newListCommand(flags), newExportCommand(flags),
 		newShowNodeCommand(flags), newDrainCommand(flags), newUndrainCommand(flags), newRemoveNodeCommand(flags),

@@ -3,11 +3,11 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 func newAcceptLossCommand(flags *adminFlags) *cobra.Command {
-	command := newOperationCommand(flags, rpc.OperationAcceptLoss, "Give up a volume's missing objects, so that they raise no alarm")
+	command := newOperationCommand(flags, protocol.OperationAcceptLoss, "Give up a volume's missing objects, so that they raise no alarm")
 	command.Long = `Give up a volume's missing objects, and any that only a silent write replica or an unreadable file may hold.
 
 They raise no more alarm and keep answering 503. If an intact copy returns, they are still restored from it. But a file

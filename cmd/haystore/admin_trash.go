@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/admin"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const (
@@ -23,7 +23,7 @@ const (
 )
 
 func newTakedownCommand(flags *adminFlags) *cobra.Command {
-	return bindObjectReport(flags, (*admin.Client).TakeDownObjects, []string{rpc.ObjectDeleted, rpc.ObjectPending}, &cobra.Command{
+	return bindObjectReport(flags, (*admin.Client).TakeDownObjects, []string{protocol.ObjectDeleted, protocol.ObjectPending}, &cobra.Command{
 		Use:   "takedown" + idListUsage,
 		Short: "Delete objects beyond recovery, also while a site is dark",
 		Long: `Delete objects in each site that answers. An object is "pending" until the other site has confirmed it, which
@@ -32,7 +32,7 @@ happens by itself when that site returns. Repeat the command to see whether it h
 }
 
 func newErasureStatusCommand(flags *adminFlags) *cobra.Command {
-	return bindObjectReport(flags, (*admin.Client).CheckErasure, []string{rpc.ObjectErased}, &cobra.Command{
+	return bindObjectReport(flags, (*admin.Client).CheckErasure, []string{protocol.ObjectErased}, &cobra.Command{
 		Use:   "erasure-status" + idListUsage,
 		Short: "Succeed once the objects' bytes have left every disk of both sites",
 	})
@@ -40,7 +40,7 @@ func newErasureStatusCommand(flags *adminFlags) *cobra.Command {
 
 // bindObjectReport makes command print the outcome of call for each listed object, and fail unless all are in goodStates.
 func bindObjectReport(
-	flags *adminFlags, call func(*admin.Client, context.Context, []string) ([]rpc.ObjectOutcome, error), goodStates []string, command *cobra.Command,
+	flags *adminFlags, call func(*admin.Client, context.Context, []string) ([]protocol.ObjectOutcome, error), goodStates []string, command *cobra.Command,
 ) *cobra.Command {
 	command.Args = cobra.MinimumNArgs(1)
 	return flags.bindSession(command, func(ctx context.Context, session *adminSession, arguments []string) error {
@@ -105,7 +105,7 @@ output: each run makes new copies.`,
 			if before.IsZero() {
 				before = time.Now()
 			}
-			ids, err = session.listDeletes(ctx, rpc.ListDeletesRequest{SinceUnixMilli: since.UnixMilli(), BeforeUnixMilli: before.UnixMilli(), TokenName: tokenName})
+			ids, err = session.listDeletes(ctx, protocol.ListDeletesRequest{SinceUnixMilli: since.UnixMilli(), BeforeUnixMilli: before.UnixMilli(), TokenName: tokenName})
 		}
 		slices.Sort(ids)
 		if ids = slices.Compact(ids); !isDryRun {
@@ -119,7 +119,7 @@ output: each run makes new copies.`,
 }
 
 // listDeletes returns what the gateways that answer have logged. The error names the others.
-func (s *adminSession) listDeletes(ctx context.Context, filter rpc.ListDeletesRequest) (ids []string, failures error) {
+func (s *adminSession) listDeletes(ctx context.Context, filter protocol.ListDeletesRequest) (ids []string, failures error) {
 	status, err := s.client.GetStatus(ctx)
 	if err != nil {
 		return nil, err
@@ -165,7 +165,7 @@ func (s *adminSession) recoverObjects(ctx context.Context, ids []string) error {
 			switch {
 			case err != nil || len(outcomes) != 1:
 				fmt.Fprintf(s.progress, "%s: %v\n", id, err)
-			case outcomes[0].State != rpc.ObjectRecovered:
+			case outcomes[0].State != protocol.ObjectRecovered:
 				fmt.Fprintf(s.progress, "%s: %s %s\n", id, outcomes[0].State, outcomes[0].Detail)
 			default:
 				missingCount--

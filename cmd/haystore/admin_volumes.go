@@ -12,7 +12,7 @@ import (
 
 	"github.com/mipic/haystore/internal/admin"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 	maxPrintedSkips = 2
 )
 
-func newOperationCommand(flags *adminFlags, kind rpc.OperationKind, summary string) *cobra.Command {
+func newOperationCommand(flags *adminFlags, kind protocol.OperationKind, summary string) *cobra.Command {
 	var selectsAll, waits bool
 	command := &cobra.Command{
 		Use:   string(kind) + " {--all | VOLUME}",
@@ -77,9 +77,9 @@ Volumes that do not qualify are reported as skipped, which is not a failure.`,
 	})
 }
 
-func describeOperation(kind rpc.OperationKind, progress admin.Operation) string {
+func describeOperation(kind protocol.OperationKind, progress admin.Operation) string {
 	text := fmt.Sprintf("%d of %d volumes done", progress.Done, progress.Total)
-	if kind == rpc.OperationScrub {
+	if kind == protocol.OperationScrub {
 		text = fmt.Sprintf("%d of %d stores done, %s verified, %d needles repaired, %d copies to be rebuilt",
 			progress.Done, progress.Total, admin.FormatBytes(progress.VerifiedBytes), progress.RepairedNeedles, progress.DamagedCopies)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/mipic/haystore/internal/backup"
 	"github.com/mipic/haystore/internal/node"
 	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/transfer"
 	"github.com/mipic/haystore/internal/vfs"
@@ -63,7 +64,7 @@ this member, which must be stopped. That disk may be old, so such a backup never
 func isServing(ctx context.Context, directory *rpc.DirectoryClient) bool {
 	ctx, cancel := context.WithTimeout(ctx, leaderProbeTimeout)
 	defer cancel()
-	_, err := rpc.GetKeys.CallDirectory(ctx, directory, rpc.Empty{})
+	_, err := rpc.CallDirectory(ctx, directory, protocol.GetKeys, protocol.Empty{})
 	return err == nil
 }
 

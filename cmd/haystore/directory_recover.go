@@ -11,6 +11,7 @@ import (
 
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/node"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -51,6 +52,6 @@ they held is imported from the other site, or else lost.`,
 func hasLeader(ctx context.Context, directory *rpc.DirectoryClient) bool {
 	ctx, cancel := context.WithTimeout(ctx, leaderProbeTimeout)
 	defer cancel()
-	_, err := rpc.GetSiteStatus.CallDirectory(ctx, directory, rpc.SiteStatusRequest{OmitHealthyDisks: true})
+	_, err := rpc.CallDirectory(ctx, directory, protocol.GetSiteStatus, protocol.SiteStatusRequest{OmitHealthyDisks: true})
 	return err == nil
 }

@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/index"
 	"github.com/mipic/haystore/internal/needle/needletest"
 	"github.com/mipic/haystore/internal/objectid"
-	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store/tombstonefile"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
@@ -62,7 +62,7 @@ func createTombstoneFile(t *testing.T, directory string) string {
 	require.NoError(t, err)
 	defer file.Close()
 	entry := tombstonefile.Entry{Volume: 7, State: tombstonefile.Complete, Tombstones: roaring.BitmapOf(1, 41)}
-	require.NoError(t, file.Rewrite(tombstonefile.Frame{Cursor: rpc.Cursor{Incarnation: 5, Version: 9}, Entries: []tombstonefile.Entry{entry}}))
+	require.NoError(t, file.Rewrite(tombstonefile.Frame{Cursor: metadata.Cursor{Incarnation: 5, Version: 9}, Entries: []tombstonefile.Entry{entry}}))
 	return filepath.Join(directory, tombstonefile.Name)
 }
 

@@ -13,7 +13,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/clusterfile"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/validation"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -150,7 +150,7 @@ func PollUntil(ctx context.Context, check func() (isDone bool, err error)) error
 // RunOperation starts an operation in site, and passes its progress to observe until that returns true. An
 // operation lives in the leader's memory, so it is started again after a change of leader.
 func (c *Client) RunOperation(ctx context.Context, site cluster.Site, operation OperationRequest, observe func(Operation) (isDone bool)) error {
-	path := fmt.Sprintf("/operations/%016x", cluster.NewRandomID[rpc.OperationID]())
+	path := fmt.Sprintf("/operations/%016x", cluster.NewRandomID[protocol.OperationID]())
 	method, body := http.MethodPut, any(operation)
 	return PollUntil(ctx, func() (bool, error) {
 		progress, err := sendToSite[Operation](ctx, c, site, method, path, body)
@@ -196,6 +196,6 @@ func (c *Client) RemoveMember(ctx context.Context, site cluster.Site, name strin
 }
 
 func (c *Client) sendChange(ctx context.Context, site cluster.Site, method, path string, body any) error {
-	_, err := sendToSite[rpc.Empty](ctx, c, site, method, path, body)
+	_, err := sendToSite[protocol.Empty](ctx, c, site, method, path, body)
 	return err
 }

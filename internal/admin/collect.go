@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -33,7 +35,7 @@ func (s *server) serveStatus(r *http.Request) (any, error) {
 	}
 	calls.Wait()
 	if outage := checkLink(); outage != nil {
-		status.GatewayOutage, status.GatewayLinkDown = outage.Error(), rpc.GetCode(outage) == rpc.CodeLinkDown
+		status.GatewayOutage, status.GatewayLinkDown = outage.Error(), errcode.GetCode(outage) == errcode.LinkDown
 	}
 	status.Summary = summarizeStatus(status)
 	return status, nil
@@ -45,7 +47,7 @@ func collectSite(ctx context.Context, directory *rpc.DirectoryClient) Site {
 	defer cancel()
 	surveyed := make(chan []Member, 1)
 	survey := time.AfterFunc(statusTimeout/2, func() { surveyed <- surveyMembers(ctx, directory) })
-	site, err := rpc.GetSiteStatus.CallDirectory(ctx, directory, rpc.SiteStatusRequest{OmitHealthyDisks: true})
+	site, err := rpc.CallDirectory(ctx, directory, protocol.GetSiteStatus, protocol.SiteStatusRequest{OmitHealthyDisks: true})
 	if err == nil {
 		survey.Stop()
 		return convertSite(site)
@@ -61,12 +63,12 @@ func collectSite(ctx context.Context, directory *rpc.DirectoryClient) Site {
 func surveyMembers(ctx context.Context, directory *rpc.DirectoryClient) []Member {
 	endpoints := directory.ListMembers()
 	members := make([]Member, len(endpoints))
-	reports := make([]rpc.MemberStatus, len(members))
+	reports := make([]protocol.MemberStatus, len(members))
 	var calls sync.WaitGroup
 	for index, endpoint := range endpoints {
 		members[index] = Member{Name: endpoint.Address, Address: endpoint.Address, State: MemberUnreachable}
 		calls.Go(func() {
-			report, err := rpc.GetMemberStatus.Call(ctx, directory.Client, endpoint, rpc.Empty{})
+			report, err := rpc.Call(ctx, directory.Client, endpoint, protocol.GetMemberStatus, protocol.Empty{})
 			if err != nil {
 				return
 			}

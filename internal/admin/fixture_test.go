@@ -12,7 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/auth"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/clusterfile"
-	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/rpc/rpctest"
 )
@@ -30,9 +30,9 @@ func startNode(t *testing.T, register func(cluster.Site, *rpc.Server)) (url stri
 }
 
 func startNodeInCluster(t *testing.T, testCluster *rpctest.Cluster, register func(cluster.Site, *rpc.Server)) (url string) {
-	client := testCluster.NewClient(cluster.SiteA, identity.Node)
+	client := testCluster.NewClient(cluster.SiteA, cluster.NodeRole)
 	startDirectory := func(site cluster.Site) *rpc.DirectoryClient {
-		endpoint, _ := testCluster.StartServer(site, identity.Directory, func(server *rpc.Server) { register(site, server) })
+		endpoint, _ := testCluster.StartServer(site, cluster.DirectoryRole, func(server *rpc.Server) { register(site, server) })
 		return rpc.NewDirectoryClient(client, site, []string{endpoint.Address})
 	}
 	mux := http.NewServeMux()
@@ -55,36 +55,36 @@ func newTestClient(urls ...string) *Client {
 
 // serveLargeSite describes a site of 500 nodes. In site b, a rack of 40 is down and one disk is slow.
 func serveLargeSite(site cluster.Site, server *rpc.Server) {
-	status := rpc.SiteStatus{
-		Directory: rpc.MemberStatus{Leader: "member-0", Imported: true},
-		Link:      rpc.LinkStatus{Up: true, RoundTrip: 21 * time.Millisecond},
-		Volumes:   rpc.VolumeCounts{Unsealed: 900, Replicated: 20_000, Striped: 110_000},
+	status := protocol.SiteStatus{
+		Directory: protocol.MemberStatus{Leader: "member-0", Imported: true},
+		Link:      protocol.LinkStatus{Up: true, RoundTrip: 21 * time.Millisecond},
+		Volumes:   protocol.VolumeCounts{Unsealed: 900, Replicated: 20_000, Striped: 110_000},
 	}
 	for index := range 5 {
-		status.Directory.Members = append(status.Directory.Members, rpc.DirectoryMember{Name: fmt.Sprint("member-", index), Voter: true, Live: true})
+		status.Directory.Members = append(status.Directory.Members, protocol.DirectoryMember{Name: fmt.Sprint("member-", index), Voter: true, Live: true})
 	}
 	for index := range 500 {
-		status.Nodes = append(status.Nodes, rpc.NodeStatus{
+		status.Nodes = append(status.Nodes, protocol.NodeStatus{
 			Node:     cluster.Node{Name: fmt.Sprintf("%s-node-%d", site, index), Rack: fmt.Sprint("r", index/40)},
-			Draining: index == 7, Usage: rpc.Usage{StoredBytes: 14 << 40, FreeBytes: 6 << 40},
-			Traffic: rpc.TrafficReport{Interval: time.Second, Reads: uint32(100 + index*37%250), Uploads: 17, ReadP99: 12 * time.Millisecond},
+			Draining: index == 7, Usage: protocol.Usage{StoredBytes: 14 << 40, FreeBytes: 6 << 40},
+			Traffic: protocol.TrafficReport{Interval: time.Second, Reads: uint32(100 + index*37%250), Uploads: 17, ReadP99: 12 * time.Millisecond},
 		})
 	}
 	if site == cluster.SiteB {
 		for index := 200; index < 240; index++ {
 			node := &status.Nodes[index]
-			node.Verdict, node.HeartbeatAge = rpc.Verdict{Health: cluster.Down, Evidence: "no heartbeat", HealthAge: time.Minute, RepairDelay: 9 * time.Minute}, time.Minute
+			node.Verdict, node.HeartbeatAge = protocol.Verdict{Health: cluster.Down, Evidence: "no heartbeat", HealthAge: time.Minute, RepairDelay: 9 * time.Minute}, time.Minute
 		}
-		status.Nodes[3].Disks = []rpc.DiskStatus{{Path: injectedText, Verdict: rpc.Verdict{Health: cluster.Suspect, Evidence: injectedText}}}
+		status.Nodes[3].Disks = []protocol.DiskStatus{{Path: injectedText, Verdict: protocol.Verdict{Health: cluster.Suspect, Evidence: injectedText}}}
 		status.Volumes.Degraded = 31_000
-		status.Operations = []rpc.Operation{
-			{Kind: rpc.OperationDrain, Subject: "b-node-7", TotalCount: 80, DoneCount: 67, Age: time.Hour},
-			{Kind: rpc.OperationConvert, TotalCount: 5, DoneCount: 4, FailedCount: 1, Finished: true, Age: time.Minute, Problems: []string{"no machine has room"}},
+		status.Operations = []protocol.Operation{
+			{Kind: protocol.OperationDrain, Subject: "b-node-7", TotalCount: 80, DoneCount: 67, Age: time.Hour},
+			{Kind: protocol.OperationConvert, TotalCount: 5, DoneCount: 4, FailedCount: 1, Finished: true, Age: time.Minute, Problems: []string{"no machine has room"}},
 		}
-		status.Jobs = rpc.JobSummary{
+		status.Jobs = protocol.JobSummary{
 			RunningCounts: map[string]int{"repair": 1}, BacklogCounts: map[string]int{"repair": 30_999}, LastFailure: injectedText, FailedCount: 1,
-			Running: []rpc.JobStatus{{Volume: 1, Purpose: "repair", Age: time.Minute, DoneBytes: 3 << 30, TotalBytes: 8 << 30}},
+			Running: []protocol.JobStatus{{Volume: 1, Purpose: "repair", Age: time.Minute, DoneBytes: 3 << 30, TotalBytes: 8 << 30}},
 		}
 	}
-	rpc.Handle(server, rpc.GetSiteStatus, func(context.Context, rpc.SiteStatusRequest) (rpc.SiteStatus, error) { return status, nil })
+	rpc.Handle(server, protocol.GetSiteStatus, func(context.Context, protocol.SiteStatusRequest) (protocol.SiteStatus, error) { return status, nil })
 }

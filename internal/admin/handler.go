@@ -12,6 +12,7 @@ import (
 
 	"github.com/mipic/haystore/internal/auth"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -114,12 +115,12 @@ func (s *server) serveEndpoint(e endpoint, w http.ResponseWriter, r *http.Reques
 }
 
 func classifyError(err error) (status int, code string) {
-	switch rpc.GetCode(err) {
-	case rpc.CodeInvalid:
+	switch errcode.GetCode(err) {
+	case errcode.Invalid:
 		return http.StatusBadRequest, "invalid"
-	case rpc.CodeConflict:
+	case errcode.Conflict:
 		return http.StatusConflict, "conflict"
-	case rpc.CodeOverloaded:
+	case errcode.Overloaded:
 		return http.StatusTooManyRequests, "throttled"
 	}
 	return http.StatusServiceUnavailable, "unavailable"
@@ -137,7 +138,7 @@ func bindSite(serve func(*http.Request, *rpc.DirectoryClient) (any, error)) func
 	return func(s *server, r *http.Request) (any, error) {
 		var site cluster.Site
 		if err := site.UnmarshalText([]byte(r.PathValue("site"))); err != nil {
-			return nil, rpc.Errorf(rpc.CodeInvalid, "%v", err)
+			return nil, errcode.Errorf(errcode.Invalid, "%v", err)
 		}
 		return serve(r, s.getDirectory(site))
 	}
@@ -148,7 +149,7 @@ func decodeBody[T any](r *http.Request) (body T, err error) {
 	decoder := json.NewDecoder(http.MaxBytesReader(nil, r.Body, maxBodyBytes))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&body); err != nil {
-		return body, rpc.Errorf(rpc.CodeInvalid, "request body: %v", err)
+		return body, errcode.Errorf(errcode.Invalid, "request body: %v", err)
 	}
 	return body, nil
 }

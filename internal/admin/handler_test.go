@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -85,18 +87,18 @@ func FuzzParseQuery(f *testing.F) {
 func TestOperationStartsAgainAfterChangeOfLeader(t *testing.T) {
 	var startCount atomic.Int32
 	client := newTestClient(startNode(t, func(_ cluster.Site, server *rpc.Server) {
-		rpc.Handle(server, rpc.StartOperation, func(context.Context, rpc.StartOperationRequest) (rpc.Operation, error) {
+		rpc.Handle(server, protocol.StartOperation, func(context.Context, protocol.StartOperationRequest) (protocol.Operation, error) {
 			startCount.Add(1)
-			return rpc.Operation{}, nil
+			return protocol.Operation{}, nil
 		})
-		rpc.Handle(server, rpc.GetOperation, func(context.Context, rpc.OperationID) (rpc.Operation, error) {
+		rpc.Handle(server, protocol.GetOperation, func(context.Context, protocol.OperationID) (protocol.Operation, error) {
 			if startCount.Load() < 2 {
-				return rpc.Operation{}, rpc.Errorf(rpc.CodeConflict, "this leader has no such operation")
+				return protocol.Operation{}, errcode.Errorf(errcode.Conflict, "this leader has no such operation")
 			}
-			return rpc.Operation{Finished: true}, nil
+			return protocol.Operation{Finished: true}, nil
 		})
 	}))
-	require.NoError(t, client.RunOperation(t.Context(), cluster.SiteB, OperationRequest{Kind: rpc.OperationSeal}, func(o Operation) bool { return o.Finished }))
+	require.NoError(t, client.RunOperation(t.Context(), cluster.SiteB, OperationRequest{Kind: protocol.OperationSeal}, func(o Operation) bool { return o.Finished }))
 	require.GreaterOrEqual(t, startCount.Load(), int32(2))
 }
 

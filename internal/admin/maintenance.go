@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -48,49 +50,49 @@ func newForceQuery(isForced bool) url.Values {
 
 func isForced(r *http.Request) bool { return r.URL.Query().Get("force") == "true" }
 
-func parseRestartRequest(r *http.Request) rpc.CheckRestartRequest {
-	return rpc.CheckRestartRequest{Name: r.PathValue("name"), Rack: r.PathValue("rack")}
+func parseRestartRequest(r *http.Request) protocol.CheckRestartRequest {
+	return protocol.CheckRestartRequest{Name: r.PathValue("name"), Rack: r.PathValue("rack")}
 }
 
-func parseDiskRequest(r *http.Request) rpc.DiskRequest {
-	return rpc.DiskRequest{Node: r.PathValue("name"), Disk: r.URL.Query().Get("disk"), Force: isForced(r)}
+func parseDiskRequest(r *http.Request) protocol.DiskRequest {
+	return protocol.DiskRequest{Node: r.PathValue("name"), Disk: r.URL.Query().Get("disk"), Force: isForced(r)}
 }
 
 func checkRestart(r *http.Request, directory *rpc.DirectoryClient) (_ any, err error) {
 	request := parseRestartRequest(r)
 	if text := r.URL.Query().Get("duration"); r.Method == http.MethodPut {
 		if request.Reservation, err = time.ParseDuration(text); err != nil || request.Reservation <= 0 {
-			return nil, rpc.Errorf(rpc.CodeInvalid, "duration is %q, expected a positive one such as 15m", text)
+			return nil, errcode.Errorf(errcode.Invalid, "duration is %q, expected a positive one such as 15m", text)
 		}
 	}
-	response, err := rpc.CheckRestart.CallDirectory(r.Context(), directory, request)
+	response, err := rpc.CallDirectory(r.Context(), directory, protocol.CheckRestart, request)
 	return RestartCheck(response), err
 }
 
 func releaseRestart(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
-	return rpc.ReleaseRestart.CallDirectory(r.Context(), directory, parseRestartRequest(r))
+	return rpc.CallDirectory(r.Context(), directory, protocol.ReleaseRestart, parseRestartRequest(r))
 }
 
 func setDraining(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
-	request := rpc.DrainNodeRequest{Name: r.PathValue("name"), Rack: r.PathValue("rack"), Draining: r.Method == http.MethodPut, Force: isForced(r)}
-	return rpc.DrainNode.CallDirectory(r.Context(), directory, request)
+	request := protocol.DrainNodeRequest{Name: r.PathValue("name"), Rack: r.PathValue("rack"), Draining: r.Method == http.MethodPut, Force: isForced(r)}
+	return rpc.CallDirectory(r.Context(), directory, protocol.DrainNode, request)
 }
 
 func removeNode(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
-	return rpc.RemoveNode.CallDirectory(r.Context(), directory, rpc.RemoveNodeRequest{Name: r.PathValue("name"), Force: isForced(r)})
+	return rpc.CallDirectory(r.Context(), directory, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: r.PathValue("name"), Force: isForced(r)})
 }
 
 func setDiskDraining(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
-	return rpc.DrainDisk.CallDirectory(r.Context(), directory, rpc.DrainDiskRequest{DiskRequest: parseDiskRequest(r), Draining: r.Method == http.MethodPut})
+	return rpc.CallDirectory(r.Context(), directory, protocol.DrainDisk, protocol.DrainDiskRequest{DiskRequest: parseDiskRequest(r), Draining: r.Method == http.MethodPut})
 }
 
 func removeDisk(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
-	return rpc.RemoveDisk.CallDirectory(r.Context(), directory, parseDiskRequest(r))
+	return rpc.CallDirectory(r.Context(), directory, protocol.RemoveDisk, parseDiskRequest(r))
 }
 
 func addDisk(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
-	request := rpc.AddDiskRequest{Node: r.PathValue("name"), Path: r.URL.Query().Get("disk"), IsFlash: r.URL.Query().Get("flash") == "true"}
-	return rpc.AddDisk.CallDirectory(r.Context(), directory, request)
+	request := protocol.AddDiskRequest{Node: r.PathValue("name"), Path: r.URL.Query().Get("disk"), IsFlash: r.URL.Query().Get("flash") == "true"}
+	return rpc.CallDirectory(r.Context(), directory, protocol.AddDisk, request)
 }
 
 // CheckRestart asks whether a node, a directory member or a rack may stop now. If so, a nonzero reservation makes later
@@ -121,12 +123,12 @@ func (c *Client) SetDraining(ctx context.Context, site cluster.Site, selection S
 
 // Remove unregisters a node or disk that is drained or down. isForced gives up any last copies on it.
 func (c *Client) Remove(ctx context.Context, site cluster.Site, selection Selection, isForced bool) error {
-	_, err := sendAudited[rpc.Empty](ctx, c, site, http.MethodDelete, selection.formatPath("", newForceQuery(isForced)))
+	_, err := sendAudited[protocol.Empty](ctx, c, site, http.MethodDelete, selection.formatPath("", newForceQuery(isForced)))
 	return err
 }
 
 // AddDisk makes a running node use the directory selection.Disk.
 func (c *Client) AddDisk(ctx context.Context, site cluster.Site, selection Selection, isFlash bool) error {
-	_, err := sendAudited[rpc.Empty](ctx, c, site, http.MethodPut, selection.formatPath("", url.Values{"flash": {strconv.FormatBool(isFlash)}}))
+	_, err := sendAudited[protocol.Empty](ctx, c, site, http.MethodPut, selection.formatPath("", url.Values{"flash": {strconv.FormatBool(isFlash)}}))
 	return err
 }

@@ -8,12 +8,14 @@ import (
 	"sync"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
 // readHeaders asks this site's holders, and the other site's if they cannot supply every header.
-func (l *lister) readHeaders(ctx context.Context, volume rpc.VolumeStatus, start cluster.Sequence, limit int) (rpc.ReadHeadersResponse, error) {
-	request := rpc.ReadHeadersRequest{Volume: volume.VolumeFact, Tombstones: volume.Tombstones, Start: start, Limit: limit}
+func (l *lister) readHeaders(ctx context.Context, volume protocol.VolumeStatus, start cluster.Sequence, limit int) (protocol.ReadHeadersResponse, error) {
+	request := protocol.ReadHeadersRequest{Volume: volume.VolumeFact, Tombstones: volume.Tombstones, Start: start, Limit: limit}
 	var holders []cluster.Endpoint
 	for _, stored := range volume.Copies {
 		holders = append(holders, stored.Endpoint)
@@ -24,7 +26,7 @@ func (l *lister) readHeaders(ctx context.Context, volume rpc.VolumeStatus, start
 	}
 	lookupCtx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	remote, err := rpc.LookupNeedle.CallDirectory(lookupCtx, l.PeerDirectory, cluster.NeedleKey{Volume: volume.Volume.ID, Sequence: start})
+	remote, err := rpc.CallDirectory(lookupCtx, l.PeerDirectory, protocol.LookupNeedle, cluster.NeedleKey{Volume: volume.Volume.ID, Sequence: start})
 	if err == nil {
 		holders = nil
 		for _, record := range remote.Nodes {
@@ -33,7 +35,7 @@ func (l *lister) readHeaders(ctx context.Context, volume rpc.VolumeStatus, start
 		response, err = l.callHolders(ctx, holders, request)
 	}
 	// An acknowledgement needs all four originals, so a volume that neither site has created is empty.
-	isEmpty := errors.Is(localErr, rpc.ErrNotHeld) && errors.Is(err, rpc.ErrNotHeld)
+	isEmpty := errors.Is(localErr, errcode.ErrNotHeld) && errors.Is(err, errcode.ErrNotHeld)
 	if err != nil && !isEmpty {
 		return response, fmt.Errorf("this site: %w; the other site: %w", localErr, err)
 	}
@@ -41,13 +43,13 @@ func (l *lister) readHeaders(ctx context.Context, volume rpc.VolumeStatus, start
 }
 
 // callHolders sends request to the first live holder, which reads the headers from all live holders.
-func (l *lister) callHolders(ctx context.Context, holders []cluster.Endpoint, request rpc.ReadHeadersRequest) (rpc.ReadHeadersResponse, error) {
+func (l *lister) callHolders(ctx context.Context, holders []cluster.Endpoint, request protocol.ReadHeadersRequest) (protocol.ReadHeadersResponse, error) {
 	if request.Holders = l.selectLiveHolders(ctx, holders); len(request.Holders) == 0 {
-		return rpc.ReadHeadersResponse{}, fmt.Errorf("none of %d holders answers", len(holders))
+		return protocol.ReadHeadersResponse{}, fmt.Errorf("none of %d holders answers", len(holders))
 	}
 	ctx, cancel := context.WithTimeout(ctx, listTimeout/3)
 	defer cancel()
-	return rpc.ReadHeaders.Call(ctx, l.client, request.Holders[0], request)
+	return rpc.Call(ctx, l.client, request.Holders[0], protocol.ReadHeaders, request)
 }
 
 func (l *lister) selectLiveHolders(ctx context.Context, holders []cluster.Endpoint) []cluster.Endpoint {
@@ -59,7 +61,7 @@ func (l *lister) selectLiveHolders(ctx context.Context, holders []cluster.Endpoi
 		var isKnown bool
 		if answers[index], isKnown = l.isLive[holder]; !isKnown && holder.Address != "" {
 			pings.Go(func() {
-				_, err := rpc.Ping.Call(ctx, l.client, holder, rpc.Empty{})
+				_, err := rpc.Call(ctx, l.client, holder, protocol.Ping, protocol.Empty{})
 				answers[index] = err == nil
 			})
 		}

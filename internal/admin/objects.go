@@ -14,8 +14,11 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -72,14 +75,14 @@ func (s *server) serveObjects(r *http.Request) (any, error) {
 	if text := r.PathValue("volume"); text != "" {
 		volume, err := parseVolume(text)
 		if err != nil || position.Volume != 0 && position.Volume != volume {
-			return nil, rpc.Errorf(rpc.CodeInvalid, "volume is %q, expected a volume ID that matches the cursor", text)
+			return nil, errcode.Errorf(errcode.Invalid, "volume is %q, expected a volume ID that matches the cursor", text)
 		}
 		position.Volume, l.isSingleVolume = volume, true
 	}
 	next, err := l.fillPage(r.Context(), position)
 	if err != nil {
 		// The code of a store's error says nothing about this request.
-		return nil, rpc.Errorf(rpc.CodeUnavailable, "%v", err)
+		return nil, errcode.Errorf(errcode.Unavailable, "%v", err)
 	}
 	page := ObjectPage{Objects: l.objects}
 	if next != nil {
@@ -121,10 +124,10 @@ func (l *lister) parseQuery(query url.Values) (position cluster.NeedleKey, err e
 			expected = `the "next" of a page`
 			position, err = ParsePosition(value)
 		default:
-			return position, rpc.Errorf(rpc.CodeInvalid, "parameter %q is unknown, expected since, before, limit or cursor", key)
+			return position, errcode.Errorf(errcode.Invalid, "parameter %q is unknown, expected since, before, limit or cursor", key)
 		}
 		if err != nil {
-			return position, rpc.Errorf(rpc.CodeInvalid, "%s is %q, expected %s", key, value, expected)
+			return position, errcode.Errorf(errcode.Invalid, "%s is %q, expected %s", key, value, expected)
 		}
 	}
 	return position, nil
@@ -159,21 +162,21 @@ func (l *lister) fillPage(ctx context.Context, position cluster.NeedleKey) (*clu
 }
 
 // listVolumes also loads the keys, afterwards, so that it has the key of every volume that it returns.
-func (l *lister) listVolumes(ctx context.Context, start cluster.VolumeID) (rpc.ListVolumesResponse, error) {
+func (l *lister) listVolumes(ctx context.Context, start cluster.VolumeID) (protocol.ListVolumesResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	request := rpc.ListVolumesRequest{PageRequest: rpc.PageRequest{Start: start, Limit: volumesPerCall}, IncludeTombstones: true}
+	request := protocol.ListVolumesRequest{PageRequest: protocol.PageRequest{Start: start, Limit: volumesPerCall}, IncludeTombstones: true}
 	if l.isSingleVolume {
 		request.Limit = 1
 	}
-	page, err := rpc.ListVolumes.CallDirectory(ctx, l.Directory, request)
+	page, err := rpc.CallDirectory(ctx, l.Directory, protocol.ListVolumes, request)
 	if err != nil {
 		return page, err
 	}
 	if l.isSingleVolume {
-		page.Volumes, page.More = slices.DeleteFunc(page.Volumes, func(volume rpc.VolumeStatus) bool { return volume.Volume.ID != start }), false
+		page.Volumes, page.More = slices.DeleteFunc(page.Volumes, func(volume protocol.VolumeStatus) bool { return volume.Volume.ID != start }), false
 	}
-	response, err := rpc.GetKeys.CallDirectory(ctx, l.Directory, rpc.Empty{})
+	response, err := rpc.CallDirectory(ctx, l.Directory, protocol.GetKeys, protocol.Empty{})
 	l.signers = map[cluster.Incarnation]*objectid.Signer{}
 	for _, key := range response.Keys {
 		l.signers[key.GetIncarnation()] = objectid.NewSigner(key)
@@ -182,7 +185,7 @@ func (l *lister) listVolumes(ctx context.Context, start cluster.VolumeID) (rpc.L
 }
 
 // addObjects adds some of the volume's objects from start on.
-func (l *lister) addObjects(ctx context.Context, volume rpc.VolumeStatus, start cluster.Sequence) (next cluster.Sequence, hasMore bool, err error) {
+func (l *lister) addObjects(ctx context.Context, volume protocol.VolumeStatus, start cluster.Sequence) (next cluster.Sequence, hasMore bool, err error) {
 	signer := l.signers[volume.Volume.ID.GetIncarnation()]
 	if signer == nil {
 		return 0, false, nil // no ID of this volume is valid
@@ -209,7 +212,7 @@ func (l *lister) addObjects(ctx context.Context, volume rpc.VolumeStatus, start 
 }
 
 // mayMatchVolume rules a volume out by its creation time and its last live needle, at the cost of at most one read.
-func (l *lister) mayMatchVolume(ctx context.Context, volume rpc.VolumeStatus) (bool, error) {
+func (l *lister) mayMatchVolume(ctx context.Context, volume protocol.VolumeStatus) (bool, error) {
 	createdAt := time.Unix(volume.Volume.CreatedUnix, 0)
 	if !l.Before.IsZero() && createdAt.After(l.Before.Add(maxClockSkew)) {
 		return false, nil
@@ -217,7 +220,7 @@ func (l *lister) mayMatchVolume(ctx context.Context, volume rpc.VolumeStatus) (b
 	if !volume.Sealed {
 		return true, nil
 	}
-	tombstones, err := rpc.DecodeBitmap(volume.Tombstones)
+	tombstones, err := metadata.DecodeBitmap(volume.Tombstones)
 	if err != nil {
 		return false, fmt.Errorf("decode tombstones: %w", err)
 	}

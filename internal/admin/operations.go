@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // OperationProgress is a seal, conversion, compaction, scrub, acceptance of a loss, or drain in one site.
@@ -24,8 +24,8 @@ type OperationProgress struct {
 // operationStates has the order in which operations are listed.
 var operationStates = []string{"running", "failed", "cancelled", "skipped", "done"}
 
-func convertOperations(operations []rpc.Operation) []OperationProgress {
-	units := map[rpc.OperationKind]string{rpc.OperationDrain: "shards", rpc.OperationScrub: "stores"}
+func convertOperations(operations []protocol.Operation) []OperationProgress {
+	units := map[protocol.OperationKind]string{protocol.OperationDrain: "shards", protocol.OperationScrub: "stores"}
 	converted := []OperationProgress{}
 	for _, o := range operations {
 		progress := OperationProgress{
@@ -44,7 +44,7 @@ func convertOperations(operations []rpc.Operation) []OperationProgress {
 	return converted
 }
 
-func getOperationState(o rpc.Operation) string {
+func getOperationState(o protocol.Operation) string {
 	switch {
 	case !o.Finished:
 		return "running"

@@ -7,7 +7,9 @@ import (
 	"strings"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -15,8 +17,8 @@ import (
 
 // OperationRequest starts an operation on one volume or, if Volume is empty, on all.
 type OperationRequest struct {
-	Kind   rpc.OperationKind `json:"kind"`
-	Volume string            `json:"volume,omitempty"`
+	Kind   protocol.OperationKind `json:"kind"`
+	Volume string                 `json:"volume,omitempty"`
 }
 
 // Operation is the progress of an operation in one site. A scrub counts stores, and the others count volumes.
@@ -54,7 +56,7 @@ type Shortfall struct {
 	Nominal  int    `json:"nominal"`
 	Reason   string `json:"reason"`
 	Repair   string `json:"repair,omitempty"`
-	// MissingNeedles and Unconfirmed are explained in rpc.Shortfall.
+	// MissingNeedles and Unconfirmed are explained in protocol.Shortfall.
 	MissingNeedles int  `json:"missing_needles,omitempty"`
 	Unconfirmed    bool `json:"unconfirmed,omitempty"`
 }
@@ -71,17 +73,17 @@ func parseVolume(text string) (cluster.VolumeID, error) {
 	idText, _, _ := strings.Cut(text, ".")
 	id, err := objectid.Parse([]byte(idText))
 	if err != nil {
-		return 0, rpc.Errorf(rpc.CodeInvalid, "volume is %q, expected 16 hexadecimal digits or an object ID", text)
+		return 0, errcode.Errorf(errcode.Invalid, "volume is %q, expected 16 hexadecimal digits or an object ID", text)
 	}
 	return id.Needle.Volume, nil
 }
 
-func parseOperationID(r *http.Request) (rpc.OperationID, error) {
+func parseOperationID(r *http.Request) (protocol.OperationID, error) {
 	id, err := strconv.ParseUint(r.PathValue("id"), 16, 64)
 	if err != nil {
-		return 0, rpc.Errorf(rpc.CodeInvalid, "operation ID is %q, expected up to 16 hexadecimal digits", r.PathValue("id"))
+		return 0, errcode.Errorf(errcode.Invalid, "operation ID is %q, expected up to 16 hexadecimal digits", r.PathValue("id"))
 	}
-	return rpc.OperationID(id), nil
+	return protocol.OperationID(id), nil
 }
 
 func startOperation(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
@@ -89,7 +91,7 @@ func startOperation(r *http.Request, directory *rpc.DirectoryClient) (any, error
 	if err != nil {
 		return nil, err
 	}
-	request := rpc.StartOperationRequest{Kind: body.Kind}
+	request := protocol.StartOperationRequest{Kind: body.Kind}
 	if request.ID, err = parseOperationID(r); err != nil {
 		return nil, err
 	}
@@ -100,7 +102,7 @@ func startOperation(r *http.Request, directory *rpc.DirectoryClient) (any, error
 		}
 		request.Volume = &volume
 	}
-	progress, err := rpc.StartOperation.CallDirectory(r.Context(), directory, request)
+	progress, err := rpc.CallDirectory(r.Context(), directory, protocol.StartOperation, request)
 	return convertOperation(progress), err
 }
 
@@ -109,11 +111,11 @@ func getOperation(r *http.Request, directory *rpc.DirectoryClient) (any, error) 
 	if err != nil {
 		return nil, err
 	}
-	progress, err := rpc.GetOperation.CallDirectory(r.Context(), directory, id)
+	progress, err := rpc.CallDirectory(r.Context(), directory, protocol.GetOperation, id)
 	return convertOperation(progress), err
 }
 
-func convertOperation(o rpc.Operation) Operation {
+func convertOperation(o protocol.Operation) Operation {
 	return Operation{
 		Total: o.TotalCount, Done: o.DoneCount, Skipped: o.SkippedCount, Failed: o.FailedCount, Finished: o.Finished, Problems: o.Problems,
 		VerifiedBytes: o.Scrub.VerifiedBytes, RepairedNeedles: o.Scrub.RepairedNeedles, DamagedCopies: o.Scrub.DamagedCopies,
@@ -121,13 +123,13 @@ func convertOperation(o rpc.Operation) Operation {
 }
 
 func auditVolumes(r *http.Request, directory *rpc.DirectoryClient) (_ any, err error) {
-	var request rpc.PageRequest
+	var request protocol.PageRequest
 	if cursor := r.URL.Query().Get("cursor"); cursor != "" {
 		if request.Start, err = parseVolume(cursor); err != nil {
 			return nil, err
 		}
 	}
-	response, err := rpc.AuditVolumes.CallDirectory(r.Context(), directory, request)
+	response, err := rpc.CallDirectory(r.Context(), directory, protocol.AuditVolumes, request)
 	page := AuditPage{Volumes: []Shortfall{}}
 	for _, volume := range response.Volumes {
 		page.Volumes = append(page.Volumes, Shortfall{
@@ -143,7 +145,7 @@ func auditVolumes(r *http.Request, directory *rpc.DirectoryClient) (_ any, err e
 }
 
 func getNode(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
-	site, err := rpc.GetSiteStatus.CallDirectory(r.Context(), directory, rpc.SiteStatusRequest{Node: r.PathValue("name")})
+	site, err := rpc.CallDirectory(r.Context(), directory, protocol.GetSiteStatus, protocol.SiteStatusRequest{Node: r.PathValue("name")})
 	if err != nil {
 		return nil, err
 	}
@@ -156,11 +158,11 @@ func addMember(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
 		return nil, err
 	}
 	if _, port, err := net.SplitHostPort(body.Address); err != nil || port == "" {
-		return nil, rpc.Errorf(rpc.CodeInvalid, "address is %q, expected HOST:PORT", body.Address)
+		return nil, errcode.Errorf(errcode.Invalid, "address is %q, expected HOST:PORT", body.Address)
 	}
-	return rpc.AddDirectoryMember.CallDirectory(r.Context(), directory, rpc.AddDirectoryMemberRequest{Name: r.PathValue("name"), Address: body.Address})
+	return rpc.CallDirectory(r.Context(), directory, protocol.AddDirectoryMember, protocol.AddDirectoryMemberRequest{Name: r.PathValue("name"), Address: body.Address})
 }
 
 func removeMember(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
-	return rpc.RemoveDirectoryMember.CallDirectory(r.Context(), directory, rpc.NameRequest{Name: r.PathValue("name")})
+	return rpc.CallDirectory(r.Context(), directory, protocol.RemoveDirectoryMember, protocol.NameRequest{Name: r.PathValue("name")})
 }

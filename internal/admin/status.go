@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // Status is the state of both sites. Its JSON form is a public interface.
@@ -27,7 +27,7 @@ type Site struct {
 	Directory Directory `json:"directory"`
 	Link      Link      `json:"link"`
 	// ClusterVersion is the progress of an upgrade.
-	ClusterVersion rpc.SiteVersions `json:"cluster_version"`
+	ClusterVersion protocol.SiteVersions `json:"cluster_version"`
 	// UploadProblem says why the site cannot place its copies of a new volume.
 	UploadProblem string `json:"upload_problem,omitempty"`
 	// MassFailure is set while so many nodes are failing that their repair is paused.
@@ -43,7 +43,7 @@ type Site struct {
 	Operations []OperationProgress `json:"operations"`
 }
 
-// Warning is rpc.Warning.
+// Warning is protocol.Warning.
 type Warning struct {
 	Node string `json:"node"`
 	Path string `json:"disk,omitempty"`
@@ -89,7 +89,7 @@ type Link struct {
 	Problem            string  `json:"problem,omitempty"`
 }
 
-// Volumes is rpc.VolumeCounts.
+// Volumes is protocol.VolumeCounts.
 type Volumes struct {
 	Unsealed       int64 `json:"unsealed"`
 	Replicated     int64 `json:"replicated"`
@@ -104,7 +104,7 @@ type Volumes struct {
 	RackViolations int64 `json:"rack_violations"`
 }
 
-// Jobs is rpc.JobSummary.
+// Jobs is protocol.JobSummary.
 type Jobs struct {
 	Running     map[string]int `json:"running"`
 	Backlog     map[string]int `json:"backlog"`
@@ -134,7 +134,7 @@ type Traffic struct {
 	UploadP99Seconds float64 `json:"upload_p99_seconds"`
 }
 
-// Usage is rpc.Usage.
+// Usage is protocol.Usage.
 type Usage struct {
 	CopyCount     int64 `json:"copy_count"`
 	StoredBytes   int64 `json:"stored_bytes"`
@@ -187,7 +187,7 @@ type Disk struct {
 	Draining           bool    `json:"draining"`
 }
 
-func convertSite(site rpc.SiteStatus) Site {
+func convertSite(site protocol.SiteStatus) Site {
 	link, jobs := site.Link, site.Jobs
 	converted := Site{
 		Directory: convertDirectory(site.Directory), UploadProblem: site.UploadProblem, MassFailure: site.MassFailure,
@@ -218,7 +218,7 @@ func convertSite(site rpc.SiteStatus) Site {
 	return converted
 }
 
-func convertDirectory(leader rpc.MemberStatus) Directory {
+func convertDirectory(leader protocol.MemberStatus) Directory {
 	directory := Directory{Leader: leader.Leader, Term: leader.Term, Imported: leader.Imported}
 	for _, member := range leader.Members {
 		state := MemberFollower
@@ -237,14 +237,14 @@ func convertDirectory(leader rpc.MemberStatus) Directory {
 	return directory
 }
 
-func convertNode(node rpc.NodeStatus) Node {
+func convertNode(node protocol.NodeStatus) Node {
 	converted := Node{
 		Name: node.Node.Name, Machine: node.Node.Machine, Rack: node.Node.Rack, URL: node.Node.URL, Verdict: convertVerdict(node.Verdict),
 		Process: node.Node.Process.String(), Reserved: node.Reserved,
 		Draining: node.Draining, HeartbeatAgeSeconds: node.HeartbeatAge.Seconds(), Usage: Usage(node.Usage), Version: node.Build,
 	}
 	// A silent node's last report no longer describes the present.
-	const maxReportAge = 3 * rpc.HeartbeatInterval
+	const maxReportAge = 3 * protocol.HeartbeatInterval
 	if report := node.Traffic; report.Interval > 0 && node.HeartbeatAge < maxReportAge {
 		getRate := func(count uint32) float64 { return float64(count) * float64(time.Second) / float64(report.Interval) }
 		converted.Traffic = Traffic{
@@ -262,7 +262,7 @@ func convertNode(node rpc.NodeStatus) Node {
 	return converted
 }
 
-func convertVerdict(verdict rpc.Verdict) Verdict {
+func convertVerdict(verdict protocol.Verdict) Verdict {
 	return Verdict{
 		Health: verdict.Health.String(), Evidence: verdict.Evidence, HealthAgeSeconds: verdict.HealthAge.Seconds(),
 		RepairDue: verdict.RepairDue, RepairDelaySeconds: verdict.RepairDelay.Seconds(),

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -20,24 +22,24 @@ const (
 
 // Trash is a gateway's service for deleted objects.
 type Trash interface {
-	TakeDownObjects(ctx context.Context, ids []string) ([]rpc.ObjectOutcome, error)
-	CheckErasure(ctx context.Context, ids []string) ([]rpc.ObjectOutcome, error)
-	RecoverObjects(ctx context.Context, ids []string) ([]rpc.ObjectOutcome, error)
+	TakeDownObjects(ctx context.Context, ids []string) ([]protocol.ObjectOutcome, error)
+	CheckErasure(ctx context.Context, ids []string) ([]protocol.ObjectOutcome, error)
+	RecoverObjects(ctx context.Context, ids []string) ([]protocol.ObjectOutcome, error)
 }
 
 type idList struct {
 	IDs []string `json:"ids"`
 }
 
-func bindTrash(serve func(Trash, context.Context, []string) ([]rpc.ObjectOutcome, error)) func(*server, *http.Request) (any, error) {
+func bindTrash(serve func(Trash, context.Context, []string) ([]protocol.ObjectOutcome, error)) func(*server, *http.Request) (any, error) {
 	return func(s *server, r *http.Request) (any, error) {
 		switch list, err := decodeBody[idList](r); {
 		case err != nil:
 			return nil, err
 		case len(list.IDs) > MaxTrashBatch:
-			return nil, rpc.Errorf(rpc.CodeInvalid, "request has %d IDs, the limit is %d", len(list.IDs), MaxTrashBatch)
+			return nil, errcode.Errorf(errcode.Invalid, "request has %d IDs, the limit is %d", len(list.IDs), MaxTrashBatch)
 		case s.Trash == nil:
-			return nil, rpc.Errorf(rpc.CodeUnavailable, "node %s has no gateway", s.NodeName)
+			return nil, errcode.Errorf(errcode.Unavailable, "node %s has no gateway", s.NodeName)
 		default:
 			return serve(s.Trash, r.Context(), list.IDs)
 		}
@@ -45,21 +47,21 @@ func bindTrash(serve func(Trash, context.Context, []string) ([]rpc.ObjectOutcome
 }
 
 func listDeletes(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
-	request, err := decodeBody[rpc.ListDeletesRequest](r)
+	request, err := decodeBody[protocol.ListDeletesRequest](r)
 	if err != nil {
 		return nil, err
 	}
-	status, err := rpc.GetSiteStatus.CallDirectory(r.Context(), directory, rpc.SiteStatusRequest{Node: r.PathValue("name")})
+	status, err := rpc.CallDirectory(r.Context(), directory, protocol.GetSiteStatus, protocol.SiteStatusRequest{Node: r.PathValue("name")})
 	if err != nil {
 		return nil, err
 	}
-	return rpc.ListDeletes.Call(r.Context(), directory.Client, status.Nodes[0].Node.Endpoint, request)
+	return rpc.Call(r.Context(), directory.Client, status.Nodes[0].Node.Endpoint, protocol.ListDeletes, request)
 }
 
 // TakeDownObjects asks a node of each site that the client can reach, since those may not reach each other.
-func (c *Client) TakeDownObjects(ctx context.Context, ids []string) (outcomes []rpc.ObjectOutcome, failure error) {
+func (c *Client) TakeDownObjects(ctx context.Context, ids []string) (outcomes []protocol.ObjectOutcome, failure error) {
 	for _, group := range c.groups {
-		answer, err := send[[]rpc.ObjectOutcome](ctx, c, []*nodeGroup{group}, request{http.MethodPost, "/takedowns", auditTimeout, idList{ids}})
+		answer, err := send[[]protocol.ObjectOutcome](ctx, c, []*nodeGroup{group}, request{http.MethodPost, "/takedowns", auditTimeout, idList{ids}})
 		if failure = err; err == nil {
 			outcomes = answer
 		}
@@ -71,19 +73,19 @@ func (c *Client) TakeDownObjects(ctx context.Context, ids []string) (outcomes []
 }
 
 // CheckErasure says whether the objects' bytes have left every disk.
-func (c *Client) CheckErasure(ctx context.Context, ids []string) ([]rpc.ObjectOutcome, error) {
-	return send[[]rpc.ObjectOutcome](ctx, c, c.groups, request{http.MethodPost, "/erasure-checks", erasureTimeout, idList{ids}})
+func (c *Client) CheckErasure(ctx context.Context, ids []string) ([]protocol.ObjectOutcome, error) {
+	return send[[]protocol.ObjectOutcome](ctx, c, c.groups, request{http.MethodPost, "/erasure-checks", erasureTimeout, idList{ids}})
 }
 
 // RecoverObjects stores deleted objects again.
-func (c *Client) RecoverObjects(ctx context.Context, ids []string) ([]rpc.ObjectOutcome, error) {
-	return send[[]rpc.ObjectOutcome](ctx, c, c.groups, request{http.MethodPost, "/recoveries", recoverTimeout, idList{ids}})
+func (c *Client) RecoverObjects(ctx context.Context, ids []string) ([]protocol.ObjectOutcome, error) {
+	return send[[]protocol.ObjectOutcome](ctx, c, c.groups, request{http.MethodPost, "/recoveries", recoverTimeout, idList{ids}})
 }
 
 // ListDeletes returns the matching IDs from one gateway's delete log.
-func (c *Client) ListDeletes(ctx context.Context, site cluster.Site, node string, filter rpc.ListDeletesRequest) (ids []string, err error) {
+func (c *Client) ListDeletes(ctx context.Context, site cluster.Site, node string, filter protocol.ListDeletesRequest) (ids []string, err error) {
 	for {
-		page, err := sendToSite[rpc.ListDeletesResponse](ctx, c, site, http.MethodPost, "/nodes/"+url.PathEscape(node)+"/delete-searches", filter)
+		page, err := sendToSite[protocol.ListDeletesResponse](ctx, c, site, http.MethodPost, "/nodes/"+url.PathEscape(node)+"/delete-searches", filter)
 		if ids, filter.Cursor = append(ids, page.IDs...), page.Next; err != nil || page.Next == "" {
 			return ids, err
 		}

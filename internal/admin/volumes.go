@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -39,12 +40,12 @@ func (s *server) serveVolumes(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	period := &rpc.Period{StartUnix: l.Since.Add(-maxClockSkew).Unix(), EndUnix: math.MaxInt64}
+	period := &protocol.Period{StartUnix: l.Since.Add(-maxClockSkew).Unix(), EndUnix: math.MaxInt64}
 	if !l.Before.IsZero() {
 		period.EndUnix = l.Before.Add(maxClockSkew).Unix()
 	}
-	request := rpc.ListVolumesRequest{PageRequest: rpc.PageRequest{Start: position.Volume, Limit: l.limit}, WrittenDuring: period}
-	response, err := rpc.ListVolumes.CallDirectory(r.Context(), s.Directory, request)
+	request := protocol.ListVolumesRequest{PageRequest: protocol.PageRequest{Start: position.Volume, Limit: l.limit}, WrittenDuring: period}
+	response, err := rpc.CallDirectory(r.Context(), s.Directory, protocol.ListVolumes, request)
 	page := VolumePage{Volumes: []VolumeID{}, Next: VolumeID(response.Next), DiskCount: response.DiskCount}
 	for _, volume := range response.Volumes {
 		page.Volumes = append(page.Volumes, VolumeID(volume.Volume.ID))

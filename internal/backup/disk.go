@@ -5,11 +5,11 @@ import (
 	"io"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/identity"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 const diskPageBytes = 512 << 10
@@ -29,8 +29,8 @@ func SaveFromDisk(dataDirectory string, owner identity.Identity, output io.Write
 			return err
 		}
 		totals = Totals{KeyCount: len(header.Keys), UnlistedSite: header.UnlistedSite}
-		return writeFile(output, header, func(writePage func(rpc.Facts) error) error {
-			for position := (rpc.ScanPosition{}); !position.Complete; {
+		return writeFile(output, header, func(writePage func(metadata.Facts) error) error {
+			for position := (metadata.ScanPosition{}); !position.Complete; {
 				facts, end, err := view.ReadScanPage(position, diskPageBytes)
 				if err == nil {
 					err = writePage(facts)
@@ -43,7 +43,7 @@ func SaveFromDisk(dataDirectory string, owner identity.Identity, output io.Write
 			// A delete in the tail may have been acknowledged, and may take effect if it was not. A volume there is
 			// left to the stores' reports, because its ID may have been issued again.
 			tombstones, _ := applyCommands(member, member.Tail)
-			return writePage(rpc.Facts{Tombstones: tombstones})
+			return writePage(metadata.Facts{Tombstones: tombstones})
 		})
 	})
 	return totals, err
@@ -51,7 +51,7 @@ func SaveFromDisk(dataDirectory string, owner identity.Identity, output io.Write
 
 // applyCommands returns the tombstones that the commands add. It stops at one that cannot be applied, after which
 // nothing was acknowledged.
-func applyCommands(member consensus.StoppedMember, commands [][]byte) (tombstones []rpc.TombstoneSet, isComplete bool) {
+func applyCommands(member consensus.StoppedMember, commands [][]byte) (tombstones []metadata.TombstoneSet, isComplete bool) {
 	for _, command := range commands {
 		_, changes, err := replicated.ApplyCommand(member.State, command)
 		if err != nil {

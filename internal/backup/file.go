@@ -2,7 +2,7 @@
 // and restores it after both directories are lost. docs/operations.md has the runbook.
 //
 // A backup is a gzip stream, whose checksum and length reveal damage and truncation, of JSON values: one Header,
-// then any number of rpc.Facts. Placement is not in it, because the stores report their copies.
+// then any number of metadata.Facts. Placement is not in it, because the stores report their copies.
 package backup
 
 import (
@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 const formatVersion = 1
@@ -39,7 +39,7 @@ type Store struct {
 }
 
 // writeFile writes header, and then the pages that produce passes to its argument.
-func writeFile(output io.Writer, header Header, produce func(writePage func(rpc.Facts) error) error) error {
+func writeFile(output io.Writer, header Header, produce func(writePage func(metadata.Facts) error) error) error {
 	compressor := gzip.NewWriter(output)
 	encoder := json.NewEncoder(compressor)
 	header.Version = formatVersion
@@ -47,7 +47,7 @@ func writeFile(output io.Writer, header Header, produce func(writePage func(rpc.
 		return err
 	}
 	// After a failure the stream gets no end, so that it cannot pass for a complete backup.
-	if err := produce(func(facts rpc.Facts) error { return encoder.Encode(facts) }); err != nil {
+	if err := produce(func(facts metadata.Facts) error { return encoder.Encode(facts) }); err != nil {
 		return err
 	}
 	return compressor.Close()
@@ -55,7 +55,7 @@ func writeFile(output io.Writer, header Header, produce func(writePage func(rpc.
 
 // Describe verifies a backup and counts its contents.
 func Describe(input io.Reader) (header Header, totals Totals, err error) {
-	header, err = readFile(input, func(facts rpc.Facts) error {
+	header, err = readFile(input, func(facts metadata.Facts) error {
 		totals.VolumeCount += len(facts.Volumes)
 		return state.ValidateTombstones(facts.Tombstones)
 	})
@@ -64,7 +64,7 @@ func Describe(input io.Reader) (header Header, totals Totals, err error) {
 }
 
 // readFile passes each page to handle. The pages are verified only once it has returned nil.
-func readFile(input io.Reader, handle func(rpc.Facts) error) (header Header, err error) {
+func readFile(input io.Reader, handle func(metadata.Facts) error) (header Header, err error) {
 	decompressor, err := gzip.NewReader(input)
 	if err != nil {
 		return header, fmt.Errorf("file is not a backup: %w", err)
@@ -77,7 +77,7 @@ func readFile(input io.Reader, handle func(rpc.Facts) error) (header Header, err
 		return header, fmt.Errorf("backup has format version %d, this build reads version %d", header.Version, formatVersion)
 	}
 	for {
-		var facts rpc.Facts
+		var facts metadata.Facts
 		if err := decoder.Decode(&facts); errors.Is(err, io.EOF) {
 			return header, nil
 		} else if err != nil {

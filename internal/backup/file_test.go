@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
 // version1 is a backup as the first release wrote it. Every later build must read it alike.
@@ -24,11 +24,11 @@ const version1 = `{"Version":1,"Cluster":"c1","StartedAt":"2027-01-06T07:00:00Z"
 "Tombstones":[{"Volume":1,"Bitmap":"AQI="}]}
 `
 
-var samplePage = rpc.Facts{
-	Volumes: []rpc.VolumeFact{{Spare: true, Sealed: true, FinalLength: 9, Volume: cluster.Volume{
+var samplePage = metadata.Facts{
+	Volumes: []metadata.VolumeFact{{Spare: true, Sealed: true, FinalLength: 9, Volume: cluster.Volume{
 		ID: 1<<64 - 1, Salt: 7, WriterNode: "w", WriterProcess: 2, CreatedUnix: 6, Originals: [2][2]cluster.Original{{{Copy: 3, Disk: 4, Node: "n", Process: 5}}},
 	}}},
-	Tombstones: []rpc.TombstoneSet{{Volume: 1, Bitmap: []byte{1, 2}}},
+	Tombstones: []metadata.TombstoneSet{{Volume: 1, Bitmap: []byte{1, 2}}},
 }
 
 func compressText(text string) io.Reader {
@@ -39,8 +39,8 @@ func compressText(text string) io.Reader {
 	return &compressed
 }
 
-func readPages(input io.Reader) (header Header, pages []rpc.Facts, err error) {
-	header, err = readFile(input, func(facts rpc.Facts) error {
+func readPages(input io.Reader) (header Header, pages []metadata.Facts, err error) {
+	header, err = readFile(input, func(facts metadata.Facts) error {
 		pages = append(pages, facts)
 		return nil
 	})
@@ -53,7 +53,7 @@ func TestVersion1IsPinned(t *testing.T) {
 	require.Equal(t, "c1", header.Cluster)
 	require.Equal(t, []cluster.Key{{Site: cluster.SiteB, Secret: [32]byte{1, 2}}}, header.Keys)
 	require.Equal(t, []Store{{Name: "n", Endpoint: cluster.Endpoint{Site: cluster.SiteB, Address: "n:1"}}}, header.Stores)
-	require.Equal(t, []rpc.Facts{samplePage}, pages)
+	require.Equal(t, []metadata.Facts{samplePage}, pages)
 
 	_, _, err = readPages(compressText(strings.Replace(version1, `"Version":1`, `"Version":2`, 1)))
 	require.ErrorContains(t, err, "format version 2")
@@ -61,12 +61,12 @@ func TestVersion1IsPinned(t *testing.T) {
 
 func TestDamageIsNeverMistakenForAnotherBackup(t *testing.T) {
 	var file bytes.Buffer
-	require.NoError(t, writeFile(&file, Header{Cluster: "c1"}, func(writePage func(rpc.Facts) error) error {
+	require.NoError(t, writeFile(&file, Header{Cluster: "c1"}, func(writePage func(metadata.Facts) error) error {
 		return errors.Join(writePage(samplePage), writePage(samplePage))
 	}))
 	expectedHeader, expectedPages, err := readPages(bytes.NewReader(file.Bytes()))
 	require.NoError(t, err)
-	require.Equal(t, []rpc.Facts{samplePage, samplePage}, expectedPages)
+	require.Equal(t, []metadata.Facts{samplePage, samplePage}, expectedPages)
 	for offset := range file.Len() {
 		_, _, err := readPages(bytes.NewReader(file.Bytes()[:offset]))
 		require.Error(t, err, "truncated to %d bytes", offset)

@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -18,43 +20,43 @@ const maxPushTombstoneBytes = 1 << 20
 // nothing. An interrupted import therefore has no effect, and the next one starts from the beginning.
 type importer struct {
 	target *rpc.DirectoryClient
-	sender rpc.PeerIdentity
+	sender metadata.PeerIdentity
 
 	mutex sync.Mutex
 	// page is the last one that was imported.
-	page rpc.ScanPage
+	page metadata.ScanPage
 }
 
 // newImporter takes an incarnation of its own, which makes every one in keys count as replaced.
-func newImporter(target *rpc.DirectoryClient, status rpc.MemberStatus, keys []cluster.Key) (*importer, error) {
+func newImporter(target *rpc.DirectoryClient, status protocol.MemberStatus, keys []cluster.Key) (*importer, error) {
 	if status.Imported {
 		return nil, fmt.Errorf("the directory of site %s is in service, and a restore needs a new one that has not met the other site", status.Site)
 	}
 	key := cluster.GenerateKey(status.Site.GetPeer())
 	return &importer{
-		target: target, sender: rpc.PeerIdentity{Incarnation: key.GetIncarnation(), Keys: append(keys, key)},
-		page: rpc.ScanPage{Receiver: status.Incarnation},
+		target: target, sender: metadata.PeerIdentity{Incarnation: key.GetIncarnation(), Keys: append(keys, key)},
+		page: metadata.ScanPage{Receiver: status.Incarnation},
 	}, nil
 }
 
 // pushFacts is safe for concurrent use.
-func (i *importer) pushFacts(ctx context.Context, facts rpc.Facts) error {
+func (i *importer) pushFacts(ctx context.Context, facts metadata.Facts) error {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	for len(facts.Volumes)+len(facts.Tombstones) > 0 {
 		setCount := countSetsOfPush(facts.Tombstones)
-		push := rpc.Facts{Volumes: facts.Volumes, Tombstones: facts.Tombstones[:setCount]}
+		push := metadata.Facts{Volumes: facts.Volumes, Tombstones: facts.Tombstones[:setCount]}
 		// The receiver only compares positions, so a page number serves as one.
-		if err := i.pushPage(ctx, push, rpc.ScanPosition{NextVolume: i.page.End.NextVolume + 1}); err != nil {
+		if err := i.pushPage(ctx, push, metadata.ScanPosition{NextVolume: i.page.End.NextVolume + 1}); err != nil {
 			return err
 		}
-		facts = rpc.Facts{Tombstones: facts.Tombstones[setCount:]}
+		facts = metadata.Facts{Tombstones: facts.Tombstones[setCount:]}
 	}
 	return nil
 }
 
 // countSetsOfPush returns the length of the longest prefix that has one set or at most maxPushTombstoneBytes.
-func countSetsOfPush(sets []rpc.TombstoneSet) int {
+func countSetsOfPush(sets []metadata.TombstoneSet) int {
 	byteCount := 0
 	for index, set := range sets {
 		if byteCount += len(set.Bitmap); index > 0 && byteCount > maxPushTombstoneBytes {
@@ -66,12 +68,12 @@ func countSetsOfPush(sets []rpc.TombstoneSet) int {
 
 // finishImport puts the directory into service.
 func (i *importer) finishImport(ctx context.Context) error {
-	return i.pushPage(ctx, rpc.Facts{}, rpc.ScanPosition{Complete: true})
+	return i.pushPage(ctx, metadata.Facts{}, metadata.ScanPosition{Complete: true})
 }
 
-func (i *importer) pushPage(ctx context.Context, facts rpc.Facts, end rpc.ScanPosition) error {
-	page := rpc.ScanPage{Receiver: i.page.Receiver, Start: i.page.End, End: end}
-	response, err := callDirectory(ctx, rpc.PushFacts, i.target, rpc.PushFactsRequest{Sender: i.sender, Facts: facts, Page: &page})
+func (i *importer) pushPage(ctx context.Context, facts metadata.Facts, end metadata.ScanPosition) error {
+	page := metadata.ScanPage{Receiver: i.page.Receiver, Start: i.page.End, End: end}
+	response, err := callDirectory(ctx, protocol.PushFacts, i.target, metadata.PushFactsRequest{Sender: i.sender, Facts: facts, Page: &page})
 	if err != nil {
 		return err
 	}

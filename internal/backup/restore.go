@@ -14,8 +14,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -48,12 +50,12 @@ type restore struct {
 
 	mutex sync.Mutex
 	// surveyed has each volume that a store holds, without its tombstones.
-	surveyed map[cluster.VolumeID]rpc.SurveyedVolume
+	surveyed map[cluster.VolumeID]protocol.SurveyedVolume
 }
 
 // Restore imports the union of the backup, the volumes and tombstones that the stores hold, and options.Deleted.
 func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err error) {
-	r := &restore{RestoreOptions: options, surveyed: map[cluster.VolumeID]rpc.SurveyedVolume{}}
+	r := &restore{RestoreOptions: options, surveyed: map[cluster.VolumeID]protocol.SurveyedVolume{}}
 	if r.header, totals, err = Describe(r.File); err != nil {
 		return totals, err
 	}
@@ -64,7 +66,7 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 		return totals, err
 	}
 	// This check precedes the survey, which seals every open volume.
-	target, err := callDirectory(ctx, rpc.GetSiteStatus, r.Target, rpc.SiteStatusRequest{OmitHealthyDisks: true})
+	target, err := callDirectory(ctx, protocol.GetSiteStatus, r.Target, protocol.SiteStatusRequest{OmitHealthyDisks: true})
 	if err != nil {
 		return totals, err
 	}
@@ -82,7 +84,7 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 		for _, id := range batch {
 			needles = append(needles, id.Needle)
 		}
-		if err := r.importer.pushFacts(ctx, rpc.Facts{Tombstones: state.NewDeleteNeedles(needles).Tombstones}); err != nil {
+		if err := r.importer.pushFacts(ctx, metadata.Facts{Tombstones: state.NewDeleteNeedles(needles).Tombstones}); err != nil {
 			return totals, err
 		}
 	}
@@ -108,7 +110,7 @@ func (r *restore) checkDeletedIDs() error {
 func (r *restore) checkDirectoryLost(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
 	defer cancel()
-	if member, err := rpc.GetMemberStatus.CallDirectory(ctx, r.Lost, rpc.Empty{}); err == nil {
+	if member, err := rpc.CallDirectory(ctx, r.Lost, protocol.GetMemberStatus, protocol.Empty{}); err == nil {
 		return fmt.Errorf("directory member %s of site %s is running, and a restore needs all of that site's stopped", member.Name, member.Site)
 	}
 	return nil
@@ -142,18 +144,18 @@ func (r *restore) surveyStores(ctx context.Context, stores []Store) error {
 }
 
 func (r *restore) surveyStore(ctx context.Context, store Store) error {
-	for end := (rpc.PageEnd{More: true}); end.More; {
+	for end := (protocol.PageEnd{More: true}); end.More; {
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
-		page, err := rpc.SurveyStore.Call(callCtx, r.Lost.Client, store.Endpoint, rpc.PageRequest{Start: end.Next})
+		page, err := rpc.Call(callCtx, r.Lost.Client, store.Endpoint, protocol.SurveyStore, protocol.PageRequest{Start: end.Next})
 		cancel()
 		if err != nil {
 			return err
 		}
-		var facts rpc.Facts
+		var facts metadata.Facts
 		r.mutex.Lock()
 		for _, volume := range page.Volumes {
 			if volume.Tombstones != nil {
-				facts.Tombstones = append(facts.Tombstones, rpc.TombstoneSet{Volume: volume.ID, Bitmap: volume.Tombstones})
+				facts.Tombstones = append(facts.Tombstones, metadata.TombstoneSet{Volume: volume.ID, Bitmap: volume.Tombstones})
 			}
 			if !volume.IsRemoved {
 				r.surveyed[volume.ID] = mergeSurveys(r.surveyed[volume.ID], volume)
@@ -169,7 +171,7 @@ func (r *restore) surveyStore(ctx context.Context, store Store) error {
 }
 
 // mergeSurveys prefers the longest intact copy, and drops the tombstones.
-func mergeSurveys(known, found rpc.SurveyedVolume) rpc.SurveyedVolume {
+func mergeSurveys(known, found protocol.SurveyedVolume) protocol.SurveyedVolume {
 	merged := known
 	if !known.IsIntact || found.NeedleCount > known.NeedleCount {
 		merged = found
@@ -184,7 +186,7 @@ func (r *restore) importVolumes(ctx context.Context) (volumeCount int, err error
 	if _, err := r.File.Seek(0, io.SeekStart); err != nil {
 		return 0, err
 	}
-	_, err = readFile(r.File, func(facts rpc.Facts) error {
+	_, err = readFile(r.File, func(facts metadata.Facts) error {
 		for index, fact := range facts.Volumes {
 			facts.Volumes[index] = r.sealVolume(fact)
 			delete(r.surveyed, fact.Volume.ID)
@@ -196,7 +198,7 @@ func (r *restore) importVolumes(ctx context.Context) (volumeCount int, err error
 		return 0, err
 	}
 	for ids := range slices.Chunk(slices.Sorted(maps.Keys(r.surveyed)), recordsPerPush) {
-		var facts rpc.Facts
+		var facts metadata.Facts
 		for _, id := range ids {
 			if _, hasKey := (state.Meta{Keys: r.header.Keys}).FindKey(id.GetIncarnation()); !hasKey {
 				return 0, fmt.Errorf("volume %s is of a directory that was bootstrapped after this backup, which lacks its key: use a newer backup", id)
@@ -204,7 +206,7 @@ func (r *restore) importVolumes(ctx context.Context) (volumeCount int, err error
 			// A damaged shard is still a source, and its report raises the length.
 			if found := r.surveyed[id]; found.IsIntact || found.Salt != 0 {
 				volume := cluster.Volume{ID: id, Salt: found.Salt, ExpiresUnix: found.ExpiresUnix}
-				facts.Volumes = append(facts.Volumes, rpc.VolumeFact{Volume: volume, Sealed: true, FinalLength: found.NeedleCount})
+				facts.Volumes = append(facts.Volumes, metadata.VolumeFact{Volume: volume, Sealed: true, FinalLength: found.NeedleCount})
 			}
 		}
 		if err := r.importer.pushFacts(ctx, facts); err != nil {
@@ -217,7 +219,7 @@ func (r *restore) importVolumes(ctx context.Context) (volumeCount int, err error
 
 // sealVolume gives a volume without a final length that of its longest copy, because its originals, which seal
 // recovery would ask, may have been replaced since the backup. All copies are fenced, so none grows any more.
-func (r *restore) sealVolume(fact rpc.VolumeFact) rpc.VolumeFact {
+func (r *restore) sealVolume(fact metadata.VolumeFact) metadata.VolumeFact {
 	found, hasCopy := r.surveyed[fact.Volume.ID]
 	isEmpty := !hasCopy && len(r.SkippedStores) == 0 && r.header.UnlistedSite == nil
 	if !fact.Sealed && (found.IsIntact || isEmpty) {

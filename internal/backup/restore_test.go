@@ -12,9 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/rpc/rpctest"
 )
@@ -25,10 +27,10 @@ func TestRestoreImportsAPageThatExceedsOneCommand(t *testing.T) {
 	for range 23_000 {
 		deleted.Add(random.Uint32N(230_000))
 	}
-	var page rpc.Facts
-	for id, bitmap := cluster.VolumeID(1), rpc.EncodeBitmap(deleted); len(page.Tombstones)*len(bitmap) <= consensus.MaxCommandBytes; id++ {
-		page.Volumes = append(page.Volumes, rpc.VolumeFact{Volume: cluster.Volume{ID: id}, Sealed: true, FinalLength: 230_000})
-		page.Tombstones = append(page.Tombstones, rpc.TombstoneSet{Volume: id, Bitmap: bitmap})
+	var page metadata.Facts
+	for id, bitmap := cluster.VolumeID(1), metadata.EncodeBitmap(deleted); len(page.Tombstones)*len(bitmap) <= consensus.MaxCommandBytes; id++ {
+		page.Volumes = append(page.Volumes, metadata.VolumeFact{Volume: cluster.Volume{ID: id}, Sealed: true, FinalLength: 230_000})
+		page.Tombstones = append(page.Tombstones, metadata.TombstoneSet{Volume: id, Bitmap: bitmap})
 	}
 	require.Equal(t, page, restorePage(t, page))
 }
@@ -37,43 +39,45 @@ var backupKey = cluster.GenerateKey(cluster.SiteA)
 
 func TestRestoreImportsANewerVolumeWhoseShardsAreAllDamaged(t *testing.T) {
 	id := cluster.NewVolumeID(backupKey.GetIncarnation(), 0)
-	imported := restorePage(t, rpc.Facts{}, rpc.SurveyedVolume{ID: id, Salt: 7}, rpc.SurveyedVolume{ID: id})
-	require.Equal(t, []rpc.VolumeFact{{Volume: cluster.Volume{ID: id, Salt: 7}, Sealed: true}}, imported.Volumes)
+	imported := restorePage(t, metadata.Facts{}, protocol.SurveyedVolume{ID: id, Salt: 7}, protocol.SurveyedVolume{ID: id})
+	require.Equal(t, []metadata.VolumeFact{{Volume: cluster.Volume{ID: id, Salt: 7}, Sealed: true}}, imported.Volumes)
 }
 
 // restorePage restores a backup of one page, with one store, and returns what the new directory has received.
-func restorePage(t *testing.T, page rpc.Facts, surveyed ...rpc.SurveyedVolume) (imported rpc.Facts) {
+func restorePage(t *testing.T, page metadata.Facts, surveyed ...protocol.SurveyedVolume) (imported metadata.Facts) {
 	network := rpctest.NewCluster(t)
-	store, _ := network.StartServer(cluster.SiteA, identity.Node, func(server *rpc.Server) {
-		rpc.Handle(server, rpc.SurveyStore, func(context.Context, rpc.PageRequest) (rpc.SurveyStoreResponse, error) {
-			return rpc.SurveyStoreResponse{Volumes: surveyed}, nil
+	store, _ := network.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
+		rpc.Handle(server, protocol.SurveyStore, func(context.Context, protocol.PageRequest) (protocol.SurveyStoreResponse, error) {
+			return protocol.SurveyStoreResponse{Volumes: surveyed}, nil
 		})
 	})
-	client := network.NewClient(cluster.SiteB, identity.Directory)
-	lost, stopLost := network.StartServer(cluster.SiteB, identity.Directory, func(*rpc.Server) {})
+	client := network.NewClient(cluster.SiteB, cluster.DirectoryRole)
+	lost, stopLost := network.StartServer(cluster.SiteB, cluster.DirectoryRole, func(*rpc.Server) {})
 	stopLost()
 	var mutex sync.Mutex
-	var position rpc.ScanPosition
-	target, _ := network.StartServer(cluster.SiteA, identity.Directory, func(server *rpc.Server) {
-		rpc.Handle(server, rpc.GetSiteStatus, func(context.Context, rpc.SiteStatusRequest) (rpc.SiteStatus, error) { return rpc.SiteStatus{}, nil })
-		rpc.Handle(server, rpc.PushFacts, func(_ context.Context, request rpc.PushFactsRequest) (rpc.PushFactsResponse, error) {
+	var position metadata.ScanPosition
+	target, _ := network.StartServer(cluster.SiteA, cluster.DirectoryRole, func(server *rpc.Server) {
+		rpc.Handle(server, protocol.GetSiteStatus, func(context.Context, protocol.SiteStatusRequest) (protocol.SiteStatus, error) {
+			return protocol.SiteStatus{}, nil
+		})
+		rpc.Handle(server, protocol.PushFacts, func(_ context.Context, request metadata.PushFactsRequest) (protocol.PushFactsResponse, error) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			command, err := state.EncodeCommand(state.ImportFacts(request), time.Now())
 			if err != nil || len(command) > consensus.MaxCommandBytes {
-				return rpc.PushFactsResponse{}, rpc.Errorf(rpc.CodeInvalid, "command has %d bytes: %v", len(command), err)
+				return protocol.PushFactsResponse{}, errcode.Errorf(errcode.Invalid, "command has %d bytes: %v", len(command), err)
 			}
 			if request.Page.Start == position {
 				position = request.Page.End
 				imported.Volumes = append(imported.Volumes, request.Facts.Volumes...)
 				imported.Tombstones = append(imported.Tombstones, request.Facts.Tombstones...)
 			}
-			return rpc.PushFactsResponse{Imported: position}, nil
+			return protocol.PushFactsResponse{Imported: position}, nil
 		})
 	})
 	var file bytes.Buffer
 	header := Header{Cluster: client.GetIdentity().Cluster, Keys: []cluster.Key{backupKey}, Stores: []Store{{Name: "a-0", Endpoint: store}}}
-	require.NoError(t, writeFile(&file, header, func(writePage func(rpc.Facts) error) error { return writePage(page) }))
+	require.NoError(t, writeFile(&file, header, func(writePage func(metadata.Facts) error) error { return writePage(page) }))
 
 	_, err := Restore(t.Context(), RestoreOptions{
 		Lost:   rpc.NewDirectoryClient(client, cluster.SiteB, []string{lost.Address}),

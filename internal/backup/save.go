@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -24,17 +26,17 @@ type Totals struct {
 	UnlistedSite *cluster.Site
 }
 
-func callDirectory[Request, Response any](ctx context.Context, method rpc.Method[Request, Response], directory *rpc.DirectoryClient, request Request) (Response, error) {
+func callDirectory[Request, Response any](ctx context.Context, method protocol.Method[Request, Response], directory *rpc.DirectoryClient, request Request) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	response, err := method.CallDirectory(ctx, directory, request)
+	response, err := rpc.CallDirectory(ctx, directory, method, request)
 	if err != nil {
 		err = fmt.Errorf("directory of site %s: %w", directory.Site, err)
 	}
 	return response, err
 }
 
-func listStores(nodes []rpc.NodeStatus) (stores []Store) {
+func listStores(nodes []protocol.NodeStatus) (stores []Store) {
 	for _, status := range nodes {
 		stores = appendStore(stores, status.Node)
 	}
@@ -53,34 +55,34 @@ func appendStore(stores []Store, node cluster.Node) []Store {
 // the addresses of its stores, and need not answer.
 func Save(ctx context.Context, own, peer *rpc.DirectoryClient, output io.Writer) (totals Totals, err error) {
 	header := Header{Cluster: own.Client.GetIdentity().Cluster, StartedAt: time.Now().UTC()}
-	keys, err := callDirectory(ctx, rpc.GetKeys, own, rpc.Empty{})
+	keys, err := callDirectory(ctx, protocol.GetKeys, own, protocol.Empty{})
 	if err != nil {
 		return totals, err
 	}
 	header.Keys, totals.KeyCount = keys.Keys, len(keys.Keys)
-	request := rpc.SiteStatusRequest{OmitHealthyDisks: true}
-	ownSite, err := callDirectory(ctx, rpc.GetSiteStatus, own, request)
+	request := protocol.SiteStatusRequest{OmitHealthyDisks: true}
+	ownSite, err := callDirectory(ctx, protocol.GetSiteStatus, own, request)
 	if err != nil {
 		return totals, err
 	}
 	peerCtx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	peerSite, err := rpc.GetSiteStatus.CallDirectory(peerCtx, peer, request)
+	peerSite, err := rpc.CallDirectory(peerCtx, peer, protocol.GetSiteStatus, request)
 	if err != nil {
 		header.UnlistedSite = new(ownSite.Directory.Site.GetPeer())
 	}
 	header.Stores, totals.UnlistedSite = listStores(append(ownSite.Nodes, peerSite.Nodes...)), header.UnlistedSite
-	err = writeFile(output, header, func(writePage func(rpc.Facts) error) error {
-		for end := (rpc.PageEnd{More: true}); end.More; {
-			page, err := callDirectory(ctx, rpc.ListVolumes, own, rpc.ListVolumesRequest{PageRequest: rpc.PageRequest{Start: end.Next}, IncludeTombstones: true})
+	err = writeFile(output, header, func(writePage func(metadata.Facts) error) error {
+		for end := (protocol.PageEnd{More: true}); end.More; {
+			page, err := callDirectory(ctx, protocol.ListVolumes, own, protocol.ListVolumesRequest{PageRequest: protocol.PageRequest{Start: end.Next}, IncludeTombstones: true})
 			if err != nil {
 				return err
 			}
-			var facts rpc.Facts
+			var facts metadata.Facts
 			for _, volume := range page.Volumes {
 				facts.Volumes = append(facts.Volumes, volume.VolumeFact)
 				if volume.DeletedCount > 0 {
-					facts.Tombstones = append(facts.Tombstones, rpc.TombstoneSet{Volume: volume.Volume.ID, Bitmap: volume.Tombstones})
+					facts.Tombstones = append(facts.Tombstones, metadata.TombstoneSet{Volume: volume.Volume.ID, Bitmap: volume.Tombstones})
 				}
 			}
 			if err := writePage(facts); err != nil {

@@ -38,7 +38,7 @@ var soleMember = consensus.Member{Name: "sole", Address: "127.0.0.1:0"}
 func startSoleMember(t *testing.T, dataDirectory string) *consensus.Group {
 	authority, err := identity.NewAuthority("0123456789abcdef")
 	require.NoError(t, err)
-	pair, err := authority.IssueKeyPair(cluster.SiteA, identity.Directory)
+	pair, err := authority.IssueKeyPair(cluster.SiteA, cluster.DirectoryRole)
 	require.NoError(t, err)
 	credentials, err := identity.NewCredentials(authority.Certificate, pair)
 	require.NoError(t, err)

@@ -16,11 +16,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
-var errStopped = rpc.Errorf(rpc.CodeUnavailable, "directory member has stopped")
+var errStopped = errcode.Errorf(errcode.Unavailable, "directory member has stopped")
 
 // MaxCommandBytes bounds one proposal.
 const MaxCommandBytes = 8 << 20
@@ -49,7 +50,7 @@ type Member struct {
 
 func (m Member) validate() error {
 	if m.Name == "" || m.Address == "" {
-		return rpc.Errorf(rpc.CodeInvalid, "member has name %q and address %q, expected both", m.Name, m.Address)
+		return errcode.Errorf(errcode.Invalid, "member has name %q and address %q, expected both", m.Name, m.Address)
 	}
 	return nil
 }
@@ -205,12 +206,12 @@ func (g *Group) Close() error {
 	return g.storage.db.Close()
 }
 
-// Propose commits a non-empty command and returns the result of its Apply. After rpc.CodeNotLeader,
-// rpc.CodeOverloaded or rpc.CodeInvalid the command is not applied; after any other error it may be. A command
+// Propose commits a non-empty command and returns the result of its Apply. After errcode.NotLeader,
+// errcode.Overloaded or errcode.Invalid the command is not applied; after any other error it may be. A command
 // whose ctx derives from AwaitLeadership's commits in that term or not at all. The caller must not modify command.
 func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
 	if len(command) == 0 || len(command) > MaxCommandBytes {
-		return nil, rpc.Errorf(rpc.CodeInvalid, "command has %d bytes, expected 1 to %d", len(command), MaxCommandBytes)
+		return nil, errcode.Errorf(errcode.Invalid, "command has %d bytes, expected 1 to %d", len(command), MaxCommandBytes)
 	}
 	start, reply := time.Now(), make(outcomeChannel, 1)
 	select {
@@ -334,7 +335,7 @@ func (g *Group) AddMember(ctx context.Context, member Member) error {
 }
 
 // RemoveMember removes a name, on the leader, unless that would leave no live quorum. It succeeds without effect
-// if the name is absent. Asked to remove itself, the leader transfers leadership and returns rpc.ErrNotLeader.
+// if the name is absent. Asked to remove itself, the leader transfers leadership and returns errcode.ErrNotLeader.
 func (g *Group) RemoveMember(ctx context.Context, name string) error {
 	return g.changeMembership(ctx, func(complete completion) { g.core.removeMember(name, complete) })
 }

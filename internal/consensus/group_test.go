@@ -17,10 +17,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/consensus/consensustest"
-	"github.com/mipic/haystore/internal/identity"
-	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/rpc/rpctest"
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/waittest"
@@ -78,7 +77,7 @@ func startGroupWithConfig(t *testing.T, memberCount int, config consensus.Config
 func (g *testGroup) callLeader(request func(*consensus.Group) error) error {
 	for {
 		err := request(g.AwaitLeader().Group)
-		if code := rpc.GetCode(err); code != rpc.CodeNotLeader && code != rpc.CodeUnavailable || g.ctx.Err() != nil {
+		if code := errcode.GetCode(err); code != errcode.NotLeader && code != errcode.Unavailable || g.ctx.Err() != nil {
 			return err
 		}
 	}
@@ -191,12 +190,12 @@ func TestInvalidProposalsAreRefused(t *testing.T) {
 	g := startGroup(t, 3)
 	for _, command := range [][]byte{nil, make([]byte, consensus.MaxCommandBytes+1)} {
 		_, err := g.AwaitLeader().Group.Propose(g.ctx, command)
-		require.Equal(t, rpc.CodeInvalid, rpc.GetCode(err))
+		require.Equal(t, errcode.Invalid, errcode.GetCode(err))
 	}
 	unlisted := g.NewMember("unlisted")
 	unlisted.Start()
 	_, err := unlisted.Group.Propose(g.ctx, []byte("key=value"))
-	require.ErrorIs(t, err, rpc.ErrNotLeader)
+	require.ErrorIs(t, err, errcode.ErrNotLeader)
 }
 
 func TestLargestCommandIsReplicated(t *testing.T) {
@@ -387,7 +386,7 @@ func TestOpenRefusesForeignOrLockedDisk(t *testing.T) {
 		_, err := consensus.Open(consensus.Options{
 			Config: consensustest.NewConfig(), DataDirectory: member.DataDirectory,
 			Self: consensus.Member{Name: name, Address: member.Address}, StateMachine: &mapMachine{},
-			Client: network.NewClient(site, identity.Directory), Logger: slog.New(slog.DiscardHandler),
+			Client: network.NewClient(site, cluster.DirectoryRole), Logger: slog.New(slog.DiscardHandler),
 		})
 		return err
 	}
@@ -406,7 +405,7 @@ func TestAddAndRemoveMembers(t *testing.T) {
 	g.writeValue("key", "value")
 	first := g.Members[0]
 	removeFirst := func(leader *consensus.Group) error { return leader.RemoveMember(g.ctx, first.Name) }
-	require.Equal(t, rpc.CodeConflict, rpc.GetCode(g.callLeader(removeFirst)))
+	require.Equal(t, errcode.Conflict, errcode.GetCode(g.callLeader(removeFirst)))
 	for _, name := range []string{"second", "third"} {
 		added := g.NewMember(name)
 		added.Start()

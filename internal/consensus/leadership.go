@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 )
 
 // leadership is one term as leader or, if term is zero, the time between two.
@@ -17,8 +17,8 @@ type leadership struct {
 	cancels map[context.Context]context.CancelCauseFunc
 }
 
-// errTermEnded is not rpc.ErrNotLeader, because a proposal that it interrupts may still commit.
-var errTermEnded = rpc.Errorf(rpc.CodeUnavailable, "term as leader has ended")
+// errTermEnded is not errcode.ErrNotLeader, because a proposal that it interrupts may still commit.
+var errTermEnded = errcode.Errorf(errcode.Unavailable, "term as leader has ended")
 
 func newLeadership(term uint64) *leadership {
 	return &leadership{term: term, ended: make(chan struct{}), cancels: map[context.Context]context.CancelCauseFunc{}}

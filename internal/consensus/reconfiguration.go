@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 )
 
 const (
@@ -93,7 +93,7 @@ func (c *core) proposeChange(change membershipChange, complete completion) {
 func (c *core) checkReconfigurable() error {
 	switch {
 	case c.leaderTerm == 0:
-		return rpc.ErrNotLeader
+		return errcode.ErrNotLeader
 	case c.isReconfiguring:
 		return errRepeatRequest
 	}
@@ -107,7 +107,7 @@ func (c *core) addMember(member Member, complete completion) {
 	case err != nil, current.hasName(member.Name):
 		complete(nil, err)
 	case len(current.Members) >= maxMemberCount:
-		complete(nil, rpc.Errorf(rpc.CodeConflict, "group has %d members, the limit is %d", len(current.Members), maxMemberCount))
+		complete(nil, errcode.Errorf(errcode.Conflict, "group has %d members, the limit is %d", len(current.Members), maxMemberCount))
 	default:
 		c.proposeChange(current.planUpdate(memberRecord{ID: newRandomID(c.random), Member: member}), complete)
 	}
@@ -131,11 +131,11 @@ func (c *core) removeMember(name string, complete completion) {
 	}
 	switch {
 	case liveCount < getQuorumSize(len(voters)):
-		complete(nil, rpc.Errorf(rpc.CodeConflict, "without %q, %d of %d voters would be live, which is no quorum", name, liveCount, len(voters)))
+		complete(nil, errcode.Errorf(errcode.Conflict, "without %q, %d of %d voters would be live, which is no quorum", name, liveCount, len(voters)))
 	case change.id == c.id:
 		// A leader that removed itself could stop before anybody else has learned that the change committed.
 		c.transferLeadership()
-		complete(nil, rpc.ErrNotLeader)
+		complete(nil, errcode.ErrNotLeader)
 	default:
 		c.proposeChange(change, func(_ any, err error) {
 			if err == nil {

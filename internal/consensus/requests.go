@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 )
 
 const (
@@ -16,8 +16,8 @@ const (
 )
 
 var (
-	errOutcomeUnknown = rpc.Errorf(rpc.CodeUnavailable, "leadership ended before the proposal was applied; it may still commit")
-	errOverloaded     = rpc.Errorf(rpc.CodeOverloaded, "too many proposals are waiting to commit")
+	errOutcomeUnknown = errcode.Errorf(errcode.Unavailable, "leadership ended before the proposal was applied; it may still commit")
+	errOverloaded     = errcode.Errorf(errcode.Overloaded, "too many proposals are waiting to commit")
 )
 
 // completion receives the outcome of a proposal, exactly once.
@@ -46,10 +46,10 @@ func (c *core) proposeCommands(batch []proposal) {
 
 func (c *core) appendEntries(entries []*raftpb.Entry) error {
 	if c.leaderTerm == 0 {
-		return rpc.ErrNotLeader
+		return errcode.ErrNotLeader
 	}
 	if status := c.node.BasicStatus(); status.RaftState != raft.StateLeader || status.LeadTransferee != raft.None {
-		return rpc.ErrNotLeader
+		return errcode.ErrNotLeader
 	}
 	if len(c.proposals)+len(entries) > maxPendingProposals {
 		return errOverloaded

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/time/rate"
 
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -53,7 +54,7 @@ func (g *Group) sendSnapshot(address string, outgoing *envelope) {
 func (g *Group) streamSnapshot(ctx context.Context, address string, outgoing *envelope, iterator *pebble.Iterator) error {
 	openContext, cancel := context.WithTimeout(ctx, snapshotStallTimeout)
 	defer cancel()
-	stream, err := snapshotMethod.OpenStream(openContext, g.transport.client, g.transport.getEndpoint(address), outgoing)
+	stream, err := rpc.OpenStream(openContext, g.transport.client, g.transport.getEndpoint(address), snapshotMethod, outgoing)
 	if err != nil {
 		return err
 	}
@@ -70,10 +71,10 @@ func (g *Group) streamSnapshot(ctx context.Context, address string, outgoing *en
 // acceptSnapshot admits one transfer at a time. Raft sees the descriptor only once the data is staged.
 func (g *Group) acceptSnapshot(_ context.Context, incoming *envelope) (func(*rpc.Stream), error) {
 	if !isSnapshot(incoming) {
-		return nil, rpc.Errorf(rpc.CodeInvalid, "snapshot stream has no descriptor")
+		return nil, errcode.Errorf(errcode.Invalid, "snapshot stream has no descriptor")
 	}
 	if !g.stagingMutex.TryLock() {
-		return nil, rpc.Errorf(rpc.CodeOverloaded, "another snapshot is being received")
+		return nil, errcode.Errorf(errcode.Overloaded, "another snapshot is being received")
 	}
 	if g.lifetime.Err() != nil {
 		g.stagingMutex.Unlock()

@@ -7,13 +7,15 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
 // The names of the methods carry the protocol's version.
 var (
-	deliverMethod  = rpc.NewDirectoryMethod[[]*envelope, rpc.Empty]("Consensus1.Deliver", rpc.AllowLocalDirectory|rpc.Frequent)
-	snapshotMethod = rpc.NewDirectoryMethod[*envelope, rpc.Empty]("Consensus1.Snapshot", rpc.AllowLocalDirectory)
+	deliverMethod  = protocol.NewDirectoryMethod[[]*envelope, protocol.Empty]("Consensus1.Deliver", protocol.AllowLocalDirectory|protocol.Frequent)
+	snapshotMethod = protocol.NewDirectoryMethod[*envelope, protocol.Empty]("Consensus1.Snapshot", protocol.AllowLocalDirectory)
 )
 
 // Bounds on the envelopes that wait for one address. Raft repeats whatever is dropped.
@@ -66,7 +68,7 @@ func (t *transport) enqueueEnvelope(address string, outgoing *envelope) bool {
 func (t *transport) drainQueue(ctx context.Context, address string) {
 	for batch := t.takeBatch(address); len(batch) > 0; batch = t.takeBatch(address) {
 		callContext, cancel := context.WithTimeout(ctx, t.callTimeout)
-		if _, err := deliverMethod.Call(callContext, t.client, t.getEndpoint(address), batch); err != nil {
+		if _, err := rpc.Call(callContext, t.client, t.getEndpoint(address), deliverMethod, batch); err != nil {
 			t.logger.Debug("delivery failed", "error", err)
 		}
 		cancel()
@@ -99,13 +101,13 @@ func (g *Group) RegisterHandlers(server *rpc.Server) {
 	rpc.HandleStream(server, snapshotMethod, g.acceptSnapshot)
 }
 
-func (g *Group) acceptEnvelopes(ctx context.Context, batch []*envelope) (rpc.Empty, error) {
+func (g *Group) acceptEnvelopes(ctx context.Context, batch []*envelope) (protocol.Empty, error) {
 	for _, incoming := range batch {
 		if incoming == nil || isSnapshot(incoming) {
-			return rpc.Empty{}, rpc.Errorf(rpc.CodeInvalid, "envelope is null or has a snapshot without data")
+			return protocol.Empty{}, errcode.Errorf(errcode.Invalid, "envelope is null or has a snapshot without data")
 		}
 	}
-	return rpc.Empty{}, g.submitTask(ctx, func() error {
+	return protocol.Empty{}, g.submitTask(ctx, func() error {
 		for _, incoming := range batch {
 			if err := g.core.receiveEnvelope(incoming); err != nil {
 				return err

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // The cases in which an earlier design failed; see journal/detector.md.
@@ -117,7 +117,7 @@ func TestStoreThatWinsHalfOfItsHedgesStays(t *testing.T) {
 	s := newSimulatedSite(1, 8, 1)
 	s.callsPerSecond = 0
 	for round := range 60 {
-		reports := []rpc.PeerReport{{Node: "node-0", CallCount: 10, SlowCount: 6}, {Node: "node-1", CallCount: 10}}
+		reports := []protocol.PeerReport{{Node: "node-0", CallCount: 10, SlowCount: 6}, {Node: "node-1", CallCount: 10}}
 		s.detector.ObservePeerReports(cluster.SiteB, fmt.Sprint("reporter-", round%2), reports, s.getTime())
 		s.runFor(500 * time.Millisecond)
 	}
@@ -126,8 +126,8 @@ func TestStoreThatWinsHalfOfItsHedgesStays(t *testing.T) {
 
 func TestLongSlownessEndsWithItsFirstNormalCalls(t *testing.T) {
 	var evidence peerEvidence
-	evidence.addScore(scoreReport(rpc.PeerReport{CallCount: 100_000, SlowCount: 100_000}), "first", time.Time{})
-	evidence.addScore(scoreReport(rpc.PeerReport{CallCount: 10}), "second", time.Time{})
+	evidence.addScore(scoreReport(protocol.PeerReport{CallCount: 100_000, SlowCount: 100_000}), "first", time.Time{})
+	evidence.addScore(scoreReport(protocol.PeerReport{CallCount: 10}), "second", time.Time{})
 	require.Zero(t, evidence.score)
 }
 

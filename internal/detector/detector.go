@@ -20,7 +20,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const (
@@ -28,7 +28,7 @@ const (
 	EvaluationInterval = 250 * time.Millisecond
 
 	// silenceTimeout covers two lost heartbeats, or a pause of a second on each side.
-	silenceTimeout = rpc.HeartbeatInterval * 7 / 2
+	silenceTimeout = protocol.HeartbeatInterval * 7 / 2
 	// confirmationTime is how long peers must find a store slow. It exceeds the reports that one short pause causes.
 	confirmationTime = 1500 * time.Millisecond
 	// gracePeriod replaces a shorter limit whenever a delay has a harmless explanation: an overload, a pause, or a
@@ -152,7 +152,7 @@ func (s *diskState) detachFromNode() {
 
 // ObserveHeartbeat records an accepted heartbeat, including its reports on this site's stores.
 // Unknown nodes and disks start healthy. A disk belongs to the node that last reported it.
-func (d *Detector) ObserveHeartbeat(heartbeat rpc.HeartbeatRequest, now time.Time) {
+func (d *Detector) ObserveHeartbeat(heartbeat protocol.HeartbeatRequest, now time.Time) {
 	name := heartbeat.Node.Name
 	d.RestoreNode(name, cluster.Healthy, now)
 	node := d.nodesByName[name]
@@ -205,7 +205,7 @@ func (d *Detector) ObserveProbe(name string, err error, now time.Time) {
 }
 
 // ObservePeerReports records the reports of one node of the other site. Those on its own site are ignored.
-func (d *Detector) ObservePeerReports(site cluster.Site, reporter string, reports []rpc.PeerReport, now time.Time) {
+func (d *Detector) ObservePeerReports(site cluster.Site, reporter string, reports []protocol.PeerReport, now time.Time) {
 	if site == d.site.GetPeer() {
 		d.observeReports(site, reporter, reports, now)
 	}

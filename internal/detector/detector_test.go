@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // All durations in these tests are simulated.
@@ -341,16 +341,16 @@ func BenchmarkSiteSecond(b *testing.B) {
 	const nodeCount = 1500
 	now := time.Unix(1e9, 0)
 	detector := New(DefaultConfig(), cluster.SiteA, now)
-	heartbeats := make([]rpc.HeartbeatRequest, nodeCount)
+	heartbeats := make([]protocol.HeartbeatRequest, nodeCount)
 	for index := range heartbeats {
 		heartbeat := &heartbeats[index]
 		heartbeat.Node.Name = fmt.Sprint("node-", index)
 		for position := range 12 {
 			id := 1 + index*12 + position
-			heartbeat.Disks = append(heartbeat.Disks, rpc.DiskReport{Disk: cluster.DiskID(id), SyncLatency: time.Duration(id*7919%20000) * time.Microsecond})
+			heartbeat.Disks = append(heartbeat.Disks, protocol.DiskReport{Disk: cluster.DiskID(id), SyncLatency: time.Duration(id*7919%20000) * time.Microsecond})
 		}
 		for position := range 32 {
-			heartbeat.Peers = append(heartbeat.Peers, rpc.PeerReport{
+			heartbeat.Peers = append(heartbeat.Peers, protocol.PeerReport{
 				Node: fmt.Sprint("node-", (index+position*37)%nodeCount), CallCount: 10, SlowCount: uint32(position / 30),
 			})
 		}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 type diskState struct {
@@ -15,7 +15,7 @@ type diskState struct {
 	node *nodeState
 	// isMounted is set if the node's latest heartbeat included this disk.
 	isMounted bool
-	report    rpc.DiskReport
+	report    protocol.DiskReport
 	// slowSince is the time of the first of an unbroken series of slow reports.
 	slowSince time.Time
 	fault     fault
@@ -51,7 +51,7 @@ func getWorstWithoutOutliers(values []time.Duration) time.Duration {
 }
 
 // observeReport stores report and derives the disk's fault from it.
-func (s *diskState) observeReport(report rpc.DiskReport, baseline, slowSync time.Duration, now time.Time) {
+func (s *diskState) observeReport(report protocol.DiskReport, baseline, slowSync time.Duration, now time.Time) {
 	s.isMounted, s.report = true, report
 	if report.SyncLatency < max(slowSync, slowFactor*baseline) {
 		s.slowSince = time.Time{}
@@ -68,9 +68,9 @@ func (s *diskState) observeReport(report rpc.DiskReport, baseline, slowSync time
 		s.fault = newStallFault(faultLost)
 	case report.Problem != "":
 		s.fault = fault{faultReported, report.Problem}
-	case report.OldestPending >= max(rpc.StallTimeout, slowFactor*baseline):
+	case report.OldestPending >= max(protocol.StallTimeout, slowFactor*baseline):
 		s.fault = newStallFault(faultSlow)
-	case !s.slowSince.IsZero() && now.Sub(s.slowSince) >= rpc.HeartbeatInterval/2: // in two heartbeats
+	case !s.slowSince.IsZero() && now.Sub(s.slowSince) >= protocol.HeartbeatInterval/2: // in two heartbeats
 		s.fault = fault{faultSlow, fmt.Sprintf("disk %s syncs in %s, most disks of the site within %s",
 			report.Path, roundDuration(report.SyncLatency), roundDuration(baseline))}
 	default:

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const (
@@ -32,7 +32,7 @@ type peerEvidence struct {
 // reportRate counts reports, each split by its share of slow calls, with exponential decay.
 type reportRate struct{ slow, total float64 }
 
-func (r *reportRate) addReport(report rpc.PeerReport) {
+func (r *reportRate) addReport(report protocol.PeerReport) {
 	r.slow, r.total = r.slow+min(float64(report.SlowCount)/float64(report.CallCount), 1), r.total+1
 }
 
@@ -43,7 +43,7 @@ func getDecayFactor(elapsed, timeConstant time.Duration) float64 {
 }
 
 func (d *Detector) decayRates(elapsed time.Duration) {
-	factor := getDecayFactor(elapsed, rpc.HeartbeatInterval)
+	factor := getDecayFactor(elapsed, protocol.HeartbeatInterval)
 	for site := range d.rates {
 		d.rates[site].applyDecay(factor)
 		for _, node := range d.nodes {
@@ -52,14 +52,14 @@ func (d *Detector) decayRates(elapsed time.Duration) {
 	}
 }
 
-func scoreReport(report rpc.PeerReport) int64 {
+func scoreReport(report protocol.PeerReport) int64 {
 	slowCount := int64(min(report.SlowCount, report.CallCount))
 	return slowCount - slowFactor*(int64(report.CallCount)-slowCount)
 }
 
 // observeReports takes one heartbeat's reports from a machine of site.
-func (d *Detector) observeReports(site cluster.Site, machine string, reports []rpc.PeerReport, now time.Time) {
-	findTarget := func(report rpc.PeerReport) *nodeState {
+func (d *Detector) observeReports(site cluster.Site, machine string, reports []protocol.PeerReport, now time.Time) {
+	findTarget := func(report protocol.PeerReport) *nodeState {
 		if report.Site != d.site || report.CallCount == 0 {
 			return nil
 		}

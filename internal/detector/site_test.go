@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const (
@@ -50,7 +50,7 @@ type simulatedNode struct {
 	cluster.Node
 	disks    []*simulatedDisk
 	partners []int
-	calls    map[int]*rpc.PeerReport
+	calls    map[int]*protocol.PeerReport
 
 	heartbeatAt          time.Duration
 	pausedUntil          time.Duration
@@ -70,7 +70,7 @@ type simulatedNode struct {
 }
 
 type simulatedDisk struct {
-	rpc.DiskReport
+	protocol.DiskReport
 	delay      time.Duration
 	loadFactor float64
 	busyUntil  time.Duration
@@ -81,7 +81,7 @@ type syncSample struct{ finishedAt, latency time.Duration }
 
 type delivery struct {
 	at        time.Duration
-	heartbeat rpc.HeartbeatRequest
+	heartbeat protocol.HeartbeatRequest
 }
 
 func newSimulatedSite(seed uint64, nodeCount, diskCount int) *simulatedSite {
@@ -94,7 +94,7 @@ func newSimulatedSite(seed uint64, nodeCount, diskCount int) *simulatedSite {
 		site, name := cluster.Site(index/nodeCount), fmt.Sprint("node-", index)
 		node := &simulatedNode{
 			Node:        cluster.Node{Name: name, Machine: name, Process: 1, Endpoint: cluster.Endpoint{Site: site}},
-			heartbeatAt: s.drawDuration(rpc.HeartbeatInterval), calls: map[int]*rpc.PeerReport{}, slowPaths: map[int]bool{},
+			heartbeatAt: s.drawDuration(protocol.HeartbeatInterval), calls: map[int]*protocol.PeerReport{}, slowPaths: map[int]bool{},
 			avoidedUntil: map[int]time.Duration{},
 		}
 		// A writer's volumes: its own store and two local partners, or two stores across the link.
@@ -103,7 +103,7 @@ func newSimulatedSite(seed uint64, nodeCount, diskCount int) *simulatedSite {
 		}
 		for position := range diskCount * (1 - int(site)) {
 			node.disks = append(node.disks, &simulatedDisk{
-				DiskReport: rpc.DiskReport{Disk: cluster.DiskID(1 + index*diskCount + position), Path: fmt.Sprint("/disk", position)},
+				DiskReport: protocol.DiskReport{Disk: cluster.DiskID(1 + index*diskCount + position), Path: fmt.Sprint("/disk", position)},
 				loadFactor: 0.5 + s.random.Float64(),
 			})
 		}
@@ -160,7 +160,7 @@ func (s *simulatedSite) advanceNode(node *simulatedNode) {
 		}
 	}
 	if s.elapsed >= node.heartbeatAt && pause == 0 {
-		node.heartbeatAt = max(node.heartbeatAt+rpc.HeartbeatInterval, s.elapsed)
+		node.heartbeatAt = max(node.heartbeatAt+protocol.HeartbeatInterval, s.elapsed)
 		s.sendHeartbeat(node)
 	}
 }
@@ -177,7 +177,7 @@ func (s *simulatedSite) advanceDisk(disk *simulatedDisk, pause time.Duration) {
 	disk.syncs = append(disk.syncs[max(len(disk.syncs)-syncSampleCount, 0):], syncSample{disk.busyUntil, latency})
 }
 
-func (d *simulatedDisk) getReport(now time.Duration) rpc.DiskReport {
+func (d *simulatedDisk) getReport(now time.Duration) protocol.DiskReport {
 	report, finished := d.DiskReport, d.syncs
 	if now < d.busyUntil {
 		report.OldestPending = finished[len(finished)-1].latency - (d.busyUntil - now)
@@ -198,7 +198,7 @@ func (s *simulatedSite) recordCall(caller *simulatedNode, partner int) {
 		slowRate = max(slowRate, s.linkSlowRate)
 	}
 	if caller.calls[partner] == nil {
-		caller.calls[partner] = &rpc.PeerReport{Site: cluster.SiteA, Node: target.Name}
+		caller.calls[partner] = &protocol.PeerReport{Site: cluster.SiteA, Node: target.Name}
 	}
 	caller.calls[partner].CallCount++
 	latency := target.networkDelay + max(target.pausedUntil-s.elapsed, 0) + target.disks[0].delay
@@ -209,7 +209,7 @@ func (s *simulatedSite) recordCall(caller *simulatedNode, partner int) {
 }
 
 func (s *simulatedSite) sendHeartbeat(node *simulatedNode) {
-	heartbeat := rpc.HeartbeatRequest{Node: node.Node, IsBusy: node.isBusy, IsOverloaded: node.isOverloaded, WasPaused: node.wasPaused}
+	heartbeat := protocol.HeartbeatRequest{Node: node.Node, IsBusy: node.isBusy, IsOverloaded: node.isOverloaded, WasPaused: node.wasPaused}
 	heartbeat.IsCutOff, heartbeat.Problem, node.wasPaused = node.isCutOff, node.problem, false
 	for _, disk := range node.disks {
 		heartbeat.Disks = append(heartbeat.Disks, disk.getReport(s.elapsed))

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/validation"
 )
@@ -58,7 +57,7 @@ type Cluster struct {
 	Greeting Greeting
 
 	options           Options
-	assignments       map[identity.Role][]string
+	assignments       map[cluster.Role][]string
 	lock              io.Closer
 	isNew             bool
 	token, adminToken string
@@ -107,7 +106,7 @@ func (c *Cluster) startProcesses(ctx context.Context) (names []string, err error
 	if err := c.WaitUntilReady(ctx, LinkName); err != nil {
 		return nil, err
 	}
-	for _, role := range []identity.Role{identity.Directory, identity.Node} {
+	for _, role := range []cluster.Role{cluster.DirectoryRole, cluster.NodeRole} {
 		for _, process := range slices.Concat(c.layout.listProcesses(cluster.SiteA, role), c.layout.listProcesses(cluster.SiteB, role)) {
 			names = append(names, process.getName())
 			if err := c.StartProcess(process.getName()); err != nil {
@@ -165,7 +164,7 @@ func (c *Cluster) extendLayout(count int) ([]processLayout, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	extended := c.layout
-	extended.addProcesses(identity.Node, count)
+	extended.addProcesses(cluster.NodeRole, count)
 	added := extended.Processes[len(c.layout.Processes):]
 	if err := extended.checkPorts(c.layout.PortCount); err != nil {
 		return nil, err
@@ -192,7 +191,7 @@ func (c *Cluster) stopProcesses(signal syscall.Signal) {
 		_ = c.controlServer.Close()
 	}
 	// Nodes stop first, because they seal their volumes through the directories and the link.
-	for _, role := range []identity.Role{identity.Node, identity.Directory} {
+	for _, role := range []cluster.Role{cluster.NodeRole, cluster.DirectoryRole} {
 		var stops sync.WaitGroup
 		for _, process := range processes {
 			if running := children[process.getName()]; running != nil && process.Role == role {

@@ -3,7 +3,6 @@ package devcluster
 import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/clusterfile"
-	"github.com/mipic/haystore/internal/identity"
 )
 
 // GetDescription returns the content of cluster.json.
@@ -25,7 +24,7 @@ func (c *Cluster) buildDescription() *clusterfile.Cluster {
 			continue // AddNodes is about to start it
 		}
 		list := &site.Nodes
-		if process.Role == identity.Directory {
+		if process.Role == cluster.DirectoryRole {
 			list = &site.Directory
 		}
 		*list = append(*list, clusterfile.Process{

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/cluster"
 )
 
 const maxDisksPerNode = 64
@@ -14,7 +14,7 @@ const maxDisksPerNode = 64
 // listDisks returns the disks and flash_disks settings of a process. The first disk is the node's default one, so a
 // resumed cluster can gain disks.
 func (c *Cluster) listDisks(process processLayout) (disks, flashDisks []string) {
-	if process.Role != identity.Node || c.layout.DisksPerNode <= 1 && !c.layout.HasFlash {
+	if process.Role != cluster.NodeRole || c.layout.DisksPerNode <= 1 && !c.layout.HasFlash {
 		return nil, nil
 	}
 	directory := c.getPath(process.getName())

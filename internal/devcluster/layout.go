@@ -10,7 +10,6 @@ import (
 	"syscall"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/vfs"
 )
 
@@ -55,11 +54,11 @@ type layout struct {
 
 // processLayout describes a node or a directory member.
 type processLayout struct {
-	Site     cluster.Site  `json:"site"`
-	Role     identity.Role `json:"role"`
-	Index    int           `json:"index"`
-	HTTPPort int           `json:"http_port"`
-	RPCPort  int           `json:"rpc_port"`
+	Site     cluster.Site `json:"site"`
+	Role     cluster.Role `json:"role"`
+	Index    int          `json:"index"`
+	HTTPPort int          `json:"http_port"`
+	RPCPort  int          `json:"rpc_port"`
 }
 
 func (p processLayout) getName() string { return fmt.Sprintf("%s-%s-%d", p.Site, p.Role, p.Index) }
@@ -70,8 +69,8 @@ func CountPorts(nodesPerSite int) int { return newLayout(nodesPerSite).PortCount
 // newLayout gives the first ports to the gateways.
 func newLayout(nodesPerSite int) layout {
 	l := layout{Version: layoutVersion}
-	l.addProcesses(identity.Node, nodesPerSite)
-	l.addProcesses(identity.Directory, MembersPerSite)
+	l.addProcesses(cluster.NodeRole, nodesPerSite)
+	l.addProcesses(cluster.DirectoryRole, MembersPerSite)
 	for _, port := range []*int{&l.LinkProxyPorts[0], &l.LinkProxyPorts[1], &l.LinkControlPort, &l.SupervisorPort} {
 		*port = l.PortCount
 		l.PortCount++
@@ -80,7 +79,7 @@ func newLayout(nodesPerSite int) layout {
 }
 
 // addProcesses adds count processes to each site, on the next free ports.
-func (l *layout) addProcesses(role identity.Role, count int) {
+func (l *layout) addProcesses(role cluster.Role, count int) {
 	for _, site := range Sites {
 		firstIndex := len(l.listProcesses(site, role))
 		for added := range count {
@@ -91,7 +90,7 @@ func (l *layout) addProcesses(role identity.Role, count int) {
 	l.PortCount += 4 * count
 }
 
-func (l *layout) listProcesses(site cluster.Site, role identity.Role) []processLayout {
+func (l *layout) listProcesses(site cluster.Site, role cluster.Role) []processLayout {
 	var matches []processLayout
 	for _, process := range l.Processes {
 		if process.Site == site && process.Role == role {

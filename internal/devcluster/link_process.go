@@ -14,7 +14,6 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/devcluster/link"
 	"github.com/mipic/haystore/internal/discovery"
-	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
@@ -87,7 +86,7 @@ func loadLinkTargets(emulator *link.Link, directory string) (layout, error) {
 	ports, memberPorts := map[uint16]cluster.Site{}, map[uint16]cluster.Site{}
 	for _, process := range loaded.Processes {
 		ports[uint16(loaded.BasePort+process.RPCPort)] = process.Site
-		if process.Role != identity.Directory && process.Index > 1 {
+		if process.Role != cluster.DirectoryRole && process.Index > 1 {
 			continue
 		}
 		members, _ := discovery.ReadSavedMembers(filepath.Join(directory, process.getName())) // absent until the process has run

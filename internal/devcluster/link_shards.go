@@ -10,8 +10,8 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/devcluster/link"
-	"github.com/mipic/haystore/internal/identity"
 )
 
 // A gateway keeps dozens of connections over the link, and the emulator needs two descriptors for each. The link of a
@@ -44,7 +44,7 @@ func (s *linkShards) startMissingShards(ctx context.Context, loaded layout, dire
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for shard := len(s.others) + 1; shard*nodesPerLinkShard < len(loaded.listProcesses(Sites[0], identity.Node)); shard++ {
+	for shard := len(s.others) + 1; shard*nodesPerLinkShard < len(loaded.listProcesses(Sites[0], cluster.NodeRole)); shard++ {
 		command := exec.Command(executable, "dev", LinkCommand, "--dir", directory, "--shard", fmt.Sprint(shard))
 		logPath := filepath.Join(directory, logDirectoryName, LinkName+".log")
 		if _, err := startChild(command, logPath, func(failed *child) { onFailure(failed.describeExit(fmt.Sprint("link shard ", shard))) }); err != nil {

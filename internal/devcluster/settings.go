@@ -11,7 +11,6 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/config"
-	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/machine"
 	"github.com/mipic/haystore/internal/node"
 	"github.com/mipic/haystore/internal/provision"
@@ -19,16 +18,16 @@ import (
 )
 
 // splitAssignments sorts KEY=VALUE assignments by the roles that have the key, and checks their values.
-func splitAssignments(assignments []string) (map[identity.Role][]string, error) {
-	byRole := map[identity.Role][]string{}
+func splitAssignments(assignments []string) (map[cluster.Role][]string, error) {
+	byRole := map[cluster.Role][]string{}
 	for _, assignment := range assignments {
 		nodeErr := config.Assign(new(node.DefaultConfig()), assignment)
 		memberErr := config.Assign(new(node.DefaultDirectoryConfig()), assignment)
 		if nodeErr == nil {
-			byRole[identity.Node] = append(byRole[identity.Node], assignment)
+			byRole[cluster.NodeRole] = append(byRole[cluster.NodeRole], assignment)
 		}
 		if memberErr == nil {
-			byRole[identity.Directory] = append(byRole[identity.Directory], assignment)
+			byRole[cluster.DirectoryRole] = append(byRole[cluster.DirectoryRole], assignment)
 		}
 		if nodeErr == nil || memberErr == nil {
 			continue
@@ -43,7 +42,7 @@ func splitAssignments(assignments []string) (map[identity.Role][]string, error) 
 
 func (c *Cluster) listMemberAddresses(site cluster.Site) []string {
 	var addresses []string
-	for _, member := range c.layout.listProcesses(site, identity.Directory) {
+	for _, member := range c.layout.listProcesses(site, cluster.DirectoryRole) {
 		addresses = append(addresses, c.layout.getAddress(member.RPCPort))
 	}
 	return addresses
@@ -70,7 +69,7 @@ func (c *Cluster) buildNodeConfig(process processLayout) (node.Config, error) {
 	}
 	settings.MemoryLimit = c.getNodeMemory()
 	settings.Disks, settings.FlashDisks = c.listDisks(process)
-	err := config.Load(&settings, config.Sources{Assignments: c.assignments[identity.Node]})
+	err := config.Load(&settings, config.Sources{Assignments: c.assignments[cluster.NodeRole]})
 	return settings, err
 }
 
@@ -85,16 +84,16 @@ func (c *Cluster) getNodeMemory() units.Bytes {
 func (c *Cluster) buildDirectoryConfig(process processLayout) (node.DirectoryConfig, error) {
 	settings := node.DefaultDirectoryConfig()
 	settings.ProcessConfig, settings.Directory.VolumeSize = c.buildProcessConfig(process), c.options.VolumeSize
-	for _, member := range c.layout.listProcesses(process.Site, identity.Directory) {
+	for _, member := range c.layout.listProcesses(process.Site, cluster.DirectoryRole) {
 		settings.Directory.MemberNames = append(settings.Directory.MemberNames, member.getName())
 	}
-	err := config.Load(&settings, config.Sources{Assignments: c.assignments[identity.Directory]})
+	err := config.Load(&settings, config.Sources{Assignments: c.assignments[cluster.DirectoryRole]})
 	return settings, err
 }
 
 // formatSettings returns the TOML file of a process.
 func (c *Cluster) formatSettings(process processLayout) (string, error) {
-	if process.Role == identity.Node {
+	if process.Role == cluster.NodeRole {
 		settings, err := c.buildNodeConfig(process)
 		return config.FormatChanges(&settings, new(node.DefaultConfig())), err
 	}

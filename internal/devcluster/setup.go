@@ -13,7 +13,6 @@ import (
 	"github.com/mipic/haystore/internal/auth"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/clusterfile"
-	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/node"
 	"github.com/mipic/haystore/internal/provision"
 	"github.com/mipic/haystore/internal/vfs"
@@ -63,7 +62,7 @@ func (c *Cluster) planLayout() (err error) {
 		return err
 	}
 	if c.options.NodesPerSite > 0 {
-		c.layout.addProcesses(identity.Node, max(c.options.NodesPerSite-len(c.layout.listProcesses(cluster.SiteA, identity.Node)), 0))
+		c.layout.addProcesses(cluster.NodeRole, max(c.options.NodesPerSite-len(c.layout.listProcesses(cluster.SiteA, cluster.NodeRole)), 0))
 	}
 	c.layout.BasePort = cmp.Or(c.options.BasePort, c.layout.BasePort, DefaultBasePort)
 	c.layout.RackCount = cmp.Or(c.options.RackCount, c.layout.RackCount)
@@ -75,7 +74,7 @@ func (c *Cluster) planLayout() (err error) {
 func (c *Cluster) listBootstrappedPaths() []string {
 	paths := []string{c.getPath(secretsDirectoryName)}
 	for _, process := range c.layout.Processes {
-		if process.Role == identity.Directory {
+		if process.Role == cluster.DirectoryRole {
 			paths = append(paths, c.getPath(process.getName()))
 		}
 	}
@@ -108,7 +107,7 @@ func (c *Cluster) bootstrapCluster() error {
 	}
 	var bootstraps errgroup.Group
 	for _, process := range c.layout.Processes {
-		if process.Role != identity.Directory {
+		if process.Role != cluster.DirectoryRole {
 			continue
 		}
 		bootstraps.Go(func() error {
@@ -150,7 +149,7 @@ func (c *Cluster) writeSettings(processes []processLayout) error {
 
 // readTokens returns the first token of each kind that site a's nodes accept.
 func readTokens(directory string) (token, adminToken string, err error) {
-	paths := provision.GetSecurityConfig(filepath.Join(directory, secretsDirectoryName), cluster.SiteA, identity.Node)
+	paths := provision.GetSecurityConfig(filepath.Join(directory, secretsDirectoryName), cluster.SiteA, cluster.NodeRole)
 	token, tokenErr := readFirstToken(paths.TokenFile)
 	adminToken, adminTokenErr := readFirstToken(paths.AdminTokenFile)
 	return token, adminToken, errors.Join(tokenErr, adminTokenErr)

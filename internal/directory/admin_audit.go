@@ -8,6 +8,8 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -20,7 +22,7 @@ const (
 	maxConfirmedVolumes = 50_000
 )
 
-func (l *leader) auditVolumes(ctx context.Context, request rpc.PageRequest) (response rpc.AuditVolumesResponse, err error) {
+func (l *leader) auditVolumes(ctx context.Context, request protocol.PageRequest) (response protocol.AuditVolumesResponse, err error) {
 	getAudit := l.auditor.ContinueAudit
 	if request.Start == 0 {
 		getAudit = l.auditor.RunAudit
@@ -29,9 +31,9 @@ func (l *leader) auditVolumes(ctx context.Context, request rpc.PageRequest) (res
 	if err != nil {
 		return response, err
 	}
-	err = audit.VisitShortfalls(ctx, request.Start, func(shortfall rpc.Shortfall) bool {
+	err = audit.VisitShortfalls(ctx, request.Start, func(shortfall protocol.Shortfall) bool {
 		if len(response.Volumes) == getPageLimit(request) {
-			response.PageEnd = rpc.PageEnd{Next: shortfall.Volume, More: true}
+			response.PageEnd = protocol.PageEnd{Next: shortfall.Volume, More: true}
 		} else {
 			response.Volumes = append(response.Volumes, shortfall)
 		}
@@ -42,7 +44,7 @@ func (l *leader) auditVolumes(ctx context.Context, request rpc.PageRequest) (res
 
 // fillAuditStatus replaces the scheduler's counts, which follow the detector, by those of a fresh audit. If that takes
 // too long, they stay as a lower bound.
-func (l *leader) fillAuditStatus(ctx context.Context, status *rpc.SiteStatus) {
+func (l *leader) fillAuditStatus(ctx context.Context, status *protocol.SiteStatus) {
 	ctx, cancel := context.WithTimeout(ctx, statusAuditTimeout)
 	defer cancel()
 	status.Volumes.Surveying = true
@@ -52,8 +54,8 @@ func (l *leader) fillAuditStatus(ctx context.Context, status *rpc.SiteStatus) {
 	}
 	status.Warnings = append(status.Warnings, l.ListUnexplainedFiles(audit)...)
 	known := status.Volumes
-	counts := rpc.VolumeCounts{Unsealed: known.Unsealed, Replicated: known.Replicated, Striped: known.Striped, Empty: known.Empty}
-	err = audit.VisitShortfalls(ctx, 0, func(shortfall rpc.Shortfall) bool {
+	counts := protocol.VolumeCounts{Unsealed: known.Unsealed, Replicated: known.Replicated, Striped: known.Striped, Empty: known.Empty}
+	err = audit.VisitShortfalls(ctx, 0, func(shortfall protocol.Shortfall) bool {
 		counts.AddShortfall(shortfall)
 		return true
 	})
@@ -62,7 +64,7 @@ func (l *leader) fillAuditStatus(ctx context.Context, status *rpc.SiteStatus) {
 	}
 }
 
-func (l *leader) confirmVolumes(ctx context.Context, request rpc.VolumeList) (response rpc.VolumeList, err error) {
+func (l *leader) confirmVolumes(ctx context.Context, request protocol.VolumeList) (response protocol.VolumeList, err error) {
 	audit, err := l.auditor.RunAudit(ctx)
 	if err == nil {
 		response.Volumes, err = audit.ListWholeVolumes(ctx, request.Volumes)
@@ -77,7 +79,7 @@ func (l *leader) checkDispensable(ctx context.Context, subject string, disks []c
 		return err
 	}
 	var dependent []cluster.VolumeID
-	err = audit.VisitDependentVolumes(ctx, disks, func(remainder rpc.Shortfall) bool {
+	err = audit.VisitDependentVolumes(ctx, disks, func(remainder protocol.Shortfall) bool {
 		if remainder.LacksNeedles() {
 			dependent = append(dependent, remainder.Volume)
 		}
@@ -88,7 +90,7 @@ func (l *leader) checkDispensable(ctx context.Context, subject string, disks []c
 	}
 	for batch := range slices.Chunk(dependent, maxConfirmedVolumes) {
 		callCtx, cancel := context.WithTimeout(ctx, peerAuditTimeout)
-		confirmed, err := rpc.ConfirmVolumes.CallDirectory(callCtx, l.options.PeerDirectory, rpc.VolumeList{Volumes: batch})
+		confirmed, err := rpc.CallDirectory(callCtx, l.options.PeerDirectory, protocol.ConfirmVolumes, protocol.VolumeList{Volumes: batch})
 		cancel()
 		batch = slices.DeleteFunc(batch, func(id cluster.VolumeID) bool {
 			_, isConfirmed := slices.BinarySearch(confirmed.Volumes, id)
@@ -101,7 +103,7 @@ func (l *leader) checkDispensable(ctx context.Context, subject string, disks []c
 		if err != nil {
 			outcome = "does not answer"
 		}
-		return rpc.Errorf(rpc.CodeConflict, "%s may hold the last copy of %s, such as %s: site %s %s; bring it back, or give that data up with --force",
+		return errcode.Errorf(errcode.Conflict, "%s may hold the last copy of %s, such as %s: site %s %s; bring it back, or give that data up with --force",
 			subject, english.Plural(len(batch), "volume", ""), batch[0], l.options.Endpoint.Site.GetPeer(), outcome)
 	}
 	return nil

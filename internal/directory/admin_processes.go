@@ -5,16 +5,17 @@ import (
 	"fmt"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 func (l *leader) newUnknownNameError(kind, name string) error {
-	return rpc.Errorf(rpc.CodeInvalid, "site %s has no %s named %q", l.options.Endpoint.Site, kind, name)
+	return errcode.Errorf(errcode.Invalid, "site %s has no %s named %q", l.options.Endpoint.Site, kind, name)
 }
 
-func (l *leader) drainNode(ctx context.Context, request rpc.DrainNodeRequest) (rpc.Empty, error) {
+func (l *leader) drainNode(ctx context.Context, request protocol.DrainNodeRequest) (protocol.Empty, error) {
 	l.drainMutex.Lock()
 	defer l.drainMutex.Unlock()
 	defer l.UpdateDrains()
@@ -25,31 +26,31 @@ func (l *leader) drainNode(ctx context.Context, request rpc.DrainNodeRequest) (r
 	for ; err == nil && len(nodes) > 0; nodes = nodes[1:] {
 		_, err = l.state.Propose(ctx, state.SetDraining{Node: nodes[0], Draining: request.Draining})
 	}
-	return rpc.Empty{}, err
+	return protocol.Empty{}, err
 }
 
 func (l *leader) checkDrain(disks []cluster.DiskID) error {
 	if count := l.CountMachinesWithout(disks); len(disks) > 0 && count < cluster.ReplicasPerSite {
-		return rpc.Errorf(rpc.CodeConflict, "the drain would leave site %s with %d of the %d machines that uploads and repairs need; --force starts it anyway",
+		return errcode.Errorf(errcode.Conflict, "the drain would leave site %s with %d of the %d machines that uploads and repairs need; --force starts it anyway",
 			l.options.Endpoint.Site, count, cluster.ReplicasPerSite)
 	}
 	return nil
 }
 
-func (l *leader) removeNode(ctx context.Context, request rpc.RemoveNodeRequest) (rpc.Empty, error) {
+func (l *leader) removeNode(ctx context.Context, request protocol.RemoveNodeRequest) (protocol.Empty, error) {
 	if disks := l.ListNodeDisks(request.Name); !request.Force && len(disks) > 0 {
 		if err := l.checkDispensable(ctx, fmt.Sprintf("node %q", request.Name), disks); err != nil {
-			return rpc.Empty{}, err
+			return protocol.Empty{}, err
 		}
 	}
 	_, err := l.state.Propose(ctx, state.RemoveNode{Node: request.Name, IsSilent: l.IsSilent(request.Name)})
-	return rpc.Empty{}, err
+	return protocol.Empty{}, err
 }
 
-func (l *leader) addMember(ctx context.Context, request rpc.AddDirectoryMemberRequest) (rpc.Empty, error) {
-	return rpc.Empty{}, l.state.Group.AddMember(ctx, consensus.Member{Name: request.Name, Address: request.Address})
+func (l *leader) addMember(ctx context.Context, request protocol.AddDirectoryMemberRequest) (protocol.Empty, error) {
+	return protocol.Empty{}, l.state.Group.AddMember(ctx, consensus.Member{Name: request.Name, Address: request.Address})
 }
 
-func (l *leader) removeMember(ctx context.Context, request rpc.NameRequest) (rpc.Empty, error) {
-	return rpc.Empty{}, l.state.Group.RemoveMember(ctx, request.Name)
+func (l *leader) removeMember(ctx context.Context, request protocol.NameRequest) (protocol.Empty, error) {
+	return protocol.Empty{}, l.state.Group.RemoveMember(ctx, request.Name)
 }

@@ -6,14 +6,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
-func (l *leader) checkRestart(ctx context.Context, request rpc.CheckRestartRequest) (response rpc.CheckRestartResponse, err error) {
-	if request.Reservation < 0 || request.Reservation > rpc.MaxReservation {
-		return response, rpc.Errorf(rpc.CodeInvalid, "reservation is %s, expected 0 to %s", request.Reservation, rpc.MaxReservation)
+func (l *leader) checkRestart(ctx context.Context, request protocol.CheckRestartRequest) (response protocol.CheckRestartResponse, err error) {
+	if request.Reservation < 0 || request.Reservation > protocol.MaxReservation {
+		return response, errcode.Errorf(errcode.Invalid, "reservation is %s, expected 0 to %s", request.Reservation, protocol.MaxReservation)
 	}
 	members := l.state.Group.GetStatus().Members
 	nodes, err := l.SelectNodes(request.Name, request.Rack)
@@ -24,7 +25,7 @@ func (l *leader) checkRestart(ctx context.Context, request rpc.CheckRestartReque
 	case !slices.ContainsFunc(members, func(member consensus.MemberStatus) bool { return member.Name == request.Name }):
 		err = l.newUnknownNameError("node or directory member", request.Name)
 	case request.Reservation > 0:
-		err = rpc.Errorf(rpc.CodeInvalid, "%q is a directory member, and only nodes can be reserved", request.Name)
+		err = errcode.Errorf(errcode.Invalid, "%q is a directory member, and only nodes can be reserved", request.Name)
 	default:
 		response.Reasons, err = listMemberObstacles(members, request.Name), nil
 	}
@@ -61,7 +62,7 @@ func (l *leader) listNodeObstacles(ctx context.Context, nodes []string) (reasons
 	if err := l.CheckUploadsWithout(disks, audit); err != nil {
 		reasons = append(reasons, err.Error())
 	}
-	err = audit.VisitDependentVolumes(ctx, disks, func(remainder rpc.Shortfall) bool {
+	err = audit.VisitDependentVolumes(ctx, disks, func(remainder protocol.Shortfall) bool {
 		if remainder.IsUnreadable() {
 			reasons = append(reasons, fmt.Sprintf("volume %s would be unreadable in this site", remainder.Volume))
 		}
@@ -73,12 +74,12 @@ func (l *leader) listNodeObstacles(ctx context.Context, nodes []string) (reasons
 	return reasons, err
 }
 
-func (l *leader) releaseRestart(ctx context.Context, request rpc.CheckRestartRequest) (rpc.Empty, error) {
+func (l *leader) releaseRestart(ctx context.Context, request protocol.CheckRestartRequest) (protocol.Empty, error) {
 	nodes, err := l.SelectNodes(request.Name, request.Rack)
 	if err == nil {
 		_, err = l.state.Propose(ctx, state.SetReservation{Nodes: nodes})
 	}
-	return rpc.Empty{}, err
+	return protocol.Empty{}, err
 }
 
 // listMemberObstacles requires a majority of the others. It keeps the group working, and is also what the

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const (
@@ -14,25 +14,25 @@ const (
 	maxRestartReasons     = 10
 )
 
-func (d *Directory) getMemberStatus(context.Context, rpc.Empty) (rpc.MemberStatus, error) {
+func (d *Directory) getMemberStatus(context.Context, protocol.Empty) (protocol.MemberStatus, error) {
 	return d.describeMember(), nil
 }
 
-func (d *Directory) describeMember() rpc.MemberStatus {
+func (d *Directory) describeMember() protocol.MemberStatus {
 	group, meta := d.state.Group.GetStatus(), d.state.GetMeta()
-	status := rpc.MemberStatus{
+	status := protocol.MemberStatus{
 		Site: d.options.Endpoint.Site, Name: group.Name, Leader: group.Leader, Term: group.Term,
 		Recovering: group.Recovering, StuckIndex: group.StuckIndex, Imported: meta.IsImported(), Incarnation: meta.Incarnation,
 	}
 	for _, member := range group.Members {
-		status.Members = append(status.Members, rpc.DirectoryMember{
+		status.Members = append(status.Members, protocol.DirectoryMember{
 			Name: member.Name, Address: member.Address, Voter: member.Voter, Live: member.Live, Stuck: member.Stuck, AppliedIndex: member.AppliedIndex,
 		})
 	}
 	return status
 }
 
-func (l *leader) getSiteStatus(ctx context.Context, request rpc.SiteStatusRequest) (rpc.SiteStatus, error) {
+func (l *leader) getSiteStatus(ctx context.Context, request protocol.SiteStatusRequest) (protocol.SiteStatus, error) {
 	status := l.describeSite(request)
 	if request.Node == "" {
 		l.fillAuditStatus(ctx, &status)
@@ -42,16 +42,16 @@ func (l *leader) getSiteStatus(ctx context.Context, request rpc.SiteStatusReques
 	return status, nil
 }
 
-func (l *leader) describeSite(request rpc.SiteStatusRequest) rpc.SiteStatus {
+func (l *leader) describeSite(request protocol.SiteStatusRequest) protocol.SiteStatus {
 	link := l.sender.GetStatus()
 	meta := l.state.GetMeta()
-	status := rpc.SiteStatus{
+	status := protocol.SiteStatus{
 		Directory: l.describeMember(),
-		Link: rpc.LinkStatus{
+		Link: protocol.LinkStatus{
 			Up: link.IsUp() && link.RoundTrip > 0, RoundTrip: link.RoundTrip, Silence: time.Since(link.ProgressAt),
 			UnconfirmedCount: meta.OutboxEnd - link.ConfirmedEnd, Problem: link.Problem,
 		},
-		Volumes: rpc.VolumeCounts{
+		Volumes: protocol.VolumeCounts{
 			Unsealed: meta.VolumeCounts[state.Unsealed], Replicated: meta.VolumeCounts[state.Replicated],
 			Striped: meta.VolumeCounts[state.Striped], Empty: meta.VolumeCounts[state.Empty],
 		},

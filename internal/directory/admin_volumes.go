@@ -4,22 +4,23 @@ import (
 	"context"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // maxScannedVolumes bounds the records that one page of a filtered listing reads.
 const maxScannedVolumes = 50_000
 
-func getPageLimit(request rpc.PageRequest) int {
+func getPageLimit(request protocol.PageRequest) int {
 	if request.Limit <= 0 {
 		return maxPageVolumes
 	}
 	return min(request.Limit, maxPageVolumes)
 }
 
-func (l *leader) listVolumes(ctx context.Context, request rpc.ListVolumesRequest) (response rpc.ListVolumesResponse, err error) {
+func (l *leader) listVolumes(ctx context.Context, request protocol.ListVolumesRequest) (response protocol.ListVolumesResponse, err error) {
 	if _, err := l.state.AwaitImportedBarrier(ctx); err != nil {
 		return response, err
 	}
@@ -37,7 +38,7 @@ func (l *leader) listVolumes(ctx context.Context, request rpc.ListVolumesRequest
 		}
 		for index, id := range ids {
 			if index == limit || byteCount > maxPageTombstoneBytes {
-				response.PageEnd = rpc.PageEnd{Next: id, More: true}
+				response.PageEnd = protocol.PageEnd{Next: id, More: true}
 				break
 			}
 			status, err := l.readVolumeStatus(view, id, request.IncludeTombstones)
@@ -63,23 +64,23 @@ func (l *leader) countDisks() (diskCount int) {
 	return diskCount
 }
 
-func (l *leader) readVolumeStatus(view state.View, id cluster.VolumeID, includeTombstones bool) (rpc.VolumeStatus, error) {
+func (l *leader) readVolumeStatus(view state.View, id cluster.VolumeID, includeTombstones bool) (protocol.VolumeStatus, error) {
 	volume, err := view.GetVolume(id)
 	if err != nil {
-		return rpc.VolumeStatus{}, err
+		return protocol.VolumeStatus{}, err
 	}
 	tombstones, err := view.GetTombstones(id, 0)
 	if err != nil {
-		return rpc.VolumeStatus{}, err
+		return protocol.VolumeStatus{}, err
 	}
-	status := rpc.VolumeStatus{VolumeFact: volume.VolumeFact, Stage: volume.GetClass().String(), DeletedCount: tombstones.GetCardinality()}
+	status := protocol.VolumeStatus{VolumeFact: volume.VolumeFact, Stage: volume.GetClass().String(), DeletedCount: tombstones.GetCardinality()}
 	if includeTombstones {
-		status.Tombstones = rpc.EncodeBitmap(tombstones)
+		status.Tombstones = metadata.EncodeBitmap(tombstones)
 	}
 	l.state.ReadTopology(func(topology *replicated.Topology) {
 		for _, stored := range volume.Copies {
 			owner, _ := topology.FindOwner(stored.Disk)
-			status.Copies = append(status.Copies, rpc.CopyStatus{
+			status.Copies = append(status.Copies, protocol.CopyStatus{
 				CopyReport: volume.GetReport(stored), Node: owner.Node.Name, Machine: owner.Node.Machine, Endpoint: owner.Node.Endpoint,
 				Retired: stored.Retired,
 			})

@@ -10,7 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/waittest"
 )
@@ -20,8 +21,8 @@ func TestBurstOfAllocationsOpensFewConnectionsAcrossTheLink(t *testing.T) {
 	siteA, _ := startCluster(t, newTestConfig(), 1, 2)
 	gateways := make([]*rpc.DirectoryClient, gatewayCount)
 	for index := range gateways {
-		gateways[index] = rpc.NewDirectoryClient(siteA.network.NewClient(siteA.site, identity.Node), siteA.site, siteA.addresses)
-		_, err := rpc.GetKeys.CallDirectory(t.Context(), gateways[index], rpc.Empty{}) // dials before the burst
+		gateways[index] = rpc.NewDirectoryClient(siteA.network.NewClient(siteA.site, cluster.NodeRole), siteA.site, siteA.addresses)
+		_, err := rpc.CallDirectory(t.Context(), gateways[index], protocol.GetKeys, protocol.Empty{}) // dials before the burst
 		require.NoError(t, err)
 	}
 	siteA.linkDelay.Store(int64(20 * time.Millisecond))
@@ -31,7 +32,7 @@ func TestBurstOfAllocationsOpensFewConnectionsAcrossTheLink(t *testing.T) {
 	for _, gateway := range gateways {
 		calls.Go(func() {
 			assert.Eventually(t, func() bool {
-				_, err := rpc.AllocateVolume.CallDirectory(t.Context(), gateway, rpc.AllocateVolumeRequest{WriterNode: "gateway", WriterProcess: 1})
+				_, err := rpc.CallDirectory(t.Context(), gateway, protocol.AllocateVolume, protocol.AllocateVolumeRequest{WriterNode: "gateway", WriterProcess: 1})
 				return err == nil
 			}, waitTimeout, 50*time.Millisecond)
 		})
@@ -44,17 +45,17 @@ func TestFollowersAtEveryCursorGetEachLaterRoute(t *testing.T) {
 	t.Parallel()
 	const volumeCount = 20 // more cursors than a batch shares pages for
 	siteA, _ := startCluster(t, newTestConfig(), 1, 2)
-	var cursors []rpc.Cursor
+	var cursors []metadata.Cursor
 	var volumes []cluster.VolumeID
 	for range volumeCount {
-		cursors = append(cursors, mustCall(siteA, rpc.FollowRoutes, rpc.FollowRoutesRequest{}).Cursor)
+		cursors = append(cursors, mustCall(siteA, protocol.FollowRoutes, protocol.FollowRoutesRequest{}).Cursor)
 		volumes = append(volumes, siteA.nodes[0].openVolume().ID)
 	}
 	for range 2 { // the second pass gets the shared pages
 		for index, cursor := range cursors {
 			missing := slices.Clone(volumes[index:])
 			waittest.WaitUntil(t, "the follower has every later route", func() bool {
-				page := mustCall(siteA, rpc.FollowRoutes, rpc.FollowRoutesRequest{Cursor: cursor, Wait: time.Second})
+				page := mustCall(siteA, protocol.FollowRoutes, protocol.FollowRoutesRequest{Cursor: cursor, Wait: time.Second})
 				for _, route := range page.Routes {
 					missing = slices.DeleteFunc(missing, func(id cluster.VolumeID) bool { return id == route.Volume })
 				}

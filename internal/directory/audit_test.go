@@ -13,12 +13,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/waittest"
 )
 
-func (n *fakeNode) confirmShards(_ context.Context, request rpc.ConfirmShardsRequest) (response rpc.ConfirmShardsResponse, err error) {
+func (n *fakeNode) confirmShards(_ context.Context, request protocol.ConfirmShardsRequest) (response protocol.ConfirmShardsResponse, err error) {
 	n.editLocked(func() {
 		if n.isUnreachable || request.Process != n.node.Process {
 			err = errors.New("connection refused")
@@ -26,7 +27,7 @@ func (n *fakeNode) confirmShards(_ context.Context, request rpc.ConfirmShardsReq
 		}
 		for _, recorded := range request.Disks {
 			assert.Equal(n.t, n.getLabel(), recorded.Disk)
-			response.Disks = append(response.Disks, rpc.NewDiskConfirmation(slices.Collect(maps.Values(n.disks[n.disk])), recorded, nil))
+			response.Disks = append(response.Disks, protocol.NewDiskConfirmation(slices.Collect(maps.Values(n.disks[n.disk])), recorded, nil))
 			if recorded.Digest != nil {
 				n.digestCount++
 			}
@@ -35,8 +36,8 @@ func (n *fakeNode) confirmShards(_ context.Context, request rpc.ConfirmShardsReq
 	return response, err
 }
 
-func (s *testSite) listShortfalls() []rpc.Shortfall {
-	return mustCall(s, rpc.AuditVolumes, rpc.PageRequest{}).Volumes
+func (s *testSite) listShortfalls() []protocol.Shortfall {
+	return mustCall(s, protocol.AuditVolumes, protocol.PageRequest{}).Volumes
 }
 
 // startAuditedSite returns site a, which repairs nothing, with a sealed volume and the two nodes that hold it.
@@ -53,7 +54,7 @@ func startAuditedSite(t *testing.T, nodeCount int) (*testSite, cluster.Volume, [
 
 func TestOnlyShardsThatAStoreConfirmsNowCount(t *testing.T) {
 	t.Parallel()
-	editFiles := func(edit func(*rpc.CopyReport)) func(*fakeNode) {
+	editFiles := func(edit func(*metadata.CopyReport)) func(*fakeNode) {
 		return func(n *fakeNode) {
 			n.editLocked(func() {
 				for id, file := range n.disks[n.disk] {
@@ -67,14 +68,14 @@ func TestOnlyShardsThatAStoreConfirmsNowCount(t *testing.T) {
 		"node has just stopped":  func(n *fakeNode) { n.stop() },
 		"only heartbeats arrive": func(n *fakeNode) { n.editLocked(func() { n.isUnreachable = true }) },
 		"file has vanished":      func(n *fakeNode) { n.editLocked(func() { clear(n.disks[n.disk]) }) },
-		"damage is not reported": editFiles(func(file *rpc.CopyReport) { file.Damaged = true }),
-		"file is shorter":        editFiles(func(file *rpc.CopyReport) { file.End-- }),
+		"damage is not reported": editFiles(func(file *metadata.CopyReport) { file.Damaged = true }),
+		"file is shorter":        editFiles(func(file *metadata.CopyReport) { file.End-- }),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			site, volume, holders := startAuditedSite(t, 4)
-			partner := rpc.CheckRestartRequest{Name: holders[1].node.Name}
-			require.True(t, mustCall(site, rpc.CheckRestart, partner).Safe)
+			partner := protocol.CheckRestartRequest{Name: holders[1].node.Name}
+			require.True(t, mustCall(site, protocol.CheckRestart, partner).Safe)
 			injectFault(holders[0])
 			shortfalls := site.listShortfalls()
 			require.Len(t, shortfalls, 1)
@@ -82,7 +83,7 @@ func TestOnlyShardsThatAStoreConfirmsNowCount(t *testing.T) {
 			require.Contains(t, shortfalls[0].Reason, holders[0].node.Name)
 			counts := site.getStatus().Volumes
 			require.True(t, counts.AtRisk == 1 || counts.Surveying, "%+v", counts)
-			require.Contains(t, strings.Join(mustCall(site, rpc.CheckRestart, partner).Reasons, ""), volume.ID.String())
+			require.Contains(t, strings.Join(mustCall(site, protocol.CheckRestart, partner).Reasons, ""), volume.ID.String())
 		})
 	}
 }
@@ -101,7 +102,7 @@ func TestAuditScansNoRecordsOfDisksThatMatch(t *testing.T) {
 	t.Parallel()
 	site, volume, holders := startAuditedSite(t, 2)
 	site.deleteRange(volume.ID, 0, 50)
-	site.runOperation(rpc.OperationCompact)
+	site.runOperation(protocol.OperationCompact)
 	site.awaitVolume(volume.ID, "replicated")
 	site.awaitVolume(holders[0].writeVolume().ID, "replicated")
 	holders[0].editLocked(func() { holders[0].digestCount, holders[1].digestCount = 0, 0 })
@@ -125,9 +126,9 @@ func TestFileOfAnUnknownVolumeIsShownAndKept(t *testing.T) {
 	require.Empty(t, site.getStatus().Warnings)
 	node := holders[0]
 	node.stop()
-	node.editLocked(func() { node.disks[node.disk][7] = rpc.CopyReport{Info: cluster.CopyInfo{Volume: 0xabc, Copy: 7}} })
+	node.editLocked(func() { node.disks[node.disk][7] = metadata.CopyReport{Info: cluster.CopyInfo{Volume: 0xabc, Copy: 7}} })
 	node.startProcess()
-	site.awaitStatus("the file is unexplained", func(status rpc.SiteStatus) bool {
+	site.awaitStatus("the file is unexplained", func(status protocol.SiteStatus) bool {
 		return len(status.Warnings) == 1 && strings.Contains(status.Warnings[0].Text, "0000000000000abc-0000000000000007.vol")
 	})
 	require.Len(t, site.listFiles(0xabc), 1)
@@ -139,33 +140,33 @@ func TestRemovalOfALastCopyNeedsForce(t *testing.T) {
 	for _, holder := range holders {
 		holder.stop()
 	}
-	site.awaitStatus("both holders are silent", func(status rpc.SiteStatus) bool {
-		return len(slices.DeleteFunc(status.Nodes, func(node rpc.NodeStatus) bool { return node.HeartbeatAge < 10*time.Second })) == 2
+	site.awaitStatus("both holders are silent", func(status protocol.SiteStatus) bool {
+		return len(slices.DeleteFunc(status.Nodes, func(node protocol.NodeStatus) bool { return node.HeartbeatAge < 10*time.Second })) == 2
 	})
-	mustCall(site, rpc.RemoveNode, rpc.RemoveNodeRequest{Name: holders[0].node.Name}) // site b confirms the volume
+	mustCall(site, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: holders[0].node.Name}) // site b confirms the volume
 
-	request := rpc.RemoveNodeRequest{Name: holders[1].node.Name}
+	request := protocol.RemoveNodeRequest{Name: holders[1].node.Name}
 	for _, original := range volume.Originals[1] {
 		site.sites[1].findNode(original.Node).stop()
 	}
-	_, err := callSite(site, rpc.RemoveNode, request)
+	_, err := callSite(site, protocol.RemoveNode, request)
 	require.ErrorContains(t, err, "may hold the last copy of 1 volume, such as "+volume.ID.String())
 	site.sites[1].stopDirectory()
-	_, err = callSite(site, rpc.RemoveNode, request)
+	_, err = callSite(site, protocol.RemoveNode, request)
 	require.ErrorContains(t, err, "site b does not answer")
 	request.Force = true
-	mustCall(site, rpc.RemoveNode, request)
+	mustCall(site, protocol.RemoveNode, request)
 }
 
 func TestDrainThatEmptiesASiteNeedsForce(t *testing.T) {
 	t.Parallel()
 	site, _ := startCluster(t, newTestConfig(), 1, 3)
 	for range 2 {
-		mustCall(site, rpc.DrainNode, rpc.DrainNodeRequest{Name: "a-0", Draining: true})
+		mustCall(site, protocol.DrainNode, protocol.DrainNodeRequest{Name: "a-0", Draining: true})
 	}
-	request := rpc.DrainNodeRequest{Name: "a-1", Draining: true}
-	_, err := callSite(site, rpc.DrainNode, request)
+	request := protocol.DrainNodeRequest{Name: "a-1", Draining: true}
+	_, err := callSite(site, protocol.DrainNode, request)
 	require.ErrorContains(t, err, "1 of the 2 machines")
 	request.Force = true
-	mustCall(site, rpc.DrainNode, request)
+	mustCall(site, protocol.DrainNode, request)
 }

@@ -9,14 +9,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/waittest"
 )
 
 // isRouted reports whether readers of the volume are sent to the node's address.
 func (n *fakeNode) isRouted(volume cluster.VolumeID) bool {
-	holders := mustCall(n.testSite, rpc.LookupNeedle, cluster.NeedleKey{Volume: volume}).Nodes
-	return slices.ContainsFunc(holders, func(holder rpc.NodeRecord) bool { return holder.Node.Endpoint == n.node.Endpoint })
+	holders := mustCall(n.testSite, protocol.LookupNeedle, cluster.NeedleKey{Volume: volume}).Nodes
+	return slices.ContainsFunc(holders, func(holder metadata.NodeRecord) bool { return holder.Node.Endpoint == n.node.Endpoint })
 }
 
 func (n *fakeNode) restartWith(edit func()) {
@@ -25,7 +26,7 @@ func (n *fakeNode) restartWith(edit func()) {
 	n.startProcess()
 }
 
-func countContestedDisks(status rpc.SiteStatus) (count int) {
+func countContestedDisks(status protocol.SiteStatus) (count int) {
 	for _, node := range status.Nodes {
 		for _, disk := range node.Disks {
 			if disk.Health == cluster.Suspect && strings.Contains(disk.Evidence, "several disks have ID") {
@@ -44,21 +45,21 @@ func TestStaleCloneNeverDisplacesASilentDisk(t *testing.T) {
 	site.addNode()
 	original, clone := holders[0], site.nodes[2]
 	clone.restartWith(func() { clone.label = original.disk })
-	site.awaitStatus("both disks are named", func(status rpc.SiteStatus) bool { return countContestedDisks(status) == 2 })
+	site.awaitStatus("both disks are named", func(status protocol.SiteStatus) bool { return countContestedDisks(status) == 2 })
 	for _, claimant := range []*fakeNode{original, clone} {
-		require.Equal(t, []cluster.DiskID{original.disk}, mustCall(site, rpc.Heartbeat, claimant.newHeartbeat()).ClonedDisks)
+		require.Equal(t, []cluster.DiskID{original.disk}, mustCall(site, protocol.Heartbeat, claimant.newHeartbeat()).ClonedDisks)
 		for _, placed := range claimant.openVolume().Originals[0] {
 			require.NotContains(t, []string{original.node.Name, clone.node.Name}, placed.Node)
 		}
 	}
 
 	original.editLocked(func() { original.isPaused = true })
-	site.awaitStatus("the original is silent", func(status rpc.SiteStatus) bool { return status.Nodes[0].HeartbeatAge > 11*time.Second })
+	site.awaitStatus("the original is silent", func(status protocol.SiteStatus) bool { return status.Nodes[0].HeartbeatAge > 11*time.Second })
 	require.True(t, original.isRouted(volume.ID))
 	original.editLocked(func() { original.isPaused = false })
 
 	clone.restartWith(func() { clone.label = 0 })
-	site.awaitStatus("the clash has ended", func(status rpc.SiteStatus) bool { return countContestedDisks(status) == 0 })
+	site.awaitStatus("the clash has ended", func(status protocol.SiteStatus) bool { return countContestedDisks(status) == 0 })
 	require.True(t, original.isRouted(volume.ID))
 }
 
@@ -71,14 +72,14 @@ func TestProcessThatLosesItsNameDuringAPauseKeepsItsShards(t *testing.T) {
 	namesake.stop()
 	namesake.replaceDisk()
 	namesake.restartWith(func() { namesake.node.Name = original.node.Name })
-	site.awaitStatus("the namesake has the name", func(status rpc.SiteStatus) bool { return status.Nodes[0].Node.Endpoint == namesake.node.Endpoint })
+	site.awaitStatus("the namesake has the name", func(status protocol.SiteStatus) bool { return status.Nodes[0].Node.Endpoint == namesake.node.Endpoint })
 	for _, disk := range site.getStatus().Nodes[0].Disks {
 		require.False(t, disk.RepairDue, "a disk at another address is no replacement")
 	}
 	original.editLocked(func() { original.isPaused = false })
 	waittest.WaitUntil(t, "the audit passes", func() bool { return len(site.listShortfalls()) == 0 })
 	require.True(t, original.isRouted(volume.ID))
-	site.awaitStatus("the clash is shown", func(status rpc.SiteStatus) bool {
+	site.awaitStatus("the clash is shown", func(status protocol.SiteStatus) bool {
 		return status.Nodes[1].Node.Name == "a-0@"+original.node.Endpoint.Address && strings.Contains(status.Nodes[1].Evidence, `the name "a-0"`)
 	})
 }
@@ -89,12 +90,12 @@ func TestRunningNamesakeDoesNotTakeOverDuringAPause(t *testing.T) {
 	site.addNode()
 	original, namesake := holders[0], site.nodes[2]
 	awaitDerivedName := func() {
-		site.awaitStatus("the namesake is registered", func(status rpc.SiteStatus) bool { return status.Nodes[1].Node.Process == namesake.node.Process })
+		site.awaitStatus("the namesake is registered", func(status protocol.SiteStatus) bool { return status.Nodes[1].Node.Process == namesake.node.Process })
 	}
 	namesake.restartWith(func() { namesake.node.Name = original.node.Name })
 	awaitDerivedName()
 	original.editLocked(func() { original.isPaused = true })
-	site.awaitStatus("the original is silent", func(status rpc.SiteStatus) bool { return status.Nodes[0].Health == cluster.Suspect })
+	site.awaitStatus("the original is silent", func(status protocol.SiteStatus) bool { return status.Nodes[0].Health == cluster.Suspect })
 	namesake.restartWith(func() {})
 	awaitDerivedName()
 	require.True(t, original.isRouted(volume.ID))
@@ -105,7 +106,7 @@ func TestRestartAtAnotherAddressKeepsTheName(t *testing.T) {
 	site, _ := startCluster(t, newTestConfig(), 1, 2)
 	moved := site.nodes[0]
 	moved.restartWith(func() { moved.node.Endpoint.Address = "127.0.0.1:0" })
-	site.awaitStatus("the node has its new address", func(status rpc.SiteStatus) bool {
+	site.awaitStatus("the node has its new address", func(status protocol.SiteStatus) bool {
 		return status.Nodes[0].Node.Endpoint == moved.node.Endpoint && status.Nodes[0].Disks[0].Inventoried
 	})
 	require.Len(t, site.getStatus().Nodes, 2)
@@ -119,12 +120,12 @@ func TestMovedDiskIsReadWithoutAVerdictAndWrittenOnceItsOldNodeIsRemoved(t *test
 	previous.stop()
 	next.restartWith(func() { next.disk = previous.disk })
 	waittest.WaitUntil(t, "the disk is read", func() bool { return next.isRouted(volume.ID) })
-	require.NotEmpty(t, mustCall(site, rpc.Heartbeat, next.newHeartbeat()).ClonedDisks)
+	require.NotEmpty(t, mustCall(site, protocol.Heartbeat, next.newHeartbeat()).ClonedDisks)
 	waittest.WaitUntil(t, "the old node is removed", func() bool {
-		_, err := callSite(site, rpc.RemoveNode, rpc.RemoveNodeRequest{Name: previous.node.Name})
+		_, err := callSite(site, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: previous.node.Name})
 		return err == nil
 	})
-	require.Empty(t, mustCall(site, rpc.Heartbeat, next.newHeartbeat()).ClonedDisks)
+	require.Empty(t, mustCall(site, protocol.Heartbeat, next.newHeartbeat()).ClonedDisks)
 	site.awaitVolume(volume.ID, "replicated")
 	site.awaitVolume(next.writeVolume().ID, "replicated")
 }

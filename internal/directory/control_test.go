@@ -11,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/waittest"
 )
@@ -41,7 +43,7 @@ func TestLoneSiteSealsProvisionallyAndRepairs(t *testing.T) {
 	siteA, siteB := startCluster(t, newTestConfig(), 1, 3)
 	volume := siteA.nodes[0].openVolume(6, 6, 6, 5)
 	siteA.isCut.Store(true)
-	siteB.awaitStatus("the link is down", func(status rpc.SiteStatus) bool { return !status.Link.Up })
+	siteB.awaitStatus("the link is down", func(status protocol.SiteStatus) bool { return !status.Link.Up })
 	restarted, wiped := siteB.findNode(volume.Originals[1][0].Node), siteB.findNode(volume.Originals[1][1].Node)
 	restarted.stop()
 	wiped.stop()
@@ -61,7 +63,7 @@ func TestFinalLengthThatNoCopyReachesIsLowered(t *testing.T) {
 	t.Parallel()
 	siteA, siteB := startCluster(t, newTestConfig(), 1, 2)
 	volume := siteA.nodes[0].openVolume(5, 5, 5, 5)
-	mustCall(siteA, rpc.SealVolume, rpc.SealVolumeRequest{Volume: volume.ID, WriterProcess: volume.WriterProcess, NeedleCount: new(cluster.Sequence(6))})
+	mustCall(siteA, protocol.SealVolume, protocol.SealVolumeRequest{Volume: volume.ID, WriterProcess: volume.WriterProcess, NeedleCount: new(cluster.Sequence(6))})
 	require.EqualValues(t, 5, siteA.awaitVolume(volume.ID, "replicated").FinalLength)
 	siteB.awaitVolume(volume.ID, "replicated")
 }
@@ -70,10 +72,10 @@ func TestSealNeedsTheWritersIdentityAndACount(t *testing.T) {
 	t.Parallel()
 	site, _ := startCluster(t, newTestConfig(), 1, 2)
 	volume := site.nodes[0].openVolume(5, 5, 5, 5)
-	_, err := callSite(site, rpc.SealVolume, rpc.SealVolumeRequest{Volume: volume.ID, WriterProcess: volume.WriterProcess})
-	require.Equal(t, rpc.CodeInvalid, rpc.GetCode(err))
-	_, err = callSite(site, rpc.SealVolume, rpc.SealVolumeRequest{Volume: volume.ID, WriterProcess: volume.WriterProcess + 1, NeedleCount: new(cluster.Sequence)})
-	require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
+	_, err := callSite(site, protocol.SealVolume, protocol.SealVolumeRequest{Volume: volume.ID, WriterProcess: volume.WriterProcess})
+	require.Equal(t, errcode.Invalid, errcode.GetCode(err))
+	_, err = callSite(site, protocol.SealVolume, protocol.SealVolumeRequest{Volume: volume.ID, WriterProcess: volume.WriterProcess + 1, NeedleCount: new(cluster.Sequence)})
+	require.Equal(t, errcode.Conflict, errcode.GetCode(err))
 	require.False(t, site.getVolume(volume.ID).Sealed)
 }
 
@@ -89,7 +91,7 @@ func TestDeadNodeIsRepairedAndCleanedWhenItReturns(t *testing.T) {
 	for _, id := range ids {
 		site.awaitVolume(id, "replicated")
 	}
-	var backup map[cluster.CopyID]rpc.CopyReport
+	var backup map[cluster.CopyID]metadata.CopyReport
 	dead.stop()
 	dead.editLocked(func() { backup = maps.Clone(site.disks[dead.disk]) })
 	for _, id := range ids {
@@ -115,15 +117,15 @@ func TestBriefAbsenceIsAuditedButNotRepaired(t *testing.T) {
 	first, second := absent.writeVolume(), absent.writeVolume()
 	before := site.awaitVolume(first.ID, "replicated")
 	site.awaitVolume(second.ID, "replicated")
-	partner := rpc.CheckRestartRequest{Name: first.Originals[0][1].Node}
-	require.True(t, mustCall(site, rpc.CheckRestart, partner).Safe)
+	partner := protocol.CheckRestartRequest{Name: first.Originals[0][1].Node}
+	require.True(t, mustCall(site, protocol.CheckRestart, partner).Safe)
 
 	absent.stop()
-	site.awaitStatus("both volumes are at risk", func(status rpc.SiteStatus) bool { return status.Volumes.AtRisk == 2 })
-	page := mustCall(site, rpc.AuditVolumes, rpc.PageRequest{Limit: 1})
+	site.awaitStatus("both volumes are at risk", func(status protocol.SiteStatus) bool { return status.Volumes.AtRisk == 2 })
+	page := mustCall(site, protocol.AuditVolumes, protocol.PageRequest{Limit: 1})
 	require.Contains(t, page.Volumes[0].Reason, "on node a-0 is unreachable")
-	require.Equal(t, rpc.PageEnd{Next: second.ID, More: true}, page.PageEnd)
-	require.False(t, mustCall(site, rpc.CheckRestart, partner).Safe)
+	require.Equal(t, protocol.PageEnd{Next: second.ID, More: true}, page.PageEnd)
+	require.False(t, mustCall(site, protocol.CheckRestart, partner).Safe)
 	for _, original := range site.nodes[1].openVolume().Originals[0] {
 		require.NotEqual(t, "a-0", original.Node)
 	}
@@ -132,7 +134,7 @@ func TestBriefAbsenceIsAuditedButNotRepaired(t *testing.T) {
 	require.NotEmpty(t, families)
 
 	absent.startProcess()
-	site.awaitStatus("no volume is at risk", func(status rpc.SiteStatus) bool { return status.Volumes.AtRisk == 0 })
+	site.awaitStatus("no volume is at risk", func(status protocol.SiteStatus) bool { return status.Volumes.AtRisk == 0 })
 	require.Equal(t, before.Copies, site.awaitVolume(first.ID, "replicated").Copies)
 }
 
@@ -143,7 +145,7 @@ func TestFailedAndOrphanedJobsKeepTheSourcesAndLeaveNoPartialFiles(t *testing.T)
 	id := site.nodes[0].writeVolume().ID
 	before := site.awaitVolume(id, "replicated")
 	site.interceptJobs(func(context.Context) error { return errors.New("fragment 5 failed verification") })
-	operation := site.runOperation(rpc.OperationConvert)
+	operation := site.runOperation(protocol.OperationConvert)
 	require.Equal(t, 1, operation.FailedCount)
 	require.Contains(t, operation.Problems[0], "fragment 5")
 	require.Equal(t, before.Copies, site.awaitVolume(id, "replicated").Copies)
@@ -154,13 +156,13 @@ func TestFailedAndOrphanedJobsKeepTheSourcesAndLeaveNoPartialFiles(t *testing.T)
 		<-ctx.Done()
 		return nil
 	})
-	request := rpc.StartOperationRequest{ID: 1, Kind: rpc.OperationConvert, Volume: &id}
-	mustCall(site, rpc.StartOperation, request)
+	request := protocol.StartOperationRequest{ID: 1, Kind: protocol.OperationConvert, Volume: &id}
+	mustCall(site, protocol.StartOperation, request)
 	waittest.WaitUntil(t, "the job runs", isRunning.Load)
 	site.findLeader().stop()
 	require.Equal(t, before.Copies, site.awaitVolume(id, "replicated").Copies)
-	_, err := callSite(site, rpc.GetOperation, request.ID)
-	require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
+	_, err := callSite(site, protocol.GetOperation, request.ID)
+	require.Equal(t, errcode.Conflict, errcode.GetCode(err))
 }
 
 func TestRepairPreemptsAStalledRewrite(t *testing.T) {
@@ -178,7 +180,7 @@ func TestRepairPreemptsAStalledRewrite(t *testing.T) {
 	site.deleteRange(volume.ID, 0, 50)
 	waittest.WaitUntil(t, "the compaction runs", func() bool { return jobCount.Load() == 1 })
 	site.nodes[0].editLocked(func() {
-		site.nodes[0].editFile(volume.Originals[0][0].Copy, func(file *rpc.CopyReport) { file.Damaged = true })
+		site.nodes[0].editFile(volume.Originals[0][0].Copy, func(file *metadata.CopyReport) { file.Damaged = true })
 	})
 	site.awaitVolume(volume.ID, "replicated")
 }
@@ -187,17 +189,17 @@ func TestOperationsTakeVolumesThroughTheirStages(t *testing.T) {
 	t.Parallel()
 	siteA, siteB := startCluster(t, newTestConfig(), 1, 7)
 	id := siteA.nodes[0].openVolume(100, 100, 100, 100).ID
-	require.Equal(t, 1, siteA.runOperation(rpc.OperationConvert).SkippedCount)
-	require.Equal(t, 1, siteB.runOperation(rpc.OperationSeal).DoneCount)
-	siteA.runOperation(rpc.OperationSeal)
-	require.Equal(t, 1, siteA.runOperation(rpc.OperationConvert).DoneCount)
+	require.Equal(t, 1, siteA.runOperation(protocol.OperationConvert).SkippedCount)
+	require.Equal(t, 1, siteB.runOperation(protocol.OperationSeal).DoneCount)
+	siteA.runOperation(protocol.OperationSeal)
+	require.Equal(t, 1, siteA.runOperation(protocol.OperationConvert).DoneCount)
 	require.Len(t, siteA.listFiles(id), cluster.StripeFragments, "an operation finishes only after the replicas are removed")
 
 	siteB.deleteRange(id, 0, 1)
-	require.Equal(t, 1, siteA.runOperation(rpc.OperationCompact).DoneCount)
+	require.Equal(t, 1, siteA.runOperation(protocol.OperationCompact).DoneCount)
 	fragments := siteA.awaitVolume(id, "striped").Copies
 	require.EqualValues(t, 1, fragments[0].DroppedCount)
-	require.EqualValues(t, 7, siteA.runOperation(rpc.OperationScrub).Scrub.VerifiedBytes)
+	require.EqualValues(t, 7, siteA.runOperation(protocol.OperationScrub).Scrub.VerifiedBytes)
 
 	for _, lostCount := range []int{2, 3} {
 		fragments = siteA.awaitVolume(id, "striped").Copies
@@ -220,10 +222,10 @@ func TestConversionCountsAMachineThatHasJustRegistered(t *testing.T) {
 	t.Parallel()
 	site, _ := startCluster(t, newTestConfig(), 1, 6)
 	site.awaitVolume(site.nodes[0].writeVolume().ID, "replicated")
-	require.Equal(t, 1, site.runOperation(rpc.OperationConvert).SkippedCount)
+	require.Equal(t, 1, site.runOperation(protocol.OperationConvert).SkippedCount)
 	site.addNode()
-	site.awaitStatus("the seventh node is registered", func(status rpc.SiteStatus) bool { return len(status.Nodes) == 7 })
-	operation := site.runOperation(rpc.OperationConvert)
+	site.awaitStatus("the seventh node is registered", func(status protocol.SiteStatus) bool { return len(status.Nodes) == 7 })
+	operation := site.runOperation(protocol.OperationConvert)
 	require.Equal(t, 1, operation.DoneCount, operation.Problems)
 }
 
@@ -234,7 +236,7 @@ func TestThresholdsDriveConversionAndErasure(t *testing.T) {
 	site, _ := startCluster(t, config, 1, 7)
 	writer := site.nodes[0]
 	hot := cluster.NewVolumeID(site.getStatus().Directory.Incarnation, 0)
-	writer.editLocked(func() { writer.hotVolumes = []rpc.VolumeReadRate{{Volume: hot, ReadsPerSecond: 1000}} })
+	writer.editLocked(func() { writer.hotVolumes = []protocol.VolumeReadRate{{Volume: hot, ReadsPerSecond: 1000}} })
 	require.Equal(t, hot, writer.writeVolume().ID)
 	cold := writer.writeVolume().ID
 	site.awaitVolume(cold, "striped")
@@ -247,18 +249,18 @@ func TestDrainedNodeCanBeRemoved(t *testing.T) {
 	t.Parallel()
 	site, _ := startCluster(t, newTestConfig(), 1, 3)
 	ids := []cluster.VolumeID{site.nodes[0].writeVolume().ID, site.nodes[0].openVolume(3, 3, 3, 3).ID}
-	_, err := callSite(site, rpc.RemoveNode, rpc.RemoveNodeRequest{Name: "a-0"})
-	require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
-	_, err = callSite(site, rpc.DrainNode, rpc.DrainNodeRequest{Name: "unknown"})
-	require.Equal(t, rpc.CodeInvalid, rpc.GetCode(err))
-	mustCall(site, rpc.DrainNode, rpc.DrainNodeRequest{Name: "a-0", Draining: true})
-	site.awaitStatus("the node is empty", func(status rpc.SiteStatus) bool { return status.Nodes[0].CopyCount == 0 })
+	_, err := callSite(site, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: "a-0"})
+	require.Equal(t, errcode.Conflict, errcode.GetCode(err))
+	_, err = callSite(site, protocol.DrainNode, protocol.DrainNodeRequest{Name: "unknown"})
+	require.Equal(t, errcode.Invalid, errcode.GetCode(err))
+	mustCall(site, protocol.DrainNode, protocol.DrainNodeRequest{Name: "a-0", Draining: true})
+	site.awaitStatus("the node is empty", func(status protocol.SiteStatus) bool { return status.Nodes[0].CopyCount == 0 })
 	for _, id := range ids {
 		site.awaitVolume(id, "replicated")
 	}
-	mustCall(site, rpc.RemoveNode, rpc.RemoveNodeRequest{Name: "a-0"})
+	mustCall(site, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: "a-0"})
 	require.Len(t, site.getStatus().Nodes, 2)
-	_, err = callSite(site, rpc.Heartbeat, site.nodes[0].newHeartbeat())
+	_, err = callSite(site, protocol.Heartbeat, site.nodes[0].newHeartbeat())
 	require.ErrorContains(t, err, "was removed")
 }
 
@@ -271,7 +273,7 @@ func TestNewNodeIsFilledByRebalancing(t *testing.T) {
 		site.nodes[index%3].writeVolume()
 	}
 	site.addNode()
-	site.awaitStatus("every disk is near the mean", func(status rpc.SiteStatus) bool {
+	site.awaitStatus("every disk is near the mean", func(status protocol.SiteStatus) bool {
 		const meanCount = volumeCount * cluster.ReplicasPerSite / 4
 		for _, node := range status.Nodes {
 			if node.CopyCount < meanCount-2 || node.CopyCount > meanCount+2 {
@@ -296,6 +298,6 @@ func TestIdleDisksTakeMoreConversionsAtOnce(t *testing.T) {
 		<-ctx.Done()
 		return nil
 	})
-	mustCall(site, rpc.StartOperation, rpc.StartOperationRequest{ID: 1, Kind: rpc.OperationConvert})
+	mustCall(site, protocol.StartOperation, protocol.StartOperationRequest{ID: 1, Kind: protocol.OperationConvert})
 	waittest.WaitUntil(t, "two conversions run on seven idle nodes", func() bool { return jobCount.Load() >= 2 })
 }

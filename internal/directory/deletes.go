@@ -8,9 +8,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
@@ -50,12 +51,12 @@ type deleteRecord struct {
 
 func newDeleteQueue(needlesPerSecond int) *deleteQueue {
 	return &deleteQueue{
-		limiter: rate.NewLimiter(rate.Limit(needlesPerSecond), rpc.MaxDeleteBatch), callLimiter: rate.NewLimiter(busyCallRate, busyCallRate/10),
+		limiter: rate.NewLimiter(rate.Limit(needlesPerSecond), protocol.MaxDeleteBatch), callLimiter: rate.NewLimiter(busyCallRate, busyCallRate/10),
 		signal: wakeup.NewSignal(),
 	}
 }
 
-// recordCall returns rpc.DeleteNeedlesResponse.CallInterval.
+// recordCall returns protocol.DeleteNeedlesResponse.CallInterval.
 func (q *deleteQueue) recordCall(now time.Time, nodeCount int) time.Duration {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -72,10 +73,10 @@ func (q *deleteQueue) addRequest(needles []cluster.NeedleKey) (*deleteRecord, er
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.records) == maxQueuedRecords {
-		return nil, rpc.Errorf(rpc.CodeOverloaded, "%d records of deletes wait for their commit", maxQueuedRecords)
+		return nil, errcode.Errorf(errcode.Overloaded, "%d records of deletes wait for their commit", maxQueuedRecords)
 	}
 	if !q.limiter.AllowN(time.Now(), len(needles)) {
-		return nil, rpc.Errorf(rpc.CodeOverloaded, "deletes exceed %.0f needles per second", q.limiter.Limit())
+		return nil, errcode.Errorf(errcode.Overloaded, "deletes exceed %.0f needles per second", q.limiter.Limit())
 	}
 	if last := len(q.records) - 1; last < 0 || len(q.records[last].needles)+len(needles) > maxMergedNeedles {
 		q.records = append(q.records, &deleteRecord{done: make(chan struct{})})
@@ -98,9 +99,9 @@ func (q *deleteQueue) takeRecord() (_ *deleteRecord, hasMore bool) {
 	return record, len(q.records) > 0
 }
 
-func (l *leader) deleteNeedles(ctx context.Context, request rpc.DeleteNeedlesRequest) (response rpc.DeleteNeedlesResponse, _ error) {
-	if count := len(request.Needles); count == 0 || count > rpc.MaxDeleteBatch {
-		return response, rpc.Errorf(rpc.CodeInvalid, "request has %d needles, expected 1 to %d", count, rpc.MaxDeleteBatch)
+func (l *leader) deleteNeedles(ctx context.Context, request protocol.DeleteNeedlesRequest) (response protocol.DeleteNeedlesResponse, _ error) {
+	if count := len(request.Needles); count == 0 || count > protocol.MaxDeleteBatch {
+		return response, errcode.Errorf(errcode.Invalid, "request has %d needles, expected 1 to %d", count, protocol.MaxDeleteBatch)
 	}
 	if err := l.checkWritable(); err != nil {
 		return response, err
@@ -147,7 +148,7 @@ func (l *leader) commitDeletes() {
 func (l *leader) commitTombstones(needles []cluster.NeedleKey) (outboxEnd uint64, err error) {
 	command := state.NewDeleteNeedles(needles)
 	if volumeCount := len(command.Tombstones); volumeCount > maxDeleteVolumes {
-		return 0, rpc.Errorf(rpc.CodeOverloaded, "request has needles of %d volumes, limit is %d", volumeCount, maxDeleteVolumes)
+		return 0, errcode.Errorf(errcode.Overloaded, "request has needles of %d volumes, limit is %d", volumeCount, maxDeleteVolumes)
 	}
 	result, err := l.state.Propose(l.term, command)
 	if err == nil {

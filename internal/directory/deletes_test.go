@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 )
 
 func TestDeleteQueueMergesRequestsButNeverSplitsOne(t *testing.T) {
@@ -27,7 +27,7 @@ func TestDeleteQueueMergesRequestsButNeverSplitsOne(t *testing.T) {
 	for count := 0; count <= maxQueuedRecords && err == nil; count++ {
 		_, err = queue.addRequest(make([]cluster.NeedleKey, maxMergedNeedles/2+1))
 	}
-	require.Equal(t, rpc.CodeOverloaded, rpc.GetCode(err))
+	require.Equal(t, errcode.Overloaded, errcode.GetCode(err))
 }
 
 func TestGatewaysArePacedOnlyWhileTheirCallsAreTooMany(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/waittest"
 )
 
@@ -26,6 +26,6 @@ func TestGaugeFollowsTheOldestUnerasedDelete(t *testing.T) {
 	site.awaitVolume(id, "replicated")
 	site.deleteRange(id, 0, 1)
 	waittest.WaitUntil(t, "the age rises", func() bool { return readAge() > 0 })
-	site.runOperation(rpc.OperationCompact)
+	site.runOperation(protocol.OperationCompact)
 	require.Zero(t, readAge())
 }

@@ -13,8 +13,10 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state/statetest"
-	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -42,8 +44,8 @@ type fakeNode struct {
 	// digestCount counts the audits for which the leader scanned the disk's records.
 	digestCount int
 	// unreported holds closed and damaged copies.
-	unreported []rpc.CopyReport
-	hotVolumes []rpc.VolumeReadRate
+	unreported []metadata.CopyReport
+	hotVolumes []protocol.VolumeReadRate
 	// interceptJob, if set, runs after a job has built its copies and decides its outcome.
 	interceptJob func(context.Context) error
 	// failsRebuilds makes RebuildFragments fail as it does while a source is silent.
@@ -68,10 +70,10 @@ func (s *testSite) findNode(name string) *fakeNode {
 }
 
 // listFiles returns a volume's copies on the site's running nodes.
-func (s *testSite) listFiles(volume cluster.VolumeID) map[cluster.CopyID]rpc.CopyReport {
+func (s *testSite) listFiles(volume cluster.VolumeID) map[cluster.CopyID]metadata.CopyReport {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	files := map[cluster.CopyID]rpc.CopyReport{}
+	files := map[cluster.CopyID]metadata.CopyReport{}
 	for _, n := range s.nodes {
 		for id, file := range s.disks[n.disk] {
 			if n.isRunning && file.Info.Volume == volume {
@@ -93,7 +95,7 @@ func (n *fakeNode) getLabel() cluster.DiskID { return cmp.Or(n.label, n.disk) }
 func (n *fakeNode) replaceDisk() {
 	n.editLocked(func() {
 		n.disk = cluster.NewRandomID[cluster.DiskID]()
-		n.disks[n.disk] = map[cluster.CopyID]rpc.CopyReport{}
+		n.disks[n.disk] = map[cluster.CopyID]metadata.CopyReport{}
 	})
 }
 
@@ -107,14 +109,14 @@ func (n *fakeNode) startProcess() {
 			n.disks[n.disk][id] = file
 		}
 	})
-	stopServer := n.network.ServeListener(listener, n.site, identity.Node, func(server *rpc.Server) {
-		rpc.Handle(server, rpc.FenceCopy, n.fenceCopy)
-		rpc.Handle(server, rpc.ConfirmShards, n.confirmShards)
-		rpc.Handle(server, rpc.ListOrphanVolumes, n.listOrphanVolumes)
+	stopServer := n.network.ServeListener(listener, n.site, cluster.NodeRole, func(server *rpc.Server) {
+		rpc.Handle(server, protocol.FenceCopy, n.fenceCopy)
+		rpc.Handle(server, protocol.ConfirmShards, n.confirmShards)
+		rpc.Handle(server, protocol.ListOrphanVolumes, n.listOrphanVolumes)
 		n.registerShardHandlers(server)
-		rpc.Handle(server, rpc.RunJob, n.runJob)
-		rpc.Handle(server, rpc.ScrubDisks, func(context.Context, rpc.Empty) (rpc.ScrubResult, error) {
-			return rpc.ScrubResult{VerifiedBytes: 1}, nil
+		rpc.Handle(server, protocol.RunJob, n.runJob)
+		rpc.Handle(server, protocol.ScrubDisks, func(context.Context, protocol.Empty) (protocol.ScrubResult, error) {
+			return protocol.ScrubResult{VerifiedBytes: 1}, nil
 		})
 	})
 	ctx, cancel := context.WithCancel(context.Background())
@@ -136,13 +138,13 @@ func (n *fakeNode) startProcess() {
 	n.t.Cleanup(n.stop)
 }
 
-func (n *fakeNode) newHeartbeat() (request rpc.HeartbeatRequest) {
+func (n *fakeNode) newHeartbeat() (request protocol.HeartbeatRequest) {
 	n.editLocked(func() {
-		report := rpc.DiskReport{Disk: n.getLabel(), Problem: n.diskProblem, CapacityBytes: fakeCapacityBytes, FreeBytes: fakeCapacityBytes, IsIdle: true}
+		report := protocol.DiskReport{Disk: n.getLabel(), Problem: n.diskProblem, CapacityBytes: fakeCapacityBytes, FreeBytes: fakeCapacityBytes, IsIdle: true}
 		for _, file := range n.disks[n.disk] {
 			report.FreeBytes -= file.SizeBytes
 		}
-		request = rpc.HeartbeatRequest{Node: n.node, Disks: []rpc.DiskReport{report}, HotVolumes: n.hotVolumes}
+		request = protocol.HeartbeatRequest{Node: n.node, Disks: []protocol.DiskReport{report}, HotVolumes: n.hotVolumes}
 	})
 	return request
 }
@@ -151,11 +153,11 @@ func (n *fakeNode) sendHeartbeat(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	request := n.newHeartbeat()
-	response, err := rpc.Heartbeat.CallDirectory(ctx, n.client, request)
+	response, err := rpc.CallDirectory(ctx, n.client, protocol.Heartbeat, request)
 	if err != nil {
 		return
 	}
-	report := rpc.ReportCopiesRequest{Node: request.Node.Name, Process: request.Node.Process, Disk: request.Node.Disks[0], Inventory: len(response.InventoryNeeded) > 0}
+	report := protocol.ReportCopiesRequest{Node: request.Node.Name, Process: request.Node.Process, Disk: request.Node.Disks[0], Inventory: len(response.InventoryNeeded) > 0}
 	var eventCount int
 	n.editLocked(func() {
 		if report.Copies, eventCount = n.unreported, len(n.unreported); report.Inventory {
@@ -163,14 +165,14 @@ func (n *fakeNode) sendHeartbeat(ctx context.Context) {
 		}
 	})
 	if report.Inventory || eventCount > 0 {
-		if _, err := rpc.ReportCopies.CallDirectory(ctx, n.client, report); err == nil {
+		if _, err := rpc.CallDirectory(ctx, n.client, protocol.ReportCopies, report); err == nil {
 			n.editLocked(func() { n.unreported = n.unreported[eventCount:] })
 		}
 	}
 }
 
 // editFile changes and reports a copy. The caller holds the mutex.
-func (n *fakeNode) editFile(id cluster.CopyID, edit func(*rpc.CopyReport)) rpc.CopyReport {
+func (n *fakeNode) editFile(id cluster.CopyID, edit func(*metadata.CopyReport)) metadata.CopyReport {
 	file, exists := n.disks[n.disk][id]
 	if exists {
 		edit(&file)
@@ -179,33 +181,33 @@ func (n *fakeNode) editFile(id cluster.CopyID, edit func(*rpc.CopyReport)) rpc.C
 	return file
 }
 
-func closeFile(file *rpc.CopyReport) { file.Open = false }
+func closeFile(file *metadata.CopyReport) { file.Open = false }
 
-func (n *fakeNode) fenceCopy(_ context.Context, request rpc.FenceRequest) (response rpc.FenceResponse, _ error) {
+func (n *fakeNode) fenceCopy(_ context.Context, request protocol.FenceRequest) (response protocol.FenceResponse, _ error) {
 	n.editLocked(func() {
 		file := n.editFile(request.Original.Copy, closeFile)
 		if response.NeedleCount = file.End; request.Original.Process == n.node.Process {
-			response.Testimony = rpc.Authoritative
+			response.Testimony = protocol.Authoritative
 		} else if request.Original.Disk == n.disk {
-			response.Testimony = rpc.Restarted
+			response.Testimony = protocol.Restarted
 		}
 	})
 	return response, nil
 }
 
 func (n *fakeNode) registerShardHandlers(server *rpc.Server) {
-	rpc.Handle(server, rpc.MeasureGarbage, func(_ context.Context, request rpc.MeasureGarbageRequest) (measured rpc.GarbageMeasurement, _ error) {
+	rpc.Handle(server, protocol.MeasureGarbage, func(_ context.Context, request protocol.MeasureGarbageRequest) (measured metadata.GarbageMeasurement, _ error) {
 		n.editLocked(func() {
 			measured = statetest.MeasureGarbage(n.disks[n.disk][request.Shard.Copy], request.Garbage.ToBitmap())
 		})
 		return measured, nil
 	})
-	rpc.Handle(server, rpc.VerifyShard, func(context.Context, rpc.ShardAddress) (rpc.Empty, error) { return rpc.Empty{}, nil })
-	rpc.Handle(server, rpc.RemoveShard, func(_ context.Context, request rpc.RemoveShardRequest) (rpc.Empty, error) {
+	rpc.Handle(server, protocol.VerifyShard, func(context.Context, metadata.ShardAddress) (protocol.Empty, error) { return protocol.Empty{}, nil })
+	rpc.Handle(server, protocol.RemoveShard, func(_ context.Context, request protocol.RemoveShardRequest) (protocol.Empty, error) {
 		n.editLocked(func() { delete(n.disks[n.disk], request.Shard.Copy) })
-		return rpc.Empty{}, nil
+		return protocol.Empty{}, nil
 	})
-	rpc.Handle(server, rpc.InspectShard, func(_ context.Context, request rpc.InspectShardRequest) (inspection rpc.ShardInspection, _ error) {
+	rpc.Handle(server, protocol.InspectShard, func(_ context.Context, request protocol.InspectShardRequest) (inspection protocol.ShardInspection, _ error) {
 		held := roaring.New()
 		n.editLocked(func() {
 			if file, exists := n.disks[n.disk][request.Shard.Copy]; exists {
@@ -214,13 +216,13 @@ func (n *fakeNode) registerShardHandlers(server *rpc.Server) {
 				}
 			}
 		})
-		inspection.Held, inspection.Excluded = rpc.NewNeedleSet(held), rpc.NewNeedleSet(roaring.Flip(held, 0, cluster.MaxNeedleCount))
+		inspection.Held, inspection.Excluded = metadata.NewNeedleSet(held), metadata.NewNeedleSet(roaring.Flip(held, 0, cluster.MaxNeedleCount))
 		return inspection, nil
 	})
 }
 
 // canSupply reports whether the sources on running nodes hold every needle. The caller holds the mutex.
-func (c *testCluster) canSupply(job rpc.Job) bool {
+func (c *testCluster) canSupply(job protocol.Job) bool {
 	fragmentCounts := map[cluster.JobID]int{}
 	for _, source := range job.Sources {
 		file, exists := c.disks[source.Report.Disk][source.Report.Info.Copy]
@@ -232,7 +234,7 @@ func (c *testCluster) canSupply(job rpc.Job) bool {
 		}
 		fragmentCounts[file.Info.Stripe.ID]++
 		// A fragment is rebuilt only from its stripe, or the outcome would depend on which loss is reported first.
-		isWholeReplica := file.Info.Form == cluster.Replica && file.End >= job.NeedleCount && job.Kind != rpc.RebuildFragments
+		isWholeReplica := file.Info.Form == cluster.Replica && file.End >= job.NeedleCount && job.Kind != metadata.RebuildFragments
 		if isWholeReplica || file.Info.Form != cluster.Replica && fragmentCounts[file.Info.Stripe.ID] >= cluster.DataFragments {
 			return true
 		}
@@ -240,17 +242,17 @@ func (c *testCluster) canSupply(job rpc.Job) bool {
 	return job.NeedleCount == 0
 }
 
-func (n *fakeNode) runJob(ctx context.Context, job rpc.Job) (result rpc.JobResult, err error) {
+func (n *fakeNode) runJob(ctx context.Context, job protocol.Job) (result protocol.JobResult, err error) {
 	tombstones := roaring.New()
 	assert.NoError(n.t, tombstones.UnmarshalBinary(job.Tombstones))
 	var intercept func(context.Context) error
 	n.editLocked(func() {
 		if intercept = n.interceptJob; !n.canSupply(job) {
-			err = rpc.Errorf(rpc.CodeCorrupt, "no source has all %d needles", job.NeedleCount)
+			err = errcode.Errorf(errcode.Corrupt, "no source has all %d needles", job.NeedleCount)
 			return
 		}
-		if n.failsRebuilds && job.Kind == rpc.RebuildFragments {
-			err = rpc.Errorf(rpc.CodeUnavailable, "no reachable copy has the needle intact")
+		if n.failsRebuilds && job.Kind == metadata.RebuildFragments {
+			err = errcode.Errorf(errcode.Unavailable, "no reachable copy has the needle intact")
 			return
 		}
 		result.Copies = statetest.NewJobOutput(job, func(start, end cluster.Sequence) uint32 {
@@ -269,11 +271,11 @@ func (n *fakeNode) runJob(ctx context.Context, job rpc.Job) (result rpc.JobResul
 // openVolume allocates a volume for the node as its writer, and gives the originals the needle counts in order.
 func (n *fakeNode) openVolume(needleCounts ...cluster.Sequence) cluster.Volume {
 	node := n.newHeartbeat().Node
-	volume := mustCall(n.testSite, rpc.AllocateVolume, rpc.AllocateVolumeRequest{WriterNode: node.Name, WriterProcess: node.Process}).Volume
+	volume := mustCall(n.testSite, protocol.AllocateVolume, protocol.AllocateVolumeRequest{WriterNode: node.Name, WriterProcess: node.Process}).Volume
 	n.editLocked(func() {
 		for index, count := range needleCounts {
 			original := volume.Originals[index/2][index%2]
-			n.disks[original.Disk][original.Copy] = rpc.CopyReport{
+			n.disks[original.Disk][original.Copy] = metadata.CopyReport{
 				Info: cluster.CopyInfo{Volume: volume.ID, Copy: original.Copy, Salt: volume.Salt, Original: true},
 				Disk: original.Disk, End: count, SizeBytes: int64(count) * needleBytes, Open: true,
 			}
@@ -285,7 +287,7 @@ func (n *fakeNode) openVolume(needleCounts ...cluster.Sequence) cluster.Volume {
 // writeVolume fills a volume with 100 needles and closes it as a writer does.
 func (n *fakeNode) writeVolume() cluster.Volume {
 	volume := n.openVolume(100, 100, 100, 100)
-	mustCall(n.testSite, rpc.SealVolume, rpc.SealVolumeRequest{Volume: volume.ID, WriterProcess: volume.WriterProcess, NeedleCount: new(cluster.Sequence(100))})
+	mustCall(n.testSite, protocol.SealVolume, protocol.SealVolumeRequest{Volume: volume.ID, WriterProcess: volume.WriterProcess, NeedleCount: new(cluster.Sequence(100))})
 	for site, originals := range volume.Originals {
 		for _, original := range originals {
 			holder := n.sites[site].findNode(original.Node)

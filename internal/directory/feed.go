@@ -5,9 +5,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
@@ -36,7 +38,7 @@ type routeFeed struct {
 type feedBatch struct {
 	start, end uint64
 	// pages holds the reads up to end, by the version that they follow. The feed's mutex guards it.
-	pages map[uint64]func() (rpc.FollowRoutesResponse, error)
+	pages map[uint64]func() (protocol.FollowRoutesResponse, error)
 	// superseded is closed when the next batch is published.
 	superseded chan struct{}
 }
@@ -54,14 +56,14 @@ func (f *routeFeed) HandleChanges(changes state.Changes) {
 func (f *routeFeed) HandleRestore() { f.signal.Notify() }
 
 func newFeedBatch(start, end uint64) *feedBatch {
-	return &feedBatch{start: start, end: end, pages: map[uint64]func() (rpc.FollowRoutesResponse, error){}, superseded: make(chan struct{})}
+	return &feedBatch{start: start, end: end, pages: map[uint64]func() (protocol.FollowRoutesResponse, error){}, superseded: make(chan struct{})}
 }
 
-func (f *routeFeed) readSharedPage(batch *feedBatch, after uint64) (rpc.FollowRoutesResponse, error) {
+func (f *routeFeed) readSharedPage(batch *feedBatch, after uint64) (protocol.FollowRoutesResponse, error) {
 	f.mutex.Lock()
 	read := batch.pages[after]
 	if read == nil {
-		read = sync.OnceValues(func() (rpc.FollowRoutesResponse, error) { return f.readPage(after, batch.end) })
+		read = sync.OnceValues(func() (protocol.FollowRoutesResponse, error) { return f.readPage(after, batch.end) })
 		if after == batch.start || len(batch.pages) < maxSharedPages {
 			batch.pages[after] = read
 		}
@@ -70,7 +72,7 @@ func (f *routeFeed) readSharedPage(batch *feedBatch, after uint64) (rpc.FollowRo
 	return read()
 }
 
-func (f *routeFeed) readPage(after, until uint64) (page rpc.FollowRoutesResponse, err error) {
+func (f *routeFeed) readPage(after, until uint64) (page protocol.FollowRoutesResponse, err error) {
 	err = f.state.View(func(view state.View) error {
 		page, err = view.ReadFeed(after, until, maxFeedPage)
 		return err
@@ -92,19 +94,19 @@ func (f *routeFeed) publishBatches(ctx context.Context) {
 	}
 }
 
-func (f *routeFeed) followRoutes(ctx context.Context, request rpc.FollowRoutesRequest) (rpc.FollowRoutesResponse, error) {
+func (f *routeFeed) followRoutes(ctx context.Context, request protocol.FollowRoutesRequest) (protocol.FollowRoutesResponse, error) {
 	meta, err := f.state.GetUsableMeta()
 	if err != nil {
-		return rpc.FollowRoutesResponse{}, err
+		return protocol.FollowRoutesResponse{}, err
 	}
 	cursor := request.Cursor
 	if cursor.Incarnation != meta.Incarnation {
-		cursor = rpc.Cursor{Incarnation: meta.Incarnation}
+		cursor = metadata.Cursor{Incarnation: meta.Incarnation}
 	}
 	if request.Wait <= 0 || cursor.Version == 0 {
 		return f.readPage(cursor.Version, meta.FeedVersion)
 	}
-	ctx, cancel := context.WithTimeout(ctx, min(request.Wait, rpc.MaxLongPoll))
+	ctx, cancel := context.WithTimeout(ctx, min(request.Wait, protocol.MaxLongPoll))
 	defer cancel()
 	for {
 		f.mutex.Lock()
@@ -117,9 +119,9 @@ func (f *routeFeed) followRoutes(ctx context.Context, request rpc.FollowRoutesRe
 		case <-batch.superseded:
 		case <-ctx.Done():
 			if f.state.Group.GetStatus().Leader == "" {
-				return rpc.FollowRoutesResponse{}, rpc.Errorf(rpc.CodeUnavailable, "this member knows no leader, so another may have later routes")
+				return protocol.FollowRoutesResponse{}, errcode.Errorf(errcode.Unavailable, "this member knows no leader, so another may have later routes")
 			}
-			return rpc.FollowRoutesResponse{Cursor: cursor}, nil
+			return protocol.FollowRoutesResponse{Cursor: cursor}, nil
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -22,35 +23,35 @@ const (
 	probedNodeCount = 4
 )
 
-// probeReach serves rpc.ProbeReach.
-func (d *Directory) probeReach(ctx context.Context, request rpc.ProbeReachRequest) (rpc.Reach, error) {
+// probeReach serves protocol.ProbeReach.
+func (d *Directory) probeReach(ctx context.Context, request protocol.ProbeReachRequest) (protocol.Reach, error) {
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
 	var reachesPeer, reachesNodes atomic.Bool
 	for _, member := range d.options.PeerDirectory.ListMembers() {
 		calls.Go(func() {
-			if _, err := rpc.GetMemberStatus.Call(ctx, d.options.Client, member, rpc.Empty{}); err == nil {
+			if _, err := rpc.Call(ctx, d.options.Client, member, protocol.GetMemberStatus, protocol.Empty{}); err == nil {
 				reachesPeer.Store(true)
 			}
 		})
 	}
 	for _, node := range request.Nodes[:min(len(request.Nodes), probedNodeCount)] {
 		calls.Go(func() {
-			if _, err := rpc.Ping.Call(ctx, d.options.Client, node, rpc.Empty{}); err == nil {
+			if _, err := rpc.Call(ctx, d.options.Client, node, protocol.Ping, protocol.Empty{}); err == nil {
 				reachesNodes.Store(true)
 			}
 		})
 	}
 	calls.Wait()
-	return rpc.Reach{Peer: reachesPeer.Load(), Nodes: reachesNodes.Load()}, nil
+	return protocol.Reach{Peer: reachesPeer.Load(), Nodes: reachesNodes.Load()}, nil
 }
 
 // watchReach transfers leadership to a member that has reached more than this one twice in a row.
 func (l *leader) watchReach() {
 	var previous []string
 	for l.term.Err() == nil {
-		hearsNodes := time.Since(*l.heartbeatAt.Load()) < 3*rpc.HeartbeatInterval/2
+		hearsNodes := time.Since(*l.heartbeatAt.Load()) < 3*protocol.HeartbeatInterval/2
 		var better []string
 		if !hearsNodes || !l.sender.GetStatus().IsUp() {
 			better = l.listBetterMembers()
@@ -70,18 +71,18 @@ func (l *leader) watchReach() {
 func (l *leader) listBetterMembers() (names []string) {
 	ctx, cancel := context.WithTimeout(l.term, 2*reachTimeout)
 	defer cancel()
-	var request rpc.ProbeReachRequest
-	sample, _ := l.sampleNodes(ctx, rpc.SampleNodesRequest{Count: probedNodeCount})
+	var request protocol.ProbeReachRequest
+	sample, _ := l.sampleNodes(ctx, protocol.SampleNodesRequest{Count: probedNodeCount})
 	for _, node := range sample.Nodes {
 		request.Nodes = append(request.Nodes, node.Endpoint)
 	}
 	status := l.state.Group.GetStatus()
-	reaches := make([]rpc.Reach, len(status.Members))
+	reaches := make([]protocol.Reach, len(status.Members))
 	var calls sync.WaitGroup
 	for index, member := range status.Members {
 		if member.Voter && member.Live && member.Name != status.Name {
 			endpoint := cluster.Endpoint{Site: l.options.Endpoint.Site, Address: member.Address}
-			calls.Go(func() { reaches[index], _ = rpc.ProbeReach.Call(ctx, l.options.Client, endpoint, request) })
+			calls.Go(func() { reaches[index], _ = rpc.Call(ctx, l.options.Client, endpoint, protocol.ProbeReach, request) })
 		}
 	}
 	own, _ := l.probeReach(ctx, request)

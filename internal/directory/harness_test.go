@@ -17,9 +17,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/consensus/consensustest"
 	"github.com/mipic/haystore/internal/directory"
-	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/rpc/rpctest"
 	"github.com/mipic/haystore/internal/units"
@@ -40,7 +42,7 @@ type testCluster struct {
 
 	// mutex guards the fake nodes' disks, because jobs and appends touch several.
 	mutex sync.Mutex
-	disks map[cluster.DiskID]map[cluster.CopyID]rpc.CopyReport
+	disks map[cluster.DiskID]map[cluster.CopyID]metadata.CopyReport
 }
 
 type testSite struct {
@@ -83,7 +85,7 @@ func listenOnLoopback(t testing.TB, address string) (listener net.Listener) {
 
 // startCluster returns once both sites accept uploads, if they have nodes.
 func startCluster(t testing.TB, config directory.Config, memberCount, nodeCount int) (siteA, siteB *testSite) {
-	c := &testCluster{t: t, network: rpctest.NewCluster(t), config: config, disks: map[cluster.DiskID]map[cluster.CopyID]rpc.CopyReport{}}
+	c := &testCluster{t: t, network: rpctest.NewCluster(t), config: config, disks: map[cluster.DiskID]map[cluster.CopyID]metadata.CopyReport{}}
 	for site := range cluster.Site(2) {
 		s := &testSite{testCluster: c, site: site}
 		for range memberCount {
@@ -91,7 +93,7 @@ func startCluster(t testing.TB, config directory.Config, memberCount, nodeCount 
 			address := member.listener.Addr().String()
 			s.members, s.addresses, s.relayAddresses = append(s.members, member), append(s.addresses, address), append(s.relayAddresses, c.startRelay(address))
 		}
-		s.client = rpc.NewDirectoryClient(c.network.NewClient(site, identity.Node), site, s.addresses)
+		s.client = rpc.NewDirectoryClient(c.network.NewClient(site, cluster.NodeRole), site, s.addresses)
 		c.sites[site] = s
 	}
 	for _, s := range c.sites {
@@ -101,7 +103,7 @@ func startCluster(t testing.TB, config directory.Config, memberCount, nodeCount 
 		}
 	}
 	for _, s := range c.sites {
-		s.awaitStatus("the site is ready", func(status rpc.SiteStatus) bool {
+		s.awaitStatus("the site is ready", func(status protocol.SiteStatus) bool {
 			inventoriedCount := 0
 			for _, node := range status.Nodes {
 				if node.Disks[0].Inventoried {
@@ -170,7 +172,7 @@ func (s *testSite) bootstrapDirectory() {
 func (s *testSite) startMember(member *testMember) {
 	member.registry = prometheus.NewRegistry()
 	options := member.options
-	options.Client, options.Registerer = s.network.NewClient(s.site, identity.Directory), member.registry
+	options.Client, options.Registerer = s.network.NewClient(s.site, cluster.DirectoryRole), member.registry
 	options.PeerDirectory = rpc.NewDirectoryClient(options.Client, s.site.GetPeer(), s.sites[s.site.GetPeer()].relayAddresses)
 	options.Directory = rpc.NewDirectoryClient(options.Client, s.site, s.addresses)
 	running, err := directory.Open(options)
@@ -178,7 +180,7 @@ func (s *testSite) startMember(member *testMember) {
 	if member.listener == nil {
 		member.listener = listenOnLoopback(s.t, options.Endpoint.Address)
 	}
-	stopServer := s.network.ServeListener(member.listener, s.site, identity.Directory, running.RegisterHandlers)
+	stopServer := s.network.ServeListener(member.listener, s.site, cluster.DirectoryRole, running.RegisterHandlers)
 	ctx, cancel := context.WithCancel(context.Background())
 	exited := make(chan error, 1)
 	go func() { exited <- running.Run(ctx) }()
@@ -210,36 +212,36 @@ func (s *testSite) findLeader() *testMember {
 	return nil
 }
 
-func callSite[Request, Response any](s *testSite, method rpc.Method[Request, Response], request Request) (Response, error) {
+func callSite[Request, Response any](s *testSite, method protocol.Method[Request, Response], request Request) (Response, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
 	defer cancel()
-	return method.CallDirectory(ctx, s.client, request)
+	return rpc.CallDirectory(ctx, s.client, method, request)
 }
 
 // mustCall retries what an election or a busy machine may refuse.
-func mustCall[Request, Response any](s *testSite, method rpc.Method[Request, Response], request Request) (response Response) {
+func mustCall[Request, Response any](s *testSite, method protocol.Method[Request, Response], request Request) (response Response) {
 	s.t.Helper()
 	var err error
 	waittest.WaitUntil(s.t, method.Name+" is not refused", func() bool {
 		response, err = callSite(s, method, request)
-		return rpc.GetCode(err) != rpc.CodeLinkDown && rpc.GetCode(err) != rpc.CodeNoSpace
+		return errcode.GetCode(err) != errcode.LinkDown && errcode.GetCode(err) != errcode.NoSpace
 	})
 	require.NoError(s.t, err)
 	return response
 }
 
-func (s *testSite) getStatus() rpc.SiteStatus {
-	return mustCall(s, rpc.GetSiteStatus, rpc.SiteStatusRequest{})
+func (s *testSite) getStatus() protocol.SiteStatus {
+	return mustCall(s, protocol.GetSiteStatus, protocol.SiteStatusRequest{})
 }
 
-func (s *testSite) awaitStatus(description string, isExpected func(rpc.SiteStatus) bool) {
+func (s *testSite) awaitStatus(description string, isExpected func(protocol.SiteStatus) bool) {
 	s.t.Helper()
 	waittest.WaitUntil(s.t, description, func() bool { return isExpected(s.getStatus()) })
 }
 
-func (s *testSite) getVolume(id cluster.VolumeID) rpc.VolumeStatus {
-	request := rpc.ListVolumesRequest{PageRequest: rpc.PageRequest{Start: id, Limit: 1}}
-	volumes := mustCall(s, rpc.ListVolumes, request).Volumes
+func (s *testSite) getVolume(id cluster.VolumeID) protocol.VolumeStatus {
+	request := protocol.ListVolumesRequest{PageRequest: protocol.PageRequest{Start: id, Limit: 1}}
+	volumes := mustCall(s, protocol.ListVolumes, request).Volumes
 	require.Len(s.t, volumes, 1)
 	require.Equal(s.t, id, volumes[0].Volume.ID)
 	return volumes[0]
@@ -247,12 +249,12 @@ func (s *testSite) getVolume(id cluster.VolumeID) rpc.VolumeStatus {
 
 // awaitVolume waits for a stage with its nominal copies, all complete and on distinct running nodes, and for the
 // removal of every other file of the volume in the site.
-func (s *testSite) awaitVolume(id cluster.VolumeID, stage string) (volume rpc.VolumeStatus) {
+func (s *testSite) awaitVolume(id cluster.VolumeID, stage string) (volume protocol.VolumeStatus) {
 	s.t.Helper()
 	nominalCount := map[string]int{"replicated": cluster.ReplicasPerSite, "striped": cluster.StripeFragments}[stage]
 	waittest.WaitUntil(s.t, fmt.Sprintf("volume %s is %s in site %s", id, stage, s.site), func() bool {
 		volume = s.getVolume(id)
-		volume.Copies = slices.DeleteFunc(volume.Copies, func(stored rpc.CopyStatus) bool { return stored.Retired })
+		volume.Copies = slices.DeleteFunc(volume.Copies, func(stored protocol.CopyStatus) bool { return stored.Retired })
 		files, machines := s.listFiles(id), map[string]bool{}
 		for _, stored := range volume.Copies {
 			file, exists := files[stored.Info.Copy]
@@ -265,19 +267,19 @@ func (s *testSite) awaitVolume(id cluster.VolumeID, stage string) (volume rpc.Vo
 	return volume
 }
 
-func (s *testSite) runOperation(kind rpc.OperationKind) (operation rpc.Operation) {
-	request := rpc.StartOperationRequest{ID: cluster.NewRandomID[rpc.OperationID](), Kind: kind}
+func (s *testSite) runOperation(kind protocol.OperationKind) (operation protocol.Operation) {
+	request := protocol.StartOperationRequest{ID: cluster.NewRandomID[protocol.OperationID](), Kind: kind}
 	waittest.WaitUntil(s.t, string(kind)+" is finished", func() bool {
-		operation = mustCall(s, rpc.StartOperation, request)
+		operation = mustCall(s, protocol.StartOperation, request)
 		return operation.Finished
 	})
 	return operation
 }
 
 func (s *testSite) deleteRange(volume cluster.VolumeID, start, end cluster.Sequence) {
-	var request rpc.DeleteNeedlesRequest
+	var request protocol.DeleteNeedlesRequest
 	for sequence := start; sequence < end; sequence++ {
 		request.Needles = append(request.Needles, cluster.NeedleKey{Volume: volume, Sequence: sequence})
 	}
-	mustCall(s, rpc.DeleteNeedles, request)
+	mustCall(s, protocol.DeleteNeedles, request)
 }

@@ -8,7 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/waittest"
 )
 
@@ -18,7 +19,7 @@ func TestDiskWithAProblemIsInTheRouteFeedAndGetsNoVolume(t *testing.T) {
 	node := site.nodes[0]
 	awaitImpairedDisks := func(expected ...cluster.DiskID) {
 		waittest.WaitUntil(t, fmt.Sprint("the impaired disks are ", expected), func() bool {
-			return slices.ContainsFunc(mustCall(site, rpc.FollowRoutes, rpc.FollowRoutesRequest{}).Nodes, func(record rpc.NodeRecord) bool {
+			return slices.ContainsFunc(mustCall(site, protocol.FollowRoutes, protocol.FollowRoutesRequest{}).Nodes, func(record metadata.NodeRecord) bool {
 				return record.Node.Name == node.node.Name && slices.Equal(record.ImpairedDisks, expected)
 			})
 		})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/directory/collector"
 	"github.com/mipic/haystore/internal/directory/fleet"
 	"github.com/mipic/haystore/internal/directory/planner"
@@ -15,6 +16,7 @@ import (
 	"github.com/mipic/haystore/internal/directory/sitesync"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/directory/upgrade"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -116,20 +118,20 @@ func (d *Directory) newLeader(term context.Context) *leader {
 		FinishedJobs: d.metrics.finishedJobs, Recoveries: d.metrics.recoveries,
 		CollectParts: l.collectParts,
 	})
-	l.auditor = fleet.NewAuditor(l.Fleet, func() []rpc.Shortfall { return l.ListShortfalls(0, math.MaxInt).Volumes })
+	l.auditor = fleet.NewAuditor(l.Fleet, func() []protocol.Shortfall { return l.ListShortfalls(0, math.MaxInt).Volumes })
 	l.collector = collector.New(collectedSite{l}, options.Logger)
 	return l
 }
 
 // handleAsLeader registers a handler whose context ends with the call or the term. What it proposes therefore
 // commits in the term whose soft state it used, or not at all.
-func handleAsLeader[Request, Response any](d *Directory, server *rpc.Server, method rpc.Method[Request, Response],
+func handleAsLeader[Request, Response any](d *Directory, server *rpc.Server, method protocol.Method[Request, Response],
 	handle func(*leader, context.Context, Request) (Response, error),
 ) {
 	rpc.Handle(server, method, func(call context.Context, request Request) (response Response, err error) {
 		l := d.leader.Load()
 		if l == nil || l.term.Err() != nil {
-			return response, rpc.ErrNotLeader
+			return response, errcode.ErrNotLeader
 		}
 		if err := l.checkVersionGate(method.Name); err != nil {
 			return response, err

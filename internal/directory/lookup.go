@@ -9,12 +9,12 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // The handlers in this file run on every member.
 
-func (d *Directory) lookupNeedle(_ context.Context, key cluster.NeedleKey) (response rpc.LookupNeedleResponse, err error) {
+func (d *Directory) lookupNeedle(_ context.Context, key cluster.NeedleKey) (response protocol.LookupNeedleResponse, err error) {
 	if _, err := d.state.GetUsableMeta(); err != nil {
 		return response, err
 	}
@@ -41,12 +41,12 @@ func (d *Directory) lookupNeedle(_ context.Context, key cluster.NeedleKey) (resp
 	return response, err
 }
 
-func (d *Directory) getKeys(ctx context.Context, _ rpc.Empty) (rpc.GetKeysResponse, error) {
+func (d *Directory) getKeys(ctx context.Context, _ protocol.Empty) (protocol.GetKeysResponse, error) {
 	meta, err := d.state.AwaitImportedBarrier(ctx)
-	return rpc.GetKeysResponse{Keys: meta.Keys}, err
+	return protocol.GetKeysResponse{Keys: meta.Keys}, err
 }
 
-func (d *Directory) sampleNodes(_ context.Context, request rpc.SampleNodesRequest) (rpc.SampleNodesResponse, error) {
+func (d *Directory) sampleNodes(_ context.Context, request protocol.SampleNodesRequest) (protocol.SampleNodesResponse, error) {
 	type candidate struct {
 		node cluster.Node
 		rank int
@@ -80,7 +80,7 @@ func (d *Directory) sampleNodes(_ context.Context, request rpc.SampleNodesReques
 	}
 	slices.SortStableFunc(candidates, compareRanks)
 
-	var response rpc.SampleNodesResponse
+	var response protocol.SampleNodesResponse
 	for _, chosen := range candidates {
 		// Unhealthy nodes are only a fallback for healthy ones.
 		if len(response.Nodes) >= request.Count || chosen.rank >= rankUnhealthy && candidates[0].rank < rankUnhealthy {
@@ -91,7 +91,7 @@ func (d *Directory) sampleNodes(_ context.Context, request rpc.SampleNodesReques
 	return response, nil
 }
 
-func (d *Directory) describeVolume(_ context.Context, created cluster.Volume) (response rpc.DescribeVolumeResponse, err error) {
+func (d *Directory) describeVolume(_ context.Context, created cluster.Volume) (response protocol.DescribeVolumeResponse, err error) {
 	volume, err := d.state.GetVolume(created.ID)
 	if err != nil {
 		return response, err

@@ -9,7 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/waittest"
 )
 
@@ -17,7 +18,7 @@ func TestReservationExcludesThePartnerUntilItEnds(t *testing.T) {
 	t.Parallel()
 	site, _, holders := startAuditedSite(t, 4)
 	reserveHolder := func(index int, duration time.Duration) bool {
-		return mustCall(site, rpc.CheckRestart, rpc.CheckRestartRequest{Name: holders[index].node.Name, Reservation: duration}).Safe
+		return mustCall(site, protocol.CheckRestart, protocol.CheckRestartRequest{Name: holders[index].node.Name, Reservation: duration}).Safe
 	}
 	var isGranted [2]bool
 	var calls sync.WaitGroup
@@ -37,7 +38,7 @@ func TestReservationExcludesThePartnerUntilItEnds(t *testing.T) {
 	holders[winner].restartWith(func() {})
 	waittest.WaitUntil(t, "the restart has ended the reservation", isPartnerSafe)
 	require.True(t, reserveHolder(winner, time.Hour))
-	mustCall(site, rpc.ReleaseRestart, rpc.CheckRestartRequest{Name: holders[winner].node.Name})
+	mustCall(site, protocol.ReleaseRestart, protocol.CheckRestartRequest{Name: holders[winner].node.Name})
 	require.True(t, isPartnerSafe())
 	require.True(t, reserveHolder(winner, time.Second))
 	waittest.WaitUntil(t, "the reservation has expired", isPartnerSafe)
@@ -48,12 +49,12 @@ func TestRackWithBothReplicasIsUnsafeToRestart(t *testing.T) {
 	site, volume, holders := startAuditedSite(t, 4)
 	for _, holder := range holders {
 		holder.editLocked(func() { holder.node.Rack = "rack" })
-		mustCall(site, rpc.Heartbeat, holder.newHeartbeat())
+		mustCall(site, protocol.Heartbeat, holder.newHeartbeat())
 	}
 	waittest.WaitUntil(t, "the check names the volume", func() bool {
-		check, _ := callSite(site, rpc.CheckRestart, rpc.CheckRestartRequest{Rack: "rack"})
+		check, _ := callSite(site, protocol.CheckRestart, protocol.CheckRestartRequest{Rack: "rack"})
 		return len(check.Reasons) == 1 && strings.Contains(check.Reasons[0], volume.ID.String())
 	})
-	_, err := callSite(site, rpc.CheckRestart, rpc.CheckRestartRequest{Rack: "unknown"})
-	require.Equal(t, rpc.CodeInvalid, rpc.GetCode(err))
+	_, err := callSite(site, protocol.CheckRestart, protocol.CheckRestartRequest{Rack: "unknown"})
+	require.Equal(t, errcode.Invalid, errcode.GetCode(err))
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const metricPrefix = "haystore_directory_"
@@ -83,11 +83,11 @@ func (c statusCollector) Collect(collected chan<- prometheus.Metric) {
 		sink.sendGauge("oldest_unerased_delete_age_seconds", "Age of the oldest delete whose bytes are still in this site.", l.GetOldestGarbageAge(time.Now()).Seconds())
 		sink.sendGauge("part_collection_blocked_seconds", "Longest time for which the search for one writer's abandoned parts has failed.", l.collector.GetBlockedDuration().Seconds())
 		sink.sendGauge("erase_deadline_seconds", "The setting erase_deadline.", d.options.Config.EraseDeadline.Get().Seconds())
-		sink.sendSiteGauges(l.describeSite(rpc.SiteStatusRequest{OmitHealthyDisks: true}))
+		sink.sendSiteGauges(l.describeSite(protocol.SiteStatusRequest{OmitHealthyDisks: true}))
 	}
 }
 
-func (s gaugeSink) sendSiteGauges(status rpc.SiteStatus) {
+func (s gaugeSink) sendSiteGauges(status protocol.SiteStatus) {
 	s.sendFlag("link_up", "Whether the other site's directory confirms pushes.", status.Link.Up)
 	s.sendFlag("accepts_uploads", "Whether this site can take its part in a new volume.", status.UploadProblem == "")
 	s.sendFlag("mass_failure", "Whether repair is paused because too many nodes are failing.", status.MassFailure)
@@ -105,7 +105,7 @@ func (s gaugeSink) sendSiteGauges(status rpc.SiteStatus) {
 		s.sendGauge("waiting_jobs", "Jobs that wait for capacity or a retry.", float64(status.Jobs.BacklogCounts[purpose]), "purpose", purpose)
 	}
 	nodeCounts := map[cluster.Health]int{cluster.Healthy: 0, cluster.Suspect: 0, cluster.Down: 0, cluster.Probation: 0}
-	var total rpc.Usage
+	var total protocol.Usage
 	for _, node := range status.Nodes {
 		nodeCounts[node.Health]++
 		total.StoredBytes += node.StoredBytes

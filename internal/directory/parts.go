@@ -14,6 +14,7 @@ import (
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -24,7 +25,7 @@ const (
 	minCollectionInterval  = time.Second
 	collectionPollInterval = 100 * time.Millisecond
 	collectionPollTimeout  = 5 * time.Second
-	// collectorCallTimeout outlasts the append of a part, for which rpc.ListPartsInUse waits.
+	// collectorCallTimeout outlasts the append of a part, for which protocol.ListPartsInUse waits.
 	collectorCallTimeout = time.Minute
 	// collectorBatchSize bounds the volumes of one read of the state, and the tombstones of one command.
 	collectorBatchSize = 1024
@@ -34,21 +35,21 @@ func (l *leader) runCollector() {
 	l.collector.Run(l.term, max(l.options.Config.EraseDeadline.Get()/collectionsPerDeadline, minCollectionInterval))
 }
 
-func (l *leader) pollCollection(_ context.Context, previous rpc.CollectionPass) (rpc.CollectionPass, error) {
+func (l *leader) pollCollection(_ context.Context, previous protocol.CollectionPass) (protocol.CollectionPass, error) {
 	return l.collector.PollPass(previous), nil
 }
 
 // collectParts has both sites run a pass of their collectors, and waits for them.
 func (l *leader) collectParts(ctx context.Context) error {
-	pollPeer := func(ctx context.Context, previous rpc.CollectionPass) (rpc.CollectionPass, error) {
+	pollPeer := func(ctx context.Context, previous protocol.CollectionPass) (protocol.CollectionPass, error) {
 		ctx, cancel := context.WithTimeout(ctx, collectionPollTimeout)
 		defer cancel()
-		return rpc.CollectParts.CallDirectory(ctx, l.options.PeerDirectory, previous)
+		return rpc.CallDirectory(ctx, l.options.PeerDirectory, protocol.CollectParts, previous)
 	}
 	var passes errgroup.Group
-	for _, poll := range []func(context.Context, rpc.CollectionPass) (rpc.CollectionPass, error){l.pollCollection, pollPeer} {
+	for _, poll := range []func(context.Context, protocol.CollectionPass) (protocol.CollectionPass, error){l.pollCollection, pollPeer} {
 		passes.Go(func() error {
-			pass, err := poll(ctx, rpc.CollectionPass{})
+			pass, err := poll(ctx, protocol.CollectionPass{})
 			for err == nil && ctx.Err() == nil && !pass.IsFinished {
 				wakeup.Sleep(ctx, collectionPollInterval)
 				pass, err = poll(ctx, pass)
@@ -125,11 +126,11 @@ func (s collectedSite) checkGivenUpReplicas(ctx context.Context, volume *state.V
 	}
 	ctx, cancel := context.WithTimeout(ctx, collectionPollTimeout)
 	defer cancel()
-	remote, err := rpc.DescribeVolume.CallDirectory(ctx, options.PeerDirectory, volume.Volume)
+	remote, err := rpc.CallDirectory(ctx, options.PeerDirectory, protocol.DescribeVolume, volume.Volume)
 	if err != nil {
 		return fmt.Errorf("describe volume %s: %w", volume.Volume.ID, err)
 	}
-	var local rpc.DescribeVolumeResponse
+	var local protocol.DescribeVolumeResponse
 	s.leader.state.ReadTopology(func(topology *replicated.Topology) {
 		local = topology.DescribeVolume(volume.Volume.Originals[options.Endpoint.Site], nil)
 	})
@@ -139,10 +140,10 @@ func (s collectedSite) checkGivenUpReplicas(ctx context.Context, volume *state.V
 	return nil
 }
 
-func (s collectedSite) ScanParts(ctx context.Context, store cluster.Endpoint, request rpc.ScanPartsRequest) (rpc.ScanPartsResponse, error) {
+func (s collectedSite) ScanParts(ctx context.Context, store cluster.Endpoint, request protocol.ScanPartsRequest) (protocol.ScanPartsResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, collectorCallTimeout)
 	defer cancel()
-	return rpc.ScanParts.Call(ctx, s.leader.options.Client, store, request)
+	return rpc.Call(ctx, s.leader.options.Client, store, protocol.ScanParts, request)
 }
 
 func (s collectedSite) ListPartsInUse(ctx context.Context, volume cluster.Volume) (parts []cluster.NeedleKey, isGone bool, _ error) {
@@ -153,13 +154,13 @@ func (s collectedSite) ListPartsInUse(ctx context.Context, volume cluster.Volume
 	}
 	ctx, cancel := context.WithTimeout(ctx, collectorCallTimeout)
 	defer cancel()
-	response, err := rpc.ListPartsInUse.Call(ctx, s.leader.options.Client, writer.Node.Endpoint, rpc.Empty{})
+	response, err := rpc.Call(ctx, s.leader.options.Client, writer.Node.Endpoint, protocol.ListPartsInUse, protocol.Empty{})
 	return response.Parts, response.Process != volume.WriterProcess, err
 }
 
 func (s collectedSite) DeleteNeedles(ctx context.Context, needles []cluster.NeedleKey) error {
 	for batch := range slices.Chunk(needles, collectorBatchSize) {
-		if _, err := s.leader.deleteNeedles(ctx, rpc.DeleteNeedlesRequest{Needles: batch}); err != nil {
+		if _, err := s.leader.deleteNeedles(ctx, protocol.DeleteNeedlesRequest{Needles: batch}); err != nil {
 			return err
 		}
 	}

@@ -7,11 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/waittest"
 )
 
-func (n *fakeNode) listOrphanVolumes(context.Context, rpc.Empty) (response rpc.VolumeIDList, _ error) {
+func (n *fakeNode) listOrphanVolumes(context.Context, protocol.Empty) (response protocol.VolumeIDList, _ error) {
 	n.editLocked(func() { response.Volumes = n.orphanVolumes })
 	return response, nil
 }
@@ -20,7 +20,7 @@ func TestErasureIsPendingWhileTheWriterMayHaveAQueuedDuplicate(t *testing.T) {
 	site, _ := startCluster(t, newTestConfig(), 1, 2)
 	writer := site.nodes[0]
 	winner, loser := writer.openVolume(1, 1, 1, 1), writer.openVolume(1, 1, 1, 1)
-	getPendingNode := func() string { return mustCall(site, rpc.ListConcurrentVolumes, winner.ID).PendingNode }
+	getPendingNode := func() string { return mustCall(site, protocol.ListConcurrentVolumes, winner.ID).PendingNode }
 	writer.editLocked(func() { writer.node.URL, writer.orphanVolumes = "http://127.0.0.1", []cluster.VolumeID{loser.ID} })
 	waittest.WaitUntil(t, "the writer is pending", func() bool { return getPendingNode() == winner.WriterNode })
 	writer.editLocked(func() { writer.orphanVolumes = nil })

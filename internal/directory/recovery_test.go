@@ -10,7 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/waittest"
 )
 
@@ -36,11 +37,11 @@ func TestRolledBackOriginalsDoNotShortenASealedVolume(t *testing.T) {
 	}
 	for index, holder := range holders[:3] {
 		holder.editLocked(func() {
-			holder.editFile(volume.Originals[index/2][index%2].Copy, func(file *rpc.CopyReport) { file.End = 40 })
+			holder.editFile(volume.Originals[index/2][index%2].Copy, func(file *metadata.CopyReport) { file.End = 40 })
 		})
 		holder.startProcess()
 	}
-	siteA.awaitStatus("repairs have failed for longer than seal_delay, or succeeded", func(status rpc.SiteStatus) bool {
+	siteA.awaitStatus("repairs have failed for longer than seal_delay, or succeeded", func(status protocol.SiteStatus) bool {
 		return status.Jobs.FailedCount >= 4 || siteA.getVolume(volume.ID).FinalLength != 100
 	})
 	holders[3].startProcess()
@@ -80,7 +81,7 @@ func (c *testCluster) awaitReplicas(id cluster.VolumeID, needleCount cluster.Seq
 					disks[file.Disk] = true
 				}
 			}
-			lacksShards := func(shortfall rpc.Shortfall) bool {
+			lacksShards := func(shortfall protocol.Shortfall) bool {
 				return shortfall.ReadableCount < shortfall.NominalCount || shortfall.MissingCount > 0
 			}
 			return len(disks) >= 2 && site.getVolume(id).Sealed && !slices.ContainsFunc(site.listShortfalls(), lacksShards)
@@ -105,7 +106,9 @@ func TestProvisionalLengthRisesWhenTheLongestWriteReplicaReturns(t *testing.T) {
 func TestVolumeKeepsItsRedundancyUntilAnAbsentOriginalIsAbandoned(t *testing.T) {
 	t.Parallel()
 	for name, abandonOriginal := range map[string]func(*fakeNode){
-		"node is removed":  func(n *fakeNode) { mustCall(n.testSite, rpc.RemoveNode, rpc.RemoveNodeRequest{Name: n.node.Name}) },
+		"node is removed": func(n *fakeNode) {
+			mustCall(n.testSite, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: n.node.Name})
+		},
 		"disk is replaced": func(n *fakeNode) { n.replaceDisk(); n.startProcess() },
 		"file is missing":  func(n *fakeNode) { n.editLocked(func() { clear(n.disks[n.disk]) }); n.startProcess() },
 		"directory is rebuilt and disk is replaced": func(n *fakeNode) {
@@ -122,12 +125,14 @@ func TestVolumeKeepsItsRedundancyUntilAnAbsentOriginalIsAbandoned(t *testing.T) 
 			absent := siteA.restartWithoutLastHolder(volume)
 			siteA.awaitReplicas(volume.ID, 100)
 			require.False(t, siteA.getVolume(volume.ID).IsLengthConfirmed())
-			require.True(t, mustCall(siteA, rpc.CheckRestart, rpc.CheckRestartRequest{Name: volume.Originals[0][1].Node}).Safe)
+			require.True(t, mustCall(siteA, protocol.CheckRestart, protocol.CheckRestartRequest{Name: volume.Originals[0][1].Node}).Safe)
 
 			// Only the repair copies still have needles 40 to 99.
 			longest := siteA.listHolders(volume)[1]
 			longest.stop()
-			longest.editLocked(func() { longest.editFile(volume.Originals[0][1].Copy, func(file *rpc.CopyReport) { file.End = 40 }) })
+			longest.editLocked(func() {
+				longest.editFile(volume.Originals[0][1].Copy, func(file *metadata.CopyReport) { file.End = 40 })
+			})
 			longest.startProcess()
 			abandonOriginal(absent)
 			for _, site := range []*testSite{siteA, siteB} {
@@ -158,7 +163,7 @@ func TestOnlyCompleteHolderOfAProvisionalVolumeIsUnsafeToRestart(t *testing.T) {
 	}
 	siteA.restartWithoutLastHolder(volume)
 	isSafe := func(index int) bool {
-		return mustCall(siteA, rpc.CheckRestart, rpc.CheckRestartRequest{Name: volume.Originals[0][index].Node}).Safe
+		return mustCall(siteA, protocol.CheckRestart, protocol.CheckRestartRequest{Name: volume.Originals[0][index].Node}).Safe
 	}
 	<-jobStarted
 	waittest.WaitUntil(t, "the holder of 40 needles is safe to restart", func() bool { return isSafe(0) })
@@ -175,7 +180,7 @@ func TestVolumeWithASilentWriteReplicaFailsTheAuditUntilItsLossIsAccepted(t *tes
 	siteA.awaitVolume(volume.ID, "empty")
 	siteB.awaitVolume(volume.ID, "empty")
 	require.True(t, siteA.listShortfalls()[0].IsUnconfirmed)
-	require.Equal(t, 1, siteB.runOperation(rpc.OperationAcceptLoss).DoneCount)
+	require.Equal(t, 1, siteB.runOperation(protocol.OperationAcceptLoss).DoneCount)
 	waittest.WaitUntil(t, "the audit of the other site passes", func() bool { return len(siteA.listShortfalls()) == 0 })
 }
 
@@ -195,7 +200,7 @@ func TestProvisionalVolumeIsRepairedAfterItsLastOriginalIsLost(t *testing.T) {
 	awaitTwoReplicas := func(site *testSite) {
 		waittest.WaitUntil(t, "the volume has two replicas in site "+site.site.String(), func() bool {
 			files, copies := site.listFiles(volume.ID), site.getVolume(volume.ID).Copies
-			return len(files) == 2 && len(slices.DeleteFunc(copies, func(stored rpc.CopyStatus) bool { return files[stored.Info.Copy].End != 6 })) == 2
+			return len(files) == 2 && len(slices.DeleteFunc(copies, func(stored protocol.CopyStatus) bool { return files[stored.Info.Copy].End != 6 })) == 2
 		})
 	}
 	siteB.startMember(siteB.members[0])
@@ -215,13 +220,13 @@ func TestProvisionalVolumeIsRepairedAfterItsLastOriginalIsLost(t *testing.T) {
 	}
 }
 
-// A rebuild that lacks the bytes of a deleted needle cannot report rpc.CodeCorrupt while a holder is silent.
+// A rebuild that lacks the bytes of a deleted needle cannot report errcode.Corrupt while a holder is silent.
 func TestStripeWhoseRebuildKeepsFailingIsRewritten(t *testing.T) {
 	t.Parallel()
 	site, _ := startCluster(t, newTestConfig(), 1, 7)
 	id := site.nodes[0].writeVolume().ID
 	site.awaitVolume(id, "replicated")
-	site.runOperation(rpc.OperationConvert)
+	site.runOperation(protocol.OperationConvert)
 	striped := site.awaitVolume(id, "striped")
 	for _, node := range site.nodes {
 		node.editLocked(func() { node.failsRebuilds = true })
@@ -261,5 +266,5 @@ func TestRetiredShardIsAdoptedAgainIfItIsTheLastOne(t *testing.T) {
 	}
 	returning.startProcess()
 	siteA.startMember(siteA.members[0])
-	require.True(t, slices.ContainsFunc(siteA.awaitVolume(id, "replicated").Copies, func(stored rpc.CopyStatus) bool { return stored.Info.Original }))
+	require.True(t, slices.ContainsFunc(siteA.awaitVolume(id, "replicated").Copies, func(stored protocol.CopyStatus) bool { return stored.Info.Original }))
 }

@@ -13,10 +13,12 @@ import (
 
 	"github.com/mipic/haystore/internal/backup"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/waittest"
 )
@@ -52,35 +54,35 @@ func (s *testSite) copyDisks(members []*testMember) (rollBack func()) {
 
 // awaitMarks waits until the other site has trimmed its outbox, and so will not send its facts to s again.
 func (s *testSite) awaitMarks() {
-	_, cursor := s.requestLease(rpc.Subscription{}, waitTimeout)
+	_, cursor := s.requestLease(protocol.Subscription{}, waitTimeout)
 	peer := s.sites[s.site.GetPeer()]
-	client := rpc.NewDirectoryClient(s.network.NewClient(s.site, identity.Directory), peer.site, peer.addresses)
+	client := rpc.NewDirectoryClient(s.network.NewClient(s.site, cluster.DirectoryRole), peer.site, peer.addresses)
 	waittest.WaitUntil(s.t, "the other site has committed its mark", func() bool {
-		response, err := rpc.DescribeDirectory.CallDirectory(s.t.Context(), client, cursor.Incarnation)
+		response, err := rpc.CallDirectory(s.t.Context(), client, protocol.DescribeDirectory, cursor.Incarnation)
 		return err == nil && response.Confirmed.Version == response.Identity.Version
 	})
 }
 
 // requestLease asks the first member once.
-func (s *testSite) requestLease(subscription rpc.Subscription, timeout time.Duration) (isGranted bool, cursor rpc.Cursor) {
+func (s *testSite) requestLease(subscription protocol.Subscription, timeout time.Duration) (isGranted bool, cursor metadata.Cursor) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	request := rpc.RenewLeaseRequest{Session: cluster.NewRandomID[uint64](), Subscribe: []rpc.Subscription{subscription}}
-	response, _ := rpc.RenewLease.Call(ctx, s.client.Client, cluster.Endpoint{Site: s.site, Address: s.addresses[0]}, request)
+	request := protocol.RenewLeaseRequest{Session: cluster.NewRandomID[uint64](), Subscribe: []protocol.Subscription{subscription}}
+	response, _ := rpc.Call(ctx, s.client.Client, cluster.Endpoint{Site: s.site, Address: s.addresses[0]}, protocol.RenewLease, request)
 	return response.Granted, response.Cursor
 }
 
 // requireFirstLease fails if the first lease that s grants lacks one of the expected tombstones.
 func (s *testSite) requireFirstLease(volume cluster.VolumeID, expected ...uint32) {
 	s.t.Helper()
-	actual, _ := s.leaseTombstones(s.client.Client, rpc.Subscription{Volume: volume})
+	actual, _ := s.leaseTombstones(s.client.Client, protocol.Subscription{Volume: volume})
 	require.Equal(s.t, expected, actual, "tombstones in site %s", s.site)
 }
 
 func (s *testSite) awaitTombstones(volume cluster.VolumeID, expected ...uint32) {
 	s.t.Helper()
 	waittest.WaitUntil(s.t, "site "+s.site.String()+" has the expected tombstones", func() bool {
-		actual, _ := s.leaseTombstones(s.client.Client, rpc.Subscription{Volume: volume})
+		actual, _ := s.leaseTombstones(s.client.Client, protocol.Subscription{Volume: volume})
 		return slices.Equal(expected, actual)
 	})
 }
@@ -107,9 +109,9 @@ func TestRolledBackMinorityGrantsNothingBeforeItsImport(t *testing.T) {
 	require.NotEqual(t, volume.GetIncarnation(), siteA.nodes[0].openVolume().ID.GetIncarnation())
 
 	siteA.startMember(siteA.members[0])
-	siteA.awaitStatus("the member of the abandoned branch votes again", func(status rpc.SiteStatus) bool {
+	siteA.awaitStatus("the member of the abandoned branch votes again", func(status protocol.SiteStatus) bool {
 		members := status.Directory.Members
-		return len(members) == 5 && !slices.ContainsFunc(members, func(member rpc.DirectoryMember) bool { return !member.Live || !member.Voter })
+		return len(members) == 5 && !slices.ContainsFunc(members, func(member protocol.DirectoryMember) bool { return !member.Live || !member.Voter })
 	})
 }
 
@@ -134,8 +136,8 @@ func TestRolledBackDirectoryImportsTheUnionAndReissuesNoID(t *testing.T) {
 	siteA, siteB := startCluster(t, newTestConfig(), 1, 2)
 	volume := siteA.nodes[0].openVolume().ID
 	siteA.isCut.Store(true)
-	_, err := callSite(siteA, rpc.DeleteNeedles, rpc.DeleteNeedlesRequest{Needles: []cluster.NeedleKey{{Volume: volume, Sequence: 1}}})
-	require.Equal(t, rpc.CodeLinkDown, rpc.GetCode(err))
+	_, err := callSite(siteA, protocol.DeleteNeedles, protocol.DeleteNeedlesRequest{Needles: []cluster.NeedleKey{{Volume: volume, Sequence: 1}}})
+	require.Equal(t, errcode.LinkDown, errcode.GetCode(err))
 	rollBack, rollBackAgain := siteA.copyDisks(siteA.members), siteA.copyDisks(siteA.members)
 	siteA.isCut.Store(false)
 	siteA.deleteRange(volume, 2, 3)
@@ -159,15 +161,15 @@ func TestDirectoriesThatAreBothRolledBackExchangeTheirStates(t *testing.T) {
 	rollBackA := siteA.copyDisks(siteA.members)
 	siteA.deleteRange(volume, 1, 2)
 	rollBackB := siteB.copyDisks(siteB.members)
-	_, storeCursor := siteB.requestLease(rpc.Subscription{}, waitTimeout)
+	_, storeCursor := siteB.requestLease(protocol.Subscription{}, waitTimeout)
 	siteB.deleteRange(volume, 1, 2)
-	_, storeCursor = siteB.requestLease(rpc.Subscription{Cursor: storeCursor}, waitTimeout)
+	_, storeCursor = siteB.requestLease(protocol.Subscription{Cursor: storeCursor}, waitTimeout)
 	rollBackA()
 	rollBackB()
 	siteB.startMembers(siteB.members)
-	isGranted, _ := siteB.requestLease(rpc.Subscription{Volume: volume, Cursor: storeCursor}, waitTimeout)
+	isGranted, _ := siteB.requestLease(protocol.Subscription{Volume: volume, Cursor: storeCursor}, waitTimeout)
 	require.False(t, isGranted)
-	siteB.awaitStatus("site b has a new incarnation", func(status rpc.SiteStatus) bool { return !status.Directory.Imported })
+	siteB.awaitStatus("site b has a new incarnation", func(status protocol.SiteStatus) bool { return !status.Directory.Imported })
 	siteA.startMembers(siteA.members)
 	siteA.requireFirstLease(volume, 1)
 	siteB.requireFirstLease(volume, 1)
@@ -179,7 +181,7 @@ func TestHeartbeatRevealsARollbackWhileTheLinkIsCut(t *testing.T) {
 	volume := siteA.nodes[0].openVolume().ID
 	rollBack := siteA.copyDisks(siteA.members)
 	siteB.deleteRange(volume, 1, 2)
-	_, storeCursor := siteA.requestLease(rpc.Subscription{}, waitTimeout)
+	_, storeCursor := siteA.requestLease(protocol.Subscription{}, waitTimeout)
 	rollBack()
 	siteA.isCut.Store(true)
 	siteA.startMembers(siteA.members)
@@ -190,10 +192,10 @@ func TestHeartbeatRevealsARollbackWhileTheLinkIsCut(t *testing.T) {
 		siteA.getStatus()
 	}
 
-	_, err := rpc.Heartbeat.Call(t.Context(), siteA.client.Client, siteA.members[0].options.Endpoint, rpc.HeartbeatRequest{Cursor: storeCursor})
+	_, err := rpc.Call(t.Context(), siteA.client.Client, siteA.members[0].options.Endpoint, protocol.Heartbeat, protocol.HeartbeatRequest{Cursor: storeCursor})
 	require.ErrorContains(t, err, "not in this history")
-	siteA.awaitStatus("the finding is committed", func(status rpc.SiteStatus) bool { return !status.Directory.Imported })
-	isGranted, _ := siteA.requestLease(rpc.Subscription{Volume: volume}, waitTimeout)
+	siteA.awaitStatus("the finding is committed", func(status protocol.SiteStatus) bool { return !status.Directory.Imported })
+	isGranted, _ := siteA.requestLease(protocol.Subscription{Volume: volume}, waitTimeout)
 	require.False(t, isGranted)
 	siteA.isCut.Store(false)
 	siteA.requireFirstLease(volume, 1)
@@ -205,7 +207,7 @@ func TestReplacedDirectoryStopsForGood(t *testing.T) {
 	volume, member := siteA.nodes[0].openVolume().ID, siteA.members[0]
 	restoreOldDisks, restoreOlderDisks := siteA.copyDisks(siteA.members), siteA.copyDisks(siteA.members)
 	siteA.getStatus()
-	_, storeCursor := siteA.requestLease(rpc.Subscription{}, waitTimeout)
+	_, storeCursor := siteA.requestLease(protocol.Subscription{}, waitTimeout)
 	siteA.stopDirectory()
 	siteA.bootstrapDirectory()
 	siteB.deleteRange(volume, 1, 2)
@@ -217,19 +219,19 @@ func TestReplacedDirectoryStopsForGood(t *testing.T) {
 		siteA.isCut.Store(index == 1)
 		siteA.startMember(member)
 		if index == 1 { // a new incarnation of the replaced directory must not displace the successor
-			siteA.requestLease(rpc.Subscription{Cursor: storeCursor}, waitTimeout)
-			siteA.awaitStatus("the old directory has a new incarnation", func(status rpc.SiteStatus) bool { return !status.Directory.Imported })
+			siteA.requestLease(protocol.Subscription{Cursor: storeCursor}, waitTimeout)
+			siteA.awaitStatus("the old directory has a new incarnation", func(status protocol.SiteStatus) bool { return !status.Directory.Imported })
 			siteA.isCut.Store(false)
 		}
 		waittest.WaitUntil(t, "the member has stopped", func() bool {
-			isGranted, _ := siteA.requestLease(rpc.Subscription{Volume: volume}, time.Second)
+			isGranted, _ := siteA.requestLease(protocol.Subscription{Volume: volume}, time.Second)
 			require.False(t, isGranted)
-			_, err := rpc.DescribeDirectory.Call(t.Context(), siteB.network.NewClient(siteB.site, identity.Directory), member.options.Endpoint, 0)
+			_, err := rpc.Call(t.Context(), siteB.network.NewClient(siteB.site, cluster.DirectoryRole), member.options.Endpoint, protocol.DescribeDirectory, 0)
 			return err != nil && strings.Contains(err.Error(), state.ErrReplaced.Error())
 		})
 		member.stop()
 		options := member.options
-		options.Client = siteA.network.NewClient(siteA.site, identity.Directory)
+		options.Client = siteA.network.NewClient(siteA.site, cluster.DirectoryRole)
 		_, err := directory.Open(options)
 		require.ErrorContains(t, err, "has been replaced")
 	}
@@ -245,11 +247,11 @@ func TestDigestsRestoreATombstoneThatNoMarkCovers(t *testing.T) {
 	volume := siteA.nodes[0].openVolume().ID
 	siteA.deleteRange(volume, 1, 2)
 	// Site b imports a tombstone that site a does not have, and an import never enters the outbox.
-	clients := [2]*rpc.Client{siteA.network.NewClient(siteA.site, identity.Directory), siteA.network.NewClient(siteB.site, identity.Directory)}
-	sender, err := rpc.DescribeDirectory.Call(t.Context(), clients[siteB.site], siteA.members[0].options.Endpoint, 0)
+	clients := [2]*rpc.Client{siteA.network.NewClient(siteA.site, cluster.DirectoryRole), siteA.network.NewClient(siteB.site, cluster.DirectoryRole)}
+	sender, err := rpc.Call(t.Context(), clients[siteB.site], siteA.members[0].options.Endpoint, protocol.DescribeDirectory, 0)
 	require.NoError(t, err)
-	facts := rpc.Facts{Tombstones: state.NewDeleteNeedles([]cluster.NeedleKey{{Volume: volume, Sequence: 9}}).Tombstones}
-	_, err = rpc.PushFacts.Call(t.Context(), clients[siteA.site], siteB.members[0].options.Endpoint, rpc.PushFactsRequest{Sender: sender.Identity, Facts: facts})
+	facts := metadata.Facts{Tombstones: state.NewDeleteNeedles([]cluster.NeedleKey{{Volume: volume, Sequence: 9}}).Tombstones}
+	_, err = rpc.Call(t.Context(), clients[siteA.site], siteB.members[0].options.Endpoint, protocol.PushFacts, metadata.PushFactsRequest{Sender: sender.Identity, Facts: facts})
 	require.NoError(t, err)
 	siteA.awaitTombstones(volume, 1, 9)
 }
@@ -288,7 +290,7 @@ func TestBackupNeedsNeitherTheOtherSiteNorARunningMember(t *testing.T) {
 	volume := siteA.nodes[0].openVolume().ID
 	siteA.deleteRange(volume, 1, 3)
 	siteB.stopDirectory()
-	client := siteA.network.NewClient(siteA.site, identity.Directory)
+	client := siteA.network.NewClient(siteA.site, cluster.DirectoryRole)
 	own, peer := rpc.NewDirectoryClient(client, siteA.site, siteA.addresses), rpc.NewDirectoryClient(client, siteB.site, siteB.addresses)
 	var files [2]bytes.Buffer
 	running, err := backup.Save(t.Context(), own, peer, &files[0])

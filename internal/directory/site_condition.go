@@ -6,22 +6,22 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // siteConditionCache lets heartbeats share a recent evaluation. Only the one that refreshes it blocks.
 type siteConditionCache struct {
 	mutex        sync.Mutex
-	condition    rpc.SiteCondition
+	condition    protocol.SiteCondition
 	evaluatedAt  time.Time
 	isEvaluating bool
 }
 
-func (l *leader) getSiteCondition() rpc.SiteCondition {
+func (l *leader) getSiteCondition() protocol.SiteCondition {
 	cache := &l.siteCondition
 	cache.mutex.Lock()
 	condition := cache.condition
-	isDue := !cache.isEvaluating && time.Since(cache.evaluatedAt) >= rpc.HeartbeatInterval/4
+	isDue := !cache.isEvaluating && time.Since(cache.evaluatedAt) >= protocol.HeartbeatInterval/4
 	cache.isEvaluating = cache.isEvaluating || isDue
 	cache.mutex.Unlock()
 	if !isDue {
@@ -41,7 +41,7 @@ func (l *leader) getSiteCondition() rpc.SiteCondition {
 }
 
 func (l *leader) getUploadProblem() string {
-	if err := cmp.Or(l.checkVersionGate(rpc.AllocateVolume.Name), l.checkWritable(), l.CheckUploads()); err != nil {
+	if err := cmp.Or(l.checkVersionGate(protocol.AllocateVolume.Name), l.checkWritable(), l.CheckUploads()); err != nil {
 		return err.Error()
 	}
 	return ""

@@ -8,19 +8,20 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/collector"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // takeDownNeedles leaves the tombstones in the outbox, from which the other site gets them when it returns.
-func (l *leader) takeDownNeedles(ctx context.Context, request rpc.DeleteNeedlesRequest) (rpc.TakeDownResponse, error) {
+func (l *leader) takeDownNeedles(ctx context.Context, request protocol.DeleteNeedlesRequest) (protocol.TakeDownResponse, error) {
 	outboxEnd, err := l.commitTombstones(request.Needles)
-	return rpc.TakeDownResponse{IsInBothSites: err == nil && l.sender.AwaitConfirmation(ctx, outboxEnd) == nil}, err
+	return protocol.TakeDownResponse{IsInBothSites: err == nil && l.sender.AwaitConfirmation(ctx, outboxEnd) == nil}, err
 }
 
-func (l *leader) locateDeleted(ctx context.Context, request rpc.VolumeNeedles) (response rpc.LocateDeletedResponse, err error) {
+func (l *leader) locateDeleted(ctx context.Context, request protocol.VolumeNeedles) (response protocol.LocateDeletedResponse, err error) {
 	if _, err := l.state.AwaitImportedBarrier(ctx); err != nil {
 		return response, err
 	}
@@ -28,7 +29,7 @@ func (l *leader) locateDeleted(ctx context.Context, request rpc.VolumeNeedles) (
 	err = l.state.View(func(view state.View) error {
 		tombstones, err := view.GetTombstones(request.Volume, 0)
 		if err == nil {
-			response.Deleted = rpc.NewNeedleSet(roaring.And(tombstones, request.Needles.ToBitmap()))
+			response.Deleted = metadata.NewNeedleSet(roaring.And(tombstones, request.Needles.ToBitmap()))
 			volume, err = view.GetVolume(request.Volume)
 		}
 		return err
@@ -54,7 +55,7 @@ func (l *leader) awaitsInventories(topology *replicated.Topology) bool {
 	return age >= 0 && age < l.options.Config.getAdoptionDelay()
 }
 
-func (l *leader) listWriterVolumes(ctx context.Context, request rpc.VolumeIDList) (response rpc.WriterVolumes, _ error) {
+func (l *leader) listWriterVolumes(ctx context.Context, request protocol.VolumeIDList) (response protocol.WriterVolumes, _ error) {
 	volumesByWriter, _, err := collectedSite{l}.ListVolumes(ctx, 0)
 	for _, volumes := range volumesByWriter {
 		if slices.ContainsFunc(volumes, func(volume cluster.VolumeID) bool { return slices.Contains(request.Volumes, volume) }) {

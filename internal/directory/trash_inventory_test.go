@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/units"
 )
 
@@ -15,15 +15,15 @@ func TestRebuiltDirectoryProvesNoErasureBeforeTheInventories(t *testing.T) {
 	config := newTestConfig()
 	config.Detector.RepairGrace = units.Duration(time.Hour)
 	siteA, _ := startCluster(t, config, 1, 2)
-	request := rpc.VolumeNeedles{Volume: siteA.nodes[0].writeVolume().ID}
-	require.False(t, mustCall(siteA, rpc.LocateDeleted, request).HasOtherFiles)
+	request := protocol.VolumeNeedles{Volume: siteA.nodes[0].writeVolume().ID}
+	require.False(t, mustCall(siteA, protocol.LocateDeleted, request).HasOtherFiles)
 
 	siteA.stopDirectory()
 	for _, node := range siteA.nodes {
 		node.stop()
 	}
 	siteA.bootstrapDirectory()
-	located := mustCall(siteA, rpc.LocateDeleted, request)
+	located := mustCall(siteA, protocol.LocateDeleted, request)
 	require.Empty(t, located.Shards)
 	require.True(t, located.HasOtherFiles)
 }

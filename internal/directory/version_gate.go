@@ -7,9 +7,10 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/codec"
 	"github.com/mipic/haystore/internal/directory/upgrade"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // Below cluster.OldestWritableVersion the previous release must still be able to open everything. The directory then
@@ -21,9 +22,9 @@ const maxUpgradeAbsence = time.Minute
 
 // ungatedMethods lists the methods that a leader serves under every cluster version.
 var ungatedMethods = []string{
-	rpc.Heartbeat.Name, rpc.ForwardPeerReports.Name, rpc.DeleteNeedles.Name, rpc.PushFacts.Name,
-	rpc.GetSiteStatus.Name, rpc.GetSiteVersions.Name, rpc.ListVolumes.Name, rpc.CheckRestart.Name, rpc.AuditVolumes.Name, rpc.ConfirmVolumes.Name,
-	rpc.DrainNode.Name, rpc.RemoveNode.Name, rpc.AddDirectoryMember.Name, rpc.RemoveDirectoryMember.Name,
+	protocol.Heartbeat.Name, protocol.ForwardPeerReports.Name, protocol.DeleteNeedles.Name, protocol.PushFacts.Name,
+	protocol.GetSiteStatus.Name, protocol.GetSiteVersions.Name, protocol.ListVolumes.Name, protocol.CheckRestart.Name, protocol.AuditVolumes.Name, protocol.ConfirmVolumes.Name,
+	protocol.DrainNode.Name, protocol.RemoveNode.Name, protocol.AddDirectoryMember.Name, protocol.RemoveDirectoryMember.Name,
 }
 
 func (d *Directory) newUpgradeCoordinator() *upgrade.Coordinator {
@@ -40,7 +41,7 @@ func (l *leader) checkVersionGate(method string) error {
 	if l.state.GetMeta().ClusterVersion >= cluster.OldestWritableVersion || slices.Contains(ungatedMethods, method) {
 		return nil
 	}
-	return rpc.Errorf(rpc.CodeUpgradePending, "the upgrade to cluster version %d is not complete", cluster.OldestWritableVersion)
+	return errcode.Errorf(errcode.UpgradePending, "the upgrade to cluster version %d is not complete", cluster.OldestWritableVersion)
 }
 
 // runWhenUpgraded returns a function that runs loop once the cluster version allows it and the member has checked for a
@@ -53,14 +54,14 @@ func (l *leader) runWhenUpgraded(loop func()) func() {
 	}
 }
 
-func (l *leader) serveHeartbeat(ctx context.Context, request rpc.HeartbeatRequest) (rpc.HeartbeatResponse, error) {
+func (l *leader) serveHeartbeat(ctx context.Context, request protocol.HeartbeatRequest) (protocol.HeartbeatResponse, error) {
 	receivedAt := time.Now()
 	l.heartbeatAt.Store(&receivedAt)
 	if err := l.upgrades.AdmitNode(request.Node.Name, request.Build); err != nil {
-		return rpc.HeartbeatResponse{}, err
+		return protocol.HeartbeatResponse{}, err
 	}
 	if err := l.state.CheckCursor(ctx, request.Cursor, "node "+request.Node.Name); err != nil {
-		return rpc.HeartbeatResponse{}, err
+		return protocol.HeartbeatResponse{}, err
 	}
 	version := l.state.GetMeta().ClusterVersion
 	codec.ClearNewerFields(&request, version) // the registration would otherwise always differ from the committed one
@@ -76,14 +77,14 @@ func (l *leader) serveHeartbeat(ctx context.Context, request rpc.HeartbeatReques
 	return response, err
 }
 
-func (l *leader) getSiteTime(context.Context, rpc.Empty) (int64, error) {
+func (l *leader) getSiteTime(context.Context, protocol.Empty) (int64, error) {
 	return l.Clock.GetUnixMilli(time.Now()), nil
 }
 
-func (l *leader) getSiteVersions(context.Context, rpc.Empty) (rpc.SiteVersions, error) {
+func (l *leader) getSiteVersions(context.Context, protocol.Empty) (protocol.SiteVersions, error) {
 	return l.upgrades.GetVersions(), nil
 }
 
-func getMemberBuild(context.Context, rpc.Empty) (cluster.Build, error) {
+func getMemberBuild(context.Context, protocol.Empty) (cluster.Build, error) {
 	return cluster.GetBuild(), nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -46,7 +47,7 @@ func (l *leader) listVolumesOfWriter(writer cluster.ProcessID) ([]cluster.Volume
 	return index.volumes[writer], nil
 }
 
-func (l *leader) listConcurrentVolumes(ctx context.Context, id cluster.VolumeID) (response rpc.ConcurrentVolumes, _ error) {
+func (l *leader) listConcurrentVolumes(ctx context.Context, id cluster.VolumeID) (response protocol.ConcurrentVolumes, _ error) {
 	volume, err := l.state.GetVolume(id)
 	if volume == nil || err != nil {
 		return response, err
@@ -79,6 +80,6 @@ func (l *leader) mayHaveQueuedOrphans(ctx context.Context, nodeName string, volu
 	}
 	ctx, cancel := context.WithTimeout(ctx, orphanListTimeout)
 	defer cancel()
-	queued, err := rpc.ListOrphanVolumes.Call(ctx, l.options.Client, writer.Node.Endpoint, rpc.Empty{})
+	queued, err := rpc.Call(ctx, l.options.Client, writer.Node.Endpoint, protocol.ListOrphanVolumes, protocol.Empty{})
 	return err != nil || slices.ContainsFunc(queued.Volumes, func(id cluster.VolumeID) bool { return slices.Contains(volumes, id) })
 }

@@ -6,8 +6,11 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/sitesync"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -21,7 +24,7 @@ const (
 	maxFallbackVolumeBytes = 1 << 30
 )
 
-func (l *leader) allocateVolume(ctx context.Context, request rpc.AllocateVolumeRequest) (response rpc.AllocateVolumeResponse, err error) {
+func (l *leader) allocateVolume(ctx context.Context, request protocol.AllocateVolumeRequest) (response protocol.AllocateVolumeResponse, err error) {
 	volume := cluster.Volume{
 		Salt: rand.Uint32(), WriterNode: request.WriterNode, WriterProcess: request.WriterProcess, CreatedUnix: l.options.Clock.GetWallTime().Unix(),
 		ExpiresUnix: request.ExpiresUnix,
@@ -61,12 +64,12 @@ func (l *leader) checkWritable() error {
 }
 
 // placePairs returns the originals of a new volume, by site.
-func (l *leader) placePairs(ctx context.Context, request rpc.AllocateVolumeRequest) (pairs [2]rpc.PlaceOriginalsResponse, err error) {
+func (l *leader) placePairs(ctx context.Context, request protocol.AllocateVolumeRequest) (pairs [2]protocol.PlaceOriginalsResponse, err error) {
 	select {
 	case l.placementSemaphore <- struct{}{}:
 		defer func() { <-l.placementSemaphore }()
 	case <-time.After(placementQueueTimeout):
-		return pairs, rpc.Errorf(rpc.CodeOverloaded, "%d other placements were in progress for %s", maxConcurrentPlacements, placementQueueTimeout)
+		return pairs, errcode.Errorf(errcode.Overloaded, "%d other placements were in progress for %s", maxConcurrentPlacements, placementQueueTimeout)
 	case <-ctx.Done():
 		return pairs, context.Cause(ctx)
 	}
@@ -86,8 +89,8 @@ func (l *leader) placePairs(ctx context.Context, request rpc.AllocateVolumeReque
 	return pairs, err
 }
 
-func (l *leader) placePair(ctx context.Context, site cluster.Site, request rpc.AllocateVolumeRequest) (rpc.PlaceOriginalsResponse, error) {
-	part := rpc.PlaceOriginalsRequest{Spare: request.Spare, Avoid: request.Avoid[site]}
+func (l *leader) placePair(ctx context.Context, site cluster.Site, request protocol.AllocateVolumeRequest) (protocol.PlaceOriginalsResponse, error) {
+	part := protocol.PlaceOriginalsRequest{Spare: request.Spare, Avoid: request.Avoid[site]}
 	if request.ForImages && !request.Spare {
 		part.ImageWriter = l.options.Endpoint.Site.String() + "/" + request.WriterNode
 	}
@@ -100,35 +103,35 @@ func (l *leader) placePair(ctx context.Context, site cluster.Site, request rpc.A
 	part.PreferredNode = request.RemoteNode
 	ctx, cancel := context.WithTimeout(ctx, sitesync.LinkTimeout)
 	defer cancel()
-	pair, err := rpc.PlaceOriginals.CallDirectory(ctx, l.options.PeerDirectory, part)
-	if rpc.GetCode(err) == rpc.CodeUnavailable || rpc.GetCode(err) == rpc.CodeNotLeader {
-		err = rpc.Errorf(rpc.CodeLinkDown, "place originals in site %s: %v", site, err)
+	pair, err := rpc.CallDirectory(ctx, l.options.PeerDirectory, protocol.PlaceOriginals, part)
+	if errcode.GetCode(err) == errcode.Unavailable || errcode.GetCode(err) == errcode.NotLeader {
+		err = errcode.Errorf(errcode.LinkDown, "place originals in site %s: %v", site, err)
 	}
 	return pair, err
 }
 
-func (l *leader) placeOriginals(_ context.Context, request rpc.PlaceOriginalsRequest) (rpc.PlaceOriginalsResponse, error) {
+func (l *leader) placeOriginals(_ context.Context, request protocol.PlaceOriginalsRequest) (protocol.PlaceOriginalsResponse, error) {
 	return l.PlaceOriginals(request, request.PreferredNode)
 }
 
 // sealVolume needs no confirmation: the other site learns the length through the outbox, or recovers a longer one.
-func (l *leader) sealVolume(ctx context.Context, request rpc.SealVolumeRequest) (rpc.Empty, error) {
+func (l *leader) sealVolume(ctx context.Context, request protocol.SealVolumeRequest) (protocol.Empty, error) {
 	volume, err := l.state.GetVolume(request.Volume)
 	switch {
 	case err != nil:
-		return rpc.Empty{}, err
+		return protocol.Empty{}, err
 	case volume == nil || request.NeedleCount == nil || *request.NeedleCount > cluster.MaxNeedleCount:
-		return rpc.Empty{}, rpc.Errorf(rpc.CodeInvalid, "volume %s does not exist, or NeedleCount is absent or exceeds %d", request.Volume, cluster.MaxNeedleCount)
+		return protocol.Empty{}, errcode.Errorf(errcode.Invalid, "volume %s does not exist, or NeedleCount is absent or exceeds %d", request.Volume, cluster.MaxNeedleCount)
 	case request.WriterProcess == 0 || request.WriterProcess != volume.Volume.WriterProcess:
-		return rpc.Empty{}, rpc.Errorf(rpc.CodeConflict, "process %s is not the writer of volume %s", request.WriterProcess, request.Volume)
+		return protocol.Empty{}, errcode.Errorf(errcode.Conflict, "process %s is not the writer of volume %s", request.WriterProcess, request.Volume)
 	}
 	_, err = l.state.Propose(ctx, state.SealVolume{Volume: request.Volume, FinalLength: request.NeedleCount, IsExact: true})
-	return rpc.Empty{}, err
+	return protocol.Empty{}, err
 }
 
-func (l *leader) importFacts(ctx context.Context, request rpc.PushFactsRequest) (rpc.PushFactsResponse, error) {
+func (l *leader) importFacts(ctx context.Context, request metadata.PushFactsRequest) (protocol.PushFactsResponse, error) {
 	if err := l.upgrades.FollowPeer(ctx, request.ClusterVersion); err != nil {
-		return rpc.PushFactsResponse{}, err
+		return protocol.PushFactsResponse{}, err
 	}
 	response, added, err := sitesync.ImportFacts(ctx, l.state, request)
 	if err == nil && request.IsRepair && !added.IsEmpty() {
@@ -138,6 +141,6 @@ func (l *leader) importFacts(ctx context.Context, request rpc.PushFactsRequest) 
 	return response, err
 }
 
-func (l *leader) compareTombstones(_ context.Context, digests []rpc.TombstoneDigest) ([]cluster.VolumeID, error) {
+func (l *leader) compareTombstones(_ context.Context, digests []protocol.TombstoneDigest) ([]cluster.VolumeID, error) {
 	return sitesync.CompareTombstones(l.state, digests)
 }

@@ -3,7 +3,7 @@
 //
 // The file is a cache. One that is missing, damaged, or of another version or cluster is ignored.
 //
-//	"haystore members 1 " | the process's identity | "\n" | CRC32C of the body (4, little-endian) | CBOR rpc.MemberAddresses
+//	"haystore members 1 " | the process's identity | "\n" | CRC32C of the body (4, little-endian) | CBOR protocol.MemberAddresses
 package discovery
 
 import (
@@ -21,8 +21,9 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/codec"
-	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/wakeup"
@@ -92,7 +93,7 @@ func (t *Tracker) Run(ctx context.Context) {
 	defer loops.Wait()
 	for _, site := range t.sites {
 		// A node hears of the other site from its own directory, so that a site's nodes do not all call across the link.
-		isPolled := site.client.Site == own.Site || own.Role == identity.Directory
+		isPolled := site.client.Site == own.Site || own.Role == cluster.DirectoryRole
 		loops.Go(func() {
 			for refreshedAt := (time.Time{}); ctx.Err() == nil; wakeup.Sleep(ctx, checkInterval) {
 				isDue := time.Since(refreshedAt) >= refreshInterval && (isPolled || t.isSilent(t.sites[own.Site]))
@@ -140,13 +141,13 @@ func (t *Tracker) refreshSite(ctx context.Context, site *trackedSite) bool {
 	return true
 }
 
-func fetchMembers(ctx context.Context, directory *rpc.DirectoryClient, addresses []string) (_ rpc.MemberAddresses, isAnswered bool) {
+func fetchMembers(ctx context.Context, directory *rpc.DirectoryClient, addresses []string) (_ protocol.MemberAddresses, isAnswered bool) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	if !slices.Equal(addresses, directory.ListAddresses()) {
 		directory = rpc.NewDirectoryClient(directory.Client, directory.Site, addresses)
 	}
-	response, err := rpc.GetMembers.CallDirectory(ctx, directory, rpc.Empty{})
+	response, err := rpc.CallDirectory(ctx, directory, protocol.GetMembers, protocol.Empty{})
 	return response, err == nil && len(response.Sites[directory.Site]) > 0
 }
 
@@ -156,16 +157,16 @@ func (t *Tracker) getHeader() []byte {
 	return []byte(headerPrefix + t.options.Directory.Client.GetIdentity().String() + "\n")
 }
 
-func (t *Tracker) loadFile() (stored rpc.MemberAddresses, err error) {
+func (t *Tracker) loadFile() (stored protocol.MemberAddresses, err error) {
 	return readFile(t.options.FS, t.getPath(), t.getHeader())
 }
 
 // ReadSavedMembers returns the addresses that the process with dataDirectory has saved.
-func ReadSavedMembers(dataDirectory string) (rpc.MemberAddresses, error) {
+func ReadSavedMembers(dataDirectory string) (protocol.MemberAddresses, error) {
 	return readFile(vfs.OS{}, filepath.Join(dataDirectory, fileName), []byte(headerPrefix))
 }
 
-func readFile(fileSystem vfs.FS, path string, expectedPrefix []byte) (stored rpc.MemberAddresses, _ error) {
+func readFile(fileSystem vfs.FS, path string, expectedPrefix []byte) (stored protocol.MemberAddresses, _ error) {
 	contents, err := vfs.ReadFile(fileSystem, path)
 	if err != nil {
 		return stored, err
@@ -179,7 +180,7 @@ func readFile(fileSystem vfs.FS, path string, expectedPrefix []byte) (stored rpc
 }
 
 func (t *Tracker) saveFile() error {
-	var current rpc.MemberAddresses
+	var current protocol.MemberAddresses
 	for index, site := range t.sites {
 		current.Sites[index] = site.client.ListAddresses()
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/rpc/rpctest"
 	"github.com/mipic/haystore/internal/vfs"
@@ -23,7 +23,7 @@ type fixture struct {
 	t         testing.TB
 	network   *rpctest.Cluster
 	fs        vfs.FS
-	addresses atomic.Pointer[rpc.MemberAddresses]
+	addresses atomic.Pointer[protocol.MemberAddresses]
 }
 
 func newFixture(t testing.TB) *fixture {
@@ -31,8 +31,10 @@ func newFixture(t testing.TB) *fixture {
 }
 
 func (f *fixture) startMember(site cluster.Site) (address string, stop func()) {
-	endpoint, stop := f.network.StartServer(site, identity.Directory, func(server *rpc.Server) {
-		rpc.Handle(server, rpc.GetMembers, func(context.Context, rpc.Empty) (rpc.MemberAddresses, error) { return *f.addresses.Load(), nil })
+	endpoint, stop := f.network.StartServer(site, cluster.DirectoryRole, func(server *rpc.Server) {
+		rpc.Handle(server, protocol.GetMembers, func(context.Context, protocol.Empty) (protocol.MemberAddresses, error) {
+			return *f.addresses.Load(), nil
+		})
 	})
 	return endpoint.Address, stop
 }
@@ -44,11 +46,11 @@ func (f *fixture) getDeadAddress() string {
 }
 
 func (f *fixture) setMembers(siteA, siteB string) {
-	f.addresses.Store(&rpc.MemberAddresses{Sites: [2][]string{{siteA}, {siteB}}})
+	f.addresses.Store(&protocol.MemberAddresses{Sites: [2][]string{{siteA}, {siteB}}})
 }
 
 func (f *fixture) openTracker(seedA, seedB string) *Tracker {
-	client := f.network.NewClient(cluster.SiteA, identity.Node)
+	client := f.network.NewClient(cluster.SiteA, cluster.NodeRole)
 	return Open(Options{
 		FS: f.fs, DataDirectory: "/", Logger: slog.New(slog.DiscardHandler),
 		Directory: rpc.NewDirectoryClient(client, cluster.SiteA, []string{seedA}), PeerDirectory: rpc.NewDirectoryClient(client, cluster.SiteB, []string{seedB}),

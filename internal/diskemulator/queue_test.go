@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/iosched"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 // queuedDisk is the store's disk queue on the modelled drive.
@@ -69,7 +69,7 @@ func runProductionLoad(t *testing.T, requestsPerSecond float64, hasBackgroundWor
 				}
 			})
 		}
-		transferFragment := func(priority rpc.JobPriority, offset int64, access func(int64) func(int, int) error) {
+		transferFragment := func(priority metadata.JobPriority, offset int64, access func(int64) func(int, int) error) {
 			for end := offset + fragmentSize; offset < end; offset += iosched.MaxRequestBytes {
 				_ = d.Transfer(context.Background(), priority, iosched.MaxRequestBytes, access(offset))
 				time.Sleep(time.Millisecond)
@@ -86,11 +86,11 @@ func runProductionLoad(t *testing.T, requestsPerSecond float64, hasBackgroundWor
 		startArrivals(0.05*coldRate, func(offset int64) { _ = d.ReadForeground(context.Background(), 4_000_000, d.readFrom(offset)) })
 		if hasBackgroundWork {
 			startArrivals(0.2, func(int64) { d.commitJournal() })
-			startArrivals(16.5e6/fragmentSize, func(offset int64) { transferFragment(rpc.PriorityScrub, offset, d.readFrom) })
+			startArrivals(16.5e6/fragmentSize, func(offset int64) { transferFragment(metadata.PriorityScrub, offset, d.readFrom) })
 			startArrivals(requestsPerSecond/15*342_500*3/fragmentSize, func(offset int64) {
-				transferFragment(rpc.PriorityRewrite, offset, d.writeTo)
+				transferFragment(metadata.PriorityRewrite, offset, d.writeTo)
 				d.commitJournal()
-				transferFragment(rpc.PriorityRewrite, offset, d.readFrom)
+				transferFragment(metadata.PriorityRewrite, offset, d.readFrom)
 				d.commitJournal()
 			})
 		}

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/auth"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/signedurl"
 )
 
@@ -129,12 +129,12 @@ func TestTelemetryCountsRequestsAndHoldsNoSecrets(t *testing.T) {
 		require.NotContains(t, metrics+f.logs.String(), secret)
 	}
 
-	var first, second rpc.HeartbeatRequest
+	var first, second protocol.HeartbeatRequest
 	f.FillHeartbeat(&first)
 	f.FillHeartbeat(&second)
 	require.Equal(t, [3]uint32{1, 1, 1}, [3]uint32{first.Traffic.Reads, first.Traffic.Uploads, first.Traffic.Errors}, "a refused read is only an error")
 	require.Positive(t, first.Traffic.ReadP99)
-	require.Equal(t, rpc.TrafficReport{Interval: second.Traffic.Interval}, second.Traffic)
+	require.Equal(t, protocol.TrafficReport{Interval: second.Traffic.Interval}, second.Traffic)
 }
 
 func TestConfigErrorsNameTheSetting(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/mipic/haystore/internal/gateway/httpserver"
 	"github.com/mipic/haystore/internal/limiter"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/socket"
 )
 
@@ -66,7 +66,7 @@ func (l *cpuLimiter) passRequest(conn *httpserver.Conn) error {
 }
 
 // reportLoad describes the time since its previous call.
-func (l *cpuLimiter) reportLoad(heartbeat *rpc.HeartbeatRequest) {
+func (l *cpuLimiter) reportLoad(heartbeat *protocol.HeartbeatRequest) {
 	status := l.GetStatus()
 	heartbeat.IsBusy = status.LateWindowCount-l.reportedLateWindows.Swap(status.LateWindowCount) >= minBusyWindows
 	heartbeat.IsOverloaded = heartbeat.IsBusy && status.WaitingCount > 0

@@ -16,7 +16,7 @@ import (
 	"github.com/mipic/haystore/internal/limiter"
 	"github.com/mipic/haystore/internal/manifest"
 	"github.com/mipic/haystore/internal/panics"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/waittest"
 )
@@ -75,7 +75,7 @@ func TestQueueOfClipsRefusesClipsButNotImages(t *testing.T) {
 func TestNodeIsBusyOnlyWhileRequestsKeepWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newCPULimiter(time.Second, nil)
-		reportAfter := func(windowCount int) (heartbeat rpc.HeartbeatRequest) {
+		reportAfter := func(windowCount int) (heartbeat protocol.HeartbeatRequest) {
 			for range windowCount {
 				time.Sleep(limiter.Window)
 				l.RecordDelay(time.Second)
@@ -83,12 +83,12 @@ func TestNodeIsBusyOnlyWhileRequestsKeepWaiting(t *testing.T) {
 			l.reportLoad(&heartbeat)
 			return heartbeat
 		}
-		require.Equal(t, rpc.HeartbeatRequest{}, reportAfter(2), "after a pause")
-		require.Equal(t, rpc.HeartbeatRequest{IsBusy: true}, reportAfter(10))
+		require.Equal(t, protocol.HeartbeatRequest{}, reportAfter(2), "after a pause")
+		require.Equal(t, protocol.HeartbeatRequest{IsBusy: true}, reportAfter(10))
 		require.True(t, l.TryAcquire(minConcurrentRequests))
 		go func() { _ = l.Acquire(t.Context(), 1, 0) }()
-		require.Equal(t, rpc.HeartbeatRequest{IsBusy: true, IsOverloaded: true}, reportAfter(10))
-		require.Equal(t, rpc.HeartbeatRequest{}, reportAfter(0))
+		require.Equal(t, protocol.HeartbeatRequest{IsBusy: true, IsOverloaded: true}, reportAfter(10))
+		require.Equal(t, protocol.HeartbeatRequest{}, reportAfter(0))
 	})
 }
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/mipic/haystore/internal/gateway/trash"
 	"github.com/mipic/haystore/internal/objectid"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const (
@@ -93,8 +93,8 @@ func (g *Gateway) deleteObjects(request *fasthttp.RequestCtx, ids ...objectid.ID
 	return err
 }
 
-// listDeletes serves rpc.ListDeletes.
-func (g *Gateway) listDeletes(_ context.Context, request rpc.ListDeletesRequest) (response rpc.ListDeletesResponse, _ error) {
+// listDeletes serves protocol.ListDeletes.
+func (g *Gateway) listDeletes(_ context.Context, request protocol.ListDeletesRequest) (response protocol.ListDeletesResponse, _ error) {
 	ids, next, err := g.deleteLog.ListDeletes(request)
 	for _, id := range ids {
 		key, err := g.routes.FindKey(id.Needle.Volume)

@@ -7,6 +7,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/mipic/haystore/internal/gateway/objects"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -30,13 +31,13 @@ func parseTTL(query *fasthttp.Args, name string) (time.Duration, error) {
 }
 
 // peerTimeInterval leaves the gateway's own directory time to answer first.
-const peerTimeInterval = 3 * rpc.HeartbeatInterval
+const peerTimeInterval = 3 * protocol.HeartbeatInterval
 
 // fetchPeerTime asks the other site for the time until the gateway has one, so that reads need only either directory.
 func (g *Gateway) fetchPeerTime(ctx context.Context) {
 	for wakeup.Sleep(ctx, peerTimeInterval); ctx.Err() == nil && !g.objects.ExpiryClock.HasSiteTime(); wakeup.Sleep(ctx, peerTimeInterval) {
 		callCtx, cancel := context.WithTimeout(ctx, peerTimeInterval)
-		unixMilli, err := rpc.GetSiteTime.CallDirectory(callCtx, g.options.PeerDirectory, rpc.Empty{})
+		unixMilli, err := rpc.CallDirectory(callCtx, g.options.PeerDirectory, protocol.GetSiteTime, protocol.Empty{})
 		if cancel(); err == nil {
 			g.objects.ExpiryClock.RecordSiteTime(unixMilli, 0)
 		}

@@ -12,9 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/gateway/reader"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/needle/needletest"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/waittest"
@@ -69,7 +71,7 @@ func TestNothingIsServedWithoutALease(t *testing.T) {
 	f := newFixture(t, heldLocally)
 	stored := f.uploadObject(1000)
 	for _, store := range f.fakeWriter.stores {
-		store.failure.Store(rpc.ErrNoLease)
+		store.failure.Store(errcode.ErrNoLease)
 	}
 	require.Equal(t, http.StatusServiceUnavailable, f.getObject(stored).status)
 	require.Equal(t, http.StatusServiceUnavailable, f.getObject(stored, "If-None-Match", stored.etag).status)
@@ -206,7 +208,7 @@ func TestViralObjectLeavesItsSourcesIdle(t *testing.T) {
 
 func TestReadFromSiteRefusesAnInvalidSpan(t *testing.T) {
 	f := newFixture(t, fixtureOptions{})
-	request := rpc.SiteReadRequest{Layout: needle.Layout{ContentLength: 10}, Content: needle.Span{Offset: 5, Length: 6}, WithContent: true}
-	_, err := rpc.ReadFromSite.Call(t.Context(), f.options.Client, f.remoteStore.node.Endpoint, request)
-	require.Equal(t, rpc.CodeInvalid, rpc.GetCode(err))
+	request := protocol.SiteReadRequest{Layout: needle.Layout{ContentLength: 10}, Content: needle.Span{Offset: 5, Length: 6}, WithContent: true}
+	_, err := rpc.Call(t.Context(), f.options.Client, f.remoteStore.node.Endpoint, protocol.ReadFromSite, request)
+	require.Equal(t, errcode.Invalid, errcode.GetCode(err))
 }

@@ -10,9 +10,12 @@ import (
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/gateway/writer"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/register"
 	"github.com/mipic/haystore/internal/rpc"
 )
@@ -67,10 +70,10 @@ func (o *countedOwner) Release() { o.Add(-1) }
 
 // fakeStore holds records in memory, and serves them as a holder, a decoder and a local store.
 type fakeStore struct {
-	rpc.LocalStore // OpenAppend is never called
-	node           cluster.Node
-	stop           func()
-	pause          gate
+	protocol.LocalStore // OpenAppend is never called
+	node                cluster.Node
+	stop                func()
+	pause               gate
 
 	records            sync.Map // of cluster.NeedleKey to []byte
 	tombstones, badSet needleSet
@@ -81,7 +84,7 @@ type fakeStore struct {
 	registers atomic.Pointer[register.Table]
 	// isCold makes TryReadNeedle miss. failure, if set, is the answer to every read.
 	isCold, isHot atomic.Bool
-	failure       atomic.Pointer[rpc.Error]
+	failure       atomic.Pointer[errcode.Error]
 	// delay is the time.Duration that ReadNeedle takes.
 	delay atomic.Int64
 	// queueDelay is the time.Duration that ReadNeedle compares with MaxWait.
@@ -91,10 +94,10 @@ type fakeStore struct {
 	lentReferences                        countedOwner
 }
 
-func (s *fakeStore) ReadNeedle(ctx context.Context, request rpc.ReadRequest) (buffer.Ref, error) {
+func (s *fakeStore) ReadNeedle(ctx context.Context, request protocol.ReadRequest) (buffer.Ref, error) {
 	s.callCount.Add(1)
 	if request.MaxWait > 0 && time.Duration(s.queueDelay.Load()) > request.MaxWait {
-		return buffer.Ref{}, rpc.BusyError(s.queueDelay.Load())
+		return buffer.Ref{}, errcode.BusyError(s.queueDelay.Load())
 	}
 	time.Sleep(time.Duration(s.delay.Load()))
 	if err := s.pause.waitUntilOpen(ctx); err != nil {
@@ -103,23 +106,23 @@ func (s *fakeStore) ReadNeedle(ctx context.Context, request rpc.ReadRequest) (bu
 	return s.readRecord(request, false)
 }
 
-func (s *fakeStore) TryReadNeedle(request rpc.ReadRequest) (buffer.Ref, error) {
+func (s *fakeStore) TryReadNeedle(request protocol.ReadRequest) (buffer.Ref, error) {
 	return s.readRecord(request, s.isCold.Load())
 }
 
-func (s *fakeStore) readRecord(request rpc.ReadRequest, wouldBlock bool) (buffer.Ref, error) {
+func (s *fakeStore) readRecord(request protocol.ReadRequest, wouldBlock bool) (buffer.Ref, error) {
 	record, isHeld := s.records.Load(request.Needle)
 	switch failure := s.failure.Load(); {
 	case failure != nil:
 		return buffer.Ref{}, failure
 	case !isHeld:
-		return buffer.Ref{}, rpc.ErrNotHeld
+		return buffer.Ref{}, errcode.ErrNotHeld
 	case s.tombstones.hasNeedle(request.Needle):
-		return buffer.Ref{}, rpc.ErrDeleted
+		return buffer.Ref{}, errcode.ErrDeleted
 	case request.Length == 0:
 		return buffer.Ref{}, nil
 	case wouldBlock:
-		return buffer.Ref{}, rpc.ErrWouldBlock
+		return buffer.Ref{}, errcode.ErrWouldBlock
 	}
 	s.diskReadCount.Add(1)
 	return buffer.Ref{Bytes: record.([]byte)[request.Offset:][:request.Length], Owner: &s.lentReferences}.Retain(), nil
@@ -137,27 +140,27 @@ func (s *fakeStore) flipByte(key cluster.NeedleKey, offset int) {
 
 // registerHandlers serves DecodeNeedle from decodable, which stands for the other fragments.
 func (s *fakeStore) registerHandlers(server *rpc.Server, decodable *fakeStore) {
-	rpc.Handle(server, rpc.CheckLease, func(context.Context, cluster.NeedleKey) (rpc.Empty, error) { return rpc.Empty{}, nil })
-	rpc.Handle(server, rpc.Ping, func(ctx context.Context, _ rpc.Empty) (rpc.Empty, error) {
-		return rpc.Empty{}, s.pause.waitUntilOpen(ctx)
+	rpc.Handle(server, protocol.CheckLease, func(context.Context, cluster.NeedleKey) (protocol.Empty, error) { return protocol.Empty{}, nil })
+	rpc.Handle(server, protocol.Ping, func(ctx context.Context, _ protocol.Empty) (protocol.Empty, error) {
+		return protocol.Empty{}, s.pause.waitUntilOpen(ctx)
 	})
-	rpc.HandleRead(server, rpc.ReadNeedle, func(ctx context.Context, request rpc.ReadRequest) (buffer.Ref, bool, error) {
+	rpc.HandleRead(server, protocol.ReadNeedle, func(ctx context.Context, request protocol.ReadRequest) (buffer.Ref, bool, error) {
 		record, err := s.ReadNeedle(ctx, request)
 		return record, s.isHot.Load(), err
 	})
-	rpc.HandleRead(server, rpc.DecodeNeedle, func(ctx context.Context, request rpc.DecodeRequest) (buffer.Ref, bool, error) {
+	rpc.HandleRead(server, protocol.DecodeNeedle, func(ctx context.Context, request protocol.DecodeRequest) (buffer.Ref, bool, error) {
 		s.decodeCount.Add(1)
 		record, err := decodable.ReadNeedle(ctx, request.Read)
 		return record, s.isHot.Load(), err
 	})
-	rpc.Handle(server, rpc.AccessRegister, func(ctx context.Context, request rpc.RegisterRequest) (rpc.RegisterState, error) {
+	rpc.Handle(server, protocol.AccessRegister, func(ctx context.Context, request protocol.RegisterRequest) (protocol.RegisterState, error) {
 		if table := s.registers.Load(); table != nil {
 			return table.ServeRequest(ctx, request)
 		}
-		return rpc.RegisterState{}, errors.New("injected failure")
+		return protocol.RegisterState{}, errors.New("injected failure")
 	})
-	rpc.Handle(server, rpc.ConfirmParts, func(_ context.Context, request rpc.PartList) (rpc.ConfirmPartsResponse, error) {
-		response := rpc.ConfirmPartsResponse{Shards: make([]cluster.CopyID, len(request.Parts))}
+	rpc.Handle(server, protocol.ConfirmParts, func(_ context.Context, request protocol.PartList) (protocol.ConfirmPartsResponse, error) {
+		response := protocol.ConfirmPartsResponse{Shards: make([]cluster.CopyID, len(request.Parts))}
 		for index, part := range request.Parts {
 			if !s.unconfirmed.hasNeedle(part) {
 				response.Shards[index] = cluster.CopyID(s.shardID.Load())
@@ -165,16 +168,16 @@ func (s *fakeStore) registerHandlers(server *rpc.Server, decodable *fakeStore) {
 		}
 		return response, nil
 	})
-	rpc.Handle(server, rpc.ReportBadNeedle, func(_ context.Context, key cluster.NeedleKey) (rpc.Empty, error) {
+	rpc.Handle(server, protocol.ReportBadNeedle, func(_ context.Context, key cluster.NeedleKey) (protocol.Empty, error) {
 		s.ReportBadNeedle(key)
-		return rpc.Empty{}, nil
+		return protocol.Empty{}, nil
 	})
 }
 
 // fakeDirectory is one site's directory, with one volume.
 type fakeDirectory struct {
 	stop  func()
-	nodes []rpc.NodeRecord
+	nodes []metadata.NodeRecord
 	// gateway is what the other site samples. A sample waits for link, which that gateway shares.
 	gateway    cluster.Node
 	link       *gate
@@ -196,31 +199,31 @@ func (d *fakeDirectory) withLock(run func()) {
 }
 
 func (d *fakeDirectory) registerHandlers(server *rpc.Server, deleteEverywhere func(cluster.NeedleKey)) {
-	rpc.Handle(server, rpc.FollowRoutes, func(ctx context.Context, request rpc.FollowRoutesRequest) (page rpc.FollowRoutesResponse, err error) {
+	rpc.Handle(server, protocol.FollowRoutes, func(ctx context.Context, request protocol.FollowRoutesRequest) (page protocol.FollowRoutesResponse, err error) {
 		if request.Cursor.Version > 0 {
 			<-ctx.Done()
 			return page, ctx.Err()
 		}
 		d.withLock(func() {
-			page = rpc.FollowRoutesResponse{Cursor: rpc.Cursor{Version: 1}, Keys: d.keys, Nodes: d.nodes, Routes: []cluster.Route{d.followed}}
+			page = protocol.FollowRoutesResponse{Cursor: metadata.Cursor{Version: 1}, Keys: d.keys, Nodes: d.nodes, Routes: []cluster.Route{d.followed}}
 		})
 		return page, nil
 	})
-	rpc.Handle(server, rpc.LookupNeedle, func(_ context.Context, key cluster.NeedleKey) (response rpc.LookupNeedleResponse, _ error) {
+	rpc.Handle(server, protocol.LookupNeedle, func(_ context.Context, key cluster.NeedleKey) (response protocol.LookupNeedleResponse, _ error) {
 		d.withLock(func() {
 			d.lookupCount++
-			response = rpc.LookupNeedleResponse{Deleted: d.tombstones.hasNeedle(key), Route: d.current, Nodes: d.nodes}
+			response = protocol.LookupNeedleResponse{Deleted: d.tombstones.hasNeedle(key), Route: d.current, Nodes: d.nodes}
 		})
 		return response, nil
 	})
-	rpc.Handle(server, rpc.GetKeys, func(context.Context, rpc.Empty) (response rpc.GetKeysResponse, _ error) {
+	rpc.Handle(server, protocol.GetKeys, func(context.Context, protocol.Empty) (response protocol.GetKeysResponse, _ error) {
 		d.withLock(func() { response.Keys = d.keys })
 		return response, nil
 	})
-	rpc.Handle(server, rpc.SampleNodes, func(ctx context.Context, _ rpc.SampleNodesRequest) (rpc.SampleNodesResponse, error) {
-		return rpc.SampleNodesResponse{Nodes: []cluster.Node{d.gateway}}, d.link.waitUntilOpen(ctx)
+	rpc.Handle(server, protocol.SampleNodes, func(ctx context.Context, _ protocol.SampleNodesRequest) (protocol.SampleNodesResponse, error) {
+		return protocol.SampleNodesResponse{Nodes: []cluster.Node{d.gateway}}, d.link.waitUntilOpen(ctx)
 	})
-	rpc.Handle(server, rpc.DeleteNeedles, func(_ context.Context, request rpc.DeleteNeedlesRequest) (_ rpc.DeleteNeedlesResponse, err error) {
+	rpc.Handle(server, protocol.DeleteNeedles, func(_ context.Context, request protocol.DeleteNeedlesRequest) (_ protocol.DeleteNeedlesResponse, err error) {
 		d.withLock(func() {
 			if err = d.deleteFailure; err == nil {
 				d.deleteBatches = append(d.deleteBatches, request.Needles)
@@ -229,7 +232,7 @@ func (d *fakeDirectory) registerHandlers(server *rpc.Server, deleteEverywhere fu
 				}
 			}
 		})
-		return rpc.DeleteNeedlesResponse{}, err
+		return protocol.DeleteNeedlesResponse{}, err
 	})
 }
 
@@ -264,7 +267,7 @@ func (w *fakeWriter) Append(ctx context.Context, draft *needle.Draft) (writer.Re
 		return writer.Receipt{}, err
 	}
 	if count == w.failingAppend.Load() {
-		return writer.Receipt{}, rpc.Errorf(rpc.CodeNoSpace, "injected failure")
+		return writer.Receipt{}, errcode.Errorf(errcode.NoSpace, "injected failure")
 	}
 	if hook := w.beforeManifest.Load(); hook != nil && draft.Header.Kind == needle.KindManifest {
 		(*hook)()

@@ -23,7 +23,7 @@ import (
 
 	"github.com/mipic/haystore/internal/auth"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/needle/needletest"
 	"github.com/mipic/haystore/internal/objectid"
 	"github.com/mipic/haystore/internal/peerstats"
@@ -125,10 +125,10 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 	local := &fakeDirectory{keys: []cluster.Key{key}}
 	for index := range f.stores {
 		store := &fakeStore{node: cluster.Node{Name: fmt.Sprint("a-", index), URL: fmt.Sprint("http://a-", index), Disks: []cluster.DiskID{getDiskID(index)}}}
-		store.node.Endpoint, store.stop = network.StartServer(cluster.SiteA, identity.Node, func(server *rpc.Server) { store.registerHandlers(server, f.decodable) })
+		store.node.Endpoint, store.stop = network.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) { store.registerHandlers(server, f.decodable) })
 		store.shardID.Store(uint64(1 + index))
 		f.fakeWriter.confirmers[index/2][index%2] = store.node.Endpoint
-		f.stores[index], local.nodes = store, append(local.nodes, rpc.NodeRecord{Node: store.node})
+		f.stores[index], local.nodes = store, append(local.nodes, metadata.NodeRecord{Node: store.node})
 	}
 	for _, index := range options.holders {
 		f.fakeWriter.stores = append(f.fakeWriter.stores, f.stores[index])
@@ -142,11 +142,11 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 	f.directories = [2]*fakeDirectory{local, {keys: []cluster.Key{key}, gateway: f.remoteStore.node, link: &f.remoteStore.pause}}
 	var addresses [2][]string
 	for site, directory := range f.directories {
-		endpoint, stop := network.StartServer(cluster.Site(site), identity.Directory, func(server *rpc.Server) { directory.registerHandlers(server, f.addTombstone) })
+		endpoint, stop := network.StartServer(cluster.Site(site), cluster.DirectoryRole, func(server *rpc.Server) { directory.registerHandlers(server, f.addTombstone) })
 		addresses[site], directory.stop = []string{endpoint.Address}, stop
 	}
 	newOptions := func(site cluster.Site, store *fakeStore) Options {
-		client, registry := network.NewClient(site, identity.Node), prometheus.NewRegistry()
+		client, registry := network.NewClient(site, cluster.NodeRole), prometheus.NewRegistry()
 		config := DefaultConfig()
 		// Hedges would make call counts depend on timing. The tests of hedging shorten this.
 		config.Reader.MinHedgeDelay = units.Duration(time.Second)
@@ -165,7 +165,7 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 	}
 	remote, err := New(newOptions(cluster.SiteB, f.remoteStore))
 	require.NoError(t, err)
-	f.remoteStore.stop = network.ServeListener(remoteListener, cluster.SiteB, identity.Node, func(server *rpc.Server) {
+	f.remoteStore.stop = network.ServeListener(remoteListener, cluster.SiteB, cluster.NodeRole, func(server *rpc.Server) {
 		f.remoteStore.registerHandlers(server, nil)
 		remote.RegisterHandlers(server)
 	})

@@ -18,6 +18,7 @@ import (
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/gateway/deletion"
 	"github.com/mipic/haystore/internal/gateway/httpserver"
 	"github.com/mipic/haystore/internal/gateway/objects"
@@ -28,6 +29,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway/spool"
 	"github.com/mipic/haystore/internal/gateway/trash"
 	"github.com/mipic/haystore/internal/peerstats"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/register"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/sitelink"
@@ -43,7 +45,7 @@ type Options struct {
 	DataDirectory string
 	Node          cluster.Node
 	// Store and IsStoreReady are nil if the process has no store.
-	Store        rpc.LocalStore
+	Store        protocol.LocalStore
 	IsStoreReady func() bool
 
 	Client        *rpc.Client
@@ -136,21 +138,21 @@ func New(options Options) (*Gateway, error) {
 	return g, nil
 }
 
-var errMemoryExhausted = &rpc.Error{Code: rpc.CodeOverloaded, Message: "gateway.read_memory is exhausted"}
+var errMemoryExhausted = &errcode.Error{Code: errcode.Overloaded, Message: "gateway.read_memory is exhausted"}
 
 // RegisterHandlers adds the calls of the directory's collector and of the other site's readers.
 func (g *Gateway) RegisterHandlers(server *rpc.Server) {
-	rpc.Handle(server, rpc.GetCondition, g.getCondition)
-	rpc.Handle(server, rpc.ListDeletes, g.listDeletes)
-	rpc.Handle(server, rpc.LocateRegister, func(_ context.Context, key rpc.RegisterKey) (rpc.RegisterHolders, error) {
-		return rpc.RegisterHolders{Endpoints: register.ChooseHolders(key, g.routes.ListNodes())}, nil
+	rpc.Handle(server, protocol.GetCondition, g.getCondition)
+	rpc.Handle(server, protocol.ListDeletes, g.listDeletes)
+	rpc.Handle(server, protocol.LocateRegister, func(_ context.Context, key protocol.RegisterKey) (protocol.RegisterHolders, error) {
+		return protocol.RegisterHolders{Endpoints: register.ChooseHolders(key, g.routes.ListNodes())}, nil
 	})
-	rpc.Handle(server, rpc.ListOrphanVolumes, g.deletion.ListOrphanVolumes)
-	rpc.Handle(server, rpc.ListPartsInUse, func(ctx context.Context, _ rpc.Empty) (rpc.PartsInUse, error) {
+	rpc.Handle(server, protocol.ListOrphanVolumes, g.deletion.ListOrphanVolumes)
+	rpc.Handle(server, protocol.ListPartsInUse, func(ctx context.Context, _ protocol.Empty) (protocol.PartsInUse, error) {
 		parts, err := g.objects.ListPartsInUse(ctx)
-		return rpc.PartsInUse{Process: g.options.Node.Process, Parts: parts}, err
+		return protocol.PartsInUse{Process: g.options.Node.Process, Parts: parts}, err
 	})
-	rpc.HandleRead(server, rpc.ReadFromSite, func(ctx context.Context, request rpc.SiteReadRequest) (_ buffer.Ref, isHot bool, _ error) {
+	rpc.HandleRead(server, protocol.ReadFromSite, func(ctx context.Context, request protocol.SiteReadRequest) (_ buffer.Ref, isHot bool, _ error) {
 		query := reader.Query(request)
 		if err := query.Validate(); err != nil {
 			return buffer.Ref{}, false, err
@@ -191,7 +193,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 func (g *Gateway) CheckLink() error { return g.link.CheckLink() }
 
 // FillHeartbeat adds the traffic since the previous call.
-func (g *Gateway) FillHeartbeat(request *rpc.HeartbeatRequest) {
+func (g *Gateway) FillHeartbeat(request *protocol.HeartbeatRequest) {
 	request.Traffic = g.traffic.drainReport()
 	g.cpu.reportLoad(request)
 }

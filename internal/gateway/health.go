@@ -10,6 +10,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway/readiness"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -26,24 +27,24 @@ func (g *Gateway) newReadinessMonitor() *readiness.Monitor {
 		IsStarted:        func() bool { return g.getStartupProblem() == "" },
 		CountBusyPeriods: func() uint64 { return g.cpu.GetStatus().LateWindowCount },
 		CheckLease: func(ctx context.Context, store cluster.Endpoint, key cluster.NeedleKey) error {
-			_, err := rpc.CheckLease.Call(ctx, g.options.Client, store, key)
+			_, err := rpc.Call(ctx, g.options.Client, store, protocol.CheckLease, key)
 			return err
 		},
 		IsPeerHealthy: func(ctx context.Context, peer cluster.Endpoint) bool {
-			condition, _ := rpc.GetCondition.Call(ctx, g.options.Client, peer, rpc.Empty{})
+			condition, _ := rpc.Call(ctx, g.options.Client, peer, protocol.GetCondition, protocol.Empty{})
 			return condition.IsHealthy
 		},
 	}
 }
 
 // HandleHeartbeat takes the directory's answer to a heartbeat.
-func (g *Gateway) HandleHeartbeat(_ rpc.HeartbeatRequest, response rpc.HeartbeatResponse) {
+func (g *Gateway) HandleHeartbeat(_ protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
 	g.readiness.RecordHeartbeat(response.Site)
 	g.objects.ExpiryClock.RecordSiteTime(response.SiteUnixMilli, response.PeerUnixMilli)
 }
 
-func (g *Gateway) getCondition(context.Context, rpc.Empty) (rpc.GatewayCondition, error) {
-	return rpc.GatewayCondition{IsHealthy: g.readiness.IsHealthy() && !g.withdrawal.isStopping.Load()}, nil
+func (g *Gateway) getCondition(context.Context, protocol.Empty) (protocol.GatewayCondition, error) {
+	return protocol.GatewayCondition{IsHealthy: g.readiness.IsHealthy() && !g.withdrawal.isStopping.Load()}, nil
 }
 
 // withdraw fails the readiness checks, and returns after Config.WithdrawDelay if a balancer has been making them.

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/gateway/objects"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/register"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 func (f *fixture) uploadWithKey() (stored object, isRecorded bool) {
@@ -27,7 +27,7 @@ func TestKeyWithoutAMajorityNeitherFailsTheUploadNorReturnsADiscardedID(t *testi
 		tables[store] = register.NewTable(1<<20, time.Now(), nil)
 	}
 	for store, table := range tables {
-		_, err := table.ServeRequest(t.Context(), rpc.RegisterRequest{}) // waits until a new table answers
+		_, err := table.ServeRequest(t.Context(), protocol.RegisterRequest{}) // waits until a new table answers
 		if require.NoError(t, err); store.node.Endpoint == holders[0] {
 			store.registers.Store(table)
 		}

@@ -8,8 +8,8 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/locations"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 // probeTimeout bounds the check for a tombstone. Locations are hints, so they are returned without its answer.
@@ -22,7 +22,7 @@ func (g *Gateway) serveLocations(request *fasthttp.RequestCtx, idText []byte) er
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
-	if err := g.objects.CheckObject(ctx, id); errors.Is(err, rpc.ErrDeleted) {
+	if err := g.objects.CheckObject(ctx, id); errors.Is(err, errcode.ErrDeleted) {
 		return err
 	}
 	location := g.routes.LocateNeedle(id.Needle)

@@ -9,10 +9,10 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/gateway/httpserver"
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/limiter"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 // statusClientGone appears only in logs and metrics, as in nginx's.
@@ -71,8 +71,8 @@ func classifyError(op operation, err error) *apiError {
 	if classified := classifyUploadError(err); classified != nil {
 		return classified
 	}
-	switch code := rpc.GetCode(err); {
-	case code == rpc.CodeDeleted && op != operationUpload:
+	switch code := errcode.GetCode(err); {
+	case code == errcode.Deleted && op != operationUpload:
 		return errNotFound
 	case errors.Is(err, objects.ErrAbandoned):
 		return errClientGone
@@ -82,11 +82,11 @@ func classifyError(op operation, err error) *apiError {
 		return errExpiredDuringUpload
 	case errors.Is(err, limiter.ErrOverloaded):
 		return errOverloaded
-	case code == rpc.CodeLinkDown:
+	case code == errcode.LinkDown:
 		return errLinkDown
-	case code == rpc.CodeOverloaded && op == operationDelete:
+	case code == errcode.Overloaded && op == operationDelete:
 		return errThrottled
-	case code == rpc.CodeOverloaded, code == rpc.CodeBusy:
+	case code == errcode.Overloaded, code == errcode.Busy:
 		return errOverloaded
 	}
 	return errUnavailable

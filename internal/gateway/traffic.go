@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/valyala/fasthttp"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 type operation int
@@ -148,7 +148,7 @@ func (t *traffic) Collect(metrics chan<- prometheus.Metric) {
 
 // drainReport returns the traffic since the previous call. Errors are the 429 and 5xx responses about objects.
 // A refused request is no traffic, whereas 404 is an answer.
-func (t *traffic) drainReport() (report rpc.TrafficReport) {
+func (t *traffic) drainReport() (report protocol.TrafficReport) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	totals, now := t.sumShards(), time.Now()

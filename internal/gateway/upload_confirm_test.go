@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/manifest"
-	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/waittest"
 )
 
@@ -60,7 +60,7 @@ func TestLargeObjectIsDeletedWithoutItsManifest(t *testing.T) {
 	f := newFixture(t, heldLocally)
 	stored := f.uploadObject(manifest.PartSize + 1)
 	for _, store := range f.fakeWriter.stores {
-		store.failure.Store(&rpc.Error{Code: rpc.CodeUnavailable, Message: "injected failure"})
+		store.failure.Store(&errcode.Error{Code: errcode.Unavailable, Message: "injected failure"})
 	}
 	require.Equal(t, http.StatusNoContent, f.sendWithToken(http.MethodDelete, stored.path, nil).status)
 	require.True(t, f.directories[1].tombstones.hasNeedle(stored.id.Needle))

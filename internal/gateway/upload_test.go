@@ -19,12 +19,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/gateway/httpserver"
 	"github.com/mipic/haystore/internal/gateway/writer"
 	"github.com/mipic/haystore/internal/manifest"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/needle/needletest"
-	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/waittest"
 )
@@ -274,7 +274,7 @@ func TestDelete(t *testing.T) {
 	f := newFixture(t, heldLocally)
 	stored := f.uploadObject(1000)
 	directory := f.directories[0]
-	directory.withLock(func() { directory.deleteFailure = rpc.Errorf(rpc.CodeOverloaded, "throttled") })
+	directory.withLock(func() { directory.deleteFailure = errcode.Errorf(errcode.Overloaded, "throttled") })
 	f.sendWithToken(http.MethodDelete, stored.path, nil).requireError(t, http.StatusTooManyRequests, "throttled")
 	f.requireContent(stored)
 

@@ -65,7 +65,7 @@ func ParseAuthority(pair KeyPair) (*Authority, error) {
 func (a *Authority) GetClusterID() string { return a.parsed.Leaf.Subject.CommonName }
 
 // IssueKeyPair generates a certificate for the processes of one role in one site.
-func (a *Authority) IssueKeyPair(site cluster.Site, role Role) (KeyPair, error) {
+func (a *Authority) IssueKeyPair(site cluster.Site, role cluster.Role) (KeyPair, error) {
 	name := Identity{Cluster: a.GetClusterID(), Site: site, Role: role}.String()
 	return generateKeyPair(&x509.Certificate{
 		Subject:     pkix.Name{CommonName: name},

@@ -11,21 +11,12 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 )
 
-// Role is the kind of process that holds a certificate.
-type Role string
-
-// The roles.
-const (
-	Node      Role = "node"
-	Directory Role = "directory"
-)
-
 // Identity is what a certificate proves.
 type Identity struct {
 	// Cluster is the cluster's random ID in lowercase hexadecimal.
 	Cluster string
 	Site    cluster.Site
-	Role    Role
+	Role    cluster.Role
 }
 
 const nameSuffix = ".haystore.invalid"
@@ -43,8 +34,8 @@ func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 		if !hasSuffix || len(labels) != 3 {
 			continue
 		}
-		parsed := Identity{Role: Role(labels[0]), Cluster: labels[2]}
-		if parsed.Site.UnmarshalText([]byte(labels[1])) == nil && (parsed.Role == Node || parsed.Role == Directory) {
+		parsed := Identity{Role: cluster.Role(labels[0]), Cluster: labels[2]}
+		if parsed.Site.UnmarshalText([]byte(labels[1])) == nil && (parsed.Role == cluster.NodeRole || parsed.Role == cluster.DirectoryRole) {
 			return parsed, nil
 		}
 	}

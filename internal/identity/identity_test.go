@@ -19,7 +19,7 @@ func newTestAuthority(t *testing.T) *Authority {
 	return authority
 }
 
-func issueTestPair(t *testing.T, authority *Authority, site cluster.Site, role Role) KeyPair {
+func issueTestPair(t *testing.T, authority *Authority, site cluster.Site, role cluster.Role) KeyPair {
 	pair, err := authority.IssueKeyPair(site, role)
 	require.NoError(t, err)
 	return pair
@@ -30,8 +30,8 @@ func TestSavedAuthorityIssuesCertificatesThatNameTheirHolder(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, testClusterID, authority.GetClusterID())
 	for name, expected := range map[string]Identity{
-		"node.a.0123456789abcdef.haystore.invalid":      {testClusterID, cluster.SiteA, Node},
-		"directory.b.0123456789abcdef.haystore.invalid": {testClusterID, cluster.SiteB, Directory},
+		"node.a.0123456789abcdef.haystore.invalid":      {testClusterID, cluster.SiteA, cluster.NodeRole},
+		"directory.b.0123456789abcdef.haystore.invalid": {testClusterID, cluster.SiteB, cluster.DirectoryRole},
 	} {
 		credentials, err := NewCredentials(authority.Certificate, issueTestPair(t, authority, expected.Site, expected.Role))
 		require.NoError(t, err)
@@ -55,7 +55,7 @@ func TestMalformedNamesAreRefused(t *testing.T) {
 
 func TestUnusableCredentialsAreRefused(t *testing.T) {
 	authority := newTestAuthority(t)
-	pair, other := issueTestPair(t, authority, cluster.SiteA, Node), issueTestPair(t, authority, cluster.SiteA, Node)
+	pair, other := issueTestPair(t, authority, cluster.SiteA, cluster.NodeRole), issueTestPair(t, authority, cluster.SiteA, cluster.NodeRole)
 	for expectedText, input := range map[string]struct {
 		authorities []byte
 		pair        KeyPair
@@ -73,14 +73,14 @@ func TestUnusableCredentialsAreRefused(t *testing.T) {
 func TestReplaceAcceptsANewAuthorityButNoOtherIdentity(t *testing.T) {
 	previous, next := newTestAuthority(t), newTestAuthority(t)
 	both := slices.Concat(previous.Certificate, next.Certificate)
-	credentials, err := NewCredentials(previous.Certificate, issueTestPair(t, previous, cluster.SiteA, Node))
+	credentials, err := NewCredentials(previous.Certificate, issueTestPair(t, previous, cluster.SiteA, cluster.NodeRole))
 	require.NoError(t, err)
 	first := credentials.NewTLSConfig().Certificates[0].Leaf
 
-	require.ErrorContains(t, credentials.Replace(both, issueTestPair(t, next, cluster.SiteB, Node)), "is for node.b.")
-	require.ErrorContains(t, credentials.Replace(both, issueTestPair(t, next, cluster.SiteA, Directory)), "is for directory.a.")
+	require.ErrorContains(t, credentials.Replace(both, issueTestPair(t, next, cluster.SiteB, cluster.NodeRole)), "is for node.b.")
+	require.ErrorContains(t, credentials.Replace(both, issueTestPair(t, next, cluster.SiteA, cluster.DirectoryRole)), "is for directory.a.")
 	require.True(t, first.Equal(credentials.NewTLSConfig().Certificates[0].Leaf))
 
-	require.NoError(t, credentials.Replace(both, issueTestPair(t, next, cluster.SiteA, Node)))
+	require.NoError(t, credentials.Replace(both, issueTestPair(t, next, cluster.SiteA, cluster.NodeRole)))
 	require.NoError(t, credentials.NewTLSConfig().Certificates[0].Leaf.CheckSignatureFrom(next.parsed.Leaf))
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
 const (
@@ -19,15 +19,15 @@ const (
 
 // Transfer reads or writes length bytes in the background. It calls transfer, which must wait for nothing but this
 // disk, for consecutive ranges. All but the last have PieceBytes.
-func (s *Scheduler) Transfer(ctx context.Context, priority rpc.JobPriority, length int, transfer func(start, end int) error) error {
+func (s *Scheduler) Transfer(ctx context.Context, priority metadata.JobPriority, length int, transfer func(start, end int) error) error {
 	if !s.config.Pacing && ctx.Err() == nil {
 		return transfer(0, length)
 	}
-	return s.transferPieces(ctx, &s.transfers, criticalClass+class(min(priority, rpc.PriorityScrub)), length, transfer)
+	return s.transferPieces(ctx, &s.transfers, criticalClass+class(min(priority, metadata.PriorityScrub)), length, transfer)
 }
 
 // Run is Transfer for one small operation.
-func (s *Scheduler) Run(ctx context.Context, priority rpc.JobPriority, operation func() error) error {
+func (s *Scheduler) Run(ctx context.Context, priority metadata.JobPriority, operation func() error) error {
 	return s.Transfer(ctx, priority, PieceBytes, func(int, int) error { return operation() })
 }
 

@@ -23,7 +23,7 @@ const (
 	never = time.Duration(math.MaxInt64)
 )
 
-// class orders pieces, most urgent first. The background classes parallel rpc.JobPriority.
+// class orders pieces, most urgent first. The background classes parallel metadata.JobPriority.
 type class int
 
 const (

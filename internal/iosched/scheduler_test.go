@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
-var rewrites, repairs = []rpc.JobPriority{rpc.PriorityRewrite}, []rpc.JobPriority{rpc.PriorityRepair}
+var rewrites, repairs = []metadata.JobPriority{metadata.PriorityRewrite}, []metadata.JobPriority{metadata.PriorityRepair}
 
 func TestImagesWaitForAtMostOnePiece(t *testing.T) {
 	quiet := runWorkload(t, workload{disk: hardDisk, readsPerSecond: 25})
@@ -20,17 +20,17 @@ func TestImagesWaitForAtMostOnePiece(t *testing.T) {
 	require.Less(t, paced.imageP99, quiet.imageP99*12/10)
 	require.Greater(t, unpaced.imageP99, 2*quiet.imageP99)
 	require.Less(t, paced.clipP99, 400*time.Millisecond)
-	require.InEpsilon(t, 50, paced.megabytesPerSecond[rpc.PriorityRewrite], 0.05)
+	require.InEpsilon(t, 50, paced.megabytesPerSecond[metadata.PriorityRewrite], 0.05)
 	require.Less(t, runWorkload(t, workload{disk: hardDisk, readsPerSecond: 1, priorities: rewrites}).imageP99, quiet.imageP99, "off-peak")
 }
 
 func TestRepairsGetTwiceTheShare(t *testing.T) {
-	require.InEpsilon(t, 100, runWorkload(t, workload{disk: hardDisk, readsPerSecond: 8, priorities: repairs}).megabytesPerSecond[rpc.PriorityRepair], 0.1)
+	require.InEpsilon(t, 100, runWorkload(t, workload{disk: hardDisk, readsPerSecond: 8, priorities: repairs}).megabytesPerSecond[metadata.PriorityRepair], 0.1)
 }
 
 func TestIdleDiskSeeksOncePerTransfer(t *testing.T) {
 	expected := MaxRequestBytes / 1e6 / (hardDisk.seekTime + hardDisk.getTransferTime(MaxRequestBytes)).Seconds()
-	require.InEpsilon(t, expected, runWorkload(t, workload{disk: hardDisk, priorities: rewrites}).megabytesPerSecond[rpc.PriorityRewrite], 0.02)
+	require.InEpsilon(t, expected, runWorkload(t, workload{disk: hardDisk, priorities: rewrites}).megabytesPerSecond[metadata.PriorityRewrite], 0.02)
 }
 
 func TestBackgroundRateOnFlash(t *testing.T) {
@@ -40,22 +40,22 @@ func TestBackgroundRateOnFlash(t *testing.T) {
 		20:  {configure: func(c *Config) { c.MaxIOPS = 150 }},
 	} {
 		load.disk, load.readsPerSecond, load.priorities = flash, 100, rewrites
-		require.InEpsilon(t, expected, runWorkload(t, load).megabytesPerSecond[rpc.PriorityRewrite], 0.15)
+		require.InEpsilon(t, expected, runWorkload(t, load).megabytesPerSecond[metadata.PriorityRewrite], 0.15)
 	}
 }
 
 func TestUrgentWorkGoesFirstAndNothingStarves(t *testing.T) {
-	all := []rpc.JobPriority{rpc.PriorityCritical, rpc.PriorityRepair, rpc.PriorityRewrite, rpc.PriorityScrub}
+	all := []metadata.JobPriority{metadata.PriorityCritical, metadata.PriorityRepair, metadata.PriorityRewrite, metadata.PriorityScrub}
 	for _, readsPerSecond := range []float64{0, 55} {
 		result := runWorkload(t, workload{disk: hardDisk, readsPerSecond: readsPerSecond, priorities: all})
-		require.Greater(t, result.megabytesPerSecond[rpc.PriorityCritical], result.megabytesPerSecond[rpc.PriorityScrub])
+		require.Greater(t, result.megabytesPerSecond[metadata.PriorityCritical], result.megabytesPerSecond[metadata.PriorityScrub])
 		var totalRate float64
 		for _, priority := range all {
 			require.Greater(t, result.megabytesPerSecond[priority], 0.1, "priority %d", priority)
 			totalRate += result.megabytesPerSecond[priority]
 		}
 		if readsPerSecond == 0 {
-			require.Greater(t, result.megabytesPerSecond[rpc.PriorityCritical], totalRate/2)
+			require.Greater(t, result.megabytesPerSecond[metadata.PriorityCritical], totalRate/2)
 		}
 		require.Less(t, result.clipP99, time.Second)
 	}
@@ -95,7 +95,7 @@ func TestCachedWritesArePacedToThePlatter(t *testing.T) {
 	runOnHardDisk(t, func(t *testing.T, scheduler *Scheduler) {
 		const length = 32 << 20
 		start := time.Now()
-		require.NoError(t, scheduler.Transfer(t.Context(), rpc.PriorityRewrite, length, sleepFor(time.Millisecond)))
+		require.NoError(t, scheduler.Transfer(t.Context(), metadata.PriorityRewrite, length, sleepFor(time.Millisecond)))
 		require.InEpsilon(t, 1.1*hardDisk.getTransferTime(length).Seconds(), time.Since(start).Seconds(), 0.1)
 	})
 }
@@ -124,9 +124,9 @@ func TestCancelledTransferLeavesTheQueue(t *testing.T) {
 		write := scheduler.BeginWrite()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
-		require.ErrorIs(t, scheduler.Transfer(ctx, rpc.PriorityScrub, 1, sleepFor(0)), context.DeadlineExceeded)
+		require.ErrorIs(t, scheduler.Transfer(ctx, metadata.PriorityScrub, 1, sleepFor(0)), context.DeadlineExceeded)
 		write.End()
-		require.NoError(t, scheduler.Transfer(t.Context(), rpc.PriorityScrub, 1, sleepFor(0)))
+		require.NoError(t, scheduler.Transfer(t.Context(), metadata.PriorityScrub, 1, sleepFor(0)))
 	})
 }
 
@@ -135,7 +135,7 @@ func TestRepairProgressesWhileAForegroundWriteIsAlwaysPending(t *testing.T) {
 		defer scheduler.BeginWrite().End()
 		start := time.Now()
 		for range 100 {
-			require.NoError(t, scheduler.Transfer(t.Context(), rpc.PriorityRepair, PieceBytes, sleepFor(10*time.Millisecond)))
+			require.NoError(t, scheduler.Transfer(t.Context(), metadata.PriorityRepair, PieceBytes, sleepFor(10*time.Millisecond)))
 		}
 		require.InDelta(t, 0.05, 1/time.Since(start).Seconds(), 0.005, "share of the time, at one piece per 16 seeks")
 	})

@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
 const imageBytes, clipBytes = 150_000, 4_000_000
@@ -33,14 +33,14 @@ func (m diskModel) getTransferTime(byteCount int) time.Duration {
 type workload struct {
 	disk           diskModel
 	readsPerSecond float64
-	priorities     []rpc.JobPriority
+	priorities     []metadata.JobPriority
 	cpuLoad        float64
 	configure      func(*Config)
 }
 
 type measurements struct {
 	imageP99, clipP99  time.Duration
-	megabytesPerSecond [rpc.PriorityScrub + 1]float64
+	megabytesPerSecond [metadata.PriorityScrub + 1]float64
 }
 
 // runWorkload runs in virtual time, for as long as 10,000 seeks take.

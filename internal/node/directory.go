@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory"
 	"github.com/mipic/haystore/internal/discovery"
-	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/vfs"
 )
@@ -42,7 +42,7 @@ func withDirectoryProcess(environment Environment, config DirectoryConfig, logge
 	if err := config.Validate(); err != nil {
 		return err
 	}
-	p, err := openProcess(environment, config.ProcessConfig, identity.Directory, logger)
+	p, err := openProcess(environment, config.ProcessConfig, cluster.DirectoryRole, logger)
 	if err != nil {
 		return err
 	}
@@ -57,7 +57,7 @@ func withDirectoryProcess(environment Environment, config DirectoryConfig, logge
 // CallAsDirectory passes use the clients of a directory member's own and peer directory. It binds no port and
 // writes no file, so it works beside the running member.
 func CallAsDirectory(config DirectoryConfig, use func(own, peer *rpc.DirectoryClient) error) error {
-	secrets, err := loadSecrets(vfs.OS{}, config.Security, identity.Directory)
+	secrets, err := loadSecrets(vfs.OS{}, config.Security, cluster.DirectoryRole)
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -27,8 +29,8 @@ type heartbeater struct {
 	clock     clock.Clock
 	directory *rpc.DirectoryClient
 	logger    *slog.Logger
-	reporters []func(*rpc.HeartbeatRequest)
-	handlers  []func(rpc.HeartbeatRequest, rpc.HeartbeatResponse)
+	reporters []func(*protocol.HeartbeatRequest)
+	handlers  []func(protocol.HeartbeatRequest, protocol.HeartbeatResponse)
 }
 
 // run returns nil when ctx ends, or an error if the directory keeps refusing a node that it never accepted.
@@ -39,7 +41,7 @@ func (h *heartbeater) run(ctx context.Context) error {
 		started := time.Now()
 		err := h.sendHeartbeat(ctx)
 		switch {
-		case rpc.GetCode(err) != rpc.CodeConflict || isRegistered:
+		case errcode.GetCode(err) != errcode.Conflict || isRegistered:
 			conflictSince = time.Time{}
 		case conflictSince.IsZero():
 			conflictSince = started
@@ -52,7 +54,7 @@ func (h *heartbeater) run(ctx context.Context) error {
 			h.logger.Info("heartbeat succeeded")
 		}
 		wasFailing = err != nil
-		interval := rpc.HeartbeatInterval
+		interval := protocol.HeartbeatInterval
 		if !isRegistered {
 			interval = registrationInterval
 			isRegistered = err == nil
@@ -64,13 +66,13 @@ func (h *heartbeater) run(ctx context.Context) error {
 }
 
 func (h *heartbeater) sendHeartbeat(ctx context.Context) error {
-	request := rpc.HeartbeatRequest{Node: h.node, Build: cluster.GetBuild(), UnixMilli: h.clock.GetWallTime().UnixMilli()}
+	request := protocol.HeartbeatRequest{Node: h.node, Build: cluster.GetBuild(), UnixMilli: h.clock.GetWallTime().UnixMilli()}
 	for _, fillReport := range h.reporters {
 		fillReport(&request)
 	}
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
-	response, err := rpc.Heartbeat.CallDirectory(ctx, h.directory, request)
+	response, err := rpc.CallDirectory(ctx, h.directory, protocol.Heartbeat, request)
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,7 @@ import (
 
 	"github.com/mipic/haystore/internal/gateway"
 	"github.com/mipic/haystore/internal/machine"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/units"
 )
 
@@ -48,7 +48,7 @@ func (c *Config) fitToMemory() memoryPlan {
 	lowerDefault(&c.Jobs.DecodeMemory, defaults.Jobs.DecodeMemory, max(budget, minDecodeBudget))
 	diskShare := limit / units.Bytes(len(c.getDiskPaths()))
 	lowerDefault(&c.Store.MaxPendingReadBytes, defaults.Store.MaxPendingReadBytes, max(diskShare/8, gateway.MinReadMemory))
-	lowerDefault(&c.Store.MaxPendingAppendBytes, defaults.Store.MaxPendingAppendBytes, max(diskShare/4, rpc.MaxAppendBacklog))
+	lowerDefault(&c.Store.MaxPendingAppendBytes, defaults.Store.MaxPendingAppendBytes, max(diskShare/4, protocol.MaxAppendBacklog))
 	if c.Gateway.MaxConnections == defaults.Gateway.MaxConnections {
 		c.Gateway.MaxConnections = min(c.Gateway.MaxConnections, int(limit/connectionShare))
 	}

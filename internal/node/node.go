@@ -13,8 +13,8 @@ import (
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway"
-	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/peerstats"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/replication"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/sitelink"
@@ -48,7 +48,7 @@ func runNode(ctx context.Context, environment Environment, config Config, logger
 	if err := config.Validate(); err != nil {
 		return err
 	}
-	p, err := openProcess(environment, config.ProcessConfig, identity.Node, logger)
+	p, err := openProcess(environment, config.ProcessConfig, cluster.NodeRole, logger)
 	if err != nil {
 		return err
 	}
@@ -63,7 +63,7 @@ func runNode(ctx context.Context, environment Environment, config Config, logger
 	n.linkBudget = sitelink.NewBudget(sitelink.RPCNetwork{Client: p.client}.PingNode)
 	n.siteProbe.directory = p.peerDirectory
 	n.heartbeater.reporters = append(n.heartbeater.reporters, n.siteProbe.fillHeartbeat, n.reportCertificates)
-	rpc.Handle(p.server, rpc.Ping, func(context.Context, rpc.Empty) (rpc.Empty, error) { return rpc.Empty{}, nil })
+	rpc.Handle(p.server, protocol.Ping, func(context.Context, protocol.Empty) (protocol.Empty, error) { return protocol.Empty{}, nil })
 	if config.EnableGateway {
 		if n.heartbeater.node.URL, err = n.getPublicURL(); err != nil {
 			return err
@@ -159,7 +159,7 @@ func (n *node) openGateway(fallback http.Handler) (err error) {
 	}
 	n.gateway.RegisterHandlers(n.server)
 	n.heartbeater.handlers = append(n.heartbeater.handlers, n.gateway.HandleHeartbeat)
-	n.heartbeater.reporters = append(n.heartbeater.reporters, n.gateway.FillHeartbeat, func(request *rpc.HeartbeatRequest) {
+	n.heartbeater.reporters = append(n.heartbeater.reporters, n.gateway.FillHeartbeat, func(request *protocol.HeartbeatRequest) {
 		request.Peers = peers.DrainReports()
 	})
 	return nil

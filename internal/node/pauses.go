@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
@@ -34,7 +34,7 @@ func (m *pauseMonitor) checkClockLocked(now time.Time) {
 }
 
 // fillHeartbeat checks the clock too, because after a pause the heartbeat may run first.
-func (m *pauseMonitor) fillHeartbeat(request *rpc.HeartbeatRequest) {
+func (m *pauseMonitor) fillHeartbeat(request *protocol.HeartbeatRequest) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.checkClockLocked(time.Now())

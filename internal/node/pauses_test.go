@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 func TestPauseIsReportedOnce(t *testing.T) {
@@ -15,7 +15,7 @@ func TestPauseIsReportedOnce(t *testing.T) {
 		var monitor pauseMonitor
 		isReportedAfter := func(delay time.Duration) bool {
 			time.Sleep(delay)
-			var request rpc.HeartbeatRequest
+			var request protocol.HeartbeatRequest
 			monitor.fillHeartbeat(&request)
 			return request.WasPaused
 		}

@@ -17,7 +17,6 @@ import (
 	"github.com/mipic/haystore/internal/auth"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/discovery"
-	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/panics"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/vfs"
@@ -40,7 +39,7 @@ type process struct {
 }
 
 // openProcess loads the secrets and binds the ports, so that a wrong setting fails before any data is touched.
-func openProcess(environment Environment, config ProcessConfig, role identity.Role, logger *slog.Logger) (*process, error) {
+func openProcess(environment Environment, config ProcessConfig, role cluster.Role, logger *slog.Logger) (*process, error) {
 	secrets, err := loadSecrets(environment.FS, config.Security, role)
 	if err != nil {
 		return nil, err
@@ -100,7 +99,7 @@ func (c ProcessConfig) newRPCOptions(loaded *secrets) rpc.Options {
 
 // LoadRPCOptions returns the options with which a tool calls as a node that has these settings.
 func (c ProcessConfig) LoadRPCOptions() (rpc.Options, error) {
-	loaded, err := loadSecrets(vfs.OS{}, c.Security, identity.Node)
+	loaded, err := loadSecrets(vfs.OS{}, c.Security, cluster.NodeRole)
 	if err != nil {
 		return rpc.Options{}, err
 	}

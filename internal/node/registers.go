@@ -3,6 +3,7 @@ package node
 import (
 	"path/filepath"
 
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/register"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/units"
@@ -16,7 +17,7 @@ func (n *node) openRegisters(memoryLimit units.Bytes) (saveRegisters func()) {
 	if err := table.LoadSnapshot(n.FS, path); err != nil {
 		n.logger.Warn("cannot load the registers; their other holders still have them", "error", err)
 	}
-	rpc.Handle(n.server, rpc.AccessRegister, table.ServeRequest)
+	rpc.Handle(n.server, protocol.AccessRegister, table.ServeRequest)
 	return func() {
 		if err := table.SaveSnapshot(n.FS, path); err != nil {
 			n.logger.Warn("cannot save the registers", "error", err)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/auth"
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/wakeup"
@@ -37,7 +38,7 @@ type secrets struct {
 // secretFiles maps paths to contents. An unreadable file is empty.
 type secretFiles map[string][]byte
 
-func loadSecrets(fileSystem vfs.FS, config SecurityConfig, role identity.Role) (*secrets, error) {
+func loadSecrets(fileSystem vfs.FS, config SecurityConfig, role cluster.Role) (*secrets, error) {
 	s := &secrets{fileSystem: fileSystem, config: config, tokens: auth.NewTokens(nil, nil)}
 	if err := s.reloadFiles(); err != nil {
 		return nil, err

@@ -17,7 +17,7 @@ import (
 func TestRemovedTokenIsRevokedWhateverElseIsWrong(t *testing.T) {
 	authority, err := identity.NewAuthority(identity.NewClusterID())
 	require.NoError(t, err)
-	pair, err := authority.IssueKeyPair(cluster.SiteA, identity.Node)
+	pair, err := authority.IssueKeyPair(cluster.SiteA, cluster.NodeRole)
 	require.NoError(t, err)
 	t.Chdir(t.TempDir())
 	writeFiles := func(files secretFiles) {
@@ -33,7 +33,7 @@ func TestRemovedTokenIsRevokedWhateverElseIsWrong(t *testing.T) {
 		"invalid certificate": {"tokens": []byte(auth.GenerateToken()), "certificate": nil},
 	} {
 		writeFiles(secretFiles{"authority": authority.Certificate, "certificate": pair.Certificate, "key": pair.PrivateKey, "tokens": []byte(token), "admin": nil})
-		loaded, err := loadSecrets(vfs.OS{}, SecurityConfig{AuthorityFile: "authority", CertificateFile: "certificate", KeyFile: "key", TokenFile: "tokens", AdminTokenFile: "admin"}, identity.Node)
+		loaded, err := loadSecrets(vfs.OS{}, SecurityConfig{AuthorityFile: "authority", CertificateFile: "certificate", KeyFile: "key", TokenFile: "tokens", AdminTokenFile: "admin"}, cluster.NodeRole)
 		require.NoError(t, err)
 		require.NotZero(t, loaded.tokens.GetGrant([]byte("Bearer "+token)))
 

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -19,28 +20,28 @@ type siteProbe struct {
 }
 
 func (p *siteProbe) runProbes(ctx context.Context) {
-	for ; ctx.Err() == nil; wakeup.Sleep(ctx, rpc.StallTimeout) {
+	for ; ctx.Err() == nil; wakeup.Sleep(ctx, protocol.StallTimeout) {
 		p.isCutOff.Store(!p.reachPeer(ctx))
 	}
 }
 
 func (p *siteProbe) reachPeer(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, rpc.StallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, protocol.StallTimeout)
 	defer cancel()
 	if p.peer.Address == "" {
-		sample, err := rpc.SampleNodes.CallDirectory(ctx, p.directory, rpc.SampleNodesRequest{Count: 1})
+		sample, err := rpc.CallDirectory(ctx, p.directory, protocol.SampleNodes, protocol.SampleNodesRequest{Count: 1})
 		if err != nil || len(sample.Nodes) == 0 {
 			return false
 		}
 		p.peer = sample.Nodes[0].Endpoint
 	}
-	_, err := rpc.Ping.Call(ctx, p.directory.Client, p.peer, rpc.Empty{})
+	_, err := rpc.Call(ctx, p.directory.Client, p.peer, protocol.Ping, protocol.Empty{})
 	if err != nil {
 		p.peer = cluster.Endpoint{}
 	}
 	return err == nil
 }
 
-func (p *siteProbe) fillHeartbeat(request *rpc.HeartbeatRequest) {
+func (p *siteProbe) fillHeartbeat(request *protocol.HeartbeatRequest) {
 	request.IsCutOff = p.isCutOff.Load()
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/rpc/rpctest"
 )
@@ -17,18 +17,18 @@ func TestSiteProbeMovesToAnotherPeerAndFailsWithoutOne(t *testing.T) {
 	network := rpctest.NewCluster(t)
 	var sampled atomic.Pointer[cluster.Endpoint]
 	startPeer := func() (stop func()) {
-		endpoint, stop := network.StartServer(cluster.SiteB, identity.Node, func(server *rpc.Server) {
-			rpc.Handle(server, rpc.Ping, func(context.Context, rpc.Empty) (rpc.Empty, error) { return rpc.Empty{}, nil })
+		endpoint, stop := network.StartServer(cluster.SiteB, cluster.NodeRole, func(server *rpc.Server) {
+			rpc.Handle(server, protocol.Ping, func(context.Context, protocol.Empty) (protocol.Empty, error) { return protocol.Empty{}, nil })
 		})
 		sampled.Store(&endpoint)
 		return stop
 	}
-	directory, _ := network.StartServer(cluster.SiteB, identity.Directory, func(server *rpc.Server) {
-		rpc.Handle(server, rpc.SampleNodes, func(context.Context, rpc.SampleNodesRequest) (rpc.SampleNodesResponse, error) {
-			return rpc.SampleNodesResponse{Nodes: []cluster.Node{{Endpoint: *sampled.Load()}}}, nil
+	directory, _ := network.StartServer(cluster.SiteB, cluster.DirectoryRole, func(server *rpc.Server) {
+		rpc.Handle(server, protocol.SampleNodes, func(context.Context, protocol.SampleNodesRequest) (protocol.SampleNodesResponse, error) {
+			return protocol.SampleNodesResponse{Nodes: []cluster.Node{{Endpoint: *sampled.Load()}}}, nil
 		})
 	})
-	probe := siteProbe{directory: rpc.NewDirectoryClient(network.NewClient(cluster.SiteA, identity.Node), cluster.SiteB, []string{directory.Address})}
+	probe := siteProbe{directory: rpc.NewDirectoryClient(network.NewClient(cluster.SiteA, cluster.NodeRole), cluster.SiteB, []string{directory.Address})}
 	stopPeer := startPeer()
 	require.True(t, probe.reachPeer(t.Context()))
 	stopPeer()

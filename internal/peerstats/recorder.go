@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // maxReports bounds the size of a heartbeat.
@@ -24,7 +24,7 @@ type Recorder struct {
 	DisableHistory bool
 
 	mutex   sync.Mutex
-	reports map[peerKey]*rpc.PeerReport
+	reports map[peerKey]*protocol.PeerReport
 	// observations has only the peers that were not Responsive.
 	observations map[cluster.Endpoint]observation
 }
@@ -37,9 +37,9 @@ func (r *Recorder) recordCall(site cluster.Site, node string, isSlow bool) {
 	report := r.reports[key]
 	if report == nil {
 		if r.reports == nil {
-			r.reports = map[peerKey]*rpc.PeerReport{}
+			r.reports = map[peerKey]*protocol.PeerReport{}
 		}
-		report = &rpc.PeerReport{Site: site, Node: node}
+		report = &protocol.PeerReport{Site: site, Node: node}
 		r.reports[key] = report
 	}
 	report.CallCount++
@@ -49,17 +49,17 @@ func (r *Recorder) recordCall(site cluster.Site, node string, isSlow bool) {
 }
 
 // DrainReports returns and resets the counts. Of more than maxReports peers it keeps the slowest, then the busiest.
-func (r *Recorder) DrainReports() []rpc.PeerReport {
+func (r *Recorder) DrainReports() []protocol.PeerReport {
 	r.mutex.Lock()
 	drained := r.reports
 	r.reports = nil
 	r.mutex.Unlock()
 
-	reports := make([]rpc.PeerReport, 0, len(drained))
+	reports := make([]protocol.PeerReport, 0, len(drained))
 	for _, report := range drained {
 		reports = append(reports, *report)
 	}
-	slices.SortFunc(reports, func(a, b rpc.PeerReport) int {
+	slices.SortFunc(reports, func(a, b protocol.PeerReport) int {
 		return cmp.Or(cmp.Compare(b.SlowCount, a.SlowCount), cmp.Compare(b.CallCount, a.CallCount))
 	})
 	return reports[:min(len(reports), maxReports)]

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"text/template"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/config"
-	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/node"
 )
 
@@ -28,7 +28,7 @@ func (f fileSet) addExamples(target bundle, clusterID string, members [2][]strin
 	}
 	var settings, defaults any = new(node.DefaultConfig()), new(node.DefaultConfig())
 	exampleName := fmt.Sprintf("%s-node-0", target.Site)
-	if target.Role == identity.Directory {
+	if target.Role == cluster.DirectoryRole {
 		member := node.DefaultDirectoryConfig()
 		member.Directory.MemberNames = nameMembers(members[target.Site])
 		settings, defaults, exampleName = &member, new(node.DefaultDirectoryConfig()), fmt.Sprintf("%s-directory-0", target.Site)

@@ -37,12 +37,12 @@ type fileSet map[string][]byte
 // bundle names the files for the processes of one role in one site.
 type bundle struct {
 	Site cluster.Site
-	Role identity.Role
+	Role cluster.Role
 }
 
 var bundles = []bundle{
-	{cluster.SiteA, identity.Node}, {cluster.SiteA, identity.Directory},
-	{cluster.SiteB, identity.Node}, {cluster.SiteB, identity.Directory},
+	{cluster.SiteA, cluster.NodeRole}, {cluster.SiteA, cluster.DirectoryRole},
+	{cluster.SiteB, cluster.NodeRole}, {cluster.SiteB, cluster.DirectoryRole},
 }
 
 func (b bundle) getDirectory() string { return filepath.Join("site-"+b.Site.String(), string(b.Role)) }
@@ -59,7 +59,7 @@ func (b bundle) getSecretPaths(directory string) node.SecurityConfig {
 }
 
 // GetSecurityConfig returns the settings that use a bundle in the output of CreateCluster.
-func GetSecurityConfig(outputDirectory string, site cluster.Site, role identity.Role) node.SecurityConfig {
+func GetSecurityConfig(outputDirectory string, site cluster.Site, role cluster.Role) node.SecurityConfig {
 	target := bundle{site, role}
 	directory := filepath.Join(outputDirectory, target.getDirectory())
 	security := target.getSecretPaths(directory)
@@ -91,7 +91,7 @@ func CreateCluster(outputDirectory string, members [2][]string) (clusterID strin
 		paths := target.getSecretPaths(target.getDirectory())
 		files[paths.AuthorityFile] = authority.Certificate
 		files[paths.TokenFile], files[paths.AdminTokenFile] = []byte(token+"\n"), []byte(adminToken+"\n")
-		if target.Role == identity.Node {
+		if target.Role == cluster.NodeRole {
 			files[filepath.Join(target.getDirectory(), urlSecretFileName)] = []byte(urlSecret + "\n")
 		}
 		if err := files.addExamples(target, authority.GetClusterID(), members); err != nil {

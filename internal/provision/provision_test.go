@@ -36,7 +36,7 @@ func TestExamplesLoadAsWrittenAndUncommented(t *testing.T) {
 		nodeSettings, memberSettings := node.DefaultConfig(), node.DefaultDirectoryConfig()
 		require.NoError(t, config.Load(&nodeSettings, config.Sources{File: filepath.Join(output, "site-b/node/node.toml")}))
 		require.Equal(t, members, nodeSettings.DirectoryMembers)
-		require.Equal(t, GetSecurityConfig(output, cluster.SiteB, identity.Node), nodeSettings.Security)
+		require.Equal(t, GetSecurityConfig(output, cluster.SiteB, cluster.NodeRole), nodeSettings.Security)
 		require.NoError(t, config.Load(&memberSettings, config.Sources{
 			File: filepath.Join(output, "site-b/directory/directory.toml"), Assignments: []string{"rpc_address=b1:7000", "name=b1"},
 		}))
@@ -67,11 +67,11 @@ func TestRenewedCertificateHasSameIdentity(t *testing.T) {
 	clusterID, err := CreateCluster(output, [2][]string{})
 	require.NoError(t, err)
 	require.NoError(t, RenewCertificates(output, renewed))
-	paths := GetSecurityConfig(renewed, cluster.SiteB, identity.Directory)
+	paths := GetSecurityConfig(renewed, cluster.SiteB, cluster.DirectoryRole)
 	credentials, err := identity.NewCredentials(readFile(t, filepath.Join(output, authorityCertificatePath)),
 		identity.KeyPair{Certificate: readFile(t, paths.CertificateFile), PrivateKey: readFile(t, paths.KeyFile)})
 	require.NoError(t, err)
-	require.Equal(t, identity.Identity{Cluster: clusterID, Site: cluster.SiteB, Role: identity.Directory}, credentials.Identity)
+	require.Equal(t, identity.Identity{Cluster: clusterID, Site: cluster.SiteB, Role: cluster.DirectoryRole}, credentials.Identity)
 }
 
 func TestReplacedAuthorityLeavesCompleteBundlesAndIssuesNothing(t *testing.T) {

@@ -7,14 +7,15 @@ import (
 	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const holderCount = 3
 
 // ChooseHolders selects a register's holders among a site's nodes by rendezvous hashing, on distinct machines if possible.
 // Health plays no part, so that all gateways agree. A node that joins or leaves changes at most one holder.
-func ChooseHolders(key rpc.RegisterKey, nodes []*rpc.NodeRecord) (holders []cluster.Endpoint) {
+func ChooseHolders(key protocol.RegisterKey, nodes []*metadata.NodeRecord) (holders []cluster.Endpoint) {
 	scores := make([]uint64, len(nodes))
 	for index, record := range nodes {
 		var mixer rand.PCG

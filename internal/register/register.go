@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
@@ -27,17 +27,17 @@ var ErrNoQuorum = errors.New("a majority of the register's holders did not answe
 
 // Register is a handle of one register.
 type Register struct {
-	Key     rpc.RegisterKey
+	Key     protocol.RegisterKey
 	Holders []cluster.Endpoint
 	// Lifetime is how long the holders keep the register after a change.
 	Lifetime time.Duration
-	// Call sends rpc.AccessRegister.
-	Call func(context.Context, cluster.Endpoint, rpc.RegisterRequest) (rpc.RegisterState, error)
+	// Call sends protocol.AccessRegister.
+	Call func(context.Context, cluster.Endpoint, protocol.RegisterRequest) (protocol.RegisterState, error)
 }
 
 // ReadValue returns the latest value, which is empty for an unused register. It may be that of a change that then fails.
 func (r Register) ReadValue(ctx context.Context) ([]byte, error) {
-	states, _ := r.callHolders(ctx, time.Now().Add(operationTimeout), rpc.RegisterRequest{})
+	states, _ := r.callHolders(ctx, time.Now().Add(operationTimeout), protocol.RegisterRequest{})
 	if !r.isMajority(len(states)) {
 		return nil, ErrNoQuorum
 	}
@@ -53,21 +53,21 @@ type Change func(current []byte, isOnMajority bool) ([]byte, error)
 // register, which then takes one round trip instead of two.
 func (r Register) UpdateValue(ctx context.Context, initial []byte, change Change) ([]byte, error) {
 	deadline, highest := time.Now().Add(operationTimeout), uint64(0)
-	var states []rpc.RegisterState
+	var states []protocol.RegisterState
 	if initial != nil {
-		if states, highest = r.callHolders(ctx, deadline, rpc.RegisterRequest{Ballot: firstBallot, Value: initial}); len(states) == max(len(r.Holders), 1) {
+		if states, highest = r.callHolders(ctx, deadline, protocol.RegisterRequest{Ballot: firstBallot, Value: initial}); len(states) == max(len(r.Holders), 1) {
 			return initial, nil
 		}
 	}
 	for backoff := time.Millisecond; time.Now().Before(deadline) && ctx.Err() == nil; backoff *= 2 {
 		start, ballot := time.Now(), (highest>>40+1)<<40|rand.Uint64N(1<<40)
-		if states, highest = r.callHolders(ctx, deadline, rpc.RegisterRequest{Ballot: ballot}); r.isMajority(len(states)) {
+		if states, highest = r.callHolders(ctx, deadline, protocol.RegisterRequest{Ballot: ballot}); r.isMajority(len(states)) {
 			current, count := selectValue(states, initial)
 			next, err := change(current, r.isMajority(count))
 			if err != nil {
 				return nil, err
 			}
-			if states, highest = r.callHolders(ctx, deadline, rpc.RegisterRequest{Ballot: ballot, Value: next}); r.isMajority(len(states)) {
+			if states, highest = r.callHolders(ctx, deadline, protocol.RegisterRequest{Ballot: ballot, Value: next}); r.isMajority(len(states)) {
 				return next, nil
 			}
 		}
@@ -80,7 +80,7 @@ func (r Register) isMajority(count int) bool { return 2*count > len(r.Holders) }
 
 // selectValue returns the value of the highest ballot, and how many states have it. Only firstBallot can have several.
 // Then the commonest one wins, and else one other than own, which a holder may have accepted after losing its memory.
-func selectValue(states []rpc.RegisterState, own []byte) (value []byte, count int) {
+func selectValue(states []protocol.RegisterState, own []byte) (value []byte, count int) {
 	countValue := func(value []byte) (count int) {
 		for _, state := range states {
 			if bytes.Equal(state.Value, value) {
@@ -101,9 +101,9 @@ func selectValue(states []rpc.RegisterState, own []byte) (value []byte, count in
 
 // callHolders returns the states of the holders that granted request, and the highest ballot that any has promised.
 // A late holder still gets the request.
-func (r Register) callHolders(ctx context.Context, deadline time.Time, request rpc.RegisterRequest) (granted []rpc.RegisterState, highest uint64) {
+func (r Register) callHolders(ctx context.Context, deadline time.Time, request protocol.RegisterRequest) (granted []protocol.RegisterState, highest uint64) {
 	request.Key, request.Lifetime = r.Key, r.Lifetime
-	answers := make(chan *rpc.RegisterState, len(r.Holders))
+	answers := make(chan *protocol.RegisterState, len(r.Holders))
 	for _, holder := range r.Holders {
 		go func() {
 			callCtx, cancel := context.WithDeadline(context.Background(), deadline)

@@ -14,7 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/vfs"
 )
 
@@ -48,7 +49,7 @@ func (s *site) waitRandomly() {
 	time.Sleep(delay)
 }
 
-func (s *site) callHolder(ctx context.Context, holder cluster.Endpoint, request rpc.RegisterRequest) (rpc.RegisterState, error) {
+func (s *site) callHolder(ctx context.Context, holder cluster.Endpoint, request protocol.RegisterRequest) (protocol.RegisterState, error) {
 	s.waitRandomly()
 	s.mutex.Lock()
 	table, isSilent := s.tables[holder.Address], s.silent == holder.Address
@@ -56,7 +57,7 @@ func (s *site) callHolder(ctx context.Context, holder cluster.Endpoint, request 
 	s.mutex.Unlock()
 	if isSilent {
 		<-ctx.Done()
-		return rpc.RegisterState{}, ctx.Err()
+		return protocol.RegisterState{}, ctx.Err()
 	}
 	defer s.waitRandomly()
 	return table.ServeRequest(ctx, request)
@@ -134,13 +135,13 @@ func TestRestartedHolderDoesNotVoteAgainInOneOperation(t *testing.T) {
 func TestTableIsBoundedAndSurvivesARestart(t *testing.T) {
 	table, fileSystem := NewTable(2*(entryOverhead+1), time.Now(), nil), vfs.NewMemory()
 	for index := range byte(3) {
-		table.applyRequest(rpc.RegisterRequest{Key: rpc.RegisterKey{index}, Ballot: firstBallot, Value: []byte{index}, Lifetime: time.Hour})
+		table.applyRequest(protocol.RegisterRequest{Key: protocol.RegisterKey{index}, Ballot: firstBallot, Value: []byte{index}, Lifetime: time.Hour})
 	}
 	require.NoError(t, table.SaveSnapshot(fileSystem, "/registers"))
 	restarted := newTestTable()
 	require.NoError(t, restarted.LoadSnapshot(fileSystem, "/registers"))
 	for index, expected := range [][]byte{nil, {1}, {2}} {
-		require.Equal(t, expected, restarted.applyRequest(rpc.RegisterRequest{Key: rpc.RegisterKey{byte(index)}}).Value)
+		require.Equal(t, expected, restarted.applyRequest(protocol.RegisterRequest{Key: protocol.RegisterKey{byte(index)}}).Value)
 	}
 	encoded, err := vfs.ReadFile(fileSystem, "/registers")
 	require.NoError(t, err)
@@ -151,14 +152,14 @@ func TestTableIsBoundedAndSurvivesARestart(t *testing.T) {
 }
 
 func TestHoldersAreSpreadAndStable(t *testing.T) {
-	var nodes []*rpc.NodeRecord
+	var nodes []*metadata.NodeRecord
 	for index := range 20 {
 		name := fmt.Sprint(index/2, "-", index%2)
-		nodes = append(nodes, &rpc.NodeRecord{Node: cluster.Node{Name: name, Machine: name[:1], Endpoint: cluster.Endpoint{Address: name}}})
+		nodes = append(nodes, &metadata.NodeRecord{Node: cluster.Node{Name: name, Machine: name[:1], Endpoint: cluster.Endpoint{Address: name}}})
 	}
 	counts, random := map[cluster.Endpoint]int{}, rand.NewChaCha8([32]byte{})
 	for range 10_000 {
-		var key rpc.RegisterKey
+		var key protocol.RegisterKey
 		_, _ = random.Read(key[:])
 		holders, machines := ChooseHolders(key, nodes), map[byte]bool{}
 		for _, holder := range holders {

@@ -19,7 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -32,9 +32,9 @@ const (
 
 // entry is one register. The snapshot is a list of them.
 type entry struct {
-	Key         rpc.RegisterKey   `cbor:"Key"`
-	State       rpc.RegisterState `cbor:"State"`
-	ExpiresUnix int64             `cbor:"ExpiresUnix"`
+	Key         protocol.RegisterKey   `cbor:"Key"`
+	State       protocol.RegisterState `cbor:"State"`
+	ExpiresUnix int64                  `cbor:"ExpiresUnix"`
 }
 
 // Table holds one node's registers. It is safe for concurrent use.
@@ -46,7 +46,7 @@ type Table struct {
 	startedAt time.Time
 
 	mutex    sync.Mutex
-	elements map[rpc.RegisterKey]*list.Element
+	elements map[protocol.RegisterKey]*list.Element
 	// entries is ordered by the time of the last write.
 	entries   list.List
 	usedBytes int
@@ -55,7 +55,7 @@ type Table struct {
 // NewTable returns a table that drops its oldest registers beyond capacity bytes.
 func NewTable(capacity int, wallTime time.Time, registerer prometheus.Registerer) *Table {
 	return &Table{
-		capacity: capacity, startUnix: wallTime.Unix(), startedAt: time.Now(), elements: map[rpc.RegisterKey]*list.Element{},
+		capacity: capacity, startUnix: wallTime.Unix(), startedAt: time.Now(), elements: map[protocol.RegisterKey]*list.Element{},
 		evictions: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 			Name: "haystore_register_evictions_total", Help: "Idempotency keys and resumable uploads dropped early for lack of memory.",
 		}),
@@ -64,17 +64,17 @@ func NewTable(capacity int, wallTime time.Time, registerer prometheus.Registerer
 
 func (t *Table) getUnixTime() int64 { return t.startUnix + int64(time.Since(t.startedAt)/time.Second) }
 
-// ServeRequest serves rpc.AccessRegister. A new table first lets every operation end in which its predecessor has voted.
-func (t *Table) ServeRequest(ctx context.Context, request rpc.RegisterRequest) (rpc.RegisterState, error) {
+// ServeRequest serves protocol.AccessRegister. A new table first lets every operation end in which its predecessor has voted.
+func (t *Table) ServeRequest(ctx context.Context, request protocol.RegisterRequest) (protocol.RegisterState, error) {
 	if remaining := operationTimeout - time.Since(t.startedAt); remaining > 0 {
 		if wakeup.Sleep(ctx, remaining); ctx.Err() != nil {
-			return rpc.RegisterState{}, context.Cause(ctx)
+			return protocol.RegisterState{}, context.Cause(ctx)
 		}
 	}
 	return t.applyRequest(request), nil
 }
 
-func (t *Table) applyRequest(request rpc.RegisterRequest) rpc.RegisterState {
+func (t *Table) applyRequest(request protocol.RegisterRequest) protocol.RegisterState {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	current, now := entry{Key: request.Key}, t.getUnixTime()

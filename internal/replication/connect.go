@@ -7,7 +7,7 @@ import (
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sitelink"
 )
 
@@ -35,7 +35,7 @@ type connectedReplicas struct {
 func (c Connector) OpenReplicas(log *Log, route Route) Replicas {
 	getTarget := func(site cluster.Site, position int) target {
 		volume := log.Volume
-		return target{route.Endpoints[site][position], rpc.OpenAppendRequest{
+		return target{route.Endpoints[site][position], protocol.OpenAppendRequest{
 			Volume: volume.ID, Salt: volume.Salt, Original: volume.Originals[site][position], ExpiresUnix: volume.ExpiresUnix,
 		}}
 	}

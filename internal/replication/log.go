@@ -8,12 +8,12 @@ import (
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
 // maxPendingBytes leaves room below the stores' limit for the record that crosses it.
-const maxPendingBytes = rpc.MaxAppendBacklog / 2
+const maxPendingBytes = protocol.MaxAppendBacklog / 2
 
 // Replicas carries a Log's records to the four stores. No method blocks or calls the Log.
 type Replicas interface {

@@ -16,13 +16,13 @@ import (
 	"encoding/binary"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // target is a replica and the store that holds it.
 type target struct {
-	Endpoint cluster.Endpoint      `cbor:"Endpoint"`
-	Request  rpc.OpenAppendRequest `cbor:"Request"`
+	Endpoint cluster.Endpoint           `cbor:"Endpoint"`
+	Request  protocol.OpenAppendRequest `cbor:"Request"`
 }
 
 type relayRequest struct {
@@ -30,12 +30,12 @@ type relayRequest struct {
 }
 
 type openRequest struct {
-	Replica rpc.OpenAppendRequest `cbor:"Replica"`
+	Replica protocol.OpenAppendRequest `cbor:"Replica"`
 	// IsRelayed keeps the replica open for another relay if the stream breaks.
 	IsRelayed bool `cbor:"IsRelayed"`
 }
 
-var openAppend = rpc.NewNodeMethod[openRequest, rpc.Empty]("OpenAppend", rpc.AllowLocalNode|rpc.BulkData)
+var openAppend = protocol.NewNodeMethod[openRequest, protocol.Empty]("OpenAppend", protocol.AllowLocalNode|protocol.BulkData)
 
 const (
 	frameRecord byte = iota + 1
@@ -58,7 +58,7 @@ type progress struct {
 	durableCount cluster.Sequence
 }
 
-// newProgress takes the arguments of an rpc.AppendObserver. A failure confirms nothing.
+// newProgress takes the arguments of an protocol.AppendObserver. A failure confirms nothing.
 func newProgress(durableCount cluster.Sequence, err error) progress {
 	if err != nil {
 		return progress{state: stateFailed}

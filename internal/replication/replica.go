@@ -10,7 +10,7 @@ import (
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // reattachTimeout is how long a replica without a relay stays open for the next one. It also bounds the opening.
@@ -27,7 +27,7 @@ type replica struct {
 	end context.CancelCauseFunc
 
 	mutex        sync.Mutex
-	sink         rpc.AppendSink
+	sink         protocol.AppendSink
 	nextSequence cluster.Sequence
 	durableCount cluster.Sequence
 	// attachments is not modified in place. orphanTimer runs while it is empty.
@@ -38,12 +38,12 @@ type replica struct {
 // attachment is one stream's or relay's destination.
 type attachment struct {
 	replica *replica
-	observe rpc.AppendObserver
+	observe protocol.AppendObserver
 }
 
 // newReplicaOpener attaches to the replica, and creates it if it is new. The store refuses one that has ended.
 func (s *server) newReplicaOpener(request openRequest) openFunc {
-	return func(ctx context.Context, observe rpc.AppendObserver) (destination, error) {
+	return func(ctx context.Context, observe protocol.AppendObserver) (destination, error) {
 		r := s.findReplica(request.Replica)
 		select {
 		case <-r.opened:
@@ -54,7 +54,7 @@ func (s *server) newReplicaOpener(request openRequest) openFunc {
 	}
 }
 
-func (s *server) findReplica(request rpc.OpenAppendRequest) *replica {
+func (s *server) findReplica(request protocol.OpenAppendRequest) *replica {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	r := s.replicas[request.Original.Copy]
@@ -68,7 +68,7 @@ func (s *server) findReplica(request rpc.OpenAppendRequest) *replica {
 	return r
 }
 
-func (s *server) runReplica(r *replica, request rpc.OpenAppendRequest) {
+func (s *server) runReplica(r *replica, request protocol.OpenAppendRequest) {
 	var err error
 	if r.sink, err = s.Store.OpenAppend(r.ctx, request, r.recordProgress); err != nil {
 		r.end(err)
@@ -104,7 +104,7 @@ func (r *replica) recordProgress(durableCount cluster.Sequence, err error) {
 	}
 }
 
-func (r *replica) addAttachment(observe rpc.AppendObserver) (destination, error) {
+func (r *replica) addAttachment(observe protocol.AppendObserver) (destination, error) {
 	added := &attachment{r, observe}
 	r.mutex.Lock()
 	r.orphanTimer.Stop()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -31,7 +32,7 @@ type destination interface {
 	close(isFinished bool)
 }
 
-type openFunc func(ctx context.Context, observe rpc.AppendObserver) (destination, error)
+type openFunc func(ctx context.Context, observe protocol.AppendObserver) (destination, error)
 
 // sender queues the records of one replica, so that neither its opening nor a slow store blocks the caller.
 type sender struct {
@@ -44,7 +45,7 @@ type sender struct {
 }
 
 // startSender reports a durable count of zero once the replica is open. Calls of observe may overlap.
-func startSender(open openFunc, observe rpc.AppendObserver) *sender {
+func startSender(open openFunc, observe protocol.AppendObserver) *sender {
 	s := &sender{queued: wakeup.NewSignal()}
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
 	go func() {
@@ -82,13 +83,13 @@ func (s *sender) takeQueue() (records []buffer.Ref) {
 }
 
 // sinkDestination is a replica in the writer's own process.
-type sinkDestination struct{ sink rpc.AppendSink }
+type sinkDestination struct{ sink protocol.AppendSink }
 
 func (d sinkDestination) writeRecord(record buffer.Ref) { d.sink.Append(record) }
 func (d sinkDestination) close(bool)                    { d.sink.Close() }
 
-func newSinkOpener(store rpc.LocalStore, request rpc.OpenAppendRequest) openFunc {
-	return func(ctx context.Context, observe rpc.AppendObserver) (destination, error) {
+func newSinkOpener(store protocol.LocalStore, request protocol.OpenAppendRequest) openFunc {
+	return func(ctx context.Context, observe protocol.AppendObserver) (destination, error) {
 		sink, err := store.OpenAppend(ctx, request, observe)
 		return sinkDestination{sink}, err
 	}
@@ -98,8 +99,8 @@ func newSinkOpener(store rpc.LocalStore, request rpc.OpenAppendRequest) openFunc
 type streamDestination struct{ stream *rpc.Stream }
 
 func newStreamOpener(client *rpc.Client, endpoint cluster.Endpoint, request openRequest) openFunc {
-	return func(ctx context.Context, observe rpc.AppendObserver) (destination, error) {
-		stream, err := openAppend.OpenStream(ctx, client, endpoint, request)
+	return func(ctx context.Context, observe protocol.AppendObserver) (destination, error) {
+		stream, err := rpc.OpenStream(ctx, client, endpoint, openAppend, request)
 		if err != nil {
 			return nil, err
 		}
@@ -127,7 +128,7 @@ func (d streamDestination) close(isFinished bool) {
 }
 
 // receiveProgress returns the reason for which the stream has ended.
-func receiveProgress(stream io.Reader, observe rpc.AppendObserver) error {
+func receiveProgress(stream io.Reader, observe protocol.AppendObserver) error {
 	for frame := make([]byte, progressSize); ; {
 		if _, err := io.ReadFull(stream, frame); err != nil {
 			return fmt.Errorf("append stream: %w", err)

@@ -12,6 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/sitelink"
 )
@@ -23,7 +24,7 @@ const recordTimeout = 10 * time.Second
 type Options struct {
 	Node cluster.Node
 	// Store is nil if the process has no store.
-	Store  rpc.LocalStore
+	Store  protocol.LocalStore
 	Client *rpc.Client
 	Logger *slog.Logger
 }

@@ -18,9 +18,10 @@ import (
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/needle/needletest"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/rpc/rpctest"
 	"github.com/mipic/haystore/internal/sitelink"
@@ -32,18 +33,18 @@ const testSalt = 7
 
 // fakeStore holds one replica, which verifies its records and their order, and syncs only when the test says so.
 type fakeStore struct {
-	rpc.LocalStore
+	protocol.LocalStore
 	t                     *testing.T
 	node                  cluster.Node
 	stopServer            func()
 	refusesOpen, isClosed atomic.Bool
 	receivedCount         atomic.Uint32
-	observe               atomic.Pointer[rpc.AppendObserver]
+	observe               atomic.Pointer[protocol.AppendObserver]
 }
 
-func (s *fakeStore) OpenAppend(_ context.Context, _ rpc.OpenAppendRequest, observe rpc.AppendObserver) (rpc.AppendSink, error) {
+func (s *fakeStore) OpenAppend(_ context.Context, _ protocol.OpenAppendRequest, observe protocol.AppendObserver) (protocol.AppendSink, error) {
 	if s.refusesOpen.Swap(true) {
-		return nil, rpc.Errorf(rpc.CodeConflict, "replica was refused or already created")
+		return nil, errcode.Errorf(errcode.Conflict, "replica was refused or already created")
 	}
 	s.observe.Store(&observe)
 	return s, nil
@@ -80,11 +81,11 @@ type fixture struct {
 func newFixture(t *testing.T, memoryBytes int) *fixture {
 	t.Parallel()
 	servers := rpctest.NewCluster(t)
-	f := &fixture{t: t, client: servers.NewClient(cluster.SiteA, identity.Node)}
+	f := &fixture{t: t, client: servers.NewClient(cluster.SiteA, cluster.NodeRole)}
 	for index := range f.nodes {
 		site, store := cluster.Site(min(index/2, 1)), &fakeStore{t: t, node: cluster.Node{Process: cluster.ProcessID(index + 1)}}
-		options := Options{Node: store.node, Store: store, Client: servers.NewClient(site, identity.Node), Logger: slog.New(slog.DiscardHandler)}
-		store.node.Endpoint, store.stopServer = servers.StartServer(site, identity.Node, func(server *rpc.Server) { RegisterHandlers(server, options, memoryBytes) })
+		options := Options{Node: store.node, Store: store, Client: servers.NewClient(site, cluster.NodeRole), Logger: slog.New(slog.DiscardHandler)}
+		store.node.Endpoint, store.stopServer = servers.StartServer(site, cluster.NodeRole, func(server *rpc.Server) { RegisterHandlers(server, options, memoryBytes) })
 		f.nodes[index] = store
 	}
 	return f

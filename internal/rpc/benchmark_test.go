@@ -10,7 +10,7 @@ import (
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/rpc/rpctest"
 )
@@ -20,17 +20,17 @@ func BenchmarkReadNeedle(b *testing.B) {
 	testCluster := rpctest.NewCluster(b)
 	testCluster.PlaintextSiteData = true
 	content := make([]byte, 4<<20)
-	endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Node, func(server *rpc.Server) {
-		rpc.HandlePayload(server, rpc.ReadNeedle, func(_ context.Context, request rpc.ReadRequest) (rpc.ReadResponse, buffer.Ref, error) {
-			return rpc.ReadResponse{}, buffer.Ref{Bytes: content[:request.Length]}, nil
+	endpoint, _ := testCluster.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
+		rpc.HandlePayload(server, protocol.ReadNeedle, func(_ context.Context, request protocol.ReadRequest) (protocol.ReadResponse, buffer.Ref, error) {
+			return protocol.ReadResponse{}, buffer.Ref{Bytes: content[:request.Length]}, nil
 		})
 	})
 	for site, mode := range []string{"plain", "encrypted"} {
-		client := testCluster.NewClient(cluster.Site(site), identity.Node)
+		client := testCluster.NewClient(cluster.Site(site), cluster.NodeRole)
 		for _, length := range []int{4 << 10, 150 << 10, 4 << 20} {
 			b.Run(fmt.Sprintf("%s/%d", mode, length), func(b *testing.B) {
 				for b.Loop() {
-					_, payload, err := rpc.ReadNeedle.CallPayload(b.Context(), client, endpoint, rpc.ReadRequest{Length: length})
+					_, payload, err := rpc.CallPayload(b.Context(), client, endpoint, protocol.ReadNeedle, protocol.ReadRequest{Length: length})
 					require.NoError(b, err)
 					payload.Release()
 				}
@@ -42,10 +42,10 @@ func BenchmarkReadNeedle(b *testing.B) {
 // BenchmarkControlCall times both ends of a small call on the multiplexed connection.
 func BenchmarkControlCall(b *testing.B) {
 	testCluster := rpctest.NewCluster(b)
-	endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Node, registerEcho)
-	client := testCluster.NewClient(cluster.SiteA, identity.Node)
+	endpoint, _ := testCluster.StartServer(cluster.SiteA, cluster.NodeRole, registerEcho)
+	client := testCluster.NewClient(cluster.SiteA, cluster.NodeRole)
 	for b.Loop() {
-		_, err := echoControl.Call(b.Context(), client, endpoint, "text")
+		_, err := rpc.Call(b.Context(), client, endpoint, echoControl, "text")
 		require.NoError(b, err)
 	}
 }
@@ -60,14 +60,14 @@ func BenchmarkIdleConnection(b *testing.B) {
 	}
 	testCluster, content := rpctest.NewCluster(b), make([]byte, 150<<10)
 	endpoints := startStores(testCluster, b.N, func(server *rpc.Server) {
-		rpc.HandlePayload(server, rpc.ReadNeedle, func(context.Context, rpc.ReadRequest) (rpc.ReadResponse, buffer.Ref, error) {
-			return rpc.ReadResponse{}, buffer.Ref{Bytes: content}, nil
+		rpc.HandlePayload(server, protocol.ReadNeedle, func(context.Context, protocol.ReadRequest) (protocol.ReadResponse, buffer.Ref, error) {
+			return protocol.ReadResponse{}, buffer.Ref{Bytes: content}, nil
 		})
 	})
-	client, initialBytes := testCluster.NewClient(cluster.SiteA, identity.Node), getUsedBytes()
+	client, initialBytes := testCluster.NewClient(cluster.SiteA, cluster.NodeRole), getUsedBytes()
 	b.ResetTimer()
 	for _, endpoint := range endpoints {
-		_, err := rpc.ReadNeedle.Call(b.Context(), client, endpoint, rpc.ReadRequest{})
+		_, err := rpc.Call(b.Context(), client, endpoint, protocol.ReadNeedle, protocol.ReadRequest{})
 		require.NoError(b, err)
 	}
 	b.ReportMetric((getUsedBytes()-initialBytes)/float64(b.N), "B/connection")

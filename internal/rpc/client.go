@@ -8,7 +8,9 @@ import (
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // Client calls other processes. It dials on demand and closes idle connections. A call has no timeout but that of its
@@ -41,49 +43,49 @@ func (c *Client) Close() {
 }
 
 // Call sends a request and waits for the reply. The server may execute the request twice.
-func (m Method[Request, Response]) Call(ctx context.Context, client *Client, endpoint cluster.Endpoint, request Request) (Response, error) {
-	response, payload, err := m.CallPayload(ctx, client, endpoint, request)
+func Call[Request, Response any](ctx context.Context, client *Client, endpoint cluster.Endpoint, method protocol.Method[Request, Response], request Request) (Response, error) {
+	response, payload, err := CallPayload(ctx, client, endpoint, method, request)
 	payload.Release()
 	return response, err
 }
 
 // CallPayload is Call for a method whose reply has a payload, which the caller must release.
-func (m Method[Request, Response]) CallPayload(ctx context.Context, client *Client, endpoint cluster.Endpoint, request Request) (Response, buffer.Ref, error) {
+func CallPayload[Request, Response any](ctx context.Context, client *Client, endpoint cluster.Endpoint, method protocol.Method[Request, Response], request Request) (Response, buffer.Ref, error) {
 	var response Response
 	var reply frame
-	call, err := m.encodeRequest(request)
+	call, err := encodeRequest(method, request)
 	if err == nil {
-		reply, err = client.exchangeFrames(ctx, peerKey{endpoint, m.Server}, m.Flags, call)
+		reply, err = client.exchangeFrames(ctx, peerKey{endpoint, method.Server}, method.Flags, call)
 	}
 	if err == nil {
 		response, err = decodeMessage[Response](reply.message)
 	}
 	if err != nil {
 		reply.payload.Release()
-		return response, buffer.Ref{}, m.wrapError(endpoint, err)
+		return response, buffer.Ref{}, wrapError(method.Descriptor, endpoint, err)
 	}
 	return response, reply.payload, nil
 }
 
 // OpenStream calls a method served by HandleStream and returns its own connection, which the caller must close.
 // ctx covers only the opening.
-func (m Method[Request, Response]) OpenStream(ctx context.Context, client *Client, endpoint cluster.Endpoint, request Request) (stream *Stream, err error) {
-	call, err := m.encodeRequest(request)
+func OpenStream[Request, Response any](ctx context.Context, client *Client, endpoint cluster.Endpoint, method protocol.Method[Request, Response], request Request) (stream *Stream, err error) {
+	call, err := encodeRequest(method, request)
 	if err == nil {
-		stream, err = client.openStream(ctx, peerKey{endpoint, m.Server}, m.Flags, call)
+		stream, err = client.openStream(ctx, peerKey{endpoint, method.Server}, method.Flags, call)
 	}
 	if err != nil {
-		return nil, m.wrapError(endpoint, err)
+		return nil, wrapError(method.Descriptor, endpoint, err)
 	}
 	return stream, nil
 }
 
-func (m Method[Request, Response]) encodeRequest(request Request) (frame, error) {
+func encodeRequest[Request, Response any](method protocol.Method[Request, Response], request Request) (frame, error) {
 	message, err := encodeMessage(request)
-	return frame{name: m.Name, message: message}, cmp.Or(err, checkFrameSize(len(message), 0))
+	return frame{name: method.Name, message: message}, cmp.Or(err, checkFrameSize(len(message), 0))
 }
 
-func (d Descriptor) wrapError(endpoint cluster.Endpoint, err error) error {
+func wrapError(d protocol.Descriptor, endpoint cluster.Endpoint, err error) error {
 	return fmt.Errorf("%s at %s: %w", d.Name, endpoint.Address, err)
 }
 
@@ -112,14 +114,14 @@ func (c *Client) callPeer(ctx context.Context, key peerKey, attempt func(*peer) 
 	return reply, reply.getError()
 }
 
-func (c *Client) exchangeFrames(ctx context.Context, key peerKey, flags Flags, request frame) (frame, error) {
+func (c *Client) exchangeFrames(ctx context.Context, key peerKey, flags protocol.Flags, request frame) (frame, error) {
 	return c.callPeer(ctx, key, func(target *peer) (reply frame, isReused bool, err error) {
 		var stream *Stream
-		if flags&BulkData != 0 {
+		if flags&protocol.BulkData != 0 {
 			if stream, isReused, err = c.acquirePooled(ctx, target); err != nil {
 				return frame{}, false, err
 			}
-		} else if flags&Frequent != 0 {
+		} else if flags&protocol.Frequent != 0 {
 			return c.callFrequent(ctx, target, request)
 		}
 		if stream == nil {
@@ -130,10 +132,10 @@ func (c *Client) exchangeFrames(ctx context.Context, key peerKey, flags Flags, r
 	})
 }
 
-func (c *Client) openStream(ctx context.Context, key peerKey, flags Flags, request frame) (stream *Stream, err error) {
+func (c *Client) openStream(ctx context.Context, key peerKey, flags protocol.Flags, request frame) (stream *Stream, err error) {
 	_, err = c.callPeer(ctx, key, func(target *peer) (reply frame, isReused bool, err error) {
 		stream = nil
-		if flags&(BulkData|Unpaced) == BulkData {
+		if flags&(protocol.BulkData|protocol.Unpaced) == protocol.BulkData {
 			stream = c.peers.removeIdle(target)
 		}
 		if isReused = stream != nil; !isReused {
@@ -141,7 +143,7 @@ func (c *Client) openStream(ctx context.Context, key peerKey, flags Flags, reque
 				return frame{}, false, err
 			}
 		}
-		if reply, _, err = stream.performRoundTrip(ctx, request); err != nil || reply.code != CodeOK {
+		if reply, _, err = stream.performRoundTrip(ctx, request); err != nil || reply.code != errcode.OK {
 			_ = stream.Close()
 		}
 		return reply, isReused, err

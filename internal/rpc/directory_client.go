@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const (
@@ -18,15 +20,6 @@ const (
 	// roundBackoff is the mean delay before members that have all refused are called again.
 	roundBackoff = 150 * time.Millisecond
 )
-
-// GetMembers is served by any member that knows a leader.
-var GetMembers = NewDirectoryMethod[Empty, MemberAddresses]("GetMembers", AllowAll)
-
-// MemberAddresses lists the members of both directories.
-type MemberAddresses struct {
-	// Sites has the committed membership for the sender's own site, and what the sender has discovered for the other.
-	Sites [2][]string `cbor:"Sites"`
-}
 
 // DirectoryClient finds a member of one site's directory that can serve a call.
 type DirectoryClient struct {
@@ -80,9 +73,9 @@ func (d *DirectoryClient) ListAddresses() (addresses []string) {
 // TakeFailure reports whether a call has failed at all members since the previous TakeFailure.
 func (d *DirectoryClient) TakeFailure() bool { return d.hasFailed.Swap(false) }
 
-// CallDirectory calls members until one gives an answer other than CodeUnavailable or CodeNotLeader, or ctx
+// CallDirectory calls members until one gives an answer other than errcode.Unavailable or errcode.NotLeader, or ctx
 // ends. Several members may execute the request.
-func (m Method[Request, Response]) CallDirectory(ctx context.Context, directory *DirectoryClient, request Request) (Response, error) {
+func CallDirectory[Request, Response any](ctx context.Context, directory *DirectoryClient, method protocol.Method[Request, Response], request Request) (Response, error) {
 	type outcome struct {
 		endpoint cluster.Endpoint
 		response Response
@@ -93,7 +86,7 @@ func (m Method[Request, Response]) CallDirectory(ctx context.Context, directory 
 	members := directory.members.Load()
 	outcomes := make(chan outcome)
 	var pending []cluster.Endpoint
-	first := int(members.getPreferred(m.Flags).Load())
+	first := int(members.getPreferred(method.Flags).Load())
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var lastErr error
@@ -112,38 +105,38 @@ func (m Method[Request, Response]) CallDirectory(ctx context.Context, directory 
 			}
 			pending = append(pending, endpoint)
 			go func() {
-				response, err := m.Call(ctx, directory.Client, endpoint, request)
+				response, err := Call(ctx, directory.Client, endpoint, method, request)
 				select {
 				case outcomes <- outcome{endpoint, response, err}:
 				case <-ctx.Done():
 				}
 			}()
-			if m.Flags&LongPoll == 0 {
+			if method.Flags&protocol.LongPoll == 0 {
 				timer.Reset(memberHedgeDelay)
 			}
 		case result := <-outcomes:
 			pending = slices.DeleteFunc(pending, func(endpoint cluster.Endpoint) bool { return endpoint == result.endpoint })
-			code := GetCode(result.err)
-			if code != CodeUnavailable && code != CodeNotLeader {
-				members.getPreferred(m.Flags).Store(int32(max(slices.Index(members.endpoints, result.endpoint), 0)))
+			code := errcode.GetCode(result.err)
+			if code != errcode.Unavailable && code != errcode.NotLeader {
+				members.getPreferred(method.Flags).Store(int32(max(slices.Index(members.endpoints, result.endpoint), 0)))
 				return result.response, result.err
 			}
-			if lastErr == nil || code != CodeNotLeader {
+			if lastErr == nil || code != errcode.NotLeader {
 				lastErr = result.err
 			}
 			timer.Reset(getRetryDelay(turn, memberCount))
 		case <-ctx.Done():
 			// The next call must not begin with a member that may be stalled.
-			members.getPreferred(m.Flags).CompareAndSwap(int32(first), int32((first+1)%memberCount))
+			members.getPreferred(method.Flags).CompareAndSwap(int32(first), int32((first+1)%memberCount))
 			directory.hasFailed.Store(true)
 			var none Response
-			return none, fmt.Errorf("%s: no directory member answered: %w", m.Name, errors.Join(context.Cause(ctx), lastErr))
+			return none, fmt.Errorf("%s: no directory member answered: %w", method.Name, errors.Join(context.Cause(ctx), lastErr))
 		}
 	}
 }
 
-func (l *memberList) getPreferred(flags Flags) *atomic.Int32 {
-	if flags&(LeaderOnly|PrefersLeader) != 0 {
+func (l *memberList) getPreferred(flags protocol.Flags) *atomic.Int32 {
+	if flags&(protocol.LeaderOnly|protocol.PrefersLeader) != 0 {
 		return &l.leader
 	}
 	return &l.follower

@@ -8,6 +8,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/codec"
 )
 
@@ -20,7 +21,7 @@ const (
 )
 
 type frame struct {
-	code    Code
+	code    errcode.Code
 	name    string
 	message []byte
 	payload buffer.Ref
@@ -39,13 +40,15 @@ func parseFrameLengths(header []byte) (nameLength, messageLength, payloadLength 
 	return int(header[1]), int(binary.LittleEndian.Uint32(header[2:])), int(binary.LittleEndian.Uint32(header[6:]))
 }
 
-func newErrorFrame(err error) frame { return frame{code: GetCode(err), message: []byte(err.Error())} }
+func newErrorFrame(err error) frame {
+	return frame{code: errcode.GetCode(err), message: []byte(err.Error())}
+}
 
 func (f frame) getError() error {
-	if f.code == CodeOK {
+	if f.code == errcode.OK {
 		return nil
 	}
-	return &Error{Code: f.code, Message: string(f.message)}
+	return &errcode.Error{Code: f.code, Message: string(f.message)}
 }
 
 // writeFrame does not release the payload.
@@ -66,7 +69,7 @@ func readFrame(reader io.Reader) (frame, error) {
 	if _, err := io.ReadFull(reader, body); err != nil {
 		return frame{}, fmt.Errorf("read message: %w", err)
 	}
-	result := frame{code: Code(header[0]), name: string(body[:nameLength]), message: body[nameLength:]}
+	result := frame{code: errcode.Code(header[0]), name: string(body[:nameLength]), message: body[nameLength:]}
 	if payloadLength > 0 {
 		result.payload = buffer.Get(payloadLength)
 		if _, err := io.ReadFull(reader, result.payload.Bytes); err != nil {
@@ -81,14 +84,14 @@ func checkFrameSize(messageLength, payloadLength int) error {
 	if messageLength <= MaxMessageBytes && payloadLength <= MaxPayloadBytes {
 		return nil
 	}
-	return Errorf(CodeInvalid, "frame has a message of %d bytes and a payload of %d bytes, limits are %d and %d",
+	return errcode.Errorf(errcode.Invalid, "frame has a message of %d bytes and a payload of %d bytes, limits are %d and %d",
 		messageLength, payloadLength, MaxMessageBytes, MaxPayloadBytes)
 }
 
 func encodeMessage[Message any](message Message) ([]byte, error) {
 	encoded, err := cbor.Marshal(message)
 	if err != nil {
-		return nil, Errorf(CodeInvalid, "encode %T: %v", message, err)
+		return nil, errcode.Errorf(errcode.Invalid, "encode %T: %v", message, err)
 	}
 	return encoded, nil
 }
@@ -96,7 +99,7 @@ func encodeMessage[Message any](message Message) ([]byte, error) {
 func decodeMessage[Message any](encoded []byte) (Message, error) {
 	var message Message
 	if err := codec.DecodeMessage(encoded, &message); err != nil {
-		return message, Errorf(CodeInvalid, "%v", err)
+		return message, errcode.Errorf(errcode.Invalid, "%v", err)
 	}
 	return message, nil
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/socket"
 )
 
@@ -66,7 +67,7 @@ const (
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Minute, Interval: 15 * time.Second, Count: 4}
 
 // dialStream returns a connection that suits calls with flags.
-func (c *Client) dialStream(ctx context.Context, target peerKey, flags Flags) (stream *Stream, err error) {
+func (c *Client) dialStream(ctx context.Context, target peerKey, flags protocol.Flags) (stream *Stream, err error) {
 	conn, err := c.options.connectSocket(ctx, target, flags)
 	if err != nil {
 		return nil, err
@@ -85,7 +86,7 @@ func (c *Client) dialStream(ctx context.Context, target peerKey, flags Flags) (s
 	return stream, nil
 }
 
-func (o Options) connectSocket(ctx context.Context, target peerKey, flags Flags) (conn net.Conn, err error) {
+func (o Options) connectSocket(ctx context.Context, target peerKey, flags protocol.Flags) (conn net.Conn, err error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	address := target.endpoint.Address
@@ -96,7 +97,7 @@ func (o Options) connectSocket(ctx context.Context, target peerKey, flags Flags)
 	if o.Dial == nil {
 		o.Dial = DialTCP
 	}
-	conn, err = o.Dial(ctx, DialTarget{Address: address, PeerAddress: target.endpoint.Address, IsUnpaced: flags&Unpaced != 0})
+	conn, err = o.Dial(ctx, DialTarget{Address: address, PeerAddress: target.endpoint.Address, IsUnpaced: flags&protocol.Unpaced != 0})
 	if err != nil || !useProxy {
 		return conn, err
 	}
@@ -132,15 +133,15 @@ func requestTunnel(conn net.Conn, address string) error {
 	return nil
 }
 
-func (o Options) handshakeAsClient(conn net.Conn, target peerKey, flags Flags) (*Stream, error) {
+func (o Options) handshakeAsClient(conn net.Conn, target peerKey, flags protocol.Flags) (*Stream, error) {
 	config := o.Credentials.NewTLSConfig()
 	config.ServerName = identity.Identity{
 		Cluster: o.Credentials.Identity.Cluster, Site: target.endpoint.Site, Role: target.role,
 	}.String()
 	config.NextProtos = []string{protocolEncrypted}
-	if flags&multiplexed != 0 {
+	if flags&protocol.Multiplexed != 0 {
 		config.NextProtos = []string{protocolMultiplexed}
-	} else if flags&BulkData != 0 && o.PlaintextSiteData && target.endpoint.Site == o.Credentials.Identity.Site {
+	} else if flags&protocol.BulkData != 0 && o.PlaintextSiteData && target.endpoint.Site == o.Credentials.Identity.Site {
 		config.NextProtos = append(config.NextProtos, protocolPlain)
 	}
 	batcher := &batchingSocket{Conn: socket.Wrap(conn)}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // A multiplexed connection runs net/http's HTTP/2 inside a Stream. Each call is a POST, and each body is a frame.
@@ -76,7 +77,7 @@ func (c *Client) dialMultiplexed(key peerKey) *multiplexedConn {
 	shared := &multiplexedConn{dialled: make(chan struct{}), close: cancel}
 	transport := &http.Transport{Protocols: http2Only, HTTP2: http2Config, DisableCompression: true}
 	transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
-		stream, err := c.dialStream(lifetime, key, multiplexed)
+		stream, err := c.dialStream(lifetime, key, protocol.Multiplexed)
 		if err != nil {
 			return nil, err
 		}

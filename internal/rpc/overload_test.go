@@ -19,8 +19,9 @@ import (
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/needle/needletest"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/rpc/rpctest"
 	"github.com/mipic/haystore/internal/wakeup"
@@ -28,12 +29,12 @@ import (
 
 // These methods answer with their request, after that duration.
 var (
-	sleepInDirectory = rpc.NewDirectoryMethod[time.Duration, time.Duration]("SleepInDirectory", rpc.AllowAll)
-	sleepInStore     = rpc.NewNodeMethod[time.Duration, time.Duration]("SleepInStore", rpc.AllowAll|rpc.BulkData)
+	sleepInDirectory = protocol.NewDirectoryMethod[time.Duration, time.Duration]("SleepInDirectory", protocol.AllowAll)
+	sleepInStore     = protocol.NewNodeMethod[time.Duration, time.Duration]("SleepInStore", protocol.AllowAll|protocol.BulkData)
 )
 
 func registerSleep(server *rpc.Server) {
-	for _, method := range []rpc.Method[time.Duration, time.Duration]{sleepInDirectory, sleepInStore} {
+	for _, method := range []protocol.Method[time.Duration, time.Duration]{sleepInDirectory, sleepInStore} {
 		rpc.Handle(server, method, func(ctx context.Context, duration time.Duration) (time.Duration, error) {
 			wakeup.Sleep(ctx, duration)
 			return duration, nil
@@ -44,16 +45,16 @@ func registerSleep(server *rpc.Server) {
 // Each case is named after the journal entry of a collapse in which handshakes kept a slow peer slow.
 func TestSlowPeerGetsFewHandshakes(t *testing.T) {
 	for name, test := range map[string]struct {
-		method                       rpc.Method[time.Duration, time.Duration]
+		method                       protocol.Method[time.Duration, time.Duration]
 		callerSite                   cluster.Site
-		callerRole                   identity.Role
+		callerRole                   cluster.Role
 		callCount, maxHandshakeCount int64
 		interval, latency, timeout   time.Duration
 	}{
-		"handshake-storm":   {sleepInDirectory, cluster.SiteA, identity.Node, 100, 1, 200 * time.Millisecond, 15 * time.Second, 2 * time.Second},
-		"allocation-storm":  {sleepInDirectory, cluster.SiteB, identity.Directory, 1000, 1, 0, 2 * time.Second, 1500 * time.Millisecond},
-		"stall-collapse":    {sleepInStore, cluster.SiteA, identity.Node, 300, 3, time.Millisecond, 300 * time.Millisecond, 301 * time.Millisecond},
-		"admission-control": {sleepInStore, cluster.SiteA, identity.Node, 3000, 33, 10 * time.Millisecond, 3 * time.Second, 2 * time.Second},
+		"handshake-storm":   {sleepInDirectory, cluster.SiteA, cluster.NodeRole, 100, 1, 200 * time.Millisecond, 15 * time.Second, 2 * time.Second},
+		"allocation-storm":  {sleepInDirectory, cluster.SiteB, cluster.DirectoryRole, 1000, 1, 0, 2 * time.Second, 1500 * time.Millisecond},
+		"stall-collapse":    {sleepInStore, cluster.SiteA, cluster.NodeRole, 300, 3, time.Millisecond, 300 * time.Millisecond, 301 * time.Millisecond},
+		"admission-control": {sleepInStore, cluster.SiteA, cluster.NodeRole, 3000, 33, 10 * time.Millisecond, 3 * time.Second, 2 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -66,14 +67,14 @@ func TestSlowPeerGetsFewHandshakes(t *testing.T) {
 						ctx, cancel := context.WithTimeout(t.Context(), test.timeout)
 						defer cancel()
 						start := time.Now()
-						_, err := test.method.Call(ctx, client, endpoint, test.latency)
+						_, err := rpc.Call(ctx, client, endpoint, test.method, test.latency)
 						assert.Equal(t, test.latency < test.timeout, err == nil, "%v", err)
 						assert.Equal(t, min(test.latency, test.timeout), time.Since(start), "no call waits for another")
 					})
 					time.Sleep(test.interval)
 				}
 				calls.Wait()
-				reply, err := test.method.Call(t.Context(), client, endpoint, 1)
+				reply, err := rpc.Call(t.Context(), client, endpoint, test.method, 1)
 				require.NoError(t, err)
 				require.EqualValues(t, 1, reply)
 				require.LessOrEqual(t, testCluster.Network.DialCount.Load(), test.maxHandshakeCount)
@@ -84,24 +85,24 @@ func TestSlowPeerGetsFewHandshakes(t *testing.T) {
 
 func TestCallsThatAreCancelledAtAnyPointKeepTheirConnections(t *testing.T) {
 	content := needletest.GenerateContent(1, 2<<20)
-	method := rpc.NewNodeMethod[int, rpc.Empty]("ReadSuffix", rpc.AllowNodes|rpc.BulkData)
+	method := protocol.NewNodeMethod[int, protocol.Empty]("ReadSuffix", protocol.AllowNodes|protocol.BulkData)
 	for _, isPlaintext := range []bool{false, true} {
 		testCluster := rpctest.NewMemoryCluster(t)
 		testCluster.PlaintextSiteData = isPlaintext
 		var cancelCall atomic.Pointer[context.CancelFunc]
-		endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Node, func(server *rpc.Server) {
-			rpc.HandlePayload(server, method, func(_ context.Context, offset int) (rpc.Empty, buffer.Ref, error) {
+		endpoint, _ := testCluster.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
+			rpc.HandlePayload(server, method, func(_ context.Context, offset int) (protocol.Empty, buffer.Ref, error) {
 				if offset%2 == 0 {
 					time.AfterFunc(rand.N(time.Millisecond), *cancelCall.Load())
 				}
-				return rpc.Empty{}, buffer.Ref{Bytes: content[offset:]}, nil
+				return protocol.Empty{}, buffer.Ref{Bytes: content[offset:]}, nil
 			})
 		})
-		client := testCluster.NewClient(cluster.SiteA, identity.Node)
+		client := testCluster.NewClient(cluster.SiteA, cluster.NodeRole)
 		for offset := range 200 {
 			ctx, cancel := context.WithCancel(t.Context())
 			cancelCall.Store(&cancel)
-			_, payload, err := method.CallPayload(ctx, client, endpoint, offset)
+			_, payload, err := rpc.CallPayload(ctx, client, endpoint, method, offset)
 			if err == nil || offset%2 == 1 {
 				require.True(t, bytes.Equal(content[offset:], payload.Bytes), "offset %d: %v", offset, err)
 			}
@@ -114,7 +115,7 @@ func TestCallsThatAreCancelledAtAnyPointKeepTheirConnections(t *testing.T) {
 
 func startStores(testCluster *rpctest.Cluster, count int, register func(*rpc.Server)) (endpoints []cluster.Endpoint) {
 	for range count {
-		endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Node, register)
+		endpoint, _ := testCluster.StartServer(cluster.SiteA, cluster.NodeRole, register)
 		endpoints = append(endpoints, endpoint)
 	}
 	return endpoints
@@ -129,12 +130,12 @@ func TestFewReadsFromThreeThousandPeersNeedAHandshake(t *testing.T) {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		testCluster := rpctest.NewMemoryCluster(t)
-		endpoints, client := startStores(testCluster, peerCount, registerEcho), testCluster.NewClient(cluster.SiteA, identity.Node)
+		endpoints, client := startStores(testCluster, peerCount, registerEcho), testCluster.NewClient(cluster.SiteA, cluster.NodeRole)
 		for index := range peerCount + readCount {
 			if index >= peerCount {
 				index = rand.IntN(peerCount)
 			}
-			_, err := echoBulk.Call(t.Context(), client, endpoints[index], "")
+			_, err := rpc.Call(t.Context(), client, endpoints[index], echoBulk, "")
 			require.NoError(t, err)
 			time.Sleep(interval)
 		}
@@ -147,11 +148,11 @@ func TestFewReadsFromThreeThousandPeersNeedAHandshake(t *testing.T) {
 func TestIdleLimitEvictsTheLeastRecentlyUsedConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		testCluster := rpctest.NewMemoryCluster(t)
-		endpoints, client := startStores(testCluster, 50, registerEcho), testCluster.NewClient(cluster.SiteA, identity.Node)
+		endpoints, client := startStores(testCluster, 50, registerEcho), testCluster.NewClient(cluster.SiteA, cluster.NodeRole)
 		client.LimitIdleMemory(512 << 10)
 		for _, cold := range endpoints {
 			for _, endpoint := range []cluster.Endpoint{cold, endpoints[0]} {
-				_, err := echoBulk.Call(t.Context(), client, endpoint, "")
+				_, err := rpc.Call(t.Context(), client, endpoint, echoBulk, "")
 				require.NoError(t, err)
 			}
 		}
@@ -163,8 +164,8 @@ func TestIdleLimitEvictsTheLeastRecentlyUsedConnection(t *testing.T) {
 func TestMultiplexedConnectionOutlastsALongCallAndClosesWhenIdle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		testCluster := rpctest.NewMemoryCluster(t)
-		endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Directory, registerSleep)
-		_, err := sleepInDirectory.Call(t.Context(), testCluster.NewClient(cluster.SiteA, identity.Node), endpoint, time.Hour)
+		endpoint, _ := testCluster.StartServer(cluster.SiteA, cluster.DirectoryRole, registerSleep)
+		_, err := rpc.Call(t.Context(), testCluster.NewClient(cluster.SiteA, cluster.NodeRole), endpoint, sleepInDirectory, time.Hour)
 		require.NoError(t, err)
 		require.EqualValues(t, 1, testCluster.Network.DialCount.Load())
 		time.Sleep(2 * time.Minute)
@@ -175,10 +176,10 @@ func TestMultiplexedConnectionOutlastsALongCallAndClosesWhenIdle(t *testing.T) {
 func TestPingStreamWorksInMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		testCluster := rpctest.NewMemoryCluster(t)
-		endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Node, func(server *rpc.Server) {
-			rpc.Handle(server, rpc.Ping, func(context.Context, rpc.Empty) (rpc.Empty, error) { return rpc.Empty{}, nil })
+		endpoint, _ := testCluster.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
+			rpc.Handle(server, protocol.Ping, func(context.Context, protocol.Empty) (protocol.Empty, error) { return protocol.Empty{}, nil })
 		})
-		stream, err := rpc.OpenPingStream(t.Context(), testCluster.NewClient(cluster.SiteB, identity.Node), endpoint)
+		stream, err := rpc.OpenPingStream(t.Context(), testCluster.NewClient(cluster.SiteB, cluster.NodeRole), endpoint)
 		require.NoError(t, err)
 		defer stream.Close()
 		require.NoError(t, stream.SendPing())
@@ -193,33 +194,33 @@ func TestPingStreamWorksInMemory(t *testing.T) {
 
 func TestPanicEndsOnlyItsCall(t *testing.T) {
 	testCluster := rpctest.NewMemoryCluster(t)
-	streamMethod := rpc.NewNodeMethod[rpc.Empty, rpc.Empty]("PanicInStream", rpc.AllowAll)
-	methods := []rpc.Method[string, string]{echoControl, echoBulk}
-	endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Node, func(server *rpc.Server) {
+	streamMethod := protocol.NewNodeMethod[protocol.Empty, protocol.Empty]("PanicInStream", protocol.AllowAll)
+	methods := []protocol.Method[string, string]{echoControl, echoBulk}
+	endpoint, _ := testCluster.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
 		for _, method := range methods {
-			rpc.Handle(server, method, func(context.Context, string) (string, error) { panic(rpc.ErrDeleted) })
+			rpc.Handle(server, method, func(context.Context, string) (string, error) { panic(errcode.ErrDeleted) })
 		}
-		rpc.HandleStream(server, streamMethod, func(context.Context, rpc.Empty) (func(*rpc.Stream), error) {
+		rpc.HandleStream(server, streamMethod, func(context.Context, protocol.Empty) (func(*rpc.Stream), error) {
 			return func(*rpc.Stream) { panic("seeded") }, nil
 		})
 	})
-	client := testCluster.NewClient(cluster.SiteA, identity.Node)
-	stream, err := streamMethod.OpenStream(t.Context(), client, endpoint, rpc.Empty{})
+	client := testCluster.NewClient(cluster.SiteA, cluster.NodeRole)
+	stream, err := rpc.OpenStream(t.Context(), client, endpoint, streamMethod, protocol.Empty{})
 	require.NoError(t, err)
 	defer stream.Close()
 	_, err = stream.Read(make([]byte, 1))
 	require.Error(t, err)
 	for _, method := range slices.Repeat(methods, 2) {
-		_, err := method.Call(t.Context(), client, endpoint, "")
+		_, err := rpc.Call(t.Context(), client, endpoint, method, "")
 		require.ErrorContains(t, err, "panic in rpc "+method.Name)
-		require.Equal(t, rpc.CodeUnavailable, rpc.GetCode(err))
+		require.Equal(t, errcode.Unavailable, errcode.GetCode(err))
 	}
 	require.EqualValues(t, 3, testCluster.Network.DialCount.Load())
 }
 
 func TestStalledHandshakesDoNotBlockOthers(t *testing.T) {
 	testCluster := rpctest.NewCluster(t)
-	endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Node, registerEcho)
+	endpoint, _ := testCluster.StartServer(cluster.SiteA, cluster.NodeRole, registerEcho)
 	for range 2 * runtime.GOMAXPROCS(0) {
 		conn, err := net.Dial("tcp", endpoint.Address)
 		require.NoError(t, err)
@@ -229,6 +230,6 @@ func TestStalledHandshakesDoNotBlockOthers(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second) // before the stalled handshakes time out
 	defer cancel()
-	_, err := echoControl.Call(ctx, testCluster.NewClient(cluster.SiteA, identity.Node), endpoint, "text")
+	_, err := rpc.Call(ctx, testCluster.NewClient(cluster.SiteA, cluster.NodeRole), endpoint, echoControl, "text")
 	require.NoError(t, err)
 }

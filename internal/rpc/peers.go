@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 )
 
 const (
@@ -30,7 +30,7 @@ const (
 
 type peerKey struct {
 	endpoint cluster.Endpoint
-	role     identity.Role
+	role     cluster.Role
 }
 
 // peer holds the connections to one process. The peerTable's mutex guards all fields but peerKey.
@@ -90,7 +90,7 @@ func (t *peerTable) beginCall(key peerKey) (*peer, error) {
 		}
 	}
 	if target.callCount >= maxCallsPerPeer {
-		return nil, Errorf(CodeOverloaded, "%d calls are in progress", target.callCount)
+		return nil, errcode.Errorf(errcode.Overloaded, "%d calls are in progress", target.callCount)
 	}
 	target.callCount++
 	return target, nil

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // pingIOTimeout bounds a write to a full socket, and a read of a partial reply. Neither normally occurs.
@@ -19,7 +20,7 @@ type PingStream struct{ stream *Stream }
 
 // OpenPingStream returns after the reply to a first call of Ping. The caller must close the stream.
 func OpenPingStream(ctx context.Context, client *Client, endpoint cluster.Endpoint) (*PingStream, error) {
-	stream, err := Ping.OpenStream(ctx, client, endpoint, Empty{})
+	stream, err := OpenStream(ctx, client, endpoint, protocol.Ping, protocol.Empty{})
 	if err != nil {
 		return nil, err
 	}
@@ -28,12 +29,12 @@ func OpenPingStream(ctx context.Context, client *Client, endpoint cluster.Endpoi
 
 // SendPing writes a request.
 func (p *PingStream) SendPing() error {
-	message, err := encodeMessage(Empty{})
+	message, err := encodeMessage(protocol.Empty{})
 	if err != nil {
 		return err
 	}
 	_ = p.stream.SetDeadline(time.Now().Add(pingIOTimeout)) // on a closed socket the write fails too
-	return writeFrame(p.stream, frame{name: Ping.Name, message: message})
+	return writeFrame(p.stream, frame{name: protocol.Ping.Name, message: message})
 }
 
 // PollReply consumes the reply to the oldest unanswered request, and reports whether it had arrived.

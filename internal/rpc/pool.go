@@ -8,6 +8,8 @@ import (
 	"os"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
@@ -29,7 +31,7 @@ func (c *Client) acquirePooled(ctx context.Context, target *peer) (stream *Strea
 	dialled, returned := make(chan outcome), make(chan struct{})
 	defer close(returned)
 	go func() {
-		stream, err := c.dialStream(c.lifetime, target.peerKey, BulkData)
+		stream, err := c.dialStream(c.lifetime, target.peerKey, protocol.BulkData)
 		select {
 		case dialled <- outcome{stream, err}:
 		case <-returned:
@@ -55,11 +57,11 @@ func (c *Client) callFrequent(ctx context.Context, target *peer, request frame) 
 		return reply, true, err
 	}
 	reply, isReused, err = c.callMultiplexed(ctx, target, request)
-	if err == nil && reply.code == CodeOK && c.peers.reserveOnlyPooled(target) {
+	if err == nil && reply.code == errcode.OK && c.peers.reserveOnlyPooled(target) {
 		go func() {
 			// The delay spreads the handshakes of a whole site after an election or a restart.
 			wakeup.Sleep(c.lifetime, rand.N(maxFrequentDialDelay))
-			stream, err := c.dialStream(c.lifetime, target.peerKey, Frequent)
+			stream, err := c.dialStream(c.lifetime, target.peerKey, protocol.Frequent)
 			if err == nil {
 				stream.socket.SetUnacknowledgedTimeout(unacknowledgedTimeout)
 			}

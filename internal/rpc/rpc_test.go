@@ -18,16 +18,17 @@ import (
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/needle/needletest"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/rpc/rpctest"
 )
 
 var (
-	echoControl = rpc.NewNodeMethod[string, string]("EchoControl", rpc.AllowAll)
-	echoBulk    = rpc.NewNodeMethod[string, string]("EchoBulk", rpc.AllowNodes|rpc.BulkData)
-	askLeader   = rpc.NewDirectoryMethod[rpc.Empty, int]("AskLeader", rpc.AllowAll|rpc.LeaderOnly)
+	echoControl = protocol.NewNodeMethod[string, string]("EchoControl", protocol.AllowAll)
+	echoBulk    = protocol.NewNodeMethod[string, string]("EchoBulk", protocol.AllowNodes|protocol.BulkData)
+	askLeader   = protocol.NewDirectoryMethod[protocol.Empty, int]("AskLeader", protocol.AllowAll|protocol.LeaderOnly)
 )
 
 func registerEcho(server *rpc.Server) {
@@ -39,16 +40,16 @@ func registerEcho(server *rpc.Server) {
 func TestPayloadsOfEverySizeArriveIntact(t *testing.T) {
 	testCluster := rpctest.NewCluster(t)
 	testCluster.PlaintextSiteData = true
-	method := rpc.NewNodeMethod[int, rpc.Empty]("Generate", rpc.AllowNodes|rpc.BulkData)
-	endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Node, func(server *rpc.Server) {
-		rpc.HandlePayload(server, method, func(_ context.Context, length int) (rpc.Empty, buffer.Ref, error) {
-			return rpc.Empty{}, buffer.Ref{Bytes: needletest.GenerateContent(1, length)}, nil
+	method := protocol.NewNodeMethod[int, protocol.Empty]("Generate", protocol.AllowNodes|protocol.BulkData)
+	endpoint, _ := testCluster.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
+		rpc.HandlePayload(server, method, func(_ context.Context, length int) (protocol.Empty, buffer.Ref, error) {
+			return protocol.Empty{}, buffer.Ref{Bytes: needletest.GenerateContent(1, length)}, nil
 		})
 	})
 	for _, site := range []cluster.Site{cluster.SiteA, cluster.SiteB} {
-		client := testCluster.NewClient(site, identity.Node)
+		client := testCluster.NewClient(site, cluster.NodeRole)
 		for _, length := range []int{1, 511, 16 << 10, 256<<10 + 1, 17 << 20} {
-			_, payload, err := method.CallPayload(t.Context(), client, endpoint, length)
+			_, payload, err := rpc.CallPayload(t.Context(), client, endpoint, method, length)
 			require.NoError(t, err)
 			require.Equal(t, string(needletest.GenerateContent(1, length)), string(payload.Bytes))
 			payload.Release()
@@ -58,27 +59,27 @@ func TestPayloadsOfEverySizeArriveIntact(t *testing.T) {
 
 func TestErrorCodeSurvivesTheTransport(t *testing.T) {
 	testCluster := rpctest.NewCluster(t)
-	endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Node, func(server *rpc.Server) {
+	endpoint, _ := testCluster.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
 		rpc.Handle(server, echoControl, func(_ context.Context, text string) (string, error) {
 			if text == "deleted" {
-				return "", rpc.ErrDeleted
+				return "", errcode.ErrDeleted
 			}
 			return "", errors.New(text)
 		})
 	})
-	client := testCluster.NewClient(cluster.SiteA, identity.Node)
-	_, err := echoControl.Call(t.Context(), client, endpoint, "deleted")
-	require.ErrorIs(t, err, rpc.ErrDeleted)
-	_, err = echoControl.Call(t.Context(), client, endpoint, "disk failed")
+	client := testCluster.NewClient(cluster.SiteA, cluster.NodeRole)
+	_, err := rpc.Call(t.Context(), client, endpoint, echoControl, "deleted")
+	require.ErrorIs(t, err, errcode.ErrDeleted)
+	_, err = rpc.Call(t.Context(), client, endpoint, echoControl, "disk failed")
 	require.ErrorContains(t, err, "disk failed")
-	require.Equal(t, rpc.CodeUnavailable, rpc.GetCode(err))
+	require.Equal(t, errcode.Unavailable, errcode.GetCode(err))
 }
 
 func TestOversizeMessageFailsWithItsSizeAndKeepsTheConnection(t *testing.T) {
 	testCluster := rpctest.NewCluster(t)
 	oversize := strings.Repeat("x", rpc.MaxMessageBytes)
 	var callCount atomic.Int32
-	endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Node, func(server *rpc.Server) {
+	endpoint, _ := testCluster.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
 		rpc.Handle(server, echoControl, func(_ context.Context, text string) (string, error) {
 			if text == "oversize" {
 				callCount.Add(1)
@@ -88,14 +89,14 @@ func TestOversizeMessageFailsWithItsSizeAndKeepsTheConnection(t *testing.T) {
 		})
 	})
 	endpoint.Address, _ = recordFirstConnection(t, endpoint.Address)
-	client := testCluster.NewClient(cluster.SiteA, identity.Node)
+	client := testCluster.NewClient(cluster.SiteA, cluster.NodeRole)
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second) // the proxy serves no second connection
 	defer cancel()
 	for _, request := range []string{"oversize", oversize} {
-		_, err := echoControl.Call(ctx, client, endpoint, request)
+		_, err := rpc.Call(ctx, client, endpoint, echoControl, request)
 		require.ErrorContains(t, err, "message of 67108869 bytes")
-		require.Equal(t, rpc.CodeInvalid, rpc.GetCode(err))
-		_, err = echoControl.Call(ctx, client, endpoint, "small")
+		require.Equal(t, errcode.Invalid, errcode.GetCode(err))
+		_, err = rpc.Call(ctx, client, endpoint, echoControl, "small")
 		require.NoError(t, err)
 	}
 	require.EqualValues(t, 1, callCount.Load())
@@ -103,31 +104,31 @@ func TestOversizeMessageFailsWithItsSizeAndKeepsTheConnection(t *testing.T) {
 
 func TestCallerNeedsThePermittedRoleSiteAndCluster(t *testing.T) {
 	testCluster := rpctest.NewCluster(t)
-	method := rpc.NewNodeMethod[rpc.Empty, rpc.Empty]("Restricted", rpc.AllowLocalDirectory)
+	method := protocol.NewNodeMethod[protocol.Empty, protocol.Empty]("Restricted", protocol.AllowLocalDirectory)
 	var callCount atomic.Int32
-	endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Node, func(server *rpc.Server) {
-		rpc.Handle(server, method, func(context.Context, rpc.Empty) (rpc.Empty, error) {
+	endpoint, _ := testCluster.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
+		rpc.Handle(server, method, func(context.Context, protocol.Empty) (protocol.Empty, error) {
 			callCount.Add(1)
-			return rpc.Empty{}, nil
+			return protocol.Empty{}, nil
 		})
 	})
 	call := func(client *rpc.Client) error {
-		_, err := method.Call(t.Context(), client, endpoint, rpc.Empty{})
+		_, err := rpc.Call(t.Context(), client, endpoint, method, protocol.Empty{})
 		return err
 	}
-	require.Equal(t, rpc.CodeDenied, rpc.GetCode(call(testCluster.NewClient(cluster.SiteA, identity.Node))))
-	require.Equal(t, rpc.CodeDenied, rpc.GetCode(call(testCluster.NewClient(cluster.SiteB, identity.Directory))))
-	require.ErrorContains(t, call(rpctest.NewCluster(t).NewClient(cluster.SiteA, identity.Directory)), "certificate")
+	require.Equal(t, errcode.Denied, errcode.GetCode(call(testCluster.NewClient(cluster.SiteA, cluster.NodeRole))))
+	require.Equal(t, errcode.Denied, errcode.GetCode(call(testCluster.NewClient(cluster.SiteB, cluster.DirectoryRole))))
+	require.ErrorContains(t, call(rpctest.NewCluster(t).NewClient(cluster.SiteA, cluster.DirectoryRole)), "certificate")
 	require.Zero(t, callCount.Load())
-	require.NoError(t, call(testCluster.NewClient(cluster.SiteA, identity.Directory)))
+	require.NoError(t, call(testCluster.NewClient(cluster.SiteA, cluster.DirectoryRole)))
 }
 
 func TestNodeCannotPoseAsDirectory(t *testing.T) {
 	testCluster := rpctest.NewCluster(t)
-	endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Node, func(server *rpc.Server) {
-		rpc.Handle(server, askLeader, func(context.Context, rpc.Empty) (int, error) { return 1, nil })
+	endpoint, _ := testCluster.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
+		rpc.Handle(server, askLeader, func(context.Context, protocol.Empty) (int, error) { return 1, nil })
 	})
-	_, err := askLeader.Call(t.Context(), testCluster.NewClient(cluster.SiteA, identity.Node), endpoint, rpc.Empty{})
+	_, err := rpc.Call(t.Context(), testCluster.NewClient(cluster.SiteA, cluster.NodeRole), endpoint, askLeader, protocol.Empty{})
 	require.ErrorContains(t, err, "certificate is valid for node.a.")
 }
 
@@ -153,7 +154,7 @@ func recordFirstConnection(t *testing.T, address string) (proxyAddress string, s
 
 func TestOnlyBulkDataWithinASiteCanBePlaintext(t *testing.T) {
 	for name, test := range map[string]struct {
-		method     rpc.Method[string, string]
+		method     protocol.Method[string, string]
 		callerSite cluster.Site
 		// These ends keep the default options.
 		isServerDefault, isClientDefault bool
@@ -169,7 +170,7 @@ func TestOnlyBulkDataWithinASiteCanBePlaintext(t *testing.T) {
 			testCluster := rpctest.NewCluster(t)
 			listener, err := net.Listen("tcp", "127.0.0.1:0")
 			require.NoError(t, err)
-			options := testCluster.NewOptions(cluster.SiteA, identity.Node)
+			options := testCluster.NewOptions(cluster.SiteA, cluster.NodeRole)
 			options.PlaintextSiteData = !test.isServerDefault
 			server := rpc.NewServer(options, slog.New(slog.DiscardHandler))
 			registerEcho(server)
@@ -177,8 +178,8 @@ func TestOnlyBulkDataWithinASiteCanBePlaintext(t *testing.T) {
 
 			proxyAddress, sent := recordFirstConnection(t, listener.Addr().String())
 			testCluster.PlaintextSiteData = !test.isClientDefault
-			client := testCluster.NewClient(test.callerSite, identity.Node)
-			_, err = test.method.Call(t.Context(), client, cluster.Endpoint{Address: proxyAddress}, "secret marker")
+			client := testCluster.NewClient(test.callerSite, cluster.NodeRole)
+			_, err = rpc.Call(t.Context(), client, cluster.Endpoint{Address: proxyAddress}, test.method, "secret marker")
 			require.NoError(t, err)
 			client.Close()
 			require.Equal(t, test.isPlaintext, strings.Contains(<-sent, "secret marker"))
@@ -188,15 +189,15 @@ func TestOnlyBulkDataWithinASiteCanBePlaintext(t *testing.T) {
 
 func TestCallSurvivesARestartOfThePeer(t *testing.T) {
 	testCluster := rpctest.NewCluster(t)
-	endpoint, stop := testCluster.StartServer(cluster.SiteA, identity.Node, registerEcho)
-	client := testCluster.NewClient(cluster.SiteA, identity.Node)
-	_, err := echoBulk.Call(t.Context(), client, endpoint, "before")
+	endpoint, stop := testCluster.StartServer(cluster.SiteA, cluster.NodeRole, registerEcho)
+	client := testCluster.NewClient(cluster.SiteA, cluster.NodeRole)
+	_, err := rpc.Call(t.Context(), client, endpoint, echoBulk, "before")
 	require.NoError(t, err)
 	stop()
 	listener, err := net.Listen("tcp", endpoint.Address)
 	require.NoError(t, err)
-	testCluster.ServeListener(listener, cluster.SiteA, identity.Node, registerEcho)
-	reply, err := echoBulk.Call(t.Context(), client, endpoint, "after")
+	testCluster.ServeListener(listener, cluster.SiteA, cluster.NodeRole, registerEcho)
+	reply, err := rpc.Call(t.Context(), client, endpoint, echoBulk, "after")
 	require.NoError(t, err)
 	require.Equal(t, "after", reply)
 }
@@ -205,7 +206,7 @@ func TestCancellationReachesTheHandler(t *testing.T) {
 	testCluster := rpctest.NewCluster(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	handlerEnded := make(chan struct{})
-	endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Node, func(server *rpc.Server) {
+	endpoint, _ := testCluster.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
 		rpc.Handle(server, echoControl, func(handlerCtx context.Context, _ string) (string, error) {
 			cancel()
 			<-handlerCtx.Done()
@@ -213,21 +214,21 @@ func TestCancellationReachesTheHandler(t *testing.T) {
 			return "", nil
 		})
 	})
-	_, err := echoControl.Call(ctx, testCluster.NewClient(cluster.SiteA, identity.Node), endpoint, "")
+	_, err := rpc.Call(ctx, testCluster.NewClient(cluster.SiteA, cluster.NodeRole), endpoint, echoControl, "")
 	require.ErrorIs(t, err, context.Canceled)
 	<-handlerEnded
 }
 
 func TestStreamCarriesBytesBothWays(t *testing.T) {
 	testCluster := rpctest.NewCluster(t)
-	method := rpc.NewNodeMethod[int64, rpc.Empty]("Reflect", rpc.AllowNodes)
-	endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Node, func(server *rpc.Server) {
+	method := protocol.NewNodeMethod[int64, protocol.Empty]("Reflect", protocol.AllowNodes)
+	endpoint, _ := testCluster.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
 		rpc.HandleStream(server, method, func(_ context.Context, length int64) (func(*rpc.Stream), error) {
 			return func(stream *rpc.Stream) { _, _ = io.CopyN(stream, stream, length) }, nil
 		})
 	})
 	sent := needletest.GenerateContent(2, 3<<20)
-	stream, err := method.OpenStream(t.Context(), testCluster.NewClient(cluster.SiteB, identity.Node), endpoint, int64(len(sent)))
+	stream, err := rpc.OpenStream(t.Context(), testCluster.NewClient(cluster.SiteB, cluster.NodeRole), endpoint, method, int64(len(sent)))
 	require.NoError(t, err)
 	defer stream.Close()
 	go func() { assert.NoError(t, stream.WriteBuffers(sent[:5], sent[5:])) }()
@@ -241,14 +242,14 @@ func TestDirectoryClientFindsTheLeaderPastStalledAndDeadMembers(t *testing.T) {
 	var leader, followerCalls atomic.Int32
 	var addresses []string
 	for member := range int32(5) {
-		endpoint, stop := testCluster.StartServer(cluster.SiteA, identity.Directory, func(server *rpc.Server) {
-			rpc.Handle(server, askLeader, func(ctx context.Context, _ rpc.Empty) (int, error) {
+		endpoint, stop := testCluster.StartServer(cluster.SiteA, cluster.DirectoryRole, func(server *rpc.Server) {
+			rpc.Handle(server, askLeader, func(ctx context.Context, _ protocol.Empty) (int, error) {
 				if member == 0 {
 					<-ctx.Done()
 				}
 				if member != leader.Load() {
 					followerCalls.Add(1)
-					return 0, rpc.ErrNotLeader
+					return 0, errcode.ErrNotLeader
 				}
 				return int(member), nil
 			})
@@ -258,10 +259,10 @@ func TestDirectoryClientFindsTheLeaderPastStalledAndDeadMembers(t *testing.T) {
 		}
 		addresses = append(addresses, endpoint.Address)
 	}
-	directory := rpc.NewDirectoryClient(testCluster.NewClient(cluster.SiteA, identity.Node), cluster.SiteA, addresses)
+	directory := rpc.NewDirectoryClient(testCluster.NewClient(cluster.SiteA, cluster.NodeRole), cluster.SiteA, addresses)
 	for _, expected := range []int{4, 3, 2} {
 		leader.Store(int32(expected))
-		actual, err := askLeader.CallDirectory(t.Context(), directory, rpc.Empty{})
+		actual, err := rpc.CallDirectory(t.Context(), directory, askLeader, protocol.Empty{})
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	}
@@ -269,15 +270,15 @@ func TestDirectoryClientFindsTheLeaderPastStalledAndDeadMembers(t *testing.T) {
 	leader.Store(-1)
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
-	_, err := askLeader.CallDirectory(ctx, directory, rpc.Empty{})
+	_, err := rpc.CallDirectory(ctx, directory, askLeader, protocol.Empty{})
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	require.Less(t, followerCalls.Load(), int32(100), "refused calls must back off")
 }
 
 func TestCallReplacesAMultiplexedConnectionThatLosesEveryPacket(t *testing.T) {
 	testCluster := rpctest.NewCluster(t)
-	endpoint, _ := testCluster.StartServer(cluster.SiteA, identity.Node, registerEcho)
-	options, dialled := testCluster.NewOptions(cluster.SiteA, identity.Node), make(chan net.Conn, 2)
+	endpoint, _ := testCluster.StartServer(cluster.SiteA, cluster.NodeRole, registerEcho)
+	options, dialled := testCluster.NewOptions(cluster.SiteA, cluster.NodeRole), make(chan net.Conn, 2)
 	options.Dial = func(ctx context.Context, target rpc.DialTarget) (net.Conn, error) {
 		conn, err := rpc.DialTCP(ctx, target)
 		dialled <- conn
@@ -285,7 +286,7 @@ func TestCallReplacesAMultiplexedConnectionThatLosesEveryPacket(t *testing.T) {
 	}
 	client := rpc.NewClient(options)
 	defer client.Close()
-	_, err := echoControl.Call(t.Context(), client, endpoint, "before")
+	_, err := rpc.Call(t.Context(), client, endpoint, echoControl, "before")
 	require.NoError(t, err)
 
 	raw, err := (<-dialled).(syscall.Conn).SyscallConn()
@@ -296,6 +297,6 @@ func TestCallReplacesAMultiplexedConnectionThatLosesEveryPacket(t *testing.T) {
 	}))
 	ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second) // before a ping times out
 	defer cancel()
-	_, err = echoControl.Call(ctx, client, endpoint, "after")
+	_, err = rpc.Call(ctx, client, endpoint, echoControl, "after")
 	require.NoError(t, err)
 }

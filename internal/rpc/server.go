@@ -9,8 +9,11 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/panics"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const (
@@ -26,7 +29,7 @@ type Server struct {
 }
 
 type handler struct {
-	Descriptor
+	protocol.Descriptor
 	isStream bool
 	// serve answers one request. For a stream it also returns the function that takes over the connection.
 	serve func(ctx context.Context, message []byte) (reply frame, run func(*Stream), err error)
@@ -38,8 +41,8 @@ func NewServer(options Options, logger *slog.Logger) *Server {
 }
 
 // ListMethods returns the registered methods in no particular order.
-func (s *Server) ListMethods() []Descriptor {
-	methods := make([]Descriptor, 0, len(s.handlers))
+func (s *Server) ListMethods() []protocol.Descriptor {
+	methods := make([]protocol.Descriptor, 0, len(s.handlers))
 	for _, registered := range s.handlers {
 		methods = append(methods, registered.Descriptor)
 	}
@@ -47,7 +50,7 @@ func (s *Server) ListMethods() []Descriptor {
 }
 
 // Handle registers a handler. Its context ends when the call is cancelled, except on a pooled connection.
-func Handle[Request, Response any](server *Server, method Method[Request, Response], handle func(context.Context, Request) (Response, error)) {
+func Handle[Request, Response any](server *Server, method protocol.Method[Request, Response], handle func(context.Context, Request) (Response, error)) {
 	HandlePayload(server, method, func(ctx context.Context, request Request) (Response, buffer.Ref, error) {
 		response, err := handle(ctx, request)
 		return response, buffer.Ref{}, err
@@ -55,7 +58,7 @@ func Handle[Request, Response any](server *Server, method Method[Request, Respon
 }
 
 // HandlePayload registers a handler whose reply has a payload, which the server releases.
-func HandlePayload[Request, Response any](server *Server, method Method[Request, Response], handle func(context.Context, Request) (Response, buffer.Ref, error)) {
+func HandlePayload[Request, Response any](server *Server, method protocol.Method[Request, Response], handle func(context.Context, Request) (Response, buffer.Ref, error)) {
 	serve := func(ctx context.Context, message []byte) (reply frame, _ func(*Stream), err error) {
 		request, err := decodeMessage[Request](message)
 		if err != nil {
@@ -72,7 +75,7 @@ func HandlePayload[Request, Response any](server *Server, method Method[Request,
 
 // HandleStream registers a handler that takes over the connection. If open succeeds, the caller's OpenStream
 // returns, the function that open returned runs, and the connection is closed after it.
-func HandleStream[Request any](server *Server, method Method[Request, Empty], open func(context.Context, Request) (func(*Stream), error)) {
+func HandleStream[Request any](server *Server, method protocol.Method[Request, protocol.Empty], open func(context.Context, Request) (func(*Stream), error)) {
 	serve := func(ctx context.Context, message []byte) (reply frame, run func(*Stream), err error) {
 		request, err := decodeMessage[Request](message)
 		if err == nil {
@@ -168,16 +171,30 @@ func (s *Server) runHandler(ctx context.Context, request frame, caller identity.
 	registered, exists := s.handlers[request.name]
 	switch {
 	case !exists:
-		err = Errorf(CodeUnavailable, "this process does not serve method %q", request.name)
-	case !registered.IsAllowed(s.options.Credentials.Identity, caller):
-		err = Errorf(CodeDenied, "%s may not call %s", caller, request.name)
+		err = errcode.Errorf(errcode.Unavailable, "this process does not serve method %q", request.name)
+	case !IsAllowed(registered.Descriptor, s.options.Credentials.Identity, caller):
+		err = errcode.Errorf(errcode.Denied, "%s may not call %s", caller, request.name)
 	case stream == nil && registered.isStream:
-		err = Errorf(CodeInvalid, "%s needs a connection of its own", request.name)
-	case stream != nil && stream.encrypted == nil && registered.Flags&BulkData == 0:
-		err = Errorf(CodeDenied, "%s needs an encrypted connection", request.name)
+		err = errcode.Errorf(errcode.Invalid, "%s needs a connection of its own", request.name)
+	case stream != nil && stream.encrypted == nil && registered.Flags&protocol.BulkData == 0:
+		err = errcode.Errorf(errcode.Denied, "%s needs an encrypted connection", request.name)
 	default:
 		defer panics.Recover("rpc "+request.name, &err)
 		return registered.serve(ctx, request.message)
 	}
 	return reply, nil, err
+}
+
+// IsAllowed reports whether server accepts the method from caller.
+func IsAllowed(method protocol.Descriptor, server, caller identity.Identity) bool {
+	required := protocol.AllowNodes
+	if caller.Role == cluster.DirectoryRole {
+		required = protocol.AllowDirectories
+	}
+	if caller.Site == server.Site {
+		required &= protocol.AllowLocalNode | protocol.AllowLocalDirectory
+	} else {
+		required &= protocol.AllowRemoteNode | protocol.AllowRemoteDirectory
+	}
+	return caller.Cluster == server.Cluster && method.Flags&required != 0
 }

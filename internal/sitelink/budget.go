@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 )
 
 // ErrBudgetExhausted refuses a read across a link that has no room for it.
-var ErrBudgetExhausted = &rpc.Error{Code: rpc.CodeOverloaded, Message: "the link has no spare capacity for reads"}
+var ErrBudgetExhausted = &errcode.Error{Code: errcode.Overloaded, Message: "the link has no spare capacity for reads"}
 
 // Budget bounds the bytes that a node is fetching from the other site, so that they use only what uploads leave free.
 // Uploads come from other machines and fill the link's queue before they slow down. The budget pings across the link

@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/socket"
 )
@@ -15,8 +16,8 @@ type joinRequest struct {
 }
 
 var (
-	joinSession   = rpc.NewNodeMethod[joinRequest, rpc.Empty]("JoinSession", rpc.AllowRemoteNode|rpc.BulkData|rpc.Unpaced)
-	countSessions = rpc.NewNodeMethod[rpc.Empty, int]("CountSessions", rpc.AllowRemoteNode)
+	joinSession   = protocol.NewNodeMethod[joinRequest, protocol.Empty]("JoinSession", protocol.AllowRemoteNode|protocol.BulkData|protocol.Unpaced)
+	countSessions = protocol.NewNodeMethod[protocol.Empty, int]("CountSessions", protocol.AllowRemoteNode)
 )
 
 // Conn is one connection of a session. One goroutine may read while another writes.
@@ -39,23 +40,23 @@ type RPCNetwork struct{ Client *rpc.Client }
 
 // JoinSession implements Network.
 func (n RPCNetwork) JoinSession(ctx context.Context, relay cluster.Endpoint, sessionID uint64) (Conn, error) {
-	return joinSession.OpenStream(ctx, n.Client, relay, joinRequest{Session: sessionID})
+	return rpc.OpenStream(ctx, n.Client, relay, joinSession, joinRequest{Session: sessionID})
 }
 
 // CountSessions implements Network.
 func (n RPCNetwork) CountSessions(ctx context.Context, relay cluster.Endpoint) (int, error) {
-	return countSessions.Call(ctx, n.Client, relay, rpc.Empty{})
+	return rpc.Call(ctx, n.Client, relay, countSessions, protocol.Empty{})
 }
 
 // PingNode makes one round trip, for a Budget.
 func (n RPCNetwork) PingNode(ctx context.Context, node cluster.Endpoint) error {
-	_, err := rpc.Ping.Call(ctx, n.Client, node, rpc.Empty{})
+	_, err := rpc.Call(ctx, n.Client, node, protocol.Ping, protocol.Empty{})
 	return err
 }
 
 // RegisterHandlers makes server answer an RPCNetwork.
 func (r *Receiver) RegisterHandlers(server *rpc.Server) {
-	rpc.Handle(server, countSessions, func(context.Context, rpc.Empty) (int, error) { return r.CountSessions(), nil })
+	rpc.Handle(server, countSessions, func(context.Context, protocol.Empty) (int, error) { return r.CountSessions(), nil })
 	rpc.HandleStream(server, joinSession, func(_ context.Context, request joinRequest) (func(*rpc.Stream), error) {
 		return func(stream *rpc.Stream) { r.ServeConn(request.Session, stream) }, nil
 	})

@@ -9,8 +9,9 @@ import (
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/volume"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -21,12 +22,12 @@ const maxBatchBytes = 8 << 20
 // errSinkClosed is the only cause that is not passed to the observer, whose owner has closed the sink.
 var errSinkClosed = errors.New("append sink is closed")
 
-// appender is the rpc.AppendSink of one original. Its goroutine creates the copy, and then writes and syncs
+// appender is the protocol.AppendSink of one original. Its goroutine creates the copy, and then writes and syncs
 // whatever has been queued during the previous sync.
 type appender struct {
 	disk    *Disk
 	info    cluster.CopyInfo
-	observe rpc.AppendObserver
+	observe protocol.AppendObserver
 	wakeup  wakeup.Signal
 
 	// mutex is never held during I/O or a call of observe.
@@ -39,11 +40,11 @@ type appender struct {
 	cause             error
 }
 
-// OpenAppend implements rpc.LocalStore. It returns when ctx ends even if the disk is hung.
-func (s *Store) OpenAppend(ctx context.Context, request rpc.OpenAppendRequest, observe rpc.AppendObserver) (rpc.AppendSink, error) {
+// OpenAppend implements protocol.LocalStore. It returns when ctx ends even if the disk is hung.
+func (s *Store) OpenAppend(ctx context.Context, request protocol.OpenAppendRequest, observe protocol.AppendObserver) (protocol.AppendSink, error) {
 	original := request.Original
 	if original.Process != s.node.Process {
-		return nil, rpc.Errorf(rpc.CodeConflict, "copy %s belongs to process %s, this is process %s", original.Copy, original.Process, s.node.Process)
+		return nil, errcode.Errorf(errcode.Conflict, "copy %s belongs to process %s, this is process %s", original.Copy, original.Process, s.node.Process)
 	}
 	info := cluster.CopyInfo{Volume: request.Volume, Copy: original.Copy, Salt: request.Salt, Form: cluster.Replica, Original: true, ExpiresUnix: request.ExpiresUnix}
 	disk, err := s.findWritableDisk(ctx, original.Disk, info)
@@ -51,7 +52,7 @@ func (s *Store) OpenAppend(ctx context.Context, request rpc.OpenAppendRequest, o
 		return nil, err
 	}
 	if !disk.openVolumes.TryAcquire(1) {
-		return nil, rpc.Errorf(rpc.CodeOverloaded, "disk %s has reached max_open_volumes (%d)", disk.Path, disk.openVolumes.Limit)
+		return nil, errcode.Errorf(errcode.Overloaded, "disk %s has reached max_open_volumes (%d)", disk.Path, disk.openVolumes.Limit)
 	}
 	a := &appender{disk: disk, info: info, observe: observe, wakeup: wakeup.NewSignal()}
 	if err := s.claims.beginClaim(info, a); err != nil {
@@ -76,7 +77,7 @@ func (s *Store) OpenAppend(ctx context.Context, request rpc.OpenAppendRequest, o
 	return a, nil
 }
 
-// Append implements rpc.AppendSink.
+// Append implements protocol.AppendSink.
 func (a *appender) Append(records ...buffer.Ref) {
 	defer a.wakeup.Notify()
 	a.mutex.Lock()
@@ -88,8 +89,8 @@ func (a *appender) Append(records ...buffer.Ref) {
 
 func (a *appender) queueLocked(record buffer.Ref) {
 	length := len(record.Bytes)
-	if a.cause == nil && (a.backlogBytes+length > rpc.MaxAppendBacklog || !a.disk.pendingAppendBytes.TryAcquire(length)) {
-		a.stopLocked(rpc.Errorf(rpc.CodeOverloaded, "copy has %d unsynced bytes and disk %s has %d", a.backlogBytes, a.disk.Path, a.disk.pendingAppendBytes.GetUsed()))
+	if a.cause == nil && (a.backlogBytes+length > protocol.MaxAppendBacklog || !a.disk.pendingAppendBytes.TryAcquire(length)) {
+		a.stopLocked(errcode.Errorf(errcode.Overloaded, "copy has %d unsynced bytes and disk %s has %d", a.backlogBytes, a.disk.Path, a.disk.pendingAppendBytes.GetUsed()))
 	}
 	if a.cause != nil {
 		record.Release()
@@ -99,7 +100,7 @@ func (a *appender) queueLocked(record buffer.Ref) {
 	a.queue = append(a.queue, record)
 }
 
-// Close implements rpc.AppendSink. Records that have not been acknowledged may be discarded.
+// Close implements protocol.AppendSink. Records that have not been acknowledged may be discarded.
 func (a *appender) Close() { a.stopWrites(errSinkClosed) }
 
 func (a *appender) stopWrites(cause error) cluster.Sequence {

@@ -9,7 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
 )
@@ -62,7 +63,7 @@ func TestAcknowledgedNeedlesSurvivePowerLossAtEveryOperation(t *testing.T) {
 		crashed := <-crashes
 		f.restartOn(crashed.memory)
 		testimony := o.fenceCopy()
-		require.NotEqual(t, rpc.Authoritative, testimony.Testimony)
+		require.NotEqual(t, protocol.Authoritative, testimony.Testimony)
 		require.GreaterOrEqual(t, testimony.NeedleCount, crashed.acknowledgedCount)
 		for sequence := range testimony.NeedleCount {
 			require.NoError(t, f.readNeedle(1, sequence))
@@ -74,15 +75,15 @@ func TestOriginalIsCreatedOnceAndOnlyInTheNamedProcess(t *testing.T) {
 	f := startFixture(t)
 	o, unopened := f.createOriginal(1, 2), f.assignOriginal(2)
 	repeated := &original{fixture: f, request: o.request}
-	require.Equal(t, rpc.CodeConflict, rpc.GetCode(repeated.openSink(t.Context())))
+	require.Equal(t, errcode.Conflict, errcode.GetCode(repeated.openSink(t.Context())))
 	o.sendRecords(1)
 	require.NoError(t, o.awaitOutcome(), "the repeated request must not disturb the first")
 
 	f.inspectAndRemove(o.getRemovalOrder())
-	require.Equal(t, rpc.CodeConflict, rpc.GetCode(repeated.openSink(t.Context())))
+	require.Equal(t, errcode.Conflict, errcode.GetCode(repeated.openSink(t.Context())))
 
 	f.restartAfterPowerLoss()
-	require.Equal(t, rpc.CodeConflict, rpc.GetCode(unopened.openSink(t.Context())))
+	require.Equal(t, errcode.Conflict, errcode.GetCode(unopened.openSink(t.Context())))
 	require.Empty(t, f.listFiles("/disk/volumes"))
 }
 
@@ -103,7 +104,7 @@ func TestInvalidRecordClosesTheCopy(t *testing.T) {
 			f := startFixture(t)
 			o := f.createOriginal(1, 2)
 			o.sendBytes(record)
-			require.Equal(t, rpc.CodeCorrupt, rpc.GetCode(o.awaitOutcome()))
+			require.Equal(t, errcode.Corrupt, errcode.GetCode(o.awaitOutcome()))
 			require.EqualValues(t, 2, f.awaitReport(o.request.Original.Copy).End)
 			require.False(t, f.getDiskReport().Failed)
 		})
@@ -122,9 +123,9 @@ func TestFailedSyncIsNeverRetried(t *testing.T) {
 	report := f.awaitReport(o.request.Original.Copy)
 	require.EqualValues(t, 2, report.End)
 	require.False(t, report.Open)
-	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Authoritative, NeedleCount: 2}, o.fenceCopy())
+	require.Equal(t, protocol.FenceResponse{Testimony: protocol.Authoritative, NeedleCount: 2}, o.fenceCopy())
 	require.NoError(t, f.readNeedle(1, 1))
-	require.ErrorIs(t, f.readNeedle(1, 2), rpc.ErrNotHeld)
+	require.ErrorIs(t, f.readNeedle(1, 2), errcode.ErrNotHeld)
 	f.createOriginal(2, 1) // one error does not fail the disk
 }
 
@@ -138,7 +139,7 @@ func TestHungDiskBoundsAppendMemoryAndOpenVolumes(t *testing.T) {
 	f.waitUntilBlocked(stalled, 1)
 	batchBytes := f.disks[0].pendingAppendBytes.GetUsed()
 	record := make([]byte, 1<<20)
-	for range rpc.MaxAppendBacklog / len(record) {
+	for range protocol.MaxAppendBacklog / len(record) {
 		o.sendBytes(record)
 	}
 	require.Equal(t, batchBytes, f.disks[0].pendingAppendBytes.GetUsed(), "the queue is freed before the disk returns")
@@ -149,10 +150,10 @@ func TestHungDiskBoundsAppendMemoryAndOpenVolumes(t *testing.T) {
 	f.waitUntilBlocked(stalled, 2)
 	cancel()
 	require.ErrorIs(t, <-abandoned, context.Canceled)
-	require.Equal(t, rpc.CodeOverloaded, rpc.GetCode(f.assignOriginal(3).openSink(t.Context())))
+	require.Equal(t, errcode.Overloaded, errcode.GetCode(f.assignOriginal(3).openSink(t.Context())))
 
 	stalled.resume()
-	require.Equal(t, rpc.CodeOverloaded, rpc.GetCode(o.awaitOutcome()))
+	require.Equal(t, errcode.Overloaded, errcode.GetCode(o.awaitOutcome()))
 	f.waitUntil("the quotas are released", func() bool { return f.disks[0].openVolumes.GetUsed() == 0 })
 	require.Zero(t, f.disks[0].pendingAppendBytes.GetUsed())
 }

@@ -39,7 +39,7 @@ func (q *badNeedleQueue) awaitPush(ctx context.Context, key cluster.NeedleKey) {
 	}
 }
 
-// ReportBadNeedle implements rpc.LocalStore.
+// ReportBadNeedle implements protocol.LocalStore.
 func (s *Store) ReportBadNeedle(key cluster.NeedleKey) {
 	if s.catalog.findVolume(key.Volume) != nil {
 		if s.cache != nil {

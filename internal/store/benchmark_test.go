@@ -18,9 +18,10 @@ import (
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/needle/needletest"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
 )
@@ -43,7 +44,7 @@ func BenchmarkCachedRead(b *testing.B) {
 	f.createOriginal(1, 3)
 	require.NoError(b, f.readNeedle(1, 2))
 	for _, length := range []int{4 << 10, 150_000} {
-		request := rpc.ReadRequest{Needle: cluster.NeedleKey{Volume: 1, Sequence: 2}, Length: length}
+		request := protocol.ReadRequest{Needle: cluster.NeedleKey{Volume: 1, Sequence: 2}, Length: length}
 		b.Run(fmt.Sprintf("store/%d", length), func(b *testing.B) {
 			measureParallel(b, func() (buffer.Ref, error) { return f.TryReadNeedle(request) })
 		})
@@ -149,9 +150,9 @@ func checkSampledNeedles(f *fixture, needlesPerVolume cluster.Sequence) {
 	random := rand.New(rand.NewPCG(1, 0))
 	for id := range cluster.VolumeID(*volumeCountFlag) {
 		key := cluster.NeedleKey{Volume: id, Sequence: cluster.Sequence(random.IntN(int(needlesPerVolume)))}
-		data, err := f.ReadNeedle(f.t.Context(), rpc.ReadRequest{Needle: key, Length: needle.Alignment})
+		data, err := f.ReadNeedle(f.t.Context(), protocol.ReadRequest{Needle: key, Length: needle.Alignment})
 		if f.directories[cluster.SiteA].getTombstones(id, 0).Contains(uint32(key.Sequence)) {
-			require.ErrorIs(f.t, err, rpc.ErrDeleted)
+			require.ErrorIs(f.t, err, errcode.ErrDeleted)
 			continue
 		}
 		require.NoError(f.t, err)

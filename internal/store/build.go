@@ -20,7 +20,7 @@ type Build struct {
 	isEnded bool
 }
 
-// BeginBuild starts a copy and reserves reserveBytes for it, or fails with rpc.CodeNoSpace. It refuses a copy ID
+// BeginBuild starts a copy and reserves reserveBytes for it, or fails with errcode.NoSpace. It refuses a copy ID
 // that this process has seen before. ctx and pace govern all of the build's I/O. Always call Abort.
 func (s *Store) BeginBuild(ctx context.Context, diskID cluster.DiskID, info cluster.CopyInfo, reserveBytes int64, pace volume.Pacer) (*Build, error) {
 	disk, err := s.findWritableDisk(ctx, diskID, info)

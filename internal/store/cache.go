@@ -5,7 +5,7 @@ import (
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store/recordcache"
 	"github.com/mipic/haystore/internal/units"
 )
@@ -38,7 +38,7 @@ func openCache(size units.Bytes) (cache *recordcache.Cache, err error) {
 }
 
 // readFromMemory reads from the record cache or the page cache.
-func (s *Store) readFromMemory(held *heldVolume, request rpc.ReadRequest) (buffer.Ref, error) {
+func (s *Store) readFromMemory(held *heldVolume, request protocol.ReadRequest) (buffer.Ref, error) {
 	if s.cache != nil && request.Length > 0 {
 		record := s.cache.FindRecord(request.Needle)
 		if end := request.Offset + request.Length; end <= len(record.Bytes) {
@@ -50,7 +50,7 @@ func (s *Store) readFromMemory(held *heldVolume, request rpc.ReadRequest) (buffe
 }
 
 // tryReadAndPromote is TryReadNeedle that sometimes reads a whole record, if that adds few bytes, and caches it.
-func (c *Copy) tryReadAndPromote(request rpc.ReadRequest) (buffer.Ref, error) {
+func (c *Copy) tryReadAndPromote(request protocol.ReadRequest) (buffer.Ref, error) {
 	cache, sequence := c.Disk.store.cache, request.Needle.Sequence
 	if cache == nil || rand.N(promotionPeriod) != 0 {
 		return c.TryReadNeedle(sequence, request.Offset, request.Length)

@@ -4,7 +4,7 @@ import (
 	"sync"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/volume"
 )
 
@@ -45,7 +45,7 @@ type copyWriter interface {
 	stopWrites(cause error) (acknowledgedCount cluster.Sequence)
 }
 
-var errStoreClosed = rpc.Errorf(rpc.CodeUnavailable, "store is shutting down")
+var errStoreClosed = errcode.Errorf(errcode.Unavailable, "store is shutting down")
 
 func newClaimTable() *claimTable {
 	return &claimTable{claims: map[cluster.CopyID]claim{}, forgottenEnds: map[cluster.Incarnation]uint64{}}
@@ -59,7 +59,7 @@ func (t *claimTable) beginClaim(info cluster.CopyInfo, writer copyWriter) error 
 		return errStoreClosed
 	}
 	if _, exists := t.claims[info.Copy]; exists || info.Original && t.mayBeForgotten(info.Volume) {
-		return rpc.Errorf(rpc.CodeConflict, "copy %s was already created, fenced or removed, or its volume is too old", info.Copy)
+		return errcode.Errorf(errcode.Conflict, "copy %s was already created, fenced or removed, or its volume is too old", info.Copy)
 	}
 	t.claims[info.Copy] = claim{writer: writer}
 	t.writers.Add(1)

@@ -4,7 +4,7 @@ import (
 	"errors"
 
 	"github.com/mipic/haystore/internal/iosched"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/validation"
 )
@@ -49,7 +49,7 @@ func (c Config) Validate() error {
 		validation.CheckMinimum("max_pending_reads", c.MaxPendingReads, 1),
 		validation.CheckMinimum("max_pending_read_bytes", c.MaxPendingReadBytes, maxReadLength),
 		validation.CheckMinimum("max_open_volumes", c.MaxOpenVolumes, 1),
-		validation.CheckMinimum("max_pending_append_bytes", c.MaxPendingAppendBytes, rpc.MaxAppendBacklog),
+		validation.CheckMinimum("max_pending_append_bytes", c.MaxPendingAppendBytes, protocol.MaxAppendBacklog),
 		validation.AddSection("background", c.Background.Validate()),
 	)
 }

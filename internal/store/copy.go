@@ -7,7 +7,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/volume"
 )
 
@@ -28,9 +28,9 @@ func (c *Copy) getName() volume.Name {
 }
 
 // GetReport returns the copy's current state.
-func (c *Copy) GetReport() rpc.CopyReport {
+func (c *Copy) GetReport() metadata.CopyReport {
 	state := c.GetState()
-	report := rpc.CopyReport{
+	report := metadata.CopyReport{
 		Info: c.GetInfo(), Disk: c.Disk.ID, End: state.End, SizeBytes: state.SizeBytes,
 		DroppedCount: state.DroppedCount, Open: state.IsOpen, Damaged: c.IsDamaged(),
 		HasUnreadTail: state.UnreadBytes > 0 && c.MayHold(state.End),
@@ -42,7 +42,7 @@ func (c *Copy) GetReport() rpc.CopyReport {
 				omitted.Add(uint32(sequence))
 			}
 		}
-		report.Omitted = rpc.NewNeedleSet(omitted)
+		report.Omitted = metadata.NewNeedleSet(omitted)
 	}
 	return report
 }

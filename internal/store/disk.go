@@ -15,9 +15,10 @@ import (
 	"syscall"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/iosched"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/quota"
-	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
 	"github.com/mipic/haystore/internal/wakeup"
@@ -156,11 +157,11 @@ func (d *Disk) isUnreadable(name volume.Name) bool {
 func (d *Disk) checkWritable() error {
 	switch {
 	case d.isReleased():
-		return rpc.Errorf(rpc.CodeUnavailable, "disk %s was removed", d.Path)
+		return errcode.Errorf(errcode.Unavailable, "disk %s was removed", d.Path)
 	case d.isClone.Load():
-		return rpc.Errorf(rpc.CodeConflict, "disk %s has ID %s, which another disk has too", d.Path, cmp.Or(d.claimedID, d.ID))
+		return errcode.Errorf(errcode.Conflict, "disk %s has ID %s, which another disk has too", d.Path, cmp.Or(d.claimedID, d.ID))
 	case d.health.isFailed(d.store.clock.Now()):
-		return rpc.Errorf(rpc.CodeUnavailable, "disk %s has failed", d.Path)
+		return errcode.Errorf(errcode.Unavailable, "disk %s has failed", d.Path)
 	}
 	return nil
 }
@@ -234,17 +235,17 @@ func isDiskFault(err error) bool {
 func addErrorCode(err error) error {
 	switch {
 	case isOutOfSpace(err):
-		return rpc.Errorf(rpc.CodeNoSpace, "%v", err)
+		return errcode.Errorf(errcode.NoSpace, "%v", err)
 	case errors.Is(err, volume.ErrCorrupt):
-		return rpc.Errorf(rpc.CodeCorrupt, "%v", err)
+		return errcode.Errorf(errcode.Corrupt, "%v", err)
 	}
 	return err
 }
 
 // getReport performs no I/O.
-func (d *Disk) getReport() rpc.DiskReport {
+func (d *Disk) getReport() protocol.DiskReport {
 	now := d.store.clock.Now()
-	return rpc.DiskReport{
+	return protocol.DiskReport{
 		Disk: d.ID, Path: d.Path, IsFlash: d.IsFlash, ClaimedID: d.claimedID,
 		CapacityBytes: d.space.capacityBytes.Load(), FreeBytes: max(d.space.getFreeBytes(), 0),
 		ReserveBytes: min(d.space.availableBytes.Load(), d.space.reserveBytes.Load()),

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store/tombstonefile"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
@@ -20,14 +20,14 @@ var diskEntryNames = []string{
 	ScrubFileName, tombstonefile.Name,
 }
 
-// confirmShards serves rpc.ConfirmShards.
-func (s *Store) confirmShards(ctx context.Context, request rpc.ConfirmShardsRequest) (response rpc.ConfirmShardsResponse, err error) {
+// confirmShards serves protocol.ConfirmShards.
+func (s *Store) confirmShards(ctx context.Context, request protocol.ConfirmShardsRequest) (response protocol.ConfirmShardsResponse, err error) {
 	if err := s.checkProcess(request.Process); err != nil {
 		return response, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, rpc.DiskConfirmationTimeout)
+	ctx, cancel := context.WithTimeout(ctx, protocol.DiskConfirmationTimeout)
 	defer cancel()
-	response.Disks = make([]rpc.DiskConfirmation, len(request.Disks))
+	response.Disks = make([]protocol.DiskConfirmation, len(request.Disks))
 	var checks sync.WaitGroup
 	for index, expected := range request.Disks {
 		checks.Go(func() { response.Disks[index] = s.confirmDisk(ctx, expected) })
@@ -37,26 +37,26 @@ func (s *Store) confirmShards(ctx context.Context, request rpc.ConfirmShardsRequ
 }
 
 // confirmDisk returns when ctx ends, even if the disk hangs.
-func (s *Store) confirmDisk(ctx context.Context, expected rpc.RecordedDisk) rpc.DiskConfirmation {
-	unresponsive := rpc.DiskConfirmation{Problem: "its disk does not respond"}
+func (s *Store) confirmDisk(ctx context.Context, expected protocol.RecordedDisk) protocol.DiskConfirmation {
+	unresponsive := protocol.DiskConfirmation{Problem: "its disk does not respond"}
 	disk := s.FindDisk(expected.Disk)
 	if disk == nil || !disk.isMounted() {
-		return rpc.DiskConfirmation{Problem: "its disk is not mounted"}
+		return protocol.DiskConfirmation{Problem: "its disk is not mounted"}
 	}
 	switch report := disk.getReport(); {
 	case report.Failed:
-		return rpc.DiskConfirmation{Problem: "its disk has failed"}
-	case report.OldestPending >= rpc.StallTimeout:
+		return protocol.DiskConfirmation{Problem: "its disk has failed"}
+	case report.OldestPending >= protocol.StallTimeout:
 		return unresponsive
 	case !s.IsReady():
-		return rpc.DiskConfirmation{Problem: "its store is starting or has no lease"}
+		return protocol.DiskConfirmation{Problem: "its store is starting or has no lease"}
 	}
 	select {
 	case disk.auditPermit <- struct{}{}:
 	case <-ctx.Done():
 		return unresponsive
 	}
-	confirmations := make(chan rpc.DiskConfirmation, 1)
+	confirmations := make(chan protocol.DiskConfirmation, 1)
 	go func() {
 		defer func() { <-disk.auditPermit }()
 		confirmations <- disk.checkFiles(expected)
@@ -70,11 +70,11 @@ func (s *Store) confirmDisk(ctx context.Context, expected rpc.RecordedDisk) rpc.
 }
 
 // checkFiles compares the disk's directory with the mounted copies, and those with the site's records.
-func (d *Disk) checkFiles(recorded rpc.RecordedDisk) rpc.DiskConfirmation {
+func (d *Disk) checkFiles(recorded protocol.RecordedDisk) protocol.DiskConfirmation {
 	otherFiles, err := d.listOtherFiles()
 	if err != nil {
 		d.RecordError(err)
-		return rpc.DiskConfirmation{Problem: fmt.Sprintf("its disk cannot be listed: %v", err)}
+		return protocol.DiskConfirmation{Problem: fmt.Sprintf("its disk cannot be listed: %v", err)}
 	}
 	for _, held := range d.ListCopies() {
 		// A removal unmounts the copy before it unlinks the file.
@@ -89,7 +89,7 @@ func (d *Disk) checkFiles(recorded rpc.RecordedDisk) rpc.DiskConfirmation {
 			inventory[index].Damaged = true
 		}
 	}
-	return rpc.NewDiskConfirmation(inventory, recorded, otherFiles)
+	return protocol.NewDiskConfirmation(inventory, recorded, otherFiles)
 }
 
 // awaitsRepair reports whether the shard has known damage that has not been patched yet.

@@ -6,24 +6,26 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
 )
 
 // startAuditFixture returns a store with one closed replica, and a function that audits its disk against that state.
-func startAuditFixture(t *testing.T) (*fixture, *original, func() rpc.DiskConfirmation) {
+func startAuditFixture(t *testing.T) (*fixture, *original, func() protocol.DiskConfirmation) {
 	f := startFixture(t)
 	o := f.createOriginal(1, 3)
-	recorded := rpc.RecordedDisk{Disk: f.getDiskReport().Disk, Digest: &rpc.InventoryDigest{}}
+	recorded := protocol.RecordedDisk{Disk: f.getDiskReport().Disk, Digest: &metadata.InventoryDigest{}}
 	recorded.Digest.AddCopy(o.closeAndAwaitReport())
 	f.waitUntilReady()
-	auditDisk := func() rpc.DiskConfirmation {
-		response, err := f.confirmShards(t.Context(), rpc.ConfirmShardsRequest{Process: f.node.Process, Disks: []rpc.RecordedDisk{recorded}})
+	auditDisk := func() protocol.DiskConfirmation {
+		response, err := f.confirmShards(t.Context(), protocol.ConfirmShardsRequest{Process: f.node.Process, Disks: []protocol.RecordedDisk{recorded}})
 		require.NoError(t, err)
 		return response.Disks[0]
 	}
-	require.Equal(t, rpc.DiskConfirmation{Unchanged: math.MaxUint64}, auditDisk())
+	require.Equal(t, protocol.DiskConfirmation{Unchanged: math.MaxUint64}, auditDisk())
 	return f, o, auditDisk
 }
 
@@ -84,6 +86,6 @@ func TestHungDiskConfirmsNothing(t *testing.T) {
 
 func TestAnotherProcessAtTheAddressConfirmsNothing(t *testing.T) {
 	f := startFixture(t)
-	_, err := f.confirmShards(t.Context(), rpc.ConfirmShardsRequest{Process: f.node.Process + 1})
-	require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
+	_, err := f.confirmShards(t.Context(), protocol.ConfirmShardsRequest{Process: f.node.Process + 1})
+	require.Equal(t, errcode.Conflict, errcode.GetCode(err))
 }

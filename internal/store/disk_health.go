@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/clock"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const (
@@ -127,7 +127,7 @@ func (h *diskHealth) getNextProbeTime(lastProbeAt clock.Instant) clock.Instant {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if lastProbeAt = max(lastProbeAt, h.syncedAt); h.needsProbe && lastProbeAt >= h.failedUntil {
-		return lastProbeAt.Add(rpc.HeartbeatInterval)
+		return lastProbeAt.Add(protocol.HeartbeatInterval)
 	}
 	return lastProbeAt.Add(idleProbeInterval)
 }

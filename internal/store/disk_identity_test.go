@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/vfs"
 )
 
@@ -86,7 +86,7 @@ func TestStaleCloneInTheSameNodeHidesNoShard(t *testing.T) {
 	for _, disk := range f.ListDisks() {
 		require.ErrorContains(t, disk.checkWritable(), "another disk has too")
 	}
-	second := f.exchangeHeartbeat(rpc.HeartbeatResponse{}).Disks[1]
+	second := f.exchangeHeartbeat(protocol.HeartbeatResponse{}).Disks[1]
 	require.NotEqual(t, id, second.Disk)
 	require.Equal(t, id, second.ClaimedID)
 }
@@ -96,7 +96,7 @@ func TestMissingDiskDirectoryIsReportedAndNotCreated(t *testing.T) {
 	f.missingPaths = []string{"/unmounted"}
 	f.startStore()
 	require.NotContains(t, f.listFiles("/"), "unmounted")
-	refused := f.exchangeHeartbeat(rpc.HeartbeatResponse{}).RefusedDisks
+	refused := f.exchangeHeartbeat(protocol.HeartbeatResponse{}).RefusedDisks
 	require.Len(t, refused, 1)
 	require.Contains(t, refused[0].Reason, "mount the disk")
 }

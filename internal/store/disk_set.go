@@ -8,7 +8,8 @@ import (
 	"sync"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // This file adds and releases disks while the store runs.
@@ -89,7 +90,7 @@ func (s *Store) setDisks(disks []*Disk) {
 	s.disks, s.node.Disks = disks, nil
 	for _, disk := range disks {
 		s.node.Disks = append(s.node.Disks, disk.ID)
-		s.refusedDisks = slices.DeleteFunc(slices.Clone(s.refusedDisks), func(refused rpc.RefusedDisk) bool { return refused.Path == disk.Path })
+		s.refusedDisks = slices.DeleteFunc(slices.Clone(s.refusedDisks), func(refused protocol.RefusedDisk) bool { return refused.Path == disk.Path })
 	}
 	close(s.disksChanged)
 	s.disksChanged = make(chan struct{})
@@ -110,44 +111,44 @@ func (s *Store) admitDisk(disk *Disk) {
 
 func (s *Store) checkProcess(expected cluster.ProcessID) error {
 	if expected != s.node.Process {
-		return rpc.Errorf(rpc.CodeConflict, "the address leads to process %s of node %q, expected process %s", s.node.Process, s.node.Name, expected)
+		return errcode.Errorf(errcode.Conflict, "the address leads to process %s of node %q, expected process %s", s.node.Process, s.node.Name, expected)
 	}
 	return nil
 }
 
-// addDisk serves rpc.OpenDisk.
-func (s *Store) addDisk(_ context.Context, request rpc.OpenDiskRequest) (rpc.Empty, error) {
+// addDisk serves protocol.OpenDisk.
+func (s *Store) addDisk(_ context.Context, request protocol.OpenDiskRequest) (protocol.Empty, error) {
 	if !filepath.IsAbs(request.Path) {
-		return rpc.Empty{}, rpc.Errorf(rpc.CodeInvalid, "path is %q, expected an absolute path", request.Path)
+		return protocol.Empty{}, errcode.Errorf(errcode.Invalid, "path is %q, expected an absolute path", request.Path)
 	}
 	path := filepath.Clean(request.Path)
 	isOpen := slices.ContainsFunc(s.ListDisks(), func(disk *Disk) bool { return disk.Path == path })
 	if err := s.checkProcess(request.Process); err != nil || isOpen {
-		return rpc.Empty{}, err
+		return protocol.Empty{}, err
 	}
 	disk, err := s.openDiskWithTimeout(s.registry.fileSystem, path)
 	if err != nil {
-		return rpc.Empty{}, err
+		return protocol.Empty{}, err
 	}
 	if !slices.Contains(s.configuredPaths, path) {
 		if err := s.registry.setAdded(path, true, request.IsFlash); err != nil {
-			return rpc.Empty{}, errors.Join(err, disk.closeFiles())
+			return protocol.Empty{}, errors.Join(err, disk.closeFiles())
 		}
 	}
 	s.admitDisk(disk)
-	return rpc.Empty{}, nil
+	return protocol.Empty{}, nil
 }
 
-// releaseDisk serves rpc.ReleaseDisk.
-func (s *Store) releaseDisk(_ context.Context, request rpc.ReleaseDiskRequest) (rpc.Empty, error) {
+// releaseDisk serves protocol.ReleaseDisk.
+func (s *Store) releaseDisk(_ context.Context, request protocol.ReleaseDiskRequest) (protocol.Empty, error) {
 	s.diskChangeMutex.Lock()
 	defer s.diskChangeMutex.Unlock()
 	disk := s.FindDisk(request.Disk)
 	if err := s.checkProcess(request.Process); err != nil || disk == nil {
-		return rpc.Empty{}, err
+		return protocol.Empty{}, err
 	}
 	if err := s.registry.setAdded(disk.Path, false, false); err != nil {
-		return rpc.Empty{}, err
+		return protocol.Empty{}, err
 	}
 	s.setDisks(slices.DeleteFunc(slices.Clone(s.ListDisks()), func(other *Disk) bool { return other == disk }))
 	close(disk.released)
@@ -158,7 +159,7 @@ func (s *Store) releaseDisk(_ context.Context, request rpc.ReleaseDiskRequest) (
 		}
 	}
 	go disk.closeAfterRelease()
-	return rpc.Empty{}, nil
+	return protocol.Empty{}, nil
 }
 
 // closeAfterRelease blocks for as long as the disk hangs.

@@ -5,19 +5,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
 )
 
 func (f *fixture) tryAddDisk(path string) error {
-	_, err := f.addDisk(f.t.Context(), rpc.OpenDiskRequest{AddDiskRequest: rpc.AddDiskRequest{Path: path, IsFlash: true}, Process: f.node.Process})
+	_, err := f.addDisk(f.t.Context(), protocol.OpenDiskRequest{AddDiskRequest: protocol.AddDiskRequest{Path: path, IsFlash: true}, Process: f.node.Process})
 	return err
 }
 
 func (f *fixture) releaseLastDisk() {
 	disks := f.ListDisks()
-	_, err := f.releaseDisk(f.t.Context(), rpc.ReleaseDiskRequest{Process: f.node.Process, Disk: disks[len(disks)-1].ID})
+	_, err := f.releaseDisk(f.t.Context(), protocol.ReleaseDiskRequest{Process: f.node.Process, Disk: disks[len(disks)-1].ID})
 	require.NoError(f.t, err)
 }
 
@@ -28,8 +29,8 @@ func TestHungDiskIsReleasedAtOnceAndKeepsItsShards(t *testing.T) {
 	o.sendRecords(1)
 	f.waitUntilBlocked(stalled, 1)
 	f.releaseLastDisk()
-	require.Empty(t, f.exchangeHeartbeat(rpc.HeartbeatResponse{}).Disks)
-	require.ErrorIs(t, f.readNeedleOnce(1, 0), rpc.ErrNotHeld)
+	require.Empty(t, f.exchangeHeartbeat(protocol.HeartbeatResponse{}).Disks)
+	require.ErrorIs(t, f.readNeedleOnce(1, 0), errcode.ErrNotHeld)
 	require.ErrorIs(t, f.tryAddDisk("/disk"), vfs.ErrLocked, "a write is still pending")
 
 	stalled.resume()

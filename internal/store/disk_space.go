@@ -4,7 +4,8 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/vfs"
 )
@@ -40,7 +41,7 @@ func (s *diskSpace) describeProblem() string {
 
 // divideSharedSpace gives each disk of one file system an equal share of it, so that the directory counts it once.
 // reports parallels disks.
-func divideSharedSpace(disks []*Disk, reports []rpc.DiskReport) (warnings []rpc.Warning) {
+func divideSharedSpace(disks []*Disk, reports []protocol.DiskReport) (warnings []protocol.Warning) {
 	pathsByDevice := map[uint64][]string{}
 	devices := make([]uint64, len(disks))
 	for index, disk := range disks {
@@ -56,7 +57,7 @@ func divideSharedSpace(disks []*Disk, reports []rpc.DiskReport) (warnings []rpc.
 		report.CapacityBytes /= int64(len(paths))
 		report.FreeBytes /= int64(len(paths))
 		if report.Path == paths[0] {
-			warnings = append(warnings, rpc.Warning{Path: report.Path, Text: "shares its file system with " + strings.Join(paths[1:], ", ")})
+			warnings = append(warnings, protocol.Warning{Path: report.Path, Text: "shares its file system with " + strings.Join(paths[1:], ", ")})
 		}
 	}
 	return warnings
@@ -90,7 +91,7 @@ func (d *Disk) takeSpace(byteCount int64, mayUseReserve bool) error {
 		d.refreshSpace() // the estimate excludes space that was freed since the last refresh
 	}
 	if usableBytes := getUsableBytes(); usableBytes < byteCount {
-		return rpc.Errorf(rpc.CodeNoSpace, "disk %s has %s free for a write of %s", d.Path, units.Bytes(max(usableBytes, 0)), units.Bytes(byteCount))
+		return errcode.Errorf(errcode.NoSpace, "disk %s has %s free for a write of %s", d.Path, units.Bytes(max(usableBytes, 0)), units.Bytes(byteCount))
 	}
 	d.space.availableBytes.Add(-byteCount)
 	return nil

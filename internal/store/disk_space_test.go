@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
 )
@@ -65,12 +65,12 @@ func TestSharedFileSystemIsReportedAndCountedOnce(t *testing.T) {
 	f.memory.SetCapacity(100 << 20)
 	f.options.FS = mountedFS{f.memory, "/srv"}
 	f.startStore()
-	heartbeat := f.exchangeHeartbeat(rpc.HeartbeatResponse{})
+	heartbeat := f.exchangeHeartbeat(protocol.HeartbeatResponse{})
 	for index, expected := range []int64{50 << 20, 50 << 20, 100 << 20} {
 		require.Equal(t, expected, heartbeat.Disks[index].CapacityBytes)
 		require.InEpsilon(t, expected, heartbeat.Disks[index].FreeBytes, 0.05)
 	}
-	require.Equal(t, []rpc.Warning{{Path: "/srv/first", Text: "shares its file system with /srv/second"}}, heartbeat.Warnings)
+	require.Equal(t, []protocol.Warning{{Path: "/srv/first", Text: "shares its file system with /srv/second"}}, heartbeat.Warnings)
 }
 
 func TestSlowReadsStartProbes(t *testing.T) {
@@ -81,7 +81,7 @@ func TestSlowReadsStartProbes(t *testing.T) {
 	var reading sync.WaitGroup
 	reading.Go(func() { _ = f.readNeedle(1, 0) })
 	f.waitUntil("a probe is due", func() bool {
-		return f.getDiskReport().OldestPending > suspectLatency && f.ListDisks()[0].health.getNextProbeTime(f.clock.Now()) <= f.clock.Now().Add(rpc.HeartbeatInterval)
+		return f.getDiskReport().OldestPending > suspectLatency && f.ListDisks()[0].health.getNextProbeTime(f.clock.Now()) <= f.clock.Now().Add(protocol.HeartbeatInterval)
 	})
 	stalled.resume()
 	reading.Wait()

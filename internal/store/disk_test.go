@@ -10,8 +10,9 @@ import (
 
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/identity"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
 )
@@ -111,10 +112,10 @@ func TestCloneOfAnotherNodesDiskTakesNoWritesAndLosesNoShard(t *testing.T) {
 	f := startFixture(t)
 	o := f.createOriginal(1, 2)
 	f.restartAfterPowerLoss()
-	f.exchangeHeartbeat(rpc.HeartbeatResponse{ClonedDisks: f.node.Disks, InventoryNeeded: f.node.Disks})
+	f.exchangeHeartbeat(protocol.HeartbeatResponse{ClonedDisks: f.node.Disks, InventoryNeeded: f.node.Disks})
 	require.ErrorContains(t, f.tryRemoval(o.getRemovalOrder()), "has a clone")
 	require.ErrorContains(t, f.assignOriginal(2).openSink(t.Context()), "another disk has too")
-	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: 2}, o.fenceCopy())
+	require.Equal(t, protocol.FenceResponse{Testimony: protocol.Restarted, NeedleCount: 2}, o.fenceCopy())
 
 	require.Len(t, f.fetchInventory(), 1, "after the other node has gone")
 	f.createOriginal(2, 1)
@@ -131,8 +132,8 @@ func TestUnreadableCopyIsReportedAsDamaged(t *testing.T) {
 	require.Len(t, f.fetchInventory(), 2)
 	require.True(t, f.awaitReport(broken.request.Original.Copy).Damaged)
 	require.False(t, f.awaitReport(intact.request.Original.Copy).Damaged)
-	require.ErrorIs(t, f.readNeedle(1, 0), rpc.ErrNotHeld)
-	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Restarted}, broken.fenceCopy())
+	require.ErrorIs(t, f.readNeedle(1, 0), errcode.ErrNotHeld)
+	require.Equal(t, protocol.FenceResponse{Testimony: protocol.Restarted}, broken.fenceCopy())
 	require.NoError(t, f.readNeedle(2, 0))
 
 	require.Len(t, f.listFiles("/disk/volumes"), 4, "only an order removes it")
@@ -153,7 +154,7 @@ func TestNeedlesMissingAtMountAreQueuedForRepair(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, key.Sequence)
 	}
-	require.Equal(t, rpc.CodeCorrupt, rpc.GetCode(f.readNeedle(1, 2)))
+	require.Equal(t, errcode.Corrupt, errcode.GetCode(f.readNeedle(1, 2)))
 }
 
 func TestMountIsParallelAndServesEachCopyAsSoonAsItIsOpen(t *testing.T) {
@@ -167,7 +168,7 @@ func TestMountIsParallelAndServesEachCopyAsSoonAsItIsOpen(t *testing.T) {
 	f.startStore()
 	f.waitUntilBlocked(stalled, 9)
 	f.waitUntil("the last copy is served", func() bool { return f.readNeedleOnce(0x100, 0) == nil })
-	require.ErrorIs(t, f.readNeedle(0xf0, 0), rpc.ErrNotHeld)
+	require.ErrorIs(t, f.readNeedle(0xf0, 0), errcode.ErrNotHeld)
 	require.False(t, f.IsReady())
 
 	stalled.resume()
@@ -180,10 +181,10 @@ func TestUnlistableDiskSendsNoInventoryAndDoesNotStopTheOthers(t *testing.T) {
 	f := newFixture(t, "/disk", "/broken")
 	f.failOperations(vfs.OpListDirectory, "/broken/volumes")
 	f.startStore()
-	f.exchangeHeartbeat(rpc.HeartbeatResponse{InventoryNeeded: f.node.Disks})
+	f.exchangeHeartbeat(protocol.HeartbeatResponse{InventoryNeeded: f.node.Disks})
 	f.createOriginal(1, 1)
 	f.waitUntilReady()
-	require.True(t, f.exchangeHeartbeat(rpc.HeartbeatResponse{}).Disks[1].Failed)
+	require.True(t, f.exchangeHeartbeat(protocol.HeartbeatResponse{}).Disks[1].Failed)
 	for _, report := range f.directories[0].listReports() {
 		require.Equal(t, f.disks[0].ID, report.Disk)
 	}
@@ -200,16 +201,16 @@ func TestFullDiskKeepsItsReserveForCompactionAndRecovers(t *testing.T) {
 		o.sendRecords(1)
 		err = o.awaitOutcome()
 	}
-	require.Equal(t, rpc.CodeNoSpace, rpc.GetCode(err))
+	require.Equal(t, errcode.NoSpace, errcode.GetCode(err))
 	require.InDelta(t, 6<<20, f.awaitReport(o.request.Original.Copy).SizeBytes, 300_000)
 	require.Less(t, f.getDiskReport().FreeBytes, int64(300_000))
 	require.False(t, f.getDiskReport().Failed)
 	require.NoError(t, f.readNeedle(1, 0))
 
 	_, err = f.BeginBuild(t.Context(), f.disks[0].ID, cluster.CopyInfo{Volume: 2, Copy: 2}, 1<<20, nil)
-	require.Equal(t, rpc.CodeNoSpace, rpc.GetCode(err), "an incoming copy may not use the reserve")
+	require.Equal(t, errcode.NoSpace, errcode.GetCode(err), "an incoming copy may not use the reserve")
 	compaction, _ := f.beginReplica(f.disks[0], 1, 3, 1)
-	require.Equal(t, rpc.CodeNoSpace, rpc.GetCode(f.assignOriginal(3).openSink(t.Context())))
+	require.Equal(t, errcode.NoSpace, errcode.GetCode(f.assignOriginal(3).openSink(t.Context())))
 	_, err = compaction.Commit()
 	require.NoError(t, err)
 	f.inspectAndRemove(o.getRemovalOrder())

@@ -9,6 +9,9 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -24,7 +27,7 @@ type fakeDirectory struct {
 	sessions map[uint64]map[cluster.VolumeID]uint64
 	// sentCount counts the tombstones in all responses.
 	sentCount     int
-	reports       []rpc.ReportCopiesRequest
+	reports       []protocol.ReportCopiesRequest
 	rejectReports int
 }
 
@@ -38,14 +41,14 @@ func newFakeDirectory() *fakeDirectory {
 }
 
 func (f *fakeDirectory) registerHandlers(server *rpc.Server) {
-	rpc.Handle(server, rpc.RenewLease, f.renewLease)
-	rpc.Handle(server, rpc.AwaitTombstones, f.awaitTombstones)
-	rpc.Handle(server, rpc.ReportCopies, f.reportCopies)
-	rpc.Handle(server, rpc.DeleteNeedles, func(_ context.Context, request rpc.DeleteNeedlesRequest) (rpc.DeleteNeedlesResponse, error) {
+	rpc.Handle(server, protocol.RenewLease, f.renewLease)
+	rpc.Handle(server, protocol.AwaitTombstones, f.awaitTombstones)
+	rpc.Handle(server, protocol.ReportCopies, f.reportCopies)
+	rpc.Handle(server, protocol.DeleteNeedles, func(_ context.Context, request protocol.DeleteNeedlesRequest) (protocol.DeleteNeedlesResponse, error) {
 		for _, key := range request.Needles {
 			f.deleteNeedles(key.Volume, uint32(key.Sequence))
 		}
-		return rpc.DeleteNeedlesResponse{}, nil
+		return protocol.DeleteNeedlesResponse{}, nil
 	})
 }
 
@@ -84,11 +87,11 @@ func (f *fakeDirectory) listChangedLocked(session uint64) (changed []cluster.Vol
 	return changed
 }
 
-func (f *fakeDirectory) renewLease(_ context.Context, request rpc.RenewLeaseRequest) (rpc.RenewLeaseResponse, error) {
+func (f *fakeDirectory) renewLease(_ context.Context, request protocol.RenewLeaseRequest) (protocol.RenewLeaseResponse, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.isDown {
-		return rpc.RenewLeaseResponse{}, rpc.Errorf(rpc.CodeUnavailable, "no quorum")
+		return protocol.RenewLeaseResponse{}, errcode.Errorf(errcode.Unavailable, "no quorum")
 	}
 	if request.Step == 0 {
 		f.sessions[request.Session] = map[cluster.VolumeID]uint64{}
@@ -103,16 +106,16 @@ func (f *fakeDirectory) renewLease(_ context.Context, request rpc.RenewLeaseRequ
 			session[subscription.Volume] = subscription.Cursor.Version
 		}
 	}
-	response := rpc.RenewLeaseResponse{Granted: true, Cursor: rpc.Cursor{Incarnation: f.incarnation, Version: f.version}}
+	response := protocol.RenewLeaseResponse{Granted: true, Cursor: metadata.Cursor{Incarnation: f.incarnation, Version: f.version}}
 	for _, id := range f.listChangedLocked(request.Session) {
 		tombstones := f.getTombstones(id, session[id])
 		session[id], f.sentCount = f.version, f.sentCount+int(tombstones.GetCardinality())
-		response.Updates = append(response.Updates, rpc.TombstoneUpdate{Volume: id, Cursor: response.Cursor, Bitmap: rpc.EncodeBitmap(tombstones)})
+		response.Updates = append(response.Updates, protocol.TombstoneUpdate{Volume: id, Cursor: response.Cursor, Bitmap: metadata.EncodeBitmap(tombstones)})
 	}
 	return response, nil
 }
 
-func (f *fakeDirectory) awaitTombstones(ctx context.Context, request rpc.AwaitTombstonesRequest) (response rpc.AwaitTombstonesResponse, _ error) {
+func (f *fakeDirectory) awaitTombstones(ctx context.Context, request protocol.AwaitTombstonesRequest) (response protocol.AwaitTombstonesResponse, _ error) {
 	for ctx.Err() == nil && !response.Changed {
 		wakeup.Sleep(ctx, 20*time.Millisecond)
 		f.runLocked(func() { response.Changed = f.isDown || len(f.listChangedLocked(request.Session)) > 0 })
@@ -120,24 +123,24 @@ func (f *fakeDirectory) awaitTombstones(ctx context.Context, request rpc.AwaitTo
 	return response, nil
 }
 
-func (f *fakeDirectory) reportCopies(_ context.Context, request rpc.ReportCopiesRequest) (rpc.Empty, error) {
+func (f *fakeDirectory) reportCopies(_ context.Context, request protocol.ReportCopiesRequest) (protocol.Empty, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.rejectReports > 0 {
 		f.rejectReports--
-		return rpc.Empty{}, rpc.Errorf(rpc.CodeOverloaded, "report rejected")
+		return protocol.Empty{}, errcode.Errorf(errcode.Overloaded, "report rejected")
 	}
 	f.reports = append(f.reports, request)
-	return rpc.Empty{}, nil
+	return protocol.Empty{}, nil
 }
 
-func (f *fakeDirectory) listReports() (reports []rpc.ReportCopiesRequest) {
+func (f *fakeDirectory) listReports() (reports []protocol.ReportCopiesRequest) {
 	f.runLocked(func() { reports = slices.Clone(f.reports) })
 	return reports
 }
 
 // findLastReport returns nil if the copy was never reported.
-func (f *fakeDirectory) findLastReport(id cluster.CopyID) (last *rpc.CopyReport) {
+func (f *fakeDirectory) findLastReport(id cluster.CopyID) (last *metadata.CopyReport) {
 	for _, request := range f.listReports() {
 		for _, report := range request.Copies {
 			if report.Info.Copy == id {

@@ -9,8 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
@@ -23,14 +24,14 @@ func TestFenceAnswersDuringAHungSyncAndTheBatchIsNeverAcknowledged(t *testing.T)
 	o.sendRecords(2)
 	f.waitUntilBlocked(stalled, 1)
 
-	endpoint, _ := f.cluster.StartServer(cluster.SiteA, identity.Node, f.RegisterHandlers)
-	remoteDirectory := f.cluster.NewClient(cluster.SiteB, identity.Directory)
-	testimony, err := rpc.FenceCopy.Call(t.Context(), remoteDirectory, endpoint, rpc.FenceRequest{Volume: 1, Original: o.request.Original})
+	endpoint, _ := f.cluster.StartServer(cluster.SiteA, cluster.NodeRole, f.RegisterHandlers)
+	remoteDirectory := f.cluster.NewClient(cluster.SiteB, cluster.DirectoryRole)
+	testimony, err := rpc.Call(t.Context(), remoteDirectory, endpoint, protocol.FenceCopy, protocol.FenceRequest{Volume: 1, Original: o.request.Original})
 	require.NoError(t, err)
-	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Authoritative, NeedleCount: 3}, testimony)
+	require.Equal(t, protocol.FenceResponse{Testimony: protocol.Authoritative, NeedleCount: 3}, testimony)
 
 	stalled.resume()
-	require.Equal(t, rpc.CodeConflict, rpc.GetCode(o.awaitOutcome()))
+	require.Equal(t, errcode.Conflict, errcode.GetCode(o.awaitOutcome()))
 	require.False(t, f.awaitReport(o.request.Original.Copy).Open)
 	require.EqualValues(t, 3, o.getDurableCount())
 	require.Equal(t, testimony, o.fenceCopy())
@@ -40,14 +41,14 @@ func TestFenceCoversEveryAcknowledgementUnderLoad(t *testing.T) {
 	f := startFixture(t)
 	for id := range cluster.VolumeID(50) {
 		o := f.createOriginal(id, 0)
-		fenced := make(chan rpc.FenceResponse)
+		fenced := make(chan protocol.FenceResponse)
 		o.sendRecords(int(id % 7))
 		go func() { fenced <- o.fenceCopy() }()
 		o.sendRecords(5)
 		testimony := <-fenced
 		o.sendRecords(1)
 		require.Error(t, o.awaitOutcome())
-		require.Equal(t, rpc.FenceResponse{Testimony: rpc.Authoritative, NeedleCount: o.getDurableCount()}, testimony)
+		require.Equal(t, protocol.FenceResponse{Testimony: protocol.Authoritative, NeedleCount: o.getDurableCount()}, testimony)
 		require.GreaterOrEqual(t, f.awaitReport(o.request.Original.Copy).End, testimony.NeedleCount)
 	}
 }
@@ -55,8 +56,8 @@ func TestFenceCoversEveryAcknowledgementUnderLoad(t *testing.T) {
 func TestFencePreventsCreation(t *testing.T) {
 	f := startFixture(t)
 	o := f.assignOriginal(1)
-	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Authoritative}, o.fenceCopy())
-	require.Equal(t, rpc.CodeConflict, rpc.GetCode(o.openSink(t.Context())))
+	require.Equal(t, protocol.FenceResponse{Testimony: protocol.Authoritative}, o.fenceCopy())
+	require.Equal(t, errcode.Conflict, errcode.GetCode(o.openSink(t.Context())))
 	require.Empty(t, f.listFiles("/disk/volumes"))
 }
 
@@ -73,12 +74,12 @@ func TestForgottenClaimsNeitherAdmitAnOriginalNorTestifyToZero(t *testing.T) {
 	}
 	require.Len(t, f.claims.claims, maxEndedClaims+1)
 
-	require.Equal(t, rpc.CodeConflict, rpc.GetCode(fenced.openSink(t.Context())))
+	require.Equal(t, errcode.Conflict, errcode.GetCode(fenced.openSink(t.Context())))
 	for range 2 {
-		require.Equal(t, rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: 3}, closed.fenceCopy())
+		require.Equal(t, protocol.FenceResponse{Testimony: protocol.Restarted, NeedleCount: 3}, closed.fenceCopy())
 	}
-	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Authoritative, NeedleCount: 2}, open.fenceCopy())
-	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Authoritative}, f.assignOriginal(5).fenceCopy())
+	require.Equal(t, protocol.FenceResponse{Testimony: protocol.Authoritative, NeedleCount: 2}, open.fenceCopy())
+	require.Equal(t, protocol.FenceResponse{Testimony: protocol.Authoritative}, f.assignOriginal(5).fenceCopy())
 	f.createOriginal(4, 1)
 }
 
@@ -89,10 +90,10 @@ func TestFenceDuringCreationFailsTheOpen(t *testing.T) {
 	opened := make(chan error)
 	go func() { opened <- o.openSink(t.Context()) }()
 	f.waitUntilBlocked(stalled, 1)
-	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Authoritative}, o.fenceCopy())
+	require.Equal(t, protocol.FenceResponse{Testimony: protocol.Authoritative}, o.fenceCopy())
 
 	stalled.resume()
-	require.Equal(t, rpc.CodeConflict, rpc.GetCode(<-opened))
+	require.Equal(t, errcode.Conflict, errcode.GetCode(<-opened))
 	require.False(t, f.awaitReport(o.request.Original.Copy).Open)
 }
 
@@ -101,8 +102,8 @@ func TestCountOfARunningProcessIsExactWhateverBecameOfTheFile(t *testing.T) {
 	removed, damaged := f.createOriginal(1, 3), f.createOriginal(2, 3)
 	f.inspectAndRemove(removed.getRemovalOrder())
 	f.FindCopy(2, damaged.request.Original.Copy).MarkDamaged(errors.New("test"))
-	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Authoritative, NeedleCount: 3}, removed.fenceCopy())
-	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Authoritative, NeedleCount: 3}, damaged.fenceCopy())
+	require.Equal(t, protocol.FenceResponse{Testimony: protocol.Authoritative, NeedleCount: 3}, removed.fenceCopy())
+	require.Equal(t, protocol.FenceResponse{Testimony: protocol.Authoritative, NeedleCount: 3}, damaged.fenceCopy())
 }
 
 func TestRestartedWriteReplicaCountsPastABadNeedle(t *testing.T) {
@@ -117,7 +118,7 @@ func TestRestartedWriteReplicaCountsPastABadNeedle(t *testing.T) {
 	f.restartOn(torn)
 	f.waitUntilReady()
 	f.FindCopy(1, o.request.Original.Copy).MarkDamaged(errors.New("no copy has needle 2"))
-	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: 4}, o.fenceCopy())
+	require.Equal(t, protocol.FenceResponse{Testimony: protocol.Restarted, NeedleCount: 4}, o.fenceCopy())
 }
 
 func TestRestartedStoreIsNeverAuthoritative(t *testing.T) {
@@ -129,16 +130,16 @@ func TestRestartedStoreIsNeverAuthoritative(t *testing.T) {
 	newer := f.createOriginal(2, 1)
 
 	f.restartAfterPowerLoss()
-	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: 5}, o.fenceCopy())
+	require.Equal(t, protocol.FenceResponse{Testimony: protocol.Restarted, NeedleCount: 5}, o.fenceCopy())
 
 	f.restartOn(rolledBack)
-	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: 2}, o.fenceCopy())
-	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Restarted}, newer.fenceCopy())
-	require.ErrorIs(t, f.readNeedle(1, 4), rpc.ErrNotHeld)
+	require.Equal(t, protocol.FenceResponse{Testimony: protocol.Restarted, NeedleCount: 2}, o.fenceCopy())
+	require.Equal(t, protocol.FenceResponse{Testimony: protocol.Restarted}, newer.fenceCopy())
+	require.ErrorIs(t, f.readNeedle(1, 4), errcode.ErrNotHeld)
 
 	f.restartOn(vfs.NewMemory())
-	require.Equal(t, rpc.FenceResponse{Testimony: rpc.NoTestimony}, o.fenceCopy())
-	require.ErrorIs(t, f.readNeedle(1, 0), rpc.ErrNotHeld)
+	require.Equal(t, protocol.FenceResponse{Testimony: protocol.NoTestimony}, o.fenceCopy())
+	require.ErrorIs(t, f.readNeedle(1, 0), errcode.ErrNotHeld)
 }
 
 func TestFileTruncatedUnderTheProcessDoesNotShortenTestimony(t *testing.T) {
@@ -147,14 +148,14 @@ func TestFileTruncatedUnderTheProcessDoesNotShortenTestimony(t *testing.T) {
 	file, err := f.memory.Open(o.getPath(volume.DataSuffix), vfs.ReadWrite)
 	require.NoError(t, err)
 	require.NoError(t, file.Truncate(4096))
-	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Authoritative, NeedleCount: 3}, o.fenceCopy())
+	require.Equal(t, protocol.FenceResponse{Testimony: protocol.Authoritative, NeedleCount: 3}, o.fenceCopy())
 }
 
 func TestContestedDiskIsFencedButGivesNoExactCount(t *testing.T) {
 	f := startFixture(t)
 	o := f.createOriginal(1, 3)
 	f.disks[0].isClone.Store(true)
-	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: 3}, o.fenceCopy())
+	require.Equal(t, protocol.FenceResponse{Testimony: protocol.Restarted, NeedleCount: 3}, o.fenceCopy())
 	f.waitUntil("the copy is closed", func() bool { return !f.FindCopy(1, o.request.Original.Copy).GetState().IsOpen })
 }
 
@@ -168,8 +169,8 @@ func TestFenceWaitsForTheMount(t *testing.T) {
 
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := f.fenceCopy(ctx, rpc.FenceRequest{Volume: 1, Original: o.request.Original})
+	_, err := f.fenceCopy(ctx, protocol.FenceRequest{Volume: 1, Original: o.request.Original})
 	require.ErrorContains(t, err, "not mounted yet")
 	stalled.resume()
-	require.Equal(t, rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: 3}, o.fenceCopy())
+	require.Equal(t, protocol.FenceResponse{Testimony: protocol.Restarted, NeedleCount: 3}, o.fenceCopy())
 }

@@ -18,9 +18,11 @@ import (
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/index"
 	"github.com/mipic/haystore/internal/needle/needletest"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/rpc/rpctest"
 	"github.com/mipic/haystore/internal/vfs"
@@ -52,11 +54,11 @@ type fixture struct {
 // newFixture returns a fixture whose store is not started.
 func newFixture(t testing.TB, diskPaths ...string) *fixture {
 	f := &fixture{t: t, cluster: rpctest.NewCluster(t), memory: vfs.NewMemory()}
-	client := f.cluster.NewClient(cluster.SiteA, identity.Node)
+	client := f.cluster.NewClient(cluster.SiteA, cluster.NodeRole)
 	var clients [2]*rpc.DirectoryClient
 	for _, site := range []cluster.Site{cluster.SiteA, cluster.SiteB} {
 		f.directories[site] = newFakeDirectory()
-		endpoint, _ := f.cluster.StartServer(site, identity.Directory, f.directories[site].registerHandlers)
+		endpoint, _ := f.cluster.StartServer(site, cluster.DirectoryRole, f.directories[site].registerHandlers)
 		clients[site] = rpc.NewDirectoryClient(client, site, []string{endpoint.Address})
 	}
 	f.options = Options{
@@ -167,25 +169,25 @@ func (f *fixture) waitUntilBlocked(s *stall, count int) {
 }
 
 // exchangeHeartbeat returns the request to which response was the reply.
-func (f *fixture) exchangeHeartbeat(response rpc.HeartbeatResponse) rpc.HeartbeatRequest {
-	var request rpc.HeartbeatRequest
+func (f *fixture) exchangeHeartbeat(response protocol.HeartbeatResponse) protocol.HeartbeatRequest {
+	var request protocol.HeartbeatRequest
 	f.FillHeartbeat(&request)
 	f.HandleHeartbeat(request, response)
 	return request
 }
 
-func (f *fixture) getDiskReport() rpc.DiskReport {
-	return f.exchangeHeartbeat(rpc.HeartbeatResponse{}).Disks[0]
+func (f *fixture) getDiskReport() protocol.DiskReport {
+	return f.exchangeHeartbeat(protocol.HeartbeatResponse{}).Disks[0]
 }
 
-func (f *fixture) awaitReport(id cluster.CopyID) rpc.CopyReport {
+func (f *fixture) awaitReport(id cluster.CopyID) metadata.CopyReport {
 	f.waitUntil("the copy is reported", func() bool { return f.directories[0].findLastReport(id) != nil })
 	return *f.directories[0].findLastReport(id)
 }
 
 // fetchInventory asks for the first disk's inventory.
-func (f *fixture) fetchInventory() (inventory []rpc.CopyReport) {
-	f.exchangeHeartbeat(rpc.HeartbeatResponse{InventoryNeeded: f.node.Disks[:1]})
+func (f *fixture) fetchInventory() (inventory []metadata.CopyReport) {
+	f.exchangeHeartbeat(protocol.HeartbeatResponse{InventoryNeeded: f.node.Disks[:1]})
 	f.waitUntil("the inventory arrives", func() bool {
 		for _, request := range f.directories[0].listReports() {
 			if request.Inventory && request.Process == f.node.Process {
@@ -222,16 +224,16 @@ func buildRecord(key cluster.NeedleKey) []byte {
 	return needletest.BuildRecord(key, testSalt, needletest.GenerateContent(seed, 1000+int(key.Sequence%3)*100_000))
 }
 
-func newReadRequest(id cluster.VolumeID, sequence cluster.Sequence) rpc.ReadRequest {
+func newReadRequest(id cluster.VolumeID, sequence cluster.Sequence) protocol.ReadRequest {
 	key := cluster.NeedleKey{Volume: id, Sequence: sequence}
-	return rpc.ReadRequest{Needle: key, Length: len(buildRecord(key))}
+	return protocol.ReadRequest{Needle: key, Length: len(buildRecord(key))}
 }
 
 // readNeedle reads a whole record, and checks its bytes if it returns nil. It repeats a read that has no lease.
 func (f *fixture) readNeedle(id cluster.VolumeID, sequence cluster.Sequence) (err error) {
 	f.waitUntil("the volume is leased", func() bool {
 		err = f.readNeedleOnce(id, sequence)
-		return rpc.GetCode(err) != rpc.CodeNoLease
+		return errcode.GetCode(err) != errcode.NoLease
 	})
 	return err
 }
@@ -248,9 +250,9 @@ func (f *fixture) readNeedleOnce(id cluster.VolumeID, sequence cluster.Sequence)
 
 // original is the writer's side of one copy.
 type original struct {
-	rpc.AppendSink
+	protocol.AppendSink
 	fixture   *fixture
-	request   rpc.OpenAppendRequest
+	request   protocol.OpenAppendRequest
 	sentCount cluster.Sequence
 
 	durableCount atomic.Uint32
@@ -260,7 +262,7 @@ type original struct {
 // assignOriginal does what the directory does: it names a copy on the first disk, in the current process.
 func (f *fixture) assignOriginal(id cluster.VolumeID) *original {
 	assigned := cluster.Original{Copy: cluster.NewRandomID[cluster.CopyID](), Disk: f.disks[0].ID, Process: f.node.Process}
-	return &original{fixture: f, request: rpc.OpenAppendRequest{Volume: id, Salt: testSalt, Original: assigned}}
+	return &original{fixture: f, request: protocol.OpenAppendRequest{Volume: id, Salt: testSalt, Original: assigned}}
 }
 
 // createOriginal returns an open copy with needleCount durable needles.
@@ -306,19 +308,19 @@ func (o *original) awaitOutcome() error {
 func (o *original) getDurableCount() cluster.Sequence { return cluster.Sequence(o.durableCount.Load()) }
 
 // closeAndAwaitReport returns the report of the closed copy.
-func (o *original) closeAndAwaitReport() rpc.CopyReport {
+func (o *original) closeAndAwaitReport() metadata.CopyReport {
 	o.Close()
 	return o.fixture.awaitReport(o.request.Original.Copy)
 }
 
-func (o *original) fenceCopy() rpc.FenceResponse {
-	response, err := o.fixture.fenceCopy(o.fixture.t.Context(), rpc.FenceRequest{Volume: o.request.Volume, Original: o.request.Original})
+func (o *original) fenceCopy() protocol.FenceResponse {
+	response, err := o.fixture.fenceCopy(o.fixture.t.Context(), protocol.FenceRequest{Volume: o.request.Volume, Original: o.request.Original})
 	require.NoError(o.fixture.t, err)
 	return response
 }
 
-func (o *original) getRemovalOrder() rpc.ShardAddress {
-	return rpc.ShardAddress{Disk: o.request.Original.Disk, Volume: o.request.Volume, Copy: o.request.Original.Copy}
+func (o *original) getRemovalOrder() metadata.ShardAddress {
+	return metadata.ShardAddress{Disk: o.request.Original.Disk, Volume: o.request.Volume, Copy: o.request.Original.Copy}
 }
 
 func (o *original) getPath(suffix string) string {
@@ -326,7 +328,7 @@ func (o *original) getPath(suffix string) string {
 }
 
 // beginReplica starts a replica on disk with the needles below needleCount, except the dropped one.
-func (f *fixture) beginReplica(disk *Disk, id cluster.VolumeID, needleCount, dropped cluster.Sequence) (*Build, rpc.ShardAddress) {
+func (f *fixture) beginReplica(disk *Disk, id cluster.VolumeID, needleCount, dropped cluster.Sequence) (*Build, metadata.ShardAddress) {
 	info := cluster.CopyInfo{Volume: id, Copy: cluster.NewRandomID[cluster.CopyID](), Salt: testSalt, Generation: 1}
 	build, err := f.BeginBuild(f.t.Context(), disk.ID, info, 1<<20, nil)
 	require.NoError(f.t, err)
@@ -341,5 +343,5 @@ func (f *fixture) beginReplica(disk *Disk, id cluster.VolumeID, needleCount, dro
 		require.NoError(f.t, errors.Join(err, offsets.Append(int64(len(record)))))
 	}
 	build.SetIndexes(offsets.Finish())
-	return build, rpc.ShardAddress{Disk: disk.ID, Volume: id, Copy: info.Copy}
+	return build, metadata.ShardAddress{Disk: disk.ID, Volume: id, Copy: info.Copy}
 }

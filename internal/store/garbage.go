@@ -3,21 +3,23 @@ package store
 import (
 	"context"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
-// measureGarbage serves rpc.MeasureGarbage.
-func (s *Store) measureGarbage(ctx context.Context, request rpc.MeasureGarbageRequest) (measured rpc.GarbageMeasurement, err error) {
+// measureGarbage serves protocol.MeasureGarbage.
+func (s *Store) measureGarbage(ctx context.Context, request protocol.MeasureGarbageRequest) (measured metadata.GarbageMeasurement, err error) {
 	disk, name, err := s.locateShard(ctx, request.Shard)
 	if err != nil {
 		return measured, err
 	}
 	held, garbage := disk.findCopy(name), request.Garbage.ToBitmap()
 	if held == nil {
-		return measured, rpc.ErrNotHeld
+		return measured, errcode.ErrNotHeld
 	}
 	for sequence, extent := range held.GetIndex().IterateFrom(0) {
-		record := rpc.GarbageMeasurement{TotalBytes: extent.Length, MaxRecordBytes: extent.Length}
+		record := metadata.GarbageMeasurement{TotalBytes: extent.Length, MaxRecordBytes: extent.Length}
 		if extent.Length > 0 && garbage.Contains(uint32(sequence)) {
 			record.GarbageCount, record.GarbageBytes = 1, extent.Length
 		}

@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // FillHeartbeat adds the store's disks and reports. It performs no I/O and waits for none. Heartbeats must not
 // overlap.
-func (s *Store) FillHeartbeat(request *rpc.HeartbeatRequest) {
+func (s *Store) FillHeartbeat(request *protocol.HeartbeatRequest) {
 	s.diskMutex.RLock()
 	disks := s.disks
 	request.Node.Disks, request.RefusedDisks = s.node.Disks, s.refusedDisks
@@ -28,7 +28,7 @@ func (s *Store) FillHeartbeat(request *rpc.HeartbeatRequest) {
 }
 
 // HandleHeartbeat passes the directory's reply to each disk's goroutines. It does not block.
-func (s *Store) HandleHeartbeat(request rpc.HeartbeatRequest, response rpc.HeartbeatResponse) {
+func (s *Store) HandleHeartbeat(request protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
 	for _, disk := range s.ListDisks() {
 		disk.setContested(slices.Contains(response.ClonedDisks, disk.ID))
 		disk.reporter.setInventoryNeeded(slices.Contains(response.InventoryNeeded, disk.ID))

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/vfs"
 )
 
@@ -25,10 +25,10 @@ func TestStaleReplyDoesNotRepeatTheInventory(t *testing.T) {
 	f := newFixture(t, "/disk")
 	stalled := f.stallOperations(vfs.OpListDirectory, "/volumes")
 	f.startStore()
-	needed := rpc.HeartbeatResponse{InventoryNeeded: f.node.Disks}
+	needed := protocol.HeartbeatResponse{InventoryNeeded: f.node.Disks}
 	f.exchangeHeartbeat(needed)
 
-	var delayed rpc.HeartbeatRequest
+	var delayed protocol.HeartbeatRequest
 	f.FillHeartbeat(&delayed)
 	stalled.resume()
 	reporter := &f.disks[0].reporter
@@ -62,7 +62,7 @@ func TestShardBuiltAfterASecondInventoryIsReported(t *testing.T) {
 	f.startStore()
 	reporter := &f.disks[0].reporter
 	for range 2 {
-		f.exchangeHeartbeat(rpc.HeartbeatResponse{InventoryNeeded: f.node.Disks})
+		f.exchangeHeartbeat(protocol.HeartbeatResponse{InventoryNeeded: f.node.Disks})
 		f.waitUntil("the inventory is committed", func() bool {
 			reporter.mutex.Lock()
 			defer reporter.mutex.Unlock()

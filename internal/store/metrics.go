@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 )
 
 type metrics struct {
@@ -46,12 +46,12 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 
 // countRefusal returns err, which may be nil.
 func (m *metrics) countRefusal(err error) error {
-	switch rpc.GetCode(err) {
-	case rpc.CodeNoLease:
+	switch errcode.GetCode(err) {
+	case errcode.NoLease:
 		m.noLeaseRefusals.Inc()
-	case rpc.CodeOverloaded:
+	case errcode.Overloaded:
 		m.overloadRefusals.Inc()
-	case rpc.CodeBusy:
+	case errcode.Busy:
 		m.busyRefusals.Inc()
 	default:
 	}

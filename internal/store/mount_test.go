@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
 )
@@ -75,6 +75,6 @@ func TestShardOfNewerVersionIsNeitherReportedNorRemoved(t *testing.T) {
 	files := f.disks[0].listUnopenedFiles()
 	require.Len(t, files, 1)
 	require.True(t, files[0].IsNewerVersion)
-	require.Error(t, f.tryRemoval(rpc.ShardAddress{Disk: f.disks[0].ID, Volume: files[0].Name.Volume, Copy: files[0].Name.Copy}))
+	require.Error(t, f.tryRemoval(metadata.ShardAddress{Disk: f.disks[0].ID, Volume: files[0].Name.Volume, Copy: files[0].Name.Copy}))
 	require.Len(t, f.listFiles("/disk/volumes"), 2)
 }

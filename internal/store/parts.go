@@ -10,14 +10,16 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/manifest"
 	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
-// confirmParts serves rpc.ConfirmParts.
-func (s *Store) confirmParts(ctx context.Context, request rpc.PartList) (rpc.ConfirmPartsResponse, error) {
-	response := rpc.ConfirmPartsResponse{Shards: make([]cluster.CopyID, len(request.Parts))}
+// confirmParts serves protocol.ConfirmParts.
+func (s *Store) confirmParts(ctx context.Context, request protocol.PartList) (protocol.ConfirmPartsResponse, error) {
+	response := protocol.ConfirmPartsResponse{Shards: make([]cluster.CopyID, len(request.Parts))}
 	for index, part := range request.Parts {
 		if s.CheckLease(ctx, part) != nil || s.CheckLease(ctx, part.GetUploadFence()) != nil {
 			continue
@@ -37,14 +39,14 @@ func (c *Copy) hasNeedle(sequence cluster.Sequence) bool {
 	return err == nil
 }
 
-// scanPageDuration ends a page of rpc.ScanParts, so that a busy disk shortens pages rather than makes calls time out.
+// scanPageDuration ends a page of protocol.ScanParts, so that a busy disk shortens pages rather than makes calls time out.
 const scanPageDuration = 2 * time.Second
 
-// scanParts serves rpc.ScanParts.
-func (s *Store) scanParts(ctx context.Context, request rpc.ScanPartsRequest) (response rpc.ScanPartsResponse, _ error) {
-	requested, err := rpc.DecodeBitmap(request.Needles)
+// scanParts serves protocol.ScanParts.
+func (s *Store) scanParts(ctx context.Context, request protocol.ScanPartsRequest) (response protocol.ScanPartsResponse, _ error) {
+	requested, err := metadata.DecodeBitmap(request.Needles)
 	if err != nil {
-		return response, rpc.Errorf(rpc.CodeInvalid, "request has an invalid set of needles: %v", err)
+		return response, errcode.Errorf(errcode.Invalid, "request has an invalid set of needles: %v", err)
 	}
 	examined, start := roaring.New(), time.Now()
 	for _, shard := range s.ListCopies(request.Volume) {
@@ -59,7 +61,7 @@ func (s *Store) scanParts(ctx context.Context, request rpc.ScanPartsRequest) (re
 				continue
 			}
 			if _, isListed := slices.BinarySearch(listed, sequence); isListed || !hasKinds {
-				if !examined.IsEmpty() && time.Since(start) > scanPageDuration || len(response.NamedParts) > rpc.MaxDeleteBatch {
+				if !examined.IsEmpty() && time.Since(start) > scanPageDuration || len(response.NamedParts) > protocol.MaxDeleteBatch {
 					break
 				}
 				if shard.examineNeedle(ctx, sequence, &response) != nil {
@@ -69,12 +71,12 @@ func (s *Store) scanParts(ctx context.Context, request rpc.ScanPartsRequest) (re
 			examined.Add(uint32(sequence))
 		}
 	}
-	response.Examined = rpc.EncodeBitmap(examined)
+	response.Examined = metadata.EncodeBitmap(examined)
 	return response, nil
 }
 
 // examineNeedle adds the needle to response if it is a part, and its parts if it is a manifest.
-func (c *Copy) examineNeedle(ctx context.Context, sequence cluster.Sequence, response *rpc.ScanPartsResponse) error {
+func (c *Copy) examineNeedle(ctx context.Context, sequence cluster.Sequence, response *protocol.ScanPartsResponse) error {
 	info := c.GetInfo()
 	key := cluster.NeedleKey{Volume: info.Volume, Sequence: sequence}
 	encoded, err := c.readRecordStart(ctx, sequence, needle.HeaderSize)
@@ -107,7 +109,7 @@ func (c *Copy) examineNeedle(ctx context.Context, sequence cluster.Sequence, res
 
 // readRecordStart returns the first length bytes of a record, unverified. It reads them as background work.
 func (c *Copy) readRecordStart(ctx context.Context, sequence cluster.Sequence, length int) (start []byte, err error) {
-	err = c.Disk.Scheduler.Run(ctx, rpc.PriorityRewrite, func() error {
+	err = c.Disk.Scheduler.Run(ctx, metadata.PriorityRewrite, func() error {
 		data, err := c.ReadNeedle(sequence, 0, length)
 		defer data.Release()
 		start = bytes.Clone(data.Bytes)

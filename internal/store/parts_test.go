@@ -7,10 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/manifest"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/needle/needletest"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/vfs"
 )
 
@@ -23,7 +24,7 @@ func TestOnlyLiveUnfencedPartsAreConfirmed(t *testing.T) {
 	}
 	f.waitUntil("the store has the fence", func() bool { return f.IsDeleted(parts[2].GetUploadFence()) })
 	require.NoError(t, f.readNeedle(1, 2), "a fence deletes nothing")
-	response, err := f.confirmParts(t.Context(), rpc.PartList{Parts: parts})
+	response, err := f.confirmParts(t.Context(), protocol.PartList{Parts: parts})
 	require.NoError(t, err)
 	require.Equal(t, []cluster.CopyID{shard, 0, 0, 0, 0}, response.Shards)
 }
@@ -39,13 +40,13 @@ func TestScanFindsPartsAndOmitsUnreadableManifests(t *testing.T) {
 	o.sendBytes(list.Bind(cluster.NeedleKey{Volume: 1, Sequence: 2}, testSalt).Bytes)
 	require.NoError(t, o.awaitOutcome())
 
-	all := rpc.EncodeBitmap(roaring.BitmapOf(0, 1, 2))
-	scanVolume := func() rpc.ScanPartsResponse {
-		response, err := f.scanParts(t.Context(), rpc.ScanPartsRequest{Volume: 1, Originals: []cluster.Original{o.request.Original}, Needles: all})
+	all := metadata.EncodeBitmap(roaring.BitmapOf(0, 1, 2))
+	scanVolume := func() protocol.ScanPartsResponse {
+		response, err := f.scanParts(t.Context(), protocol.ScanPartsRequest{Volume: 1, Originals: []cluster.Original{o.request.Original}, Needles: all})
 		require.NoError(t, err)
 		return response
 	}
-	expected := rpc.ScanPartsResponse{Examined: all, Parts: []cluster.Sequence{1}, NamedParts: []cluster.NeedleKey{partKey}, AcknowledgedEnd: &o.sentCount}
+	expected := protocol.ScanPartsResponse{Examined: all, Parts: []cluster.Sequence{1}, NamedParts: []cluster.NeedleKey{partKey}, AcknowledgedEnd: &o.sentCount}
 	require.Equal(t, expected, scanVolume())
 
 	f.restartAfterPowerLoss()
@@ -54,5 +55,5 @@ func TestScanFindsPartsAndOmitsUnreadableManifests(t *testing.T) {
 	require.Equal(t, expected, scanVolume())
 
 	f.failOperations(vfs.OpRead, "volumes")
-	require.Equal(t, rpc.ScanPartsResponse{Examined: rpc.EncodeBitmap(roaring.BitmapOf(0))}, scanVolume(), "only the object needs no read")
+	require.Equal(t, protocol.ScanPartsResponse{Examined: metadata.EncodeBitmap(roaring.BitmapOf(0))}, scanVolume(), "only the object needs no read")
 }

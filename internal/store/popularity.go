@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/clock"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const (
@@ -23,11 +23,11 @@ var popularitySeed = maphash.MakeSeed()
 // window (16) and a count (16). A collision or a lost update only delays the result. The zero value is ready to use.
 type popularity [popularitySlotCount]atomic.Uint64
 
-func (p *popularity) recordRead(request rpc.ReadRequest, now clock.Instant) (isHot bool) {
+func (p *popularity) recordRead(request protocol.ReadRequest, now clock.Instant) (isHot bool) {
 	if request.Length == 0 {
 		return false
 	}
-	hash := maphash.Comparable(popularitySeed, rpc.ReadRequest{Needle: request.Needle, Offset: request.Offset})
+	hash := maphash.Comparable(popularitySeed, protocol.ReadRequest{Needle: request.Needle, Offset: request.Offset})
 	slot, window := &p[hash%popularitySlotCount], uint16(time.Duration(now)/popularityWindow)
 	previous := slot.Load()
 	count, age := uint16(previous), window-uint16(previous>>16)
@@ -43,6 +43,6 @@ func (p *popularity) recordRead(request rpc.ReadRequest, now clock.Instant) (isH
 }
 
 // RecordRemoteRead counts a read by another node, and reports whether that node should cache the needle.
-func (s *Store) RecordRemoteRead(request rpc.ReadRequest) (isHot bool) {
+func (s *Store) RecordRemoteRead(request protocol.ReadRequest) (isHot bool) {
 	return s.popularity.recordRead(request, s.clock.Now())
 }

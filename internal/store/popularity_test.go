@@ -7,15 +7,15 @@ import (
 
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 func TestOnlyRepeatedRangesAreHot(t *testing.T) {
 	var counts popularity
 	for index := range 100_000 {
-		require.False(t, counts.recordRead(rpc.ReadRequest{Needle: cluster.NeedleKey{Sequence: cluster.Sequence(index / 64)}, Offset: index % 64, Length: 1}, 0))
+		require.False(t, counts.recordRead(protocol.ReadRequest{Needle: cluster.NeedleKey{Sequence: cluster.Sequence(index / 64)}, Offset: index % 64, Length: 1}, 0))
 	}
-	viral := rpc.ReadRequest{Needle: cluster.NeedleKey{Volume: 1}, Length: 1}
+	viral := protocol.ReadRequest{Needle: cluster.NeedleKey{Volume: 1}, Length: 1}
 	for count := 1; count < 100; count++ {
 		require.Equal(t, count >= hotReadCount, counts.recordRead(viral, 0))
 	}

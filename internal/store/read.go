@@ -7,12 +7,13 @@ import (
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/volume"
 )
 
-// TryReadNeedle implements rpc.LocalStore. A successful call neither allocates nor waits for another reader.
-func (s *Store) TryReadNeedle(request rpc.ReadRequest) (buffer.Ref, error) {
+// TryReadNeedle implements protocol.LocalStore. A successful call neither allocates nor waits for another reader.
+func (s *Store) TryReadNeedle(request protocol.ReadRequest) (buffer.Ref, error) {
 	held, err := s.findReadableVolume(request)
 	if err != nil {
 		return buffer.Ref{}, err
@@ -21,14 +22,14 @@ func (s *Store) TryReadNeedle(request rpc.ReadRequest) (buffer.Ref, error) {
 	if err == nil {
 		data, err = s.finishRead(held, request, data)
 	}
-	if err == rpc.ErrNoLease { //nolint:errorlint // never wrapped
-		err = rpc.ErrWouldBlock // ReadNeedle may wait for the first lease
+	if err == errcode.ErrNoLease { //nolint:errorlint // never wrapped
+		err = errcode.ErrWouldBlock // ReadNeedle may wait for the first lease
 	}
 	return data, err
 }
 
-// ReadNeedle implements rpc.LocalStore.
-func (s *Store) ReadNeedle(ctx context.Context, request rpc.ReadRequest) (buffer.Ref, error) {
+// ReadNeedle implements protocol.LocalStore.
+func (s *Store) ReadNeedle(ctx context.Context, request protocol.ReadRequest) (buffer.Ref, error) {
 	held, err := s.findReadableVolume(request)
 	if err != nil {
 		return buffer.Ref{}, err
@@ -37,8 +38,8 @@ func (s *Store) ReadNeedle(ctx context.Context, request rpc.ReadRequest) (buffer
 		return buffer.Ref{}, s.metrics.countRefusal(err)
 	}
 	data, err := s.readFromMemory(held, request)
-	if err == rpc.ErrWouldBlock { //nolint:errorlint // never wrapped
-		data, err = held.readCopies(request, func(c *Copy, request rpc.ReadRequest) (buffer.Ref, error) { return c.readFromDisk(ctx, request) })
+	if err == errcode.ErrWouldBlock { //nolint:errorlint // never wrapped
+		data, err = held.readCopies(request, func(c *Copy, request protocol.ReadRequest) (buffer.Ref, error) { return c.readFromDisk(ctx, request) })
 	}
 	if err == nil {
 		data, err = s.finishRead(held, request, data)
@@ -46,31 +47,31 @@ func (s *Store) ReadNeedle(ctx context.Context, request rpc.ReadRequest) (buffer
 	return data, s.metrics.countRefusal(err)
 }
 
-func (s *Store) serveRead(ctx context.Context, request rpc.ReadRequest) (data buffer.Ref, isHot bool, err error) {
+func (s *Store) serveRead(ctx context.Context, request protocol.ReadRequest) (data buffer.Ref, isHot bool, err error) {
 	data, err = s.ReadNeedle(ctx, request)
 	return data, err == nil && s.RecordRemoteRead(request), err
 }
 
-func (s *Store) findReadableVolume(request rpc.ReadRequest) (*heldVolume, error) {
+func (s *Store) findReadableVolume(request protocol.ReadRequest) (*heldVolume, error) {
 	if request.Offset < 0 || request.Length < 0 || request.Offset > maxReadLength || request.Length > maxReadLength {
-		return nil, rpc.Errorf(rpc.CodeInvalid, "read has offset %d and length %d, expected 0 to %d", request.Offset, request.Length, maxReadLength)
+		return nil, errcode.Errorf(errcode.Invalid, "read has offset %d and length %d, expected 0 to %d", request.Offset, request.Length, maxReadLength)
 	}
 	held := s.catalog.findVolume(request.Needle.Volume)
 	switch {
 	case held == nil:
-		return nil, rpc.ErrNotHeld
+		return nil, errcode.ErrNotHeld
 	case held.lease.IsDeleted(request.Needle.Sequence):
-		return nil, rpc.ErrDeleted
+		return nil, errcode.ErrDeleted
 	}
 	return held, nil
 }
 
 // readCopies reads from the first copy that has the needle, and from the next only after a failure.
-func (v *heldVolume) readCopies(request rpc.ReadRequest, read func(*Copy, rpc.ReadRequest) (buffer.Ref, error)) (buffer.Ref, error) {
+func (v *heldVolume) readCopies(request protocol.ReadRequest, read func(*Copy, protocol.ReadRequest) (buffer.Ref, error)) (buffer.Ref, error) {
 	if request.Length == 0 {
 		return buffer.Ref{}, nil
 	}
-	var failure error = rpc.ErrNotHeld
+	var failure error = errcode.ErrNotHeld
 	copies := v.copies.Load()
 	for _, held := range *copies {
 		data, err := read(held, request)
@@ -78,17 +79,17 @@ func (v *heldVolume) readCopies(request rpc.ReadRequest, read func(*Copy, rpc.Re
 		case err == nil:
 			return data, nil
 		case errors.Is(err, volume.ErrWouldBlock):
-			return buffer.Ref{}, rpc.ErrWouldBlock
+			return buffer.Ref{}, errcode.ErrWouldBlock
 		case errors.Is(err, volume.ErrNotCovered), errors.Is(err, volume.ErrDropped), errors.Is(err, volume.ErrClosed):
 			// Only a tombstone is evidence of a delete; a copy that omits the needle is not.
-		case errors.Is(err, rpc.ErrBusy):
+		case errors.Is(err, errcode.ErrBusy):
 			failure = err
-		case rpc.GetCode(err) == rpc.CodeOverloaded:
+		case errcode.GetCode(err) == errcode.Overloaded:
 			failure = fmt.Errorf("%s: %w", held.Disk.Path, err)
 		case isResourceShortage(err):
 			failure = errDiskOverloaded
 		case errors.Is(err, volume.ErrOutOfRange):
-			failure = rpc.Errorf(rpc.CodeInvalid, "%v", err)
+			failure = errcode.Errorf(errcode.Invalid, "%v", err)
 		default:
 			held.Disk.RecordError(err)
 			held.Disk.store.ReportBadNeedle(request.Needle)
@@ -96,7 +97,7 @@ func (v *heldVolume) readCopies(request rpc.ReadRequest, read func(*Copy, rpc.Re
 		}
 	}
 	// A compaction may have closed the listed copy since, and then its replacement is in the new list.
-	if v.copies.Load() != copies && errors.Is(failure, rpc.ErrNotHeld) {
+	if v.copies.Load() != copies && errors.Is(failure, errcode.ErrNotHeld) {
 		return v.readCopies(request, read)
 	}
 	return buffer.Ref{}, failure
@@ -104,7 +105,7 @@ func (v *heldVolume) readCopies(request rpc.ReadRequest, read func(*Copy, rpc.Re
 
 // finishRead checks the lease and the tombstone after the read, during which the disk or the whole process may
 // have stalled for longer than a lease.
-func (s *Store) finishRead(held *heldVolume, request rpc.ReadRequest, data buffer.Ref) (buffer.Ref, error) {
+func (s *Store) finishRead(held *heldVolume, request protocol.ReadRequest, data buffer.Ref) (buffer.Ref, error) {
 	if err := held.lease.CheckNeedle(request.Needle.Sequence, s.clock.Now()); err != nil {
 		data.Release()
 		return buffer.Ref{}, err
@@ -117,7 +118,7 @@ func (s *Store) finishRead(held *heldVolume, request rpc.ReadRequest, data buffe
 	return data, nil
 }
 
-func (c *Copy) readCached(request rpc.ReadRequest) (buffer.Ref, error) {
+func (c *Copy) readCached(request protocol.ReadRequest) (buffer.Ref, error) {
 	data, err := c.tryReadAndPromote(request)
 	if err == nil {
 		c.Disk.store.metrics.diskReads.Inc()
@@ -126,10 +127,10 @@ func (c *Copy) readCached(request rpc.ReadRequest) (buffer.Ref, error) {
 	return data, err
 }
 
-// CheckLease returns nil if the needle may be served now, and otherwise rpc.ErrDeleted, rpc.ErrNoLease or
-// rpc.ErrNotHeld. Any copy of the volume suffices, a parity fragment included. Call it after the last read.
+// CheckLease returns nil if the needle may be served now, and otherwise errcode.ErrDeleted, errcode.ErrNoLease or
+// errcode.ErrNotHeld. Any copy of the volume suffices, a parity fragment included. Call it after the last read.
 func (s *Store) CheckLease(ctx context.Context, key cluster.NeedleKey) error {
-	_, err := s.ReadNeedle(ctx, rpc.ReadRequest{Needle: key})
+	_, err := s.ReadNeedle(ctx, protocol.ReadRequest{Needle: key})
 	return err
 }
 

@@ -6,24 +6,25 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/iosched"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const typicalImageBytes = 150_000
 
 // errDiskOverloaded is preallocated, so that refusing a read is cheap.
-var errDiskOverloaded = rpc.Errorf(rpc.CodeOverloaded, "disk has reached max_pending_reads or max_pending_read_bytes")
+var errDiskOverloaded = errcode.Errorf(errcode.Overloaded, "disk has reached max_pending_reads or max_pending_read_bytes")
 
 // errDiskStalled is a fault and not a refusal, so that failing over from it needs no budget.
-var errDiskStalled = rpc.Errorf(rpc.CodeOverloaded, "disk has stalled")
+var errDiskStalled = errcode.Errorf(errcode.Overloaded, "disk has stalled")
 
 // getAdmissionProbability returns the disk time that a cached byte of a read saves, relative to a byte of an image.
 func getAdmissionProbability(length int) float64 {
 	return (1 + iosched.SeekEquivalentBytes/float64(length)) / (1 + iosched.SeekEquivalentBytes/float64(typicalImageBytes))
 }
 
-func (c *Copy) readFromDisk(ctx context.Context, request rpc.ReadRequest) (buffer.Ref, error) {
+func (c *Copy) readFromDisk(ctx context.Context, request protocol.ReadRequest) (buffer.Ref, error) {
 	offset, err := c.LocateRange(request.Needle.Sequence, request.Offset, request.Length)
 	if err != nil {
 		return buffer.Ref{}, err
@@ -58,7 +59,7 @@ func (c *Copy) readThroughQueue(ctx context.Context, offset int64, length int, m
 		if d.Scheduler.IsStalled() {
 			return buffer.Ref{}, errDiskStalled
 		}
-		return buffer.Ref{}, rpc.BusyError(latency)
+		return buffer.Ref{}, errcode.BusyError(latency)
 	}
 	defer d.health.endOperation(d.health.beginOperation(d.store.clock.Now()))
 	bypassesCache := length > iosched.MaxImageBytes && rand.Float64() > getAdmissionProbability(length)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const readRateInterval = 10 * time.Second
@@ -31,7 +31,7 @@ func (r *readRates) countRead(held *heldVolume) {
 }
 
 // takeHotVolumes returns the most read replicas once per readRateInterval, and otherwise nil.
-func (r *readRates) takeHotVolumes(now clock.Instant) (rates []rpc.VolumeReadRate) {
+func (r *readRates) takeHotVolumes(now clock.Instant) (rates []protocol.VolumeReadRate) {
 	r.mutex.Lock()
 	active, interval := r.active, now.Sub(r.since)
 	if interval < readRateInterval {
@@ -44,9 +44,9 @@ func (r *readRates) takeHotVolumes(now clock.Instant) (rates []rpc.VolumeReadRat
 	for _, held := range active {
 		rate := float32(held.readCount.Swap(0)) / float32(interval.Seconds())
 		if slices.ContainsFunc(*held.copies.Load(), func(c *Copy) bool { return c.GetInfo().Form == cluster.Replica }) {
-			rates = append(rates, rpc.VolumeReadRate{Volume: held.id, ReadsPerSecond: rate})
+			rates = append(rates, protocol.VolumeReadRate{Volume: held.id, ReadsPerSecond: rate})
 		}
 	}
-	slices.SortFunc(rates, func(a, b rpc.VolumeReadRate) int { return cmp.Compare(b.ReadsPerSecond, a.ReadsPerSecond) })
-	return rates[:min(len(rates), rpc.MaxHotVolumes)]
+	slices.SortFunc(rates, func(a, b protocol.VolumeReadRate) int { return cmp.Compare(b.ReadsPerSecond, a.ReadsPerSecond) })
+	return rates[:min(len(rates), protocol.MaxHotVolumes)]
 }

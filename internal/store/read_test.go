@@ -11,8 +11,9 @@ import (
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
@@ -22,8 +23,8 @@ func TestEachReadIsOneDiskRead(t *testing.T) {
 	f := startFixture(t)
 	f.createOriginal(1, 6)
 	require.NoError(t, f.readNeedle(1, 0))
-	endpoint, _ := f.cluster.StartServer(cluster.SiteA, identity.Node, f.RegisterHandlers)
-	client := f.cluster.NewClient(cluster.SiteA, identity.Node)
+	endpoint, _ := f.cluster.StartServer(cluster.SiteA, cluster.NodeRole, f.RegisterHandlers)
+	client := f.cluster.NewClient(cluster.SiteA, cluster.NodeRole)
 
 	for _, isCached := range []bool{false, true} {
 		var readCount, byteCount atomic.Int64
@@ -38,8 +39,8 @@ func TestEachReadIsOneDiskRead(t *testing.T) {
 			return nil
 		})
 		whole := newReadRequest(1, 5)
-		for _, request := range []rpc.ReadRequest{whole, {Needle: whole.Needle, Offset: 65_584, Length: 65_544}, {Needle: whole.Needle}} {
-			_, data, err := rpc.ReadNeedle.CallPayload(t.Context(), client, endpoint, request)
+		for _, request := range []protocol.ReadRequest{whole, {Needle: whole.Needle, Offset: 65_584, Length: 65_544}, {Needle: whole.Needle}} {
+			_, data, err := rpc.CallPayload(t.Context(), client, endpoint, protocol.ReadNeedle, request)
 			require.NoError(t, err)
 			require.Equal(t, string(buildRecord(request.Needle)[request.Offset:][:request.Length]), string(data.Bytes))
 			require.EqualValues(t, min(request.Length, 1), readCount.Swap(0))
@@ -55,12 +56,12 @@ func TestReadErrorsAreNeverEvidenceOfADelete(t *testing.T) {
 	build, _ := f.beginReplica(f.disks[0], 1, 3, 1)
 	_, err := build.Commit()
 	require.NoError(t, err)
-	require.ErrorIs(t, f.readNeedle(1, 1), rpc.ErrNotHeld, "dropped without a tombstone")
-	require.ErrorIs(t, f.readNeedle(1, 3), rpc.ErrNotHeld, "beyond the end")
-	require.ErrorIs(t, f.readNeedle(2, 0), rpc.ErrNotHeld, "unknown volume")
+	require.ErrorIs(t, f.readNeedle(1, 1), errcode.ErrNotHeld, "dropped without a tombstone")
+	require.ErrorIs(t, f.readNeedle(1, 3), errcode.ErrNotHeld, "beyond the end")
+	require.ErrorIs(t, f.readNeedle(2, 0), errcode.ErrNotHeld, "unknown volume")
 	for _, span := range [][2]int{{-1, 1}, {0, -1}, {0, 1 << 40}, {1 << 62, 1}, {0, 1 << 20}} {
-		_, err := f.ReadNeedle(t.Context(), rpc.ReadRequest{Needle: cluster.NeedleKey{Volume: 1}, Offset: span[0], Length: span[1]})
-		require.Equal(t, rpc.CodeInvalid, rpc.GetCode(err), "span %v", span)
+		_, err := f.ReadNeedle(t.Context(), protocol.ReadRequest{Needle: cluster.NeedleKey{Volume: 1}, Offset: span[0], Length: span[1]})
+		require.Equal(t, errcode.Invalid, errcode.GetCode(err), "span %v", span)
 	}
 }
 
@@ -75,14 +76,14 @@ func TestStoreThatMissedADeleteServesNothingUntilItHasCaughtUp(t *testing.T) {
 	}
 	f.startStore()
 	require.NoError(t, f.disks[0].AwaitMount(t.Context()))
-	require.ErrorIs(t, f.readNeedleOnce(1, 0), rpc.ErrNoLease)
-	require.ErrorIs(t, f.CheckLease(t.Context(), cluster.NeedleKey{Volume: 1}), rpc.ErrNoLease)
+	require.ErrorIs(t, f.readNeedleOnce(1, 0), errcode.ErrNoLease)
+	require.ErrorIs(t, f.CheckLease(t.Context(), cluster.NeedleKey{Volume: 1}), errcode.ErrNoLease)
 	_, err := f.TryReadNeedle(newReadRequest(1, 0))
-	require.ErrorIs(t, err, rpc.ErrWouldBlock)
+	require.ErrorIs(t, err, errcode.ErrWouldBlock)
 	require.False(t, f.IsReady())
 
 	f.directories[cluster.SiteB].setDown(false)
-	require.ErrorIs(t, f.readNeedle(1, 0), rpc.ErrDeleted)
+	require.ErrorIs(t, f.readNeedle(1, 0), errcode.ErrDeleted)
 	require.NoError(t, f.readNeedle(1, 1))
 	f.waitUntilReady()
 }
@@ -99,11 +100,11 @@ func TestDeleteDuringADiskReadWins(t *testing.T) {
 	f.directories[cluster.SiteA].deleteNeedles(1, 0)
 	f.waitUntil("the tombstone is pushed", func() bool { return f.IsDeleted(cluster.NeedleKey{Volume: 1}) })
 	stalled.resume()
-	require.ErrorIs(t, <-outcome, rpc.ErrDeleted)
+	require.ErrorIs(t, <-outcome, errcode.ErrDeleted)
 
 	f.directories[cluster.SiteA].setDown(true)
 	_, err := f.TryReadNeedle(newReadRequest(1, 0))
-	require.ErrorIs(t, err, rpc.ErrDeleted)
+	require.ErrorIs(t, err, errcode.ErrDeleted)
 }
 
 func TestHungDiskShedsReadsAndBlocksNothingElse(t *testing.T) {
@@ -122,9 +123,9 @@ func TestHungDiskShedsReadsAndBlocksNothingElse(t *testing.T) {
 		go func() { outcomes <- f.readNeedleOnce(1, 0) }()
 	}
 	f.waitUntilBlocked(stalled, 4)
-	require.Equal(t, rpc.CodeOverloaded, rpc.GetCode(f.readNeedle(1, 0)))
+	require.Equal(t, errcode.Overloaded, errcode.GetCode(f.readNeedle(1, 0)))
 	_, err = f.TryReadNeedle(newReadRequest(1, 0))
-	require.ErrorIs(t, err, rpc.ErrWouldBlock)
+	require.ErrorIs(t, err, errcode.ErrWouldBlock)
 	require.NoError(t, f.readNeedle(2, 0))
 	require.Positive(t, f.getDiskReport().OldestPending)
 
@@ -148,7 +149,7 @@ func TestFailedReadUsesAnotherCopyAndQueuesOneRepair(t *testing.T) {
 	f.evictAndFailReads("/other/")
 	require.NoError(t, f.readNeedle(1, 0))
 	f.evictAndFailReads("/")
-	require.Equal(t, rpc.CodeUnavailable, rpc.GetCode(f.readNeedle(1, 0)))
+	require.Equal(t, errcode.Unavailable, errcode.GetCode(f.readNeedle(1, 0)))
 
 	key, err := f.TakeBadNeedle(t.Context())
 	require.NoError(t, err)
@@ -196,8 +197,8 @@ func TestReadFindsACopyThatWasAddedWhileItsOnlyCopyWasRemoved(t *testing.T) {
 	f := startFixture(t)
 	replaced := f.createOriginal(1, 2).getRemovalOrder()
 	var switchCopies sync.Once
-	request := rpc.ReadRequest{Needle: cluster.NeedleKey{Volume: 1}, Length: needle.HeaderSize}
-	data, err := f.catalog.findVolume(1).readCopies(request, func(held *Copy, request rpc.ReadRequest) (buffer.Ref, error) {
+	request := protocol.ReadRequest{Needle: cluster.NeedleKey{Volume: 1}, Length: needle.HeaderSize}
+	data, err := f.catalog.findVolume(1).readCopies(request, func(held *Copy, request protocol.ReadRequest) (buffer.Ref, error) {
 		switchCopies.Do(func() {
 			build, _ := f.beginReplica(f.disks[0], 1, 2, 1)
 			_, err := build.Commit()
@@ -219,6 +220,6 @@ func TestHotVolumesAreRankedByReadRate(t *testing.T) {
 		}
 	}
 	end := f.readRates.since.Add(readRateInterval)
-	require.Equal(t, []rpc.VolumeReadRate{{Volume: 2, ReadsPerSecond: 2}, {Volume: 1, ReadsPerSecond: 1}}, f.readRates.takeHotVolumes(end))
+	require.Equal(t, []protocol.VolumeReadRate{{Volume: 2, ReadsPerSecond: 2}, {Volume: 1, ReadsPerSecond: 1}}, f.readRates.takeHotVolumes(end))
 	require.Empty(t, f.readRates.takeHotVolumes(end.Add(readRateInterval)))
 }

@@ -10,11 +10,13 @@ import (
 
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/volume"
 )
 
-var errRemovalOrdered = rpc.Errorf(rpc.CodeConflict, "directory is about to remove the copy")
+var errRemovalOrdered = errcode.Errorf(errcode.Conflict, "directory is about to remove the copy")
 
 // removalPermits has a permit for each shard of a disk whose latest inspection was as a candidate for removal. A
 // delayed request therefore cannot remove a shard on which a later removal has relied.
@@ -25,22 +27,22 @@ type removalPermits struct {
 }
 
 type removalPermit struct {
-	id       rpc.RemovalPermit
+	id       protocol.RemovalPermit
 	issuedAt clock.Instant
 }
 
 func (p removalPermit) isExpired(now clock.Instant) bool {
-	return now.Sub(p.issuedAt) > rpc.RemovalPermitLifetime
+	return now.Sub(p.issuedAt) > protocol.RemovalPermitLifetime
 }
 
-func (p *removalPermits) issuePermit(name volume.Name, now clock.Instant) rpc.RemovalPermit {
+func (p *removalPermits) issuePermit(name volume.Name, now clock.Instant) protocol.RemovalPermit {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.permits == nil {
 		p.permits = map[volume.Name]removalPermit{}
 	}
 	maps.DeleteFunc(p.permits, func(_ volume.Name, permit removalPermit) bool { return permit.isExpired(now) })
-	p.permits[name] = removalPermit{id: cluster.NewRandomID[rpc.RemovalPermit](), issuedAt: now}
+	p.permits[name] = removalPermit{id: cluster.NewRandomID[protocol.RemovalPermit](), issuedAt: now}
 	return p.permits[name].id
 }
 
@@ -51,7 +53,7 @@ func (p *removalPermits) cancelPermit(name volume.Name) {
 }
 
 // redeemPermit calls unmount if the permit is valid, and reports whether it was.
-func (p *removalPermits) redeemPermit(name volume.Name, id rpc.RemovalPermit, now clock.Instant, unmount func()) bool {
+func (p *removalPermits) redeemPermit(name volume.Name, id protocol.RemovalPermit, now clock.Instant, unmount func()) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if permit, exists := p.permits[name]; !exists || permit.id != id || permit.isExpired(now) {
@@ -62,30 +64,30 @@ func (p *removalPermits) redeemPermit(name volume.Name, id rpc.RemovalPermit, no
 	return true
 }
 
-func (s *Store) locateShard(ctx context.Context, shard rpc.ShardAddress) (*Disk, volume.Name, error) {
+func (s *Store) locateShard(ctx context.Context, shard metadata.ShardAddress) (*Disk, volume.Name, error) {
 	disk, name := s.FindDisk(shard.Disk), volume.Name{Volume: shard.Volume, Copy: shard.Copy}
 	if disk == nil {
-		return nil, name, rpc.Errorf(rpc.CodeConflict, "store has no disk %s", shard.Disk)
+		return nil, name, errcode.Errorf(errcode.Conflict, "store has no disk %s", shard.Disk)
 	}
 	return disk, name, disk.AwaitMount(ctx)
 }
 
-// inspectShard serves rpc.InspectShard.
-func (s *Store) inspectShard(ctx context.Context, request rpc.InspectShardRequest) (inspection rpc.ShardInspection, err error) {
+// inspectShard serves protocol.InspectShard.
+func (s *Store) inspectShard(ctx context.Context, request protocol.InspectShardRequest) (inspection protocol.ShardInspection, err error) {
 	disk, name, err := s.locateShard(ctx, request.Shard)
 	if err != nil {
 		return inspection, err
 	}
 	disk.removalPermits.cancelPermit(name)
 	if request.IsCandidate && s.claims.revokeClaim(name, errRemovalOrdered).writer != nil {
-		return inspection, rpc.Errorf(rpc.CodeUnavailable, "copy %s is fenced, but its last write has not returned", name.Copy)
+		return inspection, errcode.Errorf(errcode.Unavailable, "copy %s is fenced, but its last write has not returned", name.Copy)
 	}
 	// In this order, a file that opens in between is not taken for absent.
 	isUnreadable := disk.isUnreadable(name)
 	if held := disk.findCopy(name); held != nil {
 		inspection = held.inspectNeedles(ctx, request.Check)
 	} else if !isUnreadable {
-		inspection.Excluded = rpc.NewNeedleSet(roaring.Flip(roaring.New(), 0, cluster.MaxNeedleCount))
+		inspection.Excluded = metadata.NewNeedleSet(roaring.Flip(roaring.New(), 0, cluster.MaxNeedleCount))
 	}
 	if request.IsCandidate {
 		inspection.Permit = disk.removalPermits.issuePermit(name, s.clock.Now())
@@ -93,7 +95,7 @@ func (s *Store) inspectShard(ctx context.Context, request rpc.InspectShardReques
 	return inspection, context.Cause(ctx)
 }
 
-func (c *Copy) inspectNeedles(ctx context.Context, check rpc.NeedleSet) rpc.ShardInspection {
+func (c *Copy) inspectNeedles(ctx context.Context, check metadata.NeedleSet) protocol.ShardInspection {
 	report := c.GetReport()
 	held, excluded := roaring.New(), roaring.New()
 	for sequence, extent := range c.GetIndex().IterateFrom(0) {
@@ -115,7 +117,7 @@ func (c *Copy) inspectNeedles(ctx context.Context, check rpc.NeedleSet) rpc.Shar
 	excluded.AddRange(uint64(unreadEnd), cluster.MaxNeedleCount)
 
 	pace := func(ctx context.Context, length int, transfer func(start, end int) error) error {
-		return c.Disk.Scheduler.Transfer(ctx, rpc.PriorityRepair, length, transfer)
+		return c.Disk.Scheduler.Transfer(ctx, metadata.PriorityRepair, length, transfer)
 	}
 	for sequence := range roaring.Values(roaring.And(held, check.ToBitmap())) {
 		status := c.CheckNeedle(ctx, cluster.Sequence(sequence), pace)
@@ -126,17 +128,17 @@ func (c *Copy) inspectNeedles(ctx context.Context, check rpc.NeedleSet) rpc.Shar
 			excluded.Add(sequence)
 		}
 	}
-	return rpc.ShardInspection{Report: &report, Held: rpc.NewNeedleSet(held), Excluded: rpc.NewNeedleSet(excluded)}
+	return protocol.ShardInspection{Report: &report, Held: metadata.NewNeedleSet(held), Excluded: metadata.NewNeedleSet(excluded)}
 }
 
-// removeShard serves rpc.RemoveShard.
-func (s *Store) removeShard(ctx context.Context, request rpc.RemoveShardRequest) (rpc.Empty, error) {
+// removeShard serves protocol.RemoveShard.
+func (s *Store) removeShard(ctx context.Context, request protocol.RemoveShardRequest) (protocol.Empty, error) {
 	disk, name, err := s.locateShard(ctx, request.Shard)
 	if err != nil {
-		return rpc.Empty{}, err
+		return protocol.Empty{}, err
 	}
 	if disk.isClone.Load() || disk.isNewerVersion(name) {
-		return rpc.Empty{}, rpc.Errorf(rpc.CodeConflict, "disk %s has a clone, or copy %s has a newer format", disk.ID, name.Copy)
+		return protocol.Empty{}, errcode.Errorf(errcode.Conflict, "disk %s has a clone, or copy %s has a newer format", disk.ID, name.Copy)
 	}
 	var held *Copy
 	if !disk.removalPermits.redeemPermit(name, request.Permit, s.clock.Now(), func() {
@@ -145,7 +147,7 @@ func (s *Store) removeShard(ctx context.Context, request rpc.RemoveShardRequest)
 		defer disk.mutex.Unlock()
 		disk.unreadable[name] = errRemovalOrdered // until the files are gone, they may hold any needle
 	}) {
-		return rpc.Empty{}, rpc.Errorf(rpc.CodeConflict, "removal permit of copy %s has expired or was cancelled", name.Copy)
+		return protocol.Empty{}, errcode.Errorf(errcode.Conflict, "removal permit of copy %s has expired or was cancelled", name.Copy)
 	}
 	if held != nil {
 		err = held.Remove()
@@ -159,10 +161,10 @@ func (s *Store) removeShard(ctx context.Context, request rpc.RemoveShardRequest)
 		if opened, openErr := disk.files.Open(name); openErr == nil {
 			disk.remountCopy(name, opened)
 		}
-		return rpc.Empty{}, err
+		return protocol.Empty{}, err
 	}
 	disk.unmountCopy(name)
 	s.metrics.removals.Inc()
 	disk.refreshSpace()
-	return rpc.Empty{}, nil
+	return protocol.Empty{}, nil
 }

@@ -8,32 +8,34 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
 )
 
-func (f *fixture) tryRemoval(shard rpc.ShardAddress) error {
-	inspection, err := f.inspectShard(f.t.Context(), rpc.InspectShardRequest{Shard: shard, IsCandidate: true})
+func (f *fixture) tryRemoval(shard metadata.ShardAddress) error {
+	inspection, err := f.inspectShard(f.t.Context(), protocol.InspectShardRequest{Shard: shard, IsCandidate: true})
 	if err == nil {
-		_, err = f.removeShard(f.t.Context(), rpc.RemoveShardRequest{Shard: shard, Permit: inspection.Permit})
+		_, err = f.removeShard(f.t.Context(), protocol.RemoveShardRequest{Shard: shard, Permit: inspection.Permit})
 	}
 	return err
 }
 
-func (f *fixture) inspectAndRemove(shard rpc.ShardAddress) {
+func (f *fixture) inspectAndRemove(shard metadata.ShardAddress) {
 	f.waitUntil("the removal succeeds", func() bool { return f.tryRemoval(shard) == nil })
 }
 
-func (f *fixture) mustInspect(request rpc.InspectShardRequest) rpc.ShardInspection {
+func (f *fixture) mustInspect(request protocol.InspectShardRequest) protocol.ShardInspection {
 	inspection, err := f.inspectShard(f.t.Context(), request)
 	require.NoError(f.t, err)
 	return inspection
 }
 
 // commitReplica builds a replica of needles 0 to 3, without needle 1.
-func (f *fixture) commitReplica() rpc.ShardAddress {
+func (f *fixture) commitReplica() metadata.ShardAddress {
 	build, shard := f.beginReplica(f.disks[0], 1, 4, 1)
 	_, err := build.Commit()
 	require.NoError(f.t, err)
@@ -59,26 +61,26 @@ func TestShardThatCannotBeUnlinkedStaysMounted(t *testing.T) {
 	shard := f.commitReplica()
 	f.failOperations(vfs.OpRemove, volume.DataSuffix)
 	require.Error(t, f.tryRemoval(shard))
-	require.Equal(t, []uint32{0, 2, 3}, f.mustInspect(rpc.InspectShardRequest{Shard: shard}).Held.ToBitmap().ToArray())
+	require.Equal(t, []uint32{0, 2, 3}, f.mustInspect(protocol.InspectShardRequest{Shard: shard}).Held.ToBitmap().ToArray())
 }
 
 func TestRemovalNeedsThePermitOfTheLatestInspection(t *testing.T) {
 	f := startFixture(t)
 	shard := f.commitReplica()
-	requireRefusal := func(permit rpc.RemovalPermit) {
+	requireRefusal := func(permit protocol.RemovalPermit) {
 		t.Helper()
-		_, err := f.removeShard(t.Context(), rpc.RemoveShardRequest{Shard: shard, Permit: permit})
-		require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
+		_, err := f.removeShard(t.Context(), protocol.RemoveShardRequest{Shard: shard, Permit: permit})
+		require.Equal(t, errcode.Conflict, errcode.GetCode(err))
 		require.NotNil(t, f.FindCopy(shard.Volume, shard.Copy))
 	}
 	requireRefusal(0)
 	for _, isCandidate := range []bool{false, true} {
-		permit := f.mustInspect(rpc.InspectShardRequest{Shard: shard, IsCandidate: true}).Permit
-		f.mustInspect(rpc.InspectShardRequest{Shard: shard, IsCandidate: isCandidate})
+		permit := f.mustInspect(protocol.InspectShardRequest{Shard: shard, IsCandidate: true}).Permit
+		f.mustInspect(protocol.InspectShardRequest{Shard: shard, IsCandidate: isCandidate})
 		requireRefusal(permit)
 	}
 	name := volume.Name{Volume: shard.Volume, Copy: shard.Copy}
-	requireRefusal(f.disks[0].removalPermits.issuePermit(name, f.clock.Now().Add(-rpc.RemovalPermitLifetime)))
+	requireRefusal(f.disks[0].removalPermits.issuePermit(name, f.clock.Now().Add(-protocol.RemovalPermitLifetime)))
 }
 
 func TestInspectionReadsTheNeedlesToCheck(t *testing.T) {
@@ -91,7 +93,7 @@ func TestInspectionReadsTheNeedlesToCheck(t *testing.T) {
 	require.NoError(t, vfs.WriteFileAtomically(f.memory, path, data))
 	f.restartAfterPowerLoss()
 
-	inspection := f.mustInspect(rpc.InspectShardRequest{Shard: shard, Check: rpc.NewNeedleSet(roaring.BitmapOf(2, 3))})
+	inspection := f.mustInspect(protocol.InspectShardRequest{Shard: shard, Check: metadata.NewNeedleSet(roaring.BitmapOf(2, 3))})
 	require.Equal(t, []uint32{0, 3}, inspection.Held.ToBitmap().ToArray())
 	require.Equal(t, []uint32{0, 3}, roaring.Flip(inspection.Excluded.ToBitmap(), 0, cluster.MaxNeedleCount).ToArray())
 }
@@ -103,17 +105,17 @@ func TestFileThatDoesNotOpenMayHoldAnyNeedle(t *testing.T) {
 	f.failOperations(vfs.OpOpen, volume.DataSuffix)
 	require.NoError(t, vfs.RemoveIfExists(f.memory, o.getPath(volume.IndexSuffix)))
 	f.startStore()
-	require.Zero(t, f.mustInspect(rpc.InspectShardRequest{Shard: o.getRemovalOrder()}).Excluded)
-	require.Equal(t, rpc.FenceResponse{Testimony: rpc.PartlyRead}, o.fenceCopy())
+	require.Zero(t, f.mustInspect(protocol.InspectShardRequest{Shard: o.getRemovalOrder()}).Excluded)
+	require.Equal(t, protocol.FenceResponse{Testimony: protocol.PartlyRead}, o.fenceCopy())
 }
 
 func TestRemovalOrderPreventsALateCreation(t *testing.T) {
 	f := startFixture(t)
 	o := f.assignOriginal(1)
 	f.inspectAndRemove(o.getRemovalOrder())
-	require.Equal(t, rpc.CodeConflict, rpc.GetCode(o.openSink(t.Context())))
+	require.Equal(t, errcode.Conflict, errcode.GetCode(o.openSink(t.Context())))
 	_, err := f.BeginBuild(t.Context(), f.disks[0].ID, cluster.CopyInfo{Volume: 1, Copy: o.request.Original.Copy}, 0, nil)
-	require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
+	require.Equal(t, errcode.Conflict, errcode.GetCode(err))
 }
 
 func TestRemovalOrderCancelsABuild(t *testing.T) {
@@ -123,7 +125,7 @@ func TestRemovalOrderCancelsABuild(t *testing.T) {
 	<-build.ctx.Done()
 	require.Error(t, f.tryRemoval(order))
 	_, err := build.Commit()
-	require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
+	require.Equal(t, errcode.Conflict, errcode.GetCode(err))
 	f.inspectAndRemove(order)
 	require.Empty(t, f.listFiles("/disk/volumes"))
 }
@@ -151,7 +153,7 @@ func TestRemovalOrderDuringACommitLeavesNoFile(t *testing.T) {
 
 func TestGarbageIsMeasuredWithoutDroppedNeedles(t *testing.T) {
 	f := startFixture(t)
-	measured, err := f.measureGarbage(t.Context(), rpc.MeasureGarbageRequest{Shard: f.commitReplica(), Garbage: rpc.NewNeedleSet(roaring.BitmapOf(1, 2))})
+	measured, err := f.measureGarbage(t.Context(), protocol.MeasureGarbageRequest{Shard: f.commitReplica(), Garbage: metadata.NewNeedleSet(roaring.BitmapOf(1, 2))})
 	require.NoError(t, err)
 	getLength := func(sequence cluster.Sequence) int {
 		return len(buildRecord(cluster.NeedleKey{Volume: 1, Sequence: sequence}))

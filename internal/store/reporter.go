@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -99,7 +101,7 @@ func (r *reporter) sendReports(ctx context.Context) {
 
 func (r *reporter) sendReport(ctx context.Context, changed map[*Copy]struct{}, isInventory bool) error {
 	disk, node := r.disk, r.disk.store.node
-	request := rpc.ReportCopiesRequest{Node: node.Name, Process: node.Process, Disk: disk.ID, Inventory: isInventory}
+	request := protocol.ReportCopiesRequest{Node: node.Name, Process: node.Process, Disk: disk.ID, Inventory: isInventory}
 	if isInventory {
 		disk.store.inventoryMutex.Lock()
 		defer disk.store.inventoryMutex.Unlock()
@@ -114,7 +116,7 @@ func (r *reporter) sendReport(ctx context.Context, changed map[*Copy]struct{}, i
 			return nil
 		}
 		// The order of a map with pointer keys would depend on addresses, which a simulation cannot replay.
-		slices.SortFunc(request.Copies, func(left, right rpc.CopyReport) int { return cmp.Compare(left.Info.Copy, right.Info.Copy) })
+		slices.SortFunc(request.Copies, func(left, right metadata.CopyReport) int { return cmp.Compare(left.Info.Copy, right.Info.Copy) })
 	}
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
@@ -123,16 +125,16 @@ func (r *reporter) sendReport(ctx context.Context, changed map[*Copy]struct{}, i
 
 // listInventory reports an unreadable copy as damaged, with only the identifiers from its file name. It omits
 // one of a newer version.
-func (d *Disk) listInventory() []rpc.CopyReport {
+func (d *Disk) listInventory() []metadata.CopyReport {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	reports := make([]rpc.CopyReport, 0, len(d.copies)+len(d.unreadable))
+	reports := make([]metadata.CopyReport, 0, len(d.copies)+len(d.unreadable))
 	for _, held := range d.copies {
 		reports = append(reports, held.GetReport())
 	}
 	for name, err := range d.unreadable {
 		if !isVersionError(err) {
-			reports = append(reports, rpc.CopyReport{Info: cluster.CopyInfo{Volume: name.Volume, Copy: name.Copy}, Disk: d.ID, Damaged: true, HasUnreadTail: true})
+			reports = append(reports, metadata.CopyReport{Info: cluster.CopyInfo{Volume: name.Volume, Copy: name.Copy}, Disk: d.ID, Damaged: true, HasUnreadTail: true})
 		}
 	}
 	return reports

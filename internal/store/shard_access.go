@@ -5,7 +5,8 @@ import (
 	"errors"
 	"syscall"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/volume"
 )
 
@@ -19,17 +20,17 @@ func (c *Copy) ClassifyReadError(err error) error {
 	c.Disk.RecordError(err)
 	switch {
 	case errors.Is(err, volume.ErrClosed):
-		return rpc.ErrNotHeld
+		return errcode.ErrNotHeld
 	case errors.Is(err, volume.ErrOutOfRange):
-		return rpc.Errorf(rpc.CodeInvalid, "%v", err)
+		return errcode.Errorf(errcode.Invalid, "%v", err)
 	case IsDamage(err):
-		return rpc.Errorf(rpc.CodeCorrupt, "%v", err)
+		return errcode.Errorf(errcode.Corrupt, "%v", err)
 	}
 	return err
 }
 
 // NewPacer returns the pacer of one priority. countBytes observes each finished transfer and may be nil.
-func (d *Disk) NewPacer(priority rpc.JobPriority, countBytes func(int)) volume.Pacer {
+func (d *Disk) NewPacer(priority metadata.JobPriority, countBytes func(int)) volume.Pacer {
 	return func(ctx context.Context, length int, transfer func(start, end int) error) error {
 		return d.Scheduler.Transfer(ctx, priority, length, func(start, end int) error {
 			if countBytes != nil {
@@ -45,16 +46,16 @@ func GetOutcomeLabel(err error) string {
 	if errors.Is(err, context.Canceled) {
 		return "cancelled"
 	}
-	switch rpc.GetCode(err) {
-	case rpc.CodeOK:
+	switch errcode.GetCode(err) {
+	case errcode.OK:
 		return "ok"
-	case rpc.CodeDeleted:
+	case errcode.Deleted:
 		return "deleted"
-	case rpc.CodeCorrupt:
+	case errcode.Corrupt:
 		return "corrupt"
-	case rpc.CodeNoSpace:
+	case errcode.NoSpace:
 		return "no_space"
-	case rpc.CodeOverloaded, rpc.CodeBusy:
+	case errcode.Overloaded, errcode.Busy:
 		return "overloaded"
 	default:
 		return "failed"

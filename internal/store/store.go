@@ -29,6 +29,8 @@ import (
 
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store/lease"
 	"github.com/mipic/haystore/internal/store/recordcache"
@@ -77,7 +79,7 @@ type Store struct {
 	// diskMutex guards node.Disks and the next three fields. They are replaced, never modified.
 	diskMutex    sync.RWMutex
 	disks        []*Disk
-	refusedDisks []rpc.RefusedDisk
+	refusedDisks []protocol.RefusedDisk
 	// disksChanged is closed when disks is replaced.
 	disksChanged chan struct{}
 
@@ -95,7 +97,7 @@ type Store struct {
 	hasStarted atomic.Bool
 }
 
-var _ rpc.LocalStore = (*Store)(nil)
+var _ protocol.LocalStore = (*Store)(nil)
 
 // Open locks the disks and formats the empty ones. It logs and omits a disk that it cannot use, and fails only
 // if none remains. Run mounts the copies.
@@ -150,14 +152,14 @@ func (s *Store) openDisks(fileSystem vfs.FS, paths []string) (refusals []error) 
 		opening.Go(func() { disks[index], errs[index] = s.openDiskWithTimeout(fileSystem, path) })
 	}
 	opening.Wait()
-	var refused []rpc.RefusedDisk
+	var refused []protocol.RefusedDisk
 	for index, err := range errs {
 		if err == nil {
 			s.admitDisk(disks[index])
 			continue
 		}
 		refusals = append(refusals, fmt.Errorf("disk %s: %w", paths[index], err))
-		refused = append(refused, rpc.RefusedDisk{Path: paths[index], Reason: err.Error()})
+		refused = append(refused, protocol.RefusedDisk{Path: paths[index], Reason: err.Error()})
 	}
 	s.refusedDisks = refused
 	return refusals
@@ -190,26 +192,26 @@ func (s *Store) openDiskWithTimeout(fileSystem vfs.FS, path string) (*Disk, erro
 
 // RegisterHandlers makes server serve ReadNeedle, ReportBadNeedle and FenceCopy.
 func (s *Store) RegisterHandlers(server *rpc.Server) {
-	rpc.Handle(server, rpc.ScanParts, s.scanParts)
-	rpc.Handle(server, rpc.ConfirmParts, s.confirmParts)
-	rpc.Handle(server, rpc.ConfirmShards, s.confirmShards)
-	rpc.Handle(server, rpc.OpenDisk, s.addDisk)
-	rpc.Handle(server, rpc.ReleaseDisk, s.releaseDisk)
-	rpc.Handle(server, rpc.SurveyStore, s.surveyStore)
-	rpc.HandleRead(server, rpc.ReadNeedle, s.serveRead)
-	rpc.HandleRead(server, rpc.ReadDeletedNeedle, s.readDeletedNeedle)
-	rpc.Handle(server, rpc.FindStoredNeedles, s.findStoredNeedles)
-	rpc.Handle(server, rpc.CheckLease, func(ctx context.Context, key cluster.NeedleKey) (rpc.Empty, error) {
-		return rpc.Empty{}, s.CheckLease(ctx, key)
+	rpc.Handle(server, protocol.ScanParts, s.scanParts)
+	rpc.Handle(server, protocol.ConfirmParts, s.confirmParts)
+	rpc.Handle(server, protocol.ConfirmShards, s.confirmShards)
+	rpc.Handle(server, protocol.OpenDisk, s.addDisk)
+	rpc.Handle(server, protocol.ReleaseDisk, s.releaseDisk)
+	rpc.Handle(server, protocol.SurveyStore, s.surveyStore)
+	rpc.HandleRead(server, protocol.ReadNeedle, s.serveRead)
+	rpc.HandleRead(server, protocol.ReadDeletedNeedle, s.readDeletedNeedle)
+	rpc.Handle(server, protocol.FindStoredNeedles, s.findStoredNeedles)
+	rpc.Handle(server, protocol.CheckLease, func(ctx context.Context, key cluster.NeedleKey) (protocol.Empty, error) {
+		return protocol.Empty{}, s.CheckLease(ctx, key)
 	})
-	rpc.Handle(server, rpc.ReportBadNeedle, func(_ context.Context, key cluster.NeedleKey) (rpc.Empty, error) {
+	rpc.Handle(server, protocol.ReportBadNeedle, func(_ context.Context, key cluster.NeedleKey) (protocol.Empty, error) {
 		s.ReportBadNeedle(key)
-		return rpc.Empty{}, nil
+		return protocol.Empty{}, nil
 	})
-	rpc.Handle(server, rpc.FenceCopy, s.fenceCopy)
-	rpc.Handle(server, rpc.InspectShard, s.inspectShard)
-	rpc.Handle(server, rpc.MeasureGarbage, s.measureGarbage)
-	rpc.Handle(server, rpc.RemoveShard, s.removeShard)
+	rpc.Handle(server, protocol.FenceCopy, s.fenceCopy)
+	rpc.Handle(server, protocol.InspectShard, s.inspectShard)
+	rpc.Handle(server, protocol.MeasureGarbage, s.measureGarbage)
+	rpc.Handle(server, protocol.RemoveShard, s.removeShard)
 }
 
 // Run mounts the disks, and then renews leases and sends reports until ctx ends.
@@ -258,13 +260,13 @@ func (s *Store) GetNode() cluster.Node {
 func (s *Store) findWritableDisk(ctx context.Context, id cluster.DiskID, info cluster.CopyInfo) (*Disk, error) {
 	disk := s.FindDisk(id)
 	if disk == nil {
-		return nil, rpc.Errorf(rpc.CodeConflict, "node %s has no disk %s", s.node.Name, id)
+		return nil, errcode.Errorf(errcode.Conflict, "node %s has no disk %s", s.node.Name, id)
 	}
 	if err := disk.AwaitMount(ctx); err != nil {
 		return nil, err
 	}
 	if disk.findCopy(volume.Name{Volume: info.Volume, Copy: info.Copy}) != nil {
-		return nil, rpc.Errorf(rpc.CodeConflict, "copy %s of volume %s exists", info.Copy, info.Volume)
+		return nil, errcode.Errorf(errcode.Conflict, "copy %s of volume %s exists", info.Copy, info.Volume)
 	}
 	return disk, disk.checkWritable()
 }

@@ -5,14 +5,15 @@ import (
 	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // maxSurveyVolumes keeps a page's tombstones within a few megabytes.
 const maxSurveyVolumes = 100
 
-// surveyStore serves rpc.SurveyStore.
-func (s *Store) surveyStore(ctx context.Context, request rpc.PageRequest) (response rpc.SurveyStoreResponse, err error) {
+// surveyStore serves protocol.SurveyStore.
+func (s *Store) surveyStore(ctx context.Context, request protocol.PageRequest) (response protocol.SurveyStoreResponse, err error) {
 	for _, disk := range s.ListDisks() {
 		if err := disk.AwaitMount(ctx); err != nil {
 			return response, err
@@ -21,7 +22,7 @@ func (s *Store) surveyStore(ctx context.Context, request rpc.PageRequest) (respo
 	ids := s.leases.ListVolumes()
 	start, _ := slices.BinarySearch(ids, request.Start)
 	if ids = ids[start:]; len(ids) > maxSurveyVolumes {
-		ids, response.PageEnd = ids[:maxSurveyVolumes], rpc.PageEnd{Next: ids[maxSurveyVolumes], More: true}
+		ids, response.PageEnd = ids[:maxSurveyVolumes], protocol.PageEnd{Next: ids[maxSurveyVolumes], More: true}
 	}
 	for _, id := range ids {
 		response.Volumes = append(response.Volumes, s.surveyVolume(id))
@@ -29,9 +30,9 @@ func (s *Store) surveyStore(ctx context.Context, request rpc.PageRequest) (respo
 	return response, nil
 }
 
-func (s *Store) surveyVolume(id cluster.VolumeID) rpc.SurveyedVolume {
+func (s *Store) surveyVolume(id cluster.VolumeID) protocol.SurveyedVolume {
 	copies := s.ListCopies(id)
-	surveyed := rpc.SurveyedVolume{ID: id, IsRemoved: len(copies) == 0}
+	surveyed := protocol.SurveyedVolume{ID: id, IsRemoved: len(copies) == 0}
 	for _, stored := range copies {
 		info := stored.GetInfo()
 		surveyed.ExpiresUnix = max(surveyed.ExpiresUnix, info.ExpiresUnix)
@@ -51,7 +52,7 @@ func (s *Store) surveyVolume(id cluster.VolumeID) rpc.SurveyedVolume {
 		}
 	}
 	if tombstones := s.leases.GetTombstones(id); !tombstones.IsEmpty() {
-		surveyed.Tombstones = rpc.EncodeBitmap(tombstones)
+		surveyed.Tombstones = metadata.EncodeBitmap(tombstones)
 	}
 	return surveyed
 }

@@ -6,12 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 func TestSurveyHasTheSaltOfADamagedShard(t *testing.T) {
 	f := startFixture(t)
 	o := f.createOriginal(1, 2)
 	f.ListCopies(1)[0].MarkDamaged(errors.New("injected damage"))
-	require.Equal(t, rpc.SurveyedVolume{ID: 1, Salt: o.request.Salt}, f.surveyVolume(1))
+	require.Equal(t, protocol.SurveyedVolume{ID: 1, Salt: o.request.Salt}, f.surveyVolume(1))
 }

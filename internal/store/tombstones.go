@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/store/lease"
 	"github.com/mipic/haystore/internal/store/tombstonefile"
 	"github.com/mipic/haystore/internal/wakeup"
@@ -30,7 +30,7 @@ type tombstoneSaver struct {
 	disk *Disk
 	file *tombstonefile.File
 
-	savedCursor rpc.Cursor
+	savedCursor metadata.Cursor
 	savedAt     time.Time
 	// syncAt is zero unless the file has unsynced tombstones.
 	syncAt           time.Time

@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store/tombstonefile"
 	"github.com/mipic/haystore/internal/vfs"
 )
@@ -55,8 +57,8 @@ func TestTombstonesAreSyncedInBatchesAndOnlyChangesAreFetched(t *testing.T) {
 	directory.deleteNeedles(1, 10)
 	f.restartAfterPowerLoss()
 	f.waitUntilReady()
-	require.ErrorIs(t, f.readNeedle(1, 0), rpc.ErrDeleted)
-	require.ErrorIs(t, f.readNeedle(1, 10), rpc.ErrDeleted)
+	require.ErrorIs(t, f.readNeedle(1, 0), errcode.ErrDeleted)
+	require.ErrorIs(t, f.readNeedle(1, 10), errcode.ErrDeleted)
 	require.NoError(t, f.readNeedle(1, 11))
 	directory.runLocked(func() { require.Equal(t, 1, directory.sentCount) })
 }
@@ -73,7 +75,7 @@ func TestUnusableTombstoneFileIsFetchedAgainAndReplaced(t *testing.T) {
 		require.NoError(t, vfs.WriteFileAtomically(f.memory, tombstonePath, content))
 		f.restartAfterPowerLoss()
 		f.waitUntilReady()
-		require.ErrorIs(t, f.readNeedle(1, 0), rpc.ErrDeleted)
+		require.ErrorIs(t, f.readNeedle(1, 0), errcode.ErrDeleted)
 		require.NoError(t, f.readNeedle(1, 1))
 		f.stop()
 		require.True(t, loadSavedTombstones(f.memory).Volumes[1].Tombstones.Contains(0))
@@ -120,8 +122,8 @@ func TestSurveyHasTheTombstonesOfAnEmptiedVolumeAfterARestart(t *testing.T) {
 	})
 	f.stop()
 	f.restartAfterPowerLoss()
-	response, err := f.surveyStore(t.Context(), rpc.PageRequest{})
+	response, err := f.surveyStore(t.Context(), protocol.PageRequest{})
 	require.NoError(t, err)
-	expected := rpc.SurveyedVolume{ID: 1, IsRemoved: true, Tombstones: rpc.EncodeBitmap(roaring.BitmapOf(0, 1))}
-	require.Equal(t, []rpc.SurveyedVolume{expected}, response.Volumes)
+	expected := protocol.SurveyedVolume{ID: 1, IsRemoved: true, Tombstones: metadata.EncodeBitmap(roaring.BitmapOf(0, 1))}
+	require.Equal(t, []protocol.SurveyedVolume{expected}, response.Volumes)
 }

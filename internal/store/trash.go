@@ -8,23 +8,25 @@ import (
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/index"
 	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
-// readDeletedNeedle serves rpc.ReadDeletedNeedle.
-func (s *Store) readDeletedNeedle(ctx context.Context, request rpc.ReadRequest) (data buffer.Ref, isHot bool, err error) {
+// readDeletedNeedle serves protocol.ReadDeletedNeedle.
+func (s *Store) readDeletedNeedle(ctx context.Context, request protocol.ReadRequest) (data buffer.Ref, isHot bool, err error) {
 	held := s.catalog.findVolume(request.Needle.Volume)
 	if held == nil {
-		return data, false, rpc.ErrNotHeld
+		return data, false, errcode.ErrNotHeld
 	}
-	data, err = held.readCopies(request, func(c *Copy, request rpc.ReadRequest) (buffer.Ref, error) { return c.readFromDisk(ctx, request) })
+	data, err = held.readCopies(request, func(c *Copy, request protocol.ReadRequest) (buffer.Ref, error) { return c.readFromDisk(ctx, request) })
 	return data, false, err
 }
 
-// findStoredNeedles serves rpc.FindStoredNeedles. A damaged needle counts, since most of its bytes are still there.
-func (s *Store) findStoredNeedles(ctx context.Context, request rpc.FindStoredNeedlesRequest) (response rpc.StoredNeedles, _ error) {
+// findStoredNeedles serves protocol.FindStoredNeedles. A damaged needle counts, since most of its bytes are still there.
+func (s *Store) findStoredNeedles(ctx context.Context, request protocol.FindStoredNeedlesRequest) (response protocol.StoredNeedles, _ error) {
 	stored := roaring.New()
 	for _, shard := range s.ListCopies(request.Volume) {
 		indexes := []*index.Index{shard.GetIndex()}
@@ -53,12 +55,12 @@ func (s *Store) findStoredNeedles(ctx context.Context, request rpc.FindStoredNee
 			}
 		}
 	}
-	response.Needles = rpc.NewNeedleSet(roaring.And(stored, request.Needles.ToBitmap()))
+	response.Needles = metadata.NewNeedleSet(roaring.And(stored, request.Needles.ToBitmap()))
 	return response, nil
 }
 
 // findDeletedContents reads the header of each deleted needle that has the length of one of contents.
-func (c *Copy) findDeletedContents(ctx context.Context, contents []rpc.ContentKey) (found []rpc.ContentKey) {
+func (c *Copy) findDeletedContents(ctx context.Context, contents []protocol.ContentKey) (found []protocol.ContentKey) {
 	info := c.GetInfo()
 	for sequence, extent := range c.GetIndex().IterateFrom(0) {
 		key := cluster.NeedleKey{Volume: info.Volume, Sequence: sequence}

@@ -9,17 +9,18 @@ import (
 
 	"github.com/mipic/haystore/internal/admin"
 	"github.com/mipic/haystore/internal/backup"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/state"
 	_ "github.com/mipic/haystore/internal/node" // imports every package that declares a method
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/schematest"
 )
 
 // listCBORTypes returns every type that is sent or stored as CBOR, by a name that is independent of its Go name.
 func listCBORTypes() map[string]reflect.Type {
-	types := map[string]reflect.Type{"file/routes": reflect.TypeFor[rpc.FollowRoutesResponse]()}
-	for _, schema := range rpc.ListSchemas() {
+	types := map[string]reflect.Type{"file/routes": reflect.TypeFor[protocol.FollowRoutesResponse]()}
+	for _, schema := range protocol.ListSchemas() {
 		types["rpc/"+schema.Name+" request"], types["rpc/"+schema.Name+" response"] = schema.Request, schema.Response
 	}
 	for prefix, group := range map[string]map[string]reflect.Type{
@@ -36,7 +37,7 @@ func TestEverySerializedFieldHasATag(t *testing.T) {
 	for name, serialized := range listCBORTypes() {
 		assert.Empty(t, schematest.FindUntaggedFields(serialized, "cbor", "json"), "fields of %s without a cbor tag", name)
 	}
-	for _, value := range []any{backup.Header{}, rpc.Facts{}, admin.Status{}} {
+	for _, value := range []any{backup.Header{}, metadata.Facts{}, admin.Status{}} {
 		assert.Empty(t, schematest.FindUntaggedFields(reflect.TypeOf(value), "json"), "fields of %T without a json tag", value)
 	}
 }

@@ -17,8 +17,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/identity"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -31,7 +32,7 @@ func loadAuthority(c *harness.Cluster) *identity.Authority {
 	return authority
 }
 
-func issueCertificate(c *harness.Cluster, authority *identity.Authority, site cluster.Site, role identity.Role) tls.Certificate {
+func issueCertificate(c *harness.Cluster, authority *identity.Authority, site cluster.Site, role cluster.Role) tls.Certificate {
 	pair, err := authority.IssueKeyPair(site, role)
 	require.NoError(c.T, err)
 	certificate, err := tls.X509KeyPair(pair.Certificate, pair.PrivateKey)
@@ -48,8 +49,8 @@ func newClientTLSConfig(certificate *tls.Certificate) *tls.Config {
 }
 
 // sendRawCall returns the code of the reply, or an error if the server closes the connection without one. The
-// request is the CBOR value true, which no method takes: a call that is let in fails with CodeInvalid, unexecuted.
-func sendRawCall(t *testing.T, address string, config *tls.Config, method string) (rpc.Code, error) {
+// request is the CBOR value true, which no method takes: a call that is let in fails with errcode.Invalid, unexecuted.
+func sendRawCall(t *testing.T, address string, config *tls.Config, method string) (errcode.Code, error) {
 	connection, err := net.Dial("tcp", address)
 	require.NoError(t, err)
 	defer connection.Close()
@@ -65,15 +66,15 @@ func sendRawCall(t *testing.T, address string, config *tls.Config, method string
 	reply := make([]byte, headerSize)
 	_, err = io.ReadFull(connection, reply)
 	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
-	return rpc.Code(reply[0]), err
+	return errcode.Code(reply[0]), err
 }
 
 // listServedMethods restarts a process with a debug log, in which it lists the methods that it has registered.
-func listServedMethods(c *harness.Cluster, role identity.Role, name string) []rpc.Descriptor {
+func listServedMethods(c *harness.Cluster, role cluster.Role, name string) []protocol.Descriptor {
 	c.StopProcess(name, syscall.SIGTERM)
 	logPath := c.GetFilePath(name + ".json")
 	c.GetShell().StartServer(logPath, string(role), "--config", c.GetConfigPath(name), "--log-json", "--log-level", "debug")
-	var record struct{ Methods []rpc.Descriptor }
+	var record struct{ Methods []protocol.Descriptor }
 	harness.WaitUntil(c.T, name+" has listed its methods", func() error {
 		for line := range bytes.Lines(harness.ReadFileContent(c.T, logPath)) {
 			if json.Unmarshal(line, &record) == nil && len(record.Methods) > 0 {
@@ -88,21 +89,21 @@ func listServedMethods(c *harness.Cluster, role identity.Role, name string) []rp
 func TestEveryInternalMethodChecksItsCaller(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2})
 	authority := loadAuthority(c)
-	callers := map[rpc.Flags]tls.Certificate{
-		rpc.AllowLocalNode:       issueCertificate(c, authority, cluster.SiteA, identity.Node),
-		rpc.AllowRemoteNode:      issueCertificate(c, authority, cluster.SiteB, identity.Node),
-		rpc.AllowLocalDirectory:  issueCertificate(c, authority, cluster.SiteA, identity.Directory),
-		rpc.AllowRemoteDirectory: issueCertificate(c, authority, cluster.SiteB, identity.Directory),
+	callers := map[protocol.Flags]tls.Certificate{
+		protocol.AllowLocalNode:       issueCertificate(c, authority, cluster.SiteA, cluster.NodeRole),
+		protocol.AllowRemoteNode:      issueCertificate(c, authority, cluster.SiteB, cluster.NodeRole),
+		protocol.AllowLocalDirectory:  issueCertificate(c, authority, cluster.SiteA, cluster.DirectoryRole),
+		protocol.AllowRemoteDirectory: issueCertificate(c, authority, cluster.SiteB, cluster.DirectoryRole),
 	}
 	untrustedCallers := map[string]*tls.Config{"no TLS": nil, "no certificate": newClientTLSConfig(&tls.Certificate{})}
 	for label, clusterID := range map[string]string{"foreign cluster": identity.NewClusterID(), "foreign authority": authority.GetClusterID()} {
 		foreign, err := identity.NewAuthority(clusterID)
 		require.NoError(t, err)
-		for _, role := range []identity.Role{identity.Node, identity.Directory} {
+		for _, role := range []cluster.Role{cluster.NodeRole, cluster.DirectoryRole} {
 			untrustedCallers[label+" "+string(role)] = newClientTLSConfig(new(issueCertificate(c, foreign, cluster.SiteA, role)))
 		}
 	}
-	for role, name := range map[identity.Role]string{identity.Node: "a-node-0", identity.Directory: "a-directory-0"} {
+	for role, name := range map[cluster.Role]string{cluster.NodeRole: "a-node-0", cluster.DirectoryRole: "a-directory-0"} {
 		address, err := c.GetRPCAddress(name)
 		require.NoError(t, err)
 		methods := listServedMethods(c, role, name)
@@ -113,9 +114,9 @@ func TestEveryInternalMethodChecksItsCaller(t *testing.T) {
 				assert.Error(t, err, "%s answered %s with code %d", method.Name, label, code)
 			}
 			for flag, certificate := range callers {
-				expected := rpc.CodeDenied
+				expected := errcode.Denied
 				if method.Flags&flag != 0 {
-					expected = rpc.CodeInvalid
+					expected = errcode.Invalid
 				}
 				code, err := sendRawCall(t, address, newClientTLSConfig(&certificate), method.Name)
 				require.NoError(t, err, method.Name)

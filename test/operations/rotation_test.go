@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/auth"
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/devcluster"
-	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/node"
 	"github.com/mipic/haystore/internal/provision"
 	"github.com/mipic/haystore/internal/vfs"
@@ -28,7 +28,7 @@ func replaceSecrets(c *harness.Cluster, issuedDirectory string, listChanges func
 		previousCounts[process.Name] = countReloads(process.Name)
 	}
 	for _, site := range devcluster.Sites {
-		for _, role := range []identity.Role{identity.Node, identity.Directory} {
+		for _, role := range []cluster.Role{cluster.NodeRole, cluster.DirectoryRole} {
 			used, issued := provision.GetSecurityConfig(c.GetFilePath("secrets"), site, role), provision.GetSecurityConfig(issuedDirectory, site, role)
 			for path, content := range listChanges(used, issued) {
 				require.NoError(c.T, vfs.WriteFileAtomically(vfs.OS{}, path, content))
@@ -49,7 +49,7 @@ func TestRunbookRotateSecrets(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{})
 	shell, issuedDirectory := c.GetShell(), c.GetFilePath("issued")
 	oldToken, newToken := c.GetDescription().AdminToken, auth.GenerateToken()
-	oldCertificate := issueCertificate(c, loadAuthority(c), 0, identity.Node)
+	oldCertificate := issueCertificate(c, loadAuthority(c), 0, cluster.NodeRole)
 	shell.RunCommand("init", "authority", "--dir", c.GetFilePath("secrets"), "--output", issuedDirectory)
 	c.WaitUntilRecovered()
 	firstIndex, stopLoad := len(c.GetEvents()), c.StartLoad(30)

@@ -152,7 +152,7 @@ func issueSecrets(t *testing.T, directory, clusterID string) {
 	authority, err := identity.NewAuthority(clusterID)
 	require.NoError(t, err)
 	for _, site := range devcluster.Sites {
-		for _, role := range []identity.Role{identity.Node, identity.Directory} {
+		for _, role := range []cluster.Role{cluster.NodeRole, cluster.DirectoryRole} {
 			pair, err := authority.IssueKeyPair(site, role)
 			paths := provision.GetSecurityConfig(directory, site, role)
 			require.NoError(t, errors.Join(err, os.WriteFile(paths.AuthorityFile, authority.Certificate, 0o600),

@@ -13,13 +13,13 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/clusterfile"
 	"github.com/mipic/haystore/internal/history"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/test/faults"
 	"github.com/mipic/haystore/test/harness"
 )
 
 // clockObservationTime is ample for a step of the clocks to reach the site's time, and for its consequences.
-const clockObservationTime = 8 * rpc.HeartbeatInterval
+const clockObservationTime = 8 * protocol.HeartbeatInterval
 
 func setClockOffset(c *harness.Cluster, offset time.Duration, processes ...clusterfile.Process) {
 	for _, process := range processes {

@@ -17,32 +17,32 @@ const hasSeededBugs = false
 const bugVariable = "SEEDED_BUG"
 
 func replaceText(path, oldText, newText string) overlay.Mutation {
-	return overlay.Mutation{PathPrefix: "internal/" + path, OldText: oldText, NewText: newText}
+	return overlay.Mutation{PathPrefix: path, OldText: oldText, NewText: newText}
 }
 
 // seededBugs are faults that the simulator must find. BUG stands for the condition that the bug is on, so that one build has all.
 var seededBugs = map[string][]overlay.Mutation{
-	"acknowledge-one-site": {replaceText("replication/log.go", "l.getDurableCountLocked(cluster.SiteB))",
+	"acknowledge-one-site": {replaceText("internal/replication/log.go", "l.getDurableCountLocked(cluster.SiteB))",
 		"l.getDurableCountLocked(map[bool]cluster.Site{false: cluster.SiteB, true: cluster.SiteA}[BUG]))")},
-	"skip-sync":           {replaceText("volume/extents.go", "return a.file.Sync()", "if BUG { return nil }; return a.file.Sync()")},
-	"lease-never-expires": {replaceText("store/lease/volume.go", "now < clock.Instant(expiry.Load())", "(BUG || now < clock.Instant(expiry.Load()))")},
+	"skip-sync":           {replaceText("internal/volume/extents.go", "return a.file.Sync()", "if BUG { return nil }; return a.file.Sync()")},
+	"lease-never-expires": {replaceText("internal/store/lease/volume.go", "now < clock.Instant(expiry.Load())", "(BUG || now < clock.Instant(expiry.Load()))")},
 
-	"old-disk-truncates": {replaceText("directory/sealing/sealing.go", "r.Responses[0].Testimony == rpc.Authoritative",
-		"(BUG && r.isFenced() || r.Responses[0].Testimony == rpc.Authoritative)")},
+	"old-disk-truncates": {replaceText("internal/directory/sealing/sealing.go", "r.Responses[0].Testimony == protocol.Authoritative",
+		"(BUG && r.isFenced() || r.Responses[0].Testimony == protocol.Authoritative)")},
 	"remove-damaged-shard": {
-		replaceText("directory/planner/removal.go", "stored.IsBlank()", "(BUG && stored.Damaged || stored.IsBlank())"),
-		replaceText("directory/planner/removal.go", "; !uncovered.IsEmpty() {", "; !BUG && !uncovered.IsEmpty() {"),
+		replaceText("internal/directory/planner/removal.go", "stored.IsBlank()", "(BUG && stored.Damaged || stored.IsBlank())"),
+		replaceText("internal/directory/planner/removal.go", "; !uncovered.IsEmpty() {", "; !BUG && !uncovered.IsEmpty() {"),
 	},
 	"remove-returning-shard": {
-		replaceText("directory/planner/removal.go", "needed.AndNot(tombstones)", "needed.AndNot(tombstones); if BUG { needed.Clear() }"),
+		replaceText("internal/directory/planner/removal.go", "needed.AndNot(tombstones)", "needed.AndNot(tombstones); if BUG { needed.Clear() }"),
 	},
-	"bad-needle-blocks-repair": {replaceText("directory/planner/jobs.go", "job.MayOmit = l.LacksSource", "job.MayOmit = !BUG && l.LacksSource")},
+	"bad-needle-blocks-repair": {replaceText("internal/directory/planner/jobs.go", "job.MayOmit = l.LacksSource", "job.MayOmit = !BUG && l.LacksSource")},
 	"unsealable-after-site-loss": {
-		replaceText("directory/replicated/replicated.go", "return hasRegisteredWithoutDisk", "return !BUG && hasRegisteredWithoutDisk"),
+		replaceText("internal/directory/replicated/replicated.go", "return hasRegisteredWithoutDisk", "return !BUG && hasRegisteredWithoutDisk"),
 	},
-	"audit-trusts-records": {replaceText("directory/fleet/audit.go", "return evidence\n",
+	"audit-trusts-records": {replaceText("internal/directory/fleet/audit.go", "return evidence\n",
 		`if BUG && evidence.Problem == "is unreachable" { evidence.Problem = "" }; return evidence`+"\n")},
-	"ignore-directory-rollback": {replaceText("directory/replicated/marks.go", "s.rollback.Store(found)", "if BUG { return nil }; s.rollback.Store(found)")},
+	"ignore-directory-rollback": {replaceText("internal/directory/replicated/marks.go", "s.rollback.Store(found)", "if BUG { return nil }; s.rollback.Store(found)")},
 }
 
 func listBugNames() []string { return slices.Sorted(maps.Keys(seededBugs)) }

@@ -16,7 +16,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/history"
 	"github.com/mipic/haystore/internal/panics"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
 )
@@ -48,7 +48,7 @@ func (s *simulation) monitorStatus() {
 // without it. A fault that follows the directory's proof excuses that.
 func (s *simulation) checkRemoval(m *machine, mounted *disk, path string) {
 	name, suffix, _ := volume.ParseFileName(filepath.Base(path))
-	if suffix != volume.DataSuffix || time.Since(s.damagedAt) < 2*rpc.RemovalPermitLifetime {
+	if suffix != volume.DataSuffix || time.Since(s.damagedAt) < 2*protocol.RemovalPermitLifetime {
 		return
 	}
 	isRemoved := func(h shard) bool { return h.disk == mounted && h.Copy == name.Copy }

@@ -111,7 +111,7 @@ func (s *simulation) createSecrets() {
 	s.requireNoError(err)
 	files := map[string][]byte{"authority": authority.Certificate, "tokens": []byte(writeToken), "admin-tokens": []byte(adminToken)}
 	for _, site := range bothSites {
-		for _, role := range []identity.Role{identity.Node, identity.Directory} {
+		for _, role := range []cluster.Role{cluster.NodeRole, cluster.DirectoryRole} {
 			pair, err := authority.IssueKeyPair(site, role)
 			s.requireNoError(err)
 			files[fmt.Sprintf("%s-%s.crt", site, role)], files[fmt.Sprintf("%s-%s.key", site, role)] = pair.Certificate, pair.PrivateKey
@@ -123,7 +123,7 @@ func (s *simulation) createSecrets() {
 	}
 }
 
-func (s *simulation) getProcessConfig(m *machine, role identity.Role) node.ProcessConfig {
+func (s *simulation) getProcessConfig(m *machine, role cluster.Role) node.ProcessConfig {
 	const directory = "/" + secretsMount + "/"
 	getRPCAddress := func(member *machine) string { return member.getAddress(rpcPort) }
 	keyPairPath := fmt.Sprintf("%s%s-%s", directory, m.site, role)
@@ -139,7 +139,7 @@ func (s *simulation) getProcessConfig(m *machine, role identity.Role) node.Proce
 
 func (s *simulation) getNodeConfig(m *machine) node.Config {
 	config := node.DefaultConfig()
-	config.ProcessConfig, config.Machine, config.Rack = s.getProcessConfig(m, identity.Node), m.name, m.rack
+	config.ProcessConfig, config.Machine, config.Rack = s.getProcessConfig(m, cluster.NodeRole), m.name, m.rack
 	config.MemoryLimit, config.Store.CacheSize = 4*units.GiB, s.layout.recordCacheSize
 	for _, name := range m.listStoreMounts() {
 		config.Disks = append(config.Disks, "/"+name)
@@ -152,7 +152,7 @@ func (s *simulation) getNodeConfig(m *machine) node.Config {
 
 func (s *simulation) getDirectoryConfig(m *machine) node.DirectoryConfig {
 	config := node.DefaultDirectoryConfig()
-	config.ProcessConfig = s.getProcessConfig(m, identity.Directory)
+	config.ProcessConfig = s.getProcessConfig(m, cluster.DirectoryRole)
 	settings := &config.Directory
 	settings.MemberNames = mapMachines(s.listMembers(m.site), (*machine).String)
 	settings.VolumeSize, settings.ConvertMinSize = s.layout.volumeSize, 16*units.KiB

@@ -8,7 +8,7 @@ import (
 
 	"github.com/mipic/haystore/internal/history"
 	"github.com/mipic/haystore/internal/objectid"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // The events in this file are the requests about deletes that the steady load does not send.
@@ -46,7 +46,7 @@ func recoverObject(f *fault) {
 		}
 		f.copiedIDs[upload.ID] = true
 		outcomes, err := f.admin.RecoverObjects(f.faultPhase, []string{upload.ID})
-		if f.recordChange("recovers %v: error %v", outcomes, err); err != nil || outcomes[0].State != rpc.ObjectRecovered {
+		if f.recordChange("recovers %v: error %v", outcomes, err); err != nil || outcomes[0].State != protocol.ObjectRecovered {
 			return
 		}
 		upload.ID, upload.Reply.Location = outcomes[0].Detail, "/v1/objects/"+outcomes[0].Detail
@@ -79,7 +79,7 @@ func checkErasureStatus(f *fault) {
 		remaining := filterShards(shards, func(h shard) bool {
 			return h.machine != nil && h.machine.process != nil && !h.disk.isClone && !needsRestart(h.machine, status.Sites[h.machine.site].Nodes) && slices.Contains(h.intactNeedles, id.Needle.Sequence)
 		})
-		if err == nil && outcome.State == rpc.ObjectErased && len(remaining) > 0 && f.changedAt.Before(requestedAt) {
+		if err == nil && outcome.State == protocol.ObjectErased && len(remaining) > 0 && f.changedAt.Before(requestedAt) {
 			f.failf(`%s is "erased", but in %v`, outcome.ID, remaining)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/admin"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/history"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // This file has all that an operator does after the last fault.
@@ -70,7 +70,7 @@ func (s *simulation) acceptLosses(site cluster.Site) {
 	for _, shortfall := range shortfalls {
 		s.logf("audit lists %+v", shortfall)
 		if (shortfall.Unconfirmed && (s.hasVanishedDisk || shortfall.Readable == 0) || s.lossyVolumes[shortfall.Volume]) && s.checkRedundant(false) == nil {
-			s.logf("operator accepts the loss in %+v: error %v", shortfall, s.runOperation(site, admin.OperationRequest{Kind: rpc.OperationAcceptLoss, Volume: shortfall.Volume}))
+			s.logf("operator accepts the loss in %+v: error %v", shortfall, s.runOperation(site, admin.OperationRequest{Kind: protocol.OperationAcceptLoss, Volume: shortfall.Volume}))
 		}
 	}
 }
@@ -94,7 +94,7 @@ func (s *simulation) scrubAllDisks() error {
 	if err := s.checkProcesses(); err != nil {
 		return err
 	}
-	request := admin.OperationRequest{Kind: rpc.OperationScrub}
+	request := admin.OperationRequest{Kind: protocol.OperationScrub}
 	return errors.Join(s.runOperation(cluster.SiteA, request), s.runOperation(cluster.SiteB, request))
 }
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/mipic/haystore/internal/admin"
 	"github.com/mipic/haystore/internal/history"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // The events in this file are legitimate requests, which matter when they coincide with faults. None is forced.
@@ -29,7 +29,7 @@ func drainNode(f *fault) {
 }
 
 func startOperation(f *fault) {
-	request := admin.OperationRequest{Kind: pickElement([]rpc.OperationKind{rpc.OperationSeal, rpc.OperationConvert, rpc.OperationCompact, rpc.OperationScrub})}
+	request := admin.OperationRequest{Kind: pickElement([]protocol.OperationKind{protocol.OperationSeal, protocol.OperationConvert, protocol.OperationCompact, protocol.OperationScrub})}
 	err := f.admin.RunOperation(f.faultPhase, pickElement(bothSites), request, func(admin.Operation) bool { return true })
 	f.recordChange("starts %s: error %v", request.Kind, err)
 }

@@ -18,7 +18,6 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/consensus"
-	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/rpc/rpctest"
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/waittest"
@@ -133,11 +132,11 @@ func (m *Member[Machine]) Start() {
 			return nil
 		})),
 		Config: c.config, DataDirectory: m.DataDirectory, Self: m.Member, Seeds: seeds, StateMachine: m.Machine,
-		Client: c.Network.NewClient(cluster.SiteA, identity.Directory),
+		Client: c.Network.NewClient(cluster.SiteA, cluster.DirectoryRole),
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("member", m.Name),
 	})
 	require.NoError(c.t, err)
-	stopServer := c.Network.ServeListener(m.listener, cluster.SiteA, identity.Directory, group.RegisterHandlers)
+	stopServer := c.Network.ServeListener(m.listener, cluster.SiteA, cluster.DirectoryRole, group.RegisterHandlers)
 	ctx, cancel := context.WithCancel(context.Background())
 	exited := make(chan error, 1)
 	go func() {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // Evidence is what is known about a shard beyond its record.
@@ -21,7 +21,7 @@ type Evidence struct {
 }
 
 // AssessVolume returns nil if every needle that may have been acknowledged has its full redundancy in this site.
-func AssessVolume(volume *state.Volume, getEvidence func(state.Copy) Evidence) *rpc.Shortfall {
+func AssessVolume(volume *state.Volume, getEvidence func(state.Copy) Evidence) *protocol.Shortfall {
 	isRolledBack := func(stored state.Copy) bool { return mayBeRolledBack(volume, stored, getEvidence(stored).Process) }
 	shortfall := assessShards(volume, getEvidence)
 	isUnconfirmed := volume.MayBeLonger() || !volume.Sealed && slices.ContainsFunc(volume.Copies, isRolledBack)
@@ -53,15 +53,15 @@ func AssessVolume(volume *state.Volume, getEvidence func(state.Copy) Evidence) *
 	return shortfall
 }
 
-func newShortfall(volume *state.Volume) rpc.Shortfall {
+func newShortfall(volume *state.Volume) protocol.Shortfall {
 	if volume.FindStripe() != nil {
-		return rpc.Shortfall{Volume: volume.Volume.ID, RequiredCount: cluster.DataFragments, NominalCount: cluster.StripeFragments}
+		return protocol.Shortfall{Volume: volume.Volume.ID, RequiredCount: cluster.DataFragments, NominalCount: cluster.StripeFragments}
 	}
-	return rpc.Shortfall{Volume: volume.Volume.ID, RequiredCount: 1, NominalCount: cluster.ReplicasPerSite}
+	return protocol.Shortfall{Volume: volume.Volume.ID, RequiredCount: 1, NominalCount: cluster.ReplicasPerSite}
 }
 
 // assessShards returns nil if the volume has its nominal number of shards.
-func assessShards(volume *state.Volume, getEvidence func(state.Copy) Evidence) *rpc.Shortfall {
+func assessShards(volume *state.Volume, getEvidence func(state.Copy) Evidence) *protocol.Shortfall {
 	if volume.Empty {
 		return nil
 	}

@@ -20,7 +20,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/panics"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
@@ -49,7 +49,7 @@ type Site interface {
 	// call as start, it returns only newer ones.
 	ListVolumes(ctx context.Context, start cluster.VolumeID) (_ map[cluster.ProcessID][]cluster.VolumeID, next cluster.VolumeID, _ error)
 	GetVolume(ctx context.Context, id cluster.VolumeID) (Volume, error)
-	ScanParts(ctx context.Context, store cluster.Endpoint, request rpc.ScanPartsRequest) (rpc.ScanPartsResponse, error)
+	ScanParts(ctx context.Context, store cluster.Endpoint, request protocol.ScanPartsRequest) (protocol.ScanPartsResponse, error)
 	// ListPartsInUse asks the volume's writer. isGone means that the directory considers it dead, which may be wrong.
 	ListPartsInUse(ctx context.Context, volume cluster.Volume) (parts []cluster.NeedleKey, isGone bool, _ error)
 	// DeleteNeedles returns once both sites have committed the tombstones.
@@ -98,15 +98,15 @@ func (c *Collector) Run(ctx context.Context, interval time.Duration) {
 	}
 }
 
-// PollPass serves rpc.CollectParts.
-func (c *Collector) PollPass(previous rpc.CollectionPass) rpc.CollectionPass {
+// PollPass serves protocol.CollectParts.
+func (c *Collector) PollPass(previous protocol.CollectionPass) protocol.CollectionPass {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if previous.Number < c.firstPass || previous.Number > c.nextPass {
 		c.isRequested.Notify()
-		return rpc.CollectionPass{Number: c.nextPass}
+		return protocol.CollectionPass{Number: c.nextPass}
 	}
-	pass := rpc.CollectionPass{Number: previous.Number, IsFinished: previous.Number < c.unfinishedPass}
+	pass := protocol.CollectionPass{Number: previous.Number, IsFinished: previous.Number < c.unfinishedPass}
 	if pass.IsFinished && c.lastErr != nil {
 		pass.Problem = c.lastErr.Error()
 	}

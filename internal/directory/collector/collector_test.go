@@ -16,7 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // fakeNeedle is a part unless it names parts.
@@ -95,19 +96,19 @@ func (s *fakeSite) GetVolume(_ context.Context, id cluster.VolumeID) (Volume, er
 	return volume, nil
 }
 
-func (s *fakeSite) ScanParts(_ context.Context, _ cluster.Endpoint, request rpc.ScanPartsRequest) (page rpc.ScanPartsResponse, _ error) {
+func (s *fakeSite) ScanParts(_ context.Context, _ cluster.Endpoint, request protocol.ScanPartsRequest) (page protocol.ScanPartsResponse, _ error) {
 	defer s.beginCall()()
 	volume := s.volumes[request.Volume-1]
 	if !volume.hasRestarted {
 		page.AcknowledgedEnd = new(cluster.Sequence(len(volume.needles)))
 	}
-	requested, err := rpc.DecodeBitmap(request.Needles)
+	requested, err := metadata.DecodeBitmap(request.Needles)
 	for sequence, held := range volume.needles {
 		if requested.ContainsInt(sequence) && !held.isUnreadable {
 			if page.NamedParts = held.named; held.named == nil {
 				page.Parts = []cluster.Sequence{cluster.Sequence(sequence)}
 			}
-			page.Examined = rpc.EncodeBitmap(roaring.BitmapOf(uint32(sequence)))
+			page.Examined = metadata.EncodeBitmap(roaring.BitmapOf(uint32(sequence)))
 			break
 		}
 	}
@@ -215,7 +216,7 @@ func TestAcknowledgedUploadKeepsItsPartsInEverySchedule(t *testing.T) {
 			isAcknowledged := false
 			runStep(func() {
 				isVisible := func(key cluster.NeedleKey) bool {
-					return site.isDeleted(key) && time.Since(site.deletedAt[key]) > rpc.LeaseDuration
+					return site.isDeleted(key) && time.Since(site.deletedAt[key]) > protocol.LeaseDuration
 				}
 				isAcknowledged = !slices.ContainsFunc(parts, func(part cluster.NeedleKey) bool { return isVisible(part) || isVisible(part.GetUploadFence()) })
 				site.inUse = nil
@@ -235,9 +236,9 @@ func TestRequestedPassStartsAfterTheRequest(t *testing.T) {
 		site.beforeCall = func() { time.Sleep(time.Second) }
 		c := New(site, slog.New(slog.DiscardHandler))
 		go c.Run(t.Context(), time.Hour)
-		first := c.PollPass(rpc.CollectionPass{})
+		first := c.PollPass(protocol.CollectionPass{})
 		time.Sleep(time.Second / 2)
-		second := c.PollPass(rpc.CollectionPass{})
+		second := c.PollPass(protocol.CollectionPass{})
 		time.Sleep(time.Second)
 		require.True(t, c.PollPass(first).IsFinished)
 		require.False(t, c.PollPass(second).IsFinished)

@@ -10,12 +10,13 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
 // fenceDelay outlasts every lease that was granted without a fence, on a store whose clock is slower too.
-const fenceDelay = rpc.LeaseDuration + rpc.LeaseDuration/20
+const fenceDelay = protocol.LeaseDuration + protocol.LeaseDuration/20
 
 // sweep collects the parts of writers.
 type sweep struct {
@@ -103,7 +104,7 @@ func (s *sweep) listUnnamedParts(ctx context.Context) (partSet, error) {
 			return nil, err
 		}
 		created := volume.Volume
-		err = s.scanVolume(ctx, volume, func(page rpc.ScanPartsResponse) {
+		err = s.scanVolume(ctx, volume, func(page protocol.ScanPartsResponse) {
 			for _, sequence := range page.Parts {
 				parts[cluster.NeedleKey{Volume: id, Sequence: sequence}] = &created
 			}
@@ -120,7 +121,7 @@ func (s *sweep) listUnnamedParts(ctx context.Context) (partSet, error) {
 }
 
 // scanVolume asks the holders in turn until each live needle has been examined by one of them.
-func (s *sweep) scanVolume(ctx context.Context, volume Volume, visit func(rpc.ScanPartsResponse)) error {
+func (s *sweep) scanVolume(ctx context.Context, volume Volume, visit func(protocol.ScanPartsResponse)) error {
 	remaining := roaring.New()
 	remaining.AddRange(0, uint64(cluster.FirstUploadFence))
 	removeFrom := func(end cluster.Sequence) { remaining.RemoveRange(uint64(end), uint64(cluster.FirstUploadFence)) }
@@ -133,8 +134,8 @@ func (s *sweep) scanVolume(ctx context.Context, volume Volume, visit func(rpc.Sc
 	var failure error
 	for _, store := range volume.Holders {
 		for hasProgress := true; hasProgress && !remaining.IsEmpty(); {
-			page, err := s.site.ScanParts(ctx, store, rpc.ScanPartsRequest{Volume: volume.ID, Originals: originals, Needles: rpc.EncodeBitmap(remaining)})
-			examined, decodeErr := rpc.DecodeBitmap(page.Examined)
+			page, err := s.site.ScanParts(ctx, store, protocol.ScanPartsRequest{Volume: volume.ID, Originals: originals, Needles: metadata.EncodeBitmap(remaining)})
+			examined, decodeErr := metadata.DecodeBitmap(page.Examined)
 			if err = cmp.Or(err, decodeErr); err != nil {
 				failure = err
 				break

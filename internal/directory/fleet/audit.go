@@ -15,7 +15,7 @@ import (
 	"github.com/mipic/haystore/internal/directory/audit"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // Audit is the evidence of one round. Its methods judge the current records by it: a shard that entered them since
@@ -33,7 +33,7 @@ type Audit struct {
 	suspects *roaring64.Bitmap
 }
 
-func newAudit(local *replicated.State, known []rpc.Shortfall) *Audit {
+func newAudit(local *replicated.State, known []protocol.Shortfall) *Audit {
 	a := &Audit{
 		state: local, repairs: map[cluster.VolumeID]string{},
 		disks: map[cluster.DiskID]audit.Evidence{}, findings: map[cluster.DiskID]diskFindings{}, suspects: roaring64.New(),
@@ -84,7 +84,7 @@ func (a *Audit) addSuspects(view state.View) error {
 
 // visitShortfalls calls visit, until it returns false, for each of the volumes from start on that is not safe without
 // the excluded disks. An unknown volume has no readable copy.
-func (a *Audit) visitShortfalls(ctx context.Context, volumes *roaring64.Bitmap, start cluster.VolumeID, excluded map[cluster.DiskID]bool, visit func(rpc.Shortfall) bool) error {
+func (a *Audit) visitShortfalls(ctx context.Context, volumes *roaring64.Bitmap, start cluster.VolumeID, excluded map[cluster.DiskID]bool, visit func(protocol.Shortfall) bool) error {
 	return a.state.View(func(view state.View) error {
 		iterator := volumes.Iterator()
 		for iterator.AdvanceIfNeeded(uint64(start)); iterator.HasNext(); {
@@ -117,13 +117,13 @@ func (a *Audit) visitShortfalls(ctx context.Context, volumes *roaring64.Bitmap, 
 }
 
 // VisitShortfalls calls visit, until it returns false, for each volume from start on that is not safe.
-func (a *Audit) VisitShortfalls(ctx context.Context, start cluster.VolumeID, visit func(rpc.Shortfall) bool) error {
+func (a *Audit) VisitShortfalls(ctx context.Context, start cluster.VolumeID, visit func(protocol.Shortfall) bool) error {
 	return a.visitShortfalls(ctx, a.suspects, start, nil, visit)
 }
 
 // VisitDependentVolumes calls visit with what would be left, without the disks, of the volumes that they hold. It may skip
 // a safe volume that would lose only one shard.
-func (a *Audit) VisitDependentVolumes(ctx context.Context, disks []cluster.DiskID, visit func(rpc.Shortfall) bool) error {
+func (a *Audit) VisitDependentVolumes(ctx context.Context, disks []cluster.DiskID, visit func(protocol.Shortfall) bool) error {
 	held, candidates, excluded := roaring64.New(), roaring64.New(), map[cluster.DiskID]bool{}
 	err := a.state.View(func(view state.View) error {
 		for _, disk := range disks {
@@ -152,7 +152,7 @@ func (a *Audit) ListWholeVolumes(ctx context.Context, ids []cluster.VolumeID) ([
 	for _, id := range ids {
 		requested.Add(uint64(id))
 	}
-	err := a.visitShortfalls(ctx, requested, 0, nil, func(shortfall rpc.Shortfall) bool {
+	err := a.visitShortfalls(ctx, requested, 0, nil, func(shortfall protocol.Shortfall) bool {
 		incomplete[shortfall.Volume] = shortfall.LacksNeedles()
 		return true
 	})
@@ -163,13 +163,13 @@ func (a *Audit) ListWholeVolumes(ctx context.Context, ids []cluster.VolumeID) ([
 }
 
 // ListUnexplainedFiles returns a warning for each disk on which the audit found files that nothing accounts for.
-func (f *Fleet) ListUnexplainedFiles(result *Audit) (warnings []rpc.Warning) {
+func (f *Fleet) ListUnexplainedFiles(result *Audit) (warnings []protocol.Warning) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for id, findings := range result.findings {
 		if findings.unexplainedCount > 0 {
 			text := fmt.Sprintf("%s, never removed automatically: %q", english.Plural(findings.unexplainedCount, "unexplained file", ""), findings.unexplainedFiles)
-			warnings = append(warnings, rpc.Warning{Node: result.disks[id].Node, Path: f.diskReports[id].Path, Text: text})
+			warnings = append(warnings, protocol.Warning{Node: result.disks[id].Node, Path: f.diskReports[id].Path, Text: text})
 		}
 	}
 	return warnings

@@ -10,10 +10,11 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/audit"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/volume"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -23,7 +24,7 @@ import (
 type Auditor struct {
 	fleet *Fleet
 	// listShortfalls returns the shortfalls that the scheduler knows, with the state of their repairs.
-	listShortfalls func() []rpc.Shortfall
+	listShortfalls func() []protocol.Shortfall
 	signal         wakeup.Signal
 	scanPermits    chan struct{}
 
@@ -40,7 +41,7 @@ type auditRound struct {
 }
 
 // NewAuditor returns an auditor for the fleet's term.
-func NewAuditor(fleet *Fleet, listShortfalls func() []rpc.Shortfall) *Auditor {
+func NewAuditor(fleet *Fleet, listShortfalls func() []protocol.Shortfall) *Auditor {
 	return &Auditor{
 		fleet: fleet, listShortfalls: listShortfalls, signal: wakeup.NewSignal(), scanPermits: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
 	}
@@ -126,7 +127,7 @@ func (a *Auditor) gatherEvidence(ctx context.Context) (*Audit, error) {
 	return result, nil
 }
 
-func (a *Auditor) digestDisk(view state.View, id cluster.DiskID) (*rpc.InventoryDigest, error) {
+func (a *Auditor) digestDisk(view state.View, id cluster.DiskID) (*metadata.InventoryDigest, error) {
 	// Scans on all cores would delay heartbeats and commits.
 	a.scanPermits <- struct{}{}
 	defer func() { <-a.scanPermits }()
@@ -139,9 +140,9 @@ func (a *Auditor) auditStore(ctx context.Context, view state.View, node cluster.
 	if len(disks) == 0 {
 		return nil
 	}
-	recorded := make([]rpc.RecordedDisk, len(disks))
+	recorded := make([]protocol.RecordedDisk, len(disks))
 	for index, disk := range disks {
-		recorded[index] = rpc.RecordedDisk{Disk: getStoreID(disk), HashSum: disk.HashSum}
+		recorded[index] = protocol.RecordedDisk{Disk: getStoreID(disk), HashSum: disk.HashSum}
 		if !disk.HasHashSum {
 			if recorded[index].Digest, err = a.digestDisk(view, disk.ID); err != nil {
 				return err
@@ -181,7 +182,7 @@ type diskFindings struct {
 	unexplainedCount int
 }
 
-func (a *Auditor) compareInventory(view state.View, disk cluster.DiskID, isInventoried bool, confirmation rpc.DiskConfirmation) (diskFindings, error) {
+func (a *Auditor) compareInventory(view state.View, disk cluster.DiskID, isInventoried bool, confirmation protocol.DiskConfirmation) (diskFindings, error) {
 	findings := diskFindings{unexplainedFiles: confirmation.OtherFiles, unexplainedCount: confirmation.OtherFileCount}
 	if confirmation.Unchanged == math.MaxUint64 {
 		return findings, nil
@@ -191,7 +192,7 @@ func (a *Auditor) compareInventory(view state.View, disk cluster.DiskID, isInven
 		return findings, err
 	}
 	findings.shardProblems = map[state.CopyKey]string{}
-	reports := map[state.CopyKey]*rpc.CopyReport{}
+	reports := map[state.CopyKey]*metadata.CopyReport{}
 	for _, key := range absent {
 		reports[key] = nil
 	}
@@ -220,7 +221,7 @@ func (a *Auditor) compareInventory(view state.View, disk cluster.DiskID, isInven
 		})
 	}
 	for _, key := range unrecorded {
-		if findings.unexplainedCount++; len(findings.unexplainedFiles) < rpc.MaxNamedFiles {
+		if findings.unexplainedCount++; len(findings.unexplainedFiles) < protocol.MaxNamedFiles {
 			findings.unexplainedFiles = append(findings.unexplainedFiles, volume.Name{Volume: key.Volume, Copy: key.Copy}.String()+volume.DataSuffix)
 		}
 	}
@@ -248,7 +249,7 @@ func omitExpectedFiles(view state.View, disk cluster.DiskID, keys []state.CopyKe
 		if err != nil {
 			return nil, err
 		}
-		isTarget := record != nil && record.Job != nil && slices.ContainsFunc(record.Job.Targets, func(target rpc.JobTarget) bool { return target.Copy == key.Copy })
+		isTarget := record != nil && record.Job != nil && slices.ContainsFunc(record.Job.Targets, func(target metadata.JobTarget) bool { return target.Copy == key.Copy })
 		if stored == nil && !isTarget {
 			unexplained = append(unexplained, key)
 		}

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/replicated"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 // countOtherMachines counts the machines that have an eligible disk besides the excluded ones.
@@ -39,7 +39,7 @@ func (f *Fleet) CheckUploadsWithout(disks []cluster.DiskID, result *Audit) error
 		return wasAsked && evidence.Problem == "" && disk.isWritable && f.diskReports[id].FreeBytes >= min(f.options.VolumeBytes, maxRequiredBytes)
 	})
 	if count < cluster.ReplicasPerSite {
-		return rpc.Errorf(rpc.CodeNoSpace, "site %s would have too few stores for uploads: %d machines, expected at least %d", f.options.Site, count, cluster.ReplicasPerSite)
+		return errcode.Errorf(errcode.NoSpace, "site %s would have too few stores for uploads: %d machines, expected at least %d", f.options.Site, count, cluster.ReplicasPerSite)
 	}
 	return nil
 }

@@ -8,9 +8,10 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // Either of two processes that claim one name or disk ID may have the only intact shards, so neither displaces the
@@ -23,7 +24,7 @@ func (f *Fleet) chooseName(topology *replicated.Topology, node cluster.Node, now
 	names := []string{node.Name, deriveName(node)}
 	for _, name := range names {
 		if known := topology.Nodes[name]; known.Node.Process == node.Process && known.Removed {
-			return "", rpc.Errorf(rpc.CodeConflict, "node %q was removed from the site: restart it to register again", name)
+			return "", errcode.Errorf(errcode.Conflict, "node %q was removed from the site: restart it to register again", name)
 		} else if known.Node.Process == node.Process {
 			return name, nil
 		}
@@ -51,11 +52,11 @@ func (f *Fleet) chooseName(topology *replicated.Topology, node cluster.Node, now
 			break // the holder may have ended, and its last heartbeat may have been late
 		}
 	}
-	return "", rpc.Errorf(rpc.CodeConflict, "node name %q is in use by process %s at %s", node.Name, holder.Node.Process, holder.Node.Endpoint.Address)
+	return "", errcode.Errorf(errcode.Conflict, "node name %q is in use by process %s at %s", node.Name, holder.Node.Process, holder.Node.Endpoint.Address)
 }
 
 // relabelHeartbeat replaces the request's name and disk IDs by those of the records, and returns its registration.
-func (f *Fleet) relabelHeartbeat(topology *replicated.Topology, request *rpc.HeartbeatRequest, now time.Time) (registration state.RegisterNode, err error) {
+func (f *Fleet) relabelHeartbeat(topology *replicated.Topology, request *protocol.HeartbeatRequest, now time.Time) (registration state.RegisterNode, err error) {
 	node := &request.Node
 	name, err := f.chooseName(topology, *node, now)
 	if err != nil {
@@ -74,7 +75,7 @@ func (f *Fleet) relabelHeartbeat(topology *replicated.Topology, request *rpc.Hea
 			report.Disk, report.ClaimedID = report.Disk.DeriveID(name), report.Disk
 		}
 		if report.Disk == 0 || slices.Contains(node.Disks, report.Disk) {
-			return registration, rpc.Errorf(rpc.CodeInvalid, "node %q reports disk ID %s, which is zero or repeated", name, report.Disk)
+			return registration, errcode.Errorf(errcode.Invalid, "node %q reports disk ID %s, which is zero or repeated", name, report.Disk)
 		}
 		node.Disks = append(node.Disks, report.Disk)
 		if report.ClaimedID != 0 {

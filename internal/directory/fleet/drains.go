@@ -6,7 +6,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/replicated"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const drainRetention = 10 * time.Minute
@@ -18,14 +18,14 @@ type drainSubject struct {
 }
 
 type drain struct {
-	progress rpc.Operation
+	progress protocol.Operation
 	// endedAt is set once the subject is no longer draining.
 	startedAt, endedAt time.Time
 }
 
 // UpdateDrains compares the drains with the topology, and returns their progress. The total of a drain is the most
 // shards that a call has found, so a call must follow the start of each drain.
-func (f *Fleet) UpdateDrains() (operations []rpc.Operation) {
+func (f *Fleet) UpdateDrains() (operations []protocol.Operation) {
 	f.readSite(func(topology *replicated.Topology, now time.Time) {
 		shardCounts, draining := map[drainSubject]int{}, map[drainSubject]bool{}
 		for _, disk := range topology.Disks {
@@ -36,7 +36,7 @@ func (f *Fleet) UpdateDrains() (operations []rpc.Operation) {
 		}
 		for subject, isDraining := range draining {
 			if known := f.drains[subject]; isDraining && (known == nil || !known.endedAt.IsZero()) {
-				f.drains[subject] = &drain{progress: rpc.Operation{Kind: rpc.OperationDrain, Subject: f.formatSubject(subject)}, startedAt: now}
+				f.drains[subject] = &drain{progress: protocol.Operation{Kind: protocol.OperationDrain, Subject: f.formatSubject(subject)}, startedAt: now}
 			}
 		}
 		for subject, d := range f.drains {

@@ -17,12 +17,13 @@ import (
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
 const (
 	// responseTimeout is the silence after which a node gets no new copies, whatever the detector says.
-	responseTimeout = 3 * rpc.HeartbeatInterval
+	responseTimeout = 3 * protocol.HeartbeatInterval
 	// readRateLifetime is how long a report of a busy volume counts.
 	readRateLifetime = time.Minute
 )
@@ -48,7 +49,7 @@ type Fleet struct {
 	mutex       sync.Mutex
 	detector    *detector.Detector
 	heartbeats  map[string]heartbeat
-	diskReports map[cluster.DiskID]rpc.DiskReport
+	diskReports map[cluster.DiskID]protocol.DiskReport
 	readRates   map[cluster.VolumeID]readRate
 	drains      map[drainSubject]*drain
 	// contenders has the time at which each process first asked for a name that is taken.
@@ -56,7 +57,7 @@ type Fleet struct {
 	// derivedNames has the processes that are not registered under their own names.
 	derivedNames map[cluster.ProcessID]string
 	// peerReports holds reports about the other site's stores until they are forwarded.
-	peerReports  map[string][]rpc.PeerReport
+	peerReports  map[string][]protocol.PeerReport
 	machineCount int
 	// rackMachineCounts is replaced, never modified.
 	rackMachineCounts map[string]int
@@ -70,10 +71,10 @@ type Fleet struct {
 // heartbeat is what the leader keeps of a node's latest heartbeat.
 type heartbeat struct {
 	receivedAt   time.Time
-	traffic      rpc.TrafficReport
-	jobs         []rpc.JobProgress
-	refusedDisks []rpc.RefusedDisk
-	warnings     []rpc.Warning
+	traffic      protocol.TrafficReport
+	jobs         []protocol.JobProgress
+	refusedDisks []protocol.RefusedDisk
+	warnings     []protocol.Warning
 }
 
 type readRate struct {
@@ -89,11 +90,11 @@ func New(options Options) *Fleet {
 		detector:     detector.New(options.Detector, options.Site, now),
 		heartbeats:   map[string]heartbeat{},
 		drains:       map[drainSubject]*drain{},
-		diskReports:  map[cluster.DiskID]rpc.DiskReport{},
+		diskReports:  map[cluster.DiskID]protocol.DiskReport{},
 		readRates:    map[cluster.VolumeID]readRate{},
 		contenders:   map[cluster.ProcessID]time.Time{},
 		derivedNames: map[cluster.ProcessID]string{},
-		peerReports:  map[string][]rpc.PeerReport{},
+		peerReports:  map[string][]protocol.PeerReport{},
 		random:       rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	options.State.ReadTopology(func(topology *replicated.Topology) {
@@ -236,7 +237,7 @@ func (f *Fleet) countMachines(topology *replicated.Topology, now time.Time) int 
 }
 
 // GetJobProgress returns what a coordinator last reported about a job.
-func (f *Fleet) GetJobProgress(coordinator string, id cluster.JobID) rpc.JobProgress {
+func (f *Fleet) GetJobProgress(coordinator string, id cluster.JobID) protocol.JobProgress {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, progress := range f.heartbeats[coordinator].jobs {
@@ -244,5 +245,5 @@ func (f *Fleet) GetJobProgress(coordinator string, id cluster.JobID) rpc.JobProg
 			return progress
 		}
 	}
-	return rpc.JobProgress{ID: id}
+	return protocol.JobProgress{ID: id}
 }

@@ -8,10 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/detector"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // newEmptyFleet has no group, so it can neither commit nor read the state.
@@ -21,15 +23,15 @@ func newEmptyFleet() *Fleet {
 
 func TestUnknownDiskIsRegisteredToNoProcess(t *testing.T) {
 	for _, process := range []cluster.ProcessID{0, 1} {
-		require.Equal(t, rpc.CodeConflict, rpc.GetCode(newEmptyFleet().checkRegistration(7, process)), "process %s", process)
+		require.Equal(t, errcode.Conflict, errcode.GetCode(newEmptyFleet().checkRegistration(7, process)), "process %s", process)
 	}
 }
 
 func TestHeartbeatOfARemovedNodeIsForgottenOnceItIsSilent(t *testing.T) {
 	f, now := newEmptyFleet(), time.Now()
-	topology := &replicated.Topology{Nodes: map[string]state.Node{"kept": {}, "removed": {NodeRecord: rpc.NodeRecord{Removed: true}}}}
+	topology := &replicated.Topology{Nodes: map[string]state.Node{"kept": {}, "removed": {NodeRecord: metadata.NodeRecord{Removed: true}}}}
 	for name := range topology.Nodes {
-		f.recordHeartbeat(rpc.HeartbeatRequest{Node: cluster.Node{Name: name}}, now)
+		f.recordHeartbeat(protocol.HeartbeatRequest{Node: cluster.Node{Name: name}}, now)
 	}
 	f.forgetRemoved(topology, now)
 	require.Len(t, f.heartbeats, 2, "the removed node may be registering again")

@@ -10,13 +10,14 @@ import (
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
 const (
 	maxForwardedReportsPerNode = 256
-	forwardInterval            = rpc.HeartbeatInterval / 2
+	forwardInterval            = protocol.HeartbeatInterval / 2
 	// surveyIntervalPerDisk spaces the passes over all disks, which delay heartbeats, while no verdict changes.
 	surveyIntervalPerDisk = 100 * time.Microsecond
 	// forwardTimeout drops reports that are too old to describe the present.
@@ -154,13 +155,13 @@ func (f *Fleet) forwardPeerReports(ctx context.Context) {
 	for ; ctx.Err() == nil; wakeup.Sleep(ctx, forwardInterval) {
 		f.mutex.Lock()
 		reports := f.peerReports
-		f.peerReports = map[string][]rpc.PeerReport{}
+		f.peerReports = map[string][]protocol.PeerReport{}
 		f.mutex.Unlock()
 		if len(reports) == 0 {
 			continue
 		}
 		callCtx, cancel := context.WithTimeout(ctx, forwardTimeout)
-		_, err := rpc.ForwardPeerReports.CallDirectory(callCtx, f.options.Peer, rpc.ForwardPeerReportsRequest{Reports: reports})
+		_, err := rpc.CallDirectory(callCtx, f.options.Peer, protocol.ForwardPeerReports, protocol.ForwardPeerReportsRequest{Reports: reports})
 		cancel()
 		if err != nil {
 			f.options.Logger.Debug("peer reports were not forwarded", "error", err)
@@ -168,13 +169,13 @@ func (f *Fleet) forwardPeerReports(ctx context.Context) {
 	}
 }
 
-// HandlePeerReports serves rpc.ForwardPeerReports.
-func (f *Fleet) HandlePeerReports(_ context.Context, request rpc.ForwardPeerReportsRequest) (rpc.Empty, error) {
+// HandlePeerReports serves protocol.ForwardPeerReports.
+func (f *Fleet) HandlePeerReports(_ context.Context, request protocol.ForwardPeerReportsRequest) (protocol.Empty, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	now := time.Now()
 	for reporter, reports := range request.Reports {
 		f.detector.ObservePeerReports(f.options.Site.GetPeer(), reporter, reports, now)
 	}
-	return rpc.Empty{}, nil
+	return protocol.Empty{}, nil
 }

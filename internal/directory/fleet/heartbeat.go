@@ -6,19 +6,20 @@ import (
 	"reflect"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // absenceTimeout is the silence after which a node counts as absent, even while a mass failure keeps it from going down.
 const absenceTimeout = 10 * time.Second
 
-// HandleHeartbeat serves rpc.Heartbeat. It commits only a changed registration.
-func (f *Fleet) HandleHeartbeat(ctx context.Context, request rpc.HeartbeatRequest) (response rpc.HeartbeatResponse, err error) {
+// HandleHeartbeat serves protocol.Heartbeat. It commits only a changed registration.
+func (f *Fleet) HandleHeartbeat(ctx context.Context, request protocol.HeartbeatRequest) (response protocol.HeartbeatResponse, err error) {
 	node := &request.Node
 	if node.Name == "" || node.Process == 0 || node.Machine == "" || node.Endpoint.Site != f.options.Site {
-		return response, rpc.Errorf(rpc.CodeInvalid, "node %+v needs a name, a process, a machine and site %s", *node, f.options.Site)
+		return response, errcode.Errorf(errcode.Invalid, "node %+v needs a name, a process, a machine and site %s", *node, f.options.Site)
 	}
 	var registration state.RegisterNode
 	var isRegistered bool
@@ -65,14 +66,14 @@ func (f *Fleet) IsSilent(name string) bool {
 	return f.getSilence(name, time.Now()) >= absenceTimeout
 }
 
-func (f *Fleet) recordHeartbeat(request rpc.HeartbeatRequest, now time.Time) {
+func (f *Fleet) recordHeartbeat(request protocol.HeartbeatRequest, now time.Time) {
 	name := request.Node.Name
 	f.detector.ObserveHeartbeat(request, now)
 	f.heartbeats[name] = heartbeat{receivedAt: now, traffic: request.Traffic, jobs: request.Jobs, refusedDisks: request.RefusedDisks, warnings: request.Warnings}
 	for _, report := range request.Disks {
 		f.diskReports[report.Disk] = report
 	}
-	for _, reported := range request.HotVolumes[:min(len(request.HotVolumes), rpc.MaxHotVolumes)] {
+	for _, reported := range request.HotVolumes[:min(len(request.HotVolumes), protocol.MaxHotVolumes)] {
 		// Both replicas report, and the higher rate is kept for half of readRateLifetime.
 		rate := float64(reported.ReadsPerSecond)
 		if known := f.readRates[reported.Volume]; rate >= known.readsPerSecond || now.Sub(known.receivedAt) > readRateLifetime/2 {

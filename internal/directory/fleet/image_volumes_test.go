@@ -10,7 +10,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 func TestVolumesForImagesGetDisksOfTheirOwn(t *testing.T) {
@@ -22,7 +22,7 @@ func TestVolumesForImagesGetDisksOfTheirOwn(t *testing.T) {
 	for range 3 { // later rounds replace each writer's volume
 		usedDisks := map[cluster.DiskID]bool{}
 		for writer := range writerCount {
-			targets, err := f.chooseOriginals(topology, rpc.PlaceOriginalsRequest{ImageWriter: fmt.Sprint(writer)}, "", now)
+			targets, err := f.chooseOriginals(topology, protocol.PlaceOriginalsRequest{ImageWriter: fmt.Sprint(writer)}, "", now)
 			require.NoError(t, err)
 			usedDisks[targets[0].ID], usedDisks[targets[1].ID] = true, true
 		}

@@ -4,8 +4,10 @@ import (
 	"context"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // maxReportsPerCommand bounds how long one part of an inventory occupies the Raft goroutine.
@@ -15,13 +17,13 @@ const maxReportsPerCommand = 256
 // records without being reported.
 func (f *Fleet) checkRegistration(id cluster.DiskID, process cluster.ProcessID) error {
 	if process == 0 || f.GetDisk(id).Process != process {
-		return rpc.Errorf(rpc.CodeConflict, "disk %s is not registered to process %s", id, process)
+		return errcode.Errorf(errcode.Conflict, "disk %s is not registered to process %s", id, process)
 	}
 	return nil
 }
 
-// DigestInventory serves rpc.DigestInventory.
-func (f *Fleet) DigestInventory(_ context.Context, request rpc.DigestInventoryRequest) (digest rpc.InventoryDigest, err error) {
+// DigestInventory serves protocol.DigestInventory.
+func (f *Fleet) DigestInventory(_ context.Context, request protocol.DigestInventoryRequest) (digest metadata.InventoryDigest, err error) {
 	request.Disk = f.findRecordedID(request.Disk, request.Process)
 	if err := f.checkRegistration(request.Disk, request.Process); err != nil {
 		return digest, err
@@ -33,12 +35,12 @@ func (f *Fleet) DigestInventory(_ context.Context, request rpc.DigestInventoryRe
 	return digest, err
 }
 
-// HandleCopyReport serves rpc.ReportCopies. Of an inventory it commits only what differs from the records.
-func (f *Fleet) HandleCopyReport(ctx context.Context, request rpc.ReportCopiesRequest) (rpc.Empty, error) {
+// HandleCopyReport serves protocol.ReportCopies. Of an inventory it commits only what differs from the records.
+func (f *Fleet) HandleCopyReport(ctx context.Context, request protocol.ReportCopiesRequest) (protocol.Empty, error) {
 	local := f.options.State
 	request.Disk = f.findRecordedID(request.Disk, request.Process)
 	if err := f.checkRegistration(request.Disk, request.Process); err != nil {
-		return rpc.Empty{}, err
+		return protocol.Empty{}, err
 	}
 	changed, lost := request.Copies, []state.CopyKey(nil)
 	if request.Inventory {
@@ -47,7 +49,7 @@ func (f *Fleet) HandleCopyReport(ctx context.Context, request rpc.ReportCopiesRe
 			return err
 		})
 		if err != nil {
-			return rpc.Empty{}, err
+			return protocol.Empty{}, err
 		}
 	}
 	for isLast := false; !isLast; {
@@ -57,10 +59,10 @@ func (f *Fleet) HandleCopyReport(ctx context.Context, request rpc.ReportCopiesRe
 		isLast = len(changed)+len(lost) == 0
 		command.CompletesInventory = isLast && request.Inventory
 		if _, err := local.Propose(ctx, command); err != nil {
-			return rpc.Empty{}, err
+			return protocol.Empty{}, err
 		}
 	}
-	return rpc.Empty{}, nil
+	return protocol.Empty{}, nil
 }
 
 func splitPrefix[Element any](elements []Element, maxLength int) (prefix, rest []Element) {

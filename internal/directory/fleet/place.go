@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/directory/placement"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const (
@@ -128,7 +129,7 @@ func (f *Fleet) ChooseTargets(request placement.Request) (targets []Target) {
 }
 
 // PlaceOriginals chooses this site's pair for a new volume. preferredNode may be empty.
-func (f *Fleet) PlaceOriginals(request rpc.PlaceOriginalsRequest, preferredNode string) (response rpc.PlaceOriginalsResponse, err error) {
+func (f *Fleet) PlaceOriginals(request protocol.PlaceOriginalsRequest, preferredNode string) (response protocol.PlaceOriginalsResponse, err error) {
 	f.readSite(func(topology *replicated.Topology, now time.Time) {
 		var targets []Target
 		if targets, err = f.chooseOriginals(topology, request, preferredNode, now); err != nil {
@@ -149,12 +150,12 @@ func (f *Fleet) PlaceOriginals(request rpc.PlaceOriginalsRequest, preferredNode 
 // CheckUploads returns why the site cannot place a new volume.
 func (f *Fleet) CheckUploads() (err error) {
 	f.readSite(func(topology *replicated.Topology, now time.Time) {
-		_, err = f.chooseOriginals(topology, rpc.PlaceOriginalsRequest{}, "", now)
+		_, err = f.chooseOriginals(topology, protocol.PlaceOriginalsRequest{}, "", now)
 	})
 	return err
 }
 
-func (f *Fleet) chooseOriginals(topology *replicated.Topology, pair rpc.PlaceOriginalsRequest, preferredNode string, now time.Time) ([]Target, error) {
+func (f *Fleet) chooseOriginals(topology *replicated.Topology, pair protocol.PlaceOriginalsRequest, preferredNode string, now time.Time) ([]Target, error) {
 	if !topology.Meta.IsImported() {
 		return nil, state.ErrNotImported
 	}
@@ -169,7 +170,7 @@ func (f *Fleet) chooseOriginals(topology *replicated.Topology, pair rpc.PlaceOri
 	}
 	targets := f.chooseTargets(topology, request, now)
 	if len(targets) < request.Count {
-		return nil, rpc.Errorf(rpc.CodeNoSpace, "site %s has %d machines with a responding store and %d free bytes, expected at least %d",
+		return nil, errcode.Errorf(errcode.NoSpace, "site %s has %d machines with a responding store and %d free bytes, expected at least %d",
 			f.options.Site, len(targets), request.SizeBytes, request.Count)
 	}
 	if pair.ImageWriter != "" {

@@ -8,10 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/placement"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // newLargeSite returns more nodes than a choice reads, each with one disk and a heartbeat at now.
@@ -20,9 +21,9 @@ func newLargeSite(now time.Time) (*Fleet, *replicated.Topology) {
 	topology := &replicated.Topology{Nodes: map[string]state.Node{}, Disks: map[cluster.DiskID]state.Disk{}}
 	for id := range cluster.DiskID(2000) {
 		node := cluster.Node{Name: fmt.Sprint(int(id)), Machine: fmt.Sprint(int(id)), Process: 1, Disks: []cluster.DiskID{id}}
-		topology.Nodes[node.Name] = state.Node{NodeRecord: rpc.NodeRecord{Node: node}}
+		topology.Nodes[node.Name] = state.Node{NodeRecord: metadata.NodeRecord{Node: node}}
 		topology.Disks[id] = state.Disk{ID: id, Node: node.Name, InventoryProcess: 1}
-		f.recordHeartbeat(rpc.HeartbeatRequest{Node: node}, now)
+		f.recordHeartbeat(protocol.HeartbeatRequest{Node: node}, now)
 	}
 	return f, topology
 }

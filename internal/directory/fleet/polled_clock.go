@@ -5,12 +5,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
 // clockPollTimeout bounds the error of a sample.
-const clockPollTimeout = rpc.ClockTolerance / 2
+const clockPollTimeout = protocol.ClockTolerance / 2
 
 // PolledClock follows the SiteClock of a site's leader, so that a member has both sites' times when it is elected. Its
 // zero value is ready for concurrent use.
@@ -21,10 +22,10 @@ type PolledClock struct {
 
 // Run polls directory until ctx ends.
 func (c *PolledClock) Run(ctx context.Context, directory *rpc.DirectoryClient) {
-	for ; ctx.Err() == nil; wakeup.Sleep(ctx, rpc.HeartbeatInterval) {
+	for ; ctx.Err() == nil; wakeup.Sleep(ctx, protocol.HeartbeatInterval) {
 		sentAt := time.Now()
 		callCtx, cancel := context.WithTimeout(ctx, clockPollTimeout)
-		unixMilli, err := rpc.GetSiteTime.CallDirectory(callCtx, directory, rpc.Empty{})
+		unixMilli, err := rpc.CallDirectory(callCtx, directory, protocol.GetSiteTime, protocol.Empty{})
 		cancel()
 		// A paused process may receive a response after the timeout.
 		if now := time.Now(); err == nil && unixMilli != 0 && now.Sub(sentAt) < clockPollTimeout {
@@ -46,10 +47,10 @@ func (c *PolledClock) GetUnixMilli(now time.Time) int64 {
 }
 
 // GetCorrection returns what to add to wallTime to get the site's time, however old the last sample is. It is zero
-// without a sample, and within rpc.ClockTolerance.
+// without a sample, and within protocol.ClockTolerance.
 func (c *PolledClock) GetCorrection(wallTime time.Time) time.Duration {
 	if latest := c.latest.Load(); latest != nil {
-		if correction := time.UnixMilli(latest.getUnixMilli(time.Now())).Sub(wallTime); correction.Abs() > rpc.ClockTolerance {
+		if correction := time.UnixMilli(latest.getUnixMilli(time.Now())).Sub(wallTime); correction.Abs() > protocol.ClockTolerance {
 			return correction
 		}
 	}

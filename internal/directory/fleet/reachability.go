@@ -7,7 +7,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -34,12 +36,12 @@ func visitStores(stores []cluster.Node, visit func(cluster.Node) error) error {
 	return calls.Wait()
 }
 
-func (f *Fleet) confirmShards(ctx context.Context, node cluster.Node, disks []rpc.RecordedDisk) ([]rpc.DiskConfirmation, error) {
+func (f *Fleet) confirmShards(ctx context.Context, node cluster.Node, disks []protocol.RecordedDisk) ([]protocol.DiskConfirmation, error) {
 	ctx, cancel := context.WithTimeout(ctx, responseTimeout)
 	defer cancel()
-	response, err := rpc.ConfirmShards.Call(ctx, f.options.Client, node.Endpoint, rpc.ConfirmShardsRequest{Process: node.Process, Disks: disks})
+	response, err := rpc.Call(ctx, f.options.Client, node.Endpoint, protocol.ConfirmShards, protocol.ConfirmShardsRequest{Process: node.Process, Disks: disks})
 	if err == nil && len(response.Disks) != len(disks) {
-		err = rpc.Errorf(rpc.CodeInvalid, "store answered for %d disks, expected %d", len(response.Disks), len(disks))
+		err = errcode.Errorf(errcode.Invalid, "store answered for %d disks, expected %d", len(response.Disks), len(disks))
 	}
 	return response.Disks, err
 }

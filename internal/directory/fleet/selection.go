@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 // This file finds the nodes and disks that an operator's request concerns.
@@ -26,9 +26,9 @@ func (f *Fleet) SelectNodes(name, rack string) (names []string, err error) {
 	case len(names) > 0:
 		return names, nil
 	case rack != "":
-		return nil, rpc.Errorf(rpc.CodeInvalid, "site %s has no node in rack %q", f.options.Site, rack)
+		return nil, errcode.Errorf(errcode.Invalid, "site %s has no node in rack %q", f.options.Site, rack)
 	}
-	return nil, rpc.Errorf(rpc.CodeInvalid, "site %s has no node named %q", f.options.Site, name)
+	return nil, errcode.Errorf(errcode.Invalid, "site %s has no node named %q", f.options.Site, name)
 }
 
 func (f *Fleet) listDisks(isSelected func(state.Node) bool) (disks []cluster.DiskID) {
@@ -74,7 +74,7 @@ func (f *Fleet) FindNodeDisk(node, pathOrID string) (found cluster.DiskID, err e
 		}
 	})
 	if found == 0 {
-		return 0, rpc.Errorf(rpc.CodeInvalid, "node %q reports no disk %q; name a missing disk by its ID", node, pathOrID)
+		return 0, errcode.Errorf(errcode.Invalid, "node %q reports no disk %q; name a missing disk by its ID", node, pathOrID)
 	}
 	return found, nil
 }

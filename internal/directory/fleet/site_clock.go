@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const (
@@ -34,7 +34,7 @@ func (s clockSample) getUnixMilli(now time.Time) int64 {
 }
 
 // RecordHeartbeat takes the clock of a node's machine.
-func (c *SiteClock) RecordHeartbeat(request rpc.HeartbeatRequest, now time.Time) {
+func (c *SiteClock) RecordHeartbeat(request protocol.HeartbeatRequest, now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.samples == nil {
@@ -69,7 +69,7 @@ func (c *SiteClock) computeMedian(now time.Time) int64 {
 		readings = append(readings, sample.getUnixMilli(now))
 	}
 	slices.Sort(readings)
-	median, tolerance := readings[len(readings)/2], rpc.ClockTolerance.Milliseconds()
+	median, tolerance := readings[len(readings)/2], protocol.ClockTolerance.Milliseconds()
 	first, _ := slices.BinarySearch(readings, median-tolerance)
 	end, _ := slices.BinarySearch(readings, median+tolerance)
 	if 2*(end-first) <= len(readings) {

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 func TestSiteTimeNeedsAMajorityOfAtLeastTwoMachines(t *testing.T) {
@@ -27,7 +27,7 @@ func TestSiteTimeNeedsAMajorityOfAtLeastTwoMachines(t *testing.T) {
 		var clock SiteClock
 		now := time.Now()
 		for index, reading := range test.readings {
-			clock.RecordHeartbeat(rpc.HeartbeatRequest{Node: cluster.Node{Machine: strconv.Itoa(index)}, UnixMilli: reading}, now)
+			clock.RecordHeartbeat(protocol.HeartbeatRequest{Node: cluster.Node{Machine: strconv.Itoa(index)}, UnixMilli: reading}, now)
 		}
 		require.Equal(t, test.expected, clock.GetUnixMilli(now), test.readings)
 		require.Zero(t, clock.GetUnixMilli(now.Add(2*clockSampleLifetime)))

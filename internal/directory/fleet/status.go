@@ -10,11 +10,11 @@ import (
 	"github.com/mipic/haystore/internal/detector"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // FillStatus sets the fields of status that concern nodes.
-func (f *Fleet) FillStatus(request rpc.SiteStatusRequest, status *rpc.SiteStatus) {
+func (f *Fleet) FillStatus(request protocol.SiteStatusRequest, status *protocol.SiteStatus) {
 	status.Operations = append(status.Operations, f.UpdateDrains()...)
 	f.readSite(func(topology *replicated.Topology, now time.Time) {
 		status.MassFailure = f.detector.IsMassFailure()
@@ -36,10 +36,10 @@ func (f *Fleet) FillStatus(request rpc.SiteStatusRequest, status *rpc.SiteStatus
 	})
 }
 
-func (f *Fleet) describeNode(node state.Node, disks []state.Disk, omitHealthyDisks bool, now time.Time) rpc.NodeStatus {
+func (f *Fleet) describeNode(node state.Node, disks []state.Disk, omitHealthyDisks bool, now time.Time) protocol.NodeStatus {
 	name := node.Node.Name
 	verdict, _ := f.detector.GetNodeVerdict(name)
-	status := rpc.NodeStatus{
+	status := protocol.NodeStatus{
 		Node: node.Node, Verdict: convertVerdict(verdict, now), Draining: node.Draining, Reserved: node.IsReserved(now),
 		HeartbeatAge: f.getSilence(name, now), Traffic: f.heartbeats[name].traffic,
 	}
@@ -49,7 +49,7 @@ func (f *Fleet) describeNode(node state.Node, disks []state.Disk, omitHealthyDis
 		if disk.Abandoned {
 			verdict = detector.Verdict{Health: cluster.Down, RepairDue: true, Evidence: "the disk was replaced"}
 		}
-		usage := rpc.Usage{CopyCount: disk.CopyCount, StoredBytes: disk.StoredBytes}
+		usage := protocol.Usage{CopyCount: disk.CopyCount, StoredBytes: disk.StoredBytes}
 		if !disk.Detached {
 			usage.CapacityBytes, usage.FreeBytes = report.CapacityBytes, report.FreeBytes
 		}
@@ -59,25 +59,25 @@ func (f *Fleet) describeNode(node state.Node, disks []state.Disk, omitHealthyDis
 		status.FreeBytes += usage.FreeBytes
 		isInventoried := disk.InventoryProcess == node.Node.Process
 		if !omitHealthyDisks || verdict.Health != cluster.Healthy || !isInventoried {
-			status.Disks = append(status.Disks, rpc.DiskStatus{
+			status.Disks = append(status.Disks, protocol.DiskStatus{
 				Disk: disk.ID, Path: report.Path, IsFlash: report.IsFlash, Verdict: convertVerdict(verdict, now), Usage: usage,
 				Missing: disk.Detached, Draining: disk.Draining, Inventoried: isInventoried, SyncLatency: report.SyncLatency,
 			})
 		}
 	}
 	for _, refused := range f.heartbeats[name].refusedDisks {
-		status.Disks = append(status.Disks, rpc.DiskStatus{
-			Path: refused.Path, Missing: true, Verdict: rpc.Verdict{Health: cluster.Down, Evidence: "the store refuses this disk: " + refused.Reason},
+		status.Disks = append(status.Disks, protocol.DiskStatus{
+			Path: refused.Path, Missing: true, Verdict: protocol.Verdict{Health: cluster.Down, Evidence: "the store refuses this disk: " + refused.Reason},
 		})
 	}
-	slices.SortFunc(status.Disks, func(left, right rpc.DiskStatus) int {
+	slices.SortFunc(status.Disks, func(left, right protocol.DiskStatus) int {
 		return cmp.Or(cmp.Compare(left.Path, right.Path), cmp.Compare(left.Disk, right.Disk))
 	})
 	return status
 }
 
-func convertVerdict(verdict detector.Verdict, now time.Time) rpc.Verdict {
-	converted := rpc.Verdict{Health: verdict.Health, Evidence: verdict.Evidence, RepairDue: verdict.RepairDue, RepairDelay: verdict.RepairDelay}
+func convertVerdict(verdict detector.Verdict, now time.Time) protocol.Verdict {
+	converted := protocol.Verdict{Health: verdict.Health, Evidence: verdict.Evidence, RepairDue: verdict.RepairDue, RepairDelay: verdict.RepairDelay}
 	if !verdict.Since.IsZero() {
 		converted.HealthAge = now.Sub(verdict.Since)
 	}

@@ -14,9 +14,11 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/directory/state/statetest"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // fakeSource lets a test commit at the points where a renewal releases its locks.
@@ -30,7 +32,7 @@ func (s *fakeSource) AwaitImportedBarrier(context.Context) (state.Meta, error) {
 	return s.machine.GetMeta()
 }
 
-func (s *fakeSource) CheckCursor(context.Context, rpc.Cursor, string) error { return nil }
+func (s *fakeSource) CheckCursor(context.Context, metadata.Cursor, string) error { return nil }
 
 func (s *fakeSource) View(read func(state.View) error) error {
 	s.interleave()
@@ -48,13 +50,13 @@ func newTable(t *testing.T) (*Table, *fakeSource) {
 
 // subscriber is a store's side of a session.
 type subscriber struct {
-	request    rpc.RenewLeaseRequest
-	cursors    map[cluster.VolumeID]rpc.Cursor
+	request    protocol.RenewLeaseRequest
+	cursors    map[cluster.VolumeID]metadata.Cursor
 	tombstones map[cluster.VolumeID]*roaring.Bitmap
 }
 
 func newSubscriber(volumeCount int) *subscriber {
-	s := &subscriber{cursors: map[cluster.VolumeID]rpc.Cursor{}, tombstones: map[cluster.VolumeID]*roaring.Bitmap{}}
+	s := &subscriber{cursors: map[cluster.VolumeID]metadata.Cursor{}, tombstones: map[cluster.VolumeID]*roaring.Bitmap{}}
 	for volume := range cluster.VolumeID(volumeCount) {
 		s.tombstones[volume] = roaring.New()
 	}
@@ -63,15 +65,15 @@ func newSubscriber(volumeCount int) *subscriber {
 }
 
 func (s *subscriber) startSession() {
-	s.request = rpc.RenewLeaseRequest{Session: cluster.NewRandomID[uint64]()}
+	s.request = protocol.RenewLeaseRequest{Session: cluster.NewRandomID[uint64]()}
 	for volume := range s.tombstones {
-		s.request.Subscribe = append(s.request.Subscribe, rpc.Subscription{Volume: volume, Cursor: s.cursors[volume]})
+		s.request.Subscribe = append(s.request.Subscribe, protocol.Subscription{Volume: volume, Cursor: s.cursors[volume]})
 	}
 }
 
-func (s *subscriber) renewLease(t *testing.T, table *Table) (rpc.RenewLeaseResponse, error) {
+func (s *subscriber) renewLease(t *testing.T, table *Table) (protocol.RenewLeaseResponse, error) {
 	response, err := table.RenewLease(t.Context(), s.request)
-	s.request = rpc.RenewLeaseRequest{Session: s.request.Session, Step: s.request.Step + 1}
+	s.request = protocol.RenewLeaseRequest{Session: s.request.Session, Step: s.request.Step + 1}
 	for _, update := range response.Updates {
 		bitmap := roaring.New()
 		require.NoError(t, bitmap.UnmarshalBinary(update.Bitmap))
@@ -117,7 +119,7 @@ func TestGrantCoversEveryEarlierTombstone(t *testing.T) {
 			_, _ = table.RenewLease(t.Context(), store.request)
 		}
 		if _, err := store.renewLease(t, table); err != nil {
-			require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
+			require.Equal(t, errcode.Conflict, errcode.GetCode(err))
 			store.startSession()
 			continue
 		}
@@ -145,7 +147,7 @@ func TestRepeatsShareOneExecution(t *testing.T) {
 		atBarrier.Done()
 		atBarrier.Wait()
 	}
-	var responses [requestCount]rpc.RenewLeaseResponse
+	var responses [requestCount]protocol.RenewLeaseResponse
 	for index := range responses {
 		requests.Go(func() { responses[index], _ = table.RenewLease(t.Context(), store.request) })
 	}
@@ -155,7 +157,7 @@ func TestRepeatsShareOneExecution(t *testing.T) {
 	source.machine.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{{Sequence: 1}}))
 	repeated, err := store.renewLease(t, table)
 	require.NoError(t, err)
-	require.Equal(t, slices.Repeat([]rpc.RenewLeaseResponse{repeated}, requestCount), responses[:])
+	require.Equal(t, slices.Repeat([]protocol.RenewLeaseResponse{repeated}, requestCount), responses[:])
 	require.Equal(t, []uint32{0}, store.tombstones[0].ToArray())
 
 	source.interleave = func() {}
@@ -164,7 +166,7 @@ func TestRepeatsShareOneExecution(t *testing.T) {
 	require.Equal(t, []uint32{0, 1}, store.tombstones[0].ToArray())
 	store.request.Step -= 2
 	_, err = store.renewLease(t, table)
-	require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
+	require.Equal(t, errcode.Conflict, errcode.GetCode(err))
 }
 
 func TestNewSessionReadsOnlyVolumesThatMayHaveChanged(t *testing.T) {
@@ -190,8 +192,8 @@ func TestNewSessionReadsOnlyVolumesThatMayHaveChanged(t *testing.T) {
 	require.Equal(t, []cluster.VolumeID{1}, listVolumesToRead())
 
 	current := store.cursors[0]
-	store.cursors[0] = rpc.Cursor{Incarnation: current.Incarnation + 1, Version: current.Version}
-	store.cursors[2] = rpc.Cursor{Incarnation: current.Incarnation, Version: current.Version + 100}
+	store.cursors[0] = metadata.Cursor{Incarnation: current.Incarnation + 1, Version: current.Version}
+	store.cursors[2] = metadata.Cursor{Incarnation: current.Incarnation, Version: current.Version + 100}
 	require.Equal(t, []cluster.VolumeID{0, 1, 2}, listVolumesToRead(), "cursors from another history")
 
 	store.cursors[0], store.cursors[2] = current, current
@@ -254,7 +256,7 @@ func TestLargeSubscriptionIsPagedAndForeignCursorsCountAsZero(t *testing.T) {
 	var needles []cluster.NeedleKey
 	for volume := range cluster.VolumeID(volumeCount) {
 		needles = append(needles, cluster.NeedleKey{Volume: volume})
-		store.cursors[volume] = rpc.Cursor{Incarnation: 1, Version: volumeCount}
+		store.cursors[volume] = metadata.Cursor{Incarnation: 1, Version: volumeCount}
 	}
 	source.machine.MustApply(state.NewDeleteNeedles(needles))
 	store.startSession()
@@ -273,7 +275,7 @@ func TestPushNeedsNoBarrierAndTheNextStepRepeatsIt(t *testing.T) {
 	require.NoError(t, err)
 	source.interleave = func() { t.Error("a push passed a barrier or read the state") }
 	now, deletedCount := time.Now(), cluster.Sequence(0)
-	deleteAndPush := func(count int, elapsed time.Duration) (rpc.AwaitTombstonesResponse, time.Duration) {
+	deleteAndPush := func(count int, elapsed time.Duration) (protocol.AwaitTombstonesResponse, time.Duration) {
 		for range count {
 			source.machine.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{{Sequence: deletedCount}}))
 			deletedCount++
@@ -284,15 +286,15 @@ func TestPushNeedsNoBarrierAndTheNextStepRepeatsIt(t *testing.T) {
 	}
 	push, _ := deleteAndPush(2, 0)
 	require.Len(t, push.Updates, 2)
-	push, delay := deleteAndPush(1, rpc.PushInterval/4)
+	push, delay := deleteAndPush(1, protocol.PushInterval/4)
 	require.False(t, push.Changed)
-	require.Equal(t, rpc.PushInterval*3/4, delay)
+	require.Equal(t, protocol.PushInterval*3/4, delay)
 	push, _ = deleteAndPush(0, delay)
 	require.Len(t, push.Updates, 1)
-	push, delay = deleteAndPush(0, rpc.PushInterval)
+	push, delay = deleteAndPush(0, protocol.PushInterval)
 	require.False(t, push.Changed || delay > 0)
 	push, _ = deleteAndPush(maxRecentUpdates/2, 0)
-	require.Equal(t, rpc.AwaitTombstonesResponse{Changed: true}, push, "a renewal has to free the session's memory")
+	require.Equal(t, protocol.AwaitTombstonesResponse{Changed: true}, push, "a renewal has to free the session's memory")
 
 	source.interleave = func() {}
 	_, err = store.renewLease(t, table)
@@ -324,8 +326,8 @@ func TestConfirmedCursorStopsBeforeTheUntrimmedOutbox(t *testing.T) {
 
 func TestPeerCursorIsOlderThanTheBarrierOfItsGrant(t *testing.T) {
 	table, source := newTable(t)
-	table.peerCursor.Store(&rpc.Cursor{Version: 1})
-	source.interleave = func() { table.peerCursor.Store(&rpc.Cursor{Version: 2}) }
+	table.peerCursor.Store(&metadata.Cursor{Version: 1})
+	source.interleave = func() { table.peerCursor.Store(&metadata.Cursor{Version: 2}) }
 	response, err := newSubscriber(1).renewLease(t, table)
 	require.NoError(t, err)
 	require.EqualValues(t, 1, response.PeerCursor.Version)
@@ -343,7 +345,7 @@ func TestAwaitWakesOnlyForSubscribedVolumesAndSessionsExpire(t *testing.T) {
 	awaitChange := func(timeout time.Duration) (bool, error) {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
-		response, err := table.AwaitTombstones(ctx, rpc.AwaitTombstonesRequest{Session: store.request.Session})
+		response, err := table.AwaitTombstones(ctx, protocol.AwaitTombstonesRequest{Session: store.request.Session})
 		return response.Changed, err
 	}
 	for volume, timeout := range []time.Duration{1: 50 * time.Millisecond, 0: time.Minute} {
@@ -359,7 +361,7 @@ func TestAwaitWakesOnlyForSubscribedVolumesAndSessionsExpire(t *testing.T) {
 	table.expireSessions(time.Now().Add(sessionTimeout + time.Second))
 	table.mutex.Unlock()
 	_, err = awaitChange(time.Minute)
-	require.Equal(t, rpc.CodeConflict, rpc.GetCode(err))
+	require.Equal(t, errcode.Conflict, errcode.GetCode(err))
 	sessionCount, volumeCount := table.CountSessions()
 	require.Zero(t, sessionCount+volumeCount)
 }

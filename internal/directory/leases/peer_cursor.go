@@ -2,8 +2,8 @@ package leases
 
 import (
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 // A store that is current here also has every tombstone of the other site's directory that this one has confirmed.
@@ -14,9 +14,9 @@ import (
 // there, or entered the outbox in the command that gave it its version.
 type confirmedRange struct {
 	peer      cluster.Incarnation
-	confirmed rpc.Cursor
+	confirmed metadata.Cursor
 	// candidate is confirmed once the outbox starts at candidateEnd.
-	candidate    rpc.Cursor
+	candidate    metadata.Cursor
 	candidateEnd uint64
 }
 
@@ -25,7 +25,7 @@ func (r *confirmedRange) extendRange(meta state.Meta) {
 		return
 	}
 	r.confirmed = r.candidate
-	r.candidate, r.candidateEnd = rpc.Cursor{Incarnation: meta.Incarnation, Version: meta.Version}, meta.OutboxEnd
+	r.candidate, r.candidateEnd = metadata.Cursor{Incarnation: meta.Incarnation, Version: meta.Version}, meta.OutboxEnd
 	if meta.OutboxStart == meta.OutboxEnd {
 		r.confirmed = r.candidate
 	}
@@ -33,14 +33,14 @@ func (r *confirmedRange) extendRange(meta state.Meta) {
 
 // GetConfirmedCursor returns a position up to which caller has confirmed this directory's tombstones. A replaced
 // caller lacks what its successor has confirmed.
-func (t *Table) GetConfirmedCursor(caller cluster.Incarnation) rpc.Cursor {
+func (t *Table) GetConfirmedCursor(caller cluster.Incarnation) metadata.Cursor {
 	t.inbox.Lock()
 	defer t.inbox.Unlock()
 	if caller != t.inbox.confirmed.peer {
-		return rpc.Cursor{}
+		return metadata.Cursor{}
 	}
 	return t.inbox.confirmed.confirmed
 }
 
 // SetPeerCursor takes the other site's GetConfirmedCursor, for the next grants.
-func (t *Table) SetPeerCursor(cursor rpc.Cursor) { t.peerCursor.Store(&cursor) }
+func (t *Table) SetPeerCursor(cursor metadata.Cursor) { t.peerCursor.Store(&cursor) }

@@ -9,13 +9,15 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
 func newUnknownSessionError(id uint64) error {
-	return rpc.Errorf(rpc.CodeConflict, "this member has no lease session %016x", id)
+	return errcode.Errorf(errcode.Conflict, "this member has no lease session %016x", id)
 }
 
 // step is the only execution of a RenewLease request. A second execution would lack the updates that the first took.
@@ -23,21 +25,21 @@ type step struct {
 	number uint64
 	// done is closed once response and err are set.
 	done     chan struct{}
-	response rpc.RenewLeaseResponse
+	response protocol.RenewLeaseResponse
 	err      error
 }
 
-func (s *step) awaitResponse(ctx context.Context) (rpc.RenewLeaseResponse, error) {
+func (s *step) awaitResponse(ctx context.Context) (protocol.RenewLeaseResponse, error) {
 	select {
 	case <-s.done:
 		return s.response, s.err
 	case <-ctx.Done():
-		return rpc.RenewLeaseResponse{}, ctx.Err()
+		return protocol.RenewLeaseResponse{}, ctx.Err()
 	}
 }
 
-// RenewLease serves rpc.RenewLease. A repeat needs no read barrier, because its lease counts from the first request.
-func (t *Table) RenewLease(ctx context.Context, request rpc.RenewLeaseRequest) (rpc.RenewLeaseResponse, error) {
+// RenewLease serves protocol.RenewLease. A repeat needs no read barrier, because its lease counts from the first request.
+func (t *Table) RenewLease(ctx context.Context, request protocol.RenewLeaseRequest) (protocol.RenewLeaseResponse, error) {
 	if repeated := t.findStep(request); repeated != nil {
 		return repeated.awaitResponse(ctx)
 	}
@@ -47,15 +49,15 @@ func (t *Table) RenewLease(ctx context.Context, request rpc.RenewLeaseRequest) (
 			continue
 		}
 		if err := t.source.CheckCursor(ctx, subscription.Cursor, "a store"); err != nil {
-			return rpc.RenewLeaseResponse{}, err
+			return protocol.RenewLeaseResponse{}, err
 		}
 	}
 	if _, err := t.source.AwaitImportedBarrier(ctx); err != nil {
-		return rpc.RenewLeaseResponse{}, err
+		return protocol.RenewLeaseResponse{}, err
 	}
 	current, latest, isRepeat, err := t.beginStep(request)
 	if err != nil {
-		return rpc.RenewLeaseResponse{}, err
+		return protocol.RenewLeaseResponse{}, err
 	}
 	if isRepeat { // another copy of the request passed its barrier first
 		return latest.awaitResponse(ctx)
@@ -69,7 +71,7 @@ func (t *Table) RenewLease(ctx context.Context, request rpc.RenewLeaseRequest) (
 }
 
 // findStep returns the step that request repeats, or nil. It keeps the session from expiring while barriers fail.
-func (t *Table) findStep(request rpc.RenewLeaseRequest) *step {
+func (t *Table) findStep(request protocol.RenewLeaseRequest) *step {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	current := t.sessions[request.Session]
@@ -83,7 +85,7 @@ func (t *Table) findStep(request rpc.RenewLeaseRequest) *step {
 }
 
 // beginStep records a new step and queues its subscriptions. Unless isRepeat is set, the caller must complete it.
-func (t *Table) beginStep(request rpc.RenewLeaseRequest) (_ *session, latest *step, isRepeat bool, _ error) {
+func (t *Table) beginStep(request protocol.RenewLeaseRequest) (_ *session, latest *step, isRepeat bool, _ error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.drainInbox()
@@ -92,13 +94,13 @@ func (t *Table) beginStep(request rpc.RenewLeaseRequest) (_ *session, latest *st
 	case current == nil && request.Step != 0:
 		return nil, nil, false, newUnknownSessionError(request.Session)
 	case current == nil && len(t.sessions) >= maxSessions:
-		return nil, nil, false, rpc.Errorf(rpc.CodeOverloaded, "this member has %d lease sessions", len(t.sessions))
+		return nil, nil, false, errcode.Errorf(errcode.Overloaded, "this member has %d lease sessions", len(t.sessions))
 	case current == nil:
 		current = t.startSession(request.Session)
 	case request.Step == current.latestStep.number:
 		return current, current.latestStep, true, nil
 	case request.Step != current.latestStep.number+1:
-		return nil, nil, false, rpc.Errorf(rpc.CodeConflict, "lease request has step %d, expected %d", request.Step, current.latestStep.number+1)
+		return nil, nil, false, errcode.Errorf(errcode.Conflict, "lease request has step %d, expected %d", request.Step, current.latestStep.number+1)
 	}
 	current.latestStep, current.renewedAt = &step{number: request.Step, done: make(chan struct{})}, time.Now()
 	t.unsubscribeVolumes(current, request.Unsubscribe)
@@ -106,7 +108,7 @@ func (t *Table) beginStep(request rpc.RenewLeaseRequest) (_ *session, latest *st
 	return current, current.latestStep, false, nil
 }
 
-func (t *Table) executeStep(ctx context.Context, current *session) (rpc.RenewLeaseResponse, error) {
+func (t *Table) executeStep(ctx context.Context, current *session) (protocol.RenewLeaseResponse, error) {
 	grant, unreadCount, err := t.takeRecent(current)
 	if err != nil || unreadCount == 0 {
 		return grant, err
@@ -120,7 +122,7 @@ func (t *Table) executeStep(ctx context.Context, current *session) (rpc.RenewLea
 		}
 		for _, slots := range queues {
 			if slots.Acquire(slotCtx, 1) != nil {
-				return rpc.RenewLeaseResponse{}, nil //nolint:nilerr // the store keeps its session and calls again
+				return protocol.RenewLeaseResponse{}, nil //nolint:nilerr // the store keeps its session and calls again
 			}
 			defer slots.Release(1)
 		}
@@ -148,42 +150,42 @@ func (t *Table) isColdSession(current *session) bool {
 
 // takeRecent returns the number of volumes for which the state may have to be read. If there is none, it returns a
 // grant with the session's recent updates.
-func (t *Table) takeRecent(current *session) (grant rpc.RenewLeaseResponse, unreadCount int, _ error) {
+func (t *Table) takeRecent(current *session) (grant protocol.RenewLeaseResponse, unreadCount int, _ error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.sessions[current.id] != current {
 		return grant, 0, newUnknownSessionError(current.id)
 	}
 	if unreadCount = len(current.queued) + len(current.pending); unreadCount == 0 {
-		grant = rpc.RenewLeaseResponse{Updates: current.recent, Granted: true, Cursor: t.versions.observed.latest}
+		grant = protocol.RenewLeaseResponse{Updates: current.recent, Granted: true, Cursor: t.versions.observed.latest}
 		current.recent, current.pushedCount = nil, 0
 	}
 	return grant, unreadCount, nil
 }
 
 // takePending applies the queued subscriptions and takes over all that the session lacks up to the returned cursor.
-func (t *Table) takePending(current *session) (map[cluster.VolumeID]rpc.Cursor, rpc.Cursor, error) {
+func (t *Table) takePending(current *session) (map[cluster.VolumeID]metadata.Cursor, metadata.Cursor, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.drainInbox(); t.sessions[current.id] != current {
-		return nil, rpc.Cursor{}, newUnknownSessionError(current.id)
+		return nil, metadata.Cursor{}, newUnknownSessionError(current.id)
 	}
 	t.subscribeQueued(current)
 	// The cursor of a recent update would skip the tombstones that are pending for its volume.
 	current.markRecentPending()
 	pending := current.pending
-	current.pending = map[cluster.VolumeID]rpc.Cursor{}
+	current.pending = map[cluster.VolumeID]metadata.Cursor{}
 	return pending, t.versions.observed.latest, nil
 }
 
 // sendPending answers with one page from the state.
-func (t *Table) sendPending(current *session) (rpc.RenewLeaseResponse, error) {
+func (t *Table) sendPending(current *session) (protocol.RenewLeaseResponse, error) {
 	pending, reached, err := t.takePending(current)
 	if err != nil {
-		return rpc.RenewLeaseResponse{}, err
+		return protocol.RenewLeaseResponse{}, err
 	}
 	// The view is taken after the subscriptions exist, so each tombstone is in it or reaches the session later.
-	var updates []rpc.TombstoneUpdate
+	var updates []protocol.TombstoneUpdate
 	err = t.source.View(func(view state.View) (err error) {
 		updates, err = readUpdates(view, pending)
 		return err
@@ -193,23 +195,23 @@ func (t *Table) sendPending(current *session) (rpc.RenewLeaseResponse, error) {
 	defer t.mutex.Unlock()
 	if err != nil {
 		t.endSession(current)
-		return rpc.RenewLeaseResponse{}, err
+		return protocol.RenewLeaseResponse{}, err
 	}
 	// A volume that did not fit in the page has an earlier cursor than any that was added to pending meanwhile.
 	maps.Copy(current.pending, pending)
 	if len(pending) > 0 {
-		return rpc.RenewLeaseResponse{Updates: updates}, nil
+		return protocol.RenewLeaseResponse{Updates: updates}, nil
 	}
-	return rpc.RenewLeaseResponse{Updates: updates, Granted: true, Cursor: reached}, nil
+	return protocol.RenewLeaseResponse{Updates: updates, Granted: true, Cursor: reached}, nil
 }
 
 // readUpdates returns one page of updates, and deletes the volumes that it covers from pending.
-func readUpdates(view state.View, pending map[cluster.VolumeID]rpc.Cursor) ([]rpc.TombstoneUpdate, error) {
+func readUpdates(view state.View, pending map[cluster.VolumeID]metadata.Cursor) ([]protocol.TombstoneUpdate, error) {
 	meta, err := view.GetMeta()
 	if err != nil {
 		return nil, err
 	}
-	getVersion := func(cursor rpc.Cursor) uint64 {
+	getVersion := func(cursor metadata.Cursor) uint64 {
 		if cursor.Incarnation != meta.Incarnation || cursor.Version > meta.Version {
 			return 0
 		}
@@ -229,7 +231,7 @@ func readUpdates(view state.View, pending map[cluster.VolumeID]rpc.Cursor) ([]rp
 		}
 		defer readers[index].Close()
 	}
-	var updates []rpc.TombstoneUpdate
+	var updates []protocol.TombstoneUpdate
 	var byteCount int
 	for index, volume := range slices.Sorted(maps.Keys(pending)) {
 		if index == maxPageVolumes || byteCount > maxPageBytes {
@@ -243,23 +245,23 @@ func readUpdates(view state.View, pending map[cluster.VolumeID]rpc.Cursor) ([]rp
 		delete(pending, volume)
 		if bitmap != nil {
 			byteCount += len(bitmap)
-			reached := rpc.Cursor{Incarnation: meta.Incarnation, Version: meta.Version}
-			updates = append(updates, rpc.TombstoneUpdate{Volume: volume, Cursor: reached, Bitmap: bitmap})
+			reached := metadata.Cursor{Incarnation: meta.Incarnation, Version: meta.Version}
+			updates = append(updates, protocol.TombstoneUpdate{Volume: volume, Cursor: reached, Bitmap: bitmap})
 		}
 	}
 	return updates, nil
 }
 
-// AwaitTombstones serves rpc.AwaitTombstones.
-func (t *Table) AwaitTombstones(ctx context.Context, request rpc.AwaitTombstonesRequest) (rpc.AwaitTombstonesResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, rpc.MaxLongPoll)
+// AwaitTombstones serves protocol.AwaitTombstones.
+func (t *Table) AwaitTombstones(ctx context.Context, request protocol.AwaitTombstonesRequest) (protocol.AwaitTombstonesResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, protocol.MaxLongPoll)
 	defer cancel()
 	for ctx.Err() == nil {
 		t.mutex.Lock()
 		current := t.sessions[request.Session]
 		if current == nil {
 			t.mutex.Unlock()
-			return rpc.AwaitTombstonesResponse{}, newUnknownSessionError(request.Session)
+			return protocol.AwaitTombstonesResponse{}, newUnknownSessionError(request.Session)
 		}
 		response, delay := current.takePush(time.Now())
 		t.mutex.Unlock()
@@ -270,10 +272,10 @@ func (t *Table) AwaitTombstones(ctx context.Context, request rpc.AwaitTombstones
 			wakeup.Sleep(ctx, delay)
 			continue
 		}
-		current.signal.Wait(ctx, rpc.MaxLongPoll)
+		current.signal.Wait(ctx, protocol.MaxLongPoll)
 		if ctx.Err() != nil {
 			current.signal.Notify() // this call may have consumed a notification that its successor needs
 		}
 	}
-	return rpc.AwaitTombstonesResponse{}, nil
+	return protocol.AwaitTombstonesResponse{}, nil
 }

@@ -18,15 +18,16 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
 const (
 	// maxSessions leaves room for every store of both sites, and for the sessions that they have abandoned.
 	maxSessions    = 1 << 14
-	sessionTimeout = rpc.LeaseDuration + rpc.MaxLongPoll
+	sessionTimeout = protocol.LeaseDuration + protocol.MaxLongPoll
 	// maxRecentUpdates bounds the updates that a session holds in memory, and maxRecentBitmapBytes each of them.
 	maxRecentUpdates     = 1024
 	maxRecentBitmapBytes = 1024
@@ -44,7 +45,7 @@ const (
 // Source is the member's replica of the directory.
 type Source interface {
 	AwaitImportedBarrier(ctx context.Context) (state.Meta, error)
-	CheckCursor(ctx context.Context, cursor rpc.Cursor, holder string) error
+	CheckCursor(ctx context.Context, cursor metadata.Cursor, holder string) error
 	View(read func(state.View) error) error
 }
 
@@ -58,7 +59,7 @@ type Table struct {
 	// expire does not wait behind hundreds that have no lease yet.
 	coldSlots *semaphore.Weighted
 	// peerCursor holds for every read barrier that begins after it was loaded. It is nil until it is known.
-	peerCursor atomic.Pointer[rpc.Cursor]
+	peerCursor atomic.Pointer[metadata.Cursor]
 
 	// inbox has its own mutex, so that the Raft goroutine never waits for a large subscription.
 	inbox struct {
@@ -86,11 +87,11 @@ type session struct {
 	// latestStep keeps its response, of at most about maxPageBytes, until the next step acknowledges it.
 	latestStep *step
 	// queued holds the subscriptions that wait for a read slot, so that an abandoned request costs little.
-	queued []rpc.Subscription
+	queued []protocol.Subscription
 	// pending holds the volumes for which the store may lack tombstones, with the cursor that it has reached.
-	pending map[cluster.VolumeID]rpc.Cursor
+	pending map[cluster.VolumeID]metadata.Cursor
 	// recent holds the subscribed volumes' tombstones since the last step, oldest first.
-	recent []rpc.TombstoneUpdate
+	recent []protocol.TombstoneUpdate
 	// AwaitTombstones has returned the first pushedCount of recent, and last reported a change at pushedAt.
 	pushedCount int
 	pushedAt    time.Time
@@ -98,7 +99,7 @@ type session struct {
 	signal wakeup.Signal
 }
 
-func (s *session) addUpdate(update rpc.TombstoneUpdate) {
+func (s *session) addUpdate(update protocol.TombstoneUpdate) {
 	if s.recent = append(s.recent, update); len(s.recent) == s.pushedCount+1 {
 		s.signal.Notify()
 	}
@@ -118,15 +119,15 @@ func (s *session) markRecentPending() {
 }
 
 // takePush returns the answer to AwaitTombstones if one is due. Otherwise delay is positive if one will be.
-func (s *session) takePush(now time.Time) (_ rpc.AwaitTombstonesResponse, delay time.Duration) {
+func (s *session) takePush(now time.Time) (_ protocol.AwaitTombstonesResponse, delay time.Duration) {
 	needsStep := len(s.queued)+len(s.pending) > 0 || len(s.recent) > maxRecentUpdates/2
 	if !needsStep && len(s.recent) == s.pushedCount {
-		return rpc.AwaitTombstonesResponse{}, 0
+		return protocol.AwaitTombstonesResponse{}, 0
 	}
-	if delay = rpc.PushInterval - now.Sub(s.pushedAt); delay > 0 {
-		return rpc.AwaitTombstonesResponse{}, delay
+	if delay = protocol.PushInterval - now.Sub(s.pushedAt); delay > 0 {
+		return protocol.AwaitTombstonesResponse{}, delay
 	}
-	response := rpc.AwaitTombstonesResponse{Changed: true}
+	response := protocol.AwaitTombstonesResponse{Changed: true}
 	if s.pushedAt = now; !needsStep {
 		response.Updates, s.pushedCount = slices.Clone(s.recent[s.pushedCount:]), len(s.recent)
 	}
@@ -169,10 +170,10 @@ func (t *Table) HandleRestore() {
 
 // Run wakes the sessions that have updates and ends idle ones, until ctx ends.
 func (t *Table) Run(ctx context.Context) {
-	for expiredAt := time.Now(); ctx.Err() == nil; t.signal.Wait(ctx, rpc.MaxLongPoll) {
+	for expiredAt := time.Now(); ctx.Err() == nil; t.signal.Wait(ctx, protocol.MaxLongPoll) {
 		t.mutex.Lock()
 		t.drainInbox()
-		if now := time.Now(); now.Sub(expiredAt) >= rpc.MaxLongPoll {
+		if now := time.Now(); now.Sub(expiredAt) >= protocol.MaxLongPoll {
 			t.expireSessions(now)
 			expiredAt = now
 		}
@@ -205,9 +206,9 @@ func (t *Table) drainInbox() {
 		for _, set := range changes.Tombstones {
 			t.versions.recordTombstone(set.Volume, changes.Meta.Version)
 			// A command may have several sets of one volume, so only the previous version is certain to be complete.
-			cursor := rpc.Cursor{Incarnation: changes.Meta.Incarnation, Version: changes.PreviousVersion}
+			cursor := metadata.Cursor{Incarnation: changes.Meta.Incarnation, Version: changes.PreviousVersion}
 			for slot := range t.subscribers.listSlots(set.Volume) {
-				t.slots[slot].addUpdate(rpc.TombstoneUpdate{Volume: set.Volume, Cursor: cursor, Bitmap: set.Bitmap})
+				t.slots[slot].addUpdate(protocol.TombstoneUpdate{Volume: set.Volume, Cursor: cursor, Bitmap: set.Bitmap})
 			}
 		}
 	}
@@ -238,7 +239,7 @@ func (t *Table) startSession(id uint64) *session {
 	if slot < 0 {
 		slot, t.slots = len(t.slots), append(t.slots, nil)
 	}
-	started := &session{id: id, slot: uint32(slot), signal: wakeup.NewSignal(), pending: map[cluster.VolumeID]rpc.Cursor{}}
+	started := &session{id: id, slot: uint32(slot), signal: wakeup.NewSignal(), pending: map[cluster.VolumeID]metadata.Cursor{}}
 	t.sessions[id], t.slots[slot] = started, started
 	return started
 }
@@ -266,7 +267,7 @@ func (t *Table) unsubscribeVolumes(subscriber *session, volumes []cluster.Volume
 		delete(subscriber.pending, volume)
 	}
 	subscriber.volumes = slices.DeleteFunc(subscriber.volumes, func(volume cluster.VolumeID) bool { return isDropped[volume] })
-	subscriber.queued = slices.DeleteFunc(subscriber.queued, func(queued rpc.Subscription) bool { return isDropped[queued.Volume] })
-	subscriber.recent = slices.DeleteFunc(subscriber.recent, func(update rpc.TombstoneUpdate) bool { return isDropped[update.Volume] })
+	subscriber.queued = slices.DeleteFunc(subscriber.queued, func(queued protocol.Subscription) bool { return isDropped[queued.Volume] })
+	subscriber.recent = slices.DeleteFunc(subscriber.recent, func(update protocol.TombstoneUpdate) bool { return isDropped[update.Volume] })
 	subscriber.pushedCount = 0
 }

@@ -2,22 +2,23 @@ package leases
 
 import (
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // observedRange is the part of the directory's history from which the table has seen every change: the versions
 // after floor, up to latest. It is zero from a restore until the next command.
 type observedRange struct {
 	floor  uint64
-	latest rpc.Cursor
+	latest metadata.Cursor
 }
 
 func (r *observedRange) extendRange(meta state.Meta) {
-	if r.latest == (rpc.Cursor{}) {
+	if r.latest == (metadata.Cursor{}) {
 		r.floor = meta.Version
 	}
-	r.latest = rpc.Cursor{Incarnation: meta.Incarnation, Version: meta.Version}
+	r.latest = metadata.Cursor{Incarnation: meta.Incarnation, Version: meta.Version}
 }
 
 // versionIndex tells without a read of the state that a volume has no tombstone after a cursor. It starts empty,
@@ -42,7 +43,7 @@ func (x *versionIndex) recordTombstone(volume cluster.VolumeID, version uint64) 
 }
 
 // isCurrent reports whether the subscriber is certain to have every tombstone up to observed.latest.
-func (x *versionIndex) isCurrent(subscription rpc.Subscription) bool {
+func (x *versionIndex) isCurrent(subscription protocol.Subscription) bool {
 	cursor, latest := subscription.Cursor, x.observed.latest
 	if cursor.Version == 0 || cursor.Incarnation != latest.Incarnation || cursor.Version < x.observed.floor || cursor.Version > latest.Version {
 		return false

@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/placement"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/sealing"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // This file has the steps that the system takes by itself. Timers are left out, so any enabled step may come next.
@@ -138,13 +140,13 @@ func (w *world) addLeaderSteps(steps *stepList, id cluster.Site, rules ruleSet) 
 	}
 }
 
-func (s *site) describeVolume() (description rpc.DescribeVolumeResponse) {
+func (s *site) describeVolume() (description protocol.DescribeVolumeResponse) {
 	volume := s.loadRecord()
 	for _, stored := range volume.Copies {
 		if m := s.findMachine(stored.Disk); m == nil || m.isRemoved {
 			description.HasDetachedCopy = true
 		} else {
-			description.Sources = append(description.Sources, rpc.JobSource{Report: volume.GetReport(stored)})
+			description.Sources = append(description.Sources, protocol.JobSource{Report: volume.GetReport(stored)})
 		}
 	}
 	return description
@@ -192,7 +194,7 @@ func (w *world) runJob(id cluster.Site, plan *planner.Job) {
 		return
 	}
 	output, suspectedTail, code := w.buildOutput(id, plan)
-	if code != rpc.CodeOK {
+	if code != errcode.OK {
 		// One step stands for a series of failures, since those in between change nothing.
 		for s.history.FailureCount = 0; s.history.FailureCount < maxFailureCount; {
 			s.history.RecordFailure(plan, code)
@@ -204,7 +206,7 @@ func (w *world) runJob(id cluster.Site, plan *planner.Job) {
 	for index, m := range targets {
 		m.buildCount++
 		output.id, output.fragment = cluster.CopyID(m.disk%idStride)+idStride*cluster.CopyID(m.buildCount), plan.Targets[index].Fragment
-		if plan.Kind == rpc.BuildStripe && index == 0 {
+		if plan.Kind == metadata.BuildStripe && index == 0 {
 			stripe := cluster.Stripe{ID: cluster.JobID(output.id)}
 			for bound := range stripe.Bounds {
 				stripe.Bounds[bound] = min(cluster.Sequence(bound), plan.NeedleCount)

@@ -6,16 +6,18 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // This file models the stores' side of each call.
 
-func (m *machine) answerFence(original cluster.Original) rpc.FenceResponse {
+func (m *machine) answerFence(original cluster.Original) protocol.FenceResponse {
 	if m.isStopped {
-		return rpc.FenceResponse{}
+		return protocol.FenceResponse{}
 	}
 	f := m.findFile(original.Copy)
 	if f != nil && f.isOpen {
@@ -23,13 +25,13 @@ func (m *machine) answerFence(original cluster.Original) rpc.FenceResponse {
 	}
 	switch {
 	case !m.hasRestarted && !m.isContested:
-		return rpc.FenceResponse{Testimony: rpc.Authoritative, NeedleCount: m.syncedCount}
+		return protocol.FenceResponse{Testimony: protocol.Authoritative, NeedleCount: m.syncedCount}
 	case f == nil:
-		return rpc.FenceResponse{Testimony: rpc.Restarted}
+		return protocol.FenceResponse{Testimony: protocol.Restarted}
 	case f.isUnreadable:
-		return rpc.FenceResponse{Testimony: rpc.PartlyRead}
+		return protocol.FenceResponse{Testimony: protocol.PartlyRead}
 	}
-	return rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: f.length}
+	return protocol.FenceResponse{Testimony: protocol.Restarted, NeedleCount: f.length}
 }
 
 func (s *site) sendReport(m *machine) {
@@ -46,7 +48,7 @@ func (s *site) sendReport(m *machine) {
 	m.needsInventory, m.needsReport = false, false
 }
 
-func (m *machine) inspectShard(id cluster.CopyID, isCandidate bool, check needleMask) (inspection rpc.ShardInspection) {
+func (m *machine) inspectShard(id cluster.CopyID, isCandidate bool, check needleMask) (inspection protocol.ShardInspection) {
 	var held, possible needleMask
 	if f := m.findFile(id); f != nil {
 		if f.isUnreadable {
@@ -64,14 +66,14 @@ func (m *machine) inspectShard(id cluster.CopyID, isCandidate bool, check needle
 }
 
 // needleSets and complementSets are indexed by needleMask.
-var needleSets, complementSets = func() (sets, complements [1 << cluster.DataFragments]rpc.NeedleSet) {
+var needleSets, complementSets = func() (sets, complements [1 << cluster.DataFragments]metadata.NeedleSet) {
 	for mask := range needleMask(len(sets)) {
-		sets[mask], complements[mask] = rpc.NewNeedleSet(mask.toBitmap()), rpc.NewNeedleSet(roaring.Flip(mask.toBitmap(), 0, cluster.MaxNeedleCount))
+		sets[mask], complements[mask] = metadata.NewNeedleSet(mask.toBitmap()), metadata.NewNeedleSet(roaring.Flip(mask.toBitmap(), 0, cluster.MaxNeedleCount))
 	}
 	return sets, complements
 }()
 
-func convertToMask(set rpc.NeedleSet) (mask needleMask) {
+func convertToMask(set metadata.NeedleSet) (mask needleMask) {
 	for sequence := range roaring.Values(set.ToBitmap()) {
 		mask |= 1 << sequence
 	}
@@ -111,20 +113,20 @@ func (w *world) scrubFile(id cluster.Site, m *machine, f *file) {
 }
 
 // buildOutput returns the content of a job's targets, or the code with which it fails.
-func (w *world) buildOutput(id cluster.Site, plan *planner.Job) (output file, suspectedTail needleMask, code rpc.Code) {
+func (w *world) buildOutput(id cluster.Site, plan *planner.Job) (output file, suspectedTail needleMask, code errcode.Code) {
 	sources := w.listSources(id)
-	obtainable, failure := listObtainable(sources.files), rpc.CodeCorrupt
+	obtainable, failure := listObtainable(sources.files), errcode.Corrupt
 	if sources.hasSilentHolder {
-		failure = rpc.CodeUnavailable
+		failure = errcode.Unavailable
 	}
-	if plan.Kind == rpc.RebuildFragments {
+	if plan.Kind == metadata.RebuildFragments {
 		stripe := w.sites[id].loadRecord().FindStripe()
 		index := slices.IndexFunc(sources.files, func(f file) bool { return f.stripe == stripe })
 		if index < 0 || sources.files[index].written&^obtainable != 0 {
 			return output, 0, failure
 		}
 		sibling := sources.files[index]
-		return file{stripe: stripe, generation: sibling.generation, length: sibling.length, written: sibling.written, hasMissing: sibling.hasMissing}, 0, rpc.CodeOK
+		return file{stripe: stripe, generation: sibling.generation, length: sibling.length, written: sibling.written, hasMissing: sibling.hasMissing}, 0, errcode.OK
 	}
 	live := newPrefixMask(plan.NeedleCount) &^ w.deleted
 	missing := live &^ obtainable
@@ -138,5 +140,5 @@ func (w *world) buildOutput(id cluster.Site, plan *planner.Job) (output file, su
 	for _, f := range writeReplicas {
 		suspectedTail &^= newPrefixMask(f.length)
 	}
-	return file{generation: plan.Generation, length: plan.NeedleCount, written: live & obtainable, hasMissing: missing != 0}, suspectedTail, rpc.CodeOK
+	return file{generation: plan.Generation, length: plan.NeedleCount, written: live & obtainable, hasMissing: missing != 0}, suspectedTail, errcode.OK
 }

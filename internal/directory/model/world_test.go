@@ -13,9 +13,9 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 const (
@@ -73,9 +73,9 @@ func (f *file) listIndexed() needleMask { return f.written & f.getRange() }
 
 func (f *file) listIntact() needleMask { return f.listIndexed() &^ f.corrupt }
 
-func (f *file) getReport(disk cluster.DiskID) rpc.CopyReport {
+func (f *file) getReport(disk cluster.DiskID) metadata.CopyReport {
 	if f.isUnreadable {
-		return rpc.CopyReport{Info: cluster.CopyInfo{Copy: f.id}, Disk: disk, Damaged: true}
+		return metadata.CopyReport{Info: cluster.CopyInfo{Copy: f.id}, Disk: disk, Damaged: true}
 	}
 	dropped := f.getRange() &^ f.written
 	stored := state.Copy{
@@ -84,7 +84,7 @@ func (f *file) getReport(disk cluster.DiskID) rpc.CopyReport {
 	}
 	report := (&state.Volume{}).GetReport(stored)
 	if report.Info.Salt = volumeSalt; f.hasMissing {
-		report.Info.MissingCount, report.Omitted = 1, rpc.NewNeedleSet(dropped.toBitmap())
+		report.Info.MissingCount, report.Omitted = 1, metadata.NewNeedleSet(dropped.toBitmap())
 	}
 	return report
 }
@@ -130,7 +130,7 @@ func (m *machine) isWritable() bool { return !m.isStopped && !m.needsInventory &
 
 // job is a job whose targets are built, and which has not committed.
 type job struct {
-	kind          rpc.JobKind
+	kind          metadata.JobKind
 	targets       [cluster.StripeFragments]state.ShardKey
 	outputs       [cluster.StripeFragments]file
 	replaces      [16]cluster.CopyID
@@ -146,7 +146,7 @@ type site struct {
 	machineCount int
 
 	// These fields are the directory's state.Volume, as a comparable value.
-	fact                         rpc.VolumeFact
+	fact                         metadata.VolumeFact
 	copies                       [20]state.Copy
 	copyCount                    int
 	generation, missingCount     uint32
@@ -176,7 +176,7 @@ func (s *site) loadRecord() *state.Volume {
 	if s.job.targetCount > 0 {
 		volume.Job = &state.Job{Kind: s.job.kind, Replaces: s.job.replaces[:], Compacts: s.job.compacts, StartedUnix: nowUnix}
 		for _, target := range s.job.targets[:s.job.targetCount] {
-			volume.Job.Targets = append(volume.Job.Targets, rpc.JobTarget{Disk: target.Disk, Copy: target.Copy})
+			volume.Job.Targets = append(volume.Job.Targets, metadata.JobTarget{Disk: target.Disk, Copy: target.Copy})
 		}
 	}
 	return volume

@@ -1,8 +1,8 @@
 package planner
 
 import (
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 func (l *layout) listFlashShards() []state.Copy {
@@ -14,7 +14,7 @@ func (l *layout) listFlashShards() []state.Copy {
 func (l *layout) planDemotion(mustErase bool) (job *Job) {
 	switch {
 	case !l.getConversionTime().IsZero():
-		job = l.planRewrite(rpc.BuildStripe, Demote, UrgencyRequested)
+		job = l.planRewrite(metadata.BuildStripe, Demote, UrgencyRequested)
 	case mustErase:
 		job = l.planCompaction(UrgencyRequested)
 	default:

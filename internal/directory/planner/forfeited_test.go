@@ -7,17 +7,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 func TestOnlyNeedlesThatAStripeOmitsAreForfeited(t *testing.T) {
-	volume := &state.Volume{VolumeFact: rpc.VolumeFact{Sealed: true, FinalLength: 8, AcceptedLoss: rpc.NewNeedleSet(roaring.BitmapOf(1, 2))}}
+	volume := &state.Volume{VolumeFact: metadata.VolumeFact{Sealed: true, FinalLength: 8, AcceptedLoss: metadata.NewNeedleSet(roaring.BitmapOf(1, 2))}}
 	stripe := &cluster.Stripe{ID: 1, Bounds: [...]cluster.Sequence{0, 2, 4, 6, 8}}
 	for fragment, end := range []cluster.Sequence{2, 4, 6, 8, 8, 8} {
 		volume.Copies = append(volume.Copies, state.Copy{Stripe: stripe, Fragment: uint8(fragment), End: end})
 	}
-	volume.Copies[0].Omitted = rpc.NewNeedleSet(roaring.BitmapOf(1))
+	volume.Copies[0].Omitted = metadata.NewNeedleSet(roaring.BitmapOf(1))
 	require.Equal(t, []uint32{1}, planner.ListForfeitedNeedles(volume).ToArray())
 }

@@ -8,9 +8,9 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 // measurementTolerance is the share of a volume's bytes that may have become garbage without a new measurement.
@@ -109,12 +109,12 @@ func (l *layout) countGarbage(shards []state.Copy, deleted *roaring.Bitmap) (cou
 }
 
 // getMeasurement returns what is known about the bytes of the kept shards.
-func (l *layout) getMeasurement() rpc.GarbageMeasurement {
+func (l *layout) getMeasurement() metadata.GarbageMeasurement {
 	// A greater count is that of a replica which a repair or move has replaced.
 	if measured := l.Volume.Garbage; measured.GarbageCount > 0 && measured.GarbageCount <= l.countGarbage(l.kept, l.erasable) {
 		return measured
 	}
-	return rpc.GarbageMeasurement{TotalBytes: l.getSizeBytes(), MaxRecordBytes: needle.MaxContentLength}
+	return metadata.GarbageMeasurement{TotalBytes: l.getSizeBytes(), MaxRecordBytes: needle.MaxContentLength}
 }
 
 func (l *layout) isWorthCompacting(garbageBytes, totalBytes int64) bool {

@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 func TestCompactionFollowsBytesAndNotCounts(t *testing.T) {
@@ -20,7 +20,7 @@ func TestCompactionFollowsBytesAndNotCounts(t *testing.T) {
 		s := newSite(t, 2, true)
 		s.input.Tombstones.AddRange(0, uint64(test.deletedCount))
 		require.Len(t, s.decideNext().Measure, 1)
-		measured := rpc.GarbageMeasurement{GarbageCount: test.deletedCount, GarbageBytes: test.garbageMiB << 20, TotalBytes: 100 << 20, MaxRecordBytes: 15 << 20}
+		measured := metadata.GarbageMeasurement{GarbageCount: test.deletedCount, GarbageBytes: test.garbageMiB << 20, TotalBytes: 100 << 20, MaxRecordBytes: 15 << 20}
 		s.machine.MustApply(state.RecordGarbage{Volume: s.id, Revision: s.getVolume().Revision, Garbage: measured})
 		s.requireJobs(test.expected...)
 	}

@@ -1,7 +1,8 @@
 package planner
 
 import (
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
 // A job cannot tell that a needle is lost while a holder is silent. So that no repair waits for a lost machine, these
@@ -23,11 +24,11 @@ type History struct {
 }
 
 // RecordFailure takes the error code of a failed job.
-func (h *History) RecordFailure(job *Job, code rpc.Code) {
+func (h *History) RecordFailure(job *Job, code errcode.Code) {
 	h.FailureCount++
-	if job.Kind == rpc.RebuildFragments {
-		h.CannotRebuild = code == rpc.CodeCorrupt || h.FailureCount >= maxRebuildFailures
-	} else if code == rpc.CodeCorrupt || job.Purpose == Repair && h.FailureCount >= maxCopyFailures {
+	if job.Kind == metadata.RebuildFragments {
+		h.CannotRebuild = code == errcode.Corrupt || h.FailureCount >= maxRebuildFailures
+	} else if code == errcode.Corrupt || job.Purpose == Repair && h.FailureCount >= maxCopyFailures {
 		h.LacksSource = true
 	}
 }

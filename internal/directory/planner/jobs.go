@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 // planJob returns the job that a sealed volume needs now, or else when it may need one.
@@ -19,7 +19,7 @@ func (l *layout) planJob() (*Job, time.Time) {
 	case !l.isFull():
 		return l.planRepair(), time.Time{}
 	case l.HasFoundMissing && !l.missing.IsZero():
-		return l.planRewrite(rpc.BuildReplicas, Repair, UrgencyUnreadable), time.Time{}
+		return l.planRewrite(metadata.BuildReplicas, Repair, UrgencyUnreadable), time.Time{}
 	case !l.isReachable():
 		return l.planDegradedErasure()
 	}
@@ -46,15 +46,15 @@ func (l *layout) planDegradedErasure() (*Job, time.Time) {
 func (l *layout) planRepair() *Job {
 	urgency := Urgency(min(max(l.countCopies(isAvailable)-l.requiredCount+1, 0), int(UrgencyDegraded)))
 	if l.stripe == nil {
-		job := l.newJob(rpc.BuildReplicas, Repair, urgency, l.kept)
+		job := l.newJob(metadata.BuildReplicas, Repair, urgency, l.kept)
 		job.Targets, job.MinTargetCount = make([]Target, l.nominalCount-len(l.kept)), 1
 		job.Targets[len(job.Targets)-1].Replaces = listIDs(l.surplus)
 		return job
 	}
 	if !l.canRebuildFragments() {
-		return l.planRewrite(rpc.BuildReplicas, Repair, urgency)
+		return l.planRewrite(metadata.BuildReplicas, Repair, urgency)
 	}
-	job := l.newJob(rpc.RebuildFragments, Repair, urgency, l.kept)
+	job := l.newJob(metadata.RebuildFragments, Repair, urgency, l.kept)
 	for fragment := range uint8(cluster.StripeFragments) {
 		if slices.ContainsFunc(l.kept, func(stored state.Copy) bool { return stored.Fragment == fragment }) {
 			continue
@@ -90,7 +90,7 @@ func (l *layout) chooseMaintenanceJob() (*Job, time.Time) {
 	isOnFlash, mustErase := len(l.listFlashShards()) > 0, hasGarbage && (l.ForceCompact || isDue(eraseAt))
 	switch {
 	case l.ForceConvert && isDue(convertAt):
-		return l.planRewrite(rpc.BuildStripe, Convert, UrgencyRequested), time.Time{}
+		return l.planRewrite(metadata.BuildStripe, Convert, UrgencyRequested), time.Time{}
 	case isOnFlash && (mustErase || l.IsLeavingFlash):
 		return l.planDemotion(mustErase), time.Time{}
 	case mustErase:
@@ -100,7 +100,7 @@ func (l *layout) chooseMaintenanceJob() (*Job, time.Time) {
 	case l.violatesRackSpread() && l.Volume.MissingCount == 0:
 		return l.planSpread(), time.Time{}
 	case isDue(convertAt):
-		return l.planRewrite(rpc.BuildStripe, Convert, UrgencyRoutine), time.Time{}
+		return l.planRewrite(metadata.BuildStripe, Convert, UrgencyRoutine), time.Time{}
 	case l.isWorthCompacting(measured.GarbageBytes, measured.TotalBytes) && !isOnFlash: // the demotion will compact it
 		return l.planCompaction(UrgencyRoutine), time.Time{}
 	case len(moving) > 0 && l.Volume.MissingCount == 0:
@@ -145,16 +145,16 @@ func (l *layout) filterKept(include func(state.Copy) bool) []state.Copy {
 
 func (l *layout) planCompaction(urgency Urgency) *Job {
 	if l.stripe != nil && l.MachineCount >= cluster.StripeFragments {
-		return l.planRewrite(rpc.BuildStripe, Compact, urgency)
+		return l.planRewrite(metadata.BuildStripe, Compact, urgency)
 	}
-	return l.planRewrite(rpc.BuildReplicas, Compact, urgency)
+	return l.planRewrite(metadata.BuildReplicas, Compact, urgency)
 }
 
 // planRewrite replaces all copies by a new generation. It prefers the present holders, which read locally.
-func (l *layout) planRewrite(kind rpc.JobKind, purpose Purpose, urgency Urgency) *Job {
+func (l *layout) planRewrite(kind metadata.JobKind, purpose Purpose, urgency Urgency) *Job {
 	job := l.newJob(kind, purpose, urgency, nil)
 	job.Targets = make([]Target, cluster.ReplicasPerSite)
-	if kind == rpc.BuildStripe {
+	if kind == metadata.BuildStripe {
 		job.Targets = make([]Target, cluster.StripeFragments)
 		for fragment := range job.Targets {
 			job.Targets[fragment].Fragment = uint8(fragment)
@@ -174,12 +174,12 @@ func (l *layout) planRewrite(kind rpc.JobKind, purpose Purpose, urgency Urgency)
 // planMove rebuilds some of the kept copies on other disks. It moves all or none, because a target may take the
 // machine of any copy that leaves.
 func (l *layout) planMove(leaving []state.Copy, purpose Purpose, urgency Urgency) *Job {
-	kind := rpc.BuildReplicas
+	kind := metadata.BuildReplicas
 	if l.stripe != nil {
 		if !l.canRebuildFragments() {
-			return l.planRewrite(rpc.BuildReplicas, purpose, urgency)
+			return l.planRewrite(metadata.BuildReplicas, purpose, urgency)
 		}
-		kind = rpc.RebuildFragments
+		kind = metadata.RebuildFragments
 	}
 	job := l.newJob(kind, purpose, urgency, l.filterKept(func(stored state.Copy) bool { return !slices.Contains(leaving, stored) }))
 	for _, stored := range leaving {
@@ -190,18 +190,18 @@ func (l *layout) planMove(leaving []state.Copy, purpose Purpose, urgency Urgency
 }
 
 // newJob returns a job without targets, which will avoid the machines of the staying copies.
-func (l *layout) newJob(kind rpc.JobKind, purpose Purpose, urgency Urgency, staying []state.Copy) *Job {
+func (l *layout) newJob(kind metadata.JobKind, purpose Purpose, urgency Urgency, staying []state.Copy) *Job {
 	volume := l.Volume
 	job := &Job{Kind: kind, Purpose: purpose, Urgency: urgency, Generation: volume.Generation + 1, NeedleCount: volume.FinalLength}
-	job.Placement.SizeBytes, job.Placement.IsReplicated = l.getSizeBytes(), kind == rpc.BuildReplicas
-	if kind != rpc.RebuildFragments {
+	job.Placement.SizeBytes, job.Placement.IsReplicated = l.getSizeBytes(), kind == metadata.BuildReplicas
+	if kind != metadata.RebuildFragments {
 		job.MayOmit = l.LacksSource || !l.missing.IsZero()
 		job.Placement.SizeBytes = max(job.Placement.SizeBytes-l.getMeasurement().GarbageBytes, 0)
 	}
-	if kind != rpc.BuildReplicas {
+	if kind != metadata.BuildReplicas {
 		job.Placement.SizeBytes /= cluster.DataFragments
 	}
-	if kind == rpc.RebuildFragments {
+	if kind == metadata.RebuildFragments {
 		job.Generation, job.NeedleCount = l.kept[0].Generation, l.stripe.Bounds[cluster.DataFragments]
 	}
 	job.MayUseFlash = purpose == Repair

@@ -7,9 +7,10 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/audit"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // layout divides a volume's copies into those that provide its redundancy and the rest.
@@ -23,7 +24,7 @@ type layout struct {
 	// isEmpty is set if the volume has no live needle and no trash, so that all its copies are surplus.
 	isEmpty bool
 	// missing has the live needles that a kept copy omits.
-	missing rpc.NeedleSet
+	missing metadata.NeedleSet
 	// erasable is Input.ListErasable.
 	erasable *roaring.Bitmap
 }
@@ -99,7 +100,7 @@ func (l *layout) countCopies(filter func(Disk) bool) int {
 
 func isAvailable(disk Disk) bool { return disk.Availability == Available }
 
-func (l *layout) describeShortfall() *rpc.Shortfall {
+func (l *layout) describeShortfall() *protocol.Shortfall {
 	return audit.AssessVolume(l.Volume, func(stored state.Copy) audit.Evidence {
 		disk := l.Disks[stored.Disk]
 		problems := [...]string{Unreachable: "is unreachable", Lost: "is lost"}

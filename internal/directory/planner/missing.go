@@ -4,13 +4,14 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // listMissingNeedles returns the live needles for which the jobs that built the shards found no source.
-func (l *layout) listMissingNeedles(shards ...state.Copy) rpc.NeedleSet {
-	var omitted rpc.NeedleSet
+func (l *layout) listMissingNeedles(shards ...state.Copy) metadata.NeedleSet {
+	var omitted metadata.NeedleSet
 	for _, stored := range shards {
 		omitted = omitted.Union(stored.Omitted)
 	}
@@ -19,7 +20,7 @@ func (l *layout) listMissingNeedles(shards ...state.Copy) rpc.NeedleSet {
 	}
 	missing := roaring.AndNot(omitted.ToBitmap(), l.Tombstones)
 	missing.RemoveRange(uint64(l.Volume.FinalLength), cluster.MaxNeedleCount)
-	return rpc.NewNeedleSet(missing)
+	return metadata.NewNeedleSet(missing)
 }
 
 func (l *layout) countMissingNeedles(stored state.Copy) uint64 {
@@ -48,14 +49,14 @@ func (l *layout) countAlarmedNeedles(shards []state.Copy) uint32 {
 }
 
 // listRestoredNeedles returns the needles that were given up or dismissed, and now have their full redundancy.
-func (l *layout) listRestoredNeedles() rpc.NeedleSet {
+func (l *layout) listRestoredNeedles() metadata.NeedleSet {
 	lost := l.Volume.AcceptedLoss.Union(l.Volume.Unacknowledged).Union(l.Volume.SuspectedTail)
 	if lost.IsZero() || l.isEmpty || !l.isFull() || !l.isSettled() {
-		return rpc.NeedleSet{}
+		return metadata.NeedleSet{}
 	}
 	restored := roaring.And(lost.ToBitmap(), newRange(0, l.Volume.FinalLength))
 	restored.AndNot(roaring.Or(l.missing.ToBitmap(), l.Tombstones))
-	return rpc.NewNeedleSet(restored)
+	return metadata.NewNeedleSet(restored)
 }
 
 // listRecordedNeedles returns the needles that a shard may hold, according to its record.
@@ -73,11 +74,11 @@ func listRecordedNeedles(volume *state.Volume, stored state.Copy) *roaring.Bitma
 // PlanTailDismissal returns the command that ends the alarm for needles that seem never to have been acknowledged, or
 // nil. A short write replica may only have been rolled back, so a job of the other site must have missed them too, and
 // no shard in either site's record may hold them.
-func PlanTailDismissal(volume *state.Volume, peer rpc.DescribeVolumeResponse) *state.SealVolume {
+func PlanTailDismissal(volume *state.Volume, peer protocol.DescribeVolumeResponse) *state.SealVolume {
 	if volume.IsExact || volume.SuspectedTail.IsZero() || peer.HasDetachedCopy {
 		return nil
 	}
-	peerRecord, omitted := &state.Volume{VolumeFact: volume.VolumeFact}, rpc.NeedleSet{}
+	peerRecord, omitted := &state.Volume{VolumeFact: volume.VolumeFact}, metadata.NeedleSet{}
 	for _, source := range peer.Sources {
 		peerRecord.RecordShard(source.Report)
 		omitted = omitted.Union(source.Report.Omitted)
@@ -91,7 +92,7 @@ func PlanTailDismissal(volume *state.Volume, peer rpc.DescribeVolumeResponse) *s
 	if tail.AndNot(volume.Unacknowledged.ToBitmap()); tail.IsEmpty() {
 		return nil
 	}
-	return &state.SealVolume{Volume: volume.Volume.ID, FinalLength: new(volume.FinalLength), Unanswered: volume.Unanswered, Unacknowledged: rpc.NewNeedleSet(tail)}
+	return &state.SealVolume{Volume: volume.Volume.ID, FinalLength: new(volume.FinalLength), Unanswered: volume.Unanswered, Unacknowledged: metadata.NewNeedleSet(tail)}
 }
 
 // PlanLossAcceptance returns the command that gives up a volume's missing needles, and any beyond its length. It seals
@@ -105,7 +106,7 @@ func PlanLossAcceptance(input Input) *state.SealVolume {
 	}
 	accepted := newLayout(&input).missing
 	if !volume.IsExact {
-		accepted = accepted.Union(rpc.NewNeedleSet(newRange(volume.FinalLength, cluster.MaxNeedleCount)))
+		accepted = accepted.Union(metadata.NewNeedleSet(newRange(volume.FinalLength, cluster.MaxNeedleCount)))
 	}
 	return &state.SealVolume{Volume: volume.Volume.ID, FinalLength: new(volume.FinalLength), AcceptedLoss: accepted}
 }

@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 func TestLengthOfClusterVersion1RisesToItsLongestShard(t *testing.T) {
@@ -23,7 +23,7 @@ func TestLengthOfClusterVersion1RisesToItsLongestShard(t *testing.T) {
 
 func TestAcceptedLossEndsInBothSitesWhenTheNeedleIsRestored(t *testing.T) {
 	s := newSite(t, 2, true)
-	s.machine.MustApply(state.SealVolume{Volume: s.id, FinalLength: new(cluster.Sequence), AcceptedLoss: rpc.NewNeedleSet(roaring.BitmapOf(5, needleCount))})
+	s.machine.MustApply(state.SealVolume{Volume: s.id, FinalLength: new(cluster.Sequence), AcceptedLoss: metadata.NewNeedleSet(roaring.BitmapOf(5, needleCount))})
 	peerFact := s.getVolume().VolumeFact
 	s.requireJobs()
 	require.Equal(t, []uint32{needleCount}, peerFact.Merge(s.getVolume().VolumeFact).AcceptedLoss.ToBitmap().ToArray())
@@ -33,10 +33,10 @@ func TestParityIsNotKeptForANeedleThatItsStripeOmits(t *testing.T) {
 	stripe := &cluster.Stripe{ID: 1, Bounds: [...]cluster.Sequence{0, 1, 1, 1, 1}}
 	parity := state.Copy{ID: 2, Stripe: stripe, Fragment: cluster.DataFragments}
 	volume := &state.Volume{Copies: []state.Copy{{ID: 1, Stripe: stripe}, parity}}
-	beyondStripe := rpc.NewNeedleSet(roaring.Flip(roaring.New(), 1, cluster.MaxNeedleCount))
+	beyondStripe := metadata.NewNeedleSet(roaring.Flip(roaring.New(), 1, cluster.MaxNeedleCount))
 	inspections := planner.Inspections{parity.GetKey(): {Report: new(volume.GetReport(parity)), Excluded: beyondStripe}}
 	removal := planner.Removal{Candidates: []state.Copy{parity}}
 	require.Empty(t, planner.ProveRemoval(volume, roaring.New(), removal, inspections).Removable)
-	volume.Copies[0].Omitted = rpc.NewNeedleSet(roaring.BitmapOf(0))
+	volume.Copies[0].Omitted = metadata.NewNeedleSet(roaring.BitmapOf(0))
 	require.Len(t, planner.ProveRemoval(volume, roaring.New(), removal, inspections).Removable, 1)
 }

@@ -8,9 +8,10 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/placement"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const (
@@ -92,11 +93,11 @@ type Decision struct {
 	// Measure lists the shards whose garbage should be counted in bytes before a job starts.
 	Measure []state.Copy
 	// Missing has the live needles that the site lacks, whether or not they raise an alarm.
-	Missing rpc.NeedleSet
+	Missing metadata.NeedleSet
 	// HasSurplus is set if an available disk has a shard that is not part of the volume's redundancy.
 	HasSurplus bool
 	// Shortfall is set if the volume has fewer readable copies than it should.
-	Shortfall *rpc.Shortfall
+	Shortfall *protocol.Shortfall
 	// IsCompact is set if the volume is sealed and no copy on an available disk holds a deleted needle.
 	IsCompact bool
 	// RecheckAt is when time alone may change the decision, or zero.
@@ -119,14 +120,14 @@ const (
 )
 
 // GetPriority returns the priority of the job's disk I/O.
-func (u Urgency) GetPriority() rpc.JobPriority {
+func (u Urgency) GetPriority() metadata.JobPriority {
 	switch u {
 	case UrgencyUnreadable, UrgencyAtRisk:
-		return rpc.PriorityCritical
+		return metadata.PriorityCritical
 	case UrgencyDegraded:
-		return rpc.PriorityRepair
+		return metadata.PriorityRepair
 	}
-	return rpc.PriorityRewrite
+	return metadata.PriorityRewrite
 }
 
 // Purpose labels a job for operators.
@@ -148,7 +149,7 @@ var Purposes = []Purpose{Repair, Drain, Convert, Compact, Rebalance, Demote, Spr
 
 // Job is a job whose targets have no disks yet.
 type Job struct {
-	Kind        rpc.JobKind
+	Kind        metadata.JobKind
 	Purpose     Purpose
 	Urgency     Urgency
 	Generation  uint32
@@ -160,7 +161,7 @@ type Job struct {
 	Compacts bool
 	// MayUseFlash permits flash disks as targets if no hard disks qualify.
 	MayUseFlash bool
-	// MayOmit is that of rpc.Job.
+	// MayOmit is that of protocol.Job.
 	MayOmit bool
 	// Placement lacks Count and IsEligible, which depend on the running jobs.
 	Placement placement.Request

@@ -11,11 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/placement"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/directory/state/statetest"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const (
@@ -57,7 +58,7 @@ func (s *site) addVolume(isSealed bool) {
 	}
 	s.id = s.machine.MustApply(state.CreateVolume{Volume: volume}).Volume
 	for index := range volume.Originals[0] {
-		s.reportCopy(index, func(report *rpc.CopyReport) {
+		s.reportCopy(index, func(report *metadata.CopyReport) {
 			report.Open, report.End, report.SizeBytes = false, needleCount, needleCount<<20
 		})
 	}
@@ -68,11 +69,11 @@ func (s *site) addVolume(isSealed bool) {
 
 func (s *site) getVolume() *state.Volume { return s.machine.MustGetVolume(s.id) }
 
-func (s *site) reportCopy(index int, edit func(*rpc.CopyReport)) {
+func (s *site) reportCopy(index int, edit func(*metadata.CopyReport)) {
 	volume := s.getVolume()
 	report := volume.GetReport(volume.Copies[index])
 	edit(&report)
-	s.machine.MustApply(state.ReportCopies{Process: cluster.ProcessID(report.Disk), Disk: report.Disk, Copies: []rpc.CopyReport{report}})
+	s.machine.MustApply(state.ReportCopies{Process: cluster.ProcessID(report.Disk), Disk: report.Disk, Copies: []metadata.CopyReport{report}})
 }
 
 func (s *site) editDisk(id cluster.DiskID, edit func(*planner.Disk)) {
@@ -140,12 +141,12 @@ func (s *site) runJob(plan *planner.Job) bool {
 	job := state.Job{ID: cluster.JobID(s.lastID), Kind: plan.Kind, Generation: plan.Generation, NeedleCount: plan.NeedleCount, Compacts: plan.Compacts}
 	for index, disk := range chosen {
 		s.lastID++
-		job.Targets = append(job.Targets, rpc.JobTarget{Process: cluster.ProcessID(disk.ID), Disk: disk.ID, Copy: s.lastID, Fragment: plan.Targets[index].Fragment})
+		job.Targets = append(job.Targets, metadata.JobTarget{Process: cluster.ProcessID(disk.ID), Disk: disk.ID, Copy: s.lastID, Fragment: plan.Targets[index].Fragment})
 		job.Replaces = append(job.Replaces, plan.Targets[index].Replaces...)
 	}
-	request := rpc.Job{ID: job.ID, Kind: job.Kind, Volume: s.id, NeedleCount: job.NeedleCount, Generation: job.Generation, Targets: job.Targets}
+	request := protocol.Job{ID: job.ID, Kind: job.Kind, Volume: s.id, NeedleCount: job.NeedleCount, Generation: job.Generation, Targets: job.Targets}
 	if stripe := volume.FindStripe(); stripe != nil {
-		request.Sources = []rpc.JobSource{{Report: rpc.CopyReport{Info: cluster.CopyInfo{Stripe: *stripe}}}}
+		request.Sources = []protocol.JobSource{{Report: metadata.CopyReport{Info: cluster.CopyInfo{Stripe: *stripe}}}}
 	}
 	output := statetest.NewJobOutput(request, func(start, end cluster.Sequence) uint32 {
 		return uint32(s.input.Tombstones.CardinalityInRange(uint64(start), uint64(end)))
@@ -199,10 +200,10 @@ func TestUnreachableCopyIsReportedButRepairedOnlyOnceLost(t *testing.T) {
 // Failure kind 10.
 func TestShortAndDamagedCopiesAreReplacedInASiteOfTwo(t *testing.T) {
 	s := newSite(t, 2, true)
-	s.reportCopy(0, func(report *rpc.CopyReport) { report.End-- })
+	s.reportCopy(0, func(report *metadata.CopyReport) { report.End-- })
 	require.Contains(t, s.decideNext().Shortfall.Reason, "lacks needles")
 	s.requireJobs("repair replicas 1")
-	s.reportCopy(0, func(report *rpc.CopyReport) { report.Damaged = true })
+	s.reportCopy(0, func(report *metadata.CopyReport) { report.Damaged = true })
 	s.requireJobs("repair replicas 1")
 	require.Len(t, s.getVolume().Copies, 2)
 	require.Nil(t, s.decideNext().Shortfall)
@@ -219,7 +220,7 @@ func TestVolumeGetsJobsOnceItHasAProvisionalLength(t *testing.T) {
 	require.True(t, s.decideNext().Shortfall.IsUnconfirmed)
 
 	s.editDisk(1, func(disk *planner.Disk) { disk.Availability = planner.Available })
-	s.reportCopy(0, func(report *rpc.CopyReport) { report.End++ })
+	s.reportCopy(0, func(report *metadata.CopyReport) { report.End++ })
 	require.Nil(t, s.decideNext().Removal)
 	s.requireJobs("repair replicas 1", "convert stripe 6")
 	require.EqualValues(t, needleCount+1, s.getVolume().FindStripe().Bounds[cluster.DataFragments])
@@ -339,7 +340,7 @@ func (s *site) injectFault() {
 	case 2:
 		s.editDisk(disk, func(disk *planner.Disk) { disk.Draining = !disk.Draining })
 	case 3:
-		s.reportCopy(copyIndex, func(report *rpc.CopyReport) { report.Damaged = true })
+		s.reportCopy(copyIndex, func(report *metadata.CopyReport) { report.Damaged = true })
 	case 4:
 		s.input.Tombstones.AddRange(0, s.random.Uint64N(needleCount))
 	case 5:
@@ -348,7 +349,7 @@ func (s *site) injectFault() {
 		s.input.MoveFrom = disk
 	case 7: // a copy that the directory did not know appears
 		s.lastID++
-		s.reportCopy(copyIndex, func(report *rpc.CopyReport) { report.Info.Copy, report.Disk = s.lastID, disk })
+		s.reportCopy(copyIndex, func(report *metadata.CopyReport) { report.Info.Copy, report.Disk = s.lastID, disk })
 	}
 }
 

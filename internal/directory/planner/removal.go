@@ -8,7 +8,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // Removal proposes to remove surplus shards. It is derived from the record; ProveRemoval decides, from inspections.
@@ -22,7 +22,7 @@ type Removal struct {
 }
 
 // Inspections has the answers of the stores. A shard whose store did not answer has none.
-type Inspections map[state.ShardKey]rpc.ShardInspection
+type Inspections map[state.ShardKey]protocol.ShardInspection
 
 // Proof is the result of ProveRemoval.
 type Proof struct {
@@ -76,7 +76,7 @@ func listRedundantNeedles(witnesses []state.Copy, inspections Inspections) *roar
 }
 
 // listNeededNeedles returns the needles that a shard may hold, and that nothing permits to drop.
-func listNeededNeedles(volume *state.Volume, tombstones *roaring.Bitmap, inspection rpc.ShardInspection) *roaring.Bitmap {
+func listNeededNeedles(volume *state.Volume, tombstones *roaring.Bitmap, inspection protocol.ShardInspection) *roaring.Bitmap {
 	needed := newRange(0, cluster.MaxNeedleCount)
 	needed.AndNot(inspection.Excluded.ToBitmap())
 	if report := inspection.Report; report != nil && report.Info.Form != cluster.Replica {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // verification says up to which possible branch of the Raft history the member has checked the marks.
@@ -17,20 +19,20 @@ type verification struct {
 }
 
 // CheckCursor returns an error if the directory has lost a version that holder has seen.
-func (s *State) CheckCursor(ctx context.Context, cursor rpc.Cursor, holder string) error {
-	return s.checkMarks(ctx, func(meta state.Meta) (*rpc.Rollback, error) { return s.findLostVersion(meta, cursor, holder) })
+func (s *State) CheckCursor(ctx context.Context, cursor metadata.Cursor, holder string) error {
+	return s.checkMarks(ctx, func(meta state.Meta) (*protocol.Rollback, error) { return s.findLostVersion(meta, cursor, holder) })
 }
 
 // CheckPeerMarks returns an error if the other site's identity shows that this directory was rolled back or replaced.
-func (s *State) CheckPeerMarks(ctx context.Context, peer rpc.PeerIdentity) error {
-	return s.checkMarks(ctx, func(meta state.Meta) (found *rpc.Rollback, err error) {
+func (s *State) CheckPeerMarks(ctx context.Context, peer metadata.PeerIdentity) error {
+	return s.checkMarks(ctx, func(meta state.Meta) (found *protocol.Rollback, err error) {
 		if _, refusal := meta.CheckPeer(peer); refusal != nil {
 			return nil, nil //nolint:nilerr // the marks of an outdated peer are no evidence of a rollback
 		}
 		found = meta.CompareIncarnations(peer)
 		for _, version := range []uint64{peer.Marks.Imported, peer.Marks.Confirmed} {
 			if found == nil && err == nil {
-				found, err = s.findLostVersion(meta, rpc.Cursor{Incarnation: peer.Peer, Version: version}, "the other site")
+				found, err = s.findLostVersion(meta, metadata.Cursor{Incarnation: peer.Peer, Version: version}, "the other site")
 			}
 		}
 		return found, err
@@ -38,17 +40,17 @@ func (s *State) CheckPeerMarks(ctx context.Context, peer rpc.PeerIdentity) error
 }
 
 // CheckBranchMarks returns an error if the directory has lost a command that a diverged member has applied.
-func (s *State) CheckBranchMarks(ctx context.Context, branch rpc.PeerIdentity, holder string) error {
-	return s.checkMarks(ctx, func(meta state.Meta) (*rpc.Rollback, error) {
+func (s *State) CheckBranchMarks(ctx context.Context, branch metadata.PeerIdentity, holder string) error {
+	return s.checkMarks(ctx, func(meta state.Meta) (*protocol.Rollback, error) {
 		if !meta.HasKey(branch.Incarnation) {
-			return &rpc.Rollback{Incarnation: meta.Incarnation, Evidence: fmt.Sprintf("%s has the later incarnation %#x", holder, branch.Incarnation)}, nil
+			return &protocol.Rollback{Incarnation: meta.Incarnation, Evidence: fmt.Sprintf("%s has the later incarnation %#x", holder, branch.Incarnation)}, nil
 		}
-		return s.findLostVersion(meta, rpc.Cursor{Incarnation: branch.Incarnation, Version: branch.Version}, holder)
+		return s.findLostVersion(meta, metadata.Cursor{Incarnation: branch.Incarnation, Version: branch.Version}, holder)
 	})
 }
 
 // checkMarks records what find still reports after a read barrier, before which the member may only be lagging.
-func (s *State) checkMarks(ctx context.Context, find func(state.Meta) (*rpc.Rollback, error)) error {
+func (s *State) checkMarks(ctx context.Context, find func(state.Meta) (*protocol.Rollback, error)) error {
 	found, err := find(s.GetMeta())
 	if found != nil && err == nil {
 		if err = s.Group.AwaitReadBarrier(ctx); err == nil {
@@ -66,7 +68,7 @@ func (s *State) checkMarks(ctx context.Context, find func(state.Meta) (*rpc.Roll
 	return newRollbackError(found)
 }
 
-func (s *State) findLostVersion(meta state.Meta, mark rpc.Cursor, holder string) (_ *rpc.Rollback, err error) {
+func (s *State) findLostVersion(meta state.Meta, mark metadata.Cursor, holder string) (_ *protocol.Rollback, err error) {
 	if mark.Incarnation != meta.Incarnation {
 		return nil, nil
 	}
@@ -80,11 +82,11 @@ func (s *State) findLostVersion(meta state.Meta, mark rpc.Cursor, holder string)
 	if !isLost || err != nil {
 		return nil, err
 	}
-	return &rpc.Rollback{Incarnation: meta.Incarnation, Evidence: fmt.Sprintf("%s has seen version %d, which is not in this history", holder, mark.Version)}, nil
+	return &protocol.Rollback{Incarnation: meta.Incarnation, Evidence: fmt.Sprintf("%s has seen version %d, which is not in this history", holder, mark.Version)}, nil
 }
 
 // GetRollback returns this member's finding about the current incarnation, or nil.
-func (s *State) GetRollback() *rpc.Rollback {
+func (s *State) GetRollback() *protocol.Rollback {
 	if found := s.rollback.Load(); found != nil && found.Incarnation == s.GetMeta().Incarnation {
 		return found
 	}
@@ -102,8 +104,8 @@ func (s *State) CheckHistory() error {
 	return nil
 }
 
-func newRollbackError(found *rpc.Rollback) error {
-	return rpc.Errorf(rpc.CodeUnavailable, "directory %#x is out of date: %s", found.Incarnation, found.Evidence)
+func newRollbackError(found *protocol.Rollback) error {
+	return errcode.Errorf(errcode.Unavailable, "directory %#x is out of date: %s", found.Incarnation, found.Evidence)
 }
 
 // IsVerified reports whether the member has checked the marks since its start and the last possible branch.

@@ -15,10 +15,12 @@ import (
 
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/panics"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
@@ -49,7 +51,7 @@ func (t *Topology) FindOwner(id cluster.DiskID) (state.Node, bool) {
 
 // DescribeVolume locates this site's originals and the copies of volume, which may be nil. The sources that are
 // most likely to supply every needle come first.
-func (t *Topology) DescribeVolume(originals [cluster.ReplicasPerSite]cluster.Original, volume *state.Volume) (response rpc.DescribeVolumeResponse) {
+func (t *Topology) DescribeVolume(originals [cluster.ReplicasPerSite]cluster.Original, volume *state.Volume) (response protocol.DescribeVolumeResponse) {
 	for index, original := range originals {
 		for _, claimant := range t.ListClaimants(original.Disk) {
 			response.Claimants[index] = append(response.Claimants[index], claimant.Node.Endpoint)
@@ -59,7 +61,7 @@ func (t *Topology) DescribeVolume(originals [cluster.ReplicasPerSite]cluster.Ori
 	if volume == nil {
 		return response
 	}
-	var fallbacks []rpc.JobSource
+	var fallbacks []protocol.JobSource
 	stripe := volume.FindStripe()
 	for _, stored := range volume.Copies {
 		owner, exists := t.FindOwner(stored.Disk)
@@ -67,7 +69,7 @@ func (t *Topology) DescribeVolume(originals [cluster.ReplicasPerSite]cluster.Ori
 			response.HasDetachedCopy = true
 			continue
 		}
-		source := rpc.JobSource{Endpoint: owner.Node.Endpoint, Report: volume.GetReport(stored)}
+		source := protocol.JobSource{Endpoint: owner.Node.Endpoint, Report: volume.GetReport(stored)}
 		if stored.IsInLayout(stripe) && volume.IsComplete(stored) && owner.Health != cluster.Down && t.Disks[stored.Disk].Health != cluster.Down {
 			response.Sources = append(response.Sources, source)
 		} else {
@@ -97,7 +99,7 @@ type State struct {
 	Group              *consensus.Group
 	// HistorySignal is notified when a rollback was found, or a request waits for SetVerified.
 	HistorySignal wakeup.Signal
-	rollback      atomic.Pointer[rpc.Rollback]
+	rollback      atomic.Pointer[protocol.Rollback]
 	verification  atomic.Pointer[verification]
 
 	mutex     sync.RWMutex
@@ -170,7 +172,7 @@ func (s *State) GetVolume(id cluster.VolumeID) (volume *state.Volume, err error)
 }
 
 // SelectNewFacts is that of state.View.
-func (s *State) SelectNewFacts(facts rpc.Facts) (selected rpc.Facts, err error) {
+func (s *State) SelectNewFacts(facts metadata.Facts) (selected metadata.Facts, err error) {
 	err = s.View(func(view state.View) error {
 		selected, err = view.SelectNewFacts(facts)
 		return err
@@ -197,7 +199,7 @@ func (s *State) GetUsableMeta() (state.Meta, error) {
 	meta := s.GetMeta()
 	switch {
 	case s.Group.IsReceivingSnapshot():
-		return meta, rpc.Errorf(rpc.CodeUnavailable, "this member is receiving a snapshot")
+		return meta, errcode.Errorf(errcode.Unavailable, "this member is receiving a snapshot")
 	case !meta.IsImported():
 		return meta, state.ErrNotImported
 	}

@@ -4,10 +4,12 @@ import (
 	"context"
 	"slices"
 
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const maxPageBytes = 512 << 10
@@ -15,9 +17,9 @@ const maxPageBytes = 512 << 10
 // mergeBranch gives the leader all facts of this member, which may hold the last copy of some, and then discards the
 // member's state. The leader refuses the first, empty page unless the member has diverged.
 func (g *Guard) mergeBranch(ctx context.Context, appliedIndex uint64) error {
-	request := rpc.MergeBranchRequest{Member: g.State.Group.GetStatus().Name, Branch: g.State.GetMeta().GetIdentity()}
-	for position := (rpc.ScanPosition{}); ; {
-		if _, err := callDirectory(ctx, rpc.MergeBranch, g.Directory, request); err != nil {
+	request := protocol.MergeBranchRequest{Member: g.State.Group.GetStatus().Name, Branch: g.State.GetMeta().GetIdentity()}
+	for position := (metadata.ScanPosition{}); ; {
+		if _, err := callDirectory(ctx, protocol.MergeBranch, g.Directory, request); err != nil {
 			return err
 		}
 		if position.Complete {
@@ -33,8 +35,8 @@ func (g *Guard) mergeBranch(ctx context.Context, appliedIndex uint64) error {
 	}
 }
 
-// MergeBranch serves rpc.MergeBranch.
-func MergeBranch(ctx context.Context, local *replicated.State, request rpc.MergeBranchRequest) error {
+// MergeBranch serves protocol.MergeBranch.
+func MergeBranch(ctx context.Context, local *replicated.State, request protocol.MergeBranchRequest) error {
 	// A deposed leader may be the one that has diverged.
 	if err := local.Group.AwaitReadBarrier(ctx); err != nil {
 		return err
@@ -42,7 +44,7 @@ func MergeBranch(ctx context.Context, local *replicated.State, request rpc.Merge
 	if !slices.ContainsFunc(local.Group.GetStatus().Members, func(member consensus.MemberStatus) bool {
 		return member.Name == request.Member && member.Diverged
 	}) {
-		return rpc.Errorf(rpc.CodeConflict, "member %q has not diverged", request.Member)
+		return errcode.Errorf(errcode.Conflict, "member %q has not diverged", request.Member)
 	}
 	if err := local.CheckBranchMarks(ctx, request.Branch, "member "+request.Member); err != nil {
 		return err

@@ -10,8 +10,10 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -30,11 +32,11 @@ type Guard struct {
 	State                    *replicated.State
 	Directory, PeerDirectory *rpc.DirectoryClient
 	// SetPeerCursor gets the position up to which this directory has the other site's tombstones.
-	SetPeerCursor func(rpc.Cursor)
+	SetPeerCursor func(metadata.Cursor)
 	Logger        *slog.Logger
 
 	// peer is the other site's latest answer.
-	peer     rpc.DescribeDirectoryResponse
+	peer     protocol.DescribeDirectoryResponse
 	polledAt time.Time
 }
 
@@ -48,7 +50,7 @@ func (g *Guard) Run(ctx context.Context) error {
 		case status.Leader == "" && status.StuckIndex == 0:
 			err = g.assistRecovery(ctx)
 		case found != nil:
-			_, err = callDirectory(ctx, rpc.ReportRollback, g.Directory, *found)
+			_, err = callDirectory(ctx, protocol.ReportRollback, g.Directory, *found)
 		case !g.State.IsVerified():
 			err = g.verifyHistory(ctx)
 		case time.Since(g.polledAt) >= pollInterval:
@@ -62,17 +64,17 @@ func (g *Guard) Run(ctx context.Context) error {
 	return nil
 }
 
-func callDirectory[Request, Response any](ctx context.Context, method rpc.Method[Request, Response], directory *rpc.DirectoryClient, request Request) (Response, error) {
+func callDirectory[Request, Response any](ctx context.Context, method protocol.Method[Request, Response], directory *rpc.DirectoryClient, request Request) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, markTimeout)
 	defer cancel()
-	return method.CallDirectory(ctx, directory, request)
+	return rpc.CallDirectory(ctx, directory, method, request)
 }
 
 func (g *Guard) fetchPeer(ctx context.Context, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	g.polledAt = time.Now()
-	response, err := rpc.DescribeDirectory.CallDirectory(ctx, g.PeerDirectory, g.State.GetMeta().Incarnation)
+	response, err := rpc.CallDirectory(ctx, g.PeerDirectory, protocol.DescribeDirectory, g.State.GetMeta().Incarnation)
 	if err == nil {
 		g.peer = response
 	}

@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/directory/state/statetest"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 func TestOldestSealedVolumesLeaveAFlashDiskUntilItsExcessIsCovered(t *testing.T) {
@@ -25,7 +25,7 @@ func TestOldestSealedVolumesLeaveAFlashDiskUntilItsExcessIsCovered(t *testing.T)
 		volume := machine.MustGetVolume(machine.MustApply(state.CreateVolume{Volume: created}).Volume)
 		report := volume.GetReport(volume.Copies[0])
 		report.Open, report.End, report.SizeBytes = false, 1, volumeBytes
-		machine.MustApply(state.ReportCopies{Process: 1, Disk: flash, Copies: []rpc.CopyReport{report}})
+		machine.MustApply(state.ReportCopies{Process: 1, Disk: flash, Copies: []metadata.CopyReport{report}})
 		ids = append(ids, volume.Volume.ID)
 	}
 	slices.Reverse(ids)

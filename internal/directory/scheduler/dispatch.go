@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/panics"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 const (
@@ -161,7 +161,7 @@ func (s *Scheduler) recordJobResult(e *entry, job *runningJob, err error) {
 		logger.Info("job completed", "duration", time.Since(job.startedAt).Round(time.Millisecond))
 	case s.term.Err() == nil && !errors.Is(err, errStaleDecision):
 		e.recordFailure(err, job.purpose == planner.Repair)
-		e.history.RecordFailure(job.plan, rpc.GetCode(err))
+		e.history.RecordFailure(job.plan, errcode.GetCode(err))
 		s.jobs.failedCount++
 		s.jobs.lastFailure = string(job.purpose) + " of volume " + e.volume.String() + ": " + err.Error()
 		s.options.FinishedJobs.WithLabelValues(string(job.purpose), "failed").Inc()

@@ -6,9 +6,10 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const (
@@ -78,7 +79,7 @@ func (s *Scheduler) assessVolume(view state.View, e *entry) (*assessment, error)
 	}
 	input := s.options.Fleet.NewPlannerInput(volume)
 	input.Policy, input.History, input.MoveFrom = s.options.Policy, e.history, e.moveFrom
-	input.ForceConvert, input.ForceCompact = e.hasOperation(rpc.OperationConvert), e.needsCompaction()
+	input.ForceConvert, input.ForceCompact = e.hasOperation(protocol.OperationConvert), e.needsCompaction()
 	input.ClockCorrection = s.options.State.GetClockCorrection(input.Now)
 	if input.Tombstones, input.Trash, err = view.GetTrash(e.volume, input.GetTrashSinceUnix(), input.GetLatestTrashUnix()); err != nil {
 		return nil, err
@@ -162,7 +163,7 @@ func (e *entry) chooseCommand(assessed *assessment) state.Command {
 		return state.AbortJob{Volume: e.volume, Job: job.ID} // it has no driver in this term
 	case assessed.Revise != nil:
 		return *assessed.Revise
-	case e.hasOperation(rpc.OperationAcceptLoss):
+	case e.hasOperation(protocol.OperationAcceptLoss):
 		if acceptance := assessed.planLossAcceptance(); acceptance != nil {
 			return *acceptance
 		}
@@ -177,7 +178,7 @@ func (s *Scheduler) startCommand(e *entry, command state.Command) {
 		return func() {
 			s.actionCount--
 			// A conflict only means that the volume changed after the decision.
-			if err != nil && rpc.GetCode(err) != rpc.CodeConflict {
+			if err != nil && errcode.GetCode(err) != errcode.Conflict {
 				e.commandRetryAt = time.Now().Add(commandRetryDelay)
 			}
 		}

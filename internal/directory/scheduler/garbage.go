@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/fleet"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -32,12 +34,12 @@ func (s *Scheduler) startMeasurement(e *entry, assessed *assessment) {
 func (s *Scheduler) measureGarbage(assessed *assessment) error {
 	ctx, cancel := context.WithTimeout(s.term, measurementTimeout)
 	defer cancel()
-	garbage := rpc.NewNeedleSet(planner.ListGarbage(assessed.Volume, assessed.ListErasable()))
+	garbage := metadata.NewNeedleSet(planner.ListGarbage(assessed.Volume, assessed.ListErasable()))
 	command := state.RecordGarbage{Volume: assessed.Volume.Volume.ID, Revision: assessed.Volume.Revision}
 	var mutex sync.Mutex
 	err := s.callHolders(assessed.Measure, func(stored state.Copy, disk fleet.Disk) error {
-		request := rpc.MeasureGarbageRequest{Shard: assessed.getAddress(stored, disk), Garbage: garbage}
-		measured, err := rpc.MeasureGarbage.Call(ctx, s.options.Client, disk.Endpoint, request)
+		request := protocol.MeasureGarbageRequest{Shard: assessed.getAddress(stored, disk), Garbage: garbage}
+		measured, err := rpc.Call(ctx, s.options.Client, disk.Endpoint, protocol.MeasureGarbage, request)
 		mutex.Lock()
 		defer mutex.Unlock()
 		command.Garbage = command.Garbage.Add(measured)

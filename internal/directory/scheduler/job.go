@@ -8,8 +8,11 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -45,7 +48,7 @@ func newRunningJob(assessed *assessment, placed *jobPlacement) *runningJob {
 	}
 	for index, target := range placed.targets {
 		record.Replaces = append(record.Replaces, plan.Targets[index].Replaces...)
-		record.Targets = append(record.Targets, rpc.JobTarget{
+		record.Targets = append(record.Targets, metadata.JobTarget{
 			Endpoint: target.Endpoint, Process: target.Process, Disk: target.ID,
 			Copy: cluster.NewRandomID[cluster.CopyID](), Fragment: plan.Targets[index].Fragment,
 		})
@@ -67,13 +70,13 @@ func (j *runningJob) listNodes() (names []string) {
 func (s *Scheduler) runJob(ctx context.Context, job *runningJob, assessed *assessment) error {
 	local := s.options.State
 	_, err := local.Propose(s.term, state.StartJob{Volume: job.volume, Revision: assessed.Volume.Revision, Job: job.record})
-	if rpc.GetCode(err) == rpc.CodeConflict {
+	if errcode.GetCode(err) == errcode.Conflict {
 		return errStaleDecision
 	}
 	if err != nil {
 		return err
 	}
-	result, err := rpc.RunJob.Call(ctx, s.options.Client, job.targets[0].Endpoint, s.buildRequest(job, assessed))
+	result, err := rpc.Call(ctx, s.options.Client, job.targets[0].Endpoint, protocol.RunJob, s.buildRequest(job, assessed))
 	if err == nil {
 		_, err = local.Propose(s.term, state.CommitJob{Volume: job.volume, Job: job.record.ID, Copies: result.Copies, SuspectedTail: result.SuspectedTail})
 	}
@@ -84,29 +87,29 @@ func (s *Scheduler) runJob(ctx context.Context, job *runningJob, assessed *asses
 	return err
 }
 
-func (s *Scheduler) buildRequest(job *runningJob, assessed *assessment) rpc.Job {
+func (s *Scheduler) buildRequest(job *runningJob, assessed *assessment) protocol.Job {
 	volume, record := assessed.Volume, job.record
 	sources, hasBothSites := s.listSources(volume)
-	if index := slices.IndexFunc(sources, func(source rpc.JobSource) bool { return source.Report.Info.Copy == job.source }); index > 0 {
+	if index := slices.IndexFunc(sources, func(source protocol.JobSource) bool { return source.Report.Info.Copy == job.source }); index > 0 {
 		sources[0], sources[index] = sources[index], sources[0]
 	}
-	request := rpc.Job{
+	request := protocol.Job{
 		ID: record.ID, Kind: record.Kind, Priority: assessed.Job.Urgency.GetPriority(),
 		Volume: job.volume, Salt: volume.Volume.Salt, ExpiresUnix: volume.Volume.ExpiresUnix, NeedleCount: record.NeedleCount, Generation: record.Generation,
-		Tombstones: rpc.EncodeBitmap(assessed.ListErasable()), Targets: record.Targets,
+		Tombstones: metadata.EncodeBitmap(assessed.ListErasable()), Targets: record.Targets,
 		Sources: sources, MayOmit: job.plan.MayOmit && (hasBothSites || len(sources) > 0),
 	}
 	if assessed.HasTrash() {
-		request.Trash = rpc.NewNeedleSet(assessed.Trash)
+		request.Trash = metadata.NewNeedleSet(assessed.Trash)
 	}
-	if record.Kind == rpc.RebuildFragments {
+	if record.Kind == metadata.RebuildFragments {
 		request.Stripe = volume.FindStripe().ID
 	}
 	return request
 }
 
 // listSources returns the volume's shards in this site, and then those in the other site if that answers.
-func (s *Scheduler) listSources(volume *state.Volume) (sources []rpc.JobSource, hasBothSites bool) {
+func (s *Scheduler) listSources(volume *state.Volume) (sources []protocol.JobSource, hasBothSites bool) {
 	remote, hasAnswered := s.describeRemotely(volume.Volume)
 	return append(s.describeLocally(volume).Sources, remote.Sources...), hasAnswered
 }

@@ -8,10 +8,11 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/directory/state/statetest"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const (
@@ -70,7 +71,7 @@ func (s *lifetimeSite) examineRecord(v *lifetimeVolume) {
 	}
 }
 
-func (v *lifetimeVolume) measureGarbage(assessed *assessment) (measured rpc.GarbageMeasurement) {
+func (v *lifetimeVolume) measureGarbage(assessed *assessment) (measured metadata.GarbageMeasurement) {
 	for _, stored := range assessed.Measure {
 		measured = measured.Add(statetest.MeasureGarbage(v.GetReport(stored), assessed.ListErasable()))
 	}
@@ -195,16 +196,16 @@ func (s *lifetimeSite) finishJob(v *lifetimeVolume, job *runningJob, deletedCoun
 	s.applyCommand(v, state.CommitJob{Volume: v.getID(), Job: job.record.ID, Copies: v.buildOutput(job.record, deletedCount)})
 }
 
-func (v *lifetimeVolume) buildOutput(record state.Job, deletedCount cluster.Sequence) []rpc.CopyReport {
-	reports := statetest.NewJobOutput(rpc.Job{
+func (v *lifetimeVolume) buildOutput(record state.Job, deletedCount cluster.Sequence) []metadata.CopyReport {
+	reports := statetest.NewJobOutput(protocol.Job{
 		ID: record.ID, Kind: record.Kind, Volume: v.getID(), Salt: v.Volume.Volume.Salt, NeedleCount: record.NeedleCount,
-		Generation: record.Generation, Targets: record.Targets, Sources: []rpc.JobSource{{Report: v.GetReport(v.Copies[0])}},
+		Generation: record.Generation, Targets: record.Targets, Sources: []protocol.JobSource{{Report: v.GetReport(v.Copies[0])}},
 	}, func(start, end cluster.Sequence) uint32 {
 		return uint32(min(end, deletedCount) - min(start, deletedCount))
 	})
 	for index := range reports {
 		report := &reports[index]
-		if report.SizeBytes = report.SizeBytes * v.lane.needleBytes / statetestNeedleBytes; record.Kind == rpc.RebuildFragments {
+		if report.SizeBytes = report.SizeBytes * v.lane.needleBytes / statetestNeedleBytes; record.Kind == metadata.RebuildFragments {
 			rebuilt := v.Copies[slices.IndexFunc(v.Copies, func(stored state.Copy) bool { return stored.Fragment == report.Info.Fragment })]
 			report.SizeBytes, report.DroppedCount = rebuilt.SizeBytes, rebuilt.DroppedCount
 		}

@@ -8,9 +8,10 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const (
@@ -28,7 +29,7 @@ const (
 
 // operation is an administrator's request in progress.
 type operation struct {
-	progress     rpc.Operation
+	progress     protocol.Operation
 	pendingCount int
 	isEnumerated bool
 	startedAt    time.Time
@@ -43,31 +44,31 @@ func (o *operation) recordProblem(counter *int, subject any, problem string) {
 	}
 }
 
-// StartOperation serves rpc.StartOperation.
-func (s *Scheduler) StartOperation(ctx context.Context, request rpc.StartOperationRequest) (rpc.Operation, error) {
+// StartOperation serves protocol.StartOperation.
+func (s *Scheduler) StartOperation(ctx context.Context, request protocol.StartOperationRequest) (protocol.Operation, error) {
 	if !s.options.State.GetMeta().IsImported() {
-		return rpc.Operation{}, state.ErrNotImported
+		return protocol.Operation{}, state.ErrNotImported
 	}
-	kinds := []rpc.OperationKind{rpc.OperationSeal, rpc.OperationConvert, rpc.OperationCompact, rpc.OperationScrub, rpc.OperationAcceptLoss}
+	kinds := []protocol.OperationKind{protocol.OperationSeal, protocol.OperationConvert, protocol.OperationCompact, protocol.OperationScrub, protocol.OperationAcceptLoss}
 	if !slices.Contains(kinds, request.Kind) {
-		return rpc.Operation{}, rpc.Errorf(rpc.CodeInvalid, "operation kind is %q, expected seal, convert, compact, scrub or accept-loss", request.Kind)
+		return protocol.Operation{}, errcode.Errorf(errcode.Invalid, "operation kind is %q, expected seal, convert, compact, scrub or accept-loss", request.Kind)
 	}
 	var volume *state.Volume
 	if request.Volume != nil {
 		var err error
 		if volume, err = s.options.State.GetVolume(*request.Volume); err != nil {
-			return rpc.Operation{}, err
+			return protocol.Operation{}, err
 		} else if volume == nil {
-			return rpc.Operation{}, rpc.Errorf(rpc.CodeInvalid, "volume %s does not exist", *request.Volume)
+			return protocol.Operation{}, errcode.Errorf(errcode.Invalid, "volume %s does not exist", *request.Volume)
 		}
 	}
 	if err := s.addOperation(request, volume); err != nil {
-		return rpc.Operation{}, err
+		return protocol.Operation{}, err
 	}
 	return s.GetOperation(ctx, request.ID)
 }
 
-func (s *Scheduler) addOperation(request rpc.StartOperationRequest, volume *state.Volume) error {
+func (s *Scheduler) addOperation(request protocol.StartOperationRequest, volume *state.Volume) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.operations[request.ID] != nil {
@@ -80,22 +81,22 @@ func (s *Scheduler) addOperation(request rpc.StartOperationRequest, volume *stat
 		}
 	}
 	if runningCount >= maxOperations {
-		return rpc.Errorf(rpc.CodeOverloaded, "%d operations are running", runningCount)
+		return errcode.Errorf(errcode.Overloaded, "%d operations are running", runningCount)
 	}
-	added := &operation{progress: rpc.Operation{ID: request.ID, Kind: request.Kind}, startedAt: time.Now()}
+	added := &operation{progress: protocol.Operation{ID: request.ID, Kind: request.Kind}, startedAt: time.Now()}
 	if volume != nil {
 		added.progress.Subject = volume.Volume.ID.String()
 	}
 	s.operations[request.ID] = added
 	switch {
-	case request.Kind == rpc.OperationScrub:
+	case request.Kind == protocol.OperationScrub:
 		s.startScrub(added, volume)
 	case volume != nil:
 		s.attachOperation(added, volume.Volume.ID)
 		added.isEnumerated = true
-	case request.Kind == rpc.OperationCompact:
+	case request.Kind == protocol.OperationCompact:
 		go s.startFullCompaction(added)
-	case request.Kind == rpc.OperationSeal:
+	case request.Kind == protocol.OperationSeal:
 		s.scans.queue = append(s.scans.queue, &scan{list: state.View.ListAttentionIDs, operation: added})
 	default:
 		s.scans.queue = append(s.scans.queue, &scan{list: state.View.ListVolumeIDs, operation: added})
@@ -104,25 +105,25 @@ func (s *Scheduler) addOperation(request rpc.StartOperationRequest, volume *stat
 	return nil
 }
 
-// GetOperation serves rpc.GetOperation.
-func (s *Scheduler) GetOperation(_ context.Context, id rpc.OperationID) (rpc.Operation, error) {
+// GetOperation serves protocol.GetOperation.
+func (s *Scheduler) GetOperation(_ context.Context, id protocol.OperationID) (protocol.Operation, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	found := s.operations[id]
 	if found == nil {
-		return rpc.Operation{}, rpc.Errorf(rpc.CodeConflict, "this leader has no operation %016x", uint64(id))
+		return protocol.Operation{}, errcode.Errorf(errcode.Conflict, "this leader has no operation %016x", uint64(id))
 	}
 	return found.getProgress(), nil
 }
 
-func (o *operation) getProgress() rpc.Operation {
+func (o *operation) getProgress() protocol.Operation {
 	progress := o.progress
 	progress.Problems, progress.Age = slices.Clone(progress.Problems), time.Since(o.startedAt)
 	return progress
 }
 
 func (s *Scheduler) expireOperations(now time.Time) {
-	maps.DeleteFunc(s.operations, func(_ rpc.OperationID, o *operation) bool {
+	maps.DeleteFunc(s.operations, func(_ protocol.OperationID, o *operation) bool {
 		if o.endedAt.IsZero() && o.isEnumerated && o.pendingCount == 0 {
 			o.endedAt, o.progress.Finished = now, true
 		}
@@ -144,13 +145,13 @@ func (s *Scheduler) attachOperation(o *operation, id cluster.VolumeID) {
 	s.scheduleEntry(e, time.Now())
 }
 
-func (e *entry) hasOperation(kind rpc.OperationKind) bool {
+func (e *entry) hasOperation(kind protocol.OperationKind) bool {
 	return slices.ContainsFunc(e.operations, func(o *operation) bool { return o.progress.Kind == kind })
 }
 
 func (e *entry) needsCompaction() bool {
 	return slices.ContainsFunc(e.operations, func(o *operation) bool {
-		return o.progress.Kind == rpc.OperationCompact && !slices.Contains(e.compacted, o)
+		return o.progress.Kind == protocol.OperationCompact && !slices.Contains(e.compacted, o)
 	})
 }
 
@@ -195,19 +196,19 @@ func (s *Scheduler) settleOperations(e *entry, assessed *assessment) {
 	}
 }
 
-func evaluateOperation(kind rpc.OperationKind, wasCompacted bool, assessed *assessment) (isDone bool, obstacle string) {
+func evaluateOperation(kind protocol.OperationKind, wasCompacted bool, assessed *assessment) (isDone bool, obstacle string) {
 	class := assessed.Volume.GetClass()
 	switch {
-	case kind == rpc.OperationSeal:
+	case kind == protocol.OperationSeal:
 		return class != state.Unsealed, ""
 	case assessed.Revise != nil:
 		return false, ""
-	case kind == rpc.OperationAcceptLoss:
+	case kind == protocol.OperationAcceptLoss:
 		// Only the repair of an unreadable volume finds out which needles are missing.
 		return assessed.planLossAcceptance() == nil && (assessed.Job == nil || assessed.Job.Urgency != planner.UrgencyUnreadable), ""
 	case class == state.Unsealed:
 		return false, "is not sealed"
-	case kind == rpc.OperationCompact:
+	case kind == protocol.OperationCompact:
 		return assessed.IsCompact || wasCompacted && !assessed.HasSurplus, ""
 	case class == state.Replicated && assessed.MachineCount < planner.MinStripeMachines:
 		return false, fmt.Sprintf("the site has %d machines, and conversion needs %d", assessed.MachineCount, planner.MinStripeMachines)

@@ -5,11 +5,11 @@ import (
 	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/fleet"
 	"github.com/mipic/haystore/internal/directory/placement"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 const (
@@ -69,7 +69,7 @@ func addToCounter[Key comparable](counters map[Key]int64, key Key, amount int64)
 func (l jobLoad) chooseSource(assessed *assessment, slotLimit int64) *jobPlacement {
 	job := assessed.Job
 	readBytes := job.Placement.SizeBytes
-	if job.Kind != rpc.BuildReplicas {
+	if job.Kind != metadata.BuildReplicas {
 		readBytes *= cluster.DataFragments
 	}
 	placed := &jobPlacement{diskBytes: map[cluster.DiskID]int64{}}
@@ -101,8 +101,8 @@ func (l jobLoad) chooseSource(assessed *assessment, slotLimit int64) *jobPlaceme
 	return nil
 }
 
-func getTargetLimit(kind rpc.JobKind, disk *placement.Disk, slotLimit int64) int64 {
-	if kind != rpc.BuildStripe {
+func getTargetLimit(kind metadata.JobKind, disk *placement.Disk, slotLimit int64) int64 {
+	if kind != metadata.BuildStripe {
 		return slotLimit
 	}
 	factor := max(disk.NodeDiskCount/disksPerStripeLimit, 1)

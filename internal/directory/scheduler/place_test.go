@@ -6,10 +6,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/placement"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 func TestJobsReadTheReplicaWhoseDiskHasLessWork(t *testing.T) {
@@ -19,7 +19,7 @@ func TestJobsReadTheReplicaWhoseDiskHasLessWork(t *testing.T) {
 			Volume: &state.Volume{Copies: []state.Copy{{ID: 11, Disk: 1}, {ID: 12, Disk: 2}}},
 			Disks:  map[cluster.DiskID]planner.Disk{1: {Node: "one"}, 2: {Node: "two"}},
 		},
-		Decision: planner.Decision{Job: &planner.Job{Kind: rpc.BuildStripe, Placement: placement.Request{SizeBytes: 100}}},
+		Decision: planner.Decision{Job: &planner.Job{Kind: metadata.BuildStripe, Placement: placement.Request{SizeBytes: 100}}},
 	}
 	load := newJobLoad()
 	var placements []*jobPlacement

@@ -11,6 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/sealing"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -35,7 +36,7 @@ func (s *Scheduler) scheduleRecovery(e *entry, assessed *assessment) time.Time {
 		IsWriterGone: !volume.Sealed && s.options.Fleet.IsWriterGone(volume.Volume),
 		IsReachable:  func(id cluster.DiskID) bool { return assessed.Disks[id].Availability == planner.Available },
 		IsDraining:   func(id cluster.DiskID) bool { return assessed.Disks[id].Draining },
-		IsOverdue:    !now.Before(deadline) || e.hasOperation(rpc.OperationSeal),
+		IsOverdue:    !now.Before(deadline) || e.hasOperation(protocol.OperationSeal),
 	})
 	switch {
 	case need == sealing.NotNeeded:
@@ -73,16 +74,16 @@ func (s *Scheduler) startRecovery(e *entry, volume *state.Volume) {
 func (s *Scheduler) fenceWriteReplicas(record *state.Volume) (results sealing.FenceResults) {
 	volume := record.Volume
 	var fences sync.WaitGroup
-	fenceSite := func(site cluster.Site, description rpc.DescribeVolumeResponse) {
+	fenceSite := func(site cluster.Site, description protocol.DescribeVolumeResponse) {
 		for index, claimants := range description.Claimants {
-			responses := make([]rpc.FenceResponse, len(claimants))
+			responses := make([]protocol.FenceResponse, len(claimants))
 			results[site][index] = sealing.FenceResult{Responses: responses, IsGivenUp: description.IsGivenUp[index]}
 			for position, endpoint := range claimants {
 				fences.Go(func() {
 					ctx, cancel := context.WithTimeout(s.term, fenceTimeout)
 					defer cancel()
-					request := rpc.FenceRequest{Volume: volume.ID, Original: volume.Originals[site][index]}
-					if response, err := rpc.FenceCopy.Call(ctx, s.options.Client, endpoint, request); err == nil {
+					request := protocol.FenceRequest{Volume: volume.ID, Original: volume.Originals[site][index]}
+					if response, err := rpc.Call(ctx, s.options.Client, endpoint, protocol.FenceCopy, request); err == nil {
 						responses[position] = response
 					}
 				})
@@ -96,7 +97,7 @@ func (s *Scheduler) fenceWriteReplicas(record *state.Volume) (results sealing.Fe
 	return results
 }
 
-func (s *Scheduler) describeLocally(volume *state.Volume) (description rpc.DescribeVolumeResponse) {
+func (s *Scheduler) describeLocally(volume *state.Volume) (description protocol.DescribeVolumeResponse) {
 	s.options.State.ReadTopology(func(topology *replicated.Topology) {
 		description = topology.DescribeVolume(volume.Volume.Originals[s.options.Site], volume)
 	})
@@ -104,13 +105,13 @@ func (s *Scheduler) describeLocally(volume *state.Volume) (description rpc.Descr
 }
 
 // describeRemotely returns an empty description if the other site does not answer.
-func (s *Scheduler) describeRemotely(volume cluster.Volume) (_ rpc.DescribeVolumeResponse, hasAnswered bool) {
+func (s *Scheduler) describeRemotely(volume cluster.Volume) (_ protocol.DescribeVolumeResponse, hasAnswered bool) {
 	if !s.options.IsLinkUp() {
-		return rpc.DescribeVolumeResponse{}, false
+		return protocol.DescribeVolumeResponse{}, false
 	}
 	ctx, cancel := context.WithTimeout(s.term, describeTimeout)
 	defer cancel()
-	description, err := rpc.DescribeVolume.CallDirectory(ctx, s.options.Peer, volume)
+	description, err := rpc.CallDirectory(ctx, s.options.Peer, protocol.DescribeVolume, volume)
 	if err != nil {
 		s.options.Logger.Debug("the other site did not describe a volume", "volume", volume.ID, "error", err)
 	}

@@ -8,9 +8,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/fleet"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -86,7 +88,7 @@ func (a *removalAttempt) removeShards(ctx context.Context) (obstacle string, err
 	proof, inspections, inspectErr := a.proveRemoval(ctx)
 	if unverified := a.listUnverified(proof); len(unverified) > 0 {
 		if err := a.callHolders(unverified, func(stored state.Copy, disk fleet.Disk) error {
-			_, err := rpc.VerifyShard.Call(ctx, a.options.Client, disk.Endpoint, a.assessed.getAddress(stored, disk))
+			_, err := rpc.Call(ctx, a.options.Client, disk.Endpoint, protocol.VerifyShard, a.assessed.getAddress(stored, disk))
 			return err
 		}); err != nil {
 			return "", err
@@ -99,8 +101,8 @@ func (a *removalAttempt) removeShards(ctx context.Context) (obstacle string, err
 	err = a.callHolders(proof.Removable, func(stored state.Copy, disk fleet.Disk) error {
 		ctx, cancel := context.WithTimeout(ctx, shardCallTimeout)
 		defer cancel()
-		request := rpc.RemoveShardRequest{Shard: a.assessed.getAddress(stored, disk), Permit: inspections[stored.GetKey()].Permit}
-		if _, err := rpc.RemoveShard.Call(ctx, a.options.Client, disk.Endpoint, request); err != nil {
+		request := protocol.RemoveShardRequest{Shard: a.assessed.getAddress(stored, disk), Permit: inspections[stored.GetKey()].Permit}
+		if _, err := rpc.Call(ctx, a.options.Client, disk.Endpoint, protocol.RemoveShard, request); err != nil {
 			return err
 		}
 		return a.recordShard(stored, disk, nil)
@@ -119,20 +121,20 @@ func (a *removalAttempt) listUnverified(proof planner.Proof) []state.Copy {
 func (a *removalAttempt) proveRemoval(ctx context.Context) (planner.Proof, planner.Inspections, error) {
 	removal, inspections := *a.assessed.Removal, planner.Inspections{}
 	// planner.Removal explains why the order matters.
-	candidateErr := a.inspectShards(ctx, removal.Candidates, rpc.InspectShardRequest{IsCandidate: true, Check: a.assessed.Missing}, inspections)
-	witnessErr := a.inspectShards(ctx, removal.Witnesses, rpc.InspectShardRequest{}, inspections)
+	candidateErr := a.inspectShards(ctx, removal.Candidates, protocol.InspectShardRequest{IsCandidate: true, Check: a.assessed.Missing}, inspections)
+	witnessErr := a.inspectShards(ctx, removal.Witnesses, protocol.InspectShardRequest{}, inspections)
 	return planner.ProveRemoval(a.assessed.Volume, a.assessed.Tombstones, removal, inspections), inspections, errors.Join(candidateErr, witnessErr)
 }
 
 // inspectShards adds to inspections, and corrects the record where a store contradicts it.
-func (a *removalAttempt) inspectShards(ctx context.Context, shards []state.Copy, template rpc.InspectShardRequest, inspections planner.Inspections) error {
+func (a *removalAttempt) inspectShards(ctx context.Context, shards []state.Copy, template protocol.InspectShardRequest, inspections planner.Inspections) error {
 	ctx, cancel := context.WithTimeout(ctx, shardCallTimeout)
 	defer cancel()
 	var mutex sync.Mutex
 	return a.callHolders(shards, func(stored state.Copy, disk fleet.Disk) error {
 		request := template
 		request.Shard = a.assessed.getAddress(stored, disk)
-		inspection, err := rpc.InspectShard.Call(ctx, a.options.Client, disk.Endpoint, request)
+		inspection, err := rpc.Call(ctx, a.options.Client, disk.Endpoint, protocol.InspectShard, request)
 		if err != nil {
 			return err
 		}
@@ -146,14 +148,14 @@ func (a *removalAttempt) inspectShards(ctx context.Context, shards []state.Copy,
 	})
 }
 
-func (a *removalAttempt) recordShard(stored state.Copy, disk fleet.Disk, report *rpc.CopyReport) error {
+func (a *removalAttempt) recordShard(stored state.Copy, disk fleet.Disk, report *metadata.CopyReport) error {
 	command := state.UpdateShard{Volume: a.assessed.Volume.Volume.ID, Shard: stored.GetKey(), Process: disk.Process, Report: report, IsRemoved: report == nil}
 	_, err := a.options.State.Propose(a.term, command)
 	return err
 }
 
-func (a *assessment) getAddress(stored state.Copy, disk fleet.Disk) rpc.ShardAddress {
-	return rpc.ShardAddress{Disk: disk.LabelID, Volume: a.Volume.Volume.ID, Copy: stored.ID}
+func (a *assessment) getAddress(stored state.Copy, disk fleet.Disk) metadata.ShardAddress {
+	return metadata.ShardAddress{Disk: disk.LabelID, Volume: a.Volume.Volume.ID, Copy: stored.ID}
 }
 
 // callHolders runs call for all shards at once.

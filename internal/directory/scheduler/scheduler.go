@@ -21,6 +21,7 @@ import (
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -78,11 +79,11 @@ type Scheduler struct {
 	scans   scans
 	// writers holds the unsealed volumes of this site's gateways, by node.
 	writers                   map[string]map[cluster.VolumeID]struct{}
-	shortfalls                map[cluster.VolumeID]rpc.Shortfall
+	shortfalls                map[cluster.VolumeID]protocol.Shortfall
 	actionCount, removalCount int
 	jobs                      jobTable
 	rebalancer                rebalancer
-	operations                map[rpc.OperationID]*operation
+	operations                map[protocol.OperationID]*operation
 	garbageAges               garbageAges
 }
 
@@ -131,11 +132,11 @@ func New(term context.Context, options Options) *Scheduler {
 		options: options, inbox: newInbox(), term: term,
 		entries:     map[cluster.VolumeID]*entry{},
 		writers:     map[string]map[cluster.VolumeID]struct{}{},
-		shortfalls:  map[cluster.VolumeID]rpc.Shortfall{},
+		shortfalls:  map[cluster.VolumeID]protocol.Shortfall{},
 		jobs:        newJobTable(),
 		garbageAges: newGarbageAges(options.Policy.EraseDeadline),
 		rebalancer:  rebalancer{cursors: map[cluster.DiskID]cluster.VolumeID{}, moves: map[cluster.DiskID]*entry{}},
-		operations:  map[rpc.OperationID]*operation{},
+		operations:  map[protocol.OperationID]*operation{},
 	}
 }
 

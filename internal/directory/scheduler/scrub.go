@@ -11,6 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -41,7 +42,7 @@ func (s *Scheduler) startScrub(o *operation, volume *state.Volume) {
 }
 
 // scrubStore has no timeout, because a full store takes hours, but fails once the store is down.
-func (s *Scheduler) scrubStore(store cluster.Node) (rpc.ScrubResult, error) {
+func (s *Scheduler) scrubStore(store cluster.Node) (protocol.ScrubResult, error) {
 	ctx, cancel := context.WithCancelCause(s.term)
 	defer cancel(nil)
 	go func() {
@@ -51,10 +52,10 @@ func (s *Scheduler) scrubStore(store cluster.Node) (rpc.ScrubResult, error) {
 		}
 		cancel(fmt.Errorf("node %s is down", store.Name))
 	}()
-	return rpc.ScrubDisks.Call(ctx, s.options.Client, store.Endpoint, rpc.Empty{})
+	return rpc.Call(ctx, s.options.Client, store.Endpoint, protocol.ScrubDisks, protocol.Empty{})
 }
 
-func (s *Scheduler) recordScrub(o *operation, node string, result rpc.ScrubResult, err error) {
+func (s *Scheduler) recordScrub(o *operation, node string, result protocol.ScrubResult, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	defer s.inbox.signal.Notify()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -53,7 +54,7 @@ func (s *Scheduler) startSearch(e *entry, assessed *assessment) {
 // findMissingNeedle has one of the volume's holders in this site search the shards of both sites.
 func (s *Scheduler) findMissingNeedle(assessed *assessment) bool {
 	volume := assessed.Volume
-	request := rpc.FindNeedleRequest{Volume: volume.Volume.ID, Salt: volume.Volume.Salt, Needles: assessed.Missing}
+	request := protocol.FindNeedleRequest{Volume: volume.Volume.ID, Salt: volume.Volume.Salt, Needles: assessed.Missing}
 	sources, _ := s.listSources(volume)
 	for _, source := range sources {
 		request.Holders = append(request.Holders, source.Endpoint)
@@ -62,7 +63,7 @@ func (s *Scheduler) findMissingNeedle(assessed *assessment) bool {
 	defer cancel()
 	for _, stored := range volume.Copies {
 		if disk := s.options.Fleet.GetDisk(stored.Disk); disk.Availability == planner.Available {
-			if response, err := rpc.FindNeedle.Call(ctx, s.options.Client, disk.Endpoint, request); err == nil {
+			if response, err := rpc.Call(ctx, s.options.Client, disk.Endpoint, protocol.FindNeedle, request); err == nil {
 				return response.IsFound
 			}
 		}

@@ -1,6 +1,8 @@
 package scheduler
 
-import "github.com/mipic/haystore/internal/rpc"
+import (
+	"github.com/mipic/haystore/internal/protocol"
+)
 
 const unreadableSampleSize = 1000
 
@@ -10,7 +12,7 @@ func (s *Scheduler) EstimateUnreadableCount() (count int64, isKnown bool) {
 		return 0, false
 	}
 	defer s.mutex.Unlock()
-	var sampled rpc.VolumeCounts
+	var sampled protocol.VolumeCounts
 	sampleSize := int64(0)
 	for _, shortfall := range s.shortfalls {
 		sampled.AddShortfall(shortfall)

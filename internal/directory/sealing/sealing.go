@@ -10,14 +10,15 @@ import (
 	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // FenceResult is what one attempt found out about a write replica.
 type FenceResult struct {
 	// Responses has an element for each node that claims the replica's disk, with the zero value for a silent one.
-	Responses []rpc.FenceResponse
+	Responses []protocol.FenceResponse
 	// IsGivenUp is set if the replica's node was removed, its disk replaced or its site rebuilt.
 	IsGivenUp bool
 }
@@ -26,16 +27,16 @@ type FenceResult struct {
 type FenceResults [2][cluster.ReplicasPerSite]FenceResult
 
 func (r FenceResult) isFenced() bool {
-	isSilent := func(response rpc.FenceResponse) bool { return response.Testimony == rpc.NoTestimony }
+	isSilent := func(response protocol.FenceResponse) bool { return response.Testimony == protocol.NoTestimony }
 	return len(r.Responses) > 0 && !slices.ContainsFunc(r.Responses, isSilent)
 }
 
 func (r FenceResult) isExact() bool {
-	return len(r.Responses) == 1 && r.Responses[0].Testimony == rpc.Authoritative
+	return len(r.Responses) == 1 && r.Responses[0].Testimony == protocol.Authoritative
 }
 
 func (r FenceResult) isAnswered() bool {
-	return r.isFenced() && !slices.ContainsFunc(r.Responses, func(response rpc.FenceResponse) bool { return response.Testimony == rpc.PartlyRead })
+	return r.isFenced() && !slices.ContainsFunc(r.Responses, func(response protocol.FenceResponse) bool { return response.Testimony == protocol.PartlyRead })
 }
 
 func (r FenceResult) getNeedleCount() (needleCount cluster.Sequence) {
@@ -47,18 +48,18 @@ func (r FenceResult) getNeedleCount() (needleCount cluster.Sequence) {
 
 // DecideSeal returns the command that records the results in site, or nil if the volume may still take appends.
 func DecideSeal(volume *state.Volume, site cluster.Site, results FenceResults) *state.SealVolume {
-	var exact rpc.VolumeFact
-	provisional := rpc.VolumeFact{Sealed: volume.Sealed || slices.ContainsFunc(volume.Copies, func(stored state.Copy) bool { return !stored.Open })}
+	var exact metadata.VolumeFact
+	provisional := metadata.VolumeFact{Sealed: volume.Sealed || slices.ContainsFunc(volume.Copies, func(stored state.Copy) bool { return !stored.Open })}
 	var fenced []state.FencedCopy
 	for replicaSite, siteResults := range results {
 		for index, result := range siteResults {
 			needleCount := result.getNeedleCount()
 			provisional.Sealed, provisional.FinalLength = provisional.Sealed || result.isFenced(), max(provisional.FinalLength, needleCount)
 			if !result.isAnswered() && !result.IsGivenUp {
-				provisional.Unanswered |= rpc.NewWriteReplicaSet(cluster.Site(replicaSite), index)
+				provisional.Unanswered |= metadata.NewWriteReplicaSet(cluster.Site(replicaSite), index)
 			}
 			if result.isExact() {
-				exact = exact.Merge(rpc.VolumeFact{Sealed: true, IsExact: true, FinalLength: needleCount})
+				exact = exact.Merge(metadata.VolumeFact{Sealed: true, IsExact: true, FinalLength: needleCount})
 			}
 			if result.isFenced() && cluster.Site(replicaSite) == site {
 				fenced = append(fenced, state.FencedCopy{Copy: volume.Volume.Originals[site][index].Copy, End: needleCount})

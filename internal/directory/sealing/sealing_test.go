@@ -6,13 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/sealing"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
-func newResult(testimony rpc.Testimony, needleCount cluster.Sequence, clones ...rpc.FenceResponse) sealing.FenceResult {
-	return sealing.FenceResult{Responses: append(clones, rpc.FenceResponse{Testimony: testimony, NeedleCount: needleCount})}
+func newResult(testimony protocol.Testimony, needleCount cluster.Sequence, clones ...protocol.FenceResponse) sealing.FenceResult {
+	return sealing.FenceResult{Responses: append(clones, protocol.FenceResponse{Testimony: testimony, NeedleCount: needleCount})}
 }
 
 func TestFenceResultsGiveAnExactOrProvisionalLength(t *testing.T) {
@@ -20,31 +21,31 @@ func TestFenceResultsGiveAnExactOrProvisionalLength(t *testing.T) {
 	for name, test := range map[string]struct {
 		results  sealing.FenceResults
 		copies   []state.Copy
-		expected rpc.VolumeFact
+		expected metadata.VolumeFact
 	}{
 		"no answer":    {},
 		"all given up": {results: sealing.FenceResults{{givenUp, givenUp}, {givenUp, givenUp}}},
 		"all given up, but one is recorded under another disk ID": {
 			results: sealing.FenceResults{{givenUp, givenUp}, {givenUp, givenUp}}, copies: []state.Copy{{End: 7}},
-			expected: rpc.VolumeFact{Sealed: true, FinalLength: 7},
+			expected: metadata.VolumeFact{Sealed: true, FinalLength: 7},
 		},
 		"least exact count": {
-			results:  sealing.FenceResults{{newResult(rpc.Authoritative, 9), newResult(rpc.Restarted, 2)}, {newResult(rpc.Authoritative, 8)}},
-			expected: rpc.VolumeFact{Sealed: true, IsExact: true, FinalLength: 8},
+			results:  sealing.FenceResults{{newResult(protocol.Authoritative, 9), newResult(protocol.Restarted, 2)}, {newResult(protocol.Authoritative, 8)}},
+			expected: metadata.VolumeFact{Sealed: true, IsExact: true, FinalLength: 8},
 		},
 		"greatest restarted count": {
-			results:  sealing.FenceResults{{newResult(rpc.Restarted, 2), givenUp}, {newResult(rpc.Restarted, 8)}},
-			expected: rpc.VolumeFact{Sealed: true, FinalLength: 8, Unanswered: 0b1000},
+			results:  sealing.FenceResults{{newResult(protocol.Restarted, 2), givenUp}, {newResult(protocol.Restarted, 8)}},
+			expected: metadata.VolumeFact{Sealed: true, FinalLength: 8, Unanswered: 0b1000},
 		},
 		"unread tail": {
-			results:  sealing.FenceResults{{newResult(rpc.PartlyRead, 2), givenUp}, {givenUp, givenUp}},
-			expected: rpc.VolumeFact{Sealed: true, FinalLength: 2, Unanswered: 0b0001},
+			results:  sealing.FenceResults{{newResult(protocol.PartlyRead, 2), givenUp}, {givenUp, givenUp}},
+			expected: metadata.VolumeFact{Sealed: true, FinalLength: 2, Unanswered: 0b0001},
 		},
 		"clone": {
-			results:  sealing.FenceResults{{newResult(rpc.Authoritative, 5, rpc.FenceResponse{Testimony: rpc.Restarted, NeedleCount: 1})}},
-			expected: rpc.VolumeFact{Sealed: true, FinalLength: 5, Unanswered: 0b1110},
+			results:  sealing.FenceResults{{newResult(protocol.Authoritative, 5, protocol.FenceResponse{Testimony: protocol.Restarted, NeedleCount: 1})}},
+			expected: metadata.VolumeFact{Sealed: true, FinalLength: 5, Unanswered: 0b1110},
 		},
-		"silent claimant": {results: sealing.FenceResults{{newResult(rpc.Restarted, 1, rpc.FenceResponse{})}}},
+		"silent claimant": {results: sealing.FenceResults{{newResult(protocol.Restarted, 1, protocol.FenceResponse{})}}},
 	} {
 		volume := &state.Volume{Copies: test.copies}
 		if command := sealing.DecideSeal(volume, cluster.SiteA, test.results); command != nil {
@@ -56,14 +57,14 @@ func TestFenceResultsGiveAnExactOrProvisionalLength(t *testing.T) {
 
 func TestFenceIsNeededUntilTheLengthIsConfirmed(t *testing.T) {
 	situation := sealing.Situation{IsReachable: func(cluster.DiskID) bool { return true }, IsDraining: func(cluster.DiskID) bool { return false }}
-	open, exact := state.Copy{Open: true}, rpc.VolumeFact{Sealed: true, IsExact: true, FinalLength: 5}
+	open, exact := state.Copy{Open: true}, metadata.VolumeFact{Sealed: true, IsExact: true, FinalLength: 5}
 	for index, test := range []struct {
 		volume   state.Volume
 		expected sealing.Need
 	}{
 		{state.Volume{Copies: []state.Copy{open, open}}, sealing.NotNeeded},
 		{state.Volume{Copies: []state.Copy{open}}, sealing.NeededUnlessResolved},
-		{state.Volume{VolumeFact: rpc.VolumeFact{Sealed: true, Unanswered: 1}}, sealing.NeededUnlessResolved},
+		{state.Volume{VolumeFact: metadata.VolumeFact{Sealed: true, Unanswered: 1}}, sealing.NeededUnlessResolved},
 		{state.Volume{VolumeFact: exact, Copies: []state.Copy{{Original: true, End: 4}}}, sealing.NeededOnce},
 		{state.Volume{VolumeFact: exact, Copies: []state.Copy{{Original: true, End: 5}}}, sealing.NotNeeded},
 	} {

@@ -6,8 +6,11 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -22,7 +25,7 @@ const (
 )
 
 // compareTombstones makes passes until ctx ends. It starts at a random volume, so that frequent elections starve no volume.
-func (s *Sender) compareTombstones(ctx context.Context, peer rpc.PeerIdentity) {
+func (s *Sender) compareTombstones(ctx context.Context, peer metadata.PeerIdentity) {
 	meta := s.local.GetMeta()
 	start := cluster.NewVolumeID(meta.Keys[rand.N(len(meta.Keys))].GetIncarnation(), rand.N(meta.VolumeCounter+1))
 	for wakeup.Sleep(ctx, digestInterval); ctx.Err() == nil; wakeup.Sleep(ctx, digestInterval) {
@@ -35,10 +38,10 @@ func (s *Sender) compareTombstones(ctx context.Context, peer rpc.PeerIdentity) {
 }
 
 // comparePage returns the start of the next page, which is zero after the last.
-func (s *Sender) comparePage(ctx context.Context, peer rpc.PeerIdentity, start cluster.VolumeID) (next cluster.VolumeID, err error) {
+func (s *Sender) comparePage(ctx context.Context, peer metadata.PeerIdentity, start cluster.VolumeID) (next cluster.VolumeID, err error) {
 	// One view serves all steps, and its outbox is confirmed first, so that no delete in transit counts as missing.
 	err = s.local.View(func(view state.View) error {
-		var digests []rpc.TombstoneDigest
+		var digests []protocol.TombstoneDigest
 		if digests, next, err = readDigests(view, start); err != nil || len(digests) == 0 {
 			return err
 		}
@@ -51,7 +54,7 @@ func (s *Sender) comparePage(ctx context.Context, peer rpc.PeerIdentity, start c
 		}
 		callCtx, cancel := context.WithTimeout(ctx, digestInterval)
 		defer cancel()
-		differing, err := rpc.CompareTombstones.CallDirectory(callCtx, s.peer, digests)
+		differing, err := rpc.CallDirectory(callCtx, s.peer, protocol.CompareTombstones, digests)
 		if err != nil {
 			return err
 		}
@@ -61,7 +64,7 @@ func (s *Sender) comparePage(ctx context.Context, peer rpc.PeerIdentity, start c
 }
 
 // readDigests omits the volumes without tombstones, because there is nothing to send for them.
-func readDigests(view state.View, start cluster.VolumeID) (digests []rpc.TombstoneDigest, next cluster.VolumeID, _ error) {
+func readDigests(view state.View, start cluster.VolumeID) (digests []protocol.TombstoneDigest, next cluster.VolumeID, _ error) {
 	ids, err := view.ListVolumeIDs(start, maxDigestVolumes+1)
 	if err != nil {
 		return nil, 0, err
@@ -82,15 +85,15 @@ func readDigests(view state.View, start cluster.VolumeID) (digests []rpc.Tombsto
 	return digests, 0, nil
 }
 
-func (s *Sender) resendTombstones(ctx context.Context, peer rpc.PeerIdentity, view state.View, volumes []cluster.VolumeID) error {
+func (s *Sender) resendTombstones(ctx context.Context, peer metadata.PeerIdentity, view state.View, volumes []cluster.VolumeID) error {
 	for len(volumes) > 0 {
-		request := rpc.PushFactsRequest{IsRepair: true}
+		request := metadata.PushFactsRequest{IsRepair: true}
 		for byteCount := 0; len(volumes) > 0 && byteCount < maxPushBytes; volumes = volumes[1:] {
 			tombstones, err := view.GetTombstones(volumes[0], 0)
 			if err != nil {
 				return err
 			}
-			set := rpc.TombstoneSet{Volume: volumes[0], Bitmap: rpc.EncodeBitmap(tombstones)}
+			set := metadata.TombstoneSet{Volume: volumes[0], Bitmap: metadata.EncodeBitmap(tombstones)}
 			request.Facts.Tombstones, byteCount = append(request.Facts.Tombstones, set), byteCount+len(set.Bitmap)
 		}
 		if _, err := s.pushFactsTo(ctx, peer, request); err != nil {
@@ -100,10 +103,10 @@ func (s *Sender) resendTombstones(ctx context.Context, peer rpc.PeerIdentity, vi
 	return nil
 }
 
-// CompareTombstones serves rpc.CompareTombstones.
-func CompareTombstones(local *replicated.State, digests []rpc.TombstoneDigest) (differing []cluster.VolumeID, err error) {
+// CompareTombstones serves protocol.CompareTombstones.
+func CompareTombstones(local *replicated.State, digests []protocol.TombstoneDigest) (differing []cluster.VolumeID, err error) {
 	if len(digests) > maxDigestVolumes {
-		return nil, rpc.Errorf(rpc.CodeInvalid, "request has %d digests, the limit is %d", len(digests), maxDigestVolumes)
+		return nil, errcode.Errorf(errcode.Invalid, "request has %d digests, the limit is %d", len(digests), maxDigestVolumes)
 	}
 	err = local.View(func(view state.View) error {
 		for _, remote := range digests {

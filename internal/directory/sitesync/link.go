@@ -5,7 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
 // LinkTimeout is how long the other site may confirm nothing before the link counts as down.
@@ -16,7 +17,7 @@ type Status struct {
 	// ConfirmedEnd is the outbox sequence number below which the other site has committed everything.
 	ConfirmedEnd uint64
 	// ConfirmedBy is the other site's position at its last confirmation in this term.
-	ConfirmedBy rpc.Cursor
+	ConfirmedBy metadata.Cursor
 	ProgressAt  time.Time
 	// RoundTrip is the duration of the last push. It is zero before the first and after a failure.
 	RoundTrip time.Duration
@@ -46,7 +47,7 @@ func (l *Link) GetStatus() Status {
 	return l.status
 }
 
-// CheckLink returns CodeLinkDown if a confirmation is not to be expected.
+// CheckLink returns errcode.LinkDown if a confirmation is not to be expected.
 func (l *Link) CheckLink() error { return l.GetStatus().checkLink() }
 
 func (s Status) checkLink() error {
@@ -54,7 +55,7 @@ func (s Status) checkLink() error {
 		return nil
 	}
 	silence := time.Since(s.ProgressAt).Round(time.Millisecond)
-	return rpc.Errorf(rpc.CodeLinkDown, "the other site's directory has confirmed nothing for %s: %s", silence, s.Problem)
+	return errcode.Errorf(errcode.LinkDown, "the other site's directory has confirmed nothing for %s: %s", silence, s.Problem)
 }
 
 // AwaitContact returns once the sites have checked each other's marks in this term, or the link is down.
@@ -83,7 +84,7 @@ func (l *Link) awaitStatus(ctx context.Context, isReached func(Status) bool) err
 }
 
 // recordProgress reports whether this is the first confirmation since the start or a failure.
-func (l *Link) recordProgress(end uint64, confirmedBy rpc.Cursor, roundTrip time.Duration) bool {
+func (l *Link) recordProgress(end uint64, confirmedBy metadata.Cursor, roundTrip time.Duration) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	isFirst := l.status.RoundTrip == 0

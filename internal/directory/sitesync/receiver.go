@@ -10,13 +10,14 @@ package sitesync
 import (
 	"context"
 
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
-// ImportFacts serves rpc.PushFacts, and returns the facts that it committed. A request without new facts causes no commit.
-func ImportFacts(ctx context.Context, local *replicated.State, request rpc.PushFactsRequest) (response rpc.PushFactsResponse, added rpc.Facts, err error) {
+// ImportFacts serves protocol.PushFacts, and returns the facts that it committed. A request without new facts causes no commit.
+func ImportFacts(ctx context.Context, local *replicated.State, request metadata.PushFactsRequest) (response protocol.PushFactsResponse, added metadata.Facts, err error) {
 	isNews, err := local.GetMeta().CheckPeer(request.Sender)
 	if err == nil {
 		err = local.CheckPeerMarks(ctx, request.Sender)
@@ -36,5 +37,5 @@ func ImportFacts(ctx context.Context, local *replicated.State, request rpc.PushF
 		return response, added, err
 	}
 	meta := local.GetMeta()
-	return rpc.PushFactsResponse{Receiver: meta.GetIdentity(), Imported: meta.Imported}, request.Facts, nil
+	return protocol.PushFactsResponse{Receiver: meta.GetIdentity(), Imported: meta.Imported}, request.Facts, nil
 }

@@ -9,8 +9,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -82,11 +84,11 @@ func (s *Sender) Run(ctx context.Context) {
 
 // runSession serves one epoch of the peer until the first failure.
 func (s *Sender) runSession(ctx context.Context) error {
-	response, err := s.pushFacts(ctx, rpc.PushFactsRequest{})
+	response, err := s.pushFacts(ctx, metadata.PushFactsRequest{})
 	if err != nil {
 		return err
 	}
-	if _, _, err := ImportFacts(ctx, s.local, rpc.PushFactsRequest{Sender: response.Receiver}); err != nil {
+	if _, _, err := ImportFacts(ctx, s.local, metadata.PushFactsRequest{Sender: response.Receiver}); err != nil {
 		return fmt.Errorf("accept the other site's directory: %w", err)
 	}
 	peer := response.Receiver
@@ -107,7 +109,7 @@ func (s *Sender) runSession(ctx context.Context) error {
 }
 
 // pushFacts sets request.Sender and request.ClusterVersion.
-func (s *Sender) pushFacts(ctx context.Context, request rpc.PushFactsRequest) (rpc.PushFactsResponse, error) {
+func (s *Sender) pushFacts(ctx context.Context, request metadata.PushFactsRequest) (protocol.PushFactsResponse, error) {
 	// The mirror of Meta may be older than the view from which the facts were read.
 	err := s.local.View(func(view state.View) error {
 		meta, err := view.GetMeta()
@@ -115,7 +117,7 @@ func (s *Sender) pushFacts(ctx context.Context, request rpc.PushFactsRequest) (r
 		return err
 	})
 	if err != nil {
-		return rpc.PushFactsResponse{}, err
+		return protocol.PushFactsResponse{}, err
 	}
 	if mark := s.GetStatus().ConfirmedBy; mark.Incarnation == request.Sender.Peer {
 		request.Sender.Marks.Confirmed = max(request.Sender.Marks.Confirmed, mark.Version)
@@ -127,12 +129,12 @@ func (s *Sender) pushFacts(ctx context.Context, request rpc.PushFactsRequest) (r
 	}
 	ctx, cancel := context.WithTimeout(ctx, baseTimeout+time.Duration(byteCount)*time.Second/minBytesPerSecond)
 	defer cancel()
-	return rpc.PushFacts.CallDirectory(ctx, s.peer, request)
+	return rpc.CallDirectory(ctx, s.peer, protocol.PushFacts, request)
 }
 
 // pushFactsTo is pushFacts for a request that only the epoch of peer can confirm. A later one has not been checked
 // against the confirmations that were in transit.
-func (s *Sender) pushFactsTo(ctx context.Context, peer rpc.PeerIdentity, request rpc.PushFactsRequest) (rpc.PushFactsResponse, error) {
+func (s *Sender) pushFactsTo(ctx context.Context, peer metadata.PeerIdentity, request metadata.PushFactsRequest) (protocol.PushFactsResponse, error) {
 	response, err := s.pushFacts(ctx, request)
 	if err != nil {
 		return response, err
@@ -144,7 +146,7 @@ func (s *Sender) pushFactsTo(ctx context.Context, peer rpc.PeerIdentity, request
 }
 
 // sendScan continues from the position that the peer has committed.
-func (s *Sender) sendScan(ctx context.Context, peer rpc.PeerIdentity, position rpc.ScanPosition) error {
+func (s *Sender) sendScan(ctx context.Context, peer metadata.PeerIdentity, position metadata.ScanPosition) error {
 	// A deposed leader may lack facts that the peer's predecessor confirmed.
 	if err := s.local.Group.AwaitReadBarrier(ctx); err != nil {
 		return err
@@ -152,8 +154,8 @@ func (s *Sender) sendScan(ctx context.Context, peer rpc.PeerIdentity, position r
 	s.logger.Info("sending all facts to the other site's directory", "peer_incarnation", peer.Incarnation)
 	s.recordScan()
 	for !position.Complete {
-		page := rpc.ScanPage{Receiver: peer.Incarnation, Start: position}
-		var facts rpc.Facts
+		page := metadata.ScanPage{Receiver: peer.Incarnation, Start: position}
+		var facts metadata.Facts
 		err := s.local.View(func(view state.View) (err error) {
 			facts, page.End, err = view.ReadScanPage(position, maxPageBytes)
 			return err
@@ -161,7 +163,7 @@ func (s *Sender) sendScan(ctx context.Context, peer rpc.PeerIdentity, position r
 		if err != nil {
 			return err
 		}
-		response, err := s.pushFactsTo(ctx, peer, rpc.PushFactsRequest{Facts: facts, Page: &page})
+		response, err := s.pushFactsTo(ctx, peer, metadata.PushFactsRequest{Facts: facts, Page: &page})
 		if err != nil {
 			return err
 		}
@@ -173,17 +175,17 @@ func (s *Sender) sendScan(ctx context.Context, peer rpc.PeerIdentity, position r
 // push is a request for the outbox entries below end. done is closed once it has succeeded.
 type push struct {
 	end         uint64
-	confirmedBy rpc.Cursor
+	confirmedBy metadata.Cursor
 	roundTrip   time.Duration
 	done        chan struct{}
 }
 
 // startPushes sends new outbox entries at once, and a probe when there are none. Entries that arrive while the
 // pipeline is full share a request.
-func (s *Sender) startPushes(ctx context.Context, group *errgroup.Group, peer rpc.PeerIdentity, pushes chan<- *push) error {
+func (s *Sender) startPushes(ctx context.Context, group *errgroup.Group, peer metadata.PeerIdentity, pushes chan<- *push) error {
 	next := s.GetStatus().ConfirmedEnd
 	for sentAt := (time.Time{}); ctx.Err() == nil; {
-		var facts rpc.Facts
+		var facts metadata.Facts
 		if s.local.GetMeta().OutboxEnd > next {
 			err := s.local.View(func(view state.View) (err error) {
 				facts, next, err = view.ReadOutbox(next, maxPushBytes)
@@ -199,10 +201,10 @@ func (s *Sender) startPushes(ctx context.Context, group *errgroup.Group, peer rp
 		sentAt = time.Now()
 		started, startedAt := &push{end: next, done: make(chan struct{})}, sentAt
 		group.Go(func() error {
-			response, err := s.pushFactsTo(ctx, peer, rpc.PushFactsRequest{Facts: facts})
+			response, err := s.pushFactsTo(ctx, peer, metadata.PushFactsRequest{Facts: facts})
 			if err == nil {
 				started.roundTrip = time.Since(startedAt)
-				started.confirmedBy = rpc.Cursor{Incarnation: peer.Incarnation, Version: response.Receiver.Version}
+				started.confirmedBy = metadata.Cursor{Incarnation: peer.Incarnation, Version: response.Receiver.Version}
 				close(started.done)
 			}
 			return err

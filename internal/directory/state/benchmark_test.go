@@ -10,15 +10,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 // diskMachine is an imported directory of site A on a real disk.
 type diskMachine struct {
 	b        *testing.B
 	database *pebble.DB
-	peer     rpc.PeerIdentity
+	peer     metadata.PeerIdentity
 	// writtenBytes is the size of all batches.
 	writtenBytes int
 }
@@ -28,9 +28,9 @@ func newDiskMachine(b *testing.B) *diskMachine {
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, database.Close()) })
 	key, peerKey := cluster.Key{}, cluster.Key{Site: cluster.SiteB}
-	m := &diskMachine{b: b, database: database, peer: rpc.PeerIdentity{Incarnation: peerKey.GetIncarnation(), Keys: []cluster.Key{peerKey}}}
+	m := &diskMachine{b: b, database: database, peer: metadata.PeerIdentity{Incarnation: peerKey.GetIncarnation(), Keys: []cluster.Key{peerKey}}}
 	m.applyCommand(state.Initialize{Key: key})
-	m.applyCommand(state.ImportFacts{Sender: m.peer, Page: &rpc.ScanPage{Receiver: key.GetIncarnation(), End: rpc.ScanPosition{Complete: true}}})
+	m.applyCommand(state.ImportFacts{Sender: m.peer, Page: &metadata.ScanPage{Receiver: key.GetIncarnation(), End: metadata.ScanPosition{Complete: true}}})
 	return m
 }
 
@@ -81,7 +81,7 @@ func BenchmarkImportVolumes(b *testing.B) {
 	}
 	var counter uint64
 	for b.Loop() {
-		facts := make([]rpc.VolumeFact, batchSize)
+		facts := make([]metadata.VolumeFact, batchSize)
 		for index := range facts {
 			counter++
 			volume := cluster.Volume{ID: cluster.NewVolumeID(m.peer.Incarnation, counter), Salt: random.Uint32()}
@@ -90,9 +90,9 @@ func BenchmarkImportVolumes(b *testing.B) {
 				original.Copy = cluster.CopyID(random.Uint64())
 				volume.Originals[slot/2][slot%2] = original
 			}
-			facts[index] = rpc.VolumeFact{Volume: volume, Sealed: true, FinalLength: cluster.Sequence(random.IntN(200_000))}
+			facts[index] = metadata.VolumeFact{Volume: volume, Sealed: true, FinalLength: cluster.Sequence(random.IntN(200_000))}
 		}
-		m.applyCommand(state.ImportFacts{Sender: m.peer, Facts: rpc.Facts{Volumes: facts}})
+		m.applyCommand(state.ImportFacts{Sender: m.peer, Facts: metadata.Facts{Volumes: facts}})
 	}
 	require.NoError(b, m.database.Flush())
 	diskBytes, err := m.database.EstimateDiskUsage([]byte{0x01}, []byte{0xff})

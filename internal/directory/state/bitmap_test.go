@@ -7,8 +7,8 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 // A union that Validate refused would stop the sync between the sites, and every lease on its volume, for good.
@@ -21,9 +21,9 @@ func TestEveryUnionOfTombstonesValidates(t *testing.T) {
 				added.Add(start + count*stride)
 			}
 			decoded := roaring.New()
-			require.NoError(t, decoded.UnmarshalBinary(rpc.EncodeBitmap(added)))
+			require.NoError(t, decoded.UnmarshalBinary(metadata.EncodeBitmap(added)))
 			union.Or(decoded)
-			require.NoError(t, state.ValidateTombstones([]rpc.TombstoneSet{{Bitmap: rpc.EncodeBitmap(union)}}), "seed %d", seed)
+			require.NoError(t, state.ValidateTombstones([]metadata.TombstoneSet{{Bitmap: metadata.EncodeBitmap(union)}}), "seed %d", seed)
 		}
 	}
 }

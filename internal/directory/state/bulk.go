@@ -46,7 +46,7 @@ func (w BulkWriter) WriteFeedEntry(version uint64, entry FeedEntry) error {
 	return w.writeRecord(makeKey(prefixFeed, version), entry)
 }
 
-// WriteTombstones writes a bitmap from rpc.EncodeBitmap.
+// WriteTombstones writes a bitmap from metadata.EncodeBitmap.
 func (w BulkWriter) WriteTombstones(volume cluster.VolumeID, version uint64, bitmap []byte) error {
 	return w(makeKey(prefixTombstone, uint64(volume), version), bitmap)
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/codec"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 // Command is one change of the state.
@@ -23,7 +23,7 @@ type Command interface {
 
 // Result goes to the proposer of a command.
 type Result struct {
-	// Rejection is an *rpc.Error if the command changed nothing because a precondition failed.
+	// Rejection is an *errcode.Error if the command changed nothing because a precondition failed.
 	Rejection error
 	// OutboxEnd is Meta.OutboxEnd after the command. Its facts are confirmed once all earlier entries are.
 	OutboxEnd uint64
@@ -52,7 +52,7 @@ func EncodeCommandAt(version cluster.Version, command Command, now time.Time) ([
 		return nil, fmt.Errorf("command %T is missing from CommandTypes", command)
 	}
 	if required := GetKindVersion(kind); version < required {
-		return nil, rpc.Errorf(rpc.CodeUnavailable, "command %s needs cluster version %d, the committed one is %d", kind, required, version)
+		return nil, errcode.Errorf(errcode.Unavailable, "command %s needs cluster version %d, the committed one is %d", kind, required, version)
 	}
 	body, err := codec.EncodeAtVersion(command, version)
 	if err != nil {
@@ -104,8 +104,8 @@ func ApplyCommand(batch *pebble.Batch, entry []byte) (Result, Changes, error) {
 }
 
 // ErrNotImported refuses what needs every acknowledged fact.
-var ErrNotImported = rpc.Errorf(rpc.CodeUnavailable, "directory has not imported the other site's state yet")
+var ErrNotImported = errcode.Errorf(errcode.Unavailable, "directory has not imported the other site's state yet")
 
 func newConflict(format string, arguments ...any) error {
-	return rpc.Errorf(rpc.CodeConflict, format, arguments...)
+	return errcode.Errorf(errcode.Conflict, format, arguments...)
 }

@@ -8,22 +8,23 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // DigestTombstones returns a digest that depends on neither the order of the deletes nor their encoding.
-func (v View) DigestTombstones(volume cluster.VolumeID) (_ rpc.TombstoneDigest, tombstoneCount uint64, _ error) {
+func (v View) DigestTombstones(volume cluster.VolumeID) (_ protocol.TombstoneDigest, tombstoneCount uint64, _ error) {
 	tombstones, err := v.GetTombstones(volume, 0)
 	digest, encoded := fnv.New64a(), make([]byte, 4)
 	for sequence := range roaring.Values(tombstones) {
 		binary.BigEndian.PutUint32(encoded, sequence)
 		_, _ = digest.Write(encoded)
 	}
-	return rpc.TombstoneDigest{Volume: volume, Digest: digest.Sum64()}, tombstones.GetCardinality(), err
+	return protocol.TombstoneDigest{Volume: volume, Digest: digest.Sum64()}, tombstones.GetCardinality(), err
 }
 
 // SelectNewFacts omits the volume facts and tombstones that the state has, so that a repeated import does not grow it.
-func (v View) SelectNewFacts(facts rpc.Facts) (rpc.Facts, error) {
+func (v View) SelectNewFacts(facts metadata.Facts) (metadata.Facts, error) {
 	selected := facts
 	selected.Volumes, selected.Tombstones = nil, nil
 	for _, fact := range facts.Volumes {
@@ -37,7 +38,7 @@ func (v View) SelectNewFacts(facts rpc.Facts) (rpc.Facts, error) {
 	}
 	var known *roaring.Bitmap
 	for index, set := range facts.Tombstones {
-		added, err := rpc.DecodeBitmap(set.Bitmap)
+		added, err := metadata.DecodeBitmap(set.Bitmap)
 		if err == nil && (index == 0 || set.Volume != facts.Tombstones[index-1].Volume) {
 			known, err = v.GetTombstones(set.Volume, 0)
 		}
@@ -45,7 +46,7 @@ func (v View) SelectNewFacts(facts rpc.Facts) (rpc.Facts, error) {
 			return selected, err
 		}
 		if added.AndNot(known); !added.IsEmpty() {
-			set.Bitmap = rpc.EncodeBitmap(added)
+			set.Bitmap = metadata.EncodeBitmap(added)
 			selected.Tombstones = append(selected.Tombstones, set)
 		}
 	}

@@ -4,14 +4,15 @@ import (
 	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // ReportCopies records what a store found on one disk.
 type ReportCopies struct {
-	Process cluster.ProcessID `cbor:"Process"`
-	Disk    cluster.DiskID    `cbor:"Disk"`
-	Copies  []rpc.CopyReport  `cbor:"Copies"`
+	Process cluster.ProcessID     `cbor:"Process"`
+	Disk    cluster.DiskID        `cbor:"Disk"`
+	Copies  []metadata.CopyReport `cbor:"Copies"`
 	// Lost lists committed copies that the disk's inventory lacks. They are adopted again if they reappear.
 	Lost []CopyKey `cbor:"Lost"`
 	// CompletesInventory is set on the last command for an inventory.
@@ -50,7 +51,7 @@ func (c ReportCopies) applyTo(t *transaction) error {
 }
 
 // recordCopy leaves a shard of an unknown volume alone.
-func (t *transaction) recordCopy(report rpc.CopyReport) {
+func (t *transaction) recordCopy(report metadata.CopyReport) {
 	if t.isVersion1() {
 		t.recordVersion1Copy(report)
 	} else if volume := t.getVolume(report.Info.Volume); volume != nil {
@@ -60,7 +61,7 @@ func (t *transaction) recordCopy(report rpc.CopyReport) {
 
 // RecordShard updates a known shard and adopts any other, whatever became of it earlier. A longer one raises a
 // provisional length.
-func (v *Volume) RecordShard(report rpc.CopyReport) {
+func (v *Volume) RecordShard(report metadata.CopyReport) {
 	info := report.Info
 	if info.Fragment >= cluster.StripeFragments || newCopy(report).GetVolumeLength() > cluster.MaxNeedleCount || v.Job.hasTarget(info.Copy) {
 		return
@@ -79,7 +80,7 @@ func (v *Volume) RecordShard(report rpc.CopyReport) {
 	v.setFact(v.VolumeFact)
 }
 
-func (v *Volume) addShard(report rpc.CopyReport) *Copy {
+func (v *Volume) addShard(report metadata.CopyReport) *Copy {
 	v.Copies, v.Generation = append(v.Copies, newCopy(report)), max(v.Generation, report.Info.Generation)
 	v.MissingCount = max(v.MissingCount, report.Info.MissingCount) // until the planner has counted
 	return &v.Copies[len(v.Copies)-1]
@@ -91,7 +92,7 @@ func (v *Volume) ForgetShards(keys ...ShardKey) {
 }
 
 // mergeReport tolerates reordered reports: a copy never reopens, and a damage flag is never cleared.
-func (c *Copy) mergeReport(report rpc.CopyReport) {
+func (c *Copy) mergeReport(report metadata.CopyReport) {
 	isTruncatedFragment := c.Stripe != nil && report.End < c.End
 	c.Damaged, c.HasUnreadTail = c.Damaged || report.Damaged || isTruncatedFragment, report.HasUnreadTail
 	if !report.Open {
@@ -125,7 +126,7 @@ func (v *Volume) FindShard(key ShardKey) *Copy {
 }
 
 // CompareInspection converts an inspection to a report, and tells whether the record contradicts it.
-func (v *Volume) CompareInspection(stored Copy, inspection rpc.ShardInspection) (report rpc.CopyReport, isNews bool) {
+func (v *Volume) CompareInspection(stored Copy, inspection protocol.ShardInspection) (report metadata.CopyReport, isNews bool) {
 	if inspection.Report == nil {
 		report = v.GetReport(stored)
 		report.Open, report.Damaged, report.HasUnreadTail = false, true, inspection.Excluded.IsZero()
@@ -140,11 +141,11 @@ func (v *Volume) CompareInspection(stored Copy, inspection rpc.ShardInspection) 
 
 // UpdateShard records what Process has answered to the inspection or removal of a shard.
 type UpdateShard struct {
-	Volume    cluster.VolumeID  `cbor:"Volume"`
-	Shard     ShardKey          `cbor:"Shard"`
-	Process   cluster.ProcessID `cbor:"Process"`
-	Report    *rpc.CopyReport   `cbor:"Report,omitempty"`
-	IsRemoved bool              `cbor:"IsRemoved,omitempty"`
+	Volume    cluster.VolumeID     `cbor:"Volume"`
+	Shard     ShardKey             `cbor:"Shard"`
+	Process   cluster.ProcessID    `cbor:"Process"`
+	Report    *metadata.CopyReport `cbor:"Report,omitempty"`
+	IsRemoved bool                 `cbor:"IsRemoved,omitempty"`
 }
 
 func (c UpdateShard) applyTo(t *transaction) error {

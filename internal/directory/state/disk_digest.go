@@ -2,13 +2,13 @@ package state
 
 import (
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
 // DigestDisk scans the shards that are recorded on a disk.
-func (v View) DigestDisk(disk cluster.DiskID) (digest rpc.InventoryDigest, err error) {
+func (v View) DigestDisk(disk cluster.DiskID) (digest metadata.InventoryDigest, err error) {
 	err = v.ScanDiskCopies(disk, 0, func(key CopyKey, summary CopySummary) bool {
-		digest.AddCopy(rpc.CopyReport{
+		digest.AddCopy(metadata.CopyReport{
 			Info: cluster.CopyInfo{Volume: key.Volume, Copy: key.Copy},
 			End:  summary.End, SizeBytes: summary.SizeBytes, Open: summary.Open, Damaged: summary.Damaged,
 		})

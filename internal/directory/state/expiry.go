@@ -2,7 +2,7 @@ package state
 
 import (
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
 // VoteForExpiry records that most clocks of this site have passed a volume's expiry. With the other site's vote, the
@@ -14,7 +14,7 @@ type VoteForExpiry struct {
 func (c VoteForExpiry) applyTo(t *transaction) error {
 	volume, err := t.requireVolume(c.Volume)
 	if err == nil {
-		vote := rpc.VolumeFact{ExpiryVotes: 1 << t.meta.Incarnation.GetSite()}
+		vote := metadata.VolumeFact{ExpiryVotes: 1 << t.meta.Incarnation.GetSite()}
 		t.editVolume(volume, volume.VolumeFact, func(volume *Volume) { volume.MergeFact(vote, t.nowUnix) })
 	}
 	return err

@@ -14,19 +14,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/directory/state/statetest"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 var updateFormat = flag.Bool("update", false, "rewrite testdata/format.txt")
 
 var allCommands = []state.Command{
 	state.Initialize{}, state.RegisterNode{}, state.SetHealth{}, state.SetDraining{}, state.RemoveNode{},
-	state.ReportCopies{Copies: make([]rpc.CopyReport, 1), Lost: make([]state.CopyKey, 1)},
-	state.AcknowledgeRemovals{Orders: make([]rpc.ShardAddress, 1)}, state.CreateVolume{},
+	state.ReportCopies{Copies: make([]metadata.CopyReport, 1), Lost: make([]state.CopyKey, 1)},
+	state.AcknowledgeRemovals{Orders: make([]metadata.ShardAddress, 1)}, state.CreateVolume{},
 	state.SealVolume{Fenced: make([]state.FencedCopy, 1)}, state.NewDeleteNeedles(make([]cluster.NeedleKey, 1)),
-	state.ImportFacts{Page: &rpc.ScanPage{}}, state.TrimOutbox{}, state.StartJob{}, state.CommitJob{}, state.AbortJob{}, state.TrimVolume{},
+	state.ImportFacts{Page: &metadata.ScanPage{}}, state.TrimOutbox{}, state.StartJob{}, state.CommitJob{}, state.AbortJob{}, state.TrimVolume{},
 }
 
 func diagnoseValue(value []byte) string {
@@ -50,7 +50,7 @@ func TestFormatIsPinned(t *testing.T) {
 	f.siteA.MustApply(f.startMove(id))
 	f.startMove(id)
 	fragment := cluster.CopyInfo{Volume: id, Copy: 99, Salt: 7, Form: cluster.DataFragment, Fragment: 1, Stripe: cluster.Stripe{ID: 9}}
-	f.restartStore(1, 11, rpc.CopyReport{Info: fragment, DroppedCount: 1, Damaged: true})
+	f.restartStore(1, 11, metadata.CopyReport{Info: fragment, DroppedCount: 1, Damaged: true})
 	f.siteA.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{{Volume: id, Sequence: 4}}))
 	iterator, err := f.siteA.Reader.NewIter(nil)
 	require.NoError(t, err)
@@ -105,7 +105,7 @@ func FuzzValidateTombstones(f *testing.F) {
 	machine, _ := statetest.NewPair(f)
 	machine.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{{Sequence: 2}}))
 	f.Fuzz(func(t *testing.T, bitmap []byte) {
-		sets := []rpc.TombstoneSet{{Bitmap: bitmap}}
+		sets := []metadata.TombstoneSet{{Bitmap: bitmap}}
 		if state.ValidateTombstones(sets) != nil {
 			return
 		}
@@ -117,7 +117,7 @@ func FuzzValidateTombstones(f *testing.F) {
 		require.NoError(t, err)
 		tombstones, err := state.View{Reader: batch}.GetTombstones(0, 0)
 		require.NoError(t, err)
-		require.NotEmpty(t, rpc.EncodeBitmap(tombstones))
+		require.NotEmpty(t, metadata.EncodeBitmap(tombstones))
 		require.True(t, tombstones.Contains(2))
 	})
 }

@@ -4,7 +4,7 @@ import (
 	"cmp"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
 // GetOldestGarbageUnix returns since when any shard of the site has held a deleted needle, or zero.
@@ -14,9 +14,9 @@ func (v *Volume) GetOldestGarbageUnix() int64 {
 
 // RecordGarbage records what the stores have measured.
 type RecordGarbage struct {
-	Volume   cluster.VolumeID       `cbor:"Volume"`
-	Revision uint64                 `cbor:"Revision"`
-	Garbage  rpc.GarbageMeasurement `cbor:"Garbage"`
+	Volume   cluster.VolumeID            `cbor:"Volume"`
+	Revision uint64                      `cbor:"Revision"`
+	Garbage  metadata.GarbageMeasurement `cbor:"Garbage"`
 }
 
 func (c RecordGarbage) applyTo(t *transaction) error {

@@ -7,7 +7,9 @@ import (
 	"math/rand/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // Each leader begins an epoch, which skips a random number of versions. A directory that is rolled back gets a new
@@ -44,9 +46,9 @@ func (v View) IsVersionSkipped(version uint64) (isSkipped bool, err error) {
 
 // CompareIncarnations returns what the incarnations in the other site's identity show about this directory, or nil.
 // CheckPeer must have accepted peer. The result holds only if m was read after peer, and linearizably.
-func (m Meta) CompareIncarnations(peer rpc.PeerIdentity) *rpc.Rollback {
+func (m Meta) CompareIncarnations(peer metadata.PeerIdentity) *protocol.Rollback {
 	known, own := Meta{Keys: peer.Keys}, m.GetIdentity()
-	found := &rpc.Rollback{Incarnation: m.Incarnation, Evidence: fmt.Sprintf("the other site knows the later incarnation %#x", peer.Peer)}
+	found := &protocol.Rollback{Incarnation: m.Incarnation, Evidence: fmt.Sprintf("the other site knows the later incarnation %#x", peer.Peer)}
 	switch {
 	case known.HasKey(own.Origin) && peer.Peer != m.Incarnation && peer.PeerOrigin != own.Origin:
 		found.IsReplaced = true
@@ -74,7 +76,7 @@ func (c Reincarnate) applyTo(t *transaction) error {
 		return newConflict("another key has the fingerprint %#x", c.Key.GetIncarnation())
 	}
 	t.meta.Origin, t.meta.Incarnation = cmp.Or(t.meta.Origin, c.Previous), c.Key.GetIncarnation()
-	t.meta.VolumeCounter, t.meta.Imported = 0, rpc.ScanPosition{}
+	t.meta.VolumeCounter, t.meta.Imported = 0, metadata.ScanPosition{}
 	t.addKeys([]cluster.Key{c.Key})
 	disks, err := t.view.ListDisks()
 	t.recordError(err)
@@ -95,14 +97,14 @@ func (c MarkReplaced) applyTo(t *transaction) error {
 }
 
 // ErrReplaced ends a member of a replaced directory.
-var ErrReplaced = rpc.Errorf(rpc.CodeUnavailable, "this directory has been replaced by a newer one of its site, and never serves again; "+
+var ErrReplaced = errcode.Errorf(errcode.Unavailable, "this directory has been replaced by a newer one of its site, and never serves again; "+
 	"move data_dir aside to join the newer one")
 
 // MergeBranch adds the keys and facts of a member whose history the group has abandoned, and sends them to the other
 // site, which may have been rebuilt without them.
 type MergeBranch struct {
-	Branch rpc.PeerIdentity `cbor:"Branch"`
-	Facts  rpc.Facts        `cbor:"Facts"`
+	Branch metadata.PeerIdentity `cbor:"Branch"`
+	Facts  metadata.Facts        `cbor:"Facts"`
 }
 
 func (c MergeBranch) applyTo(t *transaction) error {
@@ -111,7 +113,7 @@ func (c MergeBranch) applyTo(t *transaction) error {
 		t.setPeer(c.Branch.Peer, c.Branch.PeerOrigin)
 	}
 	t.addKeys(c.Branch.Keys)
-	merged := rpc.Facts{Tombstones: c.Facts.Tombstones}
+	merged := metadata.Facts{Tombstones: c.Facts.Tombstones}
 	for _, fact := range c.Facts.Volumes {
 		if t.findReissuedVolume(fact) == nil {
 			t.mergeVolumeFact(fact)

@@ -12,7 +12,7 @@
 //	f version             FeedEntry: the latest route of a volume or record of a node
 //	t volume version time Roaring bitmap: tombstones
 //	e version             version (8): the last one before the epoch that starts at the key's version
-//	o sequence            rpc.Facts that the other site has not confirmed
+//	o sequence            metadata.Facts that the other site has not confirmed
 //	r disk volume copy    only in cluster version 1: a removal order that is not acknowledged
 //	x copy                only in cluster version 1: the copy is retired
 package state

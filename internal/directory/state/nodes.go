@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 )
 
 // RegisterNode records a node's process, address and disks. It takes each disk from its previous owner, so the
@@ -203,5 +203,5 @@ func (t *transaction) requireNode(name string) (*Node, error) {
 	if node := t.getNode(name); node != nil && !node.Removed {
 		return node, nil
 	}
-	return nil, rpc.Errorf(rpc.CodeInvalid, "site %s has no node %q", t.meta.Incarnation.GetSite(), name)
+	return nil, errcode.Errorf(errcode.Invalid, "site %s has no node %q", t.meta.Incarnation.GetSite(), name)
 }

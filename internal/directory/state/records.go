@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
 // Meta is the directory's singleton record.
@@ -21,13 +21,13 @@ type Meta struct {
 	Origin cluster.Incarnation `cbor:"Origin,omitempty" since:"2"`
 	// PeerOrigin is the incarnation with which Peer was bootstrapped. Zero means Peer.
 	PeerOrigin cluster.Incarnation `cbor:"PeerOrigin,omitempty" since:"2"`
-	PeerMarks  rpc.PeerMarks       `cbor:"PeerMarks,omitempty" since:"2"`
+	PeerMarks  metadata.PeerMarks  `cbor:"PeerMarks,omitempty" since:"2"`
 	// IsReplaced is set once the directory has learned that its site has a newer one.
 	IsReplaced bool `cbor:"IsReplaced,omitempty" since:"2"`
 	// EpochStart is the first Version under the current leader, or zero before the first epoch.
 	EpochStart uint64 `cbor:"EpochStart,omitempty" since:"2"`
 	// Imported is the progress of the full scan of the other site.
-	Imported rpc.ScanPosition `cbor:"Imported"`
+	Imported metadata.ScanPosition `cbor:"Imported"`
 	// RebuiltUnix is when the directory completed a scan that contained volumes, or zero.
 	RebuiltUnix int64 `cbor:"RebuiltUnix"`
 	// Version rises with every change that a cursor can follow. KeysVersion and FeedVersion are its values at the
@@ -63,8 +63,8 @@ func (m Meta) HasKey(incarnation cluster.Incarnation) bool {
 }
 
 // GetIdentity returns what the directory tells the other site about itself.
-func (m Meta) GetIdentity() rpc.PeerIdentity {
-	return rpc.PeerIdentity{
+func (m Meta) GetIdentity() metadata.PeerIdentity {
+	return metadata.PeerIdentity{
 		Incarnation: m.Incarnation, Keys: m.Keys, Origin: cmp.Or(m.Origin, m.Incarnation),
 		Version: m.Version, EpochStart: m.EpochStart, IsImported: m.IsImported(),
 		Peer: m.Peer, PeerOrigin: cmp.Or(m.PeerOrigin, m.Peer), Marks: m.PeerMarks,
@@ -73,7 +73,7 @@ func (m Meta) GetIdentity() rpc.PeerIdentity {
 
 // Node is a registered node.
 type Node struct {
-	rpc.NodeRecord
+	metadata.NodeRecord
 	// PreviousProcess is the process that Node.Process replaced.
 	PreviousProcess cluster.ProcessID `cbor:"PreviousProcess"`
 	// Draining nodes take no new copies, and their copies are moved away.
@@ -109,14 +109,14 @@ type Disk struct {
 	ClaimedID cluster.DiskID   `cbor:"ClaimedID,omitempty" since:"2"`
 	Claims    []cluster.DiskID `cbor:"Claims,omitempty" since:"2"`
 	Draining  bool             `cbor:"Draining,omitempty" since:"2"`
-	// HashSum is the sum of rpc.HashCopy over the recorded shards. It is kept from the first inventory that sets HasHashSum.
+	// HashSum is the sum of metadata.HashCopy over the recorded shards. It is kept from the first inventory that sets HasHashSum.
 	HashSum    uint64 `cbor:"HashSum,omitempty" since:"2"`
 	HasHashSum bool   `cbor:"HasHashSum,omitempty" since:"2"`
 }
 
 // Volume is what a site knows about a volume and stores of it.
 type Volume struct {
-	rpc.VolumeFact
+	metadata.VolumeFact
 	// Revision rises with each change. Decisions that are made outside the state machine name it.
 	Revision   uint64 `cbor:"Revision"`
 	SealedUnix int64  `cbor:"SealedUnix,omitempty"`
@@ -135,16 +135,16 @@ type Volume struct {
 	// ClampedCreatedUnix, unless zero, replaces a time of creation that lay in the future, or is the other site's.
 	ClampedCreatedUnix int64 `cbor:"ClampedCreatedUnix,omitempty" since:"2"`
 	// SuspectedTail has the missing needles that lay beyond every write replica that answered a job of this site.
-	SuspectedTail rpc.NeedleSet `cbor:"SuspectedTail,omitzero" since:"2"`
+	SuspectedTail metadata.NeedleSet `cbor:"SuspectedTail,omitzero" since:"2"`
 	// ViolatesRackSpread is set while a shard should move to a rack that has fewer of them.
 	ViolatesRackSpread bool `cbor:"ViolatesRackSpread,omitempty" since:"2"`
 	// RetiredGarbageSinceUnix is GarbageSinceUnix for the retired shards.
 	RetiredGarbageSinceUnix int64 `cbor:"RetiredGarbageSinceUnix,omitempty" since:"2"`
 	// Garbage is the latest measurement since the last compaction, or zero.
-	Garbage rpc.GarbageMeasurement `cbor:"Garbage,omitzero" since:"2"`
+	Garbage metadata.GarbageMeasurement `cbor:"Garbage,omitzero" since:"2"`
 }
 
-// Copy is a replica or fragment. Its fields are those of rpc.CopyReport.
+// Copy is a replica or fragment. Its fields are those of metadata.CopyReport.
 type Copy struct {
 	ID           cluster.CopyID   `cbor:"ID"`
 	Disk         cluster.DiskID   `cbor:"Disk"`
@@ -156,21 +156,21 @@ type Copy struct {
 	SizeBytes    int64            `cbor:"SizeBytes,omitempty"`
 	DroppedCount uint32           `cbor:"DroppedCount,omitempty"`
 	// Open means that the original was not reported closed, so that its length is unknown.
-	Open          bool          `cbor:"Open,omitempty"`
-	Damaged       bool          `cbor:"Damaged,omitempty"`
-	Omitted       rpc.NeedleSet `cbor:"Omitted,omitzero" since:"2"`
-	HasUnreadTail bool          `cbor:"HasUnreadTail,omitempty" since:"2"`
+	Open          bool               `cbor:"Open,omitempty"`
+	Damaged       bool               `cbor:"Damaged,omitempty"`
+	Omitted       metadata.NeedleSet `cbor:"Omitted,omitzero" since:"2"`
+	HasUnreadTail bool               `cbor:"HasUnreadTail,omitempty" since:"2"`
 	// Retired takes a surplus shard out of the route and the redundancy. It is still a source, and may be adopted again.
 	Retired bool `cbor:"Retired,omitempty" since:"2"`
 }
 
 // Job is the committed intent to build copies.
 type Job struct {
-	ID          cluster.JobID    `cbor:"ID"`
-	Kind        rpc.JobKind      `cbor:"Kind"`
-	Generation  uint32           `cbor:"Generation"`
-	NeedleCount cluster.Sequence `cbor:"NeedleCount"`
-	Targets     []rpc.JobTarget  `cbor:"Targets"`
+	ID          cluster.JobID        `cbor:"ID"`
+	Kind        metadata.JobKind     `cbor:"Kind"`
+	Generation  uint32               `cbor:"Generation"`
+	NeedleCount cluster.Sequence     `cbor:"NeedleCount"`
+	Targets     []metadata.JobTarget `cbor:"Targets"`
 	// Replaces lists the copies that are retired when the job commits.
 	Replaces []cluster.CopyID `cbor:"Replaces"`
 	// Compacts is set if no copy that remains holds a needle that was deleted before the job started.
@@ -182,8 +182,8 @@ type Job struct {
 
 // FeedEntry has one of its fields set.
 type FeedEntry struct {
-	Node  *rpc.NodeRecord `cbor:"Node,omitempty"`
-	Route *cluster.Route  `cbor:"Route,omitempty"`
+	Node  *metadata.NodeRecord `cbor:"Node,omitempty"`
+	Route *cluster.Route       `cbor:"Route,omitempty"`
 }
 
 // CopyKey identifies a copy on a given disk.
@@ -192,7 +192,7 @@ type CopyKey struct {
 	Copy   cluster.CopyID   `cbor:"Copy"`
 }
 
-func newCopy(report rpc.CopyReport) Copy {
+func newCopy(report metadata.CopyReport) Copy {
 	info := report.Info
 	result := Copy{
 		ID: info.Copy, Disk: report.Disk, Original: info.Original, Generation: info.Generation,
@@ -208,7 +208,7 @@ func newCopy(report rpc.CopyReport) Copy {
 }
 
 // GetReport converts one of the volume's copies to its wire form.
-func (v *Volume) GetReport(stored Copy) rpc.CopyReport {
+func (v *Volume) GetReport(stored Copy) metadata.CopyReport {
 	info := cluster.CopyInfo{
 		Volume: v.Volume.ID, Copy: stored.ID, Salt: v.Volume.Salt, Original: stored.Original, Generation: stored.Generation,
 	}
@@ -218,7 +218,7 @@ func (v *Volume) GetReport(stored Copy) rpc.CopyReport {
 			info.Form = cluster.ParityFragment
 		}
 	}
-	return rpc.CopyReport{
+	return metadata.CopyReport{
 		Info: info, Disk: stored.Disk, End: stored.End, SizeBytes: stored.SizeBytes,
 		DroppedCount: stored.DroppedCount, Open: stored.Open, Damaged: stored.Damaged, Omitted: stored.Omitted, HasUnreadTail: stored.HasUnreadTail,
 	}

@@ -3,7 +3,7 @@ package state
 import (
 	"reflect"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
 // CommandTypes maps the kind that a log entry names to its Command. A kind is part of the stored format and never
@@ -46,7 +46,7 @@ var RecordTypes = map[string]reflect.Type{
 	"FeedEntry":   reflect.TypeFor[FeedEntry](),
 	"Meta":        reflect.TypeFor[Meta](),
 	"Node":        reflect.TypeFor[Node](),
-	"OutboxEntry": reflect.TypeFor[rpc.Facts](),
+	"OutboxEntry": reflect.TypeFor[metadata.Facts](),
 	"Volume":      reflect.TypeFor[Volume](),
 }
 

@@ -6,9 +6,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/directory/state/statetest"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // fixture is two sites. Store i of a site has the name of that index, process i and disk i.
@@ -42,12 +44,12 @@ func (f *fixture) createVolume() cluster.VolumeID {
 	return f.siteA.MustApply(state.CreateVolume{Volume: volume}).Volume
 }
 
-func (f *fixture) closeOriginals(id cluster.VolumeID) (reports []rpc.CopyReport) {
+func (f *fixture) closeOriginals(id cluster.VolumeID) (reports []metadata.CopyReport) {
 	volume := f.siteA.MustGetVolume(id)
 	for _, stored := range volume.Copies {
 		report := volume.GetReport(stored)
 		report.Open, report.End, report.SizeBytes = false, 10, 1000
-		f.siteA.MustApply(state.ReportCopies{Process: cluster.ProcessID(stored.Disk), Disk: stored.Disk, Copies: []rpc.CopyReport{report}})
+		f.siteA.MustApply(state.ReportCopies{Process: cluster.ProcessID(stored.Disk), Disk: stored.Disk, Copies: []metadata.CopyReport{report}})
 		reports = append(reports, report)
 	}
 	return reports
@@ -59,14 +61,14 @@ func (f *fixture) startMove(id cluster.VolumeID) state.CommitJob {
 	f.copyCount++
 	job := state.Job{
 		ID: cluster.JobID(f.copyCount), Generation: 1, NeedleCount: 10,
-		Targets: []rpc.JobTarget{{Process: 3, Disk: 3, Copy: f.copyCount}}, Replaces: []cluster.CopyID{volume.Copies[0].ID},
+		Targets: []metadata.JobTarget{{Process: 3, Disk: 3, Copy: f.copyCount}}, Replaces: []cluster.CopyID{volume.Copies[0].ID},
 	}
 	f.siteA.MustApply(state.StartJob{Volume: id, Revision: volume.Revision, Job: job})
 	info := cluster.CopyInfo{Volume: id, Copy: f.copyCount, Salt: 7, Generation: 1}
-	return state.CommitJob{Volume: id, Job: job.ID, Copies: []rpc.CopyReport{{Info: info, Disk: 3, End: 10, SizeBytes: 900}}}
+	return state.CommitJob{Volume: id, Job: job.ID, Copies: []metadata.CopyReport{{Info: info, Disk: 3, End: 10, SizeBytes: 900}}}
 }
 
-func (f *fixture) restartStore(index int, process cluster.ProcessID, inventory ...rpc.CopyReport) {
+func (f *fixture) restartStore(index int, process cluster.ProcessID, inventory ...metadata.CopyReport) {
 	disk := cluster.DiskID(index)
 	f.siteA.MustApply(state.RegisterNode{Node: cluster.Node{Name: storeNames[index], Process: process, Disks: []cluster.DiskID{disk}}})
 	changed, lost, err := f.siteA.DiffInventory(disk, inventory, 0)
@@ -93,7 +95,7 @@ func newSeal(id cluster.VolumeID, length cluster.Sequence) state.SealVolume {
 
 func requireConflict(t *testing.T, result state.Result) {
 	t.Helper()
-	require.Equal(t, rpc.CodeConflict, rpc.GetCode(result.Rejection), "rejection is %v", result.Rejection)
+	require.Equal(t, errcode.Conflict, errcode.GetCode(result.Rejection), "rejection is %v", result.Rejection)
 }
 
 func TestExactLengthsMergeByMinimumWithoutEcho(t *testing.T) {
@@ -119,7 +121,7 @@ func TestJobRetiresCopiesOnlyWhenItCommits(t *testing.T) {
 	commit := f.startMove(id)
 	require.Empty(t, f.listRetiredDisks(id))
 
-	short := state.CommitJob{Volume: id, Job: commit.Job, Copies: []rpc.CopyReport{commit.Copies[0]}}
+	short := state.CommitJob{Volume: id, Job: commit.Job, Copies: []metadata.CopyReport{commit.Copies[0]}}
 	short.Copies[0].End = 9
 	requireConflict(t, f.siteA.Apply(short))
 	requireConflict(t, f.siteA.Apply(state.CommitJob{Volume: id, Job: commit.Job}))
@@ -173,8 +175,8 @@ func TestJobCannotCommitAfterItsTargetRestarts(t *testing.T) {
 func TestShardIsAdoptedOnAnotherDiskOrWithoutASalt(t *testing.T) {
 	f := newFixture(t)
 	id := f.createVolume()
-	unreadable := rpc.CopyReport{Info: cluster.CopyInfo{Volume: id, Copy: 98}, Damaged: true}
-	foreign := rpc.CopyReport{Info: cluster.CopyInfo{Volume: id, Copy: 99, Salt: 8}}
+	unreadable := metadata.CopyReport{Info: cluster.CopyInfo{Volume: id, Copy: 98}, Damaged: true}
+	foreign := metadata.CopyReport{Info: cluster.CopyInfo{Volume: id, Copy: 99, Salt: 8}}
 	f.restartStore(3, 13, f.closeOriginals(id)[0], unreadable, foreign)
 	require.Equal(t, []state.ShardKey{{Copy: 1, Disk: 1}, {Copy: 2, Disk: 2}, {Copy: 1, Disk: 3}, {Copy: 98, Disk: 3}},
 		state.ListShardKeys(f.siteA.MustGetVolume(id).Copies))
@@ -200,11 +202,11 @@ func TestInventoryLosesAndAdoptsCopiesButRemovesNone(t *testing.T) {
 	require.Empty(t, changed)
 	require.Empty(t, lost)
 
-	_, lost, err = f.siteA.DiffInventory(1, nil, ^rpc.BucketSet(0))
+	_, lost, err = f.siteA.DiffInventory(1, nil, ^metadata.BucketSet(0))
 	require.NoError(t, err)
 	require.Empty(t, lost, "copies in omitted buckets")
 
-	foreign := rpc.CopyReport{Info: cluster.CopyInfo{Volume: 999, Copy: 999}, Disk: 1}
+	foreign := metadata.CopyReport{Info: cluster.CopyInfo{Volume: 999, Copy: 999}, Disk: 1}
 	f.restartStore(1, 11, foreign)
 	require.Equal(t, []cluster.DiskID{2}, f.getRouteDisks(id))
 	f.restartStore(1, 21, foreign, reports[0])
@@ -290,7 +292,7 @@ func TestFeedPagesHoldTheLatestVersionOnce(t *testing.T) {
 	f.siteA.MustApply(newSeal(first, 10))
 	f.siteA.MustApply(f.startMove(first))
 	until := f.siteA.MustGetMeta().FeedVersion
-	var all rpc.FollowRoutesResponse
+	var all protocol.FollowRoutesResponse
 	for all.More = true; all.More; {
 		page, err := f.siteA.ReadFeed(all.Cursor.Version, until, 3)
 		require.NoError(t, err)

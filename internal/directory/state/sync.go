@@ -4,7 +4,8 @@ import (
 	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
 // Initialize sets the directory's key, and with it the incarnation. Only the first one has an effect.
@@ -32,12 +33,12 @@ func (t *transaction) addKeys(keys []cluster.Key) {
 
 // CheckPeer refuses a directory that has been replaced, or whose keys collide with the known ones. It reports
 // whether importing the identity would change the state.
-func (m Meta) CheckPeer(peer rpc.PeerIdentity) (isNews bool, err error) {
+func (m Meta) CheckPeer(peer metadata.PeerIdentity) (isNews bool, err error) {
 	if m.Incarnation == 0 {
-		return false, rpc.Errorf(rpc.CodeUnavailable, "directory has not generated its key yet")
+		return false, errcode.Errorf(errcode.Unavailable, "directory has not generated its key yet")
 	}
 	if !(Meta{Keys: peer.Keys}).HasKey(peer.Incarnation) || peer.Incarnation.GetSite() == m.Incarnation.GetSite() {
-		return false, rpc.Errorf(rpc.CodeInvalid, "incarnation %#x has no key or is not of the other site", peer.Incarnation)
+		return false, errcode.Errorf(errcode.Invalid, "incarnation %#x has no key or is not of the other site", peer.Incarnation)
 	}
 	for _, key := range peer.Keys {
 		known, exists := m.FindKey(key.GetIncarnation())
@@ -55,7 +56,7 @@ func (m Meta) CheckPeer(peer rpc.PeerIdentity) (isNews bool, err error) {
 }
 
 // ImportFacts merges facts from the other site. They never enter the outbox, so nothing is echoed.
-type ImportFacts rpc.PushFactsRequest
+type ImportFacts metadata.PushFactsRequest
 
 func (c ImportFacts) applyTo(t *transaction) error {
 	if _, err := t.meta.CheckPeer(c.Sender); err != nil {
@@ -100,15 +101,15 @@ func (t *transaction) setPeer(incarnation, origin cluster.Incarnation) {
 	if t.meta.PeerOrigin = origin; t.meta.Peer == incarnation {
 		return
 	}
-	t.meta.Peer, t.meta.PeerMarks = incarnation, rpc.PeerMarks{}
+	t.meta.Peer, t.meta.PeerMarks = incarnation, metadata.PeerMarks{}
 	if !t.meta.IsImported() {
-		t.meta.Imported = rpc.ScanPosition{}
+		t.meta.Imported = metadata.ScanPosition{}
 	}
 }
 
 // checkVolumeIDs refuses an ID that a rolled-back directory has issued again, until that one has a new incarnation.
 // Unconfirmed, the new volume gets no needles, and its final length cannot cut the earlier one short.
-func (t *transaction) checkVolumeIDs(facts []rpc.VolumeFact, sender cluster.Incarnation) error {
+func (t *transaction) checkVolumeIDs(facts []metadata.VolumeFact, sender cluster.Incarnation) error {
 	for _, fact := range facts {
 		issuer := fact.Volume.ID.GetIncarnation()
 		if (t.meta.EpochStart == 0 || issuer == sender || issuer == t.meta.Incarnation) && t.findReissuedVolume(fact) != nil {
@@ -119,14 +120,14 @@ func (t *transaction) checkVolumeIDs(facts []rpc.VolumeFact, sender cluster.Inca
 }
 
 // findReissuedVolume returns the record of another volume that has the ID in fact, or nil.
-func (t *transaction) findReissuedVolume(fact rpc.VolumeFact) *Volume {
+func (t *transaction) findReissuedVolume(fact metadata.VolumeFact) *Volume {
 	if known := t.getVolume(fact.Volume.ID); known != nil && known.Volume != fact.Volume {
 		return known
 	}
 	return nil
 }
 
-func (t *transaction) appendOutbox(facts rpc.Facts) {
+func (t *transaction) appendOutbox(facts metadata.Facts) {
 	t.setRecord(makeKey(prefixOutbox, t.meta.OutboxEnd), facts)
 	t.meta.OutboxEnd++
 }
@@ -151,10 +152,10 @@ func (c TrimOutbox) applyTo(t *transaction) error {
 }
 
 // ReadOutbox merges whole entries from start on until they reach maxBytes, and returns the next sequence number.
-func (v View) ReadOutbox(start uint64, maxBytes int) (merged rpc.Facts, end uint64, err error) {
+func (v View) ReadOutbox(start uint64, maxBytes int) (merged metadata.Facts, end uint64, err error) {
 	end = start
 	err = v.scanKeys(makeKey(prefixOutbox), makeKey(prefixOutbox, start), func(key, value []byte) (bool, error) {
-		facts, err := decodeValue[rpc.Facts](value)
+		facts, err := decodeValue[metadata.Facts](value)
 		merged.Volumes = append(merged.Volumes, facts.Volumes...)
 		merged.Tombstones = append(merged.Tombstones, facts.Tombstones...)
 		end = getKeyPart(key, 0) + 1
@@ -165,17 +166,17 @@ func (v View) ReadOutbox(start uint64, maxBytes int) (merged rpc.Facts, end uint
 }
 
 // ReadScanPage returns about maxBytes of all facts from start on, and the position after them.
-func (v View) ReadScanPage(start rpc.ScanPosition, maxBytes int) (facts rpc.Facts, end rpc.ScanPosition, err error) {
+func (v View) ReadScanPage(start metadata.ScanPosition, maxBytes int) (facts metadata.Facts, end metadata.ScanPosition, err error) {
 	if start.InTombstones {
 		return v.readTombstonePage(start.NextVolume, maxBytes)
 	}
-	end = rpc.ScanPosition{InTombstones: true}
+	end = metadata.ScanPosition{InTombstones: true}
 	err = v.scanKeys(makeKey(prefixVolume), makeKey(prefixVolume, uint64(start.NextVolume)), func(key, value []byte) (bool, error) {
 		if maxBytes <= 0 {
-			end = rpc.ScanPosition{NextVolume: cluster.VolumeID(getKeyPart(key, 0))}
+			end = metadata.ScanPosition{NextVolume: cluster.VolumeID(getKeyPart(key, 0))}
 			return false, nil
 		}
-		fact, err := decodeValue[rpc.VolumeFact](value)
+		fact, err := decodeValue[metadata.VolumeFact](value)
 		facts.Volumes = append(facts.Volumes, fact)
 		maxBytes -= len(value)
 		return true, err
@@ -183,16 +184,16 @@ func (v View) ReadScanPage(start rpc.ScanPosition, maxBytes int) (facts rpc.Fact
 	return facts, end, err
 }
 
-func (v View) readTombstonePage(start cluster.VolumeID, maxBytes int) (facts rpc.Facts, end rpc.ScanPosition, err error) {
-	end = rpc.ScanPosition{Complete: true}
+func (v View) readTombstonePage(start cluster.VolumeID, maxBytes int) (facts metadata.Facts, end metadata.ScanPosition, err error) {
+	end = metadata.ScanPosition{Complete: true}
 	err = v.scanKeys(makeKey(prefixTombstone), makeKey(prefixTombstone, uint64(start)), func(key, value []byte) (bool, error) {
 		volume := cluster.VolumeID(getKeyPart(key, 0))
 		// A page ends between volumes, because a fold may move tombstones among the entries of one.
 		if maxBytes <= 0 && volume != facts.Tombstones[len(facts.Tombstones)-1].Volume {
-			end = rpc.ScanPosition{InTombstones: true, NextVolume: volume}
+			end = metadata.ScanPosition{InTombstones: true, NextVolume: volume}
 			return false, nil
 		}
-		facts.Tombstones = append(facts.Tombstones, rpc.TombstoneSet{Volume: volume, Bitmap: slices.Clone(value)})
+		facts.Tombstones = append(facts.Tombstones, metadata.TombstoneSet{Volume: volume, Bitmap: slices.Clone(value)})
 		maxBytes -= len(key) + len(value)
 		return true, nil
 	})

@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/directory/state/statetest"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 func getTombstones(t testing.TB, machine *statetest.Machine, volume cluster.VolumeID, afterVersion uint64) *roaring.Bitmap {
@@ -36,7 +36,7 @@ func TestFoldsKeepEveryCursorRight(t *testing.T) {
 	}
 	require.True(t, roaring.BitmapOf(sequences...).Equals(getTombstones(t, machine, 5, 0)))
 	require.True(t, getTombstones(t, machine, 4, 0).IsEmpty())
-	entries, _, err := machine.ReadScanPage(rpc.ScanPosition{InTombstones: true}, 1<<30)
+	entries, _, err := machine.ReadScanPage(metadata.ScanPosition{InTombstones: true}, 1<<30)
 	require.NoError(t, err)
 	require.Less(t, len(entries.Tombstones), 500, "4,000 entries were not folded")
 }
@@ -82,10 +82,10 @@ func TestRebuiltDirectoryImportsEverythingAndReissuesNoID(t *testing.T) {
 
 func TestScanPageForAnotherDirectoryOrPositionIsIgnored(t *testing.T) {
 	sender, receiver := statetest.NewMachine(t, cluster.SiteA, 1), statetest.NewMachine(t, cluster.SiteB, 2)
-	complete := rpc.ScanPosition{Complete: true}
-	for _, page := range []rpc.ScanPage{
+	complete := metadata.ScanPosition{Complete: true}
+	for _, page := range []metadata.ScanPage{
 		{Receiver: 1, End: complete},
-		{Receiver: receiver.MustGetMeta().Incarnation, Start: rpc.ScanPosition{InTombstones: true}, End: complete},
+		{Receiver: receiver.MustGetMeta().Incarnation, Start: metadata.ScanPosition{InTombstones: true}, End: complete},
 	} {
 		receiver.MustApply(state.ImportFacts{Sender: sender.MustGetMeta().GetIdentity(), Page: &page})
 		require.False(t, receiver.MustGetMeta().IsImported())
@@ -103,8 +103,8 @@ func TestFingerprintCollisionIsRefused(t *testing.T) {
 		seen[key.GetIncarnation()] = key
 	}
 	machine := statetest.NewMachine(t, cluster.SiteA, 1)
-	machine.MustApply(state.ImportFacts{Sender: rpc.PeerIdentity{Incarnation: key.GetIncarnation(), Keys: []cluster.Key{seen[key.GetIncarnation()]}}})
-	result := machine.Apply(state.ImportFacts{Sender: rpc.PeerIdentity{Incarnation: key.GetIncarnation(), Keys: []cluster.Key{key}}})
+	machine.MustApply(state.ImportFacts{Sender: metadata.PeerIdentity{Incarnation: key.GetIncarnation(), Keys: []cluster.Key{seen[key.GetIncarnation()]}}})
+	result := machine.Apply(state.ImportFacts{Sender: metadata.PeerIdentity{Incarnation: key.GetIncarnation(), Keys: []cluster.Key{key}}})
 	require.ErrorContains(t, result.Rejection, "fingerprint")
 }
 

@@ -9,7 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
 // A volume's tombstones are the union of its entries. A delete adds one small entry without reading anything.
@@ -18,7 +19,7 @@ const foldBits = 6
 
 // DeleteNeedles adds tombstones as one record and sends them to the other site, even if they exist.
 type DeleteNeedles struct {
-	Tombstones []rpc.TombstoneSet `cbor:"Tombstones"`
+	Tombstones []metadata.TombstoneSet `cbor:"Tombstones"`
 }
 
 // NewDeleteNeedles groups needles by volume.
@@ -29,8 +30,8 @@ func NewDeleteNeedles(needles []cluster.NeedleKey) DeleteNeedles {
 	}
 	var command DeleteNeedles
 	for _, volume := range slices.Sorted(maps.Keys(sequences)) {
-		bitmap := rpc.EncodeBitmap(roaring.BitmapOf(sequences[volume]...))
-		command.Tombstones = append(command.Tombstones, rpc.TombstoneSet{Volume: volume, Bitmap: bitmap})
+		bitmap := metadata.EncodeBitmap(roaring.BitmapOf(sequences[volume]...))
+		command.Tombstones = append(command.Tombstones, metadata.TombstoneSet{Volume: volume, Bitmap: bitmap})
 	}
 	return command
 }
@@ -42,11 +43,11 @@ func (c DeleteNeedles) applyTo(t *transaction) error {
 	for _, set := range c.Tombstones {
 		t.addTombstones(set)
 	}
-	t.appendOutbox(rpc.Facts{Tombstones: c.Tombstones})
+	t.appendOutbox(metadata.Facts{Tombstones: c.Tombstones})
 	return nil
 }
 
-func (t *transaction) addTombstones(set rpc.TombstoneSet) {
+func (t *transaction) addTombstones(set metadata.TombstoneSet) {
 	version := t.advanceVersion()
 	if mixBits(version)>>(64-foldBits) == 0 {
 		t.foldTombstones(set.Volume)
@@ -78,7 +79,7 @@ func (t *transaction) foldTombstones(volume cluster.VolumeID) {
 			for _, key := range keys[:len(keys)-1] {
 				t.deleteKey(key)
 			}
-			t.setValue(keys[len(keys)-1], rpc.EncodeBitmap(union))
+			t.setValue(keys[len(keys)-1], metadata.EncodeBitmap(union))
 		}
 		keys, values = nil, nil
 	}
@@ -119,7 +120,7 @@ func (v View) OpenTombstones(afterVersion uint64) (TombstoneReader, error) {
 	return TombstoneReader{iterator}, err
 }
 
-// ReadEncoded is GetTombstones in the format of rpc.EncodeBitmap. It returns nil if there are none.
+// ReadEncoded is GetTombstones in the format of metadata.EncodeBitmap. It returns nil if there are none.
 func (r TombstoneReader) ReadEncoded(volume cluster.VolumeID, afterVersion uint64) ([]byte, error) {
 	var entries [][]byte
 	// The bounds keep a seek from loading the next volume's entry, which may be large.
@@ -139,7 +140,7 @@ func (r TombstoneReader) ReadEncoded(volume cluster.VolumeID, afterVersion uint6
 			return nil, err
 		}
 	}
-	return rpc.EncodeBitmap(union), nil
+	return metadata.EncodeBitmap(union), nil
 }
 
 // Close releases the iterator.
@@ -156,7 +157,7 @@ func mergeBitmap(union *roaring.Bitmap, encoded []byte) error {
 
 // ValidateTombstones checks bitmaps from the network, because a committed one that is malformed would stop
 // every member at its next fold.
-func ValidateTombstones(sets []rpc.TombstoneSet) error {
+func ValidateTombstones(sets []metadata.TombstoneSet) error {
 	for _, set := range sets {
 		bitmap := roaring.New()
 		err := bitmap.UnmarshalBinary(set.Bitmap)
@@ -164,7 +165,7 @@ func ValidateTombstones(sets []rpc.TombstoneSet) error {
 			err = bitmap.Validate()
 		}
 		if err != nil {
-			return rpc.Errorf(rpc.CodeInvalid, "tombstones of volume %s: %v", set.Volume, err)
+			return errcode.Errorf(errcode.Invalid, "tombstones of volume %s: %v", set.Volume, err)
 		}
 	}
 	return nil

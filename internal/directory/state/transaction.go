@@ -10,7 +10,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
 // Changes tells the member's in-memory structures what a command wrote.
@@ -24,7 +24,7 @@ type Changes struct {
 	Disks           []Disk
 	Volumes         []cluster.VolumeID
 	// Tombstones lists the added tombstones.
-	Tombstones []rpc.TombstoneSet
+	Tombstones []metadata.TombstoneSet
 }
 
 // transaction executes one command. The first storage error is kept in err, and stops the member.
@@ -175,7 +175,7 @@ func (t *transaction) addDiskTotals(volume *Volume, sign int64) {
 	for _, stored := range volume.Copies {
 		disk := t.editDisk(stored.Disk)
 		if disk.HasHashSum {
-			disk.HashSum += uint64(sign) * rpc.HashCopy(volume.GetReport(stored))
+			disk.HashSum += uint64(sign) * metadata.HashCopy(volume.GetReport(stored))
 		}
 		if stored.Retired {
 			continue

@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/directory/state/statetest"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 func TestFoldsKeepTheAgeOfDeletesWithinAThird(t *testing.T) {
@@ -27,7 +27,7 @@ func TestFoldsKeepTheAgeOfDeletesWithinAThird(t *testing.T) {
 		require.Equal(t, youngCount, trash.CardinalityInRange(deleteCount-youngCount, deleteCount))
 		require.LessOrEqual(t, trash.GetCardinality(), youngCount+youngCount/2)
 	}
-	entries, _, err := machine.ReadScanPage(rpc.ScanPosition{InTombstones: true}, 1<<20)
+	entries, _, err := machine.ReadScanPage(metadata.ScanPosition{InTombstones: true}, 1<<20)
 	require.NoError(t, err)
 	require.Less(t, len(entries.Tombstones), 300)
 }

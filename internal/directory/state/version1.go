@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
 // This file has the sealing and removal rules of cluster version 1. Members are upgraded after they have applied
@@ -35,7 +35,7 @@ func (c TrimVolume) applyTo(t *transaction) error {
 
 // AcknowledgeRemovals occurs only in logs of cluster version 1.
 type AcknowledgeRemovals struct {
-	Orders []rpc.ShardAddress `cbor:"Orders"`
+	Orders []metadata.ShardAddress `cbor:"Orders"`
 }
 
 func (c AcknowledgeRemovals) applyTo(t *transaction) error {
@@ -45,7 +45,7 @@ func (c AcknowledgeRemovals) applyTo(t *transaction) error {
 	return nil
 }
 
-func (t *transaction) mergeVersion1Length(volume *Volume, fact rpc.VolumeFact) {
+func (t *transaction) mergeVersion1Length(volume *Volume, fact metadata.VolumeFact) {
 	switch {
 	case !fact.Sealed:
 	case volume.Sealed:
@@ -77,7 +77,7 @@ func (t *transaction) abortVersion1Job(volume *Volume) {
 	volume.Job = nil
 }
 
-func (t *transaction) recordVersion1Copy(report rpc.CopyReport) {
+func (t *transaction) recordVersion1Copy(report metadata.CopyReport) {
 	info := report.Info
 	if t.hasKey(makeKey(prefixRetired, uint64(info.Copy))) {
 		if !t.hasKey(makeCopyKey(prefixRemoval, report.Disk, info.Volume, info.Copy)) {

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
 func TestReaderSkipsOnlyBlocksThatAreKnownToBeOld(t *testing.T) {
@@ -19,7 +19,7 @@ func TestReaderSkipsOnlyBlocksThatAreKnownToBeOld(t *testing.T) {
 		database, err := pebble.Open("", options)
 		require.NoError(t, err)
 		for volume := range volumeCount {
-			require.NoError(t, database.Set(makeKey(prefixTombstone, volume, version), rpc.EncodeBitmap(roaring.BitmapOf(uint32(version))), nil))
+			require.NoError(t, database.Set(makeKey(prefixTombstone, volume, version), metadata.EncodeBitmap(roaring.BitmapOf(uint32(version))), nil))
 		}
 		require.NoError(t, database.Flush())
 		return database

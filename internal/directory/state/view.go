@@ -8,7 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // View reads the state. Its results are consistent with each other if Reader is a snapshot.
@@ -161,7 +162,7 @@ func parseCopyKey(key []byte) CopyKey {
 
 // DiffInventory compares a disk's inventory with its committed copies outside the omitted buckets. It returns the
 // reports that would change something, and the committed copies that the disk lacks.
-func (v View) DiffInventory(disk cluster.DiskID, inventory []rpc.CopyReport, omitted rpc.BucketSet) (changed []rpc.CopyReport, lost []CopyKey, err error) {
+func (v View) DiffInventory(disk cluster.DiskID, inventory []metadata.CopyReport, omitted metadata.BucketSet) (changed []metadata.CopyReport, lost []CopyKey, err error) {
 	committed := make(map[CopyKey]CopySummary, len(inventory))
 	err = v.ScanDiskCopies(disk, 0, func(key CopyKey, summary CopySummary) bool {
 		if !omitted.ContainsCopy(key.Copy) {
@@ -183,12 +184,12 @@ func (v View) DiffInventory(disk cluster.DiskID, inventory []rpc.CopyReport, omi
 }
 
 // ReadFeed returns up to limit entries with versions above after and at most until, as a page of the route feed.
-func (v View) ReadFeed(after, until uint64, limit int) (rpc.FollowRoutesResponse, error) {
+func (v View) ReadFeed(after, until uint64, limit int) (protocol.FollowRoutesResponse, error) {
 	meta, err := v.GetMeta()
 	if err != nil {
-		return rpc.FollowRoutesResponse{}, err
+		return protocol.FollowRoutesResponse{}, err
 	}
-	page := rpc.FollowRoutesResponse{Cursor: rpc.Cursor{Incarnation: meta.Incarnation, Version: max(after, until)}}
+	page := protocol.FollowRoutesResponse{Cursor: metadata.Cursor{Incarnation: meta.Incarnation, Version: max(after, until)}}
 	if after < meta.KeysVersion {
 		page.Keys = meta.Keys
 	}

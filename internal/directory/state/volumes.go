@@ -7,7 +7,8 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
 // CreateVolume issues the next volume ID to Volume and sends the volume to the other site.
@@ -23,14 +24,14 @@ func (c CreateVolume) applyTo(t *transaction) error {
 	c.Volume.ID = cluster.NewVolumeID(t.meta.Incarnation, t.meta.VolumeCounter)
 	t.meta.VolumeCounter++
 	t.result.Volume = c.Volume.ID
-	fact := rpc.VolumeFact{Volume: c.Volume, Spare: c.Spare}
+	fact := metadata.VolumeFact{Volume: c.Volume, Spare: c.Spare}
 	t.mergeVolumeFact(fact)
-	t.appendOutbox(rpc.Facts{Volumes: []rpc.VolumeFact{fact}})
+	t.appendOutbox(metadata.Facts{Volumes: []metadata.VolumeFact{fact}})
 	return nil
 }
 
 // mergeVolumeFact creates a volume with its originals in this site, or merges the fact into its record.
-func (t *transaction) mergeVolumeFact(fact rpc.VolumeFact) {
+func (t *transaction) mergeVolumeFact(fact metadata.VolumeFact) {
 	if volume := t.getVolume(fact.Volume.ID); volume != nil {
 		if t.isVersion1() {
 			t.updateVolume(volume, func(volume *Volume) { t.mergeVersion1Length(volume, fact) })
@@ -57,23 +58,23 @@ func (t *transaction) mergeVolumeFact(fact rpc.VolumeFact) {
 
 // editVolume is updateVolume for an edit that may change the volume's fact. The other site gets the result, unless it
 // equals known.
-func (t *transaction) editVolume(volume *Volume, known rpc.VolumeFact, edit func(*Volume)) {
+func (t *transaction) editVolume(volume *Volume, known metadata.VolumeFact, edit func(*Volume)) {
 	t.updateVolume(volume, func(volume *Volume) {
 		if edit(volume); volume.VolumeFact != known {
-			t.appendOutbox(rpc.Facts{Volumes: []rpc.VolumeFact{volume.VolumeFact}})
+			t.appendOutbox(metadata.Facts{Volumes: []metadata.VolumeFact{volume.VolumeFact}})
 		}
 	})
 }
 
 // MergeFact merges a fact from either site. A provisional length also covers every shard in the record.
-func (v *Volume) MergeFact(fact rpc.VolumeFact, nowUnix int64) {
+func (v *Volume) MergeFact(fact metadata.VolumeFact, nowUnix int64) {
 	if fact.Sealed && !v.Sealed {
 		v.SealedUnix = nowUnix
 	}
 	v.setFact(v.Merge(fact))
 }
 
-func (v *Volume) setFact(fact rpc.VolumeFact) {
+func (v *Volume) setFact(fact metadata.VolumeFact) {
 	if fact.Sealed && !fact.IsExact {
 		for _, stored := range v.Copies {
 			fact.FinalLength = max(fact.FinalLength, stored.GetVolumeLength())
@@ -83,16 +84,16 @@ func (v *Volume) setFact(fact rpc.VolumeFact) {
 }
 
 // SealVolume records a length from the writer, a fence or an administrator, and the counts of fenced write replicas.
-// Its fields are those of rpc.VolumeFact.
+// Its fields are those of metadata.VolumeFact.
 type SealVolume struct {
 	Volume cluster.VolumeID `cbor:"Volume"`
 	// FinalLength is nil if the command seals nothing.
-	FinalLength    *cluster.Sequence   `cbor:"FinalLength"`
-	Fenced         []FencedCopy        `cbor:"Fenced"`
-	IsExact        bool                `cbor:"IsExact,omitempty" since:"2"`
-	Unanswered     rpc.WriteReplicaSet `cbor:"Unanswered,omitempty" since:"2"`
-	AcceptedLoss   rpc.NeedleSet       `cbor:"AcceptedLoss,omitzero" since:"2"`
-	Unacknowledged rpc.NeedleSet       `cbor:"Unacknowledged,omitzero" since:"2"`
+	FinalLength    *cluster.Sequence        `cbor:"FinalLength"`
+	Fenced         []FencedCopy             `cbor:"Fenced"`
+	IsExact        bool                     `cbor:"IsExact,omitempty" since:"2"`
+	Unanswered     metadata.WriteReplicaSet `cbor:"Unanswered,omitempty" since:"2"`
+	AcceptedLoss   metadata.NeedleSet       `cbor:"AcceptedLoss,omitzero" since:"2"`
+	Unacknowledged metadata.NeedleSet       `cbor:"Unacknowledged,omitzero" since:"2"`
 }
 
 // FencedCopy is the needle count of an original in this site that takes no more appends.
@@ -123,11 +124,11 @@ func (c SealVolume) EditVolume(volume *Volume, nowUnix int64) {
 	volume.MergeFact(c.getFact(), nowUnix)
 }
 
-func (c SealVolume) getFact() rpc.VolumeFact {
+func (c SealVolume) getFact() metadata.VolumeFact {
 	if c.FinalLength == nil {
-		return rpc.VolumeFact{}
+		return metadata.VolumeFact{}
 	}
-	return rpc.VolumeFact{
+	return metadata.VolumeFact{
 		Sealed: true, FinalLength: *c.FinalLength, IsExact: c.IsExact, Unanswered: c.Unanswered,
 		AcceptedLoss: c.AcceptedLoss, Unacknowledged: c.Unacknowledged,
 	}
@@ -158,7 +159,7 @@ type ReviseVolume struct {
 	ViolatesRackSpread      bool   `cbor:"ViolatesRackSpread,omitempty"`
 	RetiredGarbageSinceUnix int64  `cbor:"RetiredGarbageSinceUnix,omitempty"`
 	// Restored has needles that were given up or dismissed, and that the site holds again.
-	Restored rpc.NeedleSet `cbor:"Restored,omitzero"`
+	Restored metadata.NeedleSet `cbor:"Restored,omitzero"`
 	// ClampsTimes moves a time of creation or sealing from the future to the present.
 	ClampsTimes bool `cbor:"ClampsTimes,omitempty"`
 }
@@ -187,8 +188,8 @@ func (c ReviseVolume) EditVolume(volume *Volume, nowUnix int64) {
 	volume.Empty, volume.GarbageSinceUnix, volume.MissingCount = c.Empty, c.GarbageSinceUnix, c.MissingCount
 	volume.ViolatesRackSpread, volume.RetiredGarbageSinceUnix = c.ViolatesRackSpread, c.RetiredGarbageSinceUnix
 	if !c.Restored.IsZero() {
-		for _, set := range []*rpc.NeedleSet{&volume.AcceptedLoss, &volume.Unacknowledged, &volume.SuspectedTail} {
-			*set = rpc.NewNeedleSet(roaring.AndNot(set.ToBitmap(), c.Restored.ToBitmap()))
+		for _, set := range []*metadata.NeedleSet{&volume.AcceptedLoss, &volume.Unacknowledged, &volume.SuspectedTail} {
+			*set = metadata.NewNeedleSet(roaring.AndNot(set.ToBitmap(), c.Restored.ToBitmap()))
 		}
 		volume.LossEpoch++
 	}
@@ -223,9 +224,9 @@ type CommitJob struct {
 	Volume cluster.VolumeID `cbor:"Volume"`
 	Job    cluster.JobID    `cbor:"Job"`
 	// Copies parallels the job's targets.
-	Copies []rpc.CopyReport `cbor:"Copies"`
-	// SuspectedTail is that of rpc.JobResult.
-	SuspectedTail rpc.NeedleSet `cbor:"SuspectedTail,omitzero" since:"2"`
+	Copies []metadata.CopyReport `cbor:"Copies"`
+	// SuspectedTail is that of protocol.JobResult.
+	SuspectedTail metadata.NeedleSet `cbor:"SuspectedTail,omitzero" since:"2"`
 }
 
 func (c CommitJob) applyTo(t *transaction) error {
@@ -271,24 +272,24 @@ func (c CommitJob) EditVolume(volume *Volume) {
 		volume.RetiredGarbageSinceUnix = volume.GetOldestGarbageUnix()
 	}
 	if job.Compacts {
-		volume.GarbageSinceUnix, volume.Garbage = cmp.Or(job.TrashSinceUnix, job.StartedUnix), rpc.GarbageMeasurement{}
+		volume.GarbageSinceUnix, volume.Garbage = cmp.Or(job.TrashSinceUnix, job.StartedUnix), metadata.GarbageMeasurement{}
 	}
 }
 
-func (j *Job) isExpectedOutput(volume cluster.VolumeID, target rpc.JobTarget, report rpc.CopyReport) bool {
+func (j *Job) isExpectedOutput(volume cluster.VolumeID, target metadata.JobTarget, report metadata.CopyReport) bool {
 	info := report.Info
 	if info.Volume != volume || info.Copy != target.Copy || info.Generation != j.Generation ||
 		report.Disk != target.Disk || report.Open || report.Damaged {
 		return false
 	}
-	if j.Kind == rpc.BuildReplicas {
+	if j.Kind == metadata.BuildReplicas {
 		return info.Form == cluster.Replica && report.End >= j.NeedleCount
 	}
 	return info.Form != cluster.Replica && info.Fragment == target.Fragment && info.Stripe.Bounds[cluster.DataFragments] >= j.NeedleCount
 }
 
 func (j *Job) hasTarget(id cluster.CopyID) bool {
-	return j != nil && slices.ContainsFunc(j.Targets, func(target rpc.JobTarget) bool { return target.Copy == id })
+	return j != nil && slices.ContainsFunc(j.Targets, func(target metadata.JobTarget) bool { return target.Copy == id })
 }
 
 // AbortJob retires the targets of a job. It does nothing if the job has committed or was aborted before.
@@ -314,7 +315,7 @@ func (c AbortJob) applyTo(t *transaction) error {
 func (AbortJob) EditVolume(volume *Volume) {
 	for _, target := range volume.Job.Targets {
 		// A finished shard has verified itself, but only the end of its job shows that a new stripe decodes.
-		volume.Copies = append(volume.Copies, Copy{ID: target.Copy, Disk: target.Disk, Retired: true, Damaged: volume.Job.Kind == rpc.BuildStripe})
+		volume.Copies = append(volume.Copies, Copy{ID: target.Copy, Disk: target.Disk, Retired: true, Damaged: volume.Job.Kind == metadata.BuildStripe})
 	}
 	volume.Job = nil
 }
@@ -326,7 +327,7 @@ func (t *transaction) requireVolume(id cluster.VolumeID) (*Volume, error) {
 	if volume := t.getVolume(id); volume != nil {
 		return volume, nil
 	}
-	return nil, rpc.Errorf(rpc.CodeInvalid, "volume %s does not exist", id)
+	return nil, errcode.Errorf(errcode.Invalid, "volume %s does not exist", id)
 }
 
 // requireIdleVolume returns a volume that has no job and has not changed since a decision read it.

@@ -2,7 +2,7 @@ package state
 
 import (
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // volumeTimes is the part of a Volume that says when it took appends. It decodes much faster than the whole.
@@ -17,11 +17,11 @@ type volumeTimes struct {
 
 // ListWrittenVolumeIDs returns up to limit volumes from start on that were open during period and are not empty.
 // It reads at most scanLimit records.
-func (v View) ListWrittenVolumeIDs(period rpc.Period, start cluster.VolumeID, limit, scanLimit int) (ids []cluster.VolumeID, end rpc.PageEnd, err error) {
+func (v View) ListWrittenVolumeIDs(period protocol.Period, start cluster.VolumeID, limit, scanLimit int) (ids []cluster.VolumeID, end protocol.PageEnd, err error) {
 	err = scanRecords(v, makeKey(prefixVolume, uint64(start)), func(key []byte, times volumeTimes) bool {
 		id := cluster.VolumeID(getKeyPart(key, 0))
 		if scanLimit--; scanLimit < 0 || len(ids) == limit {
-			end = rpc.PageEnd{Next: id, More: true}
+			end = protocol.PageEnd{Next: id, More: true}
 		} else if !times.Empty && times.Volume.CreatedUnix <= period.EndUnix && (!times.Sealed || times.SealedUnix >= period.StartUnix) {
 			ids = append(ids, id)
 		}

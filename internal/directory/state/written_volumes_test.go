@@ -9,7 +9,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/directory/state/statetest"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // createTimedVolumes opens volume i at 10i seconds, and seals all but the first 5 s later.
@@ -29,8 +29,8 @@ func TestWrittenVolumesOverlapThePeriodInPagesOfAnySize(t *testing.T) {
 	ids := createTimedVolumes(machine, 8)
 	for _, limits := range [][2]int{{100, 100}, {1, 100}, {100, 1}, {2, 3}} {
 		var listed []cluster.VolumeID
-		for end := (rpc.PageEnd{More: true}); end.More; {
-			page, nextEnd, err := machine.ListWrittenVolumeIDs(rpc.Period{StartUnix: 35, EndUnix: 50}, end.Next, limits[0], limits[1])
+		for end := (protocol.PageEnd{More: true}); end.More; {
+			page, nextEnd, err := machine.ListWrittenVolumeIDs(protocol.Period{StartUnix: 35, EndUnix: 50}, end.Next, limits[0], limits[1])
 			require.NoError(t, err)
 			require.LessOrEqual(t, len(page), min(limits[0], limits[1]))
 			listed, end = append(listed, page...), nextEnd
@@ -43,7 +43,7 @@ func BenchmarkSkip10000Volumes(b *testing.B) {
 	machine, _ := statetest.NewPair(b)
 	createTimedVolumes(machine, 10_000)
 	for b.Loop() {
-		_, _, err := machine.ListWrittenVolumeIDs(rpc.Period{}, 0, 10, 10_000)
+		_, _, err := machine.ListWrittenVolumeIDs(protocol.Period{}, 0, 10, 10_000)
 		require.NoError(b, err)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -30,7 +31,7 @@ const (
 	memberTimeout = time.Second
 )
 
-var getStateHash = rpc.NewDirectoryMethod[uint64, [sha256.Size]byte]("GetStateHash", rpc.AllowLocalDirectory)
+var getStateHash = protocol.NewDirectoryMethod[uint64, [sha256.Size]byte]("GetStateHash", protocol.AllowLocalDirectory)
 
 // Checker keeps a member's latest digest and, while the member leads, compares it with those of the others.
 type Checker struct {
@@ -125,7 +126,7 @@ func (c *Checker) compareNextRange(ctx context.Context) error {
 			continue
 		}
 		calls.Go(func() {
-			actual, err := getStateHash.Call(ctx, c.client, cluster.Endpoint{Site: c.client.GetIdentity().Site, Address: member.Address}, command.ID)
+			actual, err := rpc.Call(ctx, c.client, cluster.Endpoint{Site: c.client.GetIdentity().Site, Address: member.Address}, getStateHash, command.ID)
 			result := "equal"
 			if err != nil {
 				result = "unanswered"

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // maxObservationAge is how long a reported build counts. A process that is silent for longer may have been rolled back.
-const maxObservationAge = 4 * rpc.HeartbeatInterval
+const maxObservationAge = 4 * protocol.HeartbeatInterval
 
 // process is a node or directory member, with the build that it last reported.
 type process struct {

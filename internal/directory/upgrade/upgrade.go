@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -57,7 +59,7 @@ func NewCoordinator(options Options) *Coordinator {
 // AdmitNode records the build in a node's heartbeat, unless it does not support the committed version.
 func (c *Coordinator) AdmitNode(name string, build cluster.Build) error {
 	if err := build.CheckVersion(c.options.State.GetMeta().ClusterVersion); err != nil && build != (cluster.Build{}) {
-		return rpc.Errorf(rpc.CodeConflict, "%v: upgrade node %q", err, name)
+		return errcode.Errorf(errcode.Conflict, "%v: upgrade node %q", err, name)
 	}
 	c.recordBuild(c.nodes, name, build)
 	return nil
@@ -70,7 +72,7 @@ func (c *Coordinator) recordBuild(observations map[string]observation, name stri
 }
 
 // FillStatus sets the fields of status that concern builds and versions.
-func (c *Coordinator) FillStatus(status *rpc.SiteStatus) {
+func (c *Coordinator) FillStatus(status *protocol.SiteStatus) {
 	status.Versions = c.GetVersions()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -83,9 +85,9 @@ func (c *Coordinator) FillStatus(status *rpc.SiteStatus) {
 }
 
 // GetVersions returns the progress of this site.
-func (c *Coordinator) GetVersions() rpc.SiteVersions {
+func (c *Coordinator) GetVersions() protocol.SiteVersions {
 	result := c.getMemberSupport().restrictTo("node", c.listNodes(), c.options.AbsenceTimeout)
-	versions := rpc.SiteVersions{Committed: c.options.State.GetMeta().ClusterVersion}
+	versions := protocol.SiteVersions{Committed: c.options.State.GetMeta().ClusterVersion}
 	versions.Supported = max(versions.Committed, result.version)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -138,7 +140,7 @@ func (c *Coordinator) FollowPeer(ctx context.Context, version cluster.Version) e
 		return nil
 	}
 	if members := c.getMemberSupport(); members.version < version {
-		return rpc.Errorf(rpc.CodeUnavailable, "cannot follow the other site to cluster version %d: this directory supports %d", version, members.version)
+		return errcode.Errorf(errcode.Unavailable, "cannot follow the other site to cluster version %d: this directory supports %d", version, members.version)
 	}
 	return c.commitVersion(ctx, version)
 }
@@ -196,7 +198,7 @@ func (c *Coordinator) pollProcesses(ctx context.Context) {
 	for _, member := range c.options.State.Group.GetStatus().Members {
 		calls.Go(func() {
 			endpoint := cluster.Endpoint{Site: client.GetIdentity().Site, Address: member.Address}
-			if build, err := rpc.GetMemberBuild.Call(ctx, client, endpoint, rpc.Empty{}); err == nil || rpc.IsHandshakeRefused(err) {
+			if build, err := rpc.Call(ctx, client, endpoint, protocol.GetMemberBuild, protocol.Empty{}); err == nil || rpc.IsHandshakeRefused(err) {
 				c.recordBuild(c.members, member.Name, build)
 			}
 		})
@@ -205,9 +207,9 @@ func (c *Coordinator) pollProcesses(ctx context.Context) {
 		return
 	}
 	for _, node := range c.listNodes() {
-		if node.silence > 2*rpc.HeartbeatInterval || node.build == (cluster.Build{}) {
+		if node.silence > 2*protocol.HeartbeatInterval || node.build == (cluster.Build{}) {
 			calls.Go(func() {
-				if _, err := rpc.Ping.Call(ctx, client, node.endpoint, rpc.Empty{}); rpc.IsHandshakeRefused(err) {
+				if _, err := rpc.Call(ctx, client, node.endpoint, protocol.Ping, protocol.Empty{}); rpc.IsHandshakeRefused(err) {
 					c.recordBuild(c.nodes, node.name, cluster.Build{})
 				}
 			})
@@ -219,7 +221,7 @@ func (c *Coordinator) pollProcesses(ctx context.Context) {
 func (c *Coordinator) negotiateVersion(ctx context.Context, supported cluster.Version) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	peer, err := rpc.GetSiteVersions.CallDirectory(ctx, c.options.Peer, rpc.Empty{})
+	peer, err := rpc.CallDirectory(ctx, c.options.Peer, protocol.GetSiteVersions, protocol.Empty{})
 	if err != nil {
 		return fmt.Errorf("the other site is unreachable or runs an older build: %w", err)
 	}

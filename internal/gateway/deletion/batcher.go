@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -27,7 +29,7 @@ const (
 	flushTimeout = 2 * time.Second
 )
 
-var errQueueFull = &rpc.Error{Code: rpc.CodeOverloaded, Message: "too many deletes are waiting"}
+var errQueueFull = &errcode.Error{Code: errcode.Overloaded, Message: "too many deletes are waiting"}
 
 // batch is one DeleteNeedles call. err is valid once done is closed.
 type batch struct {
@@ -66,7 +68,7 @@ func NewBatcher(directory *rpc.DirectoryClient, link *remotesite.Monitor, logger
 }
 
 // DeleteNeedles returns nil once both directories have committed the tombstones, as one record. After an error
-// the outcome is unknown. rpc.CodeOverloaded means that deletes are throttled.
+// the outcome is unknown. errcode.Overloaded means that deletes are throttled.
 func (b *Batcher) DeleteNeedles(ctx context.Context, needles ...cluster.NeedleKey) error {
 	if err := b.link.CheckLink(); err != nil {
 		return err
@@ -76,7 +78,7 @@ func (b *Batcher) DeleteNeedles(ctx context.Context, needles ...cluster.NeedleKe
 		b.next = &batch{done: make(chan struct{})}
 	}
 	joined := b.next
-	hasRoom := len(joined.needles)+len(needles) <= rpc.MaxDeleteBatch
+	hasRoom := len(joined.needles)+len(needles) <= protocol.MaxDeleteBatch
 	if hasRoom {
 		joined.needles = append(joined.needles, needles...)
 	}
@@ -120,7 +122,7 @@ func (b *Batcher) DiscardNeedlesDurably(ctx context.Context, needles ...cluster.
 func (b *Batcher) queueOrphans(needles []cluster.NeedleKey) (synced <-chan struct{}) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if len(b.orphans)+len(needles) > rpc.MaxDeleteBatch {
+	if len(b.orphans)+len(needles) > protocol.MaxDeleteBatch {
 		b.logger.Warn("orphan queue is full; needles keep their space", "needle_count", len(needles))
 		return nil
 	}
@@ -130,8 +132,8 @@ func (b *Batcher) queueOrphans(needles []cluster.NeedleKey) (synced <-chan struc
 	return b.nextSync
 }
 
-// ListOrphanVolumes serves rpc.ListOrphanVolumes.
-func (b *Batcher) ListOrphanVolumes(context.Context, rpc.Empty) (rpc.VolumeIDList, error) {
+// ListOrphanVolumes serves protocol.ListOrphanVolumes.
+func (b *Batcher) ListOrphanVolumes(context.Context, protocol.Empty) (protocol.VolumeIDList, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	var volumes []cluster.VolumeID
@@ -139,7 +141,7 @@ func (b *Batcher) ListOrphanVolumes(context.Context, rpc.Empty) (rpc.VolumeIDLis
 		volumes = append(volumes, orphan.Volume)
 	}
 	slices.Sort(volumes)
-	return rpc.VolumeIDList{Volumes: slices.Compact(volumes)}, nil
+	return protocol.VolumeIDList{Volumes: slices.Compact(volumes)}, nil
 }
 
 // Run sends batches until ctx ends, and then the remaining orphans.
@@ -211,10 +213,10 @@ func (b *Batcher) commitTombstones(ctx context.Context, needles []cluster.Needle
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	for {
-		response, err := rpc.DeleteNeedles.CallDirectory(ctx, b.directory, rpc.DeleteNeedlesRequest{Needles: needles})
+		response, err := rpc.CallDirectory(ctx, b.directory, protocol.DeleteNeedles, protocol.DeleteNeedlesRequest{Needles: needles})
 		b.pacer.recordAnswer(response, err, time.Now())
 		// While the other site's nodes answer, its directory is probably only electing a leader.
-		if rpc.GetCode(err) != rpc.CodeLinkDown || b.link.CheckLink() != nil {
+		if errcode.GetCode(err) != errcode.LinkDown || b.link.CheckLink() != nil {
 			return err
 		}
 		if wakeup.Sleep(ctx, retryDelay); ctx.Err() != nil {

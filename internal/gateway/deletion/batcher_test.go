@@ -11,8 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
-	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/rpc/rpctest"
 	"github.com/mipic/haystore/internal/waittest"
@@ -35,22 +36,22 @@ func newFixture(t *testing.T) *fixture {
 	t.Parallel()
 	f := &fixture{t: t, calls: make(chan directoryCall, 16)}
 	servers, logger := rpctest.NewCluster(t), slog.New(slog.DiscardHandler)
-	local, _ := servers.StartServer(cluster.SiteA, identity.Directory, func(server *rpc.Server) { rpc.Handle(server, rpc.DeleteNeedles, f.serveDelete) })
-	remote, _ := servers.StartServer(cluster.SiteB, identity.Directory, func(*rpc.Server) {})
-	client := servers.NewClient(cluster.SiteA, identity.Node)
+	local, _ := servers.StartServer(cluster.SiteA, cluster.DirectoryRole, func(server *rpc.Server) { rpc.Handle(server, protocol.DeleteNeedles, f.serveDelete) })
+	remote, _ := servers.StartServer(cluster.SiteB, cluster.DirectoryRole, func(*rpc.Server) {})
+	client := servers.NewClient(cluster.SiteA, cluster.NodeRole)
 	link := remotesite.NewMonitor(rpc.NewDirectoryClient(client, cluster.SiteB, []string{remote.Address}), logger)
 	f.Batcher = NewBatcher(rpc.NewDirectoryClient(client, cluster.SiteA, []string{local.Address}), link, logger)
 	return f
 }
 
-func (f *fixture) serveDelete(ctx context.Context, request rpc.DeleteNeedlesRequest) (rpc.DeleteNeedlesResponse, error) {
+func (f *fixture) serveDelete(ctx context.Context, request protocol.DeleteNeedlesRequest) (protocol.DeleteNeedlesResponse, error) {
 	answer := make(chan error, 1)
 	f.calls <- directoryCall{request.Needles, answer}
 	select {
 	case err := <-answer:
-		return rpc.DeleteNeedlesResponse{}, err
+		return protocol.DeleteNeedlesResponse{}, err
 	case <-ctx.Done():
-		return rpc.DeleteNeedlesResponse{}, ctx.Err()
+		return protocol.DeleteNeedlesResponse{}, ctx.Err()
 	}
 }
 
@@ -86,7 +87,7 @@ func makeKeys(sequences ...cluster.Sequence) (keys []cluster.NeedleKey) {
 	return keys
 }
 
-var errThrottled = rpc.Errorf(rpc.CodeOverloaded, "injected refusal")
+var errThrottled = errcode.Errorf(errcode.Overloaded, "injected refusal")
 
 func TestWaitingDeletesShareOneCallAndItsOutcome(t *testing.T) {
 	f := newFixture(t)
@@ -96,8 +97,8 @@ func TestWaitingDeletesShareOneCallAndItsOutcome(t *testing.T) {
 	call := f.receiveCall()
 	require.ElementsMatch(t, makeKeys(1, 2, 3), call.needles)
 	call.answer <- errThrottled
-	require.Equal(t, rpc.CodeOverloaded, rpc.GetCode(first.Wait()))
-	require.Equal(t, rpc.CodeOverloaded, rpc.GetCode(second.Wait()))
+	require.Equal(t, errcode.Overloaded, errcode.GetCode(first.Wait()))
+	require.Equal(t, errcode.Overloaded, errcode.GetCode(second.Wait()))
 }
 
 func TestDeleteGetsTheOutcomeOfItsOwnCall(t *testing.T) {
@@ -129,14 +130,14 @@ func TestThrottledGatewaySpacesItsCalls(t *testing.T) {
 
 func TestFullQueueRefusesAllNeedlesOfADelete(t *testing.T) {
 	f := newFixture(t)
-	f.startDelete(make([]cluster.NeedleKey, rpc.MaxDeleteBatch-1)...)
-	f.waitUntilQueued(rpc.MaxDeleteBatch - 1)
+	f.startDelete(make([]cluster.NeedleKey, protocol.MaxDeleteBatch-1)...)
+	f.waitUntilQueued(protocol.MaxDeleteBatch - 1)
 	require.ErrorIs(t, f.DeleteNeedles(t.Context(), makeKeys(1, 2)...), errQueueFull)
-	require.Len(t, f.next.needles, rpc.MaxDeleteBatch-1, "a manifest and its parts are one record")
+	require.Len(t, f.next.needles, protocol.MaxDeleteBatch-1, "a manifest and its parts are one record")
 
-	f.DiscardNeedles(make([]cluster.NeedleKey, rpc.MaxDeleteBatch)...)
+	f.DiscardNeedles(make([]cluster.NeedleKey, protocol.MaxDeleteBatch)...)
 	f.DiscardNeedles(makeKeys(1)...)
-	require.Len(t, f.orphans, rpc.MaxDeleteBatch)
+	require.Len(t, f.orphans, protocol.MaxDeleteBatch)
 }
 
 func TestLinkOutageRefusesWaitingAndNewDeletes(t *testing.T) {
@@ -178,7 +179,7 @@ func TestDeleteOutlastsAnElectionInTheOtherSite(t *testing.T) {
 	f := newFixture(t)
 	f.startLoop(f.Run)
 	deleting := f.startDelete(makeKeys(1)...)
-	f.receiveCall().answer <- rpc.Errorf(rpc.CodeLinkDown, "injected silence of the other directory")
+	f.receiveCall().answer <- errcode.Errorf(errcode.LinkDown, "injected silence of the other directory")
 	f.receiveCall().answer <- nil
 	require.NoError(t, deleting.Wait())
 }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -44,7 +44,7 @@ func (b *Batcher) LoadOrphans(fileSystem vfs.FS, directory string) {
 		b.logger.Warn("cannot load orphans; needles keep their space", "error", err)
 	}
 	if orphans := parseOrphans(encoded, salt); len(orphans) > 0 {
-		b.DiscardNeedles(orphans[:min(len(orphans), rpc.MaxDeleteBatch)]...)
+		b.DiscardNeedles(orphans[:min(len(orphans), protocol.MaxDeleteBatch)]...)
 	}
 }
 

@@ -5,7 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const (
@@ -47,12 +48,12 @@ func (p *pacer) endCall(startedAt time.Time) {
 	p.pending = slices.DeleteFunc(p.pending, startedAt.Equal)
 }
 
-func (p *pacer) recordAnswer(response rpc.DeleteNeedlesResponse, err error, now time.Time) {
+func (p *pacer) recordAnswer(response protocol.DeleteNeedlesResponse, err error, now time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if err == nil {
 		p.interval = min(response.CallInterval, commitTimeout)
-	} else if rpc.GetCode(err) == rpc.CodeOverloaded {
+	} else if errcode.GetCode(err) == errcode.Overloaded {
 		p.resumeAt = now.Add(retryDelay)
 	}
 }

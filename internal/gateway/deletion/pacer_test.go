@@ -6,11 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // countCalls offers a call every minCallInterval for three seconds. Each gets response after latency.
-func countCalls(latency time.Duration, response rpc.DeleteNeedlesResponse) (callCount int) {
+func countCalls(latency time.Duration, response protocol.DeleteNeedlesResponse) (callCount int) {
 	var p pacer
 	for now := time.Unix(0, 0); now.Unix() < 3; now = now.Add(minCallInterval) {
 		if len(p.pending) > 0 && now.Sub(p.pending[0]) >= latency {
@@ -25,7 +25,7 @@ func countCalls(latency time.Duration, response rpc.DeleteNeedlesResponse) (call
 }
 
 func TestOnlyABusyOrSilentLeaderGetsFewerCalls(t *testing.T) {
-	require.Equal(t, 600, countCalls(150*time.Millisecond, rpc.DeleteNeedlesResponse{}))
-	require.Equal(t, 10, countCalls(minCallInterval, rpc.DeleteNeedlesResponse{CallInterval: 300 * time.Millisecond}))
-	require.Less(t, countCalls(time.Hour, rpc.DeleteNeedlesResponse{}), 55)
+	require.Equal(t, 600, countCalls(150*time.Millisecond, protocol.DeleteNeedlesResponse{}))
+	require.Equal(t, 10, countCalls(minCallInterval, protocol.DeleteNeedlesResponse{CallInterval: 300 * time.Millisecond}))
+	require.Less(t, countCalls(time.Hour, protocol.DeleteNeedlesResponse{}), 55)
 }

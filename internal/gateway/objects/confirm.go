@@ -7,14 +7,16 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/manifest"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
 // confirmTimeout is how long a store may take to confirm its parts, which needs no disk.
 const confirmTimeout = 5 * time.Second
 
-var errPartsUnconfirmed = rpc.Errorf(rpc.CodeUnavailable, "the stores did not confirm every part of the upload")
+var errPartsUnconfirmed = errcode.Errorf(errcode.Unavailable, "the stores did not confirm every part of the upload")
 
 // listUnconfirmedParts returns the indexes of the parts that any of their four write replicas does not confirm now.
 func (w *partWriter) listUnconfirmedParts() (unconfirmed []int, err error) {
@@ -39,11 +41,11 @@ func (w *partWriter) listUnconfirmedParts() (unconfirmed []int, err error) {
 	shards := make([][]cluster.CopyID, len(w.stores))
 	for store, indexes := range indexesByStore {
 		calls.Go(func() {
-			var request rpc.PartList
+			var request protocol.PartList
 			for _, index := range indexes {
 				request.Parts = append(request.Parts, w.manifest.Parts[index].Needle)
 			}
-			response, err := rpc.ConfirmParts.Call(ctx, s.Client, store, request)
+			response, err := rpc.Call(ctx, s.Client, store, protocol.ConfirmParts, request)
 			if err != nil || len(response.Shards) != len(indexes) {
 				return
 			}

@@ -5,8 +5,8 @@ import (
 	"io"
 	"net"
 
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/objectid"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 // ContentReader reads whole objects, one after the other.
@@ -48,7 +48,7 @@ func (r *ContentReader) Read(destination []byte) (_ int, err error) {
 
 // newContentError does not wrap cause, since the io.EOF of a broken connection would pass for the end of the content.
 func newContentError(cause error) error {
-	return rpc.Errorf(rpc.CodeUnavailable, "read stored content: %v", cause)
+	return errcode.Errorf(errcode.Unavailable, "read stored content: %v", cause)
 }
 
 // Close frees the memory of the current object.

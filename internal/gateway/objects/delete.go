@@ -9,7 +9,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/manifest"
 	"github.com/mipic/haystore/internal/objectid"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const maxConcurrentManifests = 16
@@ -17,7 +17,7 @@ const maxConcurrentManifests = 16
 // DeleteObjects returns nil once both sites have committed the tombstones. After an error the outcome is unknown.
 func (s *Service) DeleteObjects(ctx context.Context, ids []objectid.ID) error {
 	// Manifests come first, so a failure leaves only parts that no live manifest names.
-	for needles := range slices.Chunk(s.ListNeedles(ctx, ids), rpc.MaxDeleteBatch/2) {
+	for needles := range slices.Chunk(s.ListNeedles(ctx, ids), protocol.MaxDeleteBatch/2) {
 		if err := s.Deletion.DeleteNeedles(ctx, needles...); err != nil {
 			return err
 		}

@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/clock"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/objectid"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // MaxTTL bounds Content.TTL.
@@ -33,14 +34,14 @@ type ExpiryClock struct {
 type siteTime struct {
 	reported   time.Time
 	receivedAt time.Time
-	// peerLead is how far the other site is ahead. It is zero within rpc.ClockTolerance, and while that site is dark.
+	// peerLead is how far the other site is ahead. It is zero within protocol.ClockTolerance, and while that site is dark.
 	peerLead time.Duration
 }
 
 // getTime advances by the monotonic clock, and so outlasts an outage of either directory.
 func (s *siteTime) getTime() time.Time { return s.reported.Add(time.Since(s.receivedAt)) }
 
-// RecordSiteTime takes SiteUnixMilli and PeerUnixMilli of rpc.HeartbeatResponse.
+// RecordSiteTime takes SiteUnixMilli and PeerUnixMilli of protocol.HeartbeatResponse.
 func (c *ExpiryClock) RecordSiteTime(siteUnixMilli, peerUnixMilli int64) {
 	if siteUnixMilli == 0 {
 		return
@@ -48,7 +49,7 @@ func (c *ExpiryClock) RecordSiteTime(siteUnixMilli, peerUnixMilli int64) {
 	latest := &siteTime{reported: time.UnixMilli(siteUnixMilli), receivedAt: time.Now()}
 	switch peerLead := time.UnixMilli(peerUnixMilli).Sub(latest.reported); {
 	case peerUnixMilli == 0:
-	case peerLead.Abs() > rpc.ClockTolerance:
+	case peerLead.Abs() > protocol.ClockTolerance:
 		latest.peerLead = peerLead
 	default:
 		c.agreed.Store(latest)
@@ -69,13 +70,13 @@ func (c *ExpiryClock) confirmTime(latest *siteTime) (time.Time, error) {
 	}
 	siteNow := latest.getTime()
 	lead := now.Sub(siteNow)
-	if lead.Abs() > rpc.ClockTolerance || agreed != nil && siteNow.Sub(agreed.getTime()).Abs() > rpc.ClockTolerance {
+	if lead.Abs() > protocol.ClockTolerance || agreed != nil && siteNow.Sub(agreed.getTime()).Abs() > protocol.ClockTolerance {
 		return time.Time{}, ErrClockUnconfirmed
 	}
 	return now.Add(-max(lead, 0)), nil
 }
 
-// GetRemainingLifetime returns rpc.ErrDeleted once an object with an expiry has expired.
+// GetRemainingLifetime returns errcode.ErrDeleted once an object with an expiry has expired.
 func (c *ExpiryClock) GetRemainingLifetime(id objectid.ID) (time.Duration, error) {
 	latest := c.latest.Load()
 	now, err := c.confirmTime(latest)
@@ -85,7 +86,7 @@ func (c *ExpiryClock) GetRemainingLifetime(id objectid.ID) (time.Duration, error
 	case remaining > latest.peerLead: // NTP slews the monotonic clock too, so agreed does not show a gradual error
 		err = ErrClockUnconfirmed
 	default:
-		err = rpc.ErrDeleted
+		err = errcode.ErrDeleted
 	}
 	return remaining, err
 }
@@ -93,7 +94,7 @@ func (c *ExpiryClock) GetRemainingLifetime(id objectid.ID) (time.Duration, error
 // IsExpired is false for a permanent object, and while the clock is unconfirmed.
 func (c *ExpiryClock) IsExpired(id objectid.ID) bool {
 	_, err := c.GetRemainingLifetime(id)
-	return id.ExpiresUnix != 0 && errors.Is(err, rpc.ErrDeleted)
+	return id.ExpiresUnix != 0 && errors.Is(err, errcode.ErrDeleted)
 }
 
 // getExpiry returns the same time for all needles of an upload. The TTL counts from the first one's append.

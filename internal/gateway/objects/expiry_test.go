@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/clock"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/objectid"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 func TestExpiryNeedsTheOtherSitesTimeUnlessThatSiteIsDark(t *testing.T) {
@@ -18,16 +18,16 @@ func TestExpiryNeedsTheOtherSitesTimeUnlessThatSiteIsDark(t *testing.T) {
 		heartbeats               []offsets
 		unexpiredErr, expiredErr error
 	}{
-		"sites agree":                    {[]offsets{{}}, nil, rpc.ErrDeleted},
-		"peer dark since the start":      {[]offsets{{peer: dark}}, nil, rpc.ErrDeleted},
+		"sites agree":                    {[]offsets{{}}, nil, errcode.ErrDeleted},
+		"peer dark since the start":      {[]offsets{{peer: dark}}, nil, errcode.ErrDeleted},
 		"site steps ahead":               {[]offsets{{}, {site: day}}, ErrClockUnconfirmed, ErrClockUnconfirmed},
 		"site steps back":                {[]offsets{{}, {site: -day}}, ErrClockUnconfirmed, ErrClockUnconfirmed},
 		"site steps while peer is dark":  {[]offsets{{}, {site: day, peer: dark}}, ErrClockUnconfirmed, ErrClockUnconfirmed},
 		"site ahead since the start":     {[]offsets{{site: day}}, ErrClockUnconfirmed, ErrClockUnconfirmed},
-		"site is corrected":              {[]offsets{{site: day}, {}}, nil, rpc.ErrDeleted},
-		"peer steps ahead":               {[]offsets{{}, {peer: day}}, nil, rpc.ErrDeleted},
+		"site is corrected":              {[]offsets{{site: day}, {}}, nil, errcode.ErrDeleted},
+		"peer steps ahead":               {[]offsets{{}, {peer: day}}, nil, errcode.ErrDeleted},
 		"peer steps back":                {[]offsets{{}, {peer: -day}}, nil, ErrClockUnconfirmed},
-		"peer steps back and turns dark": {[]offsets{{}, {peer: -day}, {peer: dark}}, nil, rpc.ErrDeleted},
+		"peer steps back and turns dark": {[]offsets{{}, {peer: -day}, {peer: dark}}, nil, errcode.ErrDeleted},
 	} {
 		var current offsets
 		expiry := ExpiryClock{local: clock.Clock{ReadWallTime: func() time.Time { return time.Now().Add(current.site) }}}

@@ -63,7 +63,7 @@ func NewProbe(id objectid.ID) reader.Query {
 	return query
 }
 
-// CheckObject returns nil if a holder with a lease has no tombstone for the object, and rpc.ErrDeleted if it has one.
+// CheckObject returns nil if a holder with a lease has no tombstone for the object, and errcode.ErrDeleted if it has one.
 func (s *Service) CheckObject(ctx context.Context, id objectid.ID) error {
 	d := s.newDownload()
 	defer d.Close()

@@ -7,12 +7,12 @@ import (
 	"errors"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/gateway/reader"
 	"github.com/mipic/haystore/internal/manifest"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/objectid"
 	"github.com/mipic/haystore/internal/panics"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 // segmentSize is the unit in which parts are read. It divides manifest.PartSize, and is a multiple of the chunk
@@ -20,7 +20,7 @@ import (
 const segmentSize = 4 << 20
 
 // errPartDeleted is retryable, because only the manifest's tombstone is evidence that its object was deleted.
-var errPartDeleted = rpc.Errorf(rpc.CodeUnavailable, "a part of the object has a tombstone, but its manifest has none")
+var errPartDeleted = errcode.Errorf(errcode.Unavailable, "a part of the object has a tombstone, but its manifest has none")
 
 // readManifest returns a large object's parts, and its media type if the needle stores it.
 func (s *Service) readManifest(ctx context.Context, id objectid.ID) (manifest.Manifest, []byte, error) {
@@ -80,7 +80,7 @@ func (d *Download) openParts(ctx context.Context, id objectid.ID, selected Range
 	if err := d.startSegments(readMemoryTimeout); err != nil {
 		return err
 	}
-	if err := d.parts.next.waitForRead(); !errors.Is(err, rpc.ErrDeleted) {
+	if err := d.parts.next.waitForRead(); !errors.Is(err, errcode.ErrDeleted) {
 		return err
 	}
 	return cmp.Or(d.service.CheckObject(ctx, id), errPartDeleted)

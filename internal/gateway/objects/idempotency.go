@@ -9,9 +9,9 @@ import (
 	"io"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/objectid"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 // maxUploadsPerSlot bounds the registers that the holder of one signed URL can create.
@@ -117,7 +117,7 @@ func (s *Service) proposeObject(ctx context.Context, slot Slot, own *slotRecord)
 		}
 		// The ID of a deleted duplicate can remain on one holder, and resurface once the other two have lost theirs.
 		id, err := objectid.Parse(record.ObjectID)
-		if err == nil && !isOnMajority && errors.Is(s.CheckObject(ctx, id), rpc.ErrDeleted) {
+		if err == nil && !isOnMajority && errors.Is(s.CheckObject(ctx, id), errcode.ErrDeleted) {
 			return encoded, nil
 		}
 		return current, err

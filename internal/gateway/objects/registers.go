@@ -9,20 +9,21 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/register"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
 // RegisterName locates a register from either site.
 type RegisterName struct {
-	Site cluster.Site    `cbor:"1,keyasint"`
-	Key  rpc.RegisterKey `cbor:"2,keyasint"`
+	Site cluster.Site         `cbor:"1,keyasint"`
+	Key  protocol.RegisterKey `cbor:"2,keyasint"`
 }
 
 // DeriveRegisterKey returns the key for text among those of one purpose.
-func DeriveRegisterKey(purpose string, text []byte) rpc.RegisterKey {
+func DeriveRegisterKey(purpose string, text []byte) protocol.RegisterKey {
 	digest := sha256.Sum256(append([]byte(purpose+"\n"), text...))
-	return rpc.RegisterKey(digest[:])
+	return protocol.RegisterKey(digest[:])
 }
 
 // locateTimeout bounds the call to one gateway of the other site.
@@ -31,8 +32,8 @@ const locateTimeout = 500 * time.Millisecond
 // OpenRegister returns a register that is kept for lifetime after each change.
 func (s *Service) OpenRegister(ctx context.Context, name RegisterName, lifetime time.Duration) (register.Register, error) {
 	opened := register.Register{Key: name.Key, Lifetime: lifetime}
-	opened.Call = func(ctx context.Context, holder cluster.Endpoint, request rpc.RegisterRequest) (rpc.RegisterState, error) {
-		return rpc.AccessRegister.Call(ctx, s.Client, holder, request)
+	opened.Call = func(ctx context.Context, holder cluster.Endpoint, request protocol.RegisterRequest) (protocol.RegisterState, error) {
+		return rpc.Call(ctx, s.Client, holder, protocol.AccessRegister, request)
 	}
 	if name.Site == s.Client.GetIdentity().Site {
 		opened.Holders = register.ChooseHolders(name.Key, s.ListNodes())
@@ -43,7 +44,7 @@ func (s *Service) OpenRegister(ctx context.Context, name RegisterName, lifetime 
 			return opened, err
 		}
 		callCtx, cancel := context.WithTimeout(ctx, locateTimeout)
-		holders, err := rpc.LocateRegister.Call(callCtx, s.Client, peer.Endpoint, name.Key)
+		holders, err := rpc.Call(callCtx, s.Client, peer.Endpoint, protocol.LocateRegister, name.Key)
 		if cancel(); err == nil && len(holders.Endpoints) > 0 {
 			opened.Holders = holders.Endpoints
 			return opened, nil

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/mipic/haystore/internal/clock"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/gateway/deletion"
 	"github.com/mipic/haystore/internal/gateway/reader"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
@@ -46,7 +47,7 @@ type Options struct {
 	Link     *remotesite.Monitor
 	Client   *rpc.Client
 	// ListNodes returns the nodes of the gateway's site.
-	ListNodes  func() []*rpc.NodeRecord
+	ListNodes  func() []*metadata.NodeRecord
 	Spool      *spool.Spool
 	Registerer prometheus.Registerer
 }

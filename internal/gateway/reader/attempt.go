@@ -8,9 +8,11 @@ import (
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/gateway/routes"
 	"github.com/mipic/haystore/internal/panics"
 	"github.com/mipic/haystore/internal/peerstats"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/sitelink"
 )
@@ -76,7 +78,7 @@ func (h *hedgedRead) startAttempt(next source, maxLatency time.Duration) {
 
 // recordFailure marks a node as failed after a transport error. An error reply is fast, and concerns one disk or another node.
 func (r *Reader) recordFailure(a *attempt) {
-	if _, isReply := errors.AsType[*rpc.Error](a.err); a.err == nil || isReply || a.kind == kindLocal || a.kind.isDirectory() {
+	if _, isReply := errors.AsType[*errcode.Error](a.err); a.err == nil || isReply || a.kind == kindLocal || a.kind.isDirectory() {
 		return
 	}
 	r.options.Peers.RecordStatus(a.node, peerstats.Failed)
@@ -93,16 +95,16 @@ func (r *Reader) sendCall(ctx context.Context, query Query, a *attempt) (err err
 	case kindLocal:
 		a.record, err = options.Store.ReadNeedle(ctx, query.newReadRequest())
 	case kindHolder:
-		a.record, a.isHot, err = rpc.CallRead(ctx, options.Client, rpc.ReadNeedle, a.node.Endpoint, query.newReadRequest())
+		a.record, a.isHot, err = rpc.CallRead(ctx, options.Client, a.node.Endpoint, protocol.ReadNeedle, query.newReadRequest())
 	case kindDecoder:
-		a.record, a.isHot, err = rpc.CallRead(ctx, options.Client, rpc.DecodeNeedle, a.node.Endpoint, r.newDecodeRequest(query, a.location))
+		a.record, a.isHot, err = rpc.CallRead(ctx, options.Client, a.node.Endpoint, protocol.DecodeNeedle, r.newDecodeRequest(query, a.location))
 	case kindRemote:
 		var permit *sitelink.Permit
 		if permit, err = options.LinkBudget.Acquire(ctx, a.node.Endpoint, query.LocateRecord().Length, sitelink.Interactive); err != nil {
 			return err
 		}
 		defer permit.Release()
-		a.record, a.isHot, err = rpc.CallRead(ctx, options.Client, rpc.ReadFromSite, a.node.Endpoint, rpc.SiteReadRequest(query))
+		a.record, a.isHot, err = rpc.CallRead(ctx, options.Client, a.node.Endpoint, protocol.ReadFromSite, protocol.SiteReadRequest(query))
 	case kindDirectory:
 		a.location, err = options.Routes.LookupNeedle(query.Needle)
 	case kindPeerDirectory:
@@ -111,8 +113,8 @@ func (r *Reader) sendCall(ctx context.Context, query Query, a *attempt) (err err
 	return err
 }
 
-func (r *Reader) newDecodeRequest(query Query, location routes.Location) rpc.DecodeRequest {
-	request := rpc.DecodeRequest{Read: query.newReadRequest(), Layout: &query.Layout}
+func (r *Reader) newDecodeRequest(query Query, location routes.Location) protocol.DecodeRequest {
+	request := protocol.DecodeRequest{Read: query.newReadRequest(), Layout: &query.Layout}
 	for index, holder := range location.Fragments {
 		if holder != nil && holder.Health != cluster.Down {
 			request.Holders[index] = holder.Node.Endpoint

@@ -10,8 +10,8 @@ import (
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/panics"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 const (
@@ -94,7 +94,7 @@ func (c *cache) readNeedle(ctx context.Context, query Query, result *Result) (is
 		wasFilled := entry.isFilled
 		if err := c.awaitFlightLocked(ctx, entry.flight); err != nil {
 			// Damage elsewhere in the needle fails a fill, but need not fail this range.
-			return wasFilled || query.isWhole() || errors.Is(err, rpc.ErrDeleted) || ctx.Err() != nil, err
+			return wasFilled || query.isWhole() || errors.Is(err, errcode.ErrDeleted) || ctx.Err() != nil, err
 		}
 	}
 	return false, nil
@@ -174,7 +174,7 @@ func (c *cache) runFlight(entry *cacheEntry, isFilled bool) {
 		entry.isHot = entry.isHot || isHot || entry.readerCount > 1
 	case err == nil:
 		entry.checkedAt = sentAt
-	case !isFilled || errors.Is(err, rpc.ErrDeleted):
+	case !isFilled || errors.Is(err, errcode.ErrDeleted):
 		c.removeLocked(entry)
 	}
 	c.removeIfUnusedLocked(entry)

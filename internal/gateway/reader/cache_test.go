@@ -15,9 +15,9 @@ import (
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/needle/needletest"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 // cacheFixture is a cache in front of a source that decides its answer at once and delivers it after delay.
@@ -25,7 +25,7 @@ import (
 type cacheFixture struct {
 	*cache
 	delay                             atomic.Int64
-	failure                           atomic.Pointer[rpc.Error]
+	failure                           atomic.Pointer[errcode.Error]
 	fillCount, probeCount, references atomic.Int64
 }
 
@@ -126,10 +126,10 @@ func TestCacheAgesFromWhenTheRequestWasSent(t *testing.T) {
 			assert.NoError(t, err, "this request began before the delete")
 		}()
 		time.Sleep(time.Millisecond)
-		f.failure.Store(rpc.ErrDeleted)
+		f.failure.Store(errcode.ErrDeleted)
 		time.Sleep(cacheValidity)
 		_, err := f.readQuery(query)
-		require.ErrorIs(t, err, rpc.ErrDeleted)
+		require.ErrorIs(t, err, errcode.ErrDeleted)
 		require.Zero(t, f.getSize())
 	})
 }
@@ -138,10 +138,10 @@ func TestFailedRevalidationServesNothing(t *testing.T) {
 	runWithCache(t, 1<<20, func(t *testing.T, f *cacheFixture) {
 		query := newWholeQuery(1, 1000)
 		_, _ = f.admitNeedle(query)
-		f.failure.Store(rpc.ErrNoLease)
+		f.failure.Store(errcode.ErrNoLease)
 		time.Sleep(cacheValidity)
 		_, err := f.readQuery(query)
-		require.ErrorIs(t, err, rpc.ErrNoLease)
+		require.ErrorIs(t, err, errcode.ErrNoLease)
 
 		f.failure.Store(nil)
 		_, err = f.readQuery(query)

@@ -4,12 +4,13 @@ import (
 	"fmt"
 
 	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // Query names the fields of one needle to read.
-type Query rpc.SiteReadRequest
+type Query protocol.SiteReadRequest
 
 // Result holds verified bytes. A released Result can be used again, which saves allocations.
 type Result struct {
@@ -49,17 +50,17 @@ func (q Query) Validate() error {
 	isWithin := func(value, limit int) bool { return value >= 0 && value <= limit }
 	if !isWithin(q.Layout.ContentLength, needle.MaxContentLength) || !isWithin(q.Layout.MediaTypeLength, needle.MaxMediaTypeLength) ||
 		!isWithin(q.Content.Offset, q.Layout.ContentLength) || !isWithin(q.Content.Length, q.Layout.ContentLength-q.Content.Offset) {
-		return rpc.Errorf(rpc.CodeInvalid, "content span %+v does not fit layout %+v", q.Content, q.Layout)
+		return errcode.Errorf(errcode.Invalid, "content span %+v does not fit layout %+v", q.Content, q.Layout)
 	}
 	if q.MaxWait < 0 {
-		return rpc.Errorf(rpc.CodeInvalid, "MaxWait is %s, expected at least 0", q.MaxWait)
+		return errcode.Errorf(errcode.Invalid, "MaxWait is %s, expected at least 0", q.MaxWait)
 	}
 	return nil
 }
 
-func (q Query) newReadRequest() rpc.ReadRequest {
+func (q Query) newReadRequest() protocol.ReadRequest {
 	span := q.LocateRecord()
-	return rpc.ReadRequest{Needle: q.Needle, Offset: span.Offset, Length: span.Length, MaxWait: q.MaxWait}
+	return protocol.ReadRequest{Needle: q.Needle, Offset: span.Offset, Length: span.Length, MaxWait: q.MaxWait}
 }
 
 // verifyRecord checks the bytes that a source returned, and hands record over to result or releases it.

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/gateway/routes"
 	"github.com/mipic/haystore/internal/peerstats"
 	"github.com/mipic/haystore/internal/requesttrace"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 const (
@@ -28,7 +28,7 @@ const (
 	tokenBytes = 512 << 10
 )
 
-var errReadTimeout = &rpc.Error{Code: rpc.CodeUnavailable, Message: "no source answered in time"}
+var errReadTimeout = &errcode.Error{Code: errcode.Unavailable, Message: "no source answered in time"}
 
 // hedgedRead is one read that has to wait for a disk or the network. It calls its cheapest source, and the next one
 // when that fails, refuses or is overdue. See journal/read-policy.md.
@@ -136,7 +136,7 @@ func (h *hedgedRead) getMaxLatency(next source) time.Duration {
 // isOptional reports whether next is a degraded path around a holder that is merely busy.
 func (h *hedgedRead) isOptional(next source) bool {
 	return next.kind.isDegraded() && (slices.ContainsFunc(h.plan, source.isWorkingHolder) || slices.ContainsFunc(h.attempts, func(a *attempt) bool {
-		return a.isFinished && a.isWorkingHolder() && rpc.GetExpectedLatency(a.err) > h.getMaxLatency(a.source)
+		return a.isFinished && a.isWorkingHolder() && errcode.GetExpectedLatency(a.err) > h.getMaxLatency(a.source)
 	}))
 }
 
@@ -157,7 +157,7 @@ func (h *hedgedRead) chargeBudget(next source) bool {
 	return true
 }
 
-// handleOutcome reports whether the read has its answer: verified bytes in result, or rpc.ErrDeleted in a.err.
+// handleOutcome reports whether the read has its answer: verified bytes in result, or errcode.ErrDeleted in a.err.
 func (h *hedgedRead) handleOutcome(a *attempt, result *Result) bool {
 	a.isFinished = true
 	if a.err == nil && !a.kind.isDirectory() {
@@ -168,17 +168,17 @@ func (h *hedgedRead) handleOutcome(a *attempt, result *Result) bool {
 		}
 		h.reportBadNeedle(a.source, h.query.Needle, a.err)
 	}
-	switch code := rpc.GetCode(a.err); {
-	case code == rpc.CodeDeleted:
-		a.err = rpc.ErrDeleted
+	switch code := errcode.GetCode(a.err); {
+	case code == errcode.Deleted:
+		a.err = errcode.ErrDeleted
 		return true
-	case code == rpc.CodeBusy:
-		h.reconsiderSource(a.source, max(rpc.GetExpectedLatency(a.err), a.maxLatency+1))
+	case code == errcode.Busy:
+		h.reconsiderSource(a.source, max(errcode.GetExpectedLatency(a.err), a.maxLatency+1))
 	case a.kind == kindDirectory && a.err == nil:
 		h.replanSources(a.location)
 	case !a.kind.isDirectory():
 		h.metrics.failures[a.kind].Inc()
-		if index := slices.IndexFunc(h.plan, source{kind: kindDirectory}.isSameAs); index >= 0 && code == rpc.CodeNotHeld {
+		if index := slices.IndexFunc(h.plan, source{kind: kindDirectory}.isSameAs); index >= 0 && code == errcode.NotHeld {
 			h.plan[index].cost = 0 // the route is stale
 		}
 	}
@@ -203,7 +203,7 @@ func (h *hedgedRead) replanSources(location routes.Location) {
 	h.location = location
 	h.plan = slices.DeleteFunc(h.planSources(location, h.scope), func(planned source) bool {
 		return slices.ContainsFunc(h.attempts, func(a *attempt) bool {
-			return a.isSameAs(planned) && (a.isRunning() || rpc.GetCode(a.err) != rpc.CodeBusy)
+			return a.isSameAs(planned) && (a.isRunning() || errcode.GetCode(a.err) != errcode.Busy)
 		})
 	})
 }
@@ -221,14 +221,14 @@ func (h *hedgedRead) recordWinner(winner *attempt) {
 	}
 }
 
-// findCause returns the last failure that is more specific than rpc.ErrNotHeld. No attempt may be running.
+// findCause returns the last failure that is more specific than errcode.ErrNotHeld. No attempt may be running.
 func (h *hedgedRead) findCause() error {
 	for _, failed := range slices.Backward(h.attempts) {
-		if !failed.kind.isDirectory() && rpc.GetCode(failed.err) != rpc.CodeNotHeld {
+		if !failed.kind.isDirectory() && errcode.GetCode(failed.err) != errcode.NotHeld {
 			return failed.err
 		}
 	}
-	return rpc.ErrNotHeld
+	return errcode.ErrNotHeld
 }
 
 func (h *hedgedRead) describeFailure(cause error) error {

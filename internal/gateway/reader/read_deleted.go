@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -13,7 +14,7 @@ func ReadDeleted(ctx context.Context, client *rpc.Client, store cluster.Endpoint
 	var result Result
 	defer result.Release()
 	query = query.widenToWhole()
-	record, _, err := rpc.CallRead(ctx, client, rpc.ReadDeletedNeedle, store, query.newReadRequest())
+	record, _, err := rpc.CallRead(ctx, client, store, protocol.ReadDeletedNeedle, query.newReadRequest())
 	if err == nil {
 		err = query.verifyRecord(record, &result)
 	}

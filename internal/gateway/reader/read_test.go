@@ -14,16 +14,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/gateway/routes"
 	"github.com/mipic/haystore/internal/peerstats"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 const seekTime = 13 * time.Millisecond
 
 // fakeSource refuses a read that may not take predicted, and otherwise answers after latency.
 type fakeSource struct {
-	record             rpc.NodeRecord
+	record             metadata.NodeRecord
 	predicted, latency time.Duration
 	err                error
 	readCount          atomic.Int64
@@ -52,7 +53,7 @@ func runOnSite(t *testing.T, isStriped bool, test func(*testing.T, *fakeSite)) {
 			}
 			source := sources[a.node.Name]
 			if source.predicted > a.maxLatency {
-				return rpc.BusyError(source.predicted)
+				return errcode.BusyError(source.predicted)
 			}
 			source.readCount.Add(1)
 			select {
@@ -69,9 +70,9 @@ func runOnSite(t *testing.T, isStriped bool, test func(*testing.T, *fakeSite)) {
 
 func (s *fakeSite) LocateNeedle(cluster.NeedleKey) routes.Location {
 	if !s.isStriped {
-		return routes.Location{Holders: []*rpc.NodeRecord{&s.first.record, &s.second.record}}
+		return routes.Location{Holders: []*metadata.NodeRecord{&s.first.record, &s.second.record}}
 	}
-	return routes.Location{Holders: []*rpc.NodeRecord{&s.first.record}, Fragments: [6]*rpc.NodeRecord{0: &s.first.record, 4: &s.decoder.record}}
+	return routes.Location{Holders: []*metadata.NodeRecord{&s.first.record}, Fragments: [6]*metadata.NodeRecord{0: &s.first.record, 4: &s.decoder.record}}
 }
 
 func (s *fakeSite) LookupNeedle(key cluster.NeedleKey) (routes.Location, error) {
@@ -169,7 +170,7 @@ func TestSlowDiskRefusesAndItsReadIsDecodedAtOnce(t *testing.T) {
 
 func TestFailureNamesEachSource(t *testing.T) {
 	runOnSite(t, false, func(t *testing.T, site *fakeSite) {
-		site.first.err, site.second.predicted, site.remote.err = rpc.ErrNoLease, time.Minute, rpc.ErrNotHeld
+		site.first.err, site.second.predicted, site.remote.err = errcode.ErrNoLease, time.Minute, errcode.ErrNotHeld
 		err := site.ReadNeedle(t.Context(), Query{Needle: cluster.NeedleKey{Volume: 7}}, &Result{})
 		for _, expected := range []string{"volume 0000000000000007", "holder first: store has no lease", "holder second: disk would take 1m0s", "directory: answered"} {
 			require.ErrorContains(t, err, expected)

@@ -2,7 +2,7 @@
 //
 // A read is answered inline if the local store has the bytes in memory. Otherwise it uses the cache of popular
 // needles, or the loop in read.go over its sources: the local disk and the other holders, the degraded paths (decoding
-// at a parity holder, and the other site), and the directories, which may have a tombstone. Only rpc.ErrDeleted says
+// at a parity holder, and the other site), and the directories, which may have a tombstone. Only errcode.ErrDeleted says
 // that the needle does not exist. Every other error is retryable.
 package reader
 
@@ -18,9 +18,11 @@ import (
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/gateway/routes"
 	"github.com/mipic/haystore/internal/hedge"
 	"github.com/mipic/haystore/internal/peerstats"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/sitelink"
 	"github.com/mipic/haystore/internal/wakeup"
@@ -57,7 +59,7 @@ type Options struct {
 	Clock  clock.Clock
 	Node   cluster.Node
 	// Store is nil if the process has no store.
-	Store      rpc.LocalStore
+	Store      protocol.LocalStore
 	Client     *rpc.Client
 	Routes     Routes
 	Link       Link
@@ -113,7 +115,7 @@ func (r *Reader) ReadNeedle(ctx context.Context, query Query, result *Result) er
 	return r.readInScope(ctx, query, scope{withRemote: true}, result)
 }
 
-// ReadForPeer serves rpc.ReadFromSite. It bypasses the cache, whose validity would add to that of the caller's.
+// ReadForPeer serves protocol.ReadFromSite. It bypasses the cache, whose validity would add to that of the caller's.
 func (r *Reader) ReadForPeer(ctx context.Context, query Query) (record buffer.Ref, isHot bool, err error) {
 	var result Result
 	err = r.readInScope(ctx, query, scope{}, &result)
@@ -125,7 +127,7 @@ func (r *Reader) MarkDeleted(needle cluster.NeedleKey) { r.deleted.addNeedle(nee
 
 func (r *Reader) readInScope(ctx context.Context, query Query, allowed scope, result *Result) error {
 	if r.deleted.hasNeedle(query.Needle) {
-		return rpc.ErrDeleted
+		return errcode.ErrDeleted
 	}
 	if r.options.Store != nil {
 		record, err := r.options.Store.TryReadNeedle(query.newReadRequest())
@@ -135,10 +137,10 @@ func (r *Reader) readInScope(ctx context.Context, query Query, allowed scope, re
 				return nil
 			}
 			r.reportBadNeedle(source{kind: kindLocal, node: &r.options.Node}, query.Needle, err)
-		case errors.Is(err, rpc.ErrWouldBlock):
+		case errors.Is(err, errcode.ErrWouldBlock):
 			allowed.withLocal = true
-		case errors.Is(err, rpc.ErrDeleted):
-			return rpc.ErrDeleted
+		case errors.Is(err, errcode.ErrDeleted):
+			return errcode.ErrDeleted
 		}
 	}
 	// The page cache already does the cache's job for a needle on a local disk that works.
@@ -162,7 +164,7 @@ func (r *Reader) readInScope(ctx context.Context, query Query, allowed scope, re
 }
 
 func (r *Reader) noteDeletion(needle cluster.NeedleKey, err error) error {
-	if errors.Is(err, rpc.ErrDeleted) {
+	if errors.Is(err, errcode.ErrDeleted) {
 		r.MarkDeleted(needle)
 	}
 	return err
@@ -182,7 +184,7 @@ func (r *Reader) reportBadNeedle(from source, needle cluster.NeedleKey, cause er
 		go func() {
 			ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
 			defer cancel()
-			_, _ = rpc.ReportBadNeedle.Call(ctx, r.options.Client, from.node.Endpoint, needle) // best effort
+			_, _ = rpc.Call(ctx, r.options.Client, from.node.Endpoint, protocol.ReportBadNeedle, needle) // best effort
 		}()
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway/routes"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
@@ -55,7 +55,7 @@ type Monitor struct {
 	mutex       sync.Mutex
 	isHealthy   bool
 	readProblem string
-	site        rpc.SiteCondition
+	site        protocol.SiteCondition
 	heartbeatAt time.Time
 }
 
@@ -124,7 +124,7 @@ func (m *Monitor) findProblem(ctx context.Context, round *probeRound) (problem s
 }
 
 // RecordHeartbeat takes the directory's answer to a heartbeat.
-func (m *Monitor) RecordHeartbeat(site rpc.SiteCondition) {
+func (m *Monitor) RecordHeartbeat(site protocol.SiteCondition) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.site, m.heartbeatAt = site, time.Now()

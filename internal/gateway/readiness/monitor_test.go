@@ -13,8 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/gateway/routes"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
@@ -35,10 +36,10 @@ func newNode(site cluster.Site, index int) cluster.Node {
 }
 
 func (ringRoutes) LocateNeedle(key cluster.NeedleKey) routes.Location {
-	newRecord := func(index int) *rpc.NodeRecord {
-		return &rpc.NodeRecord{Node: newNode(cluster.SiteA, index), Health: cluster.Healthy}
+	newRecord := func(index int) *metadata.NodeRecord {
+		return &metadata.NodeRecord{Node: newNode(cluster.SiteA, index), Health: cluster.Healthy}
 	}
-	return routes.Location{Holders: []*rpc.NodeRecord{newRecord(int(key.Volume)), newRecord(int(key.Volume) + 1)}}
+	return routes.Location{Holders: []*metadata.NodeRecord{newRecord(int(key.Volume)), newRecord(int(key.Volume) + 1)}}
 }
 
 func (ringRoutes) RefillSample(_ []cluster.VolumeID, size int) (sample []cluster.VolumeID) {
@@ -93,7 +94,7 @@ func TestWithdrawalNeedsAFaultAndAnAlternative(t *testing.T) {
 			go monitor.Run(t.Context())
 			requireSteadyState := func(next conditions, isReady bool) {
 				current.Store(&next)
-				monitor.RecordHeartbeat(rpc.SiteCondition{UnreadableShare: next.unreadableShare})
+				monitor.RecordHeartbeat(protocol.SiteCondition{UnreadableShare: next.unreadableShare})
 				time.Sleep(3 * time.Second)
 				for range 100 {
 					require.Equal(t, isReady, monitor.GetReadProblem() == "", name)
@@ -111,9 +112,9 @@ func TestWithdrawalNeedsAFaultAndAnAlternative(t *testing.T) {
 func TestWritesNeedTheDirectory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var monitor Monitor
-		monitor.RecordHeartbeat(rpc.SiteCondition{UploadProblem: "full"})
+		monitor.RecordHeartbeat(protocol.SiteCondition{UploadProblem: "full"})
 		require.Equal(t, "full", monitor.GetWriteProblem())
-		monitor.RecordHeartbeat(rpc.SiteCondition{})
+		monitor.RecordHeartbeat(protocol.SiteCondition{})
 		require.Empty(t, monitor.GetWriteProblem())
 		time.Sleep(heartbeatTimeout + 1)
 		require.NotEmpty(t, monitor.GetWriteProblem())

@@ -8,8 +8,9 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/gateway/routes"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 const (
@@ -35,16 +36,16 @@ func (m *Monitor) probeVolumes(ctx context.Context) *probeRound {
 	round := &probeRound{volumeCount: len(m.sample)}
 	round.unreadableCount = countConcurrently(m.sample, func(volume cluster.VolumeID) bool {
 		key := cluster.NeedleKey{Volume: volume, Sequence: probeSequence}
-		return !isReadable(m.Routes.LocateNeedle(key), func(holder *rpc.NodeRecord) bool { return m.probeHolder(ctx, holder, key, round) })
+		return !isReadable(m.Routes.LocateNeedle(key), func(holder *metadata.NodeRecord) bool { return m.probeHolder(ctx, holder, key, round) })
 	})
 	return round
 }
 
-func isReadable(location routes.Location, probe func(*rpc.NodeRecord) bool) bool {
+func isReadable(location routes.Location, probe func(*metadata.NodeRecord) bool) bool {
 	return slices.ContainsFunc(location.Holders, probe) || countConcurrently(location.Fragments[:], probe) >= cluster.DataFragments
 }
 
-func (m *Monitor) probeHolder(ctx context.Context, holder *rpc.NodeRecord, key cluster.NeedleKey, round *probeRound) bool {
+func (m *Monitor) probeHolder(ctx context.Context, holder *metadata.NodeRecord, key cluster.NeedleKey, round *probeRound) bool {
 	if holder == nil || holder.Health == cluster.Down {
 		return false
 	}
@@ -58,7 +59,7 @@ func (m *Monitor) probeHolder(ctx context.Context, holder *rpc.NodeRecord, key c
 		if round.callCount++; time.Since(start) > slowLatency {
 			round.slowCount++
 		}
-		if rpc.GetCode(err) != rpc.CodeUnavailable {
+		if errcode.GetCode(err) != errcode.Unavailable {
 			round.responders = append(round.responders, holder.Node)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -27,8 +28,8 @@ const (
 
 // The outages, during which an upload or delete could be durable in one site only.
 var (
-	ErrLinkDown = &rpc.Error{Code: rpc.CodeLinkDown, Message: "the other site is unreachable"}
-	ErrNoPeers  = &rpc.Error{Code: rpc.CodeUnavailable, Message: "the other site's directory answers, but none of its nodes does"}
+	ErrLinkDown = &errcode.Error{Code: errcode.LinkDown, Message: "the other site is unreachable"}
+	ErrNoPeers  = &errcode.Error{Code: errcode.Unavailable, Message: "the other site's directory answers, but none of its nodes does"}
 )
 
 // Monitor probes the other site while uploads or deletes are in progress, and while the link is down.

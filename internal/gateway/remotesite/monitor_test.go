@@ -13,7 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/rpc/rpctest"
 	"github.com/mipic/haystore/internal/waittest"
@@ -28,13 +29,13 @@ type fakePeer struct {
 	stall sync.RWMutex
 }
 
-func (p *fakePeer) servePing(context.Context, rpc.Empty) (rpc.Empty, error) {
+func (p *fakePeer) servePing(context.Context, protocol.Empty) (protocol.Empty, error) {
 	p.stall.RLock()
 	defer p.stall.RUnlock()
 	if p.pingCount.Add(1); p.isFailing.Load() {
-		return rpc.Empty{}, rpc.Errorf(rpc.CodeUnavailable, "injected failure")
+		return protocol.Empty{}, errcode.Errorf(errcode.Unavailable, "injected failure")
 	}
-	return rpc.Empty{}, nil
+	return protocol.Empty{}, nil
 }
 
 // fixture is a monitor that does not run yet, with the peers "first" and "second".
@@ -52,20 +53,20 @@ func newFixture(t *testing.T) *fixture {
 	f, servers := &fixture{t: t}, rpctest.NewCluster(t)
 	startPeer := func(name string) *fakePeer {
 		peer := &fakePeer{node: cluster.Node{Name: name}}
-		peer.node.Endpoint, _ = servers.StartServer(cluster.SiteB, identity.Node, func(server *rpc.Server) { rpc.Handle(server, rpc.Ping, peer.servePing) })
+		peer.node.Endpoint, _ = servers.StartServer(cluster.SiteB, cluster.NodeRole, func(server *rpc.Server) { rpc.Handle(server, protocol.Ping, peer.servePing) })
 		return peer
 	}
 	f.first, f.second = startPeer("first"), startPeer("second")
 	f.sample.Store(&[]cluster.Node{f.first.node, f.second.node})
-	directory, _ := servers.StartServer(cluster.SiteB, identity.Directory, func(server *rpc.Server) {
-		rpc.Handle(server, rpc.SampleNodes, func(context.Context, rpc.SampleNodesRequest) (rpc.SampleNodesResponse, error) {
+	directory, _ := servers.StartServer(cluster.SiteB, cluster.DirectoryRole, func(server *rpc.Server) {
+		rpc.Handle(server, protocol.SampleNodes, func(context.Context, protocol.SampleNodesRequest) (protocol.SampleNodesResponse, error) {
 			if sample := f.sample.Load(); sample != nil {
-				return rpc.SampleNodesResponse{Nodes: *sample}, nil
+				return protocol.SampleNodesResponse{Nodes: *sample}, nil
 			}
-			return rpc.SampleNodesResponse{}, rpc.Errorf(rpc.CodeUnavailable, "injected failure")
+			return protocol.SampleNodesResponse{}, errcode.Errorf(errcode.Unavailable, "injected failure")
 		})
 	})
-	client := servers.NewClient(cluster.SiteA, identity.Node)
+	client := servers.NewClient(cluster.SiteA, cluster.NodeRole)
 	f.Monitor = NewMonitor(rpc.NewDirectoryClient(client, cluster.SiteB, []string{directory.Address}), slog.New(slog.DiscardHandler))
 	t.Cleanup(f.running.Wait)
 	return f

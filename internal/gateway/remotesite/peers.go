@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -40,7 +41,7 @@ func (m *Monitor) runSampler(ctx context.Context) {
 	for interval := peerTimeout; ctx.Err() == nil; {
 		sentAt := m.getTimestamp()
 		callCtx, cancel := context.WithTimeout(ctx, peerTimeout/2)
-		sample, err := rpc.SampleNodes.CallDirectory(callCtx, m.directory, rpc.SampleNodesRequest{Count: 2 * peerCount})
+		sample, err := rpc.CallDirectory(callCtx, m.directory, protocol.SampleNodes, protocol.SampleNodesRequest{Count: 2 * peerCount})
 		if cancel(); err == nil {
 			m.directoryAnsweredAt.Store(int64(sentAt))
 		}

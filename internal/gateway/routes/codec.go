@@ -9,7 +9,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const (
@@ -23,7 +23,7 @@ var (
 )
 
 // appendFrame appends one page of changes in the file's format.
-func appendFrame(frames []byte, page rpc.FollowRoutesResponse) []byte {
+func appendFrame(frames []byte, page protocol.FollowRoutesResponse) []byte {
 	start := len(frames)
 	frames = append(frames, make([]byte, frameHeaderSize)...)
 	routes := page.Routes
@@ -50,7 +50,7 @@ func appendFrame(frames []byte, page rpc.FollowRoutesResponse) []byte {
 }
 
 // decodeFrameBody parses the bytes after a frame's header.
-func decodeFrameBody(body []byte) (page rpc.FollowRoutesResponse, err error) {
+func decodeFrameBody(body []byte) (page protocol.FollowRoutesResponse, err error) {
 	if body, err = cbor.UnmarshalFirst(body, &page); err != nil {
 		return page, fmt.Errorf("%w: %w", errDamagedFrame, err)
 	}

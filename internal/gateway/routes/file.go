@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/vfs"
 )
 
@@ -41,7 +41,7 @@ func newLogFile(fileSystem vfs.FS, directory, owner string) *logFile {
 }
 
 // loadPages passes on the frames that precede the first damaged one. Each holds the cursor from which to go on.
-func (l *logFile) loadPages(apply func(rpc.FollowRoutesResponse)) (err error) {
+func (l *logFile) loadPages(apply func(protocol.FollowRoutesResponse)) (err error) {
 	if l.file, err = l.fileSystem.Open(l.path, vfs.ReadWrite); err != nil {
 		l.file = nil
 		return err
@@ -69,7 +69,7 @@ func (l *logFile) loadPages(apply func(rpc.FollowRoutesResponse)) (err error) {
 	return nil
 }
 
-func readFrame(reader io.Reader, remaining int64) (page rpc.FollowRoutesResponse, length int64, err error) {
+func readFrame(reader io.Reader, remaining int64) (page protocol.FollowRoutesResponse, length int64, err error) {
 	var header [frameHeaderSize]byte
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return page, 0, err
@@ -93,7 +93,7 @@ func (l *logFile) needsRewrite(liveBytes int64) bool {
 	return l.file == nil || l.size > 2*liveBytes+minRewriteBytes
 }
 
-func (l *logFile) appendPage(page rpc.FollowRoutesResponse, mustSync bool) error {
+func (l *logFile) appendPage(page protocol.FollowRoutesResponse, mustSync bool) error {
 	err := l.writeBytes(appendFrame(nil, page))
 	if err == nil && (mustSync || time.Since(l.syncedAt) > syncInterval) {
 		l.syncedAt = time.Now()
@@ -111,7 +111,7 @@ func (l *logFile) writeBytes(data []byte) error {
 }
 
 // rewriteFile atomically replaces the file with the pages that writePages emits.
-func (l *logFile) rewriteFile(writePages func(emit func(rpc.FollowRoutesResponse) error) error) (err error) {
+func (l *logFile) rewriteFile(writePages func(emit func(protocol.FollowRoutesResponse) error) error) (err error) {
 	l.closeFile()
 	directory, partial := filepath.Dir(l.path), l.path+vfs.PartialSuffix
 	if err := errors.Join(vfs.CreateDirectories(l.fileSystem, directory), vfs.RemoveIfExists(l.fileSystem, partial)); err != nil {
@@ -132,7 +132,7 @@ func (l *logFile) rewriteFile(writePages func(emit func(rpc.FollowRoutesResponse
 		return err
 	}
 	var frame []byte
-	err = writePages(func(page rpc.FollowRoutesResponse) error {
+	err = writePages(func(page protocol.FollowRoutesResponse) error {
 		frame = appendFrame(frame[:0], page)
 		return l.writeBytes(frame)
 	})

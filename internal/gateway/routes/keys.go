@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -91,7 +93,7 @@ func (m *Map) FindKeyUnless(volume cluster.VolumeID, linkDown <-chan struct{}) (
 	select {
 	case <-fetch.done:
 	case <-linkDown:
-		return nil, rpc.Errorf(rpc.CodeLinkDown, "fetch keys: the other site is unreachable")
+		return nil, errcode.Errorf(errcode.LinkDown, "fetch keys: the other site is unreachable")
 	}
 	if key := m.keyring.findKey(volume.GetIncarnation()); key != nil {
 		return key, nil
@@ -136,7 +138,7 @@ func (m *Map) runKeyFetches() {
 func (m *Map) fetchKeys(directory *rpc.DirectoryClient) error {
 	ctx, cancel := context.WithTimeout(context.Background(), keyTimeout)
 	defer cancel()
-	response, err := rpc.GetKeys.CallDirectory(ctx, directory, rpc.Empty{})
+	response, err := rpc.CallDirectory(ctx, directory, protocol.GetKeys, protocol.Empty{})
 	m.keyring.addKeys(response.Keys)
 	return err
 }

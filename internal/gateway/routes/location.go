@@ -2,17 +2,17 @@ package routes
 
 import (
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
 // Location says where one needle probably is in this site. Its records are read-only, and their Health covers
 // the disk that holds the shard.
 type Location struct {
 	// Holders have the needle's bytes: the replicas, or one data fragment. It is empty if none is known.
-	Holders []*rpc.NodeRecord
+	Holders []*metadata.NodeRecord
 	// Stripe is set for an erasure-coded volume, and Fragments then has each fragment's holder or nil.
 	Stripe    *cluster.Stripe
-	Fragments [cluster.StripeFragments]*rpc.NodeRecord
+	Fragments [cluster.StripeFragments]*metadata.NodeRecord
 }
 
 func (t *table) locateNeedle(route cluster.Route, sequence cluster.Sequence) Location {

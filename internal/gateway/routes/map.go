@@ -6,7 +6,7 @@
 //
 //	file:  "haystore routes 1 " | the gateway's identity | "\n" | frame ...
 //	frame: body length (4) | CRC32C of the body (4) | body
-//	body:  CBOR rpc.FollowRoutesResponse without routes | route ...
+//	body:  CBOR protocol.FollowRoutesResponse without routes | route ...
 //	route: volume ID (8) | disk count, plus 0x80 for a stripe (1) | a stripe's five bounds (4 each) | disk IDs (8 each)
 package routes
 
@@ -23,6 +23,9 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/wakeup"
@@ -61,7 +64,7 @@ type Map struct {
 	table *table
 
 	// The fields below belong to Run's goroutine.
-	cursor       rpc.Cursor
+	cursor       metadata.Cursor
 	file         *logFile
 	savedKeys    int
 	saveFailedAt time.Time
@@ -89,10 +92,10 @@ func (m *Map) CountRoutes() int {
 }
 
 // ListNodes returns the site's nodes in no particular order. The records are read-only.
-func (m *Map) ListNodes() []*rpc.NodeRecord {
+func (m *Map) ListNodes() []*metadata.NodeRecord {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	return slices.AppendSeq(make([]*rpc.NodeRecord, 0, len(m.table.nodes)), maps.Values(m.table.nodes))
+	return slices.AppendSeq(make([]*metadata.NodeRecord, 0, len(m.table.nodes)), maps.Values(m.table.nodes))
 }
 
 // ListKeys returns the keys of both sites. The result is read-only.
@@ -105,13 +108,13 @@ func (m *Map) LocateNeedle(needle cluster.NeedleKey) Location {
 	return m.table.locateNeedle(m.table.getRoute(needle.Volume), needle.Sequence)
 }
 
-// LookupNeedle asks the site's directory, and returns rpc.ErrDeleted if it has a tombstone. Concurrent calls for
+// LookupNeedle asks the site's directory, and returns errcode.ErrDeleted if it has a tombstone. Concurrent calls for
 // one needle share a request. The answer is not stored, because it may be older than what Run has applied.
 func (m *Map) LookupNeedle(needle cluster.NeedleKey) (Location, error) {
 	return m.lookupAt(m.options.Directory, needle)
 }
 
-// CheckPeerTombstone returns rpc.ErrDeleted if the other site's directory has a tombstone.
+// CheckPeerTombstone returns errcode.ErrDeleted if the other site's directory has a tombstone.
 func (m *Map) CheckPeerTombstone(needle cluster.NeedleKey) error {
 	_, err := m.lookupAt(m.options.PeerDirectory, needle)
 	return err
@@ -121,9 +124,9 @@ func (m *Map) lookupAt(directory *rpc.DirectoryClient, needle cluster.NeedleKey)
 	location, err, _ := m.lookups.Do(directory.Site.String()+needle.String(), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 		defer cancel()
-		response, err := rpc.LookupNeedle.CallDirectory(ctx, directory, needle)
+		response, err := rpc.CallDirectory(ctx, directory, protocol.LookupNeedle, needle)
 		if response.Deleted {
-			err = rpc.ErrDeleted
+			err = errcode.ErrDeleted
 		}
 		holders := newTable()
 		for _, record := range response.Nodes {
@@ -140,7 +143,7 @@ func (m *Map) Run(ctx context.Context) {
 	// After a start or a failure the first poll does not wait, so that a stalled member is left sooner.
 	for wait := time.Duration(0); ctx.Err() == nil; {
 		callCtx, cancel := context.WithTimeout(ctx, wait+followTimeout)
-		page, err := rpc.FollowRoutes.CallDirectory(callCtx, m.options.Directory, rpc.FollowRoutesRequest{Cursor: m.cursor, Wait: wait})
+		page, err := rpc.CallDirectory(callCtx, m.options.Directory, protocol.FollowRoutes, protocol.FollowRoutesRequest{Cursor: m.cursor, Wait: wait})
 		cancel()
 		if err != nil {
 			m.options.Logger.Debug("cannot follow the volume map", "error", err)
@@ -150,13 +153,13 @@ func (m *Map) Run(ctx context.Context) {
 		}
 		m.applyPage(page)
 		m.savePage(page)
-		if wait = rpc.MaxLongPoll; !page.More {
+		if wait = protocol.MaxLongPoll; !page.More {
 			wakeup.Sleep(ctx, followInterval)
 		}
 	}
 }
 
-func (m *Map) applyPage(page rpc.FollowRoutesResponse) {
+func (m *Map) applyPage(page protocol.FollowRoutesResponse) {
 	m.mutex.Lock()
 	for _, record := range page.Nodes {
 		m.table.setNode(record)
@@ -174,7 +177,7 @@ func (m *Map) applyPage(page rpc.FollowRoutesResponse) {
 }
 
 // savePage records a page that has been applied. A failure costs only a longer fetch after a restart.
-func (m *Map) savePage(page rpc.FollowRoutesResponse) {
+func (m *Map) savePage(page protocol.FollowRoutesResponse) {
 	keyCount := len(m.keyring.listKeys())
 	hasNewKeys := keyCount > m.savedKeys
 	// Encoded sizes of a replicated route, of what a stripe adds, and roughly of a node.
@@ -208,17 +211,17 @@ func (m *Map) listKeySources() (sources []cluster.Key) {
 }
 
 // emitSnapshot puts the cursor last, so that a damaged snapshot is fetched again from the start.
-func (m *Map) emitSnapshot(emit func(rpc.FollowRoutesResponse) error) error {
-	head := rpc.FollowRoutesResponse{Keys: m.listKeySources()}
+func (m *Map) emitSnapshot(emit func(protocol.FollowRoutesResponse) error) error {
+	head := protocol.FollowRoutesResponse{Keys: m.listKeySources()}
 	for _, name := range slices.Sorted(maps.Keys(m.table.nodes)) {
 		head.Nodes = append(head.Nodes, *m.table.nodes[name])
 	}
 	if err := emit(head); err != nil {
 		return err
 	}
-	err := m.table.visitPages(func(routes []cluster.Route) error { return emit(rpc.FollowRoutesResponse{Routes: routes}) })
+	err := m.table.visitPages(func(routes []cluster.Route) error { return emit(protocol.FollowRoutesResponse{Routes: routes}) })
 	if err != nil {
 		return err
 	}
-	return emit(rpc.FollowRoutesResponse{Cursor: m.cursor})
+	return emit(protocol.FollowRoutesResponse{Cursor: m.cursor})
 }

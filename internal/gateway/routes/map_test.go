@@ -15,7 +15,9 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/rpc/rpctest"
 	"github.com/mipic/haystore/internal/vfs"
@@ -28,20 +30,20 @@ var testKey = cluster.Key{Secret: [32]byte{1}}
 // newOptions returns options with an empty disk, and a directory whose handlers register adds.
 func newOptions(t testing.TB, register func(*rpc.Server)) Options {
 	network := rpctest.NewCluster(t)
-	endpoint, _ := network.StartServer(cluster.SiteA, identity.Directory, register)
-	directory := rpc.NewDirectoryClient(network.NewClient(cluster.SiteA, identity.Node), cluster.SiteA, []string{endpoint.Address})
+	endpoint, _ := network.StartServer(cluster.SiteA, cluster.DirectoryRole, register)
+	directory := rpc.NewDirectoryClient(network.NewClient(cluster.SiteA, cluster.NodeRole), cluster.SiteA, []string{endpoint.Address})
 	return Options{FS: vfs.NewMemory(), DataDirectory: "/data", Directory: directory, PeerDirectory: directory, Logger: slog.New(slog.DiscardHandler)}
 }
 
 func registerNothing(*rpc.Server) {}
 
-func (m *Map) receivePage(page rpc.FollowRoutesResponse) {
+func (m *Map) receivePage(page protocol.FollowRoutesResponse) {
 	m.applyPage(page)
 	m.savePage(page)
 }
 
-func newRoutePage(version uint64, volume cluster.VolumeID, disks ...cluster.DiskID) rpc.FollowRoutesResponse {
-	return rpc.FollowRoutesResponse{Cursor: rpc.Cursor{Version: version}, Keys: []cluster.Key{testKey}, Routes: []cluster.Route{{Volume: volume, Disks: disks}}}
+func newRoutePage(version uint64, volume cluster.VolumeID, disks ...cluster.DiskID) protocol.FollowRoutesResponse {
+	return protocol.FollowRoutesResponse{Cursor: metadata.Cursor{Version: version}, Keys: []cluster.Key{testKey}, Routes: []cluster.Route{{Volume: volume, Disks: disks}}}
 }
 
 func TestMapMatchesAModelAcrossRestarts(t *testing.T) {
@@ -63,7 +65,7 @@ func TestMapMatchesAModelAcrossRestarts(t *testing.T) {
 			if rapid.Bool().Draw(t, "rewrite") {
 				m.file.closeFile()
 			}
-			m.receivePage(rpc.FollowRoutesResponse{Cursor: rpc.Cursor{Version: version + 1}, Routes: []cluster.Route{route}})
+			m.receivePage(protocol.FollowRoutesResponse{Cursor: metadata.Cursor{Version: version + 1}, Routes: []cluster.Route{route}})
 			if rapid.Bool().Draw(t, "restart") {
 				m = Open(options)
 			}
@@ -80,7 +82,7 @@ func TestMapMatchesAModelAcrossRestarts(t *testing.T) {
 func TestLocateNeedleFollowsDisks(t *testing.T) {
 	m := Open(newOptions(t, registerNothing))
 	setNode := func(name string, health cluster.Health, disks ...cluster.DiskID) {
-		m.applyPage(rpc.FollowRoutesResponse{Nodes: []rpc.NodeRecord{{Node: cluster.Node{Name: name, Disks: disks}, Health: health}}})
+		m.applyPage(protocol.FollowRoutesResponse{Nodes: []metadata.NodeRecord{{Node: cluster.Node{Name: name, Disks: disks}, Health: health}}})
 	}
 	listHolders := func(sequence cluster.Sequence) (names []string) {
 		for _, holder := range m.LocateNeedle(cluster.NeedleKey{Volume: 1, Sequence: sequence}).Holders {
@@ -88,7 +90,7 @@ func TestLocateNeedleFollowsDisks(t *testing.T) {
 		}
 		return names
 	}
-	m.applyPage(rpc.FollowRoutesResponse{Routes: []cluster.Route{{
+	m.applyPage(protocol.FollowRoutesResponse{Routes: []cluster.Route{{
 		Volume: 1, Disks: []cluster.DiskID{1, 0, 2, 0, 0, 0}, Stripe: &cluster.Stripe{Bounds: [5]cluster.Sequence{0, 10, 20, 30, 40}},
 	}}})
 	setNode("old", cluster.Healthy, 1, 2)
@@ -97,7 +99,7 @@ func TestLocateNeedleFollowsDisks(t *testing.T) {
 	require.Equal(t, []string{"old"}, listHolders(9))
 	require.Empty(t, listHolders(10))
 	require.Equal(t, []string{"new"}, listHolders(20))
-	m.applyPage(rpc.FollowRoutesResponse{Nodes: []rpc.NodeRecord{{Node: cluster.Node{Name: "old"}, Removed: true}}})
+	m.applyPage(protocol.FollowRoutesResponse{Nodes: []metadata.NodeRecord{{Node: cluster.Node{Name: "old"}, Removed: true}}})
 	require.Empty(t, listHolders(9))
 }
 
@@ -154,7 +156,7 @@ func TestKeysSurvivePowerLossAndFileStaysBounded(t *testing.T) {
 	require.Less(t, m.file.size, int64(2*minRewriteBytes))
 	require.InDelta(t, 3, rewriteCount, 1)
 
-	m.receivePage(rpc.FollowRoutesResponse{Keys: []cluster.Key{{Secret: [32]byte{2}}}})
+	m.receivePage(protocol.FollowRoutesResponse{Keys: []cluster.Key{{Secret: [32]byte{2}}}})
 	options.FS = disk.CloneAfterPowerLoss(1, 0)
 	require.Len(t, Open(options).keyring.listKeys(), 2)
 
@@ -163,7 +165,7 @@ func TestKeysSurvivePowerLossAndFileStaysBounded(t *testing.T) {
 	require.Equal(t, 2, m.CountRoutes(), "a failing disk does not stop the map")
 }
 
-var examplePage = rpc.FollowRoutesResponse{Cursor: rpc.Cursor{Incarnation: 1, Version: 2}, Routes: []cluster.Route{
+var examplePage = protocol.FollowRoutesResponse{Cursor: metadata.Cursor{Incarnation: 1, Version: 2}, Routes: []cluster.Route{
 	{Volume: 3, Disks: []cluster.DiskID{4}},
 	{Volume: 5, Disks: []cluster.DiskID{6}, Stripe: &cluster.Stripe{Bounds: [5]cluster.Sequence{0, 7, 8, 9, 10}}},
 }}
@@ -196,13 +198,13 @@ func TestUnknownKeyNeedsAFetchThatBeganAfterTheRequest(t *testing.T) {
 	var callCount atomic.Int32
 	firstCall, resume := make(chan struct{}), make(chan struct{})
 	m := Open(newOptions(t, func(server *rpc.Server) {
-		rpc.Handle(server, rpc.GetKeys, func(context.Context, rpc.Empty) (rpc.GetKeysResponse, error) {
+		rpc.Handle(server, protocol.GetKeys, func(context.Context, protocol.Empty) (protocol.GetKeysResponse, error) {
 			if callCount.Add(1) > 1 {
-				return rpc.GetKeysResponse{Keys: []cluster.Key{testKey}}, nil
+				return protocol.GetKeysResponse{Keys: []cluster.Key{testKey}}, nil
 			}
 			close(firstCall)
 			<-resume
-			return rpc.GetKeysResponse{}, nil
+			return protocol.GetKeysResponse{}, nil
 		})
 	}))
 	m.joinKeyFetch()
@@ -230,7 +232,7 @@ func BenchmarkOpen(b *testing.B) {
 		}
 		m.table.setRoute(route)
 	}
-	m.savePage(rpc.FollowRoutesResponse{})
+	m.savePage(protocol.FollowRoutesResponse{})
 	for b.Loop() {
 		m = Open(options)
 	}
@@ -246,12 +248,12 @@ func TestLinkCutEndsTheWaitForAKey(t *testing.T) {
 	linkDown := make(chan struct{})
 	cutLink := sync.OnceFunc(func() { close(linkDown) })
 	m := Open(newOptions(t, func(server *rpc.Server) {
-		rpc.Handle(server, rpc.GetKeys, func(ctx context.Context, _ rpc.Empty) (rpc.GetKeysResponse, error) {
+		rpc.Handle(server, protocol.GetKeys, func(ctx context.Context, _ protocol.Empty) (protocol.GetKeysResponse, error) {
 			cutLink()
 			<-ctx.Done()
-			return rpc.GetKeysResponse{}, ctx.Err()
+			return protocol.GetKeysResponse{}, ctx.Err()
 		})
 	}))
 	_, err := m.FindKeyUnless(cluster.NewVolumeID(testKey.GetIncarnation(), 1), linkDown)
-	require.Equal(t, rpc.CodeLinkDown, rpc.GetCode(err))
+	require.Equal(t, errcode.LinkDown, errcode.GetCode(err))
 }

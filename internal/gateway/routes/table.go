@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
 // pageBits makes a page 8 KiB. Volume counters are dense, so pages are full.
@@ -39,19 +39,19 @@ type table struct {
 	diskIDs     []cluster.DiskID
 	diskIndexes map[cluster.DiskID]diskIndex
 	// Records are replaced, never modified, so that callers can keep them.
-	nodes      map[string]*rpc.NodeRecord
-	diskOwners map[cluster.DiskID]*rpc.NodeRecord
+	nodes      map[string]*metadata.NodeRecord
+	diskOwners map[cluster.DiskID]*metadata.NodeRecord
 }
 
 func newTable() *table {
 	return &table{
 		pages:   map[cluster.VolumeID]*[1 << pageBits]entry{},
 		diskIDs: []cluster.DiskID{0}, diskIndexes: map[cluster.DiskID]diskIndex{0: 0},
-		nodes: map[string]*rpc.NodeRecord{}, diskOwners: map[cluster.DiskID]*rpc.NodeRecord{},
+		nodes: map[string]*metadata.NodeRecord{}, diskOwners: map[cluster.DiskID]*metadata.NodeRecord{},
 	}
 }
 
-func (t *table) setNode(record rpc.NodeRecord) {
+func (t *table) setNode(record metadata.NodeRecord) {
 	if previous := t.nodes[record.Node.Name]; previous != nil {
 		for _, disk := range previous.Node.Disks {
 			if owner := t.diskOwners[disk]; owner != nil && owner.Node.Name == record.Node.Name {
@@ -74,7 +74,7 @@ func (t *table) setNode(record rpc.NodeRecord) {
 
 // addDiskHealth returns the node as a reader of one disk should see it. A disk that is down may only have become read-only,
 // so it makes its node no worse than suspect.
-func addDiskHealth(record *rpc.NodeRecord, disk cluster.DiskID) *rpc.NodeRecord {
+func addDiskHealth(record *metadata.NodeRecord, disk cluster.DiskID) *metadata.NodeRecord {
 	if record.Health == cluster.Down || !slices.Contains(record.ImpairedDisks, disk) {
 		return record
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
 func TestHolderIsSuspectOnlyForTheVolumesOfItsImpairedDisk(t *testing.T) {
@@ -14,7 +14,7 @@ func TestHolderIsSuspectOnlyForTheVolumesOfItsImpairedDisk(t *testing.T) {
 	getHealth := func(disk cluster.DiskID) cluster.Health {
 		return routes.locateNeedle(cluster.Route{Disks: []cluster.DiskID{disk}}, 0).Holders[0].Health
 	}
-	record := rpc.NodeRecord{Node: cluster.Node{Name: "node", Disks: []cluster.DiskID{1, 2}}, ImpairedDisks: []cluster.DiskID{2}}
+	record := metadata.NodeRecord{Node: cluster.Node{Name: "node", Disks: []cluster.DiskID{1, 2}}, ImpairedDisks: []cluster.DiskID{2}}
 	routes.setNode(record)
 	require.Equal(t, cluster.Healthy, getHealth(1))
 	require.Equal(t, cluster.Suspect, getHealth(2))

@@ -10,7 +10,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/gateway/objects"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -23,13 +25,13 @@ const (
 type remains struct {
 	deleted, stored *roaring.Bitmap
 	hasDeletedParts bool
-	contents        []rpc.ContentKey
+	contents        []protocol.ContentKey
 	// obstacle describes a file that could not be examined, and so may have any needle.
 	obstacle string
 }
 
 // CheckErasure calls an object erased only if every recorded shard of both sites has just been found without it.
-func (s *Service) CheckErasure(ctx context.Context, texts []string) ([]rpc.ObjectOutcome, error) {
+func (s *Service) CheckErasure(ctx context.Context, texts []string) ([]protocol.ObjectOutcome, error) {
 	outcomes, verified, err := s.verifyIDs(texts)
 	if err != nil {
 		return nil, err
@@ -46,7 +48,7 @@ func (s *Service) CheckErasure(ctx context.Context, texts []string) ([]rpc.Objec
 	if err := volumes.Wait(); err != nil {
 		return nil, err
 	}
-	erasedManifests := slices.DeleteFunc(verified, func(id verifiedID) bool { return !id.IsManifest || id.outcome.State != rpc.ObjectErased })
+	erasedManifests := slices.DeleteFunc(verified, func(id verifiedID) bool { return !id.IsManifest || id.outcome.State != protocol.ObjectErased })
 	return outcomes, s.checkParts(ctx, erasedManifests)
 }
 
@@ -62,16 +64,16 @@ func (s *Service) checkVolume(ctx context.Context, volume cluster.VolumeID, ids 
 	for _, id := range ids {
 		switch sequence, outcome := uint32(id.Needle.Sequence), id.outcome; {
 		case !found.deleted.Contains(sequence) && !s.Objects.ExpiryClock.IsExpired(id.ID):
-			outcome.State = rpc.ObjectLive
+			outcome.State = protocol.ObjectLive
 		case found.stored.Contains(sequence):
-			outcome.State, outcome.Detail = rpc.ObjectPending, "deleted, but its bytes are still on a disk"
+			outcome.State, outcome.Detail = protocol.ObjectPending, "deleted, but its bytes are still on a disk"
 		case found.obstacle != "":
-			outcome.State, outcome.Detail = rpc.ObjectPending, found.obstacle
+			outcome.State, outcome.Detail = protocol.ObjectPending, found.obstacle
 		default:
-			outcome.State = rpc.ObjectErased
+			outcome.State = protocol.ObjectErased
 		}
 	}
-	return s.checkDuplicates(ctx, volume, slices.DeleteFunc(ids, func(id verifiedID) bool { return id.IsManifest || id.outcome.State != rpc.ObjectErased }))
+	return s.checkDuplicates(ctx, volume, slices.DeleteFunc(ids, func(id verifiedID) bool { return id.IsManifest || id.outcome.State != protocol.ObjectErased }))
 }
 
 // checkDuplicates looks for the losing attempts of hedged or repeated appends. They are deleted at once, but erased only
@@ -84,15 +86,15 @@ func (s *Service) checkDuplicates(ctx context.Context, volume cluster.VolumeID, 
 	if volume.GetIncarnation().GetSite() != directory.Site {
 		directory = s.PeerDirectory
 	}
-	concurrent, err := rpc.ListConcurrentVolumes.CallDirectory(ctx, directory, volume)
+	concurrent, err := rpc.CallDirectory(ctx, directory, protocol.ListConcurrentVolumes, volume)
 	if err != nil {
 		return fmt.Errorf("directory of site %s: %w", directory.Site, err)
 	}
-	contents := make([]rpc.ContentKey, len(erased))
+	contents := make([]protocol.ContentKey, len(erased))
 	for index, id := range erased {
-		contents[index] = rpc.ContentKey{RecordLength: int64(objects.NewProbe(id.ID).Layout.GetRecordLength()), Checksum: id.Checksum}
+		contents[index] = protocol.ContentKey{RecordLength: int64(objects.NewProbe(id.ID).Layout.GetRecordLength()), Checksum: id.Checksum}
 		if concurrent.PendingNode != "" {
-			id.outcome.State, id.outcome.Detail = rpc.ObjectPending, fmt.Sprintf("gateway %s may have yet to delete a duplicate of it", concurrent.PendingNode)
+			id.outcome.State, id.outcome.Detail = protocol.ObjectPending, fmt.Sprintf("gateway %s may have yet to delete a duplicate of it", concurrent.PendingNode)
 		}
 	}
 	for _, other := range concurrent.Volumes {
@@ -102,9 +104,9 @@ func (s *Service) checkDuplicates(ctx context.Context, volume cluster.VolumeID, 
 		}
 		for index, id := range erased {
 			if slices.Contains(found.contents, contents[index]) {
-				id.outcome.State, id.outcome.Detail = rpc.ObjectPending, fmt.Sprintf("volume %s has a deleted duplicate of it", other)
+				id.outcome.State, id.outcome.Detail = protocol.ObjectPending, fmt.Sprintf("volume %s has a deleted duplicate of it", other)
 			} else if found.obstacle != "" {
-				id.outcome.State, id.outcome.Detail = rpc.ObjectPending, fmt.Sprintf("volume %s may have a duplicate of it: %s", other, found.obstacle)
+				id.outcome.State, id.outcome.Detail = protocol.ObjectPending, fmt.Sprintf("volume %s may have a duplicate of it: %s", other, found.obstacle)
 			}
 		}
 	}
@@ -117,12 +119,12 @@ func (s *Service) checkParts(ctx context.Context, manifests []verifiedID) error 
 	if len(manifests) == 0 {
 		return nil
 	}
-	var request rpc.VolumeIDList
+	var request protocol.VolumeIDList
 	for _, id := range manifests {
 		request.Volumes = append(request.Volumes, id.Needle.Volume)
 	}
 	for _, directory := range []*rpc.DirectoryClient{s.Directory, s.PeerDirectory} {
-		written, err := rpc.ListWriterVolumes.CallDirectory(ctx, directory, request)
+		written, err := rpc.CallDirectory(ctx, directory, protocol.ListWriterVolumes, request)
 		if err != nil {
 			return fmt.Errorf("directory of site %s: %w", directory.Site, err)
 		}
@@ -136,14 +138,14 @@ func (s *Service) checkParts(ctx context.Context, manifests []verifiedID) error 
 		}
 		for _, id := range manifests {
 			if mayRemain && slices.Contains(written.Volumes, id.Needle.Volume) {
-				id.outcome.State, id.outcome.Detail = rpc.ObjectPending, "a volume of its gateway may still have one of its parts"
+				id.outcome.State, id.outcome.Detail = protocol.ObjectPending, "a volume of its gateway may still have one of its parts"
 			}
 		}
 	}
 	return nil
 }
 
-func (s *Service) findRemains(ctx context.Context, volume cluster.VolumeID, sequences *roaring.Bitmap, contents ...rpc.ContentKey) (remains, error) {
+func (s *Service) findRemains(ctx context.Context, volume cluster.VolumeID, sequences *roaring.Bitmap, contents ...protocol.ContentKey) (remains, error) {
 	located, err := s.locateDeleted(ctx, volume, sequences)
 	found := remains{deleted: located.Deleted.ToBitmap(), stored: roaring.New()}
 	if located.HasOtherFiles {
@@ -151,9 +153,9 @@ func (s *Service) findRemains(ctx context.Context, volume cluster.VolumeID, sequ
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	request := rpc.FindStoredNeedlesRequest{Volume: volume, Needles: rpc.NewNeedleSet(sequences), Contents: contents}
+	request := protocol.FindStoredNeedlesRequest{Volume: volume, Needles: metadata.NewNeedleSet(sequences), Contents: contents}
 	for _, shard := range located.Shards {
-		stored, _ := rpc.FindStoredNeedles.Call(ctx, s.Directory.Client, shard.Endpoint, request)
+		stored, _ := rpc.Call(ctx, s.Directory.Client, shard.Endpoint, protocol.FindStoredNeedles, request)
 		if !slices.Contains(stored.Shards, shard.Report.Info.Copy) {
 			found.obstacle = fmt.Sprintf("store %s in site %s did not confirm copy %s", shard.Endpoint.Address, shard.Endpoint.Site, shard.Report.Info.Copy)
 			break

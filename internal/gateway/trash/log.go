@@ -16,7 +16,7 @@ import (
 
 	"github.com/mipic/haystore/internal/logqueue"
 	"github.com/mipic/haystore/internal/objectid"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/vfs"
 )
 
@@ -120,7 +120,7 @@ func (l *Log) beginDay(path string) (vfs.File, error) {
 }
 
 // ListDeletes returns the unsigned IDs of a page of matching entries, and the cursor of the next page or "".
-func (l *Log) ListDeletes(request rpc.ListDeletesRequest) (ids []objectid.ID, next string, _ error) {
+func (l *Log) ListDeletes(request protocol.ListDeletesRequest) (ids []objectid.ID, next string, _ error) {
 	l.Flush()
 	names, err := l.fileSystem.ListDirectory(l.directory)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -143,7 +143,7 @@ func (l *Log) ListDeletes(request rpc.ListDeletesRequest) (ids []objectid.ID, ne
 }
 
 // readPage returns the offset of the next page, or zero at the end of the file. It skips damaged lines.
-func (l *Log) readPage(name string, offset int64, request rpc.ListDeletesRequest) (ids []objectid.ID, nextOffset int64, _ error) {
+func (l *Log) readPage(name string, offset int64, request protocol.ListDeletesRequest) (ids []objectid.ID, nextOffset int64, _ error) {
 	file, err := l.fileSystem.Open(filepath.Join(l.directory, name), vfs.ReadOnly)
 	if err != nil {
 		return nil, 0, err

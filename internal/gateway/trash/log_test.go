@@ -10,7 +10,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/objectid"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/vfs"
 )
 
@@ -27,7 +27,7 @@ func TestLogIsPagedFilteredAndExpires(t *testing.T) {
 			time.Sleep(day)
 		}
 		listDeletes := func(token string, end time.Time) (listed []objectid.ID) {
-			request := rpc.ListDeletesRequest{SinceUnixMilli: start.UnixMilli(), BeforeUnixMilli: end.UnixMilli(), TokenName: token}
+			request := protocol.ListDeletesRequest{SinceUnixMilli: start.UnixMilli(), BeforeUnixMilli: end.UnixMilli(), TokenName: token}
 			for {
 				page, next, err := log.ListDeletes(request)
 				require.NoError(t, err)

@@ -11,12 +11,13 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/gateway/reader"
 	"github.com/mipic/haystore/internal/manifest"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/objectid"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const readTimeout = 20 * time.Second
@@ -24,12 +25,12 @@ const readTimeout = 20 * time.Second
 var errErased = errors.New("its bytes have been erased")
 
 // RecoverObjects stores deleted objects again under new IDs. The old IDs stay deleted.
-func (s *Service) RecoverObjects(ctx context.Context, texts []string) ([]rpc.ObjectOutcome, error) {
+func (s *Service) RecoverObjects(ctx context.Context, texts []string) ([]protocol.ObjectOutcome, error) {
 	outcomes, verified, err := s.verifyIDs(texts)
 	for _, id := range verified {
 		// A failure must not hide the new IDs of earlier objects.
 		if err := s.recoverObject(ctx, id); err != nil {
-			id.outcome.State, id.outcome.Detail = rpc.ObjectRefused, err.Error()
+			id.outcome.State, id.outcome.Detail = protocol.ObjectRefused, err.Error()
 		}
 	}
 	return outcomes, err
@@ -45,7 +46,7 @@ func (s *Service) recoverObject(ctx context.Context, id verifiedID) error {
 	case s.Objects.ExpiryClock.IsExpired(id.ID):
 		return errors.New("it has expired")
 	case !located.Deleted.ToBitmap().Contains(sequence):
-		id.outcome.State = rpc.ObjectLive
+		id.outcome.State = protocol.ObjectLive
 		return nil
 	}
 	memory := s.Objects.GetReadMemory(int(min(id.Size, manifest.PartSize)))
@@ -63,7 +64,7 @@ func (s *Service) recoverObject(ctx context.Context, id verifiedID) error {
 	}
 	defer upload.Close()
 	recovered, err := upload.StoreObject(content)
-	id.outcome.State, id.outcome.Detail = rpc.ObjectRecovered, recovered.String()
+	id.outcome.State, id.outcome.Detail = protocol.ObjectRecovered, recovered.String()
 	return err
 }
 
@@ -96,7 +97,7 @@ func (s *Service) readDeleted(ctx context.Context, query reader.Query) (content 
 		content, mediaType, err := reader.ReadDeleted(callCtx, s.Directory.Client, shard.Endpoint, query)
 		if cancel(); err == nil {
 			return content, mediaType, nil
-		} else if !errors.Is(err, rpc.ErrNotHeld) {
+		} else if !errors.Is(err, errcode.ErrNotHeld) {
 			failure = err
 		}
 	}

@@ -10,8 +10,10 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -32,13 +34,13 @@ type Service struct {
 // verifiedID is an issued ID and its index in the response.
 type verifiedID struct {
 	objectid.ID
-	outcome *rpc.ObjectOutcome
+	outcome *protocol.ObjectOutcome
 }
 
-func (s *Service) verifyIDs(texts []string) (outcomes []rpc.ObjectOutcome, verified []verifiedID, _ error) {
-	outcomes = make([]rpc.ObjectOutcome, len(texts))
+func (s *Service) verifyIDs(texts []string) (outcomes []protocol.ObjectOutcome, verified []verifiedID, _ error) {
+	outcomes = make([]protocol.ObjectOutcome, len(texts))
 	for index, text := range texts {
-		outcomes[index] = rpc.ObjectOutcome{ID: text, State: rpc.ObjectNeverIssued}
+		outcomes[index] = protocol.ObjectOutcome{ID: text, State: protocol.ObjectNeverIssued}
 		if id, err := s.VerifyID(text); err == nil {
 			verified = append(verified, verifiedID{id, &outcomes[index]})
 		} else if !errors.Is(err, ErrNeverIssued) {
@@ -49,7 +51,7 @@ func (s *Service) verifyIDs(texts []string) (outcomes []rpc.ObjectOutcome, verif
 }
 
 // TakeDownObjects deletes objects in this site whatever the state of the other, and bars their recovery.
-func (s *Service) TakeDownObjects(ctx context.Context, texts []string) ([]rpc.ObjectOutcome, error) {
+func (s *Service) TakeDownObjects(ctx context.Context, texts []string) ([]protocol.ObjectOutcome, error) {
 	outcomes, verified, err := s.verifyIDs(texts)
 	if len(verified) == 0 {
 		return outcomes, err
@@ -59,14 +61,14 @@ func (s *Service) TakeDownObjects(ctx context.Context, texts []string) ([]rpc.Ob
 	for _, id := range verified {
 		ids, marks = append(ids, id.ID), append(marks, id.Needle.GetTakedownMark())
 	}
-	response, err := rpc.TakeDownNeedles.CallDirectory(ctx, s.Directory, rpc.DeleteNeedlesRequest{Needles: append(s.Objects.ListNeedles(ctx, ids), marks...)})
+	response, err := rpc.CallDirectory(ctx, s.Directory, protocol.TakeDownNeedles, protocol.DeleteNeedlesRequest{Needles: append(s.Objects.ListNeedles(ctx, ids), marks...)})
 	if err != nil {
 		return nil, err
 	}
 	for _, id := range verified {
 		s.Objects.Reader.MarkDeleted(id.Needle)
-		if id.outcome.State = rpc.ObjectDeleted; !response.IsInBothSites {
-			id.outcome.State = rpc.ObjectPending
+		if id.outcome.State = protocol.ObjectDeleted; !response.IsInBothSites {
+			id.outcome.State = protocol.ObjectPending
 			id.outcome.Detail = fmt.Sprintf("deleted in site %s; site %s has not confirmed it", s.Directory.Site, s.PeerDirectory.Site)
 		}
 	}
@@ -74,10 +76,10 @@ func (s *Service) TakeDownObjects(ctx context.Context, texts []string) ([]rpc.Ob
 }
 
 // locateDeleted returns the union of both sites' records, this site's shards first.
-func (s *Service) locateDeleted(ctx context.Context, volume cluster.VolumeID, sequences *roaring.Bitmap) (merged rpc.LocateDeletedResponse, _ error) {
+func (s *Service) locateDeleted(ctx context.Context, volume cluster.VolumeID, sequences *roaring.Bitmap) (merged protocol.LocateDeletedResponse, _ error) {
 	for _, directory := range []*rpc.DirectoryClient{s.Directory, s.PeerDirectory} {
 		callCtx, cancel := context.WithTimeout(ctx, directoryTimeout)
-		response, err := rpc.LocateDeleted.CallDirectory(callCtx, directory, rpc.VolumeNeedles{Volume: volume, Needles: rpc.NewNeedleSet(sequences)})
+		response, err := rpc.CallDirectory(callCtx, directory, protocol.LocateDeleted, protocol.VolumeNeedles{Volume: volume, Needles: metadata.NewNeedleSet(sequences)})
 		if cancel(); err != nil {
 			return merged, fmt.Errorf("directory of site %s: %w", directory.Site, err)
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/sitelink"
 )
@@ -32,20 +33,20 @@ type Deleter interface {
 
 // Directory has the calls of the same names.
 type Directory interface {
-	AllocateVolume(ctx context.Context, request rpc.AllocateVolumeRequest) (rpc.AllocateVolumeResponse, error)
-	SealVolume(ctx context.Context, request rpc.SealVolumeRequest) error
+	AllocateVolume(ctx context.Context, request protocol.AllocateVolumeRequest) (protocol.AllocateVolumeResponse, error)
+	SealVolume(ctx context.Context, request protocol.SealVolumeRequest) error
 }
 
 // RPCDirectory is the Directory of a real process.
 type RPCDirectory struct{ Client *rpc.DirectoryClient }
 
 // AllocateVolume implements Directory.
-func (d RPCDirectory) AllocateVolume(ctx context.Context, request rpc.AllocateVolumeRequest) (rpc.AllocateVolumeResponse, error) {
-	return rpc.AllocateVolume.CallDirectory(ctx, d.Client, request)
+func (d RPCDirectory) AllocateVolume(ctx context.Context, request protocol.AllocateVolumeRequest) (protocol.AllocateVolumeResponse, error) {
+	return rpc.CallDirectory(ctx, d.Client, protocol.AllocateVolume, request)
 }
 
 // SealVolume implements Directory.
-func (d RPCDirectory) SealVolume(ctx context.Context, request rpc.SealVolumeRequest) error {
-	_, err := rpc.SealVolume.CallDirectory(ctx, d.Client, request)
+func (d RPCDirectory) SealVolume(ctx context.Context, request protocol.SealVolumeRequest) error {
+	_, err := rpc.CallDirectory(ctx, d.Client, protocol.SealVolume, request)
 	return err
 }

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 	laneEvictionIdleTime = time.Minute
 )
 
-var errStopped = rpc.Errorf(rpc.CodeUnavailable, "the writer has stopped")
+var errStopped = errcode.Errorf(errcode.Unavailable, "the writer has stopped")
 
 // expiringLanes has the lanes of the objects that expire, so that those which expire together share volumes.
 type expiringLanes struct {

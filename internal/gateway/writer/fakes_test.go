@@ -19,8 +19,8 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/needle/needletest"
 	"github.com/mipic/haystore/internal/peerstats"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/replication"
-	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/sitelink"
 )
 
@@ -60,7 +60,7 @@ type fixture struct {
 	linkIdleAt   time.Time
 	isLinkStuck  bool
 
-	requests    []rpc.AllocateVolumeRequest
+	requests    []protocol.AllocateVolumeRequest
 	routes      []replication.Route
 	recordCount int
 	seals       map[cluster.VolumeID]cluster.Sequence
@@ -151,12 +151,12 @@ func (f *fixture) markNeedles(needles []cluster.NeedleKey, isDeleted bool) {
 }
 
 // AllocateVolume chooses the first stores that are not avoided, and then the last that are.
-func (f *fixture) AllocateVolume(_ context.Context, request rpc.AllocateVolumeRequest) (rpc.AllocateVolumeResponse, error) {
+func (f *fixture) AllocateVolume(_ context.Context, request protocol.AllocateVolumeRequest) (protocol.AllocateVolumeResponse, error) {
 	time.Sleep(2 * roundTrip)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.requests = append(f.requests, request)
-	response := rpc.AllocateVolumeResponse{MaxBytes: f.volumeBytes, Volume: cluster.Volume{ID: cluster.VolumeID(len(f.routes) + 1)}}
+	response := protocol.AllocateVolumeResponse{MaxBytes: f.volumeBytes, Volume: cluster.Volume{ID: cluster.VolumeID(len(f.routes) + 1)}}
 	for site := range cluster.Site(2) {
 		var nodes []string
 		for index := range f.storesPerSite {
@@ -171,7 +171,7 @@ func (f *fixture) AllocateVolume(_ context.Context, request rpc.AllocateVolumeRe
 	return response, f.directoryErr
 }
 
-func (f *fixture) SealVolume(_ context.Context, request rpc.SealVolumeRequest) error {
+func (f *fixture) SealVolume(_ context.Context, request protocol.SealVolumeRequest) error {
 	assert.Equal(f.t, f.options.Node.Process, request.WriterProcess)
 	f.runLocked(func() { f.seals[request.Volume] = *request.NeedleCount })
 	return nil

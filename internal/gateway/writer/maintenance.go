@@ -8,8 +8,8 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/objectid"
 	"github.com/mipic/haystore/internal/peerstats"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/replication"
-	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/sitelink"
 )
 
@@ -103,7 +103,7 @@ func (l *lane) isStalled(volume volumeStatus, now time.Time) bool {
 
 // planAllocation returns the request for the volume that the lane lacks. A late volume is not replaced while another
 // can take its uploads, so a store's pause leaves no small volume behind.
-func (m *maintainer) planAllocation(now time.Time) (request rpc.AllocateVolumeRequest, isNeeded bool) {
+func (m *maintainer) planAllocation(now time.Time) (request protocol.AllocateVolumeRequest, isNeeded bool) {
 	all := m.listVolumes()
 	var lateStores []cluster.Node
 	for _, volume := range all {
@@ -117,7 +117,7 @@ func (m *maintainer) planAllocation(now time.Time) (request rpc.AllocateVolumeRe
 		return request, false
 	}
 	self := m.options.Node
-	request = rpc.AllocateVolumeRequest{WriterNode: self.Name, WriterProcess: self.Process, ForImages: m.lane == m.images, Spare: len(volumes) > 0 && !volumes[0].isSpare}
+	request = protocol.AllocateVolumeRequest{WriterNode: self.Name, WriterProcess: self.Process, ForImages: m.lane == m.images, Spare: len(volumes) > 0 && !volumes[0].isSpare}
 	request.ExpiresUnix = m.expiresUnix
 	if !request.Spare && m.class == sitelink.Bulk {
 		// A relay that holds a replica saves one transfer of each clip. Images are placed to balance the disks' syncs.
@@ -138,7 +138,7 @@ func (m *maintainer) planAllocation(now time.Time) (request rpc.AllocateVolumeRe
 }
 
 // addVolume does not wait for the replicas, whose creation the first appends follow.
-func (m *maintainer) addVolume(ctx context.Context, request rpc.AllocateVolumeRequest) {
+func (m *maintainer) addVolume(ctx context.Context, request protocol.AllocateVolumeRequest) {
 	callCtx, cancel := context.WithTimeout(ctx, volumeWaitTimeout-maintenanceInterval)
 	defer cancel()
 	allocation, err := m.options.Directory.AllocateVolume(callCtx, request)
@@ -186,7 +186,7 @@ func (m *maintainer) closeVolume(volume volumeStatus, reason closeReason, failed
 	m.volumes = slices.DeleteFunc(slices.Clone(m.volumes), func(other *openVolume) bool { return other == volume.openVolume })
 	m.mutex.Unlock()
 	needleCount := volume.log.Close()
-	m.startSeal(rpc.SealVolumeRequest{Volume: volume.log.Volume.ID, WriterProcess: m.options.Node.Process, NeedleCount: &needleCount})
+	m.startSeal(protocol.SealVolumeRequest{Volume: volume.log.Volume.ID, WriterProcess: m.options.Node.Process, NeedleCount: &needleCount})
 
 	details := []any{"volume", volume.log.Volume.ID, "reason", reason, "needle_count", needleCount}
 	if stores := volume.listStores(failed); len(stores) > 0 {

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/peerstats"
 	"github.com/mipic/haystore/internal/replication"
-	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
@@ -24,8 +24,8 @@ const (
 )
 
 var (
-	errNoVolume      = &rpc.Error{Code: rpc.CodeUnavailable, Message: "no volume can take the upload"}
-	errAppendTimeout = &rpc.Error{Code: rpc.CodeUnavailable, Message: "replicas did not confirm the upload in time"}
+	errNoVolume      = &errcode.Error{Code: errcode.Unavailable, Message: "no volume can take the upload"}
+	errAppendTimeout = &errcode.Error{Code: errcode.Unavailable, Message: "replicas did not confirm the upload in time"}
 )
 
 // upload is one call of Append.

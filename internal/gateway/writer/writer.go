@@ -17,8 +17,8 @@ import (
 	"github.com/mipic/haystore/internal/needle"
 	"github.com/mipic/haystore/internal/objectid"
 	"github.com/mipic/haystore/internal/peerstats"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/replication"
-	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/sitelink"
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/validation"
@@ -147,7 +147,7 @@ func (w *Writer) Append(ctx context.Context, draft *needle.Draft) (Receipt, erro
 	return receipt, err
 }
 
-func (w *Writer) startSeal(request rpc.SealVolumeRequest) {
+func (w *Writer) startSeal(request protocol.SealVolumeRequest) {
 	w.seals.Go(func() {
 		ctx, cancel := context.WithTimeout(w.sealCtx, progressTimeout)
 		defer cancel()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -17,12 +18,12 @@ func (s *shard) measureAudits(ctx context.Context, events map[string]time.Durati
 	}
 	for _, event := range []string{"the first audit ends", "the next audit ends"} {
 		measureCall(event, func() error {
-			_, err := rpc.AuditVolumes.CallDirectory(ctx, s.directory, rpc.PageRequest{})
+			_, err := rpc.CallDirectory(ctx, s.directory, protocol.AuditVolumes, protocol.PageRequest{})
 			return err
 		})
 	}
 	measureCall("a rack is checked", func() error {
-		_, err := rpc.CheckRestart.CallDirectory(ctx, s.directory, rpc.CheckRestartRequest{Rack: s.nodes[0].node.Rack})
+		_, err := rpc.CallDirectory(ctx, s.directory, protocol.CheckRestart, protocol.CheckRestartRequest{Rack: s.nodes[0].node.Rack})
 		return err
 	})
 }

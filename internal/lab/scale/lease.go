@@ -9,7 +9,8 @@ import (
 
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store/lease"
 	"github.com/mipic/haystore/internal/store/tombstonefile"
 )
@@ -18,7 +19,7 @@ import (
 const remoteRenewalCall = "RenewLease (other site)"
 
 // mountDisks gives the node a store's real lease client. With a zero savedCursor, the disks have no tombstone files.
-func (n *simulatedNode) mountDisks(savedCursor rpc.Cursor) {
+func (n *simulatedNode) mountDisks(savedCursor metadata.Cursor) {
 	n.leases = lease.NewClient(lease.Options{
 		Site: n.node.Endpoint.Site, Directory: n.directory, PeerDirectory: n.peerDirectory, Logger: slog.New(slog.DiscardHandler), Simulation: n,
 	})
@@ -36,14 +37,14 @@ func (n *simulatedNode) mountDisks(savedCursor rpc.Cursor) {
 }
 
 func (n *simulatedNode) ObserveRenewal(site cluster.Site, sentAt time.Time, err error) {
-	name := rpc.RenewLease.Name
+	name := protocol.RenewLease.Name
 	if site != n.node.Endpoint.Site {
 		name = remoteRenewalCall
 	}
 	n.recorder.recordCall(name, sentAt, err)
 }
 
-func (n *simulatedNode) ObserveUpdates(updates []rpc.TombstoneUpdate) {
+func (n *simulatedNode) ObserveUpdates(updates []protocol.TombstoneUpdate) {
 	n.recorder.addRecords(len(updates))
 }
 
@@ -51,11 +52,11 @@ func (n *simulatedNode) ObserveUpdates(updates []rpc.TombstoneUpdate) {
 func (n *simulatedNode) sampleLease() {
 	const resolution = 100 * time.Millisecond
 	now := (clock.Clock{}).Now()
-	remaining := resolution * time.Duration(sort.Search(int(rpc.LeaseDuration/resolution), func(step int) bool {
+	remaining := resolution * time.Duration(sort.Search(int(protocol.LeaseDuration/resolution), func(step int) bool {
 		return n.lastVolume.CheckNeedle(0, now.Add(time.Duration(step)*resolution)) != nil
 	}))
 	if remaining > 0 || n.isServing {
-		n.recorder.recordLeaseAge(rpc.LeaseDuration - remaining)
+		n.recorder.recordLeaseAge(protocol.LeaseDuration - remaining)
 	}
 	n.isServing = remaining > 0
 }

@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/gateway/deletion"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store/lease"
 	"github.com/mipic/haystore/internal/wakeup"
@@ -59,33 +61,33 @@ func (n *simulatedNode) startLoops(ctx context.Context, running *sync.WaitGroup)
 }
 
 // callDirectory records a call under its method's name.
-func callDirectory[Request, Response any](ctx context.Context, n *simulatedNode, method rpc.Method[Request, Response],
+func callDirectory[Request, Response any](ctx context.Context, n *simulatedNode, method protocol.Method[Request, Response],
 	timeout time.Duration, request Request,
 ) (Response, error) {
 	startedAt := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	response, err := method.CallDirectory(ctx, n.directory, request)
+	response, err := rpc.CallDirectory(ctx, n.directory, method, request)
 	n.recorder.recordCall(method.Name, startedAt, err)
 	return response, err
 }
 
 func (n *simulatedNode) sendHeartbeats(ctx context.Context) {
-	request := rpc.HeartbeatRequest{Node: n.node}
+	request := protocol.HeartbeatRequest{Node: n.node}
 	for _, disk := range n.node.Disks {
-		request.Disks = append(request.Disks, rpc.DiskReport{
+		request.Disks = append(request.Disks, protocol.DiskReport{
 			Disk: disk, Path: "/srv/haystore/disk", CapacityBytes: diskBytes, FreeBytes: diskBytes / 2, SyncLatency: 10 * time.Millisecond,
 		})
 	}
 	for index := range reportedPeerCount {
 		site := cluster.Site(index % 2)
 		name := n.model.buildNode(site, rand.N(n.model.NodeCount), 0).Name
-		request.Peers = append(request.Peers, rpc.PeerReport{Site: site, Node: name, CallCount: 10})
+		request.Peers = append(request.Peers, protocol.PeerReport{Site: site, Node: name, CallCount: 10})
 	}
 	isQueued := map[cluster.DiskID]bool{}
 	for ctx.Err() == nil {
 		startedAt := time.Now()
-		if response, err := callDirectory(ctx, n, rpc.Heartbeat, heartbeatTimeout, request); err == nil {
+		if response, err := callDirectory(ctx, n, protocol.Heartbeat, heartbeatTimeout, request); err == nil {
 			n.isInventoried.Store(len(response.InventoryNeeded) == 0)
 			for _, disk := range response.InventoryNeeded {
 				if !isQueued[disk] {
@@ -94,7 +96,7 @@ func (n *simulatedNode) sendHeartbeats(ctx context.Context) {
 				}
 			}
 		}
-		wakeup.Sleep(ctx, rpc.HeartbeatInterval-rand.N(rpc.HeartbeatInterval/10)-time.Since(startedAt))
+		wakeup.Sleep(ctx, protocol.HeartbeatInterval-rand.N(protocol.HeartbeatInterval/10)-time.Since(startedAt))
 	}
 }
 
@@ -110,7 +112,7 @@ func (n *simulatedNode) sendInventories(ctx context.Context) {
 }
 
 func (n *simulatedNode) sendInventory(ctx context.Context, disk cluster.DiskID) {
-	request := rpc.ReportCopiesRequest{Node: n.node.Name, Process: n.node.Process, Disk: disk, Inventory: true}
+	request := protocol.ReportCopiesRequest{Node: n.node.Name, Process: n.node.Process, Disk: disk, Inventory: true}
 	for index, id := range n.node.Disks {
 		if id != disk {
 			continue
@@ -124,18 +126,18 @@ func (n *simulatedNode) sendInventory(ctx context.Context, disk cluster.DiskID) 
 		callCtx, cancel := context.WithTimeout(ctx, reportTimeout)
 		err := rpc.SendCopyReport(callCtx, n.directory, request)
 		cancel()
-		if n.recorder.recordCall(rpc.ReportCopies.Name, startedAt, err); err == nil {
+		if n.recorder.recordCall(protocol.ReportCopies.Name, startedAt, err); err == nil {
 			return
 		}
 		wakeup.Sleep(ctx, retryInterval+rand.N(retryInterval))
 	}
 }
 
-// followRoutePages is rpc.FollowRoutes without the decoding of records, which each real gateway does on its own cores.
-var followRoutePages = rpc.Method[rpc.FollowRoutesRequest, routePage]{Descriptor: rpc.FollowRoutes.Descriptor}
+// followRoutePages is protocol.FollowRoutes without the decoding of records, which each real gateway does on its own cores.
+var followRoutePages = protocol.Method[protocol.FollowRoutesRequest, routePage]{Descriptor: protocol.FollowRoutes.Descriptor}
 
 type routePage struct {
-	Cursor rpc.Cursor      `cbor:"Cursor"`
+	Cursor metadata.Cursor `cbor:"Cursor"`
 	Nodes  []skippedRecord `cbor:"Nodes"`
 	Routes []skippedRecord `cbor:"Routes"`
 }
@@ -146,7 +148,7 @@ func (*skippedRecord) UnmarshalCBOR([]byte) error { return nil }
 
 // followRoutes starts at the preloaded version, as a gateway does whose file holds the volume map.
 func (n *simulatedNode) followRoutes(ctx context.Context) {
-	request := rpc.FollowRoutesRequest{Cursor: rpc.Cursor{Incarnation: keys[n.node.Endpoint.Site].GetIncarnation(), Version: n.model.getVersion()}}
+	request := protocol.FollowRoutesRequest{Cursor: metadata.Cursor{Incarnation: keys[n.node.Endpoint.Site].GetIncarnation(), Version: n.model.getVersion()}}
 	for ctx.Err() == nil {
 		page, err := callDirectory(ctx, n, followRoutePages, request.Wait+callTimeout, request)
 		if err != nil {
@@ -155,7 +157,7 @@ func (n *simulatedNode) followRoutes(ctx context.Context) {
 			continue
 		}
 		n.recorder.addRecords(len(page.Routes) + len(page.Nodes))
-		request.Cursor, request.Wait = page.Cursor, rpc.MaxLongPoll
+		request.Cursor, request.Wait = page.Cursor, protocol.MaxLongPoll
 		wakeup.Sleep(ctx, followInterval)
 	}
 }
@@ -166,9 +168,9 @@ func (n *simulatedNode) deleteObject(ctx context.Context, intendedAt time.Time) 
 
 // cycleVolume opens a volume and seals it empty, after which the directory retires its copies.
 func (n *simulatedNode) cycleVolume(ctx context.Context, _ time.Time) {
-	request := rpc.AllocateVolumeRequest{WriterNode: n.node.Name, WriterProcess: n.node.Process}
-	if allocated, err := callDirectory(ctx, n, rpc.AllocateVolume, callTimeout, request); err == nil {
-		seal := rpc.SealVolumeRequest{Volume: allocated.Volume.ID, WriterProcess: allocated.Volume.WriterProcess, NeedleCount: new(cluster.Sequence)}
-		_, _ = callDirectory(ctx, n, rpc.SealVolume, callTimeout, seal) // callDirectory records the error
+	request := protocol.AllocateVolumeRequest{WriterNode: n.node.Name, WriterProcess: n.node.Process}
+	if allocated, err := callDirectory(ctx, n, protocol.AllocateVolume, callTimeout, request); err == nil {
+		seal := protocol.SealVolumeRequest{Volume: allocated.Volume.ID, WriterProcess: allocated.Volume.WriterProcess, NeedleCount: new(cluster.Sequence)}
+		_, _ = callDirectory(ctx, n, protocol.SealVolume, callTimeout, seal) // callDirectory records the error
 	}
 }

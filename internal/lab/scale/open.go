@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
@@ -41,9 +41,9 @@ func (s *shard) startOpening(ctx context.Context) map[string]func(*simulatedNode
 
 // allocateVolume retries until ctx ends, and reports whether it succeeded.
 func (n *simulatedNode) allocateVolume(ctx context.Context, isSpare bool) bool {
-	request := rpc.AllocateVolumeRequest{WriterNode: n.node.Name, WriterProcess: n.node.Process, Spare: isSpare}
+	request := protocol.AllocateVolumeRequest{WriterNode: n.node.Name, WriterProcess: n.node.Process, Spare: isSpare}
 	for backoff := minAllocationBackoff; ctx.Err() == nil; backoff = min(2*backoff, maxAllocationBackoff) {
-		if _, err := callDirectory(ctx, n, rpc.AllocateVolume, allocateTimeout, request); err == nil {
+		if _, err := callDirectory(ctx, n, protocol.AllocateVolume, allocateTimeout, request); err == nil {
 			return true
 		}
 		wakeup.Sleep(ctx, backoff)

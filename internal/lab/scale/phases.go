@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -127,9 +128,9 @@ func (s *shard) runPhase(ctx context.Context, current phase, startAt time.Time) 
 // fetchVolumeMap returns the time that reading all routes takes.
 func (s *shard) fetchVolumeMap(ctx context.Context) time.Duration {
 	startedAt := time.Now()
-	for page := (rpc.FollowRoutesResponse{More: true}); page.More; {
+	for page := (protocol.FollowRoutesResponse{More: true}); page.More; {
 		var err error
-		if page, err = rpc.FollowRoutes.CallDirectory(ctx, s.directory, rpc.FollowRoutesRequest{Cursor: page.Cursor}); err != nil {
+		if page, err = rpc.CallDirectory(ctx, s.directory, protocol.FollowRoutes, protocol.FollowRoutesRequest{Cursor: page.Cursor}); err != nil {
 			return unreached
 		}
 	}

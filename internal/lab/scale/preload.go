@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/node"
@@ -72,7 +73,7 @@ func preloadMember(m model, settings node.DirectoryConfig) (err error) {
 	}
 	tables := tableWriter{preloader: preloader}
 	tables.writeRecords(m.VolumeCount, volumesPerTable, func(writer state.BulkWriter, index int) error {
-		return writer.WriteTombstones(getVolumeID(index), m.getVersion(), rpc.EncodeBitmap(m.buildTombstones(index)))
+		return writer.WriteTombstones(getVolumeID(index), m.getVersion(), metadata.EncodeBitmap(m.buildTombstones(index)))
 	})
 	tables.writeVolumes(m, site, &nodes)
 	tables.writeTopology(m, site, nodes[site])
@@ -105,7 +106,7 @@ func (t *tableWriter) writeTopology(m model, site cluster.Site, nodes []cluster.
 		for _, ref := range copies[index] {
 			stored := m.buildCopy(site, ref)
 			disks[index].CopyCount++
-			disks[index].HashSum += rpc.HashCopy(m.buildVolume(int(ref.volumeIndex)).GetReport(stored))
+			disks[index].HashSum += metadata.HashCopy(m.buildVolume(int(ref.volumeIndex)).GetReport(stored))
 			disks[index].StoredBytes += stored.SizeBytes
 			err = errors.Join(err, writer.WriteDiskCopy(getVolumeID(int(ref.volumeIndex)), stored))
 		}
@@ -115,15 +116,15 @@ func (t *tableWriter) writeTopology(m model, site cluster.Site, nodes []cluster.
 
 	getFeedVersion := func(index int) uint64 { return uint64(m.VolumeCount + 1 + index) }
 	t.writeRecords(len(nodes), len(nodes), func(writer state.BulkWriter, index int) error {
-		return writer.WriteFeedEntry(getFeedVersion(index), state.FeedEntry{Node: &rpc.NodeRecord{Node: nodes[index]}})
+		return writer.WriteFeedEntry(getFeedVersion(index), state.FeedEntry{Node: &metadata.NodeRecord{Node: nodes[index]}})
 	})
 	t.writeRecords(len(nodes), len(nodes), func(writer state.BulkWriter, index int) error {
-		return writer.WriteNode(state.Node{NodeRecord: rpc.NodeRecord{Node: nodes[index]}, FeedVersion: getFeedVersion(index)})
+		return writer.WriteNode(state.Node{NodeRecord: metadata.NodeRecord{Node: nodes[index]}, FeedVersion: getFeedVersion(index)})
 	})
 
 	meta := state.Meta{
 		ClusterVersion: cluster.NewestVersion, Incarnation: keys[site].GetIncarnation(), Keys: keys, Peer: keys[site.GetPeer()].GetIncarnation(),
-		Imported: rpc.ScanPosition{Complete: true}, Version: m.getVersion(), KeysVersion: 1, FeedVersion: m.getVersion(),
+		Imported: metadata.ScanPosition{Complete: true}, Version: m.getVersion(), KeysVersion: 1, FeedVersion: m.getVersion(),
 	}
 	if site == cluster.SiteA {
 		meta.VolumeCounter = uint64(m.VolumeCount)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -23,8 +24,8 @@ func startNodeServer(options rpc.Options, directoryAddress string) (string, erro
 		return "", err
 	}
 	server := rpc.NewServer(options, slog.New(slog.DiscardHandler))
-	rpc.Handle(server, rpc.ConfirmShards, func(_ context.Context, request rpc.ConfirmShardsRequest) (rpc.ConfirmShardsResponse, error) {
-		return rpc.ConfirmShardsResponse{Disks: slices.Repeat([]rpc.DiskConfirmation{{Unchanged: math.MaxUint64}}, len(request.Disks))}, nil
+	rpc.Handle(server, protocol.ConfirmShards, func(_ context.Context, request protocol.ConfirmShardsRequest) (protocol.ConfirmShardsResponse, error) {
+		return protocol.ConfirmShardsResponse{Disks: slices.Repeat([]protocol.DiskConfirmation{{Unchanged: math.MaxUint64}}, len(request.Disks))}, nil
 	})
 	go server.Serve(context.Background(), listener)
 	return listener.Addr().String(), nil

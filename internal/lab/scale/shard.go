@@ -13,7 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/node"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -48,7 +50,7 @@ type shard struct {
 
 	// nodes is empty while they are stopped. savedCursor is read only then.
 	nodes, prepared []*simulatedNode
-	savedCursor     rpc.Cursor
+	savedCursor     metadata.Cursor
 	cancelNodes     context.CancelFunc
 	running         sync.WaitGroup
 }
@@ -84,7 +86,7 @@ func (s *shard) holdsForAll(condition func(*simulatedNode) bool) bool {
 func (s *shard) saveCursor(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	grant, err := rpc.RenewLease.CallDirectory(ctx, s.directory, rpc.RenewLeaseRequest{Session: rand.Uint64()})
+	grant, err := rpc.CallDirectory(ctx, s.directory, protocol.RenewLease, protocol.RenewLeaseRequest{Session: rand.Uint64()})
 	if err == nil {
 		s.savedCursor = grant.Cursor
 	}
@@ -93,7 +95,7 @@ func (s *shard) saveCursor(ctx context.Context) error {
 
 // prepareNodes builds new processes for startNodes. Each real one does that on its own machine, so it is not timed.
 func (s *shard) prepareNodes(hasSavedTombstones bool) {
-	var cursor rpc.Cursor
+	var cursor metadata.Cursor
 	if hasSavedTombstones {
 		cursor = s.savedCursor
 	}

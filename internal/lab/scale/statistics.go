@@ -6,7 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // deleteCall is the name under which a client's delete of one object is recorded.
@@ -106,7 +107,7 @@ func (r *recorder) recordCall(name string, startedAt time.Time, err error) {
 			r.recordDeleteGap()
 			r.gapStart = time.Now()
 		}
-	case rpc.GetCode(err) == rpc.CodeOverloaded:
+	case errcode.GetCode(err) == errcode.Overloaded:
 		call.ThrottledCount++
 	default:
 		call.FailedCount++
@@ -123,7 +124,7 @@ func (r *recorder) recordLeaseAge(age time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.current.MaxLeaseAge = max(r.current.MaxLeaseAge, age)
-	if age >= rpc.LeaseDuration {
+	if age >= protocol.LeaseDuration {
 		r.current.LateLeaseCount++
 	}
 }

@@ -43,7 +43,7 @@ func NewMemoryCluster(t testing.TB) *Cluster {
 }
 
 // NewOptions returns default options with new credentials.
-func (c *Cluster) NewOptions(site cluster.Site, role identity.Role) rpc.Options {
+func (c *Cluster) NewOptions(site cluster.Site, role cluster.Role) rpc.Options {
 	pair, err := c.authority.IssueKeyPair(site, role)
 	require.NoError(c.t, err)
 	credentials, err := identity.NewCredentials(c.authority.Certificate, pair)
@@ -56,14 +56,14 @@ func (c *Cluster) NewOptions(site cluster.Site, role identity.Role) rpc.Options 
 }
 
 // NewClient returns a client that is closed when the test ends.
-func (c *Cluster) NewClient(site cluster.Site, role identity.Role) *rpc.Client {
+func (c *Cluster) NewClient(site cluster.Site, role cluster.Role) *rpc.Client {
 	client := rpc.NewClient(c.NewOptions(site, role))
 	c.t.Cleanup(client.Close)
 	return client
 }
 
 // StartServer serves the handlers that register adds, until stop is called or the test ends.
-func (c *Cluster) StartServer(site cluster.Site, role identity.Role, register func(*rpc.Server)) (endpoint cluster.Endpoint, stop func()) {
+func (c *Cluster) StartServer(site cluster.Site, role cluster.Role, register func(*rpc.Server)) (endpoint cluster.Endpoint, stop func()) {
 	if c.Network != nil {
 		endpoint = cluster.Endpoint{Site: site, Address: fmt.Sprintf("server-%d:1", c.serverCount.Add(1))}
 		return endpoint, c.ServeListener(c.Network.Listen(endpoint.Address), site, role, register)
@@ -74,7 +74,7 @@ func (c *Cluster) StartServer(site cluster.Site, role identity.Role, register fu
 }
 
 // ServeListener is StartServer for a test that has to know the address first.
-func (c *Cluster) ServeListener(listener net.Listener, site cluster.Site, role identity.Role, register func(*rpc.Server)) (stop func()) {
+func (c *Cluster) ServeListener(listener net.Listener, site cluster.Site, role cluster.Role, register func(*rpc.Server)) (stop func()) {
 	server := rpc.NewServer(c.NewOptions(site, role), slog.New(slog.DiscardHandler))
 	register(server)
 	ctx, cancel := context.WithCancel(context.Background())

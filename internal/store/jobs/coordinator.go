@@ -9,7 +9,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/panics"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store/source"
 	"github.com/mipic/haystore/internal/wakeup"
@@ -32,25 +35,25 @@ func sumProgress(outputs []*output) (doneBytes, totalBytes int64) {
 	return min(doneBytes, totalBytes), totalBytes
 }
 
-// runJob serves rpc.RunJob.
-func (r *Runner) runJob(ctx context.Context, job rpc.Job) (rpc.JobResult, error) {
+// runJob serves protocol.RunJob.
+func (r *Runner) runJob(ctx context.Context, job protocol.Job) (protocol.JobResult, error) {
 	if err := validateJob(job, r.endpoint.Site); err != nil {
-		return rpc.JobResult{}, err
+		return protocol.JobResult{}, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	running := &runningJob{ended: ctx.Done()}
 	if err := r.addJob(job.ID, running); err != nil {
-		return rpc.JobResult{}, err
+		return protocol.JobResult{}, err
 	}
 	defer r.removeJob(job.ID)
 	// A repair does not queue behind rewrites, which may take hours under load.
 	slots := r.jobSlots
-	if job.Priority <= rpc.PriorityRepair {
+	if job.Priority <= metadata.PriorityRepair {
 		slots = r.repairSlots
 	}
 	if err := slots.Acquire(ctx, 1); err != nil {
-		return rpc.JobResult{}, err
+		return protocol.JobResult{}, err
 	}
 	defer slots.Release(1)
 
@@ -60,7 +63,7 @@ func (r *Runner) runJob(ctx context.Context, job rpc.Job) (rpc.JobResult, error)
 	logger := r.logger.With("job", job.ID, "kind", kindLabels[job.Kind], "volume", job.Volume, "duration", time.Since(start))
 	if err != nil {
 		logger.Warn("job failed", "error", err)
-		return rpc.JobResult{}, err
+		return protocol.JobResult{}, err
 	}
 	logger.Info("job finished", "missing_count", result.Copies[0].Info.MissingCount)
 	return result, nil
@@ -70,7 +73,7 @@ func (r *Runner) addJob(id cluster.JobID, running *runningJob) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.jobs[id] != nil {
-		return rpc.Errorf(rpc.CodeConflict, "job %s is already running", id)
+		return errcode.Errorf(errcode.Conflict, "job %s is already running", id)
 	}
 	r.jobs[id] = running
 	r.metrics.runningJobs.Inc()
@@ -84,7 +87,7 @@ func (r *Runner) removeJob(id cluster.JobID) {
 	r.metrics.runningJobs.Dec()
 }
 
-func (r *Runner) executeJob(ctx context.Context, job rpc.Job, running *runningJob) (rpc.JobResult, error) {
+func (r *Runner) executeJob(ctx context.Context, job protocol.Job, running *runningJob) (protocol.JobResult, error) {
 	var holders []cluster.Endpoint
 	for _, existing := range job.Sources {
 		holders = append(holders, existing.Endpoint)
@@ -94,7 +97,7 @@ func (r *Runner) executeJob(ctx context.Context, job rpc.Job, running *runningJo
 	})
 	planned, err := makePlan(ctx, job, sources, &running.surveyedBytes)
 	if err != nil {
-		return rpc.JobResult{}, fmt.Errorf("plan: %w", err)
+		return protocol.JobResult{}, fmt.Errorf("plan: %w", err)
 	}
 	outputs := make([]*output, len(job.Targets))
 	for position, target := range job.Targets {
@@ -106,20 +109,20 @@ func (r *Runner) executeJob(ctx context.Context, job rpc.Job, running *runningJo
 	r.mutex.Unlock()
 
 	copies, err := r.buildTargets(ctx, planned, sources, outputs)
-	if err == nil && job.Kind == rpc.BuildStripe {
+	if err == nil && job.Kind == metadata.BuildStripe {
 		err = DecodeSamples(ctx, r.sources, planned.job, planned.stripe, planned.indexes)
 	}
-	return rpc.JobResult{Copies: copies, SuspectedTail: planned.suspectedTail}, err
+	return protocol.JobResult{Copies: copies, SuspectedTail: planned.suspectedTail}, err
 }
 
 // buildTargets runs the producer and every target until all have finished, or one fails and cancels the others.
-func (r *Runner) buildTargets(ctx context.Context, planned *plan, sources *source.Set, outputs []*output) ([]rpc.CopyReport, error) {
+func (r *Runner) buildTargets(ctx context.Context, planned *plan, sources *source.Set, outputs []*output) ([]metadata.CopyReport, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go r.cancelWhenStalled(ctx, cancel, outputs)
 
 	job := planned.job
-	copies := make([]rpc.CopyReport, len(outputs))
+	copies := make([]metadata.CopyReport, len(outputs))
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
 		defer panics.Recover("job", &err)
@@ -135,7 +138,7 @@ func (r *Runner) buildTargets(ctx context.Context, planned *plan, sources *sourc
 		}
 		// A target in this process is called through its socket too, so that its hung disk cannot hang the job.
 		group.Go(func() (err error) {
-			copies[position], err = BuildCopy.Call(ctx, r.client, target.Endpoint, request)
+			copies[position], err = rpc.Call(ctx, r.client, target.Endpoint, BuildCopy, request)
 			return err
 		})
 	}

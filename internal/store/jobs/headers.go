@@ -5,18 +5,20 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store/source"
 )
 
-// readHeaders serves rpc.ReadHeaders. Its reads wait for their turn on the disks.
-func (r *Runner) readHeaders(ctx context.Context, request rpc.ReadHeadersRequest) (response rpc.ReadHeadersResponse, err error) {
-	tombstones, err := rpc.DecodeBitmap(request.Tombstones)
+// readHeaders serves protocol.ReadHeaders. Its reads wait for their turn on the disks.
+func (r *Runner) readHeaders(ctx context.Context, request protocol.ReadHeadersRequest) (response protocol.ReadHeadersResponse, err error) {
+	tombstones, err := metadata.DecodeBitmap(request.Tombstones)
 	if err != nil {
-		return response, rpc.Errorf(rpc.CodeInvalid, "request has invalid tombstones: %v", err)
+		return response, errcode.Errorf(errcode.Invalid, "request has invalid tombstones: %v", err)
 	}
 	volume := request.Volume.Volume
-	sources := r.sources.OpenSet(source.Options{Volume: volume.ID, Salt: volume.Salt, Priority: rpc.PriorityRewrite, Holders: request.Holders})
+	sources := r.sources.OpenSet(source.Options{Volume: volume.ID, Salt: volume.Salt, Priority: metadata.PriorityRewrite, Holders: request.Holders})
 	end := request.Volume.FinalLength
 	if !request.Volume.Sealed {
 		if end, err = sources.FindEnd(ctx); err != nil {
@@ -41,7 +43,7 @@ func (r *Runner) readHeaders(ctx context.Context, request rpc.ReadHeadersRequest
 			break
 		}
 		headers, err := sources.ReadHeaders(ctx, pending)
-		if err != nil && (rpc.GetCode(err) != rpc.CodeCorrupt || !dispensable.Contains(uint32(pending[0]))) {
+		if err != nil && (errcode.GetCode(err) != errcode.Corrupt || !dispensable.Contains(uint32(pending[0]))) {
 			return response, err
 		}
 		response.Headers, pending = append(response.Headers, headers...), pending[max(len(headers), 1):]

@@ -2,27 +2,28 @@ package jobs
 
 import (
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // Calls between the stores of a site. Those that read sources are in package source.
 var (
 	// BuildCopy makes a target build one copy from the coordinator's output. A disconnect aborts the build.
-	BuildCopy = rpc.NewNodeMethod[BuildRequest, rpc.CopyReport]("BuildCopy", rpc.AllowLocalNode)
+	BuildCopy = protocol.NewNodeMethod[BuildRequest, metadata.CopyReport]("BuildCopy", protocol.AllowLocalNode)
 	// pullOutput waits for the next window of a target's record area and returns it as the payload.
-	pullOutput = rpc.NewNodeMethod[pullRequest, pullResponse]("PullOutput", rpc.AllowLocalNode|rpc.BulkData)
+	pullOutput = protocol.NewNodeMethod[pullRequest, pullResponse]("PullOutput", protocol.AllowLocalNode|protocol.BulkData)
 	// reportBuild tells the coordinator how far a target is, and tells the target that the job still runs.
-	reportBuild = rpc.NewNodeMethod[buildProgress, rpc.Empty]("ReportBuild", rpc.AllowLocalNode|rpc.BulkData)
+	reportBuild = protocol.NewNodeMethod[buildProgress, protocol.Empty]("ReportBuild", protocol.AllowLocalNode|protocol.BulkData)
 )
 
 // BuildRequest describes the shard that a target builds.
 type BuildRequest struct {
-	Job         cluster.JobID     `cbor:"Job"`
-	Priority    rpc.JobPriority   `cbor:"Priority"`
-	Coordinator cluster.Endpoint  `cbor:"Coordinator"`
-	Process     cluster.ProcessID `cbor:"Process"`
-	Disk        cluster.DiskID    `cbor:"Disk"`
-	Info        cluster.CopyInfo  `cbor:"Info"`
+	Job         cluster.JobID        `cbor:"Job"`
+	Priority    metadata.JobPriority `cbor:"Priority"`
+	Coordinator cluster.Endpoint     `cbor:"Coordinator"`
+	Process     cluster.ProcessID    `cbor:"Process"`
+	Disk        cluster.DiskID       `cbor:"Disk"`
+	Info        cluster.CopyInfo     `cbor:"Info"`
 	// Indexes holds the copy's encoded index, or for parity those of the four data fragments.
 	Indexes [][]byte `cbor:"Indexes"`
 }

@@ -4,14 +4,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/store"
 )
 
 var kindLabels = [...]string{
-	rpc.BuildReplicas:    "build_replicas",
-	rpc.BuildStripe:      "build_stripe",
-	rpc.RebuildFragments: "rebuild_fragments",
+	metadata.BuildReplicas:    "build_replicas",
+	metadata.BuildStripe:      "build_stripe",
+	metadata.RebuildFragments: "rebuild_fragments",
 }
 
 type metrics struct {
@@ -33,6 +33,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 }
 
-func (m *metrics) countJob(kind rpc.JobKind, err error) {
+func (m *metrics) countJob(kind metadata.JobKind, err error) {
 	m.jobs.WithLabelValues(kindLabels[kind], store.GetOutcomeLabel(err)).Inc()
 }

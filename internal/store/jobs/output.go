@@ -6,9 +6,10 @@ import (
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/iosched"
 	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store/source"
 )
 
@@ -56,7 +57,7 @@ func (r *Runner) findOutput(job cluster.JobID, copyID cluster.CopyID) (*output, 
 			}
 		}
 	}
-	return nil, nil, rpc.Errorf(rpc.CodeConflict, "job %s is not building copy %s", job, copyID)
+	return nil, nil, errcode.Errorf(errcode.Conflict, "job %s is not building copy %s", job, copyID)
 }
 
 func (r *Runner) servePull(ctx context.Context, request pullRequest) (response pullResponse, _ buffer.Ref, _ error) {
@@ -68,23 +69,23 @@ func (r *Runner) servePull(ctx context.Context, request pullRequest) (response p
 	case next := <-from.pieces:
 		if next.offset != request.Offset {
 			next.data.Release()
-			return response, buffer.Ref{}, rpc.Errorf(rpc.CodeConflict, "copy %s pulled offset %d, expected %d", request.Copy, request.Offset, next.offset)
+			return response, buffer.Ref{}, errcode.Errorf(errcode.Conflict, "copy %s pulled offset %d, expected %d", request.Copy, request.Offset, next.offset)
 		}
 		if from.info.Form == cluster.ParityFragment {
 			response.Checksum = needle.UpdateChecksum(0, next.data.Bytes)
 		}
 		return response, next.data, nil
 	case <-ended:
-		return response, buffer.Ref{}, rpc.Errorf(rpc.CodeConflict, "job %s has ended", request.Job)
+		return response, buffer.Ref{}, errcode.Errorf(errcode.Conflict, "job %s has ended", request.Job)
 	case <-ctx.Done():
 		return response, buffer.Ref{}, context.Cause(ctx)
 	}
 }
 
-func (r *Runner) serveBuildReport(_ context.Context, report buildProgress) (rpc.Empty, error) {
+func (r *Runner) serveBuildReport(_ context.Context, report buildProgress) (protocol.Empty, error) {
 	from, _, err := r.findOutput(report.Job, report.Copy)
 	if err == nil {
 		from.doneBytes.Store(report.DoneBytes)
 	}
-	return rpc.Empty{}, err
+	return protocol.Empty{}, err
 }

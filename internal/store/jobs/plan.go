@@ -9,16 +9,18 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/erasure"
 	"github.com/mipic/haystore/internal/index"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store/source"
 )
 
 // plan fixes the offset of every record before any is read. Targets can therefore reserve their exact size, and
 // check what they wrote against an index that did not come from the same bytes.
 type plan struct {
-	job rpc.Job
+	job protocol.Job
 	// stripe and generation go into every target's superblock. stripe is zero for replicas.
 	stripe     cluster.Stripe
 	generation uint32
@@ -26,14 +28,14 @@ type plan struct {
 	indexes [cluster.DataFragments]*index.Index
 	// missingCount goes into every target's superblock, and suspectedTail into the job's result.
 	missingCount  uint32
-	suspectedTail rpc.NeedleSet
+	suspectedTail metadata.NeedleSet
 }
 
-func (p *plan) getInfo(target rpc.JobTarget) cluster.CopyInfo {
+func (p *plan) getInfo(target metadata.JobTarget) cluster.CopyInfo {
 	info := cluster.CopyInfo{
 		Volume: p.job.Volume, Copy: target.Copy, Salt: p.job.Salt, Generation: p.generation, MissingCount: p.missingCount, ExpiresUnix: p.job.ExpiresUnix,
 	}
-	if p.job.Kind != rpc.BuildReplicas {
+	if p.job.Kind != metadata.BuildReplicas {
 		info.Form, info.Fragment, info.Stripe = cluster.DataFragment, target.Fragment, p.stripe
 		if target.Fragment >= cluster.DataFragments {
 			info.Form = cluster.ParityFragment
@@ -58,25 +60,25 @@ func getAreaBytes(indexes []*index.Index) (areaBytes int64) {
 	return areaBytes
 }
 
-func validateJob(job rpc.Job, site cluster.Site) error {
-	if job.Kind > rpc.RebuildFragments || job.NeedleCount > cluster.MaxNeedleCount || len(job.Targets) == 0 || len(job.Targets) > cluster.StripeFragments ||
-		job.Kind == rpc.BuildStripe && len(job.Targets) != cluster.StripeFragments {
-		return rpc.Errorf(rpc.CodeInvalid, "job %s has kind %d, %d needles and %d targets", job.ID, job.Kind, job.NeedleCount, len(job.Targets))
+func validateJob(job protocol.Job, site cluster.Site) error {
+	if job.Kind > metadata.RebuildFragments || job.NeedleCount > cluster.MaxNeedleCount || len(job.Targets) == 0 || len(job.Targets) > cluster.StripeFragments ||
+		job.Kind == metadata.BuildStripe && len(job.Targets) != cluster.StripeFragments {
+		return errcode.Errorf(errcode.Invalid, "job %s has kind %d, %d needles and %d targets", job.ID, job.Kind, job.NeedleCount, len(job.Targets))
 	}
 	for position, target := range job.Targets {
-		isRepeated := slices.ContainsFunc(job.Targets[:position], func(other rpc.JobTarget) bool {
-			return other.Copy == target.Copy || job.Kind != rpc.BuildReplicas && other.Fragment == target.Fragment
+		isRepeated := slices.ContainsFunc(job.Targets[:position], func(other metadata.JobTarget) bool {
+			return other.Copy == target.Copy || job.Kind != metadata.BuildReplicas && other.Fragment == target.Fragment
 		})
 		if isRepeated || target.Copy == 0 || target.Fragment >= cluster.StripeFragments || target.Endpoint.Site != site {
-			return rpc.Errorf(rpc.CodeInvalid, "job %s has an invalid or repeated target: copy %s, fragment %d, site %s",
+			return errcode.Errorf(errcode.Invalid, "job %s has an invalid or repeated target: copy %s, fragment %d, site %s",
 				job.ID, target.Copy, target.Fragment, target.Endpoint.Site)
 		}
 	}
 	return nil
 }
 
-func makePlan(ctx context.Context, job rpc.Job, sources *source.Set, surveyedBytes *atomic.Int64) (*plan, error) {
-	if job.Kind == rpc.RebuildFragments {
+func makePlan(ctx context.Context, job protocol.Job, sources *source.Set, surveyedBytes *atomic.Int64) (*plan, error) {
+	if job.Kind == metadata.RebuildFragments {
 		return planRebuild(ctx, job, sources)
 	}
 	planned := &plan{job: job, generation: job.Generation}
@@ -85,7 +87,7 @@ func makePlan(ctx context.Context, job rpc.Job, sources *source.Set, surveyedByt
 		return nil, err
 	}
 	bounds := []cluster.Sequence{0, job.NeedleCount}
-	if job.Kind == rpc.BuildStripe {
+	if job.Kind == metadata.BuildStripe {
 		planned.stripe = cluster.Stripe{ID: job.ID, Bounds: erasure.PlanBounds(lengths)}
 		bounds = planned.stripe.Bounds[:]
 	}
@@ -104,9 +106,9 @@ func makePlan(ctx context.Context, job rpc.Job, sources *source.Set, surveyedByt
 // listLengths returns the record length of each needle, or zero if it is deleted or missing.
 func (p *plan) listLengths(ctx context.Context, sources *source.Set, surveyedBytes *atomic.Int64) ([]uint32, error) {
 	job := p.job
-	tombstones, err := rpc.DecodeBitmap(job.Tombstones)
+	tombstones, err := metadata.DecodeBitmap(job.Tombstones)
 	if err != nil {
-		return nil, rpc.Errorf(rpc.CodeInvalid, "job %s has invalid tombstones: %v", job.ID, err)
+		return nil, errcode.Errorf(errcode.Invalid, "job %s has invalid tombstones: %v", job.ID, err)
 	}
 	kept := roaring.New()
 	kept.AddRange(0, uint64(job.NeedleCount))
@@ -136,17 +138,17 @@ func (p *plan) listLengths(ctx context.Context, sources *source.Set, surveyedByt
 }
 
 // planRebuild ignores tombstones: parity covers a deleted needle until the whole stripe is rewritten.
-func planRebuild(ctx context.Context, job rpc.Job, sources *source.Set) (*plan, error) {
-	position := slices.IndexFunc(job.Sources, func(candidate rpc.JobSource) bool {
+func planRebuild(ctx context.Context, job protocol.Job, sources *source.Set) (*plan, error) {
+	position := slices.IndexFunc(job.Sources, func(candidate protocol.JobSource) bool {
 		return candidate.Report.Info.Form != cluster.Replica && candidate.Report.Info.Stripe.ID == job.Stripe
 	})
 	if position < 0 {
-		return nil, rpc.Errorf(rpc.CodeInvalid, "job %s has no fragment of stripe %s among %d sources", job.ID, job.Stripe, len(job.Sources))
+		return nil, errcode.Errorf(errcode.Invalid, "job %s has no fragment of stripe %s among %d sources", job.ID, job.Stripe, len(job.Sources))
 	}
 	survivor := job.Sources[position].Report.Info
 	planned := &plan{job: job, stripe: survivor.Stripe, generation: survivor.Generation}
 	for fragment := range planned.indexes {
-		if slices.ContainsFunc(job.Targets, func(target rpc.JobTarget) bool {
+		if slices.ContainsFunc(job.Targets, func(target metadata.JobTarget) bool {
 			return int(target.Fragment) == fragment || target.Fragment >= cluster.DataFragments
 		}) {
 			var err error

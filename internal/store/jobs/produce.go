@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/index"
-	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store/source"
 )
 
@@ -15,7 +15,7 @@ func produceOutputs(ctx context.Context, planned *plan, sources *source.Set, out
 	for _, destination := range outputs {
 		end = max(end, destination.areaBytes)
 	}
-	if planned.job.Kind == rpc.RebuildFragments && len(outputs) == 1 && outputs[0].info.Form == cluster.ParityFragment {
+	if planned.job.Kind == metadata.RebuildFragments && len(outputs) == 1 && outputs[0].info.Form == cluster.ParityFragment {
 		start = copyParity(ctx, sources, outputs[0])
 	}
 	if start == end {

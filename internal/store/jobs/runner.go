@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/source"
@@ -64,21 +65,21 @@ func NewRunner(options Options) *Runner {
 
 // RegisterHandlers makes server serve the directory's calls, and those between a job's coordinator and targets.
 func (r *Runner) RegisterHandlers(server *rpc.Server) {
-	rpc.Handle(server, rpc.RunJob, r.runJob)
+	rpc.Handle(server, protocol.RunJob, r.runJob)
 	rpc.Handle(server, BuildCopy, r.serveBuild)
 	rpc.Handle(server, reportBuild, r.serveBuildReport)
 	rpc.HandlePayload(server, pullOutput, r.servePull)
-	rpc.Handle(server, rpc.ReadHeaders, r.readHeaders)
-	rpc.Handle(server, rpc.FindNeedle, r.findNeedle)
+	rpc.Handle(server, protocol.ReadHeaders, r.readHeaders)
+	rpc.Handle(server, protocol.FindNeedle, r.findNeedle)
 }
 
 // FillHeartbeat adds the progress of the jobs that this store coordinates.
-func (r *Runner) FillHeartbeat(request *rpc.HeartbeatRequest) {
+func (r *Runner) FillHeartbeat(request *protocol.HeartbeatRequest) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for id, running := range r.jobs {
 		doneBytes, totalBytes := sumProgress(running.outputs)
 		surveyedBytes := running.surveyedBytes.Load()
-		request.Jobs = append(request.Jobs, rpc.JobProgress{ID: id, DoneBytes: surveyedBytes + doneBytes, TotalBytes: surveyedBytes + totalBytes})
+		request.Jobs = append(request.Jobs, protocol.JobProgress{ID: id, DoneBytes: surveyedBytes + doneBytes, TotalBytes: surveyedBytes + totalBytes})
 	}
 }

@@ -7,14 +7,16 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store/source"
 )
 
 // surveyNeedles plans a job that may omit needles. It reads every kept needle first, and returns the record length of
 // those that verify, and the live ones among the others.
 func surveyNeedles(
-	ctx context.Context, job rpc.Job, kept *roaring.Bitmap, sources *source.Set, surveyedBytes *atomic.Int64,
+	ctx context.Context, job protocol.Job, kept *roaring.Bitmap, sources *source.Set, surveyedBytes *atomic.Int64,
 ) (lengths []uint32, missing *roaring.Bitmap, err error) {
 	live := roaring.AndNot(kept, job.Trash.ToBitmap())
 	lengths, missing = make([]uint32, job.NeedleCount), live.Clone()
@@ -27,28 +29,28 @@ func surveyNeedles(
 		return nil, nil, err
 	}
 	if failure := sources.FindFailure(); failure != nil && missing.GetCardinality() == live.GetCardinality() {
-		return nil, nil, rpc.Errorf(rpc.CodeUnavailable, "no reachable copy has any needle of volume %s: %v", job.Volume, failure)
+		return nil, nil, errcode.Errorf(errcode.Unavailable, "no reachable copy has any needle of volume %s: %v", job.Volume, failure)
 	}
 	return lengths, missing, nil
 }
 
 // listSuspectedTail returns the missing needles that lie beyond every write replica that answers, if any does.
-func listSuspectedTail(ctx context.Context, missing *roaring.Bitmap, sources *source.Set) rpc.NeedleSet {
+func listSuspectedTail(ctx context.Context, missing *roaring.Bitmap, sources *source.Set) metadata.NeedleSet {
 	if missing.IsEmpty() {
-		return rpc.NeedleSet{}
+		return metadata.NeedleSet{}
 	}
 	end, isFound := sources.FindWriteReplicaEnd(ctx)
 	if !isFound {
-		return rpc.NeedleSet{}
+		return metadata.NeedleSet{}
 	}
 	beyond := missing.Clone()
 	beyond.RemoveRange(0, uint64(end))
-	return rpc.NewNeedleSet(beyond)
+	return metadata.NewNeedleSet(beyond)
 }
 
-// findNeedle serves rpc.FindNeedle.
-func (r *Runner) findNeedle(ctx context.Context, request rpc.FindNeedleRequest) (response rpc.FindNeedleResponse, err error) {
-	sources := r.sources.OpenSet(source.Options{Volume: request.Volume, Salt: request.Salt, Priority: rpc.PriorityRepair, Holders: request.Holders})
+// findNeedle serves protocol.FindNeedle.
+func (r *Runner) findNeedle(ctx context.Context, request protocol.FindNeedleRequest) (response protocol.FindNeedleResponse, err error) {
+	sources := r.sources.OpenSet(source.Options{Volume: request.Volume, Salt: request.Salt, Priority: metadata.PriorityRepair, Holders: request.Holders})
 	err = sources.VisitIntactNeedles(ctx, request.Needles.ToBitmap(), func(cluster.Sequence, int64) bool {
 		response.IsFound = true
 		return false

@@ -9,25 +9,28 @@ import (
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/index"
 	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
 
 // serveBuild builds one copy. The store admits a copy ID once per process, and the request names the process, so
 // a repeated or late request builds nothing.
-func (r *Runner) serveBuild(ctx context.Context, request BuildRequest) (rpc.CopyReport, error) {
+func (r *Runner) serveBuild(ctx context.Context, request BuildRequest) (metadata.CopyReport, error) {
 	disk := r.store.FindDisk(request.Disk)
 	if process := r.store.GetNode().Process; request.Process != process || disk == nil {
-		return rpc.CopyReport{}, rpc.Errorf(rpc.CodeConflict, "copy %s is for disk %s of process %s, but this is process %s",
+		return metadata.CopyReport{}, errcode.Errorf(errcode.Conflict, "copy %s is for disk %s of process %s, but this is process %s",
 			request.Info.Copy, request.Disk, request.Process, process)
 	}
 	indexes := make([]*index.Index, len(request.Indexes))
 	for position, encoded := range request.Indexes {
 		var err error
 		if indexes[position], err = index.Parse(encoded); err != nil {
-			return rpc.CopyReport{}, rpc.Errorf(rpc.CodeInvalid, "index %d of copy %s: %v", position, request.Info.Copy, err)
+			return metadata.CopyReport{}, errcode.Errorf(errcode.Invalid, "index %d of copy %s: %v", position, request.Info.Copy, err)
 		}
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -39,17 +42,17 @@ func (r *Runner) serveBuild(ctx context.Context, request BuildRequest) (rpc.Copy
 	pacer := disk.NewPacer(request.Priority, func(byteCount int) { doneBytes.Add(int64(byteCount)) })
 	build, err := r.store.BeginBuild(ctx, request.Disk, request.Info, areaBytes, pacer)
 	if err != nil {
-		return rpc.CopyReport{}, err
+		return metadata.CopyReport{}, err
 	}
 	defer func() { _ = build.Abort() }() // if this fails, the next mount removes the file
 	build.SetIndexes(indexes...)
 	if err := r.receiveArea(ctx, request, areaBytes, build); err != nil {
 		disk.RecordError(err)
-		return rpc.CopyReport{}, err
+		return metadata.CopyReport{}, err
 	}
 	built, err := build.Commit()
 	if err != nil {
-		return rpc.CopyReport{}, err
+		return metadata.CopyReport{}, err
 	}
 	return built.GetReport(), nil
 }
@@ -90,7 +93,7 @@ func (r *Runner) pullPiece(ctx context.Context, build BuildRequest, offset int64
 	if build.Coordinator == r.endpoint {
 		response, data, err = r.servePull(ctx, request)
 	} else {
-		response, data, err = pullOutput.CallPayload(ctx, r.client, build.Coordinator, request)
+		response, data, err = rpc.CallPayload(ctx, r.client, build.Coordinator, pullOutput, request)
 	}
 	if err == nil && (len(data.Bytes) == 0 || build.Info.Form == cluster.ParityFragment && needle.UpdateChecksum(0, data.Bytes) != response.Checksum) {
 		data.Release()
@@ -100,7 +103,7 @@ func (r *Runner) pullPiece(ctx context.Context, build BuildRequest, offset int64
 }
 
 func (r *Runner) getReportInterval() time.Duration {
-	return min(rpc.HeartbeatInterval, r.stallTimeout/10)
+	return min(protocol.HeartbeatInterval, r.stallTimeout/10)
 }
 
 // reportProgress returns when ctx ends, the job has ended, or the coordinator has been silent for too long. A
@@ -109,7 +112,7 @@ func (r *Runner) reportProgress(ctx context.Context, request BuildRequest, doneB
 	for {
 		wakeup.Sleep(ctx, r.getReportInterval())
 		callCtx, cancel := context.WithTimeout(ctx, r.stallTimeout)
-		_, err := reportBuild.Call(callCtx, r.client, request.Coordinator, buildProgress{Job: request.Job, Copy: request.Info.Copy, DoneBytes: doneBytes.Load()})
+		_, err := rpc.Call(callCtx, r.client, request.Coordinator, reportBuild, buildProgress{Job: request.Job, Copy: request.Info.Copy, DoneBytes: doneBytes.Load()})
 		cancel()
 		if err != nil {
 			return fmt.Errorf("coordinator of job %s is gone: %w", request.Job, err)

@@ -12,7 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/erasure"
 	"github.com/mipic/haystore/internal/index"
 	"github.com/mipic/haystore/internal/panics"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store/source"
 	"github.com/mipic/haystore/internal/volume"
 )
@@ -22,7 +22,7 @@ const sampleBytes = 32 << 10
 // DecodeSamples is the trial decode of a new stripe. Each target has already read its whole file back and verified
 // it, so what remains to prove is that the files fit together. The samples are the start of the stripe and the end
 // of each data fragment, where its zero extension begins.
-func DecodeSamples(ctx context.Context, opener *source.Opener, job rpc.Job, stripe cluster.Stripe, indexes volume.StripeIndexes) error {
+func DecodeSamples(ctx context.Context, opener *source.Opener, job protocol.Job, stripe cluster.Stripe, indexes volume.StripeIndexes) error {
 	options := source.Options{Volume: job.Volume, Salt: job.Salt, Priority: job.Priority}
 	var built []cluster.CopyID
 	for _, target := range job.Targets {

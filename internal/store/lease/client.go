@@ -12,6 +12,8 @@ import (
 
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -39,7 +41,7 @@ type Options struct {
 // Simulation observes a client that keeps no tombstones, so that one process can run hundreds of large ones.
 type Simulation interface {
 	ObserveRenewal(site cluster.Site, sentAt time.Time, err error)
-	ObserveUpdates(updates []rpc.TombstoneUpdate)
+	ObserveUpdates(updates []protocol.TombstoneUpdate)
 }
 
 // Client keeps leases on the volumes that its users have acquired. It is safe for concurrent use.
@@ -102,7 +104,7 @@ func (c *Client) IsSettled() bool {
 }
 
 // GetMark returns the latest cursor that the store has from its site's directory.
-func (c *Client) GetMark() rpc.Cursor {
+func (c *Client) GetMark() metadata.Cursor {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.machine.mark
@@ -169,7 +171,7 @@ func (c *Client) performCall(ctx context.Context, next *call) {
 	site := next.session.member.site
 	callCtx, cancel := context.WithTimeout(ctx, next.timeout)
 	sentAt := time.Now()
-	response, err := rpc.RenewLease.Call(callCtx, c.directories[site].Client, next.session.endpoint, next.request)
+	response, err := rpc.Call(callCtx, c.directories[site].Client, next.session.endpoint, protocol.RenewLease, next.request)
 	cancel()
 	if c.simulation != nil {
 		c.simulation.ObserveRenewal(site, sentAt, err)
@@ -213,7 +215,7 @@ func (c *Client) performCall(ctx context.Context, next *call) {
 }
 
 // filterUpdates removes the bitmaps in a simulation.
-func (c *Client) filterUpdates(updates []rpc.TombstoneUpdate) {
+func (c *Client) filterUpdates(updates []protocol.TombstoneUpdate) {
 	if c.simulation == nil {
 		return
 	}

@@ -13,11 +13,13 @@ import (
 
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const (
-	renewalInterval = rpc.LeaseDuration / 5
+	renewalInterval = protocol.LeaseDuration / 5
 	// maxPageSize bounds the subscriptions, the cancellations and the reported tombstones in one request.
 	maxPageSize = 4096
 	// minCostlyVolumeCount is the size from which a store repeats a failed step before it gives up its session.
@@ -40,7 +42,7 @@ type machine struct {
 	// unreported has the tombstones that a directory was found to lack.
 	unreported map[cluster.VolumeID]*roaring.Bitmap
 	// mark is the latest cursor from this site's directory. Heartbeats carry it, so that a rollback shows at once.
-	mark rpc.Cursor
+	mark metadata.Cursor
 	// session is nil after a failure that ended it.
 	session *session
 
@@ -72,7 +74,7 @@ type session struct {
 	// expiry is separately allocated because volumes refer to it after the session has ended.
 	expiry *atomic.Int64
 	// cursor and peerCursor are those of the last grant. They hold for the volumes that refer to expiry.
-	cursor, peerCursor rpc.Cursor
+	cursor, peerCursor metadata.Cursor
 	// unanswered is the failed step of a suspended session, and successor the granted probe, if any.
 	unanswered *call
 	successor  *session
@@ -81,7 +83,7 @@ type session struct {
 // call is one RenewLease request.
 type call struct {
 	session *session
-	request rpc.RenewLeaseRequest
+	request protocol.RenewLeaseRequest
 	// sentAt is no later than the real time of sending. A repeat keeps it, because the member may answer with
 	// the result of the first request's linearizable read.
 	sentAt  clock.Instant
@@ -122,7 +124,7 @@ func (m *machine) releaseVolume(volume *Volume) {
 // signalChange brings the next renewal of the session forward, within the rate limit.
 func (m *machine) signalChange(signalled *session) {
 	if signalled == m.session && !m.isSuspended() {
-		m.nextCallAt = min(m.nextCallAt, m.lastSentAt.Add(rpc.PushInterval))
+		m.nextCallAt = min(m.nextCallAt, m.lastSentAt.Add(protocol.PushInterval))
 	}
 }
 
@@ -193,7 +195,7 @@ func (m *machine) adoptSession(adopted *session, now clock.Instant) {
 }
 
 func (m *machine) newCall(target *session, now clock.Instant) *call {
-	request := rpc.RenewLeaseRequest{Session: target.id, Step: target.nextStep}
+	request := protocol.RenewLeaseRequest{Session: target.id, Step: target.nextStep}
 	target.nextStep++
 	return &call{session: target, request: request, sentAt: now, timeout: m.failover.getCallTimeout()}
 }
@@ -214,7 +216,7 @@ func (m *machine) dropReleasedVolumes() (cancelled []cluster.VolumeID) {
 	return cancelled
 }
 
-func (m *machine) takeSubscriptions() (subscriptions []rpc.Subscription) {
+func (m *machine) takeSubscriptions() (subscriptions []protocol.Subscription) {
 	current := m.session
 	for _, volume := range takePage(&current.unsent, m.pageSize) {
 		if m.volumes[volume.id] != volume {
@@ -228,7 +230,7 @@ func (m *machine) takeSubscriptions() (subscriptions []rpc.Subscription) {
 		}
 		volume.subscribedIn = current
 		current.ungranted = append(current.ungranted, volume)
-		subscriptions = append(subscriptions, rpc.Subscription{Volume: volume.id, Cursor: volume.cursors[current.member.site]})
+		subscriptions = append(subscriptions, protocol.Subscription{Volume: volume.id, Cursor: volume.cursors[current.member.site]})
 	}
 	return subscriptions
 }
@@ -245,7 +247,7 @@ func takePage(queue *[]*Volume, pageSize int) []*Volume {
 }
 
 // completeCall applies a reply. If it returns an error, the caller reports that with failCall.
-func (m *machine) completeCall(completed *call, response rpc.RenewLeaseResponse) error {
+func (m *machine) completeCall(completed *call, response protocol.RenewLeaseResponse) error {
 	current := completed.session
 	switch {
 	case current == m.session:
@@ -263,7 +265,7 @@ func (m *machine) completeCall(completed *call, response rpc.RenewLeaseResponse)
 		if volume == nil || volume.subscribedIn != current {
 			continue // the update continues an earlier subscription, so its cursor may skip tombstones
 		}
-		tombstones, err := rpc.DecodeBitmap(update.Bitmap)
+		tombstones, err := metadata.DecodeBitmap(update.Bitmap)
 		if err != nil {
 			return fmt.Errorf("%w of volume %s: %w", errInvalidUpdate, update.Volume, err)
 		}
@@ -275,7 +277,7 @@ func (m *machine) completeCall(completed *call, response rpc.RenewLeaseResponse)
 		return nil
 	}
 	current.cursor, current.peerCursor = response.Cursor, response.PeerCursor
-	current.expiry.Store(int64(completed.sentAt.Add(rpc.LeaseDuration)))
+	current.expiry.Store(int64(completed.sentAt.Add(protocol.LeaseDuration)))
 	for _, volume := range current.ungranted {
 		if m.volumes[volume.id] == volume {
 			volume.expiry.Store(current.expiry)
@@ -311,7 +313,7 @@ func (m *machine) failCall(failed *call, err error, now clock.Instant) {
 	case current != m.session && !m.isSuspended():
 		return // a probe of the local site
 	case current != m.session: // a probe for a successor
-	case failed.isRepeatable && rpc.GetCode(err) != rpc.CodeConflict && !errors.Is(err, errInvalidUpdate):
+	case failed.isRepeatable && errcode.GetCode(err) != errcode.Conflict && !errors.Is(err, errInvalidUpdate):
 		current.unanswered = failed
 	default:
 		successor := current.successor

@@ -16,7 +16,9 @@ import (
 
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const (
@@ -42,14 +44,14 @@ type modelMember struct {
 type modelSession struct {
 	nextStep     uint64
 	versions     map[cluster.VolumeID]uint64
-	lastResponse rpc.RenewLeaseResponse
+	lastResponse protocol.RenewLeaseResponse
 }
 
 // renewLease returns at most updateLimit tombstones.
-func (s *modelSite) renewLease(index int, request rpc.RenewLeaseRequest, updateLimit int) (rpc.RenewLeaseResponse, error) {
+func (s *modelSite) renewLease(index int, request protocol.RenewLeaseRequest, updateLimit int) (protocol.RenewLeaseResponse, error) {
 	member := &s.members[index]
 	if member.isDown || member.isSilent {
-		return rpc.RenewLeaseResponse{}, errors.New("member is unreachable")
+		return protocol.RenewLeaseResponse{}, errors.New("member is unreachable")
 	}
 	if request.Step == 0 && member.sessions[request.Session] == nil {
 		member.sessions[request.Session] = &modelSession{versions: map[cluster.VolumeID]uint64{}}
@@ -59,14 +61,14 @@ func (s *modelSite) renewLease(index int, request rpc.RenewLeaseRequest, updateL
 		return session.lastResponse, nil
 	}
 	if session == nil || session.nextStep != request.Step {
-		return rpc.RenewLeaseResponse{}, rpc.Errorf(rpc.CodeConflict, "unknown session or step")
+		return protocol.RenewLeaseResponse{}, errcode.Errorf(errcode.Conflict, "unknown session or step")
 	}
 	session.nextStep++
 	session.lastResponse = s.executeStep(session, request, updateLimit)
 	return session.lastResponse, nil
 }
 
-func (s *modelSite) executeStep(session *modelSession, request rpc.RenewLeaseRequest, updateLimit int) rpc.RenewLeaseResponse {
+func (s *modelSite) executeStep(session *modelSession, request protocol.RenewLeaseRequest, updateLimit int) protocol.RenewLeaseResponse {
 	for _, subscription := range request.Subscribe {
 		session.versions[subscription.Volume] = 0
 		if subscription.Cursor.Incarnation == s.incarnation {
@@ -76,7 +78,7 @@ func (s *modelSite) executeStep(session *modelSession, request rpc.RenewLeaseReq
 	for _, volume := range request.Unsubscribe {
 		delete(session.versions, volume)
 	}
-	var response rpc.RenewLeaseResponse
+	var response protocol.RenewLeaseResponse
 	for index, key := range s.log {
 		version := uint64(index + 1)
 		if applied, isSubscribed := session.versions[key.Volume]; !isSubscribed || applied >= version {
@@ -86,11 +88,11 @@ func (s *modelSite) executeStep(session *modelSession, request rpc.RenewLeaseReq
 			return response
 		}
 		session.versions[key.Volume] = version
-		response.Updates = append(response.Updates, rpc.TombstoneUpdate{
-			Volume: key.Volume, Cursor: rpc.Cursor{Incarnation: s.incarnation, Version: version}, Bitmap: encodeBitmap(uint32(key.Sequence)),
+		response.Updates = append(response.Updates, protocol.TombstoneUpdate{
+			Volume: key.Volume, Cursor: metadata.Cursor{Incarnation: s.incarnation, Version: version}, Bitmap: encodeBitmap(uint32(key.Sequence)),
 		})
 	}
-	response.Granted, response.Cursor = true, rpc.Cursor{Incarnation: s.incarnation, Version: uint64(len(s.log))}
+	response.Granted, response.Cursor = true, metadata.Cursor{Incarnation: s.incarnation, Version: uint64(len(s.log))}
 	response.PeerCursor.Incarnation = s.peer.incarnation
 	for _, key := range s.peer.log {
 		if !slices.Contains(s.log, key) {
@@ -102,7 +104,7 @@ func (s *modelSite) executeStep(session *modelSession, request rpc.RenewLeaseReq
 }
 
 // seededBug alters a reply, or the machine's record of it, just before the machine applies it.
-type seededBug func(s *simulation, completed *call, response *rpc.RenewLeaseResponse)
+type seededBug func(s *simulation, completed *call, response *protocol.RenewLeaseResponse)
 
 type acknowledgedDelete struct {
 	key cluster.NeedleKey
@@ -229,7 +231,7 @@ func (s *simulation) checkSafety() {
 			s.violation = fmt.Errorf("volume %s has a tombstone for a live needle", volume.id)
 		}
 		for _, deleted := range s.acknowledged[volume.id] {
-			if age := s.now.Sub(deleted.at); age > rpc.LeaseDuration && volume.CheckNeedle(deleted.key.Sequence, s.now) == nil {
+			if age := s.now.Sub(deleted.at); age > protocol.LeaseDuration && volume.CheckNeedle(deleted.key.Sequence, s.now) == nil {
 				s.violation = fmt.Errorf("%w: %s is served %s after its delete", errStaleRead, deleted.key, age)
 			}
 		}
@@ -241,7 +243,7 @@ func (s *simulation) drawFault(percent int) bool { return s.hasFaults && s.rando
 // drawDelay returns a network delay, or rarely a pause of the process that may outlast a lease.
 func (s *simulation) drawDelay() time.Duration {
 	if s.drawFault(4) {
-		return time.Duration(s.random.Int64N(int64(2 * rpc.LeaseDuration)))
+		return time.Duration(s.random.Int64N(int64(2 * protocol.LeaseDuration)))
 	}
 	return time.Duration(1 + s.random.Int64N(int64(50*time.Millisecond)))
 }
@@ -257,7 +259,7 @@ func (s *simulation) runStep() {
 	s.advanceTime(s.drawDelay())
 	site, index := &s.sites[next.session.member.site], next.session.member.index
 	updateLimit := 1 + s.random.IntN(8)
-	var response rpc.RenewLeaseResponse
+	var response protocol.RenewLeaseResponse
 	err := errors.New("request was lost")
 	if !s.drawFault(4) {
 		response, err = site.renewLease(index, next.request, updateLimit)
@@ -337,35 +339,35 @@ func TestSimulationKeepsP3AndConverges(t *testing.T) {
 
 func TestSimulationDetectsSeededBugs(t *testing.T) {
 	bugs := map[string]seededBug{
-		"lease counts from the reply": func(s *simulation, completed *call, _ *rpc.RenewLeaseResponse) {
+		"lease counts from the reply": func(s *simulation, completed *call, _ *protocol.RenewLeaseResponse) {
 			completed.sentAt = s.now
 		},
-		"lease counts from the repeat": func(s *simulation, completed *call, _ *rpc.RenewLeaseResponse) {
+		"lease counts from the repeat": func(s *simulation, completed *call, _ *protocol.RenewLeaseResponse) {
 			completed.sentAt = s.callBeganAt
 		},
-		"session cursor covers ungranted volumes": func(_ *simulation, completed *call, _ *rpc.RenewLeaseResponse) {
+		"session cursor covers ungranted volumes": func(_ *simulation, completed *call, _ *protocol.RenewLeaseResponse) {
 			for _, volume := range slices.Concat(completed.session.ungranted, completed.session.unsent) {
 				volume.cursors[completed.session.member.site] = completed.session.cursor
 			}
 		},
-		"peer cursor covers unconfirmed tombstones": func(s *simulation, completed *call, response *rpc.RenewLeaseResponse) {
+		"peer cursor covers unconfirmed tombstones": func(s *simulation, completed *call, response *protocol.RenewLeaseResponse) {
 			peer := s.sites[completed.session.member.site].peer
-			response.PeerCursor = rpc.Cursor{Incarnation: peer.incarnation, Version: uint64(len(peer.log))}
+			response.PeerCursor = metadata.Cursor{Incarnation: peer.incarnation, Version: uint64(len(peer.log))}
 		},
-		"partial reply counts as a grant": func(_ *simulation, _ *call, response *rpc.RenewLeaseResponse) {
+		"partial reply counts as a grant": func(_ *simulation, _ *call, response *protocol.RenewLeaseResponse) {
 			response.Granted = true
 		},
-		"grant covers unsent subscriptions": func(_ *simulation, completed *call, _ *rpc.RenewLeaseResponse) {
+		"grant covers unsent subscriptions": func(_ *simulation, completed *call, _ *protocol.RenewLeaseResponse) {
 			completed.session.ungranted = append(completed.session.ungranted, completed.session.unsent...)
 		},
-		"cursor is reused in another incarnation": func(s *simulation, _ *call, _ *rpc.RenewLeaseResponse) {
+		"cursor is reused in another incarnation": func(s *simulation, _ *call, _ *protocol.RenewLeaseResponse) {
 			for _, volume := range s.acquired {
 				for site := range volume.cursors {
 					volume.cursors[site].Incarnation = s.sites[site].incarnation
 				}
 			}
 		},
-		"released volume keeps its lease": func(s *simulation, completed *call, _ *rpc.RenewLeaseResponse) {
+		"released volume keeps its lease": func(s *simulation, completed *call, _ *protocol.RenewLeaseResponse) {
 			for _, volume := range s.handles {
 				if volume.subscribedIn == completed.session && s.machine.volumes[volume.id] != volume {
 					volume.expiry.Store(completed.session.expiry)
@@ -440,7 +442,7 @@ func TestNewSessionSubscribesWithTheCursorOfTheLastGrant(t *testing.T) {
 	s.runFor(time.Second, func() {})
 	s.machine.session = nil
 	next, _ := s.machine.beginCall(s.now.Add(renewalInterval))
-	require.Equal(t, rpc.Cursor{Incarnation: site.incarnation, Version: 1}, next.request.Subscribe[0].Cursor)
+	require.Equal(t, metadata.Cursor{Incarnation: site.incarnation, Version: 1}, next.request.Subscribe[0].Cursor)
 }
 
 func TestFirstSessionInTheOtherSiteHasACursor(t *testing.T) {
@@ -451,7 +453,9 @@ func TestFirstSessionInTheOtherSiteHasACursor(t *testing.T) {
 	s.nextSequence++
 	s.runFor(time.Second, func() {})
 	s.setSiteSilent(cluster.SiteA, true)
-	s.bug = func(_ *simulation, _ *call, response *rpc.RenewLeaseResponse) { require.Empty(t, response.Updates) }
+	s.bug = func(_ *simulation, _ *call, response *protocol.RenewLeaseResponse) {
+		require.Empty(t, response.Updates)
+	}
 	s.runFor(time.Minute, func() {})
 	require.Equal(t, cluster.SiteB, s.machine.session.member.site)
 }
@@ -471,5 +475,5 @@ func TestSignalsAreRateLimited(t *testing.T) {
 	s.runFor(10*time.Second, func() { s.machine.signalChange(s.machine.session) })
 	renewalCount := s.machine.session.nextStep - firstStep
 	require.Greater(t, renewalCount, uint64(20))
-	require.LessOrEqual(t, renewalCount, uint64(10*time.Second/rpc.PushInterval)+1)
+	require.LessOrEqual(t, renewalCount, uint64(10*time.Second/protocol.PushInterval)+1)
 }

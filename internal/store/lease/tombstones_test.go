@@ -11,7 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
 func encodeBitmap(sequences ...uint32) []byte {
@@ -44,7 +44,7 @@ func FuzzAddBitmap(f *testing.F) {
 	f.Add(encodeBitmap(1, 2, 70000)[:12])
 	f.Add(encodeBitmap(math.MaxUint32))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if bitmap, err := rpc.DecodeBitmap(encoded); err == nil && bitmap.GetCardinality() < 1<<20 {
+		if bitmap, err := metadata.DecodeBitmap(encoded); err == nil && bitmap.GetCardinality() < 1<<20 {
 			var set tombstoneSet
 			set.addBitmap(bitmap)
 			require.True(t, bitmap.Equals(set.getBitmap()))

@@ -8,7 +8,8 @@ import (
 
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store/tombstonefile"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -19,7 +20,7 @@ type tracker struct {
 	// changed is notified when there may be a frame to take.
 	changed wakeup.Signal
 	// cursor and volumes describe the file after the last frame. Each of the volumes is acquired once.
-	cursor  rpc.Cursor
+	cursor  metadata.Cursor
 	volumes map[cluster.VolumeID]*trackedVolume
 	// emptied outlives the copies, so that a restore learns why no store holds these volumes.
 	emptied []tombstonefile.Entry
@@ -98,7 +99,7 @@ func (t *tracker) takeChanges() (frame tombstonefile.Frame, isDue bool) {
 	for id, tracked := range t.volumes {
 		state, isUnreported := tracked.state, m.unreported[id] != nil
 		switch {
-		case tracked.copyCount == 0 && !isUnreported && tracked.isLeased(tracked.removedAt.Add(rpc.LeaseDuration)):
+		case tracked.copyCount == 0 && !isUnreported && tracked.isLeased(tracked.removedAt.Add(protocol.LeaseDuration)):
 			// The lease began after the removal, so the volume has the tombstones that caused it.
 			frame.Entries = append(frame.Entries, t.dropVolume(tracked))
 			continue

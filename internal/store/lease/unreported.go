@@ -6,6 +6,8 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -15,7 +17,7 @@ import (
 
 // advanceCursor records that the volume has reached a cursor by receiving some tombstones. These are all that the
 // directory has if the previous cursor is of another incarnation.
-func (m *machine) advanceCursor(volume *Volume, site cluster.Site, reached rpc.Cursor, received *roaring.Bitmap) {
+func (m *machine) advanceCursor(volume *Volume, site cluster.Site, reached metadata.Cursor, received *roaring.Bitmap) {
 	if volume.cursors[site].Incarnation != reached.Incarnation {
 		m.queueUnreported(volume, roaring.AndNot(volume.tombstones.getBitmap(), received))
 	}
@@ -62,7 +64,7 @@ func (c *Client) reportTombstones(ctx context.Context) {
 			continue
 		}
 		callCtx, cancel := context.WithTimeout(ctx, maxCallTimeout)
-		_, err := rpc.DeleteNeedles.CallDirectory(callCtx, c.directories[c.site], rpc.DeleteNeedlesRequest{Needles: needles})
+		_, err := rpc.CallDirectory(callCtx, c.directories[c.site], protocol.DeleteNeedles, protocol.DeleteNeedlesRequest{Needles: needles})
 		cancel()
 		if err != nil {
 			c.logger.Debug("cannot report tombstones that a directory lacks", "error", err)

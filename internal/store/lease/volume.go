@@ -1,7 +1,7 @@
 // Package lease keeps a store's tombstones current, and tells a reader whether a needle may be served.
 //
 // A lease on a volume attests that the store has every tombstone that was acknowledged before the lease began.
-// It begins when a granted RenewLease request was first sent and lasts rpc.LeaseDuration, so a store never serves
+// It begins when a granted RenewLease request was first sent and lasts protocol.LeaseDuration, so a store never serves
 // a needle that was deleted longer ago than that. The protocol is a state machine without I/O (machine.go), which
 // Client drives. Readers see its results through Volume, without locks. The machine also decides what each disk saves
 // (tracker.go), and finds the tombstones that a restored directory lacks (unreported.go).
@@ -12,7 +12,8 @@ import (
 
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
 // Volume holds the tombstones and the lease of one volume. Its exported methods neither lock nor allocate.
@@ -28,7 +29,7 @@ type Volume struct {
 
 	referenceCount int
 	// cursors has one entry per site, so that a return to a directory does not fetch its tombstones again.
-	cursors [2]rpc.Cursor
+	cursors [2]metadata.Cursor
 	// subscribedIn is the last session to which a subscription was sent.
 	subscribedIn *session
 }
@@ -36,15 +37,15 @@ type Volume struct {
 // IsDeleted reports whether the needle has a tombstone. A true result is final and needs no lease.
 func (v *Volume) IsDeleted(sequence cluster.Sequence) bool { return v.tombstones.contains(sequence) }
 
-// CheckNeedle returns nil if the needle may be served at now, and otherwise rpc.ErrDeleted or rpc.ErrNoLease.
+// CheckNeedle returns nil if the needle may be served at now, and otherwise errcode.ErrDeleted or errcode.ErrNoLease.
 func (v *Volume) CheckNeedle(sequence cluster.Sequence, now clock.Instant) error {
 	// The machine adds tombstones before it extends the lease, so they must be read in the opposite order.
 	isLeased := v.isLeased(now)
 	switch {
 	case v.IsDeleted(sequence):
-		return rpc.ErrDeleted
+		return errcode.ErrDeleted
 	case !isLeased:
-		return rpc.ErrNoLease
+		return errcode.ErrNoLease
 	}
 	return nil
 }

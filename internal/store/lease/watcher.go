@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/wakeup"
 )
@@ -43,8 +45,8 @@ func (w *watcher) stopWatching() {
 func (w *watcher) pollSession(ctx context.Context) {
 	client, endpoint := w.client.directories[w.session.member.site].Client, w.session.endpoint
 	for ctx.Err() == nil {
-		callCtx, cancel := context.WithTimeout(ctx, rpc.MaxLongPoll+minCallTimeout)
-		response, err := rpc.AwaitTombstones.Call(callCtx, client, endpoint, rpc.AwaitTombstonesRequest{Session: w.session.id})
+		callCtx, cancel := context.WithTimeout(ctx, protocol.MaxLongPoll+minCallTimeout)
+		response, err := rpc.Call(callCtx, client, endpoint, protocol.AwaitTombstones, protocol.AwaitTombstonesRequest{Session: w.session.id})
 		cancel()
 		if err == nil && (!response.Changed || w.addPushed(response.Updates)) {
 			continue
@@ -58,13 +60,13 @@ func (w *watcher) pollSession(ctx context.Context) {
 }
 
 // addPushed reports whether there were updates, and all were valid.
-func (w *watcher) addPushed(updates []rpc.TombstoneUpdate) bool {
+func (w *watcher) addPushed(updates []protocol.TombstoneUpdate) bool {
 	c := w.client
 	c.filterUpdates(updates)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, update := range updates {
-		tombstones, err := rpc.DecodeBitmap(update.Bitmap)
+		tombstones, err := metadata.DecodeBitmap(update.Bitmap)
 		if err != nil {
 			return false
 		}

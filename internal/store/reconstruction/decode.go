@@ -9,9 +9,11 @@ import (
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/erasure"
 	"github.com/mipic/haystore/internal/index"
 	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/units"
@@ -32,12 +34,12 @@ const (
 	maxReportedNeedles = 8
 )
 
-var errDecodeOverloaded = rpc.Errorf(rpc.CodeOverloaded, "degraded reads have reached decode_memory")
+var errDecodeOverloaded = errcode.Errorf(errcode.Overloaded, "degraded reads have reached decode_memory")
 
 // degradedRead is one DecodeNeedle call on one of this store's parity fragments.
 type degradedRead struct {
 	*Decoder
-	request rpc.DecodeRequest
+	request protocol.DecodeRequest
 	parity  *store.Copy
 	indexes volume.StripeIndexes
 	// The range to decode is extent of the data fragment lost.
@@ -45,8 +47,8 @@ type degradedRead struct {
 	extent index.Extent
 }
 
-// serveDecode serves rpc.DecodeNeedle.
-func (d *Decoder) serveDecode(ctx context.Context, request rpc.DecodeRequest) (data buffer.Ref, isHot bool, err error) {
+// serveDecode serves protocol.DecodeNeedle.
+func (d *Decoder) serveDecode(ctx context.Context, request protocol.DecodeRequest) (data buffer.Ref, isHot bool, err error) {
 	start := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, decodeTimeout)
 	defer cancel()
@@ -67,13 +69,13 @@ func (d *Decoder) serveDecode(ctx context.Context, request rpc.DecodeRequest) (d
 }
 
 // decodeFromAnyStripe tries each parity fragment of the volume: during a rewrite the store may hold two stripes'.
-func (d *Decoder) decodeFromAnyStripe(ctx context.Context, request rpc.DecodeRequest) (data buffer.Ref, err error) {
+func (d *Decoder) decodeFromAnyStripe(ctx context.Context, request protocol.DecodeRequest) (data buffer.Ref, err error) {
 	memoryBytes := decodeBufferCount * min(max(int64(request.Read.Length), minDecodeBytes), maxDecodeBytes)
 	if !d.memory.TryAcquire(memoryBytes) {
 		return data, errDecodeOverloaded
 	}
 	defer d.memory.Release(memoryBytes)
-	err = rpc.ErrNotHeld
+	err = errcode.ErrNotHeld
 	for _, held := range d.Store.ListCopies(request.Read.Needle.Volume) {
 		if held.GetInfo().Form != cluster.ParityFragment {
 			continue
@@ -99,10 +101,10 @@ func (d *degradedRead) locateRange() (err error) {
 	d.lost = d.parity.GetInfo().Stripe.FindFragment(read.Needle.Sequence)
 	record, _ := d.indexes[d.lost].Locate(read.Needle.Sequence)
 	if record.Length == 0 {
-		return rpc.ErrNotHeld // only a tombstone is evidence of a delete
+		return errcode.ErrNotHeld // only a tombstone is evidence of a delete
 	}
 	if read.Offset < 0 || read.Length < 0 || int64(read.Offset) > record.Length-int64(read.Length) {
-		return rpc.Errorf(rpc.CodeInvalid, "read has offset %d and length %d in a record of %d bytes", read.Offset, read.Length, record.Length)
+		return errcode.Errorf(errcode.Invalid, "read has offset %d and length %d in a record of %d bytes", read.Offset, read.Length, record.Length)
 	}
 	d.extent = index.Extent{Offset: record.Offset + int64(read.Offset), Length: int64(read.Length)}
 	return nil
@@ -127,13 +129,13 @@ func (d *degradedRead) decodeRange(ctx context.Context) (buffer.Ref, error) {
 	}
 	output.Release()
 	if errors.Is(err, needle.ErrCorrupt) {
-		return buffer.Ref{}, rpc.Errorf(rpc.CodeCorrupt, "decode: %v", err)
+		return buffer.Ref{}, errcode.Errorf(errcode.Corrupt, "decode: %v", err)
 	}
-	if errors.Is(err, rpc.ErrBusy) {
-		return buffer.Ref{}, rpc.BusyError(rpc.GetExpectedLatency(err))
+	if errors.Is(err, errcode.ErrBusy) {
+		return buffer.Ref{}, errcode.BusyError(errcode.GetExpectedLatency(err))
 	}
 	// The code of one fragment's error does not describe the needle.
-	return buffer.Ref{}, rpc.Errorf(rpc.CodeUnavailable, "decode %s: %v", d.request.Read.Needle, err)
+	return buffer.Ref{}, errcode.Errorf(errcode.Unavailable, "decode %s: %v", d.request.Read.Needle, err)
 }
 
 // rankFragments lists the fragments that can be read: this one, then data before the other parity, slow ones last.
@@ -168,9 +170,9 @@ func (d *degradedRead) readRange(ctx context.Context, fragment int) (data buffer
 		data, err = d.parity.ReadForeground(ctx, d.extent.Offset, length, maxWait)
 	} else {
 		request := fragmentRequest{Volume: info.Volume, Stripe: info.Stripe.ID, Fragment: fragment, Offset: d.extent.Offset, Length: length, MaxWait: maxWait}
-		data, _, err = rpc.CallRead(ctx, d.Client, readFragment, d.request.Holders[fragment], request)
+		data, _, err = rpc.CallRead(ctx, d.Client, d.request.Holders[fragment], readFragment, request)
 	}
-	if !errors.Is(err, rpc.ErrBusy) {
+	if !errors.Is(err, errcode.ErrBusy) {
 		d.metrics.decodeBytes.Add(float64(length))
 	}
 	return data, err
@@ -254,5 +256,5 @@ func (d *Decoder) serveFragment(ctx context.Context, request fragmentRequest) (_
 			return data, false, err
 		}
 	}
-	return buffer.Ref{}, false, rpc.ErrNotHeld
+	return buffer.Ref{}, false, errcode.ErrNotHeld
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/hedge"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/source"
@@ -17,7 +18,7 @@ import (
 )
 
 // readFragment is the foreground read of a degraded read. It returns unverified bytes as the payload.
-var readFragment = rpc.NewNodeMethod[fragmentRequest, rpc.ReadResponse]("ReadFragment", rpc.AllowLocalNode|rpc.BulkData)
+var readFragment = protocol.NewNodeMethod[fragmentRequest, protocol.ReadResponse]("ReadFragment", protocol.AllowLocalNode|protocol.BulkData)
 
 // fragmentRequest names a range of a fragment's record area. Bytes past the end of the area read as zeros.
 type fragmentRequest struct {
@@ -57,6 +58,6 @@ func NewDecoder(options Options) *Decoder {
 
 // RegisterHandlers makes server serve DecodeNeedle, and this store's fragments to other decoders.
 func (d *Decoder) RegisterHandlers(server *rpc.Server) {
-	rpc.HandleRead(server, rpc.DecodeNeedle, d.serveDecode)
+	rpc.HandleRead(server, protocol.DecodeNeedle, d.serveDecode)
 	rpc.HandleRead(server, readFragment, d.serveFragment)
 }

@@ -9,7 +9,10 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/index"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/source"
@@ -55,7 +58,7 @@ func (s *Scrubber) RepairCopy(ctx context.Context, held *store.Copy, found Damag
 		if err == nil || ctx.Err() != nil || errors.Is(err, volume.ErrClosed) {
 			break
 		}
-		if rpc.GetCode(err) == rpc.CodeCorrupt || time.Since(start) > timeout {
+		if errcode.GetCode(err) == errcode.Corrupt || time.Since(start) > timeout {
 			s.markDamaged(held, err)
 			break
 		}
@@ -76,11 +79,11 @@ func (s *Scrubber) markDamaged(held *store.Copy, cause error) {
 }
 
 // tryBothSites asks the other site's directory only if this site's copies did not suffice. An error without
-// rpc.CodeCorrupt may pass.
+// errcode.Corrupt may pass.
 func (p *repair) tryBothSites(ctx context.Context) error {
 	info := p.held.GetInfo()
 	options := source.Options{
-		Volume: info.Volume, Salt: info.Salt, Priority: rpc.PriorityRepair, Holders: []cluster.Endpoint{p.Store.GetNode().Endpoint},
+		Volume: info.Volume, Salt: info.Salt, Priority: metadata.PriorityRepair, Holders: []cluster.Endpoint{p.Store.GetNode().Endpoint},
 		IsUsable: func(other cluster.CopyInfo) bool { return other.Copy != info.Copy },
 	}
 	var lookupErr, patchErr error
@@ -97,7 +100,7 @@ func (p *repair) tryBothSites(ctx context.Context) error {
 func (p *repair) findHolders(ctx context.Context, directory *rpc.DirectoryClient) (holders []cluster.Endpoint, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, p.Sources.Timeout/5)
 	defer cancel()
-	response, err := rpc.LookupNeedle.CallDirectory(ctx, directory, cluster.NeedleKey{Volume: p.held.GetInfo().Volume})
+	response, err := rpc.CallDirectory(ctx, directory, protocol.LookupNeedle, cluster.NeedleKey{Volume: p.held.GetInfo().Volume})
 	for _, record := range response.Nodes {
 		holders = append(holders, record.Node.Endpoint)
 	}
@@ -107,7 +110,7 @@ func (p *repair) findHolders(ctx context.Context, directory *rpc.DirectoryClient
 // patchParts tries the remaining parts. It goes on after one that is lost, and stops at any other error.
 func (p *repair) patchParts(ctx context.Context, sources *source.Set) (err error) {
 	tryPatch := func(label string, patch func() error) (isPatched bool) {
-		if err != nil && rpc.GetCode(err) != rpc.CodeCorrupt {
+		if err != nil && errcode.GetCode(err) != errcode.Corrupt {
 			return false
 		}
 		if patchErr := patch(); patchErr != nil {
@@ -155,11 +158,11 @@ func (p *repair) patchParity(ctx context.Context, sources *source.Set, blocks in
 
 // writePatch never lets a failed write or sync be retried: the bytes could then read back without being durable.
 func (p *repair) writePatch(ctx context.Context, patch func() error) error {
-	return p.held.Disk.Scheduler.Run(ctx, rpc.PriorityRepair, func() error {
+	return p.held.Disk.Scheduler.Run(ctx, metadata.PriorityRepair, func() error {
 		err := patch()
 		if p.held.Disk.RecordError(err); err != nil && !errors.Is(err, volume.ErrClosed) {
 			p.markDamaged(p.held, fmt.Errorf("patch: %w", err))
-			return rpc.Errorf(rpc.CodeCorrupt, "patch: %v", err)
+			return errcode.Errorf(errcode.Corrupt, "patch: %v", err)
 		}
 		return err
 	})

@@ -11,8 +11,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/panics"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/vfs"
 	"github.com/mipic/haystore/internal/volume"
@@ -94,8 +96,8 @@ func (t scrubTimes) surveyShards(shards []*store.Copy, now time.Time, period tim
 	return current, oldest, totalBytes
 }
 
-// scrubDisks serves rpc.ScrubDisks. Concurrent calls take turns.
-func (s *Scrubber) scrubDisks(ctx context.Context, _ rpc.Empty) (total rpc.ScrubResult, _ error) {
+// scrubDisks serves protocol.ScrubDisks. Concurrent calls take turns.
+func (s *Scrubber) scrubDisks(ctx context.Context, _ protocol.Empty) (total protocol.ScrubResult, _ error) {
 	if err := s.scrubSlot.Acquire(ctx, 1); err != nil {
 		return total, err
 	}
@@ -126,12 +128,12 @@ func (s *Scrubber) scrubDisks(ctx context.Context, _ rpc.Empty) (total rpc.Scrub
 }
 
 // scrubCopy verifies a copy and repairs what it can. An error means that the copy could not be examined.
-func (s *Scrubber) scrubCopy(ctx context.Context, held *store.Copy) (result rpc.ScrubResult, err error) {
+func (s *Scrubber) scrubCopy(ctx context.Context, held *store.Copy) (result protocol.ScrubResult, err error) {
 	defer panics.Recover("scrub", &err)
 	if ctx.Err() != nil {
 		return result, context.Cause(ctx)
 	}
-	report, err := held.Verify(ctx, held.Disk.NewPacer(rpc.PriorityScrub, func(byteCount int) {
+	report, err := held.Verify(ctx, held.Disk.NewPacer(metadata.PriorityScrub, func(byteCount int) {
 		s.metrics.scrubbedBytes.Add(float64(byteCount))
 		if held.Disk.IsFlash {
 			s.metrics.scrubbedFlashBytes.Add(float64(byteCount))
@@ -159,15 +161,15 @@ func (s *Scrubber) scrubCopy(ctx context.Context, held *store.Copy) (result rpc.
 	return result, nil
 }
 
-// verifyShard serves rpc.VerifyShard.
-func (s *Scrubber) verifyShard(ctx context.Context, shard rpc.ShardAddress) (rpc.Empty, error) {
+// verifyShard serves protocol.VerifyShard.
+func (s *Scrubber) verifyShard(ctx context.Context, shard metadata.ShardAddress) (protocol.Empty, error) {
 	for _, held := range s.Store.ListCopies(shard.Volume) {
 		if held.GetInfo().Copy == shard.Copy && held.Disk.ID == shard.Disk {
 			if _, err := s.scrubCopy(ctx, held); err != nil {
-				return rpc.Empty{}, err
+				return protocol.Empty{}, err
 			}
-			return rpc.Empty{}, context.Cause(ctx) // a cancelled repair leaves bad needles unmarked
+			return protocol.Empty{}, context.Cause(ctx) // a cancelled repair leaves bad needles unmarked
 		}
 	}
-	return rpc.Empty{}, rpc.ErrNotHeld
+	return protocol.Empty{}, errcode.ErrNotHeld
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/source"
@@ -47,8 +48,8 @@ func NewScrubber(options Options) *Scrubber {
 
 // RegisterHandlers makes server serve ScrubDisks and VerifyShard.
 func (s *Scrubber) RegisterHandlers(server *rpc.Server) {
-	rpc.Handle(server, rpc.ScrubDisks, s.scrubDisks)
-	rpc.Handle(server, rpc.VerifyShard, s.verifyShard)
+	rpc.Handle(server, protocol.ScrubDisks, s.scrubDisks)
+	rpc.Handle(server, protocol.VerifyShard, s.verifyShard)
 }
 
 // Run scrubs the disks and repairs reported needles until ctx ends.

@@ -8,9 +8,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/index"
 	"github.com/mipic/haystore/internal/panics"
-	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/volume"
 )
@@ -72,7 +72,7 @@ func (s *Scrubber) takeSuspects(held *store.Copy) []cluster.Sequence {
 
 // confirmDamage reads the needles from the disk, since a report may be due to the network or the reader's memory.
 func (s *Scrubber) confirmDamage(ctx context.Context, held *store.Copy, sequences []cluster.Sequence) (confirmed Damage) {
-	pacer := held.Disk.NewPacer(rpc.PriorityRepair, nil)
+	pacer := held.Disk.NewPacer(metadata.PriorityRepair, nil)
 	if held.GetInfo().Form == cluster.ParityFragment {
 		return s.confirmParityDamage(ctx, held, sequences, pacer)
 	}

@@ -16,7 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/rpc/rpctest"
 	"github.com/mipic/haystore/internal/store"
@@ -57,9 +59,9 @@ func newTestCluster(t *testing.T) *testCluster {
 	t.Parallel()
 	c := &testCluster{t: t, rpc: rpctest.NewCluster(t), config: DefaultConfig(), tombstones: roaring.New(), changed: make(chan struct{}), isLeasing: true}
 	c.config.DecodeHedgeDelay = units.Duration(time.Hour)
-	c.caller, c.gateway = c.rpc.NewClient(cluster.SiteA, identity.Directory), c.rpc.NewClient(cluster.SiteA, identity.Node)
+	c.caller, c.gateway = c.rpc.NewClient(cluster.SiteA, cluster.DirectoryRole), c.rpc.NewClient(cluster.SiteA, cluster.NodeRole)
 	for site := range c.directories {
-		c.directories[site], _ = c.rpc.StartServer(cluster.Site(site), identity.Directory, func(server *rpc.Server) {
+		c.directories[site], _ = c.rpc.StartServer(cluster.Site(site), cluster.DirectoryRole, func(server *rpc.Server) {
 			c.registerDirectory(server, cluster.Site(site))
 		})
 	}
@@ -68,19 +70,21 @@ func newTestCluster(t *testing.T) *testCluster {
 
 func (c *testCluster) registerDirectory(server *rpc.Server, site cluster.Site) {
 	sentVersions := map[uint64]uint64{}
-	rpc.Handle(server, rpc.ReportCopies, func(context.Context, rpc.ReportCopiesRequest) (rpc.Empty, error) { return rpc.Empty{}, nil })
-	rpc.Handle(server, rpc.RenewLease, func(_ context.Context, request rpc.RenewLeaseRequest) (rpc.RenewLeaseResponse, error) {
+	rpc.Handle(server, protocol.ReportCopies, func(context.Context, protocol.ReportCopiesRequest) (protocol.Empty, error) {
+		return protocol.Empty{}, nil
+	})
+	rpc.Handle(server, protocol.RenewLease, func(_ context.Context, request protocol.RenewLeaseRequest) (protocol.RenewLeaseResponse, error) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if !c.isLeasing {
-			return rpc.RenewLeaseResponse{}, rpc.Errorf(rpc.CodeUnavailable, "no quorum")
+			return protocol.RenewLeaseResponse{}, errcode.Errorf(errcode.Unavailable, "no quorum")
 		}
 		sentVersions[request.Session] = c.version
 		bitmap, err := c.tombstones.ToBytes()
-		update := rpc.TombstoneUpdate{Volume: testVolume, Cursor: rpc.Cursor{Incarnation: 1, Version: c.version}, Bitmap: bitmap}
-		return rpc.RenewLeaseResponse{Granted: true, Updates: []rpc.TombstoneUpdate{update}}, err
+		update := protocol.TombstoneUpdate{Volume: testVolume, Cursor: metadata.Cursor{Incarnation: 1, Version: c.version}, Bitmap: bitmap}
+		return protocol.RenewLeaseResponse{Granted: true, Updates: []protocol.TombstoneUpdate{update}}, err
 	})
-	rpc.Handle(server, rpc.AwaitTombstones, func(ctx context.Context, request rpc.AwaitTombstonesRequest) (rpc.AwaitTombstonesResponse, error) {
+	rpc.Handle(server, protocol.AwaitTombstones, func(ctx context.Context, request protocol.AwaitTombstonesRequest) (protocol.AwaitTombstonesResponse, error) {
 		c.mutex.Lock()
 		isCurrent, changed := sentVersions[request.Session] == c.version, c.changed
 		c.mutex.Unlock()
@@ -90,12 +94,12 @@ func (c *testCluster) registerDirectory(server *rpc.Server, site cluster.Site) {
 			case <-ctx.Done():
 			}
 		}
-		return rpc.AwaitTombstonesResponse{Changed: true}, nil
+		return protocol.AwaitTombstonesResponse{Changed: true}, nil
 	})
-	rpc.Handle(server, rpc.LookupNeedle, func(context.Context, cluster.NeedleKey) (response rpc.LookupNeedleResponse, _ error) {
+	rpc.Handle(server, protocol.LookupNeedle, func(context.Context, cluster.NeedleKey) (response protocol.LookupNeedleResponse, _ error) {
 		for _, holder := range c.listHolders() {
 			if holder.endpoint.Site == site {
-				response.Nodes = append(response.Nodes, rpc.NodeRecord{Node: holder.store.GetNode()})
+				response.Nodes = append(response.Nodes, metadata.NodeRecord{Node: holder.store.GetNode()})
 			}
 		}
 		return response, nil
@@ -147,8 +151,8 @@ func (c *testCluster) startNode(site cluster.Site, memory *vfs.Memory) *testNode
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(c.t, err)
 	n := &testNode{t: c.t, memory: memory, registry: prometheus.NewRegistry(), endpoint: cluster.Endpoint{Site: site, Address: listener.Addr().String()}}
-	n.caller = c.rpc.NewClient(site, identity.Directory)
-	client, logger := c.rpc.NewClient(site, identity.Node), slog.New(slog.DiscardHandler)
+	n.caller = c.rpc.NewClient(site, cluster.DirectoryRole)
+	client, logger := c.rpc.NewClient(site, cluster.NodeRole), slog.New(slog.DiscardHandler)
 	directory := rpc.NewDirectoryClient(client, site, []string{c.directories[site].Address})
 	peerDirectory := rpc.NewDirectoryClient(client, site.GetPeer(), []string{c.directories[site.GetPeer()].Address})
 	require.NoError(c.t, vfs.CreateDirectories(memory, diskPath))
@@ -164,7 +168,7 @@ func (c *testCluster) startNode(site cluster.Site, memory *vfs.Memory) *testNode
 		Config: c.config, Store: n.store, Client: client, Directory: directory, PeerDirectory: peerDirectory,
 		Logger: logger, Registerer: n.registry,
 	})
-	stopServer := c.rpc.ServeListener(listener, site, identity.Node, func(server *rpc.Server) {
+	stopServer := c.rpc.ServeListener(listener, site, cluster.NodeRole, func(server *rpc.Server) {
 		n.store.RegisterHandlers(server)
 		n.services.RegisterHandlers(server)
 	})
@@ -294,11 +298,11 @@ func (n *testNode) corruptNeedle(sequence int) {
 
 // removeCopy removes a copy as the directory does.
 func (n *testNode) removeCopy(id cluster.CopyID) {
-	shard := rpc.ShardAddress{Disk: n.getDisk().ID, Volume: testVolume, Copy: id}
+	shard := metadata.ShardAddress{Disk: n.getDisk().ID, Volume: testVolume, Copy: id}
 	waittest.WaitUntil(n.t, "the copy is removed", func() bool {
-		inspection, err := rpc.InspectShard.Call(n.t.Context(), n.caller, n.endpoint, rpc.InspectShardRequest{Shard: shard, IsCandidate: true})
+		inspection, err := rpc.Call(n.t.Context(), n.caller, n.endpoint, protocol.InspectShard, protocol.InspectShardRequest{Shard: shard, IsCandidate: true})
 		if err == nil {
-			_, err = rpc.RemoveShard.Call(n.t.Context(), n.caller, n.endpoint, rpc.RemoveShardRequest{Shard: shard, Permit: inspection.Permit})
+			_, err = rpc.Call(n.t.Context(), n.caller, n.endpoint, protocol.RemoveShard, protocol.RemoveShardRequest{Shard: shard, Permit: inspection.Permit})
 		}
 		return err == nil
 	})

@@ -10,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/units"
 	"github.com/mipic/haystore/internal/vfs"
@@ -18,11 +20,11 @@ import (
 )
 
 // newDecodeRequest asks for the whole content, as a gateway does. A nil holder is lost.
-func (c *testCluster) newDecodeRequest(holders []*testNode, sequence int) rpc.DecodeRequest {
+func (c *testCluster) newDecodeRequest(holders []*testNode, sequence int) protocol.DecodeRequest {
 	header, err := needle.ParseHeader(c.records[sequence], testSalt)
 	require.NoError(c.t, err)
 	span := header.Layout.LocateContent(needle.Span{Length: header.Layout.ContentLength})
-	request := rpc.DecodeRequest{Read: rpc.ReadRequest{Needle: getKey(sequence), Offset: span.Offset, Length: span.Length}, Layout: &header.Layout}
+	request := protocol.DecodeRequest{Read: protocol.ReadRequest{Needle: getKey(sequence), Offset: span.Offset, Length: span.Length}, Layout: &header.Layout}
 	for fragment, holder := range holders {
 		if holder != nil {
 			request.Holders[fragment] = holder.endpoint
@@ -32,8 +34,8 @@ func (c *testCluster) newDecodeRequest(holders []*testNode, sequence int) rpc.De
 }
 
 // sendDecode also fails if the reply differs from the record.
-func (c *testCluster) sendDecode(parity *testNode, request rpc.DecodeRequest) error {
-	data, _, err := rpc.CallRead(c.t.Context(), c.gateway, rpc.DecodeNeedle, parity.endpoint, request)
+func (c *testCluster) sendDecode(parity *testNode, request protocol.DecodeRequest) error {
+	data, _, err := rpc.CallRead(c.t.Context(), c.gateway, parity.endpoint, protocol.DecodeNeedle, request)
 	defer data.Release()
 	if read := request.Read; err == nil && !bytes.Equal(c.records[read.Needle.Sequence][read.Offset:][:read.Length], data.Bytes) {
 		c.t.Errorf("decoded bytes of needle %s are wrong", read.Needle)
@@ -65,7 +67,7 @@ func TestEveryNeedleDecodesWithAnyOtherHolderDead(t *testing.T) {
 			}
 		}
 	}
-	require.Equal(t, rpc.CodeUnavailable, rpc.GetCode(c.decodeNeedle(holders[4], []*testNode{nil, dead, holders[2], holders[3], holders[4], nil}, 0)))
+	require.Equal(t, errcode.Unavailable, errcode.GetCode(c.decodeNeedle(holders[4], []*testNode{nil, dead, holders[2], holders[3], holders[4], nil}, 0)))
 }
 
 func TestDecodeReadsFourTimesTheRange(t *testing.T) {
@@ -121,7 +123,7 @@ func TestDecodeAvoidsAndRepairsACorruptFragment(t *testing.T) {
 		waittest.WaitUntil(t, "the copy is repaired", func() bool { return bytes.Equal(expected, corrupt.readArea()) })
 	}
 	holders[1].flipAreaByte(100)
-	require.Equal(t, rpc.CodeCorrupt, rpc.GetCode(c.decodeNeedle(holders[4], holders[:5], 0)))
+	require.Equal(t, errcode.Corrupt, errcode.GetCode(c.decodeNeedle(holders[4], holders[:5], 0)))
 }
 
 func TestDecodeNeverMixesStripes(t *testing.T) {
@@ -132,7 +134,7 @@ func TestDecodeNeverMixesStripes(t *testing.T) {
 	newer := c.addStripe(siteA)
 	request := c.newDecodeRequest([]*testNode{nil, newer[1], newer[2], older[3], older[4], older[5]}, 0)
 	request.Layout = nil
-	require.Equal(t, rpc.CodeUnavailable, rpc.GetCode(c.sendDecode(older[4], request)))
+	require.Equal(t, errcode.Unavailable, errcode.GetCode(c.sendDecode(older[4], request)))
 }
 
 func TestDecodeChecksTombstonesAfterItsReads(t *testing.T) {
@@ -145,7 +147,7 @@ func TestDecodeChecksTombstonesAfterItsReads(t *testing.T) {
 	<-hung
 	c.deleteNeedles(0)
 	resume()
-	require.ErrorIs(t, <-result, rpc.ErrDeleted)
+	require.ErrorIs(t, <-result, errcode.ErrDeleted)
 }
 
 func TestDecodeRefusals(t *testing.T) {
@@ -153,21 +155,21 @@ func TestDecodeRefusals(t *testing.T) {
 	c.generateRecords(40, 20_000)
 	holders := c.addStripe(siteA)
 	parity := holders[4]
-	require.ErrorIs(t, c.decodeNeedle(holders[1], holders, 0), rpc.ErrNotHeld)
-	for _, read := range []rpc.ReadRequest{{Offset: -1, Length: 1}, {Length: -1}, {Length: len(c.records[0]) + 1}, {Offset: 1 << 62, Length: 1 << 62}} {
+	require.ErrorIs(t, c.decodeNeedle(holders[1], holders, 0), errcode.ErrNotHeld)
+	for _, read := range []protocol.ReadRequest{{Offset: -1, Length: 1}, {Length: -1}, {Length: len(c.records[0]) + 1}, {Offset: 1 << 62, Length: 1 << 62}} {
 		request := c.newDecodeRequest(holders, 0)
 		read.Needle = getKey(0)
 		request.Read = read
-		require.Equal(t, rpc.CodeInvalid, rpc.GetCode(c.sendDecode(parity, request)))
+		require.Equal(t, errcode.Invalid, errcode.GetCode(c.sendDecode(parity, request)))
 	}
-	require.ErrorIs(t, c.sendDecode(parity, rpc.DecodeRequest{Read: rpc.ReadRequest{Needle: getKey(40), Length: 1}}), rpc.ErrNotHeld)
+	require.ErrorIs(t, c.sendDecode(parity, protocol.DecodeRequest{Read: protocol.ReadRequest{Needle: getKey(40), Length: 1}}), errcode.ErrNotHeld)
 
 	c.config.DecodeMemory = 1
 	parity = c.restartNode(parity)
-	require.Equal(t, rpc.CodeOverloaded, rpc.GetCode(c.decodeNeedle(parity, holders, 0)))
+	require.Equal(t, errcode.Overloaded, errcode.GetCode(c.decodeNeedle(parity, holders, 0)))
 
 	c.mutex.Lock()
 	c.isLeasing = false
 	c.mutex.Unlock()
-	require.ErrorIs(t, c.decodeNeedle(c.restartNode(parity), holders, 0), rpc.ErrNoLease)
+	require.ErrorIs(t, c.decodeNeedle(c.restartNode(parity), holders, 0), errcode.ErrNoLease)
 }

@@ -13,8 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/index"
 	"github.com/mipic/haystore/internal/iosched"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store/jobs"
 	"github.com/mipic/haystore/internal/units"
@@ -25,18 +28,18 @@ import (
 // scenario prepares the sources of one kind of job, and returns its targets in order of fragment.
 type scenario struct {
 	name    string
-	kind    rpc.JobKind
+	kind    metadata.JobKind
 	prepare func(c *testCluster) (targets []*testNode)
 }
 
 var scenarios = []scenario{
-	{"compaction", rpc.BuildReplicas, func(c *testCluster) []*testNode {
+	{"compaction", metadata.BuildReplicas, func(c *testCluster) []*testNode {
 		return []*testNode{c.addReplica(siteA), c.addReplica(siteA)}
 	}},
-	{"conversion", rpc.BuildStripe, func(c *testCluster) []*testNode {
+	{"conversion", metadata.BuildStripe, func(c *testCluster) []*testNode {
 		return append(c.addNodes(siteA, 5), c.addReplica(siteA))
 	}},
-	{"rebuild", rpc.RebuildFragments, func(c *testCluster) []*testNode {
+	{"rebuild", metadata.RebuildFragments, func(c *testCluster) []*testNode {
 		holders := c.addStripe(siteA)
 		c.destroyNode(holders[1])
 		c.destroyNode(holders[4])
@@ -46,7 +49,7 @@ var scenarios = []scenario{
 }
 
 // retireTargets does what the directory does after an attempt that it does not commit.
-func (c *testCluster) retireTargets(job rpc.Job, targets []*testNode) {
+func (c *testCluster) retireTargets(job protocol.Job, targets []*testNode) {
 	for position, target := range slices.DeleteFunc(slices.Clone(targets), func(n *testNode) bool { return n == nil }) {
 		target.removeCopy(job.Targets[position].Copy)
 	}
@@ -167,7 +170,7 @@ func TestFullDiskFailsTheJobBeforeItWrites(t *testing.T) {
 		}
 		return nil
 	})
-	require.Equal(t, rpc.CodeNoSpace, rpc.GetCode(c.runJob(c.newJob(rpc.BuildStripe, holders...))))
+	require.Equal(t, errcode.NoSpace, errcode.GetCode(c.runJob(c.newJob(metadata.BuildStripe, holders...))))
 	require.Empty(t, holders[3].listFiles())
 	c.requireNeedles(replica.getCopy())
 }
@@ -177,15 +180,15 @@ func (c *testCluster) startBlockedConversion(ctx context.Context) (holders []*te
 	c.generateRecords(24, 10_000)
 	replica, holders := c.addReplica(siteA), c.addNodes(siteA, 6)
 	replica.hangDisk(vfs.OpRead)
-	job, done := c.newJob(rpc.BuildStripe, holders...), make(chan error, 1)
+	job, done := c.newJob(metadata.BuildStripe, holders...), make(chan error, 1)
 	go func() {
-		_, err := rpc.RunJob.Call(ctx, c.caller, holders[0].endpoint, job)
+		_, err := rpc.Call(ctx, c.caller, holders[0].endpoint, protocol.RunJob, job)
 		done <- err
 	}()
 	for _, holder := range holders {
 		waittest.WaitUntil(c.t, "the build has started", func() bool { return slices.ContainsFunc(holder.listFiles(), isPartial) })
 	}
-	var heartbeat rpc.HeartbeatRequest
+	var heartbeat protocol.HeartbeatRequest
 	holders[0].services.Jobs.FillHeartbeat(&heartbeat)
 	require.Len(c.t, heartbeat.Jobs, 1)
 	require.Equal(c.t, job.ID, heartbeat.Jobs[0].ID)
@@ -221,7 +224,7 @@ func TestHungTargetEndsTheJob(t *testing.T) {
 	c.addReplica(siteA)
 	target := c.addNodes(siteA, 1)[0]
 	_, resume := target.hangDisk(vfs.OpWrite)
-	require.ErrorContains(t, c.runJob(c.newJob(rpc.BuildReplicas, target)), "no progress")
+	require.ErrorContains(t, c.runJob(c.newJob(metadata.BuildReplicas, target)), "no progress")
 	resume()
 	waittest.WaitUntil(t, "the files are removed", func() bool { return len(target.listFiles()) == 0 })
 }
@@ -231,7 +234,7 @@ func TestTargetAbandonsAPausedCoordinator(t *testing.T) {
 	c.config.StallTimeout = units.Duration(200 * time.Millisecond)
 	target, planned := c.addNodes(siteA, 1)[0], index.NewBuilder(0)
 	require.NoError(t, planned.Append(1024))
-	_, err := jobs.BuildCopy.Call(t.Context(), c.gateway, target.endpoint, jobs.BuildRequest{
+	_, err := rpc.Call(t.Context(), c.gateway, target.endpoint, jobs.BuildCopy, jobs.BuildRequest{
 		Job: 1, Coordinator: c.newPausedEndpoint(), Process: target.store.GetNode().Process, Disk: target.getDisk().ID,
 		Info: cluster.CopyInfo{Volume: testVolume, Copy: 2}, Indexes: [][]byte{planned.Finish().AppendTo(nil)},
 	})
@@ -245,7 +248,7 @@ func TestTrialDecodeDetectsMismatchedFragments(t *testing.T) {
 	c.generateRecords(24, 10_000)
 	c.addReplica(siteA)
 	holders := c.addNodes(siteA, 6)
-	job := c.newJob(rpc.BuildStripe, holders...)
+	job := c.newJob(metadata.BuildStripe, holders...)
 	require.NoError(t, c.runJob(job))
 	parity := holders[4].getCopy()
 	indexes, err := parity.LoadStripeIndexes()
@@ -279,11 +282,11 @@ func TestReadsProceedWhileAJobIsBlockedOnTheirDisk(t *testing.T) {
 			c.generateRecords(24, 10_000)
 			replica := c.addReplica(siteA)
 			hung, resume := replica.hangDisk(kind)
-			job, result := c.newJob(rpc.BuildReplicas, replica), make(chan error)
+			job, result := c.newJob(metadata.BuildReplicas, replica), make(chan error)
 			go func() { result <- c.runJob(job) }()
 			<-hung
 			for sequence, record := range c.records {
-				data, err := replica.store.ReadNeedle(t.Context(), rpc.ReadRequest{Needle: getKey(sequence), Length: len(record)})
+				data, err := replica.store.ReadNeedle(t.Context(), protocol.ReadRequest{Needle: getKey(sequence), Length: len(record)})
 				require.NoError(t, err)
 				require.Equal(t, record, data.Bytes)
 			}
@@ -306,5 +309,5 @@ func TestJobIsPacedOnBothDisks(t *testing.T) {
 			return nil
 		})
 	}
-	require.NoError(t, c.runJob(c.newJob(rpc.BuildReplicas, target)))
+	require.NoError(t, c.runJob(c.newJob(metadata.BuildReplicas, target)))
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/vfs"
 )
@@ -23,13 +25,13 @@ func (c *testCluster) addReplicaOfImages(count int) *testNode {
 }
 
 func (c *testCluster) requireAllHeaders(holder *testNode) {
-	request := rpc.ReadHeadersRequest{
-		Volume:  rpc.VolumeFact{Volume: cluster.Volume{ID: testVolume, Salt: testSalt}, Sealed: true, FinalLength: cluster.Sequence(len(c.records))},
+	request := protocol.ReadHeadersRequest{
+		Volume:  metadata.VolumeFact{Volume: cluster.Volume{ID: testVolume, Salt: testSalt}, Sealed: true, FinalLength: cluster.Sequence(len(c.records))},
 		Holders: []cluster.Endpoint{holder.endpoint}, Limit: 30,
 	}
 	sequence := 0
 	for hasMore := true; hasMore; {
-		response, err := rpc.ReadHeaders.Call(c.t.Context(), c.gateway, holder.endpoint, request)
+		response, err := rpc.Call(c.t.Context(), c.gateway, holder.endpoint, protocol.ReadHeaders, request)
 		require.NoError(c.t, err)
 		for _, header := range response.Headers {
 			require.Equal(c.t, getKey(sequence), header.Key)

@@ -11,7 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store/source"
 	"github.com/mipic/haystore/internal/units"
@@ -30,7 +33,7 @@ func TestCompactionDropsDeletedNeedlesAndReadsItsOwnDisk(t *testing.T) {
 	c.addReplica(siteB)
 	c.deleteNeedles(0, 7, 8, 123)
 
-	job := c.newJob(rpc.BuildReplicas, first, second)
+	job := c.newJob(metadata.BuildReplicas, first, second)
 	require.NoError(t, c.runJob(job))
 	for position, holder := range []*testNode{first, second} {
 		built := holder.store.FindCopy(testVolume, job.Targets[position].Copy)
@@ -48,7 +51,7 @@ func TestConversionStaysInItsSiteAndStoresLittleMoreThanParity(t *testing.T) {
 	c.addReplica(siteA)
 	c.deleteNeedles(3, 400)
 	holders := c.addNodes(siteA, 6)
-	require.NoError(t, c.runJob(c.newJob(rpc.BuildStripe, holders...)))
+	require.NoError(t, c.runJob(c.newJob(metadata.BuildStripe, holders...)))
 
 	var storedBytes int64
 	for _, holder := range holders {
@@ -73,8 +76,8 @@ func TestStripesOfTinyVolumes(t *testing.T) {
 			c.destroyNode(holders[0])
 			c.destroyNode(holders[5])
 			spares := c.addNodes(siteA, 3)
-			require.NoError(t, c.runJob(c.newJob(rpc.RebuildFragments, spares[0], nil, nil, nil, nil, spares[1])))
-			require.NoError(t, c.runJob(c.newJob(rpc.BuildReplicas, spares[2])))
+			require.NoError(t, c.runJob(c.newJob(metadata.RebuildFragments, spares[0], nil, nil, nil, nil, spares[1])))
+			require.NoError(t, c.runJob(c.newJob(metadata.BuildReplicas, spares[2])))
 			c.requireNeedles(spares[2].getCopy(), 0)
 		})
 	}
@@ -86,27 +89,27 @@ func TestDeletesHoldThroughEveryForm(t *testing.T) {
 	c.generateRecords(40, 20_000)
 	replica, holders := c.addReplica(siteA), c.addNodes(siteA, 6)
 	c.deleteNeedles(1)
-	conversion := c.newJob(rpc.BuildStripe, holders...)
+	conversion := c.newJob(metadata.BuildStripe, holders...)
 	c.deleteNeedles(2)
 	require.NoError(t, c.runJob(conversion))
 	c.destroyNode(replica)
 	c.deleteNeedles(3)
 	for sequence := 1; sequence <= 3; sequence++ {
-		_, err := holders[0].store.ReadNeedle(t.Context(), rpc.ReadRequest{Needle: getKey(sequence), Length: 512})
-		require.ErrorIs(t, err, rpc.ErrDeleted)
-		require.ErrorIs(t, c.decodeNeedle(holders[4], holders, sequence), rpc.ErrDeleted)
+		_, err := holders[0].store.ReadNeedle(t.Context(), protocol.ReadRequest{Needle: getKey(sequence), Length: 512})
+		require.ErrorIs(t, err, errcode.ErrDeleted)
+		require.ErrorIs(t, c.decodeNeedle(holders[4], holders, sequence), errcode.ErrDeleted)
 	}
 
 	// The second stripe reuses the holders in another order, and the first has lost a data fragment.
 	holders[1].stop()
 	reordered := []*testNode{holders[5], holders[4], holders[3], holders[2], c.addNodes(siteA, 1)[0], holders[0]}
-	compaction := c.newJob(rpc.BuildStripe, reordered...)
+	compaction := c.newJob(metadata.BuildStripe, reordered...)
 	require.NoError(t, c.runJob(compaction))
 	for position, holder := range reordered {
 		c.requireNeedles(holder.store.FindCopy(testVolume, compaction.Targets[position].Copy), 1, 2, 3)
 	}
 	target := c.addNodes(siteA, 1)[0]
-	require.NoError(t, c.runJob(c.newJob(rpc.BuildReplicas, target)))
+	require.NoError(t, c.runJob(c.newJob(metadata.BuildReplicas, target)))
 	c.requireNeedles(target.getCopy(), 1, 2, 3)
 }
 
@@ -120,7 +123,7 @@ func TestJobCombinesShortAndCorruptSources(t *testing.T) {
 	corrupt.corruptNeedle(50)
 	remote.corruptNeedle(51)
 	holders := c.addNodes(siteA, 6)
-	require.NoError(t, c.runJob(c.newJob(rpc.BuildStripe, holders...)))
+	require.NoError(t, c.runJob(c.newJob(metadata.BuildStripe, holders...)))
 	for _, holder := range holders {
 		c.requireNeedles(holder.getCopy())
 	}
@@ -134,21 +137,21 @@ func TestJobNeverSkipsALiveNeedle(t *testing.T) {
 	c.generateRecords(20, 20_000)
 	replica, target := c.addReplica(siteA), c.addNodes(siteA, 1)[0]
 
-	longer := c.newJob(rpc.BuildReplicas, target)
+	longer := c.newJob(metadata.BuildReplicas, target)
 	longer.NeedleCount++
-	require.Equal(t, rpc.CodeCorrupt, rpc.GetCode(c.runJob(longer)))
+	require.Equal(t, errcode.Corrupt, errcode.GetCode(c.runJob(longer)))
 
 	replica.corruptNeedle(9)
-	live := c.newJob(rpc.BuildReplicas, target)
-	require.Equal(t, rpc.CodeCorrupt, rpc.GetCode(c.runJob(live)))
+	live := c.newJob(metadata.BuildReplicas, target)
+	require.Equal(t, errcode.Corrupt, errcode.GetCode(c.runJob(live)))
 	waittest.WaitUntil(t, "the files are removed", func() bool { return len(target.listFiles()) == 0 })
 
 	c.deleteNeedles(9)
-	require.NoError(t, c.runJob(c.newJob(rpc.BuildReplicas, target)))
+	require.NoError(t, c.runJob(c.newJob(metadata.BuildReplicas, target)))
 	c.destroyNode(replica)
-	stale := c.newJob(rpc.BuildReplicas, c.addNodes(siteA, 1)...)
+	stale := c.newJob(metadata.BuildReplicas, c.addNodes(siteA, 1)...)
 	stale.Tombstones = nil
-	require.Equal(t, rpc.CodeCorrupt, rpc.GetCode(c.runJob(stale)), "a copy's omission is no tombstone")
+	require.Equal(t, errcode.Corrupt, errcode.GetCode(c.runJob(stale)), "a copy's omission is no tombstone")
 }
 
 func TestBadSectorsInEveryReplicaLoseNothing(t *testing.T) {
@@ -163,7 +166,7 @@ func TestBadSectorsInEveryReplicaLoseNothing(t *testing.T) {
 		})
 	}
 	target := c.addNodes(siteA, 1)[0]
-	require.NoError(t, c.runJob(c.newJob(rpc.BuildReplicas, target)))
+	require.NoError(t, c.runJob(c.newJob(metadata.BuildReplicas, target)))
 	c.requireNeedles(target.getCopy())
 }
 
@@ -175,8 +178,8 @@ func TestJobOutlastsDeadPausedAndHungSources(t *testing.T) {
 	c.addReplica(siteA).hangDisk(vfs.OpRead)
 	c.addReplica(siteB)
 	target := c.addNodes(siteA, 1)[0]
-	job := c.newJob(rpc.BuildReplicas, target)
-	job.Sources = slices.Insert(job.Sources, 0, rpc.JobSource{Endpoint: c.newPausedEndpoint()})
+	job := c.newJob(metadata.BuildReplicas, target)
+	job.Sources = slices.Insert(job.Sources, 0, protocol.JobSource{Endpoint: c.newPausedEndpoint()})
 	require.NoError(t, c.runJob(job))
 	c.requireNeedles(target.getCopy())
 }
@@ -196,7 +199,7 @@ func TestAnyTwoFragmentsAreRebuiltByteForByte(t *testing.T) {
 				holders[fragment].removeCopy(holders[fragment].getCopy().GetInfo().Copy)
 				targets[fragment] = holders[fragment]
 			}
-			require.NoError(t, c.runJob(c.newJob(rpc.RebuildFragments, targets...)))
+			require.NoError(t, c.runJob(c.newJob(metadata.RebuildFragments, targets...)))
 			for fragment, area := range expected {
 				require.True(t, bytes.Equal(area, holders[fragment].readArea()), "fragment %d differs", fragment)
 				require.Equal(t, stripe, holders[fragment].getCopy().GetInfo().Stripe)
@@ -211,14 +214,14 @@ func TestMovedFragmentIsCopiedNotDecoded(t *testing.T) {
 	holders := c.addStripe(siteA)
 	for _, fragment := range []int{2, 5} {
 		target, expected := c.addNodes(siteA, 1)[0], holders[fragment].readArea()
-		require.NoError(t, c.runJob(c.newJob(rpc.RebuildFragments, append(make([]*testNode, fragment), target)...)))
+		require.NoError(t, c.runJob(c.newJob(metadata.RebuildFragments, append(make([]*testNode, fragment), target)...)))
 		require.True(t, bytes.Equal(expected, target.readArea()))
 		require.Equal(t, len(expected), target.countSourceBytes(source.SameSite))
 	}
 
 	target, expected := c.addNodes(siteA, 1)[0], holders[4].readArea()
 	holders[4].flipAreaByte(70_000)
-	require.NoError(t, c.runJob(c.newJob(rpc.RebuildFragments, nil, nil, nil, nil, target)))
+	require.NoError(t, c.runJob(c.newJob(metadata.RebuildFragments, nil, nil, nil, nil, target)))
 	require.True(t, bytes.Equal(expected, target.readArea()), "corrupt parity is encoded again")
 }
 
@@ -233,7 +236,7 @@ func TestRebuildTriesOtherFragmentsOnAMismatch(t *testing.T) {
 		holder.flipAreaByte(int64(position)*70_000 + 1000)
 	}
 	target := c.addNodes(siteA, 1)[0]
-	require.NoError(t, c.runJob(c.newJob(rpc.RebuildFragments, target)))
+	require.NoError(t, c.runJob(c.newJob(metadata.RebuildFragments, target)))
 	require.True(t, bytes.Equal(expected, target.readArea()))
 }
 
@@ -247,8 +250,8 @@ func TestStripeWithThreeLostFragmentsRecoversFromADegradedOtherSite(t *testing.T
 		c.destroyNode(lost)
 	}
 	target := c.addNodes(siteA, 1)[0]
-	require.Equal(t, rpc.CodeCorrupt, rpc.GetCode(c.runJob(c.newJob(rpc.RebuildFragments, target))), "its deleted needles exist nowhere")
-	require.NoError(t, c.runJob(c.newJob(rpc.BuildReplicas, target)))
+	require.Equal(t, errcode.Corrupt, errcode.GetCode(c.runJob(c.newJob(metadata.RebuildFragments, target))), "its deleted needles exist nowhere")
+	require.NoError(t, c.runJob(c.newJob(metadata.BuildReplicas, target)))
 	c.requireNeedles(target.getCopy(), 0, 1, 2, 3, 4, 5, 6, 8)
 }
 
@@ -256,25 +259,25 @@ func TestLateOrRepeatedJobBuildsNothing(t *testing.T) {
 	c := newTestCluster(t)
 	c.generateRecords(10, 5000)
 	replica, target := c.addReplica(siteA), c.addNodes(siteA, 1)[0]
-	job := c.newJob(rpc.BuildReplicas, target)
+	job := c.newJob(metadata.BuildReplicas, target)
 	require.NoError(t, c.runJob(job))
-	require.Equal(t, rpc.CodeConflict, rpc.GetCode(c.runJob(job)))
+	require.Equal(t, errcode.Conflict, errcode.GetCode(c.runJob(job)))
 	c.requireNeedles(target.getCopy())
 
 	target.removeCopy(job.Targets[0].Copy)
-	require.Equal(t, rpc.CodeConflict, rpc.GetCode(c.runJob(job)))
-	retired := c.newJob(rpc.BuildReplicas, target)
+	require.Equal(t, errcode.Conflict, errcode.GetCode(c.runJob(job)))
+	retired := c.newJob(metadata.BuildReplicas, target)
 	target.removeCopy(retired.Targets[0].Copy)
-	require.Equal(t, rpc.CodeConflict, rpc.GetCode(c.runJob(retired)))
+	require.Equal(t, errcode.Conflict, errcode.GetCode(c.runJob(retired)))
 
 	target = c.restartNode(target)
 	job.Targets[0].Endpoint = target.endpoint
-	require.Equal(t, rpc.CodeConflict, rpc.GetCode(c.runJob(job)))
+	require.Equal(t, errcode.Conflict, errcode.GetCode(c.runJob(job)))
 	require.Empty(t, target.listFiles())
 
-	overwrite := c.newJob(rpc.BuildReplicas, replica)
+	overwrite := c.newJob(metadata.BuildReplicas, replica)
 	overwrite.Targets[0].Copy = replica.getCopy().GetInfo().Copy
-	require.Equal(t, rpc.CodeConflict, rpc.GetCode(c.runJob(overwrite)))
+	require.Equal(t, errcode.Conflict, errcode.GetCode(c.runJob(overwrite)))
 	c.requireNeedles(replica.getCopy())
 }
 
@@ -283,19 +286,19 @@ func TestMalformedJobsAreRefused(t *testing.T) {
 	c.generateRecords(10, 5000)
 	c.addReplica(siteA)
 	holders := c.addNodes(siteA, 6)
-	for name, change := range map[string]func(*rpc.Job){
-		"unknown kind":           func(job *rpc.Job) { job.Kind = 9 },
-		"five fragments":         func(job *rpc.Job) { job.Targets = job.Targets[:5] },
-		"repeated fragment":      func(job *rpc.Job) { job.Targets[3].Fragment = 2 },
-		"fragment out of range":  func(job *rpc.Job) { job.Targets[3].Fragment = 6 },
-		"repeated copy":          func(job *rpc.Job) { job.Targets[3].Copy = job.Targets[0].Copy },
-		"target in other site":   func(job *rpc.Job) { job.Targets[3].Endpoint.Site = siteB },
-		"truncated tombstones":   func(job *rpc.Job) { job.Tombstones = job.Tombstones[:3] },
-		"rebuild without stripe": func(job *rpc.Job) { job.Kind = rpc.RebuildFragments },
+	for name, change := range map[string]func(*protocol.Job){
+		"unknown kind":           func(job *protocol.Job) { job.Kind = 9 },
+		"five fragments":         func(job *protocol.Job) { job.Targets = job.Targets[:5] },
+		"repeated fragment":      func(job *protocol.Job) { job.Targets[3].Fragment = 2 },
+		"fragment out of range":  func(job *protocol.Job) { job.Targets[3].Fragment = 6 },
+		"repeated copy":          func(job *protocol.Job) { job.Targets[3].Copy = job.Targets[0].Copy },
+		"target in other site":   func(job *protocol.Job) { job.Targets[3].Endpoint.Site = siteB },
+		"truncated tombstones":   func(job *protocol.Job) { job.Tombstones = job.Tombstones[:3] },
+		"rebuild without stripe": func(job *protocol.Job) { job.Kind = metadata.RebuildFragments },
 	} {
-		job := c.newJob(rpc.BuildStripe, holders...)
+		job := c.newJob(metadata.BuildStripe, holders...)
 		change(&job)
-		require.Equal(t, rpc.CodeInvalid, rpc.GetCode(c.runJob(job)), name)
+		require.Equal(t, errcode.Invalid, errcode.GetCode(c.runJob(job)), name)
 	}
 }
 
@@ -306,7 +309,7 @@ func TestEveryCallRefusesUnauthorizedCallers(t *testing.T) {
 	n.services.RegisterHandlers(server)
 	remoteDirectory := c.rpc.NewClient(siteB, c.caller.GetIdentity().Role)
 	for _, descriptor := range server.ListMethods() {
-		_, err := rpc.Method[rpc.Empty, rpc.Empty]{Descriptor: descriptor}.Call(t.Context(), remoteDirectory, n.endpoint, rpc.Empty{})
-		require.Equal(t, rpc.CodeDenied, rpc.GetCode(err), descriptor.Name)
+		_, err := rpc.Call(t.Context(), remoteDirectory, n.endpoint, protocol.Method[protocol.Empty, protocol.Empty]{Descriptor: descriptor}, protocol.Empty{})
+		require.Equal(t, errcode.Denied, errcode.GetCode(err), descriptor.Name)
 	}
 }

@@ -7,22 +7,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/vfs"
 )
 
-func (c *testCluster) newOmittingJob(kind rpc.JobKind, targets ...*testNode) rpc.Job {
+func (c *testCluster) newOmittingJob(kind metadata.JobKind, targets ...*testNode) protocol.Job {
 	job := c.newJob(kind, targets...)
 	job.MayOmit = true
 	return job
 }
 
 func (c *testCluster) canFindOmitted(holder *testNode) bool {
-	request := rpc.FindNeedleRequest{Volume: testVolume, Salt: testSalt, Needles: holder.getCopy().GetReport().Omitted}
+	request := protocol.FindNeedleRequest{Volume: testVolume, Salt: testSalt, Needles: holder.getCopy().GetReport().Omitted}
 	for _, other := range c.listHolders() {
 		request.Holders = append(request.Holders, other.endpoint)
 	}
-	response, err := rpc.FindNeedle.Call(c.t.Context(), c.caller, holder.endpoint, request)
+	response, err := rpc.Call(c.t.Context(), c.caller, holder.endpoint, protocol.FindNeedle, request)
 	require.NoError(c.t, err)
 	return response.IsFound
 }
@@ -34,8 +37,8 @@ func TestJobCopiesWhatExistsAndALaterOneFillsInTheRest(t *testing.T) {
 	damaged.corruptNeedle(1)
 	absent.stop()
 	targets := c.addNodes(cluster.SiteA, 2)
-	require.Error(t, c.runJob(c.newJob(rpc.BuildReplicas, targets[0])))
-	require.NoError(t, c.runJob(c.newOmittingJob(rpc.BuildReplicas, targets[0])))
+	require.Error(t, c.runJob(c.newJob(metadata.BuildReplicas, targets[0])))
+	require.NoError(t, c.runJob(c.newOmittingJob(metadata.BuildReplicas, targets[0])))
 	partial := c.restartNode(targets[0])
 	c.requireNeedles(partial.getCopy(), 1)
 	require.Equal(t, []uint32{1}, partial.getCopy().GetReport().Omitted.ToBitmap().ToArray())
@@ -43,7 +46,7 @@ func TestJobCopiesWhatExistsAndALaterOneFillsInTheRest(t *testing.T) {
 
 	c.restartNode(absent)
 	require.True(t, c.canFindOmitted(partial))
-	require.NoError(t, c.runJob(c.newOmittingJob(rpc.BuildReplicas, targets[1])))
+	require.NoError(t, c.runJob(c.newOmittingJob(metadata.BuildReplicas, targets[1])))
 	c.requireNeedles(targets[1].getCopy())
 	require.Zero(t, targets[1].getCopy().GetReport().Omitted)
 }
@@ -52,8 +55,8 @@ func TestJobBuildsNoEmptyShardWhileEverySourceIsSilent(t *testing.T) {
 	c := newTestCluster(t)
 	c.generateRecords(12, 5000)
 	c.addReplica(cluster.SiteA).stop()
-	err := c.runJob(c.newOmittingJob(rpc.BuildReplicas, c.addNodes(cluster.SiteA, 1)...))
-	require.Equal(t, rpc.CodeUnavailable, rpc.GetCode(err))
+	err := c.runJob(c.newOmittingJob(metadata.BuildReplicas, c.addNodes(cluster.SiteA, 1)...))
+	require.Equal(t, errcode.Unavailable, errcode.GetCode(err))
 }
 
 func TestRebuiltFragmentStillReportsItsMissingNeedles(t *testing.T) {
@@ -61,11 +64,11 @@ func TestRebuiltFragmentStillReportsItsMissingNeedles(t *testing.T) {
 	c.generateRecords(12, 5000)
 	replica, holders := c.addReplica(cluster.SiteA), c.addNodes(cluster.SiteA, cluster.StripeFragments)
 	replica.corruptNeedle(0)
-	require.NoError(t, c.runJob(c.newOmittingJob(rpc.BuildStripe, holders...)))
+	require.NoError(t, c.runJob(c.newOmittingJob(metadata.BuildStripe, holders...)))
 	c.destroyNode(replica)
 	c.destroyNode(holders[0])
 	target := c.addNodes(cluster.SiteA, 1)[0]
-	require.NoError(t, c.runJob(c.newJob(rpc.RebuildFragments, target)))
+	require.NoError(t, c.runJob(c.newJob(metadata.RebuildFragments, target)))
 	require.Equal(t, []uint32{0}, target.getCopy().GetReport().Omitted.ToBitmap().ToArray())
 }
 
@@ -74,8 +77,8 @@ func TestVerificationMarksAShardWithALostNeedleDamaged(t *testing.T) {
 	c.generateRecords(12, 5000)
 	holder := c.addReplica(cluster.SiteA)
 	holder.corruptNeedle(1)
-	shard := rpc.ShardAddress{Disk: holder.getDisk().ID, Volume: testVolume, Copy: holder.getCopy().GetInfo().Copy}
-	_, err := rpc.VerifyShard.Call(t.Context(), c.caller, holder.endpoint, shard)
+	shard := metadata.ShardAddress{Disk: holder.getDisk().ID, Volume: testVolume, Copy: holder.getCopy().GetInfo().Copy}
+	_, err := rpc.Call(t.Context(), c.caller, holder.endpoint, protocol.VerifyShard, shard)
 	require.NoError(t, err)
 	require.True(t, holder.getCopy().IsDamaged())
 }
@@ -87,10 +90,10 @@ func TestFirstPassOfAnOmittingJobCountsAsProgress(t *testing.T) {
 	c.addReplica(cluster.SiteA)
 	target := c.addNodes(cluster.SiteA, 1)[0]
 	hung, resume := target.hangDisk(vfs.OpOpen)
-	ended, job := make(chan error), c.newOmittingJob(rpc.BuildReplicas, target)
+	ended, job := make(chan error), c.newOmittingJob(metadata.BuildReplicas, target)
 	go func() { ended <- c.runJob(job) }()
 	<-hung
-	var heartbeat rpc.HeartbeatRequest
+	var heartbeat protocol.HeartbeatRequest
 	target.services.Jobs.FillHeartbeat(&heartbeat)
 	resume()
 	require.NoError(t, <-ended)
@@ -104,8 +107,8 @@ func TestJobKeepsTheTrashOfItsOwnSiteAndMissesNone(t *testing.T) {
 	c.addReplica(cluster.SiteB)
 	for _, mayOmit := range []bool{false, true} {
 		target := c.addNodes(cluster.SiteA, 1)[0]
-		job := c.newJob(rpc.BuildReplicas, target)
-		job.MayOmit, job.Trash = mayOmit, rpc.NewNeedleSet(roaring.BitmapOf(3, 11))
+		job := c.newJob(metadata.BuildReplicas, target)
+		job.MayOmit, job.Trash = mayOmit, metadata.NewNeedleSet(roaring.BitmapOf(3, 11))
 		require.NoError(t, c.runJob(job))
 		c.requireNeedles(target.getCopy(), 11)
 		require.Zero(t, target.getCopy().GetInfo().MissingCount)

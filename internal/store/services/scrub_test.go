@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/source"
@@ -22,7 +24,7 @@ import (
 
 func (c *testCluster) requireScrub(n *testNode, repairedCount, damagedCount int) {
 	c.t.Helper()
-	result, err := rpc.ScrubDisks.Call(c.t.Context(), c.caller, n.endpoint, rpc.Empty{})
+	result, err := rpc.Call(c.t.Context(), c.caller, n.endpoint, protocol.ScrubDisks, protocol.Empty{})
 	require.NoError(c.t, err)
 	require.Equal(c.t, [2]int{repairedCount, damagedCount}, [2]int{result.RepairedNeedles, result.DamagedCopies}, "repaired needles and damaged copies")
 }
@@ -68,7 +70,7 @@ func TestReportedNeedleIsVerifiedBeforeItIsRepaired(t *testing.T) {
 	c.addReplica(siteA)
 	corrupt.corruptNeedle(7)
 	for _, sequence := range []int{6, 1000, 7} {
-		_, err := rpc.ReportBadNeedle.Call(t.Context(), c.gateway, corrupt.endpoint, getKey(sequence))
+		_, err := rpc.Call(t.Context(), c.gateway, corrupt.endpoint, protocol.ReportBadNeedle, getKey(sequence))
 		require.NoError(t, err)
 	}
 	waittest.WaitUntil(t, "the copy is repaired", func() bool { return bytes.Equal(slices.Concat(c.records...), corrupt.readRecords()) })
@@ -105,7 +107,7 @@ func TestJobIgnoresTheGuessedLengthsOfAGap(t *testing.T) {
 	recovered := c.loseHeaders(c.addReplica(siteA), 10, 14)
 	waittest.WaitUntil(t, "the copy is marked damaged", recovered.getCopy().IsDamaged)
 	c.addReplica(siteB)
-	job := c.newJob(rpc.BuildReplicas, recovered)
+	job := c.newJob(metadata.BuildReplicas, recovered)
 	require.NoError(t, c.runJob(job))
 	c.requireNeedles(recovered.store.FindCopy(testVolume, job.Targets[0].Copy))
 }
@@ -182,6 +184,6 @@ func TestRewriteRecordsItsTimeForScrubbing(t *testing.T) {
 	c.generateRecords(5, 1000)
 	c.addReplica(siteA)
 	target, startedAt := c.addNodes(siteA, 1)[0], time.Now()
-	require.NoError(t, c.runJob(c.newJob(rpc.BuildReplicas, target)))
+	require.NoError(t, c.runJob(c.newJob(metadata.BuildReplicas, target)))
 	require.WithinRange(t, target.getCopy().BuiltAt, startedAt, time.Now())
 }

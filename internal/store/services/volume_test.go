@@ -10,7 +10,9 @@ import (
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/needle/needletest"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/source"
@@ -40,7 +42,7 @@ func (c *testCluster) addRecord(contentLength int) {
 func (c *testCluster) addOriginal(site cluster.Site, count int) *testNode {
 	n := c.addNodes(site, 1)[0]
 	original := cluster.Original{Copy: cluster.NewRandomID[cluster.CopyID](), Disk: n.getDisk().ID, Process: n.store.GetNode().Process}
-	sink, err := n.store.OpenAppend(c.t.Context(), rpc.OpenAppendRequest{Volume: testVolume, Salt: testSalt, Original: original}, func(cluster.Sequence, error) {})
+	sink, err := n.store.OpenAppend(c.t.Context(), protocol.OpenAppendRequest{Volume: testVolume, Salt: testSalt, Original: original}, func(cluster.Sequence, error) {})
 	require.NoError(c.t, err)
 	for _, record := range c.records[:count] {
 		sink.Append(buffer.Ref{Bytes: record})
@@ -60,26 +62,26 @@ func (c *testCluster) addReplica(site cluster.Site) *testNode {
 // addStripe converts the volume, and returns the only holders that remain in the site, in order of fragment.
 func (c *testCluster) addStripe(site cluster.Site) []*testNode {
 	replica, holders := c.addReplica(site), c.addNodes(site, cluster.StripeFragments)
-	require.NoError(c.t, c.runJob(c.newJob(rpc.BuildStripe, holders...)))
+	require.NoError(c.t, c.runJob(c.newJob(metadata.BuildStripe, holders...)))
 	c.destroyNode(replica)
 	return holders
 }
 
 // newJob lists every copy as a source. Target i is fragment i.
-func (c *testCluster) newJob(kind rpc.JobKind, targets ...*testNode) rpc.Job {
-	job := rpc.Job{
-		ID: cluster.NewRandomID[cluster.JobID](), Kind: kind, Priority: rpc.PriorityRewrite,
+func (c *testCluster) newJob(kind metadata.JobKind, targets ...*testNode) protocol.Job {
+	job := protocol.Job{
+		ID: cluster.NewRandomID[cluster.JobID](), Kind: kind, Priority: metadata.PriorityRewrite,
 		Volume: testVolume, Salt: testSalt, NeedleCount: cluster.Sequence(len(c.records)),
 	}
 	for _, holder := range c.listHolders() {
 		for _, held := range holder.store.ListCopies(testVolume) {
-			job.Sources = append(job.Sources, rpc.JobSource{Endpoint: holder.endpoint, Report: held.GetReport()})
+			job.Sources = append(job.Sources, protocol.JobSource{Endpoint: holder.endpoint, Report: held.GetReport()})
 			job.Generation = max(job.Generation, held.GetInfo().Generation+1)
 		}
 	}
 	for fragment, target := range targets {
 		if target != nil {
-			job.Targets = append(job.Targets, rpc.JobTarget{
+			job.Targets = append(job.Targets, metadata.JobTarget{
 				Endpoint: target.endpoint, Process: target.store.GetNode().Process, Disk: target.getDisk().ID,
 				Copy: cluster.NewRandomID[cluster.CopyID](), Fragment: uint8(fragment),
 			})
@@ -98,13 +100,13 @@ func (c *testCluster) newJob(kind rpc.JobKind, targets ...*testNode) rpc.Job {
 	return job
 }
 
-func (c *testCluster) runJob(job rpc.Job) error {
+func (c *testCluster) runJob(job protocol.Job) error {
 	coordinator := job.Targets[0].Endpoint
 	caller := c.caller
 	if coordinator.Site != cluster.SiteA {
 		caller = c.rpc.NewClient(coordinator.Site, caller.GetIdentity().Role)
 	}
-	result, err := rpc.RunJob.Call(c.t.Context(), caller, coordinator, job)
+	result, err := rpc.Call(c.t.Context(), caller, coordinator, protocol.RunJob, job)
 	for position, report := range result.Copies {
 		if report.Info.Copy != job.Targets[position].Copy || report.Disk != job.Targets[position].Disk {
 			c.t.Errorf("result %d is %+v, expected target %+v", position, report, job.Targets[position])

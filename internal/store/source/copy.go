@@ -6,10 +6,11 @@ import (
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/index"
 	"github.com/mipic/haystore/internal/iosched"
 	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 // extentTable is an index without the entries that its holder lists as bad.
@@ -31,7 +32,7 @@ func (t extentTable) locateNeedle(sequence cluster.Sequence) index.Extent {
 // heldCopy is one file at a holder.
 type heldCopy struct {
 	holder *holder
-	report rpc.CopyReport
+	report metadata.CopyReport
 	// tables is indexed by data fragment. A replica uses the first.
 	tables [cluster.DataFragments]lazy[extentTable]
 }
@@ -47,7 +48,7 @@ func (c *heldCopy) loadTable(ctx context.Context, fragment int) (extentTable, er
 		defer payload.Release()
 		parsed, err := index.Parse(slices.Clone(payload.Bytes))
 		if err != nil {
-			return extentTable{}, rpc.Errorf(rpc.CodeCorrupt, "index of copy %s: %v", request.Copy, err)
+			return extentTable{}, errcode.Errorf(errcode.Corrupt, "index of copy %s: %v", request.Copy, err)
 		}
 		return extentTable{index: parsed, badNeedles: slices.Sorted(slices.Values(response.BadNeedles))}, nil
 	})
@@ -91,7 +92,7 @@ func (c *heldCopy) readPrefix(ctx context.Context, request RangeRequest) (buffer
 	if len(piece.Bytes) == 0 || len(piece.Bytes) > request.Length ||
 		info.Form == cluster.ParityFragment && needle.UpdateChecksum(0, piece.Bytes) != response.Checksum {
 		piece.Release()
-		return buffer.Ref{}, rpc.Errorf(rpc.CodeCorrupt, "%d bytes at offset %d of copy %s were damaged in transit", request.Length, request.Offset, info.Copy)
+		return buffer.Ref{}, errcode.Errorf(errcode.Corrupt, "%d bytes at offset %d of copy %s were damaged in transit", request.Length, request.Offset, info.Copy)
 	}
 	return piece, nil
 }

@@ -6,9 +6,10 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/iosched"
 	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // HeaderPageDuration ends a page early, so that a busy disk shortens pages rather than makes calls time out.
@@ -21,13 +22,13 @@ const (
 )
 
 // ReadCopyHeaders ends early after HeaderPageDuration, and before a range that it cannot read.
-func (c copyServer) ReadCopyHeaders(ctx context.Context, request HeadersRequest) (_ rpc.Empty, headers buffer.Ref, _ error) {
+func (c copyServer) ReadCopyHeaders(ctx context.Context, request HeadersRequest) (_ protocol.Empty, headers buffer.Ref, _ error) {
 	held, offsets := c.store.FindCopy(request.Volume, request.Copy), request.Offsets
 	switch {
 	case held == nil:
-		return rpc.Empty{}, headers, rpc.ErrNotHeld
+		return protocol.Empty{}, headers, errcode.ErrNotHeld
 	case len(offsets) == 0 || offsets[0] < 0 || !slices.IsSorted(offsets):
-		return rpc.Empty{}, headers, rpc.Errorf(rpc.CodeInvalid, "request has %d offsets, expected at least one, ascending from 0", len(offsets))
+		return protocol.Empty{}, headers, errcode.Errorf(errcode.Invalid, "request has %d offsets, expected at least one, ascending from 0", len(offsets))
 	}
 	maxSpan := int64(hardDiskHeaderSpan)
 	if held.Disk.IsFlash {
@@ -43,13 +44,13 @@ func (c copyServer) ReadCopyHeaders(ctx context.Context, request HeadersRequest)
 			Offset: offsets[0], Length: int(offsets[count-1]-offsets[0]) + needle.HeaderSize,
 		})
 		switch {
-		case rpc.GetCode(err) == rpc.CodeCorrupt && maxSpan > 0:
+		case errcode.GetCode(err) == errcode.Corrupt && maxSpan > 0:
 			maxSpan = 0 // the bad sector may lie between the headers
 			continue
 		case err != nil && len(headers.Bytes) == 0:
-			return rpc.Empty{}, headers, err
+			return protocol.Empty{}, headers, err
 		case err != nil:
-			return rpc.Empty{}, headers, nil
+			return protocol.Empty{}, headers, nil
 		}
 		for _, offset := range offsets[:count] {
 			headers.Bytes = append(headers.Bytes, span.Bytes[offset-offsets[0]:][:needle.HeaderSize]...)
@@ -57,5 +58,5 @@ func (c copyServer) ReadCopyHeaders(ctx context.Context, request HeadersRequest)
 		span.Release()
 		offsets = offsets[count:]
 	}
-	return rpc.Empty{}, headers, nil
+	return protocol.Empty{}, headers, nil
 }

@@ -5,8 +5,8 @@ import (
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 // ReadHeaders returns the verified headers of a nonempty prefix of sequences, which ascend.
@@ -57,7 +57,7 @@ func (r reader) readHeaders(ctx context.Context, sequences []cluster.Sequence) (
 }
 
 // FindEnd returns the length of the longest copy in the site, for a volume that has no final length. It fails
-// with rpc.ErrNotHeld if every holder answers that it has none.
+// with errcode.ErrNotHeld if every holder answers that it has none.
 func (s *Set) FindEnd(ctx context.Context) (end cluster.Sequence, err error) {
 	hasCopy := false
 	for distance := range OtherSite {
@@ -71,7 +71,7 @@ func (s *Set) FindEnd(ctx context.Context) (end cluster.Sequence, err error) {
 	case hasCopy:
 		return end, nil
 	case ctx.Err() == nil && s.FindFailure() == nil:
-		return 0, rpc.ErrNotHeld
+		return 0, errcode.ErrNotHeld
 	}
 	return 0, s.newMissingError(ctx, "volume "+s.options.Volume.String())
 }

@@ -8,7 +8,10 @@ import (
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/panics"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 )
 
@@ -16,14 +19,14 @@ import (
 // bytes go into copies, which answer only under a lease of their own.
 var (
 	// ListCopies returns the store's copies of a volume.
-	ListCopies = rpc.NewNodeMethod[cluster.VolumeID, []rpc.CopyReport]("ListCopies", rpc.AllowNodes|rpc.BulkData)
+	ListCopies = protocol.NewNodeMethod[cluster.VolumeID, []metadata.CopyReport]("ListCopies", protocol.AllowNodes|protocol.BulkData)
 	// ReadIndex returns an encoded index as its payload.
-	ReadIndex = rpc.NewNodeMethod[IndexRequest, IndexResponse]("ReadIndex", rpc.AllowNodes|rpc.BulkData)
+	ReadIndex = protocol.NewNodeMethod[IndexRequest, IndexResponse]("ReadIndex", protocol.AllowNodes|protocol.BulkData)
 	// ReadCopy returns a range of a record area as its payload, or a nonempty prefix of it if the disk's scheduler
 	// would make the caller wait long for the whole. Parity is verified, and the caller verifies records.
-	ReadCopy = rpc.NewNodeMethod[RangeRequest, RangeResponse]("ReadCopy", rpc.AllowNodes|rpc.BulkData)
+	ReadCopy = protocol.NewNodeMethod[RangeRequest, RangeResponse]("ReadCopy", protocol.AllowNodes|protocol.BulkData)
 	// ReadCopyHeaders returns the unverified headers at a nonempty prefix of the offsets as its payload.
-	ReadCopyHeaders = rpc.NewNodeMethod[HeadersRequest, rpc.Empty]("ReadCopyHeaders", rpc.AllowNodes|rpc.BulkData)
+	ReadCopyHeaders = protocol.NewNodeMethod[HeadersRequest, protocol.Empty]("ReadCopyHeaders", protocol.AllowNodes|protocol.BulkData)
 )
 
 // IndexRequest names the index of a replica or data fragment, or one of the four that a parity fragment keeps.
@@ -42,11 +45,11 @@ type IndexResponse struct {
 
 // RangeRequest names a range of a copy's record area. Bytes past the end of the area read as zeros.
 type RangeRequest struct {
-	Volume   cluster.VolumeID `cbor:"Volume"`
-	Copy     cluster.CopyID   `cbor:"Copy"`
-	Offset   int64            `cbor:"Offset"`
-	Length   int              `cbor:"Length"`
-	Priority rpc.JobPriority  `cbor:"Priority"`
+	Volume   cluster.VolumeID     `cbor:"Volume"`
+	Copy     cluster.CopyID       `cbor:"Copy"`
+	Offset   int64                `cbor:"Offset"`
+	Length   int                  `cbor:"Length"`
+	Priority metadata.JobPriority `cbor:"Priority"`
 	// IsDecodeInput accepts parity that fails its block checksum. The decoded needles are verified instead, so
 	// that a bad byte costs only the needle at its offset.
 	IsDecodeInput bool `cbor:"IsDecodeInput"`
@@ -60,18 +63,18 @@ type RangeResponse struct {
 
 // HeadersRequest names records of a copy by their ascending offsets in its record area.
 type HeadersRequest struct {
-	Volume   cluster.VolumeID `cbor:"Volume"`
-	Copy     cluster.CopyID   `cbor:"Copy"`
-	Offsets  []int64          `cbor:"Offsets"`
-	Priority rpc.JobPriority  `cbor:"Priority"`
+	Volume   cluster.VolumeID     `cbor:"Volume"`
+	Copy     cluster.CopyID       `cbor:"Copy"`
+	Offsets  []int64              `cbor:"Offsets"`
+	Priority metadata.JobPriority `cbor:"Priority"`
 }
 
 // LocalStore serves the same calls within the process.
 type LocalStore interface {
-	ListCopies(context.Context, cluster.VolumeID) ([]rpc.CopyReport, buffer.Ref, error)
+	ListCopies(context.Context, cluster.VolumeID) ([]metadata.CopyReport, buffer.Ref, error)
 	ReadIndex(context.Context, IndexRequest) (IndexResponse, buffer.Ref, error)
 	ReadCopy(context.Context, RangeRequest) (RangeResponse, buffer.Ref, error)
-	ReadCopyHeaders(context.Context, HeadersRequest) (rpc.Empty, buffer.Ref, error)
+	ReadCopyHeaders(context.Context, HeadersRequest) (protocol.Empty, buffer.Ref, error)
 }
 
 // Distance orders holders by the cost of reading from them.
@@ -94,11 +97,11 @@ type holder struct {
 	// failure is the error of the last call, if the holder did not answer it. Further calls fail at once, so that
 	// a stalled holder costs one timeout.
 	failure atomic.Pointer[error]
-	copies  lazy[[]rpc.CopyReport]
+	copies  lazy[[]metadata.CopyReport]
 }
 
-func (h *holder) listCopies(ctx context.Context) ([]rpc.CopyReport, error) {
-	return h.copies.get(func() ([]rpc.CopyReport, error) {
+func (h *holder) listCopies(ctx context.Context) ([]metadata.CopyReport, error) {
+	return h.copies.get(func() ([]metadata.CopyReport, error) {
 		// This call does not wait for the disk.
 		copies, _, err := callHolder(ctx, h, h.options.Timeout/5, ListCopies, h.options.Local.ListCopies, h.options.Volume)
 		return copies, err
@@ -106,7 +109,7 @@ func (h *holder) listCopies(ctx context.Context) ([]rpc.CopyReport, error) {
 }
 
 func callHolder[Request, Response any](
-	ctx context.Context, h *holder, timeout time.Duration, method rpc.Method[Request, Response],
+	ctx context.Context, h *holder, timeout time.Duration, method protocol.Method[Request, Response],
 	callLocal func(context.Context, Request) (Response, buffer.Ref, error), request Request,
 ) (response Response, payload buffer.Ref, err error) {
 	if failure := h.failure.Load(); failure != nil {
@@ -117,7 +120,7 @@ func callHolder[Request, Response any](
 	if h.distance == SameStore {
 		response, payload, err = callDetached(callCtx, callLocal, request)
 	} else {
-		response, payload, err = method.CallPayload(callCtx, h.options.Client, h.endpoint, request)
+		response, payload, err = rpc.CallPayload(callCtx, h.options.Client, h.endpoint, method, request)
 	}
 	if ctx.Err() == nil && isTransient(err) {
 		failure := fmt.Errorf("store %s does not answer: %w", h.endpoint.Address, err)
@@ -153,6 +156,6 @@ func callDetached[Request, Response any](
 
 // isTransient tells a failure to get an answer from the answer that a copy is corrupt or gone.
 func isTransient(err error) bool {
-	code := rpc.GetCode(err)
-	return code != rpc.CodeOK && code != rpc.CodeCorrupt && code != rpc.CodeNotHeld
+	code := errcode.GetCode(err)
+	return code != errcode.OK && code != errcode.Corrupt && code != errcode.NotHeld
 }

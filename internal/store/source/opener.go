@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/sitelink"
 	"github.com/mipic/haystore/internal/store"
@@ -70,7 +71,7 @@ func (o *Opener) ReportBadNeedle(holder cluster.Endpoint, key cluster.NeedleKey)
 			defer o.reportSlots.Release(1)
 			ctx, cancel := context.WithTimeout(context.Background(), reportTimeout)
 			defer cancel()
-			_, _ = rpc.ReportBadNeedle.Call(ctx, o.client, holder, key)
+			_, _ = rpc.Call(ctx, o.client, holder, protocol.ReportBadNeedle, key)
 		}()
 	}
 }

@@ -7,9 +7,10 @@ import (
 
 	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/iosched"
 	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/volume"
 )
@@ -25,7 +26,7 @@ type copyServer struct {
 	store *store.Store
 }
 
-func (c copyServer) ListCopies(ctx context.Context, id cluster.VolumeID) (reports []rpc.CopyReport, _ buffer.Ref, err error) {
+func (c copyServer) ListCopies(ctx context.Context, id cluster.VolumeID) (reports []metadata.CopyReport, _ buffer.Ref, err error) {
 	if len(c.store.ListCopies(id)) == 0 {
 		// A store that is still mounting must not claim that it has none.
 		ctx, cancel := context.WithTimeout(ctx, mountTimeout)
@@ -46,9 +47,9 @@ func (c copyServer) ReadIndex(_ context.Context, request IndexRequest) (response
 	held := c.store.FindCopy(request.Volume, request.Copy)
 	switch {
 	case held == nil:
-		return response, buffer.Ref{}, rpc.ErrNotHeld
+		return response, buffer.Ref{}, errcode.ErrNotHeld
 	case request.Fragment < 0 || request.Fragment >= cluster.DataFragments:
-		return response, buffer.Ref{}, rpc.Errorf(rpc.CodeInvalid, "fragment is %d, expected a data fragment", request.Fragment)
+		return response, buffer.Ref{}, errcode.Errorf(errcode.Invalid, "fragment is %d, expected a data fragment", request.Fragment)
 	case held.GetInfo().Form != cluster.ParityFragment:
 		// The list comes first: a patch in between only corrects the index and shortens the list.
 		response.BadNeedles = held.ListBadNeedles()
@@ -65,7 +66,7 @@ func (c copyServer) ReadIndex(_ context.Context, request IndexRequest) (response
 func (c copyServer) ReadCopy(ctx context.Context, request RangeRequest) (response RangeResponse, data buffer.Ref, err error) {
 	held := c.store.FindCopy(request.Volume, request.Copy)
 	if held == nil {
-		return response, data, rpc.ErrNotHeld
+		return response, data, errcode.ErrNotHeld
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxTurnTimeout)
 	defer cancel()

@@ -8,7 +8,7 @@
 //  3. each choice of four fragments of a stripe in the site,
 //  4. the same in the other site.
 //
-// A needle that cannot be obtained is an error, except in VisitIntactNeedles. The error has rpc.CodeCorrupt if
+// A needle that cannot be obtained is an error, except in VisitIntactNeedles. The error has errcode.Corrupt if
 // every holder answered, and otherwise a later attempt may succeed.
 package source
 
@@ -20,6 +20,8 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/sitelink"
 )
@@ -28,7 +30,7 @@ import (
 type Options struct {
 	Volume   cluster.VolumeID
 	Salt     uint32
-	Priority rpc.JobPriority
+	Priority metadata.JobPriority
 	// Holders lists the stores that may have copies, in order of preference within each distance.
 	Holders []cluster.Endpoint
 	// IsUsable filters the copies that the holders list. It may be nil.
@@ -82,7 +84,7 @@ func NewSet(options Options) *Set {
 // forgetFailures.
 func (s *Set) loadTier(ctx context.Context, distance Distance) tier {
 	loaded, _ := s.tiers[distance].get(func() (tier, error) {
-		listings := make([][]rpc.CopyReport, len(s.holders))
+		listings := make([][]metadata.CopyReport, len(s.holders))
 		var calls sync.WaitGroup
 		for position, candidate := range s.holders {
 			if candidate.distance == distance {
@@ -181,7 +183,7 @@ func (s *Set) newMissingError(ctx context.Context, what string) error {
 		return context.Cause(ctx)
 	}
 	if failure := s.FindFailure(); failure != nil {
-		return rpc.Errorf(rpc.CodeUnavailable, "no reachable copy has %s intact: %v", what, failure)
+		return errcode.Errorf(errcode.Unavailable, "no reachable copy has %s intact: %v", what, failure)
 	}
-	return rpc.Errorf(rpc.CodeCorrupt, "no copy on %d stores has %s intact", len(s.holders), what)
+	return errcode.Errorf(errcode.Corrupt, "no copy on %d stores has %s intact", len(s.holders), what)
 }

@@ -12,17 +12,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/vfs"
 )
 
 const testCluster = "c1"
 
 var testFrames = []Frame{
-	{rpc.Cursor{Incarnation: 5, Version: 6}, []Entry{{7, Complete, roaring.BitmapOf(1, 9)}, {8, Incomplete, roaring.BitmapOf(0)}, {9, Complete, nil}}},
-	{rpc.Cursor{Incarnation: 5, Version: 7}, []Entry{{7, Complete, roaring.BitmapOf(3)}, {8, Emptied, roaring.BitmapOf(0, 1, 2, 3)}, {9, Removed, nil}}},
-	{rpc.Cursor{Incarnation: 5, Version: 8}, nil},
+	{metadata.Cursor{Incarnation: 5, Version: 6}, []Entry{{7, Complete, roaring.BitmapOf(1, 9)}, {8, Incomplete, roaring.BitmapOf(0)}, {9, Complete, nil}}},
+	{metadata.Cursor{Incarnation: 5, Version: 7}, []Entry{{7, Complete, roaring.BitmapOf(3)}, {8, Emptied, roaring.BitmapOf(0, 1, 2, 3)}, {9, Removed, nil}}},
+	{metadata.Cursor{Incarnation: 5, Version: 8}, nil},
 }
 
 func encodeFile(frames ...Frame) []byte {
@@ -101,7 +101,7 @@ func TestPowerLossAndErrorsKeepEverySyncedFrame(t *testing.T) {
 		for number := start; number < end; number++ {
 			tombstones.Add(uint32(3 * number))
 		}
-		return Frame{rpc.Cursor{Version: end}, []Entry{{1, Complete, tombstones}}}
+		return Frame{metadata.Cursor{Version: end}, []Entry{{1, Complete, tombstones}}}
 	}
 	for seed := range uint64(100) {
 		random, memory := rand.New(rand.NewPCG(seed, 0)), vfs.NewMemory()

@@ -16,8 +16,8 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/rpc"
 )
 
 const (
@@ -63,14 +63,14 @@ type Entry struct {
 // Frame is one atomic change.
 type Frame struct {
 	// Cursor is a position in the directory of the disk's site.
-	Cursor  rpc.Cursor
+	Cursor  metadata.Cursor
 	Entries []Entry
 }
 
 // Contents is the result of a sequence of frames.
 type Contents struct {
 	Cluster string
-	Cursor  rpc.Cursor
+	Cursor  metadata.Cursor
 	// Volumes has those that are Complete or Incomplete.
 	Volumes map[cluster.VolumeID]Entry
 	Emptied []Entry
@@ -96,7 +96,7 @@ func appendFrame(output []byte, frame Frame, previousChecksum uint32) (_ []byte,
 	for _, entry := range frame.Entries {
 		var bitmap []byte
 		if entry.Tombstones != nil && !entry.Tombstones.IsEmpty() {
-			bitmap = rpc.EncodeBitmap(entry.Tombstones.Clone())
+			bitmap = metadata.EncodeBitmap(entry.Tombstones.Clone())
 		}
 		output = append(endian.AppendUint64(output, uint64(entry.Volume)), byte(entry.State))
 		output = append(endian.AppendUint32(output, uint32(len(bitmap))), bitmap...)
@@ -164,7 +164,7 @@ func parseFrameBody(body []byte) (frame Frame, err error) {
 	if len(body) < cursorSize {
 		return frame, io.ErrUnexpectedEOF
 	}
-	frame.Cursor = rpc.Cursor{Incarnation: cluster.Incarnation(endian.Uint32(body)), Version: endian.Uint64(body[4:])}
+	frame.Cursor = metadata.Cursor{Incarnation: cluster.Incarnation(endian.Uint32(body)), Version: endian.Uint64(body[4:])}
 	for body = body[cursorSize:]; len(body) > 0; {
 		if len(body) < entryHeaderSize || int(endian.Uint32(body[9:])) > len(body)-entryHeaderSize {
 			return frame, io.ErrUnexpectedEOF
@@ -174,7 +174,7 @@ func parseFrameBody(body []byte) (frame Frame, err error) {
 			return frame, fmt.Errorf("volume %s has the unknown state %d", entry.Volume, entry.State)
 		}
 		bitmap := body[entryHeaderSize:][:endian.Uint32(body[9:])]
-		if entry.Tombstones, err = rpc.DecodeBitmap(bitmap); err != nil {
+		if entry.Tombstones, err = metadata.DecodeBitmap(bitmap); err != nil {
 			return frame, fmt.Errorf("volume %s: %w", entry.Volume, err)
 		}
 		frame.Entries, body = append(frame.Entries, entry), body[entryHeaderSize+len(bitmap):]

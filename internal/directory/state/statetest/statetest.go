@@ -10,8 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // T is the part of testing.TB that rapid.T also has.
@@ -104,7 +105,7 @@ func (m *Machine) AddStore(name string, process cluster.ProcessID, disk cluster.
 // SendScanPage sends the next page of a full scan, and reports whether the receiver has imported everything.
 func (m *Machine) SendScanPage(receiver *Machine, maxBytes int) bool {
 	meta := receiver.MustGetMeta()
-	page := rpc.ScanPage{Receiver: meta.Incarnation, Start: meta.Imported}
+	page := metadata.ScanPage{Receiver: meta.Incarnation, Start: meta.Imported}
 	facts, end, err := m.ReadScanPage(page.Start, maxBytes)
 	require.NoError(m.t, err)
 	page.End = end
@@ -131,38 +132,38 @@ func (m *Machine) SendOutbox(receiver *Machine) {
 
 const needleBytes = 1 << 20
 
-// MeasureGarbage answers rpc.MeasureGarbage for a shard whose needles are of equal size.
-func MeasureGarbage(shard rpc.CopyReport, garbage *roaring.Bitmap) rpc.GarbageMeasurement {
+// MeasureGarbage answers protocol.MeasureGarbage for a shard whose needles are of equal size.
+func MeasureGarbage(shard metadata.CopyReport, garbage *roaring.Bitmap) metadata.GarbageMeasurement {
 	start, droppedCount := shard.Info.Stripe.Bounds[shard.Info.Fragment], int64(shard.DroppedCount)
 	garbageCount := int64(garbage.CardinalityInRange(uint64(start), uint64(shard.End))) - droppedCount
-	return rpc.GarbageMeasurement{
+	return metadata.GarbageMeasurement{
 		GarbageCount: garbageCount, GarbageBytes: garbageCount * needleBytes,
 		TotalBytes: (int64(shard.End-start) - droppedCount) * needleBytes, MaxRecordBytes: needleBytes,
 	}
 }
 
 // NewJobOutput returns the copies that a job builds. countDropped counts the tombstones in a range.
-func NewJobOutput(job rpc.Job, countDropped func(start, end cluster.Sequence) uint32) (copies []rpc.CopyReport) {
+func NewJobOutput(job protocol.Job, countDropped func(start, end cluster.Sequence) uint32) (copies []metadata.CopyReport) {
 	stripe := cluster.Stripe{ID: job.ID}
 	for index := range stripe.Bounds {
 		stripe.Bounds[index] = job.NeedleCount * cluster.Sequence(index) / cluster.DataFragments
 	}
-	if job.Kind == rpc.RebuildFragments {
+	if job.Kind == metadata.RebuildFragments {
 		stripe = job.Sources[0].Report.Info.Stripe
 	}
 	for _, target := range job.Targets {
 		info := cluster.CopyInfo{Volume: job.Volume, Copy: target.Copy, Salt: job.Salt, Generation: job.Generation}
 		start, end := cluster.Sequence(0), job.NeedleCount
 		sizeBytes := int64(uint32(end)-countDropped(start, end)) * needleBytes
-		if job.Kind != rpc.BuildReplicas {
+		if job.Kind != metadata.BuildReplicas {
 			info.Form, info.Fragment, info.Stripe = cluster.ParityFragment, target.Fragment, stripe
 			sizeBytes /= cluster.DataFragments
 			if target.Fragment < cluster.DataFragments {
 				info.Form, start, end = cluster.DataFragment, stripe.Bounds[target.Fragment], stripe.Bounds[target.Fragment+1]
 			}
 		}
-		report := rpc.CopyReport{Info: info, Disk: target.Disk, End: end, SizeBytes: sizeBytes}
-		if job.Kind != rpc.RebuildFragments {
+		report := metadata.CopyReport{Info: info, Disk: target.Disk, End: end, SizeBytes: sizeBytes}
+		if job.Kind != metadata.RebuildFragments {
 			report.DroppedCount = countDropped(start, end)
 		}
 		copies = append(copies, report)

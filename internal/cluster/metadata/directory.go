@@ -1,0 +1,39 @@
+package metadata
+
+import (
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+// CopyReport is the state of one copy.
+type CopyReport struct {
+	Info cluster.CopyInfo `cbor:"Info"`
+	Disk cluster.DiskID   `cbor:"Disk"`
+	// End is one more than the last sequence number that the copy covers.
+	End       cluster.Sequence `cbor:"End"`
+	SizeBytes int64            `cbor:"SizeBytes"`
+	// DroppedCount is the number of deleted or missing needles that the copy omits.
+	DroppedCount uint32 `cbor:"DroppedCount"`
+	// Open is set while the copy takes appends.
+	Open bool `cbor:"Open"`
+	// Damaged is set if the store could not repair the copy in place.
+	Damaged bool `cbor:"Damaged"`
+	// Omitted lists the needles of DroppedCount, unless all of them were deleted when the copy was built.
+	Omitted NeedleSet `cbor:"Omitted,omitzero" since:"2"`
+	// HasUnreadTail is set if a part of the file that cannot be read may hold needles from End on.
+	HasUnreadTail bool `cbor:"HasUnreadTail,omitempty" since:"2"`
+}
+
+// Cursor is a position in one directory's history. A cursor of another incarnation counts as zero.
+type Cursor struct {
+	Incarnation cluster.Incarnation `cbor:"Incarnation"`
+	Version     uint64              `cbor:"Version"`
+}
+
+// NodeRecord is a node as its directory sees it.
+type NodeRecord struct {
+	Node    cluster.Node   `cbor:"Node"`
+	Health  cluster.Health `cbor:"Health"`
+	Removed bool           `cbor:"Removed"`
+	// ImpairedDisks lists those of the node's disks that are suspect or down.
+	ImpairedDisks []cluster.DiskID `cbor:"ImpairedDisks,omitempty" since:"2"`
+}

@@ -1,0 +1,43 @@
+package metadata
+
+import (
+	"encoding/binary"
+	"hash/fnv"
+
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+// InventoryDigest divides copies into buckets by their IDs, and holds the sum of the hashes in each bucket.
+type InventoryDigest [64]uint64
+
+// BucketSet has one bit for each bucket of an InventoryDigest.
+type BucketSet uint64
+
+func getBucket(id cluster.CopyID) int { return int(id % cluster.CopyID(len(InventoryDigest{}))) }
+
+// ContainsCopy reports whether the copy's bucket is in the set.
+func (s BucketSet) ContainsCopy(id cluster.CopyID) bool { return s>>getBucket(id)&1 != 0 }
+
+// AddCopy adds the copy's hash to its bucket.
+func (d *InventoryDigest) AddCopy(report CopyReport) {
+	d[getBucket(report.Info.Copy)] += HashCopy(report)
+}
+
+// HashCopy hashes the copy's identifiers and the fields that can change. An open copy has no length yet.
+// The directory stores sums of these hashes, so the function is part of its format.
+func HashCopy(report CopyReport) uint64 {
+	fields := [...]uint64{uint64(report.Info.Volume), uint64(report.Info.Copy), 0, 0, 0}
+	if !report.Open {
+		fields[2], fields[3] = uint64(report.End)+1, uint64(report.SizeBytes)
+	}
+	if report.Damaged {
+		fields[4] = 1
+	}
+	encoded := make([]byte, 0, 8*len(fields))
+	for _, field := range fields {
+		encoded = binary.LittleEndian.AppendUint64(encoded, field)
+	}
+	hash := fnv.New64a()
+	_, _ = hash.Write(encoded) // documented never to fail
+	return hash.Sum64()
+}

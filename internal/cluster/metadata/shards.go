@@ -1,0 +1,42 @@
+package metadata
+
+import (
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+// JobKind selects what a job builds.
+type JobKind uint8
+
+// The kinds of job.
+const (
+	// BuildReplicas writes each target as a replica without the deleted needles. It serves replica repair,
+	// moves, compaction, and the recovery of a stripe with fewer than four fragments.
+	BuildReplicas JobKind = iota
+	// BuildStripe writes six targets as a new stripe without the deleted needles. It serves conversion and the
+	// compaction of a stripe.
+	BuildStripe
+	// RebuildFragments restores fragments of an existing stripe byte for byte. It serves repair and moves.
+	RebuildFragments
+)
+
+// JobPriority orders background work on a disk, most urgent first.
+type JobPriority uint8
+
+// The priorities of background work.
+const (
+	// PriorityCritical is a repair of data that has no redundancy left in its site.
+	PriorityCritical JobPriority = iota
+	PriorityRepair
+	PriorityRewrite
+	PriorityScrub
+)
+
+// JobTarget is a copy to build.
+type JobTarget struct {
+	Endpoint cluster.Endpoint `cbor:"Endpoint"`
+	// Process is the only store process that may build the copy.
+	Process  cluster.ProcessID `cbor:"Process"`
+	Disk     cluster.DiskID    `cbor:"Disk"`
+	Copy     cluster.CopyID    `cbor:"Copy"`
+	Fragment uint8             `cbor:"Fragment"`
+}

@@ -1,0 +1,84 @@
+package metadata
+
+import (
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+// Facts only grow, so they can be imported in any order and any number of times.
+type Facts struct {
+	Volumes    []VolumeFact   `cbor:"Volumes,omitempty" json:"Volumes"`
+	Tombstones []TombstoneSet `cbor:"Tombstones,omitempty" json:"Tombstones"`
+}
+
+// IsEmpty reports whether there is no fact.
+func (f Facts) IsEmpty() bool { return len(f.Volumes)+len(f.Tombstones) == 0 }
+
+// VolumeFact says that a volume exists and, if Sealed is set, how many needles it has. Merge combines two.
+type VolumeFact struct {
+	Volume      cluster.Volume   `json:"Volume"`
+	Spare       bool             `json:"Spare"`
+	Sealed      bool             `json:"Sealed"`
+	FinalLength cluster.Sequence `json:"FinalLength"`
+	// IsExact is set if no needle from FinalLength on was acknowledged. Otherwise the length is provisional.
+	IsExact bool `json:"IsExact,omitempty" since:"2"`
+	// Unanswered has the write replicas that may still raise a provisional length.
+	Unanswered WriteReplicaSet `json:"Unanswered,omitempty" since:"2"`
+	// Unacknowledged has the needles that both sites lack, and that lay beyond every write replica that answered.
+	Unacknowledged NeedleSet `json:"Unacknowledged,omitzero" since:"2"`
+	// AcceptedLoss has the needles that an administrator has given up.
+	AcceptedLoss NeedleSet `json:"AcceptedLoss,omitzero" since:"2"`
+	// LossEpoch rises when restored needles leave those two sets, so that a second loss raises an alarm.
+	LossEpoch uint32 `json:"LossEpoch,omitempty" since:"2"`
+	// ExpiryVotes has one bit for each site that has seen Volume.ExpiresUnix pass.
+	ExpiryVotes uint8 `json:"ExpiryVotes,omitempty" since:"2"`
+}
+
+// TombstoneSet is a set of deleted needles of one volume, in the portable Roaring format.
+type TombstoneSet struct {
+	_      struct{}         `cbor:",toarray"`
+	Volume cluster.VolumeID `json:"Volume"`
+	Bitmap []byte           `json:"Bitmap"`
+}
+
+// ScanPosition is a position in a full scan, which covers all volumes and then all tombstones.
+type ScanPosition struct {
+	InTombstones bool             `cbor:"InTombstones"`
+	NextVolume   cluster.VolumeID `cbor:"NextVolume"`
+	Complete     bool             `cbor:"Complete"`
+}
+
+// ScanPage says which part of a full scan a request carries.
+type ScanPage struct {
+	// Receiver is the directory for which the scan began. Any other ignores the page.
+	Receiver cluster.Incarnation `cbor:"Receiver"`
+	Start    ScanPosition        `cbor:"Start"`
+	End      ScanPosition        `cbor:"End"`
+}
+
+// PeerIdentity introduces a directory to the other site.
+type PeerIdentity struct {
+	Incarnation cluster.Incarnation `cbor:"Incarnation"`
+	// Keys are all keys that the directory knows, including its own.
+	Keys []cluster.Key `cbor:"Keys"`
+	// Origin is the incarnation that the directory was bootstrapped with. Zero means Incarnation.
+	Origin cluster.Incarnation `cbor:"Origin,omitempty" since:"2"`
+	// Version is the directory's position, and EpochStart the first version under its current leader.
+	Version    uint64 `cbor:"Version,omitempty" since:"2"`
+	EpochStart uint64 `cbor:"EpochStart,omitempty" since:"2"`
+	IsImported bool   `cbor:"IsImported,omitempty" since:"2"`
+	// Peer, PeerOrigin and Marks are what the directory remembers of the other site's.
+	Peer       cluster.Incarnation `cbor:"Peer,omitempty" since:"2"`
+	PeerOrigin cluster.Incarnation `cbor:"PeerOrigin,omitempty" since:"2"`
+	Marks      PeerMarks           `cbor:"Marks,omitempty" since:"2"`
+}
+
+// PushFactsRequest is imported atomically. A sender that the receiver knows to be replaced gets errcode.Conflict.
+type PushFactsRequest struct {
+	Sender PeerIdentity `cbor:"Sender"`
+	Facts  Facts        `cbor:"Facts"`
+	Page   *ScanPage    `cbor:"Page"`
+	// ClusterVersion is the sender's. The receiver commits it first, because the facts may need it.
+	ClusterVersion cluster.Version `cbor:"ClusterVersion,omitempty" since:"2"`
+	// IsRepair marks tombstones that the receiver should have already, and that are sent because digests differ.
+	IsRepair bool `cbor:"IsRepair,omitempty" since:"2"`
+}

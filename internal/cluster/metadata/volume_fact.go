@@ -1,0 +1,62 @@
+// Package metadata has the records that processes both store and exchange. A change to one is a change of a stored format.
+package metadata
+
+import (
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+// WriteReplicaSet has one bit for each element of cluster.Volume.Originals.
+type WriteReplicaSet uint8
+
+// NewWriteReplicaSet returns the set with one write replica.
+func NewWriteReplicaSet(site cluster.Site, index int) WriteReplicaSet {
+	return 1 << (int(site)*cluster.ReplicasPerSite + index)
+}
+
+// Merge returns what follows from two facts about one volume. It is commutative, associative and idempotent.
+// Every exact length covers all acknowledged needles, so the least one does. A provisional length only says that its
+// needles were seen, so the greatest one counts.
+func (f VolumeFact) Merge(other VolumeFact) VolumeFact {
+	switch {
+	case !other.Sealed || f.IsExact && !other.IsExact:
+	case !f.Sealed || other.IsExact && !f.IsExact:
+		f.Sealed, f.IsExact, f.FinalLength, f.Unanswered = true, other.IsExact, other.FinalLength, other.Unanswered
+	case f.IsExact:
+		f.FinalLength = min(f.FinalLength, other.FinalLength)
+	default:
+		f.FinalLength, f.Unanswered = max(f.FinalLength, other.FinalLength), f.Unanswered&other.Unanswered
+	}
+	if other.LossEpoch > f.LossEpoch {
+		f.Unacknowledged, f.AcceptedLoss, f.LossEpoch = other.Unacknowledged, other.AcceptedLoss, other.LossEpoch
+	} else if other.LossEpoch == f.LossEpoch {
+		f.Unacknowledged, f.AcceptedLoss = f.Unacknowledged.Union(other.Unacknowledged), f.AcceptedLoss.Union(other.AcceptedLoss)
+	}
+	// An expired volume has no needle to keep.
+	if f.ExpiryVotes |= other.ExpiryVotes; f.IsExpired() {
+		f.Sealed, f.IsExact, f.FinalLength, f.Unanswered = true, true, 0, 0
+	}
+	return f
+}
+
+// HasExpiryVote reports whether a site has seen the volume's expiry pass.
+func (f VolumeFact) HasExpiryVote(site cluster.Site) bool { return f.ExpiryVotes&(1<<site) != 0 }
+
+// IsExpired reports whether both sites have.
+func (f VolumeFact) IsExpired() bool {
+	return f.Volume.ExpiresUnix != 0 && f.HasExpiryVote(cluster.SiteA) && f.HasExpiryVote(cluster.SiteB)
+}
+
+// IsLengthConfirmed reports whether the length is exact, or every write replica has answered or was given up.
+func (f VolumeFact) IsLengthConfirmed() bool { return f.Sealed && f.Unanswered == 0 }
+
+// ListUnansweredNodes returns the nodes on which the write replicas in Unanswered were created.
+func (f VolumeFact) ListUnansweredNodes() (names []string) {
+	for site, originals := range f.Volume.Originals {
+		for index, original := range originals {
+			if f.Unanswered&NewWriteReplicaSet(cluster.Site(site), index) != 0 {
+				names = append(names, original.Node)
+			}
+		}
+	}
+	return names
+}

@@ -1,0 +1,5 @@
+package protocol
+
+// GetSiteTime returns HeartbeatResponse.SiteUnixMilli to the members of both directories, and to a gateway that gets
+// none from its own site.
+var GetSiteTime = NewDirectoryMethod[Empty, int64]("GetSiteTime", AllowAll|LeaderOnly)

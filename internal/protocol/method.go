@@ -1,0 +1,63 @@
+// Package protocol declares the methods that processes call on each other, and their messages. It does no I/O:
+// package rpc carries the calls.
+package protocol
+
+import (
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+// Flags say who may call a method and how calls travel.
+type Flags uint16
+
+// The flags of a method.
+const (
+	AllowLocalNode Flags = 1 << iota
+	AllowRemoteNode
+	AllowLocalDirectory
+	AllowRemoteDirectory
+	// BulkData marks calls that carry object bytes. Their handlers may not notice a cancellation.
+	BulkData
+	// Multiplexed is for the transport, which sets it to dial a multiplexed connection. No method has it.
+	Multiplexed
+	// LeaderOnly marks calls that only a directory's leader serves.
+	LeaderOnly
+	// PrefersLeader marks calls that any member serves, and that try the last known leader first.
+	PrefersLeader
+	// LongPoll marks calls whose slowness is no reason to try another directory member.
+	LongPoll
+	// Unpaced marks streams whose owner does its own pacing, and needs the kernel to send a whole window at once.
+	Unpaced
+	// Frequent marks control calls that use the peer's one pooled connection while it is idle, which takes a fraction of
+	// the CPU time and packets of HTTP/2. Their handlers must end without a cancellation. Only directories serve them,
+	// because a node's pooled connections may be plaintext.
+	Frequent
+
+	AllowNodes       = AllowLocalNode | AllowRemoteNode
+	AllowDirectories = AllowLocalDirectory | AllowRemoteDirectory
+	AllowAll         = AllowNodes | AllowDirectories
+)
+
+// Empty is a message without fields.
+type Empty struct{}
+
+// Descriptor is the part of a method that does not depend on its message types.
+type Descriptor struct {
+	Name   string
+	Server cluster.Role
+	Flags  Flags
+}
+
+// Method is a typed remote procedure.
+type Method[Request, Response any] struct {
+	Descriptor
+}
+
+// NewNodeMethod declares a method that nodes serve.
+func NewNodeMethod[Request, Response any](name string, flags Flags) Method[Request, Response] {
+	return declareMethod[Request, Response](Descriptor{Name: name, Server: cluster.NodeRole, Flags: flags})
+}
+
+// NewDirectoryMethod declares a method that directory members serve.
+func NewDirectoryMethod[Request, Response any](name string, flags Flags) Method[Request, Response] {
+	return declareMethod[Request, Response](Descriptor{Name: name, Server: cluster.DirectoryRole, Flags: flags})
+}

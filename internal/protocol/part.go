@@ -1,0 +1,61 @@
+package protocol
+
+import (
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+// Calls about the parts of large objects.
+var (
+	// ConfirmParts asks a store, under its lease, which of the parts it holds without a tombstone or an upload fence.
+	ConfirmParts = NewNodeMethod[PartList, ConfirmPartsResponse]("ConfirmParts", AllowNodes)
+	// ScanParts asks a store which needles of a volume are parts, and which parts its manifests name.
+	ScanParts = NewNodeMethod[ScanPartsRequest, ScanPartsResponse]("ScanParts", AllowLocalDirectory)
+	// ListPartsInUse asks a gateway for the parts of its uploads in progress. It waits for their appends in flight.
+	ListPartsInUse = NewNodeMethod[Empty, PartsInUse]("ListPartsInUse", AllowLocalDirectory)
+	// CollectParts returns the progress of the given pass of the collector. For an unknown one it requests a new pass.
+	CollectParts = NewDirectoryMethod[CollectionPass, CollectionPass]("CollectParts", AllowRemoteDirectory|LeaderOnly)
+)
+
+// PartList names parts.
+type PartList struct {
+	Parts []cluster.NeedleKey `cbor:"Parts"`
+}
+
+// ConfirmPartsResponse is a store's confirmation.
+type ConfirmPartsResponse struct {
+	// Shards parallels the request's parts. Each element is the replica that holds the part, or zero.
+	Shards []cluster.CopyID `cbor:"Shards"`
+}
+
+// ScanPartsRequest names the needles to examine.
+type ScanPartsRequest struct {
+	Volume    cluster.VolumeID   `cbor:"Volume"`
+	Originals []cluster.Original `cbor:"Originals"`
+	// Needles is a set of sequence numbers in the portable Roaring format.
+	Needles []byte `cbor:"Needles"`
+}
+
+// ScanPartsResponse covers some of the requested needles, and at least one if the store can read any.
+type ScanPartsResponse struct {
+	// Examined is the set of needles that Parts and NamedParts account for.
+	Examined   []byte              `cbor:"Examined"`
+	Parts      []cluster.Sequence  `cbor:"Parts"`
+	NamedParts []cluster.NeedleKey `cbor:"NamedParts"`
+	// AcknowledgedEnd is set by a write replica whose process has run since the volume's creation. No needle from there
+	// on was acknowledged before the call.
+	AcknowledgedEnd *cluster.Sequence `cbor:"AcknowledgedEnd"`
+}
+
+// PartsInUse is the answer of one gateway process.
+type PartsInUse struct {
+	Process cluster.ProcessID   `cbor:"Process"`
+	Parts   []cluster.NeedleKey `cbor:"Parts"`
+}
+
+// CollectionPass is one search of a site's volumes for abandoned parts.
+type CollectionPass struct {
+	Number     uint64 `cbor:"Number"`
+	IsFinished bool   `cbor:"IsFinished"`
+	// Problem says why a finished pass left some volumes out.
+	Problem string `cbor:"Problem"`
+}

@@ -1,0 +1,24 @@
+package protocol
+
+import (
+	"github.com/mipic/haystore/internal/cluster"
+)
+
+// CheckLease succeeds if the store holds the needle's volume under a lease, and has no tombstone for it.
+var CheckLease = NewNodeMethod[cluster.NeedleKey, Empty]("CheckLease", AllowLocalNode)
+
+// GetCondition asks a gateway whether it could take another's reads.
+var GetCondition = NewNodeMethod[Empty, GatewayCondition]("GetCondition", AllowNodes)
+
+// GatewayCondition is the result of a gateway's latest probes.
+type GatewayCondition struct {
+	IsHealthy bool `cbor:"IsHealthy"`
+}
+
+// SiteCondition is what a directory's leader knows about its site's ability to serve.
+type SiteCondition struct {
+	// UnreadableShare is the share of volumes that only the other site can serve.
+	UnreadableShare float32 `cbor:"UnreadableShare"`
+	// UploadProblem is empty if the site can open volumes.
+	UploadProblem string `cbor:"UploadProblem"`
+}

@@ -1,0 +1,196 @@
+package protocol
+
+import (
+	"context"
+	"time"
+
+	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/needle"
+)
+
+// Calls that a node serves. A read returns its bytes as the reply's payload, and the caller verifies them.
+var (
+	// Ping is served by every node, whatever its roles.
+	Ping = NewNodeMethod[Empty, Empty]("Ping", AllowAll)
+	// ReadNeedle reads from any copy on the store, under a lease. errcode.Deleted is evidence of a tombstone.
+	ReadNeedle = NewNodeMethod[ReadRequest, ReadResponse]("ReadNeedle", AllowNodes|BulkData)
+	// DecodeNeedle asks a parity holder to reconstruct the range from the other fragments, under its lease.
+	DecodeNeedle = NewNodeMethod[DecodeRequest, ReadResponse]("DecodeNeedle", AllowLocalNode|BulkData)
+	// ReadFromSite asks a gateway to read the range from the holders in its own site only.
+	ReadFromSite = NewNodeMethod[SiteReadRequest, ReadResponse]("ReadFromSite", AllowNodes|BulkData)
+	// ReportBadNeedle asks a store to verify a needle that failed a reader's check, and to repair it.
+	ReportBadNeedle = NewNodeMethod[cluster.NeedleKey, Empty]("ReportBadNeedle", AllowNodes)
+	// FenceCopy permanently ends appends to an original, and prevents its creation if it does not exist yet.
+	FenceCopy = NewNodeMethod[FenceRequest, FenceResponse]("FenceCopy", AllowDirectories)
+	// RunJob makes the store coordinate a job until it ends or the caller disconnects.
+	RunJob = NewNodeMethod[Job, JobResult]("RunJob", AllowLocalDirectory)
+	// ScrubDisks verifies every copy on the store at once, and replies when it has finished.
+	ScrubDisks = NewNodeMethod[Empty, ScrubResult]("ScrubDisks", AllowLocalDirectory)
+)
+
+// ReadRequest names a byte range of a needle's record, with offset 0 at its header. A Length of zero checks the
+// lease and the tombstone without reading the disk.
+type ReadRequest struct {
+	Needle cluster.NeedleKey `cbor:"Needle"`
+	Offset int               `cbor:"Offset"`
+	Length int               `cbor:"Length"`
+	// MaxWait, unless zero, is the longest acceptable time for the queue and the seek. Beyond it the answer is a BusyError.
+	MaxWait time.Duration `cbor:"MaxWait"`
+}
+
+// SiteReadRequest names fields of a needle rather than a byte range, so that the serving gateway can verify them
+// and fail over between its holders. The reply is the shortest range of the record that verifies those fields.
+type SiteReadRequest struct {
+	Needle cluster.NeedleKey `cbor:"Needle"`
+	Layout needle.Layout     `cbor:"Layout"`
+	// Checksum is the CRC32C of the whole content, if HasChecksum is set.
+	Checksum    uint32 `cbor:"Checksum"`
+	HasChecksum bool   `cbor:"HasChecksum"`
+	// Content is read if WithContent is set. Without either flag, only the lease and the tombstone are checked.
+	Content       needle.Span `cbor:"Content"`
+	WithContent   bool        `cbor:"WithContent"`
+	WithMediaType bool        `cbor:"WithMediaType"`
+	// MaxWait is as in ReadRequest.
+	MaxWait time.Duration `cbor:"MaxWait"`
+}
+
+// DecodeRequest is a degraded read.
+type DecodeRequest struct {
+	Read ReadRequest `cbor:"Read"`
+	// Layout lets the parity holder verify the range, and decode from other fragments on a mismatch. It is optional.
+	Layout *needle.Layout `cbor:"Layout"`
+	// Holders lists the stores of the six fragments, with an empty address for one that is lost.
+	Holders [cluster.StripeFragments]cluster.Endpoint `cbor:"Holders"`
+	// IsImpaired marks the holders to ask last.
+	IsImpaired [cluster.StripeFragments]bool `cbor:"IsImpaired"`
+}
+
+// FenceRequest names one original.
+type FenceRequest struct {
+	Volume   cluster.VolumeID `cbor:"Volume"`
+	Original cluster.Original `cbor:"Original"`
+}
+
+// Testimony is how far a fenced original's needle count can be trusted.
+type Testimony uint8
+
+// The kinds of testimony.
+const (
+	// NoTestimony means that the store does not have the write replica's disk.
+	NoTestimony Testimony = iota
+	// PartlyRead means that the file may have further needles, in a part that cannot be read at present.
+	PartlyRead
+	// Restarted means that the count is that of the file, which may have been rolled back, or zero without a file.
+	Restarted
+	// Authoritative means that Original.Process still runs, so the count covers every acknowledged needle.
+	Authoritative
+)
+
+// FenceResponse is an original's testimony. The store acknowledges no needle beyond NeedleCount afterwards.
+type FenceResponse struct {
+	Testimony   Testimony        `cbor:"Testimony"`
+	NeedleCount cluster.Sequence `cbor:"NeedleCount"`
+}
+
+// Job is one attempt to build new copies. The directory commits its targets before it sends the job, and
+// removes them if the attempt fails.
+type Job struct {
+	ID       cluster.JobID        `cbor:"ID"`
+	Kind     metadata.JobKind     `cbor:"Kind"`
+	Priority metadata.JobPriority `cbor:"Priority"`
+	Volume   cluster.VolumeID     `cbor:"Volume"`
+	Salt     uint32               `cbor:"Salt"`
+	// ExpiresUnix is that of cluster.Volume.
+	ExpiresUnix uint32 `cbor:"ExpiresUnix,omitempty"`
+	// NeedleCount is the volume's length, exact or provisional.
+	NeedleCount cluster.Sequence `cbor:"NeedleCount"`
+	Generation  uint32           `cbor:"Generation"`
+	// Tombstones is the set of needles to omit, in the portable Roaring format.
+	Tombstones []byte `cbor:"Tombstones"`
+	// Sources lists the existing copies in order of preference, those of the other site last. The job
+	// takes each live needle from whichever source has it intact.
+	Sources []JobSource          `cbor:"Sources"`
+	Targets []metadata.JobTarget `cbor:"Targets"`
+	// MayOmit makes the job read every needle twice, and build without those that no source supplies. Otherwise
+	// such a needle fails it.
+	MayOmit bool `cbor:"MayOmit"`
+	// Stripe is the stripe that RebuildFragments restores.
+	Stripe cluster.JobID `cbor:"Stripe"`
+	// Trash has deleted needles that are not in Tombstones. The job copies those that exist, and misses none.
+	Trash metadata.NeedleSet `cbor:"Trash,omitzero"`
+}
+
+// JobSource is an existing copy.
+type JobSource struct {
+	Endpoint cluster.Endpoint    `cbor:"Endpoint"`
+	Report   metadata.CopyReport `cbor:"Report"`
+}
+
+// JobResult parallels Job.Targets. Each copy is durable, read back, verified and mounted.
+type JobResult struct {
+	Copies []metadata.CopyReport `cbor:"Copies"`
+	// SuspectedTail has the missing needles that lie beyond every write replica that answered.
+	SuspectedTail metadata.NeedleSet `cbor:"SuspectedTail,omitzero"`
+}
+
+// JobProgress is a running job as its coordinator reports it.
+type JobProgress struct {
+	ID         cluster.JobID `cbor:"ID"`
+	DoneBytes  int64         `cbor:"DoneBytes"`
+	TotalBytes int64         `cbor:"TotalBytes"`
+}
+
+// ScrubResult counts the work of one pass over a store's copies.
+type ScrubResult struct {
+	VerifiedBytes   int64 `cbor:"VerifiedBytes"`
+	RepairedNeedles int   `cbor:"RepairedNeedles"`
+	DamagedCopies   int   `cbor:"DamagedCopies"`
+}
+
+// OpenAppendRequest creates an original copy.
+type OpenAppendRequest struct {
+	Volume   cluster.VolumeID `cbor:"Volume"`
+	Salt     uint32           `cbor:"Salt"`
+	Original cluster.Original `cbor:"Original"`
+	// ExpiresUnix is that of cluster.Volume.
+	ExpiresUnix uint32 `cbor:"ExpiresUnix,omitempty"`
+}
+
+// AppendSink takes the records of one volume in sequence order, from one goroutine.
+type AppendSink interface {
+	// Append queues whole padded records, which share a sync, and takes over their references. It never blocks:
+	// the writer bounds the unacknowledged bytes, and a sink whose queue exceeds MaxAppendBacklog fails.
+	Append(records ...buffer.Ref)
+	// Close permanently ends the appends. It does not block and may be repeated.
+	Close()
+}
+
+// MaxAppendBacklog bounds the unacknowledged bytes of one volume.
+const MaxAppendBacklog = 128 << 20
+
+// AppendObserver receives the number of needles that a sink has verified and synced, or its terminal error.
+// Calls are serialized, never come from within Append or Close, and must not block for long.
+type AppendObserver func(durableCount cluster.Sequence, err error)
+
+// LocalStore is the store in the caller's own process, reached without a socket.
+type LocalStore interface {
+	// OpenAppend creates an original copy, at most once and only in the process that the request names.
+	OpenAppend(ctx context.Context, request OpenAppendRequest, observe AppendObserver) (AppendSink, error)
+	// ReadNeedle is the ReadNeedle call. It may block on the disk whatever ctx says.
+	ReadNeedle(ctx context.Context, request ReadRequest) (buffer.Ref, error)
+	// TryReadNeedle is ReadNeedle without blocking. It returns ErrWouldBlock if the range is not in memory,
+	// and ErrNotHeld if the store has no copy that covers the needle.
+	TryReadNeedle(request ReadRequest) (buffer.Ref, error)
+	// ReportBadNeedle is the ReportBadNeedle call. It does not block.
+	ReportBadNeedle(needle cluster.NeedleKey)
+}
+
+// ReadResponse is what a store knows and a gateway of a large site cannot: its queue, and what is popular.
+type ReadResponse struct {
+	// RefusedLatency, unless zero, is the predicted latency of a read that was refused for exceeding MaxWait.
+	RefusedLatency time.Duration `cbor:"RefusedLatency,omitempty"`
+	// IsHot asks the gateway to cache the needle.
+	IsHot bool `cbor:"IsHot,omitempty"`
+}

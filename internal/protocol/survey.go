@@ -1,0 +1,54 @@
+package protocol
+
+import (
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/needle"
+)
+
+// Calls with which an operator's tools read what only the stores know.
+var (
+	// ReadHeaders reads needle headers in the background, from whichever of the holders has them intact.
+	ReadHeaders = NewNodeMethod[ReadHeadersRequest, ReadHeadersResponse]("ReadHeaders", AllowNodes)
+	// SurveyStore serves the restore of a backup. It fences every copy that it reports.
+	SurveyStore = NewNodeMethod[PageRequest, SurveyStoreResponse]("SurveyStore", AllowDirectories)
+)
+
+// ReadHeadersRequest asks for up to Limit headers of one volume, from Start on.
+type ReadHeadersRequest struct {
+	Volume  metadata.VolumeFact `cbor:"Volume"`
+	Holders []cluster.Endpoint  `cbor:"Holders"`
+	// Tombstones is the set of needles to omit, in the portable Roaring format.
+	Tombstones []byte           `cbor:"Tombstones"`
+	Start      cluster.Sequence `cbor:"Start"`
+	Limit      int              `cbor:"Limit"`
+}
+
+// ReadHeadersResponse may have fewer headers than the limit even if More is set.
+type ReadHeadersResponse struct {
+	Headers []needle.Header  `cbor:"Headers"`
+	Next    cluster.Sequence `cbor:"Next"`
+	More    bool             `cbor:"More"`
+}
+
+// SurveyStoreResponse is a page of the volumes that a store holds.
+type SurveyStoreResponse struct {
+	Volumes []SurveyedVolume `cbor:"Volumes"`
+	PageEnd
+}
+
+// SurveyedVolume is what a store knows of one volume.
+type SurveyedVolume struct {
+	ID cluster.VolumeID `cbor:"ID"`
+	// IsRemoved is set if the store has only tombstones, and no copy.
+	IsRemoved bool `cbor:"IsRemoved"`
+	// IsIntact is false if all the store's copies are damaged. NeedleCount is zero then, and Salt if none has it.
+	IsIntact bool   `cbor:"IsIntact"`
+	Salt     uint32 `cbor:"Salt"`
+	// ExpiresUnix is that of cluster.Volume, or zero if no superblock is left.
+	ExpiresUnix uint32 `cbor:"ExpiresUnix,omitempty"`
+	// NeedleCount covers every needle that the store has acknowledged or will acknowledge.
+	NeedleCount cluster.Sequence `cbor:"NeedleCount"`
+	// Tombstones are all that the store knows, in the portable Roaring format.
+	Tombstones []byte `cbor:"Tombstones"`
+}

@@ -1,0 +1,70 @@
+package protocol
+
+import (
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+)
+
+// Calls between the directories of the two sites.
+var (
+	// PushFacts succeeds once the receiver has committed the request. An empty one probes the link.
+	PushFacts = NewDirectoryMethod[metadata.PushFactsRequest, PushFactsResponse]("PushFacts", AllowRemoteDirectory|LeaderOnly)
+	// PlaceOriginals chooses the receiver's pair of originals for a new volume and commits nothing.
+	PlaceOriginals = NewDirectoryMethod[PlaceOriginalsRequest, PlaceOriginalsResponse]("PlaceOriginals", AllowRemoteDirectory|LeaderOnly)
+	// DescribeVolume is read from the member's applied state, so its answer may be stale.
+	DescribeVolume = NewDirectoryMethod[cluster.Volume, DescribeVolumeResponse]("DescribeVolume", AllowRemoteDirectory)
+	// DescribeDirectory is read from the member's applied state, so it needs no quorum. The request names the caller.
+	DescribeDirectory = NewDirectoryMethod[cluster.Incarnation, DescribeDirectoryResponse]("DescribeDirectory", AllowRemoteDirectory|PrefersLeader)
+	// ForwardPeerReports passes on what the caller's nodes have observed of the receiver's stores.
+	ForwardPeerReports = NewDirectoryMethod[ForwardPeerReportsRequest, Empty]("ForwardPeerReports", AllowRemoteDirectory|LeaderOnly)
+)
+
+// DescribeDirectoryResponse is what one member knows.
+type DescribeDirectoryResponse struct {
+	Identity metadata.PeerIdentity `cbor:"Identity"`
+	// Confirmed is a position up to which the caller has committed the receiver's tombstones, or will have once its
+	// import is complete. It may be zero.
+	Confirmed metadata.Cursor `cbor:"Confirmed"`
+}
+
+// PushFactsResponse tells the sender which directory committed the request.
+type PushFactsResponse struct {
+	Receiver metadata.PeerIdentity `cbor:"Receiver"`
+	// Imported is how far the receiver has imported a full scan of the other site.
+	Imported metadata.ScanPosition `cbor:"Imported"`
+}
+
+// PlaceOriginalsRequest is the receiver's part of an AllocateVolumeRequest.
+type PlaceOriginalsRequest struct {
+	// ImageWriter identifies the gateway if this is its primary volume for images.
+	ImageWriter string `cbor:"ImageWriter"`
+	// PreferredNode may be empty.
+	PreferredNode string `cbor:"PreferredNode"`
+
+	Spare bool     `cbor:"Spare"`
+	Avoid []string `cbor:"Avoid"`
+}
+
+// PlaceOriginalsResponse names two disks on distinct machines.
+type PlaceOriginalsResponse struct {
+	Originals [cluster.ReplicasPerSite]cluster.Original `cbor:"Originals"`
+	Endpoints [cluster.ReplicasPerSite]cluster.Endpoint `cbor:"Endpoints"`
+	// IsFallback is set if a replica may be on a hard disk although the site has a flash tier.
+	IsFallback bool `cbor:"IsFallback,omitempty"`
+}
+
+// DescribeVolumeResponse locates a volume's copies in the receiver's site.
+type DescribeVolumeResponse struct {
+	// Claimants has the nodes that have each write replica's disk. There are several while the disk has clones.
+	Claimants [cluster.ReplicasPerSite][]cluster.Endpoint `cbor:"Claimants"`
+	// IsGivenUp is set for a write replica whose disk is not expected back.
+	IsGivenUp [cluster.ReplicasPerSite]bool `cbor:"IsGivenUp"`
+	Sources   []JobSource                   `cbor:"Sources"`
+	// HasDetachedCopy is set if Sources lacks a recorded copy, because no node has its disk.
+	HasDetachedCopy bool `cbor:"HasDetachedCopy"`
+}
+
+// ForwardPeerReportsRequest holds the reports since the previous request, by the name of the reporting node.
+type ForwardPeerReportsRequest struct {
+	Reports map[string][]PeerReport `cbor:"Reports"`
+}

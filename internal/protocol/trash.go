@@ -1,0 +1,123 @@
+package protocol
+
+import (
+	"github.com/mipic/haystore/internal/cluster"
+
+	"github.com/mipic/haystore/internal/cluster/metadata"
+)
+
+// Calls about deleted objects.
+var (
+	// TakeDownNeedles is DeleteNeedles that commits in this site even while the other does not answer.
+	TakeDownNeedles = NewDirectoryMethod[DeleteNeedlesRequest, TakeDownResponse]("TakeDownNeedles", AllowLocalNode|LeaderOnly)
+	// LocateDeleted says which of the needles are deleted, and which stores may still have their bytes.
+	LocateDeleted = NewDirectoryMethod[VolumeNeedles, LocateDeletedResponse]("LocateDeleted", AllowNodes|LeaderOnly)
+	// ListWriterVolumes returns every volume of the processes that wrote the given ones, which are this site's.
+	ListWriterVolumes = NewDirectoryMethod[VolumeIDList, WriterVolumes]("ListWriterVolumes", AllowNodes|LeaderOnly)
+	// ListConcurrentVolumes returns the other volumes that the writer of one of this site's had open at about the same time.
+	ListConcurrentVolumes = NewDirectoryMethod[cluster.VolumeID, ConcurrentVolumes]("ListConcurrentVolumes", AllowNodes|LeaderOnly)
+	// ListOrphanVolumes asks a gateway for the volumes of the needles without an ID whose tombstones it has yet to commit.
+	ListOrphanVolumes = NewNodeMethod[Empty, VolumeIDList]("ListOrphanVolumes", AllowLocalDirectory)
+	// FindStoredNeedles says for which of the needles any file of the store may have bytes.
+	FindStoredNeedles = NewNodeMethod[FindStoredNeedlesRequest, StoredNeedles]("FindStoredNeedles", AllowNodes)
+	// ReadDeletedNeedle is ReadNeedle without the lease and the tombstone.
+	ReadDeletedNeedle = NewNodeMethod[ReadRequest, ReadResponse]("ReadDeletedNeedle", AllowNodes|BulkData)
+	// ListDeletes returns a page of a gateway's delete log.
+	ListDeletes = NewNodeMethod[ListDeletesRequest, ListDeletesResponse]("ListDeletes", AllowNodes)
+)
+
+// TakeDownResponse means that this site has committed the tombstones.
+type TakeDownResponse struct {
+	IsInBothSites bool `cbor:"IsInBothSites"`
+}
+
+// VolumeNeedles names needles of one volume.
+type VolumeNeedles struct {
+	Volume  cluster.VolumeID   `cbor:"Volume"`
+	Needles metadata.NeedleSet `cbor:"Needles"`
+}
+
+// VolumeIDList names volumes.
+type VolumeIDList struct {
+	Volumes []cluster.VolumeID `cbor:"Volumes"`
+}
+
+// ConcurrentVolumes lists the volumes that may have duplicates of another's needles.
+type ConcurrentVolumes struct {
+	Volumes []cluster.VolumeID `cbor:"Volumes"`
+	// PendingNode names their writer, unless it has confirmed that each duplicate in them has a tombstone.
+	PendingNode string `cbor:"PendingNode"`
+}
+
+// WriterVolumes lists all volumes of some writer processes.
+type WriterVolumes struct {
+	Volumes []cluster.VolumeID `cbor:"Volumes"`
+	// MayHaveUnnamedParts is set unless a live manifest names each of their live parts.
+	MayHaveUnnamedParts bool `cbor:"MayHaveUnnamedParts"`
+}
+
+// LocateDeletedResponse is one site's record of a volume.
+type LocateDeletedResponse struct {
+	Deleted metadata.NeedleSet `cbor:"Deleted"`
+	// Shards includes the retired ones.
+	Shards []JobSource `cbor:"Shards"`
+	// HasOtherFiles is set if a job is writing shards, no node has the disk of one, or a disk has yet to report its shards.
+	HasOtherFiles bool `cbor:"HasOtherFiles"`
+}
+
+// ContentKey identifies the duplicates that the hedges and retries of one append have left in other volumes.
+type ContentKey struct {
+	RecordLength int64  `cbor:"RecordLength"`
+	Checksum     uint32 `cbor:"Checksum"`
+}
+
+// FindStoredNeedlesRequest names needles of one volume, and contents to look for among its deleted needles.
+type FindStoredNeedlesRequest struct {
+	Volume   cluster.VolumeID   `cbor:"Volume"`
+	Needles  metadata.NeedleSet `cbor:"Needles"`
+	Contents []ContentKey       `cbor:"Contents"`
+}
+
+// StoredNeedles describes a store's shards of one volume.
+type StoredNeedles struct {
+	Shards  []cluster.CopyID   `cbor:"Shards"`
+	Needles metadata.NeedleSet `cbor:"Needles"`
+	// Contents has those of the request that a deleted needle may have.
+	Contents []ContentKey `cbor:"Contents"`
+	// HasDeletedParts is set if a shard may have a deleted part of any large object.
+	HasDeletedParts bool `cbor:"HasDeletedParts"`
+}
+
+// ListDeletesRequest selects the deletes from SinceUnixMilli up to, and excluding, BeforeUnixMilli.
+type ListDeletesRequest struct {
+	SinceUnixMilli  int64 `json:"since_unix_milli"`
+	BeforeUnixMilli int64 `json:"before_unix_milli"`
+	// TokenName, unless empty, selects the deletes by one token.
+	TokenName string `json:"token_name"`
+	Cursor    string `json:"cursor"`
+}
+
+// ListDeletesResponse is the last page if Next is empty.
+type ListDeletesResponse struct {
+	IDs  []string `json:"ids"`
+	Next string   `json:"next"`
+}
+
+// ObjectOutcome is the result of an administrative request for one object.
+type ObjectOutcome struct {
+	ID    string `json:"id"`
+	State string `json:"state"`
+	// Detail explains State, or is the new ID of a recovered object.
+	Detail string `json:"detail,omitempty"`
+}
+
+// The values of ObjectOutcome.State.
+const (
+	ObjectNeverIssued = "never_issued"
+	ObjectLive        = "live"
+	ObjectPending     = "pending"
+	ObjectDeleted     = "deleted"
+	ObjectErased      = "erased"
+	ObjectRecovered   = "recovered"
+	ObjectRefused     = "refused"
+)

@@ -1,5 +1,0 @@
-package rpc
-
-// GetSiteTime returns HeartbeatResponse.SiteUnixMilli to the members of both directories, and to a gateway that gets
-// none from its own site.
-var GetSiteTime = NewDirectoryMethod[Empty, int64]("GetSiteTime", AllowAll|LeaderOnly)

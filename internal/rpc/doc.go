@@ -1,0 +1,16 @@
+// Package rpc is the authenticated transport between processes. Package protocol declares its methods.
+//
+// Every connection starts with a mutual TLS handshake. A client has three kinds of connection to a peer:
+//
+//   - One multiplexed connection carries the control calls, and any call that finds no idle pooled one.
+//   - A pooled connection carries one BulkData or Frequent call at a time.
+//   - A Stream from OpenStream belongs to its caller.
+//
+// Within a site, the last two carry BulkData in checksummed plaintext if Options.PlaintextSiteData is set.
+//
+// A request or reply is one frame. Integers are little-endian.
+//
+//	code (1) | name length (1) | message length (4) | payload length (4) | method name | CBOR message | payload
+//
+// A reply has no name. If its code is not zero, its message is the text of the error.
+package rpc
