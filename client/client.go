@@ -18,9 +18,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/mipic/haystore/internal/hedge"
-	"github.com/mipic/haystore/internal/locations"
-	"github.com/mipic/haystore/internal/validation"
+	"github.com/mipic/haystore/internal/api/locations"
+	"github.com/mipic/haystore/internal/config/validation"
+	"github.com/mipic/haystore/internal/latency/hedge"
 )
 
 const (

@@ -18,8 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/client"
-	"github.com/mipic/haystore/internal/fakegateway"
-	"github.com/mipic/haystore/internal/waittest"
+	"github.com/mipic/haystore/internal/testing/fakegateway"
+	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
 // startClient returns a client whose nearest site has nearestCount gateways, and whose other site has fallbackCount.

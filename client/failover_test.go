@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/client"
-	"github.com/mipic/haystore/internal/fakegateway"
+	"github.com/mipic/haystore/internal/testing/fakegateway"
 )
 
 const screenSize = 20

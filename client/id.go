@@ -8,7 +8,7 @@ import (
 	"regexp"
 	"strings"
 
-	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/format/objectid"
 )
 
 // ID names an object. Whoever knows it can read the object. Store it as a string of at most 64 characters.

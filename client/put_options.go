@@ -10,7 +10,7 @@ import (
 	"time"
 	"unicode"
 
-	"github.com/mipic/haystore/internal/signedurl"
+	"github.com/mipic/haystore/internal/format/signedurl"
 )
 
 // PutOption changes one upload.

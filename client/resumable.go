@@ -11,7 +11,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/mipic/haystore/internal/signedurl"
+	"github.com/mipic/haystore/internal/format/signedurl"
 )
 
 // resumableUpload is the client's side of one tus upload.

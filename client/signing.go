@@ -8,7 +8,7 @@ import (
 	"net/url"
 	"time"
 
-	"github.com/mipic/haystore/internal/signedurl"
+	"github.com/mipic/haystore/internal/format/signedurl"
 )
 
 // UploadLimits are the terms of a signed upload URL.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/fakegateway"
+	"github.com/mipic/haystore/internal/testing/fakegateway"
 )
 
 func TestExamplesRun(t *testing.T) {

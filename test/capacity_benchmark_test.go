@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/mipic/haystore/internal/bench"
+	"github.com/mipic/haystore/internal/lab/bench"
 	"github.com/mipic/haystore/test/harness"
 )
 

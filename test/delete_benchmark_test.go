@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/mipic/haystore/internal/devcluster/link"
-	"github.com/mipic/haystore/internal/history"
+	"github.com/mipic/haystore/internal/lab/devcluster/link"
+	"github.com/mipic/haystore/internal/lab/history"
 	"github.com/mipic/haystore/test/harness"
 )
 

@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/bench"
-	"github.com/mipic/haystore/internal/clusterfile"
-	"github.com/mipic/haystore/internal/devcluster/link"
-	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/api/clusterfile"
+	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/lab/bench"
+	"github.com/mipic/haystore/internal/lab/devcluster/link"
 	"github.com/mipic/haystore/test/harness"
 )
 

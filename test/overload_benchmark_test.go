@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/bench"
-	"github.com/mipic/haystore/internal/devcluster/link"
-	"github.com/mipic/haystore/internal/history"
+	"github.com/mipic/haystore/internal/lab/bench"
+	"github.com/mipic/haystore/internal/lab/devcluster/link"
+	"github.com/mipic/haystore/internal/lab/history"
 	"github.com/mipic/haystore/test/harness"
 )
 

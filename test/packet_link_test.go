@@ -14,11 +14,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/devcluster/packetcluster"
-	"github.com/mipic/haystore/internal/devcluster/packetlink"
-	"github.com/mipic/haystore/internal/history"
-	"github.com/mipic/haystore/internal/needle/needletest"
-	"github.com/mipic/haystore/internal/waittest"
+	"github.com/mipic/haystore/internal/format/needle/needletest"
+	"github.com/mipic/haystore/internal/lab/devcluster/packetcluster"
+	"github.com/mipic/haystore/internal/lab/devcluster/packetlink"
+	"github.com/mipic/haystore/internal/lab/history"
+	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/test/harness"
 )
 

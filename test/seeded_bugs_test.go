@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/mipic/haystore/internal/history"
+	"github.com/mipic/haystore/internal/lab/history"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -23,7 +23,7 @@ func TestCheckerFindsSeededBugs(t *testing.T) {
 	}{
 		"acknowledge early": {
 			bug: harness.Mutation{
-				PathPrefix: "internal/replication/log.go",
+				PathPrefix: "internal/transport/replication/log.go",
 				OldText:    "min(l.getDurableCountLocked(cluster.SiteA), l.getDurableCountLocked(cluster.SiteB))",
 				NewText:    "max(l.getDurableCountLocked(cluster.SiteA), l.getDurableCountLocked(cluster.SiteB))",
 			},
@@ -31,7 +31,7 @@ func TestCheckerFindsSeededBugs(t *testing.T) {
 			expected: []history.Promise{history.PartitionSafety},
 		},
 		"skip the sync": {
-			bug:      harness.Mutation{PathPrefix: "internal/volume/extents.go", OldText: "return a.file.Sync()", NewText: "return nil"},
+			bug:      harness.Mutation{PathPrefix: "internal/engine/volume/extents.go", OldText: "return a.file.Sync()", NewText: "return nil"},
 			scenario: func(c *harness.Cluster) { losePowerEverywhere(c, lostDataAuditTimeout) },
 			expected: []history.Promise{history.Durability, history.ReadCorrectness},
 		},

@@ -18,8 +18,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/mipic/haystore/internal/bench"
-	"github.com/mipic/haystore/internal/history"
+	"github.com/mipic/haystore/internal/lab/bench"
+	"github.com/mipic/haystore/internal/lab/history"
 	"github.com/mipic/haystore/test/harness"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/bench"
-	"github.com/mipic/haystore/internal/clusterfile"
+	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/gateway/reader"
+	"github.com/mipic/haystore/internal/lab/bench"
 	"github.com/mipic/haystore/test/faults"
 	"github.com/mipic/haystore/test/harness"
 )

@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/mipic/haystore/internal/bench"
-	"github.com/mipic/haystore/internal/wakeup"
+	"github.com/mipic/haystore/internal/lab/bench"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 const (

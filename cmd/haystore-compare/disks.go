@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/mipic/haystore/internal/diskemulator"
-	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/lab/diskemulator"
 )
 
 const disksReadyMessage = "mounted"

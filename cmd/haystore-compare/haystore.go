@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"syscall"
 
-	"github.com/mipic/haystore/internal/bench"
-	"github.com/mipic/haystore/internal/clusterfile"
+	"github.com/mipic/haystore/internal/api/clusterfile"
+	"github.com/mipic/haystore/internal/lab/bench"
 )
 
 func buildHaystore(ctx context.Context, directory string) (string, error) {

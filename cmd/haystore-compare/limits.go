@@ -13,8 +13,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/mipic/haystore/internal/bench"
-	"github.com/mipic/haystore/internal/locations"
+	"github.com/mipic/haystore/internal/api/locations"
+	"github.com/mipic/haystore/internal/lab/bench"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/mipic/haystore/internal/bench"
-	"github.com/mipic/haystore/internal/validation"
+	"github.com/mipic/haystore/internal/config/validation"
+	"github.com/mipic/haystore/internal/lab/bench"
 )
 
 const (

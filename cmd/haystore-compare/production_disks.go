@@ -15,9 +15,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/mipic/haystore/internal/diskemulator"
-	"github.com/mipic/haystore/internal/units"
-	"github.com/mipic/haystore/internal/wakeup"
+	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/lab/diskemulator"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 const (

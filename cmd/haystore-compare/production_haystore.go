@@ -14,10 +14,10 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/mipic/haystore/internal/bench"
+	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/clusterfile"
-	"github.com/mipic/haystore/internal/volume"
+	"github.com/mipic/haystore/internal/engine/volume"
+	"github.com/mipic/haystore/internal/lab/bench"
 )
 
 // haystoreSystem drives a local cluster only through its commands and its configuration files, so it runs older

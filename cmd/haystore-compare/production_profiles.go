@@ -3,8 +3,8 @@ package main
 import (
 	"time"
 
-	"github.com/mipic/haystore/internal/bench"
-	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/lab/bench"
 )
 
 // The fixed settings of the production benchmark. docs/benchmarking.md explains them.

@@ -5,8 +5,8 @@ import (
 	"maps"
 	"time"
 
-	"github.com/mipic/haystore/internal/bench"
-	"github.com/mipic/haystore/internal/diskemulator"
+	"github.com/mipic/haystore/internal/lab/bench"
+	"github.com/mipic/haystore/internal/lab/diskemulator"
 )
 
 // The mix, for estimates.

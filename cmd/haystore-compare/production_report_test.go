@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/bench"
-	"github.com/mipic/haystore/internal/diskemulator"
+	"github.com/mipic/haystore/internal/lab/bench"
+	"github.com/mipic/haystore/internal/lab/diskemulator"
 )
 
 func TestRunWithoutSteadyStateOrColdMissesDoesNotPass(t *testing.T) {

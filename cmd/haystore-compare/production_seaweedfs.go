@@ -15,10 +15,10 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/mipic/haystore/internal/bench"
-	"github.com/mipic/haystore/internal/buffer"
-	"github.com/mipic/haystore/internal/units"
-	"github.com/mipic/haystore/internal/wakeup"
+	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/lab/bench"
+	"github.com/mipic/haystore/internal/sys/buffer"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 const (

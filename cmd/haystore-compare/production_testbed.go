@@ -11,10 +11,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/mipic/haystore/internal/bench"
-	"github.com/mipic/haystore/internal/diskemulator"
-	"github.com/mipic/haystore/internal/units"
-	"github.com/mipic/haystore/internal/wakeup"
+	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/lab/bench"
+	"github.com/mipic/haystore/internal/lab/diskemulator"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 const (

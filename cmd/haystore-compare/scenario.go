@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/mipic/haystore/internal/bench"
-	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/lab/bench"
 )
 
 const maxReadObjectCount = 10_000

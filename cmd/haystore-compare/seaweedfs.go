@@ -13,9 +13,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/mipic/haystore/internal/bench"
+	"github.com/mipic/haystore/internal/api/locations"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/locations"
+	"github.com/mipic/haystore/internal/lab/bench"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mipic/haystore/internal/cli"
-	"github.com/mipic/haystore/internal/history"
-	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/lab/history"
 )
 
 const maxPrintedViolations = 50

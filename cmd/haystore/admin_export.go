@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mipic/haystore/client"
-	"github.com/mipic/haystore/internal/admin"
+	"github.com/mipic/haystore/internal/api/admin"
+	"github.com/mipic/haystore/internal/cli/inventory"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/inventory"
 )
 
 func newExportCommand(flags *adminFlags) *cobra.Command {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/mipic/haystore/internal/admin"
-	"github.com/mipic/haystore/internal/inventory"
-	"github.com/mipic/haystore/internal/validation"
+	"github.com/mipic/haystore/internal/api/admin"
+	"github.com/mipic/haystore/internal/cli/inventory"
+	"github.com/mipic/haystore/internal/config/validation"
 )
 
 // timeFlag takes a time, a date in UTC, or a duration before now.

@@ -12,13 +12,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/mipic/haystore/internal/backup"
+	"github.com/mipic/haystore/internal/cli/backup"
+	"github.com/mipic/haystore/internal/cli/transfer"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/node"
-	"github.com/mipic/haystore/internal/objectid"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/rpc"
-	"github.com/mipic/haystore/internal/transfer"
-	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 func newBackupCommand() *cobra.Command {

@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/mipic/haystore/internal/clusterfile"
-	"github.com/mipic/haystore/internal/devcluster"
-	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/api/clusterfile"
+	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/lab/devcluster"
 )
 
 func newDevCommand() *cobra.Command {

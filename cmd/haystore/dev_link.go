@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/devcluster"
-	"github.com/mipic/haystore/internal/devcluster/link"
+	"github.com/mipic/haystore/internal/lab/devcluster"
+	"github.com/mipic/haystore/internal/lab/devcluster/link"
 )
 
 // linkFlags are the flags that the subcommands of "dev link" share.

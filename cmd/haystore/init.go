@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/mipic/haystore/internal/provision"
+	"github.com/mipic/haystore/internal/cli/provision"
 )
 
 const initInstructions = `Created cluster %[1]s in %[2]s.

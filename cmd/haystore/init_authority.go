@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/mipic/haystore/internal/provision"
+	"github.com/mipic/haystore/internal/cli/provision"
 )
 
 const authorityInstructions = `Finish each step on every machine of both sites before the next:

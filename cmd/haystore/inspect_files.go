@@ -13,8 +13,8 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"github.com/mipic/haystore/internal/backup"
-	"github.com/mipic/haystore/internal/store/tombstonefile"
+	"github.com/mipic/haystore/internal/cli/backup"
+	"github.com/mipic/haystore/internal/format/tombstonefile"
 )
 
 // isBackupFile recognizes gzip, because a backup has a name of the operator's choice.

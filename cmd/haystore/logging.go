@@ -6,7 +6,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/mipic/haystore/internal/logqueue"
+	"github.com/mipic/haystore/internal/sys/logqueue"
 )
 
 // openServerLog returns a logger that never blocks, and a function to call before the exit. It also keeps a closed log

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mipic/haystore/client"
-	"github.com/mipic/haystore/internal/transfer"
+	"github.com/mipic/haystore/internal/cli/transfer"
 )
 
 type putOptions struct {

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mipic/haystore/client"
-	"github.com/mipic/haystore/internal/auth"
-	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/api/auth"
+	"github.com/mipic/haystore/internal/config/units"
 )
 
 type signOptions struct {

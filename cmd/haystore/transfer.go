@@ -10,7 +10,7 @@ import (
 
 	"github.com/mipic/haystore/client"
 	"github.com/mipic/haystore/internal/cli"
-	"github.com/mipic/haystore/internal/transfer"
+	"github.com/mipic/haystore/internal/cli/transfer"
 )
 
 // Uploads and deletes wait for the other site, so they need more requests in flight than reads do.

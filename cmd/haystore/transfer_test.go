@@ -19,8 +19,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/bench"
-	"github.com/mipic/haystore/internal/fakegateway"
+	"github.com/mipic/haystore/internal/lab/bench"
+	"github.com/mipic/haystore/internal/testing/fakegateway"
 )
 
 // clientFixture runs client commands in an empty working directory against an in-memory gateway.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/mipic/haystore/internal/clusterfile"
-	"github.com/mipic/haystore/internal/validation"
+	"github.com/mipic/haystore/internal/api/clusterfile"
+	"github.com/mipic/haystore/internal/config/validation"
 )
 
 // ConnectionFlags are the flags with which every client command finds a cluster.

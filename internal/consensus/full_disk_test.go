@@ -22,8 +22,8 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/consensus/consensustest"
-	"github.com/mipic/haystore/internal/identity"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/transport/identity"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // These variables make the test binary run a member, in which writes to the files with a suffix fail.

@@ -17,8 +17,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
-	"github.com/mipic/haystore/internal/rpc"
-	"github.com/mipic/haystore/internal/wakeup"
+	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 var errStopped = errcode.Errorf(errcode.Unavailable, "directory member has stopped")

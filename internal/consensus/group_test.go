@@ -18,11 +18,11 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/consensus/consensustest"
-	"github.com/mipic/haystore/internal/rpc/rpctest"
-	"github.com/mipic/haystore/internal/units"
-	"github.com/mipic/haystore/internal/waittest"
+	"github.com/mipic/haystore/internal/testing/waittest"
+	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
 
 // mapMachine executes "KEY=VALUE", where an empty value deletes, and returns the command's index.

@@ -9,7 +9,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // The names of the methods carry the protocol's version.

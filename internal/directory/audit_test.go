@@ -14,9 +14,9 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/units"
-	"github.com/mipic/haystore/internal/waittest"
+	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
 func (n *fakeNode) confirmShards(_ context.Context, request protocol.ConfirmShardsRequest) (response protocol.ConfirmShardsResponse, err error) {

@@ -5,11 +5,11 @@ import (
 	"math"
 	"time"
 
+	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/config/validation"
 	"github.com/mipic/haystore/internal/consensus"
-	"github.com/mipic/haystore/internal/detector"
+	"github.com/mipic/haystore/internal/directory/detector"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/units"
-	"github.com/mipic/haystore/internal/validation"
 )
 
 // Config holds the settings of a directory member. The leader's values apply, so all members should agree.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/rpc"
-	"github.com/mipic/haystore/internal/wakeup"
+	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // Raft replaces only a leader that the other members cannot reach. One that is cut off from the other site, or from its

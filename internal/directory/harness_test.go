@@ -19,13 +19,13 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/consensus/consensustest"
 	"github.com/mipic/haystore/internal/directory"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/rpc"
-	"github.com/mipic/haystore/internal/rpc/rpctest"
-	"github.com/mipic/haystore/internal/units"
-	"github.com/mipic/haystore/internal/waittest"
+	"github.com/mipic/haystore/internal/testing/waittest"
+	"github.com/mipic/haystore/internal/transport/rpc"
+	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
 
 const waitTimeout = 60 * time.Second

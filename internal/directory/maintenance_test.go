@@ -11,7 +11,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/waittest"
+	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
 func TestReservationExcludesThePartnerUntilItEnds(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/waittest"
+	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
 func (n *fakeNode) listOrphanVolumes(context.Context, protocol.Empty) (response protocol.VolumeIDList, _ error) {

@@ -12,7 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/waittest"
+	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
 func (c *testCluster) listHolders(volume cluster.Volume) (holders []*fakeNode) {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/units"
 )
 
 func TestRebuiltDirectoryProvesNoErasureBeforeTheInventories(t *testing.T) {

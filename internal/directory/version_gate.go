@@ -8,8 +8,8 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
-	"github.com/mipic/haystore/internal/codec"
 	"github.com/mipic/haystore/internal/directory/upgrade"
+	"github.com/mipic/haystore/internal/format/codec"
 	"github.com/mipic/haystore/internal/protocol"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // concurrencyMarginSeconds exceeds the duration of an append, and the usual difference between two leaders' clocks.

@@ -11,12 +11,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mipic/haystore/internal/api/gateway"
+	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/config/validation"
 	"github.com/mipic/haystore/internal/directory"
-	"github.com/mipic/haystore/internal/gateway"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/services"
-	"github.com/mipic/haystore/internal/units"
-	"github.com/mipic/haystore/internal/validation"
 )
 
 const httpTimeout = time.Minute

@@ -8,9 +8,9 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/directory"
-	"github.com/mipic/haystore/internal/discovery"
-	"github.com/mipic/haystore/internal/rpc"
-	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/transport/discovery"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // BootstrapDirectory prepares an empty data directory as a founding member of a new directory.

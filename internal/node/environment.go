@@ -5,10 +5,10 @@ import (
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/mipic/haystore/internal/clock"
-	"github.com/mipic/haystore/internal/machine"
-	"github.com/mipic/haystore/internal/rpc"
-	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/sys/clock"
+	"github.com/mipic/haystore/internal/sys/machine"
+	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // Environment is what a process uses of its machine. Tests replace its parts to inject faults.

@@ -3,10 +3,10 @@ package node
 import (
 	"cmp"
 
-	"github.com/mipic/haystore/internal/gateway"
-	"github.com/mipic/haystore/internal/machine"
+	"github.com/mipic/haystore/internal/api/gateway"
+	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/sys/machine"
 )
 
 // MinMemoryLimit leaves room for the least budgets, with which one transfer of each kind can proceed.

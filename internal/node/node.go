@@ -9,18 +9,18 @@ import (
 	"net/http"
 	"path/filepath"
 
-	"github.com/mipic/haystore/internal/admin"
-	"github.com/mipic/haystore/internal/buffer"
+	"github.com/mipic/haystore/internal/api/admin"
+	"github.com/mipic/haystore/internal/api/gateway"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/gateway"
-	"github.com/mipic/haystore/internal/peerstats"
+	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/replication"
-	"github.com/mipic/haystore/internal/rpc"
-	"github.com/mipic/haystore/internal/sitelink"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/services"
-	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/sys/buffer"
+	"github.com/mipic/haystore/internal/transport/peerstats"
+	"github.com/mipic/haystore/internal/transport/replication"
+	"github.com/mipic/haystore/internal/transport/rpc"
+	"github.com/mipic/haystore/internal/transport/sitelink"
 )
 
 // node is a process with a gateway, a store or both.

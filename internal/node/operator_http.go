@@ -9,8 +9,8 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/mipic/haystore/internal/auth"
-	"github.com/mipic/haystore/internal/gateway/httpserver"
+	"github.com/mipic/haystore/internal/api/auth"
+	"github.com/mipic/haystore/internal/api/httpserver"
 )
 
 // healthPaths are served on every listener.

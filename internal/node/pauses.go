@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/wakeup"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 // pauseCheckInterval spaces the checks. One that is late by half of it follows a pause.

@@ -14,12 +14,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/mipic/haystore/internal/auth"
+	"github.com/mipic/haystore/internal/api/auth"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/discovery"
-	"github.com/mipic/haystore/internal/panics"
-	"github.com/mipic/haystore/internal/rpc"
-	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/sys/panics"
+	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/transport/discovery"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // process holds what a node and a directory member have in common.

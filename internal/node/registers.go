@@ -3,10 +3,10 @@ package node
 import (
 	"path/filepath"
 
+	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/gateway/register"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/register"
-	"github.com/mipic/haystore/internal/rpc"
-	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 const registersFileName = "registers"

@@ -11,11 +11,11 @@ import (
 	"maps"
 	"time"
 
-	"github.com/mipic/haystore/internal/auth"
+	"github.com/mipic/haystore/internal/api/auth"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/identity"
-	"github.com/mipic/haystore/internal/vfs"
-	"github.com/mipic/haystore/internal/wakeup"
+	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/transport/identity"
 )
 
 const (

@@ -8,10 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/auth"
+	"github.com/mipic/haystore/internal/api/auth"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/identity"
-	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/transport/identity"
 )
 
 func TestRemovedTokenIsRevokedWhateverElseIsWrong(t *testing.T) {

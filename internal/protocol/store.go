@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
-	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/sys/buffer"
 )
 
 // Calls that a node serves. A read returns its bytes as the reply's payload, and the caller verifies them.

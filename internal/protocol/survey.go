@@ -3,7 +3,7 @@ package protocol
 import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
-	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/format/needle"
 )
 
 // Calls with which an operator's tools read what only the stores know.

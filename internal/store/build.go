@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/volume"
+	"github.com/mipic/haystore/internal/engine/volume"
 )
 
 // Build is a job's unfinished copy, for one goroutine. Its space is reserved until Commit or Abort.

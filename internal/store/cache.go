@@ -3,11 +3,11 @@ package store
 import (
 	"math/rand/v2"
 
-	"github.com/mipic/haystore/internal/buffer"
-	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/engine/recordcache"
+	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/store/recordcache"
-	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/sys/buffer"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
-	"github.com/mipic/haystore/internal/volume"
+	"github.com/mipic/haystore/internal/engine/volume"
 )
 
 // maxEndedClaims bounds the table to about 2 MB. Older claims are forgotten.

@@ -3,10 +3,10 @@ package store
 import (
 	"errors"
 
-	"github.com/mipic/haystore/internal/iosched"
+	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/config/validation"
+	"github.com/mipic/haystore/internal/engine/iosched"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/units"
-	"github.com/mipic/haystore/internal/validation"
 )
 
 // maxReadLength exceeds the length of the largest record.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
-	"github.com/mipic/haystore/internal/volume"
+	"github.com/mipic/haystore/internal/engine/volume"
 )
 
 // Copy is a mounted replica or fragment. It needs no release and stays safe to use after a removal order, from

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/mipic/haystore/internal/engine/volume"
+	"github.com/mipic/haystore/internal/format/tombstonefile"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/store/tombstonefile"
-	"github.com/mipic/haystore/internal/vfs"
-	"github.com/mipic/haystore/internal/volume"
+	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 // diskEntryNames lists what belongs in a disk's directory.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/engine/volume"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/vfs"
-	"github.com/mipic/haystore/internal/volume"
+	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 // startAuditFixture returns a store with one closed replica, and a function that audits its disk against that state.

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/clock"
 )
 
 const (

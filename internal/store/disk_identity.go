@@ -13,9 +13,9 @@ import (
 	"syscall"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/identity"
-	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/transport/identity"
 )
 
 // The entries of a disk's directory.

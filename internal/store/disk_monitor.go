@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/mipic/haystore/internal/clock"
-	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/sys/clock"
+	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 // spaceRefreshInterval bounds how long a change that another program makes to the free space goes unnoticed.

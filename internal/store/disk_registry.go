@@ -12,8 +12,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 const registryFormatVersion = 1

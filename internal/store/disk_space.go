@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/units"
-	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 // minFreeInodes covers the files of a few new volumes and their replacements by rename.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/engine/volume"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/vfs"
-	"github.com/mipic/haystore/internal/volume"
+	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 // inodeLimitedFS reports a given number of free inodes.

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/engine/volume"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/volume"
 )
 
 var errFenced = errcode.Errorf(errcode.Conflict, "copy is fenced")

@@ -10,9 +10,9 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
-	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/vfs"
-	"github.com/mipic/haystore/internal/volume"
+	"github.com/mipic/haystore/internal/engine/volume"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 func (f *fixture) editFile(path string, edit func(contents []byte)) {

@@ -5,10 +5,10 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster/errcode"
-	"github.com/mipic/haystore/internal/iosched"
+	"github.com/mipic/haystore/internal/engine/iosched"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/buffer"
 )
 
 const typicalImageBytes = 150_000

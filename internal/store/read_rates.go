@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/clock"
 )
 
 const readRateInterval = 10 * time.Second

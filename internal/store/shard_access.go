@@ -7,7 +7,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
-	"github.com/mipic/haystore/internal/volume"
+	"github.com/mipic/haystore/internal/engine/volume"
 )
 
 // IsDamage tells lost bytes from a failure to look at them.

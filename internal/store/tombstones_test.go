@@ -11,9 +11,9 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/tombstonefile"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/store/tombstonefile"
-	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 const tombstonePath = "/disk/" + tombstonefile.Name

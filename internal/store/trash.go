@@ -6,13 +6,13 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
-	"github.com/mipic/haystore/internal/index"
-	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/format/index"
+	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/buffer"
 )
 
 // readDeletedNeedle serves protocol.ReadDeletedNeedle.

@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/mipic/haystore/internal/vfs"
-	"github.com/mipic/haystore/internal/volume"
+	"github.com/mipic/haystore/internal/engine/volume"
+	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 // TrapAction is what happens at a chosen step of the creation of a copy.

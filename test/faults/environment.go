@@ -4,9 +4,9 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/node"
-	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/sys/clock"
+	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 // NewEnvironment returns the operating system's environment with the plan's faults.

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // dialWithFaults subjects a connection to the plan. A blocked direction stalls silently.

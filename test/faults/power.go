@@ -8,7 +8,7 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 // undoRecord restores a file to its state before one write.

@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/codec"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/schematest"
+	"github.com/mipic/haystore/internal/format/codec"
+	"github.com/mipic/haystore/internal/testing/schematest"
 )
 
 var updateFlag = flag.Bool("update", false, "rewrite testdata/golden")

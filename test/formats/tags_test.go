@@ -7,14 +7,14 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/mipic/haystore/internal/admin"
-	"github.com/mipic/haystore/internal/backup"
+	"github.com/mipic/haystore/internal/api/admin"
+	"github.com/mipic/haystore/internal/cli/backup"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/state"
 	_ "github.com/mipic/haystore/internal/node" // imports every package that declares a method
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/schematest"
+	"github.com/mipic/haystore/internal/testing/schematest"
 )
 
 // listCBORTypes returns every type that is sent or stored as CBOR, by a name that is independent of its Go name.

@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/history"
-	"github.com/mipic/haystore/internal/volume"
+	"github.com/mipic/haystore/internal/engine/volume"
+	"github.com/mipic/haystore/internal/lab/history"
 )
 
 // contentPrefix identifies an object on a disk by its first bytes. Shorter objects are not searched for.

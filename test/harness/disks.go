@@ -12,12 +12,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/clusterfile"
-	"github.com/mipic/haystore/internal/history"
-	"github.com/mipic/haystore/internal/objectid"
-	"github.com/mipic/haystore/internal/vfs"
-	"github.com/mipic/haystore/internal/volume"
+	"github.com/mipic/haystore/internal/engine/volume"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/lab/history"
+	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 // copyFile is a copy's data file on a node's disk.

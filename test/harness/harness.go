@@ -18,7 +18,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/devcluster"
+	"github.com/mipic/haystore/internal/lab/devcluster"
 )
 
 // ConvergenceTimeout bounds every wait for a condition. It is generous, because it is not a speed goal.

@@ -17,10 +17,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/admin"
+	"github.com/mipic/haystore/internal/api/admin"
+	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/clusterfile"
-	"github.com/mipic/haystore/internal/history"
+	"github.com/mipic/haystore/internal/lab/history"
 )
 
 // Shell runs the released binary as an operator would.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/mipic/haystore/internal/clusterfile"
-	"github.com/mipic/haystore/internal/history"
+	"github.com/mipic/haystore/internal/api/clusterfile"
+	"github.com/mipic/haystore/internal/lab/history"
 )
 
 // RestartSafely follows the runbook of a rolling restart for each of processes in turn.

@@ -16,7 +16,7 @@ import (
 )
 
 func TestLinkGainsAShardThatFollowsItsConditions(t *testing.T) {
-	build := harness.NewMutatedBuild(harness.Mutation{PathPrefix: "internal/devcluster/", OldText: "nodesPerLinkShard = 32", NewText: "nodesPerLinkShard = 2"})
+	build := harness.NewMutatedBuild(harness.Mutation{PathPrefix: "internal/lab/devcluster/", OldText: "nodesPerLinkShard = 32", NewText: "nodesPerLinkShard = 2"})
 	c := harness.StartCluster(t, harness.Options{Build: build, NodesPerSite: 2})
 	c.SetLinkCut([2]bool{true, true})
 	_, err := c.AddNodes(t.Context(), 1)

@@ -17,7 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/gateway"
+	"github.com/mipic/haystore/internal/api/gateway"
 	"github.com/mipic/haystore/test/harness"
 )
 

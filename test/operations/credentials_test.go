@@ -18,8 +18,8 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
-	"github.com/mipic/haystore/internal/identity"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/transport/identity"
 	"github.com/mipic/haystore/test/harness"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/units"
-	"github.com/mipic/haystore/internal/volume"
+	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/engine/volume"
 	"github.com/mipic/haystore/test/harness"
 )
 

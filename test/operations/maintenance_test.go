@@ -11,7 +11,7 @@ import (
 
 	"github.com/mipic/haystore/test/harness"
 
-	"github.com/mipic/haystore/internal/admin"
+	"github.com/mipic/haystore/internal/api/admin"
 	"github.com/mipic/haystore/test/faults"
 )
 

@@ -14,14 +14,14 @@ import (
 // panickingStoreBuild has a bug in disk reads of 77 KB, in page cache reads of 88 KB, and in every conversion to a stripe.
 var panickingStoreBuild = harness.NewMutatedBuild(
 	harness.Mutation{
-		PathPrefix: "internal/volume/read.go", OldText: "readCached(destination []byte, fileOffset int64) error {",
+		PathPrefix: "internal/engine/volume/read.go", OldText: "readCached(destination []byte, fileOffset int64) error {",
 		NewText: `readCached(destination []byte, fileOffset int64) error { if len(destination)/1000 == 77 { panic("seeded") }`,
 	},
 	harness.Mutation{
-		PathPrefix: "internal/volume/read.go", OldText: "TryReadNeedle(sequence cluster.Sequence, offset, length int) (buffer.Ref, error) {",
+		PathPrefix: "internal/engine/volume/read.go", OldText: "TryReadNeedle(sequence cluster.Sequence, offset, length int) (buffer.Ref, error) {",
 		NewText: `TryReadNeedle(sequence cluster.Sequence, offset, length int) (buffer.Ref, error) { if length/1000 == 77 { return buffer.Ref{}, vfs.ErrWouldBlock }; if length/1000 == 88 { panic("seeded") }`,
 	},
-	harness.Mutation{PathPrefix: "internal/erasure/code.go", OldText: "func Encode(ranges Ranges) error {", NewText: `func Encode(ranges Ranges) error { panic("seeded")`},
+	harness.Mutation{PathPrefix: "internal/engine/erasure/code.go", OldText: "func Encode(ranges Ranges) error {", NewText: `func Encode(ranges Ranges) error { panic("seeded")`},
 )
 
 // The harness fails the test if a process exits.

@@ -8,12 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/auth"
+	"github.com/mipic/haystore/internal/api/auth"
+	"github.com/mipic/haystore/internal/cli/provision"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/devcluster"
+	"github.com/mipic/haystore/internal/lab/devcluster"
 	"github.com/mipic/haystore/internal/node"
-	"github.com/mipic/haystore/internal/provision"
-	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/test/harness"
 )
 

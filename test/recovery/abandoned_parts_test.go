@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/manifest"
-	"github.com/mipic/haystore/internal/needle/needletest"
+	"github.com/mipic/haystore/internal/format/manifest"
+	"github.com/mipic/haystore/internal/format/needle/needletest"
 	"github.com/mipic/haystore/test/harness"
 )
 

@@ -14,10 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/client"
+	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/clusterfile"
-	"github.com/mipic/haystore/internal/history"
-	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/lab/history"
 	"github.com/mipic/haystore/test/harness"
 )
 

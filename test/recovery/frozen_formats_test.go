@@ -20,12 +20,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/api/clusterfile"
+	"github.com/mipic/haystore/internal/cli/provision"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/clusterfile"
-	"github.com/mipic/haystore/internal/devcluster"
-	"github.com/mipic/haystore/internal/identity"
-	"github.com/mipic/haystore/internal/objectid"
-	"github.com/mipic/haystore/internal/provision"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/lab/devcluster"
+	"github.com/mipic/haystore/internal/transport/identity"
 	"github.com/mipic/haystore/test/harness"
 )
 

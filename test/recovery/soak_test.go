@@ -14,12 +14,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/admin"
+	"github.com/mipic/haystore/internal/api/admin"
+	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/clusterfile"
-	"github.com/mipic/haystore/internal/history"
-	"github.com/mipic/haystore/internal/store/tombstonefile"
-	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/format/tombstonefile"
+	"github.com/mipic/haystore/internal/lab/history"
 	"github.com/mipic/haystore/test/harness"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/history"
+	"github.com/mipic/haystore/internal/lab/history"
 	"github.com/mipic/haystore/test/faults"
 	"github.com/mipic/haystore/test/harness"
 )

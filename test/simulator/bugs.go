@@ -22,9 +22,9 @@ func replaceText(path, oldText, newText string) overlay.Mutation {
 
 // seededBugs are faults that the simulator must find. BUG stands for the condition that the bug is on, so that one build has all.
 var seededBugs = map[string][]overlay.Mutation{
-	"acknowledge-one-site": {replaceText("internal/replication/log.go", "l.getDurableCountLocked(cluster.SiteB))",
+	"acknowledge-one-site": {replaceText("internal/transport/replication/log.go", "l.getDurableCountLocked(cluster.SiteB))",
 		"l.getDurableCountLocked(map[bool]cluster.Site{false: cluster.SiteB, true: cluster.SiteA}[BUG]))")},
-	"skip-sync":           {replaceText("internal/volume/extents.go", "return a.file.Sync()", "if BUG { return nil }; return a.file.Sync()")},
+	"skip-sync":           {replaceText("internal/engine/volume/extents.go", "return a.file.Sync()", "if BUG { return nil }; return a.file.Sync()")},
 	"lease-never-expires": {replaceText("internal/store/lease/volume.go", "now < clock.Instant(expiry.Load())", "(BUG || now < clock.Instant(expiry.Load()))")},
 
 	"old-disk-truncates": {replaceText("internal/directory/sealing/sealing.go", "r.Responses[0].Testimony == protocol.Authoritative",

@@ -12,13 +12,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/mipic/haystore/internal/admin"
+	"github.com/mipic/haystore/internal/api/admin"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/history"
-	"github.com/mipic/haystore/internal/panics"
+	"github.com/mipic/haystore/internal/engine/volume"
+	"github.com/mipic/haystore/internal/lab/history"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/vfs"
-	"github.com/mipic/haystore/internal/volume"
+	"github.com/mipic/haystore/internal/sys/panics"
+	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 // convergenceTimeout exceeds repair_grace and the longest backoff of a job.

@@ -9,10 +9,10 @@ import (
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/identity"
+	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/node"
-	"github.com/mipic/haystore/internal/units"
-	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/transport/identity"
 	"github.com/mipic/haystore/test/simulator/virtual"
 )
 

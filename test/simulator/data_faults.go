@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/vfs"
-	"github.com/mipic/haystore/internal/volume"
+	"github.com/mipic/haystore/internal/engine/volume"
+	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 // The faults in this file destroy synced data of the stores. Each is skipped if it would leave the failure model.

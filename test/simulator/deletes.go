@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mipic/haystore/internal/history"
-	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/lab/history"
 	"github.com/mipic/haystore/internal/protocol"
 )
 

@@ -8,9 +8,9 @@ import (
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/mipic/haystore/internal/admin"
+	"github.com/mipic/haystore/internal/api/admin"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 // damageDirectory calls damage only if both directories have recovered from the previous one.

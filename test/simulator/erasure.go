@@ -6,8 +6,8 @@ import (
 	"io"
 	"slices"
 
-	"github.com/mipic/haystore/internal/history"
-	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/lab/history"
+	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 // checkErasure searches every file of every node for the first eight bytes of each object whose delete was acknowledged.

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/vfs"
-	"github.com/mipic/haystore/internal/volume"
-	"github.com/mipic/haystore/internal/wakeup"
+	"github.com/mipic/haystore/internal/engine/volume"
+	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 // faultKinds maps each name to a function that injects the fault, waits and ends it.

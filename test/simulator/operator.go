@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/mipic/haystore/internal/admin"
+	"github.com/mipic/haystore/internal/api/admin"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/history"
+	"github.com/mipic/haystore/internal/lab/history"
 	"github.com/mipic/haystore/internal/protocol"
 )
 

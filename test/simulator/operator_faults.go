@@ -3,8 +3,8 @@ package main
 import (
 	"math/rand/v2"
 
-	"github.com/mipic/haystore/internal/admin"
-	"github.com/mipic/haystore/internal/history"
+	"github.com/mipic/haystore/internal/api/admin"
+	"github.com/mipic/haystore/internal/lab/history"
 	"github.com/mipic/haystore/internal/protocol"
 )
 

@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/history"
-	"github.com/mipic/haystore/internal/objectid"
-	"github.com/mipic/haystore/internal/volume"
+	"github.com/mipic/haystore/internal/engine/volume"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/lab/history"
 )
 
 // The oracle reads the disks directly, in no simulated time. It keeps the faults within the failure model, and

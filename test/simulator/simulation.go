@@ -17,10 +17,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mipic/haystore/internal/admin"
-	"github.com/mipic/haystore/internal/clusterfile"
-	"github.com/mipic/haystore/internal/history"
-	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/api/admin"
+	"github.com/mipic/haystore/internal/api/clusterfile"
+	"github.com/mipic/haystore/internal/lab/history"
+	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/test/simulator/network"
 )
 

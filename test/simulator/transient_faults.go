@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/history"
+	"github.com/mipic/haystore/internal/lab/history"
 	"github.com/mipic/haystore/test/simulator/network"
 )
 

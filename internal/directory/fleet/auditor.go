@@ -14,9 +14,9 @@ import (
 	"github.com/mipic/haystore/internal/directory/audit"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/engine/volume"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/volume"
-	"github.com/mipic/haystore/internal/wakeup"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 // Auditor asks every store to confirm the shards that the records place on it. It compares one hash per disk, so

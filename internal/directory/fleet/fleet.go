@@ -10,15 +10,15 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/detector"
+	"github.com/mipic/haystore/internal/directory/detector"
 	"github.com/mipic/haystore/internal/directory/placement"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/sys/clock"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 const (

@@ -13,15 +13,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/panics"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/wakeup"
+	"github.com/mipic/haystore/internal/sys/clock"
+	"github.com/mipic/haystore/internal/sys/panics"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 // Observer follows the applied state. Its methods run on the Raft goroutine, so they must not block.

@@ -11,7 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
-	"github.com/mipic/haystore/internal/panics"
+	"github.com/mipic/haystore/internal/sys/panics"
 )
 
 const (

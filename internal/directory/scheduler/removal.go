@@ -13,7 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
-	"github.com/mipic/haystore/internal/codec"
+	"github.com/mipic/haystore/internal/format/codec"
 )
 
 // Command is one change of the state.

@@ -21,7 +21,7 @@ import (
 	"encoding/binary"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/codec"
+	"github.com/mipic/haystore/internal/format/codec"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/vfs"
-	"github.com/mipic/haystore/internal/waittest"
+	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
 var sampleOrphans = []cluster.NeedleKey{{Volume: 1, Sequence: 2}, {Volume: 3, Sequence: 4}, {Volume: 5, Sequence: 6}}

@@ -8,9 +8,9 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
-	"github.com/mipic/haystore/internal/manifest"
+	"github.com/mipic/haystore/internal/format/manifest"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // confirmTimeout is how long a store may take to confirm its parts, which needs no disk.

@@ -6,7 +6,7 @@ import (
 	"net"
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
-	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/format/objectid"
 )
 
 // ContentReader reads whole objects, one after the other.

@@ -9,13 +9,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mipic/haystore/internal/format/manifest"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/reader"
 	"github.com/mipic/haystore/internal/gateway/spool"
-	"github.com/mipic/haystore/internal/limiter"
-	"github.com/mipic/haystore/internal/manifest"
-	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/objectid"
-	"github.com/mipic/haystore/internal/panics"
+	"github.com/mipic/haystore/internal/latency/limiter"
+	"github.com/mipic/haystore/internal/sys/panics"
 )
 
 const (

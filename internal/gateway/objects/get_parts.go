@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/format/manifest"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/reader"
-	"github.com/mipic/haystore/internal/manifest"
-	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/objectid"
-	"github.com/mipic/haystore/internal/panics"
+	"github.com/mipic/haystore/internal/sys/panics"
 )
 
 // segmentSize is the unit in which parts are read. It divides manifest.PartSize, and is a multiple of the chunk

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
-	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/format/objectid"
 )
 
 // maxUploadsPerSlot bounds the registers that the holder of one signed URL can create.

@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/manifest"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/writer"
-	"github.com/mipic/haystore/internal/manifest"
-	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/objectid"
-	"github.com/mipic/haystore/internal/panics"
-	"github.com/mipic/haystore/internal/requesttrace"
+	"github.com/mipic/haystore/internal/latency/requesttrace"
+	"github.com/mipic/haystore/internal/sys/panics"
 )
 
 // ErrAbandoned ends an upload whose client can no longer receive an ID.

@@ -6,10 +6,10 @@ import (
 	"context"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/manifest"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/writer"
-	"github.com/mipic/haystore/internal/manifest"
-	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/objectid"
 )
 
 // maxPendingParts are made durable while the next one arrives.

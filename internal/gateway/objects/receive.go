@@ -5,7 +5,7 @@ import (
 	"io"
 	"net"
 
-	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/format/needle"
 )
 
 // uploadOverhead is charged besides the content, so that the limiters bound tiny uploads too.

@@ -9,9 +9,9 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/register"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/register"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // RegisterName locates a register from either site.

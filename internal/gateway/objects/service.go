@@ -9,16 +9,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/gateway/deletion"
 	"github.com/mipic/haystore/internal/gateway/reader"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
 	"github.com/mipic/haystore/internal/gateway/spool"
 	"github.com/mipic/haystore/internal/gateway/writer"
-	"github.com/mipic/haystore/internal/limiter"
-	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/latency/limiter"
+	"github.com/mipic/haystore/internal/sys/clock"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 const (

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mipic/haystore/internal/buffer"
-	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
-	"github.com/mipic/haystore/internal/panics"
+	"github.com/mipic/haystore/internal/sys/buffer"
+	"github.com/mipic/haystore/internal/sys/clock"
+	"github.com/mipic/haystore/internal/sys/panics"
 )
 
 const (

@@ -12,12 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/mipic/haystore/internal/buffer"
-	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
-	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/needle/needletest"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/format/needle/needletest"
+	"github.com/mipic/haystore/internal/sys/buffer"
+	"github.com/mipic/haystore/internal/sys/clock"
 )
 
 // cacheFixture is a cache in front of a source that decides its answer at once and delivers it after delay.

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/mipic/haystore/internal/units"
-	"github.com/mipic/haystore/internal/validation"
+	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/config/validation"
 )
 
 // The values of Config.DegradedRead.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/gateway/routes"
-	"github.com/mipic/haystore/internal/peerstats"
+	"github.com/mipic/haystore/internal/transport/peerstats"
 )
 
 // remoteAttempts bounds the peers in the other site that one read calls. Each of them tries all holders there.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/gateway/routes"
-	"github.com/mipic/haystore/internal/peerstats"
-	"github.com/mipic/haystore/internal/requesttrace"
+	"github.com/mipic/haystore/internal/latency/requesttrace"
+	"github.com/mipic/haystore/internal/transport/peerstats"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // ReadDeleted returns the verified content and stored media type of a deleted needle from one store.

@@ -17,7 +17,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/gateway/routes"
-	"github.com/mipic/haystore/internal/peerstats"
+	"github.com/mipic/haystore/internal/transport/peerstats"
 )
 
 const seekTime = 13 * time.Millisecond

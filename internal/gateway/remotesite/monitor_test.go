@@ -15,9 +15,9 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/rpc"
-	"github.com/mipic/haystore/internal/rpc/rpctest"
-	"github.com/mipic/haystore/internal/waittest"
+	"github.com/mipic/haystore/internal/testing/waittest"
+	"github.com/mipic/haystore/internal/transport/rpc"
+	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
 )
 
 // fakePeer is a node of the other site.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/rpc"
-	"github.com/mipic/haystore/internal/wakeup"
+	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // peerTimeout bounds a dial and the wait for a reply. It is long, because a handshake with a busy peer takes several

@@ -17,10 +17,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/mipic/haystore/internal/format/manifest"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/objects"
-	"github.com/mipic/haystore/internal/manifest"
-	"github.com/mipic/haystore/internal/objectid"
-	"github.com/mipic/haystore/internal/register"
+	"github.com/mipic/haystore/internal/gateway/register"
 )
 
 const (

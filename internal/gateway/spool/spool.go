@@ -14,10 +14,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/mipic/haystore/internal/buffer"
-	"github.com/mipic/haystore/internal/limiter"
-	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/latency/limiter"
+	"github.com/mipic/haystore/internal/sys/buffer"
+	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 // blockSize is the unit of reads and checksums, and the memory that a file holds.

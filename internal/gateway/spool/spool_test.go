@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/needle/needletest"
-	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/format/needle/needletest"
+	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 func TestFileReturnsItsBytesAndHasNoName(t *testing.T) {

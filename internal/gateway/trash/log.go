@@ -14,10 +14,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/mipic/haystore/internal/logqueue"
-	"github.com/mipic/haystore/internal/objectid"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/sys/logqueue"
+	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 const (

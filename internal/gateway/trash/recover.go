@@ -12,11 +12,11 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/format/manifest"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/gateway/reader"
-	"github.com/mipic/haystore/internal/manifest"
-	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/format/needle"
 )
 
 func TestNoObjectOutlivesItsVolumeAndLanesAreBounded(t *testing.T) {

@@ -15,13 +15,13 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/needle/needletest"
-	"github.com/mipic/haystore/internal/peerstats"
+	"github.com/mipic/haystore/internal/format/needle/needletest"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/replication"
-	"github.com/mipic/haystore/internal/sitelink"
+	"github.com/mipic/haystore/internal/sys/buffer"
+	"github.com/mipic/haystore/internal/transport/peerstats"
+	"github.com/mipic/haystore/internal/transport/replication"
+	"github.com/mipic/haystore/internal/transport/sitelink"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/needle/needletest"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/format/needle/needletest"
 )
 
 const hedgedLatency = roundTrip + 2*minUsualStoreTime + usualLatency

@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/mipic/haystore/internal/hedge"
-	"github.com/mipic/haystore/internal/replication"
-	"github.com/mipic/haystore/internal/sitelink"
-	"github.com/mipic/haystore/internal/wakeup"
+	"github.com/mipic/haystore/internal/latency/hedge"
+	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/transport/replication"
+	"github.com/mipic/haystore/internal/transport/sitelink"
 )
 
 const (

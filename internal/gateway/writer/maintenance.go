@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/objectid"
-	"github.com/mipic/haystore/internal/peerstats"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/replication"
-	"github.com/mipic/haystore/internal/sitelink"
+	"github.com/mipic/haystore/internal/transport/peerstats"
+	"github.com/mipic/haystore/internal/transport/replication"
+	"github.com/mipic/haystore/internal/transport/sitelink"
 )
 
 const (

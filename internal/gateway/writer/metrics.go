@@ -7,8 +7,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/replication"
-	"github.com/mipic/haystore/internal/sitelink"
+	"github.com/mipic/haystore/internal/transport/replication"
+	"github.com/mipic/haystore/internal/transport/sitelink"
 )
 
 type metrics struct {

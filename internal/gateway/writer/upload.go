@@ -8,10 +8,10 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
-	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/peerstats"
-	"github.com/mipic/haystore/internal/replication"
-	"github.com/mipic/haystore/internal/wakeup"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/transport/peerstats"
+	"github.com/mipic/haystore/internal/transport/replication"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/objectid"
-	"github.com/mipic/haystore/internal/replication"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/transport/replication"
 )
 
 var allReplicas = replication.ReplicaSet{{true, true}, {true, true}}

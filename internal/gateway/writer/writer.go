@@ -14,15 +14,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/needle"
-	"github.com/mipic/haystore/internal/objectid"
-	"github.com/mipic/haystore/internal/peerstats"
+	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/config/validation"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/replication"
-	"github.com/mipic/haystore/internal/sitelink"
-	"github.com/mipic/haystore/internal/units"
-	"github.com/mipic/haystore/internal/validation"
-	"github.com/mipic/haystore/internal/wakeup"
+	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/transport/peerstats"
+	"github.com/mipic/haystore/internal/transport/replication"
+	"github.com/mipic/haystore/internal/transport/sitelink"
 )
 
 const (

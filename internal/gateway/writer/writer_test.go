@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/peerstats"
+	"github.com/mipic/haystore/internal/transport/peerstats"
 )
 
 const usualLatency = roundTrip + syncTime

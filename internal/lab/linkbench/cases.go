@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"syscall"
 
-	"github.com/mipic/haystore/internal/devcluster/link"
+	"github.com/mipic/haystore/internal/lab/devcluster/link"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/mipic/haystore/internal/devcluster/link"
+	"github.com/mipic/haystore/internal/lab/devcluster/link"
 )
 
 type options struct {

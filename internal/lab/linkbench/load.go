@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/devcluster/packetcluster"
-	"github.com/mipic/haystore/internal/devcluster/packetlink"
-	"github.com/mipic/haystore/internal/wakeup"
+	"github.com/mipic/haystore/internal/lab/devcluster/packetcluster"
+	"github.com/mipic/haystore/internal/lab/devcluster/packetlink"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 const uploadTimeout = time.Minute

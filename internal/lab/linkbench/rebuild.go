@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/devcluster/packetlink"
+	"github.com/mipic/haystore/internal/lab/devcluster/packetlink"
 )
 
 var rebuiltBytesPattern = regexp.MustCompile(`source_bytes_total\{\w+="other_site"\} (\S+)`)

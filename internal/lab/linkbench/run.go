@@ -15,9 +15,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/devcluster/packetcluster"
-	"github.com/mipic/haystore/internal/devcluster/packetlink"
-	"github.com/mipic/haystore/internal/wakeup"
+	"github.com/mipic/haystore/internal/lab/devcluster/packetcluster"
+	"github.com/mipic/haystore/internal/lab/devcluster/packetlink"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 // warmUp precedes the measured time. Its failures count, but its latencies do not.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // measureAudits records how long the leader takes for its first audit, for a later one, and for the check of a rack.

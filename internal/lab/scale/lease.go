@@ -7,12 +7,12 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/tombstonefile"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store/lease"
-	"github.com/mipic/haystore/internal/store/tombstonefile"
+	"github.com/mipic/haystore/internal/sys/clock"
 )
 
 // remoteRenewalCall is the name under which a renewal in the other site is recorded.

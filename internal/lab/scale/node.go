@@ -13,9 +13,9 @@ import (
 	"github.com/mipic/haystore/internal/gateway/deletion"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store/lease"
-	"github.com/mipic/haystore/internal/wakeup"
+	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // These equal the settings of a real node.

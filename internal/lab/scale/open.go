@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/wakeup"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 // These equal the settings of a real writer, whose two lanes each open a primary volume and then a spare.

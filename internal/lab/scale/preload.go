@@ -12,7 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/node"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // These give tables of about the size that Pebble's last level has.

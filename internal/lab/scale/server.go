@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/rpc"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // startNodeServer answers the leader's probes and audits for all of a shard's nodes until the process ends, and returns

@@ -11,8 +11,8 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
-	"github.com/mipic/haystore/internal/erasure"
-	"github.com/mipic/haystore/internal/index"
+	"github.com/mipic/haystore/internal/engine/erasure"
+	"github.com/mipic/haystore/internal/format/index"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store/source"
 )

@@ -5,7 +5,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
-	"github.com/mipic/haystore/internal/index"
+	"github.com/mipic/haystore/internal/format/index"
 	"github.com/mipic/haystore/internal/store/source"
 )
 

@@ -21,9 +21,9 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/source"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // Options are the settings and dependencies of a Runner. services.Config describes the settings.

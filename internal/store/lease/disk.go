@@ -7,8 +7,8 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/store/tombstonefile"
-	"github.com/mipic/haystore/internal/wakeup"
+	"github.com/mipic/haystore/internal/format/tombstonefile"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 // Disk supplies the frames of one disk's tombstone file. It performs no I/O and is safe for concurrent use.

@@ -4,8 +4,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/sys/clock"
 )
 
 const (

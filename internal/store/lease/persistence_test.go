@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/store/tombstonefile"
-	"github.com/mipic/haystore/internal/vfs"
+	"github.com/mipic/haystore/internal/format/tombstonefile"
+	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 // simulatedDisk does what the store does with a tracker.

@@ -6,12 +6,12 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/tombstonefile"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/store/tombstonefile"
-	"github.com/mipic/haystore/internal/wakeup"
+	"github.com/mipic/haystore/internal/sys/clock"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 // tracker is the part of the machine that derives the frames of one disk's tombstone file.

@@ -10,10 +10,10 @@ package lease
 import (
 	"sync/atomic"
 
-	"github.com/mipic/haystore/internal/clock"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/sys/clock"
 )
 
 // Volume holds the tombstones and the lease of one volume. Its exported methods neither lock nor allocate.

@@ -7,17 +7,17 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
-	"github.com/mipic/haystore/internal/erasure"
-	"github.com/mipic/haystore/internal/index"
-	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/engine/erasure"
+	"github.com/mipic/haystore/internal/engine/volume"
+	"github.com/mipic/haystore/internal/format/index"
+	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store"
-	"github.com/mipic/haystore/internal/units"
-	"github.com/mipic/haystore/internal/volume"
+	"github.com/mipic/haystore/internal/sys/buffer"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 const (

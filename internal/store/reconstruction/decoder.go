@@ -9,12 +9,12 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/hedge"
+	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/latency/hedge"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/source"
-	"github.com/mipic/haystore/internal/units"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // readFragment is the foreground read of a degraded read. It returns unverified bytes as the payload.

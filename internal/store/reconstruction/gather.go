@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/erasure"
-	"github.com/mipic/haystore/internal/hedge"
-	"github.com/mipic/haystore/internal/panics"
+	"github.com/mipic/haystore/internal/engine/erasure"
+	"github.com/mipic/haystore/internal/latency/hedge"
 	"github.com/mipic/haystore/internal/store/source"
+	"github.com/mipic/haystore/internal/sys/buffer"
+	"github.com/mipic/haystore/internal/sys/panics"
 )
 
 const (

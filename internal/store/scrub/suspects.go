@@ -9,10 +9,10 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
-	"github.com/mipic/haystore/internal/index"
-	"github.com/mipic/haystore/internal/panics"
+	"github.com/mipic/haystore/internal/engine/volume"
+	"github.com/mipic/haystore/internal/format/index"
 	"github.com/mipic/haystore/internal/store"
-	"github.com/mipic/haystore/internal/volume"
+	"github.com/mipic/haystore/internal/sys/panics"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/format/needle"
 )
 
 // scrubTimes has the time at which each shard of a disk was last read in full, in Unix milliseconds. It is stored in the

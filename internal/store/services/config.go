@@ -4,9 +4,9 @@ import (
 	"errors"
 	"time"
 
+	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/config/validation"
 	"github.com/mipic/haystore/internal/store/reconstruction"
-	"github.com/mipic/haystore/internal/units"
-	"github.com/mipic/haystore/internal/validation"
 )
 
 // Config holds the settings of a store's background work and degraded reads.

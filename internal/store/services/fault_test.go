@@ -15,14 +15,14 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
-	"github.com/mipic/haystore/internal/index"
-	"github.com/mipic/haystore/internal/iosched"
+	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/engine/iosched"
+	"github.com/mipic/haystore/internal/format/index"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store/jobs"
-	"github.com/mipic/haystore/internal/units"
-	"github.com/mipic/haystore/internal/vfs"
-	"github.com/mipic/haystore/internal/waittest"
+	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/testing/waittest"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // scenario prepares the sources of one kind of job, and returns its targets in order of fragment.

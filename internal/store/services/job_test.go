@@ -13,13 +13,13 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
-	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/rpc"
 	"github.com/mipic/haystore/internal/store/source"
-	"github.com/mipic/haystore/internal/units"
-	"github.com/mipic/haystore/internal/vfs"
-	"github.com/mipic/haystore/internal/waittest"
+	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/testing/waittest"
+	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 const siteA, siteB = cluster.SiteA, cluster.SiteB

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/store/scrub"
-	"github.com/mipic/haystore/internal/units"
 )
 
 // A copy that is removed between its verification and its repair needs no repair, so no attempt is repeated.

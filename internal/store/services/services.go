@@ -7,14 +7,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/mipic/haystore/internal/clock"
-	"github.com/mipic/haystore/internal/rpc"
-	"github.com/mipic/haystore/internal/sitelink"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/jobs"
 	"github.com/mipic/haystore/internal/store/reconstruction"
 	"github.com/mipic/haystore/internal/store/scrub"
 	"github.com/mipic/haystore/internal/store/source"
+	"github.com/mipic/haystore/internal/sys/clock"
+	"github.com/mipic/haystore/internal/transport/rpc"
+	"github.com/mipic/haystore/internal/transport/sitelink"
 )
 
 // Options are the settings and dependencies of Services.

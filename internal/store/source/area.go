@@ -3,9 +3,9 @@ package source
 import (
 	"context"
 
-	"github.com/mipic/haystore/internal/index"
-	"github.com/mipic/haystore/internal/iosched"
-	"github.com/mipic/haystore/internal/panics"
+	"github.com/mipic/haystore/internal/engine/iosched"
+	"github.com/mipic/haystore/internal/format/index"
+	"github.com/mipic/haystore/internal/sys/panics"
 )
 
 // AreaReader produces the bytes of a planned record area from verified records, and reads one batch ahead.

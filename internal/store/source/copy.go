@@ -4,13 +4,13 @@ import (
 	"context"
 	"slices"
 
-	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
-	"github.com/mipic/haystore/internal/index"
-	"github.com/mipic/haystore/internal/iosched"
-	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/engine/iosched"
+	"github.com/mipic/haystore/internal/format/index"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/sys/buffer"
 )
 
 // extentTable is an index without the entries that its holder lists as bad.

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster/errcode"
-	"github.com/mipic/haystore/internal/iosched"
-	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/engine/iosched"
+	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/buffer"
 )
 
 // HeaderPageDuration ends a page early, so that a busy disk shortens pages rather than makes calls time out.

@@ -3,10 +3,10 @@ package source
 import (
 	"context"
 
-	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
-	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/sys/buffer"
 )
 
 // ReadHeaders returns the verified headers of a nonempty prefix of sequences, which ascend.

@@ -5,10 +5,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/erasure"
-	"github.com/mipic/haystore/internal/panics"
+	"github.com/mipic/haystore/internal/engine/erasure"
+	"github.com/mipic/haystore/internal/sys/buffer"
+	"github.com/mipic/haystore/internal/sys/panics"
 )
 
 // reader is one way to obtain the record area of a replica or data fragment: from the file itself, or by decoding

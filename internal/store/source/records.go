@@ -4,11 +4,11 @@ import (
 	"context"
 	"slices"
 
-	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/index"
-	"github.com/mipic/haystore/internal/iosched"
-	"github.com/mipic/haystore/internal/needle"
+	"github.com/mipic/haystore/internal/engine/iosched"
+	"github.com/mipic/haystore/internal/format/index"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/sys/buffer"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/mipic/haystore/internal/buffer"
-	"github.com/mipic/haystore/internal/sitelink"
+	"github.com/mipic/haystore/internal/sys/buffer"
+	"github.com/mipic/haystore/internal/transport/sitelink"
 )
 
 // remotePieceBytes amortizes a seek at the holder, and delays other traffic on a link of 1 Gbit/s by 4 ms.

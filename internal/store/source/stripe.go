@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"iter"
 
-	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/index"
+	"github.com/mipic/haystore/internal/format/index"
+	"github.com/mipic/haystore/internal/sys/buffer"
 )
 
 // iterateFragments yields the copies of one stripe in this site, nearest first.

@@ -7,7 +7,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/iosched"
+	"github.com/mipic/haystore/internal/engine/iosched"
 )
 
 // VisitIntactNeedles reads needles in ascending order, and calls visit for each that verifies in some shard, until it

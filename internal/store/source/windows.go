@@ -3,10 +3,10 @@ package source
 import (
 	"context"
 
-	"github.com/mipic/haystore/internal/buffer"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/erasure"
-	"github.com/mipic/haystore/internal/index"
+	"github.com/mipic/haystore/internal/engine/erasure"
+	"github.com/mipic/haystore/internal/format/index"
+	"github.com/mipic/haystore/internal/sys/buffer"
 )
 
 // WindowBytes is the unit in which record areas are assembled, encoded and sent to targets.

@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/mipic/haystore/internal/socket"
-	"github.com/mipic/haystore/internal/wakeup"
+	"github.com/mipic/haystore/internal/sys/socket"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 // The defaults of Linux.

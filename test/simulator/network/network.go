@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/mipic/haystore/internal/wakeup"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/test/simulator/virtual"
 )
 

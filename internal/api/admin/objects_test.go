@@ -1,0 +1,37 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/transport/rpc"
+	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
+)
+
+func handleWithConstant[Request, Response any](server *rpc.Server, method protocol.Method[Request, Response], response Response) {
+	rpc.Handle(server, method, func(context.Context, Request) (Response, error) { return response, nil })
+}
+
+func TestTimeFilterAcceptsAVolumeWithoutALastHeader(t *testing.T) {
+	testCluster := rpctest.NewCluster(t)
+	holder, _ := testCluster.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
+		handleWithConstant(server, protocol.Ping, protocol.Empty{})
+		handleWithConstant(server, protocol.ReadHeaders, protocol.ReadHeadersResponse{})
+	})
+	key := cluster.Key{Site: cluster.SiteA}
+	volume := protocol.VolumeStatus{
+		VolumeFact: metadata.VolumeFact{Volume: cluster.Volume{ID: cluster.NewVolumeID(key.GetIncarnation(), 1)}, Sealed: true, FinalLength: 1},
+		Copies:     []protocol.CopyStatus{{Endpoint: holder}},
+	}
+	nodeURL := startNodeInCluster(t, testCluster, func(_ cluster.Site, server *rpc.Server) {
+		handleWithConstant(server, protocol.GetKeys, protocol.GetKeysResponse{Keys: []cluster.Key{key}})
+		handleWithConstant(server, protocol.ListVolumes, protocol.ListVolumesResponse{Volumes: []protocol.VolumeStatus{volume}})
+	})
+	require.Equal(t, http.StatusOK, fetchStatusCode(t, http.MethodGet, nodeURL+apiPath+"/objects?since=2027-01-01T00:00:00Z", "Bearer "+adminToken, ""))
+}

@@ -1,0 +1,93 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+const (
+	// MaxTrashBatch bounds the IDs of one request about deleted objects.
+	MaxTrashBatch = 200
+	// recoverTimeout covers the copy of an object of the largest size.
+	recoverTimeout = time.Hour
+	erasureTimeout = 2 * time.Minute
+)
+
+// Trash is a gateway's service for deleted objects.
+type Trash interface {
+	TakeDownObjects(ctx context.Context, ids []string) ([]protocol.ObjectOutcome, error)
+	CheckErasure(ctx context.Context, ids []string) ([]protocol.ObjectOutcome, error)
+	RecoverObjects(ctx context.Context, ids []string) ([]protocol.ObjectOutcome, error)
+}
+
+type idList struct {
+	IDs []string `json:"ids"`
+}
+
+func bindTrash(serve func(Trash, context.Context, []string) ([]protocol.ObjectOutcome, error)) func(*server, *http.Request) (any, error) {
+	return func(s *server, r *http.Request) (any, error) {
+		switch list, err := decodeBody[idList](r); {
+		case err != nil:
+			return nil, err
+		case len(list.IDs) > MaxTrashBatch:
+			return nil, errcode.Errorf(errcode.Invalid, "request has %d IDs, the limit is %d", len(list.IDs), MaxTrashBatch)
+		case s.Trash == nil:
+			return nil, errcode.Errorf(errcode.Unavailable, "node %s has no gateway", s.NodeName)
+		default:
+			return serve(s.Trash, r.Context(), list.IDs)
+		}
+	}
+}
+
+func listDeletes(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
+	request, err := decodeBody[protocol.ListDeletesRequest](r)
+	if err != nil {
+		return nil, err
+	}
+	status, err := rpc.CallDirectory(r.Context(), directory, protocol.GetSiteStatus, protocol.SiteStatusRequest{Node: r.PathValue("name")})
+	if err != nil {
+		return nil, err
+	}
+	return rpc.Call(r.Context(), directory.Client, status.Nodes[0].Node.Endpoint, protocol.ListDeletes, request)
+}
+
+// TakeDownObjects asks a node of each site that the client can reach, since those may not reach each other.
+func (c *Client) TakeDownObjects(ctx context.Context, ids []string) (outcomes []protocol.ObjectOutcome, failure error) {
+	for _, group := range c.groups {
+		answer, err := send[[]protocol.ObjectOutcome](ctx, c, []*nodeGroup{group}, request{http.MethodPost, "/takedowns", auditTimeout, idList{ids}})
+		if failure = err; err == nil {
+			outcomes = answer
+		}
+	}
+	if outcomes != nil {
+		return outcomes, nil
+	}
+	return nil, failure
+}
+
+// CheckErasure says whether the objects' bytes have left every disk.
+func (c *Client) CheckErasure(ctx context.Context, ids []string) ([]protocol.ObjectOutcome, error) {
+	return send[[]protocol.ObjectOutcome](ctx, c, c.groups, request{http.MethodPost, "/erasure-checks", erasureTimeout, idList{ids}})
+}
+
+// RecoverObjects stores deleted objects again.
+func (c *Client) RecoverObjects(ctx context.Context, ids []string) ([]protocol.ObjectOutcome, error) {
+	return send[[]protocol.ObjectOutcome](ctx, c, c.groups, request{http.MethodPost, "/recoveries", recoverTimeout, idList{ids}})
+}
+
+// ListDeletes returns the matching IDs from one gateway's delete log.
+func (c *Client) ListDeletes(ctx context.Context, site cluster.Site, node string, filter protocol.ListDeletesRequest) (ids []string, err error) {
+	for {
+		page, err := sendToSite[protocol.ListDeletesResponse](ctx, c, site, http.MethodPost, "/nodes/"+url.PathEscape(node)+"/delete-searches", filter)
+		if ids, filter.Cursor = append(ids, page.IDs...), page.Next; err != nil || page.Next == "" {
+			return ids, err
+		}
+	}
+}

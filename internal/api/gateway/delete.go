@@ -1,0 +1,122 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/gateway/trash"
+	"github.com/mipic/haystore/internal/protocol"
+)
+
+const (
+	maxBatchDeletes     = 1000
+	maxBatchDeleteBytes = 256 * maxBatchDeletes
+)
+
+func (g *Gateway) serveDelete(request *fasthttp.RequestCtx, idText []byte) error {
+	id, _, err := g.verifyIDUnless(idText, g.link.WatchLink())
+	if err != nil {
+		return err
+	}
+	// A condition that would answer a read with 304 or 412 stops a delete (RFC 9110, section 13.2.2).
+	status, _ := evaluateConditions(&request.Request.Header, id.AppendETag(nil), id.Size)
+	if status != fasthttp.StatusOK {
+		return errPreconditionFailed
+	}
+	if err := g.deleteObjects(request, id); err != nil {
+		return err
+	}
+	request.SetStatusCode(fasthttp.StatusNoContent)
+	return nil
+}
+
+type deleteResult struct {
+	ID     string `json:"id"`
+	Status int    `json:"status"`
+}
+
+func (g *Gateway) serveBatchDelete(request *fasthttp.RequestCtx, _ []byte) error {
+	encoded, err := io.ReadAll(newRequestBody(request, maxBatchDeleteBytes))
+	if err != nil {
+		return err
+	}
+	var batch struct{ IDs []string }
+	if err := json.Unmarshal(encoded, &batch); err != nil || batch.IDs == nil || len(batch.IDs) > maxBatchDeletes {
+		return newBadRequest("invalid_batch", `the body must be {"ids": [...]} with at most %d strings`, maxBatchDeletes)
+	}
+	results := make([]deleteResult, len(batch.IDs))
+	var ids []objectid.ID
+	for index, text := range batch.IDs {
+		idText, _, _ := strings.Cut(text, ".")
+		id, _, err := g.verifyIDUnless([]byte(idText), g.link.WatchLink())
+		if results[index] = (deleteResult{text, getDeleteStatus(err)}); err == nil {
+			ids = append(ids, id)
+		}
+	}
+	status := getDeleteStatus(g.deleteObjects(request, ids...))
+	for index := range results {
+		if results[index].Status == fasthttp.StatusNoContent {
+			results[index].Status = status
+		}
+	}
+	respondJSON(request, fasthttp.StatusOK, map[string][]deleteResult{"results": results})
+	return nil
+}
+
+func getDeleteStatus(err error) int {
+	if err != nil {
+		return classifyError(operationDelete, err).status
+	}
+	return fasthttp.StatusNoContent
+}
+
+// deleteObjects logs a failed delete too, because it may have been committed.
+func (g *Gateway) deleteObjects(request *fasthttp.RequestCtx, ids ...objectid.ID) error {
+	if err := g.link.CheckLink(); err != nil || len(ids) == 0 {
+		return err
+	}
+	err := g.objects.DeleteObjects(context.Background(), ids)
+	entry := trash.LogEntry{
+		Time: time.Now().UTC(), TokenName: g.getGrant(request).Name, Client: request.RemoteIP().String(),
+		RequestID: string(assignRequestID(request)), Status: getDeleteStatus(err),
+	}
+	g.deleteLog.RecordDeletes(entry, ids)
+	g.options.Logger.Info("delete", "token", entry.TokenName, "client", entry.Client, "request_id", entry.RequestID,
+		"status", entry.Status, "count", len(ids), "first_needle", ids[0].Needle.String())
+	return err
+}
+
+// listDeletes serves protocol.ListDeletes.
+func (g *Gateway) listDeletes(_ context.Context, request protocol.ListDeletesRequest) (response protocol.ListDeletesResponse, _ error) {
+	ids, next, err := g.deleteLog.ListDeletes(request)
+	for _, id := range ids {
+		key, err := g.routes.FindKey(id.Needle.Volume)
+		if err != nil {
+			return response, err
+		}
+		response.IDs = append(response.IDs, key.Signer.Sign(id).String())
+	}
+	response.Next = next
+	return response, err
+}
+
+// NewTrashService returns the service behind the admin API's requests about deleted objects.
+func (g *Gateway) NewTrashService() *trash.Service {
+	return &trash.Service{
+		Directory: g.options.Directory, PeerDirectory: g.options.PeerDirectory, Objects: g.objects,
+		VerifyID: func(text string) (objectid.ID, error) {
+			id, _, err := g.verifyID([]byte(text))
+			if errors.Is(err, errNotFound) {
+				err = trash.ErrNeverIssued
+			}
+			return id, err
+		},
+	}
+}

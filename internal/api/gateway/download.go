@@ -1,0 +1,94 @@
+package gateway
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/mipic/haystore/internal/api/httpserver"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/gateway/objects"
+)
+
+// headerScratch holds header values until fasthttp has copied them. It is pooled, so that a read allocates nothing.
+var headerScratch = sync.Pool{New: func() any { return new([64]byte) }}
+
+func (g *Gateway) serveDownload(request *fasthttp.RequestCtx, idText []byte) error {
+	id, cacheControl, err := g.authorizeRead(request, idText)
+	if err != nil {
+		return err
+	}
+	scratch := headerScratch.Get().(*[64]byte)
+	defer headerScratch.Put(scratch)
+	etag := id.AppendETag(scratch[:0])
+	status, selected := evaluateConditions(&request.Request.Header, etag, id.Size)
+	if status != fasthttp.StatusOK && status != fasthttp.StatusPartialContent {
+		return g.respondWithoutContent(request, id, status, cacheControl)
+	}
+	read := selected
+	if request.IsHead() {
+		read = objects.Range{}
+	}
+	download, err := g.objects.OpenObject(&httpserver.GetConn(request).Trace, id, read)
+	if err != nil {
+		return err
+	}
+
+	header, conn := &request.Response.Header, httpserver.GetConn(request)
+	setValidators(request, status, etag, cacheControl)
+	if id.MediaCode != 0 {
+		header.SetContentType(objectid.GetMediaType(id.MediaCode))
+	} else {
+		header.SetContentTypeBytes(download.MediaType)
+	}
+	conn.AddField(fasthttp.HeaderAcceptRanges, []byte("bytes"))
+	conn.AddField(fasthttp.HeaderXContentTypeOptions, []byte("nosniff"))
+	conn.AddField(fasthttp.HeaderContentSecurityPolicy, selectSecurityPolicy(header.ContentType()))
+	if status == fasthttp.StatusPartialContent {
+		header.SetBytesV(fasthttp.HeaderContentRange, appendContentRange(scratch[:0], selected, id.Size))
+	}
+	g.traffic.recordBytes(request, operationRead, read.End-read.Start)
+	httpserver.SetBody(request, download, selected.End-selected.Start)
+	return nil
+}
+
+var (
+	documentPolicy = []byte("sandbox")
+	playerPolicy   = []byte("sandbox allow-same-origin")
+)
+
+// selectSecurityPolicy keeps stored HTML or SVG from running as a page of the gateway's origin. Neither policy allows
+// scripts. Audio and video keep their origin, because Chromium's player cannot load a clip that is opened in a tab
+// without one. A list of types or a "+xml" suffix could make a browser render a document instead.
+func selectSecurityPolicy(mediaType []byte) []byte {
+	isPlayable := bytes.HasPrefix(mediaType, []byte("video/")) || bytes.HasPrefix(mediaType, []byte("audio/"))
+	// Browsers split the field at commas, and take the last piece that is a type. "codecs=vp8,opus" has no second one.
+	if isPlayable && bytes.Count(mediaType, []byte("/")) == 1 && !bytes.Contains(mediaType, []byte("+")) {
+		return playerPolicy
+	}
+	return documentPolicy
+}
+
+func setValidators(request *fasthttp.RequestCtx, status int, etag, cacheControl []byte) {
+	request.SetStatusCode(status)
+	conn := httpserver.GetConn(request)
+	conn.AddField(fasthttp.HeaderETag, etag)
+	conn.AddField(fasthttp.HeaderCacheControl, cacheControl)
+}
+
+// respondWithoutContent answers 304, 412 or 416. Each says that the object exists, so each needs a holder's lease.
+func (g *Gateway) respondWithoutContent(request *fasthttp.RequestCtx, id objectid.ID, status int, cacheControl []byte) error {
+	if err := g.objects.CheckObject(&httpserver.GetConn(request).Trace, id); err != nil {
+		return err
+	}
+	switch status {
+	case fasthttp.StatusPreconditionFailed:
+		return errPreconditionFailed
+	case fasthttp.StatusRequestedRangeNotSatisfiable:
+		request.Response.Header.SetBytesV(fasthttp.HeaderContentRange, appendContentRange(nil, objects.Range{}, id.Size))
+		return errRangeNotSatisfiable
+	}
+	setValidators(request, status, id.AppendETag(nil), cacheControl)
+	return nil
+}

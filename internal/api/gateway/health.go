@@ -1,0 +1,103 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/readiness"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+// withdrawal lets a load balancer notice that the gateway is stopping before its listener closes.
+type withdrawal struct {
+	isStopping atomic.Bool
+	// polledAt is the time of the latest readiness check that succeeded, or nil.
+	polledAt atomic.Pointer[time.Time]
+}
+
+func (g *Gateway) newReadinessMonitor() *readiness.Monitor {
+	return &readiness.Monitor{
+		Endpoint: g.options.Node.Endpoint, Routes: g.routes, ListRemotePeers: g.link.ListPeers, Logger: g.options.Logger,
+		IsStarted:        func() bool { return g.getStartupProblem() == "" },
+		CountBusyPeriods: func() uint64 { return g.cpu.GetStatus().LateWindowCount },
+		CheckLease: func(ctx context.Context, store cluster.Endpoint, key cluster.NeedleKey) error {
+			_, err := rpc.Call(ctx, g.options.Client, store, protocol.CheckLease, key)
+			return err
+		},
+		IsPeerHealthy: func(ctx context.Context, peer cluster.Endpoint) bool {
+			condition, _ := rpc.Call(ctx, g.options.Client, peer, protocol.GetCondition, protocol.Empty{})
+			return condition.IsHealthy
+		},
+	}
+}
+
+// HandleHeartbeat takes the directory's answer to a heartbeat.
+func (g *Gateway) HandleHeartbeat(_ protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
+	g.readiness.RecordHeartbeat(response.Site)
+	g.objects.ExpiryClock.RecordSiteTime(response.SiteUnixMilli, response.PeerUnixMilli)
+}
+
+func (g *Gateway) getCondition(context.Context, protocol.Empty) (protocol.GatewayCondition, error) {
+	return protocol.GatewayCondition{IsHealthy: g.readiness.IsHealthy() && !g.withdrawal.isStopping.Load()}, nil
+}
+
+// withdraw fails the readiness checks, and returns after Config.WithdrawDelay if a balancer has been making them.
+func (g *Gateway) withdraw() {
+	g.withdrawal.isStopping.Store(true)
+	delay, polledAt := g.options.Config.WithdrawDelay.Get(), g.withdrawal.polledAt.Load()
+	if polledAt != nil && time.Since(*polledAt) < delay {
+		time.Sleep(delay)
+	}
+}
+
+func (g *Gateway) getStartupProblem() string {
+	switch {
+	case !g.routes.IsReady():
+		return "the gateway has not reached its directory yet"
+	case g.options.IsStoreReady != nil && !g.options.IsStoreReady():
+		return "the store is loading its volumes or has no lease"
+	}
+	return ""
+}
+
+func (g *Gateway) serveHealth(request *fasthttp.RequestCtx, _ []byte) error {
+	return respondHealth(request, "")
+}
+
+func (g *Gateway) serveStartup(request *fasthttp.RequestCtx, _ []byte) error {
+	return respondHealth(request, g.getStartupProblem())
+}
+
+func (g *Gateway) serveReadiness(request *fasthttp.RequestCtx, _ []byte) error {
+	return g.respondReadiness(request, g.readiness.GetReadProblem())
+}
+
+func (g *Gateway) serveUploadReadiness(request *fasthttp.RequestCtx, _ []byte) error {
+	if g.link.CheckLink() != nil {
+		return g.respondReadiness(request, errLinkDown.message)
+	}
+	return g.respondReadiness(request, g.readiness.GetWriteProblem())
+}
+
+func (g *Gateway) respondReadiness(request *fasthttp.RequestCtx, problem string) error {
+	if problem = cmp.Or(g.getStartupProblem(), problem); g.withdrawal.isStopping.Load() {
+		problem = "the gateway is stopping"
+	} else if problem == "" {
+		g.withdrawal.polledAt.Store(new(time.Now()))
+	}
+	return respondHealth(request, problem)
+}
+
+func respondHealth(request *fasthttp.RequestCtx, problem string) error {
+	if problem != "" {
+		return &apiError{fasthttp.StatusServiceUnavailable, "not_ready", problem}
+	}
+	respondJSON(request, fasthttp.StatusOK, map[string]string{"status": "ok"})
+	return nil
+}

@@ -1,0 +1,130 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/format/manifest"
+	"github.com/mipic/haystore/internal/format/needle/needletest"
+	"github.com/mipic/haystore/internal/gateway/writer"
+	"github.com/mipic/haystore/internal/testing/waittest"
+)
+
+func limitMemory(config *Config) {
+	config.UploadMemory, config.ReadMemory = MinUploadMemory, MinReadMemory
+}
+
+// Failure kind 26.
+func TestSlowUploadsLeaveMemoryToOthers(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{holders: []int{0}, configure: limitMemory})
+	content := needletest.GenerateContent(1, 12_000_000)
+	var slow []*rawClient
+	for range 6 {
+		slow = append(slow, f.dialGateway().beginUpload(fmt.Sprint("Content-Length: ", len(content))).sendText("%s", content[:100_000]))
+	}
+	waittest.WaitUntil(t, "all but one are spooled", func() bool { return f.getUsed("spool") == 5*len(content) })
+	for _, size := range []int{1000, writer.MaxImageBytes + 1, 8 << 20, 2*manifest.PartSize + 1} {
+		other := needletest.GenerateContent(2, size)
+		for _, body := range []io.Reader{bytes.NewReader(other), newChunkedBody(other)} {
+			f.requireContent(f.parseCreated(f.sendWithToken(http.MethodPost, objectsPath, body), other))
+		}
+	}
+	for _, client := range slow {
+		client.sendText("%s", content[100_000:])
+	}
+	for _, client := range slow {
+		f.requireContent(f.parseCreated(client.readResponse(), content))
+	}
+}
+
+// Failure kind 26.
+func TestUploadMemoryIsBoundedWithoutASpool(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{holders: []int{0}, configure: func(config *Config) { limitMemory(config); config.SpoolSize = 0 }})
+	holder := f.dialGateway().beginUpload("Content-Length: 16000000").sendText("x")
+	waittest.WaitUntil(t, "the upload is admitted", func() bool { return f.getUsed("clip_upload_memory") > 0 })
+
+	// The memory has room for one part, which this upload has to reuse.
+	f.requireContent(f.uploadObject(3*manifest.PartSize + 1))
+
+	other := f.dialGateway().beginUpload("Content-Length: 16000000").sendText("x")
+	waittest.WaitUntil(t, "the other upload is admitted", func() bool { return f.getUsed("clip_upload_memory") > 32_000_000 })
+	clip := make([]byte, 8<<20)
+	for _, body := range []io.Reader{bytes.NewReader(clip), newChunkedBody(clip)} {
+		f.sendWithToken(http.MethodPost, objectsPath, body).requireError(t, http.StatusServiceUnavailable, "overloaded")
+	}
+	f.requireContent(f.uploadObject(150_000))
+	require.NoError(t, errors.Join(holder.Close(), other.Close()))
+	f.uploadObject(len(clip))
+}
+
+// startStalledDownload returns once the response has begun.
+func (f *fixture) startStalledDownload(stored object) *rawClient {
+	client := f.dialGateway().sendText("GET %s HTTP/1.1\r\nHost: test\r\n\r\n", stored.path)
+	_, err := client.reader.Peek(1)
+	require.NoError(f.t, err)
+	return client
+}
+
+// Failure kind 26.
+func TestSlowDownloadsLeaveMemoryToOthersAndReadEachByteOnce(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{holders: []int{0}, configure: limitMemory})
+	for _, stored := range []object{f.uploadObject(12 << 20), f.uploadObject(2 * manifest.PartSize)} {
+		f.stores[0].diskReadCount.Store(0)
+		f.requireContent(stored)
+		readsPerDownload := f.stores[0].diskReadCount.Swap(0)
+		var slow []*rawClient
+		for range 5 {
+			slow = append(slow, f.startStalledDownload(stored))
+		}
+		f.requireContent(stored)
+		require.Positive(t, f.getUsed("spool"))
+		for _, client := range slow {
+			require.True(t, bytes.Equal(stored.content, client.readResponse().body))
+		}
+		require.Equal(t, 6*readsPerDownload, f.stores[0].diskReadCount.Load())
+	}
+}
+
+// Failure kind 26.
+func TestDownloadBehindTheMinimumRateEnds(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{holders: []int{0}, configure: func(config *Config) {
+		config.StallTimeout, config.MinTransferRate = units.Duration(time.Second), units.MiB
+	}})
+	stalled := f.startStalledDownload(f.uploadObject(15 << 20))
+	waittest.WaitUntil(t, "the download is ended", func() bool { return f.getUsed("clip_read_memory") == 0 })
+	_, err := io.Copy(io.Discard, stalled)
+	require.Error(t, err)
+}
+
+// Failure kind 26.
+func TestReadMemoryIsBoundedWithoutASpool(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{holders: []int{0}, configure: func(config *Config) { config.ReadMemory, config.SpoolSize = 64*units.MiB, 0 }})
+	clip, image := f.uploadObject(15<<20), f.uploadObject(1000)
+	stalled := []*rawClient{f.startStalledDownload(clip), f.startStalledDownload(clip), f.startStalledDownload(clip)}
+	f.getObject(clip).requireError(t, http.StatusServiceUnavailable, "overloaded")
+	f.requireContent(image)
+	for _, client := range stalled {
+		require.NoError(t, client.Close())
+	}
+	waittest.WaitUntil(t, "the memory is released", func() bool { return f.getUsed("clip_read_memory") == 0 })
+	f.requireContent(clip)
+}
+
+func TestOrdinaryCookiesFit(t *testing.T) {
+	f := newFixture(t, heldLocally)
+	require.Equal(t, http.StatusOK, f.getObject(f.uploadObject(1), "Cookie", strings.Repeat("name="+strings.Repeat("x", 4000)+"; ", 7)).status)
+}

@@ -1,0 +1,36 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+
+	"github.com/mipic/haystore/internal/gateway/writer"
+	"github.com/mipic/haystore/internal/transport/replication"
+	"github.com/mipic/haystore/internal/transport/sitelink"
+)
+
+func (g *Gateway) openWriter() {
+	options := g.options
+	g.sender = sitelink.NewSender(sitelink.Options{
+		Network: sitelink.RPCNetwork{Client: options.Client}, ListPeers: g.link.ListPeers, OnRoundTrip: g.link.RecordRoundTrip,
+		Logger: options.Logger, Registerer: options.Registerer,
+	})
+	connector := replication.Connector{
+		Options: replication.Options{Node: options.Node, Store: options.Store, Client: options.Client, Logger: options.Logger}, Link: g.sender,
+	}
+	g.writer = writer.New(writer.Options{
+		Config: options.Config.Writer, Node: options.Node, Directory: writer.RPCDirectory{Client: options.Directory},
+		Link: g.link, Transport: g.sender, OpenReplicas: connector.OpenReplicas, Deletion: g.deletion, Peers: options.Peers,
+		Logger: options.Logger, Registerer: options.Registerer,
+	})
+}
+
+// runWriter keeps the relays until the writer has closed its volumes.
+func (g *Gateway) runWriter(ctx context.Context) {
+	senderCtx, stopSender := context.WithCancel(context.WithoutCancel(ctx))
+	var sending sync.WaitGroup
+	sending.Go(func() { g.sender.Run(senderCtx) })
+	g.writer.Run(ctx)
+	stopSender()
+	sending.Wait()
+}

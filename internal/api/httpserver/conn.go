@@ -1,0 +1,168 @@
+package httpserver
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/mipic/haystore/internal/latency/requesttrace"
+	"github.com/mipic/haystore/internal/sys/socket"
+)
+
+const (
+	// checkInterval is how often a blocked body read asks whether it should go on.
+	checkInterval = 200 * time.Millisecond
+	// lingerTimeout is how long input is discarded after a refusal.
+	lingerTimeout = 2 * time.Second
+)
+
+// Conn is a client's connection. Apart from Close, only the goroutine that serves it may use it.
+type Conn struct {
+	// Trace and Scratch are for the handler of the current request, which then needs no allocation.
+	Trace   requesttrace.Trace
+	Scratch [16]byte
+
+	// Conn is socket, or the TLS connection above it.
+	net.Conn
+	socket   *socket.Conn
+	listener *listener
+
+	// readDeadline is the deadline that fasthttp asked for. armedDeadline is the socket's, which may be earlier:
+	// moving a timer twice per request costs more than an occasional early timeout.
+	readDeadline, armedDeadline time.Time
+	// checkUpload is set while a request body is read, under uploadAllowance instead of readDeadline.
+	checkUpload      func() error
+	uploadAllowance  allowance
+	uploadErr        error
+	hasUnreadInput   atomic.Bool
+	mustDropContinue bool
+	// isUsed is set by the first byte of the first request.
+	isUsed bool
+
+	output
+}
+
+func newConn(accepted net.Conn, owner *listener) *Conn {
+	conn := &Conn{socket: socket.Wrap(accepted), listener: owner}
+	conn.socket.LimitUnsentBytes(maxUnsentBytes)
+	if conn.Conn = conn.socket; conn.usesTLS() {
+		conn.Conn = tls.Server(pacedSocket{conn.socket, conn}, owner.options.TLS)
+		conn.downloadAllowance = owner.options.Pace.newDownloadAllowance() // for the handshake
+	}
+	return conn
+}
+
+func (c *Conn) usesTLS() bool { return c.listener.options.TLS != nil }
+
+// GetConn returns the connection of a request that Serve received.
+func GetConn(request *fasthttp.RequestCtx) *Conn { return request.Conn().(*Conn) }
+
+// SetReadDeadline is called by fasthttp before each request, and so ends the state of the previous one.
+func (c *Conn) SetReadDeadline(deadline time.Time) error {
+	c.readDeadline, c.checkUpload, c.uploadErr = deadline, nil, nil
+	if c.hasUnreadInput.Load() {
+		c.hasUnreadInput.Store(false)
+	}
+	return nil
+}
+
+// BeginUpload puts the rest of the request under the server's Pace. Reads fail with the error of check, which is
+// called before each read and every 200 ms during one.
+func (c *Conn) BeginUpload(check func() error) {
+	c.checkUpload, c.uploadAllowance = check, c.listener.options.Pace.newUploadAllowance()
+}
+
+func (c *Conn) Read(destination []byte) (int, error) {
+	if !c.isUsed {
+		return c.readFirstBytes(destination)
+	}
+	if c.checkUpload == nil {
+		return c.readUntil(destination, c.readDeadline)
+	}
+	for c.uploadErr == nil {
+		if c.uploadErr = c.checkUpload(); c.uploadErr != nil {
+			break
+		}
+		start := time.Now()
+		count, err := c.readUntil(destination, start.Add(min(c.uploadAllowance.remaining, checkInterval)))
+		// Time beyond the read's deadline is a pause of this process, and is not deducted from uploadAllowance.
+		if !c.uploadAllowance.recordTransfer(count, min(time.Since(start), checkInterval)) {
+			c.uploadErr = ErrTooSlow
+		}
+		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return count, err
+		}
+	}
+	return 0, c.uploadErr
+}
+
+// readFirstBytes ends an unused connection silently. fasthttp would send 408, which a client's pool would take for the
+// response to its first request.
+func (c *Conn) readFirstBytes(destination []byte) (int, error) {
+	count, err := c.readUntil(destination, c.readDeadline)
+	if count == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
+		return 0, io.EOF
+	}
+	c.isUsed, c.readDeadline = true, time.Now().Add(c.listener.options.HeaderTimeout)
+	return count, err
+}
+
+// GetUploadError returns why the server ended an upload: ErrTooSlow, or the error of BeginUpload's check.
+// fasthttp's body stream does not always pass it on.
+func (c *Conn) GetUploadError() error { return c.uploadErr }
+
+func (c *Conn) readUntil(destination []byte, deadline time.Time) (int, error) {
+	needsArming := c.armedDeadline.IsZero() || c.armedDeadline.After(deadline)
+	for {
+		if needsArming {
+			c.armedDeadline = deadline
+			_ = c.socket.SetReadDeadline(deadline) // on a closed socket the read fails too
+		}
+		count, err := c.Conn.Read(destination)
+		if err == nil || count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return count, err
+		}
+		if c.armedDeadline.Equal(deadline) {
+			if !c.socket.HasInput() {
+				return 0, err
+			}
+			// This process was paused or starved past the deadline. A 408 would report a client error, which is not retried.
+			deadline = time.Now().Add(checkInterval)
+		}
+		needsArming = true
+	}
+}
+
+// GetState returns the kernel's view of the connection. At the start of a handler, its InputAge is the time that the
+// request has spent in the accept queue, the socket and the scheduler.
+func (c *Conn) GetState() socket.State { return c.socket.GetState() }
+
+// ExpectUnreadInput says that the client may still be sending the current request. If the connection is closed
+// after the response, input is discarded for a while first. Otherwise the kernel would answer it with a reset,
+// and the client could lose the response.
+func (c *Conn) ExpectUnreadInput() { c.hasUnreadInput.Store(true) }
+
+// Close closes the socket, without TLS's closing alert: it could block, and every response has a length.
+func (c *Conn) Close() error {
+	defer c.listener.removeConn(c)
+	tcp, isTCP := c.socket.Conn.(*net.TCPConn)
+	if isTCP && c.hasUnreadInput.Swap(false) && tcp.CloseWrite() == nil {
+		_ = tcp.SetReadDeadline(time.Now().Add(lingerTimeout))
+		c.socket.DiscardInput()
+	}
+	return c.socket.Close()
+}
+
+// abort resets the connection, which also drops what the kernel has not sent yet.
+func (c *Conn) abort() {
+	if tcp, isTCP := c.socket.Conn.(*net.TCPConn); isTCP {
+		_ = tcp.SetLinger(0)
+	}
+	_ = c.socket.Close()
+}

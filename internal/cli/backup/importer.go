@@ -1,0 +1,85 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+// maxPushTombstoneBytes keeps a push far below consensus.MaxCommandBytes, which a page of a backup or of a survey may
+// exceed. One volume's tombstones are never split.
+const maxPushTombstoneBytes = 1 << 20
+
+// importer plays the other site's directory, and sends a new directory the full scan without which that serves
+// nothing. An interrupted import therefore has no effect, and the next one starts from the beginning.
+type importer struct {
+	target *rpc.DirectoryClient
+	sender metadata.PeerIdentity
+
+	mutex sync.Mutex
+	// page is the last one that was imported.
+	page metadata.ScanPage
+}
+
+// newImporter takes an incarnation of its own, which makes every one in keys count as replaced.
+func newImporter(target *rpc.DirectoryClient, status protocol.MemberStatus, keys []cluster.Key) (*importer, error) {
+	if status.Imported {
+		return nil, fmt.Errorf("the directory of site %s is in service, and a restore needs a new one that has not met the other site", status.Site)
+	}
+	key := cluster.GenerateKey(status.Site.GetPeer())
+	return &importer{
+		target: target, sender: metadata.PeerIdentity{Incarnation: key.GetIncarnation(), Keys: append(keys, key)},
+		page: metadata.ScanPage{Receiver: status.Incarnation},
+	}, nil
+}
+
+// pushFacts is safe for concurrent use.
+func (i *importer) pushFacts(ctx context.Context, facts metadata.Facts) error {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	for len(facts.Volumes)+len(facts.Tombstones) > 0 {
+		setCount := countSetsOfPush(facts.Tombstones)
+		push := metadata.Facts{Volumes: facts.Volumes, Tombstones: facts.Tombstones[:setCount]}
+		// The receiver only compares positions, so a page number serves as one.
+		if err := i.pushPage(ctx, push, metadata.ScanPosition{NextVolume: i.page.End.NextVolume + 1}); err != nil {
+			return err
+		}
+		facts = metadata.Facts{Tombstones: facts.Tombstones[setCount:]}
+	}
+	return nil
+}
+
+// countSetsOfPush returns the length of the longest prefix that has one set or at most maxPushTombstoneBytes.
+func countSetsOfPush(sets []metadata.TombstoneSet) int {
+	byteCount := 0
+	for index, set := range sets {
+		if byteCount += len(set.Bitmap); index > 0 && byteCount > maxPushTombstoneBytes {
+			return index
+		}
+	}
+	return len(sets)
+}
+
+// finishImport puts the directory into service.
+func (i *importer) finishImport(ctx context.Context) error {
+	return i.pushPage(ctx, metadata.Facts{}, metadata.ScanPosition{Complete: true})
+}
+
+func (i *importer) pushPage(ctx context.Context, facts metadata.Facts, end metadata.ScanPosition) error {
+	page := metadata.ScanPage{Receiver: i.page.Receiver, Start: i.page.End, End: end}
+	response, err := callDirectory(ctx, protocol.PushFacts, i.target, metadata.PushFactsRequest{Sender: i.sender, Facts: facts, Page: &page})
+	if err != nil {
+		return err
+	}
+	if response.Imported != end || response.Receiver.Incarnation != page.Receiver {
+		return errors.New("another directory or restore has interfered with the import")
+	}
+	i.page = page
+	return nil
+}

@@ -1,0 +1,229 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+const (
+	maxConcurrentSurveys = 32
+	recordsPerPush       = 1000
+	memberTimeout        = 2 * time.Second
+)
+
+// RestoreOptions describe a restore.
+type RestoreOptions struct {
+	// Lost is a directory that is not running, and whose credentials the restore uses. Target is the other site's,
+	// newly bootstrapped.
+	Lost, Target *rpc.DirectoryClient
+	// File is read twice, so that it is verified before it is used.
+	File io.ReadSeeker
+	// Deleted lists the objects whose tombstones may have reached no store.
+	Deleted []objectid.ID
+	// AddedStores have joined since the backup; those that have registered with Target are found without it.
+	// SkippedStores has the names of those that are down.
+	AddedStores   []Store
+	SkippedStores []string
+}
+
+// restore is one run of Restore.
+type restore struct {
+	RestoreOptions
+	header   Header
+	importer *importer
+
+	mutex sync.Mutex
+	// surveyed has each volume that a store holds, without its tombstones.
+	surveyed map[cluster.VolumeID]protocol.SurveyedVolume
+}
+
+// Restore imports the union of the backup, the volumes and tombstones that the stores hold, and options.Deleted.
+func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err error) {
+	r := &restore{RestoreOptions: options, surveyed: map[cluster.VolumeID]protocol.SurveyedVolume{}}
+	if r.header, totals, err = Describe(r.File); err != nil {
+		return totals, err
+	}
+	if own := r.Lost.Client.GetIdentity().Cluster; r.header.Cluster != own {
+		return totals, fmt.Errorf("backup is of cluster %s, expected %s", r.header.Cluster, own)
+	}
+	if err := errors.Join(r.checkDeletedIDs(), r.checkDirectoryLost(ctx)); err != nil {
+		return totals, err
+	}
+	// This check precedes the survey, which seals every open volume.
+	target, err := callDirectory(ctx, protocol.GetSiteStatus, r.Target, protocol.SiteStatusRequest{OmitHealthyDisks: true})
+	if err != nil {
+		return totals, err
+	}
+	if r.importer, err = newImporter(r.Target, target.Directory, slices.Clone(r.header.Keys)); err != nil {
+		return totals, err
+	}
+	if err := r.surveyStores(ctx, selectStores(slices.Concat(listStores(target.Nodes), r.AddedStores, r.header.Stores), r.SkippedStores)); err != nil {
+		return totals, err
+	}
+	if totals.VolumeCount, err = r.importVolumes(ctx); err != nil {
+		return totals, err
+	}
+	for batch := range slices.Chunk(r.Deleted, recordsPerPush) {
+		var needles []cluster.NeedleKey
+		for _, id := range batch {
+			needles = append(needles, id.Needle)
+		}
+		if err := r.importer.pushFacts(ctx, metadata.Facts{Tombstones: state.NewDeleteNeedles(needles).Tombstones}); err != nil {
+			return totals, err
+		}
+	}
+	return totals, r.importer.finishImport(ctx)
+}
+
+// checkDeletedIDs keeps a mistyped ID from deleting another object.
+func (r *restore) checkDeletedIDs() error {
+	signers := map[cluster.Incarnation]*objectid.Signer{}
+	for _, key := range r.header.Keys {
+		signers[key.GetIncarnation()] = objectid.NewSigner(key)
+	}
+	for _, id := range r.Deleted {
+		if signer := signers[id.Needle.Volume.GetIncarnation()]; signer == nil || !signer.Verify(id) {
+			return fmt.Errorf("deleted ID %s was not issued under any key in the backup", id)
+		}
+	}
+	return nil
+}
+
+// checkDirectoryLost refuses to replace a directory that has newer facts than any backup, and to race with a new
+// one, whose empty state the target would import.
+func (r *restore) checkDirectoryLost(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
+	defer cancel()
+	if member, err := rpc.CallDirectory(ctx, r.Lost, protocol.GetMemberStatus, protocol.Empty{}); err == nil {
+		return fmt.Errorf("directory member %s of site %s is running, and a restore needs all of that site's stopped", member.Name, member.Site)
+	}
+	return nil
+}
+
+// selectStores omits the skipped names, and all but the first entry for each name of a site.
+func selectStores(stores []Store, skippedNames []string) []Store {
+	isListed := map[Store]bool{}
+	return slices.DeleteFunc(stores, func(store Store) bool {
+		store.Endpoint.Address = ""
+		isRepeat := isListed[store]
+		isListed[store] = true
+		return isRepeat || slices.Contains(skippedNames, store.Name)
+	})
+}
+
+func (r *restore) surveyStores(ctx context.Context, stores []Store) error {
+	failures := make([]error, len(stores))
+	var surveys errgroup.Group
+	surveys.SetLimit(maxConcurrentSurveys)
+	for index, store := range stores {
+		surveys.Go(func() error {
+			if err := r.surveyStore(ctx, store); err != nil {
+				failures[index] = fmt.Errorf("store %s of site %s: %w", store.Name, store.Endpoint.Site, err)
+			}
+			return nil
+		})
+	}
+	_ = surveys.Wait() // the operator needs every failure, not only the first
+	return errors.Join(failures...)
+}
+
+func (r *restore) surveyStore(ctx context.Context, store Store) error {
+	for end := (protocol.PageEnd{More: true}); end.More; {
+		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
+		page, err := rpc.Call(callCtx, r.Lost.Client, store.Endpoint, protocol.SurveyStore, protocol.PageRequest{Start: end.Next})
+		cancel()
+		if err != nil {
+			return err
+		}
+		var facts metadata.Facts
+		r.mutex.Lock()
+		for _, volume := range page.Volumes {
+			if volume.Tombstones != nil {
+				facts.Tombstones = append(facts.Tombstones, metadata.TombstoneSet{Volume: volume.ID, Bitmap: volume.Tombstones})
+			}
+			if !volume.IsRemoved {
+				r.surveyed[volume.ID] = mergeSurveys(r.surveyed[volume.ID], volume)
+			}
+		}
+		r.mutex.Unlock()
+		if err := r.importer.pushFacts(ctx, facts); err != nil {
+			return err
+		}
+		end = page.PageEnd
+	}
+	return nil
+}
+
+// mergeSurveys prefers the longest intact copy, and drops the tombstones.
+func mergeSurveys(known, found protocol.SurveyedVolume) protocol.SurveyedVolume {
+	merged := known
+	if !known.IsIntact || found.NeedleCount > known.NeedleCount {
+		merged = found
+		merged.Tombstones, merged.Salt = nil, cmp.Or(found.Salt, known.Salt)
+	}
+	merged.ExpiresUnix = max(known.ExpiresUnix, found.ExpiresUnix)
+	return merged
+}
+
+// importVolumes imports the backup, and then the volumes that were created after it.
+func (r *restore) importVolumes(ctx context.Context) (volumeCount int, err error) {
+	if _, err := r.File.Seek(0, io.SeekStart); err != nil {
+		return 0, err
+	}
+	_, err = readFile(r.File, func(facts metadata.Facts) error {
+		for index, fact := range facts.Volumes {
+			facts.Volumes[index] = r.sealVolume(fact)
+			delete(r.surveyed, fact.Volume.ID)
+		}
+		volumeCount += len(facts.Volumes)
+		return r.importer.pushFacts(ctx, facts)
+	})
+	if err != nil {
+		return 0, err
+	}
+	for ids := range slices.Chunk(slices.Sorted(maps.Keys(r.surveyed)), recordsPerPush) {
+		var facts metadata.Facts
+		for _, id := range ids {
+			if _, hasKey := (state.Meta{Keys: r.header.Keys}).FindKey(id.GetIncarnation()); !hasKey {
+				return 0, fmt.Errorf("volume %s is of a directory that was bootstrapped after this backup, which lacks its key: use a newer backup", id)
+			}
+			// A damaged shard is still a source, and its report raises the length.
+			if found := r.surveyed[id]; found.IsIntact || found.Salt != 0 {
+				volume := cluster.Volume{ID: id, Salt: found.Salt, ExpiresUnix: found.ExpiresUnix}
+				facts.Volumes = append(facts.Volumes, metadata.VolumeFact{Volume: volume, Sealed: true, FinalLength: found.NeedleCount})
+			}
+		}
+		if err := r.importer.pushFacts(ctx, facts); err != nil {
+			return 0, err
+		}
+		volumeCount += len(facts.Volumes)
+	}
+	return volumeCount, nil
+}
+
+// sealVolume gives a volume without a final length that of its longest copy, because its originals, which seal
+// recovery would ask, may have been replaced since the backup. All copies are fenced, so none grows any more.
+func (r *restore) sealVolume(fact metadata.VolumeFact) metadata.VolumeFact {
+	found, hasCopy := r.surveyed[fact.Volume.ID]
+	isEmpty := !hasCopy && len(r.SkippedStores) == 0 && r.header.UnlistedSite == nil
+	if !fact.Sealed && (found.IsIntact || isEmpty) {
+		fact.Sealed, fact.FinalLength = true, found.NeedleCount
+	}
+	return fact
+}

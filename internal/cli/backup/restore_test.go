@@ -1,0 +1,92 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/consensus"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/transport/rpc"
+	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
+)
+
+// A page of a backup has up to 1,000 volumes. Here each has 230,000 images, of which a tenth is deleted.
+func TestRestoreImportsAPageThatExceedsOneCommand(t *testing.T) {
+	random, deleted := rand.New(rand.NewPCG(1, 2)), roaring.New()
+	for range 23_000 {
+		deleted.Add(random.Uint32N(230_000))
+	}
+	var page metadata.Facts
+	for id, bitmap := cluster.VolumeID(1), metadata.EncodeBitmap(deleted); len(page.Tombstones)*len(bitmap) <= consensus.MaxCommandBytes; id++ {
+		page.Volumes = append(page.Volumes, metadata.VolumeFact{Volume: cluster.Volume{ID: id}, Sealed: true, FinalLength: 230_000})
+		page.Tombstones = append(page.Tombstones, metadata.TombstoneSet{Volume: id, Bitmap: bitmap})
+	}
+	require.Equal(t, page, restorePage(t, page))
+}
+
+var backupKey = cluster.GenerateKey(cluster.SiteA)
+
+func TestRestoreImportsANewerVolumeWhoseShardsAreAllDamaged(t *testing.T) {
+	id := cluster.NewVolumeID(backupKey.GetIncarnation(), 0)
+	imported := restorePage(t, metadata.Facts{}, protocol.SurveyedVolume{ID: id, Salt: 7}, protocol.SurveyedVolume{ID: id})
+	require.Equal(t, []metadata.VolumeFact{{Volume: cluster.Volume{ID: id, Salt: 7}, Sealed: true}}, imported.Volumes)
+}
+
+// restorePage restores a backup of one page, with one store, and returns what the new directory has received.
+func restorePage(t *testing.T, page metadata.Facts, surveyed ...protocol.SurveyedVolume) (imported metadata.Facts) {
+	network := rpctest.NewCluster(t)
+	store, _ := network.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
+		rpc.Handle(server, protocol.SurveyStore, func(context.Context, protocol.PageRequest) (protocol.SurveyStoreResponse, error) {
+			return protocol.SurveyStoreResponse{Volumes: surveyed}, nil
+		})
+	})
+	client := network.NewClient(cluster.SiteB, cluster.DirectoryRole)
+	lost, stopLost := network.StartServer(cluster.SiteB, cluster.DirectoryRole, func(*rpc.Server) {})
+	stopLost()
+	var mutex sync.Mutex
+	var position metadata.ScanPosition
+	target, _ := network.StartServer(cluster.SiteA, cluster.DirectoryRole, func(server *rpc.Server) {
+		rpc.Handle(server, protocol.GetSiteStatus, func(context.Context, protocol.SiteStatusRequest) (protocol.SiteStatus, error) {
+			return protocol.SiteStatus{}, nil
+		})
+		rpc.Handle(server, protocol.PushFacts, func(_ context.Context, request metadata.PushFactsRequest) (protocol.PushFactsResponse, error) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			command, err := state.EncodeCommand(state.ImportFacts(request), time.Now())
+			if err != nil || len(command) > consensus.MaxCommandBytes {
+				return protocol.PushFactsResponse{}, errcode.Errorf(errcode.Invalid, "command has %d bytes: %v", len(command), err)
+			}
+			if request.Page.Start == position {
+				position = request.Page.End
+				imported.Volumes = append(imported.Volumes, request.Facts.Volumes...)
+				imported.Tombstones = append(imported.Tombstones, request.Facts.Tombstones...)
+			}
+			return protocol.PushFactsResponse{Imported: position}, nil
+		})
+	})
+	var file bytes.Buffer
+	header := Header{Cluster: client.GetIdentity().Cluster, Keys: []cluster.Key{backupKey}, Stores: []Store{{Name: "a-0", Endpoint: store}}}
+	require.NoError(t, writeFile(&file, header, func(writePage func(metadata.Facts) error) error { return writePage(page) }))
+
+	_, err := Restore(t.Context(), RestoreOptions{
+		Lost:   rpc.NewDirectoryClient(client, cluster.SiteB, []string{lost.Address}),
+		Target: rpc.NewDirectoryClient(client, cluster.SiteA, []string{target.Address}),
+		File:   bytes.NewReader(file.Bytes()),
+	})
+	require.NoError(t, err)
+	mutex.Lock()
+	defer mutex.Unlock()
+	require.True(t, position.Complete)
+	return imported
+}

@@ -1,0 +1,216 @@
+package transfer
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/mipic/haystore/client"
+	"github.com/mipic/haystore/internal/format/objectid"
+)
+
+// Entry is one object of a manifest or a list.
+type Entry struct {
+	// Path is slash-separated, and empty if the list gives none.
+	Path string
+	ID   client.ID
+}
+
+const separators = ",;\t|"
+
+var (
+	idColumnNames   = []string{"id", "ids", "objectid", "url", "urls"}
+	pathColumnNames = []string{"path", "file", "filename", "filepath", "name"}
+	// damagedID matches text that was probably meant as an ID, and so must not be skipped as a title.
+	damagedID = regexp.MustCompile(`(?i)[0-9a-f]{12}.?[a-z2-7]{12}|[a-z0-9]{32}`)
+)
+
+// ReadList parses a manifest, or any table with one ID or object URL in each row. It takes UTF-8, or UTF-16 with a byte
+// order mark; cells separated by commas, semicolons, tabs or bars; titles and a header; blank rows and # comments.
+// A row that is invalid or has two readings is an error, so that no ID is skipped or taken from the wrong column.
+func ReadList(input io.Reader) ([]Entry, error) {
+	decoded, err := io.ReadAll(transform.NewReader(input, unicode.BOMOverride(encoding.Nop.NewDecoder())))
+	if err != nil {
+		return nil, err
+	}
+	text := string(decoded)
+	if !strings.Contains(text, "\n") {
+		text = strings.ReplaceAll(text, "\r", "\n")
+	}
+	parser, reader := listParser{idColumn: -1, pathColumn: -1}, newTableReader(text, findSeparator(text))
+	for {
+		start := reader.InputOffset()
+		cells, err := reader.Read()
+		switch {
+		case err == io.EOF && parser.idColumn < 0 && parser.hasTitle:
+			return nil, errors.New("no row has an object ID")
+		case err == io.EOF:
+			return parser.entries, nil
+		case err != nil:
+			return nil, err
+		}
+		if err := parser.parseRow(strings.TrimSpace(text[start:reader.InputOffset()]), cells); err != nil {
+			line, _ := reader.FieldPos(0)
+			return nil, fmt.Errorf("line %d: %w", line, err)
+		}
+	}
+}
+
+func newTableReader(text string, separator rune) *csv.Reader {
+	reader := csv.NewReader(strings.NewReader(text))
+	reader.Comma, reader.FieldsPerRecord, reader.LazyQuotes = separator, -1, true
+	reader.TrimLeadingSpace = separator != '\t'
+	return reader
+}
+
+// findSeparator returns the first separator in text that delimits an ID or the name of an ID column.
+func findSeparator(text string) rune {
+	for line := range strings.Lines(text) {
+		for _, separator := range separators {
+			if !strings.ContainsRune(line, separator) || strings.HasPrefix(line, "#") {
+				continue
+			}
+			cells, _ := newTableReader(line, separator).Read() // ReadList reports the error
+			if len(cells) > 1 && (findColumn(cells, idColumnNames) >= 0 || slices.ContainsFunc(cells, isID)) {
+				return separator
+			}
+		}
+	}
+	return ','
+}
+
+func isID(cell string) bool {
+	_, err := client.ParseID(trimCell(cell))
+	return err == nil
+}
+
+type listParser struct {
+	// header is nil unless a row names the ID column. title is the last other row above the first entry.
+	header, title []string
+	hasTitle      bool
+	// idColumn comes from the header or else from the first entry. Both columns are -1 while unknown.
+	idColumn, pathColumn int
+	entries              []Entry
+}
+
+func (p *listParser) parseRow(text string, cells []string) error {
+	isComment := strings.HasPrefix(text, "#")
+	switch column := findColumn(cells, idColumnNames); {
+	case trimCell(strings.Join(cells, "")) == "":
+		return nil
+	case slices.ContainsFunc(cells, func(cell string) bool { return strings.Contains(cell, "\n") && damagedID.MatchString(cell) }):
+		return errors.New("a quoted cell continues over rows with IDs; close its quote")
+	case isComment && objectid.Pattern.MatchString(text):
+		return checkCommentedID(text)
+	case column >= 0 && (!isComment || cells[0] == "#") && !damagedID.MatchString(text):
+		p.header, p.idColumn, p.pathColumn = cells, column, findColumn(cells, pathColumnNames)
+		return nil
+	case p.idColumn < 0 && (isComment || !damagedID.MatchString(text)):
+		p.title, p.hasTitle = cells, p.hasTitle || !isComment
+		return nil
+	case isComment:
+		return nil
+	case p.header != nil:
+		return p.addEntryByHeader(cells)
+	}
+	return p.addEntryByContent(cells)
+}
+
+// checkCommentedID accepts only "# ID ...", since a row of data may start with # too.
+func checkCommentedID(text string) error {
+	words := strings.FieldsFunc(text, func(r rune) bool { return strings.ContainsRune("# "+separators, r) })
+	if isID(words[0]) && len(objectid.Pattern.FindAllString(text, 2)) == 1 {
+		return nil
+	}
+	return errors.New(`the row starts with "#" but has an ID; to include it, quote its first cell, and to skip it, remove it`)
+}
+
+func (p *listParser) addEntryByHeader(cells []string) error {
+	id, err := client.ParseID(trimCell(getCell(cells, p.idColumn)))
+	if err != nil {
+		return fmt.Errorf("column %q: %w", trimCell(p.header[p.idColumn]), err)
+	}
+	for column, cell := range cells {
+		if column == p.idColumn || !hasOtherID(cell, id) {
+			continue
+		}
+		// The header must say that the other ID is something else, and no missing or extra cell may have shifted it.
+		if name := getCell(p.header, column); len(cells) != len(p.header) || trimCell(name) == "" || findColumn([]string{name}, idColumnNames) >= 0 {
+			return errors.New("the row has several IDs, and the header does not tell them apart; put one on each line")
+		}
+	}
+	p.entries = append(p.entries, Entry{getCell(cells, p.pathColumn), id})
+	return nil
+}
+
+func (p *listParser) addEntryByContent(cells []string) error {
+	const advice = `add a header with a column "id"`
+	idColumn := slices.IndexFunc(cells, isID)
+	id, err := client.ParseID(trimCell(getCell(cells, idColumn)))
+	if err != nil {
+		return fmt.Errorf("%w: %.200q", client.ErrInvalidID, strings.TrimSpace(strings.Join(cells, " ")))
+	}
+	var otherCells []string
+	for column, cell := range cells {
+		switch {
+		case column == idColumn:
+		case hasOtherID(cell, id):
+			return errors.New("the row has several IDs; put one on each line, or " + advice)
+		case trimCell(cell) != "":
+			otherCells = append(otherCells, cell)
+		case p.idColumn < 0 && trimCell(getCell(p.title, column)) != "" && trimCell(getCell(p.title, idColumn)) != "":
+			return fmt.Errorf("column %d has an ID, but the empty column %d may be the one for IDs; %s", idColumn+1, column+1, advice)
+		}
+	}
+	if p.idColumn >= 0 && idColumn != p.idColumn && len(cells) > 1 {
+		return fmt.Errorf("the ID is in column %d, but in column %d in the rows above; %s", idColumn+1, p.idColumn+1, advice)
+	}
+	entry := Entry{ID: id}
+	if len(otherCells) == 1 { // rows cut from a manifest
+		entry.Path = otherCells[0]
+	}
+	p.idColumn, p.entries = max(p.idColumn, idColumn), append(p.entries, entry)
+	return nil
+}
+
+func hasOtherID(cell string, id client.ID) bool {
+	return slices.ContainsFunc(objectid.Pattern.FindAllString(cell, -1), func(found string) bool {
+		return !strings.HasPrefix(string(id), strings.ToLower(found))
+	})
+}
+
+// getCell returns "" for a column that the row lacks.
+func getCell(cells []string, column int) string {
+	if column < 0 || column >= len(cells) {
+		return ""
+	}
+	return cells[column]
+}
+
+// trimCell removes the spaces, quotes and invisible characters that pasting and spreadsheets add.
+func trimCell(cell string) string {
+	return strings.Trim(cell, " \t\r\n\"'`=‘’“”\u00a0\u200b\ufeff\x1a")
+}
+
+var columnNameCleaner = strings.NewReplacer(" ", "", "_", "", "-", "")
+
+// findColumn returns the index of the cell with the earliest of names, or -1.
+func findColumn(cells, names []string) int {
+	for _, name := range names {
+		index := slices.IndexFunc(cells, func(cell string) bool {
+			return len(cell) < 32 && strings.EqualFold(columnNameCleaner.Replace(trimCell(cell)), name)
+		})
+		if index >= 0 {
+			return index
+		}
+	}
+	return -1
+}

@@ -1,0 +1,186 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/index"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/sys/buffer"
+	"github.com/mipic/haystore/internal/sys/vfs"
+)
+
+// appender is the state of an original that takes appends. Copy.writeMutex guards it.
+type appender struct {
+	file              vfs.File
+	index             *index.Builder
+	partsAndManifests []cluster.Sequence
+	// writtenBytes is the length of the record area and of the zeros after it.
+	writtenBytes int64
+	// needsExtents is set if the last append was one that extents speed up.
+	needsExtents bool
+	// failure is the first failed append. The file is never written or synced again after it: the kernel marks
+	// pages clean when their writeback fails, so a later sync would succeed without making them durable.
+	failure error
+	// checkpointedBytes is the length of the record area when the last checkpoint began.
+	checkpointedBytes int64
+	// checkpoint counts the checkpoint being written in the background, of which there is at most one.
+	checkpoint sync.WaitGroup
+}
+
+// CreateOriginal durably creates an empty original, which takes appends until EndAppends. It fails with
+// fs.ErrExist if the copy exists.
+func (d *Disk) CreateOriginal(info cluster.CopyInfo) (*Copy, error) {
+	if !info.Original {
+		return nil, fmt.Errorf("copy %s is not an original, so it needs a Builder", info.Copy)
+	}
+	var flags vfs.OpenFlags
+	if d.options.RecordCache != nil {
+		flags = vfs.Direct
+	}
+	c, file, err := d.createPartialFile(info, flags)
+	if err != nil {
+		return nil, err
+	}
+	if err = errors.Join(c.writeSuperblock(file), file.Close()); err == nil {
+		err = c.publish()
+	}
+	if err == nil {
+		file, err = c.openDataFile(vfs.ReadWrite | flags) // reopened so that errors name the final path
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.discard())
+	}
+	c.appender = &appender{file: file, index: c.super.layout.NewBuilder(0)}
+	c.contents.Store(&contents{index: c.appender.index.TakeSnapshot(), hasKinds: true, isOpen: true})
+	return c, nil
+}
+
+// writeSuperblock writes the start of the data file, and syncs all of it.
+func (c *Copy) writeSuperblock(file vfs.File) error {
+	block := buffer.Get(areaOffset)
+	defer block.Release()
+	clear(block.Bytes[copy(block.Bytes, c.super.encode()):])
+	if err := file.WriteAt(0, block.Bytes); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// Append adds padded records, which the caller has verified, with one write and one sync. They must continue the
+// copy's sequence numbers, and they become readable once they are durable. The caller keeps its references.
+// After any error the copy takes no more appends.
+func (c *Copy) Append(records []buffer.Ref) error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	a := c.appender
+	if a == nil {
+		return ErrAppendsEnded
+	}
+	if a.failure != nil {
+		return fmt.Errorf("%w: %w", ErrAppendsEnded, a.failure)
+	}
+	if a.failure = c.writeRecords(records); a.failure != nil {
+		return a.failure
+	}
+	appended := &contents{index: a.index.TakeSnapshot(), partsAndManifests: a.partsAndManifests, hasKinds: true, intactEnd: a.index.GetEnd(), isOpen: true}
+	c.contents.Store(appended)
+	if a.index.GetAreaBytes()-a.checkpointedBytes >= c.disk.getCheckpointBytes() {
+		c.startCheckpoint(appended)
+	}
+	return nil
+}
+
+// writeRecords writes whole blocks, starting with a new one, so that a power loss cannot harm an earlier append.
+func (c *Copy) writeRecords(records []buffer.Ref) error {
+	a, cache := c.appender, c.disk.options.RecordCache
+	first, start := a.index.GetEnd(), index.RoundUpToBlock(a.index.GetAreaBytes())
+	positions, end := make([]int, len(records)), start
+	for number, record := range records {
+		extent := c.super.layout.PlaceRecord(end, int64(len(record.Bytes)))
+		positions[number], end = int(extent.Offset-start), extent.End()
+		if err := c.indexRecord(record.Bytes, end); err != nil {
+			return err
+		}
+	}
+	getBuffer := buffer.Get
+	if cache != nil {
+		getBuffer = cache.GetBuffer
+	}
+	blocks := getBuffer(int(index.RoundUpToBlock(end) - start))
+	defer blocks.Release()
+	assembleBlocks(blocks.Bytes, records, positions)
+	if err := c.writeBlocks(start, blocks.Bytes); err != nil || cache == nil {
+		return err
+	}
+	for number, position := range positions {
+		cache.AddRecord(c.getKey(first+cluster.Sequence(number)), blocks.Slice(position, position+len(records[number].Bytes)))
+	}
+	return nil
+}
+
+// assembleBlocks copies each record to its position, and fills the rest of blocks with zeros.
+func assembleBlocks(blocks []byte, records []buffer.Ref, positions []int) {
+	end := 0
+	for number, position := range positions {
+		clear(blocks[end:position])
+		end = position + copy(blocks[position:], records[number].Bytes)
+	}
+	clear(blocks[end:])
+}
+
+// indexRecord indexes a record that ends at endOffset, if its header names the next needle and gives its length.
+func (c *Copy) indexRecord(record []byte, endOffset int64) error {
+	a := c.appender
+	header, err := needle.ParseHeader(record, c.super.info.Salt)
+	if err != nil {
+		return err
+	}
+	if expected := c.getKey(a.index.GetEnd()); header.Key != expected || header.Layout.GetRecordLength() != len(record) {
+		return fmt.Errorf("%w: received %d of the %d bytes of %s, expected %s", ErrCorrupt, len(record), header.Layout.GetRecordLength(), header.Key, expected)
+	}
+	if header.Kind != needle.KindObject {
+		a.partsAndManifests = append(a.partsAndManifests, header.Key.Sequence)
+	}
+	return a.index.AppendEndingAt(endOffset)
+}
+
+// startCheckpoint writes the index file in the background, so that its two syncs delay no acknowledgement. Waiting
+// for the previous checkpoint bounds the tail. A failure only lengthens recovery.
+func (c *Copy) startCheckpoint(durable *contents) {
+	a := c.appender
+	a.checkpoint.Wait()
+	a.checkpointedBytes = durable.index.GetAreaBytes()
+	a.checkpoint.Go(func() {
+		if err := c.writeIndexFile(durable); err != nil {
+			c.disk.options.Logger.Warn("checkpoint failed", "copy", c.getName(), "error", err)
+		}
+	})
+}
+
+// EndAppends closes an original for good, once any append in progress has finished. The copy stays readable and
+// State.End is final, even if EndAppends fails. It does nothing on any other copy.
+func (c *Copy) EndAppends() error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	return c.endAppendsLocked()
+}
+
+func (c *Copy) endAppendsLocked() error {
+	a := c.appender
+	if a == nil {
+		return nil
+	}
+	c.appender = nil
+	a.checkpoint.Wait()
+	final := *c.contents.Load()
+	final.isOpen = false
+	if a.failure == nil {
+		final.index = a.index.Finish()
+	}
+	c.contents.Store(&final)
+	// The truncation only frees space, so it needs no sync.
+	return errors.Join(a.file.Truncate(c.GetState().SizeBytes), a.file.Close(), c.writeIndexFile(&final))
+}

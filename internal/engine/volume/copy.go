@@ -1,0 +1,172 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/index"
+	"github.com/mipic/haystore/internal/sys/vfs"
+)
+
+// Copy is one replica or fragment. All methods are safe for concurrent use, and no read waits for a write.
+type Copy struct {
+	disk  *Disk
+	super superblock
+	// isPartial is cleared before the copy is handed to its user.
+	isPartial bool
+
+	contents atomic.Pointer[contents]
+	isClosed atomic.Bool
+	// handle is nil while the copy has no descriptor in the disk's HandleCache.
+	handle atomic.Pointer[handle]
+	// stripeIndexes is loaded by a parity fragment's first degraded read.
+	stripeIndexes atomic.Pointer[StripeIndexes]
+
+	// writeMutex serializes changes to the files, to contents and to isClosed. It guards appender.
+	writeMutex sync.Mutex
+	// appender is nil unless the copy takes appends.
+	appender *appender
+}
+
+// contents is an immutable description of a copy's durable records.
+type contents struct {
+	// index is empty for a parity fragment.
+	index *index.Index
+	// badNeedles is ascending. Each has a nonzero length in index, so that it is never mistaken for a dropped one.
+	badNeedles []cluster.Sequence
+	// partsAndManifests is ascending, and meaningful only if hasKinds is set.
+	partsAndManifests []cluster.Sequence
+	hasKinds          bool
+	intactEnd         cluster.Sequence
+	isOpen            bool
+	// An incomplete index is never saved, so the next mount scans again.
+	isIncomplete bool
+	unreadBytes  int64
+}
+
+func (c *contents) isBad(sequence cluster.Sequence) bool {
+	_, isFound := slices.BinarySearch(c.badNeedles, sequence)
+	return isFound
+}
+
+// State is a snapshot of a copy. Everything that it counts is durable.
+type State struct {
+	// The copy covers the sequence numbers from First up to, and excluding, End. A parity fragment covers its stripe.
+	First, End cluster.Sequence
+	// IntactEnd is End, unless recovery found a bad needle before a valid one beyond a write replica's checkpoint.
+	// That is either bit rot or an unacknowledged batch torn by a power loss.
+	IntactEnd cluster.Sequence
+	// AreaBytes is the length of the record area, and SizeBytes that of the data file.
+	AreaBytes    int64
+	SizeBytes    int64
+	DroppedCount uint32
+	// BadCount is the length of ListBadNeedles.
+	BadCount int
+	// IsOpen is set while the copy takes appends.
+	IsOpen bool
+	// IsIncomplete is set if the shard cannot be repaired in place. It still serves every needle that verifies.
+	IsIncomplete bool
+	// IsSalvaged is set if both the superblock and the index file are lost. The shard then appears as an incomplete
+	// replica of generation 0, with the salt of its records, or 0 if none verifies.
+	IsSalvaged bool
+	// UnreadBytes counts the bytes that the scan could not read. They may hold any needle, also one beyond End.
+	UnreadBytes int64
+}
+
+// CheckComplete explains IsIncomplete with an error that wraps ErrCorrupt.
+func (s State) CheckComplete() error {
+	switch {
+	case s.IsSalvaged:
+		return fmt.Errorf("%w: superblock and index file are lost", ErrCorrupt)
+	case s.UnreadBytes > 0:
+		return fmt.Errorf("%w: scan could not read %d bytes", ErrCorrupt, s.UnreadBytes)
+	case s.IsIncomplete:
+		return fmt.Errorf("%w: data file contradicts its superblock", ErrCorrupt)
+	}
+	return nil
+}
+
+// GetInfo returns the copy's identity.
+func (c *Copy) GetInfo() cluster.CopyInfo { return c.super.info }
+
+// GetState returns the current state without blocking.
+func (c *Copy) GetState() State {
+	contents := c.contents.Load()
+	state := State{
+		First: contents.index.GetFirst(), End: contents.index.GetEnd(), IntactEnd: contents.intactEnd,
+		AreaBytes: contents.index.GetAreaBytes(), DroppedCount: c.super.droppedCount,
+		BadCount: len(contents.badNeedles), IsOpen: contents.isOpen,
+		IsIncomplete: contents.isIncomplete, IsSalvaged: c.super.isSalvaged, UnreadBytes: contents.unreadBytes,
+	}
+	if c.super.isParity() {
+		state.End, state.AreaBytes = c.super.end, c.super.areaBytes
+	}
+	state.SizeBytes = areaOffset + state.AreaBytes + c.super.trailerBytes
+	if c.super.layout == index.BlockAligned {
+		state.SizeBytes = index.RoundUpToBlock(state.SizeBytes)
+	}
+	return state
+}
+
+// GetIndex returns a snapshot of the index, which is empty for a parity fragment. The extents of consecutive bad
+// needles may be estimates.
+func (c *Copy) GetIndex() *index.Index { return c.contents.Load().index }
+
+// ListBadNeedles returns, in ascending order, the needles that recovery found damaged or missing and that have
+// not been patched since. Reading one fails with ErrCorrupt. Verify finds later damage.
+func (c *Copy) ListBadNeedles() []cluster.Sequence { return slices.Clone(c.contents.Load().badNeedles) }
+
+// ListPartsAndManifests returns, in ascending order, the needles that are not known to be whole objects. The list is
+// read-only. isKnown is false if the index file has version 1, and then only the headers tell.
+func (c *Copy) ListPartsAndManifests() (sequences []cluster.Sequence, isKnown bool) {
+	contents := c.contents.Load()
+	return slices.Clip(contents.partsAndManifests), contents.hasKinds
+}
+
+func (c *Copy) getName() Name { return Name{Volume: c.super.info.Volume, Copy: c.super.info.Copy} }
+
+func (c *Copy) getKey(sequence cluster.Sequence) cluster.NeedleKey {
+	return cluster.NeedleKey{Volume: c.super.info.Volume, Sequence: sequence}
+}
+
+func (c *Copy) getDataPath() string {
+	if c.isPartial {
+		return c.disk.getPath(c.getName(), DataSuffix+vfs.PartialSuffix)
+	}
+	return c.disk.getPath(c.getName(), DataSuffix)
+}
+
+func (c *Copy) openDataFile(flags vfs.OpenFlags) (vfs.File, error) {
+	if c.isClosed.Load() {
+		return nil, ErrClosed
+	}
+	file, err := c.disk.fileSystem.Open(c.getDataPath(), flags)
+	if err != nil && c.isClosed.Load() {
+		return nil, ErrClosed
+	}
+	return file, err
+}
+
+// Close ends any appends and frees the copy's descriptors. Reads in flight finish, and later calls fail with
+// ErrClosed. It may be repeated.
+func (c *Copy) Close() error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	err := c.endAppendsLocked()
+	c.isClosed.Store(true)
+	c.disk.options.Handles.evict(c)
+	return err
+}
+
+// Remove closes the copy and durably removes its files. It may be repeated.
+func (c *Copy) Remove() error {
+	closeErr := c.Close() // a failed final checkpoint does not matter once the files are gone
+	if err := c.disk.Remove(c.getName()); err != nil {
+		return errors.Join(err, closeErr)
+	}
+	return nil
+}

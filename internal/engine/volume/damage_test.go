@@ -1,0 +1,235 @@
+package volume
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/index"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/format/needle/needletest"
+	"github.com/mipic/haystore/internal/sys/vfs"
+)
+
+func buildPartRecord(sequence cluster.Sequence) []byte {
+	draft := needletest.NewDraft([]byte("part"), "")
+	draft.Header.Kind = needle.KindPart
+	return draft.Bind(cluster.NeedleKey{Volume: testVolume, Sequence: sequence}, testSalt).Bytes
+}
+
+// listServedNeedles requires every needle that c serves to have the right bytes.
+func listServedNeedles(t require.TestingT, c *Copy, records [][]byte) (served []cluster.Sequence) {
+	for sequence := range cluster.Sequence(len(records)) {
+		if data, err := c.ReadNeedle(sequence, 0, len(records[sequence])); err == nil {
+			require.True(t, bytes.Equal(records[sequence], data.Bytes), "needle %d has wrong bytes", sequence)
+			require.True(t, c.MayHold(sequence))
+			served = append(served, sequence)
+			data.Release()
+		}
+	}
+	return served
+}
+
+func openCopy(t require.TestingT, fileSystem vfs.FS, info cluster.CopyInfo) *Copy {
+	c, err := NewDisk(fileSystem, testDirectory, Options{}).Open(getInfoName(info))
+	require.NoError(t, err)
+	return c
+}
+
+// withUnreadableRange fails every read of a data file that overlaps the range.
+func withUnreadableRange(inner vfs.FS, start, end int64) vfs.FS {
+	return vfs.WithHook(inner, func(operation vfs.Operation) error {
+		if operation.Kind == vfs.OpRead && strings.HasSuffix(operation.Path, DataSuffix) && operation.Offset < end && start < operation.Offset+operation.Length {
+			return syscall.EIO
+		}
+		return nil
+	})
+}
+
+func TestEveryIntactNeedleOfDamagedFileIsServed(t *testing.T) {
+	rapid.Check(t, func(r *rapid.T) {
+		info := rapid.SampledFrom([]cluster.CopyInfo{originalInfo, replicaInfo, getFragmentInfo(1)}).Draw(r, "info")
+		lengths := rapid.IntRange(0, 9000)
+		if !info.Original {
+			lengths = rapid.OneOf(lengths, rapid.Just(-1))
+		}
+		records := buildRecords(rapid.SliceOfN(lengths, 9, 60).Draw(r, "lengths")...)
+		stored := records
+		if info.Form == cluster.DataFragment {
+			stored = records[3:9]
+		}
+		memory := createClosedCopy(t, info, stored)
+		extents := mountCopy(t, memory, info).GetIndex()
+		var expected []cluster.Sequence
+		editFile(t, memory, getFilePath(info, DataSuffix), func(contents []byte) []byte {
+			for range rapid.IntRange(0, 4).Draw(r, "damageCount") {
+				start := rapid.IntRange(0, len(contents)).Draw(r, "start")
+				clear(contents[start:min(len(contents), start+rapid.IntRange(1, 20_000).Draw(r, "length"))])
+			}
+			contents = contents[:len(contents)-rapid.IntRange(0, len(contents)).Draw(r, "truncatedBytes")]
+			for sequence, extent := range extents.IterateFrom(0) {
+				if extent.Length > 0 && bytes.HasPrefix(contents[min(int(areaOffset+extent.Offset), len(contents)):], records[sequence]) {
+					expected = append(expected, sequence)
+				}
+			}
+			return contents
+		})
+		require.NoError(r, memory.Remove(getFilePath(info, IndexSuffix)))
+		damaged, _ := vfs.ReadFile(memory, getFilePath(info, DataSuffix))
+		for range 2 {
+			require.Equal(r, expected, listServedNeedles(r, openCopy(r, memory, info), records))
+		}
+		remaining, _ := vfs.ReadFile(memory, getFilePath(info, DataSuffix))
+		require.True(r, bytes.Equal(damaged, remaining), "a mount changed the data file")
+	})
+}
+
+func TestSalvageIgnoresDamagedAndForgedHeaders(t *testing.T) {
+	records := buildMixedRecords()
+	forged := needletest.BuildRecord(cluster.NeedleKey{Volume: testVolume, Sequence: 1}, testSalt+1, []byte("forged"))
+	records[0] = needletest.BuildRecord(cluster.NeedleKey{Volume: testVolume}, testSalt, append(make([]byte, needle.Alignment-needle.HeaderSize), forged...))
+	// The first flip exposes the forged record, and the second makes needle 0 verify with another salt.
+	for _, flippedOffset := range []int64{0, needle.HeaderSize - 1} {
+		memory := createClosedCopy(t, originalInfo, records)
+		flipBit(t, memory, getFilePath(originalInfo, IndexSuffix), 0)
+		flipBit(t, memory, getFilePath(originalInfo, DataSuffix), 0)
+		flipBit(t, memory, getFilePath(originalInfo, DataSuffix), areaOffset+flippedOffset)
+		c := openCopy(t, memory, originalInfo)
+		require.Equal(t, cluster.CopyInfo{Volume: testVolume, Copy: originalInfo.Copy, Salt: testSalt}, c.GetInfo())
+		requireRecords(t, c, records, 0)
+		require.ErrorIs(t, c.PatchNeedle(0, records[0]), ErrCannotPatch)
+		_, err := c.Verify(t.Context(), nil)
+		require.ErrorContains(t, err, "superblock and index file are lost")
+	}
+}
+
+func TestScanContinuesPastUnreadableSectorAndIsRepeated(t *testing.T) {
+	records := buildRecords(9000, 9000, 9000, 9000)
+	for unreadable := range cluster.Sequence(len(records)) {
+		memory := vfs.NewMemory()
+		offset := getFileOffset(createOriginal(t, NewDisk(memory, testDirectory, Options{}), records), unreadable)
+		c := openCopy(t, withUnreadableRange(memory, offset, offset+1), originalInfo)
+		require.Equal(t, slices.Delete([]cluster.Sequence{0, 1, 2, 3}, int(unreadable), int(unreadable+1)), listServedNeedles(t, c, records))
+		require.EqualValues(t, index.BlockSize, c.GetState().UnreadBytes)
+		require.Equal(t, NeedleUnread, c.CheckNeedle(t.Context(), unreadable, nil))
+		requireRecords(t, mountCopy(t, memory, originalInfo), records)
+	}
+}
+
+func TestUnreadableFileIsNotTakenForEmpty(t *testing.T) {
+	memory := vfs.NewMemory()
+	createOriginal(t, NewDisk(memory, testDirectory, Options{}), buildMixedRecords())
+	_, err := NewDisk(withUnreadableRange(memory, 0, maxFileBytes), testDirectory, Options{}).Open(getInfoName(originalInfo))
+	require.ErrorIs(t, err, syscall.EIO)
+	c := openCopy(t, withUnreadableRange(memory, 0, 1), originalInfo)
+	requireRecords(t, c, buildMixedRecords())
+	require.Positive(t, c.GetState().UnreadBytes)
+}
+
+func TestDamagedLastNeedleStaysInFileAndCanReturn(t *testing.T) {
+	records := buildMixedRecords()
+	memory := vfs.NewMemory()
+	offset := getFileOffset(createOriginal(t, NewDisk(memory, testDirectory, Options{}), records), 11) + 100
+	flipBit(t, memory, getFilePath(originalInfo, DataSuffix), offset)
+	requireRecords(t, mountCopy(t, memory, originalInfo), records[:11])
+	flipBit(t, memory, getFilePath(originalInfo, DataSuffix), offset)
+	requireRecords(t, mountCopy(t, memory, originalInfo), records)
+}
+
+func TestRecoverySucceedsWhenEveryWriteFails(t *testing.T) {
+	records := buildMixedRecords()
+	memory := vfs.NewMemory()
+	createOriginal(t, NewDisk(memory, testDirectory, Options{}), records)
+	requireRecords(t, openCopy(t, vfs.WithHook(memory, func(operation vfs.Operation) error {
+		if slices.Contains([]vfs.OperationKind{vfs.OpOpen, vfs.OpGetSize, vfs.OpRead}, operation.Kind) {
+			return nil
+		}
+		return syscall.EROFS
+	}), originalInfo), records)
+}
+
+func TestShortParityFragmentServesItsRemainingBytes(t *testing.T) {
+	parity, info := needletest.GenerateContent(1, 3*ParityBlockSize), getFragmentInfo(4)
+	memory := vfs.NewMemory()
+	_, err := buildParity(t, NewDisk(memory, testDirectory, Options{}), parity)
+	require.NoError(t, err)
+	editFile(t, memory, getFilePath(info, DataSuffix), func(contents []byte) []byte { return contents[:areaOffset+ParityBlockSize] })
+	c := mountCopy(t, memory, info)
+	require.ErrorIs(t, c.GetState().CheckComplete(), ErrCorrupt)
+	data, err := c.ReadRange(0, ParityBlockSize)
+	require.NoError(t, err)
+	require.Equal(t, parity[:ParityBlockSize], data.Bytes)
+	require.Equal(t, NeedleUnread, c.CheckNeedle(t.Context(), 11, nil))
+	require.Equal(t, NeedleAbsent, c.CheckNeedle(t.Context(), 12, nil))
+}
+
+func TestCheckNeedleDistinguishesBadFromUnread(t *testing.T) {
+	records := buildRecords(9000, -1, 9000, 20_000)
+	memory := createClosedCopy(t, replicaInfo, records)
+	flipBit(t, memory, getFilePath(replicaInfo, DataSuffix), areaOffset+getRecordOffset(records, 2)+100)
+	badSector := areaOffset + getRecordOffset(records, 3) + 10_000
+	c := mountCopy(t, withUnreadableRange(memory, badSector, badSector+1), replicaInfo)
+	for sequence, expected := range []NeedleStatus{NeedleVerified, NeedleAbsent, NeedleBad, NeedleUnread, NeedleAbsent} {
+		require.Equal(t, expected, c.CheckNeedle(t.Context(), cluster.Sequence(sequence), nil), "needle %d", sequence)
+	}
+}
+
+func TestAppendsNeverTouchBlockWithAcknowledgedBytes(t *testing.T) {
+	rapid.Check(t, func(r *rapid.T) {
+		records := buildRecords(rapid.SliceOfN(rapid.IntRange(0, 9000), 1, 60).Draw(r, "lengths")...)
+		memory, acknowledgedEnd := vfs.NewMemory(), int64(0)
+		c := createOriginal(t, NewDisk(vfs.WithHook(memory, func(operation vfs.Operation) error {
+			if operation.Kind == vfs.OpWrite && strings.HasSuffix(operation.Path, DataSuffix) {
+				require.GreaterOrEqual(r, operation.Offset, index.RoundUpToBlock(acknowledgedEnd))
+			}
+			return nil
+		}), testDirectory, Options{}), nil)
+		for batch := range slices.Chunk(records, rapid.IntRange(1, 10).Draw(r, "batchLength")) {
+			require.NoError(r, appendRecords(c, batch...))
+			acknowledgedEnd = areaOffset + c.GetState().AreaBytes
+		}
+		requireRecords(t, c, records)
+		require.NoError(r, c.Close())
+		size, err := memory.GetSize(getFilePath(originalInfo, DataSuffix))
+		require.NoError(r, err)
+		require.Zero(r, size%index.BlockSize, "a truncation within a block rewrites it")
+	})
+}
+
+func TestPartsAreListedByAppendsScansAndBuilds(t *testing.T) {
+	records := buildMixedRecords()
+	records[2], records[7] = buildPartRecord(2), buildPartRecord(7)
+	memory := vfs.NewMemory()
+	for _, c := range []*Copy{
+		createOriginal(t, NewDisk(memory, testDirectory, Options{}), records),
+		mountCopy(t, memory.CloneAfterPowerLoss(0, 0), originalInfo),
+		mountCopy(t, createClosedCopy(t, originalInfo, records), originalInfo),
+		mountCopy(t, createClosedCopy(t, replicaInfo, records), replicaInfo),
+	} {
+		sequences, isKnown := c.ListPartsAndManifests()
+		require.True(t, isKnown)
+		require.Equal(t, []cluster.Sequence{2, 7}, sequences)
+	}
+}
+
+func TestRecoveryOfVersion1WritesVersion1(t *testing.T) {
+	records := buildMixedRecords()
+	memory := vfs.NewMemory()
+	header := append(superblock{info: originalInfo, version: 1}.encode(), make([]byte, areaOffset-superblockSize)...)
+	require.NoError(t, vfs.WriteFileAtomically(memory, getFilePath(originalInfo, DataSuffix), append(header, bytes.Join(records, nil)...)))
+	c := mountCopy(t, memory, originalInfo)
+	requireRecords(t, c, records)
+	indexFile, err := vfs.ReadFile(memory, getFilePath(originalInfo, IndexSuffix))
+	require.NoError(t, err)
+	for _, magic := range []string{"HSI\x01", "HSV\x01", "HSX\x01"} {
+		require.Contains(t, string(indexFile), magic)
+	}
+	_, isKnown := c.ListPartsAndManifests()
+	require.False(t, isKnown)
+}

@@ -1,0 +1,102 @@
+package volume
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/mipic/haystore/internal/sys/vfs"
+)
+
+// handle is a shared descriptor for reads through the page cache. The cache and each read hold one reference.
+type handle struct {
+	file       vfs.File
+	references atomic.Int32
+	isRecent   atomic.Bool
+}
+
+func (h *handle) release() {
+	if h.references.Add(-1) == 0 {
+		// Closing a removed file frees its extents, which is too slow for a caller that must not block.
+		go h.file.Close()
+	}
+}
+
+// tryAcquireHandle returns the copy's descriptor with a new reference, or nil if it has none. It takes no lock.
+func (c *Copy) tryAcquireHandle() *handle {
+	h := c.handle.Load()
+	for h != nil {
+		references := h.references.Load()
+		if references == 0 {
+			break
+		}
+		if h.references.CompareAndSwap(references, references+1) {
+			h.isRecent.Store(true)
+			return h
+		}
+	}
+	return nil
+}
+
+// acquireHandle is tryAcquireHandle that opens the file if necessary.
+func (c *Copy) acquireHandle() (*handle, error) {
+	if h := c.tryAcquireHandle(); h != nil {
+		return h, nil
+	}
+	file, err := c.openDataFile(vfs.Random)
+	if err != nil {
+		return nil, err
+	}
+	h := &handle{file: file}
+	h.references.Store(1)
+	c.disk.options.Handles.insert(c, h)
+	return h, nil
+}
+
+// HandleCache bounds the descriptors of one or more disks, so that a store can mount more copies than it may open files.
+// It evicts by the CLOCK algorithm.
+type HandleCache struct {
+	capacity int
+
+	// mutex guards the fields below, and stores to Copy.handle. It is never held across I/O.
+	mutex sync.Mutex
+	// copies lists exactly the copies whose handle is not nil.
+	copies []*Copy
+	cursor int
+}
+
+// NewHandleCache returns a cache that keeps at most capacity descriptors, and at least one.
+func NewHandleCache(capacity int) *HandleCache { return &HandleCache{capacity: max(capacity, 1)} }
+
+// insert caches h, unless the copy has been closed or another read has cached a handle first.
+func (cache *HandleCache) insert(c *Copy, h *handle) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if c.isClosed.Load() || c.handle.Load() != nil {
+		return
+	}
+	h.references.Add(1)
+	c.handle.Store(h)
+	if len(cache.copies) < cache.capacity {
+		cache.copies = append(cache.copies, c)
+		return
+	}
+	for range cache.copies {
+		cache.cursor = (cache.cursor + 1) % len(cache.copies)
+		if !cache.copies[cache.cursor].handle.Load().isRecent.Swap(false) {
+			break
+		}
+	}
+	cache.copies[cache.cursor].handle.Swap(nil).release()
+	cache.copies[cache.cursor] = c
+}
+
+func (cache *HandleCache) evict(c *Copy) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if h := c.handle.Swap(nil); h != nil {
+		position := slices.Index(cache.copies, c)
+		cache.copies = slices.Delete(cache.copies, position, position+1)
+		h.release()
+	}
+}

@@ -1,0 +1,107 @@
+package volume
+
+import (
+	"fmt"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/index"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/sys/buffer"
+)
+
+// ParityBlockSize is the number of parity bytes under one checksum. The last block may be shorter.
+//
+// The trailer after a parity fragment's record area holds the CRC32C of each block, and then each data fragment's
+// index after its length, as 4-byte little-endian integers. Neither part is read at mount: only background work
+// needs the checksums, and only degraded reads need the indexes.
+const ParityBlockSize = 64 << 10
+
+// StripeIndexes holds the indexes of a stripe's data fragments.
+type StripeIndexes = [cluster.DataFragments]*index.Index
+
+func (s superblock) getChecksumTableBytes() int64 {
+	return roundUp(s.areaBytes, ParityBlockSize) / ParityBlockSize * checksumSize
+}
+
+// LoadStripeIndexes returns the indexes that a parity fragment carries. The first call reads them from the disk.
+func (c *Copy) LoadStripeIndexes() (StripeIndexes, error) {
+	if loaded := c.stripeIndexes.Load(); loaded != nil {
+		return *loaded, nil
+	}
+	indexes, err := c.readStripeIndexes()
+	if err == nil {
+		c.stripeIndexes.Store(&indexes)
+	}
+	return indexes, err
+}
+
+func (c *Copy) readStripeIndexes() (indexes StripeIndexes, _ error) {
+	if !c.super.isParity() {
+		return indexes, fmt.Errorf("copy %s is not a parity fragment", c.getName())
+	}
+	tableBytes := c.super.getChecksumTableBytes()
+	stored, err := c.readUncached(areaOffset+c.super.areaBytes+tableBytes, int(c.super.trailerBytes-tableBytes), transferUnpaced)
+	if err != nil {
+		return indexes, err
+	}
+	defer stored.Release()
+	rest := append([]byte(nil), stored.Bytes...) // the indexes alias it
+	for fragment := range indexes {
+		if len(rest) < 4 || int(endian.Uint32(rest)) > len(rest)-4 {
+			return indexes, fmt.Errorf("%w: trailer of %s ends within index %d", ErrCorrupt, c.getName(), fragment)
+		}
+		end := 4 + int(endian.Uint32(rest))
+		if indexes[fragment], err = parseIndex(rest[4:end]); err != nil {
+			return indexes, fmt.Errorf("index %d in the trailer of %s: %w", fragment, c.getName(), err)
+		}
+		rest = rest[end:]
+	}
+	return indexes, nil
+}
+
+func appendStripeIndexes(trailer []byte, indexes []*index.Index) []byte {
+	for _, x := range indexes {
+		trailer = x.AppendTo(endian.AppendUint32(trailer, uint32(x.GetEncodedSize())))
+	}
+	return trailer
+}
+
+// readBlockChecksums returns the part of the checksum table for the blocks that start within a block-aligned range.
+func (c *Copy) readBlockChecksums(offset, length int64) (buffer.Ref, error) {
+	firstBlock, blockCount := offset/ParityBlockSize, roundUp(length, ParityBlockSize)/ParityBlockSize
+	return c.readUncached(areaOffset+c.super.areaBytes+firstBlock*checksumSize, int(blockCount*checksumSize), transferUnpaced)
+}
+
+// findBadBlocks returns the extents of the blocks of data, which starts at offset, that differ from their checksums.
+func findBadBlocks(offset int64, data, checksums []byte) (badBlocks []index.Extent) {
+	for start := 0; start < len(data); start += ParityBlockSize {
+		block := data[start:min(start+ParityBlockSize, len(data))]
+		if needle.UpdateChecksum(0, block) != endian.Uint32(checksums[start/ParityBlockSize*checksumSize:]) {
+			badBlocks = append(badBlocks, index.Extent{Offset: offset + int64(start), Length: int64(len(block))})
+		}
+	}
+	return badBlocks
+}
+
+// checkParity verifies whole blocks that start at offset.
+func (c *Copy) checkParity(offset int64, data []byte) error {
+	checksums, err := c.readBlockChecksums(offset, int64(len(data)))
+	if err != nil {
+		return err
+	}
+	defer checksums.Release()
+	if badBlocks := findBadBlocks(offset, data, checksums.Bytes); len(badBlocks) > 0 {
+		return fmt.Errorf("%w: parity of %s has a checksum mismatch at offset %d", ErrCorrupt, c.getName(), badBlocks[0].Offset)
+	}
+	return nil
+}
+
+func (c *Copy) readVerifiedParity(offset int64, length int, pace boundPacer) (buffer.Ref, error) {
+	start := offset / ParityBlockSize * ParityBlockSize
+	end := min(roundUp(offset+int64(length), ParityBlockSize), c.super.areaBytes)
+	blocks, err := c.readUncached(areaOffset+start, int(end-start), pace)
+	if err != nil {
+		return buffer.Ref{}, err
+	}
+	return releaseOnError(blocks.Slice(int(offset-start), int(offset-start)+length), c.checkParity(start, blocks.Bytes))
+}

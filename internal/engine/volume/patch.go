@@ -1,0 +1,126 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/index"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/sys/vfs"
+)
+
+// PatchNeedle verifies a padded record from another copy and durably writes it over the needle. It changes no
+// other needle's bytes, so a crash or a concurrent read sees nothing worse than the damage. Consecutive bad
+// needles must be patched in ascending order.
+func (c *Copy) PatchNeedle(sequence cluster.Sequence, record []byte) error {
+	if _, err := c.verifyRecord(sequence, record); err != nil {
+		return err
+	}
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	current := c.contents.Load()
+	if current.isIncomplete {
+		return fmt.Errorf("%w: its index is incomplete", ErrCannotPatch)
+	}
+	extent, err := current.locateRecord(sequence)
+	if err != nil && !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	patched := *current
+	if length := int64(len(record)); length != extent.Length {
+		if patched.index, err = current.resizeBadNeedle(c.super.layout, sequence, length); err != nil {
+			return err
+		}
+		extent, _ = patched.index.Locate(sequence)
+	}
+	if err := c.overwrite(extent.Offset, record); err != nil || !current.isBad(sequence) {
+		return err
+	}
+	patched.badNeedles = slices.DeleteFunc(slices.Clone(current.badNeedles), func(bad cluster.Sequence) bool { return bad == sequence })
+	c.contents.Store(&patched)
+	return c.writeIndexFile(&patched)
+}
+
+// resizeBadNeedle returns an index in which a needle of estimated length (see reindexer.fillGap) has its real one, at
+// the expense of the bad needles after it. No good needle moves.
+func (c *contents) resizeBadNeedle(layout index.Layout, sequence cluster.Sequence, length int64) (*index.Index, error) {
+	builder := layout.NewBuilder(c.index.GetFirst())
+	isFitting := c.isBad(sequence)
+	for other, extent := range c.index.IterateFrom(0) {
+		previousEnd, end := builder.GetAreaBytes(), extent.End()
+		switch {
+		case other == sequence:
+			end = layout.PlaceRecord(previousEnd, length).End()
+		case c.isBad(other):
+			end = max(end, previousEnd+needle.Alignment)
+		default:
+			isFitting = isFitting && layout.FindStart(previousEnd, end) == extent.Offset
+		}
+		isFitting = isFitting && builder.AppendEndingAt(end) == nil
+	}
+	if !isFitting || builder.GetAreaBytes() != c.index.GetAreaBytes() {
+		return nil, fmt.Errorf("%w: record of needle %d has %d bytes, which do not fit its gap", ErrCannotPatch, sequence, length)
+	}
+	return builder.Finish(), nil
+}
+
+// PatchRange verifies decoded bytes and durably writes them over a range of the record area. The range must be
+// whole blocks of a parity fragment, or whole records of any other copy.
+func (c *Copy) PatchRange(offset int64, data []byte) error {
+	areaBytes := c.GetState().AreaBytes
+	if offset < 0 || offset > areaBytes-int64(len(data)) {
+		return fmt.Errorf("%w: %d bytes at offset %d of a record area of %d", ErrOutOfRange, len(data), offset, areaBytes)
+	}
+	if !c.super.isParity() {
+		return c.patchRecords(offset, data)
+	}
+	if end := offset + int64(len(data)); offset%ParityBlockSize != 0 || (end%ParityBlockSize != 0 && end != areaBytes) {
+		return fmt.Errorf("%w: %d bytes at offset %d are not whole blocks of %d", ErrOutOfRange, len(data), offset, ParityBlockSize)
+	}
+	if err := c.checkParity(offset, data); err != nil {
+		// Either the decoded bytes or the stored checksum is wrong, and nothing here can tell which.
+		return fmt.Errorf("%w: %w", ErrCannotPatch, err)
+	}
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	return c.overwrite(offset, data)
+}
+
+func (c *Copy) patchRecords(offset int64, data []byte) error {
+	for len(data) > 0 {
+		header, err := needle.ParseHeader(data, c.super.info.Salt)
+		if err != nil {
+			return err
+		}
+		length := header.Layout.GetRecordLength()
+		if extent, _ := c.GetIndex().Locate(header.Key.Sequence); extent.Offset != offset || length > len(data) {
+			return fmt.Errorf("%w: record of %s is cut short or not at offset %d", ErrCannotPatch, header.Key, offset)
+		}
+		if err := c.PatchNeedle(header.Key.Sequence, data[:length]); err != nil {
+			return err
+		}
+		offset, data = offset+int64(length), data[length:]
+	}
+	return nil
+}
+
+// overwrite durably writes into the record area. The caller holds writeMutex.
+func (c *Copy) overwrite(offset int64, data []byte) error {
+	return c.rewriteDataFile(func(file vfs.File) error {
+		if err := file.WriteAt(areaOffset+offset, data); err != nil {
+			return err
+		}
+		return file.Sync()
+	})
+}
+
+// rewriteDataFile calls write with a writable descriptor. The caller holds writeMutex.
+func (c *Copy) rewriteDataFile(write func(vfs.File) error) error {
+	file, err := c.openDataFile(vfs.ReadWrite)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(file), file.Close())
+}

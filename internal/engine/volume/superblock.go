@@ -1,0 +1,180 @@
+package volume
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/index"
+	"github.com/mipic/haystore/internal/format/needle"
+)
+
+// The superblock, with little-endian integers. Its magic, version and checksum keep their offsets in every version.
+//
+//	offset size
+//	  0     3   magic "HSV"
+//	  3     1   format version (2); in version 1, a write replica's records are packed
+//	  4     1   form
+//	  5     1   1 for an original, otherwise 0
+//	  6     1   fragment number
+//	  7     1   zero
+//	  8     8   volume ID
+//	 16     8   copy ID
+//	 24     4   salt
+//	 28     4   generation
+//	 32     8   stripe ID
+//	 40    20   stripe bounds
+//	 60     4   end sequence number      \
+//	 64     4   number of dropped needles | zero for an original
+//	 68     8   length of the record area |
+//	 76     8   length of the trailer    /
+//	 84     4   number of missing needles; zero in version 1
+//	 88     4   expiry of the volume in Unix seconds, or zero
+//	 92    32   zero
+//	124     4   CRC32C of bytes 0 to 123
+const (
+	superblockMagic   = "HSV"
+	superblockVersion = 2
+	superblockSize    = 128
+	checksumSize      = 4
+
+	// areaOffset is where the record area starts in the data file.
+	areaOffset = 4096
+	// maxFileBytes keeps arithmetic on lengths from a file far from overflow.
+	maxFileBytes = 1 << 43
+)
+
+var endian = binary.LittleEndian
+
+// superblock is written once. The extent of an original is not known then, so only its index file records it.
+type superblock struct {
+	version      byte
+	info         cluster.CopyInfo
+	layout       index.Layout
+	end          cluster.Sequence
+	droppedCount uint32
+	areaBytes    int64
+	trailerBytes int64
+	// isSalvaged marks the substitute for a lost superblock, which is never written.
+	isSalvaged bool
+}
+
+func selectLayout(version byte, isWriteReplica bool) index.Layout {
+	if version > 1 && isWriteReplica {
+		return index.BlockAligned
+	}
+	return index.Packed
+}
+
+func (s superblock) hasKnownEnd() bool { return !s.info.Original && !s.isSalvaged }
+
+func (s superblock) isParity() bool { return s.info.Form == cluster.ParityFragment }
+
+func (s superblock) getFirst() cluster.Sequence {
+	if s.info.Form == cluster.DataFragment {
+		return s.info.Stripe.Bounds[s.info.Fragment]
+	}
+	return 0
+}
+
+func validateInfo(info cluster.CopyInfo) error {
+	var isValid bool
+	switch info.Form {
+	case cluster.Replica:
+		isValid = true
+	case cluster.DataFragment:
+		isValid = !info.Original && info.Fragment < cluster.DataFragments
+	case cluster.ParityFragment:
+		isValid = !info.Original && info.Fragment >= cluster.DataFragments && info.Fragment < cluster.StripeFragments
+	}
+	if !isValid {
+		return fmt.Errorf("copy %s has an invalid combination of form %d, fragment %d and original %t", info.Copy, info.Form, info.Fragment, info.Original)
+	}
+	return nil
+}
+
+func (s superblock) encode() []byte {
+	encoded := make([]byte, superblockSize)
+	copy(encoded, superblockMagic)
+	encoded[3], encoded[4], encoded[6] = s.version, byte(s.info.Form), s.info.Fragment
+	if s.info.Original {
+		encoded[5] = 1
+	}
+	endian.PutUint64(encoded[8:], uint64(s.info.Volume))
+	endian.PutUint64(encoded[16:], uint64(s.info.Copy))
+	endian.PutUint32(encoded[24:], s.info.Salt)
+	endian.PutUint32(encoded[28:], s.info.Generation)
+	endian.PutUint64(encoded[32:], uint64(s.info.Stripe.ID))
+	for number, bound := range s.info.Stripe.Bounds {
+		endian.PutUint32(encoded[40+4*number:], uint32(bound))
+	}
+	endian.PutUint32(encoded[60:], uint32(s.end))
+	endian.PutUint32(encoded[64:], s.droppedCount)
+	endian.PutUint64(encoded[68:], uint64(s.areaBytes))
+	endian.PutUint64(encoded[76:], uint64(s.trailerBytes))
+	endian.PutUint32(encoded[84:], s.info.MissingCount)
+	endian.PutUint32(encoded[88:], s.info.ExpiresUnix)
+	return appendChecksum(encoded[:superblockSize-checksumSize])
+}
+
+// parseSuperblock verifies and decodes the superblock at the start of data.
+func parseSuperblock(data []byte) (superblock, error) {
+	encoded, err := verifyEnvelope("superblock", data[:min(len(data), superblockSize)], superblockMagic, superblockVersion, superblockSize)
+	if err != nil {
+		return superblock{}, err
+	}
+	s := superblock{
+		info: cluster.CopyInfo{
+			Form:         cluster.Form(encoded[4]),
+			Original:     encoded[5] == 1,
+			Fragment:     encoded[6],
+			Volume:       cluster.VolumeID(endian.Uint64(encoded[8:])),
+			Copy:         cluster.CopyID(endian.Uint64(encoded[16:])),
+			Salt:         endian.Uint32(encoded[24:]),
+			Generation:   endian.Uint32(encoded[28:]),
+			MissingCount: endian.Uint32(encoded[84:]),
+			ExpiresUnix:  endian.Uint32(encoded[88:]),
+			Stripe:       cluster.Stripe{ID: cluster.JobID(endian.Uint64(encoded[32:]))},
+		},
+		version:      encoded[3],
+		layout:       selectLayout(encoded[3], encoded[5] == 1),
+		end:          cluster.Sequence(endian.Uint32(encoded[60:])),
+		droppedCount: endian.Uint32(encoded[64:]),
+		areaBytes:    int64(endian.Uint64(encoded[68:])),
+		trailerBytes: int64(endian.Uint64(encoded[76:])),
+	}
+	for number := range s.info.Stripe.Bounds {
+		s.info.Stripe.Bounds[number] = cluster.Sequence(endian.Uint32(encoded[40+4*number:]))
+	}
+	if err := validateInfo(s.info); err != nil {
+		return superblock{}, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	if s.end < s.getFirst() || uint64(s.areaBytes) > maxFileBytes || uint64(s.trailerBytes) > maxFileBytes ||
+		(s.isParity() && s.trailerBytes < s.getChecksumTableBytes()) {
+		return superblock{}, fmt.Errorf("%w: superblock has end %d, %d bytes of records and a trailer of %d", ErrCorrupt, s.end, s.areaBytes, s.trailerBytes)
+	}
+	return s, nil
+}
+
+func appendChecksum(body []byte) []byte {
+	return endian.AppendUint32(body, needle.UpdateChecksum(0, body))
+}
+
+// verifyEnvelope checks the leading magic and version and the trailing checksum, and returns the bytes before the
+// checksum. The checksum is checked first, so that a flipped bit is not mistaken for a newer version.
+func verifyEnvelope(description string, encoded []byte, magic string, maxVersion byte, minimumSize int) ([]byte, error) {
+	if len(encoded) < len(magic)+1+checksumSize || string(encoded[:len(magic)]) != magic {
+		return nil, fmt.Errorf("%w: %s lacks the magic %q", ErrCorrupt, description, magic)
+	}
+	body := encoded[:len(encoded)-checksumSize]
+	if needle.UpdateChecksum(0, body) != endian.Uint32(encoded[len(body):]) {
+		return nil, fmt.Errorf("%w: %s has a checksum mismatch", ErrCorrupt, description)
+	}
+	if found := body[len(magic)]; found == 0 || found > maxVersion {
+		return nil, fmt.Errorf("%w: %s has version %d, this build reads up to version %d", ErrUnknownVersion, description, found, maxVersion)
+	}
+	if len(encoded) < minimumSize {
+		return nil, fmt.Errorf("%w: %s has %d bytes, expected at least %d", ErrCorrupt, description, len(encoded), minimumSize)
+	}
+	return body, nil
+}

@@ -1,0 +1,71 @@
+// Package volume keeps the copies of volumes on one disk: it appends, reads, recovers, builds and verifies them.
+// It makes no network calls and knows nothing of tombstones or leases.
+//
+// A copy is two files, named VOLUME-COPY by its IDs:
+//
+//	.vol  superblock (padded to 4096) | record area | for a parity fragment: block checksums | four indexes
+//	.idx  a copy of the superblock, the list of bad needles, and the index
+//
+// The data file alone decides whether a copy exists, and it appears in one rename. The index file is derived from
+// it: mounting reads nothing else, and a lost one is rebuilt by a scan. All offsets in this package's API are
+// relative to the record area. docs/formats.md describes the bytes.
+package volume
+
+import (
+	"context"
+	"errors"
+
+	"github.com/mipic/haystore/internal/format/index"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/sys/vfs"
+)
+
+var (
+	// ErrCorrupt is wrapped by every error that reports bytes which are missing or fail verification.
+	ErrCorrupt = needle.ErrCorrupt
+	// ErrUnknownVersion reports an intact file in a format that this build cannot read. The file is left alone.
+	ErrUnknownVersion = index.ErrUnknownVersion
+	// ErrWouldBlock reports that TryReadNeedle would have to wait for the disk.
+	ErrWouldBlock = vfs.ErrWouldBlock
+	// ErrNotCovered reports a sequence number outside the copy, or a request for needles from a parity fragment.
+	ErrNotCovered = errors.New("copy does not cover the needle")
+	// ErrDropped reports a needle that compaction left out of the copy.
+	ErrDropped = errors.New("needle was dropped by compaction")
+	// ErrOutOfRange reports an offset or length that does not fit the record or the record area.
+	ErrOutOfRange = errors.New("byte range is out of bounds")
+	// ErrClosed reports a copy after Close or Remove, or a builder after Commit or Abort.
+	ErrClosed = errors.New("copy is closed")
+	// ErrAppendsEnded reports an append to a copy that will never take another.
+	ErrAppendsEnded = errors.New("copy takes no more appends")
+	// ErrCannotPatch reports valid bytes that do not fit the copy, which must therefore be rebuilt.
+	ErrCannotPatch = errors.New("copy cannot be repaired in place")
+)
+
+// backgroundTransferBytes is how much a scan, Verify or a Builder transfers at once. On a hard disk, a seek
+// before so long a transfer costs about an eighth of its time. It is a multiple of ParityBlockSize.
+const backgroundTransferBytes = 6 << 20
+
+// Pacer schedules a background read or write of length bytes. It calls transfer for consecutive ranges that start
+// at multiples of vfs.DirectAlignment, and returns the first error. Nil transfers everything at once.
+type Pacer func(ctx context.Context, length int, transfer func(start, end int) error) error
+
+// boundPacer is a Pacer together with its context.
+type boundPacer func(length int, transfer func(start, end int) error) error
+
+func transferUnpaced(length int, transfer func(start, end int) error) error {
+	return transfer(0, length)
+}
+
+func (p Pacer) bindContext(ctx context.Context) boundPacer {
+	return func(length int, transfer func(start, end int) error) error {
+		if err := ctx.Err(); err != nil || length == 0 {
+			return err
+		}
+		if p == nil {
+			return transferUnpaced(length, transfer)
+		}
+		return p(ctx, length, transfer)
+	}
+}
+
+func roundUp(value, multiple int64) int64 { return (value + multiple - 1) / multiple * multiple }

@@ -1,0 +1,133 @@
+// Package index maps the dense sequence numbers of a copy to the extents of their records.
+//
+// It stores no keys, only the monotone list of end offsets in units of 512 bytes, as Elias-Fano blocks of 128
+// needles. A dropped needle has the same end offset as its predecessor. The encoding is also the memory layout:
+//
+//	offset size
+//	  0     3   magic "HSX"
+//	  3     1   format version, which is the Layout
+//	  4     4   first sequence number
+//	  8     4   end sequence number (exclusive)
+//	 12     4   number of dropped needles
+//	 16     8   length of all records, in units
+//	 24    8*b  for each block: its start offset in units << 30 | its position among the blocks' bytes
+//	            the blocks
+//	 -4     4   CRC32C of all preceding bytes
+//
+// A block of n needles that spans s units holds their end offsets relative to its start, split at
+// w = floor(log2(max(s/n, 1))) bits: first the n low parts of w bits, padded to a byte, then a bitmap of
+// n + (s >> w) bits, padded to 8 bytes, in which needle i sets bit i + (offset >> w).
+// Integers and bit strings are little-endian.
+package index
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/needle"
+)
+
+const (
+	unitSize    = needle.Alignment
+	blockLength = 128
+
+	entrySize    = 8
+	positionBits = 30
+	// A block's entry limits a copy to 8 TiB and its index to 1 GiB.
+	maxUnits    = 1<<(64-positionBits) - 1
+	maxPosition = 1<<positionBits - 1
+)
+
+var endian = binary.LittleEndian
+
+// Extent is a byte range of a copy's record area.
+type Extent struct {
+	Offset int64
+	Length int64
+}
+
+// End returns the offset after the extent.
+func (e Extent) End() int64 { return e.Offset + e.Length }
+
+// Index covers the sequence numbers from GetFirst up to, and excluding, GetEnd. It is immutable, and its
+// per-needle data holds no pointers.
+type Index struct {
+	layout       Layout
+	first, end   cluster.Sequence
+	droppedCount uint32
+	unitCount    uint64
+	// A snapshot shares entries and blocks with its Builder, which only appends to them. The last block may
+	// still change, so it is kept apart.
+	entries   []byte
+	blocks    []byte
+	lastBlock []byte
+}
+
+// GetFirst returns the first sequence number that the index covers.
+func (x *Index) GetFirst() cluster.Sequence { return x.first }
+
+// GetEnd returns one more than the last sequence number that the index covers.
+func (x *Index) GetEnd() cluster.Sequence { return x.end }
+
+// CountDropped returns the number of needles of length zero.
+func (x *Index) CountDropped() uint32 { return x.droppedCount }
+
+// GetAreaBytes returns the end offset of the last record.
+func (x *Index) GetAreaBytes() int64 { return int64(x.unitCount) * unitSize }
+
+// Locate returns the extent of a needle's padded record, which has length zero if the needle is dropped.
+// isCovered is false for a sequence number outside the index.
+func (x *Index) Locate(sequence cluster.Sequence) (extent Extent, isCovered bool) {
+	if sequence < x.first || sequence >= x.end {
+		return Extent{}, false
+	}
+	rank := int(sequence - x.first)
+	base, shape, data := x.getBlock(rank / blockLength)
+	start, end := shape.decodePair(data, rank%blockLength)
+	endOffset := int64(base+end) * unitSize
+	offset := x.layout.FindStart(int64(base+start)*unitSize, endOffset)
+	return Extent{Offset: offset, Length: endOffset - offset}, true
+}
+
+// IterateFrom yields the covered needles from start onwards, dropped ones included.
+func (x *Index) IterateFrom(start cluster.Sequence) iter.Seq2[cluster.Sequence, Extent] {
+	return func(yield func(cluster.Sequence, Extent) bool) {
+		for sequence := max(start, x.first); sequence < x.end; sequence++ {
+			if extent, _ := x.Locate(sequence); !yield(sequence, extent) {
+				return
+			}
+		}
+	}
+}
+
+// FindSequence returns the first needle whose record ends after offset, or GetEnd if offset is beyond the records.
+func (x *Index) FindSequence(offset int64) cluster.Sequence {
+	low, high := x.first, x.end
+	for low < high {
+		middle := low + (high-low)/2
+		if extent, _ := x.Locate(middle); extent.End() > offset {
+			high = middle
+		} else {
+			low = middle + 1
+		}
+	}
+	return low
+}
+
+func (x *Index) countBlocks() int { return len(x.entries) / entrySize }
+
+func (x *Index) getEntry(number int) (base uint64, position int) {
+	entry := endian.Uint64(x.entries[number*entrySize:])
+	return entry >> positionBits, int(entry & maxPosition)
+}
+
+// getBlock returns a block's start offset in units, its shape, and bytes that start with its encoding.
+func (x *Index) getBlock(number int) (base uint64, shape blockShape, data []byte) {
+	base, position := x.getEntry(number)
+	if number == x.countBlocks()-1 {
+		return base, newBlockShape(int(x.end-x.first)-number*blockLength, x.unitCount-base), x.lastBlock
+	}
+	nextBase, _ := x.getEntry(number + 1)
+	return base, newBlockShape(blockLength, nextBase-base), x.blocks[position:]
+}

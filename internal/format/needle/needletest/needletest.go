@@ -1,0 +1,33 @@
+// Package needletest builds needle records for tests.
+package needletest
+
+import (
+	"bytes"
+	"math/rand/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/needle"
+)
+
+// GenerateContent returns incompressible bytes that depend only on seed.
+func GenerateContent(seed uint64, length int) []byte {
+	var key [32]byte
+	for index := range 8 {
+		key[index] = byte(seed >> (8 * index))
+	}
+	content := make([]byte, length)
+	_, _ = rand.NewChaCha8(key).Read(content)
+	return content
+}
+
+// NewDraft returns a draft of an object with the given content.
+func NewDraft(content []byte, mediaType string) *needle.Draft {
+	draft := needle.NewDraft(len(content), mediaType)
+	_ = draft.FillContent(bytes.NewReader(content), len(content)) // a bytes.Reader cannot fail
+	return draft
+}
+
+// BuildRecord returns the padded record of an object, in aligned memory that needs no release.
+func BuildRecord(key cluster.NeedleKey, salt uint32, content []byte) []byte {
+	return NewDraft(content, "").Bind(key, salt).Bytes
+}

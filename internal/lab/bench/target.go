@@ -1,0 +1,95 @@
+package bench
+
+import (
+	"fmt"
+	"net/http"
+
+	"github.com/mipic/haystore/internal/api/clusterfile"
+	"github.com/mipic/haystore/internal/api/locations"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/objectid"
+)
+
+// Target is what differs between object stores that serve plain GET and HEAD. It must be safe for concurrent use.
+type Target interface {
+	// GetSites returns the URLs of the servers that take reads, by site.
+	GetSites() [][]string
+	// GetHealthPath returns a path that answers 2xx while a server can serve reads.
+	GetHealthPath() string
+	// Upload stores payload. It wraps ErrWrongAnswer if the acknowledgement does not match.
+	Upload(servers Servers, payload Payload) (Reference, error)
+	Delete(servers Servers, object Reference) error
+	// Locate returns the holders, in the site of gateway, of the object with the given path.
+	Locate(servers Servers, gateway *Server, path string) (locations.Response, error)
+}
+
+// Servers gives a Target its connections.
+type Servers interface {
+	// PickGateway returns a random healthy server of any site.
+	PickGateway() (*Server, error)
+	// PickHolder returns the server that a read of object would go to.
+	PickHolder(object Reference) (*Server, error)
+	GetServer(url string) (*Server, error)
+}
+
+// Reference identifies a stored object.
+type Reference struct {
+	// Path reads the object on any server.
+	Path string
+	// Key is the object's key in the location cache.
+	Key cluster.NeedleKey
+}
+
+type haystoreTarget struct {
+	sites         [][]string
+	authorization string
+}
+
+// NewHaystoreTarget returns the target for the gateways of the given sites.
+func NewHaystoreTarget(sites []clusterfile.Site, token string) Target {
+	target := &haystoreTarget{authorization: formatAuthorization(token)}
+	for _, site := range sites {
+		target.sites = append(target.sites, site.GetNodeURLs())
+	}
+	return target
+}
+
+func formatAuthorization(token string) string { return "Authorization: Bearer " + token + "\r\n" }
+
+func (t *haystoreTarget) GetSites() [][]string { return t.sites }
+
+func (t *haystoreTarget) GetHealthPath() string { return "/readyz" }
+
+func (t *haystoreTarget) Upload(servers Servers, payload Payload) (Reference, error) {
+	gateway, err := servers.PickGateway()
+	if err != nil {
+		return Reference{}, err
+	}
+	var reply struct {
+		ID   string `json:"id"`
+		Size int64  `json:"size"`
+	}
+	request := Request{Method: http.MethodPost, Path: "/v1/objects", Header: t.authorization, Payload: &payload}
+	if err := gateway.Call(request, &reply); err != nil {
+		return Reference{}, err
+	}
+	id, err := objectid.Parse(reply.ID)
+	if err != nil || reply.Size != payload.Size {
+		return Reference{}, fmt.Errorf("%w: %s acknowledged %d bytes with ID %q and size %d",
+			ErrWrongAnswer, gateway.URL, payload.Size, reply.ID, reply.Size)
+	}
+	return Reference{Path: "/v1/objects/" + reply.ID, Key: id.Needle}, nil
+}
+
+func (t *haystoreTarget) Delete(servers Servers, object Reference) error {
+	gateway, err := servers.PickGateway()
+	if err != nil {
+		return err
+	}
+	return gateway.Call(Request{Method: http.MethodDelete, Path: object.Path, Header: t.authorization}, nil)
+}
+
+func (t *haystoreTarget) Locate(_ Servers, gateway *Server, path string) (response locations.Response, err error) {
+	err = gateway.Call(Request{Method: http.MethodGet, Path: path + "/locations", Header: t.authorization}, &response)
+	return response, err
+}

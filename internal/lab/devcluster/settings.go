@@ -1,0 +1,124 @@
+package devcluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+
+	"github.com/mipic/haystore/internal/cli/provision"
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/config"
+	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/node"
+	"github.com/mipic/haystore/internal/sys/machine"
+)
+
+// splitAssignments sorts KEY=VALUE assignments by the roles that have the key, and checks their values.
+func splitAssignments(assignments []string) (map[cluster.Role][]string, error) {
+	byRole := map[cluster.Role][]string{}
+	for _, assignment := range assignments {
+		nodeErr := config.Assign(new(node.DefaultConfig()), assignment)
+		memberErr := config.Assign(new(node.DefaultDirectoryConfig()), assignment)
+		if nodeErr == nil {
+			byRole[cluster.NodeRole] = append(byRole[cluster.NodeRole], assignment)
+		}
+		if memberErr == nil {
+			byRole[cluster.DirectoryRole] = append(byRole[cluster.DirectoryRole], assignment)
+		}
+		if nodeErr == nil || memberErr == nil {
+			continue
+		}
+		if strings.HasPrefix(assignment, "directory.") || !errors.Is(memberErr, config.ErrUnknownSetting) {
+			return nil, fmt.Errorf("--set %w", memberErr)
+		}
+		return nil, fmt.Errorf("--set %w", nodeErr)
+	}
+	return byRole, nil
+}
+
+func (c *Cluster) listMemberAddresses(site cluster.Site) []string {
+	var addresses []string
+	for _, member := range c.layout.listProcesses(site, cluster.DirectoryRole) {
+		addresses = append(addresses, c.layout.getAddress(member.RPCPort))
+	}
+	return addresses
+}
+
+func (c *Cluster) buildProcessConfig(process processLayout) node.ProcessConfig {
+	return node.ProcessConfig{
+		Name:                 process.getName(),
+		DataDirectory:        c.getPath(process.getName()),
+		HTTPListen:           c.layout.getAddress(process.HTTPPort),
+		RPCListen:            c.layout.getAddress(process.RPCPort),
+		DirectoryMembers:     c.listMemberAddresses(process.Site),
+		PeerDirectoryMembers: c.listMemberAddresses(process.Site.GetPeer()),
+		LinkProxy:            c.layout.getLinkAddress(process.Index/nodesPerLinkShard, c.layout.LinkProxyPorts[process.Site]),
+		Security:             provision.GetSecurityConfig(c.getPath(secretsDirectoryName), process.Site, process.Role),
+	}
+}
+
+func (c *Cluster) buildNodeConfig(process processLayout) (node.Config, error) {
+	settings := node.DefaultConfig()
+	settings.ProcessConfig, settings.Machine = c.buildProcessConfig(process), process.getName()
+	if c.layout.RackCount > 0 {
+		settings.Rack = fmt.Sprintf("%s-rack-%d", process.Site, process.Index%c.layout.RackCount)
+	}
+	settings.MemoryLimit = c.getNodeMemory()
+	settings.Disks, settings.FlashDisks = c.listDisks(process)
+	err := config.Load(&settings, config.Sources{Assignments: c.assignments[cluster.NodeRole]})
+	return settings, err
+}
+
+// getNodeMemory returns a node's share of this machine.
+func (c *Cluster) getNodeMemory() units.Bytes {
+	const memberMemory = 24 * units.MiB
+	nodeCount := len(c.layout.Processes) - 2*MembersPerSite
+	share := (machine.GetMemoryLimit() - 2*MembersPerSite*memberMemory) / units.Bytes(nodeCount)
+	return max(share/units.MiB*units.MiB, node.MinMemoryLimit)
+}
+
+func (c *Cluster) buildDirectoryConfig(process processLayout) (node.DirectoryConfig, error) {
+	settings := node.DefaultDirectoryConfig()
+	settings.ProcessConfig, settings.Directory.VolumeSize = c.buildProcessConfig(process), c.options.VolumeSize
+	for _, member := range c.layout.listProcesses(process.Site, cluster.DirectoryRole) {
+		settings.Directory.MemberNames = append(settings.Directory.MemberNames, member.getName())
+	}
+	err := config.Load(&settings, config.Sources{Assignments: c.assignments[cluster.DirectoryRole]})
+	return settings, err
+}
+
+// formatSettings returns the TOML file of a process.
+func (c *Cluster) formatSettings(process processLayout) (string, error) {
+	if process.Role == cluster.NodeRole {
+		settings, err := c.buildNodeConfig(process)
+		return config.FormatChanges(&settings, new(node.DefaultConfig())), err
+	}
+	settings, err := c.buildDirectoryConfig(process)
+	return config.FormatChanges(&settings, new(node.DefaultDirectoryConfig())), err
+}
+
+// GetConfigPath returns the TOML file of a process. Start writes it, and StartProcess uses it as it then is.
+func (c *Cluster) GetConfigPath(name string) string {
+	return filepath.Join(c.getPath(configDirectoryName), name+".toml")
+}
+
+// buildEnvironment drops HAYSTORE_* variables, which would override the settings of every process alike.
+func (c *Cluster) buildEnvironment(name string) []string {
+	var environment []string
+	if name != LinkName {
+		// Many processes that each assume all the cores waste them on idle schedulers. A GOMAXPROCS of the
+		// caller comes later in the list and wins.
+		const oversubscription = 4
+		threadCount := min(max(oversubscription*runtime.NumCPU()/len(c.layout.Processes), 2), runtime.NumCPU())
+		environment = append(environment, fmt.Sprint("GOMAXPROCS=", threadCount))
+	}
+	environment = append(environment, slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "HAYSTORE_") })...)
+	if c.options.GetEnvironment != nil {
+		environment = append(environment, c.options.GetEnvironment(name)...)
+	}
+	return environment
+}

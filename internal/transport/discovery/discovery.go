@@ -1,0 +1,198 @@
+// Package discovery keeps a process's lists of directory members current, and on disk. The configured addresses are
+// only seeds, which are asked when none of the known members answers.
+//
+// The file is a cache. One that is missing, damaged, or of another version or cluster is ignored.
+//
+//	"haystore members 1 " | the process's identity | "\n" | CRC32C of the body (4, little-endian) | CBOR protocol.MemberAddresses
+package discovery
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/codec"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+const (
+	fileName     = "members"
+	headerPrefix = "haystore members 1 "
+	// A directory is asked every refreshInterval, and every checkInterval while calls to it fail.
+	refreshInterval = 5 * time.Second
+	checkInterval   = 500 * time.Millisecond
+	// fetchTimeout lets a call get past nine silent addresses.
+	fetchTimeout = 3 * time.Second
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Options are the dependencies of a Tracker.
+type Options struct {
+	FS            vfs.FS
+	DataDirectory string
+	// The clients have the configured addresses when the Tracker is opened.
+	Directory, PeerDirectory *rpc.DirectoryClient
+	Logger                   *slog.Logger
+}
+
+// Tracker sets the members of two directory clients.
+type Tracker struct {
+	options Options
+	sites   [2]*trackedSite
+
+	mutex sync.Mutex
+	saved []byte
+}
+
+type trackedSite struct {
+	client *rpc.DirectoryClient
+	seeds  []string
+	// Tracker.mutex guards the outcome of the last refresh, and the time of the last successful one.
+	isSilent   bool
+	answeredAt time.Time
+}
+
+// Open gives the clients the members in the file, if there is one.
+func Open(options Options) *Tracker {
+	t := &Tracker{options: options}
+	stored, err := t.loadFile()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		options.Logger.Warn("ignoring the saved directory members", "error", err)
+	}
+	for _, client := range []*rpc.DirectoryClient{options.Directory, options.PeerDirectory} {
+		t.sites[client.Site] = &trackedSite{client: client, seeds: client.ListAddresses()}
+		// The seeds may be newer than the file.
+		client.SetAddresses(mergeAddresses(stored.Sites[client.Site], client.ListAddresses()))
+	}
+	return t
+}
+
+func mergeAddresses(first, second []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
+}
+
+// Run follows both directories until ctx ends.
+func (t *Tracker) Run(ctx context.Context) {
+	own := t.options.Directory.Client.GetIdentity()
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	for _, site := range t.sites {
+		// A node hears of the other site from its own directory, so that a site's nodes do not all call across the link.
+		isPolled := site.client.Site == own.Site || own.Role == cluster.DirectoryRole
+		loops.Go(func() {
+			for refreshedAt := (time.Time{}); ctx.Err() == nil; wakeup.Sleep(ctx, checkInterval) {
+				isDue := time.Since(refreshedAt) >= refreshInterval && (isPolled || t.isSilent(t.sites[own.Site]))
+				if (site.client.TakeFailure() || isDue) && t.refreshSite(ctx, site) {
+					refreshedAt = time.Now()
+				}
+			}
+		})
+	}
+}
+
+func (t *Tracker) isSilent(site *trackedSite) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return site.isSilent
+}
+
+// refreshSite reports whether a member of the site answered.
+func (t *Tracker) refreshSite(ctx context.Context, site *trackedSite) bool {
+	addresses := site.client.ListAddresses()
+	if t.isSilent(site) {
+		addresses = mergeAddresses(addresses, site.seeds)
+	}
+	response, isAnswered := fetchMembers(ctx, site.client, addresses)
+	addresses = mergeAddresses(response.Sites[site.client.Site], nil)
+	if isAnswered && !slices.Equal(addresses, site.client.ListAddresses()) {
+		// Members may advertise names that this machine cannot reach, while its seeds are other names of the same members.
+		if _, areReachable := fetchMembers(ctx, site.client, addresses); !areReachable {
+			addresses = nil
+		}
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if site.isSilent = !isAnswered; !isAnswered {
+		return false
+	}
+	site.answeredAt = time.Now()
+	site.client.SetAddresses(addresses)
+	if other := t.sites[site.client.Site.GetPeer()]; other.isSilent || time.Since(other.answeredAt) > 2*refreshInterval {
+		other.client.SetAddresses(response.Sites[other.client.Site])
+	}
+	if err := t.saveFile(); err != nil {
+		t.options.Logger.Warn("cannot save the directory members", "error", err)
+	}
+	return true
+}
+
+func fetchMembers(ctx context.Context, directory *rpc.DirectoryClient, addresses []string) (_ protocol.MemberAddresses, isAnswered bool) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	if !slices.Equal(addresses, directory.ListAddresses()) {
+		directory = rpc.NewDirectoryClient(directory.Client, directory.Site, addresses)
+	}
+	response, err := rpc.CallDirectory(ctx, directory, protocol.GetMembers, protocol.Empty{})
+	return response, err == nil && len(response.Sites[directory.Site]) > 0
+}
+
+func (t *Tracker) getPath() string { return filepath.Join(t.options.DataDirectory, fileName) }
+
+func (t *Tracker) getHeader() []byte {
+	return []byte(headerPrefix + t.options.Directory.Client.GetIdentity().String() + "\n")
+}
+
+func (t *Tracker) loadFile() (stored protocol.MemberAddresses, err error) {
+	return readFile(t.options.FS, t.getPath(), t.getHeader())
+}
+
+// ReadSavedMembers returns the addresses that the process with dataDirectory has saved.
+func ReadSavedMembers(dataDirectory string) (protocol.MemberAddresses, error) {
+	return readFile(vfs.OS{}, filepath.Join(dataDirectory, fileName), []byte(headerPrefix))
+}
+
+func readFile(fileSystem vfs.FS, path string, expectedPrefix []byte) (stored protocol.MemberAddresses, _ error) {
+	contents, err := vfs.ReadFile(fileSystem, path)
+	if err != nil {
+		return stored, err
+	}
+	_, frame, _ := bytes.Cut(contents, []byte("\n"))
+	if !bytes.HasPrefix(contents, expectedPrefix) || len(frame) < crc32.Size || binary.LittleEndian.Uint32(frame) != crc32.Checksum(frame[crc32.Size:], castagnoli) {
+		return stored, errors.New(path + " is damaged, or of another version or cluster")
+	}
+	err = codec.DecodeRecord(frame[crc32.Size:], &stored)
+	return stored, err
+}
+
+func (t *Tracker) saveFile() error {
+	var current protocol.MemberAddresses
+	for index, site := range t.sites {
+		current.Sites[index] = site.client.ListAddresses()
+	}
+	body, err := cbor.Marshal(current)
+	contents := append(binary.LittleEndian.AppendUint32(t.getHeader(), crc32.Checksum(body, castagnoli)), body...)
+	if err != nil || bytes.Equal(contents, t.saved) {
+		return err
+	}
+	if err := vfs.WriteFileAtomically(t.options.FS, t.getPath(), contents); err != nil {
+		return err
+	}
+	t.saved = contents
+	t.options.Logger.Info("saved the directory members", "site_a", current.Sites[0], "site_b", current.Sites[1])
+	return nil
+}

@@ -1,0 +1,95 @@
+package replication
+
+import (
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/buffer"
+	"github.com/mipic/haystore/internal/transport/sitelink"
+)
+
+// Route says how a Log's records reach its stores.
+type Route struct {
+	// Endpoints parallels cluster.Volume.Originals.
+	Endpoints  [2][cluster.ReplicasPerSite]cluster.Endpoint
+	Class      sitelink.Class
+	RelayIndex int
+}
+
+// Connector connects the logs of one gateway to their stores.
+type Connector struct {
+	Options
+	Link *sitelink.Sender
+}
+
+// connectedReplicas implements Replicas.
+type connectedReplicas struct {
+	local  [cluster.ReplicasPerSite]*sender
+	remote *sitelink.Stream
+}
+
+// OpenReplicas starts to create the four replicas of log, which can take records at once.
+func (c Connector) OpenReplicas(log *Log, route Route) Replicas {
+	getTarget := func(site cluster.Site, position int) target {
+		volume := log.Volume
+		return target{route.Endpoints[site][position], protocol.OpenAppendRequest{
+			Volume: volume.ID, Salt: volume.Salt, Original: volume.Originals[site][position], ExpiresUnix: volume.ExpiresUnix,
+		}}
+	}
+	site, replicas := c.Node.Endpoint.Site, &connectedReplicas{}
+	var request relayRequest
+	for position := range cluster.ReplicasPerSite {
+		local := getTarget(site, position)
+		open := newStreamOpener(c.Client, local.Endpoint, openRequest{Replica: local.Request})
+		if c.Store != nil && local.Request.Original.Process == c.Node.Process {
+			open = newSinkOpener(c.Store, local.Request)
+		}
+		replicas.local[position] = startSender(open, func(durableCount cluster.Sequence, err error) {
+			log.RecordProgress(site, position, durableCount, err)
+		})
+		request.Targets[position] = getTarget(site.GetPeer(), position)
+	}
+	header, _ := cbor.Marshal(request) // its types are all encodable
+	replicas.remote = c.Link.OpenStream(sitelink.StreamOptions{
+		Class: route.Class, RelayIndex: route.RelayIndex, Header: header, OnDelivery: log.RecordDelivery,
+		OnStatus: func(status []byte) int { return recordRelayStatus(log, site.GetPeer(), status) },
+	})
+	return replicas
+}
+
+// recordRelayStatus returns the number of records that both stores have confirmed.
+func recordRelayStatus(log *Log, site cluster.Site, status []byte) (confirmedCount int) {
+	if expected := cluster.ReplicasPerSite * progressSize; len(status) != expected {
+		log.RecordProgress(site, 0, 0, fmt.Errorf("relay status has %d bytes, expected %d", len(status), expected))
+		return 0
+	}
+	reports := [...]progress{decodeProgress(status), decodeProgress(status[progressSize:])}
+	for position, reported := range reports {
+		switch reported.state {
+		case stateOpening:
+		case stateOpen:
+			log.RecordProgress(site, position, reported.durableCount, nil)
+		case stateFailed:
+			log.RecordProgress(site, position, 0, errReplicaFailed)
+		}
+	}
+	return int(min(reports[0].durableCount, reports[1].durableCount))
+}
+
+func (r *connectedReplicas) SendRecord(record buffer.Ref) {
+	r.remote.Send(record.Retain())
+	for _, s := range r.local {
+		s.queueRecord(record.Retain())
+	}
+	record.Release()
+}
+
+func (r *connectedReplicas) Close() {
+	r.remote.Close()
+	for _, s := range r.local {
+		s.stop(errFinished)
+	}
+}

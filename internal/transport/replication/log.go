@@ -1,0 +1,256 @@
+package replication
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/buffer"
+	"github.com/mipic/haystore/internal/sys/wakeup"
+)
+
+// maxPendingBytes leaves room below the stores' limit for the record that crosses it.
+const maxPendingBytes = protocol.MaxAppendBacklog / 2
+
+// Replicas carries a Log's records to the four stores. No method blocks or calls the Log.
+type Replicas interface {
+	// SendRecord takes over the reference.
+	SendRecord(record buffer.Ref)
+	Close()
+}
+
+// ReplicaSet marks replicas, indexed as cluster.Volume.Originals is.
+type ReplicaSet [2][cluster.ReplicasPerSite]bool
+
+// Log is the writer's end of one volume. It decides which appends are committed, and so the volume's exact length. It
+// has no timeouts: what to do about a slow replica is up to its owner.
+type Log struct {
+	Volume   cluster.Volume
+	maxBytes int64
+	changed  wakeup.Signal
+
+	// appendMutex orders the appends. It is acquired before mutex, and held while a record is bound, which may copy it.
+	appendMutex sync.Mutex
+	replicas    Replicas
+
+	mutex    sync.Mutex
+	progress [2][cluster.ReplicasPerSite]progress
+	// pending holds the entries from committedCount on.
+	pending        []*Entry
+	committedCount cluster.Sequence
+	pendingBytes   int
+	sizeBytes      int64
+	lastCommitted  EntryStatus
+	// failure is final. No entry is committed afterwards, so committedCount covers every ID.
+	failure error
+	failed  ReplicaSet
+}
+
+// Entry is one needle in a Log.
+type Entry struct {
+	Key     cluster.NeedleKey
+	log     *Log
+	changed wakeup.Signal
+	status  EntryStatus
+}
+
+// EntryStatus has the zero time for each step that is still to come.
+type EntryStatus struct {
+	RecordBytes int
+	AppendedAt  time.Time
+	// DeliveredAt is when a relay in the other site was known to have the record.
+	DeliveredAt time.Time
+	// DurableAt is, by site, when both of its stores had confirmed the record. CommittedAt is the later of the two.
+	DurableAt   [2]time.Time
+	CommittedAt time.Time
+	// Unconfirmed marks the replicas that have yet to confirm the record.
+	Unconfirmed ReplicaSet
+	// IsAborted means that the entry will never be committed.
+	IsAborted bool
+}
+
+// LogStatus is a snapshot of a Log.
+type LogStatus struct {
+	// Oldest is the oldest entry that is not committed. Each is zero if there is none.
+	Oldest, LastCommitted EntryStatus
+	// Unopened marks the replicas whose creation is unconfirmed.
+	Unopened ReplicaSet
+	// IsNearlyFull tells when to open the successor. HasRoom is false, too, while too many bytes are pending.
+	IsNearlyFull, IsFull, HasRoom bool
+	// Failure is why the log has ended, and Failed marks the replica that caused it.
+	Failure error
+	Failed  ReplicaSet
+}
+
+// NewLog returns an empty log, whose replicas open returns. It notifies changed when a replica opens or fails, and
+// about appends and commits while the volume is nearly full.
+func NewLog(volume cluster.Volume, maxBytes int64, changed wakeup.Signal, open func(*Log) Replicas) *Log {
+	l := &Log{Volume: volume, maxBytes: maxBytes, changed: changed}
+	l.replicas = open(l)
+	return l
+}
+
+// Append sends draft as the next needle, or returns nil if the log has no room. It notifies changed when the entry is
+// delivered, committed or aborted.
+func (l *Log) Append(draft *needle.Draft, changed wakeup.Signal) *Entry {
+	l.appendMutex.Lock()
+	defer l.appendMutex.Unlock()
+	entry := l.addEntry(draft.Header.Layout.GetRecordLength(), changed)
+	if entry != nil {
+		l.replicas.SendRecord(draft.Bind(entry.Key, l.Volume.Salt))
+	}
+	return entry
+}
+
+func (l *Log) addEntry(recordBytes int, changed wakeup.Signal) *Entry {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.hasRoomLocked() {
+		return nil
+	}
+	entry := &Entry{
+		Key: cluster.NeedleKey{Volume: l.Volume.ID, Sequence: l.getEntryCountLocked()}, log: l, changed: changed,
+		status: EntryStatus{RecordBytes: recordBytes, AppendedAt: time.Now()},
+	}
+	l.pending, l.pendingBytes, l.sizeBytes = append(l.pending, entry), l.pendingBytes+recordBytes, l.sizeBytes+int64(recordBytes)
+	if l.isNearlyFullLocked() {
+		l.changed.Notify()
+	}
+	return entry
+}
+
+func (l *Log) getEntryCountLocked() cluster.Sequence {
+	return l.committedCount + cluster.Sequence(len(l.pending))
+}
+
+func (l *Log) isFullLocked() bool {
+	return l.sizeBytes >= l.maxBytes || l.getEntryCountLocked() >= cluster.MaxNeedleCount
+}
+
+func (l *Log) isNearlyFullLocked() bool {
+	return l.maxBytes-l.sizeBytes <= min(l.maxBytes/4, 1<<30) || l.getEntryCountLocked() >= cluster.MaxNeedleCount/32*31
+}
+
+func (l *Log) hasRoomLocked() bool {
+	return l.failure == nil && !l.isFullLocked() && l.pendingBytes < maxPendingBytes
+}
+
+// listPendingLocked returns the pending entries whose sequence numbers are below end.
+func (l *Log) listPendingLocked(end cluster.Sequence) []*Entry {
+	return l.pending[:min(max(int(end)-int(l.committedCount), 0), len(l.pending))]
+}
+
+// RecordDelivery notes that a relay has the first entryCount records. That makes none of them durable.
+func (l *Log) RecordDelivery(entryCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, entry := range slices.Backward(l.listPendingLocked(cluster.Sequence(entryCount))) {
+		if !entry.status.DeliveredAt.IsZero() {
+			return
+		}
+		entry.status.DeliveredAt = time.Now()
+		entry.changed.Notify()
+	}
+}
+
+// RecordProgress takes a store's own report of its replica, and commits the entries that all four have made durable.
+func (l *Log) RecordProgress(site cluster.Site, position int, durableCount cluster.Sequence, err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.failure != nil {
+		return
+	}
+	if err != nil {
+		l.failed[site][position] = true
+		l.failLocked(err)
+		return
+	}
+	replica, now := &l.progress[site][position], time.Now()
+	if replica.state == stateOpening {
+		l.changed.Notify()
+	}
+	*replica = replica.merge(progress{stateOpen, durableCount})
+	for _, entry := range l.listPendingLocked(l.getDurableCountLocked(site)) {
+		if entry.status.DurableAt[site].IsZero() {
+			entry.status.DurableAt[site] = now
+		}
+	}
+	l.commitEntriesLocked(min(l.getDurableCountLocked(cluster.SiteA), l.getDurableCountLocked(cluster.SiteB)), now)
+}
+
+func (l *Log) getDurableCountLocked(site cluster.Site) cluster.Sequence {
+	return min(l.progress[site][0].durableCount, l.progress[site][1].durableCount)
+}
+
+func (l *Log) commitEntriesLocked(end cluster.Sequence, now time.Time) {
+	committed := l.listPendingLocked(end)
+	for _, entry := range committed {
+		if entry.status.CommittedAt = now; entry.status.DeliveredAt.IsZero() {
+			entry.status.DeliveredAt = now
+		}
+		l.committedCount, l.pendingBytes, l.lastCommitted = l.committedCount+1, l.pendingBytes-entry.status.RecordBytes, entry.status
+		entry.changed.Notify()
+	}
+	if l.pending = slices.Delete(l.pending, 0, len(committed)); l.isFullLocked() {
+		l.changed.Notify()
+	}
+}
+
+func (l *Log) failLocked(cause error) {
+	if l.failure == nil {
+		l.failure = cause
+		for _, entry := range l.pending {
+			entry.changed.Notify()
+		}
+		l.changed.Notify()
+	}
+}
+
+// Close aborts the pending entries, and returns the volume's exact length.
+func (l *Log) Close() (needleCount cluster.Sequence) {
+	defer l.replicas.Close()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.failLocked(errFinished)
+	return l.committedCount
+}
+
+// GetStatus returns a snapshot.
+func (l *Log) GetStatus() LogStatus {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	status := LogStatus{
+		LastCommitted: l.lastCommitted, Unopened: l.findReplicasLocked(func(p progress) bool { return p.state == stateOpening }),
+		IsNearlyFull: l.isNearlyFullLocked(), IsFull: l.isFullLocked(), HasRoom: l.hasRoomLocked(), Failure: l.failure, Failed: l.failed,
+	}
+	if len(l.pending) > 0 {
+		status.Oldest = l.pending[0].getStatusLocked()
+	}
+	return status
+}
+
+func (l *Log) findReplicasLocked(isMatch func(progress) bool) (matches ReplicaSet) {
+	for site, replicas := range l.progress {
+		for position, replica := range replicas {
+			matches[site][position] = isMatch(replica)
+		}
+	}
+	return matches
+}
+
+// GetStatus returns a snapshot.
+func (e *Entry) GetStatus() EntryStatus {
+	e.log.mutex.Lock()
+	defer e.log.mutex.Unlock()
+	return e.getStatusLocked()
+}
+
+func (e *Entry) getStatusLocked() EntryStatus {
+	status := e.status
+	status.Unconfirmed = e.log.findReplicasLocked(func(p progress) bool { return p.durableCount <= e.Key.Sequence })
+	status.IsAborted = e.log.failure != nil && status.CommittedAt.IsZero()
+	return status
+}

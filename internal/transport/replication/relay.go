@@ -1,0 +1,105 @@
+package replication
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/sys/buffer"
+	"github.com/mipic/haystore/internal/transport/sitelink"
+)
+
+// relay forwards the records of one volume from the link to this site's two replicas.
+type relay struct {
+	reservation
+	server     *server
+	sendStatus func([]byte)
+	// request is nil until the stream's header has arrived. senders is empty if that was invalid.
+	request *relayRequest
+	senders []*sender
+
+	mutex    sync.Mutex
+	progress [cluster.ReplicasPerSite]progress
+	isClosed bool
+}
+
+func (s *server) acceptRelay(sendStatus func([]byte)) sitelink.Handler {
+	return &relay{reservation: reservation{budget: s.relayMemory}, server: s, sendStatus: sendStatus}
+}
+
+// HandleMessage implements sitelink.Handler.
+func (r *relay) HandleMessage(message buffer.Ref) {
+	defer message.Release()
+	handle := r.forwardRecord
+	if r.request == nil {
+		handle = r.openReplicas
+	}
+	if err := handle(message); err != nil {
+		r.reportProgress(0, 0, err)
+	}
+}
+
+func (r *relay) openReplicas(header buffer.Ref) error {
+	s := r.server
+	r.request = &relayRequest{}
+	if err := cbor.Unmarshal(header.Bytes, r.request); err != nil {
+		return fmt.Errorf("decode relay request: %w", err)
+	}
+	for position, target := range r.request.Targets {
+		request := openRequest{Replica: target.Request, IsRelayed: true}
+		open := newStreamOpener(s.Client, target.Endpoint, request)
+		if s.Store != nil && target.Request.Original.Process == s.Node.Process {
+			open = s.newReplicaOpener(request)
+		}
+		r.senders = append(r.senders, startSender(open, func(durableCount cluster.Sequence, err error) {
+			r.reportProgress(position, durableCount, err)
+		}))
+	}
+	return nil
+}
+
+func (r *relay) forwardRecord(record buffer.Ref) error {
+	header, err := needle.ParseHeader(record.Bytes, r.request.Targets[0].Request.Salt)
+	if err != nil {
+		return err
+	}
+	r.assignRecord(header.Key.Sequence, len(record.Bytes))
+	for _, s := range r.senders {
+		s.queueRecord(record.Retain())
+	}
+	return nil
+}
+
+func (r *relay) reportProgress(position int, durableCount cluster.Sequence, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	previous := r.progress
+	r.progress[position] = previous[position].merge(newProgress(durableCount, err))
+	current := r.progress
+	if current == previous || r.isClosed {
+		return
+	}
+	if target := r.request.Targets[position].Request; err != nil {
+		r.server.Logger.Info("replica stopped taking appends", "volume", target.Volume, "node", target.Original.Node, "error", err)
+	}
+	r.releaseBefore(min(current[0].durableCount, current[1].durableCount))
+	r.sendStatus(current[1].appendFrame(current[0].appendFrame(nil)))
+}
+
+// Close implements sitelink.Handler.
+func (r *relay) Close(isFinished bool) {
+	r.mutex.Lock()
+	r.isClosed = true
+	r.mutex.Unlock()
+	cause := errDetached
+	if isFinished {
+		cause = errFinished
+	}
+	for _, s := range r.senders {
+		s.stop(cause)
+	}
+	r.releaseAll()
+}

@@ -1,0 +1,138 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/buffer"
+	"github.com/mipic/haystore/internal/transport/rpc"
+	"github.com/mipic/haystore/internal/transport/sitelink"
+)
+
+// recordTimeout is how long a sender that stops in the middle of a record can hold its memory.
+const recordTimeout = 10 * time.Second
+
+// Options are a node's means to reach the replicas of its site.
+type Options struct {
+	Node cluster.Node
+	// Store is nil if the process has no store.
+	Store  protocol.LocalStore
+	Client *rpc.Client
+	Logger *slog.Logger
+}
+
+// server holds the replicas that other processes append to, and relays for the other site.
+type server struct {
+	Options
+	// Records wait at a relay for a store's memory, so the two must not share it.
+	storeMemory, relayMemory *memoryBudget
+
+	mutex    sync.Mutex
+	replicas map[cluster.CopyID]*replica
+}
+
+// RegisterHandlers makes the node accept appends and act as a relay. The records that it has received but not yet seen
+// confirmed take at most memoryBytes, and one more record of each size class in each of the two roles.
+func RegisterHandlers(rpcServer *rpc.Server, options Options, memoryBytes int) {
+	s := &server{
+		Options: options, storeMemory: newMemoryBudget(memoryBytes / 2), relayMemory: newMemoryBudget(memoryBytes / 2),
+		replicas: map[cluster.CopyID]*replica{},
+	}
+	sitelink.NewReceiver(s.acceptRelay, options.Logger).RegisterHandlers(rpcServer)
+	if options.Store != nil {
+		rpc.HandleStream(rpcServer, openAppend, s.acceptStream)
+	}
+}
+
+// inboundStream is the store's end of a stream.
+type inboundStream struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+	memory reservation
+
+	mutex    sync.Mutex
+	stream   *rpc.Stream // nil until the replica is open
+	progress progress
+}
+
+func (s *server) acceptStream(ctx context.Context, request openRequest) (func(*rpc.Stream), error) {
+	in := &inboundStream{memory: reservation{budget: s.storeMemory}}
+	attached, err := s.newReplicaOpener(request)(ctx, in.reportProgress)
+	if err != nil {
+		return nil, err
+	}
+	return func(stream *rpc.Stream) {
+		defer in.memory.releaseAll()
+		in.startReports(ctx, stream)
+		defer in.cancel()
+		err := in.receiveRecords(stream, request.Replica.Salt, attached)
+		s.Logger.Debug("append stream ended", "volume", request.Replica.Volume, "error", err)
+		_ = stream.Close() // unblocks reportProgress
+		attached.close(errors.Is(err, errFinished) || !request.IsRelayed)
+	}, nil
+}
+
+func (in *inboundStream) startReports(ctx context.Context, stream *rpc.Stream) {
+	in.mutex.Lock()
+	in.stream = stream
+	in.ctx, in.cancel = context.WithCancel(ctx)
+	in.mutex.Unlock()
+	in.reportProgress(0, nil)
+}
+
+func (in *inboundStream) reportProgress(durableCount cluster.Sequence, err error) {
+	in.mutex.Lock()
+	defer in.mutex.Unlock()
+	in.progress = in.progress.merge(newProgress(durableCount, err))
+	in.memory.releaseBefore(in.progress.durableCount)
+	if in.stream != nil && (in.stream.WriteBuffers(in.progress.appendFrame(nil)) != nil || in.progress.state == stateFailed) {
+		in.cancel()
+	}
+}
+
+// receiveRecords returns the reason for which the stream has ended. While it waits for memory, TCP holds the sender back.
+func (in *inboundStream) receiveRecords(stream io.ReadCloser, salt uint32, replica destination) error {
+	for prefix := make([]byte, needle.HeaderSize); ; {
+		header, err := readRecordHeader(stream, prefix, salt)
+		if err != nil {
+			return err
+		}
+		length := header.Layout.GetRecordLength()
+		if err := in.memory.waitForMemory(in.ctx, length); err != nil {
+			return err
+		}
+		record := buffer.Get(length)
+		timeout := time.AfterFunc(recordTimeout, func() { _ = stream.Close() })
+		_, err = io.ReadFull(stream, record.Bytes[copy(record.Bytes, prefix):])
+		if timeout.Stop(); err != nil {
+			record.Release()
+			return fmt.Errorf("read needle %s: %w", header.Key, err)
+		}
+		in.memory.assignRecord(header.Key.Sequence, length)
+		replica.writeRecord(record)
+	}
+}
+
+// readRecordHeader leaves the header's bytes in prefix.
+func readRecordHeader(stream io.Reader, prefix []byte, salt uint32) (needle.Header, error) {
+	if _, err := io.ReadFull(stream, prefix[:1]); err != nil {
+		return needle.Header{}, err
+	}
+	if prefix[0] == frameFinish {
+		return needle.Header{}, errFinished
+	} else if prefix[0] != frameRecord {
+		return needle.Header{}, fmt.Errorf("unknown frame kind %d", prefix[0])
+	}
+	if _, err := io.ReadFull(stream, prefix); err != nil {
+		return needle.Header{}, err
+	}
+	return needle.ParseHeader(prefix, salt)
+}

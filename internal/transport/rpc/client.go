@@ -1,0 +1,152 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/buffer"
+	"github.com/mipic/haystore/internal/transport/identity"
+)
+
+// Client calls other processes. It dials on demand and closes idle connections. A call has no timeout but that of its
+// context. Cancelling a call interrupts no dial and closes no connection, so a slow peer gets no extra handshakes.
+type Client struct {
+	options Options
+	peers   peerTable
+	// lifetime ends the dials and reads that have outlasted their calls.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+
+	handshakeCount, pooledCallCount, multiplexedCallCount atomic.Int64
+}
+
+// NewClient returns a client, which one process shares among its roles.
+func NewClient(options Options) *Client {
+	client := &Client{options: options, peers: peerTable{peers: map[peerKey]*peer{}, maxIdleCount: getDescriptorLimit() / 4}}
+	client.LimitIdleMemory(defaultIdleMemory)
+	client.lifetime, client.endLifetime = context.WithCancel(context.Background())
+	return client
+}
+
+// GetIdentity returns the identity under which the client calls.
+func (c *Client) GetIdentity() identity.Identity { return c.options.Credentials.Identity }
+
+// Close closes the connections, other than those from OpenStream, and refuses new calls.
+func (c *Client) Close() {
+	c.endLifetime()
+	c.peers.close()
+}
+
+// Call sends a request and waits for the reply. The server may execute the request twice.
+func Call[Request, Response any](ctx context.Context, client *Client, endpoint cluster.Endpoint, method protocol.Method[Request, Response], request Request) (Response, error) {
+	response, payload, err := CallPayload(ctx, client, endpoint, method, request)
+	payload.Release()
+	return response, err
+}
+
+// CallPayload is Call for a method whose reply has a payload, which the caller must release.
+func CallPayload[Request, Response any](ctx context.Context, client *Client, endpoint cluster.Endpoint, method protocol.Method[Request, Response], request Request) (Response, buffer.Ref, error) {
+	var response Response
+	var reply frame
+	call, err := encodeRequest(method, request)
+	if err == nil {
+		reply, err = client.exchangeFrames(ctx, peerKey{endpoint, method.Server}, method.Flags, call)
+	}
+	if err == nil {
+		response, err = decodeMessage[Response](reply.message)
+	}
+	if err != nil {
+		reply.payload.Release()
+		return response, buffer.Ref{}, wrapError(method.Descriptor, endpoint, err)
+	}
+	return response, reply.payload, nil
+}
+
+// OpenStream calls a method served by HandleStream and returns its own connection, which the caller must close.
+// ctx covers only the opening.
+func OpenStream[Request, Response any](ctx context.Context, client *Client, endpoint cluster.Endpoint, method protocol.Method[Request, Response], request Request) (stream *Stream, err error) {
+	call, err := encodeRequest(method, request)
+	if err == nil {
+		stream, err = client.openStream(ctx, peerKey{endpoint, method.Server}, method.Flags, call)
+	}
+	if err != nil {
+		return nil, wrapError(method.Descriptor, endpoint, err)
+	}
+	return stream, nil
+}
+
+func encodeRequest[Request, Response any](method protocol.Method[Request, Response], request Request) (frame, error) {
+	message, err := encodeMessage(request)
+	return frame{name: method.Name, message: message}, cmp.Or(err, checkFrameSize(len(message), 0))
+}
+
+func wrapError(d protocol.Descriptor, endpoint cluster.Endpoint, err error) error {
+	return fmt.Errorf("%s at %s: %w", d.Name, endpoint.Address, err)
+}
+
+// callPeer runs attempt, and repeats it once if it failed on a connection that is older than the call: the peer may
+// have restarted since.
+func (c *Client) callPeer(ctx context.Context, key peerKey, attempt func(*peer) (reply frame, isReused bool, err error)) (frame, error) {
+	if ctx.Err() != nil {
+		return frame{}, context.Cause(ctx)
+	}
+	target, err := c.peers.beginCall(key)
+	if err != nil {
+		return frame{}, err
+	}
+	defer c.peers.endCall(target)
+	reply, isReused, err := attempt(target)
+	if err != nil && isReused && ctx.Err() == nil {
+		c.peers.dropIdle(target)
+		reply, _, err = attempt(target)
+	}
+	switch {
+	case err != nil && ctx.Err() != nil:
+		return frame{}, context.Cause(ctx)
+	case err != nil:
+		return frame{}, err
+	}
+	return reply, reply.getError()
+}
+
+func (c *Client) exchangeFrames(ctx context.Context, key peerKey, flags protocol.Flags, request frame) (frame, error) {
+	return c.callPeer(ctx, key, func(target *peer) (reply frame, isReused bool, err error) {
+		var stream *Stream
+		if flags&protocol.BulkData != 0 {
+			if stream, isReused, err = c.acquirePooled(ctx, target); err != nil {
+				return frame{}, false, err
+			}
+		} else if flags&protocol.Frequent != 0 {
+			return c.callFrequent(ctx, target, request)
+		}
+		if stream == nil {
+			return c.callMultiplexed(ctx, target, request)
+		}
+		reply, err = c.callPooled(ctx, target, stream, request)
+		return reply, isReused, err
+	})
+}
+
+func (c *Client) openStream(ctx context.Context, key peerKey, flags protocol.Flags, request frame) (stream *Stream, err error) {
+	_, err = c.callPeer(ctx, key, func(target *peer) (reply frame, isReused bool, err error) {
+		stream = nil
+		if flags&(protocol.BulkData|protocol.Unpaced) == protocol.BulkData {
+			stream = c.peers.removeIdle(target)
+		}
+		if isReused = stream != nil; !isReused {
+			if stream, err = c.dialStream(ctx, key, flags); err != nil {
+				return frame{}, false, err
+			}
+		}
+		if reply, _, err = stream.performRoundTrip(ctx, request); err != nil || reply.code != errcode.OK {
+			_ = stream.Close()
+		}
+		return reply, isReused, err
+	})
+	return stream, err
+}

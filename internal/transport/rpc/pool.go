@@ -1,0 +1,127 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/wakeup"
+)
+
+const maxFrequentDialDelay = 10 * time.Second
+
+// A pooled connection carries one BulkData call at a time, so that its payload is read straight into its buffer and
+// delays no other call.
+
+// acquirePooled returns nil if the call has to use the multiplexed connection.
+func (c *Client) acquirePooled(ctx context.Context, target *peer) (stream *Stream, isReused bool, err error) {
+	stream, mustDial, hasMultiplexed := c.peers.takeIdle(target)
+	if !mustDial {
+		return stream, true, nil
+	}
+	type outcome struct {
+		stream *Stream
+		err    error
+	}
+	dialled, returned := make(chan outcome), make(chan struct{})
+	defer close(returned)
+	go func() {
+		stream, err := c.dialStream(c.lifetime, target.peerKey, protocol.BulkData)
+		select {
+		case dialled <- outcome{stream, err}:
+		case <-returned:
+			c.peers.releasePooled(target, stream, err)
+		}
+	}()
+	if hasMultiplexed {
+		return nil, false, nil
+	}
+	select {
+	case result := <-dialled:
+		return result.stream, false, result.err
+	case <-ctx.Done():
+		return nil, false, ctx.Err()
+	}
+}
+
+// callFrequent dials the pooled connection only after a multiplexed call has succeeded, so an overloaded peer gets no
+// extra handshake.
+func (c *Client) callFrequent(ctx context.Context, target *peer, request frame) (reply frame, isReused bool, err error) {
+	if stream := c.peers.takeNewestIdle(target); stream != nil {
+		reply, err = c.callPooled(ctx, target, stream, request)
+		return reply, true, err
+	}
+	reply, isReused, err = c.callMultiplexed(ctx, target, request)
+	if err == nil && reply.code == errcode.OK && c.peers.reserveOnlyPooled(target) {
+		go func() {
+			// The delay spreads the handshakes of a whole site after an election or a restart.
+			wakeup.Sleep(c.lifetime, rand.N(maxFrequentDialDelay))
+			stream, err := c.dialStream(c.lifetime, target.peerKey, protocol.Frequent)
+			if err == nil {
+				stream.socket.SetUnacknowledgedTimeout(unacknowledgedTimeout)
+			}
+			c.peers.releasePooled(target, stream, err)
+		}()
+	}
+	return reply, isReused, err
+}
+
+func (c *Client) callPooled(ctx context.Context, target *peer, stream *Stream, request frame) (frame, error) {
+	c.pooledCallCount.Add(1)
+	reply, isReplyPending, err := stream.performRoundTrip(ctx, request)
+	if isReplyPending {
+		go func() {
+			c.peers.releasePooled(target, stream, runInterruptibly(c.lifetime, stream, stream.discardReply))
+		}()
+	} else {
+		c.peers.releasePooled(target, stream, err)
+	}
+	return reply, err
+}
+
+// performRoundTrip returns as soon as ctx ends. After an error the stream is unusable, unless isReplyPending is set and
+// discardReply succeeds.
+func (s *Stream) performRoundTrip(ctx context.Context, request frame) (reply frame, isReplyPending bool, err error) {
+	stopInterrupt := context.AfterFunc(ctx, func() {
+		_ = s.SetDeadline(expiredDeadline)
+		s.interrupted <- struct{}{}
+	})
+	if err = writeFrame(s, request); err == nil {
+		if err = s.awaitFrame(); err == nil {
+			reply, err = readFrame(&s.unreadFrame)
+		}
+		isReplyPending = errors.Is(err, os.ErrDeadlineExceeded)
+	}
+	if !stopInterrupt() {
+		<-s.interrupted
+		_ = s.SetDeadline(time.Time{})
+	}
+	return reply, isReplyPending, err
+}
+
+// awaitFrame sets unreadFrame to the next frame, unless it holds the rest of one.
+func (s *Stream) awaitFrame() error {
+	if s.unreadFrame.N > 0 {
+		return nil
+	}
+	header, err := s.reader.Peek(frameHeaderSize)
+	if err == nil {
+		nameLength, messageLength, payloadLength := parseFrameLengths(header)
+		s.unreadFrame = io.LimitedReader{R: s.reader, N: int64(frameHeaderSize + nameLength + messageLength + payloadLength)}
+	}
+	return err
+}
+
+func (s *Stream) discardReply() error {
+	_ = s.SetDeadline(time.Now().Add(replyTimeout))
+	if err := s.awaitFrame(); err != nil {
+		return err
+	}
+	_, err := io.CopyN(io.Discard, &s.unreadFrame, s.unreadFrame.N)
+	return errors.Join(err, s.SetDeadline(time.Time{}))
+}

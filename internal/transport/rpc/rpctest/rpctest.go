@@ -1,0 +1,92 @@
+// Package rpctest runs real RPC servers and clients for tests, on loopback or in memory.
+package rpctest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/transport/identity"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+// Cluster issues the credentials of one test cluster.
+type Cluster struct {
+	// PlaintextSiteData is passed to later clients and servers.
+	PlaintextSiteData bool
+	// Network is nil for a cluster on loopback.
+	Network *Network
+
+	t           testing.TB
+	authority   *identity.Authority
+	serverCount atomic.Int64
+}
+
+// NewCluster returns a cluster with a new ID and authority.
+func NewCluster(t testing.TB) *Cluster {
+	authority, err := identity.NewAuthority(identity.NewClusterID())
+	require.NoError(t, err)
+	return &Cluster{t: t, authority: authority}
+}
+
+// NewMemoryCluster is NewCluster without sockets, which suits testing/synctest.
+func NewMemoryCluster(t testing.TB) *Cluster {
+	c := NewCluster(t)
+	c.Network = &Network{}
+	return c
+}
+
+// NewOptions returns default options with new credentials.
+func (c *Cluster) NewOptions(site cluster.Site, role cluster.Role) rpc.Options {
+	pair, err := c.authority.IssueKeyPair(site, role)
+	require.NoError(c.t, err)
+	credentials, err := identity.NewCredentials(c.authority.Certificate, pair)
+	require.NoError(c.t, err)
+	options := rpc.Options{Credentials: credentials, PlaintextSiteData: c.PlaintextSiteData}
+	if c.Network != nil {
+		options.Dial = c.Network.Dial
+	}
+	return options
+}
+
+// NewClient returns a client that is closed when the test ends.
+func (c *Cluster) NewClient(site cluster.Site, role cluster.Role) *rpc.Client {
+	client := rpc.NewClient(c.NewOptions(site, role))
+	c.t.Cleanup(client.Close)
+	return client
+}
+
+// StartServer serves the handlers that register adds, until stop is called or the test ends.
+func (c *Cluster) StartServer(site cluster.Site, role cluster.Role, register func(*rpc.Server)) (endpoint cluster.Endpoint, stop func()) {
+	if c.Network != nil {
+		endpoint = cluster.Endpoint{Site: site, Address: fmt.Sprintf("server-%d:1", c.serverCount.Add(1))}
+		return endpoint, c.ServeListener(c.Network.Listen(endpoint.Address), site, role, register)
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(c.t, err)
+	return cluster.Endpoint{Site: site, Address: listener.Addr().String()}, c.ServeListener(listener, site, role, register)
+}
+
+// ServeListener is StartServer for a test that has to know the address first.
+func (c *Cluster) ServeListener(listener net.Listener, site cluster.Site, role cluster.Role, register func(*rpc.Server)) (stop func()) {
+	server := rpc.NewServer(c.NewOptions(site, role), slog.New(slog.DiscardHandler))
+	register(server)
+	ctx, cancel := context.WithCancel(context.Background())
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		server.Serve(ctx, listener)
+	}()
+	stop = func() {
+		cancel()
+		<-stopped
+	}
+	c.t.Cleanup(stop)
+	return stop
+}
