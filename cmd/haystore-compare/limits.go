@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	copyCount = 4
+	shardCount = 4
 	// nginxConfig takes the user directive, the worker count and the port. Objects arrive by WebDAV.
 	nginxConfig = `%s
 daemon off;
@@ -123,5 +123,5 @@ func (o *options) measureFio(ctx context.Context, scenario scenario, _ uint64) (
 	if err := json.Unmarshal(output, &report); err != nil || len(report.Jobs) == 0 {
 		return nil, errors.Join(err, fmt.Errorf("unexpected output of fio: %.200s", output))
 	}
-	return []figure{{throughputName, report.Jobs[0].Write.IOPS / copyCount, true}}, nil
+	return []figure{{throughputName, report.Jobs[0].Write.IOPS / shardCount, true}}, nil
 }

@@ -122,7 +122,7 @@ func (t *testbed) reportDiskWork(r *report, run loadRun) {
 		sequentialBytes += scrubBytesPerSecond*diskSeconds + stripeOverhead*float64(uploadedBytes)
 	}
 	if !p.hasFlash {
-		sequentialBytes += copyCount * float64(uploadedBytes)
+		sequentialBytes += shardCount * float64(uploadedBytes)
 	}
 	leastTime += diskemulator.GetTransferTime(int64(sequentialBytes))
 	r.addMaximum("% disk time: computed limit", 100*leastTime.Seconds()/diskSeconds, 0)
@@ -141,7 +141,7 @@ func (t *testbed) reportDiskWork(r *report, run loadRun) {
 		r.addMaximum("write ms per upload", getMilliseconds(sumWrites(hard).BusyTime)/float64(uploadCount), getMilliseconds(p.maxWriteTimePerUpload))
 	}
 	if uploadCount > 0 && p.hasFlash {
-		r.addMaximum("flash bytes written per byte stored", float64(sumWrites(flash).ByteCount)/float64(copyCount*uploadedBytes), p.maxFlashAmplification)
+		r.addMaximum("flash bytes written per byte stored", float64(sumWrites(flash).ByteCount)/float64(shardCount*uploadedBytes), p.maxFlashAmplification)
 	}
 	if p.isSteadyState {
 		r.addMinimum("scrub MB/s per disk", (run.end.scrubbedBytes-run.start.scrubbedBytes)/diskSeconds/1e6, minScrubShare*scrubBytesPerSecond/1e6)

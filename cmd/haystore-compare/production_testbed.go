@@ -184,8 +184,8 @@ func (t *testbed) estimateScrubbedBytes(rate float64, duration time.Duration) fl
 	newBytes := meanObjectSize * recentObjectsPerNode * float64(t.getNodeCount())
 	if t.profile.hasFlash {
 		_, flashBytes := t.disks.listDataFiles(t.disks.flashNames...)
-		newBytes += float64(flashBytes)/copyCount +
-			float64(t.getNodeCount())*(meanObjectSize*refillStepCount*refillObjectsPerNode-flashUsedShare*float64(flashDiskSize)/copyCount)
+		newBytes += float64(flashBytes)/shardCount +
+			float64(t.getNodeCount())*(meanObjectSize*refillStepCount*refillObjectsPerNode-flashUsedShare*float64(flashDiskSize)/shardCount)
 	}
 	initialBytes := (float64(hardBytes) + stripeOverhead*newBytes) / float64(t.getDiskCount())
 	dueSeconds := max(0, (t.options.warmup+duration/2).Seconds()-initialBytes/scrubBytesPerSecond)

@@ -66,12 +66,12 @@ func newDrainCommand(flags *adminFlags) *cobra.Command {
 		}
 		err := session.waitForCondition(ctx, true, func() (string, error) {
 			switch remaining, isDraining, err := session.getDrainProgress(ctx, site, selection); {
-			case err != nil || remaining.CopyCount == 0:
+			case err != nil || remaining.ShardCount == 0:
 				return "", err
 			case !isDraining:
 				return "", &admin.Error{Message: fmt.Sprintf("the drain of %s was cancelled", selection)}
 			default:
-				return fmt.Sprintf("%s holds %d copies (%s)", selection, remaining.CopyCount, admin.FormatBytes(remaining.StoredBytes)), nil
+				return fmt.Sprintf("%s holds %d copies (%s)", selection, remaining.ShardCount, admin.FormatBytes(remaining.StoredBytes)), nil
 			}
 		})
 		return session.reportResult(err, "%s holds no copies", selection)
@@ -84,7 +84,7 @@ func (s *adminSession) getDrainProgress(ctx context.Context, site cluster.Site, 
 		isDraining = true
 		for _, node := range nodes {
 			if isSelected(selection, node) {
-				remaining.CopyCount += node.CopyCount
+				remaining.ShardCount += node.ShardCount
 				remaining.StoredBytes += node.StoredBytes
 				isDraining = isDraining && node.Draining
 			}

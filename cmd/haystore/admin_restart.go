@@ -173,7 +173,7 @@ func (r rollingRestart) runCommand(ctx context.Context, node admin.Node) error {
 func hasReturned(before, node admin.Node) bool {
 	countMissingDisks := func(node admin.Node) (count int) {
 		for _, disk := range node.Disks {
-			if disk.Missing && disk.CopyCount > 0 {
+			if disk.Missing && disk.ShardCount > 0 {
 				count++
 			}
 		}

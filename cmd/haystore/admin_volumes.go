@@ -81,7 +81,7 @@ func describeOperation(kind protocol.OperationKind, progress admin.Operation) st
 	text := fmt.Sprintf("%d of %d volumes done", progress.Done, progress.Total)
 	if kind == protocol.OperationScrub {
 		text = fmt.Sprintf("%d of %d stores done, %s verified, %d needles repaired, %d copies to be rebuilt",
-			progress.Done, progress.Total, admin.FormatBytes(progress.VerifiedBytes), progress.RepairedNeedles, progress.DamagedCopies)
+			progress.Done, progress.Total, admin.FormatBytes(progress.VerifiedBytes), progress.RepairedNeedles, progress.DamagedShards)
 	}
 	if progress.Skipped+progress.Failed > 0 {
 		text += fmt.Sprintf(", %d skipped, %d failed", progress.Skipped, progress.Failed)
@@ -100,21 +100,21 @@ func newAuditCommand(flags *adminFlags) *cobra.Command {
 	command.Flags().BoolVar(&printsJSON, "json", false, "print a JSON array")
 	command.Flags().BoolVar(&waits, "wait", false, "show the progress of the repairs, and return when no volume lacks a copy")
 	return flags.bindSession(command, func(ctx context.Context, session *adminSession, _ []string) error {
-		var shortfalls []admin.Shortfall
+		var underReplicated []admin.UnderReplicatedVolume
 		var err error
 		if waits {
 			err = session.waitForCondition(ctx, true, func() (string, error) { return session.describeAuditObstacle(ctx) })
 		} else {
-			shortfalls, err = session.listShortfalls(ctx)
+			underReplicated, err = session.listUnderReplicated(ctx)
 		}
-		if len(shortfalls) > 0 {
-			err = errors.Join(fmt.Errorf("%d volumes lack copies", len(shortfalls)), err)
+		if len(underReplicated) > 0 {
+			err = errors.Join(fmt.Errorf("%d volumes lack copies", len(underReplicated)), err)
 		}
 		switch {
 		case printsJSON:
-			return errors.Join(err, writeIndentedJSON(session.output, append([]admin.Shortfall{}, shortfalls...)))
-		case len(shortfalls) > 0:
-			return errors.Join(err, printShortfalls(admin.NewTable(session.output), shortfalls))
+			return errors.Join(err, writeIndentedJSON(session.output, append([]admin.UnderReplicatedVolume{}, underReplicated...)))
+		case len(underReplicated) > 0:
+			return errors.Join(err, printUnderReplicated(admin.NewTable(session.output), underReplicated))
 		case err == nil:
 			fmt.Fprintln(session.output, "Every volume has all its copies.")
 		}
@@ -133,15 +133,15 @@ func checkAuditable(site admin.Site) error {
 	return nil
 }
 
-func (s *adminSession) listShortfalls(ctx context.Context) ([]admin.Shortfall, error) {
+func (s *adminSession) listUnderReplicated(ctx context.Context) ([]admin.UnderReplicatedVolume, error) {
 	status, err := s.client.GetStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
-	var bySite [2][]admin.Shortfall
+	var bySite [2][]admin.UnderReplicatedVolume
 	err = s.runInSites(func(site cluster.Site) (err error) {
 		if err = checkAuditable(status.Sites[site]); err == nil {
-			bySite[site], err = s.client.ListShortfalls(ctx, site)
+			bySite[site], err = s.client.ListUnderReplicated(ctx, site)
 		}
 		return err
 	})
@@ -172,9 +172,9 @@ func (s *adminSession) describeAuditObstacle(ctx context.Context) (string, error
 	return obstacle.Error(), nil
 }
 
-func printShortfalls(table admin.Table, shortfalls []admin.Shortfall) error {
+func printUnderReplicated(table admin.Table, underReplicated []admin.UnderReplicatedVolume) error {
 	table.AddRow("SITE", "VOLUME", "COPIES", "REQUIRED", "REASON", "REPAIR")
-	for _, s := range shortfalls {
+	for _, s := range underReplicated {
 		table.AddRow(s.Site, s.Volume, fmt.Sprintf("%d of %d", s.Readable, s.Nominal), fmt.Sprint(s.Required), s.Reason, s.Repair)
 	}
 	return table.Flush()

@@ -44,12 +44,12 @@ which of its needles have been deleted.`,
 				_, err := describeBackup(output, arguments[0])
 				return err
 			}
-			c, err := openCopyOffline(arguments[0])
+			c, err := openShardOffline(arguments[0])
 			if err != nil {
 				return err
 			}
 			defer c.Close()
-			if err := describeCopy(output, c); err != nil || !listsNeedles {
+			if err := describeShard(output, c); err != nil || !listsNeedles {
 				return err
 			}
 			return describeNeedles(output, c)
@@ -59,8 +59,8 @@ which of its needles have been deleted.`,
 	return command
 }
 
-// openCopyOffline opens the copy that a data file or index file belongs to, without writing to either.
-func openCopyOffline(path string) (*volume.Copy, error) {
+// openShardOffline opens the shard that a data file or index file belongs to, without writing to either.
+func openShardOffline(path string) (*volume.Shard, error) {
 	name, suffix, isValid := volume.ParseFileName(filepath.Base(path))
 	if !isValid || (suffix != volume.DataSuffix && suffix != volume.IndexSuffix) {
 		return nil, fmt.Errorf("%s is not a volume file: expected a name of the form VOLUME-COPY%s or VOLUME-COPY%s", path, volume.DataSuffix, volume.IndexSuffix)
@@ -82,12 +82,12 @@ func describeID(output io.Writer, id objectid.ID) error {
 	return table.Flush()
 }
 
-func describeCopy(output io.Writer, c *volume.Copy) error {
+func describeShard(output io.Writer, c *volume.Shard) error {
 	info, state := c.GetInfo(), c.GetState()
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "volume\t%s\ncopy\t%s\n", info.Volume, info.Copy)
+	fmt.Fprintf(table, "volume\t%s\ncopy\t%s\n", info.Volume, info.Shard)
 	switch {
-	case info.Original:
+	case info.WriteReplica:
 		fmt.Fprintln(table, "form\toriginal replica")
 	case info.Form == cluster.Replica:
 		fmt.Fprintln(table, "form\treplica")
@@ -106,7 +106,7 @@ func describeCopy(output io.Writer, c *volume.Copy) error {
 }
 
 // describeNeedles uses fixed column widths, so that it can stream millions of rows.
-func describeNeedles(output io.Writer, c *volume.Copy) error {
+func describeNeedles(output io.Writer, c *volume.Shard) error {
 	const rowFormat = "%10v %13v %9v  %s\n"
 	fmt.Fprintf(output, "\n"+rowFormat, "SEQUENCE", "OFFSET", "LENGTH", "HEADER")
 	if c.GetInfo().Form != cluster.ParityFragment {
@@ -127,7 +127,7 @@ func describeNeedles(output io.Writer, c *volume.Copy) error {
 	return nil
 }
 
-func describeHeader(c *volume.Copy, sequence cluster.Sequence) string {
+func describeHeader(c *volume.Shard, sequence cluster.Sequence) string {
 	data, err := c.ReadNeedle(sequence, 0, needle.HeaderSize)
 	if errors.Is(err, volume.ErrDropped) {
 		return "dropped"

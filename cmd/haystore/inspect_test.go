@@ -34,7 +34,7 @@ func runOfflineCommand(t *testing.T, arguments ...string) (string, error) {
 func createVolumeFiles(t *testing.T, directory string) (dataStem, parityStem string) {
 	require.NoError(t, vfs.CreateDirectories(vfs.OS{}, directory))
 	disk := volume.NewDisk(vfs.OS{}, directory, volume.Options{})
-	info := cluster.CopyInfo{Volume: 7, Copy: 1, Salt: 3, Form: cluster.DataFragment, Stripe: cluster.Stripe{ID: 9, Bounds: [5]cluster.Sequence{0, 2, 2, 2, 2}}}
+	info := cluster.ShardInfo{Volume: 7, Shard: 1, Salt: 3, Form: cluster.DataFragment, Stripe: cluster.Stripe{ID: 9, Bounds: [5]cluster.Sequence{0, 2, 2, 2, 2}}}
 	record := needletest.BuildRecord(cluster.NeedleKey{Volume: 7, Sequence: 1}, 3, []byte("123456789"))
 	builder, err := disk.NewBuilder(t.Context(), info, 0, nil)
 	require.NoError(t, err)
@@ -45,7 +45,7 @@ func createVolumeFiles(t *testing.T, directory string) (dataStem, parityStem str
 	fragment, err := builder.Commit()
 	require.NoError(t, err)
 
-	info.Copy, info.Form, info.Fragment = 2, cluster.ParityFragment, 4
+	info.Shard, info.Form, info.Fragment = 2, cluster.ParityFragment, 4
 	builder, err = disk.NewBuilder(t.Context(), info, 0, nil)
 	require.NoError(t, err)
 	_, err = builder.Write(record)
@@ -54,7 +54,7 @@ func createVolumeFiles(t *testing.T, directory string) (dataStem, parityStem str
 	builder.SetIndexes(fragment.GetIndex(), empty, empty, empty)
 	_, err = builder.Commit()
 	require.NoError(t, err)
-	return filepath.Join(directory, volume.Name{Volume: 7, Copy: 1}.String()), filepath.Join(directory, volume.Name{Volume: 7, Copy: 2}.String())
+	return filepath.Join(directory, volume.Name{Volume: 7, Shard: 1}.String()), filepath.Join(directory, volume.Name{Volume: 7, Shard: 2}.String())
 }
 
 func createTombstoneFile(t *testing.T, directory string) string {

@@ -59,7 +59,7 @@ a node that serves traffic use "haystore admin scrub", which also repairs.`,
 	}
 }
 
-// findFiles returns one path for each copy, tombstone file and backup in roots. Finding none is an error, so that a
+// findFiles returns one path for each shard, tombstone file and backup in roots. Finding none is an error, so that a
 // mistyped path or an unmounted disk does not pass as intact.
 func findFiles(roots []string) (paths []string, _ error) {
 	isListed := map[string]bool{}
@@ -106,15 +106,15 @@ func verifyFile(ctx context.Context, path string) (sizeBytes int64, err error) {
 		_, sizeBytes, err = readTombstoneFile(path)
 		return sizeBytes, err
 	case filepath.Ext(path) == volume.DataSuffix:
-		return verifyCopy(ctx, path)
+		return verifyShard(ctx, path)
 	}
 	return describeBackup(io.Discard, path)
 }
 
-// verifyCopy returns the number of bytes read, and an error with one line for each kind of damage.
-func verifyCopy(ctx context.Context, path string) (int64, error) {
+// verifyShard returns the number of bytes read, and an error with one line for each kind of damage.
+func verifyShard(ctx context.Context, path string) (int64, error) {
 	const maxListedCount = 20
-	c, err := openCopyOffline(path)
+	c, err := openShardOffline(path)
 	if err != nil {
 		return 0, err
 	}

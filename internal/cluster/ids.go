@@ -106,8 +106,8 @@ func (k NeedleKey) String() string { return fmt.Sprintf("%s/%d", k.Volume, k.Seq
 
 // Random identifiers, which are never reused. Zero means none.
 type (
-	// CopyID identifies one replica or fragment file.
-	CopyID uint64
+	// ShardID identifies one replica or fragment file.
+	ShardID uint64
 	// DiskID identifies a formatted disk. A wiped disk gets a new one.
 	DiskID uint64
 	// ProcessID identifies one run of a node process.
@@ -116,7 +116,7 @@ type (
 	JobID uint64
 )
 
-func (c CopyID) String() string    { return formatID(c) }
+func (c ShardID) String() string   { return formatID(c) }
 func (d DiskID) String() string    { return formatID(d) }
 func (p ProcessID) String() string { return formatID(p) }
 func (j JobID) String() string     { return formatID(j) }

@@ -6,7 +6,7 @@ type Endpoint struct {
 	Address string `json:"Address"`
 }
 
-// Health is the detector's verdict on a node or disk.
+// Health is the detector's health status on a node or disk.
 type Health uint8
 
 // The detector's states.
@@ -15,7 +15,7 @@ const (
 	Healthy Health = iota
 	// Suspect takes no new volumes.
 	Suspect
-	// Down has its copies repaired elsewhere after a grace period.
+	// Down has its shards repaired elsewhere after a grace period.
 	Down
 	// Probation has recovered and waits for readmission.
 	Probation
@@ -43,7 +43,7 @@ type Node struct {
 	Endpoint Endpoint  `cbor:"Endpoint"`
 	// URL is the gateway's public base URL. It is empty if the gateway role is off.
 	URL string `cbor:"URL"`
-	// Copies of a volume never share a Machine, and share a Rack only if there are too few racks.
+	// Shards of a volume never share a Machine, and share a Rack only if there are too few racks.
 	Machine string `cbor:"Machine"`
 	Rack    string `cbor:"Rack"`
 	// Disks is empty if the store role is off.

@@ -16,28 +16,28 @@ type Volume struct {
 	// WriterNode and WriterProcess name the only gateway process that appends. It is in the ID's site.
 	WriterNode    string    `json:"WriterNode"`
 	WriterProcess ProcessID `json:"WriterProcess"`
-	// Originals are the four replicas that acknowledge appends, indexed by site.
-	Originals [2][ReplicasPerSite]Original `json:"Originals"`
+	// WriteReplicas are the four replicas that acknowledge appends, indexed by site.
+	WriteReplicas [2][ReplicasPerSite]WriteReplica `json:"Originals"`
 	// CreatedUnix is a wall-clock time in seconds. It drives policy and display, never safety.
 	CreatedUnix int64 `json:"CreatedUnix"`
 	// ExpiresUnix, unless zero, is when all its objects have expired.
 	ExpiresUnix uint32 `json:"ExpiresUnix,omitempty" since:"2"`
 }
 
-// Original is a replica that receives the writer's appends.
-type Original struct {
-	Copy CopyID `json:"Copy"`
-	Disk DiskID `json:"Disk"`
-	Node string `json:"Node"`
-	// Process is the only store process that may create the copy. While that process runs, its needle
+// WriteReplica is a replica that receives the writer's appends.
+type WriteReplica struct {
+	Shard ShardID `json:"Copy"`
+	Disk  DiskID  `json:"Disk"`
+	Node  string  `json:"Node"`
+	// Process is the only store process that may create the shard. While that process runs, its needle
 	// count is authoritative for sealing.
 	Process ProcessID `json:"Process"`
 }
 
-// Form is the kind of file that a copy is.
+// Form is the kind of file that a shard is.
 type Form uint8
 
-// The forms of a copy.
+// The forms of a shard.
 const (
 	Replica Form = iota
 	DataFragment
@@ -61,22 +61,22 @@ func (s Stripe) FindFragment(sequence Sequence) int {
 	return fragment
 }
 
-// CopyInfo is the immutable identity of a copy. Its file's superblock records it.
-type CopyInfo struct {
+// ShardInfo is the immutable identity of a shard. Its file's superblock records it.
+type ShardInfo struct {
 	Volume VolumeID `cbor:"Volume"`
-	Copy   CopyID   `cbor:"Copy"`
+	Shard  ShardID  `cbor:"Copy"`
 	Salt   uint32   `cbor:"Salt"`
 	Form   Form     `cbor:"Form"`
-	// Original is set if the writer's append stream created the file.
-	Original bool `cbor:"Original"`
-	// Generation is site-local. It is zero for originals and rises with each rewrite of the volume.
+	// WriteReplica is set if the writer's append stream created the file.
+	WriteReplica bool `cbor:"Original"`
+	// Generation is site-local. It is zero for write replicas and rises with each rewrite of the volume.
 	Generation uint32 `cbor:"Generation"`
 	// Fragment (0 to 3 for data, 4 and 5 for parity) and Stripe are zero for a replica.
 	Fragment uint8  `cbor:"Fragment"`
 	Stripe   Stripe `cbor:"Stripe"`
 	// MissingCount is the number of live needles for which the job that built the shard found no source.
 	MissingCount uint32 `cbor:"MissingCount,omitempty" since:"2"`
-	// ExpiresUnix is that of Volume, for the restore of an older backup. Only the stores keep it per copy.
+	// ExpiresUnix is that of Volume, for the restore of an older backup. Only the stores keep it per shard.
 	ExpiresUnix uint32 `cbor:"ExpiresUnix,omitempty" since:"2"`
 }
 

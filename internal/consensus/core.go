@@ -45,7 +45,7 @@ type hardState struct {
 // durableState is what a core starts from.
 type durableState struct {
 	id               uint64
-	stamps           stampVector
+	epochs           epochVector
 	hard             hardState
 	applied          appliedState
 	isRecoveryForced bool
@@ -57,7 +57,7 @@ type durableState struct {
 // storage persists a core. A crash may lose a suffix of the writes that followed the last synced one.
 type storage interface {
 	// saveIdentity is synced.
-	saveIdentity(id uint64, stamps stampVector) error
+	saveIdentity(id uint64, epochs epochVector) error
 	// saveForcedRecovery is synced.
 	saveForcedRecovery(isForced bool) error
 	// saveLog replaces the log from the first of entries on.
@@ -103,7 +103,7 @@ type core struct {
 	// stuckIndex is that of a command that cannot be applied, or zero.
 	stuckIndex uint64
 	log        *memoryLog
-	stamps     stampVector
+	epochs     epochVector
 	peers      []*peer
 
 	// node is nil during recovery and once the member is stuck, so that nothing can be acknowledged.
@@ -128,7 +128,7 @@ type core struct {
 }
 
 func newCore(options coreOptions, state durableState) (*core, error) {
-	c := &core{coreOptions: options, id: state.id, hard: state.hard, applied: state.applied, stamps: state.stamps, catchUpDeadlines: map[uint64]int{}}
+	c := &core{coreOptions: options, id: state.id, hard: state.hard, applied: state.applied, epochs: state.epochs, catchUpDeadlines: map[uint64]int{}}
 	c.isRecoveryForced, c.durableIndex = state.isRecoveryForced, state.applied.Entry.Index
 	var err error
 	if c.log, err = newMemoryLog(c, state.truncated, state.entries); err != nil {
@@ -186,7 +186,7 @@ func (c *core) receiveEnvelope(incoming *envelope) error {
 	if incoming.Report != nil && incoming.Report.Membership.isRemoved(c.id) {
 		return c.handleRemoval(incoming.Report.Membership)
 	}
-	if err := c.mergeStamps(incoming.Stamps); err != nil {
+	if err := c.mergeEpochs(incoming.Epochs); err != nil {
 		return err
 	}
 	if incoming.Query {
@@ -195,11 +195,11 @@ func (c *core) receiveEnvelope(incoming *envelope) error {
 		}
 		c.sendReport(incoming.Sender.Address, false, incoming.ReadToken)
 	}
-	if incoming.Stamps[incoming.From] != c.stamps[incoming.From] {
+	if incoming.Epochs[incoming.From] != c.epochs[incoming.From] {
 		return nil // from an earlier start of the sender
 	}
 	sender := c.recordPeer(incoming)
-	if sender == nil || incoming.Stamps[c.id] != c.stamps[c.id] {
+	if sender == nil || incoming.Epochs[c.id] != c.epochs[c.id] {
 		return nil // for an earlier start of this member
 	}
 	switch {

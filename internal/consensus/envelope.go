@@ -13,8 +13,8 @@ type envelope struct {
 	Group  groupID `cbor:"Group"`
 	From   uint64  `cbor:"From"`
 	Sender Member  `cbor:"Sender"`
-	// Stamps is the sender's stampVector when it produced the content.
-	Stamps stampVector `cbor:"Stamps"`
+	// Epochs is the sender's epochVector when it produced the content.
+	Epochs epochVector `cbor:"Stamps"`
 	// Applied is the last entry that the sender has applied, and Term its current term.
 	Applied entryID `cbor:"Applied"`
 	Term    uint64  `cbor:"Term"`
@@ -69,17 +69,17 @@ func compareEntries(a, b entryID) int {
 	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
 }
 
-// stamp identifies one start of a member. Nonce makes it unique. Epoch orders the starts that finish recovery,
+// epoch identifies one start of a member. Nonce makes it unique. Epoch orders the starts that finish recovery,
 // because the member raises it above whatever its reporters remember.
-type stamp struct {
+type epoch struct {
 	Epoch uint64 `cbor:"Epoch"`
 	Nonce uint64 `cbor:"Nonce"`
 }
 
-func compareStamps(a, b stamp) int {
+func compareEpochs(a, b epoch) int {
 	return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Nonce, b.Nonce))
 }
 
-// stampVector holds the latest known stamp of each ID. Envelopes share it, so it is copied on write.
+// epochVector holds the latest known epoch of each ID. Envelopes share it, so it is copied on write.
 // A removed ID stays, because a leader that has not applied the removal may still count its acknowledgements.
-type stampVector map[uint64]stamp
+type epochVector map[uint64]epoch

@@ -176,7 +176,7 @@ func (g *Group) startCore(options Options) error {
 	case identity.Name != options.Self.Name:
 		return fmt.Errorf("%w: its data directory belongs to member %q, expected %q", ErrRefused, identity.Name, options.Self.Name)
 	}
-	identity.Owner = owner // saved with the first stamp
+	identity.Owner = owner // saved with the first epoch
 	state, err := g.storage.loadState()
 	if err != nil {
 		return err

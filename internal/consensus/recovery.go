@@ -15,9 +15,9 @@ import (
 // every quorum that it was ever part of. It adopts their highest term, abstains in it, and supports no log that is
 // older than their newest, its own included.
 //
-// Stamps. A quorum may still be forming: a leader holds the member's old acknowledgement, and completes the
-// quorum with a reporter that acknowledges after it has reported. So each start has a stamp, which reporters
-// store and all envelopes carry. Whoever learns of a new stamp discards what the member acknowledged before,
+// Epochs. A quorum may still be forming: a leader holds the member's old acknowledgement, and completes the
+// quorum with a reporter that acknowledges after it has reported. So each start has an epoch, which reporters
+// store and all envelopes carry. Whoever learns of a new epoch discards what the member acknowledged before,
 // and only then reads the envelope. These are the crash vectors of Michael et al., "Recovering Shared Objects
 // Without Stable Storage" (2017).
 //
@@ -41,26 +41,26 @@ type recovery struct {
 	isConfirmed bool
 }
 
-// startRecovery leaves Raft and takes a new stamp.
+// startRecovery leaves Raft and takes a new epoch.
 func (c *core) startRecovery() error {
 	c.node, c.recovery, c.stuckIndex = nil, recovery{}, 0
 	c.updateLeadership()
 	for _, known := range c.peers {
 		known.report = nil
 	}
-	stamps := stampVector{}
-	maps.Copy(stamps, c.stamps)
-	stamps[c.id] = stamp{Epoch: stamps[c.id].Epoch + 1, Nonce: c.random.Uint64()}
-	if err := c.saveStamps(stamps); err != nil {
+	epochs := epochVector{}
+	maps.Copy(epochs, c.epochs)
+	epochs[c.id] = epoch{Epoch: epochs[c.id].Epoch + 1, Nonce: c.random.Uint64()}
+	if err := c.saveEpochs(epochs); err != nil {
 		return err
 	}
 	c.broadcastReport()
 	return c.advanceRecovery()
 }
 
-func (c *core) saveStamps(stamps stampVector) error {
-	c.stamps = stamps
-	if err := c.storage.saveIdentity(c.id, stamps); err != nil {
+func (c *core) saveEpochs(epochs epochVector) error {
+	c.epochs = epochs
+	if err := c.storage.saveIdentity(c.id, epochs); err != nil {
 		return fmt.Errorf("save identity: %w", err)
 	}
 	return nil
@@ -68,28 +68,28 @@ func (c *core) saveStamps(stamps stampVector) error {
 
 // advanceRecovery enters Raft if the reports allow it.
 func (c *core) advanceRecovery() error {
-	survey := c.surveyReports()
-	if !survey.isSufficient {
+	summary := c.summarizeReports()
+	if !summary.isSufficient {
 		return c.checkRefusals()
 	}
 	if c.recovery.sufficientAt == 0 {
 		c.recovery.sufficientAt = c.now + 1
 	}
-	if !survey.isComplete && c.now < c.recovery.sufficientAt+stragglerTicks {
+	if !summary.isComplete && c.now < c.recovery.sufficientAt+stragglerTicks {
 		return nil
 	}
-	if survey.mayBranch && max(survey.newestEntry.Index, c.log.getLastEntry().Index) > bootstrapIndex {
-		survey.term = max(survey.term, c.hard.Term) + c.drawTermJump()
+	if summary.mayBranch && max(summary.newestEntry.Index, c.log.getLastEntry().Index) > bootstrapIndex {
+		summary.term = max(summary.term, c.hard.Term) + c.drawTermJump()
 	}
-	if survey.term > c.hard.Term || survey.term == c.hard.Term && c.hard.Vote == raft.None {
-		c.hard.Term, c.hard.Vote = survey.term, placeholderID
+	if summary.term > c.hard.Term || summary.term == c.hard.Term && c.hard.Vote == raft.None {
+		c.hard.Term, c.hard.Vote = summary.term, placeholderID
 		if err := c.storage.saveLog(c.hard, nil, true); err != nil {
 			return fmt.Errorf("save term: %w", err)
 		}
 	}
-	c.recovery.floor = survey.newestEntry
+	c.recovery.floor = summary.newestEntry
 	c.logger.Info("recovered", "term", c.hard.Term, "last_index", c.log.getLastEntry().Index,
-		"reported_index", survey.newestEntry.Index, "reporters", c.listReporters())
+		"reported_index", summary.newestEntry.Index, "reporters", c.listReporters())
 	if err := c.startRaft(); err != nil {
 		return err
 	}
@@ -99,8 +99,8 @@ func (c *core) advanceRecovery() error {
 
 func (c *core) drawTermJump() uint64 { return minTermJump + c.random.Uint64N(maxTermJump-minTermJump) }
 
-// reportSurvey summarizes the reports of live voters.
-type reportSurvey struct {
+// reportSummary summarizes the reports of live voters.
+type reportSummary struct {
 	isSufficient, isComplete bool
 	// mayBranch is set if the reports are those of a bare quorum, or if none is a leader's and another reporter may
 	// have lost entries too.
@@ -111,8 +111,8 @@ type reportSurvey struct {
 	lowestFloor entryID
 }
 
-func (c *core) surveyReports() reportSurvey {
-	survey := reportSurvey{isSufficient: true, isComplete: true}
+func (c *core) summarizeReports() reportSummary {
+	summary := reportSummary{isSufficient: true, isComplete: true}
 	hasLeader, areAllConfirmed := false, true
 	for _, candidate := range c.listPossibleMemberships() {
 		var lastEntries []entryID
@@ -125,7 +125,7 @@ func (c *core) surveyReports() reportSurvey {
 			otherCount++
 			if known := c.findPeer(id); known != nil && known.report != nil {
 				lastEntries = append(lastEntries, known.report.LastEntry)
-				survey.term = max(survey.term, known.report.Term)
+				summary.term = max(summary.term, known.report.Term)
 				hasLeader, areAllConfirmed = hasLeader || known.report.IsLeader, areAllConfirmed && known.report.IsConfirmed
 			}
 		}
@@ -133,21 +133,21 @@ func (c *core) surveyReports() reportSurvey {
 		required := min(len(voters)-getQuorumSize(len(voters))+1, otherCount)
 		hasBareQuorum := candidate.isVoter(c.id) && len(lastEntries)+1 >= getQuorumSize(len(voters))
 		if len(lastEntries) < required && hasBareQuorum && c.now < c.quorumRecoveryUntil {
-			required, survey.mayBranch = len(lastEntries), true
+			required, summary.mayBranch = len(lastEntries), true
 		}
 		areAllConfirmed = areAllConfirmed && otherCount > 0
 		if len(voters) == 0 || len(lastEntries) < required {
-			return reportSurvey{}
+			return reportSummary{}
 		}
-		survey.isComplete = survey.isComplete && len(lastEntries) == otherCount
+		summary.isComplete = summary.isComplete && len(lastEntries) == otherCount
 		if required > 0 {
 			slices.SortFunc(lastEntries, compareEntries)
-			survey.newestEntry = getNewerEntry(survey.newestEntry, lastEntries[len(lastEntries)-1])
-			survey.lowestFloor = getNewerEntry(survey.lowestFloor, lastEntries[required-1])
+			summary.newestEntry = getNewerEntry(summary.newestEntry, lastEntries[len(lastEntries)-1])
+			summary.lowestFloor = getNewerEntry(summary.lowestFloor, lastEntries[required-1])
 		}
 	}
-	survey.mayBranch = survey.mayBranch || !hasLeader && !areAllConfirmed
-	return survey
+	summary.mayBranch = summary.mayBranch || !hasLeader && !areAllConfirmed
+	return summary
 }
 
 func getNewerEntry(a, b entryID) entryID {
@@ -211,16 +211,16 @@ func (c *core) relaxFloor() {
 	if !c.isBelowFloor() || c.now < max(c.recovery.sufficientAt, c.election.forgetAt)+liveTicks {
 		return
 	}
-	if survey := c.surveyReports(); survey.isSufficient && compareEntries(survey.lowestFloor, c.recovery.floor) < 0 {
-		c.recovery.floor = survey.lowestFloor
+	if summary := c.summarizeReports(); summary.isSufficient && compareEntries(summary.lowestFloor, c.recovery.floor) < 0 {
+		c.recovery.floor = summary.lowestFloor
 	}
 }
 
-// mergeStamps learns of the starts in incoming.
-func (c *core) mergeStamps(incoming stampVector) error {
+// mergeEpochs learns of the starts in incoming.
+func (c *core) mergeEpochs(incoming epochVector) error {
 	var restarted []uint64
 	for id, other := range incoming {
-		if compareStamps(other, c.stamps[id]) > 0 {
+		if compareEpochs(other, c.epochs[id]) > 0 {
 			restarted = append(restarted, id)
 		}
 	}
@@ -228,20 +228,20 @@ func (c *core) mergeStamps(incoming stampVector) error {
 		return nil
 	}
 	slices.Sort(restarted)
-	// Messages that Raft has already produced must leave with the stamps under which it produced them.
+	// Messages that Raft has already produced must leave with the epochs under which it produced them.
 	if err := c.flush(); err != nil {
 		return err
 	}
-	stamps := maps.Clone(c.stamps)
+	epochs := maps.Clone(c.epochs)
 	for _, id := range restarted {
-		stamps[id] = incoming[id]
+		epochs[id] = incoming[id]
 	}
 	if slices.Contains(restarted, c.id) {
 		// The disk is older than its last use, or a copy of it has run elsewhere.
-		c.stamps = stamps
+		c.epochs = epochs
 		return c.startRecovery()
 	}
-	if err := c.saveStamps(stamps); err != nil {
+	if err := c.saveEpochs(epochs); err != nil {
 		return err
 	}
 	for _, id := range restarted {

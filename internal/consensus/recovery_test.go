@@ -62,7 +62,7 @@ func TestFloorProtectsCommittedEntry(t *testing.T) {
 
 // The leader holds a's acknowledgement when a forgets the entry. No reporter has it yet, so the floor misses it.
 // Then b acknowledges too, which looks like a quorum.
-func TestStampsProtectFormingQuorum(t *testing.T) {
+func TestEpochsProtectFormingQuorum(t *testing.T) {
 	runScenario := func(tamper func(*envelope, uint64)) error {
 		s, members := startSettledGroup(t)
 		leader, a, b := members[0], members[1], members[2]
@@ -88,8 +88,8 @@ func TestStampsProtectFormingQuorum(t *testing.T) {
 	}
 	require.NoError(t, runScenario(nil))
 	require.ErrorContains(t, runScenario(func(sent *envelope, recipient uint64) {
-		sent.Stamps = maps.Clone(sent.Stamps)
-		maps.DeleteFunc(sent.Stamps, func(id uint64, _ stamp) bool { return id != sent.From && id != recipient })
+		sent.Epochs = maps.Clone(sent.Epochs)
+		maps.DeleteFunc(sent.Epochs, func(id uint64, _ epoch) bool { return id != sent.From && id != recipient })
 	}), "committed entry lost")
 }
 

@@ -212,22 +212,22 @@ func (s *schedule) damageDisk(target *simulatedProcess) {
 }
 
 // areOthersSettled reports whether the other members will never need target's old ID again. One that is below
-// its floor may need target's log, and one whose stamp is outranked anywhere has to recover again.
+// its floor may need target's log, and one whose epoch is outranked anywhere has to recover again.
 func (s *schedule) areOthersSettled(target *simulatedProcess) bool {
-	var vectors []stampVector
+	var vectors []epochVector
 	for _, process := range s.processes {
-		vectors = append(vectors, process.disk.stamps)
+		vectors = append(vectors, process.disk.epochs)
 	}
 	for _, inFlight := range s.packets {
-		vectors = append(vectors, inFlight.envelope.Stamps)
+		vectors = append(vectors, inFlight.envelope.Epochs)
 	}
 	for _, backup := range s.backups[target] {
-		vectors = append(vectors, backup.stamps)
+		vectors = append(vectors, backup.epochs)
 	}
 	return !slices.ContainsFunc(s.members, func(other *simulatedProcess) bool {
 		c := other.core
 		return other != target && (c == nil || c.node == nil || c.isBelowFloor() || other.writesUntilCrash > 0 ||
-			slices.ContainsFunc(vectors, func(known stampVector) bool { return compareStamps(known[c.id], c.stamps[c.id]) > 0 }))
+			slices.ContainsFunc(vectors, func(known epochVector) bool { return compareEpochs(known[c.id], c.epochs[c.id]) > 0 }))
 	})
 }
 

@@ -83,7 +83,7 @@ type checker struct {
 	// committed has the term and resulting state of each index that anybody has applied.
 	committed    map[uint64]appliedRecord
 	highestIndex uint64
-	leaders      map[uint64]stamp
+	leaders      map[uint64]epoch
 	violation    error
 
 	proposalCount, acknowledgedCount, readCount, snapshotCount int
@@ -111,7 +111,7 @@ func (c *checker) checkApplied(name string, entry entryID, stateHash uint32) {
 func newSimulation(seed uint64, memberCount int) *simulation {
 	s := &simulation{
 		random: rand.New(rand.NewPCG(seed, 0)), logger: slog.New(slog.DiscardHandler), links: map[linkID]linkState{},
-		checker: checker{committed: map[uint64]appliedRecord{}, leaders: map[uint64]stamp{}},
+		checker: checker{committed: map[uint64]appliedRecord{}, leaders: map[uint64]epoch{}},
 	}
 	var members []Member
 	for index := range memberCount {
@@ -262,7 +262,7 @@ func (p *simulatedProcess) checkLeadership() {
 	if p.core == nil || p.core.leaderTerm == 0 {
 		return
 	}
-	term, own := p.core.leaderTerm, p.core.stamps[p.core.id]
+	term, own := p.core.leaderTerm, p.core.epochs[p.core.id]
 	if other, exists := p.simulation.leaders[term]; exists && other != own {
 		p.simulation.reportViolation("%s is the second leader of term %d", p.Name, term)
 	}
@@ -352,8 +352,8 @@ func (p *simulatedProcess) finishWrite(sync bool) error {
 	return nil
 }
 
-func (p *simulatedProcess) saveIdentity(id uint64, stamps stampVector) error {
-	p.disk.id, p.disk.stamps = id, stamps
+func (p *simulatedProcess) saveIdentity(id uint64, epochs epochVector) error {
+	p.disk.id, p.disk.epochs = id, epochs
 	return p.finishWrite(true)
 }
 
@@ -400,6 +400,6 @@ func (p *simulatedProcess) saveForcedRecovery(isForced bool) error {
 }
 
 func (p *simulatedProcess) discardState(id uint64) error {
-	p.disk = simulatedDisk{durableState: durableState{id: id, stamps: p.disk.stamps}}
+	p.disk = simulatedDisk{durableState: durableState{id: id, epochs: p.disk.epochs}}
 	return p.finishWrite(true)
 }

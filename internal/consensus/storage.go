@@ -45,7 +45,7 @@ type identityRecord struct {
 	Owner            string      `cbor:"Owner"`
 	Name             string      `cbor:"Name"`
 	ID               uint64      `cbor:"ID"`
-	Stamps           stampVector `cbor:"Stamps"`
+	Epochs           epochVector `cbor:"Stamps"`
 	IsRecoveryForced bool        `cbor:"IsRecoveryForced,omitempty"`
 }
 
@@ -149,7 +149,7 @@ func (s *pebbleStorage) initialize(name string, id uint64, applied appliedState)
 }
 
 func (s *pebbleStorage) loadState() (durableState, error) {
-	state := durableState{id: s.identity.ID, stamps: s.identity.Stamps, isRecoveryForced: s.identity.IsRecoveryForced}
+	state := durableState{id: s.identity.ID, epochs: s.identity.Epochs, isRecoveryForced: s.identity.IsRecoveryForced}
 	err := errors.Join(s.readRecord(keyHardState, &state.hard), s.readRecord(keyApplied, &state.applied),
 		s.readRecord(keyTruncated, &state.truncated))
 	if err != nil {
@@ -178,14 +178,14 @@ func (s *pebbleStorage) loadState() (durableState, error) {
 	return state, nil
 }
 
-func (s *pebbleStorage) saveIdentity(id uint64, stamps stampVector) error {
-	s.identity.ID, s.identity.Stamps = id, stamps
+func (s *pebbleStorage) saveIdentity(id uint64, epochs epochVector) error {
+	s.identity.ID, s.identity.Epochs = id, epochs
 	return s.db.Set([]byte(keyIdentity), encodeRecord(s.identity), pebble.Sync)
 }
 
 func (s *pebbleStorage) saveForcedRecovery(isForced bool) error {
 	s.identity.IsRecoveryForced = isForced
-	return s.saveIdentity(s.identity.ID, s.identity.Stamps)
+	return s.saveIdentity(s.identity.ID, s.identity.Epochs)
 }
 
 func (s *pebbleStorage) discardState(id uint64) error {

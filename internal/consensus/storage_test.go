@@ -66,7 +66,7 @@ func encodeState(t testing.TB, s *pebbleStorage) []byte {
 
 func TestStoredFormatIsPinned(t *testing.T) {
 	s := newStorageWithKeys(t, vfs.NewMem(), "key")
-	require.NoError(t, s.saveIdentity(1, stampVector{1: {Epoch: 2, Nonce: 3}}))
+	require.NoError(t, s.saveIdentity(1, epochVector{1: {Epoch: 2, Nonce: 3}}))
 	iterator, err := s.db.NewIter(nil)
 	require.NoError(t, err)
 	defer iterator.Close()

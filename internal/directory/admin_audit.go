@@ -31,11 +31,11 @@ func (l *leader) auditVolumes(ctx context.Context, request protocol.PageRequest)
 	if err != nil {
 		return response, err
 	}
-	err = audit.VisitShortfalls(ctx, request.Start, func(shortfall protocol.Shortfall) bool {
+	err = audit.VisitUnderReplicated(ctx, request.Start, func(underReplication protocol.UnderReplicatedVolume) bool {
 		if len(response.Volumes) == getPageLimit(request) {
-			response.PageEnd = protocol.PageEnd{Next: shortfall.Volume, More: true}
+			response.PageEnd = protocol.PageEnd{Next: underReplication.Volume, More: true}
 		} else {
-			response.Volumes = append(response.Volumes, shortfall)
+			response.Volumes = append(response.Volumes, underReplication)
 		}
 		return !response.More
 	})
@@ -47,7 +47,7 @@ func (l *leader) auditVolumes(ctx context.Context, request protocol.PageRequest)
 func (l *leader) fillAuditStatus(ctx context.Context, status *protocol.SiteStatus) {
 	ctx, cancel := context.WithTimeout(ctx, statusAuditTimeout)
 	defer cancel()
-	status.Volumes.Surveying = true
+	status.Volumes.IsCounting = true
 	audit, err := l.auditor.RunAudit(ctx)
 	if err != nil {
 		return
@@ -55,8 +55,8 @@ func (l *leader) fillAuditStatus(ctx context.Context, status *protocol.SiteStatu
 	status.Warnings = append(status.Warnings, l.ListUnexplainedFiles(audit)...)
 	known := status.Volumes
 	counts := protocol.VolumeCounts{Unsealed: known.Unsealed, Replicated: known.Replicated, Striped: known.Striped, Empty: known.Empty}
-	err = audit.VisitShortfalls(ctx, 0, func(shortfall protocol.Shortfall) bool {
-		counts.AddShortfall(shortfall)
+	err = audit.VisitUnderReplicated(ctx, 0, func(underReplication protocol.UnderReplicatedVolume) bool {
+		counts.AddUnderReplication(underReplication)
 		return true
 	})
 	if err == nil {
@@ -79,7 +79,7 @@ func (l *leader) checkDispensable(ctx context.Context, subject string, disks []c
 		return err
 	}
 	var dependent []cluster.VolumeID
-	err = audit.VisitDependentVolumes(ctx, disks, func(remainder protocol.Shortfall) bool {
+	err = audit.VisitDependentVolumes(ctx, disks, func(remainder protocol.UnderReplicatedVolume) bool {
 		if remainder.LacksNeedles() {
 			dependent = append(dependent, remainder.Volume)
 		}

@@ -62,7 +62,7 @@ func (l *leader) listNodeObstacles(ctx context.Context, nodes []string) (reasons
 	if err := l.CheckUploadsWithout(disks, audit); err != nil {
 		reasons = append(reasons, err.Error())
 	}
-	err = audit.VisitDependentVolumes(ctx, disks, func(remainder protocol.Shortfall) bool {
+	err = audit.VisitDependentVolumes(ctx, disks, func(remainder protocol.UnderReplicatedVolume) bool {
 		if remainder.IsUnreadable() {
 			reasons = append(reasons, fmt.Sprintf("volume %s would be unreadable in this site", remainder.Volume))
 		}

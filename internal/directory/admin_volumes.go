@@ -73,15 +73,15 @@ func (l *leader) readVolumeStatus(view state.View, id cluster.VolumeID, includeT
 	if err != nil {
 		return protocol.VolumeStatus{}, err
 	}
-	status := protocol.VolumeStatus{VolumeFact: volume.VolumeFact, Stage: volume.GetClass().String(), DeletedCount: tombstones.GetCardinality()}
+	status := protocol.VolumeStatus{VolumeSyncRecord: volume.VolumeSyncRecord, Stage: volume.GetClass().String(), DeletedCount: tombstones.GetCardinality()}
 	if includeTombstones {
 		status.Tombstones = metadata.EncodeBitmap(tombstones)
 	}
 	l.state.ReadTopology(func(topology *replicated.Topology) {
-		for _, stored := range volume.Copies {
+		for _, stored := range volume.Shards {
 			owner, _ := topology.FindOwner(stored.Disk)
-			status.Copies = append(status.Copies, protocol.CopyStatus{
-				CopyReport: volume.GetReport(stored), Node: owner.Node.Name, Machine: owner.Node.Machine, Endpoint: owner.Node.Endpoint,
+			status.Shards = append(status.Shards, protocol.ShardStatus{
+				ShardReport: volume.GetReport(stored), Node: owner.Node.Name, Machine: owner.Node.Machine, Endpoint: owner.Node.Endpoint,
 				Retired: stored.Retired,
 			})
 		}

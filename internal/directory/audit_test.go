@@ -36,7 +36,7 @@ func (n *fakeNode) confirmShards(_ context.Context, request protocol.ConfirmShar
 	return response, err
 }
 
-func (s *testSite) listShortfalls() []protocol.Shortfall {
+func (s *testSite) listUnderReplicated() []protocol.UnderReplicatedVolume {
 	return mustCall(s, protocol.AuditVolumes, protocol.PageRequest{}).Volumes
 }
 
@@ -48,13 +48,13 @@ func startAuditedSite(t *testing.T, nodeCount int) (*testSite, cluster.Volume, [
 	volume := site.nodes[0].writeVolume()
 	site.awaitVolume(volume.ID, "replicated")
 	peer.awaitVolume(volume.ID, "replicated")
-	require.Empty(t, site.listShortfalls())
-	return site, volume, [2]*fakeNode{site.findNode(volume.Originals[0][0].Node), site.findNode(volume.Originals[0][1].Node)}
+	require.Empty(t, site.listUnderReplicated())
+	return site, volume, [2]*fakeNode{site.findNode(volume.WriteReplicas[0][0].Node), site.findNode(volume.WriteReplicas[0][1].Node)}
 }
 
 func TestOnlyShardsThatAStoreConfirmsNowCount(t *testing.T) {
 	t.Parallel()
-	editFiles := func(edit func(*metadata.CopyReport)) func(*fakeNode) {
+	editFiles := func(edit func(*metadata.ShardReport)) func(*fakeNode) {
 		return func(n *fakeNode) {
 			n.editLocked(func() {
 				for id, file := range n.disks[n.disk] {
@@ -68,8 +68,8 @@ func TestOnlyShardsThatAStoreConfirmsNowCount(t *testing.T) {
 		"node has just stopped":  func(n *fakeNode) { n.stop() },
 		"only heartbeats arrive": func(n *fakeNode) { n.editLocked(func() { n.isUnreachable = true }) },
 		"file has vanished":      func(n *fakeNode) { n.editLocked(func() { clear(n.disks[n.disk]) }) },
-		"damage is not reported": editFiles(func(file *metadata.CopyReport) { file.Damaged = true }),
-		"file is shorter":        editFiles(func(file *metadata.CopyReport) { file.End-- }),
+		"damage is not reported": editFiles(func(file *metadata.ShardReport) { file.Damaged = true }),
+		"file is shorter":        editFiles(func(file *metadata.ShardReport) { file.End-- }),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -77,12 +77,12 @@ func TestOnlyShardsThatAStoreConfirmsNowCount(t *testing.T) {
 			partner := protocol.CheckRestartRequest{Name: holders[1].node.Name}
 			require.True(t, mustCall(site, protocol.CheckRestart, partner).Safe)
 			injectFault(holders[0])
-			shortfalls := site.listShortfalls()
-			require.Len(t, shortfalls, 1)
-			require.Equal(t, volume.ID, shortfalls[0].Volume)
-			require.Contains(t, shortfalls[0].Reason, holders[0].node.Name)
+			underReplicated := site.listUnderReplicated()
+			require.Len(t, underReplicated, 1)
+			require.Equal(t, volume.ID, underReplicated[0].Volume)
+			require.Contains(t, underReplicated[0].Reason, holders[0].node.Name)
 			counts := site.getStatus().Volumes
-			require.True(t, counts.AtRisk == 1 || counts.Surveying, "%+v", counts)
+			require.True(t, counts.AtRisk == 1 || counts.IsCounting, "%+v", counts)
 			require.Contains(t, strings.Join(mustCall(site, protocol.CheckRestart, partner).Reasons, ""), volume.ID.String())
 		})
 	}
@@ -93,9 +93,9 @@ func TestAuditNoticesTheLossOfAShardThatIsNewerThanThePreviousAudit(t *testing.T
 	site, _, holders := startAuditedSite(t, 2)
 	later := holders[0].writeVolume()
 	site.awaitVolume(later.ID, "replicated")
-	lost := later.Originals[0][0]
-	holders[0].editLocked(func() { delete(site.disks[lost.Disk], lost.Copy) })
-	require.Len(t, site.listShortfalls(), 1)
+	lost := later.WriteReplicas[0][0]
+	holders[0].editLocked(func() { delete(site.disks[lost.Disk], lost.Shard) })
+	require.Len(t, site.listUnderReplicated(), 1)
 }
 
 func TestAuditScansNoRecordsOfDisksThatMatch(t *testing.T) {
@@ -106,7 +106,7 @@ func TestAuditScansNoRecordsOfDisksThatMatch(t *testing.T) {
 	site.awaitVolume(volume.ID, "replicated")
 	site.awaitVolume(holders[0].writeVolume().ID, "replicated")
 	holders[0].editLocked(func() { holders[0].digestCount, holders[1].digestCount = 0, 0 })
-	require.Empty(t, site.listShortfalls())
+	require.Empty(t, site.listUnderReplicated())
 	holders[0].editLocked(func() { assert.Zero(t, holders[0].digestCount+holders[1].digestCount) })
 }
 
@@ -116,7 +116,7 @@ func TestNodeThatAcceptsNoCallIsRepaired(t *testing.T) {
 	node := site.nodes[0]
 	site.awaitVolume(node.writeVolume().ID, "replicated")
 	node.editLocked(func() { node.isUnreachable = true })
-	waittest.WaitUntil(t, "the audit passes", func() bool { return len(site.listShortfalls()) == 0 })
+	waittest.WaitUntil(t, "the audit passes", func() bool { return len(site.listUnderReplicated()) == 0 })
 	require.Contains(t, site.getStatus().Nodes[0].Evidence, "does not answer at its address")
 }
 
@@ -126,7 +126,9 @@ func TestFileOfAnUnknownVolumeIsShownAndKept(t *testing.T) {
 	require.Empty(t, site.getStatus().Warnings)
 	node := holders[0]
 	node.stop()
-	node.editLocked(func() { node.disks[node.disk][7] = metadata.CopyReport{Info: cluster.CopyInfo{Volume: 0xabc, Copy: 7}} })
+	node.editLocked(func() {
+		node.disks[node.disk][7] = metadata.ShardReport{Info: cluster.ShardInfo{Volume: 0xabc, Shard: 7}}
+	})
 	node.startProcess()
 	site.awaitStatus("the file is unexplained", func(status protocol.SiteStatus) bool {
 		return len(status.Warnings) == 1 && strings.Contains(status.Warnings[0].Text, "0000000000000abc-0000000000000007.vol")
@@ -134,7 +136,7 @@ func TestFileOfAnUnknownVolumeIsShownAndKept(t *testing.T) {
 	require.Len(t, site.listFiles(0xabc), 1)
 }
 
-func TestRemovalOfALastCopyNeedsForce(t *testing.T) {
+func TestRemovalOfALastShardNeedsForce(t *testing.T) {
 	t.Parallel()
 	site, volume, holders := startAuditedSite(t, 3)
 	for _, holder := range holders {
@@ -146,8 +148,8 @@ func TestRemovalOfALastCopyNeedsForce(t *testing.T) {
 	mustCall(site, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: holders[0].node.Name}) // site b confirms the volume
 
 	request := protocol.RemoveNodeRequest{Name: holders[1].node.Name}
-	for _, original := range volume.Originals[1] {
-		site.sites[1].findNode(original.Node).stop()
+	for _, writeReplica := range volume.WriteReplicas[1] {
+		site.sites[1].findNode(writeReplica.Node).stop()
 	}
 	_, err := callSite(site, protocol.RemoveNode, request)
 	require.ErrorContains(t, err, "may hold the last copy of 1 volume, such as "+volume.ID.String())

@@ -43,44 +43,44 @@ func TestStaleCloneNeverDisplacesASilentDisk(t *testing.T) {
 	site, volume, holders := startAuditedSite(t, 2)
 	site.addNode()
 	site.addNode()
-	original, clone := holders[0], site.nodes[2]
-	clone.restartWith(func() { clone.label = original.disk })
+	writeReplica, clone := holders[0], site.nodes[2]
+	clone.restartWith(func() { clone.label = writeReplica.disk })
 	site.awaitStatus("both disks are named", func(status protocol.SiteStatus) bool { return countContestedDisks(status) == 2 })
-	for _, claimant := range []*fakeNode{original, clone} {
-		require.Equal(t, []cluster.DiskID{original.disk}, mustCall(site, protocol.Heartbeat, claimant.newHeartbeat()).ClonedDisks)
-		for _, placed := range claimant.openVolume().Originals[0] {
-			require.NotContains(t, []string{original.node.Name, clone.node.Name}, placed.Node)
+	for _, claimant := range []*fakeNode{writeReplica, clone} {
+		require.Equal(t, []cluster.DiskID{writeReplica.disk}, mustCall(site, protocol.Heartbeat, claimant.newHeartbeat()).ClonedDisks)
+		for _, placed := range claimant.openVolume().WriteReplicas[0] {
+			require.NotContains(t, []string{writeReplica.node.Name, clone.node.Name}, placed.Node)
 		}
 	}
 
-	original.editLocked(func() { original.isPaused = true })
+	writeReplica.editLocked(func() { writeReplica.isPaused = true })
 	site.awaitStatus("the original is silent", func(status protocol.SiteStatus) bool { return status.Nodes[0].HeartbeatAge > 11*time.Second })
-	require.True(t, original.isRouted(volume.ID))
-	original.editLocked(func() { original.isPaused = false })
+	require.True(t, writeReplica.isRouted(volume.ID))
+	writeReplica.editLocked(func() { writeReplica.isPaused = false })
 
 	clone.restartWith(func() { clone.label = 0 })
 	site.awaitStatus("the clash has ended", func(status protocol.SiteStatus) bool { return countContestedDisks(status) == 0 })
-	require.True(t, original.isRouted(volume.ID))
+	require.True(t, writeReplica.isRouted(volume.ID))
 }
 
 func TestProcessThatLosesItsNameDuringAPauseKeepsItsShards(t *testing.T) {
 	t.Parallel()
 	site, volume, holders := startAuditedSite(t, 2)
 	site.addNode()
-	original, namesake := holders[0], site.nodes[2]
-	original.editLocked(func() { original.isPaused = true })
+	writeReplica, namesake := holders[0], site.nodes[2]
+	writeReplica.editLocked(func() { writeReplica.isPaused = true })
 	namesake.stop()
 	namesake.replaceDisk()
-	namesake.restartWith(func() { namesake.node.Name = original.node.Name })
+	namesake.restartWith(func() { namesake.node.Name = writeReplica.node.Name })
 	site.awaitStatus("the namesake has the name", func(status protocol.SiteStatus) bool { return status.Nodes[0].Node.Endpoint == namesake.node.Endpoint })
 	for _, disk := range site.getStatus().Nodes[0].Disks {
 		require.False(t, disk.RepairDue, "a disk at another address is no replacement")
 	}
-	original.editLocked(func() { original.isPaused = false })
-	waittest.WaitUntil(t, "the audit passes", func() bool { return len(site.listShortfalls()) == 0 })
-	require.True(t, original.isRouted(volume.ID))
+	writeReplica.editLocked(func() { writeReplica.isPaused = false })
+	waittest.WaitUntil(t, "the audit passes", func() bool { return len(site.listUnderReplicated()) == 0 })
+	require.True(t, writeReplica.isRouted(volume.ID))
 	site.awaitStatus("the clash is shown", func(status protocol.SiteStatus) bool {
-		return status.Nodes[1].Node.Name == "a-0@"+original.node.Endpoint.Address && strings.Contains(status.Nodes[1].Evidence, `the name "a-0"`)
+		return status.Nodes[1].Node.Name == "a-0@"+writeReplica.node.Endpoint.Address && strings.Contains(status.Nodes[1].Evidence, `the name "a-0"`)
 	})
 }
 
@@ -88,17 +88,17 @@ func TestRunningNamesakeDoesNotTakeOverDuringAPause(t *testing.T) {
 	t.Parallel()
 	site, volume, holders := startAuditedSite(t, 2)
 	site.addNode()
-	original, namesake := holders[0], site.nodes[2]
+	writeReplica, namesake := holders[0], site.nodes[2]
 	awaitDerivedName := func() {
 		site.awaitStatus("the namesake is registered", func(status protocol.SiteStatus) bool { return status.Nodes[1].Node.Process == namesake.node.Process })
 	}
-	namesake.restartWith(func() { namesake.node.Name = original.node.Name })
+	namesake.restartWith(func() { namesake.node.Name = writeReplica.node.Name })
 	awaitDerivedName()
-	original.editLocked(func() { original.isPaused = true })
+	writeReplica.editLocked(func() { writeReplica.isPaused = true })
 	site.awaitStatus("the original is silent", func(status protocol.SiteStatus) bool { return status.Nodes[0].Health == cluster.Suspect })
 	namesake.restartWith(func() {})
 	awaitDerivedName()
-	require.True(t, original.isRouted(volume.ID))
+	require.True(t, writeReplica.isRouted(volume.ID))
 }
 
 func TestRestartAtAnotherAddressKeepsTheName(t *testing.T) {
@@ -112,7 +112,7 @@ func TestRestartAtAnotherAddressKeepsTheName(t *testing.T) {
 	require.Len(t, site.getStatus().Nodes, 2)
 }
 
-func TestMovedDiskIsReadWithoutAVerdictAndWrittenOnceItsOldNodeIsRemoved(t *testing.T) {
+func TestMovedDiskIsReadWithoutAHealthStatusAndWrittenOnceItsOldNodeIsRemoved(t *testing.T) {
 	t.Parallel()
 	site, volume, holders := startAuditedSite(t, 2)
 	site.addNode()

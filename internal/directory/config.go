@@ -25,11 +25,11 @@ type Config struct {
 	// DeletesPerSecond throttles the needles that this site's gateways delete.
 	DeletesPerSecond int `toml:"deletes_per_second"`
 
-	// SealDelay is how long the directory waits for the writer's final length after an original was closed.
+	// SealDelay is how long the directory waits for the writer's final length after a write replica was closed.
 	SealDelay units.Duration `toml:"seal_delay"`
 	// MaxOpenDuration is the age at which an open volume is sealed, in case its writer never learned of it.
 	MaxOpenDuration units.Duration `toml:"max_open_duration"`
-	// RemovalDelay is how long a replaced copy stays on disk, so that gateways learn the new route first.
+	// RemovalDelay is how long a replaced shard stays on disk, so that gateways learn the new route first.
 	RemovalDelay units.Duration `toml:"removal_delay"`
 
 	// FlashFreeShare is the share of a flash disk that is kept free, by moving its oldest volumes to hard disks.
@@ -46,7 +46,7 @@ type Config struct {
 	EraseDeadline units.Duration `toml:"erase_deadline"`
 	// TrashRetention is the least time for which the bytes of a deleted needle stay, if EraseDeadline leaves room for it.
 	TrashRetention units.Duration `toml:"trash_retention"`
-	// RebalanceTolerance is how far a disk's used share may lie from the site's mean before copies are moved.
+	// RebalanceTolerance is how far a disk's used share may lie from the site's mean before shards are moved.
 	// Zero turns rebalancing off.
 	RebalanceTolerance float64 `toml:"rebalance_tolerance"`
 

@@ -25,7 +25,7 @@ func (s *testSite) interceptJobs(intercept func(context.Context) error) {
 }
 
 // Failure kind 10.
-func TestVolumeOfARestartedWriterIsSealedAndShortCopiesAreRepaired(t *testing.T) {
+func TestVolumeOfARestartedWriterIsSealedAndShortShardsAreRepaired(t *testing.T) {
 	t.Parallel()
 	siteA, siteB := startCluster(t, newTestConfig(), 1, 2)
 	writer := siteA.nodes[0]
@@ -44,7 +44,7 @@ func TestLoneSiteSealsProvisionallyAndRepairs(t *testing.T) {
 	volume := siteA.nodes[0].openVolume(6, 6, 6, 5)
 	siteA.isCut.Store(true)
 	siteB.awaitStatus("the link is down", func(status protocol.SiteStatus) bool { return !status.Link.Up })
-	restarted, wiped := siteB.findNode(volume.Originals[1][0].Node), siteB.findNode(volume.Originals[1][1].Node)
+	restarted, wiped := siteB.findNode(volume.WriteReplicas[1][0].Node), siteB.findNode(volume.WriteReplicas[1][1].Node)
 	restarted.stop()
 	wiped.stop()
 	wiped.replaceDisk()
@@ -59,7 +59,7 @@ func TestLoneSiteSealsProvisionallyAndRepairs(t *testing.T) {
 	siteB.awaitVolume(volume.ID, "replicated")
 }
 
-func TestFinalLengthThatNoCopyReachesIsLowered(t *testing.T) {
+func TestFinalLengthThatNoShardReachesIsLowered(t *testing.T) {
 	t.Parallel()
 	siteA, siteB := startCluster(t, newTestConfig(), 1, 2)
 	volume := siteA.nodes[0].openVolume(5, 5, 5, 5)
@@ -91,7 +91,7 @@ func TestDeadNodeIsRepairedAndCleanedWhenItReturns(t *testing.T) {
 	for _, id := range ids {
 		site.awaitVolume(id, "replicated")
 	}
-	var backup map[cluster.CopyID]metadata.CopyReport
+	var backup map[cluster.ShardID]metadata.ShardReport
 	dead.stop()
 	dead.editLocked(func() { backup = maps.Clone(site.disks[dead.disk]) })
 	for _, id := range ids {
@@ -117,7 +117,7 @@ func TestBriefAbsenceIsAuditedButNotRepaired(t *testing.T) {
 	first, second := absent.writeVolume(), absent.writeVolume()
 	before := site.awaitVolume(first.ID, "replicated")
 	site.awaitVolume(second.ID, "replicated")
-	partner := protocol.CheckRestartRequest{Name: first.Originals[0][1].Node}
+	partner := protocol.CheckRestartRequest{Name: first.WriteReplicas[0][1].Node}
 	require.True(t, mustCall(site, protocol.CheckRestart, partner).Safe)
 
 	absent.stop()
@@ -126,8 +126,8 @@ func TestBriefAbsenceIsAuditedButNotRepaired(t *testing.T) {
 	require.Contains(t, page.Volumes[0].Reason, "on node a-0 is unreachable")
 	require.Equal(t, protocol.PageEnd{Next: second.ID, More: true}, page.PageEnd)
 	require.False(t, mustCall(site, protocol.CheckRestart, partner).Safe)
-	for _, original := range site.nodes[1].openVolume().Originals[0] {
-		require.NotEqual(t, "a-0", original.Node)
+	for _, writeReplica := range site.nodes[1].openVolume().WriteReplicas[0] {
+		require.NotEqual(t, "a-0", writeReplica.Node)
 	}
 	families, err := site.findLeader().registry.Gather()
 	require.NoError(t, err)
@@ -135,7 +135,7 @@ func TestBriefAbsenceIsAuditedButNotRepaired(t *testing.T) {
 
 	absent.startProcess()
 	site.awaitStatus("no volume is at risk", func(status protocol.SiteStatus) bool { return status.Volumes.AtRisk == 0 })
-	require.Equal(t, before.Copies, site.awaitVolume(first.ID, "replicated").Copies)
+	require.Equal(t, before.Shards, site.awaitVolume(first.ID, "replicated").Shards)
 }
 
 // Failure kinds 6 and 9.
@@ -148,7 +148,7 @@ func TestFailedAndOrphanedJobsKeepTheSourcesAndLeaveNoPartialFiles(t *testing.T)
 	operation := site.runOperation(protocol.OperationConvert)
 	require.Equal(t, 1, operation.FailedCount)
 	require.Contains(t, operation.Problems[0], "fragment 5")
-	require.Equal(t, before.Copies, site.awaitVolume(id, "replicated").Copies)
+	require.Equal(t, before.Shards, site.awaitVolume(id, "replicated").Shards)
 
 	var isRunning atomic.Bool
 	site.interceptJobs(func(ctx context.Context) error {
@@ -160,7 +160,7 @@ func TestFailedAndOrphanedJobsKeepTheSourcesAndLeaveNoPartialFiles(t *testing.T)
 	mustCall(site, protocol.StartOperation, request)
 	waittest.WaitUntil(t, "the job runs", isRunning.Load)
 	site.findLeader().stop()
-	require.Equal(t, before.Copies, site.awaitVolume(id, "replicated").Copies)
+	require.Equal(t, before.Shards, site.awaitVolume(id, "replicated").Shards)
 	_, err := callSite(site, protocol.GetOperation, request.ID)
 	require.Equal(t, errcode.Conflict, errcode.GetCode(err))
 }
@@ -180,7 +180,7 @@ func TestRepairPreemptsAStalledRewrite(t *testing.T) {
 	site.deleteRange(volume.ID, 0, 50)
 	waittest.WaitUntil(t, "the compaction runs", func() bool { return jobCount.Load() == 1 })
 	site.nodes[0].editLocked(func() {
-		site.nodes[0].editFile(volume.Originals[0][0].Copy, func(file *metadata.CopyReport) { file.Damaged = true })
+		site.nodes[0].editFile(volume.WriteReplicas[0][0].Shard, func(file *metadata.ShardReport) { file.Damaged = true })
 	})
 	site.awaitVolume(volume.ID, "replicated")
 }
@@ -197,12 +197,12 @@ func TestOperationsTakeVolumesThroughTheirStages(t *testing.T) {
 
 	siteB.deleteRange(id, 0, 1)
 	require.Equal(t, 1, siteA.runOperation(protocol.OperationCompact).DoneCount)
-	fragments := siteA.awaitVolume(id, "striped").Copies
+	fragments := siteA.awaitVolume(id, "striped").Shards
 	require.EqualValues(t, 1, fragments[0].DroppedCount)
 	require.EqualValues(t, 7, siteA.runOperation(protocol.OperationScrub).Scrub.VerifiedBytes)
 
 	for _, lostCount := range []int{2, 3} {
-		fragments = siteA.awaitVolume(id, "striped").Copies
+		fragments = siteA.awaitVolume(id, "striped").Shards
 		siteA.stopDirectory() // the losses are simultaneous
 		for _, fragment := range fragments[:lostCount] {
 			holder := siteA.findNode(fragment.Node)
@@ -241,7 +241,7 @@ func TestThresholdsDriveConversionAndErasure(t *testing.T) {
 	cold := writer.writeVolume().ID
 	site.awaitVolume(cold, "striped")
 	site.deleteRange(cold, 0, 1)
-	waittest.WaitUntil(t, "the deleted needle is erased", func() bool { return site.getVolume(cold).Copies[0].DroppedCount == 1 })
+	waittest.WaitUntil(t, "the deleted needle is erased", func() bool { return site.getVolume(cold).Shards[0].DroppedCount == 1 })
 	require.Equal(t, "replicated", site.getVolume(hot).Stage)
 }
 
@@ -254,7 +254,7 @@ func TestDrainedNodeCanBeRemoved(t *testing.T) {
 	_, err = callSite(site, protocol.DrainNode, protocol.DrainNodeRequest{Name: "unknown"})
 	require.Equal(t, errcode.Invalid, errcode.GetCode(err))
 	mustCall(site, protocol.DrainNode, protocol.DrainNodeRequest{Name: "a-0", Draining: true})
-	site.awaitStatus("the node is empty", func(status protocol.SiteStatus) bool { return status.Nodes[0].CopyCount == 0 })
+	site.awaitStatus("the node is empty", func(status protocol.SiteStatus) bool { return status.Nodes[0].ShardCount == 0 })
 	for _, id := range ids {
 		site.awaitVolume(id, "replicated")
 	}
@@ -276,7 +276,7 @@ func TestNewNodeIsFilledByRebalancing(t *testing.T) {
 	site.awaitStatus("every disk is near the mean", func(status protocol.SiteStatus) bool {
 		const meanCount = volumeCount * cluster.ReplicasPerSite / 4
 		for _, node := range status.Nodes {
-			if node.CopyCount < meanCount-2 || node.CopyCount > meanCount+2 {
+			if node.ShardCount < meanCount-2 || node.ShardCount > meanCount+2 {
 				return false
 			}
 		}

@@ -1,4 +1,4 @@
-// Package directory is one member of a site's directory, which records where each volume's copies are and which
+// Package directory is one member of a site's directory, which records where each volume's shards are and which
 // needles are deleted. This package wires the parts together and serves the calls; docs/directory.md explains them.
 //
 //	state                         the Pebble state machine
@@ -139,10 +139,10 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 
 	handleAsLeader(d, server, protocol.Heartbeat, (*leader).serveHeartbeat)
 	handleAsLeader(d, server, protocol.DigestInventory, (*leader).DigestInventory)
-	handleAsLeader(d, server, protocol.ReportCopies, (*leader).HandleCopyReport)
+	handleAsLeader(d, server, protocol.ReportShards, (*leader).HandleShardReport)
 	handleAsLeader(d, server, protocol.ForwardPeerReports, (*leader).HandlePeerReports)
 	handleAsLeader(d, server, protocol.AllocateVolume, (*leader).allocateVolume)
-	handleAsLeader(d, server, protocol.PlaceOriginals, (*leader).placeOriginals)
+	handleAsLeader(d, server, protocol.PlaceWriteReplicas, (*leader).placeWriteReplicas)
 	handleAsLeader(d, server, protocol.CollectParts, (*leader).pollCollection)
 	handleAsLeader(d, server, protocol.SealVolume, (*leader).sealVolume)
 	handleAsLeader(d, server, protocol.DeleteNeedles, (*leader).deleteNeedles)
@@ -151,7 +151,7 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	handleAsLeader(d, server, protocol.ListConcurrentVolumes, (*leader).listConcurrentVolumes)
 	handleAsLeader(d, server, protocol.LocateDeleted, (*leader).locateDeleted)
 	handleAsLeader(d, server, protocol.ListWriterVolumes, (*leader).listWriterVolumes)
-	handleAsLeader(d, server, protocol.PushFacts, (*leader).importFacts)
+	handleAsLeader(d, server, protocol.PushSyncRecords, (*leader).importSyncRecords)
 	handleAsLeader(d, server, protocol.CompareTombstones, (*leader).compareTombstones)
 	handleAsLeader(d, server, protocol.ReportRollback, (*leader).commitRollback)
 	handleAsLeader(d, server, protocol.MergeBranch, (*leader).mergeBranch)

@@ -42,7 +42,7 @@ func TestAllocationsAndDeletesAreInBothSitesWhenAcknowledged(t *testing.T) {
 	require.Equal(t, feed.Keys, mustCall(siteB, protocol.GetKeys, protocol.Empty{}).Keys)
 
 	volume := siteA.nodes[1].openVolume()
-	require.Equal(t, "a-1", volume.Originals[cluster.SiteA][0].Node, "the writer's own store comes first")
+	require.Equal(t, "a-1", volume.WriteReplicas[cluster.SiteA][0].Node, "the writer's own store comes first")
 	require.Equal(t, volume, siteB.getVolume(volume.ID).Volume)
 	for len(feed.Routes) == 0 {
 		feed = mustCall(siteB, protocol.FollowRoutes, protocol.FollowRoutesRequest{Cursor: feed.Cursor, Wait: time.Second})
@@ -140,7 +140,7 @@ func TestNodesOfAnotherClusterOrSiteAreRefused(t *testing.T) {
 }
 
 // Failure kinds 1 and 21.
-func TestRebuiltDirectoryWaitsForItsPeerAndAdoptsCopies(t *testing.T) {
+func TestRebuiltDirectoryWaitsForItsPeerAndAdoptsShards(t *testing.T) {
 	t.Parallel()
 	config := newTestConfig()
 	config.Detector.RepairGrace *= 60
@@ -169,7 +169,7 @@ func TestRebuiltDirectoryWaitsForItsPeerAndAdoptsCopies(t *testing.T) {
 	sequences, _ := siteA.leaseTombstones(client, protocol.Subscription{Volume: replicated, Cursor: cursor})
 	require.Equal(t, []uint32{0, 1}, sequences)
 	for _, volume := range before {
-		require.ElementsMatch(t, volume.Copies, siteA.awaitVolume(volume.Volume.ID, volume.Stage).Copies)
+		require.ElementsMatch(t, volume.Shards, siteA.awaitVolume(volume.Volume.ID, volume.Stage).Shards)
 	}
 	require.NotEqual(t, striped.GetIncarnation(), siteA.nodes[0].openVolume().ID.GetIncarnation())
 	require.Len(t, mustCall(siteB, protocol.GetKeys, protocol.Empty{}).Keys, 3)
@@ -188,7 +188,7 @@ func TestRebuiltSiteRefillsItselfFromTheOther(t *testing.T) {
 		node.startProcess()
 	}
 	siteA.bootstrapDirectory()
-	for _, stored := range siteA.awaitVolume(id, "replicated").Copies {
+	for _, stored := range siteA.awaitVolume(id, "replicated").Shards {
 		require.EqualValues(t, 2, stored.DroppedCount)
 	}
 }

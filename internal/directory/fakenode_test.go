@@ -43,10 +43,10 @@ type fakeNode struct {
 	diskProblem string
 	// digestCount counts the audits for which the leader scanned the disk's records.
 	digestCount int
-	// unreported holds closed and damaged copies.
-	unreported []metadata.CopyReport
+	// unreported holds closed and damaged shards.
+	unreported []metadata.ShardReport
 	hotVolumes []protocol.VolumeReadRate
-	// interceptJob, if set, runs after a job has built its copies and decides its outcome.
+	// interceptJob, if set, runs after a job has built its shards and decides its outcome.
 	interceptJob func(context.Context) error
 	// failsRebuilds makes RebuildFragments fail as it does while a source is silent.
 	failsRebuilds bool
@@ -69,11 +69,11 @@ func (s *testSite) findNode(name string) *fakeNode {
 	return s.nodes[slices.IndexFunc(s.nodes, func(n *fakeNode) bool { return n.node.Name == name })]
 }
 
-// listFiles returns a volume's copies on the site's running nodes.
-func (s *testSite) listFiles(volume cluster.VolumeID) map[cluster.CopyID]metadata.CopyReport {
+// listFiles returns a volume's shards on the site's running nodes.
+func (s *testSite) listFiles(volume cluster.VolumeID) map[cluster.ShardID]metadata.ShardReport {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	files := map[cluster.CopyID]metadata.CopyReport{}
+	files := map[cluster.ShardID]metadata.ShardReport{}
 	for _, n := range s.nodes {
 		for id, file := range s.disks[n.disk] {
 			if n.isRunning && file.Info.Volume == volume {
@@ -95,7 +95,7 @@ func (n *fakeNode) getLabel() cluster.DiskID { return cmp.Or(n.label, n.disk) }
 func (n *fakeNode) replaceDisk() {
 	n.editLocked(func() {
 		n.disk = cluster.NewRandomID[cluster.DiskID]()
-		n.disks[n.disk] = map[cluster.CopyID]metadata.CopyReport{}
+		n.disks[n.disk] = map[cluster.ShardID]metadata.ShardReport{}
 	})
 }
 
@@ -110,7 +110,7 @@ func (n *fakeNode) startProcess() {
 		}
 	})
 	stopServer := n.network.ServeListener(listener, n.site, cluster.NodeRole, func(server *rpc.Server) {
-		rpc.Handle(server, protocol.FenceCopy, n.fenceCopy)
+		rpc.Handle(server, protocol.FenceShard, n.fenceShard)
 		rpc.Handle(server, protocol.ConfirmShards, n.confirmShards)
 		rpc.Handle(server, protocol.ListOrphanVolumes, n.listOrphanVolumes)
 		n.registerShardHandlers(server)
@@ -157,22 +157,22 @@ func (n *fakeNode) sendHeartbeat(ctx context.Context) {
 	if err != nil {
 		return
 	}
-	report := protocol.ReportCopiesRequest{Node: request.Node.Name, Process: request.Node.Process, Disk: request.Node.Disks[0], Inventory: len(response.InventoryNeeded) > 0}
+	report := protocol.ReportShardsRequest{Node: request.Node.Name, Process: request.Node.Process, Disk: request.Node.Disks[0], Inventory: len(response.InventoryNeeded) > 0}
 	var eventCount int
 	n.editLocked(func() {
-		if report.Copies, eventCount = n.unreported, len(n.unreported); report.Inventory {
-			report.Copies = slices.Collect(maps.Values(n.disks[n.disk]))
+		if report.Shards, eventCount = n.unreported, len(n.unreported); report.Inventory {
+			report.Shards = slices.Collect(maps.Values(n.disks[n.disk]))
 		}
 	})
 	if report.Inventory || eventCount > 0 {
-		if _, err := rpc.CallDirectory(ctx, n.client, protocol.ReportCopies, report); err == nil {
+		if _, err := rpc.CallDirectory(ctx, n.client, protocol.ReportShards, report); err == nil {
 			n.editLocked(func() { n.unreported = n.unreported[eventCount:] })
 		}
 	}
 }
 
-// editFile changes and reports a copy. The caller holds the mutex.
-func (n *fakeNode) editFile(id cluster.CopyID, edit func(*metadata.CopyReport)) metadata.CopyReport {
+// editFile changes and reports a shard. The caller holds the mutex.
+func (n *fakeNode) editFile(id cluster.ShardID, edit func(*metadata.ShardReport)) metadata.ShardReport {
 	file, exists := n.disks[n.disk][id]
 	if exists {
 		edit(&file)
@@ -181,15 +181,15 @@ func (n *fakeNode) editFile(id cluster.CopyID, edit func(*metadata.CopyReport)) 
 	return file
 }
 
-func closeFile(file *metadata.CopyReport) { file.Open = false }
+func closeFile(file *metadata.ShardReport) { file.Open = false }
 
-func (n *fakeNode) fenceCopy(_ context.Context, request protocol.FenceRequest) (response protocol.FenceResponse, _ error) {
+func (n *fakeNode) fenceShard(_ context.Context, request protocol.FenceRequest) (response protocol.FenceResponse, _ error) {
 	n.editLocked(func() {
-		file := n.editFile(request.Original.Copy, closeFile)
-		if response.NeedleCount = file.End; request.Original.Process == n.node.Process {
-			response.Testimony = protocol.Authoritative
-		} else if request.Original.Disk == n.disk {
-			response.Testimony = protocol.Restarted
+		file := n.editFile(request.WriteReplica.Shard, closeFile)
+		if response.NeedleCount = file.End; request.WriteReplica.Process == n.node.Process {
+			response.LengthSource = protocol.Authoritative
+		} else if request.WriteReplica.Disk == n.disk {
+			response.LengthSource = protocol.Restarted
 		}
 	})
 	return response, nil
@@ -198,19 +198,19 @@ func (n *fakeNode) fenceCopy(_ context.Context, request protocol.FenceRequest) (
 func (n *fakeNode) registerShardHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.MeasureGarbage, func(_ context.Context, request protocol.MeasureGarbageRequest) (measured metadata.GarbageMeasurement, _ error) {
 		n.editLocked(func() {
-			measured = statetest.MeasureGarbage(n.disks[n.disk][request.Shard.Copy], request.Garbage.ToBitmap())
+			measured = statetest.MeasureGarbage(n.disks[n.disk][request.Shard.Shard], request.Garbage.ToBitmap())
 		})
 		return measured, nil
 	})
 	rpc.Handle(server, protocol.VerifyShard, func(context.Context, metadata.ShardAddress) (protocol.Empty, error) { return protocol.Empty{}, nil })
 	rpc.Handle(server, protocol.RemoveShard, func(_ context.Context, request protocol.RemoveShardRequest) (protocol.Empty, error) {
-		n.editLocked(func() { delete(n.disks[n.disk], request.Shard.Copy) })
+		n.editLocked(func() { delete(n.disks[n.disk], request.Shard.Shard) })
 		return protocol.Empty{}, nil
 	})
 	rpc.Handle(server, protocol.InspectShard, func(_ context.Context, request protocol.InspectShardRequest) (inspection protocol.ShardInspection, _ error) {
 		held := roaring.New()
 		n.editLocked(func() {
-			if file, exists := n.disks[n.disk][request.Shard.Copy]; exists {
+			if file, exists := n.disks[n.disk][request.Shard.Shard]; exists {
 				if inspection.Report = &file; file.Info.Form != cluster.ParityFragment {
 					held.AddRange(uint64(file.Info.Stripe.Bounds[file.Info.Fragment]), uint64(file.End))
 				}
@@ -225,7 +225,7 @@ func (n *fakeNode) registerShardHandlers(server *rpc.Server) {
 func (c *testCluster) canSupply(job protocol.Job) bool {
 	fragmentCounts := map[cluster.JobID]int{}
 	for _, source := range job.Sources {
-		file, exists := c.disks[source.Report.Disk][source.Report.Info.Copy]
+		file, exists := c.disks[source.Report.Disk][source.Report.Info.Shard]
 		isHolder := func(n *fakeNode) bool {
 			return n.isRunning && n.node.Endpoint == source.Endpoint && n.disk == file.Disk
 		}
@@ -255,11 +255,11 @@ func (n *fakeNode) runJob(ctx context.Context, job protocol.Job) (result protoco
 			err = errcode.Errorf(errcode.Unavailable, "no reachable copy has the needle intact")
 			return
 		}
-		result.Copies = statetest.NewJobOutput(job, func(start, end cluster.Sequence) uint32 {
+		result.Shards = statetest.NewJobOutput(job, func(start, end cluster.Sequence) uint32 {
 			return uint32(tombstones.CardinalityInRange(uint64(start), uint64(end)))
 		})
-		for _, file := range result.Copies {
-			n.disks[file.Disk][file.Info.Copy] = file
+		for _, file := range result.Shards {
+			n.disks[file.Disk][file.Info.Shard] = file
 		}
 	})
 	if err == nil && intercept != nil {
@@ -268,16 +268,16 @@ func (n *fakeNode) runJob(ctx context.Context, job protocol.Job) (result protoco
 	return result, err
 }
 
-// openVolume allocates a volume for the node as its writer, and gives the originals the needle counts in order.
+// openVolume allocates a volume for the node as its writer, and gives the write replicas the needle counts in order.
 func (n *fakeNode) openVolume(needleCounts ...cluster.Sequence) cluster.Volume {
 	node := n.newHeartbeat().Node
 	volume := mustCall(n.testSite, protocol.AllocateVolume, protocol.AllocateVolumeRequest{WriterNode: node.Name, WriterProcess: node.Process}).Volume
 	n.editLocked(func() {
 		for index, count := range needleCounts {
-			original := volume.Originals[index/2][index%2]
-			n.disks[original.Disk][original.Copy] = metadata.CopyReport{
-				Info: cluster.CopyInfo{Volume: volume.ID, Copy: original.Copy, Salt: volume.Salt, Original: true},
-				Disk: original.Disk, End: count, SizeBytes: int64(count) * needleBytes, Open: true,
+			writeReplica := volume.WriteReplicas[index/2][index%2]
+			n.disks[writeReplica.Disk][writeReplica.Shard] = metadata.ShardReport{
+				Info: cluster.ShardInfo{Volume: volume.ID, Shard: writeReplica.Shard, Salt: volume.Salt, WriteReplica: true},
+				Disk: writeReplica.Disk, End: count, SizeBytes: int64(count) * needleBytes, Open: true,
 			}
 		}
 	})
@@ -288,10 +288,10 @@ func (n *fakeNode) openVolume(needleCounts ...cluster.Sequence) cluster.Volume {
 func (n *fakeNode) writeVolume() cluster.Volume {
 	volume := n.openVolume(100, 100, 100, 100)
 	mustCall(n.testSite, protocol.SealVolume, protocol.SealVolumeRequest{Volume: volume.ID, WriterProcess: volume.WriterProcess, NeedleCount: new(cluster.Sequence(100))})
-	for site, originals := range volume.Originals {
-		for _, original := range originals {
-			holder := n.sites[site].findNode(original.Node)
-			holder.editLocked(func() { holder.editFile(original.Copy, closeFile) })
+	for site, writeReplicas := range volume.WriteReplicas {
+		for _, writeReplica := range writeReplicas {
+			holder := n.sites[site].findNode(writeReplica.Node)
+			holder.editLocked(func() { holder.editFile(writeReplica.Shard, closeFile) })
 		}
 	}
 	return volume

@@ -42,7 +42,7 @@ type testCluster struct {
 
 	// mutex guards the fake nodes' disks, because jobs and appends touch several.
 	mutex sync.Mutex
-	disks map[cluster.DiskID]map[cluster.CopyID]metadata.CopyReport
+	disks map[cluster.DiskID]map[cluster.ShardID]metadata.ShardReport
 }
 
 type testSite struct {
@@ -85,7 +85,7 @@ func listenOnLoopback(t testing.TB, address string) (listener net.Listener) {
 
 // startCluster returns once both sites accept uploads, if they have nodes.
 func startCluster(t testing.TB, config directory.Config, memberCount, nodeCount int) (siteA, siteB *testSite) {
-	c := &testCluster{t: t, network: rpctest.NewCluster(t), config: config, disks: map[cluster.DiskID]map[cluster.CopyID]metadata.CopyReport{}}
+	c := &testCluster{t: t, network: rpctest.NewCluster(t), config: config, disks: map[cluster.DiskID]map[cluster.ShardID]metadata.ShardReport{}}
 	for site := range cluster.Site(2) {
 		s := &testSite{testCluster: c, site: site}
 		for range memberCount {
@@ -247,22 +247,22 @@ func (s *testSite) getVolume(id cluster.VolumeID) protocol.VolumeStatus {
 	return volumes[0]
 }
 
-// awaitVolume waits for a stage with its nominal copies, all complete and on distinct running nodes, and for the
+// awaitVolume waits for a stage with its nominal shards, all complete and on distinct running nodes, and for the
 // removal of every other file of the volume in the site.
 func (s *testSite) awaitVolume(id cluster.VolumeID, stage string) (volume protocol.VolumeStatus) {
 	s.t.Helper()
 	nominalCount := map[string]int{"replicated": cluster.ReplicasPerSite, "striped": cluster.StripeFragments}[stage]
 	waittest.WaitUntil(s.t, fmt.Sprintf("volume %s is %s in site %s", id, stage, s.site), func() bool {
 		volume = s.getVolume(id)
-		volume.Copies = slices.DeleteFunc(volume.Copies, func(stored protocol.CopyStatus) bool { return stored.Retired })
+		volume.Shards = slices.DeleteFunc(volume.Shards, func(stored protocol.ShardStatus) bool { return stored.Retired })
 		files, machines := s.listFiles(id), map[string]bool{}
-		for _, stored := range volume.Copies {
-			file, exists := files[stored.Info.Copy]
+		for _, stored := range volume.Shards {
+			file, exists := files[stored.Info.Shard]
 			if exists && !stored.Open && !file.Damaged && (stage == "striped" || file.End >= volume.FinalLength) {
 				machines[stored.Machine] = true
 			}
 		}
-		return volume.Stage == stage && len(machines) == nominalCount && len(files) == nominalCount && len(volume.Copies) == nominalCount
+		return volume.Stage == stage && len(machines) == nominalCount && len(files) == nominalCount && len(volume.Shards) == nominalCount
 	})
 	return volume
 }

@@ -26,8 +26,8 @@ func TestDiskWithAProblemIsInTheRouteFeedAndGetsNoVolume(t *testing.T) {
 	}
 	node.editLocked(func() { node.diskProblem = "no inodes" })
 	awaitImpairedDisks(node.disk)
-	for _, original := range node.openVolume().Originals[0] {
-		require.NotEqual(t, node.disk, original.Disk)
+	for _, writeReplica := range node.openVolume().WriteReplicas[0] {
+		require.NotEqual(t, node.disk, writeReplica.Disk)
 	}
 	node.editLocked(func() { node.diskProblem = "" })
 	awaitImpairedDisks()

@@ -118,7 +118,7 @@ func (d *Directory) newLeader(term context.Context) *leader {
 		FinishedJobs: d.metrics.finishedJobs, Recoveries: d.metrics.recoveries,
 		CollectParts: l.collectParts,
 	})
-	l.auditor = fleet.NewAuditor(l.Fleet, func() []protocol.Shortfall { return l.ListShortfalls(0, math.MaxInt).Volumes })
+	l.auditor = fleet.NewAuditor(l.Fleet, func() []protocol.UnderReplicatedVolume { return l.ListUnderReplicated(0, math.MaxInt).Volumes })
 	l.collector = collector.New(collectedSite{l}, options.Logger)
 	return l
 }

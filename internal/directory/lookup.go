@@ -97,7 +97,7 @@ func (d *Directory) describeVolume(_ context.Context, created cluster.Volume) (r
 		return response, err
 	}
 	d.state.ReadTopology(func(topology *replicated.Topology) {
-		response = topology.DescribeVolume(created.Originals[d.options.Endpoint.Site], volume)
+		response = topology.DescribeVolume(created.WriteReplicas[d.options.Endpoint.Site], volume)
 	})
 	return response, nil
 }

@@ -107,7 +107,7 @@ func (s collectedSite) GetVolume(ctx context.Context, id cluster.VolumeID) (foun
 	found.Volume, found.Length, found.IsLengthConfirmed = volume.Volume, volume.FinalLength, volume.Sealed && !volume.MayBeLonger()
 	found.Lost = planner.ListForfeitedNeedles(volume)
 	s.leader.state.ReadTopology(func(topology *replicated.Topology) {
-		for _, shard := range volume.Copies {
+		for _, shard := range volume.Shards {
 			if owner, exists := topology.FindOwner(shard.Disk); exists && owner.Health != cluster.Down {
 				found.Holders = append(found.Holders, owner.Node.Endpoint)
 			}
@@ -132,7 +132,7 @@ func (s collectedSite) checkGivenUpReplicas(ctx context.Context, volume *state.V
 	}
 	var local protocol.DescribeVolumeResponse
 	s.leader.state.ReadTopology(func(topology *replicated.Topology) {
-		local = topology.DescribeVolume(volume.Volume.Originals[options.Endpoint.Site], nil)
+		local = topology.DescribeVolume(volume.Volume.WriteReplicas[options.Endpoint.Site], nil)
 	})
 	if slices.Contains(local.IsGivenUp[:], true) || slices.Contains(remote.IsGivenUp[:], true) {
 		return fmt.Errorf("volume %s may have further manifests on a replaced disk, which is awaited until %s", volume.Volume.ID, trustedAt.Format(time.RFC3339))

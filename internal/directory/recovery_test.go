@@ -16,16 +16,16 @@ import (
 )
 
 func (c *testCluster) listHolders(volume cluster.Volume) (holders []*fakeNode) {
-	for site, originals := range volume.Originals {
-		for _, original := range originals {
-			holders = append(holders, c.sites[site].findNode(original.Node))
+	for site, writeReplicas := range volume.WriteReplicas {
+		for _, writeReplica := range writeReplicas {
+			holders = append(holders, c.sites[site].findNode(writeReplica.Node))
 		}
 	}
 	return holders
 }
 
-// Promise P1: one site and one more machine return with old disks while the last original is unreachable.
-func TestRolledBackOriginalsDoNotShortenASealedVolume(t *testing.T) {
+// Promise P1: one site and one more machine return with old disks while the last write replica is unreachable.
+func TestRolledBackWriteReplicasDoNotShortenASealedVolume(t *testing.T) {
 	t.Parallel()
 	siteA, siteB := startCluster(t, newTestConfig(), 1, 3)
 	volume := siteA.nodes[0].writeVolume()
@@ -37,7 +37,7 @@ func TestRolledBackOriginalsDoNotShortenASealedVolume(t *testing.T) {
 	}
 	for index, holder := range holders[:3] {
 		holder.editLocked(func() {
-			holder.editFile(volume.Originals[index/2][index%2].Copy, func(file *metadata.CopyReport) { file.End = 40 })
+			holder.editFile(volume.WriteReplicas[index/2][index%2].Shard, func(file *metadata.ShardReport) { file.End = 40 })
 		})
 		holder.startProcess()
 	}
@@ -81,15 +81,15 @@ func (c *testCluster) awaitReplicas(id cluster.VolumeID, needleCount cluster.Seq
 					disks[file.Disk] = true
 				}
 			}
-			lacksShards := func(shortfall protocol.Shortfall) bool {
-				return shortfall.ReadableCount < shortfall.NominalCount || shortfall.MissingCount > 0
+			lacksShards := func(underReplication protocol.UnderReplicatedVolume) bool {
+				return underReplication.ReadableCount < underReplication.NominalCount || underReplication.MissingCount > 0
 			}
-			return len(disks) >= 2 && site.getVolume(id).Sealed && !slices.ContainsFunc(site.listShortfalls(), lacksShards)
+			return len(disks) >= 2 && site.getVolume(id).Sealed && !slices.ContainsFunc(site.listUnderReplicated(), lacksShards)
 		})
 	}
 }
 
-// Promise P1: the same for a volume that was still open, so that only the last original has needles 40 to 99.
+// Promise P1: the same for a volume that was still open, so that only the last write replica has needles 40 to 99.
 func TestProvisionalLengthRisesWhenTheLongestWriteReplicaReturns(t *testing.T) {
 	t.Parallel()
 	siteA, siteB := startCluster(t, newTestConfig(), 1, 3)
@@ -103,9 +103,9 @@ func TestProvisionalLengthRisesWhenTheLongestWriteReplicaReturns(t *testing.T) {
 	}
 }
 
-func TestVolumeKeepsItsRedundancyUntilAnAbsentOriginalIsAbandoned(t *testing.T) {
+func TestVolumeKeepsItsRedundancyUntilAnAbsentWriteReplicaIsAbandoned(t *testing.T) {
 	t.Parallel()
-	for name, abandonOriginal := range map[string]func(*fakeNode){
+	for name, abandonWriteReplica := range map[string]func(*fakeNode){
 		"node is removed": func(n *fakeNode) {
 			mustCall(n.testSite, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: n.node.Name})
 		},
@@ -125,16 +125,16 @@ func TestVolumeKeepsItsRedundancyUntilAnAbsentOriginalIsAbandoned(t *testing.T) 
 			absent := siteA.restartWithoutLastHolder(volume)
 			siteA.awaitReplicas(volume.ID, 100)
 			require.False(t, siteA.getVolume(volume.ID).IsLengthConfirmed())
-			require.True(t, mustCall(siteA, protocol.CheckRestart, protocol.CheckRestartRequest{Name: volume.Originals[0][1].Node}).Safe)
+			require.True(t, mustCall(siteA, protocol.CheckRestart, protocol.CheckRestartRequest{Name: volume.WriteReplicas[0][1].Node}).Safe)
 
-			// Only the repair copies still have needles 40 to 99.
+			// Only the repair shards still have needles 40 to 99.
 			longest := siteA.listHolders(volume)[1]
 			longest.stop()
 			longest.editLocked(func() {
-				longest.editFile(volume.Originals[0][1].Copy, func(file *metadata.CopyReport) { file.End = 40 })
+				longest.editFile(volume.WriteReplicas[0][1].Shard, func(file *metadata.ShardReport) { file.End = 40 })
 			})
 			longest.startProcess()
-			abandonOriginal(absent)
+			abandonWriteReplica(absent)
 			for _, site := range []*testSite{siteA, siteB} {
 				site.awaitConfirmedLength(volume.ID)
 				require.EqualValues(t, 100, site.awaitVolume(volume.ID, "replicated").FinalLength)
@@ -163,7 +163,7 @@ func TestOnlyCompleteHolderOfAProvisionalVolumeIsUnsafeToRestart(t *testing.T) {
 	}
 	siteA.restartWithoutLastHolder(volume)
 	isSafe := func(index int) bool {
-		return mustCall(siteA, protocol.CheckRestart, protocol.CheckRestartRequest{Name: volume.Originals[0][index].Node}).Safe
+		return mustCall(siteA, protocol.CheckRestart, protocol.CheckRestartRequest{Name: volume.WriteReplicas[0][index].Node}).Safe
 	}
 	<-jobStarted
 	waittest.WaitUntil(t, "the holder of 40 needles is safe to restart", func() bool { return isSafe(0) })
@@ -179,12 +179,12 @@ func TestVolumeWithASilentWriteReplicaFailsTheAuditUntilItsLossIsAccepted(t *tes
 	siteA.restartWithoutLastHolder(volume)
 	siteA.awaitVolume(volume.ID, "empty")
 	siteB.awaitVolume(volume.ID, "empty")
-	require.True(t, siteA.listShortfalls()[0].IsUnconfirmed)
+	require.True(t, siteA.listUnderReplicated()[0].IsUnconfirmed)
 	require.Equal(t, 1, siteB.runOperation(protocol.OperationAcceptLoss).DoneCount)
-	waittest.WaitUntil(t, "the audit of the other site passes", func() bool { return len(siteA.listShortfalls()) == 0 })
+	waittest.WaitUntil(t, "the audit of the other site passes", func() bool { return len(siteA.listUnderReplicated()) == 0 })
 }
 
-func TestProvisionalVolumeIsRepairedAfterItsLastOriginalIsLost(t *testing.T) {
+func TestProvisionalVolumeIsRepairedAfterItsLastWriteReplicaIsLost(t *testing.T) {
 	t.Parallel()
 	siteA, siteB := startCluster(t, newTestConfig(), 1, 3)
 	volume := siteA.nodes[0].openVolume(6, 6, 6, 6)
@@ -199,8 +199,8 @@ func TestProvisionalVolumeIsRepairedAfterItsLastOriginalIsLost(t *testing.T) {
 	}
 	awaitTwoReplicas := func(site *testSite) {
 		waittest.WaitUntil(t, "the volume has two replicas in site "+site.site.String(), func() bool {
-			files, copies := site.listFiles(volume.ID), site.getVolume(volume.ID).Copies
-			return len(files) == 2 && len(slices.DeleteFunc(copies, func(stored protocol.CopyStatus) bool { return files[stored.Info.Copy].End != 6 })) == 2
+			files, shards := site.listFiles(volume.ID), site.getVolume(volume.ID).Shards
+			return len(files) == 2 && len(slices.DeleteFunc(shards, func(stored protocol.ShardStatus) bool { return files[stored.Info.Shard].End != 6 })) == 2
 		})
 	}
 	siteB.startMember(siteB.members[0])
@@ -231,14 +231,14 @@ func TestStripeWhoseRebuildKeepsFailingIsRewritten(t *testing.T) {
 	for _, node := range site.nodes {
 		node.editLocked(func() { node.failsRebuilds = true })
 	}
-	site.findNode(striped.Copies[0].Node).stop()
+	site.findNode(striped.Shards[0].Node).stop()
 	site.awaitVolume(id, "replicated")
 }
 
 func TestVolumeAllocatedJustBeforeAPowerLossIsSealedEmpty(t *testing.T) {
 	t.Parallel()
 	siteA, siteB := startCluster(t, newTestConfig(), 1, 3)
-	volume := siteA.nodes[0].openVolume(0) // only the first original has been created
+	volume := siteA.nodes[0].openVolume(0) // only the first write replica has been created
 	holders := siteA.listHolders(volume)
 	for _, holder := range holders {
 		holder.stop()
@@ -258,13 +258,13 @@ func TestRetiredShardIsAdoptedAgainIfItIsTheLastOne(t *testing.T) {
 	siteA.awaitVolume(id, "replicated")
 	returning.stop()
 	for _, site := range []*testSite{siteB, siteA} {
-		copies := site.awaitVolume(id, "replicated").Copies
+		shards := site.awaitVolume(id, "replicated").Shards
 		site.stopDirectory()
-		for _, stored := range copies {
+		for _, stored := range shards {
 			site.findNode(stored.Node).stop()
 		}
 	}
 	returning.startProcess()
 	siteA.startMember(siteA.members[0])
-	require.True(t, slices.ContainsFunc(siteA.awaitVolume(id, "replicated").Copies, func(stored protocol.CopyStatus) bool { return stored.Info.Original }))
+	require.True(t, slices.ContainsFunc(siteA.awaitVolume(id, "replicated").Shards, func(stored protocol.ShardStatus) bool { return stored.Info.WriteReplica }))
 }

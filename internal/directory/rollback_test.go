@@ -52,7 +52,7 @@ func (s *testSite) copyDisks(members []*testMember) (rollBack func()) {
 	}
 }
 
-// awaitMarks waits until the other site has trimmed its outbox, and so will not send its facts to s again.
+// awaitMarks waits until the other site has trimmed its outbox, and so will not send its sync records to s again.
 func (s *testSite) awaitMarks() {
 	_, cursor := s.requestLease(protocol.Subscription{}, waitTimeout)
 	peer := s.sites[s.site.GetPeer()]
@@ -250,8 +250,8 @@ func TestDigestsRestoreATombstoneThatNoMarkCovers(t *testing.T) {
 	clients := [2]*rpc.Client{siteA.network.NewClient(siteA.site, cluster.DirectoryRole), siteA.network.NewClient(siteB.site, cluster.DirectoryRole)}
 	sender, err := rpc.Call(t.Context(), clients[siteB.site], siteA.members[0].options.Endpoint, protocol.DescribeDirectory, 0)
 	require.NoError(t, err)
-	facts := metadata.Facts{Tombstones: state.NewDeleteNeedles([]cluster.NeedleKey{{Volume: volume, Sequence: 9}}).Tombstones}
-	_, err = rpc.Call(t.Context(), clients[siteA.site], siteB.members[0].options.Endpoint, protocol.PushFacts, metadata.PushFactsRequest{Sender: sender.Identity, Facts: facts})
+	syncRecords := metadata.SyncRecords{Tombstones: state.NewDeleteNeedles([]cluster.NeedleKey{{Volume: volume, Sequence: 9}}).Tombstones}
+	_, err = rpc.Call(t.Context(), clients[siteA.site], siteB.members[0].options.Endpoint, protocol.PushSyncRecords, metadata.SyncBatch{Sender: sender.Identity, SyncRecords: syncRecords})
 	require.NoError(t, err)
 	siteA.awaitTombstones(volume, 1, 9)
 }

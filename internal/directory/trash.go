@@ -36,8 +36,8 @@ func (l *leader) locateDeleted(ctx context.Context, request protocol.VolumeNeedl
 	})
 	if volume != nil {
 		l.state.ReadTopology(func(topology *replicated.Topology) {
-			described := topology.DescribeVolume(volume.Volume.Originals[l.options.Endpoint.Site], volume)
-			response.Shards, response.HasOtherFiles = described.Sources, described.HasDetachedCopy || volume.Job != nil || l.awaitsInventories(topology)
+			described := topology.DescribeVolume(volume.Volume.WriteReplicas[l.options.Endpoint.Site], volume)
+			response.Shards, response.HasOtherFiles = described.Sources, described.HasDetachedShard || volume.Job != nil || l.awaitsInventories(topology)
 		})
 	}
 	return response, err

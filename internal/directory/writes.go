@@ -34,7 +34,7 @@ func (l *leader) allocateVolume(ctx context.Context, request protocol.AllocateVo
 		return response, err
 	}
 	for site, pair := range pairs {
-		volume.Originals[site], response.Endpoints[site] = pair.Originals, pair.Endpoints
+		volume.WriteReplicas[site], response.Endpoints[site] = pair.WriteReplicas, pair.Endpoints
 	}
 	// The commit outlives the request, so that a volume which its writer never learns of can be sealed.
 	result, err := l.state.Propose(l.term, state.CreateVolume{Volume: volume, Spare: request.Spare})
@@ -63,8 +63,8 @@ func (l *leader) checkWritable() error {
 	return l.sender.CheckLink()
 }
 
-// placePairs returns the originals of a new volume, by site.
-func (l *leader) placePairs(ctx context.Context, request protocol.AllocateVolumeRequest) (pairs [2]protocol.PlaceOriginalsResponse, err error) {
+// placePairs returns the write replicas of a new volume, by site.
+func (l *leader) placePairs(ctx context.Context, request protocol.AllocateVolumeRequest) (pairs [2]protocol.PlaceWriteReplicasResponse, err error) {
 	select {
 	case l.placementSemaphore <- struct{}{}:
 		defer func() { <-l.placementSemaphore }()
@@ -89,29 +89,29 @@ func (l *leader) placePairs(ctx context.Context, request protocol.AllocateVolume
 	return pairs, err
 }
 
-func (l *leader) placePair(ctx context.Context, site cluster.Site, request protocol.AllocateVolumeRequest) (protocol.PlaceOriginalsResponse, error) {
-	part := protocol.PlaceOriginalsRequest{Spare: request.Spare, Avoid: request.Avoid[site]}
+func (l *leader) placePair(ctx context.Context, site cluster.Site, request protocol.AllocateVolumeRequest) (protocol.PlaceWriteReplicasResponse, error) {
+	part := protocol.PlaceWriteReplicasRequest{Spare: request.Spare, Avoid: request.Avoid[site]}
 	if request.ForImages && !request.Spare {
 		part.ImageWriter = l.options.Endpoint.Site.String() + "/" + request.WriterNode
 	}
 	if site == l.options.Endpoint.Site {
 		if request.Spare {
-			return l.PlaceOriginals(part, "")
+			return l.PlaceWriteReplicas(part, "")
 		}
-		return l.PlaceOriginals(part, request.WriterNode)
+		return l.PlaceWriteReplicas(part, request.WriterNode)
 	}
 	part.PreferredNode = request.RemoteNode
 	ctx, cancel := context.WithTimeout(ctx, sitesync.LinkTimeout)
 	defer cancel()
-	pair, err := rpc.CallDirectory(ctx, l.options.PeerDirectory, protocol.PlaceOriginals, part)
+	pair, err := rpc.CallDirectory(ctx, l.options.PeerDirectory, protocol.PlaceWriteReplicas, part)
 	if errcode.GetCode(err) == errcode.Unavailable || errcode.GetCode(err) == errcode.NotLeader {
 		err = errcode.Errorf(errcode.LinkDown, "place originals in site %s: %v", site, err)
 	}
 	return pair, err
 }
 
-func (l *leader) placeOriginals(_ context.Context, request protocol.PlaceOriginalsRequest) (protocol.PlaceOriginalsResponse, error) {
-	return l.PlaceOriginals(request, request.PreferredNode)
+func (l *leader) placeWriteReplicas(_ context.Context, request protocol.PlaceWriteReplicasRequest) (protocol.PlaceWriteReplicasResponse, error) {
+	return l.PlaceWriteReplicas(request, request.PreferredNode)
 }
 
 // sealVolume needs no confirmation: the other site learns the length through the outbox, or recovers a longer one.
@@ -129,11 +129,11 @@ func (l *leader) sealVolume(ctx context.Context, request protocol.SealVolumeRequ
 	return protocol.Empty{}, err
 }
 
-func (l *leader) importFacts(ctx context.Context, request metadata.PushFactsRequest) (protocol.PushFactsResponse, error) {
+func (l *leader) importSyncRecords(ctx context.Context, request metadata.SyncBatch) (protocol.PushSyncRecordsResponse, error) {
 	if err := l.upgrades.FollowPeer(ctx, request.ClusterVersion); err != nil {
-		return protocol.PushFactsResponse{}, err
+		return protocol.PushSyncRecordsResponse{}, err
 	}
-	response, added, err := sitesync.ImportFacts(ctx, l.state, request)
+	response, added, err := sitesync.ImportSyncRecords(ctx, l.state, request)
 	if err == nil && request.IsRepair && !added.IsEmpty() {
 		l.options.Logger.Error("restored tombstones that only the other site had", "volume_count", len(added.Tombstones))
 		l.metrics.repairedTombstoneSets.Add(float64(len(added.Tombstones)))

@@ -62,7 +62,7 @@ type Config struct {
 	URL string `toml:"url"`
 	// AdminListen, if set, takes metrics, administration and the status page off HTTPListen.
 	AdminListen string `toml:"admin_listen"`
-	// Machine defaults to the host name. Copies of a volume never share one.
+	// Machine defaults to the host name. Shards of a volume never share one.
 	Machine string `toml:"machine"`
 	Rack    string `toml:"rack"`
 	// Disks lists one directory on each disk. It defaults to "disk" in DataDirectory.

@@ -17,9 +17,9 @@ var (
 	// GetOperation answers errcode.Conflict, and the caller starts it again, which repeats no finished work.
 	StartOperation = NewDirectoryMethod[StartOperationRequest, Operation]("StartOperation", AllowNodes|LeaderOnly)
 	GetOperation   = NewDirectoryMethod[OperationID, Operation]("GetOperation", AllowNodes|LeaderOnly)
-	// DrainNode's progress is NodeStatus.CopyCount, which falls to zero.
+	// DrainNode's progress is NodeStatus.ShardCount, which falls to zero.
 	DrainNode = NewDirectoryMethod[DrainNodeRequest, Empty]("DrainNode", AllowNodes|LeaderOnly)
-	// RemoveNode answers errcode.Conflict for a node that runs and holds copies, or that may hold a last copy. A new
+	// RemoveNode answers errcode.Conflict for a node that runs and holds shards, or that may hold a last shard. A new
 	// process may register under the name again.
 	RemoveNode   = NewDirectoryMethod[RemoveNodeRequest, Empty]("RemoveNode", AllowNodes|LeaderOnly)
 	CheckRestart = NewDirectoryMethod[CheckRestartRequest, CheckRestartResponse]("CheckRestart", AllowNodes|LeaderOnly)
@@ -95,7 +95,7 @@ type LinkStatus struct {
 	Problem          string        `cbor:"Problem"`
 }
 
-// VolumeCounts counts volumes by stage, and those short of copies by what is left in this site.
+// VolumeCounts counts volumes by stage, and those short of shards by what is left in this site.
 type VolumeCounts struct {
 	Unsealed   int64 `cbor:"Unsealed"`
 	Replicated int64 `cbor:"Replicated"`
@@ -105,8 +105,8 @@ type VolumeCounts struct {
 	Degraded   int64 `cbor:"Degraded"`
 	AtRisk     int64 `cbor:"AtRisk"`
 	Unreadable int64 `cbor:"Unreadable"`
-	// Surveying is set if no fresh audit has confirmed the counts of problems, which are then lower bounds.
-	Surveying bool `cbor:"Surveying"`
+	// IsCounting is set if no fresh audit has confirmed the counts of problems, which are then lower bounds.
+	IsCounting bool `cbor:"Surveying"`
 	// Incomplete volumes have missing needles. Unconfirmed ones may be longer than any shard that has answered.
 	Incomplete  int64 `cbor:"Incomplete"`
 	Unconfirmed int64 `cbor:"Unconfirmed"`
@@ -146,7 +146,7 @@ type NodeStatus struct {
 	Build cluster.Build `cbor:"Build"`
 
 	Node cluster.Node `cbor:"Node"`
-	Verdict
+	HealthStatus
 	Draining bool `cbor:"Draining"`
 	// HeartbeatAge counts from the start of the leader's term if the node has not reported since.
 	HeartbeatAge time.Duration `cbor:"HeartbeatAge"`
@@ -157,8 +157,8 @@ type NodeStatus struct {
 	Reserved bool `cbor:"Reserved"`
 }
 
-// Verdict is the detector's judgement of a node or disk.
-type Verdict struct {
+// HealthStatus is the detector's judgement of a node or disk.
+type HealthStatus struct {
 	Health cluster.Health `cbor:"Health"`
 	// Evidence explains the latest change of Health, which happened HealthAge ago.
 	Evidence  string        `cbor:"Evidence"`
@@ -170,17 +170,17 @@ type Verdict struct {
 
 // Usage is the content of a disk or node. CapacityBytes and FreeBytes are zero until it has reported to the leader.
 type Usage struct {
-	CopyCount     int64 `cbor:"CopyCount"`
+	ShardCount    int64 `cbor:"CopyCount"`
 	StoredBytes   int64 `cbor:"StoredBytes"`
 	CapacityBytes int64 `cbor:"CapacityBytes"`
 	FreeBytes     int64 `cbor:"FreeBytes"`
 }
 
-// DiskStatus is a disk of a node, or one that the node has lost while it still held copies.
+// DiskStatus is a disk of a node, or one that the node has lost while it still held shards.
 type DiskStatus struct {
 	Disk cluster.DiskID `cbor:"Disk"`
 	Path string         `cbor:"Path"`
-	Verdict
+	HealthStatus
 	Usage
 	Missing     bool          `cbor:"Missing"`
 	IsFlash     bool          `cbor:"IsFlash,omitempty"`
@@ -240,7 +240,7 @@ type NameRequest struct {
 	Name string `cbor:"Name"`
 }
 
-// DrainNodeRequest starts or stops moving a node's copies away.
+// DrainNodeRequest starts or stops moving a node's shards away.
 type DrainNodeRequest struct {
 	Name     string `cbor:"Name"`
 	Draining bool   `cbor:"Draining"`
@@ -270,16 +270,16 @@ type PageEnd struct {
 	More bool             `cbor:"More"`
 }
 
-// AuditVolumesResponse lists volumes that are short of copies in this site.
+// AuditVolumesResponse lists volumes that are short of shards in this site.
 type AuditVolumesResponse struct {
-	Volumes []Shortfall `cbor:"Volumes"`
+	Volumes []UnderReplicatedVolume `cbor:"Volumes"`
 	PageEnd
 }
 
-// Shortfall describes a volume with fewer readable copies than it should have.
-type Shortfall struct {
+// UnderReplicatedVolume describes a volume with fewer readable shards than it should have.
+type UnderReplicatedVolume struct {
 	Volume cluster.VolumeID `cbor:"Volume"`
-	// ReadableCount of NominalCount copies are readable, and reading every needle takes RequiredCount.
+	// ReadableCount of NominalCount shards are readable, and reading every needle takes RequiredCount.
 	ReadableCount int    `cbor:"ReadableCount"`
 	RequiredCount int    `cbor:"RequiredCount"`
 	NominalCount  int    `cbor:"NominalCount"`
@@ -316,24 +316,24 @@ type ListVolumesResponse struct {
 	DiskCount int `cbor:"DiskCount,omitempty"`
 }
 
-// VolumeStatus is a volume and its copies in this site.
+// VolumeStatus is a volume and its shards in this site.
 type VolumeStatus struct {
-	metadata.VolumeFact
+	metadata.VolumeSyncRecord
 	// Stage is "unsealed", "replicated", "striped" or "empty".
-	Stage        string       `cbor:"Stage"`
-	Copies       []CopyStatus `cbor:"Copies"`
-	DeletedCount uint64       `cbor:"DeletedCount"`
+	Stage        string        `cbor:"Stage"`
+	Shards       []ShardStatus `cbor:"Copies"`
+	DeletedCount uint64        `cbor:"DeletedCount"`
 	// Tombstones is in the portable Roaring format.
 	Tombstones []byte `cbor:"Tombstones"`
 }
 
-// CopyStatus is a copy and its holder, whose fields are empty if no node has the disk.
-type CopyStatus struct {
-	metadata.CopyReport
+// ShardStatus is a shard and its holder, whose fields are empty if no node has the disk.
+type ShardStatus struct {
+	metadata.ShardReport
 	Node     string           `cbor:"Node"`
 	Machine  string           `cbor:"Machine"`
 	Endpoint cluster.Endpoint `cbor:"Endpoint"`
-	// Retired is set for a surplus copy that awaits its removal.
+	// Retired is set for a surplus shard that awaits its removal.
 	Retired bool `cbor:"Retired"`
 }
 
@@ -343,7 +343,7 @@ type AddDirectoryMemberRequest struct {
 	Address string `cbor:"Address"`
 }
 
-// RemoveNodeRequest names a node. Force gives up any last copies on it.
+// RemoveNodeRequest names a node. Force gives up any last shards on it.
 type RemoveNodeRequest struct {
 	Name  string `cbor:"Name"`
 	Force bool   `cbor:"Force"`

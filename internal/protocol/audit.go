@@ -36,7 +36,7 @@ type ConfirmShardsRequest struct {
 // RecordedDisk summarizes the shards that the directory records on a disk.
 type RecordedDisk struct {
 	Disk cluster.DiskID `cbor:"Disk"`
-	// HashSum is the sum of HashCopy over the shards. It applies if Digest is nil.
+	// HashSum is the sum of HashShard over the shards. It applies if Digest is nil.
 	HashSum uint64                    `cbor:"HashSum"`
 	Digest  *metadata.InventoryDigest `cbor:"Digest,omitempty"`
 }
@@ -52,25 +52,25 @@ type DiskConfirmation struct {
 	Problem string `cbor:"Problem"`
 	// NeedsDigest is set if the request had none, and its HashSum differs.
 	NeedsDigest bool `cbor:"NeedsDigest"`
-	// Copies omits the buckets in Unchanged, which equal those of the request's digest.
-	Unchanged metadata.BucketSet    `cbor:"Unchanged"`
-	Copies    []metadata.CopyReport `cbor:"Copies"`
+	// Shards omits the buckets in Unchanged, which equal those of the request's digest.
+	Unchanged metadata.BucketSet     `cbor:"Unchanged"`
+	Shards    []metadata.ShardReport `cbor:"Copies"`
 	// OtherFiles names the first few of the OtherFileCount entries that are neither shards nor the store's metadata.
 	OtherFiles     []string `cbor:"OtherFiles"`
 	OtherFileCount int      `cbor:"OtherFileCount"`
 }
 
 // NewDiskConfirmation reduces a complete inventory to its difference from the records.
-func NewDiskConfirmation(inventory []metadata.CopyReport, recorded RecordedDisk, otherFiles []string) DiskConfirmation {
+func NewDiskConfirmation(inventory []metadata.ShardReport, recorded RecordedDisk, otherFiles []string) DiskConfirmation {
 	confirmation := DiskConfirmation{OtherFileCount: len(otherFiles)}
 	var hashSum uint64
 	for _, report := range inventory {
-		hashSum += metadata.HashCopy(report)
+		hashSum += metadata.HashShard(report)
 	}
 	switch {
 	case recorded.Digest != nil:
-		difference := ReportCopiesRequest{Copies: inventory}.OmitCommitted(*recorded.Digest)
-		confirmation.Unchanged, confirmation.Copies = difference.Unchanged, difference.Copies
+		difference := ReportShardsRequest{Shards: inventory}.OmitCommitted(*recorded.Digest)
+		confirmation.Unchanged, confirmation.Shards = difference.Unchanged, difference.Shards
 	case hashSum == recorded.HashSum:
 		confirmation.Unchanged = math.MaxUint64
 	default:
@@ -88,28 +88,28 @@ type VolumeList struct {
 }
 
 // IsUnreadable reports whether the site has too few shards to read the volume.
-func (s Shortfall) IsUnreadable() bool { return s.ReadableCount < s.RequiredCount }
+func (s UnderReplicatedVolume) IsUnreadable() bool { return s.ReadableCount < s.RequiredCount }
 
 // LacksNeedles reports whether the site cannot read some needle of the volume.
-func (s Shortfall) LacksNeedles() bool { return s.IsUnreadable() || s.MissingCount > 0 }
+func (s UnderReplicatedVolume) LacksNeedles() bool { return s.IsUnreadable() || s.MissingCount > 0 }
 
-// AddShortfall counts a volume under each of its problems.
-func (c *VolumeCounts) AddShortfall(shortfall Shortfall) {
+// AddUnderReplication counts a volume under each of its problems.
+func (c *VolumeCounts) AddUnderReplication(underReplication UnderReplicatedVolume) {
 	switch {
-	case shortfall.IsUnreadable():
+	case underReplication.IsUnreadable():
 		c.Unreadable++
-	case shortfall.ReadableCount == shortfall.RequiredCount:
+	case underReplication.ReadableCount == underReplication.RequiredCount:
 		c.AtRisk++
-	case shortfall.ReadableCount < shortfall.NominalCount:
+	case underReplication.ReadableCount < underReplication.NominalCount:
 		c.Degraded++
 	}
-	if shortfall.MissingCount > 0 {
+	if underReplication.MissingCount > 0 {
 		c.Incomplete++
 	}
-	if shortfall.IsUnconfirmed {
+	if underReplication.IsUnconfirmed {
 		c.Unconfirmed++
 	}
-	if shortfall.ViolatesRackSpread {
+	if underReplication.ViolatesRackSpread {
 		c.RackViolations++
 	}
 }

@@ -12,7 +12,7 @@ import (
 // call that grants, allocates or proves an absence.
 var (
 	Heartbeat       = NewDirectoryMethod[HeartbeatRequest, HeartbeatResponse]("Heartbeat", AllowLocalNode|LeaderOnly|Frequent)
-	ReportCopies    = NewDirectoryMethod[ReportCopiesRequest, Empty]("ReportCopies", AllowLocalNode|LeaderOnly)
+	ReportShards    = NewDirectoryMethod[ReportShardsRequest, Empty]("ReportCopies", AllowLocalNode|LeaderOnly)
 	AllocateVolume  = NewDirectoryMethod[AllocateVolumeRequest, AllocateVolumeResponse]("AllocateVolume", AllowLocalNode|LeaderOnly)
 	SealVolume      = NewDirectoryMethod[SealVolumeRequest, Empty]("SealVolume", AllowLocalNode|LeaderOnly)
 	DeleteNeedles   = NewDirectoryMethod[DeleteNeedlesRequest, DeleteNeedlesResponse]("DeleteNeedles", AllowLocalNode|LeaderOnly|Frequent)
@@ -133,7 +133,7 @@ type TrafficReport struct {
 type HeartbeatResponse struct {
 	Site           SiteCondition   `cbor:"Site"`
 	ClusterVersion cluster.Version `cbor:"ClusterVersion"`
-	// InventoryNeeded lists the disks whose inventory from this process is not committed. They get no new copies.
+	// InventoryNeeded lists the disks whose inventory from this process is not committed. They get no new shards.
 	InventoryNeeded []cluster.DiskID `cbor:"InventoryNeeded"`
 	// ClonedDisks lists the disks whose ID another disk has too. They are read, but not changed.
 	ClonedDisks []cluster.DiskID `cbor:"ClonedDisks"`
@@ -143,17 +143,17 @@ type HeartbeatResponse struct {
 	PeerUnixMilli int64 `cbor:"PeerUnixMilli"`
 }
 
-// ReportCopiesRequest reports copies on one disk: all of them once per mount, and afterwards those that were
+// ReportShardsRequest reports shards on one disk: all of them once per mount, and afterwards those that were
 // closed to appends or found damaged. The reply means that the consequences are committed.
-type ReportCopiesRequest struct {
+type ReportShardsRequest struct {
 	Node    string            `cbor:"Node"`
 	Process cluster.ProcessID `cbor:"Process"`
 	Disk    cluster.DiskID    `cbor:"Disk"`
-	// Inventory means that Copies is complete, so that every other copy assigned to the disk is lost.
+	// Inventory means that Shards is complete, so that every other shard assigned to the disk is lost.
 	Inventory bool `cbor:"Inventory"`
 	// Unchanged lists the buckets that an inventory omits because they equal the answer of DigestInventory.
-	Unchanged metadata.BucketSet    `cbor:"Unchanged"`
-	Copies    []metadata.CopyReport `cbor:"Copies"`
+	Unchanged metadata.BucketSet     `cbor:"Unchanged"`
+	Shards    []metadata.ShardReport `cbor:"Copies"`
 }
 
 // AllocateVolumeRequest asks for a new volume on two machines of each site.
@@ -176,7 +176,7 @@ type AllocateVolumeRequest struct {
 type AllocateVolumeResponse struct {
 	Volume cluster.Volume `cbor:"Volume"`
 	Key    cluster.Key    `cbor:"Key"`
-	// Endpoints parallels Volume.Originals.
+	// Endpoints parallels Volume.WriteReplicas.
 	Endpoints [2][cluster.ReplicasPerSite]cluster.Endpoint `cbor:"Endpoints"`
 	// MaxBytes is the size at which the writer closes the volume.
 	MaxBytes int64 `cbor:"MaxBytes"`

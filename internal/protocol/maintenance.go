@@ -8,9 +8,9 @@ import (
 
 // Calls that change a running node's disks. A node sends the first three to a leader, which sends the last two to the store.
 var (
-	// DrainDisk's progress is DiskStatus.CopyCount, which falls to zero.
+	// DrainDisk's progress is DiskStatus.ShardCount, which falls to zero.
 	DrainDisk = NewDirectoryMethod[DrainDiskRequest, Empty]("DrainDisk", AllowNodes|LeaderOnly)
-	// RemoveDisk answers errcode.Conflict for a disk that works and holds copies, or that may hold a last copy.
+	// RemoveDisk answers errcode.Conflict for a disk that works and holds shards, or that may hold a last shard.
 	RemoveDisk = NewDirectoryMethod[DiskRequest, Empty]("RemoveDisk", AllowNodes|LeaderOnly)
 	AddDisk    = NewDirectoryMethod[AddDiskRequest, Empty]("AddDisk", AllowNodes|LeaderOnly)
 
@@ -20,14 +20,14 @@ var (
 	ReleaseDisk = NewNodeMethod[ReleaseDiskRequest, Empty]("ReleaseDisk", AllowLocalDirectory)
 )
 
-// DiskRequest names a disk of a node by its path or its ID. Force overrides the checks that protect last copies and uploads.
+// DiskRequest names a disk of a node by its path or its ID. Force overrides the checks that protect last shards and uploads.
 type DiskRequest struct {
 	Node  string `cbor:"Node"`
 	Disk  string `cbor:"Disk"`
 	Force bool   `cbor:"Force"`
 }
 
-// DrainDiskRequest starts or stops moving a disk's copies away.
+// DrainDiskRequest starts or stops moving a disk's shards away.
 type DrainDiskRequest struct {
 	DiskRequest
 	Draining bool `cbor:"Draining"`

@@ -24,13 +24,13 @@ type PartList struct {
 // ConfirmPartsResponse is a store's confirmation.
 type ConfirmPartsResponse struct {
 	// Shards parallels the request's parts. Each element is the replica that holds the part, or zero.
-	Shards []cluster.CopyID `cbor:"Shards"`
+	Shards []cluster.ShardID `cbor:"Shards"`
 }
 
 // ScanPartsRequest names the needles to examine.
 type ScanPartsRequest struct {
-	Volume    cluster.VolumeID   `cbor:"Volume"`
-	Originals []cluster.Original `cbor:"Originals"`
+	Volume        cluster.VolumeID       `cbor:"Volume"`
+	WriteReplicas []cluster.WriteReplica `cbor:"Originals"`
 	// Needles is a set of sequence numbers in the portable Roaring format.
 	Needles []byte `cbor:"Needles"`
 }

@@ -37,7 +37,7 @@ type InspectShardRequest struct {
 // ShardInspection describes a shard needle by needle.
 type ShardInspection struct {
 	// Report is nil if the file does not exist or does not open.
-	Report *metadata.CopyReport `cbor:"Report"`
+	Report *metadata.ShardReport `cbor:"Report"`
 	// Held has the needles in the shard's index that are not known to be bad.
 	Held metadata.NeedleSet `cbor:"Held,omitzero"`
 	// Excluded has the needles that the shard is known not to contain intact. It may hold any other.

@@ -10,7 +10,7 @@ import (
 var (
 	// ReportRollback passes a member's finding to its leader, and succeeds once the consequence is committed.
 	ReportRollback = NewDirectoryMethod[Rollback, Empty]("ReportRollback", AllowLocalDirectory|LeaderOnly)
-	// MergeBranch commits facts from a member whose history the group has abandoned. Any other gets errcode.Conflict.
+	// MergeBranch commits sync records from a member whose history the group has abandoned. Any other gets errcode.Conflict.
 	MergeBranch = NewDirectoryMethod[MergeBranchRequest, Empty]("MergeBranch", AllowLocalDirectory|LeaderOnly)
 	// CompareTombstones returns the volumes whose tombstones have another digest in the receiver's site.
 	CompareTombstones = NewDirectoryMethod[[]TombstoneDigest, []cluster.VolumeID]("CompareTombstones", AllowRemoteDirectory|LeaderOnly)
@@ -25,9 +25,9 @@ type Rollback struct {
 
 // MergeBranchRequest is one page of a diverged member's state.
 type MergeBranchRequest struct {
-	Member string                `cbor:"Member"`
-	Branch metadata.PeerIdentity `cbor:"Branch"`
-	Facts  metadata.Facts        `cbor:"Facts"`
+	Member      string                `cbor:"Member"`
+	Branch      metadata.PeerIdentity `cbor:"Branch"`
+	SyncRecords metadata.SyncRecords  `cbor:"Facts"`
 }
 
 // TombstoneDigest is a hash of the deleted sequence numbers of a volume.

@@ -14,7 +14,7 @@ import (
 var (
 	// Ping is served by every node, whatever its roles.
 	Ping = NewNodeMethod[Empty, Empty]("Ping", AllowAll)
-	// ReadNeedle reads from any copy on the store, under a lease. errcode.Deleted is evidence of a tombstone.
+	// ReadNeedle reads from any shard on the store, under a lease. errcode.Deleted is evidence of a tombstone.
 	ReadNeedle = NewNodeMethod[ReadRequest, ReadResponse]("ReadNeedle", AllowNodes|BulkData)
 	// DecodeNeedle asks a parity holder to reconstruct the range from the other fragments, under its lease.
 	DecodeNeedle = NewNodeMethod[DecodeRequest, ReadResponse]("DecodeNeedle", AllowLocalNode|BulkData)
@@ -22,11 +22,11 @@ var (
 	ReadFromSite = NewNodeMethod[SiteReadRequest, ReadResponse]("ReadFromSite", AllowNodes|BulkData)
 	// ReportBadNeedle asks a store to verify a needle that failed a reader's check, and to repair it.
 	ReportBadNeedle = NewNodeMethod[cluster.NeedleKey, Empty]("ReportBadNeedle", AllowNodes)
-	// FenceCopy permanently ends appends to an original, and prevents its creation if it does not exist yet.
-	FenceCopy = NewNodeMethod[FenceRequest, FenceResponse]("FenceCopy", AllowDirectories)
+	// FenceShard permanently ends appends to a write replica, and prevents its creation if it does not exist yet.
+	FenceShard = NewNodeMethod[FenceRequest, FenceResponse]("FenceCopy", AllowDirectories)
 	// RunJob makes the store coordinate a job until it ends or the caller disconnects.
 	RunJob = NewNodeMethod[Job, JobResult]("RunJob", AllowLocalDirectory)
-	// ScrubDisks verifies every copy on the store at once, and replies when it has finished.
+	// ScrubDisks verifies every shard on the store at once, and replies when it has finished.
 	ScrubDisks = NewNodeMethod[Empty, ScrubResult]("ScrubDisks", AllowLocalDirectory)
 )
 
@@ -67,34 +67,34 @@ type DecodeRequest struct {
 	IsImpaired [cluster.StripeFragments]bool `cbor:"IsImpaired"`
 }
 
-// FenceRequest names one original.
+// FenceRequest names one write replica.
 type FenceRequest struct {
-	Volume   cluster.VolumeID `cbor:"Volume"`
-	Original cluster.Original `cbor:"Original"`
+	Volume       cluster.VolumeID     `cbor:"Volume"`
+	WriteReplica cluster.WriteReplica `cbor:"Original"`
 }
 
-// Testimony is how far a fenced original's needle count can be trusted.
-type Testimony uint8
+// LengthSource is how far a fenced write replica's needle count can be trusted.
+type LengthSource uint8
 
-// The kinds of testimony.
+// The kinds of fence result.
 const (
-	// NoTestimony means that the store does not have the write replica's disk.
-	NoTestimony Testimony = iota
+	// DiskAbsent means that the store does not have the write replica's disk.
+	DiskAbsent LengthSource = iota
 	// PartlyRead means that the file may have further needles, in a part that cannot be read at present.
 	PartlyRead
 	// Restarted means that the count is that of the file, which may have been rolled back, or zero without a file.
 	Restarted
-	// Authoritative means that Original.Process still runs, so the count covers every acknowledged needle.
+	// Authoritative means that WriteReplica.Process still runs, so the count covers every acknowledged needle.
 	Authoritative
 )
 
-// FenceResponse is an original's testimony. The store acknowledges no needle beyond NeedleCount afterwards.
+// FenceResponse is a write replica's fence result. The store acknowledges no needle beyond NeedleCount afterwards.
 type FenceResponse struct {
-	Testimony   Testimony        `cbor:"Testimony"`
-	NeedleCount cluster.Sequence `cbor:"NeedleCount"`
+	LengthSource LengthSource     `cbor:"Testimony"`
+	NeedleCount  cluster.Sequence `cbor:"NeedleCount"`
 }
 
-// Job is one attempt to build new copies. The directory commits its targets before it sends the job, and
+// Job is one attempt to build new shards. The directory commits its targets before it sends the job, and
 // removes them if the attempt fails.
 type Job struct {
 	ID       cluster.JobID        `cbor:"ID"`
@@ -109,7 +109,7 @@ type Job struct {
 	Generation  uint32           `cbor:"Generation"`
 	// Tombstones is the set of needles to omit, in the portable Roaring format.
 	Tombstones []byte `cbor:"Tombstones"`
-	// Sources lists the existing copies in order of preference, those of the other site last. The job
+	// Sources lists the existing shards in order of preference, those of the other site last. The job
 	// takes each live needle from whichever source has it intact.
 	Sources []JobSource          `cbor:"Sources"`
 	Targets []metadata.JobTarget `cbor:"Targets"`
@@ -118,19 +118,19 @@ type Job struct {
 	MayOmit bool `cbor:"MayOmit"`
 	// Stripe is the stripe that RebuildFragments restores.
 	Stripe cluster.JobID `cbor:"Stripe"`
-	// Trash has deleted needles that are not in Tombstones. The job copies those that exist, and misses none.
+	// Trash has deleted needles that are not in Tombstones. The job shards those that exist, and misses none.
 	Trash metadata.NeedleSet `cbor:"Trash,omitzero"`
 }
 
-// JobSource is an existing copy.
+// JobSource is an existing shard.
 type JobSource struct {
-	Endpoint cluster.Endpoint    `cbor:"Endpoint"`
-	Report   metadata.CopyReport `cbor:"Report"`
+	Endpoint cluster.Endpoint     `cbor:"Endpoint"`
+	Report   metadata.ShardReport `cbor:"Report"`
 }
 
-// JobResult parallels Job.Targets. Each copy is durable, read back, verified and mounted.
+// JobResult parallels Job.Targets. Each shard is durable, read back, verified and mounted.
 type JobResult struct {
-	Copies []metadata.CopyReport `cbor:"Copies"`
+	Shards []metadata.ShardReport `cbor:"Copies"`
 	// SuspectedTail has the missing needles that lie beyond every write replica that answered.
 	SuspectedTail metadata.NeedleSet `cbor:"SuspectedTail,omitzero"`
 }
@@ -142,18 +142,18 @@ type JobProgress struct {
 	TotalBytes int64         `cbor:"TotalBytes"`
 }
 
-// ScrubResult counts the work of one pass over a store's copies.
+// ScrubResult counts the work of one pass over a store's shards.
 type ScrubResult struct {
 	VerifiedBytes   int64 `cbor:"VerifiedBytes"`
 	RepairedNeedles int   `cbor:"RepairedNeedles"`
-	DamagedCopies   int   `cbor:"DamagedCopies"`
+	DamagedShards   int   `cbor:"DamagedCopies"`
 }
 
-// OpenAppendRequest creates an original copy.
+// OpenAppendRequest creates a write replica shard.
 type OpenAppendRequest struct {
-	Volume   cluster.VolumeID `cbor:"Volume"`
-	Salt     uint32           `cbor:"Salt"`
-	Original cluster.Original `cbor:"Original"`
+	Volume       cluster.VolumeID     `cbor:"Volume"`
+	Salt         uint32               `cbor:"Salt"`
+	WriteReplica cluster.WriteReplica `cbor:"Original"`
 	// ExpiresUnix is that of cluster.Volume.
 	ExpiresUnix uint32 `cbor:"ExpiresUnix,omitempty"`
 }
@@ -176,12 +176,12 @@ type AppendObserver func(durableCount cluster.Sequence, err error)
 
 // LocalStore is the store in the caller's own process, reached without a socket.
 type LocalStore interface {
-	// OpenAppend creates an original copy, at most once and only in the process that the request names.
+	// OpenAppend creates a write replica shard, at most once and only in the process that the request names.
 	OpenAppend(ctx context.Context, request OpenAppendRequest, observe AppendObserver) (AppendSink, error)
 	// ReadNeedle is the ReadNeedle call. It may block on the disk whatever ctx says.
 	ReadNeedle(ctx context.Context, request ReadRequest) (buffer.Ref, error)
 	// TryReadNeedle is ReadNeedle without blocking. It returns ErrWouldBlock if the range is not in memory,
-	// and ErrNotHeld if the store has no copy that covers the needle.
+	// and ErrNotHeld if the store has no shard that covers the needle.
 	TryReadNeedle(request ReadRequest) (buffer.Ref, error)
 	// ReportBadNeedle is the ReportBadNeedle call. It does not block.
 	ReportBadNeedle(needle cluster.NeedleKey)

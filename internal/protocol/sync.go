@@ -7,10 +7,10 @@ import (
 
 // Calls between the directories of the two sites.
 var (
-	// PushFacts succeeds once the receiver has committed the request. An empty one probes the link.
-	PushFacts = NewDirectoryMethod[metadata.PushFactsRequest, PushFactsResponse]("PushFacts", AllowRemoteDirectory|LeaderOnly)
-	// PlaceOriginals chooses the receiver's pair of originals for a new volume and commits nothing.
-	PlaceOriginals = NewDirectoryMethod[PlaceOriginalsRequest, PlaceOriginalsResponse]("PlaceOriginals", AllowRemoteDirectory|LeaderOnly)
+	// PushSyncRecords succeeds once the receiver has committed the request. An empty one probes the link.
+	PushSyncRecords = NewDirectoryMethod[metadata.SyncBatch, PushSyncRecordsResponse]("PushFacts", AllowRemoteDirectory|LeaderOnly)
+	// PlaceWriteReplicas chooses the receiver's pair of write replicas for a new volume and commits nothing.
+	PlaceWriteReplicas = NewDirectoryMethod[PlaceWriteReplicasRequest, PlaceWriteReplicasResponse]("PlaceOriginals", AllowRemoteDirectory|LeaderOnly)
 	// DescribeVolume is read from the member's applied state, so its answer may be stale.
 	DescribeVolume = NewDirectoryMethod[cluster.Volume, DescribeVolumeResponse]("DescribeVolume", AllowRemoteDirectory)
 	// DescribeDirectory is read from the member's applied state, so it needs no quorum. The request names the caller.
@@ -27,15 +27,15 @@ type DescribeDirectoryResponse struct {
 	Confirmed metadata.Cursor `cbor:"Confirmed"`
 }
 
-// PushFactsResponse tells the sender which directory committed the request.
-type PushFactsResponse struct {
+// PushSyncRecordsResponse tells the sender which directory committed the request.
+type PushSyncRecordsResponse struct {
 	Receiver metadata.PeerIdentity `cbor:"Receiver"`
 	// Imported is how far the receiver has imported a full scan of the other site.
 	Imported metadata.ScanPosition `cbor:"Imported"`
 }
 
-// PlaceOriginalsRequest is the receiver's part of an AllocateVolumeRequest.
-type PlaceOriginalsRequest struct {
+// PlaceWriteReplicasRequest is the receiver's part of an AllocateVolumeRequest.
+type PlaceWriteReplicasRequest struct {
 	// ImageWriter identifies the gateway if this is its primary volume for images.
 	ImageWriter string `cbor:"ImageWriter"`
 	// PreferredNode may be empty.
@@ -45,23 +45,23 @@ type PlaceOriginalsRequest struct {
 	Avoid []string `cbor:"Avoid"`
 }
 
-// PlaceOriginalsResponse names two disks on distinct machines.
-type PlaceOriginalsResponse struct {
-	Originals [cluster.ReplicasPerSite]cluster.Original `cbor:"Originals"`
-	Endpoints [cluster.ReplicasPerSite]cluster.Endpoint `cbor:"Endpoints"`
+// PlaceWriteReplicasResponse names two disks on distinct machines.
+type PlaceWriteReplicasResponse struct {
+	WriteReplicas [cluster.ReplicasPerSite]cluster.WriteReplica `cbor:"Originals"`
+	Endpoints     [cluster.ReplicasPerSite]cluster.Endpoint     `cbor:"Endpoints"`
 	// IsFallback is set if a replica may be on a hard disk although the site has a flash tier.
 	IsFallback bool `cbor:"IsFallback,omitempty"`
 }
 
-// DescribeVolumeResponse locates a volume's copies in the receiver's site.
+// DescribeVolumeResponse locates a volume's shards in the receiver's site.
 type DescribeVolumeResponse struct {
 	// Claimants has the nodes that have each write replica's disk. There are several while the disk has clones.
 	Claimants [cluster.ReplicasPerSite][]cluster.Endpoint `cbor:"Claimants"`
 	// IsGivenUp is set for a write replica whose disk is not expected back.
 	IsGivenUp [cluster.ReplicasPerSite]bool `cbor:"IsGivenUp"`
 	Sources   []JobSource                   `cbor:"Sources"`
-	// HasDetachedCopy is set if Sources lacks a recorded copy, because no node has its disk.
-	HasDetachedCopy bool `cbor:"HasDetachedCopy"`
+	// HasDetachedShard is set if Sources lacks a recorded shard, because no node has its disk.
+	HasDetachedShard bool `cbor:"HasDetachedCopy"`
 }
 
 // ForwardPeerReportsRequest holds the reports since the previous request, by the name of the reporting node.

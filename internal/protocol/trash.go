@@ -80,7 +80,7 @@ type FindStoredNeedlesRequest struct {
 
 // StoredNeedles describes a store's shards of one volume.
 type StoredNeedles struct {
-	Shards  []cluster.CopyID   `cbor:"Shards"`
+	Shards  []cluster.ShardID  `cbor:"Shards"`
 	Needles metadata.NeedleSet `cbor:"Needles"`
 	// Contents has those of the request that a deleted needle may have.
 	Contents []ContentKey `cbor:"Contents"`

@@ -12,9 +12,9 @@ import (
 func TestReadsDoNotAllocate(t *testing.T) {
 	f := newFixtureOnDisk(t)
 	f.startStore()
-	f.createOriginal(1<<40, 3)
+	f.createWriteReplica(1<<40, 3)
 	require.NoError(t, f.readNeedle(1<<40, 2))
-	request, held := newReadRequest(1<<40, 2), f.ListCopies(1 << 40)[0]
+	request, shard := newReadRequest(1<<40, 2), f.ListShards(1 << 40)[0]
 	require.Zero(t, testing.AllocsPerRun(1000, func() {
 		data, _ := f.TryReadNeedle(request)
 		data.Release()
@@ -22,7 +22,7 @@ func TestReadsDoNotAllocate(t *testing.T) {
 		data.Release()
 	}))
 	require.LessOrEqual(t, testing.AllocsPerRun(1000, func() {
-		data, _ := held.readFromDisk(t.Context(), request)
+		data, _ := shard.readFromDisk(t.Context(), request)
 		data.Release()
 	}), 3.0, "a disk read allocates only the closures for its queue")
 }

@@ -22,11 +22,11 @@ const maxBatchBytes = 8 << 20
 // errSinkClosed is the only cause that is not passed to the observer, whose owner has closed the sink.
 var errSinkClosed = errors.New("append sink is closed")
 
-// appender is the protocol.AppendSink of one original. Its goroutine creates the copy, and then writes and syncs
+// appender is the protocol.AppendSink of one write replica. Its goroutine creates the shard, and then writes and syncs
 // whatever has been queued during the previous sync.
 type appender struct {
 	disk    *Disk
-	info    cluster.CopyInfo
+	info    cluster.ShardInfo
 	observe protocol.AppendObserver
 	wakeup  wakeup.Signal
 
@@ -42,12 +42,12 @@ type appender struct {
 
 // OpenAppend implements protocol.LocalStore. It returns when ctx ends even if the disk is hung.
 func (s *Store) OpenAppend(ctx context.Context, request protocol.OpenAppendRequest, observe protocol.AppendObserver) (protocol.AppendSink, error) {
-	original := request.Original
-	if original.Process != s.node.Process {
-		return nil, errcode.Errorf(errcode.Conflict, "copy %s belongs to process %s, this is process %s", original.Copy, original.Process, s.node.Process)
+	writeReplica := request.WriteReplica
+	if writeReplica.Process != s.node.Process {
+		return nil, errcode.Errorf(errcode.Conflict, "copy %s belongs to process %s, this is process %s", writeReplica.Shard, writeReplica.Process, s.node.Process)
 	}
-	info := cluster.CopyInfo{Volume: request.Volume, Copy: original.Copy, Salt: request.Salt, Form: cluster.Replica, Original: true, ExpiresUnix: request.ExpiresUnix}
-	disk, err := s.findWritableDisk(ctx, original.Disk, info)
+	info := cluster.ShardInfo{Volume: request.Volume, Shard: writeReplica.Shard, Salt: request.Salt, Form: cluster.Replica, WriteReplica: true, ExpiresUnix: request.ExpiresUnix}
+	disk, err := s.findWritableDisk(ctx, writeReplica.Disk, info)
 	if err != nil {
 		return nil, err
 	}
@@ -61,9 +61,9 @@ func (s *Store) OpenAppend(ctx context.Context, request protocol.OpenAppendReque
 	}
 	created := make(chan error, 1)
 	go func() {
-		a.serveCopy(created)
+		a.serveShard(created)
 		disk.openVolumes.Release(1)
-		s.claims.endClaim(volume.Name{Volume: info.Volume, Copy: info.Copy}, a.stopWrites(errSinkClosed))
+		s.claims.endClaim(volume.Name{Volume: info.Volume, Shard: info.Shard}, a.stopWrites(errSinkClosed))
 	}()
 	select {
 	case err = <-created:
@@ -72,7 +72,7 @@ func (s *Store) OpenAppend(ctx context.Context, request protocol.OpenAppendReque
 		err = context.Cause(ctx)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("create copy %s of volume %s: %w", original.Copy, request.Volume, err)
+		return nil, fmt.Errorf("create copy %s of volume %s: %w", writeReplica.Shard, request.Volume, err)
 	}
 	return a, nil
 }
@@ -129,9 +129,9 @@ func (a *appender) releaseLocked(records []buffer.Ref) {
 	clear(records)
 }
 
-// serveCopy creates the copy, appends until the first failure, and closes the copy permanently.
-func (a *appender) serveCopy(created chan<- error) {
-	held, err := a.createCopy()
+// serveShard creates the shard, appends until the first failure, and closes the shard permanently.
+func (a *appender) serveShard(created chan<- error) {
+	shard, err := a.createShard()
 	if err != nil {
 		created <- addErrorCode(err)
 		return
@@ -141,47 +141,47 @@ func (a *appender) serveCopy(created chan<- error) {
 	a.mutex.Unlock()
 	created <- cause
 	if cause == nil {
-		if cause = a.commitBatches(held); !errors.Is(cause, errSinkClosed) {
+		if cause = a.commitBatches(shard); !errors.Is(cause, errSinkClosed) {
 			a.disk.logger.Info("copy takes no more appends", "volume", a.info.Volume, "error", cause)
 			a.observe(a.stopWrites(cause), cause)
 		}
 	}
-	if err := a.disk.trackWrite(held.EndAppends); err != nil {
+	if err := a.disk.trackWrite(shard.EndAppends); err != nil {
 		a.disk.logger.Warn("cannot write the final index; the next start scans the tail", "volume", a.info.Volume, "error", err)
 	}
-	a.disk.reporter.queueChange(held)
+	a.disk.reporter.queueChange(shard)
 }
 
-func (a *appender) createCopy() (*Copy, error) {
+func (a *appender) createShard() (*Shard, error) {
 	if err := a.disk.takeSpace(needle.Alignment, false); err != nil {
 		return nil, err
 	}
-	var created *volume.Copy
+	var created *volume.Shard
 	err := a.disk.trackWrite(func() (err error) {
-		created, err = a.disk.files.CreateOriginal(a.info)
+		created, err = a.disk.files.CreateWriteReplica(a.info)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return a.disk.mountCopy(created), nil
+	return a.disk.mountShard(created), nil
 }
 
 // commitBatches returns the reason for which the appends ended.
-func (a *appender) commitBatches(held *Copy) error {
+func (a *appender) commitBatches(shard *Shard) error {
 	var batch []buffer.Ref
 	for durableCount := cluster.Sequence(0); ; {
 		var err error
 		if batch, err = a.awaitBatch(batch[:0]); err != nil {
 			return err
 		}
-		durableCount, err = a.finishBatch(batch, a.writeBatch(held, durableCount, batch))
+		durableCount, err = a.finishBatch(batch, a.writeBatch(shard, durableCount, batch))
 		if err != nil {
 			return err
 		}
 		a.observe(durableCount, nil)
-		if held.NeedsExtent() && a.isQueueEmpty() {
-			if err := a.disk.trackWrite(held.AddExtent); err != nil {
+		if shard.NeedsExtent() && a.isQueueEmpty() {
+			if err := a.disk.trackWrite(shard.AddExtent); err != nil {
 				return addErrorCode(err)
 			}
 		}
@@ -212,7 +212,7 @@ func (a *appender) awaitBatch(batch []buffer.Ref) ([]buffer.Ref, error) {
 }
 
 // writeBatch verifies the records, whose sequence numbers must count up from first, and makes them durable.
-func (a *appender) writeBatch(held *Copy, first cluster.Sequence, batch []buffer.Ref) error {
+func (a *appender) writeBatch(shard *Shard, first cluster.Sequence, batch []buffer.Ref) error {
 	byteCount := 0
 	for index, record := range batch {
 		key := cluster.NeedleKey{Volume: a.info.Volume, Sequence: first + cluster.Sequence(index)}
@@ -233,7 +233,7 @@ func (a *appender) writeBatch(held *Copy, first cluster.Sequence, batch []buffer
 		return err
 	}
 	defer disk.Scheduler.BeginWrite().End()
-	if err := disk.measureSync(func() error { return held.Append(batch) }); err != nil {
+	if err := disk.measureSync(func() error { return shard.Append(batch) }); err != nil {
 		return err
 	}
 	disk.store.metrics.appends.Add(float64(len(batch)))
@@ -241,7 +241,7 @@ func (a *appender) writeBatch(held *Copy, first cluster.Sequence, batch []buffer
 	return nil
 }
 
-// finishBatch acknowledges a written batch, unless the copy was fenced or closed in the meantime.
+// finishBatch acknowledges a written batch, unless the shard was fenced or closed in the meantime.
 func (a *appender) finishBatch(batch []buffer.Ref, writeErr error) (cluster.Sequence, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

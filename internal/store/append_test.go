@@ -17,7 +17,7 @@ import (
 
 func TestAppendsAreAcknowledgedAfterOneSharedSync(t *testing.T) {
 	f := startFixture(t)
-	o := f.createOriginal(1, 0)
+	o := f.createWriteReplica(1, 0)
 	stalled := f.stallOperations(vfs.OpSync, volume.DataSuffix)
 	o.sendRecords(1)
 	f.waitUntilBlocked(stalled, 1)
@@ -40,7 +40,7 @@ func TestAcknowledgedNeedlesSurvivePowerLossAtEveryOperation(t *testing.T) {
 	}
 	f := startFixture(t)
 	f.waitUntilReady()
-	o := f.assignOriginal(1)
+	o := f.assignWriteReplica(1)
 	crashes := make(chan crash, 1000)
 	var seed atomic.Uint64
 	memory := f.memory
@@ -62,19 +62,19 @@ func TestAcknowledgedNeedlesSurvivePowerLossAtEveryOperation(t *testing.T) {
 	for len(crashes) > 0 {
 		crashed := <-crashes
 		f.restartOn(crashed.memory)
-		testimony := o.fenceCopy()
-		require.NotEqual(t, protocol.Authoritative, testimony.Testimony)
-		require.GreaterOrEqual(t, testimony.NeedleCount, crashed.acknowledgedCount)
-		for sequence := range testimony.NeedleCount {
+		lengthSource := o.fenceShard()
+		require.NotEqual(t, protocol.Authoritative, lengthSource.LengthSource)
+		require.GreaterOrEqual(t, lengthSource.NeedleCount, crashed.acknowledgedCount)
+		for sequence := range lengthSource.NeedleCount {
 			require.NoError(t, f.readNeedle(1, sequence))
 		}
 	}
 }
 
-func TestOriginalIsCreatedOnceAndOnlyInTheNamedProcess(t *testing.T) {
+func TestWriteReplicaIsCreatedOnceAndOnlyInTheNamedProcess(t *testing.T) {
 	f := startFixture(t)
-	o, unopened := f.createOriginal(1, 2), f.assignOriginal(2)
-	repeated := &original{fixture: f, request: o.request}
+	o, unopened := f.createWriteReplica(1, 2), f.assignWriteReplica(2)
+	repeated := &writeReplica{fixture: f, request: o.request}
 	require.Equal(t, errcode.Conflict, errcode.GetCode(repeated.openSink(t.Context())))
 	o.sendRecords(1)
 	require.NoError(t, o.awaitOutcome(), "the repeated request must not disturb the first")
@@ -87,7 +87,7 @@ func TestOriginalIsCreatedOnceAndOnlyInTheNamedProcess(t *testing.T) {
 	require.Empty(t, f.listFiles("/disk/volumes"))
 }
 
-func TestInvalidRecordClosesTheCopy(t *testing.T) {
+func TestInvalidRecordClosesTheShard(t *testing.T) {
 	next := cluster.NeedleKey{Volume: 1, Sequence: 2}
 	flipped := buildRecord(next)
 	flipped[70_000] ^= 1
@@ -102,10 +102,10 @@ func TestInvalidRecordClosesTheCopy(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t)
-			o := f.createOriginal(1, 2)
+			o := f.createWriteReplica(1, 2)
 			o.sendBytes(record)
 			require.Equal(t, errcode.Corrupt, errcode.GetCode(o.awaitOutcome()))
-			require.EqualValues(t, 2, f.awaitReport(o.request.Original.Copy).End)
+			require.EqualValues(t, 2, f.awaitReport(o.request.WriteReplica.Shard).End)
 			require.False(t, f.getDiskReport().Failed)
 		})
 	}
@@ -113,27 +113,27 @@ func TestInvalidRecordClosesTheCopy(t *testing.T) {
 
 func TestFailedSyncIsNeverRetried(t *testing.T) {
 	f := startFixture(t)
-	o := f.createOriginal(1, 2)
+	o := f.createWriteReplica(1, 2)
 	f.failOperations(vfs.OpSync, volume.DataSuffix)
 	o.sendRecords(1)
 	require.ErrorIs(t, o.awaitOutcome(), syscall.EIO)
 
 	f.hook.Store(nil)
 	o.sendRecords(1)
-	report := f.awaitReport(o.request.Original.Copy)
+	report := f.awaitReport(o.request.WriteReplica.Shard)
 	require.EqualValues(t, 2, report.End)
 	require.False(t, report.Open)
-	require.Equal(t, protocol.FenceResponse{Testimony: protocol.Authoritative, NeedleCount: 2}, o.fenceCopy())
+	require.Equal(t, protocol.FenceResponse{LengthSource: protocol.Authoritative, NeedleCount: 2}, o.fenceShard())
 	require.NoError(t, f.readNeedle(1, 1))
 	require.ErrorIs(t, f.readNeedle(1, 2), errcode.ErrNotHeld)
-	f.createOriginal(2, 1) // one error does not fail the disk
+	f.createWriteReplica(2, 1) // one error does not fail the disk
 }
 
 func TestHungDiskBoundsAppendMemoryAndOpenVolumes(t *testing.T) {
 	f := newFixture(t, "/disk")
 	f.options.Config.MaxOpenVolumes = 2
 	f.startStore()
-	o := f.createOriginal(1, 0)
+	o := f.createWriteReplica(1, 0)
 	stalled := f.stallOperations(vfs.OpSync, volume.DataSuffix)
 	o.sendRecords(1)
 	f.waitUntilBlocked(stalled, 1)
@@ -146,11 +146,11 @@ func TestHungDiskBoundsAppendMemoryAndOpenVolumes(t *testing.T) {
 
 	ctx, cancel := context.WithCancel(t.Context())
 	abandoned := make(chan error)
-	go func() { abandoned <- f.assignOriginal(2).openSink(ctx) }()
+	go func() { abandoned <- f.assignWriteReplica(2).openSink(ctx) }()
 	f.waitUntilBlocked(stalled, 2)
 	cancel()
 	require.ErrorIs(t, <-abandoned, context.Canceled)
-	require.Equal(t, errcode.Overloaded, errcode.GetCode(f.assignOriginal(3).openSink(t.Context())))
+	require.Equal(t, errcode.Overloaded, errcode.GetCode(f.assignWriteReplica(3).openSink(t.Context())))
 
 	stalled.resume()
 	require.Equal(t, errcode.Overloaded, errcode.GetCode(o.awaitOutcome()))

@@ -41,7 +41,7 @@ func newFixtureOnDisk(t testing.TB) *fixture {
 func BenchmarkCachedRead(b *testing.B) {
 	f := newFixtureOnDisk(b)
 	f.startStore()
-	f.createOriginal(1, 3)
+	f.createWriteReplica(1, 3)
 	require.NoError(b, f.readNeedle(1, 2))
 	for _, length := range []int{4 << 10, 150_000} {
 		request := protocol.ReadRequest{Needle: cluster.NeedleKey{Volume: 1, Sequence: 2}, Length: length}
@@ -49,8 +49,8 @@ func BenchmarkCachedRead(b *testing.B) {
 			measureParallel(b, func() (buffer.Ref, error) { return f.TryReadNeedle(request) })
 		})
 		b.Run(fmt.Sprintf("volume/%d", length), func(b *testing.B) {
-			held := f.ListCopies(1)[0]
-			measureParallel(b, func() (buffer.Ref, error) { return held.TryReadNeedle(2, 0, length) })
+			shard := f.ListShards(1)[0]
+			measureParallel(b, func() (buffer.Ref, error) { return shard.TryReadNeedle(2, 0, length) })
 		})
 	}
 }
@@ -98,7 +98,7 @@ func BenchmarkColdStart(b *testing.B) {
 
 	for run := range 4 {
 		for id := range cluster.VolumeID(crashedVolumeCount) {
-			require.NoError(b, os.Remove(filepath.Join(directory, volume.Name{Volume: id, Copy: 1}.String()+volume.IndexSuffix)))
+			require.NoError(b, os.Remove(filepath.Join(directory, volume.Name{Volume: id, Shard: 1}.String()+volume.IndexSuffix)))
 		}
 		evictFiles(b, f.options.DiskPaths[0])
 		f.Store, f.registry = nil, nil // frees the previous store before the baseline is taken
@@ -119,13 +119,13 @@ func BenchmarkColdStart(b *testing.B) {
 }
 
 func buildSmallRecord(key cluster.NeedleKey) buffer.Ref {
-	draft := needletest.NewDraft(fmt.Appendf(nil, "content of needle %d", key.Sequence), "")
-	defer draft.Release()
-	return draft.Bind(key, testSalt)
+	builder := needletest.NewRecordBuilder(fmt.Appendf(nil, "content of needle %d", key.Sequence), "")
+	defer builder.Release()
+	return builder.Bind(key, testSalt)
 }
 
 func writeSmallNeedles(files *volume.Disk, id cluster.VolumeID, needleCount cluster.Sequence) error {
-	created, err := files.CreateOriginal(cluster.CopyInfo{Volume: id, Copy: 1, Salt: testSalt, Original: true})
+	created, err := files.CreateWriteReplica(cluster.ShardInfo{Volume: id, Shard: 1, Salt: testSalt, WriteReplica: true})
 	if err != nil {
 		return err
 	}

@@ -46,11 +46,11 @@ func (s *Store) readFromMemory(held *heldVolume, request protocol.ReadRequest) (
 		}
 		record.Release()
 	}
-	return held.readCopies(request, (*Copy).readCached)
+	return held.readShards(request, (*Shard).readCached)
 }
 
 // tryReadAndPromote is TryReadNeedle that sometimes reads a whole record, if that adds few bytes, and caches it.
-func (c *Copy) tryReadAndPromote(request protocol.ReadRequest) (buffer.Ref, error) {
+func (c *Shard) tryReadAndPromote(request protocol.ReadRequest) (buffer.Ref, error) {
 	cache, sequence := c.Disk.store.cache, request.Needle.Sequence
 	if cache == nil || rand.N(promotionPeriod) != 0 {
 		return c.TryReadNeedle(sequence, request.Offset, request.Length)

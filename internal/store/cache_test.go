@@ -15,7 +15,7 @@ func TestRecordCacheServesAppendedAndPopularNeedles(t *testing.T) {
 	f := newFixture(t, "/disk")
 	f.options.Config.CacheSize = minCacheSize
 	f.startStore()
-	o := f.createOriginal(1, 2)
+	o := f.createWriteReplica(1, 2)
 	o.sendRecords(needleCount - 2)
 	require.NoError(t, o.awaitOutcome())
 	countDiskReads := func() float64 {
@@ -40,7 +40,7 @@ func TestRecordCacheOmitsAnAppendThatFailed(t *testing.T) {
 	f := newFixture(t, "/disk")
 	f.options.Config.CacheSize = minCacheSize
 	f.startStore()
-	o := f.createOriginal(1, 1)
+	o := f.createWriteReplica(1, 1)
 	f.failOperations(vfs.OpSync, o.getPath(""))
 	o.sendRecords(1)
 	require.Error(t, o.awaitOutcome())

@@ -9,7 +9,7 @@ import (
 	"github.com/mipic/haystore/internal/store/lease"
 )
 
-// catalog maps each volume to its copies on all disks and to its lease. Lookups take no lock.
+// catalog maps each volume to its shards on all disks and to its lease. Lookups take no lock.
 type catalog struct {
 	leases *lease.Client
 	// volumes maps cluster.VolumeID to *heldVolume.
@@ -18,12 +18,12 @@ type catalog struct {
 	mutex sync.Mutex
 }
 
-// heldVolume is a volume of which the store has a copy. It has several during a compaction or a move.
+// heldVolume is a volume of which the store has a shard. It has several during a compaction or a move.
 type heldVolume struct {
 	id    cluster.VolumeID
 	lease *lease.Volume
-	// copies is replaced, never modified. The newest copy is first, and damaged ones are last.
-	copies atomic.Pointer[[]*Copy]
+	// shards is replaced, never modified. The newest shard is first, and damaged ones are last.
+	shards atomic.Pointer[[]*Shard]
 	// readCount belongs to readRates.
 	readCount atomic.Uint32
 }
@@ -34,42 +34,42 @@ func (c *catalog) findVolume(id cluster.VolumeID) *heldVolume {
 	return held
 }
 
-func (c *catalog) addCopy(added *Copy) {
-	c.updateCopies(added, func(copies []*Copy) []*Copy { return slices.Insert(copies, 0, added) })
+func (c *catalog) addShard(added *Shard) {
+	c.updateShards(added, func(shards []*Shard) []*Shard { return slices.Insert(shards, 0, added) })
 }
 
-func (c *catalog) removeCopy(removed *Copy) {
-	c.updateCopies(removed, func(copies []*Copy) []*Copy {
-		return slices.DeleteFunc(copies, func(held *Copy) bool { return held == removed })
+func (c *catalog) removeShard(removed *Shard) {
+	c.updateShards(removed, func(shards []*Shard) []*Shard {
+		return slices.DeleteFunc(shards, func(shard *Shard) bool { return shard == removed })
 	})
 }
 
-func (c *catalog) demoteCopy(damaged *Copy) {
-	c.updateCopies(damaged, func(copies []*Copy) []*Copy {
-		if index := slices.Index(copies, damaged); index >= 0 {
-			return append(slices.Delete(copies, index, index+1), damaged)
+func (c *catalog) demoteShard(damaged *Shard) {
+	c.updateShards(damaged, func(shards []*Shard) []*Shard {
+		if index := slices.Index(shards, damaged); index >= 0 {
+			return append(slices.Delete(shards, index, index+1), damaged)
 		}
-		return copies
+		return shards
 	})
 }
 
-// updateCopies changes the list of subject's volume. The volume is leased for as long as the list is not empty.
-func (c *catalog) updateCopies(subject *Copy, update func([]*Copy) []*Copy) {
+// updateShards changes the list of subject's volume. The volume is leased for as long as the list is not empty.
+func (c *catalog) updateShards(subject *Shard, update func([]*Shard) []*Shard) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	id := subject.GetInfo().Volume
 	held := c.findVolume(id)
 	if held == nil {
-		if copies := update(nil); len(copies) > 0 {
+		if shards := update(nil); len(shards) > 0 {
 			held = &heldVolume{id: id, lease: c.leases.AcquireVolume(id)}
-			held.copies.Store(&copies)
+			held.shards.Store(&shards)
 			c.volumes.Store(id, held)
 		}
 		return
 	}
-	copies := update(slices.Clone(*held.copies.Load()))
-	held.copies.Store(&copies)
-	if len(copies) == 0 {
+	shards := update(slices.Clone(*held.shards.Load()))
+	held.shards.Store(&shards)
+	if len(shards) == 0 {
 		c.volumes.Delete(id)
 		c.leases.ReleaseVolume(held.lease)
 	}

@@ -11,15 +11,15 @@ import (
 // maxEndedClaims bounds the table to about 2 MB. Older claims are forgotten.
 const maxEndedClaims = 1 << 14
 
-// claimTable orders the creation of each copy against fences and removal orders, so that a copy is created at
-// most once and never after either. Requests to create a copy name one process, so the table need not outlive
+// claimTable orders the creation of each shard against fences and removal orders, so that a shard is created at
+// most once and never after either. Requests to create a shard name one process, so the table need not outlive
 // the process.
 //
-// For a volume as old as that of a forgotten claim, the store acts like a restarted one: it creates no original, and
+// For a volume as old as that of a forgotten claim, the store acts like a restarted one: it creates no write replica, and
 // answers a fence only from its files. It does admit builds, because a late one costs only space.
 type claimTable struct {
 	mutex  sync.Mutex
-	claims map[cluster.CopyID]claim
+	claims map[cluster.ShardID]claim
 	// ended lists the claims without a writer, oldest first.
 	ended []volume.Name
 	// forgottenEnds has, for each incarnation, one more than the highest volume counter of a forgotten claim.
@@ -30,16 +30,16 @@ type claimTable struct {
 }
 
 type claim struct {
-	// writer is set from before the copy's file is created until the last write to it has returned.
-	writer copyWriter
+	// writer is set from before the shard's file is created until the last write to it has returned.
+	writer shardWriter
 	// acknowledgedCount is the final result of stopWrites, once writer is nil.
 	acknowledgedCount cluster.Sequence
 	// isForgotten means that acknowledgedCount is unknown.
 	isForgotten bool
 }
 
-// copyWriter is an append stream or a build.
-type copyWriter interface {
+// shardWriter is an append stream or a build.
+type shardWriter interface {
 	// stopWrites does not wait for the disk. It returns the number of needles that were acknowledged, which
 	// never rises afterwards. It may be repeated.
 	stopWrites(cause error) (acknowledgedCount cluster.Sequence)
@@ -48,20 +48,20 @@ type copyWriter interface {
 var errStoreClosed = errcode.Errorf(errcode.Unavailable, "store is shutting down")
 
 func newClaimTable() *claimTable {
-	return &claimTable{claims: map[cluster.CopyID]claim{}, forgottenEnds: map[cluster.Incarnation]uint64{}}
+	return &claimTable{claims: map[cluster.ShardID]claim{}, forgottenEnds: map[cluster.Incarnation]uint64{}}
 }
 
-// beginClaim admits the only writer of a copy, which must call endClaim.
-func (t *claimTable) beginClaim(info cluster.CopyInfo, writer copyWriter) error {
+// beginClaim admits the only writer of a shard, which must call endClaim.
+func (t *claimTable) beginClaim(info cluster.ShardInfo, writer shardWriter) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.isClosed {
 		return errStoreClosed
 	}
-	if _, exists := t.claims[info.Copy]; exists || info.Original && t.mayBeForgotten(info.Volume) {
-		return errcode.Errorf(errcode.Conflict, "copy %s was already created, fenced or removed, or its volume is too old", info.Copy)
+	if _, exists := t.claims[info.Shard]; exists || info.WriteReplica && t.mayBeForgotten(info.Volume) {
+		return errcode.Errorf(errcode.Conflict, "copy %s was already created, fenced or removed, or its volume is too old", info.Shard)
 	}
-	t.claims[info.Copy] = claim{writer: writer}
+	t.claims[info.Shard] = claim{writer: writer}
 	t.writers.Add(1)
 	return nil
 }
@@ -73,12 +73,12 @@ func (t *claimTable) endClaim(name volume.Name, acknowledgedCount cluster.Sequen
 	t.writers.Done()
 }
 
-// revokeClaim stops the copy's writer, or prevents it if there has been none. If the result has a writer, a write may
+// revokeClaim stops the shard's writer, or prevents it if there has been none. If the result has a writer, a write may
 // still be in progress.
 func (t *claimTable) revokeClaim(name volume.Name, cause error) claim {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	current, exists := t.claims[name.Copy]
+	current, exists := t.claims[name.Shard]
 	switch {
 	case current.writer != nil:
 		current.acknowledgedCount = current.writer.stopWrites(cause)
@@ -94,11 +94,11 @@ func (t *claimTable) mayBeForgotten(id cluster.VolumeID) bool {
 }
 
 func (t *claimTable) recordEnd(name volume.Name, ended claim) {
-	t.claims[name.Copy], t.ended = ended, append(t.ended, name)
+	t.claims[name.Shard], t.ended = ended, append(t.ended, name)
 	if len(t.ended) > maxEndedClaims {
 		oldest := t.ended[0]
 		t.ended = t.ended[1:]
-		delete(t.claims, oldest.Copy)
+		delete(t.claims, oldest.Shard)
 		incarnation := oldest.Volume.GetIncarnation()
 		t.forgottenEnds[incarnation] = max(t.forgottenEnds[incarnation], oldest.Volume.GetCounter()+1)
 	}

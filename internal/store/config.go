@@ -17,7 +17,7 @@ type Config struct {
 	// CacheSize bounds the record cache, as does a third of the node's memory limit. Appends then bypass the page
 	// cache. A size below 64 MiB leaves all caching to the kernel.
 	CacheSize units.Bytes `toml:"cache_size"`
-	// ReserveFraction of a disk, but at most MaxReserve, is kept free of appends and of incoming copies, so that
+	// ReserveFraction of a disk, but at most MaxReserve, is kept free of appends and of incoming shards, so that
 	// a full disk can still compact its volumes. The reserve should exceed the size of a volume.
 	ReserveFraction float64     `toml:"reserve_fraction"`
 	MaxReserve      units.Bytes `toml:"max_reserve"`
@@ -25,7 +25,7 @@ type Config struct {
 	// thread. Further reads are refused as overloaded.
 	MaxPendingReads     int         `toml:"max_pending_reads"`
 	MaxPendingReadBytes units.Bytes `toml:"max_pending_read_bytes"`
-	// MaxOpenVolumes bounds the copies that take appends, and MaxPendingAppendBytes their unsynced records.
+	// MaxOpenVolumes bounds the shards that take appends, and MaxPendingAppendBytes their unsynced records.
 	MaxOpenVolumes        int            `toml:"max_open_volumes"`
 	MaxPendingAppendBytes units.Bytes    `toml:"max_pending_append_bytes"`
 	Background            iosched.Config `toml:"background"`

@@ -27,7 +27,7 @@ func TestStoreServesMoreShardsThanItHasDescriptors(t *testing.T) {
 	f.options.FS = vfs.OS{}
 	f.startStore()
 	for id := range cluster.VolumeID(descriptorLimit) {
-		f.createOriginal(id+1, 1).closeAndAwaitReport()
+		f.createWriteReplica(id+1, 1).closeAndAwaitReport()
 	}
 	for id := range cluster.VolumeID(descriptorLimit) {
 		require.NoError(t, f.readNeedle(id+1, 0))

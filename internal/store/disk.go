@@ -36,12 +36,12 @@ type Disk struct {
 	logger *slog.Logger
 	lock   io.Closer
 	files  *volume.Disk
-	// mounted is closed once every copy that the disk held at start is in copies or unreadable.
+	// mounted is closed once every shard that the disk held at start is in shards or unreadable.
 	mounted chan struct{}
 	// released is closed when the store stops using the disk. taskMutex is read-locked by each task that still does.
 	released  chan struct{}
 	taskMutex sync.RWMutex
-	// lastOpenedAt is the clock.Instant at which the disk, or its latest copy, was opened.
+	// lastOpenedAt is the clock.Instant at which the disk, or its latest shard, was opened.
 	lastOpenedAt atomic.Int64
 	// isClone is set while another disk has the same ID. claimedID is that ID, if this store had to derive another.
 	isClone   atomic.Bool
@@ -60,10 +60,10 @@ type Disk struct {
 
 	// mutex is never held during I/O.
 	mutex  sync.Mutex
-	copies map[volume.Name]*Copy
-	// unreadable has the error of each copy whose files exist but did not open.
+	shards map[volume.Name]*Shard
+	// unreadable has the error of each shard whose files exist but did not open.
 	unreadable map[volume.Name]error
-	// mountMutex orders the replacement of a reopened copy with its unmounting. It is never held during I/O.
+	// mountMutex orders the replacement of a reopened shard with its unmounting. It is never held during I/O.
 	mountMutex sync.Mutex
 }
 
@@ -77,10 +77,10 @@ func (s *Store) openDisk(fileSystem vfs.FS, path string) (*Disk, error) {
 		ID: locked.id, Path: path, FS: fileSystem, Scheduler: iosched.New(s.config.Background, s.getCPULoad),
 		store: s, logger: logger, lock: locked.lock, auditPermit: make(chan struct{}, 1),
 		mounted: make(chan struct{}), released: make(chan struct{}), monitorWakeup: wakeup.NewSignal(),
-		copies: map[volume.Name]*Copy{}, unreadable: map[volume.Name]error{},
+		shards: map[volume.Name]*Shard{}, unreadable: map[volume.Name]error{},
 	}
 	d.files = d.newVolumeDisk()
-	d.reporter = reporter{disk: d, wakeup: wakeup.NewSignal(), changed: map[*Copy]struct{}{}}
+	d.reporter = reporter{disk: d, wakeup: wakeup.NewSignal(), changed: map[*Shard]struct{}{}}
 	d.pendingReads.Limit, d.pendingReadBytes.Limit = int64(s.config.MaxPendingReads), int64(s.config.MaxPendingReadBytes)
 	d.openVolumes.Limit, d.pendingAppendBytes.Limit = int64(s.config.MaxOpenVolumes), int64(s.config.MaxPendingAppendBytes)
 	if locked.isRelabeled {
@@ -101,7 +101,7 @@ func (d *Disk) runLoops(ctx context.Context) {
 	defer loops.Wait()
 	loops.Go(func() { d.monitorDisk(ctx) })
 	d.loadTombstones()
-	if d.mountCopies(ctx) != nil {
+	if d.mountShards(ctx) != nil {
 		return
 	}
 	loops.Go(func() { d.tombstones.saveChanges(ctx) })
@@ -112,8 +112,8 @@ func (d *Disk) runLoops(ctx context.Context) {
 
 func (d *Disk) closeFiles() error {
 	var errs []error
-	for _, held := range d.ListCopies() {
-		errs = append(errs, held.Close())
+	for _, shard := range d.ListShards() {
+		errs = append(errs, shard.Close())
 	}
 	if d.tombstones.file != nil {
 		d.tombstones.file.Close()
@@ -121,7 +121,7 @@ func (d *Disk) closeFiles() error {
 	return errors.Join(append(errs, d.lock.Close())...)
 }
 
-// AwaitMount returns once the store has opened every copy on the disk.
+// AwaitMount returns once the store has opened every shard on the disk.
 func (d *Disk) AwaitMount(ctx context.Context) error {
 	select {
 	case <-d.mounted:
@@ -133,17 +133,17 @@ func (d *Disk) AwaitMount(ctx context.Context) error {
 
 func (d *Disk) isMounted() bool { return isClosed(d.mounted) }
 
-// ListCopies returns the mounted copies in no particular order.
-func (d *Disk) ListCopies() []*Copy {
+// ListShards returns the mounted shards in no particular order.
+func (d *Disk) ListShards() []*Shard {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return slices.Collect(maps.Values(d.copies))
+	return slices.Collect(maps.Values(d.shards))
 }
 
-func (d *Disk) findCopy(name volume.Name) *Copy {
+func (d *Disk) findShard(name volume.Name) *Shard {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.copies[name]
+	return d.shards[name]
 }
 
 func (d *Disk) isUnreadable(name volume.Name) bool {

@@ -69,23 +69,23 @@ func (s *Store) confirmDisk(ctx context.Context, expected protocol.RecordedDisk)
 	}
 }
 
-// checkFiles compares the disk's directory with the mounted copies, and those with the site's records.
+// checkFiles compares the disk's directory with the mounted shards, and those with the site's records.
 func (d *Disk) checkFiles(recorded protocol.RecordedDisk) protocol.DiskConfirmation {
 	otherFiles, err := d.listOtherFiles()
 	if err != nil {
 		d.RecordError(err)
 		return protocol.DiskConfirmation{Problem: fmt.Sprintf("its disk cannot be listed: %v", err)}
 	}
-	for _, held := range d.ListCopies() {
-		// A removal unmounts the copy before it unlinks the file.
-		if err := held.checkFileSize(); err != nil && !isResourceShortage(err) && d.findCopy(held.getName()) == held {
-			held.MarkDamaged(err)
+	for _, shard := range d.ListShards() {
+		// A removal unmounts the shard before it unlinks the file.
+		if err := shard.checkFileSize(); err != nil && !isResourceShortage(err) && d.findShard(shard.getName()) == shard {
+			shard.MarkDamaged(err)
 		}
 	}
 	inventory := d.listInventory()
 	for index, report := range inventory {
 		// This report is not committed, because a recorded damage flag is permanent and the repair in place may succeed.
-		if held := d.findCopy(volume.Name{Volume: report.Info.Volume, Copy: report.Info.Copy}); held != nil && held.awaitsRepair() {
+		if shard := d.findShard(volume.Name{Volume: report.Info.Volume, Shard: report.Info.Shard}); shard != nil && shard.awaitsRepair() {
 			inventory[index].Damaged = true
 		}
 	}
@@ -93,12 +93,12 @@ func (d *Disk) checkFiles(recorded protocol.RecordedDisk) protocol.DiskConfirmat
 }
 
 // awaitsRepair reports whether the shard has known damage that has not been patched yet.
-func (c *Copy) awaitsRepair() bool {
+func (c *Shard) awaitsRepair() bool {
 	return c.repairCount.Load() > 0 || slices.ContainsFunc(c.ListBadNeedles(), c.NeedsNeedle)
 }
 
 // checkFileSize detects a data file that was removed or truncated under the running store.
-func (c *Copy) checkFileSize() error {
+func (c *Shard) checkFileSize() error {
 	state := c.GetState()
 	sizeBytes, err := c.Disk.FS.GetSize(filepath.Join(c.Disk.Path, volumesDirectoryName, c.getName().String()+volume.DataSuffix))
 	// The needles of a file that was already short at the mount are being repaired in place.

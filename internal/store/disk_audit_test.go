@@ -14,11 +14,11 @@ import (
 )
 
 // startAuditFixture returns a store with one closed replica, and a function that audits its disk against that state.
-func startAuditFixture(t *testing.T) (*fixture, *original, func() protocol.DiskConfirmation) {
+func startAuditFixture(t *testing.T) (*fixture, *writeReplica, func() protocol.DiskConfirmation) {
 	f := startFixture(t)
-	o := f.createOriginal(1, 3)
+	o := f.createWriteReplica(1, 3)
 	recorded := protocol.RecordedDisk{Disk: f.getDiskReport().Disk, Digest: &metadata.InventoryDigest{}}
-	recorded.Digest.AddCopy(o.closeAndAwaitReport())
+	recorded.Digest.AddShard(o.closeAndAwaitReport())
 	f.waitUntilReady()
 	auditDisk := func() protocol.DiskConfirmation {
 		response, err := f.confirmShards(t.Context(), protocol.ConfirmShardsRequest{Process: f.node.Process, Disks: []protocol.RecordedDisk{recorded}})
@@ -39,7 +39,7 @@ func TestAuditFindsAFileThatChangedUnderTheRunningStore(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f, o, auditDisk := startAuditFixture(t)
 			require.NoError(t, changeFile(f.memory, o.getPath(volume.DataSuffix)))
-			reports := auditDisk().Copies
+			reports := auditDisk().Shards
 			require.Len(t, reports, 1)
 			require.True(t, reports[0].Damaged)
 		})
@@ -53,18 +53,18 @@ func TestAuditDoesNotCountAShardThatWasShortAtTheMount(t *testing.T) {
 	require.NoError(t, vfs.WriteFileAtomically(f.memory, o.getPath(volume.DataSuffix), contents[:4096]))
 	f.restartAfterPowerLoss()
 	f.waitUntilReady()
-	reports := auditDisk().Copies
+	reports := auditDisk().Shards
 	require.Len(t, reports, 1)
 	require.True(t, reports[0].Damaged)
-	require.False(t, f.ListCopies(1)[0].IsDamaged(), "it can still be patched")
+	require.False(t, f.ListShards(1)[0].IsDamaged(), "it can still be patched")
 }
 
 func TestAuditDoesNotCountAShardDuringItsRepair(t *testing.T) {
 	f, _, auditDisk := startAuditFixture(t)
-	endRepair := f.ListCopies(1)[0].BeginRepair()
-	require.True(t, auditDisk().Copies[0].Damaged)
+	endRepair := f.ListShards(1)[0].BeginRepair()
+	require.True(t, auditDisk().Shards[0].Damaged)
 	endRepair()
-	require.Empty(t, auditDisk().Copies)
+	require.Empty(t, auditDisk().Shards)
 }
 
 func TestAuditListsForeignFiles(t *testing.T) {

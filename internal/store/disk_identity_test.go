@@ -47,7 +47,7 @@ func TestIdentityOfTheFirstReleaseGetsAChecksum(t *testing.T) {
 
 func TestDiskWithoutAnIntactIdentityServesItsShards(t *testing.T) {
 	f := startFixture(t)
-	f.createOriginal(1, 1)
+	f.createWriteReplica(1, 1)
 	f.stop()
 	f.writeFile("/disk", identityFileName, "")
 	require.NoError(t, f.memory.Remove("/disk/"+identityBackupFileName))
@@ -58,7 +58,7 @@ func TestDiskWithoutAnIntactIdentityServesItsShards(t *testing.T) {
 
 func TestDiskThatRefusesEveryWriteOpensAndServes(t *testing.T) {
 	f := startFixture(t)
-	f.createOriginal(1, 1)
+	f.createWriteReplica(1, 1)
 	f.stop()
 	require.NoError(t, f.memory.Remove("/disk/"+identityBackupFileName))
 	f.setHook(func(operation vfs.Operation) error {
@@ -76,7 +76,7 @@ func TestDiskThatRefusesEveryWriteOpensAndServes(t *testing.T) {
 func TestStaleCloneInTheSameNodeHidesNoShard(t *testing.T) {
 	f := startFixture(t)
 	id := f.getDiskReport().Disk
-	f.createOriginal(1, 1)
+	f.createWriteReplica(1, 1)
 	f.stop()
 	f.writeFile("/clone", identityFileName, string(encodeDiskIdentity(f.options.Directory.Client.GetIdentity(), id)))
 	f.options.DiskPaths = []string{"/clone", "/disk"}
@@ -131,7 +131,7 @@ func TestEmptyMountPointIsNotFormatted(t *testing.T) {
 
 	f.options.FS = mountedFS{f.memory, "/srv/disk"}
 	f.startStore()
-	f.createOriginal(1, 1)
+	f.createWriteReplica(1, 1)
 }
 
 func FuzzParseRegistry(f *testing.F) {

@@ -152,10 +152,10 @@ func (s *Store) releaseDisk(_ context.Context, request protocol.ReleaseDiskReque
 	}
 	s.setDisks(slices.DeleteFunc(slices.Clone(s.ListDisks()), func(other *Disk) bool { return other == disk }))
 	close(disk.released)
-	for _, held := range disk.ListCopies() {
-		s.catalog.removeCopy(held)
-		if held.GetState().IsOpen {
-			s.claims.revokeClaim(held.getName(), disk.checkWritable())
+	for _, shard := range disk.ListShards() {
+		s.catalog.removeShard(shard)
+		if shard.GetState().IsOpen {
+			s.claims.revokeClaim(shard.getName(), disk.checkWritable())
 		}
 	}
 	go disk.closeAfterRelease()

@@ -24,7 +24,7 @@ func (f *fixture) releaseLastDisk() {
 
 func TestHungDiskIsReleasedAtOnceAndKeepsItsShards(t *testing.T) {
 	f := startFixture(t)
-	o := f.createOriginal(1, 1)
+	o := f.createWriteReplica(1, 1)
 	stalled := f.stallOperations(vfs.OpWrite, volume.DataSuffix)
 	o.sendRecords(1)
 	f.waitUntilBlocked(stalled, 1)

@@ -24,7 +24,7 @@ type diskSpace struct {
 	refusesWrites atomic.Bool
 }
 
-// getFreeBytes returns the space that appends and incoming copies may use. It is negative within the reserve.
+// getFreeBytes returns the space that appends and incoming shards may use. It is negative within the reserve.
 func (s *diskSpace) getFreeBytes() int64 { return s.availableBytes.Load() - s.reserveBytes.Load() }
 
 // describeProblem says why a disk takes no new files although it has free bytes.

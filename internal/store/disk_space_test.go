@@ -51,7 +51,7 @@ func TestDiskOverItsQuotaReportsAProblemUntilItCanCreateAFile(t *testing.T) {
 		}
 		return nil
 	})
-	if o := f.assignOriginal(1); o.openSink(t.Context()) == nil {
+	if o := f.assignWriteReplica(1); o.openSink(t.Context()) == nil {
 		o.sendRecords(1)
 		require.Error(t, o.awaitOutcome())
 	}
@@ -75,7 +75,7 @@ func TestSharedFileSystemIsReportedAndCountedOnce(t *testing.T) {
 
 func TestSlowReadsStartProbes(t *testing.T) {
 	f := startFixture(t)
-	f.createOriginal(1, 1)
+	f.createWriteReplica(1, 1)
 	f.waitUntilReady()
 	stalled := f.stallOperations(vfs.OpRead, volume.DataSuffix)
 	var reading sync.WaitGroup

@@ -71,7 +71,7 @@ func TestUnknownDirectoryIsRefusedUntouched(t *testing.T) {
 			f.options.DiskPaths = append(f.options.DiskPaths, "/disk")
 			f.startStore()
 			require.Len(t, f.GetNode().Disks, 1)
-			f.createOriginal(1, 1)
+			f.createWriteReplica(1, 1)
 			require.Equal(t, []string{test.fileName}, f.listFiles("/foreign"))
 		})
 	}
@@ -110,30 +110,30 @@ func TestInterruptedFormatIsCompleted(t *testing.T) {
 
 func TestCloneOfAnotherNodesDiskTakesNoWritesAndLosesNoShard(t *testing.T) {
 	f := startFixture(t)
-	o := f.createOriginal(1, 2)
+	o := f.createWriteReplica(1, 2)
 	f.restartAfterPowerLoss()
 	f.exchangeHeartbeat(protocol.HeartbeatResponse{ClonedDisks: f.node.Disks, InventoryNeeded: f.node.Disks})
 	require.ErrorContains(t, f.tryRemoval(o.getRemovalOrder()), "has a clone")
-	require.ErrorContains(t, f.assignOriginal(2).openSink(t.Context()), "another disk has too")
-	require.Equal(t, protocol.FenceResponse{Testimony: protocol.Restarted, NeedleCount: 2}, o.fenceCopy())
+	require.ErrorContains(t, f.assignWriteReplica(2).openSink(t.Context()), "another disk has too")
+	require.Equal(t, protocol.FenceResponse{LengthSource: protocol.Restarted, NeedleCount: 2}, o.fenceShard())
 
 	require.Len(t, f.fetchInventory(), 1, "after the other node has gone")
-	f.createOriginal(2, 1)
+	f.createWriteReplica(2, 1)
 }
 
-func TestUnreadableCopyIsReportedAsDamaged(t *testing.T) {
+func TestUnreadableShardIsReportedAsDamaged(t *testing.T) {
 	f := startFixture(t)
-	broken, intact := f.createOriginal(1, 2), f.createOriginal(2, 2)
+	broken, intact := f.createWriteReplica(1, 2), f.createWriteReplica(2, 2)
 	f.stop()
 	for _, suffix := range []string{volume.DataSuffix, volume.IndexSuffix} {
 		require.NoError(t, vfs.WriteFileAtomically(f.memory, broken.getPath(suffix), make([]byte, 8192)))
 	}
 	f.startStore()
 	require.Len(t, f.fetchInventory(), 2)
-	require.True(t, f.awaitReport(broken.request.Original.Copy).Damaged)
-	require.False(t, f.awaitReport(intact.request.Original.Copy).Damaged)
+	require.True(t, f.awaitReport(broken.request.WriteReplica.Shard).Damaged)
+	require.False(t, f.awaitReport(intact.request.WriteReplica.Shard).Damaged)
 	require.ErrorIs(t, f.readNeedle(1, 0), errcode.ErrNotHeld)
-	require.Equal(t, protocol.FenceResponse{Testimony: protocol.Restarted}, broken.fenceCopy())
+	require.Equal(t, protocol.FenceResponse{LengthSource: protocol.Restarted}, broken.fenceShard())
 	require.NoError(t, f.readNeedle(2, 0))
 
 	require.Len(t, f.listFiles("/disk/volumes"), 4, "only an order removes it")
@@ -143,7 +143,7 @@ func TestUnreadableCopyIsReportedAsDamaged(t *testing.T) {
 
 func TestNeedlesMissingAtMountAreQueuedForRepair(t *testing.T) {
 	f := startFixture(t)
-	o := f.createOriginal(1, 3)
+	o := f.createWriteReplica(1, 3)
 	f.stop()
 	file, err := f.memory.Open(o.getPath(volume.DataSuffix), vfs.ReadWrite)
 	require.NoError(t, err)
@@ -157,12 +157,12 @@ func TestNeedlesMissingAtMountAreQueuedForRepair(t *testing.T) {
 	require.Equal(t, errcode.Corrupt, errcode.GetCode(f.readNeedle(1, 2)))
 }
 
-func TestMountIsParallelAndServesEachCopyAsSoonAsItIsOpen(t *testing.T) {
+func TestMountIsParallelAndServesEachShardAsSoonAsItIsOpen(t *testing.T) {
 	f := startFixture(t)
 	for id := range cluster.VolumeID(9) {
-		f.createOriginal(0xf0+id, 1)
+		f.createWriteReplica(0xf0+id, 1)
 	}
-	f.createOriginal(0x100, 1)
+	f.createWriteReplica(0x100, 1)
 	f.stop()
 	stalled := f.stallOperations(vfs.OpRead, "/00000000000000f")
 	f.startStore()
@@ -182,7 +182,7 @@ func TestUnlistableDiskSendsNoInventoryAndDoesNotStopTheOthers(t *testing.T) {
 	f.failOperations(vfs.OpListDirectory, "/broken/volumes")
 	f.startStore()
 	f.exchangeHeartbeat(protocol.HeartbeatResponse{InventoryNeeded: f.node.Disks})
-	f.createOriginal(1, 1)
+	f.createWriteReplica(1, 1)
 	f.waitUntilReady()
 	require.True(t, f.exchangeHeartbeat(protocol.HeartbeatResponse{}).Disks[1].Failed)
 	for _, report := range f.directories[0].listReports() {
@@ -195,39 +195,39 @@ func TestFullDiskKeepsItsReserveForCompactionAndRecovers(t *testing.T) {
 	f.memory.SetCapacity(8 << 20)
 	f.options.Config.ReserveFraction = 0.25
 	f.startStore()
-	o := f.createOriginal(1, 0)
+	o := f.createWriteReplica(1, 0)
 	var err error
 	for err == nil {
 		o.sendRecords(1)
 		err = o.awaitOutcome()
 	}
 	require.Equal(t, errcode.NoSpace, errcode.GetCode(err))
-	require.InDelta(t, 6<<20, f.awaitReport(o.request.Original.Copy).SizeBytes, 300_000)
+	require.InDelta(t, 6<<20, f.awaitReport(o.request.WriteReplica.Shard).SizeBytes, 300_000)
 	require.Less(t, f.getDiskReport().FreeBytes, int64(300_000))
 	require.False(t, f.getDiskReport().Failed)
 	require.NoError(t, f.readNeedle(1, 0))
 
-	_, err = f.BeginBuild(t.Context(), f.disks[0].ID, cluster.CopyInfo{Volume: 2, Copy: 2}, 1<<20, nil)
+	_, err = f.BeginBuild(t.Context(), f.disks[0].ID, cluster.ShardInfo{Volume: 2, Shard: 2}, 1<<20, nil)
 	require.Equal(t, errcode.NoSpace, errcode.GetCode(err), "an incoming copy may not use the reserve")
 	compaction, _ := f.beginReplica(f.disks[0], 1, 3, 1)
-	require.Equal(t, errcode.NoSpace, errcode.GetCode(f.assignOriginal(3).openSink(t.Context())))
+	require.Equal(t, errcode.NoSpace, errcode.GetCode(f.assignWriteReplica(3).openSink(t.Context())))
 	_, err = compaction.Commit()
 	require.NoError(t, err)
 	f.inspectAndRemove(o.getRemovalOrder())
 
 	require.Greater(t, f.getDiskReport().FreeBytes, int64(5<<20))
-	f.createOriginal(4, 10)
+	f.createWriteReplica(4, 10)
 }
 
 func TestDiskWithPersistentErrorsFailsButStillServesReads(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
-	o := f.createOriginal(1, 1)
+	o := f.createWriteReplica(1, 1)
 	f.failOperations(vfs.OpSync, "/disk/")
 	o.sendRecords(1)
 	require.Error(t, o.awaitOutcome())
 	f.waitUntil("the disk fails", func() bool { return f.getDiskReport().Failed })
-	require.ErrorContains(t, f.assignOriginal(2).openSink(t.Context()), "has failed")
+	require.ErrorContains(t, f.assignWriteReplica(2).openSink(t.Context()), "has failed")
 	require.NoError(t, f.readNeedle(1, 0))
 }
 
@@ -279,7 +279,7 @@ func TestConfigValidationNamesEveryBadKey(t *testing.T) {
 
 func TestLongScanDoesNotLookLikeAHungDisk(t *testing.T) {
 	f := startFixture(t)
-	o := f.createOriginal(1, 150)
+	o := f.createWriteReplica(1, 150)
 	f.stop()
 	require.NoError(t, f.memory.Remove(o.getPath(volume.IndexSuffix)))
 	reads, resumed := make(chan clock.Instant), make(chan struct{})

@@ -27,7 +27,7 @@ type fakeDirectory struct {
 	sessions map[uint64]map[cluster.VolumeID]uint64
 	// sentCount counts the tombstones in all responses.
 	sentCount     int
-	reports       []protocol.ReportCopiesRequest
+	reports       []protocol.ReportShardsRequest
 	rejectReports int
 }
 
@@ -43,7 +43,7 @@ func newFakeDirectory() *fakeDirectory {
 func (f *fakeDirectory) registerHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.RenewLease, f.renewLease)
 	rpc.Handle(server, protocol.AwaitTombstones, f.awaitTombstones)
-	rpc.Handle(server, protocol.ReportCopies, f.reportCopies)
+	rpc.Handle(server, protocol.ReportShards, f.reportShards)
 	rpc.Handle(server, protocol.DeleteNeedles, func(_ context.Context, request protocol.DeleteNeedlesRequest) (protocol.DeleteNeedlesResponse, error) {
 		for _, key := range request.Needles {
 			f.deleteNeedles(key.Volume, uint32(key.Sequence))
@@ -123,7 +123,7 @@ func (f *fakeDirectory) awaitTombstones(ctx context.Context, request protocol.Aw
 	return response, nil
 }
 
-func (f *fakeDirectory) reportCopies(_ context.Context, request protocol.ReportCopiesRequest) (protocol.Empty, error) {
+func (f *fakeDirectory) reportShards(_ context.Context, request protocol.ReportShardsRequest) (protocol.Empty, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.rejectReports > 0 {
@@ -134,16 +134,16 @@ func (f *fakeDirectory) reportCopies(_ context.Context, request protocol.ReportC
 	return protocol.Empty{}, nil
 }
 
-func (f *fakeDirectory) listReports() (reports []protocol.ReportCopiesRequest) {
+func (f *fakeDirectory) listReports() (reports []protocol.ReportShardsRequest) {
 	f.runLocked(func() { reports = slices.Clone(f.reports) })
 	return reports
 }
 
-// findLastReport returns nil if the copy was never reported.
-func (f *fakeDirectory) findLastReport(id cluster.CopyID) (last *metadata.CopyReport) {
+// findLastReport returns nil if the shard was never reported.
+func (f *fakeDirectory) findLastReport(id cluster.ShardID) (last *metadata.ShardReport) {
 	for _, request := range f.listReports() {
-		for _, report := range request.Copies {
-			if report.Info.Copy == id {
+		for _, report := range request.Shards {
+			if report.Info.Shard == id {
 				last = &report
 			}
 		}

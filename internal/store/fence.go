@@ -10,31 +10,31 @@ import (
 
 var errFenced = errcode.Errorf(errcode.Conflict, "copy is fenced")
 
-// fenceCopy serves protocol.FenceCopy.
-func (s *Store) fenceCopy(ctx context.Context, request protocol.FenceRequest) (protocol.FenceResponse, error) {
-	disk := s.FindDisk(request.Original.Disk)
+// fenceShard serves protocol.FenceShard.
+func (s *Store) fenceShard(ctx context.Context, request protocol.FenceRequest) (protocol.FenceResponse, error) {
+	disk := s.FindDisk(request.WriteReplica.Disk)
 	if disk == nil {
-		return protocol.FenceResponse{Testimony: protocol.NoTestimony}, nil
+		return protocol.FenceResponse{LengthSource: protocol.DiskAbsent}, nil
 	}
-	name := volume.Name{Volume: request.Volume, Copy: request.Original.Copy}
-	if request.Original.Process == s.node.Process {
+	name := volume.Name{Volume: request.Volume, Shard: request.WriteReplica.Shard}
+	if request.WriteReplica.Process == s.node.Process {
 		// This is the count that the process has acknowledged, not what the file holds. It is therefore exact whatever
 		// happened to the disk, and needs no wait for a sync or a creation in progress.
 		if revoked := s.claims.revokeClaim(name, errFenced); !revoked.isForgotten && !disk.isClone.Load() {
-			return protocol.FenceResponse{Testimony: protocol.Authoritative, NeedleCount: revoked.acknowledgedCount}, nil
+			return protocol.FenceResponse{LengthSource: protocol.Authoritative, NeedleCount: revoked.acknowledgedCount}, nil
 		}
 	}
 	if err := disk.AwaitMount(ctx); err != nil {
 		return protocol.FenceResponse{}, err
 	}
-	response := protocol.FenceResponse{Testimony: protocol.Restarted}
+	response := protocol.FenceResponse{LengthSource: protocol.Restarted}
 	isPartlyRead := disk.isUnreadable(name)
-	if held := disk.findCopy(name); held != nil {
-		report := held.GetReport()
+	if shard := disk.findShard(name); shard != nil {
+		report := shard.GetReport()
 		response.NeedleCount, isPartlyRead = report.End, report.HasUnreadTail
 	}
 	if isPartlyRead {
-		response.Testimony = protocol.PartlyRead
+		response.LengthSource = protocol.PartlyRead
 	}
 	return response, nil
 }

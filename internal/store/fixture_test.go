@@ -180,18 +180,18 @@ func (f *fixture) getDiskReport() protocol.DiskReport {
 	return f.exchangeHeartbeat(protocol.HeartbeatResponse{}).Disks[0]
 }
 
-func (f *fixture) awaitReport(id cluster.CopyID) metadata.CopyReport {
+func (f *fixture) awaitReport(id cluster.ShardID) metadata.ShardReport {
 	f.waitUntil("the copy is reported", func() bool { return f.directories[0].findLastReport(id) != nil })
 	return *f.directories[0].findLastReport(id)
 }
 
 // fetchInventory asks for the first disk's inventory.
-func (f *fixture) fetchInventory() (inventory []metadata.CopyReport) {
+func (f *fixture) fetchInventory() (inventory []metadata.ShardReport) {
 	f.exchangeHeartbeat(protocol.HeartbeatResponse{InventoryNeeded: f.node.Disks[:1]})
 	f.waitUntil("the inventory arrives", func() bool {
 		for _, request := range f.directories[0].listReports() {
 			if request.Inventory && request.Process == f.node.Process {
-				inventory = request.Copies
+				inventory = request.Shards
 				return true
 			}
 		}
@@ -248,8 +248,8 @@ func (f *fixture) readNeedleOnce(id cluster.VolumeID, sequence cluster.Sequence)
 	return err
 }
 
-// original is the writer's side of one copy.
-type original struct {
+// writeReplica is the writer's side of one shard.
+type writeReplica struct {
 	protocol.AppendSink
 	fixture   *fixture
 	request   protocol.OpenAppendRequest
@@ -259,22 +259,22 @@ type original struct {
 	failure      atomic.Pointer[error]
 }
 
-// assignOriginal does what the directory does: it names a copy on the first disk, in the current process.
-func (f *fixture) assignOriginal(id cluster.VolumeID) *original {
-	assigned := cluster.Original{Copy: cluster.NewRandomID[cluster.CopyID](), Disk: f.disks[0].ID, Process: f.node.Process}
-	return &original{fixture: f, request: protocol.OpenAppendRequest{Volume: id, Salt: testSalt, Original: assigned}}
+// assignWriteReplica does what the directory does: it names a shard on the first disk, in the current process.
+func (f *fixture) assignWriteReplica(id cluster.VolumeID) *writeReplica {
+	assigned := cluster.WriteReplica{Shard: cluster.NewRandomID[cluster.ShardID](), Disk: f.disks[0].ID, Process: f.node.Process}
+	return &writeReplica{fixture: f, request: protocol.OpenAppendRequest{Volume: id, Salt: testSalt, WriteReplica: assigned}}
 }
 
-// createOriginal returns an open copy with needleCount durable needles.
-func (f *fixture) createOriginal(id cluster.VolumeID, needleCount int) *original {
-	o := f.assignOriginal(id)
+// createWriteReplica returns an open shard with needleCount durable needles.
+func (f *fixture) createWriteReplica(id cluster.VolumeID, needleCount int) *writeReplica {
+	o := f.assignWriteReplica(id)
 	require.NoError(f.t, o.openSink(f.t.Context()))
 	o.sendRecords(needleCount)
 	require.NoError(f.t, o.awaitOutcome())
 	return o
 }
 
-func (o *original) openSink(ctx context.Context) (err error) {
+func (o *writeReplica) openSink(ctx context.Context) (err error) {
 	o.AppendSink, err = o.fixture.OpenAppend(ctx, o.request, func(durableCount cluster.Sequence, err error) {
 		if err != nil {
 			o.failure.Store(&err)
@@ -285,19 +285,19 @@ func (o *original) openSink(ctx context.Context) (err error) {
 	return err
 }
 
-func (o *original) sendRecords(count int) {
+func (o *writeReplica) sendRecords(count int) {
 	for range count {
 		o.sendBytes(buildRecord(cluster.NeedleKey{Volume: o.request.Volume, Sequence: o.sentCount}))
 	}
 }
 
-func (o *original) sendBytes(record []byte) {
+func (o *writeReplica) sendBytes(record []byte) {
 	o.Append(buffer.Ref{Bytes: record})
 	o.sentCount++
 }
 
 // awaitOutcome waits until every sent record is acknowledged or the sink has failed.
-func (o *original) awaitOutcome() error {
+func (o *writeReplica) awaitOutcome() error {
 	o.fixture.waitUntil("the appends end", func() bool { return o.failure.Load() != nil || o.getDurableCount() == o.sentCount })
 	if failure := o.failure.Load(); failure != nil {
 		return *failure
@@ -305,31 +305,33 @@ func (o *original) awaitOutcome() error {
 	return nil
 }
 
-func (o *original) getDurableCount() cluster.Sequence { return cluster.Sequence(o.durableCount.Load()) }
-
-// closeAndAwaitReport returns the report of the closed copy.
-func (o *original) closeAndAwaitReport() metadata.CopyReport {
-	o.Close()
-	return o.fixture.awaitReport(o.request.Original.Copy)
+func (o *writeReplica) getDurableCount() cluster.Sequence {
+	return cluster.Sequence(o.durableCount.Load())
 }
 
-func (o *original) fenceCopy() protocol.FenceResponse {
-	response, err := o.fixture.fenceCopy(o.fixture.t.Context(), protocol.FenceRequest{Volume: o.request.Volume, Original: o.request.Original})
+// closeAndAwaitReport returns the report of the closed shard.
+func (o *writeReplica) closeAndAwaitReport() metadata.ShardReport {
+	o.Close()
+	return o.fixture.awaitReport(o.request.WriteReplica.Shard)
+}
+
+func (o *writeReplica) fenceShard() protocol.FenceResponse {
+	response, err := o.fixture.fenceShard(o.fixture.t.Context(), protocol.FenceRequest{Volume: o.request.Volume, WriteReplica: o.request.WriteReplica})
 	require.NoError(o.fixture.t, err)
 	return response
 }
 
-func (o *original) getRemovalOrder() metadata.ShardAddress {
-	return metadata.ShardAddress{Disk: o.request.Original.Disk, Volume: o.request.Volume, Copy: o.request.Original.Copy}
+func (o *writeReplica) getRemovalOrder() metadata.ShardAddress {
+	return metadata.ShardAddress{Disk: o.request.WriteReplica.Disk, Volume: o.request.Volume, Shard: o.request.WriteReplica.Shard}
 }
 
-func (o *original) getPath(suffix string) string {
-	return "/disk/volumes/" + volume.Name{Volume: o.request.Volume, Copy: o.request.Original.Copy}.String() + suffix
+func (o *writeReplica) getPath(suffix string) string {
+	return "/disk/volumes/" + volume.Name{Volume: o.request.Volume, Shard: o.request.WriteReplica.Shard}.String() + suffix
 }
 
 // beginReplica starts a replica on disk with the needles below needleCount, except the dropped one.
 func (f *fixture) beginReplica(disk *Disk, id cluster.VolumeID, needleCount, dropped cluster.Sequence) (*Build, metadata.ShardAddress) {
-	info := cluster.CopyInfo{Volume: id, Copy: cluster.NewRandomID[cluster.CopyID](), Salt: testSalt, Generation: 1}
+	info := cluster.ShardInfo{Volume: id, Shard: cluster.NewRandomID[cluster.ShardID](), Salt: testSalt, Generation: 1}
 	build, err := f.BeginBuild(f.t.Context(), disk.ID, info, 1<<20, nil)
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = build.Abort() })
@@ -343,5 +345,5 @@ func (f *fixture) beginReplica(disk *Disk, id cluster.VolumeID, needleCount, dro
 		require.NoError(f.t, errors.Join(err, offsets.Append(int64(len(record)))))
 	}
 	build.SetIndexes(offsets.Finish())
-	return build, metadata.ShardAddress{Disk: disk.ID, Volume: id, Copy: info.Copy}
+	return build, metadata.ShardAddress{Disk: disk.ID, Volume: id, Shard: info.Shard}
 }

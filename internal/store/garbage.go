@@ -14,11 +14,11 @@ func (s *Store) measureGarbage(ctx context.Context, request protocol.MeasureGarb
 	if err != nil {
 		return measured, err
 	}
-	held, garbage := disk.findCopy(name), request.Garbage.ToBitmap()
-	if held == nil {
+	shard, garbage := disk.findShard(name), request.Garbage.ToBitmap()
+	if shard == nil {
 		return measured, errcode.ErrNotHeld
 	}
-	for sequence, extent := range held.GetIndex().IterateFrom(0) {
+	for sequence, extent := range shard.GetIndex().IterateFrom(0) {
 		record := metadata.GarbageMeasurement{TotalBytes: extent.Length, MaxRecordBytes: extent.Length}
 		if extent.Length > 0 && garbage.Contains(uint32(sequence)) {
 			record.GarbageCount, record.GarbageBytes = 1, extent.Length

@@ -13,12 +13,12 @@ import (
 func TestReportsAreRetriedUntilCommitted(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
-	o := f.createOriginal(1, 2)
+	o := f.createWriteReplica(1, 2)
 	f.directories[0].runLocked(func() { f.directories[0].rejectReports = 2 })
 	require.EqualValues(t, 2, o.closeAndAwaitReport().End)
 
-	f.ListCopies(1)[0].MarkDamaged(errors.New("test"))
-	f.waitUntil("the damage is reported", func() bool { return f.awaitReport(o.request.Original.Copy).Damaged })
+	f.ListShards(1)[0].MarkDamaged(errors.New("test"))
+	f.waitUntil("the damage is reported", func() bool { return f.awaitReport(o.request.WriteReplica.Shard).Damaged })
 }
 
 func TestStaleReplyDoesNotRepeatTheInventory(t *testing.T) {
@@ -38,7 +38,7 @@ func TestStaleReplyDoesNotRepeatTheInventory(t *testing.T) {
 		return !reporter.needsInventory
 	})
 	f.HandleHeartbeat(delayed, needed)
-	f.createOriginal(1, 0).closeAndAwaitReport()
+	f.createWriteReplica(1, 0).closeAndAwaitReport()
 	reports := f.directories[0].listReports()
 	require.Len(t, reports, 2)
 	require.False(t, reports[1].Inventory)
@@ -48,7 +48,7 @@ func TestUnfinishedBuildIsRemovedAtMount(t *testing.T) {
 	f := startFixture(t)
 	build, _ := f.beginReplica(f.disks[0], 1, 3, 0)
 	require.NoError(t, build.Finish())
-	require.Empty(t, f.ListCopies(1))
+	require.Empty(t, f.ListShards(1))
 	crashed := f.memory.CloneAfterPowerLoss(1, 1)
 	require.NoError(t, build.Abort())
 	f.restartOn(crashed)
@@ -69,5 +69,5 @@ func TestShardBuiltAfterASecondInventoryIsReported(t *testing.T) {
 			return !reporter.needsInventory
 		})
 	}
-	require.NotZero(t, f.awaitReport(f.commitReplica().Copy).End)
+	require.NotZero(t, f.awaitReport(f.commitReplica().Shard).End)
 }

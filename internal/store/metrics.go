@@ -73,7 +73,7 @@ func (s *Store) registerDiskGauges(registerer prometheus.Registerer) {
 		{"haystore_store_disk_capacity_bytes", "Size of the file system.", func(disk *Disk) float64 { return float64(disk.getReport().CapacityBytes) }},
 		{"haystore_store_disk_free_bytes", "Free space above the reserve.", func(disk *Disk) float64 { return float64(disk.getReport().FreeBytes) }},
 		{"haystore_store_disk_oldest_pending_seconds", "Age of the oldest unfinished operation.", func(disk *Disk) float64 { return disk.getReport().OldestPending.Seconds() }},
-		{"haystore_store_disk_copies", "Mounted replicas and fragments.", func(disk *Disk) float64 { return float64(len(disk.ListCopies())) }},
+		{"haystore_store_disk_copies", "Mounted replicas and fragments.", func(disk *Disk) float64 { return float64(len(disk.ListShards())) }},
 		{"haystore_store_disk_open_volumes", "Copies that take appends.", func(disk *Disk) float64 { return float64(disk.openVolumes.GetUsed()) }},
 		{"haystore_store_disk_writable", "0 if the disk has failed or is a clone, otherwise 1.", func(disk *Disk) float64 {
 			if disk.checkWritable() != nil {

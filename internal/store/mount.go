@@ -38,16 +38,16 @@ func (d *Disk) newVolumeDisk() *volume.Disk {
 	return volume.NewDisk(d.FS, filepath.Join(d.Path, volumesDirectoryName), options)
 }
 
-// mountCopies opens the disk's copies, each of which is served as soon as it is open. It fails only when ctx
-// ends: a disk that cannot be listed is retried, because an empty inventory would declare its copies lost.
-func (d *Disk) mountCopies(ctx context.Context) error {
+// mountShards opens the disk's shards, each of which is served as soon as it is open. It fails only when ctx
+// ends: a disk that cannot be listed is retried, because an empty inventory would declare its shards lost.
+func (d *Disk) mountShards(ctx context.Context) error {
 	startedAt := time.Now()
 	// Debris costs only space, so a disk that has become read-only is still served.
 	if err := d.trackWrite(d.files.RemovePartialFiles); err != nil {
 		d.logger.Warn("cannot remove unfinished files", "error", err)
 	}
 	for {
-		err := d.openCopies(ctx)
+		err := d.openShards(ctx)
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
@@ -59,11 +59,11 @@ func (d *Disk) mountCopies(ctx context.Context) error {
 		wakeup.Sleep(ctx, mountBackoff)
 	}
 	close(d.mounted)
-	d.logger.Info("disk mounted", "id", d.ID, "copy_count", len(d.ListCopies()), "duration", time.Since(startedAt))
+	d.logger.Info("disk mounted", "id", d.ID, "copy_count", len(d.ListShards()), "duration", time.Since(startedAt))
 	return nil
 }
 
-// recordMountProgress keeps the scan for a lost index from looking like a hung disk, all of whose copies the
+// recordMountProgress keeps the scan for a lost index from looking like a hung disk, all of whose shards the
 // directory would rebuild.
 func (d *Disk) recordMountProgress() { d.health.setMountProgress(d.store.clock.Now()) }
 
@@ -74,7 +74,7 @@ func (d *Disk) recordScanProgress() {
 	}
 }
 
-func (d *Disk) openCopies(ctx context.Context) error {
+func (d *Disk) openShards(ctx context.Context) error {
 	d.recordMountProgress()
 	defer d.health.setMountProgress(0)
 	names, err := d.files.List()
@@ -84,25 +84,25 @@ func (d *Disk) openCopies(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(mountConcurrency)
 	for _, name := range names {
-		if ctx.Err() == nil && d.findCopy(name) == nil {
-			group.Go(func() error { return d.openCopy(name) })
+		if ctx.Err() == nil && d.findShard(name) == nil {
+			group.Go(func() error { return d.openShard(name) })
 		}
 	}
 	return group.Wait()
 }
 
-// openCopy returns only errors that are no evidence against the copy.
-func (d *Disk) openCopy(name volume.Name) error {
+// openShard returns only errors that are no evidence against the shard.
+func (d *Disk) openShard(name volume.Name) error {
 	opened, err := d.files.Open(name)
 	d.recordMountProgress()
 	d.lastOpenedAt.Store(int64(d.store.clock.Now()))
 	switch {
 	case err == nil:
-		d.mountCopy(opened)
+		d.mountShard(opened)
 	case isResourceShortage(err):
 		return err
 	default:
-		d.logger.Error("cannot open a shard; its files are kept", "volume", name.Volume, "copy", name.Copy, "error", err)
+		d.logger.Error("cannot open a shard; its files are kept", "volume", name.Volume, "copy", name.Shard, "error", err)
 		d.RecordError(err)
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
@@ -145,9 +145,9 @@ func (d *Disk) retryUnreadFiles(ctx context.Context) {
 				names = append(names, file.Name)
 			}
 		}
-		for _, held := range d.ListCopies() {
-			if held.GetState().UnreadBytes > 0 {
-				names = append(names, held.getName())
+		for _, shard := range d.ListShards() {
+			if shard.GetState().UnreadBytes > 0 {
+				names = append(names, shard.getName())
 			}
 		}
 		if len(names) == 0 {
@@ -159,74 +159,74 @@ func (d *Disk) retryUnreadFiles(ctx context.Context) {
 				return
 			}
 			if opened, err := d.files.Open(name); err == nil {
-				d.remountCopy(name, opened)
+				d.remountShard(name, opened)
 			}
 		}
 	}
 }
 
-// remountCopy mounts a reopened shard, unless it has been removed meanwhile or no more of it is readable than before.
-func (d *Disk) remountCopy(name volume.Name, opened *volume.Copy) {
+// remountShard mounts a reopened shard, unless it has been removed meanwhile or no more of it is readable than before.
+func (d *Disk) remountShard(name volume.Name, opened *volume.Shard) {
 	d.mountMutex.Lock()
 	defer d.mountMutex.Unlock()
-	previous := d.findCopy(name)
+	previous := d.findShard(name)
 	if !d.isUnreadable(name) && (previous == nil || opened.GetState().UnreadBytes >= previous.GetState().UnreadBytes) {
 		return
 	}
-	d.reporter.queueChange(d.mountCopy(opened))
-	d.logger.Info("shard reopened", "volume", name.Volume, "copy", name.Copy, "unread_bytes", opened.GetState().UnreadBytes)
+	d.reporter.queueChange(d.mountShard(opened))
+	d.logger.Info("shard reopened", "volume", name.Volume, "copy", name.Shard, "unread_bytes", opened.GetState().UnreadBytes)
 	if previous != nil {
-		d.withdrawCopy(previous)
+		d.withdrawShard(previous)
 		_ = previous.Close() // it takes no appends, so this performs no I/O
 	}
 }
 
-// mountCopy makes a copy visible to readers, jobs and reports.
-func (d *Disk) mountCopy(opened *volume.Copy) *Copy { return d.mountBuiltCopy(opened, time.Time{}) }
+// mountShard makes a shard visible to readers, jobs and reports.
+func (d *Disk) mountShard(opened *volume.Shard) *Shard { return d.mountBuiltShard(opened, time.Time{}) }
 
-func (d *Disk) mountBuiltCopy(opened *volume.Copy, builtAt time.Time) *Copy {
-	held := &Copy{Copy: opened, Disk: d, BuiltAt: builtAt}
-	d.store.catalog.addCopy(held)
-	d.tombstones.AddCopy(held.GetInfo().Volume)
+func (d *Disk) mountBuiltShard(opened *volume.Shard, builtAt time.Time) *Shard {
+	shard := &Shard{Shard: opened, Disk: d, BuiltAt: builtAt}
+	d.store.catalog.addShard(shard)
+	d.tombstones.AddShard(shard.GetInfo().Volume)
 	d.mutex.Lock()
-	d.copies[held.getName()] = held
-	delete(d.unreadable, held.getName())
+	d.shards[shard.getName()] = shard
+	delete(d.unreadable, shard.getName())
 	d.mutex.Unlock()
-	if d.isReleased() { // releaseDisk may have missed this copy
-		d.store.catalog.removeCopy(held)
+	if d.isReleased() { // releaseDisk may have missed this shard
+		d.store.catalog.removeShard(shard)
 	}
 	if err := opened.GetState().CheckComplete(); err != nil {
-		held.MarkDamaged(err)
+		shard.MarkDamaged(err)
 	}
-	return held
+	return shard
 }
 
-// unmountCopy returns nil if the copy was not mounted.
-func (d *Disk) unmountCopy(name volume.Name) *Copy {
+// unmountShard returns nil if the shard was not mounted.
+func (d *Disk) unmountShard(name volume.Name) *Shard {
 	d.mountMutex.Lock()
 	defer d.mountMutex.Unlock()
 	d.mutex.Lock()
-	held := d.copies[name]
-	delete(d.copies, name)
+	shard := d.shards[name]
+	delete(d.shards, name)
 	delete(d.unreadable, name)
 	d.mutex.Unlock()
-	if held != nil {
-		d.withdrawCopy(held)
+	if shard != nil {
+		d.withdrawShard(shard)
 	}
-	return held
+	return shard
 }
 
-// withdrawCopy hides a copy from readers and jobs.
-func (d *Disk) withdrawCopy(held *Copy) {
-	d.store.catalog.removeCopy(held)
-	d.tombstones.RemoveCopy(held.GetInfo().Volume)
+// withdrawShard hides a shard from readers and jobs.
+func (d *Disk) withdrawShard(shard *Shard) {
+	d.store.catalog.removeShard(shard)
+	d.tombstones.RemoveShard(shard.GetInfo().Volume)
 }
 
 // queueRecoveredGaps queues the needles that recovery could not read, waiting for room in the queue.
 func (d *Disk) queueRecoveredGaps(ctx context.Context) {
-	for _, held := range d.ListCopies() {
-		for _, sequence := range held.ListBadNeedles() {
-			d.store.badNeedles.awaitPush(ctx, cluster.NeedleKey{Volume: held.GetInfo().Volume, Sequence: sequence})
+	for _, shard := range d.ListShards() {
+		for _, sequence := range shard.ListBadNeedles() {
+			d.store.badNeedles.awaitPush(ctx, cluster.NeedleKey{Volume: shard.GetInfo().Volume, Sequence: sequence})
 		}
 	}
 }

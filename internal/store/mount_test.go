@@ -24,7 +24,7 @@ func (f *fixture) editFile(path string, edit func(contents []byte)) {
 
 func TestShardWithoutMetadataServesAndIsReportedWithItsSalt(t *testing.T) {
 	f := startFixture(t)
-	o := f.createOriginal(1, 3)
+	o := f.createWriteReplica(1, 3)
 	f.stop()
 	for _, suffix := range []string{volume.DataSuffix, volume.IndexSuffix} {
 		f.editFile(o.getPath(suffix), func(contents []byte) { clear(contents[:min(len(contents), 4096)]) })
@@ -44,7 +44,7 @@ func TestShardIsReopenedAfterTransientReadErrors(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := startFixture(t)
-			o := f.createOriginal(1, 3)
+			o := f.createWriteReplica(1, 3)
 			f.setHook(func(operation vfs.Operation) error {
 				if operation.Kind == vfs.OpRead && strings.HasSuffix(operation.Path, volume.DataSuffix) && operation.Offset+operation.Length > firstUnreadableOffset {
 					return syscall.EIO
@@ -54,16 +54,16 @@ func TestShardIsReopenedAfterTransientReadErrors(t *testing.T) {
 			f.restartAfterPowerLoss()
 			require.Less(t, f.fetchInventory()[0].End, cluster.Sequence(3))
 			f.hook.Store(nil)
-			f.waitUntil("the full length is reported", func() bool { return f.awaitReport(o.request.Original.Copy).End == 3 })
+			f.waitUntil("the full length is reported", func() bool { return f.awaitReport(o.request.WriteReplica.Shard).End == 3 })
 			require.NoError(t, f.readNeedle(1, 2))
-			f.waitUntil("the shard is mounted once", func() bool { return len(f.ListCopies(1)) == 1 })
+			f.waitUntil("the shard is mounted once", func() bool { return len(f.ListShards(1)) == 1 })
 		})
 	}
 }
 
 func TestShardOfNewerVersionIsNeitherReportedNorRemoved(t *testing.T) {
 	f := startFixture(t)
-	o := f.createOriginal(1, 1)
+	o := f.createWriteReplica(1, 1)
 	f.stop()
 	f.editFile(o.getPath(volume.IndexSuffix), func(contents []byte) {
 		contents[3]++
@@ -75,6 +75,6 @@ func TestShardOfNewerVersionIsNeitherReportedNorRemoved(t *testing.T) {
 	files := f.disks[0].listUnopenedFiles()
 	require.Len(t, files, 1)
 	require.True(t, files[0].IsNewerVersion)
-	require.Error(t, f.tryRemoval(metadata.ShardAddress{Disk: f.disks[0].ID, Volume: files[0].Name.Volume, Copy: files[0].Name.Copy}))
+	require.Error(t, f.tryRemoval(metadata.ShardAddress{Disk: f.disks[0].ID, Volume: files[0].Name.Volume, Shard: files[0].Name.Shard}))
 	require.Len(t, f.listFiles("/disk/volumes"), 2)
 }

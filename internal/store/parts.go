@@ -19,14 +19,14 @@ import (
 
 // confirmParts serves protocol.ConfirmParts.
 func (s *Store) confirmParts(ctx context.Context, request protocol.PartList) (protocol.ConfirmPartsResponse, error) {
-	response := protocol.ConfirmPartsResponse{Shards: make([]cluster.CopyID, len(request.Parts))}
+	response := protocol.ConfirmPartsResponse{Shards: make([]cluster.ShardID, len(request.Parts))}
 	for index, part := range request.Parts {
 		if s.CheckLease(ctx, part) != nil || s.CheckLease(ctx, part.GetUploadFence()) != nil {
 			continue
 		}
-		for _, shard := range s.ListCopies(part.Volume) {
+		for _, shard := range s.ListShards(part.Volume) {
 			if info := shard.GetInfo(); info.Form == cluster.Replica && shard.hasNeedle(part.Sequence) && !shard.IsDamaged() && shard.Disk.checkWritable() == nil {
-				response.Shards[index] = info.Copy
+				response.Shards[index] = info.Shard
 			}
 		}
 	}
@@ -34,7 +34,7 @@ func (s *Store) confirmParts(ctx context.Context, request protocol.PartList) (pr
 }
 
 // hasNeedle reports whether the index lists the needle as present and not bad. It does not read the disk.
-func (c *Copy) hasNeedle(sequence cluster.Sequence) bool {
+func (c *Shard) hasNeedle(sequence cluster.Sequence) bool {
 	_, err := c.TryReadNeedle(sequence, 0, 0)
 	return err == nil
 }
@@ -49,11 +49,13 @@ func (s *Store) scanParts(ctx context.Context, request protocol.ScanPartsRequest
 		return response, errcode.Errorf(errcode.Invalid, "request has an invalid set of needles: %v", err)
 	}
 	examined, start := roaring.New(), time.Now()
-	for _, shard := range s.ListCopies(request.Volume) {
+	for _, shard := range s.ListShards(request.Volume) {
 		// The state comes first, so that the list covers every needle before its end.
 		state := shard.GetState()
 		listed, hasKinds := shard.ListPartsAndManifests()
-		if slices.ContainsFunc(request.Originals, func(o cluster.Original) bool { return o.Copy == shard.GetInfo().Copy && o.Process == s.node.Process }) && !state.IsIncomplete {
+		if slices.ContainsFunc(request.WriteReplicas, func(o cluster.WriteReplica) bool {
+			return o.Shard == shard.GetInfo().Shard && o.Process == s.node.Process
+		}) && !state.IsIncomplete {
 			response.AcknowledgedEnd = &state.End
 		}
 		for sequence := state.First; sequence < state.End && ctx.Err() == nil; sequence++ {
@@ -76,7 +78,7 @@ func (s *Store) scanParts(ctx context.Context, request protocol.ScanPartsRequest
 }
 
 // examineNeedle adds the needle to response if it is a part, and its parts if it is a manifest.
-func (c *Copy) examineNeedle(ctx context.Context, sequence cluster.Sequence, response *protocol.ScanPartsResponse) error {
+func (c *Shard) examineNeedle(ctx context.Context, sequence cluster.Sequence, response *protocol.ScanPartsResponse) error {
 	info := c.GetInfo()
 	key := cluster.NeedleKey{Volume: info.Volume, Sequence: sequence}
 	encoded, err := c.readRecordStart(ctx, sequence, needle.HeaderSize)
@@ -108,7 +110,7 @@ func (c *Copy) examineNeedle(ctx context.Context, sequence cluster.Sequence, res
 }
 
 // readRecordStart returns the first length bytes of a record, unverified. It reads them as background work.
-func (c *Copy) readRecordStart(ctx context.Context, sequence cluster.Sequence, length int) (start []byte, err error) {
+func (c *Shard) readRecordStart(ctx context.Context, sequence cluster.Sequence, length int) (start []byte, err error) {
 	err = c.Disk.Scheduler.Run(ctx, metadata.PriorityRewrite, func() error {
 		data, err := c.ReadNeedle(sequence, 0, length)
 		defer data.Release()

@@ -17,7 +17,7 @@ import (
 
 func TestOnlyLiveUnfencedPartsAreConfirmed(t *testing.T) {
 	f := startFixture(t)
-	shard := f.createOriginal(1, 3).request.Original.Copy
+	shard := f.createWriteReplica(1, 3).request.WriteReplica.Shard
 	parts := []cluster.NeedleKey{{Volume: 1}, {Volume: 1, Sequence: 1}, {Volume: 1, Sequence: 2}, {Volume: 1, Sequence: 3}, {Volume: 2}}
 	for _, directory := range f.directories {
 		directory.deleteNeedles(1, 1, uint32(parts[2].GetUploadFence().Sequence))
@@ -26,23 +26,23 @@ func TestOnlyLiveUnfencedPartsAreConfirmed(t *testing.T) {
 	require.NoError(t, f.readNeedle(1, 2), "a fence deletes nothing")
 	response, err := f.confirmParts(t.Context(), protocol.PartList{Parts: parts})
 	require.NoError(t, err)
-	require.Equal(t, []cluster.CopyID{shard, 0, 0, 0, 0}, response.Shards)
+	require.Equal(t, []cluster.ShardID{shard, 0, 0, 0, 0}, response.Shards)
 }
 
 func TestScanFindsPartsAndOmitsUnreadableManifests(t *testing.T) {
 	f := startFixture(t)
-	o := f.createOriginal(1, 1)
-	partKey, part := cluster.NeedleKey{Volume: 1, Sequence: 1}, needletest.NewDraft([]byte("part"), "")
+	o := f.createWriteReplica(1, 1)
+	partKey, part := cluster.NeedleKey{Volume: 1, Sequence: 1}, needletest.NewRecordBuilder([]byte("part"), "")
 	part.Header.Kind = needle.KindPart
 	o.sendBytes(part.Bind(partKey, testSalt).Bytes)
-	list := needletest.NewDraft(manifest.Manifest{Size: 4, Parts: []manifest.Part{{Needle: partKey, Checksum: part.Header.ObjectChecksum}}}.Encode(), "a/b")
+	list := needletest.NewRecordBuilder(manifest.Manifest{Size: 4, Parts: []manifest.Part{{Needle: partKey, Checksum: part.Header.ObjectChecksum}}}.Encode(), "a/b")
 	list.Header.Kind, list.Header.ObjectSize, list.Header.ObjectChecksum = needle.KindManifest, 4, part.Header.ObjectChecksum
 	o.sendBytes(list.Bind(cluster.NeedleKey{Volume: 1, Sequence: 2}, testSalt).Bytes)
 	require.NoError(t, o.awaitOutcome())
 
 	all := metadata.EncodeBitmap(roaring.BitmapOf(0, 1, 2))
 	scanVolume := func() protocol.ScanPartsResponse {
-		response, err := f.scanParts(t.Context(), protocol.ScanPartsRequest{Volume: 1, Originals: []cluster.Original{o.request.Original}, Needles: all})
+		response, err := f.scanParts(t.Context(), protocol.ScanPartsRequest{Volume: 1, WriteReplicas: []cluster.WriteReplica{o.request.WriteReplica}, Needles: all})
 		require.NoError(t, err)
 		return response
 	}

@@ -39,7 +39,7 @@ func (s *Store) ReadNeedle(ctx context.Context, request protocol.ReadRequest) (b
 	}
 	data, err := s.readFromMemory(held, request)
 	if err == errcode.ErrWouldBlock { //nolint:errorlint // never wrapped
-		data, err = held.readCopies(request, func(c *Copy, request protocol.ReadRequest) (buffer.Ref, error) { return c.readFromDisk(ctx, request) })
+		data, err = held.readShards(request, func(c *Shard, request protocol.ReadRequest) (buffer.Ref, error) { return c.readFromDisk(ctx, request) })
 	}
 	if err == nil {
 		data, err = s.finishRead(held, request, data)
@@ -66,14 +66,14 @@ func (s *Store) findReadableVolume(request protocol.ReadRequest) (*heldVolume, e
 	return held, nil
 }
 
-// readCopies reads from the first copy that has the needle, and from the next only after a failure.
-func (v *heldVolume) readCopies(request protocol.ReadRequest, read func(*Copy, protocol.ReadRequest) (buffer.Ref, error)) (buffer.Ref, error) {
+// readShards reads from the first shard that has the needle, and from the next only after a failure.
+func (v *heldVolume) readShards(request protocol.ReadRequest, read func(*Shard, protocol.ReadRequest) (buffer.Ref, error)) (buffer.Ref, error) {
 	if request.Length == 0 {
 		return buffer.Ref{}, nil
 	}
 	var failure error = errcode.ErrNotHeld
-	copies := v.copies.Load()
-	for _, held := range *copies {
+	shards := v.shards.Load()
+	for _, held := range *shards {
 		data, err := read(held, request)
 		switch {
 		case err == nil:
@@ -81,7 +81,7 @@ func (v *heldVolume) readCopies(request protocol.ReadRequest, read func(*Copy, p
 		case errors.Is(err, volume.ErrWouldBlock):
 			return buffer.Ref{}, errcode.ErrWouldBlock
 		case errors.Is(err, volume.ErrNotCovered), errors.Is(err, volume.ErrDropped), errors.Is(err, volume.ErrClosed):
-			// Only a tombstone is evidence of a delete; a copy that omits the needle is not.
+			// Only a tombstone is evidence of a delete; a shard that omits the needle is not.
 		case errors.Is(err, errcode.ErrBusy):
 			failure = err
 		case errcode.GetCode(err) == errcode.Overloaded:
@@ -96,9 +96,9 @@ func (v *heldVolume) readCopies(request protocol.ReadRequest, read func(*Copy, p
 			failure = addErrorCode(fmt.Errorf("disk %s: %w", held.Disk.Path, err))
 		}
 	}
-	// A compaction may have closed the listed copy since, and then its replacement is in the new list.
-	if v.copies.Load() != copies && errors.Is(failure, errcode.ErrNotHeld) {
-		return v.readCopies(request, read)
+	// A compaction may have closed the listed shard since, and then its replacement is in the new list.
+	if v.shards.Load() != shards && errors.Is(failure, errcode.ErrNotHeld) {
+		return v.readShards(request, read)
 	}
 	return buffer.Ref{}, failure
 }
@@ -118,7 +118,7 @@ func (s *Store) finishRead(held *heldVolume, request protocol.ReadRequest, data 
 	return data, nil
 }
 
-func (c *Copy) readCached(request protocol.ReadRequest) (buffer.Ref, error) {
+func (c *Shard) readCached(request protocol.ReadRequest) (buffer.Ref, error) {
 	data, err := c.tryReadAndPromote(request)
 	if err == nil {
 		c.Disk.store.metrics.diskReads.Inc()
@@ -128,7 +128,7 @@ func (c *Copy) readCached(request protocol.ReadRequest) (buffer.Ref, error) {
 }
 
 // CheckLease returns nil if the needle may be served now, and otherwise errcode.ErrDeleted, errcode.ErrNoLease or
-// errcode.ErrNotHeld. Any copy of the volume suffices, a parity fragment included. Call it after the last read.
+// errcode.ErrNotHeld. Any shard of the volume suffices, a parity fragment included. Call it after the last read.
 func (s *Store) CheckLease(ctx context.Context, key cluster.NeedleKey) error {
 	_, err := s.ReadNeedle(ctx, protocol.ReadRequest{Needle: key})
 	return err

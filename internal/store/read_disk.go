@@ -24,7 +24,7 @@ func getAdmissionProbability(length int) float64 {
 	return (1 + iosched.SeekEquivalentBytes/float64(length)) / (1 + iosched.SeekEquivalentBytes/float64(typicalImageBytes))
 }
 
-func (c *Copy) readFromDisk(ctx context.Context, request protocol.ReadRequest) (buffer.Ref, error) {
+func (c *Shard) readFromDisk(ctx context.Context, request protocol.ReadRequest) (buffer.Ref, error) {
 	offset, err := c.LocateRange(request.Needle.Sequence, request.Offset, request.Length)
 	if err != nil {
 		return buffer.Ref{}, err
@@ -38,14 +38,14 @@ func (c *Copy) readFromDisk(ctx context.Context, request protocol.ReadRequest) (
 }
 
 // ReadForeground is ReadRange for a client's degraded read, within the disk's limits. It checks no lease.
-func (c *Copy) ReadForeground(ctx context.Context, offset int64, length int, maxWait time.Duration) (buffer.Ref, error) {
+func (c *Shard) ReadForeground(ctx context.Context, offset int64, length int, maxWait time.Duration) (buffer.Ref, error) {
 	data, err := c.readThroughQueue(ctx, offset, length, maxWait)
 	c.Disk.RecordError(err)
 	return data, addErrorCode(err)
 }
 
 // readThroughQueue reads a range of the record area, or refuses if too many reads are waiting or it would come too late.
-func (c *Copy) readThroughQueue(ctx context.Context, offset int64, length int, maxWait time.Duration) (buffer.Ref, error) {
+func (c *Shard) readThroughQueue(ctx context.Context, offset int64, length int, maxWait time.Duration) (buffer.Ref, error) {
 	d := c.Disk
 	if !d.pendingReads.TryAcquire(1) {
 		return buffer.Ref{}, errDiskOverloaded

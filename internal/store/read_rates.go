@@ -43,7 +43,7 @@ func (r *readRates) takeHotVolumes(now clock.Instant) (rates []protocol.VolumeRe
 
 	for _, held := range active {
 		rate := float32(held.readCount.Swap(0)) / float32(interval.Seconds())
-		if slices.ContainsFunc(*held.copies.Load(), func(c *Copy) bool { return c.GetInfo().Form == cluster.Replica }) {
+		if slices.ContainsFunc(*held.shards.Load(), func(c *Shard) bool { return c.GetInfo().Form == cluster.Replica }) {
 			rates = append(rates, protocol.VolumeReadRate{Volume: held.id, ReadsPerSecond: rate})
 		}
 	}

@@ -21,7 +21,7 @@ import (
 
 func TestEachReadIsOneDiskRead(t *testing.T) {
 	f := startFixture(t)
-	f.createOriginal(1, 6)
+	f.createWriteReplica(1, 6)
 	require.NoError(t, f.readNeedle(1, 0))
 	endpoint, _ := f.cluster.StartServer(cluster.SiteA, cluster.NodeRole, f.RegisterHandlers)
 	client := f.cluster.NewClient(cluster.SiteA, cluster.NodeRole)
@@ -67,7 +67,7 @@ func TestReadErrorsAreNeverEvidenceOfADelete(t *testing.T) {
 
 func TestStoreThatMissedADeleteServesNothingUntilItHasCaughtUp(t *testing.T) {
 	f := startFixture(t)
-	f.createOriginal(1, 2)
+	f.createWriteReplica(1, 2)
 	require.NoError(t, f.readNeedle(1, 0))
 	f.stop()
 	for _, directory := range f.directories {
@@ -90,7 +90,7 @@ func TestStoreThatMissedADeleteServesNothingUntilItHasCaughtUp(t *testing.T) {
 
 func TestDeleteDuringADiskReadWins(t *testing.T) {
 	f := startFixture(t)
-	f.createOriginal(1, 1)
+	f.createWriteReplica(1, 1)
 	require.NoError(t, f.readNeedle(1, 0))
 	stalled := f.stallOperations(vfs.OpRead, volume.DataSuffix)
 	outcome := make(chan error)
@@ -111,7 +111,7 @@ func TestHungDiskShedsReadsAndBlocksNothingElse(t *testing.T) {
 	f := newFixture(t, "/disk", "/other")
 	f.options.Config.MaxPendingReads = 4
 	f.startStore()
-	f.createOriginal(1, 1)
+	f.createWriteReplica(1, 1)
 	build, _ := f.beginReplica(f.disks[1], 2, 2, 1)
 	_, err := build.Commit()
 	require.NoError(t, err)
@@ -137,10 +137,10 @@ func TestHungDiskShedsReadsAndBlocksNothingElse(t *testing.T) {
 	f.waitUntil("nothing is pending", func() bool { return f.getDiskReport().OldestPending == 0 })
 }
 
-func TestFailedReadUsesAnotherCopyAndQueuesOneRepair(t *testing.T) {
+func TestFailedReadUsesAnotherShardAndQueuesOneRepair(t *testing.T) {
 	f := newFixture(t, "/disk", "/other")
 	f.startStore()
-	f.createOriginal(1, 2)
+	f.createWriteReplica(1, 2)
 	build, _ := f.beginReplica(f.disks[1], 1, 2, 1)
 	_, err := build.Commit()
 	require.NoError(t, err)
@@ -171,7 +171,7 @@ func (f *fixture) evictAndFailReads(pathPrefix string) {
 
 func TestReadsSucceedThroughoutACompactionSwitch(t *testing.T) {
 	f := startFixture(t)
-	replaced := f.createOriginal(1, 2).getRemovalOrder()
+	replaced := f.createWriteReplica(1, 2).getRemovalOrder()
 	require.NoError(t, f.readNeedle(1, 0))
 	var isDone atomic.Bool
 	outcome := make(chan error, 1)
@@ -193,13 +193,13 @@ func TestReadsSucceedThroughoutACompactionSwitch(t *testing.T) {
 	require.NoError(t, <-outcome)
 }
 
-func TestReadFindsACopyThatWasAddedWhileItsOnlyCopyWasRemoved(t *testing.T) {
+func TestReadFindsAShardThatWasAddedWhileItsOnlyShardWasRemoved(t *testing.T) {
 	f := startFixture(t)
-	replaced := f.createOriginal(1, 2).getRemovalOrder()
-	var switchCopies sync.Once
+	replaced := f.createWriteReplica(1, 2).getRemovalOrder()
+	var switchShards sync.Once
 	request := protocol.ReadRequest{Needle: cluster.NeedleKey{Volume: 1}, Length: needle.HeaderSize}
-	data, err := f.catalog.findVolume(1).readCopies(request, func(held *Copy, request protocol.ReadRequest) (buffer.Ref, error) {
-		switchCopies.Do(func() {
+	data, err := f.catalog.findVolume(1).readShards(request, func(held *Shard, request protocol.ReadRequest) (buffer.Ref, error) {
+		switchShards.Do(func() {
 			build, _ := f.beginReplica(f.disks[0], 1, 2, 1)
 			_, err := build.Commit()
 			require.NoError(t, err)
@@ -214,7 +214,7 @@ func TestReadFindsACopyThatWasAddedWhileItsOnlyCopyWasRemoved(t *testing.T) {
 func TestHotVolumesAreRankedByReadRate(t *testing.T) {
 	f := startFixture(t)
 	for id := range cluster.VolumeID(3) {
-		f.createOriginal(id, 1)
+		f.createWriteReplica(id, 1)
 		for range 10 * id {
 			require.NoError(t, f.readNeedle(id, 0))
 		}

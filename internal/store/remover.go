@@ -65,7 +65,7 @@ func (p *removalPermits) redeemPermit(name volume.Name, id protocol.RemovalPermi
 }
 
 func (s *Store) locateShard(ctx context.Context, shard metadata.ShardAddress) (*Disk, volume.Name, error) {
-	disk, name := s.FindDisk(shard.Disk), volume.Name{Volume: shard.Volume, Copy: shard.Copy}
+	disk, name := s.FindDisk(shard.Disk), volume.Name{Volume: shard.Volume, Shard: shard.Shard}
 	if disk == nil {
 		return nil, name, errcode.Errorf(errcode.Conflict, "store has no disk %s", shard.Disk)
 	}
@@ -80,12 +80,12 @@ func (s *Store) inspectShard(ctx context.Context, request protocol.InspectShardR
 	}
 	disk.removalPermits.cancelPermit(name)
 	if request.IsCandidate && s.claims.revokeClaim(name, errRemovalOrdered).writer != nil {
-		return inspection, errcode.Errorf(errcode.Unavailable, "copy %s is fenced, but its last write has not returned", name.Copy)
+		return inspection, errcode.Errorf(errcode.Unavailable, "copy %s is fenced, but its last write has not returned", name.Shard)
 	}
 	// In this order, a file that opens in between is not taken for absent.
 	isUnreadable := disk.isUnreadable(name)
-	if held := disk.findCopy(name); held != nil {
-		inspection = held.inspectNeedles(ctx, request.Check)
+	if shard := disk.findShard(name); shard != nil {
+		inspection = shard.inspectNeedles(ctx, request.Check)
 	} else if !isUnreadable {
 		inspection.Excluded = metadata.NewNeedleSet(roaring.Flip(roaring.New(), 0, cluster.MaxNeedleCount))
 	}
@@ -95,16 +95,16 @@ func (s *Store) inspectShard(ctx context.Context, request protocol.InspectShardR
 	return inspection, context.Cause(ctx)
 }
 
-func (c *Copy) inspectNeedles(ctx context.Context, check metadata.NeedleSet) protocol.ShardInspection {
+func (c *Shard) inspectNeedles(ctx context.Context, check metadata.NeedleSet) protocol.ShardInspection {
 	report := c.GetReport()
-	held, excluded := roaring.New(), roaring.New()
+	shard, excluded := roaring.New(), roaring.New()
 	for sequence, extent := range c.GetIndex().IterateFrom(0) {
 		if extent.Length > 0 {
-			held.Add(uint32(sequence))
+			shard.Add(uint32(sequence))
 		}
 	}
 	for _, sequence := range c.ListBadNeedles() {
-		held.Remove(uint32(sequence))
+		shard.Remove(uint32(sequence))
 	}
 	for sequence := range report.End {
 		if !c.MayHold(sequence) {
@@ -119,16 +119,16 @@ func (c *Copy) inspectNeedles(ctx context.Context, check metadata.NeedleSet) pro
 	pace := func(ctx context.Context, length int, transfer func(start, end int) error) error {
 		return c.Disk.Scheduler.Transfer(ctx, metadata.PriorityRepair, length, transfer)
 	}
-	for sequence := range roaring.Values(roaring.And(held, check.ToBitmap())) {
+	for sequence := range roaring.Values(roaring.And(shard, check.ToBitmap())) {
 		status := c.CheckNeedle(ctx, cluster.Sequence(sequence), pace)
 		if status == volume.NeedleVerified || ctx.Err() != nil {
 			break
 		}
-		if held.Remove(sequence); status == volume.NeedleBad {
+		if shard.Remove(sequence); status == volume.NeedleBad {
 			excluded.Add(sequence)
 		}
 	}
-	return protocol.ShardInspection{Report: &report, Held: metadata.NewNeedleSet(held), Excluded: metadata.NewNeedleSet(excluded)}
+	return protocol.ShardInspection{Report: &report, Held: metadata.NewNeedleSet(shard), Excluded: metadata.NewNeedleSet(excluded)}
 }
 
 // removeShard serves protocol.RemoveShard.
@@ -138,20 +138,20 @@ func (s *Store) removeShard(ctx context.Context, request protocol.RemoveShardReq
 		return protocol.Empty{}, err
 	}
 	if disk.isClone.Load() || disk.isNewerVersion(name) {
-		return protocol.Empty{}, errcode.Errorf(errcode.Conflict, "disk %s has a clone, or copy %s has a newer format", disk.ID, name.Copy)
+		return protocol.Empty{}, errcode.Errorf(errcode.Conflict, "disk %s has a clone, or copy %s has a newer format", disk.ID, name.Shard)
 	}
-	var held *Copy
+	var shard *Shard
 	if !disk.removalPermits.redeemPermit(name, request.Permit, s.clock.Now(), func() {
-		held = disk.unmountCopy(name)
+		shard = disk.unmountShard(name)
 		disk.mutex.Lock()
 		defer disk.mutex.Unlock()
 		disk.unreadable[name] = errRemovalOrdered // until the files are gone, they may hold any needle
 	}) {
-		return protocol.Empty{}, errcode.Errorf(errcode.Conflict, "removal permit of copy %s has expired or was cancelled", name.Copy)
+		return protocol.Empty{}, errcode.Errorf(errcode.Conflict, "removal permit of copy %s has expired or was cancelled", name.Shard)
 	}
-	if held != nil {
-		err = held.Remove()
-		disk.logger.Debug("copy removed", "volume", name.Volume, "copy", name.Copy, "error", err)
+	if shard != nil {
+		err = shard.Remove()
+		disk.logger.Debug("copy removed", "volume", name.Volume, "copy", name.Shard, "error", err)
 	} else {
 		err = disk.files.Remove(name) // unreadable, half removed by an earlier attempt, or absent
 	}
@@ -159,11 +159,11 @@ func (s *Store) removeShard(ctx context.Context, request protocol.RemoveShardReq
 		disk.recordWriteError(err)
 		// A disk that has become read-only still serves what it has.
 		if opened, openErr := disk.files.Open(name); openErr == nil {
-			disk.remountCopy(name, opened)
+			disk.remountShard(name, opened)
 		}
 		return protocol.Empty{}, err
 	}
-	disk.unmountCopy(name)
+	disk.unmountShard(name)
 	s.metrics.removals.Inc()
 	disk.refreshSpace()
 	return protocol.Empty{}, nil

@@ -44,7 +44,7 @@ func (f *fixture) commitReplica() metadata.ShardAddress {
 
 func TestRemovalSucceedsOnlyOnceDurable(t *testing.T) {
 	f := startFixture(t)
-	shard, other := f.commitReplica(), f.createOriginal(2, 1)
+	shard, other := f.commitReplica(), f.createWriteReplica(2, 1)
 	f.failOperations(vfs.OpSyncDirectory, "/volumes")
 	require.Error(t, f.tryRemoval(shard))
 	f.stallOperations(vfs.OpSyncDirectory, "/volumes").resume()
@@ -53,7 +53,7 @@ func TestRemovalSucceedsOnlyOnceDurable(t *testing.T) {
 	f.restartAfterPowerLoss()
 	inventory := f.fetchInventory()
 	require.Len(t, inventory, 1)
-	require.Equal(t, other.request.Original.Copy, inventory[0].Info.Copy)
+	require.Equal(t, other.request.WriteReplica.Shard, inventory[0].Info.Shard)
 }
 
 func TestShardThatCannotBeUnlinkedStaysMounted(t *testing.T) {
@@ -71,7 +71,7 @@ func TestRemovalNeedsThePermitOfTheLatestInspection(t *testing.T) {
 		t.Helper()
 		_, err := f.removeShard(t.Context(), protocol.RemoveShardRequest{Shard: shard, Permit: permit})
 		require.Equal(t, errcode.Conflict, errcode.GetCode(err))
-		require.NotNil(t, f.FindCopy(shard.Volume, shard.Copy))
+		require.NotNil(t, f.FindShardByID(shard.Volume, shard.Shard))
 	}
 	requireRefusal(0)
 	for _, isCandidate := range []bool{false, true} {
@@ -79,14 +79,14 @@ func TestRemovalNeedsThePermitOfTheLatestInspection(t *testing.T) {
 		f.mustInspect(protocol.InspectShardRequest{Shard: shard, IsCandidate: isCandidate})
 		requireRefusal(permit)
 	}
-	name := volume.Name{Volume: shard.Volume, Copy: shard.Copy}
+	name := volume.Name{Volume: shard.Volume, Shard: shard.Shard}
 	requireRefusal(f.disks[0].removalPermits.issuePermit(name, f.clock.Now().Add(-protocol.RemovalPermitLifetime)))
 }
 
 func TestInspectionReadsTheNeedlesToCheck(t *testing.T) {
 	f := startFixture(t)
 	shard := f.commitReplica()
-	path := "/disk/volumes/" + volume.Name{Volume: shard.Volume, Copy: shard.Copy}.String() + volume.DataSuffix
+	path := "/disk/volumes/" + volume.Name{Volume: shard.Volume, Shard: shard.Shard}.String() + volume.DataSuffix
 	data, err := vfs.ReadFile(f.memory, path)
 	require.NoError(t, err)
 	data[bytes.Index(data, buildRecord(cluster.NeedleKey{Volume: 1, Sequence: 2}))+needle.HeaderSize] ^= 1
@@ -100,21 +100,21 @@ func TestInspectionReadsTheNeedlesToCheck(t *testing.T) {
 
 func TestFileThatDoesNotOpenMayHoldAnyNeedle(t *testing.T) {
 	f := startFixture(t)
-	o := f.createOriginal(1, 3)
+	o := f.createWriteReplica(1, 3)
 	f.stop()
 	f.failOperations(vfs.OpOpen, volume.DataSuffix)
 	require.NoError(t, vfs.RemoveIfExists(f.memory, o.getPath(volume.IndexSuffix)))
 	f.startStore()
 	require.Zero(t, f.mustInspect(protocol.InspectShardRequest{Shard: o.getRemovalOrder()}).Excluded)
-	require.Equal(t, protocol.FenceResponse{Testimony: protocol.PartlyRead}, o.fenceCopy())
+	require.Equal(t, protocol.FenceResponse{LengthSource: protocol.PartlyRead}, o.fenceShard())
 }
 
 func TestRemovalOrderPreventsALateCreation(t *testing.T) {
 	f := startFixture(t)
-	o := f.assignOriginal(1)
+	o := f.assignWriteReplica(1)
 	f.inspectAndRemove(o.getRemovalOrder())
 	require.Equal(t, errcode.Conflict, errcode.GetCode(o.openSink(t.Context())))
-	_, err := f.BeginBuild(t.Context(), f.disks[0].ID, cluster.CopyInfo{Volume: 1, Copy: o.request.Original.Copy}, 0, nil)
+	_, err := f.BeginBuild(t.Context(), f.disks[0].ID, cluster.ShardInfo{Volume: 1, Shard: o.request.WriteReplica.Shard}, 0, nil)
 	require.Equal(t, errcode.Conflict, errcode.GetCode(err))
 }
 
@@ -148,7 +148,7 @@ func TestRemovalOrderDuringACommitLeavesNoFile(t *testing.T) {
 	require.NoError(t, <-committed)
 	f.inspectAndRemove(order)
 	require.Empty(t, f.listFiles("/disk/volumes"))
-	require.Empty(t, f.ListCopies(1))
+	require.Empty(t, f.ListShards(1))
 }
 
 func TestGarbageIsMeasuredWithoutDroppedNeedles(t *testing.T) {

@@ -21,14 +21,14 @@ const (
 	reportBackoff = 500 * time.Millisecond
 )
 
-// reporter sends one disk's ReportCopies calls, one at a time, until each is committed. Every attempt carries
-// the current state of its copies. Nothing is persisted: a restarted store sends an inventory instead.
+// reporter sends one disk's ReportShards calls, one at a time, until each is committed. Every attempt carries
+// the current state of its shards. Nothing is persisted: a restarted store sends an inventory instead.
 type reporter struct {
 	disk   *Disk
 	wakeup wakeup.Signal
 
 	mutex          sync.Mutex
-	changed        map[*Copy]struct{}
+	changed        map[*Shard]struct{}
 	needsInventory bool
 	// isRequestStale is set if an inventory was committed after the current heartbeat was filled, so that the
 	// reply may ask for the one that was just sent.
@@ -40,7 +40,7 @@ type reporter struct {
 }
 
 // queueBuiltShard reports a job's output, unless the directory is sure to learn of it from the job.
-func (r *reporter) queueBuiltShard(built *Copy) {
+func (r *reporter) queueBuiltShard(built *Shard) {
 	r.mutex.Lock()
 	mayBeUnknown := r.mayHaveUnknownJobs
 	r.mutex.Unlock()
@@ -49,7 +49,7 @@ func (r *reporter) queueBuiltShard(built *Copy) {
 	}
 }
 
-func (r *reporter) queueChange(changed *Copy) {
+func (r *reporter) queueChange(changed *Shard) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.changed[changed] = struct{}{}
@@ -75,7 +75,7 @@ func (r *reporter) sendReports(ctx context.Context) {
 	for wasFailing := false; ctx.Err() == nil; {
 		r.mutex.Lock()
 		changed, isInventory := r.changed, r.needsInventory
-		r.changed = map[*Copy]struct{}{}
+		r.changed = map[*Shard]struct{}{}
 		r.mayHaveUnknownJobs = r.mayHaveUnknownJobs || isInventory && r.hasSentInventory
 		r.mutex.Unlock()
 		if len(changed) == 0 && !isInventory {
@@ -99,42 +99,42 @@ func (r *reporter) sendReports(ctx context.Context) {
 	}
 }
 
-func (r *reporter) sendReport(ctx context.Context, changed map[*Copy]struct{}, isInventory bool) error {
+func (r *reporter) sendReport(ctx context.Context, changed map[*Shard]struct{}, isInventory bool) error {
 	disk, node := r.disk, r.disk.store.node
-	request := protocol.ReportCopiesRequest{Node: node.Name, Process: node.Process, Disk: disk.ID, Inventory: isInventory}
+	request := protocol.ReportShardsRequest{Node: node.Name, Process: node.Process, Disk: disk.ID, Inventory: isInventory}
 	if isInventory {
 		disk.store.inventoryMutex.Lock()
 		defer disk.store.inventoryMutex.Unlock()
-		request.Copies = disk.listInventory()
+		request.Shards = disk.listInventory()
 	} else {
-		for held := range changed {
-			if disk.findCopy(held.getName()) == held {
-				request.Copies = append(request.Copies, held.GetReport())
+		for shard := range changed {
+			if disk.findShard(shard.getName()) == shard {
+				request.Shards = append(request.Shards, shard.GetReport())
 			}
 		}
-		if len(request.Copies) == 0 {
+		if len(request.Shards) == 0 {
 			return nil
 		}
 		// The order of a map with pointer keys would depend on addresses, which a simulation cannot replay.
-		slices.SortFunc(request.Copies, func(left, right metadata.CopyReport) int { return cmp.Compare(left.Info.Copy, right.Info.Copy) })
+		slices.SortFunc(request.Shards, func(left, right metadata.ShardReport) int { return cmp.Compare(left.Info.Shard, right.Info.Shard) })
 	}
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	return rpc.SendCopyReport(ctx, disk.store.directory, request)
+	return rpc.SendShardReport(ctx, disk.store.directory, request)
 }
 
-// listInventory reports an unreadable copy as damaged, with only the identifiers from its file name. It omits
+// listInventory reports an unreadable shard as damaged, with only the identifiers from its file name. It omits
 // one of a newer version.
-func (d *Disk) listInventory() []metadata.CopyReport {
+func (d *Disk) listInventory() []metadata.ShardReport {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	reports := make([]metadata.CopyReport, 0, len(d.copies)+len(d.unreadable))
-	for _, held := range d.copies {
-		reports = append(reports, held.GetReport())
+	reports := make([]metadata.ShardReport, 0, len(d.shards)+len(d.unreadable))
+	for _, shard := range d.shards {
+		reports = append(reports, shard.GetReport())
 	}
 	for name, err := range d.unreadable {
 		if !isVersionError(err) {
-			reports = append(reports, metadata.CopyReport{Info: cluster.CopyInfo{Volume: name.Volume, Copy: name.Copy}, Disk: d.ID, Damaged: true, HasUnreadTail: true})
+			reports = append(reports, metadata.ShardReport{Info: cluster.ShardInfo{Volume: name.Volume, Shard: name.Shard}, Disk: d.ID, Damaged: true, HasUnreadTail: true})
 		}
 	}
 	return reports

@@ -16,7 +16,7 @@ func IsDamage(err error) bool {
 }
 
 // ClassifyReadError records the error of a read, and gives it the code that callers act on.
-func (c *Copy) ClassifyReadError(err error) error {
+func (c *Shard) ClassifyReadError(err error) error {
 	c.Disk.RecordError(err)
 	switch {
 	case errors.Is(err, volume.ErrClosed):

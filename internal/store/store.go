@@ -1,4 +1,4 @@
-// Package store is the store role: it keeps copies of volumes on a node's disks, appends to the originals among
+// Package store is the store role: it keeps shards of volumes on a node's disks, appends to the write replicas among
 // them, and serves reads under leases.
 //
 // A disk is a directory:
@@ -7,10 +7,10 @@
 //	lock           locked by the one process that uses the disk
 //	probe          overwritten to measure an idle disk
 //	tombstones     the tombstones of the disk's volumes (package tombstonefile)
-//	volumes/       the copies (package volume)
+//	volumes/       the shards (package volume)
 //
-// Everything else is in memory. A restarted store appends to no existing copy, fetches the tombstones that it
-// lacks (package lease) and reports its inventory. It never decides that a needle does not exist or that a copy is
+// Everything else is in memory. A restarted store appends to no existing shard, fetches the tombstones that it
+// lacks (package lease) and reports its inventory. It never decides that a needle does not exist or that a shard is
 // unneeded: only a tombstone says the first, and only a removal order the second.
 package store
 
@@ -93,14 +93,14 @@ type Store struct {
 	badNeedles badNeedleQueue
 	readRates  readRates
 	popularity popularity
-	// hasStarted is set once the copies that the disks held at start have been mounted and leased.
+	// hasStarted is set once the shards that the disks held at start have been mounted and leased.
 	hasStarted atomic.Bool
 }
 
 var _ protocol.LocalStore = (*Store)(nil)
 
 // Open locks the disks and formats the empty ones. It logs and omits a disk that it cannot use, and fails only
-// if none remains. Run mounts the copies.
+// if none remains. Run mounts the shards.
 func Open(options Options) (*Store, error) {
 	if err := options.Config.Validate(); err != nil {
 		return nil, err
@@ -190,14 +190,14 @@ func (s *Store) openDiskWithTimeout(fileSystem vfs.FS, path string) (*Disk, erro
 	}
 }
 
-// RegisterHandlers makes server serve ReadNeedle, ReportBadNeedle and FenceCopy.
+// RegisterHandlers makes server serve ReadNeedle, ReportBadNeedle and FenceShard.
 func (s *Store) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.ScanParts, s.scanParts)
 	rpc.Handle(server, protocol.ConfirmParts, s.confirmParts)
 	rpc.Handle(server, protocol.ConfirmShards, s.confirmShards)
 	rpc.Handle(server, protocol.OpenDisk, s.addDisk)
 	rpc.Handle(server, protocol.ReleaseDisk, s.releaseDisk)
-	rpc.Handle(server, protocol.SurveyStore, s.surveyStore)
+	rpc.Handle(server, protocol.ListStoreVolumes, s.listStoreVolumes)
 	rpc.HandleRead(server, protocol.ReadNeedle, s.serveRead)
 	rpc.HandleRead(server, protocol.ReadDeletedNeedle, s.readDeletedNeedle)
 	rpc.Handle(server, protocol.FindStoredNeedles, s.findStoredNeedles)
@@ -208,7 +208,7 @@ func (s *Store) RegisterHandlers(server *rpc.Server) {
 		s.ReportBadNeedle(key)
 		return protocol.Empty{}, nil
 	})
-	rpc.Handle(server, protocol.FenceCopy, s.fenceCopy)
+	rpc.Handle(server, protocol.FenceShard, s.fenceShard)
 	rpc.Handle(server, protocol.InspectShard, s.inspectShard)
 	rpc.Handle(server, protocol.MeasureGarbage, s.measureGarbage)
 	rpc.Handle(server, protocol.RemoveShard, s.removeShard)
@@ -256,8 +256,8 @@ func (s *Store) GetNode() cluster.Node {
 	return s.node
 }
 
-// findWritableDisk returns the disk on which a new copy is to be created, after its mount.
-func (s *Store) findWritableDisk(ctx context.Context, id cluster.DiskID, info cluster.CopyInfo) (*Disk, error) {
+// findWritableDisk returns the disk on which a new shard is to be created, after its mount.
+func (s *Store) findWritableDisk(ctx context.Context, id cluster.DiskID, info cluster.ShardInfo) (*Disk, error) {
 	disk := s.FindDisk(id)
 	if disk == nil {
 		return nil, errcode.Errorf(errcode.Conflict, "node %s has no disk %s", s.node.Name, id)
@@ -265,8 +265,8 @@ func (s *Store) findWritableDisk(ctx context.Context, id cluster.DiskID, info cl
 	if err := disk.AwaitMount(ctx); err != nil {
 		return nil, err
 	}
-	if disk.findCopy(volume.Name{Volume: info.Volume, Copy: info.Copy}) != nil {
-		return nil, errcode.Errorf(errcode.Conflict, "copy %s of volume %s exists", info.Copy, info.Volume)
+	if disk.findShard(volume.Name{Volume: info.Volume, Shard: info.Shard}) != nil {
+		return nil, errcode.Errorf(errcode.Conflict, "copy %s of volume %s exists", info.Shard, info.Volume)
 	}
 	return disk, disk.checkWritable()
 }

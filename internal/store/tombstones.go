@@ -39,7 +39,7 @@ type tombstoneSaver struct {
 	hasFailed bool
 }
 
-// loadTombstones must precede the mount of any copy.
+// loadTombstones must precede the mount of any shard.
 func (d *Disk) loadTombstones() {
 	var contents tombstonefile.Contents
 	err := d.trackPending(func() (err error) {

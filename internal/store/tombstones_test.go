@@ -32,7 +32,7 @@ func (f *fixture) deleteAndWait(id cluster.VolumeID, sequence uint32) {
 func TestTombstonesAreSyncedInBatchesAndOnlyChangesAreFetched(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
-	f.createOriginal(1, 12)
+	f.createWriteReplica(1, 12)
 	f.deleteAndWait(1, 0)
 	f.waitUntil("the file exists", func() bool { return loadSavedTombstones(f.memory).Cursor.Version > 0 })
 	var syncCount atomic.Int32
@@ -66,7 +66,7 @@ func TestTombstonesAreSyncedInBatchesAndOnlyChangesAreFetched(t *testing.T) {
 func TestUnusableTombstoneFileIsFetchedAgainAndReplaced(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
-	f.createOriginal(1, 2)
+	f.createWriteReplica(1, 2)
 	f.deleteAndWait(1, 0)
 	f.stop()
 	intact, err := vfs.ReadFile(f.memory, tombstonePath)
@@ -86,7 +86,7 @@ func TestReturningStoreRepeatsTheDeletesThatARestoreLacks(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
 	for id := range cluster.VolumeID(2) {
-		f.createOriginal(id, 2)
+		f.createWriteReplica(id, 2)
 	}
 	f.deleteAndWait(0, 0)
 	f.deleteAndWait(0, 1)
@@ -108,7 +108,7 @@ func TestReturningStoreRepeatsTheDeletesThatARestoreLacks(t *testing.T) {
 func TestSurveyHasTheTombstonesOfAnEmptiedVolumeAfterARestart(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
-	emptied, moved := f.createOriginal(1, 2), f.createOriginal(2, 2)
+	emptied, moved := f.createWriteReplica(1, 2), f.createWriteReplica(2, 2)
 	f.deleteAndWait(2, 1)
 	f.inspectAndRemove(moved.getRemovalOrder())
 	// The order overtakes the tombstones that caused it.
@@ -122,8 +122,8 @@ func TestSurveyHasTheTombstonesOfAnEmptiedVolumeAfterARestart(t *testing.T) {
 	})
 	f.stop()
 	f.restartAfterPowerLoss()
-	response, err := f.surveyStore(t.Context(), protocol.PageRequest{})
+	response, err := f.listStoreVolumes(t.Context(), protocol.PageRequest{})
 	require.NoError(t, err)
-	expected := protocol.SurveyedVolume{ID: 1, IsRemoved: true, Tombstones: metadata.EncodeBitmap(roaring.BitmapOf(0, 1))}
-	require.Equal(t, []protocol.SurveyedVolume{expected}, response.Volumes)
+	expected := protocol.ListedVolume{ID: 1, IsRemoved: true, Tombstones: metadata.EncodeBitmap(roaring.BitmapOf(0, 1))}
+	require.Equal(t, []protocol.ListedVolume{expected}, response.Volumes)
 }

@@ -21,14 +21,14 @@ func (s *Store) readDeletedNeedle(ctx context.Context, request protocol.ReadRequ
 	if held == nil {
 		return data, false, errcode.ErrNotHeld
 	}
-	data, err = held.readCopies(request, func(c *Copy, request protocol.ReadRequest) (buffer.Ref, error) { return c.readFromDisk(ctx, request) })
+	data, err = held.readShards(request, func(c *Shard, request protocol.ReadRequest) (buffer.Ref, error) { return c.readFromDisk(ctx, request) })
 	return data, false, err
 }
 
 // findStoredNeedles serves protocol.FindStoredNeedles. A damaged needle counts, since most of its bytes are still there.
 func (s *Store) findStoredNeedles(ctx context.Context, request protocol.FindStoredNeedlesRequest) (response protocol.StoredNeedles, _ error) {
 	stored := roaring.New()
-	for _, shard := range s.ListCopies(request.Volume) {
+	for _, shard := range s.ListShards(request.Volume) {
 		indexes := []*index.Index{shard.GetIndex()}
 		largeNeedles, hasKinds := shard.ListPartsAndManifests()
 		if shard.GetInfo().Form == cluster.ParityFragment {
@@ -41,7 +41,7 @@ func (s *Store) findStoredNeedles(ctx context.Context, request protocol.FindStor
 		if shard.GetState().IsIncomplete {
 			continue // the caller takes a shard that is not listed to have every needle
 		}
-		response.Shards = append(response.Shards, shard.GetInfo().Copy)
+		response.Shards = append(response.Shards, shard.GetInfo().Shard)
 		response.Contents = append(response.Contents, shard.findDeletedContents(ctx, request.Contents)...)
 		for _, needles := range indexes {
 			for sequence, extent := range needles.IterateFrom(0) {
@@ -60,7 +60,7 @@ func (s *Store) findStoredNeedles(ctx context.Context, request protocol.FindStor
 }
 
 // findDeletedContents reads the header of each deleted needle that has the length of one of contents.
-func (c *Copy) findDeletedContents(ctx context.Context, contents []protocol.ContentKey) (found []protocol.ContentKey) {
+func (c *Shard) findDeletedContents(ctx context.Context, contents []protocol.ContentKey) (found []protocol.ContentKey) {
 	info := c.GetInfo()
 	for sequence, extent := range c.GetIndex().IterateFrom(0) {
 		key := cluster.NeedleKey{Volume: info.Volume, Sequence: sequence}

@@ -13,7 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
-// TrapAction is what happens at a chosen step of the creation of a copy.
+// TrapAction is what happens at a chosen step of the creation of a shard.
 type TrapAction string
 
 // The actions of a trap.
@@ -24,12 +24,12 @@ const (
 	TrapDiskFull TrapAction = "disk full"
 )
 
-// trapStepCount counts the operations on unfinished copies since the trap was set.
+// trapStepCount counts the operations on unfinished shards since the trap was set.
 var trapStepCount atomic.Int64
 
 func injectDiskFault(operation vfs.Operation) error {
 	plan := getPlan()
-	if plan.Trap != "" && isUnfinishedCopy(operation.Path) && trapStepCount.Add(1) == plan.TrapStep {
+	if plan.Trap != "" && isUnfinishedShard(operation.Path) && trapStepCount.Add(1) == plan.TrapStep {
 		triggerTrap(plan.Trap)
 	}
 	isTransfer := slices.Contains([]vfs.OperationKind{vfs.OpRead, vfs.OpWrite, vfs.OpSync, vfs.OpSyncDirectory}, operation.Kind)
@@ -49,8 +49,8 @@ func injectDiskFault(operation vfs.Operation) error {
 	}
 }
 
-// isUnfinishedCopy excludes a file that was opened under its partial name and has since been renamed.
-func isUnfinishedCopy(path string) bool {
+// isUnfinishedShard excludes a file that was opened under its partial name and has since been renamed.
+func isUnfinishedShard(path string) bool {
 	if !strings.HasSuffix(path, volume.DataSuffix+vfs.PartialSuffix) {
 		return false
 	}

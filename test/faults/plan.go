@@ -26,7 +26,7 @@ type Plan struct {
 	IsDiskFull bool
 	// IsPowerLost makes the process discard its unsynced writes and kill itself.
 	IsPowerLost bool
-	// Trap, if set, triggers at the TrapStep-th disk operation on unfinished copies, such as the output of jobs.
+	// Trap, if set, triggers at the TrapStep-th disk operation on unfinished shards, such as the output of jobs.
 	Trap     TrapAction
 	TrapStep int64
 

@@ -37,7 +37,7 @@ func TestEverySerializedFieldHasATag(t *testing.T) {
 	for name, serialized := range listCBORTypes() {
 		assert.Empty(t, schematest.FindUntaggedFields(serialized, "cbor", "json"), "fields of %s without a cbor tag", name)
 	}
-	for _, value := range []any{backup.Header{}, metadata.Facts{}, admin.Status{}} {
+	for _, value := range []any{backup.Header{}, metadata.SyncRecords{}, admin.Status{}} {
 		assert.Empty(t, schematest.FindUntaggedFields(reflect.TypeOf(value), "json"), "fields of %T without a json tag", value)
 	}
 }

@@ -30,10 +30,10 @@ func (f copyFile) getPath() string {
 }
 
 // indexContents scans the data files as docs/formats.md describes them, so it also finds needles that no index has.
-func indexContents(copies map[siteVolume][]copyFile) (map[siteContent][]copyFile, error) {
+func indexContents(shards map[siteVolume][]copyFile) (map[siteContent][]copyFile, error) {
 	const recordAlignment, needleHeaderSize = 512, 48
 	index := map[siteContent][]copyFile{}
-	for key, files := range copies {
+	for key, files := range shards {
 		for _, file := range files {
 			data, err := os.ReadFile(file.getPath())
 			if err != nil {
@@ -53,11 +53,11 @@ func indexContents(copies map[siteVolume][]copyFile) (map[siteContent][]copyFile
 // checkContents requires that no data file holds a deleted object, and that the first needle of each live object has
 // full redundancy. For a large object that is a part, which checkRedundancy cannot derive from the ID.
 func (c *Cluster) checkContents() error {
-	copies, _, err := c.listCopies()
+	shards, _, err := c.listShards()
 	if err != nil {
 		return err
 	}
-	index, err := indexContents(copies)
+	index, err := indexContents(shards)
 	if err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ func (c *Cluster) checkContents() error {
 		for _, site := range c.Sites {
 			files, isLive := index[siteContent{site.Name, prefix}], position < len(live)
 			isRedundant := slices.ContainsFunc(files, func(file copyFile) bool {
-				return len(copies[siteVolume{site.Name, file.name.Volume}]) == cluster.StripeFragments ||
+				return len(shards[siteVolume{site.Name, file.name.Volume}]) == cluster.StripeFragments ||
 					slices.ContainsFunc(files, func(other copyFile) bool { return other.name.Volume == file.name.Volume && other.node != file.node })
 			})
 			if isLive && !isRedundant {

@@ -20,7 +20,7 @@ import (
 	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
-// copyFile is a copy's data file on a node's disk.
+// copyFile is a shard's data file on a node's disk.
 type copyFile struct {
 	node, directory string
 	name            volume.Name
@@ -43,9 +43,9 @@ func ListFiles(process clusterfile.Process) (paths []string, err error) {
 	return paths, err
 }
 
-// listCopies also returns the files that belong to no finished copy.
-func (c *Cluster) listCopies() (copies map[siteVolume][]copyFile, partialFiles []string, err error) {
-	copies = map[siteVolume][]copyFile{}
+// listShards also returns the files that belong to no finished shard.
+func (c *Cluster) listShards() (shards map[siteVolume][]copyFile, partialFiles []string, err error) {
+	shards = map[siteVolume][]copyFile{}
 	for _, site := range c.Sites {
 		for _, node := range site.Nodes {
 			paths, err := ListFiles(node)
@@ -53,24 +53,24 @@ func (c *Cluster) listCopies() (copies map[siteVolume][]copyFile, partialFiles [
 				return nil, nil, err
 			}
 			for _, path := range paths {
-				name, suffix, isCopy := volume.ParseFileName(filepath.Base(path))
-				if !isCopy {
+				name, suffix, isShard := volume.ParseFileName(filepath.Base(path))
+				if !isShard {
 					continue
 				}
 				if suffix == volume.DataSuffix {
 					key := siteVolume{site.Name, name.Volume}
-					copies[key] = append(copies[key], copyFile{node.Name, filepath.Dir(path), name})
+					shards[key] = append(shards[key], copyFile{node.Name, filepath.Dir(path), name})
 				} else if _, err := os.Stat(strings.TrimSuffix(path, suffix) + volume.DataSuffix); err != nil || suffix != volume.IndexSuffix {
 					partialFiles = append(partialFiles, path)
 				}
 			}
 		}
 	}
-	return copies, partialFiles, nil
+	return shards, partialFiles, nil
 }
 
 // WaitUntilRedundant reads the stores' files directly until each site holds every live object in two
-// intact replicas or one intact stripe on distinct machines, with no surplus copy and no partial file. It returns the
+// intact replicas or one intact stripe on distinct machines, with no surplus shard and no partial file. It returns the
 // number of stripes.
 func (c *Cluster) WaitUntilRedundant() (stripeCount int) {
 	c.T.Helper()
@@ -88,7 +88,7 @@ func (c *Cluster) parseID(upload history.Event) objectid.ID {
 	return id
 }
 
-// checkRedundancy skips the sets of copies in verified, and adds those that it finds intact.
+// checkRedundancy skips the sets of shards in verified, and adds those that it finds intact.
 func (c *Cluster) checkRedundancy(verified map[string]bool) (stripeCount int, err error) {
 	liveNeedles := map[cluster.VolumeID][]cluster.Sequence{}
 	live, _ := history.SplitUploads(c.GetEvents())
@@ -96,21 +96,21 @@ func (c *Cluster) checkRedundancy(verified map[string]bool) (stripeCount int, er
 		needle := c.parseID(upload).Needle
 		liveNeedles[needle.Volume] = append(liveNeedles[needle.Volume], needle.Sequence)
 	}
-	copies, partialFiles, err := c.listCopies()
+	shards, partialFiles, err := c.listShards()
 	if err != nil {
 		return 0, err
 	}
 	for id := range liveNeedles {
 		for _, site := range c.Sites {
-			if key := (siteVolume{site.Name, id}); copies[key] == nil {
+			if key := (siteVolume{site.Name, id}); shards[key] == nil {
 				return 0, fmt.Errorf("site %s has no copy of volume %s", site.Name, id)
 			}
 		}
 	}
 	var failures []error
-	for key, files := range copies {
+	for key, files := range shards {
 		if fingerprint := fmt.Sprint(files); !verified[fingerprint] {
-			if err := verifyCopies(c.T.Context(), files, liveNeedles[key.volume]); err != nil {
+			if err := verifyShards(c.T.Context(), files, liveNeedles[key.volume]); err != nil {
 				failures = append(failures, fmt.Errorf("volume %s in site %s: %w", key.volume, key.site, err))
 				continue
 			}
@@ -126,14 +126,14 @@ func (c *Cluster) checkRedundancy(verified map[string]bool) (stripeCount int, er
 	return stripeCount, errors.Join(failures[:min(len(failures), 10)]...)
 }
 
-// verifyCopies checks one site's copies of a volume.
-func verifyCopies(ctx context.Context, files []copyFile, liveNeedles []cluster.Sequence) error {
-	var infos []cluster.CopyInfo
+// verifyShards checks one site's shards of a volume.
+func verifyShards(ctx context.Context, files []copyFile, liveNeedles []cluster.Sequence) error {
+	var infos []cluster.ShardInfo
 	var nodes []string
 	for _, file := range files {
-		info, err := verifyCopy(ctx, file, liveNeedles)
+		info, err := verifyShard(ctx, file, liveNeedles)
 		if err != nil {
-			return fmt.Errorf("copy %s on %s: %w", file.name.Copy, file.node, err)
+			return fmt.Errorf("copy %s on %s: %w", file.name.Shard, file.node, err)
 		}
 		if slices.Contains(nodes, file.node) {
 			return fmt.Errorf("%s holds two copies", file.node)
@@ -149,7 +149,7 @@ func verifyCopies(ctx context.Context, files []copyFile, liveNeedles []cluster.S
 		return fmt.Errorf("copies are on %v, expected %d", nodes, expectedCount)
 	}
 	for index, info := range infos {
-		isRepeated := slices.ContainsFunc(infos[:index], func(other cluster.CopyInfo) bool { return other.Fragment == info.Fragment })
+		isRepeated := slices.ContainsFunc(infos[:index], func(other cluster.ShardInfo) bool { return other.Fragment == info.Fragment })
 		if info.Stripe != infos[0].Stripe || info.Form != cluster.Replica && isRepeated {
 			return fmt.Errorf("copies on %v are neither replicas nor the fragments of one stripe", nodes)
 		}
@@ -157,11 +157,11 @@ func verifyCopies(ctx context.Context, files []copyFile, liveNeedles []cluster.S
 	return nil
 }
 
-// verifyCopy checks that a copy holds, intact, each of the live needles that its form requires.
-func verifyCopy(ctx context.Context, file copyFile, liveNeedles []cluster.Sequence) (cluster.CopyInfo, error) {
+// verifyShard checks that a shard holds, intact, each of the live needles that its form requires.
+func verifyShard(ctx context.Context, file copyFile, liveNeedles []cluster.Sequence) (cluster.ShardInfo, error) {
 	opened, err := volume.NewDisk(vfs.OS{}, file.directory, volume.Options{ReadOnly: true}).Open(file.name)
 	if err != nil {
-		return cluster.CopyInfo{}, err
+		return cluster.ShardInfo{}, err
 	}
 	defer opened.Close()
 	info := opened.GetInfo()

@@ -28,9 +28,9 @@ func TestDiskChecksFindEachKindOfDamage(t *testing.T) {
 	c.WaitUntilErased()
 	c.KillProcesses(c.ListProcesses()...)
 
-	copies, _, err := c.listCopies()
+	shards, _, err := c.listShards()
 	require.NoError(t, err)
-	index, err := indexContents(copies)
+	index, err := indexContents(shards)
 	require.NoError(t, err)
 	readPrefix := func(upload history.Event) []byte {
 		prefix, _ := io.ReadAll(upload.Content.NewReader(0, 16))
@@ -39,9 +39,9 @@ func TestDiskChecksFindEachKindOfDamage(t *testing.T) {
 	findFiles := func(upload history.Event) []copyFile {
 		return index[siteContent{"a", contentPrefix(readPrefix(upload))}]
 	}
-	replicas, fragments := copies[siteVolume{"a", c.parseID(replicated).Needle.Volume}], copies[siteVolume{"a", c.parseID(converted).Needle.Volume}]
+	replicas, fragments := shards[siteVolume{"a", c.parseID(replicated).Needle.Volume}], shards[siteVolume{"a", c.parseID(converted).Needle.Volume}]
 	parity := fragments[slices.IndexFunc(fragments, func(file copyFile) bool {
-		info, err := verifyCopy(t.Context(), file, nil)
+		info, err := verifyShard(t.Context(), file, nil)
 		return err == nil && info.Fragment == 4
 	})]
 	otherNode := fragments[slices.IndexFunc(fragments, func(file copyFile) bool { return file.node != replicas[0].node && file.node != replicas[1].node })]

@@ -152,7 +152,7 @@ func (c *Cluster) RestartProcess(process clusterfile.Process) {
 	require.NoError(c.T, c.WaitUntilReady(c.T.Context(), process.Name))
 }
 
-// VerifyAllObjects ends a runbook: the disks hold every copy, and both sites serve what the history demands.
+// VerifyAllObjects ends a runbook: the disks hold every shard, and both sites serve what the history demands.
 func (c *Cluster) VerifyAllObjects() {
 	c.T.Helper()
 	c.GetShell().RunCommand("admin", "audit", "--wait")

@@ -45,10 +45,10 @@ func ConvertVolumes(c *Cluster) {
 		}
 	}
 	WaitUntil(c.T, "the volumes are converted", func() error {
-		copies, _, err := c.listCopies()
+		shards, _, err := c.listShards()
 		for _, id := range volumeIDs {
 			for _, site := range c.Sites {
-				if count := len(copies[siteVolume{site.Name, id}]); err == nil && count != cluster.StripeFragments && count != 0 {
+				if count := len(shards[siteVolume{site.Name, id}]); err == nil && count != cluster.StripeFragments && count != 0 {
 					return fmt.Errorf("volume %s has %d copies in site %s", id, count, site.Name)
 				}
 			}

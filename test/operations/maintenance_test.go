@@ -38,7 +38,7 @@ func TestRunbookRestartByRack(t *testing.T) {
 
 	shell.RunCommand("admin", "drain", "--rack", "a-rack-1", "--wait")
 	for _, node := range shell.WaitUntilHealthy().Sites[0].Nodes {
-		require.Equal(t, node.Rack == "a-rack-1", node.Draining && node.CopyCount == 0, node.Name)
+		require.Equal(t, node.Rack == "a-rack-1", node.Draining && node.ShardCount == 0, node.Name)
 	}
 	c.WaitUntilRedundant()
 }

@@ -175,7 +175,7 @@ func failDisk(f *faultInjector, target clusterfile.Process) func() {
 	}
 }
 
-// interruptJob hits the target at a random disk operation of the next copies that it builds.
+// interruptJob hits the target at a random disk operation of the next shards that it builds.
 func interruptJob(f *faultInjector, target clusterfile.Process) func() {
 	action := []faults.TrapAction{faults.TrapPowerLoss, faults.TrapPause, faults.TrapDiskFull}[f.random.IntN(3)]
 	f.MayExit.Store(target.Name, true)

@@ -65,7 +65,7 @@ func TestFrozenFormatsOpen(t *testing.T) {
 	for _, archive := range archives {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
 			var index frozenIndex
-			var frozenCopies []string
+			var frozenShards []string
 			options := frozenOptions
 			options.Settings = append(slices.Clone(options.Settings), harness.NoRecordCache)
 			options.Prepare = func(directory string) {
@@ -75,7 +75,7 @@ func TestFrozenFormatsOpen(t *testing.T) {
 				issueSecrets(t, filepath.Join(directory, "secrets"), index.Cluster)
 				for _, object := range index.Objects {
 					if volumeID, _, _ := strings.Cut(object.ID, "-"); !object.IsDeleted {
-						frozenCopies = append(frozenCopies, harness.ListMatches(t, directory, "*/disk/volumes/"+volumeID+"-*.vol")...)
+						frozenShards = append(frozenShards, harness.ListMatches(t, directory, "*/disk/volumes/"+volumeID+"-*.vol")...)
 					}
 				}
 				harness.Shell{T: t}.RunCommand(append([]string{"verify"}, harness.ListMatches(t, directory, "*/disk")...)...)
@@ -91,7 +91,7 @@ func TestFrozenFormatsOpen(t *testing.T) {
 			c.GetShell().RunCommand("admin", "scrub", "--all", "--wait")
 			c.PopulateCluster(4)
 			c.VerifyAllObjects()
-			require.Subset(t, harness.ListMatches(t, c.Directory, "*/disk/volumes/*.vol"), frozenCopies, "a repair would hide a copy that does not open")
+			require.Subset(t, harness.ListMatches(t, c.Directory, "*/disk/volumes/*.vol"), frozenShards, "a repair would hide a copy that does not open")
 			requireFrozenParity(c, index.Objects)
 		})
 	}

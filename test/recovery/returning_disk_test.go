@@ -52,9 +52,9 @@ func TestOldOrEmptyDisksLoseNothing(t *testing.T) {
 	}
 }
 
-// TestOneIntactOriginalLosesNothing rolls back one site and one more machine under an open volume, and keeps the
-// only intact original down until the others have been fenced.
-func TestOneIntactOriginalLosesNothing(t *testing.T) {
+// TestOneIntactWriteReplicaLosesNothing rolls back one site and one more machine under an open volume, and keeps the
+// only intact write replica down until the others have been fenced.
+func TestOneIntactWriteReplicaLosesNothing(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: slices.Concat(harness.EagerJobs, []string{harness.NoCache, "gateway.writer.volume_idle_timeout=1h"})})
 	writerURL, nodes := c.Sites[0].Nodes[0].URL, c.ListNodes()
 	rolledBack, intact := nodes[:3], nodes[3]
@@ -82,7 +82,7 @@ func TestOneIntactOriginalLosesNothing(t *testing.T) {
 	c.RequireNoViolations()
 }
 
-// TestDeadMachineAfterRestartOfEveryProcess covers the cost of waiting for an original: the open volumes of the dead
+// TestDeadMachineAfterRestartOfEveryProcess covers the cost of waiting for a write replica: the open volumes of the dead
 // machine, unwritten spares included, regain their redundancy at once, but fail the audit until it is removed.
 func TestDeadMachineAfterRestartOfEveryProcess(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{NodesPerSite: 4, Settings: slices.Concat(harness.EagerJobs, []string{"gateway.writer.volume_idle_timeout=1h"})})
@@ -103,7 +103,7 @@ func TestDeadMachineAfterRestartOfEveryProcess(t *testing.T) {
 	shell.WaitForStatus("every volume has all its shards", func(status admin.Status) bool {
 		return !slices.ContainsFunc(status.Sites[:], func(site admin.Site) bool {
 			counts := site.Volumes
-			return counts.Surveying || counts.Degraded+counts.AtRisk+counts.Unreadable+counts.Incomplete > 0
+			return counts.IsCounting || counts.Degraded+counts.AtRisk+counts.Unreadable+counts.Incomplete > 0
 		})
 	})
 	shell.RequireRefusal("may have more needles on "+dead.Name, "admin", "audit")

@@ -27,8 +27,8 @@ var seededBugs = map[string][]overlay.Mutation{
 	"skip-sync":           {replaceText("internal/engine/volume/extents.go", "return a.file.Sync()", "if BUG { return nil }; return a.file.Sync()")},
 	"lease-never-expires": {replaceText("internal/store/lease/volume.go", "now < clock.Instant(expiry.Load())", "(BUG || now < clock.Instant(expiry.Load()))")},
 
-	"old-disk-truncates": {replaceText("internal/directory/sealing/sealing.go", "r.Responses[0].Testimony == protocol.Authoritative",
-		"(BUG && r.isFenced() || r.Responses[0].Testimony == protocol.Authoritative)")},
+	"old-disk-truncates": {replaceText("internal/directory/sealing/sealing.go", "r.Responses[0].LengthSource == protocol.Authoritative",
+		"(BUG && r.isFenced() || r.Responses[0].LengthSource == protocol.Authoritative)")},
 	"remove-damaged-shard": {
 		replaceText("internal/directory/planner/removal.go", "stored.IsBlank()", "(BUG && stored.Damaged || stored.IsBlank())"),
 		replaceText("internal/directory/planner/removal.go", "; !uncovered.IsEmpty() {", "; !BUG && !uncovered.IsEmpty() {"),

@@ -51,11 +51,11 @@ func (s *simulation) checkRemoval(m *machine, mounted *disk, path string) {
 	if suffix != volume.DataSuffix || time.Since(s.damagedAt) < 2*protocol.RemovalPermitLifetime {
 		return
 	}
-	isRemoved := func(h shard) bool { return h.disk == mounted && h.Copy == name.Copy }
+	isRemoved := func(h shard) bool { return h.disk == mounted && h.Shard == name.Shard }
 	shards := s.listShards(name.Volume)
 	remaining := filterShards(shards, func(h shard) bool { return h.machine != nil && h.machine.site == m.site && !isRemoved(h) })
 	for _, removed := range filterShards(shards, isRemoved) {
-		if mounted.failureCount > 0 && !removed.Original {
+		if mounted.failureCount > 0 && !removed.WriteReplica {
 			continue // a job discards its output after a failed sync
 		}
 		for _, sequence := range s.listLiveNeedles()[name.Volume] {

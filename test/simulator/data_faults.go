@@ -144,8 +144,8 @@ func hideSectors(f *fault) {
 	})
 }
 
-// leaveLastCopy damages the focus on all its holders but one, which is usually absent during the recovery.
-func leaveLastCopy(f *fault) {
+// leaveLastShard damages the focus on all its holders but one, which is usually absent during the recovery.
+func leaveLastShard(f *fault) {
 	focus, snapshots := f.focus, f.takeSnapshots()
 	time.Sleep(rand.N(10 * time.Second))
 	f.focus = focus

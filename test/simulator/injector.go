@@ -41,7 +41,7 @@ var faultKinds = map[string]func(*fault){
 
 	"bit-flip":      flipBits,
 	"torn-tail":     tearTail,
-	"last-copy":     leaveLastCopy,
+	"last-copy":     leaveLastShard,
 	"lost-file":     loseFile,
 	"lost-disk":     loseDisks,
 	"rollback-disk": rollBackDisks,
@@ -99,7 +99,7 @@ type injector struct {
 	hasCorruption bool
 	// hasVanishedDisk is set once a disk is gone for good that no directory need know to be replaced.
 	hasVanishedDisk bool
-	// lossyVolumes have had a file damaged, or have lost all four write replicas or the last copy of some needle.
+	// lossyVolumes have had a file damaged, or have lost all four write replicas or the last shard of some needle.
 	lossyVolumes map[string]bool
 	// isDirectoryDamaged is set from a member's loss of data until its directory has recovered.
 	isDirectoryDamaged bool

@@ -66,11 +66,11 @@ func (s *simulation) cancelDrain(site cluster.Site, name string) {
 // acceptLosses ends the alarms of volumes in which faults have destroyed needles. None of those was acknowledged and
 // live, but only the oracle knows that.
 func (s *simulation) acceptLosses(site cluster.Site) {
-	shortfalls, _ := s.admin.ListShortfalls(context.Background(), site) // repeated after a failure
-	for _, shortfall := range shortfalls {
-		s.logf("audit lists %+v", shortfall)
-		if (shortfall.Unconfirmed && (s.hasVanishedDisk || shortfall.Readable == 0) || s.lossyVolumes[shortfall.Volume]) && s.checkRedundant(false) == nil {
-			s.logf("operator accepts the loss in %+v: error %v", shortfall, s.runOperation(site, admin.OperationRequest{Kind: protocol.OperationAcceptLoss, Volume: shortfall.Volume}))
+	underReplicated, _ := s.admin.ListUnderReplicated(context.Background(), site) // repeated after a failure
+	for _, underReplication := range underReplicated {
+		s.logf("audit lists %+v", underReplication)
+		if (underReplication.Unconfirmed && (s.hasVanishedDisk || underReplication.Readable == 0) || s.lossyVolumes[underReplication.Volume]) && s.checkRedundant(false) == nil {
+			s.logf("operator accepts the loss in %+v: error %v", underReplication, s.runOperation(site, admin.OperationRequest{Kind: protocol.OperationAcceptLoss, Volume: underReplication.Volume}))
 		}
 	}
 }

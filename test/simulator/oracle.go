@@ -22,7 +22,7 @@ const (
 
 // shard is what one data file holds.
 type shard struct {
-	cluster.CopyInfo
+	cluster.ShardInfo
 	intactNeedles []cluster.Sequence
 	// isIntact is set if the file has no damage at all.
 	isIntact bool
@@ -32,7 +32,7 @@ type shard struct {
 }
 
 func (h shard) String() string {
-	return fmt.Sprintf("{%s on %v: %v %d of stripe %v, intact %t, needles %v}", h.Copy, h.machine, h.Form, h.Fragment, h.Stripe.ID, h.isIntact, h.intactNeedles)
+	return fmt.Sprintf("{%s on %v: %v %d of stripe %v, intact %t, needles %v}", h.Shard, h.machine, h.Form, h.Fragment, h.Stripe.ID, h.isIntact, h.intactNeedles)
 }
 
 func (d *disk) scanVolume(id cluster.VolumeID) []shard {
@@ -53,11 +53,11 @@ func (d *disk) scanVolume(id cluster.VolumeID) []shard {
 func (d *disk) scanShard(name volume.Name) shard {
 	opened, err := volume.NewDisk(d.files, volumesDirectory, volume.Options{ReadOnly: true}).Open(name)
 	if err != nil {
-		return shard{CopyInfo: cluster.CopyInfo{Volume: name.Volume, Copy: name.Copy}, disk: d}
+		return shard{ShardInfo: cluster.ShardInfo{Volume: name.Volume, Shard: name.Shard}, disk: d}
 	}
 	defer opened.Close()
 	report, err := opened.Verify(context.Background(), nil)
-	scanned := shard{CopyInfo: opened.GetInfo(), disk: d, isIntact: err == nil && len(report.BadNeedles)+len(report.BadRanges) == 0}
+	scanned := shard{ShardInfo: opened.GetInfo(), disk: d, isIntact: err == nil && len(report.BadNeedles)+len(report.BadRanges) == 0}
 	for state, sequence := opened.GetState(), opened.GetState().First; sequence < state.End; sequence++ {
 		if record, err := opened.ReadNeedle(sequence, 0, 0); err == nil {
 			record.Release()
@@ -195,5 +195,5 @@ func (s *simulation) checkRedundant(isAudit bool) error {
 
 // hasBuiltShard reports whether a job has copied the needle, so that a directory must know of it.
 func hasBuiltShard(shards []shard, sequence cluster.Sequence) bool {
-	return slices.ContainsFunc(shards, func(h shard) bool { return !h.Original && slices.Contains(h.intactNeedles, sequence) })
+	return slices.ContainsFunc(shards, func(h shard) bool { return !h.WriteReplica && slices.Contains(h.intactNeedles, sequence) })
 }

@@ -170,12 +170,12 @@ func (c *Client) GetAuditPage(ctx context.Context, site cluster.Site, cursor str
 	return sendAudited[AuditPage](ctx, c, site, http.MethodGet, "/audit?cursor="+url.QueryEscape(cursor))
 }
 
-// ListShortfalls returns the volumes that lack copies in site.
-func (c *Client) ListShortfalls(ctx context.Context, site cluster.Site) (shortfalls []Shortfall, err error) {
+// ListUnderReplicated returns the volumes that lack shards in site.
+func (c *Client) ListUnderReplicated(ctx context.Context, site cluster.Site) (underReplicated []UnderReplicatedVolume, err error) {
 	for cursor := ""; ; {
 		page, err := c.GetAuditPage(ctx, site, cursor)
-		if shortfalls, cursor = append(shortfalls, page.Volumes...), page.Next; err != nil || cursor == "" {
-			return shortfalls, err
+		if underReplicated, cursor = append(underReplicated, page.Volumes...), page.Next; err != nil || cursor == "" {
+			return underReplicated, err
 		}
 	}
 }

@@ -23,7 +23,7 @@ func (s *server) serveStatus(r *http.Request) (any, error) {
 	if s.CheckLink != nil {
 		checkLink = s.CheckLink
 	}
-	_ = checkLink() // an idle gateway has no verdict until it has probed
+	_ = checkLink() // an idle gateway has no health status until it has probed
 	status := Status{ReportedBy: s.NodeName}
 	var calls sync.WaitGroup
 	for index := range status.Sites {
@@ -45,14 +45,14 @@ func (s *server) serveStatus(r *http.Request) (any, error) {
 func collectSite(ctx context.Context, directory *rpc.DirectoryClient) Site {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	surveyed := make(chan []Member, 1)
-	survey := time.AfterFunc(statusTimeout/2, func() { surveyed <- surveyMembers(ctx, directory) })
+	polled := make(chan []Member, 1)
+	poll := time.AfterFunc(statusTimeout/2, func() { polled <- pollMembers(ctx, directory) })
 	site, err := rpc.CallDirectory(ctx, directory, protocol.GetSiteStatus, protocol.SiteStatusRequest{OmitHealthyDisks: true})
 	if err == nil {
-		survey.Stop()
+		poll.Stop()
 		return convertSite(site)
 	}
-	members := <-surveyed
+	members := <-polled
 	problem := "no directory member answers"
 	if count := countReachable(members); count > 0 {
 		problem = fmt.Sprintf("the directory has no working leader; %d of %d members answer", count, len(members))
@@ -60,7 +60,7 @@ func collectSite(ctx context.Context, directory *rpc.DirectoryClient) Site {
 	return Site{Error: problem, Directory: Directory{Members: members}}
 }
 
-func surveyMembers(ctx context.Context, directory *rpc.DirectoryClient) []Member {
+func pollMembers(ctx context.Context, directory *rpc.DirectoryClient) []Member {
 	endpoints := directory.ListMembers()
 	members := make([]Member, len(endpoints))
 	reports := make([]protocol.MemberStatus, len(members))
@@ -103,7 +103,7 @@ func countReachable(members []Member) (count int) {
 func sumNodes(nodes []Node) (traffic Traffic, usage Usage) {
 	var readLatencies, uploadLatencies []float64
 	for _, node := range nodes {
-		usage.CopyCount += node.CopyCount
+		usage.ShardCount += node.ShardCount
 		usage.StoredBytes += node.StoredBytes
 		usage.CapacityBytes += node.CapacityBytes
 		usage.FreeBytes += node.FreeBytes

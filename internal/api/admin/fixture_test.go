@@ -73,9 +73,9 @@ func serveLargeSite(site cluster.Site, server *rpc.Server) {
 	if site == cluster.SiteB {
 		for index := 200; index < 240; index++ {
 			node := &status.Nodes[index]
-			node.Verdict, node.HeartbeatAge = protocol.Verdict{Health: cluster.Down, Evidence: "no heartbeat", HealthAge: time.Minute, RepairDelay: 9 * time.Minute}, time.Minute
+			node.HealthStatus, node.HeartbeatAge = protocol.HealthStatus{Health: cluster.Down, Evidence: "no heartbeat", HealthAge: time.Minute, RepairDelay: 9 * time.Minute}, time.Minute
 		}
-		status.Nodes[3].Disks = []protocol.DiskStatus{{Path: injectedText, Verdict: protocol.Verdict{Health: cluster.Suspect, Evidence: injectedText}}}
+		status.Nodes[3].Disks = []protocol.DiskStatus{{Path: injectedText, HealthStatus: protocol.HealthStatus{Health: cluster.Suspect, Evidence: injectedText}}}
 		status.Volumes.Degraded = 31_000
 		status.Operations = []protocol.Operation{
 			{Kind: protocol.OperationDrain, Subject: "b-node-7", TotalCount: 80, DoneCount: 67, Age: time.Hour},

@@ -29,7 +29,7 @@ const (
 type Options struct {
 	NodeName                 string
 	Directory, PeerDirectory *rpc.DirectoryClient
-	// CheckLink starts the gateway's probes of the other site and returns their verdict. It is nil without a gateway.
+	// CheckLink starts the gateway's probes of the other site and returns their health status. It is nil without a gateway.
 	CheckLink func() error
 	// Trash is nil without a gateway.
 	Trash  Trash

@@ -112,7 +112,7 @@ func (c *Client) ReleaseRestart(ctx context.Context, site cluster.Site, selectio
 	return c.sendChange(ctx, site, http.MethodDelete, selection.formatPath("/reservation", url.Values{}), nil)
 }
 
-// SetDraining starts or stops moving the copies of a node, rack or disk away.
+// SetDraining starts or stops moving the shards of a node, rack or disk away.
 func (c *Client) SetDraining(ctx context.Context, site cluster.Site, selection Selection, isDraining, isForced bool) error {
 	method := http.MethodDelete
 	if isDraining {
@@ -121,7 +121,7 @@ func (c *Client) SetDraining(ctx context.Context, site cluster.Site, selection S
 	return c.sendChange(ctx, site, method, selection.formatPath("/drain", newForceQuery(isForced)), nil)
 }
 
-// Remove unregisters a node or disk that is drained or down. isForced gives up any last copies on it.
+// Remove unregisters a node or disk that is drained or down. isForced gives up any last shards on it.
 func (c *Client) Remove(ctx context.Context, site cluster.Site, selection Selection, isForced bool) error {
 	_, err := sendAudited[protocol.Empty](ctx, c, site, http.MethodDelete, selection.formatPath("", newForceQuery(isForced)))
 	return err

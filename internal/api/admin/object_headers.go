@@ -15,9 +15,9 @@ import (
 
 // readHeaders asks this site's holders, and the other site's if they cannot supply every header.
 func (l *lister) readHeaders(ctx context.Context, volume protocol.VolumeStatus, start cluster.Sequence, limit int) (protocol.ReadHeadersResponse, error) {
-	request := protocol.ReadHeadersRequest{Volume: volume.VolumeFact, Tombstones: volume.Tombstones, Start: start, Limit: limit}
+	request := protocol.ReadHeadersRequest{Volume: volume.VolumeSyncRecord, Tombstones: volume.Tombstones, Start: start, Limit: limit}
 	var holders []cluster.Endpoint
-	for _, stored := range volume.Copies {
+	for _, stored := range volume.Shards {
 		holders = append(holders, stored.Endpoint)
 	}
 	response, localErr := l.callHolders(ctx, holders, request)
@@ -34,7 +34,7 @@ func (l *lister) readHeaders(ctx context.Context, volume protocol.VolumeStatus, 
 		}
 		response, err = l.callHolders(ctx, holders, request)
 	}
-	// An acknowledgement needs all four originals, so a volume that neither site has created is empty.
+	// An acknowledgement needs all four write replicas, so a volume that neither site has created is empty.
 	isEmpty := errors.Is(localErr, errcode.ErrNotHeld) && errors.Is(err, errcode.ErrNotHeld)
 	if err != nil && !isEmpty {
 		return response, fmt.Errorf("this site: %w; the other site: %w", localErr, err)

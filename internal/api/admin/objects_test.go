@@ -26,8 +26,8 @@ func TestTimeFilterAcceptsAVolumeWithoutALastHeader(t *testing.T) {
 	})
 	key := cluster.Key{Site: cluster.SiteA}
 	volume := protocol.VolumeStatus{
-		VolumeFact: metadata.VolumeFact{Volume: cluster.Volume{ID: cluster.NewVolumeID(key.GetIncarnation(), 1)}, Sealed: true, FinalLength: 1},
-		Copies:     []protocol.CopyStatus{{Endpoint: holder}},
+		VolumeSyncRecord: metadata.VolumeSyncRecord{Volume: cluster.Volume{ID: cluster.NewVolumeID(key.GetIncarnation(), 1)}, Sealed: true, FinalLength: 1},
+		Shards:           []protocol.ShardStatus{{Endpoint: holder}},
 	}
 	nodeURL := startNodeInCluster(t, testCluster, func(_ cluster.Site, server *rpc.Server) {
 		handleWithConstant(server, protocol.GetKeys, protocol.GetKeysResponse{Keys: []cluster.Key{key}})

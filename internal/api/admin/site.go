@@ -32,7 +32,7 @@ type Operation struct {
 
 	VerifiedBytes   int64 `json:"verified_bytes,omitempty"`
 	RepairedNeedles int   `json:"repaired_needles,omitempty"`
-	DamagedCopies   int   `json:"damaged_copies,omitempty"`
+	DamagedShards   int   `json:"damaged_copies,omitempty"`
 }
 
 // RestartCheck says whether a site keeps its reads, uploads and quorum without one process.
@@ -41,14 +41,14 @@ type RestartCheck struct {
 	Reasons []string `json:"reasons,omitempty"`
 }
 
-// AuditPage lists volumes that lack copies in one site. Next is empty on the last page.
+// AuditPage lists volumes that lack shards in one site. Next is empty on the last page.
 type AuditPage struct {
-	Volumes []Shortfall `json:"volumes"`
-	Next    string      `json:"next,omitempty"`
+	Volumes []UnderReplicatedVolume `json:"volumes"`
+	Next    string                  `json:"next,omitempty"`
 }
 
-// Shortfall is a volume with Readable of its Nominal copies, of which reading every needle takes Required.
-type Shortfall struct {
+// UnderReplicatedVolume is a volume with Readable of its Nominal shards, of which reading every needle takes Required.
+type UnderReplicatedVolume struct {
 	Site     string `json:"site"`
 	Volume   string `json:"volume"`
 	Readable int    `json:"readable"`
@@ -56,7 +56,7 @@ type Shortfall struct {
 	Nominal  int    `json:"nominal"`
 	Reason   string `json:"reason"`
 	Repair   string `json:"repair,omitempty"`
-	// MissingNeedles and Unconfirmed are explained in protocol.Shortfall.
+	// MissingNeedles and Unconfirmed are explained in protocol.UnderReplicatedVolume.
 	MissingNeedles int  `json:"missing_needles,omitempty"`
 	Unconfirmed    bool `json:"unconfirmed,omitempty"`
 }
@@ -118,7 +118,7 @@ func getOperation(r *http.Request, directory *rpc.DirectoryClient) (any, error) 
 func convertOperation(o protocol.Operation) Operation {
 	return Operation{
 		Total: o.TotalCount, Done: o.DoneCount, Skipped: o.SkippedCount, Failed: o.FailedCount, Finished: o.Finished, Problems: o.Problems,
-		VerifiedBytes: o.Scrub.VerifiedBytes, RepairedNeedles: o.Scrub.RepairedNeedles, DamagedCopies: o.Scrub.DamagedCopies,
+		VerifiedBytes: o.Scrub.VerifiedBytes, RepairedNeedles: o.Scrub.RepairedNeedles, DamagedShards: o.Scrub.DamagedShards,
 	}
 }
 
@@ -130,9 +130,9 @@ func auditVolumes(r *http.Request, directory *rpc.DirectoryClient) (_ any, err e
 		}
 	}
 	response, err := rpc.CallDirectory(r.Context(), directory, protocol.AuditVolumes, request)
-	page := AuditPage{Volumes: []Shortfall{}}
+	page := AuditPage{Volumes: []UnderReplicatedVolume{}}
 	for _, volume := range response.Volumes {
-		page.Volumes = append(page.Volumes, Shortfall{
+		page.Volumes = append(page.Volumes, UnderReplicatedVolume{
 			Site: directory.Site.String(), Volume: volume.Volume.String(), Reason: volume.Reason, Repair: volume.Repair,
 			Readable: volume.ReadableCount, Required: volume.RequiredCount, Nominal: volume.NominalCount,
 			MissingNeedles: volume.MissingCount, Unconfirmed: volume.IsUnconfirmed,

@@ -28,7 +28,7 @@ type Site struct {
 	Link      Link      `json:"link"`
 	// ClusterVersion is the progress of an upgrade.
 	ClusterVersion protocol.SiteVersions `json:"cluster_version"`
-	// UploadProblem says why the site cannot place its copies of a new volume.
+	// UploadProblem says why the site cannot place its shards of a new volume.
 	UploadProblem string `json:"upload_problem,omitempty"`
 	// MassFailure is set while so many nodes are failing that their repair is paused.
 	MassFailure bool    `json:"mass_failure"`
@@ -98,7 +98,7 @@ type Volumes struct {
 	Degraded       int64 `json:"degraded"`
 	AtRisk         int64 `json:"at_risk"`
 	Unreadable     int64 `json:"unreadable"`
-	Surveying      bool  `json:"surveying"`
+	IsCounting     bool  `json:"surveying"`
 	Incomplete     int64 `json:"incomplete"`
 	Unconfirmed    int64 `json:"unconfirmed"`
 	RackViolations int64 `json:"rack_violations"`
@@ -136,14 +136,14 @@ type Traffic struct {
 
 // Usage is protocol.Usage.
 type Usage struct {
-	CopyCount     int64 `json:"copy_count"`
+	ShardCount    int64 `json:"copy_count"`
 	StoredBytes   int64 `json:"stored_bytes"`
 	CapacityBytes int64 `json:"capacity_bytes"`
 	FreeBytes     int64 `json:"free_bytes"`
 }
 
-// Verdict is the detector's judgement of a node or disk.
-type Verdict struct {
+// HealthStatus is the detector's judgement of a node or disk.
+type HealthStatus struct {
 	Health           string  `json:"health"`
 	Evidence         string  `json:"evidence,omitempty"`
 	HealthAgeSeconds float64 `json:"health_age_seconds"`
@@ -153,7 +153,7 @@ type Verdict struct {
 }
 
 // IsHealthy reports whether the node or disk takes new volumes.
-func (v Verdict) IsHealthy() bool { return v.Health == cluster.Healthy.String() }
+func (v HealthStatus) IsHealthy() bool { return v.Health == cluster.Healthy.String() }
 
 // Node is a node and its latest heartbeat.
 type Node struct {
@@ -162,7 +162,7 @@ type Node struct {
 	Rack    string        `json:"rack,omitempty"`
 	URL     string        `json:"url,omitempty"`
 	Version cluster.Build `json:"version,omitzero"`
-	Verdict
+	HealthStatus
 	Draining            bool    `json:"draining"`
 	HeartbeatAgeSeconds float64 `json:"heartbeat_age_seconds"`
 	Traffic             Traffic `json:"traffic"`
@@ -174,11 +174,11 @@ type Node struct {
 	Disks []Disk `json:"disks,omitempty"`
 }
 
-// Disk is a disk of a node. A missing one is no longer mounted, and is listed until its copies are repaired.
+// Disk is a disk of a node. A missing one is no longer mounted, and is listed until its shards are repaired.
 type Disk struct {
 	ID   string `json:"id"`
 	Path string `json:"path"`
-	Verdict
+	HealthStatus
 	Usage
 	IsFlash            bool    `json:"flash"`
 	Missing            bool    `json:"missing"`
@@ -239,7 +239,7 @@ func convertDirectory(leader protocol.MemberStatus) Directory {
 
 func convertNode(node protocol.NodeStatus) Node {
 	converted := Node{
-		Name: node.Node.Name, Machine: node.Node.Machine, Rack: node.Node.Rack, URL: node.Node.URL, Verdict: convertVerdict(node.Verdict),
+		Name: node.Node.Name, Machine: node.Node.Machine, Rack: node.Node.Rack, URL: node.Node.URL, HealthStatus: convertHealthStatus(node.HealthStatus),
 		Process: node.Node.Process.String(), Reserved: node.Reserved,
 		Draining: node.Draining, HeartbeatAgeSeconds: node.HeartbeatAge.Seconds(), Usage: Usage(node.Usage), Version: node.Build,
 	}
@@ -255,16 +255,16 @@ func convertNode(node protocol.NodeStatus) Node {
 	}
 	for _, disk := range node.Disks {
 		converted.Disks = append(converted.Disks, Disk{
-			ID: disk.Disk.String(), Path: disk.Path, IsFlash: disk.IsFlash, Verdict: convertVerdict(disk.Verdict), Usage: Usage(disk.Usage),
+			ID: disk.Disk.String(), Path: disk.Path, IsFlash: disk.IsFlash, HealthStatus: convertHealthStatus(disk.HealthStatus), Usage: Usage(disk.Usage),
 			Missing: disk.Missing, Draining: disk.Draining, Inventoried: disk.Inventoried, SyncLatencySeconds: disk.SyncLatency.Seconds(),
 		})
 	}
 	return converted
 }
 
-func convertVerdict(verdict protocol.Verdict) Verdict {
-	return Verdict{
-		Health: verdict.Health.String(), Evidence: verdict.Evidence, HealthAgeSeconds: verdict.HealthAge.Seconds(),
-		RepairDue: verdict.RepairDue, RepairDelaySeconds: verdict.RepairDelay.Seconds(),
+func convertHealthStatus(healthStatus protocol.HealthStatus) HealthStatus {
+	return HealthStatus{
+		Health: healthStatus.Health.String(), Evidence: healthStatus.Evidence, HealthAgeSeconds: healthStatus.HealthAge.Seconds(),
+		RepairDue: healthStatus.RepairDue, RepairDelaySeconds: healthStatus.RepairDelay.Seconds(),
 	}
 }

@@ -11,8 +11,8 @@ import (
 func TestSummary(t *testing.T) {
 	for expected, change := range map[string]func(*Status){
 		"accepted safe up healthy":          func(*Status) {},
-		"accepted unknown up healthy":       func(s *Status) { s.Sites[0].Volumes.Surveying = true },
-		"accepted degraded up healthy":      func(s *Status) { s.Sites[1].Volumes = Volumes{Degraded: 1, Surveying: true} },
+		"accepted unknown up healthy":       func(s *Status) { s.Sites[0].Volumes.IsCounting = true },
+		"accepted degraded up healthy":      func(s *Status) { s.Sites[1].Volumes = Volumes{Degraded: 1, IsCounting: true} },
 		"accepted at risk up healthy":       func(s *Status) { s.Sites[0].Volumes.Degraded, s.Sites[1].Volumes.AtRisk = 9, 1 },
 		"accepted unreadable up healthy":    func(s *Status) { s.Sites[0].Volumes = Volumes{AtRisk: 9, Unreadable: 1} },
 		"accepted safe up unhealthy":        func(s *Status) { s.Sites[0].Directory.Members = []Member{{State: MemberUnreachable}} },

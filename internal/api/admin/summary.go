@@ -52,7 +52,7 @@ type UnhealthyPart struct {
 	Site string `json:"site"`
 	Name string `json:"name"`
 	Disk string `json:"disk,omitempty"`
-	Verdict
+	HealthStatus
 }
 
 func summarizeStatus(status Status) Summary {
@@ -115,7 +115,7 @@ func evaluateData(sites [2]Site) Finding {
 			return "its copies cannot be counted"
 		case !site.Directory.Imported:
 			return "importing the other site's state"
-		case site.Volumes.Surveying:
+		case site.Volumes.IsCounting:
 			return "still counting copies"
 		}
 		return ""
@@ -164,16 +164,16 @@ func listUnhealthyParts(status Status) []UnhealthyPart {
 		}
 		for _, member := range site.Directory.Members {
 			if member.State != MemberLeader && member.State != MemberFollower {
-				parts = append(parts, UnhealthyPart{Site: site.Name, Name: member.Name, Verdict: Verdict{Health: string(member.State), Evidence: "directory member at " + member.Address}})
+				parts = append(parts, UnhealthyPart{Site: site.Name, Name: member.Name, HealthStatus: HealthStatus{Health: string(member.State), Evidence: "directory member at " + member.Address}})
 			}
 		}
 		for _, node := range site.Nodes {
 			if !node.IsHealthy() {
-				parts = append(parts, UnhealthyPart{Site: site.Name, Name: node.Name, Verdict: node.Verdict})
+				parts = append(parts, UnhealthyPart{Site: site.Name, Name: node.Name, HealthStatus: node.HealthStatus})
 			}
 			for _, disk := range node.Disks {
 				if !disk.IsHealthy() && (node.IsHealthy() || disk.Health == cluster.Down.String()) {
-					parts = append(parts, UnhealthyPart{Site: site.Name, Name: node.Name, Disk: cmp.Or(disk.Path, disk.ID), Verdict: disk.Verdict})
+					parts = append(parts, UnhealthyPart{Site: site.Name, Name: node.Name, Disk: cmp.Or(disk.Path, disk.ID), HealthStatus: disk.HealthStatus})
 				}
 			}
 		}
@@ -188,16 +188,18 @@ func listUnhealthyParts(status Status) []UnhealthyPart {
 func listDeadRacks(sites [2]Site) []UnhealthyPart {
 	parts := []UnhealthyPart{}
 	for _, site := range sites {
-		racks := map[string][]Verdict{}
+		racks := map[string][]HealthStatus{}
 		for _, node := range site.Nodes {
-			racks[node.Rack] = append(racks[node.Rack], node.Verdict)
+			racks[node.Rack] = append(racks[node.Rack], node.HealthStatus)
 		}
 		for _, rack := range slices.Sorted(maps.Keys(racks)) {
-			verdicts := racks[rack]
-			if rack != "" && len(verdicts) > 1 && !slices.ContainsFunc(verdicts, func(v Verdict) bool { return v.Health != cluster.Down.String() }) {
-				earliest := slices.MinFunc(verdicts, func(left, right Verdict) int { return cmp.Compare(left.RepairDelaySeconds, right.RepairDelaySeconds) })
-				earliest.Evidence = fmt.Sprintf("all %d nodes are down", len(verdicts))
-				parts = append(parts, UnhealthyPart{Site: site.Name, Name: "rack " + rack, Verdict: earliest})
+			healthStatuses := racks[rack]
+			if rack != "" && len(healthStatuses) > 1 && !slices.ContainsFunc(healthStatuses, func(v HealthStatus) bool { return v.Health != cluster.Down.String() }) {
+				earliest := slices.MinFunc(healthStatuses, func(left, right HealthStatus) int {
+					return cmp.Compare(left.RepairDelaySeconds, right.RepairDelaySeconds)
+				})
+				earliest.Evidence = fmt.Sprintf("all %d nodes are down", len(healthStatuses))
+				parts = append(parts, UnhealthyPart{Site: site.Name, Name: "rack " + rack, HealthStatus: earliest})
 			}
 		}
 	}
@@ -208,7 +210,7 @@ func listWarnings(sites [2]Site) []UnhealthyPart {
 	parts := []UnhealthyPart{}
 	for _, site := range sites {
 		for _, warning := range site.Warnings {
-			parts = append(parts, UnhealthyPart{Site: site.Name, Name: warning.Node, Disk: warning.Path, Verdict: Verdict{Health: "warning", Evidence: warning.Text}})
+			parts = append(parts, UnhealthyPart{Site: site.Name, Name: warning.Node, Disk: warning.Path, HealthStatus: HealthStatus{Health: "warning", Evidence: warning.Text}})
 		}
 	}
 	slices.SortStableFunc(parts, func(left, right UnhealthyPart) int {

@@ -121,14 +121,14 @@ func addUnhealthyParts(table Table, parts []UnhealthyPart) {
 	}
 }
 
-func (v Verdict) formatAge() string {
+func (v HealthStatus) formatAge() string {
 	if v.HealthAgeSeconds == 0 {
 		return "-"
 	}
 	return FormatSeconds(v.HealthAgeSeconds)
 }
 
-func (v Verdict) describeRepair() string {
+func (v HealthStatus) describeRepair() string {
 	switch {
 	case v.RepairDue:
 		return "has started"
@@ -183,7 +183,7 @@ func (n Node) WriteText(output io.Writer) error {
 		if disk.Draining {
 			state += ", draining"
 		}
-		table.AddRow(disk.ID, disk.Path, fmt.Sprint(disk.IsFlash), state, fmt.Sprint(disk.CopyCount), FormatBytes(disk.StoredBytes), FormatBytes(disk.FreeBytes),
+		table.AddRow(disk.ID, disk.Path, fmt.Sprint(disk.IsFlash), state, fmt.Sprint(disk.ShardCount), FormatBytes(disk.StoredBytes), FormatBytes(disk.FreeBytes),
 			FormatSeconds(disk.SyncLatencySeconds), disk.Evidence)
 	}
 	return table.Flush()

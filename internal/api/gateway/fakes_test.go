@@ -160,10 +160,10 @@ func (s *fakeStore) registerHandlers(server *rpc.Server, decodable *fakeStore) {
 		return protocol.RegisterState{}, errors.New("injected failure")
 	})
 	rpc.Handle(server, protocol.ConfirmParts, func(_ context.Context, request protocol.PartList) (protocol.ConfirmPartsResponse, error) {
-		response := protocol.ConfirmPartsResponse{Shards: make([]cluster.CopyID, len(request.Parts))}
+		response := protocol.ConfirmPartsResponse{Shards: make([]cluster.ShardID, len(request.Parts))}
 		for index, part := range request.Parts {
 			if !s.unconfirmed.hasNeedle(part) {
-				response.Shards[index] = cluster.CopyID(s.shardID.Load())
+				response.Shards[index] = cluster.ShardID(s.shardID.Load())
 			}
 		}
 		return response, nil
@@ -261,7 +261,7 @@ func (w *fakeWriter) GetQueueDelay(contentLength int) time.Duration {
 
 func (*fakeWriter) Run(context.Context) {}
 
-func (w *fakeWriter) Append(ctx context.Context, draft *needle.Draft) (writer.Receipt, error) {
+func (w *fakeWriter) Append(ctx context.Context, builder *needle.RecordBuilder) (writer.Receipt, error) {
 	count := w.appendCount.Add(1)
 	if err := w.pause.waitUntilOpen(ctx); err != nil {
 		return writer.Receipt{}, err
@@ -269,11 +269,11 @@ func (w *fakeWriter) Append(ctx context.Context, draft *needle.Draft) (writer.Re
 	if count == w.failingAppend.Load() {
 		return writer.Receipt{}, errcode.Errorf(errcode.NoSpace, "injected failure")
 	}
-	if hook := w.beforeManifest.Load(); hook != nil && draft.Header.Kind == needle.KindManifest {
+	if hook := w.beforeManifest.Load(); hook != nil && builder.Header.Kind == needle.KindManifest {
 		(*hook)()
 	}
 	key := cluster.NeedleKey{Volume: w.volume, Sequence: cluster.Sequence(count - 1)}
-	bound := draft.Bind(key, 0)
+	bound := builder.Bind(key, 0)
 	defer bound.Release()
 	if _, err := needle.VerifyRecord(bound.Bytes, key, 0); err != nil {
 		return writer.Receipt{}, err

@@ -29,21 +29,21 @@ func SaveFromDisk(dataDirectory string, owner identity.Identity, output io.Write
 			return err
 		}
 		totals = Totals{KeyCount: len(header.Keys), UnlistedSite: header.UnlistedSite}
-		return writeFile(output, header, func(writePage func(metadata.Facts) error) error {
+		return writeFile(output, header, func(writePage func(metadata.SyncRecords) error) error {
 			for position := (metadata.ScanPosition{}); !position.Complete; {
-				facts, end, err := view.ReadScanPage(position, diskPageBytes)
+				syncRecords, end, err := view.ReadScanPage(position, diskPageBytes)
 				if err == nil {
-					err = writePage(facts)
+					err = writePage(syncRecords)
 				}
 				if err != nil {
 					return err
 				}
-				position, totals.VolumeCount = end, totals.VolumeCount+len(facts.Volumes)
+				position, totals.VolumeCount = end, totals.VolumeCount+len(syncRecords.Volumes)
 			}
 			// A delete in the tail may have been acknowledged, and may take effect if it was not. A volume there is
 			// left to the stores' reports, because its ID may have been issued again.
 			tombstones, _ := applyCommands(member, member.Tail)
-			return writePage(metadata.Facts{Tombstones: tombstones})
+			return writePage(metadata.SyncRecords{Tombstones: tombstones})
 		})
 	})
 	return totals, err

@@ -2,7 +2,7 @@
 // and restores it after both directories are lost. docs/operations.md has the runbook.
 //
 // A backup is a gzip stream, whose checksum and length reveal damage and truncation, of JSON values: one Header,
-// then any number of metadata.Facts. Placement is not in it, because the stores report their copies.
+// then any number of metadata.SyncRecords. Placement is not in it, because the stores report their shards.
 package backup
 
 import (
@@ -39,7 +39,7 @@ type Store struct {
 }
 
 // writeFile writes header, and then the pages that produce passes to its argument.
-func writeFile(output io.Writer, header Header, produce func(writePage func(metadata.Facts) error) error) error {
+func writeFile(output io.Writer, header Header, produce func(writePage func(metadata.SyncRecords) error) error) error {
 	compressor := gzip.NewWriter(output)
 	encoder := json.NewEncoder(compressor)
 	header.Version = formatVersion
@@ -47,7 +47,7 @@ func writeFile(output io.Writer, header Header, produce func(writePage func(meta
 		return err
 	}
 	// After a failure the stream gets no end, so that it cannot pass for a complete backup.
-	if err := produce(func(facts metadata.Facts) error { return encoder.Encode(facts) }); err != nil {
+	if err := produce(func(syncRecords metadata.SyncRecords) error { return encoder.Encode(syncRecords) }); err != nil {
 		return err
 	}
 	return compressor.Close()
@@ -55,16 +55,16 @@ func writeFile(output io.Writer, header Header, produce func(writePage func(meta
 
 // Describe verifies a backup and counts its contents.
 func Describe(input io.Reader) (header Header, totals Totals, err error) {
-	header, err = readFile(input, func(facts metadata.Facts) error {
-		totals.VolumeCount += len(facts.Volumes)
-		return state.ValidateTombstones(facts.Tombstones)
+	header, err = readFile(input, func(syncRecords metadata.SyncRecords) error {
+		totals.VolumeCount += len(syncRecords.Volumes)
+		return state.ValidateTombstones(syncRecords.Tombstones)
 	})
 	totals.KeyCount, totals.UnlistedSite = len(header.Keys), header.UnlistedSite
 	return header, totals, err
 }
 
 // readFile passes each page to handle. The pages are verified only once it has returned nil.
-func readFile(input io.Reader, handle func(metadata.Facts) error) (header Header, err error) {
+func readFile(input io.Reader, handle func(metadata.SyncRecords) error) (header Header, err error) {
 	decompressor, err := gzip.NewReader(input)
 	if err != nil {
 		return header, fmt.Errorf("file is not a backup: %w", err)
@@ -77,13 +77,13 @@ func readFile(input io.Reader, handle func(metadata.Facts) error) (header Header
 		return header, fmt.Errorf("backup has format version %d, this build reads version %d", header.Version, formatVersion)
 	}
 	for {
-		var facts metadata.Facts
-		if err := decoder.Decode(&facts); errors.Is(err, io.EOF) {
+		var syncRecords metadata.SyncRecords
+		if err := decoder.Decode(&syncRecords); errors.Is(err, io.EOF) {
 			return header, nil
 		} else if err != nil {
 			return header, fmt.Errorf("backup is damaged: %w", err)
 		}
-		if err := handle(facts); err != nil {
+		if err := handle(syncRecords); err != nil {
 			return header, err
 		}
 	}

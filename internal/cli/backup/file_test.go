@@ -24,9 +24,9 @@ const version1 = `{"Version":1,"Cluster":"c1","StartedAt":"2027-01-06T07:00:00Z"
 "Tombstones":[{"Volume":1,"Bitmap":"AQI="}]}
 `
 
-var samplePage = metadata.Facts{
-	Volumes: []metadata.VolumeFact{{Spare: true, Sealed: true, FinalLength: 9, Volume: cluster.Volume{
-		ID: 1<<64 - 1, Salt: 7, WriterNode: "w", WriterProcess: 2, CreatedUnix: 6, Originals: [2][2]cluster.Original{{{Copy: 3, Disk: 4, Node: "n", Process: 5}}},
+var samplePage = metadata.SyncRecords{
+	Volumes: []metadata.VolumeSyncRecord{{Spare: true, Sealed: true, FinalLength: 9, Volume: cluster.Volume{
+		ID: 1<<64 - 1, Salt: 7, WriterNode: "w", WriterProcess: 2, CreatedUnix: 6, WriteReplicas: [2][2]cluster.WriteReplica{{{Shard: 3, Disk: 4, Node: "n", Process: 5}}},
 	}}},
 	Tombstones: []metadata.TombstoneSet{{Volume: 1, Bitmap: []byte{1, 2}}},
 }
@@ -39,9 +39,9 @@ func compressText(text string) io.Reader {
 	return &compressed
 }
 
-func readPages(input io.Reader) (header Header, pages []metadata.Facts, err error) {
-	header, err = readFile(input, func(facts metadata.Facts) error {
-		pages = append(pages, facts)
+func readPages(input io.Reader) (header Header, pages []metadata.SyncRecords, err error) {
+	header, err = readFile(input, func(syncRecords metadata.SyncRecords) error {
+		pages = append(pages, syncRecords)
 		return nil
 	})
 	return header, pages, err
@@ -53,7 +53,7 @@ func TestVersion1IsPinned(t *testing.T) {
 	require.Equal(t, "c1", header.Cluster)
 	require.Equal(t, []cluster.Key{{Site: cluster.SiteB, Secret: [32]byte{1, 2}}}, header.Keys)
 	require.Equal(t, []Store{{Name: "n", Endpoint: cluster.Endpoint{Site: cluster.SiteB, Address: "n:1"}}}, header.Stores)
-	require.Equal(t, []metadata.Facts{samplePage}, pages)
+	require.Equal(t, []metadata.SyncRecords{samplePage}, pages)
 
 	_, _, err = readPages(compressText(strings.Replace(version1, `"Version":1`, `"Version":2`, 1)))
 	require.ErrorContains(t, err, "format version 2")
@@ -61,12 +61,12 @@ func TestVersion1IsPinned(t *testing.T) {
 
 func TestDamageIsNeverMistakenForAnotherBackup(t *testing.T) {
 	var file bytes.Buffer
-	require.NoError(t, writeFile(&file, Header{Cluster: "c1"}, func(writePage func(metadata.Facts) error) error {
+	require.NoError(t, writeFile(&file, Header{Cluster: "c1"}, func(writePage func(metadata.SyncRecords) error) error {
 		return errors.Join(writePage(samplePage), writePage(samplePage))
 	}))
 	expectedHeader, expectedPages, err := readPages(bytes.NewReader(file.Bytes()))
 	require.NoError(t, err)
-	require.Equal(t, []metadata.Facts{samplePage, samplePage}, expectedPages)
+	require.Equal(t, []metadata.SyncRecords{samplePage, samplePage}, expectedPages)
 	for offset := range file.Len() {
 		_, _, err := readPages(bytes.NewReader(file.Bytes()[:offset]))
 		require.Error(t, err, "truncated to %d bytes", offset)

@@ -39,18 +39,18 @@ func newImporter(target *rpc.DirectoryClient, status protocol.MemberStatus, keys
 	}, nil
 }
 
-// pushFacts is safe for concurrent use.
-func (i *importer) pushFacts(ctx context.Context, facts metadata.Facts) error {
+// pushSyncRecords is safe for concurrent use.
+func (i *importer) pushSyncRecords(ctx context.Context, syncRecords metadata.SyncRecords) error {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	for len(facts.Volumes)+len(facts.Tombstones) > 0 {
-		setCount := countSetsOfPush(facts.Tombstones)
-		push := metadata.Facts{Volumes: facts.Volumes, Tombstones: facts.Tombstones[:setCount]}
+	for len(syncRecords.Volumes)+len(syncRecords.Tombstones) > 0 {
+		setCount := countSetsOfPush(syncRecords.Tombstones)
+		push := metadata.SyncRecords{Volumes: syncRecords.Volumes, Tombstones: syncRecords.Tombstones[:setCount]}
 		// The receiver only compares positions, so a page number serves as one.
 		if err := i.pushPage(ctx, push, metadata.ScanPosition{NextVolume: i.page.End.NextVolume + 1}); err != nil {
 			return err
 		}
-		facts = metadata.Facts{Tombstones: facts.Tombstones[setCount:]}
+		syncRecords = metadata.SyncRecords{Tombstones: syncRecords.Tombstones[setCount:]}
 	}
 	return nil
 }
@@ -68,12 +68,12 @@ func countSetsOfPush(sets []metadata.TombstoneSet) int {
 
 // finishImport puts the directory into service.
 func (i *importer) finishImport(ctx context.Context) error {
-	return i.pushPage(ctx, metadata.Facts{}, metadata.ScanPosition{Complete: true})
+	return i.pushPage(ctx, metadata.SyncRecords{}, metadata.ScanPosition{Complete: true})
 }
 
-func (i *importer) pushPage(ctx context.Context, facts metadata.Facts, end metadata.ScanPosition) error {
+func (i *importer) pushPage(ctx context.Context, syncRecords metadata.SyncRecords, end metadata.ScanPosition) error {
 	page := metadata.ScanPage{Receiver: i.page.Receiver, Start: i.page.End, End: end}
-	response, err := callDirectory(ctx, protocol.PushFacts, i.target, metadata.PushFactsRequest{Sender: i.sender, Facts: facts, Page: &page})
+	response, err := callDirectory(ctx, protocol.PushSyncRecords, i.target, metadata.SyncBatch{Sender: i.sender, SyncRecords: syncRecords, Page: &page})
 	if err != nil {
 		return err
 	}

@@ -22,9 +22,9 @@ import (
 )
 
 const (
-	maxConcurrentSurveys = 32
-	recordsPerPush       = 1000
-	memberTimeout        = 2 * time.Second
+	maxConcurrentListings = 32
+	recordsPerPush        = 1000
+	memberTimeout         = 2 * time.Second
 )
 
 // RestoreOptions describe a restore.
@@ -49,13 +49,13 @@ type restore struct {
 	importer *importer
 
 	mutex sync.Mutex
-	// surveyed has each volume that a store holds, without its tombstones.
-	surveyed map[cluster.VolumeID]protocol.SurveyedVolume
+	// listed has each volume that a store holds, without its tombstones.
+	listed map[cluster.VolumeID]protocol.ListedVolume
 }
 
 // Restore imports the union of the backup, the volumes and tombstones that the stores hold, and options.Deleted.
 func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err error) {
-	r := &restore{RestoreOptions: options, surveyed: map[cluster.VolumeID]protocol.SurveyedVolume{}}
+	r := &restore{RestoreOptions: options, listed: map[cluster.VolumeID]protocol.ListedVolume{}}
 	if r.header, totals, err = Describe(r.File); err != nil {
 		return totals, err
 	}
@@ -73,7 +73,7 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 	if r.importer, err = newImporter(r.Target, target.Directory, slices.Clone(r.header.Keys)); err != nil {
 		return totals, err
 	}
-	if err := r.surveyStores(ctx, selectStores(slices.Concat(listStores(target.Nodes), r.AddedStores, r.header.Stores), r.SkippedStores)); err != nil {
+	if err := r.listStoredVolumes(ctx, selectStores(slices.Concat(listStores(target.Nodes), r.AddedStores, r.header.Stores), r.SkippedStores)); err != nil {
 		return totals, err
 	}
 	if totals.VolumeCount, err = r.importVolumes(ctx); err != nil {
@@ -84,7 +84,7 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 		for _, id := range batch {
 			needles = append(needles, id.Needle)
 		}
-		if err := r.importer.pushFacts(ctx, metadata.Facts{Tombstones: state.NewDeleteNeedles(needles).Tombstones}); err != nil {
+		if err := r.importer.pushSyncRecords(ctx, metadata.SyncRecords{Tombstones: state.NewDeleteNeedles(needles).Tombstones}); err != nil {
 			return totals, err
 		}
 	}
@@ -105,7 +105,7 @@ func (r *restore) checkDeletedIDs() error {
 	return nil
 }
 
-// checkDirectoryLost refuses to replace a directory that has newer facts than any backup, and to race with a new
+// checkDirectoryLost refuses to replace a directory that has newer sync records than any backup, and to race with a new
 // one, whose empty state the target would import.
 func (r *restore) checkDirectoryLost(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, memberTimeout)
@@ -127,42 +127,42 @@ func selectStores(stores []Store, skippedNames []string) []Store {
 	})
 }
 
-func (r *restore) surveyStores(ctx context.Context, stores []Store) error {
+func (r *restore) listStoredVolumes(ctx context.Context, stores []Store) error {
 	failures := make([]error, len(stores))
-	var surveys errgroup.Group
-	surveys.SetLimit(maxConcurrentSurveys)
+	var listings errgroup.Group
+	listings.SetLimit(maxConcurrentListings)
 	for index, store := range stores {
-		surveys.Go(func() error {
-			if err := r.surveyStore(ctx, store); err != nil {
+		listings.Go(func() error {
+			if err := r.listStoreVolumes(ctx, store); err != nil {
 				failures[index] = fmt.Errorf("store %s of site %s: %w", store.Name, store.Endpoint.Site, err)
 			}
 			return nil
 		})
 	}
-	_ = surveys.Wait() // the operator needs every failure, not only the first
+	_ = listings.Wait() // the operator needs every failure, not only the first
 	return errors.Join(failures...)
 }
 
-func (r *restore) surveyStore(ctx context.Context, store Store) error {
+func (r *restore) listStoreVolumes(ctx context.Context, store Store) error {
 	for end := (protocol.PageEnd{More: true}); end.More; {
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
-		page, err := rpc.Call(callCtx, r.Lost.Client, store.Endpoint, protocol.SurveyStore, protocol.PageRequest{Start: end.Next})
+		page, err := rpc.Call(callCtx, r.Lost.Client, store.Endpoint, protocol.ListStoreVolumes, protocol.PageRequest{Start: end.Next})
 		cancel()
 		if err != nil {
 			return err
 		}
-		var facts metadata.Facts
+		var syncRecords metadata.SyncRecords
 		r.mutex.Lock()
 		for _, volume := range page.Volumes {
 			if volume.Tombstones != nil {
-				facts.Tombstones = append(facts.Tombstones, metadata.TombstoneSet{Volume: volume.ID, Bitmap: volume.Tombstones})
+				syncRecords.Tombstones = append(syncRecords.Tombstones, metadata.TombstoneSet{Volume: volume.ID, Bitmap: volume.Tombstones})
 			}
 			if !volume.IsRemoved {
-				r.surveyed[volume.ID] = mergeSurveys(r.surveyed[volume.ID], volume)
+				r.listed[volume.ID] = mergeSurveys(r.listed[volume.ID], volume)
 			}
 		}
 		r.mutex.Unlock()
-		if err := r.importer.pushFacts(ctx, facts); err != nil {
+		if err := r.importer.pushSyncRecords(ctx, syncRecords); err != nil {
 			return err
 		}
 		end = page.PageEnd
@@ -170,8 +170,8 @@ func (r *restore) surveyStore(ctx context.Context, store Store) error {
 	return nil
 }
 
-// mergeSurveys prefers the longest intact copy, and drops the tombstones.
-func mergeSurveys(known, found protocol.SurveyedVolume) protocol.SurveyedVolume {
+// mergeSurveys prefers the longest intact shard, and drops the tombstones.
+func mergeSurveys(known, found protocol.ListedVolume) protocol.ListedVolume {
 	merged := known
 	if !known.IsIntact || found.NeedleCount > known.NeedleCount {
 		merged = found
@@ -186,44 +186,44 @@ func (r *restore) importVolumes(ctx context.Context) (volumeCount int, err error
 	if _, err := r.File.Seek(0, io.SeekStart); err != nil {
 		return 0, err
 	}
-	_, err = readFile(r.File, func(facts metadata.Facts) error {
-		for index, fact := range facts.Volumes {
-			facts.Volumes[index] = r.sealVolume(fact)
-			delete(r.surveyed, fact.Volume.ID)
+	_, err = readFile(r.File, func(syncRecords metadata.SyncRecords) error {
+		for index, syncRecord := range syncRecords.Volumes {
+			syncRecords.Volumes[index] = r.sealVolume(syncRecord)
+			delete(r.listed, syncRecord.Volume.ID)
 		}
-		volumeCount += len(facts.Volumes)
-		return r.importer.pushFacts(ctx, facts)
+		volumeCount += len(syncRecords.Volumes)
+		return r.importer.pushSyncRecords(ctx, syncRecords)
 	})
 	if err != nil {
 		return 0, err
 	}
-	for ids := range slices.Chunk(slices.Sorted(maps.Keys(r.surveyed)), recordsPerPush) {
-		var facts metadata.Facts
+	for ids := range slices.Chunk(slices.Sorted(maps.Keys(r.listed)), recordsPerPush) {
+		var syncRecords metadata.SyncRecords
 		for _, id := range ids {
 			if _, hasKey := (state.Meta{Keys: r.header.Keys}).FindKey(id.GetIncarnation()); !hasKey {
 				return 0, fmt.Errorf("volume %s is of a directory that was bootstrapped after this backup, which lacks its key: use a newer backup", id)
 			}
 			// A damaged shard is still a source, and its report raises the length.
-			if found := r.surveyed[id]; found.IsIntact || found.Salt != 0 {
+			if found := r.listed[id]; found.IsIntact || found.Salt != 0 {
 				volume := cluster.Volume{ID: id, Salt: found.Salt, ExpiresUnix: found.ExpiresUnix}
-				facts.Volumes = append(facts.Volumes, metadata.VolumeFact{Volume: volume, Sealed: true, FinalLength: found.NeedleCount})
+				syncRecords.Volumes = append(syncRecords.Volumes, metadata.VolumeSyncRecord{Volume: volume, Sealed: true, FinalLength: found.NeedleCount})
 			}
 		}
-		if err := r.importer.pushFacts(ctx, facts); err != nil {
+		if err := r.importer.pushSyncRecords(ctx, syncRecords); err != nil {
 			return 0, err
 		}
-		volumeCount += len(facts.Volumes)
+		volumeCount += len(syncRecords.Volumes)
 	}
 	return volumeCount, nil
 }
 
-// sealVolume gives a volume without a final length that of its longest copy, because its originals, which seal
-// recovery would ask, may have been replaced since the backup. All copies are fenced, so none grows any more.
-func (r *restore) sealVolume(fact metadata.VolumeFact) metadata.VolumeFact {
-	found, hasCopy := r.surveyed[fact.Volume.ID]
-	isEmpty := !hasCopy && len(r.SkippedStores) == 0 && r.header.UnlistedSite == nil
-	if !fact.Sealed && (found.IsIntact || isEmpty) {
-		fact.Sealed, fact.FinalLength = true, found.NeedleCount
+// sealVolume gives a volume without a final length that of its longest shard, because its write replicas, which seal
+// recovery would ask, may have been replaced since the backup. All shards are fenced, so none grows any more.
+func (r *restore) sealVolume(syncRecord metadata.VolumeSyncRecord) metadata.VolumeSyncRecord {
+	found, hasShard := r.listed[syncRecord.Volume.ID]
+	isEmpty := !hasShard && len(r.SkippedStores) == 0 && r.header.UnlistedSite == nil
+	if !syncRecord.Sealed && (found.IsIntact || isEmpty) {
+		syncRecord.Sealed, syncRecord.FinalLength = true, found.NeedleCount
 	}
-	return fact
+	return syncRecord
 }

@@ -27,9 +27,9 @@ func TestRestoreImportsAPageThatExceedsOneCommand(t *testing.T) {
 	for range 23_000 {
 		deleted.Add(random.Uint32N(230_000))
 	}
-	var page metadata.Facts
+	var page metadata.SyncRecords
 	for id, bitmap := cluster.VolumeID(1), metadata.EncodeBitmap(deleted); len(page.Tombstones)*len(bitmap) <= consensus.MaxCommandBytes; id++ {
-		page.Volumes = append(page.Volumes, metadata.VolumeFact{Volume: cluster.Volume{ID: id}, Sealed: true, FinalLength: 230_000})
+		page.Volumes = append(page.Volumes, metadata.VolumeSyncRecord{Volume: cluster.Volume{ID: id}, Sealed: true, FinalLength: 230_000})
 		page.Tombstones = append(page.Tombstones, metadata.TombstoneSet{Volume: id, Bitmap: bitmap})
 	}
 	require.Equal(t, page, restorePage(t, page))
@@ -39,16 +39,16 @@ var backupKey = cluster.GenerateKey(cluster.SiteA)
 
 func TestRestoreImportsANewerVolumeWhoseShardsAreAllDamaged(t *testing.T) {
 	id := cluster.NewVolumeID(backupKey.GetIncarnation(), 0)
-	imported := restorePage(t, metadata.Facts{}, protocol.SurveyedVolume{ID: id, Salt: 7}, protocol.SurveyedVolume{ID: id})
-	require.Equal(t, []metadata.VolumeFact{{Volume: cluster.Volume{ID: id, Salt: 7}, Sealed: true}}, imported.Volumes)
+	imported := restorePage(t, metadata.SyncRecords{}, protocol.ListedVolume{ID: id, Salt: 7}, protocol.ListedVolume{ID: id})
+	require.Equal(t, []metadata.VolumeSyncRecord{{Volume: cluster.Volume{ID: id, Salt: 7}, Sealed: true}}, imported.Volumes)
 }
 
 // restorePage restores a backup of one page, with one store, and returns what the new directory has received.
-func restorePage(t *testing.T, page metadata.Facts, surveyed ...protocol.SurveyedVolume) (imported metadata.Facts) {
+func restorePage(t *testing.T, page metadata.SyncRecords, listed ...protocol.ListedVolume) (imported metadata.SyncRecords) {
 	network := rpctest.NewCluster(t)
 	store, _ := network.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
-		rpc.Handle(server, protocol.SurveyStore, func(context.Context, protocol.PageRequest) (protocol.SurveyStoreResponse, error) {
-			return protocol.SurveyStoreResponse{Volumes: surveyed}, nil
+		rpc.Handle(server, protocol.ListStoreVolumes, func(context.Context, protocol.PageRequest) (protocol.ListStoreVolumesResponse, error) {
+			return protocol.ListStoreVolumesResponse{Volumes: listed}, nil
 		})
 	})
 	client := network.NewClient(cluster.SiteB, cluster.DirectoryRole)
@@ -60,24 +60,24 @@ func restorePage(t *testing.T, page metadata.Facts, surveyed ...protocol.Surveye
 		rpc.Handle(server, protocol.GetSiteStatus, func(context.Context, protocol.SiteStatusRequest) (protocol.SiteStatus, error) {
 			return protocol.SiteStatus{}, nil
 		})
-		rpc.Handle(server, protocol.PushFacts, func(_ context.Context, request metadata.PushFactsRequest) (protocol.PushFactsResponse, error) {
+		rpc.Handle(server, protocol.PushSyncRecords, func(_ context.Context, request metadata.SyncBatch) (protocol.PushSyncRecordsResponse, error) {
 			mutex.Lock()
 			defer mutex.Unlock()
-			command, err := state.EncodeCommand(state.ImportFacts(request), time.Now())
+			command, err := state.EncodeCommand(state.ImportSyncRecords(request), time.Now())
 			if err != nil || len(command) > consensus.MaxCommandBytes {
-				return protocol.PushFactsResponse{}, errcode.Errorf(errcode.Invalid, "command has %d bytes: %v", len(command), err)
+				return protocol.PushSyncRecordsResponse{}, errcode.Errorf(errcode.Invalid, "command has %d bytes: %v", len(command), err)
 			}
 			if request.Page.Start == position {
 				position = request.Page.End
-				imported.Volumes = append(imported.Volumes, request.Facts.Volumes...)
-				imported.Tombstones = append(imported.Tombstones, request.Facts.Tombstones...)
+				imported.Volumes = append(imported.Volumes, request.SyncRecords.Volumes...)
+				imported.Tombstones = append(imported.Tombstones, request.SyncRecords.Tombstones...)
 			}
-			return protocol.PushFactsResponse{Imported: position}, nil
+			return protocol.PushSyncRecordsResponse{Imported: position}, nil
 		})
 	})
 	var file bytes.Buffer
 	header := Header{Cluster: client.GetIdentity().Cluster, Keys: []cluster.Key{backupKey}, Stores: []Store{{Name: "a-0", Endpoint: store}}}
-	require.NoError(t, writeFile(&file, header, func(writePage func(metadata.Facts) error) error { return writePage(page) }))
+	require.NoError(t, writeFile(&file, header, func(writePage func(metadata.SyncRecords) error) error { return writePage(page) }))
 
 	_, err := Restore(t.Context(), RestoreOptions{
 		Lost:   rpc.NewDirectoryClient(client, cluster.SiteB, []string{lost.Address}),

@@ -51,7 +51,7 @@ func appendStore(stores []Store, node cluster.Node) []Store {
 	return append(stores, Store{Name: node.Name, Endpoint: node.Endpoint})
 }
 
-// Save writes a backup of a running directory. It needs no snapshot, because facts only grow. peer supplies only
+// Save writes a backup of a running directory. It needs no snapshot, because sync records only grow. peer supplies only
 // the addresses of its stores, and need not answer.
 func Save(ctx context.Context, own, peer *rpc.DirectoryClient, output io.Writer) (totals Totals, err error) {
 	header := Header{Cluster: own.Client.GetIdentity().Cluster, StartedAt: time.Now().UTC()}
@@ -72,20 +72,20 @@ func Save(ctx context.Context, own, peer *rpc.DirectoryClient, output io.Writer)
 		header.UnlistedSite = new(ownSite.Directory.Site.GetPeer())
 	}
 	header.Stores, totals.UnlistedSite = listStores(append(ownSite.Nodes, peerSite.Nodes...)), header.UnlistedSite
-	err = writeFile(output, header, func(writePage func(metadata.Facts) error) error {
+	err = writeFile(output, header, func(writePage func(metadata.SyncRecords) error) error {
 		for end := (protocol.PageEnd{More: true}); end.More; {
 			page, err := callDirectory(ctx, protocol.ListVolumes, own, protocol.ListVolumesRequest{PageRequest: protocol.PageRequest{Start: end.Next}, IncludeTombstones: true})
 			if err != nil {
 				return err
 			}
-			var facts metadata.Facts
+			var syncRecords metadata.SyncRecords
 			for _, volume := range page.Volumes {
-				facts.Volumes = append(facts.Volumes, volume.VolumeFact)
+				syncRecords.Volumes = append(syncRecords.Volumes, volume.VolumeSyncRecord)
 				if volume.DeletedCount > 0 {
-					facts.Tombstones = append(facts.Tombstones, metadata.TombstoneSet{Volume: volume.Volume.ID, Bitmap: volume.Tombstones})
+					syncRecords.Tombstones = append(syncRecords.Tombstones, metadata.TombstoneSet{Volume: volume.Volume.ID, Bitmap: volume.Tombstones})
 				}
 			}
-			if err := writePage(facts); err != nil {
+			if err := writePage(syncRecords); err != nil {
 				return err
 			}
 			end, totals.VolumeCount = page.PageEnd, totals.VolumeCount+len(page.Volumes)

@@ -23,7 +23,7 @@ const (
 	LinkDown
 	// Deleted is evidence of a tombstone.
 	Deleted
-	// NotHeld means that the store has no copy with the needle, so the caller's route may be stale.
+	// NotHeld means that the store has no shard with the needle, so the caller's route may be stale.
 	NotHeld
 	NoLease
 	Corrupt

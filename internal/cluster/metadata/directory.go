@@ -4,20 +4,20 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 )
 
-// CopyReport is the state of one copy.
-type CopyReport struct {
-	Info cluster.CopyInfo `cbor:"Info"`
-	Disk cluster.DiskID   `cbor:"Disk"`
-	// End is one more than the last sequence number that the copy covers.
+// ShardReport is the state of one shard.
+type ShardReport struct {
+	Info cluster.ShardInfo `cbor:"Info"`
+	Disk cluster.DiskID    `cbor:"Disk"`
+	// End is one more than the last sequence number that the shard covers.
 	End       cluster.Sequence `cbor:"End"`
 	SizeBytes int64            `cbor:"SizeBytes"`
-	// DroppedCount is the number of deleted or missing needles that the copy omits.
+	// DroppedCount is the number of deleted or missing needles that the shard omits.
 	DroppedCount uint32 `cbor:"DroppedCount"`
-	// Open is set while the copy takes appends.
+	// Open is set while the shard takes appends.
 	Open bool `cbor:"Open"`
-	// Damaged is set if the store could not repair the copy in place.
+	// Damaged is set if the store could not repair the shard in place.
 	Damaged bool `cbor:"Damaged"`
-	// Omitted lists the needles of DroppedCount, unless all of them were deleted when the copy was built.
+	// Omitted lists the needles of DroppedCount, unless all of them were deleted when the shard was built.
 	Omitted NeedleSet `cbor:"Omitted,omitzero" since:"2"`
 	// HasUnreadTail is set if a part of the file that cannot be read may hold needles from End on.
 	HasUnreadTail bool `cbor:"HasUnreadTail,omitempty" since:"2"`

@@ -7,26 +7,26 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 )
 
-// InventoryDigest divides copies into buckets by their IDs, and holds the sum of the hashes in each bucket.
+// InventoryDigest divides shards into buckets by their IDs, and holds the sum of the hashes in each bucket.
 type InventoryDigest [64]uint64
 
 // BucketSet has one bit for each bucket of an InventoryDigest.
 type BucketSet uint64
 
-func getBucket(id cluster.CopyID) int { return int(id % cluster.CopyID(len(InventoryDigest{}))) }
+func getBucket(id cluster.ShardID) int { return int(id % cluster.ShardID(len(InventoryDigest{}))) }
 
-// ContainsCopy reports whether the copy's bucket is in the set.
-func (s BucketSet) ContainsCopy(id cluster.CopyID) bool { return s>>getBucket(id)&1 != 0 }
+// ContainsShard reports whether the shard's bucket is in the set.
+func (s BucketSet) ContainsShard(id cluster.ShardID) bool { return s>>getBucket(id)&1 != 0 }
 
-// AddCopy adds the copy's hash to its bucket.
-func (d *InventoryDigest) AddCopy(report CopyReport) {
-	d[getBucket(report.Info.Copy)] += HashCopy(report)
+// AddShard adds the shard's hash to its bucket.
+func (d *InventoryDigest) AddShard(report ShardReport) {
+	d[getBucket(report.Info.Shard)] += HashShard(report)
 }
 
-// HashCopy hashes the copy's identifiers and the fields that can change. An open copy has no length yet.
+// HashShard hashes the shard's identifiers and the fields that can change. An open shard has no length yet.
 // The directory stores sums of these hashes, so the function is part of its format.
-func HashCopy(report CopyReport) uint64 {
-	fields := [...]uint64{uint64(report.Info.Volume), uint64(report.Info.Copy), 0, 0, 0}
+func HashShard(report ShardReport) uint64 {
+	fields := [...]uint64{uint64(report.Info.Volume), uint64(report.Info.Shard), 0, 0, 0}
 	if !report.Open {
 		fields[2], fields[3] = uint64(report.End)+1, uint64(report.SizeBytes)
 	}

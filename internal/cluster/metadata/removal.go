@@ -8,5 +8,5 @@ import (
 type ShardAddress struct {
 	Disk   cluster.DiskID   `cbor:"Disk"`
 	Volume cluster.VolumeID `cbor:"Volume"`
-	Copy   cluster.CopyID   `cbor:"Copy"`
+	Shard  cluster.ShardID  `cbor:"Copy"`
 }

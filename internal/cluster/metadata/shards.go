@@ -31,12 +31,12 @@ const (
 	PriorityScrub
 )
 
-// JobTarget is a copy to build.
+// JobTarget is a shard to build.
 type JobTarget struct {
 	Endpoint cluster.Endpoint `cbor:"Endpoint"`
-	// Process is the only store process that may build the copy.
+	// Process is the only store process that may build the shard.
 	Process  cluster.ProcessID `cbor:"Process"`
 	Disk     cluster.DiskID    `cbor:"Disk"`
-	Copy     cluster.CopyID    `cbor:"Copy"`
+	Shard    cluster.ShardID   `cbor:"Copy"`
 	Fragment uint8             `cbor:"Fragment"`
 }

@@ -4,17 +4,17 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 )
 
-// Facts only grow, so they can be imported in any order and any number of times.
-type Facts struct {
-	Volumes    []VolumeFact   `cbor:"Volumes,omitempty" json:"Volumes"`
-	Tombstones []TombstoneSet `cbor:"Tombstones,omitempty" json:"Tombstones"`
+// SyncRecords only grow, so they can be imported in any order and any number of times.
+type SyncRecords struct {
+	Volumes    []VolumeSyncRecord `cbor:"Volumes,omitempty" json:"Volumes"`
+	Tombstones []TombstoneSet     `cbor:"Tombstones,omitempty" json:"Tombstones"`
 }
 
-// IsEmpty reports whether there is no fact.
-func (f Facts) IsEmpty() bool { return len(f.Volumes)+len(f.Tombstones) == 0 }
+// IsEmpty reports whether there is no sync record.
+func (f SyncRecords) IsEmpty() bool { return len(f.Volumes)+len(f.Tombstones) == 0 }
 
-// VolumeFact says that a volume exists and, if Sealed is set, how many needles it has. Merge combines two.
-type VolumeFact struct {
+// VolumeSyncRecord says that a volume exists and, if Sealed is set, how many needles it has. Merge combines two.
+type VolumeSyncRecord struct {
 	Volume      cluster.Volume   `json:"Volume"`
 	Spare       bool             `json:"Spare"`
 	Sealed      bool             `json:"Sealed"`
@@ -72,12 +72,12 @@ type PeerIdentity struct {
 	Marks      PeerMarks           `cbor:"Marks,omitempty" since:"2"`
 }
 
-// PushFactsRequest is imported atomically. A sender that the receiver knows to be replaced gets errcode.Conflict.
-type PushFactsRequest struct {
-	Sender PeerIdentity `cbor:"Sender"`
-	Facts  Facts        `cbor:"Facts"`
-	Page   *ScanPage    `cbor:"Page"`
-	// ClusterVersion is the sender's. The receiver commits it first, because the facts may need it.
+// SyncBatch is imported atomically. A sender that the receiver knows to be replaced gets errcode.Conflict.
+type SyncBatch struct {
+	Sender      PeerIdentity `cbor:"Sender"`
+	SyncRecords SyncRecords  `cbor:"Facts"`
+	Page        *ScanPage    `cbor:"Page"`
+	// ClusterVersion is the sender's. The receiver commits it first, because the sync records may need it.
 	ClusterVersion cluster.Version `cbor:"ClusterVersion,omitempty" since:"2"`
 	// IsRepair marks tombstones that the receiver should have already, and that are sent because digests differ.
 	IsRepair bool `cbor:"IsRepair,omitempty" since:"2"`

@@ -21,21 +21,21 @@ type Evidence struct {
 }
 
 // AssessVolume returns nil if every needle that may have been acknowledged has its full redundancy in this site.
-func AssessVolume(volume *state.Volume, getEvidence func(state.Copy) Evidence) *protocol.Shortfall {
-	isRolledBack := func(stored state.Copy) bool { return mayBeRolledBack(volume, stored, getEvidence(stored).Process) }
-	shortfall := assessShards(volume, getEvidence)
-	isUnconfirmed := volume.MayBeLonger() || !volume.Sealed && slices.ContainsFunc(volume.Copies, isRolledBack)
+func AssessVolume(volume *state.Volume, getEvidence func(state.Shard) Evidence) *protocol.UnderReplicatedVolume {
+	isRolledBack := func(stored state.Shard) bool { return mayBeRolledBack(volume, stored, getEvidence(stored).Process) }
+	underReplication := assessShards(volume, getEvidence)
+	isUnconfirmed := volume.MayBeLonger() || !volume.Sealed && slices.ContainsFunc(volume.Shards, isRolledBack)
 	var reasons []string
 	switch {
-	case shortfall != nil:
-		reasons = append(reasons, shortfall.Reason)
+	case underReplication != nil:
+		reasons = append(reasons, underReplication.Reason)
 	case volume.MissingCount == 0 && !isUnconfirmed && !volume.ViolatesRackSpread:
 		return nil
 	default:
-		shortfall = new(newShortfall(volume))
-		shortfall.ReadableCount = shortfall.NominalCount
+		underReplication = new(newUnderReplication(volume))
+		underReplication.ReadableCount = underReplication.NominalCount
 	}
-	if shortfall.ViolatesRackSpread = volume.ViolatesRackSpread; volume.ViolatesRackSpread {
+	if underReplication.ViolatesRackSpread = volume.ViolatesRackSpread; volume.ViolatesRackSpread {
 		reasons = append(reasons, "too many of its copies are in one rack")
 	}
 	if volume.MissingCount > 0 {
@@ -49,26 +49,26 @@ func AssessVolume(volume *state.Volume, getEvidence func(state.Copy) Evidence) *
 	case isUnconfirmed:
 		reasons = append(reasons, "it may have more needles in a file that cannot be read")
 	}
-	shortfall.MissingCount, shortfall.IsUnconfirmed, shortfall.Reason = int(volume.MissingCount), isUnconfirmed, strings.Join(reasons, "; ")
-	return shortfall
+	underReplication.MissingCount, underReplication.IsUnconfirmed, underReplication.Reason = int(volume.MissingCount), isUnconfirmed, strings.Join(reasons, "; ")
+	return underReplication
 }
 
-func newShortfall(volume *state.Volume) protocol.Shortfall {
+func newUnderReplication(volume *state.Volume) protocol.UnderReplicatedVolume {
 	if volume.FindStripe() != nil {
-		return protocol.Shortfall{Volume: volume.Volume.ID, RequiredCount: cluster.DataFragments, NominalCount: cluster.StripeFragments}
+		return protocol.UnderReplicatedVolume{Volume: volume.Volume.ID, RequiredCount: cluster.DataFragments, NominalCount: cluster.StripeFragments}
 	}
-	return protocol.Shortfall{Volume: volume.Volume.ID, RequiredCount: 1, NominalCount: cluster.ReplicasPerSite}
+	return protocol.UnderReplicatedVolume{Volume: volume.Volume.ID, RequiredCount: 1, NominalCount: cluster.ReplicasPerSite}
 }
 
 // assessShards returns nil if the volume has its nominal number of shards.
-func assessShards(volume *state.Volume, getEvidence func(state.Copy) Evidence) *protocol.Shortfall {
+func assessShards(volume *state.Volume, getEvidence func(state.Shard) Evidence) *protocol.UnderReplicatedVolume {
 	if volume.Empty {
 		return nil
 	}
-	shortfall, stripe := newShortfall(volume), volume.FindStripe()
+	underReplication, stripe := newUnderReplication(volume), volume.FindStripe()
 	var reasons []string
 	counted, recordedCount := shardMachines{}, 0
-	for _, stored := range volume.Copies {
+	for _, stored := range volume.Shards {
 		if stored.Retired || !stored.IsInLayout(stripe) {
 			continue
 		}
@@ -81,22 +81,22 @@ func assessShards(volume *state.Volume, getEvidence func(state.Copy) Evidence) *
 		}
 	}
 	independentCount := counted.countIndependent()
-	if independentCount >= shortfall.NominalCount {
+	if independentCount >= underReplication.NominalCount {
 		return nil
 	}
 	if independentCount < recordedCount-len(reasons) {
 		reasons = append(reasons, "some copies duplicate each other or share a machine")
 	}
-	if recordedCount < shortfall.NominalCount {
-		reasons = append(reasons, fmt.Sprintf("%d of %d copies are on no known disk", shortfall.NominalCount-recordedCount, shortfall.NominalCount))
+	if recordedCount < underReplication.NominalCount {
+		reasons = append(reasons, fmt.Sprintf("%d of %d copies are on no known disk", underReplication.NominalCount-recordedCount, underReplication.NominalCount))
 	}
 	// Fragments that share a machine give no redundancy, but they still decode.
-	shortfall.ReadableCount = max(independentCount, min(len(counted), shortfall.RequiredCount))
-	shortfall.Reason = strings.Join(reasons, "; ")
-	return &shortfall
+	underReplication.ReadableCount = max(independentCount, min(len(counted), underReplication.RequiredCount))
+	underReplication.Reason = strings.Join(reasons, "; ")
+	return &underReplication
 }
 
-func describeShardProblem(volume *state.Volume, stored state.Copy, evidence Evidence) string {
+func describeShardProblem(volume *state.Volume, stored state.Shard, evidence Evidence) string {
 	switch {
 	case stored.Damaged:
 		return "is damaged"
@@ -107,26 +107,26 @@ func describeShardProblem(volume *state.Volume, stored state.Copy, evidence Evid
 }
 
 // mayBeRolledBack reports whether a write replica of an unsealed volume has restarted, and may be shorter than another shard.
-func mayBeRolledBack(volume *state.Volume, stored state.Copy, process cluster.ProcessID) bool {
+func mayBeRolledBack(volume *state.Volume, stored state.Shard, process cluster.ProcessID) bool {
 	if process == 0 {
 		return false
 	}
-	originals := volume.Volume.Originals
-	return slices.ContainsFunc(slices.Concat(originals[0][:], originals[1][:]), func(original cluster.Original) bool {
-		return original.Copy == stored.ID && original.Process != process
+	writeReplicas := volume.Volume.WriteReplicas
+	return slices.ContainsFunc(slices.Concat(writeReplicas[0][:], writeReplicas[1][:]), func(writeReplica cluster.WriteReplica) bool {
+		return writeReplica.Shard == stored.ID && writeReplica.Process != process
 	})
 }
 
 // shardKey is equal for files that cannot stand in for two shards: the reports of one replica, or of one fragment index.
 type shardKey struct {
-	replica  cluster.CopyID
+	replica  cluster.ShardID
 	fragment uint8
 }
 
 // shardMachines lists the machines that hold each shard.
 type shardMachines map[shardKey][]string
 
-func (s shardMachines) addShard(stored state.Copy, machine string) {
+func (s shardMachines) addShard(stored state.Shard, machine string) {
 	key := shardKey{replica: stored.ID}
 	if stored.Stripe != nil {
 		key = shardKey{fragment: stored.Fragment}

@@ -130,11 +130,11 @@ func (s *sweep) scanVolume(ctx context.Context, volume Volume, visit func(protoc
 		removeFrom(volume.Length)
 	}
 	remaining.AndNot(volume.Tombstones)
-	originals := slices.Concat(volume.Originals[0][:], volume.Originals[1][:])
+	writeReplicas := slices.Concat(volume.WriteReplicas[0][:], volume.WriteReplicas[1][:])
 	var failure error
 	for _, store := range volume.Holders {
 		for hasProgress := true; hasProgress && !remaining.IsEmpty(); {
-			page, err := s.site.ScanParts(ctx, store, protocol.ScanPartsRequest{Volume: volume.ID, Originals: originals, Needles: metadata.EncodeBitmap(remaining)})
+			page, err := s.site.ScanParts(ctx, store, protocol.ScanPartsRequest{Volume: volume.ID, WriteReplicas: writeReplicas, Needles: metadata.EncodeBitmap(remaining)})
 			examined, decodeErr := metadata.DecodeBitmap(page.Examined)
 			if err = cmp.Or(err, decodeErr); err != nil {
 				failure = err

@@ -34,7 +34,7 @@ func TestSlowNetworkIsFoundAlthoughPeersAvoidIt(t *testing.T) {
 			for seed := range uint64(400 / nodeCount) {
 				s := newReadingSite(seed, nodeCount, callsPerSecond)
 				s.nodes[0].networkDelay = injectedDelay
-				slowest = max(slowest, s.runUntil(time.Minute, func() bool { return s.getVerdict(0).Health == cluster.Suspect }))
+				slowest = max(slowest, s.runUntil(time.Minute, func() bool { return s.getHealthStatus(0).Health == cluster.Suspect }))
 			}
 			t.Logf("slowest detection: %s", slowest)
 			require.LessOrEqual(t, slowest, 5*time.Second)
@@ -74,12 +74,12 @@ func TestSeveralHungDisksDoNotPassForOverload(t *testing.T) {
 	}
 	s.runFor(25 * time.Second)
 	for _, node := range s.nodes[:3] {
-		require.Equal(t, cluster.Down, s.getDiskVerdict(node.disks[1]).Health)
+		require.Equal(t, cluster.Down, s.getDiskHealthStatus(node.disks[1]).Health)
 	}
 	require.Empty(t, s.listChangedNodes())
 }
 
-// BenchmarkFalseSuspicions reports in how many of b.N noisy half-hours, on seeds that no test uses, a verdict changed.
+// BenchmarkFalseSuspicions reports in how many of b.N noisy half-hours, on seeds that no test uses, a health status changed.
 func BenchmarkFalseSuspicions(b *testing.B) {
 	counts := map[string]float64{"node-runs": 0, "disk-runs": 0}
 	for seed := uint64(1000); b.Loop(); seed++ {
@@ -99,7 +99,7 @@ func TestSlowDisksAreFoundOneAfterAnother(t *testing.T) {
 	for _, node := range s.nodes[:5] {
 		node.disks[1].delay = injectedDelay
 		s.runFor(10 * time.Second)
-		require.Equal(t, cluster.Suspect, s.getDiskVerdict(node.disks[1]).Health, "known slow disks must not raise the baseline")
+		require.Equal(t, cluster.Suspect, s.getDiskHealthStatus(node.disks[1]).Health, "known slow disks must not raise the baseline")
 	}
 }
 
@@ -110,7 +110,7 @@ func TestLastReportsOfSilentNodesDoNotHideASlowDisk(t *testing.T) {
 	s.overload, s.nodes[0].isDead, s.nodes[1].isDead, s.nodes[2].isDead = 0, true, true, true
 	s.nodes[8].disks[1].delay = injectedDelay
 	s.runFor(time.Minute)
-	require.Equal(t, cluster.Suspect, s.getDiskVerdict(s.nodes[8].disks[1]).Health)
+	require.Equal(t, cluster.Suspect, s.getDiskHealthStatus(s.nodes[8].disks[1]).Health)
 }
 
 func TestStoreThatWinsHalfOfItsHedgesStays(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 type Config struct {
 	// DownAfter is how long a silent node or a lost disk is suspect before it is down.
 	DownAfter units.Duration `toml:"down_after"`
-	// RepairGrace is how long a node or disk is down before its copies are rebuilt elsewhere.
+	// RepairGrace is how long a node or disk is down before its shards are rebuilt elsewhere.
 	RepairGrace units.Duration `toml:"repair_grace"`
 	// SlowSync is the sync latency below which no disk is slow, however fast the others are.
 	SlowSync units.Duration `toml:"slow_sync"`

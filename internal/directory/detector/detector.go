@@ -3,7 +3,7 @@
 //
 // Heartbeats, the leader's probes and disk errors decide what is lost, and so what is repaired. Slowness is always
 // relative to the rest of the site, for disks (disks.go) and for calls from peers (peers.go), and only steers traffic.
-// Faults drive the states (verdict.go):
+// Faults drive the states (health status.go):
 //
 //	Healthy --fault--> Suspect --lost for DownAfter--> Down --RepairGrace--> repair due
 //	   ^                ^   |                            |
@@ -47,11 +47,11 @@ const (
 	minMassFailureCount = 3
 )
 
-// Change is a new Health or RepairDue. Disk is zero for the verdict on the node itself.
+// Change is a new Health or RepairDue. Disk is zero for the health status on the node itself.
 type Change struct {
 	Node string
 	Disk cluster.DiskID
-	Verdict
+	HealthStatus
 }
 
 // Detector is the state of one term of a directory's leader.
@@ -235,14 +235,14 @@ func (d *Detector) Evaluate(now time.Time) []Change {
 			continue // in a grace period there is no evidence either way
 		}
 		if node.advanceHealth(node.fault, shared) {
-			changes = append(changes, Change{Node: node.name, Verdict: node.Verdict})
+			changes = append(changes, Change{Node: node.name, HealthStatus: node.HealthStatus})
 		}
 		if node.isSilent(now) {
 			continue
 		}
 		for _, disk := range node.disks {
 			if disk.advanceHealth(disk.getFault(), shared) {
-				changes = append(changes, Change{Node: node.name, Disk: disk.id, Verdict: disk.Verdict})
+				changes = append(changes, Change{Node: node.name, Disk: disk.id, HealthStatus: disk.HealthStatus})
 			}
 		}
 	}
@@ -343,7 +343,7 @@ func (n *nodeState) findFault(rates [2]reportRate, now time.Time) fault {
 		return n.evaluatePeerEvidence(rates, now)
 	case mountedCount:
 		if diskFault.kind == faultLost {
-			diskFault.kind = faultSlow // the disks' own verdicts decide on repair
+			diskFault.kind = faultSlow // the disks' own health statuses decide on repair
 		}
 		return fault{diskFault.kind, "every disk is faulty: " + diskFault.evidence}
 	default:
@@ -352,20 +352,20 @@ func (n *nodeState) findFault(rates [2]reportRate, now time.Time) fault {
 	}
 }
 
-// GetNodeVerdict returns the verdict on a node, if it is known.
-func (d *Detector) GetNodeVerdict(name string) (Verdict, bool) {
+// GetNodeHealthStatus returns the health status on a node, if it is known.
+func (d *Detector) GetNodeHealthStatus(name string) (HealthStatus, bool) {
 	if node := d.nodesByName[name]; node != nil {
-		return node.Verdict, true
+		return node.HealthStatus, true
 	}
-	return Verdict{}, false
+	return HealthStatus{}, false
 }
 
-// GetDiskVerdict returns the verdict on a disk, if it is known.
-func (d *Detector) GetDiskVerdict(disk cluster.DiskID) (Verdict, bool) {
+// GetDiskHealthStatus returns the health status on a disk, if it is known.
+func (d *Detector) GetDiskHealthStatus(disk cluster.DiskID) (HealthStatus, bool) {
 	if state := d.disks[disk]; state != nil {
-		return state.Verdict, true
+		return state.HealthStatus, true
 	}
-	return Verdict{}, false
+	return HealthStatus{}, false
 }
 
 // IsMassFailure reports whether so many nodes are failing that repair is paused. Silent nodes then still become

@@ -50,7 +50,7 @@ func TestFaultyStoreIsSuspectWithinTarget(t *testing.T) {
 				injected.set(s, true)
 				slowest = max(slowest, s.runUntilHealth(0, cluster.Suspect))
 				require.LessOrEqual(t, slowest, detectionTarget, "seed %d", seed)
-				require.Regexp(t, injected.evidence, s.getVerdict(0).Evidence)
+				require.Regexp(t, injected.evidence, s.getHealthStatus(0).Evidence)
 				s.runFor(10 * time.Second)
 				require.Equal(t, []string{"node-0"}, s.listChangedNodes(), "seed %d", seed)
 			}
@@ -65,12 +65,12 @@ func TestSingleSlowDiskIsSuspectAndItsNodeIsNot(t *testing.T) {
 		s := newSimulatedSite(seed, 8, 12)
 		disk := s.nodes[0].disks[0] // all calls to the node go to this one, so peers accuse the node too
 		disk.delay = injectedDelay
-		slowest = max(slowest, s.runUntil(time.Minute, func() bool { return s.getDiskVerdict(disk).Health == cluster.Suspect }))
+		slowest = max(slowest, s.runUntil(time.Minute, func() bool { return s.getDiskHealthStatus(disk).Health == cluster.Suspect }))
 		require.LessOrEqual(t, slowest, detectionTarget, "seed %d", seed)
 		s.runFor(30 * time.Second)
-		require.Equal(t, cluster.Suspect, s.getDiskVerdict(disk).Health, "a slow disk is readable and needs no repair")
-		require.Equal(t, cluster.Healthy, s.getVerdict(0).Health, "seed %d", seed)
-		require.Contains(t, s.getDiskVerdict(disk).Evidence, "disk /disk0 syncs in")
+		require.Equal(t, cluster.Suspect, s.getDiskHealthStatus(disk).Health, "a slow disk is readable and needs no repair")
+		require.Equal(t, cluster.Healthy, s.getHealthStatus(0).Health, "seed %d", seed)
+		require.Contains(t, s.getDiskHealthStatus(disk).Evidence, "disk /disk0 syncs in")
 	}
 	t.Logf("slowest detection: %s", slowest)
 }
@@ -138,7 +138,7 @@ func TestCleanRestartIsReadmittedQuickly(t *testing.T) {
 }
 
 func TestNetworkFaultsEvictNoNode(t *testing.T) {
-	accuseAll := func(node *simulatedNode) {
+	reportAllAsSlow := func(node *simulatedNode) {
 		for _, partner := range node.partners {
 			node.slowPaths[partner] = true
 		}
@@ -148,8 +148,8 @@ func TestNetworkFaultsEvictNoNode(t *testing.T) {
 		"lossy link":   func(s *simulatedSite) { s.linkSlowRate = 0.6 },
 		"one bad path": func(s *simulatedSite) { s.nodes[0].slowPaths[1] = true },
 		"two reporters accuse everyone": func(s *simulatedSite) {
-			accuseAll(s.nodes[0])
-			accuseAll(s.nodes[1])
+			reportAllAsSlow(s.nodes[0])
+			reportAllAsSlow(s.nodes[1])
 		},
 		"two accusers on one machine": func(s *simulatedSite) {
 			s.nodes[0].slowPaths[2], s.nodes[1].slowPaths[2], s.nodes[1].Machine = true, true, s.nodes[0].Machine
@@ -197,7 +197,7 @@ func TestOnlyALastingSeriesOfPausesEvicts(t *testing.T) {
 	runPauses(6)
 	require.Empty(t, s.changes)
 	runPauses(5)
-	require.Equal(t, cluster.Suspect, s.getVerdict(0).Health)
+	require.Equal(t, cluster.Suspect, s.getHealthStatus(0).Health)
 }
 
 func TestOverloadExcusesLateHeartbeats(t *testing.T) {
@@ -234,7 +234,7 @@ func TestOverloadReadmitsNoSilentNode(t *testing.T) {
 		s.runUntilHealth(0, cluster.Suspect)
 		s.nodes[1].isOverloaded, s.nodes[2].isOverloaded = true, true
 		s.runFor(3 * time.Second)
-		require.Equal(t, cluster.Suspect, s.getVerdict(0).Health)
+		require.Equal(t, cluster.Suspect, s.getHealthStatus(0).Health)
 	}
 }
 
@@ -242,14 +242,14 @@ func TestRemoteReportersAloneEvict(t *testing.T) {
 	s := newSimulatedSite(1, 8, 1)
 	s.nodes[8].slowPaths[1], s.nodes[9].slowPaths[1] = true, true
 	require.LessOrEqual(t, s.runUntilHealth(1, cluster.Suspect), detectionTarget)
-	require.Contains(t, s.getVerdict(1).Evidence, "node-9")
+	require.Contains(t, s.getHealthStatus(1).Evidence, "node-9")
 }
 
 func TestRepairIsDueAfterGraceUntilNodeReturns(t *testing.T) {
 	s := newSimulatedSite(1, 8, 1)
 	s.nodes[0].isDead, s.nodes[1].isDead = true, true
 	require.InDelta(t, 13.5, s.runUntilHealth(0, cluster.Down).Seconds(), 1.5)
-	require.InDelta(t, 600, s.runUntil(time.Hour, func() bool { return s.getVerdict(0).RepairDue }).Seconds(), 1)
+	require.InDelta(t, 600, s.runUntil(time.Hour, func() bool { return s.getHealthStatus(0).RepairDue }).Seconds(), 1)
 	s.runFor(5 * time.Second)
 
 	// Nodes that are already due do not add up to a mass failure.
@@ -258,7 +258,7 @@ func TestRepairIsDueAfterGraceUntilNodeReturns(t *testing.T) {
 
 	s.nodes[0].isDead = false
 	s.runUntilHealth(0, cluster.Probation)
-	require.False(t, s.getVerdict(0).RepairDue)
+	require.False(t, s.getHealthStatus(0).RepairDue)
 }
 
 func TestMassFailurePausesRepair(t *testing.T) {
@@ -276,8 +276,8 @@ func TestMassFailurePausesRepair(t *testing.T) {
 		s.nodes[index].isDead = false
 	}
 	require.LessOrEqual(t, s.runUntilHealth(1, cluster.Healthy), 4*time.Second)
-	require.Greater(t, s.runUntil(time.Hour, func() bool { return s.getVerdict(0).RepairDue }), 10*time.Minute)
-	require.True(t, s.getVerdict(0).RepairDue)
+	require.Greater(t, s.runUntil(time.Hour, func() bool { return s.getHealthStatus(0).RepairDue }), 10*time.Minute)
+	require.True(t, s.getHealthStatus(0).RepairDue)
 }
 
 func TestLostDisksGoDown(t *testing.T) {
@@ -286,22 +286,22 @@ func TestLostDisksGoDown(t *testing.T) {
 	disks[1].Failed, disks[2].delay, s.nodes[0].disks = true, 2*time.Hour, disks[:3]
 	s.runFor(11 * time.Minute)
 	for position, evidence := range map[int]string{1: "I/O errors", 2: "operation pending", 3: "no longer reports"} {
-		verdict := s.getDiskVerdict(disks[position])
-		require.True(t, verdict.Health == cluster.Down && verdict.RepairDue, "%+v", verdict)
-		require.Contains(t, verdict.Evidence, evidence)
+		healthStatus := s.getDiskHealthStatus(disks[position])
+		require.True(t, healthStatus.Health == cluster.Down && healthStatus.RepairDue, "%+v", healthStatus)
+		require.Contains(t, healthStatus.Evidence, evidence)
 	}
 	require.Empty(t, s.listChangedNodes())
 
 	s.nodes[1].disks = append(s.nodes[1].disks, disks[3])
 	s.runFor(5 * time.Second)
 	last := s.changes[len(s.changes)-1]
-	require.Equal(t, Change{Node: "node-1", Disk: disks[3].Disk, Verdict: last.Verdict}, last)
+	require.Equal(t, Change{Node: "node-1", Disk: disks[3].Disk, HealthStatus: last.HealthStatus}, last)
 	require.Equal(t, cluster.Healthy, last.Health)
 
 	s.detector.RemoveDisk(disks[3].Disk)
 	s.detector.RemoveNode("node-0")
 	for _, disk := range disks {
-		_, isKnown := s.detector.GetDiskVerdict(disk.Disk)
+		_, isKnown := s.detector.GetDiskHealthStatus(disk.Disk)
 		require.False(t, isKnown)
 	}
 }
@@ -326,14 +326,14 @@ func TestNewLeaderStartsFromCommittedHealth(t *testing.T) {
 	s.nodes[0].isDead, s.nodes[1].isDead, s.callsPerSecond, s.inFlight = true, true, 0, nil
 	requireHealth := func(expected ...cluster.Health) {
 		for index, health := range expected {
-			require.Equal(t, health, s.getVerdict(index).Health, "node %d", index)
+			require.Equal(t, health, s.getHealthStatus(index).Health, "node %d", index)
 		}
 	}
 	s.runFor(gracePeriod - time.Second)
 	requireHealth(cluster.Healthy, cluster.Down, cluster.Healthy, cluster.Probation)
 	s.runFor(gracePeriod)
 	requireHealth(cluster.Suspect, cluster.Down, cluster.Healthy, cluster.Healthy)
-	require.False(t, s.getVerdict(1).RepairDue)
+	require.False(t, s.getHealthStatus(1).RepairDue)
 }
 
 // BenchmarkSiteSecond is one second of work for 1,500 nodes with 12 disks and 32 peer reports each.

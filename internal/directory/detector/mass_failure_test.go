@@ -33,6 +33,6 @@ func TestRepeatedMassFailuresEarnNoPenalty(t *testing.T) {
 			}
 			s.runFor(6 * time.Second)
 		}
-		require.Equal(t, cluster.Healthy, s.getVerdict(0).Health)
+		require.Equal(t, cluster.Healthy, s.getHealthStatus(0).Health)
 	}
 }

@@ -17,13 +17,13 @@ func TestReportedProblemsAreNamedDespiteLoadAndPauseNoRepair(t *testing.T) {
 	}
 	s.nodes[4].disks[0].Problem = "no inodes"
 	s.runFor(time.Minute)
-	require.Equal(t, cluster.Suspect, s.getVerdict(0).Health)
-	require.Equal(t, "no inodes", s.getDiskVerdict(s.nodes[4].disks[0]).Evidence)
+	require.Equal(t, cluster.Suspect, s.getHealthStatus(0).Health)
+	require.Equal(t, "no inodes", s.getDiskHealthStatus(s.nodes[4].disks[0]).Evidence)
 	require.False(t, s.detector.IsMassFailure())
 
 	s.nodes[0].isDead = true
 	s.runUntilHealth(0, cluster.Down)
-	require.Regexp(t, "no heartbeat.*certificate expired", s.getVerdict(0).Evidence)
+	require.Regexp(t, "no heartbeat.*certificate expired", s.getHealthStatus(0).Evidence)
 }
 
 func TestOnlyAMinorityThatCannotReachTheOtherSiteIsNamed(t *testing.T) {
@@ -38,7 +38,7 @@ func TestOnlyAMinorityThatCannotReachTheOtherSiteIsNamed(t *testing.T) {
 	require.Empty(t, s.changes)
 	s.nodes[0].isCutOff = true
 	require.Less(t, s.runUntilHealth(0, cluster.Suspect), 12*time.Second)
-	require.Contains(t, s.getVerdict(0).Evidence, "other site")
+	require.Contains(t, s.getHealthStatus(0).Evidence, "other site")
 }
 
 func TestNodeThatKeepsFailingProbesGoesDown(t *testing.T) {
@@ -54,7 +54,7 @@ func TestNodeThatKeepsFailingProbesGoesDown(t *testing.T) {
 	runProbes(1, nil)
 	require.Empty(t, s.changes)
 	runProbes(7, refused)
-	require.Equal(t, cluster.Down, s.getVerdict(0).Health)
+	require.Equal(t, cluster.Down, s.getHealthStatus(0).Health)
 
 	s.nodes[0].isDead = true
 	s.runFor(time.Minute)
@@ -66,7 +66,7 @@ func TestNodeWithOnlyFaultyDisksIsSuspectButNotRepaired(t *testing.T) {
 	s := newSimulatedSite(1, 8, 1)
 	s.callsPerSecond, s.nodes[0].disks[0].Failed = 0, true
 	s.runFor(time.Minute)
-	require.Equal(t, cluster.Suspect, s.getVerdict(0).Health)
+	require.Equal(t, cluster.Suspect, s.getHealthStatus(0).Health)
 }
 
 func TestStalledDiskIsSuspectWithinTarget(t *testing.T) {
@@ -74,5 +74,5 @@ func TestStalledDiskIsSuspectWithinTarget(t *testing.T) {
 	disk := s.nodes[0].disks[1]
 	disk.delay = time.Hour
 	s.runFor(detectionTarget)
-	require.Equal(t, cluster.Suspect, s.getDiskVerdict(disk).Health)
+	require.Equal(t, cluster.Suspect, s.getDiskHealthStatus(disk).Health)
 }

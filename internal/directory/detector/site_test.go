@@ -191,7 +191,7 @@ func (d *simulatedDisk) getReport(now time.Duration) protocol.DiskReport {
 
 func (s *simulatedSite) recordCall(caller *simulatedNode, partner int) {
 	target, slowRate := s.nodes[partner], s.slowCallRate
-	if verdict, _ := s.detector.GetNodeVerdict(target.Name); verdict.Health != cluster.Healthy {
+	if healthStatus, _ := s.detector.GetNodeHealthStatus(target.Name); healthStatus.Health != cluster.Healthy {
 		return // it gets no volumes
 	}
 	if caller.Endpoint.Site == cluster.SiteB {
@@ -252,22 +252,22 @@ func (s *simulatedSite) advanceLeader() {
 	}
 }
 
-func (s *simulatedSite) getVerdict(node int) Verdict {
-	verdict, _ := s.detector.GetNodeVerdict(s.nodes[node].Name)
-	return verdict
+func (s *simulatedSite) getHealthStatus(node int) HealthStatus {
+	healthStatus, _ := s.detector.GetNodeHealthStatus(s.nodes[node].Name)
+	return healthStatus
 }
 
-func (s *simulatedSite) getDiskVerdict(disk *simulatedDisk) Verdict {
-	verdict, _ := s.detector.GetDiskVerdict(disk.Disk)
-	return verdict
+func (s *simulatedSite) getDiskHealthStatus(disk *simulatedDisk) HealthStatus {
+	healthStatus, _ := s.detector.GetDiskHealthStatus(disk.Disk)
+	return healthStatus
 }
 
 // runUntilHealth returns how long it took until node had health, or an hour.
 func (s *simulatedSite) runUntilHealth(node int, health cluster.Health) time.Duration {
-	return s.runUntil(time.Hour, func() bool { return s.getVerdict(node).Health == health })
+	return s.runUntil(time.Hour, func() bool { return s.getHealthStatus(node).Health == health })
 }
 
-// listChangedNodes returns the names of the nodes whose own verdict has changed.
+// listChangedNodes returns the names of the nodes whose own health status has changed.
 func (s *simulatedSite) listChangedNodes() []string {
 	var names []string
 	for _, change := range s.changes {

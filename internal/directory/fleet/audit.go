@@ -33,15 +33,15 @@ type Audit struct {
 	suspects *roaring64.Bitmap
 }
 
-func newAudit(local *replicated.State, known []protocol.Shortfall) *Audit {
+func newAudit(local *replicated.State, known []protocol.UnderReplicatedVolume) *Audit {
 	a := &Audit{
 		state: local, repairs: map[cluster.VolumeID]string{},
 		disks: map[cluster.DiskID]audit.Evidence{}, findings: map[cluster.DiskID]diskFindings{}, suspects: roaring64.New(),
 	}
-	for _, shortfall := range known {
-		a.suspects.Add(uint64(shortfall.Volume))
-		if shortfall.Repair != "" {
-			a.repairs[shortfall.Volume] = shortfall.Repair
+	for _, underReplication := range known {
+		a.suspects.Add(uint64(underReplication.Volume))
+		if underReplication.Repair != "" {
+			a.repairs[underReplication.Volume] = underReplication.Repair
 		}
 	}
 	return a
@@ -67,7 +67,7 @@ func (a *Audit) addSuspects(view state.View) error {
 		if evidence.Problem == "" {
 			continue
 		}
-		err := view.ScanDiskCopies(id, 0, func(key state.CopyKey, _ state.CopySummary) bool {
+		err := view.ScanDiskShards(id, 0, func(key state.DiskShardKey, _ state.ShardSummary) bool {
 			a.suspects.Add(uint64(key.Volume))
 			return true
 		})
@@ -75,16 +75,16 @@ func (a *Audit) addSuspects(view state.View) error {
 			return err
 		}
 	}
-	ids, err := view.ListAttentionIDs(0, math.MaxInt)
+	ids, err := view.ListPendingWorkIDs(0, math.MaxInt)
 	for _, id := range ids {
 		a.suspects.Add(uint64(id))
 	}
 	return err
 }
 
-// visitShortfalls calls visit, until it returns false, for each of the volumes from start on that is not safe without
-// the excluded disks. An unknown volume has no readable copy.
-func (a *Audit) visitShortfalls(ctx context.Context, volumes *roaring64.Bitmap, start cluster.VolumeID, excluded map[cluster.DiskID]bool, visit func(protocol.Shortfall) bool) error {
+// visitUnderReplicated calls visit, until it returns false, for each of the volumes from start on that is not safe without
+// the excluded disks. An unknown volume has no readable shard.
+func (a *Audit) visitUnderReplicated(ctx context.Context, volumes *roaring64.Bitmap, start cluster.VolumeID, excluded map[cluster.DiskID]bool, visit func(protocol.UnderReplicatedVolume) bool) error {
 	return a.state.View(func(view state.View) error {
 		iterator := volumes.Iterator()
 		for iterator.AdvanceIfNeeded(uint64(start)); iterator.HasNext(); {
@@ -97,18 +97,18 @@ func (a *Audit) visitShortfalls(ctx context.Context, volumes *roaring64.Bitmap, 
 				volume = &state.Volume{}
 				volume.Volume.ID = id
 			}
-			shortfall := audit.AssessVolume(volume, func(stored state.Copy) audit.Evidence {
+			underReplication := audit.AssessVolume(volume, func(stored state.Shard) audit.Evidence {
 				evidence, wasAsked := a.disks[stored.Disk]
 				if !wasAsked || excluded[stored.Disk] {
 					evidence.Problem = "is not covered by this audit"
 				}
-				evidence.Problem = cmp.Or(evidence.Problem, a.findings[stored.Disk].shardProblems[state.CopyKey{Volume: id, Copy: stored.ID}])
+				evidence.Problem = cmp.Or(evidence.Problem, a.findings[stored.Disk].shardProblems[state.DiskShardKey{Volume: id, Shard: stored.ID}])
 				return evidence
 			})
-			if shortfall == nil {
+			if underReplication == nil {
 				continue
 			}
-			if shortfall.Repair = a.repairs[id]; !visit(*shortfall) {
+			if underReplication.Repair = a.repairs[id]; !visit(*underReplication) {
 				break
 			}
 		}
@@ -116,19 +116,19 @@ func (a *Audit) visitShortfalls(ctx context.Context, volumes *roaring64.Bitmap, 
 	})
 }
 
-// VisitShortfalls calls visit, until it returns false, for each volume from start on that is not safe.
-func (a *Audit) VisitShortfalls(ctx context.Context, start cluster.VolumeID, visit func(protocol.Shortfall) bool) error {
-	return a.visitShortfalls(ctx, a.suspects, start, nil, visit)
+// VisitUnderReplicated calls visit, until it returns false, for each volume from start on that is not safe.
+func (a *Audit) VisitUnderReplicated(ctx context.Context, start cluster.VolumeID, visit func(protocol.UnderReplicatedVolume) bool) error {
+	return a.visitUnderReplicated(ctx, a.suspects, start, nil, visit)
 }
 
 // VisitDependentVolumes calls visit with what would be left, without the disks, of the volumes that they hold. It may skip
 // a safe volume that would lose only one shard.
-func (a *Audit) VisitDependentVolumes(ctx context.Context, disks []cluster.DiskID, visit func(protocol.Shortfall) bool) error {
+func (a *Audit) VisitDependentVolumes(ctx context.Context, disks []cluster.DiskID, visit func(protocol.UnderReplicatedVolume) bool) error {
 	held, candidates, excluded := roaring64.New(), roaring64.New(), map[cluster.DiskID]bool{}
 	err := a.state.View(func(view state.View) error {
 		for _, disk := range disks {
 			excluded[disk] = true
-			err := view.ScanDiskCopies(disk, 0, func(key state.CopyKey, _ state.CopySummary) bool {
+			err := view.ScanDiskShards(disk, 0, func(key state.DiskShardKey, _ state.ShardSummary) bool {
 				if id := uint64(key.Volume); !held.CheckedAdd(id) || a.suspects.Contains(id) {
 					candidates.Add(id)
 				}
@@ -143,7 +143,7 @@ func (a *Audit) VisitDependentVolumes(ctx context.Context, disks []cluster.DiskI
 	if err != nil {
 		return err
 	}
-	return a.visitShortfalls(ctx, candidates, 0, excluded, visit)
+	return a.visitUnderReplicated(ctx, candidates, 0, excluded, visit)
 }
 
 // ListWholeVolumes returns those of the volumes of which this site can read every needle.
@@ -152,8 +152,8 @@ func (a *Audit) ListWholeVolumes(ctx context.Context, ids []cluster.VolumeID) ([
 	for _, id := range ids {
 		requested.Add(uint64(id))
 	}
-	err := a.visitShortfalls(ctx, requested, 0, nil, func(shortfall protocol.Shortfall) bool {
-		incomplete[shortfall.Volume] = shortfall.LacksNeedles()
+	err := a.visitUnderReplicated(ctx, requested, 0, nil, func(underReplication protocol.UnderReplicatedVolume) bool {
+		incomplete[underReplication.Volume] = underReplication.LacksNeedles()
 		return true
 	})
 	if err != nil {

@@ -23,10 +23,10 @@ import (
 // the work grows with the disks and with what is wrong, not with the volumes. It is safe for concurrent use.
 type Auditor struct {
 	fleet *Fleet
-	// listShortfalls returns the shortfalls that the scheduler knows, with the state of their repairs.
-	listShortfalls func() []protocol.Shortfall
-	signal         wakeup.Signal
-	scanPermits    chan struct{}
+	// listUnderReplicated returns the under-replicated volumes that the scheduler knows, with the state of their repairs.
+	listUnderReplicated func() []protocol.UnderReplicatedVolume
+	signal              wakeup.Signal
+	scanPermits         chan struct{}
 
 	mutex sync.Mutex
 	// next has not begun, so all callers until then can share it.
@@ -41,9 +41,9 @@ type auditRound struct {
 }
 
 // NewAuditor returns an auditor for the fleet's term.
-func NewAuditor(fleet *Fleet, listShortfalls func() []protocol.Shortfall) *Auditor {
+func NewAuditor(fleet *Fleet, listUnderReplicated func() []protocol.UnderReplicatedVolume) *Auditor {
 	return &Auditor{
-		fleet: fleet, listShortfalls: listShortfalls, signal: wakeup.NewSignal(), scanPermits: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
+		fleet: fleet, listUnderReplicated: listUnderReplicated, signal: wakeup.NewSignal(), scanPermits: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1)),
 	}
 }
 
@@ -98,7 +98,7 @@ func (a *Auditor) gatherEvidence(ctx context.Context) (*Audit, error) {
 	if _, err := local.AwaitImportedBarrier(ctx); err != nil {
 		return nil, err
 	}
-	result := newAudit(local, a.listShortfalls())
+	result := newAudit(local, a.listUnderReplicated())
 	var stores []cluster.Node
 	disksByNode := map[string][]state.Disk{}
 	a.fleet.readSite(func(topology *replicated.Topology, now time.Time) {
@@ -176,7 +176,7 @@ func (a *Auditor) auditStore(ctx context.Context, view state.View, node cluster.
 type diskFindings struct {
 	// problem applies to all its shards.
 	problem       string
-	shardProblems map[state.CopyKey]string
+	shardProblems map[state.DiskShardKey]string
 	// unexplainedFiles names the first few of unexplainedCount files.
 	unexplainedFiles []string
 	unexplainedCount int
@@ -187,19 +187,19 @@ func (a *Auditor) compareInventory(view state.View, disk cluster.DiskID, isInven
 	if confirmation.Unchanged == math.MaxUint64 {
 		return findings, nil
 	}
-	changed, absent, err := view.DiffInventory(disk, confirmation.Copies, confirmation.Unchanged)
+	changed, absent, err := view.DiffInventory(disk, confirmation.Shards, confirmation.Unchanged)
 	if err != nil {
 		return findings, err
 	}
-	findings.shardProblems = map[state.CopyKey]string{}
-	reports := map[state.CopyKey]*metadata.CopyReport{}
+	findings.shardProblems = map[state.DiskShardKey]string{}
+	reports := map[state.DiskShardKey]*metadata.ShardReport{}
 	for _, key := range absent {
 		reports[key] = nil
 	}
 	for _, report := range changed {
-		reports[state.CopyKey{Volume: report.Info.Volume, Copy: report.Info.Copy}] = &report
+		reports[state.DiskShardKey{Volume: report.Info.Volume, Shard: report.Info.Shard}] = &report
 	}
-	var unrecorded []state.CopyKey
+	var unrecorded []state.DiskShardKey
 	for key, report := range reports {
 		record, stored, err := findShard(view, disk, key)
 		if err != nil {
@@ -222,20 +222,20 @@ func (a *Auditor) compareInventory(view state.View, disk cluster.DiskID, isInven
 	}
 	for _, key := range unrecorded {
 		if findings.unexplainedCount++; len(findings.unexplainedFiles) < protocol.MaxNamedFiles {
-			findings.unexplainedFiles = append(findings.unexplainedFiles, volume.Name{Volume: key.Volume, Copy: key.Copy}.String()+volume.DataSuffix)
+			findings.unexplainedFiles = append(findings.unexplainedFiles, volume.Name{Volume: key.Volume, Shard: key.Shard}.String()+volume.DataSuffix)
 		}
 	}
 	return findings, err
 }
 
 // findShard returns a nil volume or shard if there is no record of it.
-func findShard(view state.View, disk cluster.DiskID, key state.CopyKey) (*state.Volume, *state.Copy, error) {
+func findShard(view state.View, disk cluster.DiskID, key state.DiskShardKey) (*state.Volume, *state.Shard, error) {
 	record, err := view.GetVolume(key.Volume)
 	if record == nil || err != nil {
 		return nil, nil, err
 	}
-	for _, stored := range record.Copies {
-		if stored.ID == key.Copy && stored.Disk == disk {
+	for _, stored := range record.Shards {
+		if stored.ID == key.Shard && stored.Disk == disk {
 			return record, &stored, nil
 		}
 	}
@@ -243,13 +243,13 @@ func findShard(view state.View, disk cluster.DiskID, key state.CopyKey) (*state.
 }
 
 // omitExpectedFiles drops the shards that are recorded, or that a job is building.
-func omitExpectedFiles(view state.View, disk cluster.DiskID, keys []state.CopyKey) (unexplained []state.CopyKey, err error) {
+func omitExpectedFiles(view state.View, disk cluster.DiskID, keys []state.DiskShardKey) (unexplained []state.DiskShardKey, err error) {
 	for _, key := range keys {
 		record, stored, err := findShard(view, disk, key)
 		if err != nil {
 			return nil, err
 		}
-		isTarget := record != nil && record.Job != nil && slices.ContainsFunc(record.Job.Targets, func(target metadata.JobTarget) bool { return target.Copy == key.Copy })
+		isTarget := record != nil && record.Job != nil && slices.ContainsFunc(record.Job.Targets, func(target metadata.JobTarget) bool { return target.Shard == key.Shard })
 		if stored == nil && !isTarget {
 			unexplained = append(unexplained, key)
 		}

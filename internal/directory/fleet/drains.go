@@ -30,8 +30,8 @@ func (f *Fleet) UpdateDrains() (operations []protocol.Operation) {
 		shardCounts, draining := map[drainSubject]int{}, map[drainSubject]bool{}
 		for _, disk := range topology.Disks {
 			node, nodeSubject, diskSubject := topology.Nodes[disk.Node], drainSubject{node: disk.Node}, drainSubject{node: disk.Node, disk: disk.ID}
-			shardCounts[nodeSubject] += int(disk.CopyCount)
-			shardCounts[diskSubject] = int(disk.CopyCount)
+			shardCounts[nodeSubject] += int(disk.ShardCount)
+			shardCounts[diskSubject] = int(disk.ShardCount)
 			draining[nodeSubject], draining[diskSubject] = node.Draining && !node.Removed, disk.Draining && !disk.Abandoned && !node.Removed
 		}
 		for subject, isDraining := range draining {

@@ -1,5 +1,5 @@
 // Package fleet is the leader's view of its site's nodes and disks: the committed records, joined with the
-// heartbeats and the detector's verdicts of one term.
+// heartbeats and the detector's health statuses of one term.
 package fleet
 
 import (
@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// responseTimeout is the silence after which a node gets no new copies, whatever the detector says.
+	// responseTimeout is the silence after which a node gets no new shards, whatever the detector says.
 	responseTimeout = 3 * protocol.HeartbeatInterval
 	// readRateLifetime is how long a report of a busy volume counts.
 	readRateLifetime = time.Minute
@@ -109,13 +109,13 @@ func New(options Options) *Fleet {
 			}
 		}
 		f.machineCount = f.countMachines(topology, now)
-		f.rackMachineCounts = f.takeSurvey(topology, now).rackMachineCounts
+		f.rackMachineCounts = f.takeSnapshot(topology, now).rackMachineCounts
 	})
 	return f
 }
 
 // isWatched reports whether the detector has to evaluate a disk.
-func isWatched(disk state.Disk) bool { return !disk.Detached || !disk.Abandoned && disk.CopyCount > 0 }
+func isWatched(disk state.Disk) bool { return !disk.Detached || !disk.Abandoned && disk.ShardCount > 0 }
 
 // Run evaluates the nodes and forwards peer reports until ctx ends. It tells listener what has changed.
 func (f *Fleet) Run(ctx context.Context, listener Listener) {
@@ -149,24 +149,24 @@ type Disk struct {
 	Process  cluster.ProcessID
 	// LabelID is the ID by which the store knows the disk.
 	LabelID cluster.DiskID
-	// isWritable is set if the disk may take new copies, and isHealthy if it should.
+	// isWritable is set if the disk may take new shards, and isHealthy if it should.
 	isWritable, isHealthy bool
 }
 
 func (f *Fleet) describeDisk(topology *replicated.Topology, id cluster.DiskID, now time.Time) Disk {
 	record, exists := topology.Disks[id]
 	node := topology.Nodes[record.Node]
-	nodeVerdict, _ := f.detector.GetNodeVerdict(record.Node)
-	diskVerdict, hasVerdict := f.detector.GetDiskVerdict(id)
+	nodeHealthStatus, _ := f.detector.GetNodeHealthStatus(record.Node)
+	diskHealthStatus, hasHealthStatus := f.detector.GetDiskHealthStatus(id)
 	disk := Disk{Disk: planner.Disk{
 		Location: placement.Location{Machine: node.Node.Machine, Rack: node.Node.Rack}, Node: record.Node, Draining: node.Draining || record.Draining,
 		IsContested: record.IsContested(), IsAbandoned: record.Abandoned, IsFlash: f.diskReports[id].IsFlash,
 	}}
 	switch {
-	case !exists || record.Detached && (record.Abandoned || !hasVerdict) || nodeVerdict.RepairDue || diskVerdict.RepairDue,
-		disk.Draining && diskVerdict.Health == cluster.Down: // a drain does not wait for a hung disk
+	case !exists || record.Detached && (record.Abandoned || !hasHealthStatus) || nodeHealthStatus.RepairDue || diskHealthStatus.RepairDue,
+		disk.Draining && diskHealthStatus.Health == cluster.Down: // a drain does not wait for a hung disk
 		disk.Availability = planner.Lost
-	case record.Detached || nodeVerdict.Health == cluster.Down || diskVerdict.Health == cluster.Down,
+	case record.Detached || nodeHealthStatus.Health == cluster.Down || diskHealthStatus.Health == cluster.Down,
 		disk.IsContested && f.getSilence(record.Node, now) >= absenceTimeout: // so that the other claimant's shards are routed
 		disk.Availability = planner.Unreachable
 	}
@@ -178,7 +178,7 @@ func (f *Fleet) describeDisk(topology *replicated.Topology, id cluster.DiskID, n
 		f.getSilence(record.Node, now) < responseTimeout
 	disk.isWritable = disk.IsSettled && !disk.Draining && !disk.IsContested && !node.IsReserved(now) &&
 		!f.diskReports[id].Failed && f.diskReports[id].Problem == ""
-	disk.isHealthy = nodeVerdict.Health == cluster.Healthy && diskVerdict.Health == cluster.Healthy
+	disk.isHealthy = nodeHealthStatus.Health == cluster.Healthy && diskHealthStatus.Health == cluster.Healthy
 	return disk
 }
 
@@ -190,9 +190,9 @@ func (f *Fleet) GetDisk(id cluster.DiskID) (disk Disk) {
 
 // NewPlannerInput returns an input with the volume and all that the fleet knows about it.
 func (f *Fleet) NewPlannerInput(volume *state.Volume) planner.Input {
-	input := planner.Input{Volume: volume, Disks: make(map[cluster.DiskID]planner.Disk, len(volume.Copies))}
+	input := planner.Input{Volume: volume, Disks: make(map[cluster.DiskID]planner.Disk, len(volume.Shards))}
 	f.readSite(func(topology *replicated.Topology, now time.Time) {
-		for _, stored := range volume.Copies {
+		for _, stored := range volume.Shards {
 			input.Disks[stored.Disk] = f.describeDisk(topology, stored.Disk, now).Disk
 		}
 		// The last survey may precede a machine's registration, and a count that is too low makes a conversion be skipped.
@@ -216,7 +216,7 @@ func (f *Fleet) IsWriterGone(volume cluster.Volume) (isGone bool) {
 
 // getLiveProcess returns zero for a node that is down or removed.
 func (f *Fleet) getLiveProcess(node state.Node) cluster.ProcessID {
-	if verdict, _ := f.detector.GetNodeVerdict(node.Node.Name); node.Removed || verdict.Health == cluster.Down {
+	if healthStatus, _ := f.detector.GetNodeHealthStatus(node.Node.Name); node.Removed || healthStatus.Health == cluster.Down {
 		return 0
 	}
 	return node.Node.Process

@@ -18,8 +18,8 @@ import (
 const (
 	maxForwardedReportsPerNode = 256
 	forwardInterval            = protocol.HeartbeatInterval / 2
-	// surveyIntervalPerDisk spaces the passes over all disks, which delay heartbeats, while no verdict changes.
-	surveyIntervalPerDisk = 100 * time.Microsecond
+	// snapshotIntervalPerDisk spaces the passes over all disks, which delay heartbeats, while no health status changes.
+	snapshotIntervalPerDisk = 100 * time.Microsecond
 	// forwardTimeout drops reports that are too old to describe the present.
 	forwardTimeout = 2 * time.Second
 )
@@ -34,42 +34,42 @@ type Listener interface {
 	HandleSiteGrowth()
 }
 
-// survey is the state that was last reported to the listener.
-type survey struct {
+// snapshot is the state that was last reported to the listener.
+type snapshot struct {
 	disks             map[cluster.DiskID]planner.Disk
 	processes         map[string]cluster.ProcessID
 	machineCount      int
 	rackMachineCounts map[string]int
 }
 
-// watchHealth runs the detector, commits its verdicts so that gateways and the next leader learn them, and
+// watchHealth runs the detector, commits its health statuses so that gateways and the next leader learn them, and
 // announces changes.
 func (f *Fleet) watchHealth(ctx context.Context, listener Listener) {
-	var previous survey
-	var surveyAt time.Time
+	var previous snapshot
+	var snapshotAt time.Time
 	for ; ctx.Err() == nil; wakeup.Sleep(ctx, detector.EvaluationInterval) {
 		var changes []detector.Change
-		var current survey
-		var isSurveyed bool
+		var current snapshot
+		var hasSnapshot bool
 		var command state.SetHealth
 		f.readSite(func(topology *replicated.Topology, now time.Time) {
 			if changes = f.detector.Evaluate(now); len(changes) > 0 {
 				f.candidates.listedAt = time.Time{}
-			} else if now.Before(surveyAt) {
+			} else if now.Before(snapshotAt) {
 				return
 			}
-			isSurveyed, surveyAt = true, now.Add(time.Duration(len(topology.Disks))*surveyIntervalPerDisk)
+			hasSnapshot, snapshotAt = true, now.Add(time.Duration(len(topology.Disks))*snapshotIntervalPerDisk)
 			f.forgetRemoved(topology, now)
-			command = f.listUncommittedVerdicts(topology)
+			command = f.listUncommittedHealthStatuses(topology)
 			f.machineCount = f.countMachines(topology, now)
-			current = f.takeSurvey(topology, now)
+			current = f.takeSnapshot(topology, now)
 			f.rackMachineCounts = current.rackMachineCounts
 		})
 		for _, change := range changes {
 			f.options.Logger.Info("health changed", "node", change.Node, "disk", change.Disk, "health", change.Health,
 				"repair_due", change.RepairDue, "evidence", change.Evidence)
 		}
-		if isSurveyed {
+		if hasSnapshot {
 			current.announceChanges(previous, listener)
 			previous = current
 		}
@@ -100,23 +100,23 @@ func (f *Fleet) forgetRemoved(topology *replicated.Topology, now time.Time) {
 	maps.DeleteFunc(f.readRates, func(_ cluster.VolumeID, rate readRate) bool { return now.Sub(rate.receivedAt) > readRateLifetime })
 }
 
-func (f *Fleet) listUncommittedVerdicts(topology *replicated.Topology) state.SetHealth {
+func (f *Fleet) listUncommittedHealthStatuses(topology *replicated.Topology) state.SetHealth {
 	command := state.SetHealth{Nodes: map[string]cluster.Health{}, Disks: map[cluster.DiskID]cluster.Health{}}
 	for name, node := range topology.Nodes {
-		if verdict, hasVerdict := f.detector.GetNodeVerdict(name); hasVerdict && !node.Removed && verdict.Health != node.Health {
-			command.Nodes[name] = verdict.Health
+		if healthStatus, hasHealthStatus := f.detector.GetNodeHealthStatus(name); hasHealthStatus && !node.Removed && healthStatus.Health != node.Health {
+			command.Nodes[name] = healthStatus.Health
 		}
 	}
 	for id, disk := range topology.Disks {
-		if verdict, hasVerdict := f.detector.GetDiskVerdict(id); hasVerdict && verdict.Health != disk.Health {
-			command.Disks[id] = verdict.Health
+		if healthStatus, hasHealthStatus := f.detector.GetDiskHealthStatus(id); hasHealthStatus && healthStatus.Health != disk.Health {
+			command.Disks[id] = healthStatus.Health
 		}
 	}
 	return command
 }
 
-func (f *Fleet) takeSurvey(topology *replicated.Topology, now time.Time) survey {
-	current := survey{
+func (f *Fleet) takeSnapshot(topology *replicated.Topology, now time.Time) snapshot {
+	current := snapshot{
 		disks:        make(map[cluster.DiskID]planner.Disk, len(topology.Disks)),
 		processes:    make(map[string]cluster.ProcessID, len(topology.Nodes)),
 		machineCount: f.machineCount,
@@ -133,7 +133,7 @@ func (f *Fleet) takeSurvey(topology *replicated.Topology, now time.Time) survey 
 	return current
 }
 
-func (s survey) announceChanges(previous survey, listener Listener) {
+func (s snapshot) announceChanges(previous snapshot, listener Listener) {
 	for id, disk := range s.disks {
 		known, isKnown := previous.disks[id]
 		if isKnown && known != disk || !isKnown && (disk.Availability != planner.Available || disk.Draining) {

@@ -22,7 +22,7 @@ func TestVolumesForImagesGetDisksOfTheirOwn(t *testing.T) {
 	for range 3 { // later rounds replace each writer's volume
 		usedDisks := map[cluster.DiskID]bool{}
 		for writer := range writerCount {
-			targets, err := f.chooseOriginals(topology, protocol.PlaceOriginalsRequest{ImageWriter: fmt.Sprint(writer)}, "", now)
+			targets, err := f.chooseWriteReplicas(topology, protocol.PlaceWriteReplicasRequest{ImageWriter: fmt.Sprint(writer)}, "", now)
 			require.NoError(t, err)
 			usedDisks[targets[0].ID], usedDisks[targets[1].ID] = true, true
 		}

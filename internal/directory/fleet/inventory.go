@@ -13,7 +13,7 @@ import (
 // maxReportsPerCommand bounds how long one part of an inventory occupies the Raft goroutine.
 const maxReportsPerCommand = 256
 
-// checkRegistration guards an inventory: until the reporting process is registered, copies could still enter the
+// checkRegistration guards an inventory: until the reporting process is registered, shards could still enter the
 // records without being reported.
 func (f *Fleet) checkRegistration(id cluster.DiskID, process cluster.ProcessID) error {
 	if process == 0 || f.GetDisk(id).Process != process {
@@ -35,17 +35,17 @@ func (f *Fleet) DigestInventory(_ context.Context, request protocol.DigestInvent
 	return digest, err
 }
 
-// HandleCopyReport serves protocol.ReportCopies. Of an inventory it commits only what differs from the records.
-func (f *Fleet) HandleCopyReport(ctx context.Context, request protocol.ReportCopiesRequest) (protocol.Empty, error) {
+// HandleShardReport serves protocol.ReportShards. Of an inventory it commits only what differs from the records.
+func (f *Fleet) HandleShardReport(ctx context.Context, request protocol.ReportShardsRequest) (protocol.Empty, error) {
 	local := f.options.State
 	request.Disk = f.findRecordedID(request.Disk, request.Process)
 	if err := f.checkRegistration(request.Disk, request.Process); err != nil {
 		return protocol.Empty{}, err
 	}
-	changed, lost := request.Copies, []state.CopyKey(nil)
+	changed, lost := request.Shards, []state.DiskShardKey(nil)
 	if request.Inventory {
 		err := local.View(func(view state.View) (err error) {
-			changed, lost, err = view.DiffInventory(request.Disk, request.Copies, request.Unchanged)
+			changed, lost, err = view.DiffInventory(request.Disk, request.Shards, request.Unchanged)
 			return err
 		})
 		if err != nil {
@@ -53,8 +53,8 @@ func (f *Fleet) HandleCopyReport(ctx context.Context, request protocol.ReportCop
 		}
 	}
 	for isLast := false; !isLast; {
-		command := state.ReportCopies{Process: request.Process, Disk: request.Disk}
-		command.Copies, changed = splitPrefix(changed, maxReportsPerCommand)
+		command := state.ReportShards{Process: request.Process, Disk: request.Disk}
+		command.Shards, changed = splitPrefix(changed, maxReportsPerCommand)
 		command.Lost, lost = splitPrefix(lost, maxReportsPerCommand)
 		isLast = len(changed)+len(lost) == 0
 		command.CompletesInventory = isLast && request.Inventory

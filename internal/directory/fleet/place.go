@@ -15,10 +15,10 @@ import (
 )
 
 const (
-	// maxRequiredBytes is the free space that a new original needs. A disk that fills up only ends the volume early.
+	// maxRequiredBytes is the free space that a new write replica needs. A disk that fills up only ends the volume early.
 	maxRequiredBytes = 1 << 30
 	// candidateLifetimePerDisk bounds the share of time spent listing candidates: 18,000 disks are listed at most
-	// every 1.8 s, and a small site's for nearly every choice. A new verdict ends the lifetime.
+	// every 1.8 s, and a small site's for nearly every choice. A new health status ends the lifetime.
 	candidateLifetimePerDisk = 100 * time.Microsecond
 	// maxStaleChoices is how often one choice drops stale candidates before all are listed again. A listing delays
 	// heartbeats, and late heartbeats make more candidates stale.
@@ -27,7 +27,7 @@ const (
 	reservationLifetime = 500 * time.Millisecond
 )
 
-// candidates caches the disks that may take new copies.
+// candidates caches the disks that may take new shards.
 type candidates struct {
 	disks []placement.Disk // sorted by Node
 	// nodes indexes disks, or is nil.
@@ -90,7 +90,7 @@ func (f *Fleet) listCandidates(topology *replicated.Topology, now time.Time) []p
 	return cache.disks
 }
 
-// Target is a disk that was chosen for a new copy.
+// Target is a disk that was chosen for a new shard.
 type Target struct {
 	ID cluster.DiskID
 	Disk
@@ -128,17 +128,17 @@ func (f *Fleet) ChooseTargets(request placement.Request) (targets []Target) {
 	return targets
 }
 
-// PlaceOriginals chooses this site's pair for a new volume. preferredNode may be empty.
-func (f *Fleet) PlaceOriginals(request protocol.PlaceOriginalsRequest, preferredNode string) (response protocol.PlaceOriginalsResponse, err error) {
+// PlaceWriteReplicas chooses this site's pair for a new volume. preferredNode may be empty.
+func (f *Fleet) PlaceWriteReplicas(request protocol.PlaceWriteReplicasRequest, preferredNode string) (response protocol.PlaceWriteReplicasResponse, err error) {
 	f.readSite(func(topology *replicated.Topology, now time.Time) {
 		var targets []Target
-		if targets, err = f.chooseOriginals(topology, request, preferredNode, now); err != nil {
+		if targets, err = f.chooseWriteReplicas(topology, request, preferredNode, now); err != nil {
 			return
 		}
 		for index, target := range targets {
 			response.Endpoints[index] = target.Endpoint
-			response.Originals[index] = cluster.Original{
-				Copy: cluster.NewRandomID[cluster.CopyID](), Disk: target.ID, Node: target.Node, Process: target.Process,
+			response.WriteReplicas[index] = cluster.WriteReplica{
+				Shard: cluster.NewRandomID[cluster.ShardID](), Disk: target.ID, Node: target.Node, Process: target.Process,
 			}
 			response.IsFallback = response.IsFallback || f.isFallback(target)
 			f.reserveDisk(target, state.GetOpenWeight(request.Spare), now)
@@ -150,12 +150,12 @@ func (f *Fleet) PlaceOriginals(request protocol.PlaceOriginalsRequest, preferred
 // CheckUploads returns why the site cannot place a new volume.
 func (f *Fleet) CheckUploads() (err error) {
 	f.readSite(func(topology *replicated.Topology, now time.Time) {
-		_, err = f.chooseOriginals(topology, protocol.PlaceOriginalsRequest{}, "", now)
+		_, err = f.chooseWriteReplicas(topology, protocol.PlaceWriteReplicasRequest{}, "", now)
 	})
 	return err
 }
 
-func (f *Fleet) chooseOriginals(topology *replicated.Topology, pair protocol.PlaceOriginalsRequest, preferredNode string, now time.Time) ([]Target, error) {
+func (f *Fleet) chooseWriteReplicas(topology *replicated.Topology, pair protocol.PlaceWriteReplicasRequest, preferredNode string, now time.Time) ([]Target, error) {
 	if !topology.Meta.IsImported() {
 		return nil, state.ErrNotImported
 	}

@@ -8,7 +8,7 @@ import (
 
 // countRackMachines returns planner.Input.RackMachineCounts. No volume needs more than a stripe's machines, so the
 // counts stop there, and most restarts leave them unchanged.
-func (s survey) countRackMachines() map[string]int {
+func (s snapshot) countRackMachines() map[string]int {
 	counts, isCounted := map[string]int{}, map[placement.Location]bool{}
 	for _, disk := range s.disks {
 		if disk.Rack != "" && disk.Availability == planner.Available && !disk.Draining && !disk.IsContested && !isCounted[disk.Location] {
@@ -18,7 +18,7 @@ func (s survey) countRackMachines() map[string]int {
 	return counts
 }
 
-func (s survey) hasRackGrown(previous survey) bool {
+func (s snapshot) hasRackGrown(previous snapshot) bool {
 	for rack, count := range s.rackMachineCounts {
 		if count > previous.rackMachineCounts[rack] {
 			return true

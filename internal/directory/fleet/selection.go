@@ -79,11 +79,11 @@ func (f *Fleet) FindNodeDisk(node, pathOrID string) (found cluster.DiskID, err e
 	return found, nil
 }
 
-// IsDiskInUse reports whether a disk works and holds copies.
+// IsDiskInUse reports whether a disk works and holds shards.
 func (f *Fleet) IsDiskInUse(id cluster.DiskID) (isInUse bool) {
 	f.options.State.ReadTopology(func(topology *replicated.Topology) {
 		disk := topology.Disks[id]
-		isInUse = !disk.Detached && disk.CopyCount > 0 && (disk.Health == cluster.Healthy || disk.Health == cluster.Probation)
+		isInUse = !disk.Detached && disk.ShardCount > 0 && (disk.Health == cluster.Healthy || disk.Health == cluster.Probation)
 	})
 	return isInUse
 }

@@ -20,7 +20,7 @@ func (f *Fleet) FillStatus(request protocol.SiteStatusRequest, status *protocol.
 		status.MassFailure = f.detector.IsMassFailure()
 		disksByNode := map[string][]state.Disk{}
 		for _, disk := range topology.Disks {
-			if !disk.Abandoned || disk.CopyCount > 0 { // a missing disk without shards can still keep volumes unconfirmed
+			if !disk.Abandoned || disk.ShardCount > 0 { // a missing disk without shards can still keep volumes unconfirmed
 				disksByNode[disk.Node] = append(disksByNode[disk.Node], disk)
 			}
 		}
@@ -38,36 +38,36 @@ func (f *Fleet) FillStatus(request protocol.SiteStatusRequest, status *protocol.
 
 func (f *Fleet) describeNode(node state.Node, disks []state.Disk, omitHealthyDisks bool, now time.Time) protocol.NodeStatus {
 	name := node.Node.Name
-	verdict, _ := f.detector.GetNodeVerdict(name)
+	healthStatus, _ := f.detector.GetNodeHealthStatus(name)
 	status := protocol.NodeStatus{
-		Node: node.Node, Verdict: convertVerdict(verdict, now), Draining: node.Draining, Reserved: node.IsReserved(now),
+		Node: node.Node, HealthStatus: convertHealthStatus(healthStatus, now), Draining: node.Draining, Reserved: node.IsReserved(now),
 		HeartbeatAge: f.getSilence(name, now), Traffic: f.heartbeats[name].traffic,
 	}
 	for _, disk := range disks {
 		report := f.diskReports[disk.ID]
-		verdict, _ := f.detector.GetDiskVerdict(disk.ID)
+		healthStatus, _ := f.detector.GetDiskHealthStatus(disk.ID)
 		if disk.Abandoned {
-			verdict = detector.Verdict{Health: cluster.Down, RepairDue: true, Evidence: "the disk was replaced"}
+			healthStatus = detector.HealthStatus{Health: cluster.Down, RepairDue: true, Evidence: "the disk was replaced"}
 		}
-		usage := protocol.Usage{CopyCount: disk.CopyCount, StoredBytes: disk.StoredBytes}
+		usage := protocol.Usage{ShardCount: disk.ShardCount, StoredBytes: disk.StoredBytes}
 		if !disk.Detached {
 			usage.CapacityBytes, usage.FreeBytes = report.CapacityBytes, report.FreeBytes
 		}
-		status.CopyCount += usage.CopyCount
+		status.ShardCount += usage.ShardCount
 		status.StoredBytes += usage.StoredBytes
 		status.CapacityBytes += usage.CapacityBytes
 		status.FreeBytes += usage.FreeBytes
 		isInventoried := disk.InventoryProcess == node.Node.Process
-		if !omitHealthyDisks || verdict.Health != cluster.Healthy || !isInventoried {
+		if !omitHealthyDisks || healthStatus.Health != cluster.Healthy || !isInventoried {
 			status.Disks = append(status.Disks, protocol.DiskStatus{
-				Disk: disk.ID, Path: report.Path, IsFlash: report.IsFlash, Verdict: convertVerdict(verdict, now), Usage: usage,
+				Disk: disk.ID, Path: report.Path, IsFlash: report.IsFlash, HealthStatus: convertHealthStatus(healthStatus, now), Usage: usage,
 				Missing: disk.Detached, Draining: disk.Draining, Inventoried: isInventoried, SyncLatency: report.SyncLatency,
 			})
 		}
 	}
 	for _, refused := range f.heartbeats[name].refusedDisks {
 		status.Disks = append(status.Disks, protocol.DiskStatus{
-			Path: refused.Path, Missing: true, Verdict: protocol.Verdict{Health: cluster.Down, Evidence: "the store refuses this disk: " + refused.Reason},
+			Path: refused.Path, Missing: true, HealthStatus: protocol.HealthStatus{Health: cluster.Down, Evidence: "the store refuses this disk: " + refused.Reason},
 		})
 	}
 	slices.SortFunc(status.Disks, func(left, right protocol.DiskStatus) int {
@@ -76,10 +76,10 @@ func (f *Fleet) describeNode(node state.Node, disks []state.Disk, omitHealthyDis
 	return status
 }
 
-func convertVerdict(verdict detector.Verdict, now time.Time) protocol.Verdict {
-	converted := protocol.Verdict{Health: verdict.Health, Evidence: verdict.Evidence, RepairDue: verdict.RepairDue, RepairDelay: verdict.RepairDelay}
-	if !verdict.Since.IsZero() {
-		converted.HealthAge = now.Sub(verdict.Since)
+func convertHealthStatus(healthStatus detector.HealthStatus, now time.Time) protocol.HealthStatus {
+	converted := protocol.HealthStatus{Health: healthStatus.Health, Evidence: healthStatus.Evidence, RepairDue: healthStatus.RepairDue, RepairDelay: healthStatus.RepairDelay}
+	if !healthStatus.Since.IsZero() {
+		converted.HealthAge = now.Sub(healthStatus.Since)
 	}
 	return converted
 }

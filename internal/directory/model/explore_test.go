@@ -104,7 +104,7 @@ func (e *explorer) takeSteps(w *world, steps []step, faultCount int, takesOnlyFi
 
 // passesAudit counts the shards whose stores answer, and report what the record says.
 func (s *site) passesAudit() bool {
-	return audit.AssessVolume(s.loadRecord(), func(stored state.Copy) audit.Evidence {
+	return audit.AssessVolume(s.loadRecord(), func(stored state.Shard) audit.Evidence {
 		m := s.findMachine(stored.Disk)
 		if m == nil || m.isStopped || m.needsInventory || m.needsReport {
 			return audit.Evidence{Problem: "is unconfirmed"}
@@ -112,7 +112,7 @@ func (s *site) passesAudit() bool {
 		if m.hasRestarted {
 			return audit.Evidence{Machine: m.getName(), Process: restartedProcess}
 		}
-		return audit.Evidence{Machine: m.getName(), Process: originalProcess}
+		return audit.Evidence{Machine: m.getName(), Process: writeReplicaProcess}
 	}) == nil
 }
 
@@ -122,7 +122,7 @@ func (w *world) isFalselySafe() bool {
 	siteA, siteB := &w.sites[0], &w.sites[1]
 	endangered := w.listLiveNeedles() &^ (siteA.listRedundant(false) & siteB.listRedundant(false))
 	if siteA.machines[0].hasForgotten && siteA.machines[1].hasForgotten && siteB.machines[0].hasForgotten && siteB.machines[1].hasForgotten &&
-		(!siteA.fact.IsExact || !siteB.fact.IsExact) {
+		(!siteA.syncRecord.IsExact || !siteB.syncRecord.IsExact) {
 		endangered &= getOldImage(&siteA.machines[0]).written
 	}
 	return endangered != 0 && siteA.passesAudit() && siteB.passesAudit()

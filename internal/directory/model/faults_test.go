@@ -29,13 +29,13 @@ func (s *site) replaceDisk(m *machine) {
 
 // getOldImage returns the write replica of a machine when it had one needle.
 func getOldImage(m *machine) file {
-	return file{id: cluster.CopyID(m.disk % idStride), isOriginal: true, length: 1, written: newPrefixMask(1)}
+	return file{id: cluster.ShardID(m.disk % idStride), isWriteReplica: true, length: 1, written: newPrefixMask(1)}
 }
 
 func (w *world) rebuildDirectory(id cluster.Site) {
 	s := &w.sites[id]
 	s.editRecord(func(volume *state.Volume) {
-		*volume = state.Volume{VolumeFact: w.sites[id.GetPeer()].fact, SealedUnix: nowUnix}
+		*volume = state.Volume{VolumeSyncRecord: w.sites[id.GetPeer()].syncRecord, SealedUnix: nowUnix}
 	})
 	s.history = planner.History{}
 	for index, m := range s.listMachines() {
@@ -55,7 +55,7 @@ func (w *world) listFaults() (steps stepList) {
 			steps.addSiteStep("lose directory", id, func(w *world, _ *site) { w.rebuildDirectory(id) })
 			steps.addSiteStep("roll back directory", id, func(w *world, s *site) {
 				w.rebuildDirectory(id)
-				s.copies, s.copyCount = newOpenWorld(s.machineCount).sites[id].copies, cluster.ReplicasPerSite
+				s.shards, s.shardCount = newOpenWorld(s.machineCount).sites[id].shards, cluster.ReplicasPerSite
 				s.machines[0].needsInventory, s.machines[1].needsInventory = true, true
 			})
 			steps.addSiteStep("lose site", id, func(w *world, s *site) {

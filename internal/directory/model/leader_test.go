@@ -52,9 +52,9 @@ func (l *stepList) addMachineStep(name string, id cluster.Site, index int, apply
 func (w *world) listSystemSteps(rules ruleSet) (steps stepList) {
 	var scrubs stepList // last, because scrubbing is slow
 	for id := range cluster.Site(2) {
-		if !w.isCut && w.sites[0].fact != w.sites[1].fact {
+		if !w.isCut && w.sites[0].syncRecord != w.sites[1].syncRecord {
 			steps.addSiteStep("import facts", id, func(w *world, s *site) {
-				s.editRecord(func(volume *state.Volume) { volume.MergeFact(w.sites[id.GetPeer()].fact, nowUnix) })
+				s.editRecord(func(volume *state.Volume) { volume.MergeSyncRecord(w.sites[id.GetPeer()].syncRecord, nowUnix) })
 			})
 		}
 		for index, m := range w.sites[id].listMachines() {
@@ -87,7 +87,7 @@ func (w *world) newPlannerInput(id cluster.Site) planner.Input {
 			input.MachineCount++
 		}
 	}
-	for _, stored := range input.Volume.Copies {
+	for _, stored := range input.Volume.Shards {
 		name := (&machine{disk: stored.Disk}).getName()
 		disk := planner.Disk{Location: placement.Location{Machine: name}, Node: name, Availability: planner.Lost, IsAbandoned: true}
 		if m := s.findMachine(stored.Disk); m != nil {
@@ -142,9 +142,9 @@ func (w *world) addLeaderSteps(steps *stepList, id cluster.Site, rules ruleSet) 
 
 func (s *site) describeVolume() (description protocol.DescribeVolumeResponse) {
 	volume := s.loadRecord()
-	for _, stored := range volume.Copies {
+	for _, stored := range volume.Shards {
 		if m := s.findMachine(stored.Disk); m == nil || m.isRemoved {
-			description.HasDetachedCopy = true
+			description.HasDetachedShard = true
 		} else {
 			description.Sources = append(description.Sources, protocol.JobSource{Report: volume.GetReport(stored)})
 		}
@@ -158,14 +158,14 @@ func (w *world) fenceWriteReplicas(from cluster.Site) (results sealing.FenceResu
 			continue
 		}
 		s := &w.sites[id]
-		for index, original := range s.fact.Volume.Originals[id] {
-			result, owner := &results[id][index], s.findMachine(original.Disk)
+		for index, writeReplica := range s.syncRecord.Volume.WriteReplicas[id] {
+			result, owner := &results[id][index], s.findMachine(writeReplica.Disk)
 			if result.IsGivenUp = owner == nil || owner.isRemoved; result.IsGivenUp {
 				continue
 			}
 			for index := range s.listMachines() {
 				if claimant := &s.machines[index]; claimant == owner || owner.isContested && claimant.isContested && !claimant.isRemoved {
-					result.Responses = append(result.Responses, claimant.answerFence(original))
+					result.Responses = append(result.Responses, claimant.answerFence(writeReplica))
 				}
 			}
 		}
@@ -202,10 +202,10 @@ func (w *world) runJob(id cluster.Site, plan *planner.Job) {
 		return
 	}
 	s.job = job{kind: plan.Kind, targetCount: uint8(len(targets)), compacts: plan.Compacts, suspectedTail: suspectedTail}
-	var replaces []cluster.CopyID
+	var replaces []cluster.ShardID
 	for index, m := range targets {
 		m.buildCount++
-		output.id, output.fragment = cluster.CopyID(m.disk%idStride)+idStride*cluster.CopyID(m.buildCount), plan.Targets[index].Fragment
+		output.id, output.fragment = cluster.ShardID(m.disk%idStride)+idStride*cluster.ShardID(m.buildCount), plan.Targets[index].Fragment
 		if plan.Kind == metadata.BuildStripe && index == 0 {
 			stripe := cluster.Stripe{ID: cluster.JobID(output.id)}
 			for bound := range stripe.Bounds {
@@ -214,7 +214,7 @@ func (w *world) runJob(id cluster.Site, plan *planner.Job) {
 			output.stripe = internStripe(stripe)
 		}
 		m.addFile(output)
-		s.job.targets[index], s.job.outputs[index] = state.ShardKey{Copy: output.id, Disk: m.disk}, output
+		s.job.targets[index], s.job.outputs[index] = state.ShardKey{Shard: output.id, Disk: m.disk}, output
 		replaces = append(replaces, plan.Targets[index].Replaces...)
 	}
 	copy(s.job.replaces[:], replaces)
@@ -227,7 +227,7 @@ func (s *site) endJob() {
 	}
 	commit := state.CommitJob{SuspectedTail: needleSets[s.job.suspectedTail]}
 	for index, target := range s.job.targets[:s.job.targetCount] {
-		commit.Copies = append(commit.Copies, s.job.outputs[index].getReport(target.Disk))
+		commit.Shards = append(commit.Shards, s.job.outputs[index].getReport(target.Disk))
 	}
 	s.editRecord(commit.EditVolume)
 	s.history = planner.History{}
@@ -245,7 +245,7 @@ func (s *site) proveRemoval(input planner.Input, decision planner.Decision, rule
 			check = convertToMask(decision.Missing)
 		}
 		inspections[stored.GetKey()] = m.inspectShard(stored.ID, isCandidate, check)
-		if report, isNews := input.Volume.CompareInspection(stored, inspections[stored.GetKey()]); isNews {
+		if report, isChanged := input.Volume.CompareInspection(stored, inspections[stored.GetKey()]); isChanged {
 			s.editRecord(func(volume *state.Volume) { volume.RecordShard(report) })
 		}
 	}

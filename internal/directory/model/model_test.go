@@ -27,19 +27,19 @@ func newOpenWorld(siteAMachineCount int) *world {
 	created := cluster.Volume{Salt: volumeSalt}
 	for id, machineCount := range []int{siteAMachineCount, 4} {
 		s := &w.sites[id]
-		s.machineCount, s.copyCount = machineCount, cluster.ReplicasPerSite
+		s.machineCount, s.shardCount = machineCount, cluster.ReplicasPerSite
 		for index := range machineCount {
 			s.machines[index].disk = cluster.DiskID(id*maxMachines + index + 1)
 		}
 		for index := range cluster.ReplicasPerSite {
 			m := &s.machines[index]
-			m.addFile(file{id: cluster.CopyID(m.disk), isOriginal: true, isOpen: true})
+			m.addFile(file{id: cluster.ShardID(m.disk), isWriteReplica: true, isOpen: true})
 			m.appendNeedles(acknowledgedCount)
-			created.Originals[id][index] = cluster.Original{Copy: m.files[0].id, Disk: m.disk, Process: originalProcess}
-			s.copies[index] = state.Copy{ID: m.files[0].id, Disk: m.disk, Original: true, Open: true}
+			created.WriteReplicas[id][index] = cluster.WriteReplica{Shard: m.files[0].id, Disk: m.disk, Process: writeReplicaProcess}
+			s.shards[index] = state.Shard{ID: m.files[0].id, Disk: m.disk, WriteReplica: true, Open: true}
 		}
 	}
-	w.sites[0].fact.Volume, w.sites[1].fact.Volume = created, created
+	w.sites[0].syncRecord.Volume, w.sites[1].syncRecord.Volume = created, created
 	return w
 }
 

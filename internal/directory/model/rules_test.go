@@ -70,9 +70,9 @@ func (r ruleSet) copyAllOrNothing() ruleSet {
 // removeWhateverIsRetired never adopts a retired shard again.
 func (r ruleSet) removeWhateverIsRetired() ruleSet {
 	r.decide = func(input planner.Input) planner.Decision {
-		for _, stored := range input.Volume.Copies {
+		for _, stored := range input.Volume.Shards {
 			if stored.Retired && input.Disks[stored.Disk].IsSettled {
-				return planner.Decision{Removal: &planner.Removal{Candidates: []state.Copy{stored}}}
+				return planner.Decision{Removal: &planner.Removal{Candidates: []state.Shard{stored}}}
 			}
 		}
 		return planner.Decide(input)
@@ -102,7 +102,7 @@ func (r ruleSet) retireAndAdoptInTurn() ruleSet {
 		if decision := planner.Decide(input); decision.Revise != nil {
 			return decision
 		}
-		return planner.Decision{Revise: &state.ReviseVolume{Retire: state.ListShardKeys(input.Volume.Copies)}}
+		return planner.Decision{Revise: &state.ReviseVolume{Retire: state.ListShardKeys(input.Volume.Shards)}}
 	}
 	return r
 }

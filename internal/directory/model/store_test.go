@@ -15,23 +15,23 @@ import (
 
 // This file models the stores' side of each call.
 
-func (m *machine) answerFence(original cluster.Original) protocol.FenceResponse {
+func (m *machine) answerFence(writeReplica cluster.WriteReplica) protocol.FenceResponse {
 	if m.isStopped {
 		return protocol.FenceResponse{}
 	}
-	f := m.findFile(original.Copy)
+	f := m.findFile(writeReplica.Shard)
 	if f != nil && f.isOpen {
 		f.isOpen, m.needsReport = false, true
 	}
 	switch {
 	case !m.hasRestarted && !m.isContested:
-		return protocol.FenceResponse{Testimony: protocol.Authoritative, NeedleCount: m.syncedCount}
+		return protocol.FenceResponse{LengthSource: protocol.Authoritative, NeedleCount: m.syncedCount}
 	case f == nil:
-		return protocol.FenceResponse{Testimony: protocol.Restarted}
+		return protocol.FenceResponse{LengthSource: protocol.Restarted}
 	case f.isUnreadable:
-		return protocol.FenceResponse{Testimony: protocol.PartlyRead}
+		return protocol.FenceResponse{LengthSource: protocol.PartlyRead}
 	}
-	return protocol.FenceResponse{Testimony: protocol.Restarted, NeedleCount: f.length}
+	return protocol.FenceResponse{LengthSource: protocol.Restarted, NeedleCount: f.length}
 }
 
 func (s *site) sendReport(m *machine) {
@@ -39,8 +39,8 @@ func (s *site) sendReport(m *machine) {
 		for _, f := range m.listFiles() {
 			volume.RecordShard(f.getReport(m.disk))
 		}
-		for _, key := range state.ListShardKeys(volume.Copies) {
-			if m.needsInventory && key.Disk == m.disk && m.findFile(key.Copy) == nil {
+		for _, key := range state.ListShardKeys(volume.Shards) {
+			if m.needsInventory && key.Disk == m.disk && m.findFile(key.Shard) == nil {
 				volume.ForgetShards(key)
 			}
 		}
@@ -48,7 +48,7 @@ func (s *site) sendReport(m *machine) {
 	m.needsInventory, m.needsReport = false, false
 }
 
-func (m *machine) inspectShard(id cluster.CopyID, isCandidate bool, check needleMask) (inspection protocol.ShardInspection) {
+func (m *machine) inspectShard(id cluster.ShardID, isCandidate bool, check needleMask) (inspection protocol.ShardInspection) {
 	var held, possible needleMask
 	if f := m.findFile(id); f != nil {
 		if f.isUnreadable {
@@ -91,7 +91,7 @@ func (w *world) listSources(from cluster.Site) (sources sourceList) {
 	for id := range cluster.Site(2) {
 		s := &w.sites[id]
 		for _, m := range s.listMachines() {
-			if m.isRemoved || w.isCut && id != from || !slices.ContainsFunc(s.copies[:s.copyCount], func(stored state.Copy) bool { return stored.Disk == m.disk }) {
+			if m.isRemoved || w.isCut && id != from || !slices.ContainsFunc(s.shards[:s.shardCount], func(stored state.Shard) bool { return stored.Disk == m.disk }) {
 				continue
 			}
 			if sources.holderCount++; m.isStopped {
@@ -133,7 +133,7 @@ func (w *world) buildOutput(id cluster.Site, plan *planner.Job) (output file, su
 	if missing != 0 && (!plan.MayOmit || w.isCut && sources.holderCount == 0 || missing == live && sources.hasSilentHolder) {
 		return output, 0, failure
 	}
-	writeReplicas := slices.DeleteFunc(sources.files, func(f file) bool { return !f.isOriginal })
+	writeReplicas := slices.DeleteFunc(sources.files, func(f file) bool { return !f.isWriteReplica })
 	if len(writeReplicas) > 0 {
 		suspectedTail = missing
 	}

@@ -20,12 +20,12 @@ import (
 
 const (
 	maxMachines = 8
-	// A disk ID or copy ID is its machine's number plus a multiple of idStride.
+	// A disk ID or shard ID is its machine's number plus a multiple of idStride.
 	idStride   = 100
 	volumeSalt = 7
 	nowUnix    = 1000
-	// originalProcess has run since the volume's creation.
-	originalProcess, restartedProcess cluster.ProcessID = 1, 2
+	// writeReplicaProcess has run since the volume's creation.
+	writeReplicaProcess, restartedProcess cluster.ProcessID = 1, 2
 )
 
 // needleMask has one bit for each sequence number.
@@ -43,15 +43,15 @@ func (m needleMask) toBitmap() *roaring.Bitmap {
 
 // file is a shard on a disk. Needle i of a stripe is in fragment i, and all are at the same offset.
 type file struct {
-	id         cluster.CopyID
+	id         cluster.ShardID
 	stripe     *cluster.Stripe
 	generation uint32
 	length     cluster.Sequence
 	fragment   uint8
 	// written has the needles of the replica, or of the fragment's whole stripe. corrupt has those with a flipped bit,
 	// which for a fragment spoils every decoding.
-	written, corrupt                                        needleMask
-	isOriginal, isOpen, isDamaged, isUnreadable, hasMissing bool
+	written, corrupt                                            needleMask
+	isWriteReplica, isOpen, isDamaged, isUnreadable, hasMissing bool
 }
 
 // stripes interns stripes, so that equal worlds have equal pointers.
@@ -73,13 +73,13 @@ func (f *file) listIndexed() needleMask { return f.written & f.getRange() }
 
 func (f *file) listIntact() needleMask { return f.listIndexed() &^ f.corrupt }
 
-func (f *file) getReport(disk cluster.DiskID) metadata.CopyReport {
+func (f *file) getReport(disk cluster.DiskID) metadata.ShardReport {
 	if f.isUnreadable {
-		return metadata.CopyReport{Info: cluster.CopyInfo{Copy: f.id}, Disk: disk, Damaged: true}
+		return metadata.ShardReport{Info: cluster.ShardInfo{Shard: f.id}, Disk: disk, Damaged: true}
 	}
 	dropped := f.getRange() &^ f.written
-	stored := state.Copy{
-		ID: f.id, Disk: disk, Original: f.isOriginal, Generation: f.generation, Fragment: f.fragment, Stripe: f.stripe, End: f.length,
+	stored := state.Shard{
+		ID: f.id, Disk: disk, WriteReplica: f.isWriteReplica, Generation: f.generation, Fragment: f.fragment, Stripe: f.stripe, End: f.length,
 		SizeBytes: 1, DroppedCount: uint32(bits.OnesCount8(uint8(dropped))), Open: f.isOpen, Damaged: f.isDamaged,
 	}
 	report := (&state.Volume{}).GetReport(stored)
@@ -95,9 +95,9 @@ type machine struct {
 	files      [6]file
 	fileCount  uint8
 	buildCount uint8
-	// syncedCount is the number of needles that the original process has confirmed to the writer.
+	// syncedCount is the number of needles that the write replica process has confirmed to the writer.
 	syncedCount cluster.Sequence
-	// isLost is the directory's verdict on a stopped machine, and isRemoved an administrator's.
+	// isLost is the directory's health status on a stopped machine, and isRemoved an administrator's.
 	isStopped, isLost, isRemoved bool
 	hasRestarted                 bool
 	needsInventory, needsReport  bool
@@ -110,7 +110,7 @@ func (m *machine) getName() string { return strconv.Itoa(int(m.disk % idStride))
 
 func (m *machine) listFiles() []file { return m.files[:m.fileCount] }
 
-func (m *machine) findFile(id cluster.CopyID) *file {
+func (m *machine) findFile(id cluster.ShardID) *file {
 	if index := slices.IndexFunc(m.listFiles(), func(f file) bool { return f.id == id }); index >= 0 {
 		return &m.files[index]
 	}
@@ -122,7 +122,7 @@ func (m *machine) addFile(f file) {
 	m.fileCount++
 }
 
-func (m *machine) removeFile(id cluster.CopyID) {
+func (m *machine) removeFile(id cluster.ShardID) {
 	m.fileCount = uint8(len(slices.DeleteFunc(m.listFiles(), func(f file) bool { return f.id == id })))
 }
 
@@ -133,7 +133,7 @@ type job struct {
 	kind          metadata.JobKind
 	targets       [cluster.StripeFragments]state.ShardKey
 	outputs       [cluster.StripeFragments]file
-	replaces      [16]cluster.CopyID
+	replaces      [16]cluster.ShardID
 	targetCount   uint8
 	compacts      bool
 	suspectedTail needleMask
@@ -146,9 +146,9 @@ type site struct {
 	machineCount int
 
 	// These fields are the directory's state.Volume, as a comparable value.
-	fact                         metadata.VolumeFact
-	copies                       [20]state.Copy
-	copyCount                    int
+	syncRecord                   metadata.VolumeSyncRecord
+	shards                       [20]state.Shard
+	shardCount                   int
 	generation, missingCount     uint32
 	sealedUnix, garbageSinceUnix int64
 	retiredGarbageSinceUnix      int64
@@ -170,13 +170,13 @@ func (s *site) findMachine(disk cluster.DiskID) *machine {
 
 func (s *site) loadRecord() *state.Volume {
 	volume := &state.Volume{
-		VolumeFact: s.fact, Copies: slices.Clone(s.copies[:s.copyCount]), Generation: s.generation, MissingCount: s.missingCount,
+		VolumeSyncRecord: s.syncRecord, Shards: slices.Clone(s.shards[:s.shardCount]), Generation: s.generation, MissingCount: s.missingCount,
 		SealedUnix: s.sealedUnix, GarbageSinceUnix: s.garbageSinceUnix, RetiredGarbageSinceUnix: s.retiredGarbageSinceUnix, Empty: s.isEmpty,
 	}
 	if s.job.targetCount > 0 {
 		volume.Job = &state.Job{Kind: s.job.kind, Replaces: s.job.replaces[:], Compacts: s.job.compacts, StartedUnix: nowUnix}
 		for _, target := range s.job.targets[:s.job.targetCount] {
-			volume.Job.Targets = append(volume.Job.Targets, metadata.JobTarget{Disk: target.Disk, Copy: target.Copy})
+			volume.Job.Targets = append(volume.Job.Targets, metadata.JobTarget{Disk: target.Disk, Shard: target.Shard})
 		}
 	}
 	return volume
@@ -185,20 +185,20 @@ func (s *site) loadRecord() *state.Volume {
 func (s *site) editRecord(edit func(*state.Volume)) {
 	volume := s.loadRecord()
 	edit(volume)
-	s.fact, s.generation, s.missingCount = volume.VolumeFact, volume.Generation, volume.MissingCount
+	s.syncRecord, s.generation, s.missingCount = volume.VolumeSyncRecord, volume.Generation, volume.MissingCount
 	s.sealedUnix, s.garbageSinceUnix, s.isEmpty = volume.SealedUnix, volume.GarbageSinceUnix, volume.Empty
 	s.retiredGarbageSinceUnix = volume.RetiredGarbageSinceUnix
-	slices.SortFunc(volume.Copies, func(left, right state.Copy) int {
+	slices.SortFunc(volume.Shards, func(left, right state.Shard) int {
 		return cmp.Or(cmp.Compare(left.ID, right.ID), cmp.Compare(left.Disk, right.Disk))
 	})
-	clear(s.copies[:])
-	for index, stored := range volume.Copies {
+	clear(s.shards[:])
+	for index, stored := range volume.Shards {
 		if stored.Stripe != nil {
 			stored.Stripe = internStripe(*stored.Stripe)
 		}
-		s.copies[index] = stored
+		s.shards[index] = stored
 	}
-	if s.copyCount = len(volume.Copies); volume.Job == nil {
+	if s.shardCount = len(volume.Shards); volume.Job == nil {
 		s.job = job{}
 	}
 }
@@ -275,8 +275,8 @@ func (w *world) String() string {
 	for id := range cluster.Site(2) {
 		s := &w.sites[id]
 		text += fmt.Sprintf("site %s: sealed %t, exact %t, length %d, unanswered %04b, missing %d, %+v\n",
-			id, s.fact.Sealed, s.fact.IsExact, s.fact.FinalLength, s.fact.Unanswered, s.missingCount, s.history)
-		for _, stored := range s.copies[:s.copyCount] {
+			id, s.syncRecord.Sealed, s.syncRecord.IsExact, s.syncRecord.FinalLength, s.syncRecord.Unanswered, s.missingCount, s.history)
+		for _, stored := range s.shards[:s.shardCount] {
 			text += fmt.Sprintf("  record of copy %d on disk %d: end %d, damaged %t, retired %t\n", stored.ID, stored.Disk, stored.End, stored.Damaged, stored.Retired)
 		}
 		for _, m := range s.listMachines() {

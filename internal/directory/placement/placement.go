@@ -1,4 +1,4 @@
-// Package placement chooses the disks for new copies. It performs no I/O.
+// Package placement chooses the disks for new shards. It performs no I/O.
 package placement
 
 import (
@@ -12,24 +12,24 @@ import (
 )
 
 const (
-	// A disk's share of new copies follows its free space, within these multiples of the mean share. The upper
+	// A disk's share of new shards follows its free space, within these multiples of the mean share. The upper
 	// bound keeps an empty node in a full site from taking all uploads.
 	minWeight = 0.1
 	maxWeight = 2.0
-	// noiseScale is the randomness of a choice in open volumes. It spreads copies over equally loaded disks in
+	// noiseScale is the randomness of a choice in open volumes. It spreads shards over equally loaded disks in
 	// proportion to their weights, and seldom overrides a difference of one volume.
 	noiseScale = 0.15
-	// sampleSize is the number of disks that compete for a copy in a large site.
+	// sampleSize is the number of disks that compete for a shard in a large site.
 	sampleSize = 256
 )
 
-// Disk is a disk that may take new copies.
+// Disk is a disk that may take new shards.
 type Disk struct {
 	ID                  cluster.DiskID
 	Node, Machine, Rack string
 	// FreeBytes is negative if the disk has not reported to this leader yet.
 	FreeBytes int64
-	// ReserveBytes is further space for a copy that replaces one on this disk.
+	// ReserveBytes is further space for a shard that replaces one on this disk.
 	ReserveBytes int64
 	// Load is the write load in open volumes.
 	Load float64
@@ -38,36 +38,36 @@ type Disk struct {
 	// IsIdle marks a disk without foreground work.
 	IsIdle  bool
 	IsFlash bool
-	// NodeDiskCount includes the disks that take no copies now.
+	// NodeDiskCount includes the disks that take no shards now.
 	NodeDiskCount int
 }
 
-// Location is the machine and rack of an existing copy.
+// Location is the machine and rack of an existing shard.
 type Location struct {
 	Machine, Rack string
 }
 
-// Request describes the copies to place.
+// Request describes the shards to place.
 type Request struct {
 	Count int
-	// SizeBytes is the free space that each copy needs.
+	// SizeBytes is the free space that each shard needs.
 	SizeBytes int64
-	// Existing lists the other copies of the volume in this site.
+	// Existing lists the other shards of the volume in this site.
 	Existing []Location
-	// Replaced lists the disks whose copies the new ones replace, so that they may use their reserve.
+	// Replaced lists the disks whose shards the new ones replace, so that they may use their reserve.
 	Replaced []cluster.DiskID
-	// MaxPerRack, unless zero, bounds the copies in the rack of a new one, including Existing.
+	// MaxPerRack, unless zero, bounds the shards in the rack of a new one, including Existing.
 	MaxPerRack int
 	// Avoid lists nodes to use only if necessary, the most important to avoid first.
 	Avoid []string
 	// PrefersFlash selects the class of disk to use unless that breaks a rule above.
 	PrefersFlash bool
-	// IsReplicated directs the second copy to a partner of the first, unless that breaks a rule above.
+	// IsReplicated directs the second shard to a partner of the first, unless that breaks a rule above.
 	IsReplicated bool
-	// Prefer lists, for each of the first copies, a node to use unless that breaks a rule above.
+	// Prefer lists, for each of the first shards, a node to use unless that breaks a rule above.
 	Prefer []string
-	// GetLoad, if set, replaces Disk.Load. The copies that jobs build outlast the open volumes, and would otherwise all
-	// go to the few disks that have the least of those. One more copy should add about 1.
+	// GetLoad, if set, replaces Disk.Load. The shards that jobs build outlast the open volumes, and would otherwise all
+	// go to the few disks that have the least of those. One more shard should add about 1.
 	GetLoad func(*Disk) float64
 	// IsEligible, if set, filters the disks.
 	IsEligible func(*Disk) bool
@@ -75,7 +75,7 @@ type Request struct {
 	Nodes NodeIndex
 }
 
-// rank orders the disks for one copy. Lower is better, and earlier fields dominate.
+// rank orders the disks for one shard. Lower is better, and earlier fields dominate.
 type rank struct {
 	degraded, avoidance, rackUse, otherClass, notPreferred int
 	score                                                  float64
@@ -142,13 +142,13 @@ func FindNodeDisks(disks []Disk, node string) []Disk {
 	return disks[start:end]
 }
 
-func (r *Request) findBestDisk(disks []Disk, copyIndex int, used []Location, meanFreeBytes float64, random *rand.Rand) (best *Disk, bestRank rank) {
+func (r *Request) findBestDisk(disks []Disk, shardIndex int, used []Location, meanFreeBytes float64, random *rand.Rand) (best *Disk, bestRank rank) {
 	for index := range disks {
 		disk := &disks[index]
 		if !r.acceptsDisk(disk, used) {
 			continue
 		}
-		diskRank := r.rankDisk(disk, copyIndex, used)
+		diskRank := r.rankDisk(disk, shardIndex, used)
 		diskRank.score = r.drawScore(disk, meanFreeBytes, random)
 		if best == nil || diskRank.isBetter(bestRank) {
 			best, bestRank = disk, diskRank
@@ -177,7 +177,7 @@ func (r *Request) acceptsDisk(disk *Disk, used []Location) bool {
 	return r.IsEligible == nil || r.IsEligible(disk)
 }
 
-func (r *Request) rankDisk(disk *Disk, copyIndex int, used []Location) rank {
+func (r *Request) rankDisk(disk *Disk, shardIndex int, used []Location) rank {
 	var result rank
 	if disk.Degraded {
 		result.degraded = 1
@@ -193,7 +193,7 @@ func (r *Request) rankDisk(disk *Disk, copyIndex int, used []Location) rank {
 	if disk.IsFlash != r.PrefersFlash {
 		result.otherClass = 1
 	}
-	if copyIndex >= len(r.Prefer) || r.Prefer[copyIndex] != disk.Node {
+	if shardIndex >= len(r.Prefer) || r.Prefer[shardIndex] != disk.Node {
 		result.notPreferred = 1
 	}
 	return result

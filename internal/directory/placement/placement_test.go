@@ -27,7 +27,7 @@ func newDisks(count int) []Disk {
 }
 
 // Failure kind 24.
-func TestCopiesNeverShareAMachineAndSpreadOverRacks(t *testing.T) {
+func TestShardsNeverShareAMachineAndSpreadOverRacks(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rackCount := rapid.IntRange(1, 8).Draw(t, "rackCount")
 		disks := newDisks(rapid.IntRange(0, 30).Draw(t, "diskCount"))
@@ -72,7 +72,7 @@ func TestPreferencesYieldInOrder(t *testing.T) {
 	require.ElementsMatch(t, []string{"0", "1"}, chooseNodes(disks[:2], Request{Avoid: []string{"0", "1"}}))
 }
 
-// countChoices places volumes, of which the last openCount stay open, and counts the copies on each disk.
+// countChoices places volumes, of which the last openCount stay open, and counts the shards on each disk.
 func countChoices(disks []Disk, volumeCount, openCount int) map[cluster.DiskID]int {
 	random, counts := newRandom(), map[cluster.DiskID]int{}
 	var open []Disk
@@ -132,7 +132,7 @@ func TestSampleOfALargeSiteKeepsTheRules(t *testing.T) {
 	}
 }
 
-func TestCopiesOfJobsSpreadWhateverTheOpenVolumes(t *testing.T) {
+func TestShardsOfJobsSpreadWhateverTheOpenVolumes(t *testing.T) {
 	disks := []Disk{{Node: "idle", Machine: "idle"}, {Node: "loaded", Machine: "loaded", Load: 2}}
 	random, counts := newRandom(), map[string]int{}
 	for range 1000 {
@@ -141,7 +141,7 @@ func TestCopiesOfJobsSpreadWhateverTheOpenVolumes(t *testing.T) {
 	require.InDelta(t, 500, counts["loaded"], 60)
 }
 
-func TestCopiesOfJobsGoToTheDisksWithTheLeastWork(t *testing.T) {
+func TestShardsOfJobsGoToTheDisksWithTheLeastWork(t *testing.T) {
 	disks := make([]Disk, 32)
 	for index := range disks {
 		disks[index].Machine = fmt.Sprint(index)

@@ -7,10 +7,10 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 )
 
-// minReferenceShare keeps a nearly empty site from moving copies over differences that do not matter.
+// minReferenceShare keeps a nearly empty site from moving shards over differences that do not matter.
 const minReferenceShare = 0.2
 
-// DiskUsage is the content of a disk that can give and take copies.
+// DiskUsage is the content of a disk that can give and take shards.
 type DiskUsage struct {
 	StoredBytes, CapacityBytes int64
 }
@@ -37,7 +37,7 @@ func NewBalance(disks map[cluster.DiskID]DiskUsage, tolerance float64) Balance {
 	return Balance{disks: disks, mean: mean, lowest: mean - margin, highest: mean + margin}
 }
 
-// ListSources returns the disks that should give up a copy, fullest first.
+// ListSources returns the disks that should give up a shard, fullest first.
 func (b Balance) ListSources() (sources []cluster.DiskID) {
 	threshold := b.highest
 	for _, usage := range b.disks {

@@ -5,8 +5,8 @@ import (
 	"github.com/mipic/haystore/internal/directory/state"
 )
 
-func (l *layout) listFlashShards() []state.Copy {
-	return l.filterKept(func(stored state.Copy) bool { return l.Disks[stored.Disk].IsFlash })
+func (l *layout) listFlashShards() []state.Shard {
+	return l.filterKept(func(stored state.Shard) bool { return l.Disks[stored.Disk].IsFlash })
 }
 
 // planDemotion moves a volume from flash to hard disks, straight into a stripe if it can ever become one. Its age and

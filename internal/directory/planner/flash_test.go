@@ -12,7 +12,7 @@ import (
 // newFlashSite returns a sealed volume whose replicas are on flash, and half of whose needles are deleted.
 func newFlashSite(t *testing.T, hardDiskCount int) *site {
 	s := newSite(t, cluster.ReplicasPerSite+hardDiskCount, true)
-	for _, stored := range s.getVolume().Copies {
+	for _, stored := range s.getVolume().Shards {
 		s.editDisk(stored.Disk, func(disk *planner.Disk) { disk.IsFlash = true })
 	}
 	s.input.Tombstones.AddRange(0, needleCount/2)
@@ -20,7 +20,7 @@ func newFlashSite(t *testing.T, hardDiskCount int) *site {
 }
 
 func (s *site) requireNoFlashShard() {
-	for _, stored := range s.getVolume().Copies {
+	for _, stored := range s.getVolume().Shards {
 		require.False(s, s.input.Disks[stored.Disk].IsFlash)
 	}
 }

@@ -10,7 +10,7 @@ import (
 // loss is accepted.
 func ListForfeitedNeedles(volume *state.Volume) *roaring.Bitmap {
 	forfeited := volume.AcceptedLoss.Union(volume.Unacknowledged).ToBitmap()
-	for _, stored := range volume.Copies {
+	for _, stored := range volume.Shards {
 		stored.HasUnreadTail = false // an accepted loss covers the unreadable needles
 		forfeited.AndNot(listRecordedNeedles(volume, stored))
 	}

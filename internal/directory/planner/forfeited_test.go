@@ -13,11 +13,11 @@ import (
 )
 
 func TestOnlyNeedlesThatAStripeOmitsAreForfeited(t *testing.T) {
-	volume := &state.Volume{VolumeFact: metadata.VolumeFact{Sealed: true, FinalLength: 8, AcceptedLoss: metadata.NewNeedleSet(roaring.BitmapOf(1, 2))}}
+	volume := &state.Volume{VolumeSyncRecord: metadata.VolumeSyncRecord{Sealed: true, FinalLength: 8, AcceptedLoss: metadata.NewNeedleSet(roaring.BitmapOf(1, 2))}}
 	stripe := &cluster.Stripe{ID: 1, Bounds: [...]cluster.Sequence{0, 2, 4, 6, 8}}
 	for fragment, end := range []cluster.Sequence{2, 4, 6, 8, 8, 8} {
-		volume.Copies = append(volume.Copies, state.Copy{Stripe: stripe, Fragment: uint8(fragment), End: end})
+		volume.Shards = append(volume.Shards, state.Shard{Stripe: stripe, Fragment: uint8(fragment), End: end})
 	}
-	volume.Copies[0].Omitted = metadata.NewNeedleSet(roaring.BitmapOf(1))
+	volume.Shards[0].Omitted = metadata.NewNeedleSet(roaring.BitmapOf(1))
 	require.Equal(t, []uint32{1}, planner.ListForfeitedNeedles(volume).ToArray())
 }

@@ -82,7 +82,7 @@ func ListGarbage(volume *state.Volume, tombstones *roaring.Bitmap) *roaring.Bitm
 }
 
 // countShardGarbage returns how many needles of ListGarbage a shard stores.
-func (l *layout) countShardGarbage(stored state.Copy, deleted *roaring.Bitmap) int64 {
+func (l *layout) countShardGarbage(stored state.Shard, deleted *roaring.Bitmap) int64 {
 	start, end := stored.GetRange()
 	storedCount := int64(end-start) - int64(stored.DroppedCount)
 	if l.Volume.IsExact {
@@ -97,7 +97,7 @@ func (l *layout) countShardGarbage(stored state.Copy, deleted *roaring.Bitmap) i
 }
 
 // countGarbage counts the garbage needles in all fragments, or in the replica that has most.
-func (l *layout) countGarbage(shards []state.Copy, deleted *roaring.Bitmap) (count int64) {
+func (l *layout) countGarbage(shards []state.Shard, deleted *roaring.Bitmap) (count int64) {
 	for _, stored := range shards {
 		if stored.Stripe != nil {
 			count += l.countShardGarbage(stored, deleted)
@@ -123,7 +123,7 @@ func (l *layout) isWorthCompacting(garbageBytes, totalBytes int64) bool {
 
 // listShardsToMeasure returns the data fragments or the replica with most garbage, once the deletes since the last
 // measurement may have made a compaction worthwhile. The directory knows no needle's size.
-func (l *layout) listShardsToMeasure() []state.Copy {
+func (l *layout) listShardsToMeasure() []state.Shard {
 	measured, garbageCount := l.getMeasurement(), l.countGarbage(l.kept, l.erasable)
 	maxNewBytes := (garbageCount - measured.GarbageCount) * measured.MaxRecordBytes
 	switch {
@@ -131,7 +131,7 @@ func (l *layout) listShardsToMeasure() []state.Copy {
 		!l.isWorthCompacting(measured.GarbageBytes+maxNewBytes, measured.TotalBytes):
 		return nil
 	case l.stripe != nil:
-		return l.filterKept(func(stored state.Copy) bool { return stored.Fragment < cluster.DataFragments })
+		return l.filterKept(func(stored state.Shard) bool { return stored.Fragment < cluster.DataFragments })
 	}
-	return l.filterKept(func(stored state.Copy) bool { return l.countShardGarbage(stored, l.erasable) == garbageCount })[:1]
+	return l.filterKept(func(stored state.Shard) bool { return l.countShardGarbage(stored, l.erasable) == garbageCount })[:1]
 }

@@ -8,8 +8,8 @@ import (
 // A job cannot tell that a needle is lost while a holder is silent. So that no repair waits for a lost machine, these
 // numbers of consecutive failures count as the same finding.
 const (
-	// maxCopyFailures makes a repair copy what exists.
-	maxCopyFailures = 3
+	// maxShardFailures makes a repair copy what exists.
+	maxShardFailures = 3
 	// maxRebuildFailures makes a stripe be rewritten, which needs no deleted needle.
 	maxRebuildFailures = 5
 )
@@ -28,7 +28,7 @@ func (h *History) RecordFailure(job *Job, code errcode.Code) {
 	h.FailureCount++
 	if job.Kind == metadata.RebuildFragments {
 		h.CannotRebuild = code == errcode.Corrupt || h.FailureCount >= maxRebuildFailures
-	} else if code == errcode.Corrupt || job.Purpose == Repair && h.FailureCount >= maxCopyFailures {
+	} else if code == errcode.Corrupt || job.Purpose == Repair && h.FailureCount >= maxShardFailures {
 		h.LacksSource = true
 	}
 }

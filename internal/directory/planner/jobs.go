@@ -34,7 +34,7 @@ func (l *layout) planJob() (*Job, time.Time) {
 func (l *layout) planDegradedErasure() (*Job, time.Time) {
 	eraseAt := l.Policy.GetEraseTime(l.Volume)
 	switch {
-	case eraseAt.IsZero() || l.countGarbage(l.kept, l.erasable) == 0 || l.countCopies(isAvailable) < l.requiredCount:
+	case eraseAt.IsZero() || l.countGarbage(l.kept, l.erasable) == 0 || l.countShards(isAvailable) < l.requiredCount:
 		return nil, time.Time{}
 	case l.Now.Before(eraseAt):
 		return nil, eraseAt
@@ -42,9 +42,9 @@ func (l *layout) planDegradedErasure() (*Job, time.Time) {
 	return l.planCompaction(UrgencyRequested), time.Time{}
 }
 
-// planRepair restores the nominal number of copies.
+// planRepair restores the nominal number of shards.
 func (l *layout) planRepair() *Job {
-	urgency := Urgency(min(max(l.countCopies(isAvailable)-l.requiredCount+1, 0), int(UrgencyDegraded)))
+	urgency := Urgency(min(max(l.countShards(isAvailable)-l.requiredCount+1, 0), int(UrgencyDegraded)))
 	if l.stripe == nil {
 		job := l.newJob(metadata.BuildReplicas, Repair, urgency, l.kept)
 		job.Targets, job.MinTargetCount = make([]Target, l.nominalCount-len(l.kept)), 1
@@ -56,7 +56,7 @@ func (l *layout) planRepair() *Job {
 	}
 	job := l.newJob(metadata.RebuildFragments, Repair, urgency, l.kept)
 	for fragment := range uint8(cluster.StripeFragments) {
-		if slices.ContainsFunc(l.kept, func(stored state.Copy) bool { return stored.Fragment == fragment }) {
+		if slices.ContainsFunc(l.kept, func(stored state.Shard) bool { return stored.Fragment == fragment }) {
 			continue
 		}
 		target := Target{Fragment: fragment}
@@ -73,7 +73,7 @@ func (l *layout) planRepair() *Job {
 
 func (l *layout) canRebuildFragments() bool {
 	return !l.CannotRebuild && l.MachineCount >= cluster.StripeFragments &&
-		l.countCopies(func(Disk) bool { return true }) >= cluster.DataFragments
+		l.countShards(func(Disk) bool { return true }) >= cluster.DataFragments
 }
 
 // chooseMaintenanceJob returns the most urgent job that is due, or else when the next may be.
@@ -85,8 +85,8 @@ func (l *layout) chooseMaintenanceJob() (*Job, time.Time) {
 	}
 	convertAt := l.getConversionTime()
 	isDue := func(at time.Time) bool { return !at.IsZero() && !l.Now.Before(at) }
-	draining := l.filterKept(func(stored state.Copy) bool { return l.Disks[stored.Disk].Draining })
-	moving := l.filterKept(func(stored state.Copy) bool { return stored.Disk == l.MoveFrom })
+	draining := l.filterKept(func(stored state.Shard) bool { return l.Disks[stored.Disk].Draining })
+	moving := l.filterKept(func(stored state.Shard) bool { return stored.Disk == l.MoveFrom })
 	isOnFlash, mustErase := len(l.listFlashShards()) > 0, hasGarbage && (l.ForceCompact || isDue(eraseAt))
 	switch {
 	case l.ForceConvert && isDue(convertAt):
@@ -139,8 +139,8 @@ func (l *layout) expiresWithin(duration time.Duration) bool {
 	return expiresUnix != 0 && int64(expiresUnix) <= l.Now.Add(duration).Unix()
 }
 
-func (l *layout) filterKept(include func(state.Copy) bool) []state.Copy {
-	return slices.DeleteFunc(slices.Clone(l.kept), func(stored state.Copy) bool { return !include(stored) })
+func (l *layout) filterKept(include func(state.Shard) bool) []state.Shard {
+	return slices.DeleteFunc(slices.Clone(l.kept), func(stored state.Shard) bool { return !include(stored) })
 }
 
 func (l *layout) planCompaction(urgency Urgency) *Job {
@@ -150,7 +150,7 @@ func (l *layout) planCompaction(urgency Urgency) *Job {
 	return l.planRewrite(metadata.BuildReplicas, Compact, urgency)
 }
 
-// planRewrite replaces all copies by a new generation. It prefers the present holders, which read locally.
+// planRewrite replaces all shards by a new generation. It prefers the present holders, which read locally.
 func (l *layout) planRewrite(kind metadata.JobKind, purpose Purpose, urgency Urgency) *Job {
 	job := l.newJob(kind, purpose, urgency, nil)
 	job.Targets = make([]Target, cluster.ReplicasPerSite)
@@ -160,9 +160,9 @@ func (l *layout) planRewrite(kind metadata.JobKind, purpose Purpose, urgency Urg
 			job.Targets[fragment].Fragment = uint8(fragment)
 		}
 	}
-	job.Targets[len(job.Targets)-1].Replaces = listIDs(l.Volume.Copies)
+	job.Targets[len(job.Targets)-1].Replaces = listIDs(l.Volume.Shards)
 	job.MinTargetCount, job.Compacts = len(job.Targets), true
-	for _, stored := range slices.SortedStableFunc(slices.Values(l.kept), func(left, right state.Copy) int {
+	for _, stored := range slices.SortedStableFunc(slices.Values(l.kept), func(left, right state.Shard) int {
 		return int(left.Fragment) - int(right.Fragment)
 	}) {
 		job.Placement.Prefer = append(job.Placement.Prefer, l.Disks[stored.Disk].Node)
@@ -171,9 +171,9 @@ func (l *layout) planRewrite(kind metadata.JobKind, purpose Purpose, urgency Urg
 	return job
 }
 
-// planMove rebuilds some of the kept copies on other disks. It moves all or none, because a target may take the
-// machine of any copy that leaves.
-func (l *layout) planMove(leaving []state.Copy, purpose Purpose, urgency Urgency) *Job {
+// planMove rebuilds some of the kept shards on other disks. It moves all or none, because a target may take the
+// machine of any shard that leaves.
+func (l *layout) planMove(leaving []state.Shard, purpose Purpose, urgency Urgency) *Job {
 	kind := metadata.BuildReplicas
 	if l.stripe != nil {
 		if !l.canRebuildFragments() {
@@ -181,16 +181,16 @@ func (l *layout) planMove(leaving []state.Copy, purpose Purpose, urgency Urgency
 		}
 		kind = metadata.RebuildFragments
 	}
-	job := l.newJob(kind, purpose, urgency, l.filterKept(func(stored state.Copy) bool { return !slices.Contains(leaving, stored) }))
+	job := l.newJob(kind, purpose, urgency, l.filterKept(func(stored state.Shard) bool { return !slices.Contains(leaving, stored) }))
 	for _, stored := range leaving {
-		job.Targets = append(job.Targets, Target{Fragment: stored.Fragment, Replaces: []cluster.CopyID{stored.ID}})
+		job.Targets = append(job.Targets, Target{Fragment: stored.Fragment, Replaces: []cluster.ShardID{stored.ID}})
 	}
 	job.MinTargetCount = len(job.Targets)
 	return job
 }
 
-// newJob returns a job without targets, which will avoid the machines of the staying copies.
-func (l *layout) newJob(kind metadata.JobKind, purpose Purpose, urgency Urgency, staying []state.Copy) *Job {
+// newJob returns a job without targets, which will avoid the machines of the staying shards.
+func (l *layout) newJob(kind metadata.JobKind, purpose Purpose, urgency Urgency, staying []state.Shard) *Job {
 	volume := l.Volume
 	job := &Job{Kind: kind, Purpose: purpose, Urgency: urgency, Generation: volume.Generation + 1, NeedleCount: volume.FinalLength}
 	job.Placement.SizeBytes, job.Placement.IsReplicated = l.getSizeBytes(), kind == metadata.BuildReplicas

@@ -13,17 +13,17 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 )
 
-// layout divides a volume's copies into those that provide its redundancy and the rest.
+// layout divides a volume's shards into those that provide its redundancy and the rest.
 type layout struct {
 	*Input
 	// stripe is nil for a replicated volume.
 	stripe                      *cluster.Stripe
 	nominalCount, requiredCount int
-	// kept holds complete copies that are not lost, on distinct machines, at most one for each fragment and copy ID.
-	kept, surplus []state.Copy
-	// isEmpty is set if the volume has no live needle and no trash, so that all its copies are surplus.
+	// kept holds complete shards that are not lost, on distinct machines, at most one for each fragment and shard ID.
+	kept, surplus []state.Shard
+	// isEmpty is set if the volume has no live needle and no trash, so that all its shards are surplus.
 	isEmpty bool
-	// missing has the live needles that a kept copy omits.
+	// missing has the live needles that a kept shard omits.
 	missing metadata.NeedleSet
 	// erasable is Input.ListErasable.
 	erasable *roaring.Bitmap
@@ -37,8 +37,8 @@ func newLayout(input *Input) *layout {
 	if volume := input.Volume; volume.Sealed && (volume.Empty || countBelow(l.erasable, volume.FinalLength) == uint64(volume.FinalLength)) {
 		l.isEmpty, l.nominalCount = true, 0
 	}
-	for _, stored := range slices.SortedStableFunc(slices.Values(input.Volume.Copies), l.compareCopies) {
-		if l.isUsable(stored) && len(l.kept) < l.nominalCount && !slices.ContainsFunc(l.kept, func(other state.Copy) bool {
+	for _, stored := range slices.SortedStableFunc(slices.Values(input.Volume.Shards), l.compareShards) {
+		if l.isUsable(stored) && len(l.kept) < l.nominalCount && !slices.ContainsFunc(l.kept, func(other state.Shard) bool {
 			return other.ID == stored.ID || l.Disks[other.Disk].Machine == l.Disks[stored.Disk].Machine || l.stripe != nil && other.Fragment == stored.Fragment
 		}) {
 			l.kept = append(l.kept, stored)
@@ -53,15 +53,15 @@ func newLayout(input *Input) *layout {
 func (l *layout) isFull() bool { return len(l.kept) == l.nominalCount }
 
 func (l *layout) isReachable() bool {
-	return !slices.ContainsFunc(l.kept, func(stored state.Copy) bool { return !isAvailable(l.Disks[stored.Disk]) })
+	return !slices.ContainsFunc(l.kept, func(stored state.Shard) bool { return !isAvailable(l.Disks[stored.Disk]) })
 }
 
-func (l *layout) isUsable(stored state.Copy) bool {
+func (l *layout) isUsable(stored state.Shard) bool {
 	return stored.IsInLayout(l.stripe) && stored.IsCompleteTo(l.Volume.FinalLength) && l.Disks[stored.Disk].Availability != Lost
 }
 
-// compareCopies sorts the copies that are most worth keeping first.
-func (l *layout) compareCopies(left, right state.Copy) int {
+// compareShards sorts the shards that are most worth keeping first.
+func (l *layout) compareShards(left, right state.Shard) int {
 	leftDisk, rightDisk := l.Disks[left.Disk], l.Disks[right.Disk]
 	return cmp.Or(
 		cmp.Compare(l.countMissingNeedles(left), l.countMissingNeedles(right)),
@@ -83,11 +83,11 @@ func compareFlags(left, right bool) int {
 	return -1
 }
 
-// countCopies returns how many machines hold a usable replica, or how many distinct fragments are usable, on the
+// countShards returns how many machines hold a usable replica, or how many distinct fragments are usable, on the
 // disks that pass the filter.
-func (l *layout) countCopies(filter func(Disk) bool) int {
+func (l *layout) countShards(filter func(Disk) bool) int {
 	machines, fragments := map[string]bool{}, map[uint8]bool{}
-	for _, stored := range l.Volume.Copies {
+	for _, stored := range l.Volume.Shards {
 		if disk := l.Disks[stored.Disk]; l.isUsable(stored) && filter(disk) {
 			machines[disk.Machine], fragments[stored.Fragment] = true, true
 		}
@@ -100,22 +100,22 @@ func (l *layout) countCopies(filter func(Disk) bool) int {
 
 func isAvailable(disk Disk) bool { return disk.Availability == Available }
 
-func (l *layout) describeShortfall() *protocol.Shortfall {
-	return audit.AssessVolume(l.Volume, func(stored state.Copy) audit.Evidence {
+func (l *layout) describeUnderReplication() *protocol.UnderReplicatedVolume {
+	return audit.AssessVolume(l.Volume, func(stored state.Shard) audit.Evidence {
 		disk := l.Disks[stored.Disk]
 		problems := [...]string{Unreachable: "is unreachable", Lost: "is lost"}
 		return audit.Evidence{Node: disk.Node, Machine: disk.Machine, Problem: problems[disk.Availability]}
 	})
 }
 
-// isSettled reports whether every kept copy is known to exist in full right now.
+// isSettled reports whether every kept shard is known to exist in full right now.
 func (l *layout) isSettled() bool {
-	return !slices.ContainsFunc(l.kept, func(stored state.Copy) bool { return stored.Open || !l.Disks[stored.Disk].IsSettled })
+	return !slices.ContainsFunc(l.kept, func(stored state.Shard) bool { return stored.Open || !l.Disks[stored.Disk].IsSettled })
 }
 
 // getSizeBytes estimates the size of one replica.
 func (l *layout) getSizeBytes() (sizeBytes int64) {
-	for _, stored := range l.Volume.Copies {
+	for _, stored := range l.Volume.Shards {
 		if stored.Stripe != nil {
 			stored.SizeBytes *= cluster.DataFragments
 		}

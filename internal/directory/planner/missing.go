@@ -10,7 +10,7 @@ import (
 )
 
 // listMissingNeedles returns the live needles for which the jobs that built the shards found no source.
-func (l *layout) listMissingNeedles(shards ...state.Copy) metadata.NeedleSet {
+func (l *layout) listMissingNeedles(shards ...state.Shard) metadata.NeedleSet {
 	var omitted metadata.NeedleSet
 	for _, stored := range shards {
 		omitted = omitted.Union(stored.Omitted)
@@ -23,7 +23,7 @@ func (l *layout) listMissingNeedles(shards ...state.Copy) metadata.NeedleSet {
 	return metadata.NewNeedleSet(missing)
 }
 
-func (l *layout) countMissingNeedles(stored state.Copy) uint64 {
+func (l *layout) countMissingNeedles(stored state.Shard) uint64 {
 	if stored.Omitted.IsZero() {
 		return 0
 	}
@@ -32,7 +32,7 @@ func (l *layout) countMissingNeedles(stored state.Copy) uint64 {
 
 // countAlarmedNeedles counts the shards' missing needles, except those whose loss is accepted and those that seem never to
 // have been acknowledged. The latter do count while a recorded shard may hold them.
-func (l *layout) countAlarmedNeedles(shards []state.Copy) uint32 {
+func (l *layout) countAlarmedNeedles(shards []state.Shard) uint32 {
 	missing := l.listMissingNeedles(shards...)
 	if missing.IsZero() {
 		return 0
@@ -40,7 +40,7 @@ func (l *layout) countAlarmedNeedles(shards []state.Copy) uint32 {
 	alarmed := roaring.AndNot(missing.ToBitmap(), l.Volume.AcceptedLoss.ToBitmap())
 	if !l.Volume.IsExact {
 		unacknowledged := l.Volume.Unacknowledged.ToBitmap()
-		for _, stored := range l.Volume.Copies {
+		for _, stored := range l.Volume.Shards {
 			unacknowledged.AndNot(listRecordedNeedles(l.Volume, stored))
 		}
 		alarmed.AndNot(unacknowledged)
@@ -60,7 +60,7 @@ func (l *layout) listRestoredNeedles() metadata.NeedleSet {
 }
 
 // listRecordedNeedles returns the needles that a shard may hold, according to its record.
-func listRecordedNeedles(volume *state.Volume, stored state.Copy) *roaring.Bitmap {
+func listRecordedNeedles(volume *state.Volume, stored state.Shard) *roaring.Bitmap {
 	if stored.HasUnreadTail {
 		return newRange(0, volume.FinalLength)
 	}
@@ -75,17 +75,17 @@ func listRecordedNeedles(volume *state.Volume, stored state.Copy) *roaring.Bitma
 // nil. A short write replica may only have been rolled back, so a job of the other site must have missed them too, and
 // no shard in either site's record may hold them.
 func PlanTailDismissal(volume *state.Volume, peer protocol.DescribeVolumeResponse) *state.SealVolume {
-	if volume.IsExact || volume.SuspectedTail.IsZero() || peer.HasDetachedCopy {
+	if volume.IsExact || volume.SuspectedTail.IsZero() || peer.HasDetachedShard {
 		return nil
 	}
-	peerRecord, omitted := &state.Volume{VolumeFact: volume.VolumeFact}, metadata.NeedleSet{}
+	peerRecord, omitted := &state.Volume{VolumeSyncRecord: volume.VolumeSyncRecord}, metadata.NeedleSet{}
 	for _, source := range peer.Sources {
 		peerRecord.RecordShard(source.Report)
 		omitted = omitted.Union(source.Report.Omitted)
 	}
 	tail := roaring.And(volume.SuspectedTail.ToBitmap(), omitted.ToBitmap())
 	for _, record := range []*state.Volume{volume, peerRecord} {
-		for _, stored := range record.Copies {
+		for _, stored := range record.Shards {
 			tail.AndNot(listRecordedNeedles(record, stored))
 		}
 	}
@@ -99,7 +99,7 @@ func PlanTailDismissal(volume *state.Volume, peer protocol.DescribeVolumeRespons
 // a volume that has no shard left at length 0. It returns nil for any other open volume.
 func PlanLossAcceptance(input Input) *state.SealVolume {
 	volume := input.Volume
-	for _, stored := range volume.Copies {
+	for _, stored := range volume.Shards {
 		if !volume.Sealed && !input.Disks[stored.Disk].IsAbandoned {
 			return nil
 		}

@@ -24,19 +24,19 @@ func TestLengthOfClusterVersion1RisesToItsLongestShard(t *testing.T) {
 func TestAcceptedLossEndsInBothSitesWhenTheNeedleIsRestored(t *testing.T) {
 	s := newSite(t, 2, true)
 	s.machine.MustApply(state.SealVolume{Volume: s.id, FinalLength: new(cluster.Sequence), AcceptedLoss: metadata.NewNeedleSet(roaring.BitmapOf(5, needleCount))})
-	peerFact := s.getVolume().VolumeFact
+	peerSyncRecord := s.getVolume().VolumeSyncRecord
 	s.requireJobs()
-	require.Equal(t, []uint32{needleCount}, peerFact.Merge(s.getVolume().VolumeFact).AcceptedLoss.ToBitmap().ToArray())
+	require.Equal(t, []uint32{needleCount}, peerSyncRecord.Merge(s.getVolume().VolumeSyncRecord).AcceptedLoss.ToBitmap().ToArray())
 }
 
 func TestParityIsNotKeptForANeedleThatItsStripeOmits(t *testing.T) {
 	stripe := &cluster.Stripe{ID: 1, Bounds: [...]cluster.Sequence{0, 1, 1, 1, 1}}
-	parity := state.Copy{ID: 2, Stripe: stripe, Fragment: cluster.DataFragments}
-	volume := &state.Volume{Copies: []state.Copy{{ID: 1, Stripe: stripe}, parity}}
+	parity := state.Shard{ID: 2, Stripe: stripe, Fragment: cluster.DataFragments}
+	volume := &state.Volume{Shards: []state.Shard{{ID: 1, Stripe: stripe}, parity}}
 	beyondStripe := metadata.NewNeedleSet(roaring.Flip(roaring.New(), 1, cluster.MaxNeedleCount))
 	inspections := planner.Inspections{parity.GetKey(): {Report: new(volume.GetReport(parity)), Excluded: beyondStripe}}
-	removal := planner.Removal{Candidates: []state.Copy{parity}}
+	removal := planner.Removal{Candidates: []state.Shard{parity}}
 	require.Empty(t, planner.ProveRemoval(volume, roaring.New(), removal, inspections).Removable)
-	volume.Copies[0].Omitted = metadata.NewNeedleSet(roaring.BitmapOf(0))
+	volume.Shards[0].Omitted = metadata.NewNeedleSet(roaring.BitmapOf(0))
 	require.Len(t, planner.ProveRemoval(volume, roaring.New(), removal, inspections).Removable, 1)
 }

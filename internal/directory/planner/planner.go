@@ -33,18 +33,18 @@ type Policy struct {
 	TrashRetention      time.Duration
 }
 
-// Availability says whether a disk's copies can be counted on.
+// Availability says whether a disk's shards can be counted on.
 type Availability uint8
 
 // The availabilities, best first.
 const (
 	Available Availability = iota
-	// Unreachable disks are expected back, so their copies are not rebuilt yet.
+	// Unreachable disks are expected back, so their shards are not rebuilt yet.
 	Unreachable
 	Lost
 )
 
-// Disk is the condition of a disk that holds a copy.
+// Disk is the condition of a disk that holds a shard.
 type Disk struct {
 	placement.Location
 	Node         string
@@ -76,9 +76,9 @@ type Input struct {
 	RackMachineCounts map[string]int
 	ReadRate          float64
 	History
-	// RepairsHeldUntil lets a rebuilt directory adopt the copies that exist before it builds new ones.
+	// RepairsHeldUntil lets a rebuilt directory adopt the shards that exist before it builds new ones.
 	RepairsHeldUntil time.Time
-	// ForceConvert and ForceCompact override the thresholds. MoveFrom asks to move the copy on that disk.
+	// ForceConvert and ForceCompact override the thresholds. MoveFrom asks to move the shard on that disk.
 	ForceConvert, ForceCompact bool
 	MoveFrom                   cluster.DiskID
 	// IsLeavingFlash is set if a flash disk needs the volume's space.
@@ -91,14 +91,14 @@ type Decision struct {
 	Removal *Removal
 	Job     *Job
 	// Measure lists the shards whose garbage should be counted in bytes before a job starts.
-	Measure []state.Copy
+	Measure []state.Shard
 	// Missing has the live needles that the site lacks, whether or not they raise an alarm.
 	Missing metadata.NeedleSet
 	// HasSurplus is set if an available disk has a shard that is not part of the volume's redundancy.
 	HasSurplus bool
-	// Shortfall is set if the volume has fewer readable copies than it should.
-	Shortfall *protocol.Shortfall
-	// IsCompact is set if the volume is sealed and no copy on an available disk holds a deleted needle.
+	// UnderReplicatedVolume is set if the volume has fewer readable shards than it should.
+	UnderReplicatedVolume *protocol.UnderReplicatedVolume
+	// IsCompact is set if the volume is sealed and no shard on an available disk holds a deleted needle.
 	IsCompact bool
 	// RecheckAt is when time alone may change the decision, or zero.
 	RecheckAt time.Time
@@ -157,7 +157,7 @@ type Job struct {
 	// Any prefix of Targets with at least MinTargetCount elements is a valid job.
 	Targets        []Target
 	MinTargetCount int
-	// Compacts is set if the job leaves no copy with deleted needles.
+	// Compacts is set if the job leaves no shard with deleted needles.
 	Compacts bool
 	// MayUseFlash permits flash disks as targets if no hard disks qualify.
 	MayUseFlash bool
@@ -167,21 +167,21 @@ type Job struct {
 	Placement placement.Request
 }
 
-// Target is one copy to build.
+// Target is one shard to build.
 type Target struct {
 	Fragment uint8
-	// Replaces lists the copies that this one, together with the earlier targets, makes redundant.
-	Replaces []cluster.CopyID
+	// Replaces lists the shards that this one, together with the earlier targets, makes redundant.
+	Replaces []cluster.ShardID
 }
 
 // Decide returns the next step for a volume that has no job.
 func Decide(input Input) Decision {
 	l := newLayout(&input)
-	decision := Decision{Revise: l.planRevision(), Missing: l.missing, Shortfall: l.describeShortfall()}
+	decision := Decision{Revise: l.planRevision(), Missing: l.missing, UnderReplicatedVolume: l.describeUnderReplication()}
 	if !input.Volume.Sealed {
 		return decision
 	}
-	decision.HasSurplus = slices.ContainsFunc(l.surplus, func(stored state.Copy) bool { return isAvailable(l.Disks[stored.Disk]) })
+	decision.HasSurplus = slices.ContainsFunc(l.surplus, func(stored state.Shard) bool { return isAvailable(l.Disks[stored.Disk]) })
 	decision.IsCompact = l.isFull() && l.countGarbage(l.kept, l.Tombstones) == 0 && !decision.HasSurplus
 	decision.Job, decision.RecheckAt = l.planJob()
 	decision.Measure = l.listShardsToMeasure()
@@ -203,8 +203,8 @@ func countBelow(tombstones *roaring.Bitmap, end cluster.Sequence) uint64 {
 	return tombstones.Rank(uint32(end - 1))
 }
 
-func listIDs(copies []state.Copy) (ids []cluster.CopyID) {
-	for _, stored := range copies {
+func listIDs(shards []state.Shard) (ids []cluster.ShardID) {
+	for _, stored := range shards {
 		ids = append(ids, stored.ID)
 	}
 	return ids

@@ -31,7 +31,7 @@ type site struct {
 	random  *rand.Rand
 	input   planner.Input
 	id      cluster.VolumeID
-	lastID  cluster.CopyID
+	lastID  cluster.ShardID
 }
 
 func newSite(t *testing.T, diskCount int, isSealed bool) *site {
@@ -52,13 +52,13 @@ func newSite(t *testing.T, diskCount int, isSealed bool) *site {
 
 func (s *site) addVolume(isSealed bool) {
 	var volume cluster.Volume
-	for index := range volume.Originals[0] {
+	for index := range volume.WriteReplicas[0] {
 		s.lastID++
-		volume.Originals[0][index] = cluster.Original{Copy: s.lastID, Disk: cluster.DiskID(index + 1), Process: cluster.ProcessID(index + 1)}
+		volume.WriteReplicas[0][index] = cluster.WriteReplica{Shard: s.lastID, Disk: cluster.DiskID(index + 1), Process: cluster.ProcessID(index + 1)}
 	}
 	s.id = s.machine.MustApply(state.CreateVolume{Volume: volume}).Volume
-	for index := range volume.Originals[0] {
-		s.reportCopy(index, func(report *metadata.CopyReport) {
+	for index := range volume.WriteReplicas[0] {
+		s.reportShard(index, func(report *metadata.ShardReport) {
 			report.Open, report.End, report.SizeBytes = false, needleCount, needleCount<<20
 		})
 	}
@@ -69,11 +69,11 @@ func (s *site) addVolume(isSealed bool) {
 
 func (s *site) getVolume() *state.Volume { return s.machine.MustGetVolume(s.id) }
 
-func (s *site) reportCopy(index int, edit func(*metadata.CopyReport)) {
+func (s *site) reportShard(index int, edit func(*metadata.ShardReport)) {
 	volume := s.getVolume()
-	report := volume.GetReport(volume.Copies[index])
+	report := volume.GetReport(volume.Shards[index])
 	edit(&report)
-	s.machine.MustApply(state.ReportCopies{Process: cluster.ProcessID(report.Disk), Disk: report.Disk, Copies: []metadata.CopyReport{report}})
+	s.machine.MustApply(state.ReportShards{Process: cluster.ProcessID(report.Disk), Disk: report.Disk, Shards: []metadata.ShardReport{report}})
 }
 
 func (s *site) editDisk(id cluster.DiskID, edit func(*planner.Disk)) {
@@ -83,10 +83,10 @@ func (s *site) editDisk(id cluster.DiskID, edit func(*planner.Disk)) {
 	s.input.Disks[id] = disk
 }
 
-// setAvailability counts only the copies that are not retired.
-func (s *site) setAvailability(copyIndex int, availability planner.Availability) {
-	copies := slices.DeleteFunc(s.getVolume().Copies, func(stored state.Copy) bool { return stored.Retired })
-	s.editDisk(copies[copyIndex].Disk, func(disk *planner.Disk) { disk.Availability = availability })
+// setAvailability counts only the shards that are not retired.
+func (s *site) setAvailability(shardIndex int, availability planner.Availability) {
+	shards := slices.DeleteFunc(s.getVolume().Shards, func(stored state.Shard) bool { return stored.Retired })
+	s.editDisk(shards[shardIndex].Disk, func(disk *planner.Disk) { disk.Availability = availability })
 }
 
 func (s *site) decideNext() planner.Decision {
@@ -141,18 +141,18 @@ func (s *site) runJob(plan *planner.Job) bool {
 	job := state.Job{ID: cluster.JobID(s.lastID), Kind: plan.Kind, Generation: plan.Generation, NeedleCount: plan.NeedleCount, Compacts: plan.Compacts}
 	for index, disk := range chosen {
 		s.lastID++
-		job.Targets = append(job.Targets, metadata.JobTarget{Process: cluster.ProcessID(disk.ID), Disk: disk.ID, Copy: s.lastID, Fragment: plan.Targets[index].Fragment})
+		job.Targets = append(job.Targets, metadata.JobTarget{Process: cluster.ProcessID(disk.ID), Disk: disk.ID, Shard: s.lastID, Fragment: plan.Targets[index].Fragment})
 		job.Replaces = append(job.Replaces, plan.Targets[index].Replaces...)
 	}
 	request := protocol.Job{ID: job.ID, Kind: job.Kind, Volume: s.id, NeedleCount: job.NeedleCount, Generation: job.Generation, Targets: job.Targets}
 	if stripe := volume.FindStripe(); stripe != nil {
-		request.Sources = []protocol.JobSource{{Report: metadata.CopyReport{Info: cluster.CopyInfo{Stripe: *stripe}}}}
+		request.Sources = []protocol.JobSource{{Report: metadata.ShardReport{Info: cluster.ShardInfo{Stripe: *stripe}}}}
 	}
 	output := statetest.NewJobOutput(request, func(start, end cluster.Sequence) uint32 {
 		return uint32(s.input.Tombstones.CardinalityInRange(uint64(start), uint64(end)))
 	})
 	s.machine.MustApply(state.StartJob{Volume: s.id, Revision: volume.Revision, Job: job})
-	s.machine.MustApply(state.CommitJob{Volume: s.id, Job: job.ID, Copies: output})
+	s.machine.MustApply(state.CommitJob{Volume: s.id, Job: job.ID, Shards: output})
 	return true
 }
 
@@ -186,11 +186,11 @@ func newStripedSite(t *testing.T, diskCount int) *site {
 }
 
 // Failure kind 18.
-func TestUnreachableCopyIsReportedButRepairedOnlyOnceLost(t *testing.T) {
+func TestUnreachableShardIsReportedButRepairedOnlyOnceLost(t *testing.T) {
 	s := newSite(t, 3, true)
 	s.setAvailability(0, planner.Unreachable)
 	s.requireJobs()
-	require.Contains(t, s.decideNext().Shortfall.Reason, "is unreachable")
+	require.Contains(t, s.decideNext().UnderReplicatedVolume.Reason, "is unreachable")
 	s.setAvailability(0, planner.Lost)
 	require.Equal(t, planner.UrgencyAtRisk, s.decideNext().Job.Urgency)
 	s.requireJobs("repair replicas 1")
@@ -198,15 +198,15 @@ func TestUnreachableCopyIsReportedButRepairedOnlyOnceLost(t *testing.T) {
 }
 
 // Failure kind 10.
-func TestShortAndDamagedCopiesAreReplacedInASiteOfTwo(t *testing.T) {
+func TestShortAndDamagedShardsAreReplacedInASiteOfTwo(t *testing.T) {
 	s := newSite(t, 2, true)
-	s.reportCopy(0, func(report *metadata.CopyReport) { report.End-- })
-	require.Contains(t, s.decideNext().Shortfall.Reason, "lacks needles")
+	s.reportShard(0, func(report *metadata.ShardReport) { report.End-- })
+	require.Contains(t, s.decideNext().UnderReplicatedVolume.Reason, "lacks needles")
 	s.requireJobs("repair replicas 1")
-	s.reportCopy(0, func(report *metadata.CopyReport) { report.Damaged = true })
+	s.reportShard(0, func(report *metadata.ShardReport) { report.Damaged = true })
 	s.requireJobs("repair replicas 1")
-	require.Len(t, s.getVolume().Copies, 2)
-	require.Nil(t, s.decideNext().Shortfall)
+	require.Len(t, s.getVolume().Shards, 2)
+	require.Nil(t, s.decideNext().UnderReplicatedVolume)
 }
 
 func TestVolumeGetsJobsOnceItHasAProvisionalLength(t *testing.T) {
@@ -217,10 +217,10 @@ func TestVolumeGetsJobsOnceItHasAProvisionalLength(t *testing.T) {
 	s.machine.MustApply(state.SealVolume{Volume: s.id, FinalLength: new(cluster.Sequence(90)), Unanswered: 1})
 	s.requireJobs("repair replicas 1", "convert stripe 6")
 	require.EqualValues(t, needleCount, s.getVolume().FinalLength, "the longest recorded shard")
-	require.True(t, s.decideNext().Shortfall.IsUnconfirmed)
+	require.True(t, s.decideNext().UnderReplicatedVolume.IsUnconfirmed)
 
 	s.editDisk(1, func(disk *planner.Disk) { disk.Availability = planner.Available })
-	s.reportCopy(0, func(report *metadata.CopyReport) { report.End++ })
+	s.reportShard(0, func(report *metadata.ShardReport) { report.End++ })
 	require.Nil(t, s.decideNext().Removal)
 	s.requireJobs("repair replicas 1", "convert stripe 6")
 	require.EqualValues(t, needleCount+1, s.getVolume().FindStripe().Bounds[cluster.DataFragments])
@@ -270,7 +270,7 @@ func TestGarbageIsErasedByShareOrDeadline(t *testing.T) {
 		require.Zero(t, s.decideNext().RecheckAt)
 		s.input.Tombstones.AddRange(0, needleCount)
 		s.requireJobs()
-		require.Empty(t, s.getVolume().Copies)
+		require.Empty(t, s.getVolume().Shards)
 		require.Equal(t, state.Empty, s.getVolume().GetClass())
 	}
 }
@@ -294,26 +294,26 @@ func TestStripeIsRebuiltOrFallsBackToReplicas(t *testing.T) {
 
 func TestDrainMovesFragmentsUntilTooFewMachinesRemain(t *testing.T) {
 	s := newStripedSite(t, 7)
-	s.editDisk(s.getVolume().Copies[0].Disk, func(disk *planner.Disk) { disk.Draining = true })
+	s.editDisk(s.getVolume().Shards[0].Disk, func(disk *planner.Disk) { disk.Draining = true })
 	s.requireJobs("drain fragments 1")
-	s.editDisk(s.getVolume().Copies[0].Disk, func(disk *planner.Disk) { disk.Draining = true })
+	s.editDisk(s.getVolume().Shards[0].Disk, func(disk *planner.Disk) { disk.Draining = true })
 	s.requireJobs("drain replicas 2")
 }
 
 // Failure kind 24.
-func TestCopiesThatEndUpOnOneMachineAreSeparated(t *testing.T) {
+func TestShardsThatEndUpOnOneMachineAreSeparated(t *testing.T) {
 	s := newSite(t, 3, true)
 	s.editDisk(2, func(disk *planner.Disk) { disk.Machine = "1" })
 	s.requireJobs("repair replicas 1")
 	require.Equal(t, []cluster.DiskID{1, 3}, s.getVolume().GetRoute().Disks)
 }
 
-// countSpareCopies returns how many more machines the volume can lose, independently of the planner.
-func (s *site) countSpareCopies() int {
+// countSpareShards returns how many more machines the volume can lose, independently of the planner.
+func (s *site) countSpareShards() int {
 	volume := s.getVolume()
 	machines, fragments := map[string]bool{}, map[cluster.JobID]map[uint8]bool{}
 	best := -1
-	for _, stored := range volume.Copies {
+	for _, stored := range volume.Shards {
 		switch disk := s.input.Disks[stored.Disk]; {
 		case disk.Availability != planner.Available || stored.Damaged || stored.Stripe == nil && stored.End < needleCount:
 		case stored.Stripe == nil:
@@ -332,7 +332,7 @@ func (s *site) countSpareCopies() int {
 
 func (s *site) injectFault() {
 	disk := cluster.DiskID(1 + s.random.IntN(len(s.input.Disks)))
-	copyIndex := s.random.IntN(len(s.getVolume().Copies))
+	shardIndex := s.random.IntN(len(s.getVolume().Shards))
 	s.input.MoveFrom = 0
 	switch s.random.IntN(8) {
 	case 0, 1:
@@ -340,16 +340,16 @@ func (s *site) injectFault() {
 	case 2:
 		s.editDisk(disk, func(disk *planner.Disk) { disk.Draining = !disk.Draining })
 	case 3:
-		s.reportCopy(copyIndex, func(report *metadata.CopyReport) { report.Damaged = true })
+		s.reportShard(shardIndex, func(report *metadata.ShardReport) { report.Damaged = true })
 	case 4:
 		s.input.Tombstones.AddRange(0, s.random.Uint64N(needleCount))
 	case 5:
 		s.advanceTime(5 * day)
 	case 6:
 		s.input.MoveFrom = disk
-	case 7: // a copy that the directory did not know appears
+	case 7: // a shard that the directory did not know appears
 		s.lastID++
-		s.reportCopy(copyIndex, func(report *metadata.CopyReport) { report.Info.Copy, report.Disk = s.lastID, disk })
+		s.reportShard(shardIndex, func(report *metadata.ShardReport) { report.Info.Shard, report.Disk = s.lastID, disk })
 	}
 }
 
@@ -363,9 +363,9 @@ func TestRandomFaultsNeverMakeThePlannerReduceRedundancy(t *testing.T) {
 			s.addVolume(true)
 			for range 30 {
 				s.injectFault()
-				before := s.countSpareCopies()
+				before := s.countSpareShards()
 				if _, hasActed := s.takeStep(); hasActed {
-					require.GreaterOrEqual(t, s.countSpareCopies(), min(before, 1), "seed %d with %d disks", seed, diskCount)
+					require.GreaterOrEqual(t, s.countSpareShards(), min(before, 1), "seed %d with %d disks", seed, diskCount)
 				}
 			}
 			s.input.MoveFrom = 0
@@ -378,7 +378,7 @@ func TestRandomFaultsNeverMakeThePlannerReduceRedundancy(t *testing.T) {
 			decision := s.decideNext()
 			require.Equal(t, planner.Decision{IsCompact: true}, decision, "seed %d with %d disks", seed, diskCount)
 			disks := s.getVolume().GetRoute().Disks
-			require.Len(t, slices.Compact(slices.Sorted(slices.Values(disks))), len(s.getVolume().Copies))
+			require.Len(t, slices.Compact(slices.Sorted(slices.Values(disks))), len(s.getVolume().Shards))
 			require.Contains(t, []int{cluster.ReplicasPerSite, cluster.StripeFragments}, len(disks))
 		}
 	}

@@ -5,7 +5,7 @@ import (
 )
 
 // countShardsByRack returns the number of kept shards in each labelled rack, and a shard of the rack that has most.
-func (l *layout) countShardsByRack() (counts map[string]int, crowded state.Copy, maxCount int) {
+func (l *layout) countShardsByRack() (counts map[string]int, crowded state.Shard, maxCount int) {
 	counts = map[string]int{}
 	for _, stored := range l.kept {
 		if rack := l.Disks[stored.Disk].Rack; rack != "" {
@@ -34,7 +34,7 @@ func (l *layout) violatesRackSpread() bool {
 
 func (l *layout) planSpread() *Job {
 	_, crowded, maxCount := l.countShardsByRack()
-	job := l.planMove([]state.Copy{crowded}, Spread, UrgencyRequested)
+	job := l.planMove([]state.Shard{crowded}, Spread, UrgencyRequested)
 	if len(job.Targets) == 1 { // not a stripe that goes back to replicas
 		job.Placement.MaxPerRack, job.MayUseFlash = maxCount-1, l.Disks[crowded.Disk].IsFlash
 	}
@@ -42,7 +42,7 @@ func (l *layout) planSpread() *Job {
 }
 
 // planRebalance never undoes a spread.
-func (l *layout) planRebalance(leaving []state.Copy) *Job {
+func (l *layout) planRebalance(leaving []state.Shard) *Job {
 	job := l.planMove(leaving, Rebalance, UrgencyRebalance)
 	counts, _, _ := l.countShardsByRack()
 	job.Placement.MaxPerRack = max(counts[l.Disks[leaving[0].Disk].Rack], 1)

@@ -11,11 +11,11 @@ import (
 
 // labelRacks puts the volume's holders in the rack "first", and the other disks in "second".
 func (s *site) labelRacks() {
-	s.input.RackMachineCounts = map[string]int{"first": len(s.getVolume().Copies), "second": len(s.input.Disks) - len(s.getVolume().Copies)}
+	s.input.RackMachineCounts = map[string]int{"first": len(s.getVolume().Shards), "second": len(s.input.Disks) - len(s.getVolume().Shards)}
 	for id := range s.input.Disks {
 		s.editDisk(id, func(disk *planner.Disk) { disk.Rack = "second" })
 	}
-	for _, stored := range s.getVolume().Copies {
+	for _, stored := range s.getVolume().Shards {
 		s.editDisk(stored.Disk, func(disk *planner.Disk) { disk.Rack = "first" })
 	}
 }
@@ -24,12 +24,12 @@ func TestRackViolationIsRecordedAndRepaired(t *testing.T) {
 	s := newSite(t, 3, true)
 	s.labelRacks()
 	s.takeStep()
-	require.Contains(t, s.decideNext().Shortfall.Reason, "one rack")
-	attention, err := s.machine.ListAttentionIDs(0, 10)
+	require.Contains(t, s.decideNext().UnderReplicatedVolume.Reason, "one rack")
+	pendingWork, err := s.machine.ListPendingWorkIDs(0, 10)
 	require.NoError(t, err)
-	require.Equal(t, []cluster.VolumeID{s.id}, attention, "a new leader starts from this index")
+	require.Equal(t, []cluster.VolumeID{s.id}, pendingWork, "a new leader starts from this index")
 	s.requireJobs("spread replicas 1")
-	require.Nil(t, s.decideNext().Shortfall)
+	require.Nil(t, s.decideNext().UnderReplicatedVolume)
 
 	s.input.MoveFrom = 3
 	s.requireJobs()
@@ -40,6 +40,6 @@ func TestStripeIsSpreadAsFarAsTheRacksAllow(t *testing.T) {
 		s := newStripedSite(t, diskCount)
 		s.labelRacks()
 		require.Len(t, s.runUntilStable(), expectedMoveCount)
-		require.Nil(t, s.decideNext().Shortfall)
+		require.Nil(t, s.decideNext().UnderReplicatedVolume)
 	}
 }

@@ -16,9 +16,9 @@ import (
 // The candidates must be inspected before the witnesses. Each inspection cancels the shard's earlier permit, so of two
 // removals that rely on each other's candidate, at most one keeps its permit, even if two leaders run them.
 type Removal struct {
-	Candidates []state.Copy
+	Candidates []state.Shard
 	// Witnesses is two replicas or a whole stripe, on distinct machines, or else empty.
-	Witnesses []state.Copy
+	Witnesses []state.Shard
 }
 
 // Inspections has the answers of the stores. A shard whose store did not answer has none.
@@ -26,9 +26,9 @@ type Inspections map[state.ShardKey]protocol.ShardInspection
 
 // Proof is the result of ProveRemoval.
 type Proof struct {
-	Removable []state.Copy
+	Removable []state.Shard
 	// ToVerify lists the witnesses whose bytes the proof assumes to be intact.
-	ToVerify []state.Copy
+	ToVerify []state.Shard
 	// Obstacle describes a candidate that may hold a needle without full redundancy, or is empty.
 	Obstacle string
 }
@@ -59,7 +59,7 @@ func ProveRemoval(volume *state.Volume, tombstones *roaring.Bitmap, removal Remo
 }
 
 // listRedundantNeedles returns the needles that are in both replicas, or in a stripe that has all its fragments.
-func listRedundantNeedles(witnesses []state.Copy, inspections Inspections) *roaring.Bitmap {
+func listRedundantNeedles(witnesses []state.Shard, inspections Inspections) *roaring.Bitmap {
 	redundant := roaring.New()
 	for index, witness := range witnesses {
 		inspection := inspections[witness.GetKey()]
@@ -101,7 +101,7 @@ func listDecodableNeedles(volume *state.Volume, stripe cluster.Stripe, fragment 
 	if fragment < cluster.DataFragments {
 		needles.RemoveRange(uint64(stripe.Bounds[fragment]), uint64(stripe.Bounds[fragment+1]))
 	}
-	for _, stored := range volume.Copies {
+	for _, stored := range volume.Shards {
 		if stored.IsInLayout(&stripe) {
 			needles.AndNot(stored.Omitted.ToBitmap())
 		}

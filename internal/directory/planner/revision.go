@@ -16,8 +16,8 @@ func (l *layout) planRevision() *state.ReviseVolume {
 	volume := l.Volume
 	revision := state.ReviseVolume{Volume: volume.Volume.ID, Revision: volume.Revision, Empty: l.isEmpty}
 	isRedundant := l.isFull() && l.isReachable() && l.countAlarmedNeedles(l.kept) == 0
-	var active, retired []state.Copy
-	for _, stored := range volume.Copies {
+	var active, retired []state.Shard
+	for _, stored := range volume.Shards {
 		isRetired := volume.Sealed && !slices.Contains(l.kept, stored) && (isRedundant || l.isUselessToReaders(stored))
 		switch {
 		case l.isFull() && l.Disks[stored.Disk].IsAbandoned:
@@ -37,7 +37,7 @@ func (l *layout) planRevision() *state.ReviseVolume {
 	revision.MissingCount = l.countAlarmedNeedles(active)
 	latestUnix := l.Now.Add(maxClockSkew).Unix()
 	revision.ClampsTimes = volume.SealedUnix > latestUnix || !volume.Sealed && volume.GetCreatedUnix() > latestUnix
-	getGarbageTime := func(shards []state.Copy, sinceUnix int64) int64 {
+	getGarbageTime := func(shards []state.Shard, sinceUnix int64) int64 {
 		switch {
 		case !l.mayHaveGarbage(shards):
 			return 0
@@ -54,8 +54,8 @@ func (l *layout) planRevision() *state.ReviseVolume {
 	revision.ViolatesRackSpread = l.violatesRackSpread()
 	revision.Restored = l.listRestoredNeedles()
 	// Cluster version 1 recorded shards beyond the length. Any revision raises the length to theirs.
-	isLonger := func(stored state.Copy) bool { return stored.GetVolumeLength() > volume.FinalLength }
-	if !revision.Restored.IsZero() || volume.Sealed && !volume.IsExact && slices.ContainsFunc(volume.Copies, isLonger) {
+	isLonger := func(stored state.Shard) bool { return stored.GetVolumeLength() > volume.FinalLength }
+	if !revision.Restored.IsZero() || volume.Sealed && !volume.IsExact && slices.ContainsFunc(volume.Shards, isLonger) {
 		return &revision
 	}
 	if len(revision.Forget)+len(revision.Retire)+len(revision.Adopt) == 0 && !revision.ClampsTimes && revision.Empty == volume.Empty &&
@@ -67,17 +67,17 @@ func (l *layout) planRevision() *state.ReviseVolume {
 }
 
 // isUselessToReaders reports whether a surplus shard stays out of the route although the volume lacks redundancy.
-func (l *layout) isUselessToReaders(stored state.Copy) bool {
+func (l *layout) isUselessToReaders(stored state.Shard) bool {
 	// A route has one disk for each fragment.
-	isTwin := func(kept state.Copy) bool {
+	isTwin := func(kept state.Shard) bool {
 		return kept.Stripe != nil && stored.IsInLayout(kept.Stripe) && kept.Fragment == stored.Fragment
 	}
 	return stored.Retired && (stored.IsBlank() || !isAvailable(l.Disks[stored.Disk])) || slices.ContainsFunc(l.kept, isTwin)
 }
 
-func (l *layout) mayHaveGarbage(shards []state.Copy) bool {
+func (l *layout) mayHaveGarbage(shards []state.Shard) bool {
 	// The record has no count for an open shard, or for parity whose data fragments may be gone.
-	isUncounted := func(stored state.Copy) bool {
+	isUncounted := func(stored state.Shard) bool {
 		return stored.Open || stored.HasUnreadTail || stored.Fragment >= cluster.DataFragments && !stored.IsInLayout(l.stripe)
 	}
 	return l.countGarbage(shards, l.Tombstones) > 0 || !l.Tombstones.IsEmpty() && slices.ContainsFunc(shards, isUncounted)

@@ -49,24 +49,24 @@ func (t *Topology) FindOwner(id cluster.DiskID) (state.Node, bool) {
 	return node, exists
 }
 
-// DescribeVolume locates this site's originals and the copies of volume, which may be nil. The sources that are
+// DescribeVolume locates this site's write replicas and the shards of volume, which may be nil. The sources that are
 // most likely to supply every needle come first.
-func (t *Topology) DescribeVolume(originals [cluster.ReplicasPerSite]cluster.Original, volume *state.Volume) (response protocol.DescribeVolumeResponse) {
-	for index, original := range originals {
-		for _, claimant := range t.ListClaimants(original.Disk) {
+func (t *Topology) DescribeVolume(writeReplicas [cluster.ReplicasPerSite]cluster.WriteReplica, volume *state.Volume) (response protocol.DescribeVolumeResponse) {
+	for index, writeReplica := range writeReplicas {
+		for _, claimant := range t.ListClaimants(writeReplica.Disk) {
 			response.Claimants[index] = append(response.Claimants[index], claimant.Node.Endpoint)
 		}
-		response.IsGivenUp[index] = len(response.Claimants[index]) == 0 && t.isGivenUp(original)
+		response.IsGivenUp[index] = len(response.Claimants[index]) == 0 && t.isGivenUp(writeReplica)
 	}
 	if volume == nil {
 		return response
 	}
 	var fallbacks []protocol.JobSource
 	stripe := volume.FindStripe()
-	for _, stored := range volume.Copies {
+	for _, stored := range volume.Shards {
 		owner, exists := t.FindOwner(stored.Disk)
 		if !exists {
-			response.HasDetachedCopy = true
+			response.HasDetachedShard = true
 			continue
 		}
 		source := protocol.JobSource{Endpoint: owner.Node.Endpoint, Report: volume.GetReport(stored)}
@@ -82,11 +82,11 @@ func (t *Topology) DescribeVolume(originals [cluster.ReplicasPerSite]cluster.Ori
 
 // isGivenUp reports whether a write replica's disk was replaced or its node removed. No length of absence counts,
 // because the disk may return intact.
-func (t *Topology) isGivenUp(original cluster.Original) bool {
-	if disk, isKnown := t.Disks[original.Disk]; isKnown {
+func (t *Topology) isGivenUp(writeReplica cluster.WriteReplica) bool {
+	if disk, isKnown := t.Disks[writeReplica.Disk]; isKnown {
 		return disk.Abandoned
 	}
-	_, hasRegisteredWithoutDisk := t.Nodes[original.Node] // the directory was rebuilt
+	_, hasRegisteredWithoutDisk := t.Nodes[writeReplica.Node] // the directory was rebuilt
 	return hasRegisteredWithoutDisk
 }
 
@@ -150,8 +150,8 @@ func (s *State) Propose(ctx context.Context, command state.Command) (state.Resul
 func (s *State) getCommandTime(command state.Command) time.Time {
 	now := s.Clock.GetWallTime()
 	deleted, _ := command.(state.DeleteNeedles)
-	imported, _ := command.(state.ImportFacts)
-	if len(deleted.Tombstones)+len(imported.Facts.Tombstones) > 0 {
+	imported, _ := command.(state.ImportSyncRecords)
+	if len(deleted.Tombstones)+len(imported.SyncRecords.Tombstones) > 0 {
 		return now.Add(s.GetClockCorrection(now))
 	}
 	return now
@@ -171,10 +171,10 @@ func (s *State) GetVolume(id cluster.VolumeID) (volume *state.Volume, err error)
 	return volume, err
 }
 
-// SelectNewFacts is that of state.View.
-func (s *State) SelectNewFacts(facts metadata.Facts) (selected metadata.Facts, err error) {
+// SelectNewSyncRecords is that of state.View.
+func (s *State) SelectNewSyncRecords(syncRecords metadata.SyncRecords) (selected metadata.SyncRecords, err error) {
 	err = s.View(func(view state.View) error {
-		selected, err = view.SelectNewFacts(facts)
+		selected, err = view.SelectNewSyncRecords(syncRecords)
 		return err
 	})
 	return selected, err

@@ -14,7 +14,7 @@ import (
 
 const maxPageBytes = 512 << 10
 
-// mergeBranch gives the leader all facts of this member, which may hold the last copy of some, and then discards the
+// mergeBranch gives the leader all sync records of this member, which may hold the last shard of some, and then discards the
 // member's state. The leader refuses the first, empty page unless the member has diverged.
 func (g *Guard) mergeBranch(ctx context.Context, appliedIndex uint64) error {
 	request := protocol.MergeBranchRequest{Member: g.State.Group.GetStatus().Name, Branch: g.State.GetMeta().GetIdentity()}
@@ -26,7 +26,7 @@ func (g *Guard) mergeBranch(ctx context.Context, appliedIndex uint64) error {
 			return g.State.Group.DiscardState(ctx, appliedIndex)
 		}
 		err := g.State.View(func(view state.View) (err error) {
-			request.Facts, position, err = view.ReadScanPage(position, maxPageBytes)
+			request.SyncRecords, position, err = view.ReadScanPage(position, maxPageBytes)
 			return err
 		})
 		if err != nil {
@@ -49,12 +49,12 @@ func MergeBranch(ctx context.Context, local *replicated.State, request protocol.
 	if err := local.CheckBranchMarks(ctx, request.Branch, "member "+request.Member); err != nil {
 		return err
 	}
-	if err := state.ValidateTombstones(request.Facts.Tombstones); err != nil {
+	if err := state.ValidateTombstones(request.SyncRecords.Tombstones); err != nil {
 		return err
 	}
-	facts, err := local.SelectNewFacts(request.Facts)
-	if err == nil && (request.Facts.IsEmpty() || !facts.IsEmpty()) { // the first page commits the keys
-		_, err = local.Propose(ctx, state.MergeBranch{Branch: request.Branch, Facts: facts})
+	syncRecords, err := local.SelectNewSyncRecords(request.SyncRecords)
+	if err == nil && (request.SyncRecords.IsEmpty() || !syncRecords.IsEmpty()) { // the first page commits the keys
+		_, err = local.Propose(ctx, state.MergeBranch{Branch: request.Branch, SyncRecords: syncRecords})
 	}
 	return err
 }

@@ -23,7 +23,7 @@ type demoter struct {
 }
 
 func (d *demoter) isLeaving(volume *state.Volume) bool {
-	return slices.ContainsFunc(volume.Copies, func(stored state.Copy) bool { return slices.Contains(d.leaving[stored.Disk], volume.Volume.ID) })
+	return slices.ContainsFunc(volume.Shards, func(stored state.Shard) bool { return slices.Contains(d.leaving[stored.Disk], volume.Volume.ID) })
 }
 
 func (s *Scheduler) proposeDemotions(view state.View, now time.Time) error {
@@ -42,7 +42,7 @@ func (s *Scheduler) chooseDemotions(view state.View, excessBytes map[cluster.Dis
 		id := volume.Volume.ID
 		leaving[disk] = append(leaving[disk], id)
 		// A volume that cannot move now frees no space, so the next one is chosen too.
-		if _, isDegraded := s.shortfalls[id]; !isDegraded && (s.entries[id] == nil || s.entries[id].failureCount == 0) {
+		if _, isDegraded := s.underReplicated[id]; !isDegraded && (s.entries[id] == nil || s.entries[id].failureCount == 0) {
 			excessBytes[disk] -= sumShardBytes(volume, disk)
 		}
 	}
@@ -86,7 +86,7 @@ func loadSealedVolumes(view state.View, ids []cluster.VolumeID, disk cluster.Dis
 		if err != nil {
 			return nil, err
 		}
-		if volume != nil && volume.Sealed && slices.ContainsFunc(volume.Copies, func(stored state.Copy) bool { return stored.Disk == disk }) {
+		if volume != nil && volume.Sealed && slices.ContainsFunc(volume.Shards, func(stored state.Shard) bool { return stored.Disk == disk }) {
 			volumes = append(volumes, volume)
 		}
 	}
@@ -94,7 +94,7 @@ func loadSealedVolumes(view state.View, ids []cluster.VolumeID, disk cluster.Dis
 }
 
 func sumShardBytes(volume *state.Volume, disk cluster.DiskID) (byteCount int64) {
-	for _, stored := range volume.Copies {
+	for _, stored := range volume.Shards {
 		if stored.Disk == disk {
 			byteCount += stored.SizeBytes
 		}

@@ -19,13 +19,13 @@ func TestOldestSealedVolumesLeaveAFlashDiskUntilItsExcessIsCovered(t *testing.T)
 	machine.AddStore("one", 1, flash)
 	machine.AddStore("two", 2, 2)
 	var ids []cluster.VolumeID
-	for copyID := cluster.CopyID(1); len(ids) < 5; copyID += 2 {
+	for shardID := cluster.ShardID(1); len(ids) < 5; shardID += 2 {
 		var created cluster.Volume
-		created.Originals[0] = [2]cluster.Original{{Copy: copyID, Disk: flash, Process: 1}, {Copy: copyID + 1, Disk: 2, Process: 2}}
+		created.WriteReplicas[0] = [2]cluster.WriteReplica{{Shard: shardID, Disk: flash, Process: 1}, {Shard: shardID + 1, Disk: 2, Process: 2}}
 		volume := machine.MustGetVolume(machine.MustApply(state.CreateVolume{Volume: created}).Volume)
-		report := volume.GetReport(volume.Copies[0])
+		report := volume.GetReport(volume.Shards[0])
 		report.Open, report.End, report.SizeBytes = false, 1, volumeBytes
-		machine.MustApply(state.ReportCopies{Process: 1, Disk: flash, Copies: []metadata.CopyReport{report}})
+		machine.MustApply(state.ReportShards{Process: 1, Disk: flash, Shards: []metadata.ShardReport{report}})
 		ids = append(ids, volume.Volume.ID)
 	}
 	slices.Reverse(ids)

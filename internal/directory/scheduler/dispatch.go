@@ -151,7 +151,7 @@ func (s *Scheduler) recordJobResult(e *entry, job *runningJob, err error) {
 		e.clearFailures()
 		e.history, e.removal = planner.History{}, removalProgress{}
 		for _, target := range job.record.Targets {
-			e.removal.verified = append(e.removal.verified, state.ShardKey{Copy: target.Copy, Disk: target.Disk})
+			e.removal.verified = append(e.removal.verified, state.ShardKey{Shard: target.Shard, Disk: target.Disk})
 		}
 		if job.purpose == planner.Rebalance {
 			s.rebalancer.scheduleFollowUp()

@@ -45,7 +45,7 @@ func (s *Scheduler) examineVolume(view state.View, id cluster.VolumeID) error {
 		if e.preemptJob != nil && assessed.isRepairDue() {
 			e.preemptJob(errStaleDecision)
 		}
-		if e.cancelRemoval != nil && assessed.Shortfall != nil && assessed.Removal == nil {
+		if e.cancelRemoval != nil && assessed.UnderReplicatedVolume != nil && assessed.Removal == nil {
 			e.cancelRemoval(errStaleDecision)
 		}
 		return nil
@@ -95,10 +95,10 @@ func (s *Scheduler) assessVolume(view state.View, e *entry) (*assessment, error)
 func (s *Scheduler) recordAssessment(assessed *assessment) {
 	created := assessed.Volume.Volume
 	s.garbageAges.recordVolume(assessed.Volume)
-	if assessed.Shortfall != nil {
-		s.shortfalls[created.ID] = *assessed.Shortfall
+	if assessed.UnderReplicatedVolume != nil {
+		s.underReplicated[created.ID] = *assessed.UnderReplicatedVolume
 	} else {
-		delete(s.shortfalls, created.ID)
+		delete(s.underReplicated, created.ID)
 	}
 	if created.ID.GetIncarnation().GetSite() != s.options.Site {
 		return

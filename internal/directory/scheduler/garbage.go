@@ -37,7 +37,7 @@ func (s *Scheduler) measureGarbage(assessed *assessment) error {
 	garbage := metadata.NewNeedleSet(planner.ListGarbage(assessed.Volume, assessed.ListErasable()))
 	command := state.RecordGarbage{Volume: assessed.Volume.Volume.ID, Revision: assessed.Volume.Revision}
 	var mutex sync.Mutex
-	err := s.callHolders(assessed.Measure, func(stored state.Copy, disk fleet.Disk) error {
+	err := s.callHolders(assessed.Measure, func(stored state.Shard, disk fleet.Disk) error {
 		request := protocol.MeasureGarbageRequest{Shard: assessed.getAddress(stored, disk), Garbage: garbage}
 		measured, err := rpc.Call(ctx, s.options.Client, disk.Endpoint, protocol.MeasureGarbage, request)
 		mutex.Lock()

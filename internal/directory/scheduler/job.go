@@ -50,7 +50,7 @@ func newRunningJob(assessed *assessment, placed *jobPlacement) *runningJob {
 		record.Replaces = append(record.Replaces, plan.Targets[index].Replaces...)
 		record.Targets = append(record.Targets, metadata.JobTarget{
 			Endpoint: target.Endpoint, Process: target.Process, Disk: target.ID,
-			Copy: cluster.NewRandomID[cluster.CopyID](), Fragment: plan.Targets[index].Fragment,
+			Shard: cluster.NewRandomID[cluster.ShardID](), Fragment: plan.Targets[index].Fragment,
 		})
 	}
 	return &runningJob{
@@ -78,7 +78,7 @@ func (s *Scheduler) runJob(ctx context.Context, job *runningJob, assessed *asses
 	}
 	result, err := rpc.Call(ctx, s.options.Client, job.targets[0].Endpoint, protocol.RunJob, s.buildRequest(job, assessed))
 	if err == nil {
-		_, err = local.Propose(s.term, state.CommitJob{Volume: job.volume, Job: job.record.ID, Copies: result.Copies, SuspectedTail: result.SuspectedTail})
+		_, err = local.Propose(s.term, state.CommitJob{Volume: job.volume, Job: job.record.ID, Shards: result.Shards, SuspectedTail: result.SuspectedTail})
 	}
 	if err != nil {
 		// If this fails too, the next examination finds the job without a driver.
@@ -90,7 +90,7 @@ func (s *Scheduler) runJob(ctx context.Context, job *runningJob, assessed *asses
 func (s *Scheduler) buildRequest(job *runningJob, assessed *assessment) protocol.Job {
 	volume, record := assessed.Volume, job.record
 	sources, hasBothSites := s.listSources(volume)
-	if index := slices.IndexFunc(sources, func(source protocol.JobSource) bool { return source.Report.Info.Copy == job.source }); index > 0 {
+	if index := slices.IndexFunc(sources, func(source protocol.JobSource) bool { return source.Report.Info.Shard == job.source }); index > 0 {
 		sources[0], sources[index] = sources[index], sources[0]
 	}
 	request := protocol.Job{

@@ -33,7 +33,7 @@ func (s *lifetimeSite) assessRecord(v *lifetimeVolume) *assessment {
 	}
 	input.Trash = roaring.New()
 	input.Trash.AddRange(uint64(v.countDeletes(s.now.Add(-trashRetention))), uint64(v.countDeletes(s.now)))
-	for _, stored := range v.Copies {
+	for _, stored := range v.Shards {
 		input.Disks[stored.Disk] = s.disks[stored.Disk].Disk
 	}
 	return &assessment{Input: input, Decision: planner.Decide(input)}
@@ -76,7 +76,7 @@ func (v *lifetimeVolume) measureGarbage(assessed *assessment) (measured metadata
 		measured = measured.Add(statetest.MeasureGarbage(v.GetReport(stored), assessed.ListErasable()))
 	}
 	for _, byteCount := range []*int64{&measured.GarbageBytes, &measured.TotalBytes, &measured.MaxRecordBytes} {
-		*byteCount = *byteCount * v.lane.needleBytes / statetestNeedleBytes
+		*byteCount = *byteCount * v.volumePool.needleBytes / statetestNeedleBytes
 	}
 	return measured
 }
@@ -184,7 +184,7 @@ func (s *lifetimeSite) finishJob(v *lifetimeVolume, job *runningJob, deletedCoun
 		s.applyCommand(v, state.AbortJob{Volume: v.getID(), Job: job.record.ID})
 		return
 	}
-	for _, stored := range v.Copies {
+	for _, stored := range v.Shards {
 		if failedAt := s.disks[stored.Disk].failedAt; !failedAt.IsZero() {
 			s.totals.maxRebuild = max(s.totals.maxRebuild, s.now.Sub(failedAt))
 		}
@@ -193,20 +193,20 @@ func (s *lifetimeSite) finishJob(v *lifetimeVolume, job *runningJob, deletedCoun
 		s.chargeScrubs(v)
 		v.verifiedAt = s.now
 	}
-	s.applyCommand(v, state.CommitJob{Volume: v.getID(), Job: job.record.ID, Copies: v.buildOutput(job.record, deletedCount)})
+	s.applyCommand(v, state.CommitJob{Volume: v.getID(), Job: job.record.ID, Shards: v.buildOutput(job.record, deletedCount)})
 }
 
-func (v *lifetimeVolume) buildOutput(record state.Job, deletedCount cluster.Sequence) []metadata.CopyReport {
+func (v *lifetimeVolume) buildOutput(record state.Job, deletedCount cluster.Sequence) []metadata.ShardReport {
 	reports := statetest.NewJobOutput(protocol.Job{
 		ID: record.ID, Kind: record.Kind, Volume: v.getID(), Salt: v.Volume.Volume.Salt, NeedleCount: record.NeedleCount,
-		Generation: record.Generation, Targets: record.Targets, Sources: []protocol.JobSource{{Report: v.GetReport(v.Copies[0])}},
+		Generation: record.Generation, Targets: record.Targets, Sources: []protocol.JobSource{{Report: v.GetReport(v.Shards[0])}},
 	}, func(start, end cluster.Sequence) uint32 {
 		return uint32(min(end, deletedCount) - min(start, deletedCount))
 	})
 	for index := range reports {
 		report := &reports[index]
-		if report.SizeBytes = report.SizeBytes * v.lane.needleBytes / statetestNeedleBytes; record.Kind == metadata.RebuildFragments {
-			rebuilt := v.Copies[slices.IndexFunc(v.Copies, func(stored state.Copy) bool { return stored.Fragment == report.Info.Fragment })]
+		if report.SizeBytes = report.SizeBytes * v.volumePool.needleBytes / statetestNeedleBytes; record.Kind == metadata.RebuildFragments {
+			rebuilt := v.Shards[slices.IndexFunc(v.Shards, func(stored state.Shard) bool { return stored.Fragment == report.Info.Fragment })]
 			report.SizeBytes, report.DroppedCount = rebuilt.SizeBytes, rebuilt.DroppedCount
 		}
 	}
@@ -217,7 +217,7 @@ func (v *lifetimeVolume) buildOutput(record state.Job, deletedCount cluster.Sequ
 func (s *lifetimeSite) chargeScrubs(v *lifetimeVolume) {
 	passCount := s.now.Sub(v.verifiedAt) / scrubPeriod
 	v.verifiedAt = v.verifiedAt.Add(passCount * scrubPeriod)
-	for _, stored := range v.Copies {
+	for _, stored := range v.Shards {
 		if !s.disks[stored.Disk].IsFlash {
 			s.totals.transferBytes[scrubPurpose] += int64(passCount) * stored.SizeBytes
 		}

@@ -50,7 +50,7 @@ type lifetimeSite struct {
 	candidates []placement.Disk
 	nodeIndex  placement.NodeIndex
 	volumes    map[cluster.VolumeID]*lifetimeVolume
-	laneCount  int
+	poolCount  int
 	backlogs   [planner.UrgencyCount][]*lifetimeVolume
 }
 
@@ -119,7 +119,7 @@ func (s *lifetimeSite) installDisk(nodeIndex, candidateIndex int) {
 func (s *lifetimeSite) registerNode(node cluster.Node) {
 	s.machine.MustApply(state.RegisterNode{Node: node, HasMoved: true}) // which spares a scan of all disks
 	for _, disk := range node.Disks {
-		s.machine.MustApply(state.ReportCopies{Process: lifetimeProcess, Disk: disk, CompletesInventory: true})
+		s.machine.MustApply(state.ReportShards{Process: lifetimeProcess, Disk: disk, CompletesInventory: true})
 	}
 }
 

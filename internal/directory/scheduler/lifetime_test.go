@@ -84,8 +84,8 @@ func (s *lifetimeSite) runPeriod(duration time.Duration) lifetimeReport {
 		route, deletedCount := v.GetRoute(), v.countDeletes(s.now)
 		encoded, err := cbor.Marshal([]any{v.Volume, state.FeedEntry{Route: &route}})
 		require.NoError(s.t, err)
-		sizeBytes := float64(v.FinalLength-deletedCount) * float64(v.lane.needleBytes)
-		liveBytes, shardCount, recordBytes = liveBytes+sizeBytes, shardCount+float64(len(v.Copies)), recordBytes+float64(len(encoded))
+		sizeBytes := float64(v.FinalLength-deletedCount) * float64(v.volumePool.needleBytes)
+		liveBytes, shardCount, recordBytes = liveBytes+sizeBytes, shardCount+float64(len(v.Shards)), recordBytes+float64(len(encoded))
 		tombstoneCount += float64(deletedCount)
 		if v.Sealed && s.now.Sub(time.Unix(v.SealedUnix, 0)) > s.options.Policy.ConvertAfter {
 			if coldBytes += sizeBytes; v.GetClass() == state.Striped {

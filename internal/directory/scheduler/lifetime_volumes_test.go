@@ -16,7 +16,7 @@ import (
 
 const (
 	fullVolumeBytes = 32 << 30
-	// spareShare of a lane's uploads win their hedge, and so land in its spare volume.
+	// spareShare of a volume pool's uploads win their hedge, and so land in its spare volume.
 	spareShare = 0.01
 	// By an age of d days, deletedShare * (1 - 1/sqrt(1+d)) of the objects are deleted: two thirds of those within a week.
 	deletedShare = 0.25
@@ -24,8 +24,8 @@ const (
 	mirrorInterval = 101
 )
 
-// lifetimeLane is one of a gateway's four sequences of open volumes.
-type lifetimeLane struct {
+// lifetimePool is one of a gateway's four sequences of open volumes.
+type lifetimePool struct {
 	siteIndex, nodeIndex int
 	isSpare              bool
 	needleBytes          int64
@@ -35,8 +35,8 @@ type lifetimeLane struct {
 
 type lifetimeVolume struct {
 	*state.Volume
-	index int
-	lane  *lifetimeLane
+	index      int
+	volumePool *lifetimePool
 	// dither, from 0 to 1, rounds counts at random.
 	dither                float64
 	isLeavingFlash        bool
@@ -69,7 +69,7 @@ func (v *lifetimeVolume) getDeleteTime(count cluster.Sequence) time.Time {
 // countErased returns how many of the deletes no shard holds any more. The volume must have no surplus shard.
 func (v *lifetimeVolume) countErased() cluster.Sequence {
 	count := v.FinalLength
-	for _, stored := range v.Copies {
+	for _, stored := range v.Shards {
 		if stored.Stripe == nil || stored.Fragment >= cluster.DataFragments { // simulated parity counts for its whole stripe
 			count = min(count, cluster.Sequence(stored.DroppedCount))
 		}
@@ -85,43 +85,43 @@ func (v *lifetimeVolume) listTombstones(now time.Time) *roaring.Bitmap {
 
 // addGateways keeps one for each sampleFactor nodes of both sites. They share the uploads evenly.
 func (s *lifetimeSite) addGateways() {
-	for ; int64(s.laneCount/4)*s.sampleFactor < int64(2*len(s.nodes)); s.laneCount += 4 {
-		siteIndex, nodeIndex := s.laneCount/4%2, s.random.IntN(len(s.nodes))
-		for _, class := range []lifetimeLane{{needleBytes: 150e3, byteShare: 0.416}, {needleBytes: 4e6, byteShare: 0.584}} {
+	for ; int64(s.poolCount/4)*s.sampleFactor < int64(2*len(s.nodes)); s.poolCount += 4 {
+		siteIndex, nodeIndex := s.poolCount/4%2, s.random.IntN(len(s.nodes))
+		for _, class := range []lifetimePool{{needleBytes: 150e3, byteShare: 0.416}, {needleBytes: 4e6, byteShare: 0.584}} {
 			for _, share := range []float64{1 - spareShare, spareShare} {
-				lane := &lifetimeLane{siteIndex, nodeIndex, share == spareShare, class.needleBytes, class.byteShare * share}
-				s.scheduleEvent(s.now, func() { s.openVolume(lane) })
+				volumePool := &lifetimePool{siteIndex, nodeIndex, share == spareShare, class.needleBytes, class.byteShare * share}
+				s.scheduleEvent(s.now, func() { s.openVolume(volumePool) })
 			}
 		}
 	}
 }
 
-func (s *lifetimeSite) getBytesPerSecond(lane *lifetimeLane) float64 {
+func (s *lifetimeSite) getBytesPerSecond(volumePool *lifetimePool) float64 {
 	siteRate := s.dailyBytes / day.Seconds() * float64(s.nodeCount) / fleetNodeCount / float64(s.sampleFactor)
-	return siteRate * lane.byteShare / float64(s.laneCount/4)
+	return siteRate * volumePool.byteShare / float64(s.poolCount/4)
 }
 
 // openVolume also schedules the volume's end, by the first of the writer's and the directory's causes.
-func (s *lifetimeSite) openVolume(lane *lifetimeLane) {
-	v := &lifetimeVolume{Volume: &state.Volume{}, index: len(s.volumes), lane: lane, dither: s.random.Float64(), verifiedAt: s.now}
+func (s *lifetimeSite) openVolume(volumePool *lifetimePool) {
+	v := &lifetimeVolume{Volume: &state.Volume{}, index: len(s.volumes), volumePool: volumePool, dither: s.random.Float64(), verifiedAt: s.now}
 	created := &v.Volume.Volume
 	*created = cluster.Volume{
 		ID: cluster.VolumeID(v.index + 1), Salt: s.random.Uint32(), CreatedUnix: s.now.Unix(),
-		WriterNode: s.nodes[lane.nodeIndex].Name, WriterProcess: lifetimeProcess,
+		WriterNode: s.nodes[volumePool.nodeIndex].Name, WriterProcess: lifetimeProcess,
 	}
 	request := placement.Request{Count: cluster.ReplicasPerSite, IsReplicated: true, PrefersFlash: true, SizeBytes: 1 << 30}
 	request.IsEligible = func(disk *placement.Disk) bool { return disk.FreeBytes > 0 }
-	if lane.siteIndex == 0 && !lane.isSpare {
+	if volumePool.siteIndex == 0 && !volumePool.isSpare {
 		request.Prefer = []string{created.WriterNode}
 	}
-	restartAt := s.getRestartTime(lane.siteIndex, lane.nodeIndex)
+	restartAt := s.getRestartTime(volumePool.siteIndex, volumePool.nodeIndex)
 	for position, target := range s.chooseTargets(request) {
-		original := cluster.Original{Copy: cluster.CopyID(s.random.Uint64()), Disk: target.ID, Node: target.Node, Process: lifetimeProcess}
-		created.Originals[0][position], created.Originals[1][position] = original, original
-		v.Copies = append(v.Copies, state.Copy{ID: original.Copy, Disk: target.ID, Original: true, Open: true})
+		writeReplica := cluster.WriteReplica{Shard: cluster.ShardID(s.random.Uint64()), Disk: target.ID, Node: target.Node, Process: lifetimeProcess}
+		created.WriteReplicas[0][position], created.WriteReplicas[1][position] = writeReplica, writeReplica
+		v.Shards = append(v.Shards, state.Shard{ID: writeReplica.Shard, Disk: target.ID, WriteReplica: true, Open: true})
 		remoteIndex := s.random.IntN(len(s.nodes))
-		if lane.siteIndex == 1 && !lane.isSpare && position == 0 {
-			remoteIndex = lane.nodeIndex
+		if volumePool.siteIndex == 1 && !volumePool.isSpare && position == 0 {
+			remoteIndex = volumePool.nodeIndex
 		}
 		restartAt = planner.GetEarliest(restartAt, planner.GetEarliest(s.getRestartTime(0, s.disks[target.ID].nodeIndex), s.getRestartTime(1, remoteIndex)))
 	}
@@ -137,7 +137,7 @@ func (s *lifetimeSite) openVolume(lane *lifetimeLane) {
 	if deadline := s.getSealDeadline(&withDelete); deadline.Before(endAt) {
 		endAt, cause = deadline, "deadline"
 	}
-	if seconds := fullVolumeBytes / s.getBytesPerSecond(lane); seconds < endAt.Sub(s.now).Seconds() {
+	if seconds := fullVolumeBytes / s.getBytesPerSecond(volumePool); seconds < endAt.Sub(s.now).Seconds() {
 		endAt, cause = s.now.Add(time.Duration(seconds)*time.Second), "full"
 	}
 	s.scheduleEvent(endAt, func() { s.replaceOpenVolume(v, cause) })
@@ -150,12 +150,12 @@ func (s *lifetimeSite) replaceOpenVolume(v *lifetimeVolume, cause string) {
 		return
 	}
 	s.totals.sealCounts[cause]++
-	length := cluster.Sequence(float64(s.now.Unix()-v.GetCreatedUnix())*s.getBytesPerSecond(v.lane)/float64(v.lane.needleBytes) + v.dither)
+	length := cluster.Sequence(float64(s.now.Unix()-v.GetCreatedUnix())*s.getBytesPerSecond(v.volumePool)/float64(v.volumePool.needleBytes) + v.dither)
 	s.applyCommand(v, state.SealVolume{Volume: v.getID(), FinalLength: &length, IsExact: true})
-	for _, stored := range slices.Clone(v.Copies) {
+	for _, stored := range slices.Clone(v.Shards) {
 		if s.disks[stored.Disk].Availability == planner.Available {
 			report := v.GetReport(stored)
-			report.Open, report.End, report.SizeBytes = false, length, int64(length)*v.lane.needleBytes
+			report.Open, report.End, report.SizeBytes = false, length, int64(length)*v.volumePool.needleBytes
 			s.applyCommand(v, state.UpdateShard{Volume: v.getID(), Shard: stored.GetKey(), Process: lifetimeProcess, Report: &report})
 			if s.disks[stored.Disk].IsFlash {
 				s.totals.flashWriteBytes += report.SizeBytes
@@ -165,15 +165,15 @@ func (s *lifetimeSite) replaceOpenVolume(v *lifetimeVolume, cause string) {
 	}
 	v.oldestDeleteAt = v.getDeleteTime(0)
 	s.examineRecord(v)
-	s.openVolume(v.lane)
+	s.openVolume(v.volumePool)
 }
 
 // addShards adds a volume's shards to their disks if sign is 1, and removes them if it is -1.
 func (s *lifetimeSite) addShards(v *lifetimeVolume, sign int64) {
-	for _, stored := range v.Copies {
+	for _, stored := range v.Shards {
 		var load float64
 		if stored.Open {
-			load = float64(sign*state.GetOpenWeight(v.lane.isSpare)) / state.ActiveWeight
+			load = float64(sign*state.GetOpenWeight(v.volumePool.isSpare)) / state.ActiveWeight
 		}
 		s.addUsage(stored.Disk, sign*stored.SizeBytes, load)
 		addToCounter(s.disks[stored.Disk].shardCounts, v.getID(), sign)
@@ -190,8 +190,8 @@ func (s *lifetimeSite) applyCommand(v *lifetimeVolume, commands ...state.Command
 			s.machine.Now = s.now
 			s.machine.MustApply(command)
 			stored := s.machine.MustGetVolume(v.getID())
-			if v.Revision, v.FeedVersion = stored.Revision, stored.FeedVersion; len(v.Copies) == 0 {
-				v.Copies = nil
+			if v.Revision, v.FeedVersion = stored.Revision, stored.FeedVersion; len(v.Shards) == 0 {
+				v.Shards = nil
 			}
 			require.Equal(s.t, stored, v.Volume, "after %+v", command)
 		}

@@ -97,7 +97,7 @@ func (s *Scheduler) addOperation(request protocol.StartOperationRequest, volume 
 	case request.Kind == protocol.OperationCompact:
 		go s.startFullCompaction(added)
 	case request.Kind == protocol.OperationSeal:
-		s.scans.queue = append(s.scans.queue, &scan{list: state.View.ListAttentionIDs, operation: added})
+		s.scans.queue = append(s.scans.queue, &scan{list: state.View.ListPendingWorkIDs, operation: added})
 	default:
 		s.scans.queue = append(s.scans.queue, &scan{list: state.View.ListVolumeIDs, operation: added})
 	}
@@ -219,7 +219,7 @@ func evaluateOperation(kind protocol.OperationKind, wasCompacted bool, assessed 
 // planLossAcceptance returns nil if the volume raises no alarm that an acceptance would end.
 func (a *assessment) planLossAcceptance() *state.SealVolume {
 	volume := a.Volume
-	if a.Shortfall == nil || volume.Sealed && a.Shortfall.MissingCount == 0 && !a.Shortfall.IsUnconfirmed {
+	if a.UnderReplicatedVolume == nil || volume.Sealed && a.UnderReplicatedVolume.MissingCount == 0 && !a.UnderReplicatedVolume.IsUnconfirmed {
 		return nil
 	}
 	command := planner.PlanLossAcceptance(a.Input)
@@ -233,8 +233,8 @@ func explainBlockage(e *entry, assessed *assessment) string {
 	switch {
 	case !assessed.Volume.Sealed:
 		return "none of its write replicas answers"
-	case assessed.Shortfall != nil:
-		return assessed.Shortfall.Reason
+	case assessed.UnderReplicatedVolume != nil:
+		return assessed.UnderReplicatedVolume.Reason
 	case e.removal.obstacle != "":
 		return e.removal.obstacle
 	case assessed.Job != nil:

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// targetPasses counts how often a target's disk transfers its copy: it writes it and reads it back.
+	// targetPasses counts how often a target's disk transfers its shard: it writes it and reads it back.
 	targetPasses = 2
 	// idleStripeFactor multiplies the limit on jobs per node for the fragments of new stripes on idle disks. Such a job
 	// takes six slots but mostly waits for one disk, so the plain limit leaves half of the disks' time unused. On a busy
@@ -32,7 +32,7 @@ type slot struct {
 // jobPlacement says where a job reads and writes.
 type jobPlacement struct {
 	// source is the replica to read. It is zero for a stripe, which spreads the reads by itself.
-	source  cluster.CopyID
+	source  cluster.ShardID
 	targets []fleet.Target
 	slots   []slot
 	// diskBytes estimates what each disk transfers for the job.
@@ -73,8 +73,8 @@ func (l jobLoad) chooseSource(assessed *assessment, slotLimit int64) *jobPlaceme
 		readBytes *= cluster.DataFragments
 	}
 	placed := &jobPlacement{diskBytes: map[cluster.DiskID]int64{}}
-	var replicas, fragments []state.Copy
-	for _, stored := range assessed.Volume.Copies {
+	var replicas, fragments []state.Shard
+	for _, stored := range assessed.Volume.Shards {
 		switch {
 		case !assessed.Volume.IsComplete(stored) || assessed.Disks[stored.Disk].Availability != planner.Available:
 		case stored.Stripe == nil:
@@ -85,13 +85,13 @@ func (l jobLoad) chooseSource(assessed *assessment, slotLimit int64) *jobPlaceme
 	}
 	if len(replicas) == 0 {
 		// A coordinator reads the first four fragments that exist.
-		slices.SortFunc(fragments, func(left, right state.Copy) int { return cmp.Compare(left.Fragment, right.Fragment) })
+		slices.SortFunc(fragments, func(left, right state.Shard) int { return cmp.Compare(left.Fragment, right.Fragment) })
 		for _, stored := range fragments[:min(len(fragments), cluster.DataFragments)] {
 			placed.diskBytes[stored.Disk] += readBytes / cluster.DataFragments
 		}
 		return placed
 	}
-	slices.SortStableFunc(replicas, func(left, right state.Copy) int { return cmp.Compare(l.diskBytes[left.Disk], l.diskBytes[right.Disk]) })
+	slices.SortStableFunc(replicas, func(left, right state.Shard) int { return cmp.Compare(l.diskBytes[left.Disk], l.diskBytes[right.Disk]) })
 	for _, stored := range replicas {
 		if occupied := (slot{node: assessed.Disks[stored.Disk].Node, isRepair: assessed.isRepairDue(), isSource: true}); l.slotCounts[occupied] < slotLimit {
 			placed.source, placed.slots, placed.diskBytes[stored.Disk] = stored.ID, []slot{occupied}, readBytes

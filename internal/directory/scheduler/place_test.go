@@ -16,14 +16,14 @@ func TestJobsReadTheReplicaWhoseDiskHasLessWork(t *testing.T) {
 	const slotLimit = 2
 	assessed := &assessment{
 		Input: planner.Input{
-			Volume: &state.Volume{Copies: []state.Copy{{ID: 11, Disk: 1}, {ID: 12, Disk: 2}}},
+			Volume: &state.Volume{Shards: []state.Shard{{ID: 11, Disk: 1}, {ID: 12, Disk: 2}}},
 			Disks:  map[cluster.DiskID]planner.Disk{1: {Node: "one"}, 2: {Node: "two"}},
 		},
 		Decision: planner.Decision{Job: &planner.Job{Kind: metadata.BuildStripe, Placement: placement.Request{SizeBytes: 100}}},
 	}
 	load := newJobLoad()
 	var placements []*jobPlacement
-	for _, expected := range []cluster.CopyID{11, 12, 11, 12} {
+	for _, expected := range []cluster.ShardID{11, 12, 11, 12} {
 		placed := load.chooseSource(assessed, slotLimit)
 		require.Equal(t, expected, placed.source)
 		load.addJob(placed, 1)

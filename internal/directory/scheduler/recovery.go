@@ -82,8 +82,8 @@ func (s *Scheduler) fenceWriteReplicas(record *state.Volume) (results sealing.Fe
 				fences.Go(func() {
 					ctx, cancel := context.WithTimeout(s.term, fenceTimeout)
 					defer cancel()
-					request := protocol.FenceRequest{Volume: volume.ID, Original: volume.Originals[site][index]}
-					if response, err := rpc.Call(ctx, s.options.Client, endpoint, protocol.FenceCopy, request); err == nil {
+					request := protocol.FenceRequest{Volume: volume.ID, WriteReplica: volume.WriteReplicas[site][index]}
+					if response, err := rpc.Call(ctx, s.options.Client, endpoint, protocol.FenceShard, request); err == nil {
 						responses[position] = response
 					}
 				})
@@ -99,7 +99,7 @@ func (s *Scheduler) fenceWriteReplicas(record *state.Volume) (results sealing.Fe
 
 func (s *Scheduler) describeLocally(volume *state.Volume) (description protocol.DescribeVolumeResponse) {
 	s.options.State.ReadTopology(func(topology *replicated.Topology) {
-		description = topology.DescribeVolume(volume.Volume.Originals[s.options.Site], volume)
+		description = topology.DescribeVolume(volume.Volume.WriteReplicas[s.options.Site], volume)
 	})
 	return description
 }
@@ -124,8 +124,8 @@ func (s *Scheduler) commitSeal(volume *state.Volume, command *state.SealVolume) 
 		return "insufficient"
 	}
 	edited := *volume
-	edited.Copies = slices.Clone(volume.Copies)
-	if command.EditVolume(&edited, 0); edited.VolumeFact != volume.VolumeFact || !slices.Equal(edited.Copies, volume.Copies) {
+	edited.Shards = slices.Clone(volume.Shards)
+	if command.EditVolume(&edited, 0); edited.VolumeSyncRecord != volume.VolumeSyncRecord || !slices.Equal(edited.Shards, volume.Shards) {
 		if _, err := s.options.State.Propose(s.term, *command); err != nil {
 			return "failed"
 		}

@@ -87,7 +87,7 @@ type removalAttempt struct {
 func (a *removalAttempt) removeShards(ctx context.Context) (obstacle string, err error) {
 	proof, inspections, inspectErr := a.proveRemoval(ctx)
 	if unverified := a.listUnverified(proof); len(unverified) > 0 {
-		if err := a.callHolders(unverified, func(stored state.Copy, disk fleet.Disk) error {
+		if err := a.callHolders(unverified, func(stored state.Shard, disk fleet.Disk) error {
 			_, err := rpc.Call(ctx, a.options.Client, disk.Endpoint, protocol.VerifyShard, a.assessed.getAddress(stored, disk))
 			return err
 		}); err != nil {
@@ -98,7 +98,7 @@ func (a *removalAttempt) removeShards(ctx context.Context) (obstacle string, err
 			return "", errStaleDecision
 		}
 	}
-	err = a.callHolders(proof.Removable, func(stored state.Copy, disk fleet.Disk) error {
+	err = a.callHolders(proof.Removable, func(stored state.Shard, disk fleet.Disk) error {
 		ctx, cancel := context.WithTimeout(ctx, shardCallTimeout)
 		defer cancel()
 		request := protocol.RemoveShardRequest{Shard: a.assessed.getAddress(stored, disk), Permit: inspections[stored.GetKey()].Permit}
@@ -113,8 +113,8 @@ func (a *removalAttempt) removeShards(ctx context.Context) (obstacle string, err
 	return proof.Obstacle, err
 }
 
-func (a *removalAttempt) listUnverified(proof planner.Proof) []state.Copy {
-	return slices.DeleteFunc(slices.Clone(proof.ToVerify), func(stored state.Copy) bool { return slices.Contains(a.verified, stored.GetKey()) })
+func (a *removalAttempt) listUnverified(proof planner.Proof) []state.Shard {
+	return slices.DeleteFunc(slices.Clone(proof.ToVerify), func(stored state.Shard) bool { return slices.Contains(a.verified, stored.GetKey()) })
 }
 
 // proveRemoval returns a valid proof even with an error, which describes the stores that did not answer.
@@ -127,11 +127,11 @@ func (a *removalAttempt) proveRemoval(ctx context.Context) (planner.Proof, plann
 }
 
 // inspectShards adds to inspections, and corrects the record where a store contradicts it.
-func (a *removalAttempt) inspectShards(ctx context.Context, shards []state.Copy, template protocol.InspectShardRequest, inspections planner.Inspections) error {
+func (a *removalAttempt) inspectShards(ctx context.Context, shards []state.Shard, template protocol.InspectShardRequest, inspections planner.Inspections) error {
 	ctx, cancel := context.WithTimeout(ctx, shardCallTimeout)
 	defer cancel()
 	var mutex sync.Mutex
-	return a.callHolders(shards, func(stored state.Copy, disk fleet.Disk) error {
+	return a.callHolders(shards, func(stored state.Shard, disk fleet.Disk) error {
 		request := template
 		request.Shard = a.assessed.getAddress(stored, disk)
 		inspection, err := rpc.Call(ctx, a.options.Client, disk.Endpoint, protocol.InspectShard, request)
@@ -141,25 +141,25 @@ func (a *removalAttempt) inspectShards(ctx context.Context, shards []state.Copy,
 		mutex.Lock()
 		inspections[stored.GetKey()] = inspection
 		mutex.Unlock()
-		if report, isNews := a.assessed.Volume.CompareInspection(stored, inspection); isNews {
+		if report, isChanged := a.assessed.Volume.CompareInspection(stored, inspection); isChanged {
 			return a.recordShard(stored, disk, &report)
 		}
 		return nil
 	})
 }
 
-func (a *removalAttempt) recordShard(stored state.Copy, disk fleet.Disk, report *metadata.CopyReport) error {
+func (a *removalAttempt) recordShard(stored state.Shard, disk fleet.Disk, report *metadata.ShardReport) error {
 	command := state.UpdateShard{Volume: a.assessed.Volume.Volume.ID, Shard: stored.GetKey(), Process: disk.Process, Report: report, IsRemoved: report == nil}
 	_, err := a.options.State.Propose(a.term, command)
 	return err
 }
 
-func (a *assessment) getAddress(stored state.Copy, disk fleet.Disk) metadata.ShardAddress {
-	return metadata.ShardAddress{Disk: disk.LabelID, Volume: a.Volume.Volume.ID, Copy: stored.ID}
+func (a *assessment) getAddress(stored state.Shard, disk fleet.Disk) metadata.ShardAddress {
+	return metadata.ShardAddress{Disk: disk.LabelID, Volume: a.Volume.Volume.ID, Shard: stored.ID}
 }
 
 // callHolders runs call for all shards at once.
-func (s *Scheduler) callHolders(shards []state.Copy, call func(state.Copy, fleet.Disk) error) error {
+func (s *Scheduler) callHolders(shards []state.Shard, call func(state.Shard, fleet.Disk) error) error {
 	errs := make([]error, len(shards))
 	var calls sync.WaitGroup
 	for index, stored := range shards {

@@ -49,8 +49,8 @@ type scans struct {
 
 func (s *scans) hasRunnable() bool { return slices.ContainsFunc(s.queue, (*scan).isRunnable) }
 
-// isSurveying reports whether volumes that may be short of copies remain to be examined.
-func (s *scans) isSurveying() bool {
+// isCounting reports whether volumes that may be short of shards remain to be examined.
+func (s *scans) isCounting() bool {
 	return slices.ContainsFunc(s.queue, func(queued *scan) bool { return queued.operation == nil })
 }
 
@@ -62,7 +62,7 @@ func (s *scans) addDiskScan(disk cluster.DiskID) {
 }
 
 func (s *Scheduler) startScans() {
-	s.scans.queue = append(s.scans.queue, &scan{list: state.View.ListAttentionIDs})
+	s.scans.queue = append(s.scans.queue, &scan{list: state.View.ListPendingWorkIDs})
 	// A random start keeps frequent elections from starving the same volumes.
 	if meta := s.options.State.GetMeta(); meta.VolumeCounter > minSweepBatch {
 		start := cluster.NewVolumeID(meta.Keys[rand.N(len(meta.Keys))].GetIncarnation(), rand.N(meta.VolumeCounter))

@@ -79,7 +79,7 @@ type Scheduler struct {
 	scans   scans
 	// writers holds the unsealed volumes of this site's gateways, by node.
 	writers                   map[string]map[cluster.VolumeID]struct{}
-	shortfalls                map[cluster.VolumeID]protocol.Shortfall
+	underReplicated           map[cluster.VolumeID]protocol.UnderReplicatedVolume
 	actionCount, removalCount int
 	jobs                      jobTable
 	rebalancer                rebalancer
@@ -120,7 +120,7 @@ type entry struct {
 
 	moveFrom   cluster.DiskID
 	operations []*operation
-	// compacted lists the operations whose compaction has run, and which wait for the removal of the replaced copies.
+	// compacted lists the operations whose compaction has run, and which wait for the removal of the replaced shards.
 	compacted []*operation
 	// blockedAt is when the operations became blocked: no work that would advance them is certain to start.
 	blockedAt time.Time
@@ -130,13 +130,13 @@ type entry struct {
 func New(term context.Context, options Options) *Scheduler {
 	return &Scheduler{
 		options: options, inbox: newInbox(), term: term,
-		entries:     map[cluster.VolumeID]*entry{},
-		writers:     map[string]map[cluster.VolumeID]struct{}{},
-		shortfalls:  map[cluster.VolumeID]protocol.Shortfall{},
-		jobs:        newJobTable(),
-		garbageAges: newGarbageAges(options.Policy.EraseDeadline),
-		rebalancer:  rebalancer{cursors: map[cluster.DiskID]cluster.VolumeID{}, moves: map[cluster.DiskID]*entry{}},
-		operations:  map[protocol.OperationID]*operation{},
+		entries:         map[cluster.VolumeID]*entry{},
+		writers:         map[string]map[cluster.VolumeID]struct{}{},
+		underReplicated: map[cluster.VolumeID]protocol.UnderReplicatedVolume{},
+		jobs:            newJobTable(),
+		garbageAges:     newGarbageAges(options.Policy.EraseDeadline),
+		rebalancer:      rebalancer{cursors: map[cluster.DiskID]cluster.VolumeID{}, moves: map[cluster.DiskID]*entry{}},
+		operations:      map[protocol.OperationID]*operation{},
 	}
 }
 

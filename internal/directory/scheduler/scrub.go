@@ -16,13 +16,13 @@ import (
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
-// startScrub has all stores verify their copies or, if volume is set, those that hold it.
+// startScrub has all stores verify their shards or, if volume is set, those that hold it.
 func (s *Scheduler) startScrub(o *operation, volume *state.Volume) {
 	var stores []cluster.Node
 	s.options.State.ReadTopology(func(topology *replicated.Topology) {
 		for _, node := range topology.Nodes {
-			holdsCopy := func(stored state.Copy) bool { return slices.Contains(node.Node.Disks, stored.Disk) }
-			if len(node.Node.Disks) > 0 && (volume == nil || slices.ContainsFunc(volume.Copies, holdsCopy)) {
+			holdsShard := func(stored state.Shard) bool { return slices.Contains(node.Node.Disks, stored.Disk) }
+			if len(node.Node.Disks) > 0 && (volume == nil || slices.ContainsFunc(volume.Shards, holdsShard)) {
 				stores = append(stores, node.Node)
 			}
 		}
@@ -67,5 +67,5 @@ func (s *Scheduler) recordScrub(o *operation, node string, result protocol.Scrub
 	o.progress.DoneCount++
 	o.progress.Scrub.VerifiedBytes += result.VerifiedBytes
 	o.progress.Scrub.RepairedNeedles += result.RepairedNeedles
-	o.progress.Scrub.DamagedCopies += result.DamagedCopies
+	o.progress.Scrub.DamagedShards += result.DamagedShards
 }

@@ -61,7 +61,7 @@ func (s *Scheduler) findMissingNeedle(assessed *assessment) bool {
 	}
 	ctx, cancel := context.WithTimeout(s.term, searchTimeout)
 	defer cancel()
-	for _, stored := range volume.Copies {
+	for _, stored := range volume.Shards {
 		if disk := s.options.Fleet.GetDisk(stored.Disk); disk.Availability == planner.Available {
 			if response, err := rpc.Call(ctx, s.options.Client, disk.Endpoint, protocol.FindNeedle, request); err == nil {
 				return response.IsFound

@@ -16,9 +16,9 @@ const maxListedJobs = 100
 func (s *Scheduler) FillStatus(status *protocol.SiteStatus) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	status.Volumes.Surveying = s.scans.isSurveying()
-	for _, shortfall := range s.shortfalls {
-		status.Volumes.AddShortfall(shortfall)
+	status.Volumes.IsCounting = s.scans.isCounting()
+	for _, underReplication := range s.underReplicated {
+		status.Volumes.AddUnderReplication(underReplication)
 	}
 	summary := protocol.JobSummary{
 		RunningCounts: map[string]int{}, BacklogCounts: map[string]int{},
@@ -44,27 +44,27 @@ func (s *Scheduler) FillStatus(status *protocol.SiteStatus) {
 	}
 }
 
-// ListShortfalls returns up to limit of the volumes from start on that are short of copies.
-func (s *Scheduler) ListShortfalls(start cluster.VolumeID, limit int) (response protocol.AuditVolumesResponse) {
+// ListUnderReplicated returns up to limit of the volumes from start on that are short of shards.
+func (s *Scheduler) ListUnderReplicated(start cluster.VolumeID, limit int) (response protocol.AuditVolumesResponse) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	ids := slices.DeleteFunc(slices.Collect(maps.Keys(s.shortfalls)), func(id cluster.VolumeID) bool { return id < start })
+	ids := slices.DeleteFunc(slices.Collect(maps.Keys(s.underReplicated)), func(id cluster.VolumeID) bool { return id < start })
 	slices.Sort(ids)
 	if len(ids) > limit {
 		ids, response.PageEnd = ids[:limit], protocol.PageEnd{Next: ids[limit], More: true}
 	}
 	for _, id := range ids {
-		shortfall := s.shortfalls[id]
+		underReplication := s.underReplicated[id]
 		switch e := s.entries[id]; {
 		case e == nil:
 		case e.isBusy:
-			shortfall.Repair = "running"
+			underReplication.Repair = "running"
 		case e.lastFailure != "":
-			shortfall.Repair = e.lastFailure
+			underReplication.Repair = e.lastFailure
 		case e.queued != nil:
-			shortfall.Repair = "queued"
+			underReplication.Repair = "queued"
 		}
-		response.Volumes = append(response.Volumes, shortfall)
+		response.Volumes = append(response.Volumes, underReplication)
 	}
 	return response
 }

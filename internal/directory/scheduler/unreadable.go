@@ -14,11 +14,11 @@ func (s *Scheduler) EstimateUnreadableCount() (count int64, isKnown bool) {
 	defer s.mutex.Unlock()
 	var sampled protocol.VolumeCounts
 	sampleSize := int64(0)
-	for _, shortfall := range s.shortfalls {
-		sampled.AddShortfall(shortfall)
+	for _, underReplication := range s.underReplicated {
+		sampled.AddUnderReplication(underReplication)
 		if sampleSize++; sampleSize == unreadableSampleSize {
 			break
 		}
 	}
-	return sampled.Unreadable * int64(len(s.shortfalls)) / max(sampleSize, 1), true
+	return sampled.Unreadable * int64(len(s.underReplicated)) / max(sampleSize, 1), true
 }

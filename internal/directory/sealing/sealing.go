@@ -23,20 +23,20 @@ type FenceResult struct {
 	IsGivenUp bool
 }
 
-// FenceResults parallels cluster.Volume.Originals.
+// FenceResults parallels cluster.Volume.WriteReplicas.
 type FenceResults [2][cluster.ReplicasPerSite]FenceResult
 
 func (r FenceResult) isFenced() bool {
-	isSilent := func(response protocol.FenceResponse) bool { return response.Testimony == protocol.NoTestimony }
+	isSilent := func(response protocol.FenceResponse) bool { return response.LengthSource == protocol.DiskAbsent }
 	return len(r.Responses) > 0 && !slices.ContainsFunc(r.Responses, isSilent)
 }
 
 func (r FenceResult) isExact() bool {
-	return len(r.Responses) == 1 && r.Responses[0].Testimony == protocol.Authoritative
+	return len(r.Responses) == 1 && r.Responses[0].LengthSource == protocol.Authoritative
 }
 
 func (r FenceResult) isAnswered() bool {
-	return r.isFenced() && !slices.ContainsFunc(r.Responses, func(response protocol.FenceResponse) bool { return response.Testimony == protocol.PartlyRead })
+	return r.isFenced() && !slices.ContainsFunc(r.Responses, func(response protocol.FenceResponse) bool { return response.LengthSource == protocol.PartlyRead })
 }
 
 func (r FenceResult) getNeedleCount() (needleCount cluster.Sequence) {
@@ -48,9 +48,9 @@ func (r FenceResult) getNeedleCount() (needleCount cluster.Sequence) {
 
 // DecideSeal returns the command that records the results in site, or nil if the volume may still take appends.
 func DecideSeal(volume *state.Volume, site cluster.Site, results FenceResults) *state.SealVolume {
-	var exact metadata.VolumeFact
-	provisional := metadata.VolumeFact{Sealed: volume.Sealed || slices.ContainsFunc(volume.Copies, func(stored state.Copy) bool { return !stored.Open })}
-	var fenced []state.FencedCopy
+	var exact metadata.VolumeSyncRecord
+	provisional := metadata.VolumeSyncRecord{Sealed: volume.Sealed || slices.ContainsFunc(volume.Shards, func(stored state.Shard) bool { return !stored.Open })}
+	var fenced []state.FencedShard
 	for replicaSite, siteResults := range results {
 		for index, result := range siteResults {
 			needleCount := result.getNeedleCount()
@@ -59,18 +59,18 @@ func DecideSeal(volume *state.Volume, site cluster.Site, results FenceResults) *
 				provisional.Unanswered |= metadata.NewWriteReplicaSet(cluster.Site(replicaSite), index)
 			}
 			if result.isExact() {
-				exact = exact.Merge(metadata.VolumeFact{Sealed: true, IsExact: true, FinalLength: needleCount})
+				exact = exact.Merge(metadata.VolumeSyncRecord{Sealed: true, IsExact: true, FinalLength: needleCount})
 			}
 			if result.isFenced() && cluster.Site(replicaSite) == site {
-				fenced = append(fenced, state.FencedCopy{Copy: volume.Volume.Originals[site][index].Copy, End: needleCount})
+				fenced = append(fenced, state.FencedShard{Shard: volume.Volume.WriteReplicas[site][index].Shard, End: needleCount})
 			}
 		}
 	}
-	fact := provisional.Merge(exact)
-	if !fact.Sealed {
+	syncRecord := provisional.Merge(exact)
+	if !syncRecord.Sealed {
 		return nil
 	}
-	return &state.SealVolume{Volume: volume.Volume.ID, FinalLength: &fact.FinalLength, IsExact: fact.IsExact, Unanswered: fact.Unanswered, Fenced: fenced}
+	return &state.SealVolume{Volume: volume.Volume.ID, FinalLength: &syncRecord.FinalLength, IsExact: syncRecord.IsExact, Unanswered: syncRecord.Unanswered, Fenced: fenced}
 }
 
 // Need says whether a volume's write replicas have to be fenced.
@@ -106,7 +106,7 @@ func AssessVolume(volume *state.Volume, situation Situation) Need {
 		return NeededNow
 	}
 	openCount := 0
-	for _, stored := range volume.Copies {
+	for _, stored := range volume.Shards {
 		if stored.Open && situation.IsReachable(stored.Disk) && !situation.IsDraining(stored.Disk) {
 			openCount++
 		}
@@ -119,15 +119,15 @@ func AssessVolume(volume *state.Volume, situation Situation) Need {
 
 func assessSealedVolume(volume *state.Volume, situation Situation) Need {
 	// A write replica that was never created is never reported closed.
-	isOpen := func(stored state.Copy) bool { return stored.Open && situation.IsReachable(stored.Disk) }
+	isOpen := func(stored state.Shard) bool { return stored.Open && situation.IsReachable(stored.Disk) }
 	// The length may include unacknowledged needles. If a shorter write replica is exact, it needs no repair.
-	isShort := func(stored state.Copy) bool {
-		return stored.Original && !stored.Retired && stored.End < volume.FinalLength && situation.IsReachable(stored.Disk)
+	isShort := func(stored state.Shard) bool {
+		return stored.WriteReplica && !stored.Retired && stored.End < volume.FinalLength && situation.IsReachable(stored.Disk)
 	}
 	switch {
-	case !volume.IsLengthConfirmed() || slices.ContainsFunc(volume.Copies, isOpen):
+	case !volume.IsLengthConfirmed() || slices.ContainsFunc(volume.Shards, isOpen):
 		return NeededUnlessResolved
-	case slices.ContainsFunc(volume.Copies, isShort):
+	case slices.ContainsFunc(volume.Shards, isShort):
 		return NeededOnce
 	}
 	return NotNeeded

@@ -12,61 +12,61 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 )
 
-func newResult(testimony protocol.Testimony, needleCount cluster.Sequence, clones ...protocol.FenceResponse) sealing.FenceResult {
-	return sealing.FenceResult{Responses: append(clones, protocol.FenceResponse{Testimony: testimony, NeedleCount: needleCount})}
+func newResult(lengthSource protocol.LengthSource, needleCount cluster.Sequence, clones ...protocol.FenceResponse) sealing.FenceResult {
+	return sealing.FenceResult{Responses: append(clones, protocol.FenceResponse{LengthSource: lengthSource, NeedleCount: needleCount})}
 }
 
 func TestFenceResultsGiveAnExactOrProvisionalLength(t *testing.T) {
 	givenUp := sealing.FenceResult{IsGivenUp: true}
 	for name, test := range map[string]struct {
 		results  sealing.FenceResults
-		copies   []state.Copy
-		expected metadata.VolumeFact
+		shards   []state.Shard
+		expected metadata.VolumeSyncRecord
 	}{
 		"no answer":    {},
 		"all given up": {results: sealing.FenceResults{{givenUp, givenUp}, {givenUp, givenUp}}},
 		"all given up, but one is recorded under another disk ID": {
-			results: sealing.FenceResults{{givenUp, givenUp}, {givenUp, givenUp}}, copies: []state.Copy{{End: 7}},
-			expected: metadata.VolumeFact{Sealed: true, FinalLength: 7},
+			results: sealing.FenceResults{{givenUp, givenUp}, {givenUp, givenUp}}, shards: []state.Shard{{End: 7}},
+			expected: metadata.VolumeSyncRecord{Sealed: true, FinalLength: 7},
 		},
 		"least exact count": {
 			results:  sealing.FenceResults{{newResult(protocol.Authoritative, 9), newResult(protocol.Restarted, 2)}, {newResult(protocol.Authoritative, 8)}},
-			expected: metadata.VolumeFact{Sealed: true, IsExact: true, FinalLength: 8},
+			expected: metadata.VolumeSyncRecord{Sealed: true, IsExact: true, FinalLength: 8},
 		},
 		"greatest restarted count": {
 			results:  sealing.FenceResults{{newResult(protocol.Restarted, 2), givenUp}, {newResult(protocol.Restarted, 8)}},
-			expected: metadata.VolumeFact{Sealed: true, FinalLength: 8, Unanswered: 0b1000},
+			expected: metadata.VolumeSyncRecord{Sealed: true, FinalLength: 8, Unanswered: 0b1000},
 		},
 		"unread tail": {
 			results:  sealing.FenceResults{{newResult(protocol.PartlyRead, 2), givenUp}, {givenUp, givenUp}},
-			expected: metadata.VolumeFact{Sealed: true, FinalLength: 2, Unanswered: 0b0001},
+			expected: metadata.VolumeSyncRecord{Sealed: true, FinalLength: 2, Unanswered: 0b0001},
 		},
 		"clone": {
-			results:  sealing.FenceResults{{newResult(protocol.Authoritative, 5, protocol.FenceResponse{Testimony: protocol.Restarted, NeedleCount: 1})}},
-			expected: metadata.VolumeFact{Sealed: true, FinalLength: 5, Unanswered: 0b1110},
+			results:  sealing.FenceResults{{newResult(protocol.Authoritative, 5, protocol.FenceResponse{LengthSource: protocol.Restarted, NeedleCount: 1})}},
+			expected: metadata.VolumeSyncRecord{Sealed: true, FinalLength: 5, Unanswered: 0b1110},
 		},
 		"silent claimant": {results: sealing.FenceResults{{newResult(protocol.Restarted, 1, protocol.FenceResponse{})}}},
 	} {
-		volume := &state.Volume{Copies: test.copies}
+		volume := &state.Volume{Shards: test.shards}
 		if command := sealing.DecideSeal(volume, cluster.SiteA, test.results); command != nil {
 			command.EditVolume(volume, 1)
 		}
-		require.Equal(t, test.expected, volume.VolumeFact, name)
+		require.Equal(t, test.expected, volume.VolumeSyncRecord, name)
 	}
 }
 
 func TestFenceIsNeededUntilTheLengthIsConfirmed(t *testing.T) {
 	situation := sealing.Situation{IsReachable: func(cluster.DiskID) bool { return true }, IsDraining: func(cluster.DiskID) bool { return false }}
-	open, exact := state.Copy{Open: true}, metadata.VolumeFact{Sealed: true, IsExact: true, FinalLength: 5}
+	open, exact := state.Shard{Open: true}, metadata.VolumeSyncRecord{Sealed: true, IsExact: true, FinalLength: 5}
 	for index, test := range []struct {
 		volume   state.Volume
 		expected sealing.Need
 	}{
-		{state.Volume{Copies: []state.Copy{open, open}}, sealing.NotNeeded},
-		{state.Volume{Copies: []state.Copy{open}}, sealing.NeededUnlessResolved},
-		{state.Volume{VolumeFact: metadata.VolumeFact{Sealed: true, Unanswered: 1}}, sealing.NeededUnlessResolved},
-		{state.Volume{VolumeFact: exact, Copies: []state.Copy{{Original: true, End: 4}}}, sealing.NeededOnce},
-		{state.Volume{VolumeFact: exact, Copies: []state.Copy{{Original: true, End: 5}}}, sealing.NotNeeded},
+		{state.Volume{Shards: []state.Shard{open, open}}, sealing.NotNeeded},
+		{state.Volume{Shards: []state.Shard{open}}, sealing.NeededUnlessResolved},
+		{state.Volume{VolumeSyncRecord: metadata.VolumeSyncRecord{Sealed: true, Unanswered: 1}}, sealing.NeededUnlessResolved},
+		{state.Volume{VolumeSyncRecord: exact, Shards: []state.Shard{{WriteReplica: true, End: 4}}}, sealing.NeededOnce},
+		{state.Volume{VolumeSyncRecord: exact, Shards: []state.Shard{{WriteReplica: true, End: 5}}}, sealing.NotNeeded},
 	} {
 		require.Equal(t, test.expected, sealing.AssessVolume(&test.volume, situation), "case %d", index)
 	}

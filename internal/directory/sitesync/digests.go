@@ -87,16 +87,16 @@ func readDigests(view state.View, start cluster.VolumeID) (digests []protocol.To
 
 func (s *Sender) resendTombstones(ctx context.Context, peer metadata.PeerIdentity, view state.View, volumes []cluster.VolumeID) error {
 	for len(volumes) > 0 {
-		request := metadata.PushFactsRequest{IsRepair: true}
+		request := metadata.SyncBatch{IsRepair: true}
 		for byteCount := 0; len(volumes) > 0 && byteCount < maxPushBytes; volumes = volumes[1:] {
 			tombstones, err := view.GetTombstones(volumes[0], 0)
 			if err != nil {
 				return err
 			}
 			set := metadata.TombstoneSet{Volume: volumes[0], Bitmap: metadata.EncodeBitmap(tombstones)}
-			request.Facts.Tombstones, byteCount = append(request.Facts.Tombstones, set), byteCount+len(set.Bitmap)
+			request.SyncRecords.Tombstones, byteCount = append(request.SyncRecords.Tombstones, set), byteCount+len(set.Bitmap)
 		}
-		if _, err := s.pushFactsTo(ctx, peer, request); err != nil {
+		if _, err := s.pushSyncRecordsTo(ctx, peer, request); err != nil {
 			return err
 		}
 	}

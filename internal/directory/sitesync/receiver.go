@@ -1,8 +1,8 @@
-// Package sitesync exchanges facts between the leaders of the two directories.
+// Package sitesync exchanges sync records between the leaders of the two directories.
 //
-// Each leader pushes its outbox, which holds the facts that arose in its site. A peer that has not imported this
+// Each leader pushes its outbox, which holds the sync records that arose in its site. A peer that has not imported this
 // site's state first gets a full scan, which begins after its incarnation is committed here. From then on its
-// predecessor is refused, so every acknowledged fact is in the scan or reaches the peer through the outbox.
+// predecessor is refused, so every acknowledged sync record is in the scan or reaches the peer through the outbox.
 //
 // Every request and response carries marks, against which its recipient checks its own history (package rollback).
 package sitesync
@@ -16,20 +16,20 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 )
 
-// ImportFacts serves protocol.PushFacts, and returns the facts that it committed. A request without new facts causes no commit.
-func ImportFacts(ctx context.Context, local *replicated.State, request metadata.PushFactsRequest) (response protocol.PushFactsResponse, added metadata.Facts, err error) {
-	isNews, err := local.GetMeta().CheckPeer(request.Sender)
+// ImportSyncRecords serves protocol.PushSyncRecords, and returns the sync records that it committed. A request without new sync records causes no commit.
+func ImportSyncRecords(ctx context.Context, local *replicated.State, request metadata.SyncBatch) (response protocol.PushSyncRecordsResponse, added metadata.SyncRecords, err error) {
+	isChanged, err := local.GetMeta().CheckPeer(request.Sender)
 	if err == nil {
 		err = local.CheckPeerMarks(ctx, request.Sender)
 	}
 	if err == nil {
-		err = state.ValidateTombstones(request.Facts.Tombstones)
+		err = state.ValidateTombstones(request.SyncRecords.Tombstones)
 	}
 	if err == nil && (request.IsRepair || request.Page != nil && local.GetMeta().Origin != 0) {
-		request.Facts, err = local.SelectNewFacts(request.Facts)
+		request.SyncRecords, err = local.SelectNewSyncRecords(request.SyncRecords)
 	}
-	if err == nil && (isNews || request.Page != nil || !request.Facts.IsEmpty()) {
-		if _, err = local.Propose(ctx, state.ImportFacts(request)); err == nil {
+	if err == nil && (isChanged || request.Page != nil || !request.SyncRecords.IsEmpty()) {
+		if _, err = local.Propose(ctx, state.ImportSyncRecords(request)); err == nil {
 			err = local.Group.AwaitAppliedQuorum(ctx)
 		}
 	}
@@ -37,5 +37,5 @@ func ImportFacts(ctx context.Context, local *replicated.State, request metadata.
 		return response, added, err
 	}
 	meta := local.GetMeta()
-	return protocol.PushFactsResponse{Receiver: meta.GetIdentity(), Imported: meta.Imported}, request.Facts, nil
+	return protocol.PushSyncRecordsResponse{Receiver: meta.GetIdentity(), Imported: meta.Imported}, request.SyncRecords, nil
 }

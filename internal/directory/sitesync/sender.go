@@ -36,7 +36,7 @@ const (
 	maxPageBytes = 512 << 10
 )
 
-// Sender pushes facts to the other site during one term of leadership.
+// Sender pushes sync records to the other site during one term of leadership.
 type Sender struct {
 	*Link
 	local  *replicated.State
@@ -84,11 +84,11 @@ func (s *Sender) Run(ctx context.Context) {
 
 // runSession serves one epoch of the peer until the first failure.
 func (s *Sender) runSession(ctx context.Context) error {
-	response, err := s.pushFacts(ctx, metadata.PushFactsRequest{})
+	response, err := s.pushSyncRecords(ctx, metadata.SyncBatch{})
 	if err != nil {
 		return err
 	}
-	if _, _, err := ImportFacts(ctx, s.local, metadata.PushFactsRequest{Sender: response.Receiver}); err != nil {
+	if _, _, err := ImportSyncRecords(ctx, s.local, metadata.SyncBatch{Sender: response.Receiver}); err != nil {
 		return fmt.Errorf("accept the other site's directory: %w", err)
 	}
 	peer := response.Receiver
@@ -108,34 +108,34 @@ func (s *Sender) runSession(ctx context.Context) error {
 	return group.Wait()
 }
 
-// pushFacts sets request.Sender and request.ClusterVersion.
-func (s *Sender) pushFacts(ctx context.Context, request metadata.PushFactsRequest) (protocol.PushFactsResponse, error) {
-	// The mirror of Meta may be older than the view from which the facts were read.
+// pushSyncRecords sets request.Sender and request.ClusterVersion.
+func (s *Sender) pushSyncRecords(ctx context.Context, request metadata.SyncBatch) (protocol.PushSyncRecordsResponse, error) {
+	// The mirror of Meta may be older than the view from which the sync records were read.
 	err := s.local.View(func(view state.View) error {
 		meta, err := view.GetMeta()
 		request.Sender, request.ClusterVersion = meta.GetIdentity(), meta.ClusterVersion
 		return err
 	})
 	if err != nil {
-		return protocol.PushFactsResponse{}, err
+		return protocol.PushSyncRecordsResponse{}, err
 	}
 	if mark := s.GetStatus().ConfirmedBy; mark.Incarnation == request.Sender.Peer {
 		request.Sender.Marks.Confirmed = max(request.Sender.Marks.Confirmed, mark.Version)
 	}
 	const approximateVolumeBytes, approximateSetBytes = 400, 16
-	byteCount := approximateVolumeBytes * len(request.Facts.Volumes)
-	for _, set := range request.Facts.Tombstones {
+	byteCount := approximateVolumeBytes * len(request.SyncRecords.Volumes)
+	for _, set := range request.SyncRecords.Tombstones {
 		byteCount += approximateSetBytes + len(set.Bitmap)
 	}
 	ctx, cancel := context.WithTimeout(ctx, baseTimeout+time.Duration(byteCount)*time.Second/minBytesPerSecond)
 	defer cancel()
-	return rpc.CallDirectory(ctx, s.peer, protocol.PushFacts, request)
+	return rpc.CallDirectory(ctx, s.peer, protocol.PushSyncRecords, request)
 }
 
-// pushFactsTo is pushFacts for a request that only the epoch of peer can confirm. A later one has not been checked
+// pushSyncRecordsTo is pushSyncRecords for a request that only the epoch of peer can confirm. A later one has not been checked
 // against the confirmations that were in transit.
-func (s *Sender) pushFactsTo(ctx context.Context, peer metadata.PeerIdentity, request metadata.PushFactsRequest) (protocol.PushFactsResponse, error) {
-	response, err := s.pushFacts(ctx, request)
+func (s *Sender) pushSyncRecordsTo(ctx context.Context, peer metadata.PeerIdentity, request metadata.SyncBatch) (protocol.PushSyncRecordsResponse, error) {
+	response, err := s.pushSyncRecords(ctx, request)
 	if err != nil {
 		return response, err
 	}
@@ -147,7 +147,7 @@ func (s *Sender) pushFactsTo(ctx context.Context, peer metadata.PeerIdentity, re
 
 // sendScan continues from the position that the peer has committed.
 func (s *Sender) sendScan(ctx context.Context, peer metadata.PeerIdentity, position metadata.ScanPosition) error {
-	// A deposed leader may lack facts that the peer's predecessor confirmed.
+	// A deposed leader may lack sync records that the peer's predecessor confirmed.
 	if err := s.local.Group.AwaitReadBarrier(ctx); err != nil {
 		return err
 	}
@@ -155,15 +155,15 @@ func (s *Sender) sendScan(ctx context.Context, peer metadata.PeerIdentity, posit
 	s.recordScan()
 	for !position.Complete {
 		page := metadata.ScanPage{Receiver: peer.Incarnation, Start: position}
-		var facts metadata.Facts
+		var syncRecords metadata.SyncRecords
 		err := s.local.View(func(view state.View) (err error) {
-			facts, page.End, err = view.ReadScanPage(position, maxPageBytes)
+			syncRecords, page.End, err = view.ReadScanPage(position, maxPageBytes)
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		response, err := s.pushFactsTo(ctx, peer, metadata.PushFactsRequest{Facts: facts, Page: &page})
+		response, err := s.pushSyncRecordsTo(ctx, peer, metadata.SyncBatch{SyncRecords: syncRecords, Page: &page})
 		if err != nil {
 			return err
 		}
@@ -185,10 +185,10 @@ type push struct {
 func (s *Sender) startPushes(ctx context.Context, group *errgroup.Group, peer metadata.PeerIdentity, pushes chan<- *push) error {
 	next := s.GetStatus().ConfirmedEnd
 	for sentAt := (time.Time{}); ctx.Err() == nil; {
-		var facts metadata.Facts
+		var syncRecords metadata.SyncRecords
 		if s.local.GetMeta().OutboxEnd > next {
 			err := s.local.View(func(view state.View) (err error) {
-				facts, next, err = view.ReadOutbox(next, maxPushBytes)
+				syncRecords, next, err = view.ReadOutbox(next, maxPushBytes)
 				return err
 			})
 			if err != nil {
@@ -201,7 +201,7 @@ func (s *Sender) startPushes(ctx context.Context, group *errgroup.Group, peer me
 		sentAt = time.Now()
 		started, startedAt := &push{end: next, done: make(chan struct{})}, sentAt
 		group.Go(func() error {
-			response, err := s.pushFactsTo(ctx, peer, metadata.PushFactsRequest{Facts: facts})
+			response, err := s.pushSyncRecordsTo(ctx, peer, metadata.SyncBatch{SyncRecords: syncRecords})
 			if err == nil {
 				started.roundTrip = time.Since(startedAt)
 				started.confirmedBy = metadata.Cursor{Incarnation: peer.Incarnation, Version: response.Receiver.Version}

@@ -30,7 +30,7 @@ func newDiskMachine(b *testing.B) *diskMachine {
 	key, peerKey := cluster.Key{}, cluster.Key{Site: cluster.SiteB}
 	m := &diskMachine{b: b, database: database, peer: metadata.PeerIdentity{Incarnation: peerKey.GetIncarnation(), Keys: []cluster.Key{peerKey}}}
 	m.applyCommand(state.Initialize{Key: key})
-	m.applyCommand(state.ImportFacts{Sender: m.peer, Page: &metadata.ScanPage{Receiver: key.GetIncarnation(), End: metadata.ScanPosition{Complete: true}}})
+	m.applyCommand(state.ImportSyncRecords{Sender: m.peer, Page: &metadata.ScanPage{Receiver: key.GetIncarnation(), End: metadata.ScanPosition{Complete: true}}})
 	return m
 }
 
@@ -68,31 +68,31 @@ func BenchmarkDelete(b *testing.B) {
 	b.ReportMetric(float64(m.writtenBytes)/float64(b.N*batchSize), "written-B/needle")
 }
 
-// BenchmarkImportVolumes imports batches of 1,000 sealed volumes, each with two copies among 1,500 stores.
+// BenchmarkImportVolumes imports batches of 1,000 sealed volumes, each with two shards among 1,500 stores.
 func BenchmarkImportVolumes(b *testing.B) {
 	const storeCount, batchSize = 1500, 1000
 	m, random := newDiskMachine(b), rand.New(rand.NewPCG(1, 1))
-	stores := make([]cluster.Original, storeCount)
+	stores := make([]cluster.WriteReplica, storeCount)
 	for index := range stores {
-		store := cluster.Original{Node: fmt.Sprint("node-", index), Disk: cluster.DiskID(random.Uint64()), Process: cluster.ProcessID(random.Uint64())}
+		store := cluster.WriteReplica{Node: fmt.Sprint("node-", index), Disk: cluster.DiskID(random.Uint64()), Process: cluster.ProcessID(random.Uint64())}
 		m.applyCommand(state.RegisterNode{Node: cluster.Node{Name: store.Node, Process: store.Process, Disks: []cluster.DiskID{store.Disk}}})
-		m.applyCommand(state.ReportCopies{Process: store.Process, Disk: store.Disk, CompletesInventory: true})
+		m.applyCommand(state.ReportShards{Process: store.Process, Disk: store.Disk, CompletesInventory: true})
 		stores[index] = store
 	}
 	var counter uint64
 	for b.Loop() {
-		facts := make([]metadata.VolumeFact, batchSize)
-		for index := range facts {
+		syncRecords := make([]metadata.VolumeSyncRecord, batchSize)
+		for index := range syncRecords {
 			counter++
 			volume := cluster.Volume{ID: cluster.NewVolumeID(m.peer.Incarnation, counter), Salt: random.Uint32()}
 			for slot := range 2 * cluster.ReplicasPerSite {
-				original := stores[random.IntN(storeCount)]
-				original.Copy = cluster.CopyID(random.Uint64())
-				volume.Originals[slot/2][slot%2] = original
+				writeReplica := stores[random.IntN(storeCount)]
+				writeReplica.Shard = cluster.ShardID(random.Uint64())
+				volume.WriteReplicas[slot/2][slot%2] = writeReplica
 			}
-			facts[index] = metadata.VolumeFact{Volume: volume, Sealed: true, FinalLength: cluster.Sequence(random.IntN(200_000))}
+			syncRecords[index] = metadata.VolumeSyncRecord{Volume: volume, Sealed: true, FinalLength: cluster.Sequence(random.IntN(200_000))}
 		}
-		m.applyCommand(state.ImportFacts{Sender: m.peer, Facts: metadata.Facts{Volumes: facts}})
+		m.applyCommand(state.ImportSyncRecords{Sender: m.peer, SyncRecords: metadata.SyncRecords{Volumes: syncRecords}})
 	}
 	require.NoError(b, m.database.Flush())
 	diskBytes, err := m.database.EstimateDiskUsage([]byte{0x01}, []byte{0xff})

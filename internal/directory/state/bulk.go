@@ -36,9 +36,9 @@ func (w BulkWriter) WriteVolume(volume *Volume) error {
 	return w.writeRecord(makeKey(prefixVolume, uint64(volume.Volume.ID)), volume)
 }
 
-// WriteDiskCopy writes an entry of the index by disk.
-func (w BulkWriter) WriteDiskCopy(volume cluster.VolumeID, stored Copy) error {
-	return w(makeCopyKey(prefixCopy, stored.Disk, volume, stored.ID), stored.getSummary().encodeValue())
+// WriteDiskShard writes an entry of the index by disk.
+func (w BulkWriter) WriteDiskShard(volume cluster.VolumeID, stored Shard) error {
+	return w(makeShardKey(prefixShard, stored.Disk, volume, stored.ID), stored.getSummary().encodeValue())
 }
 
 // WriteFeedEntry writes an entry of the route feed.

@@ -25,7 +25,7 @@ type Command interface {
 type Result struct {
 	// Rejection is an *errcode.Error if the command changed nothing because a precondition failed.
 	Rejection error
-	// OutboxEnd is Meta.OutboxEnd after the command. Its facts are confirmed once all earlier entries are.
+	// OutboxEnd is Meta.OutboxEnd after the command. Its sync records are confirmed once all earlier entries are.
 	OutboxEnd uint64
 	// Volume is the ID that CreateVolume issued.
 	Volume cluster.VolumeID
@@ -103,7 +103,7 @@ func ApplyCommand(batch *pebble.Batch, entry []byte) (Result, Changes, error) {
 	return t.result, t.changes, t.err
 }
 
-// ErrNotImported refuses what needs every acknowledged fact.
+// ErrNotImported refuses what needs every acknowledged sync record.
 var ErrNotImported = errcode.Errorf(errcode.Unavailable, "directory has not imported the other site's state yet")
 
 func newConflict(format string, arguments ...any) error {

@@ -23,23 +23,23 @@ func (v View) DigestTombstones(volume cluster.VolumeID) (_ protocol.TombstoneDig
 	return protocol.TombstoneDigest{Volume: volume, Digest: digest.Sum64()}, tombstones.GetCardinality(), err
 }
 
-// SelectNewFacts omits the volume facts and tombstones that the state has, so that a repeated import does not grow it.
-func (v View) SelectNewFacts(facts metadata.Facts) (metadata.Facts, error) {
-	selected := facts
+// SelectNewSyncRecords omits the volume sync records and tombstones that the state has, so that a repeated import does not grow it.
+func (v View) SelectNewSyncRecords(syncRecords metadata.SyncRecords) (metadata.SyncRecords, error) {
+	selected := syncRecords
 	selected.Volumes, selected.Tombstones = nil, nil
-	for _, fact := range facts.Volumes {
-		known, err := v.GetVolume(fact.Volume.ID)
+	for _, syncRecord := range syncRecords.Volumes {
+		known, err := v.GetVolume(syncRecord.Volume.ID)
 		if err != nil {
 			return selected, err
 		}
-		if known == nil || !reflect.DeepEqual(known.VolumeFact, fact) {
-			selected.Volumes = append(selected.Volumes, fact)
+		if known == nil || !reflect.DeepEqual(known.VolumeSyncRecord, syncRecord) {
+			selected.Volumes = append(selected.Volumes, syncRecord)
 		}
 	}
 	var known *roaring.Bitmap
-	for index, set := range facts.Tombstones {
+	for index, set := range syncRecords.Tombstones {
 		added, err := metadata.DecodeBitmap(set.Bitmap)
-		if err == nil && (index == 0 || set.Volume != facts.Tombstones[index-1].Volume) {
+		if err == nil && (index == 0 || set.Volume != syncRecords.Tombstones[index-1].Volume) {
 			known, err = v.GetTombstones(set.Volume, 0)
 		}
 		if err != nil {

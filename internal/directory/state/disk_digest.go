@@ -7,9 +7,9 @@ import (
 
 // DigestDisk scans the shards that are recorded on a disk.
 func (v View) DigestDisk(disk cluster.DiskID) (digest metadata.InventoryDigest, err error) {
-	err = v.ScanDiskCopies(disk, 0, func(key CopyKey, summary CopySummary) bool {
-		digest.AddCopy(metadata.CopyReport{
-			Info: cluster.CopyInfo{Volume: key.Volume, Copy: key.Copy},
+	err = v.ScanDiskShards(disk, 0, func(key DiskShardKey, summary ShardSummary) bool {
+		digest.AddShard(metadata.ShardReport{
+			Info: cluster.ShardInfo{Volume: key.Volume, Shard: key.Shard},
 			End:  summary.End, SizeBytes: summary.SizeBytes, Open: summary.Open, Damaged: summary.Damaged,
 		})
 		return true

@@ -14,8 +14,8 @@ type VoteForExpiry struct {
 func (c VoteForExpiry) applyTo(t *transaction) error {
 	volume, err := t.requireVolume(c.Volume)
 	if err == nil {
-		vote := metadata.VolumeFact{ExpiryVotes: 1 << t.meta.Incarnation.GetSite()}
-		t.editVolume(volume, volume.VolumeFact, func(volume *Volume) { volume.MergeFact(vote, t.nowUnix) })
+		vote := metadata.VolumeSyncRecord{ExpiryVotes: 1 << t.meta.Incarnation.GetSite()}
+		t.editVolume(volume, volume.VolumeSyncRecord, func(volume *Volume) { volume.MergeSyncRecord(vote, t.nowUnix) })
 	}
 	return err
 }

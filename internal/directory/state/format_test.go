@@ -23,10 +23,10 @@ var updateFormat = flag.Bool("update", false, "rewrite testdata/format.txt")
 
 var allCommands = []state.Command{
 	state.Initialize{}, state.RegisterNode{}, state.SetHealth{}, state.SetDraining{}, state.RemoveNode{},
-	state.ReportCopies{Copies: make([]metadata.CopyReport, 1), Lost: make([]state.CopyKey, 1)},
+	state.ReportShards{Shards: make([]metadata.ShardReport, 1), Lost: make([]state.DiskShardKey, 1)},
 	state.AcknowledgeRemovals{Orders: make([]metadata.ShardAddress, 1)}, state.CreateVolume{},
-	state.SealVolume{Fenced: make([]state.FencedCopy, 1)}, state.NewDeleteNeedles(make([]cluster.NeedleKey, 1)),
-	state.ImportFacts{Page: &metadata.ScanPage{}}, state.TrimOutbox{}, state.StartJob{}, state.CommitJob{}, state.AbortJob{}, state.TrimVolume{},
+	state.SealVolume{Fenced: make([]state.FencedShard, 1)}, state.NewDeleteNeedles(make([]cluster.NeedleKey, 1)),
+	state.ImportSyncRecords{Page: &metadata.ScanPage{}}, state.TrimOutbox{}, state.StartJob{}, state.CommitJob{}, state.AbortJob{}, state.TrimVolume{},
 }
 
 func diagnoseValue(value []byte) string {
@@ -49,8 +49,8 @@ func TestFormatIsPinned(t *testing.T) {
 	f.siteA.MustApply(newSeal(id, 10))
 	f.siteA.MustApply(f.startMove(id))
 	f.startMove(id)
-	fragment := cluster.CopyInfo{Volume: id, Copy: 99, Salt: 7, Form: cluster.DataFragment, Fragment: 1, Stripe: cluster.Stripe{ID: 9}}
-	f.restartStore(1, 11, metadata.CopyReport{Info: fragment, DroppedCount: 1, Damaged: true})
+	fragment := cluster.ShardInfo{Volume: id, Shard: 99, Salt: 7, Form: cluster.DataFragment, Fragment: 1, Stripe: cluster.Stripe{ID: 9}}
+	f.restartStore(1, 11, metadata.ShardReport{Info: fragment, DroppedCount: 1, Damaged: true})
 	f.siteA.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{{Volume: id, Sequence: 4}}))
 	iterator, err := f.siteA.Reader.NewIter(nil)
 	require.NoError(t, err)

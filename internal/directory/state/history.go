@@ -100,11 +100,11 @@ func (c MarkReplaced) applyTo(t *transaction) error {
 var ErrReplaced = errcode.Errorf(errcode.Unavailable, "this directory has been replaced by a newer one of its site, and never serves again; "+
 	"move data_dir aside to join the newer one")
 
-// MergeBranch adds the keys and facts of a member whose history the group has abandoned, and sends them to the other
+// MergeBranch adds the keys and sync records of a member whose history the group has abandoned, and sends them to the other
 // site, which may have been rebuilt without them.
 type MergeBranch struct {
-	Branch metadata.PeerIdentity `cbor:"Branch"`
-	Facts  metadata.Facts        `cbor:"Facts"`
+	Branch      metadata.PeerIdentity `cbor:"Branch"`
+	SyncRecords metadata.SyncRecords  `cbor:"Facts"`
 }
 
 func (c MergeBranch) applyTo(t *transaction) error {
@@ -113,11 +113,11 @@ func (c MergeBranch) applyTo(t *transaction) error {
 		t.setPeer(c.Branch.Peer, c.Branch.PeerOrigin)
 	}
 	t.addKeys(c.Branch.Keys)
-	merged := metadata.Facts{Tombstones: c.Facts.Tombstones}
-	for _, fact := range c.Facts.Volumes {
-		if t.findReissuedVolume(fact) == nil {
-			t.mergeVolumeFact(fact)
-			merged.Volumes = append(merged.Volumes, fact)
+	merged := metadata.SyncRecords{Tombstones: c.SyncRecords.Tombstones}
+	for _, syncRecord := range c.SyncRecords.Volumes {
+		if t.findReissuedVolume(syncRecord) == nil {
+			t.mergeVolumeSyncRecord(syncRecord)
+			merged.Volumes = append(merged.Volumes, syncRecord)
 		}
 	}
 	for _, set := range merged.Tombstones {

@@ -7,14 +7,14 @@
 //	n name                Node
 //	d disk                Disk
 //	v volume              Volume
-//	a volume              empty: the volume is unsealed, has a job, or lacks its nominal copies
-//	c disk volume copy    end (4) | size (8) | flags (1): the copies by disk
+//	a volume              empty: the volume is unsealed, has a job, or lacks its nominal shards
+//	c disk volume shard    end (4) | size (8) | flags (1): the shards by disk
 //	f version             FeedEntry: the latest route of a volume or record of a node
 //	t volume version time Roaring bitmap: tombstones
 //	e version             version (8): the last one before the epoch that starts at the key's version
-//	o sequence            metadata.Facts that the other site has not confirmed
-//	r disk volume copy    only in cluster version 1: a removal order that is not acknowledged
-//	x copy                only in cluster version 1: the copy is retired
+//	o sequence            metadata.SyncRecords that the other site has not confirmed
+//	r disk volume shard    only in cluster version 1: a removal order that is not acknowledged
+//	x shard                only in cluster version 1: the shard is retired
 package state
 
 import (
@@ -25,18 +25,18 @@ import (
 )
 
 const (
-	prefixMeta      = 'm'
-	prefixNode      = 'n'
-	prefixDisk      = 'd'
-	prefixVolume    = 'v'
-	prefixAttention = 'a'
-	prefixCopy      = 'c'
-	prefixFeed      = 'f'
-	prefixTombstone = 't'
-	prefixEpoch     = 'e'
-	prefixOutbox    = 'o'
-	prefixRemoval   = 'r'
-	prefixRetired   = 'x'
+	prefixMeta        = 'm'
+	prefixNode        = 'n'
+	prefixDisk        = 'd'
+	prefixVolume      = 'v'
+	prefixPendingWork = 'a'
+	prefixShard       = 'c'
+	prefixFeed        = 'f'
+	prefixTombstone   = 't'
+	prefixEpoch       = 'e'
+	prefixOutbox      = 'o'
+	prefixRemoval     = 'r'
+	prefixRetired     = 'x'
 )
 
 func makeKey(prefix byte, parts ...uint64) []byte {
@@ -49,7 +49,7 @@ func makeKey(prefix byte, parts ...uint64) []byte {
 
 func makeNodeKey(name string) []byte { return append([]byte{prefixNode}, name...) }
 
-func makeCopyKey(prefix byte, disk cluster.DiskID, volume cluster.VolumeID, id cluster.CopyID) []byte {
+func makeShardKey(prefix byte, disk cluster.DiskID, volume cluster.VolumeID, id cluster.ShardID) []byte {
 	return makeKey(prefix, uint64(disk), uint64(volume), uint64(id))
 }
 

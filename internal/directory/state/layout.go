@@ -34,18 +34,18 @@ func (v *Volume) GetClass() Class {
 	return Replicated
 }
 
-// IsComplete reports whether a copy counts for the volume's redundancy. It may omit missing needles.
-func (v *Volume) IsComplete(stored Copy) bool {
+// IsComplete reports whether a shard counts for the volume's redundancy. It may omit missing needles.
+func (v *Volume) IsComplete(stored Shard) bool {
 	return !stored.Retired && stored.IsCompleteTo(v.FinalLength)
 }
 
-// IsCompleteTo reports whether a copy is undamaged and covers its part of a volume of the given length.
-func (c Copy) IsCompleteTo(length cluster.Sequence) bool {
+// IsCompleteTo reports whether a shard is undamaged and covers its part of a volume of the given length.
+func (c Shard) IsCompleteTo(length cluster.Sequence) bool {
 	return !c.Damaged && (c.Open || c.GetVolumeLength() >= length)
 }
 
 // GetVolumeLength returns the length of the replica, or of the fragment's stripe.
-func (c Copy) GetVolumeLength() cluster.Sequence {
+func (c Shard) GetVolumeLength() cluster.Sequence {
 	if c.Stripe != nil {
 		return c.Stripe.Bounds[cluster.DataFragments]
 	}
@@ -53,7 +53,7 @@ func (c Copy) GetVolumeLength() cluster.Sequence {
 }
 
 // GetRange returns the sequence numbers that the shard stores as records. The range of a parity fragment is empty.
-func (c Copy) GetRange() (start, end cluster.Sequence) {
+func (c Shard) GetRange() (start, end cluster.Sequence) {
 	switch {
 	case c.Stripe == nil:
 		return 0, c.End
@@ -66,20 +66,20 @@ func (c Copy) GetRange() (start, end cluster.Sequence) {
 // MayBeLonger reports whether a silent write replica or an unreadable file may hold acknowledged needles beyond the
 // volume's provisional length.
 func (v *Volume) MayBeLonger() bool {
-	hasUnreadTail := slices.ContainsFunc(v.Copies, func(stored Copy) bool { return stored.HasUnreadTail })
+	hasUnreadTail := slices.ContainsFunc(v.Shards, func(stored Shard) bool { return stored.HasUnreadTail })
 	return v.Sealed && !v.IsExact && (v.Unanswered != 0 || hasUnreadTail && !v.AcceptedLoss.ToBitmap().Contains(uint32(v.FinalLength)))
 }
 
 // IsBlank reports whether no content of the shard is known. Its file may not exist, or may not open.
-func (c Copy) IsBlank() bool { return !c.Open && c.Stripe == nil && c.End == 0 && c.SizeBytes == 0 }
+func (c Shard) IsBlank() bool { return !c.Open && c.Stripe == nil && c.End == 0 && c.SizeBytes == 0 }
 
 // FindStripe returns the stripe that serves the volume, or nil if replicas do. A layout that covers the
 // volume's length wins, and then the later generation.
 func (v *Volume) FindStripe() *cluster.Stripe {
-	var best *Copy
+	var best *Shard
 	bestIsComplete := false
-	for index := range v.Copies {
-		candidate := &v.Copies[index]
+	for index := range v.Shards {
+		candidate := &v.Shards[index]
 		isComplete := candidate.IsCompleteTo(v.FinalLength)
 		if candidate.Stripe != nil {
 			isComplete = v.countFragments(candidate.Stripe.ID) >= cluster.DataFragments
@@ -97,7 +97,7 @@ func (v *Volume) FindStripe() *cluster.Stripe {
 // countFragments returns the number of distinct complete fragments of a stripe.
 func (v *Volume) countFragments(stripe cluster.JobID) int {
 	var present uint
-	for _, stored := range v.Copies {
+	for _, stored := range v.Shards {
 		if stored.Stripe != nil && stored.Stripe.ID == stripe && stored.IsCompleteTo(v.FinalLength) {
 			present |= 1 << stored.Fragment
 		}
@@ -105,22 +105,22 @@ func (v *Volume) countFragments(stripe cluster.JobID) int {
 	return bits.OnesCount(present)
 }
 
-// IsInLayout reports whether a copy belongs to stripe or, if that is nil, is a replica.
-func (c Copy) IsInLayout(stripe *cluster.Stripe) bool {
+// IsInLayout reports whether a shard belongs to stripe or, if that is nil, is a replica.
+func (c Shard) IsInLayout(stripe *cluster.Stripe) bool {
 	if stripe == nil || c.Stripe == nil {
 		return stripe == nil && c.Stripe == nil
 	}
 	return c.Stripe.ID == stripe.ID
 }
 
-// GetRoute returns the volume's route. Complete copies take precedence, but the others still hold most needles.
+// GetRoute returns the volume's route. Complete shards take precedence, but the others still hold most needles.
 func (v *Volume) GetRoute() cluster.Route {
 	route := cluster.Route{Volume: v.Volume.ID, Stripe: v.FindStripe()}
 	if route.Stripe != nil {
 		route.Disks = make([]cluster.DiskID, cluster.StripeFragments)
 	}
 	for _, isComplete := range []bool{true, false} {
-		for _, stored := range v.Copies {
+		for _, stored := range v.Shards {
 			switch {
 			case stored.Retired || !stored.IsInLayout(route.Stripe) || v.IsComplete(stored) != isComplete:
 			case route.Stripe == nil && !slices.Contains(route.Disks, stored.Disk):
@@ -133,17 +133,17 @@ func (v *Volume) GetRoute() cluster.Route {
 	return route
 }
 
-// needsAttention reports whether the record alone shows that the leader has work to do or to watch.
-func (v *Volume) needsAttention() bool {
+// needsPendingWork reports whether the record alone shows that the leader has work to do or to watch.
+func (v *Volume) needsPendingWork() bool {
 	if !v.IsLengthConfirmed() || v.MissingCount > 0 || v.ViolatesRackSpread || v.Job != nil ||
-		slices.ContainsFunc(v.Copies, func(c Copy) bool { return c.Open || !v.IsComplete(c) }) {
+		slices.ContainsFunc(v.Shards, func(c Shard) bool { return c.Open || !v.IsComplete(c) }) {
 		return true
 	}
 	if v.Empty {
-		return len(v.Copies) > 0
+		return len(v.Shards) > 0
 	}
 	if stripe := v.FindStripe(); stripe != nil {
-		return len(v.Copies) != cluster.StripeFragments || v.countFragments(stripe.ID) != cluster.StripeFragments
+		return len(v.Shards) != cluster.StripeFragments || v.countFragments(stripe.ID) != cluster.StripeFragments
 	}
-	return len(v.Copies) != cluster.ReplicasPerSite || v.Copies[0].Stripe != nil || v.Copies[1].Stripe != nil
+	return len(v.Shards) != cluster.ReplicasPerSite || v.Shards[0].Stripe != nil || v.Shards[1].Stripe != nil
 }

@@ -25,7 +25,7 @@ func (c SetReservation) applyTo(t *transaction) error {
 // IsReserved reports whether an operator has permission to stop the node.
 func (n Node) IsReserved(now time.Time) bool { return now.Unix() < n.ReservedUntilUnix }
 
-// SetDiskDraining starts or stops moving a disk's copies away.
+// SetDiskDraining starts or stops moving a disk's shards away.
 type SetDiskDraining struct {
 	Disk     cluster.DiskID `cbor:"Disk"`
 	Draining bool           `cbor:"Draining"`
@@ -39,7 +39,7 @@ func (c SetDiskDraining) applyTo(t *transaction) error {
 	return nil
 }
 
-// AbandonDisk gives up a disk that its node no longer reports. Its copies are rebuilt without delay.
+// AbandonDisk gives up a disk that its node no longer reports. Its shards are rebuilt without delay.
 type AbandonDisk struct {
 	Disk cluster.DiskID `cbor:"Disk"`
 }

@@ -109,7 +109,7 @@ func (t *transaction) attachDisk(id cluster.DiskID, name string, claimedID clust
 	}
 }
 
-// SetHealth records the detector's verdicts.
+// SetHealth records the detector's health statuses.
 type SetHealth struct {
 	Nodes map[string]cluster.Health         `cbor:"Nodes"`
 	Disks map[cluster.DiskID]cluster.Health `cbor:"Disks"`
@@ -150,7 +150,7 @@ func (t *transaction) listImpairedDisks(node *Node) (impaired []cluster.DiskID) 
 	return impaired
 }
 
-// SetDraining starts or stops moving a node's copies away.
+// SetDraining starts or stops moving a node's shards away.
 type SetDraining struct {
 	Node     string `cbor:"Node"`
 	Draining bool   `cbor:"Draining"`
@@ -166,7 +166,7 @@ func (c SetDraining) applyTo(t *transaction) error {
 	return nil
 }
 
-// RemoveNode removes a node that is drained or dead. Its remaining copies are rebuilt elsewhere without delay.
+// RemoveNode removes a node that is drained or dead. Its remaining shards are rebuilt elsewhere without delay.
 type RemoveNode struct {
 	Node string `cbor:"Node"`
 	// IsSilent substitutes for the health Down, which the detector does not assign during a mass failure.
@@ -181,14 +181,14 @@ func (c RemoveNode) applyTo(t *transaction) error {
 	if err != nil {
 		return err
 	}
-	var copyCount int64
+	var shardCount int64
 	for _, id := range node.Node.Disks {
 		if disk := t.getDisk(id); disk != nil {
-			copyCount += disk.CopyCount
+			shardCount += disk.ShardCount
 		}
 	}
-	if copyCount > 0 && node.Health != cluster.Down && !c.IsSilent {
-		return newConflict("node %q is %s and holds %d copies: drain it first", c.Node, node.Health, copyCount)
+	if shardCount > 0 && node.Health != cluster.Down && !c.IsSilent {
+		return newConflict("node %q is %s and holds %d copies: drain it first", c.Node, node.Health, shardCount)
 	}
 	t.abandonDetachedDisks(c.Node)
 	for _, id := range node.Node.Disks {

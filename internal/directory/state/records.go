@@ -44,7 +44,7 @@ type Meta struct {
 	VolumeCounts [ClassCount]int64 `cbor:"VolumeCounts"`
 }
 
-// IsImported reports whether the directory holds every fact that either site has acknowledged.
+// IsImported reports whether the directory holds every sync record that either site has acknowledged.
 func (m Meta) IsImported() bool { return m.Imported.Complete }
 
 // FindKey returns the key of an incarnation.
@@ -76,14 +76,14 @@ type Node struct {
 	metadata.NodeRecord
 	// PreviousProcess is the process that Node.Process replaced.
 	PreviousProcess cluster.ProcessID `cbor:"PreviousProcess"`
-	// Draining nodes take no new copies, and their copies are moved away.
+	// Draining nodes take no new shards, and their shards are moved away.
 	Draining    bool   `cbor:"Draining"`
 	FeedVersion uint64 `cbor:"FeedVersion"`
 	// ReservedUntilUnix is when the permission to stop the node expires. A restart of the node clears it.
 	ReservedUntilUnix int64 `cbor:"ReservedUntilUnix,omitempty" since:"2"`
 }
 
-// Weights of an open original in Disk.OpenWeight.
+// Weights of an open write replica in Disk.OpenWeight.
 const (
 	SpareWeight  = 1
 	ActiveWeight = 4
@@ -100,8 +100,8 @@ type Disk struct {
 	// InventoryProcess is the store process whose inventory of the disk is committed.
 	InventoryProcess cluster.ProcessID `cbor:"InventoryProcess"`
 	Health           cluster.Health    `cbor:"Health"`
-	// The totals cover the copies in volume records.
-	CopyCount   int64 `cbor:"CopyCount"`
+	// The totals cover the shards in volume records.
+	ShardCount  int64 `cbor:"CopyCount"`
 	StoredBytes int64 `cbor:"StoredBytes"`
 	OpenWeight  int64 `cbor:"OpenWeight"`
 	// ClaimedID is the ID in the disk's identity file, if another disk had registered it first. That one lists the
@@ -109,25 +109,25 @@ type Disk struct {
 	ClaimedID cluster.DiskID   `cbor:"ClaimedID,omitempty" since:"2"`
 	Claims    []cluster.DiskID `cbor:"Claims,omitempty" since:"2"`
 	Draining  bool             `cbor:"Draining,omitempty" since:"2"`
-	// HashSum is the sum of metadata.HashCopy over the recorded shards. It is kept from the first inventory that sets HasHashSum.
+	// HashSum is the sum of metadata.HashShard over the recorded shards. It is kept from the first inventory that sets HasHashSum.
 	HashSum    uint64 `cbor:"HashSum,omitempty" since:"2"`
 	HasHashSum bool   `cbor:"HasHashSum,omitempty" since:"2"`
 }
 
 // Volume is what a site knows about a volume and stores of it.
 type Volume struct {
-	metadata.VolumeFact
+	metadata.VolumeSyncRecord
 	// Revision rises with each change. Decisions that are made outside the state machine name it.
 	Revision   uint64 `cbor:"Revision"`
 	SealedUnix int64  `cbor:"SealedUnix,omitempty"`
-	// Generation is the highest that any copy has had.
+	// Generation is the highest that any shard has had.
 	Generation uint32 `cbor:"Generation,omitempty"`
-	// Copies lists the copies that exist as far as the directory knows, including those on nodes that are down.
-	Copies []Copy `cbor:"Copies,omitempty"`
-	// Empty is set once every needle is deleted, so that the volume needs no copies.
+	// Shards lists the shards that exist as far as the directory knows, including those on nodes that are down.
+	Shards []Shard `cbor:"Copies,omitempty"`
+	// Empty is set once every needle is deleted, so that the volume needs no shards.
 	Empty bool `cbor:"Empty,omitempty"`
 	Job   *Job `cbor:"Job,omitempty"`
-	// GarbageSinceUnix is when a copy was first seen to hold a deleted needle, or zero.
+	// GarbageSinceUnix is when a shard was first seen to hold a deleted needle, or zero.
 	GarbageSinceUnix int64  `cbor:"GarbageSinceUnix,omitempty"`
 	FeedVersion      uint64 `cbor:"FeedVersion"`
 	// MissingCount is the number of missing needles that raise an alarm.
@@ -144,18 +144,18 @@ type Volume struct {
 	Garbage metadata.GarbageMeasurement `cbor:"Garbage,omitzero" since:"2"`
 }
 
-// Copy is a replica or fragment. Its fields are those of metadata.CopyReport.
-type Copy struct {
-	ID           cluster.CopyID   `cbor:"ID"`
+// Shard is a replica or fragment. Its fields are those of metadata.ShardReport.
+type Shard struct {
+	ID           cluster.ShardID  `cbor:"ID"`
 	Disk         cluster.DiskID   `cbor:"Disk"`
-	Original     bool             `cbor:"Original,omitempty"`
+	WriteReplica bool             `cbor:"Original,omitempty"`
 	Generation   uint32           `cbor:"Generation,omitempty"`
 	Fragment     uint8            `cbor:"Fragment,omitempty"`
 	Stripe       *cluster.Stripe  `cbor:"Stripe,omitempty"`
 	End          cluster.Sequence `cbor:"End,omitempty"`
 	SizeBytes    int64            `cbor:"SizeBytes,omitempty"`
 	DroppedCount uint32           `cbor:"DroppedCount,omitempty"`
-	// Open means that the original was not reported closed, so that its length is unknown.
+	// Open means that the write replica was not reported closed, so that its length is unknown.
 	Open          bool               `cbor:"Open,omitempty"`
 	Damaged       bool               `cbor:"Damaged,omitempty"`
 	Omitted       metadata.NeedleSet `cbor:"Omitted,omitzero" since:"2"`
@@ -164,16 +164,16 @@ type Copy struct {
 	Retired bool `cbor:"Retired,omitempty" since:"2"`
 }
 
-// Job is the committed intent to build copies.
+// Job is the committed intent to build shards.
 type Job struct {
 	ID          cluster.JobID        `cbor:"ID"`
 	Kind        metadata.JobKind     `cbor:"Kind"`
 	Generation  uint32               `cbor:"Generation"`
 	NeedleCount cluster.Sequence     `cbor:"NeedleCount"`
 	Targets     []metadata.JobTarget `cbor:"Targets"`
-	// Replaces lists the copies that are retired when the job commits.
-	Replaces []cluster.CopyID `cbor:"Replaces"`
-	// Compacts is set if no copy that remains holds a needle that was deleted before the job started.
+	// Replaces lists the shards that are retired when the job commits.
+	Replaces []cluster.ShardID `cbor:"Replaces"`
+	// Compacts is set if no shard that remains holds a needle that was deleted before the job started.
 	Compacts    bool  `cbor:"Compacts"`
 	StartedUnix int64 `cbor:"StartedUnix"`
 	// TrashSinceUnix, unless zero, is the time from which the job keeps deleted needles.
@@ -186,16 +186,16 @@ type FeedEntry struct {
 	Route *cluster.Route       `cbor:"Route,omitempty"`
 }
 
-// CopyKey identifies a copy on a given disk.
-type CopyKey struct {
+// DiskShardKey identifies a shard on a given disk.
+type DiskShardKey struct {
 	Volume cluster.VolumeID `cbor:"Volume"`
-	Copy   cluster.CopyID   `cbor:"Copy"`
+	Shard  cluster.ShardID  `cbor:"Copy"`
 }
 
-func newCopy(report metadata.CopyReport) Copy {
+func newShard(report metadata.ShardReport) Shard {
 	info := report.Info
-	result := Copy{
-		ID: info.Copy, Disk: report.Disk, Original: info.Original, Generation: info.Generation,
+	result := Shard{
+		ID: info.Shard, Disk: report.Disk, WriteReplica: info.WriteReplica, Generation: info.Generation,
 		DroppedCount: report.DroppedCount, Open: report.Open, Damaged: report.Damaged, Omitted: report.Omitted, HasUnreadTail: report.HasUnreadTail,
 	}
 	if !report.Open {
@@ -207,10 +207,10 @@ func newCopy(report metadata.CopyReport) Copy {
 	return result
 }
 
-// GetReport converts one of the volume's copies to its wire form.
-func (v *Volume) GetReport(stored Copy) metadata.CopyReport {
-	info := cluster.CopyInfo{
-		Volume: v.Volume.ID, Copy: stored.ID, Salt: v.Volume.Salt, Original: stored.Original, Generation: stored.Generation,
+// GetReport converts one of the volume's shards to its wire form.
+func (v *Volume) GetReport(stored Shard) metadata.ShardReport {
+	info := cluster.ShardInfo{
+		Volume: v.Volume.ID, Shard: stored.ID, Salt: v.Volume.Salt, WriteReplica: stored.WriteReplica, Generation: stored.Generation,
 	}
 	if stored.Stripe != nil {
 		info.Form, info.Fragment, info.Stripe = cluster.DataFragment, stored.Fragment, *stored.Stripe
@@ -218,17 +218,17 @@ func (v *Volume) GetReport(stored Copy) metadata.CopyReport {
 			info.Form = cluster.ParityFragment
 		}
 	}
-	return metadata.CopyReport{
+	return metadata.ShardReport{
 		Info: info, Disk: stored.Disk, End: stored.End, SizeBytes: stored.SizeBytes,
 		DroppedCount: stored.DroppedCount, Open: stored.Open, Damaged: stored.Damaged, Omitted: stored.Omitted, HasUnreadTail: stored.HasUnreadTail,
 	}
 }
 
-// FindCopy returns the first copy with the given ID, or nil.
-func (v *Volume) FindCopy(id cluster.CopyID) *Copy {
-	for index := range v.Copies {
-		if v.Copies[index].ID == id {
-			return &v.Copies[index]
+// FindShardByID returns the first shard with the given ID, or nil.
+func (v *Volume) FindShardByID(id cluster.ShardID) *Shard {
+	for index := range v.Shards {
+		if v.Shards[index].ID == id {
+			return &v.Shards[index]
 		}
 	}
 	return nil

@@ -17,7 +17,7 @@ var CommandTypes = map[string]reflect.Type{
 	"CreateVolume":        reflect.TypeFor[CreateVolume](),
 	"DeleteNeedles":       reflect.TypeFor[DeleteNeedles](),
 	"HashRange":           reflect.TypeFor[HashRange](),
-	"ImportFacts":         reflect.TypeFor[ImportFacts](),
+	"ImportFacts":         reflect.TypeFor[ImportSyncRecords](),
 	"Initialize":          reflect.TypeFor[Initialize](),
 	"MarkReplaced":        reflect.TypeFor[MarkReplaced](),
 	"MergeBranch":         reflect.TypeFor[MergeBranch](),
@@ -26,7 +26,7 @@ var CommandTypes = map[string]reflect.Type{
 	"RegisterNode":        reflect.TypeFor[RegisterNode](),
 	"Reincarnate":         reflect.TypeFor[Reincarnate](),
 	"RemoveNode":          reflect.TypeFor[RemoveNode](),
-	"ReportCopies":        reflect.TypeFor[ReportCopies](),
+	"ReportCopies":        reflect.TypeFor[ReportShards](),
 	"ReviseVolume":        reflect.TypeFor[ReviseVolume](),
 	"SealVolume":          reflect.TypeFor[SealVolume](),
 	"SetDiskDraining":     reflect.TypeFor[SetDiskDraining](),
@@ -46,7 +46,7 @@ var RecordTypes = map[string]reflect.Type{
 	"FeedEntry":   reflect.TypeFor[FeedEntry](),
 	"Meta":        reflect.TypeFor[Meta](),
 	"Node":        reflect.TypeFor[Node](),
-	"OutboxEntry": reflect.TypeFor[metadata.Facts](),
+	"OutboxEntry": reflect.TypeFor[metadata.SyncRecords](),
 	"Volume":      reflect.TypeFor[Volume](),
 }
 

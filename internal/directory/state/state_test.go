@@ -17,7 +17,7 @@ import (
 type fixture struct {
 	*testing.T
 	siteA, siteB *statetest.Machine
-	copyCount    cluster.CopyID
+	shardCount   cluster.ShardID
 }
 
 var storeNames = []string{"", "one", "two", "three"}
@@ -35,49 +35,49 @@ func newFixture(t *testing.T) *fixture {
 // createVolume places a volume on stores one and two of each site.
 func (f *fixture) createVolume() cluster.VolumeID {
 	volume := cluster.Volume{Salt: 7}
-	for site := range volume.Originals {
-		for index := range volume.Originals[site] {
-			f.copyCount++
-			volume.Originals[site][index] = cluster.Original{Copy: f.copyCount, Disk: cluster.DiskID(index + 1), Process: cluster.ProcessID(index + 1)}
+	for site := range volume.WriteReplicas {
+		for index := range volume.WriteReplicas[site] {
+			f.shardCount++
+			volume.WriteReplicas[site][index] = cluster.WriteReplica{Shard: f.shardCount, Disk: cluster.DiskID(index + 1), Process: cluster.ProcessID(index + 1)}
 		}
 	}
 	return f.siteA.MustApply(state.CreateVolume{Volume: volume}).Volume
 }
 
-func (f *fixture) closeOriginals(id cluster.VolumeID) (reports []metadata.CopyReport) {
+func (f *fixture) closeWriteReplicas(id cluster.VolumeID) (reports []metadata.ShardReport) {
 	volume := f.siteA.MustGetVolume(id)
-	for _, stored := range volume.Copies {
+	for _, stored := range volume.Shards {
 		report := volume.GetReport(stored)
 		report.Open, report.End, report.SizeBytes = false, 10, 1000
-		f.siteA.MustApply(state.ReportCopies{Process: cluster.ProcessID(stored.Disk), Disk: stored.Disk, Copies: []metadata.CopyReport{report}})
+		f.siteA.MustApply(state.ReportShards{Process: cluster.ProcessID(stored.Disk), Disk: stored.Disk, Shards: []metadata.ShardReport{report}})
 		reports = append(reports, report)
 	}
 	return reports
 }
 
-// startMove starts a job that replaces the copy on store one by one on store three, and returns its commit.
+// startMove starts a job that replaces the shard on store one by one on store three, and returns its commit.
 func (f *fixture) startMove(id cluster.VolumeID) state.CommitJob {
 	volume := f.siteA.MustGetVolume(id)
-	f.copyCount++
+	f.shardCount++
 	job := state.Job{
-		ID: cluster.JobID(f.copyCount), Generation: 1, NeedleCount: 10,
-		Targets: []metadata.JobTarget{{Process: 3, Disk: 3, Copy: f.copyCount}}, Replaces: []cluster.CopyID{volume.Copies[0].ID},
+		ID: cluster.JobID(f.shardCount), Generation: 1, NeedleCount: 10,
+		Targets: []metadata.JobTarget{{Process: 3, Disk: 3, Shard: f.shardCount}}, Replaces: []cluster.ShardID{volume.Shards[0].ID},
 	}
 	f.siteA.MustApply(state.StartJob{Volume: id, Revision: volume.Revision, Job: job})
-	info := cluster.CopyInfo{Volume: id, Copy: f.copyCount, Salt: 7, Generation: 1}
-	return state.CommitJob{Volume: id, Job: job.ID, Copies: []metadata.CopyReport{{Info: info, Disk: 3, End: 10, SizeBytes: 900}}}
+	info := cluster.ShardInfo{Volume: id, Shard: f.shardCount, Salt: 7, Generation: 1}
+	return state.CommitJob{Volume: id, Job: job.ID, Shards: []metadata.ShardReport{{Info: info, Disk: 3, End: 10, SizeBytes: 900}}}
 }
 
-func (f *fixture) restartStore(index int, process cluster.ProcessID, inventory ...metadata.CopyReport) {
+func (f *fixture) restartStore(index int, process cluster.ProcessID, inventory ...metadata.ShardReport) {
 	disk := cluster.DiskID(index)
 	f.siteA.MustApply(state.RegisterNode{Node: cluster.Node{Name: storeNames[index], Process: process, Disks: []cluster.DiskID{disk}}})
 	changed, lost, err := f.siteA.DiffInventory(disk, inventory, 0)
 	require.NoError(f, err)
-	f.siteA.MustApply(state.ReportCopies{Process: process, Disk: disk, Copies: changed, Lost: lost, CompletesInventory: true})
+	f.siteA.MustApply(state.ReportShards{Process: process, Disk: disk, Shards: changed, Lost: lost, CompletesInventory: true})
 }
 
 func (f *fixture) listRetiredDisks(id cluster.VolumeID) (disks []cluster.DiskID) {
-	for _, stored := range f.siteA.MustGetVolume(id).Copies {
+	for _, stored := range f.siteA.MustGetVolume(id).Shards {
 		if stored.Retired {
 			disks = append(disks, stored.Disk)
 		}
@@ -113,16 +113,16 @@ func TestExactLengthsMergeByMinimumWithoutEcho(t *testing.T) {
 	}
 }
 
-func TestJobRetiresCopiesOnlyWhenItCommits(t *testing.T) {
+func TestJobRetiresShardsOnlyWhenItCommits(t *testing.T) {
 	f := newFixture(t)
 	id := f.createVolume()
-	originals := f.closeOriginals(id)
+	writeReplicas := f.closeWriteReplicas(id)
 	f.siteA.MustApply(newSeal(id, 10))
 	commit := f.startMove(id)
 	require.Empty(t, f.listRetiredDisks(id))
 
-	short := state.CommitJob{Volume: id, Job: commit.Job, Copies: []metadata.CopyReport{commit.Copies[0]}}
-	short.Copies[0].End = 9
+	short := state.CommitJob{Volume: id, Job: commit.Job, Shards: []metadata.ShardReport{commit.Shards[0]}}
+	short.Shards[0].End = 9
 	requireConflict(t, f.siteA.Apply(short))
 	requireConflict(t, f.siteA.Apply(state.CommitJob{Volume: id, Job: commit.Job}))
 	f.siteA.MustApply(commit)
@@ -130,10 +130,10 @@ func TestJobRetiresCopiesOnlyWhenItCommits(t *testing.T) {
 	require.Equal(t, []cluster.DiskID{2, 3}, f.getRouteDisks(id))
 	require.Equal(t, []cluster.DiskID{1}, f.listRetiredDisks(id))
 
-	removed := state.UpdateShard{Volume: id, Shard: state.ShardKey{Copy: originals[0].Info.Copy, Disk: 1}, Process: 1, IsRemoved: true}
+	removed := state.UpdateShard{Volume: id, Shard: state.ShardKey{Shard: writeReplicas[0].Info.Shard, Disk: 1}, Process: 1, IsRemoved: true}
 	f.siteA.MustApply(removed)
-	require.Len(t, f.siteA.MustGetVolume(id).Copies, 2)
-	f.restartStore(1, 11, originals[0]) // the disk was rolled back
+	require.Len(t, f.siteA.MustGetVolume(id).Shards, 2)
+	f.restartStore(1, 11, writeReplicas[0]) // the disk was rolled back
 	requireConflict(t, f.siteA.Apply(removed))
 	require.Equal(t, []cluster.DiskID{2, 3, 1}, f.getRouteDisks(id))
 }
@@ -143,7 +143,7 @@ func TestLongerShardRaisesAProvisionalLengthInBothSites(t *testing.T) {
 	id := f.createVolume()
 	f.siteA.MustApply(state.SealVolume{Volume: id, FinalLength: new(cluster.Sequence)})
 	f.siteA.MustApply(state.ReviseVolume{Volume: id, Revision: f.siteA.MustGetVolume(id).Revision, Empty: true})
-	f.closeOriginals(id)
+	f.closeWriteReplicas(id)
 	f.siteA.SendOutbox(f.siteB)
 	require.False(t, f.siteA.MustGetVolume(id).Empty)
 	require.EqualValues(t, 10, f.siteB.MustGetVolume(id).FinalLength)
@@ -152,7 +152,7 @@ func TestLongerShardRaisesAProvisionalLengthInBothSites(t *testing.T) {
 func TestImportedProvisionalLengthIsRaisedAndSentBack(t *testing.T) {
 	f := newFixture(t)
 	id := f.createVolume()
-	f.closeOriginals(id)
+	f.closeWriteReplicas(id)
 	f.siteA.SendOutbox(f.siteB)
 	f.siteB.MustApply(state.SealVolume{Volume: id, FinalLength: new(cluster.Sequence(3))})
 	f.siteB.SendOutbox(f.siteA)
@@ -165,7 +165,7 @@ func TestJobCannotCommitAfterItsTargetRestarts(t *testing.T) {
 	id := f.createVolume()
 	f.siteA.MustApply(newSeal(id, 10))
 	commit := f.startMove(id)
-	f.restartStore(3, 13, commit.Copies[0])
+	f.restartStore(3, 13, commit.Shards[0])
 	requireConflict(t, f.siteA.Apply(commit))
 	f.siteA.MustApply(state.AbortJob{Volume: id, Job: commit.Job})
 	require.Equal(t, []cluster.DiskID{1, 2}, f.getRouteDisks(id))
@@ -175,11 +175,11 @@ func TestJobCannotCommitAfterItsTargetRestarts(t *testing.T) {
 func TestShardIsAdoptedOnAnotherDiskOrWithoutASalt(t *testing.T) {
 	f := newFixture(t)
 	id := f.createVolume()
-	unreadable := metadata.CopyReport{Info: cluster.CopyInfo{Volume: id, Copy: 98}, Damaged: true}
-	foreign := metadata.CopyReport{Info: cluster.CopyInfo{Volume: id, Copy: 99, Salt: 8}}
-	f.restartStore(3, 13, f.closeOriginals(id)[0], unreadable, foreign)
-	require.Equal(t, []state.ShardKey{{Copy: 1, Disk: 1}, {Copy: 2, Disk: 2}, {Copy: 1, Disk: 3}, {Copy: 98, Disk: 3}},
-		state.ListShardKeys(f.siteA.MustGetVolume(id).Copies))
+	unreadable := metadata.ShardReport{Info: cluster.ShardInfo{Volume: id, Shard: 98}, Damaged: true}
+	foreign := metadata.ShardReport{Info: cluster.ShardInfo{Volume: id, Shard: 99, Salt: 8}}
+	f.restartStore(3, 13, f.closeWriteReplicas(id)[0], unreadable, foreign)
+	require.Equal(t, []state.ShardKey{{Shard: 1, Disk: 1}, {Shard: 2, Disk: 2}, {Shard: 1, Disk: 3}, {Shard: 98, Disk: 3}},
+		state.ListShardKeys(f.siteA.MustGetVolume(id).Shards))
 }
 
 func TestStaleDecisionIsRejected(t *testing.T) {
@@ -188,15 +188,15 @@ func TestStaleDecisionIsRejected(t *testing.T) {
 	f.siteA.MustApply(newSeal(id, 10))
 	volume := f.siteA.MustGetVolume(id)
 	f.restartStore(2, 12)
-	trim := state.TrimVolume{Volume: id, Revision: volume.Revision, Retire: []cluster.CopyID{volume.Copies[0].ID}}
+	trim := state.TrimVolume{Volume: id, Revision: volume.Revision, Retire: []cluster.ShardID{volume.Shards[0].ID}}
 	requireConflict(t, f.siteA.Apply(trim))
 	requireConflict(t, f.siteA.Apply(state.StartJob{Volume: id, Revision: volume.Revision}))
 }
 
-func TestInventoryLosesAndAdoptsCopiesButRemovesNone(t *testing.T) {
+func TestInventoryLosesAndAdoptsShardsButRemovesNone(t *testing.T) {
 	f := newFixture(t)
 	id := f.createVolume()
-	reports := f.closeOriginals(id)
+	reports := f.closeWriteReplicas(id)
 	changed, lost, err := f.siteA.DiffInventory(1, reports[:1], 0)
 	require.NoError(t, err)
 	require.Empty(t, changed)
@@ -206,23 +206,23 @@ func TestInventoryLosesAndAdoptsCopiesButRemovesNone(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, lost, "copies in omitted buckets")
 
-	foreign := metadata.CopyReport{Info: cluster.CopyInfo{Volume: 999, Copy: 999}, Disk: 1}
+	foreign := metadata.ShardReport{Info: cluster.ShardInfo{Volume: 999, Shard: 999}, Disk: 1}
 	f.restartStore(1, 11, foreign)
 	require.Equal(t, []cluster.DiskID{2}, f.getRouteDisks(id))
 	f.restartStore(1, 21, foreign, reports[0])
 	require.Equal(t, []cluster.DiskID{2, 1}, f.getRouteDisks(id))
 	require.Empty(t, f.listRetiredDisks(id))
-	requireConflict(t, f.siteA.Apply(state.ReportCopies{Process: 11, Disk: 1, CompletesInventory: true}))
+	requireConflict(t, f.siteA.Apply(state.ReportShards{Process: 11, Disk: 1, CompletesInventory: true}))
 }
 
-func TestRepeatedInventoryLosesNoNewCopy(t *testing.T) {
+func TestRepeatedInventoryLosesNoNewShard(t *testing.T) {
 	f := newFixture(t)
 	id := f.createVolume()
 	f.restartStore(1, 1)
 	require.Equal(t, []cluster.DiskID{1, 2}, f.getRouteDisks(id))
 }
 
-func TestOriginalOfReplacedProcessIsNotRecorded(t *testing.T) {
+func TestWriteReplicaOfReplacedProcessIsNotRecorded(t *testing.T) {
 	f := newFixture(t)
 	f.restartStore(1, 11)
 	require.Equal(t, []cluster.DiskID{2}, f.getRouteDisks(f.createVolume()))
@@ -239,8 +239,8 @@ func TestDiskMovesAndDisappears(t *testing.T) {
 		disks[index].HashSum, disks[index].HasHashSum = 0, false // TestFormatIsPinned covers them
 	}
 	require.Equal(t, []state.Disk{
-		{ID: 1, Node: "three", CopyCount: 1, OpenWeight: state.ActiveWeight},
-		{ID: 2, Node: "two", Detached: true, Abandoned: true, CopyCount: 1, OpenWeight: state.ActiveWeight},
+		{ID: 1, Node: "three", ShardCount: 1, OpenWeight: state.ActiveWeight},
+		{ID: 2, Node: "two", Detached: true, Abandoned: true, ShardCount: 1, OpenWeight: state.ActiveWeight},
 		{ID: 3, Node: "three", Detached: true},
 		{ID: 4, Node: "two"},
 	}, disks)
@@ -266,14 +266,14 @@ func TestDiskThatWasDetachedEarlierIsAbandoned(t *testing.T) {
 func TestIndexesAndTotalsFollowVolumes(t *testing.T) {
 	f := newFixture(t)
 	open, moved := f.createVolume(), f.createVolume()
-	f.closeOriginals(moved)
+	f.closeWriteReplicas(moved)
 	f.siteA.MustApply(newSeal(moved, 10))
 	f.siteA.MustApply(f.startMove(moved))
-	f.siteA.MustApply(state.UpdateShard{Volume: moved, Shard: f.siteA.MustGetVolume(moved).Copies[0].GetKey(), Process: 1, IsRemoved: true})
+	f.siteA.MustApply(state.UpdateShard{Volume: moved, Shard: f.siteA.MustGetVolume(moved).Shards[0].GetKey(), Process: 1, IsRemoved: true})
 
-	attention, err := f.siteA.ListAttentionIDs(0, 10)
+	pendingWork, err := f.siteA.ListPendingWorkIDs(0, 10)
 	require.NoError(t, err)
-	require.Equal(t, []cluster.VolumeID{open}, attention)
+	require.Equal(t, []cluster.VolumeID{open}, pendingWork)
 	onFirstDisk, err := f.siteA.ListDiskVolumeIDs(1, 0, 10)
 	require.NoError(t, err)
 	require.Equal(t, []cluster.VolumeID{open}, onFirstDisk)
@@ -305,6 +305,6 @@ func TestFeedPagesHoldTheLatestVersionOnce(t *testing.T) {
 	require.Equal(t, cluster.Route{Volume: first, Disks: []cluster.DiskID{2, 3}}, all.Routes[6])
 
 	f.siteA.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{{Volume: first}}))
-	f.closeOriginals(first + 1)
+	f.closeWriteReplicas(first + 1)
 	require.Equal(t, until, f.siteA.MustGetMeta().FeedVersion, "neither a delete nor a closed original changes a route")
 }

@@ -33,7 +33,7 @@ func (t *transaction) addKeys(keys []cluster.Key) {
 
 // CheckPeer refuses a directory that has been replaced, or whose keys collide with the known ones. It reports
 // whether importing the identity would change the state.
-func (m Meta) CheckPeer(peer metadata.PeerIdentity) (isNews bool, err error) {
+func (m Meta) CheckPeer(peer metadata.PeerIdentity) (isChanged bool, err error) {
 	if m.Incarnation == 0 {
 		return false, errcode.Errorf(errcode.Unavailable, "directory has not generated its key yet")
 	}
@@ -45,44 +45,44 @@ func (m Meta) CheckPeer(peer metadata.PeerIdentity) (isNews bool, err error) {
 		if exists && known != key {
 			return false, newConflict("two keys have the fingerprint %#x: bootstrap the newer directory again", key.GetIncarnation())
 		}
-		isNews = isNews || !exists
+		isChanged = isChanged || !exists
 	}
 	// A replaced directory is still refused after it takes a new incarnation.
 	hasSuccessor := m.HasKey(peer.Origin) && peer.Origin != m.GetIdentity().PeerOrigin
 	if (m.HasKey(peer.Incarnation) || hasSuccessor) && peer.Incarnation != m.Peer {
 		return false, newConflict("directory %#x has been replaced by %#x", peer.Incarnation, m.Peer)
 	}
-	return isNews, nil
+	return isChanged, nil
 }
 
-// ImportFacts merges facts from the other site. They never enter the outbox, so nothing is echoed.
-type ImportFacts metadata.PushFactsRequest
+// ImportSyncRecords merges sync records from the other site. They never enter the outbox, so nothing is echoed.
+type ImportSyncRecords metadata.SyncBatch
 
-func (c ImportFacts) applyTo(t *transaction) error {
+func (c ImportSyncRecords) applyTo(t *transaction) error {
 	if _, err := t.meta.CheckPeer(c.Sender); err != nil {
 		return err
 	}
-	if err := t.checkVolumeIDs(c.Facts.Volumes, c.Sender.Incarnation); err != nil {
+	if err := t.checkVolumeIDs(c.SyncRecords.Volumes, c.Sender.Incarnation); err != nil {
 		return err
 	}
 	t.addKeys(c.Sender.Keys)
 	t.setPeer(c.Sender.Incarnation, c.Sender.Origin)
-	// A sender checks the marks before it sends facts. An earlier request would overwrite the evidence against it.
-	if !c.Facts.IsEmpty() {
+	// A sender checks the marks before it sends sync records. An earlier request would overwrite the evidence against it.
+	if !c.SyncRecords.IsEmpty() {
 		t.meta.PeerMarks.Imported = max(t.meta.PeerMarks.Imported, c.Sender.Version)
 	}
 	if c.Page != nil && (c.Page.Receiver != t.meta.Incarnation || c.Page.Start != t.meta.Imported || t.meta.IsImported()) {
 		return nil // a repeat, or a page for a predecessor; the response tells the sender where to continue
 	}
-	for _, fact := range c.Facts.Volumes {
-		if known := t.findReissuedVolume(fact); known == nil {
-			t.mergeVolumeFact(fact)
-		} else if fact.Volume.ID.GetIncarnation().GetSite() == t.meta.Incarnation.GetSite() {
+	for _, syncRecord := range c.SyncRecords.Volumes {
+		if known := t.findReissuedVolume(syncRecord); known == nil {
+			t.mergeVolumeSyncRecord(syncRecord)
+		} else if syncRecord.Volume.ID.GetIncarnation().GetSite() == t.meta.Incarnation.GetSite() {
 			// Only the record that the other site holds can have been confirmed.
-			t.putVolume(known, &Volume{VolumeFact: fact, Revision: known.Revision, SealedUnix: t.nowUnix, FeedVersion: known.FeedVersion})
+			t.putVolume(known, &Volume{VolumeSyncRecord: syncRecord, Revision: known.Revision, SealedUnix: t.nowUnix, FeedVersion: known.FeedVersion})
 		}
 	}
-	for _, set := range c.Facts.Tombstones {
+	for _, set := range c.SyncRecords.Tombstones {
 		t.addTombstones(set)
 	}
 	if c.Page != nil {
@@ -109,26 +109,26 @@ func (t *transaction) setPeer(incarnation, origin cluster.Incarnation) {
 
 // checkVolumeIDs refuses an ID that a rolled-back directory has issued again, until that one has a new incarnation.
 // Unconfirmed, the new volume gets no needles, and its final length cannot cut the earlier one short.
-func (t *transaction) checkVolumeIDs(facts []metadata.VolumeFact, sender cluster.Incarnation) error {
-	for _, fact := range facts {
-		issuer := fact.Volume.ID.GetIncarnation()
-		if (t.meta.EpochStart == 0 || issuer == sender || issuer == t.meta.Incarnation) && t.findReissuedVolume(fact) != nil {
-			return newConflict("volume %s was issued twice: the directory of site %s was rolled back", fact.Volume.ID, issuer.GetSite())
+func (t *transaction) checkVolumeIDs(syncRecords []metadata.VolumeSyncRecord, sender cluster.Incarnation) error {
+	for _, syncRecord := range syncRecords {
+		issuer := syncRecord.Volume.ID.GetIncarnation()
+		if (t.meta.EpochStart == 0 || issuer == sender || issuer == t.meta.Incarnation) && t.findReissuedVolume(syncRecord) != nil {
+			return newConflict("volume %s was issued twice: the directory of site %s was rolled back", syncRecord.Volume.ID, issuer.GetSite())
 		}
 	}
 	return nil
 }
 
 // findReissuedVolume returns the record of another volume that has the ID in fact, or nil.
-func (t *transaction) findReissuedVolume(fact metadata.VolumeFact) *Volume {
-	if known := t.getVolume(fact.Volume.ID); known != nil && known.Volume != fact.Volume {
+func (t *transaction) findReissuedVolume(syncRecord metadata.VolumeSyncRecord) *Volume {
+	if known := t.getVolume(syncRecord.Volume.ID); known != nil && known.Volume != syncRecord.Volume {
 		return known
 	}
 	return nil
 }
 
-func (t *transaction) appendOutbox(facts metadata.Facts) {
-	t.setRecord(makeKey(prefixOutbox, t.meta.OutboxEnd), facts)
+func (t *transaction) appendOutbox(syncRecords metadata.SyncRecords) {
+	t.setRecord(makeKey(prefixOutbox, t.meta.OutboxEnd), syncRecords)
 	t.meta.OutboxEnd++
 }
 
@@ -152,12 +152,12 @@ func (c TrimOutbox) applyTo(t *transaction) error {
 }
 
 // ReadOutbox merges whole entries from start on until they reach maxBytes, and returns the next sequence number.
-func (v View) ReadOutbox(start uint64, maxBytes int) (merged metadata.Facts, end uint64, err error) {
+func (v View) ReadOutbox(start uint64, maxBytes int) (merged metadata.SyncRecords, end uint64, err error) {
 	end = start
 	err = v.scanKeys(makeKey(prefixOutbox), makeKey(prefixOutbox, start), func(key, value []byte) (bool, error) {
-		facts, err := decodeValue[metadata.Facts](value)
-		merged.Volumes = append(merged.Volumes, facts.Volumes...)
-		merged.Tombstones = append(merged.Tombstones, facts.Tombstones...)
+		syncRecords, err := decodeValue[metadata.SyncRecords](value)
+		merged.Volumes = append(merged.Volumes, syncRecords.Volumes...)
+		merged.Tombstones = append(merged.Tombstones, syncRecords.Tombstones...)
 		end = getKeyPart(key, 0) + 1
 		maxBytes -= len(value)
 		return maxBytes > 0, err
@@ -165,8 +165,8 @@ func (v View) ReadOutbox(start uint64, maxBytes int) (merged metadata.Facts, end
 	return merged, end, err
 }
 
-// ReadScanPage returns about maxBytes of all facts from start on, and the position after them.
-func (v View) ReadScanPage(start metadata.ScanPosition, maxBytes int) (facts metadata.Facts, end metadata.ScanPosition, err error) {
+// ReadScanPage returns about maxBytes of all sync records from start on, and the position after them.
+func (v View) ReadScanPage(start metadata.ScanPosition, maxBytes int) (syncRecords metadata.SyncRecords, end metadata.ScanPosition, err error) {
 	if start.InTombstones {
 		return v.readTombstonePage(start.NextVolume, maxBytes)
 	}
@@ -176,26 +176,26 @@ func (v View) ReadScanPage(start metadata.ScanPosition, maxBytes int) (facts met
 			end = metadata.ScanPosition{NextVolume: cluster.VolumeID(getKeyPart(key, 0))}
 			return false, nil
 		}
-		fact, err := decodeValue[metadata.VolumeFact](value)
-		facts.Volumes = append(facts.Volumes, fact)
+		syncRecord, err := decodeValue[metadata.VolumeSyncRecord](value)
+		syncRecords.Volumes = append(syncRecords.Volumes, syncRecord)
 		maxBytes -= len(value)
 		return true, err
 	})
-	return facts, end, err
+	return syncRecords, end, err
 }
 
-func (v View) readTombstonePage(start cluster.VolumeID, maxBytes int) (facts metadata.Facts, end metadata.ScanPosition, err error) {
+func (v View) readTombstonePage(start cluster.VolumeID, maxBytes int) (syncRecords metadata.SyncRecords, end metadata.ScanPosition, err error) {
 	end = metadata.ScanPosition{Complete: true}
 	err = v.scanKeys(makeKey(prefixTombstone), makeKey(prefixTombstone, uint64(start)), func(key, value []byte) (bool, error) {
 		volume := cluster.VolumeID(getKeyPart(key, 0))
 		// A page ends between volumes, because a fold may move tombstones among the entries of one.
-		if maxBytes <= 0 && volume != facts.Tombstones[len(facts.Tombstones)-1].Volume {
+		if maxBytes <= 0 && volume != syncRecords.Tombstones[len(syncRecords.Tombstones)-1].Volume {
 			end = metadata.ScanPosition{InTombstones: true, NextVolume: volume}
 			return false, nil
 		}
-		facts.Tombstones = append(facts.Tombstones, metadata.TombstoneSet{Volume: volume, Bitmap: slices.Clone(value)})
+		syncRecords.Tombstones = append(syncRecords.Tombstones, metadata.TombstoneSet{Volume: volume, Bitmap: slices.Clone(value)})
 		maxBytes -= len(key) + len(value)
 		return true, nil
 	})
-	return facts, end, err
+	return syncRecords, end, err
 }

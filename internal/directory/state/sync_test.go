@@ -43,7 +43,7 @@ func TestFoldsKeepEveryCursorRight(t *testing.T) {
 
 func TestNothingIsDecidedBeforeTheImport(t *testing.T) {
 	machine := statetest.NewMachine(t, cluster.SiteA, 1)
-	for _, command := range []state.Command{state.CreateVolume{}, state.DeleteNeedles{}, state.ReportCopies{}, newSeal(1, 1)} {
+	for _, command := range []state.Command{state.CreateVolume{}, state.DeleteNeedles{}, state.ReportShards{}, newSeal(1, 1)} {
 		require.ErrorIs(t, machine.Apply(command).Rejection, state.ErrNotImported)
 	}
 }
@@ -60,8 +60,8 @@ func TestRebuiltDirectoryImportsEverythingAndReissuesNoID(t *testing.T) {
 	f.siteA.SendOutbox(f.siteB)
 
 	replaced, rebuilt := f.siteA, statetest.NewMachine(t, cluster.SiteA, 3)
-	f.siteB.MustApply(state.ImportFacts{Sender: rebuilt.MustGetMeta().GetIdentity()})
-	requireConflict(t, f.siteB.Apply(state.ImportFacts{Sender: replaced.MustGetMeta().GetIdentity()}))
+	f.siteB.MustApply(state.ImportSyncRecords{Sender: rebuilt.MustGetMeta().GetIdentity()})
+	requireConflict(t, f.siteB.Apply(state.ImportSyncRecords{Sender: replaced.MustGetMeta().GetIdentity()}))
 	requireConflict(t, f.siteB.Apply(state.TrimOutbox{Peer: replaced.MustGetMeta().Incarnation}))
 	// Deletes during the scan force folds both ahead of and behind its position.
 	for sequence := cluster.Sequence(100); !f.siteB.SendScanPage(rebuilt, 1); sequence++ {
@@ -71,8 +71,8 @@ func TestRebuiltDirectoryImportsEverythingAndReissuesNoID(t *testing.T) {
 	}
 	for index, id := range ids {
 		require.True(t, getTombstones(t, rebuilt, id, 0).ContainsInt(index))
-		require.Equal(t, f.siteB.MustGetVolume(id).VolumeFact, rebuilt.MustGetVolume(id).VolumeFact)
-		require.Empty(t, rebuilt.MustGetVolume(id).Copies)
+		require.Equal(t, f.siteB.MustGetVolume(id).VolumeSyncRecord, rebuilt.MustGetVolume(id).VolumeSyncRecord)
+		require.Empty(t, rebuilt.MustGetVolume(id).Shards)
 	}
 	f.siteB.SendOutbox(rebuilt)
 	require.True(t, getTombstones(t, f.siteB, ids[0], 0).Equals(getTombstones(t, rebuilt, ids[0], 0)))
@@ -87,7 +87,7 @@ func TestScanPageForAnotherDirectoryOrPositionIsIgnored(t *testing.T) {
 		{Receiver: 1, End: complete},
 		{Receiver: receiver.MustGetMeta().Incarnation, Start: metadata.ScanPosition{InTombstones: true}, End: complete},
 	} {
-		receiver.MustApply(state.ImportFacts{Sender: sender.MustGetMeta().GetIdentity(), Page: &page})
+		receiver.MustApply(state.ImportSyncRecords{Sender: sender.MustGetMeta().GetIdentity(), Page: &page})
 		require.False(t, receiver.MustGetMeta().IsImported())
 	}
 }
@@ -103,8 +103,8 @@ func TestFingerprintCollisionIsRefused(t *testing.T) {
 		seen[key.GetIncarnation()] = key
 	}
 	machine := statetest.NewMachine(t, cluster.SiteA, 1)
-	machine.MustApply(state.ImportFacts{Sender: metadata.PeerIdentity{Incarnation: key.GetIncarnation(), Keys: []cluster.Key{seen[key.GetIncarnation()]}}})
-	result := machine.Apply(state.ImportFacts{Sender: metadata.PeerIdentity{Incarnation: key.GetIncarnation(), Keys: []cluster.Key{key}}})
+	machine.MustApply(state.ImportSyncRecords{Sender: metadata.PeerIdentity{Incarnation: key.GetIncarnation(), Keys: []cluster.Key{seen[key.GetIncarnation()]}}})
+	result := machine.Apply(state.ImportSyncRecords{Sender: metadata.PeerIdentity{Incarnation: key.GetIncarnation(), Keys: []cluster.Key{key}}})
 	require.ErrorContains(t, result.Rejection, "fingerprint")
 }
 
@@ -112,9 +112,9 @@ func TestOutboxNeverSplitsARecord(t *testing.T) {
 	machine, _ := statetest.NewPair(t)
 	machine.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{{Volume: 1}, {Volume: 2}, {Volume: 3}}))
 	machine.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{{Volume: 4}}))
-	facts, end, err := machine.ReadOutbox(0, 1)
+	syncRecords, end, err := machine.ReadOutbox(0, 1)
 	require.NoError(t, err)
-	require.Len(t, facts.Tombstones, 3)
+	require.Len(t, syncRecords.Tombstones, 3)
 	require.EqualValues(t, 1, end)
 }
 
@@ -128,9 +128,9 @@ func TestReissuedVolumeIDIsRefused(t *testing.T) {
 	rolledBack, _ := statetest.NewPair(t)
 	require.Equal(t, id, rolledBack.MustApply(state.CreateVolume{Volume: cluster.Volume{Salt: 8}}).Volume)
 	rolledBack.MustApply(newSeal(id, 0))
-	facts, _, err := rolledBack.ReadOutbox(0, 1<<20)
+	syncRecords, _, err := rolledBack.ReadOutbox(0, 1<<20)
 	require.NoError(t, err)
-	result := f.siteB.Apply(state.ImportFacts{Sender: rolledBack.MustGetMeta().GetIdentity(), Facts: facts})
+	result := f.siteB.Apply(state.ImportSyncRecords{Sender: rolledBack.MustGetMeta().GetIdentity(), SyncRecords: syncRecords})
 	require.EqualValues(t, 100, f.siteB.MustGetVolume(id).FinalLength)
 	requireConflict(t, result)
 }

@@ -43,7 +43,7 @@ func (c DeleteNeedles) applyTo(t *transaction) error {
 	for _, set := range c.Tombstones {
 		t.addTombstones(set)
 	}
-	t.appendOutbox(metadata.Facts{Tombstones: c.Tombstones})
+	t.appendOutbox(metadata.SyncRecords{Tombstones: c.Tombstones})
 	return nil
 }
 

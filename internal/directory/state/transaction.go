@@ -114,7 +114,7 @@ func (t *transaction) editDisk(id cluster.DiskID) *Disk {
 	return disk
 }
 
-// isDiskCurrent reports whether process still runs the disk and has reported its inventory. A copy enters a
+// isDiskCurrent reports whether process still runs the disk and has reported its inventory. A shard enters a
 // record unreported only under this condition, so a later inventory is sure to correct the record.
 func (t *transaction) isDiskCurrent(id cluster.DiskID, process cluster.ProcessID) bool {
 	disk := t.getDisk(id)
@@ -134,7 +134,7 @@ func (t *transaction) getVolume(id cluster.VolumeID) *Volume {
 // updateVolume applies edit to a copy of volume and, if that changes anything, writes it.
 func (t *transaction) updateVolume(volume *Volume, edit func(*Volume)) {
 	updated := *volume
-	updated.Copies = slices.Clone(volume.Copies)
+	updated.Shards = slices.Clone(volume.Shards)
 	edit(&updated)
 	if !reflect.DeepEqual(volume, &updated) {
 		t.putVolume(volume, &updated)
@@ -147,21 +147,21 @@ func (t *transaction) putVolume(previous, volume *Volume) {
 	if previous != nil {
 		t.meta.VolumeCounts[previous.GetClass()]--
 		t.addDiskTotals(previous, -1)
-		for _, stored := range previous.Copies {
+		for _, stored := range previous.Shards {
 			if volume.FindShard(stored.GetKey()) == nil {
-				t.deleteKey(makeCopyKey(prefixCopy, stored.Disk, id, stored.ID))
+				t.deleteKey(makeShardKey(prefixShard, stored.Disk, id, stored.ID))
 			}
 		}
 	}
 	t.meta.VolumeCounts[volume.GetClass()]++
 	t.addDiskTotals(volume, 1)
-	for _, stored := range volume.Copies {
-		t.setValue(makeCopyKey(prefixCopy, stored.Disk, id, stored.ID), stored.getSummary().encodeValue())
+	for _, stored := range volume.Shards {
+		t.setValue(makeShardKey(prefixShard, stored.Disk, id, stored.ID), stored.getSummary().encodeValue())
 	}
-	if volume.needsAttention() {
-		t.setValue(makeKey(prefixAttention, uint64(id)), nil)
-	} else if previous != nil && previous.needsAttention() {
-		t.deleteKey(makeKey(prefixAttention, uint64(id)))
+	if volume.needsPendingWork() {
+		t.setValue(makeKey(prefixPendingWork, uint64(id)), nil)
+	} else if previous != nil && previous.needsPendingWork() {
+		t.deleteKey(makeKey(prefixPendingWork, uint64(id)))
 	}
 	if route := volume.GetRoute(); previous == nil || !reflect.DeepEqual(route, previous.GetRoute()) {
 		volume.FeedVersion = t.replaceFeedEntry(volume.FeedVersion, FeedEntry{Route: &route})
@@ -172,15 +172,15 @@ func (t *transaction) putVolume(previous, volume *Volume) {
 }
 
 func (t *transaction) addDiskTotals(volume *Volume, sign int64) {
-	for _, stored := range volume.Copies {
+	for _, stored := range volume.Shards {
 		disk := t.editDisk(stored.Disk)
 		if disk.HasHashSum {
-			disk.HashSum += uint64(sign) * metadata.HashCopy(volume.GetReport(stored))
+			disk.HashSum += uint64(sign) * metadata.HashShard(volume.GetReport(stored))
 		}
 		if stored.Retired {
 			continue
 		}
-		disk.CopyCount += sign
+		disk.ShardCount += sign
 		disk.StoredBytes += sign * stored.SizeBytes
 		if stored.Open && !volume.Sealed {
 			disk.OpenWeight += sign * GetOpenWeight(volume.Spare)
@@ -188,7 +188,7 @@ func (t *transaction) addDiskTotals(volume *Volume, sign int64) {
 	}
 }
 
-// GetOpenWeight returns what an open original adds to Disk.OpenWeight.
+// GetOpenWeight returns what an open write replica adds to Disk.OpenWeight.
 func GetOpenWeight(isSpare bool) int64 {
 	if isSpare {
 		return SpareWeight

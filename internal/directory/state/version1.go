@@ -14,11 +14,11 @@ import (
 
 // TrimVolume occurs only in logs of cluster version 1.
 type TrimVolume struct {
-	Volume           cluster.VolumeID `cbor:"Volume"`
-	Revision         uint64           `cbor:"Revision"`
-	Retire           []cluster.CopyID `cbor:"Retire"`
-	Empty            bool             `cbor:"Empty"`
-	GarbageSinceUnix int64            `cbor:"GarbageSinceUnix"`
+	Volume           cluster.VolumeID  `cbor:"Volume"`
+	Revision         uint64            `cbor:"Revision"`
+	Retire           []cluster.ShardID `cbor:"Retire"`
+	Empty            bool              `cbor:"Empty"`
+	GarbageSinceUnix int64             `cbor:"GarbageSinceUnix"`
 }
 
 func (c TrimVolume) applyTo(t *transaction) error {
@@ -27,7 +27,7 @@ func (c TrimVolume) applyTo(t *transaction) error {
 		return err
 	}
 	t.updateVolume(volume, func(volume *Volume) {
-		t.retireVersion1Copies(volume, c.Retire)
+		t.retireVersion1Shards(volume, c.Retire)
 		volume.Empty, volume.GarbageSinceUnix = c.Empty, c.GarbageSinceUnix
 	})
 	return nil
@@ -40,29 +40,29 @@ type AcknowledgeRemovals struct {
 
 func (c AcknowledgeRemovals) applyTo(t *transaction) error {
 	for _, order := range c.Orders {
-		t.deleteKey(makeCopyKey(prefixRemoval, order.Disk, order.Volume, order.Copy))
+		t.deleteKey(makeShardKey(prefixRemoval, order.Disk, order.Volume, order.Shard))
 	}
 	return nil
 }
 
-func (t *transaction) mergeVersion1Length(volume *Volume, fact metadata.VolumeFact) {
+func (t *transaction) mergeVersion1Length(volume *Volume, syncRecord metadata.VolumeSyncRecord) {
 	switch {
-	case !fact.Sealed:
+	case !syncRecord.Sealed:
 	case volume.Sealed:
-		volume.FinalLength = min(volume.FinalLength, fact.FinalLength)
+		volume.FinalLength = min(volume.FinalLength, syncRecord.FinalLength)
 	default:
-		volume.Sealed, volume.SealedUnix, volume.FinalLength = true, t.nowUnix, fact.FinalLength
+		volume.Sealed, volume.SealedUnix, volume.FinalLength = true, t.nowUnix, syncRecord.FinalLength
 	}
 }
 
-func (t *transaction) orderVersion1Removal(disk cluster.DiskID, volume cluster.VolumeID, id cluster.CopyID) {
+func (t *transaction) orderVersion1Removal(disk cluster.DiskID, volume cluster.VolumeID, id cluster.ShardID) {
 	t.setValue(makeKey(prefixRetired, uint64(id)), nil)
-	t.setValue(makeCopyKey(prefixRemoval, disk, volume, id), binary.BigEndian.AppendUint64(nil, t.advanceVersion()))
+	t.setValue(makeShardKey(prefixRemoval, disk, volume, id), binary.BigEndian.AppendUint64(nil, t.advanceVersion()))
 }
 
-func (t *transaction) retireVersion1Copies(volume *Volume, ids []cluster.CopyID) {
-	volume.Copies = slices.DeleteFunc(volume.Copies, func(stored Copy) bool {
-		if !slices.Contains(ids, stored.ID) || stored.Original && !volume.Sealed {
+func (t *transaction) retireVersion1Shards(volume *Volume, ids []cluster.ShardID) {
+	volume.Shards = slices.DeleteFunc(volume.Shards, func(stored Shard) bool {
+		if !slices.Contains(ids, stored.ID) || stored.WriteReplica && !volume.Sealed {
 			return false
 		}
 		t.orderVersion1Removal(stored.Disk, volume.Volume.ID, stored.ID)
@@ -72,25 +72,25 @@ func (t *transaction) retireVersion1Copies(volume *Volume, ids []cluster.CopyID)
 
 func (t *transaction) abortVersion1Job(volume *Volume) {
 	for _, target := range volume.Job.Targets {
-		t.orderVersion1Removal(target.Disk, volume.Volume.ID, target.Copy)
+		t.orderVersion1Removal(target.Disk, volume.Volume.ID, target.Shard)
 	}
 	volume.Job = nil
 }
 
-func (t *transaction) recordVersion1Copy(report metadata.CopyReport) {
+func (t *transaction) recordVersion1Shard(report metadata.ShardReport) {
 	info := report.Info
-	if t.hasKey(makeKey(prefixRetired, uint64(info.Copy))) {
-		if !t.hasKey(makeCopyKey(prefixRemoval, report.Disk, info.Volume, info.Copy)) {
-			t.orderVersion1Removal(report.Disk, info.Volume, info.Copy)
+	if t.hasKey(makeKey(prefixRetired, uint64(info.Shard))) {
+		if !t.hasKey(makeShardKey(prefixRemoval, report.Disk, info.Volume, info.Shard)) {
+			t.orderVersion1Removal(report.Disk, info.Volume, info.Shard)
 		}
 		return
 	}
 	volume := t.getVolume(info.Volume)
-	if volume == nil || info.Fragment >= cluster.StripeFragments || volume.Job.hasTarget(info.Copy) {
+	if volume == nil || info.Fragment >= cluster.StripeFragments || volume.Job.hasTarget(info.Shard) {
 		return
 	}
 	t.updateVolume(volume, func(volume *Volume) {
-		switch stored := volume.FindCopy(info.Copy); {
+		switch stored := volume.FindShardByID(info.Shard); {
 		case stored == nil && info.Salt == volume.Volume.Salt:
 			volume.addShard(report)
 		case stored != nil && stored.Disk == report.Disk:

@@ -91,9 +91,9 @@ func (v View) ListVolumeIDs(start cluster.VolumeID, limit int) ([]cluster.Volume
 	return v.listIndex(prefixVolume, start, limit)
 }
 
-// ListAttentionIDs is ListVolumeIDs for the volumes that are unsealed, have a job, or lack their nominal copies.
-func (v View) ListAttentionIDs(start cluster.VolumeID, limit int) ([]cluster.VolumeID, error) {
-	return v.listIndex(prefixAttention, start, limit)
+// ListPendingWorkIDs is ListVolumeIDs for the volumes that are unsealed, have a job, or lack their nominal shards.
+func (v View) ListPendingWorkIDs(start cluster.VolumeID, limit int) ([]cluster.VolumeID, error) {
+	return v.listIndex(prefixPendingWork, start, limit)
 }
 
 func (v View) listIndex(prefix byte, start cluster.VolumeID, limit int) (ids []cluster.VolumeID, err error) {
@@ -104,8 +104,8 @@ func (v View) listIndex(prefix byte, start cluster.VolumeID, limit int) (ids []c
 	return ids, err
 }
 
-// CopySummary is the part of a copy that changes, as the index by disk holds it.
-type CopySummary struct {
+// ShardSummary is the part of a shard that changes, as the index by disk holds it.
+type ShardSummary struct {
 	End           cluster.Sequence
 	SizeBytes     int64
 	Open, Damaged bool
@@ -116,11 +116,11 @@ const (
 	flagDamaged
 )
 
-func (c Copy) getSummary() CopySummary {
-	return CopySummary{End: c.End, SizeBytes: c.SizeBytes, Open: c.Open, Damaged: c.Damaged}
+func (c Shard) getSummary() ShardSummary {
+	return ShardSummary{End: c.End, SizeBytes: c.SizeBytes, Open: c.Open, Damaged: c.Damaged}
 }
 
-func (s CopySummary) encodeValue() []byte {
+func (s ShardSummary) encodeValue() []byte {
 	value := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, uint32(s.End)), uint64(s.SizeBytes))
 	var flags byte
 	if s.Open {
@@ -132,11 +132,11 @@ func (s CopySummary) encodeValue() []byte {
 	return append(value, flags)
 }
 
-// ScanDiskCopies visits a disk's copies of the volumes from start on, until visit returns false.
-func (v View) ScanDiskCopies(disk cluster.DiskID, start cluster.VolumeID, visit func(CopyKey, CopySummary) bool) error {
-	prefix := makeKey(prefixCopy, uint64(disk))
-	return v.scanKeys(prefix, makeKey(prefixCopy, uint64(disk), uint64(start)), func(key, value []byte) (bool, error) {
-		return visit(parseCopyKey(key), CopySummary{
+// ScanDiskShards visits a disk's shards of the volumes from start on, until visit returns false.
+func (v View) ScanDiskShards(disk cluster.DiskID, start cluster.VolumeID, visit func(DiskShardKey, ShardSummary) bool) error {
+	prefix := makeKey(prefixShard, uint64(disk))
+	return v.scanKeys(prefix, makeKey(prefixShard, uint64(disk), uint64(start)), func(key, value []byte) (bool, error) {
+		return visit(parseShardKey(key), ShardSummary{
 			End:       cluster.Sequence(binary.BigEndian.Uint32(value)),
 			SizeBytes: int64(binary.BigEndian.Uint64(value[4:])),
 			Open:      value[12]&flagOpen != 0,
@@ -145,9 +145,9 @@ func (v View) ScanDiskCopies(disk cluster.DiskID, start cluster.VolumeID, visit 
 	})
 }
 
-// ListDiskVolumeIDs is ListVolumeIDs for the volumes that have a copy on a disk.
+// ListDiskVolumeIDs is ListVolumeIDs for the volumes that have a shard on a disk.
 func (v View) ListDiskVolumeIDs(disk cluster.DiskID, start cluster.VolumeID, limit int) (ids []cluster.VolumeID, err error) {
-	err = v.ScanDiskCopies(disk, start, func(key CopyKey, _ CopySummary) bool {
+	err = v.ScanDiskShards(disk, start, func(key DiskShardKey, _ ShardSummary) bool {
 		if len(ids) == 0 || ids[len(ids)-1] != key.Volume {
 			ids = append(ids, key.Volume)
 		}
@@ -156,23 +156,23 @@ func (v View) ListDiskVolumeIDs(disk cluster.DiskID, start cluster.VolumeID, lim
 	return ids, err
 }
 
-func parseCopyKey(key []byte) CopyKey {
-	return CopyKey{Volume: cluster.VolumeID(getKeyPart(key, 1)), Copy: cluster.CopyID(getKeyPart(key, 2))}
+func parseShardKey(key []byte) DiskShardKey {
+	return DiskShardKey{Volume: cluster.VolumeID(getKeyPart(key, 1)), Shard: cluster.ShardID(getKeyPart(key, 2))}
 }
 
-// DiffInventory compares a disk's inventory with its committed copies outside the omitted buckets. It returns the
-// reports that would change something, and the committed copies that the disk lacks.
-func (v View) DiffInventory(disk cluster.DiskID, inventory []metadata.CopyReport, omitted metadata.BucketSet) (changed []metadata.CopyReport, lost []CopyKey, err error) {
-	committed := make(map[CopyKey]CopySummary, len(inventory))
-	err = v.ScanDiskCopies(disk, 0, func(key CopyKey, summary CopySummary) bool {
-		if !omitted.ContainsCopy(key.Copy) {
+// DiffInventory compares a disk's inventory with its committed shards outside the omitted buckets. It returns the
+// reports that would change something, and the committed shards that the disk lacks.
+func (v View) DiffInventory(disk cluster.DiskID, inventory []metadata.ShardReport, omitted metadata.BucketSet) (changed []metadata.ShardReport, lost []DiskShardKey, err error) {
+	committed := make(map[DiskShardKey]ShardSummary, len(inventory))
+	err = v.ScanDiskShards(disk, 0, func(key DiskShardKey, summary ShardSummary) bool {
+		if !omitted.ContainsShard(key.Shard) {
 			committed[key] = summary
 		}
 		return true
 	})
 	for _, report := range inventory {
-		key := CopyKey{Volume: report.Info.Volume, Copy: report.Info.Copy}
-		if summary, exists := committed[key]; !exists || summary != newCopy(report).getSummary() {
+		key := DiskShardKey{Volume: report.Info.Volume, Shard: report.Info.Shard}
+		if summary, exists := committed[key]; !exists || summary != newShard(report).getSummary() {
 			changed = append(changed, report)
 		}
 		delete(committed, key)

@@ -24,82 +24,82 @@ func (c CreateVolume) applyTo(t *transaction) error {
 	c.Volume.ID = cluster.NewVolumeID(t.meta.Incarnation, t.meta.VolumeCounter)
 	t.meta.VolumeCounter++
 	t.result.Volume = c.Volume.ID
-	fact := metadata.VolumeFact{Volume: c.Volume, Spare: c.Spare}
-	t.mergeVolumeFact(fact)
-	t.appendOutbox(metadata.Facts{Volumes: []metadata.VolumeFact{fact}})
+	syncRecord := metadata.VolumeSyncRecord{Volume: c.Volume, Spare: c.Spare}
+	t.mergeVolumeSyncRecord(syncRecord)
+	t.appendOutbox(metadata.SyncRecords{Volumes: []metadata.VolumeSyncRecord{syncRecord}})
 	return nil
 }
 
-// mergeVolumeFact creates a volume with its originals in this site, or merges the fact into its record.
-func (t *transaction) mergeVolumeFact(fact metadata.VolumeFact) {
-	if volume := t.getVolume(fact.Volume.ID); volume != nil {
+// mergeVolumeSyncRecord creates a volume with its write replicas in this site, or merges the sync record into its record.
+func (t *transaction) mergeVolumeSyncRecord(syncRecord metadata.VolumeSyncRecord) {
+	if volume := t.getVolume(syncRecord.Volume.ID); volume != nil {
 		if t.isVersion1() {
-			t.updateVolume(volume, func(volume *Volume) { t.mergeVersion1Length(volume, fact) })
+			t.updateVolume(volume, func(volume *Volume) { t.mergeVersion1Length(volume, syncRecord) })
 			return
 		}
-		t.editVolume(volume, volume.Merge(fact), func(volume *Volume) { volume.MergeFact(fact, t.nowUnix) })
+		t.editVolume(volume, volume.Merge(syncRecord), func(volume *Volume) { volume.MergeSyncRecord(syncRecord, t.nowUnix) })
 		return
 	}
-	volume := &Volume{VolumeFact: fact}
-	if fact.Sealed {
+	volume := &Volume{VolumeSyncRecord: syncRecord}
+	if syncRecord.Sealed {
 		volume.SealedUnix = t.nowUnix
-	} else if !t.isVersion1() && fact.Volume.ID.GetIncarnation().GetSite() != t.meta.Incarnation.GetSite() {
+	} else if !t.isVersion1() && syncRecord.Volume.ID.GetIncarnation().GetSite() != t.meta.Incarnation.GetSite() {
 		// If the other site's clock is far behind, its time would make this site seal each new volume at once.
 		volume.ClampedCreatedUnix = t.nowUnix
 	}
-	for _, original := range fact.Volume.Originals[t.meta.Incarnation.GetSite()] {
-		// No other process creates the original. One that predates this directory is adopted from an inventory.
-		if t.isDiskCurrent(original.Disk, original.Process) {
-			volume.Copies = append(volume.Copies, Copy{ID: original.Copy, Disk: original.Disk, Original: true, Open: true})
+	for _, writeReplica := range syncRecord.Volume.WriteReplicas[t.meta.Incarnation.GetSite()] {
+		// No other process creates the write replica. One that predates this directory is adopted from an inventory.
+		if t.isDiskCurrent(writeReplica.Disk, writeReplica.Process) {
+			volume.Shards = append(volume.Shards, Shard{ID: writeReplica.Shard, Disk: writeReplica.Disk, WriteReplica: true, Open: true})
 		}
 	}
 	t.putVolume(nil, volume)
 }
 
-// editVolume is updateVolume for an edit that may change the volume's fact. The other site gets the result, unless it
+// editVolume is updateVolume for an edit that may change the volume's sync record. The other site gets the result, unless it
 // equals known.
-func (t *transaction) editVolume(volume *Volume, known metadata.VolumeFact, edit func(*Volume)) {
+func (t *transaction) editVolume(volume *Volume, known metadata.VolumeSyncRecord, edit func(*Volume)) {
 	t.updateVolume(volume, func(volume *Volume) {
-		if edit(volume); volume.VolumeFact != known {
-			t.appendOutbox(metadata.Facts{Volumes: []metadata.VolumeFact{volume.VolumeFact}})
+		if edit(volume); volume.VolumeSyncRecord != known {
+			t.appendOutbox(metadata.SyncRecords{Volumes: []metadata.VolumeSyncRecord{volume.VolumeSyncRecord}})
 		}
 	})
 }
 
-// MergeFact merges a fact from either site. A provisional length also covers every shard in the record.
-func (v *Volume) MergeFact(fact metadata.VolumeFact, nowUnix int64) {
-	if fact.Sealed && !v.Sealed {
+// MergeSyncRecord merges a sync record from either site. A provisional length also covers every shard in the record.
+func (v *Volume) MergeSyncRecord(syncRecord metadata.VolumeSyncRecord, nowUnix int64) {
+	if syncRecord.Sealed && !v.Sealed {
 		v.SealedUnix = nowUnix
 	}
-	v.setFact(v.Merge(fact))
+	v.setSyncRecord(v.Merge(syncRecord))
 }
 
-func (v *Volume) setFact(fact metadata.VolumeFact) {
-	if fact.Sealed && !fact.IsExact {
-		for _, stored := range v.Copies {
-			fact.FinalLength = max(fact.FinalLength, stored.GetVolumeLength())
+func (v *Volume) setSyncRecord(syncRecord metadata.VolumeSyncRecord) {
+	if syncRecord.Sealed && !syncRecord.IsExact {
+		for _, stored := range v.Shards {
+			syncRecord.FinalLength = max(syncRecord.FinalLength, stored.GetVolumeLength())
 		}
 	}
-	v.VolumeFact, v.Empty = fact, v.Empty && fact.FinalLength <= v.FinalLength
+	v.VolumeSyncRecord, v.Empty = syncRecord, v.Empty && syncRecord.FinalLength <= v.FinalLength
 }
 
 // SealVolume records a length from the writer, a fence or an administrator, and the counts of fenced write replicas.
-// Its fields are those of metadata.VolumeFact.
+// Its fields are those of metadata.VolumeSyncRecord.
 type SealVolume struct {
 	Volume cluster.VolumeID `cbor:"Volume"`
 	// FinalLength is nil if the command seals nothing.
 	FinalLength    *cluster.Sequence        `cbor:"FinalLength"`
-	Fenced         []FencedCopy             `cbor:"Fenced"`
+	Fenced         []FencedShard            `cbor:"Fenced"`
 	IsExact        bool                     `cbor:"IsExact,omitempty" since:"2"`
 	Unanswered     metadata.WriteReplicaSet `cbor:"Unanswered,omitempty" since:"2"`
 	AcceptedLoss   metadata.NeedleSet       `cbor:"AcceptedLoss,omitzero" since:"2"`
 	Unacknowledged metadata.NeedleSet       `cbor:"Unacknowledged,omitzero" since:"2"`
 }
 
-// FencedCopy is the needle count of an original in this site that takes no more appends.
-type FencedCopy struct {
-	Copy cluster.CopyID   `cbor:"Copy"`
-	End  cluster.Sequence `cbor:"End"`
+// FencedShard is the needle count of a write replica in this site that takes no more appends.
+type FencedShard struct {
+	Shard cluster.ShardID  `cbor:"Copy"`
+	End   cluster.Sequence `cbor:"End"`
 }
 
 func (c SealVolume) applyTo(t *transaction) error {
@@ -107,10 +107,10 @@ func (c SealVolume) applyTo(t *transaction) error {
 	if err != nil {
 		return err
 	}
-	t.editVolume(volume, volume.VolumeFact, func(volume *Volume) {
+	t.editVolume(volume, volume.VolumeSyncRecord, func(volume *Volume) {
 		if t.isVersion1() {
-			c.closeFencedCopies(volume)
-			t.mergeVersion1Length(volume, c.getFact())
+			c.closeFencedShards(volume)
+			t.mergeVersion1Length(volume, c.getSyncRecord())
 		} else {
 			c.EditVolume(volume, t.nowUnix)
 		}
@@ -120,24 +120,24 @@ func (c SealVolume) applyTo(t *transaction) error {
 
 // EditVolume applies the command to a record.
 func (c SealVolume) EditVolume(volume *Volume, nowUnix int64) {
-	c.closeFencedCopies(volume)
-	volume.MergeFact(c.getFact(), nowUnix)
+	c.closeFencedShards(volume)
+	volume.MergeSyncRecord(c.getSyncRecord(), nowUnix)
 }
 
-func (c SealVolume) getFact() metadata.VolumeFact {
+func (c SealVolume) getSyncRecord() metadata.VolumeSyncRecord {
 	if c.FinalLength == nil {
-		return metadata.VolumeFact{}
+		return metadata.VolumeSyncRecord{}
 	}
-	return metadata.VolumeFact{
+	return metadata.VolumeSyncRecord{
 		Sealed: true, FinalLength: *c.FinalLength, IsExact: c.IsExact, Unanswered: c.Unanswered,
 		AcceptedLoss: c.AcceptedLoss, Unacknowledged: c.Unacknowledged,
 	}
 }
 
-func (c SealVolume) closeFencedCopies(volume *Volume) {
+func (c SealVolume) closeFencedShards(volume *Volume) {
 	for _, fenced := range c.Fenced {
-		for index := range volume.Copies {
-			if stored := &volume.Copies[index]; stored.ID == fenced.Copy && stored.Open {
+		for index := range volume.Shards {
+			if stored := &volume.Shards[index]; stored.ID == fenced.Shard && stored.Open {
 				stored.Open, stored.End = false, fenced.End
 			}
 		}
@@ -148,7 +148,7 @@ func (c SealVolume) closeFencedCopies(volume *Volume) {
 type ReviseVolume struct {
 	Volume   cluster.VolumeID `cbor:"Volume"`
 	Revision uint64           `cbor:"Revision"`
-	// Retire and Adopt set and clear Copy.Retired. Forget lists shards on abandoned disks.
+	// Retire and Adopt set and clear Shard.Retired. Forget lists shards on abandoned disks.
 	Retire []ShardKey `cbor:"Retire,omitempty"`
 	Adopt  []ShardKey `cbor:"Adopt,omitempty"`
 	Forget []ShardKey `cbor:"Forget,omitempty"`
@@ -172,18 +172,18 @@ func (c ReviseVolume) applyTo(t *transaction) error {
 	for _, key := range c.Forget {
 		// Only a detached disk is sure to report its shards again.
 		if disk := t.getDisk(key.Disk); disk != nil && !disk.Detached {
-			return newConflict("disk %s has returned with copy %s", key.Disk, key.Copy)
+			return newConflict("disk %s has returned with copy %s", key.Disk, key.Shard)
 		}
 	}
-	t.editVolume(volume, volume.VolumeFact, func(volume *Volume) { c.EditVolume(volume, t.nowUnix) })
+	t.editVolume(volume, volume.VolumeSyncRecord, func(volume *Volume) { c.EditVolume(volume, t.nowUnix) })
 	return nil
 }
 
 // EditVolume applies the command to a record.
 func (c ReviseVolume) EditVolume(volume *Volume, nowUnix int64) {
 	volume.ForgetShards(c.Forget...)
-	for index, stored := range volume.Copies {
-		volume.Copies[index].Retired = slices.Contains(c.Retire, stored.GetKey()) || stored.Retired && !slices.Contains(c.Adopt, stored.GetKey())
+	for index, stored := range volume.Shards {
+		volume.Shards[index].Retired = slices.Contains(c.Retire, stored.GetKey()) || stored.Retired && !slices.Contains(c.Adopt, stored.GetKey())
 	}
 	volume.Empty, volume.GarbageSinceUnix, volume.MissingCount = c.Empty, c.GarbageSinceUnix, c.MissingCount
 	volume.ViolatesRackSpread, volume.RetiredGarbageSinceUnix = c.ViolatesRackSpread, c.RetiredGarbageSinceUnix
@@ -193,7 +193,7 @@ func (c ReviseVolume) EditVolume(volume *Volume, nowUnix int64) {
 		}
 		volume.LossEpoch++
 	}
-	volume.setFact(volume.VolumeFact)
+	volume.setSyncRecord(volume.VolumeSyncRecord)
 	if c.ClampsTimes {
 		volume.SealedUnix, volume.ClampedCreatedUnix = min(volume.SealedUnix, nowUnix), min(volume.GetCreatedUnix(), nowUnix)
 	}
@@ -219,12 +219,12 @@ func (c StartJob) applyTo(t *transaction) error {
 	return nil
 }
 
-// CommitJob adds a job's copies to the volume and retires those that they replace, in one step.
+// CommitJob adds a job's shards to the volume and retires those that they replace, in one step.
 type CommitJob struct {
 	Volume cluster.VolumeID `cbor:"Volume"`
 	Job    cluster.JobID    `cbor:"Job"`
-	// Copies parallels the job's targets.
-	Copies []metadata.CopyReport `cbor:"Copies"`
+	// Shards parallels the job's targets.
+	Shards []metadata.ShardReport `cbor:"Copies"`
 	// SuspectedTail is that of protocol.JobResult.
 	SuspectedTail metadata.NeedleSet `cbor:"SuspectedTail,omitzero" since:"2"`
 }
@@ -238,20 +238,20 @@ func (c CommitJob) applyTo(t *transaction) error {
 	if job == nil || job.ID != c.Job {
 		return newConflict("job %s is not the current job of volume %s", c.Job, c.Volume)
 	}
-	if len(c.Copies) != len(job.Targets) {
-		return newConflict("job %s built %d copies, expected %d", c.Job, len(c.Copies), len(job.Targets))
+	if len(c.Shards) != len(job.Targets) {
+		return newConflict("job %s built %d copies, expected %d", c.Job, len(c.Shards), len(job.Targets))
 	}
 	for index, target := range job.Targets {
-		if !job.isExpectedOutput(c.Volume, target, c.Copies[index]) {
-			return newConflict("job %s built %+v, which does not match its target %+v", c.Job, c.Copies[index], target)
+		if !job.isExpectedOutput(c.Volume, target, c.Shards[index]) {
+			return newConflict("job %s built %+v, which does not match its target %+v", c.Job, c.Shards[index], target)
 		}
 		if !t.isDiskCurrent(target.Disk, target.Process) {
 			return newConflict("process %s no longer runs disk %s, a target of job %s", target.Process, target.Disk, c.Job)
 		}
 	}
-	t.editVolume(volume, volume.VolumeFact, func(volume *Volume) {
+	t.editVolume(volume, volume.VolumeSyncRecord, func(volume *Volume) {
 		if t.isVersion1() {
-			t.retireVersion1Copies(volume, job.Replaces)
+			t.retireVersion1Shards(volume, job.Replaces)
 		}
 		c.EditVolume(volume)
 	})
@@ -261,14 +261,14 @@ func (c CommitJob) applyTo(t *transaction) error {
 // EditVolume applies the command to a record that has the job.
 func (c CommitJob) EditVolume(volume *Volume) {
 	job := volume.Job
-	for index, stored := range volume.Copies {
-		volume.Copies[index].Retired = stored.Retired || slices.Contains(job.Replaces, stored.ID)
+	for index, stored := range volume.Shards {
+		volume.Shards[index].Retired = stored.Retired || slices.Contains(job.Replaces, stored.ID)
 	}
-	for _, report := range c.Copies {
+	for _, report := range c.Shards {
 		volume.addShard(report)
 	}
 	volume.Job, volume.SuspectedTail = nil, volume.SuspectedTail.Union(c.SuspectedTail)
-	if slices.ContainsFunc(volume.Copies, func(stored Copy) bool { return stored.Retired }) {
+	if slices.ContainsFunc(volume.Shards, func(stored Shard) bool { return stored.Retired }) {
 		volume.RetiredGarbageSinceUnix = volume.GetOldestGarbageUnix()
 	}
 	if job.Compacts {
@@ -276,9 +276,9 @@ func (c CommitJob) EditVolume(volume *Volume) {
 	}
 }
 
-func (j *Job) isExpectedOutput(volume cluster.VolumeID, target metadata.JobTarget, report metadata.CopyReport) bool {
+func (j *Job) isExpectedOutput(volume cluster.VolumeID, target metadata.JobTarget, report metadata.ShardReport) bool {
 	info := report.Info
-	if info.Volume != volume || info.Copy != target.Copy || info.Generation != j.Generation ||
+	if info.Volume != volume || info.Shard != target.Shard || info.Generation != j.Generation ||
 		report.Disk != target.Disk || report.Open || report.Damaged {
 		return false
 	}
@@ -288,8 +288,8 @@ func (j *Job) isExpectedOutput(volume cluster.VolumeID, target metadata.JobTarge
 	return info.Form != cluster.Replica && info.Fragment == target.Fragment && info.Stripe.Bounds[cluster.DataFragments] >= j.NeedleCount
 }
 
-func (j *Job) hasTarget(id cluster.CopyID) bool {
-	return j != nil && slices.ContainsFunc(j.Targets, func(target metadata.JobTarget) bool { return target.Copy == id })
+func (j *Job) hasTarget(id cluster.ShardID) bool {
+	return j != nil && slices.ContainsFunc(j.Targets, func(target metadata.JobTarget) bool { return target.Shard == id })
 }
 
 // AbortJob retires the targets of a job. It does nothing if the job has committed or was aborted before.
@@ -315,7 +315,7 @@ func (c AbortJob) applyTo(t *transaction) error {
 func (AbortJob) EditVolume(volume *Volume) {
 	for _, target := range volume.Job.Targets {
 		// A finished shard has verified itself, but only the end of its job shows that a new stripe decodes.
-		volume.Copies = append(volume.Copies, Copy{ID: target.Copy, Disk: target.Disk, Retired: true, Damaged: volume.Job.Kind == metadata.BuildStripe})
+		volume.Shards = append(volume.Shards, Shard{ID: target.Shard, Disk: target.Disk, Retired: true, Damaged: volume.Job.Kind == metadata.BuildStripe})
 	}
 	volume.Job = nil
 }

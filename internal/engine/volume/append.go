@@ -12,7 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
-// appender is the state of an original that takes appends. Copy.writeMutex guards it.
+// appender is the state of a write replica that takes appends. Shard.writeMutex guards it.
 type appender struct {
 	file              vfs.File
 	index             *index.Builder
@@ -30,11 +30,11 @@ type appender struct {
 	checkpoint sync.WaitGroup
 }
 
-// CreateOriginal durably creates an empty original, which takes appends until EndAppends. It fails with
-// fs.ErrExist if the copy exists.
-func (d *Disk) CreateOriginal(info cluster.CopyInfo) (*Copy, error) {
-	if !info.Original {
-		return nil, fmt.Errorf("copy %s is not an original, so it needs a Builder", info.Copy)
+// CreateWriteReplica durably creates an empty write replica, which takes appends until EndAppends. It fails with
+// fs.ErrExist if the shard exists.
+func (d *Disk) CreateWriteReplica(info cluster.ShardInfo) (*Shard, error) {
+	if !info.WriteReplica {
+		return nil, fmt.Errorf("copy %s is not an original, so it needs a Builder", info.Shard)
 	}
 	var flags vfs.OpenFlags
 	if d.options.RecordCache != nil {
@@ -59,7 +59,7 @@ func (d *Disk) CreateOriginal(info cluster.CopyInfo) (*Copy, error) {
 }
 
 // writeSuperblock writes the start of the data file, and syncs all of it.
-func (c *Copy) writeSuperblock(file vfs.File) error {
+func (c *Shard) writeSuperblock(file vfs.File) error {
 	block := buffer.Get(areaOffset)
 	defer block.Release()
 	clear(block.Bytes[copy(block.Bytes, c.super.encode()):])
@@ -70,9 +70,9 @@ func (c *Copy) writeSuperblock(file vfs.File) error {
 }
 
 // Append adds padded records, which the caller has verified, with one write and one sync. They must continue the
-// copy's sequence numbers, and they become readable once they are durable. The caller keeps its references.
-// After any error the copy takes no more appends.
-func (c *Copy) Append(records []buffer.Ref) error {
+// shard's sequence numbers, and they become readable once they are durable. The caller keeps its references.
+// After any error the shard takes no more appends.
+func (c *Shard) Append(records []buffer.Ref) error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	a := c.appender
@@ -94,7 +94,7 @@ func (c *Copy) Append(records []buffer.Ref) error {
 }
 
 // writeRecords writes whole blocks, starting with a new one, so that a power loss cannot harm an earlier append.
-func (c *Copy) writeRecords(records []buffer.Ref) error {
+func (c *Shard) writeRecords(records []buffer.Ref) error {
 	a, cache := c.appender, c.disk.options.RecordCache
 	first, start := a.index.GetEnd(), index.RoundUpToBlock(a.index.GetAreaBytes())
 	positions, end := make([]int, len(records)), start
@@ -132,7 +132,7 @@ func assembleBlocks(blocks []byte, records []buffer.Ref, positions []int) {
 }
 
 // indexRecord indexes a record that ends at endOffset, if its header names the next needle and gives its length.
-func (c *Copy) indexRecord(record []byte, endOffset int64) error {
+func (c *Shard) indexRecord(record []byte, endOffset int64) error {
 	a := c.appender
 	header, err := needle.ParseHeader(record, c.super.info.Salt)
 	if err != nil {
@@ -149,7 +149,7 @@ func (c *Copy) indexRecord(record []byte, endOffset int64) error {
 
 // startCheckpoint writes the index file in the background, so that its two syncs delay no acknowledgement. Waiting
 // for the previous checkpoint bounds the tail. A failure only lengthens recovery.
-func (c *Copy) startCheckpoint(durable *contents) {
+func (c *Shard) startCheckpoint(durable *contents) {
 	a := c.appender
 	a.checkpoint.Wait()
 	a.checkpointedBytes = durable.index.GetAreaBytes()
@@ -160,15 +160,15 @@ func (c *Copy) startCheckpoint(durable *contents) {
 	})
 }
 
-// EndAppends closes an original for good, once any append in progress has finished. The copy stays readable and
-// State.End is final, even if EndAppends fails. It does nothing on any other copy.
-func (c *Copy) EndAppends() error {
+// EndAppends closes a write replica for good, once any append in progress has finished. The shard stays readable and
+// State.End is final, even if EndAppends fails. It does nothing on any other shard.
+func (c *Shard) EndAppends() error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	return c.endAppendsLocked()
 }
 
-func (c *Copy) endAppendsLocked() error {
+func (c *Shard) endAppendsLocked() error {
 	a := c.appender
 	if a == nil {
 		return nil

@@ -42,14 +42,14 @@ func measureCPUMicroseconds(b *testing.B) float64 {
 	return float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1000
 }
 
-// BenchmarkAppend fills an original with images. Its CPU time leaves out the kernel's worker threads.
+// BenchmarkAppend fills a write replica with images. Its CPU time leaves out the kernel's worker threads.
 func BenchmarkAppend(b *testing.B) {
 	records := buildImageRecords(2000)
 	for _, batchLength := range []int{1, 4, 16} {
 		b.Run(fmt.Sprintf("batch=%d", batchLength), func(b *testing.B) {
 			disk, cpuBefore := NewDisk(vfs.OS{}, b.TempDir(), Options{}), measureCPUMicroseconds(b)
 			for b.Loop() {
-				c := createOriginal(b, disk, nil)
+				c := createWriteReplica(b, disk, nil)
 				for batch := range slices.Chunk(records, batchLength) {
 					require.NoError(b, appendRecords(c, batch...))
 				}
@@ -64,7 +64,7 @@ func BenchmarkAppend(b *testing.B) {
 // BenchmarkTryReadNeedle reads whole images from the page cache.
 func BenchmarkTryReadNeedle(b *testing.B) {
 	records := buildImageRecords(2000)
-	c := createOriginal(b, NewDisk(vfs.OS{}, b.TempDir(), Options{}), records)
+	c := createWriteReplica(b, NewDisk(vfs.OS{}, b.TempDir(), Options{}), records)
 	requireRecords(b, c, records)
 	random := rand.New(rand.NewPCG(3, 4))
 	b.ReportAllocs()
@@ -82,7 +82,7 @@ func BenchmarkTryReadNeedle(b *testing.B) {
 // the plain read that it is compared with.
 func BenchmarkRebuildByScan(b *testing.B) {
 	disk := NewDisk(vfs.OS{}, b.TempDir(), Options{})
-	c, err := buildCopy(b, disk, replicaInfo, buildImageRecords(7200))
+	c, err := buildShard(b, disk, replicaInfo, buildImageRecords(7200))
 	require.NoError(b, err)
 	state := c.GetState()
 	b.Run("scan", func(b *testing.B) {
@@ -106,18 +106,18 @@ func BenchmarkRebuildByScan(b *testing.B) {
 	})
 }
 
-// BenchmarkMount opens copies that hold 50 million images in all, with their index files evicted from the page cache.
+// BenchmarkMount opens shards that hold 50 million images in all, with their index files evicted from the page cache.
 // Inodes stay cached. The data files are sparse, since a mount does not read them.
 func BenchmarkMount(b *testing.B) {
 	const needleCount, concurrency = 50_000_000, 32
-	for _, copyCount := range []int{1600, 30_000} {
-		b.Run(fmt.Sprintf("copies=%d", copyCount), func(b *testing.B) {
+	for _, shardCount := range []int{1600, 30_000} {
+		b.Run(fmt.Sprintf("copies=%d", shardCount), func(b *testing.B) {
 			directory := b.TempDir()
 			disk := NewDisk(vfs.OS{}, directory, Options{})
-			x := buildIndex(b, 0, slices.Repeat(buildImageRecords(333), 100)[:needleCount/copyCount])
-			indexPaths := make([]string, copyCount)
+			x := buildIndex(b, 0, slices.Repeat(buildImageRecords(333), 100)[:needleCount/shardCount])
+			indexPaths := make([]string, shardCount)
 			for number := range indexPaths {
-				super := superblock{info: cluster.CopyInfo{Copy: cluster.CopyID(number), Original: true}}
+				super := superblock{info: cluster.ShardInfo{Shard: cluster.ShardID(number), WriteReplica: true}}
 				indexPaths[number] = disk.getPath(getInfoName(super.info), IndexSuffix)
 				accessFile(b, indexPaths[number], vfs.Create, func(file vfs.File) error {
 					return file.WriteAt(0, encodeIndexFile(super, &contents{index: x}))
@@ -127,7 +127,7 @@ func BenchmarkMount(b *testing.B) {
 				})
 			}
 			syscall.Sync()
-			copies := make([]*Copy, copyCount)
+			shards := make([]*Shard, shardCount)
 			heapBefore := measureHeapBytes()
 			for b.Loop() {
 				b.StopTimer()
@@ -142,14 +142,14 @@ func BenchmarkMount(b *testing.B) {
 				group.SetLimit(concurrency)
 				for number, name := range names {
 					group.Go(func() (err error) {
-						copies[number], err = disk.Open(name)
+						shards[number], err = disk.Open(name)
 						return err
 					})
 				}
 				require.NoError(b, group.Wait())
 			}
 			b.ReportMetric((measureHeapBytes()-heapBefore)/needleCount, "heap-B/needle")
-			runtime.KeepAlive([]any{copies, indexPaths})
+			runtime.KeepAlive([]any{shards, indexPaths})
 		})
 	}
 }

@@ -17,7 +17,7 @@ import (
 // Fill it with Write and SetIndexes. The first error is sticky and fails Commit, so a needle cannot be skipped by
 // accident. Always call Abort, which does nothing after Commit.
 type Builder struct {
-	target *Copy
+	target *Shard
 	pace   boundPacer
 	// file is nil after Commit or Abort.
 	file       vfs.File
@@ -34,12 +34,12 @@ type Builder struct {
 	checksumTable []byte
 }
 
-// NewBuilder starts a copy, and reserves reserveBytes of disk space for its record area or fails with ENOSPC.
-// The area may end up shorter or longer. It fails with fs.ErrExist if the copy exists or is being built.
+// NewBuilder starts a shard, and reserves reserveBytes of disk space for its record area or fails with ENOSPC.
+// The area may end up shorter or longer. It fails with fs.ErrExist if the shard exists or is being built.
 // ctx and pace govern all of the builder's writes and its verification.
-func (d *Disk) NewBuilder(ctx context.Context, info cluster.CopyInfo, reserveBytes int64, pace Pacer) (*Builder, error) {
-	if info.Original || reserveBytes < 0 || reserveBytes > maxFileBytes {
-		return nil, fmt.Errorf("cannot build copy %s with original %t and a reservation of %d bytes", info.Copy, info.Original, reserveBytes)
+func (d *Disk) NewBuilder(ctx context.Context, info cluster.ShardInfo, reserveBytes int64, pace Pacer) (*Builder, error) {
+	if info.WriteReplica || reserveBytes < 0 || reserveBytes > maxFileBytes {
+		return nil, fmt.Errorf("cannot build copy %s with original %t and a reservation of %d bytes", info.Shard, info.WriteReplica, reserveBytes)
 	}
 	target, file, err := d.createPartialFile(info, vfs.Direct)
 	if err != nil {
@@ -74,7 +74,7 @@ func (b *Builder) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// SetIndexes describes the bytes given to Write: it takes the copy's own index, or for a parity fragment those of
+// SetIndexes describes the bytes given to Write: it takes the shard's own index, or for a parity fragment those of
 // the four data fragments.
 func (b *Builder) SetIndexes(indexes ...*index.Index) { b.indexes = indexes }
 
@@ -113,7 +113,7 @@ func (b *Builder) flushPending() error {
 	return err
 }
 
-// Finish completes and syncs the partial file, reads it back from the disk and verifies it. The copy does not exist
+// Finish completes and syncs the partial file, reads it back from the disk and verifies it. The shard does not exist
 // yet, but ReadRangeUncached works. Commit calls Finish if the caller has not.
 func (b *Builder) Finish() error {
 	if b.isFinished {
@@ -158,7 +158,7 @@ func (b *Builder) completeFile() error {
 	return b.target.writeSuperblock(b.file)
 }
 
-// checkIndexes checks that indexes cover exactly the sequence numbers and bytes that the copy must have.
+// checkIndexes checks that indexes cover exactly the sequence numbers and bytes that the shard must have.
 func checkIndexes(super superblock, indexes []*index.Index) error {
 	expectedCount, firstFragment := 1, int(super.info.Fragment)
 	if super.isParity() {
@@ -200,7 +200,7 @@ func (b *Builder) verifyFile() error {
 	return b.file.DropCache()
 }
 
-// ReadRangeUncached is Copy.ReadRangeUncached between Finish and Commit, for a trial decoding.
+// ReadRangeUncached is Shard.ReadRangeUncached between Finish and Commit, for a trial decoding.
 func (b *Builder) ReadRangeUncached(ctx context.Context, offset int64, length int, pace Pacer) (buffer.Ref, error) {
 	if !b.isFinished || b.err != nil {
 		return buffer.Ref{}, errors.Join(errors.New("builder is not between Finish and Commit"), b.err)
@@ -208,8 +208,8 @@ func (b *Builder) ReadRangeUncached(ctx context.Context, offset int64, length in
 	return b.target.ReadRangeUncached(ctx, offset, length, pace)
 }
 
-// Commit finishes the copy and makes it exist, in one durable rename. After an error no file remains.
-func (b *Builder) Commit() (*Copy, error) {
+// Commit finishes the shard and makes it exist, in one durable rename. After an error no file remains.
+func (b *Builder) Commit() (*Shard, error) {
 	err := b.Finish()
 	if err == nil {
 		err = b.target.writeIndexFile(b.target.contents.Load())
@@ -224,7 +224,7 @@ func (b *Builder) Commit() (*Copy, error) {
 	return b.target, nil
 }
 
-// Abort removes the unfinished copy. It does nothing after Commit or Abort.
+// Abort removes the unfinished shard. It does nothing after Commit or Abort.
 func (b *Builder) Abort() error {
 	if b.file == nil {
 		return nil

@@ -28,7 +28,7 @@ func transferInPages(_ context.Context, length int, transfer func(start, end int
 
 func TestFragmentDoesNotDependOnTheSizesOfWrites(t *testing.T) {
 	info, records := getFragmentInfo(1), buildRecords(-1, -1, -1, -1, 7<<20, 5, -1, 6<<20, 100)[3:]
-	expected, memory := createClosedCopy(t, info, records), vfs.NewMemory()
+	expected, memory := createClosedShard(t, info, records), vfs.NewMemory()
 	builder, err := NewDisk(memory, testDirectory, Options{}).NewBuilder(t.Context(), info, 0, transferInPages)
 	require.NoError(t, err)
 	area := bytes.Join(records, nil)
@@ -62,7 +62,7 @@ func TestBuildOnFullDiskLeavesSourceServing(t *testing.T) {
 	records := buildMixedRecords()
 	memory := vfs.NewMemory()
 	disk := NewDisk(memory, testDirectory, Options{})
-	source := createOriginal(t, disk, records)
+	source := createWriteReplica(t, disk, records)
 	require.NoError(t, source.EndAppends())
 	memory.SetCapacity(source.GetState().SizeBytes * 3 / 2)
 
@@ -77,7 +77,7 @@ func TestBuildOnFullDiskLeavesSourceServing(t *testing.T) {
 	builder.SetIndexes(buildIndex(t, 0, records))
 	_, err = builder.Commit()
 	require.ErrorIs(t, err, syscall.ENOSPC)
-	requireFiles(t, memory, getFilePath(originalInfo, DataSuffix), getFilePath(originalInfo, IndexSuffix))
+	requireFiles(t, memory, getFilePath(writeReplicaInfo, DataSuffix), getFilePath(writeReplicaInfo, IndexSuffix))
 	requireRecords(t, source, records)
 }
 
@@ -119,7 +119,7 @@ func TestCommitDetectsBytesThatDidNotReachDisk(t *testing.T) {
 		}
 		return nil
 	}), testDirectory, Options{})
-	_, err := buildCopy(t, disk, replicaInfo, buildMixedRecords())
+	_, err := buildShard(t, disk, replicaInfo, buildMixedRecords())
 	require.ErrorIs(t, err, ErrCorrupt)
 	_, err = buildParity(t, disk, make([]byte, 300<<10))
 	require.ErrorIs(t, err, ErrCorrupt)
@@ -149,7 +149,7 @@ func TestParityFragmentIsChecksummedAndCarriesIndexes(t *testing.T) {
 		_, err := buildParity(t, NewDisk(memory, testDirectory, Options{}), parity)
 		require.NoError(t, err)
 		require.NoError(t, memory.Remove(getFilePath(info, IndexSuffix)))
-		c := mountCopy(t, memory, info)
+		c := mountShard(t, memory, info)
 		state := c.GetState()
 		require.Equal(t, State{End: 12, IntactEnd: 12, AreaBytes: int64(length), SizeBytes: state.SizeBytes, DroppedCount: 5}, state)
 		_, err = c.ReadNeedle(1, 0, 1)
@@ -182,12 +182,12 @@ func TestParityFragmentIsChecksummedAndCarriesIndexes(t *testing.T) {
 	}
 }
 
-func TestInvalidCopyInfoIsRefused(t *testing.T) {
+func TestInvalidShardInfoIsRefused(t *testing.T) {
 	disk := NewDisk(vfs.NewMemory(), testDirectory, Options{})
-	for _, info := range []cluster.CopyInfo{originalInfo, {Form: 3}, {Form: cluster.DataFragment, Fragment: 4}, {Form: cluster.ParityFragment, Fragment: 6}} {
+	for _, info := range []cluster.ShardInfo{writeReplicaInfo, {Form: 3}, {Form: cluster.DataFragment, Fragment: 4}, {Form: cluster.ParityFragment, Fragment: 6}} {
 		_, err := disk.NewBuilder(t.Context(), info, 0, nil)
 		require.Error(t, err)
 	}
-	_, err := disk.CreateOriginal(replicaInfo)
+	_, err := disk.CreateWriteReplica(replicaInfo)
 	require.Error(t, err)
 }

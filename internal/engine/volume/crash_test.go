@@ -25,26 +25,26 @@ type promises struct {
 	isRemoved         bool
 }
 
-// scenario drives one copy through its life, stopping at the first error, and checks what a mount then finds.
+// scenario drives one shard through its life, stopping at the first error, and checks what a mount then finds.
 type scenario struct {
-	info        cluster.CopyInfo
+	info        cluster.ShardInfo
 	recordCache RecordCache
 	hasExtents  bool
-	run         func(t *testing.T, disk *Disk, promised *promises) (*Copy, error)
-	check       func(t *testing.T, c *Copy, promised promises)
+	run         func(t *testing.T, disk *Disk, promised *promises) (*Shard, error)
+	check       func(t *testing.T, c *Shard, promised promises)
 }
 
 func listScenarios() map[string]scenario {
 	mixed, compacted := buildMixedRecords(), buildCompactedRecords()
 	parity := needletest.GenerateContent(1, 3*ParityBlockSize+20<<10)
-	checkCompacted := func(end int) func(*testing.T, *Copy, promises) {
-		return func(t *testing.T, c *Copy, _ promises) { requireRecords(t, c, compacted[:end]) }
+	checkCompacted := func(end int) func(*testing.T, *Shard, promises) {
+		return func(t *testing.T, c *Shard, _ promises) { requireRecords(t, c, compacted[:end]) }
 	}
 	scenarios := map[string]scenario{
 		"original": {
-			info: originalInfo,
-			run: func(_ *testing.T, disk *Disk, promised *promises) (*Copy, error) {
-				c, err := disk.CreateOriginal(originalInfo)
+			info: writeReplicaInfo,
+			run: func(_ *testing.T, disk *Disk, promised *promises) (*Shard, error) {
+				c, err := disk.CreateWriteReplica(writeReplicaInfo)
 				if err != nil {
 					return nil, err
 				}
@@ -63,7 +63,7 @@ func listScenarios() map[string]scenario {
 				}
 				return c, c.EndAppends()
 			},
-			check: func(t *testing.T, c *Copy, promised promises) {
+			check: func(t *testing.T, c *Shard, promised promises) {
 				state, badNeedles := c.GetState(), c.ListBadNeedles()
 				require.GreaterOrEqual(t, int(state.IntactEnd), promised.acknowledgedCount)
 				require.Equal(t, slices.Min(append(badNeedles, state.End)), state.IntactEnd)
@@ -73,22 +73,22 @@ func listScenarios() map[string]scenario {
 		},
 		"replica": {
 			info: replicaInfo,
-			run: func(t *testing.T, disk *Disk, _ *promises) (*Copy, error) {
-				return buildCopy(t, disk, replicaInfo, compacted)
+			run: func(t *testing.T, disk *Disk, _ *promises) (*Shard, error) {
+				return buildShard(t, disk, replicaInfo, compacted)
 			},
 			check: checkCompacted(12),
 		},
 		"data fragment": {
 			info: getFragmentInfo(1),
-			run: func(t *testing.T, disk *Disk, _ *promises) (*Copy, error) {
-				return buildCopy(t, disk, getFragmentInfo(1), compacted[3:9])
+			run: func(t *testing.T, disk *Disk, _ *promises) (*Shard, error) {
+				return buildShard(t, disk, getFragmentInfo(1), compacted[3:9])
 			},
 			check: checkCompacted(9),
 		},
 		"parity fragment": {
 			info: getFragmentInfo(4),
-			run:  func(t *testing.T, disk *Disk, _ *promises) (*Copy, error) { return buildParity(t, disk, parity) },
-			check: func(t *testing.T, c *Copy, _ promises) {
+			run:  func(t *testing.T, disk *Disk, _ *promises) (*Shard, error) { return buildParity(t, disk, parity) },
+			check: func(t *testing.T, c *Shard, _ promises) {
 				data, err := c.ReadRangeUncached(t.Context(), 0, len(parity), nil)
 				require.NoError(t, err)
 				require.True(t, bytes.Equal(parity, data.Bytes))
@@ -129,10 +129,10 @@ func (s scenario) checkMount(t *testing.T, survivor *vfs.Memory, promised promis
 		return
 	}
 	require.False(t, promised.isRemoved, "a removed copy is back")
-	c := mountCopy(t, survivor, s.info)
+	c := mountShard(t, survivor, s.info)
 	s.check(t, c, promised)
 	requireFiles(t, survivor, getFilePath(s.info, DataSuffix), getFilePath(s.info, IndexSuffix))
-	remounted := mountCopy(t, survivor.CloneAfterPowerLoss(0, 0), s.info)
+	remounted := mountShard(t, survivor.CloneAfterPowerLoss(0, 0), s.info)
 	require.Equal(t, c.GetState(), remounted.GetState())
 	s.check(t, remounted, promised)
 }
@@ -240,11 +240,11 @@ func TestErrorAtEveryOperation(t *testing.T) {
 	}
 }
 
-// A read error during recovery must never shorten the copy.
+// A read error during recovery must never shorten the shard.
 func TestErrorAtEveryOperationOfRecovery(t *testing.T) {
 	records := buildMixedRecords()
 	memory := vfs.NewMemory()
-	c := createOriginal(t, NewDisk(memory, testDirectory, Options{CheckpointBytes: 200_000}), records[:9])
+	c := createWriteReplica(t, NewDisk(memory, testDirectory, Options{CheckpointBytes: 200_000}), records[:9])
 	require.NoError(t, appendRecords(c, records[9:]...))
 	c.appender.checkpoint.Wait()
 	for failAt, count := 1, 1; failAt <= count; failAt++ {
@@ -255,19 +255,19 @@ func TestErrorAtEveryOperationOfRecovery(t *testing.T) {
 				return syscall.EIO
 			}
 			return nil
-		}), testDirectory, Options{}).Open(getInfoName(originalInfo))
+		}), testDirectory, Options{}).Open(getInfoName(writeReplicaInfo))
 		if err == nil {
 			require.EqualValues(t, len(records), recovered.GetState().End)
 		}
-		requireRecords(t, mountCopy(t, survivor, originalInfo), records)
+		requireRecords(t, mountShard(t, survivor, writeReplicaInfo), records)
 	}
 }
 
 func TestFailedSyncIsNeverRetried(t *testing.T) {
 	records := buildMixedRecords()
-	memory, dataPath := vfs.NewMemory(), getFilePath(originalInfo, DataSuffix)
+	memory, dataPath := vfs.NewMemory(), getFilePath(writeReplicaInfo, DataSuffix)
 	isFailing, failedSyncCount := false, 0
-	c := createOriginal(t, NewDisk(vfs.WithHook(memory, func(operation vfs.Operation) error {
+	c := createWriteReplica(t, NewDisk(vfs.WithHook(memory, func(operation vfs.Operation) error {
 		if isFailing && operation.Kind == vfs.OpSync && operation.Path == dataPath {
 			failedSyncCount++
 			return syscall.EIO
@@ -280,26 +280,26 @@ func TestFailedSyncIsNeverRetried(t *testing.T) {
 	requireRecords(t, c, records[:2])
 	require.NoError(t, c.EndAppends())
 	require.Equal(t, 1, failedSyncCount)
-	requireRecords(t, mountCopy(t, memory, originalInfo), records[:2])
+	requireRecords(t, mountShard(t, memory, writeReplicaInfo), records[:2])
 }
 
 func TestPowerLossDuringPatchHarmsNoOtherNeedle(t *testing.T) {
 	records := buildMixedRecords()
 	memory := vfs.NewMemory()
-	written := createOriginal(t, NewDisk(memory, testDirectory, Options{}), records)
-	editFile(t, memory, getFilePath(originalInfo, DataSuffix), func(contents []byte) []byte {
+	written := createWriteReplica(t, NewDisk(memory, testDirectory, Options{}), records)
+	editFile(t, memory, getFilePath(writeReplicaInfo, DataSuffix), func(contents []byte) []byte {
 		clear(contents[getFileOffset(written, 4):getFileOffset(written, 8)])
 		return contents
 	})
 	images := recordCrashImages(memory, func(fileSystem vfs.FS, promised *promises) {
-		c := mountCopy(t, fileSystem, originalInfo)
+		c := mountShard(t, fileSystem, writeReplicaInfo)
 		for _, sequence := range c.ListBadNeedles() {
 			require.NoError(t, c.PatchNeedle(sequence, records[sequence]))
 			promised.acknowledgedCount++
 		}
 	})
 	checkImages(t, images, func(image crashImage) {
-		c := mountCopy(t, image.survivor, originalInfo)
+		c := mountShard(t, image.survivor, writeReplicaInfo)
 		badNeedles := c.ListBadNeedles()
 		require.Subset(t, []cluster.Sequence{4, 5, 6, 7}[image.promised.acknowledgedCount:], badNeedles)
 		requireRecords(t, c, records, badNeedles...)
@@ -334,7 +334,7 @@ func TestRandomAppendsSurviveRandomPowerLoss(t *testing.T) {
 		if rapid.Bool().Draw(r, "hasExtents") {
 			makeCommitsSlow(disk)
 		}
-		c, err := disk.CreateOriginal(s.info)
+		c, err := disk.CreateWriteReplica(s.info)
 		require.NoError(r, err)
 		count, promised.isCreated = 0, true
 		for batch := range slices.Chunk(records, rapid.IntRange(1, 40).Draw(r, "batchLength")) {
@@ -344,18 +344,18 @@ func TestRandomAppendsSurviveRandomPowerLoss(t *testing.T) {
 			mutex.Unlock()
 		}
 		require.NoError(r, c.Close())
-		recovered := mountCopy(t, survivor, s.info)
+		recovered := mountShard(t, survivor, s.info)
 		require.GreaterOrEqual(r, int(recovered.GetState().IntactEnd), promisedAtCrash.acknowledgedCount)
 		requireRecords(t, recovered, records[:recovered.GetState().End], recovered.ListBadNeedles()...)
 	})
 }
 
-// A process can be killed between a rename and the directory's sync. The next one reports the copy as stored.
-func TestMountMakesListedCopiesDurable(t *testing.T) {
+// A process can be killed between a rename and the directory's sync. The next one reports the shard as stored.
+func TestMountMakesListedShardsDurable(t *testing.T) {
 	records := buildCompactedRecords()
 	memory := vfs.NewMemory()
 	isKilled := false
-	_, err := buildCopy(t, NewDisk(vfs.WithHook(memory, func(operation vfs.Operation) error {
+	_, err := buildShard(t, NewDisk(vfs.WithHook(memory, func(operation vfs.Operation) error {
 		if isKilled {
 			return syscall.ESRCH
 		}
@@ -363,6 +363,6 @@ func TestMountMakesListedCopiesDurable(t *testing.T) {
 		return nil
 	}), testDirectory, Options{}), replicaInfo, records)
 	require.ErrorIs(t, err, syscall.ESRCH)
-	mountCopy(t, memory, replicaInfo)
-	requireRecords(t, mountCopy(t, memory.CloneAfterPowerLoss(0, 0), replicaInfo), records)
+	mountShard(t, memory, replicaInfo)
+	requireRecords(t, mountShard(t, memory.CloneAfterPowerLoss(0, 0), replicaInfo), records)
 }

@@ -18,13 +18,13 @@ import (
 )
 
 func buildPartRecord(sequence cluster.Sequence) []byte {
-	draft := needletest.NewDraft([]byte("part"), "")
-	draft.Header.Kind = needle.KindPart
-	return draft.Bind(cluster.NeedleKey{Volume: testVolume, Sequence: sequence}, testSalt).Bytes
+	builder := needletest.NewRecordBuilder([]byte("part"), "")
+	builder.Header.Kind = needle.KindPart
+	return builder.Bind(cluster.NeedleKey{Volume: testVolume, Sequence: sequence}, testSalt).Bytes
 }
 
 // listServedNeedles requires every needle that c serves to have the right bytes.
-func listServedNeedles(t require.TestingT, c *Copy, records [][]byte) (served []cluster.Sequence) {
+func listServedNeedles(t require.TestingT, c *Shard, records [][]byte) (served []cluster.Sequence) {
 	for sequence := range cluster.Sequence(len(records)) {
 		if data, err := c.ReadNeedle(sequence, 0, len(records[sequence])); err == nil {
 			require.True(t, bytes.Equal(records[sequence], data.Bytes), "needle %d has wrong bytes", sequence)
@@ -36,7 +36,7 @@ func listServedNeedles(t require.TestingT, c *Copy, records [][]byte) (served []
 	return served
 }
 
-func openCopy(t require.TestingT, fileSystem vfs.FS, info cluster.CopyInfo) *Copy {
+func openShard(t require.TestingT, fileSystem vfs.FS, info cluster.ShardInfo) *Shard {
 	c, err := NewDisk(fileSystem, testDirectory, Options{}).Open(getInfoName(info))
 	require.NoError(t, err)
 	return c
@@ -54,9 +54,9 @@ func withUnreadableRange(inner vfs.FS, start, end int64) vfs.FS {
 
 func TestEveryIntactNeedleOfDamagedFileIsServed(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
-		info := rapid.SampledFrom([]cluster.CopyInfo{originalInfo, replicaInfo, getFragmentInfo(1)}).Draw(r, "info")
+		info := rapid.SampledFrom([]cluster.ShardInfo{writeReplicaInfo, replicaInfo, getFragmentInfo(1)}).Draw(r, "info")
 		lengths := rapid.IntRange(0, 9000)
-		if !info.Original {
+		if !info.WriteReplica {
 			lengths = rapid.OneOf(lengths, rapid.Just(-1))
 		}
 		records := buildRecords(rapid.SliceOfN(lengths, 9, 60).Draw(r, "lengths")...)
@@ -64,8 +64,8 @@ func TestEveryIntactNeedleOfDamagedFileIsServed(t *testing.T) {
 		if info.Form == cluster.DataFragment {
 			stored = records[3:9]
 		}
-		memory := createClosedCopy(t, info, stored)
-		extents := mountCopy(t, memory, info).GetIndex()
+		memory := createClosedShard(t, info, stored)
+		extents := mountShard(t, memory, info).GetIndex()
 		var expected []cluster.Sequence
 		editFile(t, memory, getFilePath(info, DataSuffix), func(contents []byte) []byte {
 			for range rapid.IntRange(0, 4).Draw(r, "damageCount") {
@@ -83,7 +83,7 @@ func TestEveryIntactNeedleOfDamagedFileIsServed(t *testing.T) {
 		require.NoError(r, memory.Remove(getFilePath(info, IndexSuffix)))
 		damaged, _ := vfs.ReadFile(memory, getFilePath(info, DataSuffix))
 		for range 2 {
-			require.Equal(r, expected, listServedNeedles(r, openCopy(r, memory, info), records))
+			require.Equal(r, expected, listServedNeedles(r, openShard(r, memory, info), records))
 		}
 		remaining, _ := vfs.ReadFile(memory, getFilePath(info, DataSuffix))
 		require.True(r, bytes.Equal(damaged, remaining), "a mount changed the data file")
@@ -96,12 +96,12 @@ func TestSalvageIgnoresDamagedAndForgedHeaders(t *testing.T) {
 	records[0] = needletest.BuildRecord(cluster.NeedleKey{Volume: testVolume}, testSalt, append(make([]byte, needle.Alignment-needle.HeaderSize), forged...))
 	// The first flip exposes the forged record, and the second makes needle 0 verify with another salt.
 	for _, flippedOffset := range []int64{0, needle.HeaderSize - 1} {
-		memory := createClosedCopy(t, originalInfo, records)
-		flipBit(t, memory, getFilePath(originalInfo, IndexSuffix), 0)
-		flipBit(t, memory, getFilePath(originalInfo, DataSuffix), 0)
-		flipBit(t, memory, getFilePath(originalInfo, DataSuffix), areaOffset+flippedOffset)
-		c := openCopy(t, memory, originalInfo)
-		require.Equal(t, cluster.CopyInfo{Volume: testVolume, Copy: originalInfo.Copy, Salt: testSalt}, c.GetInfo())
+		memory := createClosedShard(t, writeReplicaInfo, records)
+		flipBit(t, memory, getFilePath(writeReplicaInfo, IndexSuffix), 0)
+		flipBit(t, memory, getFilePath(writeReplicaInfo, DataSuffix), 0)
+		flipBit(t, memory, getFilePath(writeReplicaInfo, DataSuffix), areaOffset+flippedOffset)
+		c := openShard(t, memory, writeReplicaInfo)
+		require.Equal(t, cluster.ShardInfo{Volume: testVolume, Shard: writeReplicaInfo.Shard, Salt: testSalt}, c.GetInfo())
 		requireRecords(t, c, records, 0)
 		require.ErrorIs(t, c.PatchNeedle(0, records[0]), ErrCannotPatch)
 		_, err := c.Verify(t.Context(), nil)
@@ -113,21 +113,21 @@ func TestScanContinuesPastUnreadableSectorAndIsRepeated(t *testing.T) {
 	records := buildRecords(9000, 9000, 9000, 9000)
 	for unreadable := range cluster.Sequence(len(records)) {
 		memory := vfs.NewMemory()
-		offset := getFileOffset(createOriginal(t, NewDisk(memory, testDirectory, Options{}), records), unreadable)
-		c := openCopy(t, withUnreadableRange(memory, offset, offset+1), originalInfo)
+		offset := getFileOffset(createWriteReplica(t, NewDisk(memory, testDirectory, Options{}), records), unreadable)
+		c := openShard(t, withUnreadableRange(memory, offset, offset+1), writeReplicaInfo)
 		require.Equal(t, slices.Delete([]cluster.Sequence{0, 1, 2, 3}, int(unreadable), int(unreadable+1)), listServedNeedles(t, c, records))
 		require.EqualValues(t, index.BlockSize, c.GetState().UnreadBytes)
 		require.Equal(t, NeedleUnread, c.CheckNeedle(t.Context(), unreadable, nil))
-		requireRecords(t, mountCopy(t, memory, originalInfo), records)
+		requireRecords(t, mountShard(t, memory, writeReplicaInfo), records)
 	}
 }
 
 func TestUnreadableFileIsNotTakenForEmpty(t *testing.T) {
 	memory := vfs.NewMemory()
-	createOriginal(t, NewDisk(memory, testDirectory, Options{}), buildMixedRecords())
-	_, err := NewDisk(withUnreadableRange(memory, 0, maxFileBytes), testDirectory, Options{}).Open(getInfoName(originalInfo))
+	createWriteReplica(t, NewDisk(memory, testDirectory, Options{}), buildMixedRecords())
+	_, err := NewDisk(withUnreadableRange(memory, 0, maxFileBytes), testDirectory, Options{}).Open(getInfoName(writeReplicaInfo))
 	require.ErrorIs(t, err, syscall.EIO)
-	c := openCopy(t, withUnreadableRange(memory, 0, 1), originalInfo)
+	c := openShard(t, withUnreadableRange(memory, 0, 1), writeReplicaInfo)
 	requireRecords(t, c, buildMixedRecords())
 	require.Positive(t, c.GetState().UnreadBytes)
 }
@@ -135,23 +135,23 @@ func TestUnreadableFileIsNotTakenForEmpty(t *testing.T) {
 func TestDamagedLastNeedleStaysInFileAndCanReturn(t *testing.T) {
 	records := buildMixedRecords()
 	memory := vfs.NewMemory()
-	offset := getFileOffset(createOriginal(t, NewDisk(memory, testDirectory, Options{}), records), 11) + 100
-	flipBit(t, memory, getFilePath(originalInfo, DataSuffix), offset)
-	requireRecords(t, mountCopy(t, memory, originalInfo), records[:11])
-	flipBit(t, memory, getFilePath(originalInfo, DataSuffix), offset)
-	requireRecords(t, mountCopy(t, memory, originalInfo), records)
+	offset := getFileOffset(createWriteReplica(t, NewDisk(memory, testDirectory, Options{}), records), 11) + 100
+	flipBit(t, memory, getFilePath(writeReplicaInfo, DataSuffix), offset)
+	requireRecords(t, mountShard(t, memory, writeReplicaInfo), records[:11])
+	flipBit(t, memory, getFilePath(writeReplicaInfo, DataSuffix), offset)
+	requireRecords(t, mountShard(t, memory, writeReplicaInfo), records)
 }
 
 func TestRecoverySucceedsWhenEveryWriteFails(t *testing.T) {
 	records := buildMixedRecords()
 	memory := vfs.NewMemory()
-	createOriginal(t, NewDisk(memory, testDirectory, Options{}), records)
-	requireRecords(t, openCopy(t, vfs.WithHook(memory, func(operation vfs.Operation) error {
+	createWriteReplica(t, NewDisk(memory, testDirectory, Options{}), records)
+	requireRecords(t, openShard(t, vfs.WithHook(memory, func(operation vfs.Operation) error {
 		if slices.Contains([]vfs.OperationKind{vfs.OpOpen, vfs.OpGetSize, vfs.OpRead}, operation.Kind) {
 			return nil
 		}
 		return syscall.EROFS
-	}), originalInfo), records)
+	}), writeReplicaInfo), records)
 }
 
 func TestShortParityFragmentServesItsRemainingBytes(t *testing.T) {
@@ -160,7 +160,7 @@ func TestShortParityFragmentServesItsRemainingBytes(t *testing.T) {
 	_, err := buildParity(t, NewDisk(memory, testDirectory, Options{}), parity)
 	require.NoError(t, err)
 	editFile(t, memory, getFilePath(info, DataSuffix), func(contents []byte) []byte { return contents[:areaOffset+ParityBlockSize] })
-	c := mountCopy(t, memory, info)
+	c := mountShard(t, memory, info)
 	require.ErrorIs(t, c.GetState().CheckComplete(), ErrCorrupt)
 	data, err := c.ReadRange(0, ParityBlockSize)
 	require.NoError(t, err)
@@ -171,10 +171,10 @@ func TestShortParityFragmentServesItsRemainingBytes(t *testing.T) {
 
 func TestCheckNeedleDistinguishesBadFromUnread(t *testing.T) {
 	records := buildRecords(9000, -1, 9000, 20_000)
-	memory := createClosedCopy(t, replicaInfo, records)
+	memory := createClosedShard(t, replicaInfo, records)
 	flipBit(t, memory, getFilePath(replicaInfo, DataSuffix), areaOffset+getRecordOffset(records, 2)+100)
 	badSector := areaOffset + getRecordOffset(records, 3) + 10_000
-	c := mountCopy(t, withUnreadableRange(memory, badSector, badSector+1), replicaInfo)
+	c := mountShard(t, withUnreadableRange(memory, badSector, badSector+1), replicaInfo)
 	for sequence, expected := range []NeedleStatus{NeedleVerified, NeedleAbsent, NeedleBad, NeedleUnread, NeedleAbsent} {
 		require.Equal(t, expected, c.CheckNeedle(t.Context(), cluster.Sequence(sequence), nil), "needle %d", sequence)
 	}
@@ -184,7 +184,7 @@ func TestAppendsNeverTouchBlockWithAcknowledgedBytes(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		records := buildRecords(rapid.SliceOfN(rapid.IntRange(0, 9000), 1, 60).Draw(r, "lengths")...)
 		memory, acknowledgedEnd := vfs.NewMemory(), int64(0)
-		c := createOriginal(t, NewDisk(vfs.WithHook(memory, func(operation vfs.Operation) error {
+		c := createWriteReplica(t, NewDisk(vfs.WithHook(memory, func(operation vfs.Operation) error {
 			if operation.Kind == vfs.OpWrite && strings.HasSuffix(operation.Path, DataSuffix) {
 				require.GreaterOrEqual(r, operation.Offset, index.RoundUpToBlock(acknowledgedEnd))
 			}
@@ -196,7 +196,7 @@ func TestAppendsNeverTouchBlockWithAcknowledgedBytes(t *testing.T) {
 		}
 		requireRecords(t, c, records)
 		require.NoError(r, c.Close())
-		size, err := memory.GetSize(getFilePath(originalInfo, DataSuffix))
+		size, err := memory.GetSize(getFilePath(writeReplicaInfo, DataSuffix))
 		require.NoError(r, err)
 		require.Zero(r, size%index.BlockSize, "a truncation within a block rewrites it")
 	})
@@ -206,11 +206,11 @@ func TestPartsAreListedByAppendsScansAndBuilds(t *testing.T) {
 	records := buildMixedRecords()
 	records[2], records[7] = buildPartRecord(2), buildPartRecord(7)
 	memory := vfs.NewMemory()
-	for _, c := range []*Copy{
-		createOriginal(t, NewDisk(memory, testDirectory, Options{}), records),
-		mountCopy(t, memory.CloneAfterPowerLoss(0, 0), originalInfo),
-		mountCopy(t, createClosedCopy(t, originalInfo, records), originalInfo),
-		mountCopy(t, createClosedCopy(t, replicaInfo, records), replicaInfo),
+	for _, c := range []*Shard{
+		createWriteReplica(t, NewDisk(memory, testDirectory, Options{}), records),
+		mountShard(t, memory.CloneAfterPowerLoss(0, 0), writeReplicaInfo),
+		mountShard(t, createClosedShard(t, writeReplicaInfo, records), writeReplicaInfo),
+		mountShard(t, createClosedShard(t, replicaInfo, records), replicaInfo),
 	} {
 		sequences, isKnown := c.ListPartsAndManifests()
 		require.True(t, isKnown)
@@ -221,11 +221,11 @@ func TestPartsAreListedByAppendsScansAndBuilds(t *testing.T) {
 func TestRecoveryOfVersion1WritesVersion1(t *testing.T) {
 	records := buildMixedRecords()
 	memory := vfs.NewMemory()
-	header := append(superblock{info: originalInfo, version: 1}.encode(), make([]byte, areaOffset-superblockSize)...)
-	require.NoError(t, vfs.WriteFileAtomically(memory, getFilePath(originalInfo, DataSuffix), append(header, bytes.Join(records, nil)...)))
-	c := mountCopy(t, memory, originalInfo)
+	header := append(superblock{info: writeReplicaInfo, version: 1}.encode(), make([]byte, areaOffset-superblockSize)...)
+	require.NoError(t, vfs.WriteFileAtomically(memory, getFilePath(writeReplicaInfo, DataSuffix), append(header, bytes.Join(records, nil)...)))
+	c := mountShard(t, memory, writeReplicaInfo)
 	requireRecords(t, c, records)
-	indexFile, err := vfs.ReadFile(memory, getFilePath(originalInfo, IndexSuffix))
+	indexFile, err := vfs.ReadFile(memory, getFilePath(writeReplicaInfo, IndexSuffix))
 	require.NoError(t, err)
 	for _, magic := range []string{"HSI\x01", "HSV\x01", "HSX\x01"} {
 		require.Contains(t, string(indexFile), magic)

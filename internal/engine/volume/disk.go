@@ -16,7 +16,7 @@ import (
 	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
-// The suffixes of a copy's two files.
+// The suffixes of a shard's two files.
 const (
 	DataSuffix  = ".vol"
 	IndexSuffix = ".idx"
@@ -27,27 +27,27 @@ const (
 	defaultMaxOpenFiles    = 1024
 )
 
-// Name identifies a copy's files.
+// Name identifies a shard's files.
 type Name struct {
 	Volume cluster.VolumeID
-	Copy   cluster.CopyID
+	Shard  cluster.ShardID
 }
 
-func (n Name) String() string { return n.Volume.String() + "-" + n.Copy.String() }
+func (n Name) String() string { return n.Volume.String() + "-" + n.Shard.String() }
 
-// ParseFileName splits a file name into a copy's name and the rest. isValid is false for any other file.
+// ParseFileName splits a file name into a shard's name and the rest. isValid is false for any other file.
 func ParseFileName(fileName string) (name Name, suffix string, isValid bool) {
 	stem, _, _ := strings.Cut(fileName, ".")
 	volumeText, copyText, _ := strings.Cut(stem, "-")
 	// A parsing error leaves a value that fails the comparison with the canonical spelling below.
 	volumeID, _ := strconv.ParseUint(volumeText, 16, 64)
-	copyID, _ := strconv.ParseUint(copyText, 16, 64)
-	name = Name{Volume: cluster.VolumeID(volumeID), Copy: cluster.CopyID(copyID)}
+	shardID, _ := strconv.ParseUint(copyText, 16, 64)
+	name = Name{Volume: cluster.VolumeID(volumeID), Shard: cluster.ShardID(shardID)}
 	return name, fileName[len(stem):], name.String() == stem
 }
 
-func (n Name) checkMatches(info cluster.CopyInfo) error {
-	if found := (Name{Volume: info.Volume, Copy: info.Copy}); found != n {
+func (n Name) checkMatches(info cluster.ShardInfo) error {
+	if found := (Name{Volume: info.Volume, Shard: info.Shard}); found != n {
 		return fmt.Errorf("%w: superblock belongs to copy %s", ErrCorrupt, found)
 	}
 	return nil
@@ -67,7 +67,7 @@ type Options struct {
 	IsIdle func() bool
 	// Logger reports recoveries and failures that no caller sees. Nil discards them.
 	Logger *slog.Logger
-	// CheckpointBytes is the length of the appends between two checkpoints of an original. Recovery reads at most
+	// CheckpointBytes is the length of the appends between two checkpoints of a write replica. Recovery reads at most
 	// twice as much plus two batches. The default is 32 MiB. A hard disk multiplies it by slowCheckpointFactor.
 	CheckpointBytes int64
 	// Handles holds the descriptors kept for reads. By default the disk has its own cache of 1024.
@@ -80,8 +80,8 @@ type Options struct {
 	ReadOnly bool
 }
 
-// Disk is a directory of copies. Its methods are safe for concurrent use on different copies. The caller must
-// keep other processes out of the directory, and may have only one Copy or Builder for each name.
+// Disk is a directory of shards. Its methods are safe for concurrent use on different shards. The caller must
+// keep other processes out of the directory, and may have only one Shard or Builder for each name.
 type Disk struct {
 	fileSystem vfs.FS
 	directory  string
@@ -101,7 +101,7 @@ func (d *Disk) getPath(name Name, suffix string) string {
 	return filepath.Join(d.directory, name.String()+suffix)
 }
 
-// List returns the names of the complete copies, in ascending order.
+// List returns the names of the complete shards, in ascending order.
 func (d *Disk) List() ([]Name, error) {
 	fileNames, err := d.fileSystem.ListDirectory(d.directory)
 	var names []Name
@@ -114,7 +114,7 @@ func (d *Disk) List() ([]Name, error) {
 }
 
 // RemovePartialFiles removes what interrupted builds, checkpoints and removals left behind. It also syncs the
-// directory, so that every copy that List returns survives a power loss. Call it at mount, before anything else.
+// directory, so that every shard that List returns survives a power loss. Call it at mount, before anything else.
 func (d *Disk) RemovePartialFiles() error {
 	fileNames, err := d.fileSystem.ListDirectory(d.directory)
 	if err != nil {
@@ -138,7 +138,7 @@ func (d *Disk) RemovePartialFiles() error {
 	return d.fileSystem.SyncDirectory(d.directory)
 }
 
-// Remove durably removes the files of a copy that is not open. Missing files are no error.
+// Remove durably removes the files of a shard that is not open. Missing files are no error.
 func (d *Disk) Remove(name Name) error {
 	// The data file goes first: an index file alone is removed at the next mount, but a data file alone would be mounted by a scan.
 	for _, suffix := range []string{DataSuffix, IndexSuffix} {
@@ -149,12 +149,12 @@ func (d *Disk) Remove(name Name) error {
 	return d.fileSystem.SyncDirectory(d.directory)
 }
 
-// createPartialFile starts the data file of a new copy.
-func (d *Disk) createPartialFile(info cluster.CopyInfo, flags vfs.OpenFlags) (*Copy, vfs.File, error) {
+// createPartialFile starts the data file of a new shard.
+func (d *Disk) createPartialFile(info cluster.ShardInfo, flags vfs.OpenFlags) (*Shard, vfs.File, error) {
 	if err := validateInfo(info); err != nil {
 		return nil, nil, err
 	}
-	c := &Copy{disk: d, super: superblock{version: superblockVersion, info: info, layout: selectLayout(superblockVersion, info.Original)}, isPartial: true}
+	c := &Shard{disk: d, super: superblock{version: superblockVersion, info: info, layout: selectLayout(superblockVersion, info.WriteReplica)}, isPartial: true}
 	if _, err := d.fileSystem.GetSize(d.getPath(c.getName(), DataSuffix)); !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, fmt.Errorf("create copy %s: %w", c.getName(), cmp.Or(err, fs.ErrExist))
 	}
@@ -171,8 +171,8 @@ func (d *Disk) getTransferBuffer(size int) buffer.Ref {
 	return buffer.Get(size)
 }
 
-// publish makes a synced partial data file a complete copy.
-func (c *Copy) publish() error {
+// publish makes a synced partial data file a complete shard.
+func (c *Shard) publish() error {
 	if err := c.disk.fileSystem.Rename(c.getDataPath(), c.disk.getPath(c.getName(), DataSuffix)); err != nil {
 		return err
 	}
@@ -180,7 +180,7 @@ func (c *Copy) publish() error {
 	return c.disk.fileSystem.SyncDirectory(c.disk.directory)
 }
 
-// discard removes all files of a copy whose creation failed.
-func (c *Copy) discard() error {
+// discard removes all files of a shard whose creation failed.
+func (c *Shard) discard() error {
 	return errors.Join(vfs.RemoveIfExists(c.disk.fileSystem, c.getDataPath()), c.disk.Remove(c.getName()))
 }

@@ -55,7 +55,7 @@ func (d *Disk) getCheckpointBytes() int64 {
 func (a *appender) syncFile() error { return a.file.Sync() }
 
 // writeBlocks durably writes whole blocks at offset in the record area, after everything appended so far.
-func (c *Copy) writeBlocks(offset int64, blocks []byte) error {
+func (c *Shard) writeBlocks(offset int64, blocks []byte) error {
 	a := c.appender
 	a.needsExtents = len(blocks) <= maxZeroedAppendBytes && c.disk.commits.areCommitsSlow()
 	if offset+int64(len(blocks)) > a.writtenBytes {
@@ -68,7 +68,7 @@ func (c *Copy) writeBlocks(offset int64, blocks []byte) error {
 }
 
 // extendFile durably writes blocks at offset, and then an extent if the shard needs them.
-func (c *Copy) extendFile(offset int64, blocks []byte) error {
+func (c *Shard) extendFile(offset int64, blocks []byte) error {
 	a, end := c.appender, offset+int64(len(blocks))
 	var extent buffer.Ref
 	if a.needsExtents {
@@ -84,7 +84,7 @@ func (c *Copy) extendFile(offset int64, blocks []byte) error {
 }
 
 // NeedsExtent reports whether the next appends may have to wait for an extent, unless AddExtent is called first.
-func (c *Copy) NeedsExtent() bool {
+func (c *Shard) NeedsExtent() bool {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	a := c.appender
@@ -92,7 +92,7 @@ func (c *Copy) NeedsExtent() bool {
 }
 
 // AddExtent writes the next extent. After an error the shard takes no more appends.
-func (c *Copy) AddExtent() error {
+func (c *Shard) AddExtent() error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	a := c.appender

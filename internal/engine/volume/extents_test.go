@@ -32,7 +32,7 @@ func TestOnlyDiskWithSlowCommitsGetsExtents(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				memory, path := vfs.NewMemory(), getFilePath(originalInfo, DataSuffix)
+				memory, path := vfs.NewMemory(), getFilePath(writeReplicaInfo, DataSuffix)
 				syncCount, extendingCount, acknowledgedEnd := 0, 0, int64(0)
 				c, err := NewDisk(vfs.WithHook(memory, func(operation vfs.Operation) error {
 					if operation.Kind == vfs.OpSync {
@@ -43,7 +43,7 @@ func TestOnlyDiskWithSlowCommitsGetsExtents(t *testing.T) {
 						require.GreaterOrEqual(t, operation.Offset, index.RoundUpToBlock(acknowledgedEnd))
 					}
 					return nil
-				}), testDirectory, Options{}).CreateOriginal(originalInfo)
+				}), testDirectory, Options{}).CreateWriteReplica(writeReplicaInfo)
 				require.NoError(t, err)
 				for _, record := range records {
 					fileSize, _ := memory.GetSize(path)
@@ -56,7 +56,7 @@ func TestOnlyDiskWithSlowCommitsGetsExtents(t *testing.T) {
 					}
 				}
 				require.Equal(t, testCase.expectedExtendingCount, extendingCount)
-				requireRecords(t, mountCopy(t, memory.CloneAfterPowerLoss(0, 0), originalInfo), records)
+				requireRecords(t, mountShard(t, memory.CloneAfterPowerLoss(0, 0), writeReplicaInfo), records)
 				require.NoError(t, c.Close())
 				fileSize, _ := memory.GetSize(path)
 				require.Equal(t, index.RoundUpToBlock(acknowledgedEnd), fileSize)
@@ -70,10 +70,10 @@ func TestScanContinuesPastZeroedNeedles(t *testing.T) {
 	memory := vfs.NewMemory()
 	disk := NewDisk(memory, testDirectory, Options{})
 	makeCommitsSlow(disk)
-	c := createOriginal(t, disk, records)
-	editFile(t, memory, getFilePath(originalInfo, DataSuffix), func(contents []byte) []byte {
+	c := createWriteReplica(t, disk, records)
+	editFile(t, memory, getFilePath(writeReplicaInfo, DataSuffix), func(contents []byte) []byte {
 		clear(contents[getFileOffset(c, 8):getFileOffset(c, 11)]) // what a lost write leaves in an extent
 		return contents
 	})
-	requireRecords(t, mountCopy(t, memory, originalInfo), records, 8, 9, 10)
+	requireRecords(t, mountShard(t, memory, writeReplicaInfo), records, 8, 9, 10)
 }

@@ -20,22 +20,22 @@ const (
 )
 
 var (
-	originalInfo = cluster.CopyInfo{Volume: testVolume, Copy: 1, Salt: testSalt, Original: true}
-	replicaInfo  = cluster.CopyInfo{Volume: testVolume, Copy: 2, Salt: testSalt, Generation: 1, MissingCount: 1}
-	testStripe   = cluster.Stripe{ID: 77, Bounds: [5]cluster.Sequence{0, 3, 9, 9, 12}}
+	writeReplicaInfo = cluster.ShardInfo{Volume: testVolume, Shard: 1, Salt: testSalt, WriteReplica: true}
+	replicaInfo      = cluster.ShardInfo{Volume: testVolume, Shard: 2, Salt: testSalt, Generation: 1, MissingCount: 1}
+	testStripe       = cluster.Stripe{ID: 77, Bounds: [5]cluster.Sequence{0, 3, 9, 9, 12}}
 )
 
-func getFragmentInfo(fragment uint8) cluster.CopyInfo {
-	info := cluster.CopyInfo{Volume: testVolume, Copy: 10 + cluster.CopyID(fragment), Salt: testSalt, Form: cluster.DataFragment, Generation: 2, Fragment: fragment, Stripe: testStripe}
+func getFragmentInfo(fragment uint8) cluster.ShardInfo {
+	info := cluster.ShardInfo{Volume: testVolume, Shard: 10 + cluster.ShardID(fragment), Salt: testSalt, Form: cluster.DataFragment, Generation: 2, Fragment: fragment, Stripe: testStripe}
 	if fragment >= cluster.DataFragments {
 		info.Form = cluster.ParityFragment
 	}
 	return info
 }
 
-func getInfoName(info cluster.CopyInfo) Name { return Name{Volume: info.Volume, Copy: info.Copy} }
+func getInfoName(info cluster.ShardInfo) Name { return Name{Volume: info.Volume, Shard: info.Shard} }
 
-func getFilePath(info cluster.CopyInfo, suffix string) string {
+func getFilePath(info cluster.ShardInfo, suffix string) string {
 	return testDirectory + getInfoName(info).String() + suffix
 }
 
@@ -73,7 +73,7 @@ func getRecordOffset(records [][]byte, sequence int) int64 {
 }
 
 // getFileOffset returns where a needle's record starts in the data file.
-func getFileOffset(c *Copy, sequence cluster.Sequence) int64 {
+func getFileOffset(c *Shard, sequence cluster.Sequence) int64 {
 	extent, _ := c.GetIndex().Locate(sequence)
 	return areaOffset + extent.Offset
 }
@@ -85,7 +85,7 @@ func (discardingCache) GetBuffer(size int) buffer.Ref { return buffer.Get(size) 
 
 func (discardingCache) AddRecord(cluster.NeedleKey, buffer.Ref) {}
 
-func appendRecords(c *Copy, records ...[]byte) error {
+func appendRecords(c *Shard, records ...[]byte) error {
 	references := make([]buffer.Ref, len(records))
 	for number, record := range records {
 		references[number].Bytes = record
@@ -93,9 +93,9 @@ func appendRecords(c *Copy, records ...[]byte) error {
 	return c.Append(references)
 }
 
-func createOriginal(t testing.TB, disk *Disk, records [][]byte) *Copy {
+func createWriteReplica(t testing.TB, disk *Disk, records [][]byte) *Shard {
 	t.Helper()
-	c, err := disk.CreateOriginal(originalInfo)
+	c, err := disk.CreateWriteReplica(writeReplicaInfo)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = c.Close() })
 	require.NoError(t, appendRecords(c, records...))
@@ -110,8 +110,8 @@ func fillBuilder(t testing.TB, builder *Builder, records ...[]byte) {
 	builder.SetIndexes(buildIndex(t, builder.target.super.getFirst(), records))
 }
 
-// buildCopy builds a replica or data fragment.
-func buildCopy(t testing.TB, disk *Disk, info cluster.CopyInfo, records [][]byte) (*Copy, error) {
+// buildShard builds a replica or data fragment.
+func buildShard(t testing.TB, disk *Disk, info cluster.ShardInfo, records [][]byte) (*Shard, error) {
 	builder, err := disk.NewBuilder(t.Context(), info, 1<<20, nil)
 	if err != nil {
 		return nil, err
@@ -129,7 +129,7 @@ func buildStripeIndexes(t testing.TB) (indexes StripeIndexes) {
 	return indexes
 }
 
-func buildParity(t testing.TB, disk *Disk, parity []byte) (*Copy, error) {
+func buildParity(t testing.TB, disk *Disk, parity []byte) (*Shard, error) {
 	builder, err := disk.NewBuilder(t.Context(), getFragmentInfo(4), int64(len(parity)), nil)
 	if err != nil {
 		return nil, err
@@ -140,8 +140,8 @@ func buildParity(t testing.TB, disk *Disk, parity []byte) (*Copy, error) {
 	return builder.Commit()
 }
 
-// mountCopy does what a restarted store does.
-func mountCopy(t testing.TB, fileSystem vfs.FS, info cluster.CopyInfo) *Copy {
+// mountShard does what a restarted store does.
+func mountShard(t testing.TB, fileSystem vfs.FS, info cluster.ShardInfo) *Shard {
 	t.Helper()
 	disk := NewDisk(fileSystem, testDirectory, Options{})
 	require.NoError(t, disk.RemovePartialFiles())
@@ -152,8 +152,8 @@ func mountCopy(t testing.TB, fileSystem vfs.FS, info cluster.CopyInfo) *Copy {
 	return c
 }
 
-// requireRecords checks that the copy ends with records, which start at needle 0, and serves each correctly.
-func requireRecords(t testing.TB, c *Copy, records [][]byte, expectedBad ...cluster.Sequence) {
+// requireRecords checks that the shard ends with records, which start at needle 0, and serves each correctly.
+func requireRecords(t testing.TB, c *Shard, records [][]byte, expectedBad ...cluster.Sequence) {
 	t.Helper()
 	state := c.GetState()
 	require.EqualValues(t, len(records), state.End)
@@ -175,7 +175,7 @@ func requireRecords(t testing.TB, c *Copy, records [][]byte, expectedBad ...clus
 	require.ErrorIs(t, err, ErrNotCovered)
 }
 
-func requireIntact(t testing.TB, c *Copy) {
+func requireIntact(t testing.TB, c *Shard) {
 	t.Helper()
 	report, err := c.Verify(t.Context(), nil)
 	require.NoError(t, err)

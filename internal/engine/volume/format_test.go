@@ -23,14 +23,14 @@ const (
 
 func TestFormatsArePinned(t *testing.T) {
 	info := getFragmentInfo(1)
-	memory := createClosedCopy(t, info, buildCompactedRecords()[3:9])
+	memory := createClosedShard(t, info, buildCompactedRecords()[3:9])
 	dataFile, err := vfs.ReadFile(memory, getFilePath(info, DataSuffix))
 	require.NoError(t, err)
 	require.Equal(t, goldenSuperblock, hex.EncodeToString(dataFile[:superblockSize]))
 	require.Equal(t, slices.Concat(buildCompactedRecords()[3:9]...), dataFile[4096:])
 
 	editFile(t, memory, getFilePath(info, DataSuffix), func(contents []byte) []byte { return contents[:len(contents)-1] })
-	c := mountCopy(t, memory, info)
+	c := mountShard(t, memory, info)
 	version1 := *c.contents.Load()
 	version1.hasKinds, c.super.version = false, 1
 	require.Equal(t, goldenIndexFileVersion1, hex.EncodeToString(encodeIndexFile(c.super, &version1)))
@@ -51,17 +51,17 @@ func TestWriteReplicaFormatIsPinned(t *testing.T) {
 	records := buildRecords(100, 100, 5000, 100)
 	records[3] = buildPartRecord(3)
 	memory := vfs.NewMemory()
-	c := createOriginal(t, NewDisk(memory, testDirectory, Options{}), records[:3])
+	c := createWriteReplica(t, NewDisk(memory, testDirectory, Options{}), records[:3])
 	require.NoError(t, appendRecords(c, records[3]))
 	require.NoError(t, c.Close())
-	dataFile, err := vfs.ReadFile(memory, getFilePath(originalInfo, DataSuffix))
+	dataFile, err := vfs.ReadFile(memory, getFilePath(writeReplicaInfo, DataSuffix))
 	require.NoError(t, err)
 	expectedArea := make([]byte, 4*4096)
 	for sequence, offset := range []int{0, 512, 4096, 3 * 4096} {
 		copy(expectedArea[offset:], records[sequence])
 	}
 	require.Equal(t, expectedArea, dataFile[4096:])
-	indexFile, err := vfs.ReadFile(memory, getFilePath(originalInfo, IndexSuffix))
+	indexFile, err := vfs.ReadFile(memory, getFilePath(writeReplicaInfo, IndexSuffix))
 	require.NoError(t, err)
 	require.Equal(t, goldenWriteReplicaIndexFile, hex.EncodeToString(indexFile))
 	require.Equal(t, dataFile[:superblockSize], indexFile[16:indexFileHeaderSize])
@@ -107,9 +107,9 @@ func FuzzScan(f *testing.F) {
 	records := buildRecords(100, 600, 0, 1200, 100, 100)
 	f.Add(true, uint16(512), records[4])
 	f.Add(false, uint16(0), make([]byte, 1500))
-	f.Fuzz(func(t *testing.T, isOriginal bool, offset uint16, damage []byte) {
-		info := map[bool]cluster.CopyInfo{true: originalInfo, false: replicaInfo}[isOriginal]
-		memory := createClosedCopy(t, info, records)
+	f.Fuzz(func(t *testing.T, isWriteReplica bool, offset uint16, damage []byte) {
+		info := map[bool]cluster.ShardInfo{true: writeReplicaInfo, false: replicaInfo}[isWriteReplica]
+		memory := createClosedShard(t, info, records)
 		editFile(t, memory, getFilePath(info, DataSuffix), func(contents []byte) []byte {
 			copy(contents[areaOffset+int(offset)%(len(contents)-areaOffset):], damage)
 			return contents

@@ -22,8 +22,8 @@ func (h *handle) release() {
 	}
 }
 
-// tryAcquireHandle returns the copy's descriptor with a new reference, or nil if it has none. It takes no lock.
-func (c *Copy) tryAcquireHandle() *handle {
+// tryAcquireHandle returns the shard's descriptor with a new reference, or nil if it has none. It takes no lock.
+func (c *Shard) tryAcquireHandle() *handle {
 	h := c.handle.Load()
 	for h != nil {
 		references := h.references.Load()
@@ -39,7 +39,7 @@ func (c *Copy) tryAcquireHandle() *handle {
 }
 
 // acquireHandle is tryAcquireHandle that opens the file if necessary.
-func (c *Copy) acquireHandle() (*handle, error) {
+func (c *Shard) acquireHandle() (*handle, error) {
 	if h := c.tryAcquireHandle(); h != nil {
 		return h, nil
 	}
@@ -53,23 +53,23 @@ func (c *Copy) acquireHandle() (*handle, error) {
 	return h, nil
 }
 
-// HandleCache bounds the descriptors of one or more disks, so that a store can mount more copies than it may open files.
+// HandleCache bounds the descriptors of one or more disks, so that a store can mount more shards than it may open files.
 // It evicts by the CLOCK algorithm.
 type HandleCache struct {
 	capacity int
 
-	// mutex guards the fields below, and stores to Copy.handle. It is never held across I/O.
+	// mutex guards the fields below, and stores to Shard.handle. It is never held across I/O.
 	mutex sync.Mutex
-	// copies lists exactly the copies whose handle is not nil.
-	copies []*Copy
+	// shards lists exactly the shards whose handle is not nil.
+	shards []*Shard
 	cursor int
 }
 
 // NewHandleCache returns a cache that keeps at most capacity descriptors, and at least one.
 func NewHandleCache(capacity int) *HandleCache { return &HandleCache{capacity: max(capacity, 1)} }
 
-// insert caches h, unless the copy has been closed or another read has cached a handle first.
-func (cache *HandleCache) insert(c *Copy, h *handle) {
+// insert caches h, unless the shard has been closed or another read has cached a handle first.
+func (cache *HandleCache) insert(c *Shard, h *handle) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	if c.isClosed.Load() || c.handle.Load() != nil {
@@ -77,26 +77,26 @@ func (cache *HandleCache) insert(c *Copy, h *handle) {
 	}
 	h.references.Add(1)
 	c.handle.Store(h)
-	if len(cache.copies) < cache.capacity {
-		cache.copies = append(cache.copies, c)
+	if len(cache.shards) < cache.capacity {
+		cache.shards = append(cache.shards, c)
 		return
 	}
-	for range cache.copies {
-		cache.cursor = (cache.cursor + 1) % len(cache.copies)
-		if !cache.copies[cache.cursor].handle.Load().isRecent.Swap(false) {
+	for range cache.shards {
+		cache.cursor = (cache.cursor + 1) % len(cache.shards)
+		if !cache.shards[cache.cursor].handle.Load().isRecent.Swap(false) {
 			break
 		}
 	}
-	cache.copies[cache.cursor].handle.Swap(nil).release()
-	cache.copies[cache.cursor] = c
+	cache.shards[cache.cursor].handle.Swap(nil).release()
+	cache.shards[cache.cursor] = c
 }
 
-func (cache *HandleCache) evict(c *Copy) {
+func (cache *HandleCache) evict(c *Shard) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	if h := c.handle.Swap(nil); h != nil {
-		position := slices.Index(cache.copies, c)
-		cache.copies = slices.Delete(cache.copies, position, position+1)
+		position := slices.Index(cache.shards, c)
+		cache.shards = slices.Delete(cache.shards, position, position+1)
 		h.release()
 	}
 }

@@ -23,7 +23,7 @@ const (
 
 // MayHold reports, without I/O, whether removing the shard could destroy an intact record of the needle or an input
 // for decoding it.
-func (c *Copy) MayHold(sequence cluster.Sequence) bool {
+func (c *Shard) MayHold(sequence cluster.Sequence) bool {
 	if c.super.isParity() {
 		return sequence < c.super.end
 	}
@@ -34,7 +34,7 @@ func (c *Copy) MayHold(sequence cluster.Sequence) bool {
 }
 
 // CheckNeedle reads one needle from the disk, past the page cache, and verifies it.
-func (c *Copy) CheckNeedle(ctx context.Context, sequence cluster.Sequence, pace Pacer) NeedleStatus {
+func (c *Shard) CheckNeedle(ctx context.Context, sequence cluster.Sequence, pace Pacer) NeedleStatus {
 	contents := c.contents.Load()
 	if _, err := contents.locateRecord(sequence); err != nil {
 		switch {

@@ -9,7 +9,7 @@ import (
 	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
-// The index file, with little-endian integers. For an open original it is the checkpoint.
+// The index file, with little-endian integers. For an open write replica it is the checkpoint.
 //
 //	offset size
 //	  0     3   magic "HSI"
@@ -95,7 +95,7 @@ func parseIndexFile(encoded []byte) (superblock, *contents, error) {
 			return superblock{}, nil, fmt.Errorf("%w: index file lists bad needle %d without a record", ErrCorrupt, sequence)
 		}
 	}
-	if !super.matchesIndex(parsed.index) || (parsed.isOpen && !super.info.Original) {
+	if !super.matchesIndex(parsed.index) || (parsed.isOpen && !super.info.WriteReplica) {
 		return superblock{}, nil, fmt.Errorf("%w: index file disagrees with its superblock", ErrCorrupt)
 	}
 	return super, parsed, nil
@@ -114,13 +114,13 @@ func (s superblock) matchesIndex(x *index.Index) bool {
 	switch {
 	case s.isParity():
 		return x.GetEnd() == 0
-	case s.info.Original:
+	case s.info.WriteReplica:
 		return x.GetFirst() == 0
 	}
 	return x.GetFirst() == s.getFirst() && x.GetEnd() == s.end && x.GetAreaBytes() == s.areaBytes
 }
 
-// readIndexFile loads the index file of the named copy.
+// readIndexFile loads the index file of the named shard.
 func (d *Disk) readIndexFile(name Name) (superblock, *contents, error) {
 	encoded, err := vfs.ReadFile(d.fileSystem, d.getPath(name, IndexSuffix))
 	if err != nil {
@@ -134,6 +134,6 @@ func (d *Disk) readIndexFile(name Name) (superblock, *contents, error) {
 }
 
 // writeIndexFile durably replaces the index file. The records that contents lists as good must be durable.
-func (c *Copy) writeIndexFile(contents *contents) error {
+func (c *Shard) writeIndexFile(contents *contents) error {
 	return vfs.WriteFileAtomically(c.disk.fileSystem, c.disk.getPath(c.getName(), IndexSuffix), encodeIndexFile(c.super, contents))
 }

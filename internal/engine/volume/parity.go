@@ -24,7 +24,7 @@ func (s superblock) getChecksumTableBytes() int64 {
 }
 
 // LoadStripeIndexes returns the indexes that a parity fragment carries. The first call reads them from the disk.
-func (c *Copy) LoadStripeIndexes() (StripeIndexes, error) {
+func (c *Shard) LoadStripeIndexes() (StripeIndexes, error) {
 	if loaded := c.stripeIndexes.Load(); loaded != nil {
 		return *loaded, nil
 	}
@@ -35,7 +35,7 @@ func (c *Copy) LoadStripeIndexes() (StripeIndexes, error) {
 	return indexes, err
 }
 
-func (c *Copy) readStripeIndexes() (indexes StripeIndexes, _ error) {
+func (c *Shard) readStripeIndexes() (indexes StripeIndexes, _ error) {
 	if !c.super.isParity() {
 		return indexes, fmt.Errorf("copy %s is not a parity fragment", c.getName())
 	}
@@ -67,7 +67,7 @@ func appendStripeIndexes(trailer []byte, indexes []*index.Index) []byte {
 }
 
 // readBlockChecksums returns the part of the checksum table for the blocks that start within a block-aligned range.
-func (c *Copy) readBlockChecksums(offset, length int64) (buffer.Ref, error) {
+func (c *Shard) readBlockChecksums(offset, length int64) (buffer.Ref, error) {
 	firstBlock, blockCount := offset/ParityBlockSize, roundUp(length, ParityBlockSize)/ParityBlockSize
 	return c.readUncached(areaOffset+c.super.areaBytes+firstBlock*checksumSize, int(blockCount*checksumSize), transferUnpaced)
 }
@@ -84,7 +84,7 @@ func findBadBlocks(offset int64, data, checksums []byte) (badBlocks []index.Exte
 }
 
 // checkParity verifies whole blocks that start at offset.
-func (c *Copy) checkParity(offset int64, data []byte) error {
+func (c *Shard) checkParity(offset int64, data []byte) error {
 	checksums, err := c.readBlockChecksums(offset, int64(len(data)))
 	if err != nil {
 		return err
@@ -96,7 +96,7 @@ func (c *Copy) checkParity(offset int64, data []byte) error {
 	return nil
 }
 
-func (c *Copy) readVerifiedParity(offset int64, length int, pace boundPacer) (buffer.Ref, error) {
+func (c *Shard) readVerifiedParity(offset int64, length int, pace boundPacer) (buffer.Ref, error) {
 	start := offset / ParityBlockSize * ParityBlockSize
 	end := min(roundUp(offset+int64(length), ParityBlockSize), c.super.areaBytes)
 	blocks, err := c.readUncached(areaOffset+start, int(end-start), pace)

@@ -11,10 +11,10 @@ import (
 	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
-// PatchNeedle verifies a padded record from another copy and durably writes it over the needle. It changes no
+// PatchNeedle verifies a padded record from another shard and durably writes it over the needle. It changes no
 // other needle's bytes, so a crash or a concurrent read sees nothing worse than the damage. Consecutive bad
 // needles must be patched in ascending order.
-func (c *Copy) PatchNeedle(sequence cluster.Sequence, record []byte) error {
+func (c *Shard) PatchNeedle(sequence cluster.Sequence, record []byte) error {
 	if _, err := c.verifyRecord(sequence, record); err != nil {
 		return err
 	}
@@ -67,8 +67,8 @@ func (c *contents) resizeBadNeedle(layout index.Layout, sequence cluster.Sequenc
 }
 
 // PatchRange verifies decoded bytes and durably writes them over a range of the record area. The range must be
-// whole blocks of a parity fragment, or whole records of any other copy.
-func (c *Copy) PatchRange(offset int64, data []byte) error {
+// whole blocks of a parity fragment, or whole records of any other shard.
+func (c *Shard) PatchRange(offset int64, data []byte) error {
 	areaBytes := c.GetState().AreaBytes
 	if offset < 0 || offset > areaBytes-int64(len(data)) {
 		return fmt.Errorf("%w: %d bytes at offset %d of a record area of %d", ErrOutOfRange, len(data), offset, areaBytes)
@@ -88,7 +88,7 @@ func (c *Copy) PatchRange(offset int64, data []byte) error {
 	return c.overwrite(offset, data)
 }
 
-func (c *Copy) patchRecords(offset int64, data []byte) error {
+func (c *Shard) patchRecords(offset int64, data []byte) error {
 	for len(data) > 0 {
 		header, err := needle.ParseHeader(data, c.super.info.Salt)
 		if err != nil {
@@ -107,7 +107,7 @@ func (c *Copy) patchRecords(offset int64, data []byte) error {
 }
 
 // overwrite durably writes into the record area. The caller holds writeMutex.
-func (c *Copy) overwrite(offset int64, data []byte) error {
+func (c *Shard) overwrite(offset int64, data []byte) error {
 	return c.rewriteDataFile(func(file vfs.File) error {
 		if err := file.WriteAt(areaOffset+offset, data); err != nil {
 			return err
@@ -117,7 +117,7 @@ func (c *Copy) overwrite(offset int64, data []byte) error {
 }
 
 // rewriteDataFile calls write with a writable descriptor. The caller holds writeMutex.
-func (c *Copy) rewriteDataFile(write func(vfs.File) error) error {
+func (c *Shard) rewriteDataFile(write func(vfs.File) error) error {
 	file, err := c.openDataFile(vfs.ReadWrite)
 	if err != nil {
 		return err

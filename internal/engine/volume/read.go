@@ -17,7 +17,7 @@ import (
 // MaxReadBytes bounds the length of one raw range or run.
 const MaxReadBytes = 64 << 20
 
-// locateRecord returns the extent of a needle that the copy holds and does not know to be bad.
+// locateRecord returns the extent of a needle that the shard holds and does not know to be bad.
 func (c *contents) locateRecord(sequence cluster.Sequence) (index.Extent, error) {
 	extent, isCovered := c.index.Locate(sequence)
 	switch {
@@ -32,7 +32,7 @@ func (c *contents) locateRecord(sequence cluster.Sequence) (index.Extent, error)
 }
 
 // locateRange returns the file offset of a range of a needle's record.
-func (c *Copy) locateRange(sequence cluster.Sequence, offset, length int) (int64, error) {
+func (c *Shard) locateRange(sequence cluster.Sequence, offset, length int) (int64, error) {
 	if c.isClosed.Load() {
 		return 0, ErrClosed
 	}
@@ -47,8 +47,8 @@ func (c *Copy) locateRange(sequence cluster.Sequence, offset, length int) (int64
 }
 
 // ReadNeedle reads a range of a needle's padded record, in at most one disk read. The caller verifies the bytes
-// and releases them. A length of zero only checks that the copy holds the needle.
-func (c *Copy) ReadNeedle(sequence cluster.Sequence, offset, length int) (buffer.Ref, error) {
+// and releases them. A length of zero only checks that the shard holds the needle.
+func (c *Shard) ReadNeedle(sequence cluster.Sequence, offset, length int) (buffer.Ref, error) {
 	fileOffset, err := c.locateRange(sequence, offset, length)
 	if err != nil || length == 0 {
 		return buffer.Ref{}, err
@@ -58,7 +58,7 @@ func (c *Copy) ReadNeedle(sequence cluster.Sequence, offset, length int) (buffer
 }
 
 // TryReadNeedle is ReadNeedle that fails with ErrWouldBlock rather than wait for the disk.
-func (c *Copy) TryReadNeedle(sequence cluster.Sequence, offset, length int) (buffer.Ref, error) {
+func (c *Shard) TryReadNeedle(sequence cluster.Sequence, offset, length int) (buffer.Ref, error) {
 	fileOffset, err := c.locateRange(sequence, offset, length)
 	if err != nil || length == 0 {
 		return buffer.Ref{}, err
@@ -74,13 +74,13 @@ func (c *Copy) TryReadNeedle(sequence cluster.Sequence, offset, length int) (buf
 
 // ReadRange reads unverified bytes of the record area through the page cache, in at most one disk read.
 // Bytes beyond the end of the area are zeros, as the erasure code defines them.
-func (c *Copy) ReadRange(offset int64, length int) (buffer.Ref, error) {
+func (c *Shard) ReadRange(offset int64, length int) (buffer.Ref, error) {
 	return c.ReadRangePaced(context.Background(), offset, length, nil, false)
 }
 
 // ReadRangeUncached is ReadRange for background work: it bypasses the page cache. It also verifies the block
 // checksums of a parity fragment.
-func (c *Copy) ReadRangeUncached(ctx context.Context, offset int64, length int, pace Pacer) (buffer.Ref, error) {
+func (c *Shard) ReadRangeUncached(ctx context.Context, offset int64, length int, pace Pacer) (buffer.Ref, error) {
 	storedLength, err := c.clampRange(offset, length)
 	if err != nil {
 		return buffer.Ref{}, err
@@ -103,7 +103,7 @@ func (c *Copy) ReadRangeUncached(ctx context.Context, offset int64, length int, 
 }
 
 // clampRange returns how many bytes of a range lie within the record area.
-func (c *Copy) clampRange(offset int64, length int) (int, error) {
+func (c *Shard) clampRange(offset int64, length int) (int, error) {
 	if offset < 0 || length < 0 || length > MaxReadBytes {
 		return 0, fmt.Errorf("%w: %d bytes at offset %d, expected at most %d", ErrOutOfRange, length, offset, MaxReadBytes)
 	}
@@ -116,7 +116,7 @@ type Run struct {
 	// Data is unverified. The caller releases it.
 	Data buffer.Ref
 
-	source   *Copy
+	source   *Shard
 	contents *contents
 	offset   int64
 }
@@ -124,12 +124,12 @@ type Run struct {
 // ReadRun reads whole records past the page cache. The run starts at first and ends at or
 // before end. It has at least one needle, and otherwise at most maxBytes. A needle in ListBadNeedles is a run of
 // its own, without data.
-func (c *Copy) ReadRun(ctx context.Context, first, end cluster.Sequence, maxBytes int, pace Pacer) (Run, error) {
+func (c *Shard) ReadRun(ctx context.Context, first, end cluster.Sequence, maxBytes int, pace Pacer) (Run, error) {
 	return c.readRun(first, end, maxBytes, pace.bindContext(ctx))
 }
 
 // readRun is ReadRun. After a failed read the run still has its First and End.
-func (c *Copy) readRun(first, end cluster.Sequence, maxBytes int, pace boundPacer) (_ Run, err error) {
+func (c *Shard) readRun(first, end cluster.Sequence, maxBytes int, pace boundPacer) (_ Run, err error) {
 	contents := c.contents.Load()
 	start, isCovered := contents.index.Locate(first)
 	if !isCovered || end <= first {
@@ -151,7 +151,7 @@ func (c *Copy) readRun(first, end cluster.Sequence, maxBytes int, pace boundPace
 }
 
 // GetRecord verifies and returns one padded record, which aliases Data. It fails with ErrDropped or ErrCorrupt
-// for a needle that the copy cannot supply.
+// for a needle that the shard cannot supply.
 func (r Run) GetRecord(sequence cluster.Sequence) ([]byte, error) {
 	record, _, err := r.verifyRecord(sequence)
 	if err != nil {
@@ -173,7 +173,7 @@ func (r Run) verifyRecord(sequence cluster.Sequence) (record []byte, header need
 }
 
 // verifyRecord checks that record is exactly one intact record, of the given needle.
-func (c *Copy) verifyRecord(sequence cluster.Sequence, record []byte) (needle.Header, error) {
+func (c *Shard) verifyRecord(sequence cluster.Sequence, record []byte) (needle.Header, error) {
 	header, err := needle.VerifyRecord(record, c.getKey(sequence), c.super.info.Salt)
 	if err == nil && header.Layout.GetRecordLength() != len(record) {
 		err = fmt.Errorf("%w: %s has a record of %d bytes, expected %d", ErrCorrupt, header.Key, header.Layout.GetRecordLength(), len(record))
@@ -181,7 +181,7 @@ func (c *Copy) verifyRecord(sequence cluster.Sequence, record []byte) (needle.He
 	return header, err
 }
 
-func (c *Copy) readCached(destination []byte, fileOffset int64) error {
+func (c *Shard) readCached(destination []byte, fileOffset int64) error {
 	h, err := c.acquireHandle()
 	if err != nil {
 		return err
@@ -193,7 +193,7 @@ func (c *Copy) readCached(destination []byte, fileOffset int64) error {
 
 // readUncached reads any range of the data file with direct I/O. Such reads are large and few, so they do not
 // keep a descriptor.
-func (c *Copy) readUncached(fileOffset int64, length int, pace boundPacer) (buffer.Ref, error) {
+func (c *Shard) readUncached(fileOffset int64, length int, pace boundPacer) (buffer.Ref, error) {
 	file, err := c.openDataFile(vfs.Direct)
 	if err != nil {
 		return buffer.Ref{}, err
@@ -210,7 +210,7 @@ func (c *Copy) readUncached(fileOffset int64, length int, pace boundPacer) (buff
 }
 
 // checkRead turns the end of the file into ErrCorrupt, or into success if the read got all that it needed.
-func (c *Copy) checkRead(endOffset int64, isComplete bool, err error) error {
+func (c *Shard) checkRead(endOffset int64, isComplete bool, err error) error {
 	if !errors.Is(err, io.EOF) {
 		return err
 	}

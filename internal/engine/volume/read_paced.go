@@ -8,14 +8,14 @@ import (
 )
 
 // LocateRange returns the offset in the record area of a range of a needle's padded record. It reads no disk.
-func (c *Copy) LocateRange(sequence cluster.Sequence, offset, length int) (int64, error) {
+func (c *Shard) LocateRange(sequence cluster.Sequence, offset, length int) (int64, error) {
 	fileOffset, err := c.locateRange(sequence, offset, length)
 	return fileOffset - areaOffset, err
 }
 
 // ReadRangePaced is ReadRange in the pieces that pace chooses. It keeps a range that lies wholly within the record
 // area out of the page cache if bypassesCache is set.
-func (c *Copy) ReadRangePaced(ctx context.Context, offset int64, length int, pace Pacer, bypassesCache bool) (buffer.Ref, error) {
+func (c *Shard) ReadRangePaced(ctx context.Context, offset int64, length int, pace Pacer, bypassesCache bool) (buffer.Ref, error) {
 	storedLength, err := c.clampRange(offset, length)
 	switch {
 	case err != nil:

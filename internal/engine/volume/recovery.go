@@ -14,15 +14,15 @@ import (
 // Open mounts a shard, which never takes appends again. It normally reads only the index file, and keeps no
 // descriptor. It also scans whatever a write replica has beyond its index, and without a usable index file it scans
 // everything. Damage never makes it fail, and it needs no write to succeed. It never truncates the file.
-func (d *Disk) Open(name Name) (*Copy, error) {
-	c := &Copy{disk: d}
+func (d *Disk) Open(name Name) (*Shard, error) {
+	c := &Shard{disk: d}
 	if err := c.load(name); err != nil {
 		return nil, fmt.Errorf("open copy %s: %w", name, err)
 	}
 	return c, nil
 }
 
-func (c *Copy) load(name Name) error {
+func (c *Shard) load(name Name) error {
 	fileSize, err := c.disk.fileSystem.GetSize(c.disk.getPath(name, DataSuffix))
 	if err != nil {
 		return err
@@ -38,13 +38,13 @@ func (c *Copy) load(name Name) error {
 		if err := c.loadSuperblock(name, err, s); err != nil {
 			return err
 		}
-		loaded = &contents{index: c.super.layout.NewBuilder(c.super.getFirst()).Finish(), intactEnd: c.super.end, isOpen: c.super.info.Original}
+		loaded = &contents{index: c.super.layout.NewBuilder(c.super.getFirst()).Finish(), intactEnd: c.super.end, isOpen: c.super.info.WriteReplica}
 		// A data file of version 1 may have to survive a rollback, so its new index file also gets version 1.
 		loaded.hasKinds = c.super.version > 1
 	}
 	loaded.markMissingNeedles(s.limit)
 	loaded.isIncomplete = c.super.isParity() && s.limit < c.super.areaBytes+c.super.trailerBytes
-	hasUnindexedBytes := c.super.info.Original && s.limit > index.RoundUpToBlock(loaded.index.GetAreaBytes())
+	hasUnindexedBytes := c.super.info.WriteReplica && s.limit > index.RoundUpToBlock(loaded.index.GetAreaBytes())
 	if !hasIndexFile || loaded.isOpen || hasUnindexedBytes {
 		if loaded, err = c.recoverContents(loaded, s, hasIndexFile && !loaded.isOpen); err != nil {
 			return err
@@ -55,12 +55,12 @@ func (c *Copy) load(name Name) error {
 }
 
 // loadSuperblock identifies a shard whose index file failed to load with indexErr.
-func (c *Copy) loadSuperblock(name Name, indexErr error, s *scanner) error {
-	c.super = superblock{info: cluster.CopyInfo{Volume: name.Volume, Copy: name.Copy}, layout: index.Packed, isSalvaged: true}
+func (c *Shard) loadSuperblock(name Name, indexErr error, s *scanner) error {
+	c.super = superblock{info: cluster.ShardInfo{Volume: name.Volume, Shard: name.Shard}, layout: index.Packed, isSalvaged: true}
 	stored, superblockErr := c.readSuperblock()
 	if superblockErr == nil {
 		// A write replica has no index file before its first checkpoint.
-		if c.super = stored; !stored.info.Original || !errors.Is(indexErr, fs.ErrNotExist) {
+		if c.super = stored; !stored.info.WriteReplica || !errors.Is(indexErr, fs.ErrNotExist) {
 			c.disk.options.Logger.Warn("rebuilding the index file", "copy", name, "error", indexErr)
 		}
 		return nil
@@ -85,7 +85,7 @@ func (c *Copy) loadSuperblock(name Name, indexErr error, s *scanner) error {
 	return nil
 }
 
-func (c *Copy) readSuperblock() (superblock, error) {
+func (c *Shard) readSuperblock() (superblock, error) {
 	block, err := c.readUncached(0, superblockSize, transferUnpaced)
 	if err != nil {
 		return superblock{}, err
@@ -114,10 +114,10 @@ func (c *contents) markMissingNeedles(storedBytes int64) {
 }
 
 // recoverContents scans the records that checkpoint does not cover, and saves the result if it is final.
-func (c *Copy) recoverContents(checkpoint *contents, s *scanner, isSavedAsFinal bool) (recovered *contents, err error) {
+func (c *Shard) recoverContents(checkpoint *contents, s *scanner, isSavedAsFinal bool) (recovered *contents, err error) {
 	var saveErr error
 	isWritable := !c.disk.options.ReadOnly
-	if c.super.info.Original && isWritable {
+	if c.super.info.WriteReplica && isWritable {
 		// A killed process leaves unsynced records in the page cache. They are synced first and then read from the
 		// disk, so the scan cannot count a cached page whose writeback failed.
 		saveErr = c.rewriteDataFile(vfs.File.Sync)
@@ -138,7 +138,7 @@ func (c *Copy) recoverContents(checkpoint *contents, s *scanner, isSavedAsFinal 
 	return recovered, nil
 }
 
-func (c *Copy) scanRecords(checkpoint *contents, s *scanner) (*contents, error) {
+func (c *Shard) scanRecords(checkpoint *contents, s *scanner) (*contents, error) {
 	if c.super.hasKnownEnd() {
 		s.limit = min(s.limit, c.super.areaBytes)
 	}

@@ -17,15 +17,15 @@ import (
 	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
-// createClosedCopy returns a file system that holds one closed copy of records.
-func createClosedCopy(t testing.TB, info cluster.CopyInfo, records [][]byte) *vfs.Memory {
+// createClosedShard returns a file system that holds one closed shard of records.
+func createClosedShard(t testing.TB, info cluster.ShardInfo, records [][]byte) *vfs.Memory {
 	memory := vfs.NewMemory()
 	disk := NewDisk(memory, testDirectory, Options{})
-	if info.Original {
-		require.NoError(t, createOriginal(t, disk, records).Close())
+	if info.WriteReplica {
+		require.NoError(t, createWriteReplica(t, disk, records).Close())
 		return memory
 	}
-	_, err := buildCopy(t, disk, info, records)
+	_, err := buildShard(t, disk, info, records)
 	require.NoError(t, err)
 	return memory
 }
@@ -62,18 +62,18 @@ func TestDamagedIndexFileIsRebuiltExactly(t *testing.T) {
 		"bad version": func(contents []byte) []byte { contents[3] ^= 2; return contents },
 		"bad offset":  func(contents []byte) []byte { contents[len(contents)-20] ^= 1; return contents },
 		"of another copy": func([]byte) []byte {
-			return encodeIndexFile(superblock{info: cluster.CopyInfo{Copy: 99, Original: true}, version: 1}, &contents{index: buildIndex(t, 0, nil)})
+			return encodeIndexFile(superblock{info: cluster.ShardInfo{Shard: 99, WriteReplica: true}, version: 1}, &contents{index: buildIndex(t, 0, nil)})
 		},
 	}
-	for info, records := range map[cluster.CopyInfo][][]byte{
-		originalInfo: buildMixedRecords(), replicaInfo: buildCompactedRecords(), getFragmentInfo(1): buildCompactedRecords()[3:9], getFragmentInfo(2): nil,
+	for info, records := range map[cluster.ShardInfo][][]byte{
+		writeReplicaInfo: buildMixedRecords(), replicaInfo: buildCompactedRecords(), getFragmentInfo(1): buildCompactedRecords()[3:9], getFragmentInfo(2): nil,
 	} {
 		for description, edit := range edits {
-			memory, path := createClosedCopy(t, info, records), getFilePath(info, IndexSuffix)
+			memory, path := createClosedShard(t, info, records), getFilePath(info, IndexSuffix)
 			expected, err := vfs.ReadFile(memory, path)
 			require.NoError(t, err)
 			editFile(t, memory, path, edit)
-			requireIntact(t, mountCopy(t, memory, info))
+			requireIntact(t, mountShard(t, memory, info))
 			rebuilt, err := vfs.ReadFile(memory, path)
 			require.NoError(t, err)
 			require.Equal(t, expected, rebuilt, description)
@@ -85,21 +85,21 @@ func TestDamagedIndexFileIsRebuiltExactly(t *testing.T) {
 func TestShortDataFileYieldsBadNeedlesThatCanBePatched(t *testing.T) {
 	records := buildCompactedRecords()
 	for _, isIndexLost := range []bool{false, true} {
-		memory := createClosedCopy(t, replicaInfo, records)
+		memory := createClosedShard(t, replicaInfo, records)
 		editFile(t, memory, getFilePath(replicaInfo, DataSuffix), func(contents []byte) []byte {
 			return contents[:areaOffset+getRecordOffset(records, 9)+100]
 		})
 		if isIndexLost {
 			require.NoError(t, memory.Remove(getFilePath(replicaInfo, IndexSuffix)))
 			// The scan cannot tell that needle 11 was dropped, so it errs on the side of bad.
-			requireRecords(t, mountCopy(t, memory, replicaInfo), records, 9, 10, 11)
+			requireRecords(t, mountShard(t, memory, replicaInfo), records, 9, 10, 11)
 			continue
 		}
-		c := mountCopy(t, memory, replicaInfo)
+		c := mountShard(t, memory, replicaInfo)
 		requireRecords(t, c, records, 9, 10)
 		require.NoError(t, c.PatchNeedle(9, records[9]))
 		require.NoError(t, c.PatchNeedle(10, records[10]))
-		requireRecords(t, mountCopy(t, memory, replicaInfo), records)
+		requireRecords(t, mountShard(t, memory, replicaInfo), records)
 	}
 }
 
@@ -107,14 +107,14 @@ func TestShortDataFileYieldsBadNeedlesThatCanBePatched(t *testing.T) {
 func TestScanReportsDamageAsBadNeedlesAndPatchesRestoreTheFile(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		records := buildRecords(rapid.SliceOfN(rapid.IntRange(0, 4000), 2, 200).Draw(r, "lengths")...)
-		info := rapid.SampledFrom([]cluster.CopyInfo{originalInfo, replicaInfo}).Draw(r, "info")
-		memory := createClosedCopy(t, info, records)
-		extents := mountCopy(t, memory, info).GetIndex()
+		info := rapid.SampledFrom([]cluster.ShardInfo{writeReplicaInfo, replicaInfo}).Draw(r, "info")
+		memory := createClosedShard(t, info, records)
+		extents := mountShard(t, memory, info).GetIndex()
 		dataFile, err := vfs.ReadFile(memory, getFilePath(info, DataSuffix))
 		require.NoError(r, err)
 		area := dataFile[areaOffset:][:extents.GetAreaBytes()]
 		damagedLength := len(area)
-		if info.Original {
+		if info.WriteReplica {
 			damagedLength -= len(records[len(records)-1]) // nothing would tell the last record from a torn append
 		}
 		damaged := slices.Clone(area)
@@ -131,8 +131,8 @@ func TestScanReportsDamageAsBadNeedlesAndPatchesRestoreTheFile(t *testing.T) {
 		editFile(t, memory, getFilePath(info, DataSuffix), func(contents []byte) []byte { return append(contents[:areaOffset], damaged...) })
 		require.NoError(r, memory.Remove(getFilePath(info, IndexSuffix)))
 
-		requireRecords(t, mountCopy(t, memory, info), records, expectedBad...)
-		c := mountCopy(t, memory, info)
+		requireRecords(t, mountShard(t, memory, info), records, expectedBad...)
+		c := mountShard(t, memory, info)
 		require.Zero(r, c.GetState().DroppedCount)
 		report, err := c.Verify(t.Context(), nil)
 		require.NoError(r, err)
@@ -140,7 +140,7 @@ func TestScanReportsDamageAsBadNeedlesAndPatchesRestoreTheFile(t *testing.T) {
 		for _, sequence := range expectedBad {
 			require.NoError(r, c.PatchNeedle(sequence, records[sequence]))
 		}
-		c = mountCopy(t, memory, info)
+		c = mountShard(t, memory, info)
 		requireRecords(t, c, records)
 		requireIntact(t, c)
 	})
@@ -150,25 +150,25 @@ func TestScanIgnoresRecordsInsideUploadedContent(t *testing.T) {
 	forged := needletest.BuildRecord(cluster.NeedleKey{Volume: testVolume, Sequence: 1}, testSalt+1, []byte("forged"))
 	records := buildRecords(0, 100, 100)
 	records[0] = needletest.BuildRecord(cluster.NeedleKey{Volume: testVolume}, testSalt, append(make([]byte, needle.Alignment-needle.HeaderSize), forged...))
-	memory := createClosedCopy(t, originalInfo, records)
-	flipBit(t, memory, getFilePath(originalInfo, DataSuffix), areaOffset)
-	require.NoError(t, memory.Remove(getFilePath(originalInfo, IndexSuffix)))
-	requireRecords(t, mountCopy(t, memory, originalInfo), records, 0)
+	memory := createClosedShard(t, writeReplicaInfo, records)
+	flipBit(t, memory, getFilePath(writeReplicaInfo, DataSuffix), areaOffset)
+	require.NoError(t, memory.Remove(getFilePath(writeReplicaInfo, IndexSuffix)))
+	requireRecords(t, mountShard(t, memory, writeReplicaInfo), records, 0)
 }
 
 // Failure kind 5: a live needle must never come to look dropped.
 func TestScanSurvivesMisdirectedRecord(t *testing.T) {
 	records := buildRecords(100, 100, 100, 100, 100, 100, 100)
-	for _, info := range []cluster.CopyInfo{originalInfo, replicaInfo} {
+	for _, info := range []cluster.ShardInfo{writeReplicaInfo, replicaInfo} {
 		for victim := range len(records) - 2 {
 			for _, misdirected := range slices.Delete(slices.Clone(records), victim, victim+1) {
-				memory := createClosedCopy(t, info, records)
+				memory := createClosedShard(t, info, records)
 				editFile(t, memory, getFilePath(info, DataSuffix), func(contents []byte) []byte {
 					copy(contents[areaOffset+getRecordOffset(records, victim):], misdirected)
 					return contents
 				})
 				require.NoError(t, memory.Remove(getFilePath(info, IndexSuffix)))
-				requireRecords(t, mountCopy(t, memory, info), records, cluster.Sequence(victim))
+				requireRecords(t, mountShard(t, memory, info), records, cluster.Sequence(victim))
 			}
 		}
 	}
@@ -176,12 +176,12 @@ func TestScanSurvivesMisdirectedRecord(t *testing.T) {
 
 func TestPatchThatDoesNotFitIsRefused(t *testing.T) {
 	records, complete := buildRecords(100, 3000, -1, 3000, 100), buildRecords(100, 3000, 3000, 3000, 100)
-	memory := createClosedCopy(t, replicaInfo, records)
-	require.ErrorIs(t, mountCopy(t, memory, replicaInfo).PatchNeedle(2, complete[2]), ErrDropped)
+	memory := createClosedShard(t, replicaInfo, records)
+	require.ErrorIs(t, mountShard(t, memory, replicaInfo).PatchNeedle(2, complete[2]), ErrDropped)
 	flipBit(t, memory, getFilePath(replicaInfo, DataSuffix), areaOffset+getRecordOffset(records, 1))
 	flipBit(t, memory, getFilePath(replicaInfo, DataSuffix), areaOffset+getRecordOffset(records, 3))
 	require.NoError(t, memory.Remove(getFilePath(replicaInfo, IndexSuffix)))
-	c := mountCopy(t, memory, replicaInfo)
+	c := mountShard(t, memory, replicaInfo)
 	require.ErrorIs(t, c.PatchNeedle(1, complete[3]), ErrCorrupt)
 	require.NoError(t, c.PatchNeedle(1, complete[1]))
 	require.ErrorIs(t, c.PatchNeedle(2, complete[2]), ErrCannotPatch)
@@ -193,18 +193,18 @@ func TestMountReadsOnlyIndexFileAndBoundedTail(t *testing.T) {
 	const checkpointBytes = 100_000
 	records := buildRecords(slices.Repeat([]int{10_000}, 205)...)
 	memory := vfs.NewMemory()
-	c := createOriginal(t, NewDisk(memory, testDirectory, Options{CheckpointBytes: checkpointBytes}), nil)
+	c := createWriteReplica(t, NewDisk(memory, testDirectory, Options{CheckpointBytes: checkpointBytes}), nil)
 	for _, record := range records {
 		require.NoError(t, appendRecords(c, record))
 	}
 	survivor := memory.CloneAfterPowerLoss(0, 0)
 
 	var recovery, remount operationLog
-	mountCopy(t, vfs.WithHook(survivor, recovery.record), originalInfo)
+	mountShard(t, vfs.WithHook(survivor, recovery.record), writeReplicaInfo)
 	_, tailBytes := recovery.sumOperations(vfs.OpRead, DataSuffix)
 	require.Less(t, tailBytes, int64(2*(checkpointBytes+len(records[0])+vfs.DirectAlignment)))
 
-	c = mountCopy(t, vfs.WithHook(survivor, remount.record), originalInfo)
+	c = mountShard(t, vfs.WithHook(survivor, remount.record), writeReplicaInfo)
 	dataOpenCount, _ := remount.sumOperations(vfs.OpOpen, DataSuffix)
 	readCount, _ := remount.sumOperations(vfs.OpRead, "")
 	require.Equal(t, []int{0, 1}, []int{dataOpenCount, readCount})
@@ -214,12 +214,12 @@ func TestMountReadsOnlyIndexFileAndBoundedTail(t *testing.T) {
 func TestRecoverySucceedsOnFullDisk(t *testing.T) {
 	records := buildMixedRecords()
 	memory := vfs.NewMemory()
-	c := createOriginal(t, NewDisk(memory, testDirectory, Options{}), records[:8])
+	c := createWriteReplica(t, NewDisk(memory, testDirectory, Options{}), records[:8])
 	memory.SetCapacity(c.GetState().SizeBytes)
 	require.ErrorIs(t, appendRecords(c, records[8]), syscall.ENOSPC)
 	require.ErrorIs(t, c.EndAppends(), syscall.ENOSPC)
 	requireRecords(t, c, records[:8])
-	c = mountCopy(t, memory, originalInfo)
+	c = mountShard(t, memory, writeReplicaInfo)
 	requireRecords(t, c, records[:8])
 	require.NoError(t, c.Remove())
 	requireFiles(t, memory)
@@ -228,12 +228,12 @@ func TestRecoverySucceedsOnFullDisk(t *testing.T) {
 func TestReadOnlyDiskChangesNothing(t *testing.T) {
 	records := buildMixedRecords()
 	memory := vfs.NewMemory()
-	createOriginal(t, NewDisk(memory, testDirectory, Options{CheckpointBytes: 1}), records).appender.checkpoint.Wait()
-	flipBit(t, memory, getFilePath(originalInfo, DataSuffix), 9)
+	createWriteReplica(t, NewDisk(memory, testDirectory, Options{CheckpointBytes: 1}), records).appender.checkpoint.Wait()
+	flipBit(t, memory, getFilePath(writeReplicaInfo, DataSuffix), 9)
 	c, err := NewDisk(vfs.WithHook(memory, func(operation vfs.Operation) error {
 		require.Contains(t, []vfs.OperationKind{vfs.OpOpen, vfs.OpGetSize, vfs.OpRead}, operation.Kind)
 		return nil
-	}), testDirectory, Options{ReadOnly: true}).Open(getInfoName(originalInfo))
+	}), testDirectory, Options{ReadOnly: true}).Open(getInfoName(writeReplicaInfo))
 	require.NoError(t, err)
 	requireRecords(t, c, records)
 	report, err := c.Verify(t.Context(), nil)
@@ -244,17 +244,17 @@ func TestReadOnlyDiskChangesNothing(t *testing.T) {
 
 func TestFilesOfNewerVersionAreRefusedAndKept(t *testing.T) {
 	for _, suffix := range []string{IndexSuffix, DataSuffix} {
-		memory := createClosedCopy(t, originalInfo, buildMixedRecords())
+		memory := createClosedShard(t, writeReplicaInfo, buildMixedRecords())
 		if suffix == DataSuffix {
-			require.NoError(t, memory.Remove(getFilePath(originalInfo, IndexSuffix)))
+			require.NoError(t, memory.Remove(getFilePath(writeReplicaInfo, IndexSuffix)))
 		}
-		editFile(t, memory, getFilePath(originalInfo, suffix), func(contents []byte) []byte {
+		editFile(t, memory, getFilePath(writeReplicaInfo, suffix), func(contents []byte) []byte {
 			contents[3]++
 			appendChecksum(contents[:map[string]int{IndexSuffix: len(contents), DataSuffix: superblockSize}[suffix]-checksumSize])
 			return contents
 		})
 		var log operationLog
-		_, err := NewDisk(vfs.WithHook(memory, log.record), testDirectory, Options{}).Open(getInfoName(originalInfo))
+		_, err := NewDisk(vfs.WithHook(memory, log.record), testDirectory, Options{}).Open(getInfoName(writeReplicaInfo))
 		require.ErrorIs(t, err, ErrUnknownVersion)
 		writeCount, _ := log.sumOperations(vfs.OpWrite, "")
 		require.Zero(t, writeCount)

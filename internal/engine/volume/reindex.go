@@ -47,7 +47,7 @@ func indexRecords(super superblock, checkpoint *contents, records []foundRecord)
 	}
 	if checkpoint.intactEnd < checkpoint.index.GetEnd() {
 		indexed.intactEnd = checkpoint.intactEnd
-	} else if super.info.Original && len(r.badNeedles) > 0 {
+	} else if super.info.WriteReplica && len(r.badNeedles) > 0 {
 		indexed.intactEnd = r.badNeedles[0]
 	}
 	return indexed, r.err
@@ -95,7 +95,7 @@ func (r *reindexer) fillGap(next foundRecord) bool {
 	if needleCount > 0 {
 		previousEnd = next.Offset
 	}
-	if r.super.layout.FindStart(previousEnd, next.End()) != next.Offset || r.super.info.Original && needleCount > capacity {
+	if r.super.layout.FindStart(previousEnd, next.End()) != next.Offset || r.super.info.WriteReplica && needleCount > capacity {
 		return false
 	}
 	r.isAmbiguous = r.isAmbiguous || capacity > 0 && needleCount > capacity

@@ -21,7 +21,7 @@ const (
 
 // scanner finds the self-describing records of a record area. It continues past zeros, damage and unreadable blocks.
 type scanner struct {
-	source *Copy
+	source *Shard
 	// limit is the number of bytes of the record area to scan.
 	limit int64
 	// window holds the bytes from windowOffset on.

@@ -15,17 +15,17 @@ import (
 //	  0     3   magic "HSV"
 //	  3     1   format version (2); in version 1, a write replica's records are packed
 //	  4     1   form
-//	  5     1   1 for an original, otherwise 0
+//	  5     1   1 for a write replica, otherwise 0
 //	  6     1   fragment number
 //	  7     1   zero
 //	  8     8   volume ID
-//	 16     8   copy ID
+//	 16     8   shard ID
 //	 24     4   salt
 //	 28     4   generation
 //	 32     8   stripe ID
 //	 40    20   stripe bounds
 //	 60     4   end sequence number      \
-//	 64     4   number of dropped needles | zero for an original
+//	 64     4   number of dropped needles | zero for a write replica
 //	 68     8   length of the record area |
 //	 76     8   length of the trailer    /
 //	 84     4   number of missing needles; zero in version 1
@@ -46,10 +46,10 @@ const (
 
 var endian = binary.LittleEndian
 
-// superblock is written once. The extent of an original is not known then, so only its index file records it.
+// superblock is written once. The extent of a write replica is not known then, so only its index file records it.
 type superblock struct {
 	version      byte
-	info         cluster.CopyInfo
+	info         cluster.ShardInfo
 	layout       index.Layout
 	end          cluster.Sequence
 	droppedCount uint32
@@ -66,7 +66,7 @@ func selectLayout(version byte, isWriteReplica bool) index.Layout {
 	return index.Packed
 }
 
-func (s superblock) hasKnownEnd() bool { return !s.info.Original && !s.isSalvaged }
+func (s superblock) hasKnownEnd() bool { return !s.info.WriteReplica && !s.isSalvaged }
 
 func (s superblock) isParity() bool { return s.info.Form == cluster.ParityFragment }
 
@@ -77,18 +77,18 @@ func (s superblock) getFirst() cluster.Sequence {
 	return 0
 }
 
-func validateInfo(info cluster.CopyInfo) error {
+func validateInfo(info cluster.ShardInfo) error {
 	var isValid bool
 	switch info.Form {
 	case cluster.Replica:
 		isValid = true
 	case cluster.DataFragment:
-		isValid = !info.Original && info.Fragment < cluster.DataFragments
+		isValid = !info.WriteReplica && info.Fragment < cluster.DataFragments
 	case cluster.ParityFragment:
-		isValid = !info.Original && info.Fragment >= cluster.DataFragments && info.Fragment < cluster.StripeFragments
+		isValid = !info.WriteReplica && info.Fragment >= cluster.DataFragments && info.Fragment < cluster.StripeFragments
 	}
 	if !isValid {
-		return fmt.Errorf("copy %s has an invalid combination of form %d, fragment %d and original %t", info.Copy, info.Form, info.Fragment, info.Original)
+		return fmt.Errorf("copy %s has an invalid combination of form %d, fragment %d and original %t", info.Shard, info.Form, info.Fragment, info.WriteReplica)
 	}
 	return nil
 }
@@ -97,11 +97,11 @@ func (s superblock) encode() []byte {
 	encoded := make([]byte, superblockSize)
 	copy(encoded, superblockMagic)
 	encoded[3], encoded[4], encoded[6] = s.version, byte(s.info.Form), s.info.Fragment
-	if s.info.Original {
+	if s.info.WriteReplica {
 		encoded[5] = 1
 	}
 	endian.PutUint64(encoded[8:], uint64(s.info.Volume))
-	endian.PutUint64(encoded[16:], uint64(s.info.Copy))
+	endian.PutUint64(encoded[16:], uint64(s.info.Shard))
 	endian.PutUint32(encoded[24:], s.info.Salt)
 	endian.PutUint32(encoded[28:], s.info.Generation)
 	endian.PutUint64(encoded[32:], uint64(s.info.Stripe.ID))
@@ -124,12 +124,12 @@ func parseSuperblock(data []byte) (superblock, error) {
 		return superblock{}, err
 	}
 	s := superblock{
-		info: cluster.CopyInfo{
+		info: cluster.ShardInfo{
 			Form:         cluster.Form(encoded[4]),
-			Original:     encoded[5] == 1,
+			WriteReplica: encoded[5] == 1,
 			Fragment:     encoded[6],
 			Volume:       cluster.VolumeID(endian.Uint64(encoded[8:])),
-			Copy:         cluster.CopyID(endian.Uint64(encoded[16:])),
+			Shard:        cluster.ShardID(endian.Uint64(encoded[16:])),
 			Salt:         endian.Uint32(encoded[24:]),
 			Generation:   endian.Uint32(encoded[28:]),
 			MissingCount: endian.Uint32(encoded[84:]),

@@ -27,12 +27,12 @@ type Report struct {
 	partsAndManifests []cluster.Sequence
 }
 
-// HasBadData reports whether the copy needs patches.
+// HasBadData reports whether the shard needs patches.
 func (r Report) HasBadData() bool { return len(r.BadNeedles) > 0 || len(r.BadRanges) > 0 }
 
-// Verify reads the whole copy from the disk, past the page cache, and checks every checksum. Unreadable sectors
+// Verify reads the whole shard from the disk, past the page cache, and checks every checksum. Unreadable sectors
 // count as bad data. An error that wraps ErrCorrupt means damage that no patch can repair.
-func (c *Copy) Verify(ctx context.Context, pace Pacer) (Report, error) {
+func (c *Shard) Verify(ctx context.Context, pace Pacer) (Report, error) {
 	var report Report
 	var err error
 	if report.MetadataErr, err = c.verifyMetadata(); err == nil {
@@ -44,7 +44,7 @@ func (c *Copy) Verify(ctx context.Context, pace Pacer) (Report, error) {
 	return report, err
 }
 
-func (c *Copy) verifyData(pace boundPacer, report *Report) error {
+func (c *Shard) verifyData(pace boundPacer, report *Report) error {
 	if c.super.isParity() {
 		return c.verifyParity(pace, report)
 	}
@@ -56,7 +56,7 @@ func (c *Copy) verifyData(pace boundPacer, report *Report) error {
 func isDamage(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO) }
 
 // verifyNeedles checks the needles from first up to, and excluding, end, in runs of at most maxBytes.
-func (c *Copy) verifyNeedles(first, end cluster.Sequence, maxBytes int, pace boundPacer, report *Report) error {
+func (c *Shard) verifyNeedles(first, end cluster.Sequence, maxBytes int, pace boundPacer, report *Report) error {
 	for first < end {
 		run, err := c.readRun(first, end, maxBytes, pace)
 		switch {
@@ -91,7 +91,7 @@ func (r *Report) checkNeedle(run Run, sequence cluster.Sequence) {
 	}
 }
 
-func (c *Copy) verifyParity(pace boundPacer, report *Report) error {
+func (c *Shard) verifyParity(pace boundPacer, report *Report) error {
 	if _, err := c.readStripeIndexes(); err != nil {
 		return err
 	}
@@ -117,7 +117,7 @@ func (c *Copy) verifyParity(pace boundPacer, report *Report) error {
 }
 
 // verifyMetadata compares the superblock and the index file with the state in memory, and rewrites what differs.
-func (c *Copy) verifyMetadata() (damage, err error) {
+func (c *Shard) verifyMetadata() (damage, err error) {
 	if c.contents.Load().isIncomplete {
 		return nil, nil // the state in memory must not replace what the next mount may be able to read
 	}
@@ -129,7 +129,7 @@ func (c *Copy) verifyMetadata() (damage, err error) {
 	return errors.Join(superblockDamage, indexDamage), err
 }
 
-func (c *Copy) verifySuperblock() (damage, err error) {
+func (c *Shard) verifySuperblock() (damage, err error) {
 	stored, damage := c.readSuperblock()
 	switch {
 	case damage != nil && !isDamage(damage):
@@ -145,8 +145,8 @@ func (c *Copy) verifySuperblock() (damage, err error) {
 	return damage, c.rewriteDataFile(c.writeSuperblock)
 }
 
-func (c *Copy) verifyIndexFile() (damage, err error) {
-	// An open original replaces its checkpoint soon, and its appends must not wait for this check.
+func (c *Shard) verifyIndexFile() (damage, err error) {
+	// An open write replica replaces its checkpoint soon, and its appends must not wait for this check.
 	if c.contents.Load().isOpen {
 		return nil, nil
 	}
@@ -160,10 +160,10 @@ func (c *Copy) verifyIndexFile() (damage, err error) {
 		return nil, damage
 	}
 	if c.disk.options.ReadOnly {
-		// Recovery has not saved its result, so a checkpoint, or none, is what a sound original may have.
+		// Recovery has not saved its result, so a checkpoint, or none, is what a sound write replica may have.
 		if damage == nil {
 			_, _, damage = c.disk.readIndexFile(c.getName())
-		} else if c.super.info.Original && errors.Is(damage, fs.ErrNotExist) {
+		} else if c.super.info.WriteReplica && errors.Is(damage, fs.ErrNotExist) {
 			damage = nil
 		}
 		return damage, nil

@@ -1,12 +1,12 @@
-// Package volume keeps the copies of volumes on one disk: it appends, reads, recovers, builds and verifies them.
+// Package volume keeps the shards of volumes on one disk: it appends, reads, recovers, builds and verifies them.
 // It makes no network calls and knows nothing of tombstones or leases.
 //
-// A copy is two files, named VOLUME-COPY by its IDs:
+// A shard is two files, named VOLUME-Shard by its IDs:
 //
 //	.vol  superblock (padded to 4096) | record area | for a parity fragment: block checksums | four indexes
 //	.idx  a copy of the superblock, the list of bad needles, and the index
 //
-// The data file alone decides whether a copy exists, and it appears in one rename. The index file is derived from
+// The data file alone decides whether a shard exists, and it appears in one rename. The index file is derived from
 // it: mounting reads nothing else, and a lost one is rebuilt by a scan. All offsets in this package's API are
 // relative to the record area. docs/formats.md describes the bytes.
 package volume
@@ -27,17 +27,17 @@ var (
 	ErrUnknownVersion = index.ErrUnknownVersion
 	// ErrWouldBlock reports that TryReadNeedle would have to wait for the disk.
 	ErrWouldBlock = vfs.ErrWouldBlock
-	// ErrNotCovered reports a sequence number outside the copy, or a request for needles from a parity fragment.
+	// ErrNotCovered reports a sequence number outside the shard, or a request for needles from a parity fragment.
 	ErrNotCovered = errors.New("copy does not cover the needle")
-	// ErrDropped reports a needle that compaction left out of the copy.
+	// ErrDropped reports a needle that compaction left out of the shard.
 	ErrDropped = errors.New("needle was dropped by compaction")
 	// ErrOutOfRange reports an offset or length that does not fit the record or the record area.
 	ErrOutOfRange = errors.New("byte range is out of bounds")
-	// ErrClosed reports a copy after Close or Remove, or a builder after Commit or Abort.
+	// ErrClosed reports a shard after Close or Remove, or a builder after Commit or Abort.
 	ErrClosed = errors.New("copy is closed")
-	// ErrAppendsEnded reports an append to a copy that will never take another.
+	// ErrAppendsEnded reports an append to a shard that will never take another.
 	ErrAppendsEnded = errors.New("copy takes no more appends")
-	// ErrCannotPatch reports valid bytes that do not fit the copy, which must therefore be rebuilt.
+	// ErrCannotPatch reports valid bytes that do not fit the shard, which must therefore be rebuilt.
 	ErrCannotPatch = errors.New("copy cannot be repaired in place")
 )
 

@@ -28,9 +28,9 @@ func TestFormatIsPinned(t *testing.T) {
 		goldenRecord    = "4e444c0100000300efcdab896745230107000000090000000900000000000000839206e300505c18a30100002c6b645f31323334353637383908be9260612f6259630347"
 		goldenSecondSum = "312e1691"
 	)
-	draft := needletest.NewDraft([]byte("123456789"), "a/b")
-	draft.Header.UploadUnixMilli = 1_800_000_000_000
-	record := draft.Bind(testKey, testSalt).Bytes
+	builder := needletest.NewRecordBuilder([]byte("123456789"), "a/b")
+	builder.Header.UploadUnixMilli = 1_800_000_000_000
+	record := builder.Bind(testKey, testSalt).Bytes
 	require.Len(t, record, 512)
 	require.Equal(t, goldenRecord, hex.EncodeToString(bytes.TrimRight(record, "\x00")))
 	record = needletest.BuildRecord(testKey, testSalt, make([]byte, 65_537))
@@ -57,13 +57,13 @@ func TestEveryRangeVerifiesFromItsSpanAlone(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		content := needletest.GenerateContent(1, drawLength(r, "content", needle.MaxContentLength))
 		mediaType := string(needletest.GenerateContent(2, rapid.IntRange(0, needle.MaxMediaTypeLength).Draw(r, "mediaTypeLength")))
-		draft := needle.NewDraft(drawLength(r, "capacity", len(content)), mediaType)
-		defer draft.Release()
+		builder := needle.NewRecordBuilder(drawLength(r, "capacity", len(content)), mediaType)
+		defer builder.Release()
 		reader := iotest.DataErrReader(iotest.HalfReader(bytes.NewReader(content)))
-		require.NoError(r, draft.FillContent(reader, drawLength(r, "firstFill", len(content))))
-		require.NoError(r, draft.FillContent(reader, len(content)))
-		require.Equal(r, io.EOF, draft.FillContent(reader, len(content)+1000))
-		record := draft.Bind(testKey, testSalt)
+		require.NoError(r, builder.FillContent(reader, drawLength(r, "firstFill", len(content))))
+		require.NoError(r, builder.FillContent(reader, len(content)))
+		require.Equal(r, io.EOF, builder.FillContent(reader, len(content)+1000))
+		record := builder.Bind(testKey, testSalt)
 		defer record.Release()
 
 		header, err := needle.VerifyRecord(record.Bytes, testKey, testSalt)
@@ -107,7 +107,7 @@ func TestChunkDoesNotVerifyAtAnotherOffset(t *testing.T) {
 }
 
 func TestEveryBitOfRecordIsVerified(t *testing.T) {
-	record := needletest.NewDraft([]byte("content"), "a/b").Bind(testKey, testSalt).Bytes
+	record := needletest.NewRecordBuilder([]byte("content"), "a/b").Bind(testKey, testSalt).Bytes
 	for bit := range 8 * len(record) {
 		record[bit/8] ^= 1 << (bit % 8)
 		_, err := needle.VerifyRecord(record, testKey, testSalt)
@@ -121,10 +121,10 @@ func TestEveryBitOfRecordIsVerified(t *testing.T) {
 }
 
 func TestBindingAgainLeavesFirstRecordIntact(t *testing.T) {
-	draft := needletest.NewDraft(needletest.GenerateContent(1, needle.MaxContentLength), "a/b")
+	builder := needletest.NewRecordBuilder(needletest.GenerateContent(1, needle.MaxContentLength), "a/b")
 	otherKey := cluster.NeedleKey{Volume: 2, Sequence: 3}
-	first, second := draft.Bind(testKey, testSalt), draft.Bind(otherKey, 4)
-	draft.Release()
+	first, second := builder.Bind(testKey, testSalt), builder.Bind(otherKey, 4)
+	builder.Release()
 	_, err := needle.VerifyRecord(first.Bytes, testKey, testSalt)
 	require.NoError(t, err)
 	_, err = needle.VerifyRecord(second.Bytes, otherKey, 4)
@@ -147,7 +147,7 @@ func TestUnknownVersionIsRefusedButNotAsCorruption(t *testing.T) {
 
 // FuzzVerifyRecord supplies a valid header checksum, so that it reaches the checks behind it.
 func FuzzVerifyRecord(f *testing.F) {
-	f.Add(needletest.NewDraft([]byte("content"), "a/b").Bind(testKey, testSalt).Bytes)
+	f.Add(needletest.NewRecordBuilder([]byte("content"), "a/b").Bind(testKey, testSalt).Bytes)
 	f.Fuzz(func(t *testing.T, input []byte) {
 		record := slices.Clone(input)
 		if len(record) >= needle.HeaderSize {

@@ -38,7 +38,7 @@ func (w *partWriter) listUnconfirmedParts() (unconfirmed []int, err error) {
 	}
 	var calls sync.WaitGroup
 	var mutex sync.Mutex
-	shards := make([][]cluster.CopyID, len(w.stores))
+	shards := make([][]cluster.ShardID, len(w.stores))
 	for store, indexes := range indexesByStore {
 		calls.Go(func() {
 			var request protocol.PartList

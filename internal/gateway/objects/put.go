@@ -141,12 +141,12 @@ func (u *Upload) storeNeedles() (objectid.ID, error) {
 	case hasMore:
 		return u.storeParts(first)
 	}
-	return u.commitObject(first.draft)
+	return u.commitObject(first.builder)
 }
 
 // commitObject appends the needle that holds the object or its manifest, and signs the ID.
-func (u *Upload) commitObject(draft *needle.Draft) (objectid.ID, error) {
-	header := &draft.Header
+func (u *Upload) commitObject(builder *needle.RecordBuilder) (objectid.ID, error) {
+	header := &builder.Header
 	if u.size >= 0 && header.ObjectSize != u.size {
 		return objectid.ID{}, fmt.Errorf("body has %d bytes, expected %d", header.ObjectSize, u.size)
 	}
@@ -154,7 +154,7 @@ func (u *Upload) commitObject(draft *needle.Draft) (objectid.ID, error) {
 		return objectid.ID{}, err
 	}
 	header.MediaCode = u.mediaCode
-	receipt, err := u.appendNeedle(draft)
+	receipt, err := u.appendNeedle(builder)
 	if err != nil {
 		return objectid.ID{}, err
 	}
@@ -172,12 +172,12 @@ func (u *Upload) checkClient() error {
 	return nil
 }
 
-func (u *Upload) appendNeedle(draft *needle.Draft) (receipt writer.Receipt, err error) {
+func (u *Upload) appendNeedle(builder *needle.RecordBuilder) (receipt writer.Receipt, err error) {
 	defer panics.Recover("request", &err)
 	defer requesttrace.RecordStage(u.ctx, time.Now(), func() string { return fmt.Sprintf("append to %v", receipt.Stores) })
-	if draft.Header.ExpiresUnix, err = u.getExpiry(); err != nil {
+	if builder.Header.ExpiresUnix, err = u.getExpiry(); err != nil {
 		return receipt, err
 	}
-	draft.Header.UploadUnixMilli = u.service.Clock.GetWallTime().UnixMilli()
-	return u.service.Writer.Append(u.ctx, draft)
+	builder.Header.UploadUnixMilli = u.service.Clock.GetWallTime().UnixMilli()
+	return u.service.Writer.Append(u.ctx, builder)
 }

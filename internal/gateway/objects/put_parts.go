@@ -50,11 +50,11 @@ func (u *Upload) storeParts(first *receivedNeedle) (id objectid.ID, err error) {
 	}
 
 	encoded := w.manifest.Encode()
-	draft := needle.NewDraft(len(encoded), u.storedMediaType)
-	defer draft.Release()
-	_ = draft.FillContent(bytes.NewReader(encoded), len(encoded)) // a bytes.Reader cannot fail
-	draft.Header.Kind, draft.Header.ObjectSize, draft.Header.ObjectChecksum = needle.KindManifest, w.manifest.Size, w.manifest.ComputeChecksum()
-	if id, err = u.commitObject(draft); err != nil {
+	builder := needle.NewRecordBuilder(len(encoded), u.storedMediaType)
+	defer builder.Release()
+	_ = builder.FillContent(bytes.NewReader(encoded), len(encoded)) // a bytes.Reader cannot fail
+	builder.Header.Kind, builder.Header.ObjectSize, builder.Header.ObjectChecksum = needle.KindManifest, w.manifest.Size, w.manifest.ComputeChecksum()
+	if id, err = u.commitObject(builder); err != nil {
 		return id, err
 	}
 	// This check follows the manifest's append, so either it sees a collector's fence or the collector sees the manifest.
@@ -92,8 +92,8 @@ func (w *partWriter) receiveRemainingParts() error {
 }
 
 func (w *partWriter) addPart(part *receivedNeedle) {
-	w.manifest.Parts = append(w.manifest.Parts, manifest.Part{Checksum: part.draft.Header.ObjectChecksum})
-	w.manifest.Size += part.draft.Header.ObjectSize
+	w.manifest.Parts = append(w.manifest.Parts, manifest.Part{Checksum: part.builder.Header.ObjectChecksum})
+	w.manifest.Size += part.builder.Header.ObjectSize
 	w.stores = append(w.stores, [2][cluster.ReplicasPerSite]cluster.Endpoint{})
 	w.startAppend(len(w.stores)-1, part)
 }
@@ -101,11 +101,11 @@ func (w *partWriter) addPart(part *receivedNeedle) {
 // startAppend releases part when its append ends.
 func (w *partWriter) startAppend(index int, part *receivedNeedle) {
 	w.pendingCount++
-	part.draft.Header.Kind = needle.KindPart
+	part.builder.Header.Kind = needle.KindPart
 	claim := w.upload.service.claims.addClaim()
 	w.claims = append(w.claims, claim)
 	go func() {
-		receipt, err := w.upload.appendNeedle(part.draft)
+		receipt, err := w.upload.appendNeedle(part.builder)
 		part.release()
 		if err != nil {
 			w.upload.fail(err)

@@ -11,16 +11,16 @@ import (
 // uploadOverhead is charged besides the content, so that the limiters bound tiny uploads too.
 const uploadOverhead = 16 << 10
 
-// receivedNeedle is a draft with its share of the upload memory.
+// receivedNeedle is a record builder with its share of the upload memory.
 type receivedNeedle struct {
-	draft  *needle.Draft
-	memory permit
+	builder *needle.RecordBuilder
+	memory  permit
 }
 
 // release may be repeated.
 func (r *receivedNeedle) release() {
 	if r != nil {
-		r.draft.Release()
+		r.builder.Release()
 		r.memory.release()
 	}
 }
@@ -51,9 +51,9 @@ func (u *Upload) receiveNeedle(source io.Reader, capacity int, mediaType string)
 			return nil, false, err
 		}
 	}
-	received := &receivedNeedle{draft: needle.NewDraft(capacity, mediaType), memory: permit{memory, capacity + uploadOverhead}}
+	received := &receivedNeedle{builder: needle.NewRecordBuilder(capacity, mediaType), memory: permit{memory, capacity + uploadOverhead}}
 	if err = u.GetFailure(); err == nil {
-		err = received.draft.FillContent(source, capacity)
+		err = received.builder.FillContent(source, capacity)
 	}
 	if err == nil {
 		_, err = u.input.Peek(1)
@@ -67,7 +67,7 @@ func (u *Upload) receiveNeedle(source io.Reader, capacity int, mediaType string)
 
 // drainContent returns a reader of the content, which releases r at its end.
 func (r *receivedNeedle) drainContent() io.Reader {
-	return &contentReader{received: r, pieces: r.draft.ListContent()}
+	return &contentReader{received: r, pieces: r.builder.ListContent()}
 }
 
 type contentReader struct {

@@ -31,7 +31,7 @@ const (
 
 // NeedleWriter is the part of writer.Writer that the service uses.
 type NeedleWriter interface {
-	Append(ctx context.Context, draft *needle.Draft) (writer.Receipt, error)
+	Append(ctx context.Context, builder *needle.RecordBuilder) (writer.Receipt, error)
 	GetQueueDelay(contentLength int) time.Duration
 }
 

@@ -172,9 +172,9 @@ func TestCachedAndVerifiedReadsAgree(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		content := needletest.GenerateContent(1, rapid.IntRange(0, 3*needle.ChunkSize).Draw(t, "size"))
 		mediaType := rapid.SampledFrom([]string{"", "a/b"}).Draw(t, "mediaType")
-		draft := needletest.NewDraft(content, mediaType)
-		record := draft.Bind(cluster.NeedleKey{}, 0).Bytes
-		query := Query{Layout: draft.Header.Layout, Checksum: draft.Header.ObjectChecksum, HasChecksum: true, WithContent: true, WithMediaType: true}
+		builder := needletest.NewRecordBuilder(content, mediaType)
+		record := builder.Bind(cluster.NeedleKey{}, 0).Bytes
+		query := Query{Layout: builder.Header.Layout, Checksum: builder.Header.ObjectChecksum, HasChecksum: true, WithContent: true, WithMediaType: true}
 		query.Content.Offset = rapid.IntRange(0, len(content)).Draw(t, "offset")
 		query.Content.Length = rapid.IntRange(0, len(content)-query.Content.Offset).Draw(t, "length")
 		require.NoError(t, query.Validate())

@@ -170,7 +170,7 @@ func (r *Reader) noteDeletion(needle cluster.NeedleKey, err error) error {
 	return err
 }
 
-// reportBadNeedle asks the store that returned bad bytes to repair its copy.
+// reportBadNeedle asks the store that returned bad bytes to repair its shard.
 func (r *Reader) reportBadNeedle(from source, needle cluster.NeedleKey, cause error) {
 	r.metrics.badNeedles.Inc()
 	if !r.reportLimiter.Allow() {

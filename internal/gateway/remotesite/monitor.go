@@ -146,7 +146,7 @@ func (m *Monitor) pollIfDue(minDelay time.Duration) {
 	for _, p := range *m.probers.Load() {
 		p.pollPeer(now)
 	}
-	wasDown, isDown, unansweredCount := m.updateVerdict(now)
+	wasDown, isDown, unansweredCount := m.updateLinkState(now)
 	if unansweredCount == minUnansweredPolls-1 {
 		// All peers may have died together. There is still time to connect to the reserve.
 		for _, peer := range m.ListPeers() {
@@ -166,8 +166,8 @@ func (m *Monitor) pollIfDue(minDelay time.Duration) {
 	}
 }
 
-// updateVerdict ends the poll that began at now.
-func (m *Monitor) updateVerdict(now time.Duration) (wasDown, isDown bool, unansweredCount int) {
+// updateLinkState ends the poll that began at now.
+func (m *Monitor) updateLinkState(now time.Duration) (wasDown, isDown bool, unansweredCount int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.history.recordPoll(now)

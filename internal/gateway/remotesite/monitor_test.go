@@ -186,7 +186,7 @@ func TestMonitorWithoutPeersReportsAnOutageUntilItHasSome(t *testing.T) {
 }
 
 // A saturated process may not schedule Run for seconds.
-func TestRequestsReachTheVerdictWithoutRun(t *testing.T) {
+func TestRequestsReachTheHealthStatusWithoutRun(t *testing.T) {
 	f := newFixture(t)
 	f.connectFirstPeer()
 	f.nextPollAt.Store(0)
@@ -251,14 +251,14 @@ func TestOnlyARecentRequestEndsAnOutage(t *testing.T) {
 	var now time.Duration
 	for !monitor.IsLinkDown() {
 		now += pollInterval
-		monitor.updateVerdict(now)
+		monitor.updateLinkState(now)
 	}
 	monitor.RecordRoundTrip(monitor.startedAt.Add(pollInterval))
-	monitor.updateVerdict(now + pollInterval)
+	monitor.updateLinkState(now + pollInterval)
 	require.True(t, monitor.IsLinkDown())
 	monitor.RecordRoundTrip(monitor.startedAt.Add(now))
 	monitor.RecordRoundTrip(monitor.startedAt)
-	monitor.updateVerdict(now + 2*pollInterval)
+	monitor.updateLinkState(now + 2*pollInterval)
 	require.NoError(t, monitor.CheckLink())
 }
 

@@ -156,8 +156,8 @@ func (s *Service) findRemains(ctx context.Context, volume cluster.VolumeID, sequ
 	request := protocol.FindStoredNeedlesRequest{Volume: volume, Needles: metadata.NewNeedleSet(sequences), Contents: contents}
 	for _, shard := range located.Shards {
 		stored, _ := rpc.Call(ctx, s.Directory.Client, shard.Endpoint, protocol.FindStoredNeedles, request)
-		if !slices.Contains(stored.Shards, shard.Report.Info.Copy) {
-			found.obstacle = fmt.Sprintf("store %s in site %s did not confirm copy %s", shard.Endpoint.Address, shard.Endpoint.Site, shard.Report.Info.Copy)
+		if !slices.Contains(stored.Shards, shard.Report.Info.Shard) {
+			found.obstacle = fmt.Sprintf("store %s in site %s did not confirm copy %s", shard.Endpoint.Address, shard.Endpoint.Site, shard.Report.Info.Shard)
 			break
 		}
 		found.stored.Or(stored.Needles.ToBitmap())

@@ -13,23 +13,23 @@ import (
 const (
 	// A volume outlives an object by less than half of its TTL, within these bounds in seconds (12 days).
 	minExpiryStep, maxExpiryStep = 1 << 3, 1 << 20
-	maxExpiringLanes             = 32
-	// laneEvictionIdleTime is how long a lane must be unused before a lane for another expiry may evict it.
-	laneEvictionIdleTime = time.Minute
+	maxExpiringPools             = 32
+	// poolEvictionIdleTime is how long a volume pool must be unused before a volume pool for another expiry may evict it.
+	poolEvictionIdleTime = time.Minute
 )
 
 var errStopped = errcode.Errorf(errcode.Unavailable, "the writer has stopped")
 
-// expiringLanes has the lanes of the objects that expire, so that those which expire together share volumes.
-type expiringLanes struct {
+// expiringPools has the volume pools of the objects that expire, so that those which expire together share volumes.
+type expiringPools struct {
 	mutex     sync.Mutex
-	lanes     []*expiringLane
+	pools     []*expiringPool
 	isStopped bool
 	loops     sync.WaitGroup
 }
 
-type expiringLane struct {
-	*lane
+type expiringPool struct {
+	*volumePool
 	chosenAt time.Time
 	stop     context.CancelFunc
 }
@@ -39,16 +39,16 @@ func getExpiryStep(ttlSeconds int64) uint32 {
 	return 1 << (bits.Len64(uint64(min(max(ttlSeconds/2, minExpiryStep), maxExpiryStep))) - 1)
 }
 
-// chooseLane returns a lane of the same size class as permanent, whose volumes expire no earlier than expiresUnix. It
-// returns nil after stopLanes.
-func (e *expiringLanes) chooseLane(permanent *lane, expiresUnix uint32, now time.Time) *lane {
+// choosePool returns a volume pool of the same size class as permanent, whose volumes expire no earlier than expiresUnix. It
+// returns nil after stopPools.
+func (e *expiringPools) choosePool(permanent *volumePool, expiresUnix uint32, now time.Time) *volumePool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.isStopped {
 		return nil
 	}
-	var nearest, leastRecent *expiringLane
-	for _, candidate := range e.lanes {
+	var nearest, leastRecent *expiringPool
+	for _, candidate := range e.pools {
 		if candidate.class == permanent.class && candidate.expiresUnix >= expiresUnix && (nearest == nil || candidate.expiresUnix < nearest.expiresUnix) {
 			nearest = candidate
 		}
@@ -56,28 +56,28 @@ func (e *expiringLanes) chooseLane(permanent *lane, expiresUnix uint32, now time
 			leastRecent = candidate
 		}
 	}
-	step, isFull := getExpiryStep(int64(expiresUnix)-now.Unix()), len(e.lanes) == maxExpiringLanes
-	if nearest != nil && (nearest.expiresUnix-expiresUnix < step || isFull && now.Sub(leastRecent.chosenAt) < laneEvictionIdleTime) {
+	step, isFull := getExpiryStep(int64(expiresUnix)-now.Unix()), len(e.pools) == maxExpiringPools
+	if nearest != nil && (nearest.expiresUnix-expiresUnix < step || isFull && now.Sub(leastRecent.chosenAt) < poolEvictionIdleTime) {
 		nearest.chosenAt = now
-		return nearest.lane
+		return nearest.volumePool
 	}
 	if isFull {
 		leastRecent.stop()
-		e.lanes = slices.DeleteFunc(e.lanes, func(other *expiringLane) bool { return other == leastRecent })
+		e.pools = slices.DeleteFunc(e.pools, func(other *expiringPool) bool { return other == leastRecent })
 	}
-	added := newLane(permanent.Writer, permanent.class)
+	added := newVolumePool(permanent.Writer, permanent.class)
 	added.expiresUnix = (expiresUnix + step - 1) / step * step
 	ctx, stop := context.WithCancel(context.Background())
-	e.lanes = append(e.lanes, &expiringLane{lane: added, chosenAt: now, stop: stop})
-	e.loops.Go(func() { (&maintainer{lane: added}).runMaintenance(ctx) })
+	e.pools = append(e.pools, &expiringPool{volumePool: added, chosenAt: now, stop: stop})
+	e.loops.Go(func() { (&maintainer{volumePool: added}).runMaintenance(ctx) })
 	return added
 }
 
-// stopLanes returns once their volumes are closed.
-func (e *expiringLanes) stopLanes() {
+// stopPools returns once their volumes are closed.
+func (e *expiringPools) stopPools() {
 	e.mutex.Lock()
 	e.isStopped = true
-	for _, running := range e.lanes {
+	for _, running := range e.pools {
 		running.stop()
 	}
 	e.mutex.Unlock()

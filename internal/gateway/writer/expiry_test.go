@@ -11,30 +11,32 @@ import (
 	"github.com/mipic/haystore/internal/format/needle"
 )
 
-func TestNoObjectOutlivesItsVolumeAndLanesAreBounded(t *testing.T) {
+func TestNoObjectOutlivesItsVolumeAndPoolsAreBounded(t *testing.T) {
 	runWithWriter(t, func(t *testing.T, f *fixture) {
 		random := rand.New(rand.NewPCG(1, 1))
 		for range 2000 {
 			time.Sleep(time.Duration(random.IntN(1000)) * time.Millisecond)
-			ttlSeconds, hadRoom := uint32(math.Exp2(28*random.Float64())), len(f.expiring.lanes) < maxExpiringLanes
+			ttlSeconds, hadRoom := uint32(math.Exp2(28*random.Float64())), len(f.expiring.pools) < maxExpiringPools
 			expiresUnix := uint32(time.Now().Unix()) + ttlSeconds
-			chosen := f.expiring.chooseLane(f.images, expiresUnix, time.Now())
+			chosen := f.expiring.choosePool(f.images, expiresUnix, time.Now())
 			require.GreaterOrEqual(t, chosen.expiresUnix, expiresUnix)
 			require.True(t, !hadRoom || chosen.expiresUnix-expiresUnix < max(ttlSeconds/2, minExpiryStep))
 		}
-		require.Len(t, f.expiring.lanes, maxExpiringLanes)
+		require.Len(t, f.expiring.pools, maxExpiringPools)
 	})
 }
 
 func TestObjectsThatExpireTogetherShareVolumes(t *testing.T) {
 	runWithWriter(t, func(t *testing.T, f *fixture) {
 		for range 24 * 6 {
-			draft := needle.NewDraft(0, "")
-			draft.Header.ExpiresUnix = uint32(time.Now().Add(24 * time.Hour).Unix())
-			_, err := f.Append(t.Context(), draft)
+			builder := needle.NewRecordBuilder(0, "")
+			builder.Header.ExpiresUnix = uint32(time.Now().Add(24 * time.Hour).Unix())
+			_, err := f.Append(t.Context(), builder)
 			require.NoError(t, err)
-			f.runLocked(func() { require.GreaterOrEqual(t, f.requests[len(f.requests)-1].ExpiresUnix, draft.Header.ExpiresUnix) })
-			draft.Release()
+			f.runLocked(func() {
+				require.GreaterOrEqual(t, f.requests[len(f.requests)-1].ExpiresUnix, builder.Header.ExpiresUnix)
+			})
+			builder.Release()
 			time.Sleep(10 * time.Minute)
 		}
 		f.runLocked(func() { require.LessOrEqual(t, len(f.requests), 8, "a primary and a spare for each 9.1 hours") })

@@ -165,7 +165,7 @@ func (f *fixture) AllocateVolume(_ context.Context, request protocol.AllocateVol
 		getRank := func(node string) uint { return uint(slices.Index(request.Avoid[site], node)) }
 		slices.SortStableFunc(nodes, func(a, b string) int { return cmp.Compare(getRank(b), getRank(a)) })
 		for position, node := range nodes[:cluster.ReplicasPerSite] {
-			response.Volume.Originals[site][position].Node, response.Endpoints[site][position] = node, cluster.Endpoint{Site: site, Address: node}
+			response.Volume.WriteReplicas[site][position].Node, response.Endpoints[site][position] = node, cluster.Endpoint{Site: site, Address: node}
 		}
 	}
 	return response, f.directoryErr
@@ -214,7 +214,7 @@ func (r *fakeReplicas) startConfirmations(linkDelay time.Duration) {
 	count := r.sentCount
 	for index := range 4 {
 		site, position := cluster.Site(index/2), index%2
-		node := r.log.Volume.Originals[site][position].Node
+		node := r.log.Volume.WriteReplicas[site][position].Node
 		go func() {
 			if site == cluster.SiteB {
 				time.Sleep(linkDelay)
@@ -243,9 +243,9 @@ func (r *fakeReplicas) startConfirmations(linkDelay time.Duration) {
 }
 
 func (f *fixture) tryAppend(length int) (cluster.NeedleKey, error) {
-	draft := needletest.NewDraft(make([]byte, length), "")
-	defer draft.Release()
-	receipt, err := f.Append(f.t.Context(), draft)
+	builder := needletest.NewRecordBuilder(make([]byte, length), "")
+	defer builder.Release()
+	receipt, err := f.Append(f.t.Context(), builder)
 	return receipt.Needle, err
 }
 

@@ -152,10 +152,10 @@ func TestLosingManifestHasATombstoneBeforeTheAcknowledgement(t *testing.T) {
 	runWithWriter(t, func(t *testing.T, f *fixture) {
 		f.openBothVolumes()
 		f.setFault(storeFault{isPaused: true}, "a1")
-		draft := needletest.NewDraft([]byte("manifest"), "")
-		defer draft.Release()
-		draft.Header.Kind = needle.KindManifest
-		_, err := f.Append(t.Context(), draft)
+		builder := needletest.NewRecordBuilder([]byte("manifest"), "")
+		defer builder.Release()
+		builder.Header.Kind = needle.KindManifest
+		_, err := f.Append(t.Context(), builder)
 		require.NoError(t, err)
 		f.runLocked(func() { require.Equal(t, map[cluster.NeedleKey]bool{{Volume: 1, Sequence: 1}: true}, f.isDeleted) })
 	})

@@ -20,7 +20,7 @@ const (
 	minAllocationBackoff = 25 * time.Millisecond
 	// stallTimeout is how long a volume may be overdue without a commit before its uploads are hedged regardless of the budget.
 	stallTimeout      = 250 * time.Millisecond
-	maxVolumesPerLane = 5
+	maxVolumesPerPool = 5
 )
 
 // closeReason is a metric label.
@@ -34,9 +34,9 @@ const (
 	closedShutdown closeReason = "shutdown"
 )
 
-// maintainer opens and closes the volumes of one lane.
+// maintainer opens and closes the volumes of one volume pool.
 type maintainer struct {
-	*lane
+	*volumePool
 	lastOutageAt time.Time
 	// failedStores have ended volumes, newest first. They and backoff are forgotten volumeWaitTimeout after lastFailureAt.
 	failedStores  []cluster.Node
@@ -58,7 +58,7 @@ func (m *maintainer) runMaintenance(ctx context.Context) {
 		idleTime := now.Sub(m.lastUsedAt)
 		m.mutex.Unlock()
 		m.closeExpiredVolumes(now, idleTime)
-		// A lane without uploads replaces nothing, since the new volumes might stay empty.
+		// A volume pool without uploads replaces nothing, since the new volumes might stay empty.
 		isActive := idleTime < min(volumeWaitTimeout, m.options.Config.VolumeIdleTimeout.Get())
 		if request, isNeeded := m.planAllocation(now); isNeeded && isActive && !m.lastOutageAt.Equal(now) {
 			if delay = m.backoff - now.Sub(m.lastFailureAt); delay <= 0 {
@@ -73,7 +73,7 @@ func (m *maintainer) runMaintenance(ctx context.Context) {
 }
 
 // closeExpiredVolumes does not count a link outage as a stall: the volume is suspended, and gets time to catch up.
-func (m *maintainer) closeExpiredVolumes(now time.Time, laneIdleTime time.Duration) {
+func (m *maintainer) closeExpiredVolumes(now time.Time, poolIdleTime time.Duration) {
 	idleTimeout := m.options.Config.VolumeIdleTimeout.Get()
 	for _, volume := range m.listVolumes() {
 		isRedundant := len(m.volumes) > 2 && min(now.Sub(volume.openedAt), now.Sub(volume.LastCommitted.CommittedAt)) > idleTimeout
@@ -91,17 +91,17 @@ func (m *maintainer) closeExpiredVolumes(now time.Time, laneIdleTime time.Durati
 		case volume.Oldest.RecordBytes > 0:
 		case volume.IsFull:
 			m.closeVolume(volume, closedFull, replication.ReplicaSet{})
-		case isRedundant || laneIdleTime > idleTimeout:
+		case isRedundant || poolIdleTime > idleTimeout:
 			m.closeVolume(volume, closedIdle, replication.ReplicaSet{})
 		}
 	}
 }
 
-func (l *lane) isStalled(volume volumeStatus, now time.Time) bool {
+func (l *volumePool) isStalled(volume volumeStatus, now time.Time) bool {
 	return min(volume.getStallTime(now), l.getOverdueTime(volume.Oldest, now)) > stallTimeout
 }
 
-// planAllocation returns the request for the volume that the lane lacks. A late volume is not replaced while another
+// planAllocation returns the request for the volume that the volume pool lacks. A late volume is not replaced while another
 // can take its uploads, so a store's pause leaves no small volume behind.
 func (m *maintainer) planAllocation(now time.Time) (request protocol.AllocateVolumeRequest, isNeeded bool) {
 	all := m.listVolumes()
@@ -113,11 +113,11 @@ func (m *maintainer) planAllocation(now time.Time) (request protocol.AllocateVol
 	}
 	volumes := slices.DeleteFunc(slices.Clone(all), func(volume volumeStatus) bool { return volume.IsNearlyFull })
 	hasTimelyVolume := slices.ContainsFunc(volumes, func(volume volumeStatus) bool { return !volume.hasAnyStore(lateStores) })
-	if len(volumes) >= 2 && hasTimelyVolume || len(all) >= maxVolumesPerLane {
+	if len(volumes) >= 2 && hasTimelyVolume || len(all) >= maxVolumesPerPool {
 		return request, false
 	}
 	self := m.options.Node
-	request = protocol.AllocateVolumeRequest{WriterNode: self.Name, WriterProcess: self.Process, ForImages: m.lane == m.images, Spare: len(volumes) > 0 && !volumes[0].isSpare}
+	request = protocol.AllocateVolumeRequest{WriterNode: self.Name, WriterProcess: self.Process, ForImages: m.volumePool == m.images, Spare: len(volumes) > 0 && !volumes[0].isSpare}
 	request.ExpiresUnix = m.expiresUnix
 	if !request.Spare && m.class == sitelink.Bulk {
 		// A relay that holds a replica saves one transfer of each clip. Images are placed to balance the disks' syncs.
@@ -148,7 +148,7 @@ func (m *maintainer) addVolume(ctx context.Context, request protocol.AllocateVol
 		}
 		return
 	}
-	// The primaries of the two lanes use different relays, and so does a hedge.
+	// The primaries of the two volume pools use different relays, and so does a hedge.
 	route := replication.Route{Endpoints: allocation.Endpoints, Class: m.class, RelayIndex: int(m.class)}
 	index := slices.IndexFunc(m.volumes, func(volume *openVolume) bool { return volume.isSpare })
 	if request.Spare || index < 0 {

@@ -39,9 +39,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 
 // observeStages splits the time of an upload. The local stores work while the record crosses the link.
 func (m *metrics) observeStages(class sitelink.Class, site cluster.Site, startedAt time.Time, winner replication.EntryStatus) {
-	lane := [...]string{sitelink.Interactive: "images", sitelink.Bulk: "clips"}[class]
+	volumePool := [...]string{sitelink.Interactive: "images", sitelink.Bulk: "clips"}[class]
 	observe := func(stage string, start, end time.Time) {
-		m.stages.WithLabelValues(lane, stage).Observe(max(end.Sub(start), 0).Seconds())
+		m.stages.WithLabelValues(volumePool, stage).Observe(max(end.Sub(start), 0).Seconds())
 	}
 	observe("volume", startedAt, winner.AppendedAt)
 	observe("local_stores", winner.AppendedAt, winner.DurableAt[site])

@@ -30,10 +30,10 @@ var (
 
 // upload is one call of Append.
 type upload struct {
-	lane     *lane
-	draft    *needle.Draft
-	changed  wakeup.Signal
-	attempts []*attempt
+	volumePool *volumePool
+	builder    *needle.RecordBuilder
+	changed    wakeup.Signal
+	attempts   []*attempt
 	// progressAt is when the upload began, or when it or those ahead of it last advanced.
 	startedAt, progressAt time.Time
 }
@@ -47,12 +47,12 @@ type attempt struct {
 
 // waitForWinner returns the first attempt that is committed.
 func (u *upload) waitForWinner(ctx context.Context) (*attempt, error) {
-	outage := u.lane.options.Link.WatchLink()
+	outage := u.volumePool.options.Link.WatchLink()
 	timer := time.NewTimer(progressTimeout)
 	defer timer.Stop()
 	for {
 		now := time.Now()
-		volumeAdded, lastCommittedAt := u.lane.markUsed(now)
+		volumeAdded, lastCommittedAt := u.volumePool.markUsed(now)
 		winner, latest := u.refreshAttempts()
 		if winner != nil {
 			return winner, nil
@@ -70,10 +70,10 @@ func (u *upload) waitForWinner(ctx context.Context) (*attempt, error) {
 		case <-volumeAdded:
 		case <-timer.C:
 		case <-outage:
-			if err := u.lane.options.Link.GetOutage(); err != nil {
+			if err := u.volumePool.options.Link.GetOutage(); err != nil {
 				return nil, err
 			}
-			outage = u.lane.options.Link.WatchLink()
+			outage = u.volumePool.options.Link.WatchLink()
 		case <-ctx.Done():
 			return nil, errors.Join(errAppendTimeout, context.Cause(ctx))
 		}
@@ -95,7 +95,7 @@ func (u *upload) refreshAttempts() (winner, latest *attempt) {
 // startDueAttempt starts the first attempt, a retry or a hedge. It returns zero if it has tried to, and otherwise the
 // delay until it should be called again.
 func (u *upload) startDueAttempt(latest *attempt, now time.Time) time.Duration {
-	l, isEligible := u.lane, u.isUntried
+	l, isEligible := u.volumePool, u.isUntried
 	if latest != nil {
 		if latest.status.DeliveredAt.IsZero() {
 			return maintenanceInterval
@@ -113,7 +113,7 @@ func (u *upload) startDueAttempt(latest *attempt, now time.Time) time.Duration {
 		l.needsMaintenance.Notify()
 		return min(2*l.hedging.GetDelay(), stallTimeout)
 	}
-	if entry := volume.log.Append(u.draft, u.changed); entry != nil {
+	if entry := volume.log.Append(u.builder, u.changed); entry != nil {
 		if u.attempts = append(u.attempts, &attempt{volume: volume, entry: entry}); latest != nil {
 			l.metrics.hedges.Inc()
 		}
@@ -127,7 +127,7 @@ func (u *upload) isUntried(volume volumeStatus) bool {
 
 // checkProgress fails no upload that waits in a moving queue, however long that takes.
 func (u *upload) checkProgress(latest *attempt, lastCommittedAt, now time.Time) error {
-	l := u.lane
+	l := u.volumePool
 	signs := []time.Time{u.progressAt, lastCommittedAt}
 	if latest == nil || latest.status.DeliveredAt.IsZero() {
 		signs = append(signs, l.options.Transport.GetProgressTime(l.class))
@@ -144,7 +144,7 @@ func (u *upload) checkProgress(latest *attempt, lastCommittedAt, now time.Time) 
 
 // recordOutcome returns the receipt of winner, unless that is nil, and the needles of all other attempts.
 func (u *upload) recordOutcome(winner *attempt) (receipt Receipt, orphans []cluster.NeedleKey) {
-	l := u.lane
+	l := u.volumePool
 	for _, a := range slices.Backward(u.attempts) {
 		if a == winner {
 			receipt = Receipt{Needle: a.entry.Key, Signer: a.volume.signer, Stores: a.volume.endpoints}

@@ -11,7 +11,7 @@ import (
 
 var allReplicas = replication.ReplicaSet{{true, true}, {true, true}}
 
-// openVolume is a volume of a lane. Only its log changes.
+// openVolume is a volume of a volume pool. Only its log changes.
 type openVolume struct {
 	log       *replication.Log
 	signer    *objectid.Signer
@@ -21,10 +21,10 @@ type openVolume struct {
 }
 
 func (v *openVolume) listStores(replicas replication.ReplicaSet) (stores []cluster.Node) {
-	for site, originals := range v.log.Volume.Originals {
-		for position, original := range originals {
+	for site, writeReplicas := range v.log.Volume.WriteReplicas {
+		for position, writeReplica := range writeReplicas {
 			if replicas[site][position] {
-				stores = append(stores, cluster.Node{Name: original.Node, Endpoint: v.endpoints[site][position]})
+				stores = append(stores, cluster.Node{Name: writeReplica.Node, Endpoint: v.endpoints[site][position]})
 			}
 		}
 	}

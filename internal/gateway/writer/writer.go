@@ -1,6 +1,6 @@
 // Package writer chooses the volumes in which needles become durable. Package replication makes them so.
 //
-// Images and clips have separate lanes. An active lane keeps two open volumes with no store in common: a primary,
+// Images and clips have separate volume pools. An active volume pool keeps two open volumes with no store in common: a primary,
 // which prefers this process's own store, and a spare. An append that is overdue on one volume is hedged to
 // the other, and the first to reach all four replicas wins. The loser's needle gets a tombstone.
 package writer
@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	// MaxImageBytes separates the lanes, so that a clip never queues ahead of an image.
+	// MaxImageBytes separates the volume pools, so that a clip never queues ahead of an image.
 	MaxImageBytes = 1 << 20
 	// shutdownSealTimeout bounds the delay of a shutdown. The directory seals what the writer could not.
 	shutdownSealTimeout = 2 * time.Second
@@ -34,7 +34,7 @@ const (
 
 // Config holds the writer's settings.
 type Config struct {
-	// VolumeIdleTimeout is how long a lane may be unused before its volumes are sealed.
+	// VolumeIdleTimeout is how long a volume pool may be unused before its volumes are sealed.
 	VolumeIdleTimeout units.Duration `toml:"volume_idle_timeout"`
 }
 
@@ -65,8 +65,8 @@ type Options struct {
 type Writer struct {
 	options       Options
 	metrics       *metrics
-	images, clips *lane
-	expiring      expiringLanes
+	images, clips *volumePool
+	expiring      expiringPools
 
 	// seals counts the calls in progress, which end with sealCtx.
 	seals       sync.WaitGroup
@@ -86,7 +86,7 @@ type Receipt struct {
 // New returns a writer, which opens volumes on first use while Run runs.
 func New(options Options) *Writer {
 	w := &Writer{options: options, metrics: newMetrics(options.Registerer)}
-	w.images, w.clips = newLane(w, sitelink.Interactive), newLane(w, sitelink.Bulk)
+	w.images, w.clips = newVolumePool(w, sitelink.Interactive), newVolumePool(w, sitelink.Bulk)
 	w.sealCtx, w.cancelSeals = context.WithCancel(context.Background())
 	return w
 }
@@ -94,16 +94,16 @@ func New(options Options) *Writer {
 // Run opens and closes volumes until ctx ends, and then seals the open ones.
 func (w *Writer) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	for _, l := range []*lane{w.images, w.clips} {
-		loops.Go(func() { (&maintainer{lane: l}).runMaintenance(ctx) })
+	for _, l := range []*volumePool{w.images, w.clips} {
+		loops.Go(func() { (&maintainer{volumePool: l}).runMaintenance(ctx) })
 	}
 	loops.Wait()
-	w.expiring.stopLanes()
+	w.expiring.stopPools()
 	defer time.AfterFunc(shutdownSealTimeout, w.cancelSeals).Stop()
 	w.seals.Wait()
 }
 
-func (w *Writer) getLane(contentLength int) *lane {
+func (w *Writer) getPool(contentLength int) *volumePool {
 	if contentLength > MaxImageBytes {
 		return w.clips
 	}
@@ -112,26 +112,26 @@ func (w *Writer) getLane(contentLength int) *lane {
 
 // GetQueueDelay estimates how long a needle of contentLength bytes would wait behind others, for the link and the stores.
 func (w *Writer) GetQueueDelay(contentLength int) time.Duration {
-	return w.getLane(contentLength).getQueueDelay(time.Now())
+	return w.getPool(contentLength).getQueueDelay(time.Now())
 }
 
 // Append returns once the needle is durable on all four replicas of one volume. It waits for as long as the uploads
-// before it make progress. Every error is retryable, and means that no ID may be issued. The caller still owns draft.
-func (w *Writer) Append(ctx context.Context, draft *needle.Draft) (Receipt, error) {
+// before it make progress. Every error is retryable, and means that no ID may be issued. The caller still owns record builder.
+func (w *Writer) Append(ctx context.Context, builder *needle.RecordBuilder) (Receipt, error) {
 	if err := w.options.Link.CheckLink(); err != nil {
 		return Receipt{}, err
 	}
 	now := time.Now()
-	target := w.getLane(draft.Header.Layout.ContentLength)
-	if draft.Header.ExpiresUnix != 0 {
-		if target = w.expiring.chooseLane(target, draft.Header.ExpiresUnix, now); target == nil {
+	target := w.getPool(builder.Header.Layout.ContentLength)
+	if builder.Header.ExpiresUnix != 0 {
+		if target = w.expiring.choosePool(target, builder.Header.ExpiresUnix, now); target == nil {
 			return Receipt{}, errStopped
 		}
 	}
-	u := &upload{lane: target, draft: draft, changed: wakeup.NewSignal(), startedAt: now, progressAt: now}
+	u := &upload{volumePool: target, builder: builder, changed: wakeup.NewSignal(), startedAt: now, progressAt: now}
 	winner, err := u.waitForWinner(ctx)
 	receipt, orphans := u.recordOutcome(winner)
-	if len(orphans) > 0 && err == nil && draft.Header.Kind == needle.KindManifest {
+	if len(orphans) > 0 && err == nil && builder.Header.Kind == needle.KindManifest {
 		// A losing manifest names the winner's parts. If its tombstone were lost with this process, the admin listing
 		// would show it as an unacknowledged upload, and deleting that would delete the parts of a live object.
 		if err = w.options.Deletion.DeleteNeedles(ctx, orphans...); err == nil {

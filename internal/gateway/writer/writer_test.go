@@ -56,7 +56,7 @@ func TestFullVolumeHasItsSuccessorReady(t *testing.T) {
 	})
 }
 
-func TestLanesHaveSeparateVolumesAndRelaysAndSealWhenIdle(t *testing.T) {
+func TestPoolsHaveSeparateVolumesAndRelaysAndSealWhenIdle(t *testing.T) {
 	runWithWriter(t, func(t *testing.T, f *fixture) {
 		f.openBothVolumes()
 		require.Equal(t, cluster.VolumeID(3), f.appendDurably(2<<20).Volume)
@@ -174,7 +174,7 @@ func TestAppendTimesOutWithoutProgress(t *testing.T) {
 	runWithWriter(t, func(t *testing.T, f *fixture) {
 		f.openBothVolumes()
 		f.setFault(storeFault{isPaused: true}, "*")
-		time.AfterFunc(progressTimeout/2, func() { f.runLocked(func() { assert.Len(t, f.routes, maxVolumesPerLane) }) })
+		time.AfterFunc(progressTimeout/2, func() { f.runLocked(func() { assert.Len(t, f.routes, maxVolumesPerPool) }) })
 		start := time.Now()
 		_, err := f.tryAppend(1)
 		require.Error(t, err)

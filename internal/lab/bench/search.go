@@ -52,14 +52,14 @@ func SearchRate(initialRate float64, linkRoundTrip time.Duration, progress io.Wr
 		if err != nil {
 			return false, err
 		}
-		summary, verdict := result.ComputeSummary(), "pass"
+		summary, outcome := result.ComputeSummary(), "pass"
 		if err := summary.CheckLimits(linkRoundTrip); err != nil {
-			verdict = err.Error()
+			outcome = err.Error()
 		} else {
 			best = result
 		}
 		fmt.Fprintf(progress, "%7.0f requests/s: goodput %.0f; p99 ms: read %v, upload %v, dispatch lag %v; %s\n", rate,
-			summary.Goodput, summary.Classes[ImageRead].P99, summary.Classes[ImageUpload].P99, summary.DispatchLagP99, verdict)
+			summary.Goodput, summary.Classes[ImageRead].P99, summary.Classes[ImageUpload].P99, summary.DispatchLagP99, outcome)
 		return best == result, nil
 	})
 	if err != nil {

@@ -23,7 +23,7 @@ func (r *run) startRebuild(ctx context.Context, conditions packetlink.Conditions
 	uploads.SetLimit(4 * len(nodes))
 	for index := range int(float64(conditions.Bandwidth)/8*(duration+3*warmUp).Seconds()) / maxImageSize {
 		uploads.Go(func() error {
-			// Both lanes of each gateway get the same amount.
+			// Both volume pools of each gateway get the same amount.
 			return r.cluster.UploadWithRetries(ctx, cluster.SiteA, nodes[index/2%len(nodes)], getRandomBytes()[:maxImageSize+index%2])
 		})
 	}

@@ -25,9 +25,9 @@ func (n *simulatedNode) mountDisks(savedCursor metadata.Cursor) {
 	})
 	var lastVolume cluster.VolumeID
 	saved := tombstonefile.Entry{State: tombstonefile.Complete, Tombstones: roaring.New()}
-	for _, copies := range n.copies {
-		contents := tombstonefile.Contents{Cursor: savedCursor, Volumes: make(map[cluster.VolumeID]tombstonefile.Entry, len(copies))}
-		for _, ref := range copies {
+	for _, shards := range n.shards {
+		contents := tombstonefile.Contents{Cursor: savedCursor, Volumes: make(map[cluster.VolumeID]tombstonefile.Entry, len(shards))}
+		for _, ref := range shards {
 			id := getVolumeID(int(ref.volumeIndex))
 			contents.Volumes[id], lastVolume = saved, max(lastVolume, id)
 		}

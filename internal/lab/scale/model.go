@@ -27,7 +27,7 @@ const (
 // Independent streams of hashValues.
 const (
 	streamPlacement = iota
-	streamCopy
+	streamShard
 	streamDisk
 	streamTombstones
 	streamVolume
@@ -55,10 +55,10 @@ func (m model) validate() error {
 	return nil
 }
 
-// copyRef names one copy of a volume in a site.
-type copyRef struct {
+// shardRef names one shard of a volume in a site.
+type shardRef struct {
 	volumeIndex uint32
-	copyIndex   uint8
+	shardIndex  uint8
 }
 
 var firstVolumeID = cluster.NewVolumeID(keys[cluster.SiteA].GetIncarnation(), 0)
@@ -84,7 +84,7 @@ func (m model) countObjects() int {
 	return m.countFullVolumes()*(fullNeedleCount-smallNeedleCount) + m.VolumeCount*smallNeedleCount
 }
 
-func (m model) getShape(volumeIndex int) (needleCount cluster.Sequence, copyCount int) {
+func (m model) getShape(volumeIndex int) (needleCount cluster.Sequence, shardCount int) {
 	if m.isFull(volumeIndex) {
 		return fullNeedleCount, cluster.StripeFragments
 	}
@@ -121,34 +121,34 @@ func (m model) buildNode(site cluster.Site, nodeIndex int, process cluster.Proce
 	return node
 }
 
-// placeCopy returns a disk index. The copies of a volume are on distinct nodes.
-func (m model) placeCopy(site cluster.Site, volumeIndex, copyIndex int) int {
+// placeShard returns a disk index. The shards of a volume are on distinct nodes.
+func (m model) placeShard(site cluster.Site, volumeIndex, shardIndex int) int {
 	hash := hashValues(streamPlacement, int(site), volumeIndex)
 	stride := 1 + int(hash>>40)%(m.NodeCount/cluster.StripeFragments)
-	nodeIndex := (int(uint32(hash)) + copyIndex*stride) % m.NodeCount
-	return nodeIndex*m.DisksPerNode + int(hash>>32+uint64(copyIndex))%m.DisksPerNode
+	nodeIndex := (int(uint32(hash)) + shardIndex*stride) % m.NodeCount
+	return nodeIndex*m.DisksPerNode + int(hash>>32+uint64(shardIndex))%m.DisksPerNode
 }
 
-// listDiskCopies returns the copies on each disk from firstDisk up to endDisk, in the order of their volumes.
-func (m model) listDiskCopies(site cluster.Site, firstDisk, endDisk int) [][]copyRef {
-	copies := make([][]copyRef, endDisk-firstDisk)
+// listDiskShards returns the shards on each disk from firstDisk up to endDisk, in the order of their volumes.
+func (m model) listDiskShards(site cluster.Site, firstDisk, endDisk int) [][]shardRef {
+	shards := make([][]shardRef, endDisk-firstDisk)
 	for volumeIndex := range m.VolumeCount {
-		_, copyCount := m.getShape(volumeIndex)
-		for copyIndex := range copyCount {
-			if disk := m.placeCopy(site, volumeIndex, copyIndex); disk >= firstDisk && disk < endDisk {
-				copies[disk-firstDisk] = append(copies[disk-firstDisk], copyRef{uint32(volumeIndex), uint8(copyIndex)})
+		_, shardCount := m.getShape(volumeIndex)
+		for shardIndex := range shardCount {
+			if disk := m.placeShard(site, volumeIndex, shardIndex); disk >= firstDisk && disk < endDisk {
+				shards[disk-firstDisk] = append(shards[disk-firstDisk], shardRef{uint32(volumeIndex), uint8(shardIndex)})
 			}
 		}
 	}
-	return copies
+	return shards
 }
 
-// buildCopy omits DroppedCount, which needs the volume's tombstones.
-func (m model) buildCopy(site cluster.Site, ref copyRef) state.Copy {
-	volumeIndex, copyIndex := int(ref.volumeIndex), int(ref.copyIndex)
-	stored := state.Copy{
-		ID:   cluster.CopyID(hashValues(streamCopy, int(site), volumeIndex, copyIndex)),
-		Disk: getDiskID(site, m.placeCopy(site, volumeIndex, copyIndex)), Generation: 1,
+// buildShard omits DroppedCount, which needs the volume's tombstones.
+func (m model) buildShard(site cluster.Site, ref shardRef) state.Shard {
+	volumeIndex, shardIndex := int(ref.volumeIndex), int(ref.shardIndex)
+	stored := state.Shard{
+		ID:   cluster.ShardID(hashValues(streamShard, int(site), volumeIndex, shardIndex)),
+		Disk: getDiskID(site, m.placeShard(site, volumeIndex, shardIndex)), Generation: 1,
 		End: smallNeedleCount, SizeBytes: smallNeedleCount * meanNeedleBytes,
 	}
 	if m.isFull(volumeIndex) {
@@ -157,13 +157,13 @@ func (m model) buildCopy(site cluster.Site, ref copyRef) state.Copy {
 		for index := range stored.Stripe.Bounds {
 			stored.Stripe.Bounds[index] = cluster.Sequence(index * quarter)
 		}
-		stored.Fragment, stored.SizeBytes = ref.copyIndex, quarter*meanNeedleBytes
-		stored.End = stored.Stripe.Bounds[min(copyIndex+1, cluster.DataFragments)]
+		stored.Fragment, stored.SizeBytes = ref.shardIndex, quarter*meanNeedleBytes
+		stored.End = stored.Stripe.Bounds[min(shardIndex+1, cluster.DataFragments)]
 	}
 	return stored
 }
 
-// buildVolume returns a sealed volume without copies.
+// buildVolume returns a sealed volume without shards.
 func (m model) buildVolume(volumeIndex int) *state.Volume {
 	volume := &state.Volume{Revision: 1, SealedUnix: createdUnix, Generation: 1, FeedVersion: uint64(volumeIndex + 1)}
 	volume.Sealed = true
@@ -175,27 +175,27 @@ func (m model) buildVolume(volumeIndex int) *state.Volume {
 // buildStoredVolume returns a site's record of a volume whose deleted needles have been compacted away.
 func (m model) buildStoredVolume(site cluster.Site, volumeIndex int, nodes *[2][]cluster.Node) *state.Volume {
 	volume := m.buildVolume(volumeIndex)
-	for originalSite := range volume.Volume.Originals {
+	for originalSite := range volume.Volume.WriteReplicas {
 		for index := range cluster.ReplicasPerSite {
 			hash := hashValues(streamVolume, volumeIndex, originalSite, index)
 			holder := nodes[originalSite][hash%uint64(m.NodeCount)]
-			volume.Volume.Originals[originalSite][index] = cluster.Original{
-				Copy: cluster.CopyID(hash), Disk: holder.Disks[0], Node: holder.Name, Process: cluster.ProcessID(bits.Reverse64(hash)),
+			volume.Volume.WriteReplicas[originalSite][index] = cluster.WriteReplica{
+				Shard: cluster.ShardID(hash), Disk: holder.Disks[0], Node: holder.Name, Process: cluster.ProcessID(bits.Reverse64(hash)),
 			}
 		}
 	}
-	writer := volume.Volume.Originals[cluster.SiteA][0]
+	writer := volume.Volume.WriteReplicas[cluster.SiteA][0]
 	volume.Volume.WriterNode, volume.Volume.WriterProcess = writer.Node, writer.Process
 	tombstones := m.buildTombstones(volumeIndex)
-	_, copyCount := m.getShape(volumeIndex)
-	for copyIndex := range copyCount {
-		stored := m.buildCopy(site, copyRef{uint32(volumeIndex), uint8(copyIndex)})
+	_, shardCount := m.getShape(volumeIndex)
+	for shardIndex := range shardCount {
+		stored := m.buildShard(site, shardRef{uint32(volumeIndex), uint8(shardIndex)})
 		var start cluster.Sequence
-		if stored.Stripe != nil && copyIndex < cluster.DataFragments {
-			start = stored.Stripe.Bounds[copyIndex]
+		if stored.Stripe != nil && shardIndex < cluster.DataFragments {
+			start = stored.Stripe.Bounds[shardIndex]
 		}
 		stored.DroppedCount = uint32(tombstones.CardinalityInRange(uint64(start), uint64(stored.End)))
-		volume.Copies = append(volume.Copies, stored)
+		volume.Shards = append(volume.Shards, stored)
 	}
 	return volume
 }

@@ -33,7 +33,7 @@ const (
 type simulatedNode struct {
 	model                    model
 	node                     cluster.Node
-	copies                   [][]copyRef // by disk
+	shards                   [][]shardRef // by disk
 	directory, peerDirectory *rpc.DirectoryClient
 	leases                   *lease.Client
 	deletes                  *deletion.Batcher
@@ -54,7 +54,7 @@ func (n *simulatedNode) startLoops(ctx context.Context, running *sync.WaitGroup)
 	logger := slog.New(slog.DiscardHandler)
 	// A monitor that does not run reports that the link is up.
 	n.deletes = deletion.NewBatcher(n.directory, remotesite.NewMonitor(nil, logger), logger)
-	n.inventories = make(chan cluster.DiskID, len(n.copies))
+	n.inventories = make(chan cluster.DiskID, len(n.shards))
 	for _, loop := range []func(context.Context){n.sendHeartbeats, n.sendInventories, n.followRoutes, n.leases.Run, n.deletes.Run} {
 		running.Go(func() { loop(ctx) })
 	}
@@ -112,21 +112,21 @@ func (n *simulatedNode) sendInventories(ctx context.Context) {
 }
 
 func (n *simulatedNode) sendInventory(ctx context.Context, disk cluster.DiskID) {
-	request := protocol.ReportCopiesRequest{Node: n.node.Name, Process: n.node.Process, Disk: disk, Inventory: true}
+	request := protocol.ReportShardsRequest{Node: n.node.Name, Process: n.node.Process, Disk: disk, Inventory: true}
 	for index, id := range n.node.Disks {
 		if id != disk {
 			continue
 		}
-		for _, ref := range n.copies[index] {
-			request.Copies = append(request.Copies, n.model.buildVolume(int(ref.volumeIndex)).GetReport(n.model.buildCopy(n.node.Endpoint.Site, ref)))
+		for _, ref := range n.shards[index] {
+			request.Shards = append(request.Shards, n.model.buildVolume(int(ref.volumeIndex)).GetReport(n.model.buildShard(n.node.Endpoint.Site, ref)))
 		}
 	}
 	for ctx.Err() == nil {
 		startedAt := time.Now()
 		callCtx, cancel := context.WithTimeout(ctx, reportTimeout)
-		err := rpc.SendCopyReport(callCtx, n.directory, request)
+		err := rpc.SendShardReport(callCtx, n.directory, request)
 		cancel()
-		if n.recorder.recordCall(protocol.ReportCopies.Name, startedAt, err); err == nil {
+		if n.recorder.recordCall(protocol.ReportShards.Name, startedAt, err); err == nil {
 			return
 		}
 		wakeup.Sleep(ctx, retryInterval+rand.N(retryInterval))
@@ -166,7 +166,7 @@ func (n *simulatedNode) deleteObject(ctx context.Context, intendedAt time.Time) 
 	n.recorder.recordCall(deleteCall, intendedAt, n.deletes.DeleteNeedles(ctx, n.model.drawNeedle()))
 }
 
-// cycleVolume opens a volume and seals it empty, after which the directory retires its copies.
+// cycleVolume opens a volume and seals it empty, after which the directory retires its shards.
 func (n *simulatedNode) cycleVolume(ctx context.Context, _ time.Time) {
 	request := protocol.AllocateVolumeRequest{WriterNode: n.node.Name, WriterProcess: n.node.Process}
 	if allocated, err := callDirectory(ctx, n, protocol.AllocateVolume, callTimeout, request); err == nil {

@@ -8,9 +8,9 @@ import (
 	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
-// These equal the settings of a real writer, whose two lanes each open a primary volume and then a spare.
+// These equal the settings of a real writer, whose two volume pools each open a primary volume and then a spare.
 const (
-	laneCount            = 2
+	poolCount            = 2
 	allocateTimeout      = 4 * time.Second
 	minAllocationBackoff = 50 * time.Millisecond
 	maxAllocationBackoff = time.Second
@@ -22,7 +22,7 @@ func (s *shard) startOpening(ctx context.Context) map[string]func(*simulatedNode
 	for _, simulated := range s.nodes {
 		simulated.primaryCount.Store(0)
 		simulated.spareCount.Store(0)
-		for range laneCount {
+		for range poolCount {
 			s.running.Go(func() {
 				if simulated.allocateVolume(ctx, false) {
 					simulated.primaryCount.Add(1)
@@ -34,8 +34,8 @@ func (s *shard) startOpening(ctx context.Context) map[string]func(*simulatedNode
 		}
 	}
 	return map[string]func(*simulatedNode) bool{
-		"all gateways take uploads": func(n *simulatedNode) bool { return n.primaryCount.Load() == laneCount },
-		"all gateways have spares":  func(n *simulatedNode) bool { return n.spareCount.Load() == laneCount },
+		"all gateways take uploads": func(n *simulatedNode) bool { return n.primaryCount.Load() == poolCount },
+		"all gateways have spares":  func(n *simulatedNode) bool { return n.spareCount.Load() == poolCount },
 	}
 }
 

@@ -89,9 +89,9 @@ func (t *tableWriter) writeVolumes(m model, site cluster.Site, nodes *[2][]clust
 	})
 	t.writeRecords(m.VolumeCount, 10*volumesPerTable, func(writer state.BulkWriter, index int) error {
 		route := cluster.Route{Volume: getVolumeID(index)}
-		_, copyCount := m.getShape(index)
-		for copyIndex := range copyCount {
-			stored := m.buildCopy(site, copyRef{uint32(index), uint8(copyIndex)})
+		_, shardCount := m.getShape(index)
+		for shardIndex := range shardCount {
+			stored := m.buildShard(site, shardRef{uint32(index), uint8(shardIndex)})
 			route.Disks, route.Stripe = append(route.Disks, stored.Disk), stored.Stripe
 		}
 		return writer.WriteFeedEntry(uint64(index+1), state.FeedEntry{Route: &route})
@@ -99,16 +99,16 @@ func (t *tableWriter) writeVolumes(m model, site cluster.Site, nodes *[2][]clust
 }
 
 func (t *tableWriter) writeTopology(m model, site cluster.Site, nodes []cluster.Node) {
-	copies := m.listDiskCopies(site, 0, m.NodeCount*m.DisksPerNode)
-	disks := make([]state.Disk, len(copies))
+	shards := m.listDiskShards(site, 0, m.NodeCount*m.DisksPerNode)
+	disks := make([]state.Disk, len(shards))
 	t.writeRecords(len(disks), disksPerTable, func(writer state.BulkWriter, index int) (err error) {
 		disks[index] = state.Disk{ID: getDiskID(site, index), Node: nodes[index/m.DisksPerNode].Name, InventoryProcess: preloadedProcess, HasHashSum: true}
-		for _, ref := range copies[index] {
-			stored := m.buildCopy(site, ref)
-			disks[index].CopyCount++
-			disks[index].HashSum += metadata.HashCopy(m.buildVolume(int(ref.volumeIndex)).GetReport(stored))
+		for _, ref := range shards[index] {
+			stored := m.buildShard(site, ref)
+			disks[index].ShardCount++
+			disks[index].HashSum += metadata.HashShard(m.buildVolume(int(ref.volumeIndex)).GetReport(stored))
 			disks[index].StoredBytes += stored.SizeBytes
-			err = errors.Join(err, writer.WriteDiskCopy(getVolumeID(int(ref.volumeIndex)), stored))
+			err = errors.Join(err, writer.WriteDiskShard(getVolumeID(int(ref.volumeIndex)), stored))
 		}
 		return err
 	})

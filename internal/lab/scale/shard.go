@@ -43,7 +43,7 @@ type shard struct {
 	rpcOptions rpc.Options
 	site       cluster.Site
 	firstNode  int
-	copies     [][]copyRef // by disk
+	shards     [][]shardRef // by disk
 	// directory is the shard's own client, for calls that belong to no simulated node.
 	directory *rpc.DirectoryClient
 	recorder  recorder
@@ -71,12 +71,12 @@ func newShard(m model, config node.ProcessConfig, options shardOptions) (*shard,
 		firstNode: options.index * m.NodeCount / options.count, cancelNodes: func() {},
 	}
 	endNode := (options.index + 1) * m.NodeCount / options.count
-	s.copies = m.listDiskCopies(s.site, s.firstNode*m.DisksPerNode, endNode*m.DisksPerNode)
+	s.shards = m.listDiskShards(s.site, s.firstNode*m.DisksPerNode, endNode*m.DisksPerNode)
 	s.directory = rpc.NewDirectoryClient(rpc.NewClient(rpcOptions), s.site, config.DirectoryMembers)
 	return s, nil
 }
 
-func (s *shard) countNodes() int { return len(s.copies) / s.model.DisksPerNode }
+func (s *shard) countNodes() int { return len(s.shards) / s.model.DisksPerNode }
 
 func (s *shard) holdsForAll(condition func(*simulatedNode) bool) bool {
 	return !slices.ContainsFunc(s.nodes, func(simulated *simulatedNode) bool { return !condition(simulated) })
@@ -106,7 +106,7 @@ func (s *shard) prepareNodes(hasSavedTombstones bool) {
 		client := rpc.NewClient(s.rpcOptions)
 		prepared := &simulatedNode{
 			model: s.model, node: s.model.buildNode(s.site, s.firstNode+index, cluster.NewRandomID[cluster.ProcessID]()),
-			copies: s.copies[index*s.model.DisksPerNode:][:s.model.DisksPerNode], recorder: &s.recorder,
+			shards: s.shards[index*s.model.DisksPerNode:][:s.model.DisksPerNode], recorder: &s.recorder,
 			directory:     rpc.NewDirectoryClient(client, s.site, s.config.DirectoryMembers),
 			peerDirectory: rpc.NewDirectoryClient(client, s.site.GetPeer(), s.config.PeerDirectoryMembers),
 		}

@@ -23,8 +23,8 @@ type runningJob struct {
 	ended <-chan struct{}
 	// outputs parallels the job's targets. It is empty until the job is planned.
 	outputs []*output
-	// surveyedBytes counts what a job that may omit needles reads before it is planned.
-	surveyedBytes atomic.Int64
+	// scannedBytes counts what a job that may omit needles reads before it is planned.
+	scannedBytes atomic.Int64
 }
 
 func sumProgress(outputs []*output) (doneBytes, totalBytes int64) {
@@ -65,7 +65,7 @@ func (r *Runner) runJob(ctx context.Context, job protocol.Job) (protocol.JobResu
 		logger.Warn("job failed", "error", err)
 		return protocol.JobResult{}, err
 	}
-	logger.Info("job finished", "missing_count", result.Copies[0].Info.MissingCount)
+	logger.Info("job finished", "missing_count", result.Shards[0].Info.MissingCount)
 	return result, nil
 }
 
@@ -95,7 +95,7 @@ func (r *Runner) executeJob(ctx context.Context, job protocol.Job, running *runn
 	sources := r.sources.OpenSet(source.Options{
 		Volume: job.Volume, Salt: job.Salt, Priority: job.Priority, Holders: holders, ReportBadNeedle: r.sources.ReportBadNeedle,
 	})
-	planned, err := makePlan(ctx, job, sources, &running.surveyedBytes)
+	planned, err := makePlan(ctx, job, sources, &running.scannedBytes)
 	if err != nil {
 		return protocol.JobResult{}, fmt.Errorf("plan: %w", err)
 	}
@@ -108,21 +108,21 @@ func (r *Runner) executeJob(ctx context.Context, job protocol.Job, running *runn
 	running.outputs = outputs
 	r.mutex.Unlock()
 
-	copies, err := r.buildTargets(ctx, planned, sources, outputs)
+	shards, err := r.buildTargets(ctx, planned, sources, outputs)
 	if err == nil && job.Kind == metadata.BuildStripe {
 		err = DecodeSamples(ctx, r.sources, planned.job, planned.stripe, planned.indexes)
 	}
-	return protocol.JobResult{Copies: copies, SuspectedTail: planned.suspectedTail}, err
+	return protocol.JobResult{Shards: shards, SuspectedTail: planned.suspectedTail}, err
 }
 
 // buildTargets runs the producer and every target until all have finished, or one fails and cancels the others.
-func (r *Runner) buildTargets(ctx context.Context, planned *plan, sources *source.Set, outputs []*output) ([]metadata.CopyReport, error) {
+func (r *Runner) buildTargets(ctx context.Context, planned *plan, sources *source.Set, outputs []*output) ([]metadata.ShardReport, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go r.cancelWhenStalled(ctx, cancel, outputs)
 
 	job := planned.job
-	copies := make([]metadata.CopyReport, len(outputs))
+	shards := make([]metadata.ShardReport, len(outputs))
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
 		defer panics.Recover("job", &err)
@@ -138,11 +138,11 @@ func (r *Runner) buildTargets(ctx context.Context, planned *plan, sources *sourc
 		}
 		// A target in this process is called through its socket too, so that its hung disk cannot hang the job.
 		group.Go(func() (err error) {
-			copies[position], err = rpc.Call(ctx, r.client, target.Endpoint, BuildCopy, request)
+			shards[position], err = rpc.Call(ctx, r.client, target.Endpoint, BuildShard, request)
 			return err
 		})
 	}
-	return copies, group.Wait()
+	return shards, group.Wait()
 }
 
 // cancelWhenStalled watches the sum of the targets' progress. One stalled target soon stops all the others.

@@ -8,8 +8,8 @@ import (
 
 // Calls between the stores of a site. Those that read sources are in package source.
 var (
-	// BuildCopy makes a target build one copy from the coordinator's output. A disconnect aborts the build.
-	BuildCopy = protocol.NewNodeMethod[BuildRequest, metadata.CopyReport]("BuildCopy", protocol.AllowLocalNode)
+	// BuildShard makes a target build one shard from the coordinator's output. A disconnect aborts the build.
+	BuildShard = protocol.NewNodeMethod[BuildRequest, metadata.ShardReport]("BuildCopy", protocol.AllowLocalNode)
 	// pullOutput waits for the next window of a target's record area and returns it as the payload.
 	pullOutput = protocol.NewNodeMethod[pullRequest, pullResponse]("PullOutput", protocol.AllowLocalNode|protocol.BulkData)
 	// reportBuild tells the coordinator how far a target is, and tells the target that the job still runs.
@@ -23,15 +23,15 @@ type BuildRequest struct {
 	Coordinator cluster.Endpoint     `cbor:"Coordinator"`
 	Process     cluster.ProcessID    `cbor:"Process"`
 	Disk        cluster.DiskID       `cbor:"Disk"`
-	Info        cluster.CopyInfo     `cbor:"Info"`
-	// Indexes holds the copy's encoded index, or for parity those of the four data fragments.
+	Info        cluster.ShardInfo    `cbor:"Info"`
+	// Indexes holds the shard's encoded index, or for parity those of the four data fragments.
 	Indexes [][]byte `cbor:"Indexes"`
 }
 
 type pullRequest struct {
-	Job    cluster.JobID  `cbor:"Job"`
-	Copy   cluster.CopyID `cbor:"Copy"`
-	Offset int64          `cbor:"Offset"`
+	Job    cluster.JobID   `cbor:"Job"`
+	Shard  cluster.ShardID `cbor:"Copy"`
+	Offset int64           `cbor:"Offset"`
 }
 
 type pullResponse struct {
@@ -40,8 +40,8 @@ type pullResponse struct {
 }
 
 type buildProgress struct {
-	Job  cluster.JobID  `cbor:"Job"`
-	Copy cluster.CopyID `cbor:"Copy"`
+	Job   cluster.JobID   `cbor:"Job"`
+	Shard cluster.ShardID `cbor:"Copy"`
 	// DoneBytes counts the bytes written and the bytes read back.
 	DoneBytes int64 `cbor:"DoneBytes"`
 }

@@ -18,7 +18,7 @@ const outputDepth = iosched.MaxRequestBytes / source.WindowBytes
 
 // output is the coordinator's end of one target.
 type output struct {
-	info      cluster.CopyInfo
+	info      cluster.ShardInfo
 	areaBytes int64
 	pieces    chan piece
 	// doneBytes is the target's last report. It ends at twice areaBytes.
@@ -47,21 +47,21 @@ func (o *output) send(ctx context.Context, offset int64, data buffer.Ref) error 
 }
 
 // findOutput returns a running job's output and a channel that closes when the job ends.
-func (r *Runner) findOutput(job cluster.JobID, copyID cluster.CopyID) (*output, <-chan struct{}, error) {
+func (r *Runner) findOutput(job cluster.JobID, shardID cluster.ShardID) (*output, <-chan struct{}, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if running := r.jobs[job]; running != nil {
 		for _, candidate := range running.outputs {
-			if candidate.info.Copy == copyID {
+			if candidate.info.Shard == shardID {
 				return candidate, running.ended, nil
 			}
 		}
 	}
-	return nil, nil, errcode.Errorf(errcode.Conflict, "job %s is not building copy %s", job, copyID)
+	return nil, nil, errcode.Errorf(errcode.Conflict, "job %s is not building copy %s", job, shardID)
 }
 
 func (r *Runner) servePull(ctx context.Context, request pullRequest) (response pullResponse, _ buffer.Ref, _ error) {
-	from, ended, err := r.findOutput(request.Job, request.Copy)
+	from, ended, err := r.findOutput(request.Job, request.Shard)
 	if err != nil {
 		return response, buffer.Ref{}, err
 	}
@@ -69,7 +69,7 @@ func (r *Runner) servePull(ctx context.Context, request pullRequest) (response p
 	case next := <-from.pieces:
 		if next.offset != request.Offset {
 			next.data.Release()
-			return response, buffer.Ref{}, errcode.Errorf(errcode.Conflict, "copy %s pulled offset %d, expected %d", request.Copy, request.Offset, next.offset)
+			return response, buffer.Ref{}, errcode.Errorf(errcode.Conflict, "copy %s pulled offset %d, expected %d", request.Shard, request.Offset, next.offset)
 		}
 		if from.info.Form == cluster.ParityFragment {
 			response.Checksum = needle.UpdateChecksum(0, next.data.Bytes)
@@ -83,7 +83,7 @@ func (r *Runner) servePull(ctx context.Context, request pullRequest) (response p
 }
 
 func (r *Runner) serveBuildReport(_ context.Context, report buildProgress) (protocol.Empty, error) {
-	from, _, err := r.findOutput(report.Job, report.Copy)
+	from, _, err := r.findOutput(report.Job, report.Shard)
 	if err == nil {
 		from.doneBytes.Store(report.DoneBytes)
 	}

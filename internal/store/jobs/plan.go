@@ -31,9 +31,9 @@ type plan struct {
 	suspectedTail metadata.NeedleSet
 }
 
-func (p *plan) getInfo(target metadata.JobTarget) cluster.CopyInfo {
-	info := cluster.CopyInfo{
-		Volume: p.job.Volume, Copy: target.Copy, Salt: p.job.Salt, Generation: p.generation, MissingCount: p.missingCount, ExpiresUnix: p.job.ExpiresUnix,
+func (p *plan) getInfo(target metadata.JobTarget) cluster.ShardInfo {
+	info := cluster.ShardInfo{
+		Volume: p.job.Volume, Shard: target.Shard, Salt: p.job.Salt, Generation: p.generation, MissingCount: p.missingCount, ExpiresUnix: p.job.ExpiresUnix,
 	}
 	if p.job.Kind != metadata.BuildReplicas {
 		info.Form, info.Fragment, info.Stripe = cluster.DataFragment, target.Fragment, p.stripe
@@ -44,15 +44,15 @@ func (p *plan) getInfo(target metadata.JobTarget) cluster.CopyInfo {
 	return info
 }
 
-// getIndexes returns the indexes that a copy keeps.
-func (p *plan) getIndexes(info cluster.CopyInfo) []*index.Index {
+// getIndexes returns the indexes that a shard keeps.
+func (p *plan) getIndexes(info cluster.ShardInfo) []*index.Index {
 	if info.Form == cluster.ParityFragment {
 		return p.indexes[:]
 	}
 	return p.indexes[info.Fragment:][:1]
 }
 
-// getAreaBytes returns the length of the record area of a copy that keeps indexes.
+// getAreaBytes returns the length of the record area of a shard that keeps indexes.
 func getAreaBytes(indexes []*index.Index) (areaBytes int64) {
 	for _, kept := range indexes {
 		areaBytes = max(areaBytes, kept.GetAreaBytes())
@@ -67,22 +67,22 @@ func validateJob(job protocol.Job, site cluster.Site) error {
 	}
 	for position, target := range job.Targets {
 		isRepeated := slices.ContainsFunc(job.Targets[:position], func(other metadata.JobTarget) bool {
-			return other.Copy == target.Copy || job.Kind != metadata.BuildReplicas && other.Fragment == target.Fragment
+			return other.Shard == target.Shard || job.Kind != metadata.BuildReplicas && other.Fragment == target.Fragment
 		})
-		if isRepeated || target.Copy == 0 || target.Fragment >= cluster.StripeFragments || target.Endpoint.Site != site {
+		if isRepeated || target.Shard == 0 || target.Fragment >= cluster.StripeFragments || target.Endpoint.Site != site {
 			return errcode.Errorf(errcode.Invalid, "job %s has an invalid or repeated target: copy %s, fragment %d, site %s",
-				job.ID, target.Copy, target.Fragment, target.Endpoint.Site)
+				job.ID, target.Shard, target.Fragment, target.Endpoint.Site)
 		}
 	}
 	return nil
 }
 
-func makePlan(ctx context.Context, job protocol.Job, sources *source.Set, surveyedBytes *atomic.Int64) (*plan, error) {
+func makePlan(ctx context.Context, job protocol.Job, sources *source.Set, scannedBytes *atomic.Int64) (*plan, error) {
 	if job.Kind == metadata.RebuildFragments {
 		return planRebuild(ctx, job, sources)
 	}
 	planned := &plan{job: job, generation: job.Generation}
-	lengths, err := planned.listLengths(ctx, sources, surveyedBytes)
+	lengths, err := planned.listLengths(ctx, sources, scannedBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +104,7 @@ func makePlan(ctx context.Context, job protocol.Job, sources *source.Set, survey
 }
 
 // listLengths returns the record length of each needle, or zero if it is deleted or missing.
-func (p *plan) listLengths(ctx context.Context, sources *source.Set, surveyedBytes *atomic.Int64) ([]uint32, error) {
+func (p *plan) listLengths(ctx context.Context, sources *source.Set, scannedBytes *atomic.Int64) ([]uint32, error) {
 	job := p.job
 	tombstones, err := metadata.DecodeBitmap(job.Tombstones)
 	if err != nil {
@@ -120,7 +120,7 @@ func (p *plan) listLengths(ctx context.Context, sources *source.Set, surveyedByt
 		}
 	}
 	if job.MayOmit {
-		lengths, missing, err := surveyNeedles(ctx, job, kept, sources, surveyedBytes)
+		lengths, missing, err := scanNeedles(ctx, job, kept, sources, scannedBytes)
 		if err == nil {
 			p.missingCount, p.suspectedTail = uint32(missing.GetCardinality()), listSuspectedTail(ctx, missing, sources)
 		}

@@ -31,7 +31,7 @@ func produceOutputs(ctx context.Context, planned *plan, sources *source.Set, out
 	})
 }
 
-// copyParity feeds destination from an existing copy of the same fragment, which takes a quarter of the reads
+// copyParity feeds destination from an existing shard of the same fragment, which takes a quarter of the reads
 // that encoding does. It returns the offset at which that stopped working, if it ever did.
 func copyParity(ctx context.Context, sources *source.Set, destination *output) (offset int64) {
 	for offset < destination.areaBytes {

@@ -1,12 +1,12 @@
 // Package jobs builds shards for the directory's repair, compaction and conversion jobs.
 //
 // Every job is the same pipeline. The coordinator plans the targets' indexes, reads each planned needle from
-// whichever copy has it intact (package source), lays the records out in windows and encodes parity. Each target
+// whichever shard has it intact (package source), lays the records out in windows and encodes parity. Each target
 // reserves its space, pulls its record area, reads it back, verifies it and mounts it:
 //
-//	sources --ReadCopy--> coordinator: verify, lay out, encode --PullOutput--> targets: write, read back, mount
+//	sources --ReadShard--> coordinator: verify, lay out, encode --PullOutput--> targets: write, read back, mount
 //
-// No job changes or removes an existing copy. A target that fails, or loses its coordinator, removes its partial
+// No job changes or removes an existing shard. A target that fails, or loses its coordinator, removes its partial
 // file; one that finished before the job failed stays until the directory orders its removal. Each disk access
 // takes a turn from that disk's scheduler and bypasses the page cache.
 package jobs
@@ -66,7 +66,7 @@ func NewRunner(options Options) *Runner {
 // RegisterHandlers makes server serve the directory's calls, and those between a job's coordinator and targets.
 func (r *Runner) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.RunJob, r.runJob)
-	rpc.Handle(server, BuildCopy, r.serveBuild)
+	rpc.Handle(server, BuildShard, r.serveBuild)
 	rpc.Handle(server, reportBuild, r.serveBuildReport)
 	rpc.HandlePayload(server, pullOutput, r.servePull)
 	rpc.Handle(server, protocol.ReadHeaders, r.readHeaders)
@@ -79,7 +79,7 @@ func (r *Runner) FillHeartbeat(request *protocol.HeartbeatRequest) {
 	defer r.mutex.Unlock()
 	for id, running := range r.jobs {
 		doneBytes, totalBytes := sumProgress(running.outputs)
-		surveyedBytes := running.surveyedBytes.Load()
-		request.Jobs = append(request.Jobs, protocol.JobProgress{ID: id, DoneBytes: surveyedBytes + doneBytes, TotalBytes: surveyedBytes + totalBytes})
+		scannedBytes := running.scannedBytes.Load()
+		request.Jobs = append(request.Jobs, protocol.JobProgress{ID: id, DoneBytes: scannedBytes + doneBytes, TotalBytes: scannedBytes + totalBytes})
 	}
 }

@@ -13,16 +13,16 @@ import (
 	"github.com/mipic/haystore/internal/store/source"
 )
 
-// surveyNeedles plans a job that may omit needles. It reads every kept needle first, and returns the record length of
+// scanNeedles plans a job that may omit needles. It reads every kept needle first, and returns the record length of
 // those that verify, and the live ones among the others.
-func surveyNeedles(
-	ctx context.Context, job protocol.Job, kept *roaring.Bitmap, sources *source.Set, surveyedBytes *atomic.Int64,
+func scanNeedles(
+	ctx context.Context, job protocol.Job, kept *roaring.Bitmap, sources *source.Set, scannedBytes *atomic.Int64,
 ) (lengths []uint32, missing *roaring.Bitmap, err error) {
 	live := roaring.AndNot(kept, job.Trash.ToBitmap())
 	lengths, missing = make([]uint32, job.NeedleCount), live.Clone()
 	if err := sources.VisitIntactNeedles(ctx, kept, func(sequence cluster.Sequence, length int64) bool {
 		lengths[sequence] = uint32(length)
-		surveyedBytes.Add(length)
+		scannedBytes.Add(length)
 		missing.Remove(uint32(sequence))
 		return true
 	}); err != nil {

@@ -18,19 +18,19 @@ import (
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
-// serveBuild builds one copy. The store admits a copy ID once per process, and the request names the process, so
+// serveBuild builds one shard. The store admits a shard ID once per process, and the request names the process, so
 // a repeated or late request builds nothing.
-func (r *Runner) serveBuild(ctx context.Context, request BuildRequest) (metadata.CopyReport, error) {
+func (r *Runner) serveBuild(ctx context.Context, request BuildRequest) (metadata.ShardReport, error) {
 	disk := r.store.FindDisk(request.Disk)
 	if process := r.store.GetNode().Process; request.Process != process || disk == nil {
-		return metadata.CopyReport{}, errcode.Errorf(errcode.Conflict, "copy %s is for disk %s of process %s, but this is process %s",
-			request.Info.Copy, request.Disk, request.Process, process)
+		return metadata.ShardReport{}, errcode.Errorf(errcode.Conflict, "copy %s is for disk %s of process %s, but this is process %s",
+			request.Info.Shard, request.Disk, request.Process, process)
 	}
 	indexes := make([]*index.Index, len(request.Indexes))
 	for position, encoded := range request.Indexes {
 		var err error
 		if indexes[position], err = index.Parse(encoded); err != nil {
-			return metadata.CopyReport{}, errcode.Errorf(errcode.Invalid, "index %d of copy %s: %v", position, request.Info.Copy, err)
+			return metadata.ShardReport{}, errcode.Errorf(errcode.Invalid, "index %d of copy %s: %v", position, request.Info.Shard, err)
 		}
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -42,17 +42,17 @@ func (r *Runner) serveBuild(ctx context.Context, request BuildRequest) (metadata
 	pacer := disk.NewPacer(request.Priority, func(byteCount int) { doneBytes.Add(int64(byteCount)) })
 	build, err := r.store.BeginBuild(ctx, request.Disk, request.Info, areaBytes, pacer)
 	if err != nil {
-		return metadata.CopyReport{}, err
+		return metadata.ShardReport{}, err
 	}
 	defer func() { _ = build.Abort() }() // if this fails, the next mount removes the file
 	build.SetIndexes(indexes...)
 	if err := r.receiveArea(ctx, request, areaBytes, build); err != nil {
 		disk.RecordError(err)
-		return metadata.CopyReport{}, err
+		return metadata.ShardReport{}, err
 	}
 	built, err := build.Commit()
 	if err != nil {
-		return metadata.CopyReport{}, err
+		return metadata.ShardReport{}, err
 	}
 	return built.GetReport(), nil
 }
@@ -88,7 +88,7 @@ func (r *Runner) receiveArea(ctx context.Context, request BuildRequest, areaByte
 }
 
 func (r *Runner) pullPiece(ctx context.Context, build BuildRequest, offset int64) (data buffer.Ref, err error) {
-	request := pullRequest{Job: build.Job, Copy: build.Info.Copy, Offset: offset}
+	request := pullRequest{Job: build.Job, Shard: build.Info.Shard, Offset: offset}
 	var response pullResponse
 	if build.Coordinator == r.endpoint {
 		response, data, err = r.servePull(ctx, request)
@@ -97,7 +97,7 @@ func (r *Runner) pullPiece(ctx context.Context, build BuildRequest, offset int64
 	}
 	if err == nil && (len(data.Bytes) == 0 || build.Info.Form == cluster.ParityFragment && needle.UpdateChecksum(0, data.Bytes) != response.Checksum) {
 		data.Release()
-		return buffer.Ref{}, fmt.Errorf("%d bytes at offset %d of copy %s were damaged in transit", len(data.Bytes), offset, request.Copy)
+		return buffer.Ref{}, fmt.Errorf("%d bytes at offset %d of copy %s were damaged in transit", len(data.Bytes), offset, request.Shard)
 	}
 	return data, err
 }
@@ -112,7 +112,7 @@ func (r *Runner) reportProgress(ctx context.Context, request BuildRequest, doneB
 	for {
 		wakeup.Sleep(ctx, r.getReportInterval())
 		callCtx, cancel := context.WithTimeout(ctx, r.stallTimeout)
-		_, err := rpc.Call(callCtx, r.client, request.Coordinator, reportBuild, buildProgress{Job: request.Job, Copy: request.Info.Copy, DoneBytes: doneBytes.Load()})
+		_, err := rpc.Call(callCtx, r.client, request.Coordinator, reportBuild, buildProgress{Job: request.Job, Shard: request.Info.Shard, DoneBytes: doneBytes.Load()})
 		cancel()
 		if err != nil {
 			return fmt.Errorf("coordinator of job %s is gone: %w", request.Job, err)

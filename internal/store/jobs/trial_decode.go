@@ -24,11 +24,11 @@ const sampleBytes = 32 << 10
 // of each data fragment, where its zero extension begins.
 func DecodeSamples(ctx context.Context, opener *source.Opener, job protocol.Job, stripe cluster.Stripe, indexes volume.StripeIndexes) error {
 	options := source.Options{Volume: job.Volume, Salt: job.Salt, Priority: job.Priority}
-	var built []cluster.CopyID
+	var built []cluster.ShardID
 	for _, target := range job.Targets {
-		options.Holders, built = append(options.Holders, target.Endpoint), append(built, target.Copy)
+		options.Holders, built = append(options.Holders, target.Endpoint), append(built, target.Shard)
 	}
-	options.IsUsable = func(info cluster.CopyInfo) bool { return slices.Contains(built, info.Copy) }
+	options.IsUsable = func(info cluster.ShardInfo) bool { return slices.Contains(built, info.Shard) }
 	sources := opener.OpenSet(options)
 
 	offsets := []int64{0}

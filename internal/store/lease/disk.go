@@ -25,19 +25,19 @@ func (c *Client) AddDisk(contents tombstonefile.Contents) Disk {
 	return Disk{client: c, tracker: c.machine.addTracker(contents, c.clock.Now())}
 }
 
-// AddCopy keeps the volume's tombstones in the file until a matching RemoveCopy.
-func (d Disk) AddCopy(id cluster.VolumeID) {
+// AddShard keeps the volume's tombstones in the file until a matching RemoveShard.
+func (d Disk) AddShard(id cluster.VolumeID) {
 	d.client.mutex.Lock()
 	defer d.client.mutex.Unlock()
-	d.tracker.addCopy(id, d.client.clock.Now())
+	d.tracker.addShard(id, d.client.clock.Now())
 	d.tracker.changed.Notify()
 }
 
-// RemoveCopy ends one AddCopy.
-func (d Disk) RemoveCopy(id cluster.VolumeID) {
+// RemoveShard ends one AddShard.
+func (d Disk) RemoveShard(id cluster.VolumeID) {
 	d.client.mutex.Lock()
 	defer d.client.mutex.Unlock()
-	d.tracker.removeCopy(id, d.client.clock.Now())
+	d.tracker.removeShard(id, d.client.clock.Now())
 }
 
 // Release ends the subscriptions that only this disk needed. No frame may be taken afterwards.
@@ -55,7 +55,7 @@ func (d Disk) Release() {
 func (d Disk) GetSignal() wakeup.Signal { return d.tracker.changed }
 
 // TakeChanges returns the next frame. Unless isDue is set, the frame only advances the cursor and may be dropped. If a
-// frame that is due is not written, the next write must be of GetSnapshot. The disk's copies must have been added.
+// frame that is due is not written, the next write must be of GetSnapshot. The disk's shards must have been added.
 func (d Disk) TakeChanges() (frame tombstonefile.Frame, isDue bool) {
 	d.client.mutex.Lock()
 	defer d.client.mutex.Unlock()

@@ -19,10 +19,10 @@ type simulatedDisk struct {
 	memory  *vfs.Memory
 	file    *tombstonefile.File
 	tracker *tracker
-	copies  []cluster.VolumeID
+	shards  []cluster.VolumeID
 }
 
-// persistentStore adds disks to a simulation, whose own acquisitions stand for the copies on other disks.
+// persistentStore adds disks to a simulation, whose own acquisitions stand for the shards on other disks.
 type persistentStore struct {
 	*simulation
 	t     *testing.T
@@ -35,7 +35,7 @@ type persistentStore struct {
 
 func newPersistentStore(t *testing.T, seed uint64) *persistentStore {
 	p := &persistentStore{simulation: newSimulation(seed, nil), t: t}
-	p.disks = [2]simulatedDisk{{memory: vfs.NewMemory(), copies: []cluster.VolumeID{0, 1, 2, 3}}, {memory: vfs.NewMemory(), copies: []cluster.VolumeID{3, 4, 5}}}
+	p.disks = [2]simulatedDisk{{memory: vfs.NewMemory(), shards: []cluster.VolumeID{0, 1, 2, 3}}, {memory: vfs.NewMemory(), shards: []cluster.VolumeID{3, 4, 5}}}
 	p.restartProcess()
 	return p
 }
@@ -49,8 +49,8 @@ func (p *persistentStore) restartProcess() {
 		var contents tombstonefile.Contents
 		disk.file, contents, _ = tombstonefile.Open(disk.memory, "/", "c")
 		disk.tracker = p.machine.addTracker(contents, p.now)
-		for _, id := range disk.copies {
-			p.mountCopy(disk, id)
+		for _, id := range disk.shards {
+			p.mountShard(disk, id)
 		}
 		if p.random.IntN(2) == 0 { // the next disk is slow to mount
 			p.runStep()
@@ -58,8 +58,8 @@ func (p *persistentStore) restartProcess() {
 	}
 }
 
-func (p *persistentStore) mountCopy(disk *simulatedDisk, id cluster.VolumeID) {
-	disk.tracker.addCopy(id, p.now)
+func (p *persistentStore) mountShard(disk *simulatedDisk, id cluster.VolumeID) {
+	disk.tracker.addShard(id, p.now)
 	if volume := p.machine.volumes[id]; !slices.Contains(p.handles, volume) {
 		p.handles = append(p.handles, volume)
 	}
@@ -85,11 +85,11 @@ func (p *persistentStore) applyDiskEvent() {
 	case event < 70:
 		p.saveChanges(disk)
 	case event < 78:
-		disk.copies = append(disk.copies, cluster.VolumeID(p.random.IntN(simulatedVolumeCount)))
-		p.mountCopy(disk, disk.copies[len(disk.copies)-1])
-	case event < 86 && len(disk.copies) > 0:
-		disk.tracker.removeCopy(disk.copies[0], p.now)
-		disk.copies = disk.copies[1:]
+		disk.shards = append(disk.shards, cluster.VolumeID(p.random.IntN(simulatedVolumeCount)))
+		p.mountShard(disk, disk.shards[len(disk.shards)-1])
+	case event < 86 && len(disk.shards) > 0:
+		disk.tracker.removeShard(disk.shards[0], p.now)
+		disk.shards = disk.shards[1:]
 	case event < 90:
 		p.earlier = append(p.earlier, disk.memory.CloneAfterPowerLoss(0, 1))
 	case event < 93 && len(p.earlier) > 0:
@@ -152,7 +152,7 @@ func TestRestoredDirectoryLearnsWhatOnlyTheDisksHave(t *testing.T) {
 		for index := range p.disks {
 			disk := &p.disks[index]
 			p.saveChanges(disk)
-			for _, id := range disk.copies {
+			for _, id := range disk.shards {
 				for _, sequence := range p.machine.volumes[id].tombstones.getBitmap().ToArray() {
 					expected = append(expected, cluster.NeedleKey{Volume: id, Sequence: cluster.Sequence(sequence)})
 				}

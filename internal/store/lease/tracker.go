@@ -22,14 +22,14 @@ type tracker struct {
 	// cursor and volumes describe the file after the last frame. Each of the volumes is acquired once.
 	cursor  metadata.Cursor
 	volumes map[cluster.VolumeID]*trackedVolume
-	// emptied outlives the copies, so that a restore learns why no store holds these volumes.
+	// emptied outlives the shards, so that a restore learns why no store holds these volumes.
 	emptied []tombstonefile.Entry
 }
 
 type trackedVolume struct {
 	*Volume
-	copyCount int
-	// removedAt is when copyCount was last set to zero.
+	shardCount int
+	// removedAt is when shardCount was last set to zero.
 	removedAt clock.Instant
 	state     tombstonefile.State
 	// unsaved has the tombstones that no frame has had, or is nil.
@@ -80,10 +80,12 @@ func (v *trackedVolume) addUnsaved(tombstones *roaring.Bitmap) {
 	}
 }
 
-func (t *tracker) addCopy(id cluster.VolumeID, now clock.Instant) { t.trackVolume(id, now).copyCount++ }
+func (t *tracker) addShard(id cluster.VolumeID, now clock.Instant) {
+	t.trackVolume(id, now).shardCount++
+}
 
-func (t *tracker) removeCopy(id cluster.VolumeID, now clock.Instant) {
-	t.volumes[id].copyCount--
+func (t *tracker) removeShard(id cluster.VolumeID, now clock.Instant) {
+	t.volumes[id].shardCount--
 	t.volumes[id].removedAt = now
 }
 
@@ -99,7 +101,7 @@ func (t *tracker) takeChanges() (frame tombstonefile.Frame, isDue bool) {
 	for id, tracked := range t.volumes {
 		state, isUnreported := tracked.state, m.unreported[id] != nil
 		switch {
-		case tracked.copyCount == 0 && !isUnreported && tracked.isLeased(tracked.removedAt.Add(protocol.LeaseDuration)):
+		case tracked.shardCount == 0 && !isUnreported && tracked.isLeased(tracked.removedAt.Add(protocol.LeaseDuration)):
 			// The lease began after the removal, so the volume has the tombstones that caused it.
 			frame.Entries = append(frame.Entries, t.dropVolume(tracked))
 			continue

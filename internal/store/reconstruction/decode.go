@@ -40,7 +40,7 @@ var errDecodeOverloaded = errcode.Errorf(errcode.Overloaded, "degraded reads hav
 type degradedRead struct {
 	*Decoder
 	request protocol.DecodeRequest
-	parity  *store.Copy
+	parity  *store.Shard
 	indexes volume.StripeIndexes
 	// The range to decode is extent of the data fragment lost.
 	lost   int
@@ -76,11 +76,11 @@ func (d *Decoder) decodeFromAnyStripe(ctx context.Context, request protocol.Deco
 	}
 	defer d.memory.Release(memoryBytes)
 	err = errcode.ErrNotHeld
-	for _, held := range d.Store.ListCopies(request.Read.Needle.Volume) {
-		if held.GetInfo().Form != cluster.ParityFragment {
+	for _, shard := range d.Store.ListShards(request.Read.Needle.Volume) {
+		if shard.GetInfo().Form != cluster.ParityFragment {
 			continue
 		}
-		read := degradedRead{Decoder: d, request: request, parity: held}
+		read := degradedRead{Decoder: d, request: request, parity: shard}
 		if err = read.locateRange(); err == nil {
 			if data, err = read.decodeRange(ctx); err == nil {
 				break
@@ -111,8 +111,8 @@ func (d *degradedRead) locateRange() (err error) {
 }
 
 func (d *degradedRead) decodeRange(ctx context.Context) (buffer.Ref, error) {
-	gathered := newGathering(d.rankFragments(), &d.hedges, func(fragment int) (buffer.Ref, error) { return d.readRange(ctx, fragment) })
-	defer d.endGathering(gathered)
+	gathered := newFragmentFetch(d.rankFragments(), &d.hedges, func(fragment int) (buffer.Ref, error) { return d.readRange(ctx, fragment) })
+	defer d.endFragmentFetch(gathered)
 
 	output := buffer.Get(int(d.extent.Length))
 	err := gathered.awaitRanges(ctx, cluster.DataFragments)
@@ -179,7 +179,7 @@ func (d *degradedRead) readRange(ctx context.Context, fragment int) (data buffer
 }
 
 // decodeVerified decodes from each choice of four of the gathered ranges until the result verifies.
-func (d *degradedRead) decodeVerified(gathered *gathering, output []byte) (err error) {
+func (d *degradedRead) decodeVerified(gathered *fragmentFetch, output []byte) (err error) {
 	for attempt, combination := range erasure.ListCombinations(gathered.arrived) {
 		if err = cmp.Or(erasure.Decode(gathered.selectRanges(combination), d.lost, output), d.verifyRange(output)); err != nil {
 			continue
@@ -238,8 +238,8 @@ func (d *degradedRead) reportBadFragment(fragment int) {
 	}
 }
 
-// endGathering releases the ranges. The garbage collector takes those that are still to arrive.
-func (d *degradedRead) endGathering(gathered *gathering) {
+// endFragmentFetch releases the ranges. The garbage collector takes those that are still to arrive.
+func (d *degradedRead) endFragmentFetch(gathered *fragmentFetch) {
 	gathered.pieces.Release()
 	if gathered.isHedged {
 		d.metrics.decodeHedges.Inc()
@@ -250,9 +250,9 @@ func (d *degradedRead) endGathering(gathered *gathering) {
 
 // serveFragment needs no lease: the parity holder that calls it answers under its own.
 func (d *Decoder) serveFragment(ctx context.Context, request fragmentRequest) (_ buffer.Ref, isHot bool, _ error) {
-	for _, held := range d.Store.ListCopies(request.Volume) {
-		if info := held.GetInfo(); info.Form != cluster.Replica && info.Stripe.ID == request.Stripe && int(info.Fragment) == request.Fragment {
-			data, err := held.ReadForeground(ctx, request.Offset, request.Length, request.MaxWait)
+	for _, shard := range d.Store.ListShards(request.Volume) {
+		if info := shard.GetInfo(); info.Form != cluster.Replica && info.Stripe.ID == request.Stripe && int(info.Fragment) == request.Fragment {
+			data, err := shard.ReadForeground(ctx, request.Offset, request.Length, request.MaxWait)
 			return data, false, err
 		}
 	}

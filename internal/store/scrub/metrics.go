@@ -10,7 +10,7 @@ type metrics struct {
 	scrubbedFlashBytes prometheus.Counter
 	scrubPasses        prometheus.Counter
 	repairs            *prometheus.CounterVec
-	damagedCopies      prometheus.Counter
+	damagedShards      prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -28,7 +28,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		repairs: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "haystore_repairs_in_place_total", Help: "Damage that was repaired without rebuilding its copy.",
 		}, []string{"part"}),
-		damagedCopies: factory.NewCounter(prometheus.CounterOpts{
+		damagedShards: factory.NewCounter(prometheus.CounterOpts{
 			Name: "haystore_damaged_copies_total", Help: "Copies that could not be repaired in place.",
 		}),
 	}

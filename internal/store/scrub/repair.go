@@ -23,7 +23,7 @@ import (
 // maxPatches is the amount of damage above which a sequential rebuild beats a seek and a sync for each patch.
 const maxPatches = 4096
 
-// Damage lists the bad parts of one copy.
+// Damage lists the bad parts of one shard.
 type Damage struct {
 	// Needles is ascending.
 	Needles      []cluster.Sequence
@@ -32,18 +32,18 @@ type Damage struct {
 
 func (d Damage) countParts() int { return len(d.Needles) + len(d.ParityRanges) }
 
-// repair is the in-place repair of one copy.
+// repair is the in-place repair of one shard.
 type repair struct {
 	*Scrubber
-	held *store.Copy
+	held *store.Shard
 	// remaining shrinks as parts are patched.
 	remaining     Damage
 	repairedCount int
 }
 
-// RepairCopy patches a copy from the others of its volume, and returns the number of parts that it patched. It marks
-// the copy damaged if a part exists nowhere, cannot be written, or stays unreachable for RepairTimeout.
-func (s *Scrubber) RepairCopy(ctx context.Context, held *store.Copy, found Damage) int {
+// RepairShard patches a shard from the others of its volume, and returns the number of parts that it patched. It marks
+// the shard damaged if a part exists nowhere, cannot be written, or stays unreachable for RepairTimeout.
+func (s *Scrubber) RepairShard(ctx context.Context, held *store.Shard, found Damage) int {
 	if found.countParts() > maxPatches {
 		s.markDamaged(held, fmt.Errorf("%d parts are bad, and at most %d are repaired in place", found.countParts(), maxPatches))
 		return 0
@@ -66,25 +66,25 @@ func (s *Scrubber) RepairCopy(ctx context.Context, held *store.Copy, found Damag
 	}
 	if attempt.repairedCount > 0 {
 		info := held.GetInfo()
-		s.Logger.Warn("repaired a copy in place", "volume", info.Volume, "copy", info.Copy, "disk", held.Disk.Path, "parts", attempt.repairedCount)
+		s.Logger.Warn("repaired a copy in place", "volume", info.Volume, "copy", info.Shard, "disk", held.Disk.Path, "parts", attempt.repairedCount)
 	}
 	return attempt.repairedCount
 }
 
-func (s *Scrubber) markDamaged(held *store.Copy, cause error) {
+func (s *Scrubber) markDamaged(held *store.Shard, cause error) {
 	if !held.IsDamaged() {
-		s.metrics.damagedCopies.Inc()
+		s.metrics.damagedShards.Inc()
 		held.MarkDamaged(cause)
 	}
 }
 
-// tryBothSites asks the other site's directory only if this site's copies did not suffice. An error without
+// tryBothSites asks the other site's directory only if this site's shards did not suffice. An error without
 // errcode.Corrupt may pass.
 func (p *repair) tryBothSites(ctx context.Context) error {
 	info := p.held.GetInfo()
 	options := source.Options{
 		Volume: info.Volume, Salt: info.Salt, Priority: metadata.PriorityRepair, Holders: []cluster.Endpoint{p.Store.GetNode().Endpoint},
-		IsUsable: func(other cluster.CopyInfo) bool { return other.Copy != info.Copy },
+		IsUsable: func(other cluster.ShardInfo) bool { return other.Shard != info.Shard },
 	}
 	var lookupErr, patchErr error
 	for _, directory := range p.Directories {

@@ -24,7 +24,7 @@ import (
 // maxScrubSleep bounds how long scrubbing ignores a change in what a disk holds.
 const maxScrubSleep = 10 * time.Minute
 
-// minScrubSaveInterval avoids a save after each small copy. Its two syncs delay a hard disk's reads by 60 ms.
+// minScrubSaveInterval avoids a save after each small shard. Its two syncs delay a hard disk's reads by 60 ms.
 const minScrubSaveInterval = 5 * time.Minute
 
 // scrubContinuously verifies each shard Period after it was built or last verified, one at a time.
@@ -49,20 +49,20 @@ func (s *Scrubber) scrubContinuously(ctx context.Context, disk *store.Disk) {
 		if wakeup.Sleep(ctx, sleep); ctx.Err() != nil {
 			return
 		}
-		var oldest *store.Copy
+		var oldest *store.Shard
 		var totalBytes int64
 		now := s.Clock.GetWallTime()
-		times, oldest, totalBytes = times.surveyShards(disk.ListCopies(), now, period)
+		times, oldest, totalBytes = times.selectShards(disk.ListShards(), now, period)
 		if sleep = longestSleep; oldest != nil {
-			sleep = min(sleep, time.UnixMilli(times[oldest.GetInfo().Copy]).Add(period).Sub(now))
+			sleep = min(sleep, time.UnixMilli(times[oldest.GetInfo().Shard]).Add(period).Sub(now))
 		}
 		if sleep <= 0 && oldest != nil {
-			if _, err := s.scrubCopy(ctx, oldest); ctx.Err() != nil {
+			if _, err := s.scrubShard(ctx, oldest); ctx.Err() != nil {
 				return
 			} else if err != nil {
-				s.Logger.Warn("scrub step failed", "disk", disk.Path, "copy", oldest.GetInfo().Copy, "error", err)
+				s.Logger.Warn("scrub step failed", "disk", disk.Path, "copy", oldest.GetInfo().Shard, "error", err)
 			}
-			times[oldest.GetInfo().Copy] = now.UnixMilli()
+			times[oldest.GetInfo().Shard] = now.UnixMilli()
 			s.metrics.scrubPasses.Add(float64(oldest.GetState().SizeBytes) / float64(max(totalBytes, 1)))
 		}
 		if time.Since(savedAt) >= min(minScrubSaveInterval, period) {
@@ -82,15 +82,15 @@ func (s *Scrubber) loadScrubTimes(disk *store.Disk, path string) (times scrubTim
 	return times
 }
 
-// surveyShards returns the times of exactly the given shards, and the one with the oldest, or nil.
-func (t scrubTimes) surveyShards(shards []*store.Copy, now time.Time, period time.Duration) (current scrubTimes, oldest *store.Copy, totalBytes int64) {
+// selectShards returns the times of exactly the given shards, and the one with the oldest, or nil.
+func (t scrubTimes) selectShards(shards []*store.Shard, now time.Time, period time.Duration) (current scrubTimes, oldest *store.Shard, totalBytes int64) {
 	current = make(scrubTimes, len(shards))
-	for _, held := range shards {
-		id := held.GetInfo().Copy
-		totalBytes += held.GetState().SizeBytes
-		current[id] = t.getVerificationTime(id, held.BuiltAt, now, period).UnixMilli()
-		if oldest == nil || current[id] < current[oldest.GetInfo().Copy] {
-			oldest = held
+	for _, shard := range shards {
+		id := shard.GetInfo().Shard
+		totalBytes += shard.GetState().SizeBytes
+		current[id] = t.getVerificationTime(id, shard.BuiltAt, now, period).UnixMilli()
+		if oldest == nil || current[id] < current[oldest.GetInfo().Shard] {
+			oldest = shard
 		}
 	}
 	return current, oldest, totalBytes
@@ -109,15 +109,15 @@ func (s *Scrubber) scrubDisks(ctx context.Context, _ protocol.Empty) (total prot
 	for _, disk := range s.Store.ListDisks() {
 		disks.Go(func() error {
 			firstErr := disk.AwaitMount(ctx)
-			for _, held := range disk.ListCopies() {
-				result, err := s.scrubCopy(ctx, held)
+			for _, shard := range disk.ListShards() {
+				result, err := s.scrubShard(ctx, shard)
 				if firstErr == nil {
 					firstErr = err
 				}
 				mutex.Lock()
 				total.VerifiedBytes += result.VerifiedBytes
 				total.RepairedNeedles += result.RepairedNeedles
-				total.DamagedCopies += result.DamagedCopies
+				total.DamagedShards += result.DamagedShards
 				mutex.Unlock()
 			}
 			return firstErr
@@ -127,45 +127,45 @@ func (s *Scrubber) scrubDisks(ctx context.Context, _ protocol.Empty) (total prot
 	return total, err
 }
 
-// scrubCopy verifies a copy and repairs what it can. An error means that the copy could not be examined.
-func (s *Scrubber) scrubCopy(ctx context.Context, held *store.Copy) (result protocol.ScrubResult, err error) {
+// scrubShard verifies a shard and repairs what it can. An error means that the shard could not be examined.
+func (s *Scrubber) scrubShard(ctx context.Context, shard *store.Shard) (result protocol.ScrubResult, err error) {
 	defer panics.Recover("scrub", &err)
 	if ctx.Err() != nil {
 		return result, context.Cause(ctx)
 	}
-	report, err := held.Verify(ctx, held.Disk.NewPacer(metadata.PriorityScrub, func(byteCount int) {
+	report, err := shard.Verify(ctx, shard.Disk.NewPacer(metadata.PriorityScrub, func(byteCount int) {
 		s.metrics.scrubbedBytes.Add(float64(byteCount))
-		if held.Disk.IsFlash {
+		if shard.Disk.IsFlash {
 			s.metrics.scrubbedFlashBytes.Add(float64(byteCount))
 		}
 	}))
-	held.Disk.RecordError(err)
+	shard.Disk.RecordError(err)
 	result.VerifiedBytes = report.VerifiedBytes
 	switch {
 	case errors.Is(err, volume.ErrClosed):
 		return result, nil
 	case store.IsDamage(err):
-		s.markDamaged(held, err)
+		s.markDamaged(shard, err)
 	case err != nil:
 		return result, err
 	default:
 		if report.MetadataErr != nil {
 			s.metrics.repairs.WithLabelValues("metadata").Inc()
-			s.Logger.Warn("rewrote damaged metadata", "copy", held.GetInfo().Copy, "damage", report.MetadataErr)
+			s.Logger.Warn("rewrote damaged metadata", "copy", shard.GetInfo().Shard, "damage", report.MetadataErr)
 		}
-		result.RepairedNeedles = s.RepairCopy(ctx, held, Damage{Needles: report.BadNeedles, ParityRanges: report.BadRanges})
+		result.RepairedNeedles = s.RepairShard(ctx, shard, Damage{Needles: report.BadNeedles, ParityRanges: report.BadRanges})
 	}
-	if held.IsDamaged() {
-		result.DamagedCopies = 1
+	if shard.IsDamaged() {
+		result.DamagedShards = 1
 	}
 	return result, nil
 }
 
 // verifyShard serves protocol.VerifyShard.
 func (s *Scrubber) verifyShard(ctx context.Context, shard metadata.ShardAddress) (protocol.Empty, error) {
-	for _, held := range s.Store.ListCopies(shard.Volume) {
-		if held.GetInfo().Copy == shard.Copy && held.Disk.ID == shard.Disk {
-			if _, err := s.scrubCopy(ctx, held); err != nil {
+	for _, held := range s.Store.ListShards(shard.Volume) {
+		if held.GetInfo().Shard == shard.Shard && held.Disk.ID == shard.Disk {
+			if _, err := s.scrubShard(ctx, held); err != nil {
 				return protocol.Empty{}, err
 			}
 			return protocol.Empty{}, context.Cause(ctx) // a cancelled repair leaves bad needles unmarked

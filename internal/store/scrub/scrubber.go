@@ -37,13 +37,13 @@ type Scrubber struct {
 	scrubSlot *semaphore.Weighted
 
 	mutex sync.Mutex
-	// suspects has an entry for each copy whose reported needles are being checked, with those still to check.
-	suspects map[*store.Copy][]cluster.Sequence
+	// suspects has an entry for each shard whose reported needles are being checked, with those still to check.
+	suspects map[*store.Shard][]cluster.Sequence
 }
 
 // NewScrubber returns a scrubber that does nothing until it is called or run.
 func NewScrubber(options Options) *Scrubber {
-	return &Scrubber{Options: options, metrics: newMetrics(options.Registerer), scrubSlot: semaphore.NewWeighted(1), suspects: map[*store.Copy][]cluster.Sequence{}}
+	return &Scrubber{Options: options, metrics: newMetrics(options.Registerer), scrubSlot: semaphore.NewWeighted(1), suspects: map[*store.Shard][]cluster.Sequence{}}
 }
 
 // RegisterHandlers makes server serve ScrubDisks and VerifyShard.

@@ -16,29 +16,29 @@ import (
 )
 
 const (
-	maxSuspectCopies = 8
-	// maxSuspectNeedles is per copy. Further reports are dropped, and the next read or scrub repeats them.
+	maxSuspectShards = 8
+	// maxSuspectNeedles is per shard. Further reports are dropped, and the next read or scrub repeats them.
 	maxSuspectNeedles = 1024
 )
 
 // checkReportedNeedles verifies and repairs the needles that readers and recovery report, until ctx ends. Each
-// copy has one goroutine, so one whose peers are unreachable delays no other.
+// shard has one goroutine, so one whose peers are unreachable delays no other.
 func (s *Scrubber) checkReportedNeedles(ctx context.Context) {
 	var checks errgroup.Group
-	checks.SetLimit(maxSuspectCopies)
+	checks.SetLimit(maxSuspectShards)
 	defer func() { _ = checks.Wait() }() // the checks return no errors
 	for {
 		key, err := s.Store.TakeBadNeedle(ctx)
 		if err != nil {
 			return
 		}
-		for _, held := range s.Store.ListCopies(key.Volume) {
-			if !held.IsDamaged() && s.addSuspect(held, key.Sequence) {
+		for _, shard := range s.Store.ListShards(key.Volume) {
+			if !shard.IsDamaged() && s.addSuspect(shard, key.Sequence) {
 				checks.Go(func() error {
-					for sequences := s.takeSuspects(held); len(sequences) > 0; sequences = s.takeSuspects(held) {
+					for sequences := s.takeSuspects(shard); len(sequences) > 0; sequences = s.takeSuspects(shard) {
 						func() {
 							defer panics.Recover("scrub", nil)
-							s.RepairCopy(ctx, held, s.confirmDamage(ctx, held, sequences))
+							s.RepairShard(ctx, shard, s.confirmDamage(ctx, shard, sequences))
 						}()
 					}
 					return nil
@@ -48,38 +48,38 @@ func (s *Scrubber) checkReportedNeedles(ctx context.Context) {
 	}
 }
 
-// addSuspect reports whether the copy needs a goroutine.
-func (s *Scrubber) addSuspect(held *store.Copy, sequence cluster.Sequence) bool {
+// addSuspect reports whether the shard needs a goroutine.
+func (s *Scrubber) addSuspect(shard *store.Shard, sequence cluster.Sequence) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	sequences, hasGoroutine := s.suspects[held]
+	sequences, hasGoroutine := s.suspects[shard]
 	if len(sequences) < maxSuspectNeedles && !slices.Contains(sequences, sequence) {
-		s.suspects[held] = append(sequences, sequence)
+		s.suspects[shard] = append(sequences, sequence)
 	}
 	return !hasGoroutine
 }
 
-// takeSuspects returns nothing when the copy's goroutine has to end.
-func (s *Scrubber) takeSuspects(held *store.Copy) []cluster.Sequence {
+// takeSuspects returns nothing when the shard's goroutine has to end.
+func (s *Scrubber) takeSuspects(shard *store.Shard) []cluster.Sequence {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	sequences := s.suspects[held]
-	if s.suspects[held] = nil; len(sequences) == 0 {
-		delete(s.suspects, held)
+	sequences := s.suspects[shard]
+	if s.suspects[shard] = nil; len(sequences) == 0 {
+		delete(s.suspects, shard)
 	}
 	return sequences
 }
 
 // confirmDamage reads the needles from the disk, since a report may be due to the network or the reader's memory.
-func (s *Scrubber) confirmDamage(ctx context.Context, held *store.Copy, sequences []cluster.Sequence) (confirmed Damage) {
-	pacer := held.Disk.NewPacer(metadata.PriorityRepair, nil)
-	if held.GetInfo().Form == cluster.ParityFragment {
-		return s.confirmParityDamage(ctx, held, sequences, pacer)
+func (s *Scrubber) confirmDamage(ctx context.Context, shard *store.Shard, sequences []cluster.Sequence) (confirmed Damage) {
+	pacer := shard.Disk.NewPacer(metadata.PriorityRepair, nil)
+	if shard.GetInfo().Form == cluster.ParityFragment {
+		return s.confirmParityDamage(ctx, shard, sequences, pacer)
 	}
 	// Needles that recovery could not delimit can be patched only in order, so all of them are always included.
-	confirmed.Needles = held.ListBadNeedles()
+	confirmed.Needles = shard.ListBadNeedles()
 	for _, sequence := range sequences {
-		run, err := held.ReadRun(ctx, sequence, sequence+1, 0, pacer)
+		run, err := shard.ReadRun(ctx, sequence, sequence+1, 0, pacer)
 		if err == nil {
 			_, err = run.GetRecord(sequence)
 			run.Data.Release()
@@ -94,20 +94,20 @@ func (s *Scrubber) confirmDamage(ctx context.Context, held *store.Copy, sequence
 }
 
 // confirmParityDamage checks the blocks from which the needles would be decoded.
-func (s *Scrubber) confirmParityDamage(ctx context.Context, held *store.Copy, sequences []cluster.Sequence, pacer volume.Pacer) (confirmed Damage) {
-	indexes, err := held.LoadStripeIndexes()
+func (s *Scrubber) confirmParityDamage(ctx context.Context, shard *store.Shard, sequences []cluster.Sequence, pacer volume.Pacer) (confirmed Damage) {
+	indexes, err := shard.LoadStripeIndexes()
 	if err != nil {
 		if errors.Is(err, volume.ErrCorrupt) {
-			s.markDamaged(held, err)
+			s.markDamaged(shard, err)
 		}
 		return confirmed
 	}
 	const blockSize = volume.ParityBlockSize
 	for _, sequence := range sequences {
-		record, _ := indexes[held.GetInfo().Stripe.FindFragment(sequence)].Locate(sequence)
+		record, _ := indexes[shard.GetInfo().Stripe.FindFragment(sequence)].Locate(sequence)
 		blocks := index.Extent{Offset: record.Offset / blockSize * blockSize}
-		blocks.Length = min((record.End()+blockSize-1)/blockSize*blockSize, held.GetState().AreaBytes) - blocks.Offset
-		data, err := held.ReadRangeUncached(ctx, blocks.Offset, int(blocks.Length), pacer)
+		blocks.Length = min((record.End()+blockSize-1)/blockSize*blockSize, shard.GetState().AreaBytes) - blocks.Offset
+		data, err := shard.ReadRangeUncached(ctx, blocks.Offset, int(blocks.Length), pacer)
 		data.Release()
 		if store.IsDamage(err) && !slices.Contains(confirmed.ParityRanges, blocks) {
 			confirmed.ParityRanges = append(confirmed.ParityRanges, blocks)

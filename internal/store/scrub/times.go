@@ -18,9 +18,9 @@ import (
 //	offset size
 //	  0     3    magic "HSC"
 //	  3     1    format version (2)
-//	  4    16*n  copy ID and time, in order of ID
+//	  4    16*n  shard ID and time, in order of ID
 //	 -4     4    CRC32C of all preceding bytes
-type scrubTimes map[cluster.CopyID]int64
+type scrubTimes map[cluster.ShardID]int64
 
 const (
 	scrubTimesHeader  = "HSC\x02"
@@ -47,7 +47,7 @@ func parseScrubTimes(encoded []byte) (scrubTimes, error) {
 	}
 	times := scrubTimes{}
 	for entry := range slices.Chunk(entries, scrubEntrySize) {
-		times[cluster.CopyID(endian.Uint64(entry))] = int64(endian.Uint64(entry[8:]))
+		times[cluster.ShardID(endian.Uint64(entry))] = int64(endian.Uint64(entry[8:]))
 	}
 	return times, nil
 }
@@ -55,7 +55,7 @@ func parseScrubTimes(encoded []byte) (scrubTimes, error) {
 // getVerificationTime returns when a shard counts as verified. builtAt is zero unless this process has built it, which
 // includes reading it back. A shard without a credible time gets one within the last period that depends on its ID, so
 // that such shards fall due at an even rate, however often the store restarts.
-func (t scrubTimes) getVerificationTime(id cluster.CopyID, builtAt, now time.Time, period time.Duration) time.Time {
+func (t scrubTimes) getVerificationTime(id cluster.ShardID, builtAt, now time.Time, period time.Duration) time.Time {
 	if stored, exists := t[id]; exists && stored <= now.UnixMilli() {
 		return time.UnixMilli(stored)
 	}

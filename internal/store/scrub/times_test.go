@@ -26,7 +26,7 @@ func TestShardsWithoutACredibleTimeFallDueEvenly(t *testing.T) {
 	now, random := time.Unix(1_800_000_000, 0), rand.New(rand.NewPCG(1, 1))
 	var countsByAge [dayCount]int
 	for range 1000 * dayCount {
-		id := cluster.CopyID(random.Uint64())
+		id := cluster.ShardID(random.Uint64())
 		fromWrongClock := scrubTimes{id: now.Add(day).UnixMilli()}
 		countsByAge[now.Sub(fromWrongClock.getVerificationTime(id, time.Time{}, now, dayCount*day))/day]++
 	}

@@ -70,7 +70,7 @@ func newTestCluster(t *testing.T) *testCluster {
 
 func (c *testCluster) registerDirectory(server *rpc.Server, site cluster.Site) {
 	sentVersions := map[uint64]uint64{}
-	rpc.Handle(server, protocol.ReportCopies, func(context.Context, protocol.ReportCopiesRequest) (protocol.Empty, error) {
+	rpc.Handle(server, protocol.ReportShards, func(context.Context, protocol.ReportShardsRequest) (protocol.Empty, error) {
 		return protocol.Empty{}, nil
 	})
 	rpc.Handle(server, protocol.RenewLease, func(_ context.Context, request protocol.RenewLeaseRequest) (protocol.RenewLeaseResponse, error) {
@@ -119,11 +119,11 @@ func (c *testCluster) deleteNeedles(sequences ...uint32) {
 	}
 }
 
-// listHolders includes the stopped ones, as a directory does until it has replaced their copies.
+// listHolders includes the stopped ones, as a directory does until it has replaced their shards.
 func (c *testCluster) listHolders() []*testNode {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *testNode) bool { return len(n.store.ListCopies(testVolume)) == 0 })
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *testNode) bool { return len(n.store.ListShards(testVolume)) == 0 })
 }
 
 type testNode struct {
@@ -213,7 +213,7 @@ func (c *testCluster) newPausedEndpoint() cluster.Endpoint {
 	return cluster.Endpoint{Address: listener.Addr().String()}
 }
 
-// setHook applies hook to the operations on the node's copies. Nil removes it.
+// setHook applies hook to the operations on the node's shards. Nil removes it.
 func (n *testNode) setHook(hook vfs.Hook) { n.hook.Store(&hook) }
 
 func (n *testNode) runHook(operation vfs.Operation) error {
@@ -241,11 +241,11 @@ func (n *testNode) hangDisk(kind vfs.OperationKind) (hung <-chan struct{}, resum
 
 func (n *testNode) getDisk() *store.Disk { return n.store.ListDisks()[0] }
 
-// getCopy returns the node's only copy.
-func (n *testNode) getCopy() *store.Copy {
-	copies := n.store.ListCopies(testVolume)
-	require.Len(n.t, copies, 1)
-	return copies[0]
+// getShard returns the node's only shard.
+func (n *testNode) getShard() *store.Shard {
+	shards := n.store.ListShards(testVolume)
+	require.Len(n.t, shards, 1)
+	return shards[0]
 }
 
 func (n *testNode) listFiles() []string {
@@ -255,14 +255,14 @@ func (n *testNode) listFiles() []string {
 }
 
 func (n *testNode) getPath(suffix string) string {
-	return filepath.Join(volumesPath, volume.Name{Volume: testVolume, Copy: n.getCopy().GetInfo().Copy}.String()+suffix)
+	return filepath.Join(volumesPath, volume.Name{Volume: testVolume, Shard: n.getShard().GetInfo().Shard}.String()+suffix)
 }
 
-// readArea returns the record area of the node's only copy, as it is on the disk.
+// readArea returns the record area of the node's only shard, as it is on the disk.
 func (n *testNode) readArea() []byte {
 	contents, err := vfs.ReadFile(n.memory, n.getPath(volume.DataSuffix))
 	require.NoError(n.t, err)
-	return contents[superblockBytes:][:n.getCopy().GetState().AreaBytes]
+	return contents[superblockBytes:][:n.getShard().GetState().AreaBytes]
 }
 
 func (n *testNode) flipFileByte(path string, offset int64) {
@@ -283,7 +283,7 @@ func (n *testNode) flipAreaByte(offset int64) {
 // readRecords returns the record area without the padding between records.
 func (n *testNode) readRecords() (records []byte) {
 	area := n.readArea()
-	for _, extent := range n.getCopy().GetIndex().IterateFrom(0) {
+	for _, extent := range n.getShard().GetIndex().IterateFrom(0) {
 		records = append(records, area[extent.Offset:extent.End()]...)
 	}
 	return records
@@ -291,14 +291,14 @@ func (n *testNode) readRecords() (records []byte) {
 
 // corruptNeedle flips the first byte of a needle's content.
 func (n *testNode) corruptNeedle(sequence int) {
-	extent, _ := n.getCopy().GetIndex().Locate(cluster.Sequence(sequence))
+	extent, _ := n.getShard().GetIndex().Locate(cluster.Sequence(sequence))
 	require.Positive(n.t, extent.Length)
 	n.flipAreaByte(extent.Offset + 48)
 }
 
-// removeCopy removes a copy as the directory does.
-func (n *testNode) removeCopy(id cluster.CopyID) {
-	shard := metadata.ShardAddress{Disk: n.getDisk().ID, Volume: testVolume, Copy: id}
+// removeShard removes a shard as the directory does.
+func (n *testNode) removeShard(id cluster.ShardID) {
+	shard := metadata.ShardAddress{Disk: n.getDisk().ID, Volume: testVolume, Shard: id}
 	waittest.WaitUntil(n.t, "the copy is removed", func() bool {
 		inspection, err := rpc.Call(n.t.Context(), n.caller, n.endpoint, protocol.InspectShard, protocol.InspectShardRequest{Shard: shard, IsCandidate: true})
 		if err == nil {

@@ -13,13 +13,13 @@ import (
 type Config struct {
 	// MaxJobs bounds the repairs, and separately the rewrites, that a store coordinates at once. Further jobs wait.
 	MaxJobs int `toml:"max_jobs"`
-	// SourceTimeout is how long a source may take to answer one read before a job turns to other copies.
+	// SourceTimeout is how long a source may take to answer one read before a job turns to other shards.
 	SourceTimeout units.Duration `toml:"source_timeout"`
 	// StallTimeout ends a job that makes no progress, and a build whose coordinator does not answer.
 	StallTimeout units.Duration `toml:"stall_timeout"`
-	// ScrubPeriod is the time from the build or verification of a copy to its next one. Zero turns continuous scrubbing off.
+	// ScrubPeriod is the time from the build or verification of a shard to its next one. Zero turns continuous scrubbing off.
 	ScrubPeriod units.Duration `toml:"scrub_period"`
-	// RepairTimeout is how long a bad needle's other copies may be unreachable before its copy counts as damaged.
+	// RepairTimeout is how long a bad needle's other shards may be unreachable before its shard counts as damaged.
 	RepairTimeout units.Duration `toml:"repair_timeout"`
 	// DecodeMemory bounds the buffers of concurrent degraded reads. Further reads are refused as overloaded.
 	DecodeMemory units.Bytes `toml:"decode_memory"`

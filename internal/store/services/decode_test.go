@@ -53,7 +53,7 @@ func TestEveryNeedleDecodesWithAnyOtherHolderDead(t *testing.T) {
 	holders := c.addStripe(siteA)
 	dead := c.addNodes(siteA, 1)[0]
 	dead.stop()
-	stripe := holders[0].getCopy().GetInfo().Stripe
+	stripe := holders[0].getShard().GetInfo().Stripe
 	for sequence := range c.records {
 		for second := range holders {
 			for _, replacement := range []*testNode{nil, dead} {

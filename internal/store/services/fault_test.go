@@ -51,7 +51,7 @@ var scenarios = []scenario{
 // retireTargets does what the directory does after an attempt that it does not commit.
 func (c *testCluster) retireTargets(job protocol.Job, targets []*testNode) {
 	for position, target := range slices.DeleteFunc(slices.Clone(targets), func(n *testNode) bool { return n == nil }) {
-		target.removeCopy(job.Targets[position].Copy)
+		target.removeShard(job.Targets[position].Shard)
 	}
 }
 
@@ -64,7 +64,7 @@ func (c *testCluster) snapshotFiles() map[*testNode][]string {
 }
 
 // Failure kinds 4, 6 and 9: whichever file operation of a job fails, on whichever store, the job either fails or
-// builds correct copies, no partial file stays, and the sources are untouched.
+// builds correct shards, no partial file stays, and the sources are untouched.
 func TestErrorAtEveryStepLeavesSourcesAndNoPartialFiles(t *testing.T) {
 	for _, tested := range scenarios {
 		for _, injected := range []syscall.Errno{syscall.EIO, syscall.ENOSPC} {
@@ -91,8 +91,8 @@ func TestErrorAtEveryStepLeavesSourcesAndNoPartialFiles(t *testing.T) {
 						wasReached = countdown.Load() <= 0
 						for _, n := range c.nodes {
 							waittest.WaitUntil(t, "the partial files are removed", func() bool { return !slices.ContainsFunc(n.listFiles(), isPartial) })
-							for _, held := range n.store.ListCopies(testVolume) {
-								c.requireNeedles(held)
+							for _, shard := range n.store.ListShards(testVolume) {
+								c.requireNeedles(shard)
 							}
 						}
 						c.retireTargets(job, targets)
@@ -106,9 +106,9 @@ func TestErrorAtEveryStepLeavesSourcesAndNoPartialFiles(t *testing.T) {
 	}
 }
 
-// Failure kinds 5 and 9: after a power loss at any step, a target has its sources, and the whole new copy or
-// nothing of it. Once the job has returned, it has the new copy.
-func TestPowerLossAtEveryStepLeavesWholeCopiesOnly(t *testing.T) {
+// Failure kinds 5 and 9: after a power loss at any step, a target has its sources, and the whole new shard or
+// nothing of it. Once the job has returned, it has the new shard.
+func TestPowerLossAtEveryStepLeavesWholeShardsOnly(t *testing.T) {
 	for _, tested := range scenarios {
 		t.Run(tested.name, func(t *testing.T) {
 			c := newTestCluster(t)
@@ -116,7 +116,7 @@ func TestPowerLossAtEveryStepLeavesWholeCopiesOnly(t *testing.T) {
 			targets := tested.prepare(c)
 			type crash struct {
 				disk      *vfs.Memory
-				minCopies int
+				minShards int
 			}
 			var (
 				mutex   sync.Mutex
@@ -124,7 +124,7 @@ func TestPowerLossAtEveryStepLeavesWholeCopiesOnly(t *testing.T) {
 			)
 			faultyNodes := slices.DeleteFunc(slices.Clone(targets), func(n *testNode) bool { return n == nil })
 			for _, faulty := range faultyNodes {
-				sourceCount := len(faulty.store.ListCopies(testVolume))
+				sourceCount := len(faulty.store.ListShards(testVolume))
 				faulty.setHook(func(operation vfs.Operation) error {
 					mutex.Lock()
 					defer mutex.Unlock()
@@ -140,18 +140,18 @@ func TestPowerLossAtEveryStepLeavesWholeCopiesOnly(t *testing.T) {
 			mutex.Lock()
 			for _, faulty := range faultyNodes {
 				faulty.setHook(nil)
-				crashes = append(crashes, crash{faulty.memory.CloneAfterPowerLoss(0, 0), len(faulty.store.ListCopies(testVolume))})
+				crashes = append(crashes, crash{faulty.memory.CloneAfterPowerLoss(0, 0), len(faulty.store.ListShards(testVolume))})
 			}
 			mutex.Unlock()
 			t.Logf("%d crash states", len(crashes))
 			for _, state := range crashes {
 				restarted := c.startNode(siteA, state.disk)
-				copies := restarted.store.ListCopies(testVolume)
-				require.GreaterOrEqual(t, len(copies), state.minCopies)
-				for _, held := range copies {
-					c.requireNeedles(held)
+				shards := restarted.store.ListShards(testVolume)
+				require.GreaterOrEqual(t, len(shards), state.minShards)
+				for _, shard := range shards {
+					c.requireNeedles(shard)
 				}
-				require.Len(t, restarted.listFiles(), 2*len(copies))
+				require.Len(t, restarted.listFiles(), 2*len(shards))
 				c.destroyNode(restarted)
 			}
 		})
@@ -172,7 +172,7 @@ func TestFullDiskFailsTheJobBeforeItWrites(t *testing.T) {
 	})
 	require.Equal(t, errcode.NoSpace, errcode.GetCode(c.runJob(c.newJob(metadata.BuildStripe, holders...))))
 	require.Empty(t, holders[3].listFiles())
-	c.requireNeedles(replica.getCopy())
+	c.requireNeedles(replica.getShard())
 }
 
 // startBlockedConversion returns once the job's targets have reserved their space and wait for the source.
@@ -234,9 +234,9 @@ func TestTargetAbandonsAPausedCoordinator(t *testing.T) {
 	c.config.StallTimeout = units.Duration(200 * time.Millisecond)
 	target, planned := c.addNodes(siteA, 1)[0], index.NewBuilder(0)
 	require.NoError(t, planned.Append(1024))
-	_, err := rpc.Call(t.Context(), c.gateway, target.endpoint, jobs.BuildCopy, jobs.BuildRequest{
+	_, err := rpc.Call(t.Context(), c.gateway, target.endpoint, jobs.BuildShard, jobs.BuildRequest{
 		Job: 1, Coordinator: c.newPausedEndpoint(), Process: target.store.GetNode().Process, Disk: target.getDisk().ID,
-		Info: cluster.CopyInfo{Volume: testVolume, Copy: 2}, Indexes: [][]byte{planned.Finish().AppendTo(nil)},
+		Info: cluster.ShardInfo{Volume: testVolume, Shard: 2}, Indexes: [][]byte{planned.Finish().AppendTo(nil)},
 	})
 	require.ErrorContains(t, err, "is gone")
 	require.Empty(t, target.listFiles())
@@ -250,7 +250,7 @@ func TestTrialDecodeDetectsMismatchedFragments(t *testing.T) {
 	holders := c.addNodes(siteA, 6)
 	job := c.newJob(metadata.BuildStripe, holders...)
 	require.NoError(t, c.runJob(job))
-	parity := holders[4].getCopy()
+	parity := holders[4].getShard()
 	indexes, err := parity.LoadStripeIndexes()
 	require.NoError(t, err)
 	decodeSamples := func() error {
@@ -259,8 +259,8 @@ func TestTrialDecodeDetectsMismatchedFragments(t *testing.T) {
 	require.NoError(t, decodeSamples())
 
 	for _, fragment := range []int{4, 5} {
-		original, info := holders[fragment].getCopy(), holders[fragment].getCopy().GetInfo()
-		info.Copy = cluster.NewRandomID[cluster.CopyID]()
+		original, info := holders[fragment].getShard(), holders[fragment].getShard().GetInfo()
+		info.Shard = cluster.NewRandomID[cluster.ShardID]()
 		build, err := holders[fragment].store.BeginBuild(t.Context(), original.Disk.ID, info, 0, nil)
 		require.NoError(t, err)
 		build.SetIndexes(indexes[:]...)
@@ -268,9 +268,9 @@ func TestTrialDecodeDetectsMismatchedFragments(t *testing.T) {
 		require.NoError(t, err)
 		_, err = build.Commit()
 		require.NoError(t, err)
-		job.Targets[fragment].Copy = info.Copy
+		job.Targets[fragment].Shard = info.Shard
 		require.ErrorContains(t, decodeSamples(), "trial decode")
-		job.Targets[fragment].Copy = original.GetInfo().Copy
+		job.Targets[fragment].Shard = original.GetInfo().Shard
 	}
 }
 

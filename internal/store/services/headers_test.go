@@ -26,7 +26,7 @@ func (c *testCluster) addReplicaOfImages(count int) *testNode {
 
 func (c *testCluster) requireAllHeaders(holder *testNode) {
 	request := protocol.ReadHeadersRequest{
-		Volume:  metadata.VolumeFact{Volume: cluster.Volume{ID: testVolume, Salt: testSalt}, Sealed: true, FinalLength: cluster.Sequence(len(c.records))},
+		Volume:  metadata.VolumeSyncRecord{Volume: cluster.Volume{ID: testVolume, Salt: testSalt}, Sealed: true, FinalLength: cluster.Sequence(len(c.records))},
 		Holders: []cluster.Endpoint{holder.endpoint}, Limit: 30,
 	}
 	sequence := 0

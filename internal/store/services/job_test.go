@@ -36,10 +36,10 @@ func TestCompactionDropsDeletedNeedlesAndReadsItsOwnDisk(t *testing.T) {
 	job := c.newJob(metadata.BuildReplicas, first, second)
 	require.NoError(t, c.runJob(job))
 	for position, holder := range []*testNode{first, second} {
-		built := holder.store.FindCopy(testVolume, job.Targets[position].Copy)
+		built := holder.store.FindShardByID(testVolume, job.Targets[position].Shard)
 		c.requireNeedles(built, 0, 7, 8, 123)
 		require.EqualValues(t, c.sumRecordBytes(0, 7, 8, 123), built.GetState().AreaBytes)
-		require.Len(t, holder.store.ListCopies(testVolume), 2, "only an order removes the source")
+		require.Len(t, holder.store.ListShards(testVolume), 2, "only an order removes the source")
 	}
 	require.Zero(t, first.countSourceBytes(source.SameSite)+first.countSourceBytes(source.OtherSite))
 }
@@ -55,7 +55,7 @@ func TestConversionStaysInItsSiteAndStoresLittleMoreThanParity(t *testing.T) {
 
 	var storedBytes int64
 	for _, holder := range holders {
-		c.requireNeedles(holder.getCopy(), 3, 400)
+		c.requireNeedles(holder.getShard(), 3, 400)
 		for _, name := range holder.listFiles() {
 			size, err := holder.memory.GetSize(volumesPath + "/" + name)
 			require.NoError(t, err)
@@ -78,7 +78,7 @@ func TestStripesOfTinyVolumes(t *testing.T) {
 			spares := c.addNodes(siteA, 3)
 			require.NoError(t, c.runJob(c.newJob(metadata.RebuildFragments, spares[0], nil, nil, nil, nil, spares[1])))
 			require.NoError(t, c.runJob(c.newJob(metadata.BuildReplicas, spares[2])))
-			c.requireNeedles(spares[2].getCopy(), 0)
+			c.requireNeedles(spares[2].getShard(), 0)
 		})
 	}
 }
@@ -106,18 +106,18 @@ func TestDeletesHoldThroughEveryForm(t *testing.T) {
 	compaction := c.newJob(metadata.BuildStripe, reordered...)
 	require.NoError(t, c.runJob(compaction))
 	for position, holder := range reordered {
-		c.requireNeedles(holder.store.FindCopy(testVolume, compaction.Targets[position].Copy), 1, 2, 3)
+		c.requireNeedles(holder.store.FindShardByID(testVolume, compaction.Targets[position].Shard), 1, 2, 3)
 	}
 	target := c.addNodes(siteA, 1)[0]
 	require.NoError(t, c.runJob(c.newJob(metadata.BuildReplicas, target)))
-	c.requireNeedles(target.getCopy(), 1, 2, 3)
+	c.requireNeedles(target.getShard(), 1, 2, 3)
 }
 
 // Failure kinds 5 and 7: each needle comes from a copy that has it intact, and the bad copies get repaired.
 func TestJobCombinesShortAndCorruptSources(t *testing.T) {
 	c := newTestCluster(t)
 	c.generateRecords(60, 20_000)
-	short, corrupt, remote := c.addOriginal(siteA, 40), c.addReplica(siteA), c.addReplica(siteB)
+	short, corrupt, remote := c.addWriteReplica(siteA, 40), c.addReplica(siteA), c.addReplica(siteB)
 	short.corruptNeedle(5)
 	corrupt.corruptNeedle(6)
 	corrupt.corruptNeedle(50)
@@ -125,13 +125,13 @@ func TestJobCombinesShortAndCorruptSources(t *testing.T) {
 	holders := c.addNodes(siteA, 6)
 	require.NoError(t, c.runJob(c.newJob(metadata.BuildStripe, holders...)))
 	for _, holder := range holders {
-		c.requireNeedles(holder.getCopy())
+		c.requireNeedles(holder.getShard())
 	}
 	require.Equal(t, len(c.records[50]), holders[0].countSourceBytes(source.OtherSite))
 	waittest.WaitUntil(t, "the copy is repaired", func() bool { return bytes.Equal(short.readRecords(), slices.Concat(c.records[:40]...)) })
 }
 
-// Failure kind 5: a live needle that no copy has fails the job rather than being skipped.
+// Failure kind 5: a live needle that no shard has fails the job rather than being skipped.
 func TestJobNeverSkipsALiveNeedle(t *testing.T) {
 	c := newTestCluster(t)
 	c.generateRecords(20, 20_000)
@@ -167,7 +167,7 @@ func TestBadSectorsInEveryReplicaLoseNothing(t *testing.T) {
 	}
 	target := c.addNodes(siteA, 1)[0]
 	require.NoError(t, c.runJob(c.newJob(metadata.BuildReplicas, target)))
-	c.requireNeedles(target.getCopy())
+	c.requireNeedles(target.getShard())
 }
 
 func TestJobOutlastsDeadPausedAndHungSources(t *testing.T) {
@@ -181,7 +181,7 @@ func TestJobOutlastsDeadPausedAndHungSources(t *testing.T) {
 	job := c.newJob(metadata.BuildReplicas, target)
 	job.Sources = slices.Insert(job.Sources, 0, protocol.JobSource{Endpoint: c.newPausedEndpoint()})
 	require.NoError(t, c.runJob(job))
-	c.requireNeedles(target.getCopy())
+	c.requireNeedles(target.getShard())
 }
 
 func TestAnyTwoFragmentsAreRebuiltByteForByte(t *testing.T) {
@@ -194,15 +194,15 @@ func TestAnyTwoFragmentsAreRebuiltByteForByte(t *testing.T) {
 		for first := range second {
 			targets := make([]*testNode, len(holders))
 			expected := map[int][]byte{first: holders[first].readArea(), second: holders[second].readArea()}
-			stripe := holders[first].getCopy().GetInfo().Stripe
+			stripe := holders[first].getShard().GetInfo().Stripe
 			for fragment := range expected {
-				holders[fragment].removeCopy(holders[fragment].getCopy().GetInfo().Copy)
+				holders[fragment].removeShard(holders[fragment].getShard().GetInfo().Shard)
 				targets[fragment] = holders[fragment]
 			}
 			require.NoError(t, c.runJob(c.newJob(metadata.RebuildFragments, targets...)))
 			for fragment, area := range expected {
 				require.True(t, bytes.Equal(area, holders[fragment].readArea()), "fragment %d differs", fragment)
-				require.Equal(t, stripe, holders[fragment].getCopy().GetInfo().Stripe)
+				require.Equal(t, stripe, holders[fragment].getShard().GetInfo().Stripe)
 			}
 		}
 	}
@@ -252,7 +252,7 @@ func TestStripeWithThreeLostFragmentsRecoversFromADegradedOtherSite(t *testing.T
 	target := c.addNodes(siteA, 1)[0]
 	require.Equal(t, errcode.Corrupt, errcode.GetCode(c.runJob(c.newJob(metadata.RebuildFragments, target))), "its deleted needles exist nowhere")
 	require.NoError(t, c.runJob(c.newJob(metadata.BuildReplicas, target)))
-	c.requireNeedles(target.getCopy(), 0, 1, 2, 3, 4, 5, 6, 8)
+	c.requireNeedles(target.getShard(), 0, 1, 2, 3, 4, 5, 6, 8)
 }
 
 func TestLateOrRepeatedJobBuildsNothing(t *testing.T) {
@@ -262,12 +262,12 @@ func TestLateOrRepeatedJobBuildsNothing(t *testing.T) {
 	job := c.newJob(metadata.BuildReplicas, target)
 	require.NoError(t, c.runJob(job))
 	require.Equal(t, errcode.Conflict, errcode.GetCode(c.runJob(job)))
-	c.requireNeedles(target.getCopy())
+	c.requireNeedles(target.getShard())
 
-	target.removeCopy(job.Targets[0].Copy)
+	target.removeShard(job.Targets[0].Shard)
 	require.Equal(t, errcode.Conflict, errcode.GetCode(c.runJob(job)))
 	retired := c.newJob(metadata.BuildReplicas, target)
-	target.removeCopy(retired.Targets[0].Copy)
+	target.removeShard(retired.Targets[0].Shard)
 	require.Equal(t, errcode.Conflict, errcode.GetCode(c.runJob(retired)))
 
 	target = c.restartNode(target)
@@ -276,9 +276,9 @@ func TestLateOrRepeatedJobBuildsNothing(t *testing.T) {
 	require.Empty(t, target.listFiles())
 
 	overwrite := c.newJob(metadata.BuildReplicas, replica)
-	overwrite.Targets[0].Copy = replica.getCopy().GetInfo().Copy
+	overwrite.Targets[0].Shard = replica.getShard().GetInfo().Shard
 	require.Equal(t, errcode.Conflict, errcode.GetCode(c.runJob(overwrite)))
-	c.requireNeedles(replica.getCopy())
+	c.requireNeedles(replica.getShard())
 }
 
 func TestMalformedJobsAreRefused(t *testing.T) {
@@ -291,7 +291,7 @@ func TestMalformedJobsAreRefused(t *testing.T) {
 		"five fragments":         func(job *protocol.Job) { job.Targets = job.Targets[:5] },
 		"repeated fragment":      func(job *protocol.Job) { job.Targets[3].Fragment = 2 },
 		"fragment out of range":  func(job *protocol.Job) { job.Targets[3].Fragment = 6 },
-		"repeated copy":          func(job *protocol.Job) { job.Targets[3].Copy = job.Targets[0].Copy },
+		"repeated copy":          func(job *protocol.Job) { job.Targets[3].Shard = job.Targets[0].Shard },
 		"target in other site":   func(job *protocol.Job) { job.Targets[3].Endpoint.Site = siteB },
 		"truncated tombstones":   func(job *protocol.Job) { job.Tombstones = job.Tombstones[:3] },
 		"rebuild without stripe": func(job *protocol.Job) { job.Kind = metadata.RebuildFragments },

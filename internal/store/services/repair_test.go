@@ -11,7 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/store/scrub"
 )
 
-// A copy that is removed between its verification and its repair needs no repair, so no attempt is repeated.
+// A shard that is removed between its verification and its repair needs no repair, so no attempt is repeated.
 func TestRepairOfARemovedFragmentIsNotRetried(t *testing.T) {
 	for name, fragment := range map[string]int{"data": 0, "parity": 5} {
 		t.Run(name, func(t *testing.T) {
@@ -20,16 +20,16 @@ func TestRepairOfARemovedFragmentIsNotRetried(t *testing.T) {
 			c.config.RepairTimeout = units.Duration(64 * time.Hour) // the first retry would wait for an hour
 			holder := c.restartNode(c.addStripe(siteA)[fragment])
 			holder.flipAreaByte(100)
-			held := holder.getCopy()
-			report, err := held.Verify(t.Context(), nil)
+			shard := holder.getShard()
+			report, err := shard.Verify(t.Context(), nil)
 			require.NoError(t, err)
 			found := scrub.Damage{Needles: report.BadNeedles, ParityRanges: report.BadRanges}
 			require.Equal(t, 1, len(found.Needles)+len(found.ParityRanges))
-			holder.removeCopy(held.GetInfo().Copy)
+			holder.removeShard(shard.GetInfo().Shard)
 
 			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 			defer cancel()
-			require.Zero(t, holder.services.Scrubber.RepairCopy(ctx, held, found))
+			require.Zero(t, holder.services.Scrubber.RepairShard(ctx, shard, found))
 			require.NoError(t, ctx.Err())
 		})
 	}

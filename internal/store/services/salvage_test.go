@@ -21,7 +21,7 @@ func (c *testCluster) newOmittingJob(kind metadata.JobKind, targets ...*testNode
 }
 
 func (c *testCluster) canFindOmitted(holder *testNode) bool {
-	request := protocol.FindNeedleRequest{Volume: testVolume, Salt: testSalt, Needles: holder.getCopy().GetReport().Omitted}
+	request := protocol.FindNeedleRequest{Volume: testVolume, Salt: testSalt, Needles: holder.getShard().GetReport().Omitted}
 	for _, other := range c.listHolders() {
 		request.Holders = append(request.Holders, other.endpoint)
 	}
@@ -30,7 +30,7 @@ func (c *testCluster) canFindOmitted(holder *testNode) bool {
 	return response.IsFound
 }
 
-func TestJobCopiesWhatExistsAndALaterOneFillsInTheRest(t *testing.T) {
+func TestJobShardsWhatExistsAndALaterOneFillsInTheRest(t *testing.T) {
 	c := newTestCluster(t)
 	c.generateRecords(12, 5000)
 	damaged, absent := c.addReplica(cluster.SiteA), c.addReplica(cluster.SiteB)
@@ -40,15 +40,15 @@ func TestJobCopiesWhatExistsAndALaterOneFillsInTheRest(t *testing.T) {
 	require.Error(t, c.runJob(c.newJob(metadata.BuildReplicas, targets[0])))
 	require.NoError(t, c.runJob(c.newOmittingJob(metadata.BuildReplicas, targets[0])))
 	partial := c.restartNode(targets[0])
-	c.requireNeedles(partial.getCopy(), 1)
-	require.Equal(t, []uint32{1}, partial.getCopy().GetReport().Omitted.ToBitmap().ToArray())
+	c.requireNeedles(partial.getShard(), 1)
+	require.Equal(t, []uint32{1}, partial.getShard().GetReport().Omitted.ToBitmap().ToArray())
 	require.False(t, c.canFindOmitted(partial))
 
 	c.restartNode(absent)
 	require.True(t, c.canFindOmitted(partial))
 	require.NoError(t, c.runJob(c.newOmittingJob(metadata.BuildReplicas, targets[1])))
-	c.requireNeedles(targets[1].getCopy())
-	require.Zero(t, targets[1].getCopy().GetReport().Omitted)
+	c.requireNeedles(targets[1].getShard())
+	require.Zero(t, targets[1].getShard().GetReport().Omitted)
 }
 
 func TestJobBuildsNoEmptyShardWhileEverySourceIsSilent(t *testing.T) {
@@ -69,7 +69,7 @@ func TestRebuiltFragmentStillReportsItsMissingNeedles(t *testing.T) {
 	c.destroyNode(holders[0])
 	target := c.addNodes(cluster.SiteA, 1)[0]
 	require.NoError(t, c.runJob(c.newJob(metadata.RebuildFragments, target)))
-	require.Equal(t, []uint32{0}, target.getCopy().GetReport().Omitted.ToBitmap().ToArray())
+	require.Equal(t, []uint32{0}, target.getShard().GetReport().Omitted.ToBitmap().ToArray())
 }
 
 func TestVerificationMarksAShardWithALostNeedleDamaged(t *testing.T) {
@@ -77,10 +77,10 @@ func TestVerificationMarksAShardWithALostNeedleDamaged(t *testing.T) {
 	c.generateRecords(12, 5000)
 	holder := c.addReplica(cluster.SiteA)
 	holder.corruptNeedle(1)
-	shard := metadata.ShardAddress{Disk: holder.getDisk().ID, Volume: testVolume, Copy: holder.getCopy().GetInfo().Copy}
+	shard := metadata.ShardAddress{Disk: holder.getDisk().ID, Volume: testVolume, Shard: holder.getShard().GetInfo().Shard}
 	_, err := rpc.Call(t.Context(), c.caller, holder.endpoint, protocol.VerifyShard, shard)
 	require.NoError(t, err)
-	require.True(t, holder.getCopy().IsDamaged())
+	require.True(t, holder.getShard().IsDamaged())
 }
 
 // The directory ends a job whose progress stands still, and the first pass over a full volume takes long.
@@ -103,14 +103,14 @@ func TestFirstPassOfAnOmittingJobCountsAsProgress(t *testing.T) {
 func TestJobKeepsTheTrashOfItsOwnSiteAndMissesNone(t *testing.T) {
 	c := newTestCluster(t)
 	c.generateRecords(12, 5000)
-	c.addOriginal(cluster.SiteA, 11)
+	c.addWriteReplica(cluster.SiteA, 11)
 	c.addReplica(cluster.SiteB)
 	for _, mayOmit := range []bool{false, true} {
 		target := c.addNodes(cluster.SiteA, 1)[0]
 		job := c.newJob(metadata.BuildReplicas, target)
 		job.MayOmit, job.Trash = mayOmit, metadata.NewNeedleSet(roaring.BitmapOf(3, 11))
 		require.NoError(t, c.runJob(job))
-		c.requireNeedles(target.getCopy(), 11)
-		require.Zero(t, target.getCopy().GetInfo().MissingCount)
+		c.requireNeedles(target.getShard(), 11)
+		require.Zero(t, target.getShard().GetInfo().MissingCount)
 	}
 }

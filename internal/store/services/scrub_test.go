@@ -26,11 +26,11 @@ func (c *testCluster) requireScrub(n *testNode, repairedCount, damagedCount int)
 	c.t.Helper()
 	result, err := rpc.Call(c.t.Context(), c.caller, n.endpoint, protocol.ScrubDisks, protocol.Empty{})
 	require.NoError(c.t, err)
-	require.Equal(c.t, [2]int{repairedCount, damagedCount}, [2]int{result.RepairedNeedles, result.DamagedCopies}, "repaired needles and damaged copies")
+	require.Equal(c.t, [2]int{repairedCount, damagedCount}, [2]int{result.RepairedNeedles, result.DamagedShards}, "repaired needles and damaged copies")
 }
 
 // Failure kind 13.
-func TestScrubRepairsAReplicaDurablyFromTheNearestCopy(t *testing.T) {
+func TestScrubRepairsAReplicaDurablyFromTheNearestShard(t *testing.T) {
 	c := newTestCluster(t)
 	c.generateRecords(30, 20_000)
 	corrupt, peer := c.addReplica(siteA), c.addReplica(siteA)
@@ -41,7 +41,7 @@ func TestScrubRepairsAReplicaDurablyFromTheNearestCopy(t *testing.T) {
 	peer.corruptNeedle(29)
 	c.requireScrub(corrupt, 2, 0)
 	require.Equal(t, len(c.records[29]), corrupt.countSourceBytes(source.OtherSite))
-	c.requireNeedles(c.startNode(siteA, corrupt.memory.CloneAfterPowerLoss(0, 0)).getCopy())
+	c.requireNeedles(c.startNode(siteA, corrupt.memory.CloneAfterPowerLoss(0, 0)).getShard())
 }
 
 func TestScrubRepairsEveryFragmentAndItsMetadata(t *testing.T) {
@@ -57,7 +57,7 @@ func TestScrubRepairsEveryFragmentAndItsMetadata(t *testing.T) {
 		holder.flipFileByte(holder.getPath(volume.IndexSuffix), 30)
 		c.requireScrub(holder, 2, 0)
 		require.True(t, bytes.Equal(expected, holder.readArea()))
-		report, err := holder.getCopy().Verify(t.Context(), nil)
+		report, err := holder.getShard().Verify(t.Context(), nil)
 		require.NoError(t, err)
 		require.NoError(t, report.MetadataErr)
 	}
@@ -96,23 +96,23 @@ func TestGapFoundByRecoveryIsRefilledFromAPeer(t *testing.T) {
 	c.generateRecords(30, 20_000)
 	c.addReplica(siteB)
 	recovered := c.loseHeaders(c.addReplica(siteA), 10, 14)
-	waittest.WaitUntil(t, "the bad needles are repaired", func() bool { return recovered.getCopy().GetState().BadCount == 0 })
-	c.requireNeedles(recovered.getCopy())
-	require.False(t, recovered.getCopy().IsDamaged())
+	waittest.WaitUntil(t, "the bad needles are repaired", func() bool { return recovered.getShard().GetState().BadCount == 0 })
+	c.requireNeedles(recovered.getShard())
+	require.False(t, recovered.getShard().IsDamaged())
 }
 
 func TestJobIgnoresTheGuessedLengthsOfAGap(t *testing.T) {
 	c := newTestCluster(t)
 	c.generateRecords(30, 20_000)
 	recovered := c.loseHeaders(c.addReplica(siteA), 10, 14)
-	waittest.WaitUntil(t, "the copy is marked damaged", recovered.getCopy().IsDamaged)
+	waittest.WaitUntil(t, "the copy is marked damaged", recovered.getShard().IsDamaged)
 	c.addReplica(siteB)
 	job := c.newJob(metadata.BuildReplicas, recovered)
 	require.NoError(t, c.runJob(job))
-	c.requireNeedles(recovered.store.FindCopy(testVolume, job.Targets[0].Copy))
+	c.requireNeedles(recovered.store.FindShardByID(testVolume, job.Targets[0].Shard))
 }
 
-func TestCopyIsDamagedOnlyIfANeededNeedleCannotBeRepaired(t *testing.T) {
+func TestShardIsDamagedOnlyIfANeededNeedleCannotBeRepaired(t *testing.T) {
 	c := newTestCluster(t)
 	c.generateRecords(30, 20_000)
 	first, second := c.addReplica(siteA), c.addReplica(siteA)
@@ -127,7 +127,7 @@ func TestCopyIsDamagedOnlyIfANeededNeedleCannotBeRepaired(t *testing.T) {
 	c.requireScrub(first, 1, 1)
 }
 
-func TestFailedPatchMarksTheCopyDamaged(t *testing.T) {
+func TestFailedPatchMarksTheShardDamaged(t *testing.T) {
 	c := newTestCluster(t)
 	c.generateRecords(30, 20_000)
 	corrupt := c.addReplica(siteA)
@@ -176,7 +176,7 @@ func TestContinuousScrubRepairsColdDataAndKeepsItsTimes(t *testing.T) {
 
 	times, err := vfs.ReadFile(corrupt.memory, diskPath+"/"+store.ScrubFileName)
 	require.NoError(t, err)
-	require.Contains(t, string(times), string(binary.LittleEndian.AppendUint64(nil, uint64(corrupt.getCopy().GetInfo().Copy))))
+	require.Contains(t, string(times), string(binary.LittleEndian.AppendUint64(nil, uint64(corrupt.getShard().GetInfo().Shard))))
 }
 
 func TestRewriteRecordsItsTimeForScrubbing(t *testing.T) {
@@ -185,5 +185,5 @@ func TestRewriteRecordsItsTimeForScrubbing(t *testing.T) {
 	c.addReplica(siteA)
 	target, startedAt := c.addNodes(siteA, 1)[0], time.Now()
 	require.NoError(t, c.runJob(c.newJob(metadata.BuildReplicas, target)))
-	require.WithinRange(t, target.getCopy().BuiltAt, startedAt, time.Now())
+	require.WithinRange(t, target.getShard().BuiltAt, startedAt, time.Now())
 }

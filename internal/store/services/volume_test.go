@@ -38,25 +38,25 @@ func (c *testCluster) addRecord(contentLength int) {
 	c.records = append(c.records, needletest.BuildRecord(getKey(sequence), testSalt, needletest.GenerateContent(uint64(sequence), contentLength)))
 }
 
-// addOriginal starts a node with an original that has the first count needles.
-func (c *testCluster) addOriginal(site cluster.Site, count int) *testNode {
+// addWriteReplica starts a node with a write replica that has the first count needles.
+func (c *testCluster) addWriteReplica(site cluster.Site, count int) *testNode {
 	n := c.addNodes(site, 1)[0]
-	original := cluster.Original{Copy: cluster.NewRandomID[cluster.CopyID](), Disk: n.getDisk().ID, Process: n.store.GetNode().Process}
-	sink, err := n.store.OpenAppend(c.t.Context(), protocol.OpenAppendRequest{Volume: testVolume, Salt: testSalt, Original: original}, func(cluster.Sequence, error) {})
+	writeReplica := cluster.WriteReplica{Shard: cluster.NewRandomID[cluster.ShardID](), Disk: n.getDisk().ID, Process: n.store.GetNode().Process}
+	sink, err := n.store.OpenAppend(c.t.Context(), protocol.OpenAppendRequest{Volume: testVolume, Salt: testSalt, WriteReplica: writeReplica}, func(cluster.Sequence, error) {})
 	require.NoError(c.t, err)
 	for _, record := range c.records[:count] {
 		sink.Append(buffer.Ref{Bytes: record})
 	}
-	waittest.WaitUntil(c.t, "the records are appended", func() bool { return int(n.getCopy().GetState().End) == count })
+	waittest.WaitUntil(c.t, "the records are appended", func() bool { return int(n.getShard().GetState().End) == count })
 	sink.Close()
 	waittest.WaitUntil(c.t, "the original is closed", func() bool {
-		return !n.getCopy().GetState().IsOpen && len(n.listFiles()) == 2 && !slices.ContainsFunc(n.listFiles(), isPartial)
+		return !n.getShard().GetState().IsOpen && len(n.listFiles()) == 2 && !slices.ContainsFunc(n.listFiles(), isPartial)
 	})
 	return n
 }
 
 func (c *testCluster) addReplica(site cluster.Site) *testNode {
-	return c.addOriginal(site, len(c.records))
+	return c.addWriteReplica(site, len(c.records))
 }
 
 // addStripe converts the volume, and returns the only holders that remain in the site, in order of fragment.
@@ -67,23 +67,23 @@ func (c *testCluster) addStripe(site cluster.Site) []*testNode {
 	return holders
 }
 
-// newJob lists every copy as a source. Target i is fragment i.
+// newJob lists every shard as a source. Target i is fragment i.
 func (c *testCluster) newJob(kind metadata.JobKind, targets ...*testNode) protocol.Job {
 	job := protocol.Job{
 		ID: cluster.NewRandomID[cluster.JobID](), Kind: kind, Priority: metadata.PriorityRewrite,
 		Volume: testVolume, Salt: testSalt, NeedleCount: cluster.Sequence(len(c.records)),
 	}
 	for _, holder := range c.listHolders() {
-		for _, held := range holder.store.ListCopies(testVolume) {
-			job.Sources = append(job.Sources, protocol.JobSource{Endpoint: holder.endpoint, Report: held.GetReport()})
-			job.Generation = max(job.Generation, held.GetInfo().Generation+1)
+		for _, shard := range holder.store.ListShards(testVolume) {
+			job.Sources = append(job.Sources, protocol.JobSource{Endpoint: holder.endpoint, Report: shard.GetReport()})
+			job.Generation = max(job.Generation, shard.GetInfo().Generation+1)
 		}
 	}
 	for fragment, target := range targets {
 		if target != nil {
 			job.Targets = append(job.Targets, metadata.JobTarget{
 				Endpoint: target.endpoint, Process: target.store.GetNode().Process, Disk: target.getDisk().ID,
-				Copy: cluster.NewRandomID[cluster.CopyID](), Fragment: uint8(fragment),
+				Shard: cluster.NewRandomID[cluster.ShardID](), Fragment: uint8(fragment),
 			})
 		}
 	}
@@ -107,8 +107,8 @@ func (c *testCluster) runJob(job protocol.Job) error {
 		caller = c.rpc.NewClient(coordinator.Site, caller.GetIdentity().Role)
 	}
 	result, err := rpc.Call(c.t.Context(), caller, coordinator, protocol.RunJob, job)
-	for position, report := range result.Copies {
-		if report.Info.Copy != job.Targets[position].Copy || report.Disk != job.Targets[position].Disk {
+	for position, report := range result.Shards {
+		if report.Info.Shard != job.Targets[position].Shard || report.Disk != job.Targets[position].Disk {
 			c.t.Errorf("result %d is %+v, expected target %+v", position, report, job.Targets[position])
 		}
 	}
@@ -116,14 +116,14 @@ func (c *testCluster) runJob(job protocol.Job) error {
 }
 
 // requireNeedles checks that held has exactly the needles of its range, apart from the dropped ones.
-func (c *testCluster) requireNeedles(held *store.Copy, dropped ...int) {
+func (c *testCluster) requireNeedles(shard *store.Shard, dropped ...int) {
 	c.t.Helper()
-	state := held.GetState()
-	if held.GetInfo().Form == cluster.Replica {
+	state := shard.GetState()
+	if shard.GetInfo().Form == cluster.Replica {
 		require.Len(c.t, c.records, int(state.End))
 	}
-	for sequence := state.First; sequence < state.End && held.GetInfo().Form != cluster.ParityFragment; sequence++ {
-		data, err := held.ReadNeedle(sequence, 0, len(c.records[sequence]))
+	for sequence := state.First; sequence < state.End && shard.GetInfo().Form != cluster.ParityFragment; sequence++ {
+		data, err := shard.ReadNeedle(sequence, 0, len(c.records[sequence]))
 		if slices.Contains(dropped, int(sequence)) {
 			require.ErrorIs(c.t, err, volume.ErrDropped)
 			continue
@@ -132,7 +132,7 @@ func (c *testCluster) requireNeedles(held *store.Copy, dropped ...int) {
 		require.True(c.t, bytes.Equal(c.records[sequence], data.Bytes), "needle %d differs", sequence)
 		data.Release()
 	}
-	report, err := held.Verify(c.t.Context(), nil)
+	report, err := shard.Verify(c.t.Context(), nil)
 	require.NoError(c.t, err)
 	require.False(c.t, report.HasBadData())
 }

@@ -21,17 +21,17 @@ const (
 	flashHeaderSpan    = 32 << 10
 )
 
-// ReadCopyHeaders ends early after HeaderPageDuration, and before a range that it cannot read.
-func (c copyServer) ReadCopyHeaders(ctx context.Context, request HeadersRequest) (_ protocol.Empty, headers buffer.Ref, _ error) {
-	held, offsets := c.store.FindCopy(request.Volume, request.Copy), request.Offsets
+// ReadShardHeaders ends early after HeaderPageDuration, and before a range that it cannot read.
+func (c shardServer) ReadShardHeaders(ctx context.Context, request HeadersRequest) (_ protocol.Empty, headers buffer.Ref, _ error) {
+	shard, offsets := c.store.FindShardByID(request.Volume, request.Shard), request.Offsets
 	switch {
-	case held == nil:
+	case shard == nil:
 		return protocol.Empty{}, headers, errcode.ErrNotHeld
 	case len(offsets) == 0 || offsets[0] < 0 || !slices.IsSorted(offsets):
 		return protocol.Empty{}, headers, errcode.Errorf(errcode.Invalid, "request has %d offsets, expected at least one, ascending from 0", len(offsets))
 	}
 	maxSpan := int64(hardDiskHeaderSpan)
-	if held.Disk.IsFlash {
+	if shard.Disk.IsFlash {
 		maxSpan = flashHeaderSpan
 	}
 	for start := time.Now(); len(offsets) > 0 && time.Since(start) < HeaderPageDuration; {
@@ -39,8 +39,8 @@ func (c copyServer) ReadCopyHeaders(ctx context.Context, request HeadersRequest)
 		for count < len(offsets) && offsets[count]-offsets[0] <= maxSpan {
 			count++
 		}
-		_, span, err := c.ReadCopy(ctx, RangeRequest{
-			Volume: request.Volume, Copy: request.Copy, Priority: request.Priority,
+		_, span, err := c.ReadShard(ctx, RangeRequest{
+			Volume: request.Volume, Shard: request.Shard, Priority: request.Priority,
 			Offset: offsets[0], Length: int(offsets[count-1]-offsets[0]) + needle.HeaderSize,
 		})
 		switch {

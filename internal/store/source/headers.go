@@ -50,25 +50,25 @@ func (r reader) readHeaders(ctx context.Context, sequences []cluster.Sequence) (
 	case !r.isDirect():
 		return r.readRange(ctx, offsets[0], needle.HeaderSize)
 	}
-	held, options := r.inputs[0], r.inputs[0].holder.options
-	request := HeadersRequest{Volume: options.Volume, Copy: held.report.Info.Copy, Offsets: offsets, Priority: options.Priority}
-	_, data, err := callHolder(ctx, held.holder, options.Timeout, ReadCopyHeaders, options.Local.ReadCopyHeaders, request)
+	shard, options := r.inputs[0], r.inputs[0].holder.options
+	request := HeadersRequest{Volume: options.Volume, Shard: shard.report.Info.Shard, Offsets: offsets, Priority: options.Priority}
+	_, data, err := callHolder(ctx, shard.holder, options.Timeout, ReadShardHeaders, options.Local.ReadShardHeaders, request)
 	return data, err
 }
 
-// FindEnd returns the length of the longest copy in the site, for a volume that has no final length. It fails
+// FindEnd returns the length of the longest shard in the site, for a volume that has no final length. It fails
 // with errcode.ErrNotHeld if every holder answers that it has none.
 func (s *Set) FindEnd(ctx context.Context) (end cluster.Sequence, err error) {
-	hasCopy := false
+	hasShard := false
 	for distance := range OtherSite {
-		for _, held := range s.loadTier(ctx, distance).copies {
-			if !held.report.Damaged {
-				end, hasCopy = max(end, held.report.End), true
+		for _, shard := range s.loadTier(ctx, distance).shards {
+			if !shard.report.Damaged {
+				end, hasShard = max(end, shard.report.End), true
 			}
 		}
 	}
 	switch {
-	case hasCopy:
+	case hasShard:
 		return end, nil
 	case ctx.Err() == nil && s.FindFailure() == nil:
 		return 0, errcode.ErrNotHeld

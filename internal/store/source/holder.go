@@ -15,24 +15,24 @@ import (
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
-// Calls with which a store reads another store's copies in the background. They need no lease, because their
-// bytes go into copies, which answer only under a lease of their own.
+// Calls with which a store reads another store's shards in the background. They need no lease, because their
+// bytes go into shards, which answer only under a lease of their own.
 var (
-	// ListCopies returns the store's copies of a volume.
-	ListCopies = protocol.NewNodeMethod[cluster.VolumeID, []metadata.CopyReport]("ListCopies", protocol.AllowNodes|protocol.BulkData)
+	// ListShards returns the store's shards of a volume.
+	ListShards = protocol.NewNodeMethod[cluster.VolumeID, []metadata.ShardReport]("ListCopies", protocol.AllowNodes|protocol.BulkData)
 	// ReadIndex returns an encoded index as its payload.
 	ReadIndex = protocol.NewNodeMethod[IndexRequest, IndexResponse]("ReadIndex", protocol.AllowNodes|protocol.BulkData)
-	// ReadCopy returns a range of a record area as its payload, or a nonempty prefix of it if the disk's scheduler
+	// ReadShard returns a range of a record area as its payload, or a nonempty prefix of it if the disk's scheduler
 	// would make the caller wait long for the whole. Parity is verified, and the caller verifies records.
-	ReadCopy = protocol.NewNodeMethod[RangeRequest, RangeResponse]("ReadCopy", protocol.AllowNodes|protocol.BulkData)
-	// ReadCopyHeaders returns the unverified headers at a nonempty prefix of the offsets as its payload.
-	ReadCopyHeaders = protocol.NewNodeMethod[HeadersRequest, protocol.Empty]("ReadCopyHeaders", protocol.AllowNodes|protocol.BulkData)
+	ReadShard = protocol.NewNodeMethod[RangeRequest, RangeResponse]("ReadCopy", protocol.AllowNodes|protocol.BulkData)
+	// ReadShardHeaders returns the unverified headers at a nonempty prefix of the offsets as its payload.
+	ReadShardHeaders = protocol.NewNodeMethod[HeadersRequest, protocol.Empty]("ReadCopyHeaders", protocol.AllowNodes|protocol.BulkData)
 )
 
 // IndexRequest names the index of a replica or data fragment, or one of the four that a parity fragment keeps.
 type IndexRequest struct {
 	Volume cluster.VolumeID `cbor:"Volume"`
-	Copy   cluster.CopyID   `cbor:"Copy"`
+	Shard  cluster.ShardID  `cbor:"Copy"`
 	// Fragment selects among the indexes of a parity fragment.
 	Fragment int `cbor:"Fragment"`
 }
@@ -43,10 +43,10 @@ type IndexResponse struct {
 	BadNeedles []cluster.Sequence `cbor:"BadNeedles"`
 }
 
-// RangeRequest names a range of a copy's record area. Bytes past the end of the area read as zeros.
+// RangeRequest names a range of a shard's record area. Bytes past the end of the area read as zeros.
 type RangeRequest struct {
 	Volume   cluster.VolumeID     `cbor:"Volume"`
-	Copy     cluster.CopyID       `cbor:"Copy"`
+	Shard    cluster.ShardID      `cbor:"Copy"`
 	Offset   int64                `cbor:"Offset"`
 	Length   int                  `cbor:"Length"`
 	Priority metadata.JobPriority `cbor:"Priority"`
@@ -61,20 +61,20 @@ type RangeResponse struct {
 	Checksum uint32 `cbor:"Checksum"`
 }
 
-// HeadersRequest names records of a copy by their ascending offsets in its record area.
+// HeadersRequest names records of a shard by their ascending offsets in its record area.
 type HeadersRequest struct {
 	Volume   cluster.VolumeID     `cbor:"Volume"`
-	Copy     cluster.CopyID       `cbor:"Copy"`
+	Shard    cluster.ShardID      `cbor:"Copy"`
 	Offsets  []int64              `cbor:"Offsets"`
 	Priority metadata.JobPriority `cbor:"Priority"`
 }
 
 // LocalStore serves the same calls within the process.
 type LocalStore interface {
-	ListCopies(context.Context, cluster.VolumeID) ([]metadata.CopyReport, buffer.Ref, error)
+	ListShards(context.Context, cluster.VolumeID) ([]metadata.ShardReport, buffer.Ref, error)
 	ReadIndex(context.Context, IndexRequest) (IndexResponse, buffer.Ref, error)
-	ReadCopy(context.Context, RangeRequest) (RangeResponse, buffer.Ref, error)
-	ReadCopyHeaders(context.Context, HeadersRequest) (protocol.Empty, buffer.Ref, error)
+	ReadShard(context.Context, RangeRequest) (RangeResponse, buffer.Ref, error)
+	ReadShardHeaders(context.Context, HeadersRequest) (protocol.Empty, buffer.Ref, error)
 }
 
 // Distance orders holders by the cost of reading from them.
@@ -89,7 +89,7 @@ const (
 
 func (d Distance) String() string { return [...]string{"same_store", "same_site", "other_site"}[d] }
 
-// holder is a store that may have copies of the volume.
+// holder is a store that may have shards of the volume.
 type holder struct {
 	options  *Options
 	endpoint cluster.Endpoint
@@ -97,14 +97,14 @@ type holder struct {
 	// failure is the error of the last call, if the holder did not answer it. Further calls fail at once, so that
 	// a stalled holder costs one timeout.
 	failure atomic.Pointer[error]
-	copies  lazy[[]metadata.CopyReport]
+	shards  lazy[[]metadata.ShardReport]
 }
 
-func (h *holder) listCopies(ctx context.Context) ([]metadata.CopyReport, error) {
-	return h.copies.get(func() ([]metadata.CopyReport, error) {
+func (h *holder) listShards(ctx context.Context) ([]metadata.ShardReport, error) {
+	return h.shards.get(func() ([]metadata.ShardReport, error) {
 		// This call does not wait for the disk.
-		copies, _, err := callHolder(ctx, h, h.options.Timeout/5, ListCopies, h.options.Local.ListCopies, h.options.Volume)
-		return copies, err
+		shards, _, err := callHolder(ctx, h, h.options.Timeout/5, ListShards, h.options.Local.ListShards, h.options.Volume)
+		return shards, err
 	})
 }
 
@@ -154,7 +154,7 @@ func callDetached[Request, Response any](
 	}
 }
 
-// isTransient tells a failure to get an answer from the answer that a copy is corrupt or gone.
+// isTransient tells a failure to get an answer from the answer that a shard is corrupt or gone.
 func isTransient(err error) bool {
 	code := errcode.GetCode(err)
 	return code != errcode.OK && code != errcode.Corrupt && code != errcode.NotHeld

@@ -45,17 +45,17 @@ func NewOpener(local *store.Store, client *rpc.Client, linkBudget *sitelink.Budg
 
 // RegisterHandlers makes server serve the store's shards to other stores.
 func (o *Opener) RegisterHandlers(server *rpc.Server) {
-	copies := copyServer{o.store}
-	rpc.HandlePayload(server, ListCopies, copies.ListCopies)
-	rpc.HandlePayload(server, ReadIndex, copies.ReadIndex)
-	rpc.HandlePayload(server, ReadCopy, copies.ReadCopy)
-	rpc.HandlePayload(server, ReadCopyHeaders, copies.ReadCopyHeaders)
+	shards := shardServer{o.store}
+	rpc.HandlePayload(server, ListShards, shards.ListShards)
+	rpc.HandlePayload(server, ReadIndex, shards.ReadIndex)
+	rpc.HandlePayload(server, ReadShard, shards.ReadShard)
+	rpc.HandlePayload(server, ReadShardHeaders, shards.ReadShardHeaders)
 }
 
 // OpenSet completes options with the opener's dependencies.
 func (o *Opener) OpenSet(options Options) *Set {
 	options.Timeout, options.Client, options.LinkBudget = o.Timeout, o.client, o.linkBudget
-	options.Local, options.LocalEndpoint = copyServer{o.store}, o.store.GetNode().Endpoint
+	options.Local, options.LocalEndpoint = shardServer{o.store}, o.store.GetNode().Endpoint
 	options.CountBytes = func(distance Distance, byteCount int) {
 		o.readBytes.WithLabelValues(distance.String()).Add(float64(byteCount))
 	}

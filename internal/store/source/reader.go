@@ -17,25 +17,25 @@ type reader struct {
 	// The area covers the sequence numbers from first up to, and excluding, end.
 	first, end cluster.Sequence
 	fragment   int
-	// inputs has one copy, or the four to decode from. The last one has the area's index.
-	inputs []*heldCopy
+	// inputs has one shard, or the four to decode from. The last one has the area's index.
+	inputs []*heldShard
 }
 
-func newDirectReader(held *heldCopy) reader {
-	info := held.report.Info
+func newDirectReader(shard *heldShard) reader {
+	info := shard.report.Info
 	return reader{
-		first: info.Stripe.Bounds[info.Fragment], end: held.report.End, fragment: int(info.Fragment), inputs: []*heldCopy{held},
+		first: info.Stripe.Bounds[info.Fragment], end: shard.report.End, fragment: int(info.Fragment), inputs: []*heldShard{shard},
 	}
 }
 
 // listDecodingReaders returns every way to decode each data fragment of one stripe. fragments has nil for those
 // that are unavailable.
-func listDecodingReaders(stripe cluster.Stripe, fragments [cluster.StripeFragments]*heldCopy) []reader {
+func listDecodingReaders(stripe cluster.Stripe, fragments [cluster.StripeFragments]*heldShard) []reader {
 	var readers []reader
 	for target := range cluster.DataFragments {
 		var available []int
-		for fragment, held := range fragments {
-			if held != nil && fragment != target {
+		for fragment, shard := range fragments {
+			if shard != nil && fragment != target {
 				available = append(available, fragment)
 			}
 		}

@@ -14,7 +14,7 @@ import (
 const (
 	// maxGapBytes is the longest run of unneeded bytes that is cheaper to read than to seek over on a hard disk.
 	maxGapBytes = 1 << 20
-	// gapBudget bounds the unneeded bytes that one batch reads from one copy, and thereby its memory.
+	// gapBudget bounds the unneeded bytes that one batch reads from one shard, and thereby its memory.
 	gapBudget = iosched.MaxRequestBytes
 )
 

@@ -14,7 +14,7 @@ const remotePieceBytes = 512 << 10
 
 // readAcrossLink reads the pieces of a range concurrently, as far as the link's budget allows. One TCP connection
 // carries less than 1 MB/s over a long link that loses packets.
-func (c *heldCopy) readAcrossLink(ctx context.Context, request RangeRequest) (buffer.Ref, error) {
+func (c *heldShard) readAcrossLink(ctx context.Context, request RangeRequest) (buffer.Ref, error) {
 	whole := buffer.Get(request.Length)
 	reads, ctx := errgroup.WithContext(ctx)
 	for start := 0; start < request.Length; start += remotePieceBytes {
@@ -29,7 +29,7 @@ func (c *heldCopy) readAcrossLink(ctx context.Context, request RangeRequest) (bu
 	return whole, nil
 }
 
-func (c *heldCopy) fillAcrossLink(ctx context.Context, request RangeRequest, destination []byte) error {
+func (c *heldShard) fillAcrossLink(ctx context.Context, request RangeRequest, destination []byte) error {
 	permit, err := c.holder.options.LinkBudget.Acquire(ctx, c.holder.endpoint, request.Length, sitelink.Bulk)
 	if err != nil {
 		return err

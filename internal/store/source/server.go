@@ -17,17 +17,17 @@ import (
 
 const (
 	mountTimeout = time.Second
-	// maxTurnTimeout ends a read whose caller has timed out, since BulkData handlers do not notice that.
-	maxTurnTimeout = time.Minute
+	// maxQueueTime ends a read whose caller has timed out, since BulkData handlers do not notice that.
+	maxQueueTime = time.Minute
 )
 
-// copyServer serves a store's copies as sources. It implements LocalStore.
-type copyServer struct {
+// shardServer serves a store's shards as sources. It implements LocalStore.
+type shardServer struct {
 	store *store.Store
 }
 
-func (c copyServer) ListCopies(ctx context.Context, id cluster.VolumeID) (reports []metadata.CopyReport, _ buffer.Ref, err error) {
-	if len(c.store.ListCopies(id)) == 0 {
+func (c shardServer) ListShards(ctx context.Context, id cluster.VolumeID) (reports []metadata.ShardReport, _ buffer.Ref, err error) {
+	if len(c.store.ListShards(id)) == 0 {
 		// A store that is still mounting must not claim that it has none.
 		ctx, cancel := context.WithTimeout(ctx, mountTimeout)
 		defer cancel()
@@ -37,46 +37,46 @@ func (c copyServer) ListCopies(ctx context.Context, id cluster.VolumeID) (report
 			}
 		}
 	}
-	for _, held := range c.store.ListCopies(id) {
-		reports = append(reports, held.GetReport())
+	for _, shard := range c.store.ListShards(id) {
+		reports = append(reports, shard.GetReport())
 	}
 	return reports, buffer.Ref{}, nil
 }
 
-func (c copyServer) ReadIndex(_ context.Context, request IndexRequest) (response IndexResponse, _ buffer.Ref, _ error) {
-	held := c.store.FindCopy(request.Volume, request.Copy)
+func (c shardServer) ReadIndex(_ context.Context, request IndexRequest) (response IndexResponse, _ buffer.Ref, _ error) {
+	shard := c.store.FindShardByID(request.Volume, request.Shard)
 	switch {
-	case held == nil:
+	case shard == nil:
 		return response, buffer.Ref{}, errcode.ErrNotHeld
 	case request.Fragment < 0 || request.Fragment >= cluster.DataFragments:
 		return response, buffer.Ref{}, errcode.Errorf(errcode.Invalid, "fragment is %d, expected a data fragment", request.Fragment)
-	case held.GetInfo().Form != cluster.ParityFragment:
+	case shard.GetInfo().Form != cluster.ParityFragment:
 		// The list comes first: a patch in between only corrects the index and shortens the list.
-		response.BadNeedles = held.ListBadNeedles()
-		return response, buffer.Ref{Bytes: held.GetIndex().AppendTo(nil)}, nil
+		response.BadNeedles = shard.ListBadNeedles()
+		return response, buffer.Ref{Bytes: shard.GetIndex().AppendTo(nil)}, nil
 	}
-	indexes, err := held.LoadStripeIndexes()
+	indexes, err := shard.LoadStripeIndexes()
 	if err != nil {
-		return response, buffer.Ref{}, held.ClassifyReadError(err)
+		return response, buffer.Ref{}, shard.ClassifyReadError(err)
 	}
 	return response, buffer.Ref{Bytes: indexes[request.Fragment].AppendTo(nil)}, nil
 }
 
-// ReadCopy makes exactly one transfer on the disk, so its duration tells a stalled store from a busy one.
-func (c copyServer) ReadCopy(ctx context.Context, request RangeRequest) (response RangeResponse, data buffer.Ref, err error) {
-	held := c.store.FindCopy(request.Volume, request.Copy)
-	if held == nil {
+// ReadShard makes exactly one transfer on the disk, so its duration tells a stalled store from a busy one.
+func (c shardServer) ReadShard(ctx context.Context, request RangeRequest) (response RangeResponse, data buffer.Ref, err error) {
+	shard := c.store.FindShardByID(request.Volume, request.Shard)
+	if shard == nil {
 		return response, data, errcode.ErrNotHeld
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxTurnTimeout)
+	ctx, cancel := context.WithTimeout(ctx, maxQueueTime)
 	defer cancel()
-	length, pacer := min(request.Length, iosched.MaxRequestBytes), held.Disk.NewPacer(request.Priority, nil)
-	data, err = held.ReadRangeUncached(ctx, request.Offset, length, pacer)
+	length, pacer := min(request.Length, iosched.MaxRequestBytes), shard.Disk.NewPacer(request.Priority, nil)
+	data, err = shard.ReadRangeUncached(ctx, request.Offset, length, pacer)
 	if request.IsDecodeInput && errors.Is(err, volume.ErrCorrupt) {
-		data, err = held.ReadRangePaced(ctx, request.Offset, length, pacer, true)
+		data, err = shard.ReadRangePaced(ctx, request.Offset, length, pacer, true)
 	}
-	if held.GetInfo().Form == cluster.ParityFragment {
+	if shard.GetInfo().Form == cluster.ParityFragment {
 		response.Checksum = needle.UpdateChecksum(0, data.Bytes)
 	}
-	return response, data, held.ClassifyReadError(err)
+	return response, data, shard.ClassifyReadError(err)
 }

@@ -1,6 +1,6 @@
-// Package source reads verified needles of one volume from whichever copies have them intact.
+// Package source reads verified needles of one volume from whichever shards have them intact.
 //
-// Any copy may be short, corrupt, stalled or gone, may have dropped needles, and may be a fragment of any stripe.
+// Any shard may be short, corrupt, stalled or gone, may have dropped needles, and may be a fragment of any stripe.
 // Each needle is sought in this order, and a holder is not contacted until the nearer ones have failed:
 //
 //  1. a replica or data fragment in this store,
@@ -31,10 +31,10 @@ type Options struct {
 	Volume   cluster.VolumeID
 	Salt     uint32
 	Priority metadata.JobPriority
-	// Holders lists the stores that may have copies, in order of preference within each distance.
+	// Holders lists the stores that may have shards, in order of preference within each distance.
 	Holders []cluster.Endpoint
-	// IsUsable filters the copies that the holders list. It may be nil.
-	IsUsable func(cluster.CopyInfo) bool
+	// IsUsable filters the shards that the holders list. It may be nil.
+	IsUsable func(cluster.ShardInfo) bool
 	// Timeout bounds one call to a holder.
 	Timeout time.Duration
 
@@ -48,7 +48,7 @@ type Options struct {
 	ReportBadNeedle func(holder cluster.Endpoint, key cluster.NeedleKey)
 }
 
-// Set is the copies of one volume, as one job sees them. It is safe for concurrent use.
+// Set is the shards of one volume, as one job sees them. It is safe for concurrent use.
 type Set struct {
 	options Options
 	holders []*holder
@@ -58,7 +58,7 @@ type Set struct {
 
 // tier is what the holders at one distance offer.
 type tier struct {
-	copies  []*heldCopy
+	shards  []*heldShard
 	readers []reader
 }
 
@@ -80,15 +80,15 @@ func NewSet(options Options) *Set {
 	return set
 }
 
-// loadTier asks the holders at one distance for their copies. Those that do not answer are left out until
+// loadTier asks the holders at one distance for their shards. Those that do not answer are left out until
 // forgetFailures.
 func (s *Set) loadTier(ctx context.Context, distance Distance) tier {
 	loaded, _ := s.tiers[distance].get(func() (tier, error) {
-		listings := make([][]metadata.CopyReport, len(s.holders))
+		listings := make([][]metadata.ShardReport, len(s.holders))
 		var calls sync.WaitGroup
 		for position, candidate := range s.holders {
 			if candidate.distance == distance {
-				calls.Go(func() { listings[position], _ = candidate.listCopies(ctx) })
+				calls.Go(func() { listings[position], _ = candidate.listShards(ctx) })
 			}
 		}
 		calls.Wait()
@@ -96,39 +96,39 @@ func (s *Set) loadTier(ctx context.Context, distance Distance) tier {
 		for position, listing := range listings {
 			for _, report := range listing {
 				if s.isUsable(report.Info) {
-					found.copies = append(found.copies, &heldCopy{holder: s.holders[position], report: report})
+					found.shards = append(found.shards, &heldShard{holder: s.holders[position], report: report})
 				}
 			}
 		}
-		stripeCopies := found.copies
+		stripeShards := found.shards
 		if distance == SameSite {
-			stripeCopies = slices.Concat(s.loadTier(ctx, SameStore).copies, found.copies)
+			stripeShards = slices.Concat(s.loadTier(ctx, SameStore).shards, found.shards)
 		}
-		found.readers = listReaders(found.copies, stripeCopies)
+		found.readers = listReaders(found.shards, stripeShards)
 		return found, ctx.Err()
 	})
 	return loaded
 }
 
-func (s *Set) isUsable(info cluster.CopyInfo) bool {
+func (s *Set) isUsable(info cluster.ShardInfo) bool {
 	isWellFormed := info.Fragment < cluster.StripeFragments && (info.Form == cluster.ParityFragment) == (info.Fragment >= cluster.DataFragments)
 	return isWellFormed && (s.options.IsUsable == nil || s.options.IsUsable(info))
 }
 
-// listReaders returns the direct readers of copies, followed by the decoding readers of stripeCopies.
-func listReaders(copies, stripeCopies []*heldCopy) []reader {
+// listReaders returns the direct readers of shards, followed by the decoding readers of stripeShards.
+func listReaders(shards, stripeShards []*heldShard) []reader {
 	var readers []reader
-	for _, held := range copies {
-		if held.report.Info.Form != cluster.ParityFragment {
-			readers = append(readers, newDirectReader(held))
+	for _, shard := range shards {
+		if shard.report.Info.Form != cluster.ParityFragment {
+			readers = append(readers, newDirectReader(shard))
 		}
 	}
-	stripes := map[cluster.Stripe][cluster.StripeFragments]*heldCopy{}
-	for _, held := range stripeCopies {
-		if info := held.report.Info; info.Form != cluster.Replica {
+	stripes := map[cluster.Stripe][cluster.StripeFragments]*heldShard{}
+	for _, shard := range stripeShards {
+		if info := shard.report.Info; info.Form != cluster.Replica {
 			fragments := stripes[info.Stripe]
 			if other := fragments[info.Fragment]; other == nil || other.report.Damaged {
-				fragments[info.Fragment] = held
+				fragments[info.Fragment] = shard
 			}
 			stripes[info.Stripe] = fragments
 		}
@@ -177,7 +177,7 @@ func (s *Set) forgetFailures() {
 	}
 }
 
-// newMissingError explains why no copy supplied what is named.
+// newMissingError explains why no shard supplied what is named.
 func (s *Set) newMissingError(ctx context.Context, what string) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)

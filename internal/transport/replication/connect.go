@@ -13,7 +13,7 @@ import (
 
 // Route says how a Log's records reach its stores.
 type Route struct {
-	// Endpoints parallels cluster.Volume.Originals.
+	// Endpoints parallels cluster.Volume.WriteReplicas.
 	Endpoints  [2][cluster.ReplicasPerSite]cluster.Endpoint
 	Class      sitelink.Class
 	RelayIndex int
@@ -36,7 +36,7 @@ func (c Connector) OpenReplicas(log *Log, route Route) Replicas {
 	getTarget := func(site cluster.Site, position int) target {
 		volume := log.Volume
 		return target{route.Endpoints[site][position], protocol.OpenAppendRequest{
-			Volume: volume.ID, Salt: volume.Salt, Original: volume.Originals[site][position], ExpiresUnix: volume.ExpiresUnix,
+			Volume: volume.ID, Salt: volume.Salt, WriteReplica: volume.WriteReplicas[site][position], ExpiresUnix: volume.ExpiresUnix,
 		}}
 	}
 	site, replicas := c.Node.Endpoint.Site, &connectedReplicas{}
@@ -44,7 +44,7 @@ func (c Connector) OpenReplicas(log *Log, route Route) Replicas {
 	for position := range cluster.ReplicasPerSite {
 		local := getTarget(site, position)
 		open := newStreamOpener(c.Client, local.Endpoint, openRequest{Replica: local.Request})
-		if c.Store != nil && local.Request.Original.Process == c.Node.Process {
+		if c.Store != nil && local.Request.WriteReplica.Process == c.Node.Process {
 			open = newSinkOpener(c.Store, local.Request)
 		}
 		replicas.local[position] = startSender(open, func(durableCount cluster.Sequence, err error) {

@@ -22,7 +22,7 @@ type Replicas interface {
 	Close()
 }
 
-// ReplicaSet marks replicas, indexed as cluster.Volume.Originals is.
+// ReplicaSet marks replicas, indexed as cluster.Volume.WriteReplicas is.
 type ReplicaSet [2][cluster.ReplicasPerSite]bool
 
 // Log is the writer's end of one volume. It decides which appends are committed, and so the volume's exact length. It
@@ -93,14 +93,14 @@ func NewLog(volume cluster.Volume, maxBytes int64, changed wakeup.Signal, open f
 	return l
 }
 
-// Append sends draft as the next needle, or returns nil if the log has no room. It notifies changed when the entry is
+// Append sends record builder as the next needle, or returns nil if the log has no room. It notifies changed when the entry is
 // delivered, committed or aborted.
-func (l *Log) Append(draft *needle.Draft, changed wakeup.Signal) *Entry {
+func (l *Log) Append(builder *needle.RecordBuilder, changed wakeup.Signal) *Entry {
 	l.appendMutex.Lock()
 	defer l.appendMutex.Unlock()
-	entry := l.addEntry(draft.Header.Layout.GetRecordLength(), changed)
+	entry := l.addEntry(builder.Header.Layout.GetRecordLength(), changed)
 	if entry != nil {
-		l.replicas.SendRecord(draft.Bind(entry.Key, l.Volume.Salt))
+		l.replicas.SendRecord(builder.Bind(entry.Key, l.Volume.Salt))
 	}
 	return entry
 }

@@ -23,9 +23,9 @@ func newDetachedLog(maxBytes int64) *Log {
 }
 
 func appendContent(log *Log, length int) *Entry {
-	draft := needletest.NewDraft(needletest.GenerateContent(uint64(length), length), "")
-	defer draft.Release()
-	return log.Append(draft, wakeup.NewSignal())
+	builder := needletest.NewRecordBuilder(needletest.GenerateContent(uint64(length), length), "")
+	defer builder.Release()
+	return log.Append(builder, wakeup.NewSignal())
 }
 
 func isCommitted(entry *Entry) bool { return !entry.GetStatus().CommittedAt.IsZero() }

@@ -51,7 +51,7 @@ func (r *relay) openReplicas(header buffer.Ref) error {
 	for position, target := range r.request.Targets {
 		request := openRequest{Replica: target.Request, IsRelayed: true}
 		open := newStreamOpener(s.Client, target.Endpoint, request)
-		if s.Store != nil && target.Request.Original.Process == s.Node.Process {
+		if s.Store != nil && target.Request.WriteReplica.Process == s.Node.Process {
 			open = s.newReplicaOpener(request)
 		}
 		r.senders = append(r.senders, startSender(open, func(durableCount cluster.Sequence, err error) {
@@ -83,7 +83,7 @@ func (r *relay) reportProgress(position int, durableCount cluster.Sequence, err 
 		return
 	}
 	if target := r.request.Targets[position].Request; err != nil {
-		r.server.Logger.Info("replica stopped taking appends", "volume", target.Volume, "node", target.Original.Node, "error", err)
+		r.server.Logger.Info("replica stopped taking appends", "volume", target.Volume, "node", target.WriteReplica.Node, "error", err)
 	}
 	r.releaseBefore(min(current[0].durableCount, current[1].durableCount))
 	r.sendStatus(current[1].appendFrame(current[0].appendFrame(nil)))

@@ -57,12 +57,12 @@ func (s *server) newReplicaOpener(request openRequest) openFunc {
 func (s *server) findReplica(request protocol.OpenAppendRequest) *replica {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	r := s.replicas[request.Original.Copy]
+	r := s.replicas[request.WriteReplica.Shard]
 	if r == nil {
 		r = &replica{salt: request.Salt, opened: make(chan struct{})}
 		r.ctx, r.end = context.WithCancelCause(context.Background())
 		r.orphanTimer = time.AfterFunc(reattachTimeout, func() { r.end(errDetached) })
-		s.replicas[request.Original.Copy] = r
+		s.replicas[request.WriteReplica.Shard] = r
 		go s.runReplica(r, request)
 	}
 	return r
@@ -78,7 +78,7 @@ func (s *server) runReplica(r *replica, request protocol.OpenAppendRequest) {
 		r.sink.Close()
 	}
 	s.mutex.Lock()
-	delete(s.replicas, request.Original.Copy)
+	delete(s.replicas, request.WriteReplica.Shard)
 	s.mutex.Unlock()
 
 	r.mutex.Lock()

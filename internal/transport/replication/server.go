@@ -36,7 +36,7 @@ type server struct {
 	storeMemory, relayMemory *memoryBudget
 
 	mutex    sync.Mutex
-	replicas map[cluster.CopyID]*replica
+	replicas map[cluster.ShardID]*replica
 }
 
 // RegisterHandlers makes the node accept appends and act as a relay. The records that it has received but not yet seen
@@ -44,7 +44,7 @@ type server struct {
 func RegisterHandlers(rpcServer *rpc.Server, options Options, memoryBytes int) {
 	s := &server{
 		Options: options, storeMemory: newMemoryBudget(memoryBytes / 2), relayMemory: newMemoryBudget(memoryBytes / 2),
-		replicas: map[cluster.CopyID]*replica{},
+		replicas: map[cluster.ShardID]*replica{},
 	}
 	sitelink.NewReceiver(s.acceptRelay, options.Logger).RegisterHandlers(rpcServer)
 	if options.Store != nil {

@@ -47,26 +47,26 @@ func FuzzReadFrame(f *testing.F) {
 
 // The other messages are paged, or limited by their senders.
 func TestUnpagedMessagesOfTheLargestSiteFitAFrame(t *testing.T) {
-	const nodeCount, disksPerNode, copiesPerNode, forwardedReportsPerNode, large = 1500, 12, 14_400, 256, 1 << 62
+	const nodeCount, disksPerNode, shardsPerNode, forwardedReportsPerNode, large = 1500, 12, 14_400, 256, 1 << 62
 	name := strings.Repeat("n", 63)
-	verdict := protocol.Verdict{Evidence: strings.Repeat("e", 200), HealthAge: large}
-	usage := protocol.Usage{CopyCount: large, StoredBytes: large, CapacityBytes: large, FreeBytes: large}
+	healthStatus := protocol.HealthStatus{Evidence: strings.Repeat("e", 200), HealthAge: large}
+	usage := protocol.Usage{ShardCount: large, StoredBytes: large, CapacityBytes: large, FreeBytes: large}
 	node := protocol.NodeStatus{
 		Node: cluster.Node{
 			Name: name, Machine: name, Rack: name, Endpoint: cluster.Endpoint{Address: name},
 			Disks: slices.Repeat([]cluster.DiskID{large}, disksPerNode),
 		},
-		Verdict: verdict, Usage: usage,
-		Disks: slices.Repeat([]protocol.DiskStatus{{Disk: large, Path: name, Verdict: verdict, Usage: usage}}, disksPerNode),
+		HealthStatus: healthStatus, Usage: usage,
+		Disks: slices.Repeat([]protocol.DiskStatus{{Disk: large, Path: name, HealthStatus: healthStatus, Usage: usage}}, disksPerNode),
 	}
-	report := metadata.CopyReport{Info: cluster.CopyInfo{Volume: large, Copy: large}, Disk: large, End: 1 << 31, SizeBytes: large}
+	report := metadata.ShardReport{Info: cluster.ShardInfo{Volume: large, Shard: large}, Disk: large, End: 1 << 31, SizeBytes: large}
 	forwarded := protocol.ForwardPeerReportsRequest{Reports: map[string][]protocol.PeerReport{}}
 	for index := range nodeCount {
 		forwarded.Reports[fmt.Sprint(name, index)] = slices.Repeat([]protocol.PeerReport{{Node: name}}, forwardedReportsPerNode)
 	}
 	for _, message := range []any{
 		protocol.SiteStatus{Nodes: slices.Repeat([]protocol.NodeStatus{node}, nodeCount)},
-		protocol.ReportCopiesRequest{Copies: slices.Repeat([]metadata.CopyReport{report}, copiesPerNode)},
+		protocol.ReportShardsRequest{Shards: slices.Repeat([]metadata.ShardReport{report}, shardsPerNode)},
 		protocol.DeleteNeedlesRequest{Needles: slices.Repeat([]cluster.NeedleKey{{Volume: large, Sequence: 1 << 31}}, protocol.MaxDeleteBatch)},
 		forwarded,
 	} {

@@ -189,7 +189,7 @@ func (c *connection) recordLossesLocked(frame sentFrame, state socket.SendState,
 			s.lossAt = now
 		}
 		c.suspectedLossCount = 0
-	case lossCount > 0 && frame.message.stream.options.Class == Interactive && now.Sub(s.lossAt) > lossMemory/10:
+	case lossCount > 0 && frame.message.stream.options.Class == Interactive && now.Sub(s.lossAt) > lossWindow/10:
 		c.suspectedLossCount = c.state.LossCount + 1
 		c.sendFrameLocked(outboundFrame{header: frameHeader{kind: framePing}}, sentFrame{sentAt: now})
 	}

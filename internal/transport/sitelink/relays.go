@@ -13,12 +13,12 @@ import (
 )
 
 const (
-	// surveyInterval is the mean time between two comparisons of the relays with other peers, while messages are sent.
-	surveyInterval = time.Second
-	// idleSurveyInterval spreads the sessions of idle gateways, which all find the same few peers while a site starts.
-	idleSurveyInterval = 20 * time.Second
-	// maxLostSurveys in a row replace a relay. Fewer may be due to lost packets or a burst of load.
-	maxLostSurveys = 5
+	// probeInterval is the mean time between two comparisons of the relays with other peers, while messages are sent.
+	probeInterval = time.Second
+	// idleProbeInterval spreads the sessions of idle gateways, which all find the same few peers while a site starts.
+	idleProbeInterval = 20 * time.Second
+	// maxLostProbes in a row replace a relay. Fewer may be due to lost packets or a burst of load.
+	maxLostProbes = 5
 )
 
 // candidate is a peer's answer to a survey.
@@ -41,20 +41,20 @@ func (s *Sender) Run(ctx context.Context) {
 	defer s.running.Wait()
 	var lostCounts [2]int
 	for ctx.Err() == nil {
-		relays, peers := s.surveyPeers(ctx)
+		relays, peers := s.probePeers(ctx)
 		var dials sync.WaitGroup
 		for index, relay := range relays {
 			best := slices.IndexFunc(peers, func(peer candidate) bool { return relay == nil || peer.isBetterThan(*relay) })
 			if lostCounts[index]++; best < 0 || relay != nil && s.isSaturated() {
 				lostCounts[index] = 0
-			} else if relay == nil || lostCounts[index] >= maxLostSurveys {
+			} else if relay == nil || lostCounts[index] >= maxLostProbes {
 				successor := peers[best]
 				peers, lostCounts[index] = slices.Delete(peers, best, best+1), 0
 				dials.Go(func() { s.replaceRelay(ctx, index, successor.node) })
 			}
 		}
 		dials.Wait()
-		s.waitForNextSurvey(ctx)
+		s.waitForNextProbe(ctx)
 	}
 }
 
@@ -62,7 +62,7 @@ func (s *Sender) Run(ctx context.Context) {
 func (s *Sender) isSaturated() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.window.isSaturated() && time.Since(s.lastSentAt) < surveyInterval
+	return s.window.isSaturated() && time.Since(s.lastSentAt) < probeInterval
 }
 
 func (s *Sender) getSessions() [2]*session {
@@ -71,20 +71,20 @@ func (s *Sender) getSessions() [2]*session {
 	return s.sessions
 }
 
-func (s *Sender) waitForNextSurvey(ctx context.Context) {
+func (s *Sender) waitForNextProbe(ctx context.Context) {
 	sessions := s.getSessions()
 	if sessions == [2]*session{} {
-		wakeup.Sleep(ctx, surveyInterval/10)
+		wakeup.Sleep(ctx, probeInterval/10)
 		return
 	}
-	wakeup.Sleep(ctx, surveyInterval/2+rand.N(surveyInterval))
+	wakeup.Sleep(ctx, probeInterval/2+rand.N(probeInterval))
 	if !slices.Contains(sessions[:], nil) {
-		s.needsRelayCheck.Wait(ctx, idleSurveyInterval)
+		s.needsRelayCheck.Wait(ctx, idleProbeInterval)
 	}
 }
 
-// surveyPeers returns the current relays, and the other peers that have answered, those with the fewest sessions first.
-func (s *Sender) surveyPeers(ctx context.Context) (relays [2]*candidate, peers []candidate) {
+// probePeers returns the current relays, and the other peers that have answered, those with the fewest sessions first.
+func (s *Sender) probePeers(ctx context.Context) (relays [2]*candidate, peers []candidate) {
 	var all []*candidate
 	for index, session := range s.getSessions() {
 		if session != nil {

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// lossMemory is how long messages get parity after a lost packet.
-	lossMemory = 20 * time.Second
+	// lossWindow is how long messages get parity after a lost packet.
+	lossWindow = 20 * time.Second
 	// interactiveBurstBytes is how far interactive messages may get ahead of bulk messages that wait.
 	interactiveBurstBytes = 2 << 20
 	// pacingBurst exceeds the resolution of timers.
@@ -100,7 +100,7 @@ func (s *Sender) GetProgressTime(class Class) time.Time {
 
 // needsRedundancyLocked is false on a full link, where parity would displace data.
 func (s *Sender) needsRedundancyLocked(now time.Time) bool {
-	return now.Sub(s.lossAt) < lossMemory && !s.window.isSaturated()
+	return now.Sub(s.lossAt) < lossWindow && !s.window.isSaturated()
 }
 
 // dispatchLocked sends frames until the queues are empty, or the window or the connections are full.

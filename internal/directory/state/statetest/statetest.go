@@ -99,23 +99,23 @@ func (m *Machine) MustGetVolume(id cluster.VolumeID) *state.Volume {
 // AddStore registers a node with one disk, on a machine of its own, and commits an empty inventory.
 func (m *Machine) AddStore(name string, process cluster.ProcessID, disk cluster.DiskID) {
 	m.MustApply(state.RegisterNode{Node: cluster.Node{Name: name, Process: process, Machine: name, Disks: []cluster.DiskID{disk}}})
-	m.MustApply(state.ReportCopies{Process: process, Disk: disk, CompletesInventory: true})
+	m.MustApply(state.ReportShards{Process: process, Disk: disk, CompletesInventory: true})
 }
 
 // SendScanPage sends the next page of a full scan, and reports whether the receiver has imported everything.
 func (m *Machine) SendScanPage(receiver *Machine, maxBytes int) bool {
 	meta := receiver.MustGetMeta()
 	page := metadata.ScanPage{Receiver: meta.Incarnation, Start: meta.Imported}
-	facts, end, err := m.ReadScanPage(page.Start, maxBytes)
+	syncRecords, end, err := m.ReadScanPage(page.Start, maxBytes)
 	require.NoError(m.t, err)
 	page.End = end
-	receiver.MustApply(state.ImportFacts{Sender: m.MustGetMeta().GetIdentity(), Facts: facts, Page: &page})
+	receiver.MustApply(state.ImportSyncRecords{Sender: m.MustGetMeta().GetIdentity(), SyncRecords: syncRecords, Page: &page})
 	return receiver.MustGetMeta().IsImported()
 }
 
 // SendScan sends all remaining pages.
 func (m *Machine) SendScan(receiver *Machine, maxBytes int) {
-	m.MustApply(state.ImportFacts{Sender: receiver.MustGetMeta().GetIdentity()})
+	m.MustApply(state.ImportSyncRecords{Sender: receiver.MustGetMeta().GetIdentity()})
 	for isImported := false; !isImported; {
 		isImported = m.SendScanPage(receiver, maxBytes)
 	}
@@ -124,16 +124,16 @@ func (m *Machine) SendScan(receiver *Machine, maxBytes int) {
 // SendOutbox sends and trims the whole outbox.
 func (m *Machine) SendOutbox(receiver *Machine) {
 	meta := m.MustGetMeta()
-	facts, end, err := m.ReadOutbox(meta.OutboxStart, 1<<30)
+	syncRecords, end, err := m.ReadOutbox(meta.OutboxStart, 1<<30)
 	require.NoError(m.t, err)
-	receiver.MustApply(state.ImportFacts{Sender: meta.GetIdentity(), Facts: facts})
+	receiver.MustApply(state.ImportSyncRecords{Sender: meta.GetIdentity(), SyncRecords: syncRecords})
 	m.MustApply(state.TrimOutbox{Peer: receiver.MustGetMeta().Incarnation, End: end})
 }
 
 const needleBytes = 1 << 20
 
 // MeasureGarbage answers protocol.MeasureGarbage for a shard whose needles are of equal size.
-func MeasureGarbage(shard metadata.CopyReport, garbage *roaring.Bitmap) metadata.GarbageMeasurement {
+func MeasureGarbage(shard metadata.ShardReport, garbage *roaring.Bitmap) metadata.GarbageMeasurement {
 	start, droppedCount := shard.Info.Stripe.Bounds[shard.Info.Fragment], int64(shard.DroppedCount)
 	garbageCount := int64(garbage.CardinalityInRange(uint64(start), uint64(shard.End))) - droppedCount
 	return metadata.GarbageMeasurement{
@@ -142,8 +142,8 @@ func MeasureGarbage(shard metadata.CopyReport, garbage *roaring.Bitmap) metadata
 	}
 }
 
-// NewJobOutput returns the copies that a job builds. countDropped counts the tombstones in a range.
-func NewJobOutput(job protocol.Job, countDropped func(start, end cluster.Sequence) uint32) (copies []metadata.CopyReport) {
+// NewJobOutput returns the shards that a job builds. countDropped counts the tombstones in a range.
+func NewJobOutput(job protocol.Job, countDropped func(start, end cluster.Sequence) uint32) (shards []metadata.ShardReport) {
 	stripe := cluster.Stripe{ID: job.ID}
 	for index := range stripe.Bounds {
 		stripe.Bounds[index] = job.NeedleCount * cluster.Sequence(index) / cluster.DataFragments
@@ -152,7 +152,7 @@ func NewJobOutput(job protocol.Job, countDropped func(start, end cluster.Sequenc
 		stripe = job.Sources[0].Report.Info.Stripe
 	}
 	for _, target := range job.Targets {
-		info := cluster.CopyInfo{Volume: job.Volume, Copy: target.Copy, Salt: job.Salt, Generation: job.Generation}
+		info := cluster.ShardInfo{Volume: job.Volume, Shard: target.Shard, Salt: job.Salt, Generation: job.Generation}
 		start, end := cluster.Sequence(0), job.NeedleCount
 		sizeBytes := int64(uint32(end)-countDropped(start, end)) * needleBytes
 		if job.Kind != metadata.BuildReplicas {
@@ -162,11 +162,11 @@ func NewJobOutput(job protocol.Job, countDropped func(start, end cluster.Sequenc
 				info.Form, start, end = cluster.DataFragment, stripe.Bounds[target.Fragment], stripe.Bounds[target.Fragment+1]
 			}
 		}
-		report := metadata.CopyReport{Info: info, Disk: target.Disk, End: end, SizeBytes: sizeBytes}
+		report := metadata.ShardReport{Info: info, Disk: target.Disk, End: end, SizeBytes: sizeBytes}
 		if job.Kind != metadata.RebuildFragments {
 			report.DroppedCount = countDropped(start, end)
 		}
-		copies = append(copies, report)
+		shards = append(shards, report)
 	}
-	return copies
+	return shards
 }

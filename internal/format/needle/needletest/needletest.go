@@ -20,14 +20,14 @@ func GenerateContent(seed uint64, length int) []byte {
 	return content
 }
 
-// NewDraft returns a draft of an object with the given content.
-func NewDraft(content []byte, mediaType string) *needle.Draft {
-	draft := needle.NewDraft(len(content), mediaType)
-	_ = draft.FillContent(bytes.NewReader(content), len(content)) // a bytes.Reader cannot fail
-	return draft
+// NewRecordBuilder returns a record builder of an object with the given content.
+func NewRecordBuilder(content []byte, mediaType string) *needle.RecordBuilder {
+	builder := needle.NewRecordBuilder(len(content), mediaType)
+	_ = builder.FillContent(bytes.NewReader(content), len(content)) // a bytes.Reader cannot fail
+	return builder
 }
 
 // BuildRecord returns the padded record of an object, in aligned memory that needs no release.
 func BuildRecord(key cluster.NeedleKey, salt uint32, content []byte) []byte {
-	return NewDraft(content, "").Bind(key, salt).Bytes
+	return NewRecordBuilder(content, "").Bind(key, salt).Bytes
 }

@@ -7,9 +7,9 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 )
 
-// Verdict is the state of a node or disk. A disk's verdict covers only the disk's own faults, so a disk is
+// HealthStatus is the state of a node or disk. A disk's health status covers only the disk's own faults, so a disk is
 // usable if both it and its node are healthy, and due for repair if either is.
-type Verdict struct {
+type HealthStatus struct {
 	Health cluster.Health
 	// RepairDue is set once the node or disk has been down for the repair grace.
 	RepairDue bool
@@ -56,7 +56,7 @@ const (
 
 // healthTracker moves one node or disk through the health states.
 type healthTracker struct {
-	Verdict
+	HealthStatus
 	penalty          int
 	penaltyDecayedAt time.Time
 	// episodeFault is the most certain fault since the last readmission, until it is added to the penalty.
@@ -67,7 +67,7 @@ type healthTracker struct {
 
 // restoreTracker starts from a committed health. Penalties and repair timers are not committed, so they restart.
 func restoreTracker(health cluster.Health, now time.Time) healthTracker {
-	tracker := healthTracker{Verdict: Verdict{Health: health, Since: now}}
+	tracker := healthTracker{HealthStatus: HealthStatus{Health: health, Since: now}}
 	if health != cluster.Healthy {
 		tracker.Evidence = fmt.Sprintf("was %s when this leader took over", health)
 		tracker.penalty = 1
@@ -89,7 +89,7 @@ type evaluation struct {
 
 // advanceHealth takes the current fault, and reports whether Health or RepairDue changed.
 func (t *healthTracker) advanceHealth(current fault, e *evaluation) bool {
-	before := t.Verdict
+	before := t.HealthStatus
 	t.RepairDelay = 0
 	if current.kind != faultLost {
 		t.lostFor, t.RepairDue = 0, false

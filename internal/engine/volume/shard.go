@@ -12,27 +12,27 @@ import (
 	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
-// Copy is one replica or fragment. All methods are safe for concurrent use, and no read waits for a write.
-type Copy struct {
+// Shard is one replica or fragment. All methods are safe for concurrent use, and no read waits for a write.
+type Shard struct {
 	disk  *Disk
 	super superblock
-	// isPartial is cleared before the copy is handed to its user.
+	// isPartial is cleared before the shard is handed to its user.
 	isPartial bool
 
 	contents atomic.Pointer[contents]
 	isClosed atomic.Bool
-	// handle is nil while the copy has no descriptor in the disk's HandleCache.
+	// handle is nil while the shard has no descriptor in the disk's HandleCache.
 	handle atomic.Pointer[handle]
 	// stripeIndexes is loaded by a parity fragment's first degraded read.
 	stripeIndexes atomic.Pointer[StripeIndexes]
 
 	// writeMutex serializes changes to the files, to contents and to isClosed. It guards appender.
 	writeMutex sync.Mutex
-	// appender is nil unless the copy takes appends.
+	// appender is nil unless the shard takes appends.
 	appender *appender
 }
 
-// contents is an immutable description of a copy's durable records.
+// contents is an immutable description of a shard's durable records.
 type contents struct {
 	// index is empty for a parity fragment.
 	index *index.Index
@@ -53,9 +53,9 @@ func (c *contents) isBad(sequence cluster.Sequence) bool {
 	return isFound
 }
 
-// State is a snapshot of a copy. Everything that it counts is durable.
+// State is a snapshot of a shard. Everything that it counts is durable.
 type State struct {
-	// The copy covers the sequence numbers from First up to, and excluding, End. A parity fragment covers its stripe.
+	// The shard covers the sequence numbers from First up to, and excluding, End. A parity fragment covers its stripe.
 	First, End cluster.Sequence
 	// IntactEnd is End, unless recovery found a bad needle before a valid one beyond a write replica's checkpoint.
 	// That is either bit rot or an unacknowledged batch torn by a power loss.
@@ -66,7 +66,7 @@ type State struct {
 	DroppedCount uint32
 	// BadCount is the length of ListBadNeedles.
 	BadCount int
-	// IsOpen is set while the copy takes appends.
+	// IsOpen is set while the shard takes appends.
 	IsOpen bool
 	// IsIncomplete is set if the shard cannot be repaired in place. It still serves every needle that verifies.
 	IsIncomplete bool
@@ -90,11 +90,11 @@ func (s State) CheckComplete() error {
 	return nil
 }
 
-// GetInfo returns the copy's identity.
-func (c *Copy) GetInfo() cluster.CopyInfo { return c.super.info }
+// GetInfo returns the shard's identity.
+func (c *Shard) GetInfo() cluster.ShardInfo { return c.super.info }
 
 // GetState returns the current state without blocking.
-func (c *Copy) GetState() State {
+func (c *Shard) GetState() State {
 	contents := c.contents.Load()
 	state := State{
 		First: contents.index.GetFirst(), End: contents.index.GetEnd(), IntactEnd: contents.intactEnd,
@@ -114,33 +114,35 @@ func (c *Copy) GetState() State {
 
 // GetIndex returns a snapshot of the index, which is empty for a parity fragment. The extents of consecutive bad
 // needles may be estimates.
-func (c *Copy) GetIndex() *index.Index { return c.contents.Load().index }
+func (c *Shard) GetIndex() *index.Index { return c.contents.Load().index }
 
 // ListBadNeedles returns, in ascending order, the needles that recovery found damaged or missing and that have
 // not been patched since. Reading one fails with ErrCorrupt. Verify finds later damage.
-func (c *Copy) ListBadNeedles() []cluster.Sequence { return slices.Clone(c.contents.Load().badNeedles) }
+func (c *Shard) ListBadNeedles() []cluster.Sequence {
+	return slices.Clone(c.contents.Load().badNeedles)
+}
 
 // ListPartsAndManifests returns, in ascending order, the needles that are not known to be whole objects. The list is
 // read-only. isKnown is false if the index file has version 1, and then only the headers tell.
-func (c *Copy) ListPartsAndManifests() (sequences []cluster.Sequence, isKnown bool) {
+func (c *Shard) ListPartsAndManifests() (sequences []cluster.Sequence, isKnown bool) {
 	contents := c.contents.Load()
 	return slices.Clip(contents.partsAndManifests), contents.hasKinds
 }
 
-func (c *Copy) getName() Name { return Name{Volume: c.super.info.Volume, Copy: c.super.info.Copy} }
+func (c *Shard) getName() Name { return Name{Volume: c.super.info.Volume, Shard: c.super.info.Shard} }
 
-func (c *Copy) getKey(sequence cluster.Sequence) cluster.NeedleKey {
+func (c *Shard) getKey(sequence cluster.Sequence) cluster.NeedleKey {
 	return cluster.NeedleKey{Volume: c.super.info.Volume, Sequence: sequence}
 }
 
-func (c *Copy) getDataPath() string {
+func (c *Shard) getDataPath() string {
 	if c.isPartial {
 		return c.disk.getPath(c.getName(), DataSuffix+vfs.PartialSuffix)
 	}
 	return c.disk.getPath(c.getName(), DataSuffix)
 }
 
-func (c *Copy) openDataFile(flags vfs.OpenFlags) (vfs.File, error) {
+func (c *Shard) openDataFile(flags vfs.OpenFlags) (vfs.File, error) {
 	if c.isClosed.Load() {
 		return nil, ErrClosed
 	}
@@ -151,9 +153,9 @@ func (c *Copy) openDataFile(flags vfs.OpenFlags) (vfs.File, error) {
 	return file, err
 }
 
-// Close ends any appends and frees the copy's descriptors. Reads in flight finish, and later calls fail with
+// Close ends any appends and frees the shard's descriptors. Reads in flight finish, and later calls fail with
 // ErrClosed. It may be repeated.
-func (c *Copy) Close() error {
+func (c *Shard) Close() error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	err := c.endAppendsLocked()
@@ -162,8 +164,8 @@ func (c *Copy) Close() error {
 	return err
 }
 
-// Remove closes the copy and durably removes its files. It may be repeated.
-func (c *Copy) Remove() error {
+// Remove closes the shard and durably removes its files. It may be repeated.
+func (c *Shard) Remove() error {
 	closeErr := c.Close() // a failed final checkpoint does not matter once the files are gone
 	if err := c.disk.Remove(c.getName()); err != nil {
 		return errors.Join(err, closeErr)

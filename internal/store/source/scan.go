@@ -43,9 +43,9 @@ func (s *Set) VisitIntactNeedles(ctx context.Context, needles *roaring.Bitmap, v
 // FindWriteReplicaEnd returns the greatest needle count among the write replicas whose holders answer.
 func (s *Set) FindWriteReplicaEnd(ctx context.Context) (end cluster.Sequence, isFound bool) {
 	for distance := range OtherSite + 1 {
-		for _, held := range s.loadTier(ctx, distance).copies {
-			if held.report.Info.Original {
-				end, isFound = max(end, held.report.End), true
+		for _, shard := range s.loadTier(ctx, distance).shards {
+			if shard.report.Info.WriteReplica {
+				end, isFound = max(end, shard.report.End), true
 			}
 		}
 	}

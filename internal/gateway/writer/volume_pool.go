@@ -19,8 +19,8 @@ const (
 	maxHedgeBurst = 64
 )
 
-// lane holds the open volumes of one size class.
-type lane struct {
+// volumePool holds the open volumes of one size class.
+type volumePool struct {
 	*Writer
 	// expiresUnix is that of the volumes.
 	expiresUnix      uint32
@@ -38,14 +38,14 @@ type lane struct {
 	lastAllocationErr error
 }
 
-func newLane(w *Writer, class sitelink.Class) *lane {
-	return &lane{
+func newVolumePool(w *Writer, class sitelink.Class) *volumePool {
+	return &volumePool{
 		Writer: w, class: class, hedging: hedge.Policy{MinDelay: minUsualStoreTime, Percent: hedgePercent, Burst: maxHedgeBurst},
 		needsMaintenance: wakeup.NewSignal(), volumeAdded: make(chan struct{}),
 	}
 }
 
-func (l *lane) listVolumes() []volumeStatus {
+func (l *volumePool) listVolumes() []volumeStatus {
 	l.mutex.Lock()
 	volumes := l.volumes
 	l.mutex.Unlock()
@@ -58,13 +58,13 @@ func (l *lane) listVolumes() []volumeStatus {
 
 // getOverdueTime is positive once an entry has taken twice as long as the policy expects. A hedge crosses the link
 // again and costs four appends and a tombstone, so it is useful only far above the stores' usual latency.
-func (l *lane) getOverdueTime(entry replication.EntryStatus, now time.Time) time.Duration {
+func (l *volumePool) getOverdueTime(entry replication.EntryStatus, now time.Time) time.Duration {
 	return getStoreTime(entry, now) - 2*l.hedging.GetDelay()*time.Duration(getCost(entry))
 }
 
 // getLateness returns by how much a volume's oldest entry is overdue, or its last one was. A store that is slow but
 // alive therefore delays one upload in progressTimeout, rather than one whenever it has caught up.
-func (l *lane) getLateness(volume volumeStatus, now time.Time) time.Duration {
+func (l *volumePool) getLateness(volume volumeStatus, now time.Time) time.Duration {
 	lateness := max(l.getOverdueTime(volume.Oldest, now), 0)
 	switch {
 	case volume.isOpening():
@@ -76,7 +76,7 @@ func (l *lane) getLateness(volume volumeStatus, now time.Time) time.Duration {
 }
 
 // chooseVolume returns the least late of the eligible volumes that have room, or nil.
-func (l *lane) chooseVolume(now time.Time, isEligible func(volumeStatus) bool) *openVolume {
+func (l *volumePool) chooseVolume(now time.Time, isEligible func(volumeStatus) bool) *openVolume {
 	volumes := slices.DeleteFunc(l.listVolumes(), func(volume volumeStatus) bool { return !volume.HasRoom || !isEligible(volume) })
 	if len(volumes) == 0 {
 		return nil
@@ -84,29 +84,29 @@ func (l *lane) chooseVolume(now time.Time, isEligible func(volumeStatus) bool) *
 	return slices.MinFunc(volumes, func(a, b volumeStatus) int { return cmp.Compare(l.getLateness(a, now), l.getLateness(b, now)) }).openVolume
 }
 
-// markUsed returns a channel that is closed when a volume is added, and the time of the lane's last successful upload.
-func (l *lane) markUsed(now time.Time) (volumeAdded <-chan struct{}, lastCommittedAt time.Time) {
+// markUsed returns a channel that is closed when a volume is added, and the time of the volume pool's last successful upload.
+func (l *volumePool) markUsed(now time.Time) (volumeAdded <-chan struct{}, lastCommittedAt time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.lastUsedAt = now
 	return l.volumeAdded, l.lastCommittedAt
 }
 
-func (l *lane) recordCommit(entry replication.EntryStatus) {
+func (l *volumePool) recordCommit(entry replication.EntryStatus) {
 	l.hedging.RecordLatency(getStoreTime(entry, entry.CommittedAt) / time.Duration(getCost(entry)))
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.lastCommittedAt = entry.CommittedAt
 }
 
-func (l *lane) getAllocationError() error {
+func (l *volumePool) getAllocationError() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.lastAllocationErr
 }
 
 // getQueueDelay takes the stores' delay from the volume that an upload would use, so one stalled store is no overload.
-func (l *lane) getQueueDelay(now time.Time) time.Duration {
+func (l *volumePool) getQueueDelay(now time.Time) time.Duration {
 	delay := l.options.Transport.EstimateQueueDelay(l.class)
 	if volume := l.chooseVolume(now, func(volumeStatus) bool { return true }); volume != nil {
 		return delay + getStoreTime(volume.getStatus().Oldest, now)

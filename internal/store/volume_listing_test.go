@@ -11,7 +11,7 @@ import (
 
 func TestSurveyHasTheSaltOfADamagedShard(t *testing.T) {
 	f := startFixture(t)
-	o := f.createOriginal(1, 2)
-	f.ListCopies(1)[0].MarkDamaged(errors.New("injected damage"))
-	require.Equal(t, protocol.SurveyedVolume{ID: 1, Salt: o.request.Salt}, f.surveyVolume(1))
+	o := f.createWriteReplica(1, 2)
+	f.ListShards(1)[0].MarkDamaged(errors.New("injected damage"))
+	require.Equal(t, protocol.ListedVolume{ID: 1, Salt: o.request.Salt}, f.describeVolume(1))
 }

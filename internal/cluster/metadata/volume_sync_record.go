@@ -5,7 +5,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 )
 
-// WriteReplicaSet has one bit for each element of cluster.Volume.Originals.
+// WriteReplicaSet has one bit for each element of cluster.Volume.WriteReplicas.
 type WriteReplicaSet uint8
 
 // NewWriteReplicaSet returns the set with one write replica.
@@ -13,10 +13,10 @@ func NewWriteReplicaSet(site cluster.Site, index int) WriteReplicaSet {
 	return 1 << (int(site)*cluster.ReplicasPerSite + index)
 }
 
-// Merge returns what follows from two facts about one volume. It is commutative, associative and idempotent.
+// Merge returns what follows from two sync records about one volume. It is commutative, associative and idempotent.
 // Every exact length covers all acknowledged needles, so the least one does. A provisional length only says that its
 // needles were seen, so the greatest one counts.
-func (f VolumeFact) Merge(other VolumeFact) VolumeFact {
+func (f VolumeSyncRecord) Merge(other VolumeSyncRecord) VolumeSyncRecord {
 	switch {
 	case !other.Sealed || f.IsExact && !other.IsExact:
 	case !f.Sealed || other.IsExact && !f.IsExact:
@@ -39,22 +39,22 @@ func (f VolumeFact) Merge(other VolumeFact) VolumeFact {
 }
 
 // HasExpiryVote reports whether a site has seen the volume's expiry pass.
-func (f VolumeFact) HasExpiryVote(site cluster.Site) bool { return f.ExpiryVotes&(1<<site) != 0 }
+func (f VolumeSyncRecord) HasExpiryVote(site cluster.Site) bool { return f.ExpiryVotes&(1<<site) != 0 }
 
 // IsExpired reports whether both sites have.
-func (f VolumeFact) IsExpired() bool {
+func (f VolumeSyncRecord) IsExpired() bool {
 	return f.Volume.ExpiresUnix != 0 && f.HasExpiryVote(cluster.SiteA) && f.HasExpiryVote(cluster.SiteB)
 }
 
 // IsLengthConfirmed reports whether the length is exact, or every write replica has answered or was given up.
-func (f VolumeFact) IsLengthConfirmed() bool { return f.Sealed && f.Unanswered == 0 }
+func (f VolumeSyncRecord) IsLengthConfirmed() bool { return f.Sealed && f.Unanswered == 0 }
 
 // ListUnansweredNodes returns the nodes on which the write replicas in Unanswered were created.
-func (f VolumeFact) ListUnansweredNodes() (names []string) {
-	for site, originals := range f.Volume.Originals {
-		for index, original := range originals {
+func (f VolumeSyncRecord) ListUnansweredNodes() (names []string) {
+	for site, writeReplicas := range f.Volume.WriteReplicas {
+		for index, writeReplica := range writeReplicas {
 			if f.Unanswered&NewWriteReplicaSet(cluster.Site(site), index) != 0 {
-				names = append(names, original.Node)
+				names = append(names, writeReplica.Node)
 			}
 		}
 	}

@@ -23,8 +23,8 @@ const (
 	unbudgetedHedgeDelay = 500 * time.Millisecond
 )
 
-// gathering collects the same range of several fragments. Its methods are for one goroutine.
-type gathering struct {
+// fragmentFetch collects the same range of several fragments. Its methods are for one goroutine.
+type fragmentFetch struct {
 	read   func(fragment int) (buffer.Ref, error)
 	hedges *hedge.Policy
 	// spares lists the fragments not yet requested, best first.
@@ -46,11 +46,11 @@ type arrival struct {
 	err      error
 }
 
-func newGathering(candidates []int, hedges *hedge.Policy, read func(fragment int) (buffer.Ref, error)) *gathering {
-	return &gathering{read: read, hedges: hedges, spares: candidates, arrivals: make(chan arrival, len(candidates)), start: time.Now()}
+func newFragmentFetch(candidates []int, hedges *hedge.Policy, read func(fragment int) (buffer.Ref, error)) *fragmentFetch {
+	return &fragmentFetch{read: read, hedges: hedges, spares: candidates, arrivals: make(chan arrival, len(candidates)), start: time.Now()}
 }
 
-func (g *gathering) requestSpare() {
+func (g *fragmentFetch) requestSpare() {
 	fragment := g.spares[0]
 	g.spares, g.pending = g.spares[1:], append(g.pending, fragment)
 	go func() {
@@ -65,7 +65,7 @@ func (g *gathering) requestSpare() {
 
 // awaitRanges returns once count ranges have arrived. It requests no more than that, plus one for each that fails,
 // plus one if the last is slow and the budget allows.
-func (g *gathering) awaitRanges(ctx context.Context, count int) error {
+func (g *fragmentFetch) awaitRanges(ctx context.Context, count int) error {
 	var hedgeTimer <-chan time.Time
 	for len(g.arrived) < count {
 		if len(g.arrived)+len(g.pending)+len(g.spares) < count {
@@ -99,7 +99,7 @@ func (g *gathering) awaitRanges(ctx context.Context, count int) error {
 
 var errFragmentsLost = errors.New("no spare fragment is left")
 
-func (g *gathering) recordArrival(result arrival) {
+func (g *fragmentFetch) recordArrival(result arrival) {
 	g.pending = slices.DeleteFunc(g.pending, func(fragment int) bool { return fragment == result.fragment })
 	if result.err != nil {
 		g.errs = append(g.errs, result.err)
@@ -108,7 +108,7 @@ func (g *gathering) recordArrival(result arrival) {
 	g.arrived, g.pieces[result.fragment] = append(g.arrived, result.fragment), result.data
 }
 
-func (g *gathering) selectRanges(combination [cluster.DataFragments]int) (ranges erasure.Ranges) {
+func (g *fragmentFetch) selectRanges(combination [cluster.DataFragments]int) (ranges erasure.Ranges) {
 	for _, fragment := range combination {
 		ranges[fragment] = g.pieces[fragment].Bytes
 	}

@@ -11,26 +11,26 @@ import (
 	"github.com/mipic/haystore/internal/engine/volume"
 )
 
-// Copy is a mounted replica or fragment. It needs no release and stays safe to use after a removal order, from
+// Shard is a mounted replica or fragment. It needs no release and stays safe to use after a removal order, from
 // when its I/O fails with volume.ErrClosed. Only the store appends to it, closes it and removes it.
-type Copy struct {
-	*volume.Copy
+type Shard struct {
+	*volume.Shard
 	Disk        *Disk
 	isDamaged   atomic.Bool
 	repairCount atomic.Int32
-	// BuiltAt is zero unless a job in this process has built the copy and read it back.
+	// BuiltAt is zero unless a job in this process has built the shard and read it back.
 	BuiltAt time.Time
 }
 
-func (c *Copy) getName() volume.Name {
+func (c *Shard) getName() volume.Name {
 	info := c.GetInfo()
-	return volume.Name{Volume: info.Volume, Copy: info.Copy}
+	return volume.Name{Volume: info.Volume, Shard: info.Shard}
 }
 
-// GetReport returns the copy's current state.
-func (c *Copy) GetReport() metadata.CopyReport {
+// GetReport returns the shard's current state.
+func (c *Shard) GetReport() metadata.ShardReport {
 	state := c.GetState()
-	report := metadata.CopyReport{
+	report := metadata.ShardReport{
 		Info: c.GetInfo(), Disk: c.Disk.ID, End: state.End, SizeBytes: state.SizeBytes,
 		DroppedCount: state.DroppedCount, Open: state.IsOpen, Damaged: c.IsDamaged(),
 		HasUnreadTail: state.UnreadBytes > 0 && c.MayHold(state.End),
@@ -48,45 +48,45 @@ func (c *Copy) GetReport() metadata.CopyReport {
 }
 
 // IsDamaged reports whether MarkDamaged was called.
-func (c *Copy) IsDamaged() bool { return c.isDamaged.Load() }
+func (c *Shard) IsDamaged() bool { return c.isDamaged.Load() }
 
-// MarkDamaged asks the directory to replace a copy that cannot be repaired in place. Until then the copy is
-// still read, after the store's other copies of the volume.
-func (c *Copy) MarkDamaged(cause error) {
+// MarkDamaged asks the directory to replace a shard that cannot be repaired in place. Until then the shard is
+// still read, after the store's other shards of the volume.
+func (c *Shard) MarkDamaged(cause error) {
 	if c.isDamaged.Swap(true) {
 		return
 	}
 	name := c.getName()
-	c.Disk.logger.Error("copy is damaged", "volume", name.Volume, "copy", name.Copy, "error", cause)
-	c.Disk.store.catalog.demoteCopy(c)
+	c.Disk.logger.Error("copy is damaged", "volume", name.Volume, "copy", name.Shard, "error", cause)
+	c.Disk.store.catalog.demoteShard(c)
 	c.Disk.reporter.queueChange(c)
 }
 
 // BeginRepair makes audits count the shard as damaged until endRepair is called.
-func (c *Copy) BeginRepair() (endRepair func()) {
+func (c *Shard) BeginRepair() (endRepair func()) {
 	c.repairCount.Add(1)
 	return func() { c.repairCount.Add(-1) }
 }
 
 // NeedsNeedle is false for a deleted needle of a replica. In a data fragment it is still an input of every decoding.
-func (c *Copy) NeedsNeedle(sequence cluster.Sequence) bool {
+func (c *Shard) NeedsNeedle(sequence cluster.Sequence) bool {
 	info := c.GetInfo()
 	return info.Form != cluster.Replica || !c.Disk.store.IsDeleted(cluster.NeedleKey{Volume: info.Volume, Sequence: sequence})
 }
 
-// ListCopies returns the store's copies of a volume in the order in which reads try them. The list is read-only.
-func (s *Store) ListCopies(id cluster.VolumeID) []*Copy {
+// ListShards returns the store's shards of a volume in the order in which reads try them. The list is read-only.
+func (s *Store) ListShards(id cluster.VolumeID) []*Shard {
 	if held := s.catalog.findVolume(id); held != nil {
-		return *held.copies.Load()
+		return *held.shards.Load()
 	}
 	return nil
 }
 
-// FindCopy returns nil if the copy is not mounted.
-func (s *Store) FindCopy(volumeID cluster.VolumeID, copyID cluster.CopyID) *Copy {
-	for _, held := range s.ListCopies(volumeID) {
-		if held.GetInfo().Copy == copyID {
-			return held
+// FindShardByID returns nil if the shard is not mounted.
+func (s *Store) FindShardByID(volumeID cluster.VolumeID, shardID cluster.ShardID) *Shard {
+	for _, shard := range s.ListShards(volumeID) {
+		if shard.GetInfo().Shard == shardID {
+			return shard
 		}
 	}
 	return nil

@@ -11,20 +11,20 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 )
 
-func TestVolumeFactsMergeInAnyOrder(t *testing.T) {
-	facts := []VolumeFact{{}}
+func TestVolumeSyncRecordsMergeInAnyOrder(t *testing.T) {
+	syncRecords := []VolumeSyncRecord{{}}
 	for length := range cluster.Sequence(3) {
-		facts = append(facts, VolumeFact{Sealed: true, IsExact: true, FinalLength: length})
+		syncRecords = append(syncRecords, VolumeSyncRecord{Sealed: true, IsExact: true, FinalLength: length})
 		for unanswered := range WriteReplicaSet(4) {
 			accepted := NewNeedleSet(roaring.BitmapOf(uint32(unanswered)))
-			facts = append(facts, VolumeFact{Sealed: true, FinalLength: length, Unanswered: unanswered, AcceptedLoss: accepted, LossEpoch: uint32(length % 2)})
+			syncRecords = append(syncRecords, VolumeSyncRecord{Sealed: true, FinalLength: length, Unanswered: unanswered, AcceptedLoss: accepted, LossEpoch: uint32(length % 2)})
 		}
 	}
-	for _, first := range facts {
+	for _, first := range syncRecords {
 		require.Equal(t, first, first.Merge(first))
-		for _, second := range facts {
+		for _, second := range syncRecords {
 			require.Equal(t, first.Merge(second), second.Merge(first))
-			for _, third := range facts {
+			for _, third := range syncRecords {
 				require.Equal(t, first.Merge(second).Merge(third), first.Merge(second.Merge(third)))
 			}
 		}
@@ -36,17 +36,17 @@ func FuzzNeedleSet(f *testing.F) {
 	f.Add([]byte{})
 	f.Add([]byte{1, 2, 3})
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		var fact, fromJSON, fromCBOR VolumeFact
-		if fact.AcceptedLoss.UnmarshalBinary(encoded) != nil {
-			require.Zero(t, fact)
+		var syncRecord, fromJSON, fromCBOR VolumeSyncRecord
+		if syncRecord.AcceptedLoss.UnmarshalBinary(encoded) != nil {
+			require.Zero(t, syncRecord)
 		}
-		require.Equal(t, fact.AcceptedLoss.IsZero(), fact.AcceptedLoss.ToBitmap().IsEmpty())
-		text, err := json.Marshal(fact)
+		require.Equal(t, syncRecord.AcceptedLoss.IsZero(), syncRecord.AcceptedLoss.ToBitmap().IsEmpty())
+		text, err := json.Marshal(syncRecord)
 		require.NoError(t, err)
 		require.NoError(t, json.Unmarshal(text, &fromJSON))
-		binary, err := cbor.Marshal(fact)
+		binary, err := cbor.Marshal(syncRecord)
 		require.NoError(t, err)
 		require.NoError(t, cbor.Unmarshal(binary, &fromCBOR))
-		require.Equal(t, []VolumeFact{fact, fact}, []VolumeFact{fromJSON, fromCBOR})
+		require.Equal(t, []VolumeSyncRecord{syncRecord, syncRecord}, []VolumeSyncRecord{fromJSON, fromCBOR})
 	})
 }

@@ -29,18 +29,18 @@ func (t extentTable) locateNeedle(sequence cluster.Sequence) index.Extent {
 	return extent
 }
 
-// heldCopy is one file at a holder.
-type heldCopy struct {
+// heldShard is one file at a holder.
+type heldShard struct {
 	holder *holder
-	report metadata.CopyReport
+	report metadata.ShardReport
 	// tables is indexed by data fragment. A replica uses the first.
 	tables [cluster.DataFragments]lazy[extentTable]
 }
 
-func (c *heldCopy) loadTable(ctx context.Context, fragment int) (extentTable, error) {
+func (c *heldShard) loadTable(ctx context.Context, fragment int) (extentTable, error) {
 	return c.tables[fragment].get(func() (extentTable, error) {
 		options := c.holder.options
-		request := IndexRequest{Volume: options.Volume, Copy: c.report.Info.Copy, Fragment: fragment}
+		request := IndexRequest{Volume: options.Volume, Shard: c.report.Info.Shard, Fragment: fragment}
 		response, payload, err := callHolder(ctx, c.holder, options.Timeout, ReadIndex, options.Local.ReadIndex, request)
 		if err != nil {
 			return extentTable{}, err
@@ -48,16 +48,16 @@ func (c *heldCopy) loadTable(ctx context.Context, fragment int) (extentTable, er
 		defer payload.Release()
 		parsed, err := index.Parse(slices.Clone(payload.Bytes))
 		if err != nil {
-			return extentTable{}, errcode.Errorf(errcode.Corrupt, "index of copy %s: %v", request.Copy, err)
+			return extentTable{}, errcode.Errorf(errcode.Corrupt, "index of copy %s: %v", request.Shard, err)
 		}
 		return extentTable{index: parsed, badNeedles: slices.Sorted(slices.Values(response.BadNeedles))}, nil
 	})
 }
 
 // readRange returns length bytes of the record area, in as many calls as the holder's pace requires.
-func (c *heldCopy) readRange(ctx context.Context, offset int64, length int, isDecodeInput bool) (buffer.Ref, error) {
+func (c *heldShard) readRange(ctx context.Context, offset int64, length int, isDecodeInput bool) (buffer.Ref, error) {
 	info := c.report.Info
-	request := RangeRequest{Volume: info.Volume, Copy: info.Copy, Priority: c.holder.options.Priority, IsDecodeInput: isDecodeInput}
+	request := RangeRequest{Volume: info.Volume, Shard: info.Shard, Priority: c.holder.options.Priority, IsDecodeInput: isDecodeInput}
 	if c.holder.distance == OtherSite {
 		request.Offset, request.Length = offset, length
 		return c.readAcrossLink(ctx, request)
@@ -82,9 +82,9 @@ func (c *heldCopy) readRange(ctx context.Context, offset int64, length int, isDe
 	return whole, nil
 }
 
-func (c *heldCopy) readPrefix(ctx context.Context, request RangeRequest) (buffer.Ref, error) {
+func (c *heldShard) readPrefix(ctx context.Context, request RangeRequest) (buffer.Ref, error) {
 	options, info := c.holder.options, c.report.Info
-	response, piece, err := callHolder(ctx, c.holder, options.Timeout, ReadCopy, options.Local.ReadCopy, request)
+	response, piece, err := callHolder(ctx, c.holder, options.Timeout, ReadShard, options.Local.ReadShard, request)
 	if err != nil {
 		return buffer.Ref{}, err
 	}
@@ -92,7 +92,7 @@ func (c *heldCopy) readPrefix(ctx context.Context, request RangeRequest) (buffer
 	if len(piece.Bytes) == 0 || len(piece.Bytes) > request.Length ||
 		info.Form == cluster.ParityFragment && needle.UpdateChecksum(0, piece.Bytes) != response.Checksum {
 		piece.Release()
-		return buffer.Ref{}, errcode.Errorf(errcode.Corrupt, "%d bytes at offset %d of copy %s were damaged in transit", request.Length, request.Offset, info.Copy)
+		return buffer.Ref{}, errcode.Errorf(errcode.Corrupt, "%d bytes at offset %d of copy %s were damaged in transit", request.Length, request.Offset, info.Shard)
 	}
 	return piece, nil
 }

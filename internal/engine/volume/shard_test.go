@@ -21,17 +21,17 @@ import (
 func TestLifecycleOnRealFileSystem(t *testing.T) {
 	records := buildMixedRecords()
 	disk := NewDisk(vfs.OS{}, t.TempDir(), Options{})
-	original := createOriginal(t, disk, records)
-	requireRecords(t, original, records)
-	requireIntact(t, original)
-	replica, err := buildCopy(t, disk, replicaInfo, buildCompactedRecords())
+	writeReplica := createWriteReplica(t, disk, records)
+	requireRecords(t, writeReplica, records)
+	requireIntact(t, writeReplica)
+	replica, err := buildShard(t, disk, replicaInfo, buildCompactedRecords())
 	require.NoError(t, err)
 	require.NoError(t, replica.PatchNeedle(2, records[2]))
-	require.NoError(t, errors.Join(original.Close(), replica.Close()))
+	require.NoError(t, errors.Join(writeReplica.Close(), replica.Close()))
 
 	names, err := disk.List()
 	require.NoError(t, err)
-	require.Equal(t, []Name{getInfoName(originalInfo), getInfoName(replicaInfo)}, names)
+	require.Equal(t, []Name{getInfoName(writeReplicaInfo), getInfoName(replicaInfo)}, names)
 	for number, expected := range [][][]byte{records, buildCompactedRecords()} {
 		require.NoError(t, vfs.OS{}.Remove(disk.getPath(names[number], IndexSuffix)))
 		c, err := disk.Open(names[number])
@@ -48,7 +48,7 @@ func TestLifecycleOnRealFileSystem(t *testing.T) {
 func TestAppendIsOneWriteAndOneSyncAndReadIsOneRead(t *testing.T) {
 	records := buildMixedRecords()
 	var log operationLog
-	c := createOriginal(t, NewDisk(vfs.WithHook(vfs.NewMemory(), log.record), testDirectory, Options{}), records[:1])
+	c := createWriteReplica(t, NewDisk(vfs.WithHook(vfs.NewMemory(), log.record), testDirectory, Options{}), records[:1])
 	_, err := c.TryReadNeedle(0, 0, 1)
 	require.ErrorIs(t, err, ErrWouldBlock, "opening the file could block")
 	requireRecords(t, c, records[:1])
@@ -72,7 +72,7 @@ func TestAppendIsOneWriteAndOneSyncAndReadIsOneRead(t *testing.T) {
 
 func TestReadsAreBoundedByIndex(t *testing.T) {
 	records := buildMixedRecords()
-	c := createOriginal(t, NewDisk(vfs.NewMemory(), testDirectory, Options{}), records)
+	c := createWriteReplica(t, NewDisk(vfs.NewMemory(), testDirectory, Options{}), records)
 	length := len(records[0])
 	for _, span := range [][2]int{{-1, 1}, {0, -1}, {0, length + 1}, {length, 1}, {math.MaxInt, 1}, {1, math.MaxInt}, {math.MinInt, math.MinInt}} {
 		_, err := c.ReadNeedle(0, span[0], span[1])
@@ -88,7 +88,7 @@ func TestReadsAreBoundedByIndex(t *testing.T) {
 
 func TestRawRangesAreExtendedWithZeros(t *testing.T) {
 	records := buildMixedRecords()
-	c := mountCopy(t, createClosedCopy(t, replicaInfo, records), replicaInfo)
+	c := mountShard(t, createClosedShard(t, replicaInfo, records), replicaInfo)
 	area := bytes.Join(records, nil)
 	extended := append(area, make([]byte, 20_000)...) //nolint:gocritic // area is not appended to again
 	for _, offset := range []int{0, 4097, len(area) - 9000, len(area) - 1, len(area), len(area) + 5} {
@@ -105,7 +105,7 @@ func TestRawRangesAreExtendedWithZeros(t *testing.T) {
 
 func TestRunsCoverEveryNeedleOnce(t *testing.T) {
 	records := buildCompactedRecords()
-	c := mountCopy(t, createClosedCopy(t, replicaInfo, records), replicaInfo)
+	c := mountShard(t, createClosedShard(t, replicaInfo, records), replicaInfo)
 	for _, maxBytes := range []int{0, 10_000, 100_000, math.MaxInt} {
 		for first := cluster.Sequence(0); int(first) < len(records); {
 			run, err := c.ReadRun(t.Context(), first, math.MaxUint32, maxBytes, transferInPages)
@@ -126,7 +126,7 @@ func TestRunsCoverEveryNeedleOnce(t *testing.T) {
 func TestAppendRefusesRecordsOutOfSequence(t *testing.T) {
 	records := buildMixedRecords()
 	for _, batch := range [][][]byte{{records[2]}, {records[0]}, {records[1], records[1]}, {records[1], records[2][:512]}, {nil}} {
-		c := createOriginal(t, NewDisk(vfs.NewMemory(), testDirectory, Options{}), records[:1])
+		c := createWriteReplica(t, NewDisk(vfs.NewMemory(), testDirectory, Options{}), records[:1])
 		require.ErrorIs(t, appendRecords(c, batch...), ErrCorrupt)
 		require.ErrorIs(t, appendRecords(c, records[1]), ErrAppendsEnded)
 		require.NoError(t, c.EndAppends())
@@ -134,14 +134,14 @@ func TestAppendRefusesRecordsOutOfSequence(t *testing.T) {
 	}
 }
 
-func TestExistingCopyIsNeverCreatedAgain(t *testing.T) {
+func TestExistingShardIsNeverCreatedAgain(t *testing.T) {
 	records := buildMixedRecords()
 	memory := vfs.NewMemory()
 	disk := NewDisk(memory, testDirectory, Options{})
-	require.NoError(t, createOriginal(t, disk, records).Close())
-	_, err := disk.CreateOriginal(originalInfo)
+	require.NoError(t, createWriteReplica(t, disk, records).Close())
+	_, err := disk.CreateWriteReplica(writeReplicaInfo)
 	require.ErrorIs(t, err, fs.ErrExist)
-	requireRecords(t, mountCopy(t, memory, originalInfo), records)
+	requireRecords(t, mountShard(t, memory, writeReplicaInfo), records)
 }
 
 func TestForeignFilesAreIgnored(t *testing.T) {
@@ -160,10 +160,10 @@ func TestForeignFilesAreIgnored(t *testing.T) {
 
 func TestVerifyFindsDamageAndPatchesRepairIt(t *testing.T) {
 	records := buildCompactedRecords()
-	memory := createClosedCopy(t, replicaInfo, records)
+	memory := createClosedShard(t, replicaInfo, records)
 	dataPath := getFilePath(replicaInfo, DataSuffix)
 	flipBit(t, memory, dataPath, 20)
-	c := mountCopy(t, memory, replicaInfo)
+	c := mountShard(t, memory, replicaInfo)
 	flipBit(t, memory, dataPath, areaOffset+getRecordOffset(records, 3)-1) // padding
 	flipBit(t, memory, dataPath, areaOffset+getRecordOffset(records, 8)+100_000)
 	flipBit(t, memory, dataPath, areaOffset+getRecordOffset(records, 9)+10)
@@ -178,13 +178,13 @@ func TestVerifyFindsDamageAndPatchesRepairIt(t *testing.T) {
 	decoded := bytes.Join(records[8:10], nil)
 	require.ErrorIs(t, c.PatchRange(0, decoded), ErrCannotPatch)
 	require.NoError(t, c.PatchRange(getRecordOffset(records, 8), decoded))
-	requireIntact(t, mountCopy(t, memory.CloneAfterPowerLoss(0, 0), replicaInfo))
+	requireIntact(t, mountShard(t, memory.CloneAfterPowerLoss(0, 0), replicaInfo))
 }
 
 func TestVerifyReportsOnlyUnreadableNeedles(t *testing.T) {
 	records := buildCompactedRecords()
 	badSector, readErr := areaOffset+getRecordOffset(records, 8)+50_000, syscall.EIO
-	c := mountCopy(t, vfs.WithHook(createClosedCopy(t, replicaInfo, records), func(operation vfs.Operation) error {
+	c := mountShard(t, vfs.WithHook(createClosedShard(t, replicaInfo, records), func(operation vfs.Operation) error {
 		if operation.Kind == vfs.OpRead && operation.Offset <= badSector && badSector < operation.Offset+operation.Length {
 			return readErr
 		}
@@ -229,12 +229,12 @@ func TestDescriptorsAreBoundedAndOutliveRemovalOnlyForReadsInFlight(t *testing.T
 		records := buildRecords(1000)
 		fileSystem := &countingFS{FS: vfs.NewMemory()}
 		disk := NewDisk(fileSystem, testDirectory, Options{Handles: NewHandleCache(maxOpenFiles)})
-		copies := make([]*Copy, 10)
-		for number := range copies {
+		shards := make([]*Shard, 10)
+		for number := range shards {
 			var err error
-			copies[number], err = buildCopy(t, disk, cluster.CopyInfo{Volume: testVolume, Copy: cluster.CopyID(number), Salt: testSalt}, records)
+			shards[number], err = buildShard(t, disk, cluster.ShardInfo{Volume: testVolume, Shard: cluster.ShardID(number), Salt: testSalt}, records)
 			require.NoError(t, err)
-			requireRecords(t, copies[number], records)
+			requireRecords(t, shards[number], records)
 		}
 		synctest.Wait()
 		require.EqualValues(t, maxOpenFiles, fileSystem.openCount.Load())
@@ -243,7 +243,7 @@ func TestDescriptorsAreBoundedAndOutliveRemovalOnlyForReadsInFlight(t *testing.T
 		for reader := range 8 {
 			readers.Go(func() {
 				for attempt := range 2000 {
-					c := copies[(reader+attempt)%len(copies)]
+					c := shards[(reader+attempt)%len(shards)]
 					if reader == 0 && attempt >= 1000 {
 						assert.NoError(t, c.Remove())
 					}
@@ -266,7 +266,7 @@ func TestReadsDoNotWaitForBlockedAppend(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		records := buildMixedRecords()
 		var resume chan struct{}
-		c := createOriginal(t, NewDisk(vfs.WithHook(vfs.NewMemory(), func(operation vfs.Operation) error {
+		c := createWriteReplica(t, NewDisk(vfs.WithHook(vfs.NewMemory(), func(operation vfs.Operation) error {
 			if operation.Kind == vfs.OpSync && resume != nil {
 				<-resume
 			}

@@ -8,9 +8,9 @@ import (
 	"github.com/mipic/haystore/internal/sys/buffer"
 )
 
-// Draft is a record under construction. Its content is read in place and checksummed as it arrives, before a
+// RecordBuilder is a record under construction. Its content is read in place and checksummed as it arrives, before a
 // volume and sequence number are known.
-type Draft struct {
+type RecordBuilder struct {
 	// Header's Kind, MediaCode and UploadUnixMilli are the caller's to set, as are ObjectSize and ObjectChecksum
 	// of a manifest, after the content is complete.
 	Header    Header
@@ -21,16 +21,16 @@ type Draft struct {
 	isBound bool
 }
 
-// NewDraft returns an empty draft with room for capacity bytes of content. mediaType is the type to store after
+// NewRecordBuilder returns an empty record builder with room for capacity bytes of content. mediaType is the type to store after
 // the content, or empty. The limits are MaxContentLength and MaxMediaTypeLength.
-func NewDraft(capacity int, mediaType string) *Draft {
-	draft := &Draft{mediaType: mediaType, sums: make([]uint32, 1, 4)}
-	draft.Header.Layout.MediaTypeLength = len(mediaType)
-	draft.reserveContent(capacity)
-	return draft
+func NewRecordBuilder(capacity int, mediaType string) *RecordBuilder {
+	builder := &RecordBuilder{mediaType: mediaType, sums: make([]uint32, 1, 4)}
+	builder.Header.Layout.MediaTypeLength = len(mediaType)
+	builder.reserveContent(capacity)
+	return builder
 }
 
-func (d *Draft) reserveContent(capacity int) {
+func (d *RecordBuilder) reserveContent(capacity int) {
 	length := Layout{ContentLength: capacity, MediaTypeLength: len(d.mediaType)}.GetRecordLength()
 	if length <= len(d.record.Bytes) {
 		return
@@ -41,9 +41,9 @@ func (d *Draft) reserveContent(capacity int) {
 	d.record = grown
 }
 
-// FillContent reads until the content is length bytes long, growing the draft if necessary. It returns io.EOF
+// FillContent reads until the content is length bytes long, growing the record builder if necessary. It returns io.EOF
 // if reader ends sooner; the content read so far is kept.
-func (d *Draft) FillContent(reader io.Reader, length int) error {
+func (d *RecordBuilder) FillContent(reader io.Reader, length int) error {
 	d.reserveContent(length)
 	header := &d.Header
 	for header.Layout.ContentLength < length {
@@ -63,8 +63,8 @@ func (d *Draft) FillContent(reader io.Reader, length int) error {
 	return nil
 }
 
-// ListContent returns the chunks of the content, which alias the draft.
-func (d *Draft) ListContent() (chunks [][]byte) {
+// ListContent returns the chunks of the content, which alias the record builder.
+func (d *RecordBuilder) ListContent() (chunks [][]byte) {
 	for index := range d.Header.Layout.CountChunks() {
 		span := d.Header.Layout.LocateChunk(index)
 		chunks = append(chunks, d.record.Bytes[span.Offset:span.End()])
@@ -73,8 +73,8 @@ func (d *Draft) ListContent() (chunks [][]byte) {
 }
 
 // Bind returns the finished record for one position in one volume, which the caller must release. The first
-// call completes the draft's own buffer. A later one, for a hedge or retry, copies it. Calls must not overlap.
-func (d *Draft) Bind(key cluster.NeedleKey, salt uint32) buffer.Ref {
+// call completes the record builder's own buffer. A later one, for a hedge or retry, copies it. Calls must not overlap.
+func (d *RecordBuilder) Bind(key cluster.NeedleKey, salt uint32) buffer.Ref {
 	header := d.Header
 	header.Key = key
 	layout := header.Layout
@@ -99,8 +99,8 @@ func (d *Draft) Bind(key cluster.NeedleKey, salt uint32) buffer.Ref {
 	return record
 }
 
-// Release frees the draft. Records returned by Bind stay valid.
-func (d *Draft) Release() {
+// Release frees the record builder. Records returned by Bind stay valid.
+func (d *RecordBuilder) Release() {
 	d.record.Release()
 	d.record = buffer.Ref{}
 }

@@ -10,14 +10,14 @@ import (
 var (
 	// ReadHeaders reads needle headers in the background, from whichever of the holders has them intact.
 	ReadHeaders = NewNodeMethod[ReadHeadersRequest, ReadHeadersResponse]("ReadHeaders", AllowNodes)
-	// SurveyStore serves the restore of a backup. It fences every copy that it reports.
-	SurveyStore = NewNodeMethod[PageRequest, SurveyStoreResponse]("SurveyStore", AllowDirectories)
+	// ListStoreVolumes serves the restore of a backup. It fences every shard that it reports.
+	ListStoreVolumes = NewNodeMethod[PageRequest, ListStoreVolumesResponse]("SurveyStore", AllowDirectories)
 )
 
 // ReadHeadersRequest asks for up to Limit headers of one volume, from Start on.
 type ReadHeadersRequest struct {
-	Volume  metadata.VolumeFact `cbor:"Volume"`
-	Holders []cluster.Endpoint  `cbor:"Holders"`
+	Volume  metadata.VolumeSyncRecord `cbor:"Volume"`
+	Holders []cluster.Endpoint        `cbor:"Holders"`
 	// Tombstones is the set of needles to omit, in the portable Roaring format.
 	Tombstones []byte           `cbor:"Tombstones"`
 	Start      cluster.Sequence `cbor:"Start"`
@@ -31,18 +31,18 @@ type ReadHeadersResponse struct {
 	More    bool             `cbor:"More"`
 }
 
-// SurveyStoreResponse is a page of the volumes that a store holds.
-type SurveyStoreResponse struct {
-	Volumes []SurveyedVolume `cbor:"Volumes"`
+// ListStoreVolumesResponse is a page of the volumes that a store holds.
+type ListStoreVolumesResponse struct {
+	Volumes []ListedVolume `cbor:"Volumes"`
 	PageEnd
 }
 
-// SurveyedVolume is what a store knows of one volume.
-type SurveyedVolume struct {
+// ListedVolume is what a store knows of one volume.
+type ListedVolume struct {
 	ID cluster.VolumeID `cbor:"ID"`
-	// IsRemoved is set if the store has only tombstones, and no copy.
+	// IsRemoved is set if the store has only tombstones, and no shard.
 	IsRemoved bool `cbor:"IsRemoved"`
-	// IsIntact is false if all the store's copies are damaged. NeedleCount is zero then, and Salt if none has it.
+	// IsIntact is false if all the store's shards are damaged. NeedleCount is zero then, and Salt if none has it.
 	IsIntact bool   `cbor:"IsIntact"`
 	Salt     uint32 `cbor:"Salt"`
 	// ExpiresUnix is that of cluster.Volume, or zero if no superblock is left.
