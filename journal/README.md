@@ -28,6 +28,7 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | [limiter](limiter.md) | How does one type of limiter serve every resource? |
 | [upload-registers](upload-registers.md) | Where do idempotency keys and resumable uploads keep their state? |
 | [dark-site](dark-site.md) | What does an app see when its site drops every packet? |
+| [slow-clients](slow-clients.md) | How do thousands of slow transfers fit into the memory limit? |
 | **Store** | |
 | [volume-files](volume-files.md) | How are a copy's files laid out, indexed and recovered? |
 | [volume-io](volume-io.md) | Should appends and reads be buffered, direct or mapped? |
@@ -93,3 +94,4 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | [one-checker](one-checker.md) | Which rules does the merged checker have? |
 | [recovery-review](recovery-review.md) | What did an independent reading of the recovery code find? |
 | [feature-review](feature-review.md) | What did one of expiry, trash and uploads find? |
+| [simulator](simulator.md) | How does the whole system run on virtual time, and what did that find? |

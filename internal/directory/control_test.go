@@ -126,6 +126,8 @@ func TestBriefAbsenceIsAuditedButNotRepaired(t *testing.T) {
 	require.Contains(t, page.Volumes[0].Reason, "on node a-0 is unreachable")
 	require.Equal(t, protocol.PageEnd{Next: second.ID, More: true}, page.PageEnd)
 	require.False(t, mustCall(site, protocol.CheckRestart, partner).Safe)
+	// The audit asks the store, so it knows of the absence before the detector does.
+	site.awaitStatus("the node is suspect", func(status protocol.SiteStatus) bool { return status.Nodes[0].Health != cluster.Healthy })
 	for _, writeReplica := range site.nodes[1].openVolume().WriteReplicas[0] {
 		require.NotEqual(t, "a-0", writeReplica.Node)
 	}
