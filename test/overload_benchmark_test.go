@@ -46,7 +46,7 @@ func measureCutDuringOverload(b *testing.B, rate float64, cutFrom [2]bool) {
 	c.reportRefusalLatency()
 	wait()
 	linkDownEvents, delayByNode := c.findLogEvents(cutAt, `link is down`), map[string]float64{}
-	require.Len(b, linkDownEvents, len(c.ListNodes()), "expected one verdict per gateway after the cut")
+	require.Len(b, linkDownEvents, len(c.ListNodes()), "expected one event per gateway after the cut")
 	for _, event := range linkDownEvents {
 		delayByNode[strings.Fields(event.line)[0]] = event.time.Sub(cutAt).Seconds()
 	}

@@ -205,7 +205,7 @@ func (c *core) violatesFloor(message *raftpb.Message) bool {
 	return false
 }
 
-// relaxFloor repeats the survey when no leader has emerged. The floor may be an uncommitted entry whose only
+// relaxFloor asks the members again when no leader has emerged. The floor may be an uncommitted entry whose only
 // holder has died since it reported, and any sufficient set of reports gives a safe floor.
 func (c *core) relaxFloor() {
 	if !c.isBelowFloor() || c.now < max(c.recovery.sufficientAt, c.election.forgetAt)+liveTicks {

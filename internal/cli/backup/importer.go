@@ -12,7 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
-// maxPushTombstoneBytes keeps a push far below consensus.MaxCommandBytes, which a page of a backup or of a survey may
+// maxPushTombstoneBytes keeps a push far below consensus.MaxCommandBytes, which a page of a backup or of a store may
 // exceed. One volume's tombstones are never split.
 const maxPushTombstoneBytes = 1 << 20
 

@@ -65,7 +65,7 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 	if err := errors.Join(r.checkDeletedIDs(), r.checkDirectoryLost(ctx)); err != nil {
 		return totals, err
 	}
-	// This check precedes the survey, which seals every open volume.
+	// This check precedes the listing of the stores, which seals every open volume.
 	target, err := callDirectory(ctx, protocol.GetSiteStatus, r.Target, protocol.SiteStatusRequest{OmitHealthyDisks: true})
 	if err != nil {
 		return totals, err

@@ -63,7 +63,7 @@ func TestSingleSlowDiskIsSuspectAndItsNodeIsNot(t *testing.T) {
 	var slowest time.Duration
 	for seed := range uint64(100) {
 		s := newSimulatedSite(seed, 8, 12)
-		disk := s.nodes[0].disks[0] // all calls to the node go to this one, so peers accuse the node too
+		disk := s.nodes[0].disks[0] // all calls to the node go to this one, so peers report the node too
 		disk.delay = injectedDelay
 		slowest = max(slowest, s.runUntil(time.Minute, func() bool { return s.getDiskHealthStatus(disk).Health == cluster.Suspect }))
 		require.LessOrEqual(t, slowest, detectionTarget, "seed %d", seed)
@@ -147,11 +147,11 @@ func TestNetworkFaultsEvictNoNode(t *testing.T) {
 		"cut link":     func(s *simulatedSite) { s.linkSlowRate = 1 },
 		"lossy link":   func(s *simulatedSite) { s.linkSlowRate = 0.6 },
 		"one bad path": func(s *simulatedSite) { s.nodes[0].slowPaths[1] = true },
-		"two reporters accuse everyone": func(s *simulatedSite) {
+		"two peers report every node": func(s *simulatedSite) {
 			reportAllAsSlow(s.nodes[0])
 			reportAllAsSlow(s.nodes[1])
 		},
-		"two accusers on one machine": func(s *simulatedSite) {
+		"two reporters on one machine": func(s *simulatedSite) {
 			s.nodes[0].slowPaths[2], s.nodes[1].slowPaths[2], s.nodes[1].Machine = true, true, s.nodes[0].Machine
 		},
 	} {

@@ -195,7 +195,7 @@ func (f *Fleet) NewPlannerInput(volume *state.Volume) planner.Input {
 		for _, stored := range volume.Shards {
 			input.Disks[stored.Disk] = f.describeDisk(topology, stored.Disk, now).Disk
 		}
-		// The last survey may precede a machine's registration, and a count that is too low makes a conversion be skipped.
+		// The last snapshot may precede a machine's registration, and a count that is too low makes a conversion be skipped.
 		if f.machineCount < planner.MinStripeMachines {
 			f.machineCount = f.countMachines(topology, now)
 		}

@@ -75,7 +75,7 @@ func (f *Fleet) watchHealth(ctx context.Context, listener Listener) {
 		}
 		if len(command.Nodes)+len(command.Disks) > 0 {
 			if _, err := f.options.State.Propose(ctx, command); err != nil && ctx.Err() == nil {
-				f.options.Logger.Warn("health verdicts were not committed", "error", err)
+				f.options.Logger.Warn("health statuses were not committed", "error", err)
 			}
 		}
 	}

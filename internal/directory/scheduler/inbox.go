@@ -63,7 +63,7 @@ func (i *inbox) HandleChanges(changes state.Changes) {
 	}
 }
 
-// recordDrainsLocked covers a drain that ends and starts again between two surveys of the fleet. They see no change,
+// recordDrainsLocked covers a drain that ends and starts again between two snapshots of the fleet. They see no change,
 // but a volume that was examined in between has dropped its work.
 func (i *inbox) recordDrainsLocked(changes state.Changes) {
 	for _, node := range changes.Nodes {

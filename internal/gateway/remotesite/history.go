@@ -7,7 +7,7 @@ import (
 
 const (
 	// silenceTimeout is how long a probe, and every request after it, may be unanswered. The first such probe leaves within
-	// pollInterval of a cut, and the verdict follows within another, so it takes at most 1.3 s.
+	// pollInterval of a cut, and the link counts as down within another, so it takes at most 1.3 s.
 	silenceTimeout = 900 * time.Millisecond
 	// minUnansweredPolls keeps a pause of this machine from looking like an outage. It includes the current poll.
 	minUnansweredPolls = 4

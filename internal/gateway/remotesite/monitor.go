@@ -1,6 +1,6 @@
 // Package remotesite tells a gateway whether the other site answers, and keeps a small set of peers there.
 //
-// The verdict must be timely in a process whose run queue is seconds long. So no goroutine waits for a probe's reply:
+// Detection must be timely in a process whose run queue is seconds long. So no goroutine waits for a probe's reply:
 // a poll reads the replies that the kernel holds, and any request runs a poll that is overdue. See
 // journal/link-monitor.md.
 package remotesite
@@ -133,7 +133,7 @@ func (m *Monitor) PollIfOverdue() { m.pollIfDue(pollInterval / 10) }
 
 func (m *Monitor) isProbing() bool { return m.remainingPolls.Load() > 0 || m.hasOutage() }
 
-// pollIfDue probes every peer and updates the verdict, if a poll has been due for minDelay. Polls may overlap, so that
+// pollIfDue probes every peer and updates the link state, if a poll has been due for minDelay. Polls may overlap, so that
 // one whose goroutine is preempted does not delay the next.
 func (m *Monitor) pollIfDue(minDelay time.Duration) {
 	if !m.isProbing() {

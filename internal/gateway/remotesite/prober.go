@@ -14,7 +14,7 @@ import (
 // times as long as a reply. It is finite, because TCP's retransmissions back off during a cut.
 const peerTimeout = 4 * time.Second
 
-// prober keeps a connection to one peer, also while the gateway is idle, so that no verdict depends on a handshake.
+// prober keeps a connection to one peer, also while the gateway is idle, so that no link state depends on a handshake.
 type prober struct {
 	monitor         *Monitor
 	peer            cluster.Node

@@ -16,7 +16,7 @@ const (
 
 // RunAudit reads every acknowledged upload in events through a gateway of each site. It repeats a read until the
 // object is served, or is not found if its delete was acknowledged. Once retryCtx has ended it makes one attempt
-// per read. The verdict is left to Check.
+// per read. Check evaluates the answers.
 func (c *Client) RunAudit(retryCtx context.Context, events []Event, sites [][]string) {
 	objects, _ := indexObjects(events)
 	var reads errgroup.Group

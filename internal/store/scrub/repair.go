@@ -35,7 +35,7 @@ func (d Damage) countParts() int { return len(d.Needles) + len(d.ParityRanges) }
 // repair is the in-place repair of one shard.
 type repair struct {
 	*Scrubber
-	held *store.Shard
+	shard *store.Shard
 	// remaining shrinks as parts are patched.
 	remaining     Damage
 	repairedCount int
@@ -43,15 +43,15 @@ type repair struct {
 
 // RepairShard patches a shard from the others of its volume, and returns the number of parts that it patched. It marks
 // the shard damaged if a part exists nowhere, cannot be written, or stays unreachable for RepairTimeout.
-func (s *Scrubber) RepairShard(ctx context.Context, held *store.Shard, found Damage) int {
+func (s *Scrubber) RepairShard(ctx context.Context, shard *store.Shard, found Damage) int {
 	if found.countParts() > maxPatches {
-		s.markDamaged(held, fmt.Errorf("%d parts are bad, and at most %d are repaired in place", found.countParts(), maxPatches))
+		s.markDamaged(shard, fmt.Errorf("%d parts are bad, and at most %d are repaired in place", found.countParts(), maxPatches))
 		return 0
 	}
 	if found.countParts() > 0 {
-		defer held.BeginRepair()()
+		defer shard.BeginRepair()()
 	}
-	attempt := repair{Scrubber: s, held: held, remaining: found}
+	attempt := repair{Scrubber: s, shard: shard, remaining: found}
 	timeout := s.RepairTimeout
 	for start, delay := time.Now(), timeout/64; attempt.remaining.countParts() > 0; delay *= 2 {
 		err := attempt.tryBothSites(ctx)
@@ -59,29 +59,29 @@ func (s *Scrubber) RepairShard(ctx context.Context, held *store.Shard, found Dam
 			break
 		}
 		if errcode.GetCode(err) == errcode.Corrupt || time.Since(start) > timeout {
-			s.markDamaged(held, err)
+			s.markDamaged(shard, err)
 			break
 		}
 		wakeup.Sleep(ctx, delay)
 	}
 	if attempt.repairedCount > 0 {
-		info := held.GetInfo()
-		s.Logger.Warn("repaired a copy in place", "volume", info.Volume, "copy", info.Shard, "disk", held.Disk.Path, "parts", attempt.repairedCount)
+		info := shard.GetInfo()
+		s.Logger.Warn("repaired a copy in place", "volume", info.Volume, "copy", info.Shard, "disk", shard.Disk.Path, "parts", attempt.repairedCount)
 	}
 	return attempt.repairedCount
 }
 
-func (s *Scrubber) markDamaged(held *store.Shard, cause error) {
-	if !held.IsDamaged() {
+func (s *Scrubber) markDamaged(shard *store.Shard, cause error) {
+	if !shard.IsDamaged() {
 		s.metrics.damagedShards.Inc()
-		held.MarkDamaged(cause)
+		shard.MarkDamaged(cause)
 	}
 }
 
 // tryBothSites asks the other site's directory only if this site's shards did not suffice. An error without
 // errcode.Corrupt may pass.
 func (p *repair) tryBothSites(ctx context.Context) error {
-	info := p.held.GetInfo()
+	info := p.shard.GetInfo()
 	options := source.Options{
 		Volume: info.Volume, Salt: info.Salt, Priority: metadata.PriorityRepair, Holders: []cluster.Endpoint{p.Store.GetNode().Endpoint},
 		IsUsable: func(other cluster.ShardInfo) bool { return other.Shard != info.Shard },
@@ -100,7 +100,7 @@ func (p *repair) tryBothSites(ctx context.Context) error {
 func (p *repair) findHolders(ctx context.Context, directory *rpc.DirectoryClient) (holders []cluster.Endpoint, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, p.Sources.Timeout/5)
 	defer cancel()
-	response, err := rpc.CallDirectory(ctx, directory, protocol.LookupNeedle, cluster.NeedleKey{Volume: p.held.GetInfo().Volume})
+	response, err := rpc.CallDirectory(ctx, directory, protocol.LookupNeedle, cluster.NeedleKey{Volume: p.shard.GetInfo().Volume})
 	for _, record := range response.Nodes {
 		holders = append(holders, record.Node.Endpoint)
 	}
@@ -122,7 +122,7 @@ func (p *repair) patchParts(ctx context.Context, sources *source.Set) (err error
 		return true
 	}
 	p.remaining.Needles = slices.DeleteFunc(p.remaining.Needles, func(sequence cluster.Sequence) bool {
-		return tryPatch("needle", func() error { return p.patchNeedle(ctx, sources, sequence) }) || !p.held.NeedsNeedle(sequence)
+		return tryPatch("needle", func() error { return p.patchNeedle(ctx, sources, sequence) }) || !p.shard.NeedsNeedle(sequence)
 	})
 	p.remaining.ParityRanges = slices.DeleteFunc(p.remaining.ParityRanges, func(blocks index.Extent) bool {
 		return tryPatch("parity", func() error { return p.patchParity(ctx, sources, blocks) })
@@ -139,29 +139,29 @@ func (p *repair) patchNeedle(ctx context.Context, sources *source.Set, sequence 
 		return err
 	}
 	defer record.Release()
-	return p.writePatch(ctx, func() error { return p.held.PatchNeedle(sequence, record.Bytes) })
+	return p.writePatch(ctx, func() error { return p.shard.PatchNeedle(sequence, record.Bytes) })
 }
 
 // patchParity encodes the blocks again from verified needles.
 func (p *repair) patchParity(ctx context.Context, sources *source.Set, blocks index.Extent) error {
-	indexes, err := p.held.LoadStripeIndexes()
+	indexes, err := p.shard.LoadStripeIndexes()
 	if errors.Is(err, volume.ErrClosed) {
 		return err
 	}
 	if err != nil {
-		return p.held.ClassifyReadError(err)
+		return p.shard.ClassifyReadError(err)
 	}
 	return source.ProduceWindows(ctx, sources, indexes, blocks, func(offset int64, produced source.Window) error {
-		return p.writePatch(ctx, func() error { return p.held.PatchRange(offset, produced[p.held.GetInfo().Fragment].Bytes) })
+		return p.writePatch(ctx, func() error { return p.shard.PatchRange(offset, produced[p.shard.GetInfo().Fragment].Bytes) })
 	})
 }
 
 // writePatch never lets a failed write or sync be retried: the bytes could then read back without being durable.
 func (p *repair) writePatch(ctx context.Context, patch func() error) error {
-	return p.held.Disk.Scheduler.Run(ctx, metadata.PriorityRepair, func() error {
+	return p.shard.Disk.Scheduler.Run(ctx, metadata.PriorityRepair, func() error {
 		err := patch()
-		if p.held.Disk.RecordError(err); err != nil && !errors.Is(err, volume.ErrClosed) {
-			p.markDamaged(p.held, fmt.Errorf("patch: %w", err))
+		if p.shard.Disk.RecordError(err); err != nil && !errors.Is(err, volume.ErrClosed) {
+			p.markDamaged(p.shard, fmt.Errorf("patch: %w", err))
 			return errcode.Errorf(errcode.Corrupt, "patch: %v", err)
 		}
 		return err

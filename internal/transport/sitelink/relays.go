@@ -21,7 +21,7 @@ const (
 	maxLostProbes = 5
 )
 
-// candidate is a peer's answer to a survey.
+// candidate is a peer's answer to a probe.
 type candidate struct {
 	node cluster.Node
 	// sessionCount leaves out this sender's own session.
@@ -58,7 +58,7 @@ func (s *Sender) Run(ctx context.Context) {
 	}
 }
 
-// isSaturated means that the surveys' latencies are random, and that the link has no room for handshakes.
+// isSaturated means that the probes' latencies are random, and that the link has no room for handshakes.
 func (s *Sender) isSaturated() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
