@@ -96,7 +96,7 @@ func (s *tieredSeaweedFS) loadColdData(ctx context.Context, generator *bench.Gen
 	if err := s.encodeVolumes(ctx, "-collection="+coldCollection+" -fullPercent=0.001 -quietFor=0s -batchSize=0 -maxParallelization=32"); err != nil {
 		return err
 	}
-	generator.MarkCold(func(string, bench.Reference) string { return "" })
+	generator.MarkCold(func(string, bench.Reference) string { return "any" })
 	s.selectCollection(recentCollection, s.uploadDiskType)
 	return nil
 }

@@ -210,7 +210,7 @@ type counters struct {
 	scrubbedBytes float64
 }
 
-func (t *testbed) readCounters(ctx context.Context) (counters, error) {
+func (t *testbed) readCounters() (counters, error) {
 	hard, hardErr := t.disks.sumUsage(t.disks.listHardDisks())
 	flash, flashErr := t.disks.sumUsage(t.disks.flashNames)
 	if !t.profile.isSteadyState {
@@ -269,7 +269,7 @@ func (t *testbed) runLoad(ctx context.Context, rate float64, duration time.Durat
 	tasks.Go(func() (err error) {
 		startTime := time.Now().Add(t.options.warmup)
 		wakeup.Sleep(ctx, time.Until(startTime))
-		if run.start, err = t.readCounters(ctx); err != nil {
+		if run.start, err = t.readCounters(); err != nil {
 			return err
 		}
 		if err := t.injectFault(); err != nil {
@@ -279,7 +279,7 @@ func (t *testbed) runLoad(ctx context.Context, rate float64, duration time.Durat
 		if t.profile.fault == pausedNode {
 			_ = syscall.Kill(t.system.getNodePID(faultyNode), syscall.SIGCONT)
 		}
-		run.end, err = t.readCounters(ctx)
+		run.end, err = t.readCounters()
 		return err
 	})
 	tasks.Go(func() (err error) {

@@ -39,7 +39,7 @@ func (s *coldSet) pickGroup(random *rand.Rand, isClip bool) *coldGroup {
 }
 
 // MarkCold makes all remembered objects the target of the cold reads, and of no other request. Preload must follow.
-// findDisk names the disk on which the server at holderURL keeps an object.
+// findDisk names the disk on which the server at holderURL keeps an object, or returns "" to leave it unread.
 func (g *Generator) MarkCold(findDisk func(holderURL string, object Reference) string) {
 	w := g.workload
 	w.cold = coldSet{
@@ -57,6 +57,9 @@ func (g *Generator) groupByDisk(objects []*object, findDisk func(string, Referen
 			locations.Load(cold.Key, cold.Path)
 			if holders := locations.Get(cold.Key, cold.Path); len(holders) > 0 {
 				disk = findDisk(holders[0], cold.Reference)
+			}
+			if disk == "" {
+				continue
 			}
 			if groupsByDisk[disk] == nil {
 				groupsByDisk[disk] = &coldGroup{site: site}
