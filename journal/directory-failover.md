@@ -48,3 +48,8 @@ heartbeats or confirmations asks its followers to probe the same targets as itse
 | also acknowledge only what a majority has durably applied | Chosen. It costs each member a second sync, unless another append follows, and one more message per follower. |
 
 There is no command that skips an entry. Rebuilding the directory from the other site drops it, and is a procedure that exists and is tested.
+
+## A site that moved unseen
+
+Once, the test moved all five members within 4 s, between two polls of the other site. That site then knew no live address, and uploads stopped for good.
+A move during a site outage would have done the same. Members now announce their site's addresses to the other site's members, which use them as seeds.

@@ -28,6 +28,7 @@ func RunDirectory(ctx context.Context, environment Environment, config Directory
 			return fmt.Errorf("open directory: %w", err)
 		}
 		member.RegisterHandlers(p.server)
+		p.members.RegisterHandlers(p.server)
 		serveHTTP := func(ctx context.Context) error {
 			return p.serveOperatorHTTP(ctx, p.httpListener, p.newOperatorMux(member.IsReady))
 		}

@@ -303,6 +303,10 @@ type AwaitTombstonesResponse struct {
 // GetMembers is served by any member that knows a leader.
 var GetMembers = NewDirectoryMethod[Empty, MemberAddresses]("GetMembers", AllowAll)
 
+// AnnounceMembers tells a member of the other site the addresses of the sender's directory. That site could otherwise not
+// find a directory whose members have all moved while it was dark.
+var AnnounceMembers = NewDirectoryMethod[[]string, Empty]("AnnounceMembers", AllowRemoteDirectory)
+
 // MemberAddresses lists the members of both directories.
 type MemberAddresses struct {
 	// Sites has the committed membership for the sender's own site, and what the sender has discovered for the other.

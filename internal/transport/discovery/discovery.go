@@ -62,7 +62,8 @@ type Tracker struct {
 type trackedSite struct {
 	client *rpc.DirectoryClient
 	seeds  []string
-	// Tracker.mutex guards the outcome of the last refresh, and the time of the last successful one.
+	// Tracker.mutex guards the site's last announcement, the outcome of the last refresh, and the time of the last successful one.
+	announced  []string
 	isSilent   bool
 	answeredAt time.Time
 }
@@ -91,6 +92,13 @@ func (t *Tracker) Run(ctx context.Context) {
 	own := t.options.Directory.Client.GetIdentity()
 	var loops sync.WaitGroup
 	defer loops.Wait()
+	if own.Role == cluster.DirectoryRole {
+		loops.Go(func() {
+			for ; ctx.Err() == nil; wakeup.Sleep(ctx, refreshInterval) {
+				t.announceMembers(ctx)
+			}
+		})
+	}
 	for _, site := range t.sites {
 		// A node hears of the other site from its own directory, so that a site's nodes do not all call across the link.
 		isPolled := site.client.Site == own.Site || own.Role == cluster.DirectoryRole
@@ -105,6 +113,27 @@ func (t *Tracker) Run(ctx context.Context) {
 	}
 }
 
+func (t *Tracker) announceMembers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	own := t.options.Directory
+	var calls sync.WaitGroup
+	for _, member := range t.options.PeerDirectory.ListMembers() {
+		calls.Go(func() { _, _ = rpc.Call(ctx, own.Client, member, protocol.AnnounceMembers, own.ListAddresses()) }) // repeated anyway
+	}
+	calls.Wait()
+}
+
+// RegisterHandlers makes a directory member's server take the other site's announcements, as further seeds.
+func (t *Tracker) RegisterHandlers(server *rpc.Server) {
+	rpc.Handle(server, protocol.AnnounceMembers, func(_ context.Context, addresses []string) (protocol.Empty, error) {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.sites[t.options.PeerDirectory.Site].announced = addresses
+		return protocol.Empty{}, nil
+	})
+}
+
 func (t *Tracker) isSilent(site *trackedSite) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -114,9 +143,11 @@ func (t *Tracker) isSilent(site *trackedSite) bool {
 // refreshSite reports whether a member of the site answered.
 func (t *Tracker) refreshSite(ctx context.Context, site *trackedSite) bool {
 	addresses := site.client.ListAddresses()
-	if t.isSilent(site) {
-		addresses = mergeAddresses(addresses, site.seeds)
+	t.mutex.Lock()
+	if site.isSilent {
+		addresses = mergeAddresses(addresses, slices.Concat(site.seeds, site.announced))
 	}
+	t.mutex.Unlock()
 	response, isAnswered := fetchMembers(ctx, site.client, addresses)
 	addresses = mergeAddresses(response.Sites[site.client.Site], nil)
 	if isAnswered && !slices.Equal(addresses, site.client.ListAddresses()) {

@@ -95,6 +95,24 @@ func TestMembersAreLearnedFromOneSeedAndSurviveARestart(t *testing.T) {
 	f.awaitMembers(tracker, successor, memberB)
 }
 
+func TestDirectoryThatMovedUnseenAnnouncesItself(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	moved, _ := f.startMember(cluster.SiteB)
+	dead := f.getDeadAddress()
+	f.setMembers(dead, moved)
+	stranded := f.openTracker(dead, dead)
+	endpoint, _ := f.network.StartServer(cluster.SiteA, cluster.DirectoryRole, stranded.RegisterHandlers)
+	f.runTracker(stranded)
+
+	client := f.network.NewClient(cluster.SiteB, cluster.DirectoryRole)
+	f.runTracker(Open(Options{
+		FS: vfs.NewMemory(), DataDirectory: "/", Logger: slog.New(slog.DiscardHandler),
+		Directory: rpc.NewDirectoryClient(client, cluster.SiteB, []string{moved}), PeerDirectory: rpc.NewDirectoryClient(client, cluster.SiteA, []string{endpoint.Address}),
+	}))
+	f.awaitMembers(stranded, dead, moved)
+}
+
 func TestSeedsStayIfTheAdvertisedAddressesAreUnreachable(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
