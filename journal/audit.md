@@ -252,7 +252,7 @@ total counted. But the load now continues for 5 s after the cut instead of 10, a
 
 ### The records of the scaling runs
 
-A separate script recomputed the [fault runs on separate machines](../docs/scaling.md#faults) from their raw records, with the windows
+A separate script recomputed the [fault runs on separate machines](past-scaling-runs.md#faults) from their raw records, with the windows
 untrimmed. A wait is a request's whole duration, for writes sent from 5 s before a window until 1 s after it.
 
 | nodes, and cores per machine | 2 x 8, 2 | 2 x 32, 2 | 2 x 100, 2 | 2 x 32, 4 | 2 x 500, 2 |

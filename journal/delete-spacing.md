@@ -45,3 +45,4 @@ that call's whole round trip. With 256 clients the benchmark also reconnects, be
 
 The CPU time that the spacing saved is spent again, and has not been measured since. Neither has the rate at the design size: one attempt with
 2 x 1,500 simulated nodes ran at a load average of 90 to 185, where even heartbeats timed out, and confirmed 1,535 of 20,000 deletes/s.
+A [later run](control-call-cost.md) showed that this design did collapse at that rate, and added pacing.

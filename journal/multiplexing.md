@@ -34,8 +34,7 @@ limit on handlers and pings, and is no new dependency. Every library costs at le
   of a minute misses 1%, and 63% at a tenth of that rate (computed). Both ends of an idle connection take 77 KB (`BenchmarkIdleConnection`).
 
 Dial turns, dial pauses, detached calls, the server's handshake queue and the priority ALPN name are gone. `TestSlowPeerGetsFewHandshakes` has the call pattern of each collapse, and bounds
-its handshakes: 1, 1, 3 and 33 for 100, 1,000, 300 and 3,000 calls. It models no CPU. **A site's restart at full size has not been measured without the handshake queue,** and
-the limit of 64 placements stays until it has been.
+its handshakes: 1, 1, 3 and 33 for 100, 1,000, 300 and 3,000 calls. It models no CPU. [control-call-cost.md](control-call-cost.md) has the later runs at full size.
 
 ## Plaintext
 

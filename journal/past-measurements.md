@@ -14,7 +14,7 @@ These runs used a checker whose rules are now part of `internal/history`. [journ
 | four seeds, 20 minutes each | `1be763b` | 96,332 | none |
 | 7 minutes | `bc909a9` | 8,089 | none |
 | 7.5 minutes on 26 virtual machines, with power loss and partitions | `58744a7` | 7,486 | none |
-| [a link cut and a dark site](../docs/scaling.md) on separate machines: 2 x 32 nodes on four cores, and 2 x 500 at a low load | `1be763b` | 21,491 | none |
+| [a link cut and a dark site](past-scaling-runs.md#faults) on separate machines: 2 x 32 nodes on four cores, and 2 x 500 at a low load | `1be763b` | 21,491 | none |
 | the same with 2 x 8, 32 and 100 nodes, whose two cores the dark site saturated | `961cf4e` | 22,746 | P4: 376 reads refused, and 6 writes refused late, after up to 3.2 s |
 
 ## Background work and degraded reads

@@ -14,7 +14,7 @@ offered the design's 250 requests/s per node. The check of P4 on 1,000 machines 
 | the recorders' place | inside the sites, a cut separates them from half of the gateways | a third site, which reaches both |
 | the window of a cut | | from the end of the partition step to the start of the heal, less 150 ms at each end. A write that began earlier counts only from the window's start, so an independent recount also timed whole writes, from 5 s before it |
 
-docs/scaling.md has the figures.
+[past-scaling-runs.md](past-scaling-runs.md) has the figures.
 
 ## What the runs found
 
@@ -26,3 +26,15 @@ docs/scaling.md has the figures.
   Its generators still had 153 timeouts. Their examples were slow bodies from two machines, whose logs show no error; the cause is not established.
 - **Late refusals** need no detector fault: at 2 x 8 the three uploads began 3 s after the gateway had declared the link down, and waited with
   the reads. Shedding starts after a second of queueing, and a request that is already queued is not refused earlier. We left that alone.
+
+## The run with generators on their own machines
+
+[The manual](../docs/scaling.md#2-x-500-nodes-on-separate-machines) has its figures.
+
+- A machine's tunnel is one thread, and carried 300 to 370 MB/s. In the rehearsal one generator for eight four-core servers was probably the limit, which would make any size look
+  linear. The run therefore had two-core servers, and a generator for every five.
+- The rehearsal's only violations were the checker's: it expected a stricter sandbox for `video/mp4` with parameters than the manual states.
+- The first 2,400 uploads through 1,000 cold gateways took about 30 s, so the warm-up never ran. The cause is not established. The three closed loops after it served 11,244, 17,807 and
+  20,738 requests a second. We repeated the series with its warm-up, and the manual has that one.
+- No rate met the limits on p99, so the faults ran at the highest rate before the tail rose steeply.
+- Two minutes after the start, a node still made 26 handshakes for 477 pooled calls, the link's included. That does not show the target of 1%.
