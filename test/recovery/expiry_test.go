@@ -68,7 +68,10 @@ func TestExpiredObjectsAreNotFoundAndTheirVolumesAreRemoved(t *testing.T) {
 	listing := shell.RunCommand("admin", "list")
 	require.Contains(t, listing, lasting.ID)
 	require.NotContains(t, listing, large.ID)
-	shell.RunCommand("admin", "erasure-status", expiring[1].ID)
+	harness.WaitUntil(t, "the directories know of the removal", func() error {
+		_, err := shell.TryCommand("admin", "erasure-status", expiring[1].ID)
+		return err
+	})
 	c.DeleteObject(url, large)
 	c.DeleteObject(url, lasting)
 	shell.RequireRefusal("has expired", "admin", "recover", large.ID)
