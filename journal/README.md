@@ -80,6 +80,8 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | [delete-spacing](delete-spacing.md) | Why are overlapping deletes committed only a few times a second? |
 | [low-level-optimizations](low-level-optimizations.md) | Do splicing, raw system calls and assembly pay between separate machines? |
 | [past-measurements](past-measurements.md) | Which figures did earlier builds have? |
+| [production-benchmark](production-benchmark.md) | How fast is the mix on emulated hard disks, and where does the tail come from? |
+| [flash-tier](flash-tier.md) | How do volumes move from flash to hard disks? |
 | **Tools** | |
 | [operator-interface](operator-interface.md) | How do status, listing and restore work while parts are down? |
 | [bulk-transfers](bulk-transfers.md) | How do `put`, `get` and `delete` handle 100,000 files and resume? |

@@ -45,3 +45,11 @@ append streams are covered too. A checksum per frame would have left each stream
 
 The emulator needs two descriptors for each connection, so one process cannot carry 2 x 500 nodes under a limit of 20,000. It now runs one process for each 32 nodes per site. That has been tested
 with two processes, and not yet at 2 x 500.
+
+## The cost in a small cluster
+
+`BenchmarkPeak` at `d639e27` reached 45 to 77% of `973e8bc`, in six alternating pairs on three machines. After heartbeats, deletes and Raft messages moved back to
+pooled connections (`40ab415`), and with other changes, three single pairs at `5aaa137` gave 92 to 103%. The hosts' load differed between the two sets.
+
+At 800 requests/s with direct reads, 26 processes still use 1.94 cores against 0.95. Of the difference, 0.38 core is in the directories, which commit each delete at once, and
+0.15 is HTTP/2 in the nodes, probably the probes of readiness and of relays. Both are nearly fixed per process. Moving those probes to pooled connections was not tried.

@@ -124,3 +124,66 @@ Measured before deletes overlapped and control calls were [multiplexed](multiple
 
 In `haystore dev --nodes-per-site 4` on four cores of an AMD EPYC (family 26) virtual machine, the ten members together use
 0.11 to 0.13 cores when idle, and 0.27 to 0.32 under `haystore bench --rate 2500`: an eighth of what the nodes use.
+
+## Failures in cluster version 1
+
+The machines had 8 cores, 4 of them for the nodes, and peaks of 1,758 to 3,773 requests/s.
+
+### One store
+
+`BenchmarkStoreFault`, ten runs of each column on five machines. A fault lasts 20 s, and is compared with a healthy run of the
+same length just before it. Both sites take requests, so the store is local to half of the gateways and remote to the others.
+
+| | target | no fault | paused | killed | 200 ms per I/O | 200 ms per network read |
+|---|---|---|---|---|---|---|
+| failed requests, all runs | 0 | 0 | 0 | 0 | 0 | 0 |
+| worst second's goodput, all runs | 95% | 98.4% | 99.0% | 98.9% | 98.7% | 98.1% |
+| slowest image request, all runs | 250 ms | 168 ms | 130 ms | 160 ms | 148 ms | 194 ms |
+| image upload p99 against healthy, median | 1.5x | 0.97x | 1.03x | 1.08x | 1.14x | 1.00x |
+| the same, worst run | 1.5x | 1.48x | **1.60x** | 1.36x | **1.91x** | **1.59x** |
+| suspect, so no new volumes, after | 5 s | | 3.0 to 3.5 s | 2.7 to 3.2 s | 1.5 to 2.4 s | 2.2 to 2.9 s |
+
+### Detector
+
+8-core virtual machines, with 4 cores for the nodes. `Noise` ran at 1,680 requests/s, and `FlappingStore` at 840.
+
+| case | target | measured | benchmark |
+|---|---|---|---|
+| a store is paused every other 10 s for 10 minutes | at most 2 readmissions | 1 in each of two runs, in one of them also 1 of its disk; no request failed | `FlappingStore` |
+| 20 ms of link jitter, 1% packet loss, a sub-second pause of some process every second, and overload for 10 s of each minute | no eviction in 30 minutes | no suspect store, in two runs | `Noise` |
+
+In `Noise`, 0.07% and 0.08% of the requests got 503 or 429. The link emulator drops no packets, so those runs lost 1% of all
+packets, also within a site, in a network namespace:
+
+```sh
+unshare -n sh -c 'ip link set lo up
+  nft "add table ip loss; add chain ip loss in { type filter hook input priority 0; }; add rule ip loss in numgen random mod 100 < 1 drop"
+  taskset -c 4-7 go test ./test -run "^$" -benchtime 1x -timeout 1h -v -bench Noise -load.node-cores 0-3 -load.peak 2400'
+```
+
+### Directory and site
+
+The last three rows have reads only. The last two ran on 8 cores of a busy 32-core machine.
+
+| case | target | measured | benchmark |
+|---|---|---|---|
+| leader paused; killed; ten runs each | no failed read or upload | none, nor a failed delete | `LeaderFault` |
+| a site's whole directory dead for 5 minutes; one run | its own stores serve its reads | no failed read; the link carried under 0.001% of the bytes read | `DirectoryOutage` |
+| site dark and one store dead, for 50 s; one run | readable; refusal in 2 s; resumption in 5 s | every object read; 1.09 s; 0.45 s | `DarkSite/store` |
+| site dark and the leader dead, for 50 s; one run | the same | every object read; 1.15 s; 0.44 s | `DarkSite/leader` |
+
+In 19 runs of `LeaderFault` the worst second had at least 97.7% of the goodput, and the slowest image request took 462 ms. In the
+other, the host took 55% of the nodes' cores for a second: 86% and 1.8 s.
+
+### Deletes
+
+| case | target | measured | benchmark |
+|---|---|---|---|
+| from the acknowledgement until all 16 gateways answer 404, for 100 objects that each has read; three runs | p99 under 2 s | p50 0.68 to 0.72 s, p99 0.78 to 0.82 s | `DeleteVisibility` |
+| the holder is cut off from every process | under 60 s | last served after 39.7 s | `DeleteVisibilityAtHolder` |
+| it is paused for 20 s or 60 s, with reads waiting | under 60 s | never served | the same |
+| it is paused for 20 s, and resumes cut off | under 60 s | last served after 39.6 s | the same |
+| it is paused for 60 s, and resumes cut off | under 60 s | never served | the same |
+
+A holder's rows are single runs without other load. Its 40 s lease is the bound. A holder that resumes within the lease may
+serve the object until the tombstone arrives.
