@@ -69,6 +69,9 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | [part-collection](part-collection.md) | How are the parts of abandoned uploads found? |
 | [expiry](expiry.md) | How do objects expire without a tombstone each? |
 | [deleted-objects](deleted-objects.md) | How are deleted objects recovered, taken down and proved erased? |
+| [lifetime](lifetime.md) | What grows in five simulated years? |
+| [control-call-cost](control-call-cost.md) | Why did 20,000 deletes a second overload the leader? |
+| [past-scaling-runs](past-scaling-runs.md) | How did earlier builds scale? |
 | **Speed** | |
 | [baseline](baseline.md) | Which commit and figures is later speed work measured against? |
 | [memory-limit](memory-limit.md) | How does a node stay within a small machine's memory? |
@@ -88,6 +91,7 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | [benchmark-method](benchmark-method.md) | How does the load generator verify every byte and stay cheap? |
 | [link-emulator](link-emulator.md) | How is the link between the sites emulated without root? |
 | [status-page](status-page.md) | How does the status page refresh without losing its state? |
+| [inventory](inventory.md) | How are billions of objects listed and exported? |
 | **Verification** | |
 | [fault-harness](fault-harness.md) | How do faults get into real processes, and does the checker find bugs? |
 | [power-loss](power-loss.md) | What did power loss on separate machines show? |
