@@ -48,9 +48,9 @@ type Monitor struct {
 	Logger           *slog.Logger
 
 	// Only Run uses these.
-	sample         []cluster.VolumeID
-	goodRoundCount int
-	wasSlow        bool
+	sample                     []cluster.VolumeID
+	roundCount, goodRoundCount int
+	wasSlow                    bool
 
 	mutex       sync.Mutex
 	isHealthy   bool
@@ -78,7 +78,7 @@ func (m *Monitor) runRound(ctx context.Context) {
 	}
 	m.sample = m.Routes.RefillSample(m.sample, sampleSize)
 	busyCount := m.CountBusyPeriods()
-	round := m.probeVolumes(ctx)
+	round := m.probeSample(ctx)
 	if m.CountBusyPeriods() != busyCount && len(round.responders) > 0 {
 		round = &probeRound{} // load alone never withdraws a gateway
 	}

@@ -103,10 +103,30 @@ func TestWithdrawalNeedsAFaultAndAnAlternative(t *testing.T) {
 			}
 			time.Sleep(time.Millisecond)
 			requireSteadyState(scenario.conditions, scenario.isReady)
+			// The stores return before the other site does, so that no round sees the old stores and the new site.
+			if scenario.isReady {
+				requireSteadyState(conditions{}, true)
+			}
 			requireSteadyState(conditions{unreadableShare: 0.15, healthySites: other}, scenario.isReady)
 			requireSteadyState(conditions{}, true)
 		})
 	}
+}
+
+func TestHealthyGatewayProbesLittle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var current atomic.Pointer[conditions]
+		var callCount atomic.Int64
+		current.Store(&conditions{})
+		monitor := newMonitor(&current)
+		monitor.CheckLease = func(context.Context, cluster.Endpoint, cluster.NeedleKey) error {
+			callCount.Add(1)
+			return nil
+		}
+		go monitor.Run(t.Context())
+		time.Sleep(100 * time.Second)
+		require.InDelta(t, 200, callCount.Load(), 2*sampleSize)
+	})
 }
 
 func TestWritesNeedTheDirectory(t *testing.T) {

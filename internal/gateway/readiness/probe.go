@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	sampleSize   = 16
-	probeTimeout = 500 * time.Millisecond
+	sampleSize = 16
+	// While nothing is wrong, a round probes only one sampled volume in screeningStride.
+	screeningStride = 8
+	probeTimeout    = 500 * time.Millisecond
 	// slowLatency is far above any round trip within a site.
 	slowLatency = 100 * time.Millisecond
 	// probeSequence lies beyond the needles of any volume, and so never has a tombstone.
@@ -31,10 +33,27 @@ type probeRound struct {
 	responders           []cluster.Node
 }
 
-// probeVolumes asks the holders of each sampled volume for a lease check, which reads no disk.
-func (m *Monitor) probeVolumes(ctx context.Context) *probeRound {
-	round := &probeRound{volumeCount: len(m.sample)}
-	round.unreadableCount = countConcurrently(m.sample, func(volume cluster.VolumeID) bool {
+// probeSample probes the whole sample, unless the gateway is healthy and a rotating part of it answers promptly.
+func (m *Monitor) probeSample(ctx context.Context) *probeRound {
+	if m.IsHealthy() && m.GetReadProblem() == "" && !m.wasSlow {
+		var part []cluster.VolumeID
+		m.roundCount++
+		for offset := 0; offset < len(m.sample); offset += screeningStride {
+			part = append(part, m.sample[(m.roundCount+offset)%len(m.sample)])
+		}
+		screeningCtx, cancel := context.WithTimeout(ctx, slowLatency)
+		defer cancel()
+		if round := m.probeVolumes(screeningCtx, part); round.unreadableCount == 0 && round.callCount > 0 && len(round.responders) == round.callCount {
+			return round
+		}
+	}
+	return m.probeVolumes(ctx, m.sample)
+}
+
+// probeVolumes asks the holders of each volume for a lease check, which reads no disk.
+func (m *Monitor) probeVolumes(ctx context.Context, volumes []cluster.VolumeID) *probeRound {
+	round := &probeRound{volumeCount: len(volumes)}
+	round.unreadableCount = countConcurrently(volumes, func(volume cluster.VolumeID) bool {
 		key := cluster.NeedleKey{Volume: volume, Sequence: probeSequence}
 		return !isReadable(m.Routes.LocateNeedle(key), func(holder *metadata.NodeRecord) bool { return m.probeHolder(ctx, holder, key, round) })
 	})
