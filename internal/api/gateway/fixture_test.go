@@ -163,6 +163,11 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 			Logger: slog.New(slog.NewTextHandler(&f.logs, &slog.HandlerOptions{Level: slog.LevelDebug})), Registerer: registry,
 		}
 	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log(f.logs.String())
+		}
+	})
 	remote, err := New(newOptions(cluster.SiteB, f.remoteStore))
 	require.NoError(t, err)
 	f.remoteStore.stop = network.ServeListener(remoteListener, cluster.SiteB, cluster.NodeRole, func(server *rpc.Server) {
