@@ -283,3 +283,17 @@ The windows and the exemption of the dark site's gateways hid no violation. The 
 14. **One volume was never sealed** (seed 71), although every node was up. Two of its originals were wiped within 5 s and the other two
     restarted, which is the [known limit](seal-quorum.md#what-remains). It kept two replicas in each site, but its deleted needle stayed
     on disk. The audit does not know the bytes of an unacknowledged upload, and this was one; an acknowledged one would have failed the run.
+
+## Fourth round
+
+A model that wrote none of the store ran commit `4cf8794` on separate machines. [testing.md](../docs/testing.md#on-separate-machines) has the method.
+Each of three final passes over the 37,413 objects served 21,977 and answered 404 for 15,436, with no retry. All 3,374 acknowledged repeats of an
+idempotency key returned the first ID. The checker found an altered digest, a false 404, and a 200 after a delete and after an expiry.
+
+15. **The merged history has 7,241 reports, none about a reply that the new build gave directly.** In 2,806, `973e8bc` sent `sandbox` without
+    `allow-same-origin` for `video/mp4` with a list of codecs, and nothing else differed. 4,434 are HAProxy's own 503 page. One is a read 9 ms after a delete,
+    for which the checker took HAProxy for a single gateway.
+16. **HAProxy held 8 writes until the client's timeout of 100 s.** Each was in flight when machines lost power or were destroyed. The likely cause is that the
+    `writes` backend has `timeout server 2m` and no TCP keepalive. No fix was tried.
+17. **The leaders logged 1,238 failed removals** with "fenced, but its last write has not returned", also without faults, and nearly always once for a
+    volume. `flash_free_share` was 1. In the one case that was traced, the gateway still had its append stream. No job or backlog remained at the end.
