@@ -30,8 +30,8 @@ var moduleDirectory, buildDirectory string
 // RunTests is the TestMain of every package that starts clusters.
 func RunTests(m *testing.M) {
 	// Packages run side by side too, and more clusters would starve the processes, whose promises have time limits.
-	// A single one would leave the machine idle while a test waits for a lease to expire. The command line overrides this.
-	if err := flag.Set("test.parallel", fmt.Sprint(max(runtime.NumCPU()/10, 2))); err != nil {
+	// A single one would leave a larger machine idle while a test waits for a lease to expire. The command line overrides this.
+	if err := flag.Set("test.parallel", fmt.Sprint(max(runtime.NumCPU()/10, min(runtime.NumCPU()/2, 2), 1))); err != nil {
 		panic(err)
 	}
 	modulePath, err := exec.Command("go", "env", "GOMOD").Output()
