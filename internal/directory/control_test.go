@@ -256,10 +256,10 @@ func TestDrainedNodeCanBeRemoved(t *testing.T) {
 	_, err = callSite(site, protocol.DrainNode, protocol.DrainNodeRequest{Name: "unknown"})
 	require.Equal(t, errcode.Invalid, errcode.GetCode(err))
 	mustCall(site, protocol.DrainNode, protocol.DrainNodeRequest{Name: "a-0", Draining: true})
-	site.awaitStatus("the node is empty", func(status protocol.SiteStatus) bool { return status.Nodes[0].ShardCount == 0 })
 	for _, id := range ids {
 		site.awaitVolume(id, "replicated")
 	}
+	site.awaitStatus("the node is empty", func(status protocol.SiteStatus) bool { return status.Nodes[0].ShardCount == 0 })
 	mustCall(site, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: "a-0"})
 	require.Len(t, site.getStatus().Nodes, 2)
 	_, err = callSite(site, protocol.Heartbeat, site.nodes[0].newHeartbeat())
