@@ -19,8 +19,15 @@ func TestRunbookRestartByRack(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{NodesPerSite: 6, RackCount: 3})
 	shell := c.GetShell()
 	shell.WaitUntilHealthy()
-	shell.RunCommand("admin", "seal", "--all", "--wait") // the first volumes were placed before all racks had registered
+	// Two racks are unavailable at first, so the open volumes have both replicas in the third.
+	racks := []string{"a-rack-0", "a-rack-1"}
+	for _, rack := range racks {
+		shell.RunCommand("admin", "drain", "--rack", rack, "--wait")
+	}
 	c.PopulateCluster(24)
+	for _, rack := range racks {
+		shell.RunCommand("admin", "undrain", "--rack", rack)
+	}
 	before := shell.WaitUntilHealthy().Sites[0].Nodes
 
 	shell.RequireRefusal("exit status 1", "admin", "restart", "--rack", "a-rack-0", "--only-site", "a", "--", "false")
