@@ -57,7 +57,7 @@ func (l *leader) sealConfinedVolume(ctx context.Context, id cluster.VolumeID, no
 	}
 	isElsewhere := func(replica cluster.WriteReplica) bool { return !slices.Contains(nodes, replica.Node) }
 	if !slices.ContainsFunc(volume.Volume.WriteReplicas[l.options.Endpoint.Site][:], isElsewhere) {
-		_, _ = l.Scheduler.StartOperation(ctx, protocol.StartOperationRequest{ID: protocol.OperationID(id), Kind: protocol.OperationSeal, Volume: &id})
+		_, _ = l.StartOperation(ctx, protocol.StartOperationRequest{ID: protocol.OperationID(id), Kind: protocol.OperationSeal, Volume: &id})
 	}
 }
 
