@@ -5,6 +5,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mipic/haystore/internal/cli"
+	"github.com/mipic/haystore/internal/lab/compare"
 	"github.com/mipic/haystore/internal/lab/linkbench"
 	"github.com/mipic/haystore/internal/lab/scale"
 )
@@ -13,6 +14,6 @@ func main() { cli.RunRootCommand(newRootCommand()) }
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "haystore-lab", Short: "Test and measure haystore", SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(newHistoryCommand(), newScreensCommand(), linkbench.NewCommand(), scale.NewCommand())
+	root.AddCommand(newHistoryCommand(), newScreensCommand(), compare.NewCommand(), linkbench.NewCommand(), scale.NewCommand())
 	return root
 }

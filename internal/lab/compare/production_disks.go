@@ -1,4 +1,4 @@
-package main
+package compare
 
 import (
 	"bufio"
@@ -51,7 +51,7 @@ func startDiskArray(d *deployment, nodeCount, disksPerNode int, flashSize units.
 		return nil, err
 	}
 	// The emulator stands in for hardware, so it should not wait for a core.
-	a.emulator = exec.Command("nice", "-n", "-15", executable, "disks", string(a.Directory), "--hard", strings.Join(a.listHardDisks(), ","),
+	a.emulator = exec.Command("nice", "-n", "-15", executable, "compare", "disks", string(a.Directory), "--hard", strings.Join(a.listHardDisks(), ","),
 		"--flash", strings.Join(a.flashNames, ","), "--flash-size", flashSize.String())
 	a.emulator.Stderr, a.emulator.SysProcAttr = d.log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM, Setpgid: true}
 	output, err := a.emulator.StdoutPipe()

@@ -1,7 +1,7 @@
-// Command haystore-compare runs haystore, an older build and tuned SeaweedFS alternately under the same verified load,
+// Package compare runs haystore, an older build and tuned SeaweedFS alternately under the same verified load,
 // and prints medians and ranges as a Markdown table. Its production subcommand measures them on emulated hard disks.
 // By itself it measures CPU cost with data in memory, with nginx and fio as limits.
-package main
+package compare
 
 import (
 	"cmp"
@@ -11,8 +11,6 @@ import (
 	"iter"
 	"os"
 	"os/exec"
-	"os/signal"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -47,25 +45,14 @@ type options struct {
 	target  bench.Target
 }
 
-func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := newCommand().ExecuteContext(ctx)
-	stop()
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "haystore-compare:", err)
-		os.Exit(1)
-	}
-}
-
-func newCommand() *cobra.Command {
+// NewCommand returns the compare command of haystore-lab.
+func NewCommand() *cobra.Command {
 	o := options{readSetSize: 256 * units.MiB}
 	command := &cobra.Command{
-		Use:   "haystore-compare",
+		Use:   "compare",
 		Short: "Compare haystore's CPU cost with SeaweedFS, nginx and fio",
 		Args:  cobra.NoArgs,
 		RunE:  o.runComparison,
-
-		SilenceUsage: true, SilenceErrors: true,
 	}
 	command.AddCommand(newProductionCommand(&o), newDisksCommand(), newLoadCommand())
 	flags := command.PersistentFlags()
