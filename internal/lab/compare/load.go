@@ -45,6 +45,7 @@ func newLoadCommand() *cobra.Command {
 	flags.IntVar(&o.config.Concurrency, "concurrency", 16, "clients in the preload")
 	flags.Uint64Var(&o.config.Seed, "seed", 1, "seed of sizes, arrivals and operations")
 	flags.DurationVar(&o.config.Duration, "duration", 20*time.Second, "measured time of each step")
+	flags.DurationVar(&o.config.Warmup, "warmup", o.config.Warmup, "unmeasured time before each step")
 	flags.Int64Var(&o.startUnixTime, "start-at", 0, "Unix `time` of the first step, the same on all client machines")
 	flags.StringVar(&o.outputPrefix, "output", "load", "each step's result goes to `PREFIX`-RATE.json, for \"haystore bench merge\"")
 	_ = command.MarkFlagRequired("start-at") // the flag exists
