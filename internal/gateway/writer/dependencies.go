@@ -20,7 +20,7 @@ type LinkMonitor interface {
 // Transport is the part of sitelink.Sender that the writer uses.
 type Transport interface {
 	EstimateQueueDelay(class sitelink.Class) time.Duration
-	GetRelayName(index int) string
+	PrepareRelay(index int) string
 	GetProgressTime(class sitelink.Class) time.Time
 }
 

@@ -120,7 +120,7 @@ func (f *fixture) GetOutage() (err error) {
 	return err
 }
 
-func (f *fixture) GetRelayName(index int) string                   { return fmt.Sprint("relay", index) }
+func (f *fixture) PrepareRelay(index int) string                   { return fmt.Sprint("relay", index) }
 func (f *fixture) CheckLink() error                                { return f.GetOutage() }
 func (f *fixture) EstimateQueueDelay(sitelink.Class) time.Duration { return 0 }
 

@@ -119,9 +119,9 @@ func (m *maintainer) planAllocation(now time.Time) (request protocol.AllocateVol
 	self := m.options.Node
 	request = protocol.AllocateVolumeRequest{WriterNode: self.Name, WriterProcess: self.Process, ForImages: m.volumePool == m.images, Spare: len(volumes) > 0 && !volumes[0].isSpare}
 	request.ExpiresUnix = m.expiresUnix
-	if !request.Spare && m.class == sitelink.Bulk {
+	if relay := m.options.Transport.PrepareRelay(int(m.class)); !request.Spare && m.class == sitelink.Bulk {
 		// A relay that holds a replica saves one transfer of each clip. Images are placed to balance the disks' syncs.
-		request.RemoteNode = m.options.Transport.GetRelayName(int(m.class))
+		request.RemoteNode = relay
 	}
 	// Avoid is ordered by importance. Noise can impair every store of a small site, so those come last.
 	avoided := slices.Concat(lateStores, m.failedStores)

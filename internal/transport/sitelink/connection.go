@@ -165,6 +165,7 @@ func (c *connection) completeFrame(reply byte) (advanced *Stream, deliveredCount
 		s.window.limitBurst(now.Sub(frame.sentAt), s.countInFlightBytesLocked())
 	}
 	s.window.recordReply(frame.sentAt, now, frame.byteCount, lossCount)
+	s.requestProbeLocked(now.Sub(frame.sentAt), now)
 	if m := frame.message; m != nil {
 		session.inFlightBytes[m.stream.options.Class] -= frame.byteCount
 		if m.isPending() {

@@ -44,6 +44,8 @@ type fakeLink struct {
 	maxQueueDelay        time.Duration
 	idleAt               time.Time
 	sentBytes, dropCount int
+	// callCount counts probes and dials.
+	callCount int
 }
 
 type fakeRelay struct {
@@ -91,6 +93,7 @@ func (l *fakeLink) killRelay(relay *fakeRelay) {
 func (l *fakeLink) CountSessions(ctx context.Context, endpoint cluster.Endpoint) (int, error) {
 	relay := l.findRelay(endpoint)
 	l.mutex.Lock()
+	l.callCount++
 	delay, isDead := l.roundTrip+relay.extraDelay, relay.isDead
 	l.mutex.Unlock()
 	select {
@@ -252,13 +255,19 @@ func (l *fakeLink) listPeers() (peers []cluster.Node) {
 	return peers
 }
 
-// startSender returns after the sender has had time to connect.
+// startSender returns a sender with one unused stream, after it has had time to connect.
 func (l *fakeLink) startSender(listPeers func() []cluster.Node) *Sender {
+	s := l.startIdleSender(listPeers)
+	openTestStream(s, Interactive)
+	time.Sleep(time.Second)
+	return s
+}
+
+func (l *fakeLink) startIdleSender(listPeers func() []cluster.Node) *Sender {
 	s := NewSender(Options{Network: l, ListPeers: listPeers, OnRoundTrip: func(time.Time) {}, Logger: slog.New(slog.DiscardHandler)})
 	var running sync.WaitGroup
 	running.Go(func() { s.Run(l.t.Context()) })
 	l.t.Cleanup(running.Wait)
-	time.Sleep(time.Second)
 	return s
 }
 

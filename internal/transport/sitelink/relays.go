@@ -13,10 +13,11 @@ import (
 )
 
 const (
-	// probeInterval is the mean time between two comparisons of the relays with other peers, while messages are sent.
+	// probeInterval is the mean time between two comparisons of the relays with other peers, while a relay is missing
+	// or suspect.
 	probeInterval = time.Second
-	// idleProbeInterval spreads the sessions of idle gateways, which all find the same few peers while a site starts.
-	idleProbeInterval = 20 * time.Second
+	// balanceInterval is that time otherwise, while messages are sent.
+	balanceInterval = 20 * time.Second
 	// maxLostProbes in a row replace a relay. Fewer may be due to lost packets or a burst of load.
 	maxLostProbes = 5
 )
@@ -32,15 +33,89 @@ type candidate struct {
 
 // isBetterThan demands a clear difference, so that senders do not chase each other from relay to relay.
 func (c candidate) isBetterThan(other candidate) bool {
-	isSlower := func(a, b candidate) bool { return a.latency-b.latency > b.latency+minSilence }
-	return isSlower(other, c) || !isSlower(c, other) && c.sessionCount+1 < other.sessionCount
+	return isMuchSlower(other.latency, c.latency) || !isMuchSlower(c.latency, other.latency) && c.sessionCount+1 < other.sessionCount
 }
 
-// Run keeps sessions to two relays until ctx ends.
+func isMuchSlower(latency, reference time.Duration) bool {
+	return latency-reference > reference+minSilence
+}
+
+// Run keeps sessions to two relays while the sender has streams, until ctx ends. An idle sender has no connection and no timer.
 func (s *Sender) Run(ctx context.Context) {
 	defer s.running.Wait()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case relays := <-s.activations:
+			s.dialFirstRelays(ctx, relays)
+			s.maintainRelays(ctx)
+		}
+	}
+}
+
+// PrepareRelay returns the name of the relay with that index, or "". An idle sender starts to dial both relays, so that
+// their handshakes overlap with whatever precedes OpenStream.
+func (s *Sender) PrepareRelay(index int) string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.activateLocked()
+	return s.relayNames[index]
+}
+
+// activateLocked chooses the first relays without probes, which would take three more round trips.
+func (s *Sender) activateLocked() {
+	if s.neededAt.IsZero() {
+		peers := s.listShuffledPeers()
+		peers = peers[:min(len(peers), len(s.sessions))]
+		for index, peer := range peers {
+			s.relayNames[index] = peer.Name
+		}
+		s.activations <- peers
+	}
+	s.neededAt = time.Now()
+}
+
+// deactivateIfIdle closes the sessions once the sender has had no stream for sessionTimeout.
+func (s *Sender) deactivateIfIdle() (isIdle bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.streams) > 0 || time.Since(s.neededAt) < sessionTimeout {
+		return false
+	}
+	for _, session := range s.sessions {
+		if session != nil {
+			s.closeSessionLocked(session, nil)
+		}
+	}
+	s.neededAt = time.Time{}
+	return true
+}
+
+func (s *Sender) listShuffledPeers() []cluster.Node {
+	peers := slices.Clone(s.options.ListPeers())
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	return peers
+}
+
+// dialFirstRelays leaves a dial that takes long in the background, so that a probe can find another peer.
+func (s *Sender) dialFirstRelays(ctx context.Context, relays []cluster.Node) {
+	var dials sync.WaitGroup
+	for index, relay := range relays {
+		dials.Go(func() { s.replaceRelay(ctx, index, relay) })
+	}
+	finished := wakeup.NewSignal()
+	s.running.Go(func() {
+		dials.Wait()
+		finished.Notify()
+	})
+	finished.Wait(ctx, probeInterval/2)
+}
+
+// maintainRelays returns when the sender is idle.
+func (s *Sender) maintainRelays(ctx context.Context) {
 	var lostCounts [2]int
-	for ctx.Err() == nil {
+	for s.waitForNextProbe(ctx, lostCounts != [2]int{}) && !s.deactivateIfIdle() {
 		relays, peers := s.probePeers(ctx)
 		var dials sync.WaitGroup
 		for index, relay := range relays {
@@ -54,7 +129,14 @@ func (s *Sender) Run(ctx context.Context) {
 			}
 		}
 		dials.Wait()
-		s.waitForNextProbe(ctx)
+	}
+}
+
+// requestProbeLocked takes the round trip of each frame. A probe follows a slow one, and otherwise balanceInterval.
+func (s *Sender) requestProbeLocked(roundTrip time.Duration, now time.Time) {
+	if isMuchSlower(roundTrip, s.window.base.value) || now.Sub(s.probeRequestedAt) > balanceInterval {
+		s.probeRequestedAt = now
+		s.needsRelayCheck.Notify()
 	}
 }
 
@@ -71,16 +153,20 @@ func (s *Sender) getSessions() [2]*session {
 	return s.sessions
 }
 
-func (s *Sender) waitForNextProbe(ctx context.Context) {
-	sessions := s.getSessions()
+// waitForNextProbe returns false if ctx has ended.
+func (s *Sender) waitForNextProbe(ctx context.Context, isRelaySuspect bool) bool {
+	s.mutex.Lock()
+	sessions, hasStreams := s.sessions, len(s.streams) > 0
+	s.mutex.Unlock()
 	if sessions == [2]*session{} {
 		wakeup.Sleep(ctx, probeInterval/10)
-		return
+		return ctx.Err() == nil
 	}
 	wakeup.Sleep(ctx, probeInterval/2+rand.N(probeInterval))
-	if !slices.Contains(sessions[:], nil) {
-		s.needsRelayCheck.Wait(ctx, idleProbeInterval)
+	if hasStreams && !isRelaySuspect && !slices.Contains(sessions[:], nil) {
+		s.needsRelayCheck.WaitIndefinitely(ctx)
 	}
+	return ctx.Err() == nil
 }
 
 // probePeers returns the current relays, and the other peers that have answered, those with the fewest sessions first.
@@ -92,10 +178,10 @@ func (s *Sender) probePeers(ctx context.Context) (relays [2]*candidate, peers []
 			all = append(all, relays[index])
 		}
 	}
-	relayCount, sample := len(all), s.options.ListPeers()
-	for _, index := range rand.Perm(len(sample)) {
-		if !slices.ContainsFunc(all, func(c *candidate) bool { return c.node.Endpoint == sample[index].Endpoint }) {
-			all = append(all, &candidate{node: sample[index]})
+	relayCount := len(all)
+	for _, peer := range s.listShuffledPeers() {
+		if !slices.ContainsFunc(all, func(c *candidate) bool { return c.node.Endpoint == peer.Endpoint }) {
+			all = append(all, &candidate{node: peer})
 		}
 	}
 	s.queryCandidates(ctx, all)
@@ -130,23 +216,27 @@ func (s *Sender) queryCandidates(ctx context.Context, candidates []*candidate) {
 
 // replaceRelay keeps the previous session until the new one has its connections.
 func (s *Sender) replaceRelay(ctx context.Context, index int, relay cluster.Node) {
+	previous := s.getSessions()[index]
 	dialed, isGrown, err := s.dialSession(ctx, relay)
 	if err != nil {
 		s.options.Logger.Debug("cannot reach a relay", "relay", relay.Name, "error", err)
 		return
 	}
-	if s.getSessions()[index] != nil {
+	if previous != nil {
 		<-isGrown
 	}
-	s.options.Logger.Info("connected to a relay", "relay", relay.Name)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if dialed.isClosed {
+	current, other := s.sessions[index], s.sessions[1-index]
+	isSuperseded := current != nil && current != previous || other != nil && other.relay.Endpoint == relay.Endpoint
+	if dialed.isClosed || isSuperseded || s.neededAt.IsZero() {
+		s.closeSessionLocked(dialed, nil)
 		return
 	}
-	if previous := s.sessions[index]; previous != nil {
-		s.closeSessionLocked(previous, nil)
+	s.options.Logger.Info("connected to a relay", "relay", relay.Name)
+	if current != nil {
+		s.closeSessionLocked(current, nil)
 	}
-	s.sessions[index] = dialed
+	s.sessions[index], s.relayNames[index] = dialed, relay.Name
 	s.routeStreamsLocked(time.Now())
 }

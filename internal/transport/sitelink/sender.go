@@ -37,17 +37,24 @@ type Options struct {
 	Registerer  prometheus.Registerer
 }
 
-// Sender is a gateway's end of the link. It has relays while Run runs.
+// Sender is a gateway's end of the link. It has relays while Run runs and it has streams.
 type Sender struct {
 	options         Options
 	metrics         *metrics
 	needsRelayCheck wakeup.Signal
-	running         sync.WaitGroup
+	// activations has the first relays of a sender that was idle, until Run takes them.
+	activations chan []cluster.Node
+	running     sync.WaitGroup
 
 	// mutex guards the rest, and all streams, sessions, connections and messages. It is never held during I/O or a callback.
 	mutex sync.Mutex
 	// sessions is indexed by StreamOptions.RelayIndex, and has nil for a missing relay.
-	sessions               [2]*session
+	sessions [2]*session
+	// relayNames parallels sessions, but already has the first relays while they are dialled.
+	relayNames [2]string
+	// neededAt is when a stream was last prepared, opened or closed. It is zero while the sender is idle.
+	neededAt               time.Time
+	probeRequestedAt       time.Time
 	streams                []*Stream
 	window                 congestionWindow
 	lastSentAt, pacedUntil time.Time
@@ -64,7 +71,7 @@ type Sender struct {
 
 // NewSender returns a sender without relays.
 func NewSender(options Options) *Sender {
-	s := &Sender{options: options, needsRelayCheck: wakeup.NewSignal(), window: newCongestionWindow()}
+	s := &Sender{options: options, needsRelayCheck: wakeup.NewSignal(), activations: make(chan []cluster.Node, 1), window: newCongestionWindow()}
 	s.metrics = newMetrics(s)
 	return s
 }
@@ -81,14 +88,6 @@ func (s *Sender) EstimateQueueDelay(class Class) time.Duration {
 		}
 	}
 	return time.Duration(float64(s.window.smoothedRoundTrip) * float64(queuedBytes) / float64(max(inFlightBytes, maxPieceBytes)))
-}
-
-// GetRelayName returns the node that is the relay with that index, or "".
-func (s *Sender) GetRelayName(index int) string {
-	if session := s.getSessions()[index]; session != nil {
-		return session.relay.Name
-	}
-	return ""
 }
 
 // GetProgressTime returns when a relay last accepted bytes of class.

@@ -2,6 +2,7 @@ package sitelink
 
 import (
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -146,15 +147,63 @@ func TestSessionsSpreadOverTheRelays(t *testing.T) {
 		l.packetSize = 60_000
 		var startedCount atomic.Int32
 		startedCount.Store(2)
+		var streams []*testStream
 		for range count {
-			l.startSender(func() []cluster.Node { return l.listPeers()[:startedCount.Load()] })
+			s := l.startSender(func() []cluster.Node { return l.listPeers()[:startedCount.Load()] })
+			streams = append(streams, openTestStream(s, Interactive))
 		}
 		require.Equal(t, count, l.relays[0].CountSessions())
 		startedCount.Store(count)
-		time.Sleep(5 * time.Minute)
+		for _, stream := range slices.Repeat(streams, 25) {
+			stream.sendMessages(1, 1000, time.Second)
+		}
 		for _, relay := range l.relays {
 			require.LessOrEqual(t, relay.CountSessions(), 3)
 		}
+	})
+}
+
+func TestIdleSenderMakesNoCallAndKeepsNoConnection(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		l := newFakeLink(t, 4)
+		s := l.startIdleSender(l.listPeers)
+		requireQuietHour := func(expectedSessionCount int) {
+			time.Sleep(time.Minute)
+			l.runLocked(func() { l.callCount = 0 })
+			time.Sleep(time.Hour)
+			l.runLocked(func() { require.Zero(t, l.callCount) })
+			sessionCount := 0
+			for _, relay := range l.relays {
+				sessionCount += relay.CountSessions()
+			}
+			require.Equal(t, expectedSessionCount, sessionCount)
+		}
+		for range 2 {
+			requireQuietHour(0)
+			relayName := s.PrepareRelay(0)
+			images := openTestStream(s, Interactive)
+			images.sendMessages(1, 1000, time.Second)
+			require.Equal(t, 2*testRoundTrip, images.getLatency(0, 1), "one dial and one transfer")
+			require.Equal(t, relayName, l.getFirstRelay(s).node.Name)
+			requireQuietHour(2)
+			images.Close()
+		}
+	})
+}
+
+func TestStalledFirstRelaysAreReplaced(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		l := newFakeLink(t, 4)
+		l.relays[0].extraDelay, l.relays[1].extraDelay = 4*time.Second, time.Hour
+		var peerCount atomic.Int32
+		peerCount.Store(2)
+		images := openTestStream(l.startIdleSender(func() []cluster.Node { return l.listPeers()[:peerCount.Load()] }), Interactive)
+		peerCount.Store(4)
+		images.sendMessages(1, 1000, time.Minute)
+		require.Less(t, images.getLatency(0, 1), 2*probeInterval)
+		require.Zero(t, l.relays[0].CountSessions(), "a late dial replaces no relay")
 	})
 }
 

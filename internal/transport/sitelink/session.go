@@ -143,7 +143,7 @@ func (s *Sender) closeSessionLocked(closed *session, cause error) {
 	closed.isClosed = true
 	closed.cancel()
 	if index := slices.Index(s.sessions[:], closed); index >= 0 {
-		s.sessions[index] = nil
+		s.sessions[index], s.relayNames[index] = nil, ""
 		s.needsRelayCheck.Notify()
 	}
 }

@@ -83,6 +83,7 @@ func (s *Sender) OpenStream(options StreamOptions) *Stream {
 	stream := &Stream{sender: s, options: options}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.activateLocked()
 	s.streams = append(s.streams, stream)
 	s.routeStreamsLocked(time.Now())
 	return stream
@@ -101,7 +102,6 @@ func (t *Stream) Send(data buffer.Ref) {
 	t.routeLocked(now)
 	t.unconfirmed = append(t.unconfirmed, t.queueMessageLocked(data, now))
 	s.dispatchLocked(now)
-	s.needsRelayCheck.Notify()
 }
 
 // Close discards the unconfirmed messages, and finishes the stream at its relay. It may be repeated.
@@ -109,6 +109,11 @@ func (t *Stream) Close() {
 	s := t.sender
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if t.isClosed {
+		return
+	}
+	s.neededAt = time.Now()
+	s.needsRelayCheck.Notify()
 	t.confirmLocked(t.confirmedCount + len(t.unconfirmed))
 	t.leaveSessionLocked(frameFinish, time.Now())
 	t.isClosed = true
