@@ -25,14 +25,14 @@ type siteContent struct {
 	prefix contentPrefix
 }
 
-func (f copyFile) getPath() string {
+func (f shardFile) getPath() string {
 	return filepath.Join(f.directory, f.name.String()+volume.DataSuffix)
 }
 
 // indexContents scans the data files as docs/formats.md describes them, so it also finds needles that no index has.
-func indexContents(shards map[siteVolume][]copyFile) (map[siteContent][]copyFile, error) {
+func indexContents(shards map[siteVolume][]shardFile) (map[siteContent][]shardFile, error) {
 	const recordAlignment, needleHeaderSize = 512, 48
-	index := map[siteContent][]copyFile{}
+	index := map[siteContent][]shardFile{}
 	for key, files := range shards {
 		for _, file := range files {
 			data, err := os.ReadFile(file.getPath())
@@ -71,9 +71,9 @@ func (c *Cluster) checkContents() error {
 		}
 		for _, site := range c.Sites {
 			files, isLive := index[siteContent{site.Name, prefix}], position < len(live)
-			isRedundant := slices.ContainsFunc(files, func(file copyFile) bool {
+			isRedundant := slices.ContainsFunc(files, func(file shardFile) bool {
 				return len(shards[siteVolume{site.Name, file.name.Volume}]) == cluster.StripeFragments ||
-					slices.ContainsFunc(files, func(other copyFile) bool { return other.name.Volume == file.name.Volume && other.node != file.node })
+					slices.ContainsFunc(files, func(other shardFile) bool { return other.name.Volume == file.name.Volume && other.node != file.node })
 			})
 			if isLive && !isRedundant {
 				failures = append(failures, fmt.Errorf("site %s has the live object %s only in %v", site.Name, upload.ID, files))

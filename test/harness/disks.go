@@ -20,8 +20,8 @@ import (
 	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
-// copyFile is a shard's data file on a node's disk.
-type copyFile struct {
+// shardFile is a shard's data file on a node's disk.
+type shardFile struct {
 	node, directory string
 	name            volume.Name
 }
@@ -44,8 +44,8 @@ func ListFiles(process clusterfile.Process) (paths []string, err error) {
 }
 
 // listShards also returns the files that belong to no finished shard.
-func (c *Cluster) listShards() (shards map[siteVolume][]copyFile, partialFiles []string, err error) {
-	shards = map[siteVolume][]copyFile{}
+func (c *Cluster) listShards() (shards map[siteVolume][]shardFile, partialFiles []string, err error) {
+	shards = map[siteVolume][]shardFile{}
 	for _, site := range c.Sites {
 		for _, node := range site.Nodes {
 			paths, err := ListFiles(node)
@@ -59,7 +59,7 @@ func (c *Cluster) listShards() (shards map[siteVolume][]copyFile, partialFiles [
 				}
 				if suffix == volume.DataSuffix {
 					key := siteVolume{site.Name, name.Volume}
-					shards[key] = append(shards[key], copyFile{node.Name, filepath.Dir(path), name})
+					shards[key] = append(shards[key], shardFile{node.Name, filepath.Dir(path), name})
 				} else if _, err := os.Stat(strings.TrimSuffix(path, suffix) + volume.DataSuffix); err != nil || suffix != volume.IndexSuffix {
 					partialFiles = append(partialFiles, path)
 				}
@@ -67,6 +67,23 @@ func (c *Cluster) listShards() (shards map[siteVolume][]copyFile, partialFiles [
 		}
 	}
 	return shards, partialFiles, nil
+}
+
+// FindHolder returns a node of site that has a shard of an upload's volume. Placement follows load and latency, so a
+// test cannot assume that a given node has any.
+func (c *Cluster) FindHolder(site cluster.Site, upload history.Event) (holder clusterfile.Process) {
+	c.T.Helper()
+	WaitUntil(c.T, "a node holds "+upload.ID, func() error {
+		shards, _, err := c.listShards()
+		files := shards[siteVolume{c.Sites[site].Name, c.parseID(upload).Needle.Volume}]
+		for _, holder = range c.Sites[site].Nodes {
+			if slices.ContainsFunc(files, func(file shardFile) bool { return file.node == holder.Name }) {
+				return nil
+			}
+		}
+		return errors.Join(errors.New("no node has a file of its volume"), err)
+	})
+	return holder
 }
 
 // WaitUntilRedundant reads the stores' files directly until each site holds every live object in two
@@ -127,7 +144,7 @@ func (c *Cluster) checkRedundancy(verified map[string]bool) (stripeCount int, er
 }
 
 // verifyShards checks one site's shards of a volume.
-func verifyShards(ctx context.Context, files []copyFile, liveNeedles []cluster.Sequence) error {
+func verifyShards(ctx context.Context, files []shardFile, liveNeedles []cluster.Sequence) error {
 	var infos []cluster.ShardInfo
 	var nodes []string
 	for _, file := range files {
@@ -158,7 +175,7 @@ func verifyShards(ctx context.Context, files []copyFile, liveNeedles []cluster.S
 }
 
 // verifyShard checks that a shard holds, intact, each of the live needles that its form requires.
-func verifyShard(ctx context.Context, file copyFile, liveNeedles []cluster.Sequence) (cluster.ShardInfo, error) {
+func verifyShard(ctx context.Context, file shardFile, liveNeedles []cluster.Sequence) (cluster.ShardInfo, error) {
 	opened, err := volume.NewDisk(vfs.OS{}, file.directory, volume.Options{ReadOnly: true}).Open(file.name)
 	if err != nil {
 		return cluster.ShardInfo{}, err

@@ -36,18 +36,18 @@ func TestDiskChecksFindEachKindOfDamage(t *testing.T) {
 		prefix, _ := io.ReadAll(upload.Content.NewReader(0, 16))
 		return prefix
 	}
-	findFiles := func(upload history.Event) []copyFile {
+	findFiles := func(upload history.Event) []shardFile {
 		return index[siteContent{"a", contentPrefix(readPrefix(upload))}]
 	}
 	replicas, fragments := shards[siteVolume{"a", c.parseID(replicated).Needle.Volume}], shards[siteVolume{"a", c.parseID(converted).Needle.Volume}]
-	parity := fragments[slices.IndexFunc(fragments, func(file copyFile) bool {
+	parity := fragments[slices.IndexFunc(fragments, func(file shardFile) bool {
 		info, err := verifyShard(t.Context(), file, nil)
 		return err == nil && info.Fragment == 4
 	})]
-	otherNode := fragments[slices.IndexFunc(fragments, func(file copyFile) bool { return file.node != replicas[0].node && file.node != replicas[1].node })]
+	otherNode := fragments[slices.IndexFunc(fragments, func(file shardFile) bool { return file.node != replicas[0].node && file.node != replicas[1].node })]
 
 	// Each kind of damage is reverted at the end of its subtest.
-	transferFiles := func(t *testing.T, transfer func(source, destination string) error, directory string, files ...copyFile) {
+	transferFiles := func(t *testing.T, transfer func(source, destination string) error, directory string, files ...shardFile) {
 		for _, file := range files {
 			for _, source := range ListMatches(t, file.directory, file.name.String()+".*") {
 				destination := filepath.Join(directory, filepath.Base(source))
@@ -56,17 +56,17 @@ func TestDiskChecksFindEachKindOfDamage(t *testing.T) {
 			}
 		}
 	}
-	remove := func(files ...copyFile) func(*testing.T) {
+	remove := func(files ...shardFile) func(*testing.T) {
 		return func(t *testing.T) { transferFiles(t, os.Rename, t.TempDir(), files...) }
 	}
-	modify := func(file copyFile, change func([]byte) []byte) func(*testing.T) {
+	modify := func(file shardFile, change func([]byte) []byte) func(*testing.T) {
 		return func(t *testing.T) {
 			data := ReadFileContent(t, file.getPath())
 			require.NoError(t, os.WriteFile(file.getPath(), change(slices.Clone(data)), 0o600))
 			t.Cleanup(func() { require.NoError(t, os.WriteFile(file.getPath(), data, 0o600)) })
 		}
 	}
-	corrupt := func(file copyFile, upload history.Event) func(*testing.T) {
+	corrupt := func(file shardFile, upload history.Event) func(*testing.T) {
 		return modify(file, func(data []byte) []byte { data[bytes.Index(data, readPrefix(upload))+200_000] ^= 1; return data })
 	}
 	checkRedundancy := func() error { _, err := c.checkRedundancy(map[string]bool{}); return err }

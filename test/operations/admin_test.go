@@ -3,7 +3,6 @@ package operations
 import (
 	"encoding/json"
 	"fmt"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -15,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/api/admin"
-	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/lab/history"
 	"github.com/mipic/haystore/test/harness"
@@ -117,13 +115,7 @@ func TestStatusExplainsFailures(t *testing.T) {
 	shell := c.GetShell()
 	c.PopulateCluster(6)
 	shell.WaitUntilHealthy()
-	// A gateway that finds its own store slow avoids it, so a given node may hold no object.
-	live, _ := history.SplitUploads(c.GetEvents())
-	volumeID, _, _ := strings.Cut(live[0].ID, "-")
-	holderIndex := slices.IndexFunc(c.Sites[0].Nodes, func(node clusterfile.Process) bool {
-		paths, _ := filepath.Glob(filepath.Join(node.DataDirectory, "disk/volumes", volumeID+"-*.vol")) // the pattern is valid
-		return len(paths) > 0
-	})
+	holderIndex := slices.Index(c.Sites[0].Nodes, c.FindHolder(cluster.SiteA, c.UploadObject(c.Sites[0].Nodes[0].URL, 1000)))
 	nodes := slices.Concat(c.Sites[0].Nodes[holderIndex:], c.Sites[0].Nodes[:holderIndex])
 	paused := nodes[0]
 	shell.RequireRefusal("needs an admin token", "status", "--token", c.GetDescription().Token)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/engine/volume"
 	"github.com/mipic/haystore/test/harness"
@@ -63,7 +64,7 @@ func TestVolumesStayOnFlashUntilADiskIsLost(t *testing.T) {
 	_, hardCount := countShards(c)
 	require.Zero(t, hardCount)
 
-	node := c.Sites[0].Nodes[0]
+	node := c.FindHolder(cluster.SiteA, c.UploadObject(c.Sites[0].Nodes[0].URL, 1000))
 	c.KillProcesses(node)
 	require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "flash")))
 	c.StartProcesses(node)

@@ -109,7 +109,7 @@ func TestRunbookAddAndRemoveNodes(t *testing.T) {
 
 func TestRunbookReplaceDisk(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{})
-	shell, node := c.GetShell(), c.Sites[1].Nodes[0]
+	shell, node := c.GetShell(), c.FindHolder(cluster.SiteB, c.UploadObject(c.Sites[1].Nodes[0].URL, 1000))
 	c.PopulateCluster(12)
 	shell.RunCommand("admin", "safe-to-restart", node.Name, "--wait")
 	c.StopProcess(node.Name, syscall.SIGTERM)

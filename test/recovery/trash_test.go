@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/lab/history"
 	"github.com/mipic/haystore/test/harness"
 )
@@ -20,8 +21,9 @@ func TestDeletedBytesOutlastRepairAndConversionUntilAnAdminCompacts(t *testing.T
 	deleted := c.UploadObject(writer.URL, 20_000)
 	c.DeleteObject(writer.URL, deleted)
 	shell.RunCommand("admin", "seal", "--all", "--wait")
-	c.DestroyProcesses(writer)
-	c.StartProcesses(writer)
+	holder := c.FindHolder(cluster.SiteA, deleted)
+	c.DestroyProcesses(holder)
+	c.StartProcesses(holder)
 	shell.RunCommand("admin", "audit", "--wait")
 	require.GreaterOrEqual(t, len(locateContent(t, deleted, c.Sites[0].Nodes...)), 2)
 	shell.ConvertAll()

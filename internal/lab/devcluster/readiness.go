@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mipic/haystore/internal/api/admin"
 	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 )
@@ -21,7 +22,7 @@ const (
 	startTimeout     = 5 * time.Minute
 	probeTimeout     = 5 * time.Second
 	pollInterval     = 25 * time.Millisecond
-	maxResponseBytes = 1 << 20
+	maxResponseBytes = 64 << 20
 )
 
 var errProcessExited = errors.New("process exited")
@@ -111,6 +112,11 @@ func (c *Cluster) waitUntilWritable(ctx context.Context, names []string) error {
 		}
 		gateways[site] = description.Nodes[index]
 	}
+	if c.isNew {
+		if err := retryProbe(ctx, func(ctx context.Context) error { return c.checkInventories(ctx, gateways[0].URL) }); err != nil {
+			return err
+		}
+	}
 	var greetings [2]Greeting
 	var exchanges errgroup.Group
 	for _, site := range Sites {
@@ -120,6 +126,31 @@ func (c *Cluster) waitUntilWritable(ctx context.Context, names []string) error {
 	err := exchanges.Wait()
 	c.Greeting = greetings[0]
 	return err
+}
+
+// checkInventories fails while a directory lacks a node, or the inventory of a healthy disk. The first volumes would
+// then all be placed on the disks that reported first.
+func (c *Cluster) checkInventories(ctx context.Context, nodeURL string) error {
+	var status admin.Status
+	reply, err := sendRequest(ctx, http.MethodGet, nodeURL+"/v1/admin/status", c.adminToken, "")
+	if err == nil {
+		err = json.Unmarshal(reply, &status)
+	}
+	if err != nil {
+		return err
+	}
+	for site, expected := range c.GetDescription().Sites {
+		nodes := status.Sites[site].Nodes
+		if len(nodes) < len(expected.Nodes) {
+			return fmt.Errorf("site %s has registered %d of %d nodes", expected.Name, len(nodes), len(expected.Nodes))
+		}
+		for _, node := range nodes {
+			if slices.ContainsFunc(node.Disks, func(disk admin.Disk) bool { return disk.IsHealthy() && !disk.Inventoried }) {
+				return fmt.Errorf("node %s has not reported every disk's inventory", node.Name)
+			}
+		}
+	}
+	return nil
 }
 
 // exchangeGreeting uploads the greeting, sets its ID and reads it back.
