@@ -9,12 +9,16 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
 	// stopTimeout is how long a process may take to shut down before it is killed.
 	stopTimeout  = 10 * time.Second
 	logTailLines = 5
+	// serverTimerSlack equals TimerSlackNSec in the generated systemd unit.
+	serverTimerSlack = 500 * time.Microsecond
 )
 
 // child is one run of a process.
@@ -27,8 +31,8 @@ type child struct {
 }
 
 // startChild starts command with its output appended to logPath. It calls onFailure if the process ends
-// without a call to stop.
-func startChild(command *exec.Cmd, logPath string, onFailure func(*child)) (*child, error) {
+// without a call to stop. A timerSlack of zero is the default.
+func startChild(command *exec.Cmd, logPath string, timerSlack time.Duration, onFailure func(*child)) (*child, error) {
 	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
@@ -43,7 +47,9 @@ func startChild(command *exec.Cmd, logPath string, onFailure func(*child)) (*chi
 		// The kernel sends Pdeathsig when the starting thread ends, so that thread must outlive the child.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
+		setTimerSlack(timerSlack) // the child inherits it
 		err := command.Start()
+		setTimerSlack(0)
 		started <- err
 		if err != nil {
 			return
@@ -55,6 +61,11 @@ func startChild(command *exec.Cmd, logPath string, onFailure func(*child)) (*chi
 		close(c.exited)
 	}()
 	return c, <-started
+}
+
+// setTimerSlack applies to the calling thread. A failure costs only CPU time.
+func setTimerSlack(slack time.Duration) {
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0)
 }
 
 func (c *child) hasExited() bool {

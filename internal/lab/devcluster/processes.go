@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 )
 
 const linkNiceness = -15
@@ -44,16 +45,17 @@ func (c *Cluster) StartProcess(name string) error {
 		return fmt.Errorf("%s is running", name)
 	}
 	arguments := []string{"dev", LinkCommand, "--dir", c.options.Directory, "--rtt", c.options.RoundTrip.String()}
+	var timerSlack time.Duration
 	if name != LinkName {
 		process, err := c.findProcess(name)
 		if err != nil {
 			return err
 		}
-		arguments = []string{string(process.Role), "--config", c.GetConfigPath(name)}
+		arguments, timerSlack = []string{string(process.Role), "--config", c.GetConfigPath(name)}, serverTimerSlack
 	}
 	command := exec.Command(c.options.Executable, arguments...)
 	command.Env = c.buildEnvironment(name)
-	started, err := startChild(command, c.GetLogPath(name), func(failed *child) {
+	started, err := startChild(command, c.GetLogPath(name), timerSlack, func(failed *child) {
 		if c.options.OnFailure != nil {
 			c.options.OnFailure(name, failed.describeExit(name))
 		}
