@@ -14,7 +14,7 @@ import (
 
 // The names of the methods carry the protocol's version.
 var (
-	deliverMethod  = protocol.NewDirectoryMethod[[]*envelope, protocol.Empty]("Consensus1.Deliver", protocol.AllowLocalDirectory|protocol.Frequent)
+	deliverMethod  = protocol.NewDirectoryMethod[[]*envelope, protocol.Empty]("Consensus1.Deliver", protocol.AllowLocalDirectory|protocol.OneWay)
 	snapshotMethod = protocol.NewDirectoryMethod[*envelope, protocol.Empty]("Consensus1.Snapshot", protocol.AllowLocalDirectory)
 )
 

@@ -11,11 +11,11 @@ import (
 // answer errcode.NotLeader. A directory that has not imported its peer's state answers errcode.Unavailable to every
 // call that grants, allocates or proves an absence.
 var (
-	Heartbeat       = NewDirectoryMethod[HeartbeatRequest, HeartbeatResponse]("Heartbeat", AllowLocalNode|LeaderOnly|Frequent)
+	Heartbeat       = NewDirectoryMethod[HeartbeatRequest, HeartbeatResponse]("Heartbeat", AllowLocalNode|LeaderOnly)
 	ReportShards    = NewDirectoryMethod[ReportShardsRequest, Empty]("ReportCopies", AllowLocalNode|LeaderOnly)
 	AllocateVolume  = NewDirectoryMethod[AllocateVolumeRequest, AllocateVolumeResponse]("AllocateVolume", AllowLocalNode|LeaderOnly)
 	SealVolume      = NewDirectoryMethod[SealVolumeRequest, Empty]("SealVolume", AllowLocalNode|LeaderOnly)
-	DeleteNeedles   = NewDirectoryMethod[DeleteNeedlesRequest, DeleteNeedlesResponse]("DeleteNeedles", AllowLocalNode|LeaderOnly|Frequent)
+	DeleteNeedles   = NewDirectoryMethod[DeleteNeedlesRequest, DeleteNeedlesResponse]("DeleteNeedles", AllowLocalNode|LeaderOnly)
 	FollowRoutes    = NewDirectoryMethod[FollowRoutesRequest, FollowRoutesResponse]("FollowRoutes", AllowLocalNode|LongPoll)
 	LookupNeedle    = NewDirectoryMethod[cluster.NeedleKey, LookupNeedleResponse]("LookupNeedle", AllowAll)
 	GetKeys         = NewDirectoryMethod[Empty, GetKeysResponse]("GetKeys", AllowAll)

@@ -27,10 +27,9 @@ const (
 	LongPoll
 	// Unpaced marks streams whose owner does its own pacing, and needs the kernel to send a whole window at once.
 	Unpaced
-	// Frequent marks control calls that use the peer's one pooled connection while it is idle, which takes a fraction of
-	// the CPU time and packets of HTTP/2. Their handlers must end without a cancellation. Only directories serve them,
-	// because a node's pooled connections may be plaintext.
-	Frequent
+	// OneWay marks control calls without a reply. Such a call returns once its request has been written, and the request may be
+	// lost. The server handles a caller's requests in order, and reads none of its other calls while the handler runs.
+	OneWay
 
 	AllowNodes       = AllowLocalNode | AllowRemoteNode
 	AllowDirectories = AllowLocalDirectory | AllowRemoteDirectory

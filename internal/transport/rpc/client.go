@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"sync/atomic"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/buffer"
+	"github.com/mipic/haystore/internal/sys/machine"
 	"github.com/mipic/haystore/internal/transport/identity"
 )
 
@@ -20,16 +22,16 @@ type Client struct {
 	peers   peerTable
 	// lifetime ends the dials and reads that have outlasted their calls.
 	lifetime    context.Context
-	endLifetime context.CancelFunc
+	endLifetime context.CancelCauseFunc
 
 	handshakeCount, pooledCallCount, multiplexedCallCount atomic.Int64
 }
 
 // NewClient returns a client, which one process shares among its roles.
 func NewClient(options Options) *Client {
-	client := &Client{options: options, peers: peerTable{peers: map[peerKey]*peer{}, maxIdleCount: getDescriptorLimit() / 4}}
+	client := &Client{options: options, peers: peerTable{peers: map[peerKey]*peer{}, maxIdleCount: machine.GetDescriptorLimit() / 4}}
 	client.LimitIdleMemory(defaultIdleMemory)
-	client.lifetime, client.endLifetime = context.WithCancel(context.Background())
+	client.lifetime, client.endLifetime = context.WithCancelCause(context.Background())
 	return client
 }
 
@@ -38,7 +40,7 @@ func (c *Client) GetIdentity() identity.Identity { return c.options.Credentials.
 
 // Close closes the connections, other than those from OpenStream, and refuses new calls.
 func (c *Client) Close() {
-	c.endLifetime()
+	c.endLifetime(net.ErrClosed)
 	c.peers.close()
 }
 
@@ -57,7 +59,7 @@ func CallPayload[Request, Response any](ctx context.Context, client *Client, end
 	if err == nil {
 		reply, err = client.exchangeFrames(ctx, peerKey{endpoint, method.Server}, method.Flags, call)
 	}
-	if err == nil {
+	if err == nil && method.Flags&protocol.OneWay == 0 {
 		response, err = decodeMessage[Response](reply.message)
 	}
 	if err != nil {
@@ -121,11 +123,9 @@ func (c *Client) exchangeFrames(ctx context.Context, key peerKey, flags protocol
 			if stream, isReused, err = c.acquirePooled(ctx, target); err != nil {
 				return frame{}, false, err
 			}
-		} else if flags&protocol.Frequent != 0 {
-			return c.callFrequent(ctx, target, request)
 		}
 		if stream == nil {
-			return c.callMultiplexed(ctx, target, request)
+			return c.callMultiplexed(ctx, target, flags, request)
 		}
 		reply, err = c.callPooled(ctx, target, stream, request)
 		return reply, isReused, err

@@ -3,7 +3,7 @@
 // Every connection starts with a mutual TLS handshake. A client has three kinds of connection to a peer:
 //
 //   - One multiplexed connection carries the control calls, and any call that finds no idle pooled one.
-//   - A pooled connection carries one BulkData or Frequent call at a time.
+//   - A pooled connection carries one BulkData call at a time.
 //   - A Stream from OpenStream belongs to its caller.
 //
 // Within a site, the last two carry BulkData in checksummed plaintext if Options.PlaintextSiteData is set.

@@ -56,28 +56,48 @@ func writeFrame(stream *Stream, f frame) error {
 	return stream.WriteBuffers(f.encodeHeader(), f.message, f.payload.Bytes)
 }
 
-func readFrame(reader io.Reader) (frame, error) {
+// frameBuffers receive the bytes that follow a frame's header.
+type frameBuffers struct {
+	code       errcode.Code
+	nameLength int
+	// body is for the name and the message.
+	body    []byte
+	payload buffer.Ref
+}
+
+// getFrame requires that the buffers have been filled.
+func (b frameBuffers) getFrame() frame {
+	return frame{code: b.code, name: string(b.body[:b.nameLength]), message: b.body[b.nameLength:], payload: b.payload}
+}
+
+func readFrameHeader(reader io.Reader) (frameBuffers, error) {
 	var header [frameHeaderSize]byte
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
-		return frame{}, err
+		return frameBuffers{}, err
 	}
 	nameLength, messageLength, payloadLength := parseFrameLengths(header[:])
 	if err := checkFrameSize(messageLength, payloadLength); err != nil {
+		return frameBuffers{}, err
+	}
+	buffers := frameBuffers{code: errcode.Code(header[0]), nameLength: nameLength, body: make([]byte, nameLength+messageLength)}
+	if payloadLength > 0 {
+		buffers.payload = buffer.Get(payloadLength)
+	}
+	return buffers, nil
+}
+
+func readFrame(reader io.Reader) (frame, error) {
+	buffers, err := readFrameHeader(reader)
+	if err != nil {
 		return frame{}, err
 	}
-	body := make([]byte, nameLength+messageLength)
-	if _, err := io.ReadFull(reader, body); err != nil {
-		return frame{}, fmt.Errorf("read message: %w", err)
-	}
-	result := frame{code: errcode.Code(header[0]), name: string(body[:nameLength]), message: body[nameLength:]}
-	if payloadLength > 0 {
-		result.payload = buffer.Get(payloadLength)
-		if _, err := io.ReadFull(reader, result.payload.Bytes); err != nil {
-			result.payload.Release()
-			return frame{}, fmt.Errorf("read payload: %w", err)
+	for _, piece := range [][]byte{buffers.body, buffers.payload.Bytes} {
+		if _, err := io.ReadFull(reader, piece); err != nil {
+			buffers.payload.Release()
+			return frame{}, fmt.Errorf("read frame: %w", err)
 		}
 	}
-	return result, nil
+	return buffers.getFrame(), nil
 }
 
 func checkFrameSize(messageLength, payloadLength int) error {

@@ -5,7 +5,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -45,6 +44,11 @@ type peer struct {
 	multiplexed *multiplexedConn
 }
 
+// hasMultiplexed reports whether the multiplexed connection is established or being dialled.
+func (p *peer) hasMultiplexed() bool {
+	return p.multiplexed != nil && p.multiplexed.lifetime.Err() == nil
+}
+
 type idleStream struct {
 	owner  *peer
 	stream *Stream
@@ -60,12 +64,6 @@ type peerTable struct {
 	maxIdleCount int
 	sweeper      *time.Timer // set while peers is not empty
 	isClosed     bool
-}
-
-func getDescriptorLimit() int {
-	var limit syscall.Rlimit
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // fails only for an unknown resource
-	return int(min(limit.Cur, 1<<17))
 }
 
 // LimitIdleMemory lowers the number of idle pooled connections to what fits into byteCount.
@@ -113,26 +111,7 @@ func (t *peerTable) takeIdle(target *peer) (stream *Stream, mustDial, hasMultipl
 	if now := time.Now(); target.pooledCount < maxPooledPerPeer && !now.Before(target.nextDialAt) {
 		target.pooledCount, target.nextDialAt, mustDial = target.pooledCount+1, now.Add(dialInterval), true
 	}
-	return nil, mustDial, target.multiplexed != nil
-}
-
-// takeNewestIdle is takeIdle without dialling.
-func (t *peerTable) takeNewestIdle(target *peer) *Stream {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if len(target.idle) == 0 {
-		return nil
-	}
-	return t.unlinkIdleLocked(target, len(target.idle)-1)
-}
-
-// reserveOnlyPooled reports whether the pool is empty, in which case the caller has to dial and call releasePooled.
-func (t *peerTable) reserveOnlyPooled(target *peer) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	isEmpty := target.pooledCount == 0
-	target.pooledCount = max(target.pooledCount, 1)
-	return isEmpty
+	return nil, mustDial, target.hasMultiplexed()
 }
 
 // removeIdle takes a connection out of the pool for good. It returns nil if none is idle.

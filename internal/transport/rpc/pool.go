@@ -4,16 +4,11 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"os"
 	"time"
 
-	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/sys/wakeup"
 )
-
-const maxFrequentDialDelay = 10 * time.Second
 
 // A pooled connection carries one BulkData call at a time, so that its payload is read straight into its buffer and
 // delays no other call.
@@ -47,28 +42,6 @@ func (c *Client) acquirePooled(ctx context.Context, target *peer) (stream *Strea
 	case <-ctx.Done():
 		return nil, false, ctx.Err()
 	}
-}
-
-// callFrequent dials the pooled connection only after a multiplexed call has succeeded, so an overloaded peer gets no
-// extra handshake.
-func (c *Client) callFrequent(ctx context.Context, target *peer, request frame) (reply frame, isReused bool, err error) {
-	if stream := c.peers.takeNewestIdle(target); stream != nil {
-		reply, err = c.callPooled(ctx, target, stream, request)
-		return reply, true, err
-	}
-	reply, isReused, err = c.callMultiplexed(ctx, target, request)
-	if err == nil && reply.code == errcode.OK && c.peers.reserveOnlyPooled(target) {
-		go func() {
-			// The delay spreads the handshakes of a whole site after an election or a restart.
-			wakeup.Sleep(c.lifetime, rand.N(maxFrequentDialDelay))
-			stream, err := c.dialStream(c.lifetime, target.peerKey, protocol.Frequent)
-			if err == nil {
-				stream.socket.SetUnacknowledgedTimeout(unacknowledgedTimeout)
-			}
-			c.peers.releasePooled(target, stream, err)
-		}()
-	}
-	return reply, isReused, err
 }
 
 func (c *Client) callPooled(ctx context.Context, target *peer, stream *Stream, request frame) (frame, error) {

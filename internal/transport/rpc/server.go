@@ -12,13 +12,15 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/buffer"
+	"github.com/mipic/haystore/internal/sys/machine"
 	"github.com/mipic/haystore/internal/sys/panics"
 	"github.com/mipic/haystore/internal/transport/identity"
 )
 
 const (
 	// replyTimeout bounds how long a stalled caller can hold a reply's memory.
-	replyTimeout = 30 * time.Second
+	replyTimeout           = 30 * time.Second
+	maxAcceptedConnections = 1 << 16
 )
 
 // Server dispatches calls to handlers, which must all be registered before Serve.
@@ -92,7 +94,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	defer connections.Wait()
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	// The other descriptors are left to files and to outgoing connections.
-	permits := make(chan struct{}, getDescriptorLimit()/2)
+	permits := make(chan struct{}, min(machine.GetDescriptorLimit()/2, maxAcceptedConnections))
 	for {
 		permits <- struct{}{}
 		socket, err := listener.Accept()

@@ -31,6 +31,9 @@ var expiredDeadline = time.Unix(1, 0)
 // smallReadSize holds a frame's header and a typical message. Longer reads bypass the buffer.
 const smallReadSize = 512
 
+// maxJoinedSize is the length up to which a copy costs less than another TLS record.
+const maxJoinedSize = 4 << 10
+
 func newPlainStream(conn *socket.Conn) *Stream {
 	records := &recordReader{source: bufio.NewReaderSize(conn, smallReadSize)}
 	return &Stream{socket: conn, reader: bufio.NewReaderSize(records, smallReadSize), interrupted: make(chan struct{})}
@@ -61,12 +64,26 @@ func (s *Stream) WriteBuffers(buffers ...[]byte) error {
 		return err
 	}
 	s.batcher.beginBatch()
-	var err error
-	for index := 0; index < len(buffers) && err == nil; index++ {
-		_, err = s.encrypted.Write(buffers[index])
-	}
+	err := s.encryptBuffers(buffers)
 	if flushErr := s.batcher.endBatch(); err == nil {
 		err = flushErr
+	}
+	return err
+}
+
+// encryptBuffers joins adjacent small buffers, each of which would otherwise be a TLS record.
+func (s *Stream) encryptBuffers(buffers [][]byte) (err error) {
+	joined := buffer.Get(maxJoinedSize)
+	defer joined.Release()
+	for len(buffers) > 0 && err == nil {
+		data := joined.Bytes[:0]
+		for ; len(buffers) > 0 && len(data)+len(buffers[0]) <= maxJoinedSize; buffers = buffers[1:] {
+			data = append(data, buffers[0]...)
+		}
+		if len(data) == 0 && len(buffers) > 0 {
+			data, buffers = buffers[0], buffers[1:]
+		}
+		_, err = s.encrypted.Write(data)
 	}
 	return err
 }
