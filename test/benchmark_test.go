@@ -105,8 +105,11 @@ func newMixConfig(excluded ...clusterfile.Process) bench.Config {
 
 func (c benchCluster) newGenerator(config bench.Config) loadGenerator {
 	description := c.GetDescription()
-	target := bench.NewHaystoreTarget(description.Sites, description.Token)
-	generator, err := bench.NewGenerator(c.b.Context(), config, target, bench.NewClusterMeters(description))
+	return c.newTargetGenerator(config, bench.NewHaystoreTarget(description.Sites, description.Token))
+}
+
+func (c benchCluster) newTargetGenerator(config bench.Config, target bench.Target) loadGenerator {
+	generator, err := bench.NewGenerator(c.b.Context(), config, target, bench.NewClusterMeters(c.GetDescription()))
 	require.NoError(c.b, err)
 	c.b.Cleanup(generator.Close)
 	return loadGenerator{generator, c.b}

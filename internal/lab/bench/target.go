@@ -40,14 +40,17 @@ type Reference struct {
 	Key cluster.NeedleKey
 }
 
-type haystoreTarget struct {
+// HaystoreTarget is the Target of a haystore cluster.
+type HaystoreTarget struct {
+	// EditUpload, if set, may change each upload's request.
+	EditUpload    func(*Request)
 	sites         [][]string
 	authorization string
 }
 
 // NewHaystoreTarget returns the target for the gateways of the given sites.
-func NewHaystoreTarget(sites []clusterfile.Site, token string) Target {
-	target := &haystoreTarget{authorization: formatAuthorization(token)}
+func NewHaystoreTarget(sites []clusterfile.Site, token string) *HaystoreTarget {
+	target := &HaystoreTarget{authorization: formatAuthorization(token)}
 	for _, site := range sites {
 		target.sites = append(target.sites, site.GetNodeURLs())
 	}
@@ -56,11 +59,11 @@ func NewHaystoreTarget(sites []clusterfile.Site, token string) Target {
 
 func formatAuthorization(token string) string { return "Authorization: Bearer " + token + "\r\n" }
 
-func (t *haystoreTarget) GetSites() [][]string { return t.sites }
+func (t *HaystoreTarget) GetSites() [][]string { return t.sites }
 
-func (t *haystoreTarget) GetHealthPath() string { return "/readyz" }
+func (t *HaystoreTarget) GetHealthPath() string { return "/readyz" }
 
-func (t *haystoreTarget) Upload(servers Servers, payload Payload) (Reference, error) {
+func (t *HaystoreTarget) Upload(servers Servers, payload Payload) (Reference, error) {
 	gateway, err := servers.PickGateway()
 	if err != nil {
 		return Reference{}, err
@@ -70,6 +73,9 @@ func (t *haystoreTarget) Upload(servers Servers, payload Payload) (Reference, er
 		Size int64  `json:"size"`
 	}
 	request := Request{Method: http.MethodPost, Path: "/v1/objects", Header: t.authorization, Payload: &payload}
+	if t.EditUpload != nil {
+		t.EditUpload(&request)
+	}
 	if err := gateway.Call(request, &reply); err != nil {
 		return Reference{}, err
 	}
@@ -81,7 +87,7 @@ func (t *haystoreTarget) Upload(servers Servers, payload Payload) (Reference, er
 	return Reference{Path: "/v1/objects/" + reply.ID, Key: id.Needle}, nil
 }
 
-func (t *haystoreTarget) Delete(servers Servers, object Reference) error {
+func (t *HaystoreTarget) Delete(servers Servers, object Reference) error {
 	gateway, err := servers.PickGateway()
 	if err != nil {
 		return err
@@ -89,7 +95,7 @@ func (t *haystoreTarget) Delete(servers Servers, object Reference) error {
 	return gateway.Call(Request{Method: http.MethodDelete, Path: object.Path, Header: t.authorization}, nil)
 }
 
-func (t *haystoreTarget) Locate(_ Servers, gateway *Server, path string) (response locations.Response, err error) {
+func (t *HaystoreTarget) Locate(_ Servers, gateway *Server, path string) (response locations.Response, err error) {
 	err = gateway.Call(Request{Method: http.MethodGet, Path: path + "/locations", Header: t.authorization}, &response)
 	return response, err
 }
