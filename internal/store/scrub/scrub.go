@@ -45,6 +45,7 @@ func (s *Scrubber) scrubContinuously(ctx context.Context, disk *store.Disk) {
 	}
 	// The first sleep keeps scrubbing out of the way of a start, when caches are cold and repairs are due.
 	longestSleep := min(maxScrubSleep, period/10)
+	limit := rateLimit{bytesPerSecond: s.MaxBytesPerSecond}
 	for sleep := longestSleep; ; {
 		if wakeup.Sleep(ctx, sleep); ctx.Err() != nil {
 			return
@@ -54,9 +55,10 @@ func (s *Scrubber) scrubContinuously(ctx context.Context, disk *store.Disk) {
 		now := s.Clock.GetWallTime()
 		times, oldest, totalBytes = times.selectShards(disk.ListShards(), now, period)
 		if sleep = longestSleep; oldest != nil {
-			sleep = min(sleep, time.UnixMilli(times[oldest.GetInfo().Shard]).Add(period).Sub(now))
+			sleep = min(sleep, max(time.UnixMilli(times[oldest.GetInfo().Shard]).Add(period).Sub(now), time.Until(limit.nextStart)))
 		}
 		if sleep <= 0 && oldest != nil {
+			limit.chargeShard(oldest.GetState().SizeBytes, time.Now())
 			if _, err := s.scrubShard(ctx, oldest); ctx.Err() != nil {
 				return
 			} else if err != nil {

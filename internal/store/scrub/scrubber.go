@@ -21,6 +21,7 @@ import (
 // Options are the settings and dependencies of a Scrubber. services.Config describes the settings.
 type Options struct {
 	Period, RepairTimeout time.Duration
+	MaxBytesPerSecond     float64
 	Clock                 clock.Clock
 	Store                 *store.Store
 	Sources               *source.Opener

@@ -19,6 +19,10 @@ type Config struct {
 	StallTimeout units.Duration `toml:"stall_timeout"`
 	// ScrubPeriod is the time from the build or verification of a shard to its next one. Zero turns continuous scrubbing off.
 	ScrubPeriod units.Duration `toml:"scrub_period"`
+	// MaxScrubRate bounds the mean bytes per second of continuous scrubbing on each disk. Zero sets no bound, and is the
+	// default because any bound can lengthen ScrubPeriod. It fixes the load of a disk whose content changes quickly; see
+	// journal/production-benchmark.md.
+	MaxScrubRate units.Bytes `toml:"max_scrub_rate"`
 	// RepairTimeout is how long a bad needle's other shards may be unreachable before its shard counts as damaged.
 	RepairTimeout units.Duration `toml:"repair_timeout"`
 	// DecodeMemory bounds the buffers of concurrent degraded reads. Further reads are refused as overloaded.

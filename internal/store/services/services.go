@@ -56,7 +56,7 @@ func New(options Options) *Services {
 			Store: local, Sources: sources, Client: options.Client, Logger: options.Logger, Registerer: registerer,
 		}),
 		Scrubber: scrub.NewScrubber(scrub.Options{
-			Period: config.ScrubPeriod.Get(), RepairTimeout: config.RepairTimeout.Get(),
+			Period: config.ScrubPeriod.Get(), MaxBytesPerSecond: float64(config.MaxScrubRate), RepairTimeout: config.RepairTimeout.Get(),
 			Clock: options.Clock, Store: local, Sources: sources, Directories: directories, Logger: options.Logger, Registerer: registerer,
 		}),
 		Decoder: reconstruction.NewDecoder(reconstruction.Options{
