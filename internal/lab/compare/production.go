@@ -16,6 +16,7 @@ import (
 )
 
 const (
+	searchStepWarmup   = 5 * time.Second
 	searchStepDuration = 20 * time.Second
 	// A rate that fails its confirmation is lowered by confirmationBackoff, at most maxConfirmationCount times in all.
 	confirmationBackoff  = 0.88
@@ -26,7 +27,8 @@ const (
 type productionOptions struct {
 	*options
 	systemNames, profileNames  []string
-	rate, limitFactor          float64
+	rates                      []float64
+	limitFactor                float64
 	isSearch                   bool
 	warmup, duration           time.Duration
 	nodesPerSite, disksPerNode int
@@ -47,7 +49,7 @@ func newProductionCommand(common *options) *cobra.Command {
 	flags.SortFlags = false
 	flags.StringSliceVar(&o.systemNames, "systems", []string{"haystore"}, "haystore and "+peerName+", beside --baseline")
 	flags.StringSliceVar(&o.profileNames, "profiles", listProfileNames(), "profiles to run")
-	flags.Float64Var(&o.rate, "rate", 0, "requests per second and hard disk (default: the profile's target)")
+	flags.Float64SliceVar(&o.rates, "rate", nil, "`rates` in requests per second and hard disk (default: the profile's target)")
 	flags.BoolVar(&o.isSearch, "search", false, "from --rate, find the highest rate that meets the profile's targets for --duration")
 	flags.Float64Var(&o.limitFactor, "limit-factor", 1, "multiplies the latency limits, for a system that meets them at no rate")
 	flags.DurationVar(&o.warmup, "warmup", 15*time.Second, "unmeasured load before each run")
@@ -68,8 +70,11 @@ func listProfileNames() (names []string) {
 func (o *productionOptions) validate() error {
 	errs := []error{
 		validation.CheckMinimum("--repeats", o.repeatCount, 1), validation.CheckRange("--nodes-per-site", o.nodesPerSite, 7, 32),
-		validation.CheckRange("--disks", o.disksPerNode, 0, 16), validation.CheckMinimum("--rate", o.rate, 0),
+		validation.CheckRange("--disks", o.disksPerNode, 0, 16),
 		validation.CheckMinimum("--limit-factor", o.limitFactor, 1), validation.CheckMinimum("--duration", o.duration, time.Second),
+	}
+	for _, rate := range o.rates {
+		errs = append(errs, validation.CheckMinimum("--rate", rate, 0.1))
 	}
 	for _, name := range o.systemNames {
 		errs = append(errs, validation.CheckChoice("--systems", name, "haystore", peerName))
@@ -100,47 +105,81 @@ func (o *productionOptions) runProfiles(command *cobra.Command, _ []string) (err
 	}
 	var results table
 	defer results.writeMarkdown(command.OutOrStdout()) // also after a failure
-	for _, name := range o.profileNames {
-		p := listProfiles()[slices.Index(listProfileNames(), name)]
-		p.rate, p.disksPerNode = cmp.Or(o.rate, p.rate), cmp.Or(o.disksPerNode, p.disksPerNode)
+	for _, series := range o.planSeries() {
 		for repeat, system := range alternateSystems(o.systemNames, o.repeatCount) {
-			figures, err := o.runProfile(ctx, p, system, uint64(repeat))
-			if err != nil {
-				return fmt.Errorf("%s on %s: %w", p.name, system, cmp.Or(context.Cause(ctx), err))
-			}
-			for _, figure := range figures {
-				results.addValue(p.name, system, figure)
+			if err := o.runSeries(ctx, series, system, uint64(repeat), &results); err != nil {
+				return fmt.Errorf("%s on %s: %w", series[0].name, system, cmp.Or(context.Cause(ctx), err))
 			}
 		}
 	}
 	return nil
 }
 
-// runProfile measures one system on new disks. It returns no figures if the profile does not apply.
-func (o *productionOptions) runProfile(ctx context.Context, p profile, system string, seed uint64) ([]figure, error) {
-	if system == peerName && p.fault == darkSite {
-		return nil, nil // its one 10+4 stripe does not survive the loss of half the servers
+// planSeries returns each selected profile at each rate, and groups consecutive ones that can share a testbed.
+func (o *productionOptions) planSeries() (plan [][]profile) {
+	var previous profile
+	for _, name := range o.profileNames {
+		p, rates := listProfiles()[slices.Index(listProfileNames(), name)], o.rates
+		if len(rates) == 0 {
+			rates = []float64{p.rate}
+		}
+		for _, p.rate = range rates {
+			if len(rates) > 1 {
+				p.name = fmt.Sprint(name, " at ", p.rate)
+			}
+			if !previous.canPrecede(p) {
+				plan = append(plan, nil)
+			}
+			plan[len(plan)-1], previous = append(plan[len(plan)-1], p), p
+		}
+	}
+	return plan
+}
+
+// runSeries measures one system on new disks, unless the profiles do not apply to it.
+func (o *productionOptions) runSeries(ctx context.Context, series []profile, system string, seed uint64, results *table) error {
+	if system == peerName && series[len(series)-1].fault == darkSite {
+		return nil // its one 10+4 stripe does not survive the loss of half the servers
 	}
 	d, err := o.newDeployment()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	t := &testbed{options: o, profile: p, systemName: system, deployment: d}
+	t := &testbed{options: o, profile: series[0], systemName: system, deployment: d}
 	defer t.stop()
+	startTime := time.Now()
 	if err := t.start(ctx, seed); err != nil {
-		return nil, d.appendLog(err)
+		return d.appendLog(err)
 	}
+	fmt.Fprintf(o.progress, "%s is loaded after %v\n", system, time.Since(startTime).Round(time.Second))
+	for _, p := range series {
+		p.hasFlash = t.profile.hasFlash // start clears it for a build without a flash tier
+		t.profile = p
+		figures, err := t.runProfile(ctx)
+		if err != nil {
+			return err
+		}
+		for _, figure := range figures {
+			results.addValue(p.name, system, figure)
+		}
+	}
+	return nil
+}
+
+// runProfile measures the profile's rate, or searches from it.
+func (t *testbed) runProfile(ctx context.Context) ([]figure, error) {
+	o := t.options
 	if !o.isSearch {
-		measured, err := t.measureRate(ctx, p.rate, o.duration)
+		measured, err := t.measureRate(ctx, t.profile.rate, o.warmup, o.duration)
 		return measured.figures, err
 	}
-	rate, err := bench.FindHighestRate(p.rate, func(rate float64) (bool, error) {
-		measured, err := t.measureRate(ctx, rate, min(searchStepDuration, o.duration))
+	rate, err := bench.FindHighestRate(t.profile.rate, func(rate float64) (bool, error) {
+		measured, err := t.measureRate(ctx, rate, min(searchStepWarmup, o.warmup), min(searchStepDuration, o.duration))
 		return len(measured.missedTargets) == 0, err
 	})
 	for attempt := 0; err == nil && attempt < maxConfirmationCount; attempt, rate = attempt+1, rate*confirmationBackoff {
 		var measured report
-		if measured, err = t.measureRate(ctx, rate, o.duration); err == nil && len(measured.missedTargets) == 0 {
+		if measured, err = t.measureRate(ctx, rate, o.warmup, o.duration); err == nil && len(measured.missedTargets) == 0 {
 			return measured.figures, nil
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/sync/errgroup"
@@ -146,21 +145,19 @@ func (s *haystoreSystem) loadColdData(ctx context.Context, generator *bench.Gene
 		}
 	}
 	generator.MarkCold(func(url string, object bench.Reference) string { return disks[nodeVolume{url, object.Key.Volume}] })
-	if s.profile.isSteadyState {
-		return nil
-	}
-	// No prepareRun follows that would empty the record caches.
-	return s.restartNodes(ctx, func(int, map[string]any) {})
-}
-
-func (s *haystoreSystem) prepareRun(ctx context.Context, scrubbedBytes float64) error {
-	period := time.Duration(scrubbedBytes / scrubBytesPerSecond * float64(time.Second))
+	// The restart also empties the record caches.
 	return s.restartNodes(ctx, func(_ int, settings map[string]any) {
-		jobs := map[string]any{}
+		if !s.profile.isSteadyState {
+			return
+		}
+		jobs := map[string]any{"scrub_period": scaledScrubPeriod.String()}
+		if supportsFlash(ctx, s.binary) { // an older build has no such setting, and scrubs more slowly anyway
+			jobs["max_scrub_rate"] = fmt.Sprintf("%.0fB", scrubBytesPerSecond)
+		}
 		if existing, exists := settings["jobs"].(map[string]any); exists {
 			maps.Copy(jobs, existing)
 		}
-		jobs["scrub_period"], settings["jobs"] = period.String(), jobs
+		settings["jobs"] = jobs
 	})
 }
 

@@ -19,6 +19,8 @@ const (
 	nodeMemory = units.GiB
 	// scrubBytesPerSecond verifies a full 20 TB disk in 14 days.
 	scrubBytesPerSecond = 20e12 / (14 * 24 * 3600)
+	// scaledScrubPeriod is shorter than a pass over the cold data, so that scrubbing always has work.
+	scaledScrubPeriod = 20 * time.Second
 
 	// coldObjectsPerDisk is a little less than one volume of images for every two disks.
 	coldObjectsPerDisk = 430
@@ -97,6 +99,17 @@ func listProfiles() []profile {
 		derive(peak, "flash-stalled", func(p *profile) { p.fault = stalledFlash }),
 		derive(peak, "flash-dead", func(p *profile) { p.fault = deadFlash }),
 	}
+}
+
+// canPrecede reports whether next can run on the testbed that p leaves.
+func (p profile) canPrecede(next profile) bool {
+	getSetup := func(p profile) profile {
+		return profile{
+			hasFlash: p.hasFlash, disksPerNode: p.disksPerNode, coldFraction: p.coldFraction, coldDataFactor: p.coldDataFactor,
+			isReadOnly: p.isReadOnly, hasNoClips: p.hasNoClips, isSteadyState: p.isSteadyState,
+		}
+	}
+	return p.fault == noFault && getSetup(p) == getSetup(next)
 }
 
 func (p profile) getVolumeSize() units.Bytes {

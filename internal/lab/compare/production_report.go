@@ -112,6 +112,9 @@ func (t *testbed) reportDiskWork(r *report, run loadRun) {
 	if p.fault == darkSite || p.fault == pausedNode {
 		diskCount -= p.disksPerNode
 	}
+	if t.systemName == peerName {
+		p.maxFlashAmplification = 0
+	}
 	diskSeconds := seconds * float64(diskCount)
 	uploadCount, uploadedBytes := result.CountUploads()
 

@@ -101,8 +101,6 @@ func (s *tieredSeaweedFS) loadColdData(ctx context.Context, generator *bench.Gen
 	return nil
 }
 
-func (*tieredSeaweedFS) prepareRun(context.Context, float64) error { return nil }
-
 func (s *tieredSeaweedFS) limitWriters(ctx context.Context, _ *bench.Generator, nodeCount int) error {
 	if nodeCount < s.getNodeCount() {
 		wakeup.Sleep(ctx, heartbeatInterval/2)

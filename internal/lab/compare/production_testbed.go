@@ -34,8 +34,6 @@ type storageSystem interface {
 	getNodePID(node int) int
 	// loadColdData has generator upload objectCount objects, erasure-codes them onto the hard disks and marks them cold.
 	loadColdData(ctx context.Context, generator *bench.Generator, objectCount int) error
-	// prepareRun leaves the system scrubbing at scrubBytesPerSecond if a pass over a hard disk has scrubbedBytes.
-	prepareRun(ctx context.Context, scrubbedBytes float64) error
 	// limitWriters directs uploads to the open volumes of nodeCount nodes.
 	limitWriters(ctx context.Context, generator *bench.Generator, nodeCount int) error
 	// runMaintenance does, until ctx ends, the background work that the system does not start by itself.
@@ -46,7 +44,7 @@ type storageSystem interface {
 	countScrubbedBytes() (float64, error)
 }
 
-// testbed is one system on its emulated disks, with cold data.
+// testbed is one system on its emulated disks, with cold and recent data.
 type testbed struct {
 	options    *productionOptions
 	profile    profile
@@ -100,7 +98,7 @@ func (t *testbed) start(ctx context.Context, seed uint64) (err error) {
 	}
 	workload := t.profile.buildWorkload(seed)
 	if t.systemName == peerName {
-		workload.Route, t.profile.maxFlashAmplification = bench.RouteDirect, 0
+		workload.Route = bench.RouteDirect
 		t.system, err = startTieredSeaweedFS(ctx, t)
 	} else {
 		t.system, err = startHaystoreOnDisks(ctx, t, binary, arguments)
@@ -109,14 +107,27 @@ func (t *testbed) start(ctx context.Context, seed uint64) (err error) {
 		return err
 	}
 	workload.PreloadCount = 1
-	if t.generator, err = bench.NewGenerator(ctx, workload, t.system.getTarget(), nil); err != nil || t.profile.coldFraction == 0 {
+	if t.generator, err = bench.NewGenerator(ctx, workload, t.system.getTarget(), nil); err != nil {
 		return err
 	}
-	if err := t.system.loadColdData(ctx, t.generator, coldObjectsPerDisk*t.getDiskCount()*t.profile.coldDataFactor); err != nil {
+	if err := t.loadColdData(ctx); err != nil {
 		return fmt.Errorf("load cold data: %w", err)
 	}
+	if err := t.loadRecentData(ctx); err != nil {
+		return fmt.Errorf("load recent data: %w", err)
+	}
+	return t.generator.WarmCaches(ctx)
+}
+
+func (t *testbed) loadColdData(ctx context.Context) error {
+	if t.profile.coldFraction == 0 {
+		return nil
+	}
+	if err := t.system.loadColdData(ctx, t.generator, coldObjectsPerDisk*t.getDiskCount()*t.profile.coldDataFactor); err != nil {
+		return err
+	}
 	coldFiles, _ := t.disks.listDataFiles(t.disks.listHardDisks()...)
-	t.evictor.Go(func() { evictFiles(d.running, coldFiles) })
+	t.evictor.Go(func() { evictFiles(t.deployment.running, coldFiles) })
 	return nil
 }
 
@@ -176,34 +187,6 @@ func (t *testbed) finishDeferredWrites(ctx context.Context) (usage diskemulator.
 	return usage, ctx.Err()
 }
 
-// estimateScrubbedBytes returns what is due for scrubbing on a hard disk in the middle of the next run. A shard is
-// first due one period after it was built.
-func (t *testbed) estimateScrubbedBytes(rate float64, duration time.Duration) float64 {
-	const flashUsedShare = 0.65
-	_, hardBytes := t.disks.listDataFiles(t.disks.listHardDisks()...)
-	newBytes := meanObjectSize * recentObjectsPerNode * float64(t.getNodeCount())
-	if t.profile.hasFlash {
-		_, flashBytes := t.disks.listDataFiles(t.disks.flashNames...)
-		newBytes += float64(flashBytes)/shardCount +
-			float64(t.getNodeCount())*(meanObjectSize*refillStepCount*refillObjectsPerNode-flashUsedShare*float64(flashDiskSize)/shardCount)
-	}
-	initialBytes := (float64(hardBytes) + stripeOverhead*newBytes) / float64(t.getDiskCount())
-	dueSeconds := max(0, (t.options.warmup+duration/2).Seconds()-initialBytes/scrubBytesPerSecond)
-	return initialBytes + dueSeconds*rate*uploadShare*meanObjectSize*stripeOverhead
-}
-
-func (t *testbed) prepareRun(ctx context.Context, rate float64, duration time.Duration) error {
-	if t.profile.isSteadyState {
-		if err := t.system.prepareRun(ctx, t.estimateScrubbedBytes(rate, duration)); err != nil {
-			return err
-		}
-	}
-	if err := t.loadRecentData(ctx); err != nil {
-		return fmt.Errorf("load recent data: %w", err)
-	}
-	return t.generator.WarmCaches(ctx)
-}
-
 // counters are read at both ends of the measured time.
 type counters struct {
 	hard, flash   diskemulator.Usage
@@ -221,11 +204,8 @@ func (t *testbed) readCounters() (counters, error) {
 }
 
 // measureRate runs the profile at rate requests per second and hard disk.
-func (t *testbed) measureRate(ctx context.Context, rate float64, duration time.Duration) (report, error) {
-	if err := t.prepareRun(ctx, rate, duration); err != nil {
-		return report{}, t.deployment.appendLog(err)
-	}
-	run, err := t.runLoad(ctx, rate, duration)
+func (t *testbed) measureRate(ctx context.Context, rate float64, warmup, duration time.Duration) (report, error) {
+	run, err := t.runLoad(ctx, rate, warmup, duration)
 	if err != nil {
 		return report{}, t.deployment.appendLog(err)
 	}
@@ -255,7 +235,7 @@ func (t *testbed) measureRate(ctx context.Context, rate float64, duration time.D
 }
 
 // runLoad times the disks, sends the load and injects the profile's fault.
-func (t *testbed) runLoad(ctx context.Context, rate float64, duration time.Duration) (run loadRun, err error) {
+func (t *testbed) runLoad(ctx context.Context, rate float64, warmup, duration time.Duration) (run loadRun, err error) {
 	if err := t.disks.setAllStates(diskemulator.Healthy); err != nil {
 		return run, err
 	}
@@ -267,7 +247,7 @@ func (t *testbed) runLoad(ctx context.Context, rate float64, duration time.Durat
 	defer stopMaintenance()
 	tasks.Go(func() error { return t.system.runMaintenance(maintenanceContext) })
 	tasks.Go(func() (err error) {
-		startTime := time.Now().Add(t.options.warmup)
+		startTime := time.Now().Add(warmup)
 		wakeup.Sleep(ctx, time.Until(startTime))
 		if run.start, err = t.readCounters(); err != nil {
 			return err
@@ -284,7 +264,7 @@ func (t *testbed) runLoad(ctx context.Context, rate float64, duration time.Durat
 	})
 	tasks.Go(func() (err error) {
 		defer stopMaintenance()
-		t.generator.SetWindow(t.options.warmup, duration)
+		t.generator.SetWindow(warmup, duration)
 		run.result, err = t.generator.Run(ctx, rate*float64(t.getLoadedDiskCount()))
 		return errors.Join(err, t.disks.SetState(diskemulator.Untimed, t.disks.listHardDisks()...))
 	})
