@@ -64,6 +64,7 @@ type Fleet struct {
 	candidates        candidates
 	random            *rand.Rand
 	imageVolumes      imageVolumes
+	diskChanges       diskChanges
 	// Clock has its own lock.
 	Clock SiteClock
 }
@@ -95,6 +96,7 @@ func New(options Options) *Fleet {
 		contenders:   map[cluster.ProcessID]time.Time{},
 		derivedNames: map[cluster.ProcessID]string{},
 		peerReports:  map[string][]protocol.PeerReport{},
+		diskChanges:  newDiskChanges(),
 		random:       rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	options.State.ReadTopology(func(topology *replicated.Topology) {
@@ -195,6 +197,7 @@ func (f *Fleet) NewPlannerInput(volume *state.Volume) planner.Input {
 		for _, stored := range volume.Shards {
 			input.Disks[stored.Disk] = f.describeDisk(topology, stored.Disk, now).Disk
 		}
+		f.diskChanges.observeDisks(input.Disks)
 		// The last snapshot may precede a machine's registration, and a count that is too low makes a conversion be skipped.
 		if f.machineCount < planner.MinStripeMachines {
 			f.machineCount = f.countMachines(topology, now)

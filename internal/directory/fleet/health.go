@@ -37,6 +37,7 @@ type Listener interface {
 // snapshot is the state that was last reported to the listener.
 type snapshot struct {
 	disks             map[cluster.DiskID]planner.Disk
+	changedDisks      []cluster.DiskID
 	processes         map[string]cluster.ProcessID
 	machineCount      int
 	rackMachineCounts map[string]int
@@ -63,6 +64,7 @@ func (f *Fleet) watchHealth(ctx context.Context, listener Listener) {
 			command = f.listUncommittedHealthStatuses(topology)
 			f.machineCount = f.countMachines(topology, now)
 			current = f.takeSnapshot(topology, now)
+			current.changedDisks = f.diskChanges.takeChangedDisks(current)
 			f.rackMachineCounts = current.rackMachineCounts
 		})
 		for _, change := range changes {
@@ -122,9 +124,7 @@ func (f *Fleet) takeSnapshot(topology *replicated.Topology, now time.Time) snaps
 		machineCount: f.machineCount,
 	}
 	for id := range topology.Disks {
-		disk := f.describeDisk(topology, id, now).Disk
-		disk.IsSettled = false // a restart is no reason to read all of a disk's volumes
-		current.disks[id] = disk
+		current.disks[id] = f.describeDisk(topology, id, now).Disk
 	}
 	for name, node := range topology.Nodes {
 		current.processes[name] = f.getLiveProcess(node)
@@ -134,11 +134,8 @@ func (f *Fleet) takeSnapshot(topology *replicated.Topology, now time.Time) snaps
 }
 
 func (s snapshot) announceChanges(previous snapshot, listener Listener) {
-	for id, disk := range s.disks {
-		known, isKnown := previous.disks[id]
-		if isKnown && known != disk || !isKnown && (disk.Availability != planner.Available || disk.Draining) {
-			listener.HandleDiskChange(id)
-		}
+	for _, id := range s.changedDisks {
+		listener.HandleDiskChange(id)
 	}
 	for name, process := range s.processes {
 		if known, isKnown := previous.processes[name]; !isKnown || known != process {

@@ -24,8 +24,6 @@ type inbox struct {
 	events       events
 	tombstoned   map[cluster.VolumeID]struct{}
 	tombstonedAt time.Time
-	// drainingDisks tells the start of a drain from the other changes of a disk record.
-	drainingDisks map[cluster.DiskID]bool
 }
 
 type events struct {
@@ -36,7 +34,7 @@ type events struct {
 }
 
 func newInbox() *inbox {
-	return &inbox{signal: wakeup.NewSignal(), tombstoned: map[cluster.VolumeID]struct{}{}, drainingDisks: map[cluster.DiskID]bool{}}
+	return &inbox{signal: wakeup.NewSignal(), tombstoned: map[cluster.VolumeID]struct{}{}}
 }
 
 func (i *inbox) recordEvent(record func(*events)) {
@@ -55,27 +53,10 @@ func (i *inbox) HandleChanges(changes state.Changes) {
 	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.recordDrainsLocked(changes)
 	for _, set := range changes.Tombstones {
 		if len(i.tombstoned) < maxTombstonedQueued {
 			i.tombstoned[set.Volume] = struct{}{}
 		}
-	}
-}
-
-// recordDrainsLocked covers a drain that ends and starts again between two snapshots of the fleet. They see no change,
-// but a volume that was examined in between has dropped its work.
-func (i *inbox) recordDrainsLocked(changes state.Changes) {
-	for _, node := range changes.Nodes {
-		if node.Draining {
-			i.events.disks = append(i.events.disks, node.Node.Disks...)
-		}
-	}
-	for _, disk := range changes.Disks {
-		if disk.Draining && !i.drainingDisks[disk.ID] {
-			i.events.disks = append(i.events.disks, disk.ID)
-		}
-		i.drainingDisks[disk.ID] = disk.Draining
 	}
 }
 
