@@ -28,6 +28,19 @@ Holders keep their votes in memory, so a crash erases them. Deleting a duplicate
 
 Without a majority, an upload with a key still succeeds. The Go client always sends one, and two dead nodes must not fail every retry of some uploads.
 
+## Crashes of several holders
+
+At first a holder saved its registers only at an orderly shutdown. After two crashes, or a power loss of a site, every unexpired signed URL took a second object.
+
+| option | verdict |
+|---|---|
+| refuse a URL that is older than its holders' processes | the URL has no time of issue, and a power loss would void all unused ones |
+| sync every vote | the Go client sends a key with every upload, which would wait for three more syncs |
+| no vote without a sync | two full `data_dir`s would make every upload `unrecorded`, which is worse than a vote from memory |
+| **log accepted values; a signed URL waits for the sync, for at most 0.3 s** | built, in place of the snapshot |
+
+Promises are not logged, because the silence after a start already covers them.
+
 ## Resumable uploads
 
 tusd was not tried: its handler is for `net/http`, and wants a lock per upload that a stalled request at another gateway would hold.

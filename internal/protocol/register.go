@@ -24,6 +24,8 @@ type RegisterRequest struct {
 	Value  []byte      `cbor:"Value"`
 	// Lifetime is the least time for which the holder keeps the register from now on.
 	Lifetime time.Duration `cbor:"Lifetime"`
+	// IsDurable asks the holder to sync its accepted value before it answers.
+	IsDurable bool `cbor:"IsDurable,omitempty"`
 }
 
 // RegisterState is one holder's state after a request.

@@ -95,7 +95,8 @@ func (g *Gateway) authorizeUpload(request *fasthttp.RequestCtx) (terms uploadTer
 	key := objects.DeriveRegisterKey("upload URL", signed.GetSignedText())
 	return uploadTerms{
 		maxSize: min(terms.maxSize, signed.MaxSize), ttl: time.Duration(signed.ObjectTTLSeconds) * time.Second, mediaType: signed.ContentType,
-		slot: objects.Slot{Name: objects.RegisterName{Site: cluster.Site(key[len(key)-1] & 1), Key: key}, Lifetime: remaining + idempotencyLifetime}, isSigned: true,
+		slot:     objects.Slot{Name: objects.RegisterName{Site: cluster.Site(key[len(key)-1] & 1), Key: key}, Lifetime: remaining + idempotencyLifetime, IsDurable: true},
+		isSigned: true,
 	}, nil
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/gateway/register"
 )
 
 // maxUploadsPerSlot bounds the registers that the holder of one signed URL can create.
@@ -30,6 +31,14 @@ type Slot struct {
 	Name RegisterName `cbor:"1,keyasint"`
 	// Lifetime is how long the slot is remembered after its last use.
 	Lifetime time.Duration `cbor:"2,keyasint"`
+	// IsDurable is set if a crash of the slot's holders must not let it take another object.
+	IsDurable bool `cbor:"3,keyasint,omitempty"`
+}
+
+func (s *Service) openSlot(ctx context.Context, slot Slot) (register.Register, error) {
+	opened, err := s.OpenRegister(ctx, slot.Name, slot.Lifetime)
+	opened.IsDurable = slot.IsDurable
+	return opened, err
 }
 
 // slotRecord is the value of a slot's register.
@@ -52,7 +61,7 @@ func (r slotRecord) mayConflict(other slotRecord) bool {
 
 // ReadSlot returns the ID that the slot probably holds, or nil.
 func (s *Service) ReadSlot(ctx context.Context, slot Slot) (*objectid.ID, error) {
-	opened, err := s.OpenRegister(ctx, slot.Name, slot.Lifetime)
+	opened, err := s.openSlot(ctx, slot)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +75,7 @@ func (s *Service) ReadSlot(ctx context.Context, slot Slot) (*objectid.ID, error)
 
 // CountSlotUpload permits one more resumable upload into an empty slot.
 func (s *Service) CountSlotUpload(ctx context.Context, slot Slot) error {
-	opened, err := s.OpenRegister(ctx, slot.Name, slot.Lifetime)
+	opened, err := s.openSlot(ctx, slot)
 	if err != nil {
 		return err
 	}
@@ -104,7 +113,7 @@ func (u *Upload) FillSlot(slot Slot, stored objectid.ID) (_ objectid.ID, isRecor
 }
 
 func (s *Service) proposeObject(ctx context.Context, slot Slot, own *slotRecord) (slotRecord, error) {
-	opened, err := s.OpenRegister(ctx, slot.Name, slot.Lifetime)
+	opened, err := s.openSlot(ctx, slot)
 	if err != nil {
 		return slotRecord{}, err
 	}

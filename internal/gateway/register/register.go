@@ -31,6 +31,8 @@ type Register struct {
 	Holders []cluster.Endpoint
 	// Lifetime is how long the holders keep the register after a change.
 	Lifetime time.Duration
+	// IsDurable makes each holder sync a value before it confirms it.
+	IsDurable bool
 	// Call sends protocol.AccessRegister.
 	Call func(context.Context, cluster.Endpoint, protocol.RegisterRequest) (protocol.RegisterState, error)
 }
@@ -102,7 +104,7 @@ func selectValue(states []protocol.RegisterState, own []byte) (value []byte, cou
 // callHolders returns the states of the holders that granted request, and the highest ballot that any has promised.
 // A late holder still gets the request.
 func (r Register) callHolders(ctx context.Context, deadline time.Time, request protocol.RegisterRequest) (granted []protocol.RegisterState, highest uint64) {
-	request.Key, request.Lifetime = r.Key, r.Lifetime
+	request.Key, request.Lifetime, request.IsDurable = r.Key, r.Lifetime, r.IsDurable && request.Value != nil
 	answers := make(chan *protocol.RegisterState, len(r.Holders))
 	for _, holder := range r.Holders {
 		go func() {

@@ -16,7 +16,6 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 // site is three holders behind a network with random delays.
@@ -130,25 +129,6 @@ func TestRestartedHolderDoesNotVoteAgainInOneOperation(t *testing.T) {
 		require.ErrorIs(t, err, ErrNoQuorum)
 		time.Sleep(time.Minute)
 	})
-}
-
-func TestTableIsBoundedAndSurvivesARestart(t *testing.T) {
-	table, fileSystem := NewTable(2*(entryOverhead+1), time.Now(), nil), vfs.NewMemory()
-	for index := range byte(3) {
-		table.applyRequest(protocol.RegisterRequest{Key: protocol.RegisterKey{index}, Ballot: firstBallot, Value: []byte{index}, Lifetime: time.Hour})
-	}
-	require.NoError(t, table.SaveSnapshot(fileSystem, "/registers"))
-	restarted := newTestTable()
-	require.NoError(t, restarted.LoadSnapshot(fileSystem, "/registers"))
-	for index, expected := range [][]byte{nil, {1}, {2}} {
-		require.Equal(t, expected, restarted.applyRequest(protocol.RegisterRequest{Key: protocol.RegisterKey{byte(index)}}).Value)
-	}
-	encoded, err := vfs.ReadFile(fileSystem, "/registers")
-	require.NoError(t, err)
-	for length := range encoded {
-		require.NoError(t, vfs.WriteFileAtomically(fileSystem, "/registers", encoded[:length]))
-		require.Error(t, newTestTable().LoadSnapshot(fileSystem, "/registers"))
-	}
 }
 
 func TestHoldersAreSpreadAndStable(t *testing.T) {
