@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
 )
 
 func TestSummary(t *testing.T) {
@@ -47,4 +49,15 @@ func TestTextOfThousandNodesFitsOneScreen(t *testing.T) {
 		require.Contains(t, text.String(), expected)
 	}
 	require.EqualValues(t, 460*17, status.Sites[1].Traffic.UploadsPerSecond, "the last reports of silent nodes do not count")
+}
+
+func TestRackIsNamedWhileAMassFailureKeepsItsNodesSuspect(t *testing.T) {
+	newNode := func(rack string, health cluster.Health) Node {
+		return Node{Rack: rack, HealthStatus: HealthStatus{Health: health.String()}}
+	}
+	racks := listDeadRacks([2]Site{{Name: "a", MassFailure: true, Nodes: []Node{
+		newNode("r0", cluster.Suspect), newNode("r0", cluster.Suspect), newNode("r1", cluster.Suspect), newNode("r1", cluster.Healthy),
+	}}})
+	require.Len(t, racks, 1)
+	require.Equal(t, "rack r0", racks[0].Name)
 }

@@ -24,7 +24,7 @@ type Summary struct {
 	Processes Finding `json:"processes"`
 	// Unhealthy lists the nodes, disks and directory members that are not healthy, worst first.
 	Unhealthy []UnhealthyPart `json:"unhealthy"`
-	// DeadRacks lists the racks of several nodes of which all are down.
+	// DeadRacks lists the racks of several nodes of which none is healthy. In a mass failure they stay suspect.
 	DeadRacks []UnhealthyPart `json:"dead_racks"`
 	// Warnings lists conditions that need an operator, although their nodes and disks stay in use.
 	Warnings []UnhealthyPart `json:"warnings"`
@@ -194,11 +194,11 @@ func listDeadRacks(sites [2]Site) []UnhealthyPart {
 		}
 		for _, rack := range slices.Sorted(maps.Keys(racks)) {
 			healthStatuses := racks[rack]
-			if rack != "" && len(healthStatuses) > 1 && !slices.ContainsFunc(healthStatuses, func(v HealthStatus) bool { return v.Health != cluster.Down.String() }) {
+			if rack != "" && len(healthStatuses) > 1 && !slices.ContainsFunc(healthStatuses, HealthStatus.IsHealthy) {
 				earliest := slices.MinFunc(healthStatuses, func(left, right HealthStatus) int {
-					return cmp.Compare(left.RepairDelaySeconds, right.RepairDelaySeconds)
+					return cmp.Or(cmp.Compare(left.Health, right.Health), cmp.Compare(left.RepairDelaySeconds, right.RepairDelaySeconds)) // "down" before "suspect"
 				})
-				earliest.Evidence = fmt.Sprintf("all %d nodes are down", len(healthStatuses))
+				earliest.Evidence = fmt.Sprintf("all %d nodes are unhealthy", len(healthStatuses))
 				parts = append(parts, UnhealthyPart{Site: site.Name, Name: "rack " + rack, HealthStatus: earliest})
 			}
 		}
@@ -232,7 +232,7 @@ func evaluateProcesses(status Status, summary Summary) Finding {
 	})
 	var racks strings.Builder
 	for _, rack := range summary.DeadRacks {
-		fmt.Fprintf(&racks, "; %s of site %s is down, and its repair %s", rack.Name, rack.Site, cmp.Or(rack.describeRepair(), "is paused"))
+		fmt.Fprintf(&racks, "; %s of site %s is %s, and its repair %s", rack.Name, rack.Site, rack.Health, cmp.Or(rack.describeRepair(), "is not scheduled"))
 	}
 	if problem := cmp.Or(joinProblems(sites, getSiteError), massFailure); problem != "" {
 		return Finding{"unhealthy", SeverityCritical, problem + racks.String()}
