@@ -15,7 +15,6 @@ import (
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/writer"
-	"github.com/mipic/haystore/internal/latency/requesttrace"
 	"github.com/mipic/haystore/internal/sys/panics"
 )
 
@@ -174,7 +173,6 @@ func (u *Upload) checkClient() error {
 
 func (u *Upload) appendNeedle(builder *needle.RecordBuilder) (receipt writer.Receipt, err error) {
 	defer panics.Recover("request", &err)
-	defer requesttrace.RecordStage(u.ctx, time.Now(), func() string { return fmt.Sprintf("append to %v", receipt.Stores) })
 	if builder.Header.ExpiresUnix, err = u.getExpiry(); err != nil {
 		return receipt, err
 	}

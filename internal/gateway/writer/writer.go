@@ -18,6 +18,7 @@ import (
 	"github.com/mipic/haystore/internal/config/validation"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/latency/requesttrace"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/transport/peerstats"
@@ -130,7 +131,9 @@ func (w *Writer) Append(ctx context.Context, builder *needle.RecordBuilder) (Rec
 	}
 	u := &upload{volumePool: target, builder: builder, changed: wakeup.NewSignal(), startedAt: now, progressAt: now}
 	winner, err := u.waitForWinner(ctx)
+	requesttrace.RecordStage(ctx, now, u.describeAttempts)
 	receipt, orphans := u.recordOutcome(winner)
+	defer requesttrace.RecordStage(ctx, time.Now(), func() string { return "discard duplicate needles" })
 	if len(orphans) > 0 && err == nil && builder.Header.Kind == needle.KindManifest {
 		// A losing manifest names the winner's parts. If its tombstone were lost with this process, the admin listing
 		// would show it as an unacknowledged upload, and deleting that would delete the parts of a live object.
