@@ -76,7 +76,7 @@ func (c *connection) sendFrameLocked(outbound outboundFrame, sent sentFrame) {
 		c.isWriting = true
 		go c.writeFrames()
 	}
-	s.scheduleCheckLocked(sent.sentAt.Add(min(s.window.getReplyTimeout(), maxQueueDelay)))
+	s.scheduleCheckLocked(sent.sentAt.Add(min(s.getCheckInterval(), maxQueueDelay)))
 }
 
 func (c *connection) writeFrames() {
@@ -152,7 +152,7 @@ func (c *connection) completeFrame(reply byte) (advanced *Stream, deliveredCount
 		session.answeredFrameSentAt = frame.sentAt
 	}
 	if session.frameCount > 0 {
-		s.scheduleCheckLocked(now.Add(s.window.getReplyTimeout()))
+		s.scheduleCheckLocked(now.Add(s.getCheckInterval()))
 	}
 	if lossCount > 0 {
 		for index := range c.inFlight {

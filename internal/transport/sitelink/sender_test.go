@@ -95,6 +95,22 @@ func TestStreamOutlivesItsRelay(t *testing.T) {
 	}
 }
 
+// journal/gray-store.md: the replies of a briefly slow relay raised the timeout by which its pause was judged.
+func TestSlowRepliesDoNotDelayTheFailoverFromAPausedRelay(t *testing.T) {
+	runWithSender(t, func(t *testing.T, l *fakeLink, s *Sender) {
+		images, victim := openTestStream(s, Interactive), l.getFirstRelay(s)
+		for _, delay := range []time.Duration{0, 2 * testRoundTrip, 0} {
+			for _, relay := range l.relays {
+				l.runLocked(func() { relay.extraDelay = delay })
+			}
+			images.sendMessages(1, imageBytes, 500*time.Millisecond)
+		}
+		l.runLocked(func() { victim.extraDelay = time.Hour })
+		images.sendMessages(1, imageBytes, time.Second)
+		require.LessOrEqual(t, images.getLatency(3, 1), 5*testRoundTrip)
+	})
+}
+
 func TestStreamOutlivesACut(t *testing.T) {
 	runWithSender(t, func(t *testing.T, l *fakeLink, s *Sender) {
 		images := openTestStream(s, Interactive)

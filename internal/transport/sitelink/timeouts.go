@@ -14,6 +14,11 @@ const (
 	sessionTimeout = 5 * time.Second
 )
 
+// getCheckInterval returns the reply timeout, bounded by the base round trip, which no slow relay can raise.
+func (s *Sender) getCheckInterval() time.Duration {
+	return min(s.window.getReplyTimeout(), max(2*s.window.base.value, minSilence))
+}
+
 // scheduleCheckLocked makes checkTimeouts run no later than deadline.
 func (s *Sender) scheduleCheckLocked(deadline time.Time) {
 	switch {
@@ -78,7 +83,7 @@ func (s *Sender) repeatOverduePiecesLocked(session *session, now time.Time) {
 // checkSilenceLocked pings both relays when one has stopped answering. If only the other one answers, the fault lies
 // with this relay, rather than with one connection, the link or this process.
 func (s *Sender) checkSilenceLocked(session, other *session, now time.Time) {
-	timeout := max(s.window.getReplyTimeout(), minSilence)
+	timeout := max(s.getCheckInterval(), minSilence)
 	if session.pingedAt.IsZero() {
 		if !s.isDueLocked(session.waitingSince.Add(timeout), now) {
 			return
@@ -86,14 +91,17 @@ func (s *Sender) checkSilenceLocked(session, other *session, now time.Time) {
 		session.pingedAt = now
 		s.pingRelaysLocked(now)
 	}
-	if now.Sub(s.window.decreasedAt) < epochLength {
+	if now.Sub(s.window.congestedAt) < epochLength {
 		timeout *= 4 // a congested link loses pings, and has no room for a second transmission
 	}
 	switch {
 	case s.isDueLocked(session.pingedAt.Add(sessionTimeout), now):
 		s.closeSessionLocked(session, fmt.Errorf("no reply for %s", sessionTimeout))
-	case s.isDueLocked(session.pingedAt.Add(timeout), now) && other != nil && !other.answeredFrameSentAt.Before(session.pingedAt):
+	case !s.isDueLocked(session.pingedAt.Add(timeout), now):
+	case other != nil && !other.answeredFrameSentAt.Before(session.pingedAt):
 		session.isSilent, session.silentAt = true, now
+	default:
+		s.scheduleCheckLocked(now.Add(timeout))
 	}
 }
 
