@@ -85,7 +85,7 @@ type Reader struct {
 func New(options Options) *Reader {
 	r := &Reader{
 		options: options, deleted: &deletedSet{},
-		hedges:        hedge.Policy{MinDelay: options.Config.MinHedgeDelay.Get(), Percent: options.Config.HedgePercent, Burst: hedgeBurst},
+		hedges:        hedge.Policy{Quantile: hedge.ReadQuantile, MinDelay: options.Config.MinHedgeDelay.Get(), Percent: options.Config.HedgePercent, Burst: hedgeBurst},
 		reportLimiter: rate.NewLimiter(reportsPerSecond, reportBurst),
 	}
 	r.callSource = r.sendCall

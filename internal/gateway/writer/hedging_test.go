@@ -12,7 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/format/needle/needletest"
 )
 
-const hedgedLatency = roundTrip + 2*minUsualStoreTime + usualLatency
+const hedgedLatency = roundTrip + minHedgeDelay + usualLatency
 
 func TestPausedStoreDelaysOnlyTheAppendsInFlight(t *testing.T) {
 	for _, node := range []string{"a0", "a1", "b0", "b1"} {
@@ -134,6 +134,18 @@ func TestHedgeDelayFollowsTheUsualStoreTimeAndTheSize(t *testing.T) {
 			f.appendDurably(8 << 20)
 		}
 		f.runLocked(func() { require.Empty(t, f.isDeleted) })
+	})
+}
+
+// journal/gray-store.md: a burst of load raised the hedge delay for the next several hundred uploads.
+func TestHedgeDelayRecoversSoonAfterABurstOfLoad(t *testing.T) {
+	runWithWriter(t, func(t *testing.T, f *fixture) {
+		f.setFault(storeFault{extraDelay: 300 * time.Millisecond}, "*")
+		f.appendImages(100, 50*time.Millisecond)
+		f.setFault(storeFault{}, "*")
+		f.appendImages(70, time.Second)
+		f.setFault(storeFault{isPaused: true}, "a1")
+		require.Equal(t, hedgedLatency, f.appendImages(1, 0)[0].latency)
 	})
 }
 

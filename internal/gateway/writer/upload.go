@@ -111,7 +111,7 @@ func (u *upload) startDueAttempt(latest *attempt, now time.Time) time.Duration {
 	volume := l.chooseVolume(now, isEligible)
 	if volume == nil || latest != nil && !l.hedging.TakeTokens(getCost(latest.status)) && !l.isStalled(latest.volume.getStatus(), now) {
 		l.needsMaintenance.Notify()
-		return min(2*l.hedging.GetDelay(), stallTimeout)
+		return min(l.hedging.GetDelay(), stallTimeout)
 	}
 	if entry := volume.log.Append(u.builder, u.changed); entry != nil {
 		if u.attempts = append(u.attempts, &attempt{volume: volume, entry: entry}); latest != nil {

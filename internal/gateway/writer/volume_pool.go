@@ -13,7 +13,10 @@ import (
 )
 
 const (
-	minUsualStoreTime = 20 * time.Millisecond
+	// An append is overdue after hedgeDelayFactor times the stores' median time, and at least minHedgeDelay. A hedge
+	// crosses the link again and costs four appends and a tombstone, so it is useful only far above that median.
+	hedgeDelayFactor = 3
+	minHedgeDelay    = 40 * time.Millisecond
 	// Hedges add at most hedgePercent to the appends. The burst, in MiB, covers those in flight when a store stops.
 	hedgePercent  = 5
 	maxHedgeBurst = 64
@@ -40,7 +43,7 @@ type volumePool struct {
 
 func newVolumePool(w *Writer, class sitelink.Class) *volumePool {
 	return &volumePool{
-		Writer: w, class: class, hedging: hedge.Policy{MinDelay: minUsualStoreTime, Percent: hedgePercent, Burst: maxHedgeBurst},
+		Writer: w, class: class, hedging: hedge.Policy{Quantile: 0.5, MinDelay: minHedgeDelay, Percent: hedgePercent, Burst: maxHedgeBurst},
 		needsMaintenance: wakeup.NewSignal(), volumeAdded: make(chan struct{}),
 	}
 }
@@ -56,10 +59,9 @@ func (l *volumePool) listVolumes() []volumeStatus {
 	return statuses
 }
 
-// getOverdueTime is positive once an entry has taken twice as long as the policy expects. A hedge crosses the link
-// again and costs four appends and a tombstone, so it is useful only far above the stores' usual latency.
+// getOverdueTime is positive once an entry has waited for its stores for longer than the hedge delay.
 func (l *volumePool) getOverdueTime(entry replication.EntryStatus, now time.Time) time.Duration {
-	return getStoreTime(entry, now) - 2*l.hedging.GetDelay()*time.Duration(getCost(entry))
+	return getStoreTime(entry, now) - l.hedging.GetDelay()*time.Duration(getCost(entry))
 }
 
 // getLateness returns by how much a volume's oldest entry is overdue, or its last one was. A store that is slow but
@@ -93,7 +95,7 @@ func (l *volumePool) markUsed(now time.Time) (volumeAdded <-chan struct{}, lastC
 }
 
 func (l *volumePool) recordCommit(entry replication.EntryStatus) {
-	l.hedging.RecordLatency(getStoreTime(entry, entry.CommittedAt) / time.Duration(getCost(entry)))
+	l.hedging.RecordLatency(hedgeDelayFactor * getStoreTime(entry, entry.CommittedAt) / time.Duration(getCost(entry)))
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.lastCommittedAt = entry.CommittedAt

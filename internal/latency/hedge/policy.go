@@ -7,16 +7,18 @@ import (
 	"time"
 )
 
-const (
-	// quantile of the latencies is the delay, so one request in twenty is overdue.
-	quantile = 0.95
-	// stepSize is the largest relative change of the estimate by one sample.
-	stepSize = 0.1
-)
+// stepSize is the relative increase of the estimate by one sample above it.
+const stepSize = 0.1
+
+// ReadQuantile suits reads, whose latency is bimodal: a delay at the median would hedge every read of a disk.
+const ReadQuantile = 0.95
 
 // Policy says when a request is overdue, and whether the budget allows a second one. It is safe for concurrent use.
 // Set the exported fields before the first call.
 type Policy struct {
+	// Quantile of the latencies, at least 0.5, is the delay. After a period of high latencies, the delay halves within 7 samples
+	// for the median, and within 130 for 0.95.
+	Quantile float64
 	// MinDelay is the least delay, and the initial one. It must be positive.
 	MinDelay time.Duration
 	// The budget holds Burst tokens, and gains Percent tokens for every hundred successful requests. So it gains
@@ -35,10 +37,10 @@ func (p *Policy) RecordLatency(latency time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.debt = max(p.debt-p.Percent, 0)
-	// The two steps balance where the share 1-quantile of the samples lies above the estimate.
-	estimate, factor := max(p.estimate, p.MinDelay), 1-stepSize*(1-quantile)
+	// The two steps balance where the share 1-Quantile of the samples lies above the estimate.
+	estimate, factor := max(p.estimate, p.MinDelay), 1-stepSize*(1-p.Quantile)/p.Quantile
 	if latency > estimate {
-		factor = 1 + stepSize*quantile
+		factor = 1 + stepSize
 	}
 	p.estimate = time.Duration(float64(estimate) * factor)
 }

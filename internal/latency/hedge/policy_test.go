@@ -9,7 +9,7 @@ import (
 )
 
 func TestDelayTracksTheQuantileAboveItsMinimum(t *testing.T) {
-	policy, random := Policy{MinDelay: 10 * time.Millisecond}, rand.New(rand.NewPCG(1, 2))
+	policy, random := Policy{Quantile: 0.95, MinDelay: 10 * time.Millisecond}, rand.New(rand.NewPCG(1, 2))
 	const sampleCount = 20_000
 	overdueCount := 0
 	for range sampleCount {
@@ -27,7 +27,7 @@ func TestDelayTracksTheQuantileAboveItsMinimum(t *testing.T) {
 }
 
 func TestOnlySuccessesRefillTheBudget(t *testing.T) {
-	policy := Policy{MinDelay: time.Millisecond, Percent: 10, Burst: 4}
+	policy := Policy{Quantile: 0.95, MinDelay: time.Millisecond, Percent: 10, Burst: 4}
 	require.True(t, policy.TakeTokens(4))
 	for range 10 {
 		require.False(t, policy.TakeTokens(1))
@@ -38,7 +38,7 @@ func TestOnlySuccessesRefillTheBudget(t *testing.T) {
 }
 
 func TestSuccessesDoNotRaiseTheBurst(t *testing.T) {
-	policy := Policy{MinDelay: time.Millisecond, Percent: 5, Burst: 20}
+	policy := Policy{Quantile: 0.95, MinDelay: time.Millisecond, Percent: 5, Burst: 20}
 	for range 1000 {
 		policy.RecordLatency(0)
 	}

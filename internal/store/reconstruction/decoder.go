@@ -52,7 +52,7 @@ type Decoder struct {
 func NewDecoder(options Options) *Decoder {
 	return &Decoder{
 		Options: options, metrics: newMetrics(options.Registerer), memory: semaphore.NewWeighted(int64(options.Memory)),
-		hedges: hedge.Policy{MinDelay: options.HedgeDelay, Percent: hedgePercent, Burst: hedgeBurst},
+		hedges: hedge.Policy{Quantile: hedge.ReadQuantile, MinDelay: options.HedgeDelay, Percent: hedgePercent, Burst: hedgeBurst},
 	}
 }
 
