@@ -30,6 +30,9 @@ var (
 	ScrubDisks = NewNodeMethod[Empty, ScrubResult]("ScrubDisks", AllowLocalDirectory)
 )
 
+// IdleDiskLatency is the MaxWait that an idle hard disk accepts, and that one with a queue refuses.
+const IdleDiskLatency = 18 * time.Millisecond
+
 // ReadRequest names a byte range of a needle's record, with offset 0 at its header. A Length of zero checks the
 // lease and the tombstone without reading the disk.
 type ReadRequest struct {

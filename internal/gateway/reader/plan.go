@@ -51,6 +51,8 @@ type source struct {
 	cost time.Duration
 	// isFaulty means that the detector or a failed call indicates a fault of the source, as opposed to overload.
 	isFaulty bool
+	// isSlow means that cost includes slowCost only because an earlier call lost to a hedge.
+	isSlow bool
 	// hasRefused means that cost is the source's own prediction.
 	hasRefused bool
 }
@@ -138,5 +140,6 @@ func (r *Reader) rateSource(kind sourceKind, node *cluster.Node, health cluster.
 		rated.cost += slowCost
 	}
 	rated.isFaulty = health == cluster.Down || health == cluster.Suspect || status == peerstats.Failed
+	rated.isSlow = !rated.isFaulty && status == peerstats.Slow
 	return rated
 }

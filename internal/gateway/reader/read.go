@@ -11,12 +11,11 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/gateway/routes"
 	"github.com/mipic/haystore/internal/latency/requesttrace"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/peerstats"
 )
 
 const (
-	// idleDiskLatency is more than an idle hard disk predicts, and less than one with a read pending does.
-	idleDiskLatency = 18 * time.Millisecond
 	// maxQueueLatency is the longest disk queue that a read joins. A longer one would add no throughput.
 	maxQueueLatency = 2 * time.Second
 	// A source is faulty if it has not answered stallTimeout after its expected latency.
@@ -88,37 +87,46 @@ func (h *hedgedRead) getElapsedTime() (elapsed time.Duration, isWaiting bool) {
 }
 
 // getHedgeDelay grows with the cost of the next source: another replica is asked early, and a decoder only on a stall.
+// One lost hedge is weaker evidence than the overdue call in progress, so it changes only the order of the sources.
 func (h *hedgedRead) getHedgeDelay(next source) time.Duration {
-	return h.hedges.GetDelay() + 2*next.cost
+	if next.isSlow && !next.hasRefused {
+		next.cost -= slowCost
+	}
+	// One pause of this process makes all its calls slow, and the quantile takes a thousand reads to recover.
+	return min(h.hedges.GetDelay(), degradedCost) + 2*next.cost
 }
 
 // getWaitTime returns the time until a hedge is due, or until the budget is asked again.
 func (h *hedgedRead) getWaitTime() time.Duration {
-	if elapsed, _ := h.getElapsedTime(); len(h.plan) > 0 && elapsed < h.getHedgeDelay(h.plan[0]) {
-		return min(h.getHedgeDelay(h.plan[0])-elapsed, readTimeout)
+	elapsed, _ := h.getElapsedTime()
+	waitTime := degradedCost
+	for _, next := range h.plan {
+		if remaining := h.getHedgeDelay(next) - elapsed; remaining > 0 {
+			waitTime = min(waitTime, remaining)
+		}
 	}
-	return degradedCost
+	return waitTime
 }
 
 // callNextSource calls the cheapest source that is due and within the hedge budget, if there is one.
 func (h *hedgedRead) callNextSource() {
 	elapsed, isWaiting := h.getElapsedTime()
 	for index, next := range h.plan {
-		if isWaiting && elapsed < h.getHedgeDelay(next) {
-			return
-		}
-		if !h.chargeBudget(next) {
+		if isWaiting && elapsed < h.getHedgeDelay(next) || !h.chargeBudget(next) {
 			continue
 		}
 		h.plan = slices.Delete(h.plan, index, index+1)
-		// The store refuses the call if its queue predicts a higher latency than the alternative source's cost.
+		// The source refuses the call if its queue makes it costlier than the alternative. A degraded path yields only to
+		// a holder, because it has spent seeks or a round trip by the time it refuses.
 		maxLatency := h.getMaxLatency(next)
-		alternative := slices.IndexFunc(h.plan[index:], func(s source) bool { return !s.kind.isDirectory() && !s.isFaulty })
+		alternative := slices.IndexFunc(h.plan[index:], func(s source) bool {
+			return s.isWorkingHolder() || s.kind.isDegraded() && !s.isFaulty && next.kind.isDirect()
+		})
 		switch {
 		case isWaiting:
 			maxLatency = min(maxLatency, elapsed/2)
 		case alternative >= 0 && !next.hasRefused:
-			maxLatency = min(maxLatency, max((h.plan[index+alternative].cost-next.cost)/time.Duration(next.getWeight()), idleDiskLatency))
+			maxLatency = min(maxLatency, max(h.plan[index+alternative].cost-next.cost, protocol.IdleDiskLatency))
 		}
 		h.startAttempt(next, maxLatency)
 		return
@@ -192,7 +200,7 @@ func (h *hedgedRead) reconsiderSource(refused source, latency time.Duration) {
 		return
 	}
 	if refused.kind.isDegraded() {
-		latency = degradedCost + latency*time.Duration(refused.getWeight())
+		latency += degradedCost
 	}
 	refused.cost, refused.hasRefused = max(refused.cost, latency), true
 	h.plan = append(h.plan, refused)

@@ -197,3 +197,39 @@ func TestSlowOrFailedHolderIsAvoidedAndTriedAgainLater(t *testing.T) {
 		})
 	}
 }
+
+// journal/gray-store.md: the healthy replica had lost one hedge, so the read waited for the paused one and crossed the link.
+func TestReplicaThatLostAHedgeStillTakesAnEarlyOne(t *testing.T) {
+	runOnSite(t, false, func(t *testing.T, site *fakeSite) {
+		site.first.latency, site.second.predicted, site.second.latency = time.Hour, 0, 0
+		site.options.Peers.RecordStatus(&site.second.record.Node, peerstats.Slow)
+		require.Equal(t, site.hedges.MinDelay, site.runReads(t, 1, 0))
+	})
+}
+
+// journal/gray-store.md: a decoder refused whenever one of its four disks had a read pending, after the other three had sought.
+func TestDecoderDoesNotRefuseInFavourOfTheOtherSite(t *testing.T) {
+	runOnSite(t, true, func(t *testing.T, site *fakeSite) {
+		site.first.record.Health, site.decoder.predicted = cluster.Down, 2*seekTime
+		site.runReads(t, 1, 0)
+		require.EqualValues(t, 1, site.decoder.readCount.Load())
+	})
+}
+
+func TestDegradedPathsRefuseInFavourOfALessBusyHolder(t *testing.T) {
+	runOnSite(t, true, func(t *testing.T, site *fakeSite) {
+		site.first.predicted, site.decoder.predicted, site.remote.predicted = 8*seekTime, 9*seekTime, 9*seekTime
+		site.runReads(t, 1, 0)
+		require.Zero(t, site.countDegradedReads())
+	})
+}
+
+func TestBriefStallOfAllCallsDoesNotStopLaterHedges(t *testing.T) {
+	runOnSite(t, false, func(t *testing.T, site *fakeSite) {
+		site.options.Peers.DisableHistory = true
+		site.first.latency, site.second.latency, site.remote.latency = time.Second, time.Second, time.Second
+		site.runReads(t, 30, 0)
+		site.second.latency = seekTime
+		require.Less(t, site.runReads(t, 20, 0), 2*degradedCost)
+	})
+}

@@ -111,7 +111,10 @@ func (d *degradedRead) locateRange() (err error) {
 }
 
 func (d *degradedRead) decodeRange(ctx context.Context) (buffer.Ref, error) {
-	gathered := newFragmentFetch(d.rankFragments(), &d.hedges, func(fragment int) (buffer.Ref, error) { return d.readRange(ctx, fragment) })
+	gathered := newFragmentFetch(d.listFragments(), cmp.Or(d.request.Read.MaxWait, decodeTimeout), &d.hedges,
+		func(fragment int, maxWait time.Duration) (buffer.Ref, error) {
+			return d.readRange(ctx, fragment, maxWait)
+		})
 	defer d.endFragmentFetch(gathered)
 
 	output := buffer.Get(int(d.extent.Length))
@@ -138,20 +141,20 @@ func (d *degradedRead) decodeRange(ctx context.Context) (buffer.Ref, error) {
 	return buffer.Ref{}, errcode.Errorf(errcode.Unavailable, "decode %s: %v", d.request.Read.Needle, err)
 }
 
-// rankFragments lists the fragments that can be read: this one, then data before the other parity, slow ones last.
-func (d *degradedRead) rankFragments() []int {
+// listFragments lists the fragments that can be read: this one, then data before the other parity.
+func (d *degradedRead) listFragments() []spare {
 	own := int(d.parity.GetInfo().Fragment)
-	ranked, slow := []int{own}, []int(nil)
+	fragments := []spare{{fragment: own}}
 	for fragment, holder := range d.request.Holders {
 		switch {
 		case fragment == own || fragment == d.lost:
 		case d.isPastEnd(fragment) || holder.Address != "" && !d.request.IsImpaired[fragment]:
-			ranked = append(ranked, fragment)
+			fragments = append(fragments, spare{fragment: fragment})
 		case holder.Address != "":
-			slow = append(slow, fragment)
+			fragments = append(fragments, spare{fragment, unbudgetedHedgeDelay})
 		}
 	}
-	return append(ranked, slow...)
+	return fragments
 }
 
 // isPastEnd reports whether the range lies wholly in a data fragment's zero extension.
@@ -159,14 +162,14 @@ func (d *degradedRead) isPastEnd(fragment int) bool {
 	return fragment < cluster.DataFragments && d.extent.Offset >= d.indexes[fragment].GetAreaBytes()
 }
 
-func (d *degradedRead) readRange(ctx context.Context, fragment int) (data buffer.Ref, err error) {
+func (d *degradedRead) readRange(ctx context.Context, fragment int, maxWait time.Duration) (data buffer.Ref, err error) {
 	info, length := d.parity.GetInfo(), int(d.extent.Length)
 	if d.isPastEnd(fragment) {
 		data = buffer.Get(length)
 		clear(data.Bytes)
 		return data, nil
 	}
-	if maxWait := d.request.Read.MaxWait; fragment == int(info.Fragment) {
+	if fragment == int(info.Fragment) {
 		data, err = d.parity.ReadForeground(ctx, d.extent.Offset, length, maxWait)
 	} else {
 		request := fragmentRequest{Volume: info.Volume, Stripe: info.Stripe.ID, Fragment: fragment, Offset: d.extent.Offset, Length: length, MaxWait: maxWait}

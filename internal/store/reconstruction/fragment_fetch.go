@@ -1,6 +1,7 @@
 package reconstruction
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,8 +9,10 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/engine/erasure"
 	"github.com/mipic/haystore/internal/latency/hedge"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store/source"
 	"github.com/mipic/haystore/internal/sys/buffer"
 	"github.com/mipic/haystore/internal/sys/panics"
@@ -25,10 +28,12 @@ const (
 
 // fragmentFetch collects the same range of several fragments. Its methods are for one goroutine.
 type fragmentFetch struct {
-	read   func(fragment int) (buffer.Ref, error)
+	read   readFunc
 	hedges *hedge.Policy
-	// spares lists the fragments not yet requested, best first.
-	spares   []int
+	// maxWait is the longest wait for a disk that the caller accepts.
+	maxWait time.Duration
+	// spares lists the fragments that can be requested, best first.
+	spares   []spare
 	pending  []int
 	arrivals chan arrival
 	start    time.Time
@@ -40,26 +45,41 @@ type fragmentFetch struct {
 	isHedged bool
 }
 
+type readFunc func(fragment int, maxWait time.Duration) (buffer.Ref, error)
+
+type spare struct {
+	fragment int
+	// latency is zero unless the fragment's holder is impaired, or has refused with this prediction.
+	latency time.Duration
+}
+
 type arrival struct {
 	fragment int
+	maxWait  time.Duration
 	data     buffer.Ref
 	err      error
 }
 
-func newFragmentFetch(candidates []int, hedges *hedge.Policy, read func(fragment int) (buffer.Ref, error)) *fragmentFetch {
-	return &fragmentFetch{read: read, hedges: hedges, spares: candidates, arrivals: make(chan arrival, len(candidates)), start: time.Now()}
+func newFragmentFetch(candidates []spare, maxWait time.Duration, hedges *hedge.Policy, read readFunc) *fragmentFetch {
+	return &fragmentFetch{read: read, hedges: hedges, maxWait: maxWait, spares: candidates, arrivals: make(chan arrival, len(candidates)), start: time.Now()}
 }
 
-func (g *fragmentFetch) requestSpare() {
-	fragment := g.spares[0]
-	g.spares, g.pending = g.spares[1:], append(g.pending, fragment)
+// requestSpare requests the best spare. While more than count fragments are available, its holder refuses unless it
+// predicts a lower latency than the worst spare, so the fetch reads from the shortest queues without an extra seek.
+func (g *fragmentFetch) requestSpare(count int) {
+	slices.SortStableFunc(g.spares, func(a, b spare) int { return cmp.Compare(a.latency, b.latency) })
+	next, worst := g.spares[0], g.spares[len(g.spares)-1]
+	result := arrival{fragment: next.fragment, maxWait: g.maxWait}
+	if next.latency == 0 && next != worst && len(g.arrived)+len(g.pending)+len(g.spares) > count {
+		result.maxWait = min(g.maxWait, max(worst.latency, protocol.IdleDiskLatency))
+	}
+	g.spares, g.pending = g.spares[1:], append(g.pending, next.fragment)
 	go func() {
-		var data buffer.Ref
-		err := panics.Catch("decode", func() (err error) {
-			data, err = g.read(fragment)
+		result.err = panics.Catch("decode", func() (err error) {
+			result.data, err = g.read(result.fragment, result.maxWait)
 			return err
 		})
-		g.arrivals <- arrival{fragment, data, err}
+		g.arrivals <- result
 	}()
 }
 
@@ -72,7 +92,7 @@ func (g *fragmentFetch) awaitRanges(ctx context.Context, count int) error {
 			return fmt.Errorf("fewer than %d fragments are readable: %w", count, errors.Join(append(g.errs, errFragmentsLost)...))
 		}
 		for len(g.arrived)+len(g.pending) < count {
-			g.requestSpare()
+			g.requestSpare(count)
 		}
 		if hedgeTimer == nil && len(g.arrived) == count-1 {
 			hedgeTimer = time.After(g.hedges.GetDelay() - time.Since(g.start))
@@ -86,7 +106,7 @@ func (g *fragmentFetch) awaitRanges(ctx context.Context, count int) error {
 			}
 			if time.Since(g.start) >= unbudgetedHedgeDelay || g.hedges.TakeTokens(1) {
 				g.isHedged = true
-				g.requestSpare()
+				g.requestSpare(count)
 			} else {
 				hedgeTimer = time.After(unbudgetedHedgeDelay - time.Since(g.start))
 			}
@@ -101,6 +121,10 @@ var errFragmentsLost = errors.New("no spare fragment is left")
 
 func (g *fragmentFetch) recordArrival(result arrival) {
 	g.pending = slices.DeleteFunc(g.pending, func(fragment int) bool { return fragment == result.fragment })
+	if errors.Is(result.err, errcode.ErrBusy) && result.maxWait < g.maxWait {
+		g.spares = append(g.spares, spare{result.fragment, max(errcode.GetExpectedLatency(result.err), result.maxWait)})
+		return
+	}
 	if result.err != nil {
 		g.errs = append(g.errs, result.err)
 		return
