@@ -37,7 +37,8 @@ this member, which must be stopped. That disk may be old, so such a backup never
 	return bindSettings(command, &settings, func(ctx context.Context, _ *slog.Logger) error {
 		return node.CallAsDirectory(settings, func(own, peer *rpc.DirectoryClient) error {
 			source, save := "the running directory", func(output io.Writer) (backup.Totals, error) { return backup.Save(ctx, own, peer, output) }
-			if *isFromDisk || !isServing(ctx, own) {
+			// GetKeys is a linearizable read. A leader that has just lost its quorum would still report its status.
+			if *isFromDisk || !isAnswering(ctx, own, protocol.GetKeys, protocol.Empty{}) {
 				if _, err := os.Lstat(*path); err == nil {
 					return fmt.Errorf("%s exists, and may be newer than a stopped member's disk; wait for a leader, or choose another --output", *path)
 				}
@@ -58,14 +59,6 @@ this member, which must be stopped. That disk may be old, so such a backup never
 			return nil
 		})
 	})
-}
-
-// isServing needs a linearizable read, because a leader that has just lost its quorum still reports its status.
-func isServing(ctx context.Context, directory *rpc.DirectoryClient) bool {
-	ctx, cancel := context.WithTimeout(ctx, leaderProbeTimeout)
-	defer cancel()
-	_, err := rpc.CallDirectory(ctx, directory, protocol.GetKeys, protocol.Empty{})
-	return err == nil
 }
 
 func printUnlistedSite(output io.Writer, totals backup.Totals) {

@@ -37,7 +37,7 @@ they held is imported from the other site, or else lost.`,
 			return errors.New("recovery gives up the absent members; read --help, and confirm with --force")
 		}
 		return node.CallAsDirectory(settings, func(own, _ *rpc.DirectoryClient) error {
-			if hasLeader(ctx, own) {
+			if isAnswering(ctx, own, protocol.GetSiteStatus, protocol.SiteStatusRequest{OmitHealthyDisks: true}) {
 				return errors.New("the directory has a leader and needs no recovery; start this member as usual")
 			}
 			if err := consensus.ForceRecovery(settings.DataDirectory); err != nil {
@@ -49,9 +49,10 @@ they held is imported from the other site, or else lost.`,
 	})
 }
 
-func hasLeader(ctx context.Context, directory *rpc.DirectoryClient) bool {
+// isAnswering reports whether a member of directory serves a call within leaderProbeTimeout.
+func isAnswering[Request, Response any](ctx context.Context, directory *rpc.DirectoryClient, method protocol.Method[Request, Response], request Request) bool {
 	ctx, cancel := context.WithTimeout(ctx, leaderProbeTimeout)
 	defer cancel()
-	_, err := rpc.CallDirectory(ctx, directory, protocol.GetSiteStatus, protocol.SiteStatusRequest{OmitHealthyDisks: true})
+	_, err := rpc.CallDirectory(ctx, directory, method, request)
 	return err == nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/mipic/haystore/client"
 	"github.com/mipic/haystore/internal/cli"
 	"github.com/mipic/haystore/internal/cli/transfer"
+	"github.com/mipic/haystore/internal/sys/machine"
 )
 
 // Uploads and deletes wait for the other site, so they need more requests in flight than reads do.
@@ -40,11 +41,7 @@ func (f *transferFlags) createBatch(command *cobra.Command) (transfer.Batch, err
 	if err != nil {
 		return transfer.Batch{}, err
 	}
-	var descriptorLimit unix.Rlimit
-	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptorLimit); err != nil {
-		return transfer.Batch{}, os.NewSyscallError("getrlimit", err)
-	}
-	maxTaskCount := max(1, int(descriptorLimit.Cur/descriptorsPerTask)-1)
+	maxTaskCount := max(1, machine.GetDescriptorLimit()/descriptorsPerTask-1)
 	transport := client.NewTransport()
 	transport.MaxIdleConns = min(transport.MaxIdleConns, maxTaskCount)
 	options := client.Options{URLs: cluster.Sites[0].GetNodeURLs(), Token: cluster.Token, Transport: transport}
