@@ -13,7 +13,7 @@ const (
 	minUnansweredPolls = 4
 )
 
-// pollHistory holds the times of the last polls in ascending order. Each has sent a probe to every connected peer.
+// pollHistory holds the times of the last polls in ascending order. Each that follows an unanswered one has probed every connected peer.
 type pollHistory []time.Duration
 
 func (h *pollHistory) recordPoll(startedAt time.Duration) {

@@ -40,6 +40,7 @@ type Monitor struct {
 	startedAt time.Time
 
 	remainingPolls atomic.Int32
+	pollCount      atomic.Int64
 	// nextPollAt is a timestamp. Whoever advances it runs the poll.
 	nextPollAt atomic.Int64
 	// lastAnsweredAt is the timestamp of the latest request that a node of the other site has answered.
@@ -133,7 +134,7 @@ func (m *Monitor) PollIfOverdue() { m.pollIfDue(pollInterval / 10) }
 
 func (m *Monitor) isProbing() bool { return m.remainingPolls.Load() > 0 || m.hasOutage() }
 
-// pollIfDue probes every peer and updates the link state, if a poll has been due for minDelay. Polls may overlap, so that
+// pollIfDue sends probes and updates the link state, if a poll has been due for minDelay. Polls may overlap, so that
 // one whose goroutine is preempted does not delay the next.
 func (m *Monitor) pollIfDue(minDelay time.Duration) {
 	if !m.isProbing() {
@@ -143,9 +144,7 @@ func (m *Monitor) pollIfDue(minDelay time.Duration) {
 	if int64(now-minDelay) < dueAt || !m.nextPollAt.CompareAndSwap(dueAt, int64(now+pollInterval)) {
 		return
 	}
-	for _, p := range *m.probers.Load() {
-		p.pollPeer(now)
-	}
+	m.probePeers(time.Duration(dueAt)-pollInterval, now)
 	wasDown, isDown, unansweredCount := m.updateLinkState(now)
 	if unansweredCount == minUnansweredPolls-1 {
 		// All peers may have died together. There is still time to connect to the reserve.
@@ -163,6 +162,21 @@ func (m *Monitor) pollIfDue(minDelay time.Duration) {
 		m.logger.Warn("no node of the other site answers; refusing uploads and deletes")
 	case wasDown:
 		m.logger.Info("link is up")
+	}
+}
+
+// probePeers probes one peer, in rotation, if the previous poll was recent and has been answered. Otherwise it probes all.
+func (m *Monitor) probePeers(previousPollAt, now time.Duration) {
+	probers := *m.probers.Load()
+	for _, p := range probers {
+		p.collectReplies()
+	}
+	isAnswered := time.Duration(m.lastAnsweredAt.Load()) >= max(previousPollAt, now-2*pollInterval)
+	rotation := int(m.pollCount.Add(1))
+	for index, p := range probers {
+		if !isAnswered || index == rotation%len(probers) {
+			p.pollPeer(now)
+		}
 	}
 }
 

@@ -66,8 +66,18 @@ func (p *prober) replaceStreamLocked(stream *rpc.PingStream) {
 	p.stream, p.sentAt = stream, nil
 }
 
-// pollPeer records the replies that have arrived, and sends a probe or else asks for a new connection. It does nothing if an
-// earlier poll is still running.
+// collectReplies records the replies that have arrived. Like pollPeer, it does nothing if an earlier poll is still running.
+func (p *prober) collectReplies() {
+	if !p.mutex.TryLock() {
+		return
+	}
+	defer p.mutex.Unlock()
+	if p.collectRepliesLocked() != nil {
+		p.replaceStreamLocked(nil)
+	}
+}
+
+// pollPeer records the replies that have arrived, and sends a probe or else asks for a new connection.
 func (p *prober) pollPeer(now time.Duration) {
 	if !p.mutex.TryLock() {
 		return
