@@ -21,6 +21,8 @@ import (
 const (
 	pollInterval = 500 * time.Millisecond
 	pollTimeout  = 2 * time.Second
+	// statusPollInterval applies once the newest version is committed, when the builds serve only the status.
+	statusPollInterval = 5 * time.Second
 )
 
 // Options are the settings and dependencies of a Coordinator.
@@ -166,7 +168,7 @@ func (c *Coordinator) AwaitVersion(ctx context.Context, version cluster.Version)
 
 // Run polls the processes that send no heartbeat, and commits versions, until ctx ends.
 func (c *Coordinator) Run(ctx context.Context) {
-	for ; ctx.Err() == nil; wakeup.Sleep(ctx, pollInterval) {
+	for ; ctx.Err() == nil; wakeup.Sleep(ctx, c.getPollInterval()) {
 		c.pollProcesses(ctx)
 		if !c.isUpgradePending() {
 			continue
@@ -181,6 +183,13 @@ func (c *Coordinator) Run(ctx context.Context) {
 			c.mutex.Unlock()
 		}
 	}
+}
+
+func (c *Coordinator) getPollInterval() time.Duration {
+	if c.options.State.GetMeta().ClusterVersion < cluster.NewestVersion {
+		return pollInterval
+	}
+	return statusPollInterval
 }
 
 func (c *Coordinator) isUpgradePending() bool {

@@ -23,6 +23,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/codec"
+	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/sys/wakeup"
@@ -38,8 +39,6 @@ const (
 	// fetchTimeout lets a call get past nine silent addresses.
 	fetchTimeout = 3 * time.Second
 )
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Options are the dependencies of a Tracker.
 type Options struct {
@@ -102,14 +101,20 @@ func (t *Tracker) Run(ctx context.Context) {
 	for _, site := range t.sites {
 		// A node hears of the other site from its own directory, so that a site's nodes do not all call across the link.
 		isPolled := site.client.Site == own.Site || own.Role == cluster.DirectoryRole
-		loops.Go(func() {
-			for refreshedAt := (time.Time{}); ctx.Err() == nil; wakeup.Sleep(ctx, checkInterval) {
-				isDue := time.Since(refreshedAt) >= refreshInterval && (isPolled || t.isSilent(t.sites[own.Site]))
-				if (site.client.TakeFailure() || isDue) && t.refreshSite(ctx, site) {
-					refreshedAt = time.Now()
-				}
-			}
-		})
+		loops.Go(func() { t.followSite(ctx, site, func() bool { return isPolled || t.isSilent(t.sites[own.Site]) }) })
+	}
+}
+
+func (t *Tracker) followSite(ctx context.Context, site *trackedSite, isPolled func() bool) {
+	for hasFailed := false; ctx.Err() == nil; {
+		timeout := refreshInterval
+		if (hasFailed || isPolled()) && !t.refreshSite(ctx, site) && isPolled() {
+			hasFailed, timeout = true, 0
+		}
+		if hasFailed {
+			wakeup.Sleep(ctx, checkInterval)
+		}
+		hasFailed = site.client.AwaitFailure(ctx, timeout)
 	}
 }
 
@@ -203,7 +208,7 @@ func readFile(fileSystem vfs.FS, path string, expectedPrefix []byte) (stored pro
 		return stored, err
 	}
 	_, frame, _ := bytes.Cut(contents, []byte("\n"))
-	if !bytes.HasPrefix(contents, expectedPrefix) || len(frame) < crc32.Size || binary.LittleEndian.Uint32(frame) != crc32.Checksum(frame[crc32.Size:], castagnoli) {
+	if !bytes.HasPrefix(contents, expectedPrefix) || len(frame) < crc32.Size || binary.LittleEndian.Uint32(frame) != needle.UpdateChecksum(0, frame[crc32.Size:]) {
 		return stored, errors.New(path + " is damaged, or of another version or cluster")
 	}
 	err = codec.DecodeRecord(frame[crc32.Size:], &stored)
@@ -216,7 +221,7 @@ func (t *Tracker) saveFile() error {
 		current.Sites[index] = site.client.ListAddresses()
 	}
 	body, err := cbor.Marshal(current)
-	contents := append(binary.LittleEndian.AppendUint32(t.getHeader(), crc32.Checksum(body, castagnoli)), body...)
+	contents := append(binary.LittleEndian.AppendUint32(t.getHeader(), needle.UpdateChecksum(0, body)), body...)
 	if err != nil || bytes.Equal(contents, t.saved) {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 const (
@@ -27,8 +28,8 @@ type DirectoryClient struct {
 	Site   cluster.Site
 
 	members atomic.Pointer[memberList]
-	// hasFailed is set when no member has served a call in its first round.
-	hasFailed atomic.Bool
+	// failed is notified when no member has served a call in its first round.
+	failed wakeup.Signal
 }
 
 type memberList struct {
@@ -39,7 +40,7 @@ type memberList struct {
 
 // NewDirectoryClient returns a client for the members at addresses, which must not be empty.
 func NewDirectoryClient(client *Client, site cluster.Site, addresses []string) *DirectoryClient {
-	directory := &DirectoryClient{Client: client, Site: site}
+	directory := &DirectoryClient{Client: client, Site: site, failed: wakeup.NewSignal()}
 	directory.members.Store(&memberList{})
 	directory.SetAddresses(addresses)
 	return directory
@@ -70,8 +71,16 @@ func (d *DirectoryClient) ListAddresses() (addresses []string) {
 	return addresses
 }
 
-// TakeFailure reports whether a call has failed at all members since the previous TakeFailure.
-func (d *DirectoryClient) TakeFailure() bool { return d.hasFailed.Swap(false) }
+// AwaitFailure returns true once a call has failed at all members since the previous AwaitFailure, or false after timeout.
+func (d *DirectoryClient) AwaitFailure(ctx context.Context, timeout time.Duration) bool {
+	select {
+	case <-d.failed:
+		return true
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+	return false
+}
 
 // CallDirectory calls members until one gives an answer other than errcode.Unavailable or errcode.NotLeader, or ctx
 // ends. Several members may execute the request.
@@ -97,7 +106,7 @@ func CallDirectory[Request, Response any](ctx context.Context, directory *Direct
 		case <-timer.C:
 			endpoint := members.endpoints[(first+turn)%memberCount]
 			if turn++; turn > memberCount {
-				directory.hasFailed.Store(true)
+				directory.failed.Notify()
 			}
 			if slices.Contains(pending, endpoint) {
 				timer.Reset(getRetryDelay(turn, memberCount))
@@ -128,7 +137,7 @@ func CallDirectory[Request, Response any](ctx context.Context, directory *Direct
 		case <-ctx.Done():
 			// The next call must not begin with a member that may be stalled.
 			members.getPreferred(method.Flags).CompareAndSwap(int32(first), int32((first+1)%memberCount))
-			directory.hasFailed.Store(true)
+			directory.failed.Notify()
 			var none Response
 			return none, fmt.Errorf("%s: no directory member answered: %w", method.Name, errors.Join(context.Cause(ctx), lastErr))
 		}
