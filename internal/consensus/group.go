@@ -117,6 +117,7 @@ type Group struct {
 	// isHandingOver is set while a slow leader awaits its successor.
 	isHandingOver bool
 	appendMeter   appendMeter
+	deferral      appendDeferral
 	// completedRead is closed once the status is published, so that GetStatus is current after a read barrier.
 	completedRead chan struct{}
 	// transfers cancels the outgoing snapshot of each ID.
@@ -149,6 +150,7 @@ func Open(options Options) (*Group, error) {
 		readRequested:   wakeup.NewSignal(),
 		transfers:       map[uint64]context.CancelFunc{},
 	}
+	g.deferral = appendDeferral{send: g.transmitEnvelope, deferred: map[string][]*envelope{}}
 	g.lifetime, g.stop = context.WithCancel(context.Background())
 	g.status.Store(&Status{Recovering: true})
 	g.leadership.Store(newLeadership(0))

@@ -69,7 +69,11 @@ func (g *Group) runLoop(ctx context.Context, isFinished func() bool) error {
 			return nil
 		}
 		deferrable := time.Duration(g.core.countDeferrableTicks()) * interval
-		timer.Reset(time.Until(tickAt) + deferrable)
+		wakeAt := tickAt.Add(deferrable)
+		if dueAt := g.updateDeferral(); !dueAt.IsZero() && dueAt.Before(wakeAt) {
+			wakeAt = dueAt
+		}
+		timer.Reset(time.Until(wakeAt))
 		task := func() error { return nil }
 		select {
 		case <-ctx.Done():

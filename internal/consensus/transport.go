@@ -56,13 +56,18 @@ func (t *transport) enqueueEnvelope(address string, outgoing *envelope) bool {
 	}
 	if len(queue.envelopes) < maxQueuedEnvelopes && queue.byteCount < maxQueuedBytes {
 		queue.envelopes = append(queue.envelopes, outgoing)
-		if outgoing.Raft != nil {
-			for _, entry := range outgoing.Raft.message.GetEntries() {
-				queue.byteCount += getEntryBytes(entry)
-			}
-		}
+		queue.byteCount += countEntryBytes(outgoing)
 	}
 	return !isDraining
+}
+
+func countEntryBytes(outgoing *envelope) (byteCount int) {
+	if outgoing.Raft != nil {
+		for _, entry := range outgoing.Raft.message.GetEntries() {
+			byteCount += getEntryBytes(entry)
+		}
+	}
+	return byteCount
 }
 
 func (t *transport) drainQueue(ctx context.Context, address string) {
@@ -90,6 +95,10 @@ func (t *transport) takeBatch(address string) []*envelope {
 
 // sendEnvelope implements network.
 func (g *Group) sendEnvelope(address string, outgoing *envelope) {
+	g.deferral.sendOrDefer(address, outgoing)
+}
+
+func (g *Group) transmitEnvelope(address string, outgoing *envelope) {
 	if g.transport.enqueueEnvelope(address, outgoing) {
 		g.workers.Go(func() { g.transport.drainQueue(g.lifetime, address) })
 	}
