@@ -45,10 +45,15 @@ func (l *cpuLimiter) admitRequest(conn *httpserver.Conn) error {
 	if state.Peer != socket.PeerConnected && conn.IsClientGone() {
 		return errClientGone
 	}
+	start := time.Now()
 	if err := l.Acquire(&conn.Trace, 1, l.maxWait); err != nil {
 		return err
 	}
 	if conn.IsClientGone() {
+		// With timeouts below maxWait the queue would never refuse, and would serve each client just as it leaves.
+		if time.Since(start) > l.maxWait/4 {
+			l.RecordClientTimeout(l.maxWait)
+		}
 		l.Release(1)
 		return errClientGone
 	}

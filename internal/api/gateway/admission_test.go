@@ -53,6 +53,7 @@ func TestNoWorkIsDoneForAClientThatLeftTheQueue(t *testing.T) {
 	f.stopGateway()
 	require.Zero(t, f.stores[0].diskReadCount.Load())
 	require.EqualValues(t, 1, f.fakeWriter.appendCount.Load())
+	require.NotZero(t, f.cpu.GetStatus().RefusalCount)
 }
 
 func TestQueueOfClipsRefusesClipsButNotImages(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 
 	"github.com/valyala/fasthttp"
 
@@ -94,14 +95,15 @@ func classifyError(op operation, err error) *apiError {
 
 func (g *Gateway) respondError(request *fasthttp.RequestCtx, op operation, err error) {
 	classified := classifyError(op, err)
-	switch header := &request.Response.Header; classified.status {
+	conn := httpserver.GetConn(request)
+	switch classified.status {
 	case fasthttp.StatusUnauthorized:
-		header.Set(fasthttp.HeaderWWWAuthenticate, "Bearer")
+		conn.AddField(fasthttp.HeaderWWWAuthenticate, []byte("Bearer"))
 	case fasthttp.StatusTooManyRequests, fasthttp.StatusServiceUnavailable:
-		header.Set(fasthttp.HeaderRetryAfter, "1")
+		conn.AddField(fasthttp.HeaderRetryAfter, []byte("1"))
 	}
 	if request.Request.Header.ContentLength() != 0 {
-		httpserver.GetConn(request).ExpectUnreadInput()
+		conn.ExpectUnreadInput()
 	}
 	respondJSON(request, classified.status, struct {
 		Code      string `json:"code"`
@@ -110,24 +112,32 @@ func (g *Gateway) respondError(request *fasthttp.RequestCtx, op operation, err e
 	}{classified.code, classified.message, string(assignRequestID(request))})
 }
 
-// jsonBody is an httpserver.Body of one piece.
-type jsonBody [1][]byte
+// jsonBody is an httpserver.Body of one piece. It is pooled, since an overloaded gateway sends mostly refusals.
+type jsonBody struct {
+	encoded bytes.Buffer
+	pieces  [1][]byte
+}
 
-func (b *jsonBody) ReadPieces() ([][]byte, error) { return b[:], nil }
-func (*jsonBody) TakeBack([][]byte) bool          { return false }
-func (*jsonBody) Close()                          {}
+var jsonBodies = sync.Pool{New: func() any { return &jsonBody{} }}
+
+func (b *jsonBody) ReadPieces() ([][]byte, error) {
+	return append(b.pieces[:0], b.encoded.Bytes()), nil
+}
+func (*jsonBody) TakeBack([][]byte) bool { return false }
+func (b *jsonBody) Close()               { jsonBodies.Put(b) }
 
 func respondJSON(request *fasthttp.RequestCtx, status int, value any) {
-	var encoded bytes.Buffer
-	encoder := json.NewEncoder(&encoded)
+	body := jsonBodies.Get().(*jsonBody)
+	body.encoded.Reset()
+	encoder := json.NewEncoder(&body.encoded)
 	encoder.SetEscapeHTML(false) // so that a signed URL can be copied from the output
 	_ = encoder.Encode(value)    // the API's types hold only strings and integers
-	header := &request.Response.Header
-	header.SetStatusCode(status)
-	header.SetContentType("application/json")
-	header.Set(fasthttp.HeaderCacheControl, "no-store")
-	header.Set(fasthttp.HeaderXContentTypeOptions, "nosniff")
-	httpserver.SetBody(request, &jsonBody{encoded.Bytes()}, int64(encoded.Len()))
+	request.SetStatusCode(status)
+	request.SetContentType("application/json")
+	conn := httpserver.GetConn(request)
+	conn.AddField(fasthttp.HeaderCacheControl, []byte("no-store"))
+	conn.AddField(fasthttp.HeaderXContentTypeOptions, []byte("nosniff"))
+	httpserver.SetBody(request, body, int64(body.encoded.Len()))
 }
 
 // logBrokenDownload records a failure that came after the response's header.

@@ -154,6 +154,14 @@ func (g *Generator) SetWindow(warmup, duration time.Duration) {
 	g.config.Warmup, g.config.Duration = warmup, duration
 }
 
+// SetClients changes the concurrency of later runs, and the timeout of their requests to gateways.
+func (g *Generator) SetClients(concurrency int, timeout time.Duration) {
+	g.config.Concurrency = concurrency
+	for _, gateway := range g.router.gateways {
+		gateway.timeout = timeout
+	}
+}
+
 // ExcludeGateways replaces the set of gateways that get no requests. Health checks override it.
 func (g *Generator) ExcludeGateways(urls []string) {
 	for _, gateway := range g.router.gateways {

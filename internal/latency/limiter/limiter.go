@@ -1,8 +1,9 @@
 // Package limiter bounds the use of one resource, such as memory, the CPU or the link.
 //
-// A request that does not fit waits until its deadline. Waiting costs nothing, whereas a client that is refused at once
-// may retry at once. Under overload the newest request goes first, so that those which succeed are fast.
-// See journal/limiter.md.
+// A request that does not fit waits until its deadline, so a burst or the backlog of a pause just drains. A missed
+// deadline starts an overload, in which the excess is refused on arrival. That is cheaper than a wait, and leaves no
+// backlog. A budget bounds those refusals, since clients may repeat them without end. Beyond it requests wait again,
+// and the newest goes first. See journal/limiter.md and journal/overload.md.
 package limiter
 
 import (
@@ -22,11 +23,15 @@ const (
 	Window = 100 * time.Millisecond
 	// maxStep is the largest factor by which one window lowers or raises the limit.
 	maxStep = 2
+	// Each grant permits earlyRefusalsPerGrant refusals on arrival, up to maxEarlyRefusals. That covers three times the
+	// capacity with five retries each.
+	earlyRefusalsPerGrant = 32
+	maxEarlyRefusals      = 4096
 	// Unbounded is the Capacity of a resource that only its delay limits.
 	Unbounded = 1 << 50
 )
 
-// ErrOverloaded is wrapped by the error of a request that reached its deadline.
+// ErrOverloaded is wrapped by the error of a refused request.
 var ErrOverloaded = errors.New("overloaded")
 
 // Options describe a resource.
@@ -50,8 +55,12 @@ type Limiter struct {
 	status Status
 	// unrefusable holds the waiters without a deadline, and queue the others. Both are in order of arrival.
 	unrefusable, queue list.List
-	window             window
-	lastRefusalAt      time.Time
+	// waitingAmount is the sum over both lists.
+	waitingAmount int64
+	window        window
+	// overloadEnd is the latest refusal's time plus its maxWait.
+	overloadEnd        time.Time
+	earlyRefusalBudget int
 }
 
 // Status is a snapshot of a limiter.
@@ -116,10 +125,42 @@ func (l *Limiter) TryAcquireSpare(amount int) bool {
 
 // Acquire waits for amount units for at most maxWait. Zero is for work that has already been admitted: it is
 // never refused, and goes before all other requests.
-func (l *Limiter) Acquire(ctx context.Context, amount int, maxWait time.Duration) (err error) {
+func (l *Limiter) Acquire(ctx context.Context, amount int, maxWait time.Duration) error {
 	if l.TryAcquire(amount) {
 		return nil
 	}
+	if maxWait != 0 && l.tryRefuseEarly(maxWait) {
+		return l.errRefused
+	}
+	return l.waitForGrant(ctx, amount, maxWait)
+}
+
+// tryRefuseEarly refuses a request during an overload, if the waiters already fill the limit a second time.
+func (l *Limiter) tryRefuseEarly(maxWait time.Duration) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := time.Now()
+	if l.waitingAmount < l.status.Limit || l.earlyRefusalBudget == 0 || now.After(l.overloadEnd) {
+		return false
+	}
+	l.earlyRefusalBudget--
+	l.recordRefusalLocked(now, maxWait)
+	return true
+}
+
+// RecordClientTimeout counts a granted request as refused, because its client stopped waiting before maxWait.
+func (l *Limiter) RecordClientTimeout(maxWait time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.recordRefusalLocked(time.Now(), maxWait)
+}
+
+func (l *Limiter) recordRefusalLocked(now time.Time, maxWait time.Duration) {
+	l.status.RefusalCount++
+	l.overloadEnd = now.Add(maxWait)
+}
+
+func (l *Limiter) waitForGrant(ctx context.Context, amount int, maxWait time.Duration) (err error) {
 	w := &waiter{amount: int64(amount), arrivedAt: time.Now(), maxWait: maxWait, granted: make(chan struct{})}
 	defer requesttrace.RecordStage(ctx, w.arrivedAt, func() string { return "wait for " + l.options.Name })
 	queue := &l.unrefusable
@@ -129,6 +170,7 @@ func (l *Limiter) Acquire(ctx context.Context, amount int, maxWait time.Duration
 	}
 	l.mutex.Lock()
 	element := queue.PushBack(w)
+	l.waitingAmount += w.amount
 	l.grantWaitersLocked()
 	l.mutex.Unlock()
 	select {
@@ -145,9 +187,9 @@ func (l *Limiter) Acquire(ctx context.Context, amount int, maxWait time.Duration
 		return nil
 	}
 	queue.Remove(element)
+	l.waitingAmount -= w.amount
 	if errors.Is(err, ErrOverloaded) {
-		l.status.RefusalCount++
-		l.lastRefusalAt = time.Now()
+		l.recordRefusalLocked(time.Now(), maxWait)
 	}
 	l.grantWaitersLocked() // a smaller request may have waited behind this one
 	return err
@@ -177,7 +219,7 @@ func (l *Limiter) grantWaitersLocked() {
 			queue, next = &l.queue, l.queue.Front()
 			// A burst or the backlog of a pause drains in order. A queue that is refusing would otherwise delay every
 			// request until its deadline.
-			if oldest := next.Value.(*waiter); time.Since(oldest.arrivedAt) > oldest.maxWait/2 && time.Since(l.lastRefusalAt) < oldest.maxWait {
+			if oldest := next.Value.(*waiter); time.Since(oldest.arrivedAt) > oldest.maxWait/2 && time.Now().Before(l.overloadEnd) {
 				next = queue.Back()
 			}
 		}
@@ -186,6 +228,8 @@ func (l *Limiter) grantWaitersLocked() {
 			return
 		}
 		queue.Remove(next)
+		l.waitingAmount -= w.amount
+		l.earlyRefusalBudget = min(l.earlyRefusalBudget+earlyRefusalsPerGrant, maxEarlyRefusals)
 		w.isGranted = true
 		close(w.granted)
 	}

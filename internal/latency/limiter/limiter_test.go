@@ -20,6 +20,8 @@ type model struct {
 	latency time.Duration
 	// retryCount refusals are repeated at once.
 	retryCount int
+	// clientTimeout, unless zero, is how long a client waits for its answer.
+	clientTimeout time.Duration
 
 	requests  sync.WaitGroup
 	mutex     sync.Mutex
@@ -72,8 +74,9 @@ func (m *model) sendRequest() {
 		m.RecordDelay(m.addWork(m.arrivalTime))
 		err := m.Acquire(context.Background(), 1, time.Second)
 		if err == nil {
-			time.Sleep(m.addWork(m.serviceTime) + m.latency)
-			m.Release(1)
+			err = m.serveRequest(start)
+		} else {
+			time.Sleep(m.addWork(0))
 		}
 		m.mutex.Lock()
 		if err == nil {
@@ -85,6 +88,17 @@ func (m *model) sendRequest() {
 			return
 		}
 	}
+}
+
+func (m *model) serveRequest(start time.Time) error {
+	defer m.Release(1)
+	hasTimedOut := func() bool { return m.clientTimeout > 0 && time.Since(start) > m.clientTimeout }
+	if hasTimedOut() {
+		m.RecordClientTimeout(time.Second)
+	} else if time.Sleep(m.addWork(m.serviceTime) + m.latency); !hasTimedOut() {
+		return nil
+	}
+	return context.DeadlineExceeded
 }
 
 // offerLoad takes load as a multiple of the capacity, and returns what ended within duration.
@@ -120,6 +134,40 @@ func TestImmediateRetriesDoNotProlongAnOverload(t *testing.T) {
 		require.Greater(t, m.offerLoad(3, 15*time.Second).goodput, 0.89)
 		m.offerLoad(0.7, 10*time.Second)
 		require.Zero(t, m.offerLoad(0.7, time.Second).refusalCount)
+	})
+}
+
+func TestRetriesLeaveNoBacklog(t *testing.T) {
+	runCPUModel(t, func(t *testing.T, m *model) {
+		m.retryCount = 5
+		m.offerLoad(3, 10*time.Second)
+		require.Less(t, m.GetStatus().WaitingCount, 100)
+		m.offerLoad(0.7, time.Second)
+		require.Zero(t, m.offerLoad(0.7, time.Second).refusalCount)
+	})
+}
+
+func TestEndlessRetriesWaitInTheQueue(t *testing.T) {
+	runCPUModel(t, func(t *testing.T, m *model) {
+		end := time.Now().Add(10 * time.Second)
+		for range 3000 {
+			m.requests.Go(func() {
+				for time.Now().Before(end) {
+					m.sendRequest()
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		m.offerLoad(0.1, 2*time.Second)
+		require.Greater(t, m.offerLoad(0.1, time.Until(end)).goodput, 0.7)
+	})
+}
+
+func TestShortClientTimeoutsKeepGoodput(t *testing.T) {
+	runCPUModel(t, func(t *testing.T, m *model) {
+		m.clientTimeout = 400 * time.Millisecond
+		m.offerLoad(3, 2*time.Second)
+		require.Greater(t, m.offerLoad(3, 3*time.Second).goodput, 0.95)
 	})
 }
 
