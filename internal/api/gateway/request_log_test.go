@@ -20,6 +20,8 @@ func TestLogsNameNeedlesAndPeersButNoID(t *testing.T) {
 	f := newFixture(t, fixtureOptions{holders: []int{1}, configure: func(config *Config) { config.AccessLog = true }})
 	stored := f.uploadObject(10)
 	f.stores[1].delay.Store(int64(slowRequestLatency))
+	f.remoteStore.isCold.Store(true)
+	f.remoteStore.delay.Store(int64(slowRequestLatency))
 	f.requireContent(stored)
 	logs := f.logs.String()
 	require.Regexp(t, "operation=upload status=201 .*"+stored.id.Needle.String(), logs)
