@@ -102,6 +102,7 @@ func newHistoryRecordCommand() *cobra.Command {
 	flags.IntVar(&load.RequestsPerSecond, "rate", 200, "requests per second")
 	flags.Uint64Var(&load.RepeatedPercent, "repeated-percent", 0, "share of the uploads that are repeated with an idempotency key")
 	flags.Uint64Var(&load.ResumablePercent, "resumable-percent", 0, "share of the uploads that are resumed in the other site")
+	flags.Uint64Var(&load.SignedPercent, "signed-percent", 0, "share of the uploads and reads that use a signed URL")
 	flags.Uint64Var(&load.ExpiringPercent, "expiring-percent", 0, "share of the uploads that expire within a minute")
 	flags.Uint64Var(&load.Seed, "seed", 0, "seed of the requests, different on each machine (default: random)")
 	flags.BoolVar(&load.HasEdgeCases, "edge-cases", true, "also send unusual requests, forged IDs and reads that pause")

@@ -28,7 +28,8 @@ func (m *machine) isImpaired() bool {
 }
 
 func (m *machine) isWritable() bool {
-	isWritable := !m.isImpaired()
+	// A clash lasts until the clone's holder has registered without it.
+	isWritable := !m.isImpaired() && !hasDiskEvidence(m, m.simulation.status.Sites[m.site].Nodes, "several disks have ID")
 	for _, mounted := range m.disks {
 		isWritable = isWritable && mounted.readOnlyCount+mounted.fullCount == 0
 	}

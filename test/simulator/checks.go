@@ -125,6 +125,7 @@ func (s *simulation) requireConvergence() {
 		}
 	}
 	s.requireNoViolations()
+	s.requireCompleteDeleteLogs()
 }
 
 func (s *simulation) checkRunning() error {

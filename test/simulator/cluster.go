@@ -20,6 +20,8 @@ const (
 	membersPerSite = 5
 	secretsMount   = "secrets"
 	writeToken     = "SIMULATEDWRITETOKEN0123456"
+	writeTokenName = "load"
+	readOnlyToken  = "SIMULATEDREADTOKEN01234567"
 	adminToken     = "SIMULATEDADMINTOKEN0123456"
 	flashSyncTime  = 500 * time.Microsecond
 	linkDelay      = 10 * time.Millisecond
@@ -32,10 +34,11 @@ var bothSites = []cluster.Site{cluster.SiteA, cluster.SiteB}
 // policies that count in days, are scaled down so that every job runs within minutes.
 type layout struct {
 	nodesPerSite, disksPerNode, rackCount int
-	hasFlashTier                          bool
+	hasFlashTier, requiresSignedURLs      bool
 	syncTime                              time.Duration
 	volumeSize, recordCacheSize           units.Bytes
 	convertAfter, eraseDeadline           time.Duration
+	purgedCacheMaxAge                     time.Duration
 }
 
 func drawLayout() layout {
@@ -46,6 +49,10 @@ func drawLayout() layout {
 		convertAfter: drawDuration(5*time.Second, 5*time.Minute), eraseDeadline: drawDuration(40*time.Second, 3*time.Minute),
 	}
 	drawn.hasFlashTier = drawn.disksPerNode > 1 && rand.N(2) == 0
+	drawn.requiresSignedURLs = drawChance(0.25)
+	if !drawn.requiresSignedURLs && drawChance(0.5) {
+		drawn.purgedCacheMaxAge = time.Hour
+	}
 	return drawn
 }
 
@@ -109,7 +116,8 @@ func (s *simulation) createSecrets() {
 	defer virtual.MainProcess.SetWallClockOffset(0)
 	authority, err := identity.NewAuthority(identity.NewClusterID())
 	s.requireNoError(err)
-	files := map[string][]byte{"authority": authority.Certificate, "tokens": []byte(writeToken), "admin-tokens": []byte(adminToken)}
+	const tokens = writeToken + " name=" + writeTokenName + "\n" + readOnlyToken + " scopes=read\n"
+	files := map[string][]byte{"authority": authority.Certificate, "tokens": []byte(tokens), "admin-tokens": []byte(adminToken)}
 	for _, site := range bothSites {
 		for _, role := range []cluster.Role{cluster.NodeRole, cluster.DirectoryRole} {
 			pair, err := authority.IssueKeyPair(site, role)
@@ -141,6 +149,7 @@ func (s *simulation) getNodeConfig(m *machine) node.Config {
 	config := node.DefaultConfig()
 	config.ProcessConfig, config.Machine, config.Rack = s.getProcessConfig(m, cluster.NodeRole), m.name, m.rack
 	config.MemoryLimit, config.Store.CacheSize = 4*units.GiB, s.layout.recordCacheSize
+	config.Gateway.RequireSignedURLs, config.Gateway.PurgedCacheMaxAge = s.layout.requiresSignedURLs, units.Duration(s.layout.purgedCacheMaxAge)
 	for _, name := range m.listStoreMounts() {
 		config.Disks = append(config.Disks, "/"+name)
 	}

@@ -18,28 +18,32 @@ import (
 // tryReplaceFiles gives target other files, unless a live needle would then be unrecoverable.
 func (f *fault) tryReplaceFiles(target *disk, files *vfs.Memory) bool {
 	defer f.watchForLosses(target)()
-	// A disk whose predecessor returns in its place is awaited for ever, so its open volumes need accept-loss.
-	if identity, err := vfs.ReadFile(files, identityPath); err == nil {
-		current, _ := vfs.ReadFile(target.files, identityPath) // an empty disk has none
-		f.hasVanishedDisk = f.hasVanishedDisk || !bytes.Equal(identity, current)
-	}
-	previous, scans := target.files, target.scans
+	previous, scans, volumes := target.files, target.scans, target.listVolumes()
 	target.setFiles(files)
 	if f.checkRecoverable() != nil {
 		target.files, target.scans = previous, scans
 		return false
 	}
+	// A disk does not count as replaced if its predecessor returns in its place.
+	previousIdentity, _ := vfs.ReadFile(previous, identityPath) // an empty disk has none
+	if identity, err := vfs.ReadFile(files, identityPath); err == nil && !bytes.Equal(identity, previousIdentity) {
+		f.markAwaitingVolumes(volumes)
+	}
 	return true
+}
+
+func (s *simulation) markAwaitingVolumes(volumes []cluster.VolumeID) {
+	for _, id := range volumes {
+		s.awaitingVolumes[id.String()] = true
+	}
 }
 
 // watchForLosses returns a function that adds to lossyVolumes those volumes of target that have lost a needle meanwhile.
 func (s *simulation) watchForLosses(target *disk) (compare func()) {
 	s.damagedAt = time.Now()
 	needleCounts := map[cluster.VolumeID]int{}
-	for _, path := range target.listFiles(volumesDirectory) {
-		if id, isShard := findVolume(path); isShard {
-			needleCounts[id] = s.countRecoverableNeedles(id)
-		}
+	for _, id := range target.listVolumes() {
+		needleCounts[id] = s.countRecoverableNeedles(id)
 	}
 	return func() {
 		for id, previousCount := range needleCounts {
@@ -194,7 +198,9 @@ func loseFile(f *fault) {
 func (f *fault) replaceDisks(m *machine, getFiles func(*disk) *vfs.Memory) {
 	for _, name := range slices.Sorted(maps.Keys(m.disks)) {
 		if files := getFiles(m.disks[name]); files != nil && drawChance(0.8) && f.tryReplaceFiles(m.disks[name], files) {
-			f.recordChange("replaces /%s on %s", name, m)
+			if f.recordChange("replaces /%s on %s", name, m); name == dataMount {
+				m.recordDataDirectoryFault()
+			}
 		}
 	}
 }
@@ -258,6 +264,7 @@ func cloneDisk(f *fault) {
 	if isSecondProcess {
 		holder = f.addMachine(source.site, source.name)
 		holder.rack = source.rack
+		f.declareRegisterLoss() // it may take the name, and has an empty data_dir
 	}
 	f.addTargets(holder)
 	name := holder.attachDisk(clone)
@@ -267,7 +274,8 @@ func cloneDisk(f *fault) {
 	f.waitForCondition("no needle depends on the clone", f.checkRecoverable)
 	release := holder.keepStopped((*machine).killProcess)
 	delete(holder.disks, name)
-	f.damagedAt, f.hasVanishedDisk = time.Now(), true
+	f.damagedAt = time.Now()
+	f.markAwaitingVolumes(clone.listVolumes())
 	f.recordChange("discards the clone")
 	if !isSecondProcess {
 		release()

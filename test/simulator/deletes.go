@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/lab/history"
 	"github.com/mipic/haystore/internal/protocol"
@@ -28,8 +29,35 @@ func takeDownObject(f *fault) {
 	for _, upload := range pickElements(live, 1) {
 		f.client.Recorder.Record(history.Event{Kind: history.Delete, URL: upload.URL, ID: upload.ID, Start: time.Now(), End: time.Now()})
 		outcomes, err := f.admin.TakeDownObjects(f.faultPhase, []string{upload.ID})
-		f.recordChange("takes down %v: error %v", outcomes, err)
+		if f.recordChange("takes down %v: error %v", outcomes, err); err == nil {
+			f.checkTakedown(upload, outcomes[0].State == protocol.ObjectDeleted)
+		}
 	}
+}
+
+// checkTakedown requires P3 of a takedown that reached both sites, or the only one that runs, and that the former
+// cannot be recovered.
+func (f *fault) checkTakedown(upload history.Event, isInBothSites bool) {
+	if isInBothSites {
+		if outcomes, err := f.admin.RecoverObjects(f.faultPhase, []string{upload.ID}); err == nil && outcomes[0].State == protocol.ObjectRecovered {
+			f.failf("%s was recovered after its takedown", upload.ID)
+		}
+	}
+	isDark := func(site cluster.Site) bool {
+		return !slices.ContainsFunc(f.machines, func(m *machine) bool { return m.site == site && m.process != nil })
+	}
+	darkSite := slices.IndexFunc(bothSites, isDark)
+	mayBeServed := func() bool { return !isInBothSites && (darkSite < 0 || !isDark(bothSites[darkSite])) }
+	go func() {
+		if waitUntil(history.DeleteVisibilityLimit, 100*time.Millisecond, mayBeServed) {
+			return
+		}
+		for _, m := range f.listMachines(func(m *machine) bool { return m.isNode() && m.process != nil }) {
+			if read := f.client.GetObject(m.getURL(), upload); read.Reply.Status == http.StatusOK && !mayBeServed() {
+				f.failf("served after its takedown: %s", read)
+			}
+		}
+	}()
 }
 
 // recoverObject deletes an object, stores it again from the trash, and checks and deletes the new one.
@@ -51,6 +79,7 @@ func recoverObject(f *fault) {
 		}
 		upload.ID, upload.Reply.Location = outcomes[0].Detail, "/v1/objects/"+outcomes[0].Detail
 		f.copiedIDs[upload.ID] = true
+		upload.IdempotencyKey, upload.Path = "", ""
 		f.client.Recorder.Record(upload)
 		f.client.GetObject(f.pickGatewayURL(), upload)
 		f.client.DeleteObject(f.pickGatewayURL(), upload)

@@ -94,7 +94,9 @@ func (f *fault) rebuildDirectory(targets []*machine) {
 		if !m.isNode() {
 			m.wipeMember()
 		}
+		m.recordDataDirectoryFault()
 	}
+	f.declareRegisterLoss() // the holders change as the nodes register again
 	f.bootstrapDirectory(targets[0].site)
 	f.applyFault(targets, func(m *machine) func() { return releases[m] })
 }

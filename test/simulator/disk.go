@@ -89,6 +89,15 @@ func (d *disk) listFiles(directory string) (paths []string) {
 	return paths
 }
 
+func (d *disk) listVolumes() (volumes []cluster.VolumeID) {
+	for _, path := range d.listFiles(volumesDirectory) {
+		if id, isShard := findVolume(path); isShard {
+			volumes = append(volumes, id)
+		}
+	}
+	return slices.Compact(volumes)
+}
+
 func findVolume(path string) (cluster.VolumeID, bool) {
 	name, _, isShard := volume.ParseFileName(filepath.Base(path))
 	return name.Volume, isShard

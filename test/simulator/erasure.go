@@ -10,7 +10,8 @@ import (
 	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
-// checkErasure searches every file of every node for the first eight bytes of each object whose delete was acknowledged.
+// checkErasure searches every file of every node for the first eight bytes of each object that expires, or whose
+// delete was acknowledged.
 func (s *simulation) checkErasure() error {
 	uploads, deletedIDs := map[string]history.Event{}, map[uint64]string{}
 	// filter spares most offsets the lookup in deletedIDs.
@@ -20,7 +21,8 @@ func (s *simulation) checkErasure() error {
 		var prefix [8]byte
 		if event.Kind == history.Upload {
 			uploads[event.ID] = event
-		} else if event.Kind == history.Delete && event.IsAcknowledged() {
+		}
+		if event.IsAcknowledged() && (event.Kind == history.Delete || event.ExpiresUnix != 0) {
 			_, _ = io.ReadFull(uploads[event.ID].Content.NewReader(0, int64(len(prefix))), prefix[:]) // the reader cannot fail
 			value := binary.LittleEndian.Uint64(prefix[:])
 			deletedIDs[value], filter[uint16(value)] = event.ID, true
@@ -30,7 +32,7 @@ func (s *simulation) checkErasure() error {
 		content, err := vfs.ReadFile(mounted.files, path)
 		for ; len(content) >= 8; content = content[1:] {
 			if value := binary.LittleEndian.Uint64(content); filter[uint16(value)] && value != 0 && deletedIDs[value] != "" && !s.mayBeDuplicate(uploads[deletedIDs[value]]) {
-				return fmt.Errorf("deleted object %s is not erased", deletedIDs[value])
+				return fmt.Errorf("deleted or expired object %s is not erased", deletedIDs[value])
 			}
 		}
 		return err
@@ -42,16 +44,21 @@ func (s *simulation) checkErasure() error {
 func (s *simulation) mayBeDuplicate(upload history.Event) bool {
 	id, shards := s.findShards(upload.ID)
 	return !slices.ContainsFunc(shards, func(h shard) bool { return slices.Contains(h.intactNeedles, id.Needle.Sequence) }) &&
-		(s.copiedIDs[upload.ID] || slices.ContainsFunc(s.machines, func(m *machine) bool { return m.getURL() == upload.URL && m.mayHaveLostDiscards }))
+		(s.copiedIDs[upload.ID] || s.mayHaveLostDuplicates(upload.URL))
 }
 
-// markRepeatedUploads adds to copiedIDs the objects whose content was also sent in a request that had another outcome.
+func (s *simulation) mayHaveLostDuplicates(gatewayURL string) bool {
+	return slices.ContainsFunc(s.machines, func(m *machine) bool { return m.getURL() == gatewayURL && (m.hadPowerLoss || m.hadDataDirectoryFault) })
+}
+
+// markRepeatedUploads adds to copiedIDs the objects whose content was also sent in a request that had another outcome,
+// or to a gateway that may have lost its record of the duplicate.
 func (s *simulation) markRepeatedUploads() {
 	firstIDs := map[history.Content]string{}
 	for _, event := range s.getEvents() {
 		if firstID, wasSent := firstIDs[event.Content]; !wasSent {
 			firstIDs[event.Content] = event.ID
-		} else if firstID != event.ID && event.Content != (history.Content{}) {
+		} else if (firstID != event.ID || s.mayHaveLostDuplicates(event.URL)) && event.Content != (history.Content{}) {
 			s.copiedIDs[firstID], s.copiedIDs[event.ID] = true, true
 		}
 	}

@@ -48,8 +48,8 @@ type machine struct {
 	// process is nil unless one runs.
 	process   *process
 	lastError error
-	// mayHaveLostDiscards is set after a power loss, or any fault of data_dir.
-	mayHaveLostDiscards bool
+	// After either of these, the gateway may have lost its record of a duplicate.
+	hadPowerLoss, hadDataDirectoryFault bool
 	// faultCount is the number of current faults that name the machine, the last of which ended at faultEndedAt.
 	faultCount   int
 	faultEndedAt time.Time
@@ -58,6 +58,7 @@ type machine struct {
 // process is one run of a machine's program.
 type process struct {
 	virtual.Process
+	startedAt  time.Time
 	pauseCount int
 	// terminate is SIGTERM.
 	terminate context.CancelFunc
@@ -123,7 +124,7 @@ func (m *machine) startProcess() {
 	m.host.PowerOn()
 	ctx, terminate := context.WithCancel(context.Background())
 	environment := m.newEnvironment()
-	m.process = &process{terminate: terminate, Process: virtual.StartProcess(func() {
+	m.process = &process{startedAt: time.Now(), terminate: terminate, Process: virtual.StartProcess(func() {
 		if m.isNode() {
 			m.lastError = node.Run(ctx, environment, s.getNodeConfig(m), s.logger)
 		} else {
@@ -154,6 +155,18 @@ func (m *machine) killProcess() {
 	}
 }
 
+// recordDataDirectoryFault excuses the loss of what the machine keeps in data_dir.
+func (m *machine) recordDataDirectoryFault() {
+	if m.hadDataDirectoryFault = true; m.isNode() {
+		m.simulation.declareRegisterLoss()
+	}
+}
+
+// declareRegisterLoss tells the checker that an idempotency key or a signed URL may take a second object from now on.
+func (s *simulation) declareRegisterLoss() {
+	s.client.Recorder.Record(history.Event{Kind: history.DataLoss, Start: time.Now(), End: time.Now()})
+}
+
 func (m *machine) cloneDatabase(survivalProbability float64) *pebblevfs.MemFS {
 	return m.database.CrashClone(pebblevfs.CrashCloneCfg{UnsyncedDataPercent: int(100 * survivalProbability), RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))})
 }
@@ -161,7 +174,7 @@ func (m *machine) cloneDatabase(survivalProbability float64) *pebblevfs.MemFS {
 // cutPower keeps none, some or nearly all of the unsynced sectors and directory entries.
 func (m *machine) cutPower() {
 	m.host.PowerOff()
-	m.mayHaveLostDiscards = true
+	m.hadPowerLoss = true
 	survivalProbability := pickElement([]float64{0, 0.5, 0.9})
 	if !m.isNode() {
 		m.database = m.cloneDatabase(0)

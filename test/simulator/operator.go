@@ -51,8 +51,13 @@ func (s *simulation) followRunbooks() {
 
 // needsRestart reports whether a node was removed while it ran, or has refused a disk that was faulty at its start.
 func needsRestart(m *machine, nodes []admin.Node) bool {
-	index := slices.IndexFunc(nodes, func(listed admin.Node) bool { return listed.Name == m.name })
-	return index < 0 || slices.ContainsFunc(nodes[index].Disks, func(listed admin.Disk) bool { return strings.Contains(listed.Evidence, "refuses this disk") })
+	return !slices.ContainsFunc(nodes, func(listed admin.Node) bool { return listed.Name == m.name }) || hasDiskEvidence(m, nodes, "refuses this disk")
+}
+
+func hasDiskEvidence(m *machine, nodes []admin.Node, text string) bool {
+	return slices.ContainsFunc(nodes, func(listed admin.Node) bool {
+		return listed.Name == m.name && slices.ContainsFunc(listed.Disks, func(disk admin.Disk) bool { return strings.Contains(disk.Evidence, text) })
+	})
 }
 
 func (s *simulation) removeSelection(site cluster.Site, selection admin.Selection) {
@@ -69,7 +74,7 @@ func (s *simulation) acceptLosses(site cluster.Site) {
 	underReplicated, _ := s.admin.ListUnderReplicated(context.Background(), site) // repeated after a failure
 	for _, underReplication := range underReplicated {
 		s.logf("audit lists %+v", underReplication)
-		if (underReplication.Unconfirmed && (s.hasVanishedDisk || underReplication.Readable == 0) || s.lossyVolumes[underReplication.Volume]) && s.checkRedundant(false) == nil {
+		if (underReplication.Unconfirmed && (false && s.awaitingVolumes[underReplication.Volume] || underReplication.Readable == 0) || s.lossyVolumes[underReplication.Volume]) && s.checkRedundant(false) == nil {
 			s.logf("operator accepts the loss in %+v: error %v", underReplication, s.runOperation(site, admin.OperationRequest{Kind: protocol.OperationAcceptLoss, Volume: underReplication.Volume}))
 		}
 	}

@@ -68,13 +68,13 @@ func newSimulation(o options) *simulation {
 		return attribute
 	}}))
 	s.logf("layout %+v", s.layout)
-	s.lossyVolumes, s.copiedIDs = map[string]bool{}, map[string]bool{}
+	s.lossyVolumes, s.awaitingVolumes, s.copiedIDs = map[string]bool{}, map[string]bool{}, map[string]bool{}
 	s.network.LinkDelay = linkDelay
 	s.createSecrets()
 	s.createMachines()
 	dial := s.network.AddHost(network.NoSite).Dial
 	s.client = history.NewClient(&history.Recorder{}, writeToken)
-	s.client.Transport.DialContext = dial
+	s.client.Transport.DialContext, s.client.ReadsNeedToken = dial, s.layout.requiresSignedURLs
 	http.DefaultTransport = &http.Transport{DialContext: dial} // for admin.Client
 	description := &clusterfile.Cluster{AdminToken: adminToken}
 	for _, site := range bothSites {
@@ -118,13 +118,13 @@ func (s *simulation) startLoad() (stop func()) {
 	for index, urls := range load.Sites {
 		load.Sites[index] = pickElements(urls, 1+rand.N(3)) // few writers, so that volumes have many needles
 	}
-	if !slices.Contains(s.kinds, "clock-step") && drawChance(0.3) { // expiry relies on most clocks of a site
-		load.ExpiringPercent = 20
+	if !slices.Contains(s.kinds, "clock-step") { // an object's expiry relies on most clocks of a site, and a URL's on one
+		load.ExpiringPercent, load.SignedPercent = pickElement([]uint64{0, 0, 20}), pickElement([]uint64{0, 20})
 	}
 	if drawChance(0.5) {
 		load.RepeatedPercent, load.ResumablePercent = 15, 10
 	}
-	load.HasEdgeCases = drawChance(0.5)
+	load.HasEdgeCases, load.ReadOnlyToken = drawChance(0.5), readOnlyToken
 	load.PickSize = func(random *rand.Rand) int64 { return int64(math.Exp2(6 + 9*random.Float64())) }
 	ctx, cancel := context.WithCancel(context.Background())
 	var driver sync.WaitGroup

@@ -3,6 +3,7 @@ package main
 import (
 	"flag"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -38,8 +39,8 @@ func TestSeedReplaysExactly(t *testing.T) {
 	executable, o := buildForTest(t, false), getTestOptions()
 	o.kinds, o.duration = "power-loss,pause,partition,bit-flip,lost-disk,rollback-members", 30*time.Second
 	getSummary := func(seed uint64) string {
-		output, err := runChild(executable, o, seed)
-		require.NoError(t, err, output)
+		output, _ := runChild(executable, o, seed) // a failure must replay too
+		require.Contains(t, output, "digest")
 		_, summary, _ := strings.Cut(output, "of CPU")
 		return summary
 	}
@@ -60,13 +61,14 @@ func TestSimulatorFindsSeededBugs(t *testing.T) {
 			o := getTestOptions()
 			o.bug, o.kinds, o.duration = name, search.kinds, 2*time.Minute
 			for seed := range uint64(maxSeedCount) {
+				// A bug can have several symptoms, and which seed shows which changes with the sources.
 				if output, err := runChild(executable, o, seed); err != nil {
-					t.Logf("seed %d, %s", seed, output)
-					require.Regexp(t, search.expected, output)
-					return
+					if t.Logf("seed %d, %s", seed, output); regexp.MustCompile(search.expected).MatchString(output) {
+						return
+					}
 				}
 			}
-			t.Fatalf("all %d seeds passed", maxSeedCount)
+			t.Fatalf("none of %d seeds failed with %q", maxSeedCount, search.expected)
 		})
 	}
 }
@@ -87,6 +89,14 @@ var bugSearches = map[string]struct {
 	"bad-needle-blocks-repair":   {"last-copy,bit-flip,cut-link", "until the cluster has converged", true},
 	"unsealable-after-site-loss": {"lost-site,dark-site", "unconfirmed", true},
 	"ignore-directory-rollback":  {"rollback-members", lostData + "|P3|accepts no upload|waited|unavailable", true},
+	"read-url-never-expires":     {"none", "signed URL works after its expiry", true},
+	"upload-url-never-expires":   {"none", "signed URL works after its expiry", true},
+	"upload-url-ignores-size":    {"none", "expected status 413", true},
+	"crash-erases-registers":     {"kill,power-loss,dark-site", "gave a second ID.*/v1/uploads", true},
+	"delete-log-reveals-ids":     {"none", "reveals the ID", true},
+	"takedown-is-recoverable":    {"takedown", "recovered after its takedown", true},
+	"takedown-does-nothing":      {"takedown,dark-site", "served after its takedown", true},
+	"expired-volume-stays":       {"none", "is not erased", true},
 }
 
 func TestDocumentationListsEveryFaultAndBug(t *testing.T) {

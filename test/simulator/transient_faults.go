@@ -49,7 +49,9 @@ func addTemporarily[Number int | float64 | time.Duration](total *Number, amount 
 // pickDisk takes a node's data_dir less often than its other disks.
 func (m *machine) pickDisk() *disk {
 	name := pickElement(slices.Concat(m.listStoreMounts(), m.listStoreMounts(), slices.Sorted(maps.Keys(m.disks))))
-	m.mayHaveLostDiscards = m.mayHaveLostDiscards || name == dataMount
+	if name == dataMount {
+		m.recordDataDirectoryFault()
+	}
 	return m.disks[name]
 }
 

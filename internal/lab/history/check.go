@@ -38,8 +38,10 @@ type Violation struct {
 func (v Violation) String() string { return fmt.Sprintf("%s: %s: %s", v.Promise, v.Reason, v.Event) }
 
 type checker struct {
-	clockSkew  time.Duration
-	objects    map[string]*object
+	clockSkew time.Duration
+	objects   map[string]*object
+	// groups has the uploads and repeats by Event.getGroupName.
+	groups     map[string][]Event
 	intervals  []Event
 	exits      []Event
 	violations []Violation
@@ -49,7 +51,7 @@ type checker struct {
 // between the clocks of the recording machines; an event that is correct for some such difference passes.
 func Check(events []Event, clockSkew time.Duration) []Violation {
 	objects, duplicates := indexObjects(events)
-	c := checker{clockSkew: clockSkew, objects: objects}
+	c := checker{clockSkew: clockSkew, objects: objects, groups: map[string][]Event{}}
 	for _, event := range duplicates {
 		c.report(ReadCorrectness, event, "ID was issued for two different uploads")
 	}
@@ -59,6 +61,8 @@ func Check(events []Event, clockSkew time.Duration) []Violation {
 			c.intervals = append(c.intervals, event)
 		} else if event.Kind.isExit() {
 			c.exits = append(c.exits, event)
+		} else if name := event.getGroupName(); name != "" && (event.Kind == Upload || event.Kind == Repeat) {
+			c.groups[name] = append(c.groups[name], event)
 		}
 	}
 	for _, event := range events {
@@ -69,6 +73,10 @@ func Check(events []Event, clockSkew time.Duration) []Violation {
 			c.checkRepeat(event)
 		case Get, Head:
 			c.checkRead(event)
+		case Sign:
+			c.checkSigning(event)
+		case Forbidden:
+			c.checkForbiddenRequest(event)
 		case ForgedGet, ForgedDelete:
 			c.checkForgedRequest(event)
 		}
@@ -136,8 +144,9 @@ func (c *checker) checkUploadReply(upload Event) {
 func (c *checker) checkWrite(event Event) {
 	c.checkUploadReply(event)
 	c.checkExpiry(event)
+	c.checkSingleObject(event)
 	c.checkRefusal(event)
-	if event.Reply != (Reply{}) && !event.IsAcknowledged() && !event.Reply.isRetryable() {
+	if event.Reply != (Reply{}) && !event.IsAcknowledged() && !c.isUploadErrorPermitted(event) {
 		c.report(Protocol, event, "expected an acknowledgement or a retryable error")
 	}
 	for _, partition := range c.intervals {

@@ -41,12 +41,13 @@ func (c *checker) checkRead(event Event) {
 	case reply.revealsObject():
 		c.checkContent(event, target.upload)
 		c.checkUnexpired(event, target.upload)
+		c.checkURLUnexpired(event)
 		c.checkDeleteVisibility(event, target)
 	case reply.Status == http.StatusNotFound:
 		if !c.isDeleteSent(event, target) && !target.upload.isExpiredAt(event.End.Add(c.clockSkew)) {
 			c.report(ReadCorrectness, event, "not found before any delete was sent")
 		}
-	case !reply.isRetryable():
+	case !reply.isRetryable() && !c.isRefusedAfterURLExpiry(event):
 		c.report(ReadCorrectness, event, "expected the object, not-found or a retryable error")
 	}
 	switch {
@@ -70,7 +71,7 @@ func (c *checker) checkDeleteVisibility(read Event, target *object) {
 	}
 	age := read.Start.Sub(target.deleteEnd) - c.clockSkew
 	// A downstream cache may serve the reply for its max-age.
-	if visibility := age + parseMaxAge(read.Reply.CacheControl); visibility > DeleteVisibilityLimit {
+	if visibility := age + parseAge(maxAgePattern, read.Reply.CacheControl); visibility > DeleteVisibilityLimit {
 		c.report(DeleteFinality, read, "visible until %s after its delete was acknowledged", visibility)
 	} else if read.URL == target.deleteURL && age > 0 && age < localDeleteWindow && !c.mayHaveRestarted(read.URL, target.deleteStart, read.End) {
 		c.report(Protocol, read, "served by the gateway that acknowledged its delete %s earlier", age)
@@ -186,10 +187,15 @@ func withExpectedHeaders(reply Reply, upload Event, selected Range) Reply {
 	return reply
 }
 
-var maxAgePattern = regexp.MustCompile(`max-age=(\d+)`)
+var maxAgePattern, sharedMaxAgePattern = regexp.MustCompile(`max-age=(\d+)`), regexp.MustCompile(`s-maxage=(\d+)`)
 
-func parseMaxAge(cacheControl string) time.Duration {
-	match := maxAgePattern.FindStringSubmatch(cacheControl)
+// parseCacheLifetime includes s-maxage, because an operator purges deleted objects from a CDN, but not expired ones.
+func parseCacheLifetime(cacheControl string) time.Duration {
+	return max(parseAge(maxAgePattern, cacheControl), parseAge(sharedMaxAgePattern, cacheControl))
+}
+
+func parseAge(pattern *regexp.Regexp, cacheControl string) time.Duration {
+	match := pattern.FindStringSubmatch(cacheControl)
 	if match == nil {
 		return 0
 	}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 )
 
 const (
+	objectsPath     = "/v1/objects"
 	maxMessageBytes = 64 << 10
 	// requestTimeout is extended by a second for every minTransferRate bytes of the object.
 	requestTimeout  = 15 * time.Second
@@ -25,11 +27,14 @@ type Client struct {
 	Transport *http.Transport
 	// Timeout limits a request for a small object.
 	Timeout time.Duration
+	// ReadsNeedToken is set for gateways with require_signed_urls.
+	ReadsNeedToken bool
 }
 
 // NewClient returns a client that uploads and deletes with token.
 func NewClient(recorder *Recorder, token string) *Client {
-	return &Client{recorder, token, &http.Transport{MaxIdleConnsPerHost: 16, IdleConnTimeout: 30 * time.Second, ExpectContinueTimeout: 5 * time.Second, DisableCompression: true}, requestTimeout}
+	transport := &http.Transport{MaxIdleConnsPerHost: 16, IdleConnTimeout: 30 * time.Second, ExpectContinueTimeout: 5 * time.Second, DisableCompression: true}
+	return &Client{Recorder: recorder, token: token, Transport: transport, Timeout: requestTimeout}
 }
 
 // Close closes the idle connections.
@@ -42,23 +47,24 @@ func (e Event) IsAcknowledged() bool {
 
 // UploadObject sends content to the gateway at url, with chunked encoding for one seed in three.
 func (c *Client) UploadObject(url string, content Content) Event {
-	return c.sendUpload(Event{Kind: Upload, URL: url, Content: content}, "")
+	event := c.sendUpload(Event{Kind: Upload, URL: url, Content: content})
+	c.Recorder.Record(event)
+	return event
 }
 
-// sendUpload sends no idempotency key if key is empty.
-func (c *Client) sendUpload(event Event, key string) Event {
+func (c *Client) sendUpload(event Event) Event {
 	content := event.Content
 	c.sendRequest(&event, http.MethodPost, content.Size, func(request *http.Request) {
 		if mediaType := content.GetType(); mediaType != "" {
 			request.Header.Set("Content-Type", mediaType)
 		}
-		if key != "" {
-			request.Header.Set("Idempotency-Key", key)
+		if event.IdempotencyKey != "" {
+			request.Header.Set("Idempotency-Key", event.IdempotencyKey)
 		}
 		if content.ExpectsContinue {
 			request.Header.Set("Expect", "100-continue")
 		}
-		if content.TTLSeconds != 0 {
+		if content.TTLSeconds != 0 && event.Path == "" {
 			request.URL.RawQuery = fmt.Sprint("ttl=", content.TTLSeconds)
 		}
 		if content.Size > 0 {
@@ -76,7 +82,6 @@ func (c *Client) sendUpload(event Event, key string) Event {
 		event.ID, event.ExpiresUnix, event.Reply.Checksum = body.ID, body.Expires, content.computeChecksum()
 		event.Reply.BodyBytes, event.Reply.Digest = content.Size, content.computeDigest(0, content.Size)
 	}
-	c.Recorder.Record(event)
 	return event
 }
 
@@ -141,10 +146,11 @@ func (c *Client) sendRequest(event *Event, method string, objectBytes int64, pre
 	ctx, cancel := context.WithTimeout(context.Background(), c.Timeout+event.BodyDelay+time.Duration(objectBytes/minTransferRate)*time.Second)
 	defer cancel()
 	event.Start = time.Now()
-	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(event.URL+"/v1/objects/"+event.ID+event.Extension, "/"), nil)
+	path := cmp.Or(event.Path, strings.TrimSuffix(objectsPath+"/"+event.ID+event.Extension, "/"))
+	request, err := http.NewRequestWithContext(ctx, method, event.URL+path, nil)
 	if err == nil {
-		if method == http.MethodPost || method == http.MethodDelete {
-			request.Header.Set("Authorization", "Bearer "+c.token)
+		if token := *cmp.Or(event.token, &c.token); token != "" && (method == http.MethodPost || method == http.MethodDelete || c.ReadsNeedToken) {
+			request.Header.Set("Authorization", "Bearer "+token)
 		}
 		prepare(request)
 		event.Reply, err = c.receiveReply(request, event)
@@ -174,7 +180,7 @@ func (c *Client) receiveReply(request *http.Request, event *Event) (Reply, error
 		TypeOptions:    response.Header.Get("X-Content-Type-Options"),
 		SecurityPolicy: response.Header.Get("Content-Security-Policy"),
 	}
-	if reply.Status == http.StatusOK || reply.Status == http.StatusPartialContent {
+	if reply.Status == http.StatusOK && event.Kind != Sign || reply.Status == http.StatusPartialContent {
 		if event.BodyDelay > 0 {
 			event.BodyDelay = sleepUntilDone(event.resumeBody, event.BodyDelay)
 		}

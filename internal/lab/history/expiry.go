@@ -14,15 +14,20 @@ func (c *checker) checkExpiry(event Event) {
 	if event.Kind != Upload || !event.IsAcknowledged() || event.Content.TTLSeconds == 0 && event.ExpiresUnix == 0 {
 		return
 	}
+	// The ID may be that of an earlier attempt, whose answer was lost.
+	start := event.Start
+	for _, attempt := range c.groups[event.getGroupName()] {
+		start = getEarlier(start, attempt.Start)
+	}
 	origin := time.Unix(event.ExpiresUnix-event.Content.TTLSeconds, 0)
-	if event.Content.TTLSeconds == 0 || origin.Before(event.Start.Add(-c.clockSkew-ExpiryVisibilityLimit)) || origin.After(event.End.Add(c.clockSkew+time.Second)) {
+	if event.Content.TTLSeconds == 0 || origin.Before(start.Add(-c.clockSkew-ExpiryVisibilityLimit)) || origin.After(event.End.Add(c.clockSkew+time.Second)) {
 		c.report(Protocol, event, "expiry is %d for a TTL of %d s", event.ExpiresUnix, event.Content.TTLSeconds)
 	}
 }
 
 // checkUnexpired includes the time for which a cache may serve the reply.
 func (c *checker) checkUnexpired(read, upload Event) {
-	if upload.isExpiredAt(read.Start.Add(parseMaxAge(read.Reply.CacheControl) - c.clockSkew - ExpiryVisibilityLimit)) {
+	if upload.isExpiredAt(read.Start.Add(parseCacheLifetime(read.Reply.CacheControl) - c.clockSkew - ExpiryVisibilityLimit)) {
 		c.report(DeleteFinality, read, "visible after its expiry at %d", upload.ExpiresUnix)
 	}
 }

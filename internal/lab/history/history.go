@@ -27,7 +27,7 @@ type Kind string
 // The kinds of event.
 const (
 	Upload Kind = "upload"
-	// Repeat is an upload with the idempotency key of an acknowledged one.
+	// Repeat is an upload with the content, and the idempotency key or signed URL, of an acknowledged one.
 	Repeat Kind = "repeat"
 	Get    Kind = "get"
 	Head   Kind = "head"
@@ -40,6 +40,10 @@ const (
 	// ForgedGet and ForgedDelete are requests for an ID that was never issued.
 	ForgedGet    Kind = "forged_get"
 	ForgedDelete Kind = "forged_delete"
+	// Sign asks for a signed URL.
+	Sign Kind = "sign"
+	// Forbidden is a request that its token or signed URL does not permit.
+	Forbidden Kind = "forbidden"
 	// Shutdown, Crash and DataLoss are intervals in which the gateway at URL exited: gracefully, by SIGKILL, or with the
 	// loss of data that it had written.
 	Shutdown Kind = "shutdown"
@@ -61,6 +65,16 @@ type Event struct {
 
 	URL string `json:"url,omitempty"`
 	ID  string `json:"id,omitempty"`
+	// Path, if set, replaces the path of the object or of uploads. It includes the query.
+	Path string `json:"path,omitempty"`
+	// URLExpiresUnix is the expiry of the signed URL that a request used or, for Sign, got for URLLifetimeSeconds.
+	URLExpiresUnix     int64  `json:"url_expires,omitempty"`
+	URLLifetimeSeconds int64  `json:"url_ttl,omitempty"`
+	IdempotencyKey     string `json:"idempotency_key,omitempty"`
+	// token, if set, replaces the client's. An empty one is not sent.
+	token *string
+	// ExpectedStatus is the answer that a Forbidden request must get.
+	ExpectedStatus int `json:"expected_status,omitempty"`
 	// Content is what an upload sent.
 	Content Content `json:"content,omitzero"`
 	// FirstID is the ID of the upload that a Repeat repeats.
@@ -117,7 +131,7 @@ type Reply struct {
 }
 
 func (e Event) String() string {
-	return fmt.Sprintf("%s %s at %s, started %s, took %s: status %d %s%s", e.Kind, e.ID, e.URL,
+	return fmt.Sprintf("%s %s at %s, started %s, took %s: status %d %s%s", e.Kind, e.ID, e.URL+e.Path,
 		e.Start.Format("15:04:05.000"), e.End.Sub(e.Start).Round(time.Millisecond), e.Reply.Status, e.Reply.Message, e.Reply.TransportError)
 }
 

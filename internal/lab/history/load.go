@@ -36,6 +36,10 @@ type Load struct {
 	// RepeatedPercent of the uploads have an idempotency key, and are repeated at the next gateway of the site.
 	// ResumablePercent begin by tus in the other site, and are completed in this one.
 	RepeatedPercent, ResumablePercent uint64
+	// SignedPercent of the uploads and of the reads use a signed URL, which is also altered, reused, and sent after its expiry.
+	SignedPercent uint64
+	// ReadOnlyToken, if set, has only the scope read. Requests that need another are then sent with it, and without a token.
+	ReadOnlyToken string
 }
 
 // loadRun is the state of one RunLoad call.
@@ -63,7 +67,7 @@ func (c *Client) RunLoad(ctx context.Context, load Load) {
 			load.PickSize = pickEdgeCaseSize
 		}
 	}
-	run := &loadRun{Load: load, client: c, done: ctx.Done(), random: rand.New(rand.NewPCG(load.Seed, 0)), pendingCounts: map[string]int{}}
+	run := &loadRun{Load: load, client: c, done: ctx.Done(), random: newRandom(load.Seed), pendingCounts: map[string]int{}}
 	run.adoptObjects(c.Recorder.getSnapshot())
 	defer run.requests.Wait()
 	ticker := time.NewTicker(time.Second / time.Duration(load.RequestsPerSecond))
@@ -79,9 +83,16 @@ func (c *Client) RunLoad(ctx context.Context, load Load) {
 }
 
 func (r *loadRun) adoptObjects(events []Event) {
-	r.live, r.deleted = SplitUploads(events)
-	for _, upload := range r.live {
-		r.liveBytes += upload.Content.Size
+	var live []Event
+	live, r.deleted = SplitUploads(events)
+	r.addLiveObjects(live)
+}
+
+func (r *loadRun) addLiveObjects(uploads []Event) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, upload := range uploads {
+		r.live, r.liveBytes = append(r.live, upload), r.liveBytes+upload.Content.Size
 	}
 }
 
@@ -137,14 +148,27 @@ func (r *loadRun) planRequest(url, otherSiteURL string) (send func()) {
 	}
 }
 
+// uploadObject uploads content in the way that its seed selects.
+func (r *loadRun) uploadObject(url, otherSiteURL string, content Content) []Event {
+	switch percentile := content.Seed >> 32 % 100; {
+	case percentile < r.RepeatedPercent:
+		return r.uploadWithKey(newRandom(content.Seed), url, content)
+	case percentile < r.RepeatedPercent+r.ResumablePercent && content.Size > 1 && content.TTLSeconds == 0:
+		return []Event{r.client.uploadResumably(otherSiteURL, url, content)}
+	case percentile+r.SignedPercent >= 100:
+		return r.uploadWithSignedURL(newRandom(content.Seed), url, content)
+	}
+	return []Event{r.client.UploadObject(url, content)}
+}
+
 func (r *loadRun) uploadAndRead(url, otherSiteURL string, content Content, bodyDelay time.Duration) {
-	upload := r.uploadObject(url, otherSiteURL, content)
-	if !upload.IsAcknowledged() {
+	uploads := r.uploadObject(url, otherSiteURL, content)
+	if len(uploads) == 0 || !uploads[0].IsAcknowledged() {
 		return
 	}
+	upload := uploads[0]
+	r.addLiveObjects(uploads)
 	r.mutex.Lock()
-	r.live = append(r.live, upload)
-	r.liveBytes += content.Size
 	isResponsive := r.pendingCounts[otherSiteURL] < maxPendingPerGateway
 	r.mutex.Unlock()
 	if bodyDelay > 0 {
@@ -162,6 +186,8 @@ func (r *loadRun) planRead(url string, upload Event) (send func()) {
 	switch percentile, size := r.random.IntN(100), upload.Content.Size; {
 	case r.drawEdgeCase(30):
 		return r.planForgedRequest(url, upload)
+	case r.ReadOnlyToken != "" && r.random.IntN(20) == 0:
+		return r.planUnauthorizedRequest(url, upload)
 	case r.HasEdgeCases:
 		read = pickEdgeCaseRead(r.random, url, upload)
 	case percentile < 5:
@@ -171,6 +197,10 @@ func (r *loadRun) planRead(url string, upload Event) (send func()) {
 	case percentile < 35 && size > 0:
 		read.Range.Offset = r.random.Int64N(size)
 		read.Range.Length = 1 + r.random.Int64N(size-read.Range.Offset)
+	}
+	if r.SignedPercent > 0 && r.random.Uint64N(100) < r.SignedPercent {
+		random := newRandom(r.random.Uint64())
+		return func() { r.readWithSignedURL(random, read, upload) }
 	}
 	return func() { r.client.ReadObject(read, upload) }
 }
@@ -196,6 +226,8 @@ func pickSize(random *rand.Rand) int64 {
 		return int64(math.Exp2(6 + 12*random.Float64()))
 	}
 }
+
+func newRandom(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0)) }
 
 func pickElement[T any](random *rand.Rand, elements []T) T {
 	return elements[random.IntN(len(elements))]

@@ -1,0 +1,110 @@
+package history
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+)
+
+// repeatLimit is the time from an acknowledgement within which no two holders of its register can have restarted.
+const repeatLimit = 2 * time.Second
+
+// getGroupName returns the idempotency key or signed path that limits an upload's group to one object, or "".
+func (e Event) getGroupName() string { return e.IdempotencyKey + e.Path }
+
+// uploadGroup sends the uploads that share an idempotency key or a signed URL.
+type uploadGroup struct {
+	client       *Client
+	acknowledged []Event
+}
+
+// sendUploads sends all attempts at once, and returns those that got a new ID. It records an attempt whose content has
+// already been acknowledged as a Repeat.
+func (g *uploadGroup) sendUploads(attempts ...Event) (added []Event) {
+	var requests sync.WaitGroup
+	for index := range attempts {
+		requests.Go(func() { attempts[index] = g.client.sendUpload(attempts[index]) })
+	}
+	requests.Wait()
+	slices.SortStableFunc(attempts, func(left, right Event) int { return left.End.Compare(right.End) })
+	for _, attempt := range attempts {
+		if index := slices.IndexFunc(g.acknowledged, func(first Event) bool { return first.Content == attempt.Content }); index >= 0 {
+			attempt.Kind, attempt.FirstID = Repeat, g.acknowledged[index].ID
+		} else if attempt.IsAcknowledged() {
+			g.acknowledged, added = append(g.acknowledged, attempt), append(added, attempt)
+		}
+		g.client.Recorder.Record(attempt)
+	}
+	return added
+}
+
+// uploadWithKey sends content to a gateway and to the next one of its site. The edge cases send both at once, repeat
+// the upload later, and reuse the key for other content.
+func (r *loadRun) uploadWithKey(random *rand.Rand, url string, content Content) (uploads []Event) {
+	site := r.Sites[slices.IndexFunc(r.Sites, func(urls []string) bool { return slices.Contains(urls, url) })]
+	group, first := &uploadGroup{client: r.client}, Event{Kind: Upload, URL: url, Content: content, IdempotencyKey: fmt.Sprint(content.Seed)}
+	second := first
+	second.URL = site[(slices.Index(site, url)+1)%len(site)]
+	if r.HasEdgeCases && random.IntN(2) == 0 {
+		uploads = group.sendUploads(first, second)
+	} else {
+		uploads = append(group.sendUploads(first), group.sendUploads(second)...)
+	}
+	if r.HasEdgeCases {
+		r.repeatLater(random, func() {
+			if random.IntN(2) == 0 {
+				second.Content.Seed = random.Uint64()
+			}
+			r.addLiveObjects(group.sendUploads(second))
+		})
+	}
+	return uploads
+}
+
+func (c *checker) checkRepeat(repeat Event) {
+	c.checkRefusal(repeat)
+	if repeat.ID == "" && !c.isUploadErrorPermitted(repeat) {
+		c.report(Protocol, repeat, "expected an acknowledgement or a retryable error")
+	}
+	c.checkSingleObject(repeat)
+}
+
+func (c *checker) isUploadErrorPermitted(upload Event) bool {
+	conflictStatus := http.StatusConflict
+	if upload.IdempotencyKey != "" {
+		conflictStatus = http.StatusUnprocessableEntity
+	}
+	mayHaveWon := func(other Event) bool {
+		return other.Content != upload.Content && !other.Start.After(upload.End.Add(c.clockSkew))
+	}
+	return upload.Reply.isRetryable() || c.isRefusedAfterURLExpiry(upload) ||
+		upload.Reply.Status == conflictStatus && slices.ContainsFunc(c.groups[upload.getGroupName()], mayHaveWon)
+}
+
+// checkSingleObject compares an upload with the earlier ones of its group.
+func (c *checker) checkSingleObject(upload Event) {
+	if upload.ID == "" {
+		return
+	}
+	c.checkURLUnexpired(upload)
+	for _, first := range c.groups[upload.getGroupName()] {
+		if first.ID != "" && first.ID != upload.ID && !first.End.After(upload.End) && !c.mayBeForgotten(first, upload) {
+			c.report(Protocol, upload, "idempotency key or signed URL gave a second ID after %s", first.ID)
+			return
+		}
+	}
+}
+
+// mayBeForgotten reports whether one of the exceptions in docs/uploads.md lets second get another ID than first.
+func (c *checker) mayBeForgotten(first, second Event) bool {
+	if target := c.objects[first.ID]; first.Reply.IsUnrecorded || second.Reply.IsUnrecorded || target != nil && c.isDeleteSent(second, target) {
+		return true
+	}
+	return second.End.Sub(first.End) >= repeatLimit && slices.ContainsFunc(c.exits, func(exit Event) bool {
+		mayPrecedeSync := first.IdempotencyKey != "" && exit.Kind == Crash && !exit.End.Before(first.Start.Add(-c.clockSkew))
+		return (exit.Kind == DataLoss || mayPrecedeSync) && !exit.Start.After(second.End.Add(c.clockSkew))
+	})
+}

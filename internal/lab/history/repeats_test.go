@@ -1,0 +1,49 @@
+package history
+
+import (
+	"testing"
+)
+
+func TestKeyOrSignedURLTakesOneObject(t *testing.T) {
+	const secondID, unexpectedError = "gave a second ID", "expected an acknowledgement"
+	for name, group := range map[string]struct {
+		key, path                   string
+		conflictStatus, otherStatus int
+		reasonAfterCrash            string
+	}{"key": {"key", "", 422, 409, ""}, "signed URL": {"", "/signed", 409, 422, secondID}} {
+		newAttempt := func(id string, seconds float64, modify func(*Event)) Event {
+			attempt := newUploadWithID(id, seconds, seconds)
+			attempt.IdempotencyKey, attempt.Path = group.key, group.path
+			return modifyEvent(attempt, modify)
+		}
+		first := newAttempt("volume-first", 10, func(*Event) {})
+		newRepeat := func(id string, seconds float64, reply Reply) Event {
+			return newAttempt(id, seconds, func(e *Event) { e.Kind, e.Reply = Repeat, reply })
+		}
+		newConflict := func(seconds float64, status int) Event {
+			return newAttempt("", seconds, func(e *Event) { e.Content.Seed, e.Reply = 5, Reply{Status: status} })
+		}
+		created := Reply{Status: 201}
+		early, late := newRepeat("volume-second", 11, created), newRepeat("volume-second", 20, created)
+		deletion := modifyEvent(newEvent(Delete, 15, 15, Reply{}), func(e *Event) { e.ID = first.ID })
+		t.Run(name, func(t *testing.T) {
+			runRuleScenarios(t, map[string]ruleScenario{
+				"first ID":               {[]Event{first, newRepeat(first.ID, 20, created)}, ""},
+				"second ID":              {[]Event{first, late}, secondID},
+				"second object":          {[]Event{first, newAttempt("volume-second", 20, func(e *Event) { e.Content.Seed++ })}, secondID},
+				"unrecorded":             {[]Event{first, newRepeat("volume-second", 11, Reply{Status: 201, IsUnrecorded: true})}, ""},
+				"after a delete":         {[]Event{first, deletion, late}, ""},
+				"after a shutdown":       {[]Event{first, newEvent(Shutdown, 15, 15, Reply{}), late}, secondID},
+				"after a crash":          {[]Event{first, newEvent(Crash, 15, 15, Reply{}), late}, group.reasonAfterCrash},
+				"after an earlier crash": {[]Event{first, newEvent(Crash, 5, 5, Reply{}), late}, secondID},
+				"after a data loss":      {[]Event{first, newEvent(DataLoss, 15, 15, Reply{}), late}, ""},
+				"before a data loss":     {[]Event{first, late, newEvent(DataLoss, 25, 25, Reply{})}, secondID},
+				"too soon for a restart": {[]Event{first, newEvent(DataLoss, 10, 10, Reply{}), early}, secondID},
+				"conflict":               {[]Event{first, newConflict(20, group.conflictStatus)}, ""},
+				"conflict too early":     {[]Event{first, newConflict(5, group.conflictStatus)}, unexpectedError},
+				"conflict's status":      {[]Event{first, newConflict(20, group.otherStatus)}, unexpectedError},
+				"conflict with itself":   {[]Event{first, newRepeat("", 20, Reply{Status: group.conflictStatus})}, unexpectedError},
+			})
+		})
+	}
+}
