@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/node"
@@ -70,7 +68,7 @@ func (s *simulation) createMachines() {
 			}
 		}
 		for index := range membersPerSite {
-			s.addMachine(site, fmt.Sprintf("%s-member%d", site, index)).database = pebblevfs.NewCrashableMem()
+			s.addMachine(site, fmt.Sprintf("%s-member%d", site, index)).database = newDatabase()
 		}
 	}
 }

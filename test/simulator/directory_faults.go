@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/mipic/haystore/internal/api/admin"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/sys/vfs"
@@ -43,7 +41,7 @@ func (s *simulation) checkDirectories() error {
 }
 
 func (m *machine) wipeMember() {
-	m.database = pebblevfs.NewCrashableMem()
+	m.database = newDatabase()
 	m.disks[dataMount].setFiles(vfs.NewMemory())
 }
 
@@ -53,9 +51,9 @@ func loseMember(f *fault) {
 
 func rollBackMembers(f *fault) {
 	f.damageDirectory(func() {
-		members, snapshots := f.pickMembers(pickElement([]int{1, 2, 2})), map[*machine]*pebblevfs.MemFS{}
+		members, snapshots := f.pickMembers(pickElement([]int{1, 2, 2})), map[*machine]*database{}
 		for _, m := range members {
-			snapshots[m] = m.cloneDatabase(0)
+			snapshots[m] = m.database.cloneFiles(false)
 		}
 		// While two other members lag, entries commit on a majority that consists mostly of the ones to be rolled back.
 		others := slices.DeleteFunc(pickElements(f.listMembers(members[0].site), membersPerSite), func(m *machine) bool { return snapshots[m] != nil })

@@ -4,12 +4,10 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"time"
 
-	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -40,7 +38,7 @@ type machine struct {
 	// disks is keyed by mount name. All but dataMount belong to the store. A change takes effect at the next start.
 	disks map[string]*disk
 	// database is nil on a node. It is on the device of dataMount.
-	database *pebblevfs.MemFS
+	database *database
 
 	wallClockOffset, suspendedTime time.Duration
 	// stopCount is the number of faults that keep the process from starting.
@@ -151,7 +149,7 @@ func (m *machine) killProcess() {
 		mounted.files.ReleaseLocks()
 	}
 	if !m.isNode() {
-		m.database = m.cloneDatabase(1) // MemFS has no other way to release a lock
+		m.database = m.database.cloneFiles(true) // MemFS has no other way to release a lock
 	}
 }
 
@@ -167,17 +165,13 @@ func (s *simulation) declareRegisterLoss() {
 	s.client.Recorder.Record(history.Event{Kind: history.DataLoss, Start: time.Now(), End: time.Now()})
 }
 
-func (m *machine) cloneDatabase(survivalProbability float64) *pebblevfs.MemFS {
-	return m.database.CrashClone(pebblevfs.CrashCloneCfg{UnsyncedDataPercent: int(100 * survivalProbability), RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))})
-}
-
 // cutPower keeps none, some or nearly all of the unsynced sectors and directory entries.
 func (m *machine) cutPower() {
 	m.host.PowerOff()
 	m.hadPowerLoss = true
 	survivalProbability := pickElement([]float64{0, 0.5, 0.9})
 	if !m.isNode() {
-		m.database = m.cloneDatabase(0)
+		m.database = m.database.cloneFiles(false)
 	}
 	m.killProcess()
 	for _, mounted := range m.disks {

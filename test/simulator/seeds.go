@@ -48,8 +48,8 @@ func runChild(executable string, o options, seed uint64) (string, error) {
 	child := exec.CommandContext(ctx, executable, "-child", fmt.Sprint("-seed=", seed), fmt.Sprint("-duration=", o.duration),
 		"-kinds="+o.kinds, fmt.Sprint("-v=", o.isVerbose || o.logDirectory != ""), "-cpuprofile="+o.profilePath)
 	// GOGC and GOMEMLIMIT also keep the simulated nodes from tuning the collector that they share. With
-	// cryptocustomrand, the lengths of signatures follow the seed.
-	child.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=200", "GOMEMLIMIT=3GiB", "GODEBUG=cryptocustomrand=1", "TZ=UTC", bugVariable+"="+o.bug)
+	// cryptocustomrand, keys follow the seed.
+	child.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=200", "GOMEMLIMIT=3GiB", "GODEBUG=cryptocustomrand=1,tlsmlkem=0", "TZ=UTC", bugVariable+"="+o.bug)
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGQUIT) }
 	var log bytes.Buffer
 	child.Stderr = &log

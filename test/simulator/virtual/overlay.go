@@ -3,6 +3,7 @@ package virtual
 import (
 	_ "embed" // for runtimeSource
 	"path/filepath"
+	"slices"
 
 	"github.com/mipic/haystore/test/overlay"
 )
@@ -48,17 +49,34 @@ var runtimeCalls = []overlay.Mutation{
 	// Growing the stacks of short-lived goroutines would take a tenth of the time.
 	replaceText("stack.go", "var startingStackSize uint32 = fixedStack", "var startingStackSize uint32 = 16 << 10"),
 	replaceText("stack.go", "if debug.adaptivestackstart == 0 {", "if true {"),
+	// All processes share one core and its TLB.
+	insertAfter("mem_linux.go", "// Disable huge pages if the GODEBUG for it is set.\n", "sysHugePageOS(v, n)"),
 	replaceText("mgc.go", "if poolcleanup != nil {", "if false {"),
+}
+
+// curveShortcuts replace the elliptic-curve arithmetic of TLS handshakes. Certificates are still parsed and their names
+// and times checked, and records are still encrypted and authenticated.
+var curveShortcuts = []overlay.Mutation{
+	insertStatement("crypto/ecdsa/ecdsa.go", "func SignASN1(r io.Reader, priv *PrivateKey, hash []byte) ([]byte, error) {",
+		"return append(priv.X.Bytes(), hash...), nil"),
+	insertStatement("crypto/ecdsa/ecdsa.go", "func VerifyASN1(pub *PublicKey, hash, sig []byte) bool {",
+		"return string(sig) == string(append(pub.X.Bytes(), hash...))"),
+	insertStatement("crypto/ecdh/x25519.go", "func x25519ScalarMult(dst, scalar, point []byte) {",
+		"for index := range dst { dst[index] = scalar[index] ^ point[index] }; return"),
+}
+
+func insertStatement(path, anchor, statement string) overlay.Mutation {
+	return overlay.Mutation{PathPrefix: path, OldText: anchor, NewText: anchor + statement}
 }
 
 // AddRuntime adds the changed runtime of the Go installation at goRoot to files.
 func AddRuntime(files overlay.Files, goRoot string) error {
 	root := filepath.Join(goRoot, "src")
-	sources, err := overlay.ReadSources(root, "runtime", "math/rand", "context")
+	sources, err := overlay.ReadSources(root, "runtime", "math/rand", "context", "crypto/ecdsa", "crypto/ecdh")
 	if err != nil {
 		return err
 	}
 	files[filepath.Join(root, "runtime/simulation.go")] = runtimeSource
 	files[filepath.Join(root, "context/simulation.go")] = contextSource
-	return files.AddMutations(root, sources, runtimeCalls)
+	return files.AddMutations(root, sources, slices.Concat(runtimeCalls, curveShortcuts))
 }
