@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -18,24 +17,13 @@ import (
 // tryReplaceFiles gives target other files, unless a live needle would then be unrecoverable.
 func (f *fault) tryReplaceFiles(target *disk, files *vfs.Memory) bool {
 	defer f.watchForLosses(target)()
-	previous, scans, volumes := target.files, target.scans, target.listVolumes()
+	previous, scans := target.files, target.scans
 	target.setFiles(files)
 	if f.checkRecoverable() != nil {
 		target.files, target.scans = previous, scans
 		return false
 	}
-	// A disk does not count as replaced if its predecessor returns in its place.
-	previousIdentity, _ := vfs.ReadFile(previous, identityPath) // an empty disk has none
-	if identity, err := vfs.ReadFile(files, identityPath); err == nil && !bytes.Equal(identity, previousIdentity) {
-		f.markAwaitingVolumes(volumes)
-	}
 	return true
-}
-
-func (s *simulation) markAwaitingVolumes(volumes []cluster.VolumeID) {
-	for _, id := range volumes {
-		s.awaitingVolumes[id.String()] = true
-	}
 }
 
 // watchForLosses returns a function that adds to lossyVolumes those volumes of target that have lost a needle meanwhile.
@@ -275,7 +263,6 @@ func cloneDisk(f *fault) {
 	release := holder.keepStopped((*machine).killProcess)
 	delete(holder.disks, name)
 	f.damagedAt = time.Now()
-	f.markAwaitingVolumes(clone.listVolumes())
 	f.recordChange("discards the clone")
 	if !isSecondProcess {
 		release()

@@ -97,8 +97,6 @@ type injector struct {
 	trap func(*machine, vfs.Operation) bool
 
 	hasCorruption bool
-	// awaitingVolumes had a shard on a disk that is gone for good, and that no directory need know to be replaced.
-	awaitingVolumes map[string]bool
 	// lossyVolumes have had a file damaged, or have lost all four write replicas or the last shard of some needle.
 	lossyVolumes map[string]bool
 	// isDirectoryDamaged is set from a member's loss of data until its directory has recovered.

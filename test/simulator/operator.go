@@ -74,7 +74,7 @@ func (s *simulation) acceptLosses(site cluster.Site) {
 	underReplicated, _ := s.admin.ListUnderReplicated(context.Background(), site) // repeated after a failure
 	for _, underReplication := range underReplicated {
 		s.logf("audit lists %+v", underReplication)
-		if (underReplication.Unconfirmed && (false && s.awaitingVolumes[underReplication.Volume] || underReplication.Readable == 0) || s.lossyVolumes[underReplication.Volume]) && s.checkRedundant(false) == nil {
+		if (underReplication.Unconfirmed && underReplication.Readable == 0 || s.lossyVolumes[underReplication.Volume]) && s.checkRedundant(false) == nil {
 			s.logf("operator accepts the loss in %+v: error %v", underReplication, s.runOperation(site, admin.OperationRequest{Kind: protocol.OperationAcceptLoss, Volume: underReplication.Volume}))
 		}
 	}

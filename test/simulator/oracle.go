@@ -15,10 +15,7 @@ import (
 // The oracle reads the disks directly, in no simulated time. It keeps the faults within the failure model, and
 // checks what the directories report.
 
-const (
-	volumesDirectory = "/volumes"
-	identityPath     = "/identity.json"
-)
+const volumesDirectory = "/volumes"
 
 // shard is what one data file holds.
 type shard struct {

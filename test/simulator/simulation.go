@@ -68,7 +68,7 @@ func newSimulation(o options) *simulation {
 		return attribute
 	}}))
 	s.logf("layout %+v", s.layout)
-	s.lossyVolumes, s.awaitingVolumes, s.copiedIDs = map[string]bool{}, map[string]bool{}, map[string]bool{}
+	s.lossyVolumes, s.copiedIDs = map[string]bool{}, map[string]bool{}
 	s.network.LinkDelay = linkDelay
 	s.createSecrets()
 	s.createMachines()
