@@ -11,11 +11,13 @@ import (
 // BuildTag goes with AddRuntime.
 const BuildTag = "virtual"
 
+const mapsPackage = "internal/runtime/maps"
+
 //go:embed testdata/runtime.go
 var runtimeSource string
 
-//go:embed testdata/context.go
-var contextSource string
+//go:embed testdata/maps.go
+var mapsSource string
 
 func replaceText(file, oldText, newText string) overlay.Mutation {
 	return overlay.Mutation{PathPrefix: "runtime/" + file, OldText: oldText, NewText: newText}
@@ -26,7 +28,7 @@ func insertAfter(file, anchor, text string) overlay.Mutation {
 	return replaceText(file, anchor, anchor+text)
 }
 
-// runtimeCalls connect the standard library to runtimeSource and contextSource.
+// runtimeCalls connect the standard library to runtimeSource and mapsSource.
 var runtimeCalls = []overlay.Mutation{
 	insertAfter("runtime2.go", "bubble  *synctestBubble", "; simulatedProcess int32"),
 	insertAfter("proc.go", "newg.bubble = callergp.bubble", "; newg.simulatedProcess = callergp.simulatedProcess"),
@@ -41,9 +43,9 @@ var runtimeCalls = []overlay.Mutation{
 	replaceText("rand.go", "globalRand.state.Init(*seed)", "globalRand.state.Init([32]byte{})"),
 	{PathPrefix: "math/rand/", OldText: "linkname runtime_rand runtime.rand", NewText: "linkname runtime_rand runtime.drawSimulatedRandom"},
 	replaceText("time.go", "if gp.preemptStop {", "if gp.preemptStop && gp.bubble == nil {"),
-	{PathPrefix: "context/", OldText: "map[canceler]struct{}", NewText: "map[canceler]uint64"},
-	{PathPrefix: "context/", OldText: "p.children[child] = struct{}{}", NewText: "p.children[child] = assignChildNumber()"},
-	{PathPrefix: "context/", OldText: "for child := range c.children", NewText: "for _, child := range sortChildren(c.children)"},
+	{PathPrefix: mapsPackage, OldText: "typ.Hasher(", NewText: "hashSimulatedKey(typ, "},
+	// A table of keys with one hash cannot be split.
+	{PathPrefix: mapsPackage, OldText: "const maxTableCapacity = 1024", NewText: "const maxTableCapacity = 8192"},
 	replaceText("select.go", "cheaprandn(", "drawSelectIndex("),
 	insertAfter("sema.go", "func internal_sync_nanotime() int64 {", "if bubble := getg().bubble; bubble != nil { return bubble.now }"),
 	// Growing the stacks of short-lived goroutines would take a tenth of the time.
@@ -72,11 +74,11 @@ func insertStatement(path, anchor, statement string) overlay.Mutation {
 // AddRuntime adds the changed runtime of the Go installation at goRoot to files.
 func AddRuntime(files overlay.Files, goRoot string) error {
 	root := filepath.Join(goRoot, "src")
-	sources, err := overlay.ReadSources(root, "runtime", "math/rand", "context", "crypto/ecdsa", "crypto/ecdh")
+	sources, err := overlay.ReadSources(root, "runtime", "math/rand", mapsPackage, "crypto/ecdsa", "crypto/ecdh")
 	if err != nil {
 		return err
 	}
 	files[filepath.Join(root, "runtime/simulation.go")] = runtimeSource
-	files[filepath.Join(root, "context/simulation.go")] = contextSource
+	files[filepath.Join(root, mapsPackage, "simulation.go")] = mapsSource
 	return files.AddMutations(root, sources, slices.Concat(runtimeCalls, curveShortcuts))
 }
