@@ -1,20 +1,16 @@
 package main
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"hash/fnv"
 	"io"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"runtime/pprof"
-	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/mipic/haystore/internal/api/admin"
@@ -31,6 +27,7 @@ const warmUpTime = 15 * time.Second
 type simulation struct {
 	options   options
 	layout    layout
+	load      load
 	startedAt time.Time
 	// log is written also when it is discarded, so that -v changes nothing in the run.
 	log    io.Writer
@@ -54,7 +51,10 @@ type simulation struct {
 }
 
 func newSimulation(o options) *simulation {
-	s := &simulation{options: o, layout: drawLayout(), startedAt: time.Now(), log: io.Discard}
+	s := &simulation{options: o, startedAt: time.Now(), log: io.Discard}
+	// These are drawn before any process runs, so that a change of the product leaves a seed its scenario.
+	s.layout, s.kinds = drawLayout(), drawKinds(o.kinds)
+	s.load = drawLoad(s.kinds)
 	if o.isVerbose {
 		s.log = os.Stderr
 	}
@@ -96,7 +96,6 @@ func (s *simulation) runScenario() {
 	go s.monitorStatus()
 	go s.monitorAvailability()
 	s.waitForCondition("the cluster starts", s.checkHealth)
-	s.kinds = drawKinds(s.options.kinds)
 	stopLoad := s.startLoad()
 	time.Sleep(warmUpTime)
 	s.injectFaults()
@@ -111,25 +110,6 @@ func (s *simulation) listGatewayURLs() (sites [][]string) {
 		sites = append(sites, mapMachines(s.listNodes(site), (*machine).getURL))
 	}
 	return sites
-}
-
-func (s *simulation) startLoad() (stop func()) {
-	load := history.Load{Sites: s.listGatewayURLs(), Seed: rand.Uint64(), RequestsPerSecond: pickElement([]int{3, 5, 10}), MaxLiveBytes: 2 << 20}
-	for index, urls := range load.Sites {
-		load.Sites[index] = pickElements(urls, 1+rand.N(3)) // few writers, so that volumes have many needles
-	}
-	if !slices.Contains(s.kinds, "clock-step") { // an object's expiry relies on most clocks of a site, and a URL's on one
-		load.ExpiringPercent, load.SignedPercent = pickElement([]uint64{0, 0, 20}), pickElement([]uint64{0, 20})
-	}
-	if drawChance(0.5) {
-		load.RepeatedPercent, load.ResumablePercent = 15, 10
-	}
-	load.HasEdgeCases, load.ReadOnlyToken = drawChance(0.5), readOnlyToken
-	load.PickSize = func(random *rand.Rand) int64 { return int64(math.Exp2(6 + 9*random.Float64())) }
-	ctx, cancel := context.WithCancel(context.Background())
-	var driver sync.WaitGroup
-	driver.Go(func() { s.client.RunLoad(ctx, load) })
-	return func() { cancel(); driver.Wait() }
 }
 
 func (s *simulation) getEvents() []history.Event {
