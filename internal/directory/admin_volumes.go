@@ -27,11 +27,14 @@ func (l *leader) listVolumes(ctx context.Context, request protocol.ListVolumesRe
 	limit, byteCount := getPageLimit(request.PageRequest), 0
 	err = l.state.View(func(view state.View) error {
 		var ids []cluster.VolumeID
-		if request.WrittenDuring == nil {
-			ids, err = view.ListVolumeIDs(request.Start, limit+1)
-		} else {
+		switch {
+		case request.WrittenDuring != nil:
 			ids, response.PageEnd, err = view.ListWrittenVolumeIDs(*request.WrittenDuring, request.Start, limit, maxScannedVolumes)
 			response.DiskCount = l.countDisks()
+		case request.OmitDropped:
+			ids, err = view.ListVolumeIDs(request.Start, limit+1)
+		default:
+			ids, err = view.ListKnownVolumeIDs(request.Start, limit+1)
 		}
 		if err != nil {
 			return err

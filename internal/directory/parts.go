@@ -67,14 +67,22 @@ func (l *leader) collectParts(ctx context.Context) error {
 type collectedSite struct{ leader *leader }
 
 func (s collectedSite) ListVolumes(ctx context.Context, start cluster.VolumeID) (map[cluster.ProcessID][]cluster.VolumeID, cluster.VolumeID, error) {
-	meta, err := s.leader.state.AwaitImportedBarrier(ctx)
+	return s.leader.groupVolumesByWriter(ctx, state.View.ListVolumeIDs, start)
+}
+
+// volumeLister is state.View.ListVolumeIDs or a method like it.
+type volumeLister func(view state.View, start cluster.VolumeID, limit int) ([]cluster.VolumeID, error)
+
+// groupVolumesByWriter is collector.Site.ListVolumes for the volumes that listIDs returns.
+func (l *leader) groupVolumesByWriter(ctx context.Context, listIDs volumeLister, start cluster.VolumeID) (map[cluster.ProcessID][]cluster.VolumeID, cluster.VolumeID, error) {
+	meta, err := l.state.AwaitImportedBarrier(ctx)
 	if err == nil && start != 0 && start.GetIncarnation() != meta.Incarnation {
 		err = errors.New("the directory's incarnation has changed")
 	}
 	volumesByWriter := map[cluster.ProcessID][]cluster.VolumeID{}
 	for hasMore := true; hasMore && err == nil; {
-		err = s.leader.state.View(func(view state.View) error {
-			ids, err := view.ListVolumeIDs(start, collectorBatchSize)
+		err = l.state.View(func(view state.View) error {
+			ids, err := listIDs(view, start, collectorBatchSize)
 			hasMore = len(ids) == collectorBatchSize
 			for _, id := range ids {
 				if start = id + 1; id.GetIncarnation().GetSite() != meta.Incarnation.GetSite() {

@@ -56,7 +56,7 @@ func (l *leader) awaitsInventories(topology *replicated.Topology) bool {
 }
 
 func (l *leader) listWriterVolumes(ctx context.Context, request protocol.VolumeIDList) (response protocol.WriterVolumes, _ error) {
-	volumesByWriter, _, err := collectedSite{l}.ListVolumes(ctx, 0)
+	volumesByWriter, _, err := l.groupVolumesByWriter(ctx, state.View.ListKnownVolumeIDs, 0)
 	for _, volumes := range volumesByWriter {
 		if slices.ContainsFunc(volumes, func(volume cluster.VolumeID) bool { return slices.Contains(request.Volumes, volume) }) {
 			response.Volumes = append(response.Volumes, volumes...)

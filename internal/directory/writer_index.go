@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -18,7 +19,8 @@ const concurrencyMarginSeconds = 600
 
 const orphanListTimeout = 2 * time.Second
 
-// writerIndex lists this site's volumes by writer. Only its first use in a term reads every record.
+// writerIndex lists this site's volumes by writer. Only its first use in a term reads every record. It includes the
+// dropped volumes, of which the other site may still have shards.
 type writerIndex struct {
 	mutex   sync.Mutex
 	volumes map[cluster.ProcessID][]cluster.VolumeID
@@ -31,7 +33,7 @@ func (l *leader) listVolumesOfWriter(writer cluster.ProcessID) ([]cluster.Volume
 	index.mutex.Lock()
 	defer index.mutex.Unlock()
 	// The scan outlives the request, so that a retry finds its result.
-	added, next, err := collectedSite{l}.ListVolumes(l.term, index.next)
+	added, next, err := l.groupVolumesByWriter(l.term, state.View.ListKnownVolumeIDs, index.next)
 	if err != nil {
 		return nil, err
 	}
@@ -55,6 +57,7 @@ func (l *leader) listConcurrentVolumes(ctx context.Context, id cluster.VolumeID)
 	endsBefore := func(earlier, later *state.Volume) bool {
 		return earlier.Sealed && earlier.SealedUnix+concurrencyMarginSeconds < later.GetCreatedUnix()
 	}
+	writerNode := volume.Volume.WriterNode // a summary lacks it
 	ids, err := l.listVolumesOfWriter(volume.Volume.WriterProcess)
 	for _, otherID := range ids {
 		other, err := l.state.GetVolume(otherID)
@@ -62,10 +65,10 @@ func (l *leader) listConcurrentVolumes(ctx context.Context, id cluster.VolumeID)
 			return response, err
 		}
 		if otherID != id && !endsBefore(other, volume) && !endsBefore(volume, other) {
-			response.Volumes = append(response.Volumes, otherID)
+			response.Volumes, writerNode = append(response.Volumes, otherID), cmp.Or(writerNode, other.Volume.WriterNode)
 		}
 	}
-	if len(response.Volumes) > 0 && l.mayHaveQueuedOrphans(ctx, volume.Volume.WriterNode, response.Volumes) {
+	if len(response.Volumes) > 0 && l.mayHaveQueuedOrphans(ctx, writerNode, response.Volumes) {
 		response.PendingNode = volume.Volume.WriterNode
 	}
 	return response, err

@@ -298,6 +298,8 @@ type UnderReplicatedVolume struct {
 type ListVolumesRequest struct {
 	PageRequest
 	IncludeTombstones bool `cbor:"IncludeTombstones"`
+	// OmitDropped omits the volumes of which only a summary and tombstones are left. A backup needs those.
+	OmitDropped bool `cbor:"OmitDropped,omitempty"`
 	// WrittenDuring, if set, omits the empty volumes and those that were not open during that period.
 	WrittenDuring *Period `cbor:"WrittenDuring,omitempty"`
 }

@@ -219,6 +219,8 @@ type FollowRoutesResponse struct {
 	Keys   []cluster.Key         `cbor:"Keys"`
 	Nodes  []metadata.NodeRecord `cbor:"Nodes"`
 	Routes []cluster.Route       `cbor:"Routes"`
+	// Dropped has volumes that will never need a route again.
+	Dropped []metadata.VolumeSet `cbor:"Dropped,omitempty"`
 }
 
 // LookupNeedleResponse is read from the member's applied state, so it needs no quorum: a tombstone is final,

@@ -165,7 +165,7 @@ func (l *lister) fillPage(ctx context.Context, position cluster.NeedleKey) (*clu
 func (l *lister) listVolumes(ctx context.Context, start cluster.VolumeID) (protocol.ListVolumesResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	request := protocol.ListVolumesRequest{PageRequest: protocol.PageRequest{Start: start, Limit: volumesPerCall}, IncludeTombstones: true}
+	request := protocol.ListVolumesRequest{PageRequest: protocol.PageRequest{Start: start, Limit: volumesPerCall}, IncludeTombstones: true, OmitDropped: true}
 	if l.isSingleVolume {
 		request.Limit = 1
 	}

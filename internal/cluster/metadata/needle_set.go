@@ -23,6 +23,9 @@ func NewNeedleSet(bitmap *roaring.Bitmap) NeedleSet {
 // IsZero reports whether the set is empty.
 func (s NeedleSet) IsZero() bool { return s.encoded == "" }
 
+// GetEncodedLength returns the set's size in bytes.
+func (s NeedleSet) GetEncodedLength() int { return len(s.encoded) }
+
 // ToBitmap returns a bitmap that the caller may change.
 func (s NeedleSet) ToBitmap() *roaring.Bitmap {
 	bitmap, _ := DecodeBitmap([]byte(s.encoded)) // every constructor validates

@@ -31,6 +31,9 @@ type VolumeSyncRecord struct {
 	LossEpoch uint32 `json:"LossEpoch,omitempty" since:"2"`
 	// ExpiryVotes has one bit for each site that has seen Volume.ExpiresUnix pass.
 	ExpiryVotes uint8 `json:"ExpiryVotes,omitempty" since:"2"`
+	// IsSummary is set once a site has dropped the volume. Its length is then exact, each of its needles is deleted, and
+	// Volume has only ID, Salt, WriterProcess and CreatedUnix. Merge never changes it.
+	IsSummary bool `json:"IsSummary,omitempty" since:"2"`
 }
 
 // TombstoneSet is a set of deleted needles of one volume, in the portable Roaring format.

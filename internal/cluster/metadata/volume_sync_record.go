@@ -38,6 +38,14 @@ func (f VolumeSyncRecord) Merge(other VolumeSyncRecord) VolumeSyncRecord {
 	return f
 }
 
+// IsSameVolume is false if a rolled-back directory has issued the ID of the two records twice.
+func (f VolumeSyncRecord) IsSameVolume(other VolumeSyncRecord) bool {
+	if f.IsSummary || other.IsSummary {
+		return f.Volume.Salt == other.Volume.Salt && f.Volume.WriterProcess == other.Volume.WriterProcess
+	}
+	return f.Volume == other.Volume
+}
+
 // HasExpiryVote reports whether a site has seen the volume's expiry pass.
 func (f VolumeSyncRecord) HasExpiryVote(site cluster.Site) bool { return f.ExpiryVotes&(1<<site) != 0 }
 

@@ -158,7 +158,7 @@ func (w *world) fenceWriteReplicas(from cluster.Site) (results sealing.FenceResu
 			continue
 		}
 		s := &w.sites[id]
-		for index, writeReplica := range s.syncRecord.Volume.WriteReplicas[id] {
+		for index, writeReplica := range w.sites[from].syncRecord.Volume.WriteReplicas[id] {
 			result, owner := &results[id][index], s.findMachine(writeReplica.Disk)
 			if result.IsGivenUp = owner == nil || owner.isRemoved; result.IsGivenUp {
 				continue

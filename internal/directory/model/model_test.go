@@ -56,6 +56,13 @@ func newHealedWorld(siteAMachineCount int, isExact bool, faultBudget int) *world
 			s.restartMachine(&s.machines[position%cluster.ReplicasPerSite])
 		}
 	}
+	w.healInFixedOrder()
+	w.faultBudget = faultBudget
+	return w
+}
+
+// healInFixedOrder takes the system's first effective step until there is none.
+func (w *world) healInFixedOrder() {
 	for before := (world{}); before != *w; {
 		before = *w
 		for _, next := range before.listSystemSteps(currentRules) {
@@ -64,8 +71,6 @@ func newHealedWorld(siteAMachineCount int, isExact bool, faultBudget int) *world
 			}
 		}
 	}
-	w.faultBudget = faultBudget
-	return w
 }
 
 // outcome is what has happened to a write replica by the time of the writer's crash.

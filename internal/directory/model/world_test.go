@@ -184,7 +184,9 @@ func (s *site) loadRecord() *state.Volume {
 
 func (s *site) editRecord(edit func(*state.Volume)) {
 	volume := s.loadRecord()
-	edit(volume)
+	if edit(volume); volume.IsDropped() {
+		volume.ReduceToSummary() // as the state stores it
+	}
 	s.syncRecord, s.generation, s.missingCount = volume.VolumeSyncRecord, volume.Generation, volume.MissingCount
 	s.sealedUnix, s.garbageSinceUnix, s.isEmpty = volume.SealedUnix, volume.GarbageSinceUnix, volume.Empty
 	s.retiredGarbageSinceUnix = volume.RetiredGarbageSinceUnix

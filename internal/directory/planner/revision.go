@@ -52,10 +52,10 @@ func (l *layout) planRevision() *state.ReviseVolume {
 	}
 	revision.RetiredGarbageSinceUnix = getGarbageTime(retired, volume.GetOldestGarbageUnix())
 	revision.ViolatesRackSpread = l.violatesRackSpread()
-	revision.Restored = l.listRestoredNeedles()
+	revision.Restored, revision.Drops = l.listRestoredNeedles(), volume.CanBeDropped() && !volume.IsDropped()
 	// Cluster version 1 recorded shards beyond the length. Any revision raises the length to theirs.
 	isLonger := func(stored state.Shard) bool { return stored.GetVolumeLength() > volume.FinalLength }
-	if !revision.Restored.IsZero() || volume.Sealed && !volume.IsExact && slices.ContainsFunc(volume.Shards, isLonger) {
+	if revision.Drops || !revision.Restored.IsZero() || volume.Sealed && !volume.IsExact && slices.ContainsFunc(volume.Shards, isLonger) {
 		return &revision
 	}
 	if len(revision.Forget)+len(revision.Retire)+len(revision.Adopt) == 0 && !revision.ClampsTimes && revision.Empty == volume.Empty &&

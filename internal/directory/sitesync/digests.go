@@ -65,7 +65,7 @@ func (s *Sender) comparePage(ctx context.Context, peer metadata.PeerIdentity, st
 
 // readDigests omits the volumes without tombstones, because there is nothing to send for them.
 func readDigests(view state.View, start cluster.VolumeID) (digests []protocol.TombstoneDigest, next cluster.VolumeID, _ error) {
-	ids, err := view.ListVolumeIDs(start, maxDigestVolumes+1)
+	ids, err := view.ListKnownVolumeIDs(start, maxDigestVolumes+1)
 	if err != nil {
 		return nil, 0, err
 	}

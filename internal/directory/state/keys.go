@@ -7,9 +7,11 @@
 //	n name                Node
 //	d disk                Disk
 //	v volume              Volume
+//	s volume              volumeSummary of a dropped volume, which has no other key but its tombstones
 //	a volume              empty: the volume is unsealed, has a job, or lacks its nominal shards
 //	c disk volume shard    end (4) | size (8) | flags (1): the shards by disk
-//	f version             FeedEntry: the latest route of a volume or record of a node
+//	f version             FeedEntry: the latest route of a volume, record of a node, or set of dropped volumes
+//	g volume              droppedRoutes of the metadata.VolumeSetSize volumes from that one on
 //	t volume version time Roaring bitmap: tombstones
 //	e version             version (8): the last one before the epoch that starts at the key's version
 //	o sequence            metadata.SyncRecords that the other site has not confirmed
@@ -29,9 +31,11 @@ const (
 	prefixNode        = 'n'
 	prefixDisk        = 'd'
 	prefixVolume      = 'v'
+	prefixSummary     = 's'
 	prefixPendingWork = 'a'
 	prefixShard       = 'c'
 	prefixFeed        = 'f'
+	prefixDropped     = 'g'
 	prefixTombstone   = 't'
 	prefixEpoch       = 'e'
 	prefixOutbox      = 'o'

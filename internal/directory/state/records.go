@@ -184,6 +184,8 @@ type Job struct {
 type FeedEntry struct {
 	Node  *metadata.NodeRecord `cbor:"Node,omitempty"`
 	Route *cluster.Route       `cbor:"Route,omitempty"`
+	// Dropped has volumes whose routes are withdrawn.
+	Dropped *metadata.VolumeSet `cbor:"Dropped,omitempty" since:"2"`
 }
 
 // DiskShardKey identifies a shard on a given disk.

@@ -42,12 +42,13 @@ var CommandTypes = map[string]reflect.Type{
 
 // RecordTypes lists the values that are stored as CBOR, for the tests that pin their format.
 var RecordTypes = map[string]reflect.Type{
-	"Disk":        reflect.TypeFor[Disk](),
-	"FeedEntry":   reflect.TypeFor[FeedEntry](),
-	"Meta":        reflect.TypeFor[Meta](),
-	"Node":        reflect.TypeFor[Node](),
-	"OutboxEntry": reflect.TypeFor[metadata.SyncRecords](),
-	"Volume":      reflect.TypeFor[Volume](),
+	"Disk":          reflect.TypeFor[Disk](),
+	"DroppedRoutes": reflect.TypeFor[droppedRoutes](),
+	"FeedEntry":     reflect.TypeFor[FeedEntry](),
+	"Meta":          reflect.TypeFor[Meta](),
+	"Node":          reflect.TypeFor[Node](),
+	"OutboxEntry":   reflect.TypeFor[metadata.SyncRecords](),
+	"Volume":        reflect.TypeFor[Volume](),
 }
 
 var kindsByType = func() map[reflect.Type]string {

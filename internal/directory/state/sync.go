@@ -87,11 +87,17 @@ func (c ImportSyncRecords) applyTo(t *transaction) error {
 	}
 	if c.Page != nil {
 		t.meta.Imported = c.Page.End
-		if t.meta.IsImported() && t.meta.VolumeCounts != [ClassCount]int64{} {
+		if t.meta.IsImported() && t.hasVolumes() {
 			t.meta.RebuiltUnix = t.nowUnix
 		}
 	}
 	return nil
+}
+
+func (t *transaction) hasVolumes() bool {
+	ids, err := t.view.ListKnownVolumeIDs(0, 1)
+	t.recordError(err)
+	return len(ids) > 0
 }
 
 func (t *transaction) setPeer(incarnation, origin cluster.Incarnation) {
@@ -121,7 +127,7 @@ func (t *transaction) checkVolumeIDs(syncRecords []metadata.VolumeSyncRecord, se
 
 // findReissuedVolume returns the record of another volume that has the ID in fact, or nil.
 func (t *transaction) findReissuedVolume(syncRecord metadata.VolumeSyncRecord) *Volume {
-	if known := t.getVolume(syncRecord.Volume.ID); known != nil && known.Volume != syncRecord.Volume {
+	if known := t.getVolume(syncRecord.Volume.ID); known != nil && !known.IsSameVolume(syncRecord) {
 		return known
 	}
 	return nil
@@ -165,23 +171,28 @@ func (v View) ReadOutbox(start uint64, maxBytes int) (merged metadata.SyncRecord
 	return merged, end, err
 }
 
+// volumeSyncRecordBytes is about the encoded size of a metadata.VolumeSyncRecord without its sets of needles.
+const volumeSyncRecordBytes = 1000
+
 // ReadScanPage returns about maxBytes of all sync records from start on, and the position after them.
 func (v View) ReadScanPage(start metadata.ScanPosition, maxBytes int) (syncRecords metadata.SyncRecords, end metadata.ScanPosition, err error) {
 	if start.InTombstones {
 		return v.readTombstonePage(start.NextVolume, maxBytes)
 	}
-	end = metadata.ScanPosition{InTombstones: true}
-	err = v.scanKeys(makeKey(prefixVolume), makeKey(prefixVolume, uint64(start.NextVolume)), func(key, value []byte) (bool, error) {
-		if maxBytes <= 0 {
-			end = metadata.ScanPosition{NextVolume: cluster.VolumeID(getKeyPart(key, 0))}
-			return false, nil
+	volumeCount := max(maxBytes/volumeSyncRecordBytes, 1)
+	ids, err := v.ListKnownVolumeIDs(start.NextVolume, volumeCount+1)
+	for index, id := range ids {
+		if index == volumeCount || maxBytes <= 0 {
+			return syncRecords, metadata.ScanPosition{NextVolume: id}, err
 		}
-		syncRecord, err := decodeValue[metadata.VolumeSyncRecord](value)
-		syncRecords.Volumes = append(syncRecords.Volumes, syncRecord)
-		maxBytes -= len(value)
-		return true, err
-	})
-	return syncRecords, end, err
+		volume, err := v.GetVolume(id)
+		if err != nil {
+			return syncRecords, end, err
+		}
+		syncRecords.Volumes = append(syncRecords.Volumes, volume.VolumeSyncRecord)
+		maxBytes -= volume.Unacknowledged.GetEncodedLength() + volume.AcceptedLoss.GetEncodedLength()
+	}
+	return syncRecords, metadata.ScanPosition{InTombstones: true}, err
 }
 
 func (v View) readTombstonePage(start cluster.VolumeID, maxBytes int) (syncRecords metadata.SyncRecords, end metadata.ScanPosition, err error) {

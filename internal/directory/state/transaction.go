@@ -144,6 +144,11 @@ func (t *transaction) updateVolume(volume *Volume, edit func(*Volume)) {
 // putVolume writes a volume and maintains every index and total. previous is nil for a new volume.
 func (t *transaction) putVolume(previous, volume *Volume) {
 	id := volume.Volume.ID
+	t.changes.Volumes = append(t.changes.Volumes, id)
+	if previous != nil && previous.IsDropped() {
+		t.deleteKey(makeKey(prefixSummary, uint64(id)))
+		previous = nil
+	}
 	if previous != nil {
 		t.meta.VolumeCounts[previous.GetClass()]--
 		t.addDiskTotals(previous, -1)
@@ -152,6 +157,10 @@ func (t *transaction) putVolume(previous, volume *Volume) {
 				t.deleteKey(makeShardKey(prefixShard, stored.Disk, id, stored.ID))
 			}
 		}
+	}
+	if volume.IsDropped() {
+		t.putSummary(previous, volume)
+		return
 	}
 	t.meta.VolumeCounts[volume.GetClass()]++
 	t.addDiskTotals(volume, 1)
@@ -168,7 +177,6 @@ func (t *transaction) putVolume(previous, volume *Volume) {
 	}
 	volume.Revision++
 	t.setRecord(makeKey(prefixVolume, uint64(id)), volume)
-	t.changes.Volumes = append(t.changes.Volumes, id)
 }
 
 func (t *transaction) addDiskTotals(volume *Volume, sign int64) {

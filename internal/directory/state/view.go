@@ -75,9 +75,12 @@ func (v View) GetMeta() (Meta, error) {
 	return *meta, nil
 }
 
-// GetVolume returns nil for an unknown volume.
+// GetVolume returns nil for an unknown volume. It expands the summary of a dropped one.
 func (v View) GetVolume(id cluster.VolumeID) (*Volume, error) {
-	return getRecord[Volume](v, makeKey(prefixVolume, uint64(id)))
+	if volume, err := getRecord[Volume](v, makeKey(prefixVolume, uint64(id))); volume != nil || err != nil {
+		return volume, err
+	}
+	return v.getDroppedVolume(id)
 }
 
 // ListNodes returns all nodes, including removed ones.
@@ -86,7 +89,7 @@ func (v View) ListNodes() ([]Node, error) { return listRecords[Node](v, prefixNo
 // ListDisks returns all disks, including detached ones.
 func (v View) ListDisks() ([]Disk, error) { return listRecords[Disk](v, prefixDisk) }
 
-// ListVolumeIDs returns up to limit volumes from start on.
+// ListVolumeIDs returns up to limit volumes from start on, without the dropped ones.
 func (v View) ListVolumeIDs(start cluster.VolumeID, limit int) ([]cluster.VolumeID, error) {
 	return v.listIndex(prefixVolume, start, limit)
 }
@@ -197,13 +200,15 @@ func (v View) ReadFeed(after, until uint64, limit int) (protocol.FollowRoutesRes
 		switch version := getKeyPart(key, 0); {
 		case version > until:
 			return false
-		case len(page.Nodes)+len(page.Routes) == limit:
+		case len(page.Nodes)+len(page.Routes)+len(page.Dropped) == limit:
 			page.Cursor.Version, page.More = version-1, true
 			return false
 		case entry.Node != nil:
 			page.Nodes = append(page.Nodes, *entry.Node)
 		case entry.Route != nil:
 			page.Routes = append(page.Routes, *entry.Route)
+		case entry.Dropped != nil:
+			page.Dropped = append(page.Dropped, *entry.Dropped)
 		}
 		return true
 	})

@@ -57,10 +57,10 @@ func (t *transaction) mergeVolumeSyncRecord(syncRecord metadata.VolumeSyncRecord
 }
 
 // editVolume is updateVolume for an edit that may change the volume's sync record. The other site gets the result, unless it
-// equals known.
+// equals known or is its summary.
 func (t *transaction) editVolume(volume *Volume, known metadata.VolumeSyncRecord, edit func(*Volume)) {
 	t.updateVolume(volume, func(volume *Volume) {
-		if edit(volume); volume.VolumeSyncRecord != known {
+		if edit(volume); volume.VolumeSyncRecord != known && volume.IsSummary == known.IsSummary {
 			t.appendOutbox(metadata.SyncRecords{Volumes: []metadata.VolumeSyncRecord{volume.VolumeSyncRecord}})
 		}
 	})
@@ -162,6 +162,8 @@ type ReviseVolume struct {
 	Restored metadata.NeedleSet `cbor:"Restored,omitzero"`
 	// ClampsTimes moves a time of creation or sealing from the future to the present.
 	ClampsTimes bool `cbor:"ClampsTimes,omitempty"`
+	// Drops replaces the record by its summary, provided that the volume can be dropped.
+	Drops bool `cbor:"Drops,omitempty"`
 }
 
 func (c ReviseVolume) applyTo(t *transaction) error {
@@ -196,6 +198,9 @@ func (c ReviseVolume) EditVolume(volume *Volume, nowUnix int64) {
 	volume.setSyncRecord(volume.VolumeSyncRecord)
 	if c.ClampsTimes {
 		volume.SealedUnix, volume.ClampedCreatedUnix = min(volume.SealedUnix, nowUnix), min(volume.GetCreatedUnix(), nowUnix)
+	}
+	if c.Drops && volume.CanBeDropped() {
+		volume.ReduceToSummary()
 	}
 }
 

@@ -172,6 +172,13 @@ func (m *Map) applyPage(page protocol.FollowRoutesResponse) {
 		}
 		m.mutex.Unlock()
 	}
+	for _, dropped := range page.Dropped {
+		m.mutex.Lock()
+		for volume := range dropped.IterateVolumes() {
+			m.table.setRoute(cluster.Route{Volume: volume})
+		}
+		m.mutex.Unlock()
+	}
 	m.keyring.addKeys(page.Keys)
 	m.cursor = page.Cursor
 }
@@ -189,7 +196,7 @@ func (m *Map) savePage(page protocol.FollowRoutesResponse) {
 			return
 		}
 		err = m.file.rewriteFile(m.emitSnapshot)
-	case hasNewKeys || len(page.Nodes)+len(page.Routes) > 0:
+	case hasNewKeys || len(page.Nodes)+len(page.Routes)+len(page.Dropped) > 0:
 		if page.Keys = nil; hasNewKeys {
 			page.Keys = m.listKeySources()
 		}

@@ -13,9 +13,9 @@ func (m *Map) RefillSample(sample []cluster.VolumeID, size int) []cluster.Volume
 	defer m.mutex.RUnlock()
 	sample = slices.DeleteFunc(sample, func(volume cluster.VolumeID) bool { return len(m.table.getRoute(volume).Disks) == 0 })
 	for len(sample) < min(size, m.table.routeCount) {
-		for number, page := range m.table.pages { // in random order
-			for _, offset := range rand.Perm(len(page)) {
-				if volume := number<<pageBits | cluster.VolumeID(offset); page[offset] != (entry{}) && !slices.Contains(sample, volume) {
+		for number := range m.table.pages { // in random order
+			for _, offset := range rand.Perm(pageSize) {
+				if volume := number<<pageBits | cluster.VolumeID(offset); m.table.getEntry(volume) != (entry{}) && !slices.Contains(sample, volume) {
 					sample = append(sample, volume)
 					break
 				}

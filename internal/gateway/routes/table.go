@@ -9,9 +9,6 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
-// pageBits makes a page 8 KiB. Volume counters are dense, so pages are full.
-const pageBits = 10
-
 // diskIndex is a position in table.diskIDs. Zero means no disk.
 type diskIndex uint32
 
@@ -29,9 +26,9 @@ type wideEntry struct {
 }
 
 // table is the site's volume map. It takes 8 bytes per replicated volume and 56 per stripe, in memory that the
-// garbage collector does not scan. It is not safe for concurrent use.
+// garbage collector does not scan, and nothing for a volume without shards. It is not safe for concurrent use.
 type table struct {
-	pages      map[cluster.VolumeID]*[1 << pageBits]entry // by volume ID >> pageBits
+	pages      map[cluster.VolumeID]*page // by volume ID >> pageBits
 	wide       []wideEntry
 	freeWide   []diskIndex
 	routeCount int
@@ -45,7 +42,7 @@ type table struct {
 
 func newTable() *table {
 	return &table{
-		pages:   map[cluster.VolumeID]*[1 << pageBits]entry{},
+		pages:   map[cluster.VolumeID]*page{},
 		diskIDs: []cluster.DiskID{0}, diskIndexes: map[cluster.DiskID]diskIndex{0: 0},
 		nodes: map[string]*metadata.NodeRecord{}, diskOwners: map[cluster.DiskID]*metadata.NodeRecord{},
 	}
@@ -93,17 +90,12 @@ func (t *table) internDisk(disk cluster.DiskID) diskIndex {
 }
 
 func (t *table) setRoute(route cluster.Route) {
-	page := t.pages[route.Volume>>pageBits]
-	if page == nil {
-		page = new([1 << pageBits]entry)
-		t.pages[route.Volume>>pageBits] = page
-	}
-	slot := &page[route.Volume%(1<<pageBits)]
-	if *slot != (entry{}) {
+	previous := t.getEntry(route.Volume)
+	if previous != (entry{}) {
 		t.routeCount--
 	}
-	if slot[0] == wideMarker {
-		t.freeWide = append(t.freeWide, slot[1])
+	if previous[0] == wideMarker {
+		t.freeWide = append(t.freeWide, previous[1])
 	}
 	var wide wideEntry
 	for index, disk := range route.Disks[:min(len(route.Disks), len(wide.disks))] {
@@ -112,14 +104,14 @@ func (t *table) setRoute(route cluster.Route) {
 	if route.Stripe != nil {
 		wide.isStripe, wide.bounds = true, route.Stripe.Bounds
 	}
-	if wide.isStripe || len(route.Disks) > len(slot) {
-		*slot = entry{wideMarker, t.addWide(wide)}
-	} else {
-		*slot = entry(wide.disks[:])
+	added := entry(wide.disks[:])
+	if wide.isStripe || len(route.Disks) > len(added) {
+		added = entry{wideMarker, t.addWide(wide)}
 	}
-	if *slot != (entry{}) {
+	if added != (entry{}) {
 		t.routeCount++
 	}
+	t.setEntry(route.Volume, added)
 }
 
 func (t *table) addWide(wide wideEntry) diskIndex {
@@ -136,11 +128,7 @@ func (t *table) addWide(wide wideEntry) diskIndex {
 // getRoute returns a route without disks for an unknown volume. Stripe IDs are not kept.
 func (t *table) getRoute(volume cluster.VolumeID) cluster.Route {
 	route := cluster.Route{Volume: volume}
-	page := t.pages[volume>>pageBits]
-	if page == nil {
-		return route
-	}
-	slot := &page[volume%(1<<pageBits)]
+	slot := t.getEntry(volume)
 	disks := slot[:]
 	if slot[0] == wideMarker {
 		wide := &t.wide[slot[1]]
