@@ -42,3 +42,17 @@ func TestObjectsThatExpireTogetherShareVolumes(t *testing.T) {
 		f.runLocked(func() { require.LessOrEqual(t, len(f.requests), 8, "a primary and a spare for each 9.1 hours") })
 	})
 }
+
+func TestExpiredVolumesAreClosedBeforeTheDefaultRemovalDelayEnds(t *testing.T) {
+	runWithWriter(t, func(t *testing.T, f *fixture) {
+		builder := needle.NewRecordBuilder(0, "")
+		defer builder.Release()
+		builder.Header.ExpiresUnix = uint32(time.Now().Add(time.Minute).Unix())
+		_, err := f.Append(t.Context(), builder)
+		require.NoError(t, err)
+		time.Sleep(time.Until(time.Unix(int64(f.expiring.pools[0].expiresUnix), 0)) - time.Second)
+		f.assertVolumeCounts(2, 0)
+		time.Sleep(3 * time.Second)
+		f.assertVolumeCounts(2, 2)
+	})
+}

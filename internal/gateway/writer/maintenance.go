@@ -59,7 +59,7 @@ func (m *maintainer) runMaintenance(ctx context.Context) {
 		m.mutex.Unlock()
 		m.closeExpiredVolumes(now, idleTime)
 		// A volume pool without uploads replaces nothing, since the new volumes might stay empty.
-		isActive := idleTime < min(volumeWaitTimeout, m.options.Config.VolumeIdleTimeout.Get())
+		isActive := idleTime < min(volumeWaitTimeout, m.getIdleTimeout(now))
 		if request, isNeeded := m.planAllocation(now); isNeeded && isActive && !m.lastOutageAt.Equal(now) {
 			if delay = m.backoff - now.Sub(m.lastFailureAt); delay <= 0 {
 				m.addVolume(ctx, request)
@@ -74,7 +74,7 @@ func (m *maintainer) runMaintenance(ctx context.Context) {
 
 // closeExpiredVolumes does not count a link outage as a stall: the volume is suspended, and gets time to catch up.
 func (m *maintainer) closeExpiredVolumes(now time.Time, poolIdleTime time.Duration) {
-	idleTimeout := m.options.Config.VolumeIdleTimeout.Get()
+	idleTimeout := m.getIdleTimeout(now)
 	for _, volume := range m.listVolumes() {
 		isRedundant := len(m.volumes) > 2 && min(now.Sub(volume.openedAt), now.Sub(volume.LastCommitted.CommittedAt)) > idleTimeout
 		stallTime, stalled := volume.getStallTime(now), volume.Oldest.Unconfirmed
