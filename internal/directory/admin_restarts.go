@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/state"
@@ -37,31 +36,18 @@ func (l *leader) checkRestart(ctx context.Context, request protocol.CheckRestart
 // reserveNodes returns the obstacles to stopping the nodes. If there is none, it reserves them for a nonzero duration.
 func (l *leader) reserveNodes(ctx context.Context, nodes []string, duration time.Duration) ([]string, error) {
 	if duration == 0 {
-		return l.listNodeObstacles(ctx, nodes, func(cluster.VolumeID) {})
+		return l.listNodeObstacles(ctx, nodes)
 	}
 	l.reservationMutex.Lock()
 	defer l.reservationMutex.Unlock()
-	reasons, err := l.listNodeObstacles(ctx, nodes, func(id cluster.VolumeID) { l.sealConfinedVolume(ctx, id, nodes) })
+	reasons, err := l.listNodeObstacles(ctx, nodes)
 	if err == nil && len(reasons) == 0 {
 		_, err = l.state.Propose(ctx, state.SetReservation{Nodes: nodes, UntilUnix: l.options.Clock.GetWallTime().Add(duration).Unix() + 1})
 	}
 	return reasons, err
 }
 
-// sealConfinedVolume starts to seal an open volume whose write replicas in this site are all on nodes. Only a sealed volume
-// is spread over racks, so it would otherwise block their restart for days.
-func (l *leader) sealConfinedVolume(ctx context.Context, id cluster.VolumeID, nodes []string) {
-	volume, err := l.state.GetVolume(id)
-	if err != nil || volume == nil || volume.Sealed {
-		return
-	}
-	isElsewhere := func(replica cluster.WriteReplica) bool { return !slices.Contains(nodes, replica.Node) }
-	if !slices.ContainsFunc(volume.Volume.WriteReplicas[l.options.Endpoint.Site][:], isElsewhere) {
-		_, _ = l.StartOperation(ctx, protocol.StartOperationRequest{ID: protocol.OperationID(id), Kind: protocol.OperationSeal, Volume: &id})
-	}
-}
-
-func (l *leader) listNodeObstacles(ctx context.Context, nodes []string, visitUnreadable func(cluster.VolumeID)) (reasons []string, err error) {
+func (l *leader) listNodeObstacles(ctx context.Context, nodes []string) (reasons []string, err error) {
 	// A reservation ends when its node has restarted, so one that ends after this point needs an audit that begins later.
 	disks, reservedDisks := l.ListNodeDisks(nodes...), l.ListReservedDisks()
 	if len(disks) == 0 {
@@ -78,7 +64,6 @@ func (l *leader) listNodeObstacles(ctx context.Context, nodes []string, visitUnr
 	}
 	err = audit.VisitDependentVolumes(ctx, disks, func(remainder protocol.UnderReplicatedVolume) bool {
 		if remainder.IsUnreadable() {
-			visitUnreadable(remainder.Volume)
 			reasons = append(reasons, fmt.Sprintf("volume %s would be unreadable in this site", remainder.Volume))
 		}
 		return len(reasons) < maxRestartReasons

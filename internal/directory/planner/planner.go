@@ -100,6 +100,8 @@ type Decision struct {
 	UnderReplicatedVolume *protocol.UnderReplicatedVolume
 	// IsCompact is set if the volume is sealed and no shard on an available disk holds a deleted needle.
 	IsCompact bool
+	// IsConfined is set if the volume is open, and has to be sealed so that it can be spread over racks.
+	IsConfined bool
 	// RecheckAt is when time alone may change the decision, or zero.
 	RecheckAt time.Time
 }
@@ -179,6 +181,7 @@ func Decide(input Input) Decision {
 	l := newLayout(&input)
 	decision := Decision{Revise: l.planRevision(), Missing: l.missing, UnderReplicatedVolume: l.describeUnderReplication()}
 	if !input.Volume.Sealed {
+		decision.IsConfined = l.violatesRackSpread()
 		return decision
 	}
 	decision.HasSurplus = slices.ContainsFunc(l.surplus, func(stored state.Shard) bool { return isAvailable(l.Disks[stored.Disk]) })

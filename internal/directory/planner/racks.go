@@ -21,7 +21,7 @@ func (l *layout) countShardsByRack() (counts map[string]int, crowded state.Shard
 // between such racks lowers the sum of the squared counts, so the moves end.
 func (l *layout) violatesRackSpread() bool {
 	counts, _, maxCount := l.countShardsByRack()
-	if maxCount < 2 || !l.Volume.Sealed || !l.isFull() {
+	if maxCount < 2 || !l.isFull() {
 		return false
 	}
 	for rack, machineCount := range l.RackMachineCounts {

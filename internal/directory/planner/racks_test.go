@@ -43,3 +43,11 @@ func TestStripeIsSpreadAsFarAsTheRacksAllow(t *testing.T) {
 		require.Nil(t, s.decideNext().UnderReplicatedVolume)
 	}
 }
+
+func TestOpenVolumeInOneRackIsConfinedOnceAnotherRackHasAMachine(t *testing.T) {
+	s := newSite(t, 3, false)
+	s.labelRacks()
+	require.True(t, s.decideNext().IsConfined)
+	delete(s.input.RackMachineCounts, "second")
+	require.False(t, s.decideNext().IsConfined)
+}

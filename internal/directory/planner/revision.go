@@ -51,7 +51,7 @@ func (l *layout) planRevision() *state.ReviseVolume {
 		revision.GarbageSinceUnix = getGarbageTime(active, volume.GetOldestGarbageUnix())
 	}
 	revision.RetiredGarbageSinceUnix = getGarbageTime(retired, volume.GetOldestGarbageUnix())
-	revision.ViolatesRackSpread = l.violatesRackSpread()
+	revision.ViolatesRackSpread = volume.Sealed && l.violatesRackSpread()
 	revision.Restored, revision.Drops = l.listRestoredNeedles(), volume.CanBeDropped() && !volume.IsDropped()
 	// Cluster version 1 recorded shards beyond the length. Any revision raises the length to theirs.
 	isLonger := func(stored state.Shard) bool { return stored.GetVolumeLength() > volume.FinalLength }

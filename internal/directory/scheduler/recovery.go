@@ -32,6 +32,9 @@ func (s *Scheduler) getSealDeadline(volume *state.Volume) time.Time {
 func (s *Scheduler) scheduleRecovery(e *entry, assessed *assessment) time.Time {
 	volume, now := assessed.Volume, assessed.Now
 	deadline := s.getSealDeadline(volume)
+	if assessed.IsConfined && assessed.Revise == nil { // a revision may correct the time of creation
+		deadline = planner.GetEarliest(deadline, s.confinements.scheduleSeal(volume, s.options.SealDelay))
+	}
 	need := sealing.AssessVolume(volume, sealing.Situation{
 		IsWriterGone: !volume.Sealed && s.options.Fleet.IsWriterGone(volume.Volume),
 		IsReachable:  func(id cluster.DiskID) bool { return assessed.Disks[id].Availability == planner.Available },

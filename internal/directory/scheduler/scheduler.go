@@ -85,6 +85,7 @@ type Scheduler struct {
 	rebalancer                rebalancer
 	operations                map[protocol.OperationID]*operation
 	garbageAges               garbageAges
+	confinements              confinementTable
 }
 
 // entry is a volume with pending work.
@@ -134,6 +135,7 @@ func New(term context.Context, options Options) *Scheduler {
 		writers:         map[string]map[cluster.VolumeID]struct{}{},
 		underReplicated: map[cluster.VolumeID]protocol.UnderReplicatedVolume{},
 		jobs:            newJobTable(),
+		confinements:    confinementTable{},
 		garbageAges:     newGarbageAges(options.Policy.EraseDeadline),
 		rebalancer:      rebalancer{cursors: map[cluster.DiskID]cluster.VolumeID{}, moves: map[cluster.DiskID]*entry{}},
 		operations:      map[protocol.OperationID]*operation{},
