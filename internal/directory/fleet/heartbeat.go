@@ -29,6 +29,9 @@ func (f *Fleet) HandleHeartbeat(ctx context.Context, request protocol.HeartbeatR
 		}
 		known := topology.Nodes[node.Name]
 		isRegistered = !known.Removed && reflect.DeepEqual(known.Node, *node)
+		if known.IsReserved(now) && known.Node.Process != node.Process {
+			f.candidates.restarts.recordRestart(node.Name, now)
+		}
 		for index, report := range request.Disks {
 			isRegistered = isRegistered && topology.Disks[report.Disk].ClaimedID == report.ClaimedID
 			request.Disks[index].Problem = cmp.Or(describeClash(topology, topology.Disks[report.Disk]), report.Problem)

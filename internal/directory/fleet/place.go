@@ -37,6 +37,7 @@ type candidates struct {
 	storeCount, flashNodeCount int
 	// reservations holds recent choices, oldest first, so that a burst of allocations spreads out.
 	reservations []reservation
+	restarts     plannedRestarts
 }
 
 type reservation struct {
@@ -82,7 +83,7 @@ func (f *Fleet) listCandidates(topology *replicated.Topology, now time.Time) []p
 			// An open volume loads both the disk and what the node's disks share.
 			cache.disks = append(cache.disks, placement.Disk{
 				ID: id, Node: disk.Node, Machine: disk.Machine, Rack: disk.Rack, IsFlash: disk.IsFlash, NodeDiskCount: len(node.Node.Disks),
-				FreeBytes: freeBytes, ReserveBytes: f.diskReports[id].ReserveBytes,
+				FreeBytes: freeBytes, ReserveBytes: f.diskReports[id].ReserveBytes, HasRestarted: cache.restarts.hasRestarted(name, now),
 				Load: (getLoad(id) + meanLoad) / 2, Degraded: !disk.isHealthy, IsIdle: f.diskReports[id].IsIdle,
 			})
 		}
@@ -160,7 +161,7 @@ func (f *Fleet) chooseWriteReplicas(topology *replicated.Topology, pair protocol
 		return nil, state.ErrNotImported
 	}
 	request := placement.Request{
-		Count: cluster.ReplicasPerSite, IsReplicated: true,
+		Count: cluster.ReplicasPerSite, IsReplicated: true, PrefersRestarted: true,
 		SizeBytes: min(f.options.VolumeBytes, maxRequiredBytes), Avoid: pair.Avoid, Prefer: []string{preferredNode},
 	}
 	f.preferFlash(&request, topology, now)

@@ -21,6 +21,9 @@ const (
 	noiseScale = 0.15
 	// sampleSize is the number of disks that compete for a shard in a large site.
 	sampleSize = 256
+	// restartedLoadBonus is the additional load, in multiples of the mean or of one volume, that a disk takes once it HasRestarted. Half way
+	// through a rolling restart, all replacements fit on the restarted disks with a difference of one.
+	restartedLoadBonus = 1.5
 )
 
 // Disk is a disk that may take new shards.
@@ -38,6 +41,8 @@ type Disk struct {
 	// IsIdle marks a disk without foreground work.
 	IsIdle  bool
 	IsFlash bool
+	// HasRestarted marks a node that a rolling restart has passed. An open volume on any other node would soon end again.
+	HasRestarted bool
 	// NodeDiskCount includes the disks that take no shards now.
 	NodeDiskCount int
 }
@@ -62,6 +67,8 @@ type Request struct {
 	Avoid []string
 	// PrefersFlash selects the class of disk to use unless that breaks a rule above.
 	PrefersFlash bool
+	// PrefersRestarted gives restartedLoadBonus.
+	PrefersRestarted bool
 	// IsReplicated directs the second shard to a partner of the first, unless that breaks a rule above.
 	IsReplicated bool
 	// Prefer lists, for each of the first shards, a node to use unless that breaks a rule above.
@@ -71,14 +78,17 @@ type Request struct {
 	GetLoad func(*Disk) float64
 	// IsEligible, if set, filters the disks.
 	IsEligible func(*Disk) bool
+	// IsBusy, if set, marks the disks that can take a shard only later. The choice ends early rather than break a rule
+	// above Prefer to avoid one.
+	IsBusy func(*Disk) bool
 	// Nodes, if set, indexes the disks to choose from.
 	Nodes NodeIndex
 }
 
 // rank orders the disks for one shard. Lower is better, and earlier fields dominate.
 type rank struct {
-	degraded, avoidance, rackUse, otherClass, notPreferred int
-	score                                                  float64
+	degraded, avoidance, rackUse, otherClass, busy, notPreferred int
+	score                                                        float64
 }
 
 func (r rank) isBetter(other rank) bool {
@@ -87,7 +97,7 @@ func (r rank) isBetter(other rank) bool {
 
 // compareViolations compares the fields that justify a search of all disks.
 func (r rank) compareViolations(other rank) int {
-	return cmp.Or(r.degraded-other.degraded, r.avoidance-other.avoidance, r.rackUse-other.rackUse, r.otherClass-other.otherClass)
+	return cmp.Or(r.degraded-other.degraded, r.avoidance-other.avoidance, r.rackUse-other.rackUse, r.otherClass-other.otherClass, r.busy-other.busy)
 }
 
 // ChooseDisks returns request.Count disks on machines that differ from each other and from request.Existing,
@@ -97,7 +107,7 @@ func ChooseDisks(disks []Disk, request Request, random *rand.Rand) []Disk {
 		request.Nodes = NewNodeIndex(disks)
 	}
 	sample := sampleDisks(disks, request.Prefer, random)
-	meanFreeBytes := getMeanFreeBytes(sample, request.PrefersFlash)
+	means := getClassMeans(sample, request.PrefersFlash)
 	used := slices.Clone(request.Existing)
 	var chosen []Disk
 	for len(chosen) < request.Count {
@@ -105,13 +115,13 @@ func ChooseDisks(disks []Disk, request Request, random *rand.Rand) []Disk {
 		if request.IsReplicated && len(used) > 0 {
 			candidates = request.Nodes.listPartnerDisks(used[0].Machine)
 		}
-		best, bestRank := request.findBestDisk(candidates, len(chosen), used, meanFreeBytes, random)
+		best, bestRank := request.findBestDisk(candidates, len(chosen), used, means, random)
 		if len(candidates) != len(disks) && (best == nil || bestRank.compareViolations(rank{}) > 0) {
-			if other, otherRank := request.findBestDisk(disks, len(chosen), used, meanFreeBytes, random); best == nil || otherRank.compareViolations(bestRank) < 0 {
+			if other, otherRank := request.findBestDisk(disks, len(chosen), used, means, random); best == nil || otherRank.compareViolations(bestRank) < 0 {
 				best = other
 			}
 		}
-		if best == nil {
+		if best == nil || request.isBusy(best) {
 			break
 		}
 		chosen = append(chosen, *best)
@@ -142,14 +152,14 @@ func FindNodeDisks(disks []Disk, node string) []Disk {
 	return disks[start:end]
 }
 
-func (r *Request) findBestDisk(disks []Disk, shardIndex int, used []Location, meanFreeBytes float64, random *rand.Rand) (best *Disk, bestRank rank) {
+func (r *Request) findBestDisk(disks []Disk, shardIndex int, used []Location, means classMeans, random *rand.Rand) (best *Disk, bestRank rank) {
 	for index := range disks {
 		disk := &disks[index]
 		if !r.acceptsDisk(disk, used) {
 			continue
 		}
 		diskRank := r.rankDisk(disk, shardIndex, used)
-		diskRank.score = r.drawScore(disk, meanFreeBytes, random)
+		diskRank.score = r.drawScore(disk, means, random)
 		if best == nil || diskRank.isBetter(bestRank) {
 			best, bestRank = disk, diskRank
 		}
@@ -177,6 +187,8 @@ func (r *Request) acceptsDisk(disk *Disk, used []Location) bool {
 	return r.IsEligible == nil || r.IsEligible(disk)
 }
 
+func (r *Request) isBusy(disk *Disk) bool { return r.IsBusy != nil && r.IsBusy(disk) }
+
 func (r *Request) rankDisk(disk *Disk, shardIndex int, used []Location) rank {
 	var result rank
 	if disk.Degraded {
@@ -193,6 +205,9 @@ func (r *Request) rankDisk(disk *Disk, shardIndex int, used []Location) rank {
 	if disk.IsFlash != r.PrefersFlash {
 		result.otherClass = 1
 	}
+	if r.isBusy(disk) {
+		result.busy = 1
+	}
 	if shardIndex >= len(r.Prefer) || r.Prefer[shardIndex] != disk.Node {
 		result.notPreferred = 1
 	}
@@ -201,25 +216,32 @@ func (r *Request) rankDisk(disk *Disk, shardIndex int, used []Location) rank {
 
 // drawScore is the disk's load per weight plus noise. The minimum of log(exponential/weight) over several disks
 // falls on each with a probability proportional to its weight.
-func (r *Request) drawScore(disk *Disk, meanFreeBytes float64, random *rand.Rand) float64 {
+func (r *Request) drawScore(disk *Disk, means classMeans, random *rand.Rand) float64 {
 	weight := 1.0
-	if disk.FreeBytes >= 0 && meanFreeBytes > 0 {
-		weight = min(max(float64(disk.FreeBytes)/meanFreeBytes, minWeight), maxWeight)
+	if disk.FreeBytes >= 0 && means.freeBytes > 0 {
+		weight = min(max(float64(disk.FreeBytes)/means.freeBytes, minWeight), maxWeight)
 	}
-	noise := noiseScale * math.Log(random.ExpFloat64()/weight)
+	offset := noiseScale * math.Log(random.ExpFloat64()/weight)
+	if r.PrefersRestarted && disk.HasRestarted {
+		offset -= restartedLoadBonus * max(means.load, 1)
+	}
 	if r.GetLoad != nil {
-		return r.GetLoad(disk)/weight + noise
+		return r.GetLoad(disk)/weight + offset
 	}
-	return disk.Load/weight + noise
+	return disk.Load/weight + offset
 }
 
-func getMeanFreeBytes(disks []Disk, isFlash bool) float64 {
-	var total, count float64
+// classMeans describes the flash disks or the hard disks.
+type classMeans struct {
+	freeBytes, load float64
+}
+
+func getClassMeans(disks []Disk, isFlash bool) classMeans {
+	var freeBytes, load, count float64
 	for index := range disks {
-		if free := disks[index].FreeBytes; free >= 0 && disks[index].IsFlash == isFlash {
-			total += float64(free)
-			count++
+		if disk := &disks[index]; disk.FreeBytes >= 0 && disk.IsFlash == isFlash {
+			freeBytes, load, count = freeBytes+float64(disk.FreeBytes), load+disk.Load, count+1
 		}
 	}
-	return total / max(count, 1)
+	return classMeans{freeBytes: freeBytes / max(count, 1), load: load / max(count, 1)}
 }

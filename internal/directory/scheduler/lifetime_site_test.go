@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"testing"
 	"time"
 
@@ -29,6 +30,7 @@ const (
 	restartInterval                   = 7 * day
 	// siteRestartDuration is the time in which all racks restart, one after another. The other site follows.
 	siteRestartDuration = time.Hour
+	nodeRestartDuration = 30 * time.Second
 )
 
 var lifetimeStart = time.Unix(1_800_000_000, 0)
@@ -76,6 +78,7 @@ func newLifetimeSite(t *testing.T, config lifetimeConfig) *lifetimeSite {
 	s.machine, _ = statetest.NewPair(t)
 	s.addNodes(config.nodeCount)
 	s.repeatEvent(func() time.Duration { return day }, s.growSite)
+	s.scheduleRollingRestart()
 	s.repeatEvent(func() time.Duration { return 6 * time.Hour }, s.chooseMoves)
 	s.repeatEvent(func() time.Duration {
 		return time.Duration(s.random.ExpFloat64() * float64(year) / yearlyFailureShare / float64(len(s.candidates)))
@@ -124,7 +127,10 @@ func (s *lifetimeSite) registerNode(node cluster.Node) {
 }
 
 func (s *lifetimeSite) replaceRandomDisk() {
-	id := s.candidates[s.random.IntN(len(s.candidates))].ID
+	s.replaceDisk(s.candidates[s.random.IntN(len(s.candidates))].ID)
+}
+
+func (s *lifetimeSite) replaceDisk(id cluster.DiskID) {
 	failed := s.disks[id]
 	failed.Availability, failed.IsAbandoned, failed.IsSettled, failed.failedAt = planner.Lost, true, false, s.now
 	node := &s.nodes[failed.nodeIndex]
@@ -167,6 +173,40 @@ func (s *lifetimeSite) getRestartTime(siteIndex, nodeIndex int) time.Time {
 	rackOffset := siteRestartDuration * time.Duration(nodeIndex/s.getRackSize()) / time.Duration(len(s.rackMachineCounts))
 	offset := time.Duration(siteIndex)*siteRestartDuration + rackOffset
 	return s.now.Add(-offset).Truncate(restartInterval).Add(restartInterval + offset)
+}
+
+// scheduleRollingRestart stands for the fleet's record of planned restarts.
+func (s *lifetimeSite) scheduleRollingRestart() {
+	startAt := s.getRestartTime(0, 0)
+	s.scheduleEvent(startAt.Add(-time.Second), func() {
+		for index, node := range s.nodes {
+			s.scheduleEvent(s.getRestartTime(0, index).Add(nodeRestartDuration), func() { s.setRestarted(node.Name, true) })
+		}
+	})
+	s.scheduleEvent(startAt.Add(2*siteRestartDuration), func() {
+		for _, node := range s.nodes {
+			s.setRestarted(node.Name, false)
+		}
+		s.scheduleRollingRestart()
+	})
+}
+
+func (s *lifetimeSite) setRestarted(node string, hasRestarted bool) {
+	disks := placement.FindNodeDisks(s.candidates, node)
+	for index := range disks {
+		disks[index].HasRestarted = hasRestarted
+	}
+}
+
+// drawRemoteNode stands for the other site's placement, which chooses among its restarted racks once there are two.
+func (s *lifetimeSite) drawRemoteNode() (nodeIndex int) {
+	restartedCount := sort.Search(len(s.nodes), func(index int) bool {
+		return s.getRestartTime(1, index).Sub(s.now) < restartInterval-2*siteRestartDuration
+	}) - s.getRackSize()
+	if restartedCount < 2*s.getRackSize() {
+		restartedCount = len(s.nodes)
+	}
+	return s.random.IntN(restartedCount)
 }
 
 func (s *lifetimeSite) listHardDiskUsage() map[cluster.DiskID]planner.DiskUsage {

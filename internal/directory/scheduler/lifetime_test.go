@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -76,17 +77,21 @@ func (s *lifetimeSite) runPeriod(duration time.Duration) lifetimeReport {
 	s.totals = lifetimeTotals{transferBytes: map[planner.Purpose]int64{}, sealCounts: map[string]int{}}
 	s.runEvents(s.now.Add(duration))
 	var classCounts [state.ClassCount]float64
+	var droppedCount int
 	var liveBytes, coldBytes, coldStripedBytes, shardCount, recordBytes, tombstoneCount float64
 	for _, v := range s.volumes {
 		s.chargeScrubs(v)
 		s.observeDelays(v)
+		if tombstoneCount += float64(v.countDeletes(s.now)); v.IsDropped() {
+			droppedCount++
+			continue
+		}
 		classCounts[v.GetClass()]++
 		route, deletedCount := v.GetRoute(), v.countDeletes(s.now)
 		encoded, err := cbor.Marshal([]any{v.Volume, state.FeedEntry{Route: &route}})
 		require.NoError(s.t, err)
 		sizeBytes := float64(v.FinalLength-deletedCount) * float64(v.volumePool.needleBytes)
 		liveBytes, shardCount, recordBytes = liveBytes+sizeBytes, shardCount+float64(len(v.Shards)), recordBytes+float64(len(encoded))
-		tombstoneCount += float64(deletedCount)
 		if v.Sealed && s.now.Sub(time.Unix(v.SealedUnix, 0)) > s.options.Policy.ConvertAfter {
 			if coldBytes += sizeBytes; v.GetClass() == state.Striped {
 				coldStripedBytes += sizeBytes
@@ -116,7 +121,7 @@ func (s *lifetimeSite) runPeriod(duration time.Duration) lifetimeReport {
 hard disk: %.0f%% full on average, %.0f TB a year:%s; if full, %.0f TB and %.1f%% of its time
 node: %.2f TB a day to flash, at most %.2f Gbit/s for jobs, %.0f shards
 oldest unerased delete %.1f days; longest wait of a job %.1f hours; %d disks failed, slowest rebuild %.1f hours
-millions: %.1f jobs, %.2f aborted; sealed %.2f full, %.2f by restart, %.2f by age or erasure; now %.2f replicated, %.2f striped, %.2f empty
+millions: %.1f jobs, %.2f aborted; sealed %.2f full, %.2f by restart, %.2f by age or erasure; now %.2f replicated, %.2f striped, %.2f dropped
 directory: %.1f GB of volume records and routes, %.0f billion tombstones`,
 		s.now.Sub(lifetimeStart)/day, nodeCount*fleetFactor/sampleFactor, liveBytes*fleetFactor/1e15, 100*report.coldStripedShare,
 		100*meanFill, yearlyBytes/1e12, &details, fullDiskBytes/1e12, 100*report.fullDiskTimeShare,
@@ -124,7 +129,7 @@ directory: %.1f GB of volume records and routes, %.0f billion tombstones`,
 		totals.maxEraseAge.Hours()/24, totals.maxWait.Hours(), totals.failedDisks, totals.maxRebuild.Hours(),
 		getMillions(totals.jobCount), getMillions(totals.abortCount),
 		getMillions(totals.sealCounts["full"]), getMillions(totals.sealCounts["restart"]), getMillions(totals.sealCounts["deadline"]),
-		classCounts[state.Replicated]*fleetFactor/1e6, classCounts[state.Striped]*fleetFactor/1e6, classCounts[state.Empty]*fleetFactor/1e6,
+		classCounts[state.Replicated]*fleetFactor/1e6, classCounts[state.Striped]*fleetFactor/1e6, getMillions(droppedCount),
 		recordBytes*fleetFactor/1e9, tombstoneCount*fleetFactor/1e9)
 	return report
 }
@@ -161,4 +166,25 @@ func TestLifetimeReportShowsASiteThatStopsItsJobs(t *testing.T) {
 	site := newLifetimeSite(t, lifetimeConfig{nodeCount: 24, sampleFactor: 16, dailyBytes: 0.1e15, jobsPerNode: 4})
 	site.scheduleEvent(site.now.Add(20*day), func() { site.options.JobsPerNode = 0 })
 	require.ElementsMatch(t, []string{"stripes", "erase deadline", "backlog"}, site.runPeriod(60*day).listMisses())
+}
+
+// Every source is a partner of the failed disk's machine, and the busiest partner has about twice its share.
+func TestDiskOfReplicasIsRebuiltWithinTwoHours(t *testing.T) {
+	if *lifetimeNodeCount == 0 {
+		t.Skip("set -lifetime.nodes 1500")
+	}
+	const diskCount, repairGrace = 40, 10 * time.Minute
+	site := newLifetimeSite(t, lifetimeConfig{nodeCount: *lifetimeNodeCount, sampleFactor: 1, jobsPerNode: *lifetimeJobsPerNode})
+	var durations []time.Duration
+	for range diskCount {
+		failed := site.disks[site.nodes[site.random.IntN(len(site.nodes))].Disks[1]]
+		site.fillWithReplicas(site.candidates[failed.candidateIndex])
+		site.totals = lifetimeTotals{transferBytes: map[planner.Purpose]int64{}}
+		site.replaceDisk(site.candidates[failed.candidateIndex].ID)
+		site.runEvents(site.now.Add(restartInterval))
+		durations = append(durations, site.totals.maxRebuild+repairGrace)
+	}
+	slices.Sort(durations)
+	t.Logf("rebuild of %d disks: median %s, slowest %s", diskCount, durations[diskCount/2], durations[diskCount-1])
+	require.Less(t, durations[diskCount-1], 2*time.Hour)
 }

@@ -85,7 +85,7 @@ func (v *lifetimeVolume) listTombstones(now time.Time) *roaring.Bitmap {
 
 // addGateways keeps one for each sampleFactor nodes of both sites. They share the uploads evenly.
 func (s *lifetimeSite) addGateways() {
-	for ; int64(s.poolCount/4)*s.sampleFactor < int64(2*len(s.nodes)); s.poolCount += 4 {
+	for ; s.dailyBytes > 0 && int64(s.poolCount/4)*s.sampleFactor < int64(2*len(s.nodes)); s.poolCount += 4 {
 		siteIndex, nodeIndex := s.poolCount/4%2, s.random.IntN(len(s.nodes))
 		for _, class := range []lifetimePool{{needleBytes: 150e3, byteShare: 0.416}, {needleBytes: 4e6, byteShare: 0.584}} {
 			for _, share := range []float64{1 - spareShare, spareShare} {
@@ -109,7 +109,7 @@ func (s *lifetimeSite) openVolume(volumePool *lifetimePool) {
 		ID: cluster.VolumeID(v.index + 1), Salt: s.random.Uint32(), CreatedUnix: s.now.Unix(),
 		WriterNode: s.nodes[volumePool.nodeIndex].Name, WriterProcess: lifetimeProcess,
 	}
-	request := placement.Request{Count: cluster.ReplicasPerSite, IsReplicated: true, PrefersFlash: true, SizeBytes: 1 << 30}
+	request := placement.Request{Count: cluster.ReplicasPerSite, IsReplicated: true, PrefersFlash: true, PrefersRestarted: true, SizeBytes: 1 << 30}
 	request.IsEligible = func(disk *placement.Disk) bool { return disk.FreeBytes > 0 }
 	if volumePool.siteIndex == 0 && !volumePool.isSpare {
 		request.Prefer = []string{created.WriterNode}
@@ -119,7 +119,7 @@ func (s *lifetimeSite) openVolume(volumePool *lifetimePool) {
 		writeReplica := cluster.WriteReplica{Shard: cluster.ShardID(s.random.Uint64()), Disk: target.ID, Node: target.Node, Process: lifetimeProcess}
 		created.WriteReplicas[0][position], created.WriteReplicas[1][position] = writeReplica, writeReplica
 		v.Shards = append(v.Shards, state.Shard{ID: writeReplica.Shard, Disk: target.ID, WriteReplica: true, Open: true})
-		remoteIndex := s.random.IntN(len(s.nodes))
+		remoteIndex := s.drawRemoteNode()
 		if volumePool.siteIndex == 1 && !volumePool.isSpare && position == 0 {
 			remoteIndex = volumePool.nodeIndex
 		}
@@ -141,6 +141,21 @@ func (s *lifetimeSite) openVolume(volumePool *lifetimePool) {
 		endAt, cause = s.now.Add(time.Duration(seconds)*time.Second), "full"
 	}
 	s.scheduleEvent(endAt, func() { s.replaceOpenVolume(v, cause) })
+}
+
+// fillWithReplicas adds sealed volumes of one needle that is never deleted. They are not mirrored in the state machine.
+func (s *lifetimeSite) fillWithReplicas(disk placement.Disk) {
+	s.options.Policy.ConvertMinBytes = math.MaxInt64
+	request := placement.Request{Count: 1, IsReplicated: true, Existing: []placement.Location{s.disks[disk.ID].Location}}
+	for range int64(hardDiskBytes) / fullVolumeBytes {
+		v := &lifetimeVolume{Volume: &state.Volume{SealedUnix: s.now.Unix()}, index: len(s.volumes)*mirrorInterval + 1, volumePool: &lifetimePool{needleBytes: fullVolumeBytes}}
+		v.Volume.Volume.ID, v.Sealed, v.IsExact, v.FinalLength = cluster.VolumeID(v.index), true, true, 1
+		for _, id := range []cluster.DiskID{disk.ID, s.chooseTargets(request)[0].ID} {
+			v.Shards = append(v.Shards, state.Shard{ID: cluster.ShardID(s.random.Uint64()), Disk: id, End: 1, SizeBytes: fullVolumeBytes})
+		}
+		s.volumes[v.getID()] = v
+		s.addShards(v, 1)
+	}
 }
 
 func (v *lifetimeVolume) getID() cluster.VolumeID { return v.Volume.Volume.ID }

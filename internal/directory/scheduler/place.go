@@ -21,6 +21,9 @@ const (
 	idleStripeFactor = 3
 	// A node has that limit on new stripes once for each disksPerStripeLimit disks, because erasure rewrites them all every month.
 	disksPerStripeLimit = 6
+	// repairSourceFactor multiplies the limit for the source of a repair. All sources of a lost disk's replicas are on the
+	// partners of its machine, a 25th of the site, while the targets are anywhere.
+	repairSourceFactor = 2
 )
 
 // slot counts the jobs of one class on one node. Repairs have their own, so they never wait for a rewrite.
@@ -91,6 +94,9 @@ func (l jobLoad) chooseSource(assessed *assessment, slotLimit int64) *jobPlaceme
 		}
 		return placed
 	}
+	if assessed.isRepairDue() {
+		slotLimit *= repairSourceFactor
+	}
 	slices.SortStableFunc(replicas, func(left, right state.Shard) int { return cmp.Compare(l.diskBytes[left.Disk], l.diskBytes[right.Disk]) })
 	for _, stored := range replicas {
 		if occupied := (slot{node: assessed.Disks[stored.Disk].Node, isRepair: assessed.isRepairDue(), isSource: true}); l.slotCounts[occupied] < slotLimit {
@@ -131,6 +137,10 @@ func (s *Scheduler) placeJob(moveFrom cluster.DiskID, assessed *assessment, choo
 	request.GetLoad = func(disk *placement.Disk) float64 {
 		return float64(load.diskBytes[disk.ID]+placed.diskBytes[disk.ID]) / float64(targetBytes)
 	}
+	// Only a repair passes over a busy node of the right rack. Any other job waits, or its shard would have to move again.
+	request.IsBusy = func(disk *placement.Disk) bool {
+		return load.slotCounts[slot{node: disk.Node, isRepair: isRepair}] >= getTargetLimit(job.Kind, disk, slotLimit)
+	}
 	request.IsEligible = func(disk *placement.Disk) bool {
 		if job.Purpose == planner.Rebalance && !s.rebalancer.balance.IsUsefulMove(moveFrom, disk.ID, request.SizeBytes) {
 			return false
@@ -139,7 +149,7 @@ func (s *Scheduler) placeJob(moveFrom cluster.DiskID, assessed *assessment, choo
 			return false
 		}
 		canWait := job.Urgency > planner.UrgencyRequested
-		return (!canWait || !disk.Degraded) && load.slotCounts[slot{node: disk.Node, isRepair: isRepair}] < getTargetLimit(job.Kind, disk, slotLimit)
+		return (!canWait || !disk.Degraded) && (!isRepair || !request.IsBusy(disk))
 	}
 	if placed.targets = chooseTargets(request); len(placed.targets) < job.MinTargetCount {
 		return nil
