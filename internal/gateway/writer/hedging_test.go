@@ -52,6 +52,17 @@ func TestSlowStoreDelaysOneAppendPerProgressTimeout(t *testing.T) {
 	})
 }
 
+func TestSlightlyOverdueVolumeIsSoonUsedAgain(t *testing.T) {
+	runWithWriter(t, func(t *testing.T, f *fixture) {
+		f.openBothVolumes()
+		f.setFault(storeFault{extraDelay: 3 * minHedgeDelay / 2}, "b1")
+		f.appendDurably(1)
+		f.setFault(storeFault{}, "b1")
+		outcomes := f.appendImages(2, 2*time.Second)
+		require.Equal(t, []cluster.VolumeID{2, 1}, []cluster.VolumeID{outcomes[0].key.Volume, outcomes[1].key.Volume})
+	})
+}
+
 func TestAppendOutlastsStallsInBothVolumes(t *testing.T) {
 	runWithWriter(t, func(t *testing.T, f *fixture) {
 		f.openBothVolumes()

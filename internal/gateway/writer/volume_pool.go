@@ -64,15 +64,17 @@ func (l *volumePool) getOverdueTime(entry replication.EntryStatus, now time.Time
 	return getStoreTime(entry, now) - l.hedging.GetDelay()*time.Duration(getCost(entry))
 }
 
-// getLateness returns by how much a volume's oldest entry is overdue, or its last one was. A store that is slow but
-// alive therefore delays one upload in progressTimeout, rather than one whenever it has caught up.
+// getLateness returns by how much a volume's oldest entry is overdue, or its last one recently was. A store that is slow
+// but alive therefore delays one upload in progressTimeout, rather than one whenever it has caught up.
 func (l *volumePool) getLateness(volume volumeStatus, now time.Time) time.Duration {
-	lateness := max(l.getOverdueTime(volume.Oldest, now), 0)
+	lateness, lastOverdueTime := max(l.getOverdueTime(volume.Oldest, now), 0), l.getOverdueTime(volume.LastCommitted, now)
+	// A healthy hard disk is often slightly overdue. That expires soon, because appends to the spare cost extra seeks.
+	severity := min(float64(lastOverdueTime)/float64(hedgeDelayFactor*l.hedging.GetDelay()), 1)
 	switch {
 	case volume.isOpening():
 		return max(lateness, now.Sub(volume.openedAt), 1)
-	case now.Sub(volume.LastCommitted.CommittedAt) < progressTimeout:
-		return max(lateness, l.getOverdueTime(volume.LastCommitted, now))
+	case now.Sub(volume.LastCommitted.CommittedAt).Seconds() < severity*severity*progressTimeout.Seconds():
+		return max(lateness, lastOverdueTime)
 	}
 	return lateness
 }
