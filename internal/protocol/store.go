@@ -20,6 +20,9 @@ var (
 	DecodeNeedle = NewNodeMethod[DecodeRequest, ReadResponse]("DecodeNeedle", AllowLocalNode|BulkData)
 	// ReadFromSite asks a gateway to read the range from the holders in its own site only.
 	ReadFromSite = NewNodeMethod[SiteReadRequest, ReadResponse]("ReadFromSite", AllowNodes|BulkData)
+	// ReadHotNeedle asks a gateway of the same site for a whole needle, which it reads through its cache. The reply is
+	// no evidence that the needle is live.
+	ReadHotNeedle = NewNodeMethod[SiteReadRequest, ReadResponse]("ReadHotNeedle", AllowLocalNode|BulkData)
 	// ReportBadNeedle asks a store to verify a needle that failed a reader's check, and to repair it.
 	ReportBadNeedle = NewNodeMethod[cluster.NeedleKey, Empty]("ReportBadNeedle", AllowNodes)
 	// FenceShard permanently ends appends to a write replica, and prevents its creation if it does not exist yet.
@@ -41,6 +44,8 @@ type ReadRequest struct {
 	Length int               `cbor:"Length"`
 	// MaxWait, unless zero, is the longest acceptable time for the queue and the seek. Beyond it the answer is a BusyError.
 	MaxWait time.Duration `cbor:"MaxWait"`
+	// RefuseIfHot asks for errcode.Hot instead of the bytes of a hot needle, which the caller can get from another gateway.
+	RefuseIfHot bool `cbor:"RefuseIfHot,omitempty" since:"2"`
 }
 
 // SiteReadRequest names fields of a needle rather than a byte range, so that the serving gateway can verify them

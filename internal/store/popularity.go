@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/clock"
 )
@@ -42,7 +43,11 @@ func (p *popularity) recordRead(request protocol.ReadRequest, now clock.Instant)
 	return count >= hotReadCount
 }
 
-// RecordRemoteRead counts a read by another node, and reports whether that node should cache the needle.
-func (s *Store) RecordRemoteRead(request protocol.ReadRequest) (isHot bool) {
-	return s.popularity.recordRead(request, s.clock.Now())
+// RecordRemoteRead counts a read by another node before it starts, and reports whether that node should cache the
+// needle. It fails if request.RefuseIfHot applies.
+func (s *Store) RecordRemoteRead(request protocol.ReadRequest) (isHot bool, err error) {
+	if isHot = s.popularity.recordRead(request, s.clock.Now()); isHot && request.RefuseIfHot {
+		return false, errcode.ErrHot
+	}
+	return isHot, nil
 }

@@ -1,11 +1,13 @@
 package store
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/clock"
 )
@@ -26,4 +28,15 @@ func TestOnlyRepeatedRangesAreHot(t *testing.T) {
 func TestCacheAdmissionFollowsDiskTimePerByte(t *testing.T) {
 	require.GreaterOrEqual(t, getAdmissionProbability(150_000), 1.0)
 	require.InDelta(t, 1.0/8, getAdmissionProbability(4_000_000), 0.05)
+}
+
+func TestHotNeedleIsRefusedOnlyOnRequest(t *testing.T) {
+	store := &Store{clock: clock.Clock{ReadInstant: func() clock.Instant { return 0 }}}
+	for count := 1; count <= hotReadCount; count++ {
+		_, err := store.RecordRemoteRead(protocol.ReadRequest{Length: 1, RefuseIfHot: true})
+		require.Equal(t, count == hotReadCount, errors.Is(err, errcode.ErrHot))
+	}
+	isHot, err := store.RecordRemoteRead(protocol.ReadRequest{Length: 1})
+	require.NoError(t, err)
+	require.True(t, isHot)
 }

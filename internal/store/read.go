@@ -48,8 +48,10 @@ func (s *Store) ReadNeedle(ctx context.Context, request protocol.ReadRequest) (b
 }
 
 func (s *Store) serveRead(ctx context.Context, request protocol.ReadRequest) (data buffer.Ref, isHot bool, err error) {
-	data, err = s.ReadNeedle(ctx, request)
-	return data, err == nil && s.RecordRemoteRead(request), err
+	if isHot, err = s.RecordRemoteRead(request); err == nil {
+		data, err = s.ReadNeedle(ctx, request)
+	}
+	return data, isHot, err
 }
 
 func (s *Store) findReadableVolume(request protocol.ReadRequest) (*heldVolume, error) {

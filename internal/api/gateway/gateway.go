@@ -152,7 +152,13 @@ func (g *Gateway) RegisterHandlers(server *rpc.Server) {
 		parts, err := g.objects.ListPartsInUse(ctx)
 		return protocol.PartsInUse{Process: g.options.Node.Process, Parts: parts}, err
 	})
-	rpc.HandleRead(server, protocol.ReadFromSite, func(ctx context.Context, request protocol.SiteReadRequest) (_ buffer.Ref, isHot bool, _ error) {
+	rpc.HandleRead(server, protocol.ReadFromSite, g.newPeerReadHandler(g.reader.ReadForPeer))
+	rpc.HandleRead(server, protocol.ReadHotNeedle, g.newPeerReadHandler(g.reader.ReadForGroup))
+}
+
+// newPeerReadHandler validates another gateway's request, and reserves the memory for read.
+func (g *Gateway) newPeerReadHandler(read func(context.Context, reader.Query) (buffer.Ref, bool, error)) func(context.Context, protocol.SiteReadRequest) (buffer.Ref, bool, error) {
+	return func(ctx context.Context, request protocol.SiteReadRequest) (_ buffer.Ref, isHot bool, _ error) {
 		query := reader.Query(request)
 		if err := query.Validate(); err != nil {
 			return buffer.Ref{}, false, err
@@ -163,8 +169,8 @@ func (g *Gateway) RegisterHandlers(server *rpc.Server) {
 			return buffer.Ref{}, false, errMemoryExhausted
 		}
 		defer memory.Release(size)
-		return g.reader.ReadForPeer(ctx, query)
-	})
+		return read(ctx, query)
+	}
 }
 
 // Run runs the background loops until ctx ends. Requests need them, so it should end after Serve has returned.

@@ -32,6 +32,8 @@ const (
 	Busy
 	// UpgradePending means that the call needs a cluster version that is not committed yet.
 	UpgradePending
+	// Hot means that a read with RefuseIfHot was not started.
+	Hot
 )
 
 // Error is a failure whose code survives the transport.
@@ -47,6 +49,7 @@ var (
 	ErrNoLease   = &Error{Code: NoLease, Message: "store has no lease for the volume"}
 	ErrNotLeader = &Error{Code: NotLeader, Message: "directory member is not the leader"}
 	ErrBusy      = &Error{Code: Busy, Message: "disk queue exceeds the read's MaxWait"}
+	ErrHot       = &Error{Code: Hot, Message: "needle is hot, and the read has RefuseIfHot"}
 	// ErrWouldBlock is returned only within a process.
 	ErrWouldBlock = errors.New("read would block")
 )

@@ -8,6 +8,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/gateway/routes"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/buffer"
@@ -22,6 +23,7 @@ type attempt struct {
 	source
 	startedAt, stallsAt time.Time
 	maxLatency          time.Duration
+	refusesHot          bool
 	// isFinished is set once the read has received the attempt. Until then the call owns the fields below.
 	isFinished bool
 
@@ -55,7 +57,7 @@ func (h *hedgedRead) startAttempt(next source, maxLatency time.Duration) {
 		stallDelay += 2 * next.cost
 	}
 	now := time.Now()
-	a := &attempt{source: next, startedAt: now, stallsAt: now.Add(stallDelay), maxLatency: maxLatency, location: h.location}
+	a := &attempt{source: next, startedAt: now, stallsAt: now.Add(stallDelay), maxLatency: maxLatency, refusesHot: h.scope.refusesHot, location: h.location}
 	h.attempts = append(h.attempts, a)
 	go func() {
 		stall := time.AfterFunc(stallDelay, func() {
@@ -91,13 +93,15 @@ func (r *Reader) recordFailure(a *attempt) {
 // sendCall makes the call of an attempt, and stores its results there.
 func (r *Reader) sendCall(ctx context.Context, query Query, a *attempt) (err error) {
 	query.MaxWait = a.maxLatency
+	request := query.newReadRequest()
+	request.RefuseIfHot = a.refusesHot
 	switch options := &r.options; a.kind {
 	case kindLocal:
-		a.record, err = options.Store.ReadNeedle(ctx, query.newReadRequest())
+		a.record, err = options.Store.ReadNeedle(ctx, request)
 	case kindHolder:
-		a.record, a.isHot, err = rpc.CallRead(ctx, options.Client, a.node.Endpoint, protocol.ReadNeedle, query.newReadRequest())
+		a.record, a.isHot, err = rpc.CallRead(ctx, options.Client, a.node.Endpoint, protocol.ReadNeedle, request)
 	case kindDecoder:
-		a.record, a.isHot, err = rpc.CallRead(ctx, options.Client, a.node.Endpoint, protocol.DecodeNeedle, r.newDecodeRequest(query, a.location))
+		a.record, a.isHot, err = rpc.CallRead(ctx, options.Client, a.node.Endpoint, protocol.DecodeNeedle, r.newDecodeRequest(request, query.Layout, a.location))
 	case kindRemote:
 		var permit *sitelink.Permit
 		if permit, err = options.LinkBudget.Acquire(ctx, a.node.Endpoint, query.LocateRecord().Length, sitelink.Interactive); err != nil {
@@ -105,6 +109,8 @@ func (r *Reader) sendCall(ctx context.Context, query Query, a *attempt) (err err
 		}
 		defer permit.Release()
 		a.record, a.isHot, err = rpc.CallRead(ctx, options.Client, a.node.Endpoint, protocol.ReadFromSite, protocol.SiteReadRequest(query))
+	case kindDistributor:
+		a.record, a.isHot, err = rpc.CallRead(ctx, options.Client, a.node.Endpoint, protocol.ReadHotNeedle, protocol.SiteReadRequest(query))
 	case kindDirectory:
 		a.location, err = options.Routes.LookupNeedle(query.Needle)
 	case kindPeerDirectory:
@@ -113,8 +119,8 @@ func (r *Reader) sendCall(ctx context.Context, query Query, a *attempt) (err err
 	return err
 }
 
-func (r *Reader) newDecodeRequest(query Query, location routes.Location) protocol.DecodeRequest {
-	request := protocol.DecodeRequest{Read: query.newReadRequest(), Layout: &query.Layout}
+func (r *Reader) newDecodeRequest(read protocol.ReadRequest, layout needle.Layout, location routes.Location) protocol.DecodeRequest {
+	request := protocol.DecodeRequest{Read: read, Layout: &layout}
 	for index, holder := range location.Fragments {
 		if holder != nil && holder.Health != cluster.Down {
 			request.Holders[index] = holder.Node.Endpoint

@@ -33,11 +33,12 @@ const (
 	kindHolder
 	kindDecoder
 	kindRemote
+	kindDistributor
 	kindDirectory
 	kindPeerDirectory
 )
 
-var kindNames = [...]string{"local", "holder", "decode", "remote", "directory", "remote directory"}
+var kindNames = [...]string{"local", "holder", "decode", "remote", "distributor", "directory", "remote directory"}
 
 func (k sourceKind) isDirect() bool    { return k <= kindHolder }
 func (k sourceKind) isDegraded() bool  { return k == kindDecoder || k == kindRemote }
@@ -81,6 +82,10 @@ type scope struct {
 	withLocal bool
 	// withRemote is clear while serving the other site.
 	withRemote bool
+	// refusesHot lets a holder end the read with errcode.ErrHot.
+	refusesHot bool
+	// distributor, if set, is the first source.
+	distributor *cluster.Node
 }
 
 // planSources returns the sources of a needle, cheapest first.
@@ -114,6 +119,9 @@ func (r *Reader) planSources(location routes.Location, allowed scope) []source {
 		plan = append(plan[:min(len(plan), start+remoteAttempts)], source{kind: kindPeerDirectory, cost: lookupCost})
 	}
 	sortSources(plan)
+	if allowed.distributor != nil {
+		plan = slices.Insert(plan, 0, source{kind: kindDistributor, node: allowed.distributor})
+	}
 	return plan
 }
 

@@ -92,6 +92,9 @@ func (h *hedgedRead) getHedgeDelay(next source) time.Duration {
 	if next.isSlow && !next.hasRefused {
 		next.cost -= slowCost
 	}
+	if h.scope.distributor != nil && h.attempts[len(h.attempts)-1].kind == kindDistributor {
+		next.cost += failedCost // a distributor sends the needle to its whole group at once
+	}
 	// One pause of this process makes all its calls slow, and the quantile takes a thousand reads to recover.
 	return min(h.hedges.GetDelay(), degradedCost) + 2*next.cost
 }
@@ -179,6 +182,8 @@ func (h *hedgedRead) handleOutcome(a *attempt, result *Result) bool {
 	switch code := errcode.GetCode(a.err); {
 	case code == errcode.Deleted:
 		a.err = errcode.ErrDeleted
+		return true
+	case code == errcode.Hot:
 		return true
 	case code == errcode.Busy:
 		h.reconsiderSource(a.source, max(errcode.GetExpectedLatency(a.err), a.maxLatency+1))

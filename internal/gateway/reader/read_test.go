@@ -79,6 +79,7 @@ func (s *fakeSite) LookupNeedle(key cluster.NeedleKey) (routes.Location, error) 
 	return s.LocateNeedle(key), nil
 }
 func (*fakeSite) CheckPeerTombstone(cluster.NeedleKey) error { return nil }
+func (*fakeSite) ListNodes() []*metadata.NodeRecord          { return nil }
 func (*fakeSite) IsLinkDown() bool                           { return false }
 func (s *fakeSite) ListPeers() []cluster.Node                { return []cluster.Node{s.remote.record.Node} }
 

@@ -17,6 +17,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/gateway/routes"
 	"github.com/mipic/haystore/internal/latency/hedge"
 	"github.com/mipic/haystore/internal/protocol"
@@ -43,6 +44,7 @@ type Routes interface {
 	LocateNeedle(cluster.NeedleKey) routes.Location
 	LookupNeedle(cluster.NeedleKey) (routes.Location, error)
 	CheckPeerTombstone(cluster.NeedleKey) error
+	ListNodes() []*metadata.NodeRecord
 }
 
 // Link is the part of remotesite.Monitor that reads use.
@@ -91,11 +93,7 @@ func New(options Options) *Reader {
 	r.callSource = r.sendCall
 	r.cache = &cache{
 		capacity: int64(options.Config.CacheSize), getTime: options.Clock.Now, entries: map[cluster.NeedleKey]*cacheEntry{},
-		fetch: func(query Query) (buffer.Ref, bool, error) {
-			var result Result
-			err := r.noteDeletion(query.Needle, r.readFromSources(context.Background(), query, scope{withRemote: true}, &result))
-			return result.record, result.IsHot, err
-		},
+		fetch: r.fetchForCache,
 	}
 	r.metrics = newMetrics(options.Registerer, r.cache.getSize)
 	return r
@@ -144,21 +142,30 @@ func (r *Reader) readInScope(ctx context.Context, query Query, allowed scope, re
 		}
 	}
 	// The page cache already does the cache's job for a needle on a local disk that works.
-	usesCache := allowed.withRemote && r.cache.capacity > 0 &&
-		(!allowed.withLocal || r.options.Peers.GetStatus(r.options.Node.Endpoint) != peerstats.Responsive)
-	if usesCache {
-		switch isHandled, err := r.cache.readNeedle(ctx, query, result); {
-		case isHandled && err == nil:
-			r.metrics.cacheReads.Inc()
-			return nil
-		case isHandled && !allowed.withLocal: // the cache's sources exclude the local disk
-			return err
-		}
+	if !allowed.withRemote || r.cache.capacity == 0 || allowed.withLocal && r.options.Peers.GetStatus(r.options.Node.Endpoint) == peerstats.Responsive {
+		return r.noteDeletion(query.Needle, r.readFromSources(ctx, query, allowed, result))
+	}
+	allowed.refusesHot = query.isDistributable()
+	return r.readThroughCache(ctx, query, allowed, result)
+}
+
+func (r *Reader) readThroughCache(ctx context.Context, query Query, allowed scope, result *Result) error {
+	switch isHandled, err := r.cache.readNeedle(ctx, query, result); {
+	case isHandled && err == nil:
+		r.metrics.cacheReads.Inc()
+		return nil
+	case isHandled && !allowed.withLocal: // the cache's sources exclude the local disk
+		return err
 	}
 	sentAt := r.cache.getTime()
 	err := r.noteDeletion(query.Needle, r.readFromSources(ctx, query, allowed, result))
-	if usesCache && result.IsHot {
+	switch {
+	case result.IsHot:
 		r.cache.addHotNeedle(query, result.record, sentAt)
+	case allowed.refusesHot && errors.Is(err, errcode.ErrHot):
+		r.cache.addHotNeedle(query.narrowToProbe(), buffer.Ref{}, sentAt)
+		allowed.refusesHot = false // in case the cache has no room
+		return r.readThroughCache(ctx, query, allowed, result)
 	}
 	return err
 }

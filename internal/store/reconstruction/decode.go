@@ -49,6 +49,9 @@ type degradedRead struct {
 
 // serveDecode serves protocol.DecodeNeedle.
 func (d *Decoder) serveDecode(ctx context.Context, request protocol.DecodeRequest) (data buffer.Ref, isHot bool, err error) {
+	if isHot, err = d.Store.RecordRemoteRead(request.Read); err != nil {
+		return buffer.Ref{}, false, err
+	}
 	start := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, decodeTimeout)
 	defer cancel()
@@ -65,7 +68,7 @@ func (d *Decoder) serveDecode(ctx context.Context, request protocol.DecodeReques
 		return buffer.Ref{}, false, err
 	}
 	d.metrics.decodeSeconds.Observe(time.Since(start).Seconds())
-	return data, d.Store.RecordRemoteRead(request.Read), nil
+	return data, isHot, nil
 }
 
 // decodeFromAnyStripe tries each parity fragment of the volume: during a rewrite the store may hold two stripes'.
