@@ -105,7 +105,7 @@ func (l *leader) placePair(ctx context.Context, site cluster.Site, request proto
 	defer cancel()
 	pair, err := rpc.CallDirectory(ctx, l.options.PeerDirectory, protocol.PlaceWriteReplicas, part)
 	if errcode.GetCode(err) == errcode.Unavailable || errcode.GetCode(err) == errcode.NotLeader {
-		err = errcode.Errorf(errcode.LinkDown, "place originals in site %s: %v", site, err)
+		err = errcode.Errorf(errcode.LinkDown, "place write replicas in site %s: %v", site, err)
 	}
 	return pair, err
 }

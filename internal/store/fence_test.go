@@ -142,7 +142,7 @@ func TestRestartedStoreIsNeverAuthoritative(t *testing.T) {
 	require.ErrorIs(t, f.readNeedle(1, 0), errcode.ErrNotHeld)
 }
 
-func TestFileTruncatedUnderTheProcessDoesNotShortenTestimony(t *testing.T) {
+func TestFileTruncatedUnderTheProcessDoesNotShortenTheFenceResult(t *testing.T) {
 	f := startFixture(t)
 	o := f.createWriteReplica(1, 3)
 	file, err := f.memory.Open(o.getPath(volume.DataSuffix), vfs.ReadWrite)

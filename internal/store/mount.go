@@ -42,7 +42,7 @@ func (d *Disk) newVolumeDisk() *volume.Disk {
 // ends: a disk that cannot be listed is retried, because an empty inventory would declare its shards lost.
 func (d *Disk) mountShards(ctx context.Context) error {
 	startedAt := time.Now()
-	// Debris costs only space, so a disk that has become read-only is still served.
+	// Leftover files cost only space, so a disk that has become read-only is still served.
 	if err := d.trackWrite(d.files.RemovePartialFiles); err != nil {
 		d.logger.Warn("cannot remove unfinished files", "error", err)
 	}

@@ -105,7 +105,7 @@ func TestReturningStoreRepeatsTheDeletesThatARestoreLacks(t *testing.T) {
 	require.NoError(t, f.readNeedle(1, 1))
 }
 
-func TestSurveyHasTheTombstonesOfAnEmptiedVolumeAfterARestart(t *testing.T) {
+func TestVolumeListingHasTheTombstonesOfAnEmptiedVolumeAfterARestart(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
 	emptied, moved := f.createWriteReplica(1, 2), f.createWriteReplica(2, 2)

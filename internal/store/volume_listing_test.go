@@ -9,7 +9,7 @@ import (
 	"github.com/mipic/haystore/internal/protocol"
 )
 
-func TestSurveyHasTheSaltOfADamagedShard(t *testing.T) {
+func TestVolumeListingHasTheSaltOfADamagedShard(t *testing.T) {
 	f := startFixture(t)
 	o := f.createWriteReplica(1, 2)
 	f.ListShards(1)[0].MarkDamaged(errors.New("injected damage"))

@@ -158,7 +158,7 @@ func (r *restore) listStoreVolumes(ctx context.Context, store Store) error {
 				syncRecords.Tombstones = append(syncRecords.Tombstones, metadata.TombstoneSet{Volume: volume.ID, Bitmap: volume.Tombstones})
 			}
 			if !volume.IsRemoved {
-				r.listed[volume.ID] = mergeSurveys(r.listed[volume.ID], volume)
+				r.listed[volume.ID] = mergeListedVolumes(r.listed[volume.ID], volume)
 			}
 		}
 		r.mutex.Unlock()
@@ -170,8 +170,8 @@ func (r *restore) listStoreVolumes(ctx context.Context, store Store) error {
 	return nil
 }
 
-// mergeSurveys prefers the longest intact shard, and drops the tombstones.
-func mergeSurveys(known, found protocol.ListedVolume) protocol.ListedVolume {
+// mergeListedVolumes prefers the longest intact shard, and drops the tombstones.
+func mergeListedVolumes(known, found protocol.ListedVolume) protocol.ListedVolume {
 	merged := known
 	if !known.IsIntact || found.NeedleCount > known.NeedleCount {
 		merged = found

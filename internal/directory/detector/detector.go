@@ -157,7 +157,7 @@ func (d *Detector) ObserveHeartbeat(heartbeat protocol.HeartbeatRequest, now tim
 	d.RestoreNode(name, cluster.Healthy, now)
 	node := d.nodesByName[name]
 	if node.isSilent(now) || node.process != heartbeat.Node.Process {
-		// The absence explains the peers' reports, and has the smaller penalty.
+		// Missed heartbeats take precedence over slow-peer reports, which they cause and which would lengthen the probation.
 		node.discardPeerEvidence()
 		if node.episodeFault == faultSeenByPeers {
 			node.episodeFault = faultLost

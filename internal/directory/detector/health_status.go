@@ -110,7 +110,7 @@ func (t *healthTracker) advanceEviction(current fault, e *evaluation) {
 		t.episodeFault = max(t.episodeFault, current.kind)
 	}
 	if e.isMassFailure {
-		t.episodeFault = faultNone // probably the network's fault or the leader's, so it earns no penalty
+		t.episodeFault = faultNone // the network or the leader has probably failed, so the node's probation does not grow
 	}
 	health := cluster.Suspect
 	if current.kind == faultLost && (t.Health == cluster.Suspect || t.Health == cluster.Down) {

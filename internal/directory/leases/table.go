@@ -31,7 +31,7 @@ const (
 	// maxRecentUpdates bounds the updates that a session holds in memory, and maxRecentBitmapBytes each of them.
 	maxRecentUpdates     = 1024
 	maxRecentBitmapBytes = 1024
-	// readSlotTimeout is how long a renewal waits for its turn to read the state. It is well below the store's
+	// readSlotTimeout is how long a renewal waits for a permit to read the state. It is well below the store's
 	// timeout.
 	readSlotTimeout = time.Second
 	// maxUnqueuedVolumes lets a store that is current add a few volumes without waiting for a slot.

@@ -53,7 +53,7 @@ func (w *world) listSystemSteps(rules ruleSet) (steps stepList) {
 	var scrubs stepList // last, because scrubbing is slow
 	for id := range cluster.Site(2) {
 		if !w.isCut && w.sites[0].syncRecord != w.sites[1].syncRecord {
-			steps.addSiteStep("import facts", id, func(w *world, s *site) {
+			steps.addSiteStep("import sync records", id, func(w *world, s *site) {
 				s.editRecord(func(volume *state.Volume) { volume.MergeSyncRecord(w.sites[id.GetPeer()].syncRecord, nowUnix) })
 			})
 		}

@@ -22,7 +22,7 @@ const trashChecksPerRetention = 16
 // GetRetention limits TrashRetention to what leaves time for the erasure.
 func (p Policy) GetRetention() time.Duration { return min(p.TrashRetention, p.EraseDeadline/2) }
 
-// getEraseCycle leaves a tenth of the deadline for a job to get its turn and run. Merged tombstones may stay trash for
+// getEraseCycle leaves a tenth of the deadline for a job to be dispatched and run. Merged tombstones may stay trash for
 // another half of the retention, and then at least a twentieth is left.
 func (p Policy) getEraseCycle() time.Duration {
 	retention := p.GetRetention()

@@ -160,7 +160,7 @@ func (s *Scheduler) startWork(e *entry, assessed *assessment) time.Time {
 func (e *entry) chooseCommand(assessed *assessment) state.Command {
 	switch job := assessed.Volume.Job; {
 	case job != nil:
-		return state.AbortJob{Volume: e.volume, Job: job.ID} // it has no driver in this term
+		return state.AbortJob{Volume: e.volume, Job: job.ID} // an earlier leader started the job
 	case assessed.Revise != nil:
 		return *assessed.Revise
 	case e.hasOperation(protocol.OperationAcceptLoss):

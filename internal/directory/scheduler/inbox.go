@@ -46,7 +46,7 @@ func (i *inbox) recordEvent(record func(*events)) {
 
 func (i *inbox) HandleChanges(changes state.Changes) {
 	if !changes.Meta.IsImported() {
-		return // the scan of the attention index begins after the import
+		return // the scan of the pending-work index begins after the import
 	}
 	if len(changes.Volumes) > 0 {
 		i.recordEvent(func(e *events) { e.volumes = append(e.volumes, changes.Volumes...) })

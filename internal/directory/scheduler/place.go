@@ -17,7 +17,7 @@ const (
 	targetPasses = 2
 	// idleStripeFactor multiplies the limit on jobs per node for the fragments of new stripes on idle disks. Such a job
 	// takes six slots but mostly waits for one disk, so the plain limit leaves half of the disks' time unused. On a busy
-	// disk, more jobs would only wait longer for their turns.
+	// disk, more jobs would only wait longer for I/O permits.
 	idleStripeFactor = 3
 	// A node has that limit on new stripes once for each disksPerStripeLimit disks, because erasure rewrites them all every month.
 	disksPerStripeLimit = 6

@@ -70,7 +70,7 @@ func (s *Scheduler) startScans() {
 	}
 }
 
-// advanceScans gives the runnable scans turns until the round's budget is spent.
+// advanceScans runs the runnable scans round-robin until the round's budget is spent.
 func (s *Scheduler) advanceScans(view state.View, now time.Time) error {
 	for budget := maxExamined; budget > 0 && s.actionCount < maxActions; {
 		index := slices.IndexFunc(s.scans.queue, (*scan).isRunnable)

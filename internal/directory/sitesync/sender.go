@@ -151,7 +151,7 @@ func (s *Sender) sendScan(ctx context.Context, peer metadata.PeerIdentity, posit
 	if err := s.local.Group.AwaitReadBarrier(ctx); err != nil {
 		return err
 	}
-	s.logger.Info("sending all facts to the other site's directory", "peer_incarnation", peer.Incarnation)
+	s.logger.Info("sending all sync records to the other site's directory", "peer_incarnation", peer.Incarnation)
 	s.recordScan()
 	for !position.Complete {
 		page := metadata.ScanPage{Receiver: peer.Incarnation, Start: position}

@@ -29,7 +29,7 @@ type RaiseClusterVersion struct {
 }
 
 func (c RaiseClusterVersion) applyTo(t *transaction) error {
-	// Not a rejection, which members of different builds would disagree on.
+	// The member stops instead of rejecting the command, which members of a newer build would apply.
 	t.recordError(cluster.GetBuild().CheckVersion(c.Version))
 	for t.err == nil && t.meta.ClusterVersion < c.Version {
 		t.meta.ClusterVersion++

@@ -108,7 +108,7 @@ type MergeBranch struct {
 }
 
 func (c MergeBranch) applyTo(t *transaction) error {
-	// A known key that is not the peer's stands for a replaced directory, so a later peer comes with its key.
+	// A key whose incarnation is not the current peer's counts as replaced, so a newer peer is recorded together with its key.
 	if !t.meta.HasKey(c.Branch.Peer) && (Meta{Keys: c.Branch.Keys}).HasKey(t.meta.Peer) {
 		t.setPeer(c.Branch.Peer, c.Branch.PeerOrigin)
 	}

@@ -88,7 +88,7 @@ func validateInfo(info cluster.ShardInfo) error {
 		isValid = !info.WriteReplica && info.Fragment >= cluster.DataFragments && info.Fragment < cluster.StripeFragments
 	}
 	if !isValid {
-		return fmt.Errorf("copy %s has an invalid combination of form %d, fragment %d and original %t", info.Shard, info.Form, info.Fragment, info.WriteReplica)
+		return fmt.Errorf("copy %s has an invalid combination of form %d, fragment %d and WriteReplica %t", info.Shard, info.Form, info.Fragment, info.WriteReplica)
 	}
 	return nil
 }

@@ -69,7 +69,7 @@ type Config struct {
 	// HotCount, unless 0, limits skewed reads to that many of the newest objects and as many popular ones, and
 	// deletes to those newest.
 	HotCount int `json:"hot_count"`
-	// IsCompressible makes the bytes between an object's stamps periodic, for disks that are emulated in memory.
+	// IsCompressible makes the bytes between an object's tags periodic, for disks that are emulated in memory.
 	IsCompressible bool `json:"compressible"`
 	// Seed fixes sizes, arrival times and the order of operations. Object contents are new in every run.
 	Seed uint64 `json:"seed"`

@@ -10,13 +10,13 @@ import (
 	"sync"
 )
 
-// An object's bytes are a window into one pool of random bytes, with a unique stamp over the start of every block.
+// An object's bytes are a window into one pool of random bytes, with a unique tag over the start of every block.
 // Sending gathers slices of the pool and verifying compares with them, so neither generates nor copies the bytes.
-// The stamps make every block unique, which defeats deduplication and exposes a block of another object.
+// The tags make every block unique, which defeats deduplication and exposes a block of another object.
 const (
 	poolSize  = 8 << 20
 	blockSize = 4096
-	stampSize = 8
+	tagSize   = 8
 	// blocksPerWrite keeps a gathered write within IOV_MAX.
 	blocksPerWrite = 256
 	// compressiblePeriod is prime, so that a shift by any number of sectors below it changes the bytes.
@@ -53,20 +53,20 @@ func newPayload(size int64) Payload {
 
 func (p Payload) isClip() bool { return p.Size > maxImageSize }
 
-// getBlock returns the two parts of a block, ignoring the object's size. It writes the stamp to scratch.
-func (p Payload) getBlock(index int64, scratch *[stampSize]byte) [2][]byte {
+// getBlock returns the two parts of a block, ignoring the object's size. It writes the tag to scratch.
+func (p Payload) getBlock(index int64, scratch *[tagSize]byte) [2][]byte {
 	binary.LittleEndian.PutUint64(scratch[:], (p.key+uint64(index))*0x9e3779b97f4a7c15)
 	start := (p.key + uint64(index)*blockSize) % poolSize
 	pool := getPool()
 	if p.isCompressible {
 		pool = getCompressiblePool()
 	}
-	return [2][]byte{scratch[:], pool[start+stampSize : start+blockSize]}
+	return [2][]byte{scratch[:], pool[start+tagSize : start+blockSize]}
 }
 
 // gatherScratch is the reusable memory of one gathered write.
 type gatherScratch struct {
-	stamps [blocksPerWrite][stampSize]byte
+	tags   [blocksPerWrite][tagSize]byte
 	slices [1 + 2*blocksPerWrite][]byte
 }
 
@@ -79,7 +79,7 @@ func (p Payload) writeAfter(header []byte, destination io.Writer) error {
 	buffers := append(net.Buffers(scratch.slices[:0]), header)
 	for index, remaining := int64(0), p.Size; ; buffers = scratch.slices[:0] {
 		for slot := 0; slot < blocksPerWrite && remaining > 0; slot, index = slot+1, index+1 {
-			for _, part := range p.getBlock(index, &scratch.stamps[slot]) {
+			for _, part := range p.getBlock(index, &scratch.tags[slot]) {
 				part = part[:min(int64(len(part)), remaining)]
 				buffers = append(buffers, part)
 				remaining -= int64(len(part))
@@ -101,14 +101,14 @@ func (v *verifier) Write(received []byte) (int, error) {
 	if int64(len(received)) > v.end-v.offset {
 		return 0, fmt.Errorf("%w: body continues past offset %d", ErrWrongAnswer, v.end)
 	}
-	var stamp [stampSize]byte
+	var tag [tagSize]byte
 	for rest := received; len(rest) > 0; {
-		parts := v.payload.getBlock(v.offset/blockSize, &stamp)
+		parts := v.payload.getBlock(v.offset/blockSize, &tag)
 		var expected []byte
-		if position := v.offset % blockSize; position < stampSize {
+		if position := v.offset % blockSize; position < tagSize {
 			expected = parts[0][position:]
 		} else {
-			expected = parts[1][position-stampSize:]
+			expected = parts[1][position-tagSize:]
 		}
 		length := min(len(expected), len(rest))
 		if !bytes.Equal(rest[:length], expected[:length]) {

@@ -154,7 +154,7 @@ func (x *exchange) writeRequest(connection net.Conn, host string, request Reques
 	if _, isTLS := connection.(*tls.Conn); !isTLS {
 		return payload.writeAfter(x.head, connection)
 	}
-	// TLS has no gathered write, and would make a record of every stamp.
+	// TLS has no gathered write, and would make a record of every tag.
 	writer := bufio.NewWriterSize(connection, 16<<10)
 	return cmp.Or(payload.writeAfter(x.head, writer), writer.Flush())
 }

@@ -8,7 +8,7 @@
 //
 // No job changes or removes an existing shard. A target that fails, or loses its coordinator, removes its partial
 // file; one that finished before the job failed stays until the directory orders its removal. Each disk access
-// takes a turn from that disk's scheduler and bypasses the page cache.
+// takes a permit from that disk's scheduler and bypasses the page cache.
 package jobs
 
 import (
