@@ -37,7 +37,7 @@ func (r *loadRun) planUnauthorizedRequest(url string, upload Event) (send func()
 
 func (c *checker) checkForbiddenRequest(event Event) {
 	c.checkRefusal(event)
-	if reply := event.Reply; reply.Status != 0 && reply.Status != event.ExpectedStatus && !reply.isRefusal() {
+	if reply := event.Reply; reply.Status != 0 && reply.Status != event.ExpectedStatus && !reply.isRefusal() && !c.isRefusedAfterURLExpiry(event) {
 		c.report(Protocol, event, "expected status %d", event.ExpectedStatus)
 	}
 }
