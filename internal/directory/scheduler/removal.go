@@ -29,7 +29,8 @@ type removalProgress struct {
 	dueAt        time.Time
 	feedVersion  uint64
 	attemptCount int
-	// verified lists the shards that the latest job has just read back. It serves one attempt.
+	// verified lists the shards that the latest job has just read back. It serves one attempt, unless that has to
+	// wait for a store.
 	verified []state.ShardKey
 	// obstacle is planner.Proof.Obstacle of the latest attempt.
 	obstacle string
@@ -42,6 +43,7 @@ func (s *Scheduler) scheduleRemoval(e *entry, assessed *assessment) time.Time {
 		*progress = removalProgress{}
 	}
 	if assessed.Removal == nil || assessed.Volume.Job != nil {
+		progress.verified = nil // a holder may return hours later, and with other bytes
 		return time.Time{}
 	}
 	if progress.feedVersion != assessed.Volume.FeedVersion {
