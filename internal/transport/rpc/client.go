@@ -24,7 +24,7 @@ type Client struct {
 	lifetime    context.Context
 	endLifetime context.CancelCauseFunc
 
-	handshakeCount, pooledCallCount, multiplexedCallCount atomic.Int64
+	handshakeCount, handshakeWaitCount, pooledCallCount, multiplexedCallCount atomic.Int64
 }
 
 // NewClient returns a client, which one process shares among its roles.

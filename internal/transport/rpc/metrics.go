@@ -14,6 +14,7 @@ func (c *Client) RegisterMetrics(registerer prometheus.Registerer) {
 	}
 	const callsHelp = "Calls that this process sent, by the kind of their connection."
 	registerCounter("handshakes_total", "TLS handshakes that this process began.", nil, &c.handshakeCount)
+	registerCounter("handshake_waits_total", "Reads and other bulk calls that waited for a new connection.", nil, &c.handshakeWaitCount)
 	registerCounter("calls_total", callsHelp, prometheus.Labels{"connection": "pooled"}, &c.pooledCallCount)
 	registerCounter("calls_total", callsHelp, prometheus.Labels{"connection": "multiplexed"}, &c.multiplexedCallCount)
 }

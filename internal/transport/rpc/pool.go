@@ -36,6 +36,7 @@ func (c *Client) acquirePooled(ctx context.Context, target *peer) (stream *Strea
 	if hasMultiplexed {
 		return nil, false, nil
 	}
+	c.handshakeWaitCount.Add(1)
 	select {
 	case result := <-dialled:
 		return result.stream, false, result.err
