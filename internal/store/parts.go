@@ -12,6 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/engine/iosched"
 	"github.com/mipic/haystore/internal/format/manifest"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/protocol"
@@ -111,7 +112,7 @@ func (c *Shard) examineNeedle(ctx context.Context, sequence cluster.Sequence, re
 
 // readRecordStart returns the first length bytes of a record, unverified. It reads them as background work.
 func (c *Shard) readRecordStart(ctx context.Context, sequence cluster.Sequence, length int) (start []byte, err error) {
-	err = c.Disk.Scheduler.Run(ctx, metadata.PriorityRewrite, func() error {
+	err = c.Disk.Scheduler.Run(ctx, metadata.PriorityRewrite, iosched.ReadAccess, func() error {
 		data, err := c.ReadNeedle(sequence, 0, length)
 		defer data.Release()
 		start = bytes.Clone(data.Bytes)

@@ -63,5 +63,9 @@ func (c *Shard) readThroughQueue(ctx context.Context, offset int64, length int, 
 	}
 	defer d.health.endOperation(d.health.beginOperation(d.store.clock.Now()))
 	bypassesCache := length > iosched.MaxImageBytes && rand.Float64() > getAdmissionProbability(length)
-	return c.ReadRangePaced(ctx, offset, length, d.Scheduler.ReadForeground, bypassesCache)
+	return c.ReadRangePaced(ctx, offset, length, d.paceForegroundRead, bypassesCache)
+}
+
+func (d *Disk) paceForegroundRead(ctx context.Context, _ iosched.Access, length int, read func(start, end int) error) error {
+	return d.Scheduler.ReadForeground(ctx, length, read)
 }

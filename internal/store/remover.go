@@ -116,9 +116,7 @@ func (c *Shard) inspectNeedles(ctx context.Context, check metadata.NeedleSet) pr
 	})
 	excluded.AddRange(uint64(unreadEnd), cluster.MaxNeedleCount)
 
-	pace := func(ctx context.Context, length int, transfer func(start, end int) error) error {
-		return c.Disk.Scheduler.Transfer(ctx, metadata.PriorityRepair, length, transfer)
-	}
+	pace := c.Disk.NewPacer(metadata.PriorityRepair, nil)
 	for sequence := range roaring.Values(roaring.And(shard, check.ToBitmap())) {
 		status := c.CheckNeedle(ctx, cluster.Sequence(sequence), pace)
 		if status == volume.NeedleVerified || ctx.Err() != nil {

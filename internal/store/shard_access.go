@@ -7,6 +7,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/engine/iosched"
 	"github.com/mipic/haystore/internal/engine/volume"
 )
 
@@ -31,9 +32,9 @@ func (c *Shard) ClassifyReadError(err error) error {
 
 // NewPacer returns the pacer of one priority. countBytes observes each finished transfer and may be nil.
 func (d *Disk) NewPacer(priority metadata.JobPriority, countBytes func(int)) volume.Pacer {
-	return func(ctx context.Context, length int, transfer func(start, end int) error) error {
-		return d.Scheduler.Transfer(ctx, priority, length, func(start, end int) error {
-			if countBytes != nil {
+	return func(ctx context.Context, access iosched.Access, length int, transfer func(start, end int) error) error {
+		return d.Scheduler.Transfer(ctx, priority, access, length, func(start, end int) error {
+			if countBytes != nil && access != iosched.SyncAccess {
 				defer countBytes(end - start)
 			}
 			return transfer(start, end)

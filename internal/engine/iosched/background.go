@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// MaxRequestBytes is the length that callers should give to one Transfer. A seek before each then costs 28%.
+	// MaxRequestBytes is the length after which a transfer may yield to another. A seek before each then costs 28%.
 	MaxRequestBytes = 6 << 20
 	// burstSeekCount is the length of a burst of background work, in seek times. Evenly spaced pieces would need a
 	// seek after every foreground read; in bursts, most reads meet no background work at all.
@@ -17,18 +17,31 @@ const (
 	busyCPULoad = 0.4
 )
 
+// Access is what a background operation does to the disk.
+type Access int
+
+// The kinds of access.
+const (
+	// ReadAccess ends when the bytes have left the platter.
+	ReadAccess Access = iota
+	// WriteAccess may end when the bytes are in the disk's write cache.
+	WriteAccess
+	// SyncAccess is a few small writes and their syncs. Each sync holds all reads until the write cache is empty.
+	SyncAccess
+)
+
 // Transfer reads or writes length bytes in the background. It calls transfer, which must wait for nothing but this
-// disk, for consecutive ranges. All but the last have PieceBytes.
-func (s *Scheduler) Transfer(ctx context.Context, priority metadata.JobPriority, length int, transfer func(start, end int) error) error {
+// disk, for consecutive ranges that start at multiples of 4 KiB.
+func (s *Scheduler) Transfer(ctx context.Context, priority metadata.JobPriority, access Access, length int, transfer func(start, end int) error) error {
 	if !s.config.Pacing && ctx.Err() == nil {
 		return transfer(0, length)
 	}
-	return s.transferPieces(ctx, &s.transfers, criticalClass+class(min(priority, metadata.PriorityScrub)), length, transfer)
+	return s.transferPieces(ctx, &s.transfers, &request{class: criticalClass + class(min(priority, metadata.PriorityScrub)), access: access, length: length}, transfer)
 }
 
 // Run is Transfer for one small operation.
-func (s *Scheduler) Run(ctx context.Context, priority metadata.JobPriority, operation func() error) error {
-	return s.Transfer(ctx, priority, PieceBytes, func(int, int) error { return operation() })
+func (s *Scheduler) Run(ctx context.Context, priority metadata.JobPriority, access Access, operation func() error) error {
+	return s.Transfer(ctx, priority, access, 1, func(int, int) error { return operation() })
 }
 
 // backgroundBudget limits background work beyond what its low priority does.
@@ -45,10 +58,11 @@ type backgroundBudget struct {
 func (s *Scheduler) chargePieceLocked(piece *request, byteCount int, isCPUBusy bool, now time.Duration) {
 	budget, duration, transferTime := &s.budget, now-piece.startedAt, s.costs.getTransferTime(byteCount)
 	budget.lastPieceAt = now
-	if duration < transferTime/2 { // only a cache is that fast
-		if budget.writeBackTime += transferTime - duration; piece.needsSeek {
-			budget.writeBackTime += s.costs.getSeekTime()
+	if piece.access == WriteAccess {
+		if budget.writeBackTime == 0 {
+			budget.writeBackTime = s.costs.getSeekTime()
 		}
+		budget.writeBackTime = max(0, budget.writeBackTime+transferTime-duration)
 	}
 
 	// The share limits CPU and network use, so seeks are not charged. While the cores are busy, a fast disk
@@ -82,5 +96,17 @@ func (s *Scheduler) getTransferStartLocked(now time.Duration) time.Duration {
 		return startAt
 	}
 	pauseEnd := min(s.budget.pausedUntil, time.Duration(s.idleAt.Load()))
-	return max(pauseEnd, now+s.budget.writeBackTime-s.costs.getSeekTime())
+	return max(pauseEnd, now+s.budget.writeBackTime-s.getWriteBackLimitLocked(s.transfers[0], now))
+}
+
+// getWriteBackLimitLocked returns the writeBackTime above which next has to wait.
+func (s *Scheduler) getWriteBackLimitLocked(next *request, now time.Duration) time.Duration {
+	switch {
+	case next.access != WriteAccess:
+		return 0 // the disk would alternate between the cached pieces and the new ones, with a seek for each
+	case now < s.syncsExpectedUntil:
+		return s.costs.getSeekTime()
+	}
+	// Whenever the cache runs empty, the next piece waits for a whole rotation.
+	return s.costs.getSeekTime() + s.costs.getTransferTime(MaxRequestBytes)
 }

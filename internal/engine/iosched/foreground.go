@@ -63,7 +63,7 @@ func (s *Scheduler) ReadForeground(ctx context.Context, length int, read func(st
 		return read(0, length)
 	}
 	s.mutex.Unlock()
-	return s.transferPieces(ctx, &s.clips, clipClass, length, read)
+	return s.transferPieces(ctx, &s.clips, &request{class: clipClass, length: length}, read)
 }
 
 // getClipStartLocked returns when the next piece of a clip may start, unless an operation ends first.
@@ -86,6 +86,7 @@ func (s *Scheduler) BeginWrite() Write {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.beginLocked(&s.pendingWrites)
+	s.syncsExpectedUntil = s.getTime() + idleTimeout
 	return Write{s}
 }
 
@@ -102,7 +103,10 @@ func (s *Scheduler) CountForeground() { s.idleAt.Store(int64(s.getTime() + idleT
 func (s *Scheduler) IsIdle() bool { return s.getTime() >= time.Duration(s.idleAt.Load()) }
 
 func (s *Scheduler) beginLocked(pendingCount *int) {
-	s.advanceLocked(s.getTime())
+	idleTime := s.advanceLocked(s.getTime())
+	if s.budget.writeBackTime > 0 { // the disk will have to repeat its seek to the cached pieces
+		s.budget.writeBackTime += min(idleTime, s.costs.getSeekTime())
+	}
 	*pendingCount++
 	s.headOwner = nil
 }

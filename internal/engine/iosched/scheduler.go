@@ -19,6 +19,8 @@ const (
 	// PieceBytes is the size of a piece. It takes a hard disk hardDiskPieceTime, or a fifth of a seek.
 	PieceBytes        = 512 << 10
 	hardDiskPieceTime = 2600 * time.Microsecond
+	// seekPieceBytes is the size of a read that begins with a seek, during which an image is likely to arrive.
+	seekPieceBytes = 32 << 10
 
 	never = time.Duration(math.MaxInt64)
 )
@@ -37,7 +39,7 @@ const (
 
 // maxWaitSeekCounts keeps each class from starving, in seek times. A clip of that age is finished in one request.
 // Background transfers start in an order that ages likewise, and get one piece per wait even on a saturated disk.
-var maxWaitSeekCounts = [classCount]time.Duration{clipClass: 16, criticalClass: 4, repairClass: 16, rewriteClass: 64, scrubClass: 256}
+var maxWaitSeekCounts = [classCount]time.Duration{clipClass: 16, criticalClass: 4, repairClass: 7, rewriteClass: 64, scrubClass: 256}
 
 // Scheduler is safe for concurrent use. Its times count from epoch.
 type Scheduler struct {
@@ -52,6 +54,8 @@ type Scheduler struct {
 	pendingReads, pendingWrites int
 	// progressAt is when an operation last ended, or the disk was last seen without one. sampledAt is when costs changed.
 	progressAt, sampledAt time.Duration
+	// syncsExpectedUntil is idleTimeout after the last foreground write.
+	syncsExpectedUntil time.Duration
 
 	// Only the first request of each queue gets pieces, because alternating would cost a seek for each.
 	clips, transfers []*request
@@ -64,6 +68,7 @@ type Scheduler struct {
 // request is a clip or a background transfer.
 type request struct {
 	class  class
+	access Access
 	length int
 	// deadline is when the request may run despite foreground work. rank orders the queue: it is the same wait,
 	// counted in whole transfers instead of seeks.
@@ -86,23 +91,25 @@ func (s *Scheduler) isBusyLocked() bool {
 	return s.running != nil || s.pendingReads+s.pendingWrites > 0
 }
 
-// advanceLocked accounts for time without operations, in which the disk empties its write cache.
-func (s *Scheduler) advanceLocked(now time.Duration) {
+// advanceLocked accounts for time without operations, in which the disk empties its write cache, and returns that time.
+func (s *Scheduler) advanceLocked(now time.Duration) (idleTime time.Duration) {
 	if !s.isBusyLocked() {
-		s.budget.writeBackTime = max(0, s.budget.writeBackTime-(now-s.progressAt))
-		s.progressAt = now
+		idleTime, s.progressAt = now-s.progressAt, now
+		s.budget.writeBackTime = max(0, s.budget.writeBackTime-idleTime)
 	}
+	return idleTime
 }
 
 func (s *Scheduler) getMaxWaitLocked(class class) time.Duration {
 	return maxWaitSeekCounts[class] * max(s.costs.getSeekTime(), time.Millisecond)
 }
 
-func (s *Scheduler) transferPieces(ctx context.Context, queue *[]*request, class class, length int, transfer func(start, end int) error) error {
+func (s *Scheduler) transferPieces(ctx context.Context, queue *[]*request, own *request, transfer func(start, end int) error) error {
+	length := own.length
 	if length == 0 || ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	own := &request{class: class, length: length, admitted: make(chan int, 1)}
+	own.admitted = make(chan int, 1)
 	s.addRequest(queue, own)
 	defer s.removeRequest(queue, own)
 	for start, end := 0, 0; start < length; start = end {
@@ -115,7 +122,7 @@ func (s *Scheduler) transferPieces(ctx context.Context, queue *[]*request, class
 		if err := transfer(start, end); err != nil {
 			return err
 		}
-		s.endPiece(own, end-start, end < length)
+		s.endPiece(own, start, end)
 	}
 	return nil
 }
@@ -123,32 +130,43 @@ func (s *Scheduler) transferPieces(ctx context.Context, queue *[]*request, class
 func (s *Scheduler) addRequest(queue *[]*request, own *request) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now, index := s.getTime(), len(*queue)
-	own.deadline = now + s.getMaxWaitLocked(own.class)
-	rankOffset := s.getMaxWaitLocked(own.class)
-	if own.class == criticalClass { // negative, so that this class gets more than half of the background bytes
-		rankOffset = -2 * s.getMaxWaitLocked(repairClass)
-	}
-	own.rank = now + rankOffset*(1+MaxRequestBytes/SeekEquivalentBytes)
-	for index > 1 && (*queue)[index-1].rank > own.rank {
-		index--
-	}
-	*queue = slices.Insert(*queue, index, own)
+	now := s.getTime()
+	s.insertRequestLocked(queue, own, 1, now)
 	s.dispatchLocked(now)
 }
 
-func (s *Scheduler) endPiece(own *request, byteCount int, hasNextPiece bool) {
+// insertRequestLocked ranks own, and lets it overtake requests down to minIndex.
+func (s *Scheduler) insertRequestLocked(queue *[]*request, own *request, minIndex int, now time.Duration) {
+	own.deadline = now + s.getMaxWaitLocked(own.class)
+	rankOffset := s.getMaxWaitLocked(own.class)
+	if own.class == criticalClass { // negative, so that this class gets more than half of the background bytes
+		rankOffset = -s.getMaxWaitLocked(rewriteClass)
+	}
+	own.rank = now + rankOffset*(1+MaxRequestBytes/SeekEquivalentBytes)
+	index := len(*queue)
+	for index > minIndex && (*queue)[index-1].rank > own.rank {
+		index--
+	}
+	*queue = slices.Insert(*queue, index, own)
+}
+
+func (s *Scheduler) endPiece(own *request, start, end int) {
 	isCPUBusy := own.class != clipClass && s.getCPULoad() > busyCPULoad // may read /proc, so not under the mutex
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := s.getTime()
 	if own.class != clipClass {
-		s.chargePieceLocked(own, byteCount, isCPUBusy, now)
+		s.chargePieceLocked(own, end-start, isCPUBusy, now)
 	}
-	if hasNextPiece {
-		s.running, s.progressAt = nil, now
-		s.dispatchLocked(now)
+	if end == own.length {
+		return
 	}
+	if own.class != clipClass && start/MaxRequestBytes < end/MaxRequestBytes && own.length-end >= SeekEquivalentBytes {
+		s.transfers = slices.Delete(s.transfers, 0, 1)
+		s.insertRequestLocked(&s.transfers, own, 0, now)
+	}
+	s.running, s.progressAt = nil, now
+	s.dispatchLocked(now)
 }
 
 func (s *Scheduler) removeRequest(queue *[]*request, own *request) {
@@ -189,6 +207,10 @@ func (s *Scheduler) dispatchLocked(now time.Duration) {
 
 func (s *Scheduler) startPieceLocked(next *request, size int, now time.Duration) {
 	next.startedAt, next.needsSeek = now, s.headOwner != next
+	isOverdue := s.pendingReads+s.pendingWrites > 0 || size > PieceBytes || len(s.clips) > 0 && next.class != clipClass
+	if next.needsSeek && next.access == ReadAccess && !isOverdue && s.costs.getSeekTime() > hardDiskPieceTime {
+		size = seekPieceBytes
+	}
 	s.running, s.headOwner = next, next
 	next.admitted <- size
 }

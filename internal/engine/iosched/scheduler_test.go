@@ -83,7 +83,7 @@ func TestClipIsSplitOnlyOnADiskThatSeeks(t *testing.T) {
 			require.NoError(t, scheduler.ReadForeground(t.Context(), clipBytes, func(int, int) error { pieceCount++; return nil }))
 			return pieceCount
 		}
-		require.Equal(t, 8, countPieces())
+		require.Equal(t, 1+8, countPieces(), "a short piece for the seek, and then whole ones")
 		for range 4 * sampleWindow {
 			require.NoError(t, scheduler.ReadForeground(t.Context(), imageBytes, sleepFor(flash.seekTime)))
 		}
@@ -95,8 +95,34 @@ func TestCachedWritesArePacedToThePlatter(t *testing.T) {
 	runOnHardDisk(t, func(t *testing.T, scheduler *Scheduler) {
 		const length = 32 << 20
 		start := time.Now()
-		require.NoError(t, scheduler.Transfer(t.Context(), metadata.PriorityRewrite, length, sleepFor(time.Millisecond)))
-		require.InEpsilon(t, 1.1*hardDisk.getTransferTime(length).Seconds(), time.Since(start).Seconds(), 0.1)
+		require.NoError(t, scheduler.Transfer(t.Context(), metadata.PriorityRewrite, WriteAccess, length, sleepFor(time.Millisecond)))
+		require.Less(t, time.Since(start), hardDisk.getTransferTime(length), "the write cache never runs empty")
+		require.Greater(t, time.Since(start), hardDisk.getTransferTime(length-MaxRequestBytes), "and holds little")
+		require.NoError(t, scheduler.Run(t.Context(), metadata.PriorityRewrite, SyncAccess, func() error { return nil }))
+		require.InEpsilon(t, 1.1*hardDisk.getTransferTime(length).Seconds(), (time.Since(start) - hardDisk.seekTime).Seconds(), 0.1, "a sync waits for all of it")
+	})
+}
+
+func TestWriteCacheStaysNearlyEmptyBesideAppends(t *testing.T) {
+	runOnHardDisk(t, func(t *testing.T, scheduler *Scheduler) {
+		scheduler.BeginWrite().End()
+		start := time.Now()
+		require.NoError(t, scheduler.Transfer(t.Context(), metadata.PriorityRewrite, WriteAccess, MaxRequestBytes, sleepFor(time.Millisecond)))
+		require.Greater(t, time.Since(start), hardDisk.getTransferTime(MaxRequestBytes))
+	})
+}
+
+func TestLongTransferYieldsToAMoreUrgentOne(t *testing.T) {
+	runOnHardDisk(t, func(t *testing.T, scheduler *Scheduler) {
+		scrubErr := make(chan error)
+		go func() {
+			scrubErr <- scheduler.Transfer(t.Context(), metadata.PriorityScrub, ReadAccess, 10*MaxRequestBytes, sleepFor(time.Millisecond))
+		}()
+		synctest.Wait()
+		start := time.Now()
+		require.NoError(t, scheduler.Transfer(t.Context(), metadata.PriorityRepair, ReadAccess, 1, sleepFor(0)))
+		require.Equal(t, (1+MaxRequestBytes/PieceBytes)*time.Millisecond, time.Since(start))
+		require.NoError(t, <-scrubErr)
 	})
 }
 
@@ -124,9 +150,9 @@ func TestCancelledTransferLeavesTheQueue(t *testing.T) {
 		write := scheduler.BeginWrite()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
-		require.ErrorIs(t, scheduler.Transfer(ctx, metadata.PriorityScrub, 1, sleepFor(0)), context.DeadlineExceeded)
+		require.ErrorIs(t, scheduler.Transfer(ctx, metadata.PriorityScrub, ReadAccess, 1, sleepFor(0)), context.DeadlineExceeded)
 		write.End()
-		require.NoError(t, scheduler.Transfer(t.Context(), metadata.PriorityScrub, 1, sleepFor(0)))
+		require.NoError(t, scheduler.Transfer(t.Context(), metadata.PriorityScrub, ReadAccess, 1, sleepFor(0)))
 	})
 }
 
@@ -135,9 +161,9 @@ func TestRepairProgressesWhileAForegroundWriteIsAlwaysPending(t *testing.T) {
 		defer scheduler.BeginWrite().End()
 		start := time.Now()
 		for range 100 {
-			require.NoError(t, scheduler.Transfer(t.Context(), metadata.PriorityRepair, PieceBytes, sleepFor(10*time.Millisecond)))
+			require.NoError(t, scheduler.Transfer(t.Context(), metadata.PriorityRepair, ReadAccess, PieceBytes, sleepFor(10*time.Millisecond)))
 		}
-		require.InDelta(t, 0.05, 1/time.Since(start).Seconds(), 0.005, "share of the time, at one piece per 16 seeks")
+		require.InDelta(t, 0.105, 1/time.Since(start).Seconds(), 0.005, "share of the time, at one piece per 7 seeks")
 	})
 }
 

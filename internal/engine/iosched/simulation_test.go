@@ -77,7 +77,7 @@ func runWorkload(t *testing.T, load workload) (result measurements) {
 		for index, priority := range jobs {
 			running.Go(func() {
 				for ctx.Err() == nil {
-					_ = scheduler.Transfer(ctx, priority, MaxRequestBytes, func(start, end int) error { access(&jobBytes[index], end-start); return nil })
+					_ = scheduler.Transfer(ctx, priority, ReadAccess, MaxRequestBytes, func(start, end int) error { access(&jobBytes[index], end-start); return nil })
 				}
 			})
 		}

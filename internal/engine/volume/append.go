@@ -60,13 +60,17 @@ func (d *Disk) CreateWriteReplica(info cluster.ShardInfo) (*Shard, error) {
 
 // writeSuperblock writes the start of the data file, and syncs all of it.
 func (c *Shard) writeSuperblock(file vfs.File) error {
-	block := buffer.Get(areaOffset)
-	defer block.Release()
-	clear(block.Bytes[copy(block.Bytes, c.super.encode()):])
-	if err := file.WriteAt(0, block.Bytes); err != nil {
+	if err := c.writeUnsyncedSuperblock(file); err != nil {
 		return err
 	}
 	return file.Sync()
+}
+
+func (c *Shard) writeUnsyncedSuperblock(file vfs.File) error {
+	block := buffer.Get(areaOffset)
+	defer block.Release()
+	clear(block.Bytes[copy(block.Bytes, c.super.encode()):])
+	return file.WriteAt(0, block.Bytes)
 }
 
 // Append adds padded records, which the caller has verified, with one write and one sync. They must continue the

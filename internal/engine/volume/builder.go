@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/engine/iosched"
 	"github.com/mipic/haystore/internal/format/index"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/sys/buffer"
@@ -106,14 +107,14 @@ func (b *Builder) checksumPending() {
 func (b *Builder) flushPending() error {
 	padded := b.pending.Bytes[:roundUp(int64(b.pendingBytes), vfs.DirectAlignment)]
 	clear(padded[b.pendingBytes:])
-	err := b.pace(len(padded), func(start, end int) error {
+	err := b.pace(iosched.WriteAccess, len(padded), func(start, end int) error {
 		return b.file.WriteAt(areaOffset+b.flushedBytes+int64(start), padded[start:end])
 	})
 	b.flushedBytes, b.pendingBytes = b.flushedBytes+int64(b.pendingBytes), 0
 	return err
 }
 
-// Finish completes and syncs the partial file, reads it back from the disk and verifies it. The shard does not exist
+// Finish completes the partial file, reads it back from the disk and verifies it. The shard does not exist
 // yet, but ReadRangeUncached works. Commit calls Finish if the caller has not.
 func (b *Builder) Finish() error {
 	if b.isFinished {
@@ -155,7 +156,7 @@ func (b *Builder) completeFile() error {
 	if err := b.file.Truncate(areaOffset + b.flushedBytes); err != nil {
 		return err
 	}
-	return b.target.writeSuperblock(b.file)
+	return b.pace.runOperation(iosched.WriteAccess, func() error { return b.target.writeUnsyncedSuperblock(b.file) })
 }
 
 // checkIndexes checks that indexes cover exactly the sequence numbers and bytes that the shard must have.
@@ -183,7 +184,7 @@ func checkIndexes(super superblock, indexes []*index.Index) error {
 }
 
 func (b *Builder) verifyFile() error {
-	if _, err := b.target.readSuperblock(); err != nil {
+	if _, err := b.target.readSuperblock(b.pace); err != nil {
 		return err
 	}
 	var report Report
@@ -196,6 +197,19 @@ func (b *Builder) verifyFile() error {
 	verified := *b.target.contents.Load()
 	verified.partsAndManifests, verified.hasKinds = report.partsAndManifests, true
 	b.target.contents.Store(&verified)
+	return nil
+}
+
+// syncFiles takes one commit of the file system's journal, which the first sync makes for both files. The index file
+// needs no partial name, because it means nothing until the data file is published.
+func (b *Builder) syncFiles() error {
+	c := b.target
+	if err := vfs.WriteFile(c.disk.fileSystem, c.disk.getPath(c.getName(), IndexSuffix), encodeIndexFile(c.super, c.contents.Load())); err != nil {
+		return err
+	}
+	if err := b.file.Sync(); err != nil {
+		return err
+	}
 	// This matters only on a file system without direct I/O.
 	return b.file.DropCache()
 }
@@ -212,10 +226,10 @@ func (b *Builder) ReadRangeUncached(ctx context.Context, offset int64, length in
 func (b *Builder) Commit() (*Shard, error) {
 	err := b.Finish()
 	if err == nil {
-		err = b.target.writeIndexFile(b.target.contents.Load())
+		err = b.pace.runOperation(iosched.SyncAccess, b.syncFiles)
 	}
 	if err == nil {
-		err = b.target.publish()
+		err = b.pace.runOperation(iosched.SyncAccess, b.target.publish)
 	}
 	if err != nil {
 		return nil, errors.Join(err, b.Abort())

@@ -11,13 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/engine/iosched"
 	"github.com/mipic/haystore/internal/format/index"
 	"github.com/mipic/haystore/internal/format/needle/needletest"
 	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 // transferInPages is a Pacer that splits transfers as finely as it may.
-func transferInPages(_ context.Context, length int, transfer func(start, end int) error) error {
+func transferInPages(_ context.Context, _ iosched.Access, length int, transfer func(start, end int) error) error {
 	for start := 0; start < length; start += vfs.DirectAlignment {
 		if err := transfer(start, min(start+vfs.DirectAlignment, length)); err != nil {
 			return err

@@ -45,7 +45,11 @@ func (c *Shard) readStripeIndexes() (indexes StripeIndexes, _ error) {
 		return indexes, err
 	}
 	defer stored.Release()
-	rest := append([]byte(nil), stored.Bytes...) // the indexes alias it
+	return c.parseStripeIndexes(stored.Bytes)
+}
+
+func (c *Shard) parseStripeIndexes(stored []byte) (indexes StripeIndexes, err error) {
+	rest := append([]byte(nil), stored...) // the indexes alias it
 	for fragment := range indexes {
 		if len(rest) < 4 || int(endian.Uint32(rest)) > len(rest)-4 {
 			return indexes, fmt.Errorf("%w: trailer of %s ends within index %d", ErrCorrupt, c.getName(), fragment)

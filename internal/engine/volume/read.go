@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/engine/iosched"
 	"github.com/mipic/haystore/internal/format/index"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/sys/buffer"
@@ -119,6 +120,7 @@ type Run struct {
 	source   *Shard
 	contents *contents
 	offset   int64
+	length   int
 }
 
 // ReadRun reads whole records past the page cache. The run starts at first and ends at or
@@ -129,7 +131,16 @@ func (c *Shard) ReadRun(ctx context.Context, first, end cluster.Sequence, maxByt
 }
 
 // readRun is ReadRun. After a failed read the run still has its First and End.
-func (c *Shard) readRun(first, end cluster.Sequence, maxBytes int, pace boundPacer) (_ Run, err error) {
+func (c *Shard) readRun(first, end cluster.Sequence, maxBytes int, pace boundPacer) (Run, error) {
+	run, err := c.planRun(first, end, maxBytes)
+	if run.length > 0 {
+		run.Data, err = c.readUncached(areaOffset+run.offset, run.length, pace)
+	}
+	return run, err
+}
+
+// planRun returns the run that ReadRun reads, without its Data.
+func (c *Shard) planRun(first, end cluster.Sequence, maxBytes int) (Run, error) {
 	contents := c.contents.Load()
 	start, isCovered := contents.index.Locate(first)
 	if !isCovered || end <= first {
@@ -144,10 +155,9 @@ func (c *Shard) readRun(first, end cluster.Sequence, maxBytes int, pace boundPac
 		end = min(end, contents.badNeedles[nextBad])
 	}
 	run.End = min(end, max(run.End, contents.index.FindSequence(start.Offset+int64(min(maxBytes, MaxReadBytes)))))
-	if last, _ := contents.index.Locate(run.End - 1); last.End() > start.Offset {
-		run.Data, err = c.readUncached(areaOffset+start.Offset, int(last.End()-start.Offset), pace)
-	}
-	return run, err
+	last, _ := contents.index.Locate(run.End - 1)
+	run.length = int(max(last.End()-start.Offset, 0))
+	return run, nil
 }
 
 // GetRecord verifies and returns one padded record, which aliases Data. It fails with ErrDropped or ErrCorrupt
@@ -201,7 +211,7 @@ func (c *Shard) readUncached(fileOffset int64, length int, pace boundPacer) (buf
 	defer file.Close()
 	skipped := int(fileOffset % vfs.DirectAlignment)
 	data := c.disk.getTransferBuffer(int(roundUp(int64(skipped+length), vfs.DirectAlignment)))
-	err = pace(len(data.Bytes), func(start, end int) error {
+	err = pace(iosched.ReadAccess, len(data.Bytes), func(start, end int) error {
 		offset := fileOffset + int64(start-skipped)
 		count, err := file.ReadAt(data.Bytes[start:end], offset)
 		return c.checkRead(offset+int64(count), start+count >= skipped+length, err)

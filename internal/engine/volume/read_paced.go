@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/engine/iosched"
 	"github.com/mipic/haystore/internal/sys/buffer"
 )
 
@@ -26,7 +27,7 @@ func (c *Shard) ReadRangePaced(ctx context.Context, offset int64, length int, pa
 	data := buffer.Get(length)
 	clear(data.Bytes[storedLength:])
 	if storedLength > 0 {
-		err = pace.bindContext(ctx)(storedLength, func(start, end int) error {
+		err = pace.bindContext(ctx)(iosched.ReadAccess, storedLength, func(start, end int) error {
 			return c.readCached(data.Bytes[start:end], areaOffset+offset+int64(start))
 		})
 	}

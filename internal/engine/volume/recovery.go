@@ -57,7 +57,7 @@ func (c *Shard) load(name Name) error {
 // loadSuperblock identifies a shard whose index file failed to load with indexErr.
 func (c *Shard) loadSuperblock(name Name, indexErr error, s *scanner) error {
 	c.super = superblock{info: cluster.ShardInfo{Volume: name.Volume, Shard: name.Shard}, layout: index.Packed, isSalvaged: true}
-	stored, superblockErr := c.readSuperblock()
+	stored, superblockErr := c.readSuperblock(transferUnpaced)
 	if superblockErr == nil {
 		// A write replica has no index file before its first checkpoint.
 		if c.super = stored; !stored.info.WriteReplica || !errors.Is(indexErr, fs.ErrNotExist) {
@@ -85,8 +85,8 @@ func (c *Shard) loadSuperblock(name Name, indexErr error, s *scanner) error {
 	return nil
 }
 
-func (c *Shard) readSuperblock() (superblock, error) {
-	block, err := c.readUncached(0, superblockSize, transferUnpaced)
+func (c *Shard) readSuperblock(pace boundPacer) (superblock, error) {
+	block, err := c.readUncached(0, superblockSize, pace)
 	if err != nil {
 		return superblock{}, err
 	}

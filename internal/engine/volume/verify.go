@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/engine/iosched"
 	"github.com/mipic/haystore/internal/format/index"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/sys/vfs"
@@ -35,7 +36,7 @@ func (r Report) HasBadData() bool { return len(r.BadNeedles) > 0 || len(r.BadRan
 func (c *Shard) Verify(ctx context.Context, pace Pacer) (Report, error) {
 	var report Report
 	var err error
-	if report.MetadataErr, err = c.verifyMetadata(); err == nil {
+	if report.MetadataErr, err = c.verifyMetadata(pace.bindContext(ctx)); err == nil {
 		err = c.verifyData(pace.bindContext(ctx), &report)
 	}
 	if err == nil {
@@ -49,36 +50,62 @@ func (c *Shard) verifyData(pace boundPacer, report *Report) error {
 		return c.verifyParity(pace, report)
 	}
 	state := c.GetState()
-	return c.verifyNeedles(state.First, state.End, backgroundTransferBytes, pace, report)
+	return c.verifyNeedles(state.First, state.End, pace, report)
 }
 
 // isDamage tells lost bytes from a failure to look at them, such as a lack of descriptors.
 func isDamage(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO) }
 
-// verifyNeedles checks the needles from first up to, and excluding, end, in runs of at most maxBytes.
-func (c *Shard) verifyNeedles(first, end cluster.Sequence, maxBytes int, pace boundPacer, report *Report) error {
-	for first < end {
-		run, err := c.readRun(first, end, maxBytes, pace)
+// verifyNeedles checks the needles from first up to, and excluding, end.
+func (c *Shard) verifyNeedles(first, end cluster.Sequence, pace boundPacer, report *Report) error {
+	// One unreadable sector fails a whole piece, so the needles before singleEnd are read one by one.
+	for singleEnd := first; first < end; {
+		maxBytes := streamBytes
+		if first < singleEnd {
+			maxBytes = 0
+		}
+		run, err := c.planRun(first, end, maxBytes)
+		if err == nil {
+			first, err = c.verifyRun(run, pace, report)
+		}
 		switch {
 		case err == nil:
-			for sequence := first; sequence < run.End; sequence++ {
-				report.checkNeedle(run, sequence)
-			}
-			report.VerifiedBytes += int64(len(run.Data.Bytes))
-			run.Data.Release()
 		case !isDamage(err):
 			return err
-		case run.End == first+1:
-			report.BadNeedles = append(report.BadNeedles, first)
+		case run.End == run.First+1:
+			report.BadNeedles, first = append(report.BadNeedles, run.First), run.End
 		default:
-			// One unreadable sector fails a whole run, so its needles are read one by one.
-			if err := c.verifyNeedles(first, run.End, 0, pace, report); err != nil {
-				return err
-			}
+			failed, _ := run.contents.index.Locate(first)
+			singleEnd = min(run.End, run.contents.index.FindSequence(failed.End()+iosched.PieceBytes)+1)
 		}
-		first = run.End
 	}
 	return nil
+}
+
+// verifyRun reads and checks a planned run, and returns the first needle that it has not checked.
+func (c *Shard) verifyRun(run Run, pace boundPacer, report *Report) (next cluster.Sequence, err error) {
+	var maxRecordBytes int64
+	for sequence, extent := range run.contents.index.IterateFrom(run.First) {
+		if sequence >= run.End {
+			break
+		}
+		maxRecordBytes = max(maxRecordBytes, extent.Length)
+	}
+	next = run.First
+	runEnd := run.offset + int64(run.length)
+	err = c.streamRange(index.Extent{Offset: run.offset, Length: int64(run.length)}, maxRecordBytes, pace, func(offset int64, data []byte) (usedBytes int) {
+		run.offset, run.Data.Bytes, usedBytes = offset, data, len(data)
+		for dataEnd := offset + int64(len(data)); next < run.End; next++ {
+			if extent, _ := run.contents.index.Locate(next); min(extent.End(), runEnd) > dataEnd {
+				usedBytes = int(min(extent.Offset, dataEnd) - offset)
+				break
+			}
+			report.checkNeedle(run, next)
+		}
+		report.VerifiedBytes += int64(usedBytes)
+		return usedBytes
+	})
+	return next, err
 }
 
 func (r *Report) checkNeedle(run Run, sequence cluster.Sequence) {
@@ -92,36 +119,41 @@ func (r *Report) checkNeedle(run Run, sequence cluster.Sequence) {
 }
 
 func (c *Shard) verifyParity(pace boundPacer, report *Report) error {
-	if _, err := c.readStripeIndexes(); err != nil {
-		return err
-	}
-	checksums, err := c.readBlockChecksums(0, c.super.areaBytes)
+	trailer, err := c.readUncached(areaOffset+c.super.areaBytes, int(c.super.trailerBytes), pace)
 	if err != nil {
 		return err
 	}
-	defer checksums.Release()
-	for offset := int64(0); offset < c.super.areaBytes; offset += backgroundTransferBytes {
-		length := min(backgroundTransferBytes, c.super.areaBytes-offset)
-		switch blocks, err := c.readUncached(areaOffset+offset, int(length), pace); {
-		case err == nil:
-			report.BadRanges = append(report.BadRanges, findBadBlocks(offset, blocks.Bytes, checksums.Bytes[offset/ParityBlockSize*checksumSize:])...)
-			blocks.Release()
-		case isDamage(err):
-			report.BadRanges = append(report.BadRanges, index.Extent{Offset: offset, Length: length})
-		default:
+	defer trailer.Release()
+	if _, err := c.parseStripeIndexes(trailer.Bytes[c.super.getChecksumTableBytes():]); err != nil {
+		return err
+	}
+	for next := int64(0); next < c.super.areaBytes; {
+		extent := index.Extent{Offset: next, Length: min(streamBytes, c.super.areaBytes-next)}
+		err := c.streamRange(extent, ParityBlockSize, pace, func(offset int64, data []byte) int {
+			if offset+int64(len(data)) < extent.End() {
+				data = data[:roundDown(int64(len(data)), ParityBlockSize)]
+			}
+			report.BadRanges = append(report.BadRanges, findBadBlocks(offset, data, trailer.Bytes[offset/ParityBlockSize*checksumSize:])...)
+			next += int64(len(data))
+			return len(data)
+		})
+		if isDamage(err) {
+			unread := index.Extent{Offset: next, Length: min(iosched.PieceBytes+ParityBlockSize, c.super.areaBytes-next)}
+			report.BadRanges, next = append(report.BadRanges, unread), unread.End()
+		} else if err != nil {
 			return err
 		}
-		report.VerifiedBytes += length
+		report.VerifiedBytes += next - extent.Offset
 	}
 	return nil
 }
 
 // verifyMetadata compares the superblock and the index file with the state in memory, and rewrites what differs.
-func (c *Shard) verifyMetadata() (damage, err error) {
+func (c *Shard) verifyMetadata(pace boundPacer) (damage, err error) {
 	if c.contents.Load().isIncomplete {
 		return nil, nil // the state in memory must not replace what the next mount may be able to read
 	}
-	superblockDamage, err := c.verifySuperblock()
+	superblockDamage, err := c.verifySuperblock(pace)
 	if err != nil {
 		return superblockDamage, err
 	}
@@ -129,8 +161,8 @@ func (c *Shard) verifyMetadata() (damage, err error) {
 	return errors.Join(superblockDamage, indexDamage), err
 }
 
-func (c *Shard) verifySuperblock() (damage, err error) {
-	stored, damage := c.readSuperblock()
+func (c *Shard) verifySuperblock(pace boundPacer) (damage, err error) {
+	stored, damage := c.readSuperblock(pace)
 	switch {
 	case damage != nil && !isDamage(damage):
 		return nil, damage

@@ -15,6 +15,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/mipic/haystore/internal/engine/iosched"
 	"github.com/mipic/haystore/internal/format/index"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/sys/vfs"
@@ -41,31 +42,36 @@ var (
 	ErrCannotPatch = errors.New("copy cannot be repaired in place")
 )
 
-// backgroundTransferBytes is how much a scan, Verify or a Builder transfers at once. On a hard disk, a seek
+// backgroundTransferBytes is how much a scan or a Builder transfers at once. On a hard disk, a seek
 // before so long a transfer costs about an eighth of its time. It is a multiple of ParityBlockSize.
 const backgroundTransferBytes = 6 << 20
 
-// Pacer schedules a background read or write of length bytes. It calls transfer for consecutive ranges that start
+// Pacer schedules a background access to length bytes. It calls transfer for consecutive ranges that start
 // at multiples of vfs.DirectAlignment, and returns the first error. Nil transfers everything at once.
-type Pacer func(ctx context.Context, length int, transfer func(start, end int) error) error
+type Pacer func(ctx context.Context, access iosched.Access, length int, transfer func(start, end int) error) error
 
 // boundPacer is a Pacer together with its context.
-type boundPacer func(length int, transfer func(start, end int) error) error
+type boundPacer func(access iosched.Access, length int, transfer func(start, end int) error) error
 
-func transferUnpaced(length int, transfer func(start, end int) error) error {
+func transferUnpaced(_ iosched.Access, length int, transfer func(start, end int) error) error {
 	return transfer(0, length)
 }
 
 func (p Pacer) bindContext(ctx context.Context) boundPacer {
-	return func(length int, transfer func(start, end int) error) error {
+	return func(access iosched.Access, length int, transfer func(start, end int) error) error {
 		if err := ctx.Err(); err != nil || length == 0 {
 			return err
 		}
 		if p == nil {
-			return transferUnpaced(length, transfer)
+			return transferUnpaced(access, length, transfer)
 		}
-		return p(ctx, length, transfer)
+		return p(ctx, access, length, transfer)
 	}
+}
+
+// runOperation paces one small operation.
+func (p boundPacer) runOperation(access iosched.Access, operation func() error) error {
+	return p(access, 1, func(int, int) error { return operation() })
 }
 
 func roundUp(value, multiple int64) int64 { return (value + multiple - 1) / multiple * multiple }

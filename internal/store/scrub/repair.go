@@ -11,6 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/engine/iosched"
 	"github.com/mipic/haystore/internal/engine/volume"
 	"github.com/mipic/haystore/internal/format/index"
 	"github.com/mipic/haystore/internal/protocol"
@@ -158,7 +159,7 @@ func (p *repair) patchParity(ctx context.Context, sources *source.Set, blocks in
 
 // writePatch never lets a failed write or sync be retried: the bytes could then read back without being durable.
 func (p *repair) writePatch(ctx context.Context, patch func() error) error {
-	return p.shard.Disk.Scheduler.Run(ctx, metadata.PriorityRepair, func() error {
+	return p.shard.Disk.Scheduler.Run(ctx, metadata.PriorityRepair, iosched.SyncAccess, func() error {
 		err := patch()
 		if p.shard.Disk.RecordError(err); err != nil && !errors.Is(err, volume.ErrClosed) {
 			p.markDamaged(p.shard, fmt.Errorf("patch: %w", err))

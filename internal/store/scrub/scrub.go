@@ -67,7 +67,7 @@ func (s *Scrubber) scrubContinuously(ctx context.Context, disk *store.Disk) {
 			times[oldest.GetInfo().Shard] = now.UnixMilli()
 			s.metrics.scrubPasses.Add(float64(oldest.GetState().SizeBytes) / float64(max(totalBytes, 1)))
 		}
-		if time.Since(savedAt) >= min(minScrubSaveInterval, period) {
+		if time.Since(savedAt) >= minScrubSaveInterval {
 			saveTimes()
 		}
 	}

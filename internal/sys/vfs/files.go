@@ -32,23 +32,30 @@ func ReadFile(fileSystem FS, path string) ([]byte, error) {
 // old contents or the new. Calls for one path must not overlap.
 func WriteFileAtomically(fileSystem FS, path string, contents []byte) error {
 	partialPath := path + PartialSuffix
-	if err := RemoveIfExists(fileSystem, partialPath); err != nil {
-		return err
-	}
-	file, err := fileSystem.Open(partialPath, Create)
-	if err != nil {
-		return err
-	}
-	if err = file.WriteAt(0, contents); err == nil {
-		err = file.Sync()
-	}
-	if err = errors.Join(err, file.Close()); err == nil {
+	err := WriteFile(fileSystem, partialPath, contents)
+	if err == nil {
 		err = fileSystem.Rename(partialPath, path)
 	}
 	if err != nil {
 		return errors.Join(err, RemoveIfExists(fileSystem, partialPath))
 	}
 	return fileSystem.SyncDirectory(filepath.Dir(path))
+}
+
+// WriteFile replaces path by a new, synced file, but does not sync its directory. An error or a crash can leave any
+// part of contents.
+func WriteFile(fileSystem FS, path string, contents []byte) error {
+	if err := RemoveIfExists(fileSystem, path); err != nil {
+		return err
+	}
+	file, err := fileSystem.Open(path, Create)
+	if err != nil {
+		return err
+	}
+	if err = file.WriteAt(0, contents); err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
 }
 
 // RemoveIfExists is FS.Remove without an error for a missing file.
