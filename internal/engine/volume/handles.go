@@ -49,7 +49,10 @@ func (c *Shard) acquireHandle() (*handle, error) {
 	}
 	h := &handle{file: file}
 	h.references.Store(1)
-	c.disk.options.Handles.insert(c, h)
+	// This caller may block, and closing in the background could fall behind the opens.
+	if evicted := c.disk.options.Handles.insert(c, h); evicted != nil && evicted.references.Add(-1) == 0 {
+		_ = evicted.file.Close() // read-only
+	}
 	return h, nil
 }
 
@@ -68,18 +71,19 @@ type HandleCache struct {
 // NewHandleCache returns a cache that keeps at most capacity descriptors, and at least one.
 func NewHandleCache(capacity int) *HandleCache { return &HandleCache{capacity: max(capacity, 1)} }
 
-// insert caches h, unless the shard has been closed or another read has cached a handle first.
-func (cache *HandleCache) insert(c *Shard, h *handle) {
+// insert caches h, unless the shard has been closed or another read has cached a handle first. It returns the handle
+// that h has displaced, if any, with the cache's reference.
+func (cache *HandleCache) insert(c *Shard, h *handle) (evicted *handle) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	if c.isClosed.Load() || c.handle.Load() != nil {
-		return
+		return nil
 	}
 	h.references.Add(1)
 	c.handle.Store(h)
 	if len(cache.shards) < cache.capacity {
 		cache.shards = append(cache.shards, c)
-		return
+		return nil
 	}
 	for range cache.shards {
 		cache.cursor = (cache.cursor + 1) % len(cache.shards)
@@ -87,8 +91,8 @@ func (cache *HandleCache) insert(c *Shard, h *handle) {
 			break
 		}
 	}
-	cache.shards[cache.cursor].handle.Swap(nil).release()
-	cache.shards[cache.cursor] = c
+	evicted, cache.shards[cache.cursor] = cache.shards[cache.cursor].handle.Swap(nil), c
+	return evicted
 }
 
 func (cache *HandleCache) evict(c *Shard) {
