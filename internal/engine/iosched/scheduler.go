@@ -19,7 +19,7 @@ const (
 	// PieceBytes is the size of a piece. It takes a hard disk hardDiskPieceTime, or a fifth of a seek.
 	PieceBytes        = 512 << 10
 	hardDiskPieceTime = 2600 * time.Microsecond
-	// seekPieceBytes is the size of a read that begins with a seek, during which an image is likely to arrive.
+	// seekPieceBytes is the size of a long read's piece that begins with a seek, during which an image is likely to arrive.
 	seekPieceBytes = 32 << 10
 
 	never = time.Duration(math.MaxInt64)
@@ -208,7 +208,7 @@ func (s *Scheduler) dispatchLocked(now time.Duration) {
 func (s *Scheduler) startPieceLocked(next *request, size int, now time.Duration) {
 	next.startedAt, next.needsSeek = now, s.headOwner != next
 	isOverdue := s.pendingReads+s.pendingWrites > 0 || size > PieceBytes || len(s.clips) > 0 && next.class != clipClass
-	if next.needsSeek && next.access == ReadAccess && !isOverdue && s.costs.getSeekTime() > hardDiskPieceTime {
+	if next.needsSeek && next.access == ReadAccess && next.length > PieceBytes && !isOverdue && s.costs.getSeekTime() > hardDiskPieceTime {
 		size = seekPieceBytes
 	}
 	s.running, s.headOwner = next, next
