@@ -17,8 +17,8 @@ const (
 	// stopTimeout is how long a process may take to shut down before it is killed.
 	stopTimeout  = 10 * time.Second
 	logTailLines = 5
-	// serverTimerSlack equals TimerSlackNSec in the generated systemd unit.
-	serverTimerSlack = 500 * time.Microsecond
+	// timerSlack equals TimerSlackNSec in the generated systemd unit. The link's delays use timers that ignore it.
+	timerSlack = 500 * time.Microsecond
 )
 
 // child is one run of a process.
@@ -31,8 +31,8 @@ type child struct {
 }
 
 // startChild starts command with its output appended to logPath. It calls onFailure if the process ends
-// without a call to stop. A timerSlack of zero is the default.
-func startChild(command *exec.Cmd, logPath string, timerSlack time.Duration, onFailure func(*child)) (*child, error) {
+// without a call to stop.
+func startChild(command *exec.Cmd, logPath string, onFailure func(*child)) (*child, error) {
 	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err

@@ -47,7 +47,7 @@ func (s *linkShards) startMissingShards(ctx context.Context, loaded layout, dire
 	for shard := len(s.others) + 1; shard*nodesPerLinkShard < len(loaded.listProcesses(Sites[0], cluster.NodeRole)); shard++ {
 		command := exec.Command(executable, "dev", LinkCommand, "--dir", directory, "--shard", fmt.Sprint(shard))
 		logPath := filepath.Join(directory, logDirectoryName, LinkName+".log")
-		if _, err := startChild(command, logPath, 0, func(failed *child) { onFailure(failed.describeExit(fmt.Sprint("link shard ", shard))) }); err != nil {
+		if _, err := startChild(command, logPath, func(failed *child) { onFailure(failed.describeExit(fmt.Sprint("link shard ", shard))) }); err != nil {
 			return err
 		}
 		s.others = append(s.others, &Control{linkURL: "http://" + loaded.getLinkAddress(shard, loaded.LinkControlPort), adminToken: adminToken})

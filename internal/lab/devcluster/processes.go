@@ -7,10 +7,11 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
-	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
 )
 
-const linkNiceness = -15
+const linkNiceness, denseNodeNiceness = -15, 15
 
 // GetLogPath returns the file that holds the output of all runs of a process.
 func (c *Cluster) GetLogPath(name string) string {
@@ -45,17 +46,16 @@ func (c *Cluster) StartProcess(name string) error {
 		return fmt.Errorf("%s is running", name)
 	}
 	arguments := []string{"dev", LinkCommand, "--dir", c.options.Directory, "--rtt", c.options.RoundTrip.String()}
-	var timerSlack time.Duration
 	if name != LinkName {
 		process, err := c.findProcess(name)
 		if err != nil {
 			return err
 		}
-		arguments, timerSlack = []string{string(process.Role), "--config", c.GetConfigPath(name)}, serverTimerSlack
+		arguments = []string{string(process.Role), "--config", c.GetConfigPath(name)}
 	}
 	command := exec.Command(c.options.Executable, arguments...)
 	command.Env = c.buildEnvironment(name)
-	started, err := startChild(command, c.GetLogPath(name), timerSlack, func(failed *child) {
+	started, err := startChild(command, c.GetLogPath(name), func(failed *child) {
 		if c.options.OnFailure != nil {
 			c.options.OnFailure(name, failed.describeExit(name))
 		}
@@ -67,6 +67,9 @@ func (c *Cluster) StartProcess(name string) error {
 		// One process carries the traffic of all others. With an equal share of a busy CPU it would stall for seconds, which
 		// every gateway rightly takes for a cut. Only a privileged user may raise its priority.
 		_ = syscall.Setpriority(syscall.PRIO_PGRP, command.Process.Pid, linkNiceness)
+	} else if arguments[0] == string(cluster.NodeRole) && c.isDense() {
+		// A directory's leader serves all nodes, and needs far more than an equal share.
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, command.Process.Pid, denseNodeNiceness)
 	}
 	c.children[name] = started
 	return c.publishDescription()

@@ -106,16 +106,27 @@ func (c *Cluster) GetConfigPath(name string) string {
 	return filepath.Join(c.getPath(configDirectoryName), name+".toml")
 }
 
+// isDense reports whether a process's equal share of the CPU is only a few percent of a core.
+func (c *Cluster) isDense() bool { return len(c.layout.Processes) > 24*runtime.NumCPU() }
+
+// countThreads returns the GOMAXPROCS of a process. Many processes that each assume all the cores waste them on idle
+// schedulers. Even a second thread is woken for every message and timer.
+func (c *Cluster) countThreads(name string) int {
+	const oversubscription = 4
+	coreCount, processCount := runtime.NumCPU(), len(c.layout.Processes)
+	switch {
+	case c.isDense():
+		return 1
+	case name == LinkName:
+		return coreCount
+	}
+	return min(max(oversubscription*coreCount/processCount, 2), coreCount)
+}
+
 // buildEnvironment drops HAYSTORE_* variables, which would override the settings of every process alike.
 func (c *Cluster) buildEnvironment(name string) []string {
-	var environment []string
-	if name != LinkName {
-		// Many processes that each assume all the cores waste them on idle schedulers. A GOMAXPROCS of the
-		// caller comes later in the list and wins.
-		const oversubscription = 4
-		threadCount := min(max(oversubscription*runtime.NumCPU()/len(c.layout.Processes), 2), runtime.NumCPU())
-		environment = append(environment, fmt.Sprint("GOMAXPROCS=", threadCount))
-	}
+	// A GOMAXPROCS of the caller comes later in the list and wins.
+	environment := []string{fmt.Sprint("GOMAXPROCS=", c.countThreads(name))}
 	environment = append(environment, slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "HAYSTORE_") })...)
 	if c.options.GetEnvironment != nil {
 		environment = append(environment, c.options.GetEnvironment(name)...)
