@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/client"
 	"github.com/mipic/haystore/internal/lab/devcluster/link"
 	"github.com/mipic/haystore/internal/lab/history"
 	"github.com/mipic/haystore/test/harness"
@@ -18,9 +20,13 @@ import (
 // like a first delete. The goal for the median is the round trip plus 20 ms.
 func BenchmarkDeleteLatency(b *testing.B) {
 	const duration = 2 * time.Second
-	clientCounts := []int{1, 2, 16, 256}
+	clientCounts := []int{1, 2, 16, 256, 1024}
 	c := harness.StartCluster(b, harness.Options{})
 	url := c.Sites[0].Nodes[0].URL
+	// The recording client would add a sync of its history file to each delete.
+	deleter, err := client.New(client.Options{URLs: []string{url}, Token: c.GetDescription().Token})
+	require.NoError(b, err)
+	defer deleter.Close()
 	uploads := make([]history.Event, slices.Max(clientCounts))
 	var clients sync.WaitGroup
 	for index := range uploads {
@@ -35,8 +41,7 @@ func BenchmarkDeleteLatency(b *testing.B) {
 				for index := range clientCount {
 					clients.Go(func() {
 						for startedAt := time.Now(); startedAt.Before(deadline); startedAt = time.Now() {
-							deletion := c.Client.DeleteObject(url, uploads[index])
-							assert.True(b, deletion.IsAcknowledged(), deletion.String())
+							assert.NoError(b, deleter.Delete(b.Context(), client.ID(uploads[index].ID)))
 							latencies[index] = append(latencies[index], time.Since(startedAt))
 						}
 					})
