@@ -20,6 +20,9 @@ const (
 	memberHedgeDelay = 300 * time.Millisecond
 	// roundBackoff is the mean delay before members that have all refused are called again.
 	roundBackoff = 150 * time.Millisecond
+	// pendingBackoff spaces the repeated calls while a member has yet to answer. That is often a busy leader, and all its
+	// callers would otherwise keep the followers busy too.
+	pendingBackoff = 100 * time.Millisecond
 )
 
 // DirectoryClient finds a member of one site's directory that can serve a call.
@@ -109,7 +112,7 @@ func CallDirectory[Request, Response any](ctx context.Context, directory *Direct
 				directory.failed.Notify()
 			}
 			if slices.Contains(pending, endpoint) {
-				timer.Reset(getRetryDelay(turn, memberCount))
+				timer.Reset(getRetryDelay(turn, memberCount, len(pending) > 0))
 				continue
 			}
 			pending = append(pending, endpoint)
@@ -133,7 +136,7 @@ func CallDirectory[Request, Response any](ctx context.Context, directory *Direct
 			if lastErr == nil || code != errcode.NotLeader {
 				lastErr = result.err
 			}
-			timer.Reset(getRetryDelay(turn, memberCount))
+			timer.Reset(getRetryDelay(turn, memberCount, len(pending) > 0))
 		case <-ctx.Done():
 			// The next call must not begin with a member that may be stalled.
 			members.getPreferred(method.Flags).CompareAndSwap(int32(first), int32((first+1)%memberCount))
@@ -151,8 +154,11 @@ func (l *memberList) getPreferred(flags protocol.Flags) *atomic.Int32 {
 	return &l.follower
 }
 
-func getRetryDelay(turn, memberCount int) time.Duration {
-	if turn%memberCount != 0 {
+func getRetryDelay(turn, memberCount int, isCallPending bool) time.Duration {
+	switch {
+	case isCallPending && turn > memberCount:
+		return pendingBackoff
+	case turn%memberCount != 0:
 		return 0
 	}
 	return roundBackoff/2 + rand.N(roundBackoff)
