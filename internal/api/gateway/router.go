@@ -92,6 +92,10 @@ func (g *Gateway) handleRequest(request *fasthttp.RequestCtx) {
 	start := time.Now()
 	g.link.PollIfOverdue()
 	found, idText := findEndpoint(request)
+	if found.operation == operationUpload || found.operation == operationDelete {
+		g.link.BeginRequest()
+		defer g.link.EndRequest()
+	}
 	hasReturned := false
 	err := panics.Catch("request", func() (err error) {
 		err, hasReturned = g.serveEndpoint(request, found, idText), true

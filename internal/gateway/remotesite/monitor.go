@@ -24,6 +24,9 @@ const (
 	pollInterval = 200 * time.Millisecond
 	// demandPolls is how long probing continues after the last use. An idle gateway sends no probes.
 	demandPolls = int32(40 * time.Second / pollInterval)
+	// standbyInterval replaces pollInterval from activePolls after the last use, for as long as the probes are answered.
+	standbyInterval = time.Second
+	activePolls     = 2
 )
 
 // The outages, during which an upload or delete could be durable in one site only.
@@ -39,10 +42,12 @@ type Monitor struct {
 	logger    *slog.Logger
 	startedAt time.Time
 
-	remainingPolls atomic.Int32
-	pollCount      atomic.Int64
-	// nextPollAt is a timestamp. Whoever advances it runs the poll.
-	nextPollAt atomic.Int64
+	remainingPolls          atomic.Int32
+	requestCount, pollCount atomic.Int64
+	// lastPollAt is a timestamp. Whoever advances it runs the poll.
+	lastPollAt atomic.Int64
+	// isAnswered is set if the latest poll found an answer to the one before it.
+	isAnswered atomic.Bool
 	// lastAnsweredAt is the timestamp of the latest request that a node of the other site has answered.
 	lastAnsweredAt, directoryAnsweredAt atomic.Int64
 	// down is closed during an outage, and replaced afterwards.
@@ -67,7 +72,7 @@ func NewMonitor(peerDirectory *rpc.DirectoryClient, logger *slog.Logger) *Monito
 		directory: peerDirectory, logger: logger, startedAt: time.Now(),
 		demanded: wakeup.NewSignal(), resample: wakeup.NewSignal(), peersChanged: wakeup.NewSignal(),
 	}
-	monitor.nextPollAt.Store(math.MaxInt64) // until Run
+	monitor.lastPollAt.Store(math.MaxInt64) // until Run
 	monitor.down.Store(new(make(chan struct{})))
 	monitor.peers.Store(new([]cluster.Node))
 	monitor.probers.Store(new([]*prober))
@@ -85,6 +90,12 @@ func (m *Monitor) WatchLink() <-chan struct{} {
 	m.PollIfOverdue()
 	return *m.down.Load()
 }
+
+// BeginRequest keeps probing at the full rate until EndRequest, so that an upload or delete learns of a cut in time.
+func (m *Monitor) BeginRequest() { m.requestCount.Add(1) }
+
+// EndRequest ends one BeginRequest.
+func (m *Monitor) EndRequest() { m.requestCount.Add(-1) }
 
 // CheckLink starts or prolongs probing, and returns the outage, if there is one.
 func (m *Monitor) CheckLink() error {
@@ -134,17 +145,24 @@ func (m *Monitor) PollIfOverdue() { m.pollIfDue(pollInterval / 10) }
 
 func (m *Monitor) isProbing() bool { return m.remainingPolls.Load() > 0 || m.hasOutage() }
 
+func (m *Monitor) getPollInterval() time.Duration {
+	if m.remainingPolls.Load() <= demandPolls-activePolls && m.isAnswered.Load() {
+		return standbyInterval
+	}
+	return pollInterval
+}
+
 // pollIfDue sends probes and updates the link state, if a poll has been due for minDelay. Polls may overlap, so that
 // one whose goroutine is preempted does not delay the next.
 func (m *Monitor) pollIfDue(minDelay time.Duration) {
 	if !m.isProbing() {
 		return
 	}
-	now, dueAt := m.getTimestamp(), m.nextPollAt.Load()
-	if int64(now-minDelay) < dueAt || !m.nextPollAt.CompareAndSwap(dueAt, int64(now+pollInterval)) {
+	now, previousAt := m.getTimestamp(), m.lastPollAt.Load()
+	if int64(now-minDelay-m.getPollInterval()) < previousAt || !m.lastPollAt.CompareAndSwap(previousAt, int64(now)) {
 		return
 	}
-	m.probePeers(time.Duration(dueAt)-pollInterval, now)
+	m.probePeers(time.Duration(previousAt), now)
 	wasDown, isDown, unansweredCount := m.updateLinkState(now)
 	if unansweredCount == minUnansweredPolls-1 {
 		// All peers may have died together. There is still time to connect to the reserve.
@@ -171,7 +189,8 @@ func (m *Monitor) probePeers(previousPollAt, now time.Duration) {
 	for _, p := range probers {
 		p.collectReplies()
 	}
-	isAnswered := time.Duration(m.lastAnsweredAt.Load()) >= max(previousPollAt, now-2*pollInterval)
+	isAnswered := time.Duration(m.lastAnsweredAt.Load()) >= max(previousPollAt, now-2*standbyInterval)
+	m.isAnswered.Store(isAnswered)
 	rotation := int(m.pollCount.Add(1))
 	for index, p := range probers {
 		if !isAnswered || index == rotation%len(probers) {
@@ -194,10 +213,11 @@ func (m *Monitor) updateLinkState(now time.Duration) (wasDown, isDown bool, unan
 	default:
 		m.down.Store(new(make(chan struct{})))
 	}
-	if m.remainingPolls.Load() > 0 {
-		m.remainingPolls.Add(-1)
+	if remaining := m.remainingPolls.Load(); m.requestCount.Load() == 0 {
+		m.remainingPolls.CompareAndSwap(remaining, max(remaining-int32(m.getPollInterval()/pollInterval), 0))
 	}
-	if !m.isProbing() {
+	// After a longer interval the silence is timed anew, so that all peers get the whole silenceTimeout.
+	if !m.isProbing() || m.getPollInterval() != pollInterval {
 		m.history = nil
 	}
 	return wasDown, isDown, len(unanswered)
@@ -209,10 +229,10 @@ func (m *Monitor) Run(ctx context.Context) {
 	defer running.Wait()
 	running.Go(func() { m.runSampler(ctx) })
 	running.Go(func() { m.runProbers(ctx) })
-	m.nextPollAt.Store(0)
+	m.lastPollAt.Store(-int64(pollInterval))
 	for ctx.Err() == nil {
 		if m.pollIfDue(0); m.isProbing() {
-			wakeup.Sleep(ctx, time.Duration(m.nextPollAt.Load())-m.getTimestamp())
+			m.demanded.Wait(ctx, time.Duration(m.lastPollAt.Load())+m.getPollInterval()-m.getTimestamp())
 		} else {
 			m.demanded.WaitIndefinitely(ctx)
 		}

@@ -50,7 +50,11 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
-	f, servers := &fixture{t: t}, rpctest.NewCluster(t)
+	return newFixtureInCluster(t, rpctest.NewCluster(t))
+}
+
+func newFixtureInCluster(t *testing.T, servers *rpctest.Cluster) *fixture {
+	f := &fixture{t: t}
 	startPeer := func(name string) *fakePeer {
 		peer := &fakePeer{node: cluster.Node{Name: name}}
 		peer.node.Endpoint, _ = servers.StartServer(cluster.SiteB, cluster.NodeRole, func(server *rpc.Server) { rpc.Handle(server, protocol.Ping, peer.servePing) })
@@ -128,6 +132,7 @@ func TestFailedPeerCausesNoOutage(t *testing.T) {
 	f.first.isFailing.Store(true)
 	f.startMonitor()
 	f.waitForProber(f.second)
+	f.BeginRequest()
 	down := f.WatchLink()
 	waittest.WaitUntil(t, "the other peer has answered for longer than silenceTimeout", func() bool {
 		return f.second.pingCount.Load() > int32(silenceTimeout/pollInterval)+4
@@ -147,6 +152,7 @@ func TestReserveReplacesPeersThatAllStall(t *testing.T) {
 	}
 	f.sample.Store(&sample)
 	f.startMonitor()
+	f.BeginRequest()
 	down := f.WatchLink()
 	waittest.WaitUntil(t, "the peers are probed", func() bool { return f.first.pingCount.Load() > 10*peerCount })
 	f.first.stall.Lock()
@@ -189,7 +195,7 @@ func TestMonitorWithoutPeersReportsAnOutageUntilItHasSome(t *testing.T) {
 func TestRequestsReachTheHealthStatusWithoutRun(t *testing.T) {
 	f := newFixture(t)
 	f.connectFirstPeer()
-	f.nextPollAt.Store(0)
+	f.lastPollAt.Store(0)
 	f.first.stall.Lock()
 	resume := sync.OnceFunc(f.first.stall.Unlock)
 	defer resume()
