@@ -20,7 +20,9 @@ import (
 
 const (
 	imagesPerScreen = 20
-	screenTimeout   = 10 * time.Second
+	// warmupDuration fills the caches and opens connections, at half of the rate.
+	warmupDuration = 5 * time.Second
+	screenTimeout  = 10 * time.Second
 )
 
 // screenInterval has the screens that began in one second.
@@ -74,8 +76,9 @@ func measureScreens(ctx context.Context, o screenOptions, output io.Writer) erro
 	if err != nil {
 		return err
 	}
-	intervals := loadScreens(ctx, store, ids, o.rate, o.duration)
+	loadScreens(ctx, store, ids, o.rate/2, warmupDuration)
 	fmt.Fprintln(output, "unix_time screens failed median_ms max_ms error")
+	intervals := loadScreens(ctx, store, ids, o.rate, o.duration)
 	for _, second := range slices.Sorted(maps.Keys(intervals)) {
 		result := intervals[second]
 		slices.Sort(result.waits)

@@ -3,12 +3,9 @@ package interfaces
 import (
 	"fmt"
 	"net/http"
-	"os"
-	"os/exec"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -19,29 +16,6 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/test/harness"
 )
-
-// startBalancer runs a shipped configuration with the cluster's addresses, and returns its URL.
-func startBalancer(t *testing.T, c *harness.Cluster, program, fileName string, replacements ...string) string {
-	address := fmt.Sprint("127.0.0.1:", harness.ReservePorts(t))
-	replacements = append(replacements, " :8080", " "+address, " 8080", " "+address, "abns@", "abns@"+strings.ReplaceAll(address, ":", "-"))
-	for _, node := range c.ListNodes() {
-		replacements = append(replacements, node.Name+".example:9000", strings.TrimPrefix(node.URL, "http://"))
-	}
-	config, path := strings.NewReplacer(replacements...).Replace(string(harness.ReadFileContent(t, "../../deploy/"+fileName))), c.GetFilePath(fileName)
-	command := exec.Command(program, "-db", "-f", path)
-	if program == "nginx" {
-		config = "daemon off; master_process off; pid nginx.pid; events {} http { access_log off; client_body_temp_path body; " + config + "}"
-		command = exec.Command(program, "-e", "nginx.log", "-p", c.Directory, "-c", path)
-	}
-	require.NoError(t, os.WriteFile(path, []byte(config), 0o600))
-	command.Stderr, command.SysProcAttr = t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	require.NoError(t, command.Start())
-	t.Cleanup(func() {
-		_ = command.Process.Kill()
-		_ = command.Wait()
-	})
-	return "http://" + address
-}
 
 // repeatUntilStopped requires that every call of operate succeeds.
 func repeatUntilStopped(t *testing.T, operate func() error) (stop func()) {
@@ -72,11 +46,11 @@ func waitForStatusCode(t *testing.T, url string, expected int) {
 }
 
 func TestLoadBalancersKeepServing(t *testing.T) {
-	for program, fileName := range map[string]string{"haproxy": "haproxy.cfg", "nginx": "nginx.conf"} {
+	for program, fileName := range harness.BalancerFiles {
 		t.Run(program, func(t *testing.T) {
 			findProgram(t, program)
 			c := harness.StartCluster(t, harness.Options{NodesPerSite: 3})
-			url := startBalancer(t, c, program, fileName)
+			url := harness.StartBalancer(t, c.ListNodes(), program, fileName)
 			id := client.ID(c.UploadObject(url, 150_000).ID)
 			store, err := client.New(client.Options{URLs: []string{url}, Token: c.GetDescription().Token, MaxAttempts: 1, DisableDirectReads: true, DisableHedging: true})
 			require.NoError(t, err)
@@ -120,7 +94,7 @@ func TestPurgedCacheForgetsADeletedObject(t *testing.T) {
 	findProgram(t, "nginx")
 	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: []string{"gateway.max_age=0s", "gateway.purged_cache_max_age=24h"}})
 	purgeAddress := fmt.Sprint("127.0.0.1:", harness.ReservePorts(t))
-	url := startBalancer(t, c, "nginx", "cdn-nginx.conf", "127.0.0.1:8081", purgeAddress, "/var/cache/nginx", c.Directory)
+	url := harness.StartBalancer(t, c.ListNodes(), "nginx", "cdn-nginx.conf", "127.0.0.1:8081", purgeAddress, "/var/cache/nginx", c.Directory)
 	upload := c.UploadObject(c.Sites[0].Nodes[0].URL, 1000)
 	path := "/v1/objects/" + upload.ID
 	waitForStatusCode(t, url+path, http.StatusOK)

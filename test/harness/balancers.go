@@ -1,0 +1,54 @@
+package harness
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/api/clusterfile"
+)
+
+// BalancerFiles maps each balancer's program to its configuration in deploy.
+var BalancerFiles = map[string]string{"haproxy": "haproxy.cfg", "nginx": "nginx.conf"}
+
+// ReadDeployFile returns the text of a file in deploy.
+func ReadDeployFile(t testing.TB, fileName string) string {
+	return string(ReadFileContent(t, filepath.Join(moduleDirectory, "deploy", fileName)))
+}
+
+// StartBalancer runs a shipped configuration with the addresses of gateways, and returns its URL.
+func StartBalancer(t testing.TB, gateways []clusterfile.Process, program, fileName string, replacements ...string) string {
+	address, directory := fmt.Sprint("127.0.0.1:", ReservePorts(t)), t.TempDir()
+	replacements = append(replacements, " :8080", " "+address, " 8080", " "+address, "abns@", "abns@"+strings.ReplaceAll(address, ":", "-"))
+	for _, gateway := range gateways {
+		replacements = append(replacements, gateway.Name+".example:9000", strings.TrimPrefix(gateway.URL, "http://"))
+	}
+	config, path := strings.NewReplacer(replacements...).Replace(ReadDeployFile(t, fileName)), filepath.Join(directory, fileName)
+	command := exec.Command(program, "-db", "-f", path)
+	if program == "nginx" {
+		config = "daemon off; master_process off; pid nginx.pid; events { worker_connections 16384; } http { access_log off; client_body_temp_path body; " + config + "}"
+		command = exec.Command(program, "-e", "nginx.log", "-p", directory, "-c", path)
+	}
+	require.NoError(t, os.WriteFile(path, []byte(config), 0o600))
+	command.Stderr, command.SysProcAttr = t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	require.NoError(t, command.Start())
+	t.Cleanup(func() {
+		_ = command.Process.Kill()
+		_ = command.Wait()
+	})
+	WaitUntil(t, program+" listens", func() error {
+		conn, err := net.Dial("tcp", address)
+		if err != nil {
+			return err
+		}
+		return conn.Close()
+	})
+	return "http://" + address
+}
