@@ -32,6 +32,7 @@ groups:
         expr: >-
           sum by (site, instance, operation) (rate(haystore_gateway_requests_total{operation!="other", status="503"}[1m]))
           / sum by (site, instance, operation) (rate(haystore_gateway_requests_total[1m])) > 0.05
+          and sum by (site, instance, operation) (irate(haystore_gateway_requests_total{status="503"}[1m])) > 0
           or haystore_gateway_withdrawn == 1
         for: 2m
         labels: {severity: warning}
@@ -39,7 +40,7 @@ groups:
           summary: "{{ $labels.instance }} fails requests, or has withdrawn from its load balancer."
           description: Its log names the peers and disks of the failed requests, and /readyz gives the cause of a withdrawal.
       - alert: HaystoreReadsSlow
-        expr: histogram_quantile(0.99, sum by (site, le) (rate(haystore_gateway_request_duration_seconds_bucket{operation="read"}[5m]))) > 0.25
+        expr: histogram_quantile(0.99, sum by (site, le) (rate(haystore_gateway_request_duration_seconds_bucket{operation="read"}[1m]))) > 0.25
         for: 15m
         labels: {severity: warning}
         annotations:

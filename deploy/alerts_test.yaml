@@ -18,6 +18,16 @@ tests:
       - {series: 'haystore_gateway_requests_total{site="a",instance="one",operation="read",status="503"}', values: 0+100000x3 300000x76}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[20m])', eval_time: 20m, exp_samples: []}
+  - name: a gateway that fails for 105 s, and reads that are slow for 12 minutes, raise no alert afterwards
+    interval: 15s
+    input_series:
+      - {series: 'haystore_gateway_requests_total{site="a",instance="others",operation="read",status="200"}', values: 0+1499000x80}
+      - {series: 'haystore_gateway_requests_total{site="a",instance="one",operation="read",status="503"}', values: 0+1000x7 7000x72}
+      - {series: 'haystore_gateway_request_duration_seconds_bucket{site="a",operation="read",le="0.1"}', values: 0x48 1000+1000x31}
+      - {series: 'haystore_gateway_request_duration_seconds_bucket{site="a",operation="read",le="1"}', values: 0+1000x80}
+      - {series: 'haystore_gateway_request_duration_seconds_bucket{site="a",operation="read",le="+Inf"}', values: 0+1000x80}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[20m])', eval_time: 20m, exp_samples: []}
   - name: a search for abandoned parts that stays blocked is reported
     interval: 1m
     input_series:
