@@ -75,12 +75,13 @@ func (g *Gateway) serveStartup(request *fasthttp.RequestCtx, _ []byte) error {
 }
 
 func (g *Gateway) serveReadiness(request *fasthttp.RequestCtx, _ []byte) error {
+	g.readiness.AwaitFirstRound()
 	return g.respondReadiness(request, g.readiness.GetReadProblem())
 }
 
 func (g *Gateway) serveUploadReadiness(request *fasthttp.RequestCtx, _ []byte) error {
-	if g.link.CheckLink() != nil {
-		return g.respondReadiness(request, errLinkDown.message)
+	if err := g.link.CheckLink(); err != nil {
+		return g.respondReadiness(request, err.Error())
 	}
 	return g.respondReadiness(request, g.readiness.GetWriteProblem())
 }

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -52,6 +53,8 @@ type Monitor struct {
 	roundCount, goodRoundCount int
 	wasSlow                    bool
 
+	hasProbed atomic.Bool
+
 	mutex       sync.Mutex
 	isHealthy   bool
 	readProblem string
@@ -68,6 +71,7 @@ func (m *Monitor) Run(ctx context.Context) {
 			continue
 		}
 		m.runRound(ctx)
+		m.hasProbed.Store(true)
 		wakeup.Sleep(ctx, probeInterval-time.Since(start))
 	}
 }
@@ -135,6 +139,14 @@ func (m *Monitor) IsHealthy() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.isHealthy
+}
+
+// AwaitFirstRound waits, for at most two probe intervals, until a started gateway has probed its stores. The gateway of
+// an empty site would otherwise be ready until then.
+func (m *Monitor) AwaitFirstRound() {
+	for start := time.Now(); !m.hasProbed.Load() && m.IsStarted() && time.Since(start) < 2*probeInterval; {
+		time.Sleep(probeInterval / 100)
+	}
 }
 
 // GetReadProblem returns why the gateway should get no reads, or "".

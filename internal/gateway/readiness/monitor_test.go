@@ -140,3 +140,14 @@ func TestWritesNeedTheDirectory(t *testing.T) {
 		require.NotEmpty(t, monitor.GetWriteProblem())
 	})
 }
+
+func TestGatewayOfAnEmptySiteIsNeverReady(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var current atomic.Pointer[conditions]
+		current.Store(&conditions{silentCount: sampleSize})
+		monitor := newMonitor(&current)
+		go monitor.Run(t.Context())
+		monitor.AwaitFirstRound()
+		require.NotEmpty(t, monitor.GetReadProblem())
+	})
+}
