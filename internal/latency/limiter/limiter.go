@@ -23,10 +23,10 @@ const (
 	Window = 100 * time.Millisecond
 	// maxStep is the largest factor by which one window lowers or raises the limit.
 	maxStep = 2
-	// Each grant permits earlyRefusalsPerGrant refusals on arrival, up to maxEarlyRefusals. That covers three times the
-	// capacity with five retries each.
-	earlyRefusalsPerGrant = 32
-	maxEarlyRefusals      = 4096
+	// Each grant permits earlyRefusalsPerGrant refusals on arrival, up to maxEarlyRefusals. Three times the capacity
+	// with five retries each needs about half of that.
+	earlyRefusalsPerGrant = 64
+	maxEarlyRefusals      = 16384
 	// Unbounded is the Capacity of a resource that only its delay limits.
 	Unbounded = 1 << 50
 )

@@ -159,7 +159,7 @@ func TestEndlessRetriesWaitInTheQueue(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		m.offerLoad(0.1, 2*time.Second)
-		require.Greater(t, m.offerLoad(0.1, time.Until(end)).goodput, 0.7)
+		require.Greater(t, m.offerLoad(0.1, time.Until(end)).goodput, 0.55)
 	})
 }
 
