@@ -46,6 +46,6 @@ type gcSettings struct {
 func planCollection(liveBytes, stackBytes, heapLimit int64) gcSettings {
 	return gcSettings{
 		percent: min(max(int(100*minGarbageBytes/max(liveBytes, 1)), minGarbagePercent), maxGarbagePercent),
-		limit:   max(heapLimit, liveBytes+liveBytes/4+stackBytes+minGarbageBytes),
+		limit:   max(heapLimit, liveBytes+liveBytes*minGarbagePercent/100+stackBytes+minGarbageBytes/2),
 	}
 }

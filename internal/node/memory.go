@@ -13,8 +13,12 @@ import (
 const MinMemoryLimit = 256 * units.MiB
 
 const (
+	// reservedMemory is about what the least budgets take beyond their shares. Connections and free buffers get none of it.
+	reservedMemory = 128 * units.MiB
 	// connectionShare is the part of the limit that permits one client connection.
 	connectionShare = 256 * units.KiB
+	// jobShare is the part of the limit that permits one repair and one rewrite. Each holds up to four needles.
+	jobShare = 320 * units.MiB
 	// minDecodeBudget holds the fragments of one part.
 	minDecodeBudget = 100 * units.MiB
 )
@@ -50,10 +54,13 @@ func (c *Config) fitToMemory() memoryPlan {
 	lowerDefault(&c.Store.MaxPendingReadBytes, defaults.Store.MaxPendingReadBytes, max(diskShare/8, gateway.MinReadMemory))
 	lowerDefault(&c.Store.MaxPendingAppendBytes, defaults.Store.MaxPendingAppendBytes, max(diskShare/4, protocol.MaxAppendBacklog))
 	if c.Gateway.MaxConnections == defaults.Gateway.MaxConnections {
-		c.Gateway.MaxConnections = min(c.Gateway.MaxConnections, int(limit/connectionShare))
+		c.Gateway.MaxConnections = min(c.Gateway.MaxConnections, int((limit-reservedMemory)/connectionShare))
+	}
+	if c.Jobs.MaxJobs == defaults.Jobs.MaxJobs {
+		c.Jobs.MaxJobs = min(c.Jobs.MaxJobs, max(int(limit/jobShare), 1))
 	}
 	c.Store.CacheSize = c.Store.LimitCacheSize(limit)
-	plan := memoryPlan{registerLimit: min(limit/32, units.GiB), heapLimit: limit * 3 / 4, freeBufferLimit: limit / 16, idleConnectionLimit: limit / 16}
+	plan := memoryPlan{registerLimit: min(limit/32, units.GiB), heapLimit: limit * 3 / 4, freeBufferLimit: (limit - reservedMemory) / 16, idleConnectionLimit: limit / 16}
 	if c.EnableStore {
 		plan.heapLimit -= c.Store.CacheSize
 	}

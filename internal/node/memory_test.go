@@ -36,3 +36,10 @@ func TestHeapLimitStaysAboveTheLiveHeap(t *testing.T) {
 	require.EqualValues(t, heapLimit, planCollection(50<<20, 1<<20, heapLimit).limit)
 	require.Greater(t, planCollection(2*heapLimit, heapLimit, heapLimit).limit, int64(3*heapLimit+minGarbageBytes))
 }
+
+func TestSmallNodeCoordinatesOneJobOfEachKind(t *testing.T) {
+	config := DefaultConfig()
+	config.MemoryLimit = MinMemoryLimit
+	config.fitToMemory()
+	require.Equal(t, 1, config.Jobs.MaxJobs)
+}
