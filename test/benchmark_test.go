@@ -1,6 +1,7 @@
 package test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"os"
@@ -238,11 +239,16 @@ func (c benchCluster) getLinkBytes() float64 {
 
 // BenchmarkPeak finds the highest rate of the production mix that meets the latency limits.
 func BenchmarkPeak(b *testing.B) {
-	generator := startBenchCluster(b, harness.ReleaseBuild).newGenerator(newMixConfig())
-	generator.SetWindow(time.Second, 4*time.Second)
-	result, err := bench.SearchRate(1000, harness.LinkRoundTrip, b.Output(), func(rate float64) (*bench.Result, error) {
-		return generator.Run(b.Context(), rate)
+	startBenchCluster(b, harness.ReleaseBuild).newGenerator(newMixConfig()).reportPeakRate()
+}
+
+// reportPeakRate searches from -load.peak, if that is set.
+func (g loadGenerator) reportPeakRate() {
+	g.SetWindow(time.Second, 4*time.Second)
+	result, err := bench.SearchRate(cmp.Or(*peakFlag, 1000), harness.LinkRoundTrip, g.b.Output(), func(rate float64) (*bench.Result, error) {
+		return g.Run(g.b.Context(), rate)
 	})
-	require.NoError(b, err)
-	b.ReportMetric(result.Rate, "requests/s")
+	require.NoError(g.b, err)
+	g.b.ReportMetric(result.Rate, "requests/s")
+	g.b.ReportMetric(result.ComputeSummary().RequestsPerCPUSecond, "requests/cpu-s")
 }

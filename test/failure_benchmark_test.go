@@ -2,6 +2,7 @@ package test
 
 import (
 	"cmp"
+	"context"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/lab/bench"
 	"github.com/mipic/haystore/internal/lab/history"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/test/faults"
 	"github.com/mipic/haystore/test/harness"
 )
@@ -78,10 +80,38 @@ func BenchmarkStoreFault(b *testing.B) {
 			} else {
 				b.Log("the target did not become suspect")
 			}
+			c.reportLogEvents(start, "request was slow", "slow-requests")
 			c.reportLogEvents(start, `reason=(slow|failed)`, "abandoned-volumes")
 			_ = c.SignalProcess(target.Name, syscall.SIGCONT) // a paused node would never serve its metrics
 			b.ReportMetric(c.sumMetric("haystore_writer_hedges_total"), "append-hedges")
 		})
+	}
+}
+
+// BenchmarkDegradedPeak is BenchmarkPeak with one node paused, while the others keep compacting and scrubbing.
+func BenchmarkDegradedPeak(b *testing.B) {
+	c := startBenchCluster(b, harness.ReleaseBuild)
+	target, shell := c.Sites[0].Nodes[1], c.GetShell()
+	generator := c.newGenerator(newMixConfig(target))
+	shell.RunCommand("admin", "seal", "--all", "--wait")
+	pauseFault.inject(c, target)
+	ctx, cancel := context.WithCancel(b.Context())
+	var operator sync.WaitGroup
+	defer operator.Wait()
+	defer cancel()
+	operator.Go(func() {
+		for ; ctx.Err() == nil; wakeup.Sleep(ctx, 2*time.Second) {
+			// The byte counts below show whether these took effect.
+			_, _ = shell.TryCommand("admin", "compact", "--all")
+			_, _ = shell.TryCommand("admin", "scrub")
+		}
+	})
+	generator.startLoad("new volumes", 500, 0, baselineDuration)()
+	start := time.Now()
+	generator.reportPeakRate()
+	require.NoError(b, c.SignalProcess(target.Name, syscall.SIGCONT))
+	for unit, metric := range map[string]string{"scrub-MB/s": "haystore_scrub_bytes_total", "rewrite-MB/s": "haystore_job_written_bytes_total"} {
+		b.ReportMetric(c.sumMetric(metric)/1e6/(baselineDuration+time.Since(start)).Seconds(), unit)
 	}
 }
 
