@@ -132,6 +132,18 @@ func TestHedgesAreBudgetedUntilTheVolumeStalls(t *testing.T) {
 	})
 }
 
+func TestPauseOfASaturatedStoreIsHedgedOnlyWithinTheBudget(t *testing.T) {
+	runWithWriter(t, func(t *testing.T, f *fixture) {
+		const count = 4 * maxHedgeBurst
+		f.setFault(storeFault{extraDelay: 100 * time.Millisecond}, "*")
+		f.appendImages(60, time.Second)
+		f.runLocked(func() { f.recordCount = 0 })
+		f.setFault(storeFault{extraDelay: time.Second}, "a1")
+		f.appendImages(count, 0)
+		require.LessOrEqual(t, f.recordCount, count+maxHedgeBurst+count*hedgePercent/100)
+	})
+}
+
 func TestHedgeDelayFollowsTheUsualStoreTimeAndTheSize(t *testing.T) {
 	runWithWriter(t, func(t *testing.T, f *fixture) {
 		f.setFault(storeFault{extraDelay: 150 * time.Millisecond}, "*")

@@ -97,8 +97,10 @@ func (m *maintainer) closeExpiredVolumes(now time.Time, poolIdleTime time.Durati
 	}
 }
 
+// isStalled scales stallTimeout with the hedge delay, because saturated stores all pause for that long.
 func (l *volumePool) isStalled(volume volumeStatus, now time.Time) bool {
-	return min(volume.getStallTime(now), l.getOverdueTime(volume.Oldest, now)) > stallTimeout
+	timeout := time.Duration(float64(stallTimeout) * float64(l.hedging.GetDelay()) / float64(minHedgeDelay))
+	return min(volume.getStallTime(now), l.getOverdueTime(volume.Oldest, now)) > timeout
 }
 
 // planAllocation returns the request for the volume that the volume pool lacks. A late volume is not replaced while another
