@@ -124,7 +124,7 @@ func (r *Reader) newDecodeRequest(read protocol.ReadRequest, layout needle.Layou
 	for index, holder := range location.Fragments {
 		if holder != nil && holder.Health != cluster.Down {
 			request.Holders[index] = holder.Node.Endpoint
-			request.IsImpaired[index] = r.rateSource(kindHolder, &holder.Node, holder.Health).cost > 0
+			request.IsImpaired[index] = r.rateSource(kindHolder, &holder.Node, holder.Health).isFaulty
 		}
 	}
 	return request

@@ -19,7 +19,7 @@ const remoteAttempts = 2
 const (
 	// degradedCost accounts for four seeks, or bytes on the link. The degraded path that is not preferred costs 50% more.
 	degradedCost = 50 * time.Millisecond
-	slowCost     = 2 * degradedCost
+	suspectCost  = 2 * degradedCost
 	// lookupCost is that of a directory, which has no bytes, but may have a tombstone or a newer route.
 	lookupCost = 4 * degradedCost
 	failedCost = 5 * degradedCost
@@ -52,8 +52,6 @@ type source struct {
 	cost time.Duration
 	// isFaulty means that the detector or a failed call indicates a fault of the source, as opposed to overload.
 	isFaulty bool
-	// isSlow means that cost includes slowCost only because an earlier call lost to a hedge.
-	isSlow bool
 	// hasRefused means that cost is the source's own prediction.
 	hasRefused bool
 }
@@ -144,10 +142,11 @@ func (r *Reader) rateSource(kind sourceKind, node *cluster.Node, health cluster.
 	switch {
 	case health == cluster.Down || status == peerstats.Failed:
 		rated.cost += failedCost
-	case health == cluster.Suspect || status == peerstats.Slow:
-		rated.cost += slowCost
+	case health == cluster.Suspect:
+		rated.cost += suspectCost
+	case status == peerstats.Slow:
+		rated.cost++ // healthy nodes lose hedges too, so this only orders sources of the same kind
 	}
 	rated.isFaulty = health == cluster.Down || health == cluster.Suspect || status == peerstats.Failed
-	rated.isSlow = !rated.isFaulty && status == peerstats.Slow
 	return rated
 }

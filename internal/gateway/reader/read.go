@@ -87,11 +87,7 @@ func (h *hedgedRead) getElapsedTime() (elapsed time.Duration, isWaiting bool) {
 }
 
 // getHedgeDelay grows with the cost of the next source: another replica is asked early, and a decoder only on a stall.
-// One lost hedge is weaker evidence than the overdue call in progress, so it changes only the order of the sources.
 func (h *hedgedRead) getHedgeDelay(next source) time.Duration {
-	if next.isSlow && !next.hasRefused {
-		next.cost -= slowCost
-	}
 	if h.scope.distributor != nil && h.attempts[len(h.attempts)-1].kind == kindDistributor {
 		next.cost += failedCost // a distributor sends the needle to its whole group at once
 	}
@@ -123,7 +119,7 @@ func (h *hedgedRead) callNextSource() {
 		// a holder, because it has spent seeks or a round trip by the time it refuses.
 		maxLatency := h.getMaxLatency(next)
 		alternative := slices.IndexFunc(h.plan[index:], func(s source) bool {
-			return s.isWorkingHolder() || s.kind.isDegraded() && !s.isFaulty && next.kind.isDirect()
+			return s.isWorkingHolder() || s.kind.isDegraded() && next.kind.isDirect()
 		})
 		switch {
 		case isWaiting:
@@ -168,7 +164,8 @@ func (h *hedgedRead) chargeBudget(next source) bool {
 	return true
 }
 
-// handleOutcome reports whether the read has its answer: verified bytes in result, or errcode.ErrDeleted in a.err.
+// handleOutcome reports whether the read has its answer: verified bytes in result, or errcode.ErrDeleted or
+// errcode.ErrHot in a.err.
 func (h *hedgedRead) handleOutcome(a *attempt, result *Result) bool {
 	a.isFinished = true
 	if a.err == nil && !a.kind.isDirectory() {
@@ -204,9 +201,6 @@ func (h *hedgedRead) reconsiderSource(refused source, latency time.Duration) {
 	if latency > h.getMaxLatency(refused) {
 		return
 	}
-	if refused.kind.isDegraded() {
-		latency += degradedCost
-	}
 	refused.cost, refused.hasRefused = max(refused.cost, latency), true
 	h.plan = append(h.plan, refused)
 }
@@ -228,7 +222,7 @@ func (h *hedgedRead) recordWinner(winner *attempt) {
 		h.options.Peers.RecordStatus(winner.node, peerstats.Responsive)
 	}
 	for _, earlier := range h.attempts[:slices.Index(h.attempts, winner)] {
-		if earlier.kind.isDirect() && earlier.isRunning() && time.Now().Before(earlier.stallsAt) {
+		if earlier.kind.isDirect() && earlier.isRunning() {
 			h.options.Peers.RecordStatus(earlier.node, max(peerstats.Slow, h.options.Peers.GetStatus(earlier.node.Endpoint)))
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/gateway/routes"
+	"github.com/mipic/haystore/internal/sys/buffer"
 	"github.com/mipic/haystore/internal/transport/peerstats"
 )
 
@@ -32,13 +33,16 @@ type fakeSource struct {
 
 // fakeSite has two replicas, or one data fragment and a decoder, and one peer in the other site. It runs in virtual time.
 type fakeSite struct {
-	Link
 	*Reader
 	first, second, decoder, remote fakeSource
-	isStriped                      bool
+	isStriped, isUnrouted          bool
+	// query is that of runReads: a probe, or viralQuery.
+	query Query
+	peers []cluster.Node
 }
 
 func runOnSite(t *testing.T, isStriped bool, test func(*testing.T, *fakeSite)) {
+	getViralRecord()
 	synctest.Test(t, func(t *testing.T) {
 		site := &fakeSite{isStriped: isStriped}
 		sources := map[string]*fakeSource{"first": &site.first, "second": &site.second, "decoder": &site.decoder, "remote": &site.remote}
@@ -46,9 +50,14 @@ func runOnSite(t *testing.T, isStriped bool, test func(*testing.T, *fakeSite)) {
 			source.record.Node = cluster.Node{Name: name, Endpoint: cluster.Endpoint{Address: name}}
 			source.predicted, source.latency = seekTime, seekTime
 		}
+		site.peers = []cluster.Node{site.remote.record.Node}
 		site.Reader = New(Options{Config: DefaultConfig(), Routes: site, Link: site, Peers: &peerstats.Recorder{}, Logger: slog.New(slog.DiscardHandler)})
-		site.callSource = func(ctx context.Context, _ Query, a *attempt) error {
+		site.callSource = func(ctx context.Context, query Query, a *attempt) error {
 			if a.kind.isDirectory() {
+				a.location = routes.Location{Holders: []*metadata.NodeRecord{&site.first.record}}
+				if !site.isUnrouted {
+					a.location = site.LocateNeedle(query.Needle)
+				}
 				return nil
 			}
 			source := sources[a.node.Name]
@@ -58,6 +67,8 @@ func runOnSite(t *testing.T, isStriped bool, test func(*testing.T, *fakeSite)) {
 			source.readCount.Add(1)
 			select {
 			case <-time.After(source.latency):
+				span := query.LocateRecord()
+				a.record = buffer.Ref{Bytes: getViralRecord()[span.Offset:span.End()]}
 				return source.err
 			case <-ctx.Done():
 				return ctx.Err()
@@ -69,6 +80,9 @@ func runOnSite(t *testing.T, isStriped bool, test func(*testing.T, *fakeSite)) {
 }
 
 func (s *fakeSite) LocateNeedle(cluster.NeedleKey) routes.Location {
+	if s.isUnrouted {
+		return routes.Location{}
+	}
 	if !s.isStriped {
 		return routes.Location{Holders: []*metadata.NodeRecord{&s.first.record, &s.second.record}}
 	}
@@ -80,8 +94,10 @@ func (s *fakeSite) LookupNeedle(key cluster.NeedleKey) (routes.Location, error) 
 }
 func (*fakeSite) CheckPeerTombstone(cluster.NeedleKey) error { return nil }
 func (*fakeSite) ListNodes() []*metadata.NodeRecord          { return nil }
+func (*fakeSite) ReportPeerFailure(string)                   {}
+func (*fakeSite) WatchLink() <-chan struct{}                 { return nil }
 func (*fakeSite) IsLinkDown() bool                           { return false }
-func (s *fakeSite) ListPeers() []cluster.Node                { return []cluster.Node{s.remote.record.Node} }
+func (s *fakeSite) ListPeers() []cluster.Node                { return s.peers }
 
 // runReads starts one read every interval, and returns the longest latency.
 func (s *fakeSite) runReads(t *testing.T, readCount int, interval time.Duration) (longest time.Duration) {
@@ -90,7 +106,7 @@ func (s *fakeSite) runReads(t *testing.T, readCount int, interval time.Duration)
 	for range readCount {
 		reads.Go(func() {
 			start := time.Now()
-			assert.NoError(t, s.ReadNeedle(t.Context(), Query{}, &Result{}))
+			assert.NoError(t, s.ReadNeedle(t.Context(), s.query, &Result{}))
 			mutex.Lock()
 			defer mutex.Unlock()
 			longest = max(longest, time.Since(start))
@@ -204,7 +220,7 @@ func TestReplicaThatLostAHedgeStillTakesAnEarlyOne(t *testing.T) {
 	runOnSite(t, false, func(t *testing.T, site *fakeSite) {
 		site.first.latency, site.second.predicted, site.second.latency = time.Hour, 0, 0
 		site.options.Peers.RecordStatus(&site.second.record.Node, peerstats.Slow)
-		require.Equal(t, site.hedges.MinDelay, site.runReads(t, 1, 0))
+		require.Equal(t, site.hedges.MinDelay, site.runReads(t, 1, 0).Round(time.Microsecond))
 	})
 }
 

@@ -141,8 +141,8 @@ func (r *Reader) readInScope(ctx context.Context, query Query, allowed scope, re
 			return errcode.ErrDeleted
 		}
 	}
-	// The page cache already does the cache's job for a needle on a local disk that works.
-	if !allowed.withRemote || r.cache.capacity == 0 || allowed.withLocal && r.options.Peers.GetStatus(r.options.Node.Endpoint) == peerstats.Responsive {
+	// The page cache already does the cache's job for a needle on a local disk.
+	if !allowed.withRemote || r.cache.capacity == 0 || allowed.withLocal {
 		return r.noteDeletion(query.Needle, r.readFromSources(ctx, query, allowed, result))
 	}
 	allowed.refusesHot = query.isDistributable()
@@ -150,11 +150,10 @@ func (r *Reader) readInScope(ctx context.Context, query Query, allowed scope, re
 }
 
 func (r *Reader) readThroughCache(ctx context.Context, query Query, allowed scope, result *Result) error {
-	switch isHandled, err := r.cache.readNeedle(ctx, query, result); {
-	case isHandled && err == nil:
-		r.metrics.cacheReads.Inc()
-		return nil
-	case isHandled && !allowed.withLocal: // the cache's sources exclude the local disk
+	if isHandled, err := r.cache.readNeedle(ctx, query, result); isHandled {
+		if err == nil {
+			r.metrics.cacheReads.Inc()
+		}
 		return err
 	}
 	sentAt := r.cache.getTime()

@@ -111,6 +111,16 @@ func TestDecodeHedgesASlowHolderOnce(t *testing.T) {
 	}
 }
 
+func TestDecodeDoesNotReadFromAnImpairedHolder(t *testing.T) {
+	c := newTestCluster(t)
+	c.generateRecords(40, 20_000)
+	holders := c.addStripe(siteA)
+	holders[1].hangDisk(vfs.OpRead)
+	request := c.newDecodeRequest(holders, 0)
+	request.IsImpaired[1] = true
+	require.NoError(t, c.sendDecode(holders[4], request))
+}
+
 // Failure kinds 7 and 13.
 func TestDecodeAvoidsAndRepairsACorruptFragment(t *testing.T) {
 	c := newTestCluster(t)

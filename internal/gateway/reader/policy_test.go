@@ -1,0 +1,119 @@
+package reader
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/transport/peerstats"
+)
+
+func (s *fakeSite) setReplicas(predicted, latency time.Duration) {
+	s.first.predicted, s.first.latency, s.second.predicted, s.second.latency = predicted, latency, predicted, latency
+}
+
+func (s *fakeSite) takeReplicaReadCount() int {
+	return int(s.first.readCount.Swap(0) + s.second.readCount.Swap(0))
+}
+
+func (s *fakeSite) takeAllTokens() (tokenCount int) {
+	for s.hedges.TakeTokens(1) {
+		tokenCount++
+	}
+	return tokenCount
+}
+
+func TestClipGetsTimeAndIsChargedByItsSize(t *testing.T) {
+	runOnSite(t, false, func(t *testing.T, site *fakeSite) {
+		site.query, site.peers = viralQuery, nil
+		site.setReplicas(0, 70*time.Millisecond)
+		site.runReads(t, 1, 0)
+		require.Equal(t, 1, site.takeReplicaReadCount())
+
+		site.setReplicas(0, readTimeout+2*time.Second)
+		site.runReads(t, 1, 0)
+		require.Equal(t, hedgeBurst-8, site.takeAllTokens())
+	})
+}
+
+func TestHedgeDelayFollowsTheUsualLatency(t *testing.T) {
+	runOnSite(t, false, func(t *testing.T, site *fakeSite) {
+		site.setReplicas(0, 40*time.Millisecond)
+		site.runReads(t, 50, time.Second)
+		site.takeReplicaReadCount()
+		site.setReplicas(0, 30*time.Millisecond)
+		site.runReads(t, 10, 0)
+		require.Equal(t, 10, site.takeReplicaReadCount())
+	})
+}
+
+func TestIdleHardDiskAcceptsTheFirstCall(t *testing.T) {
+	runOnSite(t, false, func(t *testing.T, site *fakeSite) {
+		site.setReplicas(seekTime, 0)
+		site.first.err, site.second.err, site.remote.err = io.EOF, io.EOF, io.EOF
+		require.NotContains(t, site.ReadNeedle(t.Context(), Query{}, &Result{}).Error(), "disk would take")
+	})
+}
+
+func TestOneLostHedgeSendsNoReadToADecoder(t *testing.T) {
+	runOnSite(t, true, func(t *testing.T, site *fakeSite) {
+		site.options.Peers.RecordStatus(&site.first.record.Node, peerstats.Slow)
+		site.runReads(t, 1, 0)
+		require.Zero(t, site.countDegradedReads())
+	})
+}
+
+func TestHedgeOfACallToASuspectHolderNeedsNoBudget(t *testing.T) {
+	runOnSite(t, false, func(t *testing.T, site *fakeSite) {
+		site.first.record.Health, site.first.latency, site.second.record.Health, site.peers = cluster.Suspect, time.Hour, cluster.Suspect, nil
+		site.takeAllTokens()
+		site.hedges.Percent = 0
+		require.Less(t, site.runReads(t, 30, 0), stallTimeout)
+	})
+}
+
+func TestSuspectHolderIsCalledBeforeOneThatIsDown(t *testing.T) {
+	runOnSite(t, false, func(t *testing.T, site *fakeSite) {
+		site.first.record.Health, site.second.record.Health, site.peers = cluster.Down, cluster.Suspect, nil
+		site.runReads(t, 30, 0)
+		require.Zero(t, site.first.readCount.Load())
+	})
+}
+
+func TestOutcomesOfCallsReachTheRecordOfPeers(t *testing.T) {
+	runOnSite(t, true, func(t *testing.T, site *fakeSite) {
+		peers, holder := site.options.Peers, &site.first.record.Node
+		site.takeAllTokens()
+		site.first.predicted, site.first.latency = time.Second, time.Second
+		site.runReads(t, 1, 0)
+		require.Equal(t, []protocol.PeerReport{{Node: holder.Name, CallCount: 1}}, peers.DrainReports(), "a predicted wait is no stall")
+
+		site.hedges.Burst *= 2
+		site.first.predicted = 0
+		time.AfterFunc(seekTime, func() { peers.RecordStatus(holder, peerstats.Failed) })
+		site.runReads(t, 1, 0)
+		require.Equal(t, peerstats.Failed, peers.GetStatus(holder.Endpoint), "a lost hedge does not hide a failure")
+	})
+}
+
+func TestVolumeWithoutARouteIsLookedUpBeforeTheLinkIsUsed(t *testing.T) {
+	runOnSite(t, false, func(t *testing.T, site *fakeSite) {
+		site.isUnrouted = true
+		site.runReads(t, 1, 0)
+		require.Zero(t, site.countDegradedReads())
+	})
+}
+
+func TestReadTriesTheTwoBestPeersOfTheOtherSite(t *testing.T) {
+	runOnSite(t, false, func(t *testing.T, site *fakeSite) {
+		site.first.err, site.second.err, site.decoder.err = io.EOF, io.EOF, io.EOF
+		site.peers = []cluster.Node{site.first.record.Node, site.decoder.record.Node, site.remote.record.Node}
+		site.options.Peers.RecordStatus(&site.first.record.Node, peerstats.Failed)
+		site.runReads(t, 1, 0)
+		require.Zero(t, site.first.readCount.Load())
+	})
+}
