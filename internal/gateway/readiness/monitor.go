@@ -49,6 +49,7 @@ type Monitor struct {
 	Logger           *slog.Logger
 
 	// Only Run uses these.
+	probeBackoff               time.Duration
 	sample                     []cluster.VolumeID
 	roundCount, goodRoundCount int
 	wasSlow                    bool

@@ -11,6 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/gateway/routes"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 const (
@@ -47,7 +48,16 @@ func (m *Monitor) probeSample(ctx context.Context) *probeRound {
 			return round
 		}
 	}
-	return m.probeVolumes(ctx, m.sample)
+	// Stores that answer late may be overloaded, and the probes of all withdrawn gateways would keep them so.
+	if m.GetReadProblem() != "" {
+		wakeup.Sleep(ctx, m.probeBackoff)
+	}
+	start := time.Now()
+	round := m.probeVolumes(ctx, m.sample)
+	if m.probeBackoff = 0; len(round.responders) > 0 && 2*round.slowCount > round.callCount {
+		m.probeBackoff = 2 * min(time.Since(start), 2*probeTimeout)
+	}
+	return round
 }
 
 // probeVolumes asks the holders of each volume for a lease check, which reads no disk.
