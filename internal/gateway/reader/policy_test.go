@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/peerstats"
 )
@@ -110,10 +111,18 @@ func TestVolumeWithoutARouteIsLookedUpBeforeTheLinkIsUsed(t *testing.T) {
 
 func TestReadTriesTheTwoBestPeersOfTheOtherSite(t *testing.T) {
 	runOnSite(t, false, func(t *testing.T, site *fakeSite) {
-		site.first.err, site.second.err, site.decoder.err = io.EOF, io.EOF, io.EOF
+		site.first.err, site.second.err, site.decoder.err = io.EOF, io.EOF, errcode.ErrNoLease
 		site.peers = []cluster.Node{site.first.record.Node, site.decoder.record.Node, site.remote.record.Node}
 		site.options.Peers.RecordStatus(&site.first.record.Node, peerstats.Failed)
 		site.runReads(t, 1, 0)
 		require.Zero(t, site.first.readCount.Load())
+	})
+}
+
+func TestDecoderWithAShortQueueRelievesAHolderThatHasRefused(t *testing.T) {
+	runOnSite(t, true, func(t *testing.T, site *fakeSite) {
+		site.first.predicted, site.decoder.predicted = degradedCost+seekTime, 2*seekTime
+		site.runReads(t, 1, 0)
+		require.Equal(t, hedgeBurst-cluster.DataFragments, site.takeAllTokens(), "the first decode succeeds")
 	})
 }

@@ -125,7 +125,7 @@ func (h *hedgedRead) callNextSource() {
 		case isWaiting:
 			maxLatency = min(maxLatency, elapsed/2)
 		case alternative >= 0 && !next.hasRefused:
-			maxLatency = min(maxLatency, max(h.plan[index+alternative].cost-next.cost, protocol.IdleDiskLatency))
+			maxLatency = min(maxLatency, max(h.plan[index+alternative].cost-next.cost, next.cost, protocol.IdleDiskLatency))
 		}
 		h.startAttempt(next, maxLatency)
 		return
