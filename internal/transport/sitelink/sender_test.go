@@ -111,16 +111,16 @@ func TestSlowRepliesDoNotDelayTheFailoverFromAPausedRelay(t *testing.T) {
 	})
 }
 
-func TestFailoverFollowsALateReplyOfTheOtherRelay(t *testing.T) {
+func TestStreamStaysWithABusyRelayIfTheOtherIsBusyToo(t *testing.T) {
 	runWithSender(t, func(t *testing.T, l *fakeLink, s *Sender) {
-		images, victim := openTestStream(s, Interactive), l.getFirstRelay(s)
+		images, first := openTestStream(s, Interactive), l.getFirstRelay(s)
 		images.sendMessages(1, imageBytes, time.Second)
 		for _, relay := range l.relays {
-			l.runLocked(func() { relay.extraDelay = testRoundTrip / 2 })
+			l.runLocked(func() { relay.extraDelay = testRoundTrip })
 		}
-		l.runLocked(func() { victim.extraDelay = time.Hour })
+		l.runLocked(func() { first.extraDelay, l.sentBytes = 6*testRoundTrip, 0 })
 		images.sendMessages(1, imageBytes, time.Second)
-		require.Less(t, images.getLatency(1, 1), 6*testRoundTrip)
+		l.runLocked(func() { require.Less(t, l.sentBytes, 2*imageBytes) })
 	})
 }
 

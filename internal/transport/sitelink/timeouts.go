@@ -91,17 +91,14 @@ func (s *Sender) checkSilenceLocked(session, other *session, now time.Time) {
 		session.pingedAt = now
 		s.pingRelaysLocked(now)
 	}
-	if now.Sub(s.window.congestedAt) < epochLength {
-		timeout *= 4 // a congested link loses pings, and has no room for a second transmission
-	}
 	switch {
 	case s.isDueLocked(session.pingedAt.Add(sessionTimeout), now):
 		s.closeSessionLocked(session, fmt.Errorf("no reply for %s", sessionTimeout))
-	case !s.isDueLocked(session.pingedAt.Add(timeout), now):
-	case other != nil && !other.answeredFrameSentAt.Before(session.pingedAt):
-		session.isSilent, session.silentAt = true, now
-	default:
+	case other == nil || other.answeredFrameSentAt.Before(session.pingedAt):
 		s.scheduleCheckLocked(now.Add(timeout))
+	// A late reply of the other relay shows a congested link or busy nodes, which have no room for a second transmission.
+	case s.isDueLocked(session.pingedAt.Add(max(timeout, 8*max(other.waitingSince.Sub(other.answeredFrameSentAt)-s.window.base.value, 0))), now):
+		session.isSilent, session.silentAt = true, now
 	}
 }
 
