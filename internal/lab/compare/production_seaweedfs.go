@@ -32,6 +32,7 @@ const (
 	// heartbeatInterval is the time in which the master learns the volumes' sizes.
 	heartbeatInterval = 5 * time.Second
 	scrubReadSize     = 512 << 10
+	scrubBurstSize    = 32 << 20
 )
 
 // tieredSeaweedFS is SeaweedFS with its own tiering: uploads go to flash if there is any, and its ec.encode command
@@ -49,7 +50,7 @@ func startTieredSeaweedFS(ctx context.Context, t *testbed) (_ storageSystem, err
 	for node, names := range t.disks.hardNames {
 		paths, types := t.disks.listMountPoints(names...), slices.Repeat([]string{hardDiskType}, len(names))
 		// By default a server copies no shard from a loopback address, where all of these listen.
-		arguments := []string{"-max=1000", "-volume.allowUntrustedRemoteEndpoints"}
+		arguments := []string{"-max=1000", "-maintenanceMBps=20", "-volume.allowUntrustedRemoteEndpoints"}
 		if t.profile.hasFlash {
 			flash := t.disks.GetMountPoint(t.disks.flashNames[node])
 			// Flash comes first, because a server puts a shard that is sent to its first disk on any of them.
@@ -169,18 +170,25 @@ func (s *tieredSeaweedFS) runMaintenance(ctx context.Context) error {
 	return tasks.Wait()
 }
 
-// scrubDisk reads a disk's files in small, evenly spaced pieces. SeaweedFS's own scrub commands have no rate limit.
+// scrubDisk reads a disk's files in bursts of small pieces, as haystore does. SeaweedFS's own scrub commands have no
+// rate limit.
 func (s *tieredSeaweedFS) scrubDisk(ctx context.Context, disk string) {
-	limiter, piece := rate.NewLimiter(scrubBytesPerSecond, 8*scrubReadSize), buffer.Get(scrubReadSize)
+	limiter, piece := rate.NewLimiter(scrubBytesPerSecond, 2*scrubBurstSize), buffer.Get(scrubReadSize)
 	defer piece.Release()
-	for limiter.WaitN(ctx, 1) == nil {
+	limiter.AllowN(time.Now(), scrubBurstSize+rand.IntN(scrubBurstSize)) // so that the disks' bursts do not coincide
+	for burstBytes := scrubBurstSize; ctx.Err() == nil; {
 		paths, _ := s.disks.listDataFiles(disk)
 		if len(paths) == 0 {
 			return
 		}
 		file, err := os.OpenFile(paths[rand.IntN(len(paths))], os.O_RDONLY|syscall.O_DIRECT, 0)
-		for length := 0; err == nil && limiter.WaitN(ctx, length) == nil; s.scrubbedBytes.Add(int64(length)) {
+		for length := 0; err == nil; burstBytes += length {
+			if burstBytes >= scrubBurstSize {
+				wakeup.Sleep(ctx, limiter.ReserveN(time.Now(), burstBytes).Delay())
+				burstBytes = 0
+			}
 			length, err = file.Read(piece.Bytes)
+			s.scrubbedBytes.Add(int64(length))
 		}
 		file.Close()
 	}
