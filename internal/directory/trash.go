@@ -56,13 +56,25 @@ func (l *leader) awaitsInventories(topology *replicated.Topology) bool {
 }
 
 func (l *leader) listWriterVolumes(ctx context.Context, request protocol.VolumeIDList) (response protocol.WriterVolumes, _ error) {
-	volumesByWriter, _, err := l.groupVolumesByWriter(ctx, state.View.ListKnownVolumeIDs, 0)
-	for _, volumes := range volumesByWriter {
-		if slices.ContainsFunc(volumes, func(volume cluster.VolumeID) bool { return slices.Contains(request.Volumes, volume) }) {
-			response.Volumes = append(response.Volumes, volumes...)
+	if _, err := l.state.AwaitImportedBarrier(ctx); err != nil {
+		return response, err
+	}
+	isListed := map[cluster.ProcessID]bool{}
+	for _, id := range request.Volumes {
+		volume, err := l.state.GetVolume(id)
+		if err != nil {
+			return response, err
 		}
+		if volume == nil || id.GetIncarnation().GetSite() != l.options.Endpoint.Site || isListed[volume.Volume.WriterProcess] {
+			continue
+		}
+		written, err := l.listVolumesOfWriter(volume.Volume.WriterProcess)
+		if err != nil {
+			return response, err
+		}
+		response.Volumes, isListed[volume.Volume.WriterProcess] = append(response.Volumes, written...), true
 	}
 	hasUnnamedParts, scanError := collector.HasUnnamedParts(ctx, collectedSite{l}, response.Volumes)
 	response.MayHaveUnnamedParts = hasUnnamedParts || scanError != nil
-	return response, err
+	return response, nil
 }
