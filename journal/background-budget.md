@@ -41,4 +41,4 @@ from 27 to 24 days, and the figures above rise by an eighth.
 3,000 gateways with four open volumes each seal 4.4 million a year if `max_open_duration` is a day. A due erasure now seals a volume by
 itself, so the default is a week, which gives 0.6 million. Volumes below `convert_min_size` then hold at most 42 TB a year, or 0.1% of the
 lowest planned growth, so they are not packed. Each restart of an active gateway still leaves up to four small volumes, and an
-empty one keeps its record and route.
+empty one kept its record and route until [they were dropped](dropped-volumes.md).

@@ -29,17 +29,29 @@ The sweep's 500 volumes a second would take 31 hours at 56 million volumes. Two 
 
 Trash shortened the cycle from 27 to 24 days, and raised a full disk's time from 16.5% to 18.4%.
 
-## Small volumes: not solved
+## The wait of 18 hours
 
-We expected four small volumes for each restart of a gateway. But a volume also ends with each of its four stores, and its successor lands on racks that have yet to restart. A weekly restart
-of both sites seals about 22 for each gateway, or 3.5 million a year, against 0.8 million full ones at 0.1 PB a day. They hold almost no bytes at four copies, but most of the files and records.
+Runs of 1,500 nodes show a longest wait of either 18 hours or almost none, in random years. We logged a sample of the refusals of jobs that had waited for over two hours.
+All eight were demotions, and in each case both source nodes had no free slot. A demotion takes 5.5 minutes, and a sampled one holds its slot 200 times as long: 18.3 hours.
+So the job waited for one other job. In a real site that is 5.5 minutes.
 
-None of these was built:
+## The yearly transfer
 
-| option | gain | obstacle |
+At 0.5 PB a day, a hard disk that is 88% full transfers 737 TB in the third year, against a rating of 550. Rewrites for erasure cause 705 TB of that. Each rewrite
+reads two thirds of a stripe, writes all of it and reads all of it back, 15.2 times a year. Each row is one run with that change alone.
+
+| change | TB in the third year | decision |
 |---|---|---|
-| drop the records of empty volumes | 4 to 13% of the records; 60% after 40 quick crashes | the record detects a reissued ID, and lets a returning disk's file be erased |
-| open a spare only when it is needed | up to half | the first hedge would wait for an allocation |
-| prefer nodes that have just restarted | about 40% | puts all uploads on the first racks |
-| pack small volumes | all files | each ID names its volume, so a route remains; reads, leases and the proof for a removal all change |
-| fewer gateways that take uploads | proportional | none; the manual recommends it |
+| none | 737 | |
+| erase 24 days after a volume's first delete, instead of at its fixed phase | 706 | No. Scrubs take over half of the saving, and a bulk delete would make all volumes due at once. |
+| no trash, so a cycle of 27 days | 663 | No. A mistaken delete could not be undone. |
+| `erase_deadline` and `scrub_period` of 42 days | 532 | The operator's choice. The oldest unerased delete is then 38.4 days. |
+| no read-back | 469 | No. The old shards would be removed on the strength of bytes that nobody has read. The recovery model reports that as an unsafe removal ("bit flip in the replacement"). |
+
+Even a cycle of the full 30 days needs 571 TB at that fill, so no schedule of whole, verified rewrites meets the rating. Two designs avoid whole rewrites. Neither was built:
+
+- Keep the data fragments that have no delete. We estimate 13%, because only old volumes of clips have such fragments.
+- Clone the six files with reflinks, zero the deleted needles in the clones, patch their parity, and read them back. That costs one pass for each cycle, or about 300 TB,
+  and stripes stay immutable. It needs XFS or Btrfs, and a shard format with holes.
+
+[dropped-volumes.md](dropped-volumes.md) covers the number of volumes.

@@ -44,3 +44,12 @@ This is computed, not measured. A repair gets 50 MB/s of each disk, and a target
 - Replicas come only from partners, four at a time from each, in 23 minutes per 32 GiB. A disk with a week of uploads has about 12, so one round suffices.
 - A disk with nothing but replicas has 580. The busiest of 60 partners has about 18 of them, or five rounds: 115 minutes. With the
   fewest partners it is six or seven rounds, beyond the 2 hours. A threshold of 3% would miss it for a typical machine too, hence 4%.
+
+A simulation of 40 such disks among 1,500 nodes confirmed the miss (`TestDiskOfReplicasIsRebuiltWithinTwoHours`). The times include `repair_grace`.
+
+| repairs that one node serves as a source | median | slowest |
+|---|---|---|
+| 4 | 125 minutes | 193 minutes |
+| **8** | 79 minutes | 79 minutes |
+
+Eight sources at 50 MB/s take 3.2 Gbit/s of a node. A limit for each disk instead would have allowed the busiest partner 18.
