@@ -153,8 +153,8 @@ func (r *loadRun) uploadObject(url, otherSiteURL string, content Content) []Even
 	switch percentile := content.Seed >> 32 % 100; {
 	case percentile < r.RepeatedPercent:
 		return r.uploadWithKey(newRandom(content.Seed), url, content)
-	case percentile < r.RepeatedPercent+r.ResumablePercent && content.Size > 1 && content.TTLSeconds == 0:
-		return []Event{r.client.uploadResumably(otherSiteURL, url, content)}
+	case percentile < r.RepeatedPercent+r.ResumablePercent && content.isResumable():
+		return []Event{r.client.uploadResumably(otherSiteURL, url, uploadsPath, content)}
 	case percentile+r.SignedPercent >= 100:
 		return r.uploadWithSignedURL(newRandom(content.Seed), url, content)
 	}

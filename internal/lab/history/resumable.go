@@ -9,14 +9,17 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/format/objectid"
-	"github.com/mipic/haystore/internal/format/signedurl"
 )
+
+const uploadsPath = "/v1/uploads"
+
+func (c Content) isResumable() bool { return c.Size > 1 && c.TTLSeconds == 0 }
 
 // uploadResumably sends half of content to each gateway. It records only an upload that yields an ID, which the reads
 // then check like any other.
-func (c *Client) uploadResumably(firstURL, secondURL string, content Content) Event {
+func (c *Client) uploadResumably(firstURL, secondURL, creationPath string, content Content) Event {
 	event, half := Event{Kind: Upload, URL: secondURL, Content: content}, content.Size/2
-	path := c.sendTusRequest(http.MethodPost, firstURL+signedurl.UploadsPath, content, Range{}).Get("Location")
+	path := c.sendTusRequest(http.MethodPost, firstURL+creationPath, content, Range{}).Get("Location")
 	if path == "" || c.sendTusRequest(http.MethodPatch, firstURL+path, content, Range{Length: half}) == nil {
 		return event
 	}
@@ -40,9 +43,12 @@ func (c *Client) sendTusRequest(method, url string, content Content, sent Range)
 		return nil
 	}
 	request.Header = http.Header{
-		"Authorization": {"Bearer " + c.token}, "Tus-Resumable": {"1.0.0"}, "Content-Type": {"application/offset+octet-stream"},
+		"Tus-Resumable": {"1.0.0"}, "Content-Type": {"application/offset+octet-stream"},
 		"Upload-Length": {fmt.Sprint(content.Size)}, "Upload-Offset": {fmt.Sprint(sent.Offset)},
 		"Upload-Metadata": {"filetype " + base64.StdEncoding.EncodeToString([]byte(content.GetType()))},
+	}
+	if request.URL.RequestURI() == uploadsPath { // a signed path and an upload's location need no token
+		request.Header.Set("Authorization", "Bearer "+c.token)
 	}
 	if sent.Length > 0 {
 		request.Body, request.ContentLength = io.NopCloser(content.NewReader(sent.Offset, sent.Length)), sent.Length

@@ -70,7 +70,7 @@ func (r *loadRun) readWithSignedURL(random *rand.Rand, read, upload Event) {
 }
 
 // uploadWithSignedURL first breaks one of the URL's terms. It then sends content, perhaps together with other content,
-// and later sends both again. It returns the acknowledged uploads.
+// and later sends both again.
 func (r *loadRun) uploadWithSignedURL(random *rand.Rand, gatewayURL string, content Content) []Event {
 	if content.GetType() == "" {
 		content.MediaType = ""
@@ -94,6 +94,9 @@ func (r *loadRun) uploadWithSignedURL(random *rand.Rand, gatewayURL string, cont
 		r.client.sendForbiddenUpload(forbidden, http.StatusForbidden)
 	default:
 		r.client.sendForbiddenUpload(signed.extendExpiry().applyTo(forbidden), http.StatusForbidden)
+	}
+	if random.Uint64N(100) < r.ResumablePercent && content.isResumable() {
+		return []Event{r.client.uploadResumably(r.pickGatewayURL(random), gatewayURL, signed.Path, content)}
 	}
 	// newAttempt keeps the same size, so that only the register can refuse it.
 	newAttempt := func() Event {
