@@ -59,7 +59,7 @@ func (s *simulation) monitorAvailability() {
 
 // probeRead prefers an object of the focus.
 func (s *simulation) probeRead(gateway *machine) {
-	live, _ := history.SplitUploads(s.getEvents())
+	live := s.listLiveUploads()
 	live = pickElements(live, len(live))
 	index := max(slices.IndexFunc(live, func(upload history.Event) bool { return strings.HasPrefix(upload.ID, s.focus.String()) }), 0)
 	if len(live) == 0 {

@@ -17,6 +17,7 @@ import (
 // tryReplaceFiles gives target other files, unless a live needle would then be unrecoverable.
 func (f *fault) tryReplaceFiles(target *disk, files *vfs.Memory) bool {
 	defer f.watchForLosses(target)()
+	f.listLiveObjects() // reads new manifests while they exist
 	previous, scans := target.files, target.scans
 	target.setFiles(files)
 	if f.checkRecoverable() != nil {

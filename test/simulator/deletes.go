@@ -19,13 +19,13 @@ func (s *simulation) pickGatewayURL() string {
 }
 
 func deleteBatch(f *fault) {
-	live, _ := history.SplitUploads(f.getEvents())
+	live := f.listLiveUploads()
 	f.client.DeleteBatch(f.pickGatewayURL(), pickElements(live, 1+rand.N(10)))
 }
 
 // takeDownObject counts as a delete whose outcome is unknown, which is repeated at the end.
 func takeDownObject(f *fault) {
-	live, _ := history.SplitUploads(f.getEvents())
+	live := f.listLiveUploads()
 	for _, upload := range pickElements(live, 1) {
 		f.client.Recorder.Record(history.Event{Kind: history.Delete, URL: upload.URL, ID: upload.ID, Start: time.Now(), End: time.Now()})
 		outcomes, err := f.admin.TakeDownObjects(f.faultPhase, []string{upload.ID})
@@ -62,7 +62,7 @@ func (f *fault) checkTakedown(upload history.Event, isInBothSites bool) {
 
 // recoverObject deletes an object, stores it again from the trash, and checks and deletes the new one.
 func recoverObject(f *fault) {
-	live, _ := history.SplitUploads(f.getEvents())
+	live := f.listLiveUploads()
 	for _, upload := range pickElements(live, 1) {
 		deletion := f.client.DeleteObject(f.pickGatewayURL(), upload)
 		time.Sleep(rand.N(f.layout.getTrashRetention()))

@@ -8,8 +8,6 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/engine/volume"
-	"github.com/mipic/haystore/internal/format/objectid"
-	"github.com/mipic/haystore/internal/lab/history"
 )
 
 // The oracle reads the disks directly, in no simulated time. It keeps the faults within the failure model, and
@@ -47,8 +45,12 @@ func (d *disk) scanVolume(id cluster.VolumeID) []shard {
 	return shards
 }
 
+func (d *disk) openShard(name volume.Name) (*volume.Shard, error) {
+	return volume.NewDisk(d.files, volumesDirectory, volume.Options{ReadOnly: true}).Open(name)
+}
+
 func (d *disk) scanShard(name volume.Name) shard {
-	opened, err := volume.NewDisk(d.files, volumesDirectory, volume.Options{ReadOnly: true}).Open(name)
+	opened, err := d.openShard(name)
 	if err != nil {
 		return shard{ShardInfo: cluster.ShardInfo{Volume: name.Volume, Shard: name.Shard}, disk: d}
 	}
@@ -84,18 +86,6 @@ func (s *simulation) listShards(id cluster.VolumeID) (shards []shard) {
 
 func filterShards(shards []shard, isKept func(shard) bool) []shard {
 	return slices.DeleteFunc(slices.Clone(shards), func(h shard) bool { return !isKept(h) })
-}
-
-// listLiveNeedles returns the acknowledged uploads for which no delete has been sent.
-func (s *simulation) listLiveNeedles() map[cluster.VolumeID][]cluster.Sequence {
-	needles := map[cluster.VolumeID][]cluster.Sequence{}
-	live, _ := history.SplitUploads(s.getEvents())
-	for _, upload := range live {
-		id, err := objectid.Parse(upload.ID)
-		s.requireNoError(err)
-		needles[id.Needle.Volume] = append(needles[id.Needle.Volume], id.Needle.Sequence)
-	}
-	return needles
 }
 
 // checkNeedles fails for the first live needle whose volume's shards do not suffice.

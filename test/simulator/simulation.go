@@ -42,6 +42,7 @@ type simulation struct {
 
 	client *history.Client
 	admin  *admin.Client
+	live   liveObjects
 	// status is the latest answer to "haystore status", which was requested at statusRequestedAt.
 	status            admin.Status
 	statusRequestedAt time.Time
