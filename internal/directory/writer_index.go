@@ -69,7 +69,7 @@ func (l *leader) listConcurrentVolumes(ctx context.Context, id cluster.VolumeID)
 		}
 	}
 	if len(response.Volumes) > 0 && l.mayHaveQueuedOrphans(ctx, writerNode, response.Volumes) {
-		response.PendingNode = volume.Volume.WriterNode
+		response.PendingNode = writerNode
 	}
 	return response, err
 }
