@@ -124,6 +124,7 @@ func (c *Collector) runPass(ctx context.Context) error {
 	if _, hasUnknownWriter := volumesByWriter[0]; hasUnknownWriter {
 		groups = [][]cluster.ProcessID{slices.Concat(groups...)}
 	}
+	c.pruneFailures(groups)
 	var sweeps errgroup.Group
 	sweeps.SetLimit(maxConcurrentWriters)
 	for _, writers := range groups {
@@ -143,6 +144,19 @@ func (c *Collector) runPass(ctx context.Context) error {
 		})
 	}
 	return sweeps.Wait()
+}
+
+// pruneFailures forgets the failures of sweeps that no longer run, such as that of a writer whose volumes are all dropped.
+func (c *Collector) pruneFailures(groups [][]cluster.ProcessID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	remaining := map[cluster.ProcessID]time.Time{}
+	for _, writers := range groups {
+		if since, isFailing := c.failingSince[writers[0]]; isFailing {
+			remaining[writers[0]] = since
+		}
+	}
+	c.failingSince = remaining
 }
 
 func (c *Collector) recordSweep(writer cluster.ProcessID, err error) {

@@ -266,3 +266,16 @@ func TestBlockedDurationCountsConsecutiveFailuresOfOneWriter(t *testing.T) {
 		}
 	})
 }
+
+func TestWriterWhoseVolumesWereDroppedIsNoLongerBlocked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		site := newFakeSite()
+		site.volumes = []*fakeVolume{{writer: 1, hasRestarted: true}}
+		collector := New(site, slog.New(slog.DiscardHandler))
+		require.Error(t, collector.runPass(t.Context()))
+		site.volumes = nil
+		time.Sleep(time.Hour)
+		require.NoError(t, collector.runPass(t.Context()))
+		require.Zero(t, collector.GetBlockedDuration())
+	})
+}
