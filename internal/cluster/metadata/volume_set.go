@@ -21,6 +21,12 @@ func (s *VolumeSet) AddVolume(id cluster.VolumeID) {
 	s.Bits[offset/8] |= 1 << (offset % 8)
 }
 
+// RemoveVolume is the inverse of AddVolume.
+func (s *VolumeSet) RemoveVolume(id cluster.VolumeID) {
+	offset := id - s.First
+	s.Bits[offset/8] &^= 1 << (offset % 8)
+}
+
 // IterateVolumes yields the IDs in order.
 func (s *VolumeSet) IterateVolumes() iter.Seq[cluster.VolumeID] {
 	return func(yield func(cluster.VolumeID) bool) {

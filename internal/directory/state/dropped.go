@@ -61,7 +61,7 @@ func (t *transaction) putSummary(previous, volume *Volume) {
 	encoded, err := binary.Append(nil, binary.BigEndian, volume.getSummary())
 	t.recordError(err)
 	t.setValue(makeKey(prefixSummary, id), encoded)
-	t.withdrawRoute(volume.Volume.ID)
+	t.editDroppedRoutes(volume.Volume.ID, (*metadata.VolumeSet).AddVolume)
 }
 
 // droppedRoutes lets neighbouring volumes share one entry of the feed, so that a gateway learns of every drop, however
@@ -71,7 +71,7 @@ type droppedRoutes struct {
 	FeedVersion uint64             `cbor:"FeedVersion"`
 }
 
-func (t *transaction) withdrawRoute(id cluster.VolumeID) {
+func (t *transaction) editDroppedRoutes(id cluster.VolumeID, edit func(*metadata.VolumeSet, cluster.VolumeID)) {
 	first := id - id%metadata.VolumeSetSize
 	key := makeKey(prefixDropped, uint64(first))
 	dropped, err := getRecord[droppedRoutes](t.view, key)
@@ -79,7 +79,7 @@ func (t *transaction) withdrawRoute(id cluster.VolumeID) {
 	if dropped == nil {
 		dropped = &droppedRoutes{Volumes: metadata.VolumeSet{First: first}}
 	}
-	dropped.Volumes.AddVolume(id)
+	edit(&dropped.Volumes, id)
 	dropped.FeedVersion = t.replaceFeedEntry(dropped.FeedVersion, FeedEntry{Dropped: &dropped.Volumes})
 	t.setRecord(key, dropped)
 }

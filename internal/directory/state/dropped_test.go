@@ -134,3 +134,20 @@ func TestRebuiltDirectoryImportsSummariesAndRecordsInAnyOrder(t *testing.T) {
 		require.Equal(t, []cluster.VolumeID{ids[1], ids[3]}, recorded)
 	}
 }
+
+// Site a is rolled back, issues an ID again, and drops that volume before it imports the first one.
+func TestVolumeThatReplacesASummaryKeepsItsRoute(t *testing.T) {
+	f := newFixture(t)
+	first := f.createDroppedVolume().VolumeSyncRecord
+	first.Volume.Salt++
+	neighbourID := f.createDroppedVolume().Volume.ID
+	f.siteA.MustApply(state.NewBeginEpoch())
+	f.siteA.MustApply(state.Reincarnate{Previous: f.siteA.MustGetMeta().Incarnation, Key: statetest.NewMachine(t, cluster.SiteA, 10).MustGetMeta().Keys[0]})
+	f.siteA.MustApply(state.ImportSyncRecords{Sender: f.siteB.MustGetMeta().GetIdentity(), SyncRecords: metadata.SyncRecords{Volumes: []metadata.VolumeSyncRecord{first}}})
+	require.Equal(t, first, f.siteA.MustGetVolume(first.Volume.ID).VolumeSyncRecord)
+
+	feed, err := f.siteA.ReadFeed(0, f.siteA.MustGetMeta().FeedVersion, 100)
+	require.NoError(t, err)
+	require.Len(t, feed.Routes, 1)
+	require.Equal(t, []cluster.VolumeID{neighbourID}, slices.Collect(feed.Dropped[0].IterateVolumes()))
+}

@@ -145,6 +145,9 @@ func (t *transaction) updateVolume(volume *Volume, edit func(*Volume)) {
 func (t *transaction) putVolume(previous, volume *Volume) {
 	id := volume.Volume.ID
 	t.changes.Volumes = append(t.changes.Volumes, id)
+	if previous != nil && previous.IsSummary && !volume.IsSummary { // a rolled-back directory had issued the ID again
+		t.editDroppedRoutes(id, (*metadata.VolumeSet).RemoveVolume)
+	}
 	if previous != nil && previous.IsDropped() {
 		t.deleteKey(makeKey(prefixSummary, uint64(id)))
 		previous = nil
