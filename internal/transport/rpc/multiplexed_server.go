@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -10,11 +11,16 @@ import (
 	"github.com/mipic/haystore/internal/transport/identity"
 )
 
+// permitTimeout is ample for a handler to return once its context has ended.
+const permitTimeout = 3 * time.Second
+
 // multiplexedSession is a server's end of a multiplexed connection.
 type multiplexedSession struct {
 	server *Server
 	caller identity.Identity
 	writer *segmentWriter
+	// close ends the connection and the contexts of its calls.
+	close func()
 	// A call holds one of permits until its reply has been written or dropped.
 	permits *semaphore.Weighted
 
@@ -30,14 +36,31 @@ func (s *Server) serveMultiplexed(ctx context.Context, stream *Stream, caller id
 		permits: semaphore.NewWeighted(maxCallsPerPeer), cancels: map[uint64]context.CancelFunc{},
 	}
 	ctx, cancel := context.WithCancel(ctx)
+	session.close = func() {
+		session.writer.close()
+		cancel()
+	}
 	err := receiveFrames(stream, func(callID uint64, request frame) { session.startCall(ctx, callID, request) }, session.abortCall)
 	s.logger.Debug("multiplexed connection ended", "caller", caller, "error", err)
-	session.writer.close()
-	cancel()
+	session.close()
 	_ = session.permits.Acquire(context.Background(), maxCallsPerPeer)
 }
 
-// startCall blocks the connection while the handlers of cancelled calls hold all permits.
+// acquirePermit blocks the connection, aborts included, while the handlers of cancelled calls hold all permits. After
+// permitTimeout it closes the connection, so that handlers which wait for one hung disk do not stop all other calls.
+func (s *multiplexedSession) acquirePermit(ctx context.Context) bool {
+	if s.permits.TryAcquire(1) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, permitTimeout)
+	defer cancel()
+	err := s.permits.Acquire(ctx, 1)
+	if err != nil {
+		s.close()
+	}
+	return err == nil
+}
+
 func (s *multiplexedSession) startCall(ctx context.Context, callID uint64, request frame) {
 	if s.server.handlers[request.name].Flags&protocol.OneWay != 0 {
 		reply, _ := s.server.dispatchCall(ctx, request, s.caller, nil)
@@ -46,7 +69,7 @@ func (s *multiplexedSession) startCall(ctx context.Context, callID uint64, reque
 		}
 		return
 	}
-	if s.permits.Acquire(ctx, 1) != nil {
+	if !s.acquirePermit(ctx) {
 		request.payload.Release()
 		return
 	}

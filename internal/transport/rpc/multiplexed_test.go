@@ -77,6 +77,34 @@ func TestCallsBehindAFullSocketEndWithTheirContexts(t *testing.T) {
 	})
 }
 
+// A handler that waits for a hung disk does not end with its context.
+func TestHungHandlersDoNotBlockOtherCallsIndefinitely(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		testCluster, resumed := rpctest.NewMemoryCluster(t), make(chan struct{})
+		defer close(resumed)
+		waitForDisk := protocol.NewNodeMethod[protocol.Empty, protocol.Empty]("WaitForDisk", protocol.AllowLocalNode)
+		endpoint, _ := testCluster.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
+			registerEcho(server)
+			rpc.Handle(server, waitForDisk, func(context.Context, protocol.Empty) (protocol.Empty, error) {
+				<-resumed
+				return protocol.Empty{}, nil
+			})
+		})
+		client := testCluster.NewClient(cluster.SiteA, cluster.NodeRole)
+		const maxCallsPerPeer = 1024
+		for range maxCallsPerPeer {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			_, err := rpc.Call(ctx, client, endpoint, waitForDisk, protocol.Empty{})
+			cancel()
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		_, err := rpc.Call(ctx, client, endpoint, echoControl, "text")
+		require.NoError(t, err)
+	})
+}
+
 func TestCallFailsOnceItsPeerIsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		testCluster := rpctest.NewMemoryCluster(t)
