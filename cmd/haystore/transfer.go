@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -42,15 +43,20 @@ func (f *transferFlags) createBatch(command *cobra.Command) (transfer.Batch, err
 		return transfer.Batch{}, err
 	}
 	maxTaskCount := max(1, machine.GetDescriptorLimit()/descriptorsPerTask-1)
-	transport := client.NewTransport()
-	transport.MaxIdleConns = min(transport.MaxIdleConns, maxTaskCount)
-	options := client.Options{URLs: cluster.Sites[0].GetNodeURLs(), Token: cluster.Token, Transport: transport}
+	options := client.Options{URLs: cluster.Sites[0].GetNodeURLs(), Token: cluster.Token, Transport: newTransferTransport(maxTaskCount)}
 	for _, site := range cluster.Sites[1:] {
 		options.FallbackURLs = append(options.FallbackURLs, site.GetNodeURLs()...)
 	}
 	store, err := client.New(options)
 	messages := command.ErrOrStderr()
 	return transfer.Batch{Client: store, Parallelism: min(f.parallelism, maxTaskCount), Messages: messages, ShowsProgress: isTerminal(messages)}, err
+}
+
+// newTransferTransport keeps at most maxIdleCount idle connections, however many gateways there are.
+func newTransferTransport(maxIdleCount int) *http.Transport {
+	transport := client.NewTransport()
+	transport.MaxIdleConns = maxIdleCount
+	return transport
 }
 
 func isTerminal(output io.Writer) bool {

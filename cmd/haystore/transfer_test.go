@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -300,5 +301,23 @@ func TestDeleteTrustsOnlyAGatewaysConfirmation(t *testing.T) {
 func TestListRefusesATimeThatWouldMatchEverything(t *testing.T) {
 	for _, text := range []string{"-720h", "+1h", "0001-01-01", ""} {
 		require.Error(t, (&timeFlag{Time: new(time.Time)}).Set(text), text)
+	}
+}
+
+func TestTransferKeepsNoConnectionBeyondItsIdleLimit(t *testing.T) {
+	httpClient := http.Client{Transport: newTransferTransport(1)}
+	defer httpClient.CloseIdleConnections()
+	first, second := httptest.NewServer(http.NotFoundHandler()), httptest.NewServer(http.NotFoundHandler())
+	defer first.Close()
+	defer second.Close()
+	var isReused bool
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { isReused = info.Reused }})
+	for _, url := range []string{first.URL, second.URL, first.URL} {
+		request, err := http.NewRequestWithContext(ctx, http.MethodHead, url, nil)
+		require.NoError(t, err)
+		response, err := httpClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.False(t, isReused)
 	}
 }
