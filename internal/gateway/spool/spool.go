@@ -20,6 +20,8 @@ import (
 	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
+const fileName = "spool"
+
 // blockSize is the unit of reads and checksums, and the memory that a file holds.
 const blockSize = 32 << 10
 
@@ -37,6 +39,8 @@ type Spool struct {
 
 // New returns a spool of at most capacity bytes in directory.
 func New(fileSystem vfs.FS, directory string, capacity int64, registerer prometheus.Registerer) *Spool {
+	// A power loss can undo the unlink and keep the bytes. After an error, the next CreateFile or start removes them.
+	_ = vfs.RemoveIfExists(fileSystem, filepath.Join(directory, fileName))
 	return &Spool{fileSystem: fileSystem, directory: directory, space: limiter.NewWithMetrics(limiter.Options{Name: "spool", Capacity: capacity}, registerer)}
 }
 
@@ -60,9 +64,9 @@ func (s *Spool) CreateFile(capacity int) (*File, error) {
 }
 
 func (s *Spool) openUnlinked() (vfs.File, error) {
-	path := filepath.Join(s.directory, "spool")
+	path := filepath.Join(s.directory, fileName)
 	file, err := s.fileSystem.Open(path, vfs.Create)
-	if errors.Is(err, fs.ErrExist) { // empty, and left by a crash
+	if errors.Is(err, fs.ErrExist) { // an earlier removal failed
 		file, err = s.fileSystem.Open(path, vfs.ReadWrite)
 	}
 	if err != nil {

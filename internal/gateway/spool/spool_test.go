@@ -33,6 +33,15 @@ func TestFileReturnsItsBytesAndHasNoName(t *testing.T) {
 	}
 }
 
+func TestStartRemovesTheBytesThatAPowerLossHasLeft(t *testing.T) {
+	fileSystem := vfs.NewMemory()
+	require.NoError(t, vfs.WriteFileAtomically(fileSystem, "/"+fileName, []byte("photo")))
+	New(fileSystem, "/", 100, nil)
+	names, err := fileSystem.ListDirectory("/")
+	require.NoError(t, err)
+	require.Empty(t, names)
+}
+
 func TestDamagedBlockIsNotReturned(t *testing.T) {
 	for _, damage := range []func(vfs.File) error{
 		func(file vfs.File) error { return file.WriteAt(blockSize+1, []byte{1}) },
