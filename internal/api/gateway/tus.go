@@ -219,7 +219,7 @@ func respondWithProgress(request *fasthttp.RequestCtx, status int, upload *resum
 	if upload.Metadata != "" {
 		header.Set(headerUploadMetadata, upload.Metadata)
 	}
-	if upload.ObjectID != "" {
-		header.Set(headerObjectID, upload.ObjectID)
+	if upload.Object != nil {
+		header.Set(headerObjectID, upload.Object.String())
 	}
 }

@@ -116,6 +116,12 @@ func (id ID) AppendTo(destination []byte) []byte {
 
 func (id ID) String() string { return string(id.AppendTo(make([]byte, 0, Length))) }
 
+// FormatUnsigned returns the ID's text with a MAC of zero, which names the object but permits no request.
+func (id ID) FormatUnsigned() string {
+	clear(id.MAC[:])
+	return id.String()
+}
+
 // AppendETag appends the object's strong entity tag: its CRC32C and size in hexadecimal.
 func (id ID) AppendETag(destination []byte) []byte {
 	var checksum [4]byte

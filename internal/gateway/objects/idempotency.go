@@ -69,7 +69,7 @@ func (s *Service) ReadSlot(ctx context.Context, slot Slot) (*objectid.ID, error)
 	if err != nil || record.ObjectID == "" {
 		return nil, err
 	}
-	id, err := objectid.Parse(record.ObjectID)
+	id, err := s.SignRecordedID(record.ObjectID)
 	return &id, err
 }
 
@@ -96,10 +96,10 @@ func (s *Service) CountSlotUpload(ctx context.Context, slot Slot) error {
 // repeat may yet get its ID, and refusing it would only make the client store another.
 func (u *Upload) FillSlot(slot Slot, stored objectid.ID) (_ objectid.ID, isRecorded bool, _ error) {
 	s, ctx := u.service, context.WithoutCancel(u.ctx)
-	own := slotRecord{ObjectID: stored.String(), Attributes: needle.UpdateChecksum(0, fmt.Appendln(nil, u.content.TTL, u.content.MediaType))}
+	own := slotRecord{ObjectID: stored.FormatUnsigned(), Attributes: needle.UpdateChecksum(0, fmt.Appendln(nil, u.content.TTL, u.content.MediaType))}
 	chosen, err := s.proposeObject(ctx, slot, &own)
-	first, parseErr := objectid.Parse(chosen.ObjectID)
-	if err != nil || parseErr != nil || first == stored {
+	first, signErr := s.SignRecordedID(chosen.ObjectID)
+	if err != nil || signErr != nil || first == stored {
 		return stored, first == stored, nil //nolint:nilerr // as documented
 	}
 	isSame := chosen.Attributes == own.Attributes && s.hasSameContent(ctx, first, stored)
@@ -125,7 +125,7 @@ func (s *Service) proposeObject(ctx context.Context, slot Slot, own *slotRecord)
 			return encoded, err
 		}
 		// The ID of a deleted duplicate can remain on one holder, and resurface once the other two have lost theirs.
-		id, err := objectid.Parse(record.ObjectID)
+		id, err := s.SignRecordedID(record.ObjectID)
 		if err == nil && !isOnMajority && errors.Is(s.CheckObject(ctx, id), errcode.ErrDeleted) {
 			return encoded, nil
 		}

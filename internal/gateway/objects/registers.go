@@ -9,6 +9,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/register"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -66,4 +67,17 @@ func DecodeRecord[Record any](value []byte, err error) (record Record, _ error) 
 	}
 	err = cbor.Unmarshal(value, &record)
 	return record, err
+}
+
+// SignRecordedID completes an ID from a register. Those are unsigned, because their holders log them to disk.
+func (s *Service) SignRecordedID(unsigned string) (objectid.ID, error) {
+	id, err := objectid.Parse(unsigned)
+	if err != nil {
+		return objectid.ID{}, err
+	}
+	key, err := s.FindKey(id.Needle.Volume)
+	if err != nil {
+		return objectid.ID{}, err
+	}
+	return key.Signer.Sign(id), nil
 }

@@ -9,11 +9,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/gateway/deletion"
 	"github.com/mipic/haystore/internal/gateway/reader"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
+	"github.com/mipic/haystore/internal/gateway/routes"
 	"github.com/mipic/haystore/internal/gateway/spool"
 	"github.com/mipic/haystore/internal/gateway/writer"
 	"github.com/mipic/haystore/internal/latency/limiter"
@@ -48,6 +50,7 @@ type Options struct {
 	Client   *rpc.Client
 	// ListNodes returns the nodes of the gateway's site.
 	ListNodes  func() []*metadata.NodeRecord
+	FindKey    func(cluster.VolumeID) (*routes.Key, error)
 	Spool      *spool.Spool
 	Registerer prometheus.Registerer
 }

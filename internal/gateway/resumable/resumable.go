@@ -50,7 +50,7 @@ type State struct {
 
 	// ExpiresUnix is zero once the upload is terminated.
 	ExpiresUnix int64 `cbor:"6,keyasint"`
-	// Offset bytes are durable, in ChunkCount chunks that end with LastChunk or in the object ObjectID.
+	// Offset bytes are durable, in ChunkCount chunks that end with LastChunk or in the object ObjectID. Both are unsigned.
 	Offset     int64  `cbor:"7,keyasint"`
 	ChunkCount int    `cbor:"8,keyasint,omitempty"`
 	LastChunk  string `cbor:"9,keyasint,omitempty"`
@@ -64,6 +64,8 @@ type Upload struct {
 	State
 	// ID is unguessable, and permits every operation on the upload.
 	ID string
+	// Object is set once the upload is complete.
+	Object *objectid.ID
 
 	objects  *objects.Service
 	register register.Register
@@ -84,7 +86,7 @@ func Create(ctx context.Context, service *objects.Service, initial State) (*Uplo
 	} else if err := service.CountSlotUpload(ctx, u.Slot); err != nil {
 		return nil, err
 	}
-	if u.register, err = service.OpenRegister(ctx, name, Lifetime); err != nil {
+	if err = u.openRegister(ctx, name); err != nil {
 		return nil, err
 	}
 	encoded := objects.EncodeRecord(u.State)
@@ -108,18 +110,42 @@ func Open(ctx context.Context, service *objects.Service, id string) (*Upload, er
 		return nil, err
 	}
 	u := &Upload{ID: id, objects: service}
-	if u.register, err = service.OpenRegister(ctx, name, Lifetime); err != nil {
+	if err = u.openRegister(ctx, name); err != nil {
 		return nil, err
 	}
-	if u.State, err = objects.DecodeRecord[State](u.register.ReadValue(ctx)); err == nil && now.Unix() >= u.ExpiresUnix {
+	if err = u.loadState(u.register.ReadValue(ctx)); err == nil && now.Unix() >= u.ExpiresUnix {
 		err = ErrNotFound
 	}
 	return u, err
 }
 
+// openRegister hashes the upload's ID, so that the holders' logs do not reveal it.
+func (u *Upload) openRegister(ctx context.Context, name objects.RegisterName) (err error) {
+	name.Key = objects.DeriveRegisterKey("resumable state", name.Key[:])
+	u.register, err = u.objects.OpenRegister(ctx, name, Lifetime)
+	return err
+}
+
+// loadState takes the result of an operation on the register.
+func (u *Upload) loadState(value []byte, err error) error {
+	state, err := objects.DecodeRecord[State](value, err)
+	if err != nil {
+		return err
+	}
+	if state.ObjectID != "" {
+		id, err := u.objects.SignRecordedID(state.ObjectID)
+		if err != nil {
+			return err
+		}
+		u.Object = &id
+	}
+	u.State = state
+	return nil
+}
+
 // updateState applies change to the latest state of a live upload.
 func (u *Upload) updateState(ctx context.Context, change func(*State) error) error {
-	updated, err := objects.DecodeRecord[State](u.register.UpdateValue(ctx, nil, func(current []byte, _ bool) ([]byte, error) {
+	return u.loadState(u.register.UpdateValue(ctx, nil, func(current []byte, _ bool) ([]byte, error) {
 		state, err := objects.DecodeRecord[State](current, nil)
 		if err != nil || state.ExpiresUnix == 0 {
 			return nil, cmp.Or(err, ErrNotFound)
@@ -127,10 +153,6 @@ func (u *Upload) updateState(ctx context.Context, change func(*State) error) err
 		err = change(&state)
 		return objects.EncodeRecord(state), err
 	}))
-	if err == nil {
-		u.State = updated
-	}
-	return err
 }
 
 // AppendBytes continues the upload at its offset with body, which must fail rather than exceed the upload's length. It
@@ -171,7 +193,7 @@ func (u *Upload) appendChunk(ctx context.Context, body io.Reader) (hasMore bool,
 	}
 	// A stalled request may overlap with the client's next one. Both have the same bytes, so the longer chain counts.
 	advanced := u.State
-	advanced.Offset, advanced.ChunkCount, advanced.LastChunk = end, u.ChunkCount+1, chunk.String()
+	advanced.Offset, advanced.ChunkCount, advanced.LastChunk = end, u.ChunkCount+1, chunk.FormatUnsigned()
 	err = u.updateState(ctx, func(state *State) error {
 		if state.Offset < end {
 			state.Offset, state.ChunkCount, state.LastChunk = advanced.Offset, advanced.ChunkCount, advanced.LastChunk
@@ -226,7 +248,7 @@ func (u *Upload) completeObject(ctx context.Context, rest io.Reader) error {
 		return err
 	}
 	err = u.updateState(ctx, func(state *State) error {
-		state.Offset, state.ObjectID = state.Length, cmp.Or(state.ObjectID, id.String())
+		state.Offset, state.ObjectID = state.Length, cmp.Or(state.ObjectID, id.FormatUnsigned())
 		return nil
 	})
 	if err != nil {
@@ -243,7 +265,7 @@ func (u *Upload) completeObject(ctx context.Context, rest io.Reader) error {
 // listChunks returns the chain that ends with last, in the order of its bytes. After an error it returns part of it.
 func (u *Upload) listChunks(ctx context.Context, last string) (chunks []objectid.ID, _ error) {
 	for last != "" {
-		id, err := objectid.Parse(last)
+		id, err := u.objects.SignRecordedID(last)
 		if err != nil {
 			return chunks, err
 		}

@@ -60,8 +60,7 @@ func NewLog(fileSystem vfs.FS, dataDirectory string, logger *slog.Logger) *Log {
 func (l *Log) RecordDeletes(entry LogEntry, ids []objectid.ID) {
 	encoder := json.NewEncoder(&l.queue)
 	for _, id := range ids {
-		clear(id.MAC[:])
-		entry.Object = id.String()
+		entry.Object = id.FormatUnsigned()
 		_ = encoder.Encode(entry) // the queue never fails
 	}
 }
