@@ -102,9 +102,7 @@ func (g *Gateway) respondError(request *fasthttp.RequestCtx, op operation, err e
 	case fasthttp.StatusTooManyRequests, fasthttp.StatusServiceUnavailable:
 		conn.AddField(fasthttp.HeaderRetryAfter, []byte("1"))
 	}
-	if request.Request.Header.ContentLength() != 0 {
-		conn.ExpectUnreadInput()
-	}
+	conn.ExpectUnreadInput() // with ambiguous framing, a body may follow a parsed length of zero
 	respondJSON(request, classified.status, struct {
 		Code      string `json:"code"`
 		Message   string `json:"message"`
