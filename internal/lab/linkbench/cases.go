@@ -65,6 +65,7 @@ var cases = []benchmarkCase{
 	{name: "narrow-clips", mix: sizeMix{clipShare: 1}, bandwidth: narrowBandwidth},
 	{name: "narrow-large", mix: sizeMix{largeShare: 1}, bandwidth: narrowBandwidth},
 	{name: "narrow-competitor", mix: productionMix, bandwidth: narrowBandwidth, hasCompetitor: true},
+	{name: "bursts", mix: productionMix, bandwidth: narrowBandwidth, uploadsPerSecond: 17},
 	{name: "rebuild-clean", mix: productionMix, bandwidth: narrowBandwidth, uploadsPerSecond: 17, hasRebuild: true},
 	{name: "rebuild-loss-0.1", mix: productionMix, bandwidth: narrowBandwidth, lossPercent: 0.1, uploadsPerSecond: 17, hasRebuild: true},
 	{name: "node-killed", mix: productionMix, lossPercent: 0.1, uploadsPerSecond: 17, fault: syscall.SIGKILL},

@@ -39,6 +39,8 @@ type sentFrame struct {
 	pieces    pieceRange
 	byteCount int
 	sentAt    time.Time
+	// inFlightBytes is the total of the Sender at sentAt, with this frame.
+	inFlightBytes int
 	// isUrgent marks the first transmission of a piece of a message with parity.
 	isUrgent, isRepeated bool
 	// isDelayed means that the frame has waited for its own connection, so its round trip is not that of the link.
@@ -61,7 +63,10 @@ func (c *connection) sendPiecesLocked(m *message, pieces pieceRange, now time.Ti
 	c.session.sender.metrics.countSentBytes(byteCount, m.hasRepeats || pieces.first >= m.layout.getDataCount())
 	c.sendFrameLocked(
 		outboundFrame{frameHeader{kind: frameData, streamID: m.streamID, messageIndex: m.index, layout: m.layout, pieces: pieces}, content},
-		sentFrame{message: m, pieces: pieces, byteCount: byteCount, sentAt: now, isUrgent: m.layout.hasParity && !m.hasRepeats, isDelayed: c.getRoom(now) < 0},
+		sentFrame{
+			message: m, pieces: pieces, byteCount: byteCount, sentAt: now, inFlightBytes: c.session.sender.countInFlightBytesLocked(),
+			isUrgent: m.layout.hasParity && !m.hasRepeats, isDelayed: c.getRoom(now) < 0,
+		},
 	)
 	return byteCount
 }
@@ -162,7 +167,7 @@ func (c *connection) completeFrame(reply byte) (advanced *Stream, deliveredCount
 	s.options.OnRoundTrip(frame.sentAt)
 	if lossCount == 0 && !frame.isDelayed {
 		s.window.smoothRoundTrip(now.Sub(frame.sentAt))
-		s.window.limitBurst(now.Sub(frame.sentAt), s.countInFlightBytesLocked())
+		s.window.limitBurst(now.Sub(frame.sentAt), frame.inFlightBytes)
 	}
 	s.window.recordReply(frame.sentAt, now, frame.byteCount, lossCount)
 	s.requestProbeLocked(now.Sub(frame.sentAt), now)

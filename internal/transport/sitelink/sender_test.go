@@ -168,6 +168,20 @@ func TestFirstClipDoesNotOverflowTheQueue(t *testing.T) {
 	})
 }
 
+func TestClipsBuildNoLongQueueInFrontOfImages(t *testing.T) {
+	runWithSender(t, func(t *testing.T, l *fakeLink, s *Sender) {
+		clips, images := openTestStream(s, Bulk), openTestStream(s, Interactive)
+		l.runLocked(func() { l.bytesPerSecond, l.maxQueueDelay, l.packetSize = 25e6, time.Hour, 4*packetBytes })
+		for range 8 {
+			clips.sendMessages(1, 2*clipBytes, 0)
+			images.sendMessages(20, 1000, 20*time.Millisecond)
+			time.Sleep(3 * time.Second)
+		}
+		require.Less(t, images.getLatency(20, 1), testRoundTrip+70*time.Millisecond)
+		require.Less(t, clips.getLatency(1, 1), 450*time.Millisecond, "the transfer and a round trip take 380 ms")
+	})
+}
+
 func TestSessionsSpreadOverTheRelays(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

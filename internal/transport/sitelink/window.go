@@ -10,7 +10,7 @@ const (
 	// initialWindowBytes lets a clip leave at once. The connections' own windows bound the first burst.
 	initialWindowBytes = 6 << 20
 	// burstWindowBytes is what a window returns to while it is not in use, and the least that a mere queue reduces it to.
-	burstWindowBytes = initialWindowBytes / 4
+	burstWindowBytes = initialWindowBytes / 8
 	// cubicScale and cubicDecrease are C and beta of RFC 9438.
 	cubicScale    = 0.4 * packetBytes
 	cubicDecrease = 0.7
@@ -115,14 +115,16 @@ func (w *congestionWindow) hasQueue(roundTrip time.Duration) bool {
 // isSaturated tells a full link from one that limits only the bursts.
 func (w *congestionWindow) isSaturated() bool { return w.limitedShare > 0.5 }
 
-// limitBurst ends the growth of the bytes in flight once they have built a queue, as HyStart does for slow start. The
-// connections would otherwise double them in the next round trip, and overflow it.
+// limitBurst keeps the queue that a clip builds short, since images wait behind it. It takes the round trip of a frame
+// and the bytes that were in flight when it left, whose ratio is the rate of the link.
 func (w *congestionWindow) limitBurst(roundTrip time.Duration, inFlightBytes int) {
-	if w.raisedReplyCount++; !w.hasQueue(roundTrip) {
+	if !w.hasQueue(roundTrip) {
 		w.raisedReplyCount = 0
+		return
 	}
-	if w.raisedReplyCount == minRaisedReplies && inFlightBytes > burstWindowBytes/2 && !w.isSaturated() {
-		w.size = min(w.size, max(float64(inFlightBytes), burstWindowBytes))
+	if w.raisedReplyCount++; w.raisedReplyCount%minRaisedReplies == 0 && inFlightBytes > burstWindowBytes && !w.isSaturated() {
+		fittingBytes := float64(inFlightBytes) * float64(w.base.value+2*w.base.getTargetDelay()) / float64(roundTrip)
+		w.size = min(w.size, max(fittingBytes, burstWindowBytes))
 		w.peakSize, w.decreasedAt, w.roundsWithoutQueue = w.size, w.current.startedAt, 0
 	}
 }
@@ -206,17 +208,20 @@ func (w *congestionWindow) adjustSize(now time.Time) {
 			w.limitedShare += (1 - w.limitedShare) / 3 // one overflow may be a burst, but two mean a full link
 		}
 	case !isLimited:
+	case !w.isSaturated():
+		// The first replies to a burst show no queue, however large it is.
+		if w.raisedReplyCount == 0 && float64(w.current.byteCount) > w.size/2 {
+			w.size *= 1 + maxGrowth
+		}
 	default:
 		w.size = max(w.size*w.getGrowthFactor()+packetBytes/2, min(w.getCubicSize(now), 4*w.size))
 	}
 }
 
-// getGrowthFactor rises slowly on a full link, where fast growth would take other flows' share after each drain.
+// getGrowthFactor rises slowly, because fast growth would take other flows' share after each drain.
 func (w *congestionWindow) getGrowthFactor() float64 {
 	if w.hasQueue(w.current.minRoundTrip) {
 		return 1
-	} else if !w.isSaturated() {
-		return 1 + maxGrowth
 	}
 	return 1 + maxGrowth*math.Pow(float64(w.roundsWithoutQueue)/growthRampRounds, 3)
 }
