@@ -30,6 +30,9 @@ const (
 	// OneWay marks control calls without a reply. Such a call returns once its request has been written, and the request may be
 	// lost. The server handles a caller's requests in order, and reads none of its other calls while the handler runs.
 	OneWay
+	// Budgeted marks BulkData calls that, across the link, hold a permit of the link's budget. Each then has a connection to
+	// itself with a small fixed window, so that the number of permits controls the rate.
+	Budgeted
 
 	AllowNodes       = AllowLocalNode | AllowRemoteNode
 	AllowDirectories = AllowLocalDirectory | AllowRemoteDirectory

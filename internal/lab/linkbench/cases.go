@@ -64,6 +64,7 @@ var cases = []benchmarkCase{
 	{name: "narrow-images", bandwidth: narrowBandwidth},
 	{name: "narrow-clips", mix: sizeMix{clipShare: 1}, bandwidth: narrowBandwidth},
 	{name: "narrow-large", mix: sizeMix{largeShare: 1}, bandwidth: narrowBandwidth},
+	{name: "narrow-loss-0.1", mix: productionMix, bandwidth: narrowBandwidth, lossPercent: 0.1},
 	{name: "narrow-competitor", mix: productionMix, bandwidth: narrowBandwidth, hasCompetitor: true},
 	{name: "bursts", mix: productionMix, bandwidth: narrowBandwidth, uploadsPerSecond: 17},
 	{name: "rebuild-clean", mix: productionMix, bandwidth: narrowBandwidth, uploadsPerSecond: 17, hasRebuild: true},

@@ -1,7 +1,11 @@
 package source
 
 import (
+	"cmp"
 	"context"
+	"iter"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/engine/iosched"
 	"github.com/mipic/haystore/internal/format/index"
@@ -34,34 +38,71 @@ func (s *Set) OpenArea(ctx context.Context, plan *index.Index, extent index.Exte
 	return area
 }
 
+// sendBatches fills the batches of extent, and sends them in order. After an error it sends no more.
 func (s *Set) sendBatches(ctx context.Context, plan *index.Index, extent index.Extent, batches chan<- []slot) error {
-	var batch []slot
-	var batchBytes int64
-	flush := func() error {
-		if len(batch) == 0 {
-			return nil
+	reads, ctx := errgroup.WithContext(ctx)
+	// sent has a channel for each batch in progress, which is closed once that batch has been sent.
+	var sent []chan struct{}
+	for batch := range iterateBatches(plan, extent) {
+		for len(sent) >= s.getBatchConcurrency() {
+			if err := waitUntilClosed(ctx, sent[0]); err != nil {
+				return cmp.Or(reads.Wait(), err)
+			}
+			sent = sent[1:]
 		}
-		if err := s.fillSlots(ctx, batch); err != nil {
-			return err
-		}
-		batches <- batch // Close drains the channel
-		batch, batchBytes = nil, 0
-		return nil
-	}
-	for sequence, planned := range plan.IterateFrom(plan.FindSequence(extent.Offset)) {
-		if planned.Offset >= extent.End() {
-			break
-		}
-		if batchBytes+planned.Length > iosched.MaxRequestBytes {
-			if err := flush(); err != nil {
+		predecessors, isSent := sent, make(chan struct{})
+		sent = append(sent, isSent)
+		reads.Go(func() (err error) {
+			defer panics.Recover("job", &err)
+			if err := s.fillSlots(ctx, batch); err != nil {
 				return err
 			}
-		}
-		if planned.Length > 0 {
-			batch, batchBytes = append(batch, slot{sequence: sequence, length: planned.Length}), batchBytes+planned.Length
+			if err := waitUntilClosed(ctx, predecessors...); err != nil {
+				releaseSlots(batch)
+				return err
+			}
+			batches <- batch // Close drains the channel
+			close(isSent)
+			return nil
+		})
+	}
+	return reads.Wait()
+}
+
+func waitUntilClosed(ctx context.Context, channels ...chan struct{}) error {
+	for _, channel := range channels {
+		select {
+		case <-channel:
+		case <-ctx.Done():
+			return context.Cause(ctx)
 		}
 	}
-	return flush()
+	return nil
+}
+
+// iterateBatches yields the unfilled slots of the needles that overlap extent.
+func iterateBatches(plan *index.Index, extent index.Extent) iter.Seq[[]slot] {
+	return func(yield func([]slot) bool) {
+		var batch []slot
+		var batchBytes int64
+		for sequence, planned := range plan.IterateFrom(plan.FindSequence(extent.Offset)) {
+			if planned.Offset >= extent.End() {
+				break
+			}
+			if len(batch) > 0 && batchBytes+planned.Length > iosched.MaxRequestBytes {
+				if !yield(batch) {
+					return
+				}
+				batch, batchBytes = nil, 0
+			}
+			if planned.Length > 0 {
+				batch, batchBytes = append(batch, slot{sequence: sequence, length: planned.Length}), batchBytes+planned.Length
+			}
+		}
+		if len(batch) > 0 {
+			yield(batch)
+		}
+	}
 }
 
 // Fill overwrites window with the next bytes of the range. Past the end of the area they are zeros.

@@ -24,7 +24,7 @@ var (
 	ReadIndex = protocol.NewNodeMethod[IndexRequest, IndexResponse]("ReadIndex", protocol.AllowNodes|protocol.BulkData)
 	// ReadShard returns a range of a record area as its payload, or a nonempty prefix of it if the disk's scheduler
 	// would make the caller wait long for the whole. Parity is verified, and the caller verifies records.
-	ReadShard = protocol.NewNodeMethod[RangeRequest, RangeResponse]("ReadCopy", protocol.AllowNodes|protocol.BulkData)
+	ReadShard = protocol.NewNodeMethod[RangeRequest, RangeResponse]("ReadCopy", protocol.AllowNodes|protocol.BulkData|protocol.Budgeted)
 	// ReadShardHeaders returns the unverified headers at a nonempty prefix of the offsets as its payload.
 	ReadShardHeaders = protocol.NewNodeMethod[HeadersRequest, protocol.Empty]("ReadCopyHeaders", protocol.AllowNodes|protocol.BulkData)
 )
@@ -98,6 +98,8 @@ type holder struct {
 	// a stalled holder costs one timeout.
 	failure atomic.Pointer[error]
 	shards  lazy[[]metadata.ShardReport]
+	// linkBytes have been requested across the link.
+	linkBytes atomic.Int64
 }
 
 func (h *holder) listShards(ctx context.Context) ([]metadata.ShardReport, error) {

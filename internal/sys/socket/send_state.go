@@ -49,3 +49,14 @@ func DisablePacing(_, _ string, raw syscall.RawConn) error {
 		}
 	})
 }
+
+// fixedReceiveBufferBytes, which the kernel doubles, gives the buffer with which Linux starts every connection.
+const fixedReceiveBufferBytes = 64 << 10
+
+// FixReceiveWindow is a net.Dialer.Control that keeps the receive buffer from growing, so that the peer sends at most
+// 128 KiB in a round trip.
+func FixReceiveWindow(_, _ string, raw syscall.RawConn) error {
+	return raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF, fixedReceiveBufferBytes)
+	})
+}

@@ -57,7 +57,7 @@ func CallPayload[Request, Response any](ctx context.Context, client *Client, end
 	var reply frame
 	call, err := encodeRequest(method, request)
 	if err == nil {
-		reply, err = client.exchangeFrames(ctx, peerKey{endpoint, method.Server}, method.Flags, call)
+		reply, err = client.exchangeFrames(ctx, client.getPeerKey(endpoint, method.Descriptor), method.Flags, call)
 	}
 	if err == nil && method.Flags&protocol.OneWay == 0 {
 		response, err = decodeMessage[Response](reply.message)
@@ -74,12 +74,16 @@ func CallPayload[Request, Response any](ctx context.Context, client *Client, end
 func OpenStream[Request, Response any](ctx context.Context, client *Client, endpoint cluster.Endpoint, method protocol.Method[Request, Response], request Request) (stream *Stream, err error) {
 	call, err := encodeRequest(method, request)
 	if err == nil {
-		stream, err = client.openStream(ctx, peerKey{endpoint, method.Server}, method.Flags, call)
+		stream, err = client.openStream(ctx, client.getPeerKey(endpoint, method.Descriptor), method.Flags, call)
 	}
 	if err != nil {
 		return nil, wrapError(method.Descriptor, endpoint, err)
 	}
 	return stream, nil
+}
+
+func (c *Client) getPeerKey(endpoint cluster.Endpoint, method protocol.Descriptor) peerKey {
+	return peerKey{endpoint, method.Server, method.Flags&protocol.Budgeted != 0 && endpoint.Site != c.GetIdentity().Site}
 }
 
 func encodeRequest[Request, Response any](method protocol.Method[Request, Response], request Request) (frame, error) {

@@ -35,6 +35,8 @@ type DialTarget struct {
 	Address, PeerAddress string
 	// IsUnpaced is set for a method with the flag Unpaced.
 	IsUnpaced bool
+	// IsBudgeted is set for a method with the flag Budgeted whose peer is in the other site.
+	IsBudgeted bool
 }
 
 // DialFunc opens a connection.
@@ -45,6 +47,8 @@ func DialTCP(ctx context.Context, target DialTarget) (net.Conn, error) {
 	dialer := net.Dialer{KeepAliveConfig: keepAlive}
 	if target.IsUnpaced {
 		dialer.Control = socket.DisablePacing
+	} else if target.IsBudgeted {
+		dialer.Control = socket.FixReceiveWindow
 	}
 	return dialer.DialContext(ctx, "tcp", target.Address)
 }
@@ -97,7 +101,7 @@ func (o Options) connectSocket(ctx context.Context, target peerKey, flags protoc
 	if o.Dial == nil {
 		o.Dial = DialTCP
 	}
-	conn, err = o.Dial(ctx, DialTarget{Address: address, PeerAddress: target.endpoint.Address, IsUnpaced: flags&protocol.Unpaced != 0})
+	conn, err = o.Dial(ctx, DialTarget{Address: address, PeerAddress: target.endpoint.Address, IsUnpaced: flags&protocol.Unpaced != 0, IsBudgeted: target.isBudgeted})
 	if err != nil || !useProxy {
 		return conn, err
 	}

@@ -30,6 +30,8 @@ const (
 type peerKey struct {
 	endpoint cluster.Endpoint
 	role     cluster.Role
+	// isBudgeted separates the connections of Budgeted calls across the link, whose budget bounds their number.
+	isBudgeted bool
 }
 
 // peer holds the connections to one process. The peerTable's mutex guards all fields but peerKey.
@@ -108,7 +110,7 @@ func (t *peerTable) takeIdle(target *peer) (stream *Stream, mustDial, hasMultipl
 	if len(target.idle) > 0 {
 		return t.unlinkIdleLocked(target, len(target.idle)-1), false, false
 	}
-	if now := time.Now(); target.pooledCount < maxPooledPerPeer && !now.Before(target.nextDialAt) {
+	if now := time.Now(); target.isBudgeted || target.pooledCount < maxPooledPerPeer && !now.Before(target.nextDialAt) {
 		target.pooledCount, target.nextDialAt, mustDial = target.pooledCount+1, now.Add(dialInterval), true
 	}
 	return nil, mustDial, target.hasMultiplexed()

@@ -13,6 +13,11 @@ import (
 
 const (
 	initialBudgetBytes = 1 << 20
+	slowStartFactor    = 2
+	// budgetGain is the part of the error that one round corrects. A change shows in the queue only several rounds later.
+	budgetGain = 0.25
+	// refillRounds follow a drain: one for other nodes to end theirs, and those of slow start.
+	refillRounds = 5
 	// minBudgetRate, in bytes per second, remains for a node while uploads fill the link.
 	minBudgetRate = 256 << 10
 	// maxReadWait bounds the wait of an Interactive transfer, and that for a ping.
@@ -36,12 +41,15 @@ type Budget struct {
 	waiters   [classCount][]*Permit
 	// nextClass has the next turn.
 	nextClass Class
-	// The flags describe the current round.
+	// The flags and releasedBytes describe the current round.
 	isUsed, isLimited bool
+	releasedBytes     float64
 	// isDraining stops new transfers until most have ended, so that a ping can measure the base round trip.
 	isDraining bool
-	isPinging  bool
-	lastSource cluster.Endpoint
+	// refillRoundCount is positive until the transfers after a drain show in the pings.
+	refillRoundCount int
+	isPinging        bool
+	lastSource       cluster.Endpoint
 }
 
 // Permit is the right to one transfer.
@@ -84,6 +92,7 @@ func (p *Permit) Release() {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		b.usedBytes, b.debtBytes = b.usedBytes-p.byteCount, b.debtBytes+max(p.byteCount-b.size, 0)
+		b.releasedBytes += p.byteCount
 		b.grantPermitsLocked()
 	}
 }
@@ -159,28 +168,36 @@ func (b *Budget) runPings(target cluster.Endpoint) {
 
 func (b *Budget) endRoundLocked(factor float64, needsDrain bool, duration time.Duration) {
 	minSize := minBudgetRate * duration.Seconds()
-	if b.debtBytes = max(b.debtBytes-b.size, 0); b.isLimited && factor > 1 || factor < 1 {
+	b.debtBytes = max(b.debtBytes-b.size, 0)
+	switch {
+	case factor >= 1 && (!b.isLimited || b.isDraining || b.refillRoundCount > 0):
+		// A queue that is empty for lack of demand, or because of a drain, shows no spare capacity.
+	case factor == slowStartFactor:
+		// A transfer takes several round trips, so doubling in each would overshoot by far.
+		b.size += min(b.releasedBytes, b.size)
+	case factor != 1:
 		// The constant term evens out the shares of the nodes.
 		b.size = max(b.size*factor+minSize/8, minSize)
 	}
-	if b.isDraining && b.usedBytes <= b.size/4 {
+	if b.refillRoundCount--; b.isDraining && b.usedBytes <= b.size/4 {
+		b.refillRoundCount = refillRounds
 		b.isDraining, b.debtBytes = false, b.debtBytes+b.size*3/4 // other nodes may still be draining
 	}
 	b.isDraining = b.isDraining || needsDrain && b.isLimited
-	b.isUsed, b.isLimited = false, false
+	b.isUsed, b.isLimited, b.releasedBytes = false, false, 0
 	b.grantPermitsLocked()
 }
 
 // queueEstimator turns round trips into changes of a budget.
 type queueEstimator struct {
 	base baseRoundTrip
-	// previousBases covers a few epochs, because a ping may miss the moment at which the queue is empty.
+	// previousBases covers a few epochs, of which one begins with a drain. Until it is complete, each one does.
 	previousBases  [3]time.Duration
 	previousSample time.Duration
 	hasSeenQueue   bool
 }
 
-// recordSample returns the factor that takes the queue halfway to its target. Until there has been one, it is 2.
+// recordSample returns the factor that moves the queue towards its target, or slowStartFactor until there has been one.
 func (e *queueEstimator) recordSample(sample time.Duration, now time.Time) (factor float64, needsDrain bool) {
 	base := e.base.value
 	isNewEpoch := e.base.recordSample(sample, now)
@@ -191,7 +208,8 @@ func (e *queueEstimator) recordSample(sample time.Duration, now time.Time) (fact
 	roundTrip := min(sample, e.previousSample)
 	target := min(e.base.value, slices.Min(e.previousBases[:])) + e.base.getTargetDelay()
 	if e.previousSample, e.hasSeenQueue = sample, e.hasSeenQueue || roundTrip > target; !e.hasSeenQueue {
-		return 2, false
+		return slowStartFactor, false
 	}
-	return min(max(math.Sqrt(float64(target)/float64(roundTrip)), 0.5), 2), isNewEpoch
+	isDrainEpoch := e.base.epoch%int64(len(e.previousBases)) == 0 || slices.Contains(e.previousBases[:], noRoundTrip)
+	return max(math.Pow(float64(target)/float64(max(roundTrip, target/4)), budgetGain), 0.5), isNewEpoch && isDrainEpoch
 }

@@ -31,30 +31,50 @@ func (b *bottleneck) transferBytes(byteCount int) (queueDelay time.Duration) {
 	return queueDelay
 }
 
+// startRepairs makes four nodes fetch pieces until the test ends. A piece takes roundCount windows of windowBytes.
+func (b *bottleneck) startRepairs(t *testing.T, roundCount, windowBytes int) (workers *sync.WaitGroup, repairedBytes *atomic.Int64) {
+	workers, repairedBytes = &sync.WaitGroup{}, &atomic.Int64{}
+	t.Cleanup(func() {
+		workers.Wait()
+		time.Sleep(2 * epochLength)
+	})
+	for range 4 {
+		budget := NewBudget(func(context.Context, cluster.Endpoint) error { b.transferBytes(0); return nil })
+		for range 48 {
+			workers.Go(func() {
+				for t.Context().Err() == nil {
+					if permit, err := budget.Acquire(t.Context(), cluster.Endpoint{}, roundCount*windowBytes, Bulk); err == nil {
+						for range roundCount {
+							b.transferBytes(windowBytes)
+							repairedBytes.Add(int64(windowBytes))
+						}
+						permit.Release()
+					}
+				}
+			})
+		}
+	}
+	return workers, repairedBytes
+}
+
+func TestPiecesOfManyRoundTripsFillTheLinkWithoutALongQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var link bottleneck
+		_, repairedBytes := link.startRepairs(t, 8, 64<<10)
+		var longestDelay time.Duration
+		for start := time.Now(); time.Since(start) < time.Minute; {
+			longestDelay = max(longestDelay, link.transferBytes(0))
+		}
+		require.Greater(t, float64(repairedBytes.Load()), 0.9*bottleneckBytesPerSecond*time.Minute.Seconds())
+		require.Less(t, longestDelay, 2*testRoundTrip)
+	})
+}
+
 func TestRepairsUseOnlyWhatUploadsLeave(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const pieceBytes, phase = 256 << 10, 30 * time.Second
+		const phase = 30 * time.Second
 		var link bottleneck
-		var repairedBytes atomic.Int64
-		var workers sync.WaitGroup
-		ctx, cancel := context.WithCancel(t.Context())
-		defer time.Sleep(2 * epochLength)
-		defer workers.Wait()
-		defer cancel()
-		for range 4 {
-			budget := NewBudget(func(context.Context, cluster.Endpoint) error { link.transferBytes(0); return nil })
-			for range 48 {
-				workers.Go(func() {
-					for ctx.Err() == nil {
-						if permit, err := budget.Acquire(ctx, cluster.Endpoint{}, pieceBytes, Bulk); err == nil {
-							link.transferBytes(pieceBytes)
-							repairedBytes.Add(pieceBytes)
-							permit.Release()
-						}
-					}
-				})
-			}
-		}
+		workers, repairedBytes := link.startRepairs(t, 1, 256<<10)
 		measurePhase := func() (repairShare float64, meanQueueDelay time.Duration) {
 			time.Sleep(epochLength)
 			repairedBytes.Store(0)
@@ -71,7 +91,7 @@ func TestRepairsUseOnlyWhatUploadsLeave(t *testing.T) {
 		// The uploads keep a queue of one round trip, and let it drain at the start of each epoch, as a Sender does.
 		for range 30 {
 			workers.Go(func() {
-				for ctx.Err() == nil {
+				for t.Context().Err() == nil {
 					time.Sleep(2*testRoundTrip - time.Duration(time.Now().UnixNano())%epochLength)
 					link.transferBytes(100_000)
 				}
