@@ -60,10 +60,10 @@ type fixture struct {
 	linkIdleAt   time.Time
 	isLinkStuck  bool
 
-	requests    []protocol.AllocateVolumeRequest
-	routes      []replication.Route
-	recordCount int
-	seals       map[cluster.VolumeID]cluster.Sequence
+	requests                  []protocol.AllocateVolumeRequest
+	routes                    []replication.Route
+	recordCount, prepareCount int
+	seals                     map[cluster.VolumeID]cluster.Sequence
 	// isDeleted is false for a needle that is only queued for its tombstone.
 	isDeleted   map[cluster.NeedleKey]bool
 	holderMasks map[cluster.NeedleKey]int
@@ -120,7 +120,11 @@ func (f *fixture) GetOutage() (err error) {
 	return err
 }
 
-func (f *fixture) PrepareRelay(index int) string                   { return fmt.Sprint("relay", index) }
+func (f *fixture) PrepareRelay(index int) string {
+	f.runLocked(func() { f.prepareCount++ })
+	return fmt.Sprint("relay", index)
+}
+
 func (f *fixture) CheckLink() error                                { return f.GetOutage() }
 func (f *fixture) EstimateQueueDelay(sitelink.Class) time.Duration { return 0 }
 

@@ -65,7 +65,11 @@ func (m *maintainer) runMaintenance(ctx context.Context) {
 				m.addVolume(ctx, request)
 			}
 		}
-		m.needsMaintenance.Wait(ctx, delay)
+		if isActive || len(m.volumes) > 0 {
+			m.needsMaintenance.Wait(ctx, delay)
+		} else {
+			m.needsMaintenance.WaitIndefinitely(ctx)
+		}
 	}
 	for _, volume := range m.listVolumes() {
 		m.closeVolume(volume, closedShutdown, replication.ReplicaSet{})
@@ -121,10 +125,6 @@ func (m *maintainer) planAllocation(now time.Time) (request protocol.AllocateVol
 	self := m.options.Node
 	request = protocol.AllocateVolumeRequest{WriterNode: self.Name, WriterProcess: self.Process, ForImages: m.volumePool == m.images, Spare: len(volumes) > 0 && !volumes[0].isSpare}
 	request.ExpiresUnix = m.expiresUnix
-	if relay := m.options.Transport.PrepareRelay(int(m.class)); !request.Spare && m.class == sitelink.Bulk {
-		// A relay that holds a replica saves one transfer of each clip. Images are placed to balance the disks' syncs.
-		request.RemoteNode = relay
-	}
 	// Avoid is ordered by importance. Noise can impair every store of a small site, so those come last.
 	avoided := slices.Concat(lateStores, m.failedStores)
 	for _, volume := range volumes {
@@ -141,6 +141,10 @@ func (m *maintainer) planAllocation(now time.Time) (request protocol.AllocateVol
 
 // addVolume does not wait for the replicas, whose creation the first appends follow.
 func (m *maintainer) addVolume(ctx context.Context, request protocol.AllocateVolumeRequest) {
+	if relay := m.options.Transport.PrepareRelay(int(m.class)); !request.Spare && m.class == sitelink.Bulk {
+		// A relay that holds a replica saves one transfer of each clip. Images are placed to balance the disks' syncs.
+		request.RemoteNode = relay
+	}
 	callCtx, cancel := context.WithTimeout(ctx, volumeWaitTimeout-maintenanceInterval)
 	defer cancel()
 	allocation, err := m.options.Directory.AllocateVolume(callCtx, request)

@@ -68,6 +68,7 @@ func TestPoolsHaveSeparateVolumesAndRelaysAndSealWhenIdle(t *testing.T) {
 		require.Equal(t, "relay1", f.requests[2].RemoteNode)
 		time.Sleep(2 * time.Minute)
 		f.assertVolumeCounts(4, 4)
+		f.runLocked(func() { require.Equal(t, 4, f.prepareCount, "only an allocation dials the relays") })
 		f.appendDurably(1)
 	})
 }
