@@ -115,6 +115,27 @@ func TestDeletedObjectMayBeServedOnlyWithinTheLimit(t *testing.T) {
 	require.ErrorIs(t, generator.deleteObject(deleted), ErrWrongAnswer)
 }
 
+func TestOnlyADeleteMayBreakADownload(t *testing.T) {
+	cluster := fakegateway.Start(t, 1)
+	generator := startGenerator(t, cluster, setSmallReads)
+	cluster.SetInterceptor(fakegateway.AlterResponse(func(r *httptest.ResponseRecorder) { r.Body.Truncate(1) }))
+	read := operation{class: ImageRead, object: generator.workload.images.objects[0], length: 10_000}
+	require.Error(t, generator.executeOperation(read).err)
+	read.object.isDeleteStarted.Store(true)
+	require.NoError(t, generator.executeOperation(read).err)
+}
+
+func TestPickHolderIgnoresTheRoute(t *testing.T) {
+	cluster := fakegateway.Start(t, 2)
+	generator := startGenerator(t, cluster, func(config *Config) {
+		setSmallReads(config)
+		config.Route = RouteNonHolder
+	})
+	holder, err := generator.router.PickHolder(generator.workload.images.objects[0].Reference)
+	require.NoError(t, err)
+	require.Equal(t, cluster.Gateways[0].URL, holder.URL)
+}
+
 func TestOpenLoopKeepsItsScheduleDuringAStall(t *testing.T) {
 	cluster := fakegateway.Start(t, 1)
 	generator := startGenerator(t, cluster, func(config *Config) {

@@ -100,6 +100,8 @@ func readObject(server *Server, op operation) (int64, error) {
 		err = fmt.Errorf("%w: served %v after its delete", ErrWrongAnswer, time.Since(*deleteTime).Round(time.Second))
 	case status == expectedStatus && err == nil && body.offset != body.end:
 		err = fmt.Errorf("%w: complete body ends at offset %d, expected %d", ErrWrongAnswer, body.offset, body.end)
+	case status == expectedStatus && isDisconnect(err) && op.object.isDeleteStarted.Load():
+		err = nil // the delete has overtaken the download
 	case status == expectedStatus, status == 0:
 	case status == http.StatusNotFound && op.object.isDeleteStarted.Load():
 	case status == http.StatusNotFound, status == http.StatusRequestedRangeNotSatisfiable, status/100 == 2:

@@ -81,8 +81,9 @@ func (r *router) GetServer(url string) (*Server, error) {
 func (r *router) PickGateway() (*Server, error) { return pickServer(r.gateways, nil) }
 
 func (r *router) PickHolder(object Reference) (*Server, error) {
-	r.loadLocations(object)
-	server, _, err := r.pickForRead(object, nil)
+	site := r.sites[rand.IntN(len(r.sites))]
+	site.locations.Load(object.Key, object.Path)
+	server, _, err := r.pickInSite(site, object, RouteDirect)
 	return server, err
 }
 
@@ -106,24 +107,24 @@ func pickServer(servers []*Server, skippedURLs []string) (*Server, error) {
 // isRouted is false if the configured route was not followed, because no usable location was cached.
 func (r *router) pickForRead(object Reference, requiredSite *site) (server *Server, isRouted bool, err error) {
 	if requiredSite != nil {
-		return r.pickInSite(requiredSite, object)
+		return r.pickInSite(requiredSite, object, r.config.Route)
 	}
 	first := rand.IntN(len(r.sites))
 	for offset := range r.sites {
-		if server, isRouted, err = r.pickInSite(r.sites[(first+offset)%len(r.sites)], object); err == nil {
+		if server, isRouted, err = r.pickInSite(r.sites[(first+offset)%len(r.sites)], object, r.config.Route); err == nil {
 			break
 		}
 	}
 	return server, isRouted, err
 }
 
-func (r *router) pickInSite(site *site, object Reference) (server *Server, isRouted bool, err error) {
-	if r.config.Route == RouteAny {
+func (r *router) pickInSite(site *site, object Reference, route Route) (server *Server, isRouted bool, err error) {
+	if route == RouteAny {
 		server, err = pickServer(site.gateways, nil)
 		return server, true, err
 	}
 	holders := site.locations.Get(object.Key, object.Path)
-	if r.config.Route == RouteNonHolder {
+	if route == RouteNonHolder {
 		server, err = pickServer(site.gateways, holders)
 		return server, len(holders) > 0, err
 	}

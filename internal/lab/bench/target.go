@@ -27,7 +27,7 @@ type Target interface {
 type Servers interface {
 	// PickGateway returns a random healthy server of any site.
 	PickGateway() (*Server, error)
-	// PickHolder returns the server that a read of object would go to.
+	// PickHolder returns a server that has object, whatever the route of the reads.
 	PickHolder(object Reference) (*Server, error)
 	GetServer(url string) (*Server, error)
 }
