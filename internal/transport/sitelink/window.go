@@ -19,8 +19,7 @@ const (
 	lossSamplePackets = 10_000
 	// maxQueueDelay is congestion even without loss. A longer queue would make the link seem down.
 	maxQueueDelay = 250 * time.Millisecond
-	// A window grows by up to maxGrowth per round, which it reaches after growthRampRounds without a queue. They
-	// count from an epoch after the last congestion, which leaves other flows time to regain their share.
+	// A window grows by up to maxGrowth per round, which it reaches after growthRampRounds without a queue.
 	maxGrowth        = 0.25
 	growthRampRounds = 24
 	minRaisedReplies = 16
@@ -64,8 +63,6 @@ type round struct {
 	startedAt            time.Time
 	minRoundTrip         time.Duration
 	byteCount, lossCount int
-	// hasRaisedReply is set if any reply has shown a queue.
-	hasRaisedReply bool
 }
 
 // congestionWindow bounds the bytes in flight on all connections of a Sender. While the link has a queue, it behaves as
@@ -121,7 +118,6 @@ func (w *congestionWindow) isSaturated() bool { return w.limitedShare > 0.5 }
 // limitBurst keeps the queue that a clip builds short, since images wait behind it. It takes the round trip of a frame
 // and the bytes that were in flight when it left, whose ratio is the rate of the link.
 func (w *congestionWindow) limitBurst(roundTrip time.Duration, inFlightBytes int) {
-	w.current.hasRaisedReply = w.current.hasRaisedReply || w.base.isRaised(roundTrip)
 	if !w.hasQueue(roundTrip) {
 		w.raisedReplyCount = 0
 		return
@@ -183,15 +179,10 @@ func (w *congestionWindow) isLossRandom() bool {
 	return float64(w.current.lossCount) < expected+3*math.Sqrt(expected)
 }
 
-// hasBriefQueue finds the queue of a full link with a short buffer, which overflows and empties within a round.
-func (w *congestionWindow) hasBriefQueue() bool {
-	return w.isSaturated() && (w.current.hasRaisedReply || w.previous.hasRaisedReply)
-}
-
 // isCongested looks at two rounds, because all frames of a short one may have been delayed by random losses.
 func (w *congestionWindow) isCongested() bool {
 	roundTrip := min(w.current.minRoundTrip, w.previous.minRoundTrip)
-	return w.current.lossCount > 0 && (w.isLossHigh() || (w.base.isRaised(roundTrip) || w.hasBriefQueue()) && !w.isLossRandom()) ||
+	return w.current.lossCount > 0 && (w.isLossHigh() || w.base.isRaised(roundTrip) && !w.isLossRandom()) ||
 		w.current.startedAt.After(w.decreasedAt) && roundTrip > w.base.value+maxQueueDelay
 }
 
@@ -201,10 +192,10 @@ func (w *congestionWindow) adjustSize(now time.Time) {
 	if w.limitedShare *= 1 - weight; isLimited {
 		w.limitedShare += min(weight, 4*w.smoothedRoundTrip.Seconds()/epochLength.Seconds())
 	}
-	if w.roundsWithoutQueue = min(w.roundsWithoutQueue+1, growthRampRounds); w.hasQueue(w.current.minRoundTrip) || now.Sub(w.congestedAt) < epochLength {
+	if w.roundsWithoutQueue = min(w.roundsWithoutQueue+1, growthRampRounds); w.hasQueue(w.current.minRoundTrip) {
 		w.roundsWithoutQueue = 0
 	}
-	if !w.base.isRaised(max(w.current.minRoundTrip, w.previous.minRoundTrip)) && !w.hasBriefQueue() && !w.isLossHigh() {
+	if !w.base.isRaised(max(w.current.minRoundTrip, w.previous.minRoundTrip)) && !w.isLossHigh() {
 		packetCount := float64(w.current.byteCount) / packetBytes
 		w.randomLossShare = (w.randomLossShare*lossSamplePackets + float64(w.current.lossCount)) / (lossSamplePackets + packetCount)
 	}
