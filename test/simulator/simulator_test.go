@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/test/harness"
@@ -39,7 +40,8 @@ func TestSeedReplaysExactly(t *testing.T) {
 	executable, o := buildForTest(t, false), getTestOptions()
 	o.kinds, o.duration = "power-loss,pause,partition,bit-flip,lost-disk,rollback-members", 30*time.Second
 	getSummary := func(seed uint64) string {
-		output, _ := runChild(executable, o, seed) // a failure must replay too
+		output, err := runChild(executable, o, seed)
+		assert.NoError(t, err, output) // the test continues, because a failure must replay too
 		require.Contains(t, output, "digest")
 		_, summary, _ := strings.Cut(output, "of CPU")
 		return summary
