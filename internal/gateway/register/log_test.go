@@ -1,6 +1,7 @@
 package register
 
 import (
+	"context"
 	"encoding/hex"
 	"log/slog"
 	"syscall"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
 )
@@ -59,6 +61,41 @@ func TestValueSurvivesAPowerLossOfAllHolders(t *testing.T) {
 			require.Equal(t, test.expected, chosen, "%+v", test)
 		})
 	}
+}
+
+// The proposer of an overruled value deletes the object that it names, so no later change may trust that value.
+func TestOverruledValueDoesNotReturnAfterAPowerLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, r := newSite(0)
+		fileSystems := map[string]*vfs.Memory{}
+		for address, table := range s.tables {
+			fileSystems[address] = vfs.NewMemory()
+			defer openTestLog(table, fileSystems[address])()
+		}
+		time.Sleep(operationTimeout)
+		acceptValue(s.tables[r.Holders[2].Address], 0, firstBallot, "winner")
+		loser := r
+		loser.Call = func(ctx context.Context, holder cluster.Endpoint, request protocol.RegisterRequest) (protocol.RegisterState, error) {
+			if request.Ballot == firstBallot {
+				request.IsDurable = true // as if the log's periodic sync were due
+			} else if holder == r.Holders[0] {
+				return protocol.RegisterState{}, context.DeadlineExceeded
+			}
+			return s.tables[holder.Address].ServeRequest(ctx, request)
+		}
+		chosen, err := setOnce(t.Context(), loser, "loser")
+		require.NoError(t, err)
+		require.Equal(t, "winner", chosen)
+
+		for address, fileSystem := range fileSystems {
+			s.tables[address] = newTestTable()
+			defer openTestLog(s.tables[address], fileSystem.CloneAfterPowerLoss(0, 0))()
+		}
+		time.Sleep(operationTimeout)
+		chosen, err = setOnce(t.Context(), r, "repeat")
+		require.NoError(t, err)
+		require.Equal(t, "winner", chosen)
+	})
 }
 
 func TestHoldersVoteFromMemoryWhileTheirDisksFailOrHang(t *testing.T) {

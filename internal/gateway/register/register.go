@@ -69,6 +69,8 @@ func (r Register) UpdateValue(ctx context.Context, initial []byte, change Change
 			if err != nil {
 				return nil, err
 			}
+			// Two holders may have logged initial. If they then lost next in a crash, initial would count as chosen.
+			r.IsDurable = r.IsDurable || initial != nil && !bytes.Equal(next, initial)
 			if states, highest = r.callHolders(ctx, deadline, protocol.RegisterRequest{Ballot: ballot, Value: next}); r.isMajority(len(states)) {
 				return next, nil
 			}
