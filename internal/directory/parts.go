@@ -79,13 +79,24 @@ func (l *leader) groupVolumesByWriter(ctx context.Context, listIDs volumeLister,
 	if err == nil && start != 0 && start.GetIncarnation() != meta.Incarnation {
 		err = errors.New("the directory's incarnation has changed")
 	}
-	volumesByWriter := map[cluster.ProcessID][]cluster.VolumeID{}
+	if err != nil {
+		return nil, 0, err
+	}
+	volumesByWriter, err := scanWriters(ctx, l.state.View, listIDs, meta.Incarnation.GetSite(), start)
+	return volumesByWriter, cluster.NewVolumeID(meta.Incarnation, meta.VolumeCounter), err
+}
+
+// scanWriters groups the volumes that site has allocated. A nonzero start limits the scan to the rest of its incarnation,
+// because all volumes of the other site may follow it.
+func scanWriters(ctx context.Context, readState func(func(state.View) error) error, listIDs volumeLister, site cluster.Site, start cluster.VolumeID) (_ map[cluster.ProcessID][]cluster.VolumeID, err error) {
+	volumesByWriter, first := map[cluster.ProcessID][]cluster.VolumeID{}, start
 	for hasMore := true; hasMore && err == nil; {
-		err = l.state.View(func(view state.View) error {
+		err = readState(func(view state.View) error {
 			ids, err := listIDs(view, start, collectorBatchSize)
+			ids = slices.DeleteFunc(ids, func(id cluster.VolumeID) bool { return first != 0 && id.GetIncarnation() != first.GetIncarnation() })
 			hasMore = len(ids) == collectorBatchSize
 			for _, id := range ids {
-				if start = id + 1; id.GetIncarnation().GetSite() != meta.Incarnation.GetSite() {
+				if start = id + 1; id.GetIncarnation().GetSite() != site {
 					continue
 				}
 				volume, err := view.GetVolume(id)
@@ -97,7 +108,7 @@ func (l *leader) groupVolumesByWriter(ctx context.Context, listIDs volumeLister,
 			return errors.Join(err, ctx.Err())
 		})
 	}
-	return volumesByWriter, cluster.NewVolumeID(meta.Incarnation, meta.VolumeCounter), err
+	return volumesByWriter, err
 }
 
 func (s collectedSite) GetVolume(ctx context.Context, id cluster.VolumeID) (found collector.Volume, err error) {
