@@ -105,7 +105,7 @@ func (v View) getDroppedVolume(id cluster.VolumeID) (*Volume, error) {
 func (v View) ListKnownVolumeIDs(start cluster.VolumeID, limit int) ([]cluster.VolumeID, error) {
 	recorded, recordErr := v.listIndex(prefixVolume, start, limit)
 	dropped, summaryErr := v.listIndex(prefixSummary, start, limit)
-	ids := append(recorded, dropped...)
+	ids := slices.Concat(recorded, dropped)
 	slices.Sort(ids)
 	return ids[:min(len(ids), limit)], errors.Join(recordErr, summaryErr)
 }
