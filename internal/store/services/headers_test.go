@@ -1,7 +1,6 @@
 package services
 
 import (
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -45,15 +44,16 @@ func (c *testCluster) requireAllHeaders(holder *testNode) {
 func TestNeighbouringHeadersShareARead(t *testing.T) {
 	c := newTestCluster(t)
 	holder := c.addReplicaOfImages(40)
-	var readCount atomic.Int64
+	// The disk queue splits a read into pieces by the speed that it measures, so adjacent pieces count once.
+	var readCount, previousEnd atomic.Int64
 	holder.setHook(func(operation vfs.Operation) error {
-		if operation.Kind == vfs.OpRead && strings.HasPrefix(operation.Path, volumesPath) {
+		if operation.Kind == vfs.OpRead && previousEnd.Swap(operation.Offset+int64(operation.Length)) != operation.Offset {
 			readCount.Add(1)
 		}
 		return nil
 	})
 	c.requireAllHeaders(holder)
-	require.LessOrEqual(t, readCount.Load(), int64(10))
+	require.LessOrEqual(t, readCount.Load(), int64(8))
 }
 
 func TestBadSectorBetweenHeadersHidesNone(t *testing.T) {
