@@ -13,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/lab/history"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -35,39 +36,74 @@ func findBackupRecord(t *testing.T, backupPath, objectID string) metadata.Volume
 	}
 }
 
-// The volume's summary and tombstone reach site a through a backup, and site b through a full import.
-func TestOldFilesOfADroppedVolumeAreErasedAfterARestore(t *testing.T) {
-	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: []string{harness.NoCache}})
+// dropVolumes uploads and deletes objects, and waits until a backup of site b has only the summaries of their volumes.
+// rollBackDisks gives the nodes, which must have been destroyed, their disks from before the deletes.
+func dropVolumes(t *testing.T, c *harness.Cluster, backupPath string, sizes ...int64) (deleted []history.Event, rollBackDisks func()) {
 	shell, url := c.GetShell(), c.Sites[0].Nodes[0].URL
-	shell.RunCommand("admin", "seal", "--all", "--wait") // so that the object has a volume to itself
-	deleted := c.UploadObject(url, 50_000)
+	shell.RunCommand("admin", "seal", "--all", "--wait") // so that the objects have volumes to themselves
+	for _, size := range sizes {
+		deleted = append(deleted, c.UploadObject(url, size))
+	}
 	for _, node := range c.ListNodes() {
 		c.CopyData(node, node.DataDirectory+".snapshot")
 	}
-	c.DeleteObject(url, deleted)
+	for _, upload := range deleted {
+		c.DeleteObject(url, upload)
+	}
 	for _, action := range []string{"seal", "compact"} {
 		shell.RunCommand("admin", action, "--all", "--wait")
 	}
-	backupPath, configPath := c.GetFilePath("backup.gz"), c.GetConfigPath("b-directory-0")
-	harness.WaitUntil(t, "a backup has only the volume's summary", func() error {
-		shell.RunCommand("directory", "backup", "--config", configPath, "--output", backupPath)
-		if record := findBackupRecord(t, backupPath, deleted.ID); !record.IsSummary {
-			return fmt.Errorf("the record is %+v", record)
+	harness.WaitUntil(t, "a backup has only the volumes' summaries", func() error {
+		shell.RunCommand("directory", "backup", "--config", c.GetConfigPath("b-directory-0"), "--output", backupPath)
+		for _, upload := range deleted {
+			if record := findBackupRecord(t, backupPath, upload.ID); !record.IsSummary {
+				return fmt.Errorf("the record is %+v", record)
+			}
 		}
 		return nil
 	})
+	return deleted, func() {
+		for _, node := range c.ListNodes() {
+			require.NoError(t, os.Rename(node.DataDirectory+".snapshot", node.DataDirectory))
+		}
+	}
+}
+
+// The volume's summary and tombstone reach site a through a backup, and site b through a full import.
+func TestOldFilesOfADroppedVolumeAreErasedAfterARestore(t *testing.T) {
+	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: []string{harness.NoCache}})
+	backupPath, configPath := c.GetFilePath("backup.gz"), c.GetConfigPath("b-directory-0")
+	_, rollBackDisks := dropVolumes(t, c, backupPath, 50_000)
 
 	c.DestroyProcesses(c.ListProcesses()...)
-	for _, node := range c.ListNodes() {
-		require.NoError(t, os.Rename(node.DataDirectory+".snapshot", node.DataDirectory))
-	}
+	rollBackDisks()
 	c.BootstrapDirectory(cluster.SiteA)
 	c.StartProcesses(c.ListNodes()...)
 	harness.WaitUntil(t, "the restore succeeds", func() error {
-		_, err := shell.TryCommand("directory", "restore", "--config", configPath, "--input", backupPath, "--deleted", "/dev/null")
+		_, err := c.GetShell().TryCommand("directory", "restore", "--config", configPath, "--input", backupPath, "--deleted", "/dev/null")
 		return err
 	})
 	c.BootstrapDirectory(cluster.SiteB)
 	c.WaitUntilErased()
+	c.VerifyAllObjects()
+}
+
+func TestObjectOfADroppedVolumeCountsAsErasedOnlyAfterItHasLeftTheOldDisks(t *testing.T) {
+	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: []string{harness.NoCache}})
+	shell := c.GetShell()
+	deleted, rollBackDisks := dropVolumes(t, c, c.GetFilePath("backup.gz"), 50_000, 17<<20)
+
+	c.DestroyProcesses(c.ListNodes()...)
+	rollBackDisks()
+	c.StartProcesses(c.ListNodes()...)
+	c.WaitUntilRecovered()
+	for _, upload := range deleted {
+		harness.WaitUntil(t, "the object is reported as erased", func() error {
+			_, err := shell.TryCommand("admin", "erasure-status", upload.ID)
+			return err
+		})
+		require.Empty(t, locateContent(t, upload, c.ListNodes()...))
+		shell.RequireRefusal("were not recovered", "admin", "recover", upload.ID)
+	}
 	c.VerifyAllObjects()
 }
