@@ -69,6 +69,17 @@ func (s *simulation) checkRemoval(m *machine, mounted *disk, path string) {
 	}
 }
 
+// checkFileCount finds a job that repeats without end, before its output exhausts the simulator's memory.
+func (s *simulation) checkFileCount(m *machine, mounted *disk, path string) {
+	const maxFilesPerVolume = 60
+	id, isShard := findVolume(path)
+	prefix := id.String()
+	names, _ := mounted.files.ListDirectory(volumesDirectory) // data_dir has no such directory
+	if names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) }); isShard && len(names) > maxFilesPerVolume {
+		s.failf("%s has %d files of volume %s", m, len(names), id)
+	}
+}
+
 func (s *simulation) waitForCondition(condition string, check func() error) {
 	var err error
 	if !waitUntil(convergenceTimeout, 5*time.Second, func() bool { err = check(); return err == nil }) {

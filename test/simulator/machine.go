@@ -90,6 +90,8 @@ func (m *machine) newEnvironment() node.Environment {
 			s.observeOperation(m, operation)
 			if operation.Kind == vfs.OpRemove {
 				s.checkRemoval(m, mounted, operation.Path)
+			} else if operation.Kind == vfs.OpRename {
+				s.checkFileCount(m, mounted, operation.Path)
 			}
 			return mounted.runOperation(operation)
 		}), mounted}

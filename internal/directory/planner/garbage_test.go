@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -57,6 +58,18 @@ func TestDeadlineHoldsWhileAHolderIsUnreachable(t *testing.T) {
 	s.editDisk(1, func(disk *planner.Disk) { disk.Availability = planner.Available })
 	s.requireJobs()
 	require.Zero(t, s.getVolume().GetOldestGarbageUnix())
+}
+
+func TestErasureIsNotRepeatedForAnUnreachableShardThatAloneHasANeedle(t *testing.T) {
+	s := newSite(t, 3, true)
+	s.setAvailability(0, planner.Unreachable)
+	s.input.Tombstones.Add(0)
+	s.requireJobs()
+	s.advanceTime(27 * day)
+	require.Equal(t, planner.Compact, s.decideNext().Job.Purpose)
+	rewritten := &s.input.Volume.Shards[1]
+	rewritten.DroppedCount, rewritten.Omitted = 2, metadata.NewNeedleSet(roaring.BitmapOf(1))
+	require.Nil(t, planner.Decide(s.input).Job)
 }
 
 func TestNoRetentionPostponesErasureBeyondTheDeadline(t *testing.T) {

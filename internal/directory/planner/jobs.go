@@ -33,8 +33,10 @@ func (l *layout) planJob() (*Job, time.Time) {
 // planDegradedErasure keeps the erase deadline while a holder is unreachable. Other work waits until it returns or is lost.
 func (l *layout) planDegradedErasure() (*Job, time.Time) {
 	eraseAt := l.Policy.GetEraseTime(l.Volume)
+	// An unreachable shard stays kept after the job if it alone has some needle, so its garbage would repeat the job for ever.
+	available := l.filterKept(func(stored state.Shard) bool { return isAvailable(l.Disks[stored.Disk]) })
 	switch {
-	case eraseAt.IsZero() || l.countGarbage(l.kept, l.erasable) == 0 || l.countShards(isAvailable) < l.requiredCount:
+	case eraseAt.IsZero() || l.countGarbage(available, l.erasable) == 0 || l.countShards(isAvailable) < l.requiredCount:
 		return nil, time.Time{}
 	case l.Now.Before(eraseAt):
 		return nil, eraseAt
