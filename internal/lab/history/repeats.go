@@ -25,19 +25,21 @@ type uploadGroup struct {
 // already been acknowledged as a Repeat.
 func (g *uploadGroup) sendUploads(attempts ...Event) (added []Event) {
 	var requests sync.WaitGroup
-	for index := range attempts {
-		requests.Go(func() { attempts[index] = g.client.sendUpload(attempts[index]) })
+	var mutex sync.Mutex
+	for _, attempt := range attempts {
+		requests.Go(func() {
+			attempt = g.client.sendUpload(attempt)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if index := slices.IndexFunc(g.acknowledged, func(first Event) bool { return first.Content == attempt.Content }); index >= 0 {
+				attempt.Kind, attempt.FirstID = Repeat, g.acknowledged[index].ID
+			} else if attempt.IsAcknowledged() {
+				g.acknowledged, added = append(g.acknowledged, attempt), append(added, attempt)
+			}
+			g.client.Recorder.Record(attempt)
+		})
 	}
 	requests.Wait()
-	slices.SortStableFunc(attempts, func(left, right Event) int { return left.End.Compare(right.End) })
-	for _, attempt := range attempts {
-		if index := slices.IndexFunc(g.acknowledged, func(first Event) bool { return first.Content == attempt.Content }); index >= 0 {
-			attempt.Kind, attempt.FirstID = Repeat, g.acknowledged[index].ID
-		} else if attempt.IsAcknowledged() {
-			g.acknowledged, added = append(g.acknowledged, attempt), append(added, attempt)
-		}
-		g.client.Recorder.Record(attempt)
-	}
 	return added
 }
 
