@@ -41,6 +41,17 @@ func TestClipGetsTimeAndIsChargedByItsSize(t *testing.T) {
 	})
 }
 
+func TestFewHedgesMayNeedAHandshake(t *testing.T) {
+	runOnSite(t, false, func(t *testing.T, site *fakeSite) {
+		const readCount = 50
+		site.isConnected = func(cluster.Endpoint) bool { return false }
+		site.setReplicas(0, 100*time.Millisecond)
+		site.runReads(t, readCount, 0)
+		require.Equal(t, readCount+handshakeHedgeBurst, site.takeReplicaReadCount())
+		require.True(t, site.handshakeHedges.TakeTokens(handshakeHedgeBurst), "the reads have refilled the budget")
+	})
+}
+
 func TestHedgeDelayFollowsTheUsualLatency(t *testing.T) {
 	runOnSite(t, false, func(t *testing.T, site *fakeSite) {
 		site.setReplicas(0, 40*time.Millisecond)

@@ -156,7 +156,8 @@ func (h *hedgedRead) chargeBudget(next source) bool {
 	if next.kind.isDirectory() || !isDuplicate && !h.isOptional(next) {
 		return true
 	}
-	if !h.hedges.TakeTokens(next.getWeight() * (1 + h.query.LocateRecord().Length/tokenBytes)) {
+	needsHandshake := next.kind != kindLocal && !h.isConnected(next.node.Endpoint)
+	if needsHandshake && !h.handshakeHedges.TakeTokens(1) || !h.hedges.TakeTokens(next.getWeight()*(1+h.query.LocateRecord().Length/tokenBytes)) {
 		h.metrics.deniedHedges.Inc()
 		return false
 	}
@@ -219,6 +220,7 @@ func (h *hedgedRead) recordWinner(winner *attempt) {
 	h.metrics.reads[winner.kind].Inc()
 	if winner.kind.isDirect() {
 		h.hedges.RecordLatency(time.Since(winner.startedAt) - h.transferTime)
+		h.handshakeHedges.RecordSuccess()
 		h.options.Peers.RecordStatus(winner.node, peerstats.Responsive)
 	}
 	for _, earlier := range h.attempts[:slices.Index(h.attempts, winner)] {

@@ -37,6 +37,9 @@ const (
 	reportBurst      = 100
 	// hedgeBurst covers the reads of a busy gateway from the pause of a store until it counts as faulty.
 	hedgeBurst = 256
+	// handshakeHedgeBurst is for the hedges that need a new connection, which costs as much CPU time as ten reads. In a large
+	// site that has just started, they would otherwise make the reads slow enough to be hedged.
+	handshakeHedgeBurst = 4
 )
 
 // Routes is the part of routes.Map that reads use.
@@ -76,8 +79,10 @@ type Reader struct {
 	options Options
 	deleted *deletedSet
 	cache   *cache
-	hedges  hedge.Policy
-	// callSource is sendCall, except in tests.
+	// handshakeHedges is used only as a budget.
+	hedges, handshakeHedges hedge.Policy
+	// Except in tests, callSource is sendCall and isConnected is that of the client.
+	isConnected   func(cluster.Endpoint) bool
 	callSource    func(context.Context, Query, *attempt) error
 	metrics       *metrics
 	reportLimiter *rate.Limiter
@@ -87,10 +92,11 @@ type Reader struct {
 func New(options Options) *Reader {
 	r := &Reader{
 		options: options, deleted: &deletedSet{},
-		hedges:        hedge.Policy{Quantile: hedge.ReadQuantile, MinDelay: options.Config.MinHedgeDelay.Get(), Percent: options.Config.HedgePercent, Burst: hedgeBurst},
-		reportLimiter: rate.NewLimiter(reportsPerSecond, reportBurst),
+		hedges:          hedge.Policy{Quantile: hedge.ReadQuantile, MinDelay: options.Config.MinHedgeDelay.Get(), Percent: options.Config.HedgePercent, Burst: hedgeBurst},
+		handshakeHedges: hedge.Policy{Percent: options.Config.HedgePercent, Burst: handshakeHedgeBurst},
+		reportLimiter:   rate.NewLimiter(reportsPerSecond, reportBurst),
 	}
-	r.callSource = r.sendCall
+	r.callSource, r.isConnected = r.sendCall, options.Client.IsConnected
 	r.cache = &cache{
 		capacity: int64(options.Config.CacheSize), getTime: options.Clock.Now, entries: map[cluster.NeedleKey]*cacheEntry{},
 		fetch: r.fetchForCache,

@@ -34,15 +34,22 @@ type Policy struct {
 // RecordLatency takes the latency of the attempt that answered a request, from that attempt's own start. Losers do
 // not count, or a slow peer would raise the delay by which it is judged.
 func (p *Policy) RecordLatency(latency time.Duration) {
+	p.RecordSuccess()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.debt = max(p.debt-p.Percent, 0)
 	// The two steps balance where the share 1-Quantile of the samples lies above the estimate.
 	estimate, factor := max(p.estimate, p.MinDelay), 1-stepSize*(1-p.Quantile)/p.Quantile
 	if latency > estimate {
 		factor = 1 + stepSize
 	}
 	p.estimate = time.Duration(float64(estimate) * factor)
+}
+
+// RecordSuccess refills the budget as RecordLatency does, without a sample.
+func (p *Policy) RecordSuccess() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.debt = max(p.debt-p.Percent, 0)
 }
 
 // GetDelay returns the time after which a request is overdue.

@@ -158,6 +158,8 @@ func TestIdleLimitEvictsTheLeastRecentlyUsedConnection(t *testing.T) {
 		}
 		require.EqualValues(t, len(endpoints), testCluster.Network.DialCount.Load())
 		require.LessOrEqual(t, testCluster.Network.OpenCount.Load(), int64(8))
+		require.True(t, client.IsConnected(endpoints[0]))
+		require.False(t, client.IsConnected(endpoints[1]))
 	})
 }
 

@@ -75,6 +75,14 @@ func (c *Client) LimitIdleMemory(byteCount int64) {
 	c.peers.maxIdleCount = min(c.peers.maxIdleCount, int(byteCount/idleConnectionBytes))
 }
 
+// IsConnected reports whether a connection that can carry reads to a node exists, or is being dialled.
+func (c *Client) IsConnected(endpoint cluster.Endpoint) bool {
+	c.peers.mutex.Lock()
+	defer c.peers.mutex.Unlock()
+	target := c.peers.peers[peerKey{endpoint: endpoint, role: cluster.NodeRole}]
+	return target != nil && (target.pooledCount > 0 || target.hasMultiplexed())
+}
+
 func (t *peerTable) beginCall(key peerKey) (*peer, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
