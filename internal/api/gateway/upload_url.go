@@ -55,6 +55,20 @@ func (g *Gateway) serveUploadURL(request *fasthttp.RequestCtx, _ []byte) error {
 	return nil
 }
 
+// verifyUploadURL fetches the keys before it refuses a signature, which may come from a rebuilt directory's new key.
+func (g *Gateway) verifyUploadURL(query string) (signedurl.Upload, error) {
+	signed, isValid := signedurl.VerifyUpload(query, g.listUploadSecrets())
+	if !g.routes.IsReady() || !isValid && g.routes.RefreshKeys() != nil {
+		return signed, errUnavailable
+	}
+	if !isValid {
+		if signed, isValid = signedurl.VerifyUpload(query, g.listUploadSecrets()); !isValid {
+			return signed, errBadSignature
+		}
+	}
+	return signed, nil
+}
+
 // uploadTerms is what a token or a signed URL permits an upload.
 type uploadTerms struct {
 	maxSize int64
@@ -78,14 +92,11 @@ func (g *Gateway) authorizeUpload(request *fasthttp.RequestCtx) (terms uploadTer
 		}
 		return terms, err
 	}
-	secrets := g.listUploadSecrets()
-	signed, isValid := signedurl.VerifyUpload(string(request.URI().QueryString()), secrets)
+	signed, err := g.verifyUploadURL(string(request.URI().QueryString()))
 	remaining := time.Unix(min(signed.ExpiresUnix, math.MaxUint32), 0).Sub(g.options.Clock.GetWallTime())
 	switch {
-	case !g.routes.IsReady():
-		return terms, errUnavailable
-	case !isValid:
-		return terms, errBadSignature
+	case err != nil:
+		return terms, err
 	case remaining <= 0:
 		return terms, errExpiredSignature
 	case remaining > signedurl.MaxLifetime+time.Hour || signed.ObjectTTLSeconds > int64(objects.MaxTTL/time.Second):

@@ -104,6 +104,13 @@ func (m *Map) FindKeyUnless(volume cluster.VolumeID, linkDown <-chan struct{}) (
 	return nil, ErrUnknownKey
 }
 
+// RefreshKeys returns nil once ListKeys has every key that existed before the call.
+func (m *Map) RefreshKeys() error {
+	fetch := m.joinKeyFetch()
+	<-fetch.done
+	return fetch.err
+}
+
 func (m *Map) joinKeyFetch() *keyFetch {
 	ring := &m.keyring
 	ring.mutex.Lock()
