@@ -105,8 +105,9 @@ func (c *checker) mayBeForgotten(first, second Event) bool {
 	if target := c.objects[first.ID]; first.Reply.IsUnrecorded || second.Reply.IsUnrecorded || target != nil && c.isDeleteSent(second, target) {
 		return true
 	}
-	return second.End.Sub(first.End) >= repeatLimit && slices.ContainsFunc(c.exits, func(exit Event) bool {
-		mayPrecedeSync := first.IdempotencyKey != "" && exit.Kind == Crash && !exit.End.Before(first.Start.Add(-c.clockSkew))
+	mayBeUnsynced := first.IdempotencyKey != "" && second.End.Sub(first.End) >= repeatLimit
+	return slices.ContainsFunc(c.exits, func(exit Event) bool {
+		mayPrecedeSync := mayBeUnsynced && exit.Kind == Crash && !exit.End.Before(first.Start.Add(-c.clockSkew))
 		return (exit.Kind == DataLoss || mayPrecedeSync) && !exit.Start.After(second.End.Add(c.clockSkew))
 	})
 }

@@ -38,7 +38,7 @@ func TestKeyOrSignedURLTakesOneObject(t *testing.T) {
 				"after an earlier crash": {[]Event{first, newEvent(Crash, 5, 5, Reply{}), late}, secondID},
 				"after a data loss":      {[]Event{first, newEvent(DataLoss, 15, 15, Reply{}), late}, ""},
 				"before a data loss":     {[]Event{first, late, newEvent(DataLoss, 25, 25, Reply{})}, secondID},
-				"too soon for a restart": {[]Event{first, newEvent(DataLoss, 10, 10, Reply{}), early}, secondID},
+				"too soon for a restart": {[]Event{first, newEvent(Crash, 10, 10, Reply{}), early}, secondID},
 				"conflict":               {[]Event{first, newConflict(20, group.conflictStatus)}, ""},
 				"conflict too early":     {[]Event{first, newConflict(5, group.conflictStatus)}, unexpectedError},
 				"conflict's status":      {[]Event{first, newConflict(20, group.otherStatus)}, unexpectedError},
