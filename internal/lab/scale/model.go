@@ -113,7 +113,7 @@ func (m model) buildNode(site cluster.Site, nodeIndex int, process cluster.Proce
 	name := fmt.Sprintf("%s-simulated-%06d", site, nodeIndex)
 	node := cluster.Node{
 		Name: name, Process: process, Endpoint: cluster.Endpoint{Site: site, Address: m.NodeAddress}, URL: "http://" + m.NodeAddress,
-		Machine: name, Rack: fmt.Sprint("rack-", nodeIndex%max(m.NodeCount/nodesPerRack, 1)),
+		Machine: name, Rack: fmt.Sprint("rack-", nodeIndex%m.countRacks()),
 	}
 	for offset := range m.DisksPerNode {
 		node.Disks = append(node.Disks, getDiskID(site, nodeIndex*m.DisksPerNode+offset))
@@ -121,10 +121,15 @@ func (m model) buildNode(site cluster.Site, nodeIndex int, process cluster.Proce
 	return node
 }
 
-// placeShard returns a disk index. The shards of a volume are on distinct nodes.
+func (m model) countRacks() int { return max(m.NodeCount/nodesPerRack, 1) }
+
+// placeShard returns a disk index. The shards of a volume are on distinct nodes, and in distinct racks if there are enough
+// equal ones. The leader would otherwise keep starting jobs, which the simulated nodes refuse.
 func (m model) placeShard(site cluster.Site, volumeIndex, shardIndex int) int {
 	hash := hashValues(streamPlacement, int(site), volumeIndex)
-	stride := 1 + int(hash>>40)%(m.NodeCount/cluster.StripeFragments)
+	rackCount := m.countRacks()
+	rackStride := 1 + int(hash>>40)%max(rackCount/cluster.StripeFragments, 1)
+	stride := rackStride + rackCount*(int(hash>>56)%(m.NodeCount/rackCount/cluster.StripeFragments))
 	nodeIndex := (int(uint32(hash)) + shardIndex*stride) % m.NodeCount
 	return nodeIndex*m.DisksPerNode + int(hash>>32+uint64(shardIndex))%m.DisksPerNode
 }
