@@ -89,8 +89,11 @@ func readObject(server *Server, op operation) (int64, error) {
 	mustBeAbsent := deleteTime != nil && time.Since(*deleteTime) > deleteVisibilityLimit
 
 	var status int
+	var serverError limitedBuffer
 	err := server.send(request, func(header *fasthttp.ResponseHeader) (io.Writer, error) {
-		if status = header.StatusCode(); status != expectedStatus {
+		if status = header.StatusCode(); status >= http.StatusInternalServerError {
+			return &serverError, nil
+		} else if status != expectedStatus {
 			return io.Discard, nil
 		}
 		return &body, checkHeader(header, op)
@@ -107,7 +110,7 @@ func readObject(server *Server, op operation) (int64, error) {
 	case status == http.StatusNotFound, status == http.StatusRequestedRangeNotSatisfiable, status/100 == 2:
 		err = fmt.Errorf("%w: status %d, expected %d", ErrWrongAnswer, status, expectedStatus)
 	default:
-		err = StatusError(status)
+		err = fmt.Errorf("%w: %.500q", StatusError(status), serverError)
 	}
 	return body.offset - op.offset, err
 }
