@@ -56,7 +56,8 @@ type Disk struct {
 	removalPermits removalPermits
 	tombstones     tombstoneSaver
 
-	pendingReads, pendingReadBytes, openVolumes, pendingAppendBytes quota.Quota
+	pendingReads, openVolumes, pendingAppendBytes quota.Quota
+	readMemory                                    *readMemory
 
 	// mutex is never held during I/O.
 	mutex  sync.Mutex
@@ -81,7 +82,7 @@ func (s *Store) openDisk(fileSystem vfs.FS, path string) (*Disk, error) {
 	}
 	d.files = d.newVolumeDisk()
 	d.reporter = reporter{disk: d, wakeup: wakeup.NewSignal(), changed: map[*Shard]struct{}{}}
-	d.pendingReads.Limit, d.pendingReadBytes.Limit = int64(s.config.MaxPendingReads), int64(s.config.MaxPendingReadBytes)
+	d.pendingReads.Limit, d.readMemory = int64(s.config.MaxPendingReads), newReadMemory(int64(s.config.MaxPendingReadBytes))
 	d.openVolumes.Limit, d.pendingAppendBytes.Limit = int64(s.config.MaxOpenVolumes), int64(s.config.MaxPendingAppendBytes)
 	if locked.isRelabeled {
 		logger.Warn("disk has no intact identity file, so it reports its copies under a new ID", "id", d.ID)

@@ -51,16 +51,16 @@ func (c *Shard) readThroughQueue(ctx context.Context, offset int64, length int, 
 		return buffer.Ref{}, errDiskOverloaded
 	}
 	defer d.pendingReads.Release(1)
-	if !d.pendingReadBytes.TryAcquire(length) {
-		return buffer.Ref{}, errDiskOverloaded
-	}
-	defer d.pendingReadBytes.Release(length)
 	if latency := d.Scheduler.PredictLatency(length); maxWait > 0 && latency > maxWait {
 		if d.Scheduler.IsStalled() {
 			return buffer.Ref{}, errDiskStalled
 		}
 		return buffer.Ref{}, errcode.BusyError(latency)
 	}
+	if err := d.readMemory.acquireBytes(ctx, length, maxWait); err != nil {
+		return buffer.Ref{}, err
+	}
+	defer d.readMemory.releaseBytes(length)
 	defer d.health.endOperation(d.health.beginOperation(d.store.clock.Now()))
 	bypassesCache := length > iosched.MaxImageBytes && rand.Float64() > getAdmissionProbability(length)
 	return c.ReadRangePaced(ctx, offset, length, d.paceForegroundRead, bypassesCache)
