@@ -41,7 +41,7 @@ func (s *Scheduler) Transfer(ctx context.Context, priority metadata.JobPriority,
 
 // Run is Transfer for one small operation.
 func (s *Scheduler) Run(ctx context.Context, priority metadata.JobPriority, access Access, operation func() error) error {
-	return s.Transfer(ctx, priority, access, 1, func(int, int) error { return operation() })
+	return s.Transfer(ctx, priority, access, PieceBytes, func(int, int) error { return operation() })
 }
 
 // backgroundBudget limits background work beyond what its low priority does.

@@ -71,7 +71,7 @@ func TestVerifyCoversTheBadParityWithPiecesOfAnySize(t *testing.T) {
 		report, err := shard.Verify(t.Context(), newRandomPacer(random))
 		require.NoError(t, err)
 		require.Equal(t, length, report.VerifiedBytes)
-		require.LessOrEqual(t, len(report.BadRanges), 2)
+		require.LessOrEqual(t, len(report.BadRanges), 2+iosched.PieceBytes/ParityBlockSize)
 		for _, offset := range []int64{flipped, unreadable} {
 			require.True(t, slices.ContainsFunc(report.BadRanges, func(bad index.Extent) bool {
 				return bad.Offset%ParityBlockSize == 0 && bad.Offset <= offset && offset < bad.End()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"syscall"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -118,32 +119,43 @@ func (r *Report) checkNeedle(run Run, sequence cluster.Sequence) {
 	}
 }
 
+// verifyParity reads the file in order, and so compares the checksums only when it has reached the trailer.
 func (c *Shard) verifyParity(pace boundPacer, report *Report) error {
-	trailer, err := c.readUncached(areaOffset+c.super.areaBytes, int(c.super.trailerBytes), pace)
-	if err != nil {
-		return err
-	}
-	defer trailer.Release()
-	if _, err := c.parseStripeIndexes(trailer.Bytes[c.super.getChecksumTableBytes():]); err != nil {
-		return err
-	}
+	actualTable := make([]byte, c.super.getChecksumTableBytes())
+	isRead := make([]bool, len(actualTable)/checksumSize)
 	for next := int64(0); next < c.super.areaBytes; {
 		extent := index.Extent{Offset: next, Length: min(streamBytes, c.super.areaBytes-next)}
 		err := c.streamRange(extent, ParityBlockSize, pace, func(offset int64, data []byte) int {
 			if offset+int64(len(data)) < extent.End() {
 				data = data[:roundDown(int64(len(data)), ParityBlockSize)]
 			}
-			report.BadRanges = append(report.BadRanges, findBadBlocks(offset, data, trailer.Bytes[offset/ParityBlockSize*checksumSize:])...)
-			next += int64(len(data))
+			for block := range slices.Chunk(data, ParityBlockSize) {
+				endian.PutUint32(actualTable[next/ParityBlockSize*checksumSize:], needle.UpdateChecksum(0, block))
+				isRead[next/ParityBlockSize] = true
+				next += int64(len(block))
+			}
 			return len(data)
 		})
 		if isDamage(err) {
-			unread := index.Extent{Offset: next, Length: min(iosched.PieceBytes+ParityBlockSize, c.super.areaBytes-next)}
-			report.BadRanges, next = append(report.BadRanges, unread), unread.End()
+			next = min(next+iosched.PieceBytes+ParityBlockSize, c.super.areaBytes)
 		} else if err != nil {
 			return err
 		}
 		report.VerifiedBytes += next - extent.Offset
+	}
+	trailer, err := c.readUncached(areaOffset+c.super.areaBytes, int(c.super.trailerBytes), pace)
+	if err != nil {
+		return err
+	}
+	defer trailer.Release()
+	if _, err := c.parseStripeIndexes(trailer.Bytes[len(actualTable):]); err != nil {
+		return err
+	}
+	for block := range isRead {
+		if !isRead[block] || endian.Uint32(actualTable[block*checksumSize:]) != endian.Uint32(trailer.Bytes[block*checksumSize:]) {
+			offset := int64(block) * ParityBlockSize
+			report.BadRanges = append(report.BadRanges, index.Extent{Offset: offset, Length: min(ParityBlockSize, c.super.areaBytes-offset)})
+		}
 	}
 	return nil
 }
