@@ -103,7 +103,7 @@ func BenchmarkDegradedPeak(b *testing.B) {
 		for ; ctx.Err() == nil; wakeup.Sleep(ctx, 2*time.Second) {
 			// The byte counts below show whether these took effect.
 			_, _ = shell.TryCommand("admin", "compact", "--all")
-			_, _ = shell.TryCommand("admin", "scrub")
+			_, _ = shell.TryCommand("admin", "scrub", "--all")
 		}
 	})
 	generator.startLoad("new volumes", 500, 0, baselineDuration)()
