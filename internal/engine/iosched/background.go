@@ -55,7 +55,7 @@ type backgroundBudget struct {
 }
 
 // chargePieceLocked accounts for a background piece that has just ended.
-func (s *Scheduler) chargePieceLocked(piece *request, byteCount int, isCPUBusy bool, now time.Duration) {
+func (s *Scheduler) chargePieceLocked(piece *request, byteCount int, cpuLoad float64, now time.Duration) {
 	budget, duration, transferTime := &s.budget, now-piece.startedAt, s.costs.getTransferTime(byteCount)
 	budget.lastPieceAt = now
 	if piece.access == WriteAccess {
@@ -68,8 +68,12 @@ func (s *Scheduler) chargePieceLocked(piece *request, byteCount int, isCPUBusy b
 	// The share limits CPU and network use, so seeks are not charged. While the cores are busy, a fast disk
 	// gets no more bytes than a hard disk.
 	charge := hardDiskPieceTime * time.Duration(byteCount) / PieceBytes
-	if !isCPUBusy {
+	if cpuLoad <= busyCPULoad {
 		charge = min(charge, max(duration, transferTime))
+	}
+	if piece.class == scrubClass {
+		// A scrub can wait for the end of a peak, so it slows down with the idle share of the cores, to a sixth.
+		charge = time.Duration(float64(charge) * max(1, busyCPULoad/max(1-cpuLoad, busyCPULoad/6)))
 	}
 	if s.config.MaxIOPS > 0 {
 		charge = max(charge, time.Second/time.Duration(s.config.MaxIOPS))

@@ -151,12 +151,12 @@ func (s *Scheduler) insertRequestLocked(queue *[]*request, own *request, minInde
 }
 
 func (s *Scheduler) endPiece(own *request, start, end int) {
-	isCPUBusy := own.class != clipClass && s.getCPULoad() > busyCPULoad // may read /proc, so not under the mutex
+	cpuLoad := s.getCPULoad() // may read /proc, so not under the mutex
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := s.getTime()
 	if own.class != clipClass {
-		s.chargePieceLocked(own, end-start, isCPUBusy, now)
+		s.chargePieceLocked(own, end-start, cpuLoad, now)
 	}
 	if end == own.length {
 		return

@@ -44,6 +44,13 @@ func TestBackgroundRateOnFlash(t *testing.T) {
 	}
 }
 
+func TestScrubYieldsToSaturatedCores(t *testing.T) {
+	for cpuLoad, expected := range map[float64]float64{0.6: 50, 0.8: 25, 1: 8.4} {
+		load := workload{disk: flash, readsPerSecond: 100, priorities: []metadata.JobPriority{metadata.PriorityScrub}, cpuLoad: cpuLoad}
+		require.InEpsilon(t, expected, runWorkload(t, load).megabytesPerSecond[metadata.PriorityScrub], 0.15)
+	}
+}
+
 func TestUrgentWorkGoesFirstAndNothingStarves(t *testing.T) {
 	all := []metadata.JobPriority{metadata.PriorityCritical, metadata.PriorityRepair, metadata.PriorityRewrite, metadata.PriorityScrub}
 	for _, readsPerSecond := range []float64{0, 55} {
