@@ -111,6 +111,19 @@ func TestSlowRepliesDoNotDelayTheFailoverFromAPausedRelay(t *testing.T) {
 	})
 }
 
+func TestFailoverFollowsALateReplyOfTheOtherRelay(t *testing.T) {
+	runWithSender(t, func(t *testing.T, l *fakeLink, s *Sender) {
+		images, victim := openTestStream(s, Interactive), l.getFirstRelay(s)
+		images.sendMessages(1, imageBytes, time.Second)
+		for _, relay := range l.relays {
+			l.runLocked(func() { relay.extraDelay = testRoundTrip / 2 })
+		}
+		l.runLocked(func() { victim.extraDelay = time.Hour })
+		images.sendMessages(1, imageBytes, time.Second)
+		require.Less(t, images.getLatency(1, 1), 6*testRoundTrip)
+	})
+}
+
 func TestStreamStaysWithABusyRelayIfTheOtherIsBusyToo(t *testing.T) {
 	runWithSender(t, func(t *testing.T, l *fakeLink, s *Sender) {
 		images, first := openTestStream(s, Interactive), l.getFirstRelay(s)

@@ -97,7 +97,7 @@ func (s *Sender) checkSilenceLocked(session, other *session, now time.Time) {
 	case other == nil || other.answeredFrameSentAt.Before(session.pingedAt):
 		s.scheduleCheckLocked(now.Add(timeout))
 	// A late reply of the other relay shows a congested link or busy nodes, which have no room for a second transmission.
-	case s.isDueLocked(session.pingedAt.Add(max(timeout, 8*max(other.waitingSince.Sub(other.answeredFrameSentAt)-s.window.base.value, 0))), now):
+	case s.isDueLocked(session.pingedAt.Add(max(timeout, 6*max(other.waitingSince.Sub(other.answeredFrameSentAt)-s.window.base.value, 0))), now):
 		session.isSilent, session.silentAt = true, now
 	}
 }
