@@ -17,6 +17,8 @@ const (
 	// A share of lost packets above maxRandomLoss is congestion even if the link's queue is too short to measure.
 	maxRandomLoss     = 0.05
 	lossSamplePackets = 10_000
+	// minOverflowPackets is how many packets a full queue usually drops at least, since a piece arrives as a burst of ten.
+	minOverflowPackets = 4
 	// maxQueueDelay is congestion even without loss. A longer queue would make the link seem down.
 	maxQueueDelay = 250 * time.Millisecond
 	// A window grows by up to maxGrowth per round, which it reaches after growthRampRounds without a queue.
@@ -57,6 +59,9 @@ func (b *baseRoundTrip) isRaised(roundTrip time.Duration) bool {
 
 // getTargetDelay returns the queue that reads and repairs may keep.
 func (b *baseRoundTrip) getTargetDelay() time.Duration { return max(b.value/5, minTargetDelay) }
+
+// getTolerableRoundTrip includes the queue that a burst of uploads may build, and within which that of the repairs varies.
+func (b *baseRoundTrip) getTolerableRoundTrip() time.Duration { return b.value + 2*b.getTargetDelay() }
 
 // round collects the replies of one round trip.
 type round struct {
@@ -123,7 +128,7 @@ func (w *congestionWindow) limitBurst(roundTrip time.Duration, inFlightBytes int
 		return
 	}
 	if w.raisedReplyCount++; w.raisedReplyCount%minRaisedReplies == 0 && inFlightBytes > burstWindowBytes && !w.isSaturated() {
-		fittingBytes := float64(inFlightBytes) * float64(w.base.value+2*w.base.getTargetDelay()) / float64(roundTrip)
+		fittingBytes := float64(inFlightBytes) * float64(w.base.getTolerableRoundTrip()) / float64(roundTrip)
 		w.size = min(w.size, max(fittingBytes, burstWindowBytes))
 		w.peakSize, w.decreasedAt, w.roundsWithoutQueue = w.size, w.current.startedAt, 0
 	}
@@ -176,7 +181,12 @@ func (w *congestionWindow) isLossHigh() bool {
 // isLossRandom reports whether the round's losses are within three standard deviations of those without a queue.
 func (w *congestionWindow) isLossRandom() bool {
 	expected := w.randomLossShare * float64(w.current.byteCount) / packetBytes
-	return float64(w.current.lossCount) < expected+3*math.Sqrt(expected)
+	limit := expected + 3*math.Sqrt(expected)
+	// Repairs keep a short queue all the time, which leaves few rounds from which to learn the random losses.
+	if min(w.current.minRoundTrip, w.previous.minRoundTrip) <= w.base.getTolerableRoundTrip() {
+		limit += minOverflowPackets
+	}
+	return float64(w.current.lossCount) < limit
 }
 
 // isCongested looks at two rounds, because all frames of a short one may have been delayed by random losses.
@@ -211,7 +221,7 @@ func (w *congestionWindow) adjustSize(now time.Time) {
 	case !w.isSaturated():
 		// The first replies to a burst show no queue, however large it is.
 		if w.raisedReplyCount == 0 && float64(w.current.byteCount) > w.size/2 {
-			w.size *= 1 + maxGrowth
+			w.size *= min(max(float64(w.base.getTolerableRoundTrip())/float64(w.smoothedRoundTrip), 1), 1+maxGrowth)
 		}
 	default:
 		w.size = max(w.size*w.getGrowthFactor()+packetBytes/2, min(w.getCubicSize(now), 4*w.size))
