@@ -102,4 +102,5 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | [one-checker](one-checker.md) | Which rules does the merged checker have? |
 | [recovery-review](recovery-review.md) | What did an independent reading of the recovery code find? |
 | [feature-review](feature-review.md) | What did one of expiry, trash and uploads find? |
+| [late-review](late-review.md) | What did one of dropped volumes, the multiplexer and the register log find? |
 | [simulator](simulator.md) | How does the whole system run on virtual time, and what did that find? |
