@@ -58,7 +58,7 @@ func (g *Gateway) serveUploadURL(request *fasthttp.RequestCtx, _ []byte) error {
 // verifyUploadURL fetches the keys before it refuses a signature, which may come from a rebuilt directory's new key.
 func (g *Gateway) verifyUploadURL(query string) (signedurl.Upload, error) {
 	signed, isValid := signedurl.VerifyUpload(query, g.listUploadSecrets())
-	if !g.routes.IsReady() || !isValid && g.routes.RefreshKeys() != nil {
+	if !g.routes.IsReady() || !isValid && g.routes.RefreshKeys(g.link.WatchLink()) != nil {
 		return signed, errUnavailable
 	}
 	if !isValid {

@@ -89,26 +89,26 @@ func (m *Map) FindKeyUnless(volume cluster.VolumeID, linkDown <-chan struct{}) (
 	if key := m.keyring.findKey(volume.GetIncarnation()); key != nil {
 		return key, nil
 	}
-	fetch := m.joinKeyFetch()
-	select {
-	case <-fetch.done:
-	case <-linkDown:
-		return nil, errcode.Errorf(errcode.LinkDown, "fetch keys: the other site is unreachable")
-	}
+	err := m.RefreshKeys(linkDown)
 	if key := m.keyring.findKey(volume.GetIncarnation()); key != nil {
 		return key, nil
 	}
-	if fetch.err != nil {
-		return nil, fmt.Errorf("fetch keys: %w", fetch.err)
+	if err != nil {
+		return nil, fmt.Errorf("fetch keys: %w", err)
 	}
 	return nil, ErrUnknownKey
 }
 
-// RefreshKeys returns nil once ListKeys has every key that existed before the call.
-func (m *Map) RefreshKeys() error {
+// RefreshKeys returns nil once ListKeys has every key that existed before the call. It stops waiting once linkDown is
+// closed, because two fetches from silent directories take longer than P4 allows.
+func (m *Map) RefreshKeys(linkDown <-chan struct{}) error {
 	fetch := m.joinKeyFetch()
-	<-fetch.done
-	return fetch.err
+	select {
+	case <-fetch.done:
+		return fetch.err
+	case <-linkDown:
+		return errcode.Errorf(errcode.LinkDown, "the other site is unreachable")
+	}
 }
 
 func (m *Map) joinKeyFetch() *keyFetch {

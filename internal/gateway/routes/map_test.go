@@ -256,4 +256,5 @@ func TestLinkCutEndsTheWaitForAKey(t *testing.T) {
 	}))
 	_, err := m.FindKeyUnless(cluster.NewVolumeID(testKey.GetIncarnation(), 1), linkDown)
 	require.Equal(t, errcode.LinkDown, errcode.GetCode(err))
+	require.Equal(t, errcode.LinkDown, errcode.GetCode(m.RefreshKeys(linkDown)))
 }
