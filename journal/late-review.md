@@ -21,6 +21,8 @@ Each test failed before its fix.
 
 For the register, we also considered checking every recorded ID for a tombstone. A signed URL would then take a second object after a delete.
 
+One more fault was found by arithmetic alone. An upload URL with an unknown key could wait 2.8 s for two silent directories, which breaks P4. A cut link now ends that wait.
+
 ## What held
 
 - **Dropped volumes.** A removal still needs tombstones or an exact length, so a summary permits no loss. When every node returns with an old disk, a small and a large
@@ -42,11 +44,12 @@ For the register, we also considered checking every recorded ID for a tombstone.
 | change | verdict |
 |---|---|
 | `TestSeedReplaysExactly` ignored whether its seeds pass | weaker; restored |
-| `TestFailoverFollowsALateReplyOfTheOtherRelay` was deleted when its failover grew to 410 ms, against a limit of 360 ms | weaker; RELAYVERDICT |
-| The checker excuses a second ID for a key after a crash, or for a signed URL after a fault of `data_dir`, if 2 s have passed | accepted: the old load repeated only at once. It excuses one fault where the manual requires two. |
+| `TestFailoverFollowsALateReplyOfTheOtherRelay` was deleted when its failover grew to 410 ms, against a limit of 360 ms | weaker; restored with its limit, and the failover is faster again |
+| The checker excuses a second ID for a key 2 s after the first if a process has crashed, and at once after a fault of `data_dir` or a change of the nodes | weaker, but the manual has these exceptions. One fault excuses all later repeats, whereas the manual requires two at the key's own holders. |
 | `TestSimulatorFindsSeededBugs` continues past a seed with another symptom | accepted: the expected symptom is still required |
 | The [merged checker](one-checker.md) | each rule of both predecessors is present, and the quick profile has its old parameters |
 | The checker expects `sandbox allow-same-origin` for MP4 | as strict: an exact match, which forbids scripts |
 | `TestRunbookRestartByRack` confines its volumes to one rack; four tests pick a real holder as their victim | stricter |
 | `TestDrainedNodeCanBeRemoved` waits in another order; two cores run one cluster at a time | same assertions and limits |
+| The test of bad parity counts blocks instead of ranges; that of header listing counts adjacent pieces once | as strict |
 | The tests of register snapshots, drain events and the flag `Frequent` were deleted with their mechanisms | the first two have equivalent replacements, and the last needs none |
