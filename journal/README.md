@@ -104,3 +104,4 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | [feature-review](feature-review.md) | What did one of expiry, trash and uploads find? |
 | [late-review](late-review.md) | What did one of dropped volumes, the multiplexer and the register log find? |
 | [simulator](simulator.md) | How does the whole system run on virtual time, and what did that find? |
+| [simulator-coverage](simulator-coverage.md) | What did checks of signed URLs, takedowns and parts find, and where does the simulator spend its time? |
