@@ -34,7 +34,7 @@ type appender struct {
 // fs.ErrExist if the shard exists.
 func (d *Disk) CreateWriteReplica(info cluster.ShardInfo) (*Shard, error) {
 	if !info.WriteReplica {
-		return nil, fmt.Errorf("copy %s is not an original, so it needs a Builder", info.Shard)
+		return nil, fmt.Errorf("copy %s is not a write replica, so it needs a Builder", info.Shard)
 	}
 	var flags vfs.OpenFlags
 	if d.options.RecordCache != nil {

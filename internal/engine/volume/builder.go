@@ -40,7 +40,7 @@ type Builder struct {
 // ctx and pace govern all of the builder's writes and its verification.
 func (d *Disk) NewBuilder(ctx context.Context, info cluster.ShardInfo, reserveBytes int64, pace Pacer) (*Builder, error) {
 	if info.WriteReplica || reserveBytes < 0 || reserveBytes > maxFileBytes {
-		return nil, fmt.Errorf("cannot build copy %s with original %t and a reservation of %d bytes", info.Shard, info.WriteReplica, reserveBytes)
+		return nil, fmt.Errorf("cannot build copy %s with WriteReplica %t and a reservation of %d bytes", info.Shard, info.WriteReplica, reserveBytes)
 	}
 	target, file, err := d.createPartialFile(info, vfs.Direct)
 	if err != nil {

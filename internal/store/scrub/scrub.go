@@ -98,7 +98,7 @@ func (t scrubTimes) selectShards(shards []*store.Shard, now time.Time, period ti
 	return current, oldest, totalBytes
 }
 
-// scrubDisks serves protocol.ScrubDisks. Concurrent calls take turns.
+// scrubDisks serves protocol.ScrubDisks. Concurrent calls run one at a time.
 func (s *Scrubber) scrubDisks(ctx context.Context, _ protocol.Empty) (total protocol.ScrubResult, _ error) {
 	if err := s.scrubSlot.Acquire(ctx, 1); err != nil {
 		return total, err
