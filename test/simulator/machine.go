@@ -88,9 +88,10 @@ func (m *machine) newEnvironment() node.Environment {
 	for name, mounted := range m.disks {
 		mounts[name] = mount{vfs.WithHook(mounted.files, func(operation vfs.Operation) error {
 			s.observeOperation(m, operation)
-			if operation.Kind == vfs.OpRemove {
+			switch operation.Kind {
+			case vfs.OpRemove:
 				s.checkRemoval(m, mounted, operation.Path)
-			} else if operation.Kind == vfs.OpRename {
+			case vfs.OpRename:
 				s.checkFileCount(m, mounted, operation.Path)
 			}
 			return mounted.runOperation(operation)
