@@ -25,6 +25,8 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | [orphans](orphans.md) | How is the losing copy of a hedged upload erased after a crash? |
 | [volume-map](volume-map.md) | How does a gateway hold the routes of 10 million volumes? |
 | [read-policy](read-policy.md) | How does one loop choose and hedge the sources of a read? |
+| [gray-store](gray-store.md) | Why did images take over 250 ms around a paused or slow store? |
+| [viral-clips](viral-clips.md) | How does a hot clip reach 1,500 gateways? |
 | [writer-policy](writer-policy.md) | When is an append overdue? |
 | [limiter](limiter.md) | How does one type of limiter serve every resource? |
 | [upload-registers](upload-registers.md) | Where do idempotency keys and resumable uploads keep their state? |

@@ -78,6 +78,43 @@ three alternating runs of 25 s on a quiet machine:
 It was dropped: the tail stays far from its goal, and the write time, which barely meets its own, rises by a tenth. Of the designs
 measured, only those that keep appends off the disks that serve reads reach the goal for uploads: flash, or a dedicated journal.
 
+## Where that tail comes from
+
+These are single runs of 25 to 35 s on a shared machine, whose load adds 5 to 10 ms. Variants alternated on one cluster.
+The p99 is measured inside the gateway.
+
+| `no-flash-writes` at 21 | image append p99 | write time per upload | appends to the spare volume |
+|---|---|---|---|
+| as above | 117 | 49.5 | 14% |
+| a slightly overdue primary is used again within a second | 110 | 46.1 | 2.4% |
+| **and clips are written at the platter's rate** | 96 | 43.4 | 1.3% |
+| the second row, with no clips in the load | 73 | 31.1 | 0.2% |
+| on a quieter machine: the second row | 115 | 46.5 | 5.2% |
+| there: the third row, with extents of 2 MiB | 89 | 49.0 | 2.2% |
+
+So clips cause half of the excess over an idle disk, and pacing removes about half of that. The earlier trial had paced them only on busy disks.
+The rest is the volume's own extent: 20 ms of zeros, a commit and a seek back hold its next append for up to 70 ms. **Extents therefore miss
+the round trip plus 50 ms even without clips.** Smaller ones cost write time. A hedge cannot help, since it ends 100 ms after the upload began.
+Ending an extent when an append arrives was tried once, but the host withheld the CPU during that run.
+
+| `no-flash-80ms`, two disks per node | rate | image append p50; p99 | disk time |
+|---|---|---|---|
+| **as built** | 10 | 49; 98 | 26% |
+| | 21 | 50; 142 | 34% |
+| | 50 | 71; 298 | 66% |
+| clips in one write | 21 | 49; 136 | 30% |
+| no clips in the uploads | 50 | 59; 182 | 53% |
+| open volumes on one disk of each node, and stripes on the other | 21 | 59; 173 | 32% |
+| | 50 | 135; 906 | 70% |
+
+With two disks, each has two volumes of images and serves reads, so every append seeks and waits for the reads before its flush. At 100 requests/s
+the sum is 35% of the disk's time for cold reads, 32% for appends of images, 12% for clips and extents, and 17% for scrubs and conversion before
+their seeks. No order of the queue gives the slowest of four such disks a p99 of 100 ms.
+
+A disk that serves no reads improves the read p99 (40 ms against 68 at 50), but then seeks among all eight open volumes of its node, and saturates.
+Only one sequential stream per node avoids the seek per append, which is the dedicated journal. It remains the design for this goal, on nodes with
+enough disks to spare one, at the cost in recovery rules that is listed above.
+
 ## Power loss
 
 2 x 3 virtual machines, each with a node and a directory member, lost power together three times, 35 s apart, under `test/audit load`.
