@@ -84,11 +84,11 @@ func TestBuilderTransfersAndSyncsOnlyThroughItsPacer(t *testing.T) {
 	var current *iosched.Access
 	syncCount := 0
 	fileSystem := vfs.WithHook(vfs.NewMemory(), func(operation vfs.Operation) error {
-		switch kind := operation.Kind; {
-		case kind == vfs.OpSync || kind == vfs.OpSyncDirectory:
+		switch kind := operation.Kind; kind {
+		case vfs.OpSync, vfs.OpSyncDirectory:
 			syncCount++
 			require.Equal(t, new(iosched.SyncAccess), current)
-		case kind == vfs.OpRead || kind == vfs.OpWrite:
+		case vfs.OpRead, vfs.OpWrite:
 			require.NotNil(t, current)
 			require.Equal(t, kind == vfs.OpRead, *current == iosched.ReadAccess)
 		}

@@ -97,17 +97,17 @@ func (a *diskArray) sumUsage(names []string) (diskemulator.Usage, error) {
 	return total, nil
 }
 
-// listDataFiles returns the large files of the named disks, and their total size. It skips files that vanish meanwhile.
-func (a *diskArray) listDataFiles(names ...string) (paths []string, byteCount int64) {
+// listDataFiles returns the large files of the named disks. It skips files that vanish meanwhile.
+func (a *diskArray) listDataFiles(names ...string) (paths []string) {
 	for _, root := range a.listMountPoints(names...) {
 		_ = filepath.Walk(root, func(path string, info fs.FileInfo, err error) error {
 			if err == nil && info.Mode().IsRegular() && info.Size() >= minDataFileSize {
-				paths, byteCount = append(paths, path), byteCount+info.Size()
+				paths = append(paths, path)
 			}
 			return nil
 		})
 	}
-	return paths, byteCount
+	return paths
 }
 
 // evictFiles keeps paths out of the page cache until ctx ends.

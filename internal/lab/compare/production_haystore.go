@@ -137,7 +137,7 @@ func (s *haystoreSystem) loadColdData(ctx context.Context, generator *bench.Gene
 	disks := map[nodeVolume]string{}
 	for index, node := range s.listNodes() {
 		for _, disk := range s.disks.hardNames[index] {
-			paths, _ := s.disks.listDataFiles(disk)
+			paths := s.disks.listDataFiles(disk)
 			for _, path := range paths {
 				name, _, _ := volume.ParseFileName(filepath.Base(path))
 				disks[nodeVolume{node.URL, name.Volume}] = disk

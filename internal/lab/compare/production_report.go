@@ -9,13 +9,8 @@ import (
 	"github.com/mipic/haystore/internal/lab/diskemulator"
 )
 
-// The mix, for estimates.
-const (
-	meanObjectSize = 342_500.0
-	uploadShare    = 1 / 15.25
-	// stripeOverhead is a 4+2 stripe in each site.
-	stripeOverhead = 3
-)
+// stripeOverhead is a 4+2 stripe in each site.
+const stripeOverhead = 3
 
 // The conditions of a valid run.
 const (

@@ -177,7 +177,7 @@ func (s *tieredSeaweedFS) scrubDisk(ctx context.Context, disk string) {
 	defer piece.Release()
 	limiter.AllowN(time.Now(), scrubBurstSize+rand.IntN(scrubBurstSize)) // so that the disks' bursts do not coincide
 	for burstBytes := scrubBurstSize; ctx.Err() == nil; {
-		paths, _ := s.disks.listDataFiles(disk)
+		paths := s.disks.listDataFiles(disk)
 		if len(paths) == 0 {
 			return
 		}

@@ -126,7 +126,7 @@ func (t *testbed) loadColdData(ctx context.Context) error {
 	if err := t.system.loadColdData(ctx, t.generator, coldObjectsPerDisk*t.getDiskCount()*t.profile.coldDataFactor); err != nil {
 		return err
 	}
-	coldFiles, _ := t.disks.listDataFiles(t.disks.listHardDisks()...)
+	coldFiles := t.disks.listDataFiles(t.disks.listHardDisks()...)
 	t.evictor.Go(func() { evictFiles(t.deployment.running, coldFiles) })
 	return nil
 }

@@ -47,7 +47,7 @@ func TestNeighbouringHeadersShareARead(t *testing.T) {
 	// The disk queue splits a read into pieces by the speed that it measures, so adjacent pieces count once.
 	var readCount, previousEnd atomic.Int64
 	holder.setHook(func(operation vfs.Operation) error {
-		if operation.Kind == vfs.OpRead && previousEnd.Swap(operation.Offset+int64(operation.Length)) != operation.Offset {
+		if operation.Kind == vfs.OpRead && previousEnd.Swap(operation.Offset+operation.Length) != operation.Offset {
 			readCount.Add(1)
 		}
 		return nil
