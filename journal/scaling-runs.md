@@ -38,3 +38,23 @@ offered the design's 250 requests/s per node. The check of P4 on 1,000 machines 
   20,738 requests a second. We repeated the series with its warm-up, and the manual has that one.
 - No rate met the limits on p99, so the faults ran at the highest rate before the tail rose steeply.
 - Two minutes after the start, a node still made 26 handshakes for 477 pooled calls, the link's included. That does not show the target of 1%.
+
+## Why goodput falls with the size
+
+The run on 200 machines gave 69% of the goodput of 2 x 8 other machines. To remove the differences between machines, we ran small clusters and a large one on the same machines in turn, and read every node's counters.
+[The manual](../docs/scaling.md#goodput-by-cluster-size) has the run with 2 x 56. An earlier one with 2 x 32, at `7dac5fc`, gave 81% through random gateways, and 87% both directly and through non-holders.
+
+| suspect | finding |
+|---|---|
+| reads that the gateway can serve itself | Confirmed. It forwards 74% of the reads among 8 nodes, and 96% among 56. |
+| the slowest machine | Confirmed. Saturated machines carried average traffic, but lost 30% of their core to the host, where the idlest lost 1 to 8%. Clients that keep to eight gateways get 13 to 18% more from the same cluster. |
+| the hottest holder | No. The busiest store reads about twice the mean at every size. |
+| the gateways' caches | No. They serve 2 to 3% of the reads at every size. |
+| handshakes | Little. A saturated node makes 2.1 a second among 56 nodes, and 1.5 among 8. |
+| the node's own CPU time | It is a fifth of the core at every size. The tunnels and the host decide the goodput, so it follows the network bytes of a request. |
+
+A cold start does grow with the size, or at least is slow in the large cluster. Its first 2,240 uploads, 16 at once on each gateway, took about 15 s. Meanwhile each node made 28 handshakes a second, and the writers sent 1.4 hedges
+for each upload. We did not change that.
+
+On one machine with 31 nodes for each core, the cold start fails. A profile of 25 of 124 nodes showed 52% of their CPU time in TLS handshakes, and most dials were for control calls. A server spends 0.1 s on that.
+We suspect that late answers make the readiness check and the link's probes call further peers, each with a handshake, but did not count the calls by method.
