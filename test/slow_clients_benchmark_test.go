@@ -27,6 +27,7 @@ const (
 	slowClientCount    = 1000
 	slowClipSize       = 4_000_000
 	slowBytesPerSecond = 50_000
+	slowTransferTime   = slowClipSize / slowBytesPerSecond * time.Second
 )
 
 // slowReader limits a transfer to slowBytesPerSecond.
@@ -76,10 +77,16 @@ func computeChecksum(source io.Reader) (uint32, error) {
 	return hash.Sum32(), err
 }
 
-// BenchmarkSlowClients starts 1,000 uploads and 1,000 downloads of clips at once, each at 50 KB/s, through one gateway
-// with 2 GiB. That gateway also gets the production mix at its rate in the fleet.
+// BenchmarkSlowClients runs 1,000 uploads and 1,000 downloads of clips together, each at 50 KB/s, through one gateway
+// with 2 GiB. That gateway also gets the production mix at its rate in the fleet. In "gradual", the transfers start and
+// end at twice the rate that would sustain their number.
 func BenchmarkSlowClients(b *testing.B) {
-	const mixRate, transferTime = 250, slowClipSize / slowBytesPerSecond * time.Second
+	b.Run("gradual", func(b *testing.B) { measureSlowClients(b, slowTransferTime/2) })
+	b.Run("at-once", func(b *testing.B) { measureSlowClients(b, 0) })
+}
+
+func measureSlowClients(b *testing.B, rampDuration time.Duration) {
+	const mixRate = 250
 	c := startBenchCluster(b, harness.ReleaseBuild, "memory_limit=2GiB", "store.cache_size=64GiB")
 	nodes := c.ListNodes()
 	generator := c.newGenerator(newMixConfig(nodes[1:]...))
@@ -91,12 +98,13 @@ func BenchmarkSlowClients(b *testing.B) {
 		require.NoError(b, err)
 		clips, checksums[clip.ID] = append(clips, clip), checksum
 	}
-	healthy := generator.runBaseline(mixRate, 4*baselineDuration)
+	healthy := generator.runBaseline(mixRate, 2*baselineDuration)
 
 	var failureCount atomic.Int64
 	var transfers errgroup.Group
-	startTransfer := func(transfer func() error) {
+	startTransfer := func(index int, transfer func() error) {
 		transfers.Go(func() (err error) {
+			time.Sleep(rampDuration * time.Duration(index) / slowClientCount)
 			if err = transfer(); err != nil {
 				failureCount.Add(1)
 			}
@@ -106,11 +114,11 @@ func BenchmarkSlowClients(b *testing.B) {
 	start := time.Now()
 	for index := range slowClientCount {
 		clip, url := clips[index%len(clips)], nodes[0].URL+"/v1/objects"
-		startTransfer(func() error {
+		startTransfer(index, func() error {
 			_, err := c.transferSlowly(http.MethodPost, url, slowReader{clip.Content.NewReader(0, slowClipSize)}, slowClipSize)
 			return err
 		})
-		startTransfer(func() error {
+		startTransfer(index, func() error {
 			actual, err := c.transferSlowly(http.MethodGet, url+"/"+clip.ID, nil, 0)
 			assert.True(b, err != nil || actual == checksums[clip.ID], "content of %s differs", clip.ID)
 			return err
@@ -118,9 +126,9 @@ func BenchmarkSlowClients(b *testing.B) {
 	}
 	// The transfers' first and last seconds move 4 GB each between the gateway and the stores.
 	summaries := map[string]bench.Summary{"before": healthy}
-	summaries["at-start"] = generator.startLoad("start", mixRate, 0, 2*baselineDuration)()
-	summaries["meanwhile"] = generator.startLoad("meanwhile", mixRate, 0, transferTime-time.Second-time.Since(start))()
-	summaries["at-end"] = generator.startLoad("end", mixRate, 0, 2*baselineDuration)()
+	summaries["at-start"] = generator.startLoad("start", mixRate, 0, max(rampDuration, 2*baselineDuration))()
+	summaries["meanwhile"] = generator.startLoad("meanwhile", mixRate, 0, slowTransferTime-time.Second-time.Since(start))()
+	summaries["at-end"] = generator.startLoad("end", mixRate, 0, max(rampDuration, 2*baselineDuration))()
 	if err := transfers.Wait(); err != nil {
 		b.Log("first failure:", err)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/mipic/haystore/internal/api/httpserver"
+	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/latency/limiter"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/socket"
@@ -25,39 +26,58 @@ const (
 // scheduler, where it delays appends, link probes and heartbeats too.
 type cpuLimiter struct {
 	*limiter.Limiter
-	maxWait time.Duration
+	// clipReads yield to all other requests, because their target is lower.
+	clipReads *limiter.Limiter
+	maxWait   time.Duration
 	// reportedLateWindows is the LateWindowCount of the previous heartbeat.
 	reportedLateWindows atomic.Uint64
 }
 
 func newCPULimiter(maxWait time.Duration, registerer prometheus.Registerer) *cpuLimiter {
 	options := limiter.Options{Name: "cpu", Capacity: limiter.Unbounded, TargetDelay: cpuTargetDelay, MinLimit: minConcurrentRequests}
-	return &cpuLimiter{Limiter: limiter.NewWithMetrics(options, registerer), maxWait: maxWait}
+	clipOptions := limiter.Options{Name: "clip_reads", Capacity: limiter.Unbounded, TargetDelay: cpuTargetDelay / 4, MinLimit: minConcurrentRequests / 4}
+	return &cpuLimiter{Limiter: limiter.NewWithMetrics(options, registerer), clipReads: limiter.NewWithMetrics(clipOptions, registerer), maxWait: maxWait}
 }
 
 // admitRequest acquires one unit, unless the wait is too long or the client has gone.
 func (l *cpuLimiter) admitRequest(conn *httpserver.Conn) error {
 	state := conn.GetState()
 	l.RecordDelay(state.InputAge)
+	l.clipReads.RecordDelay(state.InputAge)
 	if state.Peer == socket.PeerConnected && l.TryAcquire(1) {
 		return nil
 	}
 	if state.Peer != socket.PeerConnected && conn.IsClientGone() {
 		return errClientGone
 	}
+	return acquireForClient(l.Limiter, conn, l.maxWait)
+}
+
+// acquireForClient acquires one unit of l, unless that takes maxWait or the client has gone meanwhile.
+func acquireForClient(l *limiter.Limiter, conn *httpserver.Conn, maxWait time.Duration) error {
 	start := time.Now()
-	if err := l.Acquire(&conn.Trace, 1, l.maxWait); err != nil {
+	if err := l.Acquire(&conn.Trace, 1, maxWait); err != nil {
 		return err
 	}
 	if conn.IsClientGone() {
 		// With timeouts below maxWait the queue would never refuse, and would serve each client just as it leaves.
-		if time.Since(start) > l.maxWait/4 {
-			l.RecordClientTimeout(l.maxWait)
+		if time.Since(start) > maxWait/4 {
+			l.RecordClientTimeout(maxWait)
 		}
 		l.Release(1)
 		return errClientGone
 	}
 	return nil
+}
+
+// admitClipRead releases the unit of admitRequest, and acquires one of clipReads. A burst of clips then waits apart
+// from the images.
+func (l *cpuLimiter) admitClipRead(conn *httpserver.Conn) error {
+	l.Release(1)
+	if l.clipReads.TryAcquire(1) {
+		return nil
+	}
+	return acquireForClient(l.clipReads, conn, objects.ReadMemoryTimeout)
 }
 
 // passRequest is admitRequest for a request that mostly waits for its client or the other site, and so holds no unit.

@@ -73,6 +73,20 @@ func TestQueueOfClipsRefusesClipsButNotImages(t *testing.T) {
 	f.uploadObject(len(clip))
 }
 
+func TestWaitingClipReadsLeaveTheCPUToImages(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, heldLocally)
+	image, clip := f.uploadObject(1000), f.uploadObject(2<<20)
+	require.True(t, f.cpu.clipReads.TryAcquire(limiter.Unbounded))
+	reading := f.dialGateway().sendText("GET %s HTTP/1.1\r\nHost: test\r\n\r\n", clip.path)
+	waittest.WaitUntil(t, "the clip waits", func() bool { return f.cpu.clipReads.GetStatus().WaitingCount == 1 })
+	require.Zero(t, f.cpu.GetStatus().Used)
+	f.requireContent(image)
+	f.cpu.clipReads.Release(limiter.Unbounded)
+	require.Equal(t, http.StatusOK, reading.readResponse().status)
+	require.Zero(t, f.cpu.GetStatus().Used+f.cpu.clipReads.GetStatus().Used)
+}
+
 func TestNodeIsBusyOnlyWhileRequestsKeepWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newCPULimiter(time.Second, nil)

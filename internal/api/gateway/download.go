@@ -9,12 +9,23 @@ import (
 	"github.com/mipic/haystore/internal/api/httpserver"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/objects"
+	"github.com/mipic/haystore/internal/gateway/writer"
 )
 
 // headerScratch holds header values until fasthttp has copied them. It is pooled, so that a read allocates nothing.
 var headerScratch = sync.Pool{New: func() any { return new([64]byte) }}
 
 func (g *Gateway) serveDownload(request *fasthttp.RequestCtx, idText []byte) error {
+	conn := httpserver.GetConn(request)
+	if err := g.cpu.admitRequest(conn); err != nil {
+		return err
+	}
+	held := g.cpu.Limiter
+	defer func() {
+		if held != nil {
+			held.Release(1)
+		}
+	}()
 	id, cacheControl, err := g.authorizeRead(request, idText)
 	if err != nil {
 		return err
@@ -30,12 +41,19 @@ func (g *Gateway) serveDownload(request *fasthttp.RequestCtx, idText []byte) err
 	if request.IsHead() {
 		read = objects.Range{}
 	}
-	download, err := g.objects.OpenObject(&httpserver.GetConn(request).Trace, id, read)
+	if read.End-read.Start > writer.MaxImageBytes {
+		held = nil
+		if err := g.cpu.admitClipRead(conn); err != nil {
+			return err
+		}
+		held = g.cpu.clipReads
+	}
+	download, err := g.objects.OpenObject(&conn.Trace, id, read)
 	if err != nil {
 		return err
 	}
 
-	header, conn := &request.Response.Header, httpserver.GetConn(request)
+	header := &request.Response.Header
 	setValidators(request, status, etag, cacheControl)
 	if id.MediaCode != 0 {
 		header.SetContentType(objectid.GetMediaType(id.MediaCode))

@@ -107,21 +107,15 @@ func (g *Gateway) handleRequest(request *fasthttp.RequestCtx) {
 	g.finishRequest(request, found.operation, start, err)
 }
 
-func (g *Gateway) serveEndpoint(request *fasthttp.RequestCtx, found *endpoint, idText []byte) (err error) {
+func (g *Gateway) serveEndpoint(request *fasthttp.RequestCtx, found *endpoint, idText []byte) error {
 	if err := g.checkToken(request, found.scope); err != nil {
 		return err
 	}
-	switch conn := httpserver.GetConn(request); found.operation {
-	case operationRead:
-		if err = g.cpu.admitRequest(conn); err == nil {
-			defer g.cpu.Release(1)
+	// Reads and uploads have their own admission, and health checks must not wait.
+	if found.operation == operationDelete {
+		if err := g.cpu.passRequest(httpserver.GetConn(request)); err != nil {
+			return err
 		}
-	case operationDelete:
-		err = g.cpu.passRequest(conn)
-	default: // serveUpload has its own admission, and health checks must not wait
-	}
-	if err != nil {
-		return err
 	}
 	return found.serve(g, request, idText)
 }

@@ -22,8 +22,8 @@ const (
 	// maxReadGap is how many unneeded bytes are read to get a range and the stored media type, which follows the
 	// content, with one seek. A hard disk transfers about as much in the time of a second seek.
 	maxReadGap = 1 << 20
-	// readMemoryTimeout lets a burst of slow downloads pass through memory into the spool.
-	readMemoryTimeout = 10 * time.Second
+	// ReadMemoryTimeout lets a burst of slow downloads pass through memory into the spool.
+	ReadMemoryTimeout = 10 * time.Second
 )
 
 // Range is the bytes of an object from Start up to, and excluding, End.
@@ -102,7 +102,7 @@ func (d *Download) readStart(ctx context.Context, id objectid.ID, selected Range
 }
 
 func (d *Download) readNeedle(ctx context.Context, query reader.Query) error {
-	if err := d.acquireMemory(ctx, query.LocateRecord().Length, readMemoryTimeout); err != nil {
+	if err := d.acquireMemory(ctx, query.LocateRecord().Length, ReadMemoryTimeout); err != nil {
 		return err
 	}
 	err := d.service.Reader.ReadNeedle(ctx, query, &d.result)

@@ -77,7 +77,7 @@ func (d *Download) openParts(ctx context.Context, id objectid.ID, selected Range
 		return err
 	}
 	d.MediaType, d.parts = mediaType, newPartReader(ctx, parts, selected)
-	if err := d.startSegments(readMemoryTimeout); err != nil {
+	if err := d.startSegments(ReadMemoryTimeout); err != nil {
 		return err
 	}
 	if err := d.parts.next.waitForRead(); !errors.Is(err, errcode.ErrDeleted) {
