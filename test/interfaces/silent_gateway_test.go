@@ -104,6 +104,13 @@ func TestBalancersEndRequestsToSilentGateways(t *testing.T) {
 			losePower := func(f *fakeSites, _ http.ResponseWriter, _ *http.Request) { f.dropReplies(cluster.SiteA) }
 			return startFakeSites(t, network, program, losePower, "fall 2", "fall 1000", "_timeout 30s", "_timeout 5s")
 		}
+		t.Run("haproxy/half of an image", func(t *testing.T) {
+			startFakeSites(t, network, "haproxy", func(f *fakeSites, response http.ResponseWriter, _ *http.Request) {
+				response.Header().Set("Content-Length", "100000")
+				_, _ = response.Write(make([]byte, 50_000))
+				f.dropReplies(cluster.SiteA)
+			}, "fall 2", "fall 1000").requireContent(imagePath, "other")
+		})
 		for program := range harness.BalancerFiles {
 			t.Run(program+"/image", func(t *testing.T) { startFailingSites(t, program).requireContent(imagePath, "other") })
 			t.Run(program+"/clip", func(t *testing.T) {
