@@ -54,3 +54,17 @@ The differences are within the noise of these machines, whose hosts took up to a
 A VM's disk of 23 GB fills after about 80,000 requests. Uploads then miss, which looks like a stall, and with a small
 `store.reserve_fraction` the directory members on that disk exit. Two haystore searches that passed 4,440 requests/s and then tried 7,104
 ended that way, and were repeated from a higher first rate.
+
+## Jobs had no share
+
+`BenchmarkMemoryLimit` was the first test of all loads together. Heap profiles showed that jobs, not degraded reads, were the largest part: a conversion holds
+one needle of each data fragment and 6 MiB per target, about 100 MiB with needles of 16 MB, and a node ran four of them and four repairs.
+
+| change, cumulative | peak at 256 MiB | at 384 MiB | at 512 MiB |
+|---|---|---|---|
+| before | 210, 133% | 113% | 97% |
+| one job of each kind per 320 MiB; above its limit the heap grows by a tenth between collections, not a quarter | 102% | | |
+| fewer connections and free buffers at small limits | 108, 111, 107% | 81% | 88% |
+
+The last row gained nothing measurable at 256 MiB. The least budgets of one repair, one rewrite, one degraded read and one transfer of each kind exceed that limit, so no
+static division can hold it. Making the buffer pool wait would, but its callers include connection readers and holders of locks. That was not built.
