@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -37,7 +38,7 @@ func RunInNetworkNamespace(t testing.TB, run func(Network)) {
 	arguments := []string{"-test.v", "-test.parallel=16", "-test.run=^" + t.Name() + "$"}
 	if _, isBenchmark := t.(*testing.B); isBenchmark {
 		_, variants, _ := strings.Cut(flag.Lookup("test.bench").Value.String(), "/")
-		arguments = append(os.Args[1:], "-test.run=^$", "-test.bench=^"+t.Name()+"$/"+variants)
+		arguments = slices.Concat(os.Args[1:], []string{"-test.run=^$", "-test.bench=^" + t.Name() + "$/" + variants})
 	}
 	command := exec.Command(os.Args[0], arguments...)
 	command.Env, command.Stdout, command.Stderr = append(os.Environ(), namespaceVariable+"=1"), t.Output(), t.Output()

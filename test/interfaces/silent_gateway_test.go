@@ -65,26 +65,26 @@ func (f *fakeSites) dropReplies(site cluster.Site) {
 	f.dropOnce.Do(func() { assert.NoError(f.t, f.network.DropReplies(f.gateways[3*site:3*site+3]...)) })
 }
 
-func (f *fakeSites) sendRequest(method, path string, body io.Reader) (response *http.Response, content string) {
+func (f *fakeSites) sendRequest(method, path string, body io.Reader) (status int, header http.Header, content string) {
 	request, err := http.NewRequestWithContext(f.t.Context(), method, f.url+path, body)
 	require.NoError(f.t, err)
-	response, err = (&http.Client{Timeout: time.Minute}).Do(request)
+	response, err := (&http.Client{Timeout: time.Minute}).Do(request)
 	require.NoError(f.t, err)
 	defer response.Body.Close()
 	received, err := io.ReadAll(response.Body)
 	require.NoError(f.t, err)
-	return response, string(received)
+	return response.StatusCode, response.Header, string(received)
 }
 
 func (f *fakeSites) requireContent(path, expected string) {
-	_, content := f.sendRequest(http.MethodGet, path, nil)
+	_, _, content := f.sendRequest(http.MethodGet, path, nil)
 	require.Equal(f.t, expected, content)
 }
 
 func (f *fakeSites) requireRetryableUpload(body io.Reader) {
-	response, _ := f.sendRequest(http.MethodPost, "/v1/objects", body)
-	require.Equal(f.t, http.StatusServiceUnavailable, response.StatusCode)
-	require.Equal(f.t, "1", response.Header.Get("Retry-After"))
+	status, header, _ := f.sendRequest(http.MethodPost, "/v1/objects", body)
+	require.Equal(f.t, http.StatusServiceUnavailable, status)
+	require.Equal(f.t, "1", header.Get("Retry-After"))
 }
 
 // slowBody sends 8 KiB a second.
