@@ -214,14 +214,14 @@ func (c benchCluster) sumMetric(name string, labelValues ...string) (sum float64
 	return sum
 }
 
-// readProcessCounter returns a field of a file in /proc/PID for each running node.
-func (c benchCluster) readProcessCounter(file, field string) (values []float64) {
+// listPeakMemoryKiB returns the peak resident memory of each running node.
+func (c benchCluster) listPeakMemoryKiB() (values []float64) {
 	for _, site := range c.GetDescription().Sites {
 		for _, node := range site.Nodes {
 			if c.IsRunning(node.Name) {
-				content, err := os.ReadFile(fmt.Sprintf("/proc/%d/%s", node.PID, file))
+				content, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.PID))
 				require.NoError(c.b, err)
-				_, text, _ := strings.Cut(string(content), field+":")
+				_, text, _ := strings.Cut(string(content), "VmHWM:")
 				value, err := strconv.ParseFloat(strings.Fields(text)[0], 64)
 				require.NoError(c.b, err)
 				values = append(values, value)

@@ -54,6 +54,6 @@ func measureOverloadAtCapacity(b *testing.B, burstLoad float64, retryCount int, 
 	b.ReportMetric(float64(recovered.MissCount), "failed-afterwards")
 	b.ReportMetric(float64(healthy.Classes[bench.ImageRead].P99), "read-p99-ms-before")
 	b.ReportMetric(float64(recovered.Classes[bench.ImageRead].P99), "read-p99-ms-afterwards")
-	b.ReportMetric(slices.Max(c.readProcessCounter("status", "VmHWM"))/1024, "max-node-MiB")
+	b.ReportMetric(slices.Max(c.listPeakMemoryKiB())/1024, "max-node-MiB")
 	c.reportFalseAlarms(start)
 }

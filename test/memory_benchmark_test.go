@@ -21,7 +21,7 @@ func measurePeakMemory(b *testing.B, limit units.Bytes) {
 	c := startBenchCluster(b, harness.ReleaseBuild, "memory_limit="+limit.String(), "store.cache_size=64GiB",
 		"directory.detector.down_after=2s", "directory.detector.repair_grace=6s")
 	reportPeak := func(phase string) {
-		b.ReportMetric(100*slices.Max(c.readProcessCounter("status", "VmHWM"))/float64(limit/units.KiB), phase+"-%")
+		b.ReportMetric(100*slices.Max(c.listPeakMemoryKiB())/float64(limit/units.KiB), phase+"-%")
 	}
 	lost := c.Sites[0].Nodes[6:]
 	config := newMixConfig(slices.Concat(lost, c.Sites[1].Nodes)...)

@@ -128,6 +128,6 @@ func measureOverload(b *testing.B, bandwidth link.Bandwidth) {
 	b.ReportMetric(float64(recovered.MissCount), "failed-afterwards")
 	b.ReportMetric(c.sumMetric("haystore_gateway_source_reads_total", "remote"), "remote-reads")
 	b.ReportMetric(c.sumMetric("haystore_writer_hedges_total"), "append-hedges")
-	b.ReportMetric(slices.Max(c.readProcessCounter("status", "VmHWM"))/1024, "max-node-MiB")
+	b.ReportMetric(slices.Max(c.listPeakMemoryKiB())/1024, "max-node-MiB")
 	c.reportFalseAlarms(start)
 }

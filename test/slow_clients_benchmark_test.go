@@ -139,5 +139,5 @@ func measureSlowClients(b *testing.B, rampDuration time.Duration) {
 		b.ReportMetric(float64(summary.Classes[bench.ImageRead].P99), "read-p99-ms-"+phase)
 		b.ReportMetric(float64(summary.Classes[bench.ImageUpload].P99), "upload-p99-ms-"+phase)
 	}
-	b.ReportMetric(c.readProcessCounter("status", "VmHWM")[0]/1024, "gateway-MiB")
+	b.ReportMetric(c.listPeakMemoryKiB()[0]/1024, "gateway-MiB")
 }
