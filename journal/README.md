@@ -12,6 +12,7 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | [multiplexing](multiplexing.md) | Why do control calls share one connection? |
 | [link-transport](link-transport.md) | How do uploads keep their latency on a link that loses packets? |
 | [link-sharing](link-sharing.md) | How do clips, repairs and other TCP flows share a narrow link? |
+| [machine-tail](machine-tail.md) | Where does an upload spend its time between separate machines? |
 | [layers](layers.md) | How were the packages grouped and the terms renamed? |
 | **Gateway** | |
 | [http-server](http-server.md) | Which HTTP server sends a verified needle most cheaply? |

@@ -80,7 +80,7 @@ Pacing the pieces, and pieces of 256 KiB, gained nothing. The refusals that rema
 
 ## The tail between machines
 
-[The table](../docs/link.md#separate-machines) misses its targets. At 250 requests/s per server an image spends 0.1 ms waiting for a volume, 26 on
+[machine-tail](machine-tail.md) has the figures of these first runs, and the later search for the cause. At 250 requests/s per server an image spends 0.1 ms waiting for a volume, 26 on
 a link of 20 and 11 at the remote stores, and no stage exceeds 64 ms for more than 1% of the images. A cached read, which is one
 hop, has a p99 of 29 to 38 ms in every version. An upload makes four such hops.
 
