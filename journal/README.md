@@ -75,6 +75,7 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | [deleted-objects](deleted-objects.md) | How are deleted objects recovered, taken down and proved erased? |
 | [lifetime](lifetime.md) | What grows in five simulated years? |
 | [dropped-volumes](dropped-volumes.md) | What do restarts and expiry leave behind? |
+| [control-plane-cpu](control-plane-cpu.md) | Where did the CPU time of calls, probes and deletes go, and why did 1,000 local nodes collapse? |
 | [control-call-cost](control-call-cost.md) | Why did 20,000 deletes a second overload the leader? |
 | [past-scaling-runs](past-scaling-runs.md) | How did earlier builds scale? |
 | **Speed** | |

@@ -56,3 +56,5 @@ At 800 requests/s with direct reads, 26 processes still use 1.94 cores against 0
 
 2 x 500 idle nodes used 87% of 32 cores, and the readiness probes led the profile. A healthy gateway now probes 2 volumes a second instead of 16. In one side-by-side run
 of 2 x 40 nodes, an idle node then used 15 ms of CPU a second instead of 24. 2 x 500 nodes still failed most uploads at 500 requests/s, in one run on a machine with other work.
+
+[control-plane-cpu](control-plane-cpu.md) describes how call IDs later replaced HTTP/2.
