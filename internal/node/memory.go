@@ -6,6 +6,7 @@ import (
 	"github.com/mipic/haystore/internal/api/gateway"
 	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/sys/machine"
 )
 
@@ -51,7 +52,7 @@ func (c *Config) fitToMemory() memoryPlan {
 	lowerDefault(&c.Gateway.Reader.CacheSize, defaults.Gateway.Reader.CacheSize, limit/32)
 	lowerDefault(&c.Jobs.DecodeMemory, defaults.Jobs.DecodeMemory, max(budget, minDecodeBudget))
 	diskShare := limit / units.Bytes(len(c.getDiskPaths()))
-	lowerDefault(&c.Store.MaxPendingReadBytes, defaults.Store.MaxPendingReadBytes, max(diskShare/8, gateway.MinReadMemory))
+	lowerDefault(&c.Store.MaxPendingReadBytes, defaults.Store.MaxPendingReadBytes, max(diskShare/8, store.MinPendingReadBytes))
 	lowerDefault(&c.Store.MaxPendingAppendBytes, defaults.Store.MaxPendingAppendBytes, max(diskShare/4, protocol.MaxAppendBacklog))
 	if c.Gateway.MaxConnections == defaults.Gateway.MaxConnections {
 		c.Gateway.MaxConnections = min(c.Gateway.MaxConnections, int((limit-reservedMemory)/connectionShare))

@@ -23,6 +23,15 @@ func TestDefaultsFitTheMemoryLimit(t *testing.T) {
 	}
 }
 
+func TestBudgetsOfEachDiskAreValidWithManyDisks(t *testing.T) {
+	for _, diskCount := range []int{2, 3, 12, 100} {
+		config := DefaultConfig()
+		config.MemoryLimit, config.Disks = MinMemoryLimit, make([]string, diskCount)
+		config.fitToMemory()
+		require.NoError(t, config.Store.Validate(), "%d disks", diskCount)
+	}
+}
+
 func TestMemoryLimitKeepsExplicitBudgets(t *testing.T) {
 	config := DefaultConfig()
 	config.MemoryLimit, config.Gateway.UploadMemory = units.GiB, 300*units.MiB

@@ -12,6 +12,9 @@ import (
 // maxReadLength exceeds the length of the largest record.
 const maxReadLength = 32 << 20
 
+// MinPendingReadBytes is the least MaxPendingReadBytes, which admits the longest read.
+const MinPendingReadBytes = maxReadLength
+
 // Config holds a store's settings. Each but CacheSize applies to every disk separately.
 type Config struct {
 	// CacheSize bounds the record cache, as does a third of the node's memory limit. Appends then bypass the page
@@ -47,7 +50,7 @@ func (c Config) Validate() error {
 	return errors.Join(
 		validation.Check(c.ReserveFraction >= 0 && c.ReserveFraction < 1, "reserve_fraction", c.ReserveFraction, "at least 0 and less than 1"),
 		validation.CheckMinimum("max_pending_reads", c.MaxPendingReads, 1),
-		validation.CheckMinimum("max_pending_read_bytes", c.MaxPendingReadBytes, maxReadLength),
+		validation.CheckMinimum("max_pending_read_bytes", c.MaxPendingReadBytes, MinPendingReadBytes),
 		validation.CheckMinimum("max_open_volumes", c.MaxOpenVolumes, 1),
 		validation.CheckMinimum("max_pending_append_bytes", c.MaxPendingAppendBytes, protocol.MaxAppendBacklog),
 		validation.AddSection("background", c.Background.Validate()),
