@@ -92,7 +92,11 @@ func (s *Scheduler) BeginWrite() Write {
 
 // End must be called once, when the write has succeeded or failed.
 func (w Write) End() {
-	w.scheduler.endForeground(&w.scheduler.pendingWrites, w.scheduler.costs.write.addSample)
+	s := w.scheduler
+	s.endForeground(&s.pendingWrites, func(serviceTime time.Duration) {
+		s.costs.write.addSample(serviceTime)
+		s.budget.writeBackTime = 0 // the sync has emptied the write cache
+	})
 }
 
 // CountForeground keeps the disk from counting as idle. Reads from the page cache call it too, because background

@@ -116,6 +116,10 @@ func TestWriteCacheStaysNearlyEmptyBesideAppends(t *testing.T) {
 		start := time.Now()
 		require.NoError(t, scheduler.Transfer(t.Context(), metadata.PriorityRewrite, WriteAccess, MaxRequestBytes, sleepFor(time.Millisecond)))
 		require.Greater(t, time.Since(start), hardDisk.getTransferTime(MaxRequestBytes))
+		scheduler.BeginWrite().End()
+		start = time.Now()
+		require.NoError(t, scheduler.Transfer(t.Context(), metadata.PriorityScrub, ReadAccess, 1, sleepFor(0)))
+		require.Zero(t, time.Since(start), "the append's sync leaves no write-back to wait for")
 	})
 }
 
