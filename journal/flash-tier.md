@@ -31,4 +31,4 @@ therefore lists a disk's volumes once per demotion, and one stuck volume blocks 
 | with the disk queue, idle machine, steady state | 28.5 | 40 | 13 to 17 | 17 |
 
 Flash takes 1.08 bytes per byte stored, with ext4's journal. One flash disk was filled, stalled or failed in three runs each: no request of the load failed.
-After one dead disk, the read-back of all objects, which never retries, stopped at a 503 for a clip. That machine was short of CPU; the cause was not found.
+After one dead disk, the read-back of all objects, which never retries, stopped at a 503 for a clip. [Its probable cause](production-benchmark.md#a-503-after-a-dead-flash-disk) has been removed.
