@@ -31,6 +31,7 @@ describe the code as it was when they were written; [docs/](../docs/architecture
 | [writer-policy](writer-policy.md) | When is an append overdue? |
 | [limiter](limiter.md) | How does one type of limiter serve every resource? |
 | [upload-registers](upload-registers.md) | Where do idempotency keys and resumable uploads keep their state? |
+| [overload](overload.md) | When should a request be refused at once, and when should it wait? |
 | [dark-site](dark-site.md) | What does an app see when its site drops every packet? |
 | [slow-clients](slow-clients.md) | How do thousands of slow transfers fit into the memory limit? |
 | **Store** | |

@@ -18,3 +18,23 @@ That event now cancels the site's downloads, which resume in the other site.
 nginx already opened a connection for each read. Its read timeout fell from 15 s to 3 s.
 
 In one run the six machines went dark over 0.5 s instead of at once. The Go client's longest wait was then 1.27 s, because late successes restart its timer.
+
+## A timeout for images only
+
+A balancer has one timeout for the first byte and for the gaps in a body, and a large object may pause between its parts. An image never does, and four characters of the ID show
+that the size is below 1 MiB. Three alternating outages of `BenchmarkScreensInDarkSite`, and one for the last row:
+
+| | HAProxy: failed screens; longest wait | nginx |
+|---|---|---|
+| 3 s for every read | 1, 0, 1; 3.1, 1.0, 3.2 s | 1, 1, 1; 3.1, 3.0, 3.0 s |
+| 500 ms for images, and 100 ms to connect | 1, 0, 1; 0.96, 0.84, 0.60 s | 0, 1, 0; 0.43, 0.51, 0.50 s |
+| and `wait-for-body` with buffers of 256 KiB | 0; 0.88 s | has no equivalent |
+
+A fake gateway that goes silent halfway through an image fails that read in both balancers, unless HAProxy's buffer holds what has arrived. Keepalive was not an option for reads, since its intervals are whole seconds.
+Nor was `on-marked-down shutdown-sessions`, which would end the downloads of a gateway that withdraws for a restart.
+
+**Writes.** With keepalive alone, an upload in progress still hung for over a minute behind HAProxy. `tcp-ut` on each server ends it after 10 s in a network namespace. The table above records that it once
+had no effect on virtual machines, and it was not tried there again.
+
+**The Go client near saturation.** At 70% of the saturation rate, screens waited 6.9 to 8.5 s; before [refusals on arrival](overload.md), 3.3 to 7.5 s. The failover's backlog opens a connection for each read.
+A limit of 128 pending reads per gateway gave 3.1 s in one run. It was dropped, because it still missed the target and would cap a client that has one balancer's URL.

@@ -38,3 +38,15 @@ One run of `BenchmarkSlowClients` at `035e744`, on a 32-core virtual machine who
 
 Both p99 figures miss their limits. The likely cause is the 4 GB that the transfers' first and last seconds each move. The benchmark now reports those phases
 separately, but has not been run since. A spool on a hard disk was not measured.
+
+## Bursts
+
+A second run separated the phases ([failures.md](../docs/failures.md#slow-clients)). Image reads miss only while all transfers start or end together. Clips that waited for memory also held units of the CPU's limiter.
+These are single runs with 200 transfers in each direction:
+
+| image read p99, upload p99, ms | at the start | meanwhile | at the end |
+|---|---|---|---|
+| clips release their unit when memory is short | 114, 146 | 3, 32 | 120, 344 |
+| separate limiters, with a lower target delay, for clip reads and for spooled uploads | 50, 138 | 8, 40 | 116, 656 |
+
+Only the limiter for reads was kept. The full run's upload p99 of 201 ms between the bursts is absent here. The suspect is the writeback of the spool to the disk that the stores share; that was not tested.
