@@ -51,11 +51,13 @@ type fakeNode struct {
 	// failsRebuilds makes RebuildFragments fail as it does while a source is silent.
 	failsRebuilds bool
 	orphanVolumes []cluster.VolumeID
+	// removedEnds has the lengths of removed shards. A store answers a late fence with the count that it acknowledged.
+	removedEnds map[cluster.ShardID]cluster.Sequence
 }
 
 func (s *testSite) addNode() {
 	name := fmt.Sprintf("%s-%d", s.site, len(s.nodes))
-	n := &fakeNode{testSite: s, node: cluster.Node{Name: name, Machine: name, Endpoint: cluster.Endpoint{Site: s.site, Address: "127.0.0.1:0"}}}
+	n := &fakeNode{removedEnds: map[cluster.ShardID]cluster.Sequence{}, testSite: s, node: cluster.Node{Name: name, Machine: name, Endpoint: cluster.Endpoint{Site: s.site, Address: "127.0.0.1:0"}}}
 	n.replaceDisk()
 	n.startProcess()
 	s.mutex.Lock()
@@ -187,7 +189,7 @@ func (n *fakeNode) fenceShard(_ context.Context, request protocol.FenceRequest) 
 	n.editLocked(func() {
 		file := n.editFile(request.WriteReplica.Shard, closeFile)
 		if response.NeedleCount = file.End; request.WriteReplica.Process == n.node.Process {
-			response.LengthSource = protocol.Authoritative
+			response.LengthSource, response.NeedleCount = protocol.Authoritative, max(file.End, n.removedEnds[request.WriteReplica.Shard])
 		} else if request.WriteReplica.Disk == n.disk {
 			response.LengthSource = protocol.Restarted
 		}
@@ -204,7 +206,12 @@ func (n *fakeNode) registerShardHandlers(server *rpc.Server) {
 	})
 	rpc.Handle(server, protocol.VerifyShard, func(context.Context, metadata.ShardAddress) (protocol.Empty, error) { return protocol.Empty{}, nil })
 	rpc.Handle(server, protocol.RemoveShard, func(_ context.Context, request protocol.RemoveShardRequest) (protocol.Empty, error) {
-		n.editLocked(func() { delete(n.disks[n.disk], request.Shard.Shard) })
+		n.editLocked(func() {
+			if file, exists := n.disks[n.disk][request.Shard.Shard]; exists {
+				n.removedEnds[file.Info.Shard] = file.End
+			}
+			delete(n.disks[n.disk], request.Shard.Shard)
+		})
 		return protocol.Empty{}, nil
 	})
 	rpc.Handle(server, protocol.InspectShard, func(_ context.Context, request protocol.InspectShardRequest) (inspection protocol.ShardInspection, _ error) {
