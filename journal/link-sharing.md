@@ -14,7 +14,7 @@ Without any rebuild, and with uploads at 23% of the link, the image p99 was 313 
 to a clip, which never shows a queue, and a queue could not take it below 1.5 MiB. So clips overflowed the link's buffer, and images lost packets.
 
 The window of a burst is now the bytes in flight divided by their round trip, times a round trip with 24 ms of queue. That alone gave a
-p99 of 111 to 116 in three runs, but 401 to 552 in six: two steps of 25% could still overflow the buffer. Growth now slows as the queue nears its limit.
+p99 of 111 to 116 in three runs, but 401 to 552 in six: two steps of 25% could still overflow the buffer. Growth now slows as the queue nears its limit, which gave 104 to 114 in five runs.
 
 ## Repairs
 
@@ -26,7 +26,8 @@ p99 of 111 to 116 in three runs, but 401 to 552 in six: two steps of 25% could s
 | no growth during a drain | | 77%; 0 | |
 | the clips' window above, growth at half the gain, and a drain every 15 s | | 74%; 0 | Each clip cuts the budget deeply, and it takes 2.5 s to return. |
 | decreases at half the gain too | 85 to 86%; 0 | 85 to 91%; 0 in four runs, 61 in one | In that run, each random loss beside the repairs' queue counted as congestion, down to a window of 170 KB. |
-| **three lost packets beside a short queue are random** | [current figures](../docs/link.md#measurements) | | |
+| **three lost packets beside a short queue are random** | 91%; 2 | 80 to 88%; 0 in ten runs | |
+| the same only if two rounds in a row have a short queue | 85 to 87%; 0 | 84 to 89%; 3 in one of four runs | |
 
 So the guess was incomplete: overlap alone made the refusals worse. The second step also took pieces off the multiplexed connection, where
 they had delayed the budget's own pings. A target queue of 17 ms instead of the last change of the gain gave 87%, with a longer queue for every image.
@@ -51,5 +52,5 @@ spare capacity. A CUBIC flow should keep 6.7% beside four gateways, and uploads 
 | such rules only while no queue has exceeded 20 ms for 5 s | 2.8 to 3.3% | 83 to 87% |
 
 None was kept. The rules that work count single losses beside a queue of 10 to 15 ms as congestion, and that is exactly what a rebuild on a
-lossy link looks like. With `67a89ae` and its variant, 55 and 380 uploads were refused there. Telling the two apart needs an explicit signal from the
+lossy link looks like. With `67a89ae` and its variant, 55 and 380 uploads were refused there. Those two runs predate the last step above, which points the opposite way. Telling the two apart needs an explicit signal from the
 repairing site, or ECN.
