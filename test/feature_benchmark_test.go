@@ -54,7 +54,7 @@ func (c benchCluster) pollStatus(ctx context.Context) {
 // BenchmarkFeatureCost reports the servers' extra CPU time per request, as the median over alternating rounds. Every load
 // has the same seed, and so the same requests. "control" uses no feature, and shows the noise. The goal is under 3%.
 func BenchmarkFeatureCost(b *testing.B) {
-	const rate, roundCount = 3000, 7
+	const rate, roundCount = 1500, 7
 	c := startBenchCluster(b, harness.ReleaseBuild)
 	secretPath := provision.GetSecurityConfig(c.GetFilePath("secrets"), cluster.SiteA, cluster.NodeRole).URLSecretFile
 	secret := strings.TrimSpace(string(harness.ReadFileContent(b, secretPath)))
@@ -72,6 +72,7 @@ func BenchmarkFeatureCost(b *testing.B) {
 		{name: "status-page", pollsStatus: true},
 	}
 	config, description := newMixConfig(), c.GetDescription()
+	config.PreloadCount = 200
 	for _, load := range loads {
 		target := bench.NewHaystoreTarget(description.Sites, description.Token)
 		if target.EditUpload = load.editUpload; load.signsReads {
