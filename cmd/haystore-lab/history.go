@@ -36,12 +36,14 @@ type recordingFlags struct {
 	connection     cli.ConnectionFlags
 	outputPath     string
 	requestTimeout time.Duration
+	isBalanced     bool
 }
 
 func (f *recordingFlags) register(command *cobra.Command) {
 	f.connection.RegisterFlags(command)
 	command.Flags().StringVar(&f.outputPath, "output", "", "history `file` to create")
 	_ = command.MarkFlagRequired("output")
+	command.Flags().BoolVar(&f.isBalanced, "balancer", false, "the URLs are load balancers, and not gateways")
 	command.Flags().DurationVar(&f.requestTimeout, "request-timeout", 100*time.Second, "keep it above the longest pause of a gateway, so that late replies are checked")
 }
 
@@ -63,7 +65,7 @@ func (f *recordingFlags) recordRequests(command *cobra.Command, send func(*histo
 	}
 	client := history.NewClient(&history.Recorder{File: file}, cluster.Token)
 	defer client.Close()
-	client.Timeout = f.requestTimeout
+	client.Timeout, client.IsBalanced = f.requestTimeout, f.isBalanced
 	send(client, sites)
 	events, err := client.Recorder.GetEvents()
 	fmt.Fprintln(command.OutOrStdout(), history.SummarizeEvents(events))

@@ -103,7 +103,7 @@ func (r Reply) isRetryable() bool {
 func (c *checker) checkRefusal(event Event) {
 	var body struct{ Code, Message string }
 	switch reply := event.Reply; {
-	case !reply.isRefusal():
+	case !reply.isRefusal() || event.IsBalanced && reply.RetryAfter != "":
 	case reply.RetryAfter == "" || reply.CacheControl != "no-store":
 		c.report(Protocol, event, "retryable error lacks Retry-After or Cache-Control: no-store")
 	case event.Kind == Head || reply.TransportError != "":

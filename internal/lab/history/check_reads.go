@@ -73,7 +73,7 @@ func (c *checker) checkDeleteVisibility(read Event, target *object) {
 	// A downstream cache may serve the reply for its max-age.
 	if visibility := age + parseAge(maxAgePattern, read.Reply.CacheControl); visibility > DeleteVisibilityLimit {
 		c.report(DeleteFinality, read, "visible until %s after its delete was acknowledged", visibility)
-	} else if read.URL == target.deleteURL && age > 0 && age < localDeleteWindow && !c.mayHaveRestarted(read.URL, target.deleteStart, read.End) {
+	} else if read.URL == target.deleteURL && !read.IsBalanced && age > 0 && age < localDeleteWindow && !c.mayHaveRestarted(read.URL, target.deleteStart, read.End) {
 		c.report(Protocol, read, "served by the gateway that acknowledged its delete %s earlier", age)
 	}
 }

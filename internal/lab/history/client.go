@@ -29,6 +29,8 @@ type Client struct {
 	Timeout time.Duration
 	// ReadsNeedToken is set for gateways with require_signed_urls.
 	ReadsNeedToken bool
+	// IsBalanced is set if the URLs are those of load balancers.
+	IsBalanced bool
 }
 
 // NewClient returns a client that uploads and deletes with token.
@@ -145,7 +147,7 @@ func (c *Client) DeleteObject(url string, upload Event) Event {
 func (c *Client) sendRequest(event *Event, method string, objectBytes int64, prepare func(*http.Request)) {
 	ctx, cancel := context.WithTimeout(context.Background(), c.Timeout+event.BodyDelay+time.Duration(objectBytes/minTransferRate)*time.Second)
 	defer cancel()
-	event.Start = time.Now()
+	event.Start, event.IsBalanced = time.Now(), c.IsBalanced
 	path := cmp.Or(event.Path, strings.TrimSuffix(objectsPath+"/"+event.ID+event.Extension, "/"))
 	request, err := http.NewRequestWithContext(ctx, method, event.URL+path, nil)
 	if err == nil {

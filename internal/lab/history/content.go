@@ -35,6 +35,13 @@ func (c Content) GetType() string {
 	return cmp.Or(c.MediaType, contentTypes[c.Seed%uint64(len(contentTypes))])
 }
 
+// isEquivalent reports whether a gateway takes other for a repeat of c. Different seeds can give a short object the same bytes.
+func (c Content) isEquivalent(other Content) bool {
+	prefixLength := min(c.Size, aes.BlockSize)
+	return c.Size == other.Size && c.TTLSeconds == other.TTLSeconds && c.GetType() == other.GetType() &&
+		c.computeDigest(0, prefixLength) == other.computeDigest(0, prefixLength)
+}
+
 // NewReader returns length bytes of the content from offset.
 func (c Content) NewReader(offset, length int64) io.Reader {
 	var key, counter [aes.BlockSize]byte

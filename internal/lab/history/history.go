@@ -65,6 +65,8 @@ type Event struct {
 
 	URL string `json:"url,omitempty"`
 	ID  string `json:"id,omitempty"`
+	// IsBalanced means that URL is a load balancer, which stands for many gateways and has its own error pages.
+	IsBalanced bool `json:"balanced,omitempty"`
 	// Path, if set, replaces the path of the object or of uploads. It includes the query.
 	Path string `json:"path,omitempty"`
 	// URLExpiresUnix is the expiry of the signed URL that a request used or, for Sign, got for URLLifetimeSeconds.

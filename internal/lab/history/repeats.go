@@ -31,7 +31,7 @@ func (g *uploadGroup) sendUploads(attempts ...Event) (added []Event) {
 			attempt = g.client.sendUpload(attempt)
 			mutex.Lock()
 			defer mutex.Unlock()
-			if index := slices.IndexFunc(g.acknowledged, func(first Event) bool { return first.Content == attempt.Content }); index >= 0 {
+			if index := slices.IndexFunc(g.acknowledged, func(first Event) bool { return first.Content.isEquivalent(attempt.Content) }); index >= 0 {
 				attempt.Kind, attempt.FirstID = Repeat, g.acknowledged[index].ID
 			} else if attempt.IsAcknowledged() {
 				g.acknowledged, added = append(g.acknowledged, attempt), append(added, attempt)

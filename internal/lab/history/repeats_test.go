@@ -2,6 +2,8 @@ package history
 
 import (
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestKeyOrSignedURLTakesOneObject(t *testing.T) {
@@ -46,4 +48,10 @@ func TestKeyOrSignedURLTakesOneObject(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestEmptyObjectsWithDifferentSeedsAreEquivalent(t *testing.T) {
+	require.True(t, Content{Seed: 4}.isEquivalent(Content{Seed: 8}))
+	require.False(t, Content{Seed: 4}.isEquivalent(Content{Seed: 5}), "the seeds select different media types")
+	require.False(t, Content{Seed: 4, Size: 100}.isEquivalent(Content{Seed: 8, Size: 100}))
 }

@@ -114,6 +114,7 @@ func TestDeleteVisibilityRules(t *testing.T) {
 	}
 	runRuleScenarios(t, map[string]ruleScenario{
 		"other gateway":     {[]Event{deletion, modifyEvent(newCorrectRead(10.5), func(e *Event) { e.URL = "other" })}, ""},
+		"load balancer":     {[]Event{deletion, modifyEvent(newCorrectRead(10.5), func(e *Event) { e.IsBalanced = true })}, ""},
 		"restarted gateway": {[]Event{deletion, newEvent(Crash, 10.1, 10.1, Reply{}), newCorrectRead(10.5)}, ""},
 		"deleting gateway":  {[]Event{deletion, newEvent(Crash, 5, 5, Reply{}), newCorrectRead(10.5)}, "acknowledged its delete"},
 		"late 304":          {readLate("If-None-Match", testETag, Reply{Status: 304, ETag: testETag}), "visible until"},
@@ -181,4 +182,14 @@ func TestResetIsPermittedOnlyAfterAStallOrADeleteBetweenSegments(t *testing.T) {
 func TestHistoryWithoutASuccessfulReadProvesNothing(t *testing.T) {
 	require.False(t, HasSuccessfulRead([]Event{newUpload(0, 1), newEvent(Get, 2, 3, refusal)}))
 	require.True(t, HasSuccessfulRead([]Event{newUpload(0, 1), newCorrectRead(2)}))
+}
+
+func TestRefusalOfALoadBalancerNeedsOnlyRetryAfter(t *testing.T) {
+	newRefusal := func(retryAfter string) []Event {
+		return []Event{modifyEvent(newEvent(Get, 5, 5, Reply{Status: 503, RetryAfter: retryAfter}), func(e *Event) { e.IsBalanced = true })}
+	}
+	runRuleScenarios(t, map[string]ruleScenario{
+		"with Retry-After":    {newRefusal("1"), ""},
+		"without Retry-After": {newRefusal(""), "lacks Retry-After"},
+	})
 }
