@@ -51,3 +51,12 @@ The three healthy searches above 800 had a step with failed uploads, probably fr
 At an equal rate, the degraded cluster does about 85% as many requests per CPU second with 4 cores. The paused node alone costs 6
 to 10%, for a reason that was not isolated; three nodes then take their site's appends and reads, and no spare can be disjoint.
 The rest is background work at 5% of each disk's time, which is the same CPU time on 2 cores as on 4.
+
+## With the disk queue
+
+The [disk queue](disk-queue.md) replaced the falling share by 50 MB/s per disk on busy cores. `BenchmarkDegradedPeak`, which replaces `main-degraded`, then scrubbed
+660 MB/s on 4 cores in one run. A scrub now slows down from 60% of the cores on, to a sixth at 93%. In eight pairs it ran at 420 to 590 MB/s, and the degraded
+peak was 65 to 120% of the healthy one: 82% in the median pair, and 86% by the means. **The target is still not met reliably.**
+
+The new rule's effect on the peak was not measured alone, and neither were the scrub's and the paused node's shares of the CPU. The latency limits are
+reached with the cores far from full, where the rule does little. The next step is to start it at 40%, with a floor at the 16.5 MB/s that a full disk needs.
