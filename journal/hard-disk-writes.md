@@ -115,6 +115,10 @@ A disk that serves no reads improves the read p99 (40 ms against 68 at 50), but 
 Only one sequential stream per node avoids the seek per append, which is the dedicated journal. It remains the design for this goal, on nodes with
 enough disks to spare one, at the cost in recovery rules that is listed above.
 
+On an idle machine, one run of 60 s at `b6a13d1` gave `no-flash-writes` an upload p99 of 86.5 ms and 46.5 ms of write time. At 100 requests/s,
+`no-flash-80ms` got worse: reads 94 ms and uploads 1,032, against 80 and 371. A fault of the disk queue, fixed in `ac592c4`, was one cause. Pacing may be another,
+since pieces cost a tenth more write time on busy disks in the earlier trial. That was not tested.
+
 ## Power loss
 
 2 x 3 virtual machines, each with a node and a directory member, lost power together three times, 35 s apart, under `test/audit load`.
