@@ -106,8 +106,12 @@ func (c *checker) mayBeForgotten(first, second Event) bool {
 		return true
 	}
 	mayBeUnsynced := first.IdempotencyKey != "" && second.End.Sub(first.End) >= repeatLimit
-	return slices.ContainsFunc(c.exits, func(exit Event) bool {
+	failedURLs := map[string]bool{}
+	for _, exit := range c.exits {
 		mayPrecedeSync := mayBeUnsynced && exit.Kind == Crash && !exit.End.Before(first.Start.Add(-c.clockSkew))
-		return (exit.Kind == DataLoss || mayPrecedeSync) && !exit.Start.After(second.End.Add(c.clockSkew))
-	})
+		if (exit.Kind == DataLoss || mayPrecedeSync) && !exit.Start.After(second.End.Add(c.clockSkew)) {
+			failedURLs[exit.URL] = true
+		}
+	}
+	return len(failedURLs) >= 2 || failedURLs[""] // a fault without a URL may have affected every node
 }

@@ -28,23 +28,28 @@ func TestKeyOrSignedURLTakesOneObject(t *testing.T) {
 		created := Reply{Status: 201}
 		early, late := newRepeat("volume-second", 11, created), newRepeat("volume-second", 20, created)
 		deletion := modifyEvent(newEvent(Delete, 15, 15, Reply{}), func(e *Event) { e.ID = first.ID })
+		newFault := func(kind Kind, seconds float64, url string) Event {
+			return modifyEvent(newEvent(kind, seconds, seconds, Reply{}), func(e *Event) { e.URL = url })
+		}
 		t.Run(name, func(t *testing.T) {
 			runRuleScenarios(t, map[string]ruleScenario{
-				"first ID":               {[]Event{first, newRepeat(first.ID, 20, created)}, ""},
-				"second ID":              {[]Event{first, late}, secondID},
-				"second object":          {[]Event{first, newAttempt("volume-second", 20, func(e *Event) { e.Content.Seed++ })}, secondID},
-				"unrecorded":             {[]Event{first, newRepeat("volume-second", 11, Reply{Status: 201, IsUnrecorded: true})}, ""},
-				"after a delete":         {[]Event{first, deletion, late}, ""},
-				"after a shutdown":       {[]Event{first, newEvent(Shutdown, 15, 15, Reply{}), late}, secondID},
-				"after a crash":          {[]Event{first, newEvent(Crash, 15, 15, Reply{}), late}, group.reasonAfterCrash},
-				"after an earlier crash": {[]Event{first, newEvent(Crash, 5, 5, Reply{}), late}, secondID},
-				"after a data loss":      {[]Event{first, newEvent(DataLoss, 15, 15, Reply{}), late}, ""},
-				"before a data loss":     {[]Event{first, late, newEvent(DataLoss, 25, 25, Reply{})}, secondID},
-				"too soon for a restart": {[]Event{first, newEvent(Crash, 10, 10, Reply{}), early}, secondID},
-				"conflict":               {[]Event{first, newConflict(20, group.conflictStatus)}, ""},
-				"conflict too early":     {[]Event{first, newConflict(5, group.conflictStatus)}, unexpectedError},
-				"conflict's status":      {[]Event{first, newConflict(20, group.otherStatus)}, unexpectedError},
-				"conflict with itself":   {[]Event{first, newRepeat("", 20, Reply{Status: group.conflictStatus})}, unexpectedError},
+				"first ID":                   {[]Event{first, newRepeat(first.ID, 20, created)}, ""},
+				"second ID":                  {[]Event{first, late}, secondID},
+				"second object":              {[]Event{first, newAttempt("volume-second", 20, func(e *Event) { e.Content.Seed++ })}, secondID},
+				"unrecorded":                 {[]Event{first, newRepeat("volume-second", 11, Reply{Status: 201, IsUnrecorded: true})}, ""},
+				"after a delete":             {[]Event{first, deletion, late}, ""},
+				"after a shutdown":           {[]Event{first, newFault(Shutdown, 15, ""), late}, secondID},
+				"after a crash":              {[]Event{first, newFault(Crash, 15, ""), late}, group.reasonAfterCrash},
+				"after an earlier crash":     {[]Event{first, newFault(Crash, 5, ""), late}, secondID},
+				"after a data loss":          {[]Event{first, newFault(DataLoss, 15, ""), late}, ""},
+				"before a data loss":         {[]Event{first, late, newFault(DataLoss, 25, "")}, secondID},
+				"too soon for a restart":     {[]Event{first, newFault(Crash, 10, ""), early}, secondID},
+				"after the loss of one node": {[]Event{first, newFault(Crash, 14, "x"), newFault(DataLoss, 15, "x"), late}, secondID},
+				"after the loss of two":      {[]Event{first, newFault(DataLoss, 14, "x"), newFault(DataLoss, 15, "y"), late}, ""},
+				"conflict":                   {[]Event{first, newConflict(20, group.conflictStatus)}, ""},
+				"conflict too early":         {[]Event{first, newConflict(5, group.conflictStatus)}, unexpectedError},
+				"conflict's status":          {[]Event{first, newConflict(20, group.otherStatus)}, unexpectedError},
+				"conflict with itself":       {[]Event{first, newRepeat("", 20, Reply{Status: group.conflictStatus})}, unexpectedError},
 			})
 		})
 	}
