@@ -2,11 +2,9 @@ package volume
 
 import (
 	"math/bits"
-	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/mipic/haystore/internal/engine/iosched"
 	"github.com/mipic/haystore/internal/sys/buffer"
 )
 
@@ -21,8 +19,6 @@ const (
 	maxZeroedAppendBytes = 1 << 20
 	// slowCommitTime is one rotation of a hard disk.
 	slowCommitTime = 8 * time.Millisecond
-	// platterPieceTime is how long a hard disk takes to write iosched.PieceBytes.
-	platterPieceTime = 2500 * time.Microsecond
 	// slowCheckpointFactor spaces checkpoints, which take two commits, on a disk whose commits are slow.
 	slowCheckpointFactor = 8
 )
@@ -80,33 +76,11 @@ func (c *Shard) extendFile(offset int64, blocks []byte) error {
 		defer extent.Release()
 		clear(extent.Bytes)
 	}
-	write := a.file.WriteAt
-	if len(blocks)+len(extent.Bytes) > maxZeroedAppendBytes && c.disk.commits.areCommitsSlow() {
-		write = a.writeAtPlatterRate
-	}
-	if err := write(areaOffset+offset, blocks, extent.Bytes); err != nil {
+	if err := a.file.WriteAt(areaOffset+offset, blocks, extent.Bytes); err != nil {
 		return err
 	}
 	a.writtenBytes = end + int64(len(extent.Bytes))
 	return c.disk.commits.measureCommit(a.syncFile)
-}
-
-// writeAtPlatterRate keeps a large write from filling the disk's write cache, which the sync of another volume's
-// append would have to drain. It returns when the cache is about empty, so that its own sync is short too.
-func (a *appender) writeAtPlatterRate(fileOffset int64, buffers ...[]byte) error {
-	dueAt := time.Now()
-	for _, content := range buffers {
-		for piece := range slices.Chunk(content, iosched.PieceBytes) {
-			if err := a.file.WriteAt(fileOffset, piece); err != nil {
-				return err
-			}
-			// A write that was blocked by a sync earns no credit.
-			fileOffset, dueAt = fileOffset+int64(len(piece)), time.Now().Add(max(time.Until(dueAt)+platterPieceTime, 0))
-			time.Sleep(time.Until(dueAt))
-		}
-	}
-	time.Sleep(slowCommitTime) // the first piece waited for a seek
-	return nil
 }
 
 // NeedsExtent reports whether the next appends may have to wait for an extent, unless AddExtent is called first.

@@ -77,29 +77,3 @@ func TestScanContinuesPastZeroedNeedles(t *testing.T) {
 	})
 	requireRecords(t, mountShard(t, memory, writeReplicaInfo), records, 8, 9, 10)
 }
-
-func TestOnlyDiskWithSlowCommitsGetsAClipInPacedPieces(t *testing.T) {
-	records := buildRecords(4_000_000)
-	for isHardDisk, expectedWriteCount := range map[bool]int{false: 1, true: 8} {
-		synctest.Test(t, func(t *testing.T) {
-			memory, path := vfs.NewMemory(), getFilePath(writeReplicaInfo, DataSuffix)
-			var writeTimes []time.Time
-			disk := NewDisk(vfs.WithHook(memory, func(operation vfs.Operation) error {
-				if operation.Kind == vfs.OpWrite && operation.Path == path {
-					writeTimes = append(writeTimes, time.Now())
-				}
-				return nil
-			}), testDirectory, Options{})
-			if isHardDisk {
-				makeCommitsSlow(disk)
-			}
-			c, err := disk.CreateWriteReplica(writeReplicaInfo)
-			require.NoError(t, err)
-			require.NoError(t, appendRecords(c, records...))
-			require.Len(t, writeTimes, expectedWriteCount)
-			require.Equal(t, time.Duration(expectedWriteCount-1)*platterPieceTime, writeTimes[expectedWriteCount-1].Sub(writeTimes[0]))
-			requireRecords(t, mountShard(t, memory.CloneAfterPowerLoss(0, 0), writeReplicaInfo), records)
-			require.NoError(t, c.Close())
-		})
-	}
-}

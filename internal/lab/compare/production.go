@@ -40,8 +40,8 @@ func newProductionCommand(common *options) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "production",
 		Short: "Run the peak mix on emulated hard disks; needs root",
-		Example: `  haystore-compare production --profiles flash-40ms --rate 80 --duration 20s --repeats 1
-  haystore-compare production --profiles flash-40ms --search --systems haystore,seaweedfs --baseline ./old-haystore`,
+		Example: `  haystore-lab compare production --profiles flash-40ms --rate 80 --duration 20s --repeats 1
+  haystore-lab compare production --profiles flash-40ms --search --systems haystore,seaweedfs --baseline ./old-haystore`,
 		Args: cobra.NoArgs,
 		RunE: o.runProfiles,
 	}
