@@ -127,6 +127,21 @@ func (s Shell) ConvertAll() {
 	s.RunCommand("admin", "convert", "--all", "--wait")
 }
 
+// EraseObjects seals and compacts every volume, and requires the deleted objects ids to be erased. It repeats that only
+// for the duplicate of a hedged upload, whose tombstone may follow the compaction.
+func (s Shell) EraseObjects(ids ...string) {
+	s.T.Helper()
+	WaitUntil(s.T, "the objects are erased", func() error {
+		s.RunCommand("admin", "seal", "--all", "--wait")
+		s.RunCommand("admin", "compact", "--all", "--wait")
+		output, err := s.TryCommand(append([]string{"admin", "erasure-status"}, ids...)...)
+		if err != nil {
+			require.Contains(s.T, output, "duplicate", err)
+		}
+		return err
+	})
+}
+
 // DestroyProcesses kills processes and removes their data.
 func (c *Cluster) DestroyProcesses(processes ...clusterfile.Process) {
 	defer c.BeginFault(history.DataLoss, processes...)()

@@ -26,6 +26,5 @@ func TestObjectIsNotErasedWhileADeletedDuplicateRemains(t *testing.T) {
 	volumeID, _, _ := strings.Cut(upload.ID, "-")
 	shell.RunCommand("admin", "compact", volumeID, "--wait")
 	shell.RequireRefusal("has a deleted duplicate", "admin", "erasure-status", upload.ID)
-	shell.RunCommand("admin", "compact", "--all", "--wait")
-	shell.RunCommand("admin", "erasure-status", upload.ID, ofSameSize.ID)
+	shell.EraseObjects(upload.ID, ofSameSize.ID)
 }

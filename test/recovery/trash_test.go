@@ -28,8 +28,7 @@ func TestDeletedBytesOutlastRepairAndConversionUntilAnAdminCompacts(t *testing.T
 	require.GreaterOrEqual(t, len(locateContent(t, deleted, c.Sites[0].Nodes...)), 2)
 	shell.ConvertAll()
 	shell.RunCommand("admin", "recover", deleted.ID)
-	shell.RunCommand("admin", "compact", "--all", "--wait")
-	shell.RunCommand("admin", "erasure-status", deleted.ID)
+	shell.EraseObjects(deleted.ID)
 }
 
 func TestDeletedBytesAreErasedAfterTheirRetention(t *testing.T) {

@@ -115,6 +115,7 @@ func (s *fakeSite) runReads(t *testing.T, readCount int, interval time.Duration)
 		time.Sleep(interval)
 	}
 	reads.Wait()
+	synctest.Wait() // losing calls have read their source's fields, which the test may now change
 	return longest
 }
 
