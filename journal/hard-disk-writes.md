@@ -87,7 +87,7 @@ The p99 is measured inside the gateway.
 |---|---|---|---|
 | as above | 117 | 49.5 | 14% |
 | a slightly overdue primary is used again within a second | 110 | 46.1 | 2.4% |
-| **and clips are written at the platter's rate** | 96 | 43.4 | 1.3% |
+| and clips are written at the platter's rate | 96 | 43.4 | 1.3% |
 | the second row, with no clips in the load | 73 | 31.1 | 0.2% |
 | on a quieter machine: the second row | 115 | 46.5 | 5.2% |
 | there: the third row, with extents of 2 MiB | 89 | 49.0 | 2.2% |
@@ -99,7 +99,7 @@ Ending an extent when an append arrives was tried once, but the host withheld th
 
 | `no-flash-80ms`, two disks per node | rate | image append p50; p99 | disk time |
 |---|---|---|---|
-| **as built** | 10 | 49; 98 | 26% |
+| with paced clips | 10 | 49; 98 | 26% |
 | | 21 | 50; 142 | 34% |
 | | 50 | 71; 298 | 66% |
 | clips in one write | 21 | 49; 136 | 30% |
@@ -118,6 +118,18 @@ enough disks to spare one, at the cost in recovery rules that is listed above.
 On an idle machine, one run of 60 s at `b6a13d1` gave `no-flash-writes` an upload p99 of 86.5 ms and 46.5 ms of write time. At 100 requests/s,
 `no-flash-80ms` got worse: reads 94 ms and uploads 1,032, against 80 and 371. A fault of the disk queue, fixed in `ac592c4`, was one cause. Pacing may be another,
 since pieces cost a tenth more write time on busy disks in the earlier trial. That was not tested.
+
+### Pacing was removed again
+
+Commit `2ab7ed4` has the writes at the platter's rate. They had been tried only up to 50 requests/s per disk. At 100, reads fall between the pieces, and each piece pays a seek.
+Two pairs of runs of 30 s, side by side on 15 cores each; the second paced run also hedged appends at the 95th percentile, which did not help:
+
+| a clip's append | image upload p99 | refused requests | disk time of large writes, first pair |
+|---|---|---|---|
+| at the platter's rate | 1,245, 1,028 | 23, 2 | 21% |
+| **one write** | 491, 432 | 0, 0 | 14% |
+
+At 21 requests/s that gives up about 15 ms of an upload p99 that misses its goal either way.
 
 ## Power loss
 

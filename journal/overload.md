@@ -41,6 +41,17 @@ The large budget was chosen because only it ever recovered in time. **It has a p
 Wrong guess: that the model in `limiter_test.go` predicts recovery. It gave 9 s for a budget of 4, and the processes did not recover. The model has no cost for connections, and no run queue.
 On a node, one immediate refusal spent 6 s in its handler. Why the remaining runs recover late is not established.
 
+### The same choice on quiet machines
+
+Five virtual machines each ran both designs in turn, with 16 nodes on 3 cores.
+
+| design | `once`, goodput % | `retries`, goodput % | read p99 10 to 15 s after the retries, ms | `closed`, goodput % |
+|---|---|---|---|---|
+| always wait | 80, 99, 84, 92, 74 | 57, 66, 42, 70, 60 | 4,981, 5,730, 6,849, 5,583, 2,006 | 85, 72, 87, 85, 69 |
+| **budget 64** | 112, 80, 92, 89, 93 | 36, 29, 35, 38, 33 | 11, 88, 331, 1,495, 140 | 53, 41, 57, 43, 41 |
+
+The trade-off is real. Waiting serves more during a burst of retries, but every read is still slow 10 s after it. The budget stays, because the overload then ends with its cause.
+
 ## Clients that leave
 
 With a client timeout below the longest wait, no wait ever expires, and the queue serves each request just as its client leaves. A client that has gone after a long wait therefore

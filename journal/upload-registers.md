@@ -68,4 +68,7 @@ gain to a loss of over 20%. On the two fastest, the CPU time per request in µs 
 | with keys | 1,005 | 964 | 1,004 | 950 | 1,005 | 1,039 |
 
 That is about 6%, against a target of 3%. The upload p50 rose by 0.2 to 0.4 ms. The calls have since moved from control connections to those of reads, so that a gateway needs no
-second connection to every node. The effect of that was not measured.
+second connection to every node.
+
+`BenchmarkFeatureCost` then compared all app features on one cluster; [the manual](../docs/uploads.md#cost) has the result. A first run on a shared machine was useless, and one of six on virtual
+machines was discarded because its disk filled. A round varies by 10% even with the same requests, so only the mean of many says anything.
