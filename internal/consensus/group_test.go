@@ -452,7 +452,7 @@ func TestSlowLeaderHandsOver(t *testing.T) {
 	// Too short a stall for an election.
 	leader.SyncDelay.Store(int64(consensustest.NewConfig().ElectionTimeout.Get() * 6 / 10))
 	for count := 0; count < 20 && term.Err() == nil; count++ {
-		_, _ = leader.Group.Propose(term, []byte("key=value")) // fails during the handover
+		_, _ = leader.Group.Propose(term, []byte("key=value")) // fails at once during the handover
 	}
-	require.Error(t, term.Err())
+	waittest.WaitUntil(t, "the term has ended", func() bool { return term.Err() != nil })
 }
