@@ -105,7 +105,7 @@ func New(options Options) (*Client, error) {
 func NewTransport() *http.Transport {
 	return &http.Transport{
 		Proxy:                 http.ProxyFromEnvironment,
-		DialContext:           (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+		DialContext:           newPacedDialer((&net.Dialer{Timeout: 2 * time.Second}).DialContext).dialContext,
 		MaxIdleConnsPerHost:   4096,
 		IdleConnTimeout:       30 * time.Second,
 		ExpectContinueTimeout: time.Second,

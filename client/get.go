@@ -79,6 +79,7 @@ func (c *Client) openReader(ctx context.Context, method string, id ID, offset, e
 func (r *Reader) requestRemainder(first gateway) error {
 	read := request{method: r.method, path: r.ID.getPath()}
 	expectedLength, expectedRange := r.end-r.offset, ""
+	read.isSmallRead = expectedLength <= maxPacedReadBytes || r.method == http.MethodHead
 	if expectedLength != r.Size {
 		read.byteRange = fmt.Sprintf("bytes=%d-%d", r.offset, r.end-1)
 		expectedRange = fmt.Sprintf("bytes %d-%d/%d", r.offset, r.end-1, r.Size)

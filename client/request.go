@@ -28,6 +28,7 @@ type request struct {
 	body         io.Reader
 	size         int64 // of body; -1 if unknown
 	isAnonymous  bool
+	isSmallRead  bool
 	header       http.Header
 }
 
@@ -37,6 +38,11 @@ func (c *Client) sendRequest(ctx context.Context, gateway gateway, r request) (*
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := stallTimer{time.AfterFunc(c.options.StallTimeout, func() { cancel(errStalled) }), c.options.StallTimeout}
 	defer timer.Stop()
+	if r.isSmallRead {
+		var endRequest func()
+		ctx, endRequest = withPacedDial(ctx)
+		defer endRequest()
+	}
 	httpRequest, err := http.NewRequestWithContext(ctx, r.method, gateway.url+r.path, nil)
 	if err != nil {
 		cancel(nil)
