@@ -38,3 +38,25 @@ had no effect on virtual machines, and it was not tried there again.
 
 **The Go client near saturation.** At 70% of the saturation rate, screens waited 6.9 to 8.5 s; before [refusals on arrival](overload.md), 3.3 to 7.5 s. The failover's backlog opens a connection for each read.
 A limit of 128 pending reads per gateway gave 3.1 s in one run. It was dropped, because it still missed the target and would cap a client that has one balancer's URL.
+
+## Pacing the client's connections
+
+On quiet virtual machines the same benchmark collapsed outright. Each cell is one outage, and the variants ran side by side.
+
+| variant | failed screens | longest wait, s |
+|---|---|---|
+| as it was | 533, 346, 2, 1, 594 | 10, the timeout |
+| at 50% load | 0 | 8.3 |
+| the gateway's CPU limit stays near its use | 46 | 10 |
+| the gateway waits 8 s before it refuses | 0, 0 | 4.3, 7.6 |
+| both of those | 0 | 3.2 |
+| at most 256 connections per gateway | 0, 0 | 5.4, 3.8 |
+| at most 64 | 0, 0 | 1.1, 1.9 |
+| a growing limit that starts at 64 | 0 in 4 | 2.9 to 8.6 |
+| at 32 | 0 in 8 | 0.9 to 8.7; median 3.0 |
+| **at 16** | 0 in 14 | 0.75 to 6.5; median 1.5 |
+
+So the thousands of new connections start the overload, and refusals with retries then sustain it. A fixed limit would cap a client that has one balancer's URL, and block one that keeps
+many readers open. The limit therefore grows while reads wait, and only small reads count. `haystore get` of 10,000 objects of 4 KiB takes 1.0 s with and without it.
+
+The start at 16 was chosen after seeing the first two of its runs. One more run ended with an error that was not recorded, and two pairs hung at a cluster's start, because the benchmark left its packet filters in place.

@@ -67,7 +67,7 @@ func measureScreensInDarkSite(b *testing.B, network harness.Network, frontEnd st
 	require.True(b, lines.Scan(), "expected the column names, which precede the load")
 	time.Sleep(time.Until(time.Now().Add(baselineDuration).Truncate(time.Second)))
 	darkUnix := time.Now().Unix()
-	require.NoError(b, network.DropReplies(nearest...))
+	require.NoError(b, network.DropReplies(b, nearest...))
 	for _, process := range c.ListSiteProcesses(cluster.SiteA) {
 		require.NoError(b, c.SignalProcess(process.Name, syscall.SIGSTOP))
 	}

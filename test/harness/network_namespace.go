@@ -51,7 +51,8 @@ func RunInNetworkNamespace(t testing.TB, run func(Network)) {
 }
 
 // DropReplies drops every packet from the HTTP ports of gateways, which then look like machines without power.
-func (Network) DropReplies(gateways ...clusterfile.Process) error {
+// It lasts until t ends, since a later test may get the same ports.
+func (Network) DropReplies(t testing.TB, gateways ...clusterfile.Process) error {
 	var commands strings.Builder
 	for _, gateway := range gateways {
 		parsed, err := url.Parse(gateway.URL)
@@ -60,6 +61,7 @@ func (Network) DropReplies(gateways ...clusterfile.Process) error {
 		}
 		fmt.Fprintf(&commands, "rule add pref 1 ipproto tcp sport %s blackhole\n", parsed.Port())
 	}
+	t.Cleanup(func() { require.NoError(t, runIPCommands(strings.ReplaceAll(commands.String(), "rule add", "rule delete"))) })
 	return runIPCommands(commands.String())
 }
 

@@ -62,7 +62,7 @@ func startFakeSites(t *testing.T, network harness.Network, program string, serve
 }
 
 func (f *fakeSites) dropReplies(site cluster.Site) {
-	f.dropOnce.Do(func() { assert.NoError(f.t, f.network.DropReplies(f.gateways[3*site:3*site+3]...)) })
+	f.dropOnce.Do(func() { assert.NoError(f.t, f.network.DropReplies(f.t, f.gateways[3*site:3*site+3]...)) })
 }
 
 func (f *fakeSites) sendRequest(method, path string, body io.Reader) (status int, header http.Header, content string) {
