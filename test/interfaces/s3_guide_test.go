@@ -15,8 +15,8 @@ import (
 	"github.com/mipic/haystore/test/harness"
 )
 
-// TestS3GuideShardsObjectsBothWays runs the two scripts of docs/s3.md against rclone's own S3 server.
-func TestS3GuideShardsObjectsBothWays(t *testing.T) {
+// TestS3GuideCopiesObjectsBothWays runs the two scripts of docs/s3.md against rclone's own S3 server.
+func TestS3GuideCopiesObjectsBothWays(t *testing.T) {
 	if usage, _ := exec.Command("rclone", "serve", "s3", "--help").Output(); !strings.Contains(string(usage), "--auth-key") {
 		t.Skip(`no rclone with "serve s3" is installed`)
 	}

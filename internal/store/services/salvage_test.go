@@ -30,7 +30,7 @@ func (c *testCluster) canFindOmitted(holder *testNode) bool {
 	return response.IsFound
 }
 
-func TestJobShardsWhatExistsAndALaterOneFillsInTheRest(t *testing.T) {
+func TestJobCopiesWhatExistsAndALaterOneFillsInTheRest(t *testing.T) {
 	c := newTestCluster(t)
 	c.generateRecords(12, 5000)
 	damaged, absent := c.addReplica(cluster.SiteA), c.addReplica(cluster.SiteB)
