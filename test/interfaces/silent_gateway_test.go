@@ -122,6 +122,15 @@ func TestBalancersEndRequestsToSilentGateways(t *testing.T) {
 			t.Run(program+"/upload in progress", func(t *testing.T) {
 				startFailingSites(t, program).requireRetryableUpload(io.LimitReader(slowBody{}, 32<<10))
 			})
+			// The other site would record an idempotency key that the nearest site does not know.
+			t.Run(program+"/upload while only the other site is ready", func(t *testing.T) {
+				f := startFakeSites(t, network, program, func(*fakeSites, http.ResponseWriter, *http.Request) {})
+				f.dropReplies(cluster.SiteA)
+				for range 5 { // long enough for the health checks to fail
+					f.requireRetryableUpload(strings.NewReader("photo"))
+					time.Sleep(time.Second)
+				}
+			})
 			t.Run(program+"/slow image while the other site is dark", func(t *testing.T) {
 				f := startFakeSites(t, network, program, func(_ *fakeSites, response http.ResponseWriter, _ *http.Request) {
 					time.Sleep(700 * time.Millisecond)
