@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 const (
@@ -29,8 +31,10 @@ type pacedDialer struct {
 // pacedHost exists while it has a connection or a dial. The dialer's mutex guards its counts.
 type pacedHost struct {
 	userCount, connectionCount, connectionLimit int
-	// growthPermit is held by the dial that raises the limit next.
+	// growthPermit is held by the dial that is admitted next. It guards growthTimer.
 	growthPermit chan struct{}
+	growthTimer  <-chan time.Time
+	closed       wakeup.Signal
 }
 
 type pacingKey struct{}
@@ -68,7 +72,7 @@ func (d *pacedDialer) joinHost(address string) *pacedHost {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.hosts[address] == nil {
-		d.hosts[address] = &pacedHost{connectionLimit: initialConnectionLimit, growthPermit: make(chan struct{}, 1)}
+		d.hosts[address] = &pacedHost{connectionLimit: initialConnectionLimit, growthPermit: make(chan struct{}, 1), closed: wakeup.NewSignal()}
 	}
 	d.hosts[address].userCount++
 	return d.hosts[address]
@@ -79,6 +83,7 @@ func (d *pacedDialer) leaveHost(address string, connectionCount int) {
 	defer d.mutex.Unlock()
 	host := d.hosts[address]
 	host.connectionCount -= connectionCount
+	host.closed.Notify()
 	if host.userCount--; host.userCount == 0 {
 		delete(d.hosts, address)
 	}
@@ -95,12 +100,21 @@ func (d *pacedDialer) admitDial(ctx context.Context, host *pacedHost) bool {
 	case <-ctx.Done():
 		return false
 	}
-	if delay := d.tryAdmitDial(host, 0); delay > 0 {
-		// The connection is added even if this request ends meanwhile, or the limit would not grow under short requests.
-		time.Sleep(delay)
-		d.tryAdmitDial(host, 1)
+	// The connection is added even if this request ends meanwhile, or the limit would not grow under short requests.
+	for growth := 0; ; {
+		delay := d.tryAdmitDial(host, growth)
+		if delay == 0 {
+			return true
+		}
+		if host.growthTimer == nil {
+			host.growthTimer = time.After(delay)
+		}
+		select {
+		case <-host.growthTimer:
+			host.growthTimer, growth = nil, 1
+		case <-host.closed:
+		}
 	}
-	return true
 }
 
 // tryAdmitDial raises the limit by growth, and counts one more connection. If that exceeds the limit, it returns the

@@ -33,7 +33,8 @@ func TestBurstOfSmallReadsOpensConnectionsGradually(t *testing.T) {
 
 		start := time.Now()
 		require.NoError(t, (<-connections).Close())
-		dialGateway(ctx, "busy")
+		synctest.Wait()
+		require.Len(t, connections, initialConnectionLimit)
 		dialGateway(ctx, "other")
 		dialGateway(t.Context(), "busy")
 		require.Zero(t, time.Since(start), "a replacement, another gateway and an upload do not wait")
