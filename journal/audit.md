@@ -286,7 +286,21 @@ The windows and the exemption of the dark site's gateways hid no violation. The 
 
 ## Fourth round
 
-A model that wrote none of the store ran commit `4cf8794` on separate machines. [testing.md](../docs/testing.md#on-separate-machines) has the method.
+A model that wrote none of the store ran commit `4cf8794` on separate machines.
+
+The run used 2 x 7 virtual machines with 2 cores, and a 60 ms link with 0.1% or 1% loss under CUBIC. Volumes had 32 MiB
+and were converted after 20 s. Four nodes per site got `flash_disks` at the upgrade. One machine recorded with `--rate 400`, and `--rate 80` through HAProxy.
+
+| phase | uploads acknowledged | result |
+|---|---|---|
+| 130 s: `973e8bc` fills the cluster, which is then [upgraded](../docs/upgrades.md#from-cluster-version-1) | 9,509 | no violation, except the old build's `Content-Security-Policy` for one video type |
+| 370 s, with expiring, repeated and resumed uploads: power loss of two single machines, a site, and twice all servers; a pause; link cuts of 50 s and, one way, 12 s; a lost machine | 23,135 | no violation, with `--partition` and `--availability` for the cuts and the dark site |
+| the same faults through `deploy/haproxy.cfg` | 4,769 | no violation of P1 to P3. **8 writes in flight at a crash got no reply in 100 s.** HAProxy's own 503 has no `Retry-After`. |
+| every object read from each site, then from one site without the other and one of its machines | | no violation; `admin audit --wait` had passed 14 s after `remove-node` |
+
+The checker rejected four altered records and a false `--partition`. The run did not cover overload, clock steps, corrupt or old disks,
+real hard disks, an MTU of 1,500 bytes or a rollback, and did not read the disks directly.
+
 Each of three final passes over the 37,413 objects served 21,977 and answered 404 for 15,436, with no retry. All 3,374 acknowledged repeats of an
 idempotency key returned the first ID. The checker found an altered digest, a false 404, and a 200 after a delete and after an expiry.
 
@@ -297,3 +311,29 @@ idempotency key returned the first ID. The checker found an altered digest, a fa
     `writes` backend has `timeout server 2m` and no TCP keepalive. No fix was tried.
 17. **The leaders logged 1,238 failed removals** with "fenced, but its last write has not returned", also without faults, and nearly always once for a
     volume. `flash_free_share` was 1. In the one case that was traced, the gateway still had its append stream. No job or backlog remained at the end.
+
+## Fifth round
+
+A model that wrote none of the store ran commit `ea19581` on separate machines, and made the fixes below. [testing.md](../docs/testing.md#on-separate-machines) has the method
+and the result. The two gateways and the site were cut off before they lost power, so that no peer got a reset. Site a had a `flash_free_share` of 1, and both had a `trash_retention` of 20 s and a `repair_grace` of 30 s.
+
+The history has 460,806 events. Each of three final passes served 18,154 objects and answered 404 for 12,355. `admin scrub` repaired nothing, and `admin list` had every live
+object and no deleted one. The checker found an altered digest, a false 404, a late read of a deleted clip and a false partition. A separate program on the recorder's client made the 29 popular
+objects, of 0.3 to 18 MiB: it read each through all 14 gateways four times a second for 15 s, mostly in ranges, deleted it, and read on for 75 s.
+
+18. **A node with under 256 MiB of memory per disk did not start.** The rehearsal's nodes had 512 MiB, and exited when the upgrade gave them a third disk. The default of
+    `max_pending_read_bytes` shrank to the gateway's minimum of 22 MiB, but the store requires 32. The unit test had one disk. Test: `TestBudgetsOfEachDiskAreValidWithManyDisks`.
+19. **The checker reported a reissued ID for an empty object.** The load sends "other content" by drawing another seed, which gives the same zero bytes. It now compares bytes.
+    `--balancer` removes the false reports of finding 15.
+20. **HAProxy's backup servers defeated idempotency keys.** When site a returned from its outage, site b's HAProxy sent it uploads for a second, until b's own gateways had passed
+    `/readyz/uploads` again. Nine repeats then reached site b, which did not know the keys. A backup for writes helps only if the balancer cannot reach its own site while the link works,
+    so it is removed. A new case of `TestBalancersEndRequestsToSilentGateways` fails with the old file.
+21. **No write waited for the client's timeout, unlike in finding 16,** and every 503 had `Retry-After`. But five writes to the dark site got a closed connection from HAProxy instead of 503. Six local trials
+    gave the cause: HAProxy 2.6 answers on a new client connection, and closes a reused one. Four ended after 11.2 s. The fifth had `Expect: 100-continue` and took 56.7 s, which the trials,
+    also with that header, did not reproduce.
+22. **44 permanent objects had an ID that no client received.** 37 date from a power loss. Seven date from the start of a link cut and match no recorded request; the recorder omits only failed resumable uploads.
+    By the code, their last `PATCH` stores the object, fails to update a register in the other site, and answers 503. A client that resumes gets the ID, but the recorder never does.
+    That sequence was not staged. guarantees.md now lists the case.
+23. **Finding 17 remains:** 414 warnings, for 406 of 410 volumes only once. The inspection before a removal stops a writer that is still attached, and fails without waiting for it.
+    It costs one retry. The warnings about a torn tombstone file (52) or volume map (25) all followed a power loss.
+24. **The README's `haystore bench --rate 1000` timed out in its preload** on a two-core virtual machine. It ran on two cores of a larger machine.
