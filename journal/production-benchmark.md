@@ -78,3 +78,44 @@ the link remained, whose budget refuses bursts. A trace showed that limit being 
 | the current queue on 16 idle cores | 26.2 ms at 21, and 59 at 110 |
 | SeaweedFS without `-maintenanceMBps=20` | read p99 24.4, 34, 35.5 and 122 ms at 5, 10, 21 and 40, against 24.0, 27, 35.6 and 43 with it |
 | SeaweedFS without flash, in four unequal racks and with its own volume growth | 160 ms of write time per upload in one run, against 227 to 232 |
+| `--search` on 10 busy cores, with steps of 10 s and `--limit-factor 1.5`, as a test of the command | haystore 49, limited by the CPU; SeaweedFS 32 |
+| clips written at the platter's rate without flash, since reverted | `no-flash-writes`: 46.5 ms of write time, upload p99 87 ms. `no-flash-80ms`, twice: reads 94 and 101 ms, uploads 1,032 and 1,209 ms, 1 and 7 requests refused, disks 97% busy |
+
+## Results before syncs went through the queue
+
+These are single runs on an idle VM with 32 vCPUs of an AMD EPYC, for 60 s, or for 40 s where marked with *. `973e8bc` has no flash tier, and
+keeps up with neither scrubbing nor conversion.
+
+| profile | rate | read | upload | disk time, and its computed limit | `973e8bc`: read, upload | target |
+|---|---|---|---|---|---|---|
+| `flash-25ms` | 21 | **27.1** | 34 | 24%, 15% | 44, 302 | reads 25: missed |
+| `flash-40ms` | 70 | 40.2 | 39 | 58%, 33% | | |
+| `flash-40ms` | 110 | 53.4; clips 312 | 43 | 87%, 46% | 100, 604 | reads 40: missed; clips 400: met |
+| `paused-node`* | 75 | 53.6 | 49 | 66%, 37% | | reads 45: missed |
+| `slow-disk`* | 75 | 45.9 | 45 | 59%, 34% | | reads 45: missed |
+| `no-flash-80ms`* | 100 | 79.9 | 371 | 92%, 47% | | uploads 120: missed, and scrubbing gets half its rate |
+
+| % of disk time | random reads | sequential reads | small writes | large writes | journal writes |
+|---|---|---|---|---|---|
+| with flash, at 21 | 9.3 | 12.6 | 0.2 | 1.1 | 0.5 |
+| `973e8bc` at 21 | 8.1 | 9.1 | 7.4 | 2.4 | 11.7 |
+| with flash, at 110 | 38.5 | 31.8 | 0.9 | 13.7 | 2.3 |
+| `973e8bc` at 110 | 33.8 | 10.7 | 13.9 | 9.7 | 24.6 |
+
+Most of the time above the limit goes to seeks back to background work after each image. Inside the disks, the read p99 is 22.5 ms
+at 21 and 41 ms at 110; the rest was then unexplained. Flash takes 1.08 bytes per byte stored (target 1.1).
+
+These are ranges of three runs of 60 s on VMs with 8 vCPUs, whose lack of CPU lengthens the latencies.
+
+| profile | figure | haystore | `973e8bc` | SeaweedFS 4.53 | target |
+|---|---|---|---|---|---|
+| `no-flash-writes` | ms of write time per upload | 42.3 to 45.6 | 130 to 132 | 227 to 232; 160 in its best run | 45: met by the median |
+| | upload p99 | 110 to 117 | 184 to 190 | 340 to 375 | 70: missed |
+| `dark-site` | read p99 | 61 to 78 | 41 (one run) | | 50: missed |
+| | repair, MB/s per disk | 45 to 49 | 6 | | 50: missed |
+| `flash-full`, `flash-stalled`, `flash-dead` | failed requests | 0 under load; the read-back succeeded in 8 of 9 runs, and once stopped at a 503 for a clip | | | none: met under load |
+| `cold-3`; `cold-60` | disk reads per cold read | 1.00; 0.99 (one run each, 32 vCPUs) | 1.6 to 1.7 at 3% | | 1.05: met |
+
+With flash and `-maintenanceMBps=20`, SeaweedFS had read p99s of 24, 27, 36 and 43 ms at rates of 5, 10, 21 and 40, in one such run each. About a quarter of its
+cold shards were on flash in those runs, in its favour. At 40 ms haystore thus serves 1.7 to 3.3 times as much, but on another machine;
+the target is 3 in the same run. On 8 vCPUs, haystore's latencies were the higher ones at every rate.
