@@ -61,7 +61,9 @@ func (Network) DropReplies(t testing.TB, gateways ...clusterfile.Process) error 
 		}
 		fmt.Fprintf(&commands, "rule add pref 1 ipproto tcp sport %s blackhole\n", parsed.Port())
 	}
-	t.Cleanup(func() { require.NoError(t, runIPCommands(strings.ReplaceAll(commands.String(), "rule add", "rule delete"))) })
+	t.Cleanup(func() {
+		require.NoError(t, runIPCommands(strings.ReplaceAll(commands.String(), "rule add", "rule delete")))
+	})
 	return runIPCommands(commands.String())
 }
 
