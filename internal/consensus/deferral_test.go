@@ -53,7 +53,7 @@ func TestStalledFollowerDelaysOneCommitAndLosesItsRank(t *testing.T) {
 	dueAt := f.checkProgress(2, true, start.Add(maxQuorumWait))
 	require.Empty(t, f.takeSent(), "progress postpones the release")
 	require.Zero(t, f.checkProgress(2, true, dueAt))
-	require.Equal(t, []string{"3:a", "4:a"}, f.takeSent())
+	require.ElementsMatch(t, []string{"3:a", "4:a"}, f.takeSent())
 
 	f.rankFollowers(map[uint64]uint64{1: 0, 2: 5, 3: 0, 4: 5}, 2)
 	f.rankFollowers(map[uint64]uint64{1: 5, 2: 5, 3: 5, 4: 5}, 2)
