@@ -119,3 +119,8 @@ These are ranges of three runs of 60 s on VMs with 8 vCPUs, whose lack of CPU le
 With flash and `-maintenanceMBps=20`, SeaweedFS had read p99s of 24, 27, 36 and 43 ms at rates of 5, 10, 21 and 40, in one such run each. About a quarter of its
 cold shards were on flash in those runs, in its favour. At 40 ms haystore thus serves 1.7 to 3.3 times as much, but on another machine;
 the target is 3 in the same run. On 8 vCPUs, haystore's latencies were the higher ones at every rate.
+
+## A repeat of the main number
+
+At `dc3e562`, one run on an idle machine had a read p99 of 25.3 ms and an upload p99 of 30. Three more ran on a VM whose host withheld 900 to 2,100 CPU seconds from each.
+Two had 101 and 30.9 ms for reads, and 284 and 108 for uploads, with no failed request. The third exceeded its time limit.
