@@ -119,11 +119,18 @@ func (c *Cluster) ListObjects() []history.ListedObject {
 // docs/admin.md advises. unrecorded is the listing from before the first recorded upload.
 func (c *Cluster) DeleteOrphans(unrecorded []history.ListedObject) {
 	c.T.Helper()
-	listed := slices.DeleteFunc(c.ListObjects(), func(row history.ListedObject) bool { return slices.Contains(unrecorded, row) })
-	orphans, violations := history.CheckListing(c.GetEvents(), listed)
-	for _, violation := range violations {
-		c.T.Error(violation)
-	}
+	var orphans []history.ListedObject
+	// The duplicate of a hedged upload is listed until its tombstone is committed. No other violation may appear at all.
+	WaitUntil(c.T, "every orphan is explained", func() (err error) {
+		listed := slices.DeleteFunc(c.ListObjects(), func(row history.ListedObject) bool { return slices.Contains(unrecorded, row) })
+		var violations []history.Violation
+		orphans, violations = history.CheckListing(c.GetEvents(), listed)
+		for _, violation := range violations {
+			err = fmt.Errorf("%v", violation)
+			require.ErrorContains(c.T, err, "explains an orphan")
+		}
+		return err
+	})
 	c.Logf("deleting %d orphans", len(orphans))
 	for _, orphan := range orphans {
 		c.DeleteObject(c.ListLiveURLs()[0][0], history.Event{ID: orphan.ID})
