@@ -14,6 +14,7 @@ type Version uint8
 const (
 	Version1 Version = 1
 	Version2 Version = 2
+	Version3 Version = 3
 )
 
 // The versions that this build supports.
@@ -22,7 +23,7 @@ const (
 	// OldestWritableVersion is the first under which this build creates, seals, rewrites and removes volumes.
 	// A new directory starts at it.
 	OldestWritableVersion = Version2
-	NewestVersion         = Version2
+	NewestVersion         = Version3
 )
 
 // Build describes the program that a process runs.

@@ -20,8 +20,8 @@ import (
 
 var updateFlag = flag.Bool("update", false, "rewrite testdata/golden")
 
-// releasedVersion is the cluster version of the previous release, whose stored types testdata/released.txt lists.
-const releasedVersion = cluster.Version1
+// releasedPaths has, for the cluster version of each release, the file that lists its stored types.
+var releasedPaths = map[cluster.Version]string{cluster.Version1: "testdata/released.txt", cluster.Version2: "testdata/released-2.txt"}
 
 // flattenSample also checks that the encoded sample decodes to a value with the same encoding.
 func flattenSample(t *testing.T, name string, serialized reflect.Type, version cluster.Version) []string {
@@ -63,8 +63,8 @@ func TestEncodingsMatchTheirGoldenFiles(t *testing.T) {
 	assert.Empty(t, slices.DeleteFunc(paths, func(path string) bool { _, exists := files[path]; return exists }), "removed types: %s", advice)
 }
 
-func readReleasedLines(t *testing.T, name string) []string {
-	content, err := os.ReadFile("testdata/released.txt")
+func readReleasedLines(t *testing.T, path, name string) []string {
+	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	return slices.DeleteFunc(strings.Split(strings.TrimSpace(string(content)), "\n"), func(line string) bool { return !strings.HasPrefix(line, name) })
 }
@@ -74,13 +74,18 @@ func TestEveryFieldThatThePreviousReleaseStoredIsStillDecoded(t *testing.T) {
 	for name, serialized := range listCBORTypes() {
 		current = append(current, flattenSample(t, name, serialized, cluster.NewestVersion)...)
 	}
-	assert.Empty(t, slices.DeleteFunc(readReleasedLines(t, ""), func(line string) bool { return slices.Contains(current, line) }))
+	for _, path := range releasedPaths {
+		assert.Empty(t, slices.DeleteFunc(readReleasedLines(t, path, ""), func(line string) bool { return slices.Contains(current, line) }), path)
+	}
 }
 
 func TestCommandsHaveNoNewFieldsUntilTheNewVersionIsCommitted(t *testing.T) {
-	for kind, serialized := range state.CommandTypes {
-		if name := "command/" + kind; state.GetKindVersion(kind) <= releasedVersion && kind != "RaiseClusterVersion" {
-			assert.Equal(t, readReleasedLines(t, name+"."), flattenSample(t, name, serialized, releasedVersion), "a new field needs omitempty and a since tag")
+	for releasedVersion, path := range releasedPaths {
+		for kind, serialized := range state.CommandTypes {
+			if name := "command/" + kind; state.GetKindVersion(kind) <= releasedVersion && kind != "RaiseClusterVersion" {
+				assert.ElementsMatch(t, readReleasedLines(t, path, name+"."), flattenSample(t, name, serialized, releasedVersion),
+					"%s under version %d: a new field needs omitempty and a since tag, and a new command an entry in kindVersions", kind, releasedVersion)
+			}
 		}
 	}
 }

@@ -129,7 +129,7 @@ func (c *Cluster) waitUntilWritable(ctx context.Context, names []string) error {
 }
 
 // checkInventories fails while a directory lacks a node, or the inventory of a healthy disk. The first volumes would
-// then all be placed on the disks that reported first.
+// then all be placed on the disks that reported first. It also waits for the commit of the cluster version.
 func (c *Cluster) checkInventories(ctx context.Context, nodeURL string) error {
 	var status admin.Status
 	reply, err := sendRequest(ctx, http.MethodGet, nodeURL+"/v1/admin/status", c.adminToken, "")
@@ -140,6 +140,9 @@ func (c *Cluster) checkInventories(ctx context.Context, nodeURL string) error {
 		return err
 	}
 	for site, expected := range c.GetDescription().Sites {
+		if versions := status.Sites[site].ClusterVersion; versions.Committed < versions.Supported {
+			return fmt.Errorf("site %s has committed cluster version %d of %d", expected.Name, versions.Committed, versions.Supported)
+		}
 		nodes := status.Sites[site].Nodes
 		if len(nodes) < len(expected.Nodes) {
 			return fmt.Errorf("site %s has registered %d of %d nodes", expected.Name, len(nodes), len(expected.Nodes))
