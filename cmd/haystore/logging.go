@@ -20,5 +20,6 @@ func openServerLog(output io.Writer, level slog.Level, isJSON bool) (logger *slo
 	queue.ReportDropped = func(lineCount int) {
 		logger.Error("dropped lines while the log's output was blocked", "count", lineCount)
 	}
+	logqueue.ProcessLog.Store(queue)
 	return logger, queue.Flush
 }

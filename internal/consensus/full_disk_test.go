@@ -56,12 +56,12 @@ func startSoleMember(t *testing.T, dataDirectory string) *consensus.Group {
 }
 
 // writeUntilExit prints each acknowledged key. The log has space for ten, and no table has any.
-func writeUntilExit(t *testing.T, dataDirectory, failingSuffix string) {
+func writeUntilExit(t *testing.T, dataDirectory, failingSuffix string, writeErr error) {
 	var acknowledgedCount atomic.Int64
 	vfs.Default = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		isSelected := operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, failingSuffix)
 		if isSelected && (failingSuffix == ".sst" || acknowledgedCount.Load() >= 10) {
-			return syscall.ENOSPC
+			return writeErr
 		}
 		return nil
 	}))
@@ -76,6 +76,11 @@ func writeUntilExit(t *testing.T, dataDirectory, failingSuffix string) {
 
 // runUntilDiskIsFull returns the keys that a process acknowledged.
 func runUntilDiskIsFull(t *testing.T, dataDirectory, failingSuffix string) []string {
+	return runUntilExit(t, dataDirectory, failingSuffix, "no space left on the disk of data_dir")
+}
+
+// runUntilExit runs the test in a process that has to log expectedMessage and exit with status 1.
+func runUntilExit(t *testing.T, dataDirectory, failingSuffix, expectedMessage string) []string {
 	ctx, cancel := context.WithTimeout(t.Context(), consensustest.Timeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, os.Args[0], "-test.run=^"+t.Name()+"$")
@@ -84,13 +89,13 @@ func runUntilDiskIsFull(t *testing.T, dataDirectory, failingSuffix string) []str
 	command.Stderr = &log
 	output, err := command.Output()
 	require.EqualError(t, err, "exit status 1", "%.1000s", &log)
-	require.Contains(t, log.String(), "no space left on the disk of data_dir")
+	require.Contains(t, log.String(), expectedMessage)
 	return strings.Fields(string(output))
 }
 
 func TestFullDiskEndsTheProcessAndLosesNothing(t *testing.T) {
 	if dataDirectory := os.Getenv(dataDirectoryVariable); dataDirectory != "" {
-		writeUntilExit(t, dataDirectory, os.Getenv(failingSuffixVariable))
+		writeUntilExit(t, dataDirectory, os.Getenv(failingSuffixVariable), syscall.ENOSPC)
 	}
 	t.Parallel()
 	dataDirectory := t.TempDir()

@@ -125,13 +125,18 @@ type Group struct {
 }
 
 // Open loads a member. With an empty data directory the member joins the group at Seeds; it never creates one.
-// A full disk ends the process.
+// A full or failing disk and a corrupt database end the process.
 func Open(options Options) (*Group, error) {
 	if err := errors.Join(options.Config.Validate(), options.Self.validate()); err != nil {
 		return nil, err
 	}
 	fs := exitOnFullDisk(cmp.Or(options.FS, vfs.Default), options.DataDirectory, options.Logger)
-	storage, err := openStorage(fs, options.DataDirectory, options.Config, options.Logger, options.Collectors...)
+	if err := checkCorruptionMarker(fs, options.DataDirectory); err != nil {
+		return nil, err
+	}
+	databaseOptions := newDatabaseOptions(fs, options.Config, options.Logger, options.Collectors)
+	databaseOptions.EventListener = newFailureListener(fs, options)
+	storage, err := openStorageWithOptions(options.DataDirectory, databaseOptions)
 	if err != nil {
 		return nil, err
 	}

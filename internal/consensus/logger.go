@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+
+	"github.com/mipic/haystore/internal/sys/panics"
 )
 
 // libraryLogger adapts slog to the loggers of Raft and Pebble. Their routine messages are debug output here.
@@ -26,7 +28,7 @@ func (l libraryLogger) Errorf(f string, v ...any)   { l.logFormatted(slog.LevelE
 
 // Both libraries require that these do not return. They report a broken invariant or a failed sync.
 
-func (l libraryLogger) Fatal(v ...any)            { panic(fmt.Sprint(v...)) }
-func (l libraryLogger) Fatalf(f string, v ...any) { panic(fmt.Sprintf(f, v...)) }
-func (l libraryLogger) Panic(v ...any)            { panic(fmt.Sprint(v...)) }
-func (l libraryLogger) Panicf(f string, v ...any) { panic(fmt.Sprintf(f, v...)) }
+func (l libraryLogger) Fatal(v ...any)            { panic(panics.Fatal(fmt.Sprint(v...))) }
+func (l libraryLogger) Fatalf(f string, v ...any) { l.Fatal(fmt.Sprintf(f, v...)) }
+func (l libraryLogger) Panic(v ...any)            { l.Fatal(v...) }
+func (l libraryLogger) Panicf(f string, v ...any) { l.Fatal(fmt.Sprintf(f, v...)) }

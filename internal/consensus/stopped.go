@@ -3,12 +3,15 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // StoppedMember is the content of a data directory that no process uses.
@@ -26,7 +29,8 @@ type StoppedMember struct {
 
 // ReadStoppedMember calls read with the content of a data directory, which it does not modify.
 func ReadStoppedMember(dataDirectory string, read func(StoppedMember) error) (err error) {
-	options := &pebble.Options{ReadOnly: true, Logger: libraryLogger{slog.New(slog.DiscardHandler)}}
+	options := &pebble.Options{ReadOnly: true, FS: readOnlyLockFS{vfs.Default}, Logger: libraryLogger{slog.New(slog.DiscardHandler)}}
+	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}} // the read returns the error
 	path := filepath.Join(dataDirectory, databaseDirectoryName)
 	db, err := pebble.Open(path, options)
 	if err != nil {
@@ -56,6 +60,17 @@ func ReadStoppedMember(dataDirectory string, read func(StoppedMember) error) (er
 		}
 	}
 	return read(member)
+}
+
+// readOnlyLockFS takes no lock on a read-only file system, where Pebble cannot create its lock file.
+type readOnlyLockFS struct{ vfs.FS }
+
+func (fs readOnlyLockFS) Lock(name string) (io.Closer, error) {
+	lock, err := fs.FS.Lock(name)
+	if errors.Is(err, syscall.EROFS) {
+		return io.NopCloser(nil), nil
+	}
+	return lock, err
 }
 
 // getModificationTime returns that of the database's newest write-ahead log, or zero.

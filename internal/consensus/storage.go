@@ -65,6 +65,10 @@ type pebbleStorage struct {
 }
 
 func openStorage(fs vfs.FS, dataDirectory string, config Config, logger *slog.Logger, collectors ...NewCollector) (*pebbleStorage, error) {
+	return openStorageWithOptions(dataDirectory, newDatabaseOptions(fs, config, logger, collectors))
+}
+
+func newDatabaseOptions(fs vfs.FS, config Config, logger *slog.Logger, collectors []NewCollector) *pebble.Options {
 	options := &pebble.Options{
 		FS:                      fs,
 		Logger:                  libraryLogger{logger},
@@ -82,7 +86,12 @@ func openStorage(fs vfs.FS, dataDirectory string, config Config, logger *slog.Lo
 	options.Levels[0].BlockSizeThreshold = 5
 	// Ingest then returns only once the manifest is synced and all earlier writes to the same keys are flushed.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	return options
+}
+
+func openStorageWithOptions(dataDirectory string, options *pebble.Options) (*pebbleStorage, error) {
 	options.EnsureDefaults()
+	fs := options.FS
 	db, err := pebble.Open(fs.PathJoin(dataDirectory, databaseDirectoryName), options)
 	if err != nil {
 		return nil, fmt.Errorf("open database in %s: %w", dataDirectory, err)

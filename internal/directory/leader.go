@@ -139,6 +139,14 @@ func handleAsLeader[Request, Response any](d *Directory, server *rpc.Server, met
 		ctx, cancel := context.WithCancel(l.term)
 		defer cancel()
 		defer context.AfterFunc(call, cancel)()
-		return handle(l, ctx, request)
+		hasReturned := false
+		defer func() {
+			if !hasReturned {
+				l.endTerm() // a panic may have left the soft state half changed
+			}
+		}()
+		response, err = handle(l, ctx, request)
+		hasReturned = true
+		return response, err
 	})
 }

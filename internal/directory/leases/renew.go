@@ -62,12 +62,23 @@ func (t *Table) RenewLease(ctx context.Context, request protocol.RenewLeaseReque
 	if isRepeat { // another copy of the request passed its barrier first
 		return latest.awaitResponse(ctx)
 	}
-	defer close(latest.done)
+	latest.err = newUnknownSessionError(request.Session) // stays after a panic
+	defer t.completeStep(current, latest)
 	latest.response, latest.err = t.executeStep(ctx, current)
 	if latest.response.Granted && peerCursor != nil {
 		latest.response.PeerCursor = *peerCursor
 	}
 	return latest.response, latest.err
+}
+
+// completeStep ends the session of a failed step, which may have taken updates that it has not sent.
+func (t *Table) completeStep(current *session, completed *step) {
+	defer close(completed.done)
+	if completed.err != nil {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.endSession(current)
+	}
 }
 
 // findStep returns the step that request repeats, or nil. It keeps the session from expiring while barriers fail.
@@ -190,13 +201,12 @@ func (t *Table) sendPending(current *session) (protocol.RenewLeaseResponse, erro
 		updates, err = readUpdates(view, pending)
 		return err
 	})
+	if err != nil {
+		return protocol.RenewLeaseResponse{}, err
+	}
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if err != nil {
-		t.endSession(current)
-		return protocol.RenewLeaseResponse{}, err
-	}
 	// A volume that did not fit in the page has an earlier cursor than any that was added to pending meanwhile.
 	maps.Copy(current.pending, pending)
 	if len(pending) > 0 {

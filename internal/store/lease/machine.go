@@ -24,6 +24,8 @@ const (
 	maxPageSize = 4096
 	// minCostlyVolumeCount is the size from which a store repeats a failed step before it gives up its session.
 	minCostlyVolumeCount = 1024
+	// refetchPageSize is the number of volumes whose saved tombstones one renewal verifies. A member reads that many without queueing.
+	refetchPageSize = 16
 )
 
 var errInvalidUpdate = errors.New("invalid tombstones")
@@ -41,6 +43,8 @@ type machine struct {
 	trackers []*tracker
 	// unreported has the tombstones that a directory was found to lack.
 	unreported map[cluster.VolumeID]*roaring.Bitmap
+	// unverified lists the volumes whose cursors come from a file, until all their tombstones have been fetched once.
+	unverified []*Volume
 	// mark is the latest cursor from this site's directory. Heartbeats carry it, so that a rollback shows at once.
 	mark metadata.Cursor
 	// session is nil after a failure that ended it.
@@ -69,6 +73,8 @@ type session struct {
 	unsent, ungranted []*Volume
 	// uncompared lists the granted volumes while no grant has named the directory's incarnation.
 	uncompared []*Volume
+	// refetchCount is the length of the prefix of machine.unverified that the next grant covers.
+	refetchCount int
 	// isCatchingUp is set if the last reply was not a grant.
 	isCatchingUp bool
 	// expiry is separately allocated because volumes refer to it after the session has ended.
@@ -159,10 +165,23 @@ func (m *machine) beginCall(now clock.Instant) (*call, clock.Instant) {
 	if !m.session.isCatchingUp { // otherwise new subscriptions would postpone the grant for the earlier ones
 		next.request.Subscribe = m.takeSubscriptions()
 	}
+	if current != nil && !hasBacklog && current.member.site == m.failover.localSite {
+		m.addRefetches(next)
+	}
 	if isCostly {
 		next.timeout, next.isRepeatable = maxCallTimeout, true
 	}
 	return next, 0
+}
+
+// addRefetches subscribes some unverified volumes again, without a cursor. That heals a file whose cursor has skipped tombstones.
+func (m *machine) addRefetches(next *call) {
+	next.session.refetchCount = min(len(m.unverified), refetchPageSize)
+	for _, volume := range m.unverified[:next.session.refetchCount] {
+		if m.volumes[volume.id] == volume {
+			next.request.Subscribe = append(next.request.Subscribe, protocol.Subscription{Volume: volume.id})
+		}
+	}
 }
 
 func (m *machine) isSuspended() bool { return m.session != nil && m.session.unanswered != nil }
@@ -276,6 +295,7 @@ func (m *machine) completeCall(completed *call, response protocol.RenewLeaseResp
 	if !response.Granted {
 		return nil
 	}
+	m.unverified, current.refetchCount = m.unverified[current.refetchCount:], 0
 	current.cursor, current.peerCursor = response.Cursor, response.PeerCursor
 	current.expiry.Store(int64(completed.sentAt.Add(protocol.LeaseDuration)))
 	for _, volume := range current.ungranted {

@@ -50,6 +50,7 @@ func (m *machine) addTracker(contents tombstonefile.Contents, now clock.Instant)
 			m.queueUnreported(tracked.Volume, roaring.AndNot(saved.Tombstones, tracked.tombstones.getBitmap()))
 		} else if saved.State == tombstonefile.Complete {
 			tracked.cursors[m.failover.localSite] = contents.Cursor
+			m.unverified = append(m.unverified, tracked.Volume)
 		}
 		m.addTombstones(tracked.Volume, saved.Tombstones)
 	}

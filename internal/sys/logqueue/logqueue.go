@@ -3,7 +3,9 @@ package logqueue
 
 import (
 	"io"
+	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -72,4 +74,15 @@ func (w *Writer) Flush() {
 		case <-time.After(flushTimeout):
 		}
 	}
+}
+
+// ProcessLog is the queue that ExitProcess flushes, if the process has one.
+var ProcessLog atomic.Pointer[Writer]
+
+// ExitProcess is os.Exit after a Flush, so that the log has the cause.
+func ExitProcess(code int) {
+	if queue := ProcessLog.Load(); queue != nil {
+		queue.Flush()
+	}
+	os.Exit(code)
 }

@@ -21,12 +21,18 @@ var Counter = prometheus.NewCounterVec(prometheus.CounterOpts{
 
 var stackLogging = rate.Sometimes{First: 10, Interval: 10 * time.Second}
 
+// Fatal is a panic value that Recover does not stop, because the state of the whole process is in doubt.
+type Fatal string
+
 // Recover stops a panic, counts and logs it, and stores it in *err unless err is nil. It must be deferred directly.
 // scope is a metric label, so it has few values.
 func Recover(scope string, err *error) {
 	value := recover()
 	if value == nil {
 		return
+	}
+	if _, isFatal := value.(Fatal); isFatal {
+		panic(value)
 	}
 	Counter.WithLabelValues(scope).Inc()
 	stackLogging.Do(func() {
