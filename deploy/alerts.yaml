@@ -83,6 +83,13 @@ groups:
         annotations:
           summary: Abandoned parts in site {{ $labels.site }} cannot be collected, and may outlast erase_deadline.
           description: The leader's log names the volume, under "not searched for abandoned parts". Start its nodes, or use "haystore admin accept-loss".
+      - alert: HaystoreClocksStepped
+        expr: max by (site) (abs(haystore_directory_clock_step_seconds)) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Most wall clocks of site {{ $labels.site }} have stepped, so its gateways refuse requests for expiring objects.
+          description: Correct the clocks. If they are right, stop all five directory members of the site, and then start them.
       - alert: HaystoreRackViolations
         expr: max by (site) (haystore_directory_rack_violations) > 0
         for: 12h

@@ -39,3 +39,12 @@ tests:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 15m
         exp_samples: [{labels: '{alertname="HaystorePartCollectionBlocked",site="a"}', value: 1}]
+  - name: a step of a site's clocks is reported
+    interval: 1m
+    input_series:
+      - {series: 'haystore_directory_clock_step_seconds{site="a"}', values: -7200x5}
+      - {series: 'haystore_directory_clock_step_seconds{site="b"}', values: 0x5}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="HaystoreClocksStepped",site="a"}', value: 1}]

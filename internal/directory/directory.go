@@ -70,7 +70,8 @@ type Directory struct {
 	// checker compares the members' states.
 	checker *statecheck.Checker
 	// siteTime and peerTime follow the clocks of this site's machines, and of the other site's.
-	siteTime, peerTime fleet.PolledClock
+	siteTime fleet.SteadyClock
+	peerTime fleet.PolledClock
 	// leader is set while this member leads.
 	leader atomic.Pointer[leader]
 }
@@ -111,6 +112,7 @@ func Open(options Options) (*Directory, error) {
 		return nil, errors.Join(state.ErrReplaced, local.Group.Close())
 	}
 	d := &Directory{options: options, state: local, leases: leases.NewTable(local), feed: newRouteFeed(local)}
+	d.siteTime.Local, d.siteTime.Peer = options.Clock, &d.peerTime
 	local.Clock, local.GetClockCorrection = options.Clock, d.siteTime.GetCorrection
 	d.metrics = newMetrics(d)
 	d.checker = statecheck.NewChecker(local, options.Client, options.Logger, options.Registerer)
@@ -148,6 +150,7 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	handleAsLeader(d, server, protocol.DeleteNeedles, (*leader).deleteNeedles)
 	handleAsLeader(d, server, protocol.TakeDownNeedles, (*leader).takeDownNeedles)
 	handleAsLeader(d, server, protocol.GetSiteTime, (*leader).getSiteTime)
+	rpc.Handle(server, protocol.GetSteadyTime, d.getSteadyTime)
 	handleAsLeader(d, server, protocol.ListConcurrentVolumes, (*leader).listConcurrentVolumes)
 	handleAsLeader(d, server, protocol.LocateDeleted, (*leader).locateDeleted)
 	handleAsLeader(d, server, protocol.ListWriterVolumes, (*leader).listWriterVolumes)

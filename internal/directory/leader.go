@@ -116,7 +116,7 @@ func (d *Directory) newLeader(term context.Context) *leader {
 		State:         d.state, Fleet: l.Fleet, Client: options.Client, Peer: options.PeerDirectory, Logger: options.Logger,
 		IsLinkUp:     func() bool { return l.sender.GetStatus().IsUp() },
 		FinishedJobs: d.metrics.finishedJobs, Recoveries: d.metrics.recoveries,
-		CollectParts: l.collectParts,
+		CollectParts: l.collectParts, GetExpiryUnixMilli: l.getExpiryUnixMilli,
 	})
 	l.auditor = fleet.NewAuditor(l.Fleet, func() []protocol.UnderReplicatedVolume { return l.ListUnderReplicated(0, math.MaxInt).Volumes })
 	l.collector = collector.New(collectedSite{l}, options.Logger)

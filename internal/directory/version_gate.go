@@ -67,8 +67,8 @@ func (l *leader) serveHeartbeat(ctx context.Context, request protocol.HeartbeatR
 	codec.ClearNewerFields(&request, version) // the registration would otherwise always differ from the committed one
 	response, err := l.HandleHeartbeat(ctx, request)
 	l.Clock.RecordHeartbeat(request, receivedAt)
-	if now := time.Now(); l.peerTime.HasPolled() { // until then, a gateway would consider the other site unreachable
-		response.SiteUnixMilli, response.PeerUnixMilli = l.Clock.GetUnixMilli(now), l.peerTime.GetUnixMilli(now)
+	if siteUnixMilli := l.getSiteUnixMilli(); l.peerTime.HasPolled() { // until then, a gateway would consider the other site unreachable
+		response.SiteUnixMilli, response.PeerUnixMilli = siteUnixMilli, l.peerTime.GetUnixMilli(time.Now())
 	}
 	response.Site = l.getSiteCondition()
 	if response.ClusterVersion = version; version < cluster.OldestWritableVersion {
@@ -78,7 +78,7 @@ func (l *leader) serveHeartbeat(ctx context.Context, request protocol.HeartbeatR
 }
 
 func (l *leader) getSiteTime(context.Context, protocol.Empty) (int64, error) {
-	return l.Clock.GetUnixMilli(time.Now()), nil
+	return l.getSiteUnixMilli(), nil
 }
 
 func (l *leader) getSiteVersions(context.Context, protocol.Empty) (protocol.SiteVersions, error) {

@@ -70,14 +70,22 @@ func (h *heartbeater) sendHeartbeat(ctx context.Context) error {
 	for _, fillReport := range h.reporters {
 		fillReport(&request)
 	}
+	sentAt := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
 	response, err := rpc.CallDirectory(ctx, h.directory, protocol.Heartbeat, request)
 	if err != nil {
 		return err
 	}
+	h.deliverResponse(request, response, sentAt)
+	return nil
+}
+
+func (h *heartbeater) deliverResponse(request protocol.HeartbeatRequest, response protocol.HeartbeatResponse, sentAt time.Time) {
+	if time.Since(sentAt) > heartbeatTimeout { // this process was paused, so the times are of unknown age
+		response.SiteUnixMilli, response.PeerUnixMilli = 0, 0
+	}
 	for _, handleResponse := range h.handlers {
 		handleResponse(request, response)
 	}
-	return nil
 }

@@ -3,3 +3,6 @@ package protocol
 // GetSiteTime returns HeartbeatResponse.SiteUnixMilli to the members of both directories, and to a gateway that gets
 // none from its own site.
 var GetSiteTime = NewDirectoryMethod[Empty, int64]("GetSiteTime", AllowAll|LeaderOnly)
+
+// GetSteadyTime returns a member's copy of that time to a member that has started without one.
+var GetSteadyTime = NewDirectoryMethod[Empty, int64]("GetSteadyTime", AllowLocalDirectory)

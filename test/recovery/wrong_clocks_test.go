@@ -41,9 +41,7 @@ func TestSiteWhoseClocksAreAllAheadHidesNoObject(t *testing.T) {
 	wrong, correct := c.Sites[0].Nodes[0], c.Sites[1].Nodes[0]
 	upload := uploadWithTTL(c, wrong.URL, 1000, 3600)
 	requireNeverNotFound := func() {
-		for start := time.Now(); time.Since(start) < clockObservationTime; time.Sleep(50 * time.Millisecond) {
-			require.NotEqual(t, http.StatusNotFound, c.Client.GetObject(wrong.URL, upload).Reply.Status)
-		}
+		require.False(t, isReportedNotFound(c, wrong.URL, upload, clockObservationTime))
 	}
 	setClockOffset(c, 48*time.Hour, c.ListSiteProcesses(cluster.SiteA)...)
 	requireNeverNotFound()

@@ -36,9 +36,10 @@ const peerTimeInterval = 3 * protocol.HeartbeatInterval
 // fetchPeerTime asks the other site for the time until the gateway has one, so that reads need only either directory.
 func (g *Gateway) fetchPeerTime(ctx context.Context) {
 	for wakeup.Sleep(ctx, peerTimeInterval); ctx.Err() == nil && !g.objects.ExpiryClock.HasSiteTime(); wakeup.Sleep(ctx, peerTimeInterval) {
+		sentAt := time.Now()
 		callCtx, cancel := context.WithTimeout(ctx, peerTimeInterval)
 		unixMilli, err := rpc.CallDirectory(callCtx, g.options.PeerDirectory, protocol.GetSiteTime, protocol.Empty{})
-		if cancel(); err == nil {
+		if cancel(); err == nil && time.Since(sentAt) < peerTimeInterval { // a paused process may receive a response after the timeout
 			g.objects.ExpiryClock.RecordSiteTime(unixMilli, 0)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 // clockPollTimeout bounds the error of a sample.
 const clockPollTimeout = protocol.ClockTolerance / 2
 
-// PolledClock follows the SiteClock of a site's leader, so that a member has both sites' times when it is elected. Its
+// PolledClock follows the time of the other site's leader, so that a member has it when it is elected. Its
 // zero value is ready for concurrent use.
 type PolledClock struct {
 	latest    atomic.Pointer[clockSample]
@@ -23,16 +23,23 @@ type PolledClock struct {
 // Run polls directory until ctx ends.
 func (c *PolledClock) Run(ctx context.Context, directory *rpc.DirectoryClient) {
 	for ; ctx.Err() == nil; wakeup.Sleep(ctx, protocol.HeartbeatInterval) {
-		sentAt := time.Now()
-		callCtx, cancel := context.WithTimeout(ctx, clockPollTimeout)
-		unixMilli, err := rpc.CallDirectory(callCtx, directory, protocol.GetSiteTime, protocol.Empty{})
-		cancel()
-		// A paused process may receive a response after the timeout.
-		if now := time.Now(); err == nil && unixMilli != 0 && now.Sub(sentAt) < clockPollTimeout {
-			c.latest.Store(&clockSample{unixMilli: unixMilli, takenAt: now})
+		if unixMilli := pollUnixMilli(ctx, directory, protocol.GetSiteTime, clockPollTimeout); unixMilli != 0 {
+			c.latest.Store(&clockSample{unixMilli: unixMilli, takenAt: time.Now()})
 		}
 		c.hasPolled.Store(true)
 	}
+}
+
+// pollUnixMilli returns zero unless directory gives a time within timeout.
+func pollUnixMilli(ctx context.Context, directory *rpc.DirectoryClient, method protocol.Method[protocol.Empty, int64], timeout time.Duration) int64 {
+	sentAt := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	unixMilli, err := rpc.CallDirectory(ctx, directory, method, protocol.Empty{})
+	if err != nil || time.Since(sentAt) >= timeout { // a paused process may receive a response after the timeout
+		return 0
+	}
+	return unixMilli
 }
 
 // HasPolled reports whether the first call has succeeded or failed.
@@ -42,17 +49,6 @@ func (c *PolledClock) HasPolled() bool { return c.hasPolled.Load() }
 func (c *PolledClock) GetUnixMilli(now time.Time) int64 {
 	if latest := c.latest.Load(); latest != nil && now.Sub(latest.takenAt) <= clockSampleLifetime {
 		return latest.getUnixMilli(now)
-	}
-	return 0
-}
-
-// GetCorrection returns what to add to wallTime to get the site's time, however old the last sample is. It is zero
-// without a sample, and within protocol.ClockTolerance.
-func (c *PolledClock) GetCorrection(wallTime time.Time) time.Duration {
-	if latest := c.latest.Load(); latest != nil {
-		if correction := time.UnixMilli(latest.getUnixMilli(time.Now())).Sub(wallTime); correction.Abs() > protocol.ClockTolerance {
-			return correction
-		}
 	}
 	return 0
 }

@@ -21,6 +21,8 @@ type SiteClock struct {
 	samples map[string]clockSample
 	// median has no unixMilli if too few samples agree with it.
 	median clockSample
+	// agreeingCount samples agree with median.
+	agreeingCount int
 }
 
 // clockSample advances by the monotonic clock, so a step of the leader's wall clock does not move it.
@@ -48,15 +50,21 @@ func (c *SiteClock) RecordHeartbeat(request protocol.HeartbeatRequest, now time.
 // GetUnixMilli returns zero unless more than half of the clocks, and at least two, agree with the median. The leader's
 // own clock does not count, since a node may share it.
 func (c *SiteClock) GetUnixMilli(now time.Time) int64 {
+	unixMilli, _ := c.GetMedian(now)
+	return unixMilli
+}
+
+// GetMedian is GetUnixMilli, and the number of machines that agree with it.
+func (c *SiteClock) GetMedian(now time.Time) (unixMilli int64, machineCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if now.Sub(c.median.takenAt) >= time.Duration(len(c.samples))*medianLifetimePerSample {
 		c.median = clockSample{unixMilli: c.computeMedian(now), takenAt: now}
 	}
 	if c.median.unixMilli == 0 {
-		return 0
+		return 0, 0
 	}
-	return c.median.getUnixMilli(now)
+	return c.median.getUnixMilli(now), c.agreeingCount
 }
 
 func (c *SiteClock) computeMedian(now time.Time) int64 {
@@ -72,7 +80,7 @@ func (c *SiteClock) computeMedian(now time.Time) int64 {
 	median, tolerance := readings[len(readings)/2], protocol.ClockTolerance.Milliseconds()
 	first, _ := slices.BinarySearch(readings, median-tolerance)
 	end, _ := slices.BinarySearch(readings, median+tolerance)
-	if 2*(end-first) <= len(readings) {
+	if c.agreeingCount = end - first; 2*c.agreeingCount <= len(readings) {
 		return 0
 	}
 	return median

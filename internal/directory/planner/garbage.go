@@ -44,7 +44,7 @@ func (i *Input) GetLatestTrashUnix() int64 {
 	if oldestUnix := i.Volume.GarbageSinceUnix; oldestUnix == 0 || oldestUnix >= i.GetTrashSinceUnix() {
 		return math.MaxInt64
 	}
-	return i.Now.Add(i.ClockCorrection + i.Policy.GetRetention()/2).Unix()
+	return i.Now.Add(i.ClockCorrection + i.ClockSpread + i.Policy.GetRetention()/2).Unix()
 }
 
 // HasTrash reports whether Trash has an element.

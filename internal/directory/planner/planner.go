@@ -67,6 +67,8 @@ type Input struct {
 	Tombstones *roaring.Bitmap
 	// ClockCorrection is added to Now for the trash retention, which one wrong clock must not end.
 	ClockCorrection time.Duration
+	// ClockSpread is how far one of the sites' times is ahead of that sum.
+	ClockSpread time.Duration
 	// Trash has the tombstones whose needles must still be kept. It may be nil.
 	Trash *roaring.Bitmap
 	Disks map[cluster.DiskID]Disk

@@ -94,8 +94,8 @@ func (t *Topology) isGivenUp(writeReplica cluster.WriteReplica) bool {
 type State struct {
 	// Clock gives the commands their times. It is set before the first proposal.
 	Clock clock.Clock
-	// GetClockCorrection returns what to add to a reading of Clock for the start and the end of the trash retention.
-	GetClockCorrection func(wallTime time.Time) time.Duration
+	// GetClockCorrection returns what to add to a reading of Clock for the end and the start of the trash retention.
+	GetClockCorrection func(wallTime time.Time) (earlier, later time.Duration)
 	Group              *consensus.Group
 	// HistorySignal is notified when a rollback was found, or a request waits for SetVerified.
 	HistorySignal wakeup.Signal
@@ -112,7 +112,7 @@ func Open(options consensus.Options) (*State, error) {
 	s := &State{HistorySignal: wakeup.NewSignal()}
 	s.verification.Store(&verification{superseded: make(chan struct{})})
 	options.StateMachine, options.Collectors = &machine{state: s}, []consensus.NewCollector{state.NewVersionCollector}
-	s.GetClockCorrection = func(time.Time) time.Duration { return 0 }
+	s.GetClockCorrection = func(time.Time) (_, _ time.Duration) { return 0, 0 }
 	var err error
 	if s.Group, err = consensus.Open(options); err != nil {
 		return nil, err
@@ -152,7 +152,8 @@ func (s *State) getCommandTime(command state.Command) time.Time {
 	deleted, _ := command.(state.DeleteNeedles)
 	imported, _ := command.(state.ImportSyncRecords)
 	if len(deleted.Tombstones)+len(imported.SyncRecords.Tombstones) > 0 {
-		return now.Add(s.GetClockCorrection(now))
+		_, later := s.GetClockCorrection(now)
+		return now.Add(later)
 	}
 	return now
 }

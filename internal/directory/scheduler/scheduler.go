@@ -61,6 +61,8 @@ type Options struct {
 	FinishedJobs, Recoveries *prometheus.CounterVec
 	// CollectParts deletes the parts that no manifest names, in both sites.
 	CollectParts func(context.Context) error
+	// GetExpiryUnixMilli returns a time that has passed in both sites, or zero if it is unknown.
+	GetExpiryUnixMilli func() int64
 }
 
 // Scheduler lasts for one term of leadership.

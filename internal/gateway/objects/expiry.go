@@ -32,22 +32,19 @@ type ExpiryClock struct {
 }
 
 type siteTime struct {
-	reported   time.Time
-	receivedAt time.Time
+	// Sample outlasts an outage of either directory.
+	*clock.Sample
 	// peerLead is how far the other site is ahead. It is zero within protocol.ClockTolerance, and while that site is dark.
 	peerLead time.Duration
 }
-
-// getTime advances by the monotonic clock, and so outlasts an outage of either directory.
-func (s *siteTime) getTime() time.Time { return s.reported.Add(time.Since(s.receivedAt)) }
 
 // RecordSiteTime takes SiteUnixMilli and PeerUnixMilli of protocol.HeartbeatResponse.
 func (c *ExpiryClock) RecordSiteTime(siteUnixMilli, peerUnixMilli int64) {
 	if siteUnixMilli == 0 {
 		return
 	}
-	latest := &siteTime{reported: time.UnixMilli(siteUnixMilli), receivedAt: time.Now()}
-	switch peerLead := time.UnixMilli(peerUnixMilli).Sub(latest.reported); {
+	latest := &siteTime{Sample: c.local.NewSample(time.UnixMilli(siteUnixMilli))}
+	switch peerLead := time.Duration(peerUnixMilli-siteUnixMilli) * time.Millisecond; {
 	case peerUnixMilli == 0:
 	case peerLead.Abs() > protocol.ClockTolerance:
 		latest.peerLead = peerLead
@@ -68,9 +65,9 @@ func (c *ExpiryClock) confirmTime(latest *siteTime) (time.Time, error) {
 	if latest == nil || agreed == nil && latest.peerLead != 0 {
 		return time.Time{}, ErrClockUnconfirmed
 	}
-	siteNow := latest.getTime()
+	siteNow := latest.GetTime()
 	lead := now.Sub(siteNow)
-	if lead.Abs() > protocol.ClockTolerance || agreed != nil && siteNow.Sub(agreed.getTime()).Abs() > protocol.ClockTolerance {
+	if lead.Abs() > protocol.ClockTolerance || agreed != nil && agreed.GetStep(siteNow).Abs() > protocol.ClockTolerance {
 		return time.Time{}, ErrClockUnconfirmed
 	}
 	return now.Add(-max(lead, 0)), nil

@@ -18,7 +18,7 @@ type Reporter interface {
 }
 
 // ExpectFailure runs assertCorrect, which asserts the correct behaviour, and fails the test if it passes.
-// bugName is the bug's file name in journal/, without the extension.
+// The bug's history is in journal/bug-NAME.md, where NAME is bugName.
 func ExpectFailure(t Reporter, bugName string, assertCorrect func(t require.TestingT)) {
 	t.Helper()
 	var recorder failureRecorder

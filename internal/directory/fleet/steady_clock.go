@@ -1,0 +1,126 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/clock"
+	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+const (
+	// maxReadingLag is how far a reading may be behind without being a step. It allows for delayed heartbeats and polls.
+	maxReadingLag = 2 * protocol.ClockTolerance
+	// slewDivisor limits a backward adjustment to that fraction of the elapsed time, which is twice the limit of NTP.
+	slewDivisor = 1000
+)
+
+// SteadyClock is a member's copy of the site's time. It follows the median of the wall clocks only while that advances
+// like the monotonic clock. Members inherit it from each other, so it lasts until all of them stop. It is safe for
+// concurrent use.
+type SteadyClock struct {
+	Local clock.Clock
+	// Peer follows the SteadyClock of the other site.
+	Peer *PolledClock
+
+	mutex sync.Mutex
+	// sample is nil until the first reading. adjustedAt is when it was last replaced.
+	sample     *clock.Sample
+	adjustedAt time.Time
+	// machineCount is the most machines that have agreed with sample. It is math.MaxInt for an inherited one.
+	machineCount int
+	// isConfirmed is set once the other site's time has agreed with sample.
+	isConfirmed     bool
+	hasAskedMembers bool
+}
+
+// Run follows the site's leader until ctx ends.
+func (c *SteadyClock) Run(ctx context.Context, directory *rpc.DirectoryClient) {
+	for ; ctx.Err() == nil; wakeup.Sleep(ctx, protocol.HeartbeatInterval) {
+		if c.GetUnixMilli() == 0 {
+			c.inheritTime(pollUnixMilli(ctx, directory, protocol.GetSteadyTime, protocol.HeartbeatInterval))
+		}
+		c.inheritTime(pollUnixMilli(ctx, directory, protocol.GetSiteTime, clockPollTimeout))
+	}
+}
+
+// inheritTime takes a member's time, or zero if none has answered.
+func (c *SteadyClock) inheritTime(unixMilli int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.hasAskedMembers = true
+	if reading := time.UnixMilli(unixMilli); unixMilli != 0 && !c.followReading(reading) {
+		c.replaceSample(reading, math.MaxInt)
+	}
+}
+
+// FilterMedian returns the site's time for the leader's answers: medianUnixMilli unless that has stepped, and zero if
+// it is zero. machineCount machines agree with the median.
+func (c *SteadyClock) FilterMedian(medianUnixMilli int64, machineCount int) int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch median := time.UnixMilli(medianUnixMilli); {
+	case medianUnixMilli == 0 || !c.hasAskedMembers:
+		return 0
+	case c.followReading(median):
+		c.machineCount = max(c.machineCount, machineCount)
+	case c.sample == nil || !c.isConfirmed && (machineCount > c.machineCount || c.agreesWithPeer(median)):
+		c.replaceSample(median, machineCount) // the first machines that reported had wrong clocks
+	default:
+		return c.sample.GetTime().UnixMilli()
+	}
+	return medianUnixMilli
+}
+
+// followReading adjusts the sample and returns true, unless reading has stepped. A delay only makes a reading lag, so
+// the sample moves back slowly.
+func (c *SteadyClock) followReading(reading time.Time) bool {
+	if c.sample == nil {
+		return false
+	}
+	now := c.sample.GetTime()
+	c.isConfirmed = c.isConfirmed || c.agreesWithPeer(now)
+	if step := c.sample.GetStep(reading); step < -maxReadingLag || step > protocol.ClockTolerance {
+		return false
+	}
+	adjustment := max(reading.Sub(now), -time.Since(c.adjustedAt)/slewDivisor)
+	c.sample, c.adjustedAt = c.Local.NewSample(now.Add(adjustment)), time.Now()
+	return true
+}
+
+func (c *SteadyClock) replaceSample(reading time.Time, machineCount int) {
+	c.sample, c.adjustedAt = c.Local.NewSample(reading), time.Now()
+	c.machineCount, c.isConfirmed = machineCount, c.agreesWithPeer(reading)
+}
+
+func (c *SteadyClock) agreesWithPeer(reading time.Time) bool {
+	return time.UnixMilli(c.Peer.GetUnixMilli(time.Now())).Sub(reading).Abs() <= protocol.ClockTolerance
+}
+
+// GetUnixMilli returns zero until the first reading, however old the last one is.
+func (c *SteadyClock) GetUnixMilli() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.sample == nil {
+		return 0
+	}
+	return c.sample.GetTime().UnixMilli()
+}
+
+// GetCorrection returns what to add to wallTime to get the earlier and the later of the sites' known times. Each is
+// zero if neither is known, and within protocol.ClockTolerance.
+func (c *SteadyClock) GetCorrection(wallTime time.Time) (earlier, later time.Duration) {
+	site, peer := c.GetUnixMilli(), c.Peer.GetUnixMilli(time.Now())
+	getOffset := func(unixMilli int64) time.Duration {
+		if offset := time.UnixMilli(unixMilli).Sub(wallTime); unixMilli != 0 && offset.Abs() > protocol.ClockTolerance {
+			return offset
+		}
+		return 0
+	}
+	return getOffset(cmp.Or(min(site, peer), site, peer)), getOffset(max(site, peer))
+}

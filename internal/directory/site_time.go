@@ -1,0 +1,36 @@
+package directory
+
+import (
+	"context"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
+)
+
+// getSiteUnixMilli returns zero while the site's machines disagree.
+func (l *leader) getSiteUnixMilli() int64 {
+	return l.siteTime.FilterMedian(l.Clock.GetMedian(time.Now()))
+}
+
+// getExpiryUnixMilli returns the earliest of the wall clocks' median and both sites' times, or zero if one is unknown.
+func (l *leader) getExpiryUnixMilli() int64 {
+	return min(l.Clock.GetUnixMilli(time.Now()), l.getSiteUnixMilli(), l.peerTime.GetUnixMilli(time.Now()))
+}
+
+// getClockStep returns how far the median of the wall clocks is ahead of the site's time.
+func (l *leader) getClockStep() time.Duration {
+	medianUnixMilli, machineCount := l.Clock.GetMedian(time.Now())
+	if siteUnixMilli := l.siteTime.FilterMedian(medianUnixMilli, machineCount); siteUnixMilli != 0 {
+		return time.Duration(medianUnixMilli-siteUnixMilli) * time.Millisecond
+	}
+	return 0
+}
+
+func (d *Directory) getSteadyTime(context.Context, protocol.Empty) (int64, error) {
+	unixMilli := d.siteTime.GetUnixMilli()
+	if unixMilli == 0 {
+		return 0, errcode.Errorf(errcode.Unavailable, "this member has no time of its site")
+	}
+	return unixMilli, nil
+}

@@ -1,0 +1,56 @@
+package recovery
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/lab/history"
+	"github.com/mipic/haystore/internal/testing/knownbug"
+	"github.com/mipic/haystore/test/harness"
+)
+
+// isReportedNotFound reads upload until the answer is 404 or duration has passed.
+func isReportedNotFound(c *harness.Cluster, url string, upload history.Event, duration time.Duration) bool {
+	for start := time.Now(); time.Since(start) < duration; time.Sleep(50 * time.Millisecond) {
+		if c.Client.GetObject(url, upload).Reply.Status == http.StatusNotFound {
+			return true
+		}
+	}
+	return false
+}
+
+func TestStepOfAllClocksEndsNoExpiryAndNoTrash(t *testing.T) {
+	c := harness.StartCluster(t, harness.Options{Build: harness.FaultsBuild, NodesPerSite: 2, Settings: []string{"directory.trash_retention=1h"}})
+	gateway := c.Sites[0].Nodes[0]
+	uploadWithTTL(c, c.Sites[1].Nodes[0].URL, 1000, 3600) // site b has a time too
+	expiring, deleted := uploadWithTTL(c, gateway.URL, 1000, 3600), c.UploadObject(gateway.URL, 20_000)
+	c.DeleteObject(gateway.URL, deleted)
+	time.Sleep(clockObservationTime / 2)
+
+	setClockOffset(c, 48*time.Hour, c.ListNodes()...)
+	require.False(t, isReportedNotFound(c, gateway.URL, expiring, clockObservationTime/2))
+	c.GetShell().RunCommand("admin", "seal", "--all", "--wait") // both leaders examine the volumes
+	c.RestartProcess(gateway)
+	require.False(t, isReportedNotFound(c, gateway.URL, expiring, clockObservationTime))
+
+	setClockOffset(c, 0, c.ListNodes()...)
+	waitUntilReadStatus(c, gateway.URL, expiring, http.StatusOK)
+	for _, upload := range []history.Event{expiring, deleted} {
+		require.GreaterOrEqual(t, len(locateContent(t, upload, c.ListNodes()...)), 2*cluster.ReplicasPerSite)
+	}
+}
+
+func TestClusterThatStartsWithAllClocksAheadHidesNoObject(t *testing.T) {
+	c := harness.StartCluster(t, harness.Options{Build: harness.FaultsBuild, NodesPerSite: 2})
+	url := c.Sites[0].Nodes[0].URL
+	upload := uploadWithTTL(c, url, 1000, 3600)
+	c.KillProcesses(c.ListProcesses()...)
+	setClockOffset(c, 48*time.Hour, c.ListProcesses()...)
+	c.StartProcesses(c.ListProcesses()...)
+	isHidden := isReportedNotFound(c, url, upload, harness.ConvergenceTimeout)
+	knownbug.ExpectFailure(t, "wrong-clocks-destroy-unexpired", func(t require.TestingT) { require.False(t, isHidden) })
+}
