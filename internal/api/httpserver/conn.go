@@ -36,6 +36,8 @@ type Conn struct {
 	// readDeadline is the deadline that fasthttp asked for. armedDeadline is the socket's, which may be earlier:
 	// moving a timer twice per request costs more than an occasional early timeout.
 	readDeadline, armedDeadline time.Time
+	// currentDeadline is that of the readUntil in progress.
+	currentDeadline time.Time
 	// checkUpload is set while a request body is read, under uploadAllowance instead of readDeadline.
 	checkUpload      func() error
 	uploadAllowance  allowance
@@ -118,13 +120,22 @@ func (c *Conn) readFirstBytes(destination []byte) (int, error) {
 func (c *Conn) GetUploadError() error { return c.uploadErr }
 
 func (c *Conn) readUntil(destination []byte, deadline time.Time) (int, error) {
+	if c.currentDeadline = deadline; c.usesTLS() {
+		return c.Conn.Read(destination)
+	}
+	return c.readSocket(destination)
+}
+
+// readSocket reads until currentDeadline. It lies below TLS, because a handshake cannot be resumed after a timeout.
+func (c *Conn) readSocket(destination []byte) (int, error) {
+	deadline := c.currentDeadline
 	needsArming := c.armedDeadline.IsZero() || c.armedDeadline.After(deadline)
 	for {
 		if needsArming {
 			c.armedDeadline = deadline
 			_ = c.socket.SetReadDeadline(deadline) // on a closed socket the read fails too
 		}
-		count, err := c.Conn.Read(destination)
+		count, err := c.socket.Read(destination)
 		if err == nil || count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return count, err
 		}
@@ -134,6 +145,7 @@ func (c *Conn) readUntil(destination []byte, deadline time.Time) (int, error) {
 			}
 			// This process was paused or starved past the deadline. A 408 would report a client error, which is not retried.
 			deadline = time.Now().Add(checkInterval)
+			c.currentDeadline = deadline
 		}
 		needsArming = true
 	}

@@ -64,6 +64,21 @@ func SetBody(request *fasthttp.RequestCtx, body Body, length int64) {
 	conn.body, conn.bodyLength = body, length
 }
 
+// bytesBody is a Body of one piece.
+type bytesBody []byte
+
+func (b bytesBody) ReadPieces() ([][]byte, error) { return [][]byte{b}, nil }
+func (bytesBody) TakeBack([][]byte) bool          { return false }
+func (bytesBody) Close()                          {}
+
+// bypassWriteBuffer turns a body that fits into fasthttp's write buffer into a Body. fasthttp does not flush while
+// requests are pipelined, so Write would receive those bytes in place of the next response's header.
+func bypassWriteBuffer(request *fasthttp.RequestCtx) {
+	if response := &request.Response; !response.IsBodyStream() && len(response.Body()) == writeBufferSize {
+		SetBody(request, bytesBody(response.SwapBody(nil)), writeBufferSize)
+	}
+}
+
 // ResetResponse drops whatever a failed handler has set, and closes the connection after the next response, since the
 // position in the request's body is unknown.
 func ResetResponse(request *fasthttp.RequestCtx) {
@@ -202,6 +217,8 @@ type pacedSocket struct {
 	net.Conn
 	owner *Conn
 }
+
+func (s pacedSocket) Read(destination []byte) (int, error) { return s.owner.readSocket(destination) }
 
 func (s pacedSocket) Write(record []byte) (int, error) {
 	if s.owner.records != nil {

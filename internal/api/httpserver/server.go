@@ -9,12 +9,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"sync"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/mipic/haystore/internal/sys/panics"
 	"github.com/mipic/haystore/internal/sys/socket"
 )
 
@@ -24,6 +26,8 @@ const (
 	// maxUnsentBytes bounds the kernel's memory for a slow client, which would otherwise grow to 4 MiB.
 	maxUnsentBytes = 128 << 10
 	acceptBackoff  = 100 * time.Millisecond
+	// writeBufferSize is the least that fasthttp accepts. Headers must reach Conn.Write before the body stream runs.
+	writeBufferSize = 1
 )
 
 // Options configures Serve. Only TLS may be left unset.
@@ -51,18 +55,16 @@ type Options struct {
 // Serve answers requests until ctx ends. It closes socketListener, and returns after the last handler.
 func Serve(ctx context.Context, socketListener net.Listener, options Options) error {
 	server := &fasthttp.Server{
-		Handler:        options.Handle,
-		HeaderReceived: addExpectation,
-		ExpectHandler:  options.handleExpectation,
-		ErrorHandler:   options.HandleMalformed,
-		Logger:         debugLogger{options.Logger},
-		// The listener enforces the limit. A worker is counted for a moment longer than its connection.
-		Concurrency:    2 * options.MaxConnections,
-		ReadTimeout:    options.HeaderTimeout,
-		IdleTimeout:    options.IdleTimeout,
-		ReadBufferSize: MaxHeaderBytes,
-		// Headers must reach Conn.Write before the body stream runs, so fasthttp must not buffer them.
-		WriteBufferSize:   1,
+		Handler:           options.handleRequest,
+		HeaderReceived:    addExpectation,
+		ExpectHandler:     options.handleExpectation,
+		ErrorHandler:      options.HandleMalformed,
+		Logger:            debugLogger{options.Logger},
+		Concurrency:       math.MaxInt32, // the listener enforces MaxConnections
+		ReadTimeout:       options.HeaderTimeout,
+		IdleTimeout:       options.IdleTimeout,
+		ReadBufferSize:    MaxHeaderBytes,
+		WriteBufferSize:   writeBufferSize,
 		StreamRequestBody: true,
 		// With streaming this is no limit, but the number of body bytes to wait for before calling Handle.
 		MaxRequestBodySize:           1,
@@ -74,7 +76,7 @@ func Serve(ctx context.Context, socketListener net.Listener, options Options) er
 		CloseOnShutdown:              true,
 	}
 	connections := &listener{
-		Listener: socketListener, options: options, stopped: ctx.Done(),
+		Listener: socketListener, server: server, options: options, stopped: ctx.Done(),
 		slots: make(chan struct{}, options.MaxConnections), open: map[*Conn]struct{}{},
 	}
 	socket.DisableLoopbackPacing(socketListener)
@@ -82,15 +84,23 @@ func Serve(ctx context.Context, socketListener net.Listener, options Options) er
 	err := server.Serve(connections)
 	defer time.AfterFunc(options.ShutdownTimeout, connections.abortAll).Stop()
 	_ = server.Shutdown() // fails only because the listener is already closed
+	connections.serving.Wait()
 	if err != nil {
 		return fmt.Errorf("serve HTTP on %s: %w", socketListener.Addr(), err)
 	}
 	return nil
 }
 
+func (o *Options) handleRequest(request *fasthttp.RequestCtx) {
+	o.Handle(request)
+	bypassWriteBuffer(request)
+}
+
 // listener bounds and tracks the open connections.
 type listener struct {
 	net.Listener
+	server  *fasthttp.Server
+	serving sync.WaitGroup
 	options Options
 	stopped <-chan struct{}
 	slots   chan struct{}
@@ -99,8 +109,34 @@ type listener struct {
 	open  map[*Conn]struct{}
 }
 
-// Accept outlasts errors such as EMFILE, which would end fasthttp's accept loop.
+// Accept serves connections until the listener is closed. It returns none to fasthttp, whose workers do not recover from a panic.
 func (l *listener) Accept() (net.Conn, error) {
+	for {
+		conn, err := l.acceptConn()
+		if err != nil {
+			return nil, err
+		}
+		l.serving.Go(func() { l.serveConn(conn) })
+	}
+}
+
+// serveConn confines a panic in parsing, a handler or the writing of a response to conn.
+func (l *listener) serveConn(conn *Conn) {
+	defer l.removeConn(conn)
+	defer panics.Recover("request", nil)
+	panicErr := panics.Catch("request", func() error {
+		_ = l.server.ServeConn(conn) // its errors describe misbehaving clients
+		return nil
+	})
+	if panicErr != nil {
+		if conn.abort(); conn.body != nil {
+			conn.body.Close()
+		}
+	}
+}
+
+// acceptConn outlasts errors such as EMFILE.
+func (l *listener) acceptConn() (*Conn, error) {
 	select {
 	case l.slots <- struct{}{}:
 	case <-l.stopped:
