@@ -31,6 +31,9 @@ var (
 	ErrInvalidRange = errors.New("invalid range")
 )
 
+// codeDigestMismatch refuses an upload whose bytes changed on the way.
+const codeDigestMismatch = "digest_mismatch"
+
 var errForeignNotFound = errors.New("is it the base URL of a haystore gateway?")
 
 var errorsByStatus = map[int]error{
@@ -62,7 +65,12 @@ func (e *StatusError) Error() string {
 }
 
 // Unwrap returns the package's error for the status, or nil.
-func (e *StatusError) Unwrap() error { return errorsByStatus[e.StatusCode] }
+func (e *StatusError) Unwrap() error {
+	if e.Code == codeDigestMismatch {
+		return ErrChecksum
+	}
+	return errorsByStatus[e.StatusCode]
+}
 
 // readFailure returns a StatusError only if the response is the cluster's. A location hint can lead to any server, and a
 // proxy or a wrong path can answer 404 too. Their errors are retryable.
@@ -103,6 +111,6 @@ func isRetryable(err error) bool {
 		return false
 	}
 	status, isStatus := errors.AsType[*StatusError](err)
-	return !isStatus || status.StatusCode >= http.StatusInternalServerError ||
+	return !isStatus || status.StatusCode >= http.StatusInternalServerError || status.Code == codeDigestMismatch ||
 		status.StatusCode == http.StatusTooManyRequests || status.StatusCode == http.StatusRequestTimeout
 }

@@ -18,6 +18,23 @@ func (c *Client) Head(ctx context.Context, id ID) (Info, error) {
 	return reader.Info, reader.Close()
 }
 
+// CheckExistence returns ErrNotFound if the object has expired or a delete of it has been acknowledged, whereas a read
+// may succeed for up to 60 s after a delete. It costs a call to the directory, and needs a token with the scope "upload".
+func (c *Client) CheckExistence(ctx context.Context, id ID) error {
+	if _, err := id.decode(); err != nil {
+		return err
+	}
+	check := request{method: http.MethodHead, path: id.getPath(), header: http.Header{"Haystore-Consistency": {"strong"}, "Cache-Control": {"no-cache"}}}
+	call := &call{client: c}
+	return call.retry(ctx, func(gateway gateway) error {
+		response, err := c.sendRequest(ctx, gateway, check)
+		if err == nil {
+			response.Body.Close()
+		}
+		return call.recordOutcome(gateway, err)
+	})
+}
+
 // Get starts to download an object. The caller must close the reader. ctx applies until then.
 func (c *Client) Get(ctx context.Context, id ID) (*Reader, error) {
 	return c.openReader(ctx, http.MethodGet, id, 0, id.GetSize())

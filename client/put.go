@@ -14,6 +14,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"unicode"
+
+	"github.com/mipic/haystore/internal/sys/contextio"
 )
 
 // maxBufferedSize is how much of a stream Put keeps in memory in order to retry.
@@ -22,9 +24,11 @@ const maxBufferedSize = 8 << 20
 // Put uploads the rest of body, and returns once it is durable in both sites and its ID has the checksum of the bytes
 // that were read. An empty contentType means application/octet-stream.
 //
-// A body that implements io.ReaderAt and io.Seeker, such as a file, is streamed and can always be retried. Any other
-// body can be retried until more than 8 MiB of it have been read. All attempts have one idempotency key, so a retry
-// after a lost acknowledgement stores no second object.
+// A body that implements io.ReaderAt and io.Seeker, such as a file, is read once for its checksum, is then streamed, and
+// can always be retried. Any other body can be retried until more than 8 MiB of it have been read. All attempts have one
+// idempotency key, so a retry after a lost acknowledgement stores no second object.
+//
+// Put returns when ctx ends, even if a Read of body is blocked. Close body to release that Read.
 func (c *Client) Put(ctx context.Context, body io.Reader, contentType string, options ...PutOption) (Info, error) {
 	settings, err := applyPutOptions(objectsPath, options)
 	if err != nil {
@@ -33,7 +37,7 @@ func (c *Client) Put(ctx context.Context, body io.Reader, contentType string, op
 	if strings.ContainsFunc(contentType, unicode.IsControl) {
 		return Info{}, fmt.Errorf("content type %q contains a control character", contentType)
 	}
-	source, err := newUploadSource(body)
+	source, err := newUploadSource(ctx, body)
 	if err != nil {
 		return Info{}, fmt.Errorf("read upload body: %w", err)
 	}
@@ -60,17 +64,22 @@ func (c *Client) Put(ctx context.Context, body io.Reader, contentType string, op
 
 // sendUpload makes one attempt, and fills in info.
 func (c *Client) sendUpload(ctx context.Context, gateway gateway, settings *putSettings, content *uploadAttempt, info *Info) error {
-	upload := request{method: http.MethodPost, path: settings.path, contentType: info.ContentType, body: content, size: content.source.getSize()}
+	upload := request{method: http.MethodPost, path: settings.path, contentType: info.ContentType, body: contextio.NewReader(ctx, content), size: content.source.getSize()}
 	upload.header = http.Header{"Idempotency-Key": {settings.idempotencyKey}}
+	if upload.size >= 0 {
+		upload.header.Set("Content-Digest", formatContentDigest(content.source.checksum))
+	}
 	var reply struct {
 		ID   ID
 		ETag string
 	}
 	err := c.fetchJSON(ctx, gateway, upload, &reply)
 	size, checksum, readError := content.getProgress()
-	switch {
+	switch status, isStatus := errors.AsType[*StatusError](err); {
 	case readError != nil:
 		return finalError{fmt.Errorf("read upload body: %w", readError)}
+	case isStatus && status.Code == codeDigestMismatch && checksum != content.source.checksum:
+		return finalError{errBodyChanged}
 	case err != nil:
 		return err
 	case upload.size >= 0:
@@ -79,9 +88,9 @@ func (c *Client) sendUpload(ctx context.Context, gateway gateway, settings *putS
 		size = -1
 	}
 	if err := reply.ID.checkContent(size, checksum); err != nil {
-		// The object is corrupt, and its ID will not reach the caller, so only this call can delete it.
+		// The gateway had no digest to check: the body is a long stream, or a proxy removed the header.
 		settings.idempotencyKey = rand.Text() // the old one belongs to that object
-		return fmt.Errorf("upload to %s: %w", gateway.url, errors.Join(err, c.Delete(ctx, reply.ID)))
+		return fmt.Errorf("upload to %s: %w", gateway.url, c.discardCorruptObject(ctx, reply.ID, settings.hasCallerKey || settings.hasUploadURL, err))
 	}
 	info.ID, info.Size, info.ETag = reply.ID, size, reply.ETag
 	return nil
@@ -91,9 +100,18 @@ func (c *Client) sendUpload(ctx context.Context, gateway gateway, settings *putS
 type uploadSource struct {
 	replayable *io.SectionReader
 	stream     io.Reader
+	checksum   uint32 // of replayable, if stream is nil
 }
 
-func newUploadSource(body io.Reader) (uploadSource, error) {
+func newUploadSource(ctx context.Context, body io.Reader) (uploadSource, error) {
+	source, err := splitBody(ctx, body)
+	if err == nil && source.stream == nil {
+		source.checksum, err = source.computeChecksum(ctx)
+	}
+	return source, err
+}
+
+func splitBody(ctx context.Context, body io.Reader) (uploadSource, error) {
 	if file, ok := body.(interface {
 		io.ReaderAt
 		io.Seeker
@@ -105,7 +123,7 @@ func newUploadSource(body io.Reader) (uploadSource, error) {
 			}
 		}
 	}
-	prefix, err := io.ReadAll(io.LimitReader(body, maxBufferedSize))
+	prefix, err := io.ReadAll(io.LimitReader(contextio.NewReader(ctx, body), maxBufferedSize))
 	source := uploadSource{replayable: io.NewSectionReader(bytes.NewReader(prefix), 0, int64(len(prefix)))}
 	if len(prefix) == maxBufferedSize {
 		source.stream = body

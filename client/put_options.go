@@ -20,6 +20,8 @@ type putSettings struct {
 	path           string
 	ttl            time.Duration
 	idempotencyKey string
+	// With either of these, the gateway may return the ID of an earlier call's object.
+	hasCallerKey, hasUploadURL bool
 }
 
 // WithIdempotencyKey replaces Put's random key, so that another call or process can repeat the upload. Within an hour,
@@ -37,6 +39,7 @@ func applyPutOptions(defaultPath string, options []PutOption) (settings putSetti
 	for _, applyOption := range options {
 		applyOption(&settings)
 	}
+	settings.hasCallerKey, settings.hasUploadURL = settings.idempotencyKey != "", settings.path != ""
 	settings.idempotencyKey = cmp.Or(settings.idempotencyKey, rand.Text())
 	switch {
 	case settings.ttl < 0:

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/mipic/haystore/internal/format/signedurl"
+	"github.com/mipic/haystore/internal/sys/contextio"
 )
 
 // resumableUpload is the client's side of one tus upload.
@@ -32,7 +33,7 @@ func (c *Client) PutResumable(ctx context.Context, body io.Reader, contentType s
 	if err != nil {
 		return Info{}, err
 	}
-	source, err := newUploadSource(body)
+	source, err := newUploadSource(ctx, body)
 	if err != nil || source.stream != nil {
 		return Info{}, fmt.Errorf("read upload body: %w", cmp.Or(err, errors.New("a long stream cannot be resumed")))
 	}
@@ -55,13 +56,14 @@ func (c *Client) PutResumable(ctx context.Context, body io.Reader, contentType s
 		}
 		return call.recordOutcome(gateway, err)
 	})
-	if err != nil {
+	if settings.hasUploadURL && u.path == "" && errors.Is(err, ErrConflict) {
+		// A used URL starts no tus upload, but a plain one returns the first ID if the content is the same.
+		return c.Put(ctx, u.content, contentType, options...)
+	} else if err != nil {
 		return Info{}, err
 	}
-	checksum := newChecksum()
-	_, err = io.Copy(checksum, u.content)
-	if err = cmp.Or(err, u.id.checkContent(info.Size, checksum.Sum32())); err != nil {
-		return Info{}, errors.Join(fmt.Errorf("verify the upload: %w", err), c.Delete(ctx, u.id))
+	if err := u.id.checkContent(info.Size, source.checksum); err != nil {
+		return Info{}, fmt.Errorf("verify the upload: %w", c.discardCorruptObject(ctx, u.id, settings.hasUploadURL, err))
 	}
 	decoded, _ := u.id.decode() // checkContent has decoded it
 	info.ID, info.ETag = u.id, string(decoded.AppendETag(nil))
@@ -72,7 +74,7 @@ func (u *resumableUpload) sendRest(ctx context.Context, gateway gateway) error {
 	size := u.content.Size() - u.offset
 	rest := uploadSource{replayable: io.NewSectionReader(u.content, u.offset, size)}.openAttempt()
 	err := u.sendRequest(ctx, gateway, request{
-		method: http.MethodPatch, path: u.path, contentType: "application/offset+octet-stream", body: rest, size: size,
+		method: http.MethodPatch, path: u.path, contentType: "application/offset+octet-stream", body: contextio.NewReader(ctx, rest), size: size,
 		header: http.Header{"Upload-Offset": {fmt.Sprint(u.offset)}},
 	})
 	switch _, _, readError := rest.getProgress(); {

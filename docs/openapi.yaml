@@ -68,6 +68,7 @@ paths:
       parameters:
         - {name: Range, in: header, schema: {type: string}}
         - {name: If-Range, in: header, schema: {type: string}}
+        - {name: Haystore-Consistency, in: header, description: Asks the directory for a tombstone. Needs the scope upload., schema: {type: string, enum: [strong]}}
         - &ifMatch {name: If-Match, in: header, schema: {type: string}}
         - &ifNoneMatch {name: If-None-Match, in: header, schema: {type: string}}
         - &expires {name: expires, in: query, description: Part of a signed URL., schema: {type: integer, format: int64}}

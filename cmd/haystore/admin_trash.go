@@ -23,11 +23,11 @@ const (
 )
 
 func newTakedownCommand(flags *adminFlags) *cobra.Command {
-	return bindObjectReport(flags, (*admin.Client).TakeDownObjects, []string{protocol.ObjectDeleted, protocol.ObjectPending}, &cobra.Command{
+	return bindObjectReport(flags, (*admin.Client).TakeDownObjects, []string{protocol.ObjectDeleted}, &cobra.Command{
 		Use:   "takedown" + idListUsage,
 		Short: "Delete objects beyond recovery, also while a site is dark",
 		Long: `Delete objects in each site that answers. An object is "pending" until the other site has confirmed it, which
-happens by itself when that site returns. Repeat the command to see whether it has.`,
+happens by itself when that site returns. Until then the exit code is 1, so repeat the command.`,
 	})
 }
 

@@ -47,6 +47,9 @@ func newPutCommand() *cobra.Command {
 }
 
 func (o *putOptions) runPut(command *cobra.Command, paths []string) error {
+	if o.isResumable && o.idempotencyKey != "" {
+		return errors.New("--resumable cannot be combined with --idempotency-key; for a repeat that prints the same ID, use --upload-url")
+	}
 	// A closed terminal or pipe is an interrupt too, so that uploads in flight are recorded. nohup ignores SIGHUP.
 	signals := slices.DeleteFunc([]os.Signal{syscall.SIGHUP}, signal.Ignored)
 	ctx, stop := signal.NotifyContext(command.Context(), append(signals, syscall.SIGPIPE)...)
@@ -55,8 +58,7 @@ func (o *putOptions) runPut(command *cobra.Command, paths []string) error {
 	if err != nil {
 		return err
 	}
-	batch.IsResumable = o.isResumable
-	batch.PutOptions = []client.PutOption{client.WithTTL(o.ttl), client.WithIdempotencyKey(o.idempotencyKey), client.WithUploadURL(o.uploadURL)}
+	batch.IsResumable, batch.TTL, batch.IdempotencyKey, batch.UploadURL = o.isResumable, o.ttl, o.idempotencyKey, o.uploadURL
 	printID := func(id client.ID, err error) error {
 		if err == nil {
 			_, err = fmt.Fprintln(command.OutOrStdout(), id)

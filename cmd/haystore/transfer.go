@@ -83,7 +83,7 @@ func readEntries(command *cobra.Command, arguments []string) (entries []transfer
 
 func readArgument(command *cobra.Command, argument string) ([]transfer.Entry, error) {
 	if id, err := client.ParseID(argument); err == nil {
-		return []transfer.Entry{{ID: id}}, nil
+		return []transfer.Entry{{ID: id}}, checkIDArgument(command, argument, id)
 	}
 	name, input := "standard input", command.InOrStdin()
 	if argument != "-" {
@@ -98,5 +98,35 @@ func readArgument(command *cobra.Command, argument string) ([]transfer.Entry, er
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
+	for index := range entries {
+		entries[index].ListName = name
+	}
 	return entries, nil
+}
+
+// checkIDArgument refuses an ID that also names a file, such as ID.csv, unless that file is a download of the object.
+func checkIDArgument(command *cobra.Command, argument string, id client.ID) error {
+	if info, err := os.Stat(argument); err == nil && !info.IsDir() && !isSameFile(command.OutOrStdout(), info) && !isObjectCopy(argument, info, id) {
+		return fmt.Errorf(`%s is both an object ID and a file; write "- < %[1]s" for the list in the file, or /v1/objects/%s for the object`, argument, id)
+	}
+	return nil
+}
+
+func isSameFile(output io.Writer, info os.FileInfo) bool {
+	file, _ := output.(*os.File)
+	outputInfo, err := file.Stat()
+	return err == nil && os.SameFile(outputInfo, info)
+}
+
+// isObjectCopy is false for an empty file, which is also an empty list.
+func isObjectCopy(path string, info os.FileInfo, id client.ID) bool {
+	if info.Size() == 0 || info.Size() != id.GetSize() {
+		return false
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return id.Verify(file) == nil
 }

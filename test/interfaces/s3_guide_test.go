@@ -15,27 +15,46 @@ import (
 	"github.com/mipic/haystore/test/harness"
 )
 
-// TestS3GuideCopiesObjectsBothWays runs the two scripts of docs/s3.md against rclone's own S3 server.
-func TestS3GuideCopiesObjectsBothWays(t *testing.T) {
+// startS3Guide starts a cluster and rclone's own S3 server, and returns the two scripts of docs/s3.md.
+func startS3Guide(t *testing.T, settings ...string) (importScript, exportScript string, runScript func(string) string) {
 	if usage, _ := exec.Command("rclone", "serve", "s3", "--help").Output(); !strings.Contains(string(usage), "--auth-key") {
 		t.Skip(`no rclone with "serve s3" is installed`)
 	}
 	scripts := regexp.MustCompile("(?s)```bash\n(.*?)```").FindAllStringSubmatch(string(harness.ReadFileContent(t, "../../docs/s3.md")), -1)
 	require.Len(t, scripts, 2)
-	importScript, exportScript := scripts[0][1], scripts[1][1]
+	importScript, exportScript = scripts[0][1], scripts[1][1]
 
-	c := harness.StartCluster(t, harness.Options{})
+	c := harness.StartCluster(t, harness.Options{Settings: settings})
 	workDirectory, address := t.TempDir(), fmt.Sprint("127.0.0.1:", harness.ReservePorts(t))
 	require.NoError(t, os.Symlink(harness.ReleaseBuild.GetExecutable(t), filepath.Join(workDirectory, "haystore")))
-	startProgram(t, "rclone", "serve", "s3", "--config", os.DevNull, "--addr", address, "--auth-key", "user,secret", t.TempDir())
-	runScript := func(script string) string {
+	startProgram(t, "rclone", "serve", "s3", "--config", os.DevNull, "--addr", address, "--auth-key", "user,secret", "--no-unicode-normalization", ":memory:")
+	return importScript, exportScript, func(script string) string {
 		output, _ := runProgram(t, "env", "--ignore-environment", "--chdir", workDirectory, "PATH="+workDirectory+":"+os.Getenv("PATH"),
 			"HAYSTORE_URL="+c.Sites[0].Nodes[0].URL, "HAYSTORE_TOKEN="+c.GetDescription().Token, "RCLONE_CONFIG="+os.DevNull,
 			"RCLONE_CONFIG_S3_TYPE=s3", "RCLONE_CONFIG_S3_PROVIDER=Rclone", "RCLONE_CONFIG_S3_ENDPOINT=http://"+address,
 			"RCLONE_CONFIG_S3_ACCESS_KEY_ID=user", "RCLONE_CONFIG_S3_SECRET_ACCESS_KEY=secret", "bash", "-ec", script)
 		return output
 	}
+}
 
+func TestS3ImportAccountsForEveryKey(t *testing.T) {
+	importScript, _, runScript := startS3Guide(t)
+	invalidKey := strings.Repeat("x", 300)
+	validKeys := []string{"caf\u00e9", "cafe\u0301", "album/1", "#1", " padded ", strings.Repeat("y", 255)}
+	runScript("rclone mkdir s3:photos --retries 30 --retries-sleep 1s")
+	for _, key := range append(validKeys, invalidKey) {
+		runScript(fmt.Sprintf("printf '%s' | rclone rcat 's3:photos/2027/%[1]s'", key))
+	}
+	require.Equal(t, "1\n", runScript("set +e; (\n"+importScript+"); echo $?"))
+	require.Equal(t, invalidKey+"\n", runScript("cat skipped.txt"))
+	runScript("haystore get imported.csv -d restored")
+	for _, key := range validKeys {
+		require.Equal(t, key, runScript("cat 'restored/staging/"+key+"'"))
+	}
+}
+
+func TestS3GuideCopiesObjectsBothWays(t *testing.T) {
+	importScript, exportScript, runScript := startS3Guide(t, "gateway.require_signed_urls=true")
 	// Each object's content is its key. rclone retries until the server listens.
 	contentTypes := map[string]string{"cat.jpg": "image/jpeg", "cat, dog": "image/webp", "clips/1": `video/mp4; codecs="avc1, mp4a"`}
 	runScript("rclone mkdir s3:photos --retries 30 --retries-sleep 1s")

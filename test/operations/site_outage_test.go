@@ -30,7 +30,7 @@ func TestRunbookLongSiteOutage(t *testing.T) {
 	c.KillProcesses(survivors[1])
 	c.AuditObjects(harness.ConvergenceTimeout)
 	c.RequireNoViolations()
-	require.Contains(t, shell.RunCommand("admin", "takedown", takenDown.ID), ",pending,")
+	shell.RequireRefusal(",pending,", "admin", "takedown", takenDown.ID)
 
 	c.StartProcesses(append(c.ListSiteProcesses(cluster.SiteB), survivors[:2]...)...)
 	shell.WaitUntilHealthy()

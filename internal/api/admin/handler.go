@@ -6,6 +6,7 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net/http"
 	"time"
@@ -115,6 +116,9 @@ func (s *server) serveEndpoint(e endpoint, w http.ResponseWriter, r *http.Reques
 }
 
 func classifyError(err error) (status int, code string) {
+	if errors.Is(err, errNoGateway) {
+		return http.StatusServiceUnavailable, codeNoGateway
+	}
 	switch errcode.GetCode(err) {
 	case errcode.Invalid:
 		return http.StatusBadRequest, "invalid"

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -24,6 +25,7 @@ const (
 // Error is a response other than 200.
 type Error struct {
 	Status  int    `json:"-"`
+	Code    string `json:"code"`
 	Message string `json:"message"`
 }
 
@@ -91,18 +93,26 @@ func (c *Client) probeNode(ctx context.Context, url string) error {
 	return response.Body.Close()
 }
 
-// sendToGroup sends r to one live node of group, and decodes the response into result.
+// sendToGroup sends r to one live node of group, and decodes the response into result. It skips the nodes that lack a
+// gateway if r needs one.
 func (c *Client) sendToGroup(ctx context.Context, group *nodeGroup, r request, result any) error {
-	index, err := c.findLiveNode(ctx, group)
-	if err != nil {
+	for candidates := group; ; {
+		index, err := c.findLiveNode(ctx, candidates)
+		if err != nil {
+			return err
+		}
+		urls := candidates.urls
+		err = c.sendToNode(ctx, urls[index], r, result)
+		if response, isResponse := errors.AsType[*Error](err); isResponse && response.Code == codeNoGateway && len(urls) > 1 {
+			candidates = &nodeGroup{urls: slices.Concat(urls[index+1:], urls[:index])}
+			continue
+		}
+		if index = slices.Index(group.urls, urls[index]); IsTransient(err) {
+			index++ // this node may be the one that is cut off
+		}
+		group.preferred.Store(int32(index))
 		return err
 	}
-	err = c.sendToNode(ctx, group.urls[index], r, result)
-	if IsTransient(err) {
-		index++ // this node may be the one that is cut off
-	}
-	group.preferred.Store(int32(index))
-	return err
 }
 
 func (c *Client) sendToNode(ctx context.Context, url string, r request, result any) error {

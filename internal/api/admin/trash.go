@@ -2,8 +2,11 @@ package admin
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -18,7 +21,12 @@ const (
 	// recoverTimeout covers the copy of an object of the largest size.
 	recoverTimeout = time.Hour
 	erasureTimeout = 2 * time.Minute
+	// maxTakedownAttempts bounds the gateways of one site that may refuse a takedown.
+	maxTakedownAttempts = 3
+	codeNoGateway       = "no_gateway"
 )
+
+var errNoGateway = errors.New("no gateway")
 
 // Trash is a gateway's service for deleted objects.
 type Trash interface {
@@ -39,7 +47,7 @@ func bindTrash(serve func(Trash, context.Context, []string) ([]protocol.ObjectOu
 		case len(list.IDs) > MaxTrashBatch:
 			return nil, errcode.Errorf(errcode.Invalid, "request has %d IDs, the limit is %d", len(list.IDs), MaxTrashBatch)
 		case s.Trash == nil:
-			return nil, errcode.Errorf(errcode.Unavailable, "node %s has no gateway", s.NodeName)
+			return nil, fmt.Errorf("node %s has %w", s.NodeName, errNoGateway)
 		default:
 			return serve(s.Trash, r.Context(), list.IDs)
 		}
@@ -58,18 +66,46 @@ func listDeletes(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
 	return rpc.Call(r.Context(), directory.Client, status.Nodes[0].Node.Endpoint, protocol.ListDeletes, request)
 }
 
-// TakeDownObjects asks a node of each site that the client can reach, since those may not reach each other.
+// TakeDownObjects asks a node of each site that the client can reach, since those may not reach each other. It returns
+// each object's most advanced state. The detail of a pending one includes the error of a site that did not answer.
 func (c *Client) TakeDownObjects(ctx context.Context, ids []string) (outcomes []protocol.ObjectOutcome, failure error) {
 	for _, group := range c.groups {
-		answer, err := send[[]protocol.ObjectOutcome](ctx, c, []*nodeGroup{group}, request{http.MethodPost, "/takedowns", auditTimeout, idList{ids}})
-		if failure = err; err == nil {
+		answer, err := c.takeDownInGroup(ctx, group, ids)
+		if failure = errors.Join(failure, err); outcomes == nil {
 			outcomes = answer
 		}
+		for index, outcome := range answer {
+			if outcome.State == protocol.ObjectDeleted || outcomes[index].State == protocol.ObjectNeverIssued {
+				outcomes[index] = outcome
+			} else if outcome.State == protocol.ObjectPending && outcomes[index].State == outcome.State && outcomes[index].Detail != outcome.Detail {
+				outcomes[index].Detail = "deleted in each site; the sites have not confirmed it to each other"
+			}
+		}
 	}
-	if outcomes != nil {
-		return outcomes, nil
+	if outcomes == nil {
+		return nil, failure
 	}
-	return nil, failure
+	for index, outcome := range outcomes {
+		if outcome.State != protocol.ObjectDeleted && failure != nil {
+			outcomes[index].Detail = strings.TrimPrefix(outcome.Detail+"; "+failure.Error(), "; ")
+		}
+	}
+	return outcomes, nil
+}
+
+// takeDownInGroup tries another node if one answers with a transient error, as it does when cut off from its directory.
+func (c *Client) takeDownInGroup(ctx context.Context, group *nodeGroup, ids []string) ([]protocol.ObjectOutcome, error) {
+	for attemptCount := 1; ; attemptCount++ {
+		outcomes, err := send[[]protocol.ObjectOutcome](ctx, c, []*nodeGroup{group}, request{http.MethodPost, "/takedowns", auditTimeout, idList{ids}})
+		switch _, isResponse := errors.AsType[*Error](err); {
+		case err == nil && len(outcomes) != len(ids):
+			return nil, fmt.Errorf("the response has %d outcomes for %d IDs", len(outcomes), len(ids))
+		case err == nil:
+			return outcomes, nil
+		case !isResponse || !IsTransient(err) || attemptCount >= min(len(group.urls), maxTakedownAttempts):
+			return nil, err
+		}
+	}
 }
 
 // CheckErasure says whether the objects' bytes have left every disk.

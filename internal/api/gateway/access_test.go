@@ -63,7 +63,7 @@ func TestSignedURLs(t *testing.T) {
 		return f.sendRequest(http.MethodGet, fmt.Sprintf("%s?expires=%s&signature=%s", stored.path, expires, signedurl.ComputeSignature(key.URLSecret[:], []byte(stored.id.String()), expires)), nil)
 	}
 	getExpiringIn(-time.Second).requireError(t, http.StatusForbidden, "expired_signature")
-	require.Regexp(t, `^must-revalidate, max-age=[0-8]$`, getExpiringIn(8*time.Second).header.Get("Cache-Control"))
+	require.Regexp(t, `^private, must-revalidate, max-age=[0-8]$`, getExpiringIn(8*time.Second).header.Get("Cache-Control"))
 }
 
 func TestCORS(t *testing.T) {

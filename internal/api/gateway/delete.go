@@ -10,6 +10,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/trash"
 	"github.com/mipic/haystore/internal/protocol"
@@ -112,7 +113,12 @@ func (g *Gateway) NewTrashService() *trash.Service {
 	return &trash.Service{
 		Directory: g.options.Directory, PeerDirectory: g.options.PeerDirectory, Objects: g.objects,
 		VerifyID: func(text string) (objectid.ID, error) {
-			id, _, err := g.verifyID([]byte(text))
+			idText, _, _ := strings.Cut(text, ".")
+			// Text such as a URL may name a live object, so it must not count as never issued.
+			if id, err := objectid.Parse(idText); errors.Is(err, objectid.ErrMalformed) {
+				return id, errcode.Errorf(errcode.Invalid, "the entry of ids that starts with %.16q is not an object ID", text)
+			}
+			id, _, err := g.verifyID([]byte(idText))
 			if errors.Is(err, errNotFound) {
 				err = trash.ErrNeverIssued
 			}

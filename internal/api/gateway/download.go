@@ -16,6 +16,9 @@ import (
 var headerScratch = sync.Pool{New: func() any { return new([64]byte) }}
 
 func (g *Gateway) serveDownload(request *fasthttp.RequestCtx, idText []byte) error {
+	if err := g.checkTombstone(request, idText); err != nil {
+		return err
+	}
 	conn := httpserver.GetConn(request)
 	if err := g.cpu.admitRequest(conn); err != nil {
 		return err
@@ -55,6 +58,7 @@ func (g *Gateway) serveDownload(request *fasthttp.RequestCtx, idText []byte) err
 
 	header := &request.Response.Header
 	setValidators(request, status, etag, cacheControl)
+	g.setCacheExpiry(request, id)
 	if id.MediaCode != 0 {
 		header.SetContentType(objectid.GetMediaType(id.MediaCode))
 	} else {

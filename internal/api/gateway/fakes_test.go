@@ -216,6 +216,12 @@ func (d *fakeDirectory) registerHandlers(server *rpc.Server, deleteEverywhere fu
 		})
 		return response, nil
 	})
+	rpc.Handle(server, protocol.LocateDeleted, func(_ context.Context, request protocol.VolumeNeedles) (response protocol.LocateDeletedResponse, _ error) {
+		if d.tombstones.hasNeedle(cluster.NeedleKey{Volume: request.Volume, Sequence: cluster.Sequence(request.Needles.ToBitmap().Minimum())}) {
+			response.Deleted = request.Needles
+		}
+		return response, nil
+	})
 	rpc.Handle(server, protocol.GetKeys, func(context.Context, protocol.Empty) (response protocol.GetKeysResponse, _ error) {
 		d.withLock(func() { response.Keys = d.keys })
 		return response, nil

@@ -36,6 +36,11 @@ func formatPublicCacheControl(maxAge, sharedMaxAge time.Duration) []byte {
 	return fmt.Appendf(formatCacheControl(maxAge), ", s-maxage=%d", sharedMaxAge/time.Second)
 }
 
+// formatPrivateCacheControl keeps a response out of shared caches, whose key may omit the token and the signature.
+func formatPrivateCacheControl(maxAge time.Duration) []byte {
+	return append([]byte("private, "), formatCacheControl(maxAge)...)
+}
+
 // authorizeRead verifies the ID and any signature, and returns the Cache-Control of a successful response.
 func (g *Gateway) authorizeRead(request *fasthttp.RequestCtx, idText []byte) (_ objectid.ID, cacheControl []byte, _ error) {
 	query := request.QueryArgs()
@@ -59,7 +64,7 @@ func (g *Gateway) authorizeRead(request *fasthttp.RequestCtx, idText []byte) (_ 
 	case err != nil:
 		return id, nil, err
 	case !isSigned && g.options.Config.RequireSignedURLs:
-		return id, append([]byte("private, "), formatCacheControl(maxAge)...), nil
+		return id, formatPrivateCacheControl(maxAge), nil
 	case !isSigned:
 		return id, publicControl, nil
 	}
@@ -73,6 +78,9 @@ func (g *Gateway) authorizeRead(request *fasthttp.RequestCtx, idText []byte) (_ 
 	remaining := time.Unix(expires, 0).Sub(g.options.Clock.GetWallTime())
 	if remaining <= 0 {
 		return id, nil, errExpiredSignature
+	}
+	if g.options.Config.RequireSignedURLs {
+		return id, formatPrivateCacheControl(min(maxAge, remaining)), nil
 	}
 	return id, formatCacheControl(min(maxAge, remaining)), nil
 }

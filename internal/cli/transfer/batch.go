@@ -39,8 +39,9 @@ type Batch struct {
 	// Messages gets each failure, and a summary if there is more than one task.
 	Messages      io.Writer
 	ShowsProgress bool
-	// PutOptions apply to every upload.
-	PutOptions []client.PutOption
+	// TTL, IdempotencyKey and UploadURL apply to every upload, unless they are zero.
+	TTL                       time.Duration
+	IdempotencyKey, UploadURL string
 	// IsResumable makes the upload of a file continue after a failure instead of starting again.
 	IsResumable bool
 }

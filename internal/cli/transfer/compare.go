@@ -8,6 +8,7 @@ import (
 	"hash"
 	"io"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -19,22 +20,42 @@ const originAttribute = "user.haystore.origin"
 
 var errContentDiffers = errors.New("file exists with other content")
 
-// compareFile returns errContentDiffers unless the named file has the object's bytes. The ID's size and CRC32C can only
-// prove a difference: all files of one size that end with their own CRC32C have the same one.
-func (b Batch) compareFile(ctx context.Context, open func(string) (*os.File, error), name string, id client.ID) error {
-	digest, _, err := digestFile(open, name, id)
+// compareFile returns errContentDiffers or client.ErrNotFound unless the object is what an upload of the file would
+// store. The ID's size and CRC32C can only prove a difference: all files of one size that end with their own CRC32C
+// have the same one.
+func (b Batch) compareFile(ctx context.Context, localPath, contentType string, id client.ID) error {
+	if !matchesTTL(id.GetExpiry(), b.TTL) {
+		return errContentDiffers
+	}
+	digest, _, err := digestFile(os.Open, localPath, id)
 	if err != nil {
 		return err
 	}
-	return b.compareDigest(ctx, id, digest)
+	if err := b.compareDigest(ctx, id, digest, contentType); err != nil {
+		return err
+	}
+	return b.Client.CheckExistence(ctx, id)
 }
 
-func (b Batch) compareDigest(ctx context.Context, id client.ID, expected []byte) error {
+// matchesTTL allows a tenth of ttl for the time since an interrupted run, and 2 s for rounding.
+func matchesTTL(expiry time.Time, ttl time.Duration) bool {
+	if expiry.IsZero() || ttl == 0 {
+		return expiry.IsZero() && ttl == 0
+	}
+	excess := time.Until(expiry) - ttl
+	return -ttl/10 <= excess && excess <= ttl/10+2*time.Second
+}
+
+// compareDigest also compares the object's type, unless contentType is empty.
+func (b Batch) compareDigest(ctx context.Context, id client.ID, expected []byte, contentType string) error {
 	reader, err := b.Client.Get(ctx, id)
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
+	if contentType != "" && reader.ContentType != contentType {
+		return errContentDiffers
+	}
 	digest := newDigest(id)
 	if err := copyContent(digest, reader, func(int) {}); err != nil || bytes.Equal(digest.Sum(nil), expected) {
 		return err

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"unicode/utf8"
 
@@ -22,10 +21,14 @@ const copyBufferSize = 256 << 10
 
 var copyBuffers = sync.Pool{New: func() any { return new([copyBufferSize]byte) }}
 
-// GetFiles downloads each entry to its path, or else its ID, below outputDirectory. Of entries with the same path the
-// last counts. A file that already has the object's bytes is skipped; any other is an error, unless mayOverwrite.
+// GetFiles downloads each entry that is not superseded to its path, or else its ID, below outputDirectory.
+// A file that already has the object's bytes is skipped; any other is an error, unless mayOverwrite.
 // Neither a path nor a symbolic link can lead outside outputDirectory.
 func (b Batch) GetFiles(ctx context.Context, entries []Entry, outputDirectory string, mayOverwrite bool) error {
+	entries, err := b.selectDownloads(entries)
+	if err != nil {
+		return err
+	}
 	if err := os.MkdirAll(outputDirectory, 0o777); err != nil {
 		return err
 	}
@@ -35,13 +38,8 @@ func (b Batch) GetFiles(ctx context.Context, entries []Entry, outputDirectory st
 	}
 	defer root.Close()
 	var tasks []task
-	isListed := map[string]bool{}
-	for _, entry := range slices.Backward(entries) {
-		name := filepath.Clean(cmp.Or(entry.Path, string(entry.ID)))
-		if isListed[name] {
-			continue
-		}
-		isListed[name] = true
+	for _, entry := range entries {
+		name := entry.getFileName()
 		if !utf8.ValidString(name) {
 			fmt.Fprintf(b.Messages, "%q: warning: path is not UTF-8; if a spreadsheet saved the list, save it as \"CSV UTF-8\"\n", name)
 		}
@@ -49,25 +47,44 @@ func (b Batch) GetFiles(ctx context.Context, entries []Entry, outputDirectory st
 			return b.getFile(ctx, entry.ID, root, name, mayOverwrite, addBytes)
 		}})
 	}
-	slices.Reverse(tasks)
 	return b.runTasks(ctx, "downloaded", tasks)
 }
 
-// GetFile downloads one object to outputPath, replacing a regular file and writing through to a device or a pipe.
-func (b Batch) GetFile(ctx context.Context, id client.ID, outputPath string) error {
-	if info, err := os.Stat(outputPath); err == nil && !info.Mode().IsRegular() {
-		output, err := os.OpenFile(outputPath, os.O_WRONLY, 0)
-		if err != nil {
-			return err
+// selectDownloads returns one entry for each file, or an error if two objects would have the same one.
+func (b Batch) selectDownloads(entries []Entry) (selected []Entry, _ error) {
+	indexesByName, supersededCount := map[string]int{}, 0
+	for _, entry := range entries {
+		name := entry.getFileName()
+		switch index, isListed := indexesByName[name]; {
+		case entry.isSuperseded:
+			supersededCount++
+		case !isListed:
+			indexesByName[name], selected = len(selected), append(selected, entry)
+		case selected[index].ID != entry.ID:
+			return nil, fmt.Errorf(`%s and %s give different objects the path %q; to name the files by ID, list only IDs, or use a header with "id" and no column for paths`,
+				selected[index].formatOrigin(), entry.formatOrigin(), name)
 		}
+	}
+	if supersededCount > 0 {
+		fmt.Fprintf(b.Messages, "skipped %d of %d rows, which a later row of their manifest replaces\n", supersededCount, len(entries))
+	}
+	return selected, nil
+}
+
+// GetFile downloads one object to outputPath. It replaces a regular file, and writes through to a device, a pipe or
+// an open descriptor.
+func (b Batch) GetFile(ctx context.Context, id client.ID, outputPath string) error {
+	if output, err := openStreamOutput(outputPath); err != nil {
+		return err
+	} else if output != nil {
 		defer output.Close()
 		return b.CopyObject(ctx, id, output)
 	}
-	// Replace a symbolic link's target and not the link, which may be /dev/stdout.
+	// Replace a symbolic link's target and not the link.
 	if resolved, err := filepath.EvalSymlinks(outputPath); err == nil {
 		outputPath = resolved
 	}
-	return b.GetFiles(ctx, []Entry{{filepath.Base(outputPath), id}}, filepath.Dir(outputPath), true)
+	return b.GetFiles(ctx, []Entry{{Path: filepath.Base(outputPath), ID: id}}, filepath.Dir(outputPath), true)
 }
 
 // CopyObject streams one object to output.
@@ -114,7 +131,7 @@ func (b Batch) checkExistingFile(ctx context.Context, id client.ID, root *os.Roo
 	if err != nil || isDownloaded {
 		return err
 	}
-	return b.compareDigest(ctx, id, digest)
+	return b.compareDigest(ctx, id, digest, "")
 }
 
 func copyContent(output io.Writer, content io.Reader, addBytes func(int)) error {

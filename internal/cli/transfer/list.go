@@ -1,10 +1,12 @@
 package transfer
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -22,6 +24,20 @@ type Entry struct {
 	// Path is slash-separated, and empty if the list gives none.
 	Path string
 	ID   client.ID
+	// ListName and line locate the entry in error messages. They are zero for an ID that is in no list.
+	ListName string
+	line     int
+	// isSuperseded is set if a later row of the same manifest has the same path.
+	isSuperseded bool
+}
+
+func (e Entry) getFileName() string { return filepath.Clean(cmp.Or(e.Path, string(e.ID))) }
+
+func (e Entry) formatOrigin() string {
+	if e.line == 0 {
+		return "argument " + string(e.ID)
+	}
+	return fmt.Sprintf("line %d of %s", e.line, e.ListName)
 }
 
 const separators = ",;\t|"
@@ -57,9 +73,9 @@ func ReadList(input io.Reader) ([]Entry, error) {
 		case err != nil:
 			return nil, err
 		}
+		parser.line, _ = reader.FieldPos(0)
 		if err := parser.parseRow(strings.TrimSpace(text[start:reader.InputOffset()]), cells); err != nil {
-			line, _ := reader.FieldPos(0)
-			return nil, fmt.Errorf("line %d: %w", line, err)
+			return nil, fmt.Errorf("line %d: %w", parser.line, err)
 		}
 	}
 }
@@ -99,6 +115,28 @@ type listParser struct {
 	// idColumn comes from the header or else from the first entry. Both columns are -1 while unknown.
 	idColumn, pathColumn int
 	entries              []Entry
+	line                 int
+	// manifestIndexes maps each path to its last entry. It is nil unless the last header is a manifest's.
+	manifestIndexes map[string]int
+}
+
+func (p *listParser) setHeader(cells []string, idColumn int) {
+	p.header, p.idColumn, p.pathColumn, p.manifestIndexes = cells, idColumn, findColumn(cells, pathColumnNames), nil
+	names := slices.DeleteFunc(slices.Clone(cells), func(cell string) bool { return trimCell(cell) == "" })
+	if len(names) == 2 && findColumn(names, []string{"path"}) == 0 && findColumn(names, []string{"id"}) == 1 {
+		p.manifestIndexes = map[string]int{}
+	}
+}
+
+func (p *listParser) addEntry(path string, id client.ID) {
+	entry := Entry{Path: path, ID: id, line: p.line}
+	if p.manifestIndexes != nil {
+		if index, exists := p.manifestIndexes[entry.getFileName()]; exists {
+			p.entries[index].isSuperseded = true
+		}
+		p.manifestIndexes[entry.getFileName()] = len(p.entries)
+	}
+	p.entries = append(p.entries, entry)
 }
 
 func (p *listParser) parseRow(text string, cells []string) error {
@@ -108,10 +146,10 @@ func (p *listParser) parseRow(text string, cells []string) error {
 		return nil
 	case slices.ContainsFunc(cells, func(cell string) bool { return strings.Contains(cell, "\n") && damagedID.MatchString(cell) }):
 		return errors.New("a quoted cell continues over rows with IDs; close its quote")
-	case isComment && objectid.Pattern.MatchString(text):
+	case isComment && (objectid.Pattern.MatchString(text) || p.idColumn > 0 && damagedID.MatchString(getCell(cells, p.idColumn))):
 		return checkCommentedID(text)
 	case column >= 0 && (!isComment || cells[0] == "#") && !damagedID.MatchString(text):
-		p.header, p.idColumn, p.pathColumn = cells, column, findColumn(cells, pathColumnNames)
+		p.setHeader(cells, column)
 		return nil
 	case p.idColumn < 0 && (isComment || !damagedID.MatchString(text)):
 		p.title, p.hasTitle = cells, p.hasTitle || !isComment
@@ -126,8 +164,8 @@ func (p *listParser) parseRow(text string, cells []string) error {
 
 // checkCommentedID accepts only "# ID ...", since a row of data may start with # too.
 func checkCommentedID(text string) error {
-	words := strings.FieldsFunc(text, func(r rune) bool { return strings.ContainsRune("# "+separators, r) })
-	if isID(words[0]) && len(objectid.Pattern.FindAllString(text, 2)) == 1 {
+	comment := strings.TrimLeft(text, "# ")
+	if isID(comment[:strings.IndexAny(comment+" ", "# "+separators)]) && len(objectid.Pattern.FindAllString(text, 2)) == 1 {
 		return nil
 	}
 	return errors.New(`the row starts with "#" but has an ID; to include it, quote its first cell, and to skip it, remove it`)
@@ -147,7 +185,7 @@ func (p *listParser) addEntryByHeader(cells []string) error {
 			return errors.New("the row has several IDs, and the header does not tell them apart; put one on each line")
 		}
 	}
-	p.entries = append(p.entries, Entry{getCell(cells, p.pathColumn), id})
+	p.addEntry(getCell(cells, p.pathColumn), id)
 	return nil
 }
 
@@ -173,11 +211,12 @@ func (p *listParser) addEntryByContent(cells []string) error {
 	if p.idColumn >= 0 && idColumn != p.idColumn && len(cells) > 1 {
 		return fmt.Errorf("the ID is in column %d, but in column %d in the rows above; %s", idColumn+1, p.idColumn+1, advice)
 	}
-	entry := Entry{ID: id}
+	var path string
 	if len(otherCells) == 1 { // rows cut from a manifest
-		entry.Path = otherCells[0]
+		path = otherCells[0]
 	}
-	p.idColumn, p.entries = max(p.idColumn, idColumn), append(p.entries, entry)
+	p.idColumn = max(p.idColumn, idColumn)
+	p.addEntry(path, id)
 	return nil
 }
 

@@ -19,7 +19,11 @@ var (
 func requireEntries(t *testing.T, text, firstPath, secondPath string) {
 	entries, err := ReadList(strings.NewReader(text))
 	require.NoError(t, err, "%q", text)
-	require.Equal(t, []Entry{{firstPath, client.ID(firstID)}, {secondPath, client.ID(secondID)}}, entries, "%q", text)
+	var rows [][2]string
+	for _, entry := range entries {
+		rows = append(rows, [2]string{entry.Path, string(entry.ID)})
+	}
+	require.Equal(t, [][2]string{{firstPath, firstID}, {secondPath, secondID}}, rows, "%q", text)
 }
 
 func TestReadListOfIDs(t *testing.T) {
@@ -81,7 +85,7 @@ func FuzzManifestRoundTrip(f *testing.F) {
 		var text strings.Builder
 		manifest, err := NewManifest(&text)
 		require.NoError(t, err)
-		require.NoError(t, manifest.addEntry(Entry{path, client.ID(firstID)}))
+		require.NoError(t, manifest.addEntry(Entry{Path: path, ID: client.ID(firstID)}))
 		entries, err := ReadList(strings.NewReader(text.String()))
 		require.NoError(t, err)
 		require.Len(t, entries, 1)

@@ -113,14 +113,15 @@ func (b Batch) putFile(ctx context.Context, file sourceFile, contentType string,
 	if err := cmp.Or(file.err, checkManifestPath(file.manifestPath)); err != nil {
 		return err
 	}
+	contentType = cmp.Or(strings.TrimSpace(contentType), getContentType(file.manifestPath), "application/octet-stream")
 	if id, exists := manifest.previous[file.manifestPath]; exists {
-		if err := b.compareFile(ctx, os.Open, file.localPath, id); !errors.Is(err, errContentDiffers) && !errors.Is(err, client.ErrNotFound) {
+		if err := b.compareFile(ctx, file.localPath, contentType, id); !errors.Is(err, errContentDiffers) && !errors.Is(err, client.ErrNotFound) {
 			return cmp.Or(err, errUpToDate)
 		}
 	}
-	id, err := b.uploadFile(ctx, file.localPath, cmp.Or(contentType, getContentType(file.manifestPath)), addBytes)
+	id, err := b.uploadFile(ctx, file.localPath, contentType, addBytes)
 	if err != nil {
 		return err
 	}
-	return manifest.addEntry(Entry{file.manifestPath, id})
+	return manifest.addEntry(Entry{Path: file.manifestPath, ID: id})
 }

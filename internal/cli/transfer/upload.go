@@ -6,14 +6,24 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/mipic/haystore/client"
+	"github.com/mipic/haystore/internal/sys/contextio"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
-// replyTimeout bounds the wait for an upload's reply after an interrupt. It exceeds the client's stall timeout.
-const replyTimeout = 15 * time.Second
+const (
+	// replyTimeout bounds the wait for an upload's reply after an interrupt. It exceeds the client's stall timeout.
+	replyTimeout = 15 * time.Second
+	// signalDeliveryDelay is how long the end of a stream waits for a signal that may have caused it.
+	signalDeliveryDelay = 100 * time.Millisecond
+)
+
+var errFileChanged = errors.New("file changed during its upload")
 
 // PutStream uploads the rest of input.
 func (b Batch) PutStream(ctx context.Context, input io.Reader, contentType string) (client.ID, error) {
@@ -36,29 +46,41 @@ func (b Batch) uploadContent(ctx context.Context, input io.Reader, contentType s
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(replyTimeout, cancel) })()
 
+	options := []client.PutOption{client.WithTTL(b.TTL), client.WithIdempotencyKey(b.IdempotencyKey), client.WithUploadURL(b.UploadURL)}
 	file, _ := input.(*os.File)
 	before, err := file.Stat()
 	if err != nil || !before.Mode().IsRegular() {
-		info, err := b.Client.Put(callContext, interruptibleStream{ctx, input}, contentType, b.PutOptions...)
+		info, err := b.Client.Put(callContext, interruptibleStream{ctx, contextio.NewReader(ctx, input)}, contentType, options...)
+		if err == nil && ctx.Err() != nil {
+			return "", b.discardObject(callContext, info.ID, fmt.Errorf("the input may be incomplete: %w", context.Cause(ctx)))
+		}
 		return info.ID, err
 	}
 	put := b.Client.Put
 	if b.IsResumable {
 		put = b.Client.PutResumable
 	}
-	info, err := put(callContext, interruptibleFile{file, ctx, addBytes}, contentType, b.PutOptions...)
+	source := &interruptibleFile{File: file, ctx: ctx, initial: before, addBytes: addBytes}
+	info, err := put(callContext, source, contentType, options...)
 	if err != nil {
 		return "", err
 	}
-	after, err := file.Stat()
-	if err == nil && after.Size() == before.Size() && after.ModTime().Equal(before.ModTime()) {
-		return info.ID, nil
+	if err := source.checkUnchanged(); err != nil {
+		return "", b.discardObject(callContext, info.ID, err)
 	}
-	err = cmp.Or(err, errors.New("file changed during its upload"))
-	if deleteError := b.Client.Delete(callContext, info.ID); deleteError != nil {
-		err = fmt.Errorf("%w, and the inconsistent object %s remains: %w", err, info.ID, deleteError)
+	return info.ID, nil
+}
+
+// discardObject deletes the object of an upload that failed with cause, unless an earlier run may have created it.
+func (b Batch) discardObject(ctx context.Context, id client.ID, cause error) error {
+	if b.IdempotencyKey != "" || b.UploadURL != "" {
+		return fmt.Errorf("%w; object %s is kept, because an earlier run may have stored it", cause, id)
 	}
-	return "", err
+	if err := b.Client.Delete(ctx, id); err != nil {
+		// Wrapping the 403 of a token without the scope "delete" would end the whole batch.
+		return fmt.Errorf("%w, and the inconsistent object %s remains: %s", cause, id, err.Error())
+	}
+	return cause
 }
 
 type interruptibleStream struct {
@@ -69,20 +91,41 @@ type interruptibleStream struct {
 // Read checks ctx last, because the same interrupt ends the producer of a pipe, which looks like the end of the data.
 func (s interruptibleStream) Read(buffer []byte) (int, error) {
 	count, err := s.stream.Read(buffer)
+	if errors.Is(err, io.EOF) {
+		wakeup.Sleep(s.ctx, signalDeliveryDelay)
+	}
 	return count, cmp.Or(s.ctx.Err(), err)
 }
 
 type interruptibleFile struct {
 	*os.File
-	ctx      context.Context
-	addBytes func(int)
+	ctx       context.Context
+	initial   fs.FileInfo
+	addBytes  func(int)
+	readBytes atomic.Int64
 }
 
-func (f interruptibleFile) ReadAt(buffer []byte, offset int64) (int, error) {
+// ReadAt withholds the last bytes of a file that has changed, so that its upload stores nothing.
+func (f *interruptibleFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	if err := f.ctx.Err(); err != nil {
 		return 0, err
 	}
 	count, err := f.File.ReadAt(buffer, offset)
-	f.addBytes(count)
+	if offset+int64(count) >= f.initial.Size() {
+		if err := f.checkUnchanged(); err != nil {
+			return 0, err
+		}
+	}
+	if f.readBytes.Add(int64(count)) > f.initial.Size() { // the client's first pass only computes the checksum
+		f.addBytes(count)
+	}
 	return count, err
+}
+
+func (f *interruptibleFile) checkUnchanged() error {
+	current, err := f.Stat()
+	if err == nil && (current.Size() != f.initial.Size() || !current.ModTime().Equal(f.initial.ModTime())) {
+		return errFileChanged
+	}
+	return err
 }

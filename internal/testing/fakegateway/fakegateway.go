@@ -107,11 +107,13 @@ func (c *Cluster) CountObjects() (uploadCount, liveCount int) {
 }
 
 // FormatID returns a well-formed ID for content.
-func FormatID(sequence int, content []byte) string {
+func FormatID(sequence int, content []byte) string { return newID(sequence, content).String() }
+
+func newID(sequence int, content []byte) objectid.ID {
 	return objectid.ID{
 		Needle: cluster.NeedleKey{Volume: 0xabc, Sequence: cluster.Sequence(sequence)}, MediaCode: 1,
 		Size: int64(len(content)), Checksum: crc32.Checksum(content, crc32.MakeTable(crc32.Castagnoli)),
-	}.String()
+	}
 }
 
 // AlterResponse returns an interceptor that lets alter change the right answer to each read of an object.
@@ -163,7 +165,11 @@ func (c *Cluster) handleUpload(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	c.mutex.Lock()
-	id := FormatID(len(c.objects), content)
+	decoded := newID(len(c.objects), content)
+	if ttl, err := time.ParseDuration(r.URL.Query().Get("ttl") + "s"); err == nil {
+		decoded.ExpiresUnix = uint32(time.Now().Add(ttl).Unix())
+	}
+	id := decoded.String()
 	c.objects[id] = &object{content, r.Header.Get("Content-Type")}
 	c.mutex.Unlock()
 	writeJSON(w, http.StatusCreated, map[string]any{"id": id, "size": len(content), "etag": `"tag"`})
@@ -216,6 +222,7 @@ func WriteError(w http.ResponseWriter, status int) {
 }
 
 func writeJSON(w http.ResponseWriter, status int, value any) {
+	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
 	_ = json.NewEncoder(w).Encode(value)
 }
