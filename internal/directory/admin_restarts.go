@@ -4,30 +4,43 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+const (
+	restartProbeTimeout = 2 * time.Second
+	probedGatewayCount  = 16
 )
 
 func (l *leader) checkRestart(ctx context.Context, request protocol.CheckRestartRequest) (response protocol.CheckRestartResponse, err error) {
 	if request.Reservation < 0 || request.Reservation > protocol.MaxReservation {
 		return response, errcode.Errorf(errcode.Invalid, "reservation is %s, expected 0 to %s", request.Reservation, protocol.MaxReservation)
 	}
-	members := l.state.Group.GetStatus().Members
+	// A node and a member may have the same name.
+	isMember := request.Rack == "" &&
+		slices.ContainsFunc(l.state.Group.GetStatus().Members, func(member consensus.MemberStatus) bool { return member.Name == request.Name })
+	if isMember {
+		response.Reasons = l.listMemberObstacles(ctx, request.Name)
+	}
 	nodes, err := l.SelectNodes(request.Name, request.Rack)
 	switch {
-	case err == nil:
+	case err == nil && len(response.Reasons) == 0:
 		response.Reasons, err = l.reserveNodes(ctx, nodes, request.Reservation)
-	case request.Rack != "":
-	case !slices.ContainsFunc(members, func(member consensus.MemberStatus) bool { return member.Name == request.Name }):
+	case err == nil || request.Rack != "":
+	case !isMember:
 		err = l.newUnknownNameError("node or directory member", request.Name)
 	case request.Reservation > 0:
 		err = errcode.Errorf(errcode.Invalid, "%q is a directory member, and only nodes can be reserved", request.Name)
 	default:
-		response.Reasons, err = listMemberObstacles(members, request.Name), nil
+		err = nil
 	}
 	response.Safe = len(response.Reasons) == 0 && err == nil
 	return response, err
@@ -38,8 +51,8 @@ func (l *leader) reserveNodes(ctx context.Context, nodes []string, duration time
 	if duration == 0 {
 		return l.listNodeObstacles(ctx, nodes)
 	}
-	l.reservationMutex.Lock()
-	defer l.reservationMutex.Unlock()
+	l.drainMutex.Lock()
+	defer l.drainMutex.Unlock()
 	reasons, err := l.listNodeObstacles(ctx, nodes)
 	if err == nil && len(reasons) == 0 {
 		_, err = l.state.Propose(ctx, state.SetReservation{Nodes: nodes, UntilUnix: l.options.Clock.GetWallTime().Add(duration).Unix() + 1})
@@ -50,8 +63,11 @@ func (l *leader) reserveNodes(ctx context.Context, nodes []string, duration time
 func (l *leader) listNodeObstacles(ctx context.Context, nodes []string) (reasons []string, err error) {
 	// A reservation ends when its node has restarted, so one that ends after this point needs an audit that begins later.
 	disks, reservedDisks := l.ListNodeDisks(nodes...), l.ListReservedDisks()
+	if !l.hasGatewayWithout(ctx, nodes) {
+		reasons = append(reasons, fmt.Sprintf("site %s would have no healthy gateway that is not reserved", l.options.Endpoint.Site))
+	}
 	if len(disks) == 0 {
-		return nil, nil
+		return reasons, nil
 	}
 	audit, err := l.auditor.RunAudit(ctx)
 	if err != nil {
@@ -74,6 +90,31 @@ func (l *leader) listNodeObstacles(ctx context.Context, nodes []string) (reasons
 	return reasons, err
 }
 
+// hasGatewayWithout reports whether a gateway that is neither among nodes nor reserved answers that it is healthy, or
+// none of nodes is a gateway.
+func (l *leader) hasGatewayWithout(ctx context.Context, nodes []string) bool {
+	others, includesGateway := l.ListOtherGateways(nodes)
+	if !includesGateway {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, restartProbeTimeout)
+	defer cancel()
+	var isFound atomic.Bool
+	var calls sync.WaitGroup
+	for _, gateway := range sampleElements(others, probedGatewayCount) {
+		calls.Go(func() {
+			condition, err := rpc.Call(ctx, l.options.Client, gateway, protocol.GetCondition, protocol.Empty{})
+			// A gateway of cluster version 2 denies the call, and thereby shows that it runs.
+			if condition.IsHealthy || errcode.GetCode(err) == errcode.Denied {
+				isFound.Store(true)
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
+	return isFound.Load()
+}
+
 func (l *leader) releaseRestart(ctx context.Context, request protocol.CheckRestartRequest) (protocol.Empty, error) {
 	nodes, err := l.SelectNodes(request.Name, request.Rack)
 	if err == nil {
@@ -84,13 +125,18 @@ func (l *leader) releaseRestart(ctx context.Context, request protocol.CheckResta
 
 // listMemberObstacles requires a majority of the others. It keeps the group working, and is also what the
 // restarted member needs responses from before it votes again.
-func listMemberObstacles(members []consensus.MemberStatus, name string) []string {
+func (l *leader) listMemberObstacles(ctx context.Context, name string) []string {
+	ctx, cancel := context.WithTimeout(ctx, restartProbeTimeout)
+	defer cancel()
+	statuses, own := callVoters(ctx, l, protocol.GetMemberStatus, protocol.Empty{}), l.describeMember()
+	statuses[own.Name] = own
 	voterCount, liveCount := 0, 0
-	for _, member := range members {
+	for _, member := range own.Members {
 		if member.Voter {
 			voterCount++
 		}
-		if member.Voter && member.Live && member.Name != name {
+		status, hasAnswered := statuses[member.Name]
+		if member.Voter && member.Live && member.Name != name && hasAnswered && !status.Recovering && status.StuckIndex == 0 {
 			liveCount++
 		}
 	}

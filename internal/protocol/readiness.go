@@ -8,7 +8,7 @@ import (
 var CheckLease = NewNodeMethod[cluster.NeedleKey, Empty]("CheckLease", AllowLocalNode)
 
 // GetCondition asks a gateway whether it could take another's reads.
-var GetCondition = NewNodeMethod[Empty, GatewayCondition]("GetCondition", AllowNodes)
+var GetCondition = NewNodeMethod[Empty, GatewayCondition]("GetCondition", AllowNodes|AllowLocalDirectory)
 
 // GatewayCondition is the result of a gateway's latest probes.
 type GatewayCondition struct {

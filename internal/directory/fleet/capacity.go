@@ -6,7 +6,6 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
-	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/replicated"
 )
 
@@ -25,18 +24,20 @@ func (f *Fleet) countOtherMachines(excluded []cluster.DiskID, isEligible func(cl
 	return len(machines)
 }
 
-// CountMachinesWithout counts the machines that would be neither down nor draining if the disks were drained.
+// CountMachinesWithout counts the machines that could take a new volume if the disks were drained.
 func (f *Fleet) CountMachinesWithout(disks []cluster.DiskID) int {
-	return f.countOtherMachines(disks, func(_ cluster.DiskID, disk Disk) bool {
-		return disk.Availability == planner.Available && !disk.Draining
-	})
+	return f.countOtherMachines(disks, f.canTakeVolume)
+}
+
+func (f *Fleet) canTakeVolume(id cluster.DiskID, disk Disk) bool {
+	return disk.isWritable && f.diskReports[id].FreeBytes >= min(f.options.VolumeBytes, maxRequiredBytes)
 }
 
 // CheckUploadsWithout returns why the other disks that answered the audit cannot take a new volume.
 func (f *Fleet) CheckUploadsWithout(disks []cluster.DiskID, result *Audit) error {
 	count := f.countOtherMachines(disks, func(id cluster.DiskID, disk Disk) bool {
 		evidence, wasAsked := result.disks[id]
-		return wasAsked && evidence.Problem == "" && disk.isWritable && f.diskReports[id].FreeBytes >= min(f.options.VolumeBytes, maxRequiredBytes)
+		return wasAsked && evidence.Problem == "" && f.canTakeVolume(id, disk)
 	})
 	if count < cluster.ReplicasPerSite {
 		return errcode.Errorf(errcode.NoSpace, "site %s would have too few stores for uploads: %d machines, expected at least %d", f.options.Site, count, cluster.ReplicasPerSite)

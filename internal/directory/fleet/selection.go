@@ -53,6 +53,22 @@ func (f *Fleet) ListReservedDisks() []cluster.DiskID {
 	return f.listDisks(func(node state.Node) bool { return node.IsReserved(now) })
 }
 
+// ListOtherGateways returns the gateways that send heartbeats, and are neither reserved nor among names.
+func (f *Fleet) ListOtherGateways(names []string) (others []cluster.Endpoint, includesGateway bool) {
+	f.readSite(func(topology *replicated.Topology, now time.Time) {
+		for name, node := range topology.Nodes {
+			switch {
+			case node.Removed || node.Node.URL == "":
+			case slices.Contains(names, name):
+				includesGateway = true
+			case !node.IsReserved(now) && f.getSilence(name, now) < responseTimeout:
+				others = append(others, node.Node.Endpoint)
+			}
+		}
+	})
+	return others, includesGateway
+}
+
 // OmitDetachedDisks reduces ids to the distinct disks that a node has.
 func (f *Fleet) OmitDetachedDisks(ids []cluster.DiskID) []cluster.DiskID {
 	slices.Sort(ids)

@@ -1,0 +1,56 @@
+package directory_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/testing/waittest"
+)
+
+func TestRestartCheckCountsNoMemberThatHasJustStopped(t *testing.T) {
+	t.Parallel()
+	for name, hasNodeOfSameName := range map[string]bool{"member": false, "node and member": true} {
+		t.Run(name, func(t *testing.T) {
+			site, _ := startCluster(t, newTestConfig(), 3, 3)
+			leader := site.findLeader()
+			followers := slices.DeleteFunc(slices.Clone(site.members), func(member *testMember) bool { return member == leader })
+			request := protocol.CheckRestartRequest{Name: followers[0].options.Name}
+			if hasNodeOfSameName {
+				heartbeat := site.nodes[0].newHeartbeat()
+				heartbeat.Node.Name, heartbeat.Node.Process, heartbeat.Node.Disks, heartbeat.Disks = request.Name, 1, nil, nil
+				mustCall(site, protocol.Heartbeat, heartbeat)
+			}
+			waittest.WaitUntil(t, "the restart is safe", func() bool { return mustCall(site, protocol.CheckRestart, request).Safe })
+			followers[1].stop()
+			require.False(t, mustCall(site, protocol.CheckRestart, request).Safe)
+		})
+	}
+}
+
+func TestLastGatewayIsUnsafeToRestart(t *testing.T) {
+	t.Parallel()
+	site, _ := startCluster(t, newTestConfig(), 1, 4)
+	request := protocol.CheckRestartRequest{Name: site.nodes[0].node.Name}
+	for _, node := range site.nodes[:2] { // the second one does not answer as a gateway
+		node.restartWith(func() { node.node.URL = "http://" + node.node.Name })
+	}
+	waittest.WaitUntil(t, "the check names the gateways", func() bool {
+		return slices.Contains(mustCall(site, protocol.CheckRestart, request).Reasons, "site a would have no healthy gateway that is not reserved")
+	})
+}
+
+func TestDrainCountsAReservedNodeAsStopped(t *testing.T) {
+	t.Parallel()
+	site, _ := startCluster(t, newTestConfig(), 1, 3)
+	reservation := protocol.CheckRestartRequest{Name: site.nodes[0].node.Name, Reservation: time.Hour}
+	drain := protocol.DrainNodeRequest{Name: site.nodes[1].node.Name, Draining: true}
+	waittest.WaitUntil(t, "the node is reserved", func() bool { return mustCall(site, protocol.CheckRestart, reservation).Safe })
+	_, err := callSite(site, protocol.DrainNode, drain)
+	require.ErrorContains(t, err, "the drain would leave")
+	mustCall(site, protocol.ReleaseRestart, reservation)
+	mustCall(site, protocol.DrainNode, drain)
+}
