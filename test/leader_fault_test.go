@@ -29,6 +29,28 @@ var leaderFaults = []struct {
 	{"cut_from_other_site", func(c *harness.Cluster, leader clusterfile.Process) {
 		c.SeparateProcess(leader, c.ListSiteProcesses(cluster.SiteB)...)
 	}},
+	{"cut_from_other_leader", func(c *harness.Cluster, leader clusterfile.Process) {
+		c.SeparateProcess(leader, findLeader(c, cluster.SiteB))
+	}},
+	{"unreachable_from_other_site", func(c *harness.Cluster, leader clusterfile.Process) {
+		for _, process := range c.ListSiteProcesses(cluster.SiteB) {
+			c.BlockTraffic(process, leader)
+		}
+	}},
+	{"cut_from_most_nodes", func(c *harness.Cluster, leader clusterfile.Process) {
+		c.SeparateProcess(leader, c.Sites[0].Nodes[:2]...)
+	}},
+	{"unreachable_from_nodes", func(c *harness.Cluster, leader clusterfile.Process) {
+		for _, node := range c.Sites[0].Nodes {
+			c.BlockTraffic(node, leader)
+		}
+	}},
+}
+
+func findLeader(c *harness.Cluster, site cluster.Site) clusterfile.Process {
+	name := c.GetShell().WaitForStatus("the site has a leader", func(status admin.Status) bool { return status.Sites[site].Directory.Leader != "" }).Sites[site].Directory.Leader
+	members := c.Sites[site].Directory
+	return members[slices.IndexFunc(members, func(member clusterfile.Process) bool { return member.Name == name })]
 }
 
 // measureWriteOutage returns the time from a fault of site a's leader, which is never healed, until each site has
@@ -36,9 +58,7 @@ var leaderFaults = []struct {
 func measureWriteOutage(t testing.TB, inject func(*harness.Cluster, clusterfile.Process)) time.Duration {
 	c := harness.StartCluster(t, harness.Options{Build: harness.FaultsBuild, NodesPerSite: 3})
 	upload := c.UploadObject(c.Sites[0].Nodes[0].URL, 1000)
-	name := c.GetShell().WaitForStatus("site a has a leader", func(status admin.Status) bool { return status.Sites[0].Directory.Leader != "" }).Sites[0].Directory.Leader
-	members := c.Sites[0].Directory
-	inject(c, members[slices.IndexFunc(members, func(member clusterfile.Process) bool { return member.Name == name })])
+	inject(c, findLeader(c, cluster.SiteA))
 	startedAt := time.Now()
 	time.Sleep(200 * time.Millisecond) // every process has loaded its plan of faults by then
 	for _, site := range c.Sites {

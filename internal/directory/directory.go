@@ -16,6 +16,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -72,6 +73,8 @@ type Directory struct {
 	// siteTime and peerTime follow the clocks of this site's machines, and of the other site's.
 	siteTime fleet.SteadyClock
 	peerTime fleet.PolledClock
+	// nodeHandoverAt belongs to watchConnectivity, and outlasts its term.
+	nodeHandoverAt time.Time
 	// leader is set while this member leads.
 	leader atomic.Pointer[leader]
 }
@@ -136,6 +139,8 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.DescribeVolume, d.describeVolume)
 	rpc.Handle(server, protocol.GetMembers, d.getMembers)
 	rpc.Handle(server, protocol.ProbeReach, d.probeReach)
+	rpc.Handle(server, protocol.ProbeCallbacks, d.probeCallbacks)
+	handleAsLeader(d, server, protocol.CallPeerMemberBack, (*leader).callPeerMemberBack)
 	rpc.Handle(server, protocol.GetMemberStatus, d.getMemberStatus)
 	rpc.Handle(server, protocol.GetMemberBuild, getMemberBuild)
 

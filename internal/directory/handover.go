@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -51,7 +50,7 @@ func (d *Directory) probeReach(ctx context.Context, request protocol.ProbeReachR
 func (l *leader) watchReach() {
 	var previous []string
 	for l.term.Err() == nil {
-		hearsNodes := time.Since(*l.heartbeatAt.Load()) < 3*protocol.HeartbeatInterval/2
+		hearsNodes := time.Since(*l.heartbeatAt.Load()) < maxSilence
 		var better []string
 		if !hearsNodes || !l.sender.GetStatus().IsUp() {
 			better = l.listBetterMembers()
@@ -76,21 +75,16 @@ func (l *leader) listBetterMembers() (names []string) {
 	for _, node := range sample.Nodes {
 		request.Nodes = append(request.Nodes, node.Endpoint)
 	}
-	status := l.state.Group.GetStatus()
-	reaches := make([]protocol.Reach, len(status.Members))
-	var calls sync.WaitGroup
-	for index, member := range status.Members {
-		if member.Voter && member.Live && member.Name != status.Name {
-			endpoint := cluster.Endpoint{Site: l.options.Endpoint.Site, Address: member.Address}
-			calls.Go(func() { reaches[index], _ = rpc.Call(ctx, l.options.Client, endpoint, protocol.ProbeReach, request) })
-		}
-	}
-	own, _ := l.probeReach(ctx, request)
-	calls.Wait()
-	for index, other := range reaches {
+	var own protocol.Reach
+	var probe sync.WaitGroup
+	probe.Go(func() { own, _ = l.probeReach(ctx, request) })
+	others := callVoters(ctx, l, protocol.ProbeReach, request)
+	probe.Wait()
+	for name, other := range others {
 		if other != own && (other.Peer || !own.Peer) && (other.Nodes || !own.Nodes) {
-			names = append(names, status.Members[index].Name)
+			names = append(names, name)
 		}
 	}
+	slices.Sort(names)
 	return names
 }

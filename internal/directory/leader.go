@@ -33,6 +33,8 @@ type leader struct {
 	*fleet.Fleet
 	*scheduler.Scheduler
 	term context.Context
+	// pushedAt is when the other site's leader last called.
+	pushedAt atomic.Pointer[time.Time]
 	// endTerm makes the member start over with a new leader value, if it still leads.
 	endTerm     context.CancelFunc
 	sender      *sitesync.Sender
@@ -43,8 +45,8 @@ type leader struct {
 	// upgrades tracks the builds of the processes.
 	upgrades *upgrade.Coordinator
 	auditor  *fleet.Auditor
-	// Each mutex makes a check and its commit atomic.
-	drainMutex, reservationMutex sync.Mutex
+	// drainMutex makes the check of a drain or a reservation, and its commit, atomic.
+	drainMutex sync.Mutex
 	// placementSemaphore holds an element for each placePairs in progress.
 	placementSemaphore chan struct{}
 	siteCondition      siteConditionCache
@@ -79,6 +81,7 @@ func (d *Directory) leadTerm(term context.Context) {
 	loops.Go(func() { l.auditor.Run(term) })
 	loops.Go(l.commitDeletes)
 	loops.Go(l.watchReach)
+	loops.Go(l.watchConnectivity)
 	loops.Go(l.runWhenUpgraded(l.runCollector))
 	loops.Wait()
 }

@@ -130,6 +130,7 @@ func (l *leader) sealVolume(ctx context.Context, request protocol.SealVolumeRequ
 }
 
 func (l *leader) importSyncRecords(ctx context.Context, request metadata.SyncBatch) (protocol.PushSyncRecordsResponse, error) {
+	l.pushedAt.Store(new(time.Now()))
 	if err := l.upgrades.FollowPeer(ctx, request.ClusterVersion); err != nil {
 		return protocol.PushSyncRecordsResponse{}, err
 	}

@@ -64,6 +64,7 @@ func runNode(ctx context.Context, environment Environment, config Config, logger
 	n.siteProbe.directory = p.peerDirectory
 	n.heartbeater.reporters = append(n.heartbeater.reporters, n.siteProbe.fillHeartbeat, n.reportCertificates)
 	rpc.Handle(p.server, protocol.Ping, func(context.Context, protocol.Empty) (protocol.Empty, error) { return protocol.Empty{}, nil })
+	rpc.Handle(p.server, protocol.CallMemberBack, p.directory.CallMemberBack)
 	if config.EnableGateway {
 		if n.heartbeater.node.URL, err = n.getPublicURL(); err != nil {
 			return err

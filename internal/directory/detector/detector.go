@@ -204,6 +204,12 @@ func (d *Detector) ObserveProbe(name string, err error, now time.Time) {
 	}
 }
 
+// HasProbeFailed reports whether the last outcome given to ObserveProbe was an error.
+func (d *Detector) HasProbeFailed(name string) bool {
+	node := d.nodesByName[name]
+	return node != nil && node.probeError != nil
+}
+
 // ObservePeerReports records the reports of one node of the other site. Those on its own site are ignored.
 func (d *Detector) ObservePeerReports(site cluster.Site, reporter string, reports []protocol.PeerReport, now time.Time) {
 	if site == d.site.GetPeer() {

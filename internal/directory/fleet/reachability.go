@@ -60,3 +60,20 @@ func (f *Fleet) probeStores(ctx context.Context) {
 		})
 	}
 }
+
+// SplitNodesByConnection returns the nodes that have sent a heartbeat within maxSilence and answer the leader's
+// probes, and the others.
+func (f *Fleet) SplitNodesByConnection(maxSilence time.Duration) (connected, disconnected []cluster.Endpoint) {
+	f.readSite(func(topology *replicated.Topology, now time.Time) {
+		for name, node := range topology.Nodes {
+			switch {
+			case node.Removed:
+			case f.getSilence(name, now) < maxSilence && !f.detector.HasProbeFailed(name):
+				connected = append(connected, node.Node.Endpoint)
+			default:
+				disconnected = append(disconnected, node.Node.Endpoint)
+			}
+		}
+	})
+	return connected, disconnected
+}

@@ -163,3 +163,14 @@ func getRetryDelay(turn, memberCount int, isCallPending bool) time.Duration {
 	}
 	return roundBackoff/2 + rand.N(roundBackoff)
 }
+
+// CallMemberBack serves protocol.CallMemberBack.
+func (d *DirectoryClient) CallMemberBack(ctx context.Context, address string) (protocol.Empty, error) {
+	for _, member := range d.ListMembers() {
+		if member.Address == address {
+			_, err := Call(ctx, d.Client, member, protocol.GetMemberStatus, protocol.Empty{})
+			return protocol.Empty{}, err
+		}
+	}
+	return protocol.Empty{}, errcode.Errorf(errcode.Invalid, "address %q is not that of a known directory member", address)
+}
