@@ -6,9 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"maps"
+	"syscall"
 	"time"
 
 	"github.com/mipic/haystore/internal/api/auth"
@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// reloadInterval is how soon a running process uses changed certificate and token files.
-	reloadInterval = 5 * time.Second
+	// reloadInterval and rewriteDelay add up to less than the 5 s within which a process uses changed files.
+	reloadInterval = 4 * time.Second
 	// rewriteDelay lets a program that has truncated a file finish writing it.
 	rewriteDelay = 200 * time.Millisecond
 )
@@ -49,14 +49,14 @@ func loadSecrets(fileSystem vfs.FS, config SecurityConfig, role cluster.Role) (*
 	return s, nil
 }
 
-// readFiles keeps a file's previous content after an error that says nothing about the file, such as a lack of descriptors.
+// readFiles keeps a file's previous content only if the process lacks descriptors or memory, which says nothing about the file.
 func (s *secrets) readFiles() (secretFiles, error) {
 	files, errs := secretFiles{}, []error(nil)
 	for _, file := range s.config.listFiles() {
 		content, err := vfs.ReadFile(s.fileSystem, file.path)
 		if err != nil {
 			errs = append(errs, fmt.Errorf("%s: %w", file.key, err))
-			if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
+			if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {
 				content = s.loaded[file.path]
 			}
 		}

@@ -28,6 +28,7 @@ func TestRemovedTokenIsRevokedWhateverElseIsWrong(t *testing.T) {
 	token := auth.GenerateToken()
 	for name, changes := range map[string]secretFiles{
 		"no file":             {},
+		"directory":           {},
 		"no other token":      {"tokens": []byte("# " + token)},
 		"invalid other token": {"tokens": []byte("short")},
 		"invalid certificate": {"tokens": []byte(auth.GenerateToken()), "certificate": nil},
@@ -38,9 +39,13 @@ func TestRemovedTokenIsRevokedWhateverElseIsWrong(t *testing.T) {
 		require.NotZero(t, loaded.tokens.GetGrant([]byte("Bearer "+token)))
 
 		require.NoError(t, os.Remove("tokens"))
+		if name == "directory" {
+			require.NoError(t, os.Mkdir("tokens", 0o700))
+		}
 		writeFiles(changes)
 		require.Equal(t, name == "no other token", loaded.reloadFiles() == nil, name)
 		require.Zero(t, loaded.tokens.GetGrant([]byte("Bearer "+token)), name)
+		require.NoError(t, os.RemoveAll("tokens"))
 	}
 }
 
