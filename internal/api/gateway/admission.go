@@ -59,15 +59,19 @@ func acquireForClient(l *limiter.Limiter, conn *httpserver.Conn, maxWait time.Du
 	if err := l.Acquire(&conn.Trace, 1, maxWait); err != nil {
 		return err
 	}
-	if conn.IsClientGone() {
-		// With timeouts below maxWait the queue would never refuse, and would serve each client just as it leaves.
-		if time.Since(start) > maxWait/4 {
-			l.RecordClientTimeout(maxWait)
-		}
-		l.Release(1)
-		return errClientGone
+	if conn.GetState().Peer == socket.PeerConnected {
+		return nil
 	}
-	return nil
+	waited := time.Since(start)
+	l.Release(1) // IsClientGone may wait for the client
+	if !conn.IsClientGone() {
+		return l.Acquire(&conn.Trace, 1, maxWait)
+	}
+	// With timeouts below maxWait the queue would never refuse, and would serve each client just as it leaves.
+	if waited > maxWait/4 {
+		l.RecordClientTimeout(maxWait)
+	}
+	return errClientGone
 }
 
 // admitClipRead releases the unit of admitRequest, and acquires one of clipReads. A burst of clips then waits apart

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 
@@ -33,16 +32,6 @@ func newRequestBody(request *fasthttp.RequestCtx, limit int64) *requestBody {
 func checkBodyIsWhole(header *fasthttp.RequestHeader) error {
 	if len(header.PeekAll(fasthttp.HeaderContentRange)) > 0 {
 		return newBadRequest("partial_body", "an upload must not have Content-Range, since its body is stored as the whole object")
-	}
-	// The parsed header hides a Content-Length beside a Transfer-Encoding, and the encoding "identity".
-	hasLength, hasEncoding := false, false
-	for line := range bytes.Lines(header.RawHeaders()) {
-		name, _, _ := bytes.Cut(line, []byte(":"))
-		hasLength = hasLength || bytes.EqualFold(name, []byte(fasthttp.HeaderContentLength))
-		hasEncoding = hasEncoding || bytes.EqualFold(name, []byte(fasthttp.HeaderTransferEncoding))
-	}
-	if isChunked := header.ContentLength() == -1; hasEncoding && (hasLength || !isChunked) {
-		return newBadRequest("malformed_request", "Transfer-Encoding must be chunked, and excludes Content-Length")
 	}
 	return nil
 }

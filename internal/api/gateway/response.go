@@ -37,7 +37,7 @@ var (
 	errPreconditionFailed  = &apiError{fasthttp.StatusPreconditionFailed, "precondition_failed", "the object's ETag does not satisfy If-Match or If-None-Match"}
 	errRangeNotSatisfiable = &apiError{fasthttp.StatusRequestedRangeNotSatisfiable, "range_not_satisfiable", "Range is malformed or lies outside the object"}
 	errThrottled           = &apiError{fasthttp.StatusTooManyRequests, "throttled", "too many deletes are in progress"}
-	errHeadersTooLarge     = &apiError{fasthttp.StatusRequestHeaderFieldsTooLarge, "headers_too_large", fmt.Sprintf("request line and headers exceed %d bytes", httpserver.MaxHeaderBytes)}
+	errHeadersTooLarge     = &apiError{fasthttp.StatusRequestHeaderFieldsTooLarge, "headers_too_large", fmt.Sprintf("request line and headers exceed %d bytes, or %d fields or query arguments", httpserver.MaxHeaderBytes, httpserver.MaxFieldCount)}
 	errClientGone          = &apiError{statusClientGone, "client_gone", objects.ErrAbandoned.Error()}
 	errOverloaded          = &apiError{fasthttp.StatusServiceUnavailable, "overloaded", "the gateway has too many requests in progress"}
 	errLinkDown            = &apiError{fasthttp.StatusServiceUnavailable, "link_down", "the other site is unreachable, so changes cannot be made durable"}
@@ -55,8 +55,11 @@ func classifyInputError(conn *httpserver.Conn, cause error) error {
 	} else if err != nil {
 		return err
 	}
-	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](cause); isTooLarge {
+	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](cause); isTooLarge || errors.Is(cause, httpserver.ErrTooManyFields) {
 		return errHeadersTooLarge
+	}
+	if errors.Is(cause, httpserver.ErrAmbiguousFraming) {
+		return newBadRequest("malformed_request", "%v", cause)
 	}
 	if netErr, isNetErr := errors.AsType[net.Error](cause); isNetErr && netErr.Timeout() {
 		return errRequestTimeout

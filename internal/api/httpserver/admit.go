@@ -26,7 +26,11 @@ func (o *Options) handleExpectation(request *fasthttp.RequestCtx) (status int) {
 		header.Del(fasthttp.HeaderExpect)
 		header.DelBytes(addedExpectation)
 	}
+	if !o.acceptHeader(request) {
+		return request.Response.StatusCode()
+	}
 	if !o.Admit(request, !isAdded) {
+		GetConn(request).dropParsedFields()
 		return request.Response.StatusCode()
 	}
 	GetConn(request).mustDropContinue = isAdded
@@ -40,9 +44,8 @@ const maxSkippedBytes = 256 << 10
 // RefuseBody announces the end of the connection, unless the request's body, of which readBytes were read, is
 // complete or can be skipped. After a partial read its position is unknown.
 func RefuseBody(request *fasthttp.RequestCtx, readBytes int64) {
-	const chunked = -1
 	length := int64(request.Request.Header.ContentLength())
-	if readBytes != length && (readBytes > 0 || length == chunked || length > maxSkippedBytes) {
+	if readBytes != length && (readBytes > 0 || length == chunkedLength || length > maxSkippedBytes) {
 		request.SetConnectionClose()
 	}
 }

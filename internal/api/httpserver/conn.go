@@ -46,6 +46,12 @@ type Conn struct {
 	mustDropContinue bool
 	// isUsed is set by the first byte of the first request.
 	isUsed bool
+	// isReadingHeader is set from a request's first byte to the end of its header.
+	isReadingHeader bool
+	// request is the object into which fasthttp parses every request of the connection, or nil before the first.
+	request *fasthttp.Request
+	// readyAt is when the server last stopped waiting for something other than the CPU: a response or a connection slot.
+	readyAt time.Time
 
 	output
 }
@@ -84,6 +90,9 @@ func (c *Conn) Read(destination []byte) (int, error) {
 	if !c.isUsed {
 		return c.readFirstBytes(destination)
 	}
+	if c.isReadingHeader {
+		c.dropParsedFields() // of an incomplete header, which fasthttp parses again
+	}
 	if c.checkUpload == nil {
 		return c.readUntil(destination, c.readDeadline)
 	}
@@ -107,7 +116,7 @@ func (c *Conn) Read(destination []byte) (int, error) {
 // readFirstBytes ends an unused connection silently. fasthttp would send 408, which a client's pool would take for the
 // response to its first request.
 func (c *Conn) readFirstBytes(destination []byte) (int, error) {
-	count, err := c.readUntil(destination, c.readDeadline)
+	count, err := c.readUntil(destination[:min(len(destination), maxRetainedHeaderBytes)], c.readDeadline)
 	if count == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
 		return 0, io.EOF
 	}
@@ -152,8 +161,22 @@ func (c *Conn) readSocket(destination []byte) (int, error) {
 }
 
 // GetState returns the kernel's view of the connection. At the start of a handler, its InputAge is the time that the
-// request has spent in the accept queue, the socket and the scheduler.
-func (c *Conn) GetState() socket.State { return c.socket.GetState() }
+// request has spent in the accept queue, the socket and the scheduler. It excludes the wait behind earlier responses.
+func (c *Conn) GetState() socket.State {
+	state := c.socket.GetState()
+	if state.InputAge > 0 {
+		state.InputAge = min(state.InputAge, time.Since(c.readyAt))
+	}
+	return state
+}
+
+// trackState is called by fasthttp at the first byte of a request and after its response.
+func trackState(served net.Conn, state fasthttp.ConnState) {
+	c := served.(*Conn)
+	if c.isReadingHeader = state == fasthttp.StateActive; state == fasthttp.StateIdle {
+		c.readyAt = time.Now()
+	}
+}
 
 // ExpectUnreadInput says that the client may still be sending the current request. If the connection is closed
 // after the response, input is discarded for a while first. Otherwise the kernel would answer it with a reset,

@@ -19,7 +19,8 @@ const (
 // tells them apart by sending a byte of the response ahead: the first kind answers it with a reset.
 func (c *Conn) IsClientGone() bool {
 	state := c.socket.GetState().Peer
-	if state != socket.PeerFinished || c.sentPrefixLength == len(responsePrefix) {
+	// Unacknowledged bytes are a probe already. Without any, the write below cannot block.
+	if state != socket.PeerFinished || c.sentPrefixLength == len(responsePrefix) || c.socket.CountUnacknowledged() > 0 {
 		return state == socket.PeerReset
 	}
 	c.downloadAllowance = c.listener.options.Pace.newDownloadAllowance()

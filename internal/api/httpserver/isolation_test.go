@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/valyala/fasthttp"
+
+	"github.com/mipic/haystore/internal/sys/socket"
 )
 
 // rawClient writes exact bytes to the server.
@@ -115,5 +117,48 @@ func TestHandshakeThatTimesOutWithUnreadInputEnds(t *testing.T) {
 		require.False(t, conn.socket.HasInput(), "input that arrived before the read is consumed")
 	case <-time.After(20 * time.Second):
 		require.Fail(t, "Read has not returned")
+	}
+}
+
+func TestInputAgeExcludesTheWaitForEarlierResponses(t *testing.T) {
+	t.Parallel()
+	const pause = time.Second
+	inputAges := make(chan time.Duration, 1)
+	address := startServer(t, func(options *Options) {
+		serveContent := options.Handle
+		options.Handle = func(request *fasthttp.RequestCtx) {
+			if request.ConnRequestNum() == 1 {
+				serveContent(request)
+				return
+			}
+			inputAges <- GetConn(request).GetState().InputAge
+		}
+	})
+	client := dialServer(t, address).sendText(formatRequest("/") + formatRequest("/"))
+	time.Sleep(pause)
+	resumedAt := time.Now()
+	client.requireResponse(http.StatusOK, string(content))
+	require.LessOrEqual(t, <-inputAges, time.Since(resumedAt))
+}
+
+func TestHangupProbeDoesNotWaitForAClientThatReadsNothing(t *testing.T) {
+	t.Parallel()
+	results := make(chan bool, 1)
+	address := startServer(t, func(options *Options) {
+		options.Handle = func(request *fasthttp.RequestCtx) {
+			conn := GetConn(request)
+			for count := 1; count > 0 || conn.GetState().Peer == socket.PeerConnected; {
+				time.Sleep(300 * time.Millisecond) // longer than a delayed acknowledgement, which frees buffer space
+				count, _ = conn.socket.TryWritePieces([][]byte{content})
+			}
+			results <- conn.IsClientGone() || conn.sentPrefixLength > 0
+		}
+	})
+	require.NoError(t, dialServer(t, address).sendText(formatRequest("/")).CloseWrite())
+	select {
+	case isGoneOrProbed := <-results:
+		require.False(t, isGoneOrProbed)
+	case <-time.After(20 * time.Second):
+		require.Fail(t, "IsClientGone has not returned")
 	}
 }

@@ -58,7 +58,8 @@ func Serve(ctx context.Context, socketListener net.Listener, options Options) er
 		Handler:           options.handleRequest,
 		HeaderReceived:    addExpectation,
 		ExpectHandler:     options.handleExpectation,
-		ErrorHandler:      options.HandleMalformed,
+		ErrorHandler:      options.refuseRequest,
+		ConnState:         trackState,
 		Logger:            debugLogger{options.Logger},
 		Concurrency:       math.MaxInt32, // the listener enforces MaxConnections
 		ReadTimeout:       options.HeaderTimeout,
@@ -89,11 +90,6 @@ func Serve(ctx context.Context, socketListener net.Listener, options Options) er
 		return fmt.Errorf("serve HTTP on %s: %w", socketListener.Addr(), err)
 	}
 	return nil
-}
-
-func (o *Options) handleRequest(request *fasthttp.RequestCtx) {
-	o.Handle(request)
-	bypassWriteBuffer(request)
 }
 
 // listener bounds and tracks the open connections.
