@@ -20,10 +20,20 @@ type UploadLimits struct {
 	ObjectTTL time.Duration
 }
 
-// SignReadURL returns a path that reads the object on any gateway until expires. secret is a line of the cluster's
-// security.url_secret_file. It makes no request.
+func checkURLExpiry(expires time.Time) error {
+	if time.Until(expires) > signedurl.MaxLifetime {
+		return fmt.Errorf("expires is %s, expected a time within %s", expires.Format(time.RFC3339), signedurl.MaxLifetime)
+	}
+	return nil
+}
+
+// SignReadURL returns a path that reads the object on any gateway until expires, which must be within 7 days. secret is a
+// line of the cluster's security.url_secret_file. It makes no request.
 func SignReadURL(secret string, id ID, expires time.Time) (string, error) {
 	if _, err := id.decode(); err != nil {
+		return "", err
+	}
+	if err := checkURLExpiry(expires); err != nil {
 		return "", err
 	}
 	return signedurl.SignRead([]byte(secret), string(id), expires.Unix()), nil
@@ -35,8 +45,8 @@ func SignUploadURL(secret string, limits UploadLimits, expires time.Time) (strin
 	signed := signedurl.Upload{
 		MaxSize: limits.MaxSize, ExpiresUnix: expires.Unix(), ObjectTTLSeconds: roundUpToSeconds(limits.ObjectTTL), Nonce: rand.Text(), ContentType: limits.ContentType,
 	}
-	if time.Until(expires) > signedurl.MaxLifetime {
-		return "", fmt.Errorf("expires is %s, expected a time within %s", expires.Format(time.RFC3339), signedurl.MaxLifetime)
+	if err := checkURLExpiry(expires); err != nil {
+		return "", err
 	}
 	if err := signed.Validate(); err != nil {
 		return "", err

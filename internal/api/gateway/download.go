@@ -29,16 +29,18 @@ func (g *Gateway) serveDownload(request *fasthttp.RequestCtx, idText []byte) err
 			held.Release(1)
 		}
 	}()
+	authorizedUnix := g.options.Clock.GetWallTime().Unix()
 	id, cacheControl, err := g.authorizeRead(request, idText)
 	if err != nil {
 		return err
 	}
+	grant := readGrant{idText, cacheControl, authorizedUnix}
 	scratch := headerScratch.Get().(*[64]byte)
 	defer headerScratch.Put(scratch)
 	etag := id.AppendETag(scratch[:0])
 	status, selected := evaluateConditions(&request.Request.Header, etag, id.Size)
 	if status != fasthttp.StatusOK && status != fasthttp.StatusPartialContent {
-		return g.respondWithoutContent(request, id, status, cacheControl)
+		return g.respondWithoutContent(request, id, status, grant)
 	}
 	read := selected
 	if request.IsHead() {
@@ -53,6 +55,10 @@ func (g *Gateway) serveDownload(request *fasthttp.RequestCtx, idText []byte) err
 	}
 	download, err := g.objects.OpenObject(&conn.Trace, id, read)
 	if err != nil {
+		return err
+	}
+	if cacheControl, err = g.renewCacheControl(request, grant); err != nil {
+		download.Close()
 		return err
 	}
 
@@ -100,7 +106,7 @@ func setValidators(request *fasthttp.RequestCtx, status int, etag, cacheControl 
 }
 
 // respondWithoutContent answers 304, 412 or 416. Each says that the object exists, so each needs a holder's lease.
-func (g *Gateway) respondWithoutContent(request *fasthttp.RequestCtx, id objectid.ID, status int, cacheControl []byte) error {
+func (g *Gateway) respondWithoutContent(request *fasthttp.RequestCtx, id objectid.ID, status int, grant readGrant) error {
 	if err := g.objects.CheckObject(&httpserver.GetConn(request).Trace, id); err != nil {
 		return err
 	}
@@ -111,6 +117,9 @@ func (g *Gateway) respondWithoutContent(request *fasthttp.RequestCtx, id objecti
 		request.Response.Header.SetBytesV(fasthttp.HeaderContentRange, appendContentRange(nil, objects.Range{}, id.Size))
 		return errRangeNotSatisfiable
 	}
-	setValidators(request, status, id.AppendETag(nil), cacheControl)
-	return nil
+	cacheControl, err := g.renewCacheControl(request, grant)
+	if err == nil {
+		setValidators(request, status, id.AppendETag(nil), cacheControl)
+	}
+	return err
 }

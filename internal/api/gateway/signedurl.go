@@ -14,12 +14,17 @@ import (
 	"github.com/mipic/haystore/internal/format/signedurl"
 )
 
-const defaultURLLifetime = 5 * time.Minute
+const (
+	defaultURLLifetime = 5 * time.Minute
+	// maxAcceptedURLLifetime allows for a signer whose clock is ahead.
+	maxAcceptedURLLifetime = signedurl.MaxLifetime + time.Hour
+)
 
 var (
 	errSignatureRequired = &apiError{fasthttp.StatusUnauthorized, "unauthorized", "reads need a signed URL or a bearer token"}
 	errBadSignature      = &apiError{fasthttp.StatusForbidden, "invalid_signature", "the URL's signature does not match"}
 	errExpiredSignature  = &apiError{fasthttp.StatusForbidden, "expired_signature", "the signed URL has expired"}
+	errURLLifetime       = &apiError{fasthttp.StatusForbidden, "invalid_signature", fmt.Sprintf("expires must be a Unix time in seconds, at most %s ahead", signedurl.MaxLifetime)}
 	errNoURLSecret       = &apiError{fasthttp.StatusServiceUnavailable, "unavailable", "security.url_secret_file has no secret"}
 )
 
@@ -74,15 +79,33 @@ func (g *Gateway) authorizeRead(request *fasthttp.RequestCtx, idText []byte) (_ 
 	}) {
 		return id, nil, errBadSignature
 	}
-	expires, _ := parsePosition(expiresText) // serveSignedURL wrote it
+	expires, _ := parsePosition(expiresText) // zero, and so expired, if malformed
 	remaining := time.Unix(expires, 0).Sub(g.options.Clock.GetWallTime())
 	if remaining <= 0 {
 		return id, nil, errExpiredSignature
+	}
+	if remaining > maxAcceptedURLLifetime {
+		return id, nil, errURLLifetime
 	}
 	if g.options.Config.RequireSignedURLs {
 		return id, formatPrivateCacheControl(min(maxAge, remaining)), nil
 	}
 	return id, formatCacheControl(min(maxAge, remaining)), nil
+}
+
+// readGrant is a result of authorizeRead, whose cacheControl holds for the second authorizedUnix.
+type readGrant struct {
+	idText, cacheControl []byte
+	authorizedUnix       int64
+}
+
+// renewCacheControl repeats authorizeRead after a wait, so that max-age ends by the expiry of the URL and the object.
+func (g *Gateway) renewCacheControl(request *fasthttp.RequestCtx, grant readGrant) (cacheControl []byte, err error) {
+	if g.options.Clock.GetWallTime().Unix() == grant.authorizedUnix {
+		return grant.cacheControl, nil
+	}
+	_, cacheControl, err = g.authorizeRead(request, grant.idText)
+	return cacheControl, err
 }
 
 func (g *Gateway) serveSignedURL(request *fasthttp.RequestCtx, idText []byte) error {

@@ -99,7 +99,7 @@ func (g *Gateway) authorizeUpload(request *fasthttp.RequestCtx) (terms uploadTer
 		return terms, err
 	case remaining <= 0:
 		return terms, errExpiredSignature
-	case remaining > signedurl.MaxLifetime+time.Hour || signed.ObjectTTLSeconds > int64(objects.MaxTTL/time.Second):
+	case remaining > maxAcceptedURLLifetime || signed.ObjectTTLSeconds > int64(objects.MaxTTL/time.Second):
 		return terms, newBadRequest("invalid_ttl", "an upload URL must expire within %s, and its object within %s", signedurl.MaxLifetime, objects.MaxTTL)
 	}
 	// The key also selects the site, so that the gateways of both sites use one slot.
