@@ -73,13 +73,26 @@ func parseDigests(header *fasthttp.RequestHeader) (digests []digest, err error) 
 // digestChecker holds the hashes that a body has to be written to, by algorithm.
 type digestChecker map[string]hash.Hash
 
+// listDigestTrailers returns the digest fields that the Trailer header announces.
+func listDigestTrailers(header *fasthttp.RequestHeader) (names []string) {
+	for _, format := range digestHeaders {
+		if slices.ContainsFunc(header.PeekTrailerKeys(), func(key []byte) bool { return bytes.EqualFold(key, []byte(format.name)) }) {
+			names = append(names, format.name)
+		}
+	}
+	return names
+}
+
+// hasDigest reports whether the request has or announces a digest field, valid or not.
+func hasDigest(header *fasthttp.RequestHeader) bool {
+	digests, err := parseDigests(header)
+	return err != nil || len(digests)+len(listDigestTrailers(header)) > 0
+}
+
 func newDigestChecker(header *fasthttp.RequestHeader) (digestChecker, error) {
 	digests, err := parseDigests(header)
 	// A trailer's algorithm is not known in advance.
-	isTrailer := false
-	for _, format := range digestHeaders {
-		isTrailer = isTrailer || slices.ContainsFunc(header.PeekTrailerKeys(), func(key []byte) bool { return bytes.EqualFold(key, []byte(format.name)) })
-	}
+	isTrailer := len(listDigestTrailers(header)) > 0
 	if err != nil || len(digests) == 0 && !isTrailer {
 		return nil, err
 	}
@@ -101,6 +114,11 @@ func (c digestChecker) Write(data []byte) (int, error) {
 
 // verifyDigests checks the header and trailer of a complete body with the given CRC32C.
 func (c digestChecker) verifyDigests(header *fasthttp.RequestHeader, checksum uint32) error {
+	for _, name := range listDigestTrailers(header) {
+		if len(header.PeekAll(name)) == 0 {
+			return newBadRequest("invalid_digest", "the announced %s trailer is missing; a proxy may have dropped it, so send it as a header", name)
+		}
+	}
 	digests, err := parseDigests(header)
 	for _, expected := range digests {
 		actual := binary.BigEndian.AppendUint32(nil, checksum)

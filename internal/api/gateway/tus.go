@@ -113,8 +113,8 @@ func (g *Gateway) serveUploadCreation(request *fasthttp.RequestCtx, _ []byte) er
 func parseUploadCreation(request *fasthttp.RequestCtx, terms uploadTerms) (initial resumable.State, err error) {
 	header := &request.Request.Header
 	length, hasLength := parsePosition(header.Peek(headerUploadLength))
-	if !hasLength || newRequestBody(request, 0).declaredSize != 0 {
-		return initial, newBadRequest("invalid_upload", "the creation of an upload needs Upload-Length, and takes no body")
+	if !hasLength || newRequestBody(request, 0).declaredSize != 0 || hasDigest(header) {
+		return initial, newBadRequest("invalid_upload", "the creation of an upload needs Upload-Length, and takes no body or digest")
 	}
 	if err := (&requestBody{declaredSize: length, limit: terms.maxSize}).checkLimit(); err != nil {
 		return initial, err
@@ -179,11 +179,10 @@ func (g *Gateway) serveResumableUpload(request *fasthttp.RequestCtx, idText []by
 func (g *Gateway) appendToUpload(request *fasthttp.RequestCtx, upload *resumable.Upload, body *requestBody) error {
 	header := &request.Request.Header
 	offset, hasOffset := parsePosition(header.Peek(headerUploadOffset))
-	digests, err := newDigestChecker(header)
 	switch body.limit = upload.Length - upload.Offset; {
 	case string(header.ContentType()) != tusContentType:
 		return errTusContentType
-	case !hasOffset || err != nil || len(digests) > 0 || len(header.Peek("Upload-Checksum")) > 0:
+	case !hasOffset || hasDigest(header) || len(header.Peek("Upload-Checksum")) > 0:
 		return newBadRequest("invalid_upload", "PATCH needs Upload-Offset, and cannot verify a digest")
 	case offset != upload.Offset:
 		return &apiError{fasthttp.StatusConflict, "upload_conflict", fmt.Sprintf("Upload-Offset is %d, expected %d", offset, upload.Offset)}
