@@ -82,7 +82,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Abandoned parts in site {{ $labels.site }} cannot be collected, and may outlast erase_deadline.
-          description: The leader's log names the volume, under "not searched for abandoned parts". Start its nodes, or use "haystore admin accept-loss".
+          description: The leader's log names the volume, under "not searched for abandoned parts". Start its nodes, or see "Abandoned parts" in docs/background-work.md.
       - alert: HaystoreClocksStepped
         expr: max by (site) (abs(haystore_directory_clock_step_seconds)) > 0
         for: 1m

@@ -23,7 +23,7 @@ const (
 )
 
 func newOperationCommand(flags *adminFlags, kind protocol.OperationKind, summary string) *cobra.Command {
-	var selectsAll, waits bool
+	var selectsAll, waits, isForced bool
 	command := &cobra.Command{
 		Use:   string(kind) + " {--all | VOLUME}",
 		Short: summary,
@@ -32,6 +32,9 @@ func newOperationCommand(flags *adminFlags, kind protocol.OperationKind, summary
 VOLUME is 16 hexadecimal digits or the ID of an object in the volume. With --wait, the exit code is 1 if anything failed.
 Volumes that do not qualify are reported as skipped, which is not a failure.`,
 		Args: func(_ *cobra.Command, arguments []string) error {
+			if isForced && !selectsAll {
+				return errors.New("--force requires --all")
+			}
 			if selectsAll && len(arguments) == 0 || !selectsAll && len(arguments) == 1 && arguments[0] != "" {
 				return nil
 			}
@@ -40,8 +43,11 @@ Volumes that do not qualify are reported as skipped, which is not a failure.`,
 	}
 	command.Flags().BoolVar(&selectsAll, "all", false, "select every volume")
 	command.Flags().BoolVar(&waits, "wait", false, "show the progress, and return when the work has ended")
+	if kind == protocol.OperationCompact {
+		command.Flags().BoolVar(&isForced, "force", false, "also delete the parts whose manifest may be on a lost or rolled-back disk")
+	}
 	return flags.bindSession(command, func(ctx context.Context, session *adminSession, arguments []string) error {
-		request := admin.OperationRequest{Kind: kind}
+		request := admin.OperationRequest{Kind: kind, IsForced: isForced}
 		if !selectsAll {
 			request.Volume = arguments[0]
 		}

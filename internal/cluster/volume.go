@@ -22,6 +22,8 @@ type Volume struct {
 	CreatedUnix int64 `json:"CreatedUnix"`
 	// ExpiresUnix, unless zero, is when all its objects have expired.
 	ExpiresUnix uint32 `json:"ExpiresUnix,omitempty" since:"2"`
+	// CommitsManifests is set if the writer acknowledges a manifest only once the volume's minimum length covers it in both directories.
+	CommitsManifests bool `json:"CommitsManifests,omitempty" since:"3"`
 }
 
 // WriteReplica is a replica that receives the writer's appends.

@@ -40,7 +40,7 @@ func (l *leader) pollCollection(_ context.Context, previous protocol.CollectionP
 }
 
 // collectParts has both sites run a pass of their collectors, and waits for them.
-func (l *leader) collectParts(ctx context.Context) error {
+func (l *leader) collectParts(ctx context.Context, isForced bool) error {
 	pollPeer := func(ctx context.Context, previous protocol.CollectionPass) (protocol.CollectionPass, error) {
 		ctx, cancel := context.WithTimeout(ctx, collectionPollTimeout)
 		defer cancel()
@@ -49,10 +49,10 @@ func (l *leader) collectParts(ctx context.Context) error {
 	var passes errgroup.Group
 	for _, poll := range []func(context.Context, protocol.CollectionPass) (protocol.CollectionPass, error){l.pollCollection, pollPeer} {
 		passes.Go(func() error {
-			pass, err := poll(ctx, protocol.CollectionPass{})
+			pass, err := poll(ctx, protocol.CollectionPass{IsForced: isForced})
 			for err == nil && ctx.Err() == nil && !pass.IsFinished {
 				wakeup.Sleep(ctx, collectionPollInterval)
-				pass, err = poll(ctx, pass)
+				pass, err = poll(ctx, protocol.CollectionPass{Number: pass.Number, IsForced: isForced})
 			}
 			if pass.Problem != "" {
 				return errors.New(pass.Problem)
@@ -111,7 +111,7 @@ func scanWriters(ctx context.Context, readState func(func(state.View) error) err
 	return volumesByWriter, err
 }
 
-func (s collectedSite) GetVolume(ctx context.Context, id cluster.VolumeID) (found collector.Volume, err error) {
+func (s collectedSite) GetVolume(_ context.Context, id cluster.VolumeID) (found collector.Volume, err error) {
 	var volume *state.Volume
 	err = s.leader.state.View(func(view state.View) error {
 		if volume, err = view.GetVolume(id); err != nil {
@@ -123,7 +123,12 @@ func (s collectedSite) GetVolume(ctx context.Context, id cluster.VolumeID) (foun
 	if err != nil || volume == nil {
 		return found, errors.Join(fmt.Errorf("cannot read the record of volume %s", id), err)
 	}
-	found.Volume, found.Length, found.IsLengthConfirmed = volume.Volume, volume.FinalLength, volume.Sealed && !volume.MayBeLonger()
+	found.Volume, found.Length = volume.Volume, max(volume.FinalLength, volume.MinLength)
+	found.IsLengthConfirmed, found.IsExact = volume.Sealed && !volume.MayBeLonger(), volume.IsExact
+	// The record of an earlier incarnation's volume may come from a backup or an old disk, and lack later commits.
+	if volume.Volume.CommitsManifests && id.GetIncarnation() == s.leader.state.GetMeta().Incarnation {
+		found.ManifestEnd = &volume.MinLength
+	}
 	found.Lost = planner.ListForfeitedNeedles(volume)
 	s.leader.state.ReadTopology(func(topology *replicated.Topology) {
 		for _, shard := range volume.Shards {
@@ -132,31 +137,7 @@ func (s collectedSite) GetVolume(ctx context.Context, id cluster.VolumeID) (foun
 			}
 		}
 	})
-	return found, s.checkGivenUpReplicas(ctx, volume)
-}
-
-// checkGivenUpReplicas fails for half an erase deadline after a provisional seal if a write replica has been given up.
-// Its disk may return with a manifest that the others have lost, and a tombstone is irreversible.
-func (s collectedSite) checkGivenUpReplicas(ctx context.Context, volume *state.Volume) error {
-	options := s.leader.options
-	trustedAt := time.Unix(volume.SealedUnix, 0).Add(options.Config.EraseDeadline.Get() / 2)
-	if !volume.Sealed || volume.IsExact || options.Clock.GetWallTime().After(trustedAt) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, collectionPollTimeout)
-	defer cancel()
-	remote, err := rpc.CallDirectory(ctx, options.PeerDirectory, protocol.DescribeVolume, volume.Volume)
-	if err != nil {
-		return fmt.Errorf("describe volume %s: %w", volume.Volume.ID, err)
-	}
-	var local protocol.DescribeVolumeResponse
-	s.leader.state.ReadTopology(func(topology *replicated.Topology) {
-		local = topology.DescribeVolume(volume.Volume.WriteReplicas[options.Endpoint.Site], nil)
-	})
-	if slices.Contains(local.IsGivenUp[:], true) || slices.Contains(remote.IsGivenUp[:], true) {
-		return fmt.Errorf("volume %s may have further manifests on a replaced disk, which is awaited until %s", volume.Volume.ID, trustedAt.Format(time.RFC3339))
-	}
-	return nil
+	return found, nil
 }
 
 func (s collectedSite) ScanParts(ctx context.Context, store cluster.Endpoint, request protocol.ScanPartsRequest) (protocol.ScanPartsResponse, error) {

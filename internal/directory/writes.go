@@ -36,6 +36,7 @@ func (l *leader) allocateVolume(ctx context.Context, request protocol.AllocateVo
 	for site, pair := range pairs {
 		volume.WriteReplicas[site], response.Endpoints[site] = pair.WriteReplicas, pair.Endpoints
 	}
+	volume.CommitsManifests = request.CommitsManifests && l.state.GetMeta().ClusterVersion >= cluster.Version3
 	// The commit outlives the request, so that a volume which its writer never learns of can be sealed.
 	result, err := l.state.Propose(l.term, state.CreateVolume{Volume: volume, Spare: request.Spare})
 	if err != nil {

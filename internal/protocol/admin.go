@@ -214,6 +214,8 @@ type StartOperationRequest struct {
 	ID     OperationID       `cbor:"ID"`
 	Kind   OperationKind     `cbor:"Kind"`
 	Volume *cluster.VolumeID `cbor:"Volume"`
+	// IsForced is that of the CollectionPass that precedes a compaction of all volumes.
+	IsForced bool `cbor:"IsForced,omitempty"`
 }
 
 // Operation is the progress of an operation. It is kept for ten minutes after its end, or for a day if it failed.

@@ -168,8 +168,9 @@ type AllocateVolumeRequest struct {
 	RemoteNode string `cbor:"RemoteNode"`
 	// Avoid lists node names by site, most important first. Trailing names are ignored if too few others remain.
 	Avoid [2][]string `cbor:"Avoid"`
-	// ExpiresUnix is that of cluster.Volume.
-	ExpiresUnix uint32 `cbor:"ExpiresUnix,omitempty"`
+	// ExpiresUnix and CommitsManifests are those of cluster.Volume.
+	ExpiresUnix      uint32 `cbor:"ExpiresUnix,omitempty"`
+	CommitsManifests bool   `cbor:"CommitsManifests,omitempty"`
 }
 
 // AllocateVolumeResponse is sent once both directories have committed the volume and its key.

@@ -2,12 +2,15 @@ package protocol
 
 import (
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
 // Calls about the parts of large objects.
 var (
 	// ConfirmParts asks a store, under its lease, which of the parts it holds without a tombstone or an upload fence.
 	ConfirmParts = NewNodeMethod[PartList, ConfirmPartsResponse]("ConfirmParts", AllowNodes)
+	// CommitManifest returns once both directories have raised a volume's minimum length to cover a manifest.
+	CommitManifest = NewDirectoryMethod[metadata.DurableCount, Empty]("CommitManifest", AllowLocalNode|LeaderOnly)
 	// ScanParts asks a store which needles of a volume are parts, and which parts its manifests name.
 	ScanParts = NewNodeMethod[ScanPartsRequest, ScanPartsResponse]("ScanParts", AllowLocalDirectory)
 	// ListPartsInUse asks a gateway for the parts of its uploads in progress. It waits for their appends in flight.
@@ -56,6 +59,8 @@ type PartsInUse struct {
 type CollectionPass struct {
 	Number     uint64 `cbor:"Number"`
 	IsFinished bool   `cbor:"IsFinished"`
+	// IsForced requests a pass that also relies on provisional lengths and accepted losses.
+	IsForced bool `cbor:"IsForced,omitempty"`
 	// Problem says why a finished pass left some volumes out.
 	Problem string `cbor:"Problem"`
 }

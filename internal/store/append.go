@@ -110,6 +110,12 @@ func (a *appender) stopWrites(cause error) cluster.Sequence {
 	return a.acknowledgedCount
 }
 
+func (a *appender) getAcknowledgedCount() cluster.Sequence {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.acknowledgedCount
+}
+
 // stopLocked frees the queue at once, because the goroutine may be waiting for a hung disk.
 func (a *appender) stopLocked(cause error) {
 	if a.cause == nil {

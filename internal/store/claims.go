@@ -89,6 +89,17 @@ func (t *claimTable) revokeClaim(name volume.Name, cause error) claim {
 	return current
 }
 
+// getAcknowledgedCount returns how many needles of a write replica this process has acknowledged so far, whatever its file holds.
+func (t *claimTable) getAcknowledgedCount(name volume.Name) (_ cluster.Sequence, isKnown bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	current, exists := t.claims[name.Shard]
+	if writer, isAppending := current.writer.(*appender); isAppending {
+		return writer.getAcknowledgedCount(), true
+	}
+	return current.acknowledgedCount, !current.isForgotten && (exists || !t.mayBeForgotten(name.Volume))
+}
+
 func (t *claimTable) mayBeForgotten(id cluster.VolumeID) bool {
 	return id.GetCounter() < t.forgottenEnds[id.GetIncarnation()]
 }

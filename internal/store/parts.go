@@ -13,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/engine/iosched"
+	"github.com/mipic/haystore/internal/engine/volume"
 	"github.com/mipic/haystore/internal/format/manifest"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/protocol"
@@ -49,16 +50,19 @@ func (s *Store) scanParts(ctx context.Context, request protocol.ScanPartsRequest
 	if err != nil {
 		return response, errcode.Errorf(errcode.Invalid, "request has an invalid set of needles: %v", err)
 	}
+	for _, writeReplica := range request.WriteReplicas {
+		if disk := s.FindDisk(writeReplica.Disk); writeReplica.Process != s.node.Process || disk == nil || disk.isClone.Load() {
+			continue
+		}
+		if count, isKnown := s.claims.getAcknowledgedCount(volume.Name{Volume: request.Volume, Shard: writeReplica.Shard}); isKnown {
+			response.AcknowledgedEnd = &count
+		}
+	}
 	examined, start := roaring.New(), time.Now()
 	for _, shard := range s.ListShards(request.Volume) {
 		// The state comes first, so that the list covers every needle before its end.
 		state := shard.GetState()
 		listed, hasKinds := shard.ListPartsAndManifests()
-		if slices.ContainsFunc(request.WriteReplicas, func(o cluster.WriteReplica) bool {
-			return o.Shard == shard.GetInfo().Shard && o.Process == s.node.Process
-		}) && !state.IsIncomplete {
-			response.AcknowledgedEnd = &state.End
-		}
 		for sequence := state.First; sequence < state.End && ctx.Err() == nil; sequence++ {
 			if !requested.Contains(uint32(sequence)) || examined.Contains(uint32(sequence)) || !shard.hasNeedle(sequence) {
 				continue

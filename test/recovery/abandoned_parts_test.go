@@ -91,8 +91,14 @@ func TestPartsOutlastTheReplacementOfTheOnlyDiskWithTheirManifest(t *testing.T) 
 	intact := nodes[0]
 	require.NoError(t, os.Rename(intact.DataDirectory, intact.DataDirectory+".intact"))
 	c.StartProcesses(nodes...)
-	c.GetShell().RunCommand("admin", "audit", "--wait")
-	require.Contains(t, c.GetShell().RunCommand("admin", "compact", "--all", "--wait"), "on a replaced disk")
+	harness.WaitUntil(t, "the audit reports the manifest as missing", func() error {
+		if output, err := c.GetShell().TryCommand("admin", "audit"); err == nil || !strings.Contains(output, "no job has found a source") {
+			return errors.New(output)
+		}
+		return nil
+	})
+	output, _ := c.GetShell().TryCommand("admin", "compact", "--all", "--wait")
+	require.Contains(t, output, "may be a manifest")
 
 	c.KillProcesses(intact)
 	require.NoError(t, errors.Join(os.RemoveAll(intact.DataDirectory), os.Rename(intact.DataDirectory+".intact", intact.DataDirectory)))

@@ -19,6 +19,8 @@ import (
 type OperationRequest struct {
 	Kind   protocol.OperationKind `json:"kind"`
 	Volume string                 `json:"volume,omitempty"`
+	// IsForced applies only to a compaction of all volumes.
+	IsForced bool `json:"force,omitempty"`
 }
 
 // Operation is the progress of an operation in one site. A scrub counts stores, and the others count volumes.
@@ -91,7 +93,7 @@ func startOperation(r *http.Request, directory *rpc.DirectoryClient) (any, error
 	if err != nil {
 		return nil, err
 	}
-	request := protocol.StartOperationRequest{Kind: body.Kind}
+	request := protocol.StartOperationRequest{Kind: body.Kind, IsForced: body.IsForced}
 	if request.ID, err = parseOperationID(r); err != nil {
 		return nil, err
 	}

@@ -21,6 +21,8 @@ type VolumeSyncRecord struct {
 	FinalLength cluster.Sequence `json:"FinalLength"`
 	// IsExact is set if no needle from FinalLength on was acknowledged. Otherwise the length is provisional.
 	IsExact bool `json:"IsExact,omitempty" since:"2"`
+	// MinLength is the most needles that the writer has reported as durable. FinalLength covers them until the volume expires.
+	MinLength cluster.Sequence `json:"MinLength,omitempty" since:"3"`
 	// Unanswered has the write replicas that may still raise a provisional length.
 	Unanswered WriteReplicaSet `json:"Unanswered,omitempty" since:"2"`
 	// Unacknowledged has the needles that both sites lack, and that lay beyond every write replica that answered.

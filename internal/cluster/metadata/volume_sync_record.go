@@ -26,6 +26,9 @@ func (f VolumeSyncRecord) Merge(other VolumeSyncRecord) VolumeSyncRecord {
 	default:
 		f.FinalLength, f.Unanswered = max(f.FinalLength, other.FinalLength), f.Unanswered&other.Unanswered
 	}
+	if f.MinLength = max(f.MinLength, other.MinLength); f.Sealed {
+		f.FinalLength = max(f.FinalLength, f.MinLength)
+	}
 	if other.LossEpoch > f.LossEpoch {
 		f.Unacknowledged, f.AcceptedLoss, f.LossEpoch = other.Unacknowledged, other.AcceptedLoss, other.LossEpoch
 	} else if other.LossEpoch == f.LossEpoch {
@@ -33,7 +36,7 @@ func (f VolumeSyncRecord) Merge(other VolumeSyncRecord) VolumeSyncRecord {
 	}
 	// An expired volume has no needle to keep.
 	if f.ExpiryVotes |= other.ExpiryVotes; f.IsExpired() {
-		f.Sealed, f.IsExact, f.FinalLength, f.Unanswered = true, true, 0, 0
+		f.Sealed, f.IsExact, f.FinalLength, f.MinLength, f.Unanswered = true, true, 0, 0, 0
 	}
 	return f
 }

@@ -34,10 +34,12 @@ const (
 // Volume is the directory's record of a volume.
 type Volume struct {
 	cluster.Volume
-	// Length is valid if IsLengthConfirmed is set, which means that no acknowledged needle lies beyond it.
-	Length            cluster.Sequence
-	IsLengthConfirmed bool
-	Tombstones        *roaring.Bitmap
+	// Length is a lower bound, unless IsLengthConfirmed is set. IsExact means that no acknowledged needle lies beyond it.
+	Length                     cluster.Sequence
+	IsLengthConfirmed, IsExact bool
+	// ManifestEnd, unless nil, exceeds the sequence number of every acknowledged manifest.
+	ManifestEnd *cluster.Sequence
+	Tombstones  *roaring.Bitmap
 	// Lost has the needles that no shard holds, and that were never acknowledged or have been given up.
 	Lost    *roaring.Bitmap
 	Holders []cluster.Endpoint
@@ -66,6 +68,8 @@ type Collector struct {
 	// Passes are numbered from the random firstPass on, so that another leader's numbers match none.
 	firstPass, nextPass, unfinishedPass uint64
 	lastErr                             error
+	// forcedPass is the number of the latest pass that was requested with IsForced.
+	forcedPass uint64
 	// failingSince has the first of the consecutive failures of each writer's sweep.
 	failingSince map[cluster.ProcessID]time.Time
 }
@@ -83,9 +87,10 @@ func New(site Site, logger *slog.Logger) *Collector {
 func (c *Collector) Run(ctx context.Context, interval time.Duration) {
 	for c.isRequested.Wait(ctx, min(interval, maxFirstPassDelay)); ctx.Err() == nil; c.isRequested.Wait(ctx, interval) {
 		c.mutex.Lock()
+		isForced := c.nextPass == c.forcedPass
 		c.nextPass++
 		c.mutex.Unlock()
-		err := c.runPass(ctx)
+		err := c.runPass(ctx, isForced)
 		if ctx.Err() != nil {
 			return
 		}
@@ -103,6 +108,9 @@ func (c *Collector) PollPass(previous protocol.CollectionPass) protocol.Collecti
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if previous.Number < c.firstPass || previous.Number > c.nextPass {
+		if previous.IsForced {
+			c.forcedPass = c.nextPass
+		}
 		c.isRequested.Notify()
 		return protocol.CollectionPass{Number: c.nextPass}
 	}
@@ -114,7 +122,7 @@ func (c *Collector) PollPass(previous protocol.CollectionPass) protocol.Collecti
 }
 
 // runPass sweeps the volumes of every writer, and returns the first error.
-func (c *Collector) runPass(ctx context.Context) error {
+func (c *Collector) runPass(ctx context.Context, isForced bool) error {
 	volumesByWriter, next, err := c.site.ListVolumes(ctx, 0)
 	if err != nil {
 		return err
@@ -131,7 +139,7 @@ func (c *Collector) runPass(ctx context.Context) error {
 		sweeps.Go(func() (err error) {
 			defer func() { c.recordSweep(writers[0], err) }()
 			defer panics.Recover("collection", &err)
-			s := sweep{site: c.site, writers: writers, nextVolume: next}
+			s := sweep{site: c.site, writers: writers, nextVolume: next, isForced: isForced}
 			s.addVolumes(volumesByWriter)
 			deleted, err := s.deleteAbandonedParts(ctx)
 			if err != nil {

@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -32,6 +33,9 @@ type fakeVolume struct {
 	lost    []uint32
 	// hasRestarted means that no write replica can give the length.
 	hasRestarted bool
+	// editRecord and acknowledgedEnd, if set, change the answers of the directory and of the store.
+	editRecord      func(*Volume)
+	acknowledgedEnd *cluster.Sequence
 }
 
 // fakeSite has open volumes, whose IDs are their indexes plus one. Its store examines one needle per call.
@@ -45,6 +49,7 @@ type fakeSite struct {
 	inUse        []cluster.NeedleKey
 	isWriterGone bool
 	writerErr    error
+	isForced     bool
 }
 
 func newFakeSite() *fakeSite { return &fakeSite{deletedAt: map[cluster.NeedleKey]time.Time{}} }
@@ -70,7 +75,7 @@ func (s *fakeSite) appendNeedle(writer cluster.ProcessID, named ...cluster.Needl
 func (s *fakeSite) isDeleted(key cluster.NeedleKey) bool { return !s.deletedAt[key].IsZero() }
 
 func (s *fakeSite) runPass(ctx context.Context) error {
-	return New(s, slog.New(slog.DiscardHandler)).runPass(ctx)
+	return New(s, slog.New(slog.DiscardHandler)).runPass(ctx, s.isForced)
 }
 
 func (s *fakeSite) ListVolumes(_ context.Context, start cluster.VolumeID) (map[cluster.ProcessID][]cluster.VolumeID, cluster.VolumeID, error) {
@@ -93,6 +98,9 @@ func (s *fakeSite) GetVolume(_ context.Context, id cluster.VolumeID) (Volume, er
 			volume.Tombstones.Add(uint32(key.Sequence))
 		}
 	}
+	if edit := s.volumes[id-1].editRecord; edit != nil {
+		edit(&volume)
+	}
 	return volume, nil
 }
 
@@ -100,7 +108,7 @@ func (s *fakeSite) ScanParts(_ context.Context, _ cluster.Endpoint, request prot
 	defer s.beginCall()()
 	volume := s.volumes[request.Volume-1]
 	if !volume.hasRestarted {
-		page.AcknowledgedEnd = new(cluster.Sequence(len(volume.needles)))
+		page.AcknowledgedEnd = cmp.Or(volume.acknowledgedEnd, new(cluster.Sequence(len(volume.needles))))
 	}
 	requested, err := metadata.DecodeBitmap(request.Needles)
 	for sequence, held := range volume.needles {
@@ -159,11 +167,14 @@ func TestUncertaintyStopsOnlyThatWritersSweep(t *testing.T) {
 	}
 }
 
-func TestAcceptedLossDoesNotStopASweep(t *testing.T) {
+func TestAcceptedLossStopsASweepUnlessItIsForced(t *testing.T) {
 	site := newFakeSite()
 	part := site.appendNeedle(1)
 	site.appendNeedle(1, part)
 	site.volumes[0].needles[1].isUnreadable, site.volumes[0].lost = true, []uint32{1}
+	require.ErrorContains(t, site.runPass(t.Context()), "lost needle 1")
+	require.Empty(t, site.deletedAt)
+	site.isForced = true
 	require.NoError(t, site.runPass(t.Context()))
 	require.True(t, site.isDeleted(part))
 }
@@ -260,7 +271,7 @@ func TestBlockedDurationCountsConsecutiveFailuresOfOneWriter(t *testing.T) {
 			for _, volume := range site.volumes {
 				volume.hasRestarted = volume.writer == step.blockedWriter
 			}
-			require.Equal(t, step.blockedWriter != 0, collector.runPass(t.Context()) != nil)
+			require.Equal(t, step.blockedWriter != 0, collector.runPass(t.Context(), false) != nil)
 			time.Sleep(time.Hour)
 			require.Equal(t, step.expected, collector.GetBlockedDuration())
 		}
@@ -272,10 +283,10 @@ func TestWriterWhoseVolumesWereDroppedIsNoLongerBlocked(t *testing.T) {
 		site := newFakeSite()
 		site.volumes = []*fakeVolume{{writer: 1, hasRestarted: true}}
 		collector := New(site, slog.New(slog.DiscardHandler))
-		require.Error(t, collector.runPass(t.Context()))
+		require.Error(t, collector.runPass(t.Context(), false))
 		site.volumes = nil
 		time.Sleep(time.Hour)
-		require.NoError(t, collector.runPass(t.Context()))
+		require.NoError(t, collector.runPass(t.Context(), false))
 		require.Zero(t, collector.GetBlockedDuration())
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -25,10 +26,18 @@ type sweep struct {
 	// volumes lists the writers' volumes up to nextVolume.
 	volumes    []cluster.VolumeID
 	nextVolume cluster.VolumeID
+	// ambiguity says why the last search may have missed an acknowledged manifest, which a returning disk would restore.
+	// Unless isForced is set, no part is deleted then.
+	ambiguity error
+	isForced  bool
 }
 
 func (s *sweep) addVolumes(volumesByWriter map[cluster.ProcessID][]cluster.VolumeID) {
-	for _, writer := range s.writers {
+	writers := s.writers
+	if slices.Contains(writers, 0) { // the unknown writer may be one that had no recorded volume before
+		writers = slices.Sorted(maps.Keys(volumesByWriter))
+	}
+	for _, writer := range writers {
 		s.volumes = append(s.volumes, volumesByWriter[writer]...)
 	}
 }
@@ -58,7 +67,38 @@ func (s *sweep) deleteAbandonedParts(ctx context.Context) ([]cluster.NeedleKey, 
 			abandoned = append(abandoned, part)
 		}
 	}
+	if err := s.checkAmbiguity(len(abandoned)); err != nil {
+		return nil, err
+	}
 	return abandoned, s.site.DeleteNeedles(ctx, abandoned)
+}
+
+func (s *sweep) checkAmbiguity(partCount int) error {
+	if partCount == 0 || s.ambiguity == nil || s.isForced {
+		return nil
+	}
+	return fmt.Errorf("%d parts have no manifest, but %w; if no disk with it can return, run `admin compact --all --force`", partCount, s.ambiguity)
+}
+
+// findAmbiguity returns an error if the volume may have an acknowledged manifest that no recorded shard holds.
+func (v Volume) findAmbiguity() error {
+	lost := roaring.AndNot(v.Lost, v.Tombstones)
+	if v.IsExact {
+		removeNeedlesFrom(lost, v.Length)
+	}
+	if v.ManifestEnd != nil {
+		removeNeedlesFrom(lost, *v.ManifestEnd)
+	} else if v.IsLengthConfirmed && !v.IsExact {
+		return fmt.Errorf("volume %s may have had one beyond its provisional length", v.ID)
+	}
+	if !lost.IsEmpty() {
+		return fmt.Errorf("the lost needle %d of volume %s may be one", lost.Minimum(), v.ID)
+	}
+	return nil
+}
+
+func removeNeedlesFrom(needles *roaring.Bitmap, end cluster.Sequence) {
+	needles.RemoveRange(uint64(end), uint64(cluster.FirstUploadFence))
 }
 
 // partSet maps parts to their volumes.
@@ -84,8 +124,8 @@ func (s *sweep) fenceUploads(ctx context.Context, candidates partSet) error {
 			fences = append(fences, part.GetUploadFence())
 		}
 	}
-	if len(fences) == 0 {
-		return nil
+	if err := s.checkAmbiguity(len(candidates)); err != nil || len(fences) == 0 {
+		return err
 	}
 	if err := s.site.DeleteNeedles(ctx, fences); err != nil {
 		return fmt.Errorf("fence uploads: %w", err)
@@ -98,11 +138,13 @@ func (s *sweep) fenceUploads(ctx context.Context, candidates partSet) error {
 func (s *sweep) listUnnamedParts(ctx context.Context) (partSet, error) {
 	parts := partSet{}
 	var named []cluster.NeedleKey
+	s.ambiguity = nil
 	for _, id := range s.volumes {
 		volume, err := s.site.GetVolume(ctx, id)
 		if err != nil {
 			return nil, err
 		}
+		s.ambiguity = cmp.Or(s.ambiguity, volume.findAmbiguity())
 		created := volume.Volume
 		err = s.scanVolume(ctx, volume, func(page protocol.ScanPartsResponse) {
 			for _, sequence := range page.Parts {
@@ -120,35 +162,38 @@ func (s *sweep) listUnnamedParts(ctx context.Context) (partSet, error) {
 	return parts, nil
 }
 
-// scanVolume asks the holders in turn until each live needle has been examined by one of them.
+// scanVolume asks the holders in turn until each live needle has been examined by one of them. Without a confirmed length it
+// asks them all, and takes the greatest end: a store may have been rolled back with its memory.
 func (s *sweep) scanVolume(ctx context.Context, volume Volume, visit func(protocol.ScanPartsResponse)) error {
 	remaining := roaring.New()
 	remaining.AddRange(0, uint64(cluster.FirstUploadFence))
-	removeFrom := func(end cluster.Sequence) { remaining.RemoveRange(uint64(end), uint64(cluster.FirstUploadFence)) }
-	hasLength := volume.IsLengthConfirmed
+	length, hasLength := volume.Length, volume.IsLengthConfirmed
 	if hasLength {
-		removeFrom(volume.Length)
+		removeNeedlesFrom(remaining, length)
 	}
 	remaining.AndNot(volume.Tombstones)
 	writeReplicas := slices.Concat(volume.WriteReplicas[0][:], volume.WriteReplicas[1][:])
 	var failure error
 	for _, store := range volume.Holders {
-		for hasProgress := true; hasProgress && !remaining.IsEmpty(); {
-			page, err := s.site.ScanParts(ctx, store, protocol.ScanPartsRequest{Volume: volume.ID, WriteReplicas: writeReplicas, Needles: metadata.EncodeBitmap(remaining)})
+		requested, hasEnd := remaining.Clone(), volume.IsLengthConfirmed
+		for hasProgress := true; hasProgress && !requested.IsEmpty(); {
+			page, err := s.site.ScanParts(ctx, store, protocol.ScanPartsRequest{Volume: volume.ID, WriteReplicas: writeReplicas, Needles: metadata.EncodeBitmap(requested)})
 			examined, decodeErr := metadata.DecodeBitmap(page.Examined)
 			if err = cmp.Or(err, decodeErr); err != nil {
 				failure = err
 				break
 			}
-			if page.AcknowledgedEnd != nil {
-				hasLength = true
-				removeFrom(*page.AcknowledgedEnd)
+			if page.AcknowledgedEnd != nil && !hasEnd {
+				length, hasLength, hasEnd = max(length, *page.AcknowledgedEnd), true, true
+				removeNeedlesFrom(requested, length)
 			}
 			visit(page)
-			hasProgress = remaining.Intersects(examined)
+			hasProgress = requested.Intersects(examined)
+			requested.AndNot(examined)
 			remaining.AndNot(examined)
 		}
 	}
+	removeNeedlesFrom(remaining, length)
 	remaining.AndNot(volume.Lost)
 	switch {
 	case !hasLength:

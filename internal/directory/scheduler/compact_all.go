@@ -3,8 +3,8 @@ package scheduler
 import "github.com/mipic/haystore/internal/directory/state"
 
 // startFullCompaction first has the abandoned parts deleted, so that the compaction erases them too.
-func (s *Scheduler) startFullCompaction(o *operation) {
-	err := s.options.CollectParts(s.term)
+func (s *Scheduler) startFullCompaction(o *operation, isForced bool) {
+	err := s.options.CollectParts(s.term, isForced)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err != nil {

@@ -95,7 +95,7 @@ func (s *Scheduler) addOperation(request protocol.StartOperationRequest, volume 
 		s.attachOperation(added, volume.Volume.ID)
 		added.isEnumerated = true
 	case request.Kind == protocol.OperationCompact:
-		go s.startFullCompaction(added)
+		go s.startFullCompaction(added, request.IsForced)
 	case request.Kind == protocol.OperationSeal:
 		s.scans.queue = append(s.scans.queue, &scan{list: state.View.ListPendingWorkIDs, operation: added})
 	default:

@@ -60,7 +60,7 @@ type Options struct {
 	// FinishedJobs has the labels purpose and result, and Recoveries the label result.
 	FinishedJobs, Recoveries *prometheus.CounterVec
 	// CollectParts deletes the parts that no manifest names, in both sites.
-	CollectParts func(context.Context) error
+	CollectParts func(ctx context.Context, isForced bool) error
 	// GetExpiryUnixMilli returns a time that has passed in both sites, or zero if it is unknown.
 	GetExpiryUnixMilli func() int64
 }

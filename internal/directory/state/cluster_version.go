@@ -18,6 +18,8 @@ var kindVersions = map[string]cluster.Version{
 	"TrimOutbox":    cluster.Version1,
 
 	"RaiseClusterVersion": cluster.Version1,
+
+	"RaiseMinLengths": cluster.Version3,
 }
 
 // GetKindVersion returns the first cluster version under which a kind of command is proposed.

@@ -22,6 +22,7 @@ var CommandTypes = map[string]reflect.Type{
 	"MarkReplaced":        reflect.TypeFor[MarkReplaced](),
 	"MergeBranch":         reflect.TypeFor[MergeBranch](),
 	"RaiseClusterVersion": reflect.TypeFor[RaiseClusterVersion](),
+	"RaiseMinLengths":     reflect.TypeFor[RaiseMinLengths](),
 	"RecordGarbage":       reflect.TypeFor[RecordGarbage](),
 	"RegisterNode":        reflect.TypeFor[RegisterNode](),
 	"Reincarnate":         reflect.TypeFor[Reincarnate](),

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/rpc"
 	"github.com/mipic/haystore/internal/transport/sitelink"
@@ -35,6 +36,7 @@ type Deleter interface {
 type Directory interface {
 	AllocateVolume(ctx context.Context, request protocol.AllocateVolumeRequest) (protocol.AllocateVolumeResponse, error)
 	SealVolume(ctx context.Context, request protocol.SealVolumeRequest) error
+	CommitManifest(ctx context.Context, count metadata.DurableCount) error
 }
 
 // RPCDirectory is the Directory of a real process.
@@ -48,5 +50,11 @@ func (d RPCDirectory) AllocateVolume(ctx context.Context, request protocol.Alloc
 // SealVolume implements Directory.
 func (d RPCDirectory) SealVolume(ctx context.Context, request protocol.SealVolumeRequest) error {
 	_, err := rpc.CallDirectory(ctx, d.Client, protocol.SealVolume, request)
+	return err
+}
+
+// CommitManifest implements Directory.
+func (d RPCDirectory) CommitManifest(ctx context.Context, count metadata.DurableCount) error {
+	_, err := rpc.CallDirectory(ctx, d.Client, protocol.CommitManifest, count)
 	return err
 }

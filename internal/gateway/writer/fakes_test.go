@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/needle/needletest"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/buffer"
@@ -48,13 +49,14 @@ type fixture struct {
 	t          *testing.T
 	stopWriter func()
 
-	mutex         sync.Mutex
-	storesPerSite int
-	volumeBytes   int64
-	faults        map[string]storeFault
-	outage        error
-	outageBegan   chan struct{}
-	directoryErr  error
+	mutex           sync.Mutex
+	storesPerSite   int
+	volumeBytes     int64
+	faults          map[string]storeFault
+	outage          error
+	outageBegan     chan struct{}
+	directoryErr    error
+	committedCounts []metadata.DurableCount
 	// The link carries one record at a time, in transferTime.
 	transferTime time.Duration
 	linkIdleAt   time.Time
@@ -160,7 +162,7 @@ func (f *fixture) AllocateVolume(_ context.Context, request protocol.AllocateVol
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.requests = append(f.requests, request)
-	response := protocol.AllocateVolumeResponse{MaxBytes: f.volumeBytes, Volume: cluster.Volume{ID: cluster.VolumeID(len(f.routes) + 1)}}
+	response := protocol.AllocateVolumeResponse{MaxBytes: f.volumeBytes, Volume: cluster.Volume{ID: cluster.VolumeID(len(f.routes) + 1), CommitsManifests: request.CommitsManifests}}
 	for site := range cluster.Site(2) {
 		var nodes []string
 		for index := range f.storesPerSite {

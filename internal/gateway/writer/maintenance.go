@@ -124,7 +124,7 @@ func (m *maintainer) planAllocation(now time.Time) (request protocol.AllocateVol
 	}
 	self := m.options.Node
 	request = protocol.AllocateVolumeRequest{WriterNode: self.Name, WriterProcess: self.Process, ForImages: m.volumePool == m.images, Spare: len(volumes) > 0 && !volumes[0].isSpare}
-	request.ExpiresUnix = m.expiresUnix
+	request.ExpiresUnix, request.CommitsManifests = m.expiresUnix, true
 	// Avoid is ordered by importance. Noise can impair every store of a small site, so those come last.
 	avoided := slices.Concat(lateStores, m.failedStores)
 	for _, volume := range volumes {

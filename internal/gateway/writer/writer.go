@@ -133,6 +133,11 @@ func (w *Writer) Append(ctx context.Context, builder *needle.RecordBuilder) (Rec
 	winner, err := u.waitForWinner(ctx)
 	requesttrace.RecordStage(ctx, now, u.describeAttempts)
 	receipt, orphans := u.recordOutcome(winner)
+	if err == nil && builder.Header.Kind == needle.KindManifest {
+		if err = w.commitManifest(ctx, winner); err != nil {
+			receipt, orphans = Receipt{}, append(orphans, receipt.Needle)
+		}
+	}
 	defer requesttrace.RecordStage(ctx, time.Now(), func() string { return "discard duplicate needles" })
 	if len(orphans) > 0 && err == nil && builder.Header.Kind == needle.KindManifest {
 		// A losing manifest names the winner's parts. If its tombstone were lost with this process, the admin listing
