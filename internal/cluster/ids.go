@@ -73,11 +73,14 @@ func (k Key) GetIncarnation() Incarnation {
 // GetSite returns the site of the directory.
 func (i Incarnation) GetSite() Site { return Site(i >> fingerprintBits & 1) }
 
-// VolumeID is the allocating directory's incarnation (28 bits) followed by a dense counter (36 bits).
+// VolumeID is the allocating directory's incarnation (28 bits) followed by a counter (36 bits), which is dense under one leader.
 // It is never reissued, and it names the key that authenticates the volume's object IDs.
 type VolumeID uint64
 
-// NewVolumeID combines an incarnation and a counter below 2^36.
+// VolumeCounterLimit exceeds the counter of every VolumeID.
+const VolumeCounterLimit = 1 << counterBits
+
+// NewVolumeID combines an incarnation and a counter below VolumeCounterLimit.
 func NewVolumeID(incarnation Incarnation, counter uint64) VolumeID {
 	return VolumeID(uint64(incarnation)<<counterBits | counter)
 }

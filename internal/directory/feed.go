@@ -22,6 +22,8 @@ const (
 	maxFeedPage            = 8192
 	// maxSharedPages bounds the pages that a batch keeps for followers who are behind.
 	maxSharedPages = 16
+	// registrationDelay is ample for the running nodes to register with a new directory.
+	registrationDelay = 5 * protocol.HeartbeatInterval
 )
 
 // routeFeed serves FollowRoutes. It releases changes in batches, so that the followers share a few cursors,
@@ -94,6 +96,17 @@ func (f *routeFeed) publishBatches(ctx context.Context) {
 	}
 }
 
+// awaitsInventories reports whether a follower's routes from the previous incarnation are better than the imported ones.
+func (f *routeFeed) awaitsInventories() (isWaiting bool) {
+	age := f.state.Clock.GetWallTime().Sub(time.Unix(f.state.GetMeta().RebuiltUnix, 0)).Abs()
+	if age < maxAdoptionDelay {
+		f.state.ReadTopology(func(topology *replicated.Topology) {
+			isWaiting = age < registrationDelay || topology.HasUninventoriedDisk()
+		})
+	}
+	return isWaiting
+}
+
 func (f *routeFeed) followRoutes(ctx context.Context, request protocol.FollowRoutesRequest) (protocol.FollowRoutesResponse, error) {
 	meta, err := f.state.GetUsableMeta()
 	if err != nil {
@@ -101,6 +114,9 @@ func (f *routeFeed) followRoutes(ctx context.Context, request protocol.FollowRou
 	}
 	cursor := request.Cursor
 	if cursor.Incarnation != meta.Incarnation {
+		if cursor.Incarnation != 0 && f.awaitsInventories() {
+			return protocol.FollowRoutesResponse{}, errcode.Errorf(errcode.Unavailable, "the routes of the rebuilt directory are incomplete until the stores have reported")
+		}
 		cursor = metadata.Cursor{Incarnation: meta.Incarnation}
 	}
 	if request.Wait <= 0 || cursor.Version == 0 {

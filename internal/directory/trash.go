@@ -2,7 +2,6 @@ package directory
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -45,10 +44,8 @@ func (l *leader) locateDeleted(ctx context.Context, request protocol.VolumeNeedl
 
 // awaitsInventories reports whether a disk may have shards that the records lack.
 func (l *leader) awaitsInventories(topology *replicated.Topology) bool {
-	for _, node := range topology.Nodes {
-		if slices.ContainsFunc(node.Node.Disks, func(id cluster.DiskID) bool { return topology.Disks[id].InventoryProcess != node.Node.Process }) {
-			return true
-		}
+	if topology.HasUninventoriedDisk() {
+		return true
 	}
 	// A rebuilt directory does not even know the nodes. A negative age would come from a wrong clock.
 	age := l.options.Clock.GetWallTime().Sub(time.Unix(topology.Meta.RebuiltUnix, 0))

@@ -49,6 +49,21 @@ func (t *Topology) FindOwner(id cluster.DiskID) (state.Node, bool) {
 	return node, exists
 }
 
+// HasUninventoriedDisk reports whether a registered process has yet to report the shards of one of its disks.
+func (t *Topology) HasUninventoriedDisk() bool {
+	for _, node := range t.Nodes {
+		if !t.IsInventoried(node.Node) {
+			return true
+		}
+	}
+	return false
+}
+
+// IsInventoried reports whether the node's process has reported the shards of all its disks.
+func (t *Topology) IsInventoried(node cluster.Node) bool {
+	return !slices.ContainsFunc(node.Disks, func(id cluster.DiskID) bool { return t.Disks[id].InventoryProcess != node.Process })
+}
+
 // DescribeVolume locates this site's write replicas and the shards of volume, which may be nil. The sources that are
 // most likely to supply every needle come first.
 func (t *Topology) DescribeVolume(writeReplicas [cluster.ReplicasPerSite]cluster.WriteReplica, volume *state.Volume) (response protocol.DescribeVolumeResponse) {
@@ -170,6 +185,15 @@ func (s *State) GetVolume(id cluster.VolumeID) (volume *state.Volume, err error)
 		return err
 	})
 	return volume, err
+}
+
+// DrawVolumeID is that of state.View. It returns zero after an error, which the scan from there then reports.
+func (s *State) DrawVolumeID() (id cluster.VolumeID) {
+	_ = s.View(func(view state.View) (err error) {
+		id, err = view.DrawVolumeID()
+		return err
+	})
+	return id
 }
 
 // SelectNewSyncRecords is that of state.View.

@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -64,9 +63,8 @@ func (s *scans) addDiskScan(disk cluster.DiskID) {
 func (s *Scheduler) startScans() {
 	s.scans.queue = append(s.scans.queue, &scan{list: state.View.ListPendingWorkIDs})
 	// A random start keeps frequent elections from starving the same volumes.
-	if meta := s.options.State.GetMeta(); meta.VolumeCounter > minSweepBatch {
-		start := cluster.NewVolumeID(meta.Keys[rand.N(len(meta.Keys))].GetIncarnation(), rand.N(meta.VolumeCounter))
-		s.scans.sweep = sweep{next: start, isPartial: true}
+	if s.options.State.GetMeta().CountVolumes() > minSweepBatch {
+		s.scans.sweep = sweep{next: s.options.State.DrawVolumeID(), isPartial: true}
 	}
 }
 

@@ -2,7 +2,6 @@ package sitesync
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -26,8 +25,7 @@ const (
 
 // compareTombstones makes passes until ctx ends. It starts at a random volume, so that frequent elections starve no volume.
 func (s *Sender) compareTombstones(ctx context.Context, peer metadata.PeerIdentity) {
-	meta := s.local.GetMeta()
-	start := cluster.NewVolumeID(meta.Keys[rand.N(len(meta.Keys))].GetIncarnation(), rand.N(meta.VolumeCounter+1))
+	start := s.local.DrawVolumeID()
 	for wakeup.Sleep(ctx, digestInterval); ctx.Err() == nil; wakeup.Sleep(ctx, digestInterval) {
 		if next, err := s.comparePage(ctx, peer, start); err == nil {
 			start = next

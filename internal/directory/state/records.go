@@ -37,6 +37,8 @@ type Meta struct {
 	FeedVersion uint64 `cbor:"FeedVersion"`
 	// VolumeCounter is the counter of the next volume ID.
 	VolumeCounter uint64 `cbor:"VolumeCounter"`
+	// CounterEpoch is the EpochStart under which VolumeCounter last skipped IDs.
+	CounterEpoch uint64 `cbor:"CounterEpoch,omitempty" since:"3"`
 	// The outbox holds the sequence numbers from OutboxStart up to, and excluding, OutboxEnd.
 	OutboxStart uint64 `cbor:"OutboxStart"`
 	OutboxEnd   uint64 `cbor:"OutboxEnd"`

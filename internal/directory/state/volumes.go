@@ -21,8 +21,10 @@ func (c CreateVolume) applyTo(t *transaction) error {
 	if !t.meta.IsImported() {
 		return ErrNotImported
 	}
-	c.Volume.ID = cluster.NewVolumeID(t.meta.Incarnation, t.meta.VolumeCounter)
-	t.meta.VolumeCounter++
+	var err error
+	if c.Volume.ID, err = t.issueVolumeID(); err != nil {
+		return err
+	}
 	t.result.Volume = c.Volume.ID
 	syncRecord := metadata.VolumeSyncRecord{Volume: c.Volume, Spare: c.Spare}
 	t.mergeVolumeSyncRecord(syncRecord)

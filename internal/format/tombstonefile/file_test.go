@@ -57,6 +57,19 @@ func TestFormatIsPinned(t *testing.T) {
 	require.Equal(t, "{5 8} map[0000000000000007:{0000000000000007 1 {1,3,9}}] [{0000000000000008 3 {0,1,2,3}}]", listPrefixes(t, testFrames)[3])
 }
 
+func TestBitFlipIsNeverTakenForATornFrame(t *testing.T) {
+	encoded := encodeFile(testFrames...)
+	for bit := 8 * len(encodeFile()); bit < 8*len(encoded); bit++ {
+		encoded[bit/8] ^= 1 << (bit % 8)
+		_, err := Parse(encoded)
+		require.Error(t, err, "bit %d", bit)
+		require.NotErrorIs(t, err, ErrTorn, "bit %d", bit)
+		encoded[bit/8] ^= 1 << (bit % 8)
+	}
+	_, err := Parse(encoded[:len(encoded)-1])
+	require.ErrorIs(t, err, ErrTorn)
+}
+
 func TestDamageLeavesAPrefixOfTheFrames(t *testing.T) {
 	intact, prefixes := encodeFile(testFrames...), listPrefixes(t, testFrames)
 	for bit := range 8 * len(intact) {

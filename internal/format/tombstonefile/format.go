@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -79,8 +80,9 @@ type Contents struct {
 	checksum uint32
 }
 
-// AppendEmptied adds entry to a list of at most MaxEmptiedCount.
+// AppendEmptied adds entry to a list of at most MaxEmptiedCount, in place of an earlier one for its volume.
 func AppendEmptied(emptied []Entry, entry Entry) []Entry {
+	emptied = slices.DeleteFunc(emptied, func(earlier Entry) bool { return earlier.Volume == entry.Volume })
 	return append(emptied[max(len(emptied)+1-MaxEmptiedCount, 0):], entry)
 }
 
@@ -130,8 +132,11 @@ func Parse(encoded []byte) (Contents, error) {
 
 // applyFrame applies the frame at the start of encoded and returns its length. After an error it has changed nothing.
 func (c *Contents) applyFrame(encoded []byte) (length int, _ error) {
-	if len(encoded) < frameHeaderSize || int(endian.Uint32(encoded)) > len(encoded)-frameHeaderSize {
+	if len(encoded) < frameHeaderSize {
 		return 0, ErrTorn
+	}
+	if int(endian.Uint32(encoded)) > len(encoded)-frameHeaderSize {
+		return 0, c.classifyOverlongFrame(encoded)
 	}
 	body := encoded[frameHeaderSize:][:endian.Uint32(encoded)]
 	checksum := needle.UpdateChecksum(c.checksum, body)
@@ -158,6 +163,20 @@ func (c *Contents) applyFrame(encoded []byte) (length int, _ error) {
 		c.Volumes[entry.Volume] = entry
 	}
 	return frameHeaderSize + len(body), nil
+}
+
+// classifyOverlongFrame returns ErrTorn, unless a valid body with the frame's checksum shows that its length is damaged.
+func (c *Contents) classifyOverlongFrame(encoded []byte) error {
+	rest, checksum := encoded[frameHeaderSize:], c.checksum
+	for length := 1; length <= len(rest); length++ {
+		if checksum = needle.UpdateChecksum(checksum, rest[length-1:length]); checksum != endian.Uint32(encoded[4:]) {
+			continue
+		}
+		if _, err := parseFrameBody(rest[:length]); err == nil {
+			return fmt.Errorf("frame has length %d, expected %d", endian.Uint32(encoded), length)
+		}
+	}
+	return ErrTorn
 }
 
 func parseFrameBody(body []byte) (frame Frame, err error) {

@@ -34,9 +34,10 @@ type Key struct {
 	incarnation cluster.Incarnation
 }
 
-// keyFetch is one GetKeys call. err is valid once done is closed.
+// keyFetch is one GetKeys call to each directory, because either may be rolled back or replaced.
 type keyFetch struct {
-	done chan struct{}
+	// done has a channel for each number of calls that have ended. err is valid once the last is closed.
+	done [2]chan struct{}
 	err  error
 }
 
@@ -89,7 +90,7 @@ func (m *Map) FindKeyUnless(volume cluster.VolumeID, linkDown <-chan struct{}) (
 	if key := m.keyring.findKey(volume.GetIncarnation()); key != nil {
 		return key, nil
 	}
-	err := m.RefreshKeys(linkDown)
+	err := m.awaitKeyFetch(linkDown, func() bool { return m.keyring.findKey(volume.GetIncarnation()) != nil })
 	if key := m.keyring.findKey(volume.GetIncarnation()); key != nil {
 		return key, nil
 	}
@@ -102,13 +103,23 @@ func (m *Map) FindKeyUnless(volume cluster.VolumeID, linkDown <-chan struct{}) (
 // RefreshKeys returns nil once ListKeys has every key that existed before the call. It stops waiting once linkDown is
 // closed, because two fetches from silent directories take longer than P4 allows.
 func (m *Map) RefreshKeys(linkDown <-chan struct{}) error {
+	return m.awaitKeyFetch(linkDown, func() bool { return false })
+}
+
+// awaitKeyFetch does not wait for the second directory if isSatisfied holds after the first.
+func (m *Map) awaitKeyFetch(linkDown <-chan struct{}, isSatisfied func() bool) error {
 	fetch := m.joinKeyFetch()
-	select {
-	case <-fetch.done:
-		return fetch.err
-	case <-linkDown:
-		return errcode.Errorf(errcode.LinkDown, "the other site is unreachable")
+	for _, done := range fetch.done {
+		select {
+		case <-done:
+		case <-linkDown:
+			return errcode.Errorf(errcode.LinkDown, "the other site is unreachable")
+		}
+		if isSatisfied() {
+			return nil
+		}
 	}
+	return fetch.err
 }
 
 func (m *Map) joinKeyFetch() *keyFetch {
@@ -116,7 +127,7 @@ func (m *Map) joinKeyFetch() *keyFetch {
 	ring.mutex.Lock()
 	defer ring.mutex.Unlock()
 	if ring.nextFetch == nil {
-		ring.nextFetch = &keyFetch{done: make(chan struct{})}
+		ring.nextFetch = &keyFetch{done: [2]chan struct{}{make(chan struct{}), make(chan struct{})}}
 	}
 	if !ring.isFetching {
 		ring.isFetching = true
@@ -135,10 +146,14 @@ func (m *Map) runKeyFetches() {
 		if fetch == nil {
 			return
 		}
-		if fetch.err = m.fetchKeys(m.options.Directory); fetch.err != nil {
-			fetch.err = m.fetchKeys(m.options.PeerDirectory)
+		results := make(chan error)
+		for _, directory := range []*rpc.DirectoryClient{m.options.Directory, m.options.PeerDirectory} {
+			go func() { results <- m.fetchKeys(directory) }()
 		}
-		close(fetch.done)
+		for _, done := range fetch.done {
+			fetch.err = errors.Join(fetch.err, <-results)
+			close(done)
+		}
 	}
 }
 

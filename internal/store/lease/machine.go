@@ -243,8 +243,10 @@ func (m *machine) takeSubscriptions() (subscriptions []protocol.Subscription) {
 		}
 		if previous := volume.subscribedIn; previous != nil && volume.expiry.Load() == previous.expiry && previous.cursor.Version > 0 {
 			volume.cursors[previous.member.site] = previous.cursor
-			if previous.peerCursor.Version > 0 {
-				volume.cursors[previous.member.site.GetPeer()] = previous.peerCursor
+			// A cursor for a new incarnation of this site would skip the comparison in advanceCursor.
+			peer := previous.member.site.GetPeer()
+			if previous.peerCursor.Version > 0 && (peer != m.failover.localSite || volume.cursors[peer].Incarnation == previous.peerCursor.Incarnation) {
+				volume.cursors[peer] = previous.peerCursor
 			}
 		}
 		volume.subscribedIn = current

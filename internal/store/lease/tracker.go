@@ -24,6 +24,8 @@ type tracker struct {
 	volumes map[cluster.VolumeID]*trackedVolume
 	// emptied outlives the shards, so that a restore learns why no store holds these volumes.
 	emptied []tombstonefile.Entry
+	// uncomparedEmptied has those of emptied that the incarnation of cursor may lack.
+	uncomparedEmptied []tombstonefile.Entry
 }
 
 type trackedVolume struct {
@@ -43,22 +45,27 @@ func (m *machine) addTracker(contents tombstonefile.Contents, now clock.Instant)
 		cursor: contents.Cursor, volumes: map[cluster.VolumeID]*trackedVolume{}, emptied: contents.Emptied,
 	}
 	for _, id := range slices.Sorted(maps.Keys(contents.Volumes)) {
-		saved, isKnown := contents.Volumes[id], m.volumes[id] != nil
-		tracked := t.trackVolume(id, now)
-		tracked.state = saved.State
-		if isKnown { // its cursors exist already, so no comparison with a directory would cover this disk's tombstones
-			m.queueUnreported(tracked.Volume, roaring.AndNot(saved.Tombstones, tracked.tombstones.getBitmap()))
-		} else if saved.State == tombstonefile.Complete {
-			tracked.cursors[m.failover.localSite] = contents.Cursor
-			m.unverified = append(m.unverified, tracked.Volume)
-		}
-		m.addTombstones(tracked.Volume, saved.Tombstones)
+		t.loadEntry(contents.Volumes[id], now)
 	}
 	if m.mark.Incarnation == 0 || m.mark.Incarnation == contents.Cursor.Incarnation && m.mark.Version < contents.Cursor.Version {
 		m.mark = contents.Cursor
 	}
 	m.trackers = append(m.trackers, t)
 	return t
+}
+
+func (t *tracker) loadEntry(saved tombstonefile.Entry, now clock.Instant) {
+	m := t.machine
+	isKnown := m.volumes[saved.Volume] != nil
+	tracked := t.trackVolume(saved.Volume, now)
+	tracked.state = saved.State
+	if isKnown { // its cursors exist already, so no comparison with a directory would cover this disk's tombstones
+		m.queueUnreported(tracked.Volume, roaring.AndNot(saved.Tombstones, tracked.tombstones.getBitmap()))
+	} else if saved.State == tombstonefile.Complete {
+		tracked.cursors[m.failover.localSite] = t.cursor
+		m.unverified = append(m.unverified, tracked.Volume)
+	}
+	m.addTombstones(tracked.Volume, saved.Tombstones)
 }
 
 func (t *tracker) trackVolume(id cluster.VolumeID, now clock.Instant) *trackedVolume {
@@ -98,7 +105,9 @@ func (t *tracker) takeChanges() (frame tombstonefile.Frame, isDue bool) {
 	if canAdvance {
 		t.cursor = m.session.cursor
 	}
-	frame.Cursor = t.cursor
+	if frame.Cursor = t.cursor; t.cursor.Incarnation != previous.Incarnation {
+		t.uncomparedEmptied = slices.Clone(t.emptied)
+	}
 	for id, tracked := range t.volumes {
 		state, isUnreported := tracked.state, m.unreported[id] != nil
 		switch {
@@ -116,6 +125,9 @@ func (t *tracker) takeChanges() (frame tombstonefile.Frame, isDue bool) {
 			tracked.state, tracked.unsaved = state, nil
 		}
 	}
+	if canAdvance {
+		t.compareEmptied()
+	}
 	return frame, len(frame.Entries) > 0 || (len(t.volumes) > 0 && t.cursor.Incarnation != previous.Incarnation)
 }
 
@@ -123,7 +135,9 @@ func (t *tracker) dropVolume(tracked *trackedVolume) tombstonefile.Entry {
 	delete(t.volumes, tracked.id)
 	t.machine.releaseVolume(tracked.Volume)
 	tombstones := tracked.tombstones.getBitmap()
-	if tombstones.IsEmpty() || tombstones.GetCardinality() <= uint64(tombstones.Maximum()) {
+	// Upload fences and takedown marks are no needles.
+	deletedCount := tombstones.CardinalityInRange(0, uint64(cluster.FirstUploadFence))
+	if deletedCount == 0 || tombstones.CardinalityInRange(0, deletedCount) < deletedCount {
 		return tombstonefile.Entry{Volume: tracked.id, State: tombstonefile.Removed}
 	}
 	tombstones.RunOptimize()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/tombstonefile"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -15,6 +16,9 @@ import (
 // A restored directory lacks the tombstones that only an absent disk held. A store finds them when a directory that is
 // new to a volume sends its whole set, and deletes those needles again. That is always safe, because a tombstone is final.
 
+// emptiedPageSize bounds the emptied volumes of one disk that one renewal compares with a new directory.
+const emptiedPageSize = 64
+
 // advanceCursor records that the volume has reached a cursor by receiving some tombstones. These are all that the
 // directory has if the previous cursor is of another incarnation.
 func (m *machine) advanceCursor(volume *Volume, site cluster.Site, reached metadata.Cursor, received *roaring.Bitmap) {
@@ -22,6 +26,16 @@ func (m *machine) advanceCursor(volume *Volume, site cluster.Site, reached metad
 		m.queueUnreported(volume, roaring.AndNot(volume.tombstones.getBitmap(), received))
 	}
 	volume.cursors[site] = reached
+}
+
+// compareEmptied subscribes a page of uncomparedEmptied again. takeChanges drops each once its tombstones are reported.
+func (t *tracker) compareEmptied() {
+	page := t.uncomparedEmptied[:min(len(t.uncomparedEmptied), emptiedPageSize)]
+	t.uncomparedEmptied = t.uncomparedEmptied[len(page):]
+	for _, entry := range page {
+		entry.State = tombstonefile.Incomplete
+		t.loadEntry(entry, t.machine.lastSentAt)
+	}
 }
 
 func (m *machine) queueUnreported(volume *Volume, tombstones *roaring.Bitmap) {

@@ -1,0 +1,42 @@
+package routes
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/testing/waittest"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+func serveKeys(keys ...cluster.Key) func(*rpc.Server) {
+	return func(server *rpc.Server) {
+		rpc.Handle(server, protocol.GetKeys, func(context.Context, protocol.Empty) (protocol.GetKeysResponse, error) {
+			return protocol.GetKeysResponse{Keys: keys}, nil
+		})
+	}
+}
+
+func TestOneDirectoryCannotProveAKeyUnknown(t *testing.T) {
+	volume := cluster.NewVolumeID(testKey.GetIncarnation(), 1)
+	openMap := func(own, peer func(*rpc.Server)) *Map {
+		options := newOptions(t, own)
+		options.PeerDirectory = newOptions(t, peer).Directory
+		return Open(options)
+	}
+	for _, m := range []*Map{openMap(serveKeys(), registerNothing), openMap(registerNothing, serveKeys())} {
+		_, err := m.FindKey(volume)
+		require.Error(t, err)
+		require.NotErrorIs(t, err, ErrUnknownKey)
+	}
+	for _, m := range []*Map{openMap(serveKeys(), serveKeys(testKey)), openMap(serveKeys(testKey), registerNothing)} {
+		waittest.WaitUntil(t, "the key is found", func() bool {
+			_, err := m.FindKey(volume)
+			require.NotErrorIs(t, err, ErrUnknownKey)
+			return err == nil
+		})
+	}
+}
