@@ -11,6 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/api/admin"
 	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/test/faults"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -33,18 +34,23 @@ var leaderFaults = []struct {
 		c.SeparateProcess(leader, findLeader(c, cluster.SiteB))
 	}},
 	{"unreachable_from_other_site", func(c *harness.Cluster, leader clusterfile.Process) {
-		for _, process := range c.ListSiteProcesses(cluster.SiteB) {
-			c.BlockTraffic(process, leader)
-		}
+		blockConnections(c, leader, c.ListSiteProcesses(cluster.SiteB))
 	}},
 	{"cut_from_most_nodes", func(c *harness.Cluster, leader clusterfile.Process) {
 		c.SeparateProcess(leader, c.Sites[0].Nodes[:2]...)
 	}},
 	{"unreachable_from_nodes", func(c *harness.Cluster, leader clusterfile.Process) {
-		for _, node := range c.Sites[0].Nodes {
-			c.BlockTraffic(node, leader)
-		}
+		blockConnections(c, leader, c.Sites[0].Nodes)
 	}},
+}
+
+// blockConnections leaves the connections that server opens intact.
+func blockConnections(c *harness.Cluster, server clusterfile.Process, clients []clusterfile.Process) {
+	address, err := c.GetRPCAddress(server.Name)
+	require.NoError(c.T, err)
+	for _, client := range clients {
+		c.UpdatePlan(client, func(plan *faults.Plan) { plan.BlockedSends = []string{address} })
+	}
 }
 
 func findLeader(c *harness.Cluster, site cluster.Site) clusterfile.Process {

@@ -26,8 +26,8 @@ func isReportedNotFound(c *harness.Cluster, url string, upload history.Event, du
 func TestStepOfAllClocksEndsNoExpiryAndNoTrash(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{Build: harness.FaultsBuild, NodesPerSite: 2, Settings: []string{"directory.trash_retention=1h"}})
 	gateway := c.Sites[0].Nodes[0]
-	uploadWithTTL(c, c.Sites[1].Nodes[0].URL, 1000, 3600) // site b has a time too
-	expiring, deleted := uploadWithTTL(c, gateway.URL, 1000, 3600), c.UploadObject(gateway.URL, 20_000)
+	c.UploadWithTTL(c.Sites[1].Nodes[0].URL, 1000, 3600) // site b has a time too
+	expiring, deleted := c.UploadWithTTL(gateway.URL, 1000, 3600), c.UploadObject(gateway.URL, 20_000)
 	c.DeleteObject(gateway.URL, deleted)
 	time.Sleep(clockObservationTime / 2)
 
@@ -38,7 +38,7 @@ func TestStepOfAllClocksEndsNoExpiryAndNoTrash(t *testing.T) {
 	require.False(t, isReportedNotFound(c, gateway.URL, expiring, clockObservationTime))
 
 	setClockOffset(c, 0, c.ListNodes()...)
-	waitUntilReadStatus(c, gateway.URL, expiring, http.StatusOK)
+	c.WaitUntilReadStatus(gateway.URL, expiring, http.StatusOK)
 	for _, upload := range []history.Event{expiring, deleted} {
 		require.GreaterOrEqual(t, len(locateContent(t, upload, c.ListNodes()...)), 2*cluster.ReplicasPerSite)
 	}
@@ -47,7 +47,7 @@ func TestStepOfAllClocksEndsNoExpiryAndNoTrash(t *testing.T) {
 func TestClusterThatStartsWithAllClocksAheadHidesNoObject(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{Build: harness.FaultsBuild, NodesPerSite: 2})
 	url := c.Sites[0].Nodes[0].URL
-	upload := uploadWithTTL(c, url, 1000, 3600)
+	upload := c.UploadWithTTL(url, 1000, 3600)
 	c.KillProcesses(c.ListProcesses()...)
 	setClockOffset(c, 48*time.Hour, c.ListProcesses()...)
 	c.StartProcesses(c.ListProcesses()...)

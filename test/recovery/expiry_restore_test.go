@@ -13,13 +13,13 @@ func TestVolumeThatIsNewerThanARestoredBackupExpires(t *testing.T) {
 	shell, url := c.GetShell(), c.Sites[0].Nodes[0].URL
 	backupPath, configPath := c.GetFilePath("backup.gz"), c.GetConfigPath("b-directory-0")
 	shell.RunCommand("directory", "backup", "--config", configPath, "--output", backupPath)
-	rewritten := uploadWithTTL(c, url, 1000, 15)
-	c.DeleteObject(url, uploadWithTTL(c, url, 1000, 15))
+	rewritten := c.UploadWithTTL(url, 1000, 15)
+	c.DeleteObject(url, c.UploadWithTTL(url, 1000, 15))
 	for _, action := range []string{"seal", "compact"} {
 		shell.RunCommand("admin", action, "--all", "--wait")
 	}
-	appended := uploadWithTTL(c, url, 1000, 10)
-	uploadWithTTL(c, url, 1000, 3600)
+	appended := c.UploadWithTTL(url, 1000, 10)
+	c.UploadWithTTL(url, 1000, 3600)
 	c.UploadObject(url, 1000)
 	c.DestroyProcesses(slices.Concat(c.Sites[0].Directory, c.Sites[1].Directory)...)
 

@@ -21,16 +21,6 @@ import (
 	"github.com/mipic/haystore/test/harness"
 )
 
-func uploadWithTTL(c *harness.Cluster, url string, size, ttlSeconds int64) (upload history.Event) {
-	harness.WaitUntil(c.T, "an upload with a TTL succeeds", func() error {
-		if upload = c.Client.UploadObject(url, history.Content{Seed: c.LastSeed.Add(1), Size: size, TTLSeconds: ttlSeconds}); !upload.IsAcknowledged() {
-			return errors.New(upload.String())
-		}
-		return nil
-	})
-	return upload
-}
-
 func waitUntilVolumesAreRemoved(c *harness.Cluster, uploads ...history.Event) {
 	harness.WaitUntil(c.T, "no file of the expired volumes remains", func() error {
 		for _, node := range c.ListNodes() {
@@ -50,9 +40,9 @@ func TestExpiredObjectsAreNotFoundAndTheirVolumesAreRemoved(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{})
 	shell, url := c.GetShell(), c.Sites[0].Nodes[0].URL
 	c.UploadObject(url, 1000)
-	lasting := uploadWithTTL(c, url, 1000, 86_400)
-	large := uploadWithTTL(c, url, 17<<20, 12)
-	expiring := []history.Event{large, uploadWithTTL(c, url, 1000, 5)}
+	lasting := c.UploadWithTTL(url, 1000, 86_400)
+	large := c.UploadWithTTL(url, 17<<20, 12)
+	expiring := []history.Event{large, c.UploadWithTTL(url, 1000, 5)}
 	require.Equal(t, http.StatusOK, c.Client.GetObject(c.Sites[1].Nodes[0].URL, expiring[1]).Reply.Status)
 	c.AuditObjects(harness.ConvergenceTimeout)
 	waitUntilVolumesAreRemoved(c, expiring...)
@@ -93,7 +83,7 @@ func TestExpiredObjectsAreNotFoundAndTheirVolumesAreRemoved(t *testing.T) {
 func TestWrongClocksNeitherHideNorDestroyAnExpiringObject(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{Build: harness.FaultsBuild, Settings: []string{harness.NoCache}})
 	wrong, correct := c.Sites[1].Nodes[0], c.Sites[1].Nodes[1]
-	upload := uploadWithTTL(c, wrong.URL, 1000, 3600)
+	upload := c.UploadWithTTL(wrong.URL, 1000, 3600)
 	// All of site a is ahead, and in site b one node and the directory.
 	ahead := slices.Concat(c.ListSiteProcesses(cluster.SiteA), c.Sites[1].Directory, []clusterfile.Process{wrong})
 	setClockOffset(c, 48*time.Hour, ahead...)

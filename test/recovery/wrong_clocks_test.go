@@ -1,8 +1,6 @@
 package recovery
 
 import (
-	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -12,7 +10,6 @@ import (
 
 	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/lab/history"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/test/faults"
 	"github.com/mipic/haystore/test/harness"
@@ -27,19 +24,10 @@ func setClockOffset(c *harness.Cluster, offset time.Duration, processes ...clust
 	}
 }
 
-func waitUntilReadStatus(c *harness.Cluster, url string, upload history.Event, expectedStatus int) {
-	harness.WaitUntil(c.T, fmt.Sprint("the read answers ", expectedStatus), func() error {
-		if read := c.Client.GetObject(url, upload); read.Reply.Status != expectedStatus {
-			return errors.New(read.String())
-		}
-		return nil
-	})
-}
-
 func TestSiteWhoseClocksAreAllAheadHidesNoObject(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{Build: harness.FaultsBuild, NodesPerSite: 2})
 	wrong, correct := c.Sites[0].Nodes[0], c.Sites[1].Nodes[0]
-	upload := uploadWithTTL(c, wrong.URL, 1000, 3600)
+	upload := c.UploadWithTTL(wrong.URL, 1000, 3600)
 	requireNeverNotFound := func() {
 		require.False(t, isReportedNotFound(c, wrong.URL, upload, clockObservationTime))
 	}
@@ -49,10 +37,10 @@ func TestSiteWhoseClocksAreAllAheadHidesNoObject(t *testing.T) {
 	c.StartProcesses(wrong)
 	requireNeverNotFound()
 
-	shortLived := uploadWithTTL(c, correct.URL, 1000, 5)
+	shortLived := c.UploadWithTTL(correct.URL, 1000, 5)
 	c.KillProcesses(c.ListSiteProcesses(cluster.SiteA)...)
-	waitUntilReadStatus(c, correct.URL, shortLived, http.StatusNotFound)
-	waitUntilReadStatus(c, correct.URL, upload, http.StatusOK)
+	c.WaitUntilReadStatus(correct.URL, shortLived, http.StatusNotFound)
+	c.WaitUntilReadStatus(correct.URL, upload, http.StatusOK)
 	c.RequireNoViolations()
 }
 

@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -13,12 +14,18 @@ import (
 	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/lab/history"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/test/harness"
 )
 
 func runPreviousCommand(t *testing.T, arguments ...string) {
 	t.Helper()
-	output, err := exec.CommandContext(t.Context(), harness.GetPreviousBuild(t).GetExecutable(t), arguments...).CombinedOutput()
+	runBuildCommand(t, harness.GetPreviousBuild(t), arguments...)
+}
+
+func runBuildCommand(t testing.TB, build *harness.Build, arguments ...string) {
+	t.Helper()
+	output, err := exec.CommandContext(t.Context(), build.GetExecutable(t), arguments...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }
 
@@ -37,17 +44,17 @@ func switchBuild(c *harness.Cluster, build *harness.Build, processes ...clusterf
 	c.StartProcesses(processes...)
 }
 
-// requireServed reads every live object from the gateways of one site.
+// requireServed reads every live or deleted object from the gateways of one site.
 func requireServed(c *harness.Cluster, site cluster.Site) {
 	c.T.Helper()
 	live, _ := history.SplitUploads(c.GetEvents())
-	for index, upload := range live {
-		harness.WaitUntil(c.T, "the object is served", func() error {
-			if read := c.Client.GetObject(c.Sites[site].Nodes[index%len(c.Sites[site].Nodes)].URL, upload); read.Reply.Status != http.StatusOK {
-				return errors.New(read.String())
-			}
-			return nil
-		})
+	deleted, _ := history.ListDeleted(c.GetEvents())
+	for index, upload := range slices.Concat(live, deleted) {
+		expectedStatus := http.StatusOK
+		if index >= len(live) {
+			expectedStatus = http.StatusNotFound
+		}
+		c.WaitUntilReadStatus(c.Sites[site].Nodes[index%len(c.Sites[site].Nodes)].URL, upload, expectedStatus)
 	}
 	c.RequireNoViolations()
 }
@@ -89,7 +96,7 @@ func TestRunbookUpgradeFromVersion1AfterACrashAndARollback(t *testing.T) {
 	requireServed(c, cluster.SiteB)
 
 	switchBuild(c, harness.ReleaseBuild, c.ListProcesses()...)
-	waitUntilCommitted(c, cluster.Version2)
+	waitUntilCommitted(c, cluster.NewestVersion)
 	c.WaitUntilRecovered()
 	stopLoad = c.StartLoad(100)
 	c.WaitUntilUploaded(40)
@@ -103,7 +110,7 @@ func TestRunbookUpgradeFromVersion1AfterACrashAndARollback(t *testing.T) {
 	c.KillProcesses(member)
 	output, err := exec.CommandContext(t.Context(), previous.GetExecutable(t), "directory", "--config", c.GetConfigPath(member.Name)).CombinedOutput()
 	require.Error(t, err)
-	require.Contains(t, string(output), "version 2")
+	require.Contains(t, string(output), fmt.Sprint("version ", cluster.NewestVersion))
 }
 
 // The lagging members apply with this build the commands that the others applied with the previous one.
@@ -120,7 +127,7 @@ func TestUpgradeCompletesWithADeadNodeAndLaggingMembers(t *testing.T) {
 
 	deadNode := c.Sites[1].Nodes[2]
 	switchBuild(c, harness.ReleaseBuild, slices.DeleteFunc(c.ListProcesses(), func(p clusterfile.Process) bool { return p.Name == deadNode.Name })...)
-	waitUntilCommitted(c, cluster.Version2)
+	waitUntilCommitted(c, cluster.NewestVersion)
 	c.PopulateCluster(6)
 	c.StartProcesses(deadNode)
 	c.VerifyAllObjects()
@@ -129,11 +136,16 @@ func TestUpgradeCompletesWithADeadNodeAndLaggingMembers(t *testing.T) {
 
 func TestBackupOfThePreviousReleaseIsRestored(t *testing.T) {
 	c := startPreviousCluster(t, 2)
-	backupPath, configPath := c.GetFilePath("backup.gz"), c.GetConfigPath("b-directory-0")
 	c.PopulateCluster(12)
 	runPreviousCommand(t, "admin", "seal", "--all", "--wait", "--cluster", c.Directory)
 	c.PopulateCluster(6)
-	runPreviousCommand(t, "directory", "backup", "--config", configPath, "--output", backupPath)
+	restoreBackupOf(c, harness.GetPreviousBuild(t))
+}
+
+// restoreBackupOf takes a backup with build, destroys both directories, and restores them with this build.
+func restoreBackupOf(c *harness.Cluster, build *harness.Build) {
+	t, backupPath, configPath := c.T, c.GetFilePath("backup.gz"), c.GetConfigPath("b-directory-0")
+	runBuildCommand(t, build, "directory", "backup", "--config", configPath, "--output", backupPath)
 	c.UploadObject(c.Sites[0].Nodes[1].URL, 2<<20)
 	c.DestroyProcesses(slices.Concat(c.Sites[0].Directory, c.Sites[1].Directory)...)
 
@@ -146,4 +158,22 @@ func TestBackupOfThePreviousReleaseIsRestored(t *testing.T) {
 	c.BootstrapDirectory(cluster.SiteB)
 	c.PopulateCluster(6)
 	c.VerifyAllObjects()
+}
+
+func TestVersion1GatewayDoesNotDenyANewerID(t *testing.T) {
+	c := startPreviousCluster(t, 3, "directory.detector.repair_grace=5s")
+	absent := c.Sites[0].Nodes[2]
+	c.KillProcesses(absent)
+	switchBuild(c, harness.ReleaseBuild, slices.DeleteFunc(c.ListProcesses(), func(p clusterfile.Process) bool { return p.Name == absent.Name })...)
+	upload := c.UploadWithTTL(c.Sites[0].Nodes[0].URL, 1000, 3600)
+	switchBuild(c, harness.GetPreviousBuild(t), absent)
+	var status int
+	harness.WaitUntil(t, "the gateway answers", func() error {
+		read := c.Client.GetObject(absent.URL, upload)
+		if status = read.Reply.Status; status == 0 {
+			return errors.New(read.String())
+		}
+		return nil
+	})
+	knownbug.ExpectFailure(t, "version-1-gateway-answers-404", func(t require.TestingT) { require.NotEqual(t, http.StatusNotFound, status) })
 }
