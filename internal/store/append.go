@@ -239,12 +239,28 @@ func (a *appender) writeBatch(shard *Shard, first cluster.Sequence, batch []buff
 		return err
 	}
 	defer disk.Scheduler.BeginWrite().End()
-	if err := disk.measureSync(func() error { return shard.Append(batch) }); err != nil {
+	if err := disk.measureSync(func() error { return shard.appendToLinkedFile(batch) }); err != nil {
 		return err
 	}
 	disk.store.metrics.appends.Add(float64(len(batch)))
 	disk.store.metrics.appendBytes.Add(float64(byteCount))
 	return nil
+}
+
+// appendToLinkedFile fails if the data file is unlinked or truncated, although writes to its descriptor still succeed.
+// The check also precedes the append, which would extend a truncated file again.
+func (c *Shard) appendToLinkedFile(batch []buffer.Ref) error {
+	err := c.checkFileSize()
+	if err == nil {
+		if err := c.Append(batch); err != nil {
+			return err
+		}
+		err = c.checkFileSize()
+	}
+	if err != nil && !isResourceShortage(err) {
+		c.MarkDamaged(err)
+	}
+	return err
 }
 
 // finishBatch acknowledges a written batch, unless the shard was fenced or closed in the meantime.

@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"syscall"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/needle"
@@ -101,7 +100,7 @@ func readDiskLabel(fileSystem vfs.FS, path string, owner identity.Identity) (lab
 		if err == nil {
 			id, err = parseDiskIdentity(encoded, owner)
 		}
-		if err != nil && !errors.Is(err, errIdentityDamaged) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
+		if err != nil && !errors.Is(err, errIdentityDamaged) && !errors.Is(err, fs.ErrNotExist) && !vfs.IsMediumError(err) {
 			return label, err
 		}
 		if err == nil && !isVerified {

@@ -50,14 +50,17 @@ func (c *Shard) GetReport() metadata.ShardReport {
 // IsDamaged reports whether MarkDamaged was called.
 func (c *Shard) IsDamaged() bool { return c.isDamaged.Load() }
 
-// MarkDamaged asks the directory to replace a shard that cannot be repaired in place. Until then the shard is
-// still read, after the store's other shards of the volume.
+// MarkDamaged asks the directory to replace a shard that cannot be repaired in place. Until then the shard takes no
+// appends, but is still read, after the store's other shards of the volume.
 func (c *Shard) MarkDamaged(cause error) {
 	if c.isDamaged.Swap(true) {
 		return
 	}
 	name := c.getName()
 	c.Disk.logger.Error("copy is damaged", "volume", name.Volume, "copy", name.Shard, "error", cause)
+	if c.GetState().IsOpen {
+		c.Disk.store.claims.revokeClaim(name, addErrorCode(cause))
+	}
 	c.Disk.store.catalog.demoteShard(c)
 	c.Disk.reporter.queueChange(c)
 }

@@ -9,11 +9,12 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/engine/iosched"
 	"github.com/mipic/haystore/internal/engine/volume"
+	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
 // IsDamage tells lost bytes from a failure to look at them.
 func IsDamage(err error) bool {
-	return errors.Is(err, volume.ErrCorrupt) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOENT)
+	return errors.Is(err, volume.ErrCorrupt) || vfs.IsMediumError(err) || errors.Is(err, syscall.ENOENT)
 }
 
 // ClassifyReadError records the error of a read, and gives it the code that callers act on.

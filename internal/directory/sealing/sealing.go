@@ -107,7 +107,7 @@ func AssessVolume(volume *state.Volume, situation Situation) Need {
 	}
 	openCount := 0
 	for _, stored := range volume.Shards {
-		if stored.Open && situation.IsReachable(stored.Disk) && !situation.IsDraining(stored.Disk) {
+		if stored.Open && !stored.Damaged && situation.IsReachable(stored.Disk) && !situation.IsDraining(stored.Disk) {
 			openCount++
 		}
 	}

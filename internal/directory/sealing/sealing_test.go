@@ -63,6 +63,7 @@ func TestFenceIsNeededUntilTheLengthIsConfirmed(t *testing.T) {
 		expected sealing.Need
 	}{
 		{state.Volume{Shards: []state.Shard{open, open}}, sealing.NotNeeded},
+		{state.Volume{Shards: []state.Shard{open, {Open: true, Damaged: true}}}, sealing.NeededUnlessResolved},
 		{state.Volume{Shards: []state.Shard{open}}, sealing.NeededUnlessResolved},
 		{state.Volume{VolumeSyncRecord: metadata.VolumeSyncRecord{Sealed: true, Unanswered: 1}}, sealing.NeededUnlessResolved},
 		{state.Volume{VolumeSyncRecord: exact, Shards: []state.Shard{{WriteReplica: true, End: 4}}}, sealing.NeededOnce},

@@ -46,7 +46,7 @@ func openShard(t require.TestingT, fileSystem vfs.FS, info cluster.ShardInfo) *S
 func withUnreadableRange(inner vfs.FS, start, end int64) vfs.FS {
 	return vfs.WithHook(inner, func(operation vfs.Operation) error {
 		if operation.Kind == vfs.OpRead && strings.HasSuffix(operation.Path, DataSuffix) && operation.Offset < end && start < operation.Offset+operation.Length {
-			return syscall.EIO
+			return syscall.ENODATA // what Linux gives a direct read of a bad sector
 		}
 		return nil
 	})
@@ -126,7 +126,7 @@ func TestUnreadableFileIsNotTakenForEmpty(t *testing.T) {
 	memory := vfs.NewMemory()
 	createWriteReplica(t, NewDisk(memory, testDirectory, Options{}), buildMixedRecords())
 	_, err := NewDisk(withUnreadableRange(memory, 0, maxFileBytes), testDirectory, Options{}).Open(getInfoName(writeReplicaInfo))
-	require.ErrorIs(t, err, syscall.EIO)
+	require.ErrorIs(t, err, syscall.ENODATA)
 	c := openShard(t, withUnreadableRange(memory, 0, 1), writeReplicaInfo)
 	requireRecords(t, c, buildMixedRecords())
 	require.Positive(t, c.GetState().UnreadBytes)

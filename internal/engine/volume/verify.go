@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"syscall"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/engine/iosched"
@@ -55,7 +54,7 @@ func (c *Shard) verifyData(pace boundPacer, report *Report) error {
 }
 
 // isDamage tells lost bytes from a failure to look at them, such as a lack of descriptors.
-func isDamage(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO) }
+func isDamage(err error) bool { return errors.Is(err, ErrCorrupt) || vfs.IsMediumError(err) }
 
 // verifyNeedles checks the needles from first up to, and excluding, end.
 func (c *Shard) verifyNeedles(first, end cluster.Sequence, pace boundPacer, report *Report) error {

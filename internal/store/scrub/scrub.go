@@ -59,12 +59,14 @@ func (s *Scrubber) scrubContinuously(ctx context.Context, disk *store.Disk) {
 		}
 		if sleep <= 0 && oldest != nil {
 			limit.chargeShard(oldest.GetState().SizeBytes, time.Now())
+			verifiedAt := now
 			if _, err := s.scrubShard(ctx, oldest); ctx.Err() != nil {
 				return
 			} else if err != nil {
 				s.Logger.Warn("scrub step failed", "disk", disk.Path, "copy", oldest.GetInfo().Shard, "error", err)
+				verifiedAt = now.Add(longestSleep - period) // due again after longestSleep
 			}
-			times[oldest.GetInfo().Shard] = now.UnixMilli()
+			times[oldest.GetInfo().Shard] = verifiedAt.UnixMilli()
 			s.metrics.scrubPasses.Add(float64(oldest.GetState().SizeBytes) / float64(max(totalBytes, 1)))
 		}
 		if time.Since(savedAt) >= minScrubSaveInterval {

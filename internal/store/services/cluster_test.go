@@ -22,6 +22,7 @@ import (
 	"github.com/mipic/haystore/internal/engine/volume"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store"
+	"github.com/mipic/haystore/internal/sys/clock"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -38,6 +39,7 @@ const (
 
 // testCluster is real stores on simulated disks, which hold one volume, and a fake directory for each site.
 type testCluster struct {
+	clock       clock.Clock
 	t           *testing.T
 	rpc         *rpctest.Cluster
 	config      Config
@@ -165,7 +167,7 @@ func (c *testCluster) startNode(site cluster.Site, memory *vfs.Memory) *testNode
 	})
 	require.NoError(c.t, err)
 	n.services = New(Options{
-		Config: c.config, Store: n.store, Client: client, Directory: directory, PeerDirectory: peerDirectory,
+		Clock: c.clock, Config: c.config, Store: n.store, Client: client, Directory: directory, PeerDirectory: peerDirectory,
 		Logger: logger, Registerer: n.registry,
 	})
 	stopServer := c.rpc.ServeListener(listener, site, cluster.NodeRole, func(server *rpc.Server) {
