@@ -3,6 +3,7 @@ info:
   title: haystore
   version: "1"
   description: The object API that every gateway of either site serves. api.md explains the rules.
+    Every path also answers 405 to other methods, and 431 to oversized headers, in the format of the other errors.
 paths:
   /v1/objects:
     post:
@@ -14,6 +15,7 @@ paths:
         - {name: Idempotency-Key, in: header, description: "A repeat within an hour, in the same site, returns the first ID.", schema: {type: string, maxLength: 255}}
         - {name: Content-Digest, in: header, description: "sha-256, sha-512, crc32c or md5 (RFC 9530)", schema: {type: string}}
         - {name: Repr-Digest, in: header, description: "as Content-Digest", schema: {type: string}}
+        - {name: Digest, in: header, description: "as Content-Digest, without the colons", schema: {type: string}}
         - {name: Content-MD5, in: header, description: "the body's MD5 in base64", schema: {type: string}}
       requestBody:
         content:
@@ -24,6 +26,7 @@ paths:
           headers:
             Location: {required: true, schema: {type: string}}
             ETag: {required: true, schema: {type: string}}
+            Haystore-Idempotency: {description: A repeat with this Idempotency-Key may store another object., schema: {type: string, enum: [unrecorded]}}
           content:
             application/json:
               schema:
@@ -110,7 +113,7 @@ paths:
         "304": *notModified
         "401": {description: A signature or token is required.}
         "403": {description: The signature is wrong or has expired.}
-        "404": {description: "The object is deleted, or the ID was never issued."}
+        "404": {description: "The object is deleted or expired, or the ID was never issued."}
         "412": {description: If-Match does not name the object.}
         "503": {description: The request may be repeated.}
     delete:
@@ -307,7 +310,7 @@ paths:
     head: *uploadReadiness
   /startupz:
     get: &startup
-      summary: Check that the node has loaded its volumes and joined its site
+      summary: Check that the node has joined its site and loaded its volumes, apart from long index rebuilds
       responses:
         "200": {description: The node has started.}
         "503": {description: "It has not reached its directory yet, or its store is not ready."}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/mipic/haystore/internal/api/auth"
 	"github.com/mipic/haystore/internal/api/httpserver"
@@ -65,8 +66,21 @@ func (p *process) serveOperatorHTTP(ctx context.Context, listener net.Listener, 
 	}))
 }
 
+// refuseObjectPaths answers the gateway's API with a retryable error, since 404 would say that an object is deleted.
+func refuseObjectPaths(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		for _, prefix := range []string{"/v1/objects", "/v1/uploads", "/v1/upload-urls", "/v1/deletes", "/readyz/uploads"} {
+			if strings.HasPrefix(r.URL.Path+"/", prefix+"/") {
+				auth.WriteError(w, http.StatusServiceUnavailable, "no_gateway", "this listener is not a gateway")
+				return
+			}
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
 func serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	server := &http.Server{Handler: handler, ReadTimeout: httpTimeout, IdleTimeout: httpTimeout}
+	server := &http.Server{Handler: auth.AssignRequestID(refuseObjectPaths(handler)), MaxHeaderBytes: httpserver.MaxHeaderBytes, ReadTimeout: httpTimeout, IdleTimeout: httpTimeout}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

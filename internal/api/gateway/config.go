@@ -39,7 +39,7 @@ type Config struct {
 	// reach the CDN only if the operator purges it.
 	PurgedCacheMaxAge units.Duration `toml:"purged_cache_max_age"`
 
-	// MaxConnections bounds the open client connections. Further ones wait in the kernel's accept queue.
+	// MaxConnections bounds the open client connections, apart from a reserve for health checks and refusals.
 	MaxConnections int            `toml:"max_connections"`
 	HeaderTimeout  units.Duration `toml:"header_timeout"`
 	IdleTimeout    units.Duration `toml:"idle_timeout"`

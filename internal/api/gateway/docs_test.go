@@ -19,7 +19,7 @@ import (
 type specifiedOperation struct {
 	Security  []map[string]any
 	Responses map[string]struct {
-		Headers map[string]any
+		Headers map[string]struct{ Required bool }
 		Content map[string]struct {
 			Schema struct {
 				Required   []string
@@ -74,8 +74,8 @@ func checkDocumented(t testing.TB, request *http.Request, received response) {
 	name := request.Method + " " + endpoints[index].path
 	specified, isSpecified := operations[name].Responses[fmt.Sprint(received.status)]
 	assert.True(t, isSpecified, "openapi.yaml lacks status %d of %s", received.status, name)
-	for header := range specified.Headers {
-		assert.NotEmpty(t, received.header.Get(header), "header %s in status %d of %s", header, received.status, name)
+	for header, specification := range specified.Headers {
+		assert.False(t, specification.Required && received.header.Get(header) == "", "header %s in status %d of %s", header, received.status, name)
 	}
 	if content, isJSON := specified.Content["application/json"]; isJSON {
 		var fields map[string]any

@@ -99,7 +99,7 @@ func New(options Options) (*Gateway, error) {
 		options:      options,
 		cpu:          newCPULimiter(config.MaxQueueDelay.Get(), options.Registerer),
 		traffic:      newTraffic(options.Registerer),
-		fallback:     fasthttpadaptor.NewFastHTTPHandler(options.Fallback),
+		fallback:     fasthttpadaptor.NewFastHTTPHandler(auth.AssignRequestID(options.Fallback)),
 		cacheControl: formatPublicCacheControl(config.MaxAge.Get(), config.PurgedCacheMaxAge.Get()),
 		logLimiter:   rate.NewLimiter(failureLogsPerSecond, failureLogBurst),
 	}
@@ -107,6 +107,7 @@ func New(options Options) (*Gateway, error) {
 		Handle: g.handleRequest, Admit: g.admitBody, HandleMalformed: g.handleMalformed,
 		MaxConnections: config.MaxConnections, HeaderTimeout: config.HeaderTimeout.Get(), IdleTimeout: config.IdleTimeout.Get(),
 		ShutdownTimeout: config.ShutdownTimeout.Get(), Logger: options.Logger, ReportBodyError: g.logBrokenDownload,
+		IsHealthCheck: isHealthCheck, MaxSlotWait: config.MaxQueueDelay.Get(),
 		Pace: httpserver.Pace{StallTimeout: config.StallTimeout.Get(), MinBytesPerSecond: int64(config.MinTransferRate)},
 	}
 	if config.UsesTLS() {

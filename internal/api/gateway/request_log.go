@@ -10,13 +10,13 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/mipic/haystore/internal/api/auth"
 	"github.com/mipic/haystore/internal/api/httpserver"
 	"github.com/mipic/haystore/internal/format/objectid"
 )
 
 const (
-	requestIDHeader    = "X-Request-Id"
-	maxRequestIDLength = 128
+	requestIDHeader    = auth.RequestIDHeader
 	slowRequestLatency = 500 * time.Millisecond
 	// Slow and failed requests beyond this rate are counted but not logged, so that an outage cannot fill the disk.
 	failureLogsPerSecond = 5
@@ -30,7 +30,7 @@ func assignRequestID(request *fasthttp.RequestCtx) []byte {
 		return id
 	}
 	id := request.Request.Header.Peek(requestIDHeader)
-	if len(id) == 0 || len(id) > maxRequestIDLength || bytes.ContainsFunc(id, func(r rune) bool { return r < ' ' || r > '~' }) {
+	if !auth.IsValidRequestID(id) {
 		var random [8]byte
 		binary.LittleEndian.PutUint64(random[:], rand.Uint64())
 		id = hex.AppendEncode(httpserver.GetConn(request).Scratch[:0], random[:])

@@ -12,7 +12,7 @@ func TestEveryResponseHasARequestID(t *testing.T) {
 	f := newFixture(t, fixtureOptions{})
 	for _, path := range []string{f.uploadObject(10).path, objectsPath + "/unknown", "/healthz", "/other"} {
 		require.Equal(t, "trace-17", f.sendRequest(http.MethodGet, path, nil, requestIDHeader, "trace-17").header.Get(requestIDHeader))
-		require.Len(t, f.sendRequest(http.MethodGet, path, nil, requestIDHeader, strings.Repeat("x", maxRequestIDLength+1)).header.Get(requestIDHeader), 16)
+		require.Len(t, f.sendRequest(http.MethodGet, path, nil, requestIDHeader, strings.Repeat("x", 129)).header.Get(requestIDHeader), 16)
 	}
 }
 

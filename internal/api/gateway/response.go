@@ -58,6 +58,9 @@ func classifyInputError(conn *httpserver.Conn, cause error) error {
 	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](cause); isTooLarge || errors.Is(cause, httpserver.ErrTooManyFields) {
 		return errHeadersTooLarge
 	}
+	if errors.Is(cause, httpserver.ErrTooManyConnections) {
+		return errOverloaded
+	}
 	if errors.Is(cause, httpserver.ErrAmbiguousFraming) {
 		return newBadRequest("malformed_request", "%v", cause)
 	}

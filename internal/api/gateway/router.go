@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -86,6 +88,10 @@ func findEndpoint(request *fasthttp.RequestCtx) (found *endpoint, idText []byte)
 		}
 	}
 	return &otherEndpoint, nil
+}
+
+func isHealthCheck(request *fasthttp.RequestCtx) bool {
+	return slices.Contains([]string{"/healthz", "/startupz", "/readyz", "/readyz/uploads"}, string(request.Path()))
 }
 
 func (g *Gateway) handleRequest(request *fasthttp.RequestCtx) {
@@ -216,6 +222,9 @@ func (g *Gateway) serveOther(request *fasthttp.RequestCtx, _ []byte) error {
 }
 
 func (g *Gateway) serveFallback(request *fasthttp.RequestCtx) error {
+	if target, err := url.ParseRequestURI(string(request.RequestURI())); err != nil || !strings.HasPrefix(target.Path, "/") {
+		return newBadRequest("malformed_request", "the request target is not a valid path")
+	}
 	if request.RequestBodyStream() != nil {
 		body, err := io.ReadAll(newRequestBody(request, maxFallbackBody))
 		if err != nil {

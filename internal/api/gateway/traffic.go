@@ -28,7 +28,7 @@ const (
 var operationNames = [operationCount]string{"read", "upload", "delete", "other"}
 
 // countedStatuses are the values of the status label. Any other status counts as the last.
-var countedStatuses = [...]int{200, 206, 304, 201, 204, 400, 401, 403, 404, 405, 408, 412, 413, 416, 429, 431, statusClientGone, 503, 500}
+var countedStatuses = [...]int{200, 206, 304, 201, 204, 301, 302, 307, 400, 401, 403, 404, 405, 408, 409, 412, 413, 415, 416, 422, 429, 431, statusClientGone, 503, 500}
 
 const (
 	// Bucket i counts latencies below firstBucketBound << i, apart from the last, which counts the rest.

@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -23,7 +24,7 @@ type certificateLoader struct {
 }
 
 // NewTLSConfig returns a configuration whose handshakes use the current contents of the PEM files. While they
-// are unreadable or do not match, as in the middle of a renewal, the previous certificate stays in use.
+// are unreadable, do not match or are outside their validity period, the previous certificate stays in use.
 func NewTLSConfig(certificateFile, keyFile string, logger *slog.Logger) (*tls.Config, error) {
 	loader := &certificateLoader{certificateFile: certificateFile, keyFile: keyFile, logger: logger, loadedAt: time.Now()}
 	if err := loader.loadFiles(); err != nil {
@@ -39,8 +40,16 @@ func (l *certificateLoader) loadFiles() error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if leaf := certificate.Leaf; l.certificate != nil && isCurrent(l.certificate.Leaf) && !isCurrent(leaf) {
+		return fmt.Errorf("certificate %s is valid only from %s to %s", l.certificateFile, leaf.NotBefore, leaf.NotAfter)
+	}
 	l.certificate = &certificate
 	return nil
+}
+
+func isCurrent(leaf *x509.Certificate) bool {
+	now := time.Now()
+	return !now.Before(leaf.NotBefore) && !now.After(leaf.NotAfter)
 }
 
 func (l *certificateLoader) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {

@@ -52,6 +52,11 @@ type Conn struct {
 	request *fasthttp.Request
 	// readyAt is when the server last stopped waiting for something other than the CPU: a response or a connection slot.
 	readyAt time.Time
+	// A connection without a regular slot has one of the reserve, and reached the accept queue at arrivedAt.
+	hasRegularSlot bool
+	arrivedAt      time.Time
+	// idleSince is a timestamp of the listener, or zero while the connection may not be evicted.
+	idleSince atomic.Int64
 
 	output
 }
@@ -175,6 +180,9 @@ func trackState(served net.Conn, state fasthttp.ConnState) {
 	c := served.(*Conn)
 	if c.isReadingHeader = state == fasthttp.StateActive; state == fasthttp.StateIdle {
 		c.readyAt = time.Now()
+		c.idleSince.Store(c.listener.getTimestamp())
+	} else if c.hasRegularSlot { // in the reserve, a slow header counts as idle
+		c.idleSince.Store(0)
 	}
 }
 
@@ -186,12 +194,34 @@ func (c *Conn) ExpectUnreadInput() { c.hasUnreadInput.Store(true) }
 // Close closes the socket, without TLS's closing alert: it could block, and every response has a length.
 func (c *Conn) Close() error {
 	defer c.listener.removeConn(c)
+	c.idleSince.Store(c.listener.getTimestamp())
 	tcp, isTCP := c.socket.Conn.(*net.TCPConn)
 	if isTCP && c.hasUnreadInput.Swap(false) && tcp.CloseWrite() == nil {
 		_ = tcp.SetReadDeadline(time.Now().Add(lingerTimeout))
 		c.socket.DiscardInput()
 	}
+	if isTCP && c.socket.CountUnsent() > 0 && tcp.CloseWrite() == nil {
+		c.drainOutput()
+	}
 	return c.socket.Close()
+}
+
+// drainOutput waits under downloadAllowance until the kernel has sent the last response. Linux gives up a closed socket
+// after a few minutes without a receive window, which is less than a download may pause.
+func (c *Conn) drainOutput() {
+	for unsent, interval := c.socket.CountUnsent(), time.Millisecond; unsent > 0; interval = min(2*interval, progressInterval) {
+		select {
+		case <-c.listener.stopped: // the only case in which another goroutine calls Close
+			return
+		default:
+			time.Sleep(interval)
+		}
+		previous := unsent
+		if unsent = c.socket.CountUnsent(); !c.downloadAllowance.recordTransfer(previous-unsent, interval) {
+			c.abort()
+			return
+		}
+	}
 }
 
 // abort resets the connection, which also drops what the kernel has not sent yet.

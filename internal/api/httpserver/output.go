@@ -30,8 +30,8 @@ type Body interface {
 	// ReadPieces returns the next bytes, which stay valid until the next call. The caller may modify the list but
 	// not the bytes. An error resets the connection.
 	ReadPieces() ([][]byte, error)
-	// TakeBack is called while the client is slow, with the rest of those bytes. If it returns true, the server stops
-	// using them, and the following results of ReadPieces start with a copy of them.
+	// TakeBack is called while the client is slow, with the rest of those bytes, which may be none. If it returns true, the
+	// server stops using them, and the following results of ReadPieces start with a copy of them.
 	TakeBack(unsent [][]byte) bool
 	// Close is called once, whether or not the body was sent.
 	Close()
@@ -129,7 +129,7 @@ func (c *Conn) sendPieces(pieces [][]byte) (length int64, err error) {
 		}
 	}
 	offerBack := func(unsent [][]byte) [][]byte {
-		if c.body == nil || len(unsent) == 0 || !c.body.TakeBack(unsent) {
+		if c.body == nil || !c.body.TakeBack(unsent) {
 			return unsent
 		}
 		for _, piece := range unsent {

@@ -34,6 +34,10 @@ func (o *Options) handleRequest(request *fasthttp.RequestCtx) {
 	headerBytes, isChunked := len(header.RequestURI())+len(header.RawHeaders()), header.ContentLength() == chunkedLength
 	o.Handle(request)
 	bypassWriteBuffer(request)
+	if !conn.hasRegularSlot || conn.listener.waitingCount.Load() > 0 {
+		request.SetConnectionClose()
+		conn.ExpectUnreadInput()
+	}
 	// Each array element keeps its longest value, so small headers add up too.
 	if headerBytes > maxRetainedHeaderBytes || rand.N(MaxHeaderBytes) < headerBytes {
 		conn.dropParsedFields()
@@ -48,7 +52,12 @@ func (o *Options) handleRequest(request *fasthttp.RequestCtx) {
 func (o *Options) acceptHeader(request *fasthttp.RequestCtx) bool {
 	conn := GetConn(request)
 	conn.request, conn.isReadingHeader = &request.Request, false
-	if err := checkHeader(&request.Request.Header); err != nil {
+	conn.idleSince.Store(0)
+	err := checkHeader(&request.Request.Header)
+	if err == nil && !conn.hasRegularSlot && (!o.IsHealthCheck(request) || request.Request.Header.ContentLength() > 0) {
+		err = conn.listener.promoteConn(conn)
+	}
+	if err != nil {
 		o.refuseRequest(request, err)
 		return false
 	}

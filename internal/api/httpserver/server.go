@@ -12,6 +12,7 @@ import (
 	"math"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -30,22 +31,26 @@ const (
 	writeBufferSize = 1
 )
 
-// Options configures Serve. Only TLS may be left unset.
+// Options configures Serve. Only TLS and MaxSlotWait may be left unset.
 type Options struct {
 	// Handle answers a request, whose body is a stream.
 	Handle fasthttp.RequestHandler
 	// Admit runs before the server waits for a body. isClientWaiting means that the client sends it only after
 	// "100 Continue". If Admit returns false it has set the response, after which the connection is closed.
 	Admit func(request *fasthttp.RequestCtx, isClientWaiting bool) bool
-	// HandleMalformed answers a request that could not be parsed or did not arrive in time.
+	// HandleMalformed answers a request that could not be parsed, did not arrive in time or exceeds a limit of the server.
 	HandleMalformed func(*fasthttp.RequestCtx, error)
 	// ReportBodyError observes the failure of a Body, for which the connection is reset.
 	ReportBodyError func(error)
 
 	TLS            *tls.Config
 	MaxConnections int
-	HeaderTimeout  time.Duration
-	IdleTimeout    time.Duration
+	// IsHealthCheck selects the requests that are answered beyond MaxConnections.
+	IsHealthCheck func(*fasthttp.RequestCtx) bool
+	// MaxSlotWait is how long any other request waits there before ErrTooManyConnections. Zero refuses none.
+	MaxSlotWait   time.Duration
+	HeaderTimeout time.Duration
+	IdleTimeout   time.Duration
 	// ShutdownTimeout is how long requests in progress may take once Serve's context has ended.
 	ShutdownTimeout time.Duration
 	Pace            Pace
@@ -78,7 +83,8 @@ func Serve(ctx context.Context, socketListener net.Listener, options Options) er
 	}
 	connections := &listener{
 		Listener: socketListener, server: server, options: options, stopped: ctx.Done(),
-		slots: make(chan struct{}, options.MaxConnections), open: map[*Conn]struct{}{},
+		slots: make(chan struct{}, options.MaxConnections), open: map[*Conn]chan struct{}{},
+		reserve: make(chan struct{}, max(options.MaxConnections/reserveDivisor, minReserveSlots)), startedAt: time.Now(),
 	}
 	socket.DisableLoopbackPacing(socketListener)
 	defer context.AfterFunc(ctx, func() { _ = socketListener.Close() })()
@@ -95,14 +101,19 @@ func Serve(ctx context.Context, socketListener net.Listener, options Options) er
 // listener bounds and tracks the open connections.
 type listener struct {
 	net.Listener
-	server  *fasthttp.Server
-	serving sync.WaitGroup
-	options Options
-	stopped <-chan struct{}
-	slots   chan struct{}
+	server         *fasthttp.Server
+	serving        sync.WaitGroup
+	options        Options
+	stopped        <-chan struct{}
+	slots, reserve chan struct{}
+	// fullAt is when Accept last found no regular slot.
+	startedAt, fullAt time.Time
+	// waitingCount requests wait for a regular slot.
+	waitingCount atomic.Int32
 
 	mutex sync.Mutex
-	open  map[*Conn]struct{}
+	// open maps each connection to the kind of slot that it holds.
+	open map[*Conn]chan struct{}
 }
 
 // Accept serves connections until the listener is closed. It returns none to fasthttp, whose workers do not recover from a panic.
@@ -133,15 +144,9 @@ func (l *listener) serveConn(conn *Conn) {
 
 // acceptConn outlasts errors such as EMFILE.
 func (l *listener) acceptConn() (*Conn, error) {
-	select {
-	case l.slots <- struct{}{}:
-	case <-l.stopped:
-		return nil, net.ErrClosed
-	}
 	for {
 		socket, err := l.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
-			<-l.slots
 			return nil, err
 		}
 		if err != nil {
@@ -150,9 +155,10 @@ func (l *listener) acceptConn() (*Conn, error) {
 			continue
 		}
 		conn := newConn(socket, l)
-		l.mutex.Lock()
-		l.open[conn] = struct{}{}
-		l.mutex.Unlock()
+		if err := l.addConn(conn); err != nil {
+			conn.abort()
+			return nil, err
+		}
 		return conn, nil
 	}
 }
@@ -160,9 +166,9 @@ func (l *listener) acceptConn() (*Conn, error) {
 func (l *listener) removeConn(conn *Conn) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if _, isOpen := l.open[conn]; isOpen {
+	if slots, isOpen := l.open[conn]; isOpen {
 		delete(l.open, conn)
-		<-l.slots
+		<-slots
 	}
 }
 

@@ -59,6 +59,7 @@ func startServer(t *testing.T, configure func(*Options)) string {
 			SetBody(request, &contentBody{unsent: bytes.Clone(content)}, int64(len(content)))
 		},
 		HandleMalformed: func(*fasthttp.RequestCtx, error) {},
+		IsHealthCheck:   func(*fasthttp.RequestCtx) bool { return false },
 		MaxConnections:  10, HeaderTimeout: time.Minute, IdleTimeout: time.Minute,
 		Pace: Pace{StallTimeout: time.Minute, MinBytesPerSecond: 1}, Logger: discardLogger,
 	}
@@ -84,9 +85,13 @@ func fetchContent(ctx context.Context, transport *http.Transport, url string) (i
 
 // writeCertificate replaces the files with a new certificate, and returns a transport that trusts only that one.
 func writeCertificate(t *testing.T, certificateFile, keyFile string) *http.Transport {
+	return writeCertificateForPeriod(t, certificateFile, keyFile, time.Time{}, time.Now().Add(time.Hour))
+}
+
+func writeCertificateForPeriod(t *testing.T, certificateFile, keyFile string, notBefore, notAfter time.Time) *http.Transport {
 	public, private, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
-	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{{127, 0, 0, 1}}}
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotBefore: notBefore, NotAfter: notAfter, IPAddresses: []net.IP{{127, 0, 0, 1}}}
 	certificate, err := x509.CreateCertificate(nil, template, template, public, private)
 	require.NoError(t, err)
 	key, err := x509.MarshalPKCS8PrivateKey(private)

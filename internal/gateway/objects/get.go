@@ -149,11 +149,18 @@ func (d *Download) TakeBack(unsent [][]byte) bool {
 		return false
 	}
 	if d.parts != nil && d.parts.next != nil {
-		if d.parts.next.waitForRead() != nil {
-			return false
+		if d.parts.next.waitForRead() == nil {
+			unsent = slices.Concat(unsent, d.parts.next.result.Pieces)
 		}
-		unsent = slices.Concat(unsent, d.parts.next.result.Pieces)
 	}
+	if len(unsent) > 0 && !d.spoolPieces(unsent) {
+		return false
+	}
+	d.releaseMemory()
+	return true
+}
+
+func (d *Download) spoolPieces(unsent [][]byte) bool {
 	size := 0
 	for _, piece := range unsent {
 		size += len(piece)
@@ -167,7 +174,6 @@ func (d *Download) TakeBack(unsent [][]byte) bool {
 		return false
 	}
 	d.spooled = file
-	d.releaseMemory()
 	return true
 }
 

@@ -38,6 +38,7 @@ func (s *Service) readManifest(ctx context.Context, id objectid.ID) (manifest.Ma
 // segment is one read of a part. Its other fields are valid once done is closed.
 type segment struct {
 	done   chan struct{}
+	start  int64
 	result reader.Result
 	err    error
 }
@@ -125,7 +126,7 @@ func (p *partReader) startNext(needles *reader.Reader) {
 		Checksum: part.Checksum, HasChecksum: true,
 		Content: needle.Span{Offset: int(start % manifest.PartSize), Length: int(p.unread.Start - start)}, WithContent: true,
 	}
-	next := &segment{done: make(chan struct{})}
+	next := &segment{done: make(chan struct{}), start: start}
 	p.next = next
 	go func() {
 		defer close(next.done)
@@ -134,8 +135,11 @@ func (p *partReader) startNext(needles *reader.Reader) {
 	}()
 }
 
+// releaseSegments leaves a segment whose prefetch has failed to be read again.
 func (p *partReader) releaseSegments() {
 	p.sent.release()
-	p.next.release()
+	if p.next.release(); p.next != nil && p.next.err != nil {
+		p.unread.Start = p.next.start
+	}
 	p.sent, p.next = nil, nil
 }

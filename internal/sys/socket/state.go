@@ -31,7 +31,7 @@ var stateQueries = sync.Pool{New: func() any {
 	return query
 }}
 
-// getQueueLength returns the result of SIOCINQ or SIOCOUTQ, or zero if the socket is closed.
+// getQueueLength returns the result of SIOCINQ, SIOCOUTQ or SIOCOUTQNSD, or zero if the socket is closed.
 func (c *Conn) getQueueLength(request uintptr) int {
 	query := stateQueries.Get().(*stateQuery)
 	defer stateQueries.Put(query)
@@ -105,8 +105,13 @@ func (c *Conn) GetState() State {
 }
 
 // CountUnacknowledged returns the number of written bytes that the kernel still holds. Any goroutine may call it.
-func (c *Conn) CountUnacknowledged() int {
-	count := c.getQueueLength(unix.SIOCOUTQ)
+func (c *Conn) CountUnacknowledged() int { return c.countOutput(unix.SIOCOUTQ) }
+
+// CountUnsent returns how many of those bytes the kernel has never sent.
+func (c *Conn) CountUnsent() int { return c.countOutput(unix.SIOCOUTQNSD) }
+
+func (c *Conn) countOutput(request uintptr) int {
+	count := c.getQueueLength(request)
 	if count > 0 && c.getTCPInfo().State == unix.BPF_TCP_CLOSE {
 		return 0 // a reset frees the queue, but leaves its length
 	}

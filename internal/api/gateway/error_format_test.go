@@ -1,0 +1,27 @@
+package gateway
+
+import (
+	"net/http"
+	"regexp"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestInvalidRequestTargetIsAClientError(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{})
+	for _, line := range []string{"GET /100%", "OPTIONS *"} {
+		f.dialGateway().sendText("%s HTTP/1.1\r\nHost: test\r\n\r\n", line).readResponse().requireError(t, http.StatusBadRequest, "malformed_request")
+	}
+}
+
+func TestEveryDocumentedStatusHasItsOwnCounter(t *testing.T) {
+	rows := regexp.MustCompile(`(?m)^\| (\d{3}) \|`).FindAllStringSubmatch(loadManual(), -1)
+	require.NotEmpty(t, rows)
+	for _, row := range rows {
+		status, _ := strconv.Atoi(row[1])
+		require.Contains(t, countedStatuses, status)
+	}
+}
