@@ -90,16 +90,18 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Restore a backup after both directories were lost. Follow the runbook in docs/operations.md.
 
 The command stands in for this site's directory, which must be stopped: it gives the other site's newly bootstrapped
-directory the backup, and the volumes and tombstones on the stores' disks. The nodes must be running.
+directory the backup, the volumes and tombstones on the stores' disks, and the gateways' keys and logged deletes. The
+nodes must be running.
 
-The stores may lack the deletes of the last minute before the directories were lost. List those in --deleted, or pass
-/dev/null to accept that their objects may come back. After --skip-store, list all deletes since the backup.`,
+List in --deleted the recent deletes that went through a gateway which is skipped or has lost its data_dir, and recent
+takedowns. Pass /dev/null if there are none, or to accept that their objects may come back.`,
 	}
 	flags := command.Flags()
 	path := flags.String("input", "", "`path` of the backup")
 	deletedPath := flags.String("deleted", "", "`path` of a list of the most recently deleted IDs, in any form that \"haystore delete\" takes")
 	added := flags.StringSlice("add-store", nil, "`SITE=HOST:PORT`, the rpc_address of a store of this site that was added or moved after the backup")
-	skipped := flags.StringSlice("skip-store", nil, "`name` of a store that is down or has moved")
+	skipped := flags.StringSlice("skip-store", nil, "`[SITE=]NAME` of a node that is down, has moved or lacks a disk")
+	omitsKeyless := flags.Bool("skip-keyless-volumes", false, "give up the volumes whose key neither the backup nor a gateway has")
 	_, _ = command.MarkFlagRequired("input"), command.MarkFlagRequired("deleted")
 	return bindSettings(command, &settings, func(ctx context.Context, _ *slog.Logger) error {
 		file, err := os.Open(*path)
@@ -107,7 +109,7 @@ The stores may lack the deletes of the last minute before the directories were l
 			return err
 		}
 		defer file.Close()
-		options := backup.RestoreOptions{File: file, SkippedStores: *skipped}
+		options := backup.RestoreOptions{File: file, SkippedStores: *skipped, OmitsKeylessVolumes: *omitsKeyless}
 		if options.Deleted, err = readObjectIDs(*deletedPath); err != nil {
 			return fmt.Errorf("--deleted: %w", err)
 		}
@@ -125,6 +127,8 @@ The stores may lack the deletes of the last minute before the directories were l
 			if site := own.Client.GetIdentity().Site; err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "Restored %d keys and %d volumes into site %s. Now bootstrap and start the directory of site %s.\n",
 					totals.KeyCount, totals.VolumeCount, site.GetPeer(), site)
+				fmt.Fprintf(command.OutOrStdout(), "Stores read: %d. Stores skipped: %d. Volumes skipped for lack of a key: %d.\n",
+					totals.ReadStoreCount, totals.SkippedStoreCount, totals.KeylessCount)
 				printUnlistedSite(command.OutOrStdout(), totals)
 			}
 			return err

@@ -13,6 +13,8 @@ import (
 // maxScannedVolumes bounds the records that one page of a filtered listing reads.
 const maxScannedVolumes = 50_000
 
+const scanPageBytes = 512 << 10
+
 func getPageLimit(request protocol.PageRequest) int {
 	if request.Limit <= 0 {
 		return maxPageVolumes
@@ -52,6 +54,17 @@ func (l *leader) listVolumes(ctx context.Context, request protocol.ListVolumesRe
 			response.Volumes = append(response.Volumes, status)
 		}
 		return nil
+	})
+	return response, err
+}
+
+func (l *leader) scanSyncRecords(ctx context.Context, start metadata.ScanPosition) (response protocol.ScanSyncRecordsResponse, err error) {
+	if _, err := l.state.AwaitImportedBarrier(ctx); err != nil {
+		return response, err
+	}
+	err = l.state.View(func(view state.View) error {
+		response.SyncRecords, response.End, err = view.ReadScanPage(start, scanPageBytes)
+		return err
 	})
 	return response, err
 }

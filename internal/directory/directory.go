@@ -163,6 +163,8 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	handleAsLeader(d, server, protocol.PushSyncRecords, (*leader).importSyncRecords)
 	handleAsLeader(d, server, protocol.CompareTombstones, (*leader).compareTombstones)
 	handleAsLeader(d, server, protocol.ReportRollback, (*leader).commitRollback)
+	handleAsLeader(d, server, protocol.CheckVolumesKnown, (*leader).checkVolumesKnown)
+	handleAsLeader(d, server, protocol.ScanSyncRecords, (*leader).scanSyncRecords)
 	handleAsLeader(d, server, protocol.MergeBranch, (*leader).mergeBranch)
 
 	handleAsLeader(d, server, protocol.GetSiteStatus, (*leader).getSiteStatus)

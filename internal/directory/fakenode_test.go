@@ -146,7 +146,7 @@ func (n *fakeNode) newHeartbeat() (request protocol.HeartbeatRequest) {
 		for _, file := range n.disks[n.disk] {
 			report.FreeBytes -= file.SizeBytes
 		}
-		request = protocol.HeartbeatRequest{Node: n.node, Disks: []protocol.DiskReport{report}, HotVolumes: n.hotVolumes}
+		request = protocol.HeartbeatRequest{Node: n.node, Build: cluster.GetBuild(), Disks: []protocol.DiskReport{report}, HotVolumes: n.hotVolumes}
 	})
 	return request
 }

@@ -79,6 +79,7 @@ func (d *Directory) leadTerm(term context.Context) {
 	loops.Go(l.runWhenUpgraded(func() { d.checker.Run(term) }))
 	loops.Go(l.runWhenUpgraded(l.Scheduler.Run))
 	loops.Go(func() { l.auditor.Run(term) })
+	loops.Go(l.runWhenUpgraded(l.adoptUnknownVolumes))
 	loops.Go(l.commitDeletes)
 	loops.Go(l.watchReach)
 	loops.Go(l.watchConnectivity)
@@ -122,7 +123,7 @@ func (d *Directory) newLeader(term context.Context) *leader {
 		CollectParts: l.collectParts, GetExpiryUnixMilli: l.getExpiryUnixMilli,
 	})
 	l.auditor = fleet.NewAuditor(l.Fleet, func() []protocol.UnderReplicatedVolume { return l.ListUnderReplicated(0, math.MaxInt).Volumes })
-	l.collector = collector.New(collectedSite{l}, options.Logger)
+	l.collector = collector.New(&guardedSite{collectedSite: collectedSite{l}}, options.Logger)
 	return l
 }
 

@@ -25,6 +25,8 @@ type writerIndex struct {
 	mutex   sync.Mutex
 	volumes map[cluster.ProcessID][]cluster.VolumeID
 	next    cluster.VolumeID
+	// adoptedCount is Meta.AdoptedCount before the first scan. An adopted volume may precede next.
+	adoptedCount uint64
 }
 
 // listVolumesOfWriter returns a read-only list.
@@ -32,6 +34,9 @@ func (l *leader) listVolumesOfWriter(writer cluster.ProcessID) ([]cluster.Volume
 	index := &l.writerIndex
 	index.mutex.Lock()
 	defer index.mutex.Unlock()
+	if count := l.state.GetMeta().AdoptedCount; count != index.adoptedCount {
+		index.volumes, index.next, index.adoptedCount = nil, 0, count
+	}
 	// The scan outlives the request, so that a retry finds its result.
 	added, next, err := l.groupVolumesByWriter(l.term, state.View.ListKnownVolumeIDs, index.next)
 	if err != nil {

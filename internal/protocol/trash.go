@@ -95,6 +95,8 @@ type ListDeletesRequest struct {
 	// TokenName, unless empty, selects the deletes by one token.
 	TokenName string `json:"token_name"`
 	Cursor    string `json:"cursor"`
+	// OmitsFailed omits the deletes whose outcome is unknown.
+	OmitsFailed bool `json:"omits_failed,omitempty"`
 }
 
 // ListDeletesResponse is the last page if Next is empty.

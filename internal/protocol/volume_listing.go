@@ -35,6 +35,10 @@ type ReadHeadersResponse struct {
 type ListStoreVolumesResponse struct {
 	Volumes []ListedVolume `cbor:"Volumes"`
 	PageEnd
+	// Node is the store's name.
+	Node string `cbor:"Node,omitempty"`
+	// RefusedDisks may hold further volumes.
+	RefusedDisks []RefusedDisk `cbor:"RefusedDisks,omitempty"`
 }
 
 // ListedVolume is what a store knows of one volume.

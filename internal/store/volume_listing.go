@@ -14,6 +14,9 @@ const maxListedVolumes = 100
 
 // listStoreVolumes serves protocol.ListStoreVolumes.
 func (s *Store) listStoreVolumes(ctx context.Context, request protocol.PageRequest) (response protocol.ListStoreVolumesResponse, err error) {
+	s.diskMutex.RLock()
+	response.Node, response.RefusedDisks = s.node.Name, s.refusedDisks
+	s.diskMutex.RUnlock()
 	for _, disk := range s.ListDisks() {
 		if err := disk.AwaitMount(ctx); err != nil {
 			return response, err

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,14 +37,37 @@ func awaitSavedTombstone(c *harness.Cluster, upload history.Event) {
 	}
 }
 
+func TestRestoreKeepsWhatOnlyTheGatewaysKnow(t *testing.T) {
+	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: []string{harness.NoCache}})
+	url, nodes := c.Sites[0].Nodes[0].URL, c.ListNodes()
+	c.UploadObject(url, 1000)
+	deleted := c.UploadObject(url, 1000)
+	c.SaveBackup()
+	c.DeleteObject(url, deleted)
+
+	// Both directories start too early, and issue an ID under a key that the backup lacks.
+	c.DestroyDirectories()
+	c.BootstrapDirectory(cluster.SiteA)
+	c.BootstrapDirectory(cluster.SiteB)
+	c.UploadObject(url, 2<<20)
+
+	c.DestroyDirectories()
+	c.KillProcesses(nodes...)
+	for _, node := range nodes {
+		require.NoError(t, os.RemoveAll(getTombstonePath(node)))
+	}
+	c.StartProcesses(nodes...)
+	c.RestoreBackup()
+	c.VerifyAllObjects()
+}
+
 func TestDeletesSurviveTheLossOfBothDirectoriesAndEveryProcess(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: []string{harness.NoCache, "directory.trash_retention=0s"}})
 	shell, url, nodes := c.GetShell(), c.Sites[0].Nodes[0].URL, c.ListNodes()
-	backupPath, configPath := c.GetFilePath("backup.gz"), c.GetConfigPath("b-directory-0")
 	c.UploadObject(url, 1000)
 	knownToAll, knownToAbsentNode, inEmptiedVolume := c.UploadObject(url, 1000), c.UploadObject(url, 1000), c.UploadObject(url, 2<<20)
 	shell.RunCommand("admin", "seal", "--all", "--wait")
-	shell.RunCommand("directory", "backup", "--config", configPath, "--output", backupPath)
+	backupPath := c.SaveBackup()
 	require.Contains(t, shell.RunCommand("verify", backupPath), "ok")
 	require.Contains(t, shell.RunCommand("inspect", backupPath), nodes[0].Name)
 
@@ -64,18 +86,13 @@ func TestDeletesSurviveTheLossOfBothDirectoriesAndEveryProcess(t *testing.T) {
 	c.DeleteObject(url, knownToAbsentNode)
 	awaitSavedTombstone(c, knownToAbsentNode)
 	c.KillProcesses(nodes...)
-	c.DestroyProcesses(slices.Concat(c.Sites[0].Directory, c.Sites[1].Directory)...)
+	c.DestroyDirectories()
 	for _, node := range nodes[:3] {
 		require.NoError(t, os.WriteFile(getTombstonePath(node), earlierFile, 0o600))
 	}
 
 	c.StartProcesses(nodes[:3]...)
-	c.BootstrapDirectory(cluster.SiteA)
-	harness.WaitUntil(t, "the restore succeeds", func() error {
-		_, err := shell.TryCommand("directory", "restore", "--config", configPath, "--input", backupPath, "--deleted", os.DevNull, "--skip-store", absentNode.Name)
-		return err
-	})
-	c.BootstrapDirectory(cluster.SiteB)
+	c.RestoreBackup("--skip-store", absentNode.Name)
 	for _, upload := range []history.Event{knownToAll, inEmptiedVolume} {
 		for _, node := range nodes[:3] {
 			harness.WaitUntil(t, "the object is not found", func() error {

@@ -9,6 +9,7 @@ import (
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/identity"
 )
 
@@ -30,15 +31,11 @@ func SaveFromDisk(dataDirectory string, owner identity.Identity, output io.Write
 		}
 		totals = Totals{KeyCount: len(header.Keys), UnlistedSite: header.UnlistedSite}
 		return writeFile(output, header, func(writePage func(metadata.SyncRecords) error) error {
-			for position := (metadata.ScanPosition{}); !position.Complete; {
-				syncRecords, end, err := view.ReadScanPage(position, diskPageBytes)
-				if err == nil {
-					err = writePage(syncRecords)
-				}
-				if err != nil {
-					return err
-				}
-				position, totals.VolumeCount = end, totals.VolumeCount+len(syncRecords.Volumes)
+			totals.VolumeCount, err = copyScan(writePage, func(start metadata.ScanPosition) (metadata.SyncRecords, metadata.ScanPosition, error) {
+				return view.ReadScanPage(start, diskPageBytes)
+			})
+			if err != nil {
+				return err
 			}
 			// A delete in the tail may have been acknowledged, and may take effect if it was not. A volume there is
 			// left to the stores' reports, because its ID may have been issued again.
@@ -71,10 +68,12 @@ func readHeader(view state.View, owner identity.Identity, modifiedAt time.Time) 
 	if !meta.IsImported() && meta.Origin == 0 {
 		return Header{}, state.ErrNotImported
 	}
-	header := Header{Cluster: owner.Cluster, StartedAt: modifiedAt.UTC(), Keys: meta.Keys, UnlistedSite: new(owner.Site.GetPeer())}
+	header := Header{Cluster: owner.Cluster, StartedAt: modifiedAt.UTC(), Keys: meta.Keys, ClusterVersion: meta.ClusterVersion, UnlistedSite: new(owner.Site.GetPeer())}
 	nodes, err := view.ListNodes()
 	for _, node := range nodes {
-		header.Stores = appendStore(header.Stores, node.Node)
+		if !node.Removed {
+			header.addNodes(protocol.NodeStatus{Node: node.Node})
+		}
 	}
 	return header, err
 }

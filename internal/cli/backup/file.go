@@ -16,6 +16,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 const formatVersion = 1
@@ -30,9 +31,26 @@ type Header struct {
 	// Stores lists the stores of both sites, except those of UnlistedSite, whose directory was not reached.
 	Stores       []Store       `json:"Stores"`
 	UnlistedSite *cluster.Site `json:"UnlistedSite,omitempty"`
+	// Gateways lists the nodes of the same sites that have the gateway role.
+	Gateways []Store `json:"Gateways,omitempty"`
+	// ClusterVersion is the committed one, which a restore commits too.
+	ClusterVersion cluster.Version `json:"ClusterVersion,omitempty"`
 }
 
-// Store is a node that has disks.
+// addNodes lists each node under its roles.
+func (h *Header) addNodes(nodes ...protocol.NodeStatus) {
+	for _, status := range nodes {
+		listed := Store{Name: status.Node.Name, Endpoint: status.Node.Endpoint}
+		if len(status.Node.Disks)+len(status.Disks) > 0 { // the latter includes refused disks
+			h.Stores = append(h.Stores, listed)
+		}
+		if status.Node.URL != "" {
+			h.Gateways = append(h.Gateways, listed)
+		}
+	}
+}
+
+// Store is a node that a restore reads.
 type Store struct {
 	Name     string           `json:"Name"`
 	Endpoint cluster.Endpoint `json:"Endpoint"`

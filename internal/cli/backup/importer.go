@@ -3,7 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
-	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -19,24 +19,22 @@ const maxPushTombstoneBytes = 1 << 20
 // importer plays the other site's directory, and sends a new directory the full scan without which that serves
 // nothing. An interrupted import therefore has no effect, and the next one starts from the beginning.
 type importer struct {
-	target *rpc.DirectoryClient
-	sender metadata.PeerIdentity
+	target  *rpc.DirectoryClient
+	sender  metadata.PeerIdentity
+	version cluster.Version
 
 	mutex sync.Mutex
 	// page is the last one that was imported.
 	page metadata.ScanPage
 }
 
-// newImporter takes an incarnation of its own, which makes every one in keys count as replaced.
-func newImporter(target *rpc.DirectoryClient, status protocol.MemberStatus, keys []cluster.Key) (*importer, error) {
-	if status.Imported {
-		return nil, fmt.Errorf("the directory of site %s is in service, and a restore needs a new one that has not met the other site", status.Site)
-	}
+// newImporter takes an incarnation of its own, which makes every one in the header count as replaced.
+func newImporter(target *rpc.DirectoryClient, status protocol.MemberStatus, header Header) *importer {
 	key := cluster.GenerateKey(status.Site.GetPeer())
 	return &importer{
-		target: target, sender: metadata.PeerIdentity{Incarnation: key.GetIncarnation(), Keys: append(keys, key)},
-		page: metadata.ScanPage{Receiver: status.Incarnation},
-	}, nil
+		target: target, sender: metadata.PeerIdentity{Incarnation: key.GetIncarnation(), Keys: append(slices.Clone(header.Keys), key)},
+		version: header.ClusterVersion, page: metadata.ScanPage{Receiver: status.Incarnation},
+	}
 }
 
 // pushSyncRecords is safe for concurrent use.
@@ -67,13 +65,13 @@ func countSetsOfPush(sets []metadata.TombstoneSet) int {
 }
 
 // finishImport puts the directory into service.
-func (i *importer) finishImport(ctx context.Context) error {
-	return i.pushPage(ctx, metadata.SyncRecords{}, metadata.ScanPosition{Complete: true})
+func (i *importer) finishImport(ctx context.Context, skipped []metadata.SkippedStore) error {
+	return i.pushPage(ctx, metadata.SyncRecords{SkippedStores: skipped}, metadata.ScanPosition{Complete: true})
 }
 
 func (i *importer) pushPage(ctx context.Context, syncRecords metadata.SyncRecords, end metadata.ScanPosition) error {
 	page := metadata.ScanPage{Receiver: i.page.Receiver, Start: i.page.End, End: end}
-	response, err := callDirectory(ctx, protocol.PushSyncRecords, i.target, metadata.SyncBatch{Sender: i.sender, SyncRecords: syncRecords, Page: &page})
+	response, err := callDirectory(ctx, protocol.PushSyncRecords, i.target, metadata.SyncBatch{Sender: i.sender, SyncRecords: syncRecords, Page: &page, ClusterVersion: i.version})
 	if err != nil {
 		return err
 	}

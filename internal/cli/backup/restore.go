@@ -8,10 +8,11 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
@@ -37,9 +38,11 @@ type RestoreOptions struct {
 	// Deleted lists the objects whose tombstones may have reached no store.
 	Deleted []objectid.ID
 	// AddedStores have joined since the backup; those that have registered with Target are found without it.
-	// SkippedStores has the names of those that are down.
+	// SkippedStores names the nodes that are down, as NAME or SITE=NAME.
 	AddedStores   []Store
 	SkippedStores []string
+	// OmitsKeylessVolumes permits volumes whose key neither the backup nor a gateway has.
+	OmitsKeylessVolumes bool
 }
 
 // restore is one run of Restore.
@@ -51,18 +54,23 @@ type restore struct {
 	mutex sync.Mutex
 	// listed has each volume that a store holds, without its tombstones.
 	listed map[cluster.VolumeID]protocol.ListedVolume
+	// loggedDeletes has the needles of the gateways' delete logs.
+	loggedDeletes map[cluster.VolumeID]*roaring.Bitmap
+	// skipped has the nodes that this restore does not read, and then those that an earlier one has left unsettled.
+	skipped      []metadata.SkippedStore
+	keylessCount int
 }
 
 // Restore imports the union of the backup, the volumes and tombstones that the stores hold, and options.Deleted.
 func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err error) {
-	r := &restore{RestoreOptions: options, listed: map[cluster.VolumeID]protocol.ListedVolume{}}
+	r := &restore{RestoreOptions: options, listed: map[cluster.VolumeID]protocol.ListedVolume{}, loggedDeletes: map[cluster.VolumeID]*roaring.Bitmap{}}
 	if r.header, totals, err = Describe(r.File); err != nil {
 		return totals, err
 	}
 	if own := r.Lost.Client.GetIdentity().Cluster; r.header.Cluster != own {
 		return totals, fmt.Errorf("backup is of cluster %s, expected %s", r.header.Cluster, own)
 	}
-	if err := errors.Join(r.checkDeletedIDs(), r.checkDirectoryLost(ctx)); err != nil {
+	if err := r.checkDirectoryLost(ctx); err != nil {
 		return totals, err
 	}
 	// This check precedes the listing of the stores, which seals every open volume.
@@ -70,10 +78,27 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 	if err != nil {
 		return totals, err
 	}
-	if r.importer, err = newImporter(r.Target, target.Directory, slices.Clone(r.header.Keys)); err != nil {
-		return totals, err
+	if status := target.Directory; status.Imported {
+		return totals, fmt.Errorf("the directory of site %s is in service, and a restore needs a new one that has not met the other site", status.Site)
 	}
-	if err := r.listStoredVolumes(ctx, selectStores(slices.Concat(listStores(target.Nodes), r.AddedStores, r.header.Stores), r.SkippedStores)); err != nil {
+	var registered Header
+	registered.addNodes(target.Nodes...)
+	stores, gateways := slices.Concat(registered.Stores, r.AddedStores, r.header.Stores), slices.Concat(registered.Gateways, r.header.Gateways)
+	for _, text := range r.SkippedStores {
+		id, err := resolveSkippedNode(text, slices.Concat(stores, gateways), r.header.UnlistedSite)
+		if err != nil {
+			return totals, err
+		}
+		r.skipped = append(r.skipped, id)
+	}
+	gatewayErr := r.readGateways(ctx, selectStores(gateways, r.skipped))
+	if err := r.checkDeletedIDs(); err != nil {
+		return totals, errors.Join(gatewayErr, err)
+	}
+	r.importer = newImporter(r.Target, target.Directory, r.header)
+	readStores := selectStores(stores, r.skipped)
+	storeErr := readNodes("store", readStores, func(store Store) error { return r.listStoreVolumes(ctx, store) })
+	if err := errors.Join(storeErr, gatewayErr); err != nil {
 		return totals, err
 	}
 	if totals.VolumeCount, err = r.importVolumes(ctx); err != nil {
@@ -88,7 +113,24 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 			return totals, err
 		}
 	}
-	return totals, r.importer.finishImport(ctx)
+	if err := r.importLoggedDeletes(ctx); err != nil {
+		return totals, err
+	}
+	skippedStores := slices.DeleteFunc(r.skipped, func(id metadata.SkippedStore) bool {
+		return containsNode(readStores, id) || containsNode(gateways, id) && !containsNode(stores, id)
+	})
+	totals.KeyCount, totals.KeylessCount = len(r.header.Keys), r.keylessCount
+	totals.ReadStoreCount, totals.SkippedStoreCount = len(readStores), len(skippedStores)
+	return totals, r.importer.finishImport(ctx, skippedStores)
+}
+
+func (r *restore) readGateways(ctx context.Context, gateways []Store) error {
+	read := func(gateway Store) error { return r.readGateway(ctx, gateway) }
+	_ = readNodes("gateway", selectStores(r.AddedStores, r.skipped), read) // these need not have the gateway role
+	if err := readNodes("gateway", gateways, read); r.header.ClusterVersion >= cluster.Version3 {
+		return err
+	}
+	return nil // older builds lack the method
 }
 
 // checkDeletedIDs keeps a mistyped ID from deleting another object.
@@ -116,39 +158,12 @@ func (r *restore) checkDirectoryLost(ctx context.Context) error {
 	return nil
 }
 
-// selectStores omits the skipped names, and all but the first entry for each name of a site.
-func selectStores(stores []Store, skippedNames []string) []Store {
-	isListed := map[Store]bool{}
-	return slices.DeleteFunc(stores, func(store Store) bool {
-		store.Endpoint.Address = ""
-		isRepeat := isListed[store]
-		isListed[store] = true
-		return isRepeat || slices.Contains(skippedNames, store.Name)
-	})
-}
-
-func (r *restore) listStoredVolumes(ctx context.Context, stores []Store) error {
-	failures := make([]error, len(stores))
-	var listings errgroup.Group
-	listings.SetLimit(maxConcurrentListings)
-	for index, store := range stores {
-		listings.Go(func() error {
-			if err := r.listStoreVolumes(ctx, store); err != nil {
-				failures[index] = fmt.Errorf("store %s of site %s: %w", store.Name, store.Endpoint.Site, err)
-			}
-			return nil
-		})
-	}
-	_ = listings.Wait() // the operator needs every failure, not only the first
-	return errors.Join(failures...)
-}
-
 func (r *restore) listStoreVolumes(ctx context.Context, store Store) error {
 	for end := (protocol.PageEnd{More: true}); end.More; {
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 		page, err := rpc.Call(callCtx, r.Lost.Client, store.Endpoint, protocol.ListStoreVolumes, protocol.PageRequest{Start: end.Next})
 		cancel()
-		if err != nil {
+		if err := errors.Join(err, checkListing(store, page)); err != nil {
 			return err
 		}
 		var syncRecords metadata.SyncRecords
@@ -166,6 +181,18 @@ func (r *restore) listStoreVolumes(ctx context.Context, store Store) error {
 			return err
 		}
 		end = page.PageEnd
+	}
+	return nil
+}
+
+// checkListing refuses an answer that does not cover the store's disks. An added store's name is its address.
+func checkListing(store Store, page protocol.ListStoreVolumesResponse) error {
+	name := strings.TrimSuffix(store.Name, "@"+store.Endpoint.Address)
+	if page.Node != "" && page.Node != name && name != store.Endpoint.Address {
+		return fmt.Errorf("node %q answers at its address %s", page.Node, store.Endpoint.Address)
+	}
+	if len(page.RefusedDisks) > 0 {
+		return fmt.Errorf("it runs without its disk %s (%s): mount that, or pass --skip-store %s", page.RefusedDisks[0].Path, page.RefusedDisks[0].Reason, store.getID())
 	}
 	return nil
 }
@@ -191,6 +218,11 @@ func (r *restore) importVolumes(ctx context.Context) (volumeCount int, err error
 			syncRecords.Volumes[index] = r.sealVolume(syncRecord)
 			delete(r.listed, syncRecord.Volume.ID)
 		}
+		for _, store := range syncRecords.SkippedStores {
+			if !store.IsSettled && !slices.Contains(r.skipped, store) {
+				r.skipped = append(r.skipped, store)
+			}
+		}
 		volumeCount += len(syncRecords.Volumes)
 		return r.importer.pushSyncRecords(ctx, syncRecords)
 	})
@@ -201,12 +233,14 @@ func (r *restore) importVolumes(ctx context.Context) (volumeCount int, err error
 		var syncRecords metadata.SyncRecords
 		for _, id := range ids {
 			if _, hasKey := (state.Meta{Keys: r.header.Keys}).FindKey(id.GetIncarnation()); !hasKey {
-				return 0, fmt.Errorf("volume %s is of a directory that was bootstrapped after this backup, which lacks its key: use a newer backup", id)
+				if r.keylessCount++; r.OmitsKeylessVolumes {
+					continue
+				}
+				return 0, fmt.Errorf("neither the backup nor a gateway has the key of volume %s: use a newer backup, or give up such volumes with --skip-keyless-volumes", id)
 			}
 			// A damaged shard is still a source, and its report raises the length.
 			if found := r.listed[id]; found.IsIntact || found.Salt != 0 {
-				volume := cluster.Volume{ID: id, Salt: found.Salt, ExpiresUnix: found.ExpiresUnix}
-				syncRecords.Volumes = append(syncRecords.Volumes, metadata.VolumeSyncRecord{Volume: volume, Sealed: true, FinalLength: found.NeedleCount})
+				syncRecords.Volumes = append(syncRecords.Volumes, metadata.NewAdoptedVolume(id, found.Salt, found.ExpiresUnix, found.NeedleCount))
 			}
 		}
 		if err := r.importer.pushSyncRecords(ctx, syncRecords); err != nil {

@@ -44,11 +44,17 @@ func TestRestoreImportsANewerVolumeWhoseShardsAreAllDamaged(t *testing.T) {
 }
 
 // restorePage restores a backup of one page, with one store, and returns what the new directory has received.
-func restorePage(t *testing.T, page metadata.SyncRecords, listed ...protocol.ListedVolume) (imported metadata.SyncRecords) {
+func restorePage(t *testing.T, page metadata.SyncRecords, listed ...protocol.ListedVolume) metadata.SyncRecords {
+	imported, err := tryRestore(t, page, protocol.ListStoreVolumesResponse{Volumes: listed}, RestoreOptions{})
+	require.NoError(t, err)
+	return imported
+}
+
+func tryRestore(t *testing.T, page metadata.SyncRecords, listing protocol.ListStoreVolumesResponse, options RestoreOptions) (imported metadata.SyncRecords, _ error) {
 	network := rpctest.NewCluster(t)
 	store, _ := network.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
 		rpc.Handle(server, protocol.ListStoreVolumes, func(context.Context, protocol.PageRequest) (protocol.ListStoreVolumesResponse, error) {
-			return protocol.ListStoreVolumesResponse{Volumes: listed}, nil
+			return listing, nil
 		})
 	})
 	client := network.NewClient(cluster.SiteB, cluster.DirectoryRole)
@@ -71,6 +77,7 @@ func restorePage(t *testing.T, page metadata.SyncRecords, listed ...protocol.Lis
 				position = request.Page.End
 				imported.Volumes = append(imported.Volumes, request.SyncRecords.Volumes...)
 				imported.Tombstones = append(imported.Tombstones, request.SyncRecords.Tombstones...)
+				imported.SkippedStores = append(imported.SkippedStores, request.SyncRecords.SkippedStores...)
 			}
 			return protocol.PushSyncRecordsResponse{Imported: position}, nil
 		})
@@ -79,14 +86,11 @@ func restorePage(t *testing.T, page metadata.SyncRecords, listed ...protocol.Lis
 	header := Header{Cluster: client.GetIdentity().Cluster, Keys: []cluster.Key{backupKey}, Stores: []Store{{Name: "a-0", Endpoint: store}}}
 	require.NoError(t, writeFile(&file, header, func(writePage func(metadata.SyncRecords) error) error { return writePage(page) }))
 
-	_, err := Restore(t.Context(), RestoreOptions{
-		Lost:   rpc.NewDirectoryClient(client, cluster.SiteB, []string{lost.Address}),
-		Target: rpc.NewDirectoryClient(client, cluster.SiteA, []string{target.Address}),
-		File:   bytes.NewReader(file.Bytes()),
-	})
-	require.NoError(t, err)
+	options.Lost = rpc.NewDirectoryClient(client, cluster.SiteB, []string{lost.Address})
+	options.Target, options.File = rpc.NewDirectoryClient(client, cluster.SiteA, []string{target.Address}), bytes.NewReader(file.Bytes())
+	_, err := Restore(t.Context(), options)
 	mutex.Lock()
 	defer mutex.Unlock()
-	require.True(t, position.Complete)
-	return imported
+	require.Equal(t, err == nil, position.Complete)
+	return imported, err
 }

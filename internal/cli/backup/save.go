@@ -24,6 +24,8 @@ type Totals struct {
 	KeyCount, VolumeCount int
 	// UnlistedSite is that of the backup's Header.
 	UnlistedSite *cluster.Site
+	// The other counts describe a restore. KeylessCount is that of the volumes which it has omitted.
+	ReadStoreCount, SkippedStoreCount, KeylessCount int
 }
 
 func callDirectory[Request, Response any](ctx context.Context, method protocol.Method[Request, Response], directory *rpc.DirectoryClient, request Request) (Response, error) {
@@ -34,21 +36,6 @@ func callDirectory[Request, Response any](ctx context.Context, method protocol.M
 		err = fmt.Errorf("directory of site %s: %w", directory.Site, err)
 	}
 	return response, err
-}
-
-func listStores(nodes []protocol.NodeStatus) (stores []Store) {
-	for _, status := range nodes {
-		stores = appendStore(stores, status.Node)
-	}
-	return stores
-}
-
-// appendStore skips a node without disks.
-func appendStore(stores []Store, node cluster.Node) []Store {
-	if len(node.Disks) == 0 {
-		return stores
-	}
-	return append(stores, Store{Name: node.Name, Endpoint: node.Endpoint})
 }
 
 // Save writes a backup of a running directory. It needs no snapshot, because sync records only grow. peer supplies only
@@ -71,26 +58,44 @@ func Save(ctx context.Context, own, peer *rpc.DirectoryClient, output io.Writer)
 	if err != nil {
 		header.UnlistedSite = new(ownSite.Directory.Site.GetPeer())
 	}
-	header.Stores, totals.UnlistedSite = listStores(append(ownSite.Nodes, peerSite.Nodes...)), header.UnlistedSite
+	header.addNodes(append(ownSite.Nodes, peerSite.Nodes...)...)
+	header.ClusterVersion, totals.UnlistedSite = ownSite.Versions.Committed, header.UnlistedSite
 	err = writeFile(output, header, func(writePage func(metadata.SyncRecords) error) error {
-		for end := (protocol.PageEnd{More: true}); end.More; {
-			page, err := callDirectory(ctx, protocol.ListVolumes, own, protocol.ListVolumesRequest{PageRequest: protocol.PageRequest{Start: end.Next}, IncludeTombstones: true})
-			if err != nil {
-				return err
+		totals.VolumeCount, err = copyScan(writePage, func(start metadata.ScanPosition) (metadata.SyncRecords, metadata.ScanPosition, error) {
+			if header.ClusterVersion < cluster.Version3 {
+				return readVolumePage(ctx, own, start)
 			}
-			var syncRecords metadata.SyncRecords
-			for _, volume := range page.Volumes {
-				syncRecords.Volumes = append(syncRecords.Volumes, volume.VolumeSyncRecord)
-				if volume.DeletedCount > 0 {
-					syncRecords.Tombstones = append(syncRecords.Tombstones, metadata.TombstoneSet{Volume: volume.Volume.ID, Bitmap: volume.Tombstones})
-				}
-			}
-			if err := writePage(syncRecords); err != nil {
-				return err
-			}
-			end, totals.VolumeCount = page.PageEnd, totals.VolumeCount+len(page.Volumes)
-		}
-		return nil
+			page, err := callDirectory(ctx, protocol.ScanSyncRecords, own, start)
+			return page.SyncRecords, page.End, err
+		})
+		return err
 	})
 	return totals, err
+}
+
+// copyScan writes all pages of a full scan.
+func copyScan(writePage func(metadata.SyncRecords) error, readPage func(metadata.ScanPosition) (metadata.SyncRecords, metadata.ScanPosition, error)) (volumeCount int, _ error) {
+	for position := (metadata.ScanPosition{}); !position.Complete; {
+		syncRecords, end, err := readPage(position)
+		if err == nil {
+			err = writePage(syncRecords)
+		}
+		if err != nil {
+			return 0, err
+		}
+		position, volumeCount = end, volumeCount+len(syncRecords.Volumes)
+	}
+	return volumeCount, nil
+}
+
+// readVolumePage serves a backup during an upgrade, when the leader may lack protocol.ScanSyncRecords.
+func readVolumePage(ctx context.Context, directory *rpc.DirectoryClient, start metadata.ScanPosition) (syncRecords metadata.SyncRecords, _ metadata.ScanPosition, _ error) {
+	page, err := callDirectory(ctx, protocol.ListVolumes, directory, protocol.ListVolumesRequest{PageRequest: protocol.PageRequest{Start: start.NextVolume}, IncludeTombstones: true})
+	for _, volume := range page.Volumes {
+		syncRecords.Volumes = append(syncRecords.Volumes, volume.VolumeSyncRecord)
+		if volume.DeletedCount > 0 {
+			syncRecords.Tombstones = append(syncRecords.Tombstones, metadata.TombstoneSet{Volume: volume.Volume.ID, Bitmap: volume.Tombstones})
+		}
+	}
+	return syncRecords, metadata.ScanPosition{NextVolume: page.Next, Complete: !page.More}, err
 }

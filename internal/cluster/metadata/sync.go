@@ -6,12 +6,15 @@ import (
 
 // SyncRecords only grow, so they can be imported in any order and any number of times.
 type SyncRecords struct {
-	Volumes    []VolumeSyncRecord `cbor:"Volumes,omitempty" json:"Volumes"`
-	Tombstones []TombstoneSet     `cbor:"Tombstones,omitempty" json:"Tombstones"`
+	Volumes       []VolumeSyncRecord `cbor:"Volumes,omitempty" json:"Volumes"`
+	Tombstones    []TombstoneSet     `cbor:"Tombstones,omitempty" json:"Tombstones"`
+	SkippedStores []SkippedStore     `cbor:"SkippedStores,omitempty" json:"SkippedStores,omitempty" since:"3"`
 }
 
 // IsEmpty reports whether there is no sync record.
-func (f SyncRecords) IsEmpty() bool { return len(f.Volumes)+len(f.Tombstones) == 0 }
+func (f SyncRecords) IsEmpty() bool {
+	return len(f.Volumes)+len(f.Tombstones)+len(f.SkippedStores) == 0
+}
 
 // VolumeSyncRecord says that a volume exists and, if Sealed is set, how many needles it has. Merge combines two.
 type VolumeSyncRecord struct {

@@ -31,6 +31,8 @@ type Audit struct {
 	findings map[cluster.DiskID]diskFindings
 	// suspects includes every volume that is not safe.
 	suspects *roaring64.Bitmap
+	// unknownVolumes had a shard and no record.
+	unknownVolumes roaring64.Bitmap
 }
 
 func newAudit(local *replicated.State, known []protocol.UnderReplicatedVolume) *Audit {
@@ -55,6 +57,10 @@ func (a *Audit) addFindings(disk cluster.DiskID, findings diskFindings) {
 	a.disks[disk] = evidence
 	if len(findings.shardProblems)+findings.unexplainedCount > 0 {
 		a.findings[disk] = findings
+	}
+	for _, id := range findings.unknownVolumes {
+		a.suspects.Add(uint64(id))
+		a.unknownVolumes.Add(uint64(id))
 	}
 	for key := range findings.shardProblems {
 		a.suspects.Add(uint64(key.Volume))
@@ -93,7 +99,8 @@ func (a *Audit) visitUnderReplicated(ctx context.Context, volumes *roaring64.Bit
 			if err := cmp.Or(err, context.Cause(ctx)); err != nil {
 				return err
 			}
-			if volume == nil {
+			isUnknown := volume == nil
+			if isUnknown {
 				volume = &state.Volume{}
 				volume.Volume.ID = id
 			}
@@ -107,6 +114,9 @@ func (a *Audit) visitUnderReplicated(ctx context.Context, volumes *roaring64.Bit
 			})
 			if underReplication == nil {
 				continue
+			}
+			if isUnknown {
+				underReplication.Reason = unknownVolumeReason
 			}
 			if underReplication.Repair = a.repairs[id]; !visit(*underReplication) {
 				break

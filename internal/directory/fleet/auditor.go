@@ -166,6 +166,11 @@ func (a *Auditor) auditStore(ctx context.Context, view state.View, node cluster.
 			if findings, err = a.compareInventory(view, disk.ID, disk.InventoryProcess == node.Process, confirmations[index]); err != nil {
 				return err
 			}
+			if len(findings.unrecordedShards) > 0 {
+				if findings.unknownVolumes, err = a.fleet.queueUnknownShards(disk.ID, node.Process, findings.unrecordedShards); err != nil {
+					return err
+				}
+			}
 		}
 		result.addFindings(disk.ID, findings)
 	}
@@ -180,6 +185,9 @@ type diskFindings struct {
 	// unexplainedFiles names the first few of unexplainedCount files.
 	unexplainedFiles []string
 	unexplainedCount int
+	// unrecordedShards are those of the unexplained files that the store has mounted.
+	unrecordedShards []metadata.ShardReport
+	unknownVolumes   []cluster.VolumeID
 }
 
 func (a *Auditor) compareInventory(view state.View, disk cluster.DiskID, isInventoried bool, confirmation protocol.DiskConfirmation) (diskFindings, error) {
@@ -221,6 +229,9 @@ func (a *Auditor) compareInventory(view state.View, disk cluster.DiskID, isInven
 		})
 	}
 	for _, key := range unrecorded {
+		if report := reports[key]; report != nil {
+			findings.unrecordedShards = append(findings.unrecordedShards, *report)
+		}
 		if findings.unexplainedCount++; len(findings.unexplainedFiles) < protocol.MaxNamedFiles {
 			findings.unexplainedFiles = append(findings.unexplainedFiles, volume.Name{Volume: key.Volume, Shard: key.Shard}.String()+volume.DataSuffix)
 		}

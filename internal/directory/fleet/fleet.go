@@ -65,6 +65,8 @@ type Fleet struct {
 	random            *rand.Rand
 	imageVolumes      imageVolumes
 	diskChanges       diskChanges
+	// unknownShards has the reports that wait for AdoptUnknownVolumes.
+	unknownShards map[state.ShardKey]unknownShard
 	// Clock has its own lock.
 	Clock SiteClock
 }
@@ -88,16 +90,17 @@ func New(options Options) *Fleet {
 	now := time.Now()
 	f := &Fleet{
 		options: options, startedAt: now,
-		detector:     detector.New(options.Detector, options.Site, now),
-		heartbeats:   map[string]heartbeat{},
-		drains:       map[drainSubject]*drain{},
-		diskReports:  map[cluster.DiskID]protocol.DiskReport{},
-		readRates:    map[cluster.VolumeID]readRate{},
-		contenders:   map[cluster.ProcessID]time.Time{},
-		derivedNames: map[cluster.ProcessID]string{},
-		peerReports:  map[string][]protocol.PeerReport{},
-		diskChanges:  newDiskChanges(),
-		random:       rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		detector:      detector.New(options.Detector, options.Site, now),
+		heartbeats:    map[string]heartbeat{},
+		drains:        map[drainSubject]*drain{},
+		diskReports:   map[cluster.DiskID]protocol.DiskReport{},
+		readRates:     map[cluster.VolumeID]readRate{},
+		contenders:    map[cluster.ProcessID]time.Time{},
+		derivedNames:  map[cluster.ProcessID]string{},
+		peerReports:   map[string][]protocol.PeerReport{},
+		unknownShards: map[state.ShardKey]unknownShard{},
+		diskChanges:   newDiskChanges(),
+		random:        rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	options.State.ReadTopology(func(topology *replicated.Topology) {
 		for name, node := range topology.Nodes {

@@ -61,6 +61,9 @@ func (f *Fleet) HandleShardReport(ctx context.Context, request protocol.ReportSh
 		if _, err := local.Propose(ctx, command); err != nil {
 			return protocol.Empty{}, err
 		}
+		if _, err := f.queueUnknownShards(request.Disk, request.Process, command.Shards); err != nil {
+			return protocol.Empty{}, err
+		}
 	}
 	return protocol.Empty{}, nil
 }

@@ -16,6 +16,9 @@ import (
 // FillStatus sets the fields of status that concern nodes.
 func (f *Fleet) FillStatus(request protocol.SiteStatusRequest, status *protocol.SiteStatus) {
 	status.Operations = append(status.Operations, f.UpdateDrains()...)
+	if err := f.checkSkippedStores(); err != nil {
+		status.Warnings = append(status.Warnings, protocol.Warning{Node: status.Directory.Name, Text: err.Error()})
+	}
 	f.readSite(func(topology *replicated.Topology, now time.Time) {
 		status.MassFailure = f.detector.IsMassFailure()
 		disksByNode := map[string][]state.Disk{}

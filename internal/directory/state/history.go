@@ -113,7 +113,9 @@ func (c MergeBranch) applyTo(t *transaction) error {
 		t.setPeer(c.Branch.Peer, c.Branch.PeerOrigin)
 	}
 	t.addKeys(c.Branch.Keys)
-	merged := metadata.SyncRecords{Tombstones: c.SyncRecords.Tombstones}
+	merged := c.SyncRecords
+	merged.Volumes = nil
+	t.mergeSkippedStores(merged.SkippedStores)
 	for _, syncRecord := range c.SyncRecords.Volumes {
 		if t.findReissuedVolume(syncRecord) == nil {
 			t.mergeVolumeSyncRecord(syncRecord)

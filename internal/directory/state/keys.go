@@ -15,6 +15,7 @@
 //	t volume version time Roaring bitmap: tombstones
 //	e version             version (8): the last one before the epoch that starts at the key's version
 //	o sequence            metadata.SyncRecords that the other site has not confirmed
+//	k site name           metadata.SkippedStore
 //	r disk volume shard    only in cluster version 1: a removal order that is not acknowledged
 //	x shard                only in cluster version 1: the shard is retired
 package state
@@ -27,20 +28,21 @@ import (
 )
 
 const (
-	prefixMeta        = 'm'
-	prefixNode        = 'n'
-	prefixDisk        = 'd'
-	prefixVolume      = 'v'
-	prefixSummary     = 's'
-	prefixPendingWork = 'a'
-	prefixShard       = 'c'
-	prefixFeed        = 'f'
-	prefixDropped     = 'g'
-	prefixTombstone   = 't'
-	prefixEpoch       = 'e'
-	prefixOutbox      = 'o'
-	prefixRemoval     = 'r'
-	prefixRetired     = 'x'
+	prefixMeta         = 'm'
+	prefixNode         = 'n'
+	prefixDisk         = 'd'
+	prefixVolume       = 'v'
+	prefixSummary      = 's'
+	prefixPendingWork  = 'a'
+	prefixShard        = 'c'
+	prefixFeed         = 'f'
+	prefixDropped      = 'g'
+	prefixTombstone    = 't'
+	prefixEpoch        = 'e'
+	prefixOutbox       = 'o'
+	prefixSkippedStore = 'k'
+	prefixRemoval      = 'r'
+	prefixRetired      = 'x'
 )
 
 func makeKey(prefix byte, parts ...uint64) []byte {

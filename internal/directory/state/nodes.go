@@ -6,6 +6,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
 // RegisterNode records a node's process, address and disks. It takes each disk from its previous owner, so the
@@ -176,6 +177,9 @@ type RemoveNode struct {
 func (c RemoveNode) applyTo(t *transaction) error {
 	if node := t.getNode(c.Node); node != nil && node.Removed {
 		return nil
+	} else if node == nil && t.settleSkippedStore(c.Node) {
+		t.putNode(&Node{NodeRecord: metadata.NodeRecord{Node: cluster.Node{Name: c.Node}, Removed: true}})
+		return nil
 	}
 	node, err := t.requireNode(c.Node)
 	if err != nil {
@@ -194,6 +198,7 @@ func (c RemoveNode) applyTo(t *transaction) error {
 	for _, id := range node.Node.Disks {
 		t.detachDisk(id, true)
 	}
+	t.settleSkippedStore(c.Node)
 	node.Removed, node.Draining, node.Node.Disks = true, false, nil
 	t.putNode(node)
 	return nil

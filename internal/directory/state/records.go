@@ -39,6 +39,8 @@ type Meta struct {
 	VolumeCounter uint64 `cbor:"VolumeCounter"`
 	// CounterEpoch is the EpochStart under which VolumeCounter last skipped IDs.
 	CounterEpoch uint64 `cbor:"CounterEpoch,omitempty" since:"3"`
+	// AdoptedCount is the number of volumes that have entered the state from a shard instead of an allocation.
+	AdoptedCount uint64 `cbor:"AdoptedCount,omitempty" since:"3"`
 	// The outbox holds the sequence numbers from OutboxStart up to, and excluding, OutboxEnd.
 	OutboxStart uint64 `cbor:"OutboxStart"`
 	OutboxEnd   uint64 `cbor:"OutboxEnd"`

@@ -34,6 +34,7 @@ var CommandTypes = map[string]reflect.Type{
 	"SetDraining":         reflect.TypeFor[SetDraining](),
 	"SetHealth":           reflect.TypeFor[SetHealth](),
 	"SetReservation":      reflect.TypeFor[SetReservation](),
+	"SettleSkippedStores": reflect.TypeFor[SettleSkippedStores](),
 	"StartJob":            reflect.TypeFor[StartJob](),
 	"TrimOutbox":          reflect.TypeFor[TrimOutbox](),
 	"TrimVolume":          reflect.TypeFor[TrimVolume](),
@@ -49,6 +50,7 @@ var RecordTypes = map[string]reflect.Type{
 	"Meta":          reflect.TypeFor[Meta](),
 	"Node":          reflect.TypeFor[Node](),
 	"OutboxEntry":   reflect.TypeFor[metadata.SyncRecords](),
+	"SkippedStore":  reflect.TypeFor[metadata.SkippedStore](),
 	"Volume":        reflect.TypeFor[Volume](),
 }
 

@@ -50,11 +50,17 @@ func (c ReportShards) applyTo(t *transaction) error {
 	return nil
 }
 
-// recordShard leaves a shard of an unknown volume alone.
+// recordShard leaves a shard alone if its volume is unknown and cannot be adopted.
 func (t *transaction) recordShard(report metadata.ShardReport) {
 	if t.isVersion1() {
 		t.recordVersion1Shard(report)
-	} else if volume := t.getVolume(report.Info.Volume); volume != nil {
+		return
+	}
+	volume := t.getVolume(report.Info.Volume)
+	if volume == nil {
+		volume = t.adoptVolume(report)
+	}
+	if volume != nil {
 		t.editVolume(volume, volume.VolumeSyncRecord, func(volume *Volume) { volume.RecordShard(report) })
 	}
 }

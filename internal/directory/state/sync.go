@@ -85,6 +85,7 @@ func (c ImportSyncRecords) applyTo(t *transaction) error {
 	for _, set := range c.SyncRecords.Tombstones {
 		t.addTombstones(set)
 	}
+	t.mergeSkippedStores(c.SyncRecords.SkippedStores)
 	if c.Page != nil {
 		t.meta.Imported = c.Page.End
 		if t.meta.IsImported() && t.hasVolumes() {
@@ -127,7 +128,7 @@ func (t *transaction) checkVolumeIDs(syncRecords []metadata.VolumeSyncRecord, se
 
 // findReissuedVolume returns the record of another volume that has the ID in fact, or nil.
 func (t *transaction) findReissuedVolume(syncRecord metadata.VolumeSyncRecord) *Volume {
-	if known := t.getVolume(syncRecord.Volume.ID); known != nil && !known.IsSameVolume(syncRecord) {
+	if known := t.getVolume(syncRecord.Volume.ID); known != nil && !t.isSameVolume(known.VolumeSyncRecord, syncRecord) {
 		return known
 	}
 	return nil
@@ -164,6 +165,7 @@ func (v View) ReadOutbox(start uint64, maxBytes int) (merged metadata.SyncRecord
 		syncRecords, err := decodeValue[metadata.SyncRecords](value)
 		merged.Volumes = append(merged.Volumes, syncRecords.Volumes...)
 		merged.Tombstones = append(merged.Tombstones, syncRecords.Tombstones...)
+		merged.SkippedStores = append(merged.SkippedStores, syncRecords.SkippedStores...)
 		end = getKeyPart(key, 0) + 1
 		maxBytes -= len(value)
 		return maxBytes > 0, err
@@ -178,6 +180,11 @@ const volumeSyncRecordBytes = 1000
 func (v View) ReadScanPage(start metadata.ScanPosition, maxBytes int) (syncRecords metadata.SyncRecords, end metadata.ScanPosition, err error) {
 	if start.InTombstones {
 		return v.readTombstonePage(start.NextVolume, maxBytes)
+	}
+	if start.NextVolume == 0 {
+		if syncRecords.SkippedStores, err = v.ListSkippedStores(); err != nil {
+			return syncRecords, end, err
+		}
 	}
 	volumeCount := max(maxBytes/volumeSyncRecordBytes, 1)
 	ids, err := v.ListKnownVolumeIDs(start.NextVolume, volumeCount+1)

@@ -39,9 +39,17 @@ func (t *transaction) mergeVolumeSyncRecord(syncRecord metadata.VolumeSyncRecord
 			t.updateVolume(volume, func(volume *Volume) { t.mergeVersion1Length(volume, syncRecord) })
 			return
 		}
-		t.editVolume(volume, volume.Merge(syncRecord), func(volume *Volume) { volume.MergeSyncRecord(syncRecord, t.nowUnix) })
+		completed := volume.VolumeSyncRecord
+		if t.meta.ClusterVersion >= cluster.Version3 {
+			completed, syncRecord = completed.CompleteFrom(syncRecord), syncRecord.CompleteFrom(completed)
+		}
+		t.editVolume(volume, completed.Merge(syncRecord), func(volume *Volume) {
+			volume.VolumeSyncRecord = completed
+			volume.MergeSyncRecord(syncRecord, t.nowUnix)
+		})
 		return
 	}
+	t.countAdoption(syncRecord)
 	volume := &Volume{VolumeSyncRecord: syncRecord}
 	if syncRecord.Sealed {
 		volume.SealedUnix = t.nowUnix

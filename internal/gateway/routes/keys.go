@@ -34,6 +34,9 @@ type Key struct {
 	incarnation cluster.Incarnation
 }
 
+// GetSource returns the key as the directories store it.
+func (k *Key) GetSource() cluster.Key { return k.source }
+
 // keyFetch is one GetKeys call to each directory, because either may be rolled back or replaced.
 type keyFetch struct {
 	// done has a channel for each number of calls that have ended. err is valid once the last is closed.

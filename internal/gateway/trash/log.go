@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"math"
+	"net/http"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -159,6 +160,9 @@ func (l *Log) readPage(name string, offset int64, request protocol.ListDeletesRe
 		offset += int64(len(line))
 		var entry LogEntry
 		_ = json.Unmarshal(line, &entry) // a damaged line has no valid object
+		if request.OmitsFailed && entry.Status != http.StatusNoContent {
+			continue
+		}
 		isInRange := entry.Time.UnixMilli() >= request.SinceUnixMilli && entry.Time.UnixMilli() < request.BeforeUnixMilli
 		if id, err := objectid.Parse(entry.Object); err == nil && isInRange && (request.TokenName == "" || request.TokenName == entry.TokenName) {
 			ids = append(ids, id)

@@ -1,0 +1,21 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/mipic/haystore/internal/protocol"
+)
+
+// listGatewayRecords serves protocol.ListGatewayRecords.
+func (g *Gateway) listGatewayRecords(_ context.Context, request protocol.ListDeletesRequest) (protocol.GatewayRecords, error) {
+	request.OmitsFailed = true
+	ids, next, err := g.deleteLog.ListDeletes(request)
+	response := protocol.GatewayRecords{Next: next}
+	for _, key := range g.routes.ListKeys() {
+		response.Keys = append(response.Keys, key.GetSource())
+	}
+	for _, id := range ids {
+		response.Deleted = append(response.Deleted, id.Needle)
+	}
+	return response, err
+}

@@ -1,0 +1,29 @@
+package protocol
+
+import (
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+)
+
+// Calls of backups and restores, since cluster version 3.
+var (
+	// ScanSyncRecords returns a page of a full scan, from a linearizable read.
+	ScanSyncRecords = NewDirectoryMethod[metadata.ScanPosition, ScanSyncRecordsResponse]("ScanSyncRecords", AllowLocalDirectory|LeaderOnly)
+	// ListGatewayRecords returns a gateway's keys and a page of its acknowledged deletes. It needs no directory.
+	ListGatewayRecords = NewNodeMethod[ListDeletesRequest, GatewayRecords]("ListGatewayRecords", AllowDirectories)
+	// CheckVolumesKnown succeeds if no store of the receiver's site may hold a volume that the caller lacks.
+	CheckVolumesKnown = NewDirectoryMethod[Empty, Empty]("CheckVolumesKnown", AllowRemoteDirectory|LeaderOnly)
+)
+
+// ScanSyncRecordsResponse has the sync records up to End.
+type ScanSyncRecordsResponse struct {
+	SyncRecords metadata.SyncRecords  `cbor:"SyncRecords"`
+	End         metadata.ScanPosition `cbor:"End"`
+}
+
+// GatewayRecords is the last page if Next is empty.
+type GatewayRecords struct {
+	Keys    []cluster.Key       `cbor:"Keys"`
+	Deleted []cluster.NeedleKey `cbor:"Deleted"`
+	Next    string              `cbor:"Next"`
+}

@@ -1,0 +1,32 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/test/harness"
+)
+
+func TestSkippedStoreOfTheOtherSiteBlocksTheCollectorUntilItIsRemoved(t *testing.T) {
+	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: []string{"gateway.stall_timeout=10m"}})
+	shell, writer := c.GetShell(), c.Sites[0].Nodes[1]
+	c.UploadObject(writer.URL, 2<<20)
+	abandoned := startPausedUpload(c, writer.URL)
+	c.KillProcesses(writer)
+	c.StartProcesses(writer)
+	c.WaitUntilRecovered()
+	shell.RunCommand("admin", "seal", "--all", "--wait")
+	c.SaveBackup()
+	c.DestroyDirectories()
+	c.RestoreBackup("--skip-store", "b=absent")
+	shell.RunCommand("admin", "audit", "--wait")
+
+	output, _ := shell.TryCommand("admin", "compact", "--all", "--wait", "--force")
+	require.Contains(t, output, "that the restore skipped")
+	require.Error(t, checkAbsentFromDisks(c, abandoned.getSample()))
+
+	shell.RunCommand("admin", "remove-node", "absent", "--only-site", "b")
+	shell.RunCommand("admin", "compact", "--all", "--wait", "--force")
+	require.NoError(t, checkAbsentFromDisks(c, abandoned.getSample()))
+}
