@@ -15,12 +15,15 @@ import (
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
+func (s *testSite) awaitNewestVersion() {
+	s.awaitStatus("the newest version is committed", func(status protocol.SiteStatus) bool { return status.Versions.Committed == cluster.NewestVersion })
+}
+
 func startUpgradedCluster(t *testing.T, memberCount int) (siteA, siteB *testSite) {
 	t.Parallel()
 	siteA, siteB = startCluster(t, newTestConfig(), memberCount, 2)
-	for _, site := range siteA.sites {
-		site.awaitStatus("the newest version is committed", func(status protocol.SiteStatus) bool { return status.Versions.Committed == cluster.NewestVersion })
-	}
+	siteA.awaitNewestVersion()
+	siteB.awaitNewestVersion()
 	return siteA, siteB
 }
 

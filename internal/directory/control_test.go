@@ -237,7 +237,8 @@ func TestThresholdsDriveConversionAndErasure(t *testing.T) {
 	config.ConvertAfter, config.EraseDeadline = units.Duration(2*time.Second), units.Duration(2*time.Second)
 	site, _ := startCluster(t, config, 1, 7)
 	writer := site.nodes[0]
-	hot := cluster.NewVolumeID(site.getStatus().Directory.Incarnation, 0)
+	site.awaitNewestVersion()
+	hot := writer.openVolume().ID + 1
 	writer.editLocked(func() { writer.hotVolumes = []protocol.VolumeReadRate{{Volume: hot, ReadsPerSecond: 1000}} })
 	require.Equal(t, hot, writer.writeVolume().ID)
 	cold := writer.writeVolume().ID

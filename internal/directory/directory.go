@@ -132,6 +132,7 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.RenewLease, d.leases.RenewLease)
 	rpc.Handle(server, protocol.AwaitTombstones, d.leases.AwaitTombstones)
 	rpc.Handle(server, protocol.DescribeDirectory, d.describeDirectory)
+	rpc.Handle(server, protocol.ReadOutbox, d.readOutbox)
 	rpc.Handle(server, protocol.FollowRoutes, d.feed.followRoutes)
 	rpc.Handle(server, protocol.LookupNeedle, d.lookupNeedle)
 	rpc.Handle(server, protocol.GetKeys, d.getKeys)
@@ -165,6 +166,7 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	handleAsLeader(d, server, protocol.ReportRollback, (*leader).commitRollback)
 	handleAsLeader(d, server, protocol.CheckVolumesKnown, (*leader).checkVolumesKnown)
 	handleAsLeader(d, server, protocol.ScanSyncRecords, (*leader).scanSyncRecords)
+	handleAsLeader(d, server, protocol.AddPeerTombstones, (*leader).addPeerTombstones)
 	handleAsLeader(d, server, protocol.MergeBranch, (*leader).mergeBranch)
 
 	handleAsLeader(d, server, protocol.GetSiteStatus, (*leader).getSiteStatus)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/rollback"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
@@ -14,11 +15,22 @@ import (
 
 func (d *Directory) describeDirectory(_ context.Context, caller cluster.Incarnation) (protocol.DescribeDirectoryResponse, error) {
 	// The cursor is read first, so that the marks cover it.
-	response := protocol.DescribeDirectoryResponse{Confirmed: d.leases.GetConfirmedCursor(caller)}
+	response := protocol.DescribeDirectoryResponse{Confirmed: d.leases.GetConfirmedCursor(caller), IsLeaderless: d.state.Group.GetStatus().Leader == ""}
 	if response.Identity = d.state.GetMeta().GetIdentity(); response.Identity.Incarnation == 0 {
 		return response, errcode.Errorf(errcode.Unavailable, "this member has no state yet")
 	}
 	return response, d.state.CheckHistory()
+}
+
+func (d *Directory) readOutbox(_ context.Context, start uint64) (protocol.ReadOutboxResponse, error) {
+	return rollback.ReadOutbox(d.state, start)
+}
+
+func (l *leader) addPeerTombstones(ctx context.Context, sets []metadata.TombstoneSet) (_ protocol.Empty, err error) {
+	if err = state.ValidateTombstones(sets); err == nil {
+		_, err = l.state.Propose(ctx, state.DeleteNeedles{Tombstones: sets})
+	}
+	return protocol.Empty{}, err
 }
 
 func (l *leader) mergeBranch(ctx context.Context, request protocol.MergeBranchRequest) (protocol.Empty, error) {

@@ -12,6 +12,10 @@ var (
 	ReportRollback = NewDirectoryMethod[Rollback, Empty]("ReportRollback", AllowLocalDirectory|LeaderOnly)
 	// MergeBranch commits sync records from a member whose history the group has abandoned. Any other gets errcode.Conflict.
 	MergeBranch = NewDirectoryMethod[MergeBranchRequest, Empty]("MergeBranch", AllowLocalDirectory|LeaderOnly)
+	// ReadOutbox returns a page of a member's applied outbox, from a sequence number on. It needs no quorum.
+	ReadOutbox = NewDirectoryMethod[uint64, ReadOutboxResponse]("ReadOutbox", AllowRemoteDirectory)
+	// AddPeerTombstones commits tombstones from ReadOutbox.
+	AddPeerTombstones = NewDirectoryMethod[[]metadata.TombstoneSet, Empty]("AddPeerTombstones", AllowLocalDirectory|LeaderOnly)
 	// CompareTombstones returns the volumes whose tombstones have another digest in the receiver's site.
 	CompareTombstones = NewDirectoryMethod[[]TombstoneDigest, []cluster.VolumeID]("CompareTombstones", AllowRemoteDirectory|LeaderOnly)
 )
@@ -28,6 +32,14 @@ type MergeBranchRequest struct {
 	Member      string                `cbor:"Member"`
 	Branch      metadata.PeerIdentity `cbor:"Branch"`
 	SyncRecords metadata.SyncRecords  `cbor:"Facts"`
+}
+
+// ReadOutboxResponse has the tombstones of the entries below End. The marks in Identity cover the trimmed entries.
+type ReadOutboxResponse struct {
+	Identity   metadata.PeerIdentity   `cbor:"Identity"`
+	Tombstones []metadata.TombstoneSet `cbor:"Tombstones"`
+	End        uint64                  `cbor:"End"`
+	More       bool                    `cbor:"More"`
 }
 
 // TombstoneDigest is a hash of the deleted sequence numbers of a volume.

@@ -25,6 +25,8 @@ type DescribeDirectoryResponse struct {
 	// Confirmed is a position up to which the caller has committed the receiver's tombstones, or will have once its
 	// import is complete. It may be zero.
 	Confirmed metadata.Cursor `cbor:"Confirmed"`
+	// IsLeaderless is set if the member knows no leader, so that nobody may push its outbox.
+	IsLeaderless bool `cbor:"IsLeaderless,omitempty"`
 }
 
 // PushSyncRecordsResponse tells the sender which directory committed the request.

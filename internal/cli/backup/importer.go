@@ -43,12 +43,13 @@ func (i *importer) pushSyncRecords(ctx context.Context, syncRecords metadata.Syn
 	defer i.mutex.Unlock()
 	for len(syncRecords.Volumes)+len(syncRecords.Tombstones) > 0 {
 		setCount := countSetsOfPush(syncRecords.Tombstones)
-		push := metadata.SyncRecords{Volumes: syncRecords.Volumes, Tombstones: syncRecords.Tombstones[:setCount]}
+		push := metadata.SyncRecords{Volumes: syncRecords.Volumes, ErasedVolumes: syncRecords.ErasedVolumes, Tombstones: syncRecords.Tombstones[:setCount]}
+		push.DeleteTimes = syncRecords.DeleteTimes[:min(setCount, len(syncRecords.DeleteTimes))]
 		// The receiver only compares positions, so a page number serves as one.
 		if err := i.pushPage(ctx, push, metadata.ScanPosition{NextVolume: i.page.End.NextVolume + 1}); err != nil {
 			return err
 		}
-		syncRecords = metadata.SyncRecords{Tombstones: syncRecords.Tombstones[setCount:]}
+		syncRecords = metadata.SyncRecords{Tombstones: syncRecords.Tombstones[setCount:], DeleteTimes: syncRecords.DeleteTimes[len(push.DeleteTimes):]}
 	}
 	return nil
 }

@@ -9,6 +9,10 @@ type SyncRecords struct {
 	Volumes       []VolumeSyncRecord `cbor:"Volumes,omitempty" json:"Volumes"`
 	Tombstones    []TombstoneSet     `cbor:"Tombstones,omitempty" json:"Tombstones"`
 	SkippedStores []SkippedStore     `cbor:"SkippedStores,omitempty" json:"SkippedStores,omitempty" since:"3"`
+	// DeleteTimes parallels a prefix of Tombstones. See GetDeleteUnix.
+	DeleteTimes []int64 `cbor:"DeleteTimes,omitempty" json:"DeleteTimes,omitempty" since:"3"`
+	// ErasedVolumes has, in a scan, those of Volumes of which the sender keeps neither a live needle nor trash.
+	ErasedVolumes []cluster.VolumeID `cbor:"ErasedVolumes,omitempty" json:"ErasedVolumes,omitempty" since:"3"`
 }
 
 // IsEmpty reports whether there is no sync record.

@@ -3,6 +3,7 @@ package planner
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -106,6 +107,15 @@ func (l *layout) countGarbage(shards []state.Shard, deleted *roaring.Bitmap) (co
 		}
 	}
 	return count
+}
+
+// CountUnerasedDeletes returns how many deleted needles the shards that are not retired may hold.
+func CountUnerasedDeletes(input *Input) int64 {
+	active := slices.DeleteFunc(slices.Clone(input.Volume.Shards), func(stored state.Shard) bool { return stored.Retired })
+	if slices.ContainsFunc(active, func(stored state.Shard) bool { return stored.Open }) {
+		return int64(input.Tombstones.GetCardinality())
+	}
+	return (&layout{Input: input}).countGarbage(active, input.Tombstones)
 }
 
 // getMeasurement returns what is known about the bytes of the kept shards.

@@ -80,6 +80,8 @@ type Input struct {
 	History
 	// RepairsHeldUntil lets a rebuilt directory adopt the shards that exist before it builds new ones.
 	RepairsHeldUntil time.Time
+	// ImportedGarbageUnix, unless zero, is the time of a delete from before the directory's import whose needle a shard still holds.
+	ImportedGarbageUnix int64
 	// ForceConvert and ForceCompact override the thresholds. MoveFrom asks to move the shard on that disk.
 	ForceConvert, ForceCompact bool
 	MoveFrom                   cluster.DiskID

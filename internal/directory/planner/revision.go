@@ -50,6 +50,9 @@ func (l *layout) planRevision() *state.ReviseVolume {
 	if len(revision.Adopt) > 0 {
 		revision.GarbageSinceUnix = getGarbageTime(active, volume.GetOldestGarbageUnix())
 	}
+	if l.ImportedGarbageUnix != 0 {
+		revision.GarbageSinceUnix = min(revision.GarbageSinceUnix, l.ImportedGarbageUnix)
+	}
 	revision.RetiredGarbageSinceUnix = getGarbageTime(retired, volume.GetOldestGarbageUnix())
 	revision.ViolatesRackSpread = volume.Sealed && l.violatesRackSpread()
 	revision.Restored, revision.Drops = l.listRestoredNeedles(), volume.CanBeDropped() && !volume.IsDropped()

@@ -54,8 +54,10 @@ func (g *Guard) Run(ctx context.Context) error {
 		case !g.State.IsVerified():
 			err = g.verifyHistory(ctx)
 		case time.Since(g.polledAt) >= pollInterval:
-			_ = g.fetchPeer(ctx, markTimeout) // the sender logs an outage
-			err = g.checkPeer(ctx)
+			hasAnswered := g.fetchPeer(ctx, markTimeout) == nil // the sender logs an outage
+			if err = g.checkPeer(ctx); err == nil && hasAnswered && g.peer.IsLeaderless {
+				err = g.copyPeerOutboxes(ctx)
+			}
 		}
 		if err != nil {
 			g.Logger.Debug("check for a rollback is incomplete", "error", err)
@@ -100,7 +102,11 @@ func (g *Guard) verifyHistory(ctx context.Context) error {
 		return err
 	}
 	branchTerm := g.State.Group.GetStatus().BranchTerm
-	if err := g.fetchPeer(ctx, markTimeout); err != nil && ctx.Err() == nil && g.State.GetMeta().IsImported() {
+	if err := g.fetchPeer(ctx, markTimeout); err == nil {
+		if err := g.copyPeerOutboxes(ctx); err != nil {
+			return err
+		}
+	} else if ctx.Err() == nil && g.State.GetMeta().IsImported() {
 		g.Logger.Warn("the other site does not answer; relying on the stores to reveal a rollback of this directory", "error", err)
 		wakeup.Sleep(ctx, markTimeout-time.Since(g.polledAt))
 	}

@@ -89,6 +89,9 @@ func (s *Scheduler) assessVolume(view state.View, e *entry) (*assessment, error)
 	if rebuiltAt := time.Unix(s.options.State.GetMeta().RebuiltUnix, 0); !rebuiltAt.After(input.Now) {
 		input.RepairsHeldUntil = rebuiltAt.Add(s.options.AdoptionDelay)
 	}
+	if input.ImportedGarbageUnix, err = s.findImportedGarbageUnix(view, &input); err != nil {
+		return nil, err
+	}
 	input.IsLeavingFlash = s.demoter.isLeaving(volume)
 	return &assessment{Input: input, Decision: planner.Decide(input)}, nil
 }

@@ -87,12 +87,14 @@ func (s *Sender) resendTombstones(ctx context.Context, peer metadata.PeerIdentit
 	for len(volumes) > 0 {
 		request := metadata.SyncBatch{IsRepair: true}
 		for byteCount := 0; len(volumes) > 0 && byteCount < maxPushBytes; volumes = volumes[1:] {
-			tombstones, err := view.GetTombstones(volumes[0], 0)
+			page, _, err := view.ReadScanPage(metadata.ScanPosition{InTombstones: true, NextVolume: volumes[0]}, 1) // one volume
 			if err != nil {
 				return err
 			}
-			set := metadata.TombstoneSet{Volume: volumes[0], Bitmap: metadata.EncodeBitmap(tombstones)}
-			request.SyncRecords.Tombstones, byteCount = append(request.SyncRecords.Tombstones, set), byteCount+len(set.Bitmap)
+			for index, set := range page.Tombstones {
+				request.SyncRecords.AddTombstones(set, page.GetDeleteUnix(index))
+				byteCount += len(set.Bitmap)
+			}
 		}
 		if _, err := s.pushSyncRecordsTo(ctx, peer, request); err != nil {
 			return err

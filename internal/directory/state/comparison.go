@@ -26,7 +26,7 @@ func (v View) DigestTombstones(volume cluster.VolumeID) (_ protocol.TombstoneDig
 // SelectNewSyncRecords omits the volume sync records and tombstones that the state has, so that a repeated import does not grow it.
 func (v View) SelectNewSyncRecords(syncRecords metadata.SyncRecords) (metadata.SyncRecords, error) {
 	selected := syncRecords
-	selected.Volumes, selected.Tombstones = nil, nil
+	selected.Volumes, selected.Tombstones, selected.DeleteTimes = nil, nil, nil
 	for _, syncRecord := range syncRecords.Volumes {
 		known, err := v.GetVolume(syncRecord.Volume.ID)
 		if err != nil {
@@ -47,7 +47,7 @@ func (v View) SelectNewSyncRecords(syncRecords metadata.SyncRecords) (metadata.S
 		}
 		if added.AndNot(known); !added.IsEmpty() {
 			set.Bitmap = metadata.EncodeBitmap(added)
-			selected.Tombstones = append(selected.Tombstones, set)
+			selected.AddTombstones(set, syncRecords.GetDeleteUnix(index))
 		}
 	}
 	return selected, nil

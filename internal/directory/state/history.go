@@ -114,7 +114,7 @@ func (c MergeBranch) applyTo(t *transaction) error {
 	}
 	t.addKeys(c.Branch.Keys)
 	merged := c.SyncRecords
-	merged.Volumes = nil
+	merged.Volumes, merged.ErasedVolumes = nil, nil
 	t.mergeSkippedStores(merged.SkippedStores)
 	for _, syncRecord := range c.SyncRecords.Volumes {
 		if t.findReissuedVolume(syncRecord) == nil {
@@ -122,9 +122,7 @@ func (c MergeBranch) applyTo(t *transaction) error {
 			merged.Volumes = append(merged.Volumes, syncRecord)
 		}
 	}
-	for _, set := range merged.Tombstones {
-		t.addTombstones(set)
-	}
+	t.mergeTombstones(merged)
 	if !merged.IsEmpty() {
 		t.appendOutbox(merged)
 	}

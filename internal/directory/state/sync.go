@@ -82,9 +82,8 @@ func (c ImportSyncRecords) applyTo(t *transaction) error {
 			t.putVolume(known, &Volume{VolumeSyncRecord: syncRecord, Revision: known.Revision, SealedUnix: t.nowUnix, FeedVersion: known.FeedVersion})
 		}
 	}
-	for _, set := range c.SyncRecords.Tombstones {
-		t.addTombstones(set)
-	}
+	t.markErasedVolumes(c.SyncRecords)
+	t.mergeTombstones(c.SyncRecords)
 	t.mergeSkippedStores(c.SyncRecords.SkippedStores)
 	if c.Page != nil {
 		t.meta.Imported = c.Page.End
@@ -93,6 +92,18 @@ func (c ImportSyncRecords) applyTo(t *transaction) error {
 		}
 	}
 	return nil
+}
+
+// markErasedVolumes keeps a site from looking for trash that it has no shard of, and that the sender has erased.
+func (t *transaction) markErasedVolumes(syncRecords metadata.SyncRecords) {
+	for _, syncRecord := range syncRecords.Volumes {
+		if !slices.Contains(syncRecords.ErasedVolumes, syncRecord.Volume.ID) {
+			continue
+		}
+		if volume := t.getVolume(syncRecord.Volume.ID); volume != nil && len(volume.Shards) == 0 && volume.VolumeSyncRecord == syncRecord {
+			t.updateVolume(volume, func(volume *Volume) { volume.Empty = true })
+		}
+	}
 }
 
 func (t *transaction) hasVolumes() bool {
@@ -164,7 +175,9 @@ func (v View) ReadOutbox(start uint64, maxBytes int) (merged metadata.SyncRecord
 	err = v.scanKeys(makeKey(prefixOutbox), makeKey(prefixOutbox, start), func(key, value []byte) (bool, error) {
 		syncRecords, err := decodeValue[metadata.SyncRecords](value)
 		merged.Volumes = append(merged.Volumes, syncRecords.Volumes...)
-		merged.Tombstones = append(merged.Tombstones, syncRecords.Tombstones...)
+		for index, set := range syncRecords.Tombstones {
+			merged.AddTombstones(set, syncRecords.GetDeleteUnix(index))
+		}
 		merged.SkippedStores = append(merged.SkippedStores, syncRecords.SkippedStores...)
 		end = getKeyPart(key, 0) + 1
 		maxBytes -= len(value)
@@ -197,6 +210,9 @@ func (v View) ReadScanPage(start metadata.ScanPosition, maxBytes int) (syncRecor
 			return syncRecords, end, err
 		}
 		syncRecords.Volumes = append(syncRecords.Volumes, volume.VolumeSyncRecord)
+		if volume.Empty && !volume.IsSummary {
+			syncRecords.ErasedVolumes = append(syncRecords.ErasedVolumes, id)
+		}
 		maxBytes -= volume.Unacknowledged.GetEncodedLength() + volume.AcceptedLoss.GetEncodedLength()
 	}
 	return syncRecords, metadata.ScanPosition{InTombstones: true}, err
@@ -211,7 +227,7 @@ func (v View) readTombstonePage(start cluster.VolumeID, maxBytes int) (syncRecor
 			end = metadata.ScanPosition{InTombstones: true, NextVolume: volume}
 			return false, nil
 		}
-		syncRecords.Tombstones = append(syncRecords.Tombstones, metadata.TombstoneSet{Volume: volume, Bitmap: slices.Clone(value)})
+		syncRecords.AddTombstones(metadata.TombstoneSet{Volume: volume, Bitmap: slices.Clone(value)}, max(getDeleteUnix(key), 1))
 		maxBytes -= len(key) + len(value)
 		return true, nil
 	})

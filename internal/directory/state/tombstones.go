@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -40,19 +41,24 @@ func (c DeleteNeedles) applyTo(t *transaction) error {
 	if !t.meta.IsImported() {
 		return ErrNotImported
 	}
-	for _, set := range c.Tombstones {
-		t.addTombstones(set)
-	}
-	t.appendOutbox(metadata.SyncRecords{Tombstones: c.Tombstones})
+	syncRecords := metadata.SyncRecords{Tombstones: c.Tombstones}
+	t.mergeTombstones(syncRecords)
+	t.appendOutbox(syncRecords)
 	return nil
 }
 
-func (t *transaction) addTombstones(set metadata.TombstoneSet) {
+func (t *transaction) mergeTombstones(syncRecords metadata.SyncRecords) {
+	for index, set := range syncRecords.Tombstones {
+		t.addTombstones(set, cmp.Or(syncRecords.GetDeleteUnix(index), t.nowUnix))
+	}
+}
+
+func (t *transaction) addTombstones(set metadata.TombstoneSet, deleteUnix int64) {
 	version := t.advanceVersion()
 	if mixBits(version)>>(64-foldBits) == 0 {
 		t.foldTombstones(set.Volume)
 	}
-	key := makeKey(prefixTombstone, uint64(set.Volume), version, uint64(t.nowUnix))
+	key := makeKey(prefixTombstone, uint64(set.Volume), version, uint64(deleteUnix))
 	if t.isVersion1() {
 		key = key[:undatedTombstoneKeyLength]
 	}
@@ -85,13 +91,20 @@ func (t *transaction) foldTombstones(volume cluster.VolumeID) {
 	}
 	prefix := makeKey(prefixTombstone, uint64(volume))
 	t.recordError(t.view.scanKeys(prefix, prefix, func(key, value []byte) (bool, error) {
-		if len(keys) > 0 && !canFoldTogether(getDeleteUnix(keys[0]), getDeleteUnix(key), t.nowUnix) {
+		if len(keys) > 0 && !t.canExtendRun(keys, key) {
 			foldRun()
 		}
 		keys, values = append(keys, slices.Clone(key)), append(values, slices.Clone(value))
 		return true, nil
 	}))
 	foldRun()
+}
+
+// canExtendRun keeps an imported entry, which may be older than its predecessor, from ending the trash of that one early.
+func (t *transaction) canExtendRun(keys [][]byte, key []byte) bool {
+	previousUnix := getDeleteUnix(keys[len(keys)-1])
+	isOutOfOrder := t.meta.ClusterVersion >= cluster.Version3 && getDeleteUnix(key) < previousUnix && t.nowUnix-previousUnix <= int64(MaxTrashRetention.Seconds())
+	return !isOutOfOrder && canFoldTogether(getDeleteUnix(keys[0]), getDeleteUnix(key), t.nowUnix)
 }
 
 // GetTombstones returns at least the volume's tombstones that were committed after a version.

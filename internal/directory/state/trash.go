@@ -1,7 +1,9 @@
 package state
 
 import (
+	"maps"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -43,4 +45,27 @@ func (v View) GetTrash(volume cluster.VolumeID, sinceUnix, latestUnix int64) (to
 	})
 	trash.AndNot(older)
 	return roaring.Or(older, trash), trash, err
+}
+
+// FindDeleteUnix returns the time of the oldest among the last needleCount deletes of a volume, or zero if it has none.
+func (v View) FindDeleteUnix(volume cluster.VolumeID, needleCount int64) (int64, error) {
+	deletesByTime, union := map[int64]*roaring.Bitmap{}, roaring.New()
+	prefix := makeKey(prefixTombstone, uint64(volume))
+	err := v.scanKeys(prefix, prefix, func(key, value []byte) (bool, error) {
+		deleteUnix := max(getDeleteUnix(key), 1)
+		if deletesByTime[deleteUnix] == nil {
+			deletesByTime[deleteUnix] = roaring.New()
+		}
+		err := mergeBitmap(deletesByTime[deleteUnix], value)
+		union.Or(deletesByTime[deleteUnix])
+		return true, err
+	})
+	countNeedles := func() int64 { return int64(union.CardinalityInRange(0, uint64(cluster.FirstUploadFence))) }
+	needleCount = min(needleCount, countNeedles())
+	for _, deleteUnix := range slices.Sorted(maps.Keys(deletesByTime)) {
+		if union.AndNot(deletesByTime[deleteUnix]); countNeedles() < needleCount {
+			return deleteUnix, err
+		}
+	}
+	return 0, err
 }

@@ -1,0 +1,38 @@
+package directory_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/testing/waittest"
+)
+
+func (s *testSite) getOldestDeleteAgeSeconds() float64 {
+	families, err := s.members[0].registry.Gather()
+	require.NoError(s.t, err)
+	for _, family := range families {
+		if family.GetName() == "haystore_directory_oldest_unerased_delete_age_seconds" {
+			return family.Metric[0].GetGauge().GetValue()
+		}
+	}
+	return 0
+}
+
+func TestRebuildAndRestoreKeepTheAgeOfUnerasedDeletes(t *testing.T) {
+	const minAgeSeconds = 8
+	site, _ := startUpgradedCluster(t, 1)
+	site.deleteRange(site.nodes[0].writeVolume().ID, 1, 2)
+	waittest.WaitUntil(t, "the delete has aged", func() bool { return site.getOldestDeleteAgeSeconds() > minAgeSeconds })
+	rebuildDirectory := func() {
+		site.stopDirectory()
+		site.bootstrapDirectory()
+	}
+	for _, replaceDirectory := range []func(){rebuildDirectory, site.saveBackup()} {
+		replaceDirectory()
+		site.awaitStatus("the import is complete", func(status protocol.SiteStatus) bool { return status.Directory.Imported })
+		waittest.WaitUntil(t, "the garbage is found", func() bool { return site.getOldestDeleteAgeSeconds() > 0 })
+		require.GreaterOrEqual(t, site.getOldestDeleteAgeSeconds(), float64(minAgeSeconds))
+	}
+}
