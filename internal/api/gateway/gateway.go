@@ -144,6 +144,7 @@ var errMemoryExhausted = &errcode.Error{Code: errcode.Overloaded, Message: "gate
 // RegisterHandlers adds the calls of the directory's collector and of the other site's readers.
 func (g *Gateway) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.GetCondition, g.getCondition)
+	rpc.Handle(server, protocol.ListGatewayRecords, g.listGatewayRecords)
 	rpc.Handle(server, protocol.ListDeletes, g.listDeletes)
 	rpc.Handle(server, protocol.LocateRegister, func(_ context.Context, key protocol.RegisterKey) (protocol.RegisterHolders, error) {
 		return protocol.RegisterHolders{Endpoints: register.ChooseHolders(key, g.routes.ListNodes())}, nil
