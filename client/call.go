@@ -28,6 +28,10 @@ type call struct {
 	// notBefore is when each site may be tried again, as its Retry-After demands.
 	notBefore    [siteCount]time.Time
 	failureCount int
+	// fallbackStreak counts the latest consecutive picks in the fallback site.
+	fallbackStreak int
+	// hasFreeRetry is set after the failure of a location hint, which uses up no attempt.
+	hasFreeRetry bool
 }
 
 // pickGateway prefers one site for two requests and then alternates, so that a dark site with many gateways does not
@@ -44,7 +48,12 @@ func (c *call) pickGateway() gateway {
 	}
 	other, isOtherHealthy := gateways.pickInSite(fallbackSite, c.isWrite, nil, c.usedURLs)
 	share, count := c.client.getNearestShare(), len(c.usedURLs)
-	if rand.Float64() >= share || count > 0 && count%2 == 0 {
+	// A dark site with many gateways always has an untried one, which looks healthy.
+	if !c.isWrite && c.fallbackStreak >= 2 && c.notBefore[fallbackSite].IsZero() && c.getDelay(preferred) <= maxBackoff {
+		return c.markUsed(preferred)
+	}
+	isOtherHealthy = isOtherHealthy && (share == 0 || c.client.getSiteShare(fallbackSite) > 0)
+	if share == 0 || count == 0 && rand.Float64() >= share || count > 0 && count%2 == 0 {
 		preferred, isPreferredHealthy, other, isOtherHealthy = other, isOtherHealthy, preferred, isPreferredHealthy && share > 0
 	}
 	if isOtherHealthy && (!isPreferredHealthy || c.getDelay(other) < c.getDelay(preferred)) {
@@ -55,6 +64,9 @@ func (c *call) pickGateway() gateway {
 
 func (c *call) markUsed(picked gateway) gateway {
 	c.usedURLs = append(c.usedURLs, picked.url)
+	if c.fallbackStreak++; picked.site == nearestSite {
+		c.fallbackStreak = 0
+	}
 	return picked
 }
 
@@ -65,6 +77,14 @@ func (c *call) getDelay(gateway gateway) time.Duration {
 
 // recordOutcome notes what a request revealed about its gateway, and returns err.
 func (c *call) recordOutcome(gateway gateway, err error) error {
+	if gateway.isHint && err != nil && !errors.Is(err, context.Canceled) {
+		// A hint can lead to any server, so its failure says nothing about the site. A configured gateway is next.
+		c.holders, c.hasFreeRetry = nil, true
+		if !errors.Is(err, errHintNotFound) {
+			c.client.gateways.recordFailure(gateway)
+		}
+		return err
+	}
 	status, isStatus := errors.AsType[*StatusError](err)
 	if isStatus && status.RetryAfter > 0 {
 		c.notBefore[gateway.site] = time.Now().Add(status.RetryAfter)
@@ -72,13 +92,12 @@ func (c *call) recordOutcome(gateway gateway, err error) error {
 	switch {
 	case errors.Is(err, context.Canceled):
 	case err == nil || isStatus && !isRetryable(err):
-		if c.client.gateways.recordSuccess(gateway); gateway.site == nearestSite {
-			c.client.nearest.recordSuccess()
-		}
+		c.client.gateways.recordSuccess(gateway)
+		c.client.sites[gateway.site].recordSuccess()
 	case isRetryable(err):
 		// Both sites refuse writes while the link is down.
-		if c.client.gateways.recordFailure(gateway); gateway.site == nearestSite && (!isStatus || !c.isWrite) {
-			c.client.nearest.recordUnanswered()
+		if c.client.gateways.recordFailure(gateway); !isStatus || !c.isWrite {
+			c.client.sites[gateway.site].recordUnanswered()
 		}
 	}
 	return err
@@ -108,6 +127,10 @@ func (c *call) retryAfterFailure(ctx context.Context, err error, attempt func(ga
 func (c *call) waitForRetry(ctx context.Context, gateway gateway, lastError error) error {
 	if !isRetryable(lastError) {
 		return lastError
+	}
+	if c.hasFreeRetry && ctx.Err() == nil && c.getDelay(gateway) == 0 {
+		c.hasFreeRetry = false
+		return nil
 	}
 	backoff := min(initialBackoff<<min(c.failureCount, 16), maxBackoff)
 	delay := c.getDelay(gateway) + backoff/2 + rand.N(backoff/2)

@@ -67,7 +67,7 @@ type Client struct {
 	gateways  *gatewaySet
 	locations *locations.Cache
 	hedges    hedge.Policy
-	nearest   siteHealth
+	sites     [siteCount]siteHealth
 	// readsNeedToken is set once a configured gateway has refused an anonymous lookup. Until then no location hint gets the token.
 	readsNeedToken atomic.Bool
 }

@@ -36,6 +36,9 @@ const codeDigestMismatch = "digest_mismatch"
 
 var errForeignNotFound = errors.New("is it the base URL of a haystore gateway?")
 
+// errHintNotFound is how the holder of a deleted object answers, but also a gateway of another cluster.
+var errHintNotFound = errors.New("a location hint answered 404")
+
 var errorsByStatus = map[int]error{
 	http.StatusConflict:                     ErrConflict,
 	http.StatusUnprocessableEntity:          ErrConflict,
@@ -79,6 +82,8 @@ func readFailure(gateway gateway, method string, response *http.Response) error 
 	isGatewayNotFound := err.Code == "not_found" ||
 		method == http.MethodHead && strings.HasPrefix(response.Header.Get("Content-Type"), "application/json")
 	switch {
+	case gateway.isHint && err.StatusCode == http.StatusNotFound && isGatewayNotFound:
+		return errHintNotFound
 	case gateway.isHint && !isRetryable(err):
 		return errors.New("location hint " + err.Error())
 	case err.StatusCode == http.StatusNotFound && !isGatewayNotFound:

@@ -44,10 +44,13 @@ func (c *call) sendHedged(ctx context.Context, first gateway, send func(context.
 		attempt := &readAttempt{gateway: gateway, start: time.Now(), cancel: cancel}
 		pending[attempt] = true
 		go func() {
-			attempt.response, attempt.err = send(ctx, gateway) //nolint:bodyclose // canceling ctx releases it
+			attempt.response, attempt.err = send(ctx, gateway) //nolint:bodyclose // the caller closes the winner's
 			select {
 			case finished <- attempt:
 			case <-decided:
+				if attempt.err == nil {
+					attempt.response.Body.Close()
+				}
 			}
 		}()
 	}
@@ -61,15 +64,8 @@ func (c *call) sendHedged(ctx context.Context, first gateway, send func(context.
 		}
 		select {
 		case <-overdue:
-			waitsForNearestSite := true
-			for attempt := range pending {
-				waitsForNearestSite = waitsForNearestSite && attempt.gateway.site == nearestSite
-			}
-			if waitsForNearestSite {
-				c.client.nearest.recordUnanswered()
-			}
 			// Leaving a site that is down is failover, which needs no budget.
-			isFailover := waitsForNearestSite && c.client.getNearestShare() == 0
+			isFailover := c.recordOverdue(pending)
 			if isFailover || hedgeCount < maxHedgeCount && policy.TakeTokens(1) {
 				hedgeCount++
 				if gateway := c.pickGateway(); c.getDelay(gateway) == 0 {
@@ -89,6 +85,23 @@ func (c *call) sendHedged(ctx context.Context, first gateway, send func(context.
 			}
 		}
 	}
+}
+
+// recordOverdue counts pending attempts against their site if they share one, and reports whether the call should leave it.
+func (c *call) recordOverdue(pending map[*readAttempt]bool) (needsFailover bool) {
+	var isAwaited [siteCount]bool
+	for attempt := range pending {
+		isAwaited[attempt.gateway.site] = true
+	}
+	switch {
+	case !isAwaited[fallbackSite]:
+		c.client.sites[nearestSite].recordUnanswered()
+		return c.client.getNearestShare() == 0
+	case !isAwaited[nearestSite]:
+		c.client.sites[fallbackSite].recordUnanswered()
+		return c.fallbackStreak > 0 && c.client.getNearestShare() > 0 && c.client.getSiteShare(fallbackSite) == 0
+	}
+	return false
 }
 
 // avoidOvertaken steers later calls away from gateways that lost despite an earlier start, so that a paused server

@@ -36,7 +36,12 @@ type request struct {
 // so a slow source or consumer of bytes does not end the request.
 func (c *Client) sendRequest(ctx context.Context, gateway gateway, r request) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	timer := stallTimer{time.AfterFunc(c.options.StallTimeout, func() { cancel(errStalled) }), c.options.StallTimeout}
+	timer, abort := stallTimer{timeout: c.options.StallTimeout}, func() { cancel(errStalled) }
+	if r.size == 0 {
+		timer.Timer = time.AfterFunc(timer.timeout, abort)
+	} else {
+		ctx, timer = startUploadTimer(ctx, timer.timeout, abort)
+	}
 	defer timer.Stop()
 	if r.isSmallRead {
 		var endRequest func()
@@ -73,7 +78,7 @@ func (c *Client) sendRequest(ctx context.Context, gateway gateway, r request) (*
 	}
 	body := &responseBody{source: response.Body, timer: timer, cancel: cancel}
 	if response.Body = body; r.method == http.MethodGet && gateway.site == nearestSite {
-		body.stopWatchingSite = c.nearest.callWhenDown(func() { cancel(errSiteDown) })
+		body.stopWatchingSite = c.sites[nearestSite].callWhenDown(func() { cancel(errSiteDown) })
 	}
 	if response.StatusCode/100 != 2 {
 		defer response.Body.Close()

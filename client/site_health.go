@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// The nearest site is down once minUnansweredCount requests have failed or are overdue, and none has succeeded
+	// A site is down once minUnansweredCount requests have failed or are overdue, and none has succeeded
 	// for siteTimeout plus the hedge delay.
 	minUnansweredCount = 3
 	siteTimeout        = 300 * time.Millisecond
@@ -18,7 +18,7 @@ const (
 	rampDuration = 20 * time.Second
 )
 
-// siteHealth learns that the whole nearest site is down, which trying its gateways one by one would take minutes to show.
+// siteHealth learns that a whole site is down, which trying its gateways one by one would take minutes to show.
 type siteHealth struct {
 	mutex sync.Mutex
 	// unansweredCount requests have failed or been overdue since unansweredSince, which follows the last success.
@@ -75,27 +75,36 @@ func (h *siteHealth) getShare(hedgeDelay time.Duration) (share float64, needsPro
 	return 0, needsProbe
 }
 
-// getNearestShare returns the share of calls that start in the nearest site. While that is 0, it probes the site in
-// the background, so that no call pays for finding out.
+// getNearestShare returns the share of calls that start in the nearest site. They return to it gradually only while
+// the other site can take the rest.
 func (c *Client) getNearestShare() float64 {
 	if len(c.gateways.urls[fallbackSite]) == 0 {
 		return 1
 	}
-	share, needsProbe := c.nearest.getShare(c.getHedgeDelay())
-	if needsProbe {
-		go c.probeNearestSite()
+	share := c.getSiteShare(nearestSite)
+	if 0 < share && share < 1 && c.getSiteShare(fallbackSite) == 0 {
+		return 1
 	}
 	return share
 }
 
-func (c *Client) probeNearestSite() {
+// getSiteShare returns 0 while site is down. It then probes the site in the background, so that no call pays for finding out.
+func (c *Client) getSiteShare(site int) float64 {
+	share, needsProbe := c.sites[site].getShare(c.getHedgeDelay())
+	if needsProbe {
+		go c.probeSite(site)
+	}
+	return share
+}
+
+func (c *Client) probeSite(site int) {
 	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 	defer cancel()
-	gateway, _ := c.gateways.pickInSite(nearestSite, false, nil, nil)
+	gateway, _ := c.gateways.pickInSite(site, false, nil, nil)
 	if response, err := c.sendRequest(ctx, gateway, request{method: http.MethodGet, path: "/readyz", isAnonymous: true}); err == nil {
 		response.Body.Close()
-		c.nearest.recordSuccess()
+		c.sites[site].recordSuccess()
 	} else if errors.Is(err, errForeignNotFound) || errors.Is(err, ErrUnauthorized) { // a balancer that hides the path
-		c.nearest.recordSuccess()
+		c.sites[site].recordSuccess()
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,6 +41,8 @@ type fakeSites struct {
 	gateways []clusterfile.Process
 	url      string
 	dropOnce sync.Once
+	// isWithdrawn makes the health checks answer 503.
+	isWithdrawn atomic.Bool
 }
 
 func startFakeSites(t *testing.T, network harness.Network, program string, serveNearest func(*fakeSites, http.ResponseWriter, *http.Request), replacements ...string) *fakeSites {
@@ -48,7 +51,11 @@ func startFakeSites(t *testing.T, network harness.Network, program string, serve
 	for index := range 6 {
 		site := cluster.Site(index / 3)
 		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-			if site == cluster.SiteB || strings.HasPrefix(request.URL.Path, "/readyz") {
+			isHealthCheck := strings.HasPrefix(request.URL.Path, "/readyz")
+			if isHealthCheck && f.isWithdrawn.Load() {
+				response.WriteHeader(http.StatusServiceUnavailable)
+			}
+			if site == cluster.SiteB || isHealthCheck {
 				_, _ = io.WriteString(response, "other")
 			} else {
 				serveNearest(f, response, request)

@@ -33,6 +33,10 @@ func (o *Options) handleRequest(request *fasthttp.RequestCtx) {
 	}
 	headerBytes, isChunked := len(header.RequestURI())+len(header.RawHeaders()), header.ContentLength() == chunkedLength
 	o.Handle(request)
+	// The FIN has to arrive with the last byte. Otherwise a balancer may close first, and hold its port in TIME_WAIT.
+	if header.ConnectionClose() {
+		conn.socket.CorkOutput()
+	}
 	bypassWriteBuffer(request)
 	if !conn.hasRegularSlot || conn.listener.waitingCount.Load() > 0 {
 		request.SetConnectionClose()

@@ -28,7 +28,9 @@ const (
 
 var (
 	// errUpToDate is a task's result when it had nothing to do.
-	errUpToDate      = errors.New("up to date")
+	errUpToDate = errors.New("up to date")
+	// errNotStarted is a task's result when the batch ended before its turn.
+	errNotStarted    = errors.New("not started")
 	errManifestWrite = errors.New("write manifest row")
 )
 
@@ -117,6 +119,8 @@ func (s *batchState) recordOutcome(task task, err error) (isFailure bool, fatal 
 		s.doneCount++
 		s.doneBytes += task.size
 		s.unavailableCount = 0
+		return false, nil
+	case errors.Is(err, errNotStarted):
 		return false, nil
 	case errors.Is(err, errUpToDate):
 		s.upToDateCount++

@@ -42,15 +42,15 @@ type sourceFile struct {
 // object with the same bytes that still exists. An empty contentType is derived from each file's extension.
 func (b Batch) PutFiles(ctx context.Context, paths []string, contentType string, manifest *Manifest) error {
 	var tasks []task
-	localPaths := map[string]string{}
+	localPaths, window := map[string]string{}, newUploadWindow()
 	addFile := func(file sourceFile) error {
 		if other, exists := localPaths[file.manifestPath]; exists && other != file.localPath {
 			return fmt.Errorf("%s and %s would both be %q in the manifest", other, file.localPath, file.manifestPath)
 		} else if !exists {
 			localPaths[file.manifestPath] = file.localPath
-			tasks = append(tasks, task{file.localPath, file.size, func(ctx context.Context, addBytes func(int)) error {
+			tasks = append(tasks, window.limitTask(task{file.localPath, file.size, func(ctx context.Context, addBytes func(int)) error {
 				return b.putFile(ctx, file, contentType, manifest, addBytes)
-			}})
+			}}))
 		}
 		return ctx.Err()
 	}
