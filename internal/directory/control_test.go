@@ -29,11 +29,11 @@ func TestVolumeOfARestartedWriterIsSealedAndShortShardsAreRepaired(t *testing.T)
 	t.Parallel()
 	siteA, siteB := startCluster(t, newTestConfig(), 1, 2)
 	writer := siteA.nodes[0]
-	written, neverCreated := writer.openVolume(7, 9, 8, 9).ID, writer.openVolume().ID
+	written, neverCreated := writer.openVolume(7, 9, 8, 10).ID, writer.openVolume().ID
 	writer.stop()
 	writer.startProcess()
 	for _, site := range []*testSite{siteA, siteB} {
-		require.EqualValues(t, 8, site.awaitVolume(written, "replicated").FinalLength, "the least authoritative count")
+		require.EqualValues(t, 9, site.awaitVolume(written, "replicated").FinalLength, "the second least authoritative count")
 		site.awaitVolume(neverCreated, "empty")
 	}
 }

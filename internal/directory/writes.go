@@ -116,7 +116,7 @@ func (l *leader) placeWriteReplicas(_ context.Context, request protocol.PlaceWri
 }
 
 // sealVolume needs no confirmation: the other site learns the length through the outbox, or recovers a longer one.
-func (l *leader) sealVolume(ctx context.Context, request protocol.SealVolumeRequest) (protocol.Empty, error) {
+func (l *leader) sealVolume(_ context.Context, request protocol.SealVolumeRequest) (protocol.Empty, error) {
 	volume, err := l.state.GetVolume(request.Volume)
 	switch {
 	case err != nil:
@@ -126,7 +126,7 @@ func (l *leader) sealVolume(ctx context.Context, request protocol.SealVolumeRequ
 	case request.WriterProcess == 0 || request.WriterProcess != volume.Volume.WriterProcess:
 		return protocol.Empty{}, errcode.Errorf(errcode.Conflict, "process %s is not the writer of volume %s", request.WriterProcess, request.Volume)
 	}
-	_, err = l.state.Propose(ctx, state.SealVolume{Volume: request.Volume, FinalLength: request.NeedleCount, IsExact: true})
+	_, err = l.state.Propose(l.term, l.VerifyWriterSeal(volume, request)) // the writer may exit before a silent store's fence ends
 	return protocol.Empty{}, err
 }
 

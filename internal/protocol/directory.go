@@ -183,12 +183,14 @@ type AllocateVolumeResponse struct {
 	MaxBytes int64 `cbor:"MaxBytes"`
 }
 
-// SealVolumeRequest is the writer's exact length: it has acknowledged no needle from NeedleCount on, and never will.
+// SealVolumeRequest is the writer's length: it has acknowledged no needle from NeedleCount on, and never will.
 // The directory refuses a request without a count, or from another process than the volume's writer.
 type SealVolumeRequest struct {
 	Volume        cluster.VolumeID  `cbor:"Volume"`
 	WriterProcess cluster.ProcessID `cbor:"WriterProcess"`
 	NeedleCount   *cluster.Sequence `cbor:"NeedleCount"`
+	// AppendedCount also includes the needles that were in flight, which the writer deletes.
+	AppendedCount cluster.Sequence `cbor:"AppendedCount,omitempty"`
 }
 
 // MaxDeleteBatch bounds DeleteNeedlesRequest.Needles.

@@ -116,10 +116,14 @@ func (s *site) passesAudit() bool {
 	}) == nil
 }
 
-// isFalselySafe makes one exception. If all four write replicas are lost, rolled back or given up while no length is
-// exact, nothing shows that their last needles were acknowledged.
+// isFalselySafe makes two exceptions. If all four write replicas are lost, rolled back or given up while no length is
+// exact, nothing shows that their last needles were acknowledged. And only the seal reveals a replica that was shortened
+// under its process.
 func (w *world) isFalselySafe() bool {
 	siteA, siteB := &w.sites[0], &w.sites[1]
+	if siteA.machines[0].isShortened && !siteA.syncRecord.Sealed || siteB.machines[0].isShortened && !siteB.syncRecord.Sealed {
+		return false
+	}
 	endangered := w.listLiveNeedles() &^ (siteA.listRedundant(false) & siteB.listRedundant(false))
 	if siteA.machines[0].hasForgotten && siteA.machines[1].hasForgotten && siteB.machines[0].hasForgotten && siteB.machines[1].hasForgotten &&
 		(!siteA.syncRecord.IsExact || !siteB.syncRecord.IsExact) {

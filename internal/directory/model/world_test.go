@@ -104,6 +104,8 @@ type machine struct {
 	isContested                  bool
 	// hasForgotten is set once the machine's write replica was lost, rolled back or given up.
 	hasForgotten bool
+	// isShortened is set if its write replica has lost needles under the running process.
+	isShortened bool
 }
 
 func (m *machine) getName() string { return strconv.Itoa(int(m.disk % idStride)) }

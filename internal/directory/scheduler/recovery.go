@@ -60,7 +60,7 @@ func (s *Scheduler) scheduleRecovery(e *entry, assessed *assessment) time.Time {
 func (s *Scheduler) startRecovery(e *entry, volume *state.Volume) {
 	s.actionCount++
 	s.startAction(e, func() func() {
-		result := s.commitSeal(volume, sealing.DecideSeal(volume, s.options.Site, s.fenceWriteReplicas(volume)))
+		result := s.commitSeal(volume, sealing.DecideSeal(volume, s.options.Site, s.fenceWriteReplicas(volume, true)))
 		s.options.Recoveries.WithLabelValues(result).Inc()
 		return func() {
 			s.actionCount--
@@ -73,8 +73,18 @@ func (s *Scheduler) startRecovery(e *entry, volume *state.Volume) {
 	})
 }
 
+// VerifyWriterSeal compares a writer's length with the counts of the stores. Those of this site normally suffice.
+func (s *Scheduler) VerifyWriterSeal(volume *state.Volume, request protocol.SealVolumeRequest) (command state.SealVolume) {
+	for _, includesPeer := range []bool{false, true} {
+		if command = sealing.DecideWriterSeal(volume, s.options.Site, s.fenceWriteReplicas(volume, includesPeer), request); command.IsExact {
+			break
+		}
+	}
+	return command
+}
+
 // fenceWriteReplicas asks every claimant that it can locate. A dark site delays it, but does not stop it.
-func (s *Scheduler) fenceWriteReplicas(record *state.Volume) (results sealing.FenceResults) {
+func (s *Scheduler) fenceWriteReplicas(record *state.Volume, includesPeer bool) (results sealing.FenceResults) {
 	volume := record.Volume
 	var fences sync.WaitGroup
 	fenceSite := func(site cluster.Site, description protocol.DescribeVolumeResponse) {
@@ -94,8 +104,10 @@ func (s *Scheduler) fenceWriteReplicas(record *state.Volume) (results sealing.Fe
 		}
 	}
 	fenceSite(s.options.Site, s.describeLocally(record))
-	remote, _ := s.describeRemotely(volume)
-	fenceSite(s.options.Site.GetPeer(), remote)
+	if includesPeer {
+		remote, _ := s.describeRemotely(volume)
+		fenceSite(s.options.Site.GetPeer(), remote)
+	}
 	fences.Wait()
 	return results
 }

@@ -2,8 +2,9 @@
 // It performs no I/O.
 //
 // A needle is acknowledged only once all four write replicas have synced it, so one fence ends the acknowledgements.
-// The count of a process that has run since the volume's creation is exact. A restarted process may have an old or
-// damaged file, so its count is only a lower bound.
+// The count of a process that has run since the volume's creation covers them all, unless its VM was rolled back with its
+// memory. So a length is exact once two such counts are within it. A restarted process may have an old or damaged file, so
+// its count is only a lower bound.
 package sealing
 
 import (
@@ -48,7 +49,7 @@ func (r FenceResult) getNeedleCount() (needleCount cluster.Sequence) {
 
 // DecideSeal returns the command that records the results in site, or nil if the volume may still take appends.
 func DecideSeal(volume *state.Volume, site cluster.Site, results FenceResults) *state.SealVolume {
-	var exact metadata.VolumeSyncRecord
+	var exactCounts []cluster.Sequence
 	provisional := metadata.VolumeSyncRecord{Sealed: volume.Sealed || slices.ContainsFunc(volume.Shards, func(stored state.Shard) bool { return !stored.Open })}
 	var fenced []state.FencedShard
 	for replicaSite, siteResults := range results {
@@ -59,18 +60,39 @@ func DecideSeal(volume *state.Volume, site cluster.Site, results FenceResults) *
 				provisional.Unanswered |= metadata.NewWriteReplicaSet(cluster.Site(replicaSite), index)
 			}
 			if result.isExact() {
-				exact = exact.Merge(metadata.VolumeSyncRecord{Sealed: true, IsExact: true, FinalLength: needleCount})
+				exactCounts = append(exactCounts, needleCount)
 			}
 			if result.isFenced() && cluster.Site(replicaSite) == site {
 				fenced = append(fenced, state.FencedShard{Shard: volume.Volume.WriteReplicas[site][index].Shard, End: needleCount})
 			}
 		}
 	}
-	syncRecord := provisional.Merge(exact)
+	syncRecord := provisional
+	if slices.Sort(exactCounts); len(exactCounts) > 1 {
+		syncRecord = metadata.VolumeSyncRecord{Sealed: true, IsExact: true, FinalLength: exactCounts[1]}
+	} else if len(exactCounts) == 1 {
+		syncRecord.Unanswered = 0 // nobody is awaited, but a longer shard still raises the length
+	}
 	if !syncRecord.Sealed {
 		return nil
 	}
 	return &state.SealVolume{Volume: volume.Volume.ID, FinalLength: &syncRecord.FinalLength, IsExact: syncRecord.IsExact, Unanswered: syncRecord.Unanswered, Fenced: fenced}
+}
+
+// DecideWriterSeal is DecideSeal for the writer's own count. That is exact if the writer knows of every needle that another
+// process has confirmed, which a writer that was rolled back with its memory does not.
+func DecideWriterSeal(volume *state.Volume, site cluster.Site, results FenceResults, request protocol.SealVolumeRequest) state.SealVolume {
+	command := state.SealVolume{Volume: volume.Volume.ID, FinalLength: request.NeedleCount}
+	for replicaSite, siteResults := range results {
+		for index, result := range siteResults {
+			isIndependent := result.isExact() && volume.Volume.WriteReplicas[replicaSite][index].Process != request.WriterProcess
+			command.IsExact = command.IsExact || isIndependent && result.getNeedleCount() <= max(*request.NeedleCount, request.AppendedCount)
+		}
+	}
+	if fenced := DecideSeal(volume, site, results); !command.IsExact && fenced != nil {
+		command.FinalLength, command.IsExact = new(max(*fenced.FinalLength, *request.NeedleCount)), fenced.IsExact
+	}
+	return command
 }
 
 // Need says whether a volume's write replicas have to be fenced.

@@ -29,8 +29,12 @@ func TestFenceResultsGiveAnExactOrProvisionalLength(t *testing.T) {
 			results: sealing.FenceResults{{givenUp, givenUp}, {givenUp, givenUp}}, shards: []state.Shard{{End: 7}},
 			expected: metadata.VolumeSyncRecord{Sealed: true, FinalLength: 7},
 		},
-		"least exact count": {
-			results:  sealing.FenceResults{{newResult(protocol.Authoritative, 9), newResult(protocol.Restarted, 2)}, {newResult(protocol.Authoritative, 8)}},
+		"one exact count": {
+			results:  sealing.FenceResults{{newResult(protocol.Authoritative, 2), newResult(protocol.Restarted, 8)}},
+			expected: metadata.VolumeSyncRecord{Sealed: true, FinalLength: 8},
+		},
+		"second least exact count": {
+			results:  sealing.FenceResults{{newResult(protocol.Authoritative, 9), newResult(protocol.Restarted, 2)}, {newResult(protocol.Authoritative, 8), newResult(protocol.Authoritative, 3)}},
 			expected: metadata.VolumeSyncRecord{Sealed: true, IsExact: true, FinalLength: 8},
 		},
 		"greatest restarted count": {
@@ -70,5 +74,24 @@ func TestFenceIsNeededUntilTheLengthIsConfirmed(t *testing.T) {
 		{state.Volume{VolumeSyncRecord: exact, Shards: []state.Shard{{WriteReplica: true, End: 5}}}, sealing.NotNeeded},
 	} {
 		require.Equal(t, test.expected, sealing.AssessVolume(&test.volume, situation), "case %d", index)
+	}
+}
+
+func TestWritersLengthIsExactOnlyIfAnotherProcessHasNoUnknownNeedle(t *testing.T) {
+	request, volume := protocol.SealVolumeRequest{WriterProcess: 1, NeedleCount: new(cluster.Sequence(3)), AppendedCount: 5}, &state.Volume{}
+	volume.Volume.WriteReplicas[cluster.SiteA][0].Process = request.WriterProcess
+	own, longer := newResult(protocol.Authoritative, 3), newResult(protocol.Authoritative, 9)
+	for name, test := range map[string]struct {
+		results        sealing.FenceResults
+		expectedLength cluster.Sequence
+		isExact        bool
+	}{
+		"appends in flight":          {sealing.FenceResults{{own, newResult(protocol.Authoritative, 5)}}, 3, true},
+		"only its own store answers": {sealing.FenceResults{{own}}, 3, false},
+		"rolled back, one answers":   {sealing.FenceResults{{{}, longer}}, 9, false},
+		"rolled back, all answer":    {sealing.FenceResults{{own, longer}, {longer, longer}}, 9, true},
+	} {
+		command := sealing.DecideWriterSeal(volume, cluster.SiteA, test.results, request)
+		require.Equal(t, state.SealVolume{FinalLength: &test.expectedLength, IsExact: test.isExact}, command, name)
 	}
 }

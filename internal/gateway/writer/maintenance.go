@@ -192,7 +192,9 @@ func (m *maintainer) closeVolume(volume volumeStatus, reason closeReason, failed
 	m.volumes = slices.DeleteFunc(slices.Clone(m.volumes), func(other *openVolume) bool { return other == volume.openVolume })
 	m.mutex.Unlock()
 	needleCount := volume.log.Close()
-	m.startSeal(protocol.SealVolumeRequest{Volume: volume.log.Volume.ID, WriterProcess: m.options.Node.Process, NeedleCount: &needleCount})
+	m.startSeal(protocol.SealVolumeRequest{
+		Volume: volume.log.Volume.ID, WriterProcess: m.options.Node.Process, NeedleCount: &needleCount, AppendedCount: volume.log.GetStatus().EntryCount,
+	})
 
 	details := []any{"volume", volume.log.Volume.ID, "reason", reason, "needle_count", needleCount}
 	if stores := volume.listStores(failed); len(stores) > 0 {

@@ -76,6 +76,8 @@ type EntryStatus struct {
 type LogStatus struct {
 	// Oldest is the oldest entry that is not committed. Each is zero if there is none.
 	Oldest, LastCommitted EntryStatus
+	// EntryCount includes the entries that are not committed.
+	EntryCount cluster.Sequence
 	// Unopened marks the replicas whose creation is unconfirmed.
 	Unopened ReplicaSet
 	// IsNearlyFull tells when to open the successor. HasRoom is false, too, while too many bytes are pending.
@@ -223,6 +225,7 @@ func (l *Log) GetStatus() LogStatus {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	status := LogStatus{
+		EntryCount:    l.getEntryCountLocked(),
 		LastCommitted: l.lastCommitted, Unopened: l.findReplicasLocked(func(p progress) bool { return p.state == stateOpening }),
 		IsNearlyFull: l.isNearlyFullLocked(), IsFull: l.isFullLocked(), HasRoom: l.hasRoomLocked(), Failure: l.failure, Failed: l.failed,
 	}
