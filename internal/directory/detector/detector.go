@@ -78,6 +78,8 @@ type nodeState struct {
 	disks   []*diskState
 	// isHeard is false from the start of a grace period until the next heartbeat.
 	isHeard bool
+	// wasDownAtElection is set until the first heartbeat of a node that an earlier leader found down.
+	wasDownAtElection bool
 	// silentAt is when the node becomes silent unless it sends a heartbeat.
 	silentAt time.Time
 	heardAt  time.Time
@@ -113,6 +115,7 @@ func New(config Config, site cluster.Site, now time.Time) *Detector {
 func (d *Detector) RestoreNode(name string, health cluster.Health, now time.Time) {
 	if d.nodesByName[name] == nil {
 		node := &nodeState{healthTracker: restoreTracker(health, now), name: name, heardAt: now, connectedAt: now, silentAt: now.Add(gracePeriod)}
+		node.wasDownAtElection = health == cluster.Down
 		d.nodes, d.nodesByName[name] = append(d.nodes, node), node
 	}
 }
@@ -166,7 +169,7 @@ func (d *Detector) ObserveHeartbeat(heartbeat protocol.HeartbeatRequest, now tim
 	if node.isSilent(now) {
 		node.probeError = nil
 	}
-	node.problem, node.isCutOff = heartbeat.Problem, heartbeat.IsCutOff
+	node.problem, node.isCutOff, node.wasDownAtElection = heartbeat.Problem, heartbeat.IsCutOff, false
 	node.process, node.isHeard, node.heardAt, node.silentAt = heartbeat.Node.Process, true, now, now.Add(silenceTimeout)
 	// A busy node whose timers are late is overloaded, even if its queue is in internal calls that the gateway does not measure.
 	if heartbeat.IsOverloaded || heartbeat.IsBusy && heartbeat.WasPaused {
@@ -306,7 +309,7 @@ func (d *Detector) findFaults(now time.Time) {
 	failingCount, nodeCount := 0, 0
 	for _, node := range d.nodes {
 		node.fault = node.findFault(d.rates, now)
-		if node.RepairDue {
+		if node.RepairDue || node.wasDownAtElection {
 			continue
 		}
 		nodeCount++

@@ -36,3 +36,18 @@ func TestRepeatedMassFailuresEarnNoPenalty(t *testing.T) {
 		require.Equal(t, cluster.Healthy, s.getHealthStatus(0).Health)
 	}
 }
+
+func TestNodesThatWereDownBeforeTheElectionAreNoMassFailure(t *testing.T) {
+	s := newSimulatedSite(1, 8, 1)
+	s.detector = New(DefaultConfig(), cluster.SiteA, s.getTime())
+	s.inFlight = nil
+	for _, node := range s.nodes[:3] {
+		node.isDead = true
+		s.detector.RestoreNode(node.Name, cluster.Down, s.getTime())
+	}
+	s.runFor(20 * time.Second)
+	s.nodes[3].isDead = true
+	s.runFor(20 * time.Second)
+	require.False(t, s.detector.IsMassFailure())
+	require.Equal(t, cluster.Down, s.getHealthStatus(3).Health)
+}
