@@ -116,6 +116,10 @@ func (p *plan) listLengths(ctx context.Context, sources *source.Set, scannedByte
 	// Trash that this site has erased must not come back from the other one.
 	for sequence := range roaring.Values(job.Trash.ToBitmap()) {
 		if sources.LookUpLength(ctx, cluster.Sequence(sequence), source.SameSite) == 0 {
+			// A repair cannot wait. The silent holders' shards are then kept for their trash.
+			if err := sources.CheckAbsence(ctx, cluster.Sequence(sequence)); err != nil && job.Priority == metadata.PriorityRewrite {
+				return nil, errcode.Errorf(errcode.Unavailable, "no reachable copy has the deleted needle %d, which is still retained: %v", sequence, err)
+			}
 			kept.Remove(sequence)
 		}
 	}

@@ -58,6 +58,17 @@ func (s *Set) LookUpLength(ctx context.Context, sequence cluster.Sequence, maxDi
 	return 0
 }
 
+// CheckAbsence returns nil if a zero from LookUpLength within this site is an answer: an index there covers the needle, or
+// every holder has replied.
+func (s *Set) CheckAbsence(ctx context.Context, sequence cluster.Sequence) error {
+	for candidate := range s.iterateReadersWithin(ctx, sequence, sequence, SameSite) {
+		if _, err := candidate.loadTable(ctx); err == nil {
+			return nil
+		}
+	}
+	return s.FindFailure()
+}
+
 // ReadRecord returns the verified, padded record of one needle.
 func (s *Set) ReadRecord(ctx context.Context, sequence cluster.Sequence) (buffer.Ref, error) {
 	length, err := s.FindLength(ctx, sequence)
