@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/engine/volume"
 	"github.com/mipic/haystore/internal/protocol"
@@ -37,4 +38,18 @@ func (s *Store) fenceShard(ctx context.Context, request protocol.FenceRequest) (
 		response.LengthSource = protocol.PartlyRead
 	}
 	return response, nil
+}
+
+// FindAcknowledgedEnd returns a bound on the volume's acknowledged needles so far, without fencing it. That is nil unless one of
+// writeReplicas was assigned to this process.
+func (s *Store) FindAcknowledgedEnd(id cluster.VolumeID, writeReplicas []cluster.WriteReplica) *cluster.Sequence {
+	for _, writeReplica := range writeReplicas {
+		if disk := s.FindDisk(writeReplica.Disk); writeReplica.Process != s.node.Process || disk == nil || disk.isClone.Load() {
+			continue
+		}
+		if count, isKnown := s.claims.getAcknowledgedCount(volume.Name{Volume: id, Shard: writeReplica.Shard}); isKnown {
+			return &count
+		}
+	}
+	return nil
 }

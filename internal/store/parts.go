@@ -13,7 +13,6 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/engine/iosched"
-	"github.com/mipic/haystore/internal/engine/volume"
 	"github.com/mipic/haystore/internal/format/manifest"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/protocol"
@@ -50,14 +49,7 @@ func (s *Store) scanParts(ctx context.Context, request protocol.ScanPartsRequest
 	if err != nil {
 		return response, errcode.Errorf(errcode.Invalid, "request has an invalid set of needles: %v", err)
 	}
-	for _, writeReplica := range request.WriteReplicas {
-		if disk := s.FindDisk(writeReplica.Disk); writeReplica.Process != s.node.Process || disk == nil || disk.isClone.Load() {
-			continue
-		}
-		if count, isKnown := s.claims.getAcknowledgedCount(volume.Name{Volume: request.Volume, Shard: writeReplica.Shard}); isKnown {
-			response.AcknowledgedEnd = &count
-		}
-	}
+	response.AcknowledgedEnd = s.FindAcknowledgedEnd(request.Volume, request.WriteReplicas)
 	examined, start := roaring.New(), time.Now()
 	for _, shard := range s.ListShards(request.Volume) {
 		// The state comes first, so that the list covers every needle before its end.

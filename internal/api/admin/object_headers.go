@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -34,22 +33,26 @@ func (l *lister) readHeaders(ctx context.Context, volume protocol.VolumeStatus, 
 		}
 		response, err = l.callHolders(ctx, holders, request)
 	}
-	// An acknowledgement needs all four write replicas, so a volume that neither site has created is empty.
-	isEmpty := errors.Is(localErr, errcode.ErrNotHeld) && errors.Is(err, errcode.ErrNotHeld)
-	if err != nil && !isEmpty {
+	if err != nil {
 		return response, fmt.Errorf("this site: %w; the other site: %w", localErr, err)
 	}
 	return response, nil
 }
 
-// callHolders sends request to the first live holder, which reads the headers from all live holders.
-func (l *lister) callHolders(ctx context.Context, holders []cluster.Endpoint, request protocol.ReadHeadersRequest) (protocol.ReadHeadersResponse, error) {
+// callHolders sends request to the first live holder, which reads the headers from all live holders. It tries the next
+// if that one cannot tell the volume's length.
+func (l *lister) callHolders(ctx context.Context, holders []cluster.Endpoint, request protocol.ReadHeadersRequest) (response protocol.ReadHeadersResponse, err error) {
 	if request.Holders = l.selectLiveHolders(ctx, holders); len(request.Holders) == 0 {
 		return protocol.ReadHeadersResponse{}, fmt.Errorf("none of %d holders answers", len(holders))
 	}
 	ctx, cancel := context.WithTimeout(ctx, listTimeout/3)
 	defer cancel()
-	return rpc.Call(ctx, l.client, request.Holders[0], protocol.ReadHeaders, request)
+	for _, holder := range request.Holders {
+		if response, err = rpc.Call(ctx, l.client, holder, protocol.ReadHeaders, request); errcode.GetCode(err) != errcode.Conflict {
+			break
+		}
+	}
+	return response, err
 }
 
 func (l *lister) selectLiveHolders(ctx context.Context, holders []cluster.Endpoint) []cluster.Endpoint {

@@ -217,7 +217,7 @@ func (l *lister) mayMatchVolume(ctx context.Context, volume protocol.VolumeStatu
 	if !l.Before.IsZero() && createdAt.After(l.Before.Add(maxClockSkew)) {
 		return false, nil
 	}
-	if !volume.Sealed {
+	if !volume.IsLengthConfirmed() {
 		return true, nil
 	}
 	tombstones, err := metadata.DecodeBitmap(volume.Tombstones)

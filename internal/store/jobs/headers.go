@@ -20,10 +20,12 @@ func (r *Runner) readHeaders(ctx context.Context, request protocol.ReadHeadersRe
 	volume := request.Volume.Volume
 	sources := r.sources.OpenSet(source.Options{Volume: volume.ID, Salt: volume.Salt, Priority: metadata.PriorityRewrite, Holders: request.Holders})
 	end := request.Volume.FinalLength
-	if !request.Volume.Sealed {
-		if end, err = sources.FindEnd(ctx); err != nil {
-			return response, err
+	if !request.Volume.IsLengthConfirmed() {
+		acknowledgedEnd := r.store.FindAcknowledgedEnd(volume.ID, volume.WriteReplicas[r.endpoint.Site][:])
+		if acknowledgedEnd == nil {
+			return response, errcode.Errorf(errcode.Conflict, "its length is unconfirmed, and this store may have an old copy")
 		}
+		end = max(end, request.Volume.MinLength, *acknowledgedEnd)
 	}
 	// A missing needle fails the listing only while it raises an alarm.
 	dispensable := request.Volume.AcceptedLoss.Union(request.Volume.Unacknowledged).ToBitmap()

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/sys/buffer"
 )
@@ -54,24 +53,4 @@ func (r reader) readHeaders(ctx context.Context, sequences []cluster.Sequence) (
 	request := HeadersRequest{Volume: options.Volume, Shard: shard.report.Info.Shard, Offsets: offsets, Priority: options.Priority}
 	_, data, err := callHolder(ctx, shard.holder, options.Timeout, ReadShardHeaders, options.Local.ReadShardHeaders, request)
 	return data, err
-}
-
-// FindEnd returns the length of the longest shard in the site, for a volume that has no final length. It fails
-// with errcode.ErrNotHeld if every holder answers that it has none.
-func (s *Set) FindEnd(ctx context.Context) (end cluster.Sequence, err error) {
-	hasShard := false
-	for distance := range OtherSite {
-		for _, shard := range s.loadTier(ctx, distance).shards {
-			if !shard.report.Damaged {
-				end, hasShard = max(end, shard.report.End), true
-			}
-		}
-	}
-	switch {
-	case hasShard:
-		return end, nil
-	case ctx.Err() == nil && s.FindFailure() == nil:
-		return 0, errcode.ErrNotHeld
-	}
-	return 0, s.newMissingError(ctx, "volume "+s.options.Volume.String())
 }
