@@ -56,9 +56,14 @@ func TestFailedScrubIsRepeatedBeforeItsPeriodEnds(t *testing.T) {
 		}
 		return nil
 	})
-	for _, step := range []time.Duration{time.Hour, period / 2} {
-		previousCount := failureCount.Load()
-		offset.Add(int64(step))
-		waittest.WaitUntil(t, "a scrub fails", func() bool { return failureCount.Load() > previousCount })
-	}
+	waittest.WaitUntil(t, "a scrub fails", func() bool {
+		if failureCount.Load() > 0 {
+			return true
+		}
+		offset.Add(int64(time.Hour))
+		return false
+	})
+	previousCount := failureCount.Load()
+	offset.Add(int64(period / 2))
+	waittest.WaitUntil(t, "the scrub is repeated", func() bool { return failureCount.Load() > previousCount })
 }
