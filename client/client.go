@@ -21,6 +21,7 @@ import (
 	"github.com/mipic/haystore/internal/api/locations"
 	"github.com/mipic/haystore/internal/config/validation"
 	"github.com/mipic/haystore/internal/latency/hedge"
+	"github.com/mipic/haystore/internal/sys/hostdial"
 )
 
 const (
@@ -105,7 +106,7 @@ func New(options Options) (*Client, error) {
 func NewTransport() *http.Transport {
 	return &http.Transport{
 		Proxy:                 http.ProxyFromEnvironment,
-		DialContext:           newPacedDialer((&net.Dialer{Timeout: 2 * time.Second}).DialContext).dialContext,
+		DialContext:           newPacedDialer(dialGateway).dialContext,
 		MaxIdleConnsPerHost:   4096,
 		IdleConnTimeout:       30 * time.Second,
 		ExpectContinueTimeout: time.Second,
@@ -172,4 +173,9 @@ func (c *Client) fetchJSON(ctx context.Context, gateway gateway, request request
 		return fmt.Errorf("read reply of %s: %w", gateway.url, err)
 	}
 	return nil
+}
+
+// dialGateway does not count the lookup of a name toward its timeout.
+func dialGateway(ctx context.Context, _, address string) (net.Conn, error) {
+	return hostdial.Default.Dial(ctx, net.Dialer{Timeout: 2 * time.Second}, address)
 }

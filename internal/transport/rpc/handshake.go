@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/hostdial"
 	"github.com/mipic/haystore/internal/sys/socket"
 	"github.com/mipic/haystore/internal/transport/identity"
 )
@@ -50,7 +51,7 @@ func DialTCP(ctx context.Context, target DialTarget) (net.Conn, error) {
 	} else if target.IsBudgeted {
 		dialer.Control = socket.FixReceiveWindow
 	}
-	return dialer.DialContext(ctx, "tcp", target.Address)
+	return hostdial.Default.Dial(ctx, dialer, target.Address)
 }
 
 // The ALPN names carry the wire format's version.
