@@ -125,7 +125,7 @@ func (c *core) removeMember(name string, complete completion) {
 	voters := change.next.getConfState().GetVoters()
 	liveCount := 0
 	for _, id := range voters {
-		if id == c.id || c.findPeer(id) != nil {
+		if known := c.findPeer(id); id == c.id || known != nil && !known.isStuck() && !c.isDiverged(id) && (known.report == nil || !known.report.Recovering) {
 			liveCount++
 		}
 	}

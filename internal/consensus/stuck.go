@@ -31,16 +31,23 @@ func (c *core) becomeStuck(failure *commandError) {
 	c.broadcastReport()
 }
 
+func (p *peer) isStuck() bool { return p.report != nil && p.report.StuckIndex != 0 }
+
 // confirmRead counts the answer to a stuck member's query.
 func (c *core) confirmRead(from uint64, token []byte) {
 	round := c.read
-	if round == nil || !bytes.Equal(token, round.token) || slices.ContainsFunc(c.peers, func(known *peer) bool {
-		return known.appliedIndex > c.applied.Entry.Index || known.hasExcludedEntry
-	}) {
+	if round == nil || !bytes.Equal(token, round.token) || slices.ContainsFunc(c.peers, func(known *peer) bool { return known.hasExcludedEntry }) {
 		return
 	}
 	if c.applied.Membership.isVoter(from) && !slices.Contains(round.confirmedIDs, from) {
 		round.confirmedIDs = append(round.confirmedIDs, from)
+	}
+	// If a member is ahead, one that merely lacks its commands may have lost them. A stuck one cannot have applied them.
+	if isAhead := func(known *peer) bool { return known.appliedIndex > c.applied.Entry.Index }; slices.ContainsFunc(c.peers, isAhead) {
+		round.confirmedIDs = slices.DeleteFunc(round.confirmedIDs, func(id uint64) bool {
+			known := c.findPeer(id)
+			return id != c.id && (known == nil || !known.isStuck() || isAhead(known))
+		})
 	}
 	if len(round.confirmedIDs) >= getQuorumSize(len(c.applied.Membership.getConfState().GetVoters())) {
 		c.read = nil

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -95,4 +97,36 @@ func TestStuckMemberNeverMissesWhatAQuorumHasApplied(t *testing.T) {
 	require.Greater(t, stuckReadCount, 1000)
 	staleCount, _ = countStaleReads(func(leader *core) uint64 { return leader.applied.Entry.Index })
 	require.Positive(t, staleCount, "an acknowledgement at the commit has to fail this check")
+}
+
+func TestStuckMajorityPassesReadBarriersBesideMembersThatAreAhead(t *testing.T) {
+	s, members := startSettledGroup(t)
+	failNextCommand(members[0], members[2:])
+	s.runTicks(liveTicks)
+	require.Greater(t, members[0].core.applied.Entry.Index, members[2].core.applied.Entry.Index)
+	require.True(t, members[2].passesBarrier(electionTicks))
+}
+
+func TestRemovalOfAMemberCountsNoStuckOne(t *testing.T) {
+	s, members := startSettledGroup(t)
+	failNextCommand(members[0], members[3:])
+	s.runTicks(liveTicks)
+	var removalErr error
+	members[0].core.removeMember(members[1].Name, func(_ any, err error) { removalErr = err })
+	require.ErrorContains(t, removalErr, "2 of 4 voters would be live")
+}
+
+func TestForcedRecoveryNamesNoStuckSurvivor(t *testing.T) {
+	s, members := startSettledGroup(t)
+	followers := slices.SortedFunc(slices.Values(members[1:]), func(a, b *simulatedProcess) int { return cmp.Compare(a.core.id, b.core.id) })
+	failNextCommand(members[0], followers[:1])
+	s.runTicks(heartbeatTicks)
+	members[0].crash()
+	followers[3].crash()
+	disk := followers[1].disk
+	disk.isRecoveryForced = true
+	followers[1].restartFrom(disk)
+	s.runTicks(2 * takeoverTicks)
+	require.NotZero(t, followers[0].core.stuckIndex)
+	require.NotNil(t, s.findLeader())
 }

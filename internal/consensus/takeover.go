@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -48,7 +49,7 @@ func (c *core) advanceTakeover() error {
 	own := takeoverOrder{ID: c.id, LastEntry: c.log.getLastEntry()}
 	newest, isOrdered := own, false
 	for _, known := range c.peers {
-		if known.report == nil {
+		if known.report == nil || known.isStuck() { // a stuck member obeys no order
 			continue
 		}
 		isOrdered = isOrdered || known.report.Takeover == own
@@ -58,7 +59,14 @@ func (c *core) advanceTakeover() error {
 		}
 	}
 	if c.isRecoveryForced && c.now%takeoverTicks == 0 {
-		c.takeover = newest
+		index := slices.IndexFunc(c.peers, func(known *peer) bool {
+			return known.isStuck() && compareEntries(known.report.LastEntry, newest.LastEntry) > 0
+		})
+		if index < 0 {
+			c.takeover = newest
+		} else {
+			c.logger.Error("forced recovery waits, because a stuck member has the newest log; stop it to continue without its entries", "member", c.peers[index].Name)
+		}
 	}
 	if isOrdered || c.takeover == own {
 		return c.takeOverGroup()
