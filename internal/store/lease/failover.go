@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/clock"
 )
 
@@ -18,9 +19,10 @@ const (
 	meanMoveInterval = 10 * time.Minute
 
 	// With minCallTimeout, a silent site and two silent members of the other cost less than the time for which
-	// a lease outlasts its renewal. The timeout rises to maxCallTimeout only after both sites have failed.
-	minCallTimeout = 3 * time.Second
-	maxCallTimeout = 10 * time.Second
+	// a lease outlasts its renewal. The timeout rises by that much after each timeoutGrowthInterval of failures.
+	minCallTimeout        = 3 * time.Second
+	maxCallTimeout        = 10 * time.Second
+	timeoutGrowthInterval = protocol.LeaseDuration - renewalInterval
 
 	backoffStep = 40 * time.Millisecond
 	maxBackoff  = time.Second
@@ -42,10 +44,11 @@ type failover struct {
 	site   cluster.Site
 
 	// The remaining fields count from the last grant. The site fields also restart when site changes.
-	failureCount     int
-	siteChangeCount  int
-	siteFailureCount int
-	siteFailingSince clock.Instant
+	failureCount           int
+	failingSince, failedAt clock.Instant
+	siteChangeCount        int
+	siteFailureCount       int
+	siteFailingSince       clock.Instant
 }
 
 func newFailover(localSite cluster.Site, memberCounts [2]int, random *rand.Rand) failover {
@@ -74,21 +77,26 @@ func (f *failover) pickMember(site cluster.Site) member {
 }
 
 func (f *failover) getCallTimeout() time.Duration {
-	return min(minCallTimeout*time.Duration(1+f.siteChangeCount/2), maxCallTimeout)
+	return min(minCallTimeout*(1+f.failedAt.Sub(f.failingSince)/timeoutGrowthInterval), maxCallTimeout)
 }
 
 func (f *failover) recordGrant(site cluster.Site) {
 	f.site, f.failureCount, f.siteChangeCount, f.siteFailureCount = site, 0, 0, 0
+	f.failingSince, f.failedAt = 0, 0
 }
 
 // recordFailure returns the delay before the next session. It changes the site once a majority of its members
-// have failed, because a directory that has a quorum has a live member in every majority.
+// have failed, because a directory that has a quorum has a live member in every majority. After both sites have
+// failed it alternates, so that a silent one delays the other by at most one call.
 func (f *failover) recordFailure(sentAt, now clock.Instant) time.Duration {
+	if f.failedAt = now; f.failureCount == 0 {
+		f.failingSince = sentAt
+	}
 	if f.siteFailureCount == 0 {
 		f.siteFailingSince = sentAt
 	}
 	f.siteFailureCount++
-	if f.siteFailureCount > f.memberCounts[f.site]/2 && now.Sub(f.siteFailingSince) >= siteFailoverDelay {
+	if f.siteChangeCount >= 2 || f.siteFailureCount > f.memberCounts[f.site]/2 && now.Sub(f.siteFailingSince) >= siteFailoverDelay {
 		f.siteFailureCount = 0
 		f.siteChangeCount++
 		if f.memberCounts[f.site.GetPeer()] > 0 {
