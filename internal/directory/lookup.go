@@ -47,11 +47,14 @@ func (d *Directory) getKeys(ctx context.Context, _ protocol.Empty) (protocol.Get
 }
 
 func (d *Directory) sampleNodes(_ context.Context, request protocol.SampleNodesRequest) (protocol.SampleNodesResponse, error) {
+	if _, err := d.state.GetUsableMeta(); err != nil {
+		return protocol.SampleNodesResponse{}, err
+	}
 	type candidate struct {
 		node cluster.Node
 		rank int
 	}
-	const rankRepeatedMachine, rankNoGateway, rankUnhealthy = 1, 2, 4
+	const rankRepeatedMachine, rankNoGateway, rankProbation, rankUnhealthy = 1, 2, 4, 8
 	var candidates []candidate
 	d.state.ReadTopology(func(topology *replicated.Topology) {
 		for _, node := range topology.Nodes {
@@ -59,7 +62,9 @@ func (d *Directory) sampleNodes(_ context.Context, request protocol.SampleNodesR
 				continue
 			}
 			next := candidate{node: node.Node}
-			if node.Health != cluster.Healthy {
+			if node.Health == cluster.Probation {
+				next.rank = rankProbation
+			} else if node.Health != cluster.Healthy {
 				next.rank = rankUnhealthy
 			}
 			if node.Node.URL == "" {
@@ -82,7 +87,7 @@ func (d *Directory) sampleNodes(_ context.Context, request protocol.SampleNodesR
 
 	var response protocol.SampleNodesResponse
 	for _, chosen := range candidates {
-		// Unhealthy nodes are only a fallback for healthy ones.
+		// Suspect nodes are only a fallback for the others.
 		if len(response.Nodes) >= request.Count || chosen.rank >= rankUnhealthy && candidates[0].rank < rankUnhealthy {
 			break
 		}
@@ -92,6 +97,9 @@ func (d *Directory) sampleNodes(_ context.Context, request protocol.SampleNodesR
 }
 
 func (d *Directory) describeVolume(_ context.Context, created cluster.Volume) (response protocol.DescribeVolumeResponse, err error) {
+	if _, err := d.state.GetUsableMeta(); err != nil {
+		return response, err
+	}
 	volume, err := d.state.GetVolume(created.ID)
 	if err != nil {
 		return response, err

@@ -15,6 +15,9 @@ type siteConditionCache struct {
 	condition    protocol.SiteCondition
 	evaluatedAt  time.Time
 	isEvaluating bool
+	// placementErr is the last result of CheckUploads, which has failed since placementFailedAt.
+	placementErr      error
+	placementFailedAt time.Time
 }
 
 func (l *leader) getSiteCondition() protocol.SiteCondition {
@@ -27,12 +30,18 @@ func (l *leader) getSiteCondition() protocol.SiteCondition {
 	if !isDue {
 		return condition
 	}
+	var placementErr error
 	defer func() {
 		cache.mutex.Lock()
 		defer cache.mutex.Unlock()
+		if cache.placementErr == nil {
+			cache.placementFailedAt = time.Now()
+		}
+		cache.placementErr = placementErr
 		cache.condition, cache.evaluatedAt, cache.isEvaluating = condition, time.Now(), false
 	}()
-	condition.UploadProblem = l.getUploadProblem()
+	placementErr = l.CheckUploads()
+	condition.UploadProblem = cmp.Or(l.getUploadProblem(), l.sender.GetPeerPlacementProblem())
 	if unreadableCount, isKnown := l.EstimateUnreadableCount(); isKnown {
 		counts := l.state.GetMeta().VolumeCounts
 		condition.UnreadableShare = float32(unreadableCount) / float32(max(counts[state.Unsealed]+counts[state.Replicated]+counts[state.Striped], 1))
@@ -45,4 +54,16 @@ func (l *leader) getUploadProblem() string {
 		return err.Error()
 	}
 	return ""
+}
+
+// getLastingPlacementProblem omits a problem that may only mean that a new leader lacks heartbeats.
+func (l *leader) getLastingPlacementProblem() string {
+	l.getSiteCondition()
+	cache := &l.siteCondition
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.placementErr == nil || time.Since(cache.placementFailedAt) < 2*maxSilence {
+		return ""
+	}
+	return cache.placementErr.Error()
 }

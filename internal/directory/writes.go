@@ -91,7 +91,7 @@ func (l *leader) placePairs(ctx context.Context, request protocol.AllocateVolume
 }
 
 func (l *leader) placePair(ctx context.Context, site cluster.Site, request protocol.AllocateVolumeRequest) (protocol.PlaceWriteReplicasResponse, error) {
-	part := protocol.PlaceWriteReplicasRequest{Spare: request.Spare, Avoid: request.Avoid[site]}
+	part := protocol.PlaceWriteReplicasRequest{Spare: request.Spare, Avoid: request.Avoid[site], FailingCount: request.FailingCounts[site]}
 	if request.ForImages && !request.Spare {
 		part.ImageWriter = l.options.Endpoint.Site.String() + "/" + request.WriterNode
 	}
@@ -136,6 +136,7 @@ func (l *leader) importSyncRecords(ctx context.Context, request metadata.SyncBat
 		return protocol.PushSyncRecordsResponse{}, err
 	}
 	response, added, err := sitesync.ImportSyncRecords(ctx, l.state, request)
+	response.PlacementProblem = l.getLastingPlacementProblem()
 	if err == nil && request.IsRepair && !added.IsEmpty() {
 		l.options.Logger.Error("restored tombstones that only the other site had", "volume_count", len(added.Tombstones))
 		l.metrics.repairedTombstoneSets.Add(float64(len(added.Tombstones)))

@@ -168,6 +168,8 @@ type AllocateVolumeRequest struct {
 	RemoteNode string `cbor:"RemoteNode"`
 	// Avoid lists node names by site, most important first. Trailing names are ignored if too few others remain.
 	Avoid [2][]string `cbor:"Avoid"`
+	// FailingCounts leading names of Avoid are stores that are late or have failed for this writer.
+	FailingCounts [2]int `cbor:"FailingCounts"`
 	// ExpiresUnix and CommitsManifests are those of cluster.Volume.
 	ExpiresUnix      uint32 `cbor:"ExpiresUnix,omitempty"`
 	CommitsManifests bool   `cbor:"CommitsManifests,omitempty"`

@@ -34,6 +34,8 @@ type PushSyncRecordsResponse struct {
 	Receiver metadata.PeerIdentity `cbor:"Receiver"`
 	// Imported is how far the receiver has imported a full scan of the other site.
 	Imported metadata.ScanPosition `cbor:"Imported"`
+	// PlacementProblem says why the receiver cannot place write replicas.
+	PlacementProblem string `cbor:"PlacementProblem,omitempty"`
 }
 
 // PlaceWriteReplicasRequest is the receiver's part of an AllocateVolumeRequest.
@@ -43,8 +45,9 @@ type PlaceWriteReplicasRequest struct {
 	// PreferredNode may be empty.
 	PreferredNode string `cbor:"PreferredNode"`
 
-	Spare bool     `cbor:"Spare"`
-	Avoid []string `cbor:"Avoid"`
+	Spare        bool     `cbor:"Spare"`
+	Avoid        []string `cbor:"Avoid"`
+	FailingCount int      `cbor:"FailingCount,omitempty"`
 }
 
 // PlaceWriteReplicasResponse names two disks on distinct machines.

@@ -156,6 +156,7 @@ type Disk struct {
 	LabelID cluster.DiskID
 	// isWritable is set if the disk may take new shards, and isHealthy if it should.
 	isWritable, isHealthy bool
+	isOnProbation         bool
 }
 
 func (f *Fleet) describeDisk(topology *replicated.Topology, id cluster.DiskID, now time.Time) Disk {
@@ -184,6 +185,8 @@ func (f *Fleet) describeDisk(topology *replicated.Topology, id cluster.DiskID, n
 	disk.isWritable = disk.IsSettled && !disk.Draining && !disk.IsContested && !node.IsReserved(now) &&
 		!f.diskReports[id].Failed && f.diskReports[id].Problem == ""
 	disk.isHealthy = nodeHealthStatus.Health == cluster.Healthy && diskHealthStatus.Health == cluster.Healthy
+	isWorking := func(health cluster.Health) bool { return health == cluster.Healthy || health == cluster.Probation }
+	disk.isOnProbation = !disk.isHealthy && isWorking(nodeHealthStatus.Health) && isWorking(diskHealthStatus.Health)
 	return disk
 }
 
@@ -211,7 +214,7 @@ func (f *Fleet) NewPlannerInput(volume *state.Volume) planner.Input {
 	return input
 }
 
-// IsWriterGone reports whether a volume's writer was in this site and is replaced, down or removed.
+// IsWriterGone reports whether a volume's writer was in this site and is replaced, removed, or down and silent.
 func (f *Fleet) IsWriterGone(volume cluster.Volume) (isGone bool) {
 	f.readSite(func(topology *replicated.Topology, _ time.Time) {
 		node, exists := topology.Nodes[cmp.Or(f.derivedNames[volume.WriterProcess], volume.WriterNode)]
@@ -220,9 +223,10 @@ func (f *Fleet) IsWriterGone(volume cluster.Volume) (isGone bool) {
 	return isGone
 }
 
-// getLiveProcess returns zero for a node that is down or removed.
+// getLiveProcess returns zero for a node that is removed, or down and silent. One that only cannot be called still writes.
 func (f *Fleet) getLiveProcess(node state.Node) cluster.ProcessID {
-	if healthStatus, _ := f.detector.GetNodeHealthStatus(node.Node.Name); node.Removed || healthStatus.Health == cluster.Down {
+	isSilent := time.Since(f.heartbeats[node.Node.Name].receivedAt) >= responseTimeout
+	if healthStatus, _ := f.detector.GetNodeHealthStatus(node.Node.Name); node.Removed || healthStatus.Health == cluster.Down && isSilent {
 		return 0
 	}
 	return node.Node.Process

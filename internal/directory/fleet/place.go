@@ -84,7 +84,7 @@ func (f *Fleet) listCandidates(topology *replicated.Topology, now time.Time) []p
 			cache.disks = append(cache.disks, placement.Disk{
 				ID: id, Node: disk.Node, Machine: disk.Machine, Rack: disk.Rack, IsFlash: disk.IsFlash, NodeDiskCount: len(node.Node.Disks),
 				FreeBytes: freeBytes, ReserveBytes: f.diskReports[id].ReserveBytes, HasRestarted: cache.restarts.hasRestarted(name, now),
-				Load: (getLoad(id) + meanLoad) / 2, Degraded: !disk.isHealthy, IsIdle: f.diskReports[id].IsIdle,
+				Load: (getLoad(id) + meanLoad) / 2, Degraded: !disk.isHealthy, IsOnProbation: disk.isOnProbation, IsIdle: f.diskReports[id].IsIdle,
 			})
 		}
 	}
@@ -162,7 +162,7 @@ func (f *Fleet) chooseWriteReplicas(topology *replicated.Topology, pair protocol
 	}
 	request := placement.Request{
 		Count: cluster.ReplicasPerSite, IsReplicated: true, PrefersRestarted: true,
-		SizeBytes: min(f.options.VolumeBytes, maxRequiredBytes), Avoid: pair.Avoid, Prefer: []string{preferredNode},
+		SizeBytes: min(f.options.VolumeBytes, maxRequiredBytes), Avoid: pair.Avoid, FailingCount: pair.FailingCount, Prefer: []string{preferredNode},
 	}
 	f.preferFlash(&request, topology, now)
 	if pair.ImageWriter != "" {

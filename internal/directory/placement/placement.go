@@ -38,6 +38,8 @@ type Disk struct {
 	Load float64
 	// Degraded marks a disk that responds but is not healthy. It is chosen only if no healthy disk is eligible.
 	Degraded bool
+	// IsOnProbation marks a degraded disk that works again.
+	IsOnProbation bool
 	// IsIdle marks a disk without foreground work.
 	IsIdle  bool
 	IsFlash bool
@@ -65,6 +67,8 @@ type Request struct {
 	MaxPerRack int
 	// Avoid lists nodes to use only if necessary, the most important to avoid first.
 	Avoid []string
+	// FailingCount leading nodes of Avoid are worse than a disk on probation.
+	FailingCount int
 	// PrefersFlash selects the class of disk to use unless that breaks a rule above.
 	PrefersFlash bool
 	// PrefersRestarted gives restartedLoadBonus.
@@ -191,7 +195,9 @@ func (r *Request) isBusy(disk *Disk) bool { return r.IsBusy != nil && r.IsBusy(d
 
 func (r *Request) rankDisk(disk *Disk, shardIndex int, used []Location) rank {
 	var result rank
-	if disk.Degraded {
+	if disk.Degraded && !disk.IsOnProbation {
+		result.degraded = 2
+	} else if disk.Degraded || slices.Contains(r.Avoid[:min(max(r.FailingCount, 0), len(r.Avoid))], disk.Node) {
 		result.degraded = 1
 	}
 	if index := slices.Index(r.Avoid, disk.Node); index >= 0 {

@@ -187,7 +187,7 @@ func (s *Scheduler) settleOperations(e *entry, assessed *assessment) {
 	switch {
 	case len(e.operations) == 0:
 		e.blockedAt, e.compacted = time.Time{}, nil
-	case assessed.Job != nil && len(s.jobs.running) > 0:
+	case assessed.Job != nil && len(s.jobs.running) > 0, e.removal.attemptCount == 0 && assessed.Now.Before(e.removal.dueAt):
 		e.blockedAt = time.Time{}
 	case e.blockedAt.IsZero():
 		e.blockedAt = assessed.Now

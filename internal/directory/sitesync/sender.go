@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,10 +40,11 @@ const (
 // Sender pushes sync records to the other site during one term of leadership.
 type Sender struct {
 	*Link
-	local  *replicated.State
-	peer   *rpc.DirectoryClient
-	logger *slog.Logger
-	signal wakeup.Signal
+	local                *replicated.State
+	peer                 *rpc.DirectoryClient
+	logger               *slog.Logger
+	signal               wakeup.Signal
+	peerPlacementProblem atomic.Value
 }
 
 // NewSender returns a sender, which assumes that the link is up for the first LinkTimeout.
@@ -129,7 +131,15 @@ func (s *Sender) pushSyncRecords(ctx context.Context, request metadata.SyncBatch
 	}
 	ctx, cancel := context.WithTimeout(ctx, baseTimeout+time.Duration(byteCount)*time.Second/minBytesPerSecond)
 	defer cancel()
-	return rpc.CallDirectory(ctx, s.peer, protocol.PushSyncRecords, request)
+	response, err := rpc.CallDirectory(ctx, s.peer, protocol.PushSyncRecords, request)
+	s.peerPlacementProblem.Store(response.PlacementProblem)
+	return response, err
+}
+
+// GetPeerPlacementProblem returns that of the other site's last response.
+func (s *Sender) GetPeerPlacementProblem() string {
+	problem, _ := s.peerPlacementProblem.Load().(string)
+	return problem
 }
 
 // pushSyncRecordsTo is pushSyncRecords for a request that only the epoch of peer can confirm. A later one has not been checked

@@ -127,6 +127,9 @@ func (m *maintainer) planAllocation(now time.Time) (request protocol.AllocateVol
 	request.ExpiresUnix, request.CommitsManifests = m.expiresUnix, true
 	// Avoid is ordered by importance. Noise can impair every store of a small site, so those come last.
 	avoided := slices.Concat(lateStores, m.failedStores)
+	for _, store := range avoided {
+		request.FailingCounts[store.Endpoint.Site]++
+	}
 	for _, volume := range volumes {
 		avoided = append(avoided, volume.listStores(allReplicas)...)
 	}
