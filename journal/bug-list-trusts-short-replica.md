@@ -5,6 +5,7 @@ Status: fixed
 **Found by** a model reviewing the final answers.
 
 **How it showed.** With the writer's site dark, one holder down and the other on an old disk, every listing lacked 10 of 13 objects.
+Another model got an empty listing when the only running holder in each site lacked the file.
 
 **Cause.** The end of an open volume was that of the longest shard that answered, and an unconfirmed length counted as final.
 

@@ -7,7 +7,8 @@ Status: fixed
 **How it showed.** All four holders started from snapshots between an object's part and its manifest, or three did while the fourth had a new disk. The object stayed
 unreadable after the current disks had returned, and the audit passed.
 
-**Cause.** To the directories, that looked like a power loss before the manifest, whose parts must be erased. Only a wait of half `erase_deadline` for a replaced disk guarded it.
+**Cause.** To the directories, that looked like a power loss before the manifest, whose parts must be erased. Only a wait of half `erase_deadline` for a replaced disk guarded it, and
+a second model showed that the wait ended when that disk registered, before its inventory.
 
 **Fix.** The writer commits a minimum length that covers the manifest in both directories before it acknowledges. The two cases then differ: a rolled-back manifest is a missing needle, which
 fails the audit and stops the search, and the parts of a power loss are collected without any wait. Where no minimum length is trusted, the collector keeps the unnamed parts and raises

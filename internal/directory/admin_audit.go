@@ -78,10 +78,13 @@ func (l *leader) checkDispensable(ctx context.Context, subject string, disks []c
 	if err != nil {
 		return err
 	}
-	var dependent []cluster.VolumeID
+	var dependent, unconfirmed []cluster.VolumeID
 	err = audit.VisitDependentVolumes(ctx, disks, func(remainder protocol.UnderReplicatedVolume) bool {
 		if remainder.LacksNeedles() {
 			dependent = append(dependent, remainder.Volume)
+		}
+		if remainder.IsUnconfirmed {
+			unconfirmed = append(unconfirmed, remainder.Volume)
 		}
 		return true
 	})
@@ -106,5 +109,5 @@ func (l *leader) checkDispensable(ctx context.Context, subject string, disks []c
 		return errcode.Errorf(errcode.Conflict, "%s may hold the last copy of %s, such as %s: site %s %s; bring it back, or give that data up with --force",
 			subject, english.Plural(len(batch), "volume", ""), batch[0], l.options.Endpoint.Site.GetPeer(), outcome)
 	}
-	return nil
+	return l.checkUnansweredReplicas(subject, disks, unconfirmed)
 }

@@ -107,7 +107,9 @@ func TestVolumeKeepsItsRedundancyUntilAnAbsentWriteReplicaIsAbandoned(t *testing
 	t.Parallel()
 	for name, abandonWriteReplica := range map[string]func(*fakeNode){
 		"node is removed": func(n *fakeNode) {
-			mustCall(n.testSite, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: n.node.Name})
+			_, err := callSite(n.testSite, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: n.node.Name})
+			require.ErrorContains(n.t, err, "last copy of the newest objects")
+			mustCall(n.testSite, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: n.node.Name, Force: true})
 		},
 		"disk is replaced": func(n *fakeNode) { n.replaceDisk(); n.startProcess() },
 		"file is missing":  func(n *fakeNode) { n.editLocked(func() { clear(n.disks[n.disk]) }); n.startProcess() },

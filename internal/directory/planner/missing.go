@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"slices"
+
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -93,6 +95,22 @@ func PlanTailDismissal(volume *state.Volume, peer protocol.DescribeVolumeRespons
 		return nil
 	}
 	return &state.SealVolume{Volume: volume.Volume.ID, FinalLength: new(volume.FinalLength), Unanswered: volume.Unanswered, Unacknowledged: metadata.NewNeedleSet(tail)}
+}
+
+// MayPeerHoldAny reports whether the other site records an undamaged shard with one of the needles below the volume's length.
+func MayPeerHoldAny(volume *state.Volume, peer protocol.DescribeVolumeResponse, needles metadata.NeedleSet) bool {
+	return slices.ContainsFunc(peer.Sources, func(source protocol.JobSource) bool {
+		report := source.Report
+		if report.Damaged || report.Info.Form == cluster.ParityFragment {
+			return false
+		}
+		if report.Open {
+			report.End = volume.FinalLength
+		}
+		held := newRange(report.Info.Stripe.Bounds[report.Info.Fragment], min(report.End, volume.FinalLength))
+		held.AndNot(report.Omitted.ToBitmap())
+		return held.Intersects(needles.ToBitmap())
+	})
 }
 
 // PlanLossAcceptance returns the command that gives up a volume's missing needles, and any beyond its length. It seals

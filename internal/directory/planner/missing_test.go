@@ -10,6 +10,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 func TestLengthOfClusterVersion1RisesToItsLongestShard(t *testing.T) {
@@ -39,4 +40,13 @@ func TestParityIsNotKeptForANeedleThatItsStripeOmits(t *testing.T) {
 	require.Empty(t, planner.ProveRemoval(volume, roaring.New(), removal, inspections).Removable)
 	volume.Shards[0].Omitted = metadata.NewNeedleSet(roaring.BitmapOf(0))
 	require.Len(t, planner.ProveRemoval(volume, roaring.New(), removal, inspections).Removable, 1)
+}
+
+func TestOnlyAnIntactShardWithTheNeedleBarsTheAcceptanceOfItsLoss(t *testing.T) {
+	volume, missing := &state.Volume{VolumeSyncRecord: metadata.VolumeSyncRecord{FinalLength: 9}}, metadata.NewNeedleSet(roaring.BitmapOf(5))
+	for report, expected := range map[metadata.ShardReport]bool{
+		{End: 9}: true, {Open: true}: true, {End: 5}: false, {End: 9, Damaged: true}: false, {End: 9, Omitted: missing}: false,
+	} {
+		require.Equal(t, expected, planner.MayPeerHoldAny(volume, protocol.DescribeVolumeResponse{Sources: []protocol.JobSource{{Report: report}}}, missing), "%+v", report)
+	}
 }

@@ -134,11 +134,14 @@ func (s *Scheduler) startWork(e *entry, assessed *assessment) time.Time {
 	if assessed.Measure != nil {
 		nextAt = planner.GetEarliest(nextAt, e.measureAt)
 	}
+	acceptance, isAcceptance := command.(state.SealVolume)
 	switch {
 	case isDue(recoverAt):
 		s.startRecovery(e, volume)
 	case command != nil && now.Before(e.commandRetryAt):
 		return planner.GetEarliest(recoverAt, e.commandRetryAt)
+	case isAcceptance:
+		s.startLossAcceptance(e, volume, acceptance)
 	case command != nil:
 		s.startCommand(e, command)
 	case isDue(searchAt):

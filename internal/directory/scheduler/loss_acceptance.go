@@ -1,0 +1,39 @@
+package scheduler
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/protocol"
+)
+
+// startLossAcceptance commits acceptance, unless the other site may have one of its needles.
+func (s *Scheduler) startLossAcceptance(e *entry, volume *state.Volume, acceptance state.SealVolume) {
+	s.actionCount++
+	s.startAction(e, func() func() {
+		var problem string
+		var err error
+		switch peer, hasAnswered := s.describeRemotely(volume.Volume); {
+		case !hasAnswered:
+			problem = fmt.Sprintf("site %s does not answer, and may have its needles", s.options.Site.GetPeer())
+		case planner.MayPeerHoldAny(volume, peer, acceptance.AcceptedLoss):
+			problem = fmt.Sprintf("site %s has a copy that may hold its missing needles", s.options.Site.GetPeer())
+		default:
+			_, err = s.options.State.Propose(s.term, acceptance)
+		}
+		return func() {
+			if s.actionCount--; err != nil {
+				e.commandRetryAt = time.Now().Add(commandRetryDelay)
+			}
+			e.detachOperations(func(o *operation) bool {
+				isRefused := problem != "" && o.progress.Kind == protocol.OperationAcceptLoss
+				if isRefused {
+					o.recordProblem(&o.progress.FailedCount, "volume "+e.volume.String(), problem)
+				}
+				return isRefused
+			})
+		}
+	})
+}
