@@ -102,7 +102,7 @@ func (c *Conn) Write(source []byte) (int, error) {
 		return len(source), nil
 	}
 	c.header = append(c.header, source...)
-	if c.body != nil {
+	if c.body != nil || len(c.header) == 0 {
 		return len(source), nil
 	}
 	c.downloadAllowance = c.listener.options.Pace.newDownloadAllowance()

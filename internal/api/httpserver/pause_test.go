@@ -49,10 +49,10 @@ func TestHTTPSPauseInTheLastPieceOffersTheMemoryBack(t *testing.T) {
 func TestSocketWithUnsentBytesStaysOpenUnderThePace(t *testing.T) {
 	t.Parallel()
 	const idleTimeout = 10 * time.Millisecond
-	for _, stallTimeout := range []time.Duration{time.Minute, time.Second} {
+	for isBehind, minBytesPerSecond := range map[bool]int64{false: 1, true: 1 << 30} {
 		conns, body := make(chan *Conn, 1), content[:maxUnsentBytes/2]
 		address := startServer(t, func(options *Options) {
-			options.IdleTimeout, options.Pace = idleTimeout, Pace{stallTimeout, 1 << 30}
+			options.IdleTimeout, options.Pace = idleTimeout, Pace{10 * idleTimeout, minBytesPerSecond}
 			options.Handle = func(request *fasthttp.RequestCtx) {
 				conn := GetConn(request)
 				for conn.socket.CountUnacknowledged() == 0 { // fills the client's receive window
@@ -70,7 +70,7 @@ func TestSocketWithUnsentBytesStaysOpenUnderThePace(t *testing.T) {
 		require.NoError(t, err)
 		conn := <-conns
 		isClosed := func() bool { return conn.socket.GetState().Peer == socket.PeerReset }
-		if stallTimeout == time.Second {
+		if isBehind {
 			waittest.WaitUntil(t, "the stalled connection is closed", isClosed)
 			continue
 		}
