@@ -128,10 +128,12 @@ func (c *Conn) sendPieces(pieces [][]byte) (length int64, err error) {
 			length += int64(len(piece))
 		}
 	}
+	isTakenBack := false
 	offerBack := func(unsent [][]byte) [][]byte {
-		if c.body == nil || !c.body.TakeBack(unsent) {
+		if c.body == nil || isTakenBack || !c.body.TakeBack(unsent) {
 			return unsent
 		}
+		isTakenBack = true
 		for _, piece := range unsent {
 			length -= int64(len(piece))
 		}
