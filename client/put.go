@@ -25,8 +25,8 @@ const maxBufferedSize = 8 << 20
 // that were read. An empty contentType means application/octet-stream.
 //
 // A body that implements io.ReaderAt and io.Seeker, such as a file, is read once for its checksum, is then streamed, and
-// can always be retried. Any other body can be retried until more than 8 MiB of it have been read. All attempts have one
-// idempotency key, so a retry after a lost acknowledgement stores no second object.
+// can always be retried. Any other body can be retried until more than 8 MiB of it have been read. A retry after a lost
+// acknowledgement has the same idempotency key, and so stores no second object in either site.
 //
 // Put returns when ctx ends, even if a Read of body is blocked. Close body to release that Read.
 func (c *Client) Put(ctx context.Context, body io.Reader, contentType string, options ...PutOption) (Info, error) {
@@ -43,13 +43,23 @@ func (c *Client) Put(ctx context.Context, body io.Reader, contentType string, op
 	}
 	info := Info{ContentType: cmp.Or(contentType, "application/octet-stream")}
 	call := &call{client: c, isWrite: true}
+	if source.stream != nil && !settings.hasCallerKey {
+		settings.idempotencyKey = "" // no attempt follows one that has sent the whole stream
+	}
+	var keys keyTracker
 	err = call.retry(ctx, func(gateway gateway) error {
-		content := source.openAttempt()
-		err := call.recordOutcome(gateway, c.sendUpload(ctx, gateway, &settings, content, &info))
-		// Only the gateway's own refusal, or an incomplete body, proves that nothing was stored.
-		status, _ := errors.AsType[*StatusError](err)
-		if sentBytes, _, _ := content.getProgress(); (status == nil || status.Code == "") && sentBytes >= source.getSize() {
-			call.pinnedSite = cmp.Or(call.pinnedSite, &gateway.site)
+		content, isRepeatable := source.openAttempt(), settings.idempotencyKey != ""
+		err := c.sendUpload(ctx, gateway, &settings, content, &info)
+		sentBytes, _, _ := content.getProgress()
+		isBodySent := sentBytes >= source.getSize()
+		if !keys.replaceRefusedKey(&settings, err, isBodySent) {
+			err = call.recordOutcome(gateway, err)
+		}
+		// Without a key, only the gateway's own refusal, or an incomplete body, proves that nothing was stored.
+		if status, _ := errors.AsType[*StatusError](err); err != nil && (status == nil || status.Code == "") && isBodySent {
+			if call.pinnedSite = cmp.Or(call.pinnedSite, &gateway.site); !isRepeatable && source.stream == nil && isRetryable(err) {
+				return finalError{fmt.Errorf("%w, and a retry without a key could store a second object: %w", ErrUnavailable, err)}
+			}
 		}
 		if isReplayable := content.detachStream(); err != nil && !isReplayable && isRetryable(err) {
 			return finalError{fmt.Errorf("%w, and the stream cannot be replayed: %w", ErrUnavailable, err)}
@@ -65,7 +75,9 @@ func (c *Client) Put(ctx context.Context, body io.Reader, contentType string, op
 // sendUpload makes one attempt, and fills in info.
 func (c *Client) sendUpload(ctx context.Context, gateway gateway, settings *putSettings, content *uploadAttempt, info *Info) error {
 	upload := request{method: http.MethodPost, path: settings.path, contentType: info.ContentType, body: contextio.NewReader(ctx, content), size: content.source.getSize()}
-	upload.header = http.Header{"Idempotency-Key": {settings.idempotencyKey}}
+	if upload.header = (http.Header{}); settings.idempotencyKey != "" {
+		upload.header.Set("Idempotency-Key", settings.idempotencyKey)
+	}
 	if upload.size >= 0 {
 		upload.header.Set("Content-Digest", formatContentDigest(content.source.checksum))
 	}

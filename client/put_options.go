@@ -25,7 +25,7 @@ type putSettings struct {
 }
 
 // WithIdempotencyKey replaces Put's random key, so that another call or process can repeat the upload. Within an hour,
-// and in the same site, a repeat returns the first ID, and other content gives ErrConflict. An empty key has no effect.
+// a repeat returns the first ID, and other content gives ErrConflict. An empty key has no effect.
 func WithIdempotencyKey(key string) PutOption {
 	return func(settings *putSettings) { settings.idempotencyKey = key }
 }

@@ -146,6 +146,7 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.GetMemberBuild, getMemberBuild)
 
 	handleAsLeader(d, server, protocol.Heartbeat, (*leader).serveHeartbeat)
+	handleAsLeader(d, server, protocol.SyncRegisterLayout, (*leader).syncRegisterLayout)
 	handleAsLeader(d, server, protocol.DigestInventory, (*leader).DigestInventory)
 	handleAsLeader(d, server, protocol.ReportShards, (*leader).HandleShardReport)
 	handleAsLeader(d, server, protocol.ForwardPeerReports, (*leader).HandlePeerReports)

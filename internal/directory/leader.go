@@ -12,6 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/directory/collector"
 	"github.com/mipic/haystore/internal/directory/fleet"
 	"github.com/mipic/haystore/internal/directory/planner"
+	"github.com/mipic/haystore/internal/directory/registerlayout"
 	"github.com/mipic/haystore/internal/directory/scheduler"
 	"github.com/mipic/haystore/internal/directory/sitesync"
 	"github.com/mipic/haystore/internal/directory/state"
@@ -51,6 +52,7 @@ type leader struct {
 	placementSemaphore chan struct{}
 	siteCondition      siteConditionCache
 	collector          *collector.Collector
+	registers          *registerlayout.Coordinator
 }
 
 func (d *Directory) leadTerm(term context.Context) {
@@ -84,6 +86,11 @@ func (d *Directory) leadTerm(term context.Context) {
 	loops.Go(l.watchReach)
 	loops.Go(l.watchConnectivity)
 	loops.Go(l.runWhenUpgraded(l.runCollector))
+	loops.Go(l.runWhenUpgraded(func() {
+		if l.upgrades.AwaitVersion(term, cluster.Version3) {
+			l.registers.Run(term)
+		}
+	}))
 	loops.Wait()
 }
 
@@ -108,6 +115,7 @@ func (d *Directory) newLeader(term context.Context) *leader {
 		}),
 	}
 	l.upgrades = d.newUpgradeCoordinator()
+	l.registers = registerlayout.NewCoordinator(d.state, options.Clock, options.Logger)
 	l.Scheduler = scheduler.New(term, scheduler.Options{
 		Clock: d.options.Clock, Site: options.Endpoint.Site,
 		Policy: planner.Policy{
@@ -125,6 +133,10 @@ func (d *Directory) newLeader(term context.Context) *leader {
 	l.auditor = fleet.NewAuditor(l.Fleet, func() []protocol.UnderReplicatedVolume { return l.ListUnderReplicated(0, math.MaxInt).Volumes })
 	l.collector = collector.New(&guardedSite{collectedSite: collectedSite{l}}, options.Logger)
 	return l
+}
+
+func (l *leader) syncRegisterLayout(_ context.Context, report protocol.RegisterReport) (protocol.RegisterLayoutUpdate, error) {
+	return l.registers.SyncLayout(report)
 }
 
 // handleAsLeader registers a handler whose context ends with the call or the term. What it proposes therefore

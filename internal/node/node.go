@@ -13,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/api/gateway"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/gateway/register"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/services"
@@ -32,6 +33,7 @@ type node struct {
 	pauses      pauseMonitor
 	linkBudget  *sitelink.Budget
 	siteProbe   siteProbe
+	registers   *register.LayoutFollower
 	// store and gateway are nil if their role is off.
 	store    *store.Store
 	services *services.Services
@@ -78,7 +80,7 @@ func runNode(ctx context.Context, environment Environment, config Config, logger
 	}
 	n.registerReplication()
 	defer n.openRegisters(memory.registerLimit)()
-	operatorMux := p.newOperatorMux(n.isStoreReady)
+	operatorMux := p.newOperatorMux(func() bool { return n.isStoreReady() && n.registers.Table.IsReady() })
 	publicHandler, serveAdmin, err := n.splitAdminListener(operatorMux)
 	if err != nil {
 		return err
@@ -150,7 +152,7 @@ func (n *node) openGateway(fallback http.Handler) (err error) {
 	options := gateway.Options{
 		Config: n.config.Gateway, FS: n.FS, DataDirectory: filepath.Join(n.config.DataDirectory, gatewayDirectoryName), Node: n.heartbeater.node,
 		Client: n.client, LinkBudget: n.linkBudget, Directory: n.directory, PeerDirectory: n.peerDirectory, Peers: peers, Tokens: n.secrets.tokens,
-		Clock: n.Clock, Fallback: fallback, IsStoreReady: n.isStoreReady, Logger: n.logger, Registerer: n.registry,
+		Clock: n.Clock, Fallback: fallback, IsStoreReady: n.isStoreReady, Registers: n.registers.Table, Logger: n.logger, Registerer: n.registry,
 	}
 	if n.store != nil {
 		options.Store = n.store
@@ -178,5 +180,5 @@ func (n *node) listStages(operatorHandler http.Handler) []stage {
 	if n.store != nil {
 		runStore = stage{adaptLoop(n.store.Run), adaptLoop(n.services.Scrubber.Run), adaptLoop(n.pauses.runChecks)}
 	}
-	return []stage{serveHTTP, runGateway, append(n.listCommonTasks(), n.heartbeater.run, adaptLoop(n.siteProbe.runProbes), adaptLoop(n.runGCTuner)), runStore}
+	return []stage{serveHTTP, runGateway, append(n.listCommonTasks(), n.heartbeater.run, adaptLoop(n.siteProbe.runProbes), adaptLoop(n.registers.Run), adaptLoop(n.runGCTuner)), runStore}
 }

@@ -16,5 +16,11 @@ func (n *node) openRegisters(memoryLimit units.Bytes) (closeLog func()) {
 	table := register.NewTable(int(memoryLimit), n.Clock.GetWallTime(), n.registry)
 	closeLog = table.OpenLog(n.FS, filepath.Join(n.config.DataDirectory, registersFileName), n.logger)
 	rpc.Handle(n.server, protocol.AccessRegister, table.ServeRequest)
+	rpc.Handle(n.server, protocol.TransferRegisters, table.ServeTransfer)
+	if !n.config.EnableGateway {
+		rpc.Handle(n.server, protocol.LocateRegister, table.LocateHolders)
+	}
+	n.registers = &register.LayoutFollower{Table: table, Node: n.heartbeater.node, Directory: n.directory, Logger: n.logger}
+	n.heartbeater.handlers = append(n.heartbeater.handlers, n.registers.HandleHeartbeat)
 	return closeLog
 }

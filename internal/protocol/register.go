@@ -4,14 +4,19 @@ import (
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 )
 
 // Calls about registers, which package register describes. Every node serves AccessRegister.
 var (
 	// AccessRegister goes to random nodes, so it shares the connections that reads already keep to them.
 	AccessRegister = NewNodeMethod[RegisterRequest, RegisterState]("AccessRegister", AllowNodes|BulkData)
-	// LocateRegister asks a gateway for the holders of a register in its own site.
-	LocateRegister = NewNodeMethod[RegisterKey, RegisterHolders]("LocateRegister", AllowRemoteNode)
+	// LocateRegister asks a node for the holders of a register in its own site.
+	LocateRegister = NewNodeMethod[RegisterKey, RegisterHolders]("LocateRegister", AllowNodes)
+	// TransferRegisters gives a holder the values of earlier epochs. The reply means that they are durable.
+	TransferRegisters = NewNodeMethod[RegisterTransfer, Empty]("TransferRegisters", AllowLocalNode)
+	// SyncRegisterLayout reports a node's registers and fetches the layout, from cluster version 3 on.
+	SyncRegisterLayout = NewDirectoryMethod[RegisterReport, RegisterLayoutUpdate]("SyncRegisterLayout", AllowLocalNode|LeaderOnly)
 )
 
 // RegisterKey names a register. It must be random or a hash.
@@ -24,8 +29,11 @@ type RegisterRequest struct {
 	Value  []byte      `cbor:"Value"`
 	// Lifetime is the least time for which the holder keeps the register from now on.
 	Lifetime time.Duration `cbor:"Lifetime"`
-	// IsDurable asks the holder to sync its accepted value before it answers.
+	// IsDurable asks a holder of cluster version 2 to sync its value before it answers. Later builds always do.
 	IsDurable bool `cbor:"IsDurable,omitempty"`
+	// The holder answers errcode.Conflict if it has seen a later Epoch, or if LogID is neither zero nor its own.
+	Epoch uint64 `cbor:"Epoch,omitempty"`
+	LogID uint64 `cbor:"LogID,omitempty"`
 }
 
 // RegisterState is one holder's state after a request.
@@ -33,9 +41,65 @@ type RegisterState struct {
 	Promised uint64 `cbor:"Promised"`
 	Accepted uint64 `cbor:"Accepted"`
 	Value    []byte `cbor:"Value"`
+	// AcceptedEpoch is the epoch in which Value was proposed. It orders values before Accepted does.
+	AcceptedEpoch uint64 `cbor:"AcceptedEpoch,omitempty"`
+	// IsTransferred is set if Value came from another holder, and so is no vote.
+	IsTransferred bool `cbor:"IsTransferred,omitempty"`
+	// Lifetime is how much longer the holder keeps the register.
+	Lifetime time.Duration `cbor:"Lifetime,omitempty"`
 }
 
 // RegisterHolders are the nodes that hold a register.
 type RegisterHolders struct {
+	// Endpoints is set in epoch 0, and the other fields afterwards.
 	Endpoints []cluster.Endpoint `cbor:"Endpoints"`
+	Epoch     uint64             `cbor:"Epoch,omitempty"`
+	// Quorums starts with the holders in Epoch, which accept values. The others may have an earlier value.
+	Quorums []RegisterQuorum `cbor:"Quorums,omitempty"`
+	// CompleteSinceEpoch is that of the layout.
+	CompleteSinceEpoch uint64 `cbor:"CompleteSinceEpoch,omitempty"`
+}
+
+// RegisterQuorum is any Size of Holders.
+type RegisterQuorum struct {
+	Holders []RegisterHolder `cbor:"Holders"`
+	Size    int              `cbor:"Size"`
+}
+
+// RegisterHolder is one node's log of registers.
+type RegisterHolder struct {
+	Endpoint cluster.Endpoint `cbor:"Endpoint"`
+	LogID    uint64           `cbor:"LogID"`
+}
+
+// RegisterTransfer carries values to a holder in Epoch, which checks Epoch and LogID as in a RegisterRequest.
+type RegisterTransfer struct {
+	Epoch   uint64          `cbor:"Epoch"`
+	LogID   uint64          `cbor:"LogID"`
+	Entries []RegisterEntry `cbor:"Entries"`
+}
+
+// RegisterEntry is one holder's state of one register.
+type RegisterEntry struct {
+	Key   RegisterKey   `cbor:"Key"`
+	State RegisterState `cbor:"State"`
+}
+
+// RegisterReport is the condition of a node's registers.
+type RegisterReport struct {
+	Node    string            `cbor:"Node"`
+	Process cluster.ProcessID `cbor:"Process"`
+	LogID   uint64            `cbor:"LogID"`
+	// IsFailing is set while the log cannot be written.
+	IsFailing        bool   `cbor:"IsFailing"`
+	TransferredEpoch uint64 `cbor:"TransferredEpoch"`
+	// Revision is that of the node's layout. Layout is set only for a directory that has an older one.
+	Revision uint64                   `cbor:"Revision"`
+	Layout   *metadata.RegisterLayout `cbor:"Layout,omitempty"`
+}
+
+// RegisterLayoutUpdate has the revision of the directory's layout, and the layout if the node's is older.
+type RegisterLayoutUpdate struct {
+	Revision uint64                   `cbor:"Revision"`
+	Layout   *metadata.RegisterLayout `cbor:"Layout,omitempty"`
 }

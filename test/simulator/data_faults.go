@@ -189,6 +189,7 @@ func (f *fault) replaceDisks(m *machine, getFiles func(*disk) *vfs.Memory) {
 		if files := getFiles(m.disks[name]); files != nil && drawChance(0.8) && f.tryReplaceFiles(m.disks[name], files) {
 			if f.recordChange("replaces /%s on %s", name, m); name == dataMount {
 				m.recordDataDirectoryFault()
+				m.declareRegisterLoss()
 			}
 		}
 	}
@@ -253,7 +254,7 @@ func cloneDisk(f *fault) {
 	if isSecondProcess {
 		holder = f.addMachine(source.site, source.name)
 		holder.rack = source.rack
-		f.declareRegisterLoss() // it may take the name, and has an empty data_dir
+		source.declareRegisterLoss() // the copy may take the name, and has an empty data_dir
 	}
 	f.addTargets(holder)
 	name := holder.attachDisk(clone)

@@ -93,8 +93,8 @@ func (f *fault) rebuildDirectory(targets []*machine) {
 			m.wipeMember()
 		}
 		m.recordDataDirectoryFault()
+		m.declareRegisterLoss()
 	}
-	f.declareRegisterLoss() // the holders change as the nodes register again
 	f.bootstrapDirectory(targets[0].site)
 	f.applyFault(targets, func(m *machine) func() { return releases[m] })
 }

@@ -47,7 +47,7 @@ type machine struct {
 	process   *process
 	lastError error
 	// After either of these, the gateway may have lost its record of a duplicate.
-	hadPowerLoss, hadDataDirectoryFault bool
+	hadPowerLoss, hadDataDirectoryFault, hasLostRegisters bool
 	// faultCount is the number of current faults that name the machine, the last of which ended at faultEndedAt.
 	faultCount   int
 	faultEndedAt time.Time
@@ -157,15 +157,15 @@ func (m *machine) killProcess() {
 }
 
 // recordDataDirectoryFault excuses the loss of what the machine keeps in data_dir.
-func (m *machine) recordDataDirectoryFault() {
-	if m.hadDataDirectoryFault = true; m.isNode() {
-		m.simulation.declareRegisterLoss()
-	}
-}
+func (m *machine) recordDataDirectoryFault() { m.hadDataDirectoryFault = true }
 
-// declareRegisterLoss tells the checker that an idempotency key or a signed URL may take a second object from now on.
-func (s *simulation) declareRegisterLoss() {
-	s.client.Recorder.Record(history.Event{Kind: history.DataLoss, Start: time.Now(), End: time.Now()})
+// declareRegisterLoss notes that a node's log of registers is gone. From a site's second such node on, an idempotency
+// key or a signed URL may take a second object.
+func (m *machine) declareRegisterLoss() {
+	m.hasLostRegisters = m.isNode()
+	if len(m.simulation.listMachines(func(other *machine) bool { return other.site == m.site && other.hasLostRegisters })) > 1 {
+		m.simulation.client.Recorder.Record(history.Event{Kind: history.DataLoss, Start: time.Now(), End: time.Now()})
+	}
 }
 
 // cutPower keeps none, some or nearly all of the unsynced sectors and directory entries.

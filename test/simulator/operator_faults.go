@@ -17,7 +17,7 @@ func removeNode(f *fault) {
 		for _, mounted := range m.disks {
 			mounted.wasGivenUp = true
 		}
-		f.declareRegisterLoss() // its registers get another holder
+		m.declareRegisterLoss()
 		f.recordChange("removes %s: error %v", m, f.admin.Remove(f.faultPhase, m.site, admin.Selection{Name: m.name}, false))
 	})
 }

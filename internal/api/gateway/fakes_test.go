@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -78,10 +77,10 @@ type fakeStore struct {
 	records            sync.Map // of cluster.NeedleKey to []byte
 	tombstones, badSet needleSet
 	// ConfirmParts answers with shardID for every part outside unconfirmed.
-	shardID     atomic.Uint64
-	unconfirmed needleSet
-	// registers is nil for a node that serves none.
-	registers atomic.Pointer[register.Table]
+	shardID       atomic.Uint64
+	unconfirmed   needleSet
+	registerFault atomic.Pointer[registerFault]
+	registers     atomic.Pointer[register.Table]
 	// isCold makes TryReadNeedle miss. failure, if set, is the answer to every read.
 	isCold, isHot atomic.Bool
 	failure       atomic.Pointer[errcode.Error]
@@ -153,12 +152,7 @@ func (s *fakeStore) registerHandlers(server *rpc.Server, decodable *fakeStore) {
 		record, err := decodable.ReadNeedle(ctx, request.Read)
 		return record, s.isHot.Load(), err
 	})
-	rpc.Handle(server, protocol.AccessRegister, func(ctx context.Context, request protocol.RegisterRequest) (protocol.RegisterState, error) {
-		if table := s.registers.Load(); table != nil {
-			return table.ServeRequest(ctx, request)
-		}
-		return protocol.RegisterState{}, errors.New("injected failure")
-	})
+	rpc.Handle(server, protocol.AccessRegister, s.serveRegister)
 	rpc.Handle(server, protocol.ConfirmParts, func(_ context.Context, request protocol.PartList) (protocol.ConfirmPartsResponse, error) {
 		response := protocol.ConfirmPartsResponse{Shards: make([]cluster.ShardID, len(request.Parts))}
 		for index, part := range request.Parts {
@@ -189,6 +183,7 @@ type fakeDirectory struct {
 	followed, current cluster.Route
 	deleteBatches     [][]cluster.NeedleKey
 	deleteFailure     error
+	hasMorePages      bool
 	lookupCount       int
 }
 
@@ -205,7 +200,7 @@ func (d *fakeDirectory) registerHandlers(server *rpc.Server, deleteEverywhere fu
 			return page, ctx.Err()
 		}
 		d.withLock(func() {
-			page = protocol.FollowRoutesResponse{Cursor: metadata.Cursor{Version: 1}, Keys: d.keys, Nodes: d.nodes, Routes: []cluster.Route{d.followed}}
+			page = protocol.FollowRoutesResponse{Cursor: metadata.Cursor{Version: 1}, More: d.hasMorePages, Keys: d.keys, Nodes: d.nodes, Routes: []cluster.Route{d.followed}}
 		})
 		return page, nil
 	})
@@ -269,6 +264,8 @@ func (*fakeWriter) Run(context.Context) {}
 
 func (w *fakeWriter) Append(ctx context.Context, builder *needle.RecordBuilder) (writer.Receipt, error) {
 	count := w.appendCount.Add(1)
+	key := cluster.NeedleKey{Volume: w.volume, Sequence: cluster.Sequence(count - 1)}
+	writer.ReportAttempt(ctx, key)
 	if err := w.pause.waitUntilOpen(ctx); err != nil {
 		return writer.Receipt{}, err
 	}
@@ -278,7 +275,6 @@ func (w *fakeWriter) Append(ctx context.Context, builder *needle.RecordBuilder) 
 	if hook := w.beforeManifest.Load(); hook != nil && builder.Header.Kind == needle.KindManifest {
 		(*hook)()
 	}
-	key := cluster.NeedleKey{Volume: w.volume, Sequence: cluster.Sequence(count - 1)}
 	bound := builder.Bind(key, 0)
 	defer bound.Release()
 	if _, err := needle.VerifyRecord(bound.Bytes, key, 0); err != nil {

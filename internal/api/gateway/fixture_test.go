@@ -157,7 +157,7 @@ func newFixture(t testing.TB, options fixtureOptions) *fixture {
 		fileSystem := vfs.NewMemory()
 		require.NoError(t, fileSystem.CreateDirectory("/gateway"))
 		return Options{
-			Config: config, FS: fileSystem, DataDirectory: "/gateway", Node: store.node, Store: store, Client: client,
+			Config: config, FS: fileSystem, DataDirectory: "/gateway", Node: store.node, Store: store, Client: client, Registers: f.newReadyTable(),
 			Directory: rpc.NewDirectoryClient(client, site, addresses[site]), PeerDirectory: rpc.NewDirectoryClient(client, site.GetPeer(), addresses[site.GetPeer()]),
 			Peers: &peerstats.Recorder{}, Tokens: auth.NewTokens([]string{writeToken}, []string{adminToken}), Fallback: fallback,
 			Logger: slog.New(slog.NewTextHandler(&f.logs, &slog.HandlerOptions{Level: slog.LevelDebug})), Registerer: registry,

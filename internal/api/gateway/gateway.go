@@ -47,6 +47,7 @@ type Options struct {
 	// Store and IsStoreReady are nil if the process has no store.
 	Store        protocol.LocalStore
 	IsStoreReady func() bool
+	Registers    *register.Table
 
 	Client        *rpc.Client
 	LinkBudget    *sitelink.Budget
@@ -131,6 +132,7 @@ func New(options Options) (*Gateway, error) {
 	g.objects = objects.New(objects.Options{
 		Clock: options.Clock, UploadMemory: int64(config.UploadMemory), ReadMemory: int64(config.ReadMemory),
 		Reader: g.reader, Writer: g.writer, Deletion: g.deletion, Link: g.link, Client: options.Client, FindKey: g.routes.FindKey, ListNodes: g.routes.ListNodes,
+		HasAllNodes: g.routes.HasAllNodes, Registers: options.Registers, FS: options.FS, DataDirectory: options.DataDirectory, Logger: options.Logger,
 		Spool: spool.New(options.FS, options.DataDirectory, int64(config.SpoolSize), options.Registerer), Registerer: options.Registerer,
 	})
 	g.deleteLog = trash.NewLog(options.FS, options.DataDirectory, options.Logger)
@@ -146,10 +148,8 @@ func (g *Gateway) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.GetCondition, g.getCondition)
 	rpc.Handle(server, protocol.ListGatewayRecords, g.listGatewayRecords)
 	rpc.Handle(server, protocol.ListDeletes, g.listDeletes)
-	rpc.Handle(server, protocol.LocateRegister, func(_ context.Context, key protocol.RegisterKey) (protocol.RegisterHolders, error) {
-		return protocol.RegisterHolders{Endpoints: register.ChooseHolders(key, g.routes.ListNodes())}, nil
-	})
-	rpc.Handle(server, protocol.ListOrphanVolumes, g.deletion.ListOrphanVolumes)
+	rpc.Handle(server, protocol.LocateRegister, g.objects.LocateHolders)
+	rpc.Handle(server, protocol.ListOrphanVolumes, g.listOrphanVolumes)
 	rpc.Handle(server, protocol.ListPartsInUse, func(ctx context.Context, _ protocol.Empty) (protocol.PartsInUse, error) {
 		parts, err := g.objects.ListPartsInUse(ctx)
 		return protocol.PartsInUse{Process: g.options.Node.Process, Parts: parts}, err
@@ -178,7 +178,7 @@ func (g *Gateway) newPeerReadHandler(read func(context.Context, reader.Query) (b
 // Run runs the background loops until ctx ends. Requests need them, so it should end after Serve has returned.
 func (g *Gateway) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	for _, run := range []func(context.Context){g.routes.Run, g.link.Run, g.reader.Run, g.runWriter, g.deletion.Run, g.readiness.Run} {
+	for _, run := range []func(context.Context){g.routes.Run, g.link.Run, g.reader.Run, g.runWriter, g.deletion.Run, g.objects.Settler.Run, g.readiness.Run} {
 		loops.Go(func() { run(ctx) })
 	}
 	loops.Go(func() { g.fetchPeerTime(ctx) })

@@ -62,6 +62,8 @@ func (g *Gateway) getStartupProblem() string {
 		return "the gateway has not reached its directory yet"
 	case g.options.IsStoreReady != nil && !g.options.IsStoreReady():
 		return "the store is loading its volumes or has no lease"
+	case !g.options.Registers.IsReady():
+		return "the node does not vote on registers yet"
 	}
 	return ""
 }

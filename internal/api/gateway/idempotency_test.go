@@ -1,49 +1,299 @@
 package gateway
 
 import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/signedurl"
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/gateway/register"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/testing/knownbug"
+	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
-func (f *fixture) uploadWithKey() (stored object, isRecorded bool) {
-	created := f.sendWithToken(http.MethodPost, objectsPath, strings.NewReader("12"), headerIdempotencyKey, "key")
-	return f.parseCreated(created, []byte("12")), created.header.Get(headerIdempotency) == ""
+// registerFault replaces a holder's handling of request, which serve performs.
+type registerFault func(request protocol.RegisterRequest, serve func() error) error
+
+var errInjectedHolderFailure = errors.New("injected holder failure")
+
+func failAllCalls(protocol.RegisterRequest, func() error) error { return errInjectedHolderFailure }
+
+// newLostAcceptFault lets each holder accept a value with an object ID, and fails that call and all later ones.
+func newLostAcceptFault() registerFault {
+	var mutex sync.Mutex
+	var ballot uint64
+	return func(request protocol.RegisterRequest, serve func() error) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if record, _ := objects.DecodeRecord[map[int]any](request.Value, nil); ballot == 0 && record[6] == true { // IsRevocable
+			ballot = request.Ballot
+		}
+		if ballot == 0 {
+			return serve()
+		} else if request.Ballot == ballot {
+			_ = serve()
+		}
+		return errInjectedHolderFailure
+	}
 }
 
-func TestKeyWithoutAMajorityNeitherFailsTheUploadNorReturnsADiscardedID(t *testing.T) {
+func (s *fakeStore) serveRegister(ctx context.Context, request protocol.RegisterRequest) (state protocol.RegisterState, _ error) {
+	serve := func() (err error) {
+		state, err = s.registers.Load().ServeRequest(ctx, request)
+		return err
+	}
+	fault := registerFault(func(protocol.RegisterRequest, func() error) error { return serve() })
+	if injected := s.registerFault.Load(); injected != nil && *injected != nil {
+		fault = *injected
+	}
+	err := fault(request, serve)
+	return state, err
+}
+
+func (f *fixture) setRegisterFault(fault registerFault) {
+	for _, store := range f.stores {
+		store.registerFault.Store(&fault)
+	}
+}
+
+// newReadyTable returns a restarted table, which votes at once. Stores 0 to 2 hold all registers.
+func (f *fixture) newReadyTable() (table *register.Table) {
+	layout, fileSystem := &metadata.RegisterLayout{Revision: 1, Epochs: []uint64{1}}, vfs.NewMemory()
+	for _, store := range f.stores[:3] {
+		layout.Members = append(layout.Members, metadata.RegisterMember{Name: store.node.Name, Endpoint: store.node.Endpoint})
+	}
+	for range 2 {
+		table = register.NewTable(1<<20, time.Now(), nil)
+		f.t.Cleanup(table.OpenLog(fileSystem, "/registers", slog.New(slog.DiscardHandler)))
+		table.SetLayout(layout)
+		_, err := table.TransferValues(f.t.Context(), nil) // syncs the layout
+		require.NoError(f.t, err)
+		fileSystem = fileSystem.CloneAfterPowerLoss(0, 0)
+	}
+	return table
+}
+
+func newSlotFixture(t *testing.T) *fixture {
 	t.Parallel()
 	f := newFixture(t, heldLocally)
-	holders := register.ChooseHolders(objects.DeriveRegisterKey("idempotency key", []byte("key")), f.routes.ListNodes())
-	tables := map[*fakeStore]*register.Table{}
 	for _, store := range f.stores {
-		tables[store] = register.NewTable(1<<20, time.Now(), nil)
+		store.registers.Store(f.newReadyTable())
 	}
-	for store, table := range tables {
-		_, err := table.ServeRequest(t.Context(), protocol.RegisterRequest{}) // waits until a new table answers
-		if require.NoError(t, err); store.node.Endpoint == holders[0] {
-			store.registers.Store(table)
-		}
-	}
-	discarded, isRecorded := f.uploadWithKey()
-	require.False(t, isRecorded)
-	f.requireContent(discarded)
+	f.confirmClock()
+	return f
+}
 
-	// To the gateway this looks like a deleted duplicate, whose winner the other two holders have lost.
-	f.pushTombstone(discarded.id.Needle)
-	for store, table := range tables {
-		if store.node.Endpoint == holders[1] {
-			store.registers.Store(table)
+func (f *fixture) confirmClock() {
+	now := f.options.Clock.GetWallTime().UnixMilli()
+	f.objects.ExpiryClock.RecordSiteTime(now, now)
+}
+
+// findLocalName returns a name for which getText gives a slot of site A.
+func findLocalName(purpose string, getText func(name string) []byte) string {
+	for index := 0; ; index++ {
+		if name := fmt.Sprint("slot-name-", index); deriveSlotName(objects.DeriveRegisterKey(purpose, getText(name))).Site == cluster.SiteA {
+			return name
 		}
 	}
-	stored, isRecorded := f.uploadWithKey()
-	require.True(t, isRecorded)
-	f.requireContent(stored)
+}
+
+var localKey = findLocalName("idempotency key", func(name string) []byte { return []byte(name) })
+
+func (f *fixture) signLocalPath() string {
+	signed := signedurl.Upload{MaxSize: 100, ExpiresUnix: time.Now().Unix() + 600}
+	findLocalName("upload URL", func(nonce string) []byte { signed.Nonce = nonce; return signed.GetSignedText() })
+	return signed.SignPath(f.listUploadSecrets()[0])
+}
+
+func (f *fixture) sendWithKey() response {
+	return f.sendWithToken(http.MethodPost, objectsPath, strings.NewReader("12"), headerIdempotencyKey, localKey)
+}
+
+func (f *fixture) uploadWithKey() object { return f.parseCreated(f.sendWithKey(), []byte("12")) }
+
+func (f *fixture) createTusUpload(path string) string {
+	created := f.sendWithToken(http.MethodPost, path, nil, headerTusResumable, tusVersion, headerUploadLength, "2")
+	require.Equal(f.t, http.StatusCreated, created.status, "body: %s", created.body)
+	return created.header.Get("Location")
+}
+
+func (f *fixture) sendLastPatch(location string) response {
+	return f.sendRequest(http.MethodPatch, location, strings.NewReader("12"), headerTusResumable, tusVersion, headerUploadOffset, "0", "Content-Type", tusContentType)
+}
+
+func (f *fixture) isAppendDeleted(index int) bool {
+	return f.directories[0].tombstones.hasNeedle(cluster.NeedleKey{Volume: f.fakeWriter.volume, Sequence: cluster.Sequence(index)})
+}
+
+func (f *fixture) waitUntilSettled() {
+	waittest.WaitUntil(f.t, "no object is unsettled", func() bool {
+		list, _ := f.listOrphanVolumes(f.t.Context(), protocol.Empty{})
+		return len(list.Volumes) == 0
+	})
+}
+
+// restartWithOptions passes the new process's options to change, unless that is nil.
+func (f *fixture) restartWithOptions(change func(*Options)) {
+	options := f.options
+	f.stopGateway()
+	if options.Registerer = nil; change != nil {
+		change(&options)
+	}
+	f.startGateway(options)
+	f.confirmClock()
+	waittest.WaitUntil(f.t, "the gateway knows its site", f.routes.IsReady)
+}
+
+func TestKeyWithoutAMajorityIsRefusedAndStoresNothing(t *testing.T) {
+	f := newSlotFixture(t)
+	first := f.uploadWithKey()
+	f.setRegisterFault(failAllCalls)
+	f.sendWithKey().requireError(t, http.StatusServiceUnavailable, "idempotency_key_unavailable")
+	f.waitUntilSettled()
+	require.True(t, f.isAppendDeleted(1))
+	f.setRegisterFault(nil)
+	require.Equal(t, first.id, f.uploadWithKey().id)
+}
+
+func TestUnknownOutcomeIsRefusedAndItsObjectDeletedByTheNextProcess(t *testing.T) {
+	f := newSlotFixture(t)
+	path := f.signLocalPath()
+	f.setRegisterFault(newLostAcceptFault())
+	f.sendRequest(http.MethodPost, path, strings.NewReader("12")).requireError(t, http.StatusServiceUnavailable, "unavailable")
+	f.restartWithOptions(nil)
+	require.NotEmpty(t, f.objects.Settler.ListVolumes())
+	require.False(t, f.isAppendDeleted(0))
+	f.setRegisterFault(nil)
+	f.waitUntilSettled()
+	require.True(t, f.isAppendDeleted(0))
+	f.requireContent(f.parseCreated(f.sendRequest(http.MethodPost, path, strings.NewReader("12")), []byte("12")))
+}
+
+func TestWithdrawnObjectStaysIfARepeatMayHaveItsID(t *testing.T) {
+	for _, isSlotLost := range []bool{false, true} {
+		t.Run(fmt.Sprint("slot lost ", isSlotLost), func(t *testing.T) {
+			f := newSlotFixture(t)
+			f.setRegisterFault(newLostAcceptFault())
+			f.sendWithKey().requireError(t, http.StatusServiceUnavailable, "unavailable")
+			firstDisk := f.options.FS
+			f.restartWithOptions(func(options *Options) { options.FS = vfs.NewMemory() })
+			f.setRegisterFault(nil)
+			require.Zero(t, f.uploadWithKey().id.Needle.Sequence)
+			if isSlotLost {
+				for _, store := range f.stores {
+					store.registers.Store(f.newReadyTable())
+				}
+				f.options.Registers.SetLayout(&metadata.RegisterLayout{Revision: 2, Epochs: []uint64{2}, CompleteSinceEpoch: 2, Members: f.options.Registers.GetLayout().Members})
+			}
+			f.restartWithOptions(func(options *Options) { options.FS = firstDisk })
+			f.waitUntilSettled()
+			require.False(t, f.isAppendDeleted(0))
+		})
+	}
+}
+
+func TestObjectIsDeletedIfItsClientLeavesWhileTheSlotIsFilled(t *testing.T) {
+	f := newSlotFixture(t)
+	client := f.dialGateway()
+	resetConnection := sync.OnceFunc(func() { _, _ = client.SetLinger(0), client.Close() })
+	f.setRegisterFault(func(request protocol.RegisterRequest, serve func() error) error {
+		if len(request.Value) > 0 {
+			resetConnection()
+		}
+		return serve()
+	})
+	client.beginUpload("Content-Length: 2\r\nIdempotency-Key: " + localKey).sendText("12")
+	waittest.WaitUntil(t, "the object is deleted", func() bool { return f.isAppendDeleted(0) })
+	f.requireContent(f.uploadWithKey())
+}
+
+// crashDuringAppend restarts the gateway with its disk as it was during the append of a keyed upload.
+func (f *fixture) crashDuringAppend() {
+	f.fakeWriter.pause.setClosed(true)
+	f.fakeWriter.failingAppend.Store(1) // so that this process neither proposes nor deletes the needle
+	var upload sync.WaitGroup
+	upload.Go(func() { f.sendWithKey() })
+	var disk *vfs.Memory
+	waittest.WaitUntil(f.t, "the attempt is on disk", func() bool {
+		disk = f.options.FS.(*vfs.Memory).CloneAfterPowerLoss(0, 0)
+		_, err := disk.GetSize("/gateway/unsettled")
+		return err == nil
+	})
+	f.fakeWriter.pause.setClosed(false)
+	upload.Wait()
+	f.restartWithOptions(func(options *Options) { options.FS = disk })
+}
+
+func TestObjectOfACrashedUploadIsDeletedOnceARepeatFillsItsSlot(t *testing.T) {
+	f := newSlotFixture(t)
+	f.crashDuringAppend()
+	f.uploadWithKey()
+	waittest.WaitUntil(t, "the first object is deleted", func() bool { return f.isAppendDeleted(0) })
+	require.False(t, f.isAppendDeleted(1))
+}
+
+func TestObjectOfACrashedUploadIsDeletedWithoutARepeat(t *testing.T) {
+	f := newSlotFixture(t)
+	f.crashDuringAppend()
+	f.restartWithOptions(func(options *Options) {
+		options.Clock.ReadWallTime = func() time.Time { return time.Now().Add(idempotencyLifetime) }
+	})
+	f.waitUntilSettled()
+	knownbug.ExpectFailure(t, "crash-before-201-keeps-object", func(t require.TestingT) { require.True(t, f.isAppendDeleted(0)) })
+}
+
+func TestSignedPathOfADeletedObjectTakesNoOtherWhileOneHolderIsDown(t *testing.T) {
+	f := newSlotFixture(t)
+	path := f.signLocalPath()
+	f.stores[0].registerFault.Store(new(registerFault(failAllCalls)))
+	f.pushTombstone(f.parseCreated(f.sendRequest(http.MethodPost, path, strings.NewReader("12")), []byte("12")).id.Needle)
+	f.setRegisterFault(nil)
+	f.stores[1].registerFault.Store(new(registerFault(failAllCalls)))
+	f.sendRequest(http.MethodPost, path, strings.NewReader("34")).requireError(t, http.StatusConflict, "upload_url_used")
+}
+
+func TestTusCompletionWithAnUnknownOutcomeLeavesOneObject(t *testing.T) {
+	f := newSlotFixture(t)
+	location := f.createTusUpload(f.signLocalPath())
+	f.setRegisterFault(newLostAcceptFault())
+	f.sendLastPatch(location).requireError(t, http.StatusServiceUnavailable, "unavailable")
+	firstDisk := f.options.FS
+	f.restartWithOptions(func(options *Options) { options.FS = vfs.NewMemory() })
+	f.setRegisterFault(nil)
+	id := f.sendRequest(http.MethodHead, location, nil, headerTusResumable, tusVersion).header.Get(headerObjectID)
+	f.restartWithOptions(func(options *Options) { options.FS = firstDisk })
+	f.waitUntilSettled()
+	require.False(t, f.isAppendDeleted(0))
+	f.requireContent(object{path: objectsPath + "/" + id, content: []byte("12")})
+	require.EqualValues(t, 1, f.fakeWriter.appendCount.Load())
+}
+
+func TestGatewayWithAPartialListOfNodesChoosesNoHolders(t *testing.T) {
+	f := newSlotFixture(t)
+	location := f.createTusUpload(signedurl.UploadsPath)
+	directory, empty := f.directories[0], register.NewTable(1<<20, time.Now(), nil)
+	directory.withLock(func() { directory.nodes, directory.hasMorePages = directory.nodes[3:], true })
+	f.stores[3].registers.Store(empty)
+	f.restartWithOptions(func(options *Options) { options.FS, options.Registers = vfs.NewMemory(), empty })
+	require.Equal(t, http.StatusServiceUnavailable, f.sendRequest(http.MethodHead, location, nil, headerTusResumable, tusVersion).status)
+}
+
+func TestNodeHasNotStartedUntilItsRegistersVote(t *testing.T) {
+	f := newSlotFixture(t)
+	f.restartWithOptions(func(options *Options) { options.Registers = register.NewTable(1<<20, time.Now(), nil) })
+	waittest.WaitUntil(t, "the node has started", func() bool { return f.getStartupProblem() == "" })
+	require.True(t, f.options.Registers.IsReady())
 }

@@ -105,7 +105,7 @@ func (g *Gateway) serveUpload(request *fasthttp.RequestCtx, _ []byte) (err error
 	}
 	defer upload.Close()
 	body.conn.BeginUpload(upload.GetFailure)
-	id, err := g.storeOnce(request, upload, parsed)
+	id, err := g.storeOnce(upload, parsed)
 	body.conn.BeginUpload(g.link.CheckLink) // for skipping the rest of a refused body
 	if err != nil {
 		return err

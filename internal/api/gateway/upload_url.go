@@ -10,7 +10,6 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/mipic/haystore/internal/api/auth"
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/signedurl"
 	"github.com/mipic/haystore/internal/gateway/objects"
@@ -102,11 +101,10 @@ func (g *Gateway) authorizeUpload(request *fasthttp.RequestCtx) (terms uploadTer
 	case remaining > maxAcceptedURLLifetime || signed.ObjectTTLSeconds > int64(objects.MaxTTL/time.Second):
 		return terms, newBadRequest("invalid_ttl", "an upload URL must expire within %s, and its object within %s", signedurl.MaxLifetime, objects.MaxTTL)
 	}
-	// The key also selects the site, so that the gateways of both sites use one slot.
 	key := objects.DeriveRegisterKey("upload URL", signed.GetSignedText())
 	return uploadTerms{
 		maxSize: min(terms.maxSize, signed.MaxSize), ttl: time.Duration(signed.ObjectTTLSeconds) * time.Second, mediaType: signed.ContentType,
-		slot:     objects.Slot{Name: objects.RegisterName{Site: cluster.Site(key[len(key)-1] & 1), Key: key}, Lifetime: remaining + idempotencyLifetime, IsDurable: true},
+		slot:     objects.Slot{Name: deriveSlotName(key), Lifetime: remaining + idempotencyLifetime},
 		isSigned: true,
 	}, nil
 }

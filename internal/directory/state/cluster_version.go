@@ -19,6 +19,8 @@ var kindVersions = map[string]cluster.Version{
 
 	"RaiseClusterVersion": cluster.Version1,
 
+	"SetRegisterLayout": cluster.Version3,
+
 	"SettleSkippedStores": cluster.Version3,
 
 	"RaiseMinLengths": cluster.Version3,

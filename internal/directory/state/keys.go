@@ -43,6 +43,8 @@ const (
 	prefixSkippedStore = 'k'
 	prefixRemoval      = 'r'
 	prefixRetired      = 'x'
+
+	prefixRegisterLayout = 'y'
 )
 
 func makeKey(prefix byte, parts ...uint64) []byte {

@@ -33,6 +33,7 @@ var CommandTypes = map[string]reflect.Type{
 	"SetDiskDraining":     reflect.TypeFor[SetDiskDraining](),
 	"SetDraining":         reflect.TypeFor[SetDraining](),
 	"SetHealth":           reflect.TypeFor[SetHealth](),
+	"SetRegisterLayout":   reflect.TypeFor[SetRegisterLayout](),
 	"SetReservation":      reflect.TypeFor[SetReservation](),
 	"SettleSkippedStores": reflect.TypeFor[SettleSkippedStores](),
 	"StartJob":            reflect.TypeFor[StartJob](),
@@ -44,14 +45,15 @@ var CommandTypes = map[string]reflect.Type{
 
 // RecordTypes lists the values that are stored as CBOR, for the tests that pin their format.
 var RecordTypes = map[string]reflect.Type{
-	"Disk":          reflect.TypeFor[Disk](),
-	"DroppedRoutes": reflect.TypeFor[droppedRoutes](),
-	"FeedEntry":     reflect.TypeFor[FeedEntry](),
-	"Meta":          reflect.TypeFor[Meta](),
-	"Node":          reflect.TypeFor[Node](),
-	"OutboxEntry":   reflect.TypeFor[metadata.SyncRecords](),
-	"SkippedStore":  reflect.TypeFor[metadata.SkippedStore](),
-	"Volume":        reflect.TypeFor[Volume](),
+	"Disk":           reflect.TypeFor[Disk](),
+	"DroppedRoutes":  reflect.TypeFor[droppedRoutes](),
+	"FeedEntry":      reflect.TypeFor[FeedEntry](),
+	"Meta":           reflect.TypeFor[Meta](),
+	"Node":           reflect.TypeFor[Node](),
+	"OutboxEntry":    reflect.TypeFor[metadata.SyncRecords](),
+	"SkippedStore":   reflect.TypeFor[metadata.SkippedStore](),
+	"RegisterLayout": reflect.TypeFor[metadata.RegisterLayout](),
+	"Volume":         reflect.TypeFor[Volume](),
 }
 
 var kindsByType = func() map[reflect.Type]string {

@@ -2,15 +2,14 @@ package objects
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"io"
+	"slices"
 	"time"
 
-	"github.com/mipic/haystore/internal/cluster/errcode"
-	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/register"
 )
@@ -31,14 +30,12 @@ type Slot struct {
 	Name RegisterName `cbor:"1,keyasint"`
 	// Lifetime is how long the slot is remembered after its last use.
 	Lifetime time.Duration `cbor:"2,keyasint"`
-	// IsDurable is set if a crash of the slot's holders must not let it take another object.
-	IsDurable bool `cbor:"3,keyasint,omitempty"`
+	// IsKey is set for an idempotency key, which may take another object after its Lifetime.
+	IsKey bool `cbor:"4,keyasint,omitempty"`
 }
 
-func (s *Service) openSlot(ctx context.Context, slot Slot) (register.Register, error) {
-	opened, err := s.OpenRegister(ctx, slot.Name, slot.Lifetime)
-	opened.IsDurable = slot.IsDurable
-	return opened, err
+func (s *Service) openSlot(ctx context.Context, slot Slot) (*register.Register, error) {
+	return s.OpenRegister(ctx, slot.Name, slot.Lifetime)
 }
 
 // slotRecord is the value of a slot's register.
@@ -50,87 +47,73 @@ type slotRecord struct {
 	// Holders is a checksum of the holders as the proposer saw them at ProposedUnix.
 	Holders      uint32 `cbor:"4,keyasint,omitempty"`
 	ProposedUnix int64  `cbor:"5,keyasint,omitempty"`
+	// IsRevocable is set while only the upload that stored the object can return its ID. Any other clears it first.
+	IsRevocable bool `cbor:"6,keyasint,omitempty"`
+	// RevocationCount makes each settlement a change of the register.
+	RevocationCount int `cbor:"7,keyasint,omitempty"`
+	// Owner is the resumable upload that stored the object. Uploads has those that UploadCount counts.
+	Owner   uint64   `cbor:"8,keyasint,omitempty"`
+	Uploads []uint64 `cbor:"9,keyasint,omitempty"`
 }
 
-// mayConflict reports whether two proposals may each have lost to the other: they overlapped in time, and a node had
+// updateSlot is register.Register.UpdateValue for a slot.
+func updateSlot(ctx context.Context, opened *register.Register, change func(record *slotRecord, isOnMajority bool) error) (slotRecord, error) {
+	return DecodeRecord[slotRecord](opened.UpdateValue(ctx, func(current []byte, isOnMajority bool) ([]byte, error) {
+		record, err := DecodeRecord[slotRecord](current, nil)
+		if err == nil {
+			err = change(&record, isOnMajority)
+		}
+		return EncodeRecord(record), err
+	}))
+}
+
+// mayConflict reports whether two proposals of epoch 0 may each have lost to the other: they overlapped in time, and a node had
 // joined or left between their proposers' views, so their majorities need not intersect.
 func (r slotRecord) mayConflict(other slotRecord) bool {
 	const overlapSeconds = 10
 	return r.Holders != other.Holders && max(r.ProposedUnix-other.ProposedUnix, other.ProposedUnix-r.ProposedUnix) <= overlapSeconds
 }
 
-// ReadSlot returns the ID that the slot probably holds, or nil.
-func (s *Service) ReadSlot(ctx context.Context, slot Slot) (*objectid.ID, error) {
-	opened, err := s.openSlot(ctx, slot)
-	if err != nil {
-		return nil, err
-	}
-	record, err := DecodeRecord[slotRecord](opened.ReadValue(ctx))
-	if err != nil || record.ObjectID == "" {
-		return nil, err
-	}
-	id, err := s.SignRecordedID(record.ObjectID)
-	return &id, err
-}
-
-// CountSlotUpload permits one more resumable upload into an empty slot.
-func (s *Service) CountSlotUpload(ctx context.Context, slot Slot) error {
+// CountSlotUpload permits the resumable upload owner into an empty slot.
+func (s *Service) CountSlotUpload(ctx context.Context, slot Slot, owner uint64) error {
 	opened, err := s.openSlot(ctx, slot)
 	if err != nil {
 		return err
 	}
-	_, err = opened.UpdateValue(ctx, nil, func(current []byte, _ bool) ([]byte, error) {
-		record, err := DecodeRecord[slotRecord](current, nil)
-		if record.UploadCount++; record.ObjectID != "" || record.UploadCount > maxUploadsPerSlot {
-			return nil, ErrSlotUsed
+	_, err = updateSlot(ctx, opened, func(record *slotRecord, _ bool) error {
+		if slices.Contains(record.Uploads, owner) {
+			return nil
 		}
-		return EncodeRecord(record), err
+		if record.UploadCount++; record.ObjectID != "" || record.UploadCount > maxUploadsPerSlot {
+			return ErrSlotUsed
+		}
+		record.Uploads = append(record.Uploads, owner)
+		return nil
 	})
 	return err
 }
 
-// FillSlot follows a successful StoreObject, which returned stored. It returns the ID of the slot's object, and deletes
-// the upload's own if an earlier one holds the slot.
-//
-// If most holders of the slot are unreachable, it returns stored without isRecorded. That object must be kept, because a
-// repeat may yet get its ID, and refusing it would only make the client store another.
-func (u *Upload) FillSlot(slot Slot, stored objectid.ID) (_ objectid.ID, isRecorded bool, _ error) {
-	s, ctx := u.service, context.WithoutCancel(u.ctx)
-	own := slotRecord{ObjectID: stored.FormatUnsigned(), Attributes: needle.UpdateChecksum(0, fmt.Appendln(nil, u.content.TTL, u.content.MediaType))}
-	chosen, err := s.proposeObject(ctx, slot, &own)
-	first, signErr := s.SignRecordedID(chosen.ObjectID)
-	if err != nil || signErr != nil || first == stored {
-		return stored, first == stored, nil //nolint:nilerr // as documented
-	}
-	isSame := chosen.Attributes == own.Attributes && s.hasSameContent(ctx, first, stored)
-	if !own.mayConflict(chosen) && s.Deletion.DeleteNeedles(ctx, u.stored...) != nil {
-		s.Deletion.DiscardNeedles(u.stored...)
-	}
-	if !isSame {
-		return objectid.ID{}, false, ErrOtherContent
-	}
-	return first, true, nil
-}
-
-func (s *Service) proposeObject(ctx context.Context, slot Slot, own *slotRecord) (slotRecord, error) {
+// ConfirmSlotObject makes the slot's object irrevocable and returns its ID, if a Proposal with that Owner stored it.
+func (s *Service) ConfirmSlotObject(ctx context.Context, slot Slot, owner uint64) (objectid.ID, error) {
 	opened, err := s.openSlot(ctx, slot)
 	if err != nil {
-		return slotRecord{}, err
+		return objectid.ID{}, err
 	}
-	own.Holders, own.ProposedUnix = needle.UpdateChecksum(0, fmt.Append(nil, opened.Holders)), s.Clock.GetWallTime().Unix()
-	encoded := EncodeRecord(own)
-	return DecodeRecord[slotRecord](opened.UpdateValue(ctx, encoded, func(current []byte, isOnMajority bool) ([]byte, error) {
-		record, err := DecodeRecord[slotRecord](current, nil)
-		if err != nil || record.ObjectID == "" || record.ObjectID == own.ObjectID {
-			return encoded, err
+	confirmObject := func(record *slotRecord, _ bool) error {
+		if record.IsRevocable = false; record.ObjectID == "" || record.Owner != owner {
+			return errSlotUndecided
 		}
-		// The ID of a deleted duplicate can remain on one holder, and resurface once the other two have lost theirs.
-		id, err := s.SignRecordedID(record.ObjectID)
-		if err == nil && !isOnMajority && errors.Is(s.CheckObject(ctx, id), errcode.ErrDeleted) {
-			return encoded, nil
-		}
-		return current, err
-	}))
+		return nil
+	}
+	// The read preempts no proposal in progress.
+	record, err := DecodeRecord[slotRecord](opened.ReadValue(ctx))
+	if err = cmp.Or(err, confirmObject(&record, true)); err == nil {
+		record, err = updateSlot(ctx, opened, confirmObject)
+	}
+	if err != nil {
+		return objectid.ID{}, err
+	}
+	return s.SignRecordedID(record.ObjectID)
 }
 
 // hasSameContent compares the bytes of two objects. If one is unreadable, their sizes and checksums decide.

@@ -56,6 +56,8 @@ type Upload struct {
 	// stored lists the needles that are durable.
 	stored      []cluster.NeedleKey
 	expiresUnix atomic.Uint32
+	// observeAttempt, if set, gets each needle that may become the object or its manifest.
+	observeAttempt func(cluster.NeedleKey)
 }
 
 // AdmitUpload waits until the link and the disks have room for an object of size bytes, which is negative if unknown.
@@ -177,5 +179,8 @@ func (u *Upload) appendNeedle(builder *needle.RecordBuilder) (receipt writer.Rec
 		return receipt, err
 	}
 	builder.Header.UploadUnixMilli = u.service.Clock.GetWallTime().UnixMilli()
+	if u.observeAttempt != nil && builder.Header.Kind != needle.KindPart {
+		return u.service.Writer.Append(writer.WithAttemptObserver(u.ctx, u.observeAttempt), builder)
+	}
 	return u.service.Writer.Append(u.ctx, builder)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/register"
+	"github.com/mipic/haystore/internal/gateway/remotesite"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
@@ -27,31 +28,91 @@ func DeriveRegisterKey(purpose string, text []byte) protocol.RegisterKey {
 	return protocol.RegisterKey(digest[:])
 }
 
-// locateTimeout bounds the call to one gateway of the other site.
+// locateTimeout is how long one node of the other site may take before the next is asked too.
 const locateTimeout = 500 * time.Millisecond
 
+// LocateHolders serves protocol.LocateRegister. Until the site has a layout, it needs the complete list of nodes.
+func (s *Service) LocateHolders(ctx context.Context, key protocol.RegisterKey) (protocol.RegisterHolders, error) {
+	holders, err := s.Registers.LocateHolders(ctx, key)
+	if err == nil && s.layoutSeenAt.Load() == nil {
+		s.layoutSeenAt.Store(new(time.Now()))
+	}
+	if err == nil || !s.HasAllNodes() {
+		return holders, err
+	}
+	if holders.Endpoints = register.ChooseHolders(key, s.ListNodes()); len(holders.Endpoints) == 0 {
+		return holders, err
+	}
+	return holders, nil
+}
+
 // OpenRegister returns a register that is kept for lifetime after each change.
-func (s *Service) OpenRegister(ctx context.Context, name RegisterName, lifetime time.Duration) (register.Register, error) {
-	opened := register.Register{Key: name.Key, Lifetime: lifetime}
-	opened.Call = func(ctx context.Context, holder cluster.Endpoint, request protocol.RegisterRequest) (protocol.RegisterState, error) {
-		return rpc.Call(ctx, s.Client, holder, protocol.AccessRegister, request)
-	}
+func (s *Service) OpenRegister(ctx context.Context, name RegisterName, lifetime time.Duration) (opened *register.Register, err error) {
+	opened = &register.Register{Key: name.Key, Lifetime: lifetime, Call: bindHolderCall(s, protocol.AccessRegister), Locate: bindHolderCall(s, protocol.LocateRegister)}
 	if name.Site == s.Client.GetIdentity().Site {
-		opened.Holders = register.ChooseHolders(name.Key, s.ListNodes())
-		return opened, nil
+		opened.Holders, err = s.LocateHolders(ctx, name.Key)
+	} else {
+		opened.Holders, err = s.locateRemoteHolders(ctx, opened)
 	}
-	for _, peer := range s.Link.ListPeers() {
-		if err := s.Link.CheckLink(); err != nil {
-			return opened, err
+	return opened, err
+}
+
+// bindHolderCall returns a call that ends when the link fails, so that its upload is refused in time.
+func bindHolderCall[Request, Response any](s *Service, method protocol.Method[Request, Response]) func(context.Context, cluster.Endpoint, Request) (Response, error) {
+	return func(ctx context.Context, holder cluster.Endpoint, request Request) (Response, error) {
+		outage := s.Link.WatchLink()
+		if holder.Site == s.Client.GetIdentity().Site && s.Link.GetOutage() != nil {
+			ctx, cancel := context.WithTimeout(ctx, locateTimeout)
+			defer cancel()
+			response, err := rpc.Call(ctx, s.Client, holder, method, request)
+			if err != nil && ctx.Err() != nil {
+				err = remotesite.ErrLinkDown
+			}
+			return response, err
 		}
-		callCtx, cancel := context.WithTimeout(ctx, locateTimeout)
-		holders, err := rpc.Call(callCtx, s.Client, peer.Endpoint, protocol.LocateRegister, name.Key)
-		if cancel(); err == nil && len(holders.Endpoints) > 0 {
-			opened.Holders = holders.Endpoints
-			return opened, nil
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		go func() {
+			select {
+			case <-outage:
+				cancel(remotesite.ErrLinkDown)
+			case <-ctx.Done():
+			}
+		}()
+		response, err := rpc.Call(ctx, s.Client, holder, method, request)
+		if err != nil {
+			err = cmp.Or(context.Cause(ctx), err)
+		}
+		return response, err
+	}
+}
+
+func (s *Service) locateRemoteHolders(ctx context.Context, opened *register.Register) (protocol.RegisterHolders, error) {
+	callCtx, cancel := context.WithTimeout(context.Background(), register.CallTimeout) // a late call outlasts the request
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
+	peers := s.Link.ListPeers()
+	located := make(chan *protocol.RegisterHolders, len(peers))
+	for remaining := len(peers); remaining > 0; {
+		if len(peers) > 0 {
+			go func(peer cluster.Endpoint) {
+				if holders, err := opened.Locate(callCtx, peer, opened.Key); err == nil && len(holders.Endpoints)+len(holders.Quorums) > 0 {
+					located <- &holders
+				} else {
+					located <- nil
+				}
+			}(peers[0].Endpoint)
+			peers = peers[1:]
+		}
+		select {
+		case holders := <-located:
+			if remaining--; holders != nil {
+				return *holders, nil
+			}
+		case <-time.After(locateTimeout):
 		}
 	}
-	return opened, cmp.Or(s.Link.CheckLink(), register.ErrNoQuorum)
+	return protocol.RegisterHolders{}, cmp.Or(s.Link.CheckLink(), register.ErrNoQuorum)
 }
 
 // EncodeRecord returns the value of a register that holds record.

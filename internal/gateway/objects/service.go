@@ -4,6 +4,8 @@ package objects
 
 import (
 	"context"
+	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,12 +16,14 @@ import (
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/gateway/deletion"
 	"github.com/mipic/haystore/internal/gateway/reader"
+	"github.com/mipic/haystore/internal/gateway/register"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
 	"github.com/mipic/haystore/internal/gateway/routes"
 	"github.com/mipic/haystore/internal/gateway/spool"
 	"github.com/mipic/haystore/internal/gateway/writer"
 	"github.com/mipic/haystore/internal/latency/limiter"
 	"github.com/mipic/haystore/internal/sys/clock"
+	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
@@ -48,11 +52,18 @@ type Options struct {
 	Deletion *deletion.Batcher
 	Link     *remotesite.Monitor
 	Client   *rpc.Client
-	// ListNodes returns the nodes of the gateway's site.
-	ListNodes  func() []*metadata.NodeRecord
+	// ListNodes returns the nodes of the gateway's site, which are complete if HasAllNodes.
+	ListNodes   func() []*metadata.NodeRecord
+	HasAllNodes func() bool
+	// Registers is the node's own table, which has the site's layout.
+	Registers  *register.Table
 	FindKey    func(cluster.VolumeID) (*routes.Key, error)
 	Spool      *spool.Spool
 	Registerer prometheus.Registerer
+	// DataDirectory holds the Settler's file.
+	FS            vfs.FS
+	DataDirectory string
+	Logger        *slog.Logger
 }
 
 // Service is safe for concurrent use. Every ID that it is given must have a verified MAC.
@@ -62,6 +73,9 @@ type Service struct {
 	claims                            partClaims
 	// ExpiryClock decides whether an object has expired. The callers of the reading methods must ask it first.
 	ExpiryClock ExpiryClock
+	Settler     *Settler
+	// layoutSeenAt is a time by which epoch 0 of the registers had ended, or nil.
+	layoutSeenAt atomic.Pointer[time.Time]
 }
 
 // classLimiters keeps images from waiting behind clips and parts.
@@ -93,13 +107,15 @@ func New(options Options) *Service {
 	newAppendLimiter := func(name string, targetDelay time.Duration) *limiter.Limiter {
 		return limiter.NewWithMetrics(limiter.Options{Name: name, Capacity: limiter.Unbounded, TargetDelay: targetDelay, MinLimit: writer.MaxImageBytes}, options.Registerer)
 	}
-	return &Service{
+	s := &Service{
 		Options:      options,
 		ExpiryClock:  ExpiryClock{local: options.Clock},
 		readMemory:   newMemoryLimiters("read", options.ReadMemory, options.Registerer),
 		uploadMemory: newMemoryLimiters("upload", options.UploadMemory, options.Registerer),
 		appends:      classLimiters{images: newAppendLimiter("image_appends", imageTargetDelay), clips: newAppendLimiter("clip_appends", clipTargetDelay)},
 	}
+	s.Settler = newSettler(s, options.FS, options.DataDirectory, options.Logger)
+	return s
 }
 
 // newMemoryLimiters gives images a quarter of capacity.

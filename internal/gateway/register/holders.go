@@ -13,32 +13,125 @@ import (
 
 const holderCount = 3
 
-// ChooseHolders selects a register's holders among a site's nodes by rendezvous hashing, on distinct machines if possible.
-// Health plays no part, so that all gateways agree. A node that joins or leaves changes at most one holder.
+// candidate is a possible holder.
+type candidate struct {
+	*metadata.RegisterMember
+	nameHash uint64
+}
+
+func newCandidate(member *metadata.RegisterMember) candidate {
+	return candidate{member, uint64(crc32.ChecksumIEEE([]byte(member.Name)))}
+}
+
+// selectCandidates selects a register's holders by rendezvous hashing: in distinct racks if spreadsRacks is set and
+// there are enough, and otherwise on distinct machines if possible.
+func selectCandidates(key protocol.RegisterKey, candidates []candidate, spreadsRacks bool) (selected []candidate) {
+	const sameNode, sameMachine, sameRack, otherRack = 0, 1, 2, 3
+	for range min(holderCount, len(candidates)) {
+		var best candidate
+		bestDistance, bestScore := sameNode, uint64(0)
+		for _, next := range candidates {
+			var mixer rand.PCG
+			mixer.Seed(binary.LittleEndian.Uint64(key[:]), next.nameHash)
+			distance, score := otherRack, mixer.Uint64()
+			if bestDistance == otherRack && score <= bestScore {
+				continue
+			}
+			for _, holder := range selected {
+				switch {
+				case holder == next:
+					distance = sameNode
+				case holder.Machine == next.Machine && (!spreadsRacks || holder.Rack == next.Rack):
+					distance = min(distance, sameMachine)
+				case spreadsRacks && holder.Rack == next.Rack:
+					distance = min(distance, sameRack)
+				}
+			}
+			if distance > bestDistance || distance == bestDistance && score > bestScore {
+				best, bestDistance, bestScore = next, distance, score
+			}
+		}
+		selected = append(selected, best)
+	}
+	return selected
+}
+
+// ChooseHolders returns a register's holders in epoch 0, among all nodes of a site.
 func ChooseHolders(key protocol.RegisterKey, nodes []*metadata.NodeRecord) (holders []cluster.Endpoint) {
-	scores := make([]uint64, len(nodes))
+	members, candidates := make([]metadata.RegisterMember, len(nodes)), make([]candidate, 0, len(nodes))
 	for index, record := range nodes {
-		var mixer rand.PCG
-		mixer.Seed(binary.LittleEndian.Uint64(key[:]), uint64(crc32.ChecksumIEEE([]byte(record.Node.Name))))
 		if !record.Removed {
-			scores[index] = mixer.Uint64()>>1 | 1
+			members[index] = metadata.RegisterMember{Name: record.Node.Name, Machine: record.Node.Machine, Endpoint: record.Node.Endpoint}
+			candidates = append(candidates, newCandidate(&members[index]))
 		}
 	}
-	var machines []string
-	for range holderCount {
-		best, bestScore := 0, uint64(0)
-		for index, score := range scores {
-			if score != 0 && !slices.Contains(machines, nodes[index].Node.Machine) {
-				score |= 1 << 63
-			}
-			if score > bestScore {
-				best, bestScore = index, score
+	for _, holder := range selectCandidates(key, candidates, false) {
+		holders = append(holders, holder.Endpoint)
+	}
+	return holders
+}
+
+// placement is an immutable layout, indexed so that a key costs one pass over the site, however many epochs there are.
+type placement struct {
+	*metadata.RegisterLayout
+	// stable has the members of every listed epoch, and changing the others.
+	stable, changing []candidate
+}
+
+func newPlacement(layout *metadata.RegisterLayout) *placement {
+	p := &placement{RegisterLayout: layout}
+	for index := range layout.Members {
+		if member := newCandidate(&layout.Members[index]); member.IsInEpoch(layout.Epochs[0]) && member.EndEpoch == 0 {
+			p.stable = append(p.stable, member)
+		} else {
+			p.changing = append(p.changing, member)
+		}
+	}
+	return p
+}
+
+// listHolderSets returns the holders of key in each of p.Epochs.
+func (p *placement) listHolderSets(key protocol.RegisterKey) [][]*metadata.RegisterMember {
+	sets, bestStable := make([][]*metadata.RegisterMember, len(p.Epochs)), selectCandidates(key, p.stable, true)
+	for index, epoch := range p.Epochs {
+		candidates := slices.Clone(bestStable)
+		if epoch == 0 {
+			candidates = selectCandidates(key, p.stable, false)
+		}
+		for _, member := range p.changing {
+			if member.IsInEpoch(epoch) {
+				candidates = append(candidates, member)
 			}
 		}
-		if bestScore == 0 {
-			break
+		for _, holder := range selectCandidates(key, candidates, epoch > 0) {
+			sets[index] = append(sets[index], holder.RegisterMember)
 		}
-		holders, machines, scores[best] = append(holders, nodes[best].Node.Endpoint), append(machines, nodes[best].Node.Machine), 0
+	}
+	return sets
+}
+
+func getMajority(count int) int { return count/2 + 1 }
+
+// newQuorum returns a majority of members, or all that are left of them.
+func newQuorum(members []*metadata.RegisterMember) (quorum protocol.RegisterQuorum) {
+	for _, member := range members {
+		if !member.IsLost {
+			quorum.Holders = append(quorum.Holders, protocol.RegisterHolder{Endpoint: member.Endpoint, LogID: member.LogID})
+		}
+	}
+	quorum.Size = min(getMajority(len(members)), len(quorum.Holders))
+	return quorum
+}
+
+// locateHolders includes an earlier epoch's holders until each majority of them has one that has transferred its value.
+func (p *placement) locateHolders(key protocol.RegisterKey) protocol.RegisterHolders {
+	sets, last := p.listHolderSets(key), len(p.Epochs)-1
+	holders := protocol.RegisterHolders{Epoch: p.GetEpoch(), CompleteSinceEpoch: p.CompleteSinceEpoch, Quorums: []protocol.RegisterQuorum{newQuorum(sets[last])}}
+	for index, members := range sets[:last] {
+		pendingCount, lostCount := metadata.CountUntransferred(members, p.Epochs[index])
+		if pendingCount > 0 && pendingCount+lostCount >= getMajority(len(members)) && !slices.Equal(members, sets[last]) {
+			holders.Quorums = append(holders.Quorums, newQuorum(members))
+		}
 	}
 	return holders
 }

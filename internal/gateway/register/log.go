@@ -1,165 +1,179 @@
 package register
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/mipic/haystore/internal/format/needle"
-	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 const (
-	// flushDelay is how long an accepted value stays only in memory if no request waits for it.
-	flushDelay = time.Second
-	// syncTimeout bounds that wait. A holder whose disk fails or hangs votes from its memory.
-	syncTimeout = 300 * time.Millisecond
-	// maxPendingBytes bounds the records that wait for a hung disk.
+	// maxPendingBytes bounds the records that wait for a slow disk. A snapshot replaces further ones.
 	maxPendingBytes = 4 << 20
-
+	// minSnapshotBytes keeps a small file from being rewritten often.
+	minSnapshotBytes = 1 << 20
+	// writeRetryDelay follows a failed write.
+	writeRetryDelay = time.Second
+	// previousFileSuffix names the older of the two files that builds of cluster version 2 write.
 	previousFileSuffix = ".previous"
-	// A record is the key, ballot, expiry and value length, followed by the value and a checksum.
-	recordHeaderSize = 16 + 8 + 8 + 4
 )
 
-var (
-	endian = binary.LittleEndian
-	// checksumSeed makes the records of another format version invalid.
-	checksumSeed = needle.UpdateChecksum(0, []byte("haystore registers 2"))
-)
+var errLogFailing = errors.New("the holder cannot sync its registers")
 
-func appendRecord(encoded []byte, accepted entry) []byte {
-	start := len(encoded)
-	encoded = endian.AppendUint64(append(encoded, accepted.key[:]...), accepted.state.Accepted)
-	encoded = endian.AppendUint32(endian.AppendUint64(encoded, uint64(accepted.expiresUnix)), uint32(len(accepted.state.Value)))
-	encoded = append(encoded, accepted.state.Value...)
-	return endian.AppendUint32(encoded, needle.UpdateChecksum(checksumSeed, encoded[start:]))
+// logBatch is one write of the log. Batches are numbered from 1.
+type logBatch struct {
+	number uint64
+	ended  chan struct{}
 }
 
-// parseRecords visits the records before the first invalid one, and returns their length.
-func parseRecords(encoded []byte, visit func(entry)) (validBytes int) {
-	for rest := encoded; len(rest) >= recordHeaderSize; rest = encoded[validBytes:] {
-		end := recordHeaderSize + int(endian.Uint32(rest[32:]))
-		if len(rest) < end+needle.SumSize || needle.UpdateChecksum(checksumSeed, rest[:end]) != endian.Uint32(rest[end:]) {
-			break
-		}
-		ballot := endian.Uint64(rest[16:])
-		state := protocol.RegisterState{Promised: ballot, Accepted: ballot, Value: bytes.Clone(rest[recordHeaderSize:end])}
-		visit(entry{key: protocol.RegisterKey(rest), state: state, expiresUnix: int64(endian.Uint64(rest[24:]))})
-		validBytes += end + needle.SumSize
-	}
-	return validBytes
-}
-
-// acceptLog keeps a table's accepted values for the next process. A full file replaces the previous one, so the log
-// drops its oldest values as the table does, and needs no compaction.
+// acceptLog keeps a table's votes for the next process. A snapshot of the table replaces the file at the start, after
+// a failed write, and once most of the file is superseded.
 type acceptLog struct {
-	fileSystem              vfs.FS
-	path                    string
-	fileBytes, maxFileBytes int
-	hasPending, hasWaiter   wakeup.Signal
+	fileSystem vfs.FS
+	path       string
+	fileBytes  int
+	hasPending wakeup.Signal
+	// syncedNumber is that of the last batch that is durable, with all before it.
+	syncedNumber atomic.Uint64
+	// isFailing is set after a failed write, and during one that exceeds CallTimeout.
+	isFailing atomic.Bool
 
-	mutex   sync.Mutex
-	pending []byte
-	// flushed is closed when the write of the latest record has ended.
-	flushed chan struct{}
+	// The table's mutex guards the fields below.
+	pending       []byte
+	next          *logBatch
+	needsSnapshot bool
 }
 
-// OpenLog loads the values that earlier processes have accepted, and logs further ones to path until closeLog is called.
-// It must precede the first request.
+// OpenLog loads the votes of earlier processes, and logs further ones to path until closeLog is called. It must
+// precede the first request.
 func (t *Table) OpenLog(fileSystem vfs.FS, path string, logger *slog.Logger) (closeLog func()) {
-	// A record takes less than half of its entry's memory.
-	l := &acceptLog{fileSystem: fileSystem, path: path, maxFileBytes: t.capacity / 2, hasPending: wakeup.NewSignal(), hasWaiter: wakeup.NewSignal()}
+	l := &acceptLog{fileSystem: fileSystem, path: path, hasPending: wakeup.NewSignal(), next: &logBatch{1, make(chan struct{})}, needsSnapshot: true}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, suffix := range []string{previousFileSuffix, ""} {
-		encoded, err := vfs.ReadFile(fileSystem, path+suffix)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			logger.Warn("cannot load the registers; their other holders still have them", "error", err)
-		}
-		l.fileBytes = parseRecords(encoded, t.putEntryLocked)
+	if err := errors.Join(t.loadFileLocked(fileSystem, path+previousFileSuffix), t.loadFileLocked(fileSystem, path)); err != nil {
+		logger.Warn("cannot load all registers; their other holders will transfer them", "error", err)
+		t.logID = cluster.NewRandomID[uint64]()
+	}
+	if t.startedAt = time.Now(); t.epoch > 0 {
+		t.silence = 0
+	}
+	// The previous process may not have synced what it wrote.
+	firstBatch := l.addRecords(nil)
+	for _, loaded := range t.entries {
+		loaded.batch = firstBatch
 	}
 	t.log = l
 	ctx, cancel := context.WithCancel(context.Background())
 	var writer sync.WaitGroup
-	writer.Go(func() { l.flushRecords(ctx, logger) })
+	writer.Go(func() { t.flushRecords(ctx, logger) })
 	return func() { cancel(); writer.Wait() }
 }
 
-func (l *acceptLog) addRecord(accepted entry) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if len(l.pending) == 0 {
-		l.flushed = make(chan struct{})
-		l.hasPending.Notify()
+func (t *Table) loadFileLocked(fileSystem vfs.FS, path string) error {
+	encoded, err := vfs.ReadFile(fileSystem, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
-	if len(l.pending) < maxPendingBytes {
-		l.pending = appendRecord(l.pending, accepted)
+	if validBytes := parseRecords(encoded, t.loadRecordLocked); hasHeaderRecord(encoded[validBytes:]) {
+		return fmt.Errorf("%s is damaged at offset %d", path, validBytes)
 	}
+	return err
 }
 
-// awaitSync returns when all records so far are durable or their write has failed, or after syncTimeout.
-func (l *acceptLog) awaitSync(ctx context.Context) {
-	l.mutex.Lock()
-	flushed := l.flushed
-	l.mutex.Unlock()
-	if flushed != nil {
-		l.hasWaiter.Notify()
-		wakeup.Signal(flushed).Wait(ctx, syncTimeout)
+// addRecords returns the batch that will write records and the table's epoch. The caller holds the table's mutex.
+func (l *acceptLog) addRecords(records []byte) *logBatch {
+	if l == nil {
+		return nil
 	}
+	if l.needsSnapshot = l.needsSnapshot || len(l.pending) >= maxPendingBytes; !l.needsSnapshot {
+		l.pending = append(l.pending, records...)
+	}
+	l.hasPending.Notify()
+	return l.next
 }
 
-func (l *acceptLog) flushRecords(ctx context.Context, logger *slog.Logger) {
-	var previousErr error
+// awaitSync returns nil once batch is durable, or if it is nil.
+func (l *acceptLog) awaitSync(ctx context.Context, batch *logBatch) error {
+	if batch == nil || batch.number <= l.syncedNumber.Load() {
+		return nil
+	}
+	if !l.isFailing.Load() {
+		wakeup.Signal(batch.ended).Wait(ctx, CallTimeout)
+	}
+	if batch.number > l.syncedNumber.Load() {
+		return errLogFailing
+	}
+	return nil
+}
+
+func (t *Table) flushRecords(ctx context.Context, logger *slog.Logger) {
+	l := t.log
 	for isLast := false; !isLast; {
 		l.hasPending.WaitIndefinitely(ctx)
-		l.hasWaiter.Wait(ctx, flushDelay)
 		isLast = ctx.Err() != nil
-		l.mutex.Lock()
-		records, flushed := l.pending, l.flushed
-		l.pending = nil
-		l.mutex.Unlock()
-		if len(records) == 0 {
+		overdue := time.AfterFunc(CallTimeout, func() { l.isFailing.Store(true) })
+		batch, err := t.writeBatch()
+		if overdue.Stop(); err == nil {
+			l.syncedNumber.Store(batch.number)
+		}
+		wasFailing := l.isFailing.Swap(err != nil)
+		if close(batch.ended); err == nil {
 			continue
 		}
-		err := l.writeRecords(records)
-		if close(flushed); err != nil && previousErr == nil {
-			logger.Warn("cannot save the registers; a crash loses the new ones", "error", err)
+		if !wasFailing {
+			logger.Warn("cannot save the registers; this node abstains from their changes", "error", err)
 		}
-		previousErr = err
+		t.mutex.Lock()
+		l.needsSnapshot = true // a later sync of the same file would prove nothing
+		t.mutex.Unlock()
+		l.hasPending.Notify()
+		wakeup.Sleep(ctx, writeRetryDelay)
 	}
+}
+
+// writeBatch appends the pending records, or replaces the file with a snapshot.
+func (t *Table) writeBatch() (*logBatch, error) {
+	l := t.log
+	t.mutex.Lock()
+	batch, header, records, epoch := l.next, t.encodeHeaderLocked(), l.pending, t.epoch
+	// An entry's records take less than twice its memory, and less than its memory after epoch 0.
+	isSnapshot := l.needsSnapshot || l.fileBytes > 3*t.usedBytes+minSnapshotBytes
+	var entries []*entry
+	if l.next, l.pending, l.needsSnapshot = (&logBatch{batch.number + 1, make(chan struct{})}), nil, false; isSnapshot {
+		entries = t.listEntriesLocked()
+	}
+	t.mutex.Unlock()
+	if !isSnapshot {
+		return batch, l.writeRecords(append(header, records...))
+	}
+	snapshot := slices.Clone(header)
+	if layout := t.GetLayout(); layout != nil {
+		snapshot = appendLayout(snapshot, layout)
+	}
+	for _, saved := range entries {
+		snapshot = appendEntry(snapshot, *saved, epoch)
+	}
+	l.fileBytes = len(snapshot) + len(header)
+	if err := vfs.WriteFileAtomically(l.fileSystem, l.path, append(snapshot, header...)); err != nil {
+		return batch, err
+	}
+	return batch, vfs.RemoveIfExists(l.fileSystem, l.path+previousFileSuffix)
 }
 
 func (l *acceptLog) writeRecords(records []byte) error {
-	if l.fileBytes >= l.maxFileBytes {
-		if err := l.fileSystem.Rename(l.path, l.path+previousFileSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
 	file, err := l.fileSystem.Open(l.path, vfs.ReadWrite)
-	if errors.Is(err, fs.ErrNotExist) {
-		l.fileBytes = len(records)
-		return vfs.WriteFileAtomically(l.fileSystem, l.path, records)
-	} else if err != nil {
-		return err
-	}
-	defer file.Close()
-	// The rest of a torn or failed write may hold older records, which would override the new ones.
-	if size, err := file.GetSize(); err != nil || size > int64(l.fileBytes) {
-		if err := file.Truncate(int64(l.fileBytes)); err != nil {
-			return err
-		}
-	}
-	if err := errors.Join(file.WriteAt(int64(l.fileBytes), records), file.Sync()); err != nil {
+	if err != nil {
 		return err
 	}
 	l.fileBytes += len(records)
-	return nil
+	return errors.Join(file.WriteAt(int64(l.fileBytes-len(records)), records), file.Sync(), file.Close())
 }

@@ -1,145 +1,174 @@
 package register
 
 import (
-	"context"
+	"bytes"
 	"encoding/hex"
-	"log/slog"
-	"syscall"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
-const testLogPath = "/registers"
-
-func openTestLog(table *Table, fileSystem vfs.FS) (closeLog func()) {
-	return table.OpenLog(fileSystem, testLogPath, slog.New(slog.DiscardHandler))
-}
+func newTestTable() *Table { return NewTable(1<<20, time.Now(), nil) }
 
 func acceptValue(table *Table, key byte, ballot uint64, value string) {
-	table.applyRequest(protocol.RegisterRequest{Key: protocol.RegisterKey{key}, Ballot: ballot, Value: []byte(value), Lifetime: time.Hour})
+	_, _ = table.applyRequest(protocol.RegisterRequest{Key: protocol.RegisterKey{key}, Ballot: ballot, Value: []byte(value), Lifetime: time.Hour})
 }
 
-func loadValue(fileSystem vfs.FS, key byte) string {
-	table := newTestTable()
+func loadValue(table *Table, fileSystem vfs.FS, key byte) string {
 	defer openTestLog(table, fileSystem)()
-	return string(table.applyRequest(protocol.RegisterRequest{Key: protocol.RegisterKey{key}}).Value)
+	loaded, _ := table.applyRequest(protocol.RegisterRequest{Key: protocol.RegisterKey{key}})
+	return string(loaded.state.Value)
+}
+
+func encodeVersion2Record(key byte, value string) []byte {
+	return appendRecord(nil, entry{key: protocol.RegisterKey{key}, state: protocol.RegisterState{Accepted: 1, Value: []byte(value)}, expiresUnix: 1 << 33})
 }
 
 func TestValueSurvivesAPowerLossOfAllHolders(t *testing.T) {
-	for _, test := range []struct {
-		isDurable bool
-		delay     time.Duration
-		expected  string
-	}{{true, 0, "first"}, {false, 2 * flushDelay, "first"}, {false, 0, "second"}} {
-		synctest.Test(t, func(t *testing.T) {
-			s, r := newSite(0)
-			r.IsDurable = test.isDurable
-			fileSystems := map[string]*vfs.Memory{}
-			for address, table := range s.tables {
-				fileSystems[address] = vfs.NewMemory()
-				defer openTestLog(table, vfs.WithHook(fileSystems[address], func(vfs.Operation) error { time.Sleep(5 * time.Millisecond); return nil }))()
-			}
-			for r.Key[0] = range 2 { // creates the file, and then appends
-				_, err := setOnce(t.Context(), r, "first")
-				require.NoError(t, err)
-			}
-			time.Sleep(test.delay)
-			for address, fileSystem := range fileSystems {
-				s.tables[address] = newTestTable()
-				defer openTestLog(s.tables[address], fileSystem.CloneAfterPowerLoss(0, 0))()
-			}
-			time.Sleep(operationTimeout)
-			chosen, err := setOnce(t.Context(), r, "second")
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t, 0)
+		s.requireValues(t, 2, "first", "first")
+		s.cutPower(s.listNames()...)
+		s.requireValues(t, 2, "second", "first")
+	})
+}
+
+func TestPromiseSurvivesAPowerLossAndTheHolderVotesAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite(t, 0)
+		s.settleLayout()
+		earlier, later := s.openRegister(0), s.openRegister(0)
+		later.highestBallot = 1 << 40
+		for _, r := range []*Register{earlier, later} {
+			_, err := r.PrepareUpdate(t.Context())
 			require.NoError(t, err)
-			require.Equal(t, test.expected, chosen, "%+v", test)
-		})
-	}
+		}
+		s.cutPower(s.listNames()...)
+		require.True(t, s.nodes["0"].table.Load().IsReady())
+		for index, r := range []*Register{earlier, later} {
+			chosen, err := setOnce(t.Context(), r, fmt.Sprint(index))
+			require.NoError(t, err)
+			require.Equal(t, "0", chosen)
+		}
+	})
 }
 
 // The proposer of an overruled value deletes the object that it names, so no later change may trust that value.
 func TestOverruledValueDoesNotReturnAfterAPowerLoss(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, r := newSite(0)
-		fileSystems := map[string]*vfs.Memory{}
-		for address, table := range s.tables {
-			fileSystems[address] = vfs.NewMemory()
-			defer openTestLog(table, fileSystems[address])()
-		}
-		time.Sleep(operationTimeout)
-		acceptValue(s.tables[r.Holders[2].Address], 0, firstBallot, "winner")
-		loser := r
-		loser.Call = func(ctx context.Context, holder cluster.Endpoint, request protocol.RegisterRequest) (protocol.RegisterState, error) {
-			if request.Ballot == firstBallot {
-				request.IsDurable = true // as if the log's periodic sync were due
-			} else if holder == r.Holders[0] {
-				return protocol.RegisterState{}, context.DeadlineExceeded
-			}
-			return s.tables[holder.Address].ServeRequest(ctx, request)
-		}
-		chosen, err := setOnce(t.Context(), loser, "loser")
-		require.NoError(t, err)
-		require.Equal(t, "winner", chosen)
-
-		for address, fileSystem := range fileSystems {
-			s.tables[address] = newTestTable()
-			defer openTestLog(s.tables[address], fileSystem.CloneAfterPowerLoss(0, 0))()
-		}
-		time.Sleep(operationTimeout)
-		chosen, err = setOnce(t.Context(), r, "repeat")
-		require.NoError(t, err)
-		require.Equal(t, "winner", chosen)
-	})
-}
-
-func TestHoldersVoteFromMemoryWhileTheirDisksFailOrHang(t *testing.T) {
-	for _, delay := range []time.Duration{0, time.Minute} {
+	for _, isSyncFailing := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			s, r := newSite(0)
-			r.IsDurable = true
-			for _, table := range s.tables {
-				defer openTestLog(table, vfs.WithHook(vfs.NewMemory(), func(vfs.Operation) error { time.Sleep(delay); return syscall.EIO }))()
-			}
-			for _, own := range []string{"first", "second"} {
-				chosen, err := setOnce(t.Context(), r, own)
+			s := newSite(t, 0)
+			for name, value := range map[string]string{"0": "loser", "1": "loser", "2": "winner"} {
+				request := protocol.RegisterRequest{Key: s.openRegister(0).Key, Ballot: firstBallot, Value: []byte(value), Lifetime: time.Hour}
+				if value == "winner" {
+					request.Ballot++
+				}
+				_, err := s.nodes[name].table.Load().ServeRequest(t.Context(), request)
 				require.NoError(t, err)
-				require.Equal(t, "first", chosen)
+				s.nodes[name].isSyncFailing.Store(isSyncFailing && value == "loser")
 			}
+			chosen, err := setOnce(t.Context(), s.openRegister(0), "loser")
+			if isSyncFailing {
+				require.ErrorIs(t, err, ErrNoQuorum, "a holder whose sync failed has not voted")
+				s.nodes["0"].isSyncFailing.Store(false)
+				s.nodes["1"].isSyncFailing.Store(false)
+				time.Sleep(2 * writeRetryDelay)
+				chosen, _ = setOnce(t.Context(), s.openRegister(0), "loser")
+			}
+			require.Equal(t, "winner", chosen)
+			s.cutPower("0", "1")
+			s.nodes["2"].isSilent.Store(true)
+			s.requireValues(t, 1, "repeat", "winner")
 		})
 	}
 }
 
+func TestHolderAbstainsWhileItsDiskHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := newTestTable()
+		defer openTestLog(table, vfs.WithHook(vfs.NewMemory(), func(vfs.Operation) error { time.Sleep(time.Minute); return nil }))()
+		_, err := table.ServeRequest(t.Context(), protocol.RegisterRequest{Ballot: 2, Value: []byte("value"), Lifetime: time.Hour})
+		require.ErrorIs(t, err, errLogFailing)
+		require.True(t, table.GetReport().IsFailing)
+	})
+}
+
 func TestLogIsBoundedAndHoldsAllThatTheTableDoes(t *testing.T) {
-	const capacity = 10 * (entryOverhead + 1)
-	fileSystem := vfs.NewMemory()
-	for key := range byte(200) {
-		table := NewTable(capacity, time.Now(), nil)
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem, table := vfs.NewMemory(), newTestTable()
 		closeLog := openTestLog(table, fileSystem)
-		acceptValue(table, key, firstBallot, "v")
+		acceptValue(table, 0, firstBallot, "first")
+		for ballot := range uint64(1000) {
+			acceptValue(table, 1, ballot, string(make([]byte, 10<<10)))
+			synctest.Wait()
+		}
 		closeLog()
-		require.Equal(t, min(int(key)+1, 10), table.entries.Len())
-	}
-	require.Empty(t, loadValue(fileSystem, 100))
-	require.Equal(t, "v", loadValue(fileSystem, 190))
+		fileBytes, err := fileSystem.GetSize(testLogPath)
+		require.NoError(t, err)
+		require.Less(t, int(fileBytes), 2*minSnapshotBytes)
+		require.Equal(t, "first", loadValue(newTestTable(), fileSystem, 0))
+	})
+}
+
+func TestWrongClockAtAStartExpiresNothing(t *testing.T) {
+	fileSystem, table := vfs.NewMemory(), newTestTable()
+	closeLog := openTestLog(table, fileSystem)
+	acceptValue(table, 0, firstBallot, "first")
+	closeLog()
+	require.Equal(t, "first", loadValue(NewTable(1<<20, time.Now().AddDate(1, 0, 0), nil), fileSystem, 0))
+}
+
+func TestOnlyDamageBeforeTheLastWriteChangesTheLogID(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem, table := vfs.NewMemory(), newTestTable()
+		defer openTestLog(table, fileSystem)()
+		for key, value := range []string{"damaged", "torn"} {
+			acceptValue(table, byte(key), firstBallot, value)
+			synctest.Wait()
+		}
+		for value, isKept := range map[string]bool{"damaged": false, "torn": true} {
+			encoded, err := vfs.ReadFile(fileSystem, testLogPath)
+			require.NoError(t, err)
+			encoded[bytes.Index(encoded, []byte(value))]++
+			changed, restarted := vfs.NewMemory(), newTestTable()
+			require.NoError(t, vfs.WriteFileAtomically(changed, testLogPath, encoded))
+			openTestLog(restarted, changed)()
+			require.Equal(t, isKept, restarted.logID == table.logID, value)
+		}
+	})
+}
+
+func TestLogOfVersion2IsLoadedAndStaysReadableForARollback(t *testing.T) {
+	fileSystem := vfs.NewMemory()
+	require.NoError(t, vfs.WriteFileAtomically(fileSystem, testLogPath+previousFileSuffix, encodeVersion2Record(1, "older")))
+	require.NoError(t, vfs.WriteFileAtomically(fileSystem, testLogPath, encodeVersion2Record(2, "newer")))
+	require.Equal(t, "newer", loadValue(newTestTable(), fileSystem, 2))
+	require.Equal(t, "older", loadValue(newTestTable(), fileSystem, 1))
+	encoded, err := vfs.ReadFile(fileSystem, testLogPath)
+	require.NoError(t, err)
+	unexpired := map[byte]string{}
+	require.Len(t, encoded, parseRecords(encoded, func(record entry) {
+		if record.expiresUnix > 0 {
+			unexpired[record.key[0]] = string(record.state.Value)
+		}
+	}))
+	require.Equal(t, map[byte]string{1: "older", 2: "newer"}, unexpired)
 }
 
 func TestRecordAfterATornOneOverridesNothing(t *testing.T) {
-	newEntry := func(value string) entry {
-		return entry{state: protocol.RegisterState{Accepted: 1, Value: []byte(value)}, expiresUnix: 1 << 40}
-	}
-	fileSystem, table, encoded := vfs.NewMemory(), newTestTable(), appendRecord(appendRecord(nil, newEntry("bad")), newEntry("old"))
+	fileSystem, table, encoded := vfs.NewMemory(), newTestTable(), append(encodeVersion2Record(0, "bad"), encodeVersion2Record(0, "old")...)
 	encoded[0]++
 	require.NoError(t, vfs.WriteFileAtomically(fileSystem, testLogPath, encoded))
 	closeLog := openTestLog(table, fileSystem)
 	acceptValue(table, 0, 2, "new")
 	closeLog()
-	require.Equal(t, "new", loadValue(fileSystem, 0))
+	require.Equal(t, "new", loadValue(newTestTable(), fileSystem, 0))
 }
 
 func FuzzLogRecordsRoundTrip(f *testing.F) {

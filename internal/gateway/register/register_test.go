@@ -1,8 +1,7 @@
 package register
 
 import (
-	"cmp"
-	"context"
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -16,100 +15,60 @@ import (
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/vfs"
 )
-
-// site is three holders behind a network with random delays.
-type site struct {
-	mutex    sync.Mutex
-	random   *rand.Rand
-	maxDelay time.Duration
-	tables   map[string]*Table
-	// silent is the address of a holder that never answers.
-	silent    string
-	callCount int
-}
-
-func newTestTable() *Table { return NewTable(1<<20, time.Now(), nil) }
-
-func newSite(seed uint64) (*site, Register) {
-	s := &site{random: rand.New(rand.NewPCG(seed, 0)), maxDelay: time.Millisecond << (seed % 6), tables: map[string]*Table{}}
-	r := Register{Lifetime: time.Hour, Call: s.callHolder}
-	for _, address := range []string{"0", "1", "2"} {
-		s.tables[address], r.Holders = newTestTable(), append(r.Holders, cluster.Endpoint{Address: address})
-	}
-	time.Sleep(operationTimeout)
-	return s, r
-}
-
-func (s *site) waitRandomly() {
-	s.mutex.Lock()
-	delay := time.Duration(s.random.Int64N(int64(s.maxDelay)))
-	s.mutex.Unlock()
-	time.Sleep(delay)
-}
-
-func (s *site) callHolder(ctx context.Context, holder cluster.Endpoint, request protocol.RegisterRequest) (protocol.RegisterState, error) {
-	s.waitRandomly()
-	s.mutex.Lock()
-	table, isSilent := s.tables[holder.Address], s.silent == holder.Address
-	s.callCount++
-	s.mutex.Unlock()
-	if isSilent {
-		<-ctx.Done()
-		return protocol.RegisterState{}, ctx.Err()
-	}
-	defer s.waitRandomly()
-	return table.ServeRequest(ctx, request)
-}
-
-func setOnce(ctx context.Context, r Register, own string) (string, error) {
-	value, err := r.UpdateValue(ctx, []byte(own), func(current []byte, _ bool) ([]byte, error) { return []byte(cmp.Or(string(current), own)), nil })
-	return string(value), err
-}
 
 func TestProposersAgreeDespiteTheLossOfOneHolder(t *testing.T) {
 	for seed := range uint64(3000) {
 		synctest.Test(t, func(t *testing.T) {
-			s, r := newSite(seed)
+			s := newSite(t, seed)
 			var tasks sync.WaitGroup
 			chosen := make([]string, 1+seed/12%4)
 			for index := range chosen {
-				tasks.Go(func() { chosen[index], _ = setOnce(t.Context(), r, fmt.Sprint("value ", index)) })
+				tasks.Go(func() { chosen[index], _ = setOnce(t.Context(), s.openRegister(0), fmt.Sprint("value ", index)) })
 			}
-			tasks.Go(func() {
-				for range seed / 48 % 8 {
-					s.waitRandomly()
-				}
-				s.mutex.Lock()
-				defer s.mutex.Unlock()
-				if seed/6%2 == 0 {
-					s.silent = "0"
-				} else {
-					s.tables["0"] = newTestTable()
-				}
-			})
+			for range seed / 48 % 8 {
+				s.waitRandomly()
+			}
+			if seed/6%2 == 0 {
+				s.nodes["0"].isSilent.Store(true)
+			} else {
+				s.startNode("0", vfs.NewMemory())
+			}
 			tasks.Wait()
 			time.Sleep(time.Minute)
-			repeated, err := setOnce(t.Context(), r, "repeat")
+			repeated, err := setOnce(t.Context(), s.openRegister(0), "repeat")
 			require.NoError(t, err)
 			for _, value := range chosen {
 				require.Contains(t, []string{"", repeated}, value, "seed %d", seed)
 			}
 			require.Contains(t, chosen, repeated, "seed %d: some proposer must succeed", seed)
-			time.Sleep(time.Minute)
 		})
 	}
 }
 
-func TestUnusedRegisterTakesOneCallPerHolderAndExpires(t *testing.T) {
+func TestEveryContendingProposerLearnsTheChosenValue(t *testing.T) {
+	for seed := range uint64(4) {
+		synctest.Test(t, func(t *testing.T) {
+			s, chosen := newSite(t, seed), make([]string, 200)
+			var tasks sync.WaitGroup
+			for index := range chosen {
+				tasks.Go(func() { chosen[index], _ = setOnce(t.Context(), s.openRegister(0), fmt.Sprint("value ", index)) })
+			}
+			tasks.Wait()
+			require.NotEmpty(t, chosen[0])
+			require.Len(t, slices.Compact(chosen), 1)
+		})
+	}
+}
+
+func TestRegisterExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, r := newSite(0)
-		_, err := setOnce(t.Context(), r, "first")
-		require.NoError(t, err)
-		require.Equal(t, holderCount, s.callCount)
+		s := newSite(t, 0)
+		s.requireValues(t, 1, "first", "first")
 		for _, expected := range []string{"first", ""} {
 			time.Sleep(59 * time.Minute)
-			value, err := r.ReadValue(t.Context())
+			value, err := s.openRegister(0).ReadValue(t.Context())
 			require.NoError(t, err)
 			require.Equal(t, expected, string(value))
 		}
@@ -118,16 +77,36 @@ func TestUnusedRegisterTakesOneCallPerHolderAndExpires(t *testing.T) {
 
 func TestRestartedHolderDoesNotVoteAgainInOneOperation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, r := newSite(0)
-		s.silent = "1"
-		_, err := r.UpdateValue(t.Context(), nil, func([]byte, bool) ([]byte, error) {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			s.tables["0"] = newTestTable()
+		s := newSite(t, 0)
+		s.nodes["1"].isSilent.Store(true)
+		s.settleLayout()
+		_, err := s.openRegister(0).UpdateValue(t.Context(), func([]byte, bool) ([]byte, error) {
+			s.startNode("0", vfs.NewMemory())
 			return []byte("value"), nil
 		})
 		require.ErrorIs(t, err, ErrNoQuorum)
-		time.Sleep(time.Minute)
+	})
+}
+
+func TestFullTableRefusesNewRegistersAndKeepsRoomForKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, large := newSite(t, 0), string(bytes.Repeat([]byte{1}, 100<<10))
+		s.requireValues(t, 5, "first", "first")
+		fillTable := func(firstIndex int) (acceptedCount int) {
+			for index := range 20 {
+				r := s.openRegister(firstIndex + index)
+				r.Lifetime = 24 * time.Hour
+				if _, err := setOnce(t.Context(), r, large); err == nil {
+					acceptedCount++
+				}
+			}
+			return acceptedCount
+		}
+		require.Equal(t, 8, fillTable(100))
+		s.requireValues(t, 5, "second", "first")
+		s.requireValues(t, 50, "first", "first")
+		time.Sleep(25 * time.Hour)
+		require.Equal(t, 8, fillTable(200))
 	})
 }
 

@@ -1,115 +1,202 @@
-// Package register keeps small values for hours, each in the memory of three nodes of a site, and changes them
-// atomically by single-value Paxos. A register outlasts the loss of any one of its holders, and restarts of all.
-// See journal/upload-registers.md.
+// Package register keeps small values for hours, each on three nodes of a site, and changes them atomically by
+// single-value Paxos. Every vote is durable. When the site's nodes change, the holders transfer their values to those
+// of the new epoch. See docs/registers.md.
 package register
 
 import (
-	"container/list"
+	"cmp"
 	"context"
+	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
-// entryOverhead approximates the memory of an entry without its value.
-const entryOverhead = 200
+const (
+	// entryOverhead approximates the memory of an entry without its value.
+	entryOverhead = 200
+	// A register with a lifetime above longLifetime cannot take the last quarter of a table, which stays for keys.
+	longLifetime = 2 * time.Hour
+	// sweepIntervalSeconds spaces the searches for expired entries.
+	sweepIntervalSeconds = 60
+)
+
+var (
+	errTableFull    = &errcode.Error{Code: errcode.Overloaded, Message: "the registers fill their share of memory_limit"}
+	errStaleHolders = &errcode.Error{Code: errcode.Conflict, Message: "the request has an earlier epoch or another log ID than the holder"}
+)
 
 // entry is one register.
 type entry struct {
 	key         protocol.RegisterKey
 	state       protocol.RegisterState
 	expiresUnix int64
+	// batch is the write of the log that makes state durable. It is nil without a log.
+	batch *logBatch
 }
 
 // Table holds one node's registers. It is safe for concurrent use.
 type Table struct {
-	capacity  int
-	evictions prometheus.Counter
-	// The table's time starts as the wall time and then ignores its steps, so that they expire nothing.
+	capacity int
+	refusals prometheus.Counter
+	// The table's time starts as the wall time, and then counts only the running time of this and later processes, so
+	// that no step of the clock expires anything.
 	startUnix int64
 	startedAt time.Time
+	// silence lets every operation end that relies on a promise which the table may have forgotten. Builds of cluster
+	// version 2 log none, and in epoch 0 no proposer notices a lost log.
+	silence time.Duration
+	// logID changes whenever the node may have lost a vote.
+	logID uint64
 	// log is nil without OpenLog.
 	log *acceptLog
+	// placement is nil until the site has a layout. layoutOutdated is notified when a request has a later epoch.
+	placement      atomic.Pointer[placement]
+	layoutOutdated wakeup.Signal
 
-	mutex    sync.Mutex
-	elements map[protocol.RegisterKey]*list.Element
-	// entries is ordered by the time of the last write.
-	entries   list.List
+	mutex   sync.Mutex
+	entries map[protocol.RegisterKey]*entry
+	// epoch is the latest that the table has seen. It votes in no earlier one.
+	epoch     uint64
 	usedBytes int
+	sweptUnix int64
 }
 
-// NewTable returns a table that drops its oldest registers beyond capacity bytes.
+// NewTable returns a table that refuses new registers beyond capacity bytes.
 func NewTable(capacity int, wallTime time.Time, registerer prometheus.Registerer) *Table {
-	return &Table{
-		capacity: capacity, startUnix: wallTime.Unix(), startedAt: time.Now(), elements: map[protocol.RegisterKey]*list.Element{},
-		evictions: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
-			Name: "haystore_register_evictions_total", Help: "Idempotency keys and resumable uploads dropped early for lack of memory.",
+	t := &Table{
+		capacity: capacity, startUnix: wallTime.Unix(), startedAt: time.Now(), silence: operationTimeout, logID: cluster.NewRandomID[uint64](),
+		entries: map[protocol.RegisterKey]*entry{}, layoutOutdated: wakeup.NewSignal(),
+		refusals: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
+			Name: "haystore_register_evictions_total", Help: "New idempotency keys, signed paths and resumable uploads refused for lack of memory.",
 		}),
 	}
+	registerGauge := func(name, help string, count func(*metadata.RegisterLayout) int) {
+		promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			return float64(count(cmp.Or(t.GetLayout(), &metadata.RegisterLayout{})))
+		})
+	}
+	registerGauge("haystore_register_epochs", "Epochs in the layout of the registers; above 1 while they are transferred.", func(l *metadata.RegisterLayout) int { return len(l.Epochs) })
+	registerGauge("haystore_register_members", "Members of all epochs in the layout of the registers.", func(l *metadata.RegisterLayout) int { return len(l.Members) })
+	return t
 }
 
 func (t *Table) getUnixTime() int64 { return t.startUnix + int64(time.Since(t.startedAt)/time.Second) }
 
-// ServeRequest serves protocol.AccessRegister. A new table first lets every operation end in which its predecessor has voted.
+// IsReady reports whether the silence after the table's start has ended.
+func (t *Table) IsReady() bool { return time.Since(t.startedAt) >= t.silence }
+
+// ServeRequest serves protocol.AccessRegister. It answers only with a durable state.
 func (t *Table) ServeRequest(ctx context.Context, request protocol.RegisterRequest) (protocol.RegisterState, error) {
-	if remaining := operationTimeout - time.Since(t.startedAt); remaining > 0 {
-		if wakeup.Sleep(ctx, remaining); ctx.Err() != nil {
+	if !t.IsReady() {
+		if wakeup.Sleep(ctx, t.silence-time.Since(t.startedAt)); ctx.Err() != nil {
 			return protocol.RegisterState{}, context.Cause(ctx)
 		}
 	}
-	state := t.applyRequest(request)
-	if request.IsDurable && t.log != nil {
-		t.log.awaitSync(ctx)
+	current, err := t.applyRequest(request)
+	if err == nil {
+		err = t.log.awaitSync(ctx, current.batch)
 	}
-	return state, nil
+	if err != nil {
+		return protocol.RegisterState{}, err
+	}
+	return t.exportState(&current), nil
 }
 
-func (t *Table) applyRequest(request protocol.RegisterRequest) protocol.RegisterState {
+func (t *Table) exportState(source *entry) protocol.RegisterState {
+	state := source.state
+	state.Lifetime = time.Duration(max(source.expiresUnix-t.getUnixTime(), 0)) * time.Second
+	return state
+}
+
+func (t *Table) applyRequest(request protocol.RegisterRequest) (entry, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	current, now := entry{key: request.Key}, t.getUnixTime()
-	if element := t.elements[request.Key]; element != nil && element.Value.(entry).expiresUnix >= now {
-		current = element.Value.(entry)
+	if err := t.enterEpochLocked(request.Epoch, request.LogID); err != nil {
+		return entry{}, err
 	}
+	current := t.getEntryLocked(request.Key)
 	// Several proposers share firstBallot, so a ballot accepts only one value.
 	if request.Ballot < current.state.Promised || request.Ballot <= current.state.Accepted {
-		return current.state
+		return current, nil
+	}
+	limit := t.capacity
+	if request.Lifetime > longLifetime {
+		limit -= t.capacity / 4
+	}
+	if current.state.Promised == 0 && t.usedBytes >= limit {
+		t.refusals.Inc()
+		return entry{}, errTableFull
 	}
 	if current.state.Promised = request.Ballot; len(request.Value) > 0 {
-		current.state.Accepted, current.state.Value = request.Ballot, request.Value
+		current.state = protocol.RegisterState{Promised: request.Ballot, Accepted: request.Ballot, AcceptedEpoch: request.Epoch, Value: request.Value}
 	}
-	current.expiresUnix = max(current.expiresUnix, now+int64(request.Lifetime/time.Second))
-	t.putEntryLocked(current)
-	if len(request.Value) > 0 && t.log != nil {
-		t.log.addRecord(current)
+	return t.saveEntryLocked(current, request.Lifetime), nil
+}
+
+// enterEpochLocked admits a request. The next write of the log makes a later epoch durable.
+func (t *Table) enterEpochLocked(epoch, logID uint64) error {
+	if epoch < t.epoch || logID != 0 && logID != t.logID {
+		return errStaleHolders
 	}
-	return current.state
+	if epoch > t.epoch {
+		t.epoch = epoch
+		t.layoutOutdated.Notify()
+	}
+	return nil
+}
+
+// getEntryLocked returns an empty entry for an unused or expired register.
+func (t *Table) getEntryLocked(key protocol.RegisterKey) entry {
+	now := t.getUnixTime()
+	if now-t.sweptUnix >= sweepIntervalSeconds {
+		t.sweptUnix = now
+		maps.DeleteFunc(t.entries, func(_ protocol.RegisterKey, old *entry) bool {
+			if old.expiresUnix < now {
+				t.usedBytes -= old.getSize()
+			}
+			return old.expiresUnix < now
+		})
+	}
+	if current := t.entries[key]; current != nil && current.expiresUnix >= now {
+		return *current
+	}
+	return entry{key: key}
+}
+
+func (e *entry) getSize() int { return entryOverhead + len(e.state.Value) }
+
+func (t *Table) saveEntryLocked(changed entry, lifetime time.Duration) entry {
+	changed.expiresUnix = max(changed.expiresUnix, t.getUnixTime()+int64(lifetime/time.Second))
+	changed.batch = t.log.addRecords(appendEntry(nil, changed, t.epoch))
+	t.putEntryLocked(changed)
+	return changed
 }
 
 func (t *Table) putEntryLocked(added entry) {
-	if previous := t.elements[added.key]; previous != nil {
-		t.removeElementLocked(previous)
+	if previous := t.entries[added.key]; previous != nil {
+		t.usedBytes -= previous.getSize()
 	}
-	t.elements[added.key] = t.entries.PushBack(added)
-	t.usedBytes += entryOverhead + len(added.state.Value)
-	for oldest := t.entries.Front(); oldest != nil; oldest = t.entries.Front() {
-		if oldest.Value.(entry).expiresUnix >= t.getUnixTime() {
-			if t.usedBytes <= t.capacity {
-				return
-			}
-			t.evictions.Inc()
-		}
-		t.removeElementLocked(oldest)
-	}
+	t.entries[added.key] = &added
+	t.usedBytes += added.getSize()
 }
 
-func (t *Table) removeElementLocked(element *list.Element) {
-	removed := t.entries.Remove(element).(entry)
-	delete(t.elements, removed.key)
-	t.usedBytes -= entryOverhead + len(removed.state.Value)
+// listEntriesLocked returns the unexpired entries. They are replaced, never modified, so the caller may keep them.
+func (t *Table) listEntriesLocked() []*entry {
+	live, now := make([]*entry, 0, len(t.entries)), t.getUnixTime()
+	for _, current := range t.entries {
+		if current.expiresUnix >= now {
+			live = append(live, current)
+		}
+	}
+	return live
 }

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -68,7 +69,7 @@ type Upload struct {
 	Object *objectid.ID
 
 	objects  *objects.Service
-	register register.Register
+	register *register.Register
 }
 
 // Create starts an upload in the gateway's site. It takes the fields of initial up to Slot, which may be zero.
@@ -83,14 +84,14 @@ func Create(ctx context.Context, service *objects.Service, initial State) (*Uplo
 	u.ExpiresUnix = now.Add(Lifetime).Unix()
 	if u.Slot == (objects.Slot{}) {
 		u.Slot = objects.Slot{Name: objects.RegisterName{Site: name.Site, Key: objects.DeriveRegisterKey("resumable", name.Key[:])}, Lifetime: Lifetime}
-	} else if err := service.CountSlotUpload(ctx, u.Slot); err != nil {
+	} else if err := service.CountSlotUpload(ctx, u.Slot, u.getOwner()); err != nil {
 		return nil, err
 	}
 	if err = u.openRegister(ctx, name); err != nil {
 		return nil, err
 	}
 	encoded := objects.EncodeRecord(u.State)
-	if _, err = u.register.UpdateValue(ctx, encoded, func([]byte, bool) ([]byte, error) { return encoded, nil }); err == nil && u.Length == 0 {
+	if _, err = u.register.UpdateValue(ctx, func([]byte, bool) ([]byte, error) { return encoded, nil }); err == nil && u.Length == 0 {
 		err = u.completeObject(ctx, strings.NewReader(""))
 	}
 	return u, err
@@ -116,7 +117,19 @@ func Open(ctx context.Context, service *objects.Service, id string) (*Upload, er
 	if err = u.loadState(u.register.ReadValue(ctx)); err == nil && now.Unix() >= u.ExpiresUnix {
 		err = ErrNotFound
 	}
+	if err == nil && u.IsCompleting && u.ObjectID == "" {
+		// A completion may have failed after it filled the slot. Otherwise the client resumes at Offset.
+		if id, slotErr := service.ConfirmSlotObject(ctx, u.Slot, u.getOwner()); slotErr == nil {
+			err = u.recordObject(ctx, id, "", nil)
+		}
+	}
 	return u, err
+}
+
+// getOwner identifies the upload in its slot, without revealing its ID.
+func (u *Upload) getOwner() uint64 {
+	key := objects.DeriveRegisterKey("resumable owner", []byte(strings.ToLower(u.ID)))
+	return binary.LittleEndian.Uint64(key[:])
 }
 
 // openRegister hashes the upload's ID, so that the holders' logs do not reveal it.
@@ -145,7 +158,7 @@ func (u *Upload) loadState(value []byte, err error) error {
 
 // updateState applies change to the latest state of a live upload.
 func (u *Upload) updateState(ctx context.Context, change func(*State) error) error {
-	return u.loadState(u.register.UpdateValue(ctx, nil, func(current []byte, _ bool) ([]byte, error) {
+	return u.loadState(u.register.UpdateValue(ctx, func(current []byte, _ bool) ([]byte, error) {
 		state, err := objects.DecodeRecord[State](current, nil)
 		if err != nil || state.ExpiresUnix == 0 {
 			return nil, cmp.Or(err, ErrNotFound)
@@ -227,11 +240,12 @@ func (u *Upload) storeObject(ctx context.Context, size int64, content objects.Co
 			return nil
 		})
 	}
-	id, err := upload.StoreObject(content)
-	if err == nil && slot != nil {
-		id, _, err = upload.FillSlot(*slot, id)
+	if slot == nil {
+		return upload.StoreObject(content)
 	}
-	return id, err
+	proposal := u.objects.PrepareProposal(*slot)
+	proposal.Owner = u.getOwner()
+	return upload.FillSlot(proposal, content)
 }
 
 // completeObject stores the chunks followed by rest.
@@ -247,7 +261,12 @@ func (u *Upload) completeObject(ctx context.Context, rest io.Reader) error {
 	if err != nil {
 		return err
 	}
-	err = u.updateState(ctx, func(state *State) error {
+	return u.recordObject(ctx, id, ownLastChunk, chunks)
+}
+
+// recordObject completes the upload with the slot's object. It deletes chunks, which end with ownLastChunk, and the recorded chain.
+func (u *Upload) recordObject(ctx context.Context, id objectid.ID, ownLastChunk string, chunks []objectid.ID) error {
+	err := u.updateState(ctx, func(state *State) error {
 		state.Offset, state.ObjectID = state.Length, cmp.Or(state.ObjectID, id.FormatUnsigned())
 		return nil
 	})

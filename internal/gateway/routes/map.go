@@ -18,6 +18,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -58,6 +59,8 @@ type Map struct {
 	options Options
 	keyring keyring
 	lookups singleflight.Group
+	// hasAllNodes is set once the feed of the current incarnation has been read to its end.
+	hasAllNodes atomic.Bool
 
 	// Only Run's goroutine modifies table, so it reads it without the mutex.
 	mutex sync.RWMutex
@@ -83,6 +86,9 @@ func Open(options Options) *Map {
 
 // IsReady reports whether the map has ever applied a response of the directory.
 func (m *Map) IsReady() bool { return len(m.keyring.listKeys()) > 0 }
+
+// HasAllNodes reports whether ListNodes is complete. A saved map may be old, so only the directory can show that.
+func (m *Map) HasAllNodes() bool { return m.hasAllNodes.Load() }
 
 // CountRoutes returns the number of volumes that have a route.
 func (m *Map) CountRoutes() int {
@@ -151,7 +157,9 @@ func (m *Map) Run(ctx context.Context) {
 			wakeup.Sleep(ctx, retryInterval)
 			continue
 		}
+		hadAllNodes := m.HasAllNodes() && page.Cursor.Incarnation == m.cursor.Incarnation
 		m.applyPage(page)
+		m.hasAllNodes.Store(hadAllNodes || !page.More)
 		m.savePage(page)
 		if wait = protocol.MaxLongPoll; !page.More {
 			wakeup.Sleep(ctx, followInterval)

@@ -57,7 +57,7 @@ func (u *upload) waitForWinner(ctx context.Context) (*attempt, error) {
 		if winner != nil {
 			return winner, nil
 		}
-		delay := u.startDueAttempt(latest, now)
+		delay := u.startDueAttempt(ctx, latest, now)
 		if delay == 0 {
 			continue
 		}
@@ -94,7 +94,7 @@ func (u *upload) refreshAttempts() (winner, latest *attempt) {
 
 // startDueAttempt starts the first attempt, a retry or a hedge. It returns zero if it has tried to, and otherwise the
 // delay until it should be called again.
-func (u *upload) startDueAttempt(latest *attempt, now time.Time) time.Duration {
+func (u *upload) startDueAttempt(ctx context.Context, latest *attempt, now time.Time) time.Duration {
 	l, isEligible := u.volumePool, u.isUntried
 	if latest != nil {
 		if latest.status.DeliveredAt.IsZero() {
@@ -114,6 +114,7 @@ func (u *upload) startDueAttempt(latest *attempt, now time.Time) time.Duration {
 		return min(l.hedging.GetDelay(), stallTimeout)
 	}
 	if entry := volume.log.Append(u.builder, u.changed); entry != nil {
+		ReportAttempt(ctx, entry.Key)
 		if u.attempts = append(u.attempts, &attempt{volume: volume, entry: entry}); latest != nil {
 			l.metrics.hedges.Inc()
 		}

@@ -177,7 +177,6 @@ func (c *Client) receiveReply(request *http.Request, event *Event) (Reply, error
 		ContentLength:  response.ContentLength,
 		CacheControl:   response.Header.Get("Cache-Control"),
 		RetryAfter:     response.Header.Get("Retry-After"),
-		IsUnrecorded:   response.Header.Get("Haystore-Idempotency") != "",
 		Location:       response.Header.Get("Location"),
 		TypeOptions:    response.Header.Get("X-Content-Type-Options"),
 		SecurityPolicy: response.Header.Get("Content-Security-Policy"),

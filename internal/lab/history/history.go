@@ -123,8 +123,6 @@ type Reply struct {
 	Location       string `json:"location,omitempty"`
 	TypeOptions    string `json:"type_options,omitempty"`
 	SecurityPolicy string `json:"security_policy,omitempty"`
-	// IsUnrecorded means that the gateway could not record the idempotency key.
-	IsUnrecorded bool `json:"unrecorded,omitempty"`
 	// BodyBytes and Digest describe the body that a read received, or that an acknowledged upload sent.
 	BodyBytes int64  `json:"body_bytes,omitempty"`
 	Digest    uint64 `json:"digest,omitempty"`

@@ -6,11 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"time"
 )
-
-// repeatLimit is the time from an acknowledgement within which no two holders of its register can have restarted.
-const repeatLimit = 2 * time.Second
 
 // getGroupName returns the idempotency key or signed path that limits an upload's group to one object, or "".
 func (e Event) getGroupName() string { return e.IdempotencyKey + e.Path }
@@ -93,23 +89,18 @@ func (c *checker) checkSingleObject(upload Event) {
 	}
 	c.checkURLUnexpired(upload)
 	for _, first := range c.groups[upload.getGroupName()] {
-		if first.ID != "" && first.ID != upload.ID && !first.End.After(upload.End) && !c.mayBeForgotten(first, upload) {
+		if first.ID != "" && first.ID != upload.ID && !first.End.After(upload.End) && !c.mayBeForgotten(upload) {
 			c.report(Protocol, upload, "idempotency key or signed URL gave a second ID after %s", first.ID)
 			return
 		}
 	}
 }
 
-// mayBeForgotten reports whether one of the exceptions in docs/uploads.md lets second get another ID than first.
-func (c *checker) mayBeForgotten(first, second Event) bool {
-	if target := c.objects[first.ID]; first.Reply.IsUnrecorded || second.Reply.IsUnrecorded || target != nil && c.isDeleteSent(second, target) {
-		return true
-	}
-	mayBeUnsynced := first.IdempotencyKey != "" && second.End.Sub(first.End) >= repeatLimit
+// mayBeForgotten reports whether two nodes had lost their data by the end of upload, which may then get a second ID.
+func (c *checker) mayBeForgotten(upload Event) bool {
 	failedURLs := map[string]bool{}
 	for _, exit := range c.exits {
-		mayPrecedeSync := mayBeUnsynced && exit.Kind == Crash && !exit.End.Before(first.Start.Add(-c.clockSkew))
-		if (exit.Kind == DataLoss || mayPrecedeSync) && !exit.Start.After(second.End.Add(c.clockSkew)) {
+		if exit.Kind == DataLoss && !exit.Start.After(upload.End.Add(c.clockSkew)) {
 			failedURLs[exit.URL] = true
 		}
 	}

@@ -11,8 +11,7 @@ func TestKeyOrSignedURLTakesOneObject(t *testing.T) {
 	for name, group := range map[string]struct {
 		key, path                   string
 		conflictStatus, otherStatus int
-		reasonAfterCrash            string
-	}{"key": {"key", "", 422, 409, ""}, "signed URL": {"", "/signed", 409, 422, secondID}} {
+	}{"key": {"key", "", 422, 409}, "signed URL": {"", "/signed", 409, 422}} {
 		newAttempt := func(id string, seconds float64, modify func(*Event)) Event {
 			attempt := newUploadWithID(id, seconds, seconds)
 			attempt.IdempotencyKey, attempt.Path = group.key, group.path
@@ -36,10 +35,9 @@ func TestKeyOrSignedURLTakesOneObject(t *testing.T) {
 				"first ID":                   {[]Event{first, newRepeat(first.ID, 20, created)}, ""},
 				"second ID":                  {[]Event{first, late}, secondID},
 				"second object":              {[]Event{first, newAttempt("volume-second", 20, func(e *Event) { e.Content.Seed++ })}, secondID},
-				"unrecorded":                 {[]Event{first, newRepeat("volume-second", 11, Reply{Status: 201, IsUnrecorded: true})}, ""},
-				"after a delete":             {[]Event{first, deletion, late}, ""},
+				"after a delete":             {[]Event{first, deletion, late}, secondID},
 				"after a shutdown":           {[]Event{first, newFault(Shutdown, 15, ""), late}, secondID},
-				"after a crash":              {[]Event{first, newFault(Crash, 15, ""), late}, group.reasonAfterCrash},
+				"after a crash":              {[]Event{first, newFault(Crash, 15, ""), late}, secondID},
 				"after an earlier crash":     {[]Event{first, newFault(Crash, 5, ""), late}, secondID},
 				"after a data loss":          {[]Event{first, newFault(DataLoss, 15, ""), late}, ""},
 				"before a data loss":         {[]Event{first, late, newFault(DataLoss, 25, "")}, secondID},

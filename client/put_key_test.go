@@ -1,0 +1,61 @@
+package client_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/client"
+)
+
+func TestPutReplacesItsOwnRefusedKeyOnlyIfNothingCanBeStored(t *testing.T) {
+	const refused, lost, last = "idempotency_key_unavailable", "", "too_large"
+	for name, test := range map[string]struct {
+		callerKey string
+		codes     []string
+		// expectedKeys has the index of the first attempt with each attempt's key, or -1 for no key.
+		expectedKeys []int
+	}{
+		"refused twice":               {"", []string{refused, refused, last}, []int{0, 1, -1}},
+		"caller's key":                {"key", []string{refused, refused, last}, []int{0, 0, 0}},
+		"after a lost response":       {"", []string{lost, refused, last}, []int{0, 0, 0}},
+		"after an unknown outcome":    {"", []string{"unavailable", refused, last}, []int{0, 0, 0}},
+		"lost response without a key": {"", []string{refused, refused, lost, last}, []int{0, 1, -1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			received := make(chan string, len(test.codes))
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				_, _ = io.Copy(io.Discard, r.Body)
+				code, status := test.codes[len(received)], http.StatusServiceUnavailable
+				if received <- r.Header.Get("Idempotency-Key"); code == lost {
+					panic(http.ErrAbortHandler)
+				} else if code == last {
+					status = http.StatusRequestEntityTooLarge
+				}
+				w.Header().Set("Content-Type", "application/json")
+				w.Header().Set("X-Request-Id", "1")
+				w.WriteHeader(status)
+				_, _ = fmt.Fprintf(w, `{"code":%q,"message":"injected","request_id":"1"}`, code)
+			}))
+			defer server.Close()
+			c, err := client.New(client.Options{URLs: []string{server.URL}})
+			require.NoError(t, err)
+			_, err = c.Put(t.Context(), strings.NewReader("content"), "", client.WithIdempotencyKey(test.callerKey))
+			require.Error(t, err)
+			close(received)
+			keys, indexes := []string{""}, []int{}
+			for key := range received {
+				keys = append(keys, key)
+				indexes = append(indexes, slices.Index(keys, key)-1)
+			}
+			require.Equal(t, test.expectedKeys, indexes)
+		})
+	}
+}

@@ -1,0 +1,62 @@
+package metadata
+
+import "github.com/mipic/haystore/internal/cluster"
+
+// RegisterLayout says which nodes of a site hold registers. Each change of that set begins an epoch. Epoch 0 stands
+// for the placement of cluster version 2.
+type RegisterLayout struct {
+	// Revision grows with every change. An epoch is named by its first revision.
+	Revision uint64 `cbor:"Revision"`
+	// Epochs ascends and ends with the current one. The others may have values that are not yet transferred.
+	Epochs  []uint64         `cbor:"Epochs"`
+	Members []RegisterMember `cbor:"Members"`
+	// CompleteSinceEpoch is the first epoch of which no chosen value can have been lost.
+	CompleteSinceEpoch uint64 `cbor:"CompleteSinceEpoch"`
+}
+
+// RegisterMember is one node's log of registers during a range of epochs.
+type RegisterMember struct {
+	Name     string           `cbor:"1,keyasint"`
+	Machine  string           `cbor:"2,keyasint"`
+	Rack     string           `cbor:"3,keyasint"`
+	Endpoint cluster.Endpoint `cbor:"4,keyasint"`
+	// LogID is zero for a member of epoch 0 that has not reported yet.
+	LogID      uint64 `cbor:"5,keyasint"`
+	FirstEpoch uint64 `cbor:"6,keyasint"`
+	// EndEpoch is exclusive, and zero for a member of the current epoch.
+	EndEpoch uint64 `cbor:"7,keyasint,omitempty"`
+	// TransferredEpoch is the latest epoch to whose holders the member has sent its earlier values.
+	TransferredEpoch uint64 `cbor:"8,keyasint,omitempty"`
+	// IsLost is set if the log is gone, or its node was removed.
+	IsLost bool `cbor:"9,keyasint,omitempty"`
+}
+
+// GetEpoch returns the current epoch.
+func (l *RegisterLayout) GetEpoch() uint64 { return l.Epochs[len(l.Epochs)-1] }
+
+// GetRevision returns zero for a nil layout.
+func (l *RegisterLayout) GetRevision() uint64 {
+	if l == nil {
+		return 0
+	}
+	return l.Revision
+}
+
+// IsInEpoch reports whether the member holds registers of epoch.
+func (m *RegisterMember) IsInEpoch(epoch uint64) bool {
+	return m.FirstEpoch <= epoch && (m.EndEpoch == 0 || epoch < m.EndEpoch)
+}
+
+// CountUntransferred returns how many members of epoch have yet to transfer its values, and how many never will.
+func CountUntransferred(members []*RegisterMember, epoch uint64) (pendingCount, lostCount int) {
+	for _, member := range members {
+		switch {
+		case !member.IsInEpoch(epoch) || member.TransferredEpoch > epoch:
+		case member.IsLost:
+			lostCount++
+		default:
+			pendingCount++
+		}
+	}
+	return pendingCount, lostCount
+}

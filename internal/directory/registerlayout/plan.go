@@ -1,0 +1,146 @@
+// Package registerlayout decides which nodes of a site hold registers. See docs/registers.md.
+package registerlayout
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+)
+
+const (
+	// minMemberCount is the number of a register's holders. Absent and draining nodes stay members to reach it.
+	minMemberCount = 3
+	// maxRegisterLifetime exceeds that of a signed path's register.
+	maxRegisterLifetime = 10 * 24 * time.Hour
+)
+
+// Node is what the leader knows of a node.
+type Node struct {
+	cluster.Node
+	// LogID is zero if the node has not reported to this leader.
+	LogID, TransferredEpoch uint64
+	// IsAbsent is set if the node has been unable to vote for long enough to be replaced.
+	IsAbsent, IsDraining, IsRemoved bool
+}
+
+// PlanLayout returns the layout that should follow current, or current if that is up to date. current is nil before the
+// first. A member without an element in nodes stays as it is. Revisions follow nowUnixMilli, so that a directory that
+// has lost its state reissues none.
+func PlanLayout(current *metadata.RegisterLayout, nodes map[string]Node, nowUnixMilli uint64) *metadata.RegisterLayout {
+	revision, names := max(current.GetRevision()+1, nowUnixMilli), slices.Sorted(maps.Keys(nodes))
+	next := &metadata.RegisterLayout{Epochs: []uint64{0}, CompleteSinceEpoch: revision}
+	if current != nil {
+		*next = *current
+		next.Epochs, next.Members = slices.Clone(current.Epochs), slices.Clone(current.Members)
+	} else {
+		for _, name := range names {
+			if !nodes[name].IsRemoved {
+				next.Members = append(next.Members, newMember(nodes[name], 0))
+			}
+		}
+	}
+	hasNewLoss := updateMembers(next, nodes, revision)
+	isEligible, isMember, hasChanged := selectEligible(nodes), map[string]bool{}, current == nil || hasNewLoss
+	for index := range next.Members {
+		member := &next.Members[index]
+		if node, isKnown := nodes[member.Name]; member.EndEpoch != 0 {
+			continue
+		} else if member.IsLost || member.LogID == 0 || isKnown && (!isEligible(node) || node.Rack != member.Rack || node.Machine != member.Machine) {
+			member.EndEpoch, hasChanged = revision, true
+		} else {
+			isMember[member.Name] = true
+		}
+	}
+	for _, name := range names {
+		if node := nodes[name]; !isMember[name] && node.LogID != 0 && !node.IsAbsent && isEligible(node) {
+			next.Members, isMember[name], hasChanged = append(next.Members, newMember(node, revision)), true, true
+		}
+	}
+	if hasChanged {
+		next.Epochs = append(next.Epochs, revision)
+	}
+	if mayHaveLostValues := retireEpochs(next); mayHaveLostValues && hasNewLoss {
+		next.CompleteSinceEpoch = revision
+	}
+	if len(isMember) == 0 || reflect.DeepEqual(next, current) {
+		return current
+	}
+	next.Revision = revision
+	return next
+}
+
+func newMember(node Node, firstEpoch uint64) metadata.RegisterMember {
+	return metadata.RegisterMember{Name: node.Name, Machine: node.Machine, Rack: node.Rack, Endpoint: node.Endpoint, LogID: node.LogID, FirstEpoch: firstEpoch}
+}
+
+// updateMembers records what the nodes have reported.
+func updateMembers(layout *metadata.RegisterLayout, nodes map[string]Node, revision uint64) (hasNewLoss bool) {
+	for index := range layout.Members {
+		member := &layout.Members[index]
+		node, isKnown := nodes[member.Name]
+		if !isKnown || member.IsLost {
+			continue
+		}
+		if member.Endpoint = node.Endpoint; member.LogID == 0 {
+			member.LogID = node.LogID
+		}
+		if node.LogID == member.LogID {
+			member.TransferredEpoch = max(member.TransferredEpoch, min(node.TransferredEpoch, layout.GetEpoch()))
+		}
+		hasOnlyExpiredValues := node.IsAbsent && member.EndEpoch != 0 && revision-member.EndEpoch > uint64(maxRegisterLifetime.Milliseconds())
+		member.IsLost = node.IsRemoved || node.LogID != 0 && node.LogID != member.LogID || hasOnlyExpiredValues
+		hasNewLoss = hasNewLoss || member.IsLost
+	}
+	return hasNewLoss
+}
+
+// selectEligible returns the condition for being a member. Absent nodes stay while they are half of the site, because
+// the others could not take over their registers.
+func selectEligible(nodes map[string]Node) func(Node) bool {
+	nodeCount, presentCount, preferredCount := 0, 0, 0
+	for _, node := range nodes {
+		if node.IsRemoved {
+			continue
+		}
+		if nodeCount++; !node.IsAbsent && node.LogID != 0 {
+			if presentCount++; !node.IsDraining {
+				preferredCount++
+			}
+		}
+	}
+	keepsAbsent, keepsDraining := presentCount < minMemberCount || 2*presentCount <= nodeCount, preferredCount < minMemberCount
+	return func(node Node) bool {
+		return !node.IsRemoved && (keepsAbsent || !node.IsAbsent) && (keepsDraining || !node.IsDraining)
+	}
+}
+
+// listMembers returns the members of epoch.
+func listMembers(layout *metadata.RegisterLayout, epoch uint64) (members []*metadata.RegisterMember) {
+	for index := range layout.Members {
+		if member := &layout.Members[index]; member.IsInEpoch(epoch) {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
+// retireEpochs drops the earlier epochs whose holders no register needs, and the members of only those. It reports
+// whether some register of an earlier epoch can have lost a majority of its holders.
+func retireEpochs(layout *metadata.RegisterLayout) (mayHaveLostValues bool) {
+	currentEpoch := layout.GetEpoch()
+	layout.Epochs = slices.DeleteFunc(layout.Epochs, func(epoch uint64) bool {
+		members := listMembers(layout, epoch)
+		pendingCount, lostCount := metadata.CountUntransferred(members, epoch)
+		majority := min(len(members), minMemberCount)/2 + 1
+		mayHaveLostValues = mayHaveLostValues || lostCount >= majority
+		return epoch != currentEpoch && (pendingCount == 0 || pendingCount+lostCount < majority)
+	})
+	layout.Members = slices.DeleteFunc(layout.Members, func(member metadata.RegisterMember) bool {
+		return !slices.ContainsFunc(layout.Epochs, member.IsInEpoch)
+	})
+	return mayHaveLostValues
+}

@@ -1,0 +1,53 @@
+package registerlayout
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/directory/replicated"
+)
+
+// CheckRestart returns an error if stopping the named nodes could leave a register without a quorum.
+func (c *Coordinator) CheckRestart(stopping []string) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isVoting, wallTime := map[string]bool{}, c.clock.GetWallTime()
+	c.state.ReadTopology(func(topology *replicated.Topology) {
+		for name, node := range topology.Nodes {
+			latest := c.reports[name]
+			isVoting[name] = !latest.IsFailing && time.Since(latest.votingAt) < reportTimeout && !node.IsReserved(wallTime)
+		}
+	})
+	return checkQuorums(c.layout, stopping, isVoting)
+}
+
+// checkQuorums looks for a member that does not vote, and may share a register with one of stopping.
+func checkQuorums(layout *metadata.RegisterLayout, stopping []string, isVoting map[string]bool) error {
+	if layout == nil {
+		return nil
+	}
+	for _, epoch := range layout.Epochs {
+		members, racks := listMembers(layout, epoch), map[string]bool{}
+		for _, member := range members {
+			racks[member.Rack] = true
+		}
+		isRackAware := epoch > 0 && len(racks) >= minMemberCount
+		members = slices.DeleteFunc(members, func(member *metadata.RegisterMember) bool { return member.TransferredEpoch > epoch })
+		for _, stopped := range members {
+			if stopped.IsLost || !isVoting[stopped.Name] || !slices.Contains(stopping, stopped.Name) {
+				continue
+			}
+			for _, other := range members {
+				// With fewer than three racks, no wait makes a rack's restart harmless in the current epoch.
+				isStopping := slices.Contains(stopping, other.Name)
+				isUnavailable := other.IsLost || !isVoting[other.Name] && !isStopping || isStopping && epoch != layout.GetEpoch()
+				if other != stopped && isUnavailable && (!isRackAware || other.Rack != stopped.Rack) {
+					return fmt.Errorf("keys, signed paths and tus uploads on %s and %s would have no quorum", stopped.Name, other.Name)
+				}
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,179 @@
+package objects
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/format/needle"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/gateway/register"
+	"github.com/mipic/haystore/internal/sys/panics"
+)
+
+var (
+	// ErrNotProposed accompanies a failure of a slot after which no repeat can get the upload's object.
+	ErrNotProposed = errors.New("the object was not proposed to its slot")
+
+	errSlotMoved   = errors.New("the slot has moved to its home site")
+	errSlotExpired = errors.New("the upload has outlasted its slot's Lifetime")
+)
+
+// Proposal is one upload's access to a slot.
+type Proposal struct {
+	// Owner, unless zero, lets ConfirmSlotObject find the upload's object.
+	Owner uint64
+
+	service   *Service
+	slot      Slot
+	startedAt time.Time
+	preparing sync.WaitGroup
+
+	// The fields below are valid after preparing.
+	register *register.Register
+	// isAwayFromHome is set if register is in the gateway's site, although slot names the other one.
+	isAwayFromHome bool
+	latest         []byte
+	err            error
+}
+
+// PrepareProposal contacts the slot's holders in the background, so that the upload's body can arrive meanwhile.
+func (s *Service) PrepareProposal(slot Slot) *Proposal {
+	p := &Proposal{service: s, slot: slot, startedAt: time.Now()}
+	p.preparing.Go(func() {
+		defer panics.Recover("request", &p.err)
+		ctx := context.Background() // the request may end first
+		if p.err = p.openRegister(ctx); p.err == nil {
+			p.latest, p.err = p.register.PrepareUpdate(ctx)
+		}
+	})
+	return p
+}
+
+// openRegister finds a key of epoch 0, which is in the site of the gateway that recorded it. The read also ends that
+// epoch at the key's holders, so a gateway that still uses it cannot record the key there afterwards.
+func (p *Proposal) openRegister(ctx context.Context) (err error) {
+	s, local := p.service, p.slot
+	local.Name.Site = s.Client.GetIdentity().Site
+	if since := s.layoutSeenAt.Load(); local.IsKey && local != p.slot && (since == nil || time.Since(*since) < 2*local.Lifetime) {
+		if p.register, err = s.openSlot(ctx, local); err != nil {
+			return err
+		}
+		value, err := p.register.ReadValue(ctx)
+		if p.isAwayFromHome = len(value) > 0 || p.register.Holders.Epoch == 0; err != nil || p.isAwayFromHome {
+			return err
+		}
+	}
+	p.register, err = s.openSlot(ctx, p.slot)
+	return err
+}
+
+// ReadSlot returns the ID that the slot probably holds, or nil.
+func (p *Proposal) ReadSlot() (*objectid.ID, error) {
+	p.preparing.Wait()
+	record, err := DecodeRecord[slotRecord](p.latest, p.err)
+	if err != nil || record.ObjectID == "" {
+		return nil, err
+	}
+	id, err := p.service.SignRecordedID(record.ObjectID)
+	return &id, err
+}
+
+// FillSlot is StoreObject for a slot. It returns the ID of the slot's object, and deletes the upload's own if an earlier
+// one holds the slot. After an error the upload's object is deleted too, once no repeat can have its ID.
+func (u *Upload) FillSlot(p *Proposal, content Content) (objectid.ID, error) {
+	s, ctx := u.service, context.WithoutCancel(u.ctx)
+	pending := &unsettledObject{Slot: p.slot, Epoch: neverProposed}
+	defer s.Settler.endUpload(pending)
+	u.observeAttempt = func(key cluster.NeedleKey) {
+		s.Settler.updateObject(pending, func() { pending.Needles = append(pending.Needles, key) })
+	}
+	stored, err := u.StoreObject(content)
+	if err != nil {
+		return stored, err
+	}
+	own := slotRecord{ObjectID: stored.FormatUnsigned(), Attributes: needle.UpdateChecksum(0, fmt.Appendln(nil, content.TTL, content.MediaType)), Owner: p.Owner}
+	withdrawObject := func() {
+		s.Settler.updateObject(pending, func() { pending.Needles, pending.WithdrawnID = u.stored, own.ObjectID })
+	}
+	chosen, err := p.proposeObject(ctx, stored, &own, pending)
+	var first objectid.ID
+	if err == nil {
+		first, err = s.SignRecordedID(chosen.ObjectID)
+	}
+	wasProposed := pending.Epoch != neverProposed
+	switch {
+	case err != nil && !wasProposed:
+		s.Deletion.DiscardNeedles(u.stored...)
+		return objectid.ID{}, errors.Join(err, ErrNotProposed)
+	case err != nil:
+		withdrawObject()
+		return objectid.ID{}, err
+	case first == stored && content.IsAbandoned():
+		withdrawObject()
+		return objectid.ID{}, ErrAbandoned
+	case first == stored:
+		return stored, nil
+	}
+	isSame := chosen.Attributes == own.Attributes && s.hasSameContent(ctx, first, stored)
+	switch {
+	case pending.Epoch == 0 && own.mayConflict(chosen):
+	case wasProposed && chosen.IsRevocable:
+		withdrawObject()
+	case s.Deletion.DeleteNeedles(ctx, u.stored...) != nil:
+		s.Deletion.DiscardNeedles(u.stored...)
+	}
+	if !isSame {
+		return objectid.ID{}, ErrOtherContent
+	}
+	return first, nil
+}
+
+// proposeObject returns the slot's chosen record. It makes an earlier object irrevocable if the upload may return its ID.
+func (p *Proposal) proposeObject(ctx context.Context, stored objectid.ID, own *slotRecord, pending *unsettledObject) (slotRecord, error) {
+	if p.preparing.Wait(); p.err != nil {
+		return slotRecord{}, p.err
+	}
+	s := p.service
+	chosen, err := updateSlot(ctx, p.register, func(record *slotRecord, isOnMajority bool) error {
+		switch holders := p.register.Holders; {
+		case record.ObjectID == own.ObjectID:
+		case record.ObjectID != "" && (isOnMajority || !p.isExpiredDuplicate(ctx, *record)):
+			first, err := objectid.Parse(record.ObjectID)
+			if record.Attributes == own.Attributes && first.Size == stored.Size && first.Checksum == stored.Checksum {
+				record.IsRevocable = false
+			}
+			return err
+		case p.isAwayFromHome && holders.Epoch > 0:
+			return errSlotMoved
+		case !p.slot.IsKey && time.Since(p.startedAt) > p.slot.Lifetime:
+			return errSlotExpired
+		default:
+			own.Holders, own.ProposedUnix = needle.UpdateChecksum(0, fmt.Append(nil, holders.Endpoints)), s.Clock.GetWallTime().Unix()
+			own.UploadCount, own.Uploads, own.IsRevocable = record.UploadCount, record.Uploads, holders.Epoch > 0
+			*record = *own
+			s.Settler.updateObject(pending, func() { pending.Epoch = min(pending.Epoch, holders.Epoch) })
+		}
+		return nil
+	})
+	if errors.Is(err, errSlotMoved) {
+		p.register, p.err = s.openSlot(ctx, p.slot)
+		p.isAwayFromHome = false
+		return p.proposeObject(ctx, stored, own, pending)
+	}
+	return chosen, err
+}
+
+// isExpiredDuplicate recognizes the ID of a deleted duplicate on a holder that was down while its key expired elsewhere.
+func (p *Proposal) isExpiredDuplicate(ctx context.Context, record slotRecord) bool {
+	s := p.service
+	if !p.slot.IsKey || s.Clock.GetWallTime().Sub(time.Unix(record.ProposedUnix, 0)) < p.slot.Lifetime {
+		return false
+	}
+	id, err := s.SignRecordedID(record.ObjectID)
+	return err == nil && errors.Is(s.CheckObject(ctx, id), errcode.ErrDeleted)
+}

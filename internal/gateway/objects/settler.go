@@ -1,0 +1,226 @@
+package objects
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/gateway/register"
+	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/sys/wakeup"
+)
+
+const (
+	// neverProposed is the Epoch of an object whose ID no holder has been sent.
+	neverProposed = math.MaxUint64
+
+	settleInterval       = time.Second
+	maxConcurrentSettles = 32
+	maxUnsettledCount    = 20_000
+)
+
+var errSlotMayBeForgotten = errors.New("the slot may have expired or lost its value")
+
+// unsettledObject is an object that is being stored for a slot, or whose upload ended without its ID.
+type unsettledObject struct {
+	Slot Slot `cbor:"1,keyasint"`
+	// Needles has all needles of WithdrawnID, and otherwise each attempt to append the object or its manifest.
+	Needles []cluster.NeedleKey `cbor:"2,keyasint"`
+	// WithdrawnID is set once the upload is certain not to return it. A repeat may have.
+	WithdrawnID string `cbor:"3,keyasint,omitempty"`
+	// Epoch is the first in which the ID was proposed.
+	Epoch      uint64 `cbor:"4,keyasint"`
+	StoredUnix int64  `cbor:"5,keyasint"`
+
+	// isSlotEmpty is set if the last read of the slot found no object of which this could be a duplicate.
+	isSlotEmpty bool
+}
+
+// Settler deletes the objects of failed uploads, once their slots prove that no client has their IDs.
+type Settler struct {
+	service *Service
+	logger  *slog.Logger
+	file    unsettledFile
+	// changed wakes the writer of file, and queued the settlement.
+	changed, queued wakeup.Signal
+
+	mutex sync.Mutex
+	// hasEnded has the objects, and whether their uploads have ended. Only isSlotEmpty changes afterwards.
+	hasEnded map[*unsettledObject]bool
+}
+
+func newSettler(service *Service, fileSystem vfs.FS, directory string, logger *slog.Logger) *Settler {
+	s := &Settler{
+		service: service, logger: logger, file: newUnsettledFile(fileSystem, directory, service.Client.GetIdentity().Cluster),
+		changed: wakeup.NewSignal(), queued: wakeup.NewSignal(), hasEnded: map[*unsettledObject]bool{},
+	}
+	loaded, err := s.file.loadObjects()
+	if err != nil {
+		logger.Warn("cannot load the unsettled uploads; their objects stay", "error", err)
+	}
+	for index := range loaded {
+		s.hasEnded[&loaded[index]] = true
+	}
+	return s
+}
+
+// updateObject applies change to the object of an upload in progress.
+func (s *Settler) updateObject(object *unsettledObject, change func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	change()
+	object.StoredUnix, s.hasEnded[object] = cmp.Or(object.StoredUnix, s.service.Clock.GetWallTime().Unix()), false
+	s.changed.Notify()
+}
+
+// endUpload queues a withdrawn object, and forgets any other.
+func (s *Settler) endUpload(object *unsettledObject) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	defer s.changed.Notify()
+	if delete(s.hasEnded, object); object.WithdrawnID == "" {
+		return
+	}
+	if len(s.hasEnded) >= maxUnsettledCount {
+		s.logger.Warn("too many unsettled uploads; an object without an acknowledged ID stays", "object", object.WithdrawnID)
+		return
+	}
+	s.hasEnded[object] = true
+	s.queued.Notify()
+}
+
+func (s *Settler) listEnded() []*unsettledObject {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ended := slices.DeleteFunc(slices.Collect(maps.Keys(s.hasEnded)), func(object *unsettledObject) bool { return !s.hasEnded[object] })
+	slices.SortFunc(ended, func(first, second *unsettledObject) int {
+		return slices.CompareFunc(first.Needles, second.Needles, func(a, b cluster.NeedleKey) int {
+			return cmp.Or(cmp.Compare(a.Volume, b.Volume), cmp.Compare(a.Sequence, b.Sequence))
+		})
+	})
+	return ended
+}
+
+// ListVolumes returns the volumes with possible duplicates.
+func (s *Settler) ListVolumes() (volumes []cluster.VolumeID) {
+	ended := s.listEnded()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, object := range slices.DeleteFunc(ended, func(object *unsettledObject) bool { return object.isSlotEmpty }) {
+		for _, key := range object.Needles {
+			volumes = append(volumes, key.Volume)
+		}
+	}
+	return volumes
+}
+
+// Run settles objects, and keeps them in a file for the next process, until ctx ends.
+func (s *Settler) Run(ctx context.Context) {
+	var mirror sync.WaitGroup
+	defer mirror.Wait()
+	mirror.Go(func() { s.mirrorObjects(ctx) })
+	for ; ctx.Err() == nil; s.queued.WaitIndefinitely(ctx) {
+		var settles errgroup.Group
+		settles.SetLimit(maxConcurrentSettles)
+		for _, object := range s.listEnded() {
+			settles.Go(func() error { return s.settleObject(ctx, object) })
+		}
+		if settles.Wait() != nil {
+			wakeup.Sleep(ctx, settleInterval)
+			s.queued.Notify()
+		}
+	}
+}
+
+// settleObject returns an error if it has to be repeated.
+func (s *Settler) settleObject(ctx context.Context, object *unsettledObject) error {
+	unused, err := s.findUnusedNeedles(ctx, object)
+	s.mutex.Lock()
+	object.isSlotEmpty = errors.Is(err, errSlotUndecided)
+	s.mutex.Unlock()
+	switch {
+	case errors.Is(err, errSlotMayBeForgotten):
+		s.logger.Warn("an object whose ID may have reached no client stays", "needles", object.Needles, "error", err)
+	case err != nil:
+		return err
+	case len(unused) > 0:
+		s.service.Deletion.DiscardNeedlesDurably(ctx, unused...)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.hasEnded, object)
+	s.changed.Notify()
+	return nil
+}
+
+func (s *Settler) findUnusedNeedles(ctx context.Context, object *unsettledObject) (unused []cluster.NeedleKey, _ error) {
+	now, err := s.service.ExpiryClock.GetTime()
+	if err = cmp.Or(ctx.Err(), err); err != nil {
+		return nil, err
+	}
+	if object.Epoch == 0 || now.Sub(time.Unix(object.StoredUnix, 0)).Abs() > object.Slot.Lifetime*4/5 {
+		return nil, errSlotMayBeForgotten
+	}
+	opened, err := s.service.openSlot(ctx, object.Slot)
+	if err != nil {
+		return nil, err
+	}
+	if object.WithdrawnID != "" {
+		unused, err = revokeObject(ctx, opened, object)
+	} else {
+		unused, err = findReplacedAttempts(ctx, opened, object)
+	}
+	if holders := opened.Holders; holders.Epoch == 0 {
+		return nil, register.ErrNoLayout
+	} else if object.Epoch < holders.CompleteSinceEpoch {
+		return nil, errSlotMayBeForgotten
+	}
+	return unused, err
+}
+
+// revokeObject empties the slot unless a repeat has confirmed the object. It always writes, and so overrules the
+// object's ID on any holder that did not answer.
+func revokeObject(ctx context.Context, opened *register.Register, object *unsettledObject) (unused []cluster.NeedleKey, _ error) {
+	chosen, err := updateSlot(ctx, opened, func(record *slotRecord, _ bool) error {
+		if record.ObjectID == object.WithdrawnID && record.IsRevocable {
+			record.ObjectID, record.IsRevocable = "", false
+		}
+		record.RevocationCount++
+		return nil
+	})
+	if err != nil || chosen.ObjectID == object.WithdrawnID {
+		return nil, err
+	}
+	return object.Needles, nil
+}
+
+var errSlotUndecided = errors.New("the slot has no object yet")
+
+// findReplacedAttempts handles an upload whose process has ended. It may have been acknowledged, so only a slot with
+// another object proves the opposite.
+func findReplacedAttempts(ctx context.Context, opened *register.Register, object *unsettledObject) (unused []cluster.NeedleKey, _ error) {
+	chosen, err := DecodeRecord[slotRecord](opened.ReadValue(ctx))
+	if err == nil && chosen.IsRevocable {
+		chosen, err = updateSlot(ctx, opened, func(record *slotRecord, _ bool) error {
+			record.RevocationCount++
+			return nil
+		})
+	}
+	if err != nil || chosen.ObjectID == "" {
+		return nil, cmp.Or(err, errSlotUndecided)
+	}
+	if id, err := objectid.Parse(chosen.ObjectID); err != nil || slices.Contains(object.Needles, id.Needle) {
+		return nil, err
+	}
+	return object.Needles, nil
+}

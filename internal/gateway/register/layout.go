@@ -1,0 +1,112 @@
+package register
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/wakeup"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+// ErrNoLayout means that a node cannot tell the holders of a register yet.
+var ErrNoLayout = errors.New("the node has not loaded the list of the registers' holders yet")
+
+// GetLayout returns the latest layout that the table knows, or nil. It is read-only.
+func (t *Table) GetLayout() *metadata.RegisterLayout {
+	if p := t.placement.Load(); p != nil {
+		return p.RegisterLayout
+	}
+	return nil
+}
+
+// SetLayout adopts layout, unless it is nil or not newer than the table's.
+func (t *Table) SetLayout(layout *metadata.RegisterLayout) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if layout.GetRevision() > t.GetLayout().GetRevision() {
+		t.epoch = max(t.epoch, layout.GetEpoch())
+		t.placement.Store(newPlacement(layout))
+		t.log.addRecords(appendLayout(nil, layout))
+	}
+}
+
+// LocateHolders serves protocol.LocateRegister from the layout.
+func (t *Table) LocateHolders(_ context.Context, key protocol.RegisterKey) (protocol.RegisterHolders, error) {
+	if p := t.placement.Load(); p != nil {
+		return p.locateHolders(key), nil
+	}
+	return protocol.RegisterHolders{}, ErrNoLayout
+}
+
+// LayoutFollower keeps a table's layout current, and transfers its values after each change.
+type LayoutFollower struct {
+	Table     *Table
+	Node      cluster.Node
+	Directory *rpc.DirectoryClient
+	Logger    *slog.Logger
+
+	isEnabled        atomic.Bool
+	transferredEpoch atomic.Uint64
+}
+
+// HandleHeartbeat takes the committed cluster version.
+func (f *LayoutFollower) HandleHeartbeat(_ protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
+	if response.ClusterVersion >= cluster.Version3 && !f.isEnabled.Swap(true) {
+		f.Table.layoutOutdated.Notify()
+	}
+}
+
+// Run follows the directory until ctx ends.
+func (f *LayoutFollower) Run(ctx context.Context) {
+	var transfers sync.WaitGroup
+	defer transfers.Wait()
+	t, polled := f.Table, wakeup.NewSignal()
+	transfers.Go(func() {
+		for ; ctx.Err() == nil; polled.WaitIndefinitely(ctx) {
+			f.transferIfDue(ctx)
+		}
+	})
+	for isDirectoryBehind := false; ctx.Err() == nil; t.layoutOutdated.Wait(ctx, protocol.HeartbeatInterval) {
+		if !f.isEnabled.Load() {
+			continue
+		}
+		report := t.GetReport()
+		if report.Node, report.Process, report.TransferredEpoch = f.Node.Name, f.Node.Process, f.transferredEpoch.Load(); isDirectoryBehind {
+			report.Layout = t.GetLayout()
+		}
+		callCtx, cancel := context.WithTimeout(ctx, CallTimeout)
+		update, err := rpc.CallDirectory(callCtx, f.Directory, protocol.SyncRegisterLayout, report)
+		cancel()
+		isDirectoryBehind = err == nil && update.Revision < report.Revision
+		t.SetLayout(update.Layout)
+		polled.Notify()
+	}
+}
+
+// GetReport returns the fields of a report that describe the table.
+func (t *Table) GetReport() protocol.RegisterReport {
+	return protocol.RegisterReport{LogID: t.logID, IsFailing: t.log != nil && t.log.isFailing.Load(), Revision: t.GetLayout().GetRevision()}
+}
+
+func (f *LayoutFollower) transferIfDue(ctx context.Context) {
+	if layout := f.Table.GetLayout(); layout == nil || layout.GetEpoch() <= f.transferredEpoch.Load() {
+		return
+	}
+	epoch, err := f.Table.TransferValues(ctx, func(ctx context.Context, holder cluster.Endpoint, transfer protocol.RegisterTransfer) error {
+		_, err := rpc.Call(ctx, f.Directory.Client, holder, protocol.TransferRegisters, transfer)
+		return err
+	})
+	if err != nil {
+		f.Logger.Debug("cannot transfer the registers yet", "error", err)
+		wakeup.Sleep(ctx, writeRetryDelay)
+		return
+	}
+	f.transferredEpoch.Store(epoch)
+	f.Table.layoutOutdated.Notify()
+}

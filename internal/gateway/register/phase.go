@@ -1,0 +1,155 @@
+package register
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/protocol"
+)
+
+// lastHolderTimeout is how long the last holder may take after a majority has answered.
+const lastHolderTimeout = 20 * time.Millisecond
+
+// phase is the outcome of one request to all holders: a read, a prepare or an accept.
+type phase struct {
+	ballot uint64
+	// usableUntil is well before the holders drop their promises.
+	usableUntil time.Time
+	// isAnswered and isGranted are set if every quorum has answered, or has granted the request.
+	isAnswered, isGranted bool
+	// value is the latest among the answers.
+	value    []byte
+	isChosen bool
+	// isRedirected is set if the phase has ended because the holders have changed.
+	isRedirected bool
+	// err is the failure of some call.
+	err error
+}
+
+// answer is one holder's reply.
+type answer struct {
+	protocol.RegisterState
+	holder protocol.RegisterHolder
+	err    error
+}
+
+func (r *Register) listQuorums() []protocol.RegisterQuorum {
+	if r.Holders.Epoch > 0 {
+		return r.Holders.Quorums
+	}
+	quorum := protocol.RegisterQuorum{Size: getMajority(len(r.Holders.Endpoints))}
+	for _, endpoint := range r.Holders.Endpoints {
+		quorum.Holders = append(quorum.Holders, protocol.RegisterHolder{Endpoint: endpoint})
+	}
+	return []protocol.RegisterQuorum{quorum}
+}
+
+// hasQuorums reports whether each quorum has enough answers that satisfy isCounted.
+func hasQuorums(quorums []protocol.RegisterQuorum, answers []answer, isCounted func(answer) bool) bool {
+	return !slices.ContainsFunc(quorums, func(quorum protocol.RegisterQuorum) bool {
+		return countAnswers(answers, func(a answer) bool { return slices.Contains(quorum.Holders, a.holder) && isCounted(a) }) < quorum.Size
+	})
+}
+
+func countAnswers(answers []answer, isCounted func(answer) bool) (count int) {
+	for _, a := range answers {
+		if isCounted(a) {
+			count++
+		}
+	}
+	return count
+}
+
+func compareAccepted(first, second protocol.RegisterState) int {
+	return cmp.Or(cmp.Compare(first.AcceptedEpoch, second.AcceptedEpoch), cmp.Compare(first.Accepted, second.Accepted))
+}
+
+// selectValue returns the answer with the latest value. Only firstBallot can have several, and then the commonest wins.
+func selectValue(answers []answer) answer {
+	countValue := func(value []byte) int {
+		return countAnswers(answers, func(a answer) bool { return bytes.Equal(a.Value, value) })
+	}
+	return slices.MaxFunc(answers, func(first, second answer) int {
+		return cmp.Or(compareAccepted(first.RegisterState, second.RegisterState), cmp.Compare(countValue(first.Value), countValue(second.Value)))
+	})
+}
+
+// startCalls sends request once to each holder. A late holder still gets it after the phase has ended.
+func (r *Register) startCalls(quorums []protocol.RegisterQuorum, request protocol.RegisterRequest) <-chan answer {
+	var holders []protocol.RegisterHolder
+	for _, quorum := range quorums {
+		for _, holder := range quorum.Holders {
+			if !slices.Contains(holders, holder) {
+				holders = append(holders, holder)
+			}
+		}
+	}
+	replies, call := make(chan answer, len(holders)), r.Call
+	for _, holder := range holders {
+		addressed := request
+		addressed.LogID = holder.LogID
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), CallTimeout)
+			defer cancel()
+			state, err := call(ctx, holder.Endpoint, addressed)
+			replies <- answer{state, holder, err}
+		}()
+	}
+	return replies
+}
+
+// callHolders runs one phase. If a holder knows a later epoch, it updates r.Holders and the phase fails.
+func (r *Register) callHolders(ctx context.Context, ballot uint64, value []byte) phase {
+	result, quorums, isAccept := phase{ballot: ballot, usableUntil: time.Now().Add(r.Lifetime / 2)}, r.listQuorums(), len(value) > 0
+	if r.highestBallot = max(r.highestBallot, ballot); isAccept {
+		quorums = quorums[:1]
+	}
+	replies := r.startCalls(quorums, protocol.RegisterRequest{Key: r.Key, Ballot: ballot, Value: value, Lifetime: r.Lifetime, IsDurable: isAccept, Epoch: r.Holders.Epoch})
+	var answers []answer
+	var expired <-chan time.Time
+	for remaining := cap(replies); remaining > 0 && (!isAccept || !result.isGranted); remaining-- {
+		select {
+		case reply := <-replies:
+			if errcode.GetCode(reply.err) == errcode.Conflict && r.refreshHolders(ctx, reply.holder) {
+				return phase{isRedirected: true}
+			} else if reply.err != nil {
+				result.err = reply.err
+				continue
+			}
+			// A new value must outlive the earlier ones, which would otherwise become the latest again.
+			answers, r.highestBallot, r.Lifetime = append(answers, reply), max(r.highestBallot, reply.Promised), max(r.Lifetime, reply.Lifetime)
+			result.isGranted = hasQuorums(quorums, answers, func(a answer) bool { return a.Promised == ballot && (!isAccept || bytes.Equal(a.Value, value)) })
+			if !result.isAnswered && hasQuorums(quorums, answers, func(answer) bool { return true }) {
+				result.isAnswered, expired = true, time.After(lastHolderTimeout)
+			}
+		case <-expired:
+			remaining = 0
+		case <-ctx.Done():
+			remaining = 0
+		}
+	}
+	if len(answers) > 0 {
+		latest := selectValue(answers)
+		result.value, result.isChosen = latest.Value, latest.Accepted > firstBallot && latest.AcceptedEpoch == r.Holders.Epoch &&
+			hasQuorums(quorums[:1], answers, func(a answer) bool {
+				return !a.IsTransferred && compareAccepted(a.RegisterState, latest.RegisterState) == 0
+			})
+	}
+	return result
+}
+
+// refreshHolders reports whether source has given the holders of a later epoch.
+func (r *Register) refreshHolders(ctx context.Context, source protocol.RegisterHolder) bool {
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	holders, err := r.Locate(ctx, source.Endpoint, r.Key)
+	if err != nil || holders.Epoch <= r.Holders.Epoch {
+		return false
+	}
+	r.Holders = holders
+	return true
+}

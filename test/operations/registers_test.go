@@ -1,0 +1,45 @@
+package operations
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/lab/devcluster/link"
+	"github.com/mipic/haystore/test/harness"
+)
+
+func startClusterWithRegisters(t *testing.T, options harness.Options, count int) (c *harness.Cluster, registers *harness.RegisterSet, url string) {
+	c = harness.StartCluster(t, options)
+	for site := range cluster.Site(2) {
+		c.WaitForRegisterHolders(site, options.NodesPerSite)
+	}
+	url = c.Sites[0].Nodes[0].URL
+	return c, c.CreateRegisters(url, count), url
+}
+
+func TestRegistersWorkInBothSitesWhileAnApprovedRackIsStopped(t *testing.T) {
+	c, registers, url := startClusterWithRegisters(t, harness.Options{NodesPerSite: 6, RackCount: 3}, 12)
+	nodes := c.Sites[0].Nodes
+	c.GetShell().RunCommand("admin", "safe-to-restart", "--rack", "a-rack-1", "--reserve", "15m", "--wait")
+	c.StopProcess(nodes[1].Name, syscall.SIGTERM)
+	c.StopProcess(nodes[4].Name, syscall.SIGTERM)
+	registers.RequireUnchanged(url)
+	registers.RequireUnchanged(c.Sites[1].Nodes[0].URL)
+	c.GetShell().RequireRefusal("would have no quorum", "admin", "safe-to-restart", nodes[2].Name)
+}
+
+func TestRegistersSurviveARebuildWithoutTwoNodes(t *testing.T) {
+	c, registers, url := startClusterWithRegisters(t, harness.Options{NodesPerSite: 5}, 12)
+	c.DestroyProcesses(append(c.Sites[0].Nodes[3:5:5], c.Sites[0].Directory...)...)
+	c.BootstrapDirectory(cluster.SiteA)
+	c.WaitForRegisterHolders(cluster.SiteA, 3)
+	registers.RequireUnchanged(url)
+}
+
+func TestRegistersWorkAcrossASlowLink(t *testing.T) {
+	c, registers, _ := startClusterWithRegisters(t, harness.Options{NodesPerSite: 3}, 1)
+	c.UpdateLink(func(conditions *link.Conditions) { conditions.RoundTrip = 550 * time.Millisecond })
+	registers.RequireUnchanged(c.Sites[1].Nodes[0].URL)
+}
