@@ -23,7 +23,7 @@ type call struct {
 	holders  []string // in the nearest site
 	usedURLs []string
 	isWrite  bool
-	// pinnedSite, if set, may have stored the upload, and so is the one site that knows its idempotency key.
+	// pinnedSite, if set, may have stored the upload, and under cluster version 2 is the one site that knows its key.
 	pinnedSite *int
 	// notBefore is when each site may be tried again, as its Retry-After demands.
 	notBefore    [siteCount]time.Time

@@ -12,7 +12,7 @@ paths:
       security: [token: []]
       parameters:
         - {name: ttl, in: query, description: Seconds after which the object expires., schema: {type: integer, minimum: 1, maximum: 316224000}}
-        - {name: Idempotency-Key, in: header, description: "A repeat within an hour, in the same site, returns the first ID.", schema: {type: string, maxLength: 255}}
+        - {name: Idempotency-Key, in: header, description: "A repeat within an hour returns the first ID.", schema: {type: string, maxLength: 255}}
         - {name: Content-Digest, in: header, description: "sha-256, sha-512, crc32c or md5 (RFC 9530)", schema: {type: string}}
         - {name: Repr-Digest, in: header, description: "as Content-Digest", schema: {type: string}}
         - {name: Digest, in: header, description: "as Content-Digest, without the colons", schema: {type: string}}

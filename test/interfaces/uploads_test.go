@@ -74,6 +74,7 @@ func waitForObjectCount(c *harness.Cluster, start time.Time, expected int) {
 }
 
 func countObjectsSince(c *harness.Cluster, start time.Time) int {
+	start = start.Truncate(time.Millisecond)                                                                            // the resolution of upload times
 	return strings.Count(c.GetShell().RunCommand("admin", "list", "--since", start.Format(time.RFC3339Nano)), "\n") - 1 // without the header
 }
 
