@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -163,8 +164,10 @@ func (r rollingRestart) runCommand(ctx context.Context, node admin.Node) error {
 	for _, argument := range r.command[1:] {
 		arguments = append(arguments, replacer.Replace(argument))
 	}
-	if output, err := exec.CommandContext(ctx, r.command[0], arguments...).CombinedOutput(); err != nil {
-		return fmt.Errorf("restart %s: %w: %s", node.Name, err, bytes.TrimSpace(output))
+	command := exec.CommandContext(ctx, r.command[0], arguments...)
+	command.WaitDelay = time.Second // a child of the program may keep its output open
+	if output, err := command.CombinedOutput(); err != nil && !errors.Is(err, exec.ErrWaitDelay) {
+		return fmt.Errorf("restart %s: %w: %s", node.Name, cmp.Or(context.Cause(ctx), err), bytes.TrimSpace(output))
 	}
 	return nil
 }

@@ -61,6 +61,8 @@ func (l *leader) fillAuditStatus(ctx context.Context, status *protocol.SiteStatu
 	})
 	if err == nil {
 		status.Volumes = counts
+	} else { // an unfinished count is a lower bound
+		status.Volumes.AtRisk, status.Volumes.Unreadable = max(known.AtRisk, counts.AtRisk), max(known.Unreadable, counts.Unreadable)
 	}
 }
 

@@ -3,6 +3,7 @@ package directory
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
@@ -28,6 +29,13 @@ func (l *leader) drainDisk(ctx context.Context, request protocol.DrainDiskReques
 }
 
 func (l *leader) removeDisk(ctx context.Context, request protocol.DiskRequest) (protocol.Empty, error) {
+	path := filepath.Clean(request.Disk)
+	if node, isRefused := l.FindRefusingNode(request.Node, path); isRefused && l.state.GetMeta().ClusterVersion >= cluster.Version3 {
+		if _, err := rpc.Call(ctx, l.options.Client, node.Endpoint, protocol.ReleaseDisk, protocol.ReleaseDiskRequest{Process: node.Process, RefusedPath: path}); err != nil {
+			return protocol.Empty{}, errcode.Errorf(errcode.Conflict, "node %q did not forget the disk: %v", node.Name, err)
+		}
+		return protocol.Empty{}, nil
+	}
 	id, err := l.FindNodeDisk(request.Node, request.Disk)
 	if err != nil {
 		return protocol.Empty{}, err

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -8,7 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/consensus"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
@@ -54,10 +57,54 @@ func (l *leader) reserveNodes(ctx context.Context, nodes []string, duration time
 	l.drainMutex.Lock()
 	defer l.drainMutex.Unlock()
 	reasons, err := l.listNodeObstacles(ctx, nodes)
-	if err == nil && len(reasons) == 0 {
-		_, err = l.state.Propose(ctx, state.SetReservation{Nodes: nodes, UntilUnix: l.options.Clock.GetWallTime().Add(duration).Unix() + 1})
+	if err != nil || len(reasons) > 0 {
+		return reasons, err
+	}
+	if _, err := l.state.Propose(ctx, state.SetReservation{Nodes: nodes, UntilUnix: l.options.Clock.GetWallTime().Add(duration).Unix() + 1}); err != nil {
+		return nil, err
+	}
+	// A job may have started during the check. No later one has a target on a reserved node.
+	if reasons, err = l.listJobObstacles(l.ListReservedDisks()); len(reasons) > 0 {
+		_, err = l.state.Propose(ctx, state.SetReservation{Nodes: nodes})
 	}
 	return reasons, err
+}
+
+// listJobObstacles names the volumes that would be unreadable without disks once their running jobs have committed.
+func (l *leader) listJobObstacles(disks []cluster.DiskID) (reasons []string, _ error) {
+	for _, id := range l.ListJobVolumes(disks) {
+		volume, err := l.state.GetVolume(id)
+		if err != nil {
+			return nil, err
+		}
+		if volume != nil && len(reasons) < maxRestartReasons && !isReadableAfterJob(volume, disks) {
+			reasons = append(reasons, fmt.Sprintf("volume %s would be unreadable in this site after its running job", id))
+		}
+	}
+	return reasons, nil
+}
+
+func isReadableAfterJob(volume *state.Volume, stoppedDisks []cluster.DiskID) bool {
+	job, fragmentCount := cmp.Or(volume.Job, &state.Job{}), 0
+	countShard := func(disk cluster.DiskID, isReplica bool) {
+		switch {
+		case slices.Contains(stoppedDisks, disk):
+		case isReplica:
+			fragmentCount += cluster.DataFragments
+		default:
+			fragmentCount++
+		}
+	}
+	for _, target := range job.Targets {
+		countShard(target.Disk, job.Kind == metadata.BuildReplicas)
+	}
+	stripe := volume.FindStripe()
+	for _, stored := range volume.Shards {
+		if stored.IsInLayout(stripe) && !slices.Contains(job.Replaces, stored.ID) {
+			countShard(stored.Disk, stored.Stripe == nil)
+		}
+	}
+	return fragmentCount >= cluster.DataFragments
 }
 
 func (l *leader) listNodeObstacles(ctx context.Context, nodes []string) (reasons []string, err error) {
@@ -71,6 +118,11 @@ func (l *leader) listNodeObstacles(ctx context.Context, nodes []string) (reasons
 	}
 	if len(disks) == 0 {
 		return reasons, nil
+	}
+	// The audit covers a job that commits before it.
+	jobReasons, err := l.listJobObstacles(slices.Concat(disks, reservedDisks))
+	if reasons = append(reasons, jobReasons...); err != nil {
+		return nil, err
 	}
 	audit, err := l.auditor.RunAudit(ctx)
 	if err != nil {

@@ -1,7 +1,9 @@
 package directory_test
 
 import (
+	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -53,4 +55,26 @@ func TestDrainCountsAReservedNodeAsStopped(t *testing.T) {
 	require.ErrorContains(t, err, "the drain would leave")
 	mustCall(site, protocol.ReleaseRestart, reservation)
 	mustCall(site, protocol.DrainNode, drain)
+}
+
+func TestRestartCheckCoversTheResultOfARunningJob(t *testing.T) {
+	t.Parallel()
+	site, _, holders := startAuditedSite(t, 5)
+	var isRunning atomic.Bool
+	site.interceptJobs(func(ctx context.Context) error {
+		isRunning.Store(true)
+		<-ctx.Done()
+		return ctx.Err()
+	})
+	mustCall(site, protocol.DrainNode, protocol.DrainNodeRequest{Name: holders[0].node.Name, Draining: true})
+	waittest.WaitUntil(t, "the move runs", isRunning.Load)
+	require.True(t, mustCall(site, protocol.CheckRestart, protocol.CheckRestartRequest{Name: holders[1].node.Name, Reservation: time.Hour}).Safe)
+	var reasons []string
+	for _, node := range site.nodes {
+		if !slices.Contains(holders[:], node) {
+			reasons = append(reasons, mustCall(site, protocol.CheckRestart, protocol.CheckRestartRequest{Name: node.node.Name}).Reasons...)
+		}
+	}
+	require.Len(t, reasons, 2, "only the target is refused")
+	require.Contains(t, reasons[0], "after its running job")
 }

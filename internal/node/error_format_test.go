@@ -12,7 +12,7 @@ import (
 func TestErrorsWithoutAGatewayHaveARequestIDAndDenyNoObject(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	go func() { _ = serveHTTP(t.Context(), listener, http.HandlerFunc(serveUnknownPath)) }()
+	go func() { _ = new(process).serveHTTP(t.Context(), listener, http.HandlerFunc(serveUnknownPath)) }()
 	for path, expected := range map[string]int{"/v2/objects": 404, "/v1/objects/x": 503, "/v1/uploads/x": 503, "/v1/deletes": 503} {
 		response, err := http.Get("http://" + listener.Addr().String() + path)
 		require.NoError(t, err)

@@ -71,6 +71,7 @@ func runNode(ctx context.Context, environment Environment, config Config, logger
 		if n.heartbeater.node.URL, err = n.getPublicURL(); err != nil {
 			return err
 		}
+		p.gatewayURL = n.heartbeater.node.URL
 	}
 	if config.EnableStore {
 		if err := n.openStore(); err != nil {

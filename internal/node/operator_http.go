@@ -52,12 +52,12 @@ func (n *node) serveWithoutGateway(ctx context.Context, listener net.Listener, h
 	if err != nil {
 		return err
 	}
-	return serveHTTP(ctx, tls.NewListener(listener, tlsConfig), handler)
+	return n.serveHTTP(ctx, tls.NewListener(listener, tlsConfig), handler)
 }
 
 // serveOperatorHTTP serves handler without TLS. Where tokens would cross the network, it serves only healthPaths and the metrics.
 func (p *process) serveOperatorHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	return serveHTTP(ctx, listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return p.serveHTTP(ctx, listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if p.allowsPlainTokens(listener) || r.URL.Path == "/metrics" || slices.Contains(healthPaths, r.URL.Path) {
 			handler.ServeHTTP(w, r)
 			return
@@ -79,8 +79,19 @@ func refuseObjectPaths(next http.Handler) http.Handler {
 	})
 }
 
-func serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	server := &http.Server{Handler: auth.AssignRequestID(refuseObjectPaths(handler)), MaxHeaderBytes: httpserver.MaxHeaderBytes, ReadTimeout: httpTimeout, IdleTimeout: httpTimeout}
+// redirectReads sends reads of objects to the process's gateway, so that "admin export" needs only admin_listen.
+func (p *process) redirectReads(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if p.gatewayURL != "" && r.Method == http.MethodGet && strings.HasPrefix(r.URL.Path, "/v1/objects/") {
+			http.Redirect(w, r, strings.TrimSuffix(p.gatewayURL, "/")+r.URL.RequestURI(), http.StatusTemporaryRedirect)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (p *process) serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	server := &http.Server{Handler: auth.AssignRequestID(p.redirectReads(refuseObjectPaths(handler))), MaxHeaderBytes: httpserver.MaxHeaderBytes, ReadTimeout: httpTimeout, IdleTimeout: httpTimeout}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

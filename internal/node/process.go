@@ -24,6 +24,8 @@ import (
 
 // process holds what a node and a directory member have in common.
 type process struct {
+	// gatewayURL is empty without a gateway.
+	gatewayURL string
 	Environment
 	logger        *slog.Logger
 	secrets       *secrets

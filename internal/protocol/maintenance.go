@@ -51,6 +51,8 @@ type OpenDiskRequest struct {
 type ReleaseDiskRequest struct {
 	Process cluster.ProcessID `cbor:"Process"`
 	Disk    cluster.DiskID    `cbor:"Disk"`
+	// RefusedPath, if set, names an added disk that the process could not open.
+	RefusedPath string `cbor:"RefusedPath,omitempty"`
 }
 
 // MaxReservation bounds CheckRestartRequest.Reservation.

@@ -143,9 +143,15 @@ func (s *Store) addDisk(_ context.Context, request protocol.OpenDiskRequest) (pr
 func (s *Store) releaseDisk(_ context.Context, request protocol.ReleaseDiskRequest) (protocol.Empty, error) {
 	s.diskChangeMutex.Lock()
 	defer s.diskChangeMutex.Unlock()
-	disk := s.FindDisk(request.Disk)
-	if err := s.checkProcess(request.Process); err != nil || disk == nil {
+	if err := s.checkProcess(request.Process); err != nil {
 		return protocol.Empty{}, err
+	}
+	if request.RefusedPath != "" {
+		return protocol.Empty{}, s.forgetRefusedDisk(request.RefusedPath)
+	}
+	disk := s.FindDisk(request.Disk)
+	if disk == nil {
+		return protocol.Empty{}, nil
 	}
 	if err := s.registry.setAdded(disk.Path, false, false); err != nil {
 		return protocol.Empty{}, err
@@ -160,6 +166,19 @@ func (s *Store) releaseDisk(_ context.Context, request protocol.ReleaseDiskReque
 	}
 	go disk.closeAfterRelease()
 	return protocol.Empty{}, nil
+}
+
+func (s *Store) forgetRefusedDisk(path string) error {
+	if slices.Contains(s.configuredPaths, path) {
+		return errcode.Errorf(errcode.Conflict, "its settings list %s: remove it there, and restart the node", path)
+	}
+	if err := s.registry.setAdded(path, false, false); err != nil {
+		return err
+	}
+	s.diskMutex.Lock()
+	defer s.diskMutex.Unlock()
+	s.refusedDisks = slices.DeleteFunc(slices.Clone(s.refusedDisks), func(refused protocol.RefusedDisk) bool { return refused.Path == path })
+	return nil
 }
 
 // closeAfterRelease blocks for as long as the disk hangs.

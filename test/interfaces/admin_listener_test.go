@@ -37,4 +37,8 @@ func TestSeparateAdminListenerWithAPrivateAuthority(t *testing.T) {
 	arguments := []string{"admin", "node", c.Sites[0].Nodes[1].Name, "--url", adminURL, "--token", c.GetDescription().AdminToken}
 	c.GetShell().RequireRefusal("unknown authority", arguments...)
 	c.GetShell().RunCommand(append(arguments, "--ca-file", certificatePath)...)
+
+	upload, outputDirectory := c.UploadObject(c.Sites[0].Nodes[1].URL, 1000), c.GetFilePath("export")
+	c.GetShell().RunCommand(append([]string{"admin", "export", outputDirectory, "--ca-file", certificatePath}, arguments[3:]...)...)
+	require.Len(t, harness.ListMatches(t, outputDirectory, "*/"+upload.ID), 1)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // This file finds the nodes and disks that an operator's request concerns.
@@ -93,6 +94,15 @@ func (f *Fleet) FindNodeDisk(node, pathOrID string) (found cluster.DiskID, err e
 		return 0, errcode.Errorf(errcode.Invalid, "node %q reports no disk %q; name a missing disk by its ID", node, pathOrID)
 	}
 	return found, nil
+}
+
+// FindRefusingNode returns the node if its last heartbeat says that it could not open the disk at path.
+func (f *Fleet) FindRefusingNode(name, path string) (node cluster.Node, isRefused bool) {
+	f.readSite(func(topology *replicated.Topology, _ time.Time) {
+		node = topology.Nodes[name].Node
+		isRefused = slices.ContainsFunc(f.heartbeats[name].refusedDisks, func(refused protocol.RefusedDisk) bool { return refused.Path == path })
+	})
+	return node, isRefused
 }
 
 // IsDiskInUse reports whether a disk works and holds shards.

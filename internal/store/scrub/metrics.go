@@ -15,7 +15,7 @@ type metrics struct {
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
 	factory := promauto.With(registerer)
-	return &metrics{
+	created := &metrics{
 		scrubbedBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "haystore_scrub_bytes_total", Help: "Bytes that scrubbing verified.",
 		}),
@@ -32,4 +32,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "haystore_damaged_copies_total", Help: "Copies that could not be repaired in place.",
 		}),
 	}
+	for _, part := range []string{"needle", "parity", "metadata"} {
+		created.repairs.WithLabelValues(part) // otherwise an alert misses the first increase
+	}
+	return created
 }
