@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/gateway/routes"
@@ -122,7 +121,7 @@ func (r *Reader) sendCall(ctx context.Context, query Query, a *attempt) (err err
 func (r *Reader) newDecodeRequest(read protocol.ReadRequest, layout needle.Layout, location routes.Location) protocol.DecodeRequest {
 	request := protocol.DecodeRequest{Read: read, Layout: &layout}
 	for index, holder := range location.Fragments {
-		if holder != nil && holder.Health != cluster.Down {
+		if holder != nil { // a holder that is marked down may have returned while its directory has no quorum
 			request.Holders[index] = holder.Node.Endpoint
 			request.IsImpaired[index] = r.rateSource(kindHolder, &holder.Node, holder.Health).isFaulty
 		}
