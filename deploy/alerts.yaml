@@ -199,8 +199,15 @@ groups:
         annotations:
           summary: "{{ $value }} nodes of site {{ $labels.site }} are {{ $labels.health }}."
           description: '"haystore status" shows the evidence.'
+      - alert: HaystoreDisksUnhealthy
+        expr: max by (site, health) (haystore_directory_unhealthy_disks) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} disks of site {{ $labels.site }} are {{ $labels.health }}."
+          description: '"haystore status" shows the evidence.'
       - alert: HaystoreDiskFailed
-        expr: haystore_store_disk_writable == 0 or haystore_store_refused_disks > 0
+        expr: haystore_store_disk_writable == 0 or haystore_store_disk_oldest_pending_seconds > 30 or haystore_store_refused_disks > 0
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -39,6 +39,19 @@ tests:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 15m
         exp_samples: [{labels: '{alertname="HaystorePartCollectionBlocked",site="a"}', value: 1}]
+  - name: a hung disk and a slow one are reported, and a busy one is not
+    interval: 1m
+    input_series:
+      - {series: 'haystore_store_disk_oldest_pending_seconds{site="a",instance="one",disk="/hung"}', values: 0+60x40}
+      - {series: 'haystore_store_disk_oldest_pending_seconds{site="a",instance="one",disk="/busy"}', values: 2x40}
+      - {series: 'haystore_directory_unhealthy_disks{site="a",health="suspect"}', values: 0x40}
+      - {series: 'haystore_directory_unhealthy_disks{site="b",health="suspect"}', values: 1x40}
+    promql_expr_test:
+      - expr: count by (alertname, site, disk) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="HaystoreDiskFailed",site="a",disk="/hung"}', value: 1}
+          - {labels: '{alertname="HaystoreDisksUnhealthy",site="b"}', value: 1}
   - name: a step of a site's clocks is reported
     interval: 1m
     input_series:

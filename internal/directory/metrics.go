@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"maps"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -106,14 +107,24 @@ func (s gaugeSink) sendSiteGauges(status protocol.SiteStatus) {
 		s.sendGauge("waiting_jobs", "Jobs that wait for capacity or a retry.", float64(status.Jobs.BacklogCounts[purpose]), "purpose", purpose)
 	}
 	nodeCounts := map[cluster.Health]int{cluster.Healthy: 0, cluster.Suspect: 0, cluster.Down: 0, cluster.Probation: 0}
+	diskCounts := maps.Clone(nodeCounts)
+	delete(diskCounts, cluster.Healthy)
 	var total protocol.Usage
 	for _, node := range status.Nodes {
 		nodeCounts[node.Health]++
+		for _, disk := range node.Disks {
+			if disk.Health != cluster.Healthy && node.Health == cluster.Healthy {
+				diskCounts[disk.Health]++
+			}
+		}
 		total.StoredBytes += node.StoredBytes
 		total.FreeBytes += node.FreeBytes
 	}
 	for health, count := range nodeCounts {
 		s.sendGauge("nodes", "Nodes by health.", float64(count), "health", health.String())
+	}
+	for health, count := range diskCounts {
+		s.sendGauge("unhealthy_disks", "Unhealthy disks of healthy nodes, by health.", float64(count), "health", health.String())
 	}
 	s.sendGauge("stored_bytes", "Size of all closed copies in this site.", float64(total.StoredBytes))
 	s.sendGauge("free_bytes", "Free space on all disks in this site.", float64(total.FreeBytes))

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
@@ -100,34 +101,41 @@ func (t scrubTimes) selectShards(shards []*store.Shard, now time.Time, period ti
 	return current, oldest, totalBytes
 }
 
-// scrubDisks serves protocol.ScrubDisks. Concurrent calls run one at a time.
-func (s *Scrubber) scrubDisks(ctx context.Context, _ protocol.Empty) (total protocol.ScrubResult, _ error) {
-	if err := s.scrubSlot.Acquire(ctx, 1); err != nil {
-		return total, err
-	}
-	defer s.scrubSlot.Release(1)
+// scrubDisks serves protocol.ScrubDisks. Concurrent calls run one at a time on each disk. A hung disk fails the call
+// once the others are done.
+func (s *Scrubber) scrubDisks(ctx context.Context, _ protocol.Empty) (protocol.ScrubResult, error) {
 	var (
 		disks errgroup.Group
 		mutex sync.Mutex
+		total protocol.ScrubResult
 	)
-	for _, disk := range s.Store.ListDisks() {
-		disks.Go(func() error {
-			firstErr := disk.AwaitMount(ctx)
-			for _, shard := range disk.ListShards() {
-				result, err := s.scrubShard(ctx, shard)
-				if firstErr == nil {
-					firstErr = err
-				}
-				mutex.Lock()
-				total.VerifiedBytes += result.VerifiedBytes
-				total.RepairedNeedles += result.RepairedNeedles
-				total.DamagedShards += result.DamagedShards
-				mutex.Unlock()
+	scrubDisk := func(ctx context.Context, disk *store.Disk) error {
+		stored, _ := s.scrubSlots.LoadOrStore(disk, semaphore.NewWeighted(1))
+		slot := stored.(*semaphore.Weighted)
+		if err := slot.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer slot.Release(1)
+		firstErr := disk.AwaitMount(ctx)
+		for _, shard := range disk.ListShards() {
+			result, err := s.scrubShard(ctx, shard)
+			if firstErr == nil {
+				firstErr = err
 			}
-			return firstErr
-		})
+			mutex.Lock()
+			total.VerifiedBytes += result.VerifiedBytes
+			total.RepairedNeedles += result.RepairedNeedles
+			total.DamagedShards += result.DamagedShards
+			mutex.Unlock()
+		}
+		return firstErr
+	}
+	for _, disk := range s.Store.ListDisks() {
+		disks.Go(func() error { return disk.RunUnlessHung(ctx, scrubDisk) })
 	}
 	err := disks.Wait()
+	mutex.Lock() // the task of a hung disk may resume
+	defer mutex.Unlock()
 	return total, err
 }
 

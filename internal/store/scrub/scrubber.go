@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/protocol"
@@ -34,8 +33,9 @@ type Options struct {
 // Scrubber is safe for concurrent use.
 type Scrubber struct {
 	Options
-	metrics   *metrics
-	scrubSlot *semaphore.Weighted
+	metrics *metrics
+	// scrubSlots maps each *store.Disk to a *semaphore.Weighted of size 1.
+	scrubSlots sync.Map
 
 	mutex sync.Mutex
 	// suspects has an entry for each shard whose reported needles are being checked, with those still to check.
@@ -44,7 +44,7 @@ type Scrubber struct {
 
 // NewScrubber returns a scrubber that does nothing until it is called or run.
 func NewScrubber(options Options) *Scrubber {
-	return &Scrubber{Options: options, metrics: newMetrics(options.Registerer), scrubSlot: semaphore.NewWeighted(1), suspects: map[*store.Shard][]cluster.Sequence{}}
+	return &Scrubber{Options: options, metrics: newMetrics(options.Registerer), suspects: map[*store.Shard][]cluster.Sequence{}}
 }
 
 // RegisterHandlers makes server serve ScrubDisks and VerifyShard.
