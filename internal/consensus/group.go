@@ -102,6 +102,8 @@ type Group struct {
 	tasks         chan func() error
 	proposals     chan queuedProposal
 	readRequested wakeup.Signal
+	// dropsEnvelopes is set while tasks has been full for deliveryTimeout.
+	dropsEnvelopes atomic.Bool
 	// nextRead, if set, is closed by a read round that has not started yet.
 	nextRead atomic.Pointer[chan struct{}]
 

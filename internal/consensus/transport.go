@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -23,6 +24,11 @@ const (
 	maxQueuedEnvelopes = 1024
 	maxQueuedBytes     = 2 * maxInflightBytes
 )
+
+// deliveryTimeout bounds the wait of received envelopes for the loop, during which their connection carries no other call.
+const deliveryTimeout = 250 * time.Millisecond
+
+var errLoopBlocked = errors.New("the Raft loop is blocked; its messages are dropped")
 
 // transport sends envelopes in order, with one call per address in progress. Whatever accumulates during a call
 // forms the next one.
@@ -116,7 +122,12 @@ func (g *Group) acceptEnvelopes(ctx context.Context, batch []*envelope) (protoco
 			return protocol.Empty{}, errcode.Errorf(errcode.Invalid, "envelope is null or has a snapshot without data")
 		}
 	}
-	return protocol.Empty{}, g.submitTask(ctx, func() error {
+	if g.dropsEnvelopes.Load() && len(g.tasks) == cap(g.tasks) {
+		return protocol.Empty{}, errLoopBlocked
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, deliveryTimeout, errLoopBlocked)
+	defer cancel()
+	err := g.submitTask(ctx, func() error {
 		for _, incoming := range batch {
 			if err := g.core.receiveEnvelope(incoming); err != nil {
 				return err
@@ -124,4 +135,6 @@ func (g *Group) acceptEnvelopes(ctx context.Context, batch []*envelope) (protoco
 		}
 		return nil
 	})
+	g.dropsEnvelopes.Store(errors.Is(err, errLoopBlocked))
+	return protocol.Empty{}, err
 }

@@ -78,7 +78,9 @@ func (s *multiplexedSession) startCall(ctx context.Context, callID uint64, reque
 	s.cancels[callID] = cancel
 	s.mutex.Unlock()
 	go func() {
+		endWatch := s.server.hungHandlers.watchHandler(callCtx, request.name)
 		reply, _ := s.server.dispatchCall(callCtx, request, s.caller, nil)
+		endWatch()
 		outgoing := newOutgoingFrame(callID, reply, func() {
 			reply.payload.Release()
 			s.permits.Release(1)

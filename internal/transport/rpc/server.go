@@ -25,9 +25,10 @@ const (
 
 // Server dispatches calls to handlers, which must all be registered before Serve.
 type Server struct {
-	options  Options
-	logger   *slog.Logger
-	handlers map[string]handler
+	options      Options
+	logger       *slog.Logger
+	handlers     map[string]handler
+	hungHandlers hungHandlerCounts
 }
 
 type handler struct {
@@ -180,6 +181,8 @@ func (s *Server) runHandler(ctx context.Context, request frame, caller identity.
 		err = errcode.Errorf(errcode.Invalid, "%s needs a connection of its own", request.name)
 	case stream != nil && stream.encrypted == nil && registered.Flags&protocol.BulkData == 0:
 		err = errcode.Errorf(errcode.Denied, "%s needs an encrypted connection", request.name)
+	case s.hungHandlers.isAtLimit(request.name):
+		err = errcode.Errorf(errcode.Overloaded, "%d handlers of %s have not returned after their calls ended", maxHungHandlers, request.name)
 	default:
 		defer panics.Recover("rpc "+request.name, &err)
 		return registered.serve(ctx, request.message)
