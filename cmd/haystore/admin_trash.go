@@ -136,8 +136,11 @@ func (s *adminSession) listDeletes(ctx context.Context, filter protocol.ListDele
 				listed, err := s.client.ListDeletes(ctx, site, node.Name, filter)
 				mutex.Lock()
 				defer mutex.Unlock()
-				if ids = append(ids, listed...); err != nil {
-					failures = errors.Join(failures, fmt.Errorf("the deletes through %s are not included: %w", node.Name, err))
+				for _, id := range listed.AlreadyDeletedIDs {
+					fmt.Fprintf(s.progress, "%s: skipped, because its first delete precedes --since\n", id)
+				}
+				if ids = append(ids, listed.IDs...); err != nil {
+					failures = errors.Join(failures, fmt.Errorf("some deletes through %s are not included: %w", node.Name, err))
 				}
 				return nil
 			})

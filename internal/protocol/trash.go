@@ -103,6 +103,10 @@ type ListDeletesRequest struct {
 type ListDeletesResponse struct {
 	IDs  []string `json:"ids"`
 	Next string   `json:"next"`
+	// Problem, unless empty, says why the log lacks some deletes of the time range.
+	Problem string `json:"problem,omitempty"`
+	// AlreadyDeletedIDs has the objects that IDs omits, because their first delete precedes the time range.
+	AlreadyDeletedIDs []string `json:"already_deleted_ids,omitempty"`
 }
 
 // ObjectOutcome is the result of an administrative request for one object.

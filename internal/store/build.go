@@ -44,6 +44,13 @@ func (s *Store) BeginBuild(ctx context.Context, diskID cluster.DiskID, info clus
 	return b, nil
 }
 
+// Write appends to the record area, and counts an error against the disk.
+func (b *Build) Write(data []byte) (int, error) {
+	count, err := b.Builder.Write(data)
+	b.disk.recordBuildError(err)
+	return count, err
+}
+
 // Commit finishes and verifies the shard, makes it durable and mounts it. After an error no shard exists.
 func (b *Build) Commit() (*Shard, error) {
 	if err := context.Cause(b.ctx); err != nil {
@@ -74,11 +81,30 @@ func (b *Build) endBuild(err error) error {
 	if err == nil {
 		return nil
 	}
-	b.disk.RecordError(err)
+	b.disk.recordBuildError(err)
 	return fmt.Errorf("build copy %s: %w", b.name.Shard, addErrorCode(err))
 }
 
 func (b *Build) stopWrites(cause error) cluster.Sequence {
 	b.cancel(cause)
 	return 0
+}
+
+// recordBuildError counts the errors of jobs apart from those of appends: a disk that only jobs write to may pass its probes.
+func (d *Disk) recordBuildError(err error) {
+	if !isDiskFault(err) {
+		d.recordWriteError(err) // a lack of space
+		return
+	}
+	if d.RecordError(err); d.buildHealth.recordWriteError(d.store.clock.Now()) {
+		d.logger.Error("jobs keep failing on the disk, so it gets no new shards", "error", err)
+	}
+}
+
+// describeProblem says why the directory should place no shard on the disk.
+func (d *Disk) describeProblem() string {
+	if d.buildHealth.isFailed(d.store.clock.Now()) {
+		return "jobs keep failing with I/O errors on it"
+	}
+	return d.space.describeProblem()
 }

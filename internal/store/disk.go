@@ -50,6 +50,7 @@ type Disk struct {
 	auditPermit chan struct{}
 
 	health         diskHealth
+	buildHealth    diskHealth
 	space          diskSpace
 	monitorWakeup  wakeup.Signal
 	reporter       reporter
@@ -64,6 +65,8 @@ type Disk struct {
 	shards map[volume.Name]*Shard
 	// unreadable has the error of each shard whose files exist but did not open.
 	unreadable map[volume.Name]error
+	// partialShards has the partial data files that the mount could not remove. They may hold deleted bytes.
+	partialShards []volume.Name
 	// mountMutex orders the replacement of a reopened shard with its unmounting. It is never held during I/O.
 	mountMutex sync.Mutex
 }
@@ -250,7 +253,7 @@ func (d *Disk) getReport() protocol.DiskReport {
 		Disk: d.ID, Path: d.Path, IsFlash: d.IsFlash, ClaimedID: d.claimedID,
 		CapacityBytes: d.space.capacityBytes.Load(), FreeBytes: max(d.space.getFreeBytes(), 0),
 		ReserveBytes: min(d.space.availableBytes.Load(), d.space.reserveBytes.Load()),
-		Failed:       d.health.isFailed(now), SyncLatency: d.health.getSyncLatency(), Problem: d.space.describeProblem(),
+		Failed:       d.health.isFailed(now), SyncLatency: d.health.getSyncLatency(), Problem: d.describeProblem(),
 		OldestPending: d.health.getOldestPending(now), IsIdle: d.Scheduler.IsIdle(),
 	}
 }

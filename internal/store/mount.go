@@ -42,12 +42,16 @@ func (d *Disk) newVolumeDisk() *volume.Disk {
 // ends: a disk that cannot be listed is retried, because an empty inventory would declare its shards lost.
 func (d *Disk) mountShards(ctx context.Context) error {
 	startedAt := time.Now()
-	// Leftover files cost only space, so a disk that has become read-only is still served.
-	if err := d.trackWrite(d.files.RemovePartialFiles); err != nil {
-		d.logger.Warn("cannot remove unfinished files", "error", err)
+	// A disk that has become read-only is still served. The directory repeats the removal of its leftover files.
+	removalErr := d.trackWrite(d.files.RemovePartialFiles)
+	if removalErr != nil {
+		d.logger.Warn("cannot remove unfinished files", "error", removalErr)
 	}
 	for {
 		err := d.openShards(ctx)
+		if err == nil && removalErr != nil {
+			err = d.loadPartialShards()
+		}
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
@@ -61,6 +65,14 @@ func (d *Disk) mountShards(ctx context.Context) error {
 	close(d.mounted)
 	d.logger.Info("disk mounted", "id", d.ID, "copy_count", len(d.ListShards()), "duration", time.Since(startedAt))
 	return nil
+}
+
+func (d *Disk) loadPartialShards() error {
+	names, err := d.files.ListPartialShards()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.partialShards = names
+	return err
 }
 
 // recordMountProgress keeps the scan for a lost index from looking like a hung disk, all of whose shards the

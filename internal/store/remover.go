@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"maps"
+	"slices"
 	"sort"
 	"sync"
 
@@ -162,6 +163,9 @@ func (s *Store) removeShard(ctx context.Context, request protocol.RemoveShardReq
 		return protocol.Empty{}, err
 	}
 	disk.unmountShard(name)
+	disk.mutex.Lock()
+	disk.partialShards = slices.DeleteFunc(disk.partialShards, func(partial volume.Name) bool { return partial == name })
+	disk.mutex.Unlock()
 	s.metrics.removals.Inc()
 	disk.refreshSpace()
 	return protocol.Empty{}, nil

@@ -123,7 +123,7 @@ func (r *reporter) sendReport(ctx context.Context, changed map[*Shard]struct{}, 
 	return rpc.SendShardReport(ctx, disk.store.directory, request)
 }
 
-// listInventory reports an unreadable shard as damaged, with only the identifiers from its file name. It omits
+// listInventory reports an unreadable or partial shard as damaged, with only the identifiers from its file name. It omits
 // one of a newer version.
 func (d *Disk) listInventory() []metadata.ShardReport {
 	d.mutex.Lock()
@@ -135,6 +135,11 @@ func (d *Disk) listInventory() []metadata.ShardReport {
 	for name, err := range d.unreadable {
 		if !isVersionError(err) {
 			reports = append(reports, metadata.ShardReport{Info: cluster.ShardInfo{Volume: name.Volume, Shard: name.Shard}, Disk: d.ID, Damaged: true, HasUnreadTail: true})
+		}
+	}
+	for _, name := range d.partialShards {
+		if d.shards[name] == nil && d.unreadable[name] == nil {
+			reports = append(reports, metadata.ShardReport{Info: cluster.ShardInfo{Volume: name.Volume, Shard: name.Shard}, Disk: d.ID, Damaged: true})
 		}
 	}
 	return reports

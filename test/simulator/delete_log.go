@@ -14,7 +14,7 @@ const deleteLogDirectory = "/gateway/deletes"
 // requireCompleteDeleteLogs checks that no gateway's log has a usable ID, and that it has each delete that the running
 // process has acknowledged, unless data_dir had a fault.
 func (s *simulation) requireCompleteDeleteLogs() {
-	time.Sleep(time.Second) // no delete waits for the log
+	time.Sleep(time.Second) // a delete does not wait for a slow log
 	for _, m := range s.listNodes(bothSites...) {
 		var log strings.Builder
 		for _, path := range m.disks[dataMount].listFiles(deleteLogDirectory) {

@@ -22,6 +22,9 @@ const (
 	timeoutMargin = 3 * time.Second
 )
 
+// errNoLiveNode means that no node has executed the request.
+var errNoLiveNode = errors.New("no answer")
+
 // Error is a response other than 200.
 type Error struct {
 	Status  int    `json:"-"`
@@ -75,7 +78,7 @@ func (c *Client) findLiveNode(ctx context.Context, group *nodeGroup) (int, error
 				return result.index, nil
 			}
 			if failedCount++; failedCount == startedCount && (startedCount == len(group.urls) || ctx.Err() != nil) {
-				return 0, fmt.Errorf("no answer from %d of %d nodes: %w", failedCount, len(group.urls), result.err)
+				return 0, fmt.Errorf("%w from %d of %d nodes: %w", errNoLiveNode, failedCount, len(group.urls), result.err)
 			}
 		}
 	}

@@ -113,17 +113,34 @@ func (c *Client) CheckErasure(ctx context.Context, ids []string) ([]protocol.Obj
 	return send[[]protocol.ObjectOutcome](ctx, c, c.groups, request{http.MethodPost, "/erasure-checks", erasureTimeout, idList{ids}})
 }
 
-// RecoverObjects stores deleted objects again.
-func (c *Client) RecoverObjects(ctx context.Context, ids []string) ([]protocol.ObjectOutcome, error) {
-	return send[[]protocol.ObjectOutcome](ctx, c, c.groups, request{http.MethodPost, "/recoveries", recoverTimeout, idList{ids}})
+// RecoverObjects stores deleted objects again. It is not idempotent, so it tries another site only if the request was
+// not sent.
+func (c *Client) RecoverObjects(ctx context.Context, ids []string) (outcomes []protocol.ObjectOutcome, failures error) {
+	for _, group := range c.groups {
+		err := c.sendToGroup(ctx, group, request{http.MethodPost, "/recoveries", recoverTimeout, idList{ids}}, &outcomes)
+		// A node answers with an error code only before it has stored anything. A proxy's response has no code.
+		switch response, isResponse := errors.AsType[*Error](err); {
+		case !IsTransient(err):
+			return outcomes, err
+		case !errors.Is(err, errNoLiveNode) && (!isResponse || response.Code == ""):
+			return nil, fmt.Errorf("the outcome is unknown, so look for a new object of the same size and checksum in \"admin list\" before a repeat: %w", err)
+		}
+		failures = errors.Join(failures, err)
+	}
+	return nil, failures
 }
 
-// ListDeletes returns the matching IDs from one gateway's delete log.
-func (c *Client) ListDeletes(ctx context.Context, site cluster.Site, node string, filter protocol.ListDeletesRequest) (ids []string, err error) {
+// ListDeletes merges all pages of one gateway's delete log. After an error it returns part of them.
+func (c *Client) ListDeletes(ctx context.Context, site cluster.Site, node string, filter protocol.ListDeletesRequest) (merged protocol.ListDeletesResponse, _ error) {
+	var problem error
 	for {
 		page, err := sendToSite[protocol.ListDeletesResponse](ctx, c, site, http.MethodPost, "/nodes/"+url.PathEscape(node)+"/delete-searches", filter)
-		if ids, filter.Cursor = append(ids, page.IDs...), page.Next; err != nil || page.Next == "" {
-			return ids, err
+		merged.IDs, merged.AlreadyDeletedIDs = append(merged.IDs, page.IDs...), append(merged.AlreadyDeletedIDs, page.AlreadyDeletedIDs...)
+		if page.Problem != "" {
+			problem = errors.New(page.Problem)
+		}
+		if filter.Cursor = page.Next; err != nil || page.Next == "" {
+			return merged, errors.Join(err, problem)
 		}
 	}
 }

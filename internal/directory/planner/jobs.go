@@ -27,7 +27,25 @@ func (l *layout) planJob() (*Job, time.Time) {
 	if job != nil && !l.isSettled() {
 		return nil, l.Now.Add(recheckDelay)
 	}
+	if job != nil && job.Purpose != Compact {
+		job.Fallback = l.planFallbackCompaction(job.Urgency)
+	}
 	return job, recheckAt
+}
+
+// planFallbackCompaction returns nil unless a compaction is due. It needs only the reserve of the volume's own disks.
+func (l *layout) planFallbackCompaction(urgency Urgency) *Job {
+	if measured := l.getMeasurement(); !l.isErasureDue() && !l.isWorthCompacting(measured.GarbageBytes, measured.TotalBytes) {
+		return nil
+	}
+	job := l.planCompaction(urgency)
+	job.MayUseFlash = len(l.listFlashShards()) > 0
+	return job
+}
+
+func (l *layout) isErasureDue() bool {
+	eraseAt := l.Policy.GetEraseTime(l.Volume)
+	return (l.ForceCompact || !eraseAt.IsZero() && !l.Now.Before(eraseAt)) && l.countGarbage(l.kept, l.erasable) > 0
 }
 
 // planDegradedErasure keeps the erase deadline while a holder is unreachable. Other work waits until it returns or is lost.
@@ -89,7 +107,7 @@ func (l *layout) chooseMaintenanceJob() (*Job, time.Time) {
 	isDue := func(at time.Time) bool { return !at.IsZero() && !l.Now.Before(at) }
 	draining := l.filterKept(func(stored state.Shard) bool { return l.Disks[stored.Disk].Draining })
 	moving := l.filterKept(func(stored state.Shard) bool { return stored.Disk == l.MoveFrom })
-	isOnFlash, mustErase := len(l.listFlashShards()) > 0, hasGarbage && (l.ForceCompact || isDue(eraseAt))
+	isOnFlash, mustErase := len(l.listFlashShards()) > 0, l.isErasureDue()
 	switch {
 	case l.ForceConvert && isDue(convertAt):
 		return l.planRewrite(metadata.BuildStripe, Convert, UrgencyRequested), time.Time{}
@@ -167,7 +185,9 @@ func (l *layout) planRewrite(kind metadata.JobKind, purpose Purpose, urgency Urg
 	for _, stored := range slices.SortedStableFunc(slices.Values(l.kept), func(left, right state.Shard) int {
 		return int(left.Fragment) - int(right.Fragment)
 	}) {
-		job.Placement.Prefer = append(job.Placement.Prefer, l.Disks[stored.Disk].Node)
+		if l.FailureCount < maxShardFailures { // otherwise a holder's disk may be the cause of the failures
+			job.Placement.Prefer = append(job.Placement.Prefer, l.Disks[stored.Disk].Node)
+		}
 		job.Placement.Replaced = append(job.Placement.Replaced, stored.Disk)
 	}
 	return job

@@ -171,6 +171,8 @@ type Job struct {
 	MayOmit bool
 	// Placement lacks Count and IsEligible, which depend on the running jobs.
 	Placement placement.Request
+	// Fallback, unless nil, is a due compaction that runs instead if the site has no room for this job.
+	Fallback *Job
 }
 
 // Target is one shard to build.

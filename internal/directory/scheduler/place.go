@@ -118,9 +118,20 @@ func getTargetLimit(kind metadata.JobKind, disk *placement.Disk, slotLimit int64
 	return int64(factor) * slotLimit
 }
 
-// placeJob chooses the source and the targets whose disks have the least work, or returns nil if the job cannot start now.
+// placeJob returns nil if the job cannot start now. It replaces assessed.Job by its fallback if even an idle site has no
+// room for it.
 func (s *Scheduler) placeJob(moveFrom cluster.DiskID, assessed *assessment, chooseTargets func(placement.Request) []fleet.Target) *jobPlacement {
-	job, load, slotLimit, isRepair := assessed.Job, s.jobs.load, int64(s.options.JobsPerNode), assessed.isRepairDue()
+	placed := s.placeJobUnderLoad(s.jobs.load, moveFrom, assessed, chooseTargets)
+	if placed != nil || assessed.Job.Fallback == nil || s.placeJobUnderLoad(newJobLoad(), moveFrom, assessed, chooseTargets) != nil {
+		return placed
+	}
+	assessed.Job = assessed.Job.Fallback
+	return s.placeJobUnderLoad(s.jobs.load, moveFrom, assessed, chooseTargets)
+}
+
+// placeJobUnderLoad chooses the source and the targets whose disks have the least work.
+func (s *Scheduler) placeJobUnderLoad(load jobLoad, moveFrom cluster.DiskID, assessed *assessment, chooseTargets func(placement.Request) []fleet.Target) *jobPlacement {
+	job, slotLimit, isRepair := assessed.Job, int64(s.options.JobsPerNode), assessed.isRepairDue()
 	placed := load.chooseSource(assessed, slotLimit)
 	if placed == nil {
 		return nil

@@ -102,11 +102,18 @@ func (d *Disk) getPath(name Name, suffix string) string {
 }
 
 // List returns the names of the complete shards, in ascending order.
-func (d *Disk) List() ([]Name, error) {
+func (d *Disk) List() ([]Name, error) { return d.listNames(DataSuffix) }
+
+// ListPartialShards returns the names of the shards that have a partial data file.
+func (d *Disk) ListPartialShards() ([]Name, error) {
+	return d.listNames(DataSuffix + vfs.PartialSuffix)
+}
+
+func (d *Disk) listNames(expectedSuffix string) ([]Name, error) {
 	fileNames, err := d.fileSystem.ListDirectory(d.directory)
 	var names []Name
 	for _, fileName := range fileNames {
-		if name, suffix, isValid := ParseFileName(fileName); isValid && suffix == DataSuffix {
+		if name, suffix, isValid := ParseFileName(fileName); isValid && suffix == expectedSuffix {
 			names = append(names, name)
 		}
 	}
@@ -141,7 +148,7 @@ func (d *Disk) RemovePartialFiles() error {
 // Remove durably removes the files of a shard that is not open. Missing files are no error.
 func (d *Disk) Remove(name Name) error {
 	// The data file goes first: an index file alone is removed at the next mount, but a data file alone would be mounted by a scan.
-	for _, suffix := range []string{DataSuffix, IndexSuffix} {
+	for _, suffix := range []string{DataSuffix + vfs.PartialSuffix, DataSuffix, IndexSuffix} {
 		if err := vfs.RemoveIfExists(d.fileSystem, d.getPath(name, suffix)); err != nil {
 			return err
 		}
@@ -182,5 +189,5 @@ func (c *Shard) publish() error {
 
 // discard removes all files of a shard whose creation failed.
 func (c *Shard) discard() error {
-	return errors.Join(vfs.RemoveIfExists(c.disk.fileSystem, c.getDataPath()), c.disk.Remove(c.getName()))
+	return c.disk.Remove(c.getName())
 }

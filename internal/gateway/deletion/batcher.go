@@ -3,9 +3,11 @@ package deletion
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -23,8 +25,8 @@ const (
 	retryDelay = 100 * time.Millisecond
 	// orphanDelay is how long orphans accumulate, and the delay before a retry.
 	orphanDelay = time.Second
-	// orphanSyncTimeout exceeds the sync of a healthy hard disk, and orphanSaveTimeout bounds the delay of an upload.
-	orphanSyncTimeout, orphanSaveTimeout = 50 * time.Millisecond, time.Second
+	// orphanSaveTimeout bounds the delay of an upload.
+	orphanSaveTimeout = time.Second
 	// flushTimeout bounds the delay of a shutdown.
 	flushTimeout = 2 * time.Second
 )
@@ -49,6 +51,8 @@ type Batcher struct {
 	// file is nil without LoadOrphans. orphansChanged wakes its writer.
 	file           *orphanFile
 	orphansChanged wakeup.Signal
+	// isCommitStalled is set from a wait that outlasts orphanSaveTimeout until the next commit.
+	isCommitStalled atomic.Bool
 
 	mutex   sync.Mutex
 	next    *batch // nil if nothing waits
@@ -101,21 +105,31 @@ func (b *Batcher) DeleteNeedles(ctx context.Context, needles ...cluster.NeedleKe
 // machine is lost they keep their space, and nothing else is lost.
 func (b *Batcher) DiscardNeedles(needles ...cluster.NeedleKey) { b.queueOrphans(needles) }
 
-// DiscardNeedlesDurably also waits, for at most orphanSaveTimeout, until a power loss would not leave the needles live.
-// A slow local disk is a common cause of a hedge, so after orphanSyncTimeout a commit of the tombstones races the sync.
+// DiscardNeedlesDurably also waits, for at most orphanSaveTimeout, until the tombstones are committed. While the
+// directories commit nothing it waits only for the orphan file, which survives a power loss but not the machine's loss.
 func (b *Batcher) DiscardNeedlesDurably(ctx context.Context, needles ...cluster.NeedleKey) {
 	synced := b.queueOrphans(needles)
 	ctx, cancel := context.WithTimeout(ctx, orphanSaveTimeout)
 	defer cancel()
-	defer time.AfterFunc(orphanSyncTimeout, func() {
-		if b.DeleteNeedles(ctx, needles...) == nil {
-			cancel()
-		}
-	}).Stop()
+	if b.tryCommit(func() error { return b.DeleteNeedles(ctx, needles...) }) {
+		return
+	}
 	select {
 	case <-synced:
 	case <-ctx.Done():
 	}
+}
+
+// tryCommit skips commit after a timeout, so that an outage of the directories does not delay each upload.
+func (b *Batcher) tryCommit(commit func() error) (isCommitted bool) {
+	if b.isCommitStalled.Load() {
+		return false
+	}
+	err := commit()
+	if errors.Is(err, context.DeadlineExceeded) {
+		b.isCommitStalled.Store(true)
+	}
+	return err == nil
 }
 
 // queueOrphans returns nil if the queue is full.
@@ -214,7 +228,9 @@ func (b *Batcher) commitTombstones(ctx context.Context, needles []cluster.Needle
 	defer cancel()
 	for {
 		response, err := rpc.CallDirectory(ctx, b.directory, protocol.DeleteNeedles, protocol.DeleteNeedlesRequest{Needles: needles})
-		b.pacer.recordAnswer(response, err, time.Now())
+		if b.pacer.recordAnswer(response, err, time.Now()); err == nil {
+			b.isCommitStalled.Store(false)
+		}
 		// While the other site's nodes answer, its directory is probably only electing a leader.
 		if errcode.GetCode(err) != errcode.LinkDown || b.link.CheckLink() != nil {
 			return err

@@ -17,7 +17,6 @@ import (
 
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/sys/logqueue"
 	"github.com/mipic/haystore/internal/sys/vfs"
 )
 
@@ -39,44 +38,34 @@ type LogEntry struct {
 	RequestID string `json:"request_id"`
 	// Status is that of the response. Any other than 204 leaves the outcome unknown.
 	Status int `json:"status"`
+	// DroppedSince, unless zero, marks a line that replaces the dropped entries from then until Time.
+	DroppedSince time.Time `json:"dropped_since,omitzero"`
 }
 
-// Log records a gateway's deletes in one file per day. No delete waits for it.
+// Log records a gateway's deletes in one file per day.
 type Log struct {
 	fileSystem vfs.FS
 	directory  string
 	logger     *slog.Logger
-	queue      logqueue.Writer
+	queue      entryQueue
 }
 
 // NewLog returns the log below dataDirectory, without reading it.
 func NewLog(fileSystem vfs.FS, dataDirectory string, logger *slog.Logger) *Log {
-	l := &Log{fileSystem: fileSystem, directory: filepath.Join(dataDirectory, "deletes"), logger: logger}
-	l.queue.Output = logFile{l}
-	l.queue.ReportDropped = func(count int) { logger.Error("delete log has dropped entries", "count", count) }
-	return l
+	return &Log{fileSystem: fileSystem, directory: filepath.Join(dataDirectory, "deletes"), logger: logger}
 }
 
-// RecordDeletes adds one entry for each of ids, with the other fields from entry.
-func (l *Log) RecordDeletes(entry LogEntry, ids []objectid.ID) {
-	encoder := json.NewEncoder(&l.queue)
+func appendEntry(lines []byte, entry LogEntry) []byte {
+	encoded, _ := json.Marshal(entry) // cannot fail for this type
+	return append(append(lines, encoded...), '\n')
+}
+
+func encodeEntries(entry LogEntry, ids []objectid.ID) (lines []byte) {
 	for _, id := range ids {
 		entry.Object = id.FormatUnsigned()
-		_ = encoder.Encode(entry) // the queue never fails
+		lines = appendEntry(lines, entry)
 	}
-}
-
-// Flush waits briefly for the queued entries.
-func (l *Log) Flush() { l.queue.Flush() }
-
-type logFile struct{ *Log }
-
-func (l logFile) Write(lines []byte) (int, error) {
-	err := l.appendLines(lines)
-	if err != nil {
-		l.logger.Error("cannot write the delete log", "error", err)
-	}
-	return len(lines), err
+	return lines
 }
 
 func getLogName(day time.Time) string { return day.UTC().Format(time.DateOnly) + logSuffix }
@@ -119,9 +108,21 @@ func (l *Log) beginDay(path string) (vfs.File, error) {
 	return l.fileSystem.Open(path, vfs.ReadWrite)
 }
 
+// ErrLogIncomplete accompanies a valid page of a log that lacks entries of the requested time range.
+var ErrLogIncomplete = errors.New("the delete log is incomplete")
+
 // ListDeletes returns the unsigned IDs of a page of matching entries, and the cursor of the next page or "".
 func (l *Log) ListDeletes(request protocol.ListDeletesRequest) (ids []objectid.ID, next string, _ error) {
 	l.Flush()
+	writeErr := l.queue.getFailure()
+	ids, next, err := l.listWrittenDeletes(request)
+	if err == nil && writeErr != nil {
+		err = fmt.Errorf("%w: %w", ErrLogIncomplete, writeErr)
+	}
+	return ids, next, err
+}
+
+func (l *Log) listWrittenDeletes(request protocol.ListDeletesRequest) (ids []objectid.ID, next string, _ error) {
 	names, err := l.fileSystem.ListDirectory(l.directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, "", nil
@@ -143,7 +144,7 @@ func (l *Log) ListDeletes(request protocol.ListDeletesRequest) (ids []objectid.I
 }
 
 // readPage returns the offset of the next page, or zero at the end of the file. It skips damaged lines.
-func (l *Log) readPage(name string, offset int64, request protocol.ListDeletesRequest) (ids []objectid.ID, nextOffset int64, _ error) {
+func (l *Log) readPage(name string, offset int64, request protocol.ListDeletesRequest) (ids []objectid.ID, nextOffset int64, gapErr error) {
 	file, err := l.fileSystem.Open(filepath.Join(l.directory, name), vfs.ReadOnly)
 	if err != nil {
 		return nil, 0, err
@@ -153,13 +154,16 @@ func (l *Log) readPage(name string, offset int64, request protocol.ListDeletesRe
 	for range pageLineCount {
 		line, err := lines.ReadBytes('\n')
 		if errors.Is(err, io.EOF) {
-			return ids, 0, nil
+			return ids, 0, gapErr
 		} else if err != nil {
 			return nil, 0, err
 		}
 		offset += int64(len(line))
 		var entry LogEntry
 		_ = json.Unmarshal(line, &entry) // a damaged line has no valid object
+		if since := entry.DroppedSince; !since.IsZero() && since.UnixMilli() < request.BeforeUnixMilli && entry.Time.UnixMilli() >= request.SinceUnixMilli {
+			gapErr = fmt.Errorf("%w: it dropped entries from %s to %s", ErrLogIncomplete, since.Format(time.RFC3339), entry.Time.Format(time.RFC3339))
+		}
 		if request.OmitsFailed && entry.Status != http.StatusNoContent {
 			continue
 		}
@@ -168,5 +172,5 @@ func (l *Log) readPage(name string, offset int64, request protocol.ListDeletesRe
 			ids = append(ids, id)
 		}
 	}
-	return ids, offset, nil
+	return ids, offset, gapErr
 }

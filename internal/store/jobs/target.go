@@ -47,7 +47,6 @@ func (r *Runner) serveBuild(ctx context.Context, request BuildRequest) (metadata
 	defer func() { _ = build.Abort() }() // if this fails, the next mount removes the file
 	build.SetIndexes(indexes...)
 	if err := r.receiveArea(ctx, request, areaBytes, build); err != nil {
-		disk.RecordError(err)
 		return metadata.ShardReport{}, err
 	}
 	built, err := build.Commit()

@@ -1,0 +1,30 @@
+package deletion
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/testing/knownbug"
+)
+
+// The orphan file is lost with the gateway's machine, so its sync does not replace the commit.
+func TestDurableDiscardCommitsTheTombstoneAlthoughTheFileIsSynced(t *testing.T) {
+	f := newFixture(t)
+	f.LoadOrphans(vfs.NewMemory(), "/")
+	f.startLoop(f.mirrorOrphans)
+	f.startLoop(f.sendBatches) // nothing sends the queue
+	go f.DiscardNeedlesDurably(t.Context(), sampleOrphans...)
+	require.Equal(t, sampleOrphans, f.receiveCall().needles)
+}
+
+func TestDiscardOutlastsAnOutageAndTheLossOfTheGateway(t *testing.T) {
+	f := newFixture(t)
+	f.DiscardNeedlesDurably(t.Context(), sampleOrphans...) // nothing reaches the directory
+	replacement := NewBatcher(f.directory, f.link, f.logger)
+	replacement.LoadOrphans(vfs.NewMemory(), "/")
+	knownbug.ExpectFailure(t, "hedge-duplicate-outlives-delete", func(t require.TestingT) {
+		require.True(t, len(f.calls) > 0 || len(replacement.orphans) > 0, "neither the directory nor a gateway knows of the duplicate")
+	})
+}

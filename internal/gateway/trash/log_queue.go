@@ -1,0 +1,117 @@
+package trash
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mipic/haystore/internal/format/objectid"
+)
+
+const (
+	maxQueuedBytes = 4 << 20
+	logSyncTimeout = time.Second
+)
+
+var errLogSyncTimeout = errors.New("a write to data_dir has timed out")
+
+// entryQueue holds the encoded entries until they are durable. It has a goroutine only while it writes.
+type entryQueue struct {
+	mutex sync.Mutex
+	lines []byte
+	// gap covers the entries that were dropped from the full queue.
+	gap LogEntry
+	// nextWrite, unless nil, is closed after the next attempt to write the queue.
+	nextWrite chan struct{}
+	isWriting bool
+	// failure is set from a write that fails or times out until one succeeds.
+	failure error
+}
+
+func (q *entryQueue) getFailure() error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.failure
+}
+
+// RecordDeletes adds one entry for each of ids, with the other fields from entry. It returns once they are durable, or
+// at once while the disk fails or hangs.
+func (l *Log) RecordDeletes(entry LogEntry, ids []objectid.ID) {
+	lines := encodeEntries(entry, ids)
+	q := &l.queue
+	q.mutex.Lock()
+	if len(q.lines) < maxQueuedBytes || q.failure == nil { // waiting callers bound the queue of a working disk
+		q.lines = append(q.lines, lines...)
+	} else {
+		q.gap = LogEntry{DroppedSince: cmp.Or(q.gap.DroppedSince, entry.Time), Time: entry.Time}
+	}
+	written, isFailing := l.requestWriteLocked(), q.failure != nil
+	q.mutex.Unlock()
+	if !isFailing {
+		q.awaitWrite(written)
+	}
+}
+
+// Flush waits for one attempt to write the queued entries, but at most for logSyncTimeout.
+func (l *Log) Flush() {
+	l.queue.mutex.Lock()
+	written := l.requestWriteLocked()
+	l.queue.mutex.Unlock()
+	l.queue.awaitWrite(written)
+}
+
+func (l *Log) requestWriteLocked() <-chan struct{} {
+	q := &l.queue
+	if q.nextWrite == nil {
+		q.nextWrite = make(chan struct{})
+	}
+	if !q.isWriting {
+		q.isWriting = true
+		go l.writeQueue()
+	}
+	return q.nextWrite
+}
+
+func (q *entryQueue) awaitWrite(written <-chan struct{}) {
+	select {
+	case <-written:
+	case <-time.After(logSyncTimeout):
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		if q.isWriting {
+			q.failure = cmp.Or(q.failure, errLogSyncTimeout)
+		}
+	}
+}
+
+// writeQueue keeps the lines of a failed write for the next one.
+func (l *Log) writeQueue() {
+	q := &l.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for q.nextWrite != nil {
+		lines, byteCount, gap, written := slices.Clip(q.lines), len(q.lines), q.gap, q.nextWrite
+		q.nextWrite = nil
+		q.mutex.Unlock()
+		if gap != (LogEntry{}) {
+			lines = appendEntry(lines, gap)
+		}
+		var err error
+		if len(lines) > 0 {
+			err = l.appendLines(lines)
+		}
+		q.mutex.Lock()
+		if err == nil {
+			if q.lines = slices.Clone(q.lines[byteCount:]); q.gap == gap {
+				q.gap = LogEntry{}
+			}
+		} else if q.failure == nil {
+			l.logger.Error("cannot write the delete log", "error", err)
+		}
+		q.failure = err
+		close(written)
+	}
+	q.isWriting = false
+}
