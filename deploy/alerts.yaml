@@ -126,7 +126,7 @@ groups:
           summary: So many nodes of site {{ $labels.site }} are failing that repair is paused.
           description: Look for a shared cause, such as power or a switch, before removing any node.
       - alert: HaystoreCorruptionFound
-        expr: increase(haystore_damaged_copies_total[1h]) > 0 or increase(haystore_gateway_checksum_failures_total[1h]) > 0
+        expr: increase(haystore_damaged_copies_total[1h]) > 0 or increase(haystore_repairs_in_place_total[1h]) > 0 or increase(haystore_gateway_checksum_failures_total[1h]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} met bytes that fail their checksum."

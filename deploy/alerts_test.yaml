@@ -61,3 +61,11 @@ tests:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 3m
         exp_samples: [{labels: '{alertname="HaystoreClocksStepped",site="a"}', value: 1}]
+  - name: corruption that a scrub repairs is reported
+    interval: 1m
+    input_series:
+      - {series: 'haystore_repairs_in_place_total{site="a",part="needle"}', values: 0 0 5 5}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="HaystoreCorruptionFound",site="a"}', value: 1}]

@@ -85,7 +85,11 @@ func (c statusCollector) Collect(collected chan<- prometheus.Metric) {
 		sink.sendGauge("part_collection_blocked_seconds", "Longest time for which the search for one writer's abandoned parts has failed.", l.collector.GetBlockedDuration().Seconds())
 		sink.sendGauge("clock_step_seconds", "How far most wall clocks have stepped ahead of the site's time.", l.getClockStep().Seconds())
 		sink.sendGauge("erase_deadline_seconds", "The setting erase_deadline.", d.options.Config.EraseDeadline.Get().Seconds())
-		sink.sendSiteGauges(l.describeSite(protocol.SiteStatusRequest{OmitHealthyDisks: true}))
+		status := l.describeSite(protocol.SiteStatusRequest{OmitHealthyDisks: true})
+		if status.MassFailure { // the scheduler then counts the shards of silent nodes as available
+			l.fillAuditStatus(l.term, &status)
+		}
+		sink.sendSiteGauges(status)
 	}
 }
 
