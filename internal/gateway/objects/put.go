@@ -85,7 +85,7 @@ func (u *Upload) getFirstCapacity() int {
 func (u *Upload) acquireAdmission(contentLength int) error {
 	s := u.service
 	appends := s.appends.getLimiter(contentLength)
-	appends.RecordDelay(s.Writer.GetQueueDelay(contentLength) + s.uploadMemory.getLimiter(contentLength).GetStatus().LongestWait)
+	appends.RecordDelay(s.measureAppendDelay(contentLength))
 	u.admission.release()
 	amount := contentLength + uploadOverhead
 	if err := appends.Acquire(u.ctx, amount, u.maxWait); err != nil {

@@ -104,18 +104,26 @@ func (p *permit) release() {
 
 // New returns a service.
 func New(options Options) *Service {
-	newAppendLimiter := func(name string, targetDelay time.Duration) *limiter.Limiter {
-		return limiter.NewWithMetrics(limiter.Options{Name: name, Capacity: limiter.Unbounded, TargetDelay: targetDelay, MinLimit: writer.MaxImageBytes}, options.Registerer)
-	}
 	s := &Service{
 		Options:      options,
 		ExpiryClock:  ExpiryClock{local: options.Clock},
 		readMemory:   newMemoryLimiters("read", options.ReadMemory, options.Registerer),
 		uploadMemory: newMemoryLimiters("upload", options.UploadMemory, options.Registerer),
-		appends:      classLimiters{images: newAppendLimiter("image_appends", imageTargetDelay), clips: newAppendLimiter("clip_appends", clipTargetDelay)},
 	}
+	newAppendLimiter := func(name string, targetDelay time.Duration, contentLength int) *limiter.Limiter {
+		return limiter.NewWithMetrics(limiter.Options{
+			Name: name, Capacity: limiter.Unbounded, TargetDelay: targetDelay, MinLimit: writer.MaxImageBytes,
+			MeasureDelay: func() time.Duration { return s.measureAppendDelay(contentLength) },
+		}, options.Registerer)
+	}
+	s.appends.images = newAppendLimiter("image_appends", imageTargetDelay, writer.MaxImageBytes)
+	s.appends.clips = newAppendLimiter("clip_appends", clipTargetDelay, writer.MaxImageBytes+1)
 	s.Settler = newSettler(s, options.FS, options.DataDirectory, options.Logger)
 	return s
+}
+
+func (s *Service) measureAppendDelay(contentLength int) time.Duration {
+	return s.Writer.GetQueueDelay(contentLength) + s.uploadMemory.getLimiter(contentLength).GetStatus().LongestWait
 }
 
 // newMemoryLimiters gives images a quarter of capacity.

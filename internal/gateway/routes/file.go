@@ -25,8 +25,10 @@ const (
 // logFile is the map's file. Only one goroutine uses it.
 type logFile struct {
 	fileSystem vfs.FS
-	path       string
-	header     string
+	// watchdog keeps a hung disk from stopping the updates of the map.
+	watchdog *vfs.Watchdog
+	path     string
+	header   string
 	// file is nil if the file has to be rewritten before the next append.
 	file     vfs.File
 	size     int64
@@ -35,7 +37,7 @@ type logFile struct {
 
 func newLogFile(fileSystem vfs.FS, directory, owner string) *logFile {
 	return &logFile{
-		fileSystem: fileSystem, path: filepath.Join(directory, fileName),
+		fileSystem: fileSystem, watchdog: vfs.NewWatchdog(), path: filepath.Join(directory, fileName),
 		header: fmt.Sprintf("haystore routes %d %s\n", formatVersion, owner),
 	}
 }
@@ -97,7 +99,7 @@ func (l *logFile) appendPage(page protocol.FollowRoutesResponse, mustSync bool) 
 	err := l.writeBytes(appendFrame(nil, page))
 	if err == nil && (mustSync || time.Since(l.syncedAt) > syncInterval) {
 		l.syncedAt = time.Now()
-		err = l.file.Sync()
+		err = l.runOperation(l.file.Sync)
 	}
 	if err != nil {
 		l.closeFile()
@@ -106,18 +108,25 @@ func (l *logFile) appendPage(page protocol.FollowRoutesResponse, mustSync bool) 
 }
 
 func (l *logFile) writeBytes(data []byte) error {
+	file, offset := l.file, l.size
 	l.size += int64(len(data))
-	return l.file.WriteAt(l.size-int64(len(data)), data)
+	return l.runOperation(func() error { return file.WriteAt(offset, data) })
+}
+
+func (l *logFile) runOperation(operation func() error) error {
+	return l.watchdog.RunOperation(nil, operation)
 }
 
 // rewriteFile atomically replaces the file with the pages that writePages emits.
 func (l *logFile) rewriteFile(writePages func(emit func(protocol.FollowRoutesResponse) error) error) (err error) {
 	l.closeFile()
 	directory, partial := filepath.Dir(l.path), l.path+vfs.PartialSuffix
-	if err := errors.Join(vfs.CreateDirectories(l.fileSystem, directory), vfs.RemoveIfExists(l.fileSystem, partial)); err != nil {
-		return err
-	}
-	file, err := l.fileSystem.Open(partial, vfs.Create)
+	file, err := l.watchdog.OpenFile(nil, func() (vfs.File, error) {
+		if err := errors.Join(vfs.CreateDirectories(l.fileSystem, directory), vfs.RemoveIfExists(l.fileSystem, partial)); err != nil {
+			return nil, err
+		}
+		return l.fileSystem.Open(partial, vfs.Create)
+	})
 	if err != nil {
 		return err
 	}
@@ -125,7 +134,7 @@ func (l *logFile) rewriteFile(writePages func(emit func(protocol.FollowRoutesRes
 	defer func() {
 		if err != nil {
 			l.closeFile()
-			_ = l.fileSystem.Remove(partial) // otherwise the next attempt removes it
+			_ = l.runOperation(func() error { return l.fileSystem.Remove(partial) }) // otherwise the next attempt removes it
 		}
 	}()
 	if err := l.writeBytes([]byte(l.header)); err != nil {
@@ -139,18 +148,18 @@ func (l *logFile) rewriteFile(writePages func(emit func(protocol.FollowRoutesRes
 	if err != nil {
 		return err
 	}
-	if err := l.file.Sync(); err != nil {
+	if err := l.runOperation(l.file.Sync); err != nil {
 		return err
 	}
-	if err := l.fileSystem.Rename(partial, l.path); err != nil {
+	if err := l.runOperation(func() error { return l.fileSystem.Rename(partial, l.path) }); err != nil {
 		return err
 	}
-	return l.fileSystem.SyncDirectory(directory)
+	return l.runOperation(func() error { return l.fileSystem.SyncDirectory(directory) })
 }
 
 func (l *logFile) closeFile() {
 	if l.file != nil {
-		_ = l.file.Close() // lost changes are fetched again
+		l.watchdog.StartOperation(l.file.Close) // lost changes are fetched again
 		l.file = nil
 	}
 }

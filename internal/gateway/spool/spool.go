@@ -10,7 +10,9 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -30,9 +32,16 @@ var ErrFull = errors.New("the spool is full")
 
 // Spool is safe for concurrent use.
 type Spool struct {
-	fileSystem vfs.FS
-	directory  string
-	space      *limiter.Limiter
+	// CheckUploads, if set, ends a wait for the disk with its error. It does not apply to File.ReadBlock, which serves downloads.
+	CheckUploads func() error
+
+	watchdog *vfs.Watchdog
+	// writtenBytes is the part of the reserved space that the file system counts as used.
+	writtenBytes atomic.Int64
+	fileSystem   vfs.FS
+	directory    string
+	space        *limiter.Limiter
+	spaceMutex   sync.Mutex
 	// nameMutex guards the one name under which every file is created.
 	nameMutex sync.Mutex
 }
@@ -41,21 +50,31 @@ type Spool struct {
 func New(fileSystem vfs.FS, directory string, capacity int64, registerer prometheus.Registerer) *Spool {
 	// A power loss can undo the unlink and keep the bytes. After an error, the next CreateFile or start removes them.
 	_ = vfs.RemoveIfExists(fileSystem, filepath.Join(directory, fileName))
-	return &Spool{fileSystem: fileSystem, directory: directory, space: limiter.NewWithMetrics(limiter.Options{Name: "spool", Capacity: capacity}, registerer)}
+	return &Spool{
+		watchdog: vfs.NewWatchdog(), fileSystem: fileSystem, directory: directory,
+		space: limiter.NewWithMetrics(limiter.Options{Name: "spool", Capacity: capacity}, registerer),
+	}
 }
+
+// IsStalled reports whether the disk hangs, so that all operations fail at once.
+func (s *Spool) IsStalled() bool { return s.watchdog.IsStalled() }
 
 // CreateFile returns an empty file that has room for capacity bytes.
 func (s *Spool) CreateFile(capacity int) (*File, error) {
-	s.nameMutex.Lock()
-	defer s.nameMutex.Unlock()
-	usage, err := s.fileSystem.GetUsage(s.directory)
+	var freeBytes int64
+	err := s.watchdog.RunOperation(s.CheckUploads, func() error {
+		writtenBytes := s.writtenBytes.Load()
+		usage, err := s.fileSystem.GetUsage(s.directory)
+		freeBytes = usage.AvailableBytes + min(writtenBytes, s.writtenBytes.Load())
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	if space := s.space.GetStatus(); space.Used+int64(capacity) > min(space.Limit, usage.AvailableBytes) || !s.space.TryAcquire(capacity) {
+	if !s.reserveSpace(capacity, freeBytes) {
 		return nil, ErrFull
 	}
-	file, err := s.openUnlinked()
+	file, err := s.watchdog.OpenFile(s.CheckUploads, s.openUnlinked)
 	if err != nil {
 		s.space.Release(capacity)
 		return nil, err
@@ -63,7 +82,17 @@ func (s *Spool) CreateFile(capacity int) (*File, error) {
 	return &File{spool: s, file: file, capacity: capacity, block: buffer.Get(blockSize)}, nil
 }
 
+// reserveSpace takes the space that would be free without the spool.
+func (s *Spool) reserveSpace(capacity int, freeBytes int64) bool {
+	s.spaceMutex.Lock()
+	defer s.spaceMutex.Unlock()
+	space := s.space.GetStatus()
+	return space.Used+int64(capacity) <= min(space.Limit, freeBytes/2) && s.space.TryAcquire(capacity)
+}
+
 func (s *Spool) openUnlinked() (vfs.File, error) {
+	s.nameMutex.Lock()
+	defer s.nameMutex.Unlock()
 	path := filepath.Join(s.directory, fileName)
 	file, err := s.fileSystem.Open(path, vfs.Create)
 	if errors.Is(err, fs.ErrExist) { // an earlier removal failed
@@ -87,6 +116,15 @@ type File struct {
 	block                      buffer.Ref
 	// unread is the rest of the block that Read has fetched.
 	unread []byte
+	// failure is final, because the failed operation may still be using block.
+	failure error
+}
+
+func (f *File) runOperation(checkCanceled, operation func() error) error {
+	if f.failure == nil {
+		f.failure = f.spool.watchdog.RunOperation(checkCanceled, operation)
+	}
+	return f.failure
 }
 
 // GetSize returns the number of bytes written.
@@ -94,10 +132,12 @@ func (f *File) GetSize() int { return f.size }
 
 // WritePieces appends pieces.
 func (f *File) WritePieces(pieces ...[]byte) error {
-	if err := f.file.WriteAt(int64(f.size), pieces...); err != nil {
+	offset, pieces := int64(f.size), slices.Clone(pieces)
+	if err := f.runOperation(f.spool.CheckUploads, func() error { return f.file.WriteAt(offset, pieces...) }); err != nil {
 		return fmt.Errorf("write to the spool: %w", err)
 	}
 	for _, piece := range pieces {
+		f.spool.writtenBytes.Add(int64(len(piece)))
 		for len(piece) > 0 {
 			if f.size%blockSize == 0 {
 				f.checksums = append(f.checksums, 0)
@@ -127,13 +167,21 @@ func (f *File) FillFrom(source io.Reader) error {
 }
 
 // ReadBlock returns the next bytes, which stay valid until the next call, or io.EOF.
-func (f *File) ReadBlock() ([]byte, error) {
+func (f *File) ReadBlock() ([]byte, error) { return f.fetchBlock(nil) }
+
+func (f *File) fetchBlock(checkCanceled func() error) ([]byte, error) {
 	block := f.block.Bytes[:min(blockSize, f.size-f.readOffset)]
 	if len(block) == 0 {
 		return nil, io.EOF
 	}
-	count, err := f.file.ReadAt(block, int64(f.readOffset))
-	if err != nil && !errors.Is(err, io.EOF) {
+	var count int
+	err := f.runOperation(checkCanceled, func() (err error) {
+		if count, err = f.file.ReadAt(block, int64(f.readOffset)); errors.Is(err, io.EOF) {
+			return nil
+		}
+		return err
+	})
+	if err != nil {
 		return nil, fmt.Errorf("read from the spool: %w", err)
 	}
 	if count < len(block) || needle.UpdateChecksum(0, block) != f.checksums[f.readOffset/blockSize] {
@@ -145,7 +193,7 @@ func (f *File) ReadBlock() ([]byte, error) {
 
 func (f *File) Read(destination []byte) (count int, err error) {
 	if len(f.unread) == 0 {
-		f.unread, err = f.ReadBlock()
+		f.unread, err = f.fetchBlock(f.spool.CheckUploads)
 	}
 	count = copy(destination, f.unread)
 	f.unread = f.unread[count:]
@@ -154,7 +202,10 @@ func (f *File) Read(destination []byte) (count int, err error) {
 
 // Close frees the file's space and memory.
 func (f *File) Close() {
-	_ = f.file.Close() // the bytes are no longer needed
-	f.block.Release()
+	f.spool.watchdog.StartOperation(f.file.Close) // the bytes are no longer needed
+	if f.failure == nil {
+		f.block.Release()
+	}
+	f.spool.writtenBytes.Add(-int64(f.size))
 	f.spool.space.Release(f.capacity)
 }

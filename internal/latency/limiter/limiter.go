@@ -44,6 +44,8 @@ type Options struct {
 	// memory needs neither.
 	TargetDelay time.Duration
 	MinLimit    int64
+	// MeasureDelay, if set, feeds RecordDelay once per Window while requests wait, so that the limit recovers without arrivals.
+	MeasureDelay func() time.Duration
 }
 
 // Limiter is safe for concurrent use.
@@ -61,6 +63,7 @@ type Limiter struct {
 	// overloadEnd is the latest refusal's time plus its maxWait.
 	overloadEnd        time.Time
 	earlyRefusalBudget int
+	isSampling         bool
 }
 
 // Status is a snapshot of a limiter.
@@ -172,6 +175,10 @@ func (l *Limiter) waitForGrant(ctx context.Context, amount int, maxWait time.Dur
 	element := queue.PushBack(w)
 	l.waitingAmount += w.amount
 	l.grantWaitersLocked()
+	if l.options.MeasureDelay != nil && !l.isSampling {
+		l.isSampling = true
+		time.AfterFunc(Window, l.sampleDelay)
+	}
 	l.mutex.Unlock()
 	select {
 	case <-w.granted:
@@ -258,6 +265,15 @@ func (l *Limiter) RecordDelay(delay time.Duration) {
 	l.status.Limit = max(int64(min(limit, float64(l.options.Capacity))), l.options.MinLimit)
 	l.window = window{start: time.Now()}
 	l.grantWaitersLocked()
+}
+
+func (l *Limiter) sampleDelay() {
+	l.RecordDelay(l.options.MeasureDelay())
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isSampling = l.unrefusable.Len()+l.queue.Len() > 0; l.isSampling {
+		time.AfterFunc(Window, l.sampleDelay)
+	}
 }
 
 // GetStatus returns the current state.
