@@ -21,7 +21,7 @@ func (g *Gateway) openWriter() {
 	g.writer = writer.New(writer.Options{
 		Config: options.Config.Writer, Node: options.Node, Directory: writer.RPCDirectory{Client: options.Directory},
 		Link: g.link, Transport: g.sender, OpenReplicas: connector.OpenReplicas, Deletion: g.deletion, Peers: options.Peers,
-		Logger: options.Logger, Registerer: options.Registerer,
+		MaxLoserBytes: int64(options.Config.UploadMemory / 2), Logger: options.Logger, Registerer: options.Registerer,
 	})
 }
 

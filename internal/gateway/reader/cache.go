@@ -64,6 +64,12 @@ type cache struct {
 // readNeedle reports whether the cache dealt with the query. If so, err is the outcome.
 func (c *cache) readNeedle(ctx context.Context, query Query, result *Result) (isHandled bool, err error) {
 	arrival := c.getTime()
+	// A reader is charged for its range, and would keep the whole needle in memory after the entry's eviction.
+	defer func() {
+		if isHandled && err == nil && !query.isWhole() {
+			result.copyFields()
+		}
+	}()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	entry := c.entries[query.Needle]

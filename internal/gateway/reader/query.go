@@ -123,3 +123,18 @@ func (q Query) sliceWhole(whole buffer.Ref, result *Result) {
 		result.MediaType = whole.Bytes[q.Layout.LocateMediaType().Offset-needle.HeaderSize:][:q.Layout.MediaTypeLength]
 	}
 }
+
+// copyFields moves Pieces and MediaType to a buffer of their own size.
+func (r *Result) copyFields() {
+	size := len(r.MediaType)
+	for _, piece := range r.Pieces {
+		size += len(piece)
+	}
+	defer r.record.Release()
+	r.record = buffer.Get(size)
+	free := r.record.Bytes
+	for index, piece := range r.Pieces {
+		r.Pieces[index], free = free[:copy(free, piece)], free[len(piece):]
+	}
+	r.MediaType = free[:copy(free, r.MediaType)]
+}

@@ -90,7 +90,7 @@ func (m *maintainer) closeExpiredVolumes(now time.Time, poolIdleTime time.Durati
 			if m.closeVolume(volume, closedFailed, volume.Failed); volume.LastCommitted.RecordBytes == 0 {
 				m.recordAllocationFailure(volume.Failure)
 			}
-		case min(stallTime, now.Sub(m.lastOutageAt)) > progressTimeout:
+		case min(stallTime, now.Sub(m.lastOutageAt)) > progressTimeout, volume.exceedsMemory.Load():
 			m.closeVolume(volume, closedSlow, stalled)
 		case volume.Oldest.RecordBytes > 0:
 		case volume.IsFull:

@@ -2,6 +2,7 @@ package writer
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -11,13 +12,15 @@ import (
 
 var allReplicas = replication.ReplicaSet{{true, true}, {true, true}}
 
-// openVolume is a volume of a volume pool. Only its log changes.
+// openVolume is a volume of a volume pool. Only its log and exceedsMemory change.
 type openVolume struct {
 	log       *replication.Log
 	signer    *objectid.Signer
 	endpoints [2][cluster.ReplicasPerSite]cluster.Endpoint
 	isSpare   bool
 	openedAt  time.Time
+	// exceedsMemory asks the maintainer to close the volume. See loserList.
+	exceedsMemory atomic.Bool
 }
 
 func (v *openVolume) listStores(replicas replication.ReplicaSet) (stores []cluster.Node) {

@@ -54,6 +54,8 @@ type Options struct {
 	Directory Directory
 	Link      LinkMonitor
 	Transport Transport
+	// MaxLoserBytes, unless zero, bounds the records that wait for a late store after a hedge has ended their upload.
+	MaxLoserBytes int64
 	// OpenReplicas is replication.Connector.OpenReplicas.
 	OpenReplicas func(*replication.Log, replication.Route) replication.Replicas
 	Deletion     Deleter
@@ -68,6 +70,7 @@ type Writer struct {
 	metrics       *metrics
 	images, clips *volumePool
 	expiring      expiringPools
+	losers        loserList
 
 	// seals counts the calls in progress, which end with sealCtx.
 	seals       sync.WaitGroup
@@ -87,6 +90,7 @@ type Receipt struct {
 // New returns a writer, which opens volumes on first use while Run runs.
 func New(options Options) *Writer {
 	w := &Writer{options: options, metrics: newMetrics(options.Registerer)}
+	w.losers.maxBytes = options.MaxLoserBytes
 	w.images, w.clips = newVolumePool(w, sitelink.Interactive), newVolumePool(w, sitelink.Bulk)
 	w.sealCtx, w.cancelSeals = context.WithCancel(context.Background())
 	return w
@@ -133,6 +137,9 @@ func (w *Writer) Append(ctx context.Context, builder *needle.RecordBuilder) (Rec
 	winner, err := u.waitForWinner(ctx)
 	requesttrace.RecordStage(ctx, now, u.describeAttempts)
 	receipt, orphans := u.recordOutcome(winner)
+	if winner != nil && len(orphans) > 0 && w.losers.maxBytes > 0 {
+		w.losers.addLosers(u)
+	}
 	if err == nil && builder.Header.Kind == needle.KindManifest {
 		if err = w.commitManifest(ctx, winner); err != nil {
 			receipt, orphans = Receipt{}, append(orphans, receipt.Needle)

@@ -86,11 +86,17 @@ func (d *Decoder) decodeFromAnyStripe(ctx context.Context, request protocol.Deco
 		read := degradedRead{Decoder: d, request: request, parity: shard}
 		if err = read.locateRange(); err == nil {
 			if data, err = read.decodeRange(ctx); err == nil {
-				break
+				return d.chargeReply(ctx, data)
 			}
 		}
 	}
 	return data, err
+}
+
+// chargeReply takes over decoded, which outlives its share of the decoder's memory.
+func (d *Decoder) chargeReply(ctx context.Context, decoded buffer.Ref) (buffer.Ref, error) {
+	defer decoded.Release()
+	return d.Store.ReadForReply(ctx, len(decoded.Bytes), 0, func() (buffer.Ref, error) { return decoded.Retain(), nil })
 }
 
 func (d *degradedRead) locateRange() (err error) {
@@ -258,7 +264,9 @@ func (d *degradedRead) endFragmentFetch(gathered *fragmentFetch) {
 func (d *Decoder) serveFragment(ctx context.Context, request fragmentRequest) (_ buffer.Ref, isHot bool, _ error) {
 	for _, shard := range d.Store.ListShards(request.Volume) {
 		if info := shard.GetInfo(); info.Form != cluster.Replica && info.Stripe.ID == request.Stripe && int(info.Fragment) == request.Fragment {
-			data, err := shard.ReadForeground(ctx, request.Offset, request.Length, request.MaxWait)
+			data, err := d.Store.ReadForReply(ctx, request.Length, request.MaxWait, func() (buffer.Ref, error) {
+				return shard.ReadForeground(ctx, request.Offset, request.Length, request.MaxWait)
+			})
 			return data, false, err
 		}
 	}

@@ -1,0 +1,46 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/engine/iosched"
+	"github.com/mipic/haystore/internal/latency/limiter"
+	"github.com/mipic/haystore/internal/sys/buffer"
+)
+
+// replyMemoryTimeout is for a caller that has no other source. It lets a burst drain through the network.
+const replyMemoryTimeout = 20 * time.Second
+
+var errReplyMemoryExhausted = errcode.Errorf(errcode.Overloaded, "unsent replies have reached max_pending_read_bytes")
+
+// replyMemory bounds the buffers of other nodes' reads until they have been sent. Images get a quarter.
+type replyMemory struct{ images, clips *limiter.Limiter }
+
+func newReplyMemory(capacity int64) replyMemory {
+	return replyMemory{
+		images: limiter.New(limiter.Options{Name: "image_reply_memory", Capacity: capacity / 4}),
+		clips:  limiter.New(limiter.Options{Name: "clip_reply_memory", Capacity: capacity - capacity/4}),
+	}
+}
+
+// ReadForReply calls read once there is memory for a reply of length bytes, and charges it until the result is released.
+func (s *Store) ReadForReply(ctx context.Context, length int, maxWait time.Duration, read func() (buffer.Ref, error)) (buffer.Ref, error) {
+	memory := s.replyMemory.images
+	if length <= 0 {
+		return read()
+	} else if length = min(length, maxReadLength); length > iosched.MaxImageBytes {
+		memory = s.replyMemory.clips
+	}
+	refusal := errReplyMemoryExhausted
+	if maxWait > 0 && maxWait < defaultMemoryWait {
+		refusal = errcode.BusyError(min(2*maxWait, defaultMemoryWait))
+	} else {
+		maxWait = replyMemoryTimeout
+	}
+	if memory.Acquire(ctx, length, maxWait) != nil {
+		return buffer.Ref{}, s.metrics.countRefusal(refusal)
+	}
+	return memory.ChargeBuffer(length, read)
+}
