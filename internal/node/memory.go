@@ -18,6 +18,8 @@ const (
 	reservedMemory = 128 * units.MiB
 	// connectionShare is the part of the limit that permits one client connection.
 	connectionShare = 256 * units.KiB
+	// descriptorShare is the part of the descriptor limit that permits one client connection, which may have a spool file too.
+	descriptorShare = 4
 	// jobShare is the part of the limit that permits one repair and one rewrite. Each holds up to four needles.
 	jobShare = 320 * units.MiB
 	// minDecodeBudget holds the fragments of one part.
@@ -38,7 +40,7 @@ type memoryPlan struct {
 }
 
 // fitToMemory lowers the defaults of the caches and budgets to their shares of MemoryLimit. It leaves other values as
-// they are, except that the record cache never exceeds its share.
+// they are, except that the record cache and the connections never exceed their shares.
 func (c *Config) fitToMemory() memoryPlan {
 	limit, defaults := cmp.Or(c.MemoryLimit, machine.GetMemoryLimit()), DefaultConfig()
 	lowerDefault := func(setting *units.Bytes, defaultValue, share units.Bytes) {
@@ -57,6 +59,8 @@ func (c *Config) fitToMemory() memoryPlan {
 	if c.Gateway.MaxConnections == defaults.Gateway.MaxConnections {
 		c.Gateway.MaxConnections = min(c.Gateway.MaxConnections, int((limit-reservedMemory)/connectionShare))
 	}
+	// Clients must leave descriptors for the shards, the peers and the reload of the token files.
+	c.Gateway.MaxConnections = min(c.Gateway.MaxConnections, machine.GetDescriptorLimit()/descriptorShare)
 	if c.Jobs.MaxJobs == defaults.Jobs.MaxJobs {
 		c.Jobs.MaxJobs = min(c.Jobs.MaxJobs, max(int(limit/jobShare), 1))
 	}

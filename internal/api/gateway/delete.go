@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -48,13 +49,13 @@ func (g *Gateway) serveBatchDelete(request *fasthttp.RequestCtx, _ []byte) error
 	if err != nil {
 		return err
 	}
-	var batch struct{ IDs []string }
-	if err := json.Unmarshal(encoded, &batch); err != nil || batch.IDs == nil || len(batch.IDs) > maxBatchDeletes {
+	texts, isValid := parseBatch(encoded)
+	if !isValid {
 		return newBadRequest("invalid_batch", `the body must be {"ids": [...]} with at most %d strings`, maxBatchDeletes)
 	}
-	results := make([]deleteResult, len(batch.IDs))
+	results := make([]deleteResult, len(texts))
 	var ids []objectid.ID
-	for index, text := range batch.IDs {
+	for index, text := range texts {
 		idText, _, _ := strings.Cut(text, ".")
 		id, _, err := g.verifyIDUnless([]byte(idText), g.link.WatchLink())
 		if results[index] = (deleteResult{text, getDeleteStatus(err)}); err == nil {
@@ -69,6 +70,28 @@ func (g *Gateway) serveBatchDelete(request *fasthttp.RequestCtx, _ []byte) error
 	}
 	respondJSON(request, fasthttp.StatusOK, map[string][]deleteResult{"results": results})
 	return nil
+}
+
+// parseBatch reads tokens, because json.Unmarshal accepts null elements and repeated or unknown members, such as "dry_run".
+func parseBatch(encoded []byte) (texts []string, isValid bool) {
+	decoder := json.NewDecoder(bytes.NewReader(encoded))
+	readToken := func() json.Token {
+		token, _ := decoder.Token() // nil after an error
+		return token
+	}
+	if !json.Valid(encoded) || readToken() != json.Delim('{') {
+		return nil, false
+	}
+	if name, _ := readToken().(string); !strings.EqualFold(name, "ids") || readToken() != json.Delim('[') {
+		return nil, false
+	}
+	for decoder.More() {
+		text, isString := readToken().(string)
+		if texts = append(texts, text); !isString || len(texts) > maxBatchDeletes {
+			return nil, false
+		}
+	}
+	return texts, readToken() == json.Delim(']') && !decoder.More()
 }
 
 func getDeleteStatus(err error) int {

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,4 +25,15 @@ func TestEveryDocumentedStatusHasItsOwnCounter(t *testing.T) {
 		status, _ := strconv.Atoi(row[1])
 		require.Contains(t, countedStatuses, status)
 	}
+}
+
+func TestBatchDeleteRefusesAnyOtherBody(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{})
+	stored := f.uploadObject(1)
+	for _, body := range []string{`{"ids":[ID],"dry_run":true}`, `{"dry_run":true,"ids":[ID]}`, `{"ids":[],"ids":[ID]}`, `{"ids":[ID,null]}`, `{"ids":[ID]}{}`, `{"ids":[ID]`} {
+		body = strings.Replace(body, "ID", strconv.Quote(stored.id.String()), 1)
+		f.sendWithToken(http.MethodPost, "/v1/deletes", strings.NewReader(body)).requireError(t, http.StatusBadRequest, "invalid_batch")
+	}
+	f.requireContent(stored)
 }

@@ -50,3 +50,19 @@ func TestMaxAgeIsComputedAfterTheRead(t *testing.T) {
 		require.Equal(t, "must-revalidate, max-age=4", client.readResponse().header.Get("Cache-Control"))
 	}
 }
+
+func TestSignedURLsAreRetryableWhileTheClockIsContradicted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{})
+	stored, uploadPath := f.uploadObject(10), f.sendWithToken(http.MethodPost, "/v1/upload-urls?max_size=1", nil).getField(t, "url")
+	f.objects.ExpiryClock.RecordSiteTime(time.Now().Add(2*time.Hour).UnixMilli(), 0)
+	for _, received := range []response{
+		f.sendRequest(http.MethodGet, f.signReadPath(stored, time.Now().Add(time.Hour)), nil),
+		f.sendRequest(http.MethodGet, f.signReadPath(stored, time.Now().Add(-time.Hour)), nil),
+		f.sendRequest(http.MethodPost, uploadPath, nil),
+		f.sendWithToken(http.MethodPost, stored.path+"/signed-url", nil),
+	} {
+		received.requireError(t, http.StatusServiceUnavailable, "clock_unconfirmed")
+	}
+	f.requireContent(stored)
+}

@@ -46,6 +46,14 @@ func formatPrivateCacheControl(maxAge time.Duration) []byte {
 	return append([]byte("private, "), formatCacheControl(maxAge)...)
 }
 
+// getURLTime returns the time by which URLs are signed and expire, unless the other machines contradict it.
+func (g *Gateway) getURLTime() (now time.Time, err error) {
+	if g.objects.ExpiryClock.HasSiteTime() {
+		_, err = g.objects.ExpiryClock.GetTime()
+	}
+	return g.options.Clock.GetWallTime(), err
+}
+
 // authorizeRead verifies the ID and any signature, and returns the Cache-Control of a successful response.
 func (g *Gateway) authorizeRead(request *fasthttp.RequestCtx, idText []byte) (_ objectid.ID, cacheControl []byte, _ error) {
 	query := request.QueryArgs()
@@ -80,7 +88,11 @@ func (g *Gateway) authorizeRead(request *fasthttp.RequestCtx, idText []byte) (_ 
 		return id, nil, errBadSignature
 	}
 	expires, _ := parsePosition(expiresText) // zero, and so expired, if malformed
-	remaining := time.Unix(expires, 0).Sub(g.options.Clock.GetWallTime())
+	now, err := g.getURLTime()
+	if err != nil {
+		return id, nil, err
+	}
+	remaining := time.Unix(expires, 0).Sub(now)
 	if remaining <= 0 {
 		return id, nil, errExpiredSignature
 	}
@@ -134,7 +146,8 @@ func (g *Gateway) parseURLExpiry(query *fasthttp.Args) (int64, error) {
 			return 0, newBadRequest("invalid_ttl", "ttl must be a number of seconds from 1 to %d", limit)
 		}
 	}
-	return g.options.Clock.GetWallTime().Unix() + lifetime, nil
+	now, err := g.getURLTime()
+	return now.Unix() + lifetime, err
 }
 
 func respondWithURL(request *fasthttp.RequestCtx, path string, expiresUnix int64) {

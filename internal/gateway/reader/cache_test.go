@@ -191,14 +191,17 @@ func TestCachedAndVerifiedReadsAgree(t *testing.T) {
 }
 
 func TestDeletedSetKeepsRecentNeedlesInBoundedMemory(t *testing.T) {
-	var set deletedSet
-	const addedCount = 200_000
-	for sequence := range cluster.Sequence(addedCount) {
-		set.addNeedle(cluster.NeedleKey{Sequence: sequence})
-	}
-	for sequence := cluster.Sequence(addedCount - 20_000); sequence < addedCount; sequence++ {
-		require.True(t, set.hasNeedle(cluster.NeedleKey{Sequence: sequence}))
-	}
-	require.False(t, set.hasNeedle(cluster.NeedleKey{}))
-	require.False(t, set.hasNeedle(cluster.NeedleKey{Sequence: addedCount}))
+	synctest.Test(t, func(t *testing.T) {
+		var set deletedSet
+		const addedCount, interval = 300_000, time.Millisecond / 2
+		for sequence := range cluster.Sequence(addedCount) {
+			set.addNeedle(cluster.NeedleKey{Sequence: sequence})
+			time.Sleep(interval)
+		}
+		for sequence := cluster.Sequence(addedCount - time.Minute/interval); sequence < addedCount; sequence++ {
+			require.True(t, set.hasNeedle(cluster.NeedleKey{Sequence: sequence}))
+		}
+		require.False(t, set.hasNeedle(cluster.NeedleKey{}))
+		require.False(t, set.hasNeedle(cluster.NeedleKey{Sequence: addedCount}))
+	})
 }

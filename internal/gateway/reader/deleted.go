@@ -2,6 +2,7 @@ package reader
 
 import (
 	"sync"
+	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
 )
@@ -10,6 +11,8 @@ const (
 	deletedShardCount = 64
 	// deletedGenerationSize makes the set remember at least the last 30,000 or so needles.
 	deletedGenerationSize = 512
+	// deletedRetention is the least age of a generation, within which every holder applies a tombstone or loses its lease.
+	deletedRetention = time.Minute
 )
 
 // deletedSet holds needles that are known to have a tombstone. It covers the time until the holders have applied
@@ -17,7 +20,8 @@ const (
 type deletedSet [deletedShardCount]struct {
 	mutex             sync.Mutex
 	current, previous map[cluster.NeedleKey]struct{}
-	_                 [40]byte // fills the cache line
+	rotatedAt         time.Time
+	_                 [16]byte // fills the cache line
 }
 
 func hashNeedle(needle cluster.NeedleKey) uint64 {
@@ -30,7 +34,8 @@ func (d *deletedSet) addNeedle(needle cluster.NeedleKey) {
 	shard := &d[hashNeedle(needle)%deletedShardCount]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if shard.current == nil || len(shard.current) >= deletedGenerationSize {
+	if shard.current == nil || len(shard.current) >= deletedGenerationSize && time.Since(shard.rotatedAt) >= deletedRetention {
+		shard.rotatedAt = time.Now()
 		shard.current, shard.previous = map[cluster.NeedleKey]struct{}{}, shard.current
 	}
 	shard.current[needle] = struct{}{}

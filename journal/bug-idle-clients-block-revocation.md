@@ -1,0 +1,10 @@
+# Idle clients could take all descriptors, and so keep a removed token valid.
+
+Status: fixed
+
+- **Found by** a model checking recorded requests.
+- **Symptom:** with a limit of 1,024 descriptors and 1,200 connections.
+- **Cause:** `max_connections` ignored the descriptor limit, and a token file that cannot be opened for that reason keeps its content.
+- **Fix:** `max_connections` is at most a quarter of the descriptor limit.
+- **Test:** `TestConnectionsLeaveDescriptorsFree`.
+- **Cost:** fewer connections under a low limit.
