@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
+	"net/http"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/latency/limiter"
+	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
@@ -34,4 +37,25 @@ func TestWaitingUploadIsAdmittedOnceCongestionEnds(t *testing.T) {
 	f.fakeWriter.clipQueueDelay.Store(0)
 	require.NoError(t, <-result)
 	require.NoError(t, waiting.Close())
+}
+
+func TestGatewayWithAHungSpoolAnswersUploadsAndIsNotReadyForThem(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{holders: []int{0}, configure: limitMemory})
+	var disk gate
+	defer disk.setClosed(false)
+	options := f.options
+	options.Registerer, options.FS = nil, vfs.WithHook(options.FS, func(vfs.Operation) error { return disk.waitUntilOpen(context.Background()) })
+	f.stopGateway()
+	f.startGateway(options)
+	f.dialGateway().beginUpload("Content-Length: 16000000").sendText("x")
+	waittest.WaitUntil(t, "half of the memory is in use", func() bool { return f.getUsed("clip_upload_memory") > 0 })
+	disk.setClosed(true)
+	f.uploadObject(8 << 20)
+	namesDisk := func() bool {
+		return bytes.Contains(f.sendRequest(http.MethodGet, "/readyz/uploads", nil).body, []byte("data_dir"))
+	}
+	waittest.WaitUntil(t, "the gateway reports its disk", namesDisk)
+	disk.setClosed(false)
+	waittest.WaitUntil(t, "the gateway recovers", func() bool { return !namesDisk() })
 }

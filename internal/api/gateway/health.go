@@ -85,6 +85,9 @@ func (g *Gateway) serveUploadReadiness(request *fasthttp.RequestCtx, _ []byte) e
 	if err := g.link.CheckLink(); err != nil {
 		return g.respondReadiness(request, err.Error())
 	}
+	if g.objects.Spool.IsStalled() {
+		return g.respondReadiness(request, "the disk of data_dir does not respond")
+	}
 	return g.respondReadiness(request, g.readiness.GetWriteProblem())
 }
 
