@@ -66,8 +66,10 @@ func newDrainCommand(flags *adminFlags) *cobra.Command {
 		}
 		err := session.waitForCondition(ctx, true, func() (string, error) {
 			switch remaining, isDraining, err := session.getDrainProgress(ctx, site, selection); {
-			case err != nil || remaining.ShardCount == 0:
+			case err != nil:
 				return "", err
+			case remaining.ShardCount == 0:
+				return session.describePendingRegisters(ctx, site, selection)
 			case !isDraining:
 				return "", &admin.Error{Message: fmt.Sprintf("the drain of %s was cancelled", selection)}
 			default:
@@ -101,6 +103,16 @@ func (s *adminSession) getDrainProgress(ctx context.Context, site cluster.Site, 
 		}
 	}
 	return remaining, false, fmt.Errorf("%s is not reported", selection)
+}
+
+func (s *adminSession) describePendingRegisters(ctx context.Context, site cluster.Site, selection admin.Selection) (string, error) {
+	nodes, err := s.listNodes(ctx, site)
+	for _, node := range nodes {
+		if isSelected(selection, node) && node.HasRegistersToTransfer {
+			return fmt.Sprintf("%s is transferring its registers", node.Name), nil
+		}
+	}
+	return "", err
 }
 
 func newUndrainCommand(flags *adminFlags) *cobra.Command {

@@ -60,5 +60,6 @@ func (l *leader) describeSite(request protocol.SiteStatusRequest) protocol.SiteS
 	l.Fleet.FillStatus(request, &status)
 	l.Scheduler.FillStatus(&status)
 	l.upgrades.FillStatus(&status)
+	l.registers.FillStatus(&status)
 	return status
 }

@@ -155,6 +155,8 @@ type NodeStatus struct {
 	Disks []DiskStatus `cbor:"Disks"`
 	// Reserved is set while the node is reserved for a restart.
 	Reserved bool `cbor:"Reserved"`
+	// HasRegistersToTransfer is set while other nodes have yet to take over the registers of a draining node.
+	HasRegistersToTransfer bool `cbor:"HasRegistersToTransfer,omitempty"`
 }
 
 // HealthStatus is the detector's judgement of a node or disk.

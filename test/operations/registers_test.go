@@ -43,3 +43,11 @@ func TestRegistersWorkAcrossASlowLink(t *testing.T) {
 	c.UpdateLink(func(conditions *link.Conditions) { conditions.RoundTrip = 550 * time.Millisecond })
 	registers.RequireUnchanged(c.Sites[1].Nodes[0].URL)
 }
+
+func TestRegistersSurviveTheRemovalOfDrainedNodes(t *testing.T) {
+	c, registers, url := startClusterWithRegisters(t, harness.Options{NodesPerSite: 6, RackCount: 2}, 12)
+	nodes := c.Sites[0].Nodes
+	c.GetShell().RunCommand("admin", "drain", "--rack", "a-rack-1", "--wait")
+	c.DestroyProcesses(nodes[1], nodes[3], nodes[5])
+	registers.RequireUnchanged(url)
+}

@@ -163,9 +163,10 @@ type Node struct {
 	URL     string        `json:"url,omitempty"`
 	Version cluster.Build `json:"version,omitzero"`
 	HealthStatus
-	Draining            bool    `json:"draining"`
-	HeartbeatAgeSeconds float64 `json:"heartbeat_age_seconds"`
-	Traffic             Traffic `json:"traffic"`
+	Draining               bool    `json:"draining"`
+	HasRegistersToTransfer bool    `json:"has_registers_to_transfer,omitempty"`
+	HeartbeatAgeSeconds    float64 `json:"heartbeat_age_seconds"`
+	Traffic                Traffic `json:"traffic"`
 	Usage
 	// Process changes with each restart. Reserved is set while the node is reserved for one.
 	Process  string `json:"process"`
@@ -242,6 +243,7 @@ func convertNode(node protocol.NodeStatus) Node {
 		Name: node.Node.Name, Machine: node.Node.Machine, Rack: node.Node.Rack, URL: node.Node.URL, HealthStatus: convertHealthStatus(node.HealthStatus),
 		Process: node.Node.Process.String(), Reserved: node.Reserved,
 		Draining: node.Draining, HeartbeatAgeSeconds: node.HeartbeatAge.Seconds(), Usage: Usage(node.Usage), Version: node.Build,
+		HasRegistersToTransfer: node.HasRegistersToTransfer,
 	}
 	// A silent node's last report no longer describes the present.
 	const maxReportAge = 3 * protocol.HeartbeatInterval

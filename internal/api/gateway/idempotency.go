@@ -74,7 +74,7 @@ func (g *Gateway) storeForSignedURL(upload *objects.Upload, parsed parsedUpload)
 		maxSize = parsed.terms.maxSize
 	}
 	// The slot must outlast this body, even if another upload fills it meanwhile.
-	slot.Lifetime = max(slot.Lifetime, min(time.Duration(maxSize/slowBodyBytesPerSecond)*time.Second, signedurl.MaxLifetime))
+	slot.Lifetime = max(slot.Lifetime, idempotencyLifetime+min(time.Duration(maxSize/slowBodyBytesPerSecond)*time.Second, signedurl.MaxLifetime))
 	proposal := g.objects.PrepareProposal(slot)
 	first, err := proposal.ReadSlot()
 	if err != nil {

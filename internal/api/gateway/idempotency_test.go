@@ -33,12 +33,16 @@ func failAllCalls(protocol.RegisterRequest, func() error) error { return errInje
 
 // newLostAcceptFault lets each holder accept a value with an object ID, and fails that call and all later ones.
 func newLostAcceptFault() registerFault {
+	return newLostAcceptFaultFor(func(record map[int]any) bool { return record[6] == true }) // slotRecord.IsRevocable
+}
+
+func newLostAcceptFaultFor(isAffected func(record map[int]any) bool) registerFault {
 	var mutex sync.Mutex
 	var ballot uint64
 	return func(request protocol.RegisterRequest, serve func() error) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if record, _ := objects.DecodeRecord[map[int]any](request.Value, nil); ballot == 0 && record[6] == true { // IsRevocable
+		if record, _ := objects.DecodeRecord[map[int]any](request.Value, nil); ballot == 0 && record != nil && isAffected(record) {
 			ballot = request.Ballot
 		}
 		if ballot == 0 {
@@ -113,7 +117,7 @@ func findLocalName(purpose string, getText func(name string) []byte) string {
 var localKey = findLocalName("idempotency key", func(name string) []byte { return []byte(name) })
 
 func (f *fixture) signLocalPath() string {
-	signed := signedurl.Upload{MaxSize: 100, ExpiresUnix: time.Now().Unix() + 600}
+	signed := signedurl.Upload{MaxSize: 1 << 30, ExpiresUnix: time.Now().Unix() + 600}
 	findLocalName("upload URL", func(nonce string) []byte { signed.Nonce = nonce; return signed.GetSignedText() })
 	return signed.SignPath(f.listUploadSecrets()[0])
 }
@@ -130,8 +134,10 @@ func (f *fixture) createTusUpload(path string) string {
 	return created.header.Get("Location")
 }
 
-func (f *fixture) sendLastPatch(location string) response {
-	return f.sendRequest(http.MethodPatch, location, strings.NewReader("12"), headerTusResumable, tusVersion, headerUploadOffset, "0", "Content-Type", tusContentType)
+func (f *fixture) sendLastPatch(location string) response { return f.sendFirstPatch(location, "12") }
+
+func (f *fixture) sendFirstPatch(location, body string) response {
+	return f.sendRequest(http.MethodPatch, location, strings.NewReader(body), headerTusResumable, tusVersion, headerUploadOffset, "0", "Content-Type", tusContentType)
 }
 
 func (f *fixture) isAppendDeleted(index int) bool {
@@ -296,4 +302,52 @@ func TestNodeHasNotStartedUntilItsRegistersVote(t *testing.T) {
 	f.restartWithOptions(func(options *Options) { options.Registers = register.NewTable(1<<20, time.Now(), nil) })
 	waittest.WaitUntil(t, "the node has started", func() bool { return f.getStartupProblem() == "" })
 	require.True(t, f.options.Registers.IsReady())
+}
+
+func TestRepeatOfATerminationWithAnUnknownOutcomeDeletesTheChunks(t *testing.T) {
+	f := newSlotFixture(t)
+	location := f.createTusUpload(signedurl.UploadsPath)
+	require.Equal(t, http.StatusNoContent, f.sendFirstPatch(location, "1").status)
+	f.setRegisterFault(newLostAcceptFaultFor(func(map[int]any) bool { return true }))
+	require.Equal(t, http.StatusServiceUnavailable, f.sendRequest(http.MethodDelete, location, nil, headerTusResumable, tusVersion).status)
+	f.setRegisterFault(nil)
+	require.Equal(t, http.StatusNotFound, f.sendRequest(http.MethodDelete, location, nil, headerTusResumable, tusVersion).status)
+	f.waitUntilSettled()
+	require.True(t, f.isAppendDeleted(0))
+}
+
+func TestSlotOfASignedPathOutlastsTheSlowestBody(t *testing.T) {
+	const size = 24 << 20
+	f := newSlotFixture(t)
+	lifetimes := make(chan time.Duration, 1)
+	f.setRegisterFault(func(request protocol.RegisterRequest, serve func() error) error {
+		select {
+		case lifetimes <- request.Lifetime:
+		default:
+		}
+		return serve()
+	})
+	f.dialGateway().sendText("POST %s HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n\r\n%s", f.signLocalPath(), size, make([]byte, 64<<10))
+	require.GreaterOrEqual(t, <-lifetimes, size/time.Duration(f.options.Config.MinTransferRate)*time.Second)
+}
+
+func TestSignedPathWhoseSlotExpiresDuringTheBodyTakesNoOtherObject(t *testing.T) {
+	f := newSlotFixture(t)
+	path := f.signLocalPath()
+	f.parseCreated(f.sendRequest(http.MethodPost, path, strings.NewReader("12")), []byte("12"))
+	signed, _ := f.verifyUploadURL(path[strings.Index(path, "?")+1:])
+	for _, store := range f.stores {
+		// The holders reject the next upload's first prepare, so it reads the slot again after its body.
+		_, err := store.registers.Load().ServeRequest(t.Context(), protocol.RegisterRequest{Key: objects.DeriveRegisterKey("upload URL", signed.GetSignedText()), Ballot: 1 << 50, Epoch: 1, Lifetime: time.Hour})
+		require.NoError(t, err)
+	}
+	f.fakeWriter.pause.setClosed(true)
+	status := make(chan int)
+	go func() { status <- f.sendRequest(http.MethodPost, path, strings.NewReader("34")).status }()
+	waittest.WaitUntil(t, "the second upload appends", func() bool { return f.fakeWriter.appendCount.Load() == 2 })
+	for _, store := range f.stores {
+		store.registers.Store(f.newReadyTable())
+	}
+	f.fakeWriter.pause.setClosed(false)
+	require.Equal(t, http.StatusServiceUnavailable, <-status)
 }

@@ -140,6 +140,11 @@ func (c *Coordinator) planRevision() (current, next *metadata.RegisterLayout) {
 	return c.layout, PlanLayout(c.layout, nodes, minRevision)
 }
 
+// getSilenceLocked returns for how long of this term a node has reported no working log.
+func (c *Coordinator) getSilenceLocked(name string) time.Duration {
+	return min(time.Since(c.startedAt), time.Since(c.reports[name].votingAt))
+}
+
 func (c *Coordinator) listNodesLocked() map[string]Node {
 	nodes, wallTime := map[string]Node{}, c.clock.GetWallTime()
 	c.state.ReadTopology(func(topology *replicated.Topology) {
@@ -147,7 +152,7 @@ func (c *Coordinator) listNodesLocked() map[string]Node {
 			latest := c.reports[name]
 			nodes[name] = Node{
 				Node: node.Node, LogID: latest.LogID, TransferredEpoch: latest.TransferredEpoch, IsDraining: node.Draining, IsRemoved: node.Removed,
-				IsAbsent: min(time.Since(c.startedAt), time.Since(latest.votingAt)) > absenceTimeout && !node.IsReserved(wallTime),
+				IsAbsent: c.getSilenceLocked(name) > absenceTimeout && !node.IsReserved(wallTime),
 			}
 		}
 	})

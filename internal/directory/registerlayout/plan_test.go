@@ -2,6 +2,7 @@ package registerlayout
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,6 +30,10 @@ func TestRestartWaitsUntilAnAbsentNodeOfAnotherRackIsReplaced(t *testing.T) {
 	layout = completeTransfers(layout)
 	require.NoError(t, checkQuorums(layout, []string{"1", "4"}, isVoting))
 	require.Same(t, layout, PlanLayout(layout, nodes, 0))
+
+	draining := maps.Clone(nodes)
+	draining["0"] = Node{Node: nodes["0"].Node, LogID: 1, IsDraining: true}
+	require.Equal(t, map[string]bool{"0": true}, findLeavingNodes(layout, draining))
 
 	isVoting["0"] = false
 	require.NoError(t, checkQuorums(layout, []string{"3"}, isVoting))

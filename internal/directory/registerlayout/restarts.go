@@ -7,6 +7,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/replicated"
+	"github.com/mipic/haystore/internal/protocol"
 )
 
 // CheckRestart returns an error if stopping the named nodes could leave a register without a quorum.
@@ -20,7 +21,35 @@ func (c *Coordinator) CheckRestart(stopping []string) error {
 			isVoting[name] = !latest.IsFailing && time.Since(latest.votingAt) < reportTimeout && !node.IsReserved(wallTime)
 		}
 	})
+	// A new leader has no reports yet, so it must not take a node for stopped already.
+	for _, name := range stopping {
+		isVoting[name] = c.getSilenceLocked(name) < reportTimeout
+	}
 	return checkQuorums(c.layout, stopping, isVoting)
+}
+
+// FillStatus sets HasRegistersToTransfer of the nodes that can transfer them.
+func (c *Coordinator) FillStatus(status *protocol.SiteStatus) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.layout == nil || !slices.ContainsFunc(status.Nodes, func(node protocol.NodeStatus) bool { return node.Draining }) {
+		return
+	}
+	isLeaving := findLeavingNodes(c.layout, c.listNodesLocked())
+	for index, node := range status.Nodes {
+		status.Nodes[index].HasRegistersToTransfer = isLeaving[node.Node.Name] && c.getSilenceLocked(node.Node.Name) < reportTimeout
+	}
+}
+
+// findLeavingNodes returns the draining nodes whose values a register may still need after the next revision.
+func findLeavingNodes(layout *metadata.RegisterLayout, nodes map[string]Node) map[string]bool {
+	isLeaving := map[string]bool{}
+	for _, member := range PlanLayout(layout, nodes, 0).Members {
+		if member.TransferredEpoch < member.EndEpoch && !member.IsLost {
+			isLeaving[member.Name] = nodes[member.Name].IsDraining
+		}
+	}
+	return isLeaving
 }
 
 // checkQuorums looks for a member that does not vote, and may share a register with one of stopping.

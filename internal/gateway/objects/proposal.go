@@ -150,7 +150,7 @@ func (p *Proposal) proposeObject(ctx context.Context, stored objectid.ID, own *s
 			return err
 		case p.isAwayFromHome && holders.Epoch > 0:
 			return errSlotMoved
-		case !p.slot.IsKey && time.Since(p.startedAt) > p.slot.Lifetime:
+		case !p.slot.IsKey && p.mayHaveExpired(*record):
 			return errSlotExpired
 		default:
 			own.Holders, own.ProposedUnix = needle.UpdateChecksum(0, fmt.Append(nil, holders.Endpoints)), s.Clock.GetWallTime().Unix()
@@ -166,6 +166,13 @@ func (p *Proposal) proposeObject(ctx context.Context, stored objectid.ID, own *s
 		return p.proposeObject(ctx, stored, own, pending)
 	}
 	return chosen, err
+}
+
+// mayHaveExpired reports whether current may lack an object only because the slot expired during the upload.
+func (p *Proposal) mayHaveExpired(current slotRecord) bool {
+	const margin = 2 * time.Minute // exceeds the holders' tolerance
+	earlier, _ := DecodeRecord[slotRecord](p.latest, nil)
+	return earlier.ObjectID != "" && current.RevocationCount == 0 || time.Since(p.startedAt) > p.slot.Lifetime-margin
 }
 
 // isExpiredDuplicate recognizes the ID of a deleted duplicate on a holder that was down while its key expired elsewhere.

@@ -33,6 +33,7 @@ func encodeVersion2Record(key byte, value string) []byte {
 func TestValueSurvivesAPowerLossOfAllHolders(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSite(t, 0)
+		s.syncDelay.Store(int64(time.Second))
 		s.requireValues(t, 2, "first", "first")
 		s.cutPower(s.listNames()...)
 		s.requireValues(t, 2, "second", "first")

@@ -75,6 +75,16 @@ func TestRegisterExpires(t *testing.T) {
 	})
 }
 
+func TestRejectedPrepareExtendsTheLifetime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := newTestTable()
+		acceptValue(table, 0, 3, "first")
+		state, err := table.ServeRequest(t.Context(), protocol.RegisterRequest{Ballot: 2, Lifetime: 2 * time.Hour})
+		require.NoError(t, err)
+		require.Equal(t, 2*time.Hour, state.Lifetime)
+	})
+}
+
 func TestRestartedHolderDoesNotVoteAgainInOneOperation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSite(t, 0)
@@ -107,6 +117,23 @@ func TestFullTableRefusesNewRegistersAndKeepsRoomForKeys(t *testing.T) {
 		s.requireValues(t, 50, "first", "first")
 		time.Sleep(25 * time.Hour)
 		require.Equal(t, 8, fillTable(200))
+	})
+}
+
+func TestExpiredRegistersBehindALongLivedOneFreeTheirMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, large := newSite(t, 0), string(make([]byte, 100<<10))
+		for round := range 5 {
+			r := s.openRegister(0)
+			r.Lifetime = 24 * time.Hour
+			chosen, _ := setOnce(t.Context(), r, fmt.Sprint(round))
+			require.Equal(t, "0", chosen)
+			for index := range 5 {
+				_, err := setOnce(t.Context(), s.openRegister(1+5*round+index), large)
+				require.NoError(t, err)
+			}
+			time.Sleep(80 * time.Minute)
+		}
 	})
 }
 

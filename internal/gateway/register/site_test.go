@@ -39,8 +39,10 @@ type testNode struct {
 type site struct {
 	t        *testing.T
 	capacity int
-	nodes    map[string]*testNode
-	layout   atomic.Pointer[metadata.RegisterLayout]
+	// syncDelay is a time.Duration that every sync takes.
+	syncDelay atomic.Int64
+	nodes     map[string]*testNode
+	layout    atomic.Pointer[metadata.RegisterLayout]
 
 	mutex    sync.Mutex
 	random   *rand.Rand
@@ -72,6 +74,7 @@ func (s *site) startNode(name string, disk *vfs.Memory) {
 		} else if s.waitRandomly(); node.isSyncFailing.Load() {
 			return syscall.EIO
 		}
+		time.Sleep(time.Duration(s.syncDelay.Load()))
 		return nil
 	}))
 	s.t.Cleanup(node.closeLog)

@@ -26,6 +26,8 @@ const (
 	entryOverhead = 200
 	// A register with a lifetime above longLifetime cannot take the last quarter of a table, which stays for keys.
 	longLifetime = 2 * time.Hour
+	// lifetimeTolerance spares contending proposers a sync for each rejection.
+	lifetimeTolerance = time.Minute
 	// sweepIntervalSeconds spaces the searches for expired entries.
 	sweepIntervalSeconds = 60
 )
@@ -127,6 +129,10 @@ func (t *Table) applyRequest(request protocol.RegisterRequest) (entry, error) {
 	current := t.getEntryLocked(request.Key)
 	// Several proposers share firstBallot, so a ballot accepts only one value.
 	if request.Ballot < current.state.Promised || request.Ballot <= current.state.Accepted {
+		// The proposer of a slow upload relies on its Lifetime even if its prepare is rejected.
+		if request.Ballot > 0 && request.Lifetime > t.exportState(&current).Lifetime+lifetimeTolerance {
+			return t.saveEntryLocked(current, request.Lifetime), nil
+		}
 		return current, nil
 	}
 	limit := t.capacity

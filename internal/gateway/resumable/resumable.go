@@ -115,6 +115,9 @@ func Open(ctx context.Context, service *objects.Service, id string) (*Upload, er
 		return nil, err
 	}
 	if err = u.loadState(u.register.ReadValue(ctx)); err == nil && now.Unix() >= u.ExpiresUnix {
+		if u.ExpiresUnix == 0 {
+			u.discardRecordedChunks(ctx) // the termination may have had an unknown outcome
+		}
 		err = ErrNotFound
 	}
 	if err == nil && u.IsCompleting && u.ObjectID == "" {
@@ -308,16 +311,24 @@ func (u *Upload) discardChunks(chunks []objectid.ID) {
 
 // Terminate ends an unfinished upload and deletes its chunks.
 func (u *Upload) Terminate(ctx context.Context) error {
+	isProposed := false
 	err := u.updateState(ctx, func(state *State) error {
 		if state.IsCompleting {
 			return ErrComplete
 		}
 		state.ExpiresUnix = 0
+		u.State, isProposed = *state, true
 		return nil
 	})
-	if err == nil {
-		chunks, _ := u.listChunks(ctx, u.LastChunk) // the rest expire
-		u.discardChunks(chunks)
+	// A repeated round finds the termination of its predecessor.
+	if err == nil || isProposed && errors.Is(err, ErrNotFound) {
+		u.discardRecordedChunks(ctx)
+		return nil
 	}
 	return err
+}
+
+func (u *Upload) discardRecordedChunks(ctx context.Context) {
+	chunks, _ := u.listChunks(ctx, u.LastChunk) // the rest expire
+	u.discardChunks(chunks)
 }
