@@ -2,9 +2,11 @@ package directory_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
@@ -22,7 +24,12 @@ func (s *testSite) getOldestDeleteAgeSeconds() float64 {
 
 func TestRebuildAndRestoreKeepTheAgeOfUnerasedDeletes(t *testing.T) {
 	const minAgeSeconds = 8
-	site, _ := startUpgradedCluster(t, 1)
+	t.Parallel()
+	config := newTestConfig()
+	// The resolution of the metric is a second at this deadline.
+	config.EraseDeadline, config.TrashRetention = units.Duration(100_000*time.Second), units.Duration(time.Hour)
+	site, _ := startCluster(t, config, 1, 2)
+	site.awaitNewestVersion()
 	site.deleteRange(site.nodes[0].writeVolume().ID, 1, 2)
 	waittest.WaitUntil(t, "the delete has aged", func() bool { return site.getOldestDeleteAgeSeconds() > minAgeSeconds })
 	rebuildDirectory := func() {

@@ -49,9 +49,10 @@ var faultKinds = map[string]func(*fault){
 	"clone":         cloneDisk,
 	"lost-site":     loseSite,
 
-	"lost-member":      loseMember,
-	"rollback-members": rollBackMembers,
-	"lost-directory":   loseDirectory,
+	"lost-member":          loseMember,
+	"rollback-members":     rollBackMembers,
+	"rollback-directories": rollBackDirectories,
+	"lost-directory":       loseDirectory,
 
 	"remove-node":    removeNode,
 	"drain":          drainNode,
@@ -101,6 +102,8 @@ type injector struct {
 	lossyVolumes map[string]bool
 	// isDirectoryDamaged is set from a member's loss of data until its directory has recovered.
 	isDirectoryDamaged bool
+	// isExclusive is set while a fault that is only tolerated alone is in progress.
+	isExclusive bool
 	// copiedIDs have had their content stored a second time on purpose.
 	copiedIDs        map[string]bool
 	largeUploadCount int
@@ -134,7 +137,7 @@ func (s *simulation) injectFaults() {
 	s.faultPhase, cancel = context.WithTimeout(context.Background(), s.options.duration)
 	defer cancel()
 	for ; s.faultPhase.Err() == nil; wakeup.Sleep(s.faultPhase, drawDuration(20*time.Millisecond, maxGap)) {
-		if s.activeCount >= maxActiveCount || len(s.kinds) == 0 {
+		if s.activeCount >= maxActiveCount || s.isExclusive || len(s.kinds) == 0 {
 			continue
 		}
 		s.updateFocus()

@@ -90,6 +90,7 @@ var bugSearches = map[string]struct {
 	"remove-returning-shard":     {"last-copy,late-return,bit-flip", lostData, true},
 	"bad-needle-blocks-repair":   {"last-copy,bit-flip,cut-link", "until the cluster has converged", true},
 	"unsealable-after-site-loss": {"lost-site,dark-site", "unconfirmed", true},
+	"ignore-unknown-volumes":     {"rollback-directories", lostData + "|waited", true},
 	"ignore-directory-rollback":  {"rollback-members", lostData + "|P3|accepts no upload|waited|unavailable", true},
 	"read-url-never-expires":     {"none", "signed URL works after its expiry", true},
 	"upload-url-never-expires":   {"none", "signed URL works after its expiry", true},
