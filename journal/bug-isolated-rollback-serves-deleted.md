@@ -15,6 +15,7 @@ No algorithm can answer the two columns differently. Clocks do not help, because
 Granting only with all five members, or after an operator's confirmation, would refuse the right column too: a site could not restart by itself during the other's outage, which P4 promises.
 
 What was narrowed: a member now [reads the outboxes](bug-rollback-before-mark-serves-deleted.md) of the other site's members, so any reachable member that has applied
-the delete is a witness. A store with a newer cursor, and a member of the lost history, were witnesses already. These cases [no longer give 404](bug-isolated-rollback-answers-404.md) for live objects while a site is isolated.
+the delete is a witness. A store with a newer cursor, and a member of the lost history, were witnesses already. If both directories start together, a member
+waits 5 s for the running stores' cursors, as it does when the other site is silent (`TestDirectoriesThatRestartTogetherWaitForTheStoresMarks`). Reads resume that much later after a restart of everything. These cases [no longer give 404](bug-isolated-rollback-answers-404.md) for live objects while a site is isolated.
 
 Test: `TestOldDisksWithoutAWitnessGrantNoStaleLease`, which is expected to fail.

@@ -3,6 +3,7 @@ package directory_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -64,4 +65,16 @@ func TestOldDisksWithoutAWitnessGrantNoStaleLease(t *testing.T) {
 			knownbug.ExpectFailure(t, "isolated-rollback-serves-deleted", func(t require.TestingT) { require.Equal(t, []uint32{1}, leased) })
 		})
 	}
+}
+
+func TestDirectoriesThatRestartTogetherWaitForTheStoresMarks(t *testing.T) {
+	siteA, siteB := startUpgradedCluster(t, 1)
+	volume := siteA.nodes[0].openVolume().ID
+	siteA.stopDirectory()
+	siteB.stopDirectory()
+	startedAt := time.Now()
+	siteB.startMembers(siteB.members)
+	siteA.startMembers(siteA.members)
+	siteA.requireFirstLease(volume)
+	require.Greater(t, time.Since(startedAt), 4*protocol.HeartbeatInterval)
 }

@@ -27,6 +27,8 @@ type DescribeDirectoryResponse struct {
 	Confirmed metadata.Cursor `cbor:"Confirmed"`
 	// IsLeaderless is set if the member knows no leader, so that nobody may push its outbox.
 	IsLeaderless bool `cbor:"IsLeaderless,omitempty"`
+	// IsUnverified is set while the member has yet to check its own history.
+	IsUnverified bool `cbor:"IsUnverified,omitempty"`
 }
 
 // PushSyncRecordsResponse tells the sender which directory committed the request.

@@ -42,6 +42,10 @@ var seededBugs = map[string][]overlay.Mutation{
 	},
 	"audit-trusts-records": {replaceText("internal/directory/fleet/audit.go", "return evidence\n",
 		`if BUG && evidence.Problem == "is unreachable" { evidence.Problem = "" }; return evidence`+"\n")},
+	"ignore-unknown-volumes": {
+		replaceText("internal/directory/state/adoption.go", "|| report.Open ||", "|| BUG || report.Open ||"),
+		replaceText("internal/directory/fleet/adoption.go", "var found []unknownShard", "if BUG { return nil, nil }; var found []unknownShard"),
+	},
 	"ignore-directory-rollback": {replaceText("internal/directory/replicated/marks.go", "s.rollback.Store(found)", "if BUG { return nil }; s.rollback.Store(found)")},
 
 	"read-url-never-expires":   {replaceText("internal/api/gateway/signedurl.go", "if remaining <= 0 {", "if !BUG && remaining <= 0 {")},

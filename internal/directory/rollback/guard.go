@@ -38,10 +38,13 @@ type Guard struct {
 	// peer is the other site's latest answer.
 	peer     protocol.DescribeDirectoryResponse
 	polledAt time.Time
+	// hasStartedWithState is set if the member's disk had a complete import at the start.
+	hasStartedWithState bool
 }
 
 // Run returns nil when ctx ends, and state.ErrReplaced once the member has to stop permanently.
 func (g *Guard) Run(ctx context.Context) error {
+	g.hasStartedWithState = g.State.GetMeta().IsImported()
 	for ; ctx.Err() == nil; g.State.HistorySignal.Wait(ctx, stepInterval) {
 		var err error
 		switch status, found := g.State.Group.GetStatus(), g.State.GetRollback(); {
@@ -105,6 +108,9 @@ func (g *Guard) verifyHistory(ctx context.Context) error {
 	if err := g.fetchPeer(ctx, markTimeout); err == nil {
 		if err := g.copyPeerOutboxes(ctx); err != nil {
 			return err
+		}
+		if g.hasStartedWithState && g.peer.IsUnverified { // both sites may be rolled back, which only the stores can reveal
+			wakeup.Sleep(ctx, markTimeout-time.Since(g.polledAt))
 		}
 	} else if ctx.Err() == nil && g.State.GetMeta().IsImported() {
 		g.Logger.Warn("the other site does not answer; relying on the stores to reveal a rollback of this directory", "error", err)
