@@ -7,6 +7,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/engine/iosched"
+	"github.com/mipic/haystore/internal/engine/volume"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/buffer"
 )
@@ -42,6 +43,15 @@ func (c *Shard) ReadForeground(ctx context.Context, offset int64, length int, ma
 	data, err := c.readThroughQueue(ctx, offset, length, maxWait)
 	c.Disk.RecordError(err)
 	return data, addErrorCode(err)
+}
+
+// LoadStripeIndexesForeground is LoadStripeIndexes within max_pending_reads, which bounds the calls that a hung disk blocks.
+func (c *Shard) LoadStripeIndexesForeground() (volume.StripeIndexes, error) {
+	if !c.Disk.pendingReads.TryAcquire(1) {
+		return volume.StripeIndexes{}, errDiskOverloaded
+	}
+	defer c.Disk.pendingReads.Release(1)
+	return c.LoadStripeIndexes()
 }
 
 // readThroughQueue reads a range of the record area, or refuses if too many reads are waiting or it would come too late.

@@ -4,16 +4,10 @@ import (
 	"context"
 	"time"
 
-	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/engine/iosched"
 	"github.com/mipic/haystore/internal/latency/limiter"
 	"github.com/mipic/haystore/internal/sys/buffer"
 )
-
-// replyMemoryTimeout is for a caller that has no other source. It lets a burst drain through the network.
-const replyMemoryTimeout = 20 * time.Second
-
-var errReplyMemoryExhausted = errcode.Errorf(errcode.Overloaded, "unsent replies have reached max_pending_read_bytes")
 
 // replyMemory bounds the buffers of other nodes' reads until they have been sent. Images get a quarter.
 type replyMemory struct{ images, clips *limiter.Limiter }
@@ -33,14 +27,8 @@ func (s *Store) ReadForReply(ctx context.Context, length int, maxWait time.Durat
 	} else if length = min(length, maxReadLength); length > iosched.MaxImageBytes {
 		memory = s.replyMemory.clips
 	}
-	refusal := errReplyMemoryExhausted
-	if maxWait > 0 && maxWait < defaultMemoryWait {
-		refusal = errcode.BusyError(min(2*maxWait, defaultMemoryWait))
-	} else {
-		maxWait = replyMemoryTimeout
-	}
-	if memory.Acquire(ctx, length, maxWait) != nil {
-		return buffer.Ref{}, s.metrics.countRefusal(refusal)
+	if err := memory.AcquireForRead(ctx, length, maxWait); err != nil {
+		return buffer.Ref{}, s.metrics.countRefusal(err)
 	}
 	return memory.ChargeBuffer(length, read)
 }

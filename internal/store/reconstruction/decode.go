@@ -34,8 +34,6 @@ const (
 	maxReportedNeedles = 8
 )
 
-var errDecodeOverloaded = errcode.Errorf(errcode.Overloaded, "degraded reads have reached decode_memory")
-
 // degradedRead is one DecodeNeedle call on one of this store's parity fragments.
 type degradedRead struct {
 	*Decoder
@@ -53,13 +51,15 @@ func (d *Decoder) serveDecode(ctx context.Context, request protocol.DecodeReques
 		return buffer.Ref{}, false, err
 	}
 	start := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, decodeTimeout)
-	defer cancel()
-	key := request.Read.Needle
-	if err = d.Store.CheckLease(ctx, key); err == nil && request.Read.Length != 0 {
+	checkLease := func() error {
+		ctx, cancel := context.WithTimeout(ctx, decodeTimeout)
+		defer cancel()
+		return d.Store.CheckLease(ctx, request.Read.Needle)
+	}
+	if err = checkLease(); err == nil && request.Read.Length != 0 {
 		if data, err = d.decodeFromAnyStripe(ctx, request); err == nil {
 			// The lease may have expired, or the needle been deleted, during the reads.
-			err = d.Store.CheckLease(ctx, key)
+			err = checkLease()
 		}
 	}
 	d.metrics.decodes.WithLabelValues(store.GetOutcomeLabel(err)).Inc()
@@ -73,11 +73,6 @@ func (d *Decoder) serveDecode(ctx context.Context, request protocol.DecodeReques
 
 // decodeFromAnyStripe tries each parity fragment of the volume: during a rewrite the store may hold two stripes'.
 func (d *Decoder) decodeFromAnyStripe(ctx context.Context, request protocol.DecodeRequest) (data buffer.Ref, err error) {
-	memoryBytes := decodeBufferCount * min(max(int64(request.Read.Length), minDecodeBytes), maxDecodeBytes)
-	if !d.memory.TryAcquire(memoryBytes) {
-		return data, errDecodeOverloaded
-	}
-	defer d.memory.Release(memoryBytes)
 	err = errcode.ErrNotHeld
 	for _, shard := range d.Store.ListShards(request.Read.Needle.Volume) {
 		if shard.GetInfo().Form != cluster.ParityFragment {
@@ -86,7 +81,7 @@ func (d *Decoder) decodeFromAnyStripe(ctx context.Context, request protocol.Deco
 		read := degradedRead{Decoder: d, request: request, parity: shard}
 		if err = read.locateRange(); err == nil {
 			if data, err = read.decodeRange(ctx); err == nil {
-				return d.chargeReply(ctx, data)
+				break
 			}
 		}
 	}
@@ -101,7 +96,7 @@ func (d *Decoder) chargeReply(ctx context.Context, decoded buffer.Ref) (buffer.R
 
 func (d *degradedRead) locateRange() (err error) {
 	read := d.request.Read
-	if d.indexes, err = d.parity.LoadStripeIndexes(); err != nil {
+	if d.indexes, err = d.parity.LoadStripeIndexesForeground(); err != nil {
 		if store.IsDamage(err) {
 			d.Store.ReportBadNeedle(read.Needle)
 		}
@@ -120,6 +115,13 @@ func (d *degradedRead) locateRange() (err error) {
 }
 
 func (d *degradedRead) decodeRange(ctx context.Context) (buffer.Ref, error) {
+	memoryBytes := decodeBufferCount * max(int(d.extent.Length), minDecodeBytes)
+	if err := d.memory.AcquireForRead(ctx, memoryBytes, d.request.Read.MaxWait); err != nil {
+		return buffer.Ref{}, err
+	}
+	defer d.memory.Release(memoryBytes)
+	ctx, cancel := context.WithTimeout(ctx, decodeTimeout)
+	defer cancel()
 	gathered := newFragmentFetch(d.listFragments(), cmp.Or(d.request.Read.MaxWait, decodeTimeout), &d.hedges,
 		func(fragment int, maxWait time.Duration) (buffer.Ref, error) {
 			return d.readRange(ctx, fragment, maxWait)
@@ -137,7 +139,7 @@ func (d *degradedRead) decodeRange(ctx context.Context) (buffer.Ref, error) {
 		}
 	}
 	if err == nil {
-		return output, nil
+		return d.chargeReply(ctx, output)
 	}
 	output.Release()
 	if errors.Is(err, needle.ErrCorrupt) {

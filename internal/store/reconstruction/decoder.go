@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/latency/hedge"
+	"github.com/mipic/haystore/internal/latency/limiter"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store"
 	"github.com/mipic/haystore/internal/store/source"
@@ -44,14 +44,15 @@ type Options struct {
 type Decoder struct {
 	Options
 	metrics *metrics
-	memory  *semaphore.Weighted
+	memory  *limiter.Limiter
 	hedges  hedge.Policy
 }
 
 // NewDecoder returns the decoder of a store.
 func NewDecoder(options Options) *Decoder {
 	return &Decoder{
-		Options: options, metrics: newMetrics(options.Registerer), memory: semaphore.NewWeighted(int64(options.Memory)),
+		Options: options, metrics: newMetrics(options.Registerer),
+		memory: limiter.New(limiter.Options{Name: "decode_memory", Capacity: int64(options.Memory)}),
 		hedges: hedge.Policy{Quantile: hedge.ReadQuantile, MinDelay: options.HedgeDelay, Percent: hedgePercent, Burst: hedgeBurst},
 	}
 }

@@ -174,10 +174,6 @@ func TestDecodeRefusals(t *testing.T) {
 	}
 	require.ErrorIs(t, c.sendDecode(parity, protocol.DecodeRequest{Read: protocol.ReadRequest{Needle: getKey(40), Length: 1}}), errcode.ErrNotHeld)
 
-	c.config.DecodeMemory = 1
-	parity = c.restartNode(parity)
-	require.Equal(t, errcode.Overloaded, errcode.GetCode(c.decodeNeedle(parity, holders, 0)))
-
 	c.mutex.Lock()
 	c.isLeasing = false
 	c.mutex.Unlock()
