@@ -141,7 +141,7 @@ func (n *node) openStore() (err error) {
 }
 
 func (n *node) registerReplication() {
-	options := replication.Options{Node: n.heartbeater.node, Client: n.client, Logger: n.logger}
+	options := replication.Options{Node: n.heartbeater.node, Client: n.client, Logger: n.logger, IsCutOff: n.siteProbe.isCutOff.Load}
 	if n.store != nil {
 		options.Store = n.store
 	}

@@ -17,7 +17,6 @@ import (
 	"github.com/mipic/haystore/internal/api/auth"
 	"github.com/mipic/haystore/internal/api/httpserver"
 	"github.com/mipic/haystore/internal/cluster"
-	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/gateway/deletion"
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/gateway/reader"
@@ -141,8 +140,6 @@ func New(options Options) (*Gateway, error) {
 	return g, nil
 }
 
-var errMemoryExhausted = &errcode.Error{Code: errcode.Overloaded, Message: "gateway.read_memory is exhausted"}
-
 // RegisterHandlers adds the calls of the directory's collector and of the other site's readers.
 func (g *Gateway) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.GetCondition, g.getCondition)
@@ -167,8 +164,8 @@ func (g *Gateway) newPeerReadHandler(read func(context.Context, reader.Query) (b
 		}
 		size := query.LocateRecord().Length
 		memory := g.objects.GetReadMemory(size)
-		if !memory.TryAcquire(size) {
-			return buffer.Ref{}, false, errMemoryExhausted
+		if err := memory.AcquireForRead(ctx, size, query.MaxWait); err != nil {
+			return buffer.Ref{}, false, err
 		}
 		defer memory.Release(size)
 		return read(ctx, query)
@@ -181,6 +178,7 @@ func (g *Gateway) Run(ctx context.Context) {
 	for _, run := range []func(context.Context){g.routes.Run, g.link.Run, g.reader.Run, g.runWriter, g.deletion.Run, g.objects.Settler.Run, g.readiness.Run} {
 		loops.Go(func() { run(ctx) })
 	}
+	loops.Go(func() { g.link.PersistPeers(ctx, g.options.FS, g.options.DataDirectory) })
 	loops.Go(func() { g.fetchPeerTime(ctx) })
 	loops.Wait()
 	g.deleteLog.Flush()
@@ -198,7 +196,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 // CheckLink starts or prolongs the probes of the other site, and returns the error with which uploads are refused.
-func (g *Gateway) CheckLink() error { return g.link.CheckLink() }
+func (g *Gateway) CheckLink() error { return uploadLink{g.link, g.sender}.CheckLink() }
 
 // FillHeartbeat adds the traffic since the previous call.
 func (g *Gateway) FillHeartbeat(request *protocol.HeartbeatRequest) {

@@ -94,7 +94,7 @@ func (g *Gateway) serveUploadCreation(request *fasthttp.RequestCtx, _ []byte) er
 		return err
 	}
 	initial, err := parseUploadCreation(request, terms)
-	if err = cmp.Or(err, g.link.CheckLink()); err != nil {
+	if err = cmp.Or(err, g.CheckLink()); err != nil {
 		return err
 	}
 	conn := httpserver.GetConn(request)

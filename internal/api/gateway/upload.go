@@ -51,7 +51,7 @@ func (g *Gateway) parseUpload(request *fasthttp.RequestCtx) (parsed parsedUpload
 		Body: parsed.body, MediaType: mediaType, TTL: parsed.terms.ttl, IsAbandoned: parsed.body.conn.IsClientGone,
 		VerifyBody: func(checksum uint32) error { return digests.verifyDigests(header, checksum) },
 	}
-	return parsed, cmp.Or(err, g.link.CheckLink())
+	return parsed, cmp.Or(err, g.CheckLink())
 }
 
 // admitUpload waits for the CPU and for the appends, together for at most Config.MaxQueueDelay.

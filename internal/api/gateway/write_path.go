@@ -13,14 +13,14 @@ func (g *Gateway) openWriter() {
 	options := g.options
 	g.sender = sitelink.NewSender(sitelink.Options{
 		Network: sitelink.RPCNetwork{Client: options.Client}, ListPeers: g.link.ListPeers, OnRoundTrip: g.link.RecordRoundTrip,
-		Logger: options.Logger, Registerer: options.Registerer,
+		CheckLink: g.link.CheckLink, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	connector := replication.Connector{
 		Options: replication.Options{Node: options.Node, Store: options.Store, Client: options.Client, Logger: options.Logger}, Link: g.sender,
 	}
 	g.writer = writer.New(writer.Options{
 		Config: options.Config.Writer, Node: options.Node, Directory: writer.RPCDirectory{Client: options.Directory},
-		Link: g.link, Transport: g.sender, OpenReplicas: connector.OpenReplicas, Deletion: g.deletion, Peers: options.Peers,
+		Link: uploadLink{g.link, g.sender}, Transport: g.sender, OpenReplicas: connector.OpenReplicas, Deletion: g.deletion, Peers: options.Peers,
 		MaxLoserBytes: int64(options.Config.UploadMemory / 2), Logger: options.Logger, Registerer: options.Registerer,
 	})
 }

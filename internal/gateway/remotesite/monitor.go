@@ -60,6 +60,7 @@ type Monitor struct {
 	demanded     wakeup.Signal
 	resample     wakeup.Signal
 	peersChanged wakeup.Signal
+	sampled      wakeup.Signal
 
 	// mutex guards history and the changes of down. Only polls take it: a request that held it could be preempted.
 	mutex   sync.Mutex
@@ -70,7 +71,7 @@ type Monitor struct {
 func NewMonitor(peerDirectory *rpc.DirectoryClient, logger *slog.Logger) *Monitor {
 	monitor := &Monitor{
 		directory: peerDirectory, logger: logger, startedAt: time.Now(),
-		demanded: wakeup.NewSignal(), resample: wakeup.NewSignal(), peersChanged: wakeup.NewSignal(),
+		demanded: wakeup.NewSignal(), resample: wakeup.NewSignal(), peersChanged: wakeup.NewSignal(), sampled: wakeup.NewSignal(),
 	}
 	monitor.lastPollAt.Store(math.MaxInt64) // until Run
 	monitor.down.Store(new(make(chan struct{})))

@@ -51,6 +51,7 @@ func (m *Monitor) runSampler(ctx context.Context) {
 		}
 		m.peers.Store(new(m.moveFailedPeersLast(sample.Nodes)))
 		m.peersChanged.Notify()
+		m.sampled.Notify()
 		wakeup.Sleep(ctx, silenceTimeout)
 		select {
 		case <-ctx.Done():

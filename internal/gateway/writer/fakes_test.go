@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -61,6 +62,8 @@ type fixture struct {
 	transferTime time.Duration
 	linkIdleAt   time.Time
 	isLinkStuck  bool
+	// relaysOneRecord makes the relay refuse a record until the earlier ones of its volume are committed.
+	relaysOneRecord atomic.Bool
 
 	requests                  []protocol.AllocateVolumeRequest
 	routes                    []replication.Route
@@ -217,13 +220,16 @@ func (r *fakeReplicas) waitWhile(condition func() bool) {
 }
 
 func (r *fakeReplicas) startConfirmations(linkDelay time.Duration) {
-	count := r.sentCount
+	count, sentAt := r.sentCount, time.Now()
 	for index := range 4 {
 		site, position := cluster.Site(index/2), index%2
 		node := r.log.Volume.WriteReplicas[site][position].Node
 		go func() {
 			if site == cluster.SiteB {
 				time.Sleep(linkDelay)
+				r.waitWhile(func() bool {
+					return r.relaysOneRecord.Load() && r.log.GetStatus().Oldest.AppendedAt.Before(sentAt) && count > 0
+				})
 				r.log.RecordDelivery(int(count))
 			}
 			r.waitWhile(func() bool { return r.getFault(node).isPaused || site == cluster.SiteB && r.GetOutage() != nil })

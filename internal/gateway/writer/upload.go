@@ -36,6 +36,8 @@ type upload struct {
 	attempts   []*attempt
 	// progressAt is when the upload began, or when it or those ahead of it last advanced.
 	startedAt, progressAt time.Time
+	// pendingAt is when the upload last had an attempt that could be committed.
+	pendingAt time.Time
 }
 
 // attempt is the needle in one volume.
@@ -97,13 +99,17 @@ func (u *upload) refreshAttempts() (winner, latest *attempt) {
 func (u *upload) startDueAttempt(ctx context.Context, latest *attempt, now time.Time) time.Duration {
 	l, isEligible := u.volumePool, u.isUntried
 	if latest != nil {
-		if latest.status.DeliveredAt.IsZero() {
-			return maintenanceInterval
-		}
-		if overdueTime := l.getOverdueTime(latest.status, now); overdueTime < 0 {
+		late := latest.status
+		if late.DeliveredAt.IsZero() {
+			// A relay takes no more records of a stalled volume.
+			volume := latest.volume.getStatus()
+			if late = volume.Oldest; !l.isStalled(volume, now) {
+				return stallTimeout
+			}
+		} else if overdueTime := l.getOverdueTime(latest.status, now); overdueTime < 0 {
 			return -overdueTime
 		}
-		lateStores := latest.volume.listStores(latest.status.Unconfirmed)
+		lateStores := latest.volume.listStores(late.Unconfirmed)
 		isEligible = func(volume volumeStatus) bool {
 			return u.isUntried(volume) && !volume.hasAnyStore(lateStores) && l.getOverdueTime(volume.Oldest, now) < 0
 		}
@@ -134,8 +140,11 @@ func (u *upload) checkProgress(latest *attempt, lastCommittedAt, now time.Time) 
 		signs = append(signs, l.options.Transport.GetProgressTime(l.class))
 	}
 	u.progressAt = slices.MaxFunc(signs, time.Time.Compare)
+	if latest != nil {
+		u.pendingAt = now
+	}
 	switch idleTime := now.Sub(u.progressAt); {
-	case latest == nil && (idleTime >= volumeWaitTimeout || len(u.attempts) == maxAttempts):
+	case latest == nil && (min(idleTime, now.Sub(u.pendingAt)) >= volumeWaitTimeout || len(u.attempts) == maxAttempts):
 		return errors.Join(errNoVolume, l.getAllocationError())
 	case idleTime >= progressTimeout:
 		return errAppendTimeout

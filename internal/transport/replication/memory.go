@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -17,12 +18,19 @@ const (
 
 	// maxSmallRecordBytes covers the record of the largest image.
 	maxSmallRecordBytes = 1<<20 + 8<<10
+
+	// memoryTimeout exceeds the time after which a writer closes a volume without commits. A stream that waits for
+	// memory does not read its socket, and would not notice that.
+	memoryTimeout = 35 * time.Second
 )
 
 // memoryBudget bounds the bytes of records that have been received and are not yet durable.
 type memoryBudget struct {
 	capacities [sizeClassCount]int64
 	available  [sizeClassCount]*semaphore.Weighted
+	// shares maps a cluster.DiskID to a *memoryBudget, whose bytes are also charged to its parent.
+	shares sync.Map
+	parent *memoryBudget
 }
 
 func newMemoryBudget(byteCount int) *memoryBudget {
@@ -31,6 +39,30 @@ func newMemoryBudget(byteCount int) *memoryBudget {
 		b.available[class] = semaphore.NewWeighted(capacity)
 	}
 	return b
+}
+
+// getShare returns the half of the budget that the streams of one disk may hold, so that a hung disk blocks no other.
+func (b *memoryBudget) getShare(disk cluster.DiskID) *memoryBudget {
+	share := newMemoryBudget(int(b.capacities[smallRecords]+b.capacities[largeRecords]) / 2)
+	share.parent = b
+	stored, _ := b.shares.LoadOrStore(disk, share)
+	return stored.(*memoryBudget)
+}
+
+func (b *memoryBudget) acquireBytes(ctx context.Context, class int, cost int64) error {
+	err := b.available[class].Acquire(ctx, cost)
+	if err == nil && b.parent != nil {
+		if err = b.parent.acquireBytes(ctx, class, cost); err != nil {
+			b.available[class].Release(cost)
+		}
+	}
+	return err
+}
+
+func (b *memoryBudget) releaseBytes(class int, cost int64) {
+	for ; b != nil; b = b.parent {
+		b.available[class].Release(cost)
+	}
 }
 
 // getCost lets a record that exceeds the capacity pass alone.
@@ -60,7 +92,9 @@ type reservedRecord struct {
 
 func (r *reservation) waitForMemory(ctx context.Context, length int) error {
 	class, cost := r.budget.getCost(length)
-	if err := r.budget.available[class].Acquire(ctx, cost); err != nil {
+	ctx, cancel := context.WithTimeout(ctx, memoryTimeout)
+	defer cancel()
+	if err := r.budget.acquireBytes(ctx, class, cost); err != nil {
 		return err
 	}
 	r.mutex.Lock()
@@ -70,12 +104,18 @@ func (r *reservation) waitForMemory(ctx context.Context, length int) error {
 	return nil
 }
 
-// ReserveMemory implements sitelink.Handler.
+// ReserveMemory implements sitelink.Handler, for a budget without a parent. Beyond its first record a stream leaves as
+// many bytes free as it holds, so that the streams to a paused store block no other.
 func (r *reservation) ReserveMemory(length int, isRequired bool) bool {
 	class, cost := r.budget.getCost(length)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.budget.available[class].TryAcquire(cost) {
+	var headroom int64
+	if r.used[class] > 0 {
+		headroom = r.used[class] + cost
+	}
+	if r.budget.available[class].TryAcquire(cost + headroom) {
+		r.budget.available[class].Release(headroom)
 		r.acquired[class] += cost
 	} else if !isRequired {
 		return false
@@ -113,7 +153,7 @@ func (r *reservation) releaseAll() {
 func (r *reservation) releaseUnusedLocked() {
 	for class, used := range r.used {
 		if unused := r.acquired[class] - used; unused > 0 {
-			r.budget.available[class].Release(unused)
+			r.budget.releaseBytes(class, unused)
 			r.acquired[class] = used
 		}
 	}

@@ -13,8 +13,12 @@ import (
 	"github.com/mipic/haystore/internal/sys/buffer"
 )
 
-// reattachTimeout is how long a replica without a relay stays open for the next one. It also bounds the opening.
-const reattachTimeout = time.Minute
+const (
+	// reattachTimeout is how long a replica without a relay stays open for the next one, while the other site is
+	// reachable. It also bounds the opening.
+	reattachTimeout     = time.Minute
+	orphanCheckInterval = reattachTimeout / 6
+)
 
 // replica is a write replica in this process that outlives the streams to it. Records with the same sequence number
 // come from the same writer and are equal, so it does not matter which stream delivers one first.
@@ -33,6 +37,8 @@ type replica struct {
 	// attachments is not modified in place. orphanTimer runs while it is empty.
 	attachments []*attachment
 	orphanTimer *time.Timer
+	// orphanedAt is the start of reattachTimeout.
+	orphanedAt time.Time
 }
 
 // attachment is one stream's or relay's destination.
@@ -59,13 +65,31 @@ func (s *server) findReplica(request protocol.OpenAppendRequest) *replica {
 	defer s.mutex.Unlock()
 	r := s.replicas[request.WriteReplica.Shard]
 	if r == nil {
-		r = &replica{salt: request.Salt, opened: make(chan struct{})}
+		r = &replica{salt: request.Salt, opened: make(chan struct{}), orphanedAt: time.Now()}
 		r.ctx, r.end = context.WithCancelCause(context.Background())
-		r.orphanTimer = time.AfterFunc(reattachTimeout, func() { r.end(errDetached) })
+		r.mutex.Lock()
+		r.orphanTimer = time.AfterFunc(orphanCheckInterval, func() { r.checkOrphan(s.IsCutOff()) })
+		r.mutex.Unlock()
 		s.replicas[request.WriteReplica.Shard] = r
 		go s.runReplica(r, request)
 	}
 	return r
+}
+
+// checkOrphan ends a replica whose reattachTimeout has passed. A link outage restarts that timeout.
+func (r *replica) checkOrphan(isCutOff bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if isCutOff {
+		r.orphanedAt = time.Now()
+	}
+	switch {
+	case len(r.attachments) > 0 || r.ctx.Err() != nil:
+	case time.Since(r.orphanedAt) >= reattachTimeout:
+		r.end(errDetached)
+	default:
+		r.orphanTimer.Reset(orphanCheckInterval)
+	}
 }
 
 func (s *server) runReplica(r *replica, request protocol.OpenAppendRequest) {
@@ -143,6 +167,7 @@ func (a *attachment) close(isFinished bool) {
 	if isFinished {
 		r.end(errFinished)
 	} else if len(r.attachments) == 0 && r.ctx.Err() == nil {
-		r.orphanTimer.Reset(reattachTimeout)
+		r.orphanedAt = time.Now()
+		r.orphanTimer.Reset(orphanCheckInterval)
 	}
 }

@@ -27,6 +27,8 @@ type Options struct {
 	Store  protocol.LocalStore
 	Client *rpc.Client
 	Logger *slog.Logger
+	// IsCutOff reports whether the node reaches no node of the other site. Only RegisterHandlers needs it.
+	IsCutOff func() bool
 }
 
 // server holds the replicas that other processes append to, and relays for the other site.
@@ -40,7 +42,7 @@ type server struct {
 }
 
 // RegisterHandlers makes the node accept appends and act as a relay. The records that it has received but not yet seen
-// confirmed take at most memoryBytes, and one more record of each size class in each of the two roles.
+// confirmed take at most memoryBytes, and up to two more records of each size class in each of the two roles.
 func RegisterHandlers(rpcServer *rpc.Server, options Options, memoryBytes int) {
 	s := &server{
 		Options: options, storeMemory: newMemoryBudget(memoryBytes / 2), relayMemory: newMemoryBudget(memoryBytes / 2),
@@ -64,7 +66,7 @@ type inboundStream struct {
 }
 
 func (s *server) acceptStream(ctx context.Context, request openRequest) (func(*rpc.Stream), error) {
-	in := &inboundStream{memory: reservation{budget: s.storeMemory}}
+	in := &inboundStream{memory: reservation{budget: s.storeMemory.getShare(request.Replica.WriteReplica.Disk)}}
 	attached, err := s.newReplicaOpener(request)(ctx, in.reportProgress)
 	if err != nil {
 		return nil, err

@@ -42,7 +42,10 @@ type fakeStore struct {
 	observe               atomic.Pointer[protocol.AppendObserver]
 }
 
-func (s *fakeStore) OpenAppend(_ context.Context, _ protocol.OpenAppendRequest, observe protocol.AppendObserver) (protocol.AppendSink, error) {
+func (s *fakeStore) OpenAppend(_ context.Context, request protocol.OpenAppendRequest, observe protocol.AppendObserver) (protocol.AppendSink, error) {
+	if request.WriteReplica.Disk == healthyDisk {
+		return startConfirmingSink(s.t.Context(), observe), nil
+	}
 	if s.refusesOpen.Swap(true) {
 		return nil, errcode.Errorf(errcode.Conflict, "replica was refused or already created")
 	}
@@ -72,10 +75,11 @@ func (s *fakeStore) syncRecords(count cluster.Sequence) {
 
 // fixture is a writer in site a. The first four nodes hold its replicas, and the first is its own process.
 type fixture struct {
-	t      *testing.T
-	client *rpc.Client
-	nodes  [7]*fakeStore
-	log    *Log
+	t            *testing.T
+	client       *rpc.Client
+	nodes        [7]*fakeStore
+	log          *Log
+	openReplicas func(*Log) Replicas
 }
 
 func newFixture(t *testing.T, memoryBytes int) *fixture {
@@ -85,6 +89,7 @@ func newFixture(t *testing.T, memoryBytes int) *fixture {
 	for index := range f.nodes {
 		site, store := cluster.Site(min(index/2, 1)), &fakeStore{t: t, node: cluster.Node{Process: cluster.ProcessID(index + 1)}}
 		options := Options{Node: store.node, Store: store, Client: servers.NewClient(site, cluster.NodeRole), Logger: slog.New(slog.DiscardHandler)}
+		options.IsCutOff = func() bool { return false }
 		store.node.Endpoint, store.stopServer = servers.StartServer(site, cluster.NodeRole, func(server *rpc.Server) { RegisterHandlers(server, options, memoryBytes) })
 		f.nodes[index] = store
 	}
@@ -98,7 +103,7 @@ func (f *fixture) openLog(relays ...*fakeStore) {
 	}
 	sender := sitelink.NewSender(sitelink.Options{
 		Network: sitelink.RPCNetwork{Client: f.client}, ListPeers: func() []cluster.Node { return peers },
-		OnRoundTrip: func(time.Time) {}, Logger: slog.New(slog.DiscardHandler),
+		OnRoundTrip: func(time.Time) {}, CheckLink: func() error { return nil }, Logger: slog.New(slog.DiscardHandler),
 	})
 	var running sync.WaitGroup
 	running.Go(func() { sender.Run(f.t.Context()) })
@@ -108,7 +113,8 @@ func (f *fixture) openLog(relays ...*fakeStore) {
 		volume.WriteReplicas[index/2][index%2].Process, route.Endpoints[index/2][index%2] = store.node.Process, store.node.Endpoint
 	}
 	connector := Connector{Options{Node: f.nodes[0].node, Store: f.nodes[0], Client: f.client}, sender}
-	f.log = NewLog(volume, 1<<40, wakeup.NewSignal(), func(log *Log) Replicas { return connector.OpenReplicas(log, route) })
+	f.openReplicas = func(log *Log) Replicas { return connector.OpenReplicas(log, route) }
+	f.log = NewLog(volume, 1<<40, wakeup.NewSignal(), f.openReplicas)
 	f.t.Cleanup(func() { f.log.Close() })
 }
 

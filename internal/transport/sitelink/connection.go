@@ -45,6 +45,8 @@ type sentFrame struct {
 	isUrgent, isRepeated bool
 	// isDelayed means that the frame has waited for its own connection, so its round trip is not that of the link.
 	isDelayed bool
+	// isLarge means that the frame has at least minLargeFrameBytes.
+	isLarge bool
 }
 
 // getRoom returns how many more bytes the kernel would send without waiting for an acknowledgement.
@@ -73,6 +75,7 @@ func (c *connection) sendPiecesLocked(m *message, pieces pieceRange, now time.Ti
 
 func (c *connection) sendFrameLocked(outbound outboundFrame, sent sentFrame) {
 	session, s := c.session, c.session.sender
+	sent.isLarge = len(outbound.content.Bytes) >= minLargeFrameBytes
 	if session.frameCount++; session.frameCount == 1 {
 		session.waitingSince = sent.sentAt
 	}
@@ -153,6 +156,10 @@ func (c *connection) completeFrame(reply byte) (advanced *Stream, deliveredCount
 	c.inFlight, c.inFlightBytes, c.state = slices.Delete(c.inFlight, 0, 1), c.inFlightBytes-frame.byteCount, state
 	session.frameCount--
 	session.waitingSince, session.pingedAt, session.isSilent = now, time.Time{}, false
+	if frame.isLarge {
+		session.largeReplyAt, session.dataProbedAt, s.dataStalledAt = now, time.Time{}, time.Time{}
+		session.largeRoundTrip = now.Sub(frame.sentAt)
+	}
 	if frame.sentAt.After(session.answeredFrameSentAt) {
 		session.answeredFrameSentAt = frame.sentAt
 	}
@@ -210,9 +217,11 @@ func (s *session) recordOutcomeLocked(frame sentFrame, isAccepted bool, now time
 		return
 	}
 	if m.isRefused() {
-		m.refusedAt, queue.pausedUntil = time.Time{}, time.Time{}
+		m.refusedAt, queue.pausedUntil, m.stream.pausedUntil = time.Time{}, time.Time{}, time.Time{}
 	}
 	m.accepted.addRange(frame.pieces)
 	m.isDelivered = m.accepted.count >= m.layout.getDataCount()
-	s.sender.progressAt[m.stream.options.Class] = now
+	if m.index > 0 {
+		s.sender.progressAt[m.stream.options.Class] = now
+	}
 }

@@ -46,6 +46,7 @@ type fakeLink struct {
 	sentBytes, dropCount int
 	// callCount counts probes and dials.
 	callCount int
+	outage    error
 }
 
 type fakeRelay struct {
@@ -56,6 +57,8 @@ type fakeRelay struct {
 	isDead     bool
 	extraDelay time.Duration
 	freeBytes  int
+	// dropsLargeWrites loses every write above 1,500 bytes, and so blocks its connection.
+	dropsLargeWrites bool
 }
 
 func newFakeLink(t *testing.T, relayCount int) *fakeLink {
@@ -175,7 +178,7 @@ func (c *fakeConn) transmitWrite(write fakeWrite) {
 	defer l.mutex.Unlock()
 	delay, isLimited := l.roundTrip/2, c.relay != nil && l.bytesPerSecond > 0
 	isLost := l.random.Float64() > math.Pow(1-l.lossShare, float64(len(write.content)/l.packetSize+1))
-	if c.isStuck {
+	if c.isStuck || c.relay != nil && c.relay.dropsLargeWrites && len(write.content) > 1500 {
 		return
 	}
 	if isLost || isLimited && time.Until(l.idleAt) > l.maxQueueDelay {
@@ -248,6 +251,11 @@ func (h *fakeHandler) HandleMessage(message buffer.Ref) {
 
 func (h *fakeHandler) Close(bool) { h.ReserveMemory(-h.reservedBytes, true) }
 
+func (l *fakeLink) checkLink() (outage error) {
+	l.runLocked(func() { outage = l.outage })
+	return outage
+}
+
 func (l *fakeLink) listPeers() (peers []cluster.Node) {
 	for _, relay := range l.relays {
 		peers = append(peers, relay.node)
@@ -264,7 +272,7 @@ func (l *fakeLink) startSender(listPeers func() []cluster.Node) *Sender {
 }
 
 func (l *fakeLink) startIdleSender(listPeers func() []cluster.Node) *Sender {
-	s := NewSender(Options{Network: l, ListPeers: listPeers, OnRoundTrip: func(time.Time) {}, Logger: slog.New(slog.DiscardHandler)})
+	s := NewSender(Options{Network: l, ListPeers: listPeers, OnRoundTrip: func(time.Time) {}, CheckLink: l.checkLink, Logger: slog.New(slog.DiscardHandler)})
 	var running sync.WaitGroup
 	running.Go(func() { s.Run(l.t.Context()) })
 	l.t.Cleanup(running.Wait)

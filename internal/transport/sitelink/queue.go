@@ -37,13 +37,24 @@ func (q *sendQueue) peekMessage() *message {
 
 func (q *sendQueue) dropMessage() { q.messages[0], q.messages = nil, q.messages[1:] }
 
-// takePieces removes up to maxCount pieces from the message that peekMessage has returned.
-func (q *sendQueue) takePieces(maxCount int) pieceRange {
-	m := q.messages[0]
+// findSendableMessage is peekMessage without the messages of paused streams.
+func (q *sendQueue) findSendableMessage(now time.Time) *message {
+	q.peekMessage()
+	for _, m := range q.messages {
+		if m.isPending() && m.stream.sender.isDueLocked(m.stream.pausedUntil, now) {
+			return m
+		}
+	}
+	return nil
+}
+
+// takePieces removes up to maxCount pieces from m, which is in the queue.
+func (q *sendQueue) takePieces(m *message, maxCount int) pieceRange {
 	remaining := &m.unsent[0]
 	taken := pieceRange{remaining.first, min(remaining.count, maxCount)}
 	if remaining.first, remaining.count = remaining.first+taken.count, remaining.count-taken.count; remaining.count == 0 {
 		if m.unsent = m.unsent[1:]; len(m.unsent) == 0 {
+			copy(q.messages[1:], q.messages[:slices.Index(q.messages, m)])
 			q.dropMessage()
 		}
 	}

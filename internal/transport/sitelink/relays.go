@@ -76,11 +76,11 @@ func (s *Sender) activateLocked() {
 	s.neededAt = time.Now()
 }
 
-// deactivateIfIdle closes the sessions once the sender has had no stream for sessionTimeout.
+// deactivateIfIdle closes the sessions once the sender has had no stream for sessionTimeout, unless data is stalled.
 func (s *Sender) deactivateIfIdle() (isIdle bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.streams) > 0 || time.Since(s.neededAt) < sessionTimeout {
+	if len(s.streams) > 0 || !s.dataStalledAt.IsZero() || time.Since(s.neededAt) < sessionTimeout {
 		return false
 	}
 	for _, session := range s.sessions {
@@ -116,7 +116,9 @@ func (s *Sender) dialFirstRelays(ctx context.Context, relays []cluster.Node) {
 func (s *Sender) maintainRelays(ctx context.Context) {
 	var lostCounts [2]int
 	for s.waitForNextProbe(ctx, lostCounts != [2]int{}) && !s.deactivateIfIdle() {
+		s.updateDataStall()
 		relays, peers := s.probePeers(ctx)
+		s.moveRejectedPeersLast(peers)
 		var dials sync.WaitGroup
 		for index, relay := range relays {
 			best := slices.IndexFunc(peers, func(peer candidate) bool { return relay == nil || peer.isBetterThan(*relay) })
@@ -222,6 +224,7 @@ func (s *Sender) replaceRelay(ctx context.Context, index int, relay cluster.Node
 		s.options.Logger.Debug("cannot reach a relay", "relay", relay.Name, "error", err)
 		return
 	}
+	s.verifyRejectedRelay(dialed)
 	if previous != nil {
 		<-isGrown
 	}
@@ -238,5 +241,6 @@ func (s *Sender) replaceRelay(ctx context.Context, index int, relay cluster.Node
 		s.closeSessionLocked(current, nil)
 	}
 	s.sessions[index], s.relayNames[index] = dialed, relay.Name
+	s.probeDataPathsLocked(time.Now())
 	s.routeStreamsLocked(time.Now())
 }

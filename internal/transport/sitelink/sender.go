@@ -33,8 +33,10 @@ type Options struct {
 	ListPeers func() []cluster.Node
 	// OnRoundTrip receives the time at which each answered frame was sent. It must not block.
 	OnRoundTrip func(sentAt time.Time)
-	Logger      *slog.Logger
-	Registerer  prometheus.Registerer
+	// CheckLink returns an error while the other site does not even answer pings.
+	CheckLink  func() error
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Sender is a gateway's end of the link. It has relays while Run runs and it has streams.
@@ -64,6 +66,10 @@ type Sender struct {
 	progressAt      [classCount]time.Time
 	lastSerial      uint64
 	lastStreamID    uint32
+	// dataStalledAt is when the sender began to wait for any relay to answer a large frame, or zero.
+	dataStalledAt time.Time
+	// rejectedAt has, by name, the relays that have failed a data probe.
+	rejectedAt map[string]time.Time
 	// timer runs checkTimeouts at timerDeadline, which is zero while it is stopped.
 	timer         *time.Timer
 	timerDeadline time.Time
@@ -72,7 +78,7 @@ type Sender struct {
 // NewSender returns a sender without relays.
 func NewSender(options Options) *Sender {
 	s := &Sender{options: options, needsRelayCheck: wakeup.NewSignal(), activations: make(chan []cluster.Node, 1), window: newCongestionWindow()}
-	s.metrics = newMetrics(s)
+	s.metrics, s.rejectedAt = newMetrics(s), map[string]time.Time{}
 	return s
 }
 
@@ -90,7 +96,7 @@ func (s *Sender) EstimateQueueDelay(class Class) time.Duration {
 	return time.Duration(float64(s.window.smoothedRoundTrip) * float64(queuedBytes) / float64(max(inFlightBytes, maxPieceBytes)))
 }
 
-// GetProgressTime returns when a relay last accepted bytes of class.
+// GetProgressTime returns when a relay last accepted bytes of class, other than those of a header.
 func (s *Sender) GetProgressTime(class Class) time.Time {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -124,7 +130,7 @@ func (s *Sender) sendNextFrameLocked(class Class, now time.Time) (isSent bool) {
 			continue
 		}
 		queue := &session.queues[class]
-		if m := queue.peekMessage(); m == nil || next != nil && next.serial < m.serial {
+		if m := queue.findSendableMessage(now); m == nil || next != nil && next.serial < m.serial {
 			continue
 		} else if now.Before(queue.pausedUntil) {
 			s.scheduleCheckLocked(queue.pausedUntil)
@@ -155,10 +161,12 @@ func (s *Sender) sendNextFrameLocked(class Class, now time.Time) (isSent bool) {
 		maxCount = min(maxCount, next.layout.getDataCount()/minConnections+1)
 	}
 	queue := &carrier.session.queues[class]
-	if next.isRefused() {
+	if next.isRefused() && next.stream.isWaitingForHandlerLocked() {
+		next.stream.pausedUntil = now.Add(s.window.getReplyTimeout())
+	} else if next.isRefused() {
 		queue.pausedUntil = now.Add(s.window.getReplyTimeout())
 	}
-	byteCount := carrier.sendPiecesLocked(next, queue.takePieces(maxCount), now)
+	byteCount := carrier.sendPiecesLocked(next, queue.takePieces(next, maxCount), now)
 	s.pacedUntil = now.Add(max(s.pacedUntil.Sub(now), -pacingBurst) + s.window.getPacingTime(byteCount))
 	if class == Bulk {
 		s.interactiveLead = max(s.interactiveLead-byteCount, 0)

@@ -42,6 +42,9 @@ type session struct {
 	// Any reply resets pingedAt and isSilent. silentAt is when isSilent was last set.
 	pingedAt, silentAt time.Time
 	isSilent, isClosed bool
+	// largeReplyAt is the time of the latest reply to a large frame, which resets dataProbedAt.
+	largeReplyAt, dataProbedAt time.Time
+	largeRoundTrip             time.Duration
 }
 
 func (s *session) isUsable() bool { return s != nil && !s.isSilent && !s.isClosed }
@@ -131,8 +134,11 @@ func (s *session) findConnectionLocked(m *message, now time.Time) *connection {
 
 // sendControlLocked sends a frame without content, whatever the windows say.
 func (s *session) sendControlLocked(header frameHeader, now time.Time) {
-	leastBusy := slices.MinFunc(s.connections, func(a, b *connection) int { return len(a.inFlight) - len(b.inFlight) })
-	leastBusy.sendFrameLocked(outboundFrame{header: header}, sentFrame{sentAt: now})
+	s.findLeastBusyConnectionLocked().sendFrameLocked(outboundFrame{header: header}, sentFrame{sentAt: now})
+}
+
+func (s *session) findLeastBusyConnectionLocked() *connection {
+	return slices.MinFunc(s.connections, func(a, b *connection) int { return len(a.inFlight) - len(b.inFlight) })
 }
 
 // closeSessionLocked leaves it to the caller to route the streams. cause is nil for a session that is replaced.

@@ -45,6 +45,8 @@ type Stream struct {
 	unconfirmed                    []*message
 	confirmedCount, deliveredCount int
 	isClosed                       bool
+	// pausedUntil replaces that of the session's queue while the stream's own messages hold the relay's memory.
+	pausedUntil time.Time
 }
 
 // message is one transmission of a message to one relay.
@@ -188,7 +190,7 @@ func (t *Stream) routeLocked(now time.Time) {
 	}
 	t.leaveSessionLocked(frameDetach, now)
 	t.sender.lastStreamID++
-	t.session, t.id, t.nextIndex = target, t.sender.lastStreamID, 0
+	t.session, t.id, t.nextIndex, t.pausedUntil = target, t.sender.lastStreamID, 0, time.Time{}
 	t.queueMessageLocked(buffer.Ref{Bytes: t.options.Header}, now)
 	for position, previous := range t.unconfirmed {
 		previous.parity.Release()
@@ -201,6 +203,11 @@ func (t *Stream) routeLocked(now time.Time) {
 // isBlockedLocked reports whether other streams hold the relay's memory, as those of a paused gateway do.
 func (t *Stream) isBlockedLocked(now time.Time) bool {
 	return len(t.unconfirmed) > 0 && t.unconfirmed[0].isRefused() && now.Sub(t.unconfirmed[0].refusedAt) > burstDuration
+}
+
+// isWaitingForHandlerLocked reports whether the relay has a message that its handler has not confirmed.
+func (t *Stream) isWaitingForHandlerLocked() bool {
+	return len(t.unconfirmed) > 0 && t.unconfirmed[0].isDelivered
 }
 
 func (t *Stream) leaveSessionLocked(kind frameKind, now time.Time) {

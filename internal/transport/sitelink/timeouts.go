@@ -50,6 +50,7 @@ func (s *Sender) checkTimeouts() {
 		if session != nil && session.frameCount > 0 {
 			s.repeatOverduePiecesLocked(session, now)
 			s.checkSilenceLocked(session, s.sessions[1-index], now)
+			s.checkDataPathLocked(session, s.sessions[1-index], now)
 		}
 	}
 	// After a burst of losses, the busy connections and the link monitor's may all wait for a retransmission, and so may

@@ -1,0 +1,18 @@
+package gateway
+
+import (
+	"cmp"
+
+	"github.com/mipic/haystore/internal/gateway/remotesite"
+	"github.com/mipic/haystore/internal/transport/sitelink"
+)
+
+// uploadLink is the writer.LinkMonitor for which a link that carries no object data has an outage too.
+type uploadLink struct {
+	*remotesite.Monitor
+	sender *sitelink.Sender
+}
+
+func (l uploadLink) CheckLink() error { return cmp.Or(l.Monitor.CheckLink(), l.sender.CheckDataPath()) }
+
+func (l uploadLink) GetOutage() error { return cmp.Or(l.Monitor.GetOutage(), l.sender.CheckDataPath()) }
