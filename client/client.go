@@ -164,6 +164,10 @@ func (c *Client) fetchJSON(ctx context.Context, gateway gateway, request request
 	if err != nil {
 		return err
 	}
+	return decodeReply(gateway, response, reply)
+}
+
+func decodeReply(gateway gateway, response *http.Response, reply any) error {
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxReplySize))
 	if err == nil {

@@ -28,6 +28,7 @@ const maxBufferedSize = 8 << 20
 // can always be retried. Any other body can be retried until more than 8 MiB of it have been read. A retry after a lost
 // acknowledgement has the same idempotency key, and so stores no second object in either site.
 //
+// A failed call leaves the offset of a file unchanged, but may have consumed any other body.
 // Put returns when ctx ends, even if a Read of body is blocked. Close body to release that Read.
 func (c *Client) Put(ctx context.Context, body io.Reader, contentType string, options ...PutOption) (Info, error) {
 	settings, err := applyPutOptions(objectsPath, options)
@@ -69,6 +70,7 @@ func (c *Client) Put(ctx context.Context, body io.Reader, contentType string, op
 	if err != nil {
 		return Info{}, err
 	}
+	source.markConsumed()
 	return info, nil
 }
 
@@ -81,11 +83,7 @@ func (c *Client) sendUpload(ctx context.Context, gateway gateway, settings *putS
 	if upload.size >= 0 {
 		upload.header.Set("Content-Digest", formatContentDigest(content.source.checksum))
 	}
-	var reply struct {
-		ID   ID
-		ETag string
-	}
-	err := c.fetchJSON(ctx, gateway, upload, &reply)
+	reply, err := c.fetchUploadReply(ctx, gateway, upload)
 	size, checksum, readError := content.getProgress()
 	switch status, isStatus := errors.AsType[*StatusError](err); {
 	case readError != nil:
@@ -113,6 +111,14 @@ type uploadSource struct {
 	replayable *io.SectionReader
 	stream     io.Reader
 	checksum   uint32 // of replayable, if stream is nil
+	// file is nil unless the body can seek. Its offset stays at the start of replayable until markConsumed.
+	file io.Seeker
+}
+
+func (s uploadSource) markConsumed() {
+	if s.file != nil {
+		_, _ = s.file.Seek(s.replayable.Size(), io.SeekCurrent) // a failure must not hide the ID
+	}
 }
 
 func newUploadSource(ctx context.Context, body io.Reader) (uploadSource, error) {
@@ -131,7 +137,8 @@ func splitBody(ctx context.Context, body io.Reader) (uploadSource, error) {
 		// Pipes and terminals are files too, but fail here. Files in /proc report a size of 0.
 		if start, err := file.Seek(0, io.SeekCurrent); err == nil {
 			if end, err := file.Seek(0, io.SeekEnd); err == nil && end > start {
-				return uploadSource{replayable: io.NewSectionReader(file, start, end-start)}, nil
+				_, err := file.Seek(start, io.SeekStart)
+				return uploadSource{replayable: io.NewSectionReader(file, start, end-start), file: file}, err
 			}
 		}
 	}

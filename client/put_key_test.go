@@ -49,6 +49,7 @@ func TestPutReplacesItsOwnRefusedKeyOnlyIfNothingCanBeStored(t *testing.T) {
 			require.NoError(t, err)
 			_, err = c.Put(t.Context(), strings.NewReader("content"), "", client.WithIdempotencyKey(test.callerKey))
 			require.Error(t, err)
+			server.Close() // waits for the handlers
 			close(received)
 			keys, indexes := []string{""}, []int{}
 			for key := range received {

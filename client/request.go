@@ -40,7 +40,8 @@ func (c *Client) sendRequest(ctx context.Context, gateway gateway, r request) (*
 	if r.size == 0 {
 		timer.Timer = time.AfterFunc(timer.timeout, abort)
 	} else {
-		ctx, timer = startUploadTimer(ctx, timer.timeout, abort)
+		mayWait := func(idleTime time.Duration) bool { return c.mayBeReplicating(gateway, r.size, idleTime) }
+		ctx, timer = startUploadTimer(ctx, timer.timeout, mayWait, abort)
 	}
 	defer timer.Stop()
 	if r.isSmallRead {

@@ -58,16 +58,36 @@ func (c *Client) PutResumable(ctx context.Context, body io.Reader, contentType s
 	})
 	if settings.hasUploadURL && u.path == "" && errors.Is(err, ErrConflict) {
 		// A used URL starts no tus upload, but a plain one returns the first ID if the content is the same.
-		return c.Put(ctx, u.content, contentType, options...)
+		if info, err = c.Put(ctx, u.content, contentType, options...); err == nil {
+			source.markConsumed()
+		}
+		return info, err
 	} else if err != nil {
 		return Info{}, err
+	}
+	if err := u.confirmID(ctx); err != nil {
+		return Info{}, fmt.Errorf("confirm the ID %s: %w", u.id, err)
 	}
 	if err := u.id.checkContent(info.Size, source.checksum); err != nil {
 		return Info{}, fmt.Errorf("verify the upload: %w", c.discardCorruptObject(ctx, u.id, settings.hasUploadURL, err))
 	}
 	decoded, _ := u.id.decode() // checkContent has decoded it
 	info.ID, info.ETag = u.id, string(decoded.AppendETag(nil))
+	source.markConsumed()
 	return info, nil
+}
+
+// confirmID asks for the ID until two responses agree, since its checksum covers only the content.
+func (u *resumableUpload) confirmID(ctx context.Context) error {
+	call := &call{client: u.client, isWrite: true}
+	return call.retry(ctx, func(gateway gateway) error {
+		previousID := u.id
+		err := call.recordOutcome(gateway, u.sendRequest(ctx, gateway, request{method: http.MethodHead, path: u.path, header: http.Header{}}))
+		if err == nil && u.id != previousID {
+			return fmt.Errorf("%w: %s returned another ID than the previous response", ErrChecksum, gateway.url)
+		}
+		return err
+	})
 }
 
 func (u *resumableUpload) sendRest(ctx context.Context, gateway gateway) error {

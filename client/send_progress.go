@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"net/http"
 	"net/http/httptrace"
 	"sync"
 	"time"
@@ -11,9 +12,31 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// gatewayBufferMiB of an upload may still have to cross the link while its gateway is silent.
+const gatewayBufferMiB = 48
+
+// mayBeReplicating allows a gateway that answers a health check one StallTimeout for each MiB that it may have buffered.
+func (c *Client) mayBeReplicating(gateway gateway, uploadSize int64, idleTime time.Duration) bool {
+	bufferedMiB := int64(gatewayBufferMiB)
+	if uploadSize >= 0 {
+		bufferedMiB = min(uploadSize>>20, gatewayBufferMiB)
+	}
+	if int64(idleTime/c.options.StallTimeout) >= bufferedMiB {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 2*lookupTimeout)
+	defer cancel()
+	response, err := c.sendRequest(ctx, gateway, request{method: http.MethodGet, path: "/healthz", isAnonymous: true})
+	if err == nil {
+		response.Body.Close()
+	}
+	return err == nil
+}
+
 // startUploadTimer returns a timer that calls abort when it expires, and the context for its request. While the kernel
 // is still delivering the bytes that it has buffered, which takes long on a slow uplink, the timer postpones itself.
-func startUploadTimer(ctx context.Context, timeout time.Duration, abort func()) (context.Context, stallTimer) {
+// It also does if mayWait accepts the time for which the socket has been idle.
+func startUploadTimer(ctx context.Context, timeout time.Duration, mayWait func(idleTime time.Duration) bool, abort func()) (context.Context, stallTimer) {
 	var mutex sync.Mutex // guards socket and timer
 	var socket *net.TCPConn
 	var timer *time.Timer
@@ -25,6 +48,9 @@ func startUploadTimer(ctx context.Context, timeout time.Duration, abort func()) 
 		if socket != nil && ctx.Err() == nil {
 			if idleTime, isKnown := getSendIdleTime(socket); isKnown && idleTime < timeout {
 				timer.Reset(timeout - idleTime)
+				return
+			} else if isKnown && mayWait(idleTime) {
+				timer.Reset(timeout)
 				return
 			}
 		}

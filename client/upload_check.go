@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"path"
 
 	"github.com/mipic/haystore/internal/sys/contextio"
 )
@@ -29,6 +30,26 @@ func (s uploadSource) computeChecksum(ctx context.Context) (uint32, error) {
 
 func formatContentDigest(checksum uint32) string {
 	return "crc32c=:" + base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, checksum)) + ":"
+}
+
+type uploadReply struct {
+	ID   ID
+	ETag string
+}
+
+// fetchUploadReply compares the response's two copies of the ID, whose checksum covers only the content.
+func (c *Client) fetchUploadReply(ctx context.Context, gateway gateway, upload request) (reply uploadReply, _ error) {
+	response, err := c.sendRequest(ctx, gateway, upload)
+	if err == nil {
+		err = decodeReply(gateway, response, &reply)
+	}
+	if err != nil {
+		return reply, err
+	}
+	if location := response.Header.Get("Location"); location != "" && path.Base(location) != string(reply.ID) {
+		return reply, fmt.Errorf("%w: the ID in the reply of %s differs from its Location", ErrChecksum, gateway.url)
+	}
+	return reply, nil
 }
 
 // discardCorruptObject deletes an object that failed its check with mismatch, unless an earlier call may have created it.

@@ -79,7 +79,7 @@ func TestCompleteResumableUploadNeedsNoFurtherRead(t *testing.T) {
 		size, _ := io.Copy(io.Discard, r.Body)
 		w.Header().Set("Location", "/v1/uploads/1")
 		w.Header().Set("Upload-Offset", fmt.Sprint(size))
-		if r.Method == http.MethodPatch {
+		if r.Method != http.MethodPost {
 			body.isRevoked.Store(true)
 			w.Header().Set("Haystore-Object-Id", string(id))
 		}

@@ -159,3 +159,34 @@ func TestDeleteRefusesARowWhoseFirstCellIsAHashSign(t *testing.T) {
 		require.ErrorContains(t, err, `line 2: the row starts with "#"`, list)
 	}
 }
+
+func TestPutNoticesAnEditThatKeepsTheModificationTime(t *testing.T) {
+	f := startClientFixture(t)
+	writeVersion := func(content string) {
+		f.writeTree(".", map[string]string{"clip": strings.Repeat(content, 16<<20)})
+		assert.NoError(t, os.Chtimes("clip", time.Time{}, time.Unix(1, 0)))
+	}
+	writeVersion("1")
+	f.SetInterceptor(func(w http.ResponseWriter, r *http.Request, next http.Handler) {
+		next.ServeHTTP(w, r)
+		writeVersion("2")
+	})
+	_, _, err := f.runCommand("", "put", "clip")
+	require.ErrorContains(t, err, "changed during its upload")
+	f.requireCounts(1, 0)
+}
+
+func TestPutRepairsAManifestThatIsCutAnywhereInARow(t *testing.T) {
+	f := startClientFixture(t)
+	files := map[string]string{"a, b": "1", "id": "2", " c": "3"}
+	f.writeTree("tree", files)
+	t.Chdir("tree")
+	manifest := f.requireSuccess("", "put", ".")
+	for size := len("path,id"); size <= len(manifest); size++ {
+		f.writeTree("..", map[string]string{"cut.csv": manifest[:size]})
+		f.requireSuccess("", "put", ".", "-m", "../cut.csv")
+		outputDirectory := t.TempDir()
+		f.requireSuccess("", "get", "../cut.csv", "-d", outputDirectory)
+		require.Equal(t, files, f.readTree(outputDirectory), "%q", manifest[:size])
+	}
+}

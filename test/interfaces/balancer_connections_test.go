@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -104,4 +105,23 @@ func TestHAProxyEndsOnlyDeadUploads(t *testing.T) {
 			require.ErrorIs(t, err, syscall.ECONNRESET)
 		})
 	})
+}
+
+func TestHAProxyStartsWithoutTheNamesOfOneSite(t *testing.T) {
+	findProgram(t, "haproxy")
+	harness.RunInNetworkNamespace(t, func(network harness.Network) {
+		_, _, content := startFakeSites(t, network, "haproxy", nil, "a-node-", "unresolved-").sendRequest(http.MethodGet, imagePath, nil)
+		require.Equal(t, "other", content)
+	})
+}
+
+// A gateway lets a download pause for an hour, which is too long to stage.
+func TestBalancersLetADownloadPauseForAnHour(t *testing.T) {
+	for _, fileName := range harness.BalancerFiles {
+		settings := regexp.MustCompile(`(?m)^\s*(?:send_timeout|timeout client) (\w+)`).FindAllStringSubmatch(harness.ReadDeployFile(t, fileName), -1)
+		require.Len(t, settings, 1, fileName)
+		timeout, err := time.ParseDuration(settings[0][1])
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, timeout, time.Hour, fileName)
+	}
 }

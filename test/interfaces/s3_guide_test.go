@@ -3,13 +3,19 @@ package interfaces
 import (
 	"encoding/csv"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/test/harness"
@@ -49,7 +55,7 @@ func TestS3ImportAccountsForEveryKey(t *testing.T) {
 	require.Equal(t, invalidKey+"\n", runScript("cat skipped.txt"))
 	runScript("haystore get imported.csv -d restored")
 	for _, key := range validKeys {
-		require.Equal(t, key, runScript("cat 'restored/staging/"+key+"'"))
+		require.Equal(t, key, runScript("cat 'restored/staging/photos/2027/"+key+"'"))
 	}
 }
 
@@ -72,8 +78,32 @@ func TestS3GuideCopiesObjectsBothWays(t *testing.T) {
 	runScript(exportScript)
 	require.Equal(t, deletedID, runScript("cat skipped.txt"))
 	for _, row := range rows {
-		key := strings.TrimPrefix(row[0], "staging/")
+		key := strings.TrimPrefix(row[0], "staging/photos/2027/")
 		require.Equal(t, key, runScript("rclone cat s3:archive/"+row[1]))
 		require.Equal(t, contentTypes[key]+"\n", runScript("rclone lsf --format m s3:archive/"+row[1]))
 	}
+}
+
+func TestS3ImportKeepsPrefixesApartAndGuessesNoType(t *testing.T) {
+	importScript, _, runScript := startS3Guide(t)
+	runScript("rclone mkdir s3:photos --retries 30 --retries-sleep 1s")
+	runScript("for key in 2026/cover 2027/cover 2027/clip; do printf same | rclone rcat s3:photos/$key --header-upload 'Content-Type: video/mp4'; done")
+	endpoint, err := url.Parse(runScript("printf %s $RCLONE_CONFIG_S3_ENDPOINT"))
+	require.NoError(t, err)
+	var headCount atomic.Int64
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodHead && strings.HasSuffix(r.URL.Path, "/clip") && headCount.Add(1) <= 2 {
+			w.WriteHeader(http.StatusForbidden)
+		} else {
+			httputil.NewSingleHostReverseProxy(endpoint).ServeHTTP(w, r)
+		}
+	}))
+	defer proxy.Close()
+	runScript(strings.ReplaceAll(importScript, "2027", "2026"))
+	runScript("export RCLONE_CONFIG_S3_ENDPOINT=" + proxy.URL + "\n" + importScript)
+	assert.Equal(t, "staging/photos/2026/cover\nstaging/photos/2027/clip\nstaging/photos/2027/cover\n", runScript("tail -n +2 imported.csv | cut -d, -f1 | sort"))
+	response, err := http.Head(runScript("printf %s $HAYSTORE_URL/v1/objects/$(grep /clip, imported.csv | cut -d, -f2)"))
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, "video/mp4", response.Header.Get("Content-Type"))
 }

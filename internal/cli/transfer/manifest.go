@@ -79,7 +79,7 @@ func (m *Manifest) loadRows() (err error) {
 	entries, err := ReadList(bytes.NewReader(content))
 	switch completeSize := bytes.LastIndexByte(content, '\n') + 1; {
 	case completeSize == len(content):
-	case err == nil:
+	case err == nil && (completeSize == 0 || len(entries) > 0 && entries[len(entries)-1].line > bytes.Count(content, []byte("\n"))):
 		_, err = m.file.WriteString("\n")
 	default: // a full disk or a power loss cut the last row short
 		if entries, err = ReadList(bytes.NewReader(content[:completeSize])); err == nil {

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/mipic/haystore/client"
@@ -65,7 +66,8 @@ func (b Batch) uploadContent(ctx context.Context, input io.Reader, contentType s
 	if err != nil {
 		return "", err
 	}
-	if err := source.checkUnchanged(); err != nil {
+	if err := source.checkStoredContent(info.ID); err != nil {
+		_, _ = file.Seek(-info.Size, io.SeekCurrent) // a repeat of "put -" may inherit the offset
 		return "", b.discardObject(callContext, info.ID, err)
 	}
 	return info.ID, nil
@@ -120,6 +122,19 @@ func (f *interruptibleFile) ReadAt(buffer []byte, offset int64) (int, error) {
 		f.addBytes(count)
 	}
 	return count, err
+}
+
+// checkStoredContent also finds an edit that restored the modification time. A new ctime alone proves none, since
+// chmod and rename set it too.
+func (f *interruptibleFile) checkStoredContent(id client.ID) error {
+	current, err := f.Stat()
+	if err = cmp.Or(err, f.checkUnchanged()); err != nil || current.Sys().(*syscall.Stat_t).Ctim == f.initial.Sys().(*syscall.Stat_t).Ctim {
+		return err
+	}
+	if err := id.Verify(io.NewSectionReader(f.File, current.Size()-id.GetSize(), id.GetSize())); err != nil {
+		return fmt.Errorf("%w: %w", errFileChanged, err)
+	}
+	return nil
 }
 
 func (f *interruptibleFile) checkUnchanged() error {
