@@ -13,7 +13,7 @@ import (
 
 // Test for these errors with errors.Is.
 var (
-	// ErrNotFound means that the object was deleted or its ID was never issued. It is final, except as
+	// ErrNotFound means that the object is deleted or expired, or that its ID was never issued. It is final, except as
 	// docs/guarantees.md describes for wrong clocks and old disks.
 	ErrNotFound = errors.New("object not found")
 	// ErrUnavailable means that every attempt failed. The call may succeed later.
