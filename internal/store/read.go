@@ -71,7 +71,7 @@ func (s *Store) findReadableVolume(request protocol.ReadRequest) (*heldVolume, e
 // readShards reads from the first shard that has the needle, and from the next only after a failure.
 func (v *heldVolume) readShards(request protocol.ReadRequest, read func(*Shard, protocol.ReadRequest) (buffer.Ref, error)) (buffer.Ref, error) {
 	if request.Length == 0 {
-		return buffer.Ref{}, nil
+		read = (*Shard).probeIndex
 	}
 	var failure error = errcode.ErrNotHeld
 	shards := v.shards.Load()
@@ -120,6 +120,14 @@ func (s *Store) finishRead(held *heldVolume, request protocol.ReadRequest, data 
 	return data, nil
 }
 
+// probeIndex answers a read of no bytes.
+func (c *Shard) probeIndex(request protocol.ReadRequest) (buffer.Ref, error) {
+	if !c.hasNeedle(request.Needle.Sequence) {
+		return buffer.Ref{}, volume.ErrNotCovered
+	}
+	return buffer.Ref{}, nil
+}
+
 func (c *Shard) readCached(request protocol.ReadRequest) (buffer.Ref, error) {
 	data, err := c.tryReadAndPromote(request)
 	if err == nil {
@@ -132,8 +140,11 @@ func (c *Shard) readCached(request protocol.ReadRequest) (buffer.Ref, error) {
 // CheckLease returns nil if the needle may be served now, and otherwise errcode.ErrDeleted, errcode.ErrNoLease or
 // errcode.ErrNotHeld. Any shard of the volume suffices, a parity fragment included. Call it after the last read.
 func (s *Store) CheckLease(ctx context.Context, key cluster.NeedleKey) error {
-	_, err := s.ReadNeedle(ctx, protocol.ReadRequest{Needle: key})
-	return err
+	held, err := s.findReadableVolume(protocol.ReadRequest{Needle: key})
+	if err != nil {
+		return err
+	}
+	return s.metrics.countRefusal(s.leases.AwaitNeedle(ctx, held.lease, key.Sequence))
 }
 
 // IsDeleted reports whether the store has a tombstone for the needle. A false result proves nothing.
