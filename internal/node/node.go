@@ -13,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/api/gateway"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/gateway/register"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store"
@@ -94,6 +95,11 @@ func runNode(ctx context.Context, environment Environment, config Config, logger
 		adminOptions.CheckLink = n.gateway.CheckLink
 		adminOptions.Trash = n.gateway.NewTrashService()
 	}
+	expiryClock := objects.NewExpiryClock(p.Clock) // a node without a gateway lists objects too
+	adminOptions.GetRemainingLifetime = expiryClock.GetRemainingLifetime
+	n.heartbeater.handlers = append(n.heartbeater.handlers, func(_ protocol.HeartbeatRequest, response protocol.HeartbeatResponse) {
+		expiryClock.RecordSiteTime(response.SiteUnixMilli, response.PeerUnixMilli)
+	})
 	admin.RegisterHandlers(operatorMux, adminOptions)
 	p.logger.Info("node started", "site", p.endpoint.Site, "http", p.httpListener.Addr(), "rpc", p.endpoint.Address)
 	return runStages(ctx, append(n.listStages(publicHandler), serveAdmin)...)

@@ -12,6 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/api/auth"
 	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/rpc"
 	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
@@ -38,7 +39,8 @@ func startNodeInCluster(t *testing.T, testCluster *rpctest.Cluster, register fun
 	mux := http.NewServeMux()
 	RegisterHandlers(mux, Options{
 		NodeName: "a-node-0", Directory: startDirectory(cluster.SiteA), PeerDirectory: startDirectory(cluster.SiteB),
-		Tokens: auth.NewTokens([]string{writeToken}, []string{adminToken}), Logger: slog.New(slog.DiscardHandler),
+		GetRemainingLifetime: new(objects.ExpiryClock).GetRemainingLifetime,
+		Tokens:               auth.NewTokens([]string{writeToken}, []string{adminToken}), Logger: slog.New(slog.DiscardHandler),
 	})
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)

@@ -14,6 +14,7 @@ import (
 	"github.com/mipic/haystore/internal/api/auth"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
@@ -32,6 +33,8 @@ type Options struct {
 	Directory, PeerDirectory *rpc.DirectoryClient
 	// CheckLink starts the gateway's probes of the other site and returns their health status. It is nil without a gateway.
 	CheckLink func() error
+	// GetRemainingLifetime is that of objects.ExpiryClock.
+	GetRemainingLifetime func(objectid.ID) (time.Duration, error)
 	// Trash is nil without a gateway.
 	Trash  Trash
 	Tokens *auth.Tokens

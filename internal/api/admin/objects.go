@@ -198,7 +198,10 @@ func (l *lister) addObjects(ctx context.Context, volume protocol.VolumeStatus, s
 	response, err := l.readHeaders(ctx, volume, start, l.limit-len(l.objects))
 	for _, header := range response.Headers {
 		uploadedAt := time.UnixMilli(header.UploadUnixMilli).UTC()
-		isExpired := header.ExpiresUnix != 0 && int64(header.ExpiresUnix) <= time.Now().Unix()
+		isExpired, clockErr := l.isExpired(header.ExpiresUnix)
+		if clockErr != nil {
+			return 0, false, clockErr
+		}
 		if header.Kind == needle.KindPart || isExpired || uploadedAt.Before(l.Since) || !l.Before.IsZero() && !uploadedAt.Before(l.Before) {
 			continue
 		}
@@ -209,6 +212,18 @@ func (l *lister) addObjects(ctx context.Context, volume protocol.VolumeStatus, s
 		l.objects = append(l.objects, Object{ID: id.String(), Size: id.Size, UploadedAt: uploadedAt})
 	}
 	return response.Next, response.More, err
+}
+
+// isExpired fails if only this node's clock says so.
+func (l *lister) isExpired(expiresUnix uint32) (bool, error) {
+	if expiresUnix == 0 || int64(expiresUnix) > time.Now().Unix() {
+		return false, nil
+	}
+	_, err := l.GetRemainingLifetime(objectid.ID{ExpiresUnix: expiresUnix})
+	if errors.Is(err, errcode.ErrDeleted) {
+		return true, nil
+	}
+	return false, err
 }
 
 // mayMatchVolume rules a volume out by its creation time and its last live needle, at the cost of at most one read.

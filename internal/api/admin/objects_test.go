@@ -9,6 +9,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/rpc"
 	"github.com/mipic/haystore/internal/transport/rpc/rpctest"
@@ -18,20 +19,30 @@ func handleWithConstant[Request, Response any](server *rpc.Server, method protoc
 	rpc.Handle(server, method, func(context.Context, Request) (Response, error) { return response, nil })
 }
 
-func TestTimeFilterAcceptsAVolumeWithoutALastHeader(t *testing.T) {
+// startListingNode serves one volume, whose holder returns headers.
+func startListingNode(t *testing.T, headers ...needle.Header) (url string) {
 	testCluster := rpctest.NewCluster(t)
 	holder, _ := testCluster.StartServer(cluster.SiteA, cluster.NodeRole, func(server *rpc.Server) {
 		handleWithConstant(server, protocol.Ping, protocol.Empty{})
-		handleWithConstant(server, protocol.ReadHeaders, protocol.ReadHeadersResponse{})
+		handleWithConstant(server, protocol.ReadHeaders, protocol.ReadHeadersResponse{Headers: headers})
 	})
 	key := cluster.Key{Site: cluster.SiteA}
 	volume := protocol.VolumeStatus{
 		VolumeSyncRecord: metadata.VolumeSyncRecord{Volume: cluster.Volume{ID: cluster.NewVolumeID(key.GetIncarnation(), 1)}, Sealed: true, FinalLength: 1},
 		Shards:           []protocol.ShardStatus{{Endpoint: holder}},
 	}
-	nodeURL := startNodeInCluster(t, testCluster, func(_ cluster.Site, server *rpc.Server) {
+	return startNodeInCluster(t, testCluster, func(_ cluster.Site, server *rpc.Server) {
 		handleWithConstant(server, protocol.GetKeys, protocol.GetKeysResponse{Keys: []cluster.Key{key}})
 		handleWithConstant(server, protocol.ListVolumes, protocol.ListVolumesResponse{Volumes: []protocol.VolumeStatus{volume}})
 	})
+}
+
+func TestUnconfirmedClockOmitsNoObject(t *testing.T) {
+	nodeURL := startListingNode(t, needle.Header{ExpiresUnix: 1})
+	require.Equal(t, http.StatusServiceUnavailable, fetchStatusCode(t, http.MethodGet, nodeURL+apiPath+"/objects", "Bearer "+adminToken, ""))
+}
+
+func TestTimeFilterAcceptsAVolumeWithoutALastHeader(t *testing.T) {
+	nodeURL := startListingNode(t)
 	require.Equal(t, http.StatusOK, fetchStatusCode(t, http.MethodGet, nodeURL+apiPath+"/objects?since=2027-01-01T00:00:00Z", "Bearer "+adminToken, ""))
 }

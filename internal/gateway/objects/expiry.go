@@ -31,6 +31,9 @@ type ExpiryClock struct {
 	agreed atomic.Pointer[siteTime]
 }
 
+// NewExpiryClock returns a clock that is unconfirmed until RecordSiteTime is called.
+func NewExpiryClock(local clock.Clock) *ExpiryClock { return &ExpiryClock{local: local} }
+
 type siteTime struct {
 	// Sample outlasts an outage of either directory.
 	*clock.Sample
