@@ -56,7 +56,7 @@ func (d *Decoder) serveDecode(ctx context.Context, request protocol.DecodeReques
 		defer cancel()
 		return d.Store.CheckLease(ctx, request.Read.Needle)
 	}
-	if err = checkLease(); err == nil && request.Read.Length != 0 {
+	if err = checkLease(); err == nil {
 		if data, err = d.decodeFromAnyStripe(ctx, request); err == nil {
 			// The lease may have expired, or the needle been deleted, during the reads.
 			err = checkLease()
@@ -80,6 +80,9 @@ func (d *Decoder) decodeFromAnyStripe(ctx context.Context, request protocol.Deco
 		}
 		read := degradedRead{Decoder: d, request: request, parity: shard}
 		if err = read.locateRange(); err == nil {
+			if request.Read.Length == 0 {
+				break
+			}
 			if data, err = read.decodeRange(ctx); err == nil {
 				break
 			}
