@@ -11,8 +11,9 @@ acknowledged object of 17 MiB then answered 503 in both sites, and the audit pas
 even an exact length to that count, and never asked the second holder for the manifest.
 
 **Fix.** The store takes the count from its claim table, as a fence does. The collector ignores it for a sealed volume. For an open one it asks every holder, and takes the
-greatest count or the minimum length.
+greatest count or the minimum length. A search also records each live manifest that names a deleted part, which fails the audit.
 
-**Tests.** `TestShortStoreDoesNotCutTheRecordedLength`, `TestAcknowledgedEndDoesNotDependOnTheFile`.
+**Tests.** `TestShortStoreDoesNotCutTheRecordedLength`, `TestAcknowledgedEndDoesNotDependOnTheFile`, `TestLiveManifestWithADeletedPartIsReported`,
+`TestManifestWithADeletedPartFailsTheAuditUntilItIsDeletedOrGivenUp`.
 
 **Cost.** One more call for each open volume in a search.

@@ -154,6 +154,7 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	handleAsLeader(d, server, protocol.PlaceWriteReplicas, (*leader).placeWriteReplicas)
 	handleAsLeader(d, server, protocol.CollectParts, (*leader).pollCollection)
 	handleAsLeader(d, server, protocol.CommitManifest, (*leader).commitManifest)
+	handleAsLeader(d, server, protocol.ReportDurableCounts, (*leader).reportDurableCounts)
 	handleAsLeader(d, server, protocol.SealVolume, (*leader).sealVolume)
 	handleAsLeader(d, server, protocol.DeleteNeedles, (*leader).deleteNeedles)
 	handleAsLeader(d, server, protocol.TakeDownNeedles, (*leader).takeDownNeedles)

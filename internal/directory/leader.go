@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/directory/collector"
@@ -52,6 +54,7 @@ type leader struct {
 	placementSemaphore chan struct{}
 	siteCondition      siteConditionCache
 	collector          *collector.Collector
+	countReportLimiter *rate.Limiter
 	registers          *registerlayout.Coordinator
 }
 
@@ -114,6 +117,7 @@ func (d *Directory) newLeader(term context.Context) *leader {
 			State: d.state, Client: options.Client, Peer: options.PeerDirectory, Logger: options.Logger,
 		}),
 	}
+	l.countReportLimiter = rate.NewLimiter(maxCountReportRate, maxCountReportRate)
 	l.upgrades = d.newUpgradeCoordinator()
 	l.registers = registerlayout.NewCoordinator(d.state, options.Clock, options.Logger)
 	l.Scheduler = scheduler.New(term, scheduler.Options{

@@ -11,6 +11,8 @@ var (
 	ConfirmParts = NewNodeMethod[PartList, ConfirmPartsResponse]("ConfirmParts", AllowNodes)
 	// CommitManifest returns once both directories have raised a volume's minimum length to cover a manifest.
 	CommitManifest = NewDirectoryMethod[metadata.DurableCount, Empty]("CommitManifest", AllowLocalNode|LeaderOnly)
+	// ReportDurableCounts raises the minimum lengths of a writer's volumes, without waiting for the other site.
+	ReportDurableCounts = NewDirectoryMethod[[]metadata.DurableCount, Empty]("ReportDurableCounts", AllowLocalNode|LeaderOnly)
 	// ScanParts asks a store which needles of a volume are parts, and which parts its manifests name.
 	ScanParts = NewNodeMethod[ScanPartsRequest, ScanPartsResponse]("ScanParts", AllowLocalDirectory)
 	// ListPartsInUse asks a gateway for the parts of its uploads in progress. It waits for their appends in flight.
@@ -18,6 +20,9 @@ var (
 	// CollectParts returns the progress of the given pass of the collector. For an unknown one it requests a new pass.
 	CollectParts = NewDirectoryMethod[CollectionPass, CollectionPass]("CollectParts", AllowRemoteDirectory|LeaderOnly)
 )
+
+// MaxDurableCounts bounds a request of ReportDurableCounts.
+const MaxDurableCounts = 256
 
 // PartList names parts.
 type PartList struct {
@@ -44,6 +49,8 @@ type ScanPartsResponse struct {
 	Examined   []byte              `cbor:"Examined"`
 	Parts      []cluster.Sequence  `cbor:"Parts"`
 	NamedParts []cluster.NeedleKey `cbor:"NamedParts"`
+	// NamingManifests parallels NamedParts.
+	NamingManifests []cluster.Sequence `cbor:"NamingManifests,omitempty"`
 	// AcknowledgedEnd is set by a write replica whose process has run since the volume's creation. No needle from there
 	// on was acknowledged before the call.
 	AcknowledgedEnd *cluster.Sequence `cbor:"AcknowledgedEnd"`

@@ -99,7 +99,7 @@ func (c *Shard) examineNeedle(ctx context.Context, sequence cluster.Sequence, re
 		}
 		decoded, err := manifest.Decode(bytes.Join(pieces, nil), header.ObjectSize, header.ObjectChecksum)
 		for _, part := range decoded.Parts {
-			response.NamedParts = append(response.NamedParts, part.Needle)
+			response.NamedParts, response.NamingManifests = append(response.NamedParts, part.Needle), append(response.NamingManifests, sequence)
 		}
 		return err
 	}

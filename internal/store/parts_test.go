@@ -47,6 +47,7 @@ func TestScanFindsPartsAndOmitsUnreadableManifests(t *testing.T) {
 		return response
 	}
 	expected := protocol.ScanPartsResponse{Examined: all, Parts: []cluster.Sequence{1}, NamedParts: []cluster.NeedleKey{partKey}, AcknowledgedEnd: &o.sentCount}
+	expected.NamingManifests = []cluster.Sequence{2}
 	require.Equal(t, expected, scanVolume())
 
 	f.restartAfterPowerLoss()

@@ -38,7 +38,9 @@ func AssessVolume(volume *state.Volume, getEvidence func(state.Shard) Evidence) 
 	if underReplication.ViolatesRackSpread = volume.ViolatesRackSpread; volume.ViolatesRackSpread {
 		reasons = append(reasons, "too many of its copies are in one rack")
 	}
-	if volume.MissingCount > 0 {
+	if volume.MissingCount > 0 && !volume.IncompleteManifests.IsZero() {
+		reasons = append(reasons, fmt.Sprintf("%d of its objects have a deleted part or no source", volume.MissingCount))
+	} else if volume.MissingCount > 0 {
 		reasons = append(reasons, fmt.Sprintf("no job has found a source for %d of its needles", volume.MissingCount))
 	}
 	switch {

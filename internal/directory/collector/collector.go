@@ -6,6 +6,7 @@
 package collector
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -19,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/panics"
 	"github.com/mipic/haystore/internal/sys/wakeup"
@@ -56,6 +58,11 @@ type Site interface {
 	ListPartsInUse(ctx context.Context, volume cluster.Volume) (parts []cluster.NeedleKey, isGone bool, _ error)
 	// DeleteNeedles returns once both sites have committed the tombstones.
 	DeleteNeedles(ctx context.Context, needles []cluster.NeedleKey) error
+	// AddIncompleteManifests makes the audit fail while one of the manifests is live.
+	AddIncompleteManifests(ctx context.Context, id cluster.VolumeID, manifests metadata.NeedleSet) error
+	// SetBlocked commits whether a pass has failed. GetBlockedDuration returns for how long all have, under any leader.
+	SetBlocked(ctx context.Context, isBlocked bool) error
+	GetBlockedDuration() time.Duration
 }
 
 // Collector runs passes for one term of leadership.
@@ -72,15 +79,21 @@ type Collector struct {
 	forcedPass uint64
 	// failingSince has the first of the consecutive failures of each writer's sweep.
 	failingSince map[cluster.ProcessID]time.Time
+	// inheritedFailingSince, unless zero, comes from earlier leaders. It dates the failures of the first pass that lists the volumes.
+	inheritedFailingSince time.Time
 }
 
 // New returns a collector, which works while Run runs.
 func New(site Site, logger *slog.Logger) *Collector {
 	first := 1 + rand.Uint64N(1<<63)
-	return &Collector{
+	c := &Collector{
 		site: site, logger: logger, isRequested: wakeup.NewSignal(), firstPass: first, nextPass: first, unfinishedPass: first,
 		failingSince: map[cluster.ProcessID]time.Time{},
 	}
+	if duration := site.GetBlockedDuration(); duration > 0 {
+		c.inheritedFailingSince = time.Now().Add(-duration)
+	}
+	return c
 }
 
 // Run starts a pass on request, and otherwise interval after the previous one, until ctx ends.
@@ -97,6 +110,7 @@ func (c *Collector) Run(ctx context.Context, interval time.Duration) {
 		if err != nil {
 			c.logger.Warn("some volumes were not searched for abandoned parts", "error", err)
 		}
+		_ = c.site.SetBlocked(ctx, err != nil) // the next pass repeats it
 		c.mutex.Lock()
 		c.unfinishedPass, c.lastErr = c.nextPass, err
 		c.mutex.Unlock()
@@ -151,7 +165,11 @@ func (c *Collector) runPass(ctx context.Context, isForced bool) error {
 			return nil
 		})
 	}
-	return sweeps.Wait()
+	err = sweeps.Wait()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.inheritedFailingSince = time.Time{}
+	return err
 }
 
 // pruneFailures forgets the failures of sweeps that no longer run, such as that of a writer whose volumes are all dropped.
@@ -173,7 +191,7 @@ func (c *Collector) recordSweep(writer cluster.ProcessID, err error) {
 	if err == nil {
 		delete(c.failingSince, writer)
 	} else if c.failingSince[writer].IsZero() {
-		c.failingSince[writer] = time.Now()
+		c.failingSince[writer] = cmp.Or(c.inheritedFailingSince, time.Now())
 	}
 }
 
@@ -181,6 +199,9 @@ func (c *Collector) recordSweep(writer cluster.ProcessID, err error) {
 func (c *Collector) GetBlockedDuration() (longest time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if !c.inheritedFailingSince.IsZero() {
+		return time.Since(c.inheritedFailingSince)
+	}
 	for _, since := range c.failingSince {
 		longest = max(longest, time.Since(since))
 	}

@@ -43,13 +43,15 @@ type fakeSite struct {
 	// beforeCall, if set, lets time pass.
 	beforeCall func()
 
-	mutex        sync.Mutex
-	volumes      []*fakeVolume
-	deletedAt    map[cluster.NeedleKey]time.Time
-	inUse        []cluster.NeedleKey
-	isWriterGone bool
-	writerErr    error
-	isForced     bool
+	mutex               sync.Mutex
+	volumes             []*fakeVolume
+	deletedAt           map[cluster.NeedleKey]time.Time
+	inUse               []cluster.NeedleKey
+	isWriterGone        bool
+	writerErr           error
+	isForced            bool
+	blockedSince        time.Time
+	incompleteManifests []cluster.NeedleKey
 }
 
 func newFakeSite() *fakeSite { return &fakeSite{deletedAt: map[cluster.NeedleKey]time.Time{}} }
@@ -116,6 +118,7 @@ func (s *fakeSite) ScanParts(_ context.Context, _ cluster.Endpoint, request prot
 			if page.NamedParts = held.named; held.named == nil {
 				page.Parts = []cluster.Sequence{cluster.Sequence(sequence)}
 			}
+			page.NamingManifests = slices.Repeat([]cluster.Sequence{cluster.Sequence(sequence)}, len(held.named))
 			page.Examined = metadata.EncodeBitmap(roaring.BitmapOf(uint32(sequence)))
 			break
 		}

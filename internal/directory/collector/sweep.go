@@ -30,6 +30,8 @@ type sweep struct {
 	// Unless isForced is set, no part is deleted then.
 	ambiguity error
 	isForced  bool
+	// manifestsByAbsentPart has the named parts that the last search did not find.
+	manifestsByAbsentPart map[cluster.NeedleKey]cluster.NeedleKey
 }
 
 func (s *sweep) addVolumes(volumesByWriter map[cluster.ProcessID][]cluster.VolumeID) {
@@ -45,6 +47,9 @@ func (s *sweep) addVolumes(volumesByWriter map[cluster.ProcessID][]cluster.Volum
 // deleteAbandonedParts deletes the parts that no manifest names after their uploads have ended or been fenced.
 func (s *sweep) deleteAbandonedParts(ctx context.Context) ([]cluster.NeedleKey, error) {
 	candidates, err := s.listUnnamedParts(ctx)
+	if err == nil {
+		err = s.reportIncompleteManifests(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +143,7 @@ func (s *sweep) fenceUploads(ctx context.Context, candidates partSet) error {
 func (s *sweep) listUnnamedParts(ctx context.Context) (partSet, error) {
 	parts := partSet{}
 	var named []cluster.NeedleKey
-	s.ambiguity = nil
+	s.ambiguity, s.manifestsByAbsentPart = nil, map[cluster.NeedleKey]cluster.NeedleKey{}
 	for _, id := range s.volumes {
 		volume, err := s.site.GetVolume(ctx, id)
 		if err != nil {
@@ -151,11 +156,17 @@ func (s *sweep) listUnnamedParts(ctx context.Context) (partSet, error) {
 				parts[cluster.NeedleKey{Volume: id, Sequence: sequence}] = &created
 			}
 			named = append(named, page.NamedParts...)
+			for index, sequence := range page.NamingManifests {
+				if volume.ManifestEnd == nil || sequence < *volume.ManifestEnd {
+					s.manifestsByAbsentPart[page.NamedParts[index]] = cluster.NeedleKey{Volume: id, Sequence: sequence}
+				}
+			}
 		})
 		if err != nil {
 			return nil, fmt.Errorf("volume %s: %w", id, err)
 		}
 	}
+	maps.DeleteFunc(s.manifestsByAbsentPart, func(part, _ cluster.NeedleKey) bool { return parts[part] != nil })
 	for _, part := range named {
 		delete(parts, part)
 	}

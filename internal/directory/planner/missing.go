@@ -50,6 +50,15 @@ func (l *layout) countAlarmedNeedles(shards []state.Shard) uint32 {
 	return uint32(alarmed.GetCardinality())
 }
 
+// countIncompleteManifests omits those that are deleted or expired, or whose loss is accepted.
+func (l *layout) countIncompleteManifests() uint32 {
+	if l.Volume.IncompleteManifests.IsZero() {
+		return 0
+	}
+	manifests := roaring.AndNot(l.Volume.IncompleteManifests.ToBitmap(), roaring.Or(l.Tombstones, l.Volume.AcceptedLoss.ToBitmap()))
+	return uint32(countBelow(manifests, l.Volume.FinalLength))
+}
+
 // listRestoredNeedles returns the needles that were given up or dismissed, and now have their full redundancy.
 func (l *layout) listRestoredNeedles() metadata.NeedleSet {
 	lost := l.Volume.AcceptedLoss.Union(l.Volume.Unacknowledged).Union(l.Volume.SuspectedTail)
@@ -57,7 +66,7 @@ func (l *layout) listRestoredNeedles() metadata.NeedleSet {
 		return metadata.NeedleSet{}
 	}
 	restored := roaring.And(lost.ToBitmap(), newRange(0, l.Volume.FinalLength))
-	restored.AndNot(roaring.Or(l.missing.ToBitmap(), l.Tombstones))
+	restored.AndNot(roaring.Or(l.missing.Union(l.Volume.IncompleteManifests).ToBitmap(), l.Tombstones))
 	return metadata.NewNeedleSet(restored)
 }
 
@@ -86,6 +95,7 @@ func PlanTailDismissal(volume *state.Volume, peer protocol.DescribeVolumeRespons
 		omitted = omitted.Union(source.Report.Omitted)
 	}
 	tail := roaring.And(volume.SuspectedTail.ToBitmap(), omitted.ToBitmap())
+	tail.RemoveRange(0, uint64(volume.MinLength))
 	for _, record := range []*state.Volume{volume, peerRecord} {
 		for _, stored := range record.Shards {
 			tail.AndNot(listRecordedNeedles(record, stored))
@@ -108,7 +118,7 @@ func MayPeerHoldAny(volume *state.Volume, peer protocol.DescribeVolumeResponse, 
 			report.End = volume.FinalLength
 		}
 		held := newRange(report.Info.Stripe.Bounds[report.Info.Fragment], min(report.End, volume.FinalLength))
-		held.AndNot(report.Omitted.ToBitmap())
+		held.AndNot(report.Omitted.Union(volume.IncompleteManifests).ToBitmap())
 		return held.Intersects(needles.ToBitmap())
 	})
 }
@@ -122,7 +132,7 @@ func PlanLossAcceptance(input Input) *state.SealVolume {
 			return nil
 		}
 	}
-	accepted := newLayout(&input).missing
+	accepted := newLayout(&input).missing.Union(volume.IncompleteManifests)
 	if !volume.IsExact {
 		accepted = accepted.Union(metadata.NewNeedleSet(newRange(volume.FinalLength, cluster.MaxNeedleCount)))
 	}

@@ -50,3 +50,21 @@ func TestOnlyAnIntactShardWithTheNeedleBarsTheAcceptanceOfItsLoss(t *testing.T) 
 		require.Equal(t, expected, planner.MayPeerHoldAny(volume, protocol.DescribeVolumeResponse{Sources: []protocol.JobSource{{Report: report}}}, missing), "%+v", report)
 	}
 }
+
+func TestManifestWithADeletedPartFailsTheAuditUntilItIsDeletedOrGivenUp(t *testing.T) {
+	s := newSite(t, 2, true)
+	s.machine.MustApply(state.AddIncompleteManifests{Volume: s.id, Manifests: metadata.NewNeedleSet(roaring.BitmapOf(1, 2))})
+	s.input.Tombstones.Add(1)
+	s.requireJobs()
+	require.Contains(t, s.decideNext().UnderReplicatedVolume.Reason, "1 of its objects have a deleted part")
+	s.machine.MustApply(*planner.PlanLossAcceptance(s.input))
+	s.requireJobs()
+	require.Nil(t, s.decideNext().UnderReplicatedVolume)
+}
+
+func TestNeedleBelowTheMinimumLengthIsNeverDismissed(t *testing.T) {
+	tail := metadata.NewNeedleSet(roaring.BitmapOf(7, 8))
+	volume := &state.Volume{VolumeSyncRecord: metadata.VolumeSyncRecord{Sealed: true, FinalLength: 9, MinLength: 8}, SuspectedTail: tail}
+	peer := protocol.DescribeVolumeResponse{Sources: []protocol.JobSource{{Report: metadata.ShardReport{End: 9, Omitted: tail}}}}
+	require.Equal(t, []uint32{8}, planner.PlanTailDismissal(volume, peer).Unacknowledged.ToBitmap().ToArray())
+}

@@ -19,6 +19,8 @@ type Removal struct {
 	Candidates []state.Shard
 	// Witnesses is two replicas or a whole stripe, on distinct machines, or else empty.
 	Witnesses []state.Shard
+	// Trash, unless nil, has the deleted needles for which a candidate is kept too.
+	Trash *roaring.Bitmap
 }
 
 // Inspections has the answers of the stores. A shard whose store did not answer has none.
@@ -42,6 +44,9 @@ func ProveRemoval(volume *state.Volume, tombstones *roaring.Bitmap, removal Remo
 			continue
 		}
 		needed := listNeededNeedles(volume, tombstones, inspection)
+		if removal.Trash != nil && !volume.Empty && candidate.Generation >= volume.TrashFreeGeneration {
+			needed.Or(roaring.FastAnd(removal.Trash, inspection.Held.ToBitmap(), newRange(0, volume.FinalLength)))
+		}
 		if uncovered := roaring.AndNot(needed, redundant); !uncovered.IsEmpty() {
 			proof.Obstacle = fmt.Sprintf("copy %s is kept, because it may hold needle %d, which lacks full redundancy", candidate.ID, uncovered.Minimum())
 			continue

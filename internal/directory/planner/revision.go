@@ -34,7 +34,7 @@ func (l *layout) planRevision() *state.ReviseVolume {
 		}
 	}
 	// An audit may count any shard that is not retired, as soon as its disk returns.
-	revision.MissingCount = l.countAlarmedNeedles(active)
+	revision.MissingCount = l.countAlarmedNeedles(active) + l.countIncompleteManifests()
 	latestUnix := l.Now.Add(maxClockSkew).Unix()
 	revision.ClampsTimes = volume.SealedUnix > latestUnix || !volume.Sealed && volume.GetCreatedUnix() > latestUnix
 	getGarbageTime := func(shards []state.Shard, sinceUnix int64) int64 {

@@ -78,7 +78,9 @@ func (s *Scheduler) runJob(ctx context.Context, job *runningJob, assessed *asses
 	}
 	result, err := rpc.Call(ctx, s.options.Client, job.targets[0].Endpoint, protocol.RunJob, s.buildRequest(job, assessed))
 	if err == nil {
-		_, err = local.Propose(s.term, state.CommitJob{Volume: job.volume, Job: job.record.ID, Shards: result.Shards, SuspectedTail: result.SuspectedTail})
+		_, err = local.Propose(s.term, state.CommitJob{
+			Volume: job.volume, Job: job.record.ID, Shards: result.Shards, SuspectedTail: result.SuspectedTail, ErasesTrash: assessed.ForceCompact && job.record.Compacts,
+		})
 	}
 	if err != nil {
 		// If this fails too, the next examination finds the job without a driver.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/fleet"
 	"github.com/mipic/haystore/internal/directory/planner"
@@ -122,6 +123,9 @@ func (a *removalAttempt) listUnverified(proof planner.Proof) []state.Shard {
 // proveRemoval returns a valid proof even with an error, which describes the stores that did not answer.
 func (a *removalAttempt) proveRemoval(ctx context.Context) (planner.Proof, planner.Inspections, error) {
 	removal, inspections := *a.assessed.Removal, planner.Inspections{}
+	if a.options.State.GetMeta().ClusterVersion >= cluster.Version3 { // which records state.Volume.TrashFreeGeneration
+		removal.Trash = a.assessed.Trash
+	}
 	// planner.Removal explains why the order matters.
 	candidateErr := a.inspectShards(ctx, removal.Candidates, protocol.InspectShardRequest{IsCandidate: true, Check: a.assessed.Missing}, inspections)
 	witnessErr := a.inspectShards(ctx, removal.Witnesses, protocol.InspectShardRequest{}, inspections)

@@ -23,7 +23,9 @@ var kindVersions = map[string]cluster.Version{
 
 	"SettleSkippedStores": cluster.Version3,
 
-	"RaiseMinLengths": cluster.Version3,
+	"AddIncompleteManifests": cluster.Version3,
+	"SetCollectionBlocked":   cluster.Version3,
+	"RaiseMinLengths":        cluster.Version3,
 }
 
 // GetKindVersion returns the first cluster version under which a kind of command is proposed.

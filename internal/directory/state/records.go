@@ -44,6 +44,8 @@ type Meta struct {
 	// The outbox holds the sequence numbers from OutboxStart up to, and excluding, OutboxEnd.
 	OutboxStart uint64 `cbor:"OutboxStart"`
 	OutboxEnd   uint64 `cbor:"OutboxEnd"`
+	// CollectionBlockedUnix is since when every search for abandoned parts has left out some volume, or zero.
+	CollectionBlockedUnix int64 `cbor:"CollectionBlockedUnix,omitempty" since:"3"`
 	// VolumeCounts is indexed by Class.
 	VolumeCounts [ClassCount]int64 `cbor:"VolumeCounts"`
 }
@@ -144,6 +146,10 @@ type Volume struct {
 	ViolatesRackSpread bool `cbor:"ViolatesRackSpread,omitempty" since:"2"`
 	// RetiredGarbageSinceUnix is GarbageSinceUnix for the retired shards.
 	RetiredGarbageSinceUnix int64 `cbor:"RetiredGarbageSinceUnix,omitempty" since:"2"`
+	// TrashFreeGeneration is that of the latest rewrite that erased the trash for an administrator. No older shard is kept for its trash.
+	TrashFreeGeneration uint32 `cbor:"TrashFreeGeneration,omitempty" since:"3"`
+	// IncompleteManifests were found to name a deleted part. Those that are live count as missing needles.
+	IncompleteManifests metadata.NeedleSet `cbor:"IncompleteManifests,omitzero" since:"3"`
 	// Garbage is the latest measurement since the last compaction, or zero.
 	Garbage metadata.GarbageMeasurement `cbor:"Garbage,omitzero" since:"2"`
 }

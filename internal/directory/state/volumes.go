@@ -242,6 +242,8 @@ type CommitJob struct {
 	Shards []metadata.ShardReport `cbor:"Copies"`
 	// SuspectedTail is that of protocol.JobResult.
 	SuspectedTail metadata.NeedleSet `cbor:"SuspectedTail,omitzero" since:"2"`
+	// ErasesTrash is set if the job is an administrator's compaction.
+	ErasesTrash bool `cbor:"ErasesTrash,omitempty" since:"3"`
 }
 
 func (c CommitJob) applyTo(t *transaction) error {
@@ -285,6 +287,9 @@ func (c CommitJob) EditVolume(volume *Volume) {
 	volume.Job, volume.SuspectedTail = nil, volume.SuspectedTail.Union(c.SuspectedTail)
 	if slices.ContainsFunc(volume.Shards, func(stored Shard) bool { return stored.Retired }) {
 		volume.RetiredGarbageSinceUnix = volume.GetOldestGarbageUnix()
+	}
+	if c.ErasesTrash {
+		volume.TrashFreeGeneration = job.Generation
 	}
 	if job.Compacts {
 		volume.GarbageSinceUnix, volume.Garbage = cmp.Or(job.TrashSinceUnix, job.StartedUnix), metadata.GarbageMeasurement{}

@@ -37,6 +37,7 @@ type Directory interface {
 	AllocateVolume(ctx context.Context, request protocol.AllocateVolumeRequest) (protocol.AllocateVolumeResponse, error)
 	SealVolume(ctx context.Context, request protocol.SealVolumeRequest) error
 	CommitManifest(ctx context.Context, count metadata.DurableCount) error
+	ReportDurableCounts(ctx context.Context, counts []metadata.DurableCount) error
 }
 
 // RPCDirectory is the Directory of a real process.
@@ -56,5 +57,11 @@ func (d RPCDirectory) SealVolume(ctx context.Context, request protocol.SealVolum
 // CommitManifest implements Directory.
 func (d RPCDirectory) CommitManifest(ctx context.Context, count metadata.DurableCount) error {
 	_, err := rpc.CallDirectory(ctx, d.Client, protocol.CommitManifest, count)
+	return err
+}
+
+// ReportDurableCounts implements Directory.
+func (d RPCDirectory) ReportDurableCounts(ctx context.Context, counts []metadata.DurableCount) error {
+	_, err := rpc.CallDirectory(ctx, d.Client, protocol.ReportDurableCounts, counts)
 	return err
 }

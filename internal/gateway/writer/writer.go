@@ -70,6 +70,7 @@ type Writer struct {
 	metrics       *metrics
 	images, clips *volumePool
 	expiring      expiringPools
+	durableCounts durableCounts
 	losers        loserList
 
 	// seals counts the calls in progress, which end with sealCtx.
@@ -102,6 +103,7 @@ func (w *Writer) Run(ctx context.Context) {
 	for _, l := range []*volumePool{w.images, w.clips} {
 		loops.Go(func() { (&maintainer{volumePool: l}).runMaintenance(ctx) })
 	}
+	loops.Go(func() { w.durableCounts.runReports(ctx, w.options.Directory) })
 	loops.Wait()
 	w.expiring.stopPools()
 	defer time.AfterFunc(shutdownSealTimeout, w.cancelSeals).Stop()
@@ -137,6 +139,9 @@ func (w *Writer) Append(ctx context.Context, builder *needle.RecordBuilder) (Rec
 	winner, err := u.waitForWinner(ctx)
 	requesttrace.RecordStage(ctx, now, u.describeAttempts)
 	receipt, orphans := u.recordOutcome(winner)
+	if err == nil {
+		w.durableCounts.recordWinner(winner)
+	}
 	if winner != nil && len(orphans) > 0 && w.losers.maxBytes > 0 {
 		w.losers.addLosers(u)
 	}
