@@ -104,7 +104,9 @@ func uploadInChromium(t *testing.T, packageDirectory, filePath, endpoint string)
 	mux.HandleFunc("GET /file", func(w http.ResponseWriter, r *http.Request) { http.ServeFile(w, r, filePath) })
 	mux.HandleFunc("GET /result", func(_ http.ResponseWriter, r *http.Request) { results <- r.URL.RawQuery })
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) {
-		_, _ = fmt.Fprintf(w, `<!doctype html><script src="/dist/tus.js"></script><script>fetch("/file").then(r => r.blob())
+		// With only a loopback interface Chromium is offline, and tus-js-client then retries nothing.
+		_, _ = fmt.Fprintf(w, `<!doctype html><script src="/dist/tus.js"></script><script>Object.defineProperty(navigator, "onLine", {value: true});
+			fetch("/file").then(r => r.blob())
 			.then(file => (%s)(tus, file, %q)).catch(String).then(result => fetch("/result?" + result))</script>`, uploadScript, endpoint)
 	})
 	server := httptest.NewServer(mux)

@@ -351,3 +351,13 @@ func TestSignedPathWhoseSlotExpiresDuringTheBodyTakesNoOtherObject(t *testing.T)
 	f.fakeWriter.pause.setClosed(false)
 	require.Equal(t, http.StatusServiceUnavailable, <-status)
 }
+
+func TestStartingGatewayWaitsForAPeerToLocateARegisterOfTheOtherSite(t *testing.T) {
+	f := newSlotFixture(t)
+	f.remoteStore.pause.setClosed(true) // delays the sample of peers
+	f.restartWithOptions(nil)
+	require.Empty(t, f.link.ListPeers())
+	go f.remoteStore.pause.setClosed(false)
+	_, err := f.objects.OpenRegister(t.Context(), objects.RegisterName{Site: cluster.SiteB}, time.Hour)
+	require.NoError(t, err)
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/gateway/register"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
@@ -30,6 +31,8 @@ func DeriveRegisterKey(purpose string, text []byte) protocol.RegisterKey {
 
 // locateTimeout is how long one node of the other site may take before the next is asked too.
 const locateTimeout = 500 * time.Millisecond
+
+const locateRetryDelay, locateRetryTimeout = 50 * time.Millisecond, 1500 * time.Millisecond
 
 // LocateHolders serves protocol.LocateRegister. Until the site has a layout, it needs the complete list of nodes.
 func (s *Service) LocateHolders(ctx context.Context, key protocol.RegisterKey) (protocol.RegisterHolders, error) {
@@ -49,12 +52,17 @@ func (s *Service) LocateHolders(ctx context.Context, key protocol.RegisterKey) (
 // OpenRegister returns a register that is kept for lifetime after each change.
 func (s *Service) OpenRegister(ctx context.Context, name RegisterName, lifetime time.Duration) (opened *register.Register, err error) {
 	opened = &register.Register{Key: name.Key, Lifetime: lifetime, Call: bindHolderCall(s, protocol.AccessRegister), Locate: bindHolderCall(s, protocol.LocateRegister)}
-	if name.Site == s.Client.GetIdentity().Site {
-		opened.Holders, err = s.LocateHolders(ctx, name.Key)
-	} else {
-		opened.Holders, err = s.locateRemoteHolders(ctx, opened)
+	// A gateway that has just started may lack its peers, or its site's nodes.
+	for deadline := time.Now().Add(locateRetryTimeout); ; wakeup.Sleep(ctx, locateRetryDelay) {
+		if name.Site == s.Client.GetIdentity().Site {
+			opened.Holders, err = s.LocateHolders(ctx, name.Key)
+		} else {
+			opened.Holders, err = s.locateRemoteHolders(ctx, opened)
+		}
+		if err == nil || ctx.Err() != nil || s.Link.GetOutage() != nil || time.Now().After(deadline) {
+			return opened, err
+		}
 	}
-	return opened, err
 }
 
 // bindHolderCall returns a call that ends when the link fails, so that its upload is refused in time.
