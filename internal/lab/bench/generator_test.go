@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/api/clusterfile"
+	"github.com/mipic/haystore/internal/format/manifest"
 	"github.com/mipic/haystore/internal/testing/fakegateway"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
@@ -120,6 +121,18 @@ func TestOnlyADeleteMayBreakADownload(t *testing.T) {
 	generator := startGenerator(t, cluster, setSmallReads)
 	cluster.SetInterceptor(fakegateway.AlterResponse(func(r *httptest.ResponseRecorder) { r.Body.Truncate(1) }))
 	read := operation{class: ImageRead, object: generator.workload.images.objects[0], length: 10_000}
+	require.Error(t, generator.executeOperation(read).err)
+	read.object.isDeleteStarted.Store(true)
+	require.Error(t, generator.executeOperation(read).err, "an object of one part is served whole or not at all")
+}
+
+func TestDeleteMayBreakTheDownloadOfAnObjectInParts(t *testing.T) {
+	cluster := fakegateway.Start(t, 1)
+	generator := startGenerator(t, cluster, func(config *Config) {
+		config.Mode, config.ObjectSize, config.PreloadCount = ModeRead, manifest.PartSize+1, 1
+	})
+	cluster.SetInterceptor(fakegateway.AlterResponse(func(r *httptest.ResponseRecorder) { r.Body.Truncate(1) }))
+	read := operation{class: ClipRead, object: generator.workload.clips.objects[0], length: manifest.PartSize + 1}
 	require.Error(t, generator.executeOperation(read).err)
 	read.object.isDeleteStarted.Store(true)
 	require.NoError(t, generator.executeOperation(read).err)

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/mipic/haystore/internal/format/manifest"
 )
 
 // deleteVisibilityLimit is how long after its acknowledged delete an object may still be served.
@@ -103,7 +105,7 @@ func readObject(server *Server, op operation) (int64, error) {
 		err = fmt.Errorf("%w: served %v after its delete", ErrWrongAnswer, time.Since(*deleteTime).Round(time.Second))
 	case status == expectedStatus && err == nil && body.offset != body.end:
 		err = fmt.Errorf("%w: complete body ends at offset %d, expected %d", ErrWrongAnswer, body.offset, body.end)
-	case status == expectedStatus && isDisconnect(err) && op.object.isDeleteStarted.Load():
+	case status == expectedStatus && isDisconnect(err) && op.object.isDeleteStarted.Load() && op.object.payload.Size > manifest.PartSize:
 		err = nil // the delete has overtaken the download
 	case status == expectedStatus, status == 0:
 	case status == http.StatusNotFound && op.object.isDeleteStarted.Load():
