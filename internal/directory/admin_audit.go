@@ -57,6 +57,9 @@ func (l *leader) fillAuditStatus(ctx context.Context, status *protocol.SiteStatu
 	counts := protocol.VolumeCounts{Unsealed: known.Unsealed, Replicated: known.Replicated, Striped: known.Striped, Empty: known.Empty}
 	err = audit.VisitUnderReplicated(ctx, 0, func(underReplication protocol.UnderReplicatedVolume) bool {
 		counts.AddUnderReplication(underReplication)
+		if underReplication.IsUnreadable() && len(status.UnreadableVolumes) < maxPageVolumes {
+			status.UnreadableVolumes = append(status.UnreadableVolumes, underReplication.Volume)
+		}
 		return true
 	})
 	if err == nil {

@@ -83,6 +83,10 @@ type SiteStatus struct {
 	Warnings []Warning    `cbor:"Warnings"`
 	// Operations has the running and recent ones, including drains.
 	Operations []Operation `cbor:"Operations"`
+	// UnreadableVolumes has the first IDs, in order, of the volumes that Volumes.Unreadable counts.
+	UnreadableVolumes []cluster.VolumeID `cbor:"UnreadableVolumes,omitempty"`
+	// LeaderAge is the time since the start of the leader's term. A build of cluster version 2 leaves it zero.
+	LeaderAge time.Duration `cbor:"LeaderAge,omitempty"`
 }
 
 // LinkStatus is the state of this site's pushes to the other directory.

@@ -105,8 +105,16 @@ func sumNodes(nodes []Node) (traffic Traffic, usage Usage) {
 	for _, node := range nodes {
 		usage.ShardCount += node.ShardCount
 		usage.StoredBytes += node.StoredBytes
-		usage.CapacityBytes += node.CapacityBytes
-		usage.FreeBytes += node.FreeBytes
+		if !node.isLost() {
+			usage.CapacityBytes += node.CapacityBytes
+			usage.FreeBytes += node.FreeBytes
+			for _, disk := range node.Disks {
+				if node.hasDiskFault(disk) && disk.Health != cluster.Probation.String() {
+					usage.CapacityBytes -= disk.CapacityBytes
+					usage.FreeBytes -= disk.FreeBytes
+				}
+			}
+		}
 		traffic.ReadsPerSecond += node.Traffic.ReadsPerSecond
 		traffic.UploadsPerSecond += node.Traffic.UploadsPerSecond
 		traffic.DeletesPerSecond += node.Traffic.DeletesPerSecond

@@ -41,6 +41,8 @@ type Site struct {
 	Warnings []Warning `json:"warnings,omitempty"`
 	// Operations has the running and failed ones first, and otherwise the newest.
 	Operations []OperationProgress `json:"operations"`
+	// UnreadableVolumes has the first IDs, in order, of the volumes that Volumes.Unreadable counts.
+	UnreadableVolumes []string `json:"unreadable_volumes,omitempty"`
 }
 
 // Warning is protocol.Warning.
@@ -54,6 +56,8 @@ type Warning struct {
 type Directory struct {
 	Leader string `json:"leader"`
 	Term   uint64 `json:"term"`
+	// LeaderAgeSeconds is the time since the leader took over, or zero if that is unknown.
+	LeaderAgeSeconds float64 `json:"leader_age_seconds,omitempty"`
 	// Imported is false until a new directory has the other site's state.
 	Imported bool     `json:"imported"`
 	Members  []Member `json:"members"`
@@ -150,6 +154,8 @@ type HealthStatus struct {
 	RepairDue        bool    `json:"repair_due"`
 	// RepairDelaySeconds is the time until repair starts, if the node or disk does not return.
 	RepairDelaySeconds float64 `json:"repair_delay_seconds,omitempty"`
+	// RepairDone is set if the repair is due and the directory records no more shards on the node or disk.
+	RepairDone bool `json:"repair_done,omitempty"`
 }
 
 // IsHealthy reports whether the node or disk takes new volumes.
@@ -173,6 +179,19 @@ type Node struct {
 	Reserved bool   `json:"reserved"`
 	// Disks omits the healthy ones in a Status.
 	Disks []Disk `json:"disks,omitempty"`
+}
+
+// maxReportAge is the age from which a node's last heartbeat does not describe the present.
+const maxReportAge = 3 * protocol.HeartbeatInterval
+
+// isLost includes silent nodes that a mass failure keeps suspect.
+func (n Node) isLost() bool {
+	return n.Health == cluster.Down.String() || !n.IsHealthy() && n.HeartbeatAgeSeconds >= maxReportAge.Seconds()
+}
+
+// hasDiskFault reports whether disk is unhealthy for a reason other than the node's health.
+func (n Node) hasDiskFault(disk Disk) bool {
+	return !disk.IsHealthy() && (n.IsHealthy() || disk.Health == cluster.Down.String())
 }
 
 // Disk is a disk of a node. A missing one is no longer mounted, and is listed until its shards are repaired.
@@ -202,6 +221,10 @@ func convertSite(site protocol.SiteStatus) Site {
 			Completed: jobs.CompletedCount, Failed: jobs.FailedCount, LastFailure: jobs.LastFailure,
 		},
 		Nodes: []Node{}, ClusterVersion: site.Versions, Operations: convertOperations(site.Operations),
+	}
+	converted.Directory.LeaderAgeSeconds = site.LeaderAge.Seconds()
+	for _, id := range site.UnreadableVolumes {
+		converted.UnreadableVolumes = append(converted.UnreadableVolumes, id.String())
 	}
 	for _, job := range jobs.Running {
 		converted.Jobs.Oldest = append(converted.Jobs.Oldest, Job{
@@ -240,13 +263,11 @@ func convertDirectory(leader protocol.MemberStatus) Directory {
 
 func convertNode(node protocol.NodeStatus) Node {
 	converted := Node{
-		Name: node.Node.Name, Machine: node.Node.Machine, Rack: node.Node.Rack, URL: node.Node.URL, HealthStatus: convertHealthStatus(node.HealthStatus),
+		Name: node.Node.Name, Machine: node.Node.Machine, Rack: node.Node.Rack, URL: node.Node.URL, HealthStatus: convertHealthStatus(node.HealthStatus, node.ShardCount),
 		Process: node.Node.Process.String(), Reserved: node.Reserved,
 		Draining: node.Draining, HeartbeatAgeSeconds: node.HeartbeatAge.Seconds(), Usage: Usage(node.Usage), Version: node.Build,
 		HasRegistersToTransfer: node.HasRegistersToTransfer,
 	}
-	// A silent node's last report no longer describes the present.
-	const maxReportAge = 3 * protocol.HeartbeatInterval
 	if report := node.Traffic; report.Interval > 0 && node.HeartbeatAge < maxReportAge {
 		getRate := func(count uint32) float64 { return float64(count) * float64(time.Second) / float64(report.Interval) }
 		converted.Traffic = Traffic{
@@ -257,16 +278,16 @@ func convertNode(node protocol.NodeStatus) Node {
 	}
 	for _, disk := range node.Disks {
 		converted.Disks = append(converted.Disks, Disk{
-			ID: disk.Disk.String(), Path: disk.Path, IsFlash: disk.IsFlash, HealthStatus: convertHealthStatus(disk.HealthStatus), Usage: Usage(disk.Usage),
+			ID: disk.Disk.String(), Path: disk.Path, IsFlash: disk.IsFlash, HealthStatus: convertHealthStatus(disk.HealthStatus, disk.ShardCount), Usage: Usage(disk.Usage),
 			Missing: disk.Missing, Draining: disk.Draining, Inventoried: disk.Inventoried, SyncLatencySeconds: disk.SyncLatency.Seconds(),
 		})
 	}
 	return converted
 }
 
-func convertHealthStatus(healthStatus protocol.HealthStatus) HealthStatus {
+func convertHealthStatus(healthStatus protocol.HealthStatus, shardCount int64) HealthStatus {
 	return HealthStatus{
 		Health: healthStatus.Health.String(), Evidence: healthStatus.Evidence, HealthAgeSeconds: healthStatus.HealthAge.Seconds(),
-		RepairDue: healthStatus.RepairDue, RepairDelaySeconds: healthStatus.RepairDelay.Seconds(),
+		RepairDue: healthStatus.RepairDue, RepairDelaySeconds: healthStatus.RepairDelay.Seconds(), RepairDone: healthStatus.RepairDue && shardCount == 0,
 	}
 }

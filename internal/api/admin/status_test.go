@@ -29,7 +29,7 @@ func TestSummary(t *testing.T) {
 		"accepted incomplete up healthy":  func(s *Status) { s.Sites[0].Volumes = Volumes{Incomplete: 1, AtRisk: 1} },
 		"accepted unconfirmed up healthy": func(s *Status) { s.Sites[0].Volumes.Unconfirmed = 1 },
 	} {
-		site := Site{Directory: Directory{Imported: true}, Link: Link{Up: true}}
+		site := Site{Directory: Directory{Imported: true}, Link: Link{Up: true}, Volumes: Volumes{Unsealed: 1}}
 		status := Status{Sites: [2]Site{site, site}}
 		change(&status)
 		summary := summarizeStatus(status)

@@ -94,10 +94,55 @@ func evaluateUploads(status Status) Finding {
 	}
 	// A site without a leader is also the cause of the other site's problem.
 	problem := cmp.Or(joinProblems(status.Sites, getSiteError), joinProblems(status.Sites, func(site Site) string { return site.UploadProblem }))
-	if problem != "" {
-		return Finding{"limited", SeverityCritical, "no new volumes can be opened: " + problem}
+	switch shortage := joinProblems(status.Sites, describeMachineShortage); {
+	case problem == "":
+		return Finding{"accepted", SeverityOK, "in both sites"}
+	case shortage != "":
+		return Finding{"refused", SeverityCritical, shortage}
+	case slices.ContainsFunc(status.Sites[:], Site.lacksOpenVolumes):
+		return Finding{"refused", SeverityCritical, "no volume is open, and none can be opened: " + problem}
 	}
-	return Finding{"accepted", SeverityOK, "in both sites"}
+	return Finding{"limited", SeverityCritical, "to gateways that have an open volume; no new volumes can be opened: " + problem}
+}
+
+// lacksOpenVolumes speaks for both sites, because each directory records every open volume.
+func (s Site) lacksOpenVolumes() bool {
+	return s.Error == "" && s.Directory.Imported && s.Volumes.Unsealed == 0
+}
+
+// describeMachineShortage is nonempty if too few machines respond for an append to any volume.
+func describeMachineShortage(site Site) string {
+	machines := map[string]bool{}
+	for _, node := range site.Nodes {
+		if !node.isLost() {
+			machines[node.Machine] = true
+		}
+	}
+	if len(machines) >= cluster.ReplicasPerSite || !slices.ContainsFunc(site.Nodes, Node.isLost) {
+		return ""
+	}
+	return fmt.Sprintf("%s responding, and an upload needs %d", english.Plural(len(machines), "machine", ""), cluster.ReplicasPerSite)
+}
+
+// describeUnreadableInBoth returns "" or a prefix for the counts of each site.
+func describeUnreadableInBoth(sites [2]Site) string {
+	sharedCount := 0
+	for _, id := range sites[0].UnreadableVolumes {
+		if _, isShared := slices.BinarySearch(sites[1].UnreadableVolumes, id); isShared {
+			sharedCount++
+		}
+	}
+	isTruncated := slices.ContainsFunc(sites[:], func(site Site) bool { return int64(len(site.UnreadableVolumes)) < site.Volumes.Unreadable })
+	description := english.Plural(sharedCount, "volume", "") + " unreadable in both sites; "
+	switch {
+	case sharedCount > 0 && isTruncated:
+		return "at least " + description
+	case sharedCount > 0:
+		return description
+	case isTruncated && sites[0].Volumes.Unreadable > 0 && sites[1].Volumes.Unreadable > 0:
+		return "some volumes may be unreadable in both sites; "
+	}
+	return ""
 }
 
 func evaluateData(sites [2]Site) Finding {
@@ -121,7 +166,7 @@ func evaluateData(sites [2]Site) Finding {
 		return ""
 	})
 	findings := slices.DeleteFunc([]Finding{
-		{"unreadable", SeverityCritical, describeCount(func(v Volumes) int64 { return v.Unreadable }, "with too few copies to read there")},
+		{"unreadable", SeverityCritical, describeUnreadableInBoth(sites) + describeCount(func(v Volumes) int64 { return v.Unreadable }, "with too few copies to read there")},
 		{"incomplete", SeverityCritical, describeCount(func(v Volumes) int64 { return v.Incomplete }, "with missing needles")},
 		{"at risk", SeverityCritical, describeCount(func(v Volumes) int64 { return v.AtRisk }, "with no spare copy there")},
 		{"degraded", SeverityWarning, describeCount(func(v Volumes) int64 { return v.Degraded }, "short of a fragment")},
@@ -139,6 +184,9 @@ func evaluateData(sites [2]Site) Finding {
 	return worst
 }
 
+// leaderConnectSeconds is how long after an election a lack of confirmations says nothing about the link.
+const leaderConnectSeconds = 5
+
 func evaluateLink(status Status) Finding {
 	silence := joinProblems(status.Sites, func(site Site) string {
 		if site.Error != "" || site.Link.Up {
@@ -146,7 +194,12 @@ func evaluateLink(status Status) Finding {
 		}
 		return fmt.Sprintf("no confirmation for %s, %d records wait", FormatSeconds(site.Link.SilenceSeconds), site.Link.UnconfirmedRecords)
 	})
-	siteErrors := joinProblems(status.Sites, getSiteError)
+	siteErrors := joinProblems(status.Sites, func(site Site) string {
+		if age := site.Directory.LeaderAgeSeconds; silence != "" && age > 0 && age < leaderConnectSeconds {
+			return "its new leader is connecting"
+		}
+		return site.Error
+	})
 	switch {
 	case status.isLinkCut() || silence != "" && siteErrors == "":
 		return Finding{"down", SeverityCritical, cmp.Or(silence, "the gateway's probes get no answer")}
@@ -172,7 +225,7 @@ func listUnhealthyParts(status Status) []UnhealthyPart {
 				parts = append(parts, UnhealthyPart{Site: site.Name, Name: node.Name, HealthStatus: node.HealthStatus})
 			}
 			for _, disk := range node.Disks {
-				if !disk.IsHealthy() && (node.IsHealthy() || disk.Health == cluster.Down.String()) {
+				if node.hasDiskFault(disk) {
 					parts = append(parts, UnhealthyPart{Site: site.Name, Name: node.Name, Disk: cmp.Or(disk.Path, disk.ID), HealthStatus: disk.HealthStatus})
 				}
 			}
@@ -198,6 +251,7 @@ func listDeadRacks(sites [2]Site) []UnhealthyPart {
 				earliest := slices.MinFunc(healthStatuses, func(left, right HealthStatus) int {
 					return cmp.Or(cmp.Compare(left.Health, right.Health), cmp.Compare(left.RepairDelaySeconds, right.RepairDelaySeconds)) // "down" before "suspect"
 				})
+				earliest.RepairDone = !slices.ContainsFunc(healthStatuses, func(node HealthStatus) bool { return !node.RepairDone })
 				earliest.Evidence = fmt.Sprintf("all %d nodes are unhealthy", len(healthStatuses))
 				parts = append(parts, UnhealthyPart{Site: site.Name, Name: "rack " + rack, HealthStatus: earliest})
 			}
@@ -221,8 +275,13 @@ func listWarnings(sites [2]Site) []UnhealthyPart {
 
 func evaluateProcesses(status Status, summary Summary) Finding {
 	sites, unhealthy := status.Sites, summary.Unhealthy
-	if index := slices.IndexFunc(sites[:], status.isBehindCut); index >= 0 && sites[1-index].Error == "" && len(unhealthy) == 0 {
-		return Finding{"unknown", SeverityWarning, fmt.Sprintf("site %s cannot be reached from here; site %s is healthy", sites[index].Name, sites[1-index].Name)}
+	var cutNotice string
+	if index := slices.IndexFunc(sites[:], status.isBehindCut); index >= 0 && sites[1-index].Error == "" {
+		cutNotice = fmt.Sprintf("site %s cannot be reached from here", sites[index].Name)
+		if len(unhealthy) == 0 {
+			return Finding{"unknown", SeverityWarning, fmt.Sprintf("%s; site %s is healthy", cutNotice, sites[1-index].Name)}
+		}
+		cutNotice, sites[index].Error = "; "+cutNotice, ""
 	}
 	massFailure := joinProblems(sites, func(site Site) string {
 		if site.MassFailure {
@@ -235,10 +294,10 @@ func evaluateProcesses(status Status, summary Summary) Finding {
 		fmt.Fprintf(&racks, "; %s of site %s is %s, and its repair %s", rack.Name, rack.Site, rack.Health, cmp.Or(rack.describeRepair(), "is not scheduled"))
 	}
 	if problem := cmp.Or(joinProblems(sites, getSiteError), massFailure); problem != "" {
-		return Finding{"unhealthy", SeverityCritical, problem + racks.String()}
+		return Finding{"unhealthy", SeverityCritical, problem + racks.String() + cutNotice}
 	}
 	if len(unhealthy) > 0 {
-		return Finding{"unhealthy", SeverityWarning, describeUnhealthyParts(unhealthy) + racks.String()}
+		return Finding{"unhealthy", SeverityWarning, describeUnhealthyParts(unhealthy) + racks.String() + cutNotice}
 	}
 	return Finding{"healthy", SeverityOK, fmt.Sprintf("%d nodes and %d directory members",
 		len(sites[0].Nodes)+len(sites[1].Nodes), len(sites[0].Directory.Members)+len(sites[1].Directory.Members))}

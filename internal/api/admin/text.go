@@ -130,6 +130,8 @@ func (v HealthStatus) formatAge() string {
 
 func (v HealthStatus) describeRepair() string {
 	switch {
+	case v.RepairDone:
+		return "has ended"
 	case v.RepairDue:
 		return "has started"
 	case v.RepairDelaySeconds > 0:

@@ -322,7 +322,11 @@ func (d *Detector) findFaults(now time.Time) {
 
 func (n *nodeState) findFault(rates [2]reportRate, now time.Time) fault {
 	if n.isSilent(now) {
-		evidence := fmt.Sprintf("no heartbeat for %s", now.Sub(n.heardAt).Round(100*time.Millisecond))
+		silence := now.Sub(n.heardAt).Round(100 * time.Millisecond)
+		evidence := fmt.Sprintf("no heartbeat for %s", silence)
+		if n.process == 0 {
+			evidence = fmt.Sprintf("no heartbeat for at least %s, since this leader took over", silence)
+		}
 		if n.problem != "" {
 			evidence += "; the last one reported: " + n.problem
 		}

@@ -20,7 +20,7 @@ func (f *Fleet) FillStatus(request protocol.SiteStatusRequest, status *protocol.
 		status.Warnings = append(status.Warnings, protocol.Warning{Node: status.Directory.Name, Text: err.Error()})
 	}
 	f.readSite(func(topology *replicated.Topology, now time.Time) {
-		status.MassFailure = f.detector.IsMassFailure()
+		status.MassFailure, status.LeaderAge = f.detector.IsMassFailure(), now.Sub(f.startedAt)
 		disksByNode := map[string][]state.Disk{}
 		for _, disk := range topology.Disks {
 			if !disk.Abandoned || disk.ShardCount > 0 { // a missing disk without shards can still keep volumes unconfirmed

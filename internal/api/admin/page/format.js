@@ -25,7 +25,8 @@ export function formatCounts(counts) {
 }
 
 /** @param {Verdict} verdict */
-export function formatRepair({ repair_due: isDue, repair_delay_seconds: delay }) {
+export function formatRepair({ repair_due: isDue, repair_done: isDone, repair_delay_seconds: delay }) {
+  if (isDone) return "repair has ended";
   if (!delay) return isDue ? "repair has started" : "";
   return `repair starts at ${new Date(Date.now() + delay * 1000).toLocaleTimeString([], { timeStyle: "short" })}, in ${formatSeconds(delay)}`;
 }

@@ -1,7 +1,7 @@
 // The parts of GET /v1/admin/status that the page uses. status.go and summary.go define them.
 
 interface Finding { state: string; severity: string; detail: string }
-interface Verdict { health: string; evidence?: string; health_age_seconds: number; repair_due: boolean; repair_delay_seconds?: number }
+interface Verdict { health: string; evidence?: string; health_age_seconds: number; repair_due: boolean; repair_done?: boolean; repair_delay_seconds?: number }
 interface UnhealthyPart extends Verdict { site: string; name: string; disk?: string }
 type Traffic = Record<`${"reads" | "uploads" | "deletes" | "errors"}_per_second` | `${"read" | "upload"}_p99_seconds`, number>;
 type Counts = Record<string, number>;
