@@ -11,6 +11,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/manifest"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
@@ -41,7 +42,9 @@ func TestPartThatLostAReplicaIsAppendedAgain(t *testing.T) {
 func TestLargeUploadIsRefusedUnlessItsPartsAreConfirmedAfterItsManifest(t *testing.T) {
 	t.Parallel()
 	for name, injectFault := range map[string]func(*fixture){
-		"part is fenced":  func(f *fixture) { f.stores[3].unconfirmed.addNeedle(f.getNeedleKey(0)) },
+		"part is fenced": func(f *fixture) { // the last one before each manifest
+			f.stores[3].unconfirmed.addNeedle(f.getNeedleKey(cluster.Sequence(f.fakeWriter.appendCount.Load() - 2)))
+		},
 		"store is dead":   func(f *fixture) { f.stores[3].stop() },
 		"disk is a clone": func(f *fixture) { f.stores[3].shardID.Store(f.stores[2].shardID.Load()) },
 	} {
@@ -50,8 +53,54 @@ func TestLargeUploadIsRefusedUnlessItsPartsAreConfirmedAfterItsManifest(t *testi
 			f.fakeWriter.beforeManifest.Store(new(func() { injectFault(f) }))
 			f.sendWithToken(http.MethodPost, objectsPath, bytes.NewReader(make([]byte, manifest.PartSize+1))).
 				requireError(t, http.StatusServiceUnavailable, "unavailable")
-			f.waitForTombstones(0, 1, 2)
+			for sequence := range cluster.Sequence(f.fakeWriter.appendCount.Load()) {
+				f.waitForTombstones(sequence)
+			}
 		})
+	}
+}
+
+func TestPartThatLostAReplicaDuringTheManifestIsAppendedAgain(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, heldLocally)
+	lost, firstManifest := f.getNeedleKey(0), f.getNeedleKey(2)
+	f.fakeWriter.beforeManifest.Store(new(func() { f.stores[3].unconfirmed.addNeedle(lost) }))
+	stored := f.uploadObject(manifest.PartSize + 1)
+	require.True(t, f.directories[1].tombstones.hasNeedle(firstManifest))
+	f.waitForTombstones(lost.Sequence)
+	f.applyCommittedTombstones()
+	f.requireContent(stored)
+}
+
+// applyCommittedTombstones returns the number of appended needles that have none.
+func (f *fixture) applyCommittedTombstones() (liveCount int) {
+	for sequence := range cluster.Sequence(f.fakeWriter.appendCount.Load()) {
+		if key := f.getNeedleKey(sequence); f.directories[0].tombstones.hasNeedle(key) {
+			f.pushTombstone(key)
+		} else {
+			liveCount++
+		}
+	}
+	return liveCount
+}
+
+func TestMovedPartIsConfirmedByItsNewHolder(t *testing.T) {
+	t.Parallel()
+	for isFenced, expectedAppendCount := range map[bool]int64{false: 3, true: 4} {
+		f := newFixture(t, heldLocally)
+		moved, holder, directory := f.getNeedleKey(0), f.remoteStore.node, f.directories[1]
+		holder.Disks = []cluster.DiskID{getDiskID(9)}
+		f.remoteStore.shardID.Store(9)
+		if f.stores[3].unconfirmed.addNeedle(moved); isFenced {
+			f.remoteStore.unconfirmed.addNeedle(moved)
+		}
+		f.directories[0].withLock(func() { f.directories[0].current.Disks = []cluster.DiskID{getDiskID(0), getDiskID(1)} })
+		directory.withLock(func() {
+			directory.nodes = []metadata.NodeRecord{{Node: f.stores[2].node}, {Node: holder}}
+			directory.current = cluster.Route{Volume: moved.Volume, Disks: []cluster.DiskID{getDiskID(2), getDiskID(9)}}
+		})
+		f.requireContent(f.uploadObject(manifest.PartSize + 1))
+		require.Equal(t, expectedAppendCount, f.fakeWriter.appendCount.Load())
 	}
 }
 

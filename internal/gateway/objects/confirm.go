@@ -18,8 +18,43 @@ const confirmTimeout = 5 * time.Second
 
 var errPartsUnconfirmed = errcode.Errorf(errcode.Unavailable, "the stores did not confirm every part of the upload")
 
-// listUnconfirmedParts returns the indexes of the parts that any of their four write replicas does not confirm now.
+// listUnconfirmedParts returns the indexes of the parts that two replicas in each site do not confirm now.
 func (w *partWriter) listUnconfirmedParts() (unconfirmed []int, err error) {
+	if unconfirmed, err = w.confirmParts(); err == nil && w.updateStores(unconfirmed) {
+		return w.confirmParts()
+	}
+	return unconfirmed, err
+}
+
+// updateStores follows the replicas that have moved, for example from flash to hard disks, and reports whether any has.
+// Appending such parts again would fill further volumes, which would move too.
+func (w *partWriter) updateStores(indexes []int) (hasChanged bool) {
+	previous := slices.Clone(w.stores)
+	var lookups sync.WaitGroup
+	for _, index := range indexes {
+		for site := range cluster.Site(2) {
+			lookups.Go(func() {
+				location, err := w.upload.service.LookupInSite(site, w.manifest.Parts[index].Needle)
+				if err != nil || len(location.Holders) < cluster.ReplicasPerSite {
+					return
+				}
+				var holders []cluster.Endpoint
+				for _, holder := range location.Holders[:cluster.ReplicasPerSite] {
+					holders = append(holders, holder.Node.Endpoint)
+				}
+				stores := w.stores[index][site][:]
+				if slices.ContainsFunc(holders, func(holder cluster.Endpoint) bool { return !slices.Contains(stores, holder) }) {
+					copy(stores, holders)
+				}
+			})
+		}
+	}
+	lookups.Wait()
+	return !slices.Equal(previous, w.stores)
+}
+
+// confirmParts returns the indexes of the parts that any of their four stores does not confirm.
+func (w *partWriter) confirmParts() (unconfirmed []int, err error) {
 	s := w.upload.service
 	ctx, cancel := context.WithTimeout(w.upload.ctx, confirmTimeout)
 	defer cancel()

@@ -12,8 +12,12 @@ import (
 	"github.com/mipic/haystore/internal/gateway/writer"
 )
 
-// maxPendingParts are made durable while the next one arrives.
-const maxPendingParts = 2
+const (
+	// maxPendingParts are made durable while the next one arrives.
+	maxPendingParts = 2
+	// maxManifestAttempts bounds how often an upload replaces parts that lose a replica.
+	maxManifestAttempts = 4
+)
 
 // appendedPart is the outcome of one part's append.
 type appendedPart struct {
@@ -45,24 +49,34 @@ func (u *Upload) storeParts(first *receivedNeedle) (id objectid.ID, err error) {
 	if err = w.receiveRemainingParts(); err != nil {
 		return id, err
 	}
-	if err = w.replaceUnconfirmedParts(); err != nil {
-		return id, err
+	for attempt := 1; ; attempt++ {
+		if err = w.replaceUnconfirmedParts(); err != nil {
+			return id, err
+		}
+		if id, err = w.appendManifest(); err != nil {
+			return id, err
+		}
+		// This check follows the manifest's append, so either it sees a collector's fence or the collector sees the manifest.
+		unconfirmed, err := w.listUnconfirmedParts()
+		if len(unconfirmed) == 0 {
+			return id, nil
+		} else if err != nil || attempt == maxManifestAttempts {
+			return id, cmp.Or(err, errPartsUnconfirmed)
+		}
+		// The next manifest names the same parts. This one must not stay listed, since its delete would delete them.
+		if err := u.service.Deletion.DeleteNeedles(u.ctx, id.Needle); err != nil {
+			return id, err
+		}
 	}
+}
 
+func (w *partWriter) appendManifest() (objectid.ID, error) {
 	encoded := w.manifest.Encode()
-	builder := needle.NewRecordBuilder(len(encoded), u.storedMediaType)
+	builder := needle.NewRecordBuilder(len(encoded), w.upload.storedMediaType)
 	defer builder.Release()
 	_ = builder.FillContent(bytes.NewReader(encoded), len(encoded)) // a bytes.Reader cannot fail
 	builder.Header.Kind, builder.Header.ObjectSize, builder.Header.ObjectChecksum = needle.KindManifest, w.manifest.Size, w.manifest.ComputeChecksum()
-	if id, err = u.commitObject(builder); err != nil {
-		return id, err
-	}
-	// This check follows the manifest's append, so either it sees a collector's fence or the collector sees the manifest.
-	unconfirmed, err := w.listUnconfirmedParts()
-	if len(unconfirmed) > 0 {
-		return id, cmp.Or(err, errPartsUnconfirmed)
-	}
-	return id, nil
+	return w.upload.commitObject(builder)
 }
 
 // receiveRemainingParts returns nil once all parts are durable.

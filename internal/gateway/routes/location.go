@@ -15,6 +15,14 @@ type Location struct {
 	Fragments [cluster.StripeFragments]*metadata.NodeRecord
 }
 
+// LookupInSite is LookupNeedle for either site.
+func (m *Map) LookupInSite(site cluster.Site, needle cluster.NeedleKey) (Location, error) {
+	if site == m.options.Directory.Site {
+		return m.LookupNeedle(needle)
+	}
+	return m.lookupAt(m.options.PeerDirectory, needle)
+}
+
 func (t *table) locateNeedle(route cluster.Route, sequence cluster.Sequence) Location {
 	location := Location{Stripe: route.Stripe}
 	for index, disk := range route.Disks[:min(len(route.Disks), cluster.StripeFragments)] {
