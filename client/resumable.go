@@ -10,9 +10,17 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/mipic/haystore/internal/format/signedurl"
 	"github.com/mipic/haystore/internal/sys/contextio"
+	"github.com/mipic/haystore/internal/sys/wakeup"
+)
+
+const (
+	completionPollInterval = 500 * time.Millisecond
+	// completionStallTimeout is how long Haystore-Completion may stay the same before the client sends the last bytes again.
+	completionStallTimeout = 5 * time.Second
 )
 
 // resumableUpload is the client's side of one tus upload.
@@ -23,6 +31,8 @@ type resumableUpload struct {
 	path   string
 	offset int64
 	id     ID
+	// completion is empty unless a gateway is copying the chunks, and changes while that gateway works.
+	completion string
 }
 
 // PutResumable is Put for an unreliable network: after a failure it continues from the last stored byte, at any gateway.
@@ -51,13 +61,16 @@ func (c *Client) PutResumable(ctx context.Context, body io.Reader, contentType s
 		if u.offset > previousOffset {
 			call.failureCount = 0
 		}
+		if err == nil {
+			err = u.waitForCompletion(ctx, gateway)
+		}
 		if err == nil && u.id == "" {
 			err = u.sendRest(ctx, gateway)
 		}
 		return call.recordOutcome(gateway, err)
 	})
 	if settings.hasUploadURL && u.path == "" && errors.Is(err, ErrConflict) {
-		// A used URL starts no tus upload, but a plain one returns the first ID if the content is the same.
+		// A URL starts few tus uploads, but a plain one returns the first ID if the content is the same.
 		if info, err = c.Put(ctx, u.content, contentType, options...); err == nil {
 			source.markConsumed()
 		}
@@ -88,6 +101,21 @@ func (u *resumableUpload) confirmID(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+// waitForCompletion polls until the completion that an earlier attempt started has ended or stalled.
+func (u *resumableUpload) waitForCompletion(ctx context.Context, gateway gateway) error {
+	for changedAt := time.Now(); u.completion != "" && time.Since(changedAt) < completionStallTimeout; {
+		previous := u.completion
+		wakeup.Sleep(ctx, completionPollInterval)
+		if err := u.sendRequest(ctx, gateway, request{method: http.MethodHead, path: u.path, header: http.Header{}}); err != nil {
+			return err
+		}
+		if u.completion != previous {
+			changedAt = time.Now()
+		}
+	}
+	return nil
 }
 
 func (u *resumableUpload) sendRest(ctx context.Context, gateway gateway) error {
@@ -123,5 +151,6 @@ func (u *resumableUpload) sendRequest(ctx context.Context, gateway gateway, r re
 		return fmt.Errorf("%s returned no valid Location or Upload-Offset; is it a haystore gateway?", gateway.url)
 	}
 	u.path, u.offset, u.id = path, offset, ID(response.Header.Get("Haystore-Object-Id"))
+	u.completion = response.Header.Get("Haystore-Completion")
 	return nil
 }
