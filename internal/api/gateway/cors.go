@@ -24,7 +24,7 @@ func (g *Gateway) addCORSHeaders(request *fasthttp.RequestCtx) {
 	}
 	header.Set(fasthttp.HeaderAccessControlAllowOrigin, origin)
 	header.Set(fasthttp.HeaderAccessControlExposeHeaders, "Accept-Ranges, Content-Range, ETag, Location, Retry-After, X-Request-Id, "+
-		"Haystore-Object-Id, Tus-Extension, Tus-Max-Size, Tus-Resumable, Tus-Version, Upload-Expires, Upload-Length, Upload-Metadata, Upload-Offset")
+		"Haystore-Completion, Haystore-Object-Id, Tus-Extension, Tus-Max-Size, Tus-Resumable, Tus-Version, Upload-Expires, Upload-Length, Upload-Metadata, Upload-Offset")
 }
 
 // servePreflight answers OPTIONS. Browsers ignore it unless addCORSHeaders accepts the origin.

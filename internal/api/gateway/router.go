@@ -129,10 +129,10 @@ func (g *Gateway) serveEndpoint(request *fasthttp.RequestCtx, found *endpoint, i
 // admitBody refuses a request before its body arrives, if the refusal depends only on its headers.
 func (g *Gateway) admitBody(request *fasthttp.RequestCtx, isClientWaiting bool) bool {
 	start := time.Now()
-	found, _ := findEndpoint(request)
+	found, idText := findEndpoint(request)
 	err := g.checkToken(request, found.scope)
 	if err == nil && found.operation == operationUpload {
-		err = g.admitUploadBody(request, isClientWaiting)
+		err = g.admitUploadBody(request, idText, isClientWaiting)
 	}
 	if err != nil {
 		g.finishRequest(request, found.operation, start, err)
@@ -147,7 +147,11 @@ func (g *Gateway) handleMalformed(request *fasthttp.RequestCtx, cause error) {
 	if conn.GetUploadError() != nil {
 		op = operationUpload
 	}
-	g.finishRequest(request, op, time.Now(), classifyInputError(conn, cause))
+	err := classifyInputError(conn, cause)
+	if conn.IsResumableUpload && errors.Is(err, errRequestTimeout) {
+		err = errTusStalled
+	}
+	g.finishRequest(request, op, time.Now(), err)
 }
 
 func (g *Gateway) finishRequest(request *fasthttp.RequestCtx, op operation, start time.Time, err error) {

@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -29,13 +30,15 @@ const (
 	headerUploadMetadata = "Upload-Metadata"
 	headerMethodOverride = "X-HTTP-Method-Override"
 	headerObjectID       = "Haystore-Object-Id"
+	headerCompletion     = "Haystore-Completion"
 
 	maxMetadataLength = 2048
 )
 
 var (
-	errTusVersion     = &apiError{fasthttp.StatusPreconditionFailed, "unsupported_tus_version", "Tus-Resumable must be " + tusVersion}
-	errTusContentType = &apiError{fasthttp.StatusUnsupportedMediaType, "unsupported_media_type", "Content-Type must be " + tusContentType}
+	errTusVersion      = &apiError{fasthttp.StatusPreconditionFailed, "unsupported_tus_version", "Tus-Resumable must be " + tusVersion}
+	errTusContentType  = &apiError{fasthttp.StatusUnsupportedMediaType, "unsupported_media_type", "Content-Type must be " + tusContentType}
+	errInvalidCreation = newBadRequest("invalid_upload", "the creation of an upload needs Upload-Length, and takes no body or digest")
 	// errTusStalled replaces 408, after which tus clients give up.
 	errTusStalled = &apiError{fasthttp.StatusServiceUnavailable, "upload_stalled", "the body stopped arriving; ask for the offset and resume"}
 )
@@ -47,8 +50,10 @@ func classifyUploadError(err error) *apiError {
 		return errUploadURLUsed
 	case errors.Is(err, resumable.ErrNotFound):
 		return &apiError{fasthttp.StatusNotFound, "not_found", err.Error()}
-	case errors.Is(err, resumable.ErrComplete):
+	case errors.Is(err, resumable.ErrComplete), errors.Is(err, resumable.ErrOverlap):
 		return &apiError{fasthttp.StatusConflict, "upload_conflict", err.Error()}
+	case errors.Is(err, resumable.ErrCompleting):
+		return &apiError{fasthttp.StatusServiceUnavailable, "unavailable", resumable.ErrCompleting.Error()}
 	case errors.Is(err, resumable.ErrTooManyChunks):
 		return &apiError{fasthttp.StatusBadRequest, "invalid_upload", err.Error()}
 	}
@@ -57,7 +62,7 @@ func classifyUploadError(err error) *apiError {
 
 // addTusHeaders completes every response below the path of uploads, errors included.
 func (g *Gateway) addTusHeaders(request *fasthttp.RequestCtx) {
-	if !bytes.HasPrefix(request.Path(), []byte(signedurl.UploadsPath)) {
+	if !bytes.HasPrefix(request.Path(), []byte(signedurl.UploadsPath)) && !httpserver.GetConn(request).IsResumableUpload {
 		return
 	}
 	header := &request.Response.Header
@@ -85,16 +90,48 @@ func checkTusVersion(request *fasthttp.RequestCtx) error {
 	return nil
 }
 
+// admitTusBody makes the checks that need no body, if their refusal can replace "100 Continue".
+func (g *Gateway) admitTusBody(request *fasthttp.RequestCtx, idText []byte, isClientWaiting bool) error {
+	if httpserver.GetConn(request).IsResumableUpload = true; !isClientWaiting {
+		return nil
+	}
+	if string(request.Path()) == signedurl.UploadsPath {
+		_, err := g.checkUploadCreation(request)
+		return err
+	}
+	upload, err := g.openUpload(request, idText)
+	if err != nil || getTusMethod(request) != fasthttp.MethodPatch {
+		return err
+	}
+	return g.checkPatch(request, upload, newRequestBody(request, 0))
+}
+
+func getTusMethod(request *fasthttp.RequestCtx) string {
+	return cmp.Or(string(request.Request.Header.Peek(headerMethodOverride)), string(request.Method()))
+}
+
+func (g *Gateway) openUpload(request *fasthttp.RequestCtx, idText []byte) (*resumable.Upload, error) {
+	conn := httpserver.GetConn(request)
+	if err := cmp.Or(checkTusVersion(request), g.cpu.passRequest(conn)); err != nil {
+		return nil, err
+	}
+	return resumable.Open(&conn.Trace, g.objects, string(idText))
+}
+
 func (g *Gateway) serveUploadCreation(request *fasthttp.RequestCtx, _ []byte) error {
 	if isPlainUpload(request) {
 		return g.serveUpload(request, nil)
 	}
-	terms, err := g.authorizeUpload(request)
-	if err = cmp.Or(err, checkTusVersion(request)); err != nil {
+	initial, err := g.checkUploadCreation(request)
+	if err != nil {
 		return err
 	}
-	initial, err := parseUploadCreation(request, terms)
-	if err = cmp.Or(err, g.CheckLink()); err != nil {
+	// Some proxies forward a POST without Content-Length as an empty chunked body.
+	body := newRequestBody(request, 0)
+	if _, err := io.Copy(io.Discard, body); err != nil {
+		if httpserver.RefuseBody(request, body.size); body.size > 0 {
+			return errInvalidCreation
+		}
 		return err
 	}
 	conn := httpserver.GetConn(request)
@@ -110,11 +147,20 @@ func (g *Gateway) serveUploadCreation(request *fasthttp.RequestCtx, _ []byte) er
 	return nil
 }
 
+func (g *Gateway) checkUploadCreation(request *fasthttp.RequestCtx) (initial resumable.State, _ error) {
+	terms, err := g.authorizeUpload(request)
+	if err = cmp.Or(err, checkTusVersion(request)); err != nil {
+		return initial, err
+	}
+	initial, err = parseUploadCreation(request, terms)
+	return initial, cmp.Or(err, g.CheckLink())
+}
+
 func parseUploadCreation(request *fasthttp.RequestCtx, terms uploadTerms) (initial resumable.State, err error) {
 	header := &request.Request.Header
 	length, hasLength := parsePosition(header.Peek(headerUploadLength))
-	if !hasLength || newRequestBody(request, 0).declaredSize != 0 || hasDigest(header) {
-		return initial, newBadRequest("invalid_upload", "the creation of an upload needs Upload-Length, and takes no body or digest")
+	if !hasLength || newRequestBody(request, 0).declaredSize > 0 || hasDigest(header) {
+		return initial, errInvalidCreation
 	}
 	if err := (&requestBody{declaredSize: length, limit: terms.maxSize}).checkLimit(); err != nil {
 		return initial, err
@@ -152,15 +198,12 @@ func (g *Gateway) serveResumableUpload(request *fasthttp.RequestCtx, idText []by
 			httpserver.RefuseBody(request, body.size)
 		}
 	}()
-	if err := cmp.Or(checkTusVersion(request), g.cpu.passRequest(body.conn)); err != nil {
-		return err
-	}
 	ctx, status := &body.conn.Trace, fasthttp.StatusNoContent
-	upload, err := resumable.Open(ctx, g.objects, string(idText))
+	upload, err := g.openUpload(request, idText)
 	if err != nil {
 		return err
 	}
-	switch cmp.Or(string(request.Request.Header.Peek(headerMethodOverride)), string(request.Method())) {
+	switch getTusMethod(request) {
 	case fasthttp.MethodHead:
 		status = fasthttp.StatusOK
 	case fasthttp.MethodPatch:
@@ -176,7 +219,8 @@ func (g *Gateway) serveResumableUpload(request *fasthttp.RequestCtx, idText []by
 	return err
 }
 
-func (g *Gateway) appendToUpload(request *fasthttp.RequestCtx, upload *resumable.Upload, body *requestBody) error {
+// checkPatch makes every check that needs no body, and sets the body's limit.
+func (g *Gateway) checkPatch(request *fasthttp.RequestCtx, upload *resumable.Upload, body *requestBody) error {
 	header := &request.Request.Header
 	offset, hasOffset := parsePosition(header.Peek(headerUploadOffset))
 	switch body.limit = upload.Length - upload.Offset; {
@@ -190,14 +234,25 @@ func (g *Gateway) appendToUpload(request *fasthttp.RequestCtx, upload *resumable
 	if err := cmp.Or(checkBodyIsWhole(header), body.checkLimit()); err != nil {
 		return err
 	}
+	if upload.Lease.IsActive {
+		return g.CheckLink() // the request probably only waits for the completion that has the admission
+	}
 	// This refuses before the body. The bytes take their own admission once they have arrived.
 	admitted, err := g.objects.AdmitUpload(&body.conn.Trace, body.limit, g.options.Config.MaxQueueDelay.Get())
 	if err != nil {
 		return err
 	}
-	_ = admitted.Close()
+	return admitted.Close()
+}
+
+func (g *Gateway) appendToUpload(request *fasthttp.RequestCtx, upload *resumable.Upload, body *requestBody) error {
+	err := g.checkPatch(request, upload, body)
+	if err != nil {
+		return err
+	}
+	shouldStopWaiting := func() bool { return g.withdrawal.isStopping.Load() || body.conn.IsClientGone() }
 	body.conn.BeginUpload(g.link.CheckLink)
-	if err = upload.AppendBytes(&body.conn.Trace, body); errors.Is(err, errRequestTimeout) {
+	if err = upload.AppendBytes(&body.conn.Trace, body, shouldStopWaiting); errors.Is(err, errRequestTimeout) {
 		return errTusStalled
 	} else if err == nil {
 		g.traffic.recordBytes(request, operationUpload, body.size)
@@ -220,5 +275,7 @@ func respondWithProgress(request *fasthttp.RequestCtx, status int, upload *resum
 	}
 	if upload.Object != nil {
 		header.Set(headerObjectID, upload.Object.String())
+	} else if upload.Lease.IsActive {
+		header.Set(headerCompletion, fmt.Sprint(upload.Lease.RenewalCount))
 	}
 }

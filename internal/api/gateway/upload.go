@@ -70,11 +70,11 @@ func (g *Gateway) admitUpload(request *fasthttp.RequestCtx, body *requestBody) (
 }
 
 // admitUploadBody decides whether the server should wait for an upload's body.
-func (g *Gateway) admitUploadBody(request *fasthttp.RequestCtx, isClientWaiting bool) (err error) {
+func (g *Gateway) admitUploadBody(request *fasthttp.RequestCtx, idText []byte, isClientWaiting bool) (err error) {
 	defer panics.Recover("request", &err)
 	httpserver.GetConn(request).BeginUpload(g.link.CheckLink)
 	if !isPlainUpload(request) {
-		return nil
+		return g.admitTusBody(request, idText, isClientWaiting)
 	}
 	parsed, err := g.parseUpload(request)
 	// Load is refused later if the body is on its way, because skipping a short one costs less than reconnecting.

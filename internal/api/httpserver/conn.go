@@ -27,6 +27,8 @@ type Conn struct {
 	// Trace and Scratch are for the handler of the current request, which then needs no allocation.
 	Trace   requesttrace.Trace
 	Scratch [16]byte
+	// IsResumableUpload is for Options.HandleMalformed, which gets no header if the first byte of a body does not arrive.
+	IsResumableUpload bool
 
 	// Conn is socket, or the TLS connection above it.
 	net.Conn
@@ -78,7 +80,7 @@ func GetConn(request *fasthttp.RequestCtx) *Conn { return request.Conn().(*Conn)
 
 // SetReadDeadline is called by fasthttp before each request, and so ends the state of the previous one.
 func (c *Conn) SetReadDeadline(deadline time.Time) error {
-	c.readDeadline, c.checkUpload, c.uploadErr = deadline, nil, nil
+	c.readDeadline, c.checkUpload, c.uploadErr, c.IsResumableUpload = deadline, nil, nil, false
 	if c.hasUnreadInput.Load() {
 		c.hasUnreadInput.Store(false)
 	}

@@ -6,14 +6,22 @@ import (
 	"net"
 
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/format/manifest"
 	"github.com/mipic/haystore/internal/format/objectid"
 )
 
 // ContentReader reads whole objects, one after the other.
+//
+// An upload that copies them waits for memory and the link after each manifest.PartSize bytes, and after one further
+// Read that looks ahead. The reader holds no read memory at those points.
 type ContentReader struct {
-	service  *Service
-	ctx      context.Context
-	unopened []objectid.ID
+	service *Service
+	ctx     context.Context
+	// unopened lacks the first openedBytes of its first object.
+	unopened    []objectid.ID
+	openedBytes int64
+	// offset counts the bytes that Read has returned.
+	offset int64
 	// download has remainingBytes left, of which unread are the first.
 	download       *Download
 	remainingBytes int64
@@ -27,14 +35,16 @@ func (s *Service) NewContentReader(ctx context.Context, ids ...objectid.ID) *Con
 
 func (r *ContentReader) Read(destination []byte) (_ int, err error) {
 	for r.remainingBytes == 0 {
-		if r.Close(); len(r.unopened) == 0 {
+		if len(r.unopened) == 0 {
 			return 0, io.EOF
 		}
-		id := r.unopened[0]
-		if r.download, err = r.service.OpenObject(r.ctx, id, Range{End: id.Size}); err != nil {
+		maxLength := manifest.PartSize - r.offset%manifest.PartSize
+		if r.offset > 0 && maxLength == manifest.PartSize {
+			maxLength = min(maxLength, int64(max(len(destination), 1)))
+		}
+		if err := r.openRange(maxLength); err != nil {
 			return 0, newContentError(err)
 		}
-		r.unopened, r.remainingBytes = r.unopened[1:], id.Size
 	}
 	if len(r.unread) == 0 {
 		if r.unread, err = r.download.ReadPieces(); err != nil {
@@ -42,8 +52,24 @@ func (r *ContentReader) Read(destination []byte) (_ int, err error) {
 		}
 	}
 	count, _ := r.unread.Read(destination) // its only error is the end of these pieces
-	r.remainingBytes -= int64(count)
+	r.offset += int64(count)
+	if r.remainingBytes -= int64(count); r.remainingBytes == 0 {
+		r.Close()
+	}
 	return count, nil
+}
+
+// openRange starts the download of at most maxLength further bytes.
+func (r *ContentReader) openRange(maxLength int64) (err error) {
+	id := r.unopened[0]
+	end := min(id.Size, r.openedBytes+maxLength)
+	if r.download, err = r.service.OpenObject(r.ctx, id, Range{r.openedBytes, end}); err != nil {
+		return err
+	}
+	if r.remainingBytes, r.openedBytes = end-r.openedBytes, end; end == id.Size {
+		r.unopened, r.openedBytes = r.unopened[1:], 0
+	}
+	return nil
 }
 
 // newContentError does not wrap cause, since the io.EOF of a broken connection would pass for the end of the content.

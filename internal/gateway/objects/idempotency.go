@@ -21,7 +21,7 @@ var (
 	// ErrOtherContent refuses an upload into a slot that holds a different object.
 	ErrOtherContent = errors.New("an upload with other content, Content-Type or ttl came first")
 	// ErrSlotUsed refuses a further resumable upload into a slot.
-	ErrSlotUsed = errors.New("the slot has its object, or too many unfinished uploads")
+	ErrSlotUsed = errors.New("the slot has an object of another size, or too many uploads")
 )
 
 // Slot takes one object, however often and wherever it is uploaded. An idempotency key, a signed upload URL or a
@@ -74,8 +74,8 @@ func (r slotRecord) mayConflict(other slotRecord) bool {
 	return r.Holders != other.Holders && max(r.ProposedUnix-other.ProposedUnix, other.ProposedUnix-r.ProposedUnix) <= overlapSeconds
 }
 
-// CountSlotUpload permits the resumable upload owner into an empty slot.
-func (s *Service) CountSlotUpload(ctx context.Context, slot Slot, owner uint64) error {
+// CountSlotUpload permits the resumable upload owner into a slot that is empty, or whose object has the same size.
+func (s *Service) CountSlotUpload(ctx context.Context, slot Slot, owner uint64, size int64) error {
 	opened, err := s.openSlot(ctx, slot)
 	if err != nil {
 		return err
@@ -84,7 +84,8 @@ func (s *Service) CountSlotUpload(ctx context.Context, slot Slot, owner uint64) 
 		if slices.Contains(record.Uploads, owner) {
 			return nil
 		}
-		if record.UploadCount++; record.ObjectID != "" || record.UploadCount > maxUploadsPerSlot {
+		first, err := objectid.Parse(record.ObjectID)
+		if record.UploadCount++; record.ObjectID != "" && (err != nil || first.Size != size) || record.UploadCount > maxUploadsPerSlot {
 			return ErrSlotUsed
 		}
 		record.Uploads = append(record.Uploads, owner)
@@ -101,7 +102,7 @@ func (s *Service) ConfirmSlotObject(ctx context.Context, slot Slot, owner uint64
 	}
 	confirmObject := func(record *slotRecord, _ bool) error {
 		if record.IsRevocable = false; record.ObjectID == "" || record.Owner != owner {
-			return errSlotUndecided
+			return ErrSlotUndecided
 		}
 		return nil
 	}

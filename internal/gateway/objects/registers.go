@@ -129,12 +129,15 @@ func EncodeRecord(record any) []byte {
 	return encoded
 }
 
+// recordDecoder accepts any bytes in strings, since header values need not be UTF-8.
+var recordDecoder, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode() // the options are constant
+
 // DecodeRecord returns the zero record for the value of an unused register.
 func DecodeRecord[Record any](value []byte, err error) (record Record, _ error) {
 	if err != nil || len(value) == 0 {
 		return record, err
 	}
-	err = cbor.Unmarshal(value, &record)
+	err = recordDecoder.Unmarshal(value, &record)
 	return record, err
 }
 

@@ -146,7 +146,7 @@ func (s *Settler) Run(ctx context.Context) {
 func (s *Settler) settleObject(ctx context.Context, object *unsettledObject) error {
 	unused, err := s.findUnusedNeedles(ctx, object)
 	s.mutex.Lock()
-	object.isSlotEmpty = errors.Is(err, errSlotUndecided)
+	object.isSlotEmpty = errors.Is(err, ErrSlotUndecided)
 	s.mutex.Unlock()
 	switch {
 	case errors.Is(err, errSlotMayBeForgotten):
@@ -204,7 +204,8 @@ func revokeObject(ctx context.Context, opened *register.Register, object *unsett
 	return object.Needles, nil
 }
 
-var errSlotUndecided = errors.New("the slot has no object yet")
+// ErrSlotUndecided means that a slot's holders answered, and have no object of the upload.
+var ErrSlotUndecided = errors.New("the slot has no object yet")
 
 // findReplacedAttempts handles an upload whose process has ended. It may have been acknowledged, so only a slot with
 // another object proves the opposite.
@@ -217,7 +218,7 @@ func findReplacedAttempts(ctx context.Context, opened *register.Register, object
 		})
 	}
 	if err != nil || chosen.ObjectID == "" {
-		return nil, cmp.Or(err, errSlotUndecided)
+		return nil, cmp.Or(err, ErrSlotUndecided)
 	}
 	if id, err := objectid.Parse(chosen.ObjectID); err != nil || slices.Contains(object.Needles, id.Needle) {
 		return nil, err

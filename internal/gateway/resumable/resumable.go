@@ -14,11 +14,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"time"
 
-	"github.com/mipic/haystore/internal/format/manifest"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/gateway/register"
@@ -36,6 +34,8 @@ const (
 var (
 	ErrNotFound      = errors.New("the upload is unknown, expired or terminated")
 	ErrComplete      = errors.New("the upload is complete, so only its object can be deleted")
+	ErrOverlap       = errors.New("another request has moved the upload's offset")
+	ErrCompleting    = errors.New("another request is completing the upload")
 	ErrTooManyChunks = fmt.Errorf("an upload may take at most %d requests", maxChunkCount)
 )
 
@@ -56,8 +56,9 @@ type State struct {
 	ChunkCount int    `cbor:"8,keyasint,omitempty"`
 	LastChunk  string `cbor:"9,keyasint,omitempty"`
 	ObjectID   string `cbor:"10,keyasint,omitempty"`
-	// IsCompleting bars a termination, which would leave an object whose ID nobody gets.
-	IsCompleting bool `cbor:"11,keyasint,omitempty"`
+	// IsCompleting bars a termination, which would leave an object whose ID nobody gets, until Lease ends.
+	IsCompleting bool  `cbor:"11,keyasint,omitempty"`
+	Lease        Lease `cbor:"12,keyasint,omitzero"`
 }
 
 // Upload is one request's view of a resumable upload.
@@ -84,7 +85,7 @@ func Create(ctx context.Context, service *objects.Service, initial State) (*Uplo
 	u.ExpiresUnix = now.Add(Lifetime).Unix()
 	if u.Slot == (objects.Slot{}) {
 		u.Slot = objects.Slot{Name: objects.RegisterName{Site: name.Site, Key: objects.DeriveRegisterKey("resumable", name.Key[:])}, Lifetime: Lifetime}
-	} else if err := service.CountSlotUpload(ctx, u.Slot, u.getOwner()); err != nil {
+	} else if err := service.CountSlotUpload(ctx, u.Slot, u.getOwner(), u.Length); err != nil {
 		return nil, err
 	}
 	if err = u.openRegister(ctx, name); err != nil {
@@ -92,7 +93,7 @@ func Create(ctx context.Context, service *objects.Service, initial State) (*Uplo
 	}
 	encoded := objects.EncodeRecord(u.State)
 	if _, err = u.register.UpdateValue(ctx, func([]byte, bool) ([]byte, error) { return encoded, nil }); err == nil && u.Length == 0 {
-		err = u.completeObject(ctx, strings.NewReader(""))
+		err = u.completeObject(ctx, strings.NewReader(""), func() bool { return true })
 	}
 	return u, err
 }
@@ -120,13 +121,21 @@ func Open(ctx context.Context, service *objects.Service, id string) (*Upload, er
 		}
 		err = ErrNotFound
 	}
-	if err == nil && u.IsCompleting && u.ObjectID == "" {
-		// A completion may have failed after it filled the slot. Otherwise the client resumes at Offset.
-		if id, slotErr := service.ConfirmSlotObject(ctx, u.Slot, u.getOwner()); slotErr == nil {
+	if err == nil {
+		// If the slot has no object of the upload or does not answer, the client resumes at Offset.
+		if id, slotErr := u.findUnrecordedObject(ctx); slotErr == nil {
 			err = u.recordObject(ctx, id, "", nil)
 		}
 	}
 	return u, err
+}
+
+// findUnrecordedObject returns the object of a completion that failed after it had filled the slot, or objects.ErrSlotUndecided.
+func (u *Upload) findUnrecordedObject(ctx context.Context) (objectid.ID, error) {
+	if !u.IsCompleting || u.ObjectID != "" {
+		return objectid.ID{}, objects.ErrSlotUndecided
+	}
+	return u.objects.ConfirmSlotObject(ctx, u.Slot, u.getOwner())
 }
 
 // getOwner identifies the upload in its slot, without revealing its ID.
@@ -159,6 +168,14 @@ func (u *Upload) loadState(value []byte, err error) error {
 	return nil
 }
 
+// reloadState reads the latest state of a live upload.
+func (u *Upload) reloadState(ctx context.Context) error {
+	if err := u.loadState(u.register.ReadValue(ctx)); err != nil || u.ExpiresUnix != 0 {
+		return err
+	}
+	return ErrNotFound
+}
+
 // updateState applies change to the latest state of a live upload.
 func (u *Upload) updateState(ctx context.Context, change func(*State) error) error {
 	return u.loadState(u.register.UpdateValue(ctx, func(current []byte, _ bool) ([]byte, error) {
@@ -171,60 +188,6 @@ func (u *Upload) updateState(ctx context.Context, change func(*State) error) err
 	}))
 }
 
-// AppendBytes continues the upload at its offset with body, which must fail rather than exceed the upload's length. It
-// keeps what has arrived even if body fails, and completes the object with its last byte.
-func (u *Upload) AppendBytes(ctx context.Context, body io.Reader) error {
-	for u.ObjectID == "" {
-		if hasMore, err := u.appendChunk(ctx, body); !hasMore {
-			return err
-		}
-	}
-	return nil
-}
-
-// appendChunk receives into the spool, because only the end of the bytes tells whether they need a chunk of their own.
-func (u *Upload) appendChunk(ctx context.Context, body io.Reader) (hasMore bool, _ error) {
-	capacity := int(min(u.Length-u.Offset, manifest.PartSize))
-	file, err := u.objects.Spool.CreateFile(capacity)
-	if err != nil {
-		return false, err
-	}
-	defer file.Close()
-	bodyErr := file.FillFrom(body)
-	end := u.Offset + int64(file.GetSize())
-	switch {
-	case end == u.Length:
-		if _, err := io.Copy(io.Discard, body); err != nil {
-			return false, err
-		}
-		return false, u.completeObject(ctx, file)
-	case end == u.Offset:
-		return false, bodyErr
-	case u.ChunkCount >= maxChunkCount:
-		return false, ErrTooManyChunks
-	}
-	chunk, err := u.storeObject(ctx, end-u.Offset, objects.Content{Body: file, MediaType: chunkTypePrefix + u.LastChunk, ExpiresUnix: uint32(u.ExpiresUnix)}, nil)
-	if err != nil {
-		return false, err
-	}
-	// A stalled request may overlap with the client's next one. Both have the same bytes, so the longer chain counts.
-	advanced := u.State
-	advanced.Offset, advanced.ChunkCount, advanced.LastChunk = end, u.ChunkCount+1, chunk.FormatUnsigned()
-	err = u.updateState(ctx, func(state *State) error {
-		if state.Offset < end {
-			state.Offset, state.ChunkCount, state.LastChunk = advanced.Offset, advanced.ChunkCount, advanced.LastChunk
-		}
-		return nil
-	})
-	if errors.Is(err, ErrNotFound) || u.ObjectID != "" {
-		u.objects.Deletion.DiscardNeedles(chunk.Needle)
-	} else if err == nil {
-		u.State = advanced
-	}
-	err = cmp.Or(err, bodyErr)
-	return err == nil && file.GetSize() == capacity, err
-}
-
 // storeObject never refuses for load, since the client has already sent the bytes.
 func (u *Upload) storeObject(ctx context.Context, size int64, content objects.Content, slot *objects.Slot) (objectid.ID, error) {
 	upload, err := u.objects.AdmitUpload(ctx, size, 0)
@@ -232,17 +195,6 @@ func (u *Upload) storeObject(ctx context.Context, size int64, content objects.Co
 		return objectid.ID{}, err
 	}
 	defer upload.Close()
-	// A client that has gone can still ask for the result.
-	content.IsAbandoned = func() bool { return false }
-	content.VerifyBody = func(uint32) error {
-		if slot == nil {
-			return nil
-		}
-		return u.updateState(ctx, func(state *State) error {
-			state.IsCompleting = true
-			return nil
-		})
-	}
 	if slot == nil {
 		return upload.StoreObject(content)
 	}
@@ -251,70 +203,69 @@ func (u *Upload) storeObject(ctx context.Context, size int64, content objects.Co
 	return upload.FillSlot(proposal, content)
 }
 
-// completeObject stores the chunks followed by rest.
-func (u *Upload) completeObject(ctx context.Context, rest io.Reader) error {
+// completeObject stores the chunks followed by rest, unless another request does. It goes on after the client has gone,
+// which can still ask for the result.
+func (u *Upload) completeObject(ctx context.Context, rest io.Reader, shouldStopWaiting func() bool) error {
 	ownLastChunk := u.LastChunk
-	chunks, err := u.listChunks(ctx, ownLastChunk)
-	if err != nil {
+	if err := u.acquireLease(ctx, shouldStopWaiting); err != nil || u.ObjectID != "" {
 		return err
 	}
-	received := u.objects.NewContentReader(ctx, chunks...)
+	id, chunks, err := u.copyChunks(ctx, ownLastChunk, rest)
+	if err == nil {
+		return u.recordObject(ctx, id, ownLastChunk, chunks)
+	}
+	if releaseErr := u.releaseLease(ctx); errors.Is(releaseErr, ErrNotFound) || u.ObjectID != "" {
+		return releaseErr
+	}
+	return err
+}
+
+// copyChunks fills the slot with the chain that ends with lastChunk, followed by rest. It renews the request's lease meanwhile.
+func (u *Upload) copyChunks(ctx context.Context, lastChunk string, rest io.Reader) (id objectid.ID, chunks []objectid.ID, err error) {
+	renewer := u.startRenewals(ctx)
+	defer renewer.stopRenewals()
+	if chunks, err = u.listChunks(renewer.ctx, lastChunk, ""); err != nil {
+		return id, nil, err
+	}
+	received := u.objects.NewContentReader(renewer.ctx, chunks...)
 	defer received.Close()
-	id, err := u.storeObject(ctx, u.Length, objects.Content{Body: io.MultiReader(received, rest), MediaType: u.MediaType, TTL: u.ObjectTTL}, &u.Slot)
+	id, err = u.storeObject(renewer.ctx, u.Length, objects.Content{
+		Body: io.MultiReader(received, rest), MediaType: u.MediaType, TTL: u.ObjectTTL,
+		VerifyBody: func(uint32) error { return renewer.renewLease(true) }, IsAbandoned: renewer.isTerminated,
+	}, &u.Slot)
 	if err != nil {
-		return err
+		err = cmp.Or(context.Cause(renewer.ctx), err)
 	}
-	return u.recordObject(ctx, id, ownLastChunk, chunks)
+	return id, chunks, err
 }
 
 // recordObject completes the upload with the slot's object. It deletes chunks, which end with ownLastChunk, and the recorded chain.
 func (u *Upload) recordObject(ctx context.Context, id objectid.ID, ownLastChunk string, chunks []objectid.ID) error {
 	err := u.updateState(ctx, func(state *State) error {
 		state.Offset, state.ObjectID = state.Length, cmp.Or(state.ObjectID, id.FormatUnsigned())
+		state.Lease.IsActive = false
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	if u.LastChunk != ownLastChunk {
-		overlapping, _ := u.listChunks(ctx, u.LastChunk) // the rest expire
-		chunks = append(chunks, overlapping...)
-	}
-	u.discardChunks(chunks)
+	later, _ := u.listChunks(ctx, u.LastChunk, ownLastChunk) // the rest expire
+	u.discardChunks(append(chunks, later...))
 	return nil
-}
-
-// listChunks returns the chain that ends with last, in the order of its bytes. After an error it returns part of it.
-func (u *Upload) listChunks(ctx context.Context, last string) (chunks []objectid.ID, _ error) {
-	for last != "" {
-		id, err := u.objects.SignRecordedID(last)
-		if err != nil {
-			return chunks, err
-		}
-		chunks = append(chunks, id)
-		download, err := u.objects.OpenObject(ctx, id, objects.Range{})
-		if err != nil {
-			return chunks, err
-		}
-		last = strings.TrimPrefix(string(download.MediaType), chunkTypePrefix)
-		download.Close()
-	}
-	slices.Reverse(chunks)
-	return chunks, nil
-}
-
-func (u *Upload) discardChunks(chunks []objectid.ID) {
-	for _, chunk := range chunks {
-		u.objects.Deletion.DiscardNeedles(chunk.Needle)
-	}
 }
 
 // Terminate ends an unfinished upload and deletes its chunks.
 func (u *Upload) Terminate(ctx context.Context) error {
-	isProposed := false
+	if err := u.settleCompletion(ctx); err != nil {
+		return err
+	}
+	ended, isProposed := u.Lease, false
 	err := u.updateState(ctx, func(state *State) error {
-		if state.IsCompleting {
+		switch {
+		case state.ObjectID != "", state.IsCompleting && state.Lease == Lease{}: // cluster version 2 does not record a failure
 			return ErrComplete
+		case state.IsCompleting && state.Lease != ended:
+			return ErrCompleting
 		}
 		state.ExpiresUnix = 0
 		u.State, isProposed = *state, true
@@ -329,6 +280,23 @@ func (u *Upload) Terminate(ctx context.Context) error {
 }
 
 func (u *Upload) discardRecordedChunks(ctx context.Context) {
-	chunks, _ := u.listChunks(ctx, u.LastChunk) // the rest expire
+	chunks, _ := u.listChunks(ctx, u.LastChunk, "") // the rest expire
 	u.discardChunks(chunks)
+}
+
+// settleCompletion returns nil once a completion that may have filled the slot has ended, and its object is recorded if it has one.
+func (u *Upload) settleCompletion(ctx context.Context) error {
+	if !u.IsCompleting {
+		return nil
+	}
+	if err := u.waitForLease(ctx, func() bool { return true }); err != nil {
+		return err
+	}
+	id, err := u.findUnrecordedObject(ctx)
+	if errors.Is(err, objects.ErrSlotUndecided) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return u.recordObject(ctx, id, "", nil)
 }
