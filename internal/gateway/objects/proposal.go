@@ -117,6 +117,10 @@ func (u *Upload) FillSlot(p *Proposal, content Content) (objectid.ID, error) {
 		withdrawObject()
 		return objectid.ID{}, ErrAbandoned
 	case first == stored:
+		if _, err := u.getExpiry(); err != nil {
+			withdrawObject()
+			return objectid.ID{}, err
+		}
 		return stored, nil
 	}
 	isSame := chosen.Attributes == own.Attributes && s.hasSameContent(ctx, first, stored)

@@ -113,6 +113,9 @@ func (u *Upload) StoreObject(content Content) (objectid.ID, error) {
 		u.storedMediaType = content.MediaType
 	}
 	id, err := u.storeNeedles()
+	if err == nil {
+		_, err = u.getExpiry() // the last append may have outlasted the TTL
+	}
 	if err == nil && content.IsAbandoned() {
 		err = ErrAbandoned
 	}
