@@ -75,10 +75,7 @@ func TestCompletionThatOutlastsItsLeaseAndATerminationLeavesNoObject(t *testing.
 	f.setRegisterFault(nil)
 	f.fakeWriter.pause.setClosed(false)
 	last.readResponse().requireError(t, http.StatusNotFound, "not_found")
-	if _, isStored := f.decodable.records.Load(f.getNeedleKey(1)); isStored {
-		f.waitForTombstones(1)
-	}
-	f.waitForTombstones(0)
+	waittest.WaitUntil(t, "no needle is live", func() bool { return f.applyCommittedTombstones() == 0 })
 }
 
 // failLiveStateWrites fails the renewals of a lease, but no termination.

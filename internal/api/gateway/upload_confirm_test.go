@@ -72,12 +72,12 @@ func TestPartThatLostAReplicaDuringTheManifestIsAppendedAgain(t *testing.T) {
 	f.requireContent(stored)
 }
 
-// applyCommittedTombstones returns the number of appended needles that have none.
+// applyCommittedTombstones returns the number of stored needles that have none.
 func (f *fixture) applyCommittedTombstones() (liveCount int) {
 	for sequence := range cluster.Sequence(f.fakeWriter.appendCount.Load()) {
 		if key := f.getNeedleKey(sequence); f.directories[0].tombstones.hasNeedle(key) {
 			f.pushTombstone(key)
-		} else {
+		} else if _, isStored := f.decodable.records.Load(key); isStored {
 			liveCount++
 		}
 	}
