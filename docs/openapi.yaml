@@ -266,6 +266,7 @@ paths:
             Upload-Length: {required: true, schema: {type: integer, format: int64}}
             Upload-Expires: {required: true, schema: {type: string}}
             Haystore-Object-Id: {description: Set once the upload is complete., schema: {type: string}}
+            Haystore-Completion: {description: Changes every second while a gateway completes the upload., schema: {type: string}}
         "404": {description: "The upload is unknown, expired or terminated."}
         "412": {description: Tus-Resumable is missing or has another version.}
         "503": {description: The request may be repeated.}
