@@ -22,16 +22,19 @@ var errStopped = errcode.Errorf(errcode.Unavailable, "the writer has stopped")
 
 // expiringPools has the volume pools of the objects that expire, so that those which expire together share volumes.
 type expiringPools struct {
-	mutex     sync.Mutex
-	pools     []*expiringPool
+	mutex sync.Mutex
+	pools []*expiringPool
+	// evicted take no further appends, and stop after their last one.
+	evicted   []*expiringPool
 	isStopped bool
 	loops     sync.WaitGroup
 }
 
 type expiringPool struct {
 	*volumePool
-	chosenAt time.Time
-	stop     context.CancelFunc
+	chosenAt    time.Time
+	appendCount int
+	stop        context.CancelFunc
 }
 
 // getExpiryStep returns a power of two, so that the volume expiries of different TTLs coincide.
@@ -40,8 +43,8 @@ func getExpiryStep(ttlSeconds int64) uint32 {
 }
 
 // choosePool returns a volume pool of the same size class as permanent, whose volumes expire no earlier than expiresUnix. It
-// returns nil after stopPools.
-func (e *expiringPools) choosePool(permanent *volumePool, expiresUnix uint32, now time.Time) *volumePool {
+// returns nil after stopPools. The pool runs at least until releasePool.
+func (e *expiringPools) choosePool(permanent *volumePool, expiresUnix uint32, now time.Time) *expiringPool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.isStopped {
@@ -59,25 +62,43 @@ func (e *expiringPools) choosePool(permanent *volumePool, expiresUnix uint32, no
 	step, isFull := getExpiryStep(int64(expiresUnix)-now.Unix()), len(e.pools) == maxExpiringPools
 	if nearest != nil && (nearest.expiresUnix-expiresUnix < step || isFull && now.Sub(leastRecent.chosenAt) < poolEvictionIdleTime) {
 		nearest.chosenAt = now
-		return nearest.volumePool
+		nearest.appendCount++
+		return nearest
 	}
 	if isFull {
-		leastRecent.stop()
+		e.evicted = append(e.evicted, leastRecent)
+		e.stopIfEvictedLocked(leastRecent)
 		e.pools = slices.DeleteFunc(e.pools, func(other *expiringPool) bool { return other == leastRecent })
 	}
 	added := newVolumePool(permanent.Writer, permanent.class)
 	added.expiresUnix = (expiresUnix + step - 1) / step * step
 	ctx, stop := context.WithCancel(context.Background())
-	e.pools = append(e.pools, &expiringPool{volumePool: added, chosenAt: now, stop: stop})
+	pool := &expiringPool{volumePool: added, chosenAt: now, appendCount: 1, stop: stop}
+	e.pools = append(e.pools, pool)
 	e.loops.Go(func() { (&maintainer{volumePool: added}).runMaintenance(ctx) })
-	return added
+	return pool
+}
+
+// releasePool ends one use of a result of choosePool.
+func (e *expiringPools) releasePool(pool *expiringPool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	pool.appendCount--
+	e.stopIfEvictedLocked(pool)
+}
+
+func (e *expiringPools) stopIfEvictedLocked(pool *expiringPool) {
+	if index := slices.Index(e.evicted, pool); index >= 0 && pool.appendCount == 0 {
+		pool.stop()
+		e.evicted = slices.Delete(e.evicted, index, index+1)
+	}
 }
 
 // stopPools returns once their volumes are closed.
 func (e *expiringPools) stopPools() {
 	e.mutex.Lock()
 	e.isStopped = true
-	for _, running := range e.pools {
+	for _, running := range slices.Concat(e.pools, e.evicted) {
 		running.stop()
 	}
 	e.mutex.Unlock()

@@ -131,9 +131,12 @@ func (w *Writer) Append(ctx context.Context, builder *needle.RecordBuilder) (Rec
 	now := time.Now()
 	target := w.getPool(builder.Header.Layout.ContentLength)
 	if builder.Header.ExpiresUnix != 0 {
-		if target = w.expiring.choosePool(target, builder.Header.ExpiresUnix, now); target == nil {
+		pool := w.expiring.choosePool(target, builder.Header.ExpiresUnix, now)
+		if pool == nil {
 			return Receipt{}, errStopped
 		}
+		defer w.expiring.releasePool(pool)
+		target = pool.volumePool
 	}
 	u := &upload{volumePool: target, builder: builder, changed: wakeup.NewSignal(), startedAt: now, progressAt: now}
 	winner, err := u.waitForWinner(ctx)
