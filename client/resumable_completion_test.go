@@ -28,7 +28,7 @@ func TestPutResumableWaitsOnlyForACompletionThatAdvances(t *testing.T) {
 				case r.Method == http.MethodPost:
 				case r.Method == http.MethodPatch && patchCount.Add(1) == 1:
 					fakegateway.WriteError(w, http.StatusServiceUnavailable) // a balancer's timeout
-				case r.Method == http.MethodHead && renewalCount.Load() < 3:
+				case r.Method == http.MethodHead && renewalCount.Load() < 3 && patchCount.Load() == 1:
 					w.Header().Set("Haystore-Completion", fmt.Sprint(renewalCount.Add(renewalStep)))
 				default:
 					w.Header().Set("Upload-Offset", "7")
