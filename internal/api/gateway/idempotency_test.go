@@ -308,7 +308,7 @@ func TestRepeatOfATerminationWithAnUnknownOutcomeDeletesTheChunks(t *testing.T) 
 	f := newSlotFixture(t)
 	location := f.createTusUpload(signedurl.UploadsPath)
 	require.Equal(t, http.StatusNoContent, f.sendFirstPatch(location, "1").status)
-	f.setRegisterFault(newLostAcceptFaultFor(func(map[int]any) bool { return true }))
+	f.setRegisterFault(newLostAcceptFaultFor(func(record map[int]any) bool { return record[6] == uint64(0) })) // State.ExpiresUnix
 	require.Equal(t, http.StatusServiceUnavailable, f.sendRequest(http.MethodDelete, location, nil, headerTusResumable, tusVersion).status)
 	f.setRegisterFault(nil)
 	require.Equal(t, http.StatusNotFound, f.sendRequest(http.MethodDelete, location, nil, headerTusResumable, tusVersion).status)
