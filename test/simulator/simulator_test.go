@@ -96,6 +96,8 @@ var bugSearches = map[string]struct {
 	"upload-url-never-expires":   {"none", "signed URL works after its expiry", true},
 	"upload-url-ignores-size":    {"none", "expected status 413", true},
 	"crash-erases-registers":     {"kill,power-loss,dark-site", "gave a second ID.*/v1/uploads", true},
+	"revoked-id-stays-in-slot":   {"cut-link,partition,reset-connections", lostData, true},
+	"start-deletes-chosen-id":    {"kill,power-loss", lostData, true},
 	"delete-log-reveals-ids":     {"none", "reveals the ID", true},
 	"takedown-is-recoverable":    {"takedown", "recovered after its takedown", true},
 	"takedown-does-nothing":      {"takedown,dark-site", "served after its takedown", true},
