@@ -48,7 +48,7 @@ func newAdminCommand() *cobra.Command {
 		newRecoverObjectsCommand(flags), newTakedownCommand(flags), newErasureStatusCommand(flags),
 		newAcceptLossCommand(flags), newAuditCommand(flags), newListCommand(flags), newExportCommand(flags),
 		newShowNodeCommand(flags), newDrainCommand(flags), newUndrainCommand(flags), newRemoveNodeCommand(flags),
-		newAddDiskCommand(flags), newRemoveDiskCommand(flags), newRestartCommand(flags), newUnreserveCommand(flags),
+		newAddDiskCommand(flags), newRemoveDiskCommand(flags), newConfirmDestroyedCommand(flags), newRestartCommand(flags), newUnreserveCommand(flags),
 		newSafeToRestartCommand(flags), newAddMemberCommand(flags), newRemoveMemberCommand(flags),
 	)
 	return command

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/api/admin"
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/protocol"
 )
 
@@ -35,6 +36,17 @@ func newErasureStatusCommand(flags *adminFlags) *cobra.Command {
 	return bindObjectReport(flags, (*admin.Client).CheckErasure, []string{protocol.ObjectErased}, &cobra.Command{
 		Use:   "erasure-status" + idListUsage,
 		Short: "Succeed once the objects' bytes have left every disk of both sites",
+	})
+}
+
+func newConfirmDestroyedCommand(flags *adminFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "confirm-destroyed NODE --only-site SITE",
+		Short: "Confirm that every disk that has left a node is wiped or destroyed",
+		Long:  `Confirm that every disk that has left a node is wiped or destroyed. Until then, "erasure-status" waits for those disks.`,
+	}
+	return flags.bindProcess(command, func(ctx context.Context, session *adminSession, site cluster.Site, name string) error {
+		return session.reportResult(session.client.ConfirmDestruction(ctx, site, name), "the disks that have left %s count as destroyed", name)
 	})
 }
 

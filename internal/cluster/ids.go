@@ -101,8 +101,8 @@ const MaxNeedleCount = 1 << 22
 
 // NeedleKey identifies a needle in both sites and in every generation of its volume.
 type NeedleKey struct {
-	Volume   VolumeID `cbor:"Volume"`
-	Sequence Sequence `cbor:"Sequence"`
+	Volume   VolumeID `json:"Volume"`
+	Sequence Sequence `json:"Sequence"`
 }
 
 func (k NeedleKey) String() string { return fmt.Sprintf("%s/%d", k.Volume, k.Sequence) }

@@ -100,6 +100,9 @@ func (q *deleteQueue) takeRecord() (_ *deleteRecord, hasMore bool) {
 }
 
 func (l *leader) deleteNeedles(ctx context.Context, request protocol.DeleteNeedlesRequest) (response protocol.DeleteNeedlesResponse, _ error) {
+	if len(request.CopyLinks) > 0 {
+		return response, l.commitCopyLinks(ctx, request)
+	}
 	if count := len(request.Needles); count == 0 || count > protocol.MaxDeleteBatch {
 		return response, errcode.Errorf(errcode.Invalid, "request has %d needles, expected 1 to %d", count, protocol.MaxDeleteBatch)
 	}

@@ -162,6 +162,8 @@ func (d *Directory) RegisterHandlers(server *rpc.Server) {
 	rpc.Handle(server, protocol.GetSteadyTime, d.getSteadyTime)
 	handleAsLeader(d, server, protocol.ListConcurrentVolumes, (*leader).listConcurrentVolumes)
 	handleAsLeader(d, server, protocol.LocateDeleted, (*leader).locateDeleted)
+	handleAsLeader(d, server, protocol.FindEarlierDeletes, (*leader).findEarlierDeletes)
+	handleAsLeader(d, server, protocol.ConfirmDestruction, (*leader).confirmDestruction)
 	handleAsLeader(d, server, protocol.ListWriterVolumes, (*leader).listWriterVolumes)
 	handleAsLeader(d, server, protocol.PushSyncRecords, (*leader).importSyncRecords)
 	handleAsLeader(d, server, protocol.CompareTombstones, (*leader).compareTombstones)

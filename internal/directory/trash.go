@@ -1,14 +1,19 @@
 package directory
 
 import (
+	"cmp"
 	"context"
-	"time"
+	"errors"
+	"math"
+	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/collector"
+	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/protocol"
@@ -24,32 +29,67 @@ func (l *leader) locateDeleted(ctx context.Context, request protocol.VolumeNeedl
 	if _, err := l.state.AwaitImportedBarrier(ctx); err != nil {
 		return response, err
 	}
-	var volume *state.Volume
 	err = l.state.View(func(view state.View) error {
-		tombstones, err := view.GetTombstones(request.Volume, 0)
-		if err == nil {
-			response.Deleted = metadata.NewNeedleSet(roaring.And(tombstones, request.Needles.ToBitmap()))
-			volume, err = view.GetVolume(request.Volume)
+		requested := request.Needles.ToBitmap()
+		garbage, tombstonesErr := view.GetTombstones(request.Volume, 0)
+		links, linksErr := view.ListCopyLinks(request.Volume, requested)
+		volume, err := view.GetVolume(request.Volume)
+		if err = errors.Join(tombstonesErr, linksErr, err); err != nil {
+			return err
 		}
+		response.Deleted, response.CopyLinks = metadata.NewNeedleSet(roaring.And(garbage, requested)), links
+		if volume == nil { // a disk may still report it
+			volume = &state.Volume{VolumeSyncRecord: metadata.VolumeSyncRecord{Volume: cluster.Volume{ID: request.Volume}}}
+		}
+		response.Garbage = metadata.NewNeedleSet(planner.ListGarbage(volume, garbage))
+		l.state.ReadTopology(func(topology *replicated.Topology) {
+			response.Shards = topology.DescribeVolume(volume.Volume.WriteReplicas[l.options.Endpoint.Site], volume).Sources
+		})
+		response.Obstacle, err = l.findErasureObstacle(view, volume)
 		return err
 	})
-	if volume != nil {
-		l.state.ReadTopology(func(topology *replicated.Topology) {
-			described := topology.DescribeVolume(volume.Volume.WriteReplicas[l.options.Endpoint.Site], volume)
-			response.Shards, response.HasOtherFiles = described.Sources, described.HasDetachedShard || volume.Job != nil || l.awaitsInventories(topology)
-		})
-	}
+	response.HasOtherFiles = response.Obstacle != ""
 	return response, err
 }
 
-// awaitsInventories reports whether a disk may have shards that the records lack.
-func (l *leader) awaitsInventories(topology *replicated.Topology) bool {
-	if topology.HasUninventoriedDisk() {
-		return true
+// findEarlierDeletes serves protocol.FindEarlierDeletes. A merged tombstone never looks older than it is.
+func (l *leader) findEarlierDeletes(ctx context.Context, request protocol.EarlierDeletesRequest) (response protocol.NeedleList, err error) {
+	if _, err := l.state.AwaitImportedBarrier(ctx); err != nil {
+		return response, err
 	}
-	// A rebuilt directory does not even know the nodes. A negative age would come from a wrong clock.
-	age := l.options.Clock.GetWallTime().Sub(time.Unix(topology.Meta.RebuiltUnix, 0))
-	return age >= 0 && age < l.options.Config.getAdoptionDelay()
+	slices.SortFunc(request.Needles, func(left, right cluster.NeedleKey) int { return cmp.Compare(left.Volume, right.Volume) })
+	err = l.state.View(func(view state.View) (err error) {
+		var tombstones, later *roaring.Bitmap
+		for index, key := range request.Needles {
+			if index == 0 || key.Volume != request.Needles[index-1].Volume {
+				if tombstones, later, err = view.GetTrash(key.Volume, request.BeforeUnix, math.MaxInt64); err != nil {
+					return err
+				}
+			}
+			if tombstones.Contains(uint32(key.Sequence)) && !later.Contains(uint32(key.Sequence)) {
+				response.Needles = append(response.Needles, key)
+			}
+		}
+		return nil
+	})
+	return response, err
+}
+
+// commitCopyLinks returns once both sites have the request's links.
+func (l *leader) commitCopyLinks(ctx context.Context, request protocol.DeleteNeedlesRequest) error {
+	meta, err := l.state.GetUsableMeta()
+	if err = cmp.Or(err, l.checkWritable()); err != nil {
+		return err
+	}
+	if meta.ClusterVersion < cluster.Version3 || len(request.Needles) > 0 || len(request.CopyLinks) > protocol.MaxCopyLinkBatch {
+		return errcode.Errorf(errcode.Invalid, "request has %d copy links and %d needles under cluster version %d, expected at most %d links, no needles and version 3",
+			len(request.CopyLinks), len(request.Needles), meta.ClusterVersion, protocol.MaxCopyLinkBatch)
+	}
+	result, err := l.state.Propose(ctx, state.DeleteNeedles{CopyLinks: request.CopyLinks})
+	if err != nil {
+		return err
+	}
+	return l.sender.AwaitConfirmation(ctx, result.OutboxEnd)
 }
 
 func (l *leader) listWriterVolumes(ctx context.Context, request protocol.VolumeIDList) (response protocol.WriterVolumes, _ error) {
@@ -62,16 +102,19 @@ func (l *leader) listWriterVolumes(ctx context.Context, request protocol.VolumeI
 		if err != nil {
 			return response, err
 		}
-		if volume == nil || id.GetIncarnation().GetSite() != l.options.Endpoint.Site || isListed[volume.Volume.WriterProcess] {
+		writer := getWriterProcess(volume)
+		if id.GetIncarnation().GetSite() != l.options.Endpoint.Site || isListed[writer] {
 			continue
 		}
-		written, err := l.listVolumesOfWriter(volume.Volume.WriterProcess)
+		written, err := l.listVolumesOfWriter(writer)
 		if err != nil {
 			return response, err
 		}
-		response.Volumes, isListed[volume.Volume.WriterProcess] = append(response.Volumes, written...), true
+		response.Volumes, isListed[writer] = append(response.Volumes, written...), true
 	}
 	hasUnnamedParts, scanError := collector.HasUnnamedParts(ctx, collectedSite{l}, response.Volumes)
-	response.MayHaveUnnamedParts = hasUnnamedParts || scanError != nil
+	if response.MayHaveUnnamedParts = hasUnnamedParts || scanError != nil; scanError != nil {
+		response.ScanProblem = scanError.Error()
+	}
 	return response, nil
 }

@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -29,7 +30,15 @@ type writerIndex struct {
 	adoptedCount uint64
 }
 
-// listVolumesOfWriter returns a read-only list.
+// getWriterProcess returns zero, which stands for any writer, if the volume is adopted or nil.
+func getWriterProcess(volume *state.Volume) cluster.ProcessID {
+	if volume == nil {
+		return 0
+	}
+	return volume.Volume.WriterProcess
+}
+
+// listVolumesOfWriter returns the volumes that writer may have written.
 func (l *leader) listVolumesOfWriter(writer cluster.ProcessID) ([]cluster.VolumeID, error) {
 	index := &l.writerIndex
 	index.mutex.Lock()
@@ -51,14 +60,20 @@ func (l *leader) listVolumesOfWriter(writer cluster.ProcessID) ([]cluster.Volume
 		index.volumes[process] = slices.Compact(ids)
 	}
 	index.next = next
-	return index.volumes[writer], nil
+	if writer != 0 {
+		return slices.Concat(index.volumes[writer], index.volumes[0]), nil
+	}
+	ids := slices.Concat(slices.Collect(maps.Values(index.volumes))...)
+	slices.Sort(ids)
+	return ids, nil
 }
 
 func (l *leader) listConcurrentVolumes(ctx context.Context, id cluster.VolumeID) (response protocol.ConcurrentVolumes, _ error) {
 	volume, err := l.state.GetVolume(id)
-	if volume == nil || err != nil {
+	if err != nil {
 		return response, err
 	}
+	volume = cmp.Or(volume, &state.Volume{}) // an unknown volume may have had any writer, at any time
 	endsBefore := func(earlier, later *state.Volume) bool {
 		return earlier.Sealed && earlier.SealedUnix+concurrencyMarginSeconds < later.GetCreatedUnix()
 	}

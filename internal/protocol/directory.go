@@ -202,6 +202,8 @@ const MaxDeleteBatch = 1 << 17
 // which takes a round trip over the link even for a repeat. A throttled request gets errcode.Overloaded.
 type DeleteNeedlesRequest struct {
 	Needles []cluster.NeedleKey `cbor:"Needles"`
+	// CopyLinks, up to MaxCopyLinkBatch, take the place of Needles. Before cluster version 3 they get errcode.Invalid.
+	CopyLinks []metadata.CopyLink `cbor:"CopyLinks,omitempty"`
 }
 
 // DeleteNeedlesResponse paces the caller.

@@ -22,9 +22,29 @@ var (
 	FindStoredNeedles = NewNodeMethod[FindStoredNeedlesRequest, StoredNeedles]("FindStoredNeedles", AllowNodes)
 	// ReadDeletedNeedle is ReadNeedle without the lease and the tombstone.
 	ReadDeletedNeedle = NewNodeMethod[ReadRequest, ReadResponse]("ReadDeletedNeedle", AllowNodes|BulkData)
+	// DecodeDeletedNeedle is DecodeNeedle without the lease and the tombstone.
+	DecodeDeletedNeedle = NewNodeMethod[DecodeRequest, ReadResponse]("DecodeDeletedNeedle", AllowNodes|BulkData)
+	// FindEarlierDeletes returns those of the needles whose first tombstone precedes a time.
+	FindEarlierDeletes = NewDirectoryMethod[EarlierDeletesRequest, NeedleList]("FindEarlierDeletes", AllowNodes|LeaderOnly)
+	// ConfirmDestruction records that the disks which have left a node hold no data any more.
+	ConfirmDestruction = NewDirectoryMethod[NameRequest, Empty]("ConfirmDestruction", AllowNodes|LeaderOnly)
 	// ListDeletes returns a page of a gateway's delete log.
 	ListDeletes = NewNodeMethod[ListDeletesRequest, ListDeletesResponse]("ListDeletes", AllowNodes)
 )
+
+// MaxCopyLinkBatch bounds DeleteNeedlesRequest.CopyLinks.
+const MaxCopyLinkBatch = 10_000
+
+// NeedleList names needles.
+type NeedleList struct {
+	Needles []cluster.NeedleKey `cbor:"Needles"`
+}
+
+// EarlierDeletesRequest is the request of FindEarlierDeletes.
+type EarlierDeletesRequest struct {
+	Needles    []cluster.NeedleKey `cbor:"Needles"`
+	BeforeUnix int64               `cbor:"BeforeUnix"`
+}
 
 // TakeDownResponse means that this site has committed the tombstones.
 type TakeDownResponse struct {
@@ -54,6 +74,8 @@ type WriterVolumes struct {
 	Volumes []cluster.VolumeID `cbor:"Volumes"`
 	// MayHaveUnnamedParts is set unless a live manifest names each of their live parts.
 	MayHaveUnnamedParts bool `cbor:"MayHaveUnnamedParts"`
+	// ScanProblem, unless empty, says why the search for such parts failed.
+	ScanProblem string `cbor:"ScanProblem,omitempty"`
 }
 
 // LocateDeletedResponse is one site's record of a volume.
@@ -63,6 +85,12 @@ type LocateDeletedResponse struct {
 	Shards []JobSource `cbor:"Shards"`
 	// HasOtherFiles is set if a job is writing shards, no node has the disk of one, or a disk has yet to report its shards.
 	HasOtherFiles bool `cbor:"HasOtherFiles"`
+	// Obstacle describes those files, and the step that resolves them.
+	Obstacle string `cbor:"Obstacle,omitempty"`
+	// Garbage has all needles of the volume that are deleted, expired or beyond its exact length.
+	Garbage metadata.NeedleSet `cbor:"Garbage,omitzero"`
+	// CopyLinks has those of the requested needles.
+	CopyLinks []metadata.CopyLink `cbor:"CopyLinks,omitempty"`
 }
 
 // ContentKey identifies the duplicates that the hedges and retries of one append have left in other volumes.
@@ -76,6 +104,8 @@ type FindStoredNeedlesRequest struct {
 	Volume   cluster.VolumeID   `cbor:"Volume"`
 	Needles  metadata.NeedleSet `cbor:"Needles"`
 	Contents []ContentKey       `cbor:"Contents"`
+	// Garbage has needles that count as deleted although the store may have no tombstone for them.
+	Garbage metadata.NeedleSet `cbor:"Garbage,omitzero"`
 }
 
 // StoredNeedles describes a store's shards of one volume.

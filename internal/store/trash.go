@@ -29,7 +29,10 @@ func (s *Store) readDeletedNeedle(ctx context.Context, request protocol.ReadRequ
 
 // findStoredNeedles serves protocol.FindStoredNeedles. A damaged needle counts, since most of its bytes are still there.
 func (s *Store) findStoredNeedles(ctx context.Context, request protocol.FindStoredNeedlesRequest) (response protocol.StoredNeedles, _ error) {
-	stored := roaring.New()
+	stored, garbage := roaring.New(), request.Garbage.ToBitmap()
+	isGarbage := func(sequence cluster.Sequence) bool {
+		return garbage.Contains(uint32(sequence)) || s.IsDeleted(cluster.NeedleKey{Volume: request.Volume, Sequence: sequence})
+	}
 	for _, shard := range s.ListShards(request.Volume) {
 		indexes := []*index.Index{shard.GetIndex()}
 		largeNeedles, hasKinds := shard.ListPartsAndManifests()
@@ -44,7 +47,7 @@ func (s *Store) findStoredNeedles(ctx context.Context, request protocol.FindStor
 			continue // the caller takes a shard that is not listed to have every needle
 		}
 		response.Shards = append(response.Shards, shard.GetInfo().Shard)
-		response.Contents = append(response.Contents, shard.findDeletedContents(ctx, request.Contents)...)
+		response.Contents = append(response.Contents, shard.findDeletedContents(ctx, request.Contents, isGarbage)...)
 		for _, needles := range indexes {
 			for sequence, extent := range needles.IterateFrom(0) {
 				if extent.Length == 0 {
@@ -52,7 +55,7 @@ func (s *Store) findStoredNeedles(ctx context.Context, request protocol.FindStor
 				}
 				stored.Add(uint32(sequence))
 				if _, isListed := slices.BinarySearch(largeNeedles, sequence); isListed || !hasKinds {
-					response.HasDeletedParts = response.HasDeletedParts || s.IsDeleted(cluster.NeedleKey{Volume: request.Volume, Sequence: sequence})
+					response.HasDeletedParts = response.HasDeletedParts || isGarbage(sequence)
 				}
 			}
 		}
@@ -62,11 +65,10 @@ func (s *Store) findStoredNeedles(ctx context.Context, request protocol.FindStor
 }
 
 // findDeletedContents reads the header of each deleted needle that has the length of one of contents.
-func (c *Shard) findDeletedContents(ctx context.Context, contents []protocol.ContentKey) (found []protocol.ContentKey) {
+func (c *Shard) findDeletedContents(ctx context.Context, contents []protocol.ContentKey, isGarbage func(cluster.Sequence) bool) (found []protocol.ContentKey) {
 	info := c.GetInfo()
 	for sequence, extent := range c.GetIndex().IterateFrom(0) {
-		key := cluster.NeedleKey{Volume: info.Volume, Sequence: sequence}
-		if !c.Disk.store.IsDeleted(key) {
+		if !isGarbage(sequence) {
 			continue
 		}
 		for _, content := range contents {

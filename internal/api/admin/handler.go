@@ -69,6 +69,7 @@ var endpoints = []endpoint{
 	{"GET " + sitePath + "/restart-checks/{name}", auditTimeout, bindSite(checkRestart)},
 	{"GET " + sitePath + "/nodes/{name}", callTimeout, bindSite(getNode)},
 	{"DELETE " + sitePath + "/nodes/{name}", auditTimeout, bindSite(removeNode)},
+	{"PUT " + sitePath + "/nodes/{name}/destruction", callTimeout, bindSite(confirmDestruction)},
 	{"PUT " + sitePath + "/nodes/{name}/drain", callTimeout, bindSite(setDraining)},
 	{"DELETE " + sitePath + "/nodes/{name}/drain", callTimeout, bindSite(setDraining)},
 	{"GET " + sitePath + "/racks/{rack}/restart-check", auditTimeout, bindSite(checkRestart)},

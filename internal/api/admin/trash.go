@@ -11,6 +11,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/rpc"
 )
@@ -21,6 +22,8 @@ const (
 	// recoverTimeout covers the copy of an object of the largest size.
 	recoverTimeout = time.Hour
 	erasureTimeout = 2 * time.Minute
+	// deleteTimeMargin exceeds the usual difference between the clocks of a gateway and its directory.
+	deleteTimeMargin = 2 * time.Second
 	// maxTakedownAttempts bounds the gateways of one site that may refuse a takedown.
 	maxTakedownAttempts = 3
 	codeNoGateway       = "no_gateway"
@@ -63,7 +66,46 @@ func listDeletes(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return rpc.Call(r.Context(), directory.Client, status.Nodes[0].Node.Endpoint, protocol.ListDeletes, request)
+	page, err := rpc.Call(r.Context(), directory.Client, status.Nodes[0].Node.Endpoint, protocol.ListDeletes, request)
+	if err != nil || len(page.IDs) == 0 || status.Versions.Committed < cluster.Version3 {
+		return page, err
+	}
+	return separateRepeatedDeletes(r.Context(), directory, page, time.UnixMilli(request.SinceUnixMilli))
+}
+
+// separateRepeatedDeletes moves the objects that already had a tombstone before since to page.AlreadyDeletedIDs.
+func separateRepeatedDeletes(ctx context.Context, directory *rpc.DirectoryClient, page protocol.ListDeletesResponse, since time.Time) (protocol.ListDeletesResponse, error) {
+	request := protocol.EarlierDeletesRequest{BeforeUnix: since.Add(-deleteTimeMargin).Unix()}
+	for _, text := range page.IDs {
+		id, err := objectid.Parse(text)
+		if err != nil {
+			return page, err
+		}
+		request.Needles = append(request.Needles, id.Needle)
+	}
+	earlier, err := rpc.CallDirectory(ctx, directory, protocol.FindEarlierDeletes, request)
+	isEarlier, listed := map[cluster.NeedleKey]bool{}, page.IDs
+	for _, key := range earlier.Needles {
+		isEarlier[key] = true
+	}
+	page.IDs = nil
+	for index, text := range listed {
+		if isEarlier[request.Needles[index]] {
+			page.AlreadyDeletedIDs = append(page.AlreadyDeletedIDs, text)
+		} else {
+			page.IDs = append(page.IDs, text)
+		}
+	}
+	return page, err
+}
+
+func confirmDestruction(r *http.Request, directory *rpc.DirectoryClient) (any, error) {
+	return rpc.CallDirectory(r.Context(), directory, protocol.ConfirmDestruction, protocol.NameRequest{Name: r.PathValue("name")})
+}
+
+// ConfirmDestruction records that the disks which have left a node hold no data any more.
+func (c *Client) ConfirmDestruction(ctx context.Context, site cluster.Site, node string) error {
+	return c.sendChange(ctx, site, http.MethodPut, "/nodes/"+url.PathEscape(node)+"/destruction", nil)
 }
 
 // TakeDownObjects asks a node of each site that the client can reach, since those may not reach each other. It returns

@@ -41,9 +41,10 @@ func newImporter(target *rpc.DirectoryClient, status protocol.MemberStatus, head
 func (i *importer) pushSyncRecords(ctx context.Context, syncRecords metadata.SyncRecords) error {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	for len(syncRecords.Volumes)+len(syncRecords.Tombstones) > 0 {
+	for len(syncRecords.Volumes)+len(syncRecords.Tombstones)+len(syncRecords.KnownDisks)+len(syncRecords.CopyLinks) > 0 {
 		setCount := countSetsOfPush(syncRecords.Tombstones)
 		push := metadata.SyncRecords{Volumes: syncRecords.Volumes, ErasedVolumes: syncRecords.ErasedVolumes, Tombstones: syncRecords.Tombstones[:setCount]}
+		push.KnownDisks, push.CopyLinks = syncRecords.KnownDisks, syncRecords.CopyLinks
 		push.DeleteTimes = syncRecords.DeleteTimes[:min(setCount, len(syncRecords.DeleteTimes))]
 		// The receiver only compares positions, so a page number serves as one.
 		if err := i.pushPage(ctx, push, metadata.ScanPosition{NextVolume: i.page.End.NextVolume + 1}); err != nil {

@@ -9,6 +9,8 @@ type SyncRecords struct {
 	Volumes       []VolumeSyncRecord `cbor:"Volumes,omitempty" json:"Volumes"`
 	Tombstones    []TombstoneSet     `cbor:"Tombstones,omitempty" json:"Tombstones"`
 	SkippedStores []SkippedStore     `cbor:"SkippedStores,omitempty" json:"SkippedStores,omitempty" since:"3"`
+	KnownDisks    []KnownDisk        `cbor:"KnownDisks,omitempty" json:"KnownDisks,omitempty" since:"3"`
+	CopyLinks     []CopyLink         `cbor:"CopyLinks,omitempty" json:"CopyLinks,omitempty" since:"3"`
 	// DeleteTimes parallels a prefix of Tombstones. See GetDeleteUnix.
 	DeleteTimes []int64 `cbor:"DeleteTimes,omitempty" json:"DeleteTimes,omitempty" since:"3"`
 	// ErasedVolumes has, in a scan, those of Volumes of which the sender keeps neither a live needle nor trash.
@@ -17,7 +19,7 @@ type SyncRecords struct {
 
 // IsEmpty reports whether there is no sync record.
 func (f SyncRecords) IsEmpty() bool {
-	return len(f.Volumes)+len(f.Tombstones)+len(f.SkippedStores) == 0
+	return len(f.Volumes)+len(f.Tombstones)+len(f.SkippedStores)+len(f.KnownDisks)+len(f.CopyLinks) == 0
 }
 
 // VolumeSyncRecord says that a volume exists and, if Sealed is set, how many needles it has. Merge combines two.
@@ -52,11 +54,13 @@ type TombstoneSet struct {
 	Bitmap []byte           `json:"Bitmap"`
 }
 
-// ScanPosition is a position in a full scan, which covers all volumes and then all tombstones.
+// ScanPosition is a position in a full scan, which covers the known disks, the copy links, the volumes and then the tombstones.
 type ScanPosition struct {
 	InTombstones bool             `cbor:"InTombstones"`
 	NextVolume   cluster.VolumeID `cbor:"NextVolume"`
 	Complete     bool             `cbor:"Complete"`
+	// NextKey, unless empty, is the hexadecimal key of the next known disk or copy link.
+	NextKey string `cbor:"NextKey,omitempty" since:"3"`
 }
 
 // ScanPage says which part of a full scan a request carries.

@@ -42,6 +42,7 @@ func (f *Fleet) HandleHeartbeat(ctx context.Context, request protocol.HeartbeatR
 		return response, err
 	}
 	if !isRegistered {
+		registration.HasRefusedDisks = len(request.RefusedDisks) > 0
 		if _, err := f.options.State.Propose(ctx, registration); err != nil {
 			return response, err
 		}

@@ -21,6 +21,7 @@ var kindVersions = map[string]cluster.Version{
 
 	"SetRegisterLayout": cluster.Version3,
 
+	"ConfirmDestruction":  cluster.Version3,
 	"SettleSkippedStores": cluster.Version3,
 
 	"AddIncompleteManifests": cluster.Version3,
@@ -43,6 +44,9 @@ func (c RaiseClusterVersion) applyTo(t *transaction) error {
 		t.meta.ClusterVersion++
 		if t.meta.ClusterVersion == cluster.Version2 {
 			t.migrateToVersion2()
+		}
+		if t.meta.ClusterVersion == cluster.Version3 {
+			t.publishAllDisks()
 		}
 	}
 	return nil

@@ -58,6 +58,9 @@ func (t *transaction) putSummary(previous, volume *Volume) {
 		t.deleteKey(makeKey(prefixPendingWork, id))
 		t.deleteKey(makeKey(prefixFeed, previous.FeedVersion))
 	}
+	if previous != nil && previous.IsExpired() {
+		t.deleteCopyLinks(volume.Volume.ID)
+	}
 	encoded, err := binary.Append(nil, binary.BigEndian, volume.getSummary())
 	t.recordError(err)
 	t.setValue(makeKey(prefixSummary, id), encoded)

@@ -116,6 +116,8 @@ func (c MergeBranch) applyTo(t *transaction) error {
 	merged := c.SyncRecords
 	merged.Volumes, merged.ErasedVolumes = nil, nil
 	t.mergeSkippedStores(merged.SkippedStores)
+	merged.KnownDisks = t.mergeKnownDisks(merged.KnownDisks)
+	t.mergeCopyLinks(merged.CopyLinks)
 	for _, syncRecord := range c.SyncRecords.Volumes {
 		if t.findReissuedVolume(syncRecord) == nil {
 			t.mergeVolumeSyncRecord(syncRecord)

@@ -16,6 +16,10 @@
 //	e version             version (8): the last one before the epoch that starts at the key's version
 //	o sequence            metadata.SyncRecords that the other site has not confirmed
 //	k site name           metadata.SkippedStore
+//	i site disk           metadata.KnownDisk
+//	u volume disk         empty: the disk was abandoned with a shard of the volume
+//	j object copy         metadata.CopyLink; each needle is a volume and a sequence number
+//	b copy object         the key of that link, if the copy expires
 //	r disk volume shard    only in cluster version 1: a removal order that is not acknowledged
 //	x shard                only in cluster version 1: the shard is retired
 package state
@@ -41,6 +45,10 @@ const (
 	prefixEpoch        = 'e'
 	prefixOutbox       = 'o'
 	prefixSkippedStore = 'k'
+	prefixKnownDisk    = 'i'
+	prefixForgotten    = 'u'
+	prefixCopyLink     = 'j'
+	prefixExpiringCopy = 'b'
 	prefixRemoval      = 'r'
 	prefixRetired      = 'x'
 

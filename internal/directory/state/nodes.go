@@ -17,6 +17,8 @@ type RegisterNode struct {
 	Claims []DiskClaim `cbor:"Claims,omitempty" since:"2"`
 	// HasMoved is set if the address is new. The process may then be on another machine, so its disks replace none.
 	HasMoved bool `cbor:"HasMoved,omitempty" since:"2"`
+	// HasRefusedDisks is set if the node lists a path that it cannot use. A new disk then replaces none.
+	HasRefusedDisks bool `cbor:"HasRefusedDisks,omitempty" since:"3"`
 }
 
 // DiskClaim is a disk's recorded ID, and the one in its identity file.
@@ -43,7 +45,7 @@ func (c RegisterNode) applyTo(t *transaction) error {
 		node = &Node{}
 	}
 	// A known node that gains an unknown disk has had its missing ones wiped or replaced.
-	hasNewDisk := node.Node.Name != "" && !c.HasMoved &&
+	hasNewDisk := node.Node.Name != "" && !c.HasMoved && !c.HasRefusedDisks &&
 		slices.ContainsFunc(c.Node.Disks, func(id cluster.DiskID) bool { return t.getDisk(id) == nil && c.getClaimedID(id) == 0 })
 	if hasNewDisk {
 		t.abandonDetachedDisks(c.Node.Name)
@@ -63,6 +65,7 @@ func (c RegisterNode) applyTo(t *transaction) error {
 	if node.Removed {
 		node.Removed, node.Health = false, cluster.Healthy
 	}
+	t.publishNodeDisks(c.Node)
 	node.Node = c.Node
 	node.ImpairedDisks = t.listImpairedDisks(node)
 	t.putNode(node)

@@ -15,6 +15,7 @@ var CommandTypes = map[string]reflect.Type{
 	"AddIncompleteManifests": reflect.TypeFor[AddIncompleteManifests](),
 	"BeginEpoch":             reflect.TypeFor[BeginEpoch](),
 	"CommitJob":              reflect.TypeFor[CommitJob](),
+	"ConfirmDestruction":     reflect.TypeFor[ConfirmDestruction](),
 	"CreateVolume":           reflect.TypeFor[CreateVolume](),
 	"DeleteNeedles":          reflect.TypeFor[DeleteNeedles](),
 	"HashRange":              reflect.TypeFor[HashRange](),
@@ -47,9 +48,11 @@ var CommandTypes = map[string]reflect.Type{
 
 // RecordTypes lists the values that are stored as CBOR, for the tests that pin their format.
 var RecordTypes = map[string]reflect.Type{
+	"CopyLink":       reflect.TypeFor[metadata.CopyLink](),
 	"Disk":           reflect.TypeFor[Disk](),
 	"DroppedRoutes":  reflect.TypeFor[droppedRoutes](),
 	"FeedEntry":      reflect.TypeFor[FeedEntry](),
+	"KnownDisk":      reflect.TypeFor[metadata.KnownDisk](),
 	"Meta":           reflect.TypeFor[Meta](),
 	"Node":           reflect.TypeFor[Node](),
 	"OutboxEntry":    reflect.TypeFor[metadata.SyncRecords](),

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"encoding/hex"
 	"slices"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -85,6 +86,8 @@ func (c ImportSyncRecords) applyTo(t *transaction) error {
 	t.markErasedVolumes(c.SyncRecords)
 	t.mergeTombstones(c.SyncRecords)
 	t.mergeSkippedStores(c.SyncRecords.SkippedStores)
+	t.mergeKnownDisks(c.SyncRecords.KnownDisks)
+	t.mergeCopyLinks(c.SyncRecords.CopyLinks)
 	if c.Page != nil {
 		t.meta.Imported = c.Page.End
 		if t.meta.IsImported() && t.hasVolumes() {
@@ -179,6 +182,7 @@ func (v View) ReadOutbox(start uint64, maxBytes int) (merged metadata.SyncRecord
 			merged.AddTombstones(set, syncRecords.GetDeleteUnix(index))
 		}
 		merged.SkippedStores = append(merged.SkippedStores, syncRecords.SkippedStores...)
+		merged.KnownDisks, merged.CopyLinks = append(merged.KnownDisks, syncRecords.KnownDisks...), append(merged.CopyLinks, syncRecords.CopyLinks...)
 		end = getKeyPart(key, 0) + 1
 		maxBytes -= len(value)
 		return maxBytes > 0, err
@@ -195,6 +199,9 @@ func (v View) ReadScanPage(start metadata.ScanPosition, maxBytes int) (syncRecor
 		return v.readTombstonePage(start.NextVolume, maxBytes)
 	}
 	if start.NextVolume == 0 {
+		if syncRecords, end.NextKey, err = v.readDisksAndLinks(start.NextKey, maxBytes); err != nil || end.NextKey != "" {
+			return syncRecords, end, err
+		}
 		if syncRecords.SkippedStores, err = v.ListSkippedStores(); err != nil {
 			return syncRecords, end, err
 		}
@@ -216,6 +223,27 @@ func (v View) ReadScanPage(start metadata.ScanPosition, maxBytes int) (syncRecor
 		maxBytes -= volume.Unacknowledged.GetEncodedLength() + volume.AcceptedLoss.GetEncodedLength()
 	}
 	return syncRecords, metadata.ScanPosition{InTombstones: true}, err
+}
+
+// readDisksAndLinks returns about maxBytes of them, and metadata.ScanPosition.NextKey.
+func (v View) readDisksAndLinks(startKey string, maxBytes int) (syncRecords metadata.SyncRecords, nextKey string, _ error) {
+	start, err := hex.DecodeString(startKey)
+	for _, prefix := range [][]byte{{prefixKnownDisk}, {prefixCopyLink}} {
+		if err != nil || nextKey != "" || len(start) > 0 && start[0] > prefix[0] {
+			continue
+		}
+		err = v.scanKeys(prefix, []byte(max(string(start), string(prefix))), func(key, value []byte) (bool, error) {
+			if maxBytes <= 0 {
+				nextKey = hex.EncodeToString(key)
+				return false, nil
+			}
+			if maxBytes -= len(value); key[0] == prefixKnownDisk {
+				return true, appendDecoded(&syncRecords.KnownDisks, value)
+			}
+			return true, appendDecoded(&syncRecords.CopyLinks, value)
+		})
+	}
+	return syncRecords, nextKey, err
 }
 
 func (v View) readTombstonePage(start cluster.VolumeID, maxBytes int) (syncRecords metadata.SyncRecords, end metadata.ScanPosition, err error) {

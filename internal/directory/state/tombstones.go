@@ -21,6 +21,7 @@ const foldBits = 6
 // DeleteNeedles adds tombstones as one record and sends them to the other site, even if they exist.
 type DeleteNeedles struct {
 	Tombstones []metadata.TombstoneSet `cbor:"Tombstones"`
+	CopyLinks  []metadata.CopyLink     `cbor:"CopyLinks,omitempty" since:"3"`
 }
 
 // NewDeleteNeedles groups needles by volume.
@@ -41,7 +42,8 @@ func (c DeleteNeedles) applyTo(t *transaction) error {
 	if !t.meta.IsImported() {
 		return ErrNotImported
 	}
-	syncRecords := metadata.SyncRecords{Tombstones: c.Tombstones}
+	syncRecords := metadata.SyncRecords{Tombstones: c.Tombstones, CopyLinks: c.CopyLinks}
+	t.mergeCopyLinks(c.CopyLinks)
 	t.mergeTombstones(syncRecords)
 	t.appendOutbox(syncRecords)
 	return nil

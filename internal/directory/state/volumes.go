@@ -187,6 +187,7 @@ func (c ReviseVolume) applyTo(t *transaction) error {
 			return newConflict("disk %s has returned with copy %s", key.Disk, key.Shard)
 		}
 	}
+	t.recordForgottenShards(c.Volume, c.Forget)
 	t.editVolume(volume, volume.VolumeSyncRecord, func(volume *Volume) { c.EditVolume(volume, t.nowUnix) })
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/gateway/remotesite"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/wakeup"
@@ -57,6 +58,8 @@ type Batcher struct {
 	mutex   sync.Mutex
 	next    *batch // nil if nothing waits
 	orphans []cluster.NeedleKey
+	// copyLinks has those that the directories have yet to commit.
+	copyLinks []metadata.CopyLink
 	// savedCount of the orphans are at the start of the file.
 	savedCount int
 	// nextSync is closed once the other orphans are durable. It stays open if their write fails.
@@ -169,10 +172,12 @@ func (b *Batcher) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		b.orphansQueued.WaitIndefinitely(ctx)
 		wakeup.Sleep(ctx, orphanDelay)
+		b.sendCopyLinks(ctx)
 		b.sendOrphans(ctx)
 	}
 	flushCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), flushTimeout)
 	defer cancel()
+	b.sendCopyLinks(flushCtx)
 	b.sendOrphans(flushCtx)
 }
 

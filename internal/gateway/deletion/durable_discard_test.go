@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/testing/knownbug"
 )
@@ -27,4 +28,17 @@ func TestDiscardOutlastsAnOutageAndTheLossOfTheGateway(t *testing.T) {
 	knownbug.ExpectFailure(t, "hedge-duplicate-outlives-delete", func(t require.TestingT) {
 		require.True(t, len(f.calls) > 0 || len(replacement.orphans) > 0, "neither the directory nor a gateway knows of the duplicate")
 	})
+}
+
+func TestCopyLinkWaitsForTheDirectory(t *testing.T) {
+	f, memory := newFixture(t), vfs.NewMemory()
+	f.LoadOrphans(memory, "/")
+	f.startLoop(f.Run)
+	f.LinkCopies(t.Context(), sampleOrphans[0], objectid.ID{Needle: sampleOrphans[1], MediaCode: 1}) // gets no answer
+	f.receiveCall()
+	repeat := f.receiveCall()
+	restarted := NewBatcher(f.directory, f.link, f.logger)
+	restarted.LoadOrphans(memory.CloneAfterPowerLoss(0, 0), "/")
+	knownbug.ExpectFailure(t, "erased-despite-tus-chunks", func(t require.TestingT) { require.Len(t, restarted.copyLinks, 1) })
+	repeat.answer <- nil
 }

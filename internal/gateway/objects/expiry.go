@@ -91,10 +91,13 @@ func (c *ExpiryClock) GetRemainingLifetime(id objectid.ID) (time.Duration, error
 	return remaining, err
 }
 
-// IsExpired is false for a permanent object, and while the clock is unconfirmed.
-func (c *ExpiryClock) IsExpired(id objectid.ID) bool {
+// IsExpired is false for a permanent object. For any other it may fail with ErrClockUnconfirmed.
+func (c *ExpiryClock) IsExpired(id objectid.ID) (bool, error) {
 	_, err := c.GetRemainingLifetime(id)
-	return id.ExpiresUnix != 0 && errors.Is(err, errcode.ErrDeleted)
+	if id.ExpiresUnix == 0 || errors.Is(err, errcode.ErrDeleted) {
+		return id.ExpiresUnix != 0, nil
+	}
+	return false, err
 }
 
 // getExpiry returns the same time for all needles of an upload. The TTL counts from the first one's append.

@@ -124,8 +124,12 @@ func (u *Upload) FillSlot(p *Proposal, content Content) (objectid.ID, error) {
 		return stored, nil
 	}
 	isSame := chosen.Attributes == own.Attributes && s.hasSameContent(ctx, first, stored)
+	mayBeAcknowledged := pending.Epoch == 0 && own.mayConflict(chosen)
+	if isSame && !mayBeAcknowledged {
+		s.Deletion.LinkCopies(ctx, first.Needle, stored)
+	}
 	switch {
-	case pending.Epoch == 0 && own.mayConflict(chosen):
+	case mayBeAcknowledged:
 	case wasProposed && chosen.IsRevocable:
 		withdrawObject()
 	case s.Deletion.DeleteNeedles(ctx, u.stored...) != nil:

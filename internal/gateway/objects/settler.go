@@ -178,7 +178,7 @@ func (s *Settler) findUnusedNeedles(ctx context.Context, object *unsettledObject
 	if object.WithdrawnID != "" {
 		unused, err = revokeObject(ctx, opened, object)
 	} else {
-		unused, err = findReplacedAttempts(ctx, opened, object)
+		unused, err = s.findReplacedAttempts(ctx, opened, object)
 	}
 	if holders := opened.Holders; holders.Epoch == 0 {
 		return nil, register.ErrNoLayout
@@ -209,7 +209,7 @@ var ErrSlotUndecided = errors.New("the slot has no object yet")
 
 // findReplacedAttempts handles an upload whose process has ended. It may have been acknowledged, so only a slot with
 // another object proves the opposite.
-func findReplacedAttempts(ctx context.Context, opened *register.Register, object *unsettledObject) (unused []cluster.NeedleKey, _ error) {
+func (s *Settler) findReplacedAttempts(ctx context.Context, opened *register.Register, object *unsettledObject) (unused []cluster.NeedleKey, _ error) {
 	chosen, err := DecodeRecord[slotRecord](opened.ReadValue(ctx))
 	if err == nil && chosen.IsRevocable {
 		chosen, err = updateSlot(ctx, opened, func(record *slotRecord, _ bool) error {
@@ -220,8 +220,13 @@ func findReplacedAttempts(ctx context.Context, opened *register.Register, object
 	if err != nil || chosen.ObjectID == "" {
 		return nil, cmp.Or(err, ErrSlotUndecided)
 	}
-	if id, err := objectid.Parse(chosen.ObjectID); err != nil || slices.Contains(object.Needles, id.Needle) {
+	id, err := objectid.Parse(chosen.ObjectID)
+	if err != nil || slices.Contains(object.Needles, id.Needle) {
 		return nil, err
+	}
+	duplicate := id
+	for _, duplicate.Needle = range object.Needles {
+		s.service.Deletion.LinkCopies(ctx, id.Needle, duplicate)
 	}
 	return object.Needles, nil
 }

@@ -1,9 +1,13 @@
 package trash
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -11,6 +15,7 @@ import (
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/transport/rpc"
@@ -18,6 +23,7 @@ import (
 
 const (
 	maxConcurrentVolumes = 64
+	maxNamedCauses       = 16
 	storeTimeout         = 3 * time.Second
 )
 
@@ -26,6 +32,7 @@ type remains struct {
 	deleted, stored *roaring.Bitmap
 	hasDeletedParts bool
 	contents        []protocol.ContentKey
+	copyLinks       []metadata.CopyLink
 	// obstacle describes a file that could not be examined, and so may have any needle.
 	obstacle string
 }
@@ -36,44 +43,107 @@ func (s *Service) CheckErasure(ctx context.Context, texts []string) ([]protocol.
 	if err != nil {
 		return nil, err
 	}
+	links, err := s.checkObjects(ctx, verified)
+	if err != nil {
+		return nil, err
+	}
+	return outcomes, s.checkCopies(ctx, verified, links)
+}
+
+func (id verifiedID) markPending(format string, arguments ...any) {
+	id.outcome.State, id.outcome.Detail = protocol.ObjectPending, fmt.Sprintf(format, arguments...)
+}
+
+// checkObjects covers the objects' needles, parts and hedged duplicates. It returns the links to their other copies.
+func (s *Service) checkObjects(ctx context.Context, verified []verifiedID) (links []metadata.CopyLink, err error) {
 	idsByVolume := map[cluster.VolumeID][]verifiedID{}
 	for _, id := range verified {
 		idsByVolume[id.Needle.Volume] = append(idsByVolume[id.Needle.Volume], id)
 	}
 	var volumes errgroup.Group
+	var mutex sync.Mutex
 	volumes.SetLimit(maxConcurrentVolumes)
 	for volume, ids := range idsByVolume {
-		volumes.Go(func() error { return s.checkVolume(ctx, volume, ids) })
+		volumes.Go(func() error {
+			found, err := s.checkVolume(ctx, volume, ids)
+			mutex.Lock()
+			defer mutex.Unlock()
+			links = append(links, found...)
+			return err
+		})
 	}
-	if err := volumes.Wait(); err != nil {
-		return nil, err
-	}
-	erasedManifests := slices.DeleteFunc(verified, func(id verifiedID) bool { return !id.IsManifest || id.outcome.State != protocol.ObjectErased })
-	return outcomes, s.checkParts(ctx, erasedManifests)
+	err = volumes.Wait()
+	return links, err
 }
 
-func (s *Service) checkVolume(ctx context.Context, volume cluster.VolumeID, ids []verifiedID) error {
+// checkCopies covers the chunks of resumable uploads, and the duplicates of repeated ones, of the objects that are erased so far.
+func (s *Service) checkCopies(ctx context.Context, verified []verifiedID, links []metadata.CopyLink) error {
+	slices.SortFunc(links, func(left, right metadata.CopyLink) int { return cmp.Compare(left.CopyID, right.CopyID) })
+	var copies, owners []verifiedID
+	for _, link := range slices.Compact(links) {
+		id, err := objectid.Parse(link.CopyID)
+		if err != nil {
+			return err
+		}
+		for _, owner := range verified {
+			if owner.Needle == link.Object && owner.outcome.State == protocol.ObjectErased {
+				copies, owners = append(copies, verifiedID{id, &protocol.ObjectOutcome{}}), append(owners, owner)
+			}
+		}
+	}
+	if _, err := s.checkObjects(ctx, copies); err != nil {
+		return err
+	}
+	for index, checked := range copies {
+		switch checked.outcome.State {
+		case protocol.ObjectLive:
+			signed, err := s.Objects.SignRecordedID(checked.FormatUnsigned())
+			if err != nil {
+				return err
+			}
+			owners[index].markPending("its upload left the copy %s: wait, or delete that ID", signed)
+		case protocol.ObjectPending:
+			owners[index].markPending("its upload left a copy in volume %s: %s", checked.Needle.Volume, checked.outcome.Detail)
+		}
+	}
+	return nil
+}
+
+func (s *Service) checkVolume(ctx context.Context, volume cluster.VolumeID, ids []verifiedID) ([]metadata.CopyLink, error) {
 	sequences := roaring.New()
 	for _, id := range ids {
 		sequences.Add(uint32(id.Needle.Sequence))
 	}
 	found, err := s.findRemains(ctx, volume, sequences)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	var erased, erasedManifests []verifiedID
 	for _, id := range ids {
-		switch sequence, outcome := uint32(id.Needle.Sequence), id.outcome; {
-		case !found.deleted.Contains(sequence) && !s.Objects.ExpiryClock.IsExpired(id.ID):
-			outcome.State = protocol.ObjectLive
+		isExpired, clockErr := s.Objects.ExpiryClock.IsExpired(id.ID)
+		switch sequence := uint32(id.Needle.Sequence); {
+		case !found.deleted.Contains(sequence) && clockErr != nil:
+			id.markPending("it may have expired, so try again: %v", clockErr)
+		case !found.deleted.Contains(sequence) && !isExpired:
+			id.outcome.State = protocol.ObjectLive
 		case found.stored.Contains(sequence):
-			outcome.State, outcome.Detail = protocol.ObjectPending, "deleted, but its bytes are still on a disk"
+			id.markPending("deleted, but its bytes are still on a disk")
 		case found.obstacle != "":
-			outcome.State, outcome.Detail = protocol.ObjectPending, found.obstacle
+			id.markPending("%s", found.obstacle)
+		case id.IsManifest:
+			id.outcome.State, erasedManifests = protocol.ObjectErased, append(erasedManifests, id)
 		default:
-			outcome.State = protocol.ObjectErased
+			id.outcome.State, erased = protocol.ObjectErased, append(erased, id)
 		}
 	}
-	return s.checkDuplicates(ctx, volume, slices.DeleteFunc(ids, func(id verifiedID) bool { return id.IsManifest || id.outcome.State != protocol.ObjectErased }))
+	return found.copyLinks, errors.Join(s.checkDuplicates(ctx, volume, erased), s.checkParts(ctx, volume, erasedManifests))
+}
+
+func (s *Service) getWriterDirectory(volume cluster.VolumeID) *rpc.DirectoryClient {
+	if volume.GetIncarnation().GetSite() != s.Directory.Site {
+		return s.PeerDirectory
+	}
+	return s.Directory
 }
 
 // checkDuplicates looks for the losing attempts of hedged or repeated appends. They are deleted at once, but erased only
@@ -82,10 +152,7 @@ func (s *Service) checkDuplicates(ctx context.Context, volume cluster.VolumeID, 
 	if len(erased) == 0 {
 		return nil
 	}
-	directory := s.Directory
-	if volume.GetIncarnation().GetSite() != directory.Site {
-		directory = s.PeerDirectory
-	}
+	directory := s.getWriterDirectory(volume)
 	concurrent, err := rpc.CallDirectory(ctx, directory, protocol.ListConcurrentVolumes, volume)
 	if err != nil {
 		return fmt.Errorf("directory of site %s: %w", directory.Site, err)
@@ -94,7 +161,7 @@ func (s *Service) checkDuplicates(ctx context.Context, volume cluster.VolumeID, 
 	for index, id := range erased {
 		contents[index] = protocol.ContentKey{RecordLength: int64(objects.NewProbe(id.ID).Layout.GetRecordLength()), Checksum: id.Checksum}
 		if concurrent.PendingNode != "" {
-			id.outcome.State, id.outcome.Detail = protocol.ObjectPending, fmt.Sprintf("gateway %s may have yet to delete a duplicate of it", concurrent.PendingNode)
+			id.markPending("gateway %s may have yet to delete a duplicate of it: wait, start it, or remove it", concurrent.PendingNode)
 		}
 	}
 	for _, other := range concurrent.Volumes {
@@ -104,9 +171,9 @@ func (s *Service) checkDuplicates(ctx context.Context, volume cluster.VolumeID, 
 		}
 		for index, id := range erased {
 			if slices.Contains(found.contents, contents[index]) {
-				id.outcome.State, id.outcome.Detail = protocol.ObjectPending, fmt.Sprintf("volume %s has a deleted duplicate of it", other)
+				id.markPending("volume %s has a deleted duplicate of it", other)
 			} else if found.obstacle != "" {
-				id.outcome.State, id.outcome.Detail = protocol.ObjectPending, fmt.Sprintf("volume %s may have a duplicate of it: %s", other, found.obstacle)
+				id.markPending("volume %s may have a duplicate of it: %s", other, found.obstacle)
 			}
 		}
 	}
@@ -115,31 +182,34 @@ func (s *Service) checkDuplicates(ctx context.Context, volume cluster.VolumeID, 
 
 // checkParts handles large objects whose manifests are erased, so that nothing names their parts any more. The same
 // process wrote those, so they are erased if no volume of that process has a deleted or abandoned part.
-func (s *Service) checkParts(ctx context.Context, manifests []verifiedID) error {
+func (s *Service) checkParts(ctx context.Context, volume cluster.VolumeID, manifests []verifiedID) error {
 	if len(manifests) == 0 {
 		return nil
 	}
-	var request protocol.VolumeIDList
-	for _, id := range manifests {
-		request.Volumes = append(request.Volumes, id.Needle.Volume)
+	directory := s.getWriterDirectory(volume)
+	written, err := rpc.CallDirectory(ctx, directory, protocol.ListWriterVolumes, protocol.VolumeIDList{Volumes: []cluster.VolumeID{volume}})
+	if err != nil {
+		return fmt.Errorf("directory of site %s: %w", directory.Site, err)
 	}
-	for _, directory := range []*rpc.DirectoryClient{s.Directory, s.PeerDirectory} {
-		written, err := rpc.CallDirectory(ctx, directory, protocol.ListWriterVolumes, request)
-		if err != nil {
-			return fmt.Errorf("directory of site %s: %w", directory.Site, err)
+	var causes []string
+	if written.ScanProblem != "" {
+		causes = append(causes, "the search for its parts failed: "+written.ScanProblem)
+	} else if written.MayHaveUnnamedParts {
+		causes = append(causes, "an abandoned part may be one of its parts: wait for the next search, or run \"admin compact --all\"")
+	}
+	for index := 0; index < len(written.Volumes) && len(causes) < maxNamedCauses; index++ {
+		switch found, err := s.findRemains(ctx, written.Volumes[index], roaring.New()); {
+		case err != nil:
+			return err
+		case found.hasDeletedParts:
+			causes = append(causes, fmt.Sprintf("volume %s has a deleted part", written.Volumes[index]))
+		case found.obstacle != "":
+			causes = append(causes, fmt.Sprintf("volume %s may have one of its parts: %s", written.Volumes[index], found.obstacle))
 		}
-		mayRemain := written.MayHaveUnnamedParts
-		for index := 0; index < len(written.Volumes) && !mayRemain; index++ {
-			found, err := s.findRemains(ctx, written.Volumes[index], roaring.New())
-			if err != nil {
-				return err
-			}
-			mayRemain = found.hasDeletedParts || found.obstacle != ""
-		}
-		for _, id := range manifests {
-			if mayRemain && slices.Contains(written.Volumes, id.Needle.Volume) {
-				id.outcome.State, id.outcome.Detail = protocol.ObjectPending, "a volume of its gateway may still have one of its parts"
-			}
+	}
+	for _, id := range manifests {
+		if len(causes) > 0 {
+			id.markPending("%s", strings.Join(causes, "; "))
 		}
 	}
 	return nil
@@ -147,17 +217,14 @@ func (s *Service) checkParts(ctx context.Context, manifests []verifiedID) error 
 
 func (s *Service) findRemains(ctx context.Context, volume cluster.VolumeID, sequences *roaring.Bitmap, contents ...protocol.ContentKey) (remains, error) {
 	located, err := s.locateDeleted(ctx, volume, sequences)
-	found := remains{deleted: located.Deleted.ToBitmap(), stored: roaring.New()}
-	if located.HasOtherFiles {
-		found.obstacle = "a job is rewriting its volume, a disk with a copy is detached, or a disk has yet to report its files"
-	}
+	found := remains{deleted: located.Deleted.ToBitmap(), stored: roaring.New(), copyLinks: located.CopyLinks, obstacle: located.Obstacle}
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	request := protocol.FindStoredNeedlesRequest{Volume: volume, Needles: metadata.NewNeedleSet(sequences), Contents: contents}
+	request := protocol.FindStoredNeedlesRequest{Volume: volume, Needles: metadata.NewNeedleSet(sequences), Contents: contents, Garbage: located.Garbage}
 	for _, shard := range located.Shards {
 		stored, _ := rpc.Call(ctx, s.Directory.Client, shard.Endpoint, protocol.FindStoredNeedles, request)
 		if !slices.Contains(stored.Shards, shard.Report.Info.Shard) {
-			found.obstacle = fmt.Sprintf("store %s in site %s did not confirm copy %s", shard.Endpoint.Address, shard.Endpoint.Site, shard.Report.Info.Shard)
+			found.obstacle = fmt.Sprintf("store %s in site %s did not confirm copy %s: wait for it, or remove its node or disk", shard.Endpoint.Address, shard.Endpoint.Site, shard.Report.Info.Shard)
 			break
 		}
 		found.stored.Or(stored.Needles.ToBitmap())

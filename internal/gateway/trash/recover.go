@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/manifest"
 	"github.com/mipic/haystore/internal/format/needle"
@@ -38,12 +40,15 @@ func (s *Service) RecoverObjects(ctx context.Context, texts []string) ([]protoco
 
 func (s *Service) recoverObject(ctx context.Context, id verifiedID) error {
 	sequence, mark := uint32(id.Needle.Sequence), uint32(id.Needle.GetTakedownMark().Sequence)
+	isExpired, clockErr := s.Objects.ExpiryClock.IsExpired(id.ID)
 	switch located, err := s.locateDeleted(ctx, id.Needle.Volume, roaring.BitmapOf(sequence, mark)); {
 	case err != nil:
 		return err
 	case located.Deleted.ToBitmap().Contains(mark):
 		return errors.New("it was taken down")
-	case s.Objects.ExpiryClock.IsExpired(id.ID):
+	case clockErr != nil:
+		return clockErr
+	case isExpired:
 		return errors.New("it has expired")
 	case !located.Deleted.ToBitmap().Contains(sequence):
 		id.outcome.State = protocol.ObjectLive
@@ -89,19 +94,34 @@ func (s *Service) openDeleted(ctx context.Context, id objectid.ID) (objects.Cont
 	return content, err
 }
 
-// readDeleted returns a whole needle from the first shard, in either site, that has it intact.
+// readDeleted returns a whole needle from the first shard, in either site, that has it intact or can decode it.
 func (s *Service) readDeleted(ctx context.Context, query reader.Query) (content []byte, mediaType string, _ error) {
 	located, failure := s.locateDeleted(ctx, query.Needle.Volume, roaring.New())
-	for _, shard := range located.Shards {
+	byForm := func(left, right protocol.JobSource) int {
+		return cmp.Compare(left.Report.Info.Form, right.Report.Info.Form)
+	}
+	for _, shard := range slices.SortedStableFunc(slices.Values(located.Shards), byForm) { // parity comes last
 		callCtx, cancel := context.WithTimeout(ctx, readTimeout)
-		content, mediaType, err := reader.ReadDeleted(callCtx, s.Directory.Client, shard.Endpoint, query)
+		content, mediaType, err := reader.ReadDeleted(callCtx, s.Directory.Client, shard, located.Shards, query)
 		if cancel(); err == nil {
 			return content, mediaType, nil
 		} else if !errors.Is(err, errcode.ErrNotHeld) {
 			failure = err
 		}
 	}
-	return nil, "", cmp.Or(failure, errErased)
+	if failure != nil {
+		return nil, "", failure
+	}
+	return nil, "", s.explainAbsence(ctx, query.Needle)
+}
+
+// explainAbsence returns errErased only on the evidence that CheckErasure needs.
+func (s *Service) explainAbsence(ctx context.Context, key cluster.NeedleKey) error {
+	found, err := s.findRemains(ctx, key.Volume, roaring.BitmapOf(uint32(key.Sequence)))
+	if err == nil && (found.obstacle != "" || !found.stored.IsEmpty()) {
+		return fmt.Errorf("its bytes are unavailable, so try again later: %s", cmp.Or(found.obstacle, "the store that has them did not serve them"))
+	}
+	return cmp.Or(err, errErased)
 }
 
 // deletedParts streams the parts of a deleted large object.

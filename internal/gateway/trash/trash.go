@@ -2,6 +2,7 @@
 package trash
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,7 +85,10 @@ func (s *Service) locateDeleted(ctx context.Context, volume cluster.VolumeID, se
 			return merged, fmt.Errorf("directory of site %s: %w", directory.Site, err)
 		}
 		merged.Deleted, merged.Shards = merged.Deleted.Union(response.Deleted), append(merged.Shards, response.Shards...)
-		merged.HasOtherFiles = merged.HasOtherFiles || response.HasOtherFiles
+		merged.Garbage, merged.CopyLinks = merged.Garbage.Union(response.Garbage), append(merged.CopyLinks, response.CopyLinks...)
+		if response.HasOtherFiles && !merged.HasOtherFiles {
+			merged.HasOtherFiles, merged.Obstacle = true, cmp.Or(response.Obstacle, "a job, or a disk that is missing or starting, may have a copy")
+		}
 	}
 	return merged, nil
 }

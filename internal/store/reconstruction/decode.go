@@ -71,6 +71,14 @@ func (d *Decoder) serveDecode(ctx context.Context, request protocol.DecodeReques
 	return data, isHot, nil
 }
 
+// serveDeletedDecode serves protocol.DecodeDeletedNeedle.
+func (d *Decoder) serveDeletedDecode(ctx context.Context, request protocol.DecodeRequest) (data buffer.Ref, isHot bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, decodeTimeout)
+	defer cancel()
+	data, err = d.decodeFromAnyStripe(ctx, request)
+	return data, false, err
+}
+
 // decodeFromAnyStripe tries each parity fragment of the volume: during a rewrite the store may hold two stripes'.
 func (d *Decoder) decodeFromAnyStripe(ctx context.Context, request protocol.DecodeRequest) (data buffer.Ref, err error) {
 	err = errcode.ErrNotHeld

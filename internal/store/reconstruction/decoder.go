@@ -60,5 +60,6 @@ func NewDecoder(options Options) *Decoder {
 // RegisterHandlers makes server serve DecodeNeedle, and this store's fragments to other decoders.
 func (d *Decoder) RegisterHandlers(server *rpc.Server) {
 	rpc.HandleRead(server, protocol.DecodeNeedle, d.serveDecode)
+	rpc.HandleRead(server, protocol.DecodeDeletedNeedle, d.serveDeletedDecode)
 	rpc.HandleRead(server, readFragment, d.serveFragment)
 }

@@ -1,0 +1,19 @@
+package metadata
+
+import "github.com/mipic/haystore/internal/cluster"
+
+// KnownDisk is a disk that a node has registered. Both sites record it, so that a rebuilt directory notices its absence.
+type KnownDisk struct {
+	ID   cluster.DiskID `json:"ID"`
+	Site cluster.Site   `json:"Site"`
+	Node string         `json:"Node"`
+	// IsDestroyed is set for good once an operator has confirmed that the disk's contents are gone.
+	IsDestroyed bool `json:"IsDestroyed,omitempty"`
+}
+
+// CopyLink says that an internal object, such as a chunk of a resumable upload, has bytes of Object.
+type CopyLink struct {
+	Object cluster.NeedleKey `json:"Object"`
+	// CopyID is an unsigned object ID.
+	CopyID string `json:"CopyID"`
+}

@@ -1,0 +1,87 @@
+package directory_test
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/testing/knownbug"
+	"github.com/mipic/haystore/internal/testing/waittest"
+)
+
+// requirePendingUntilDestroyed requires that only the disk of node keeps the erasure of volume pending.
+func (s *testSite) requirePendingUntilDestroyed(volume cluster.VolumeID, node string) {
+	s.awaitVolume(volume, "replicated")
+	request := protocol.VolumeNeedles{Volume: volume}
+	var located protocol.LocateDeletedResponse
+	waittest.WaitUntil(s.t, "the directory has settled", func() bool {
+		located = mustCall(s, protocol.LocateDeleted, request)
+		return !located.HasOtherFiles || strings.Contains(located.Obstacle, "confirm-destroyed "+node)
+	})
+	require.True(s.t, located.HasOtherFiles)
+	mustCall(s, protocol.ConfirmDestruction, protocol.NameRequest{Name: node})
+	waittest.WaitUntil(s.t, "no obstacle remains", func() bool { return !mustCall(s, protocol.LocateDeleted, request).HasOtherFiles })
+}
+
+func startWithStoppedHolder(t *testing.T) (site *testSite, volume cluster.VolumeID, holder string) {
+	site, _ = startUpgradedCluster(t, 1)
+	volume = site.nodes[0].writeVolume().ID
+	site.awaitVolume(volume, "replicated")
+	site.addNode()
+	site.nodes[1].stop()
+	return site, volume, "a-1"
+}
+
+func TestErasureWaitsForTheDiskOfARemovedNode(t *testing.T) {
+	site, volume, holder := startWithStoppedHolder(t)
+	_, err := callSite(site, protocol.ConfirmDestruction, protocol.NameRequest{Name: holder})
+	require.ErrorContains(t, err, "remove the node or its disk first")
+	site.awaitVolume(volume, "replicated")
+	mustCall(site, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: holder, Force: true})
+	site.requirePendingUntilDestroyed(volume, holder)
+}
+
+func TestErasureWaitsForANodeThatIsAbsentSinceARebuild(t *testing.T) {
+	site, volume, holder := startWithStoppedHolder(t)
+	site.stopDirectory()
+	site.bootstrapDirectory()
+	site.requirePendingUntilDestroyed(volume, holder)
+}
+
+func TestErasureSearchesTheVolumesOfAnUnknownWriter(t *testing.T) {
+	site, _ := startUpgradedCluster(t, 1)
+	listed := site.nodes[0].writeVolume().ID
+	restoreBackup := site.saveBackup()
+	adopted := site.nodes[0].writeVolume().ID
+	restoreBackup()
+	site.awaitAdoption(adopted, 100)
+	for volume, other := range map[cluster.VolumeID]cluster.VolumeID{listed: adopted, adopted: listed, adopted + 1: listed} {
+		require.Contains(t, mustCall(site, protocol.ListWriterVolumes, protocol.VolumeIDList{Volumes: []cluster.VolumeID{volume}}).Volumes, other)
+		require.Contains(t, mustCall(site, protocol.ListConcurrentVolumes, volume).Volumes, other)
+	}
+}
+
+func TestSiteWithOneMachineErasesByTheDeadline(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig()
+	config.EraseDeadline = units.Duration(2 * time.Second)
+	siteA, siteB := startCluster(t, config, 1, 2)
+	volume := siteA.nodes[0].writeVolume().ID
+	siteA.awaitVolume(volume, "replicated")
+	siteA.nodes[1].stop()
+	siteB.deleteRange(volume, 0, 1)
+	deadline := time.Now().Add(3 * config.EraseDeadline.Get())
+	isErased := func(site *testSite) bool {
+		return !slices.ContainsFunc(slices.Collect(maps.Values(site.listFiles(volume))), func(file metadata.ShardReport) bool { return file.DroppedCount == 0 })
+	}
+	waittest.WaitUntil(t, "the other site has erased the needle, and the deadline has passed", func() bool { return isErased(siteB) && time.Now().After(deadline) })
+	knownbug.ExpectFailure(t, "single-machine-site-keeps-deleted", func(t require.TestingT) { require.True(t, isErased(siteA)) })
+}

@@ -1,0 +1,55 @@
+package state
+
+import (
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/objectid"
+)
+
+func makeCopyLinkKey(prefix byte, first, second cluster.NeedleKey) []byte {
+	return makeKey(prefix, uint64(first.Volume), uint64(first.Sequence), uint64(second.Volume), uint64(second.Sequence))
+}
+
+// mergeCopyLinks ignores a link whose CopyID is malformed.
+func (t *transaction) mergeCopyLinks(links []metadata.CopyLink) {
+	for _, link := range links {
+		id, err := objectid.Parse(link.CopyID)
+		if err != nil {
+			continue
+		}
+		key := makeCopyLinkKey(prefixCopyLink, link.Object, id.Needle)
+		t.setRecord(key, link)
+		if id.ExpiresUnix != 0 && !id.IsManifest { // the parts of a manifest may outlast its volume
+			t.setValue(makeCopyLinkKey(prefixExpiringCopy, id.Needle, link.Object), key)
+		}
+	}
+}
+
+// deleteCopyLinks deletes the links to an expired volume. The other site keeps its own until it has removed its shards too.
+func (t *transaction) deleteCopyLinks(volume cluster.VolumeID) {
+	prefix := makeKey(prefixExpiringCopy, uint64(volume))
+	t.recordError(t.view.scanKeys(prefix, prefix, func(key, linkKey []byte) (bool, error) {
+		t.deleteKey(linkKey)
+		t.deleteKey(key)
+		return true, nil
+	}))
+}
+
+// ListCopyLinks returns the links of some objects of one volume.
+func (v View) ListCopyLinks(volume cluster.VolumeID, sequences *roaring.Bitmap) (links []metadata.CopyLink, _ error) {
+	for sequence := range roaring.Values(sequences) {
+		prefix := makeKey(prefixCopyLink, uint64(volume), uint64(sequence))
+		if err := v.scanKeys(prefix, prefix, func(_, value []byte) (bool, error) { return true, appendDecoded(&links, value) }); err != nil {
+			return nil, err
+		}
+	}
+	return links, nil
+}
+
+func appendDecoded[Record any](records *[]Record, encoded []byte) error {
+	record, err := decodeValue[Record](encoded)
+	*records = append(*records, record)
+	return err
+}

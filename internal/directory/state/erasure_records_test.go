@@ -1,0 +1,55 @@
+package state_test
+
+import (
+	"testing"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/directory/state"
+	"github.com/mipic/haystore/internal/directory/state/statetest"
+	"github.com/mipic/haystore/internal/format/objectid"
+)
+
+func TestNewDiskReplacesNoneWhileAPathIsUnmounted(t *testing.T) {
+	f := newFixture(t)
+	f.siteA.MustApply(state.RegisterNode{Node: cluster.Node{Name: "one", Process: 9, Disks: []cluster.DiskID{9}}, HasRefusedDisks: true})
+	disks, err := f.siteA.ListDisks()
+	require.NoError(t, err)
+	require.True(t, disks[0].Detached)
+	require.False(t, disks[0].Abandoned)
+}
+
+func TestDisksAndCopyLinksSurviveARebuildUntilTheCopiesExpire(t *testing.T) {
+	siteA, siteB := statetest.NewPair(t)
+	siteA.AddStore("one", 1, 1)
+	siteA.MustApply(state.RaiseClusterVersion{Version: cluster.Version3})
+	siteA.AddStore("two", 2, 2)
+	volume := siteA.MustApply(state.CreateVolume{Volume: cluster.Volume{ExpiresUnix: 1}}).Volume
+	var links []metadata.CopyLink
+	for sequence := range cluster.Sequence(3) {
+		chunk := objectid.ID{Needle: cluster.NeedleKey{Volume: volume, Sequence: sequence}, MediaCode: 1, ExpiresUnix: 1}
+		links = append(links, metadata.CopyLink{Object: cluster.NeedleKey{Volume: 7}, CopyID: chunk.FormatUnsigned()})
+	}
+	listLinks := func(machine *statetest.Machine) []metadata.CopyLink {
+		listed, err := machine.ListCopyLinks(7, roaring.BitmapOf(0))
+		require.NoError(t, err)
+		return listed
+	}
+	siteA.MustApply(state.DeleteNeedles{CopyLinks: links})
+	siteA.MustApply(state.VoteForExpiry{Volume: volume})
+	siteA.SendOutbox(siteB)
+
+	rebuilt := statetest.NewMachine(t, cluster.SiteA, 3)
+	siteB.SendScan(rebuilt, 1)
+	require.Equal(t, links, listLinks(rebuilt))
+	disks, err := rebuilt.ListKnownDiskIDs(cluster.SiteA)
+	require.NoError(t, err)
+	require.Equal(t, []cluster.DiskID{1, 2}, disks)
+
+	siteB.MustApply(state.VoteForExpiry{Volume: volume})
+	siteB.MustApply(state.ReviseVolume{Volume: volume, Revision: siteB.MustGetVolume(volume).Revision, Empty: true, Drops: true})
+	require.Empty(t, listLinks(siteB))
+}
