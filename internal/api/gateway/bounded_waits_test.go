@@ -9,8 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster/errcode"
+	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/gateway/objects"
+	"github.com/mipic/haystore/internal/gateway/reader"
 	"github.com/mipic/haystore/internal/latency/limiter"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/buffer"
 	"github.com/mipic/haystore/internal/sys/vfs"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
@@ -58,4 +63,21 @@ func TestGatewayWithAHungSpoolAnswersUploadsAndIsNotReadyForThem(t *testing.T) {
 	waittest.WaitUntil(t, "the gateway reports its disk", namesDisk)
 	disk.setClosed(false)
 	waittest.WaitUntil(t, "the gateway recovers", func() bool { return !namesDisk() })
+}
+
+func TestUnsentRepliesToPeersAreBounded(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{configure: limitMemory})
+	const length = 4 << 20
+	serveRead := f.newPeerReadHandler(func(context.Context, reader.Query) (buffer.Ref, bool, error) { return buffer.Get(length), false, nil })
+	request := protocol.SiteReadRequest{Layout: needle.Layout{ContentLength: length}, Content: needle.Span{Length: length}, WithContent: true, MaxWait: time.Millisecond}
+	for unsentBytes := length; ; unsentBytes += length {
+		reply, _, err := serveRead(t.Context(), request)
+		if err != nil {
+			require.ErrorIs(t, err, errcode.ErrBusy)
+			return
+		}
+		defer reply.Release()
+		require.LessOrEqual(t, unsentBytes, int(MinReadMemory))
+	}
 }

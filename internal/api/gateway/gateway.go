@@ -26,6 +26,8 @@ import (
 	"github.com/mipic/haystore/internal/gateway/routes"
 	"github.com/mipic/haystore/internal/gateway/spool"
 	"github.com/mipic/haystore/internal/gateway/trash"
+	"github.com/mipic/haystore/internal/gateway/writer"
+	"github.com/mipic/haystore/internal/latency/limiter"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/sys/buffer"
 	"github.com/mipic/haystore/internal/sys/clock"
@@ -135,6 +137,7 @@ func New(options Options) (*Gateway, error) {
 		Spool: spool.New(options.FS, options.DataDirectory, int64(config.SpoolSize), options.Registerer), Registerer: options.Registerer,
 	})
 	g.deleteLog = trash.NewLog(options.FS, options.DataDirectory, options.Logger)
+	g.objects.Spool.CheckUploads = g.link.GetOutage
 	g.readiness = g.newReadinessMonitor()
 	g.registerGauges()
 	return g, nil
@@ -157,18 +160,32 @@ func (g *Gateway) RegisterHandlers(server *rpc.Server) {
 
 // newPeerReadHandler validates another gateway's request, and reserves the memory for read.
 func (g *Gateway) newPeerReadHandler(read func(context.Context, reader.Query) (buffer.Ref, bool, error)) func(context.Context, protocol.SiteReadRequest) (buffer.Ref, bool, error) {
+	// Unsent replies have their own budget, so that a stalled peer or a cut link holds no memory of this gateway's clients.
+	replyBytes := int64(g.options.Config.ReadMemory / 2)
+	imageReplies := limiter.New(limiter.Options{Name: "image_reply_memory", Capacity: replyBytes / 4})
+	clipReplies := limiter.New(limiter.Options{Name: "clip_reply_memory", Capacity: replyBytes - replyBytes/4})
 	return func(ctx context.Context, request protocol.SiteReadRequest) (_ buffer.Ref, isHot bool, _ error) {
 		query := reader.Query(request)
 		if err := query.Validate(); err != nil {
 			return buffer.Ref{}, false, err
 		}
-		size := query.LocateRecord().Length
-		memory := g.objects.GetReadMemory(size)
-		if err := memory.AcquireForRead(ctx, size, query.MaxWait); err != nil {
+		size, replies := query.LocateRecord().Length, imageReplies
+		if size > writer.MaxImageBytes {
+			replies = clipReplies
+		}
+		if err := replies.AcquireForRead(ctx, size, query.MaxWait); err != nil {
 			return buffer.Ref{}, false, err
 		}
-		defer memory.Release(size)
-		return read(ctx, query)
+		reply, err := replies.ChargeBuffer(size, func() (record buffer.Ref, err error) {
+			memory := g.objects.GetReadMemory(size)
+			if err := memory.AcquireForRead(ctx, size, query.MaxWait); err != nil {
+				return record, err
+			}
+			defer memory.Release(size)
+			record, isHot, err = read(ctx, query)
+			return record, err
+		})
+		return reply, isHot, err
 	}
 }
 
