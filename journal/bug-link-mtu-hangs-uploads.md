@@ -10,6 +10,6 @@ Status: fixed
 
 **Limit.** A gateway learns this from its own uploads, the first of which still wait 30 s.
 
-**Test.** `TestLinkThatCarriesOnlyPingsIsReportedUntilItsRepair`, `TestCutIsNotReportedAsStalledData`.
+**Test.** `TestLinkThatCarriesOnlyPingsIsReportedUntilItsRepair`, `TestCutIsNotReportedAsStalledData`, `TestGatewayWithoutARelayRefusesUploadsWhileTheLinkIsUp`.
 
 **Cost.** Uploads resume up to about 10 s after the repair.

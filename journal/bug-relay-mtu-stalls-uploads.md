@@ -12,4 +12,4 @@ Excluding that relay for 30 s was tried first, and some uploads took 6 s when th
 
 **Test.** `TestStreamLeavesARelayThatAnswersOnlyPings`, `TestRejectedRelayIsUsedAgainOnlyAfterItsRepair`.
 
-**Cost.** Two probes of 13.5 KiB per stall. The failover takes about 1.2 s.
+**Cost.** Two probes of 13.5 KiB per stall. In 16 of 17 runs on real processes the slowest upload took at most 1.6 s. In the other, on a busy machine, one took 4 s, for an unknown reason.
