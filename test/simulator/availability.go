@@ -20,7 +20,7 @@ const (
 
 // isImpaired reports whether the machine is stopped, paused, or has a fault of its network or disks that affects reads.
 func (m *machine) isImpaired() bool {
-	isImpaired := m.process == nil || m.stopCount > 0 || m.process.pauseCount > 0 || m.host.ExtraDelay > 0 || m.host.CorruptionRate > 0.001
+	isImpaired := m.process == nil || m.stopCount+m.partialCutCount > 0 || m.process.pauseCount > 0 || m.host.ExtraDelay > 0 || m.host.CorruptionRate > 0.001
 	for _, mounted := range m.disks {
 		isImpaired = isImpaired || mounted.hangCount+mounted.failureCount+len(mounted.badSectors) > 0 || mounted.extraDelay > 0 || mounted.isClone
 	}
@@ -43,7 +43,7 @@ func (s *simulation) isSettled() bool {
 			return false
 		}
 	}
-	return s.statusRequestedAt.Sub(s.changedAt) > settlingTime && !s.network.HasCuts() && s.network.LinkDelay == linkDelay && !s.isDirectoryDamaged
+	return s.statusRequestedAt.Sub(s.changedAt) > settlingTime && s.network.CountCuts() == s.partialCutCount && s.network.LinkDelay == linkDelay && !s.isDirectoryDamaged
 }
 
 // monitorAvailability checks that the faults in progress stop only the requests that they must.
@@ -87,7 +87,12 @@ func (s *simulation) probeUpload(gateway *machine) {
 			}
 		}
 		upload := s.client.UploadObject(gateway.getURL(), history.Content{Seed: rand.Uint64(), Size: 1000})
-		return upload, upload.IsAcknowledged()
+		if !upload.IsAcknowledged() {
+			return upload, false
+		}
+		// An upload to an open volume needs no directory, but its delete needs both leaders.
+		deletion := s.client.DeleteObject(gateway.getURL(), upload)
+		return deletion, deletion.IsAcknowledged()
 	})
 }
 

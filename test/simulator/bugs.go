@@ -46,6 +46,7 @@ var seededBugs = map[string][]overlay.Mutation{
 		replaceText("internal/directory/state/adoption.go", "|| report.Open ||", "|| BUG || report.Open ||"),
 		replaceText("internal/directory/fleet/adoption.go", "var found []unknownShard", "if BUG { return nil, nil }; var found []unknownShard"),
 	},
+	"partitioned-leader-stays":  {replaceText("internal/directory/handover_partial.go", "if !l.upgrades.AwaitVersion(", "if BUG || !l.upgrades.AwaitVersion(")},
 	"ignore-directory-rollback": {replaceText("internal/directory/replicated/marks.go", "s.rollback.Store(found)", "if BUG { return nil }; s.rollback.Store(found)")},
 
 	"read-url-never-expires":   {replaceText("internal/api/gateway/signedurl.go", "if remaining <= 0 {", "if !BUG && remaining <= 0 {")},

@@ -35,6 +35,9 @@ var faultKinds = map[string]func(*fault){
 	"slow-link":          slowLink,
 	"partition":          partitionMachines,
 	"cut-from-directory": cutFromDirectories,
+	"cut-pair":           cutPair,
+	"cut-leaders":        cutLeaders,
+	"cut-leader-nodes":   cutLeaderFromNodes,
 	"slow-network":       applyToMachines(slowNetwork),
 	"corrupt-network":    applyToMachines(corruptNetwork),
 	"reset-connections":  applyToMachines(resetConnections),
@@ -88,6 +91,8 @@ type injector struct {
 	// faultPhase ends when all faults are to be healed.
 	faultPhase              context.Context
 	faultCount, activeCount int
+	// partialCutCount of the network's cuts are partial partitions.
+	partialCutCount int
 	// changedAt is when a fault last did something.
 	changedAt time.Time
 	// damagedAt is when one last destroyed or detached data.

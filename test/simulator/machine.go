@@ -48,6 +48,8 @@ type machine struct {
 	lastError error
 	// After either of these, the gateway may have lost its record of a duplicate.
 	hadPowerLoss, hadDataDirectoryFault, hasLostRegisters bool
+	// partialCutCount is the number of partial partitions for which the machine counts as impaired.
+	partialCutCount int
 	// faultCount is the number of current faults that name the machine, the last of which ended at faultEndedAt.
 	faultCount   int
 	faultEndedAt time.Time

@@ -43,8 +43,8 @@ func (n *Network) AddCut(isCut func(sender, receiver *Host) bool) (heal func()) 
 	return func() { n.cuts = slices.DeleteFunc(n.cuts, func(other *cut) bool { return other == added }) }
 }
 
-// HasCuts reports whether any cut is in force.
-func (n *Network) HasCuts() bool { return len(n.cuts) > 0 }
+// CountCuts returns the number of cuts in force.
+func (n *Network) CountCuts() int { return len(n.cuts) }
 
 // NoSite is the site of a host that is close to all others and never cut off.
 const NoSite = -1
