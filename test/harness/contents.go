@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -120,14 +121,18 @@ func (c *Cluster) ListObjects() []history.ListedObject {
 func (c *Cluster) DeleteOrphans(unrecorded []history.ListedObject) {
 	c.T.Helper()
 	var orphans []history.ListedObject
-	// The duplicate of a hedged upload is listed until its tombstone is committed. No other violation may appear at all.
+	// The duplicate of a hedged upload is listed for the "some seconds" of docs/admin.md. No other violation may appear at all.
+	const duplicateTimeout = 10 * time.Second
+	deadline := time.Now().Add(duplicateTimeout)
 	WaitUntil(c.T, "every orphan is explained", func() (err error) {
+		isOverdue := time.Now().After(deadline)
 		listed := slices.DeleteFunc(c.ListObjects(), func(row history.ListedObject) bool { return slices.Contains(unrecorded, row) })
 		var violations []history.Violation
 		orphans, violations = history.CheckListing(c.GetEvents(), listed)
 		for _, violation := range violations {
 			err = fmt.Errorf("%v", violation)
 			require.ErrorContains(c.T, err, "explains an orphan")
+			require.False(c.T, isOverdue, "still listed after %s: %v", duplicateTimeout, err)
 		}
 		return err
 	})

@@ -127,19 +127,27 @@ func (s Shell) ConvertAll() {
 	s.RunCommand("admin", "convert", "--all", "--wait")
 }
 
-// EraseObjects seals and compacts every volume, and requires the deleted objects ids to be erased. It repeats that only
-// for the duplicate of a hedged upload, whose tombstone may follow the compaction.
+// EraseObjects seals and compacts every volume, and requires the deleted objects ids to be erased. It repeats that once,
+// and only for the duplicate of a hedged upload, whose tombstone may follow the compaction.
 func (s Shell) EraseObjects(ids ...string) {
 	s.T.Helper()
-	WaitUntil(s.T, "the objects are erased", func() error {
+	var output string
+	var err error
+	for range 2 {
 		s.RunCommand("admin", "seal", "--all", "--wait")
 		s.RunCommand("admin", "compact", "--all", "--wait")
-		output, err := s.TryCommand(append([]string{"admin", "erasure-status"}, ids...)...)
-		if err != nil {
-			require.Contains(s.T, output, "duplicate", err)
+		WaitUntil(s.T, "the gateways have deleted their duplicates", func() error {
+			if output, err = s.TryCommand(append([]string{"admin", "erasure-status"}, ids...)...); strings.Contains(output, "may have yet to delete") {
+				return err
+			}
+			return nil
+		})
+		if err == nil {
+			return
 		}
-		return err
-	})
+		require.Contains(s.T, output, "duplicate", err)
+	}
+	require.NoError(s.T, err, output)
 }
 
 // DestroyProcesses kills processes and removes their data.

@@ -59,7 +59,10 @@ func TestExpiredObjectsAreNotFoundAndTheirVolumesAreRemoved(t *testing.T) {
 	require.Contains(t, listing, lasting.ID)
 	require.NotContains(t, listing, large.ID)
 	harness.WaitUntil(t, "the directories know of the removal", func() error {
-		_, err := shell.TryCommand("admin", "erasure-status", expiring[1].ID)
+		output, err := shell.TryCommand("admin", "erasure-status", expiring[1].ID)
+		if err != nil {
+			require.Contains(t, output, "pending", err)
+		}
 		return err
 	})
 	c.DeleteObject(url, large)

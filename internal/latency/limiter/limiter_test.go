@@ -118,7 +118,7 @@ func TestOverloadKeepsGoodputAndShortLatency(t *testing.T) {
 		m.offerLoad(3, 5*time.Second)
 		overloaded := m.offerLoad(3, 10*time.Second)
 		require.Greater(t, overloaded.goodput, 0.95)
-		require.Less(t, overloaded.getLatency(0.9), 4*m.options.TargetDelay)
+		require.Less(t, overloaded.getLatency(1), 4*m.options.TargetDelay)
 		m.offerLoad(0.7, 5*time.Second)
 		recovered := m.offerLoad(0.7, time.Second)
 		require.Zero(t, recovered.refusalCount)
