@@ -78,3 +78,22 @@ func TestDirectoriesThatRestartTogetherWaitForTheStoresMarks(t *testing.T) {
 	siteA.requireFirstLease(volume)
 	require.Greater(t, time.Since(startedAt), 4*protocol.HeartbeatInterval)
 }
+
+func TestStaleMemberOfTheOtherSiteVerifiesNoRollback(t *testing.T) {
+	siteA, siteB := startUpgradedCluster(t, 5)
+	volume := siteA.nodes[0].openVolume().ID
+	siteB.members[0].stop()
+	rollBack := siteA.copyDisks(siteA.members)
+	siteB.deleteRange(volume, 1, 2)
+	siteA.awaitMarks()
+	current := siteB.findLeader()
+	rollBack()
+	siteB.stopDirectory()
+	siteB.startMembers([]*testMember{siteB.members[0], current})
+	siteA.startMembers(siteA.members)
+	waittest.WaitUntil(t, "site a has found its rollback", func() bool {
+		isGranted, _ := siteA.requestLease(protocol.Subscription{Volume: volume}, time.Second)
+		require.False(t, isGranted)
+		return !siteA.getStatus().Directory.Imported
+	})
+}

@@ -10,7 +10,7 @@ var (
 	// ScanSyncRecords returns a page of a full scan, from a linearizable read.
 	ScanSyncRecords = NewDirectoryMethod[metadata.ScanPosition, ScanSyncRecordsResponse]("ScanSyncRecords", AllowLocalDirectory|LeaderOnly)
 	// ListGatewayRecords returns a gateway's keys and a page of its acknowledged deletes. It needs no directory.
-	ListGatewayRecords = NewNodeMethod[ListDeletesRequest, GatewayRecords]("ListGatewayRecords", AllowDirectories)
+	ListGatewayRecords = NewNodeMethod[ListGatewayRecordsRequest, GatewayRecords]("ListGatewayRecords", AllowDirectories)
 	// CheckVolumesKnown succeeds if no store of the receiver's site may hold a volume that the caller lacks.
 	CheckVolumesKnown = NewDirectoryMethod[Empty, Empty]("CheckVolumesKnown", AllowRemoteDirectory|LeaderOnly)
 )
@@ -19,6 +19,12 @@ var (
 type ScanSyncRecordsResponse struct {
 	SyncRecords metadata.SyncRecords  `cbor:"SyncRecords"`
 	End         metadata.ScanPosition `cbor:"End"`
+}
+
+// ListGatewayRecordsRequest selects a page of the delete log, or with IsTakedownLog of the takedowns and their marks.
+type ListGatewayRecordsRequest struct {
+	ListDeletesRequest
+	IsTakedownLog bool `cbor:"IsTakedownLog,omitempty"`
 }
 
 // GatewayRecords is the last page if Next is empty.

@@ -3,6 +3,7 @@ package store
 import (
 	"math/rand/v2"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/engine/recordcache"
 	"github.com/mipic/haystore/internal/format/needle"
@@ -35,6 +36,17 @@ func openCache(size units.Bytes) (cache *recordcache.Cache, err error) {
 		cache, err = recordcache.New(int(size))
 	}
 	return cache, err
+}
+
+// purgeCache drops the records of a volume's last shard, because the store then forgets the volume's tombstones.
+func (s *Store) purgeCache(withdrawn *Shard) {
+	id := withdrawn.GetInfo().Volume
+	if s.cache == nil || s.catalog.findVolume(id) != nil {
+		return
+	}
+	for sequence := range max(withdrawn.GetState().End, withdrawn.GetInfo().Stripe.Bounds[cluster.DataFragments]) {
+		s.cache.RemoveRecord(cluster.NeedleKey{Volume: id, Sequence: sequence})
+	}
 }
 
 // readFromMemory reads from the record cache or the page cache.

@@ -231,6 +231,7 @@ func (d *Disk) unmountShard(name volume.Name) *Shard {
 // withdrawShard hides a shard from readers and jobs.
 func (d *Disk) withdrawShard(shard *Shard) {
 	d.store.catalog.removeShard(shard)
+	d.store.purgeCache(shard)
 	d.tombstones.RemoveShard(shard.GetInfo().Volume)
 }
 

@@ -102,6 +102,7 @@ func TestReturningStoreRepeatsTheDeletesThatARestoreLacks(t *testing.T) {
 		})
 		return isComplete
 	})
+	f.waitUntilReady() // the report can precede the mount of the shards
 	require.NoError(t, f.readNeedle(1, 1))
 }
 

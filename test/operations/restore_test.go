@@ -39,7 +39,7 @@ func awaitSavedTombstone(c *harness.Cluster, upload history.Event) {
 
 func TestRestoreKeepsWhatOnlyTheGatewaysKnow(t *testing.T) {
 	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: []string{harness.NoCache}})
-	url, nodes := c.Sites[0].Nodes[0].URL, c.ListNodes()
+	url := c.Sites[0].Nodes[0].URL
 	c.UploadObject(url, 1000)
 	deleted := c.UploadObject(url, 1000)
 	c.SaveBackup()
@@ -51,12 +51,7 @@ func TestRestoreKeepsWhatOnlyTheGatewaysKnow(t *testing.T) {
 	c.BootstrapDirectory(cluster.SiteB)
 	c.UploadObject(url, 2<<20)
 
-	c.DestroyDirectories()
-	c.KillProcesses(nodes...)
-	for _, node := range nodes {
-		require.NoError(t, os.RemoveAll(getTombstonePath(node)))
-	}
-	c.StartProcesses(nodes...)
+	loseTombstones(c)
 	c.RestoreBackup()
 	c.VerifyAllObjects()
 }

@@ -137,7 +137,7 @@ func (g *Gateway) listDeletes(_ context.Context, request protocol.ListDeletesReq
 // NewTrashService returns the service behind the admin API's requests about deleted objects.
 func (g *Gateway) NewTrashService() *trash.Service {
 	return &trash.Service{
-		Directory: g.options.Directory, PeerDirectory: g.options.PeerDirectory, Objects: g.objects,
+		Directory: g.options.Directory, PeerDirectory: g.options.PeerDirectory, Objects: g.objects, TakedownLog: g.deleteLog.Takedowns,
 		VerifyID: func(text string) (objectid.ID, error) {
 			idText, _, _ := strings.Cut(text, ".")
 			// Text such as a URL may name a live object, so it must not count as never issued.

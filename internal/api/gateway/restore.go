@@ -9,9 +9,13 @@ import (
 )
 
 // listGatewayRecords serves protocol.ListGatewayRecords.
-func (g *Gateway) listGatewayRecords(_ context.Context, request protocol.ListDeletesRequest) (protocol.GatewayRecords, error) {
+func (g *Gateway) listGatewayRecords(_ context.Context, request protocol.ListGatewayRecordsRequest) (protocol.GatewayRecords, error) {
 	request.OmitsFailed = true
-	ids, next, err := g.deleteLog.ListDeletes(request)
+	log := g.deleteLog
+	if request.IsTakedownLog {
+		log = log.Takedowns
+	}
+	ids, next, err := log.ListDeletes(request.ListDeletesRequest)
 	if errors.Is(err, trash.ErrLogIncomplete) { // the restore also reads the stores' tombstones
 		g.options.Logger.Warn("a restore reads an incomplete delete log", "error", err)
 		err = nil
@@ -21,7 +25,9 @@ func (g *Gateway) listGatewayRecords(_ context.Context, request protocol.ListDel
 		response.Keys = append(response.Keys, key.GetSource())
 	}
 	for _, id := range ids {
-		response.Deleted = append(response.Deleted, id.Needle)
+		if response.Deleted = append(response.Deleted, id.Needle); request.IsTakedownLog {
+			response.Deleted = append(response.Deleted, id.Needle.GetTakedownMark())
+		}
 	}
 	return response, err
 }

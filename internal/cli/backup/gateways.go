@@ -17,9 +17,16 @@ import (
 // maxClockSkew is how far a gateway's clock may be behind that of the backup's machine.
 const maxClockSkew = time.Hour
 
-// readGateway adds the keys that the gateway knows, and the deletes that it has acknowledged since the backup.
+// readGateway adds the keys that the gateway knows, and the deletes and takedowns that it has acknowledged since the backup.
 func (r *restore) readGateway(ctx context.Context, gateway Store) error {
-	request := protocol.ListDeletesRequest{SinceUnixMilli: r.header.StartedAt.Add(-maxClockSkew).UnixMilli(), BeforeUnixMilli: math.MaxInt64}
+	since := protocol.ListDeletesRequest{SinceUnixMilli: r.header.StartedAt.Add(-maxClockSkew).UnixMilli(), BeforeUnixMilli: math.MaxInt64}
+	if err := r.readGatewayLog(ctx, gateway, protocol.ListGatewayRecordsRequest{ListDeletesRequest: since}); err != nil {
+		return err
+	}
+	return r.readGatewayLog(ctx, gateway, protocol.ListGatewayRecordsRequest{ListDeletesRequest: since, IsTakedownLog: true})
+}
+
+func (r *restore) readGatewayLog(ctx context.Context, gateway Store, request protocol.ListGatewayRecordsRequest) error {
 	for {
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 		page, err := rpc.Call(callCtx, r.Lost.Client, gateway.Endpoint, protocol.ListGatewayRecords, request)

@@ -44,6 +44,9 @@ type LogEntry struct {
 
 // Log records a gateway's deletes in one file per day.
 type Log struct {
+	// Takedowns is a separate log, which only a restore reads.
+	Takedowns *Log
+
 	fileSystem vfs.FS
 	directory  string
 	logger     *slog.Logger
@@ -52,7 +55,8 @@ type Log struct {
 
 // NewLog returns the log below dataDirectory, without reading it.
 func NewLog(fileSystem vfs.FS, dataDirectory string, logger *slog.Logger) *Log {
-	return &Log{fileSystem: fileSystem, directory: filepath.Join(dataDirectory, "deletes"), logger: logger}
+	takedowns := &Log{fileSystem: fileSystem, directory: filepath.Join(dataDirectory, "takedowns"), logger: logger}
+	return &Log{Takedowns: takedowns, fileSystem: fileSystem, directory: filepath.Join(dataDirectory, "deletes"), logger: logger}
 }
 
 func appendEntry(lines []byte, entry LogEntry) []byte {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -28,6 +29,7 @@ var ErrNeverIssued = errors.New("the ID was never issued")
 type Service struct {
 	Directory, PeerDirectory *rpc.DirectoryClient
 	Objects                  *objects.Service
+	TakedownLog              *Log
 	// VerifyID fails with ErrNeverIssued, or with an error that proves nothing.
 	VerifyID func(text string) (objectid.ID, error)
 }
@@ -66,6 +68,7 @@ func (s *Service) TakeDownObjects(ctx context.Context, texts []string) ([]protoc
 	if err != nil {
 		return nil, err
 	}
+	s.TakedownLog.RecordDeletes(LogEntry{Time: time.Now().UTC(), Status: http.StatusNoContent}, ids)
 	for _, id := range verified {
 		s.Objects.Reader.MarkDeleted(id.Needle)
 		if id.outcome.State = protocol.ObjectDeleted; !response.IsInBothSites {
