@@ -36,11 +36,11 @@ func eraseNamedVolumes(t *testing.T, c *harness.Cluster, upload history.Event) {
 }
 
 func TestErasureCoversChunksDuplicatesAndParts(t *testing.T) {
-	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: []string{"directory.trash_retention=72h"}})
+	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: []string{"directory.trash_retention=72h", "directory.removal_delay=100ms"}})
 	c.WaitForRegisterHolders(0, 2)
 	c.WaitForRegisterHolders(1, 2)
 	urls := [2]string(harness.ListURLs(c.Sites[0].Nodes))
-	for name, uploadContent := range map[string]func([2]string, string) string{"repeat": c.UploadWithOneKey} {
+	for name, uploadContent := range map[string]func([2]string, string) string{"chunks": c.UploadInTwoChunks, "repeat": c.UploadWithOneKey} {
 		t.Run(name, func(t *testing.T) {
 			content := history.Content{Seed: c.LastSeed.Add(1), Size: 20_000}
 			data, err := io.ReadAll(content.NewReader(0, content.Size))

@@ -99,6 +99,9 @@ func (u *Upload) storeChunk(ctx context.Context, received io.Reader, end int64) 
 	})
 	switch {
 	case errors.Is(err, ErrNotFound) || u.ObjectID != "":
+		if u.Object != nil {
+			u.objects.Deletion.LinkCopies(ctx, u.Object.Needle, chunk)
+		}
 		u.objects.Deletion.DiscardNeedles(chunk.Needle)
 		return err
 	case err != nil || u.LastChunk == own:

@@ -241,6 +241,7 @@ func (u *Upload) copyChunks(ctx context.Context, lastChunk string, rest io.Reade
 
 // recordObject completes the upload with the slot's object. It deletes chunks, which end with ownLastChunk, and the recorded chain.
 func (u *Upload) recordObject(ctx context.Context, id objectid.ID, ownLastChunk string, chunks []objectid.ID) error {
+	u.objects.Deletion.LinkCopies(ctx, id.Needle, chunks...)
 	err := u.updateState(ctx, func(state *State) error {
 		state.Offset, state.ObjectID = state.Length, cmp.Or(state.ObjectID, id.FormatUnsigned())
 		state.Lease.IsActive = false
@@ -250,6 +251,7 @@ func (u *Upload) recordObject(ctx context.Context, id objectid.ID, ownLastChunk 
 		return err
 	}
 	later, _ := u.listChunks(ctx, u.LastChunk, ownLastChunk) // the rest expire
+	u.objects.Deletion.LinkCopies(ctx, id.Needle, later...)
 	u.discardChunks(append(chunks, later...))
 	return nil
 }
