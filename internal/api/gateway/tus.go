@@ -158,6 +158,9 @@ func (g *Gateway) checkUploadCreation(request *fasthttp.RequestCtx) (initial res
 
 func parseUploadCreation(request *fasthttp.RequestCtx, terms uploadTerms) (initial resumable.State, err error) {
 	header := &request.Request.Header
+	if len(header.Peek("Upload-Concat")) > 0 { // each partial upload would become a permanent object
+		return initial, newBadRequest("invalid_upload", "Upload-Concat is not supported; turn off the client's parallel uploads")
+	}
 	length, hasLength := parsePosition(header.Peek(headerUploadLength))
 	if !hasLength || newRequestBody(request, 0).declaredSize > 0 || hasDigest(header) {
 		return initial, errInvalidCreation

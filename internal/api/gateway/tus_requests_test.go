@@ -88,6 +88,10 @@ func TestTusCreationTakesOnlyAnEmptyChunkedBody(t *testing.T) {
 	client.sendText(request, writeToken, "1\r\nx\r\n").readResponse().requireError(t, http.StatusBadRequest, "invalid_upload")
 }
 
+func TestTusConcatenationIsRefusedBeforeItStoresAnything(t *testing.T) {
+	newSlotFixture(t).sendTusCreation(signedurl.UploadsPath, 2, "Upload-Concat", "partial").requireError(t, http.StatusBadRequest, "invalid_upload")
+}
+
 func TestTusRefusalReplacesContinue(t *testing.T) {
 	f := newSlotFixture(t)
 	const expectation = "Expect: 100-continue\r\n"
