@@ -10,7 +10,7 @@ Status: fixed
 **Cause.** Each request extended its own chain of chunks. The state kept the longest, and forgot the others.
 
 **Fix.** There is one chain, which a chunk extends only at its end. A request first skips the bytes that others have recorded meanwhile, if their checksums match its own.
-Otherwise, or if it loses a race, it gets 409 and deletes its chunk. A chunk still stays until the upload's expiry if its gateway dies before recording it, or cannot learn whether it did.
+Otherwise, or if it loses a race, it gets 409 and deletes its chunk. A fault can still [leave a chunk unrecorded](bug-tus-unrecorded-chunk-stays.md).
 
 **Tests.** `TestOverlappingPatchesLeaveNoChunk`, `TestConcurrentPatchesKeepOneChunk`.
 

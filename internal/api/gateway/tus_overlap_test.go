@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/format/signedurl"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
@@ -30,6 +31,17 @@ func TestOverlappingPatchesLeaveNoChunk(t *testing.T) {
 			f.requireOnlyObject(f.startPatch(location, test.expectedOffset, "12345"[test.expectedOffset:]).readResponse(), "12345")
 		})
 	}
+}
+
+func TestCompletionDeletesAChunkThatCouldNotBeRecorded(t *testing.T) {
+	f := newSlotFixture(t)
+	location := f.createTusUpload(signedurl.UploadsPath)
+	f.setRegisterFault(failLiveStateWrites)
+	f.sendFirstPatch(location, "1").requireError(t, http.StatusServiceUnavailable, "unavailable")
+	f.setRegisterFault(nil)
+	f.sendLastPatch(location).requireOffset(t, 2)
+	f.waitUntilSettled()
+	knownbug.ExpectFailure(t, "tus-unrecorded-chunk-stays", func(t require.TestingT) { require.True(t, f.isAppendDeleted(0)) })
 }
 
 func TestConcurrentPatchesKeepOneChunk(t *testing.T) {
