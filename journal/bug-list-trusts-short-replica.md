@@ -10,7 +10,8 @@ Another model got an empty listing when the only running holder in each site lac
 **Cause.** The end of an open volume was that of the longest shard that answered, and an unconfirmed length counted as final.
 
 **Fix.** Without a confirmed length, only a process that created a write replica lists the volume, up to the count in its claim table. Otherwise the listing fails.
+That alone left the empty listing, because the directory also omitted an unconfirmed volume of length 0.
 
-**Test.** `TestOnlyTheCreatingProcessListsAVolumeOfUnconfirmedLength`.
+**Tests.** `TestOnlyTheCreatingProcessListsAVolumeOfUnconfirmedLength`, `TestEmptyVolumeIsListedUntilItsLengthIsConfirmed`.
 
 **Cost.** A listing fails while the audit reports an unconfirmed length.

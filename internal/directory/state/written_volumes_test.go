@@ -39,6 +39,21 @@ func TestWrittenVolumesOverlapThePeriodInPagesOfAnySize(t *testing.T) {
 	}
 }
 
+func TestEmptyVolumeIsListedUntilItsLengthIsConfirmed(t *testing.T) {
+	machine, _ := statetest.NewPair(t)
+	id := createTimedVolumes(machine, 1)[0]
+	listVolumes := func() []cluster.VolumeID {
+		ids, _, err := machine.ListWrittenVolumeIDs(protocol.Period{}, 0, 10, 10)
+		require.NoError(t, err)
+		return ids
+	}
+	machine.MustApply(state.SealVolume{Volume: id, FinalLength: new(cluster.Sequence), Unanswered: 1})
+	machine.MustApply(state.ReviseVolume{Volume: id, Revision: machine.MustGetVolume(id).Revision, Empty: true})
+	require.Len(t, listVolumes(), 1)
+	machine.MustApply(state.SealVolume{Volume: id, FinalLength: new(cluster.Sequence)})
+	require.Empty(t, listVolumes())
+}
+
 func BenchmarkSkip10000Volumes(b *testing.B) {
 	machine, _ := statetest.NewPair(b)
 	createTimedVolumes(machine, 10_000)
