@@ -12,6 +12,6 @@ Status: narrowed
 
 **What remains.** If all four write replicas are rolled back or given up, the objects since the last minimum length vanish without an alarm. Nothing that remains then differs from a crash before their upload.
 
-**Tests.** `TestVolumeKeepsItsRedundancyUntilAnAbsentWriteReplicaIsAbandoned`, which expects the refusal before it forces the removal. `TestAuditFailsAfterAllWriteReplicasLoseTheLastSeconds` is expected to fail.
+**Tests.** `TestVolumeKeepsItsRedundancyUntilAnAbsentWriteReplicaIsAbandoned` and `TestDeadMachineAfterRestartOfEveryProcess` were changed to expect the refusal before they force the removal. `TestAuditFailsAfterAllWriteReplicasLoseTheLastSeconds` is expected to fail.
 
 **Cost.** A node that dies in a power loss of all four holders needs `--force` or `accept-loss` to be removed.

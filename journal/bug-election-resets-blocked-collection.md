@@ -11,5 +11,6 @@ Status: fixed
 **Fix.** The leader commits that time, and its successor dates the failures of its first pass by it.
 
 **Test.** `TestBlockedDurationOutlastsAnElection`. The finder's scenario, a replaced disk after a crash, [does not block the search](bug-given-up-disk-delays-erasure.md), so the test uses an unconfirmed length.
+On real processes, with that holder left down, the metric was 37 s after the election.
 
 **Cost.** A command and a field in cluster version 3.

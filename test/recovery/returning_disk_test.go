@@ -109,7 +109,8 @@ func TestDeadMachineAfterRestartOfEveryProcess(t *testing.T) {
 	shell.RequireRefusal("may have more needles on "+dead.Name, "admin", "audit")
 	c.AuditObjects(harness.ConvergenceTimeout)
 
-	shell.RunCommand("admin", "remove-node", dead.Name)
+	shell.RequireRefusal("last copy of the newest objects", "admin", "remove-node", dead.Name)
+	shell.RunCommand("admin", "remove-node", dead.Name, "--force")
 	shell.RunCommand("admin", "drain", drained.Name, "--wait")
 	shell.RunCommand("admin", "seal", "--all", "--wait")
 	c.VerifyAllObjects()
