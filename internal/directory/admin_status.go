@@ -36,6 +36,8 @@ func (l *leader) getSiteStatus(ctx context.Context, request protocol.SiteStatusR
 	status := l.describeSite(request)
 	if request.Node == "" {
 		l.fillAuditStatus(ctx, &status)
+		err := l.fillInheritedOperations(&status)
+		return status, err
 	} else if len(status.Nodes) == 0 {
 		return status, l.newUnknownNameError("node", request.Node)
 	}

@@ -50,6 +50,8 @@ type leader struct {
 	auditor  *fleet.Auditor
 	// drainMutex makes the check of a drain or a reservation, and its commit, atomic.
 	drainMutex sync.Mutex
+	// operationSemaphore serializes commitOperationRecords.
+	operationSemaphore chan struct{}
 	// placementSemaphore holds an element for each placePairs in progress.
 	placementSemaphore chan struct{}
 	siteCondition      siteConditionCache
@@ -85,6 +87,7 @@ func (d *Directory) leadTerm(term context.Context) {
 	loops.Go(l.runWhenUpgraded(l.Scheduler.Run))
 	loops.Go(func() { l.auditor.Run(term) })
 	loops.Go(l.runWhenUpgraded(l.adoptUnknownVolumes))
+	loops.Go(l.runWhenUpgraded(l.recordOperations))
 	loops.Go(l.commitDeletes)
 	loops.Go(l.watchReach)
 	loops.Go(l.watchConnectivity)
@@ -109,7 +112,7 @@ func (d *Directory) commitCommand(term context.Context, command state.Command) {
 func (d *Directory) newLeader(term context.Context) *leader {
 	options, config := d.options, d.options.Config
 	l := &leader{
-		Directory: d, term: term, placementSemaphore: make(chan struct{}, maxConcurrentPlacements),
+		Directory: d, term: term, placementSemaphore: make(chan struct{}, maxConcurrentPlacements), operationSemaphore: make(chan struct{}, 1),
 		sender:  sitesync.NewSender(d.state, options.PeerDirectory, options.Logger),
 		deletes: newDeleteQueue(config.DeletesPerSecond),
 		Fleet: fleet.New(fleet.Options{

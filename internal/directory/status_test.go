@@ -51,3 +51,28 @@ func TestStatusExplainsTheDrainAndSilenceOfADeadNode(t *testing.T) {
 	})
 	require.Contains(t, site.getStatus().Nodes[0].Evidence, "for at least")
 }
+
+func TestNewLeaderListsAnInterruptedOperationUntilItIsRepeated(t *testing.T) {
+	t.Parallel()
+	config := newTestConfig()
+	config.Detector.RepairGrace = units.Duration(time.Hour)
+	site, _ := startCluster(t, config, 1, 3)
+	site.awaitStatus("version 3 is committed", func(status protocol.SiteStatus) bool { return status.Versions.Committed >= cluster.Version3 })
+	site.runOperation(protocol.OperationConvert)
+	site.nodes[0].openVolume(3, 3, 3, 3)
+	for _, node := range slices.Concat(site.sites[0].nodes, site.sites[1].nodes) {
+		node.stop() // no replica answers, so the seal cannot end
+	}
+	mustCall(site, protocol.StartOperation, protocol.StartOperationRequest{ID: 1, Kind: protocol.OperationSeal})
+	for range 2 {
+		site.restartDirectory()
+		operations := site.getStatus().Operations
+		require.Len(t, operations, 1)
+		require.True(t, operations[0].ID == 1 && operations[0].Finished && operations[0].FailedCount > 0, operations)
+		require.Contains(t, operations[0].Problems[0], "interrupted")
+	}
+	mustCall(site, protocol.StartOperation, protocol.StartOperationRequest{ID: 2, Kind: protocol.OperationSeal})
+	operations := site.getStatus().Operations
+	require.Len(t, operations, 1)
+	require.EqualValues(t, 2, operations[0].ID)
+}

@@ -14,6 +14,7 @@ const maxListedJobs = 100
 
 // FillStatus sets the fields of status that concern redundancy and jobs.
 func (s *Scheduler) FillStatus(status *protocol.SiteStatus) {
+	status.Operations = append(status.Operations, s.ListOperations()...)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	status.Volumes.IsCounting = s.scans.isCounting()
@@ -39,9 +40,16 @@ func (s *Scheduler) FillStatus(status *protocol.SiteStatus) {
 		}
 	}
 	status.Jobs = summary
+}
+
+// ListOperations returns the running and recent operations of this term.
+func (s *Scheduler) ListOperations() (operations []protocol.Operation) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for _, o := range s.operations {
-		status.Operations = append(status.Operations, o.getProgress())
+		operations = append(operations, o.getProgress())
 	}
+	return operations
 }
 
 // ListUnderReplicated returns up to limit of the volumes from start on that are short of shards.

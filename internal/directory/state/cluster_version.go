@@ -19,6 +19,7 @@ var kindVersions = map[string]cluster.Version{
 
 	"RaiseClusterVersion": cluster.Version1,
 
+	"SetOperations":     cluster.Version3,
 	"SetRegisterLayout": cluster.Version3,
 
 	"ConfirmDestruction":  cluster.Version3,

@@ -20,6 +20,7 @@
 //	u volume disk         empty: the disk was abandoned with a shard of the volume
 //	j object copy         metadata.CopyLink; each needle is a volume and a sequence number
 //	b copy object         the key of that link, if the copy expires
+//	O                     SetOperations: the running and failed operations
 //	r disk volume shard    only in cluster version 1: a removal order that is not acknowledged
 //	x shard                only in cluster version 1: the shard is retired
 package state
@@ -53,6 +54,7 @@ const (
 	prefixRetired      = 'x'
 
 	prefixRegisterLayout = 'y'
+	prefixOperations     = 'O'
 )
 
 func makeKey(prefix byte, parts ...uint64) []byte {

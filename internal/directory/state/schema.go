@@ -36,6 +36,7 @@ var CommandTypes = map[string]reflect.Type{
 	"SetDiskDraining":        reflect.TypeFor[SetDiskDraining](),
 	"SetDraining":            reflect.TypeFor[SetDraining](),
 	"SetHealth":              reflect.TypeFor[SetHealth](),
+	"SetOperations":          reflect.TypeFor[SetOperations](),
 	"SetRegisterLayout":      reflect.TypeFor[SetRegisterLayout](),
 	"SetReservation":         reflect.TypeFor[SetReservation](),
 	"SettleSkippedStores":    reflect.TypeFor[SettleSkippedStores](),
