@@ -3,7 +3,6 @@ package consensus
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,23 +14,21 @@ import (
 )
 
 func TestBlockedLoopBlocksNoOtherCallOnTheConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		blocked := &Group{lifetime: t.Context(), tasks: make(chan func() error, maxQueuedTasks)}
-		otherMethod := protocol.NewDirectoryMethod[protocol.Empty, protocol.Empty]("Other", protocol.AllowLocalDirectory)
-		servers := rpctest.NewMemoryCluster(t)
-		endpoint, _ := servers.StartServer(cluster.SiteA, cluster.DirectoryRole, func(server *rpc.Server) {
-			blocked.RegisterHandlers(server)
-			rpc.Handle(server, otherMethod, func(context.Context, protocol.Empty) (protocol.Empty, error) { return protocol.Empty{}, nil })
-		})
-		client := servers.NewClient(cluster.SiteA, cluster.DirectoryRole)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		for range 2 * maxQueuedTasks {
-			_, err := rpc.Call(ctx, client, endpoint, deliverMethod, nil)
-			require.NoError(t, err)
-		}
-		_, err := rpc.Call(ctx, client, endpoint, otherMethod, protocol.Empty{})
-		require.NoError(t, err)
-		require.Len(t, blocked.tasks, maxQueuedTasks)
+	blocked := &Group{lifetime: t.Context(), tasks: make(chan func() error, maxQueuedTasks)}
+	otherMethod := protocol.NewDirectoryMethod[protocol.Empty, protocol.Empty]("Other", protocol.AllowLocalDirectory)
+	servers := rpctest.NewCluster(t)
+	endpoint, _ := servers.StartServer(cluster.SiteA, cluster.DirectoryRole, func(server *rpc.Server) {
+		blocked.RegisterHandlers(server)
+		rpc.Handle(server, otherMethod, func(context.Context, protocol.Empty) (protocol.Empty, error) { return protocol.Empty{}, nil })
 	})
+	client := servers.NewClient(cluster.SiteA, cluster.DirectoryRole)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second) // a silent connection is replaced after 30 s
+	defer cancel()
+	for range 2 * maxQueuedTasks {
+		_, err := rpc.Call(ctx, client, endpoint, deliverMethod, nil)
+		require.NoError(t, err)
+	}
+	_, err := rpc.Call(ctx, client, endpoint, otherMethod, protocol.Empty{})
+	require.NoError(t, err)
+	require.Len(t, blocked.tasks, maxQueuedTasks)
 }
