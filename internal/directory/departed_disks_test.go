@@ -7,11 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/testing/knownbug"
 	"github.com/mipic/haystore/internal/testing/waittest"
@@ -67,6 +69,21 @@ func TestErasureSearchesTheVolumesOfAnUnknownWriter(t *testing.T) {
 		require.Contains(t, mustCall(site, protocol.ListWriterVolumes, protocol.VolumeIDList{Volumes: []cluster.VolumeID{volume}}).Volumes, other)
 		require.Contains(t, mustCall(site, protocol.ListConcurrentVolumes, volume).Volumes, other)
 	}
+}
+
+func TestBackupKeepsCopyLinksAndKnownDisks(t *testing.T) {
+	site, _ := startUpgradedCluster(t, 1)
+	volume, holder := site.nodes[0].writeVolume().ID, "a-1"
+	site.nodes[1].stop()
+	duplicate := objectid.ID{Needle: cluster.NeedleKey{Volume: volume, Sequence: 1}, MediaCode: 1}
+	links := []metadata.CopyLink{{Object: cluster.NeedleKey{Volume: volume}, CopyID: duplicate.FormatUnsigned()}}
+	mustCall(site, protocol.DeleteNeedles, protocol.DeleteNeedlesRequest{CopyLinks: links})
+	site.saveBackup()()
+	site.addNode()
+	request := protocol.VolumeNeedles{Volume: volume, Needles: metadata.NewNeedleSet(roaring.BitmapOf(0))}
+	require.Equal(t, links, mustCall(site, protocol.LocateDeleted, request).CopyLinks)
+	mustCall(site, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: holder})
+	site.requirePendingUntilDestroyed(volume, holder)
 }
 
 func TestSiteWithOneMachineErasesByTheDeadline(t *testing.T) {

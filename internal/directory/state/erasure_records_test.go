@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/stretchr/testify/require"
@@ -11,6 +12,7 @@ import (
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/directory/state/statetest"
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 func TestNewDiskReplacesNoneWhileAPathIsUnmounted(t *testing.T) {
@@ -52,4 +54,17 @@ func TestDisksAndCopyLinksSurviveARebuildUntilTheCopiesExpire(t *testing.T) {
 	siteB.MustApply(state.VoteForExpiry{Volume: volume})
 	siteB.MustApply(state.ReviseVolume{Volume: volume, Revision: siteB.MustGetVolume(volume).Revision, Empty: true, Drops: true})
 	require.Empty(t, listLinks(siteB))
+}
+
+func TestMergedTombstoneKeepsTheTimeOfItsFirstDelete(t *testing.T) {
+	const deleteCount = 1000
+	machine, _ := statetest.NewPair(t)
+	since := machine.Now.Add(deleteCount / 2 * time.Minute)
+	for sequence := range cluster.Sequence(deleteCount) {
+		machine.MustApply(state.NewDeleteNeedles([]cluster.NeedleKey{{Sequence: sequence}}))
+		machine.Now = machine.Now.Add(time.Minute)
+	}
+	_, later, err := machine.GetTrash(0, since.Unix(), machine.Now.Unix())
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "recover-restores-earlier-delete", func(t require.TestingT) { require.EqualValues(t, deleteCount/2, later.GetCardinality()) })
 }
