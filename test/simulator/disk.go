@@ -124,7 +124,9 @@ func (d *disk) runOperation(operation vfs.Operation) error {
 		return bad.path == operation.Path && operation.Offset <= bad.offset && bad.offset < operation.Offset+operation.Length
 	}
 	switch {
-	case operation.Kind == vfs.OpRead && slices.ContainsFunc(d.badSectors, isCovered), d.failureCount > 0 && (baseTime > 0 || isWrite) && drawChance(0.3):
+	case operation.Kind == vfs.OpRead && slices.ContainsFunc(d.badSectors, isCovered):
+		return syscall.ENODATA
+	case d.failureCount > 0 && (baseTime > 0 || isWrite) && drawChance(0.3):
 		return syscall.EIO
 	case isWrite && d.readOnlyCount > 0:
 		return syscall.EROFS

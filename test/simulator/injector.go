@@ -46,6 +46,8 @@ var faultKinds = map[string]func(*fault){
 	"torn-tail":     tearTail,
 	"last-copy":     leaveLastShard,
 	"lost-file":     loseFile,
+	"unlinked-file": unlinkFile,
+	"readded-disk":  readdShortDisk,
 	"lost-disk":     loseDisks,
 	"rollback-disk": rollBackDisks,
 	"late-return":   detachDisks,
