@@ -61,7 +61,11 @@ func hasDiskEvidence(m *machine, nodes []admin.Node, text string) bool {
 }
 
 func (s *simulation) removeSelection(site cluster.Site, selection admin.Selection) {
-	s.logf("operator removes %v: error %v", selection, s.admin.Remove(context.Background(), site, selection, false))
+	err := s.admin.Remove(context.Background(), site, selection, false)
+	if err != nil && strings.Contains(err.Error(), "newest objects") { // the runbook forces only this, once every other check has passed
+		err = s.admin.Remove(context.Background(), site, selection, true)
+	}
+	s.logf("operator removes %v: error %v", selection, err)
 }
 
 func (s *simulation) cancelDrain(site cluster.Site, name string) {
