@@ -33,3 +33,14 @@ func TestRestoreKeepsATakedownThatNoStoreHasSaved(t *testing.T) {
 	shell.RequireRefusal("taken down", "admin", "recover", takenDown.ID)
 	require.NotEqual(t, http.StatusOK, c.Client.GetObject(url, takenDown).Reply.Status)
 }
+
+func TestRestoreReadsTheDeleteLogOfASkippedNodeThatRuns(t *testing.T) {
+	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: []string{harness.NoCache}})
+	gateway := c.Sites[0].Nodes[0]
+	deleted := c.UploadObject(gateway.URL, 1000)
+	c.SaveBackup()
+	c.DeleteObject(gateway.URL, deleted)
+	loseTombstones(c)
+	c.RestoreBackup("--skip-store", gateway.Name)
+	c.WaitUntilReadStatus(c.Sites[1].Nodes[0].URL, deleted, http.StatusNotFound)
+}

@@ -25,9 +25,9 @@ func TestStrongReadSeesADeleteBeforeTheStoresDo(t *testing.T) {
 func TestTrashServiceNeverDeniesAnIssuedID(t *testing.T) {
 	f := newFixture(t, fixtureOptions{})
 	stored := f.uploadObject(1000)
-	id, err := f.NewTrashService().VerifyID(stored.id.String() + ".jpg")
+	id, err := f.NewTrashService().VerifyID(stored.id.String()+".jpg", nil)
 	require.NoError(t, err)
 	require.Equal(t, stored.id, id)
-	_, err = f.NewTrashService().VerifyID("https://cdn.example" + stored.path)
+	_, err = f.NewTrashService().VerifyID("https://cdn.example"+stored.path, nil)
 	require.Equal(t, errcode.Invalid, errcode.GetCode(err))
 }

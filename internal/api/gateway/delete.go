@@ -138,13 +138,13 @@ func (g *Gateway) listDeletes(_ context.Context, request protocol.ListDeletesReq
 func (g *Gateway) NewTrashService() *trash.Service {
 	return &trash.Service{
 		Directory: g.options.Directory, PeerDirectory: g.options.PeerDirectory, Objects: g.objects, TakedownLog: g.deleteLog.Takedowns,
-		VerifyID: func(text string) (objectid.ID, error) {
+		VerifyID: func(text string, abort <-chan struct{}) (objectid.ID, error) {
 			idText, _, _ := strings.Cut(text, ".")
 			// Text such as a URL may name a live object, so it must not count as never issued.
 			if id, err := objectid.Parse(idText); errors.Is(err, objectid.ErrMalformed) {
 				return id, errcode.Errorf(errcode.Invalid, "the entry of ids that starts with %.16q is not an object ID", text)
 			}
-			id, _, err := g.verifyID([]byte(idText))
+			id, _, err := g.verifyIDUnless([]byte(idText), abort)
 			if errors.Is(err, errNotFound) {
 				err = trash.ErrNeverIssued
 			}

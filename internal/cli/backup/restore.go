@@ -91,7 +91,7 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 		}
 		r.skipped = append(r.skipped, id)
 	}
-	gatewayErr := r.readGateways(ctx, selectStores(gateways, r.skipped))
+	gatewayErr := r.readGateways(ctx, selectStores(gateways, r.skipped), selectStores(slices.Concat(stores, gateways), nil))
 	if err := r.checkDeletedIDs(); err != nil {
 		return totals, errors.Join(gatewayErr, err)
 	}
@@ -124,9 +124,10 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 	return totals, r.importer.finishImport(ctx, skippedStores)
 }
 
-func (r *restore) readGateways(ctx context.Context, gateways []Store) error {
+// readGateways also tries the other nodes: a skipped one may run, and a backup of cluster version 2 lists no gateways.
+func (r *restore) readGateways(ctx context.Context, gateways, nodes []Store) error {
 	read := func(gateway Store) error { return r.readGateway(ctx, gateway) }
-	_ = readNodes("gateway", selectStores(r.AddedStores, r.skipped), read) // these need not have the gateway role
+	_ = readNodes("gateway", slices.DeleteFunc(nodes, func(node Store) bool { return containsNode(gateways, node.getID()) }), read)
 	if err := readNodes("gateway", gateways, read); r.header.ClusterVersion >= cluster.Version3 {
 		return err
 	}

@@ -70,7 +70,7 @@ func (c *SteadyClock) FilterMedian(medianUnixMilli int64, machineCount int) int6
 	case c.followReading(median):
 		c.machineCount = max(c.machineCount, machineCount)
 	case c.sample == nil || !c.isConfirmed && (machineCount > c.machineCount || c.agreesWithPeer(median)):
-		c.replaceSample(median, machineCount) // the first machines that reported had wrong clocks
+		c.replaceSample(median, machineCount) // the step corrects a wrong start or a drift
 	default:
 		return c.sample.GetTime().UnixMilli()
 	}
@@ -84,7 +84,12 @@ func (c *SteadyClock) followReading(reading time.Time) bool {
 		return false
 	}
 	now := c.sample.GetTime()
-	c.isConfirmed = c.isConfirmed || c.agreesWithPeer(now)
+	if c.agreesWithPeer(now) {
+		c.isConfirmed = true
+	} else if c.isConfirmed && c.getPeerDistance(now) <= 2*protocol.ClockTolerance {
+		// The sites are drifting apart. Only the other one can confirm the step that corrects that.
+		c.isConfirmed, c.machineCount = false, math.MaxInt
+	}
 	if step := c.sample.GetStep(reading); step < -maxReadingLag || step > protocol.ClockTolerance {
 		return false
 	}
@@ -99,7 +104,11 @@ func (c *SteadyClock) replaceSample(reading time.Time, machineCount int) {
 }
 
 func (c *SteadyClock) agreesWithPeer(reading time.Time) bool {
-	return time.UnixMilli(c.Peer.GetUnixMilli(time.Now())).Sub(reading).Abs() <= protocol.ClockTolerance
+	return c.getPeerDistance(reading) <= protocol.ClockTolerance
+}
+
+func (c *SteadyClock) getPeerDistance(reading time.Time) time.Duration {
+	return time.UnixMilli(c.Peer.GetUnixMilli(time.Now())).Sub(reading).Abs()
 }
 
 // GetUnixMilli returns zero until the first reading, however old the last one is.

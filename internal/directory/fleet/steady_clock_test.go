@@ -22,11 +22,14 @@ func TestSiteTimeIgnoresAStepUnlessItCorrectsAnUnconfirmedStart(t *testing.T) {
 		observations []observation
 		expected     time.Duration
 	}{
-		"site steps ahead":              {[]observation{agreed, {site: day, machineCount: 3}}, 0},
-		"site steps back":               {[]observation{agreed, {site: -day, machineCount: 3}}, 0},
-		"peer restarts after a step":    {[]observation{agreed, {site: day, peer: day, machineCount: 4}}, 0},
-		"step while the peer is dark":   {[]observation{{peer: dark, machineCount: 3}, {site: day, peer: dark, machineCount: 3}}, 0},
-		"new leader after a step":       {[]observation{{peer: dark}, {site: day, peer: dark, machineCount: 3}}, 0},
+		"site steps ahead":            {[]observation{agreed, {site: day, machineCount: 3}}, 0},
+		"site steps back":             {[]observation{agreed, {site: -day, machineCount: 3}}, 0},
+		"peer restarts after a step":  {[]observation{agreed, {site: day, peer: day, machineCount: 4}}, 0},
+		"step while the peer is dark": {[]observation{{peer: dark, machineCount: 3}, {site: day, peer: dark, machineCount: 3}}, 0},
+		"new leader after a step":     {[]observation{{peer: dark}, {site: day, peer: dark, machineCount: 3}}, 0},
+		"drift is corrected": {[]observation{
+			agreed, {site: 4 * time.Second, machineCount: 3}, {site: 8 * time.Second, machineCount: 3}, {site: 12 * time.Second, machineCount: 3}, agreed,
+		}, 0},
 		"wrong start is corrected":      {[]observation{{site: day, machineCount: 3}, agreed}, 0},
 		"wrong machines report first":   {[]observation{{site: day, peer: dark, machineCount: 2}, {peer: dark, machineCount: 3}}, 0},
 		"heartbeats are delayed":        {[]observation{agreed, {site: -4 * time.Second, machineCount: 3}, {site: -8 * time.Second, machineCount: 3}, agreed}, 0},

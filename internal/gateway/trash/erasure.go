@@ -39,7 +39,7 @@ type remains struct {
 
 // CheckErasure calls an object erased only if every recorded shard of both sites has just been found without it.
 func (s *Service) CheckErasure(ctx context.Context, texts []string) ([]protocol.ObjectOutcome, error) {
-	outcomes, verified, err := s.verifyIDs(texts)
+	outcomes, verified, err := s.verifyIDs(ctx, texts, protocol.ObjectPending)
 	if err != nil {
 		return nil, err
 	}

@@ -28,7 +28,7 @@ var errErased = errors.New("its bytes have been erased")
 
 // RecoverObjects stores deleted objects again under new IDs. The old IDs stay deleted.
 func (s *Service) RecoverObjects(ctx context.Context, texts []string) ([]protocol.ObjectOutcome, error) {
-	outcomes, verified, err := s.verifyIDs(texts)
+	outcomes, verified, err := s.verifyIDs(ctx, texts, protocol.ObjectRefused)
 	for _, id := range verified {
 		// A failure must not hide the new IDs of earlier objects.
 		if err := s.recoverObject(ctx, id); err != nil {

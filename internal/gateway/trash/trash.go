@@ -12,6 +12,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/gateway/objects"
@@ -30,8 +31,8 @@ type Service struct {
 	Directory, PeerDirectory *rpc.DirectoryClient
 	Objects                  *objects.Service
 	TakedownLog              *Log
-	// VerifyID fails with ErrNeverIssued, or with an error that proves nothing.
-	VerifyID func(text string) (objectid.ID, error)
+	// VerifyID fails with ErrNeverIssued, or with an error that proves nothing. It stops waiting once abort is closed.
+	VerifyID func(text string, abort <-chan struct{}) (objectid.ID, error)
 }
 
 // verifiedID is an issued ID and its index in the response.
@@ -40,14 +41,20 @@ type verifiedID struct {
 	outcome *protocol.ObjectOutcome
 }
 
-func (s *Service) verifyIDs(texts []string) (outcomes []protocol.ObjectOutcome, verified []verifiedID, _ error) {
+// verifyIDs gives unverifiedState to an ID whose key no reachable directory has. It waits for the directories only once.
+func (s *Service) verifyIDs(ctx context.Context, texts []string, unverifiedState string) (outcomes []protocol.ObjectOutcome, verified []verifiedID, _ error) {
+	ctx, stopWaiting := context.WithCancel(ctx)
+	defer stopWaiting()
 	outcomes = make([]protocol.ObjectOutcome, len(texts))
 	for index, text := range texts {
 		outcomes[index] = protocol.ObjectOutcome{ID: text, State: protocol.ObjectNeverIssued}
-		if id, err := s.VerifyID(text); err == nil {
+		if id, err := s.VerifyID(text, ctx.Done()); err == nil {
 			verified = append(verified, verifiedID{id, &outcomes[index]})
-		} else if !errors.Is(err, ErrNeverIssued) {
+		} else if errcode.GetCode(err) == errcode.Invalid {
 			return nil, nil, err
+		} else if !errors.Is(err, ErrNeverIssued) {
+			outcomes[index].State, outcomes[index].Detail = unverifiedState, fmt.Sprintf("the ID cannot be verified: %v", err)
+			stopWaiting()
 		}
 	}
 	return outcomes, verified, nil
@@ -55,7 +62,7 @@ func (s *Service) verifyIDs(texts []string) (outcomes []protocol.ObjectOutcome, 
 
 // TakeDownObjects deletes objects in this site whatever the state of the other, and bars their recovery.
 func (s *Service) TakeDownObjects(ctx context.Context, texts []string) ([]protocol.ObjectOutcome, error) {
-	outcomes, verified, err := s.verifyIDs(texts)
+	outcomes, verified, err := s.verifyIDs(ctx, texts, protocol.ObjectPending)
 	if len(verified) == 0 {
 		return outcomes, err
 	}
