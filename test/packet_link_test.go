@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/http"
 	"os"
-	"strings"
 	"testing"
 	"time"
 
@@ -18,7 +17,6 @@ import (
 	"github.com/mipic/haystore/internal/lab/devcluster/packetcluster"
 	"github.com/mipic/haystore/internal/lab/devcluster/packetlink"
 	"github.com/mipic/haystore/internal/lab/history"
-	"github.com/mipic/haystore/internal/testing/waittest"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -39,23 +37,15 @@ func TestUploadsSurviveLostPacketsAndAreRefusedDuringACut(t *testing.T) {
 	defer c.Stop()
 	gateway, reader := c.Nodes[cluster.SiteA][0], c.Nodes[cluster.SiteB][2]
 
-	// Few clients, which retry a refusal for overload, keep the test independent of the machine's speed.
-	uploadObject := func(content []byte) (id string, err error) {
-		waittest.WaitUntil(t, "the upload is admitted", func() bool {
-			id, err = c.UploadObject(t.Context(), cluster.SiteA, gateway, content)
-			return err == nil || !strings.Contains(err.Error(), "overloaded")
-		})
-		return id, err
-	}
+	// This is six times what one connection carries over this link.
 	var uploads errgroup.Group
-	uploads.SetLimit(4)
 	for index := range 100 {
 		if index == 50 {
 			require.NoError(t, c.Nodes[cluster.SiteB][0].Process.Kill())
 		}
 		uploads.Go(func() error {
 			content := needletest.GenerateContent(uint64(index), 3000*index+index%25/24*(2<<20))
-			id, err := uploadObject(content)
+			id, err := c.UploadObject(t.Context(), cluster.SiteA, gateway, content)
 			if err != nil {
 				return err
 			}
@@ -63,6 +53,7 @@ func TestUploadsSurviveLostPacketsAndAreRefusedDuringACut(t *testing.T) {
 			assert.True(t, bytes.Equal(content, received), "read of upload %d", index)
 			return err
 		})
+		time.Sleep(100 * time.Millisecond)
 	}
 	require.NoError(t, uploads.Wait())
 

@@ -229,7 +229,7 @@ func detachDisks(f *fault) {
 			return func() {}
 		}
 		defer m.keepStopped((*machine).cutPower)()
-		detached.wasGivenUp, f.damagedAt = true, time.Now()
+		f.damagedAt = time.Now()
 		m.disks[name], f.detachedDisks = newDisk(f.layout.syncTime), append(f.detachedDisks, detached)
 		return func() {
 			if drawChance(0.3) {

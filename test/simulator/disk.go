@@ -40,8 +40,6 @@ type disk struct {
 	fullCount int
 	// badSectors are bytes whose reads fail, also after a write.
 	badSectors []*badSector
-	// wasGivenUp is set once the disk has been replaced, or its node removed.
-	wasGivenUp bool
 	// isClone is set if another disk has the same identity.
 	isClone bool
 	// corruptVolumes have had a file damaged silently, which an audit need not know.

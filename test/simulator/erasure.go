@@ -31,7 +31,7 @@ func (s *simulation) checkErasure() error {
 	return s.checkFiles(func(_ *machine, mounted *disk, path string) error {
 		content, err := vfs.ReadFile(mounted.files, path)
 		for ; len(content) >= 8; content = content[1:] {
-			if value := binary.LittleEndian.Uint64(content); filter[uint16(value)] && value != 0 && deletedIDs[value] != "" && !s.mayBeDuplicate(uploads[deletedIDs[value]]) {
+			if value := binary.LittleEndian.Uint64(content); filter[uint16(value)] && value != 0 && deletedIDs[value] != "" && !s.mayBeDuplicate(uploads[deletedIDs[value]], path) {
 				return fmt.Errorf("deleted or expired object %s is not erased", deletedIDs[value])
 			}
 		}
@@ -39,12 +39,13 @@ func (s *simulation) checkErasure() error {
 	})
 }
 
-// mayBeDuplicate reports whether the object's own needle is erased, and its content may have been stored twice: by a
-// second request, or by a gateway that hedged the upload and lost its record of that.
-func (s *simulation) mayBeDuplicate(upload history.Event) bool {
+// mayBeDuplicate reports whether the object's own needle is erased, and path is a shard that may hold its content again:
+// from a second request or, in another volume, from a gateway that hedged the upload and lost its record of that.
+func (s *simulation) mayBeDuplicate(upload history.Event, path string) bool {
 	id, shards := s.findShards(upload.ID)
-	return !slices.ContainsFunc(shards, func(h shard) bool { return slices.Contains(h.intactNeedles, id.Needle.Sequence) }) &&
-		(s.copiedIDs[upload.ID] || s.mayHaveLostDuplicates(upload.URL))
+	volume, isShard := findVolume(path)
+	return isShard && !slices.ContainsFunc(shards, func(h shard) bool { return slices.Contains(h.intactNeedles, id.Needle.Sequence) }) &&
+		(s.copiedIDs[upload.ID] || volume != id.Needle.Volume && s.mayHaveLostDuplicates(upload.URL))
 }
 
 func (s *simulation) mayHaveLostDuplicates(gatewayURL string) bool {

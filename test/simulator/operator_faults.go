@@ -14,9 +14,6 @@ import (
 func removeNode(f *fault) {
 	f.changeStoppedMachines(f.pickNodes(pickElement([]int{1, 1, 2})), func(m *machine) {
 		f.waitForRepair()
-		for _, mounted := range m.disks {
-			mounted.wasGivenUp = true
-		}
 		m.declareRegisterLoss()
 		f.recordChange("removes %s: error %v", m, f.admin.Remove(f.faultPhase, m.site, admin.Selection{Name: m.name}, false))
 	})

@@ -163,24 +163,17 @@ func isRedundant(shards []shard, sequence cluster.Sequence) bool {
 }
 
 // checkRedundant requires full redundancy of each live needle on the running machines of each site. With isAudit, it
-// makes the audit's two documented exceptions: silent damage, and needles that exist only on disks that were given up.
+// excuses silent damage, which an audit need not know.
 func (s *simulation) checkRedundant(isAudit bool) error {
 	for _, site := range bothSites {
 		err := s.checkNeedles(func(shards []shard, sequence cluster.Sequence) bool {
 			local := filterShards(shards, func(h shard) bool { return h.machine != nil && h.machine.site == site && h.machine.process != nil })
 			isCorrupt := func(h shard) bool { return h.disk.corruptVolumes[h.Volume] }
-			isAwaited := func(h shard) bool { return !h.disk.wasGivenUp }
-			return isRedundant(local, sequence) || isAudit &&
-				(slices.ContainsFunc(local, isCorrupt) || isRecoverable(shards, sequence) && !isRecoverable(filterShards(shards, isAwaited), sequence) && !hasBuiltShard(shards, sequence))
+			return isRedundant(local, sequence) || isAudit && slices.ContainsFunc(local, isCorrupt)
 		})
 		if err != nil {
 			return fmt.Errorf("site %s lacks redundancy for %w", site, err)
 		}
 	}
 	return nil
-}
-
-// hasBuiltShard reports whether a job has copied the needle, so that a directory must know of it.
-func hasBuiltShard(shards []shard, sequence cluster.Sequence) bool {
-	return slices.ContainsFunc(shards, func(h shard) bool { return !h.WriteReplica && slices.Contains(h.intactNeedles, sequence) })
 }

@@ -19,9 +19,6 @@ func unlinkFile(f *fault) {
 func readdShortDisk(f *fault) {
 	m := f.pickNodes(1)[0]
 	selection := admin.Selection{Name: m.name, Disk: "/" + pickElement(m.listStoreMounts())}
-	for _, mounted := range m.disks {
-		mounted.wasGivenUp = true
-	}
 	ctx, cancel := context.WithTimeout(f.faultPhase, time.Minute)
 	defer cancel()
 	f.recordChange("removes %s: error %v", selection, f.admin.Remove(ctx, m.site, selection, true))
