@@ -165,7 +165,7 @@ func (d *Download) spoolPieces(unsent [][]byte) bool {
 	for _, piece := range unsent {
 		size += len(piece)
 	}
-	file, err := d.service.Spool.CreateFile(size)
+	file, err := d.service.Spool.CreateDownloadFile(size)
 	if err != nil {
 		return false
 	}

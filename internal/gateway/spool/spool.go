@@ -32,7 +32,7 @@ var ErrFull = errors.New("the spool is full")
 
 // Spool is safe for concurrent use.
 type Spool struct {
-	// CheckUploads, if set, ends a wait for the disk with its error. It does not apply to File.ReadBlock, which serves downloads.
+	// CheckUploads, if set, ends a wait for the disk with its error. It does not apply to CreateDownloadFile and its files.
 	CheckUploads func() error
 
 	watchdog *vfs.Watchdog
@@ -56,13 +56,20 @@ func New(fileSystem vfs.FS, directory string, capacity int64, registerer prometh
 	}
 }
 
-// IsStalled reports whether the disk hangs, so that all operations fail at once.
+// IsStalled reports whether the disk hangs, so that all operations but File.ReadBlock fail at once.
 func (s *Spool) IsStalled() bool { return s.watchdog.IsStalled() }
 
-// CreateFile returns an empty file that has room for capacity bytes.
+// CreateFile returns an empty file that has room for capacity bytes of an upload.
 func (s *Spool) CreateFile(capacity int) (*File, error) {
+	return s.createFile(capacity, s.CheckUploads)
+}
+
+// CreateDownloadFile is CreateFile for a download, which continues while uploads are refused.
+func (s *Spool) CreateDownloadFile(capacity int) (*File, error) { return s.createFile(capacity, nil) }
+
+func (s *Spool) createFile(capacity int, checkCanceled func() error) (*File, error) {
 	var freeBytes int64
-	err := s.watchdog.RunOperation(s.CheckUploads, func() error {
+	err := s.watchdog.RunOperation(checkCanceled, func() error {
 		writtenBytes := s.writtenBytes.Load()
 		usage, err := s.fileSystem.GetUsage(s.directory)
 		freeBytes = usage.AvailableBytes + min(writtenBytes, s.writtenBytes.Load())
@@ -74,12 +81,12 @@ func (s *Spool) CreateFile(capacity int) (*File, error) {
 	if !s.reserveSpace(capacity, freeBytes) {
 		return nil, ErrFull
 	}
-	file, err := s.watchdog.OpenFile(s.CheckUploads, s.openUnlinked)
+	file, err := s.watchdog.OpenFile(checkCanceled, s.openUnlinked)
 	if err != nil {
 		s.space.Release(capacity)
 		return nil, err
 	}
-	return &File{spool: s, file: file, capacity: capacity, block: buffer.Get(blockSize)}, nil
+	return &File{spool: s, file: file, checkCanceled: checkCanceled, capacity: capacity, block: buffer.Get(blockSize)}, nil
 }
 
 // reserveSpace takes the space that would be free without the spool.
@@ -111,6 +118,7 @@ func (s *Spool) openUnlinked() (vfs.File, error) {
 type File struct {
 	spool                      *Spool
 	file                       vfs.File
+	checkCanceled              func() error
 	capacity, size, readOffset int
 	checksums                  []uint32
 	block                      buffer.Ref
@@ -120,9 +128,16 @@ type File struct {
 	failure error
 }
 
-func (f *File) runOperation(checkCanceled, operation func() error) error {
+func (f *File) runOperation(operation func() error) error {
 	if f.failure == nil {
-		f.failure = f.spool.watchdog.RunOperation(checkCanceled, operation)
+		f.failure = f.spool.watchdog.RunOperation(f.checkCanceled, operation)
+	}
+	return f.failure
+}
+
+func (f *File) runRead(read func() error) error {
+	if f.failure == nil {
+		f.failure = f.spool.watchdog.RunRead(read)
 	}
 	return f.failure
 }
@@ -133,7 +148,7 @@ func (f *File) GetSize() int { return f.size }
 // WritePieces appends pieces.
 func (f *File) WritePieces(pieces ...[]byte) error {
 	offset, pieces := int64(f.size), slices.Clone(pieces)
-	if err := f.runOperation(f.spool.CheckUploads, func() error { return f.file.WriteAt(offset, pieces...) }); err != nil {
+	if err := f.runOperation(func() error { return f.file.WriteAt(offset, pieces...) }); err != nil {
 		return fmt.Errorf("write to the spool: %w", err)
 	}
 	for _, piece := range pieces {
@@ -167,15 +182,15 @@ func (f *File) FillFrom(source io.Reader) error {
 }
 
 // ReadBlock returns the next bytes, which stay valid until the next call, or io.EOF.
-func (f *File) ReadBlock() ([]byte, error) { return f.fetchBlock(nil) }
+func (f *File) ReadBlock() ([]byte, error) { return f.fetchBlock(f.runRead) }
 
-func (f *File) fetchBlock(checkCanceled func() error) ([]byte, error) {
+func (f *File) fetchBlock(runRead func(func() error) error) ([]byte, error) {
 	block := f.block.Bytes[:min(blockSize, f.size-f.readOffset)]
 	if len(block) == 0 {
 		return nil, io.EOF
 	}
 	var count int
-	err := f.runOperation(checkCanceled, func() (err error) {
+	err := runRead(func() (err error) {
 		if count, err = f.file.ReadAt(block, int64(f.readOffset)); errors.Is(err, io.EOF) {
 			return nil
 		}
@@ -193,7 +208,7 @@ func (f *File) fetchBlock(checkCanceled func() error) ([]byte, error) {
 
 func (f *File) Read(destination []byte) (count int, err error) {
 	if len(f.unread) == 0 {
-		f.unread, err = f.fetchBlock(f.spool.CheckUploads)
+		f.unread, err = f.fetchBlock(f.runOperation)
 	}
 	count = copy(destination, f.unread)
 	f.unread = f.unread[count:]
