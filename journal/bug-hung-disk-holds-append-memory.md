@@ -1,6 +1,6 @@
 # One hung disk held its node's append memory for ever
 
-Status: fixed
+Status: narrowed
 
 **Found by** a model testing storage. After a burst of clips to a hung disk, clips for the node's other disk got 503.
 
@@ -8,6 +8,8 @@ Status: fixed
 
 **Fix.** A disk may hold half of the budget, and a stream ends after waiting for 35 s.
 
-**Test.** `TestStalledVolumeLeavesMemoryAtItsRelayAndStores`, `TestWaitForTheMemoryOfAHungDiskEnds`.
+**Limit.** Two hung disks of one node can hold the whole budget until their streams end. Smaller shares would not help on small nodes, since each must admit a record of 16 MiB.
 
-**Cost.** A disk has half as many bytes in flight. Two hung disks of one node can still delay its others until their streams end.
+**Test.** `TestStalledVolumeLeavesMemoryAtItsRelayAndStores`, `TestWaitForTheMemoryOfAHungDiskEnds`. `TestKnownBugTwoHungDisksHoldAllAppendMemory` is expected to fail.
+
+**Cost.** A disk has half as many bytes in flight.
