@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,16 +12,38 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/format/manifest"
 	"github.com/mipic/haystore/internal/format/needle/needletest"
 	"github.com/mipic/haystore/internal/gateway/writer"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 	"github.com/mipic/haystore/internal/testing/waittest"
 )
 
 func limitMemory(config *Config) {
 	config.UploadMemory, config.ReadMemory = MinUploadMemory, MinReadMemory
+}
+
+// sendThrottled sends content at eight times the default MinTransferRate until throttled ends, and then the rest at once.
+func (c *rawClient) sendThrottled(throttled context.Context, content []byte) error {
+	const blockBytes, interval = 8 << 10, time.Second / 4
+	writeBytes := func(data []byte) error {
+		deadlineErr := c.SetWriteDeadline(time.Now().Add(testTimeout))
+		_, err := c.Write(data)
+		return errors.Join(deadlineErr, err)
+	}
+	for ; throttled.Err() == nil; wakeup.Sleep(throttled, interval) {
+		if len(content) <= blockBytes {
+			return errors.New("content ended while the upload was still throttled")
+		}
+		if err := writeBytes(content[:blockBytes]); err != nil {
+			return err
+		}
+		content = content[blockBytes:]
+	}
+	return writeBytes(content)
 }
 
 // Failure kind 26.
@@ -29,8 +52,13 @@ func TestSlowUploadsLeaveMemoryToOthers(t *testing.T) {
 	f := newFixture(t, fixtureOptions{holders: []int{0}, configure: limitMemory})
 	content := needletest.GenerateContent(1, 12_000_000)
 	var slow []*rawClient
+	var senders errgroup.Group
+	throttled, endThrottling := context.WithCancel(t.Context())
+	defer endThrottling()
 	for range 6 {
-		slow = append(slow, f.dialGateway().beginUpload(fmt.Sprint("Content-Length: ", len(content))).sendText("%s", content[:100_000]))
+		client := f.dialGateway().beginUpload(fmt.Sprint("Content-Length: ", len(content))).sendText("%s", content[:100_000])
+		senders.Go(func() error { return client.sendThrottled(throttled, content[100_000:]) })
+		slow = append(slow, client)
 	}
 	waittest.WaitUntil(t, "all but one are spooled", func() bool { return f.getUsed("spool") == 5*len(content) })
 	for _, size := range []int{1000, writer.MaxImageBytes + 1, 8 << 20, 2*manifest.PartSize + 1} {
@@ -39,10 +67,10 @@ func TestSlowUploadsLeaveMemoryToOthers(t *testing.T) {
 			f.requireContent(f.parseCreated(f.sendWithToken(http.MethodPost, objectsPath, body), other))
 		}
 	}
+	endThrottling()
+	require.NoError(t, senders.Wait())
 	for _, client := range slow {
-		client.sendText("%s", content[100_000:])
-	}
-	for _, client := range slow {
+		require.NoError(t, client.SetReadDeadline(time.Now().Add(testTimeout)))
 		f.requireContent(f.parseCreated(client.readResponse(), content))
 	}
 }
