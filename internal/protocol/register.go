@@ -47,6 +47,8 @@ type RegisterState struct {
 	IsTransferred bool `cbor:"IsTransferred,omitempty"`
 	// Lifetime is how much longer the holder keeps the register.
 	Lifetime time.Duration `cbor:"Lifetime,omitempty"`
+	// Uptime is the time since the holder loaded its log, which may have been an old copy. Only reads get it.
+	Uptime time.Duration `cbor:"Uptime,omitempty"`
 }
 
 // RegisterHolders are the nodes that hold a register.

@@ -54,7 +54,7 @@ var seededBugs = map[string][]overlay.Mutation{
 	"upload-url-ignores-size":  {replaceText("internal/api/gateway/upload_url.go", "key := objects.DeriveRegisterKey(", "if BUG { signed.MaxSize++ }; key := objects.DeriveRegisterKey(")},
 	"crash-erases-registers":   {replaceText("internal/gateway/register/log.go", "firstBatch := ", "if BUG { clear(t.entries) }; firstBatch := ")},
 	"revoked-id-stays-in-slot": {replaceText("internal/gateway/objects/settler.go", "chosen, err := updateSlot(", "if BUG { return object.Needles, nil }; chosen, err := updateSlot(")},
-	"start-deletes-chosen-id":  {replaceText("internal/gateway/objects/settler.go", "|| slices.Contains(object.Needles", "|| !BUG && slices.Contains(object.Needles")},
+	"start-deletes-chosen-id":  {replaceText("internal/gateway/objects/settler.go", "return nil, s.linkDuplicates(", "if BUG { return object.Needles, nil }; return nil, s.linkDuplicates(")},
 	"delete-log-reveals-ids":   {replaceText("internal/gateway/trash/log.go", "entry.Object = id.FormatUnsigned()", "if entry.Object = id.FormatUnsigned(); BUG { entry.Object = id.String() }")},
 	"takedown-is-recoverable":  {replaceText("internal/gateway/trash/trash.go", "append(marks, id.Needle.GetTakedownMark())", "append(marks, id.Needle.GetTakedownMark()); if BUG { marks = nil }")},
 	"takedown-does-nothing":    {replaceText("internal/gateway/trash/trash.go", "s.Objects.ListNeedles(ctx, ids), marks", "s.Objects.ListNeedles(ctx, map[bool][]objectid.ID{false: ids}[BUG]), marks")},

@@ -183,6 +183,7 @@ type fakeDirectory struct {
 	followed, current cluster.Route
 	deleteBatches     [][]cluster.NeedleKey
 	deleteFailure     error
+	copyLinks         []metadata.CopyLink
 	hasMorePages      bool
 	lookupCount       int
 }
@@ -227,6 +228,7 @@ func (d *fakeDirectory) registerHandlers(server *rpc.Server, deleteEverywhere fu
 	rpc.Handle(server, protocol.DeleteNeedles, func(_ context.Context, request protocol.DeleteNeedlesRequest) (_ protocol.DeleteNeedlesResponse, err error) {
 		d.withLock(func() {
 			if err = d.deleteFailure; err == nil {
+				d.copyLinks = append(d.copyLinks, request.CopyLinks...)
 				d.deleteBatches = append(d.deleteBatches, request.Needles)
 				for _, key := range request.Needles {
 					deleteEverywhere(key)

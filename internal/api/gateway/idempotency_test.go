@@ -90,12 +90,17 @@ func (f *fixture) newReadyTable() (table *register.Table) {
 	return table
 }
 
-func newSlotFixture(t *testing.T) *fixture {
-	t.Parallel()
-	f := newFixture(t, heldLocally)
+// resetRegisters restarts the holders with empty tables in the same epoch, as after a rollback of their logs.
+func (f *fixture) resetRegisters() {
 	for _, store := range f.stores {
 		store.registers.Store(f.newReadyTable())
 	}
+}
+
+func newSlotFixture(t *testing.T) *fixture {
+	t.Parallel()
+	f := newFixture(t, heldLocally)
+	f.resetRegisters()
 	f.confirmClock()
 	return f
 }
@@ -174,12 +179,11 @@ func TestKeyWithoutAMajorityIsRefusedAndStoresNothing(t *testing.T) {
 	require.Equal(t, first.id, f.uploadWithKey().id)
 }
 
-func TestUnknownOutcomeIsRefusedAndItsObjectDeletedByTheNextProcess(t *testing.T) {
+func TestUnknownOutcomeIsRefusedAndItsObjectDeletedOnceTheHoldersAnswer(t *testing.T) {
 	f := newSlotFixture(t)
 	path := f.signLocalPath()
 	f.setRegisterFault(newLostAcceptFault())
 	f.sendRequest(http.MethodPost, path, strings.NewReader("12")).requireError(t, http.StatusServiceUnavailable, "unavailable")
-	f.restartWithOptions(nil)
 	require.NotEmpty(t, f.objects.Settler.ListVolumes())
 	require.False(t, f.isAppendDeleted(0))
 	f.setRegisterFault(nil)
@@ -199,16 +203,38 @@ func TestWithdrawnObjectStaysIfARepeatMayHaveItsID(t *testing.T) {
 			f.setRegisterFault(nil)
 			require.Zero(t, f.uploadWithKey().id.Needle.Sequence)
 			if isSlotLost {
-				for _, store := range f.stores {
-					store.registers.Store(f.newReadyTable())
-				}
-				f.options.Registers.SetLayout(&metadata.RegisterLayout{Revision: 2, Epochs: []uint64{2}, CompleteSinceEpoch: 2, Members: f.options.Registers.GetLayout().Members})
+				f.resetRegisters()
 			}
 			f.restartWithOptions(func(options *Options) { options.FS = firstDisk })
 			f.waitUntilSettled()
 			require.False(t, f.isAppendDeleted(0))
 		})
 	}
+}
+
+func TestWithdrawnObjectStaysIfItsHoldersForgetARepeat(t *testing.T) {
+	f := newSlotFixture(t)
+	f.setRegisterFault(newLostAcceptFault())
+	f.sendWithKey().requireError(t, http.StatusServiceUnavailable, "unavailable")
+	f.resetRegisters() // another gateway may have confirmed and returned the ID
+	f.setRegisterFault(nil)
+	f.waitUntilSettled()
+	require.False(t, f.isAppendDeleted(0))
+	f.requireFirstAppendIsLinked(f.uploadWithKey())
+}
+
+// requireFirstAppendIsLinked requires that append 0 stays live, and that the erasure check of repeat covers it.
+func (f *fixture) requireFirstAppendIsLinked(repeat object) {
+	var links []metadata.CopyLink
+	waittest.WaitUntil(f.t, "the directory has a copy link", func() bool {
+		f.directories[0].withLock(func() { links = f.directories[0].copyLinks })
+		return len(links) > 0
+	})
+	first := repeat.id
+	first.Needle.Sequence = 0
+	require.Equal(f.t, metadata.CopyLink{Object: repeat.id.Needle, CopyID: first.FormatUnsigned()}, links[0])
+	f.waitUntilSettled()
+	require.False(f.t, f.isAppendDeleted(0))
 }
 
 func TestObjectIsDeletedIfItsClientLeavesWhileTheSlotIsFilled(t *testing.T) {
@@ -243,12 +269,27 @@ func (f *fixture) crashDuringAppend() {
 	f.restartWithOptions(func(options *Options) { options.FS = disk })
 }
 
+// The file of the crashed process may be stale, so the first object may have been acknowledged.
+func TestObjectOfACrashedUploadIsKeptAndLinkedToItsRepeat(t *testing.T) {
+	f := newSlotFixture(t)
+	f.requireFirstAppendIsLinked(f.repeatCrashedUpload())
+}
+
+// repeatCrashedUpload fills the slot before the settler loads the crashed upload, and waits for the settler.
+func (f *fixture) repeatCrashedUpload() object {
+	f.crashDuringAppend()
+	firstDisk := f.options.FS
+	f.restartWithOptions(func(options *Options) { options.FS = vfs.NewMemory() })
+	repeat := f.uploadWithKey()
+	f.restartWithOptions(func(options *Options) { options.FS = firstDisk })
+	f.waitUntilSettled()
+	return repeat
+}
+
 func TestObjectOfACrashedUploadIsDeletedOnceARepeatFillsItsSlot(t *testing.T) {
 	f := newSlotFixture(t)
-	f.crashDuringAppend()
-	f.uploadWithKey()
-	waittest.WaitUntil(t, "the first object is deleted", func() bool { return f.isAppendDeleted(0) })
-	require.False(t, f.isAppendDeleted(1))
+	f.repeatCrashedUpload()
+	knownbug.ExpectFailure(t, "crash-before-201-keeps-object", func(t require.TestingT) { require.True(t, f.isAppendDeleted(0)) })
 }
 
 func TestObjectOfACrashedUploadIsDeletedWithoutARepeat(t *testing.T) {
@@ -345,9 +386,7 @@ func TestSignedPathWhoseSlotExpiresDuringTheBodyTakesNoOtherObject(t *testing.T)
 	status := make(chan int)
 	go func() { status <- f.sendRequest(http.MethodPost, path, strings.NewReader("34")).status }()
 	waittest.WaitUntil(t, "the second upload appends", func() bool { return f.fakeWriter.appendCount.Load() == 2 })
-	for _, store := range f.stores {
-		store.registers.Store(f.newReadyTable())
-	}
+	f.resetRegisters()
 	f.fakeWriter.pause.setClosed(false)
 	require.Equal(t, http.StatusServiceUnavailable, <-status)
 }

@@ -97,8 +97,9 @@ func (u *Upload) FillSlot(p *Proposal, content Content) (objectid.ID, error) {
 		return stored, err
 	}
 	own := slotRecord{ObjectID: stored.FormatUnsigned(), Attributes: needle.UpdateChecksum(0, fmt.Appendln(nil, content.TTL, content.MediaType)), Owner: p.Owner}
+	storedAt := time.Now()
 	withdrawObject := func() {
-		s.Settler.updateObject(pending, func() { pending.Needles, pending.WithdrawnID = u.stored, own.ObjectID })
+		s.Settler.updateObject(pending, func() { pending.Needles, pending.WithdrawnID, pending.storedAt = u.stored, own.ObjectID, storedAt })
 	}
 	chosen, err := p.proposeObject(ctx, stored, &own, pending)
 	var first objectid.ID

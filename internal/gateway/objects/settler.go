@@ -29,7 +29,10 @@ const (
 	maxUnsettledCount    = 20_000
 )
 
-var errSlotMayBeForgotten = errors.New("the slot may have expired or lost its value")
+var (
+	errSlotMayBeForgotten = errors.New("the slot may have expired or lost its value")
+	errHoldersChanged     = errors.New("the slot's holders restarted or changed during the revocation")
+)
 
 // unsettledObject is an object that is being stored for a slot, or whose upload ended without its ID.
 type unsettledObject struct {
@@ -42,11 +45,14 @@ type unsettledObject struct {
 	Epoch      uint64 `cbor:"4,keyasint"`
 	StoredUnix int64  `cbor:"5,keyasint"`
 
+	// storedAt precedes the first proposal. It is zero for an object of an earlier process.
+	storedAt time.Time
 	// isSlotEmpty is set if the last read of the slot found no object of which this could be a duplicate.
 	isSlotEmpty bool
 }
 
-// Settler deletes the objects of failed uploads, once their slots prove that no client has their IDs.
+// Settler deletes the objects that this process has withdrawn, once their slots prove that no client has their IDs.
+// It links any other unsettled object to the object of its slot, for the erasure check.
 type Settler struct {
 	service *Service
 	logger  *slog.Logger
@@ -175,17 +181,26 @@ func (s *Settler) findUnusedNeedles(ctx context.Context, object *unsettledObject
 	if err != nil {
 		return nil, err
 	}
-	if object.WithdrawnID != "" {
-		unused, err = revokeObject(ctx, opened, object)
-	} else {
-		unused, err = s.findReplacedAttempts(ctx, opened, object)
+	if isProvable, err := canProveUnused(ctx, opened, object); err != nil {
+		return nil, err
+	} else if !isProvable {
+		return nil, s.linkDuplicates(ctx, opened, object)
 	}
-	if holders := opened.Holders; holders.Epoch == 0 {
-		return nil, register.ErrNoLayout
-	} else if object.Epoch < holders.CompleteSinceEpoch {
-		return nil, errSlotMayBeForgotten
+	if unused, err = revokeObject(ctx, opened, object); len(unused) == 0 {
+		return nil, err
 	}
-	return unused, err
+	if isProvable, err := canProveUnused(ctx, opened, object); !isProvable {
+		return nil, cmp.Or(err, errHoldersChanged)
+	}
+	return unused, nil
+}
+
+// canProveUnused reports whether the upload has not returned the ID, and the slot would show any repeat that has.
+func canProveUnused(ctx context.Context, opened *register.Register, object *unsettledObject) (bool, error) {
+	if object.WithdrawnID == "" || object.storedAt.IsZero() {
+		return false, nil
+	}
+	return opened.HasCompleteHistory(ctx, object.Epoch, object.storedAt)
 }
 
 // revokeObject empties the slot unless a repeat has confirmed the object. It always writes, and so overrules the
@@ -207,26 +222,30 @@ func revokeObject(ctx context.Context, opened *register.Register, object *unsett
 // ErrSlotUndecided means that a slot's holders answered, and have no object of the upload.
 var ErrSlotUndecided = errors.New("the slot has no object yet")
 
-// findReplacedAttempts handles an upload whose process has ended. It may have been acknowledged, so only a slot with
-// another object proves the opposite.
-func (s *Settler) findReplacedAttempts(ctx context.Context, opened *register.Register, object *unsettledObject) (unused []cluster.NeedleKey, _ error) {
+// linkDuplicates links object to the slot's object, if that is another. That proves no failure of the upload: the
+// slot may have lost the acknowledged ID.
+func (s *Settler) linkDuplicates(ctx context.Context, opened *register.Register, object *unsettledObject) error {
 	chosen, err := DecodeRecord[slotRecord](opened.ReadValue(ctx))
-	if err == nil && chosen.IsRevocable {
-		chosen, err = updateSlot(ctx, opened, func(record *slotRecord, _ bool) error {
-			record.RevocationCount++
-			return nil
-		})
-	}
 	if err != nil || chosen.ObjectID == "" {
-		return nil, cmp.Or(err, ErrSlotUndecided)
+		return cmp.Or(err, ErrSlotUndecided)
 	}
 	id, err := objectid.Parse(chosen.ObjectID)
 	if err != nil || slices.Contains(object.Needles, id.Needle) {
-		return nil, err
+		return err
 	}
-	duplicate := id
-	for _, duplicate.Needle = range object.Needles {
-		s.service.Deletion.LinkCopies(ctx, id.Needle, duplicate)
+	s.logger.Warn("an object whose ID may have reached no client stays", "needles", object.Needles, "slot_object", chosen.ObjectID)
+	s.service.Deletion.LinkCopies(ctx, id.Needle, object.listDuplicates(id)...)
+	return nil
+}
+
+// listDuplicates returns the object's IDs that may have the content of original. Attempts have no recorded content.
+func (object *unsettledObject) listDuplicates(original objectid.ID) (duplicates []objectid.ID) {
+	if object.WithdrawnID == "" {
+		for _, original.Needle = range object.Needles {
+			duplicates = append(duplicates, original)
+		}
+	} else if id, err := objectid.Parse(object.WithdrawnID); err == nil && id.Size == original.Size && id.Checksum == original.Checksum {
+		duplicates = append(duplicates, id)
 	}
-	return object.Needles, nil
+	return duplicates
 }

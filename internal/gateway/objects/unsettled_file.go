@@ -23,7 +23,7 @@ const (
 	mirrorInterval = 2 * time.Millisecond
 )
 
-// unsettledFile mirrors a Settler's objects. Their slots decide, so an old or lost file only leaves objects live.
+// unsettledFile mirrors a Settler's objects. It may be stale, so no loaded object is deleted.
 type unsettledFile struct {
 	fileSystem vfs.FS
 	path       string

@@ -28,6 +28,8 @@ const (
 // ErrNoQuorum means that a majority of the holders did not answer or agree in time. A change may have happened.
 var ErrNoQuorum = errors.New("a majority of the register's holders did not answer")
 
+var errAmbiguousUptime = errors.New("the call's latency hides whether the holder was running at start")
+
 // Register is a handle of one register, for one goroutine at a time.
 type Register struct {
 	Key protocol.RegisterKey
@@ -51,6 +53,34 @@ func (r *Register) ReadValue(ctx context.Context) ([]byte, error) {
 		return read.value, err
 	}
 	return r.UpdateValue(ctx, func(current []byte, _ bool) ([]byte, error) { return current, nil })
+}
+
+// HasCompleteHistory reports whether the register cannot have lost a change since start, other than by expiry: it is
+// still in epoch, and none of its holders has restarted. It returns an error if that depends on a holder that fails.
+func (r *Register) HasCompleteHistory(ctx context.Context, epoch uint64, start time.Time) (isComplete bool, err error) {
+	if r.Holders.Epoch < epoch {
+		return false, errStaleHolders
+	} else if epoch == 0 || r.Holders.Epoch > epoch {
+		return false, nil
+	}
+	ageAtCall := time.Since(start)
+	replies := r.startCalls(r.listQuorums()[:1], protocol.RegisterRequest{Key: r.Key, Epoch: epoch})
+	for range cap(replies) {
+		select {
+		case reply := <-replies:
+			switch {
+			case reply.err != nil:
+				err = reply.err
+			case reply.Uptime < ageAtCall:
+				return false, nil
+			case reply.Uptime < time.Since(start):
+				err = errAmbiguousUptime
+			}
+		case <-ctx.Done():
+			return false, context.Cause(ctx)
+		}
+	}
+	return err == nil, err
 }
 
 // PrepareUpdate checks that the holders answer, and saves the next UpdateValue a round trip. It returns the latest

@@ -111,7 +111,11 @@ func (t *Table) ServeRequest(ctx context.Context, request protocol.RegisterReque
 	if err != nil {
 		return protocol.RegisterState{}, err
 	}
-	return t.exportState(&current), nil
+	state := t.exportState(&current)
+	if request.Ballot == 0 {
+		state.Uptime = time.Since(t.startedAt)
+	}
+	return state, nil
 }
 
 func (t *Table) exportState(source *entry) protocol.RegisterState {
