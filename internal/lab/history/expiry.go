@@ -1,12 +1,22 @@
 package history
 
-import "time"
+import (
+	"net/http"
+	"strings"
+	"time"
+)
 
 // ExpiryVisibilityLimit is how long after its expiry an object may be served, by a gateway whose clock is behind.
 const ExpiryVisibilityLimit = 5 * time.Second
 
 func (e Event) isExpiredAt(at time.Time) bool {
 	return e.ExpiresUnix != 0 && at.Unix() >= e.ExpiresUnix
+}
+
+// isRefusedAfterItsTTL reports whether an upload lasted for its whole TTL, and got the error for that.
+func (e Event) isRefusedAfterItsTTL() bool {
+	ttl := time.Duration(e.Content.TTLSeconds) * time.Second
+	return ttl > 0 && e.End.Sub(e.Start) >= ttl && e.Reply.Status == http.StatusBadRequest && strings.Contains(e.Reply.Message, "invalid_ttl")
 }
 
 // checkExpiry compares the expiry of an acknowledged upload with its TTL.
