@@ -84,7 +84,7 @@ func loadPages(t *testing.T, patterns ...string) map[string]string {
 func TestManualNamesExistingTests(t *testing.T) {
 	listing, err := exec.Command("grep", "-rho", "--include=*_test.go", `^func Test\w*(`, "..").Output()
 	require.NoError(t, err)
-	for path, page := range loadPages(t, "docs/*.md") {
+	for path, page := range loadPages(t, "docs/*.md", "README.md") {
 		for _, match := range regexp.MustCompile("`(Test\\w+)`").FindAllStringSubmatch(page, -1) {
 			assert.True(t, bytes.Contains(listing, fmt.Appendf(nil, " %s(", match[1])), "%s names %s, which does not exist", path, match[1])
 		}
@@ -118,4 +118,17 @@ func TestManualIndexListsEveryPage(t *testing.T) {
 	for path := range loadPages(t, "docs/[a-z]*.md") {
 		assert.True(t, strings.Contains(index, "("+filepath.Base(path)+")"), "docs/README.md has no link to %s", path)
 	}
+}
+
+func TestReadmeListsExactlyTheExpectedFailures(t *testing.T) {
+	listNames := func(pattern string, text []byte) (names []string) {
+		for _, match := range regexp.MustCompile(pattern).FindAllSubmatch(text, -1) {
+			names = append(names, string(match[1]))
+		}
+		slices.Sort(names)
+		return slices.Compact(names)
+	}
+	calls, err := exec.Command("grep", "-rh", "--include=*_test.go", `knownbug\.ExpectFailure(t,`, "..").Output()
+	require.NoError(t, err)
+	require.Equal(t, listNames(`\(t, "([^"]+)"`, calls), listNames(`\(journal/bug-([^)]+)\.md\) \|`, harness.ReadFileContent(t, "../README.md")))
 }

@@ -1,0 +1,43 @@
+# Searches for bugs in cluster version 2 and its fixes
+
+Models that had not written the code ran unchanged binaries as separate processes. The machine was saturated, so no timing here is evidence.
+Each find has [its own entry](bugs.md). This page has the runs without a find, and the leads that are not settled.
+
+## Recorded runs
+
+| build | load and faults | result |
+|---|---|---|
+| `4475eda` | 445,619 requests, 118 faults; HTTPS, clock steps, both balancers, signed reads, the Go client | No wrong bytes, no 404 for a live object, no served delete. Clock steps erased two objects. The checker found 16 of 16 planted violations. |
+| `4475eda` | 14 power losses on emulated hard disks with extents, 12,905 objects | No loss. A disk's own cache and torn sectors were not modelled. |
+| `4475eda` | 71,972 requests with 1% packet loss and link parity | No wrong bytes. |
+| `4475eda` | 189,560 requests, 160 faults of members and leases | No loss, wrong bytes or served delete. |
+| `4475eda` | A restore of 2,766 volumes; the upgrade from `973e8bc`; name clashes; a read-only start; the `--force` guards; expired internal certificates | No further bug. |
+| `476cd26` | 127,664 requests through a rolling upgrade from `4475eda`, and then faults | No loss or wrong read. About 40 retryable failures, in restarts that skipped `safe-to-restart`. 21 tus chunks and 6 objects of failed uploads stayed live. |
+
+## Leads that did not reproduce
+
+Each had one attempt, or a few.
+
+- A clone beside its original hides manifests from the collector; the collector stays blocked after a restore; a scrub never ends in a mass failure.
+- A relay that is cut off from its own site stalls uploads; exchanged mounts, or a rollback of both directories under uploads, lose objects.
+- The Go client leaks the losers of hedges; the spool deadlocks; a new cluster's gateway withdraws.
+
+## Seen, but not examined
+
+- `backup --from-disk` succeeds with damage in the last 10 KB of a member's log, and the backup is smaller.
+- An HTTP/1.0 `POST` with a body and no length stores an empty object, as HTTP's framing requires.
+- Other bytes of equal size and CRC32C get a key's first ID once that object is deleted.
+- A write replica keeps its extent of zeros after a crash. With `max_iops=2`, jobs fail for lack of progress.
+- A rotten manifest blocks the collector until a scrub. `status` does not warn of the members' expiring certificates.
+- A rolling upgrade under keyed and tus uploads left 170 objects that no client had. Restarted gateways answered tus with `clock_unconfirmed`.
+- During a cut, 800 reads a second of IDs with unknown keys made one live read fail.
+- With more active clients than `max_connections`, a fifth of the requests met a connection that had just been closed.
+- One of 17 runs with a relay that drops large packets had an upload of 4 s.
+
+## From reading only
+
+- After a restore, `erasure-status` searches every volume for an object newer than the backup, which may time out in a large site.
+- A backup made with a clock over an hour ahead makes the restore skip logged deletes.
+- A shard that is kept for its trash also keeps older deleted bytes. A stuck majority that restarts may never grant a lease.
+- tus-js-client starts a new upload after any error of a `HEAD`.
+- Not run: a 4 GiB object, 4,194,304 needles in a volume, deletes in over 16,384 volumes at once, an expiring volume after an election in a large site, and connection resets during a long repair.
