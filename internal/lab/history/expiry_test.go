@@ -36,7 +36,7 @@ func TestCheckerFindsEarlyLateAndMissingExpiry(t *testing.T) {
 func TestCheckerPermitsTheRefusalOfAnUploadOnlyAfterItsTTL(t *testing.T) {
 	for endSeconds, violationCount := range map[float64]int{4.9: 1, 5: 0} {
 		upload := newEvent(Upload, 0, endSeconds, Reply{Status: http.StatusBadRequest, Message: `{"code":"invalid_ttl"}`})
-		upload.Content.TTLSeconds = 5
+		upload.ID, upload.Content.TTLSeconds = "", 5
 		require.Len(t, Check([]Event{upload}, 0), violationCount)
 	}
 }
