@@ -12,7 +12,7 @@ Each find has [its own entry](bugs.md). This page has the runs without a find, a
 | `4475eda` | 71,972 requests with 1% packet loss and link parity | No wrong bytes. |
 | `4475eda` | 189,560 requests, 160 faults of members and leases | No loss, wrong bytes or served delete. |
 | `4475eda` | A restore of 2,766 volumes; the upgrade from `973e8bc`; name clashes; a read-only start; the `--force` guards; expired internal certificates | No further bug. |
-| `476cd26` | 127,664 requests through a rolling upgrade from `4475eda`, and then faults | No loss or wrong read. About 40 retryable failures, in restarts that skipped `safe-to-restart`. 21 tus chunks and 6 objects of failed uploads stayed live. |
+| `476cd26` | About 224,000 requests in three clusters, each through a rolling upgrade from `4475eda` and then faults | No loss or wrong read. In one run, about 40 retryable failures in restarts that skipped `safe-to-restart`, and 21 tus chunks and 6 objects of failed uploads stayed live. |
 
 ## Leads that did not reproduce
 
@@ -30,6 +30,7 @@ Each had one attempt, or a few.
 - A write replica keeps its extent of zeros after a crash. With `max_iops=2`, jobs fail for lack of progress.
 - A rotten manifest blocks the collector until a scrub. `status` does not warn of the members' expiring certificates.
 - A rolling upgrade under keyed and tus uploads left 170 objects that no client had. Restarted gateways answered tus with `clock_unconfirmed`.
+- Two acknowledged uploads had live duplicates after a kill of every process.
 - During a cut, 800 reads a second of IDs with unknown keys made one live read fail.
 - With more active clients than `max_connections`, a fifth of the requests met a connection that had just been closed.
 - One of 17 runs with a relay that drops large packets had an upload of 4 s.
