@@ -35,7 +35,7 @@ func (c *Client) mayBeReplicating(gateway gateway, uploadSize int64, idleTime ti
 
 // startUploadTimer returns a timer that calls abort when it expires, and the context for its request. While the kernel
 // is still delivering the bytes that it has buffered, which takes long on a slow uplink, the timer postpones itself.
-// It also does if mayWait accepts the time for which the socket has been idle.
+// It also does if the peer acknowledges segments and mayWait accepts the time for which the socket has been idle.
 func startUploadTimer(ctx context.Context, timeout time.Duration, mayWait func(idleTime time.Duration) bool, abort func()) (context.Context, stallTimer) {
 	var mutex sync.Mutex // guards socket and timer
 	var socket *net.TCPConn
@@ -46,10 +46,10 @@ func startUploadTimer(ctx context.Context, timeout time.Duration, mayWait func(i
 		mutex.Lock()
 		defer mutex.Unlock()
 		if socket != nil && ctx.Err() == nil {
-			if idleTime, isKnown := getSendIdleTime(socket); isKnown && idleTime < timeout {
+			if idleTime, isUnanswered, isKnown := getSendIdleTime(socket); isKnown && idleTime < timeout {
 				timer.Reset(timeout - idleTime)
 				return
-			} else if isKnown && mayWait(idleTime) {
+			} else if isKnown && !isUnanswered && mayWait(idleTime) {
 				timer.Reset(timeout)
 				return
 			}
@@ -71,15 +71,17 @@ func startUploadTimer(ctx context.Context, timeout time.Duration, mayWait func(i
 }
 
 // getSendIdleTime returns how long the kernel has either sent no data or received no acknowledgement.
-func getSendIdleTime(connection *net.TCPConn) (idleTime time.Duration, isKnown bool) {
+// isUnanswered tells a lost connection from backpressure, under which the peer acknowledges retransmissions and probes.
+func getSendIdleTime(connection *net.TCPConn) (idleTime time.Duration, isUnanswered, isKnown bool) {
 	raw, err := connection.SyscallConn()
 	if err != nil {
-		return 0, false
+		return 0, false, false
 	}
 	_ = raw.Control(func(descriptor uintptr) { // fails only for a closed connection
 		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			idleTime, isKnown = time.Duration(max(info.Last_data_sent, info.Last_ack_recv))*time.Millisecond, true
+			isUnanswered = (info.Unacked > 0 && info.Last_data_sent < info.Last_ack_recv) || info.Probes > 1
 		}
 	})
-	return idleTime, isKnown
+	return idleTime, isUnanswered, isKnown
 }
