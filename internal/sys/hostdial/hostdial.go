@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -20,8 +22,8 @@ const (
 	lookupTimeout = 30 * time.Second
 	// maxLookupWait is how long a dial waits for a lookup if an earlier one has succeeded.
 	maxLookupWait = 100 * time.Millisecond
-	// minConnectTimeout is the least share of a dial's time for one address.
-	minConnectTimeout = time.Second
+	// attemptDelay is how long a pending connection attempt delays the one to the next address.
+	attemptDelay = 300 * time.Millisecond
 )
 
 // Resolver keeps the last addresses of each name. It is safe for concurrent use.
@@ -41,15 +43,61 @@ func (r *Resolver) Dial(ctx context.Context, dialer net.Dialer, address string) 
 		return dialer.DialContext(ctx, "tcp", address)
 	}
 	addresses, err := r.resolveHost(ctx, host)
-	for index, resolved := range addresses {
-		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-			dialer.Deadline = time.Now().Add(max(time.Until(deadline)/time.Duration(len(addresses)-index), minConnectTimeout))
+	if err != nil {
+		return nil, err
+	}
+	if dialer.Timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, dialer.Timeout)
+		defer cancel()
+	}
+	return dialAddresses(ctx, dialer, promoteFallbackFamily(addresses), port)
+}
+
+// promoteFallbackFamily returns addresses with the first one of the other IP family at index 1.
+func promoteFallbackFamily(addresses []string) []string {
+	index := slices.IndexFunc(addresses, func(address string) bool {
+		return strings.Contains(address, ":") != strings.Contains(addresses[0], ":")
+	})
+	if index < 0 {
+		return addresses
+	}
+	return slices.Concat(addresses[:1], addresses[index:index+1], addresses[1:index], addresses[index+1:])
+}
+
+// dialAddresses returns the first connection that is established. Each attempt starts after a failure or attemptDelay.
+func dialAddresses(ctx context.Context, dialer net.Dialer, addresses []string, port string) (_ net.Conn, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	connections, failures := make(chan net.Conn), make(chan error, len(addresses))
+	dialAddress := func(address string) {
+		connection, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(address, port))
+		if err != nil {
+			failures <- err
+			return
 		}
-		connection, dialErr := dialer.DialContext(ctx, "tcp", net.JoinHostPort(resolved, port))
-		if dialErr == nil {
+		select {
+		case connections <- connection:
+		case <-ctx.Done():
+			_ = connection.Close()
+			failures <- &net.OpError{Op: "dial", Net: "tcp", Addr: connection.RemoteAddr(), Err: ctx.Err()}
+		}
+	}
+	for attemptCount, failureCount := 0, 0; failureCount < len(addresses); {
+		var nextAttempt <-chan time.Time
+		if attemptCount < len(addresses) {
+			go dialAddress(addresses[attemptCount])
+			attemptCount++
+			nextAttempt = time.After(attemptDelay)
+		}
+		select {
+		case connection := <-connections:
 			return connection, nil
+		case failure := <-failures:
+			err = errors.Join(err, failure)
+			failureCount++
+		case <-nextAttempt:
 		}
-		err = errors.Join(err, dialErr)
 	}
 	return nil, err
 }
