@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -21,10 +22,11 @@ import (
 
 // cdnFixture is deploy/cdn-nginx.conf in front of a gateway, with one object.
 type cdnFixture struct {
-	t                   *testing.T
-	store               *client.Client
-	id                  client.ID
-	url, purgeURL, path string
+	t                            *testing.T
+	store                        *client.Client
+	id                           client.ID
+	url, purgeURL, path          string
+	cacheDirectory, errorLogPath string
 }
 
 // startCDN calls delayFill after the gateway has answered the cache's first request, and before the cache receives the response.
@@ -46,7 +48,9 @@ func startCDN(t *testing.T, c *harness.Cluster, ttl time.Duration, delayFill fun
 	t.Cleanup(origin.Close)
 	purgeAddress := fmt.Sprint("127.0.0.1:", harness.ReservePorts(t))
 	origins := []clusterfile.Process{{Name: gateway.Name, URL: origin.Listener.Addr().String()}}
-	f.url = harness.StartBalancer(t, origins, "nginx", "cdn-nginx.conf", "127.0.0.1:8081", purgeAddress, "/var/cache/nginx", t.TempDir())
+	f.cacheDirectory, f.errorLogPath = t.TempDir(), filepath.Join(t.TempDir(), "error.log")
+	f.url = harness.StartBalancer(t, origins, "nginx", "cdn-nginx.conf", "127.0.0.1:8081", purgeAddress, "/var/cache/nginx", f.cacheDirectory,
+		"send_timeout", "error_log "+f.errorLogPath+"; send_timeout")
 	info, err := store.Put(t.Context(), strings.NewReader("photo"), "", client.WithTTL(ttl))
 	require.NoError(t, err)
 	f.id, f.path, f.purgeURL = info.ID, "/v1/objects/"+string(info.ID), "http://"+purgeAddress
