@@ -107,6 +107,10 @@ func readArgument(command *cobra.Command, argument string) ([]transfer.Entry, er
 // checkIDArgument refuses an ID that also names a file, such as ID.csv, unless that file is a download of the object.
 func checkIDArgument(command *cobra.Command, argument string, id client.ID) error {
 	if info, err := os.Stat(argument); err == nil && !info.IsDir() && !isSameFile(command.OutOrStdout(), info) && !isObjectCopy(argument, info, id) {
+		// A power loss leaves a download empty, or with its full size and other bytes.
+		if mayOverwrite, _ := command.Flags().GetBool("overwrite"); mayOverwrite && argument == string(id) && (info.Size() == 0 || info.Size() == id.GetSize()) {
+			return nil
+		}
 		return fmt.Errorf(`%s is both an object ID and a file; write "- < %[1]s" for the list in the file, or /v1/objects/%s for the object`, argument, id)
 	}
 	return nil

@@ -190,3 +190,16 @@ func TestPutRepairsAManifestThatIsCutAnywhereInARow(t *testing.T) {
 		require.Equal(t, files, f.readTree(outputDirectory), "%q", manifest[:size])
 	}
 }
+
+func TestOverwriteReplacesADamagedDownload(t *testing.T) {
+	f := startClientFixture(t)
+	id := f.requireSuccess("photo", "put", "-")
+	for _, damagedContent := range []string{"", "\x00\x00\x00\x00\x00"} {
+		f.writeTree(".", map[string]string{id: damagedContent})
+		f.requireSuccess("", "get", id, "-d", ".", "--overwrite")
+		require.Equal(t, "photo", f.readTree(".")[id])
+	}
+	f.writeTree(".", map[string]string{id: f.requireSuccess("thumbnail", "put", "-")})
+	_, _, err := f.runCommand("", "get", id, "-d", ".", "--overwrite")
+	require.ErrorContains(t, err, "is both an object ID and a file")
+}

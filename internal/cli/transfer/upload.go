@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// replyTimeout bounds the wait for an upload's reply after an interrupt. It exceeds the client's stall timeout.
+	// replyTimeout bounds the wait for an upload's reply after an interrupt. Replication over a slow link may take longer.
 	replyTimeout = 15 * time.Second
 	// signalDeliveryDelay is how long the end of a stream waits for a signal that may have caused it.
 	signalDeliveryDelay = 100 * time.Millisecond
