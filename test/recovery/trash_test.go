@@ -28,6 +28,7 @@ func TestDeletedBytesOutlastRepairAndConversionUntilAnAdminCompacts(t *testing.T
 	require.GreaterOrEqual(t, len(locateContent(t, deleted, c.Sites[0].Nodes...)), 2)
 	shell.ConvertAll()
 	shell.RunCommand("admin", "recover", deleted.ID)
+	shell.RunCommand("admin", "confirm-destroyed", holder.Name, "--only-site", "a")
 	shell.EraseObjects(deleted.ID)
 }
 
