@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,12 +25,16 @@ import (
 	"github.com/mipic/haystore/internal/cli/provision"
 	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/gateway/objects"
 	"github.com/mipic/haystore/internal/lab/devcluster"
 	"github.com/mipic/haystore/internal/transport/identity"
 	"github.com/mipic/haystore/test/harness"
 )
 
-var freezeFlag = flag.String("freeze", "", "write this build's data to testdata/formats/`NAME`.tar.gz")
+var (
+	freezeFlag         = flag.String("freeze", "", "write this build's data to testdata/formats/`NAME`.tar.gz")
+	freezeVersion2Flag = flag.Bool("freeze-version2", false, "with -freeze, run the release of cluster version 2 instead of this build")
+)
 
 const (
 	frozenDirectory = "testdata/formats"
@@ -98,12 +103,12 @@ func TestFrozenFormatsOpen(t *testing.T) {
 }
 
 // requireFrozenParity reads the converted objects without the other site and without two nodes at a time.
-func requireFrozenParity(c *harness.Cluster, objects []frozenObject) {
+func requireFrozenParity(c *harness.Cluster, frozenObjects []frozenObject) {
 	c.KillProcesses(c.ListSiteProcesses(cluster.SiteB)...)
 	gateway, others := c.Sites[0].Nodes[0], c.Sites[0].Nodes[1:]
 	for stopped := range slices.Chunk(others, 2) {
 		c.KillProcesses(stopped...)
-		for _, object := range objects {
+		for _, object := range frozenObjects {
 			if object.Stage == "converted" {
 				requireFrozenObject(c, gateway.URL, object)
 			}
@@ -114,12 +119,14 @@ func requireFrozenParity(c *harness.Cluster, objects []frozenObject) {
 
 // requireFrozenObject retries only a 503.
 func requireFrozenObject(c *harness.Cluster, url string, object frozenObject) {
+	id, err := objectid.Parse(object.ID)
+	require.NoError(c.T, err)
 	harness.WaitUntil(c.T, url+" answers for "+object.ID, func() error {
 		status, header, body := sendFrozenRequest(c, http.MethodGet, url+"/v1/objects/"+object.ID, "", nil)
 		if status == http.StatusServiceUnavailable {
 			return errors.New(string(body))
 		}
-		if object.IsDeleted {
+		if object.IsDeleted || id.ExpiresUnix != 0 && time.Now().Unix() >= int64(id.ExpiresUnix) {
 			require.Equal(c.T, http.StatusNotFound, status, "%+v", object)
 			return nil
 		}
@@ -188,6 +195,9 @@ func TestFreezeFormats(t *testing.T) {
 	}
 	options := frozenOptions
 	options.BasePort = harness.FrozenBasePort
+	if *freezeVersion2Flag {
+		options.Build = harness.GetVersion2Build(t)
+	}
 	f := &freezer{Cluster: harness.StartCluster(t, options)}
 	shell := f.GetShell()
 
@@ -210,11 +220,13 @@ func TestFreezeFormats(t *testing.T) {
 	f.addObject("replicated", f.Sites[0].Nodes[0], "video/mp4", manifestSize)
 	f.addObject("replicated", f.Sites[1].Nodes[0], "video/mp4", manifestSize)
 	f.deleteFrozenObject(len(f.objects) - 1)
+	f.addExpiringObject("replicated", f.Sites[0].Nodes[0])
 	shell.RunCommand("admin", "seal", "--all", "--wait")
 	shell.RunCommand("admin", "audit", "--wait")
 	require.Positive(t, f.WaitUntilRedundant(), "no stripe exists")
 
 	f.addObjects("open")
+	f.addExpiringObject("open", f.Sites[1].Nodes[0])
 	f.Kill()
 	f.writeArchive(filepath.Join(frozenDirectory, *freezeFlag+".tar.gz"))
 }
@@ -244,15 +256,23 @@ func (f *freezer) addObjects(stage string) []cluster.VolumeID {
 	return slices.Sorted(maps.Keys(volumeIDs))
 }
 
-// addObject uploads 64 runs of equal bytes, which keep the archive small.
 func (f *freezer) addObject(stage string, gateway clusterfile.Process, contentType string, size int) cluster.VolumeID {
+	return f.postObject(stage, gateway.URL+"/v1/objects", contentType, size)
+}
+
+func (f *freezer) addExpiringObject(stage string, gateway clusterfile.Process) {
+	f.postObject(stage, fmt.Sprintf("%s/v1/objects?ttl=%d", gateway.URL, objects.MaxTTL/time.Second), "image/jpeg", 40_000)
+}
+
+// postObject uploads 64 runs of equal bytes, which keep the archive small.
+func (f *freezer) postObject(stage, url, contentType string, size int) cluster.VolumeID {
 	content := make([]byte, size)
 	for offset := range content {
 		content[offset] = byte(len(f.objects) + 3*(64*offset/size))
 	}
 	object := frozenObject{Stage: stage, ContentType: contentType, SHA256: fmt.Sprintf("%x", sha256.Sum256(content))}
 	harness.WaitUntil(f.T, "the upload is acknowledged", func() error {
-		status, _, body := sendFrozenRequest(f.Cluster, http.MethodPost, gateway.URL+"/v1/objects", contentType, content)
+		status, _, body := sendFrozenRequest(f.Cluster, http.MethodPost, url, contentType, content)
 		if status != http.StatusCreated {
 			return errors.New(string(body))
 		}
