@@ -16,6 +16,7 @@ broken connections, may have the sequence numbers of acknowledged objects. For a
 erased, from (B) a rollback after the 201. Until the seal, the audit also counts a short open replica.
 
 **Tests.** `TestReplicaShortenedUnderItsProcessLosesNoNeedle`, `TestModelFindsTheLossIfOneCountIsExact`, `TestWritersLengthIsExactOnlyIfAnotherProcessHasNoUnknownNeedle`.
-`TestWriterKeepsANeedleThatItMayHaveAcknowledgedBeforeARollback` is expected to fail. Two tests that asserted the least count assert the second least.
+`TestWriterKeepsANeedleThatItMayHaveAcknowledgedBeforeARollback` is expected to fail: the stores hold an acknowledged needle at the writer's next sequence number, and its connections are broken.
+Its first form required that a hedge's loser be kept, which no right fix could do. Two tests that asserted the least count assert the second least.
 
 **Cost.** Two calls within the site for each seal by a writer. More lengths are provisional, and a crash can leave an unacknowledged needle that makes a short replica need a repair.

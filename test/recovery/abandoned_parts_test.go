@@ -3,6 +3,7 @@ package recovery
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/format/manifest"
 	"github.com/mipic/haystore/internal/format/needle/needletest"
 	"github.com/mipic/haystore/test/harness"
@@ -76,7 +78,18 @@ func TestCompactionErasesAbandonedPartsAndSparesOthers(t *testing.T) {
 }
 
 func TestPartsOutlastTheReplacementOfTheOnlyDiskWithTheirManifest(t *testing.T) {
-	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: []string{harness.NoCache, "gateway.writer.volume_idle_timeout=1h"}})
+	requirePartsSurviveDiskReplacement(t, cluster.NewestVersion)
+}
+
+// A volume of version 2 has no minimum length, so only its provisional length shows that the collector's view is incomplete.
+func TestPartsOfVersion2SurviveTheReplacementOfTheOnlyDiskWithTheirManifest(t *testing.T) {
+	requirePartsSurviveDiskReplacement(t, cluster.Version2)
+}
+
+func requirePartsSurviveDiskReplacement(t *testing.T, version cluster.Version) {
+	c := harness.StartCluster(t, harness.Options{NodesPerSite: 2, Settings: []string{
+		harness.NoCache, "gateway.writer.volume_idle_timeout=1h", fmt.Sprintf("directory.max_cluster_version=%d", version),
+	}})
 	nodes := c.ListNodes()
 	volumeID, _, _ := strings.Cut(c.UploadObject(nodes[0].URL, 17<<20).ID, "-")
 	c.KillProcesses(nodes...)
@@ -91,14 +104,19 @@ func TestPartsOutlastTheReplacementOfTheOnlyDiskWithTheirManifest(t *testing.T) 
 	intact := nodes[0]
 	require.NoError(t, os.Rename(intact.DataDirectory, intact.DataDirectory+".intact"))
 	c.StartProcesses(nodes...)
-	harness.WaitUntil(t, "the audit reports the manifest as missing", func() error {
-		if output, err := c.GetShell().TryCommand("admin", "audit"); err == nil || !strings.Contains(output, "no job has found a source") {
-			return errors.New(output)
-		}
-		return nil
-	})
-	output, _ := c.GetShell().TryCommand("admin", "compact", "--all", "--wait")
-	require.Contains(t, output, "may be a manifest")
+	expectedWarning := "may be a manifest"
+	if version == cluster.Version2 {
+		expectedWarning = "may have had one beyond its provisional length"
+		c.GetShell().RunCommand("admin", "audit", "--wait")
+	} else {
+		harness.WaitUntil(t, "the audit reports the manifest as missing", func() error {
+			if output, err := c.GetShell().TryCommand("admin", "audit"); err == nil || !strings.Contains(output, "no job has found a source") {
+				return errors.New(output)
+			}
+			return nil
+		})
+	}
+	require.Contains(t, c.GetShell().RunCommand("admin", "compact", "--all", "--wait"), expectedWarning)
 
 	c.KillProcesses(intact)
 	require.NoError(t, errors.Join(os.RemoveAll(intact.DataDirectory), os.Rename(intact.DataDirectory+".intact", intact.DataDirectory)))

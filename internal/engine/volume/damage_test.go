@@ -42,11 +42,18 @@ func openShard(t require.TestingT, fileSystem vfs.FS, info cluster.ShardInfo) *S
 	return c
 }
 
+// runWithReadErrors runs test with each error that Linux returns for a bad sector: EIO, or ENODATA for a direct read.
+func runWithReadErrors(t *testing.T, test func(t *testing.T, readErr error)) {
+	for _, readErr := range []error{syscall.EIO, syscall.ENODATA} {
+		t.Run(readErr.Error(), func(t *testing.T) { test(t, readErr) })
+	}
+}
+
 // withUnreadableRange fails every read of a data file that overlaps the range.
-func withUnreadableRange(inner vfs.FS, start, end int64) vfs.FS {
+func withUnreadableRange(inner vfs.FS, start, end int64, readErr error) vfs.FS {
 	return vfs.WithHook(inner, func(operation vfs.Operation) error {
 		if operation.Kind == vfs.OpRead && strings.HasSuffix(operation.Path, DataSuffix) && operation.Offset < end && start < operation.Offset+operation.Length {
-			return syscall.ENODATA // what Linux gives a direct read of a bad sector
+			return readErr
 		}
 		return nil
 	})
@@ -110,26 +117,30 @@ func TestSalvageIgnoresDamagedAndForgedHeaders(t *testing.T) {
 }
 
 func TestScanContinuesPastUnreadableSectorAndIsRepeated(t *testing.T) {
-	records := buildRecords(9000, 9000, 9000, 9000)
-	for unreadable := range cluster.Sequence(len(records)) {
-		memory := vfs.NewMemory()
-		offset := getFileOffset(createWriteReplica(t, NewDisk(memory, testDirectory, Options{}), records), unreadable)
-		c := openShard(t, withUnreadableRange(memory, offset, offset+1), writeReplicaInfo)
-		require.Equal(t, slices.Delete([]cluster.Sequence{0, 1, 2, 3}, int(unreadable), int(unreadable+1)), listServedNeedles(t, c, records))
-		require.EqualValues(t, index.BlockSize, c.GetState().UnreadBytes)
-		require.Equal(t, NeedleUnread, c.CheckNeedle(t.Context(), unreadable, nil))
-		requireRecords(t, mountShard(t, memory, writeReplicaInfo), records)
-	}
+	runWithReadErrors(t, func(t *testing.T, readErr error) {
+		records := buildRecords(9000, 9000, 9000, 9000)
+		for unreadable := range cluster.Sequence(len(records)) {
+			memory := vfs.NewMemory()
+			offset := getFileOffset(createWriteReplica(t, NewDisk(memory, testDirectory, Options{}), records), unreadable)
+			c := openShard(t, withUnreadableRange(memory, offset, offset+1, readErr), writeReplicaInfo)
+			require.Equal(t, slices.Delete([]cluster.Sequence{0, 1, 2, 3}, int(unreadable), int(unreadable+1)), listServedNeedles(t, c, records))
+			require.EqualValues(t, index.BlockSize, c.GetState().UnreadBytes)
+			require.Equal(t, NeedleUnread, c.CheckNeedle(t.Context(), unreadable, nil))
+			requireRecords(t, mountShard(t, memory, writeReplicaInfo), records)
+		}
+	})
 }
 
 func TestUnreadableFileIsNotTakenForEmpty(t *testing.T) {
-	memory := vfs.NewMemory()
-	createWriteReplica(t, NewDisk(memory, testDirectory, Options{}), buildMixedRecords())
-	_, err := NewDisk(withUnreadableRange(memory, 0, maxFileBytes), testDirectory, Options{}).Open(getInfoName(writeReplicaInfo))
-	require.ErrorIs(t, err, syscall.ENODATA)
-	c := openShard(t, withUnreadableRange(memory, 0, 1), writeReplicaInfo)
-	requireRecords(t, c, buildMixedRecords())
-	require.Positive(t, c.GetState().UnreadBytes)
+	runWithReadErrors(t, func(t *testing.T, readErr error) {
+		memory := vfs.NewMemory()
+		createWriteReplica(t, NewDisk(memory, testDirectory, Options{}), buildMixedRecords())
+		_, err := NewDisk(withUnreadableRange(memory, 0, maxFileBytes, readErr), testDirectory, Options{}).Open(getInfoName(writeReplicaInfo))
+		require.ErrorIs(t, err, readErr)
+		c := openShard(t, withUnreadableRange(memory, 0, 1, readErr), writeReplicaInfo)
+		requireRecords(t, c, buildMixedRecords())
+		require.Positive(t, c.GetState().UnreadBytes)
+	})
 }
 
 func TestDamagedLastNeedleStaysInFileAndCanReturn(t *testing.T) {
@@ -170,14 +181,16 @@ func TestShortParityFragmentServesItsRemainingBytes(t *testing.T) {
 }
 
 func TestCheckNeedleDistinguishesBadFromUnread(t *testing.T) {
-	records := buildRecords(9000, -1, 9000, 20_000)
-	memory := createClosedShard(t, replicaInfo, records)
-	flipBit(t, memory, getFilePath(replicaInfo, DataSuffix), areaOffset+getRecordOffset(records, 2)+100)
-	badSector := areaOffset + getRecordOffset(records, 3) + 10_000
-	c := mountShard(t, withUnreadableRange(memory, badSector, badSector+1), replicaInfo)
-	for sequence, expected := range []NeedleStatus{NeedleVerified, NeedleAbsent, NeedleBad, NeedleUnread, NeedleAbsent} {
-		require.Equal(t, expected, c.CheckNeedle(t.Context(), cluster.Sequence(sequence), nil), "needle %d", sequence)
-	}
+	runWithReadErrors(t, func(t *testing.T, readErr error) {
+		records := buildRecords(9000, -1, 9000, 20_000)
+		memory := createClosedShard(t, replicaInfo, records)
+		flipBit(t, memory, getFilePath(replicaInfo, DataSuffix), areaOffset+getRecordOffset(records, 2)+100)
+		badSector := areaOffset + getRecordOffset(records, 3) + 10_000
+		c := mountShard(t, withUnreadableRange(memory, badSector, badSector+1, readErr), replicaInfo)
+		for sequence, expected := range []NeedleStatus{NeedleVerified, NeedleAbsent, NeedleBad, NeedleUnread, NeedleAbsent} {
+			require.Equal(t, expected, c.CheckNeedle(t.Context(), cluster.Sequence(sequence), nil), "needle %d", sequence)
+		}
+	})
 }
 
 func TestAppendsNeverTouchBlockWithAcknowledgedBytes(t *testing.T) {

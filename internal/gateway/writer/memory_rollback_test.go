@@ -2,22 +2,27 @@ package writer
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
-// A writer that is rolled back with its memory never gets the confirmation of an append that was in flight, although it may
-// have acknowledged that needle after the snapshot. To the writer, that looks like a silent store.
+// The writer's memory is that of a snapshot. After the snapshot it acknowledged one more needle, which the stores hold, and the
+// rollback has broken its connections to them. Its next append reuses the sequence number of that needle, and fails.
 func TestWriterKeepsANeedleThatItMayHaveAcknowledgedBeforeARollback(t *testing.T) {
-	discardedCount := 0
-	runWithWriter(t, func(_ *testing.T, f *fixture) {
+	isDiscarded := false
+	runWithWriter(t, func(t *testing.T, f *fixture) {
 		f.openBothVolumes()
-		f.setFault(storeFault{isPaused: true}, "a1")
-		f.appendImages(1, time.Millisecond)
-		f.runLocked(func() { discardedCount = len(f.isDeleted) })
+		acknowledgedKey := f.appendDurably(1000)
+		acknowledgedKey.Sequence++
+		f.runLocked(func() { f.holderMasks[acknowledgedKey] = allHolders })
+		f.setFault(storeFault{isFailing: true}, "a0", "a1", "b0", "b1")
+
+		require.NotEqual(t, acknowledgedKey.Volume, f.appendDurably(2000).Volume)
+		f.runLocked(func() { _, isDiscarded = f.isDeleted[acknowledgedKey] })
 	})
-	knownbug.ExpectFailure(t, "memory-rollback-seals-short", func(t require.TestingT) { require.Zero(t, discardedCount) })
+	knownbug.ExpectFailure(t, "memory-rollback-seals-short", func(t require.TestingT) {
+		require.False(t, isDiscarded, "the writer discarded an acknowledged needle")
+	})
 }
