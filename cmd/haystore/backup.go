@@ -129,6 +129,9 @@ takedowns. Pass /dev/null if there are none, or to accept that their objects may
 					totals.KeyCount, totals.VolumeCount, site.GetPeer(), site)
 				fmt.Fprintf(command.OutOrStdout(), "Stores read: %d. Stores skipped: %d. Volumes skipped for lack of a key: %d.\n",
 					totals.ReadStoreCount, totals.SkippedStoreCount, totals.KeylessCount)
+				for gateway, problem := range totals.LogProblems {
+					fmt.Fprintf(command.OutOrStdout(), "Warning: gateway %s: %s. Once both directories run, repeat the deletes and takedowns since the backup.\n", gateway, problem)
+				}
 				printUnlistedSite(command.OutOrStdout(), totals)
 			}
 			return err

@@ -32,4 +32,6 @@ type GatewayRecords struct {
 	Keys    []cluster.Key       `cbor:"Keys"`
 	Deleted []cluster.NeedleKey `cbor:"Deleted"`
 	Next    string              `cbor:"Next"`
+	// LogProblem, unless empty, says why the log lacks entries of the requested time range.
+	LogProblem string `cbor:"LogProblem,omitempty"`
 }

@@ -26,12 +26,13 @@ func (c *Cluster) DestroyDirectories() {
 }
 
 // RestoreBackup follows the runbook from step 2 on, with the result of SaveBackup and no listed deletes.
-func (c *Cluster) RestoreBackup(flags ...string) {
+func (c *Cluster) RestoreBackup(flags ...string) (output string) {
 	c.BootstrapDirectory(cluster.SiteA)
 	arguments := []string{"directory", "restore", "--config", c.GetConfigPath(backupMember), "--input", c.GetFilePath(backupName), "--deleted", os.DevNull}
-	WaitUntil(c.T, "the restore succeeds", func() error {
-		_, err := c.GetShell().TryCommand(append(arguments, flags...)...)
+	WaitUntil(c.T, "the restore succeeds", func() (err error) {
+		output, err = c.GetShell().TryCommand(append(arguments, flags...)...)
 		return err
 	})
 	c.BootstrapDirectory(cluster.SiteB)
+	return output
 }

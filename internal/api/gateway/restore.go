@@ -16,11 +16,11 @@ func (g *Gateway) listGatewayRecords(_ context.Context, request protocol.ListGat
 		log = log.Takedowns
 	}
 	ids, next, err := log.ListDeletes(request.ListDeletesRequest)
+	response := protocol.GatewayRecords{Next: next}
 	if errors.Is(err, trash.ErrLogIncomplete) { // the restore also reads the stores' tombstones
 		g.options.Logger.Warn("a restore reads an incomplete delete log", "error", err)
-		err = nil
+		response.LogProblem, err = err.Error(), nil
 	}
-	response := protocol.GatewayRecords{Next: next}
 	for _, key := range g.routes.ListKeys() {
 		response.Keys = append(response.Keys, key.GetSource())
 	}

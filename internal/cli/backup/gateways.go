@@ -33,16 +33,19 @@ func (r *restore) readGatewayLog(ctx context.Context, gateway Store, request pro
 		if cancel(); err != nil {
 			return err
 		}
-		r.addGatewayRecords(page)
+		r.addGatewayRecords(gateway, page)
 		if request.Cursor = page.Next; page.Next == "" {
 			return nil
 		}
 	}
 }
 
-func (r *restore) addGatewayRecords(page protocol.GatewayRecords) {
+func (r *restore) addGatewayRecords(gateway Store, page protocol.GatewayRecords) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if page.LogProblem != "" {
+		r.logProblems[gateway.getID().String()] = page.LogProblem
+	}
 	for _, key := range page.Keys {
 		if !slices.Contains(r.header.Keys, key) {
 			r.header.Keys = append(r.header.Keys, key)

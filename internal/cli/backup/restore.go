@@ -59,11 +59,12 @@ type restore struct {
 	// skipped has the nodes that this restore does not read, and then those that an earlier one has left unsettled.
 	skipped      []metadata.SkippedStore
 	keylessCount int
+	logProblems  map[string]string
 }
 
 // Restore imports the union of the backup, the volumes and tombstones that the stores hold, and options.Deleted.
 func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err error) {
-	r := &restore{RestoreOptions: options, listed: map[cluster.VolumeID]protocol.ListedVolume{}, loggedDeletes: map[cluster.VolumeID]*roaring.Bitmap{}}
+	r := &restore{RestoreOptions: options, listed: map[cluster.VolumeID]protocol.ListedVolume{}, loggedDeletes: map[cluster.VolumeID]*roaring.Bitmap{}, logProblems: map[string]string{}}
 	if r.header, totals, err = Describe(r.File); err != nil {
 		return totals, err
 	}
@@ -119,7 +120,7 @@ func Restore(ctx context.Context, options RestoreOptions) (totals Totals, err er
 	skippedStores := slices.DeleteFunc(r.skipped, func(id metadata.SkippedStore) bool {
 		return containsNode(readStores, id) || containsNode(gateways, id) && !containsNode(stores, id)
 	})
-	totals.KeyCount, totals.KeylessCount = len(r.header.Keys), r.keylessCount
+	totals.KeyCount, totals.KeylessCount, totals.LogProblems = len(r.header.Keys), r.keylessCount, r.logProblems
 	totals.ReadStoreCount, totals.SkippedStoreCount = len(readStores), len(skippedStores)
 	return totals, r.importer.finishImport(ctx, skippedStores)
 }

@@ -26,6 +26,8 @@ type Totals struct {
 	UnlistedSite *cluster.Site
 	// The other counts describe a restore. KeylessCount is that of the volumes which it has omitted.
 	ReadStoreCount, SkippedStoreCount, KeylessCount int
+	// LogProblems maps SITE=NAME of each gateway whose delete log was incomplete to the reason.
+	LogProblems map[string]string
 }
 
 func callDirectory[Request, Response any](ctx context.Context, method protocol.Method[Request, Response], directory *rpc.DirectoryClient, request Request) (Response, error) {
