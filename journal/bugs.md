@@ -8,6 +8,7 @@ Models found, fixed and checked all of these.
 - [An upload above 16 MiB needs the directories, even into an open volume](bug-large-upload-needs-directory.md)
 - [At a `memory_limit` of 256 MiB, the least budgets add up to more than the limit](bug-least-budgets-exceed-memory.md)
 - [Overload can outlast its cause, and starved nodes raise a false "link is down"](bug-overload-outlasts-its-cause.md)
+- [A rebuilt directory erases its site's trash in volumes that the other site has emptied](bug-rebuild-erases-own-trash.md)
 - [A register is forgotten if every holder that has it loses its log at once](bug-registers-lost-with-their-holders.md)
 - [A gateway that cannot accept connections as fast as they arrive refuses uploads later than 2 s after a cut](bug-saturated-gateway-refuses-late.md)
 - [A site with one usable machine keeps deleted bytes beyond `erase_deadline`](bug-single-machine-site-keeps-deleted.md)
