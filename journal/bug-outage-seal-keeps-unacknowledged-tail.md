@@ -9,5 +9,6 @@ Status: fixed
 **Fix.** It does not for needles beyond the minimum length of an exact volume. The alarm itself is right, because the shorter replica may have been rolled back.
 
 **Test.** `TestOnlyNeedlesBeyondTheMinimumLengthAreAcceptedAsLostWithoutTheOtherSite`.
+The finder's script expects no alarm. With `accept-loss` added, in 2 of 2 runs on real processes the audit failed before it and passed after it, and the listing had every acknowledged object, all with the other site down.
 
 **Cost.** The operator has to run `accept-loss`.
