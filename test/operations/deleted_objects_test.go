@@ -50,7 +50,7 @@ func TestRunbookDeletedObjects(t *testing.T) {
 	require.NoError(t, errs[client.MaxDeleteBatch+1])
 
 	c.SetLinkCut([2]bool{true, true})
-	shell.RequireRefusal(",pending,", "admin", "takedown", fakegateway.FormatID(1, nil), string(illegal), "--url", c.Sites[0].Nodes[0].URL, "--token", c.GetDescription().AdminToken)
+	shell.RequireRefusal(string(illegal)+",pending,", "admin", "takedown", fakegateway.FormatID(1, nil), string(illegal), "--url", c.Sites[0].Nodes[0].URL, "--token", c.GetDescription().AdminToken)
 	_, err = store.Head(ctx, illegal)
 	require.ErrorIs(t, err, client.ErrNotFound)
 	c.SetLinkCut([2]bool{})
