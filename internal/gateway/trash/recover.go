@@ -41,7 +41,8 @@ func (s *Service) RecoverObjects(ctx context.Context, texts []string) ([]protoco
 func (s *Service) recoverObject(ctx context.Context, id verifiedID) error {
 	sequence, mark := uint32(id.Needle.Sequence), uint32(id.Needle.GetTakedownMark().Sequence)
 	isExpired, clockErr := s.Objects.ExpiryClock.IsExpired(id.ID)
-	switch located, err := s.locateDeleted(ctx, id.Needle.Volume, roaring.BitmapOf(sequence, mark)); {
+	located, err := s.locateDeleted(ctx, id.Needle.Volume, roaring.BitmapOf(sequence, mark))
+	switch {
 	case err != nil:
 		return err
 	case located.Deleted.ToBitmap().Contains(mark):
@@ -53,6 +54,10 @@ func (s *Service) recoverObject(ctx context.Context, id verifiedID) error {
 	case !located.Deleted.ToBitmap().Contains(sequence):
 		id.outcome.State = protocol.ObjectLive
 		return nil
+	}
+	copies, err := parseCopyIDs(located.CopyLinks)
+	if err != nil {
+		return err
 	}
 	memory := s.Objects.GetReadMemory(int(min(id.Size, manifest.PartSize)))
 	if err := memory.Acquire(ctx, int(min(id.Size, manifest.PartSize)), 0); err != nil {
@@ -69,8 +74,13 @@ func (s *Service) recoverObject(ctx context.Context, id verifiedID) error {
 	}
 	defer upload.Close()
 	recovered, err := upload.StoreObject(content)
+	if err != nil {
+		return err
+	}
+	// Links are not transitive, so the new object also gets those of the original.
+	s.Objects.Deletion.LinkCopies(ctx, recovered.Needle, append(copies, id.ID)...)
 	id.outcome.State, id.outcome.Detail = protocol.ObjectRecovered, recovered.String()
-	return err
+	return nil
 }
 
 func (s *Service) openDeleted(ctx context.Context, id objectid.ID) (objects.Content, error) {

@@ -67,7 +67,7 @@ func (s *Service) TakeDownObjects(ctx context.Context, texts []string) ([]protoc
 		return outcomes, err
 	}
 	var ids []objectid.ID
-	var marks []cluster.NeedleKey
+	marks, copiesErr := s.listCopyMarks(ctx, verified) // a failure must not keep the objects readable
 	for _, id := range verified {
 		ids, marks = append(ids, id.ID), append(marks, id.Needle.GetTakedownMark())
 	}
@@ -81,6 +81,8 @@ func (s *Service) TakeDownObjects(ctx context.Context, texts []string) ([]protoc
 		if id.outcome.State = protocol.ObjectDeleted; !response.IsInBothSites {
 			id.outcome.State = protocol.ObjectPending
 			id.outcome.Detail = fmt.Sprintf("deleted in site %s; site %s has not confirmed it", s.Directory.Site, s.PeerDirectory.Site)
+		} else if copiesErr != nil {
+			id.markPending("deleted, but the search for its copies failed, so try again: %v", copiesErr)
 		}
 	}
 	return outcomes, nil

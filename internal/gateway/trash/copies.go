@@ -1,0 +1,62 @@
+package trash
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/RoaringBitmap/roaring/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/metadata"
+	"github.com/mipic/haystore/internal/format/objectid"
+	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/transport/rpc"
+)
+
+// parseCopyIDs returns the distinct copies that links name.
+func parseCopyIDs(links []metadata.CopyLink) (copies []objectid.ID, _ error) {
+	for _, link := range links {
+		id, err := objectid.Parse(link.CopyID)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.Contains(copies, id) {
+			copies = append(copies, id)
+		}
+	}
+	return copies, nil
+}
+
+// listCopyMarks returns the takedown marks of the linked copies of ids, such as the original of a recovered object. It
+// asks only this site's directory. After an error it returns part of the marks.
+func (s *Service) listCopyMarks(ctx context.Context, ids []verifiedID) (marks []cluster.NeedleKey, err error) {
+	ctx, cancel := context.WithTimeout(ctx, directoryTimeout)
+	defer cancel()
+	sequencesByVolume := map[cluster.VolumeID][]uint32{}
+	for _, id := range ids {
+		sequencesByVolume[id.Needle.Volume] = append(sequencesByVolume[id.Needle.Volume], uint32(id.Needle.Sequence))
+	}
+	var calls errgroup.Group
+	var mutex sync.Mutex
+	calls.SetLimit(maxConcurrentVolumes)
+	for volume, sequences := range sequencesByVolume {
+		calls.Go(func() error {
+			request := protocol.VolumeNeedles{Volume: volume, Needles: metadata.NewNeedleSet(roaring.BitmapOf(sequences...))}
+			located, err := rpc.CallDirectory(ctx, s.Directory, protocol.LocateDeleted, request)
+			if err != nil {
+				return err
+			}
+			copies, err := parseCopyIDs(located.CopyLinks)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, id := range copies {
+				marks = append(marks, id.Needle.GetTakedownMark())
+			}
+			return err
+		})
+	}
+	err = calls.Wait()
+	return marks, err
+}
