@@ -159,6 +159,12 @@ func (s *adminSession) listDeletes(ctx context.Context, filter protocol.ListDele
 		}
 	}
 	_ = calls.Wait() // the calls report through failures
+	for _, site := range s.sites {
+		for _, name := range status.Sites[site].UnregisteredNodes {
+			failures = errors.Join(failures, fmt.Errorf("any deletes through %s are not included: it has not registered with the rebuilt directory of site %s. "+
+				"Start it, or if it is gone, run \"admin confirm-destroyed\" (\"admin remove-node\" if a restore skipped it)", name, site))
+		}
+	}
 	return ids, failures
 }
 

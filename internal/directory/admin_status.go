@@ -37,6 +37,9 @@ func (l *leader) getSiteStatus(ctx context.Context, request protocol.SiteStatusR
 	if request.Node == "" {
 		l.fillAuditStatus(ctx, &status)
 		err := l.fillInheritedOperations(&status)
+		if err == nil {
+			status.UnregisteredNodes, err = l.listUnregisteredNodes()
+		}
 		return status, err
 	} else if len(status.Nodes) == 0 {
 		return status, l.newUnknownNameError("node", request.Node)

@@ -58,6 +58,41 @@ func TestErasureWaitsForANodeThatIsAbsentSinceARebuild(t *testing.T) {
 	site.requirePendingUntilDestroyed(volume, holder)
 }
 
+func TestErasureWaitsForANodeThatIsRemovedAfterARollback(t *testing.T) {
+	site, _ := startUpgradedCluster(t, 1)
+	rollBack := site.copyDisks(site.members)
+	volume, holder := site.nodes[0].writeVolume().ID, "a-1"
+	site.awaitVolume(volume, "replicated")
+	site.awaitMarks()
+	site.nodes[1].stop()
+	rollBack()
+	site.startMembers(site.members)
+	site.addNode()
+	site.awaitVolume(volume, "replicated")
+	mustCall(site, protocol.RemoveNode, protocol.RemoveNodeRequest{Name: holder, Force: true})
+	site.requirePendingUntilDestroyed(volume, holder)
+}
+
+func TestStatusNamesANodeThatIsAbsentSinceARebuild(t *testing.T) {
+	site, volume, holder := startWithStoppedHolder(t)
+	diskless := site.nodes[1].newHeartbeat()
+	diskless.Node.Name, diskless.Node.Endpoint.Address, diskless.Node.Disks, diskless.Disks = "diskless", "127.0.0.1:0", nil, nil
+	diskless.Node.Process = cluster.NewRandomID[cluster.ProcessID]()
+	mustCall(site, protocol.Heartbeat, diskless)
+	require.Len(t, mustCall(site, protocol.GetSiteStatus, protocol.SiteStatusRequest{Node: diskless.Node.Name}).Nodes, 1)
+	site.stopDirectory()
+	site.bootstrapDirectory()
+	site.awaitVolume(volume, "replicated")
+	site.awaitStatus("only the stopped store is unregistered", func(status protocol.SiteStatus) bool {
+		stores := slices.DeleteFunc(status.UnregisteredNodes, func(name string) bool { return name == diskless.Node.Name })
+		return slices.Equal(stores, []string{holder})
+	})
+	mustCall(site, protocol.ConfirmDestruction, protocol.NameRequest{Name: holder})
+	names := mustCall(site, protocol.GetSiteStatus, protocol.SiteStatusRequest{}).UnregisteredNodes
+	require.NotContains(t, names, holder)
+	knownbug.ExpectFailure(t, "recover-omits-gateway-after-rebuild", func(t require.TestingT) { require.Contains(t, names, diskless.Node.Name) })
+}
+
 func TestErasureSearchesTheVolumesOfAnUnknownWriter(t *testing.T) {
 	site, _ := startUpgradedCluster(t, 1)
 	listed := site.nodes[0].writeVolume().ID

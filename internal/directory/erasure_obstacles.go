@@ -69,14 +69,14 @@ func (l *leader) mayPredateDirectory(volume *state.Volume) bool {
 }
 
 // listUnregisteredDisks returns the disks that an earlier directory may have given a shard of the volume, and that this
-// one has never seen.
+// one has never seen or has abandoned. After a rollback, a disk can be abandoned before it reports its newer shards.
 func (l *leader) listUnregisteredDisks(view state.View, volume *state.Volume) ([]cluster.DiskID, error) {
 	if !l.mayPredateDirectory(volume) {
 		return nil, nil
 	}
 	ids, err := view.ListKnownDiskIDs(l.options.Endpoint.Site)
 	l.state.ReadTopology(func(topology *replicated.Topology) {
-		ids = slices.DeleteFunc(ids, func(id cluster.DiskID) bool { return topology.Disks[id].ID == id })
+		ids = slices.DeleteFunc(ids, func(id cluster.DiskID) bool { return topology.Disks[id].ID == id && !topology.Disks[id].Abandoned })
 	})
 	return ids, err
 }

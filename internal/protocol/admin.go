@@ -87,6 +87,9 @@ type SiteStatus struct {
 	UnreadableVolumes []cluster.VolumeID `cbor:"UnreadableVolumes,omitempty"`
 	// LeaderAge is the time since the start of the leader's term. A build of cluster version 2 leaves it zero.
 	LeaderAge time.Duration `cbor:"LeaderAge,omitempty"`
+	// UnregisteredNodes names the nodes that this directory knows only as a store that a restore has skipped, or by an
+	// undestroyed disk of an earlier directory.
+	UnregisteredNodes []string `cbor:"UnregisteredNodes,omitempty"`
 }
 
 // LinkStatus is the state of this site's pushes to the other directory.

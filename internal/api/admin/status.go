@@ -43,6 +43,8 @@ type Site struct {
 	Operations []OperationProgress `json:"operations"`
 	// UnreadableVolumes has the first IDs, in order, of the volumes that Volumes.Unreadable counts.
 	UnreadableVolumes []string `json:"unreadable_volumes,omitempty"`
+	// UnregisteredNodes is protocol.SiteStatus.UnregisteredNodes.
+	UnregisteredNodes []string `json:"unregistered_nodes,omitempty"`
 }
 
 // Warning is protocol.Warning.
@@ -221,6 +223,7 @@ func convertSite(site protocol.SiteStatus) Site {
 			Completed: jobs.CompletedCount, Failed: jobs.FailedCount, LastFailure: jobs.LastFailure,
 		},
 		Nodes: []Node{}, ClusterVersion: site.Versions, Operations: convertOperations(site.Operations),
+		UnregisteredNodes: site.UnregisteredNodes,
 	}
 	converted.Directory.LeaderAgeSeconds = site.LeaderAge.Seconds()
 	for _, id := range site.UnreadableVolumes {
