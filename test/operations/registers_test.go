@@ -51,3 +51,16 @@ func TestRegistersSurviveTheRemovalOfDrainedNodes(t *testing.T) {
 	c.DestroyProcesses(nodes[1], nodes[3], nodes[5])
 	registers.RequireUnchanged(url)
 }
+
+func TestRegistersSurviveADrainThatLeavesTwoNodes(t *testing.T) {
+	c, registers, url := startClusterWithRegisters(t, harness.Options{NodesPerSite: 4, RackCount: 2}, 12)
+	c.GetShell().RunCommand("admin", "drain", "--rack", "a-rack-1", "--wait")
+	c.DestroyProcesses(c.Sites[0].Nodes[1], c.Sites[0].Nodes[3])
+	registers.RequireUnchanged(url)
+}
+
+func TestRestartIsRefusedRightAfterAnotherHolderHasStopped(t *testing.T) {
+	c, _, _ := startClusterWithRegisters(t, harness.Options{NodesPerSite: 4}, 0)
+	c.KillProcesses(c.Sites[0].Nodes[1])
+	c.GetShell().RequireRefusal("would have no quorum", "admin", "safe-to-restart", c.Sites[0].Nodes[2].Name)
+}

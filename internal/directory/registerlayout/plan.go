@@ -112,10 +112,24 @@ func selectEligible(nodes map[string]Node) func(Node) bool {
 			}
 		}
 	}
-	keepsAbsent, keepsDraining := presentCount < minMemberCount || 2*presentCount <= nodeCount, preferredCount < minMemberCount
+	keepsAbsent := presentCount < minMemberCount || 2*presentCount <= nodeCount
+	// Any further draining members could be a register's majority, and then be removed together.
+	draining := listDrainingNodes(nodes)
+	retained := draining[:min(max(minMemberCount-preferredCount, 0), len(draining))]
 	return func(node Node) bool {
-		return !node.IsRemoved && (keepsAbsent || !node.IsAbsent) && (keepsDraining || !node.IsDraining)
+		return !node.IsRemoved && (keepsAbsent || !node.IsAbsent) && (!node.IsDraining || slices.Contains(retained, node.Name))
 	}
+}
+
+// listDrainingNodes returns their names in order, with the absent ones last.
+func listDrainingNodes(nodes map[string]Node) []string {
+	namesByAbsence := map[bool][]string{}
+	for _, name := range slices.Sorted(maps.Keys(nodes)) {
+		if node := nodes[name]; node.IsDraining && !node.IsRemoved {
+			namesByAbsence[node.IsAbsent] = append(namesByAbsence[node.IsAbsent], name)
+		}
+	}
+	return append(namesByAbsence[false], namesByAbsence[true]...)
 }
 
 // listMembers returns the members of epoch.

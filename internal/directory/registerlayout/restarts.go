@@ -1,6 +1,8 @@
 package registerlayout
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -8,17 +10,30 @@ import (
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/replicated"
 	"github.com/mipic/haystore/internal/protocol"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
-// CheckRestart returns an error if stopping the named nodes could leave a register without a quorum.
-func (c *Coordinator) CheckRestart(stopping []string) error {
+// CheckRestart returns an error if stopping the named nodes could leave a register without a quorum. A node may
+// have stopped since its last report, so an approval waits for new reports, for at most reportTimeout.
+func (c *Coordinator) CheckRestart(ctx context.Context, stopping []string) error {
+	const pollInterval = 50 * time.Millisecond
+	for startedAt := time.Now(); c.checkReports(stopping, startedAt) != nil; wakeup.Sleep(ctx, pollInterval) {
+		if err := cmp.Or(c.checkReports(stopping, time.Now().Add(-reportTimeout)), ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkReports is checkQuorums for the nodes that have reported a working log after since.
+func (c *Coordinator) checkReports(stopping []string, since time.Time) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	isVoting, wallTime := map[string]bool{}, c.clock.GetWallTime()
 	c.state.ReadTopology(func(topology *replicated.Topology) {
 		for name, node := range topology.Nodes {
 			latest := c.reports[name]
-			isVoting[name] = !latest.IsFailing && time.Since(latest.votingAt) < reportTimeout && !node.IsReserved(wallTime)
+			isVoting[name] = !latest.IsFailing && latest.votingAt.After(since) && !node.IsReserved(wallTime)
 		}
 	})
 	// A new leader has no reports yet, so it must not take a node for stopped already.
