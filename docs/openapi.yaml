@@ -26,7 +26,6 @@ paths:
           headers:
             Location: {required: true, schema: {type: string}}
             ETag: {required: true, schema: {type: string}}
-            Haystore-Idempotency: {description: A repeat with this Idempotency-Key may store another object., schema: {type: string, enum: [unrecorded]}}
           content:
             application/json:
               schema:

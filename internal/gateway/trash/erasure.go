@@ -101,7 +101,7 @@ func (s *Service) checkCopies(ctx context.Context, verified []verifiedID, links 
 			if err != nil {
 				return err
 			}
-			owners[index].markPending("its upload left the copy %s: wait, or delete that ID", signed)
+			owners[index].markPending("its upload left the copy %s: wait, or delete that ID unless your application uses it", signed)
 		case protocol.ObjectPending:
 			owners[index].markPending("its upload left a copy in volume %s: %s", checked.Needle.Volume, checked.outcome.Detail)
 		}
