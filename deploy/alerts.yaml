@@ -125,6 +125,12 @@ groups:
         annotations:
           summary: So many nodes of site {{ $labels.site }} are failing that repair is paused.
           description: Look for a shared cause, such as power or a switch, before removing any node.
+      - alert: HaystoreRegistersFull
+        expr: sum by (site) (increase(haystore_register_evictions_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Nodes of site {{ $labels.site }} refuse new idempotency keys, signed paths or tus uploads for lack of memory.
+          description: Raise memory_limit or add nodes. See "Where the state is" in docs/uploads.md.
       - alert: HaystoreCorruptionFound
         expr: increase(haystore_damaged_copies_total[1h]) > 0 or increase(haystore_repairs_in_place_total[1h]) > 0 or increase(haystore_gateway_checksum_failures_total[1h]) > 0
         labels: {severity: warning}

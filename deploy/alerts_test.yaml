@@ -39,6 +39,15 @@ tests:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 15m
         exp_samples: [{labels: '{alertname="HaystorePartCollectionBlocked",site="a"}', value: 1}]
+  - name: a full register table is reported
+    interval: 1m
+    input_series:
+      - {series: 'haystore_register_evictions_total{site="a"}', values: 0+1x20}
+      - {series: 'haystore_register_evictions_total{site="b"}', values: 7x20}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{alertname="HaystoreRegistersFull",site="a"}', value: 1}]
   - name: a hung disk and a slow one are reported, and a busy one is not
     interval: 1m
     input_series:

@@ -400,3 +400,30 @@ func TestStartingGatewayWaitsForAPeerToLocateARegisterOfTheOtherSite(t *testing.
 	_, err := f.objects.OpenRegister(t.Context(), objects.RegisterName{Site: cluster.SiteB}, time.Hour)
 	require.NoError(t, err)
 }
+
+func (f *fixture) fillRegisterTables() {
+	for _, store := range f.stores {
+		for index, err := byte(0), error(nil); err == nil; index++ {
+			_, err = store.registers.Load().ServeRequest(f.t.Context(), protocol.RegisterRequest{
+				Key: protocol.RegisterKey{index}, Ballot: 2, Value: make([]byte, 16<<10), Epoch: 1, Lifetime: idempotencyLifetime,
+			})
+		}
+	}
+}
+
+func TestStartedTusUploadCompletesWhenTheRegisterTablesAreFull(t *testing.T) {
+	f := newSlotFixture(t)
+	location := f.createTusUpload(signedurl.UploadsPath)
+	f.fillRegisterTables()
+	require.Equal(t, http.StatusNoContent, f.sendLastPatch(location).status)
+	refused := f.sendWithToken(http.MethodPost, signedurl.UploadsPath, nil, headerTusResumable, tusVersion, headerUploadLength, "2")
+	refused.requireError(t, http.StatusServiceUnavailable, "overloaded")
+	require.Contains(t, string(refused.body), "memory_limit")
+}
+
+func TestKeysLeaveRoomForNewSignedPaths(t *testing.T) {
+	f := newSlotFixture(t)
+	f.fillRegisterTables()
+	status := f.sendRequest(http.MethodPost, f.signLocalPath(), strings.NewReader("12")).status
+	knownbug.ExpectFailure(t, "keys-block-tus-and-signed", func(t require.TestingT) { require.Equal(t, http.StatusCreated, status) })
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/mipic/haystore/internal/api/httpserver"
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/gateway/objects"
+	"github.com/mipic/haystore/internal/gateway/register"
 	"github.com/mipic/haystore/internal/latency/limiter"
 )
 
@@ -39,6 +40,7 @@ var (
 	errThrottled           = &apiError{fasthttp.StatusTooManyRequests, "throttled", "too many deletes are in progress"}
 	errHeadersTooLarge     = &apiError{fasthttp.StatusRequestHeaderFieldsTooLarge, "headers_too_large", fmt.Sprintf("request line and headers exceed %d bytes, or %d fields or query arguments", httpserver.MaxHeaderBytes, httpserver.MaxFieldCount)}
 	errClientGone          = &apiError{statusClientGone, "client_gone", objects.ErrAbandoned.Error()}
+	errRegistersFull       = &apiError{fasthttp.StatusServiceUnavailable, "overloaded", "the nodes that record keys, signed paths and resumable uploads are overloaded, or those fill their share of memory_limit"}
 	errOverloaded          = &apiError{fasthttp.StatusServiceUnavailable, "overloaded", "the gateway has too many requests in progress"}
 	errLinkDown            = &apiError{fasthttp.StatusServiceUnavailable, "link_down", "the other site is unreachable, so changes cannot be made durable"}
 	errUnavailable         = &apiError{fasthttp.StatusServiceUnavailable, "unavailable", "the machines that the request needs did not answer"}
@@ -93,6 +95,8 @@ func classifyError(op operation, err error) *apiError {
 		return errLinkDown
 	case code == errcode.Overloaded && op == operationDelete:
 		return errThrottled
+	case code == errcode.Overloaded && errors.Is(err, register.ErrNoQuorum):
+		return errRegistersFull
 	case code == errcode.Overloaded, code == errcode.Busy:
 		return errOverloaded
 	}

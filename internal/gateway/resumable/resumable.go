@@ -85,7 +85,9 @@ func Create(ctx context.Context, service *objects.Service, initial State) (*Uplo
 	u.ExpiresUnix = now.Add(Lifetime).Unix()
 	if u.Slot == (objects.Slot{}) {
 		u.Slot = objects.Slot{Name: objects.RegisterName{Site: name.Site, Key: objects.DeriveRegisterKey("resumable", name.Key[:])}, Lifetime: Lifetime}
-	} else if err := service.CountSlotUpload(ctx, u.Slot, u.getOwner(), u.Length); err != nil {
+	}
+	// This also creates the slot's register, which a full table would refuse at the completion.
+	if err := service.CountSlotUpload(ctx, u.Slot, u.getOwner(), u.Length); err != nil {
 		return nil, err
 	}
 	if err = u.openRegister(ctx, name); err != nil {
