@@ -58,8 +58,6 @@ type RegisterHolders struct {
 	Epoch     uint64             `cbor:"Epoch,omitempty"`
 	// Quorums starts with the holders in Epoch, which accept values. The others may have an earlier value.
 	Quorums []RegisterQuorum `cbor:"Quorums,omitempty"`
-	// CompleteSinceEpoch is that of the layout.
-	CompleteSinceEpoch uint64 `cbor:"CompleteSinceEpoch,omitempty"`
 }
 
 // RegisterQuorum is any Size of Holders.

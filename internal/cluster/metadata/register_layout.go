@@ -10,8 +10,6 @@ type RegisterLayout struct {
 	// Epochs ascends and ends with the current one. The others may have values that are not yet transferred.
 	Epochs  []uint64         `cbor:"Epochs"`
 	Members []RegisterMember `cbor:"Members"`
-	// CompleteSinceEpoch is the first epoch of which no chosen value can have been lost.
-	CompleteSinceEpoch uint64 `cbor:"CompleteSinceEpoch"`
 }
 
 // RegisterMember is one node's log of registers during a range of epochs.

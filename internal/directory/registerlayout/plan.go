@@ -32,7 +32,7 @@ type Node struct {
 // has lost its state reissues none.
 func PlanLayout(current *metadata.RegisterLayout, nodes map[string]Node, nowUnixMilli uint64) *metadata.RegisterLayout {
 	revision, names := max(current.GetRevision()+1, nowUnixMilli), slices.Sorted(maps.Keys(nodes))
-	next := &metadata.RegisterLayout{Epochs: []uint64{0}, CompleteSinceEpoch: revision}
+	next := &metadata.RegisterLayout{Epochs: []uint64{0}}
 	if current != nil {
 		*next = *current
 		next.Epochs, next.Members = slices.Clone(current.Epochs), slices.Clone(current.Members)
@@ -63,9 +63,7 @@ func PlanLayout(current *metadata.RegisterLayout, nodes map[string]Node, nowUnix
 	if hasChanged {
 		next.Epochs = append(next.Epochs, revision)
 	}
-	if mayHaveLostValues := retireEpochs(next); mayHaveLostValues && hasNewLoss {
-		next.CompleteSinceEpoch = revision
-	}
+	retireEpochs(next)
 	if len(isMember) == 0 || reflect.DeepEqual(next, current) {
 		return current
 	}
@@ -142,19 +140,16 @@ func listMembers(layout *metadata.RegisterLayout, epoch uint64) (members []*meta
 	return members
 }
 
-// retireEpochs drops the earlier epochs whose holders no register needs, and the members of only those. It reports
-// whether some register of an earlier epoch can have lost a majority of its holders.
-func retireEpochs(layout *metadata.RegisterLayout) (mayHaveLostValues bool) {
+// retireEpochs drops the earlier epochs whose holders no register needs, and the members of only those.
+func retireEpochs(layout *metadata.RegisterLayout) {
 	currentEpoch := layout.GetEpoch()
 	layout.Epochs = slices.DeleteFunc(layout.Epochs, func(epoch uint64) bool {
 		members := listMembers(layout, epoch)
 		pendingCount, lostCount := metadata.CountUntransferred(members, epoch)
 		majority := min(len(members), minMemberCount)/2 + 1
-		mayHaveLostValues = mayHaveLostValues || lostCount >= majority
 		return epoch != currentEpoch && (pendingCount == 0 || pendingCount+lostCount < majority)
 	})
 	layout.Members = slices.DeleteFunc(layout.Members, func(member metadata.RegisterMember) bool {
 		return !slices.ContainsFunc(layout.Epochs, member.IsInEpoch)
 	})
-	return mayHaveLostValues
 }

@@ -126,7 +126,7 @@ func newQuorum(members []*metadata.RegisterMember) (quorum protocol.RegisterQuor
 // locateHolders includes an earlier epoch's holders until each majority of them has one that has transferred its value.
 func (p *placement) locateHolders(key protocol.RegisterKey) protocol.RegisterHolders {
 	sets, last := p.listHolderSets(key), len(p.Epochs)-1
-	holders := protocol.RegisterHolders{Epoch: p.GetEpoch(), CompleteSinceEpoch: p.CompleteSinceEpoch, Quorums: []protocol.RegisterQuorum{newQuorum(sets[last])}}
+	holders := protocol.RegisterHolders{Epoch: p.GetEpoch(), Quorums: []protocol.RegisterQuorum{newQuorum(sets[last])}}
 	for index, members := range sets[:last] {
 		pendingCount, lostCount := metadata.CountUntransferred(members, p.Epochs[index])
 		if pendingCount > 0 && pendingCount+lostCount >= getMajority(len(members)) && !slices.Equal(members, sets[last]) {

@@ -64,7 +64,7 @@ func TestHolderWithANewLogAbstainsUntilItIsRefilled(t *testing.T) {
 	})
 }
 
-func TestLastHolderRestoresItsValuesAndTheLayoutRecordsThePossibleLoss(t *testing.T) {
+func TestLastHolderRestoresItsValues(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSite(t, 0)
 		s.settleLayout()
@@ -73,7 +73,6 @@ func TestLastHolderRestoresItsValuesAndTheLayoutRecordsThePossibleLoss(t *testin
 		s.startNode("1", vfs.NewMemory())
 		s.settleLayout()
 		s.requireValues(t, 10, "second", "first")
-		require.Equal(t, s.layout.Load().GetEpoch(), s.layout.Load().CompleteSinceEpoch)
 	})
 }
 
