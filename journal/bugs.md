@@ -154,6 +154,7 @@ Models found, fixed and checked all of these.
 - [After a restore, `erasure-status` said `erased` while the parts of the object were on disk](bug-restore-erasure-ignores-parts.md)
 - [A restore lost the tombstones of an emptied volume in which an object had been taken down](bug-restore-forgets-emptied-takedown.md)
 - [A restore lost the deletes of a volume after 1,024 later volumes of its disks had been emptied](bug-restore-forgets-old-emptied-volumes.md)
+- [A restore did not tell its operator that a gateway's delete log was incomplete](bug-restore-hides-incomplete-delete-log.md)
 - [The volumes of stores that registered only after a restore stayed unknown](bug-restore-omits-late-stores.md)
 - [After a restore, `admin recover` published an object that had been taken down while its holders were down](bug-restore-permits-recovery-of-takedown.md)
 - [The collector deleted the parts of an object whose manifest was on stores that a restore had skipped](bug-restore-skip-collects-live-parts.md)
