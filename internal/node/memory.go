@@ -7,6 +7,7 @@ import (
 	"github.com/mipic/haystore/internal/config/units"
 	"github.com/mipic/haystore/internal/protocol"
 	"github.com/mipic/haystore/internal/store"
+	"github.com/mipic/haystore/internal/store/reconstruction"
 	"github.com/mipic/haystore/internal/sys/machine"
 )
 
@@ -22,7 +23,7 @@ const (
 	descriptorShare = 4
 	// jobShare is the part of the limit that permits one repair and one rewrite. Each holds up to four needles.
 	jobShare = 320 * units.MiB
-	// minDecodeBudget holds the fragments of one part.
+	// minDecodeBudget holds the fragments of one part. With less, a part takes several reads of each fragment.
 	minDecodeBudget = 100 * units.MiB
 )
 
@@ -49,10 +50,15 @@ func (c *Config) fitToMemory() memoryPlan {
 		}
 	}
 	budget := limit / 8
-	lowerDefault(&c.Gateway.UploadMemory, defaults.Gateway.UploadMemory, max(budget, gateway.MinUploadMemory))
-	lowerDefault(&c.Gateway.ReadMemory, defaults.Gateway.ReadMemory, max(budget, gateway.MinReadMemory))
+	uploadBudget := max(budget, gateway.MinUploadMemory)
+	// The gateway's reads and the decodes share what the uploads and one disk leave.
+	remaining := limit - uploadBudget - max(budget, store.MinPendingReadBytes) - protocol.MaxAppendBacklog
+	readBudget := max(min(budget, remaining-reconstruction.MinMemory), gateway.MinReadMemory)
+	lowerDefault(&c.Gateway.UploadMemory, defaults.Gateway.UploadMemory, uploadBudget)
+	lowerDefault(&c.Gateway.ReadMemory, defaults.Gateway.ReadMemory, readBudget)
 	lowerDefault(&c.Gateway.Reader.CacheSize, defaults.Gateway.Reader.CacheSize, limit/32)
-	lowerDefault(&c.Jobs.DecodeMemory, defaults.Jobs.DecodeMemory, max(budget, minDecodeBudget))
+	decodeBudget := min(max(budget, minDecodeBudget), remaining-readBudget)
+	lowerDefault(&c.Jobs.DecodeMemory, defaults.Jobs.DecodeMemory, max(decodeBudget, reconstruction.MinMemory))
 	diskShare := limit / units.Bytes(len(c.getDiskPaths()))
 	lowerDefault(&c.Store.MaxPendingReadBytes, defaults.Store.MaxPendingReadBytes, max(diskShare/8, store.MinPendingReadBytes))
 	lowerDefault(&c.Store.MaxPendingAppendBytes, defaults.Store.MaxPendingAppendBytes, max(diskShare/4, protocol.MaxAppendBacklog))

@@ -6,6 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/config/units"
+	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
@@ -19,10 +22,18 @@ func TestConnectionsLeaveDescriptorsFree(t *testing.T) {
 	require.Equal(t, 256, config.Gateway.MaxConnections)
 }
 
-func TestKnownBugLeastBudgetsExceedTheLeastMemoryLimit(t *testing.T) {
+func sumLeastBudgets() units.Bytes {
 	config := DefaultConfig()
 	config.MemoryLimit = MinMemoryLimit
 	config.fitToMemory()
-	budgets := config.Gateway.UploadMemory + config.Gateway.ReadMemory + config.Store.MaxPendingReadBytes + config.Store.MaxPendingAppendBytes + config.Jobs.DecodeMemory
-	knownbug.ExpectFailure(t, "least-budgets-exceed-memory", func(t require.TestingT) { require.LessOrEqual(t, budgets, config.MemoryLimit) })
+	return config.Gateway.UploadMemory + config.Gateway.ReadMemory + config.Store.MaxPendingReadBytes + config.Store.MaxPendingAppendBytes + config.Jobs.DecodeMemory
+}
+
+func TestLeastBudgetsFitTheLeastMemoryLimit(t *testing.T) {
+	require.LessOrEqual(t, sumLeastBudgets(), MinMemoryLimit)
+}
+
+func TestKnownBugRepairExceedsTheLeastMemoryLimit(t *testing.T) {
+	const repairBytes = cluster.DataFragments * needle.MaxContentLength
+	knownbug.ExpectFailure(t, "least-budgets-exceed-memory", func(t require.TestingT) { require.LessOrEqual(t, sumLeastBudgets()+repairBytes, MinMemoryLimit) })
 }

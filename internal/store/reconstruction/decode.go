@@ -28,8 +28,10 @@ const (
 	minDecodeBytes    = 32 << 10
 	// maxDecodeBytes exceeds the length of the largest record.
 	maxDecodeBytes = needle.MaxContentLength + needle.ChunkSize
+	// windowInputBytes holds the ranges from which one window is decoded.
+	windowInputBytes = (decodeBufferCount - 1) * maxWindowBytes
 	// MinMemory admits a read of the largest record.
-	MinMemory = units.Bytes(decodeBufferCount * maxDecodeBytes)
+	MinMemory = units.Bytes(maxDecodeBytes + windowInputBytes)
 	// maxReportedNeedles bounds the reports that one corrupt range causes.
 	maxReportedNeedles = 8
 )
@@ -126,29 +128,19 @@ func (d *degradedRead) locateRange() (err error) {
 }
 
 func (d *degradedRead) decodeRange(ctx context.Context) (buffer.Ref, error) {
+	windows := listWindows(needle.Span{Offset: d.request.Read.Offset, Length: d.request.Read.Length}, d.Memory)
 	memoryBytes := decodeBufferCount * max(int(d.extent.Length), minDecodeBytes)
+	if len(windows) > 1 {
+		memoryBytes = int(d.extent.Length) + windowInputBytes
+	}
 	if err := d.memory.AcquireForRead(ctx, memoryBytes, d.request.Read.MaxWait); err != nil {
 		return buffer.Ref{}, err
 	}
 	defer d.memory.Release(memoryBytes)
 	ctx, cancel := context.WithTimeout(ctx, decodeTimeout)
 	defer cancel()
-	gathered := newFragmentFetch(d.listFragments(), cmp.Or(d.request.Read.MaxWait, decodeTimeout), &d.hedges,
-		func(fragment int, maxWait time.Duration) (buffer.Ref, error) {
-			return d.readRange(ctx, fragment, maxWait)
-		})
-	defer d.endFragmentFetch(gathered)
-
 	output := buffer.Get(int(d.extent.Length))
-	err := gathered.awaitRanges(ctx, cluster.DataFragments)
-	if err == nil {
-		if err = d.decodeVerified(gathered, output.Bytes); errors.Is(err, needle.ErrCorrupt) {
-			// With a fifth range, some choice of four excludes a single corrupt one.
-			if gathered.awaitRanges(ctx, cluster.DataFragments+1) == nil {
-				err = d.decodeVerified(gathered, output.Bytes)
-			}
-		}
-	}
+	err := d.decodeWindows(ctx, windows, output.Bytes)
 	if err == nil {
 		return d.chargeReply(ctx, output)
 	}
@@ -161,6 +153,43 @@ func (d *degradedRead) decodeRange(ctx context.Context) (buffer.Ref, error) {
 	}
 	// The code of one fragment's error does not describe the needle.
 	return buffer.Ref{}, errcode.Errorf(errcode.Unavailable, "decode %s: %v", d.request.Read.Needle, err)
+}
+
+// decodeWindows fills output, which holds the whole range, one window at a time.
+func (d *degradedRead) decodeWindows(ctx context.Context, windows []needle.Span, output []byte) error {
+	for _, window := range windows {
+		narrowed := *d // late reads of a fragment may outlive their window
+		offset := window.Offset - d.request.Read.Offset
+		narrowed.request.Read.Offset, narrowed.request.Read.Length = window.Offset, window.Length
+		narrowed.extent = index.Extent{Offset: d.extent.Offset + int64(offset), Length: int64(window.Length)}
+		lateFragments, err := narrowed.decodeExtent(ctx, output[offset:][:window.Length])
+		if err != nil {
+			return err
+		}
+		for _, fragment := range lateFragments {
+			d.request.IsImpaired[fragment] = true
+		}
+	}
+	return nil
+}
+
+func (d *degradedRead) decodeExtent(ctx context.Context, output []byte) (lateFragments []int, err error) {
+	gathered := newFragmentFetch(d.listFragments(), cmp.Or(d.request.Read.MaxWait, decodeTimeout), &d.hedges,
+		func(fragment int, maxWait time.Duration) (buffer.Ref, error) {
+			return d.readRange(ctx, fragment, maxWait)
+		})
+	defer d.endFragmentFetch(gathered)
+
+	err = gathered.awaitRanges(ctx, cluster.DataFragments)
+	if err == nil {
+		if err = d.decodeVerified(gathered, output); errors.Is(err, needle.ErrCorrupt) {
+			// With a fifth range, some choice of four excludes a single corrupt one.
+			if gathered.awaitRanges(ctx, cluster.DataFragments+1) == nil {
+				err = d.decodeVerified(gathered, output)
+			}
+		}
+	}
+	return gathered.pending, err
 }
 
 // listFragments lists the fragments that can be read: this one, then data before the other parity.
