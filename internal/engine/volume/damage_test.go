@@ -246,3 +246,15 @@ func TestRecoveryOfVersion1WritesVersion1(t *testing.T) {
 	_, isKnown := c.ListPartsAndManifests()
 	require.False(t, isKnown)
 }
+
+func TestLargeRecordWithADamagedHeaderDoesNotDecideTheSalt(t *testing.T) {
+	records := buildRecords(9000, 0, 0)
+	memory := createClosedShard(t, writeReplicaInfo, records)
+	editFile(t, memory, getFilePath(writeReplicaInfo, DataSuffix), func(contents []byte) []byte {
+		contents[0] ^= 1
+		contents[areaOffset+needle.HeaderSize-1] ^= 1
+		return contents
+	})
+	require.NoError(t, memory.Remove(getFilePath(writeReplicaInfo, IndexSuffix)))
+	require.Equal(t, []cluster.Sequence{1, 2}, listServedNeedles(t, openShard(t, memory, writeReplicaInfo), records))
+}

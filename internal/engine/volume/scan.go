@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -67,10 +68,11 @@ func (s *scanner) findRecords(offset int64) (records []foundRecord, _ error) {
 }
 
 // inferSalt returns the salt with which most bytes at the start of the area verify. isFound is false if none do.
+// A damaged header verifies with a salt of its own, so a salt that several records share comes first.
 func (s *scanner) inferSalt() (bestSalt uint32, isFound bool, _ error) {
 	defer s.releaseWindow()
-	verifiedBytes := map[uint32]int64{}
-	for offset := int64(0); offset+needle.Alignment <= s.limit && verifiedBytes[bestSalt] < saltSampleBytes; {
+	verifiedBytes, recordCounts := map[uint32]int64{}, map[uint32]int{}
+	for offset := int64(0); offset+needle.Alignment <= s.limit && (verifiedBytes[bestSalt] < saltSampleBytes || recordCounts[bestSalt] < 2); {
 		data, err := s.read(offset, needle.HeaderSize)
 		var record foundRecord
 		salt, hasHeader := needle.InferSalt(data)
@@ -82,7 +84,8 @@ func (s *scanner) inferSalt() (bestSalt uint32, isFound bool, _ error) {
 		}
 		if offset += needle.Alignment; record.isIntact {
 			offset = record.End()
-			if verifiedBytes[salt] += record.Length; verifiedBytes[salt] > verifiedBytes[bestSalt] {
+			verifiedBytes[salt], recordCounts[salt] = verifiedBytes[salt]+record.Length, min(recordCounts[salt]+1, 2)
+			if cmp.Or(recordCounts[salt]-recordCounts[bestSalt], cmp.Compare(verifiedBytes[salt], verifiedBytes[bestSalt])) > 0 {
 				bestSalt = salt
 			}
 		}

@@ -1,0 +1,13 @@
+# One damaged header could hide the intact needles of a file without a superblock
+
+Status: fixed
+
+**Found by** a property test, with a random seed.
+
+**Cause.** Without a superblock and an index file, the salt is the one with which most bytes verify. A damaged header verifies with a salt of its own, so one large record outweighed several small ones.
+
+**Fix.** A salt that two records share comes first. With only one intact record the two cases cannot be told apart, which failed 1 of about 45,000 random cases.
+
+**Test.** `TestLargeRecordWithADamagedHeaderDoesNotDecideTheSalt`.
+
+**Cost.** None.
