@@ -1,10 +1,13 @@
 package recovery
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/format/manifest"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -13,6 +16,14 @@ func TestSkippedStoreOfTheOtherSiteBlocksTheCollectorUntilItIsRemoved(t *testing
 	shell, writer := c.GetShell(), c.Sites[0].Nodes[1]
 	c.UploadObject(writer.URL, 2<<20)
 	abandoned := startPausedUpload(c, writer.URL)
+	for holder := range slices.Chunk(c.ListNodes(), 1) { // a part that some replica lacks would be beyond the sealed length
+		harness.WaitUntil(t, "every replica has the part", func() error {
+			if checkAbsentFromNodes(holder, abandoned.content[manifest.PartSize-32:manifest.PartSize]) == nil {
+				return errors.New("no file holds it")
+			}
+			return nil
+		})
+	}
 	c.KillProcesses(writer)
 	c.StartProcesses(writer)
 	c.WaitUntilRecovered()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mipic/haystore/internal/api/clusterfile"
 	"github.com/mipic/haystore/internal/lab/history"
 	"github.com/mipic/haystore/test/faults"
 	"github.com/mipic/haystore/test/harness"
@@ -74,7 +75,11 @@ func TestDeletedBytesLeaveEveryDisk(t *testing.T) {
 
 // checkAbsentFromDisks fails if a node's file contains one of samples, or changes its name during the search.
 func checkAbsentFromDisks(c *harness.Cluster, samples ...[]byte) error {
-	for _, node := range c.ListNodes() {
+	return checkAbsentFromNodes(c.ListNodes(), samples...)
+}
+
+func checkAbsentFromNodes(nodes []clusterfile.Process, samples ...[]byte) error {
+	for _, node := range nodes {
 		paths, err := harness.ListFiles(node)
 		if err != nil {
 			return err
