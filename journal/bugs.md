@@ -6,7 +6,6 @@ Models found, fixed and checked all of these.
 
 - [A site that starts from old disks serves deleted objects until it reaches a witness of the delete](bug-isolated-rollback-serves-deleted.md)
 - [An upload above 16 MiB needs the directories, even into an open volume](bug-large-upload-needs-directory.md)
-- [At a `memory_limit` of 256 MiB, the least budgets add up to more than the limit](bug-least-budgets-exceed-memory.md)
 - [Overload can outlast its cause, and starved nodes raise a false "link is down"](bug-overload-outlasts-its-cause.md)
 - [A rebuilt directory erases its site's trash in volumes that the other site has emptied](bug-rebuild-erases-own-trash.md)
 - [A register is forgotten if every holder that has it loses its log at once](bug-registers-lost-with-their-holders.md)
@@ -23,9 +22,15 @@ Models found, fixed and checked all of these.
 - [`recover --since` exited with 0 without deletes that a gateway had acknowledged](bug-delete-log-loses-acknowledged.md)
 - [`erasure-status` said `erased` while the chunks of a resumable upload, or the duplicate of a repeated one, were on disk](bug-erased-despite-tus-chunks.md)
 - [The duplicate of a hedged upload stayed live if its gateway was lost right after the 201](bug-hedge-duplicate-outlives-delete.md)
+- [One hung disk held its node's append memory for ever](bug-hung-disk-holds-append-memory.md)
+- [Keyed uploads filled the register tables, and started tus uploads could not finish](bug-keys-block-tus-and-signed.md)
+- [At a `memory_limit` of 256 MiB, the least budgets added up to more than the limit](bug-least-budgets-exceed-memory.md)
+- [A link that carried no object counted as up](bug-link-mtu-hangs-uploads.md)
 - [A process whose VM was rolled back with its memory could seal a volume too short](bug-memory-rollback-seals-short.md)
 - [Approved restarts and a rebuild left registers without a quorum](bug-rack-restart-loses-register-quorum.md)
+- [After a directory rebuild, `recover --since` succeeded without the log of a gateway that was down](bug-recover-omits-gateway-after-rebuild.md)
 - [`recover --since` stored an object again that its user had deleted before that time](bug-recover-restores-earlier-delete.md)
+- [A live duplicate outlasted its object's delete](bug-tus-retry-leaves-live-duplicate.md)
 - [A step of the clocks erased unexpired objects, or gave 404 for them](bug-wrong-clocks-destroy-unexpired.md)
 
 ## Fixed
@@ -44,13 +49,17 @@ Models found, fixed and checked all of these.
 - [The nginx cache served a private object without a signature](bug-cdn-caches-signed-url.md)
 - [The nginx cache kept an object fresh beyond its expiry](bug-cdn-extends-max-age.md)
 - [A slow fill put a deleted object back into the nginx cache for 24 hours](bug-cdn-late-fill-restores-deleted.md)
+- [The nginx cache logged an error, with the ID and signature, for every read](bug-cdn-logs-error-for-every-read.md)
 - [A purged object gave `ErrUnavailable` through the nginx cache](bug-cdn-purge-404-is-foreign.md)
 - [409, 415, 422 and redirects were counted as 500](bug-client-errors-count-as-500.md)
+- [The client took 2 s to fall back from IPv6 to IPv4](bug-client-loses-ipv4-fallback.md)
 - [A register's timeout counted as success](bug-concurrent-slot-takes-many.md)
 - [After NTP corrected one site's drift, its expiring objects got 503 for good](bug-corrected-drift-stays-unconfirmed.md)
 - [One flipped bit in a follower's database made a store serve deleted objects](bug-corrupt-member-table-undoes-deletes.md)
 - [A corrupt upload stayed, and ended the whole `put`, if the token could not delete](bug-corrupt-upload-needs-delete-scope.md)
 - [A manifest that was cut behind a quote became unreadable](bug-cut-manifest-corrupts-next-row.md)
+- [During a link cut, a slow `data_dir` kept downloads out of the spool](bug-cut-stops-download-spool.md)
+- [One damaged header could hide the intact needles of a file without a superblock](bug-damaged-header-decides-salt.md)
 - [A store acknowledged appends to a file that had been unlinked](bug-damaged-open-replica-takes-appends.md)
 - [With the first name server silent, restarted processes never rejoined](bug-dead-name-server-blocks-dials.md)
 - [A decode left out holders that were marked down but served](bug-decode-skips-returned-holders.md)
@@ -62,9 +71,11 @@ Models found, fixed and checked all of these.
 - [After an election, long-dead nodes counted as a mass failure, and repair stopped](bug-election-pauses-repair.md)
 - [An election reset the age behind `HaystorePartCollectionBlocked`](bug-election-resets-blocked-collection.md)
 - [A member without state left restarted gateways of the other site without peers](bug-empty-member-gives-no-peers.md)
+- [After a directory rollback, `erasure-status` ignored the disk of a removed node](bug-erased-after-rollback-and-removal.md)
 - [`erasure-status` missed duplicates and parts that their stores did not know as deleted](bug-erased-before-stores-know-duplicate.md)
 - [`erasure-status` ignored removed disks, and nodes that had been down since a rebuild](bug-erased-despite-absent-node.md)
 - [`erasure-status` said `erased` while the partial file of a job had the bytes](bug-erased-despite-partial-file.md)
+- [`erasure-status` said `erased` for a recovered object while its original was on disk](bug-erased-despite-recovered-original.md)
 - [Errors of the operator endpoints lacked the documented format](bug-error-format-outside-gateway.md)
 - [An expired HTTPS certificate replaced a valid one](bug-expired-https-certificate-installed.md)
 - [Expired keys pushed a live signed path out of a table](bug-expired-keys-evict-signed-path.md)
@@ -72,10 +83,12 @@ Models found, fixed and checked all of these.
 - [`admin export` failed with `admin_listen`](bug-export-with-admin-listen.md)
 - [A full site did not compact a volume that was on flash or due for conversion](bug-full-site-keeps-deleted-on-flash.md)
 - [`get` wrote 3 of 12 listed objects, and reported success](bug-get-drops-listed-objects.md)
+- [`get ID -d . --overwrite` refused to replace a damaged download](bug-get-refuses-damaged-download.md)
 - [`get -o /dev/stdout >> FILE` destroyed the earlier content of FILE](bug-get-replaces-redirected-output.md)
 - [The collector's wait for a replaced disk kept abandoned parts beyond `erase_deadline`](bug-given-up-disk-delays-erasure.md)
 - [Pipelining or half-closed clients made an idle gateway refuse other reads](bug-half-closed-clients-block-reads.md)
 - [HAProxy ended a large upload on a slow link](bug-haproxy-aborts-backpressured-upload.md)
+- [HAProxy ended uploads that a stopping gateway would have finished](bug-haproxy-cuts-uploads-at-orderly-stop.md)
 - [An upload through HAProxy outlasted its dark gateway by more than 10 s](bug-haproxy-dark-upload-ends-late.md)
 - [Behind HAProxy, an object stayed although its client had disconnected before the 201](bug-haproxy-disconnect-keeps-object.md)
 - [HAProxy did not start while one site's names did not resolve](bug-haproxy-needs-all-names.md)
@@ -84,7 +97,6 @@ Models found, fixed and checked all of these.
 - [With few attempts, a deleted object gave `ErrUnavailable`](bug-hints-hide-not-found.md)
 - [Paused HTTPS downloads kept all clip read memory](bug-https-paused-downloads-hold-memory.md)
 - [One hung read blocked every later scrub of its node](bug-hung-disk-blocks-later-scrubs.md)
-- [One hung disk held its node's append memory for ever](bug-hung-disk-holds-append-memory.md)
 - [A hung disk raised no alert](bug-hung-disk-raises-no-alert.md)
 - [Hung handlers had no bound across connections](bug-hung-handlers-pile-up.md)
 - [A hung `data_dir` hung uploads and clip reads while the gateway reported ready](bug-hung-spool-blocks-gateway.md)
@@ -100,7 +112,6 @@ Models found, fixed and checked all of these.
 - [Parts that moved from flash to hard disks during their upload counted as lost](bug-large-upload-fails-after-demotion.md)
 - [A partial partition of a leader stopped deletes and new volumes in both sites](bug-leaders-cannot-reach-each-other.md)
 - [Leases expired in the surviving site although its directory was back](bug-lease-waits-for-dark-site.md)
-- [A link that carried no object counted as up](bug-link-mtu-hangs-uploads.md)
 - [A link outage of over a minute sealed the open volumes](bug-link-outage-seals-volumes.md)
 - [`admin list` failed for a whole site outage if the dark site had just allocated a volume](bug-list-fails-during-site-outage.md)
 - [`admin list` took an old replica's end for the volume's, and omitted objects with exit code 0](bug-list-trusts-short-replica.md)
@@ -116,6 +127,7 @@ Models found, fixed and checked all of these.
 - [nginx ran out of ports at about 470 requests a second for each gateway](bug-nginx-exhausts-ports.md)
 - [nginx signed no URL while its nearest site was dark](bug-nginx-signing-needs-nearest-site.md)
 - [The collector trusted a provisional length, and deleted the parts of a manifest that a disk brought back later](bug-old-disks-collect-live-parts.md)
+- [One spool write of over 10 s reset every download in the spool](bug-one-slow-write-resets-spooled-downloads.md)
 - [A seal during a site outage could raise an alarm that nothing cleared](bug-outage-seal-keeps-unacknowledged-tail.md)
 - [A download that paused for eight minutes near its end was truncated](bug-pause-near-end-truncates-download.md)
 - [A paused gateway refused expiring objects until the link returned](bug-paused-gateway-keeps-stale-time.md)
@@ -131,6 +143,7 @@ Models found, fixed and checked all of these.
 - [`put --manifest` skipped files whose objects had just been deleted](bug-put-skips-deleted-objects.md)
 - [`put` with default options failed on a slow uplink](bug-put-slow-uplink.md)
 - [`put` stored a mixture of two versions of a file](bug-put-stores-mixed-file.md)
+- [A drain that left two nodes released a majority of some registers' holders](bug-rack-drain-loses-registers.md)
 - [The Go client spent all attempts of a read in a dark site](bug-reads-go-to-dark-site.md)
 - [A rebuilt directory replaced the gateways' routes by empty ones](bug-rebuild-empties-routes.md)
 - [A rebuild or restore gave every delete a new date](bug-rebuild-restarts-erase-deadline.md)
@@ -148,6 +161,7 @@ Models found, fixed and checked all of these.
 - [A dead disk from `add-disk` raised an alarm that no command cleared](bug-removed-added-disk-stays.md)
 - [Reservations during a drain covered both replicas of a volume](bug-reservation-ignores-running-job.md)
 - [`safe-to-restart` and `drain` approved steps that ended the quorum, the reads or the uploads](bug-restart-check-counts-dead-member.md)
+- [`safe-to-restart` counted a holder of registers that had just stopped](bug-restart-check-counts-stopped-holder.md)
 - [`admin restart` outlasted `--timeout` if a child of its program hung](bug-restart-timeout-ignored.md)
 - [After both new directories had started too early, every restore failed](bug-restore-cannot-be-repeated.md)
 - [After a restore, the collector missed a manifest in a volume of a writer that it had not listed](bug-restore-collects-live-parts.md)
@@ -167,6 +181,7 @@ Models found, fixed and checked all of these.
 - [The S3 import omitted valid keys](bug-s3-import-drops-valid-keys.md)
 - [The S3 import guessed a type when a `HEAD` failed](bug-s3-import-guesses-type.md)
 - [The S3 import confused the keys of different prefixes](bug-s3-import-mixes-prefixes.md)
+- [The cleanup of crashed uploads deleted acknowledged objects](bug-settler-deletes-acknowledged-after-site-loss.md)
 - [A signed path took a second object after its first was deleted](bug-signed-path-reused-after-delete.md)
 - [Adding or replacing nodes forgot registers](bug-signed-path-reused-after-nodes-join.md)
 - [A repeat by tus to a used signed path got 409 instead of the first ID](bug-signed-path-tus-repeat.md)
@@ -199,12 +214,12 @@ Models found, fixed and checked all of these.
 - [A tus upload could not be terminated after its last `PATCH` had failed](bug-tus-failed-completion-blocks-termination.md)
 - [Metadata that was not UTF-8 made a tus upload answer 503 for good](bug-tus-non-utf8-metadata.md)
 - [Overlapping tus requests left live chunks, also beyond `max_size`](bug-tus-overlap-leaks-chunk.md)
-- [A live duplicate outlasted its object's delete](bug-tus-retry-leaves-live-duplicate.md)
 - [A `PATCH` that stalled before its first byte got 408, after which tus clients give up](bug-tus-stall-before-body-408.md)
 - [A repeated tus termination left the chunks live](bug-tus-termination-leaks-chunks.md)
 - [During a site outage, one mistyped ID made a takedown remove nothing](bug-unknown-id-blocks-takedown.md)
 - [An upload got 201 after its object had expired](bug-upload-outlasts-ttl.md)
 - [`/readyz/uploads` stayed 200 while the other site could not place a volume](bug-upload-readiness-ignores-other-site.md)
+- [An upload waited for minutes on a lost connection](bug-upload-waits-on-dead-connection.md)
 - [`haystore verify` passed a tombstone file with a flipped bit in a frame's length](bug-verify-misses-tombstone-damage.md)
 - [A gateway with a wrong clock accepted expired URLs and refused valid ones for good](bug-wrong-clock-accepts-expired-urls.md)
 - [One node whose clock was ahead omitted unexpired objects from `admin list` and `admin export`](bug-wrong-clock-shortens-export.md)
