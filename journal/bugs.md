@@ -117,6 +117,7 @@ Models found, fixed and checked all of these.
 - [`admin list` took an old replica's end for the volume's, and omitted objects with exit code 0](bug-list-trusts-short-replica.md)
 - [A gateway that the directory could not call failed every upload, and reported ready](bug-live-writer-counts-as-gone.md)
 - [A starting gateway answered 404 for live tus uploads](bug-loading-gateway-denies-uploads.md)
+- [A losing proposal deleted an object whose ID a repeat had returned](bug-losing-proposal-deletes-acknowledged.md)
 - [A volume that its writer never learned of blocked the search for that writer's abandoned parts](bug-lost-allocation-blocks-collector.md)
 - [`put --manifest` and the S3 import kept objects of another type or expiry](bug-manifest-ignores-ttl-and-type.md)
 - [Requests without a token took a node to 2.5 times its memory limit](bug-many-query-arguments-exceed-memory.md)

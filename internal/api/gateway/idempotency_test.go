@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -221,6 +222,36 @@ func TestWithdrawnObjectStaysIfItsHoldersForgetARepeat(t *testing.T) {
 	f.waitUntilSettled()
 	require.False(t, f.isAppendDeleted(0))
 	f.requireFirstAppendIsLinked(f.uploadWithKey())
+}
+
+func TestLosingProposalStaysIfItsHoldersForgetARepeat(t *testing.T) {
+	for _, isSlotLost := range []bool{false, true} {
+		t.Run(fmt.Sprint("slot lost ", isSlotLost), func(t *testing.T) {
+			f := newSlotFixture(t)
+			var firstAccept atomic.Pointer[protocol.RegisterRequest]
+			fillSlot := sync.OnceFunc(func() {
+				if isSlotLost {
+					f.resetRegisters() // another gateway may have confirmed and returned the ID
+				}
+				prepare := *firstAccept.Load()
+				prepare.Value, prepare.LogID = nil, 0
+				for _, store := range f.stores[:3] { // so that the repeats use higher ballots
+					_, _ = store.registers.Load().ServeRequest(t.Context(), prepare)
+				}
+				f.sendWithKey()
+				f.sendWithKey() // makes append 1 irrevocable
+			})
+			f.setRegisterFault(func(request protocol.RegisterRequest, serve func() error) error {
+				if len(request.Value) > 0 && (firstAccept.CompareAndSwap(nil, &request) || firstAccept.Load().Ballot == request.Ballot) {
+					fillSlot()
+				}
+				return serve()
+			})
+			require.EqualValues(t, 1, f.uploadWithKey().id.Needle.Sequence)
+			f.waitUntilSettled()
+			require.Equal(t, !isSlotLost, f.isAppendDeleted(0))
+		})
+	}
 }
 
 // requireFirstAppendIsLinked requires that append 0 stays live, and that the erasure check of repeat covers it.

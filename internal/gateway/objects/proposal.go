@@ -131,7 +131,7 @@ func (u *Upload) FillSlot(p *Proposal, content Content) (objectid.ID, error) {
 	}
 	switch {
 	case mayBeAcknowledged:
-	case wasProposed && chosen.IsRevocable:
+	case wasProposed && (chosen.IsRevocable || pending.Epoch > 0): // a repeat may have returned the ID
 		withdrawObject()
 	case s.Deletion.DeleteNeedles(ctx, u.stored...) != nil:
 		s.Deletion.DiscardNeedles(u.stored...)
