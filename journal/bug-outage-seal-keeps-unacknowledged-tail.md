@@ -12,3 +12,5 @@ Status: fixed
 The finder's script expects no alarm. With `accept-loss` added, in 2 of 2 runs on real processes the audit failed before it and passed after it, and the listing had every acknowledged object, all with the other site down.
 
 **Cost.** The operator has to run `accept-loss`.
+
+The minimum length lags acknowledgements by seconds. If one holder is lost and the other loses its tail during an outage, `accept-loss` can therefore cover an acknowledged object, which `list` and `export` omit until the other site returns. No data is lost.
