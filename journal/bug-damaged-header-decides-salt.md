@@ -1,6 +1,6 @@
 # One damaged header could hide the intact needles of a file without a superblock
 
-Status: fixed
+Status: narrowed
 
 **Found by** a property test, with a random seed.
 
@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** A salt that two records share comes first. With only one intact record the two cases cannot be told apart, which failed 1 of about 45,000 random cases.
 
-**Test.** `TestLargeRecordWithADamagedHeaderDoesNotDecideTheSalt`.
+**Test.** `TestLargeRecordWithADamagedHeaderDoesNotDecideTheSalt`. `TestSingleIntactRecordDecidesTheSalt` is expected to fail, and the property test discards that case.
 
 **Cost.** None.

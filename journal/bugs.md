@@ -19,6 +19,7 @@ Models found, fixed and checked all of these.
 - [`remove-node` gave up the only current write replica without `--force`, and the audit then passed](bug-audit-passes-after-given-up-replica.md)
 - [The audit passed although the last acknowledged needle of the only surviving write replica was corrupt](bug-corrupt-last-needle-raises-no-alarm.md)
 - [An object stayed although nobody got its ID](bug-crash-before-201-keeps-object.md)
+- [One damaged header could hide the intact needles of a file without a superblock](bug-damaged-header-decides-salt.md)
 - [`recover --since` exited with 0 without deletes that a gateway had acknowledged](bug-delete-log-loses-acknowledged.md)
 - [`erasure-status` said `erased` while the chunks of a resumable upload, or the duplicate of a repeated one, were on disk](bug-erased-despite-tus-chunks.md)
 - [The duplicate of a hedged upload stayed live if its gateway was lost right after the 201](bug-hedge-duplicate-outlives-delete.md)
@@ -59,7 +60,6 @@ Models found, fixed and checked all of these.
 - [A corrupt upload stayed, and ended the whole `put`, if the token could not delete](bug-corrupt-upload-needs-delete-scope.md)
 - [A manifest that was cut behind a quote became unreadable](bug-cut-manifest-corrupts-next-row.md)
 - [During a link cut, a slow `data_dir` kept downloads out of the spool](bug-cut-stops-download-spool.md)
-- [One damaged header could hide the intact needles of a file without a superblock](bug-damaged-header-decides-salt.md)
 - [A store acknowledged appends to a file that had been unlinked](bug-damaged-open-replica-takes-appends.md)
 - [With the first name server silent, restarted processes never rejoined](bug-dead-name-server-blocks-dials.md)
 - [A decode left out holders that were marked down but served](bug-decode-skips-returned-holders.md)

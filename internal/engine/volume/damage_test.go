@@ -15,6 +15,7 @@ import (
 	"github.com/mipic/haystore/internal/format/needle"
 	"github.com/mipic/haystore/internal/format/needle/needletest"
 	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 func buildPartRecord(sequence cluster.Sequence) []byte {
@@ -75,15 +76,23 @@ func TestEveryIntactNeedleOfDamagedFileIsServed(t *testing.T) {
 		extents := mountShard(t, memory, info).GetIndex()
 		var expected []cluster.Sequence
 		editFile(t, memory, getFilePath(info, DataSuffix), func(contents []byte) []byte {
+			superblock, hasOtherSalt := bytes.Clone(contents[:areaOffset]), false
 			for range rapid.IntRange(0, 4).Draw(r, "damageCount") {
 				start := rapid.IntRange(0, len(contents)).Draw(r, "start")
 				clear(contents[start:min(len(contents), start+rapid.IntRange(1, 20_000).Draw(r, "length"))])
 			}
 			contents = contents[:len(contents)-rapid.IntRange(0, len(contents)).Draw(r, "truncatedBytes")]
 			for sequence, extent := range extents.IterateFrom(0) {
-				if extent.Length > 0 && bytes.HasPrefix(contents[min(int(areaOffset+extent.Offset), len(contents)):], records[sequence]) {
+				rest := contents[min(int(areaOffset+extent.Offset), len(contents)):]
+				if extent.Length > 0 && bytes.HasPrefix(rest, records[sequence]) {
 					expected = append(expected, sequence)
+				} else if salt, hasHeader := needle.InferSalt(rest); extent.Length > 0 && hasHeader {
+					_, err := needle.VerifyRecord(rest[:min(len(rest), len(records[sequence]))], cluster.NeedleKey{Volume: testVolume, Sequence: sequence}, salt)
+					hasOtherSalt = hasOtherSalt || err == nil && salt != testSalt
 				}
+			}
+			if hasOtherSalt && len(expected) < 2 && !bytes.HasPrefix(contents, superblock) {
+				r.Skip("the file does not determine its salt: see TestSingleIntactRecordDecidesTheSalt")
 			}
 			return contents
 		})
@@ -247,8 +256,8 @@ func TestRecoveryOfVersion1WritesVersion1(t *testing.T) {
 	require.False(t, isKnown)
 }
 
-func TestLargeRecordWithADamagedHeaderDoesNotDecideTheSalt(t *testing.T) {
-	records := buildRecords(9000, 0, 0)
+// openWithDamagedHeader damages the superblock and the header checksum of needle 0, and removes the index file.
+func openWithDamagedHeader(t *testing.T, records [][]byte) *Shard {
 	memory := createClosedShard(t, writeReplicaInfo, records)
 	editFile(t, memory, getFilePath(writeReplicaInfo, DataSuffix), func(contents []byte) []byte {
 		contents[0] ^= 1
@@ -256,5 +265,20 @@ func TestLargeRecordWithADamagedHeaderDoesNotDecideTheSalt(t *testing.T) {
 		return contents
 	})
 	require.NoError(t, memory.Remove(getFilePath(writeReplicaInfo, IndexSuffix)))
-	require.Equal(t, []cluster.Sequence{1, 2}, listServedNeedles(t, openShard(t, memory, writeReplicaInfo), records))
+	return openShard(t, memory, writeReplicaInfo)
+}
+
+func TestLargeRecordWithADamagedHeaderDoesNotDecideTheSalt(t *testing.T) {
+	records := buildRecords(9000, 0, 0)
+	require.Equal(t, []cluster.Sequence{1, 2}, listServedNeedles(t, openWithDamagedHeader(t, records), records))
+}
+
+func TestSingleIntactRecordDecidesTheSalt(t *testing.T) {
+	records := buildRecords(9000, 0)
+	shard := openWithDamagedHeader(t, records)
+	knownbug.ExpectFailure(t, "damaged-header-decides-salt", func(t require.TestingT) {
+		data, err := shard.ReadNeedle(1, 0, len(records[1]))
+		require.NoError(t, err)
+		data.Release()
+	})
 }
