@@ -66,11 +66,11 @@ func requireContent(t *testing.T, store *client.Client, id client.ID, expected [
 	require.True(t, bytes.Equal(expected, actual), "content differs")
 }
 
-// interceptFirst applies fault to the first request that is not a readiness probe.
+// interceptFirst applies fault to the first request.
 func interceptFirst(fault fakegateway.Interceptor) fakegateway.Interceptor {
 	var requestCount atomic.Int64
 	return func(w http.ResponseWriter, r *http.Request, next http.Handler) {
-		if r.URL.Path != "/readyz" && requestCount.Add(1) == 1 {
+		if requestCount.Add(1) == 1 {
 			fault(w, r, next)
 		} else {
 			next.ServeHTTP(w, r)

@@ -30,7 +30,7 @@ func TestGatewayRefusesACorruptUploadByItsDigest(t *testing.T) {
 }
 
 func TestFailedCheckKeepsAnEarlierCallsObject(t *testing.T) {
-	store, cluster := startClient(t, 1, 0, client.Options{DisableDirectReads: true})
+	store, cluster := startClient(t, 1, 0, client.Options{DisableDirectReads: true, DisableHedging: true})
 	id := putContent(t, store, []byte("first"))
 	for _, option := range []client.PutOption{client.WithIdempotencyKey("key"), client.WithUploadURL("/v1/uploads?signature=1")} {
 		cluster.SetInterceptor(interceptFirst(func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { fmt.Fprintf(w, `{"id": %q}`, id) }))
