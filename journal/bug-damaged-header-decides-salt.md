@@ -8,6 +8,8 @@ Status: narrowed
 
 **Fix.** A salt that two records share comes first. With only one intact record the two cases cannot be told apart, which failed 1 of about 45,000 random cases.
 
-**Test.** `TestLargeRecordWithADamagedHeaderDoesNotDecideTheSalt`. `TestSingleIntactRecordDecidesTheSalt` is expected to fail, and the property test discards that case.
+**Test.** `TestLargeRecordWithADamagedHeaderDoesNotDecideTheSalt`. `TestSingleIntactRecordDecidesTheSalt` is expected to fail, and the property test does not check the served needles in that case.
+
+**What remains.** With no intact record, one whose only damage is in its header can verify. A salt field that survives in a damaged superblock could break the tie, and is not used.
 
 **Cost.** None.

@@ -75,31 +75,32 @@ func TestEveryIntactNeedleOfDamagedFileIsServed(t *testing.T) {
 		memory := createClosedShard(t, info, stored)
 		extents := mountShard(t, memory, info).GetIndex()
 		var expected []cluster.Sequence
+		var isSaltAmbiguous bool // see TestSingleIntactRecordDecidesTheSalt
 		editFile(t, memory, getFilePath(info, DataSuffix), func(contents []byte) []byte {
-			superblock, hasOtherSalt := bytes.Clone(contents[:areaOffset]), false
+			originalSuperblock, hasOtherSalt := bytes.Clone(contents[:superblockSize]), false
 			for range rapid.IntRange(0, 4).Draw(r, "damageCount") {
 				start := rapid.IntRange(0, len(contents)).Draw(r, "start")
 				clear(contents[start:min(len(contents), start+rapid.IntRange(1, 20_000).Draw(r, "length"))])
 			}
 			contents = contents[:len(contents)-rapid.IntRange(0, len(contents)).Draw(r, "truncatedBytes")]
 			for sequence, extent := range extents.IterateFrom(0) {
-				rest := contents[min(int(areaOffset+extent.Offset), len(contents)):]
-				if extent.Length > 0 && bytes.HasPrefix(rest, records[sequence]) {
+				remainingBytes := contents[min(int(areaOffset+extent.Offset), len(contents)):]
+				if extent.Length > 0 && bytes.HasPrefix(remainingBytes, records[sequence]) {
 					expected = append(expected, sequence)
-				} else if salt, hasHeader := needle.InferSalt(rest); extent.Length > 0 && hasHeader {
-					_, err := needle.VerifyRecord(rest[:min(len(rest), len(records[sequence]))], cluster.NeedleKey{Volume: testVolume, Sequence: sequence}, salt)
+				} else if salt, hasHeader := needle.InferSalt(remainingBytes); extent.Length > 0 && hasHeader {
+					_, err := needle.VerifyRecord(remainingBytes[:min(len(remainingBytes), len(records[sequence]))], cluster.NeedleKey{Volume: testVolume, Sequence: sequence}, salt)
 					hasOtherSalt = hasOtherSalt || err == nil && salt != testSalt
 				}
 			}
-			if hasOtherSalt && len(expected) < 2 && !bytes.HasPrefix(contents, superblock) {
-				r.Skip("the file does not determine its salt: see TestSingleIntactRecordDecidesTheSalt")
-			}
+			isSaltAmbiguous = hasOtherSalt && len(expected) < 2 && !bytes.HasPrefix(contents, originalSuperblock)
 			return contents
 		})
 		require.NoError(r, memory.Remove(getFilePath(info, IndexSuffix)))
 		damaged, _ := vfs.ReadFile(memory, getFilePath(info, DataSuffix))
 		for range 2 {
-			require.Equal(r, expected, listServedNeedles(r, openShard(r, memory, info), records))
+			if shard := openShard(r, memory, info); !isSaltAmbiguous {
+				require.Equal(r, expected, listServedNeedles(r, shard, records))
+			}
 		}
 		remaining, _ := vfs.ReadFile(memory, getFilePath(info, DataSuffix))
 		require.True(r, bytes.Equal(damaged, remaining), "a mount changed the data file")
@@ -260,7 +261,7 @@ func TestRecoveryOfVersion1WritesVersion1(t *testing.T) {
 func openWithDamagedHeader(t *testing.T, records [][]byte) *Shard {
 	memory := createClosedShard(t, writeReplicaInfo, records)
 	editFile(t, memory, getFilePath(writeReplicaInfo, DataSuffix), func(contents []byte) []byte {
-		contents[0] ^= 1
+		clear(contents[:superblockSize])
 		contents[areaOffset+needle.HeaderSize-1] ^= 1
 		return contents
 	})
