@@ -63,6 +63,15 @@ func TestHedgeDelayFollowsTheUsualLatency(t *testing.T) {
 	})
 }
 
+func TestNoHedgePrecedesMinHedgeDelay(t *testing.T) {
+	runOnSite(t, false, func(t *testing.T, site *fakeSite) {
+		site.hedges.MinDelay = time.Second
+		site.setReplicas(0, 500*time.Millisecond)
+		site.runReads(t, 1, 0)
+		require.Equal(t, 1, site.takeReplicaReadCount())
+	})
+}
+
 func TestIdleHardDiskAcceptsTheFirstCall(t *testing.T) {
 	runOnSite(t, false, func(t *testing.T, site *fakeSite) {
 		site.setReplicas(seekTime, 0)

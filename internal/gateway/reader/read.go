@@ -92,7 +92,7 @@ func (h *hedgedRead) getHedgeDelay(next source) time.Duration {
 		next.cost += failedCost // a distributor sends the needle to its whole group at once
 	}
 	// One pause of this process makes all its calls slow, and the quantile takes a thousand reads to recover.
-	return min(h.hedges.GetDelay(), degradedCost) + 2*next.cost
+	return max(min(h.hedges.GetDelay(), degradedCost), h.hedges.MinDelay) + 2*next.cost
 }
 
 // getWaitTime returns the time until a hedge is due, or until the budget is asked again.
