@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** the reloader kept a file's content after any error but `ENOENT` and `EACCES`, and slept 5.2 s.
 - **Fix:** only `EMFILE`, `ENFILE` and `ENOMEM` keep the content, for all secret files. They are read every 4 s.
 - **Test:** `TestRemovedTokenIsRevokedWhateverElseIsWrong`.
-- **Cost:** a node refuses tokens while their file gives I/O errors.
+- **Cost:** a node refuses tokens [with 503](bug-token-io-error-answers-401.md) while their file gives I/O errors.

@@ -125,6 +125,7 @@ Models found, fixed and checked all of these.
 - [After a slow read, `max-age` reached beyond a signed URL's expiry](bug-max-age-stale-after-wait.md)
 - [A bad sector gave `ENODATA`, which did not count as damage](bug-medium-error-never-repaired.md)
 - [A member whose table writes failed used a core and ignored SIGTERM](bug-member-spins-on-write-error.md)
+- [A min_hedge_delay above 50 ms had no effect on reads](bug-min-hedge-delay-is-capped.md)
 - [nginx ran out of ports at about 470 requests a second for each gateway](bug-nginx-exhausts-ports.md)
 - [nginx signed no URL while its nearest site was dark](bug-nginx-signing-needs-nearest-site.md)
 - [The collector trusted a provisional length, and deleted the parts of a manifest that a disk brought back later](bug-old-disks-collect-live-parts.md)
@@ -204,6 +205,7 @@ Models found, fixed and checked all of these.
 - [`takedown`, `erasure-status` and `recover` stopped at a node without a gateway](bug-takedown-stops-at-store-node.md)
 - [A TLS handshake that timed out with unread input used a core until the process ended](bug-tls-handshake-busy-loop.md)
 - [A token stayed valid after a directory replaced its file](bug-token-file-becomes-directory.md)
+- [A valid token got 401 while the node's token file gave I/O errors](bug-token-io-error-answers-401.md)
 - [Each retry of a long last `PATCH` started another copy, and the client never got the ID](bug-tus-completion-retry-storm.md)
 - [tus completions held read memory while they waited for a slow link](bug-tus-completion-starves-reads.md)
 - [A tus client's parallel uploads became permanent objects](bug-tus-concatenation-leaves-objects.md)

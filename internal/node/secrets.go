@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"syscall"
@@ -24,6 +25,8 @@ const (
 	// rewriteDelay lets a program that has truncated a file finish writing it.
 	rewriteDelay = 200 * time.Millisecond
 )
+
+var errSecretIO = errors.New("a secret file has an I/O error, so unknown tokens and signatures get 503")
 
 // secrets are a process's credentials and tokens, kept equal to their files.
 type secrets struct {
@@ -58,6 +61,8 @@ func (s *secrets) readFiles() (secretFiles, error) {
 			errs = append(errs, fmt.Errorf("%s: %w", file.key, err))
 			if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {
 				content = s.loaded[file.path]
+			} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EISDIR) && !errors.Is(err, syscall.ENOTDIR) {
+				errs = append(errs, errSecretIO)
 			}
 		}
 		files[file.path] = content
@@ -70,6 +75,11 @@ func (s *secrets) readFiles() (secretFiles, error) {
 func (s *secrets) reloadFiles() error {
 	files, err := s.readFiles()
 	s.loaded = files
+	if errors.Is(err, errSecretIO) {
+		s.tokens.HasReadFailure.Store(true)
+	} else {
+		defer s.tokens.HasReadFailure.Store(false) // after the tokens are installed
+	}
 	return cmp.Or(err, errors.Join(s.installTokens(), s.installCredentials()))
 }
 

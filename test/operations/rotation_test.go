@@ -2,7 +2,9 @@ package operations
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"testing"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/mipic/haystore/internal/lab/devcluster"
 	"github.com/mipic/haystore/internal/node"
 	"github.com/mipic/haystore/internal/sys/vfs"
+	"github.com/mipic/haystore/test/faults"
 	"github.com/mipic/haystore/test/harness"
 )
 
@@ -87,4 +90,22 @@ func TestRunbookRotateSecrets(t *testing.T) {
 	shell.RunCommand("admin", "audit", "--wait", "--token", newToken)
 	c.AuditObjects(harness.ConvergenceTimeout)
 	c.RequireNoViolations()
+}
+
+func TestTokenGetsARetryableErrorDuringIOErrors(t *testing.T) {
+	c := harness.StartCluster(t, harness.Options{Build: harness.FaultsBuild})
+	target := c.ListNodes()[0]
+	c.UploadObject(target.URL, 100)
+	c.UpdatePlan(target, func(plan *faults.Plan) { plan.DiskErrorRate = 1 })
+	harness.WaitUntil(t, "the node has failed to read its secrets", func() error {
+		if !bytes.Contains(harness.ReadFileContent(t, c.GetLogPath(target.Name)), []byte("cannot reload all secrets")) {
+			return errors.New("it has logged no failure")
+		}
+		return nil
+	})
+	refused := c.TryUpload(target.URL, 100).Reply
+	require.Equal(t, http.StatusServiceUnavailable, refused.Status)
+	require.Contains(t, refused.Message, "cannot read its token")
+	c.UpdatePlan(target, func(plan *faults.Plan) { plan.DiskErrorRate = 0 })
+	c.UploadObject(target.URL, 100)
 }

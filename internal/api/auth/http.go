@@ -12,6 +12,8 @@ const (
 	// RequestIDHeader is in every response.
 	RequestIDHeader    = "X-Request-Id"
 	maxRequestIDLength = 128
+	// ReadFailureMessage is the message of a 503 that Tokens.HasReadFailure causes.
+	ReadFailureMessage = "the node cannot read its token or secret files"
 )
 
 // IsValidRequestID reports whether a caller's request ID may be returned and logged.
@@ -39,6 +41,8 @@ func (t *Tokens) RequireAdmin(next http.Handler) http.Handler {
 			next.ServeHTTP(w, r)
 		case grant != Grant{}:
 			WriteError(w, http.StatusForbidden, "forbidden", "this endpoint needs an admin token")
+		case t.HasReadFailure.Load():
+			WriteError(w, http.StatusServiceUnavailable, "unavailable", ReadFailureMessage)
 		default:
 			w.Header().Set("WWW-Authenticate", "Bearer")
 			WriteError(w, http.StatusUnauthorized, "unauthorized", "bearer token is missing or unknown")

@@ -59,6 +59,8 @@ type Tokens struct {
 	grants atomic.Pointer[map[[sha256.Size]byte]Grant]
 	// URLSecrets sign and verify URLs.
 	URLSecrets URLSecrets
+	// HasReadFailure is set while a secret file gives I/O errors. An unknown token or signature may then be valid.
+	HasReadFailure atomic.Bool
 }
 
 // NewTokens returns a set of unnamed write tokens and admin tokens.

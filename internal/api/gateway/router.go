@@ -177,11 +177,19 @@ func (g *Gateway) checkToken(request *fasthttp.RequestCtx, required auth.Scope) 
 	}
 	switch grant := g.getGrant(request); {
 	case grant == auth.Grant{}:
-		return errUnauthorized
+		return g.getCredentialError(errUnauthorized)
 	case !grant.Permits(required):
 		return errForbidden
 	}
 	return nil
+}
+
+// getCredentialError returns refusal, or a retryable error if the credential may be in a file that cannot be read.
+func (g *Gateway) getCredentialError(refusal error) error {
+	if g.options.Tokens.HasReadFailure.Load() {
+		return &apiError{fasthttp.StatusServiceUnavailable, "unavailable", auth.ReadFailureMessage}
+	}
+	return refusal
 }
 
 func (g *Gateway) getGrant(request *fasthttp.RequestCtx) auth.Grant {

@@ -85,7 +85,7 @@ func (g *Gateway) authorizeRead(request *fasthttp.RequestCtx, idText []byte) (_ 
 	if !slices.ContainsFunc(g.options.Tokens.URLSecrets.ListSecrets(key.URLSecret[:]), func(secret []byte) bool {
 		return hmac.Equal(query.Peek("signature"), signedurl.ComputeSignature(secret, idText, expiresText))
 	}) {
-		return id, nil, errBadSignature
+		return id, nil, g.getCredentialError(errBadSignature)
 	}
 	expires, _ := parsePosition(expiresText) // zero, and so expired, if malformed
 	now, err := g.getURLTime()

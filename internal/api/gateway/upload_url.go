@@ -62,7 +62,7 @@ func (g *Gateway) verifyUploadURL(query string) (signedurl.Upload, error) {
 	}
 	if !isValid {
 		if signed, isValid = signedurl.VerifyUpload(query, g.listUploadSecrets()); !isValid {
-			return signed, errBadSignature
+			return signed, g.getCredentialError(errBadSignature)
 		}
 	}
 	return signed, nil
