@@ -126,10 +126,12 @@ func TestDecodeAvoidsAndRepairsACorruptFragment(t *testing.T) {
 	c := newTestCluster(t)
 	c.generateRecords(40, 20_000)
 	holders := c.addStripe(siteA)
+	request := c.newDecodeRequest(holders, 0)
+	request.IsImpaired[5] = true // else the spare replaces a busy holder, whose corruption is then not read
 	for _, corrupt := range holders[1:5] {
 		expected := corrupt.readArea()
 		corrupt.flipAreaByte(100)
-		require.NoError(t, c.decodeNeedle(holders[4], holders, 0))
+		require.NoError(t, c.sendDecode(holders[4], request))
 		waittest.WaitUntil(t, "the copy is repaired", func() bool { return bytes.Equal(expected, corrupt.readArea()) })
 	}
 	holders[1].flipAreaByte(100)
