@@ -53,7 +53,7 @@ func (c *Client) Put(ctx context.Context, body io.Reader, contentType string, op
 		err := c.sendUpload(ctx, gateway, &settings, content, &info)
 		sentBytes, _, _ := content.getProgress()
 		isBodySent := sentBytes >= source.getSize()
-		if !keys.replaceRefusedKey(&settings, err, isBodySent) {
+		if call.hasFreeRetry = keys.replaceRefusedKey(&settings, err, isBodySent); !call.hasFreeRetry {
 			err = call.recordOutcome(gateway, err)
 		}
 		// Without a key, only the gateway's own refusal, or an incomplete body, proves that nothing was stored.

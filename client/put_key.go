@@ -8,6 +8,8 @@ import (
 const (
 	// codeKeyUnavailable refuses an upload whose key cannot be recorded. That attempt has stored nothing.
 	codeKeyUnavailable = "idempotency_key_unavailable"
+	// codeOverloaded refuses an upload before its object is proposed for its key.
+	codeOverloaded = "overloaded"
 	// maxRefusedKeyCount is how many of its own keys Put tries before it sends none.
 	maxRefusedKeyCount = 2
 )
@@ -23,10 +25,10 @@ type keyTracker struct {
 // a key of Put's own making, under which nothing can be stored.
 func (t *keyTracker) replaceRefusedKey(settings *putSettings, err error, isBodySent bool) bool {
 	if status, isStatus := errors.AsType[*StatusError](err); !isStatus || status.Code != codeKeyUnavailable {
-		t.mayBeRecorded = t.mayBeRecorded || isBodySent
+		t.mayBeRecorded = t.mayBeRecorded || isBodySent && (!isStatus || status.Code != codeOverloaded)
 		return false
 	}
-	if t.mayBeRecorded || settings.hasCallerKey {
+	if t.mayBeRecorded || settings.hasCallerKey || settings.idempotencyKey == "" {
 		return false
 	}
 	settings.idempotencyKey = rand.Text()

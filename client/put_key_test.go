@@ -26,6 +26,7 @@ func TestPutReplacesItsOwnRefusedKeyOnlyIfNothingCanBeStored(t *testing.T) {
 		"caller's key":                {"key", []string{refused, refused, last}, []int{0, 0, 0}},
 		"after a lost response":       {"", []string{lost, refused, last}, []int{0, 0, 0}},
 		"after an unknown outcome":    {"", []string{"unavailable", refused, last}, []int{0, 0, 0}},
+		"after an overload":           {"", []string{"overloaded", refused, last}, []int{0, 0, 2}},
 		"lost response without a key": {"", []string{refused, refused, lost, last}, []int{0, 1, -1}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -39,10 +40,7 @@ func TestPutReplacesItsOwnRefusedKeyOnlyIfNothingCanBeStored(t *testing.T) {
 				} else if code == last {
 					status = http.StatusRequestEntityTooLarge
 				}
-				w.Header().Set("Content-Type", "application/json")
-				w.Header().Set("X-Request-Id", "1")
-				w.WriteHeader(status)
-				_, _ = fmt.Fprintf(w, `{"code":%q,"message":"injected","request_id":"1"}`, code)
+				writeInjectedError(w, status, code)
 			}))
 			defer server.Close()
 			c, err := client.New(client.Options{URLs: []string{server.URL}})
@@ -59,4 +57,26 @@ func TestPutReplacesItsOwnRefusedKeyOnlyIfNothingCanBeStored(t *testing.T) {
 			require.Equal(t, test.expectedKeys, indexes)
 		})
 	}
+}
+
+func TestRefusedKeysUseNoAttempt(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Idempotency-Key") == "" {
+			writeInjectedError(w, http.StatusRequestEntityTooLarge, "too_large")
+		} else {
+			writeInjectedError(w, http.StatusServiceUnavailable, "idempotency_key_unavailable")
+		}
+	}))
+	defer server.Close()
+	c, err := client.New(client.Options{URLs: []string{server.URL}, MaxAttempts: 1})
+	require.NoError(t, err)
+	_, err = c.Put(t.Context(), strings.NewReader("content"), "")
+	require.ErrorIs(t, err, client.ErrTooLarge)
+}
+
+func writeInjectedError(w http.ResponseWriter, status int, code string) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("X-Request-Id", "1")
+	w.WriteHeader(status)
+	_, _ = fmt.Fprintf(w, `{"code":%q,"message":"injected","request_id":"1"}`, code)
 }

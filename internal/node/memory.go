@@ -71,7 +71,7 @@ func (c *Config) fitToMemory() memoryPlan {
 		c.Jobs.MaxJobs = min(c.Jobs.MaxJobs, max(int(limit/jobShare), 1))
 	}
 	c.Store.CacheSize = c.Store.LimitCacheSize(limit)
-	plan := memoryPlan{registerLimit: min(limit/32, units.GiB), heapLimit: limit * 3 / 4, freeBufferLimit: (limit - reservedMemory) / 16, idleConnectionLimit: limit / 16}
+	plan := memoryPlan{registerLimit: min(limit/16, units.GiB), heapLimit: limit * 3 / 4, freeBufferLimit: (limit - reservedMemory) / 16, idleConnectionLimit: limit / 16}
 	if c.EnableStore {
 		plan.heapLimit -= c.Store.CacheSize
 	}

@@ -10,9 +10,11 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/mipic/haystore/internal/cluster"
+	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/objectid"
 	"github.com/mipic/haystore/internal/format/signedurl"
 	"github.com/mipic/haystore/internal/gateway/objects"
+	"github.com/mipic/haystore/internal/gateway/register"
 	"github.com/mipic/haystore/internal/protocol"
 )
 
@@ -20,7 +22,7 @@ const (
 	headerIdempotencyKey    = "Idempotency-Key"
 	maxIdempotencyKeyLength = 255
 	// idempotencyLifetime exceeds the promised hour by the time for a slow repeat's body.
-	idempotencyLifetime = 75 * time.Minute
+	idempotencyLifetime = register.KeyLifetime
 	// slowBodyBytesPerSecond is the default of Config.MinTransferRate.
 	slowBodyBytesPerSecond = 4 << 10
 )
@@ -62,6 +64,8 @@ func (g *Gateway) storeOnce(upload *objects.Upload, parsed parsedUpload) (object
 		err = errKeyReused
 	case errors.Is(err, objects.ErrNotProposed) && g.link.GetOutage() == nil:
 		err = errors.Join(errKeyUnavailable, err)
+	case errors.Is(err, register.ErrNoQuorum) && errcode.GetCode(err) == errcode.Overloaded:
+		err = errors.Join(errUnavailable, err) // "overloaded" tells the client that the key has no object of this request
 	}
 	return id, err
 }

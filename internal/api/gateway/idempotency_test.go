@@ -432,11 +432,11 @@ func TestStartingGatewayWaitsForAPeerToLocateARegisterOfTheOtherSite(t *testing.
 	require.NoError(t, err)
 }
 
-func (f *fixture) fillRegisterTables() {
+func (f *fixture) fillRegisterTables(lifetime time.Duration) {
 	for _, store := range f.stores {
 		for index, err := byte(0), error(nil); err == nil; index++ {
 			_, err = store.registers.Load().ServeRequest(f.t.Context(), protocol.RegisterRequest{
-				Key: protocol.RegisterKey{index}, Ballot: 2, Value: make([]byte, 16<<10), Epoch: 1, Lifetime: idempotencyLifetime,
+				Key: protocol.RegisterKey{index, byte(lifetime.Hours())}, Ballot: 2, Value: make([]byte, 16<<10), Epoch: 1, Lifetime: lifetime,
 			})
 		}
 	}
@@ -445,7 +445,8 @@ func (f *fixture) fillRegisterTables() {
 func TestStartedTusUploadCompletesWhenTheRegisterTablesAreFull(t *testing.T) {
 	f := newSlotFixture(t)
 	location := f.createTusUpload(signedurl.UploadsPath)
-	f.fillRegisterTables()
+	f.fillRegisterTables(idempotencyLifetime)
+	f.fillRegisterTables(24 * time.Hour)
 	require.Equal(t, http.StatusNoContent, f.sendLastPatch(location).status)
 	refused := f.sendWithToken(http.MethodPost, signedurl.UploadsPath, nil, headerTusResumable, tusVersion, headerUploadLength, "2")
 	refused.requireError(t, http.StatusServiceUnavailable, "overloaded")
@@ -454,7 +455,8 @@ func TestStartedTusUploadCompletesWhenTheRegisterTablesAreFull(t *testing.T) {
 
 func TestKeysLeaveRoomForNewSignedPaths(t *testing.T) {
 	f := newSlotFixture(t)
-	f.fillRegisterTables()
+	f.fillRegisterTables(idempotencyLifetime)
 	status := f.sendRequest(http.MethodPost, f.signLocalPath(), strings.NewReader("12")).status
-	knownbug.ExpectFailure(t, "keys-block-tus-and-signed", func(t require.TestingT) { require.Equal(t, http.StatusCreated, status) })
+	require.Equal(t, http.StatusCreated, status)
+	require.Equal(t, http.StatusNoContent, f.sendLastPatch(f.createTusUpload(signedurl.UploadsPath)).status)
 }

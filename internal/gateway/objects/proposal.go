@@ -1,6 +1,7 @@
 package objects
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,10 @@ import (
 	"github.com/mipic/haystore/internal/gateway/register"
 	"github.com/mipic/haystore/internal/sys/panics"
 )
+
+// prepareFailureWindow is how long after a failed PrepareProposal uploads await theirs before the append, so that each
+// further refusal costs no append and tombstone.
+const prepareFailureWindow = 10 * time.Second
 
 var (
 	// ErrNotProposed accompanies a failure of a slot after which no repeat can get the upload's object.
@@ -32,6 +37,8 @@ type Proposal struct {
 	slot      Slot
 	startedAt time.Time
 	preparing sync.WaitGroup
+	// delaysAppend is set within prepareFailureWindow.
+	delaysAppend bool
 
 	// The fields below are valid after preparing.
 	register *register.Register
@@ -44,11 +51,17 @@ type Proposal struct {
 // PrepareProposal contacts the slot's holders in the background, so that the upload's body can arrive meanwhile.
 func (s *Service) PrepareProposal(slot Slot) *Proposal {
 	p := &Proposal{service: s, slot: slot, startedAt: time.Now()}
+	if failedAt := s.prepareFailedAt.Load(); failedAt != nil {
+		p.delaysAppend = time.Since(*failedAt) < prepareFailureWindow
+	}
 	p.preparing.Go(func() {
 		defer panics.Recover("request", &p.err)
 		ctx := context.Background() // the request may end first
 		if p.err = p.openRegister(ctx); p.err == nil {
 			p.latest, p.err = p.register.PrepareUpdate(ctx)
+		}
+		if p.err != nil {
+			s.prepareFailedAt.Store(new(time.Now()))
 		}
 	})
 	return p
@@ -83,6 +96,13 @@ func (p *Proposal) ReadSlot() (*objectid.ID, error) {
 	return &id, err
 }
 
+func (p *Proposal) awaitPrepare() error {
+	if p.preparing.Wait(); p.err != nil {
+		return errors.Join(p.err, ErrNotProposed)
+	}
+	return nil
+}
+
 // FillSlot is StoreObject for a slot. It returns the ID of the slot's object, and deletes the upload's own if an earlier
 // one holds the slot. After an error the upload's object is deleted too, once no repeat can have its ID.
 func (u *Upload) FillSlot(p *Proposal, content Content) (objectid.ID, error) {
@@ -91,6 +111,9 @@ func (u *Upload) FillSlot(p *Proposal, content Content) (objectid.ID, error) {
 	defer s.Settler.endUpload(pending)
 	u.observeAttempt = func(key cluster.NeedleKey) {
 		s.Settler.updateObject(pending, func() { pending.Needles = append(pending.Needles, key) })
+	}
+	if verifyBody := content.VerifyBody; p.delaysAppend {
+		content.VerifyBody = func(checksum uint32) error { return cmp.Or(verifyBody(checksum), p.awaitPrepare()) }
 	}
 	stored, err := u.StoreObject(content)
 	if err != nil {

@@ -78,6 +78,8 @@ type Service struct {
 	Settler     *Settler
 	// layoutSeenAt is a time by which epoch 0 of the registers had ended, or nil.
 	layoutSeenAt atomic.Pointer[time.Time]
+	// prepareFailedAt is when the holders of a slot last failed a PrepareProposal, or nil.
+	prepareFailedAt atomic.Pointer[time.Time]
 }
 
 // classLimiters keeps images from waiting behind clips and parts.

@@ -24,8 +24,6 @@ import (
 const (
 	// entryOverhead approximates the memory of an entry without its value.
 	entryOverhead = 200
-	// A register with a lifetime above longLifetime cannot take the last quarter of a table, which stays for keys.
-	longLifetime = 2 * time.Hour
 	// lifetimeTolerance spares contending proposers a sync for each rejection.
 	lifetimeTolerance = time.Minute
 	// sweepIntervalSeconds spaces the searches for expired entries.
@@ -44,6 +42,8 @@ type entry struct {
 	expiresUnix int64
 	// batch is the write of the log that makes state durable. It is nil without a log.
 	batch *logBatch
+	// class follows from the remaining lifetime when the entry was stored or loaded.
+	class lifetimeClass
 }
 
 // Table holds one node's registers. It is safe for concurrent use.
@@ -68,9 +68,10 @@ type Table struct {
 	mutex   sync.Mutex
 	entries map[protocol.RegisterKey]*entry
 	// epoch is the latest that the table has seen. It votes in no earlier one.
-	epoch     uint64
-	usedBytes int
-	sweptUnix int64
+	epoch            uint64
+	usedBytes        int
+	usedBytesByClass [classCount]int
+	sweptUnix        int64
 }
 
 // NewTable returns a table that refuses new registers beyond capacity bytes.
@@ -139,11 +140,7 @@ func (t *Table) applyRequest(request protocol.RegisterRequest) (entry, error) {
 		}
 		return current, nil
 	}
-	limit := t.capacity
-	if request.Lifetime > longLifetime {
-		limit -= t.capacity / 4
-	}
-	if current.state.Promised == 0 && t.usedBytes >= limit {
+	if current.state.Promised == 0 && !t.hasCapacityLocked(request.Lifetime) {
 		t.refusals.Inc()
 		return entry{}, errTableFull
 	}
@@ -172,7 +169,7 @@ func (t *Table) getEntryLocked(key protocol.RegisterKey) entry {
 		t.sweptUnix = now
 		maps.DeleteFunc(t.entries, func(_ protocol.RegisterKey, old *entry) bool {
 			if old.expiresUnix < now {
-				t.usedBytes -= old.getSize()
+				t.addUsedBytesLocked(old.class, -old.getSize())
 			}
 			return old.expiresUnix < now
 		})
@@ -194,10 +191,11 @@ func (t *Table) saveEntryLocked(changed entry, lifetime time.Duration) entry {
 
 func (t *Table) putEntryLocked(added entry) {
 	if previous := t.entries[added.key]; previous != nil {
-		t.usedBytes -= previous.getSize()
+		t.addUsedBytesLocked(previous.class, -previous.getSize())
 	}
+	added.class = classifyLifetime(t.exportState(&added).Lifetime)
 	t.entries[added.key] = &added
-	t.usedBytes += added.getSize()
+	t.addUsedBytesLocked(added.class, added.getSize())
 }
 
 // listEntriesLocked returns the unexpired entries. They are replaced, never modified, so the caller may keep them.
