@@ -112,6 +112,10 @@ func (l *leader) deleteNeedles(ctx context.Context, request protocol.DeleteNeedl
 	l.state.ReadTopology(func(topology *replicated.Topology) {
 		response.CallInterval = l.deletes.recordCall(time.Now(), len(topology.Nodes))
 	})
+	if greater, err := l.listGreaterCounts(request.WriterCounts); err != nil || len(greater) > 0 {
+		response.GreaterCounts = greater
+		return response, err
+	}
 	record, err := l.deletes.addRequest(request.Needles)
 	if err != nil {
 		return response, err

@@ -182,7 +182,7 @@ func (n *node) listStages(operatorHandler http.Handler) []stage {
 	var runGateway, runStore stage
 	if n.gateway != nil {
 		serveHTTP = stage{func(ctx context.Context) error { return n.gateway.Serve(ctx, n.httpListener) }}
-		runGateway = stage{adaptLoop(n.gateway.Run)}
+		runGateway = stage{adaptLoop(n.gateway.Run), n.gateway.WatchRollback}
 	}
 	if n.store != nil {
 		runStore = stage{adaptLoop(n.store.Run), adaptLoop(n.services.Scrubber.Run), adaptLoop(n.pauses.runChecks)}

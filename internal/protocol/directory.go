@@ -204,12 +204,16 @@ type DeleteNeedlesRequest struct {
 	Needles []cluster.NeedleKey `cbor:"Needles"`
 	// CopyLinks, up to MaxCopyLinkBatch, take the place of Needles. Before cluster version 3 they get errcode.Invalid.
 	CopyLinks []metadata.CopyLink `cbor:"CopyLinks,omitempty"`
+	// WriterCounts, up to MaxWriterCounts, make the request conditional on the volumes' records having no greater count.
+	WriterCounts []WriterCount `cbor:"WriterCounts,omitempty"`
 }
 
 // DeleteNeedlesResponse paces the caller.
 type DeleteNeedlesResponse struct {
 	// CallInterval is the least time between the starts of two calls. It is zero unless the leader gets too many.
 	CallInterval time.Duration `cbor:"CallInterval,omitempty"`
+	// GreaterCounts has the recorded counts that exceed the request's WriterCounts. Nothing is committed unless it is empty.
+	GreaterCounts []WriterCount `cbor:"GreaterCounts,omitempty"`
 }
 
 // FollowRoutesRequest asks for the changes after Cursor, and waits up to Wait if there are none.

@@ -129,7 +129,7 @@ func New(options Options) (*Gateway, error) {
 		Config: config.Reader, Clock: options.Clock, Node: options.Node, Store: options.Store, Client: options.Client, Routes: g.routes,
 		Link: g.link, LinkBudget: options.LinkBudget, Peers: options.Peers, Logger: options.Logger, Registerer: options.Registerer,
 	})
-	g.openWriter()
+	g.deletion.WriterHistory = g.openWriter()
 	g.objects = objects.New(objects.Options{
 		Clock: options.Clock, UploadMemory: int64(config.UploadMemory), ReadMemory: int64(config.ReadMemory), LookupInSite: g.routes.LookupInSite,
 		Reader: g.reader, Writer: g.writer, Deletion: g.deletion, Link: g.link, Client: options.Client, FindKey: g.routes.FindKey, ListNodes: g.routes.ListNodes,

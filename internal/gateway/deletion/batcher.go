@@ -39,10 +39,15 @@ type batch struct {
 	needles []cluster.NeedleKey
 	done    chan struct{}
 	err     error
+	// hasDiscards is set unless clients have asked for all of the deletes.
+	hasDiscards bool
 }
 
 // Batcher commits tombstones in both sites.
 type Batcher struct {
+	// WriterHistory is set before Run, unless the process has no writer.
+	WriterHistory WriterHistory
+
 	directory     *rpc.DirectoryClient
 	link          *remotesite.Monitor
 	logger        *slog.Logger
@@ -54,6 +59,9 @@ type Batcher struct {
 	orphansChanged wakeup.Signal
 	// isCommitStalled is set from a wait that outlasts orphanSaveTimeout until the next commit.
 	isCommitStalled atomic.Bool
+	// isRolledBack ends all discards, and rollbackDetected follows it.
+	isRolledBack     atomic.Bool
+	rollbackDetected wakeup.Signal
 
 	mutex   sync.Mutex
 	next    *batch // nil if nothing waits
@@ -69,7 +77,7 @@ type Batcher struct {
 // NewBatcher returns a batcher that calls the gateway's own directory.
 func NewBatcher(directory *rpc.DirectoryClient, link *remotesite.Monitor, logger *slog.Logger) *Batcher {
 	return &Batcher{
-		directory: directory, link: link, logger: logger, nextSync: make(chan struct{}),
+		directory: directory, link: link, logger: logger, nextSync: make(chan struct{}), rollbackDetected: wakeup.NewSignal(),
 		batchQueued: wakeup.NewSignal(), orphansQueued: wakeup.NewSignal(), orphansChanged: wakeup.NewSignal(),
 	}
 }
@@ -77,6 +85,15 @@ func NewBatcher(directory *rpc.DirectoryClient, link *remotesite.Monitor, logger
 // DeleteNeedles returns nil once both directories have committed the tombstones, as one record. After an error
 // the outcome is unknown. errcode.Overloaded means that deletes are throttled.
 func (b *Batcher) DeleteNeedles(ctx context.Context, needles ...cluster.NeedleKey) error {
+	return b.joinBatch(ctx, needles, true)
+}
+
+// DeleteRequestedNeedles is DeleteNeedles for a client's delete, which does not depend on the process's memory.
+func (b *Batcher) DeleteRequestedNeedles(ctx context.Context, needles ...cluster.NeedleKey) error {
+	return b.joinBatch(ctx, needles, false)
+}
+
+func (b *Batcher) joinBatch(ctx context.Context, needles []cluster.NeedleKey, isDiscard bool) error {
 	if err := b.link.CheckLink(); err != nil {
 		return err
 	}
@@ -87,7 +104,7 @@ func (b *Batcher) DeleteNeedles(ctx context.Context, needles ...cluster.NeedleKe
 	joined := b.next
 	hasRoom := len(joined.needles)+len(needles) <= protocol.MaxDeleteBatch
 	if hasRoom {
-		joined.needles = append(joined.needles, needles...)
+		joined.needles, joined.hasDiscards = append(joined.needles, needles...), joined.hasDiscards || isDiscard
 	}
 	b.mutex.Unlock()
 	if !hasRoom {
@@ -189,7 +206,7 @@ func (b *Batcher) sendBatches(ctx context.Context) {
 		now := time.Now()
 		if sent := b.takeBatch(now); sent != nil {
 			calls.Go(func() {
-				sent.err = b.commitTombstones(ctx, sent.needles)
+				sent.err = b.commitTombstones(ctx, sent.needles, sent.hasDiscards)
 				b.pacer.endCall(now)
 				close(sent.done)
 			})
@@ -218,7 +235,7 @@ func (b *Batcher) sendOrphans(ctx context.Context) {
 	if len(orphans) == 0 {
 		return
 	}
-	if b.link.IsLinkDown() || b.commitTombstones(ctx, orphans) != nil {
+	if b.link.IsLinkDown() || b.commitTombstones(ctx, orphans, true) != nil {
 		b.orphansQueued.Notify()
 		return
 	}
@@ -228,11 +245,11 @@ func (b *Batcher) sendOrphans(ctx context.Context) {
 	b.orphansChanged.Notify()
 }
 
-func (b *Batcher) commitTombstones(ctx context.Context, needles []cluster.NeedleKey) error {
+func (b *Batcher) commitTombstones(ctx context.Context, needles []cluster.NeedleKey, isDiscard bool) error {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	for {
-		response, err := rpc.CallDirectory(ctx, b.directory, protocol.DeleteNeedles, protocol.DeleteNeedlesRequest{Needles: needles})
+		response, err := b.callDirectory(ctx, needles, isDiscard)
 		if b.pacer.recordAnswer(response, err, time.Now()); err == nil {
 			b.isCommitStalled.Store(false)
 		}

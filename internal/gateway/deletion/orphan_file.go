@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/mipic/haystore/internal/cluster"
@@ -33,6 +34,9 @@ type orphanFile struct {
 	salt       uint32
 	// isEmpty is set while the file durably exists and has no record that is still needed.
 	isEmpty bool
+	// mutex orders the writes against removeFile.
+	mutex     sync.Mutex
+	isRemoved bool
 }
 
 // LoadOrphans queues the orphans that earlier processes left in directory, and makes Run keep the queue there.
@@ -74,6 +78,11 @@ func parseOrphans(encoded []byte, salt uint32) (orphans []cluster.NeedleKey) {
 
 // writeRecords replaces the records from firstIndex on, and makes orphans durable.
 func (f *orphanFile) writeRecords(firstIndex int, orphans []cluster.NeedleKey) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isRemoved {
+		return nil
+	}
 	encoded, wasEmpty := encodeOrphans(orphans, f.salt), f.isEmpty
 	if f.isEmpty = false; firstIndex == 0 && len(orphans) > 0 && !wasEmpty {
 		return vfs.WriteFileAtomically(f.fileSystem, f.path, encoded) // a torn overwrite could lose a synced record
@@ -89,6 +98,17 @@ func (f *orphanFile) writeRecords(firstIndex int, orphans []cluster.NeedleKey) e
 		f.isEmpty = err == nil
 	}
 	return errors.Join(err, file.Close())
+}
+
+// removeFile also ends the writes.
+func (f *orphanFile) removeFile() error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.isRemoved = true
+	if err := f.fileSystem.Remove(f.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return f.fileSystem.SyncDirectory(filepath.Dir(f.path))
 }
 
 // mirrorOrphans writes each change of the queue until ctx ends.

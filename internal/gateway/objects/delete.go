@@ -18,7 +18,7 @@ const maxConcurrentManifests = 16
 func (s *Service) DeleteObjects(ctx context.Context, ids []objectid.ID) error {
 	// Manifests come first, so a failure leaves only parts that no live manifest names.
 	for needles := range slices.Chunk(s.ListNeedles(ctx, ids), protocol.MaxDeleteBatch/2) {
-		if err := s.Deletion.DeleteNeedles(ctx, needles...); err != nil {
+		if err := s.Deletion.DeleteRequestedNeedles(ctx, needles...); err != nil {
 			return err
 		}
 	}

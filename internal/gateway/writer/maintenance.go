@@ -170,6 +170,7 @@ func (m *maintainer) addVolume(ctx context.Context, request protocol.AllocateVol
 	added.log = replication.NewLog(allocation.Volume, allocation.MaxBytes, m.needsMaintenance, func(log *replication.Log) replication.Replicas {
 		return m.options.OpenReplicas(log, route)
 	})
+	m.History.addLog(added.log)
 	m.metrics.openVolumes.Inc()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -66,6 +66,8 @@ type Options struct {
 
 // Writer is the only writer of the volumes that it allocates.
 type Writer struct {
+	History LogHistory
+
 	options       Options
 	metrics       *metrics
 	images, clips *volumePool

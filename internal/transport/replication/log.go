@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -77,7 +78,7 @@ type LogStatus struct {
 	// Oldest is the oldest entry that is not committed. Each is zero if there is none.
 	Oldest, LastCommitted EntryStatus
 	// EntryCount includes the entries that are not committed.
-	EntryCount cluster.Sequence
+	EntryCount, CommittedCount cluster.Sequence
 	// Unopened marks the replicas whose creation is unconfirmed.
 	Unopened ReplicaSet
 	// IsNearlyFull tells when to open the successor. HasRoom is false, too, while too many bytes are pending.
@@ -165,6 +166,10 @@ func (l *Log) RecordProgress(site cluster.Site, position int, durableCount clust
 	if l.failure != nil {
 		return
 	}
+	if entryCount := l.getEntryCountLocked(); err == nil && durableCount > entryCount {
+		// The writer's memory was rolled back. The store would skip the next records, and confirm others in their place.
+		err = fmt.Errorf("replica has %d records, but the log has sent %d", durableCount, entryCount)
+	}
 	if err != nil {
 		l.failed[site][position] = true
 		l.failLocked(err)
@@ -225,7 +230,7 @@ func (l *Log) GetStatus() LogStatus {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	status := LogStatus{
-		EntryCount:    l.getEntryCountLocked(),
+		EntryCount: l.getEntryCountLocked(), CommittedCount: l.committedCount,
 		LastCommitted: l.lastCommitted, Unopened: l.findReplicasLocked(func(p progress) bool { return p.state == stateOpening }),
 		IsNearlyFull: l.isNearlyFullLocked(), IsFull: l.isFullLocked(), HasRoom: l.hasRoomLocked(), Failure: l.failure, Failed: l.failed,
 	}
