@@ -6,10 +6,13 @@ Status: narrowed
 
 **Cause.** Without a superblock and an index file, the salt is the one with which most bytes verify. A damaged header verifies with a salt of its own, so one large record outweighed several small ones.
 
-**Fix.** A salt that two records share comes first. With only one intact record the two cases cannot be told apart, which failed 1 of about 45,000 random cases.
+**Fix.** A salt comes first if a second record shares it, or if the damaged superblock or its copy in the index file has it in its field or would verify with it.
 
-**Test.** `TestLargeRecordWithADamagedHeaderDoesNotDecideTheSalt`. `TestSingleIntactRecordDecidesTheSalt` is expected to fail, and the property test does not check the served needles in that case.
+**Tests.** `TestLargeRecordWithADamagedHeaderDoesNotDecideTheSalt`, `TestDamagedSuperblockConfirmsTheSaltOfASingleIntactRecord`. `TestSingleIntactRecordDecidesTheSalt` is expected to fail.
+The property test does not check the served needles in the remaining case.
 
-**What remains.** With no intact record, one whose only damage is in its header can verify. A salt field that survives in a damaged superblock could break the tie, and is not used.
+**What remains.** The file has a record whose only damage is in its header, and either no intact record, or one and no trace of the salt. Every header verifies with exactly one salt, and the content's
+checksums use none. So the same bytes result from salt A and damage to the second header's checksum, and from salt B and damage to the first. No rule can choose from the file alone.
+The store then indexes the larger record. Gateways verify its content, jobs verify its header with the directory's salt, and the shard counts as damaged and is replaced.
 
 **Cost.** None.

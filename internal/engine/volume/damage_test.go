@@ -92,7 +92,8 @@ func TestEveryIntactNeedleOfDamagedFileIsServed(t *testing.T) {
 					hasOtherSalt = hasOtherSalt || err == nil && salt != testSalt
 				}
 			}
-			isSaltAmbiguous = hasOtherSalt && len(expected) < 2 && !bytes.HasPrefix(contents, originalSuperblock)
+			hasSaltField := len(contents) >= superblockSize && endian.Uint32(contents[superblockSaltOffset:]) == testSalt
+			isSaltAmbiguous = hasOtherSalt && (len(expected) == 0 || len(expected) == 1 && !hasSaltField) && !bytes.HasPrefix(contents, originalSuperblock)
 			return contents
 		})
 		require.NoError(r, memory.Remove(getFilePath(info, IndexSuffix)))

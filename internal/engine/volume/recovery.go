@@ -69,7 +69,7 @@ func (c *Shard) loadSuperblock(name Name, indexErr error, s *scanner) error {
 	if !isDamage(superblockErr) {
 		return cause
 	}
-	salt, isFound, err := s.inferSalt()
+	salt, isFound, err := s.inferSalt(c.readDamagedSuperblocks())
 	if err != nil {
 		return err
 	}

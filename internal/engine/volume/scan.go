@@ -68,8 +68,8 @@ func (s *scanner) findRecords(offset int64) (records []foundRecord, _ error) {
 }
 
 // inferSalt returns the salt with which most bytes at the start of the area verify. isFound is false if none do.
-// A damaged header verifies with a salt of its own, so a salt that several records share comes first.
-func (s *scanner) inferSalt() (bestSalt uint32, isFound bool, _ error) {
+// A damaged header verifies with a salt of its own, so a salt that a second record or one of superblocks confirms comes first.
+func (s *scanner) inferSalt(superblocks damagedSuperblocks) (bestSalt uint32, isFound bool, _ error) {
 	defer s.releaseWindow()
 	verifiedBytes, recordCounts := map[uint32]int64{}, map[uint32]int{}
 	for offset := int64(0); offset+needle.Alignment <= s.limit && (verifiedBytes[bestSalt] < saltSampleBytes || recordCounts[bestSalt] < 2); {
@@ -85,6 +85,9 @@ func (s *scanner) inferSalt() (bestSalt uint32, isFound bool, _ error) {
 		if offset += needle.Alignment; record.isIntact {
 			offset = record.End()
 			verifiedBytes[salt], recordCounts[salt] = verifiedBytes[salt]+record.Length, min(recordCounts[salt]+1, 2)
+			if recordCounts[salt] == 1 && superblocks.confirmsSalt(salt) {
+				recordCounts[salt]++
+			}
 			if cmp.Or(recordCounts[salt]-recordCounts[bestSalt], cmp.Compare(verifiedBytes[salt], verifiedBytes[bestSalt])) > 0 {
 				bestSalt = salt
 			}

@@ -102,7 +102,7 @@ func (s superblock) encode() []byte {
 	}
 	endian.PutUint64(encoded[8:], uint64(s.info.Volume))
 	endian.PutUint64(encoded[16:], uint64(s.info.Shard))
-	endian.PutUint32(encoded[24:], s.info.Salt)
+	endian.PutUint32(encoded[superblockSaltOffset:], s.info.Salt)
 	endian.PutUint32(encoded[28:], s.info.Generation)
 	endian.PutUint64(encoded[32:], uint64(s.info.Stripe.ID))
 	for number, bound := range s.info.Stripe.Bounds {
@@ -130,7 +130,7 @@ func parseSuperblock(data []byte) (superblock, error) {
 			Fragment:     encoded[6],
 			Volume:       cluster.VolumeID(endian.Uint64(encoded[8:])),
 			Shard:        cluster.ShardID(endian.Uint64(encoded[16:])),
-			Salt:         endian.Uint32(encoded[24:]),
+			Salt:         endian.Uint32(encoded[superblockSaltOffset:]),
 			Generation:   endian.Uint32(encoded[28:]),
 			MissingCount: endian.Uint32(encoded[84:]),
 			ExpiresUnix:  endian.Uint32(encoded[88:]),
