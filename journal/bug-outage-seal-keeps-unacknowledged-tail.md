@@ -6,11 +6,9 @@ Status: fixed
 
 **Cause.** [One store's count no longer lowers a length](bug-memory-rollback-seals-short.md), so the seal includes that needle. `accept-loss` needed the other site.
 
-**Fix.** It does not for needles beyond the minimum length of an exact volume. The alarm itself is right, because the shorter replica may have been rolled back.
+**Fix.** It does not for needles beyond the minimum length of an exact volume, [if a running store never confirmed them](bug-accept-loss-omits-acknowledged.md). The alarm itself is right, because the shorter replica may have been rolled back.
 
 **Test.** `TestOnlyNeedlesBeyondTheMinimumLengthAreAcceptedAsLostWithoutTheOtherSite`.
 The finder's script expects no alarm. With `accept-loss` added, in 2 of 2 runs on real processes the audit failed before it and passed after it, and the listing had every acknowledged object, all with the other site down.
 
 **Cost.** The operator has to run `accept-loss`.
-
-The minimum length lags acknowledgements by seconds. If one holder is lost and the other loses its tail during an outage, `accept-loss` can therefore cover an acknowledged object, which `list` and `export` omit until the other site returns. No data is lost.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/mipic/haystore/internal/cluster"
 	"github.com/mipic/haystore/internal/cluster/metadata"
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
@@ -17,7 +18,7 @@ func (s *Scheduler) startLossAcceptance(e *entry, volume *state.Volume, acceptan
 		var problem string
 		var err error
 		switch peer, hasAnswered := s.describeRemotely(volume.Volume); {
-		case !hasAnswered && !isUnconfirmedTail(volume, acceptance.AcceptedLoss):
+		case !hasAnswered && !isUnconfirmedTail(volume, acceptance.AcceptedLoss, s.fenceWriteReplicas(volume, false).FindLeastExactCount(s.options.Site)):
 			problem = fmt.Sprintf("site %s does not answer, and may have its needles", s.options.Site.GetPeer())
 		case planner.MayPeerHoldAny(volume, peer, acceptance.AcceptedLoss):
 			problem = fmt.Sprintf("site %s has a copy that may hold its missing needles", s.options.Site.GetPeer())
@@ -39,8 +40,9 @@ func (s *Scheduler) startLossAcceptance(e *entry, volume *state.Volume, acceptan
 	})
 }
 
-// isUnconfirmedTail reports whether no needle is known to be acknowledged. A seal without the other site takes the longer
-// of two counts, and so may include appends that failed.
-func isUnconfirmedTail(volume *state.Volume, needles metadata.NeedleSet) bool {
-	return volume.IsExact && volume.Volume.CommitsManifests && !needles.ToBitmap().IntersectsWithInterval(0, uint64(volume.MinLength))
+// isUnconfirmedTail reports whether a store confirmed none of the needles, so that none was acknowledged. confirmedCount
+// is nil if no store can tell. A seal without the other site takes the longer of two counts, and so may include such needles.
+func isUnconfirmedTail(volume *state.Volume, needles metadata.NeedleSet, confirmedCount *cluster.Sequence) bool {
+	return volume.IsExact && volume.Volume.CommitsManifests && confirmedCount != nil &&
+		!needles.ToBitmap().IntersectsWithInterval(0, uint64(max(volume.MinLength, *confirmedCount)))
 }

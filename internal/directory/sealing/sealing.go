@@ -47,6 +47,16 @@ func (r FenceResult) getNeedleCount() (needleCount cluster.Sequence) {
 	return needleCount
 }
 
+// FindLeastExactCount returns the least count of a process in site that has run since the volume's creation, or nil.
+func (r FenceResults) FindLeastExactCount(site cluster.Site) (least *cluster.Sequence) {
+	for _, result := range r[site] {
+		if needleCount := result.getNeedleCount(); result.isExact() && (least == nil || needleCount < *least) {
+			least = &needleCount
+		}
+	}
+	return least
+}
+
 // DecideSeal returns the command that records the results in site, or nil if the volume may still take appends.
 func DecideSeal(volume *state.Volume, site cluster.Site, results FenceResults) *state.SealVolume {
 	var exactCounts []cluster.Sequence
