@@ -126,7 +126,13 @@ func (l *leader) sealVolume(_ context.Context, request protocol.SealVolumeReques
 	case request.WriterProcess == 0 || request.WriterProcess != volume.Volume.WriterProcess:
 		return protocol.Empty{}, errcode.Errorf(errcode.Conflict, "process %s is not the writer of volume %s", request.WriterProcess, request.Volume)
 	}
-	_, err = l.state.Propose(l.term, l.VerifyWriterSeal(volume, request)) // the writer may exit before a silent store's fence ends
+	command := l.VerifyWriterSeal(volume, request)
+	_, err = l.state.Propose(l.term, command) // the writer may exit before a silent store's fence ends
+	if err == nil && !command.IsExact && *request.NeedleCount > volume.MinLength && l.state.GetMeta().ClusterVersion >= cluster.Version3 {
+		// A writer that stops sends no further report, and a provisional length alone lets its last needles pass for unacknowledged.
+		count := metadata.DurableCount{Volume: request.Volume, Salt: volume.Volume.Salt, NeedleCount: *request.NeedleCount}
+		_, err = l.state.Propose(l.term, state.RaiseMinLengths{Counts: []metadata.DurableCount{count}})
+	}
 	return protocol.Empty{}, err
 }
 
