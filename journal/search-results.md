@@ -25,7 +25,6 @@ Each had one attempt, or a few.
 ## Seen, but not examined
 
 - `backup --from-disk` succeeds with damage in the last 10 KB of a member's log, and the backup is smaller.
-- An HTTP/1.0 `POST` with a body and no length stores an empty object, as HTTP's framing requires.
 - Other bytes of equal size and CRC32C get a key's first ID once that object is deleted.
 - A write replica keeps its extent of zeros after a crash. With `max_iops=2`, jobs fail for lack of progress.
 - A rotten manifest blocks the collector until a scrub. `status` does not warn of the members' expiring certificates.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 
@@ -33,7 +34,21 @@ func checkBodyIsWhole(header *fasthttp.RequestHeader) error {
 	if len(header.PeekAll(fasthttp.HeaderContentRange)) > 0 {
 		return newBadRequest("partial_body", "an upload must not have Content-Range, since its body is stored as the whole object")
 	}
+	// HTTP/1.0 has no other framing for a request, so its body would be read as empty.
+	if !header.IsHTTP11() && !hasContentLengthField(header) {
+		return newBadRequest("malformed_request", "an HTTP/1.0 upload must have Content-Length")
+	}
 	return nil
+}
+
+// hasContentLengthField reads the raw header, because fasthttp adds a Content-Length of 0 to the parsed one.
+func hasContentLengthField(header *fasthttp.RequestHeader) bool {
+	for name := range header.AllInOrder() {
+		if bytes.EqualFold(name, []byte(fasthttp.HeaderContentLength)) {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *requestBody) checkLimit() error {
