@@ -1,6 +1,6 @@
 # One hung disk held its node's append memory for ever
 
-Status: narrowed
+Status: fixed
 
 **Found by** a model testing storage. After a burst of clips to a hung disk, clips for the node's other disk got 503.
 
@@ -8,8 +8,8 @@ Status: narrowed
 
 **Fix.** A disk may hold half of the budget, and a stream ends after waiting for 35 s.
 
-**Limit.** Two hung disks of one node can hold the whole budget until their streams end. Smaller shares would not help on small nodes, since each must admit a record of 16 MiB.
+Two hung disks could still hold both halves. So a disk never waits for the node's budget: it may exceed that by a 32nd or one record of each size class, and then waits for its own records.
 
-**Test.** `TestStalledVolumeLeavesMemoryAtItsRelayAndStores`, `TestWaitForTheMemoryOfAHungDiskEnds`. `TestKnownBugTwoHungDisksHoldAllAppendMemory` is expected to fail.
+**Test.** `TestStalledVolumeLeavesMemoryAtItsRelayAndStores`, `TestWaitForTheMemoryOfAHungDiskEnds`. `TestTwoHungDisksBlockNoAppendToAnother` covers two disks.
 
-**Cost.** A disk has half as many bytes in flight.
+**Cost.** A disk has half as many bytes in flight. Each disk can add its excess to the node's budget.

@@ -28,9 +28,9 @@ const (
 type memoryBudget struct {
 	capacities [sizeClassCount]int64
 	available  [sizeClassCount]*semaphore.Weighted
-	// shares maps a cluster.DiskID to a *memoryBudget, whose bytes are also charged to its parent.
-	shares sync.Map
-	parent *memoryBudget
+	// shares maps a cluster.DiskID to a *memoryBudget, whose bytes are also charged to this one through its parentCharges.
+	shares        sync.Map
+	parentCharges [sizeClassCount]*parentCharge
 }
 
 func newMemoryBudget(byteCount int) *memoryBudget {
@@ -44,15 +44,17 @@ func newMemoryBudget(byteCount int) *memoryBudget {
 // getShare returns the half of the budget that the streams of one disk may hold, so that a hung disk blocks no other.
 func (b *memoryBudget) getShare(disk cluster.DiskID) *memoryBudget {
 	share := newMemoryBudget(int(b.capacities[smallRecords]+b.capacities[largeRecords]) / 2)
-	share.parent = b
+	for class, capacity := range b.capacities {
+		share.parentCharges[class] = newParentCharge(b.available[class], capacity/excessDivisor)
+	}
 	stored, _ := b.shares.LoadOrStore(disk, share)
 	return stored.(*memoryBudget)
 }
 
 func (b *memoryBudget) acquireBytes(ctx context.Context, class int, cost int64) error {
 	err := b.available[class].Acquire(ctx, cost)
-	if err == nil && b.parent != nil {
-		if err = b.parent.acquireBytes(ctx, class, cost); err != nil {
+	if charge := b.parentCharges[class]; err == nil && charge != nil {
+		if err = charge.acquireBytes(ctx, cost); err != nil {
 			b.available[class].Release(cost)
 		}
 	}
@@ -60,9 +62,10 @@ func (b *memoryBudget) acquireBytes(ctx context.Context, class int, cost int64) 
 }
 
 func (b *memoryBudget) releaseBytes(class int, cost int64) {
-	for ; b != nil; b = b.parent {
-		b.available[class].Release(cost)
+	if charge := b.parentCharges[class]; charge != nil {
+		charge.releaseBytes(cost)
 	}
+	b.available[class].Release(cost)
 }
 
 // getCost lets a record that exceeds the capacity pass alone.

@@ -43,6 +43,7 @@ type server struct {
 
 // RegisterHandlers makes the node accept appends and act as a relay. The records that it has received but not yet seen
 // confirmed take at most memoryBytes, and up to two more records of each size class in each of the two roles.
+// Each disk may add the excess that parentCharge permits.
 func RegisterHandlers(rpcServer *rpc.Server, options Options, memoryBytes int) {
 	s := &server{
 		Options: options, storeMemory: newMemoryBudget(memoryBytes / 2), relayMemory: newMemoryBudget(memoryBytes / 2),
