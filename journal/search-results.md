@@ -41,6 +41,5 @@ Each had one attempt, or a few.
 - A shard that is kept for its trash also keeps older deleted bytes. A stuck majority that restarts may never grant a lease.
 - After a rollback, a missing disk that never reported its newer shards may allow a wrong `erased`.
 - HAProxy ends the writes of an overloaded gateway that answers no health check for 9 s.
-- A store's disks share its reply memory, so a hung one may delay the others' reads.
 - tus-js-client starts a new upload after any error of a `HEAD`.
 - Not run: a 4 GiB object, 4,194,304 needles in a volume, deletes in over 16,384 volumes at once, an expiring volume after an election in a large site, and connection resets during a long repair.

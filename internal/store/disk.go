@@ -59,6 +59,7 @@ type Disk struct {
 
 	pendingReads, openVolumes, pendingAppendBytes quota.Quota
 	readMemory                                    *readMemory
+	replyMemory                                   replyMemory
 
 	// mutex is never held during I/O.
 	mutex  sync.Mutex
@@ -86,6 +87,7 @@ func (s *Store) openDisk(fileSystem vfs.FS, path string) (*Disk, error) {
 	d.files = d.newVolumeDisk()
 	d.reporter = reporter{disk: d, wakeup: wakeup.NewSignal(), changed: map[*Shard]struct{}{}}
 	d.pendingReads.Limit, d.readMemory = int64(s.config.MaxPendingReads), newReadMemory(int64(s.config.MaxPendingReadBytes))
+	d.replyMemory = newReplyMemory(int64(s.config.MaxPendingReadBytes))
 	d.openVolumes.Limit, d.pendingAppendBytes.Limit = int64(s.config.MaxOpenVolumes), int64(s.config.MaxPendingAppendBytes)
 	if locked.isRelabeled {
 		logger.Warn("disk has no intact identity file, so it reports its copies under a new ID", "id", d.ID)

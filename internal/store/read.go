@@ -49,7 +49,7 @@ func (s *Store) ReadNeedle(ctx context.Context, request protocol.ReadRequest) (b
 
 func (s *Store) serveRead(ctx context.Context, request protocol.ReadRequest) (data buffer.Ref, isHot bool, err error) {
 	if isHot, err = s.RecordRemoteRead(request); err == nil {
-		data, err = s.ReadForReply(ctx, request.Length, request.MaxWait, func() (buffer.Ref, error) { return s.ReadNeedle(ctx, request) })
+		data, err = s.ReadForReply(ctx, request.Needle.Volume, request.Length, request.MaxWait, func() (buffer.Ref, error) { return s.ReadNeedle(ctx, request) })
 	}
 	return data, isHot, err
 }

@@ -86,14 +86,13 @@ type Store struct {
 	// inventoryMutex lets the disks' inventories share one connection to the leader, which serves every store.
 	inventoryMutex sync.Mutex
 
-	leases      *lease.Client
-	catalog     catalog
-	cache       *recordcache.Cache // nil if it is off
-	claims      *claimTable
-	badNeedles  badNeedleQueue
-	readRates   readRates
-	popularity  popularity
-	replyMemory replyMemory
+	leases     *lease.Client
+	catalog    catalog
+	cache      *recordcache.Cache // nil if it is off
+	claims     *claimTable
+	badNeedles badNeedleQueue
+	readRates  readRates
+	popularity popularity
 	// hasStarted is set once the shards that the disks held at start have been mounted and leased.
 	hasStarted atomic.Bool
 }
@@ -141,7 +140,6 @@ func Open(options Options) (*Store, error) {
 	for _, refusal := range refusals {
 		s.logger.Error("disk refused", "error", refusal)
 	}
-	s.replyMemory = newReplyMemory(int64(len(s.disks)) * int64(s.config.MaxPendingReadBytes))
 	s.registerDiskGauges(options.Registerer)
 	return s, nil
 }

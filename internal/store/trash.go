@@ -21,7 +21,7 @@ func (s *Store) readDeletedNeedle(ctx context.Context, request protocol.ReadRequ
 	if held == nil {
 		return data, false, errcode.ErrNotHeld
 	}
-	data, err = s.ReadForReply(ctx, request.Length, request.MaxWait, func() (buffer.Ref, error) {
+	data, err = s.ReadForReply(ctx, request.Needle.Volume, request.Length, request.MaxWait, func() (buffer.Ref, error) {
 		return held.readShards(request, func(c *Shard, request protocol.ReadRequest) (buffer.Ref, error) { return c.readFromDisk(ctx, request) })
 	})
 	return data, false, err

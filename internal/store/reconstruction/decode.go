@@ -102,9 +102,9 @@ func (d *Decoder) decodeFromAnyStripe(ctx context.Context, request protocol.Deco
 }
 
 // chargeReply takes over decoded, which outlives its share of the decoder's memory.
-func (d *Decoder) chargeReply(ctx context.Context, decoded buffer.Ref) (buffer.Ref, error) {
+func (d *Decoder) chargeReply(ctx context.Context, volumeID cluster.VolumeID, decoded buffer.Ref) (buffer.Ref, error) {
 	defer decoded.Release()
-	return d.Store.ReadForReply(ctx, len(decoded.Bytes), 0, func() (buffer.Ref, error) { return decoded.Retain(), nil })
+	return d.Store.ReadForReply(ctx, volumeID, len(decoded.Bytes), 0, func() (buffer.Ref, error) { return decoded.Retain(), nil })
 }
 
 func (d *degradedRead) locateRange() (err error) {
@@ -142,7 +142,7 @@ func (d *degradedRead) decodeRange(ctx context.Context) (buffer.Ref, error) {
 	output := buffer.Get(int(d.extent.Length))
 	err := d.decodeWindows(ctx, windows, output.Bytes)
 	if err == nil {
-		return d.chargeReply(ctx, output)
+		return d.chargeReply(ctx, d.request.Read.Needle.Volume, output)
 	}
 	output.Release()
 	if errors.Is(err, needle.ErrCorrupt) {
@@ -306,7 +306,7 @@ func (d *degradedRead) endFragmentFetch(gathered *fragmentFetch) {
 func (d *Decoder) serveFragment(ctx context.Context, request fragmentRequest) (_ buffer.Ref, isHot bool, _ error) {
 	for _, shard := range d.Store.ListShards(request.Volume) {
 		if info := shard.GetInfo(); info.Form != cluster.Replica && info.Stripe.ID == request.Stripe && int(info.Fragment) == request.Fragment {
-			data, err := d.Store.ReadForReply(ctx, request.Length, request.MaxWait, func() (buffer.Ref, error) {
+			data, err := shard.Disk.ReadForReply(ctx, request.Length, request.MaxWait, func() (buffer.Ref, error) {
 				return shard.ReadForeground(ctx, request.Offset, request.Length, request.MaxWait)
 			})
 			return data, false, err
