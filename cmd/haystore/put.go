@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"slices"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/mipic/haystore/client"
 	"github.com/mipic/haystore/internal/cli/transfer"
+	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
 type putOptions struct {
@@ -46,6 +49,17 @@ func newPutCommand() *cobra.Command {
 	return command
 }
 
+// announceWaitAfterInterrupt writes a message if stop has not been called 3 s after the end of ctx.
+func announceWaitAfterInterrupt(ctx context.Context, messages io.Writer) (stop func()) {
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(ctx, func() {
+		if wakeup.Sleep(running, 3*time.Second); running.Err() == nil {
+			fmt.Fprintln(messages, "waiting for the IDs of the uploads in flight; a second interrupt exits at once, and may leave them stored without a row")
+		}
+	})
+	return stop
+}
+
 func (o *putOptions) runPut(command *cobra.Command, paths []string) error {
 	if o.isResumable && o.idempotencyKey != "" {
 		return errors.New("--resumable cannot be combined with --idempotency-key; for a repeat that prints the same ID, use --upload-url")
@@ -54,6 +68,7 @@ func (o *putOptions) runPut(command *cobra.Command, paths []string) error {
 	signals := slices.DeleteFunc([]os.Signal{syscall.SIGHUP}, signal.Ignored)
 	ctx, stop := signal.NotifyContext(command.Context(), append(signals, syscall.SIGPIPE)...)
 	defer stop()
+	defer announceWaitAfterInterrupt(ctx, command.ErrOrStderr())()
 	batch, err := o.createBatch(command)
 	if err != nil {
 		return err

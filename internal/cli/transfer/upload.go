@@ -17,12 +17,8 @@ import (
 	"github.com/mipic/haystore/internal/sys/wakeup"
 )
 
-const (
-	// replyTimeout bounds the wait for an upload's reply after an interrupt. Replication over a slow link may take longer.
-	replyTimeout = 15 * time.Second
-	// signalDeliveryDelay is how long the end of a stream waits for a signal that may have caused it.
-	signalDeliveryDelay = 100 * time.Millisecond
-)
+// signalDeliveryDelay is how long the end of a stream waits for a signal that may have caused it.
+const signalDeliveryDelay = 100 * time.Millisecond
 
 var errFileChanged = errors.New("file changed during its upload")
 
@@ -43,9 +39,8 @@ func (b Batch) uploadFile(ctx context.Context, localPath, contentType string, ad
 // uploadContent stops sending when ctx ends, so an incomplete upload stores nothing. A complete one still waits for
 // its ID, without which the object could never be deleted.
 func (b Batch) uploadContent(ctx context.Context, input io.Reader, contentType string, addBytes func(int)) (client.ID, error) {
-	callContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	callContext, cancel := newUploadContext(ctx)
 	defer cancel()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(replyTimeout, cancel) })()
 
 	options := []client.PutOption{client.WithTTL(b.TTL), client.WithIdempotencyKey(b.IdempotencyKey), client.WithUploadURL(b.UploadURL)}
 	file, _ := input.(*os.File)
@@ -53,7 +48,7 @@ func (b Batch) uploadContent(ctx context.Context, input io.Reader, contentType s
 	if err != nil || !before.Mode().IsRegular() {
 		info, err := b.Client.Put(callContext, interruptibleStream{ctx, contextio.NewReader(ctx, input)}, contentType, options...)
 		if err == nil && ctx.Err() != nil {
-			return "", b.discardObject(callContext, info.ID, fmt.Errorf("the input may be incomplete: %w", context.Cause(ctx)))
+			return "", b.discardObject(ctx, info.ID, fmt.Errorf("the input may be incomplete: %w", context.Cause(ctx)))
 		}
 		return info.ID, err
 	}
@@ -68,7 +63,7 @@ func (b Batch) uploadContent(ctx context.Context, input io.Reader, contentType s
 	}
 	if err := source.checkStoredContent(info.ID); err != nil {
 		_, _ = file.Seek(-info.Size, io.SeekCurrent) // a repeat of "put -" may inherit the offset
-		return "", b.discardObject(callContext, info.ID, err)
+		return "", b.discardObject(ctx, info.ID, err)
 	}
 	return info.ID, nil
 }
@@ -78,6 +73,8 @@ func (b Batch) discardObject(ctx context.Context, id client.ID, cause error) err
 	if b.IdempotencyKey != "" || b.UploadURL != "" {
 		return fmt.Errorf("%w; object %s is kept, because an earlier run may have stored it", cause, id)
 	}
+	ctx, cancel := newUploadContext(ctx)
+	defer cancel()
 	if err := b.Client.Delete(ctx, id); err != nil {
 		// Wrapping the 403 of a token without the scope "delete" would end the whole batch.
 		return fmt.Errorf("%w, and the inconsistent object %s remains: %s", cause, id, err.Error())

@@ -1,0 +1,44 @@
+package interfaces
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mipic/haystore/internal/testing/knownbug"
+	"github.com/mipic/haystore/test/harness"
+)
+
+func TestBalancersAnswerAHalfClosedUpload(t *testing.T) {
+	findProgram(t, "haproxy")
+	findProgram(t, "nginx")
+	harness.RunInNetworkNamespace(t, func(network harness.Network) {
+		for program := range harness.BalancerFiles {
+			t.Run(program, func(t *testing.T) {
+				f := startFakeSites(t, network, program, func(_ *fakeSites, response http.ResponseWriter, request *http.Request) {
+					_, _ = io.Copy(io.Discard, request.Body)
+					select { // the balancer has to see the client's FIN before the response
+					case <-request.Context().Done():
+					case <-time.After(10 * time.Second):
+					}
+					response.WriteHeader(http.StatusCreated)
+				})
+				conn, err := net.Dial("tcp", strings.TrimPrefix(f.url, "http://"))
+				require.NoError(t, err)
+				defer conn.Close()
+				require.NoError(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+				fmt.Fprint(conn, "POST /v1/objects HTTP/1.1\r\nHost: gateway\r\nContent-Length: 5\r\n\r\nphoto")
+				require.NoError(t, conn.(*net.TCPConn).CloseWrite())
+				statusLine, _ := bufio.NewReader(conn).ReadString('\n')
+				knownbug.ExpectFailure(t, "balancer-fails-half-closed-upload", func(t require.TestingT) { require.Contains(t, statusLine, " 201 ") })
+			})
+		}
+	})
+}
