@@ -92,7 +92,7 @@ func runNode(ctx context.Context, environment Environment, config Config, logger
 		if err := n.openGateway(publicHandler); err != nil {
 			return err
 		}
-		adminOptions.CheckLink = n.gateway.CheckLink
+		adminOptions.CheckLink = n.gateway.CheckLinkReadiness
 		adminOptions.Trash = n.gateway.NewTrashService()
 	}
 	expiryClock := objects.NewExpiryClock(p.Clock) // a node without a gateway lists objects too

@@ -82,7 +82,7 @@ func (g *Gateway) serveReadiness(request *fasthttp.RequestCtx, _ []byte) error {
 }
 
 func (g *Gateway) serveUploadReadiness(request *fasthttp.RequestCtx, _ []byte) error {
-	if err := g.CheckLink(); err != nil {
+	if err := g.CheckLinkReadiness(); err != nil {
 		return g.respondReadiness(request, err.Error())
 	}
 	if g.objects.Spool.IsStalled() {

@@ -15,4 +15,10 @@ type uploadLink struct {
 
 func (l uploadLink) CheckLink() error { return cmp.Or(l.Monitor.CheckLink(), l.sender.CheckDataPath()) }
 
+// CheckLinkReadiness is CheckLink for a report on the gateway, which also has to find a wrong MTU without uploads.
+func (g *Gateway) CheckLinkReadiness() error {
+	g.sender.RequestDataPathCheck()
+	return g.CheckLink()
+}
+
 func (l uploadLink) GetOutage() error { return cmp.Or(l.Monitor.GetOutage(), l.sender.CheckDataPath()) }

@@ -71,6 +71,12 @@ func (u *upload) waitForWinner(ctx context.Context) (*attempt, error) {
 		case <-u.changed:
 		case <-volumeAdded:
 		case <-timer.C:
+			// A stalled data path does not close outage. A needle that its relay has received may still commit.
+			if latest == nil || latest.entry.GetStatus().DeliveredAt.IsZero() {
+				if err := u.volumePool.options.Link.GetOutage(); err != nil {
+					return nil, err
+				}
+			}
 		case <-outage:
 			if err := u.volumePool.options.Link.GetOutage(); err != nil {
 				return nil, err

@@ -33,6 +33,8 @@ type Network interface {
 	JoinSession(ctx context.Context, relay cluster.Endpoint, sessionID uint64) (Conn, error)
 	// CountSessions calls Receiver.CountSessions.
 	CountSessions(ctx context.Context, relay cluster.Endpoint) (int, error)
+	// SendLargePing makes one round trip with a request of maxPieceBytes.
+	SendLargePing(ctx context.Context, node cluster.Endpoint) error
 }
 
 // RPCNetwork is the Network of a real process.
@@ -46,6 +48,21 @@ func (n RPCNetwork) JoinSession(ctx context.Context, relay cluster.Endpoint, ses
 // CountSessions implements Network.
 func (n RPCNetwork) CountSessions(ctx context.Context, relay cluster.Endpoint) (int, error) {
 	return rpc.Call(ctx, n.Client, relay, countSessions, protocol.Empty{})
+}
+
+// largePingRequest is a request of protocol.Ping, whose handler skips unknown fields.
+type largePingRequest struct {
+	Padding []byte `cbor:"Padding"`
+}
+
+// SendLargePing implements Network. It uses a new connection, since a dropped packet would block the calls behind it.
+func (n RPCNetwork) SendLargePing(ctx context.Context, node cluster.Endpoint) error {
+	method := protocol.Method[largePingRequest, protocol.Empty]{Descriptor: protocol.Ping.Descriptor}
+	stream, err := rpc.OpenStream(ctx, n.Client, node, method, largePingRequest{Padding: make([]byte, maxPieceBytes)})
+	if err == nil {
+		_ = stream.Close()
+	}
+	return err
 }
 
 // PingNode makes one round trip, for a Budget.

@@ -43,6 +43,7 @@ func isMuchSlower(latency, reference time.Duration) bool {
 // Run keeps sessions to two relays while the sender has streams, until ctx ends. An idle sender has no connection and no timer.
 func (s *Sender) Run(ctx context.Context) {
 	defer s.running.Wait()
+	s.running.Go(func() { s.runIdleChecks(ctx) })
 	for {
 		select {
 		case <-ctx.Done():

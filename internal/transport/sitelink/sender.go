@@ -44,6 +44,7 @@ type Sender struct {
 	options         Options
 	metrics         *metrics
 	needsRelayCheck wakeup.Signal
+	needsIdleCheck  wakeup.Signal
 	// activations has the first relays of a sender that was idle, until Run takes them.
 	activations chan []cluster.Node
 	running     sync.WaitGroup
@@ -78,7 +79,7 @@ type Sender struct {
 // NewSender returns a sender without relays.
 func NewSender(options Options) *Sender {
 	s := &Sender{options: options, needsRelayCheck: wakeup.NewSignal(), activations: make(chan []cluster.Node, 1), window: newCongestionWindow()}
-	s.metrics, s.rejectedAt = newMetrics(s), map[string]time.Time{}
+	s.metrics, s.rejectedAt, s.needsIdleCheck = newMetrics(s), map[string]time.Time{}, wakeup.NewSignal()
 	return s
 }
 
