@@ -63,7 +63,10 @@ func (s *Store) scanParts(ctx context.Context, request protocol.ScanPartsRequest
 				if !examined.IsEmpty() && time.Since(start) > scanPageDuration || len(response.NamedParts) > protocol.MaxDeleteBatch {
 					break
 				}
-				if shard.examineNeedle(ctx, sequence, &response) != nil {
+				if err := shard.examineNeedle(ctx, sequence, &response); err != nil {
+					if IsDamage(err) {
+						s.ReportBadNeedle(cluster.NeedleKey{Volume: request.Volume, Sequence: sequence})
+					}
 					continue // another holder may have it intact
 				}
 			}
