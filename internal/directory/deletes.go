@@ -16,9 +16,6 @@ import (
 )
 
 const (
-	// maxDeleteVolumes keeps one record from occupying the Raft goroutine for as long as an election timeout.
-	// A request cannot be split, because a manifest and its parts have to stay in one record.
-	maxDeleteVolumes = 1 << 14
 	// maxMergedNeedles is the size up to which requests share a record.
 	maxMergedNeedles = 2048
 	// maxQueuedRecords bounds the records that wait for their commit.
@@ -154,8 +151,8 @@ func (l *leader) commitDeletes() {
 
 func (l *leader) commitTombstones(needles []cluster.NeedleKey) (outboxEnd uint64, err error) {
 	command := state.NewDeleteNeedles(needles)
-	if volumeCount := len(command.Tombstones); volumeCount > maxDeleteVolumes {
-		return 0, errcode.Errorf(errcode.Overloaded, "request has needles of %d volumes, limit is %d", volumeCount, maxDeleteVolumes)
+	if volumeCount := len(command.Tombstones); volumeCount > protocol.MaxDeleteVolumes {
+		return 0, errcode.Errorf(errcode.Overloaded, "request has needles of %d volumes, limit is %d", volumeCount, protocol.MaxDeleteVolumes)
 	}
 	result, err := l.state.Propose(l.term, command)
 	if err == nil {

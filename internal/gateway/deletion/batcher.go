@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -41,6 +42,23 @@ type batch struct {
 	err     error
 	// hasDiscards is set unless clients have asked for all of the deletes.
 	hasDiscards bool
+	volumes     map[cluster.VolumeID]bool
+}
+
+// tryAddNeedles adds none of needles if the directory would then refuse the whole batch.
+func (b *batch) tryAddNeedles(needles []cluster.NeedleKey, isDiscard bool) (isAdded bool) {
+	addedVolumes := map[cluster.VolumeID]bool{}
+	for _, key := range needles {
+		if !b.volumes[key.Volume] {
+			addedVolumes[key.Volume] = true
+		}
+	}
+	if len(b.needles)+len(needles) > protocol.MaxDeleteBatch || len(b.volumes)+len(addedVolumes) > protocol.MaxDeleteVolumes {
+		return false
+	}
+	maps.Copy(b.volumes, addedVolumes)
+	b.needles, b.hasDiscards = append(b.needles, needles...), b.hasDiscards || isDiscard
+	return true
 }
 
 // Batcher commits tombstones in both sites.
@@ -99,13 +117,10 @@ func (b *Batcher) joinBatch(ctx context.Context, needles []cluster.NeedleKey, is
 	}
 	b.mutex.Lock()
 	if b.next == nil {
-		b.next = &batch{done: make(chan struct{})}
+		b.next = &batch{done: make(chan struct{}), volumes: map[cluster.VolumeID]bool{}}
 	}
 	joined := b.next
-	hasRoom := len(joined.needles)+len(needles) <= protocol.MaxDeleteBatch
-	if hasRoom {
-		joined.needles, joined.hasDiscards = append(joined.needles, needles...), joined.hasDiscards || isDiscard
-	}
+	hasRoom := joined.tryAddNeedles(needles, isDiscard)
 	b.mutex.Unlock()
 	if !hasRoom {
 		return errQueueFull
@@ -230,7 +245,10 @@ func (b *Batcher) takeBatch(now time.Time) (taken *batch) {
 
 func (b *Batcher) sendOrphans(ctx context.Context) {
 	b.mutex.Lock()
-	orphans := slices.Clone(b.orphans)
+	orphans := slices.Clone(b.orphans[:min(len(b.orphans), protocol.MaxDeleteVolumes)])
+	if len(orphans) < len(b.orphans) {
+		b.orphansQueued.Notify()
+	}
 	b.mutex.Unlock()
 	if len(orphans) == 0 {
 		return
