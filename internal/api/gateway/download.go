@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"errors"
 	"sync"
 
 	"github.com/valyala/fasthttp"
@@ -15,8 +16,24 @@ import (
 // headerScratch holds header values until fasthttp has copied them. It is pooled, so that a read allocates nothing.
 var headerScratch = sync.Pool{New: func() any { return new([64]byte) }}
 
+// awaitUnknownKey authorizes a read whose key needs a call, without holding a unit of the CPU limiter. During a site
+// outage each such read waits for a timeout, and would keep other reads out.
+func (g *Gateway) awaitUnknownKey(request *fasthttp.RequestCtx, idText []byte) error {
+	if id, err := objectid.Parse(idText); errors.Is(err, objectid.ErrMalformed) || g.routes.HasKey(id.Needle.Volume) {
+		return nil
+	}
+	err := g.cpu.passRequest(httpserver.GetConn(request))
+	if err == nil {
+		_, _, err = g.authorizeRead(request, idText)
+	}
+	return err
+}
+
 func (g *Gateway) serveDownload(request *fasthttp.RequestCtx, idText []byte) error {
 	if err := g.checkTombstone(request, idText); err != nil {
+		return err
+	}
+	if err := g.awaitUnknownKey(request, idText); err != nil {
 		return err
 	}
 	conn := httpserver.GetConn(request)

@@ -170,6 +170,8 @@ func (s *fakeStore) registerHandlers(server *rpc.Server, decodable *fakeStore) {
 
 // fakeDirectory is one site's directory, with one volume.
 type fakeDirectory struct {
+	observeKeyFetch func()
+
 	stop  func()
 	nodes []metadata.NodeRecord
 	// gateway is what the other site samples. A sample waits for link, which that gateway shares.
@@ -219,7 +221,11 @@ func (d *fakeDirectory) registerHandlers(server *rpc.Server, deleteEverywhere fu
 		return response, nil
 	})
 	rpc.Handle(server, protocol.GetKeys, func(context.Context, protocol.Empty) (response protocol.GetKeysResponse, _ error) {
-		d.withLock(func() { response.Keys = d.keys })
+		d.withLock(func() {
+			if response.Keys = d.keys; d.observeKeyFetch != nil {
+				d.observeKeyFetch()
+			}
+		})
 		return response, nil
 	})
 	rpc.Handle(server, protocol.SampleNodes, func(ctx context.Context, _ protocol.SampleNodesRequest) (protocol.SampleNodesResponse, error) {

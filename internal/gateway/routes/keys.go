@@ -85,6 +85,11 @@ func (k *keyring) addKeys(sources []cluster.Key) {
 	}
 }
 
+// HasKey reports whether FindKey returns without a call.
+func (m *Map) HasKey(volume cluster.VolumeID) bool {
+	return m.keyring.findKey(volume.GetIncarnation()) != nil
+}
+
 // FindKey returns the key of a volume's IDs, or ErrUnknownKey. Any other error proves nothing.
 func (m *Map) FindKey(volume cluster.VolumeID) (*Key, error) { return m.FindKeyUnless(volume, nil) }
 
