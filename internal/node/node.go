@@ -152,6 +152,7 @@ func (n *node) registerReplication() {
 		options.Store = n.store
 	}
 	replication.RegisterHandlers(n.server, options, int(n.config.Gateway.UploadMemory))
+	objects.RegisterConfirmRelay(n.server, n.client)
 }
 
 func (n *node) openGateway(fallback http.Handler) (err error) {

@@ -9,6 +9,8 @@ import (
 var (
 	// ConfirmParts asks a store, under its lease, which of the parts it holds without a tombstone or an upload fence.
 	ConfirmParts = NewNodeMethod[PartList, ConfirmPartsResponse]("ConfirmParts", AllowNodes)
+	// RelayConfirmParts has a node call ConfirmParts at a store of its own site.
+	RelayConfirmParts = NewNodeMethod[RelayConfirmPartsRequest, ConfirmPartsResponse]("RelayConfirmParts", AllowNodes)
 	// CommitManifest returns once both directories have raised a volume's minimum length to cover a manifest.
 	CommitManifest = NewDirectoryMethod[metadata.DurableCount, Empty]("CommitManifest", AllowLocalNode|LeaderOnly)
 	// ReportDurableCounts raises the minimum lengths of a writer's volumes, without waiting for the other site.
@@ -27,6 +29,12 @@ const MaxDurableCounts = 256
 // PartList names parts.
 type PartList struct {
 	Parts []cluster.NeedleKey `cbor:"Parts"`
+}
+
+// RelayConfirmPartsRequest is a call of ConfirmParts and its destination.
+type RelayConfirmPartsRequest struct {
+	Store    cluster.Endpoint `cbor:"Store"`
+	PartList PartList         `cbor:"PartList"`
 }
 
 // ConfirmPartsResponse is a store's confirmation.

@@ -10,7 +10,6 @@ import (
 	"github.com/mipic/haystore/internal/cluster/errcode"
 	"github.com/mipic/haystore/internal/format/manifest"
 	"github.com/mipic/haystore/internal/protocol"
-	"github.com/mipic/haystore/internal/transport/rpc"
 )
 
 // confirmTimeout is how long a store may take to confirm its parts, which needs no disk.
@@ -80,7 +79,7 @@ func (w *partWriter) confirmParts() (unconfirmed []int, err error) {
 			for _, index := range indexes {
 				request.Parts = append(request.Parts, w.manifest.Parts[index].Needle)
 			}
-			response, err := rpc.Call(ctx, s.Client, store, protocol.ConfirmParts, request)
+			response, err := callConfirmParts(ctx, s.Client, s.Link.ListPeers(), store, request)
 			if err != nil || len(response.Shards) != len(indexes) {
 				return
 			}
