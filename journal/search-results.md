@@ -14,6 +14,17 @@ Each find has [its own entry](bugs.md). This page has the runs without a find, a
 | `4475eda` | A restore of 2,766 volumes; the upgrade from `973e8bc`; name clashes; a read-only start; the `--force` guards; expired internal certificates | No further bug. |
 | `476cd26` | About 224,000 requests in three clusters, each through a rolling upgrade from `4475eda` and then faults | No loss or wrong read. In one run, about 40 retryable failures in restarts that skipped `safe-to-restart`, and 21 tus chunks and 6 objects of failed uploads stayed live. |
 
+## Settled leads about storage
+
+| lead | outcome |
+|---|---|
+| A rotten manifest blocks the collector until a scrub. | True, and [fixed](bug-rotten-manifest-blocks-collector.md). |
+| Deletes in over 16,384 volumes at once fail. | True, and [fixed](bug-deletes-exceed-volume-limit.md). |
+| During a cut, reads of IDs with unknown keys fail a live read. | True of a busy gateway, and [fixed](bug-unknown-key-reads-hold-cpu-limiter.md). |
+| With `max_iops=2`, jobs fail for lack of progress. | True under reads: one source read of 6 MiB is paced to 24 s, beyond `jobs.source_timeout`. A compaction succeeded with that at 5 minutes and `jobs.stall_timeout` at 10, and with `max_iops=100` and the default timeouts. The code is unchanged, and the setting's description names the timeouts. |
+| A write replica keeps its extent of zeros after a crash. | True by the code, and not run. Recovery never truncates a file, and the manual states the cost: a few MiB for each open replica, until a job rewrites it. |
+| A volume fails at 4,194,304 needles. | Not seen. An index of that many needles (2.4 MB) is correct after encoding and parsing. On real processes built with a limit of 1,024, 4,000 uploads filled two volumes exactly; after a seal, compaction and conversion command, the audit, listing and reads were right. The full count was not run on processes. |
+
 ## Leads that did not reproduce
 
 Each had one attempt, or a few.
@@ -26,11 +37,9 @@ Each had one attempt, or a few.
 
 - `backup --from-disk` succeeds with damage in the last 10 KB of a member's log, and the backup is smaller.
 - Other bytes of equal size and CRC32C get a key's first ID once that object is deleted.
-- A write replica keeps its extent of zeros after a crash. With `max_iops=2`, jobs fail for lack of progress.
-- A rotten manifest blocks the collector until a scrub. `status` does not warn of the members' expiring certificates.
+- `status` does not warn of the members' expiring certificates.
 - A rolling upgrade under keyed and tus uploads left 170 objects that no client had. Restarted gateways answered tus with `clock_unconfirmed`.
 - Two acknowledged uploads had live duplicates after a kill of every process.
-- During a cut, 800 reads a second of IDs with unknown keys made one live read fail.
 - With more active clients than `max_connections`, a fifth of the requests met a connection that had just been closed.
 - One of 17 runs with a relay that drops large packets had an upload of 4 s.
 
@@ -42,4 +51,4 @@ Each had one attempt, or a few.
 - After a rollback, a missing disk that never reported its newer shards may allow a wrong `erased`.
 - HAProxy ends the writes of an overloaded gateway that answers no health check for 9 s.
 - tus-js-client starts a new upload after any error of a `HEAD`.
-- Not run: a 4 GiB object, 4,194,304 needles in a volume, deletes in over 16,384 volumes at once, an expiring volume after an election in a large site, and connection resets during a long repair.
+- Not run: a 4 GiB object, an expiring volume after an election in a large site, and connection resets during a long repair.
