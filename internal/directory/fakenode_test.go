@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
@@ -53,6 +54,8 @@ type fakeNode struct {
 	orphanVolumes []cluster.VolumeID
 	// removedEnds has the lengths of removed shards. A store answers a late fence with the count that it acknowledged.
 	removedEnds map[cluster.ShardID]cluster.Sequence
+	// candidateInspectionCount counts the attempts to remove one of the node's shards.
+	candidateInspectionCount atomic.Int64
 }
 
 func (s *testSite) addNode() {
@@ -215,6 +218,9 @@ func (n *fakeNode) registerShardHandlers(server *rpc.Server) {
 		return protocol.Empty{}, nil
 	})
 	rpc.Handle(server, protocol.InspectShard, func(_ context.Context, request protocol.InspectShardRequest) (inspection protocol.ShardInspection, _ error) {
+		if request.IsCandidate {
+			n.candidateInspectionCount.Add(1)
+		}
 		held := roaring.New()
 		n.editLocked(func() {
 			if file, exists := n.disks[n.disk][request.Shard.Shard]; exists {

@@ -11,7 +11,6 @@ import (
 	"github.com/mipic/haystore/internal/directory/planner"
 	"github.com/mipic/haystore/internal/directory/state"
 	"github.com/mipic/haystore/internal/directory/state/statetest"
-	"github.com/mipic/haystore/internal/testing/knownbug"
 )
 
 func TestRebuiltDirectoryKeepsTrashThatOnlyTheOtherSiteErased(t *testing.T) {
@@ -29,5 +28,5 @@ func TestRebuiltDirectoryKeepsTrashThatOnlyTheOtherSiteErased(t *testing.T) {
 	volume.Shards = []state.Shard{shard}
 	inspections := planner.Inspections{shard.GetKey(): {Report: &metadata.ShardReport{End: 1}, Held: metadata.NewNeedleSet(trash)}}
 	proof := planner.ProveRemoval(volume, tombstones, planner.Removal{Candidates: volume.Shards, Trash: trash}, inspections)
-	knownbug.ExpectFailure(t, "rebuild-erases-own-trash", func(t require.TestingT) { require.Empty(t, proof.Removable) })
+	require.Empty(t, proof.Removable)
 }

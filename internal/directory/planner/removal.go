@@ -44,7 +44,7 @@ func ProveRemoval(volume *state.Volume, tombstones *roaring.Bitmap, removal Remo
 			continue
 		}
 		needed := listNeededNeedles(volume, tombstones, inspection)
-		if removal.Trash != nil && !volume.Empty && candidate.Generation >= volume.TrashFreeGeneration {
+		if removal.Trash != nil && candidate.Generation >= volume.TrashFreeGeneration {
 			needed.Or(roaring.FastAnd(removal.Trash, inspection.Held.ToBitmap(), newRange(0, volume.FinalLength)))
 		}
 		if uncovered := roaring.AndNot(needed, redundant); !uncovered.IsEmpty() {

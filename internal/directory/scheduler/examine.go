@@ -126,6 +126,9 @@ func (s *Scheduler) startWork(e *entry, assessed *assessment) time.Time {
 	isDue := func(at time.Time) bool { return !at.IsZero() && !now.Before(at) }
 	command, recoverAt, removeAt, searchAt := e.chooseCommand(assessed), s.scheduleRecovery(e, assessed), s.scheduleRemoval(e, assessed), e.scheduleSearch(assessed)
 	nextAt := planner.GetEarliest(planner.GetEarliest(assessed.RecheckAt, recoverAt), planner.GetEarliest(removeAt, searchAt))
+	if mark := s.planCompactionMark(assessed); mark != nil {
+		command = mark
+	}
 	if voteAt := s.getExpiryVoteTime(assessed); isDue(voteAt) {
 		command = state.VoteForExpiry{Volume: e.volume}
 	} else {
